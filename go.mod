@@ -1,0 +1,3 @@
+module pathseal.example/pathseal
+
+go 1.26.0
