@@ -1,0 +1,67 @@
+// Package config owns the reading of user-written files: strict TOML
+// configurations, text decoding, and errors that name file, line and cause.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// MaxFileBytes is the size limit of a configuration file. It leaves room for a
+// router that lists a full table in "originate".
+const MaxFileBytes = 64 << 20
+
+// Load decodes the TOML file at path into target, a pointer to a struct. Fields
+// that the file omits keep their values, so callers may preset defaults. Load
+// refuses unknown keys, resolves every Path, and then calls target's
+// Validate() error method if it has one. Every error is an InputError.
+func Load(path string, target any) error {
+	text, err := ReadText(path, MaxFileBytes)
+	if err != nil {
+		return err
+	}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target); err != nil {
+		return convertDecodeError(path, err)
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return NewFileError(path, err)
+	}
+	resolvePaths(reflect.ValueOf(target), directory)
+	if validator, ok := target.(interface{ Validate() error }); ok {
+		if err := validator.Validate(); err != nil {
+			return NewFileError(path, err)
+		}
+	}
+	return nil
+}
+
+func convertDecodeError(path string, err error) error {
+	if strictError, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := strictError.Errors[0]
+		line, _ := first.Position()
+		return &InputError{File: path, Line: line, Err: fmt.Errorf("unknown key %q", strings.Join(first.Key(), "."))}
+	}
+	line := 0
+	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ = decodeError.Position()
+	}
+	return &InputError{File: path, Line: line, Err: errors.New(strings.TrimPrefix(err.Error(), "toml: "))}
+}
+
+// Write encodes value as TOML into the file at path. It does not fsync:
+// generated configurations can be generated again.
+func Write(path string, value any) error {
+	text, err := toml.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return os.WriteFile(path, text, 0o640)
+}

@@ -1,0 +1,41 @@
+package config
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// OpenText opens a text file for streaming as UTF-8. A byte order mark selects
+// UTF-8 or UTF-16 and is removed. Line endings are unchanged: bufio.Scanner and
+// the CSV, JSON, PEM and TOML parsers accept CRLF. Errors are InputErrors.
+func OpenText(path string) (io.ReadCloser, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, NewFileError(path, err)
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{transform.NewReader(file, unicode.BOMOverride(transform.Nop)), file}, nil
+}
+
+// ReadText reads a file through OpenText and refuses one above maxBytes.
+func ReadText(path string, maxBytes int64) ([]byte, error) {
+	reader, err := OpenText(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = reader.Close() }()
+	text, err := io.ReadAll(io.LimitReader(reader, maxBytes+1))
+	if err != nil {
+		return nil, NewFileError(path, err)
+	}
+	if int64(len(text)) > maxBytes {
+		return nil, NewFileError(path, fmt.Errorf("file exceeds the limit of %d bytes", maxBytes))
+	}
+	return text, nil
+}

@@ -1,0 +1,73 @@
+// Package durable owns crash-safe file replacement and the lock that keeps two
+// processes out of one data directory.
+package durable
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// WriteFile atomically replaces path with data. When it returns nil, the
+// content and the directory entry are on stable storage. After an error or a
+// crash, path holds either its previous content or data, never a mixture.
+func WriteFile(path string, data []byte, mode fs.FileMode) error {
+	return installFile(path, data, mode, os.Rename)
+}
+
+// CreateFile is WriteFile for a path that must not exist yet. If it exists, the
+// error matches fs.ErrExist and the file is unchanged.
+func CreateFile(path string, data []byte, mode fs.FileMode) error {
+	return installFile(path, data, mode, func(temporaryPath, path string) error {
+		if err := os.Link(temporaryPath, path); err != nil {
+			return errors.Unwrap(err)
+		}
+		return os.Remove(temporaryPath)
+	})
+}
+
+func installFile(path string, data []byte, mode fs.FileMode, install func(temporaryPath, path string) error) error {
+	directory := filepath.Dir(path)
+	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+".tmp*")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, errors.Unwrap(err))
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
+		err = install(file.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name())
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return SyncDirectory(directory)
+}
+
+// SyncDirectory flushes the entries of directory to stable storage.
+func SyncDirectory(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// CreateDirectory is os.MkdirAll with every new entry flushed to stable storage.
+func CreateDirectory(directory string, mode fs.FileMode) error {
+	directory = filepath.Clean(directory)
+	if info, err := os.Stat(directory); err == nil && info.IsDir() {
+		return nil
+	}
+	parent := filepath.Dir(directory)
+	if parent != directory {
+		if err := CreateDirectory(parent, mode); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(directory, mode); err != nil {
+		return err
+	}
+	return SyncDirectory(parent)
+}

@@ -1,0 +1,217 @@
+package identity
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"time"
+)
+
+const (
+	year           = 365 * 24 * time.Hour
+	rootLifetime   = 20 * year
+	memberLifetime = 5 * year
+	leafLifetime   = year
+	// clockSkewMargin is how far certificates are backdated.
+	clockSkewMargin = time.Hour
+)
+
+// Authority issues certificates: the federation root, or a member's intermediate.
+type Authority struct {
+	asn         uint32
+	key         *ecdsa.PrivateKey
+	certificate *x509.Certificate // nil until a member installs its certificate
+	rootPEM     []byte
+}
+
+// NewRoot creates a federation root.
+func NewRoot() (*Authority, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	template := newAuthorityTemplate("Pathseal federation TLS root", rootLifetime)
+	template.MaxPathLen = 1
+	root := &Authority{key: key, certificate: template}
+	if root.rootPEM, err = root.signCertificate(template, key.Public()); err != nil {
+		return nil, err
+	}
+	root.certificate, err = parseFirstBlock(root.rootPEM, certificateBlock, x509.ParseCertificate)
+	return root, err
+}
+
+// NewMember creates the key of a member's authority. It can issue leaves after
+// CreateRequest, the root's SignMember, and InstallCertificate.
+func NewMember(asn uint32) (*Authority, error) {
+	if asn == FederationASN {
+		return nil, errors.New("a member's ASN must not be 0")
+	}
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	return &Authority{asn: asn, key: key}, err
+}
+
+// ASN returns the authority's network, or FederationASN for the root.
+func (a *Authority) ASN() uint32 { return a.asn }
+
+// RootPEM returns the content of Files.CAFile: the root certificate and its CRL.
+func (a *Authority) RootPEM() []byte { return a.rootPEM }
+
+// CreateRequest returns the PEM certificate request of a member's authority.
+func (a *Authority) CreateRequest() ([]byte, error) {
+	template := &x509.CertificateRequest{Subject: pkix.Name{CommonName: formatHost(a.asn)}}
+	der, err := x509.CreateCertificateRequest(rand.Reader, template, a.key)
+	return encodePEM(requestBlock, der), err
+}
+
+// SignMember certifies the key in requestPEM as the authority of network asn
+// and returns the PEM certificate.
+func (a *Authority) SignMember(requestPEM []byte, asn uint32) ([]byte, error) {
+	if a.asn != FederationASN || asn == FederationASN {
+		return nil, fmt.Errorf("authority %s cannot certify an authority for %s", formatHost(a.asn), formatHost(asn))
+	}
+	request, err := parseFirstBlock(requestPEM, requestBlock, x509.ParseCertificateRequest)
+	if err != nil {
+		return nil, err
+	}
+	if err := request.CheckSignature(); err != nil {
+		return nil, err
+	}
+	host := formatHost(asn)
+	if request.Subject.CommonName != host {
+		return nil, fmt.Errorf("certificate request is for %q, expected %q", request.Subject.CommonName, host)
+	}
+	template := newAuthorityTemplate(fmt.Sprintf("Pathseal AS%d TLS authority", asn), memberLifetime)
+	template.MaxPathLenZero = true
+	template.PermittedDNSDomainsCritical = true
+	template.PermittedURIDomains = []string{host}
+	template.PermittedDNSDomains = []string{host + ".invalid"}
+	template.ExcludedIPRanges = []*net.IPNet{
+		{IP: net.IPv4zero.To4(), Mask: net.CIDRMask(0, 32)},
+		{IP: net.IPv6zero, Mask: net.CIDRMask(0, 128)},
+	}
+	return a.signCertificate(template, request.PublicKey)
+}
+
+// InstallCertificate gives the authority its first or a renewed certificate.
+func (a *Authority) InstallCertificate(certificatePEM, rootPEM []byte) error {
+	certificate, err := parseFirstBlock(certificatePEM, certificateBlock, x509.ParseCertificate)
+	if err != nil {
+		return err
+	}
+	if !a.key.PublicKey.Equal(certificate.PublicKey) {
+		return errors.New("certificate is for another authority's key")
+	}
+	// A trial leaf checks the chain, the name constraints and the CRL at once.
+	candidate := Authority{asn: a.asn, key: a.key, certificate: certificate, rootPEM: rootPEM}
+	if _, err := candidate.IssueCredentials(RoleOperator, "self-test"); err != nil {
+		return err
+	}
+	*a = candidate
+	return nil
+}
+
+// CreateMember runs the whole enrolment in one process, for labs and tests.
+func (a *Authority) CreateMember(asn uint32) (*Authority, error) {
+	member, err := NewMember(asn)
+	if err != nil {
+		return nil, err
+	}
+	request, err := member.CreateRequest()
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := a.SignMember(request, asn)
+	if err != nil {
+		return nil, err
+	}
+	return member, member.InstallCertificate(certificate, a.rootPEM)
+}
+
+// IssueLeaf creates a key and certificate for a node of the authority's network.
+// hosts are IP addresses and DNS names for standard HTTPS clients. Only the root
+// can certify them; a member's authority omits them. It is safe for concurrent use.
+func (a *Authority) IssueLeaf(role Role, name string, hosts ...string) (Leaf, error) {
+	holder := Identity{ASN: a.asn, Role: role, Name: name}
+	if err := holder.Validate(); err != nil {
+		return Leaf{}, err
+	}
+	template := newTemplate(fmt.Sprintf("Pathseal %s %s", formatHost(a.asn), role), leafLifetime)
+	template.KeyUsage = x509.KeyUsageDigitalSignature
+	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
+	template.URIs = []*url.URL{holder.buildURI()}
+	if holder.IsFederation() {
+		for _, host := range hosts {
+			if address := net.ParseIP(host); address != nil {
+				template.IPAddresses = append(template.IPAddresses, address)
+			} else {
+				template.DNSNames = append(template.DNSNames, host)
+			}
+		}
+	}
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return Leaf{}, err
+	}
+	leaf := Leaf{RootPEM: a.rootPEM}
+	if leaf.CertificatePEM, err = a.signCertificate(template, key.Public()); err != nil {
+		return Leaf{}, err
+	}
+	if !holder.IsFederation() {
+		leaf.CertificatePEM = append(leaf.CertificatePEM, encodePEM(certificateBlock, a.certificate.Raw)...)
+	}
+	leaf.KeyPEM, err = encodeKey(key)
+	return leaf, err
+}
+
+// IssueFiles is IssueLeaf followed by Leaf.Save.
+func (a *Authority) IssueFiles(directory string, role Role, name string, hosts ...string) (Files, error) {
+	leaf, err := a.IssueLeaf(role, name, hosts...)
+	if err != nil {
+		return Files{}, err
+	}
+	return leaf.Save(directory)
+}
+
+// IssueCredentials is IssueLeaf followed by NewCredentials.
+func (a *Authority) IssueCredentials(role Role, name string, hosts ...string) (*Credentials, error) {
+	leaf, err := a.IssueLeaf(role, name, hosts...)
+	if err != nil {
+		return nil, err
+	}
+	return NewCredentials(leaf)
+}
+
+func (a *Authority) signCertificate(template *x509.Certificate, publicKey any) ([]byte, error) {
+	if a.certificate == nil {
+		return nil, fmt.Errorf("the TLS authority of AS%d has no certificate from the federation yet", a.asn)
+	}
+	if template.NotAfter.After(a.certificate.NotAfter) {
+		template.NotAfter = a.certificate.NotAfter
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, a.certificate, publicKey, a.key)
+	return encodePEM(certificateBlock, der), err
+}
+
+// newTemplate leaves the serial number unset, so crypto/x509 draws a random one.
+func newTemplate(commonName string, lifetime time.Duration) *x509.Certificate {
+	now := time.Now()
+	return &x509.Certificate{
+		Subject:               pkix.Name{CommonName: commonName},
+		NotBefore:             now.Add(-clockSkewMargin),
+		NotAfter:              now.Add(lifetime),
+		BasicConstraintsValid: true,
+	}
+}
+
+func newAuthorityTemplate(commonName string, lifetime time.Duration) *x509.Certificate {
+	template := newTemplate(commonName, lifetime)
+	template.IsCA = true
+	template.KeyUsage = x509.KeyUsageCertSign | x509.KeyUsageCRLSign
+	return template
+}

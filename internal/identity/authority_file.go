@@ -1,0 +1,76 @@
+package identity
+
+import (
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/durable"
+)
+
+// AuthorityFileName is the file that Authority.Save writes. It holds a private key.
+const AuthorityFileName = "tls-authority.json"
+
+const authorityFileVersion = 1
+
+type authorityFile struct {
+	Version     int    `json:"version"`
+	ASN         uint32 `json:"asn"`
+	Key         string `json:"key"`
+	Certificate string `json:"certificate,omitempty"`
+	Root        string `json:"root,omitempty"`
+}
+
+// Save writes the authority to AuthorityFileName in directory, mode 0600.
+func (a *Authority) Save(directory string) error {
+	keyPEM, err := encodeKey(a.key)
+	if err != nil {
+		return err
+	}
+	file := authorityFile{Version: authorityFileVersion, ASN: a.asn, Key: string(keyPEM), Root: string(a.rootPEM)}
+	if a.certificate != nil {
+		file.Certificate = string(encodePEM(certificateBlock, a.certificate.Raw))
+	}
+	text, err := json.MarshalIndent(file, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := durable.CreateDirectory(directory, 0o700); err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(directory, AuthorityFileName), text, 0o600)
+}
+
+// LoadAuthority reads the authority that Save wrote to directory.
+func LoadAuthority(directory string) (*Authority, error) {
+	path := filepath.Join(directory, AuthorityFileName)
+	text, err := config.ReadText(path, MaxPEMBytes)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := parseAuthority(text)
+	if err != nil {
+		return nil, config.NewFileError(path, err)
+	}
+	return authority, nil
+}
+
+func parseAuthority(text []byte) (authority *Authority, err error) {
+	var file authorityFile
+	if err := json.Unmarshal(text, &file); err != nil {
+		return nil, err
+	}
+	if file.Version != authorityFileVersion {
+		return nil, fmt.Errorf("unsupported format version %d: expected %d", file.Version, authorityFileVersion)
+	}
+	authority = &Authority{asn: file.ASN, rootPEM: []byte(file.Root)}
+	if authority.key, err = parseFirstBlock([]byte(file.Key), keyBlock, parseKey); err != nil {
+		return nil, err
+	}
+	if file.Certificate != "" {
+		authority.certificate, err = parseFirstBlock([]byte(file.Certificate), certificateBlock, x509.ParseCertificate)
+	}
+	return authority, err
+}

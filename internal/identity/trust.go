@@ -1,0 +1,89 @@
+package identity
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const (
+	maxChainLength      = 2 // the leaf and a member's authority
+	maxCertificateBytes = 8 << 10
+)
+
+// trustStore is the parsed content of Files.CAFile.
+type trustStore struct {
+	roots          *x509.CertPool
+	revokedSerials map[string]bool
+}
+
+func parseTrustStore(rootPEM []byte) (*trustStore, error) {
+	roots, err := parseBlocks(rootPEM, certificateBlock, x509.ParseCertificate)
+	if err != nil {
+		return nil, err
+	}
+	if len(roots) == 0 {
+		return nil, errors.New("no root certificate")
+	}
+	store := &trustStore{roots: x509.NewCertPool(), revokedSerials: map[string]bool{}}
+	for _, root := range roots {
+		store.roots.AddCert(root)
+	}
+	lists, err := parseBlocks(rootPEM, revocationBlock, x509.ParseRevocationList)
+	if err != nil {
+		return nil, err
+	}
+	for _, list := range lists {
+		if !slices.ContainsFunc(roots, func(root *x509.Certificate) bool { return list.CheckSignatureFrom(root) == nil }) {
+			return nil, errors.New("CRL is not signed by the root certificate")
+		}
+		for _, entry := range list.RevokedCertificateEntries {
+			store.revokedSerials[entry.SerialNumber.String()] = true
+		}
+	}
+	return store, nil
+}
+
+func (s *trustStore) checkRevocation(chain []*x509.Certificate) error {
+	for _, certificate := range chain {
+		if len(s.revokedSerials) > 0 && s.revokedSerials[certificate.SerialNumber.String()] {
+			return fmt.Errorf("certificate %q is revoked", certificate.Subject.CommonName)
+		}
+	}
+	return nil
+}
+
+func (s *trustStore) verifyChain(chain []*x509.Certificate) (Identity, error) {
+	if len(chain) == 0 {
+		return Identity{}, ErrNoCertificate
+	}
+	intermediates := x509.NewCertPool()
+	for _, certificate := range chain[1:] {
+		intermediates.AddCert(certificate)
+	}
+	if _, err := chain[0].Verify(x509.VerifyOptions{Roots: s.roots, Intermediates: intermediates}); err != nil {
+		return Identity{}, err
+	}
+	if err := s.checkRevocation(chain); err != nil {
+		return Identity{}, err
+	}
+	return FromCertificate(chain[0])
+}
+
+func parseChain(encoded [][]byte) ([]*x509.Certificate, error) {
+	if len(encoded) == 0 || len(encoded) > maxChainLength {
+		return nil, fmt.Errorf("chain has %d certificates: expected 1 to %d", len(encoded), maxChainLength)
+	}
+	chain := make([]*x509.Certificate, len(encoded))
+	for index, der := range encoded {
+		if len(der) > maxCertificateBytes {
+			return nil, fmt.Errorf("certificate has %d bytes: the limit is %d", len(der), maxCertificateBytes)
+		}
+		var err error
+		if chain[index], err = x509.ParseCertificate(der); err != nil {
+			return nil, err
+		}
+	}
+	return chain, nil
+}
