@@ -1,0 +1,165 @@
+package transition
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"hash/crc32"
+	"time"
+)
+
+const (
+	// FormatVersion is the version in each chunk header.
+	FormatVersion = 1
+	// MaxChunkSize is the largest payload that a Reader accepts.
+	MaxChunkSize = 64 << 20
+
+	chunkMagic      = "PST"
+	chunkHeaderSize = 12
+	targetChunkSize = 256 << 10
+	pathSlotCount   = 4096
+	hopSize         = 26
+	signatureSize   = 64
+
+	flagSignaturesOnly = 1 << 0
+	flagWasUsable      = 1 << 1
+	flagUsable         = 1 << 2
+	flagRetained       = 1 << 3
+	flagSignatures     = 1 << 6
+	flagIPv6           = 1 << 7
+)
+
+func computeChecksum(payload []byte) uint32 {
+	return crc32.Checksum(payload, crc32.MakeTable(crc32.Castagnoli))
+}
+
+// Encoder turns records into chunks. The zero value is ready. It is not safe for concurrent use.
+type Encoder struct {
+	buffer     []byte
+	chunkStart int
+	time       time.Time
+	peers      map[string]uint64
+	lastPeer   string
+	lastPeerID uint64
+	pathKeys   [pathSlotCount]uint64
+}
+
+// SetTime sets the time of the records that follow.
+func (e *Encoder) SetTime(now time.Time) { e.time = now }
+
+// Size returns the number of bytes that TakeChunks would return.
+func (e *Encoder) Size() int { return len(e.buffer) }
+
+// TakeChunks returns the encoded chunks and continues in spare, whose content it discards.
+func (e *Encoder) TakeChunks(spare []byte) []byte {
+	e.finishChunk()
+	chunks := e.buffer
+	e.buffer, e.chunkStart = spare[:0], 0
+	return chunks
+}
+
+func (e *Encoder) finishChunk() {
+	if chunk := e.buffer[e.chunkStart:]; len(chunk) > 0 {
+		payload := chunk[chunkHeaderSize:]
+		binary.BigEndian.PutUint32(chunk[4:], uint32(len(payload)))
+		binary.BigEndian.PutUint32(chunk[8:], computeChecksum(payload))
+		e.chunkStart = len(e.buffer)
+	}
+}
+
+func (e *Encoder) beginRecord(kind Kind) {
+	if len(e.buffer)-e.chunkStart > targetChunkSize {
+		e.finishChunk()
+	}
+	if len(e.buffer) == e.chunkStart {
+		e.buffer = append(append(e.buffer, chunkMagic...), FormatVersion, 0, 0, 0, 0, 0, 0, 0, 0)
+	}
+	if !e.time.IsZero() {
+		e.buffer = binary.BigEndian.AppendUint64(append(e.buffer, byte(kindTime)), uint64(e.time.UnixNano()))
+		e.time = time.Time{}
+	}
+	e.buffer = append(e.buffer, byte(kind))
+}
+
+func (e *Encoder) appendSized(kind Kind, body []byte) {
+	e.beginRecord(kind)
+	e.buffer = append(binary.AppendUvarint(e.buffer, uint64(len(body))), body...)
+}
+
+// AppendEvent encodes a record of any kind but KindRoute and KindBest.
+func (e *Encoder) AppendEvent(kind Kind, event *Event) {
+	body, err := json.Marshal(event)
+	if err != nil {
+		panic(err) // Event has no field that can fail to marshal.
+	}
+	e.appendSized(kind, body)
+}
+
+func getPathSlot(pathKey uint64) uint64 { return 1 + pathKey%(pathSlotCount-1) }
+
+// HasPath reports whether AppendRoute can do without the Hops of the path identified by pathKey.
+func (e *Encoder) HasPath(pathKey uint64) bool {
+	return pathKey == 0 || e.pathKeys[getPathSlot(pathKey)] == pathKey
+}
+
+func (e *Encoder) definePath(pathKey uint64, hops []Hop) uint64 {
+	if pathKey == 0 {
+		return 0
+	}
+	slot := getPathSlot(pathKey)
+	if e.pathKeys[slot] != pathKey {
+		e.pathKeys[slot] = pathKey
+		e.beginRecord(kindPath)
+		e.buffer = binary.AppendUvarint(binary.AppendUvarint(e.buffer, slot), uint64(len(hops)))
+		for _, hop := range hops {
+			e.buffer = append(binary.BigEndian.AppendUint32(e.buffer, hop.ASN), hop.PCount, hop.Flags)
+			e.buffer = append(e.buffer, hop.SKI[:]...)
+		}
+	}
+	return slot
+}
+
+func (e *Encoder) definePeer(name string) uint64 {
+	if name == "" {
+		return 0
+	}
+	if name != e.lastPeer {
+		if e.peers[name] == 0 {
+			if e.peers == nil {
+				e.peers = map[string]uint64{}
+			}
+			e.peers[name] = uint64(len(e.peers) + 1)
+			e.appendSized(kindPeer, []byte(name))
+		}
+		e.lastPeer, e.lastPeerID = name, e.peers[name]
+	}
+	return e.lastPeerID
+}
+
+func selectFlag(condition bool, flag byte) byte {
+	if condition {
+		return flag
+	}
+	return 0
+}
+
+// AppendRoute encodes a KindRoute or KindBest record. Equal values of pathKey must mean equal
+// Hops; zero means none. Signatures must be empty or as many as the hops.
+func (e *Encoder) AppendRoute(kind Kind, route *Route, pathKey uint64) {
+	slot, peerID := e.definePath(pathKey, route.Hops), e.definePeer(route.Peer)
+	e.beginRecord(kind)
+	address, isIPv6 := route.Prefix.Addr().As16(), route.Prefix.Addr().Is6()
+	offset := int(selectFlag(!isIPv6, 12))
+	buffer := append(e.buffer,
+		byte(route.State)|byte(route.PreviousState)<<3|
+			selectFlag(len(route.Signatures) > 0, flagSignatures)|selectFlag(isIPv6, flagIPv6),
+		byte(route.Cause)<<4|selectFlag(route.SignaturesOnly, flagSignaturesOnly)|
+			selectFlag(route.WasUsable, flagWasUsable)|selectFlag(route.Usable, flagUsable)|
+			selectFlag(route.Retained, flagRetained),
+		byte(route.Prefix.Bits()))
+	buffer = append(buffer, address[offset:offset+(route.Prefix.Bits()+7)/8]...)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, peerID), slot)
+	for index := range route.Signatures {
+		buffer = append(buffer, route.Signatures[index][:]...)
+	}
+	e.buffer = buffer
+}
