@@ -50,3 +50,25 @@ type EnrolledRouter struct {
 	// Reporting is false for a router that is a standard RTR client.
 	Reporting bool `json:"reporting"`
 }
+
+// GateQuery asks for the evidence of one gate. Exactly one of Position and Probe is set.
+type GateQuery struct {
+	// Position asks which routers lack the caller's publication point as of that position.
+	Position Position `json:"position,omitzero"`
+	// FreshOnly restricts a Position query to routers with a fresh view.
+	FreshOnly bool `json:"fresh_only,omitempty"`
+	// Probe registers a wave and asks which routers have not answered it with zero.
+	Probe Probe `json:"probe,omitzero"`
+}
+
+// GateEvidence answers a GateQuery.
+type GateEvidence struct {
+	// HoldoutCount counts the routers that keep the gate closed; Holdouts names the first few.
+	HoldoutCount int       `json:"holdout_count,omitempty"`
+	Holdouts     []Holdout `json:"holdouts,omitempty"`
+	// Quiescent means that every required router answered the probe as quiescent.
+	Quiescent bool `json:"quiescent,omitempty"`
+	// SkippedCount counts silent routers; NonReportingCount counts routers that cannot report.
+	SkippedCount      int `json:"skipped_count,omitempty"`
+	NonReportingCount int `json:"non_reporting_count,omitempty"`
+}

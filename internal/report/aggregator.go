@@ -1,0 +1,177 @@
+// Package report owns the path of router reports and drain probes between caches, the repository
+// leader and CAs: the in-memory aggregator, its HTTP server, and the clients of both sides.
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+)
+
+// Bounds on the aggregator's state.
+const (
+	// MaxProbeCount bounds the active probes of the federation, and so the answers in one report.
+	MaxProbeCount = 4096
+	// maxProbesPerNetwork keeps one member from using all of MaxProbeCount.
+	maxProbesPerNetwork = 256
+	// MaxRoutersPerNetwork bounds the routers that one member enrols or reports for.
+	MaxRoutersPerNetwork = 1024
+)
+
+type routerID struct {
+	asn  uint32
+	name string
+}
+
+// routerRecord is the latest report of one router. Its answers are sorted by wave.
+type routerRecord struct {
+	id        routerID
+	enrolled  bool
+	reported  bool
+	heardAt   time.Time
+	report    api.RouterReport
+	sequences sequenceFilter
+}
+
+type probeSet struct {
+	probes    []api.Probe
+	expiresAt time.Time
+}
+
+// Aggregator holds the latest report of every router and the active probes, and evaluates gates.
+// It does no I/O, reads no clock and is not safe for concurrent use.
+type Aggregator struct {
+	cycle             time.Duration
+	routers           map[routerID]*routerRecord
+	routerCounts      map[uint32]int
+	required          []*routerRecord
+	nonReportingCount int
+	probeSets         map[uint32]probeSet
+	probeCount        int
+	probeVersion      uint64
+}
+
+// NewAggregator returns an aggregator with no roster, reports or probes.
+func NewAggregator(cycle time.Duration) *Aggregator {
+	return &Aggregator{
+		cycle:        cycle,
+		routers:      map[routerID]*routerRecord{},
+		routerCounts: map[uint32]int{},
+		probeSets:    map[uint32]probeSet{},
+	}
+}
+
+// SetRoster replaces the enrolled routers. The silence of a router that has not reported counts
+// from now, so a new aggregator never skips a router earlier than its predecessor would have.
+func (a *Aggregator) SetRoster(roster []api.EnrolledRouter, now time.Time) {
+	for _, record := range a.required {
+		record.enrolled = false
+	}
+	a.required, a.nonReportingCount = nil, 0
+	for _, router := range roster {
+		if !router.Reporting {
+			a.nonReportingCount++
+		} else if record := a.ensureRecord(routerID{router.ASN, router.Name}, now); !record.enrolled {
+			record.enrolled = true
+			a.required = append(a.required, record)
+		}
+	}
+	slices.SortFunc(a.required, func(x, y *routerRecord) int {
+		return cmp.Or(cmp.Compare(x.id.asn, y.id.asn), cmp.Compare(x.id.name, y.id.name))
+	})
+	for id, record := range a.routers {
+		if !record.enrolled && now.Sub(record.heardAt) > 2*a.cycle {
+			delete(a.routers, id)
+			a.routerCounts[id.asn]--
+		}
+	}
+}
+
+func (a *Aggregator) ensureRecord(id routerID, now time.Time) *routerRecord {
+	record := a.routers[id]
+	if record == nil {
+		record = &routerRecord{id: id, heardAt: now}
+		a.routers[id] = record
+		a.routerCounts[id.asn]++
+	}
+	return record
+}
+
+// AddReport stores a report unless it repeats or precedes a known one, and takes ownership of
+// its answers. It keeps reports of routers that are not enrolled yet, since a roster may follow.
+func (a *Aggregator) AddReport(report api.RouterReport, now time.Time) {
+	id := routerID{report.ASN, report.Router}
+	if a.routers[id] == nil && a.routerCounts[id.asn] >= MaxRoutersPerNetwork {
+		return
+	}
+	record := a.ensureRecord(id, now)
+	if !record.sequences.acceptReport(report.Incarnation, report.Sequence) {
+		return
+	}
+	slices.SortFunc(report.Answers, func(x, y api.ProbeAnswer) int { return cmp.Compare(x.Wave, y.Wave) })
+	record.report, record.reported, record.heardAt = report, true, now
+}
+
+// SetProbes replaces the probes of one network, in order of priority, until expiresAt.
+// Probes beyond the limits are left out, so their gates stay closed until a later call has room.
+func (a *Aggregator) SetProbes(asn uint32, probes []api.Probe, expiresAt time.Time) {
+	previous := a.probeSets[asn].probes
+	a.probeCount -= len(previous)
+	probes = probes[:min(len(probes), maxProbesPerNetwork, MaxProbeCount-a.probeCount)]
+	a.probeCount += len(probes)
+	if !slices.Equal(previous, probes) {
+		a.probeVersion++
+	}
+	if len(probes) == 0 {
+		delete(a.probeSets, asn)
+	} else {
+		a.probeSets[asn] = probeSet{probes, expiresAt}
+	}
+}
+
+// ExpireProbes removes the probes of CAs that stopped renewing them.
+func (a *Aggregator) ExpireProbes(now time.Time) {
+	for asn, set := range a.probeSets {
+		if now.After(set.expiresAt) {
+			a.SetProbes(asn, nil, now)
+		}
+	}
+}
+
+// ListProbes returns the active probes, sorted by wave.
+func (a *Aggregator) ListProbes() []api.Probe {
+	probes := make([]api.Probe, 0, a.probeCount)
+	for _, set := range a.probeSets {
+		probes = append(probes, set.probes...)
+	}
+	slices.SortFunc(probes, func(x, y api.Probe) int {
+		return cmp.Or(cmp.Compare(x.Wave, y.Wave), cmp.Compare(x.Key.ASN, y.Key.ASN))
+	})
+	return probes
+}
+
+// sequenceFilter drops repeated and reordered reports of one router. Incarnations have no order,
+// so it tracks the most recent few: a delayed report of a dead process must not lock out the live one.
+type sequenceFilter struct {
+	entries [4]struct{ incarnation, sequence uint64 }
+	count   int
+}
+
+func (f *sequenceFilter) acceptReport(incarnation, sequence uint64) bool {
+	for index := range min(f.count, len(f.entries)) {
+		if entry := &f.entries[index]; entry.incarnation == incarnation {
+			if sequence <= entry.sequence {
+				return false
+			}
+			entry.sequence = sequence
+			return true
+		}
+	}
+	entry := &f.entries[f.count%len(f.entries)]
+	entry.incarnation, entry.sequence = incarnation, sequence
+	f.count++
+	return true
+}

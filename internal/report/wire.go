@@ -1,0 +1,171 @@
+package report
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+)
+
+const (
+	pathSubmit = "/v1/reports/submit"
+	pathProbes = "/v1/reports/probes"
+	pathGates  = "/v1/reports/gates"
+)
+
+// Paths lists the paths that Server.Serve answers. All take POST.
+var Paths = []string{pathSubmit, pathProbes, pathGates}
+
+const (
+	// maxMessageBytes bounds every request and response body.
+	maxMessageBytes = 8 << 20
+	// maxWait bounds a long-poll.
+	maxWait = 30 * time.Second
+	// MaxGateCount bounds the gates of one GateRequest.
+	MaxGateCount        = 2048
+	maxRouterNameLength = 255
+
+	// Probes and answers are packed, because with every key rolling at once there are
+	// as many answers as routers squared.
+	packedAnswerSize = 16
+	packedProbeSize  = 40
+	quiescentBit     = 1 << 31
+)
+
+// probeVersion identifies a list of probes. Generation is random for each aggregator.
+type probeVersion struct {
+	Generation uint64 `json:"generation"`
+	Number     uint64 `json:"number"`
+}
+
+// cacheRequest is the body of pathSubmit and pathProbes.
+type cacheRequest struct {
+	Known   probeVersion   `json:"known"`
+	Reports []packedReport `json:"reports,omitempty"`
+	Wait    time.Duration  `json:"wait_ns,omitempty"`
+}
+
+// probeResponse answers a cacheRequest. PackedProbes is omitted if Version is the known one.
+type probeResponse struct {
+	Version      probeVersion `json:"version"`
+	PackedProbes []byte       `json:"packed_probes,omitempty"`
+}
+
+type packedReport struct {
+	api.RouterReport
+	PackedAnswers []byte `json:"packed_answers,omitempty"`
+}
+
+// GateRequest lists every gate that a CA waits for. Its probes replace that CA's earlier ones.
+type GateRequest struct {
+	// Incarnation and Sequence order the requests of one CA process.
+	Incarnation uint64 `json:"incarnation"`
+	Sequence    uint64 `json:"sequence"`
+	// Epoch is the repository epoch that the CA knows. Any other epoch is answered at once.
+	Epoch          uint64          `json:"epoch"`
+	Gates          []api.GateQuery `json:"gates,omitempty"`
+	SilenceTimeout time.Duration   `json:"silence_timeout_ns"`
+	// Wait is how long the server may delay its response while every gate has a holdout.
+	Wait time.Duration `json:"wait_ns,omitempty"`
+}
+
+// GateResponse holds the repository's epoch and the evidence for each gate of a GateRequest.
+type GateResponse struct {
+	Epoch    uint64             `json:"epoch"`
+	Evidence []api.GateEvidence `json:"evidence,omitempty"`
+}
+
+func (r *GateRequest) validateGates(asn uint32) error {
+	if len(r.Gates) > MaxGateCount {
+		return fmt.Errorf("request has %d gates; the limit is %d", len(r.Gates), MaxGateCount)
+	}
+	for _, gate := range r.Gates {
+		if gate.Probe.Wave != 0 && gate.Probe.Key.ASN != asn {
+			return fmt.Errorf("AS%d may not probe a key of AS%d", asn, gate.Probe.Key.ASN)
+		}
+	}
+	return nil
+}
+
+// packReport leaves out the SKIs of answers: (ASN, wave) identifies a probe.
+func packReport(report api.RouterReport) packedReport {
+	packed := make([]byte, 0, packedAnswerSize*len(report.Answers))
+	for _, answer := range report.Answers {
+		value := uint32(min(uint(answer.RouteCount), math.MaxInt32))
+		if answer.Quiescent {
+			value |= quiescentBit
+		}
+		packed = binary.BigEndian.AppendUint64(packed, answer.Wave)
+		packed = binary.BigEndian.AppendUint32(packed, answer.Key.ASN)
+		packed = binary.BigEndian.AppendUint32(packed, value)
+	}
+	report.Answers = nil
+	return packedReport{report, packed}
+}
+
+func unpackReport(packed packedReport) (api.RouterReport, error) {
+	report, data := packed.RouterReport, packed.PackedAnswers
+	count, err := countRecords("packed_answers", data, packedAnswerSize)
+	if err != nil {
+		return api.RouterReport{}, err
+	}
+	report.Answers = make([]api.ProbeAnswer, count)
+	for index := range report.Answers {
+		record := data[index*packedAnswerSize:]
+		value := binary.BigEndian.Uint32(record[12:])
+		report.Answers[index] = api.ProbeAnswer{
+			Wave:       binary.BigEndian.Uint64(record),
+			Key:        api.KeyID{ASN: binary.BigEndian.Uint32(record[8:])},
+			RouteCount: int(value &^ quiescentBit),
+			Quiescent:  value&quiescentBit != 0,
+		}
+	}
+	return report, checkReportSize(report)
+}
+
+func checkReportSize(report api.RouterReport) error {
+	if len(report.Router) > maxRouterNameLength {
+		return fmt.Errorf("router name has %d bytes; the limit is %d", len(report.Router), maxRouterNameLength)
+	}
+	if count := max(len(report.Answers), len(report.DegradedASNs)); count > MaxProbeCount {
+		return fmt.Errorf("report of router %q has a list of %d entries; the limit is %d", report.Router, count, MaxProbeCount)
+	}
+	return nil
+}
+
+func packProbes(probes []api.Probe) []byte {
+	packed := make([]byte, 0, packedProbeSize*len(probes))
+	for _, probe := range probes {
+		packed = binary.BigEndian.AppendUint64(packed, probe.Wave)
+		packed = binary.BigEndian.AppendUint64(packed, probe.PreviousWave)
+		packed = binary.BigEndian.AppendUint32(packed, probe.Key.ASN)
+		packed = append(packed, probe.Key.SKI[:]...)
+	}
+	return packed
+}
+
+func unpackProbes(data []byte) ([]api.Probe, error) {
+	count, err := countRecords("packed_probes", data, packedProbeSize)
+	if err != nil {
+		return nil, err
+	}
+	probes := make([]api.Probe, count)
+	for index := range probes {
+		record := data[index*packedProbeSize:]
+		probes[index] = api.Probe{
+			Wave:         binary.BigEndian.Uint64(record),
+			PreviousWave: binary.BigEndian.Uint64(record[8:]),
+			Key:          api.KeyID{ASN: binary.BigEndian.Uint32(record[16:]), SKI: api.SKI(record[20:])},
+		}
+	}
+	return probes, nil
+}
+
+func countRecords(field string, data []byte, recordSize int) (int, error) {
+	if len(data)%recordSize != 0 || len(data) > MaxProbeCount*recordSize {
+		return 0, fmt.Errorf("%s has %d bytes, expected at most %d records of %d bytes", field, len(data), MaxProbeCount, recordSize)
+	}
+	return len(data) / recordSize, nil
+}
