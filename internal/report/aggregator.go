@@ -4,7 +4,6 @@ package report
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -108,7 +107,7 @@ func (a *Aggregator) AddReport(report api.RouterReport, now time.Time) {
 		return
 	}
 	record := a.ensureRecord(id, now)
-	if !record.sequences.acceptReport(report.Incarnation, report.Sequence) {
+	if !record.sequences.acceptMessage(report.Incarnation, report.Sequence) {
 		return
 	}
 	slices.SortFunc(report.Answers, func(x, y api.ProbeAnswer) int { return cmp.Compare(x.Wave, y.Wave) })
@@ -153,14 +152,14 @@ func (a *Aggregator) ListProbes() []api.Probe {
 	return probes
 }
 
-// sequenceFilter drops repeated and reordered reports of one router. Incarnations have no order,
-// so it tracks the most recent few: a delayed report of a dead process must not lock out the live one.
+// sequenceFilter drops repeated and reordered messages of one sender. Incarnations have no order,
+// so it tracks the most recent few: a delayed message of a dead process must not lock out the live one.
 type sequenceFilter struct {
 	entries [4]struct{ incarnation, sequence uint64 }
 	count   int
 }
 
-func (f *sequenceFilter) acceptReport(incarnation, sequence uint64) bool {
+func (f *sequenceFilter) acceptMessage(incarnation, sequence uint64) bool {
 	for index := range min(f.count, len(f.entries)) {
 		if entry := &f.entries[index]; entry.incarnation == incarnation {
 			if sequence <= entry.sequence {

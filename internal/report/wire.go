@@ -169,3 +169,8 @@ func countRecords(field string, data []byte, recordSize int) (int, error) {
 	}
 	return len(data) / recordSize, nil
 }
+
+// computeSizeBound returns an upper bound of the report's size in JSON.
+func (r packedReport) computeSizeBound() int {
+	return 256 + 6*len(r.Router) + 11*len(r.DegradedASNs) + 2*len(r.PackedAnswers)
+}

@@ -1,0 +1,151 @@
+// Package ca owns the certificate authority daemon: the federation's trust anchor, which certifies
+// members, and a member's CA, which publishes its router keys and ROAs and drives its rollovers.
+package ca
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/report"
+)
+
+const (
+	day                     = 24 * time.Hour
+	defaultKeyLifetime      = 30 * day
+	defaultManifestLifetime = 7 * day
+)
+
+// Config is the configuration file of `pathseal ca run`.
+type Config struct {
+	daemon.Common
+	// TrustAnchor selects the federation's CA. A member sets ASN instead.
+	TrustAnchor bool   `toml:"trust_anchor,omitempty"`
+	ASN         uint32 `toml:"asn,omitempty"`
+	// KeyFile and CertificateFile hold the CA's own RSA key and resource certificate, in PEM.
+	KeyFile         config.Path `toml:"key_file"`
+	CertificateFile config.Path `toml:"certificate_file"`
+	// Repository lists the API address (host:port) of each replica.
+	Repository []string `toml:"repository"`
+	// EventLogFile receives api.KeyEvent lines. The default is events.jsonl in the data directory.
+	EventLogFile config.Path `toml:"event_log_file,omitempty"`
+	// ManifestLifetime is the validity of manifests and CRLs. They are reissued after a seventh of it.
+	ManifestLifetime config.Duration `toml:"manifest_lifetime,omitempty"`
+
+	// MembersDirectory holds the member certificates that a trust anchor publishes.
+	MembersDirectory config.Path `toml:"members_directory,omitempty"`
+
+	// KeyLifetime is the age at which a router key is overdue. Keys roll between 21/30 and 28/30 of it.
+	KeyLifetime config.Duration `toml:"key_lifetime,omitempty"`
+	// Freeze keeps the schedule from starting rollovers.
+	Freeze bool `toml:"freeze,omitempty"`
+	// SilenceTimeout is the federation's longest BGP hold time plus restart time. A gate skips
+	// a router that has been silent for this long and for two cycles.
+	SilenceTimeout config.Duration `toml:"silence_timeout,omitempty"`
+	// ROAFile lists further ROA payloads, one "PREFIX [MAX_LENGTH [ORIGIN_ASN]]" per line.
+	ROAFile config.Path    `toml:"roa_file,omitempty"`
+	ROAs    []ROAConfig    `toml:"roa,omitempty"`
+	Routers []RouterConfig `toml:"router,omitempty"`
+}
+
+// RouterConfig enrols one signing router.
+type RouterConfig struct {
+	// Name is the name in the router's TLS certificate.
+	Name string `toml:"name"`
+	// Address is the host:port of the router's API.
+	Address string `toml:"address"`
+	// StandardRTR marks a router behind standard RTR caches, which cannot report.
+	StandardRTR bool `toml:"standard_rtr,omitempty"`
+}
+
+// ROAConfig authorizes an origin for one prefix.
+type ROAConfig struct {
+	Prefix netip.Prefix `toml:"prefix"`
+	// MaxLength defaults to the prefix length, and ASN to the CA's own.
+	MaxLength int    `toml:"max_length,omitempty"`
+	ASN       uint32 `toml:"asn,omitempty"`
+}
+
+// LoadConfig reads and validates a configuration file.
+func LoadConfig(path string) (*Config, error) {
+	var settings Config
+	if err := config.Load(path, &settings); err != nil {
+		return nil, err
+	}
+	return &settings, nil
+}
+
+// Validate checks the settings and applies their defaults.
+func (c *Config) Validate() error {
+	if err := c.Common.Validate(); err != nil {
+		return err
+	}
+	c.EventLogFile = cmp.Or(c.EventLogFile, config.Path(filepath.Join(c.DataDirectory.String(), "events.jsonl")))
+	c.KeyLifetime = cmp.Or(c.KeyLifetime, config.Duration(defaultKeyLifetime))
+	c.ManifestLifetime = cmp.Or(c.ManifestLifetime, config.Duration(defaultManifestLifetime))
+	switch {
+	case c.TLS.IsZero():
+		return errors.New("a CA requires a [tls] table")
+	case c.KeyFile == "" || c.CertificateFile == "":
+		return errors.New("key_file and certificate_file are required")
+	case len(c.Repository) == 0:
+		return errors.New("repository must list at least one replica")
+	case c.KeyLifetime.Duration() < time.Second || c.KeyLifetime.Duration() > defaultKeyLifetime:
+		return fmt.Errorf("key_lifetime %s is not between 1s and %s", c.KeyLifetime, defaultKeyLifetime)
+	case c.ManifestLifetime.Duration() < 7*time.Second:
+		return fmt.Errorf("manifest_lifetime %s is below 7s", c.ManifestLifetime)
+	case c.TrustAnchor && (c.ASN != 0 || len(c.Routers)+len(c.ROAs) > 0 || c.ROAFile != ""):
+		return errors.New("trust_anchor excludes asn, [[router]], [[roa]] and roa_file")
+	case c.TrustAnchor != (c.MembersDirectory != ""):
+		return errors.New("trust_anchor and members_directory must be set together")
+	case !c.TrustAnchor && c.ASN == 0:
+		return errors.New("asn is required unless trust_anchor is true")
+	}
+	for _, address := range c.Repository {
+		if err := daemon.ValidateAddress("repository", strings.TrimPrefix(address, "https://")); err != nil {
+			return err
+		}
+	}
+	for index := range c.ROAs {
+		if err := c.ROAs[index].normalizePayload(c.ASN); err != nil {
+			return fmt.Errorf("[[roa]] %d: %w", index+1, err)
+		}
+	}
+	return validateRouters(c.Routers)
+}
+
+func validateRouters(routers []RouterConfig) error {
+	if len(routers) > report.MaxRoutersPerNetwork {
+		return fmt.Errorf("%d routers exceed the limit of %d", len(routers), report.MaxRoutersPerNetwork)
+	}
+	names := map[string]bool{}
+	for _, router := range routers {
+		if err := cmp.Or(identity.ValidateName(router.Name), daemon.ValidateAddress("address", router.Address)); err != nil {
+			return fmt.Errorf("router %q: %w", router.Name, err)
+		}
+		if names[router.Name] {
+			return fmt.Errorf("router %q is listed twice", router.Name)
+		}
+		names[router.Name] = true
+	}
+	return nil
+}
+
+// normalizePayload checks the payload and applies its defaults.
+func (r *ROAConfig) normalizePayload(defaultASN uint32) error {
+	if !r.Prefix.IsValid() || r.Prefix != r.Prefix.Masked() {
+		return fmt.Errorf("prefix %s is missing or has host bits set", r.Prefix)
+	}
+	r.ASN, r.MaxLength = cmp.Or(r.ASN, defaultASN), cmp.Or(r.MaxLength, r.Prefix.Bits())
+	if r.MaxLength < r.Prefix.Bits() || r.MaxLength > r.Prefix.Addr().BitLen() {
+		return fmt.Errorf("max_length %d of %s is not between %d and %d", r.MaxLength, r.Prefix, r.Prefix.Bits(), r.Prefix.Addr().BitLen())
+	}
+	return nil
+}

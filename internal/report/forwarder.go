@@ -1,0 +1,192 @@
+package report
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+)
+
+// ForwarderOptions configures a Forwarder.
+type ForwarderOptions struct {
+	Client *Client
+	Cycle  time.Duration
+	// Push enables the long-poll for probes. Without it, probes arrive every 0.1 cycle.
+	Push bool
+	// OnProbes receives the complete list after each change. Calls do not overlap.
+	OnProbes func([]api.Probe)
+	Logger   *slog.Logger
+}
+
+// Forwarder is a cache's side of reporting: it sends its routers' reports to the repository,
+// on change and every 0.1 cycle, and receives the active probes.
+type Forwarder struct {
+	options ForwarderOptions
+	changed chan struct{}
+
+	reportsMutex sync.Mutex
+	reports      map[routerID]*forwardedReport
+
+	probesMutex sync.Mutex // held during OnProbes
+	version     probeVersion
+	probes      []api.Probe
+}
+
+type forwardedReport struct {
+	report     api.RouterReport
+	receivedAt time.Time
+	sent       bool
+}
+
+// NewForwarder returns a forwarder that does nothing until Run is called.
+func NewForwarder(options ForwarderOptions) *Forwarder {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	return &Forwarder{options: options, changed: make(chan struct{}, 1), reports: map[routerID]*forwardedReport{}}
+}
+
+// Submit queues the report of an authenticated router, replacing its previous one. It does not
+// block. The caller must not modify the report's slices afterwards.
+func (f *Forwarder) Submit(report api.RouterReport) {
+	if err := checkReportSize(report); err != nil {
+		f.options.Logger.Warn("report dropped", "asn", report.ASN, "error", err)
+		return
+	}
+	id := routerID{report.ASN, report.Router}
+	f.reportsMutex.Lock()
+	defer f.reportsMutex.Unlock()
+	if previous := f.reports[id]; previous == nil || !hasSameContent(previous.report, report) {
+		f.signalChange()
+	}
+	f.reports[id] = &forwardedReport{report: report, receivedAt: time.Now()}
+}
+
+func hasSameContent(x, y api.RouterReport) bool {
+	return x.Incarnation == y.Incarnation && x.Position == y.Position && x.Fresh == y.Fresh &&
+		slices.Equal(x.DegradedASNs, y.DegradedASNs) && slices.Equal(x.Answers, y.Answers)
+}
+
+func (f *Forwarder) signalChange() {
+	select {
+	case f.changed <- struct{}{}:
+	default:
+	}
+}
+
+// Run forwards until ctx ends.
+func (f *Forwarder) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	if f.options.Push {
+		group.Go(func() { f.repeatExchange(ctx, f.pollProbes) })
+	}
+	f.repeatExchange(ctx, f.sendReports)
+}
+
+// repeatExchange calls exchange until ctx ends, with exponential backoff after failures.
+func (f *Forwarder) repeatExchange(ctx context.Context, exchange func(context.Context) error) {
+	var backoff time.Duration
+	for ctx.Err() == nil {
+		if err := exchange(ctx); err == nil {
+			backoff = 0
+		} else {
+			if backoff == 0 && ctx.Err() == nil {
+				f.options.Logger.Warn("report exchange with the repository failed", "error", err)
+			}
+			backoff = min(2*backoff+25*time.Millisecond, f.options.Cycle/10, 2*time.Second)
+		}
+		waitForSignal(ctx, nil, max(backoff, f.computeDebounce()))
+	}
+}
+
+// computeDebounce returns the minimum interval between exchanges. It grows with the probe count,
+// as the messages do, so the traffic of each cache stays bounded however many keys roll.
+func (f *Forwarder) computeDebounce() time.Duration {
+	f.probesMutex.Lock()
+	defer f.probesMutex.Unlock()
+	return min(time.Duration(1+len(f.probes))*4*time.Millisecond, f.options.Cycle/10, time.Second)
+}
+
+func (f *Forwarder) pollProbes(ctx context.Context) error {
+	return f.postRequest(ctx, pathProbes, cacheRequest{Wait: min(f.options.Cycle, maxWait)})
+}
+
+// sendReports sends one batch and then waits until the next is due.
+func (f *Forwarder) sendReports(ctx context.Context) error {
+	if batch := f.collectBatch(); len(batch) > 0 || !f.options.Push {
+		if err := f.postRequest(ctx, pathSubmit, cacheRequest{Reports: batch}); err != nil {
+			f.markAllUnsent()
+			return err
+		}
+	}
+	waitForSignal(ctx, f.changed, f.options.Cycle/10-f.computeDebounce())
+	return nil
+}
+
+// collectBatch marks unsent reports as sent and returns them. It forgets routers that are silent.
+func (f *Forwarder) collectBatch() []packedReport {
+	f.reportsMutex.Lock()
+	defer f.reportsMutex.Unlock()
+	select {
+	case <-f.changed:
+	default:
+	}
+	var batch []packedReport
+	byteCount := 0
+	for id, entry := range f.reports {
+		switch {
+		case time.Since(entry.receivedAt) > 2*f.options.Cycle:
+			delete(f.reports, id)
+		case entry.sent:
+		case byteCount > maxMessageBytes/2:
+			f.signalChange()
+		default:
+			entry.sent = true
+			packed := packReport(entry.report)
+			batch = append(batch, packed)
+			byteCount += packed.computeSizeBound()
+		}
+	}
+	return batch
+}
+
+func (f *Forwarder) markAllUnsent() {
+	f.reportsMutex.Lock()
+	defer f.reportsMutex.Unlock()
+	for _, entry := range f.reports {
+		entry.sent = false
+	}
+	f.signalChange()
+}
+
+// postRequest sends a request and applies the probes of its response.
+func (f *Forwarder) postRequest(ctx context.Context, path string, request cacheRequest) error {
+	f.probesMutex.Lock()
+	request.Known = f.version
+	f.probesMutex.Unlock()
+	response, err := postWithFailover[probeResponse](ctx, f.options.Client, path, request, request.Wait)
+	if err != nil || response.Version == request.Known {
+		return err
+	}
+	probes, err := unpackProbes(response.PackedProbes)
+	if err != nil {
+		return err
+	}
+	f.probesMutex.Lock()
+	defer f.probesMutex.Unlock()
+	if response.Version.Generation != f.version.Generation {
+		f.markAllUnsent() // A new leader has no reports.
+	} else if response.Version.Number <= f.version.Number {
+		return nil // A concurrent exchange has delivered a later list.
+	}
+	f.version = response.Version
+	if !slices.Equal(probes, f.probes) {
+		f.probes = probes
+		f.options.OnProbes(slices.Clone(probes))
+	}
+	return nil
+}

@@ -1,0 +1,273 @@
+package report
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/httpapi"
+	"pathseal.example/pathseal/internal/identity"
+)
+
+var errSuspended = httpapi.Errorf(http.StatusServiceUnavailable, "this replica is not the leader")
+
+// Server serves an Aggregator on the repository leader. It is safe for concurrent use.
+type Server struct {
+	cycle time.Duration
+
+	mutex      sync.Mutex
+	aggregator *Aggregator // nil while suspended
+	clock      serviceClock
+	epoch      uint64
+	roster     []api.EnrolledRouter
+	requests   map[uint32]*sequenceFilter
+	waiters    map[*gateWaiter]struct{}
+	// probes is the current list, encoded once for all caches. probesChanged closes when it is replaced.
+	probes        probeResponse
+	probesChanged chan struct{}
+}
+
+// gateWaiter is a CA's long-poll. done closes when one of its gates has no holdout.
+type gateWaiter struct {
+	asn     uint32
+	request *GateRequest
+	cursors []int
+	done    chan struct{}
+}
+
+// serviceClock measures the time during which reports could reach the server. An interval without
+// any request counts as at most one cycle: a leader that was paused or cut off has heard nothing,
+// and must not conclude that every router is silent.
+type serviceClock struct {
+	lastCall time.Time
+	now      time.Time
+}
+
+func (c *serviceClock) advanceTime(maxStep time.Duration) time.Time {
+	now := time.Now()
+	c.now, c.lastCall = c.now.Add(min(now.Sub(c.lastCall), maxStep)), now
+	return c.now
+}
+
+// NewServer returns a suspended server.
+func NewServer(cycle time.Duration) *Server {
+	return &Server{
+		cycle:         cycle,
+		requests:      map[uint32]*sequenceFilter{},
+		waiters:       map[*gateWaiter]struct{}{},
+		probesChanged: make(chan struct{}),
+	}
+}
+
+// Reset discards all reports and probes, keeps the roster, and starts serving the given epoch.
+func (s *Server) Reset(epoch uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.releaseWaiters()
+	s.aggregator, s.epoch = NewAggregator(s.cycle), epoch
+	s.aggregator.SetRoster(s.roster, s.clock.advanceTime(s.cycle))
+	s.probes = probeResponse{Version: probeVersion{Generation: rand.Uint64()}}
+}
+
+// Suspend makes every request fail with status 503 until the next Reset.
+func (s *Server) Suspend() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.releaseWaiters()
+	s.aggregator = nil
+}
+
+func (s *Server) releaseWaiters() {
+	for waiter := range s.waiters {
+		close(waiter.done)
+	}
+	clear(s.waiters)
+	s.notifyProbeWaiters()
+}
+
+func (s *Server) notifyProbeWaiters() {
+	close(s.probesChanged)
+	s.probesChanged = make(chan struct{})
+}
+
+// SetRoster replaces the enrolled routers of all members. Call it before Reset on a new leader:
+// a gate that is evaluated against an empty roster is open.
+func (s *Server) SetRoster(roster []api.EnrolledRouter) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.roster = roster
+	if s.aggregator != nil {
+		now := s.clock.advanceTime(s.cycle)
+		s.aggregator.SetRoster(roster, now)
+		s.notifyGateWaiters(now)
+	}
+}
+
+// Serve answers a request for one of Paths from an authenticated caller.
+func (s *Server) Serve(writer http.ResponseWriter, request *http.Request, caller identity.Identity) {
+	response, err := s.dispatchRequest(request, caller)
+	if err != nil {
+		httpapi.WriteError(writer, err)
+		return
+	}
+	httpapi.WriteJSON(writer, http.StatusOK, response)
+}
+
+func (s *Server) dispatchRequest(request *http.Request, caller identity.Identity) (any, error) {
+	switch path := request.URL.Path; {
+	case path == pathGates && caller.Role == identity.RoleCA:
+		var input GateRequest
+		if err := httpapi.ReadJSON(request, maxMessageBytes, &input); err != nil {
+			return nil, err
+		}
+		return s.queryGates(request.Context(), caller.ASN, &input)
+	case (path == pathSubmit || path == pathProbes) && caller.Role == identity.RoleCache:
+		var input cacheRequest
+		if err := httpapi.ReadJSON(request, maxMessageBytes, &input); err != nil {
+			return nil, err
+		}
+		if err := s.addReports(caller, input.Reports); err != nil {
+			return nil, err
+		}
+		return s.pollProbes(request.Context(), input.Known, input.Wait)
+	default:
+		return nil, httpapi.Errorf(http.StatusForbidden, "role %q may not call %s", caller.Role, path)
+	}
+}
+
+func (s *Server) addReports(caller identity.Identity, batch []packedReport) error {
+	if len(batch) == 0 {
+		return nil
+	}
+	reports := make([]api.RouterReport, len(batch))
+	for index, packed := range batch {
+		if packed.ASN != caller.ASN && !caller.IsFederation() {
+			return httpapi.Errorf(http.StatusForbidden, "%s may not report for AS%d", caller, packed.ASN)
+		}
+		var err error
+		if reports[index], err = unpackReport(packed); err != nil {
+			return httpapi.Errorf(http.StatusBadRequest, "%v", err)
+		}
+	}
+	return s.useAggregator(func(now time.Time) {
+		for _, report := range reports {
+			s.aggregator.AddReport(report, now)
+		}
+		s.notifyGateWaiters(now)
+	})
+}
+
+// useAggregator calls use under the mutex, unless the server is suspended.
+func (s *Server) useAggregator(use func(now time.Time)) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.aggregator == nil {
+		return errSuspended
+	}
+	use(s.clock.advanceTime(s.cycle))
+	return nil
+}
+
+func (s *Server) notifyGateWaiters(now time.Time) {
+	for waiter := range s.waiters {
+		if s.hasOpenGate(waiter, now) {
+			close(waiter.done)
+			delete(s.waiters, waiter)
+		}
+	}
+}
+
+func (s *Server) hasOpenGate(waiter *gateWaiter, now time.Time) bool {
+	for index, gate := range waiter.request.Gates {
+		if !s.aggregator.hasHoldout(waiter.asn, gate, waiter.request.SilenceTimeout, now, &waiter.cursors[index]) {
+			return true
+		}
+	}
+	return false
+}
+
+// refreshProbes expires probes and encodes the list if it has changed.
+func (s *Server) refreshProbes(now time.Time) {
+	s.aggregator.ExpireProbes(now)
+	if number := s.aggregator.probeVersion; number != s.probes.Version.Number {
+		s.probes.Version.Number, s.probes.PackedProbes = number, packProbes(s.aggregator.ListProbes())
+		s.notifyProbeWaiters()
+	}
+}
+
+func (s *Server) pollProbes(ctx context.Context, known probeVersion, wait time.Duration) (probeResponse, error) {
+	var response probeResponse
+	var changed chan struct{}
+	err := s.useAggregator(func(now time.Time) {
+		s.refreshProbes(now)
+		response, changed = s.probes, s.probesChanged
+	})
+	if err != nil || response.Version != known {
+		return response, err
+	}
+	if wait <= 0 {
+		return probeResponse{Version: known}, nil
+	}
+	waitForSignal(ctx, changed, min(wait, maxWait))
+	return s.pollProbes(ctx, known, 0)
+}
+
+func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateRequest) (GateResponse, error) {
+	if err := request.validateGates(asn); err != nil {
+		return GateResponse{}, httpapi.Errorf(http.StatusForbidden, "%v", err)
+	}
+	wait := min(request.Wait, maxWait)
+	waiter := &gateWaiter{asn, request, make([]int, len(request.Gates)), make(chan struct{})}
+	err := s.useAggregator(func(now time.Time) {
+		s.registerProbes(asn, request, now.Add(wait+s.cycle))
+		s.refreshProbes(now)
+		if request.Epoch != s.epoch || s.hasOpenGate(waiter, now) {
+			close(waiter.done)
+		} else {
+			s.waiters[waiter] = struct{}{}
+		}
+	})
+	if err != nil {
+		return GateResponse{}, err
+	}
+	waitForSignal(ctx, waiter.done, wait)
+	var response GateResponse
+	err = s.useAggregator(func(now time.Time) {
+		delete(s.waiters, waiter)
+		response.Epoch = s.epoch
+		for _, gate := range request.Gates {
+			response.Evidence = append(response.Evidence, s.aggregator.EvaluateGate(asn, gate, request.SilenceTimeout, now))
+		}
+	})
+	return response, err
+}
+
+func (s *Server) registerProbes(asn uint32, request *GateRequest, expiresAt time.Time) {
+	if s.requests[asn] == nil {
+		s.requests[asn] = &sequenceFilter{}
+	}
+	if !s.requests[asn].acceptMessage(request.Incarnation, request.Sequence) {
+		return // A cancelled request arrived after its successor.
+	}
+	var probes []api.Probe
+	for _, gate := range request.Gates {
+		if gate.Probe.Wave != 0 {
+			probes = append(probes, gate.Probe)
+		}
+	}
+	s.aggregator.SetProbes(asn, probes, expiresAt)
+}
+
+// waitForSignal returns when signal (which may be nil) is ready, timeout has passed or ctx ends.
+func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case <-signal:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+}
