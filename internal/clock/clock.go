@@ -1,0 +1,18 @@
+// Package clock owns the monotonic clock on which view ages are measured.
+package clock
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Now returns the time since boot on CLOCK_BOOTTIME. Unlike the monotonic reading of time.Now, it
+// advances while the machine is suspended. Each call is a system call.
+func Now() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
+		panic("clock_gettime(CLOCK_BOOTTIME): " + err.Error())
+	}
+	return time.Duration(now.Nano())
+}
