@@ -12,11 +12,26 @@ const (
 
 // RolloverRequest starts a rollover. A scheduled request queues behind a rollover in progress.
 type RolloverRequest struct {
+	// ID is optional. Repeating a request with the same ID returns the rollover that it started.
+	ID         string `json:"id,omitempty"`
 	Router     string `json:"router"`
 	Emergency  bool   `json:"emergency,omitempty"`
 	AllKeys    bool   `json:"all_keys,omitempty"`
 	Quarantine bool   `json:"quarantine,omitempty"`
 }
+
+// Values of Rollover.Phase.
+const (
+	PhaseQueued    = "queued"
+	PhasePublish   = "publish"
+	PhaseStage     = "stage"
+	PhaseSwitch    = "switch"
+	PhaseDrain     = "drain"
+	PhaseRevoke    = "revoke"
+	PhasePurge     = "purge"
+	PhaseDone      = "done"
+	PhasePreempted = "preempted"
+)
 
 // Rollover is the progress or the result of one rollover.
 type Rollover struct {
@@ -35,11 +50,16 @@ type Rollover struct {
 	RevocationAcknowledgedAt  time.Time `json:"revocation_acknowledged_at,omitzero"`
 	Holdouts                  []Holdout `json:"holdouts,omitempty"`
 	HoldoutCount              int       `json:"holdout_count,omitempty"`
-	StageSeconds              float64   `json:"stage_seconds"`
-	ResignSeconds             float64   `json:"resign_seconds"`
-	PurgeSeconds              float64   `json:"purge_seconds"`
-	TotalSeconds              float64   `json:"total_seconds"`
+	// Overridden means that a gate was opened in spite of holdouts.
+	Overridden    bool    `json:"overridden,omitempty"`
+	StageSeconds  float64 `json:"stage_seconds"`
+	ResignSeconds float64 `json:"resign_seconds"`
+	PurgeSeconds  float64 `json:"purge_seconds"`
+	TotalSeconds  float64 `json:"total_seconds"`
 }
+
+// IsFinished reports whether the rollover has reached a terminal phase.
+func (r *Rollover) IsFinished() bool { return r.Phase == PhaseDone || r.Phase == PhasePreempted }
 
 // RolloverStatus is the key state of one router.
 type RolloverStatus struct {
@@ -51,9 +71,22 @@ type RolloverStatus struct {
 	Overdue       bool      `json:"overdue"`
 	StandbySKI    SKI       `json:"standby_ski,omitzero"`
 	StandbyStaged bool      `json:"standby_staged"`
-	Current       *Rollover `json:"current,omitempty"`
-	Last          *Rollover `json:"last,omitempty"`
+	// Quarantined means that the router gets no key until an operator starts a rollover.
+	Quarantined bool `json:"quarantined,omitempty"`
+	// RouterError is why the CA's last call to the router failed.
+	RouterError string    `json:"router_error,omitempty"`
+	Current     *Rollover `json:"current,omitempty"`
+	Last        *Rollover `json:"last,omitempty"`
 }
+
+// Values of Key.State.
+const (
+	KeyStandby  = "standby"
+	KeyActive   = "active"
+	KeyDraining = "draining"
+	KeyExposed  = "exposed"
+	KeyRevoked  = "revoked"
+)
 
 // Key is a router key that a CA has certified.
 type Key struct {
