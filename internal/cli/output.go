@@ -77,3 +77,12 @@ func escapeControls(text, allowed string) string {
 	}
 	return escaped.String()
 }
+
+// printWrittenFiles reports the files that a command wrote.
+func printWrittenFiles(command *cobra.Command, paths ...string) error {
+	return printResult(command, map[string][]string{"files": paths}, func(output *textOutput) {
+		for _, path := range paths {
+			output.addLine("Wrote %s", path)
+		}
+	})
+}

@@ -31,6 +31,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.PersistentFlags().Bool("json", false, "print the result as JSON")
+	root.AddCommand(newRolloverCommand(), newKeyCommand(), newRouteCommand(), newPeerCommand(), newViewCommand(), newHealthCommand())
 	return root
 }
 

@@ -3,8 +3,10 @@
 package durable
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,13 +16,21 @@ import (
 // content and the directory entry are on stable storage. After an error or a
 // crash, path holds either its previous content or data, never a mixture.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
-	return installFile(path, data, mode, os.Rename)
+	return WriteStream(path, bytes.NewReader(data), mode)
+}
+
+// WriteStream is WriteFile for content that is read from source.
+func WriteStream(path string, source io.Reader, mode fs.FileMode) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("write %s: not a regular file", path)
+	}
+	return installFile(path, source, mode, os.Rename)
 }
 
 // CreateFile is WriteFile for a path that must not exist yet. If it exists, the
 // error matches fs.ErrExist and the file is unchanged.
 func CreateFile(path string, data []byte, mode fs.FileMode) error {
-	return installFile(path, data, mode, func(temporaryPath, path string) error {
+	return installFile(path, bytes.NewReader(data), mode, func(temporaryPath, path string) error {
 		if err := os.Link(temporaryPath, path); err != nil {
 			return errors.Unwrap(err)
 		}
@@ -28,13 +38,13 @@ func CreateFile(path string, data []byte, mode fs.FileMode) error {
 	})
 }
 
-func installFile(path string, data []byte, mode fs.FileMode, install func(temporaryPath, path string) error) error {
+func installFile(path string, source io.Reader, mode fs.FileMode, install func(temporaryPath, path string) error) error {
 	directory := filepath.Dir(path)
 	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+".tmp*")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, errors.Unwrap(err))
 	}
-	_, err = file.Write(data)
+	_, err = io.Copy(file, source)
 	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
 		err = install(file.Name(), path)
 	}

@@ -1,0 +1,39 @@
+GOLANGCI_LINT_VERSION := v2.16.0
+GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
+FUZZ_TIME ?= 10s
+
+export CGO_ENABLED := 0
+
+.PHONY: build test race lint check-generated cross fuzz dist clean
+
+build: ## Build bin/pathseal
+	go build -trimpath -o bin/pathseal ./cmd/pathseal
+
+test: ## Run the tests
+	go test -timeout 60m ./...
+
+race: ## Run the short tests under the race detector (needs a C compiler)
+	CGO_ENABLED=1 go test -race -short -timeout 60m ./...
+
+lint: $(GOLANGCI_LINT) ## Run go vet and golangci-lint
+	go vet ./...
+	$(GOLANGCI_LINT) run ./...
+
+$(GOLANGCI_LINT):
+	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+check-generated: ## Fail if generated code differs from its generator's output
+	scripts/check-generated.sh
+
+cross: ## Build and vet for linux/arm64
+	GOOS=linux GOARCH=arm64 go build -o /dev/null ./cmd/pathseal
+	GOOS=linux GOARCH=arm64 go vet ./...
+
+fuzz: ## Fuzz every target for FUZZ_TIME
+	scripts/fuzz.sh $(FUZZ_TIME)
+
+dist: ## Build release archives and Debian packages into dist/
+	packaging/build.sh dist
+
+clean: ## Remove build output
+	rm -rf bin dist .tools
