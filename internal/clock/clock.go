@@ -2,6 +2,7 @@
 package clock
 
 import (
+	"context"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,4 +16,15 @@ func Now() time.Duration {
 		panic("clock_gettime(CLOCK_BOOTTIME): " + err.Error())
 	}
 	return time.Duration(now.Nano())
+}
+
+// Sleep waits for duration or until ctx ends, and reports whether ctx is still active.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	if duration > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(duration):
+		}
+	}
+	return ctx.Err() == nil
 }

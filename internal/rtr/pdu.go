@@ -1,0 +1,225 @@
+// Package rtr owns the RPKI-to-Router protocol, versions 0 (RFC 6810) and 1 (RFC 8210): the codec,
+// the server and the client. Extension PDUs appear only on TLS sessions that negotiated
+// ExtensionProtocol; docs/cache.md specifies them.
+package rtr
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+)
+
+// ExtensionProtocol is the ALPN name of RTR version 1 with the Pathseal extensions.
+const ExtensionProtocol = "pathseal-rtr/1"
+
+// Size limits of the decoders.
+const (
+	MaxKeyCount   = 1 << 19 // router keys in a data set
+	MaxROACount   = 1 << 22 // ROA payloads in a data set
+	MaxListLength = 4096    // probes, answers in a report, degraded ASNs
+
+	maxErrorLength       = 64 << 10
+	maxRouterKeyLength   = 4 << 10
+	maxAttestationLength = 32 << 10
+	maxListPDULength     = 384 << 10
+)
+
+const (
+	headerLength  = 8
+	latestVersion = 1
+)
+
+type pduType uint8
+
+const (
+	typeSerialNotify  pduType = 0
+	typeSerialQuery   pduType = 1
+	typeResetQuery    pduType = 2
+	typeCacheResponse pduType = 3
+	typeIPv4Prefix    pduType = 4
+	typeIPv6Prefix    pduType = 6
+	typeEndOfData     pduType = 7
+	typeCacheReset    pduType = 8
+	typeRouterKey     pduType = 9
+	typeErrorReport   pduType = 10
+
+	typeAttestation    pduType = 192
+	typeViewStatus     pduType = 193
+	typeKeyExpiry      pduType = 194
+	typeProbes         pduType = 195
+	typeReport         pduType = 196
+	typeRefreshRequest pduType = 197
+)
+
+// ErrorCode is the code of an Error Report PDU.
+type ErrorCode uint16
+
+// The error codes of RFC 8210, section 12.
+const (
+	CodeCorruptData ErrorCode = iota
+	CodeInternalError
+	CodeNoDataAvailable
+	CodeInvalidRequest
+	CodeUnsupportedVersion
+	CodeUnsupportedPDUType
+	CodeUnknownWithdrawal
+	CodeDuplicateAnnouncement
+	CodeUnexpectedVersion
+)
+
+// Error is a protocol error, either detected locally or received in an Error Report.
+type Error struct {
+	Code     ErrorCode
+	Text     string
+	Received bool
+}
+
+// Error implements error. Received text is quoted and truncated.
+func (e *Error) Error() string {
+	if e.Received {
+		return fmt.Sprintf("peer reported RTR error %d: %.200q", e.Code, e.Text)
+	}
+	return fmt.Sprintf("RTR error %d: %s", e.Code, e.Text)
+}
+
+func newError(code ErrorCode, format string, arguments ...any) *Error {
+	return &Error{Code: code, Text: fmt.Sprintf(format, arguments...)}
+}
+
+func hasCode(err error, code ErrorCode) bool {
+	protocolError, ok := errors.AsType[*Error](err)
+	return ok && protocolError.Code == code
+}
+
+// pdu is one encoded PDU whose length is within the limits of its type.
+type pdu []byte
+
+func (p pdu) getVersion() uint8 { return p[0] }
+func (p pdu) getType() pduType  { return pduType(p[1]) }
+
+// getField returns the session ID, the error code or the flags, depending on the type.
+func (p pdu) getField() uint16            { return binary.BigEndian.Uint16(p[2:]) }
+func (p pdu) getUint32(offset int) uint32 { return binary.BigEndian.Uint32(p[offset:]) }
+func (p pdu) getSerial() uint32           { return p.getUint32(headerLength) }
+
+func (p pdu) newMalformedError() error {
+	return newError(CodeCorruptData, "PDU of type %d and length %d is malformed", p.getType(), len(p))
+}
+
+// getLengthLimits returns zeros for a type that the session does not support.
+func getLengthLimits(version uint8, kind pduType, extended bool) (minimum, maximum uint32) {
+	if kind >= typeAttestation && !extended || kind == typeRouterKey && version == 0 {
+		return 0, 0
+	}
+	switch kind {
+	case typeResetQuery, typeCacheResponse, typeCacheReset, typeRefreshRequest:
+		return 8, 8
+	case typeSerialNotify, typeSerialQuery:
+		return 12, 12
+	case typeIPv4Prefix:
+		return 20, 20
+	case typeIPv6Prefix:
+		return 32, 32
+	case typeEndOfData:
+		return 12 + 12*uint32(version), 12 + 12*uint32(version)
+	case typeRouterKey:
+		return 32, maxRouterKeyLength
+	case typeErrorReport:
+		return 16, maxErrorLength
+	case typeKeyExpiry:
+		return 16, 16
+	case typeAttestation:
+		return 8, maxAttestationLength
+	case typeViewStatus, typeProbes, typeReport:
+		return 8, maxListPDULength
+	}
+	return 0, 0
+}
+
+// pduReader splits a stream into PDUs.
+type pduReader struct {
+	input    *bufio.Reader
+	extended bool
+	// lastPDU is the most recent PDU, or only its header if it was refused.
+	lastPDU pdu
+}
+
+// readPDU returns the next PDU, which is valid until the next read. It refuses an unsupported
+// version, type or length before it reads the body.
+func (r *pduReader) readPDU() (pdu, error) {
+	var err error
+	if r.lastPDU, err = r.input.Peek(headerLength); err != nil {
+		return nil, err
+	}
+	version, kind, length := r.lastPDU.getVersion(), r.lastPDU.getType(), r.lastPDU.getUint32(4)
+	minimum, maximum := getLengthLimits(version, kind, r.extended)
+	switch {
+	case (version > latestVersion || r.extended && version == 0) && kind != typeErrorReport && kind != typeSerialNotify:
+		return nil, newError(CodeUnsupportedVersion, "protocol version %d is not supported", version)
+	case maximum == 0:
+		return nil, newError(CodeUnsupportedPDUType, "PDU type %d is not supported", kind)
+	case length < minimum || length > maximum:
+		return nil, newError(CodeCorruptData, "PDU of type %d has length %d, expected %d to %d", kind, length, minimum, maximum)
+	case int(length) > r.input.Size():
+		r.lastPDU = make(pdu, length)
+		_, err = io.ReadFull(r.input, r.lastPDU)
+	default:
+		if r.lastPDU, err = r.input.Peek(int(length)); err == nil {
+			_, err = r.input.Discard(int(length))
+		}
+	}
+	return r.lastPDU, err
+}
+
+// encoder appends PDUs of one protocol version to a buffer.
+type encoder struct {
+	version uint8
+	buffer  []byte
+}
+
+// beginPDU appends a header and returns its offset for endPDU, which sets the length.
+func (e *encoder) beginPDU(kind pduType, field uint16) int {
+	e.buffer = append(e.buffer, e.version, byte(kind), byte(field>>8), byte(field), 0, 0, 0, 0)
+	return len(e.buffer) - headerLength
+}
+
+func (e *encoder) endPDU(offset int) {
+	binary.BigEndian.PutUint32(e.buffer[offset+4:], uint32(len(e.buffer)-offset))
+}
+
+func (e *encoder) addBytes(data ...byte)  { e.buffer = append(e.buffer, data...) }
+func (e *encoder) addUint32(value uint32) { e.buffer = binary.BigEndian.AppendUint32(e.buffer, value) }
+func (e *encoder) addUint64(value uint64) { e.buffer = binary.BigEndian.AppendUint64(e.buffer, value) }
+
+func (e *encoder) addLengthPrefixed(data []byte) {
+	e.addUint32(uint32(len(data)))
+	e.addBytes(data...)
+}
+
+// addPDU appends a PDU whose body consists of 32-bit words.
+func (e *encoder) addPDU(kind pduType, field uint16, words ...uint32) {
+	defer e.endPDU(e.beginPDU(kind, field))
+	for _, word := range words {
+		e.addUint32(word)
+	}
+}
+
+func (e *encoder) addErrorReport(report *Error, cause pdu) {
+	defer e.endPDU(e.beginPDU(typeErrorReport, uint16(report.Code)))
+	e.addLengthPrefixed(cause[:min(len(cause), 256)])
+	e.addLengthPrefixed([]byte(strings.ToValidUTF8(report.Text, "?")))
+}
+
+// parseErrorReport returns the received error.
+func parseErrorReport(message pdu) error {
+	body := newDecoder(message)
+	body.readLengthPrefixed()
+	text := body.readLengthPrefixed()
+	if err := body.checkEnd(); err != nil {
+		return err
+	}
+	return &Error{Code: ErrorCode(message.getField()), Text: string(text), Received: true}
+}

@@ -1,0 +1,108 @@
+// Package sortedset owns the delta arithmetic of sets that are stored as immutable sorted slices.
+package sortedset
+
+import (
+	"errors"
+	"iter"
+	"slices"
+)
+
+// Errors of Apply.
+var (
+	ErrDuplicateAnnouncement = errors.New("announcement of an item that is already in the set")
+	ErrUnknownWithdrawal     = errors.New("withdrawal of an item that is not in the set")
+)
+
+// Change announces or withdraws one item.
+type Change[T any] struct {
+	Item     T
+	Withdraw bool
+}
+
+// Diff yields, in order, the changes that turn the set before into the set after.
+func Diff[T any](before, after []T, compare func(T, T) int) iter.Seq[Change[T]] {
+	return func(yield func(Change[T]) bool) {
+		for before, after := before, after; len(before) > 0 || len(after) > 0; {
+			order := len(after) - len(before)
+			if len(before) > 0 && len(after) > 0 {
+				order = compare(before[0], after[0])
+			}
+			if order < 0 && !yield(Change[T]{before[0], true}) || order > 0 && !yield(Change[T]{after[0], false}) {
+				return
+			}
+			if order <= 0 {
+				before = before[1:]
+			}
+			if order >= 0 {
+				after = after[1:]
+			}
+		}
+	}
+}
+
+// Minimize sorts changes in place and removes each pair of an announcement and a withdrawal of one item.
+func Minimize[T any](changes []Change[T], compare func(T, T) int) []Change[T] {
+	slices.SortFunc(changes, func(x, y Change[T]) int { return compare(x.Item, y.Item) })
+	result := changes[:0]
+	for _, change := range changes {
+		if last := len(result) - 1; last >= 0 && result[last].Withdraw != change.Withdraw && compare(result[last].Item, change.Item) == 0 {
+			result = result[:last]
+		} else {
+			result = append(result, change)
+		}
+	}
+	return result
+}
+
+// Apply returns the set that results from the net effect of changes, which it overwrites.
+// It never modifies set, and returns set itself if there is no net effect.
+func Apply[T any](set []T, changes []Change[T], compare func(T, T) int) ([]T, error) {
+	if changes = Minimize(changes, compare); len(changes) == 0 {
+		return set, nil
+	}
+	size := len(set) + len(changes)
+	for _, change := range changes {
+		if change.Withdraw {
+			size -= 2
+		}
+	}
+	result := make([]T, 0, max(size, 0))
+	for _, change := range changes {
+		index, found := slices.BinarySearchFunc(set, change.Item, compare)
+		result, set = append(result, set[:index]...), set[index:]
+		switch {
+		case change.Withdraw && !found:
+			return nil, ErrUnknownWithdrawal
+		case change.Withdraw:
+			set = set[1:]
+		case found || len(result) > 0 && compare(result[len(result)-1], change.Item) == 0:
+			return nil, ErrDuplicateAnnouncement
+		default:
+			result = append(result, change.Item)
+		}
+	}
+	return append(result, set...), nil
+}
+
+// New returns a sorted copy of items without duplicates.
+func New[T any](items []T, compare func(T, T) int) []T {
+	set := slices.Clone(items)
+	slices.SortFunc(set, compare)
+	return slices.CompactFunc(set, func(x, y T) bool { return compare(x, y) == 0 })
+}
+
+// Union returns a new set of the items that are in x or in y.
+func Union[T any](x, y []T, compare func(T, T) int) []T {
+	result := make([]T, 0, max(len(x), len(y)))
+	for len(x) > 0 && len(y) > 0 {
+		switch order := compare(x[0], y[0]); {
+		case order < 0:
+			result, x = append(result, x[0]), x[1:]
+		case order > 0:
+			result, y = append(result, y[0]), y[1:]
+		default:
+			result, x, y = append(result, x[0]), x[1:], y[1:]
+		}
+	}
+	return append(append(result, x...), y...)
+}
