@@ -1,0 +1,150 @@
+package bgp
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+)
+
+const (
+	flagOptional       = 0x80
+	flagTransitive     = 0x40
+	flagPartial        = 0x20
+	flagExtendedLength = 0x10
+
+	flagsOptionalTransitive = flagOptional | flagTransitive
+)
+
+const (
+	attributeOrigin                  = 1
+	attributeASPath                  = 2
+	attributeNextHop                 = 3
+	attributeMED                     = 4
+	attributeLocalPref               = 5
+	attributeAtomicAggregate         = 6
+	attributeAggregator              = 7
+	attributeCommunities             = 8
+	attributeMPReach                 = 14
+	attributeMPUnreach               = 15
+	attributeExtendedCommunities     = 16
+	attributeAS4Path                 = 17
+	attributeAS4Aggregator           = 18
+	attributeIPv6ExtendedCommunities = 25
+	attributeLargeCommunities        = 32
+	attributeBGPsecPath              = 33
+)
+
+// Values of Attributes.Origin.
+const (
+	OriginIGP = iota
+	OriginEGP
+	OriginIncomplete
+)
+
+// Well-known communities of RFC 1997.
+const (
+	CommunityNoExport          uint32 = 0xffffff01
+	CommunityNoAdvertise       uint32 = 0xffffff02
+	CommunityNoExportSubconfed uint32 = 0xffffff03
+)
+
+// Attributes holds the path attributes of a route, independent of the
+// session's encoding.
+type Attributes struct {
+	Origin               uint8
+	HasMED, HasLocalPref bool
+	MED, LocalPref       uint32
+	// ASPath holds wire segments with 4-byte ASNs. AS4_PATH is merged in.
+	ASPath []byte
+	// Transitive holds the wire-encoded attributes to pass on: communities of
+	// all kinds, ATOMIC_AGGREGATE, AGGREGATOR with a 4-byte ASN, and unknown
+	// optional transitive attributes with the Partial flag set.
+	Transitive []byte
+	// BGPsecPath is the BGPsec_PATH value, or nil for an unsigned route.
+	BGPsecPath []byte
+}
+
+// splitAttribute returns the value of the first attribute of data, and the
+// later attributes. It returns false if data is empty or truncated. The flags
+// and type code are data[0] and data[1].
+func splitAttribute(data []byte) (value, rest []byte, ok bool) {
+	if len(data) < 3 {
+		return nil, nil, false
+	}
+	start, end := 3, 3+int(data[2])
+	if data[0]&flagExtendedLength != 0 {
+		if len(data) < 4 {
+			return nil, nil, false
+		}
+		start, end = 4, 4+int(data[2])<<8+int(data[3])
+	}
+	if end > len(data) {
+		return nil, nil, false
+	}
+	return data[start:end], data[end:], true
+}
+
+func appendAttribute(dst []byte, flags, code byte, value []byte) []byte {
+	flags &= flagsOptionalTransitive | flagPartial
+	if len(value) > math.MaxUint8 {
+		dst = append(dst, flags|flagExtendedLength, code, byte(len(value)>>8), byte(len(value)))
+	} else {
+		dst = append(dst, flags, code, byte(len(value)))
+	}
+	return append(dst, value...)
+}
+
+// findAttribute returns the value of the first attribute of type code, or nil.
+func findAttribute(data []byte, code byte) []byte {
+	for {
+		value, rest, ok := splitAttribute(data)
+		if !ok || data[1] == code {
+			return value
+		}
+		data = rest
+	}
+}
+
+// HasCommunity reports whether transitive carries the RFC 1997 community.
+func HasCommunity(transitive []byte, community uint32) bool {
+	for value := findAttribute(transitive, attributeCommunities); len(value) >= 4; value = value[4:] {
+		if binary.BigEndian.Uint32(value) == community {
+			return true
+		}
+	}
+	return false
+}
+
+// Communities formats the communities in transitive: standard ones as "A:B",
+// large ones as "A:B:C" and extended ones in hexadecimal.
+func Communities(transitive []byte) []string {
+	var communities []string
+	order := binary.BigEndian
+	for value := findAttribute(transitive, attributeCommunities); len(value) >= 4; value = value[4:] {
+		communities = append(communities, fmt.Sprintf("%d:%d", order.Uint16(value), order.Uint16(value[2:])))
+	}
+	for value := findAttribute(transitive, attributeLargeCommunities); len(value) >= 12; value = value[12:] {
+		communities = append(communities, fmt.Sprintf("%d:%d:%d", order.Uint32(value), order.Uint32(value[4:]), order.Uint32(value[8:])))
+	}
+	for _, code := range [...]byte{attributeExtendedCommunities, attributeIPv6ExtendedCommunities} {
+		size := getCommunitySize(code)
+		for value := findAttribute(transitive, code); len(value) >= size; value = value[size:] {
+			communities = append(communities, fmt.Sprintf("%#x", value[:size]))
+		}
+	}
+	return communities
+}
+
+// getCommunitySize returns the element size of the community attribute code.
+func getCommunitySize(code byte) int {
+	switch code {
+	case attributeExtendedCommunities:
+		return 8
+	case attributeLargeCommunities:
+		return 12
+	case attributeIPv6ExtendedCommunities:
+		return 20
+	default:
+		return 4
+	}
+}
