@@ -132,7 +132,7 @@ func (c *Certificate) checkCAProfile() error {
 
 // checkRouterProfile applies RFC 8209 section 3.1.
 func (c *Certificate) checkRouterProfile() error {
-	if key, ok := c.PublicKey.(*ecdsa.PublicKey); !ok || key.Curve != elliptic.P256() {
+	if key, ok := c.PublicKey.(*ecdsa.PublicKey); !ok || key.Curve != elliptic.P256() || len(c.RawSubjectPublicKeyInfo) != RouterSPKILength {
 		return errors.New("router certificate key is not ECDSA P-256")
 	}
 	for _, extension := range c.Extensions {

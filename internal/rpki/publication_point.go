@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"math/big"
+	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -25,47 +28,55 @@ type PublicationPoint struct {
 // CRL among them. The verdict depends on files alone, not on the time or on the
 // CA's certificate, so all replicas reach the same one.
 func CheckPublicationPoint(files map[string][]byte) (*PublicationPoint, error) {
-	var point PublicationPoint
-	manifestCount := 0
-	for name, content := range files {
-		if err := checkSize(name, content, MaxObjectSize); err != nil {
+	names := slices.Sorted(maps.Keys(files))
+	stored := make(map[string]storedObject, len(files))
+	var manifestNames []string
+	for _, name := range names {
+		if err := checkSize(strconv.Quote(name), files[name], MaxObjectSize); err != nil {
 			return nil, err
 		}
+		stored[name] = storedObject{files[name], sha256.Sum256(files[name])}
 		if strings.HasSuffix(name, ManifestExtension) {
-			point.ManifestName = name
-			manifestCount++
+			manifestNames = append(manifestNames, name)
 		}
 	}
-	if manifestCount != 1 {
-		return nil, fmt.Errorf("publication point has %d manifests; expected 1", manifestCount)
+	if len(manifestNames) != 1 {
+		return nil, fmt.Errorf("publication point has %d manifests; expected 1", len(manifestNames))
 	}
-	manifest, err := ParseManifest(files[point.ManifestName])
+	manifestName := manifestNames[0]
+	manifest, err := ParseManifest(files[manifestName])
 	if err != nil {
-		return nil, fmt.Errorf("manifest %q: %w", point.ManifestName, err)
+		return nil, fmt.Errorf("manifest %q: %w", manifestName, err)
 	}
-	for name := range files {
-		if _, isListed := manifest.Hashes[name]; !isListed && name != point.ManifestName {
+	for _, name := range names {
+		if _, isListed := manifest.Hashes[name]; !isListed && name != manifestName {
 			return nil, fmt.Errorf("file %q is not listed in the manifest", name)
 		}
 	}
-	if err := manifest.checkFiles(func(name string) ([sha256.Size]byte, bool) {
-		content, exists := files[name]
-		return sha256.Sum256(content), exists
-	}); err != nil {
-		return nil, err
+	return newPublicationPoint(manifestName, manifest, stored)
+}
+
+// newPublicationPoint checks the files that manifest lists and ignores any others.
+func newPublicationPoint(manifestName string, manifest *Manifest, files map[string]storedObject) (*PublicationPoint, error) {
+	for _, name := range slices.Sorted(maps.Keys(manifest.Hashes)) {
+		if file, exists := files[name]; !exists {
+			return nil, fmt.Errorf("file %q is listed in manifest number %s but missing", name, manifest.Number)
+		} else if file.hash != manifest.Hashes[name] {
+			return nil, fmt.Errorf("file %q does not match its hash in manifest number %s", name, manifest.Number)
+		}
 	}
-	crl, err := ParseCRL(files[manifest.CRLName])
+	crl, err := ParseCRL(files[manifest.CRLName].content)
 	if err != nil {
 		return nil, fmt.Errorf("CRL %q: %w", manifest.CRLName, err)
 	}
 	if !bytes.Equal(crl.list.AuthorityKeyId, manifest.Certificate.AuthorityKeyId) || crl.IsRevoked(manifest.Certificate.SerialNumber) {
-		return nil, fmt.Errorf("CRL %q revokes manifest %q or has a different issuer", manifest.CRLName, point.ManifestName)
+		return nil, fmt.Errorf("CRL %q revokes manifest %q or has a different issuer", manifest.CRLName, manifestName)
 	}
-	point.Manifest, point.ManifestNumber, point.CRL, point.CRLNumber = manifest, manifest.Number, crl, crl.Number
+	point := &PublicationPoint{ManifestNumber: manifest.Number, CRLNumber: crl.Number, ManifestName: manifestName, Manifest: manifest, CRL: crl}
 	for _, revocation := range crl.Revocations {
 		point.RevokedSerials = append(point.RevokedSerials, revocation.SerialNumber)
 	}
-	return &point, nil
+	return point, nil
 }
 
 // CheckIssuer checks that issuer signed the manifest's certificate and the CRL.
@@ -74,22 +85,4 @@ func (p *PublicationPoint) CheckIssuer(issuer *Certificate) error {
 		return fmt.Errorf("manifest %q: %w", p.ManifestName, err)
 	}
 	return p.CRL.CheckIssuer(issuer)
-}
-
-// checkFiles checks that every listed file exists with its listed hash. Of
-// several faulty files it names the first in lexical order.
-func (m *Manifest) checkFiles(getHash func(name string) (hash [sha256.Size]byte, exists bool)) error {
-	faultyName, faultyExists := "", false
-	for name, expected := range m.Hashes {
-		if actual, exists := getHash(name); (!exists || actual != expected) && (faultyName == "" || name < faultyName) {
-			faultyName, faultyExists = name, exists
-		}
-	}
-	switch {
-	case faultyName == "":
-		return nil
-	case faultyExists:
-		return fmt.Errorf("file %q does not match its hash in manifest number %s", faultyName, m.Number)
-	}
-	return fmt.Errorf("file %q is listed in manifest number %s but missing", faultyName, m.Number)
 }

@@ -1,0 +1,221 @@
+package rpki
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"math/big"
+	"path"
+	"slices"
+	"strings"
+)
+
+var errOverclaim = errors.New("certificate lists resources that its issuer does not hold")
+
+// authorityID identifies a CA across renewals of its certificate.
+type authorityID struct {
+	ski                  [20]byte
+	subject, manifestURI string
+}
+
+func makeAuthorityID(certificate *Certificate) authorityID {
+	return authorityID{certificate.SKI, string(certificate.RawSubject), certificate.ManifestURI}
+}
+
+// authority caches the time-independent checks of one CA. It belongs to its
+// parent, so a member that certifies another member's key cannot affect that
+// member's state.
+type authority struct {
+	certificate *Certificate
+	// resources are the certificate's, with inheritance resolved.
+	resources Resources
+	children  map[authorityID]*authority
+
+	// accepted is the last complete set that was current. It is kept after its
+	// expiry, because its numbers must never be lowered.
+	accepted *objectSet
+	// latest or latestErr is the outcome of loading the directory at latestVersion.
+	latest        *objectSet
+	latestErr     error
+	latestVersion uint64
+}
+
+// objectSet is a complete publication point.
+type objectSet struct {
+	manifestHash   [sha256.Size]byte
+	manifestNumber *big.Int
+	crl            *CRL
+	// validity is the period in which the manifest, its certificate and the CRL are all valid.
+	validity Validity
+	// objects is sorted by name and excludes the manifest and the CRL.
+	objects []*checkedObject
+}
+
+// checkedObject is an object after the checks that depend on neither the time nor the CRL.
+type checkedObject struct {
+	storedObject
+	name         string
+	err          error
+	serialNumber *big.Int
+	validity     Validity
+	// certificate is nil for a ROA, which keeps only its encoded content.
+	certificate *Certificate
+}
+
+func (c *Certificate) getValidity() Validity { return Validity{c.NotBefore, c.NotAfter} }
+
+func (v Validity) intersectWith(other Validity) Validity {
+	if other.NotBefore.After(v.NotBefore) {
+		v.NotBefore = other.NotBefore
+	}
+	if other.NotAfter.Before(v.NotAfter) {
+		v.NotAfter = other.NotAfter
+	}
+	return v
+}
+
+// setCertificate installs the CA's current certificate and rechecks its objects if the resources changed.
+func (a *authority) setCertificate(certificate *Certificate, issuerResources Resources) {
+	if certificate == a.certificate && !certificate.Resources.hasInheritance() {
+		return
+	}
+	previous := a.resources
+	a.certificate, a.resources = certificate, certificate.Resources.resolveInheritance(issuerResources)
+	if a.resources.Equal(previous) {
+		return
+	}
+	a.latest, a.latestErr = nil, nil
+	if a.accepted != nil {
+		for index, object := range a.accepted.objects {
+			a.accepted.objects[index] = a.checkObject(object.name, object.storedObject)
+		}
+	}
+}
+
+// getLatestSet returns the set that stored holds, loading it only if stored changed.
+func (a *authority) getLatestSet(stored directory) (*objectSet, error) {
+	if a.latest == nil && a.latestErr == nil || a.latestVersion != stored.version {
+		a.latest, a.latestErr = a.loadSet(stored.files)
+		a.latestVersion = stored.version
+	}
+	return a.latest, a.latestErr
+}
+
+// loadSet applies RFC 9286 section 6, except for the time checks.
+func (a *authority) loadSet(files map[string]storedObject) (*objectSet, error) {
+	_, manifestName := splitURI(a.certificate.ManifestURI)
+	stored, exists := files[manifestName]
+	if !exists {
+		return nil, errors.New("manifest is missing")
+	}
+	manifest, err := ParseManifest(stored.content)
+	if err != nil {
+		return nil, fmt.Errorf("manifest: %w", err)
+	}
+	point, err := newPublicationPoint(manifestName, manifest, files)
+	if err != nil {
+		return nil, err
+	}
+	if err := point.CheckIssuer(a.certificate); err != nil {
+		return nil, err
+	}
+	if !a.resources.Contains(manifest.Certificate.Resources) {
+		return nil, fmt.Errorf("manifest: %w", errOverclaim)
+	}
+	if last := a.accepted; last != nil && last.manifestHash != stored.hash &&
+		(manifest.Number.Cmp(last.manifestNumber) <= 0 || point.CRLNumber.Cmp(last.crl.Number) < 0) {
+		return nil, fmt.Errorf("manifest number %s and CRL number %s do not follow the accepted numbers %s and %s",
+			manifest.Number, point.CRLNumber, last.manifestNumber, last.crl.Number)
+	}
+	set := &objectSet{
+		manifestHash: stored.hash, manifestNumber: manifest.Number, crl: point.CRL,
+		validity: manifest.Validity.intersectWith(manifest.Certificate.getValidity()).intersectWith(point.CRL.Validity),
+	}
+	for _, name := range slices.Sorted(maps.Keys(manifest.Hashes)) {
+		if name == manifest.CRLName {
+			continue
+		}
+		object := a.accepted.findObject(name)
+		if object == nil || object.hash != files[name].hash {
+			object = a.checkObject(name, files[name])
+		}
+		set.objects = append(set.objects, object)
+	}
+	return set, nil
+}
+
+// findObject returns nil if s is nil or has no object of that name.
+func (s *objectSet) findObject(name string) *checkedObject {
+	if s == nil {
+		return nil
+	}
+	index, found := slices.BinarySearchFunc(s.objects, name, func(o *checkedObject, name string) int { return strings.Compare(o.name, name) })
+	if !found {
+		return nil
+	}
+	return s.objects[index]
+}
+
+func (a *authority) checkObject(name string, stored storedObject) *checkedObject {
+	object := &checkedObject{storedObject: stored, name: name}
+	certificate, err := parseObjectCertificate(name, stored.content)
+	if err == nil {
+		err = certificate.CheckIssuer(a.certificate)
+	}
+	if err == nil && !a.resources.Contains(certificate.Resources) {
+		err = errOverclaim
+	}
+	if object.err = err; err != nil {
+		return object
+	}
+	object.serialNumber, object.validity = certificate.SerialNumber, certificate.getValidity()
+	if certificate.IsCA || certificate.IsRouter {
+		object.certificate = certificate
+	}
+	return object
+}
+
+// parseObjectCertificate checks an object's profile and returns the certificate that its CA issued for it.
+func parseObjectCertificate(name string, content []byte) (*Certificate, error) {
+	switch extension := path.Ext(name); extension {
+	case ROAExtension:
+		roa, err := ParseROA(content)
+		if err != nil {
+			return nil, err
+		}
+		return roa.Certificate, nil
+	case CertificateExtension:
+		certificate, err := ParseCertificate(content)
+		if err == nil && !certificate.IsCA && !certificate.IsRouter {
+			return nil, errors.New("certificate is neither a CA nor a router certificate")
+		}
+		return certificate, err
+	default:
+		return nil, fmt.Errorf("unsupported object type %q", extension)
+	}
+}
+
+// listASNs returns the CA's ASNs. For a CA with too many to list, such as the
+// trust anchor, it returns those of the certificates that the CA has issued.
+func (a *authority) listASNs() []uint32 {
+	asns := listBoundedASNs(a.resources)
+	if asns != nil || a.accepted == nil {
+		return asns
+	}
+	for _, object := range a.accepted.objects {
+		if object.certificate != nil {
+			asns = append(asns, listBoundedASNs(object.certificate.Resources)...)
+		}
+	}
+	slices.Sort(asns)
+	return slices.Compact(asns)
+}
+
+// listBoundedASNs returns nil if resources has more than MaxRouterASNCount ASNs.
+func listBoundedASNs(resources Resources) []uint32 {
+	if asns := resources.ListASNs(MaxRouterASNCount + 1); len(asns) <= MaxRouterASNCount {
+		return asns
+	}
+	return nil
+}

@@ -1,0 +1,93 @@
+package rpki
+
+import (
+	"crypto/sha256"
+	"slices"
+)
+
+// roaSet maintains the union of the valid ROAs' payloads. It keeps no
+// per-object copy of them: a ROA is parsed again when it enters or leaves.
+type roaSet struct {
+	objects map[[sha256.Size]byte][]byte
+	// payloads is sorted and immutable; a change replaces it.
+	payloads []ROAPayload
+	// duplicateCounts counts the occurrences beyond the first of each repeated payload.
+	duplicateCounts map[ROAPayload]int32
+}
+
+type payloadChange struct {
+	payload ROAPayload
+	delta   int32
+}
+
+// appendChanges appends delta for each payload of the ROAs that are in objects but not in excluded.
+func appendChanges(changes []payloadChange, objects, excluded map[[sha256.Size]byte][]byte, delta int32) []payloadChange {
+	for hash, content := range objects {
+		if excluded[hash] != nil {
+			continue
+		}
+		if roa, err := ParseROA(content); err == nil { // These bytes have parsed before.
+			for _, payload := range roa.Payloads {
+				changes = append(changes, payloadChange{payload, delta})
+			}
+		}
+	}
+	return changes
+}
+
+// replaceObjects makes objects the valid ROAs and reports whether the payloads changed.
+func (s *roaSet) replaceObjects(objects map[[sha256.Size]byte][]byte) bool {
+	changes := appendChanges(appendChanges(nil, objects, s.objects, 1), s.objects, objects, -1)
+	s.objects = objects
+	slices.SortFunc(changes, func(a, b payloadChange) int { return a.payload.Compare(b.payload) })
+	edits := s.updateCounts(changes)
+	if len(edits) == 0 {
+		return false
+	}
+	length := len(s.payloads)
+	for _, edit := range edits {
+		length += int(edit.delta)
+	}
+	merged, remaining := make([]ROAPayload, 0, length), s.payloads
+	for _, edit := range edits {
+		index, found := slices.BinarySearchFunc(remaining, edit.payload, ROAPayload.Compare)
+		merged, remaining = append(merged, remaining[:index]...), remaining[index:]
+		if found {
+			remaining = remaining[1:]
+		} else {
+			merged = append(merged, edit.payload)
+		}
+	}
+	merged = append(merged, remaining...)
+	s.payloads = merged
+	return true
+}
+
+// updateCounts applies the sorted changes to the occurrence counts and returns,
+// in the same storage, the payloads to insert (delta 1) or delete (delta -1).
+func (s *roaSet) updateCounts(changes []payloadChange) []payloadChange {
+	if s.duplicateCounts == nil {
+		s.duplicateCounts = map[ROAPayload]int32{}
+	}
+	edits := changes[:0]
+	for len(changes) > 0 {
+		payload := changes[0].payload
+		var before int32
+		if _, found := slices.BinarySearchFunc(s.payloads, payload, ROAPayload.Compare); found {
+			before = 1 + s.duplicateCounts[payload]
+		}
+		after := before
+		for ; len(changes) > 0 && changes[0].payload == payload; changes = changes[1:] {
+			after += changes[0].delta
+		}
+		if after > 1 {
+			s.duplicateCounts[payload] = after - 1
+		} else if before > 1 {
+			delete(s.duplicateCounts, payload)
+		}
+		if delta := min(after, 1) - min(before, 1); delta != 0 {
+			edits = append(edits, payloadChange{payload, delta})
+		}
+	}
+	return edits
+}

@@ -1,0 +1,207 @@
+package rpki
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"time"
+)
+
+// RouterSPKILength is the length of a P-256 SubjectPublicKeyInfo; its last 65
+// bytes are the uncompressed point.
+const RouterSPKILength = 91
+
+// RouterKey is a validated BGPsec router key.
+type RouterKey struct {
+	ASN  uint32
+	SKI  [20]byte
+	SPKI [RouterSPKILength]byte
+	// ExpiresAt is the first instant at which the key is no longer valid: the
+	// earliest expiry of any certificate, manifest or CRL along its chain. A key
+	// with several certificates has the latest of their expiries.
+	ExpiresAt time.Time
+}
+
+func (k RouterKey) compareIdentity(other RouterKey) int {
+	return cmp.Or(cmp.Compare(k.ASN, other.ASN), bytes.Compare(k.SKI[:], other.SKI[:]), bytes.Compare(k.SPKI[:], other.SPKI[:]))
+}
+
+// ProblemKind says what a Problem costs.
+type ProblemKind string
+
+// The kinds of Problem.
+const (
+	// ProblemObject means that one object was ignored.
+	ProblemObject ProblemKind = "object_rejected"
+	// ProblemFallback means that a CA's last complete, unexpired set of objects
+	// is used in place of its current one.
+	ProblemFallback ProblemKind = "ca_stale"
+	// ProblemRejected means that a CA contributes nothing.
+	ProblemRejected ProblemKind = "ca_rejected"
+)
+
+// Problem describes an object or CA that did not validate.
+type Problem struct {
+	// URI names the object, or the manifest of a publication point.
+	URI string `json:"uri"`
+	// ASNs are those of the affected CA.
+	ASNs   []uint32    `json:"asns,omitempty"`
+	Kind   ProblemKind `json:"kind"`
+	Reason string      `json:"reason"`
+}
+
+// Result is the outcome of one validation. It is immutable and stays usable
+// after later calls to the Validator.
+type Result struct {
+	// RouterKeys is sorted by ASN and SKI and has no duplicates.
+	RouterKeys []RouterKey
+	// KeysChanged reports whether RouterKeys, expiries included, differs from the previous result.
+	KeysChanged bool
+	// ROAs is sorted by ROAPayload.Compare and has no duplicates. It is the
+	// previous result's slice unless ROAsChanged.
+	ROAs        []ROAPayload
+	ROAsChanged bool
+	// NextValidationAt is the earliest time at which an object expires or
+	// becomes valid, or zero if none will.
+	NextValidationAt time.Time
+	// Problems is sorted by URI. It lists at most 100 objects per CA.
+	Problems []Problem
+	// DegradedASNs lists, sorted, the networks whose latest publication is not
+	// fully in effect: their CA is on fallback or rejected, or one of their
+	// router certificates is not yet valid.
+	DegradedASNs []uint32
+}
+
+// storedObject is a repository object with its hash.
+type storedObject struct {
+	content []byte
+	hash    [sha256.Size]byte
+}
+
+// directory holds the objects whose URIs differ only in the file name.
+type directory struct {
+	files map[string]storedObject
+	// version is the Validator's version at the last change to files.
+	version uint64
+}
+
+// Validator validates a changing set of repository objects from one trust
+// anchor. It parses an object and verifies its signatures once; each Validate
+// repeats only the time and revocation checks. It is not safe for concurrent use.
+type Validator struct {
+	tal         *TAL
+	trustAnchor *Certificate
+	root        *authority
+	directories map[string]directory
+	// version counts changes to the inputs.
+	version uint64
+	roas    roaSet
+
+	previous        Result
+	previousVersion uint64
+	previousTime    time.Time
+}
+
+// NewValidator returns a Validator without objects. trustAnchor is the
+// DER-encoded certificate that tal locates.
+func NewValidator(tal *TAL, trustAnchor []byte) (*Validator, error) {
+	v := &Validator{tal: tal, directories: map[string]directory{}}
+	if err := v.SetTrustAnchor(trustAnchor); err != nil {
+		return nil, err
+	}
+	return v, nil
+}
+
+// SetTrustAnchor replaces the trust anchor certificate. On an error the previous one stays in use.
+func (v *Validator) SetTrustAnchor(der []byte) error {
+	if v.trustAnchor != nil && bytes.Equal(der, v.trustAnchor.Raw) {
+		return nil
+	}
+	certificate, err := v.tal.ParseTrustAnchor(der)
+	if err != nil {
+		return err
+	}
+	if v.trustAnchor == nil || makeAuthorityID(certificate) != makeAuthorityID(v.trustAnchor) {
+		v.root = &authority{}
+	}
+	v.trustAnchor = certificate
+	v.version++
+	return nil
+}
+
+// PutObject adds or replaces the object at the rsync URI uri. The Validator retains content.
+func (v *Validator) PutObject(uri string, content []byte) {
+	directoryURI, name := splitURI(uri)
+	files := v.directories[directoryURI].files
+	if existing, exists := files[name]; exists && bytes.Equal(existing.content, content) {
+		return
+	}
+	if files == nil {
+		files = map[string]storedObject{}
+	}
+	files[name] = storedObject{content, sha256.Sum256(content)}
+	v.version++
+	v.directories[directoryURI] = directory{files, v.version}
+}
+
+// DeleteObject removes the object at uri, if there is one.
+func (v *Validator) DeleteObject(uri string) {
+	directoryURI, name := splitURI(uri)
+	files := v.directories[directoryURI].files
+	if _, exists := files[name]; !exists {
+		return
+	}
+	delete(files, name)
+	v.version++
+	v.directories[directoryURI] = directory{files, v.version}
+	if len(files) == 0 {
+		delete(v.directories, directoryURI)
+	}
+}
+
+// ReplaceObjects makes objects, keyed by rsync URI, the complete set, as after
+// an RRDP snapshot. Unchanged objects are not revalidated and fallback sets are kept.
+func (v *Validator) ReplaceObjects(objects map[string][]byte) {
+	for directoryURI, stored := range v.directories {
+		for name := range stored.files {
+			if _, exists := objects[directoryURI+name]; !exists {
+				v.DeleteObject(directoryURI + name)
+			}
+		}
+	}
+	for uri, content := range objects {
+		v.PutObject(uri, content)
+	}
+}
+
+// Validate returns what the current objects yield at time now.
+func (v *Validator) Validate(now time.Time) *Result {
+	now = now.Round(0) // A monotonic reading would hide a backward step of the wall clock.
+	next := v.previous.NextValidationAt
+	if v.version == v.previousVersion && !now.Before(v.previousTime) && (next.IsZero() || now.Before(next)) {
+		result := v.previous
+		result.KeysChanged, result.ROAsChanged = false, false
+		return &result
+	}
+	result := &Result{RouterKeys: make([]RouterKey, 0, len(v.previous.RouterKeys)+1)}
+	walk := treeWalk{now: now, directories: v.directories, result: result, roas: map[[sha256.Size]byte][]byte{}}
+	v.root.setCertificate(v.trustAnchor, v.trustAnchor.Resources)
+	walk.visitTrustAnchor(v.root)
+
+	slices.SortFunc(result.RouterKeys, func(a, b RouterKey) int {
+		return cmp.Or(a.compareIdentity(b), b.ExpiresAt.Compare(a.ExpiresAt))
+	})
+	result.RouterKeys = slices.CompactFunc(result.RouterKeys, func(a, b RouterKey) bool { return a.compareIdentity(b) == 0 })
+	result.KeysChanged = !slices.EqualFunc(result.RouterKeys, v.previous.RouterKeys, func(a, b RouterKey) bool {
+		return a.compareIdentity(b) == 0 && a.ExpiresAt.Equal(b.ExpiresAt)
+	})
+	result.ROAsChanged = v.roas.replaceObjects(walk.roas)
+	result.ROAs = v.roas.payloads
+	slices.SortFunc(result.Problems, func(a, b Problem) int { return cmp.Or(cmp.Compare(a.URI, b.URI), cmp.Compare(a.Reason, b.Reason)) })
+	slices.Sort(result.DegradedASNs)
+	result.DegradedASNs = slices.Compact(result.DegradedASNs)
+
+	v.previous, v.previousVersion, v.previousTime = *result, v.version, now
+	return result
+}

@@ -1,0 +1,178 @@
+package rpki
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Limits on the work and output that one member can cause.
+const (
+	maxChainDepth         = 8
+	maxCACountPerMember   = 1000
+	maxObjectProblemCount = 100
+)
+
+var errRevoked = errors.New("certificate is revoked")
+
+// treeWalk is one top-down pass that applies the time and revocation checks.
+type treeWalk struct {
+	now         time.Time
+	directories map[string]directory
+	result      *Result
+	// roas holds the valid ROAs by hash.
+	roas map[[sha256.Size]byte][]byte
+	// visited holds the keys of the CAs seen under the current child of the trust anchor.
+	visited map[[20]byte]bool
+}
+
+// checkValidity checks that validity includes now, and notes when that verdict changes.
+func (w *treeWalk) checkValidity(validity Validity) error {
+	if !w.now.Before(validity.NotAfter) {
+		return fmt.Errorf("expired at %s", validity.NotAfter.Format(time.RFC3339))
+	}
+	if w.now.Before(validity.NotBefore) {
+		w.scheduleValidation(validity.NotBefore)
+		return fmt.Errorf("not valid before %s", validity.NotBefore.Format(time.RFC3339))
+	}
+	w.scheduleValidation(validity.NotAfter)
+	return nil
+}
+
+func (w *treeWalk) scheduleValidation(at time.Time) {
+	if next := &w.result.NextValidationAt; next.IsZero() || at.Before(*next) {
+		*next = at
+	}
+}
+
+func (w *treeWalk) addProblem(kind ProblemKind, uri string, asns []uint32, err error) {
+	w.result.Problems = append(w.result.Problems, Problem{URI: uri, ASNs: asns, Kind: kind, Reason: fmt.Sprintf("%.500s", err)})
+	if kind != ProblemObject {
+		w.result.DegradedASNs = append(w.result.DegradedASNs, asns...)
+	}
+}
+
+func (w *treeWalk) visitTrustAnchor(root *authority) {
+	validity := root.certificate.getValidity()
+	if err := w.checkValidity(validity); err != nil {
+		w.addProblem(ProblemRejected, root.certificate.ManifestURI, root.listASNs(), fmt.Errorf("trust anchor certificate: %w", err))
+		return
+	}
+	w.visitAuthority(root, validity, 0)
+}
+
+// selectSet returns the CA's current set, else its fallback set, else nil.
+func (w *treeWalk) selectSet(ca *authority) *objectSet {
+	latest, err := ca.getLatestSet(w.directories[ca.certificate.RepositoryURI])
+	if err == nil {
+		if err = w.checkValidity(latest.validity); err == nil {
+			ca.accepted = latest
+			return latest
+		}
+		err = fmt.Errorf("manifest or CRL: %w", err)
+	}
+	if ca.accepted != nil && w.checkValidity(ca.accepted.validity) == nil {
+		w.addProblem(ProblemFallback, ca.certificate.ManifestURI, ca.listASNs(), err)
+		return ca.accepted
+	}
+	w.addProblem(ProblemRejected, ca.certificate.ManifestURI, ca.listASNs(), err)
+	return nil
+}
+
+// visitAuthority collects the products of ca and its descendants. chain is the
+// period in which ca's certificate and everything above it is valid.
+func (w *treeWalk) visitAuthority(ca *authority, chain Validity, depth int) {
+	set := w.selectSet(ca)
+	if set == nil {
+		return
+	}
+	chain = chain.intersectWith(set.validity)
+	var children []*Certificate
+	var rejections []rejection
+	for _, object := range set.objects {
+		err := object.err
+		if err == nil && set.crl.IsRevoked(object.serialNumber) {
+			err = errRevoked
+		}
+		if err == nil {
+			err = w.checkValidity(object.validity)
+		}
+		switch {
+		case err != nil:
+			rejections = append(rejections, rejection{object, err})
+		case object.certificate == nil:
+			w.roas[object.hash] = object.content
+		case object.certificate.IsCA:
+			children = append(children, object.certificate)
+		default:
+			w.addRouterKeys(object.certificate, chain.intersectWith(object.validity).NotAfter)
+		}
+	}
+	w.visitChildren(ca, children, chain, depth+1)
+	w.reportRejections(ca, rejections)
+}
+
+func (w *treeWalk) addRouterKeys(certificate *Certificate, expiresAt time.Time) {
+	for _, asn := range listBoundedASNs(certificate.Resources) {
+		w.result.RouterKeys = append(w.result.RouterKeys,
+			RouterKey{asn, certificate.SKI, [RouterSPKILength]byte(certificate.RawSubjectPublicKeyInfo), expiresAt})
+	}
+}
+
+func (w *treeWalk) visitChildren(parent *authority, certificates []*Certificate, chain Validity, depth int) {
+	// Of several valid certificates for one CA, the one that expires last is used.
+	selected := make(map[authorityID]*Certificate, len(certificates))
+	var ids []authorityID
+	for _, certificate := range certificates {
+		id := makeAuthorityID(certificate)
+		if selected[id] == nil {
+			ids = append(ids, id)
+		}
+		if selected[id] == nil || certificate.NotAfter.After(selected[id].NotAfter) {
+			selected[id] = certificate
+		}
+	}
+	previous := parent.children
+	parent.children = make(map[authorityID]*authority, len(ids))
+	for _, id := range ids {
+		child := previous[id]
+		if child == nil {
+			child = &authority{}
+		}
+		parent.children[id] = child
+		child.setCertificate(selected[id], parent.resources)
+		if depth == 1 {
+			w.visited = map[[20]byte]bool{parent.certificate.SKI: true}
+		}
+		if w.visited[id.ski] || depth > maxChainDepth || len(w.visited) > maxCACountPerMember {
+			w.addProblem(ProblemObject, id.manifestURI, child.listASNs(), fmt.Errorf(
+				"CA %X repeats a key in its tree, or exceeds the limits of %d levels and %d CAs per member", id.ski, maxChainDepth, maxCACountPerMember))
+			continue
+		}
+		w.visited[id.ski] = true
+		w.visitAuthority(child, chain.intersectWith(child.certificate.getValidity()), depth)
+	}
+}
+
+type rejection struct {
+	*checkedObject
+	reason error
+}
+
+func (w *treeWalk) reportRejections(ca *authority, rejections []rejection) {
+	for index, rejected := range rejections {
+		uri, certificate := ca.certificate.RepositoryURI+rejected.name, rejected.certificate
+		if certificate != nil && certificate.IsCA && ca.children[makeAuthorityID(certificate)] == nil {
+			w.addProblem(ProblemRejected, uri, listBoundedASNs(certificate.Resources), rejected.reason)
+			continue
+		}
+		if certificate != nil && certificate.IsRouter && w.now.Before(certificate.NotBefore) {
+			// Without this, clock skew would let a staging gate count a view that lacks the new key.
+			w.result.DegradedASNs = append(w.result.DegradedASNs, listBoundedASNs(certificate.Resources)...)
+		}
+		if index < maxObjectProblemCount {
+			w.addProblem(ProblemObject, uri, listBoundedASNs(ca.resources), rejected.reason)
+		}
+	}
+}
