@@ -119,6 +119,11 @@ func findOutgoingNotification(err error) *Notification {
 // after a session ended with err: no NOTIFICATION was sent or received.
 // Collision resolution is exempt, because it only selects another connection.
 func AllowsGracefulRestart(err error) bool {
+	_, isNotification := errors.AsType[*Notification](err)
+	return !isNotification || isCollision(err)
+}
+
+func isCollision(err error) bool {
 	notification, ok := errors.AsType[*Notification](err)
-	return !ok || notification.Code == CodeCease && notification.Subcode == CeaseConnectionCollision
+	return ok && notification.Code == CodeCease && notification.Subcode == CeaseConnectionCollision
 }

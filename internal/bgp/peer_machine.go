@@ -1,0 +1,256 @@
+package bgp
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const initialRetryDelay = 100 * time.Millisecond
+
+var errSessionReplaced = errors.New("the peer opened a new connection")
+
+type peerEventKind uint8
+
+const (
+	eventDialed peerEventKind = iota
+	eventOpenReceived
+	eventKeepaliveReceived
+	eventServeReturned
+)
+
+// peerEvent is the result of one blocking step.
+type peerEvent struct {
+	kind      peerEventKind
+	handshake *handshake
+	err       error
+}
+
+// peerMachine is the connection state machine of a peer. One goroutine owns it
+// and takes every decision; blocking steps run in workers that report events.
+type peerMachine struct {
+	peer    *Peer
+	workers sync.WaitGroup
+
+	isDialing bool
+	// openSent is the outbound connection that awaits an OPEN. openConfirm is
+	// the connection that awaits a KEEPALIVE. successor is a confirmed
+	// connection that waits for the handler of the previous session to return.
+	openSent, openConfirm, successor *handshake
+	session                          *Session
+	establishedAt                    time.Time
+
+	retryTimer *time.Timer
+	// failureCount sets the backoff. flapCount is the number of consecutive
+	// sessions that were shorter than ConnectRetry.
+	failureCount, flapCount int
+}
+
+// sendEvent passes ownership of event.handshake to the state machine.
+func (p *Peer) sendEvent(event peerEvent) {
+	select {
+	case p.events <- event:
+	case <-p.ctx.Done():
+		if event.handshake != nil {
+			event.handshake.closeConnection(nil)
+		}
+	}
+}
+
+func (m *peerMachine) processEvents() {
+	m.retryTimer = time.NewTimer(0)
+	isRetryScheduled := true
+	for {
+		select {
+		case <-m.retryTimer.C:
+			isRetryScheduled = false
+			m.startDial()
+		case event := <-m.peer.events:
+			m.handleEvent(event)
+		case <-m.peer.ctx.Done():
+			m.closeConnections(context.Cause(m.peer.ctx))
+			return
+		}
+		state := m.getState()
+		m.peer.setState(state)
+		if state == StateEstablished {
+			m.retryTimer.Stop()
+			isRetryScheduled = false
+		} else if state == StateActive && !isRetryScheduled {
+			m.retryTimer.Reset(m.getRetryDelay())
+			m.failureCount++
+			isRetryScheduled = true
+		}
+	}
+}
+
+func (m *peerMachine) getState() string {
+	switch {
+	case m.session != nil:
+		return StateEstablished
+	case m.openConfirm != nil:
+		return StateOpenConfirm
+	case m.openSent != nil:
+		return StateOpenSent
+	case m.isDialing:
+		return StateConnect
+	default:
+		return StateActive
+	}
+}
+
+// getRetryDelay returns an exponential backoff with the jitter of RFC 4271
+// section 10.
+func (m *peerMachine) getRetryDelay() time.Duration {
+	delay := min(initialRetryDelay<<min(m.failureCount, 20), m.peer.config.ConnectRetry)
+	return delay - rand.N(delay/4+1)
+}
+
+func (m *peerMachine) startDial() {
+	if m.getState() != StateActive {
+		return
+	}
+	m.isDialing = true
+	m.workers.Go(func() {
+		h, err := m.peer.openConnection()
+		m.peer.sendEvent(peerEvent{eventDialed, h, err})
+	})
+}
+
+func (m *peerMachine) handleEvent(event peerEvent) {
+	h, err := event.handshake, event.err
+	switch event.kind {
+	case eventDialed:
+		m.isDialing = false
+		if h != nil {
+			err = m.sendOpen(h)
+		}
+	case eventOpenReceived:
+		if h == m.openSent {
+			m.openSent = nil
+		} else if !h.isInbound {
+			return // Already closed by establishSession.
+		}
+		if err == nil {
+			err = m.acceptOpen(h)
+		}
+	case eventKeepaliveReceived:
+		if h != m.openConfirm {
+			return // Already closed by collision resolution.
+		}
+		m.openConfirm = nil
+		if err == nil {
+			err = m.establishSession(h)
+		}
+	case eventServeReturned:
+		m.finishSession()
+		if h, m.successor = m.successor, nil; h != nil {
+			err = m.establishSession(h)
+		}
+	}
+	if err != nil && h != nil {
+		h.closeConnection(err)
+	}
+	if err != nil && m.session == nil && !isCollision(err) {
+		m.peer.recordError(err)
+	}
+}
+
+func (m *peerMachine) createOpen() openMessage {
+	local := m.peer.speaker.config
+	return openMessage{
+		asn: local.ASN, routerID: local.RouterID, holdTime: m.peer.config.HoldTime,
+		fourByteASN: true, capabilities: m.peer.handler.LocalCapabilities(),
+	}
+}
+
+func newCollisionError() error {
+	return newNotification(CodeCease, CeaseConnectionCollision, "another connection takes precedence")
+}
+
+func (m *peerMachine) sendOpen(h *handshake) error {
+	if m.session != nil {
+		return newCollisionError()
+	}
+	h.local, m.openSent = m.createOpen(), h
+	m.workers.Go(func() { m.peer.sendEvent(peerEvent{eventOpenReceived, h, h.exchangeOpens()}) })
+	return nil
+}
+
+// acceptOpen resolves collisions and moves h to OpenConfirm.
+func (m *peerMachine) acceptOpen(h *handshake) error {
+	if err := m.peer.checkOpen(&h.remote); err != nil {
+		return err
+	}
+	// RFC 4724 section 5: only a peer that can restart replaces an open session.
+	if m.session != nil && m.session.Err() == nil && (!h.isInbound || !m.session.Remote.GracefulRestart) {
+		return newCollisionError()
+	}
+	if other := m.openConfirm; other != nil {
+		if other.isInbound != h.isInbound && !h.winsCollision(m.peer.speaker.config) {
+			return newCollisionError()
+		}
+		other.closeConnection(newCollisionError())
+	}
+	if h.isInbound {
+		h.local = m.createOpen()
+	}
+	m.openConfirm = h
+	m.workers.Go(func() { m.peer.sendEvent(peerEvent{eventKeepaliveReceived, h, h.exchangeKeepalives()}) })
+	return nil
+}
+
+// establishSession starts a session on h. An existing session is replaced only
+// now, not at the OPEN, so the losing connection of a collision cannot end it.
+func (m *peerMachine) establishSession(h *handshake) error {
+	for _, other := range []*handshake{m.openSent, m.successor} {
+		if other != nil {
+			other.closeConnection(newCollisionError())
+		}
+	}
+	m.openSent, m.successor = nil, nil
+	if m.session != nil {
+		m.session.Close(errSessionReplaced)
+		m.successor = h
+		return nil
+	}
+	session, err := startSession(h, m.peer.config.SendHoldTime)
+	if err != nil {
+		return err
+	}
+	m.session, m.establishedAt = session, time.Now()
+	m.peer.setRemoteID(session.RemoteID)
+	m.peer.setState(StateEstablished)
+	m.workers.Go(func() {
+		session.Close(m.peer.handler.Serve(session))
+		m.peer.sendEvent(peerEvent{kind: eventServeReturned})
+		session.releaseConnection()
+	})
+	return nil
+}
+
+func (m *peerMachine) finishSession() {
+	m.peer.recordError(m.session.Err())
+	m.session = nil
+	if time.Since(m.establishedAt) >= m.peer.config.ConnectRetry {
+		m.flapCount = 0
+	}
+	m.failureCount = m.flapCount
+	m.flapCount++
+}
+
+func (m *peerMachine) closeConnections(reason error) {
+	m.retryTimer.Stop()
+	for _, h := range []*handshake{m.openSent, m.openConfirm, m.successor} {
+		if h != nil {
+			h.closeConnection(reason)
+		}
+	}
+	if m.session != nil {
+		m.session.Close(reason)
+	}
+	m.workers.Wait()
+	m.peer.setState(StateIdle)
+}

@@ -1,0 +1,138 @@
+package bgp
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+func TestSimultaneousConnectionsConvergeOnOneSession(t *testing.T) {
+	t.Parallel()
+	for range 100 {
+		first, second := startSpeaker(t, 64500, 1), startSpeaker(t, 64501, 2)
+		_, firstSessions := addTestPeer(t, first, second, PeerConfig{})
+		_, secondSessions := addTestPeer(t, second, first, PeerConfig{})
+		var ends [2]*Session
+		waitUntil(t, "both ends use one connection", func() bool {
+			for index, sessions := range []testHandler{firstSessions, secondSessions} {
+				if len(sessions) > 0 {
+					ends[index] = <-sessions
+					discardMessages(ends[index])
+				}
+			}
+			return ends[0] != nil && ends[1] != nil && ends[0].Err() == nil && ends[1].Err() == nil &&
+				ends[0].connection.LocalAddr().String() == ends[1].connection.RemoteAddr().String()
+		})
+		first.Close()
+		second.Close()
+	}
+}
+
+func TestPeersAtOneAddressAreMatchedByOpen(t *testing.T) {
+	t.Parallel()
+	hub := startSpeaker(t, 64500, 1)
+	remotes := []*Speaker{startSpeaker(t, 64501, 2), startSpeaker(t, 64501, 3), startSpeaker(t, 64500, 4)}
+	var handlers []testHandler
+	for _, remote := range remotes {
+		_, handler := addTestPeer(t, hub, remote, PeerConfig{Passive: true, RouterID: remote.config.RouterID})
+		handlers = append(handlers, handler)
+	}
+	for _, index := range []int{1, 2, 0} {
+		addTestPeer(t, remotes[index], hub, PeerConfig{})
+		session := receiveValue(t, handlers[index])
+		if session.RemoteID != remotes[index].config.RouterID || session.Encoding.Internal != (index == 2) {
+			t.Fatalf("peer %d has router ID %v and encoding %+v", index, session.RemoteID, session.Encoding)
+		}
+	}
+	unknown, _ := addTestPeer(t, startSpeaker(t, 64999, 9), hub, PeerConfig{})
+	waitUntil(t, "the unknown peer is refused", func() bool { return strings.Contains(unknown.Status().LastError, "NOTIFICATION 2/2") })
+}
+
+func TestPassivePeerResolvesHostName(t *testing.T) {
+	t.Parallel()
+	first, second := startSpeaker(t, 64500, 1), startSpeaker(t, 64501, 2)
+	peer, _ := addTestPeer(t, first, second, PeerConfig{Address: "localhost:0", Passive: true})
+	addTestPeer(t, second, first, PeerConfig{})
+	waitUntil(t, "the session is established", func() bool { return peer.Status().State == StateEstablished })
+}
+
+func TestWrongASNAppearsInStatus(t *testing.T) {
+	t.Parallel()
+	raw := newRawPeer(t, PeerConfig{}, Capabilities{})
+	raw.open.asn = 64999
+	requireNotification(t, raw.dialSpeaker(t).exchangeOpens(), CodeOpen, subcodeBadPeerAS)
+	waitUntil(t, "the status names both ASNs", func() bool { return strings.Contains(raw.peer.Status().LastError, "64999, expected 64501") })
+}
+
+func TestNewConnectionReplacesSessionOnlyWithGracefulRestart(t *testing.T) {
+	t.Parallel()
+	raw := newRawPeer(t, PeerConfig{}, fullCapabilities)
+	_, previous := raw.establishSession(t)
+	requireNoError(t, raw.dialSpeaker(t).exchangeOpens())
+	requireNoError(t, previous.Err())
+	raw.establishSession(t)
+	if err := previous.Err(); err == nil || !AllowsGracefulRestart(err) {
+		t.Fatalf("replaced session ended with %v", err)
+	}
+
+	raw = newRawPeer(t, PeerConfig{}, Capabilities{})
+	_, previous = raw.establishSession(t)
+	requireNotification(t, raw.dialSpeaker(t).exchangeOpens(), CodeCease, CeaseConnectionCollision)
+	requireNoError(t, previous.Err())
+}
+
+func TestPeerCloseSendsCeaseAndSpeakerCloseDoesNot(t *testing.T) {
+	t.Parallel()
+	first, second := startSpeaker(t, 64500, 1), startSpeaker(t, 64501, 2)
+	_, sessions := addTestPeer(t, first, second, PeerConfig{Passive: true})
+	peer, remoteSessions := addTestPeer(t, second, first, PeerConfig{})
+	receiveValue(t, remoteSessions)
+	result := discardMessages(receiveValue(t, sessions))
+	peer.Close()
+	err := receiveValue(t, result)
+	requireNotification(t, err, CodeCease, CeasePeerDeconfigured)
+	if AllowsGracefulRestart(err) || peer.Status().State != StateIdle {
+		t.Fatalf("after Peer.Close: error %v, status %+v", err, peer.Status())
+	}
+
+	addTestPeer(t, second, first, PeerConfig{})
+	result = discardMessages(receiveValue(t, sessions))
+	second.Close()
+	if err := receiveValue(t, result); !AllowsGracefulRestart(err) {
+		t.Fatalf("Speaker.Close ended the session with %v", err)
+	}
+}
+
+func TestPendingConnectionsAreBounded(t *testing.T) {
+	t.Parallel()
+	raw := newRawPeer(t, PeerConfig{}, Capabilities{})
+	admitted := raw.dialSpeaker(t)
+	for range pendingConnectionsPerPeer - 1 {
+		raw.dialSpeaker(t)
+	}
+	if raw.dialSpeaker(t).exchangeOpens() == nil {
+		t.Fatal("a connection above the limit was accepted")
+	}
+	requireNoError(t, admitted.exchangeOpens())
+}
+
+func TestMD5PasswordMustMatch(t *testing.T) {
+	t.Parallel()
+	first, second := startSpeaker(t, 64500, 1), startSpeaker(t, 64501, 2)
+	if err := first.setListenerPassword(getHostAddress(first.Addr()), "probe"); errors.Is(err, syscall.ENOPROTOOPT) {
+		t.Skip("the kernel does not support TCP-MD5")
+	}
+	_, sessions := addTestPeer(t, first, second, PeerConfig{Passive: true, MD5Password: "correct"})
+	peer, _ := addTestPeer(t, second, first, PeerConfig{MD5Password: "incorrect"})
+	waitUntil(t, "the connection attempt times out", func() bool { return strings.Contains(peer.Status().LastError, "timeout") })
+	peer.Close()
+	if len(sessions) > 0 {
+		t.Fatal("a session was established with an incorrect password")
+	}
+	addTestPeer(t, second, first, PeerConfig{MD5Password: "correct"})
+	receiveValue(t, sessions)
+	if _, err := first.AddPeer(PeerConfig{Address: "127.0.0.1:0", ASN: 64502, Passive: true}, sessions); err == nil {
+		t.Fatal("AddPeer accepted a second password for one address")
+	}
+}

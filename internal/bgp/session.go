@@ -1,0 +1,143 @@
+package bgp
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// notificationTimeout bounds the delivery of a NOTIFICATION to a peer that
+// does not read.
+const notificationTimeout = time.Second
+
+var errSessionClosed = errors.New("session closed locally")
+
+// Session is an established BGP session. One goroutine calls ReadMessages;
+// every other method may be called from any goroutine. The fields are constant.
+type Session struct {
+	Local, Remote          Capabilities
+	Encoding               Encoding
+	RemoteID, LocalAddress netip.Addr
+	RemoteAddress          netip.Addr
+	// HoldTime is the negotiated value. Zero disables keepalives.
+	HoldTime time.Duration
+
+	connection   *net.TCPConn
+	socket       syscall.RawConn
+	sendHoldTime time.Duration
+	hasMarkers   bool
+
+	input  sessionInput
+	output sessionOutput
+
+	closeOnce      sync.Once
+	err            error
+	done           chan struct{}
+	controlStopped chan struct{}
+}
+
+// startSession takes ownership of a connection that has completed the handshake.
+func startSession(h *handshake, sendHoldTime time.Duration) (*Session, error) {
+	socket, err := h.connection.SyscallConn()
+	if err == nil {
+		err = h.connection.SetDeadline(time.Time{})
+	}
+	if err != nil {
+		return nil, err
+	}
+	s := &Session{
+		Local:          h.local.capabilities,
+		Remote:         h.remote.capabilities,
+		Encoding:       Encoding{FourByteASN: h.remote.fourByteASN, Internal: h.local.asn == h.remote.asn},
+		RemoteID:       h.remote.routerID,
+		LocalAddress:   getHostAddress(h.connection.LocalAddr()),
+		RemoteAddress:  getHostAddress(h.connection.RemoteAddr()),
+		HoldTime:       min(h.local.holdTime, h.remote.holdTime),
+		connection:     h.connection,
+		socket:         socket,
+		sendHoldTime:   sendHoldTime,
+		hasMarkers:     h.local.capabilities.Markers && h.remote.capabilities.Markers,
+		done:           make(chan struct{}),
+		controlStopped: make(chan struct{}),
+	}
+	for family := range FamilyCount {
+		s.Encoding.BGPsec[family] = s.Local.BGPsecReceive[family] && s.Remote.BGPsecSend[family]
+	}
+	limitUnsentBytes(socket)
+	if s.HoldTime == 0 {
+		// Without BGP keepalives, only TCP can detect a host that has failed.
+		_ = h.connection.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true})
+	}
+	s.input.lastMessageAt = time.Now()
+	s.setHoldDeadline()
+	s.output.controlRequested = make(chan struct{}, 1)
+	s.output.acknowledged = make(chan struct{}, 1)
+	go s.runControlWriter()
+	return s, nil
+}
+
+// Close ends the session without blocking. A NOTIFICATION is sent only if
+// reason is a *Notification. Only the first call has an effect.
+func (s *Session) Close(reason error) {
+	s.closeOnce.Do(func() {
+		if reason == nil {
+			reason = errSessionClosed
+		}
+		s.err = reason
+		close(s.done)
+		if findOutgoingNotification(reason) == nil {
+			_ = s.connection.Close()
+			return
+		}
+		// Unblock the reader now, and let a running write reach its message boundary.
+		_ = s.connection.SetReadDeadline(time.Now())
+		_ = s.connection.SetWriteDeadline(time.Now().Add(notificationTimeout))
+	})
+}
+
+// closeWithError closes the session and returns the first close reason.
+func (s *Session) closeWithError(reason error) error {
+	s.Close(reason)
+	return s.err
+}
+
+// Done returns a channel that is closed when the session ends.
+func (s *Session) Done() <-chan struct{} { return s.done }
+
+// Err returns the first close reason, or nil while the session is open.
+func (s *Session) Err() error {
+	select {
+	case <-s.done:
+		return s.err
+	default:
+		return nil
+	}
+}
+
+// releaseConnection closes the socket after Close, once the handler has returned.
+func (s *Session) releaseConnection() {
+	<-s.controlStopped
+	s.stopSendHoldTimer()
+	drainAndClose(s.connection)
+}
+
+// drainAndClose discards input until the peer closes its side. Closing with
+// unread input would reset the connection, which can lose a NOTIFICATION.
+func drainAndClose(connection *net.TCPConn) {
+	if connection.SetReadDeadline(time.Now().Add(notificationTimeout)) == nil {
+		_, _ = io.Copy(io.Discard, connection)
+	}
+	_ = connection.Close()
+}
+
+// sendSignal sets a capacity-1 signal channel.
+func sendSignal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

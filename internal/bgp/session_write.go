@@ -1,0 +1,230 @@
+package bgp
+
+import (
+	"context"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// maxAcknowledgementsPerWrite bounds the control buffer.
+	maxAcknowledgementsPerWrite = 64
+	maxOutputPollInterval       = 100 * time.Millisecond
+)
+
+// sessionOutput is the write side of a session.
+type sessionOutput struct {
+	// writeMutex serializes socket writes and guards the fields below it. It
+	// stays locked while the peer does not read.
+	writeMutex sync.Mutex
+	// control holds keepalives and acknowledgements that precede the next
+	// write. It can start in the middle of a message.
+	control []byte
+	marker  []byte
+	vectors [3][]byte
+	unsent  net.Buffers
+	// hasFailed is true after a write error, which may have split a message.
+	hasFailed bool
+
+	// stateMutex guards the fields below it and is never held while blocking.
+	stateMutex sync.Mutex
+	// Stream offsets: the end of the completed writes, of the started writes,
+	// and of the last data that a caller wrote.
+	writtenBytes, startedBytes, dataEnd uint64
+	// hasUnmarkedData is true if data follows the last marker.
+	hasUnmarkedData bool
+	// A marker is due while sentMarkers is below requestedMarkers.
+	sentMarkers, requestedMarkers uint64
+	acknowledgedMarkers           waitableCounter
+	pendingAcknowledgements       int
+	sendHold                      sendHoldState
+
+	controlRequested, acknowledged chan struct{}
+}
+
+// Write sends data, which consists of whole messages, and blocks until the
+// kernel has accepted it. An error is the session's close reason.
+func (s *Session) Write(data []byte) error { return s.writeData(data, false) }
+
+// WriteMarked is Write followed by a marker, if the extension was negotiated.
+// The peer acknowledges the marker once it has processed everything before it.
+func (s *Session) WriteMarked(data []byte) error { return s.writeData(data, s.hasMarkers) }
+
+func (s *Session) writeData(data []byte, isMarked bool) error {
+	s.output.writeMutex.Lock()
+	defer s.output.writeMutex.Unlock()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	return s.writeLocked(data, isMarked)
+}
+
+// writeLocked sends the pending control messages, data and an optional marker
+// in one system call. The caller holds writeMutex.
+func (s *Session) writeLocked(data []byte, isMarked bool) error {
+	out := &s.output
+	out.stateMutex.Lock()
+	out.collectAcknowledgements()
+	out.startedBytes += uint64(len(out.control) + len(data))
+	if len(data) > 0 {
+		out.dataEnd, out.hasUnmarkedData = out.startedBytes, true
+	}
+	out.marker = out.marker[:0]
+	if isMarked || out.sentMarkers < out.requestedMarkers {
+		out.marker = appendMarkerMessage(out.marker, safiMarker)
+		out.startedBytes += uint64(len(out.marker))
+		out.sentMarkers++
+		out.hasUnmarkedData = false
+	}
+	s.startSendHoldTimer()
+	out.stateMutex.Unlock()
+
+	out.vectors = [...][]byte{out.control, data, out.marker}
+	out.unsent = out.vectors[:]
+	count, err := out.unsent.WriteTo(s.connection)
+	out.vectors, out.control = [3][]byte{}, out.control[:0]
+	if err != nil {
+		out.hasFailed = true
+		return s.closeWithError(err)
+	}
+	out.stateMutex.Lock()
+	out.writtenBytes += uint64(count)
+	out.stateMutex.Unlock()
+	return nil
+}
+
+// collectAcknowledgements moves pending acknowledgements to the control
+// buffer. The caller holds both mutexes.
+func (out *sessionOutput) collectAcknowledgements() {
+	for range min(out.pendingAcknowledgements, maxAcknowledgementsPerWrite) {
+		out.control = appendMarkerMessage(out.control, safiAcknowledgement)
+		out.pendingAcknowledgements--
+	}
+	if out.pendingAcknowledgements > 0 {
+		sendSignal(out.controlRequested)
+	}
+}
+
+// acknowledgeMarkers never blocks. It writes directly when it can, because on
+// a busy router the control writer may wait milliseconds for a processor while
+// the peer's window is closed.
+func (s *Session) acknowledgeMarkers(markerCount int) {
+	out := &s.output
+	out.stateMutex.Lock()
+	defer out.stateMutex.Unlock()
+	out.pendingAcknowledgements += markerCount
+	if !out.writeMutex.TryLock() {
+		sendSignal(out.controlRequested)
+		return
+	}
+	defer out.writeMutex.Unlock()
+	if len(out.control) == 0 && !out.hasFailed {
+		out.collectAcknowledgements()
+		// The control writer retries after any error, and reports it.
+		_ = s.socket.Control(func(descriptor uintptr) {
+			if count, _ := syscall.Write(int(descriptor), out.control); count > 0 {
+				out.control = out.control[:copy(out.control, out.control[count:])]
+				out.startedBytes += uint64(count)
+				out.writtenBytes += uint64(count)
+			}
+		})
+	}
+	if len(out.control) > 0 {
+		sendSignal(out.controlRequested)
+	}
+}
+
+// recordAcknowledgement ignores an acknowledgement for which no marker was sent.
+func (out *sessionOutput) recordAcknowledgement() {
+	out.stateMutex.Lock()
+	defer out.stateMutex.Unlock()
+	out.acknowledgedMarkers.setValue(min(out.acknowledgedMarkers.getValue()+1, out.sentMarkers))
+	sendSignal(out.acknowledged)
+}
+
+// runControlWriter sends keepalives, requested markers, deferred
+// acknowledgements and the final NOTIFICATION.
+func (s *Session) runControlWriter() {
+	defer close(s.controlStopped)
+	var keepalives <-chan time.Time
+	if s.HoldTime > 0 {
+		keepalives = time.Tick(s.HoldTime / 3)
+	}
+	for {
+		select {
+		case <-keepalives:
+			s.writeControl(AppendMessage(nil, TypeKeepalive, nil))
+		case <-s.output.controlRequested:
+			s.writeControl(nil)
+		case <-s.done:
+			if notification := findOutgoingNotification(s.err); notification != nil {
+				s.writeControl(notification.appendMessage(nil))
+				_ = s.connection.CloseWrite()
+			}
+			return
+		}
+	}
+}
+
+func (s *Session) writeControl(message []byte) {
+	out := &s.output
+	out.writeMutex.Lock()
+	defer out.writeMutex.Unlock()
+	if !out.hasFailed {
+		out.control = append(out.control, message...)
+		// An error closes the session.
+		_ = s.writeLocked(nil, false)
+	}
+}
+
+// UnacknowledgedMarkers returns the number of markers that the peer has not
+// acknowledged. It is always 0 if the extension was not negotiated.
+func (s *Session) UnacknowledgedMarkers() int {
+	s.output.stateMutex.Lock()
+	defer s.output.stateMutex.Unlock()
+	return int(s.output.sentMarkers - s.output.acknowledgedMarkers.getValue())
+}
+
+// Acknowledged returns a capacity-1 channel that is signalled for each
+// acknowledged marker. Acknowledgements arrive through ReadMessages.
+func (s *Session) Acknowledged() <-chan struct{} { return s.output.acknowledged }
+
+// WaitOutputConsumed returns once the peer has processed everything written
+// before the call or, without the marker extension, once its TCP has
+// acknowledged it. It returns nil when the session closes; the only error is
+// that of ctx.
+func (s *Session) WaitOutputConsumed(ctx context.Context) error {
+	out := &s.output
+	out.stateMutex.Lock()
+	targetMarker, targetOffset := out.sentMarkers, out.dataEnd
+	if s.hasMarkers && out.hasUnmarkedData {
+		targetMarker++
+		out.requestedMarkers = targetMarker
+		sendSignal(out.controlRequested)
+	}
+	out.stateMutex.Unlock()
+	if s.hasMarkers {
+		return out.acknowledgedMarkers.waitForValue(ctx, targetMarker, s.done)
+	}
+	for interval := time.Millisecond; !s.isDelivered(targetOffset); interval = min(2*interval, maxOutputPollInterval) {
+		select {
+		case <-time.After(interval):
+		case <-s.done:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// isDelivered reports whether TCP has acknowledged the stream up to offset. A
+// write in progress can only cause a false negative.
+func (s *Session) isDelivered(offset uint64) bool {
+	s.output.stateMutex.Lock()
+	defer s.output.stateMutex.Unlock()
+	queuedBytes, err := getUnacknowledgedByteCount(s.socket)
+	return offset == 0 || err == nil && offset+queuedBytes <= s.output.writtenBytes
+}
