@@ -54,6 +54,9 @@ type Problem struct {
 // Result is the outcome of one validation. It is immutable and stays usable
 // after later calls to the Validator.
 type Result struct {
+	// TrustAnchorValid reports whether the trust anchor has a current or fallback
+	// set of objects. Without one the result is empty for lack of data.
+	TrustAnchorValid bool
 	// RouterKeys is sorted by ASN and SKI and has no duplicates.
 	RouterKeys []RouterKey
 	// KeysChanged reports whether RouterKeys, expiries included, differs from the previous result.

@@ -87,6 +87,7 @@ func (w *treeWalk) visitAuthority(ca *authority, chain Validity, depth int) {
 	if set == nil {
 		return
 	}
+	w.result.TrustAnchorValid = true // Any CA with a set is the trust anchor or below it.
 	chain = chain.intersectWith(set.validity)
 	var children []*Certificate
 	var rejections []rejection
