@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"pathseal.example/pathseal/internal/config"
@@ -143,4 +144,13 @@ func (m *Manifest) Save() error {
 // ResolvePath returns the absolute form of a file name from the manifest.
 func (m *Manifest) ResolvePath(relativePath string) string {
 	return filepath.Join(m.Directory, relativePath)
+}
+
+// ListHosts returns the lab's hosts.
+func (m *Manifest) ListHosts() []string {
+	var hosts []string
+	for _, supervisor := range m.Supervisors {
+		hosts = append(hosts, supervisor.Host)
+	}
+	return slices.Compact(hosts)
 }

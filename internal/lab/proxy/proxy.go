@@ -1,0 +1,209 @@
+// Package proxy owns the TCP proxies between a lab's nodes. A proxy can be blocked, which looks
+// like a network partition, and on a BGP link it can observe and inject messages.
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/lab/manifest"
+)
+
+const (
+	// A buffer starts small, because most connections are idle, and grows when a read fills it.
+	// The maximum holds the longest BGP message.
+	minBufferBytes = 2 << 10
+	maxBufferBytes = 64 << 10
+
+	dialTimeout         = 30 * time.Second
+	acceptRetryInterval = 100 * time.Millisecond
+	hangupCheckInterval = time.Second
+)
+
+// Set is a group of running proxies. It is safe for concurrent use.
+type Set struct {
+	byListen map[string]*proxy
+	taps     map[[2]string]*tap // by the node IDs of sender and receiver
+	cancel   context.CancelFunc
+	tasks    sync.WaitGroup
+}
+
+type proxy struct {
+	target string
+	// forwardTap and reverseTap are nil unless the connection is a BGP link.
+	forwardTap, reverseTap *tap
+
+	mutex    sync.Mutex
+	blockIDs map[string]bool
+	// unblocked is non-nil while blockIDs is not empty, and is closed when it becomes empty.
+	unblocked chan struct{}
+}
+
+// Listen starts a proxy for each connection.
+func Listen(connections []manifest.Connection) (*Set, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	set := &Set{byListen: map[string]*proxy{}, taps: map[[2]string]*tap{}, cancel: cancel}
+	var listenConfig net.ListenConfig
+	listenConfig.SetMultipathTCP(false)
+	for _, connection := range connections {
+		listener, err := listenConfig.Listen(ctx, "tcp", connection.Listen)
+		if err != nil {
+			set.Close()
+			return nil, fmt.Errorf("proxy from %s to %s: %w", connection.Source, connection.Destination, err)
+		}
+		context.AfterFunc(ctx, func() { _ = listener.Close() })
+		p := &proxy{target: connection.Target, blockIDs: map[string]bool{}}
+		if connection.Kind == manifest.KindBGP {
+			p.forwardTap, p.reverseTap = &tap{proxy: p}, &tap{proxy: p}
+			set.taps[[2]string{connection.Source, connection.Destination}] = p.forwardTap
+			set.taps[[2]string{connection.Destination, connection.Source}] = p.reverseTap
+		}
+		set.byListen[connection.Listen] = p
+		set.tasks.Go(func() {
+			for ctx.Err() == nil {
+				if client, err := listener.Accept(); err == nil {
+					set.tasks.Go(func() { p.serveClient(ctx, client.(*net.TCPConn)) })
+				} else if ctx.Err() == nil {
+					time.Sleep(acceptRetryInterval)
+				}
+			}
+		})
+	}
+	return set, nil
+}
+
+// Close closes every listener and connection.
+func (s *Set) Close() {
+	s.cancel()
+	s.tasks.Wait()
+}
+
+// SetBlocked adds or removes blockID on the proxies with the given listen addresses.
+// While a proxy has any blockID it delivers nothing, not even a close.
+func (s *Set) SetBlocked(blockID string, listenAddresses []string, isBlocked bool) error {
+	for _, address := range listenAddresses {
+		p := s.byListen[address]
+		if p == nil {
+			return config.InputErrorf("no proxy listens on %s", address)
+		}
+		p.setBlocked(blockID, isBlocked)
+	}
+	return nil
+}
+
+func (p *proxy) setBlocked(blockID string, isBlocked bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if isBlocked {
+		p.blockIDs[blockID] = true
+	} else {
+		delete(p.blockIDs, blockID)
+	}
+	if len(p.blockIDs) > 0 && p.unblocked == nil {
+		p.unblocked = make(chan struct{})
+	} else if len(p.blockIDs) == 0 && p.unblocked != nil {
+		close(p.unblocked)
+		p.unblocked = nil
+	}
+}
+
+// getUnblockSignal returns nil if the proxy is not blocked.
+func (p *proxy) getUnblockSignal() <-chan struct{} {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.unblocked
+}
+
+// waitUntilUnblocked returns false if ctx ends first, or if newClient, which may be nil, disconnects.
+// A connection attempt that is abandoned during a partition must never reach the target.
+func (p *proxy) waitUntilUnblocked(ctx context.Context, newClient *net.TCPConn) bool {
+	for unblocked := p.getUnblockSignal(); unblocked != nil; unblocked = p.getUnblockSignal() {
+		select {
+		case <-unblocked:
+		case <-time.After(hangupCheckInterval):
+		case <-ctx.Done():
+			return false
+		}
+		if newClient != nil && hasDisconnected(newClient) {
+			return false
+		}
+	}
+	return true
+}
+
+func hasDisconnected(connection *net.TCPConn) (isDisconnected bool) {
+	raw, err := connection.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(descriptor uintptr) {
+			readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+			isDisconnected = readyCount > 0
+		})
+	}
+	return isDisconnected || err != nil
+}
+
+func (p *proxy) serveClient(ctx context.Context, client *net.TCPConn) {
+	ctx, closeBoth := context.WithCancel(ctx)
+	defer closeBoth()
+	context.AfterFunc(ctx, func() { _ = client.Close() })
+	if !p.waitUntilUnblocked(ctx, client) {
+		return
+	}
+	dialed, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", p.target)
+	if err != nil {
+		_ = client.SetLinger(0) // A reset is the closest equivalent of a refused connection.
+		return
+	}
+	server := dialed.(*net.TCPConn)
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	forward := func(source, destination *net.TCPConn, t *tap) {
+		if p.forwardStream(ctx, source, destination, t) != nil {
+			closeBoth()
+		}
+	}
+	var reverse sync.WaitGroup
+	reverse.Go(func() { forward(server, client, p.reverseTap) })
+	forward(client, server, p.forwardTap)
+	reverse.Wait()
+}
+
+// forwardStream copies one direction. It returns only read errors: after a failed write,
+// the opposite direction must still deliver what destination had sent.
+func (p *proxy) forwardStream(ctx context.Context, source, destination *net.TCPConn, t *tap) error {
+	write := destination.Write
+	if t != nil {
+		stream := &messageStream{tap: t, destination: destination}
+		defer t.stream.CompareAndSwap(stream, nil)
+		write = stream.writeWholeMessages
+	}
+	buffer, filledCount := make([]byte, minBufferBytes), 0
+	for {
+		readCount, err := source.Read(buffer[filledCount:])
+		if !p.waitUntilUnblocked(ctx, nil) {
+			return ctx.Err()
+		}
+		if errors.Is(err, io.EOF) {
+			_ = destination.CloseWrite()
+			return nil
+		} else if err != nil {
+			return err
+		}
+		data := buffer[:filledCount+readCount]
+		writtenCount, err := write(data)
+		if err != nil {
+			return nil
+		}
+		if len(data) == len(buffer) && len(buffer) < maxBufferBytes {
+			buffer = make([]byte, 2*len(buffer))
+		}
+		filledCount = copy(buffer, data[writtenCount:])
+	}
+}

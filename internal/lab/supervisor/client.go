@@ -1,0 +1,161 @@
+package supervisor
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/lab/manifest"
+)
+
+const supervisorRequestTimeout = 2 * time.Minute
+
+// Client sends each operation to the supervisors that are responsible for it, on any host.
+// It is safe for concurrent use. Operations on nodes and connections are idempotent.
+type Client struct {
+	manifest *manifest.Manifest
+}
+
+// NewClient returns a client of the lab that m describes.
+func NewClient(m *manifest.Manifest) *Client { return &Client{manifest: m} }
+
+func (c *Client) sendRequest(ctx context.Context, index int, path string, input, output any) error {
+	client, err := c.manifest.GetOperatorClient(identity.FederationASN)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, supervisorRequestTimeout)
+	defer cancel()
+	settings := c.manifest.Supervisors[index]
+	if err := client.Post(ctx, settings.Address+path, input, output); err != nil {
+		return fmt.Errorf("lab supervisor on %s: %w", settings.Host, err)
+	}
+	return nil
+}
+
+// sendOperations sends operations, keyed by supervisor index, concurrently.
+func (c *Client) sendOperations(ctx context.Context, path string, operations map[int]operation) error {
+	var group errgroup.Group
+	for index, o := range operations {
+		group.Go(func() error { return c.sendRequest(ctx, index, path, o, nil) })
+	}
+	return group.Wait()
+}
+
+func (c *Client) applyToNodes(ctx context.Context, path, name string, nodes []*manifest.Node) error {
+	operations := map[int]operation{}
+	for _, node := range nodes {
+		index := node.SupervisorIndex
+		operations[index] = operation{Name: name, Nodes: append(operations[index].Nodes, node.ID)}
+	}
+	return c.sendOperations(ctx, path, operations)
+}
+
+func (c *Client) applyToConnections(ctx context.Context, path, name string, connections []manifest.Connection) error {
+	operations := map[int]operation{}
+	for _, connection := range connections {
+		index := c.manifest.FindNode(connection.Source).SupervisorIndex
+		operations[index] = operation{Name: name, Proxies: append(operations[index].Proxies, connection.Listen)}
+	}
+	return c.sendOperations(ctx, path, operations)
+}
+
+// CheckRunning returns an error unless every supervisor answers.
+func (c *Client) CheckRunning(ctx context.Context) error {
+	if err := c.applyToNodes(ctx, pathPing, "", c.manifest.Nodes); err != nil {
+		return fmt.Errorf("the lab in %s is not running; start it with 'pathseal lab up': %w", c.manifest.Directory, err)
+	}
+	return nil
+}
+
+// RecordStartup writes to the fault log that the supervisors of nodes are starting them.
+func (c *Client) RecordStartup(ctx context.Context, nodes ...*manifest.Node) error {
+	return c.applyToNodes(ctx, pathStarting, "", nodes)
+}
+
+// RecordConvergence ends the period that RecordStartup began. From then on, the routers
+// record the transitions of every prefix.
+func (c *Client) RecordConvergence(ctx context.Context, nodes ...*manifest.Node) error {
+	return c.applyToNodes(ctx, pathConverged, "", nodes)
+}
+
+// StartNodes starts the processes of nodes. It does not wait until they are ready.
+func (c *Client) StartNodes(ctx context.Context, nodes ...*manifest.Node) error {
+	return c.applyToNodes(ctx, pathStart, "", nodes)
+}
+
+// KillNodes sends SIGKILL and returns when the processes have exited.
+func (c *Client) KillNodes(ctx context.Context, nodes ...*manifest.Node) error {
+	return c.applyToNodes(ctx, pathKill, "", nodes)
+}
+
+// PauseNodes sends SIGSTOP.
+func (c *Client) PauseNodes(ctx context.Context, nodes ...*manifest.Node) error {
+	return c.applyToNodes(ctx, pathPause, "", nodes)
+}
+
+// ResumeNodes sends SIGCONT.
+func (c *Client) ResumeNodes(ctx context.Context, nodes ...*manifest.Node) error {
+	return c.applyToNodes(ctx, pathResume, "", nodes)
+}
+
+// BackUpData takes a crash-consistent copy, called name, of each node's data directory.
+func (c *Client) BackUpData(ctx context.Context, name string, nodes ...*manifest.Node) error {
+	return c.applyToNodes(ctx, pathBackUp, name, nodes)
+}
+
+// WipeData empties the data directories of killed nodes.
+func (c *Client) WipeData(ctx context.Context, nodes ...*manifest.Node) error {
+	return c.applyToNodes(ctx, pathWipe, "", nodes)
+}
+
+// RestoreData replaces the data directories of killed nodes with the backup called name.
+func (c *Client) RestoreData(ctx context.Context, name string, nodes ...*manifest.Node) error {
+	return c.applyToNodes(ctx, pathRestore, name, nodes)
+}
+
+// BlockConnections makes connections hold all data in both directions, without a reset.
+// A connection stays blocked until every blockID that blocks it has been removed.
+func (c *Client) BlockConnections(ctx context.Context, blockID string, connections []manifest.Connection) error {
+	return c.applyToConnections(ctx, pathBlock, blockID, connections)
+}
+
+// UnblockConnections removes blockID from connections.
+func (c *Client) UnblockConnections(ctx context.Context, blockID string, connections []manifest.Connection) error {
+	return c.applyToConnections(ctx, pathUnblock, blockID, connections)
+}
+
+// applyToLink sends o to the proxy between the routers named sender and receiver.
+func (c *Client) applyToLink(ctx context.Context, path, sender, receiver string, o operation, output any) error {
+	o.Sender, o.Receiver = "router:"+sender, "router:"+receiver
+	for _, link := range c.manifest.Connections {
+		if link.Source == o.Sender && link.Destination == o.Receiver || link.Source == o.Receiver && link.Destination == o.Sender {
+			return c.sendRequest(ctx, c.manifest.FindNode(link.Source).SupervisorIndex, path, o, output)
+		}
+	}
+	return config.InputErrorf("routers %q and %q have no BGP session, or the lab was created with --direct", sender, receiver)
+}
+
+// WatchPrefix makes the link from router sender to router receiver remember, from now on,
+// the last UPDATE that announces prefix.
+func (c *Client) WatchPrefix(ctx context.Context, sender, receiver string, prefix netip.Prefix) error {
+	return c.applyToLink(ctx, pathWatch, sender, receiver, operation{Prefix: prefix}, nil)
+}
+
+// GetLastUpdate returns the last UPDATE, header included, in which sender announced a watched
+// prefix. It returns nil if there was none, or if sender has since withdrawn the prefix.
+func (c *Client) GetLastUpdate(ctx context.Context, sender, receiver string, prefix netip.Prefix) (message []byte, err error) {
+	err = c.applyToLink(ctx, pathLastUpdate, sender, receiver, operation{Prefix: prefix}, &message)
+	return message, err
+}
+
+// InjectMessage delivers whole BGP messages to receiver as if sender had sent them.
+// It fails unless the session is established and not blocked.
+func (c *Client) InjectMessage(ctx context.Context, sender, receiver string, message []byte) error {
+	return c.applyToLink(ctx, pathInject, sender, receiver, operation{Message: message}, nil)
+}

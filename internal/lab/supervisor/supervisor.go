@@ -1,0 +1,171 @@
+// Package supervisor owns the processes of a running lab. A supervisor starts a group of nodes,
+// runs the proxies that they dial, and offers a fixed set of operations on them over mutual TLS.
+// Its nodes end when it does, even if it is killed.
+package supervisor
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+	"strconv"
+	"sync"
+
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/durable"
+	"pathseal.example/pathseal/internal/httpapi"
+	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/proxy"
+)
+
+const (
+	// hostThreadBudget bounds the sum of GOMAXPROCS over the routers of one host.
+	hostThreadBudget = 2048
+	// prefixesPerThread is the table size that justifies one more thread in a router.
+	prefixesPerThread = 2500
+	// Above oversubscribedRouterCount routers on a host, routers run at routerNiceness, so that
+	// convergence does not starve the replicas, caches and proxies.
+	oversubscribedRouterCount = 64
+	routerNiceness            = 15
+)
+
+// Options extends a supervisor.
+type Options struct {
+	// RegisterRoutes adds operations that need the files of the supervisor's own nodes.
+	RegisterRoutes func(mux *httpapi.Mux, m *manifest.Manifest, localNodes []*manifest.Node)
+}
+
+type supervisor struct {
+	manifest        *manifest.Manifest
+	index           int
+	nodes           []*manifest.Node
+	nodeMutexes     map[string]*sync.Mutex // serialize the operations on one node
+	hostRouterCount int
+	processes       *processTable
+	proxies         *proxy.Set
+	statuses        statusCache
+	shutDown        context.CancelFunc
+}
+
+// Run runs supervisor index of the lab in directory until ctx ends or a client stops it.
+// It also stops if standard input closes before one byte has arrived: see Launch.
+func Run(ctx context.Context, directory string, index int, options Options) error {
+	m, err := manifest.Load(directory)
+	if err != nil {
+		return err
+	}
+	if index < 0 || index >= len(m.Supervisors) {
+		return config.InputErrorf("supervisor index %d is not between 0 and %d", index, len(m.Supervisors)-1)
+	}
+	settings := m.Supervisors[index]
+	lock, err := durable.LockDirectory(m.ResolvePath(settings.Directory))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	if err := os.WriteFile(getFilePath(m, index, pidFileName), []byte(strconv.Itoa(os.Getpid())), 0o644); err != nil {
+		return err
+	}
+	credentials, err := m.LoadOperatorCredentials(identity.FederationASN)
+	if err != nil {
+		return err
+	}
+
+	s := &supervisor{manifest: m, index: index, processes: newProcessTable()}
+	s.nodes = m.FilterNodes(func(node *manifest.Node) bool { return node.SupervisorIndex == index })
+	s.nodeMutexes = map[string]*sync.Mutex{}
+	for _, node := range s.nodes {
+		s.nodeMutexes[node.ID] = &sync.Mutex{}
+	}
+	s.hostRouterCount = len(m.FilterNodes(func(node *manifest.Node) bool {
+		return node.Host == settings.Host && node.Role == identity.RoleRouter
+	}))
+	ctx, s.shutDown = context.WithCancel(ctx)
+	defer s.shutDown()
+	go s.watchOwner()
+	if s.proxies, err = proxy.Listen(s.listConnections()); err != nil {
+		return err
+	}
+	defer s.proxies.Close()
+	listener, err := net.Listen("tcp", settings.Listen)
+	if err != nil {
+		return err
+	}
+	reaperContext, stopReaper := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopReaper()
+	go s.processes.reapChildren(reaperContext)
+
+	mux := httpapi.NewMux(credentials)
+	s.registerRoutes(mux)
+	if options.RegisterRoutes != nil {
+		options.RegisterRoutes(mux, m, s.nodes)
+	}
+	err = httpapi.Serve(ctx, tls.NewListener(listener, credentials.ServerConfig(true)), mux, slog.Default())
+	ids := listNodeIDs(s.nodes)
+	err = errors.Join(err, s.recordDowntime(manifest.FaultStart))
+	s.processes.terminateProcesses(ids)
+	return err
+}
+
+// watchOwner stops the supervisor if the process that launched it ends without detaching it.
+func (s *supervisor) watchOwner() {
+	if count, _ := os.Stdin.Read(make([]byte, 1)); count == 0 {
+		s.shutDown()
+	}
+}
+
+func (s *supervisor) recordDowntime(phase string) error {
+	return s.manifest.AppendFault(manifest.FaultRecord{
+		ID: fmt.Sprintf("supervisor-%d", s.index), Phase: phase, Type: manifest.FaultTypeDown, Nodes: listNodeIDs(s.nodes),
+	})
+}
+
+func (s *supervisor) listConnections() []manifest.Connection {
+	var connections []manifest.Connection
+	for _, connection := range s.manifest.Connections {
+		if s.manifest.FindNode(connection.Source).SupervisorIndex == s.index {
+			connections = append(connections, connection)
+		}
+	}
+	return connections
+}
+
+func (s *supervisor) startNode(node *manifest.Node) error {
+	c := command{
+		arguments:   []string{os.Args[0], string(node.Role), "run", "--config", s.manifest.ResolvePath(node.ConfigFile)},
+		environment: os.Environ(),
+		logPath:     s.manifest.ResolvePath(node.LogFile),
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		c.environment = append(c.environment, "GOMAXPROCS="+strconv.Itoa(s.chooseThreadCount(node)))
+	}
+	if node.Role == identity.RoleRouter && s.hostRouterCount > oversubscribedRouterCount {
+		c.niceness = routerNiceness
+	}
+	return s.processes.startProcess(node.ID, c)
+}
+
+// chooseThreadCount returns the GOMAXPROCS of node.
+func (s *supervisor) chooseThreadCount(node *manifest.Node) int {
+	threadCount := 0
+	switch node.Role {
+	case identity.RoleRouter:
+		threadCount = min(hostThreadBudget/s.hostRouterCount, s.manifest.PrefixCount/prefixesPerThread)
+	case identity.RoleRepo:
+		threadCount = min(len(s.manifest.Nodes)/100, 8)
+	}
+	return min(max(threadCount, 2), runtime.GOMAXPROCS(0))
+}
+
+func listNodeIDs(nodes []*manifest.Node) []string {
+	ids := make([]string, len(nodes))
+	for index, node := range nodes {
+		ids[index] = node.ID
+	}
+	return ids
+}
