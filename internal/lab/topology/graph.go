@@ -1,0 +1,68 @@
+package topology
+
+import "slices"
+
+// unreachable is the path length of a network that has no route.
+const unreachable = -1
+
+// graph holds the relationships of networks that are numbered from 0.
+type graph struct {
+	providers, customers, peers [][]int
+}
+
+func newGraph(networkCount int) *graph {
+	return &graph{make([][]int, networkCount), make([][]int, networkCount), make([][]int, networkCount)}
+}
+
+// addRelationship makes first a provider of second, or its peer.
+func (g *graph) addRelationship(first, second int, isPeering bool) {
+	if isPeering {
+		g.peers[first], g.peers[second] = append(g.peers[first], second), append(g.peers[second], first)
+	} else {
+		g.customers[first], g.providers[second] = append(g.customers[first], second), append(g.providers[second], first)
+	}
+}
+
+func (g *graph) listNeighbours(network int) []int {
+	return slices.Concat(g.providers[network], g.peers[network], g.customers[network])
+}
+
+// computePathLengths returns, for each network, the number of networks on its valley-free path
+// from origin. Customer routes are preferred to peer routes, and those to provider routes.
+func (g *graph) computePathLengths(origin int) []int {
+	lengths := g.computeCustomerPathLengths(origin)
+	propagateRoutes(lengths, g.peers, false)
+	propagateRoutes(lengths, g.customers, true)
+	return lengths
+}
+
+// computeCustomerPathLengths is computePathLengths for the direct and indirect providers of origin.
+func (g *graph) computeCustomerPathLengths(origin int) []int {
+	lengths := slices.Repeat([]int{unreachable}, len(g.providers))
+	lengths[origin] = 0
+	propagateRoutes(lengths, g.providers, true)
+	return lengths
+}
+
+// propagateRoutes gives each network without a route the shortest one along edges.
+// A receiver passes the route on only if isTransitive is true.
+func propagateRoutes(lengths []int, edges [][]int, isTransitive bool) {
+	preferred := slices.Clone(lengths)
+	var queue []int
+	for network, length := range lengths {
+		if length != unreachable {
+			queue = append(queue, network)
+		}
+	}
+	for ; len(queue) > 0; queue = queue[1:] {
+		length := lengths[queue[0]] + 1
+		for _, receiver := range edges[queue[0]] {
+			if preferred[receiver] == unreachable && (lengths[receiver] == unreachable || length < lengths[receiver]) {
+				lengths[receiver] = length
+				if isTransitive {
+					queue = append(queue, receiver)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/lab/manifest"
+)
+
+const (
+	firstASN = 64500
+	// A generated graph is accepted if minTypicalPathShare of its routes cross four to six networks.
+	minTypicalPathShare = 0.6
+	maxAttemptCount     = 100_000
+)
+
+// preset holds the parameters of a generated topology.
+type preset struct {
+	// tierSizes lists the network count of each tier. The first tier is a peering clique, and every
+	// other network has a provider in the tier above, so all networks reach each other valley-free.
+	tierSizes                                    []int
+	routerCount, signingRouterCount, prefixCount int
+	maxRoutersPerNetwork                         int
+	// Each probability applies repeatedly: to one more provider, peer or parallel session.
+	providerProbability, peerProbability, sessionProbability float64
+	// transitCustomerCount gives the first network of the second tier one router
+	// and exactly this many customers, all single-homed.
+	transitCustomerCount int
+}
+
+func findPreset(name string) (preset, error) {
+	switch name {
+	case "small":
+		return preset{tierSizes: []int{2, 3, 3, 4}, routerCount: 24, signingRouterCount: 15, prefixCount: 5000,
+			maxRoutersPerNetwork: 4, providerProbability: 0.25, peerProbability: 0.1, sessionProbability: 0.2}, nil
+	case "storm":
+		return preset{tierSizes: []int{2, 3, 7, 4}, routerCount: 24, signingRouterCount: 24, prefixCount: 950_000,
+			maxRoutersPerNetwork: 3, providerProbability: 0.15, peerProbability: 0.1, transitCustomerCount: 4}, nil
+	case "norrland":
+		return preset{tierSizes: []int{6, 30, 110, 274}, routerCount: 1700, signingRouterCount: 595, prefixCount: 950_000,
+			maxRoutersPerNetwork: 20, providerProbability: 0.3, peerProbability: 0.25, sessionProbability: 0.15}, nil
+	}
+	return preset{}, config.InputErrorf("preset %q is unknown: expected small, storm or norrland", name)
+}
+
+// Generate returns the named preset. A prefixCount of 0 selects the preset's own.
+// Everything but the prefixes depends only on name and seed.
+func Generate(name string, seed uint64, prefixCount int) (*Topology, error) {
+	parameters, err := findPreset(name)
+	if err != nil {
+		return nil, err
+	}
+	if prefixCount < 0 || prefixCount > MaxPrefixCount {
+		return nil, config.InputErrorf("prefix count %d is not between 1 and %d", prefixCount, MaxPrefixCount)
+	}
+	random := rand.New(rand.NewPCG(seed, 0))
+	for range maxAttemptCount {
+		g := &generator{preset: parameters, random: random}
+		g.drawRelationships()
+		shares := drawZipfShares(random, len(g.topology.Networks))
+		if g.computeTypicalPathShare(shares) < minTypicalPathShare {
+			continue
+		}
+		g.drawRouterCounts()
+		if !g.drawIslands() {
+			continue
+		}
+		g.drawRoutersAndLinks()
+		assignPrefixes(random, g.topology.Networks, shares, cmp.Or(prefixCount, parameters.prefixCount))
+		return &g.topology, nil
+	}
+	return nil, fmt.Errorf("seed %d gave no %s topology in %d attempts", seed, name, maxAttemptCount)
+}
+
+// generator is one attempt to draw a preset.
+type generator struct {
+	preset
+	*graph
+	random   *rand.Rand
+	topology Topology
+	// routerCounts and signingCounts are indexed by network.
+	routerCounts, signingCounts []int
+}
+
+func (g *generator) relateNetworks(first, second int, isPeering bool) {
+	g.addRelationship(first, second, isPeering)
+	g.topology.Relationships = append(g.topology.Relationships,
+		manifest.Relationship{A: uint32(firstASN + first), B: uint32(firstASN + second), Peering: isPeering})
+}
+
+// drawNetwork returns a network with probability proportional to getWeight, or -1.
+func (g *generator) drawNetwork(getWeight func(network int) float64) int {
+	weights := make([]float64, len(g.topology.Networks))
+	for network := range weights {
+		weights[network] = getWeight(network)
+	}
+	return drawIndex(g.random, weights)
+}
+
+func (g *generator) isDedicatedTransit(network int) bool {
+	return g.transitCustomerCount > 0 && network == g.tierSizes[0]
+}
+
+func (g *generator) drawRelationships() {
+	var tiers []int
+	for tier, size := range g.tierSizes {
+		for range size {
+			g.topology.Networks = append(g.topology.Networks, Network{ASN: uint32(firstASN + len(tiers))})
+			tiers = append(tiers, tier)
+		}
+	}
+	g.graph = newGraph(len(tiers))
+	// Preferential attachment gives the degrees a heavy tail.
+	attach := func(network, tier int, isPeering bool) {
+		neighbours := g.listNeighbours(network)
+		other := g.drawNetwork(func(other int) float64 {
+			if tiers[other] != tier || other == network || slices.Contains(neighbours, other) || g.isDedicatedTransit(other) {
+				return 0
+			}
+			return float64(1 + len(g.customers[other]))
+		})
+		if other >= 0 {
+			g.relateNetworks(other, network, isPeering)
+		}
+	}
+	for network, tier := range tiers {
+		switch transit := g.tierSizes[0]; {
+		case tier == 0:
+			for other := range network {
+				g.relateNetworks(other, network, true)
+			}
+		case tier == 2 && len(g.customers[transit]) < g.transitCustomerCount:
+			g.relateNetworks(transit, network, false)
+		default:
+			attach(network, tier-1, false)
+			for g.random.Float64() < g.providerProbability {
+				attach(network, tier-1, false)
+			}
+			for g.random.Float64() < g.peerProbability {
+				attach(network, tier, true)
+			}
+		}
+	}
+}
+
+// computeTypicalPathShare returns the share of all networks' routes that cross four to six networks.
+func (g *graph) computeTypicalPathShare(prefixShares []float64) (total float64) {
+	for origin, share := range prefixShares {
+		for _, length := range g.computePathLengths(origin) {
+			if length >= 4 && length <= 6 {
+				total += share / float64(len(prefixShares)-1)
+			}
+		}
+	}
+	return total
+}
+
+func (g *generator) drawRouterCounts() {
+	g.routerCounts = slices.Repeat([]int{1}, len(g.topology.Networks))
+	for range g.routerCount - len(g.routerCounts) {
+		g.routerCounts[g.drawNetwork(func(network int) float64 {
+			if g.routerCounts[network] == g.maxRoutersPerNetwork || g.isDedicatedTransit(network) {
+				return 0
+			}
+			return float64(1 + len(g.providers[network]) + len(g.peers[network]) + len(g.customers[network]))
+		})]++
+	}
+}
+
+func (g *generator) drawRoutersAndLinks() {
+	names := map[uint32][]string{}
+	for network, count := range g.routerCounts {
+		for index := range count {
+			router := Router{
+				Name: fmt.Sprintf("r%d", len(g.topology.Routers)+1), ASN: uint32(firstASN + network), Signing: index < g.signingCounts[network],
+			}
+			g.topology.Routers = append(g.topology.Routers, router)
+			names[router.ASN] = append(names[router.ASN], router.Name)
+		}
+	}
+	// A network's sessions go to its routers in rotation.
+	sessionCounts := map[uint32]int{}
+	takeRouter := func(asn uint32) string {
+		sessionCounts[asn]++
+		return names[asn][(sessionCounts[asn]-1)%len(names[asn])]
+	}
+	for _, relationship := range g.topology.Relationships {
+		for range max(len(names[relationship.A]), len(names[relationship.B])) {
+			g.topology.Links = append(g.topology.Links, manifest.Link{RouterA: takeRouter(relationship.A), RouterB: takeRouter(relationship.B)})
+			if g.random.Float64() >= g.sessionProbability {
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package topology
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+)
+
+func generateTopology(t *testing.T, name string, seed uint64, prefixCount int) *Topology {
+	t.Helper()
+	topology, err := Generate(name, seed, prefixCount)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return topology
+}
+
+// buildLinkedGraph returns the relationships of a preset that have a BGP session.
+func buildLinkedGraph(topology *Topology) *graph {
+	asns, isLinked := map[string]uint32{}, map[[2]uint32]bool{}
+	for _, router := range topology.Routers {
+		asns[router.Name] = router.ASN
+	}
+	for _, link := range topology.Links {
+		isLinked[sortPair(asns[link.RouterA], asns[link.RouterB])] = true
+	}
+	g := newGraph(len(topology.Networks))
+	for _, relationship := range topology.Relationships {
+		if isLinked[sortPair(relationship.A, relationship.B)] {
+			g.addRelationship(int(relationship.A-firstASN), int(relationship.B-firstASN), relationship.Peering)
+		}
+	}
+	return g
+}
+
+func TestPresetsHaveTheirDocumentedShape(t *testing.T) {
+	const prefixCount = 8000
+	for name, test := range map[string]struct {
+		expectedCounts [4]int // networks, routers, signing routers, prefixes
+		seedCount      uint64
+	}{
+		"small":    {[4]int{12, 24, 15, prefixCount}, 30},
+		"storm":    {[4]int{16, 24, 24, prefixCount}, 30},
+		"norrland": {[4]int{420, 1700, 595, prefixCount}, 3},
+	} {
+		for seed := range test.seedCount {
+			topology := generateTopology(t, name, seed, prefixCount)
+			signingRouters := slices.DeleteFunc(slices.Clone(topology.Routers), func(router Router) bool { return !router.Signing })
+			actualCounts := [4]int{len(topology.Networks), len(topology.Routers), len(signingRouters), topology.CountPrefixes()}
+			if actualCounts != test.expectedCounts {
+				t.Errorf("%s seed %d: counts are %v, expected %v", name, seed, actualCounts, test.expectedCounts)
+			}
+			g := buildLinkedGraph(topology)
+			var shares []float64
+			var ipv6Count, prependedCount float64
+			for origin, network := range topology.Networks {
+				if len(network.Prefixes) == 0 || slices.Contains(g.computePathLengths(origin), unreachable) {
+					t.Errorf("%s seed %d: AS%d has no prefix or is not reachable from every network", name, seed, network.ASN)
+				}
+				shares = append(shares, float64(len(network.Prefixes))/prefixCount)
+				for _, origination := range network.Prefixes {
+					ipv6Count += float64(origination.Prefix.Addr().BitLen() / 128)
+					prependedCount += float64(min(origination.PrependCount, 1))
+				}
+			}
+			pathShare := g.computeTypicalPathShare(shares)
+			if pathShare < 0.55 || math.Abs(ipv6Count/prefixCount-0.2) > 0.03 || math.Abs(prependedCount/prefixCount-0.25) > 0.03 {
+				t.Errorf("%s seed %d: typical path share %.2f, %v IPv6 and %v prepended prefixes", name, seed, pathShare, ipv6Count, prependedCount)
+			}
+		}
+	}
+}
+
+func TestShapeDependsOnlyOnTheSeed(t *testing.T) {
+	first := generateTopology(t, "small", 7, 100)
+	if !reflect.DeepEqual(first, generateTopology(t, "small", 7, 100)) {
+		t.Error("equal arguments gave different topologies")
+	}
+	if larger := generateTopology(t, "small", 7, 900); !slices.Equal(first.Links, larger.Links) || !slices.Equal(first.Routers, larger.Routers) {
+		t.Error("the prefix count changed the routers or links")
+	}
+	if slices.Equal(first.Links, generateTopology(t, "small", 8, 100).Links) {
+		t.Error("different seeds gave equal links")
+	}
+}
+
+func TestStormHasOneTransitRouterWithFourSingleHomedCustomers(t *testing.T) {
+	const transit = 2
+	for seed := range uint64(20) {
+		topology := generateTopology(t, "storm", seed, 100)
+		g := buildLinkedGraph(topology)
+		routers := slices.DeleteFunc(topology.Routers, func(router Router) bool { return router.ASN != firstASN+transit })
+		isMultihomed := func(customer int) bool { return len(g.providers[customer]) > 1 }
+		if len(routers) != 1 || len(g.customers[transit]) != 4 || slices.ContainsFunc(g.customers[transit], isMultihomed) {
+			t.Errorf("seed %d: the transit network has routers %v and customers %v", seed, routers, g.customers[transit])
+		}
+	}
+}
