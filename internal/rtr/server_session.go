@@ -46,6 +46,15 @@ func (s *serverSession) getSessionID() uint16 {
 	return s.server.options.SessionID ^ uint16(latestVersion-s.version)<<15
 }
 
+// getSnapshot returns the data that the session may serve, or nil. A standard router takes
+// End of Data as proof of freshness, so it gets no stale data.
+func (s *serverSession) getSnapshot() *snapshot {
+	if current := s.server.current.Load(); current != nil && (s.extended || !s.server.isStale(current)) {
+		return current
+	}
+	return nil
+}
+
 func (s *serverSession) handleRequests() error {
 	for {
 		message, err := s.readPDU()
@@ -112,9 +121,8 @@ func (s *serverSession) answerQuery(query pdu) error {
 		return newError(CodeUnexpectedVersion, "query has version %d in a session of version %d", query.getVersion(), s.version)
 	}
 	s.notified = false
-	current := s.server.current.Load()
-	// A standard router takes End of Data as proof of freshness, so it gets no stale data.
-	if current == nil || !s.extended && s.server.isStale(current) {
+	current := s.getSnapshot()
+	if current == nil {
 		s.sentSnapshot = nil
 		return s.sendErrorReport(s.version, newError(CodeNoDataAvailable, "the cache has no fresh validated repository read"))
 	}
@@ -128,6 +136,7 @@ func (s *serverSession) answerQuery(query pdu) error {
 	} else if s.announcedID {
 		return newError(CodeCorruptData, "query has session ID %d, expected %d", query.getField(), s.getSessionID())
 	}
+	s.notified = true // The Reset Query that follows needs no prompt.
 	output := encoder{version: s.version}
 	output.addPDU(typeCacheReset, 0)
 	return s.flushOutput(&output)
@@ -204,7 +213,7 @@ func (s *serverSession) sendNotifications() error {
 		return nil
 	}
 	output := encoder{version: s.version}
-	if current := s.server.current.Load(); current != nil {
+	if current := s.getSnapshot(); current != nil {
 		requestedAt := s.refreshRequestedAt.Load()
 		refreshed := requestedAt != 0 && int64(current.ReadAt) >= requestedAt && s.refreshRequestedAt.CompareAndSwap(requestedAt, 0)
 		if !s.notified && (refreshed || s.sentSnapshot == nil || !s.server.isEquivalent(s.sentSnapshot, current, s.extended)) {

@@ -1,0 +1,203 @@
+package rtr
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/clock"
+	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/identity/identitytest"
+)
+
+func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
+	federation := identitytest.NewFederation(t)
+	reports, refreshRequests := make(chan api.RouterReport, 16), make(chan struct{}, 16)
+	server, address := startServer(t, ServerOptions{
+		Credentials:      federation.IssueCredentials(0, identity.RoleCache, "backup"),
+		OnReport:         func(report api.RouterReport) { reports <- report },
+		OnRefreshRequest: func() { refreshRequests <- struct{}{} },
+	})
+	data := createData(1, 2)
+	data.Attestation = api.Attestation{Position: api.Position{Epoch: 1, Serial: 2}, Signature: []byte{3}, Chain: [][]byte{{4}, {5, 6}}}
+	data.DegradedASNs, data.ReadAt = []uint32{7}, data.ReadAt-time.Hour
+	server.Publish(data)
+	client, events := startClient(t, address, federation.IssueCredentials(64500, identity.RoleRouter, "r1"))
+	expectData := func() {
+		t.Helper()
+		actual := receiveValue(t, events.updates).Data
+		if actual.ReadAt > data.ReadAt || actual.ReadAt < data.ReadAt-testTimeout {
+			t.Errorf("ReadAt is %s, expected a lower bound of %s", actual.ReadAt, data.ReadAt)
+		}
+		if actual.ReadAt = data.ReadAt; !reflect.DeepEqual(actual, data) {
+			t.Errorf("data is %+v, expected %+v", actual, data)
+		}
+	}
+	expectData()
+
+	data.Keys[0].ExpiresAt = time.Unix(2_000_000_000, 0).UTC()
+	server.Publish(data)
+	expectData()
+
+	client.RequestRefresh()
+	receiveValue(t, refreshRequests)
+	data.ReadAt = clock.Now()
+	server.Publish(data)
+	expectData()
+
+	for _, count := range []int{2, MaxListLength, MaxListLength, 1, 0} {
+		expected := api.RouterReport{ASN: 64500, Router: "r1", Incarnation: 8, Sequence: uint64(clock.Now()),
+			Position: data.Attestation.Position, Fresh: true, DegradedASNs: []uint32{7}}
+		var probes []api.Probe
+		for number := range count {
+			probes = append(probes, api.Probe{Key: createKey(number).KeyID, Wave: expected.Sequence, PreviousWave: 1})
+			expected.Answers = append(expected.Answers, api.ProbeAnswer{Key: createKey(number).KeyID, Wave: expected.Sequence, RouteCount: number, Quiescent: number == 0})
+		}
+		server.SetProbes(probes)
+		if actual := receiveValue(t, events.probes); !slices.Equal(actual, probes) {
+			t.Errorf("received %d probes that differ from the %d sent", len(actual), count)
+		}
+		client.SetReport(&expected)
+		if actual := receiveValue(t, reports); fmt.Sprint(actual) != fmt.Sprint(expected) {
+			t.Errorf("received report with %d answers differs from the one sent with %d", len(actual.Answers), count)
+		}
+	}
+}
+
+func TestReportForAnotherMemberIsRefused(t *testing.T) {
+	federation := identitytest.NewFederation(t)
+	reports := make(chan api.RouterReport, 16)
+	_, address := startServer(t, ServerOptions{
+		Credentials: federation.IssueCredentials(1, identity.RoleCache, "cache"),
+		OnReport:    func(report api.RouterReport) { reports <- report },
+	})
+	sendReport := func(asn uint32, role identity.Role) *scriptedPeer {
+		tlsConfig := federation.IssueCredentials(asn, role, "sender").ClientConfig(identity.AcceptAny)
+		tlsConfig.NextProtos = []string{ExtensionProtocol}
+		sender := dialServer(t, address, 1, tlsConfig)
+		sender.addReport(&api.RouterReport{ASN: 3, Router: "other"}, nil)
+		return sender
+	}
+	sendReport(2, identity.RoleRouter).expectError(CodeInvalidRequest)
+	sendReport(1, identity.RoleOperator).expectError(CodeInvalidRequest)
+	if len(reports) != 0 {
+		t.Fatalf("refused report %+v was forwarded", <-reports)
+	}
+	sendReport(1, identity.RoleRouter).expectPDUs()
+	if report := receiveValue(t, reports); report.ASN != 1 || report.Router != "sender" {
+		t.Errorf("report is attributed to AS%d %q, expected the certificate's identity", report.ASN, report.Router)
+	}
+}
+
+func TestClientRefusesServerThatIsNotItsCache(t *testing.T) {
+	federation := identitytest.NewFederation(t)
+	for asn, role := range map[uint32]identity.Role{1: identity.RoleRouter, 2: identity.RoleCache} {
+		_, address := startServer(t, ServerOptions{Credentials: federation.IssueCredentials(asn, role, "server")})
+		_, events := startClient(t, address, federation.IssueCredentials(1, identity.RoleRouter, "r1"))
+		if err := receiveValue(t, events.errors); !strings.Contains(err.Error(), "unexpected server identity") {
+			t.Errorf("AS%d %s: error is %v, expected a refused identity", asn, role, err)
+		}
+	}
+}
+
+func (p *scriptedPeer) addResponse(serial uint32, changes ...keyChange) {
+	p.addPDU(typeCacheResponse, 1)
+	for _, change := range changes {
+		p.addRouterKey(change)
+	}
+	p.addPDU(typeEndOfData, 1, serial, 3600, 600, 7200)
+}
+
+func TestFieldCase21TruncatedTransferChangesNothing(t *testing.T) {
+	listener := openListener(t)
+	_, events := startClient(t, listener.Addr().String(), nil)
+	cache := acceptClient(t, listener, 1)
+	cache.expectPDUs(typeResetQuery)
+	cache.addResponse(1, keyChange{Item: createKey(1)})
+	cache.addPDU(typeSerialNotify, 1, 2)
+	cache.expectPDUs(typeSerialQuery)
+	cache.addResponse(2, keyChange{Item: createKey(1), Withdraw: true}, keyChange{Item: createKey(2)})
+	cache.buffer = cache.buffer[:len(cache.buffer)-1]
+	cache.expectPDUs()
+	requireNoError(t, cache.connection.Close())
+
+	cache = acceptClient(t, listener, 1)
+	if serial := cache.expectPDUs(typeSerialQuery)[0].getSerial(); serial != 1 {
+		t.Errorf("query after reconnection has serial %d, expected 1", serial)
+	}
+	cache.addResponse(1)
+	cache.expectPDUs()
+	for range 2 {
+		if keys := receiveValue(t, events.updates).Keys; !slices.Equal(keys, []Key{createKey(1)}) {
+			t.Errorf("keys are %v, expected only key 1", keys)
+		}
+	}
+}
+
+func TestClientResetsAfterInconsistentDelta(t *testing.T) {
+	listener := openListener(t)
+	startClient(t, listener.Addr().String(), nil)
+	for expected, change := range map[ErrorCode]keyChange{
+		CodeDuplicateAnnouncement: {Item: createKey(1)},
+		CodeUnknownWithdrawal:     {Item: createKey(2), Withdraw: true},
+	} {
+		cache := acceptClient(t, listener, 1)
+		cache.expectPDUs(typeResetQuery)
+		cache.addResponse(1, keyChange{Item: createKey(1)})
+		cache.addPDU(typeSerialNotify, 1, 2)
+		cache.expectPDUs(typeSerialQuery)
+		cache.addResponse(2, change)
+		cache.expectError(expected)
+	}
+}
+
+func TestClientDowngradesToVersionZero(t *testing.T) {
+	for _, refusesVersionOne := range []bool{false, true} {
+		listener := openListener(t)
+		_, events := startClient(t, listener.Addr().String(), nil)
+		cache := acceptClient(t, listener, 0)
+		cache.expectPDUs(typeResetQuery)
+		if refusesVersionOne {
+			requireNoError(t, cache.sendErrorReport(0, newError(CodeUnsupportedVersion, "version 0 only")))
+			cache = acceptClient(t, listener, 0)
+			if version := cache.expectPDUs(typeResetQuery)[0].getVersion(); version != 0 {
+				t.Errorf("second query has version %d, expected 0", version)
+			}
+		}
+		cache.addPDU(typeCacheResponse, 1)
+		cache.addPDU(typeEndOfData, 1, 1)
+		cache.expectPDUs()
+		if version := receiveValue(t, events.updates).Version; version != 0 {
+			t.Errorf("update has version %d, expected 0", version)
+		}
+	}
+}
+
+// BenchmarkKeyChange measures one key change from Publish to the client's Update, over TLS.
+func BenchmarkKeyChange(b *testing.B) {
+	for _, payloadCount := range []int{0, 950_000} {
+		b.Run(fmt.Sprint("payloads=", payloadCount), func(b *testing.B) {
+			federation := identitytest.NewFederation(b)
+			server, address := startServer(b, ServerOptions{Credentials: federation.IssueCredentials(1, identity.RoleCache, "cache")})
+			data := Data{ROAs: createTable(payloadCount)}
+			for number := range 1190 {
+				data.Keys = append(data.Keys, createKey(number))
+			}
+			server.Publish(data)
+			startedAt := time.Now()
+			_, events := startClient(b, address, federation.IssueCredentials(1, identity.RoleRouter, "r1"))
+			receiveValue(b, events.updates)
+			resetDuration := time.Since(startedAt)
+			for b.Loop() {
+				data.Keys[600].PublicKey[2]++
+				server.Publish(data)
+				receiveValue(b, events.updates)
+			}
+			b.ReportMetric(float64(resetDuration.Milliseconds()), "reset-ms")
+		})
+	}
+}

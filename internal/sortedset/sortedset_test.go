@@ -1,0 +1,41 @@
+package sortedset
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestApplyInvertsDiff(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		items := rapid.SliceOf(rapid.IntRange(0, 30))
+		before, after := New(items.Draw(t, "before"), cmp.Compare), New(items.Draw(t, "after"), cmp.Compare)
+		actual, err := Apply(before, slices.Collect(Diff(before, after, cmp.Compare)), cmp.Compare)
+		if err != nil || !slices.Equal(actual, after) {
+			t.Fatalf("Apply returned %v, %v; expected %v", actual, err, after)
+		}
+		if actual, expected := Union(before, after, cmp.Compare), New(slices.Concat(before, after), cmp.Compare); !slices.Equal(actual, expected) {
+			t.Fatalf("Union returned %v, expected %v", actual, expected)
+		}
+	})
+}
+
+func TestApplyRefusesInconsistentChanges(t *testing.T) {
+	for _, test := range []struct {
+		changes  []Change[int]
+		expected error
+	}{
+		{[]Change[int]{{1, false}}, ErrDuplicateAnnouncement},
+		{[]Change[int]{{2, false}, {2, false}}, ErrDuplicateAnnouncement},
+		{[]Change[int]{{2, true}}, ErrUnknownWithdrawal},
+		{[]Change[int]{{1, true}, {1, true}}, ErrUnknownWithdrawal},
+		{[]Change[int]{{1, true}, {1, false}, {2, false}, {2, true}}, nil},
+	} {
+		if _, err := Apply([]int{1}, test.changes, cmp.Compare); !errors.Is(err, test.expected) {
+			t.Errorf("Apply(%v) returned %v, expected %v", test.changes, err, test.expected)
+		}
+	}
+}
