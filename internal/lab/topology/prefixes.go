@@ -76,19 +76,6 @@ func assignPrefixes(random *rand.Rand, networks []Network, shares []float64, pre
 	}
 }
 
-// drawZipfShares returns count shares that sum to 1 and follow Zipf's law, in random order.
-func drawZipfShares(random *rand.Rand, count int) []float64 {
-	total := 0.0
-	for rank := range count {
-		total += 1 / float64(rank+1)
-	}
-	shares := make([]float64, count)
-	for index, rank := range random.Perm(count) {
-		shares[index] = 1 / float64(rank+1) / total
-	}
-	return shares
-}
-
 // drawIndex returns an index with probability proportional to its weight, or -1 if all are zero.
 func drawIndex(random *rand.Rand, weights []float64) int {
 	chosen, total := -1, 0.0

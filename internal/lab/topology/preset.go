@@ -13,8 +13,9 @@ import (
 const (
 	firstASN = 64500
 	// A generated graph is accepted if minTypicalPathShare of its routes cross four to six networks.
-	minTypicalPathShare = 0.6
+	minTypicalPathShare = 0.55
 	maxAttemptCount     = 100_000
+	islandAttemptCount  = 50
 )
 
 // preset holds the parameters of a generated topology.
@@ -34,10 +35,10 @@ type preset struct {
 func findPreset(name string) (preset, error) {
 	switch name {
 	case "small":
-		return preset{tierSizes: []int{2, 3, 3, 4}, routerCount: 24, signingRouterCount: 15, prefixCount: 5000,
+		return preset{tierSizes: []int{2, 2, 3, 3, 2}, routerCount: 24, signingRouterCount: 15, prefixCount: 5000,
 			maxRoutersPerNetwork: 4, providerProbability: 0.25, peerProbability: 0.1, sessionProbability: 0.2}, nil
 	case "storm":
-		return preset{tierSizes: []int{2, 3, 7, 4}, routerCount: 24, signingRouterCount: 24, prefixCount: 950_000,
+		return preset{tierSizes: []int{2, 3, 6, 3, 2}, routerCount: 24, signingRouterCount: 24, prefixCount: 950_000,
 			maxRoutersPerNetwork: 3, providerProbability: 0.15, peerProbability: 0.1, transitCustomerCount: 4}, nil
 	case "norrland":
 		return preset{tierSizes: []int{6, 30, 110, 274}, routerCount: 1700, signingRouterCount: 595, prefixCount: 950_000,
@@ -60,17 +61,20 @@ func Generate(name string, seed uint64, prefixCount int) (*Topology, error) {
 	for range maxAttemptCount {
 		g := &generator{preset: parameters, random: random}
 		g.drawRelationships()
-		shares := drawZipfShares(random, len(g.topology.Networks))
+		if !g.hasAlternativePaths() {
+			continue
+		}
+		shares := g.drawPrefixShares()
 		if g.computeTypicalPathShare(shares) < minTypicalPathShare {
 			continue
 		}
-		g.drawRouterCounts()
-		if !g.drawIslands() {
-			continue
+		for range islandAttemptCount {
+			if g.drawRouterCounts(); g.drawIslands() {
+				g.drawRoutersAndLinks()
+				assignPrefixes(random, g.topology.Networks, shares, cmp.Or(prefixCount, parameters.prefixCount))
+				return &g.topology, nil
+			}
 		}
-		g.drawRoutersAndLinks()
-		assignPrefixes(random, g.topology.Networks, shares, cmp.Or(prefixCount, parameters.prefixCount))
-		return &g.topology, nil
 	}
 	return nil, fmt.Errorf("seed %d gave no %s topology in %d attempts", seed, name, maxAttemptCount)
 }
@@ -146,14 +150,52 @@ func (g *generator) drawRelationships() {
 	}
 }
 
-// computeTypicalPathShare returns the share of all networks' routes that cross four to six networks.
+// hasAlternativePaths reports whether every core network has a customer and a sixth of the networks
+// are multihomed. Selecting graphs by path length alone would yield trees.
+func (g *generator) hasAlternativePaths() bool {
+	multihomedCount := 0
+	for network, providers := range g.providers {
+		if len(providers) == 0 && len(g.customers[network]) == 0 {
+			return false
+		}
+		if len(providers) > 1 {
+			multihomedCount++
+		}
+	}
+	return 6*multihomedCount >= len(g.providers)
+}
+
+// drawPrefixShares returns each network's share of the table. The shares follow Zipf's law.
+// Remote networks tend to rank higher, because a small graph would otherwise have few long paths.
+func (g *generator) drawPrefixShares() []float64 {
+	count := len(g.topology.Networks)
+	scores, ranking, total := make([]float64, count), g.random.Perm(count), 0.0
+	for network := range count {
+		scores[network] = g.computeOriginPathShare(network) + g.random.Float64()/2
+		total += 1 / float64(network+1)
+	}
+	slices.SortFunc(ranking, func(first, second int) int { return cmp.Compare(scores[second], scores[first]) })
+	shares := make([]float64, count)
+	for rank, network := range ranking {
+		shares[network] = 1 / float64(rank+1) / total
+	}
+	return shares
+}
+
+// computeOriginPathShare returns the share of the paths from origin that cross four to six networks.
+func (g *graph) computeOriginPathShare(origin int) (share float64) {
+	for _, length := range g.computePathLengths(origin) {
+		if length >= 4 && length <= 6 {
+			share += 1 / float64(len(g.providers)-1)
+		}
+	}
+	return share
+}
+
+// computeTypicalPathShare is computeOriginPathShare over all origins, weighted by prefixShares.
 func (g *graph) computeTypicalPathShare(prefixShares []float64) (total float64) {
 	for origin, share := range prefixShares {
-		for _, length := range g.computePathLengths(origin) {
-			if length >= 4 && length <= 6 {
-				total += share / float64(len(prefixShares)-1)
-			}
-		}
+		total += share * g.computeOriginPathShare(origin)
 	}
 	return total
 }

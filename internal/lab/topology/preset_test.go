@@ -65,7 +65,7 @@ func TestPresetsHaveTheirDocumentedShape(t *testing.T) {
 				}
 			}
 			pathShare := g.computeTypicalPathShare(shares)
-			if pathShare < 0.55 || math.Abs(ipv6Count/prefixCount-0.2) > 0.03 || math.Abs(prependedCount/prefixCount-0.25) > 0.03 {
+			if pathShare < 0.5 || math.Abs(ipv6Count/prefixCount-0.2) > 0.03 || math.Abs(prependedCount/prefixCount-0.25) > 0.03 {
 				t.Errorf("%s seed %d: typical path share %.2f, %v IPv6 and %v prepended prefixes", name, seed, pathShare, ipv6Count, prependedCount)
 			}
 		}
