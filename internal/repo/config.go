@@ -1,0 +1,79 @@
+// Package repo owns the repository daemon: the replicated publication server, its RRDP service,
+// the roster of signing routers, and the offline procedures that create and recover it.
+package repo
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/identity"
+)
+
+const maxReplicaCount = 9
+
+// Config is the configuration file of `pathseal repo run`. Publication, RRDP, reports and Raft
+// all use api_listen. The replica's own name is the one in its TLS certificate.
+type Config struct {
+	daemon.Common
+	// Replicas lists every replica, this one included, in the same order in every replica's file.
+	Replicas []ReplicaConfig `toml:"replica"`
+}
+
+// ReplicaConfig locates one replica.
+type ReplicaConfig struct {
+	// Name is the name in the replica's TLS certificate.
+	Name string `toml:"name"`
+	// Address is the host:port at which this replica reaches the other's api_listen.
+	Address string `toml:"address"`
+}
+
+// LoadConfig reads and validates a configuration file.
+func LoadConfig(path string) (*Config, error) {
+	var settings Config
+	if err := config.Load(path, &settings); err != nil {
+		return nil, err
+	}
+	return &settings, nil
+}
+
+// Validate checks the settings and applies their defaults.
+func (c *Config) Validate() error {
+	if err := c.Common.Validate(); err != nil {
+		return err
+	}
+	if c.APIListen == "" {
+		return errors.New("api_listen is required")
+	}
+	for _, replica := range c.Replicas {
+		if err := daemon.ValidateAddress("address", replica.Address); err != nil {
+			return fmt.Errorf("replica %q: %w", replica.Name, err)
+		}
+	}
+	return validateReplicaNames(c.ListReplicaNames())
+}
+
+// ListReplicaNames returns the names of Replicas, in order.
+func (c *Config) ListReplicaNames() []string {
+	names := make([]string, len(c.Replicas))
+	for index, replica := range c.Replicas {
+		names[index] = replica.Name
+	}
+	return names
+}
+
+func validateReplicaNames(names []string) (err error) {
+	if len(names)%2 == 0 || len(names) > maxReplicaCount {
+		return fmt.Errorf("%d replicas are listed: expected an odd number up to %d, normally 5", len(names), maxReplicaCount)
+	}
+	for index, name := range names {
+		if slices.Contains(names[:index], name) {
+			return fmt.Errorf("replica %q is listed twice", name)
+		}
+		err = cmp.Or(err, identity.ValidateName(name))
+	}
+	return err
+}
