@@ -12,7 +12,7 @@ import (
 
 const (
 	firstASN = 64500
-	// A generated graph is accepted if minTypicalPathShare of its routes cross four to six networks.
+	// A generated graph is accepted if minTypicalPathShare of its routes have a typical length.
 	minTypicalPathShare = 0.55
 	maxAttemptCount     = 100_000
 	islandAttemptCount  = 50
@@ -25,6 +25,8 @@ type preset struct {
 	tierSizes                                    []int
 	routerCount, signingRouterCount, prefixCount int
 	maxRoutersPerNetwork                         int
+	// A typical AS path has minPathLength to minPathLength+2 networks, not counting the receiver.
+	minPathLength int
 	// Each probability applies repeatedly: to one more provider, peer or parallel session.
 	providerProbability, peerProbability, sessionProbability float64
 	// transitCustomerCount gives the first network of the second tier one router
@@ -35,13 +37,13 @@ type preset struct {
 func findPreset(name string) (preset, error) {
 	switch name {
 	case "small":
-		return preset{tierSizes: []int{2, 2, 3, 3, 2}, routerCount: 24, signingRouterCount: 15, prefixCount: 5000,
+		return preset{tierSizes: []int{2, 3, 3, 4}, routerCount: 24, signingRouterCount: 15, prefixCount: 5000, minPathLength: 3,
 			maxRoutersPerNetwork: 4, providerProbability: 0.25, peerProbability: 0.1, sessionProbability: 0.2}, nil
 	case "storm":
-		return preset{tierSizes: []int{2, 3, 6, 3, 2}, routerCount: 24, signingRouterCount: 24, prefixCount: 950_000,
+		return preset{tierSizes: []int{2, 3, 6, 3, 2}, routerCount: 24, signingRouterCount: 24, prefixCount: 950_000, minPathLength: 4,
 			maxRoutersPerNetwork: 3, providerProbability: 0.15, peerProbability: 0.1, transitCustomerCount: 4}, nil
 	case "norrland":
-		return preset{tierSizes: []int{6, 30, 110, 274}, routerCount: 1700, signingRouterCount: 595, prefixCount: 950_000,
+		return preset{tierSizes: []int{6, 30, 110, 274}, routerCount: 1700, signingRouterCount: 595, prefixCount: 950_000, minPathLength: 4,
 			maxRoutersPerNetwork: 20, providerProbability: 0.3, peerProbability: 0.25, sessionProbability: 0.15}, nil
 	}
 	return preset{}, config.InputErrorf("preset %q is unknown: expected small, storm or norrland", name)
@@ -182,10 +184,10 @@ func (g *generator) drawPrefixShares() []float64 {
 	return shares
 }
 
-// computeOriginPathShare returns the share of the paths from origin that cross four to six networks.
-func (g *graph) computeOriginPathShare(origin int) (share float64) {
+// computeOriginPathShare returns the share of the paths from origin that have a typical length.
+func (g *generator) computeOriginPathShare(origin int) (share float64) {
 	for _, length := range g.computePathLengths(origin) {
-		if length >= 4 && length <= 6 {
+		if length >= g.minPathLength && length <= g.minPathLength+2 {
 			share += 1 / float64(len(g.providers)-1)
 		}
 	}
@@ -193,7 +195,7 @@ func (g *graph) computeOriginPathShare(origin int) (share float64) {
 }
 
 // computeTypicalPathShare is computeOriginPathShare over all origins, weighted by prefixShares.
-func (g *graph) computeTypicalPathShare(prefixShares []float64) (total float64) {
+func (g *generator) computeTypicalPathShare(prefixShares []float64) (total float64) {
 	for origin, share := range prefixShares {
 		total += share * g.computeOriginPathShare(origin)
 	}

@@ -64,7 +64,8 @@ func TestPresetsHaveTheirDocumentedShape(t *testing.T) {
 					prependedCount += float64(min(origination.PrependCount, 1))
 				}
 			}
-			pathShare := g.computeTypicalPathShare(shares)
+			parameters, _ := findPreset(name)
+			pathShare := (&generator{preset: parameters, graph: g}).computeTypicalPathShare(shares)
 			if pathShare < 0.5 || math.Abs(ipv6Count/prefixCount-0.2) > 0.03 || math.Abs(prependedCount/prefixCount-0.25) > 0.03 {
 				t.Errorf("%s seed %d: typical path share %.2f, %v IPv6 and %v prepended prefixes", name, seed, pathShare, ipv6Count, prependedCount)
 			}
