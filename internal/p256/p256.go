@@ -1,17 +1,44 @@
 // Package p256 signs and verifies ECDSA P-256 signatures in batches.
+//
+// Both operations are sums of precomputed multiples of a point. The signatures
+// of a batch share their modular inversions and, with AVX-512 IFMA, run eight to
+// a vector. The curve logic is written once over a backend, which is chosen at
+// run time. Verification takes variable time; signing takes constant time.
 package p256
+
+//go:generate go run ./asmgen -out kernels_amd64.s -stubs kernels_amd64.go -pkg p256
 
 import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
-	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync"
 )
 
-// PublicKey is a point on the curve, with a table that is built on demand.
+// generatorPoint is G in Montgomery form.
+var generatorPoint = entry{
+	{0x79e730d418a9143c, 0x75ba95fc5fedb601, 0x79fb732b77622510, 0x18905f76a53755c6},
+	{0xddf25357ce95560a, 0x8b4ab8e4ba19e45c, 0xd2e88688dd21f325, 0x8571ff1825885d85},
+}
+
+var getProcessCache = sync.OnceValue(func() *tableCache { return newTableCache(DefaultTableBudget) })
+
+// SetTableBudget limits the memory of the verification tables in the process and
+// evicts tables that exceed it. The minimal tables are outside the budget: 2 KiB
+// for each key in use, and less than 300 KiB for the generator.
+func SetTableBudget(bytes int) { getProcessCache().setBudget(bytes) }
+
+// TableBytes returns the memory that is charged to the table budget.
+func TableBytes() int { return getProcessCache().getUsedBytes() }
+
+// BackendName returns "avx512-ifma", "amd64-adx" or "portable".
+func BackendName() string { return standardEngine{}.getName() }
+
+// PublicKey is a point on the curve, with a table that grows as the key is used.
 type PublicKey struct {
 	standard *ecdsa.PublicKey
+	cached   cachedPoint
 }
 
 // NewPublicKey parses a 65-byte SEC 1 point and checks that it is on the curve.
@@ -20,20 +47,22 @@ func NewPublicKey(uncompressed []byte) (*PublicKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("invalid P-256 public key: %w", err)
 	}
-	return &PublicKey{standard: standard}, nil
+	return &PublicKey{standard: standard, cached: cachedPoint{point: decodePoint(uncompressed)}}, nil
 }
 
-// Release returns the key's table to the budget. The key remains usable.
-func (k *PublicKey) Release() {}
+// decodePoint converts a validated uncompressed point.
+func decodePoint(uncompressed []byte) entry {
+	var point entry
+	for i := range point {
+		decodeWords(&point[i], uncompressed[1+32*i:])
+		fieldPrime.mul(&point[i], &point[i], &fieldPrime.rSquared)
+	}
+	return point
+}
 
-// SetTableBudget limits the memory of all verification tables in the process.
-func SetTableBudget(bytes int) {}
-
-// TableBytes returns the memory that verification tables occupy.
-func TableBytes() int { return 0 }
-
-// BackendName names the arithmetic in use.
-func BackendName() string { return "stdlib" }
+// Release returns the key's table to the budget. The key remains usable, also
+// by calls that are in progress.
+func (k *PublicKey) Release() { getProcessCache().releasePoint(&k.cached) }
 
 // VerifyItem is one signature to verify. VerifyBatch sets Valid.
 type VerifyItem struct {
@@ -46,16 +75,20 @@ type VerifyItem struct {
 // VerifyBatch sets Valid in every item. An item with a nil Key is invalid.
 // It runs on the calling goroutine and is safe for concurrent use.
 func VerifyBatch(items []VerifyItem) {
-	var buffer [MaxDERLength]byte
-	for i := range items {
-		item := &items[i]
-		item.Valid = item.Key != nil && ecdsa.VerifyASN1(item.Key.standard, item.Digest[:], item.Signature.AppendDER(buffer[:0]))
-	}
+	standardEngine{}.verifyBatch(getProcessCache(), items)
+}
+
+// verifyComplete decides the item with the complete formulas of crypto/ecdsa.
+func (item *VerifyItem) verifyComplete() {
+	digest := item.Digest
+	item.Valid = ecdsa.VerifyASN1(item.Key.standard, digest[:], item.Signature.AppendDER(make([]byte, 0, MaxDERLength)))
 }
 
 // PrivateKey is a P-256 signing key.
 type PrivateKey struct {
+	encoded  [32]byte // d, big-endian
 	standard *ecdsa.PrivateKey
+	scalar   words // d in Montgomery form
 }
 
 // NewPrivateKey converts a P-256 key for batch signing.
@@ -63,19 +96,24 @@ func NewPrivateKey(key *ecdsa.PrivateKey) (*PrivateKey, error) {
 	if key == nil || key.Curve != elliptic.P256() {
 		return nil, errors.New("private key is not a P-256 key")
 	}
-	if _, err := key.Bytes(); err != nil {
+	encoded, err := key.Bytes()
+	if err != nil {
 		return nil, fmt.Errorf("invalid P-256 private key: %w", err)
 	}
-	return &PrivateKey{standard: key}, nil
+	defer clear(encoded)
+	k := &PrivateKey{standard: key, encoded: [32]byte(encoded)}
+	decodeWords(&k.scalar, encoded)
+	groupOrder.mul(&k.scalar, &k.scalar, &groupOrder.rSquared)
+	return k, nil
+}
+
+// Format keeps the key out of logs and error messages.
+func (PrivateKey) Format(state fmt.State, _ rune) {
+	_, _ = fmt.Fprint(state, "p256.PrivateKey(redacted)")
 }
 
 // SignBatch writes the signature of digests[i] to signatures[i].
 // It is safe for concurrent use.
 func (k *PrivateKey) SignBatch(digests [][32]byte, signatures []Signature) {
-	for i := range digests {
-		der, err := ecdsa.SignASN1(rand.Reader, k.standard, digests[i][:])
-		if err != nil || !ParseDER(der, &signatures[i]) {
-			panic(fmt.Sprintf("p256: crypto/ecdsa failed to sign with a validated key: %v", err))
-		}
-	}
+	standardEngine{}.signBatch(k, digests, signatures)
 }

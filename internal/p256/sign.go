@@ -1,0 +1,129 @@
+package p256
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"crypto/sha256"
+	"unsafe"
+)
+
+func (b *backend[E]) signBatch(key *PrivateKey, digests [][32]byte, signatures []Signature) {
+	if len(digests) == 0 {
+		return
+	}
+	if len(digests) == 1 && b.laneCount > 1 {
+		b.scalar.signBatch(key, digests, signatures)
+		return
+	}
+	w := b.acquireWorkspace()
+	defer w.release()
+	chunkLength := b.computeChunkLength(len(digests))
+	for len(digests) > 0 {
+		count := min(chunkLength, len(digests))
+		var entropy [32]byte
+		_, _ = rand.Read(entropy[:]) // It never returns an error.
+		w.reset()
+		nonces := w.values.allocate(b.countElements(count) * b.laneCount)
+		key.deriveNonces(nonces, &entropy, digests[:count])
+		// A chunk fails with probability 2^-32 per nonce. The retry uses unrelated
+		// nonces, so it reveals nothing about the nonces of published signatures.
+		if w.signWithNonces(key, digests[:count], nonces, signatures[:count]) {
+			digests, signatures = digests[count:], signatures[count:]
+		}
+		clear(nonces)
+	}
+}
+
+// deriveNonces fills nonces with the AES-256-CTR key stream under
+// SHA-256(private key, entropy, digests). Even if entropy repeats, a nonce
+// repeats only for the same key and the same digest.
+func (k *PrivateKey) deriveNonces(nonces []words, entropy *[32]byte, digests [][32]byte) {
+	var seed [sha256.Size]byte
+	hash := sha256.New()
+	hash.Write(k.encoded[:])
+	hash.Write(entropy[:])
+	hash.Write(unsafe.Slice(&digests[0][0], 32*len(digests)))
+	block, err := aes.NewCipher(hash.Sum(seed[:0]))
+	if err != nil {
+		panic("p256: AES rejected a 32-byte key: " + err.Error())
+	}
+	clear(nonces)
+	stream := unsafe.Slice((*byte)(unsafe.Pointer(&nonces[0])), 32*len(nonces))
+	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(stream, stream)
+}
+
+// signWithNonces computes r = x(k*G) and s = (digest + r*d)/k in constant time,
+// with one nonce k per lane. It returns false and writes no signature if a nonce
+// is out of range, an addition is exceptional, or an r or s is zero.
+func (w *workspace[E]) signWithNonces(key *PrivateKey, digests [][32]byte, nonces []words, signatures []Signature) bool {
+	for i := range nonces {
+		if !isValidScalar(&nonces[i]) {
+			return false
+		}
+	}
+	r, ok := w.computeCommitments(nonces)
+	if !ok {
+		return false
+	}
+	order := &w.order
+	inverses, numerators := w.loadValues(order, nonces), w.loadValues(order, r)
+	defer clear(inverses)
+	if !w.invertAll(order, inverses, &groupOrder.r) {
+		return false
+	}
+	scalar := w.broadcastValue(order, &key.scalar)
+	order.mul(numerators, numerators, fillSlice(w.elements.allocate(len(numerators)), &scalar))
+	s := w.storeValues(order, numerators)
+	for i := range digests {
+		var digest words
+		decodeWords(&digest, digests[i][:])
+		groupOrder.reduce(&digest)
+		groupOrder.add(&s[i], &s[i], &digest)
+	}
+	order.load(numerators, s)
+	order.mul(numerators, numerators, inverses)
+	order.store(s, numerators)
+	for i := range signatures {
+		if isZero(&r[i]) || isZero(&s[i]) {
+			return false
+		}
+	}
+	for i := range signatures {
+		encodeWords(signatures[i][:32], &r[i])
+		encodeWords(signatures[i][32:], &s[i])
+	}
+	return true
+}
+
+// computeCommitments returns x(k*G) mod n for each nonce k.
+func (w *workspace[E]) computeCommitments(nonces []words) ([]words, bool) {
+	defer w.elements.releaseTo(w.elements.used)
+	t := w.getSigningTable()
+	width, digits := len(nonces)/w.laneCount, w.computeDigits(nonces, t.tableLayout)
+	defer clear(digits)
+	w.rowLengths = w.rowLengths[:0]
+	w.extendRows(t.countDigits(), width)
+	sum, ok := w.sumColumns(&pointMatrix{width: width, rowLengths: w.rowLengths, digits: digits, secretTable: t})
+	// The numerator R also takes x out of Montgomery form.
+	if !ok || !w.invertAll(&w.field, sum.zz, &fieldPrime.r) {
+		return nil, false
+	}
+	w.field.mul(sum.x, sum.x, sum.zz)
+	r := w.storeValues(&w.field, sum.x)
+	for i := range r {
+		groupOrder.reduce(&r[i])
+	}
+	return r, true
+}
+
+// getSigningTable returns the generator table that only selectSecret reads.
+func (b *backend[E]) getSigningTable() *table {
+	b.signingTableOnce.Do(func() {
+		b.signingTable = b.buildTable(&generatorPoint, tableLayout{windowBits: b.signingWindowBits, passCount: 1})
+		if b.arrangeSecret != nil {
+			b.arrangeSecret(b.signingTable.entries)
+		}
+	})
+	return b.signingTable
+}

@@ -1,0 +1,232 @@
+package p256
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// DefaultTableBudget is the table budget until SetTableBudget is called.
+	DefaultTableBudget = 256 << 20
+
+	// compactTier is the 2 KiB table that every key in use has.
+	compactTier = 0
+	// generatorBaseTier is the smallest table of the generator.
+	generatorBaseTier = 1
+	tierCount         = len(tiers)
+
+	// decayInterval is the number of verifications after which use counts halve.
+	decayInterval = 1 << 22
+	// evictionMargin is how many times more useful per byte a new table must be
+	// than a table that it evicts. It prevents thrashing.
+	evictionMargin = 4
+	// maxReviewInterval bounds the uses of a point between two reviews.
+	maxReviewInterval = 1 << 15
+)
+
+// tiers lists the verification tables by size. At minUseCount, the time already
+// lost to the previous tier is about the time that the table takes to build.
+var tiers = [...]struct {
+	tableLayout
+	minUseCount int64
+}{
+	{tableLayout{4, 16}, 0},       // 2 KiB
+	{tableLayout{4, 1}, 16},       // 32 KiB
+	{tableLayout{6, 1}, 200},      // 86 KiB
+	{tableLayout{8, 1}, 1000},     // 256 KiB
+	{tableLayout{10, 1}, 8000},    // 832 KiB
+	{tableLayout{13, 1}, 50_000},  // 5 MiB
+	{tableLayout{16, 1}, 500_000}, // 32 MiB
+}
+
+// computeUtility returns the point additions that useCount uses save, per byte
+// added, when the table of tier replaces that of the previous tier.
+func computeUtility(tier int, useCount int64) float64 {
+	countOperations := func(l tableLayout) int { return l.countDigits() + (l.passCount-1)*l.windowBits }
+	current, previous := tiers[tier].tableLayout, tiers[tier-1].tableLayout
+	return float64(useCount) * float64(countOperations(previous)-countOperations(current)) / float64(current.countBytes()-previous.countBytes())
+}
+
+// A cachedPoint is a public key or the generator, with its current table.
+type cachedPoint struct {
+	point    entry
+	baseTier int
+	// baseTable is outside the budget and is used while wideTable is nil.
+	baseTable atomic.Pointer[table]
+	wideTable atomic.Pointer[table] // written under tableCache.mutex
+
+	_ [64]byte // keeps the counters off the cache line of the table pointers
+
+	useCount   atomic.Int64
+	nextReview atomic.Int64 // the useCount at which a wider table is considered
+
+	// Guarded by tableCache.mutex.
+	building   bool
+	discard    bool  // the point was released while its table was being built
+	decayEpoch int64 // the epoch up to which useCount has been halved
+}
+
+// A tableCache divides a memory budget among the points that are used most.
+// Readers take no lock, and no lock is held while a table is built.
+type tableCache struct {
+	generator         cachedPoint
+	verificationCount atomic.Int64
+
+	mutex       sync.Mutex
+	budgetBytes int
+	usedBytes   int            // wide tables, including those being built
+	owners      []*cachedPoint // the points that have a wide table
+}
+
+func newTableCache(budgetBytes int) *tableCache {
+	c := &tableCache{budgetBytes: budgetBytes}
+	c.generator.point, c.generator.baseTier = generatorPoint, generatorBaseTier
+	return c
+}
+
+// getTable returns the widest table of p. Callers that race on the first use
+// each build the base table, so that none waits for another.
+func (p *cachedPoint) getTable(builder engine) *table {
+	if t := p.wideTable.Load(); t != nil {
+		return t
+	}
+	t := p.baseTable.Load()
+	if t == nil {
+		t = p.buildTier(builder, p.baseTier)
+		p.baseTable.Store(t)
+	}
+	return t
+}
+
+func (p *cachedPoint) buildTier(builder engine, tier int) *table {
+	t := builder.buildTable(&p.point, tiers[tier].tableLayout)
+	t.tier = tier
+	return t
+}
+
+// recordUses counts uses of p and builds a wider table if they justify one.
+func (c *tableCache) recordUses(p *cachedPoint, count int, builder engine) {
+	if p.useCount.Add(int64(count)) < p.nextReview.Load() {
+		return
+	}
+	if tier, ok := c.reserveTier(p); ok {
+		c.installTable(p, p.buildTier(builder, tier))
+	}
+}
+
+// reserveTier charges the widest table that p justifies to the budget.
+func (c *tableCache) reserveTier(p *cachedPoint) (tier int, ok bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	useCount := c.decayUseCount(p)
+	p.nextReview.Store(useCount + min(useCount/4+tiers[compactTier+1].minUseCount, maxReviewInterval))
+	if p.building {
+		return 0, false
+	}
+	currentTier, currentBytes := p.baseTier, 0
+	if t := p.wideTable.Load(); t != nil {
+		currentTier, currentBytes = t.tier, t.countBytes()
+	}
+	for tier = tierCount - 1; tier > currentTier; tier-- {
+		size := tiers[tier].countBytes()
+		if useCount < tiers[tier].minUseCount || size > c.budgetBytes/4 {
+			continue
+		}
+		if c.evictBytes(c.usedBytes-currentBytes+size-c.budgetBytes, computeUtility(tier, useCount)/evictionMargin, p) {
+			c.usedBytes += size
+			p.building, p.discard = true, false
+			return tier, true
+		}
+	}
+	return 0, false
+}
+
+// installTable publishes a table for which reserveTier has charged.
+func (c *tableCache) installTable(p *cachedPoint, t *table) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	p.building = false
+	if previous := p.wideTable.Swap(t); previous != nil {
+		c.usedBytes -= previous.countBytes()
+	} else {
+		c.owners = append(c.owners, p)
+	}
+	if p.discard {
+		c.dropTable(p)
+	}
+}
+
+// decayUseCount applies the halvings that are due and returns p's use count.
+func (c *tableCache) decayUseCount(p *cachedPoint) int64 {
+	useCount := p.useCount.Load()
+	if epoch := c.verificationCount.Load() / decayInterval; epoch > p.decayEpoch {
+		decrease := useCount - useCount>>(epoch-p.decayEpoch)
+		p.decayEpoch = epoch
+		p.nextReview.Add(-decrease)
+		return p.useCount.Add(-decrease)
+	}
+	return useCount
+}
+
+// evictBytes frees at least byteCount bytes, least useful tables first, from
+// tables below maxUtility other than exempt's. If it cannot, it frees nothing.
+func (c *tableCache) evictBytes(byteCount int, maxUtility float64, exempt *cachedPoint) bool {
+	if byteCount <= 0 {
+		return true
+	}
+	type candidate struct {
+		owner   *cachedPoint
+		utility float64
+	}
+	var candidates []candidate
+	for _, owner := range c.owners {
+		if utility := computeUtility(owner.wideTable.Load().tier, c.decayUseCount(owner)); utility < maxUtility && owner != exempt {
+			candidates = append(candidates, candidate{owner, utility})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.utility, b.utility) })
+	for i, last := range candidates {
+		if byteCount -= last.owner.wideTable.Load().countBytes(); byteCount <= 0 {
+			for _, evicted := range candidates[:i+1] {
+				c.dropTable(evicted.owner)
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// dropTable removes p's wide table. Batches in progress keep it alive.
+func (c *tableCache) dropTable(p *cachedPoint) {
+	if t := p.wideTable.Swap(nil); t != nil {
+		c.usedBytes -= t.countBytes()
+		c.owners = slices.DeleteFunc(c.owners, func(owner *cachedPoint) bool { return owner == p })
+	}
+	p.nextReview.Store(0)
+}
+
+func (c *tableCache) releasePoint(p *cachedPoint) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	p.discard = true
+	p.useCount.Store(0)
+	c.dropTable(p)
+}
+
+func (c *tableCache) setBudget(budgetBytes int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.budgetBytes = max(budgetBytes, 0)
+	for c.usedBytes > c.budgetBytes && len(c.owners) > 0 {
+		c.evictBytes(1, math.Inf(1), nil)
+	}
+}
+
+func (c *tableCache) getUsedBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.usedBytes
+}

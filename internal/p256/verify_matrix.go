@@ -1,0 +1,125 @@
+package p256
+
+import (
+	"crypto/ecdh"
+	"crypto/sha256"
+	"sync"
+)
+
+// maxTermCount is the digit count of the narrowest one-pass table.
+const maxTermCount = 64
+
+// padding lets keys with different tables share an element without masks. A lane
+// that lacks d terms adds points[:d] and subtracts their logarithm from u1.
+type padding struct {
+	points     []entry             // 2^i * H for an arbitrary H = h*G
+	logarithms [maxTermCount]words // (2^d - 1) * h
+}
+
+var getPadding = sync.OnceValue(func() *padding {
+	seed := sha256.Sum256([]byte("pathseal p256 padding point"))
+	key, err := ecdh.P256().NewPrivateKey(seed[:])
+	if err != nil {
+		panic("p256: invalid padding scalar: " + err.Error())
+	}
+	point := decodePoint(key.PublicKey().Bytes())
+	p := &padding{points: computePowers(newPortableBackend(), &point, maxTermCount)}
+	var power words
+	decodeWords(&power, seed[:])
+	for d := 1; d < maxTermCount; d++ {
+		groupOrder.add(&p.logarithms[d], &p.logarithms[d-1], &power)
+		groupOrder.add(&power, &power, &power)
+	}
+	return p
+})
+
+// buildMatrix returns a matrix whose columns sum to u1*G + u2*Q. It overwrites
+// u1. It returns false if it recorded exceptional lanes.
+func (w *workspace[E]) buildMatrix(jobs []verifyJob, generator *table, u1, u2 []words) (pointMatrix, bool) {
+	firstCompact := len(jobs)
+	for firstCompact > 0 && jobs[firstCompact-1].table.tier == compactTier {
+		firstCompact--
+	}
+	products := w.entries.allocate(len(jobs) - firstCompact)
+	if len(products) > 0 && !w.multiplyCompact(products, jobs[firstCompact:], u2[firstCompact:]) {
+		for i := range w.exceptionalLanes {
+			w.exceptionalLanes[i] += firstCompact
+		}
+		return pointMatrix{}, false
+	}
+
+	stride, generatorRowCount := len(u1), generator.countDigits()
+	references := w.references.allocate((generatorRowCount + jobs[0].termCount) * stride)
+	for first := 0; first < stride; first += w.laneCount {
+		termCount, keyRows := jobs[first].termCount, references[generatorRowCount*stride+first:]
+		for i := range w.recodeInputs {
+			t := getLaneJob(jobs, first+i).table
+			prepareRecoding(&w.recodeInputs[i], &u2[first+i], makeReference(&t.entries[0]), t.windowBits)
+		}
+		w.recode(keyRows, stride, termCount, w.recodeInputs)
+		for i := range w.recodeInputs {
+			lane := first + i
+			job := getLaneJob(jobs, lane)
+			if job.table.tier == compactTier {
+				keyRows[i] = makeReference(&products[min(lane, len(jobs)-1)-firstCompact])
+			}
+			if missingCount := termCount - job.termCount; missingCount > 0 {
+				padding := getPadding()
+				for j := range missingCount {
+					keyRows[(job.termCount+j)*stride+i] = makeReference(&padding.points[j])
+				}
+				groupOrder.sub(&u1[lane], &u1[lane], &padding.logarithms[missingCount])
+			}
+			prepareRecoding(&w.recodeInputs[i], &u1[lane], makeReference(&generator.entries[0]), generator.windowBits)
+		}
+		w.recode(references[first:], stride, generatorRowCount, w.recodeInputs)
+	}
+
+	width := stride / w.laneCount
+	w.rowLengths = w.rowLengths[:0]
+	for length := width; length > 0; length-- {
+		w.extendRows(generatorRowCount+jobs[(length-1)*w.laneCount].termCount, length)
+	}
+	return pointMatrix{width: width, rowLengths: w.rowLengths, references: references}, true
+}
+
+// extendRows appends length to w.rowLengths until there are rowCount rows.
+func (w *workspace[E]) extendRows(rowCount, length int) {
+	for len(w.rowLengths) < rowCount {
+		w.rowLengths = append(w.rowLengths, length)
+	}
+}
+
+// multiplyCompact sets products[i] = scalars[i] * Q for jobs with compact
+// tables, by Horner's rule over the passes. It returns false if it recorded
+// exceptional lanes.
+func (w *workspace[E]) multiplyCompact(products []entry, jobs []verifyJob, scalars []words) bool {
+	defer w.elements.releaseTo(w.elements.used)
+	layout, width := tiers[compactTier].tableLayout, w.countElements(len(jobs))
+	laneScalars := fillSlice(w.values.allocate(width*w.laneCount), &scalars[len(jobs)-1])
+	copy(laneScalars, scalars[:len(jobs)])
+	digits, references := w.computeDigits(laneScalars, layout), w.references.allocate(len(laneScalars))
+	sum := w.convertToXYZZ(w.elements.allocate(width), w.elements.allocate(width))
+	x, y := w.elements.allocate(width), w.elements.allocate(width)
+	for pass := layout.passCount - 1; ; pass-- {
+		for window := range layout.countWindows() {
+			for lane := range references {
+				digit := digits[(window*layout.passCount+pass)*len(references)+lane]
+				entries := getLaneJob(jobs, lane).table.getWindow(window)
+				references[lane] = makeReference(&entries[getEntryIndex(digit, entries)]) + digit&1
+			}
+			if pass == layout.passCount-1 && window == 0 {
+				w.gather(sum.x, sum.y, references)
+				continue
+			}
+			w.gather(x, y, references)
+			w.addMixed(&sum, x, y)
+		}
+		if pass == 0 {
+			return w.normalizePoints(products, &sum)
+		}
+		for range layout.windowBits {
+			w.doublePoints(&sum)
+		}
+	}
+}
