@@ -32,6 +32,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().Bool("json", false, "print the result as JSON")
 	root.AddCommand(newRolloverCommand(), newKeyCommand(), newRouteCommand(), newPeerCommand(), newViewCommand(), newHealthCommand())
+	root.AddCommand(newGroupCommand("bench", "Measure performance", newBenchCryptoCommand()))
 	return root
 }
 
