@@ -76,7 +76,9 @@ type ReceivedCounts struct {
 	Stale    int `json:"stale"`
 	Unsigned int `json:"unsigned"`
 	Pending  int `json:"pending"`
+	// Invalid includes routes with an invalid origin; Filtered counts those that import policy rejects.
 	Invalid  int `json:"invalid"`
+	Filtered int `json:"filtered"`
 }
 
 // RouteDetail lists every route to one prefix, the best first. Routes is empty for an unknown prefix.
@@ -90,7 +92,7 @@ type Route struct {
 	// Peer is the name of the peer that sent the route, or empty for a local route.
 	Peer string `json:"peer"`
 	Best bool   `json:"best"`
-	// State is valid, stale, unsigned, pending, invalid or local.
+	// State is valid, stale, unsigned, pending, invalid, filtered or local.
 	State string `json:"state"`
 	// OriginState is valid, invalid or not-found (RFC 6811).
 	OriginState string     `json:"origin_state"`

@@ -13,6 +13,7 @@ import (
 	"pathseal.example/pathseal/internal/config"
 	"pathseal.example/pathseal/internal/daemon"
 	"pathseal.example/pathseal/internal/httpapi"
+	"pathseal.example/pathseal/internal/router"
 )
 
 // The exit codes.
@@ -33,6 +34,7 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().Bool("json", false, "print the result as JSON")
 	root.AddCommand(newRolloverCommand(), newKeyCommand(), newRouteCommand(), newPeerCommand(), newViewCommand(), newHealthCommand())
 	root.AddCommand(newGroupCommand("bench", "Measure performance", newBenchCryptoCommand()))
+	root.AddCommand(newGroupCommand("router", "Run a BGP router", newRunCommand(router.Run)))
 	return root
 }
 

@@ -28,6 +28,7 @@ const (
 	KindSigningKey                 // Event.Key; its SKI is zero when the router stops signing
 	KindKeyUsage                   // Event.Key, InUse: the first usable route with the key came or the last went
 	KindResigns                    // Event.Peer, Count: re-signs of unsampled prefixes that stayed valid
+	KindReload                     // the router begins to apply a changed configuration
 	KindEnd                        // a table dump is complete, or the process stopped in order
 	KindRoute                      // Route: a peer's latest route to a prefix changed
 	KindBest                       // Route: the selected route changed, other than by a re-sign

@@ -1,0 +1,134 @@
+package rib
+
+import (
+	"math/bits"
+	"math/rand/v2"
+
+	"pathseal.example/pathseal/internal/bgp"
+)
+
+// Index is the dense number of a prefix in a Table.
+type Index uint32
+
+// MaxPrefixes is the number of prefixes that a Table can hold.
+const MaxPrefixes = 1<<indexBits - 1
+
+const (
+	indexBits = 24
+	indexMask = 1<<indexBits - 1
+	// A prefix of up to maxPackedBits is packed into a key: its address bits, a one bit, zeros, and
+	// the family in bit 0. Longer prefixes are rare and are kept in maps.
+	maxPackedBits = 62
+	freeKey       = 0
+	longKey       = 1
+)
+
+// prefixIndex maps prefixes to dense indexes and back.
+type prefixIndex struct {
+	keys array[uint64]
+	// slots is an open-addressing hash table of index+1, with eight bits of the hash above it.
+	slots        array[uint32]
+	seed         uint64
+	limit        Index
+	freeIndexes  []Index
+	longIndexes  map[bgp.Prefix]Index
+	longPrefixes map[Index]bgp.Prefix
+}
+
+func newPrefixIndex() prefixIndex {
+	return prefixIndex{seed: rand.Uint64(), longIndexes: map[bgp.Prefix]Index{}, longPrefixes: map[Index]bgp.Prefix{}}
+}
+
+func packPrefix(prefix bgp.Prefix) uint64 {
+	return prefix.High | 1<<(63-prefix.Bits) | uint64(prefix.Family)
+}
+
+func (p *prefixIndex) getPrefix(index Index) bgp.Prefix {
+	key := p.keys.items[index]
+	if key == longKey {
+		return p.longPrefixes[index]
+	}
+	address := key &^ 1
+	return bgp.Prefix{High: address & (address - 1), Bits: uint8(63 - bits.TrailingZeros64(address)), Family: bgp.Family(key & 1)}
+}
+
+func (p *prefixIndex) hashKey(key uint64) uint64 {
+	high, low := bits.Mul64(key^p.seed, 0x9e3779b97f4a7c15)
+	high, low = bits.Mul64(high^low, 0xbf58476d1ce4e5b9)
+	return high ^ low
+}
+
+// findSlot returns the slot that holds key, or else the empty one where it belongs, and its tag.
+func (p *prefixIndex) findSlot(key uint64) (slot *uint32, tag uint32) {
+	hash, mask := p.hashKey(key), uint64(len(p.slots.items)-1)
+	tag = uint32(hash>>32) &^ indexMask
+	for ; ; hash++ {
+		slot = &p.slots.items[hash&mask]
+		if *slot == 0 || *slot&^indexMask == tag && p.keys.items[*slot&indexMask-1] == key {
+			return slot, tag
+		}
+	}
+}
+
+func (p *prefixIndex) find(prefix bgp.Prefix, hint Index) (Index, bool) {
+	if prefix.Bits > maxPackedBits {
+		index, found := p.longIndexes[prefix]
+		return index, found
+	}
+	key := packPrefix(prefix)
+	if hint < p.limit && p.keys.items[hint] == key {
+		return hint, true
+	}
+	slot, _ := p.findSlot(key)
+	return Index(*slot&indexMask - 1), *slot != 0
+}
+
+func (p *prefixIndex) isFull() bool {
+	return len(p.freeIndexes) == 0 && int(p.limit) >= min(len(p.keys.items), MaxPrefixes)
+}
+
+// insert adds a prefix that is not present to an index that is not full.
+func (p *prefixIndex) insert(prefix bgp.Prefix) Index {
+	index := p.limit
+	if last := len(p.freeIndexes) - 1; last >= 0 {
+		index, p.freeIndexes = p.freeIndexes[last], p.freeIndexes[:last]
+	} else {
+		p.limit++
+	}
+	if prefix.Bits > maxPackedBits {
+		p.keys.items[index], p.longIndexes[prefix], p.longPrefixes[index] = longKey, index, prefix
+	} else {
+		p.keys.items[index] = packPrefix(prefix)
+		p.fillSlot(index)
+	}
+	return index
+}
+
+func (p *prefixIndex) fillSlot(index Index) {
+	slot, tag := p.findSlot(p.keys.items[index])
+	*slot = tag | uint32(index+1)
+}
+
+// remove frees an index. The hash table is inconsistent until the next rebuild.
+func (p *prefixIndex) remove(index Index) {
+	if p.keys.items[index] == longKey {
+		delete(p.longIndexes, p.longPrefixes[index])
+		delete(p.longPrefixes, index)
+	}
+	p.keys.items[index] = freeKey
+	p.freeIndexes = append(p.freeIndexes, index)
+}
+
+// rebuild sizes the index for capacity prefixes, a power of two.
+func (p *prefixIndex) rebuild(capacity int) {
+	p.keys.growDense(capacity)
+	p.slots.free()
+	p.slots.growDense(2 * capacity)
+	// Writing first maps each page once; a read would map the zero page and fault again.
+	clear(p.slots.items)
+	for index := range p.limit {
+		if p.keys.items[index] > longKey {
+			p.fillSlot(index)
+		}
+	}
+}

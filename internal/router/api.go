@@ -1,0 +1,38 @@
+package router
+
+import (
+	"net/http"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/httpapi"
+	"pathseal.example/pathseal/internal/identity"
+)
+
+var errStopping = httpapi.Errorf(http.StatusServiceUnavailable, "the router is stopping")
+
+func handleGet[Output any](r *router, path string, get func() Output) {
+	httpapi.HandleQuery(r.daemon.Mux, "GET "+path, httpapi.AllowRead, func(*http.Request) (Output, error) { return get(), nil })
+}
+
+func (r *router) registerAPI() {
+	mux, operators := r.daemon.Mux, httpapi.AllowSameNetwork(identity.RoleOperator)
+	handleGet(r, api.PathRouterStatus, r.getStatus)
+	handleGet(r, api.PathRouteSummary, func() api.RouteSummary { return r.getStatus().Routes })
+	handleGet(r, api.PathPeers, r.listPeers)
+	handleGet(r, api.PathSigningKey, r.getSigningKeyStatus)
+	handleGet(r, api.PathView, func() api.ViewStatus {
+		status := r.getViewStatus()
+		status.Caches = r.viewClient.CacheStatuses()
+		return status
+	})
+	httpapi.HandleQuery(mux, "GET "+api.PathRoutes, httpapi.AllowRead, r.handleRouteQuery)
+	mux.HandleFunc("GET "+api.PathTable, httpapi.AllowRead, r.handleTableDump)
+	httpapi.HandleJSON(mux, "POST "+api.PathOriginate, operators, r.handleOriginate)
+	httpapi.HandleJSON(mux, "POST "+api.PathSigningKey, httpapi.AllowSameNetwork(identity.RoleCA), r.activateKey)
+	httpapi.HandleQuery(mux, "POST "+api.PathRecordAll, operators, func(*http.Request) (struct{}, error) {
+		if r.config.Transitions.File == "" {
+			return struct{}{}, httpapi.Errorf(http.StatusConflict, "the configuration has no [transitions] file")
+		}
+		return struct{}{}, r.recordAllPrefixes()
+	})
+}

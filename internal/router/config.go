@@ -1,0 +1,211 @@
+package router
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"time"
+
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/policy"
+	"pathseal.example/pathseal/internal/view"
+)
+
+// Values of Config.PreferSigned.
+const (
+	PreferSignedBeforePathLength = "before-path-length"
+	PreferSignedAfterPathLength  = "after-path-length"
+)
+
+// Values of PeerConfig.Role: what the peer is to this router.
+const (
+	RoleCustomer = "customer"
+	RolePeer     = "peer"
+	RoleProvider = "provider"
+	RoleInternal = "internal"
+)
+
+// MaxPrependCount limits prepend_count and the prepends of one originated prefix, so that their sum fits pCount.
+const MaxPrependCount = 127
+
+// Config is a router's configuration file.
+type Config struct {
+	daemon.Common
+	ASN      uint32     `toml:"asn"`
+	RouterID netip.Addr `toml:"router_id"`
+	Listen   string     `toml:"listen"`
+	BGPsec   bool       `toml:"bgpsec"`
+	// Originate and the lines "PREFIX [PREPEND_COUNT]" of OriginateFile list the network's own prefixes.
+	Originate     []netip.Prefix `toml:"originate,omitempty"`
+	OriginateFile config.Path    `toml:"originate_file,omitempty"`
+	// PrependCount is the number of extra copies of ASN on every route sent over eBGP.
+	PrependCount uint8 `toml:"prepend_count,omitempty"`
+	// SigningKeyFile is a PKCS #8 key, for a router that no Pathseal CA manages.
+	SigningKeyFile config.Path `toml:"signing_key_file,omitempty"`
+	PreferSigned   string      `toml:"prefer_signed,omitempty"`
+	// AcceptInvalidOrigins uses routes that RFC 6811 marks invalid.
+	AcceptInvalidOrigins bool `toml:"accept_invalid_origins,omitempty"`
+	// HoldTime defaults to 90 s; zero disables keepalives.
+	HoldTime     *config.Duration `toml:"hold_time,omitempty"`
+	SendHoldTime config.Duration  `toml:"send_hold_time,omitempty"`
+	RestartTime  config.Duration  `toml:"restart_time,omitempty"`
+	ConnectRetry config.Duration  `toml:"connect_retry,omitempty"`
+	// ViewWait is how long the router waits for a fresh view and its signing key before it starts BGP.
+	ViewWait config.Duration `toml:"view_wait,omitempty"`
+	// KeyTableMiB is the memory budget of the verifier's precomputed tables.
+	KeyTableMiB uint16             `toml:"key_table_mib,omitempty"`
+	Transitions TransitionsConfig  `toml:"transitions,omitempty"`
+	Caches      []view.CacheConfig `toml:"cache,omitempty"`
+	Peers       []PeerConfig       `toml:"peer,omitempty"`
+}
+
+// TransitionsConfig enables the transition log that the audit reads.
+type TransitionsConfig struct {
+	File        config.Path `toml:"file,omitempty"`
+	SampleOneIn uint32      `toml:"sample_one_in,omitempty"`
+}
+
+// SessionConfig holds the peer settings that cannot change without a new session.
+type SessionConfig struct {
+	// Name defaults to Address.
+	Name    string `toml:"name,omitempty"`
+	Address string `toml:"address"`
+	ASN     uint32 `toml:"asn"`
+	// RouterID tells apart peers with the same host and ASN.
+	RouterID    netip.Addr `toml:"router_id,omitempty"`
+	Role        string     `toml:"role,omitempty"`
+	Passive     bool       `toml:"passive,omitempty"`
+	MD5Password string     `toml:"md5_password,omitempty"`
+}
+
+// PeerConfig is one [[peer]] table.
+type PeerConfig struct {
+	SessionConfig
+	// NextHopIPv4 and NextHopIPv6 default to the session's local address.
+	NextHopIPv4 netip.Addr `toml:"next_hop_ipv4,omitempty"`
+	NextHopIPv6 netip.Addr `toml:"next_hop_ipv6,omitempty"`
+	// RequireBGPsec rejects the peer's unsigned routes.
+	RequireBGPsec bool `toml:"require_bgpsec,omitempty"`
+	// MaxPrefixes closes the session when the peer has sent more prefixes. Zero means no limit.
+	MaxPrefixes uint32   `toml:"max_prefixes,omitempty"`
+	ImportAllow []string `toml:"import_allow,omitempty"`
+	ImportDeny  []string `toml:"import_deny,omitempty"`
+	ExportAllow []string `toml:"export_allow,omitempty"`
+	ExportDeny  []string `toml:"export_deny,omitempty"`
+}
+
+// LoadConfig reads and validates a configuration file.
+func LoadConfig(path string) (*Config, error) {
+	settings := &Config{}
+	return settings, config.Load(path, settings)
+}
+
+// Validate checks the settings and applies their defaults.
+func (c *Config) Validate() error {
+	c.PreferSigned = cmp.Or(c.PreferSigned, PreferSignedBeforePathLength)
+	c.Transitions.SampleOneIn = max(c.Transitions.SampleOneIn, 1)
+	switch {
+	case c.ASN == 0:
+		return errors.New("asn is required and must not be 0")
+	case !c.RouterID.Is4() || c.RouterID.IsUnspecified():
+		return errors.New("router_id is required and must be a non-zero IPv4 address")
+	case c.PreferSigned != PreferSignedBeforePathLength && c.PreferSigned != PreferSignedAfterPathLength:
+		return fmt.Errorf("prefer_signed %q is invalid: expected %s or %s", c.PreferSigned,
+			PreferSignedBeforePathLength, PreferSignedAfterPathLength)
+	case c.PrependCount > MaxPrependCount:
+		return fmt.Errorf("prepend_count %d exceeds %d", c.PrependCount, MaxPrependCount)
+	case c.BGPsec && len(c.Caches) == 0:
+		return errors.New("bgpsec = true requires at least one [[cache]]")
+	case !c.BGPsec && c.SigningKeyFile != "":
+		return errors.New("signing_key_file requires bgpsec = true")
+	}
+	for _, prefix := range c.Originate {
+		if err := policy.ValidatePrefix(prefix); err != nil {
+			return fmt.Errorf("originate: %w", err)
+		}
+	}
+	return cmp.Or(c.Common.Validate(), daemon.ValidateAddress("listen", c.Listen),
+		c.validateTimers(), c.validateCaches(), c.validatePeers())
+}
+
+func (c *Config) validateTimers() error {
+	c.HoldTime = cmp.Or(c.HoldTime, new(config.Duration(90*time.Second)))
+	// RFC 9687 section 6 recommends the greater of 8 minutes and twice the hold time.
+	c.SendHoldTime = cmp.Or(c.SendHoldTime, max(config.Duration(8*time.Minute), 2**c.HoldTime))
+	c.RestartTime = cmp.Or(c.RestartTime, config.Duration(2*time.Minute))
+	c.ConnectRetry = cmp.Or(c.ConnectRetry, config.Duration(5*time.Second))
+	c.ViewWait = cmp.Or(c.ViewWait, config.Duration(10*time.Second))
+	holdTime, restartTime := c.HoldTime.Duration(), c.RestartTime.Duration()
+	if holdTime != 0 && holdTime < 3*time.Second || holdTime > 65535*time.Second {
+		return fmt.Errorf("hold_time %s is invalid: expected 0s, or 3s to 65535s", holdTime)
+	}
+	if restartTime < time.Second || restartTime > 4095*time.Second {
+		return fmt.Errorf("restart_time %s is invalid: expected 1s to 4095s", restartTime)
+	}
+	return nil
+}
+
+func (c *Config) validateCaches() error {
+	for _, cache := range c.Caches {
+		if err := cache.Validate(); err != nil {
+			return err
+		}
+		if cache.Transport != "tcp" && c.TLS.IsZero() {
+			return fmt.Errorf("cache %s: transport tls requires a [tls] table", cache.Address)
+		}
+	}
+	return nil
+}
+
+func (c *Config) validatePeers() error {
+	type inboundKey struct {
+		host string
+		asn  uint32
+	}
+	names, earlierPeers := map[string]bool{}, map[inboundKey][]*PeerConfig{}
+	for index := range c.Peers {
+		peer := &c.Peers[index]
+		peer.Name = cmp.Or(peer.Name, peer.Address)
+		if err := peer.validate(c); err != nil {
+			return fmt.Errorf("peer %d (%q): %w", index+1, peer.Name, err)
+		}
+		if names[peer.Name] {
+			return fmt.Errorf("peer %q is listed twice", peer.Name)
+		}
+		names[peer.Name] = true
+		host, _, _ := net.SplitHostPort(peer.Address)
+		key := inboundKey{host, peer.ASN}
+		for _, other := range earlierPeers[key] {
+			if other.RouterID == peer.RouterID || !other.RouterID.IsValid() || !peer.RouterID.IsValid() {
+				return fmt.Errorf("peers %q and %q have the same host and asn, so each needs its own router_id", other.Name, peer.Name)
+			}
+		}
+		earlierPeers[key] = append(earlierPeers[key], peer)
+	}
+	return nil
+}
+
+func (p *PeerConfig) validate(router *Config) error {
+	if p.ASN == router.ASN {
+		p.Role = cmp.Or(p.Role, RoleInternal)
+	}
+	switch {
+	case p.ASN == 0:
+		return errors.New("asn is required and must not be 0")
+	case p.ASN == router.ASN && p.Role != RoleInternal:
+		return fmt.Errorf("role %q is invalid for a peer in the router's own AS: omit it", p.Role)
+	case p.ASN != router.ASN && localPrefByRole[p.Role] == 0:
+		return fmt.Errorf("role %q is invalid: expected customer, peer or provider", p.Role)
+	case p.RouterID.Is6(), p.NextHopIPv4.Is6(), p.NextHopIPv6.Is4():
+		return errors.New("router_id and next_hop_ipv4 must be IPv4 addresses, and next_hop_ipv6 an IPv6 address")
+	case p.RequireBGPsec && !router.BGPsec:
+		return errors.New("require_bgpsec requires bgpsec = true")
+	case len(p.MD5Password) > 80:
+		return errors.New("md5_password exceeds 80 bytes")
+	}
+	_, err := newPeerPolicy(router, p)
+	return cmp.Or(daemon.ValidateAddress("address", p.Address), err)
+}

@@ -1,0 +1,34 @@
+package router
+
+import (
+	"crypto/sha256"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgpsec"
+)
+
+// digester collects the octets that hops sign, and hashes them together.
+type digester struct {
+	buffer  []byte
+	offsets []int
+	inputs  [][]byte
+	digests [][32]byte
+}
+
+// addInputs adds the inputs of the hopCount most recent hops of path.
+func (d *digester) addInputs(path bgpsec.Path, hopCount int, targetASN uint32, prefix bgp.Prefix) {
+	d.buffer, d.offsets = bgpsec.AppendDigestInput(d.buffer, d.offsets[:0], path, targetASN, prefix)
+	for _, offset := range d.offsets[:hopCount] {
+		d.inputs = append(d.inputs, d.buffer[offset:])
+	}
+}
+
+// computeDigests consumes the inputs. The result is valid until the next call.
+func (d *digester) computeDigests() [][32]byte {
+	d.digests = d.digests[:0]
+	for _, input := range d.inputs {
+		d.digests = append(d.digests, sha256.Sum256(input))
+	}
+	d.buffer, d.inputs = d.buffer[:0], d.inputs[:0]
+	return d.digests
+}

@@ -1,0 +1,74 @@
+package router
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// metricSink emits constant metrics whose labels are given as name, value pairs.
+type metricSink chan<- prometheus.Metric
+
+func (s metricSink) emit(valueType prometheus.ValueType, name, help string, value float64, labels ...string) {
+	constantLabels := prometheus.Labels{}
+	for index := 0; index < len(labels); index += 2 {
+		constantLabels[labels[index]] = labels[index+1]
+	}
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("pathseal_router_"+name, help, nil, constantLabels), valueType, value)
+}
+
+func (s metricSink) emitGauge(name, help string, value int, labels ...string) {
+	s.emit(prometheus.GaugeValue, name, help, float64(value), labels...)
+}
+
+func (s metricSink) emitFlag(name, help string, enabled bool, labels ...string) {
+	s.emitGauge(name, help, map[bool]int{true: 1}[enabled], labels...)
+}
+
+func (s metricSink) emitCounter(name, help string, value uint64, labels ...string) {
+	s.emit(prometheus.CounterValue, name+"_total", help, float64(value), labels...)
+}
+
+// collector describes no metrics in advance, because the set of peers can change.
+type collector struct{ *router }
+
+func (r *router) registerMetrics() { r.daemon.Registry.MustRegister(collector{r}) }
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	sink, status := metricSink(metrics), c.getStatus()
+	best, received := status.Routes.Best, status.Routes.Received
+	for state, count := range map[string]int{"valid": best.Valid, "stale": best.Stale, "unsigned": best.Unsigned, "local": best.Local} {
+		sink.emitGauge("best_routes", "Selected routes by state.", count, "state", state)
+	}
+	for state, count := range map[string]int{
+		"valid": received.Valid, "stale": received.Stale, "unsigned": received.Unsigned,
+		"pending": received.Pending, "invalid": received.Invalid, "filtered": received.Filtered,
+	} {
+		sink.emitGauge("received_routes", "Routes in Adj-RIB-In by state.", count, "state", state)
+	}
+	if len(c.config.Caches) > 0 {
+		sink.emitFlag("view_fresh", "1 while the view is younger than two cycles.", status.View.State == viewFresh)
+		sink.emit(prometheus.GaugeValue, "view_age_seconds", "Age of the view.", status.View.AgeSeconds)
+		sink.emitGauge("view_keys", "Router keys in the view.", status.View.KeyCount)
+	}
+	if status.BGPsec {
+		sink.emitFlag("signing", "1 while the router has a usable signing key.", !status.SigningSKI.IsZero())
+	}
+	sink.emitCounter("resigns_received", "UPDATEs that changed only signatures.", status.Counters.ResignsReceived)
+	sink.emitCounter("verifications", "Signatures verified.", status.Counters.Verifications)
+	sink.emitCounter("signatures", "Signatures made.", status.Counters.Signatures)
+	sink.emitCounter("best_changes", "Changes of a selected route, other than re-signs.", status.Counters.BestChanges)
+	c.mutex.Lock()
+	usage := c.table.GetUsage()
+	c.mutex.Unlock()
+	sink.emitGauge("attribute_sets", "Distinct sets of path attributes.", usage.AttributesCount)
+	sink.emitGauge("indexed_keys", "Keys in the index of routes by key.", usage.KeyCount)
+	sink.emitGauge("stored_signatures", "Signatures in Adj-RIB-In.", usage.SignatureCount)
+	for _, peer := range c.listPeers() {
+		sink.emitFlag("peer_established", "1 while the session is established.", !peer.EstablishedAt.IsZero(), "peer", peer.Name)
+		sink.emitGauge("peer_queued_prefixes", "Prefixes queued for the peer.", peer.QueuedCount, "peer", peer.Name)
+		sink.emitCounter("peer_sessions", "Sessions established.", uint64(peer.EstablishedCount), "peer", peer.Name)
+		sink.emitCounter("peer_updates_received", "UPDATEs received.", peer.UpdatesReceived, "peer", peer.Name)
+		sink.emitCounter("peer_prefixes_sent", "Prefixes announced or withdrawn.", peer.PrefixesSent, "peer", peer.Name)
+	}
+}

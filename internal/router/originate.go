@@ -1,0 +1,134 @@
+package router
+
+import (
+	"bufio"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/httpapi"
+	"pathseal.example/pathseal/internal/policy"
+	"pathseal.example/pathseal/internal/rib"
+	"pathseal.example/pathseal/internal/transition"
+)
+
+func loadOriginations(settings *Config) (originations []api.Origination, err error) {
+	for _, prefix := range settings.Originate {
+		originations = append(originations, api.Origination{Prefix: prefix})
+	}
+	path := settings.OriginateFile.String()
+	if path == "" {
+		return originations, nil
+	}
+	file, err := config.OpenText(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	scanner := bufio.NewScanner(file)
+	for line := 1; scanner.Scan(); line++ {
+		text, _, _ := strings.Cut(scanner.Text(), "#")
+		if fields := strings.Fields(text); len(fields) > 0 {
+			origination, err := parseOrigination(fields)
+			if err != nil {
+				return nil, &config.InputError{File: path, Line: line, Err: err}
+			}
+			originations = append(originations, origination)
+		}
+	}
+	if err := scanner.Err(); err != nil {
+		return nil, config.NewFileError(path, err)
+	}
+	return originations, nil
+}
+
+func parseOrigination(fields []string) (origination api.Origination, err error) {
+	if origination.Prefix, err = policy.ParsePrefix(fields[0]); err != nil || len(fields) == 1 {
+		return origination, err
+	}
+	count, err := strconv.ParseUint(fields[1], 10, 8)
+	if err != nil || count > MaxPrependCount || len(fields) > 2 {
+		return origination, fmt.Errorf("expected PREFIX [PREPEND_COUNT] with a count of at most %d", MaxPrependCount)
+	}
+	origination.PrependCount = uint8(count)
+	return origination, nil
+}
+
+// diffOriginations returns the changes that turn previous into current.
+func diffOriginations(previous, current []api.Origination) (changes []api.Origination) {
+	if len(previous) == 0 {
+		return current
+	}
+	previousCounts, currentCounts := indexPrependCounts(previous), indexPrependCounts(current)
+	for prefix, count := range currentCounts {
+		if previousCount, found := previousCounts[prefix]; !found || previousCount != count {
+			changes = append(changes, api.Origination{Prefix: prefix, PrependCount: count})
+		}
+		delete(previousCounts, prefix)
+	}
+	for prefix := range previousCounts {
+		changes = append(changes, api.Origination{Prefix: prefix, Withdraw: true})
+	}
+	return changes
+}
+
+func indexPrependCounts(originations []api.Origination) map[netip.Prefix]uint8 {
+	counts := make(map[netip.Prefix]uint8, len(originations))
+	for _, origination := range originations {
+		counts[origination.Prefix] = origination.PrependCount
+	}
+	return counts
+}
+
+func (r *router) handleOriginate(_ *http.Request, originations []api.Origination) (struct{}, error) {
+	for _, origination := range originations {
+		if err := policy.ValidatePrefix(origination.Prefix); err != nil {
+			return struct{}{}, httpapi.Errorf(http.StatusBadRequest, "%v", err)
+		}
+		if origination.PrependCount > MaxPrependCount {
+			return struct{}{}, httpapi.Errorf(http.StatusBadRequest, "prepend_count %d exceeds %d", origination.PrependCount, MaxPrependCount)
+		}
+	}
+	return struct{}{}, r.originate(originations)
+}
+
+func (r *router) originate(originations []api.Origination) error {
+	for chunk := range slices.Chunk(originations, scanChunkSize) {
+		if err := r.originateChunk(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *router) originateChunk(originations []api.Origination) error {
+	r.lock(transition.CauseLocal)
+	defer r.unlock()
+	if r.closed {
+		return errStopping
+	}
+	for _, origination := range originations {
+		index, added := r.table.AddPrefix(bgp.PrefixFrom(origination.Prefix), 0)
+		if added && origination.Withdraw {
+			r.table.Withdraw(r.local, index)
+			continue
+		}
+		var id rib.AttributesID
+		if added {
+			header := rib.Header{LocalPref: localPrefLocal, OriginASN: r.config.ASN, PathLength: uint16(origination.PrependCount)}
+			id = r.table.Intern(&rib.Attributes{Header: header})
+		}
+		if id == 0 {
+			return httpapi.Errorf(http.StatusInsufficientStorage, "prefix %s was not added: the table is full", origination.Prefix)
+		}
+		r.table.Announce(r.local, index, rib.NewRoute(id, transition.StateLocal), nil, 0)
+		r.table.Release(id)
+	}
+	return nil
+}

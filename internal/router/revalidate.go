@@ -1,0 +1,136 @@
+package router
+
+import (
+	"slices"
+
+	"github.com/gaissmai/bart"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/rib"
+	"pathseal.example/pathseal/internal/roa"
+	"pathseal.example/pathseal/internal/transition"
+)
+
+// scanChunkSize is how many prefixes a scan of the table visits without releasing the mutex.
+const scanChunkSize = 4096
+
+// scanTable calls visit, with the mutex held, for every index in use at the start. Between
+// chunks it releases the mutex and calls afterChunk, if that is not nil.
+func (r *router) scanTable(visit func(rib.Index), afterChunk func() error) error {
+	for start, limit := rib.Index(0), rib.Index(1); start < limit; start += scanChunkSize {
+		r.mutex.Lock()
+		if r.closed {
+			r.mutex.Unlock()
+			return errStopping
+		}
+		limit = r.table.Limit()
+		for index := start; index < min(start+scanChunkSize, limit); index++ {
+			visit(index)
+		}
+		r.mutex.Unlock()
+		if afterChunk != nil {
+			if err := afterChunk(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// findIndexes returns the prefixes for which matches, called with the mutex held, is true.
+func (r *router) findIndexes(matches func(rib.Index) bool) (indexes []rib.Index) {
+	_ = r.scanTable(func(index rib.Index) { // A stopping router has no routes left to find.
+		if matches(index) {
+			indexes = append(indexes, index)
+		}
+	}, nil)
+	return indexes
+}
+
+// revalidateForView re-evaluates the stored routes whose state the switch to current can change,
+// other than the usable ones that lost a key.
+func (r *router) revalidateForView(previous, current *trust, added, removed []api.KeyID) {
+	isOriginAffected := r.newOriginMatcher(previous, current)
+	for _, peer := range r.getPeers() {
+		peer.revalidate(transition.CauseKeyRemoved, func() []rib.Index { return peer.findUnusable(removed, transition.StatePending) })
+		peer.revalidate(transition.CauseKeyAdded, func() []rib.Index {
+			return peer.findUnusable(added, transition.StatePending, transition.StateInvalid)
+		})
+		peer.revalidate(transition.CauseKeyMissing, func() []rib.Index { return peer.findExpiredPending(current) })
+		if isOriginAffected != nil {
+			peer.revalidateMatching(transition.CauseOrigin, isOriginAffected)
+		}
+	}
+}
+
+// newOriginMatcher returns a test for prefixes that a changed ROA covers, or nil if no ROA changed.
+func (r *router) newOriginMatcher(previous, current *trust) func(rib.Index) bool {
+	if !previous.hasROAs() && !current.hasROAs() || previous.view != nil && previous.view.ROAs == current.view.ROAs {
+		return nil
+	}
+	if !previous.hasROAs() || !current.hasROAs() {
+		return func(rib.Index) bool { return true }
+	}
+	var changed bart.Lite
+	for _, prefix := range roa.Diff(previous.view.ROAs, current.view.ROAs) {
+		changed.Insert(prefix)
+	}
+	return func(index rib.Index) bool { return changed.LookupPrefix(r.table.GetPrefix(index).Netip()) }
+}
+
+func (p *peer) findUnusable(keys []api.KeyID, states ...transition.State) (indexes []rib.Index) {
+	p.router.mutex.Lock()
+	defer p.router.mutex.Unlock()
+	if counts := p.source.GetCounts(); !slices.ContainsFunc(states, func(state transition.State) bool { return counts[state] > 0 }) {
+		return nil
+	}
+	for index := range p.router.table.FindDependents(p.source, rib.SlotUnusable, keys) {
+		if slices.Contains(states, p.source.GetRoute(rib.SlotUnusable, index).State()) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (p *peer) findExpiredPending(current *trust) []rib.Index {
+	p.router.mutex.Lock()
+	pendingCount := p.source.GetCounts()[transition.StatePending]
+	p.router.mutex.Unlock()
+	if pendingCount == 0 {
+		return nil
+	}
+	return p.router.findIndexes(func(index rib.Index) bool {
+		return p.source.GetRoute(rib.SlotUnusable, index).State() == transition.StatePending &&
+			current.provesKeyMissing(p.source.GetArrivalTime(index), p.router.cycle)
+	})
+}
+
+func (p *peer) revalidateMatching(cause transition.Cause, matches func(rib.Index) bool) {
+	p.revalidate(cause, func() []rib.Index {
+		return p.router.findIndexes(func(index rib.Index) bool { return p.source.GetLatestRoute(index) != 0 && matches(index) })
+	})
+}
+
+// revalidate passes the peer's stored routes to the prefixes that find returns through the input
+// pipeline again. It first waits for a batch in progress, which may have used an earlier view.
+func (p *peer) revalidate(cause transition.Cause, find func() []rib.Index) {
+	var indexes []rib.Index
+	p.withInputPaused(func() { indexes = find() })
+	for chunk := range slices.Chunk(indexes, maxInputBatchSize) {
+		p.withInputPaused(func() {
+			batch := newInputBatch(p, cause)
+			defer batch.free()
+			batch.addStoredRoutes(chunk)
+			batch.process()
+		})
+	}
+}
+
+// withInputPaused calls work between two of the peer's input batches, unless the peer has been removed.
+func (p *peer) withInputPaused(work func()) {
+	p.inputMutex.Lock()
+	defer p.inputMutex.Unlock()
+	if !p.removed {
+		work()
+	}
+}

@@ -1,0 +1,72 @@
+package router
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/p256"
+)
+
+const signatureCacheSize = 1 << 14
+
+// signatureCache lets sessions to the same AS sign each route once, as long as they advance
+// together. It is direct-mapped by digest, so a slow session costs no memory and delays no other.
+type signatureCache struct {
+	mutex    sync.Mutex
+	computed [cryptoChunkSize]p256.Signature
+	entries  [signatureCacheSize]struct {
+		ski       api.SKI
+		digest    [32]byte
+		signature p256.Signature
+	}
+}
+
+// shareSignatures gives the signing sessions to an AS a common cache if there are several.
+func (r *router) shareSignatures(asn uint32) {
+	var first *output
+	for _, o := range r.outputs {
+		switch {
+		case o.peer.config.ASN != asn || o.peer.internal || !o.sendsBGPsec():
+		case first == nil:
+			first = o
+		default:
+			if first.signatureCache == nil {
+				first.signatureCache = &signatureCache{}
+			}
+			o.signatureCache = first.signatureCache
+		}
+	}
+}
+
+func getCacheSlot(digest *[32]byte) uint32 {
+	return binary.LittleEndian.Uint32(digest[:]) % signatureCacheSize
+}
+
+// sign fills signatures, and returns how many it had to compute. It overwrites digests, of which
+// there are at most cryptoChunkSize. A nil cache computes them all.
+func (c *signatureCache) sign(key *signingKey, digests [][32]byte, signatures []p256.Signature) int {
+	if c == nil {
+		key.privateKey.SignBatch(digests, signatures)
+		return len(digests)
+	}
+	// The mutex is held while signing, or sessions that dequeue the same routes at once would both miss.
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	missing := make([]int, 0, cryptoChunkSize)
+	for index := range digests {
+		if entry := &c.entries[getCacheSlot(&digests[index])]; entry.digest == digests[index] && entry.ski == key.ski {
+			signatures[index] = entry.signature
+		} else {
+			digests[len(missing)] = digests[index]
+			missing = append(missing, index)
+		}
+	}
+	key.privateKey.SignBatch(digests[:len(missing)], c.computed[:len(missing)])
+	for position, index := range missing {
+		entry := &c.entries[getCacheSlot(&digests[position])]
+		entry.ski, entry.digest, entry.signature = key.ski, digests[position], c.computed[position]
+		signatures[index] = entry.signature
+	}
+	return len(missing)
+}

@@ -1,0 +1,121 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/rib"
+	"pathseal.example/pathseal/internal/transition"
+	"pathseal.example/pathseal/internal/view"
+)
+
+func (r *router) followViews(ctx context.Context) error {
+	var client sync.WaitGroup
+	defer client.Wait()
+	client.Go(func() { r.viewClient.Run(ctx) })
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.viewClient.Changed():
+		}
+		if next := r.viewClient.Current(); next != r.trust.Load().view {
+			r.applyView(ctx, next)
+		}
+	}
+}
+
+// applyView switches to the next view and revalidates the routes that it affects. Routes that lose
+// a key stop being used in the same critical section as the switch.
+func (r *router) applyView(ctx context.Context, next *view.View) {
+	previous := r.trust.Load()
+	current, added, removed := previous.deriveNext(next, r.cycle, r.logger)
+	if r.usesAnyKey(removed) {
+		// A revocation must not overtake replacement routes that have already been received.
+		barrierContext, cancel := context.WithTimeout(ctx, r.cycle/10)
+		_ = r.waitForSessions(barrierContext, (*output).waitInputConsumed) // It applies after a timeout too.
+		cancel()
+	}
+
+	r.lock(transition.CauseKeyRemoved)
+	r.updateFreshness()
+	r.trust.Store(current)
+	r.fresh = current.getFreshTime(r.cycle) > 0
+	r.recorder.recordEvent(transition.KindView, current.getViewEvent(r.fresh, added, removed))
+	for _, id := range removed {
+		previous.keys[id].withdrawn = true
+		for _, publicKey := range previous.keys[id].publicKeys {
+			publicKey.Release()
+		}
+	}
+	for _, peer := range r.peers {
+		for index := range r.table.FindDependents(peer.source, rib.SlotUsable, removed) {
+			r.table.Invalidate(peer.source, index)
+		}
+	}
+	r.selectSigningKey()
+	r.unlock()
+	r.monitorSignal.notify()
+
+	r.revalidateForView(previous, current, added, removed)
+
+	r.mutex.Lock()
+	r.report.Position, r.report.DegradedASNs = next.Position, next.DegradedASNs
+	r.mutex.Unlock()
+	r.reportSignal.notify()
+	if r.getStatus().Routes.Received.Pending > 0 {
+		r.viewClient.RequestRefresh()
+	}
+}
+
+func (r *router) usesAnyKey(keys []api.KeyID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(keys, func(id api.KeyID) bool { return r.table.GetKeyUsage(id).UsableCount > 0 })
+}
+
+// updateFreshness records that the view has become stale, if it has. The caller holds the lock.
+func (r *router) updateFreshness() {
+	if current := r.trust.Load(); r.fresh && current.getFreshTime(r.cycle) <= 0 {
+		r.fresh = false
+		r.recorder.recordEvent(transition.KindView, current.getViewEvent(false, nil, nil))
+		r.reportSignal.notify()
+	}
+}
+
+// monitorView acts on the passing of time: staleness and the approaching expiry of keys.
+func (r *router) monitorView(ctx context.Context) error {
+	for alarms := r.daemon.Alarms; ; {
+		interval := r.cycle / 10
+		if freshTime := r.trust.Load().getFreshTime(r.cycle); freshTime > 0 {
+			interval = min(interval, freshTime)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.monitorSignal:
+		case <-time.After(interval):
+		}
+		r.lock(transition.CausePolicy)
+		r.updateFreshness()
+		r.selectSigningKey()
+		r.updateBGPsecOffer()
+		fresh, signer := r.fresh, r.signer
+		r.unlock()
+		if signer.isAwaitingView() {
+			r.viewClient.RequestRefresh()
+		}
+		err := r.keyStore.discardSuperseded(signer.getSKI())
+		alarms.Set(err != nil, "key_store_failed", daemon.SeverityWarning, fmt.Sprint("the previous signing key is still on disk: ", err))
+		alarms.Set(!fresh, "view_stale", daemon.SeverityCritical, "no cache has provided a view younger than two cycles")
+		alarms.Set(r.config.BGPsec && signer.key == nil, "not_signing", daemon.SeverityCritical,
+			"no signing key of this router is in its view and far from expiry: routes are advertised unsigned")
+		alarms.Set(r.config.BGPsec && !signer.offersBGPsec, "bgpsec_disabled", daemon.SeverityCritical,
+			"the view is missing or about to expire: sessions run without BGPsec")
+	}
+}
