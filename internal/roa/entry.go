@@ -6,7 +6,10 @@ import (
 	"math"
 	"math/bits"
 	"net/netip"
+	"slices"
 	"sort"
+
+	"pathseal.example/pathseal/internal/sortedset"
 )
 
 type (
@@ -88,18 +91,62 @@ func findCovering[A addressWords](entries []entry[A], start int, target *entry[A
 	return -1
 }
 
-func linkParents[A addressWords](entries []entry[A]) {
+// blockLength is the number of entries per element of family.blockStarts.
+const blockLength = 32
+
+// family holds the sorted entries of one address family.
+type family[A addressWords] struct {
+	entries []entry[A]
+	// blockStarts holds the leading 64 address bits of the first entry of each block. It fits in the
+	// processor's cache, so a search reads few blocks of entries.
+	blockStarts []uint64
+}
+
+func (e *entry[A]) getLeadingBits() (leadingBits uint64) {
+	for index := range min(len(e.address), 2) {
+		leadingBits = leadingBits<<32 | uint64(e.address[index])
+	}
+	return leadingBits
+}
+
+// newFamily takes ownership of entries, which are sorted.
+func newFamily[A addressWords](entries []entry[A]) family[A] {
+	result := family[A]{entries, make([]uint64, 0, len(entries)/blockLength+1)}
 	for index := range entries {
+		if index%blockLength == 0 {
+			result.blockStarts = append(result.blockStarts, entries[index].getLeadingBits())
+		}
 		entries[index].parentDistance = 0
 		if parent := findCovering(entries, index-1, &entries[index]); parent >= 0 {
 			entries[index].parentDistance = uint16(min(index-parent, math.MaxUint16))
 		}
 	}
+	return result
 }
 
-func validateOrigin[A addressWords](entries []entry[A], route entry[A]) State {
-	state := NotFound
-	index := sort.Search(len(entries), func(index int) bool { return comparePrefixes(&entries[index], &route) > 0 }) - 1
+func (f *family[A]) applyChanges(changes []sortedset.Change[entry[A]]) (family[A], error) {
+	if changes = sortedset.Minimize(changes, compareEntries); len(changes) == 0 {
+		return *f, nil
+	}
+	entries, err := sortedset.Apply(f.entries, changes, compareEntries)
+	return newFamily(entries), err
+}
+
+// findPredecessor returns the last index whose prefix does not sort after that of route, or -1.
+func (f *family[A]) findPredecessor(route *entry[A]) int {
+	block, isTied := slices.BinarySearch(f.blockStarts, route.getLeadingBits())
+	endBlock := block
+	if isTied {
+		if endBlock++; endBlock < len(f.blockStarts) && f.blockStarts[endBlock] == f.blockStarts[block] {
+			endBlock = len(f.blockStarts)
+		}
+	}
+	start, end := max(block-1, 0)*blockLength, min(endBlock*blockLength, len(f.entries))
+	return start - 1 + sort.Search(end-start, func(offset int) bool { return comparePrefixes(&f.entries[start+offset], route) > 0 })
+}
+
+func (f *family[A]) validateOrigin(route entry[A]) State {
+	state, entries, index := NotFound, f.entries, f.findPredecessor(&route)
 	for {
 		if index = findCovering(entries, index, &route); index < 0 {
 			return state

@@ -34,28 +34,26 @@ type Change = sortedset.Change[Payload]
 
 // Table is an immutable set of payloads whose entries hold no pointers. The zero value is empty.
 type Table struct {
-	ipv4 []entry[ipv4Words]
-	ipv6 []entry[ipv6Words]
+	ipv4 family[ipv4Words]
+	ipv6 family[ipv6Words]
 }
 
 // NewTable returns the table of payloads, which may be unsorted and contain duplicates.
 func NewTable(payloads iter.Seq[Payload]) *Table {
-	table := &Table{}
+	var ipv4 []entry[ipv4Words]
+	var ipv6 []entry[ipv6Words]
 	for payload := range payloads {
 		if payload.Prefix.Addr().Is4() {
-			table.ipv4 = append(table.ipv4, newEntry[ipv4Words](payload))
+			ipv4 = append(ipv4, newEntry[ipv4Words](payload))
 		} else {
-			table.ipv6 = append(table.ipv6, newEntry[ipv6Words](payload))
+			ipv6 = append(ipv6, newEntry[ipv6Words](payload))
 		}
 	}
-	table.ipv4, table.ipv6 = sortedset.New(table.ipv4, compareEntries), sortedset.New(table.ipv6, compareEntries)
-	linkParents(table.ipv4)
-	linkParents(table.ipv6)
-	return table
+	return &Table{newFamily(sortedset.New(ipv4, compareEntries)), newFamily(sortedset.New(ipv6, compareEntries))}
 }
 
 // Len returns the number of payloads.
-func (t *Table) Len() int { return len(t.ipv4) + len(t.ipv6) }
+func (t *Table) Len() int { return len(t.ipv4.entries) + len(t.ipv6.entries) }
 
 // Validate returns the state of a route. An originASN of 0 stands for an unknown origin, as after
 // an AS_SET, and matches no payload.
@@ -65,22 +63,22 @@ func (t *Table) Validate(prefix netip.Prefix, originASN uint32) State {
 	case t.Len() == 0:
 		return NotFound
 	case prefix.Addr().Is4():
-		return validateOrigin(t.ipv4, newEntry[ipv4Words](route))
+		return t.ipv4.validateOrigin(newEntry[ipv4Words](route))
 	default:
-		return validateOrigin(t.ipv6, newEntry[ipv6Words](route))
+		return t.ipv6.validateOrigin(newEntry[ipv6Words](route))
 	}
 }
 
 // Equal reports whether both tables hold the same payloads.
 func (t *Table) Equal(other *Table) bool {
-	return t == other || slices.Equal(t.ipv4, other.ipv4) && slices.Equal(t.ipv6, other.ipv6)
+	return t == other || slices.Equal(t.ipv4.entries, other.ipv4.entries) && slices.Equal(t.ipv6.entries, other.ipv6.entries)
 }
 
 // IterateChanges yields the changes that turn before into after.
 func IterateChanges(before, after *Table) iter.Seq[Change] {
 	return func(yield func(Change) bool) {
-		if before != after && yieldChanges(before.ipv4, after.ipv4, yield) {
-			yieldChanges(before.ipv6, after.ipv6, yield)
+		if before != after && yieldChanges(before.ipv4.entries, after.ipv4.entries, yield) {
+			yieldChanges(before.ipv6.entries, after.ipv6.entries, yield)
 		}
 	}
 }
@@ -131,21 +129,13 @@ func (t *Table) Apply(delta Delta) (*Table, error) {
 	if delta.Len() == 0 {
 		return t, nil
 	}
-	ipv4, err := applyChanges(t.ipv4, delta.ipv4)
+	ipv4, err := t.ipv4.applyChanges(delta.ipv4)
 	if err != nil {
 		return nil, err
 	}
-	ipv6, err := applyChanges(t.ipv6, delta.ipv6)
+	ipv6, err := t.ipv6.applyChanges(delta.ipv6)
 	if err != nil {
 		return nil, err
 	}
 	return &Table{ipv4, ipv6}, nil
-}
-
-func applyChanges[A addressWords](entries []entry[A], changes []sortedset.Change[entry[A]]) ([]entry[A], error) {
-	result, err := sortedset.Apply(entries, changes, compareEntries)
-	if isShared := len(result) > 0 && len(entries) > 0 && &result[0] == &entries[0]; !isShared {
-		linkParents(result)
-	}
-	return result, err
 }

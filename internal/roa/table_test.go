@@ -19,7 +19,7 @@ func generateNestedPrefix(random *rand.Rand) netip.Prefix {
 }
 
 func generatePayloads(random *rand.Rand) []Payload {
-	payloads := make([]Payload, random.IntN(80))
+	payloads := make([]Payload, random.IntN(1<<random.IntN(11)))
 	for index := range payloads {
 		prefix := generateNestedPrefix(random)
 		payloads[index] = Payload{prefix, uint8(min(prefix.Bits()+random.IntN(20), prefix.Addr().BitLen())), random.Uint32N(3)}

@@ -33,6 +33,9 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 		if actual.ReadAt > data.ReadAt || actual.ReadAt < data.ReadAt-testTimeout {
 			t.Errorf("ReadAt is %s, expected a lower bound of %s", actual.ReadAt, data.ReadAt)
 		}
+		if actual.ROAs.Equal(data.ROAs) {
+			actual.ROAs = data.ROAs
+		}
 		if actual.ReadAt = data.ReadAt; !reflect.DeepEqual(actual, data) {
 			t.Errorf("data is %+v, expected %+v", actual, data)
 		}

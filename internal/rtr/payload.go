@@ -35,6 +35,9 @@ type Data struct {
 	DegradedASNs []uint32
 }
 
+// IsStale reports whether the data is at least two cycles old at now, a value of clock.Now.
+func (d *Data) IsStale(now, cycle time.Duration) bool { return now-d.ReadAt >= 2*cycle }
+
 type keyChange = sortedset.Change[Key]
 
 func compareKeyIDs(x, y *api.KeyID) int {

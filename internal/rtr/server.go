@@ -58,9 +58,12 @@ func NewServer(options ServerOptions) *Server {
 }
 
 // Publish replaces the data and notifies the routers. Keys may be unsorted and contain duplicates,
-// and ROAs may be nil. An unchanged ROAs pointer costs nothing.
+// and ROAs may be nil. Keys or ROAs that come from GetData cost nothing.
 func (s *Server) Publish(data Data) {
-	data.Keys, data.ROAs = normalizeKeys(data.Keys), cmp.Or(data.ROAs, &roa.Table{})
+	data.ROAs = cmp.Or(data.ROAs, &roa.Table{})
+	if previous := s.GetData(); previous == nil || !sortedset.IsSame(previous.Keys, data.Keys) {
+		data.Keys = normalizeKeys(data.Keys)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	next, changed := &snapshot{Data: data, serial: s.options.FirstSerial}, true
@@ -78,12 +81,8 @@ func (s *Server) Publish(data Data) {
 
 // isEquivalent reports whether a router that has received known needs no notification of current.
 func (s *Server) isEquivalent(known, current *snapshot, extended bool) bool {
-	return known.serial == current.serial && s.isStale(known) == s.isStale(current) && (!extended ||
+	return known.serial == current.serial && (!extended || current.ReadAt-known.ReadAt < s.options.Cycle &&
 		known.Attestation.Position == current.Attestation.Position && slices.Equal(known.DegradedASNs, current.DegradedASNs))
-}
-
-func (s *Server) isStale(state *snapshot) bool {
-	return clock.Now()-state.ReadAt >= 2*s.options.Cycle
 }
 
 // SetProbes replaces the probes that extended sessions receive. It keeps at most MaxListLength.

@@ -49,7 +49,7 @@ func (s *serverSession) getSessionID() uint16 {
 // getSnapshot returns the data that the session may serve, or nil. A standard router takes
 // End of Data as proof of freshness, so it gets no stale data.
 func (s *serverSession) getSnapshot() *snapshot {
-	if current := s.server.current.Load(); current != nil && (s.extended || !s.server.isStale(current)) {
+	if current := s.server.current.Load(); current != nil && (s.extended || !current.IsStale(clock.Now(), s.server.options.Cycle)) {
 		return current
 	}
 	return nil

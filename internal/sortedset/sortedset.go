@@ -19,9 +19,15 @@ type Change[T any] struct {
 	Withdraw bool
 }
 
+// IsSame reports in constant time whether x and y are the same slice of memory.
+func IsSame[T any](x, y []T) bool { return len(x) == len(y) && (len(x) == 0 || &x[0] == &y[0]) }
+
 // Diff yields, in order, the changes that turn the set before into the set after.
 func Diff[T any](before, after []T, compare func(T, T) int) iter.Seq[Change[T]] {
 	return func(yield func(Change[T]) bool) {
+		if IsSame(before, after) {
+			return
+		}
 		for before, after := before, after; len(before) > 0 || len(after) > 0; {
 			order := len(after) - len(before)
 			if len(before) > 0 && len(after) > 0 {

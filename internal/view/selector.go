@@ -7,6 +7,7 @@ import (
 
 	"pathseal.example/pathseal/internal/roa"
 	"pathseal.example/pathseal/internal/rtr"
+	"pathseal.example/pathseal/internal/sortedset"
 )
 
 // source is what the selector knows about one configured cache.
@@ -156,7 +157,7 @@ func (s *selector) adoptSource(candidate *source, now instant) {
 		// This position includes everything that the previous read returned.
 		next.ReadAt = max(next.ReadAt, previous.ReadAt)
 	}
-	if previous != nil && !previous.Expired && isSameSlice(update.Keys, s.adopted.Keys) && len(update.Keys) == len(previous.Keys) {
+	if previous != nil && !previous.Expired && sortedset.IsSame(update.Keys, s.adopted.Keys) && len(update.Keys) == len(previous.Keys) {
 		next.Keys = previous.Keys
 	}
 	s.selected, s.adopted = candidate, update
@@ -169,11 +170,11 @@ func (s *selector) adoptSource(candidate *source, now instant) {
 // setView removes expired keys from next and installs it, unless it equals the current view.
 func (s *selector) setView(next View, now instant) {
 	previous := cmp.Or(s.view, &View{})
-	if !isSameSlice(next.Keys, previous.Keys) || !s.nextKeyExpiry.IsZero() && !now.wall.Before(s.nextKeyExpiry) {
+	if !sortedset.IsSame(next.Keys, previous.Keys) || !s.nextKeyExpiry.IsZero() && !now.wall.Before(s.nextKeyExpiry) {
 		next.Keys, s.nextKeyExpiry = removeExpiredKeys(next.Keys, now.wall)
 	}
 	next.KeysVersion = previous.KeysVersion + 1
-	if s.view != nil && (isSameSlice(next.Keys, previous.Keys) || slices.Equal(next.Keys, previous.Keys)) {
+	if s.view != nil && (sortedset.IsSame(next.Keys, previous.Keys) || slices.Equal(next.Keys, previous.Keys)) {
 		next.Keys, next.KeysVersion = previous.Keys, previous.KeysVersion
 	}
 	if s.view != nil && next.ROAs.Equal(previous.ROAs) {
@@ -185,8 +186,6 @@ func (s *selector) setView(next View, now instant) {
 		s.view = &next
 	}
 }
-
-func isSameSlice(x, y []Key) bool { return len(x) == len(y) && (len(x) == 0 || &x[0] == &y[0]) }
 
 // removeExpiredKeys does not modify keys. It also returns the earliest expiry of the remaining keys.
 func removeExpiredKeys(keys []Key, now time.Time) (remaining []Key, nextExpiry time.Time) {

@@ -1,0 +1,101 @@
+package cache
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/httpapi"
+	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/report"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rrdp"
+	"pathseal.example/pathseal/internal/rtr"
+)
+
+const maxTALBytes = 64 << 10
+
+// Run runs the cache that the file at configPath describes until ctx ends or a signal stops it.
+func Run(ctx context.Context, configPath string) error {
+	settings, err := LoadConfig(configPath)
+	if err != nil {
+		return err
+	}
+	tal, err := LoadTAL(settings.TALFile.String())
+	if err != nil {
+		return err
+	}
+	node, err := daemon.New(identity.RoleCache, settings.Common)
+	if err != nil {
+		return err
+	}
+	defer node.Close()
+	cycle := settings.Cycle.Duration()
+	mirror := rrdp.NewClient(node.Credentials, settings.Repository, cycle)
+	defer mirror.Close()
+	reportTransport := httpapi.NewClient(node.Credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo))
+	defer reportTransport.Close()
+
+	var server *rtr.Server
+	var reader *fetcher
+	forwarder := report.NewForwarder(report.ForwarderOptions{
+		Client: report.NewClient(reportTransport.HTTP, settings.Repository, cycle), Cycle: cycle, Push: settings.Push,
+		OnProbes: func(probes []api.Probe) { server.SetProbes(probes) }, Logger: node.Logger,
+	})
+	sessionID, err := allocateSessionID(settings.DataDirectory.String(), node.Logger)
+	if err != nil {
+		return err
+	}
+	server = rtr.NewServer(rtr.ServerOptions{
+		Cycle: cycle, SessionID: sessionID, FirstSerial: rand.Uint32(), Credentials: node.Credentials,
+		OnReport: forwarder.Submit, OnRefreshRequest: func() { reader.requestRead() }, Logger: node.Logger,
+	})
+	output := newPublisher(tal, server, node.Alarms, cycle)
+	reader = newFetcher(mirror, output, cycle)
+	registerAPI(node, reader)
+	registerMetrics(node, reader)
+
+	tasks := []func(context.Context) error{newTask(reader.runReads), newTask(output.runTimer), newTask(forwarder.Run),
+		newListenerTask(settings.Listen, server.ServeTLS), newListenerTask(settings.TCPListen, server.ServeTCP)}
+	if settings.Push {
+		tasks = append(tasks, newTask(reader.runLongPoll))
+	}
+	return node.Run(ctx, tasks...)
+}
+
+// LoadTAL reads a trust anchor locator. Every error is a config.InputError.
+func LoadTAL(path string) (*rpki.TAL, error) {
+	text, err := config.ReadText(path, maxTALBytes)
+	if err != nil {
+		return nil, err
+	}
+	tal, err := rpki.ParseTAL(text)
+	if err != nil {
+		return nil, config.NewFileError(path, err)
+	}
+	return tal, nil
+}
+
+func newTask(run func(context.Context)) func(context.Context) error {
+	return func(ctx context.Context) error {
+		run(ctx)
+		return nil
+	}
+}
+
+// newListenerTask returns a task that does nothing if address is empty.
+func newListenerTask(address string, serve func(context.Context, net.Listener) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		if address == "" {
+			return nil
+		}
+		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+		if err != nil {
+			return err
+		}
+		return serve(ctx, listener)
+	}
+}

@@ -1,0 +1,119 @@
+package cache
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/clock"
+	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/rrdp"
+	"pathseal.example/pathseal/internal/rtr"
+)
+
+// trustAnchorInterval is how often the trust anchor certificate is fetched again, for a renewal.
+const trustAnchorInterval = time.Hour
+
+// repository is the part of rrdp.Client that a cache uses.
+type repository interface {
+	Sync(context.Context) (*rrdp.Update, error)
+	WaitForChange(ctx context.Context, after api.Position) error
+	FetchTrustAnchor(context.Context) ([]byte, error)
+}
+
+// fetcher decides when the repository is read, and passes each read to the publisher.
+type fetcher struct {
+	repository    repository
+	publisher     *publisher
+	cycle         time.Duration
+	readRequested chan struct{}
+
+	trustAnchorDueAt time.Time
+
+	readCount, failureCount atomic.Uint64
+}
+
+func newFetcher(source repository, output *publisher, cycle time.Duration) *fetcher {
+	return &fetcher{repository: source, publisher: output, cycle: cycle, readRequested: make(chan struct{}, 1)}
+}
+
+// requestRead makes a read start after this call, subject to the rate limit. It does not block.
+func (f *fetcher) requestRead() {
+	select {
+	case f.readRequested <- struct{}{}:
+	default:
+	}
+}
+
+// runReads reads once per cycle, on a schedule that neither slow nor requested reads shift.
+func (f *fetcher) runReads(ctx context.Context) {
+	schedule, limiter := time.NewTicker(f.cycle), rtr.NewRefreshLimiter(f.cycle)
+	defer schedule.Stop()
+	for f.retryUntilSuccess(ctx, f.readRepository) {
+		select {
+		case <-ctx.Done():
+		case <-schedule.C:
+		case <-f.readRequested:
+			clock.Sleep(ctx, limiter.Reserve().Delay())
+		}
+	}
+}
+
+// retryUntilSuccess reports false if ctx ends first. The delay between attempts is at most 0.1 cycle.
+func (f *fetcher) retryUntilSuccess(ctx context.Context, attempt func(context.Context) error) bool {
+	for delay := time.Duration(0); clock.Sleep(ctx, delay); {
+		if attempt(ctx) == nil {
+			return true
+		}
+		delay = min(delay+delay/4+25*time.Millisecond, f.cycle/10, 5*time.Second)
+	}
+	return false
+}
+
+func (f *fetcher) readRepository(ctx context.Context) error {
+	select {
+	case <-f.readRequested: // This read starts after the request.
+	default:
+	}
+	err := f.fetchAndPublish(ctx)
+	if err == nil {
+		f.readCount.Add(1)
+		f.publisher.alarms.Clear(alarmReadFailed)
+	} else if ctx.Err() == nil {
+		f.failureCount.Add(1)
+		f.publisher.alarms.Raise(alarmReadFailed, daemon.SeverityWarning, err.Error())
+	}
+	return err
+}
+
+func (f *fetcher) fetchAndPublish(ctx context.Context) error {
+	if now := time.Now(); now.After(f.trustAnchorDueAt) {
+		certificate, err := f.repository.FetchTrustAnchor(ctx)
+		if err == nil {
+			err = f.publisher.setTrustAnchor(certificate)
+		}
+		if err != nil && f.trustAnchorDueAt.IsZero() {
+			return fmt.Errorf("trust anchor certificate: %w", err)
+		}
+		f.trustAnchorDueAt = now.Add(trustAnchorInterval)
+	}
+	update, err := f.repository.Sync(ctx)
+	if err != nil {
+		return err
+	}
+	return f.publisher.applyUpdate(update)
+}
+
+// runLongPoll requests a read whenever the repository has advanced beyond the served position.
+func (f *fetcher) runLongPoll(ctx context.Context) {
+	data := f.publisher.waitForData(ctx, func(*rtr.Data) bool { return true })
+	for data != nil {
+		position := data.Attestation.Position
+		if f.retryUntilSuccess(ctx, func(ctx context.Context) error { return f.repository.WaitForChange(ctx, position) }) {
+			f.requestRead()
+		}
+		data = f.publisher.waitForData(ctx, func(data *rtr.Data) bool { return data.Attestation.Position != position })
+	}
+}

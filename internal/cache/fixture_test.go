@@ -1,0 +1,225 @@
+package cache
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/big"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/clock"
+	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rrdp"
+	"pathseal.example/pathseal/internal/rtr"
+)
+
+const (
+	testCycle           = 10 * time.Minute
+	testLifetime        = 48 * time.Hour
+	testBaseURI         = "rsync://127.0.0.1/repo/"
+	testNotificationURI = "https://127.0.0.1/notification.xml"
+)
+
+func mustSucceed[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// getTestKeys returns the key of the signed objects, that of the trust anchor and those of two members.
+var getTestKeys = sync.OnceValue(func() (keys [4]*rsa.PrivateKey) {
+	for index := range keys {
+		keys[index] = mustSucceed(rpki.GenerateKey())
+	}
+	return keys
+})
+
+func createValidity(lifetime time.Duration) rpki.Validity {
+	return rpki.Validity{NotBefore: time.Now(), NotAfter: time.Now().Add(lifetime)}
+}
+
+// testCA is a CA with the files of its publication point.
+type testCA struct {
+	rpki.Issuer
+	files          map[string][]byte
+	manifestNumber int64
+}
+
+func (c *testCA) addRouterKey() api.SKI {
+	key := mustSucceed(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	certificate := mustSucceed(c.IssueRouterCertificate(&key.PublicKey,
+		rpki.RouterTemplate{Validity: createValidity(testLifetime), ASN: c.Certificate.Resources.ListASNs(1)[0], RouterID: 1}))
+	c.files[rpki.FormatFileName(certificate.SKI, rpki.CertificateExtension)] = certificate.Raw
+	return certificate.SKI
+}
+
+func (c *testCA) removeRouterKey(ski api.SKI) {
+	delete(c.files, rpki.FormatFileName(ski, rpki.CertificateExtension))
+}
+
+func (c *testCA) reissueManifest(lifetime time.Duration) *testCA {
+	c.manifestNumber++
+	number, validity := big.NewInt(c.manifestNumber), createValidity(lifetime)
+	c.files[c.GetCRLName()] = mustSucceed(c.IssueCRL(number, validity, nil))
+	c.files[c.GetManifestName()] = mustSucceed(c.IssueManifest(number, c.files, rpki.ObjectTemplate{Key: getTestKeys()[0], Validity: validity}))
+	return c
+}
+
+// memoryRepository implements repository without sockets, so that tests run on simulated time.
+type memoryRepository struct {
+	trustAnchor []byte
+
+	mutex           sync.Mutex
+	objects, mirror map[string][]byte
+	position        api.Position
+	changed         chan struct{}
+	syncDelay       time.Duration
+	syncError       error
+	syncTimes       []time.Time
+}
+
+func (r *memoryRepository) publishPoint(authority *testCA) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	pointURI := authority.Certificate.RepositoryURI
+	maps.DeleteFunc(r.objects, func(uri string, _ []byte) bool { return strings.HasPrefix(uri, pointURI) })
+	for name, content := range authority.files {
+		r.objects[pointURI+name] = content
+	}
+	r.position.Serial++
+	close(r.changed)
+	r.changed = make(chan struct{})
+}
+
+func (r *memoryRepository) setSyncFault(delay time.Duration, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.syncDelay, r.syncError = delay, err
+}
+
+// takeSyncTimes returns the start times of the Sync calls since its previous call.
+func (r *memoryRepository) takeSyncTimes() (times []time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	times, r.syncTimes = r.syncTimes, nil
+	return times
+}
+
+func (r *memoryRepository) Sync(ctx context.Context) (*rrdp.Update, error) {
+	r.mutex.Lock()
+	defer clock.Sleep(ctx, r.syncDelay)
+	defer r.mutex.Unlock()
+	if r.syncTimes = append(r.syncTimes, time.Now()); r.syncError != nil {
+		return nil, r.syncError
+	}
+	changes := publication.DiffObjects(r.mirror, r.objects)
+	r.mirror = maps.Clone(r.objects)
+	return &rrdp.Update{Changes: changes, Attestation: api.Attestation{Position: r.position}, ReadAt: clock.Now()}, nil
+}
+
+func (r *memoryRepository) WaitForChange(ctx context.Context, after api.Position) error {
+	r.mutex.Lock()
+	position, changed := r.position, r.changed
+	r.mutex.Unlock()
+	if position == after {
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *memoryRepository) FetchTrustAnchor(context.Context) ([]byte, error) {
+	return r.trustAnchor, nil
+}
+
+// cacheFixture is a cache over a federation whose members, AS 1 and AS 2, have one key and one ROA each.
+type cacheFixture struct {
+	*memoryRepository
+	*fetcher
+	t       *testing.T
+	anchor  *testCA
+	members [2]*testCA
+	keys    [2]api.SKI
+}
+
+func runWithFixture(t *testing.T, test func(*testing.T, *cacheFixture)) {
+	keys := getTestKeys()
+	synctest.Test(t, func(t *testing.T) {
+		certificate := mustSucceed(rpki.IssueTrustAnchor(keys[1], rpki.CATemplate{Validity: createValidity(testLifetime),
+			Resources: rpki.NewAllResources(), RepositoryURI: testBaseURI + "ta/", NotificationURI: testNotificationURI}))
+		f := &cacheFixture{
+			t:                t,
+			memoryRepository: &memoryRepository{trustAnchor: certificate.Raw, objects: map[string][]byte{}, changed: make(chan struct{})},
+			anchor:           &testCA{Issuer: rpki.Issuer{Key: keys[1], Certificate: certificate, CertificateURI: testBaseURI + "ta.cer"}, files: map[string][]byte{}},
+		}
+		for index := range f.members {
+			f.members[index] = f.addMember(uint32(index+1), keys[index+2])
+			f.keys[index] = f.members[index].addRouterKey()
+			f.publishPoint(f.members[index].reissueManifest(testLifetime))
+		}
+		f.publishPoint(f.anchor.reissueManifest(testLifetime))
+		tal := rpki.NewTAL(certificate, "https://127.0.0.1/ta.cer")
+		output := newPublisher(tal, rtr.NewServer(rtr.ServerOptions{Cycle: testCycle}), daemon.NewAlarms(slog.New(slog.DiscardHandler)), testCycle)
+		f.fetcher = newFetcher(f.memoryRepository, output, testCycle)
+		test(t, f)
+	})
+}
+
+func (f *cacheFixture) addMember(asn uint32, key *rsa.PrivateKey) *testCA {
+	prefix, validity := netip.MustParsePrefix(fmt.Sprintf("10.%d.0.0/16", asn)), createValidity(testLifetime)
+	certificate := mustSucceed(f.anchor.IssueCACertificate(&key.PublicKey, rpki.CATemplate{
+		Validity: validity, Resources: rpki.NewResources([]uint32{asn}, []netip.Prefix{prefix}),
+		RepositoryURI: fmt.Sprintf("%sas%d/", testBaseURI, asn), NotificationURI: testNotificationURI}))
+	name := rpki.FormatFileName(certificate.SKI, rpki.CertificateExtension)
+	f.anchor.files[name] = certificate.Raw
+	issuer := rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: f.anchor.Certificate.RepositoryURI + name}
+	object := mustSucceed(issuer.IssueROA("a.roa", asn, []rpki.ROAPrefix{{Prefix: prefix}}, rpki.ObjectTemplate{Key: getTestKeys()[0], Validity: validity}))
+	return &testCA{Issuer: issuer, files: map[string][]byte{"a.roa": object}}
+}
+
+func (f *cacheFixture) startCache(push bool) {
+	go f.runReads(f.t.Context())
+	go f.publisher.runTimer(f.t.Context())
+	if push {
+		go f.runLongPoll(f.t.Context())
+	}
+	synctest.Wait()
+}
+
+// expectKeysAfter advances the simulated time, checks the served keys, and returns the served data.
+func (f *cacheFixture) expectKeysAfter(delay time.Duration, expected ...api.SKI) *rtr.Data {
+	f.t.Helper()
+	time.Sleep(delay)
+	synctest.Wait()
+	data := f.publisher.server.GetData()
+	isUnexpected := func(key rtr.Key) bool { return !slices.Contains(expected, key.SKI) }
+	if data == nil || len(data.Keys) != len(expected) || slices.ContainsFunc(data.Keys, isUnexpected) {
+		f.t.Fatalf("status is %+v, expected exactly the keys %v", f.publisher.getStatus(), expected)
+	}
+	return data
+}
+
+func (f *cacheFixture) expectAlarms(expected ...string) {
+	f.t.Helper()
+	alarms := f.publisher.alarms.List()
+	if !slices.EqualFunc(alarms, expected, func(alarm daemon.Alarm, code string) bool { return alarm.Code == code }) {
+		f.t.Errorf("alarms are %+v, expected %v", alarms, expected)
+	}
+}

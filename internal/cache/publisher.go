@@ -1,0 +1,186 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/clock"
+	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/roa"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rrdp"
+	"pathseal.example/pathseal/internal/rtr"
+)
+
+// The alarm codes of a cache.
+const (
+	alarmReadFailed         = "repository_read_failed"
+	alarmViewStale          = "view_stale"
+	alarmValidationProblems = "validation_problems"
+)
+
+// Values of api.ValidationStatus.State.
+const (
+	stateFresh  = "fresh"
+	stateStale  = "stale"
+	stateNoData = "no-data"
+)
+
+var errTrustAnchorInvalid = errors.New("the trust anchor has no valid manifest and CRL")
+
+// publisher validates the mirrored objects and publishes the result to the RTR server.
+type publisher struct {
+	tal    *rpki.TAL
+	server *rtr.Server
+	alarms *daemon.Alarms
+	cycle  time.Duration
+
+	mutex     sync.Mutex
+	validator *rpki.Validator // nil until the trust anchor certificate is known
+	result    *rpki.Result
+	// published is closed and replaced after each publication.
+	published chan struct{}
+}
+
+func newPublisher(tal *rpki.TAL, server *rtr.Server, alarms *daemon.Alarms, cycle time.Duration) *publisher {
+	return &publisher{tal: tal, server: server, alarms: alarms, cycle: cycle, result: &rpki.Result{}, published: make(chan struct{})}
+}
+
+func (p *publisher) setTrustAnchor(certificate []byte) (err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.validator != nil {
+		return p.validator.SetTrustAnchor(certificate)
+	}
+	p.validator, err = rpki.NewValidator(p.tal, certificate)
+	return err
+}
+
+// applyUpdate validates and publishes one quorum-confirmed read. setTrustAnchor must have succeeded.
+func (p *publisher) applyUpdate(update *rrdp.Update) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, change := range update.Changes {
+		if len(change.Content) == 0 {
+			p.validator.DeleteObject(change.URI)
+		} else {
+			p.validator.PutObject(change.URI, change.Content)
+		}
+	}
+	if p.validateAndPublish(update); !p.result.TrustAnchorValid {
+		return errTrustAnchorInvalid
+	}
+	return nil
+}
+
+// validateAndPublish requires p.mutex. update is nil if only time has passed. A read without a valid
+// trust anchor renews neither position nor age, so that routers prefer any cache that does validate.
+func (p *publisher) validateAndPublish(update *rrdp.Update) {
+	p.result = p.validator.Validate(time.Now())
+	if problems := p.result.Problems; len(problems) > 0 {
+		p.alarms.Raise(alarmValidationProblems, daemon.SeverityWarning,
+			fmt.Sprintf("%d objects or CAs failed validation; the first is %s: %s", len(problems), problems[0].URI, problems[0].Reason))
+	} else {
+		p.alarms.Clear(alarmValidationProblems)
+	}
+	var data rtr.Data
+	if previous := p.server.GetData(); previous != nil {
+		data = *previous
+	}
+	if update != nil && p.result.TrustAnchorValid {
+		data.Attestation, data.ReadAt = update.Attestation, update.ReadAt
+	} else if data.ROAs == nil {
+		return // Nothing has been published, so the answer remains No Data Available.
+	}
+	if p.result.KeysChanged || data.ROAs == nil {
+		data.Keys = convertKeys(p.result.RouterKeys)
+	}
+	if p.result.ROAsChanged || data.ROAs == nil {
+		data.ROAs = convertROAs(p.result.ROAs)
+	}
+	data.DegradedASNs = p.result.DegradedASNs[:min(len(p.result.DegradedASNs), rtr.MaxListLength)]
+	p.server.Publish(data)
+	close(p.published)
+	p.published = make(chan struct{})
+}
+
+func convertKeys(validated []rpki.RouterKey) []rtr.Key {
+	keys := make([]rtr.Key, len(validated))
+	for index, key := range validated {
+		keys[index] = rtr.Key{KeyID: api.KeyID{ASN: key.ASN, SKI: key.SKI},
+			PublicKey: [65]byte(key.SPKI[rpki.RouterSPKILength-65:]), ExpiresAt: key.ExpiresAt}
+	}
+	return keys
+}
+
+func convertROAs(validated []rpki.ROAPayload) *roa.Table {
+	return roa.NewTable(func(yield func(roa.Payload) bool) {
+		for _, payload := range validated {
+			if !yield(roa.Payload{Prefix: payload.GetPrefix(), MaxLength: payload.MaxLength, ASN: payload.ASN}) {
+				return
+			}
+		}
+	})
+}
+
+// getResult returns the latest validation result and a channel that the next publication closes.
+func (p *publisher) getResult() (*rpki.Result, <-chan struct{}) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.result, p.published
+}
+
+// waitForData returns the served data once it satisfies condition, or nil if ctx ends first.
+func (p *publisher) waitForData(ctx context.Context, condition func(*rtr.Data) bool) *rtr.Data {
+	for ctx.Err() == nil {
+		_, published := p.getResult()
+		if data := p.server.GetData(); data != nil && condition(data) {
+			return data
+		}
+		select {
+		case <-ctx.Done():
+		case <-published:
+		}
+	}
+	return nil
+}
+
+// runTimer applies expiries, even while a read is blocked, and maintains the staleness alarm.
+// It wakes at least every 0.1 cycle, because timers do not follow steps of the wall clock.
+func (p *publisher) runTimer(ctx context.Context) {
+	for startedAt := clock.Now(); ctx.Err() == nil; {
+		p.alarms.Set(p.getState() != stateFresh && clock.Now()-startedAt >= 2*p.cycle, alarmViewStale, daemon.SeverityCritical,
+			"no quorum-confirmed repository read has been validated for two cycles")
+		result, published := p.getResult()
+		delay := p.cycle / 10
+		if !result.NextValidationAt.IsZero() {
+			delay = min(delay, time.Until(result.NextValidationAt))
+		}
+		if delay <= 0 {
+			p.mutex.Lock()
+			p.validateAndPublish(nil)
+			p.mutex.Unlock()
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-published:
+		case <-time.After(delay):
+		}
+	}
+}
+
+func (p *publisher) getState() string {
+	switch data := p.server.GetData(); {
+	case data == nil:
+		return stateNoData
+	case data.IsStale(clock.Now(), p.cycle):
+		return stateStale
+	default:
+		return stateFresh
+	}
+}
