@@ -6,9 +6,24 @@ import "time"
 const (
 	PathRollovers = "/v1/rollovers"   // GET []RolloverStatus; POST RolloverRequest returns Rollover; GET /ID returns Rollover
 	PathKeys      = "/v1/keys"        // GET []Key
-	PathKeyRevoke = "/v1/keys/revoke" // POST KeyID
+	PathKeyRevoke = "/v1/keys/revoke" // POST KeyID returns Key once the repository has acknowledged
 	PathHistory   = "/v1/history"     // GET []KeyEvent
+	PathFreeze    = "/v1/freeze"      // GET Freeze; POST Freeze returns Freeze
+	PathMembers   = "/v1/members"     // trust anchor: GET []Member, as acknowledged by the repository
 )
+
+// Freeze says whether the schedule is kept from starting rollovers.
+type Freeze struct {
+	Frozen bool `json:"frozen"`
+}
+
+// Member is a member CA's certificate.
+type Member struct {
+	ASN       uint32    `json:"asn"`
+	SKI       SKI       `json:"ski"`
+	ExpiresAt time.Time `json:"expires_at"`
+	Revoked   bool      `json:"revoked,omitempty"`
+}
 
 // RolloverRequest starts a rollover. A scheduled request queues behind a rollover in progress.
 type RolloverRequest struct {
@@ -68,6 +83,8 @@ type RolloverStatus struct {
 	ActiveSKI     SKI       `json:"active_ski,omitzero"`
 	ActivatedAt   time.Time `json:"activated_at,omitzero"`
 	DueAt         time.Time `json:"due_at,omitzero"`
+	OverdueAt     time.Time `json:"overdue_at,omitzero"`
+	Frozen        bool      `json:"frozen,omitempty"`
 	Overdue       bool      `json:"overdue"`
 	StandbySKI    SKI       `json:"standby_ski,omitzero"`
 	StandbyStaged bool      `json:"standby_staged"`

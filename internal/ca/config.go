@@ -21,6 +21,7 @@ const (
 	day                     = 24 * time.Hour
 	defaultKeyLifetime      = 30 * day
 	defaultManifestLifetime = 7 * day
+	defaultSilenceTimeout   = 5 * time.Minute
 )
 
 // Config is the configuration file of `pathseal ca run`.
@@ -90,6 +91,7 @@ func (c *Config) Validate() error {
 	c.EventLogFile = cmp.Or(c.EventLogFile, config.Path(filepath.Join(c.DataDirectory.String(), "events.jsonl")))
 	c.KeyLifetime = cmp.Or(c.KeyLifetime, config.Duration(defaultKeyLifetime))
 	c.ManifestLifetime = cmp.Or(c.ManifestLifetime, config.Duration(defaultManifestLifetime))
+	c.SilenceTimeout = cmp.Or(c.SilenceTimeout, config.Duration(defaultSilenceTimeout))
 	switch {
 	case c.TLS.IsZero():
 		return errors.New("a CA requires a [tls] table")

@@ -196,10 +196,11 @@ func (m *Machine) GetRollover(id string, now time.Time) *api.Rollover {
 
 // GetStatus returns the router's key state. Its current rollover is the one that started last.
 func (m *Machine) GetStatus(now time.Time) api.RolloverStatus {
-	status := api.RolloverStatus{ASN: m.asn, Router: m.routerName, Quarantined: m.Quarantined}
+	status := api.RolloverStatus{ASN: m.asn, Router: m.routerName, Quarantined: m.Quarantined, Frozen: m.Policy.Frozen}
 	if key := m.findSigningKey(); key != nil {
 		status.ActiveSKI, status.ActivatedAt, status.DueAt = key.SKI, key.ActivatedAt, m.computeDueTime(key)
-		status.Overdue = now.Sub(key.ActivatedAt) >= m.Policy.KeyLifetime
+		status.OverdueAt = key.ActivatedAt.Add(m.Policy.KeyLifetime)
+		status.Overdue = !now.Before(status.OverdueAt)
 	}
 	if key := m.findKeyInState(api.KeyStandby); key != nil {
 		status.StandbySKI, status.StandbyStaged = key.SKI, !key.StagedAt.IsZero()

@@ -45,13 +45,14 @@ func (m *Machine) advanceQueued(r *Rollover, now time.Time) {
 		m.startEmergency(r, now)
 	case m.Policy.Decommissioned:
 		m.finishRollover(r, api.PhasePreempted, now)
-	case m.contact.observed && !m.hasPendingSwitch() && m.findRolloverInPhase(api.PhaseDrain, api.PhaseRevoke) == nil:
+	case m.contact.observed && !m.HasPendingSwitch() && m.findRolloverInPhase(api.PhaseDrain, api.PhaseRevoke) == nil:
 		m.Quarantined = false
 		m.startRollover(r, now)
 	}
 }
 
-func (m *Machine) hasPendingSwitch() bool {
+// HasPendingSwitch reports whether a rollover has started and not yet switched.
+func (m *Machine) HasPendingSwitch() bool {
 	return m.findRolloverInPhase(api.PhasePublish, api.PhaseStage, api.PhaseSwitch) != nil
 }
 
@@ -139,13 +140,13 @@ func (m *Machine) abortDelivery(r *Rollover, now time.Time) bool {
 	return true
 }
 
-// retireKeys assigns to r every unrevoked key that has left the CA or may have.
+// retireKeys assigns to r every key, other than the standby, whose revocation is not yet acknowledged.
 func (m *Machine) retireKeys(r *Rollover) {
 	for _, key := range m.Keys {
 		if key.State == api.KeyActive {
 			key.State, key.PrivateKey = api.KeyDraining, nil
 		}
-		if key.isRetired() {
+		if key.isRetired() || key.State == api.KeyRevoked && !key.IsAcknowledged() {
 			r.RetiringSKIs = append(r.RetiringSKIs, key.SKI)
 		}
 	}

@@ -109,4 +109,6 @@ func (m *Machine) reconcileHistory(status api.SigningKeyStatus) {
 		active.State, active.PrivateKey = api.KeyDraining, nil
 	}
 	delivered.State, delivered.historyKnown = api.KeyActive, true
+	// A quarantine revokes every key, so one that the disk still records has been lifted since.
+	m.Quarantined = false
 }

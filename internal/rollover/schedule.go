@@ -39,7 +39,7 @@ func (m *Machine) revokeExpiringKeys(now time.Time) {
 
 // startAutomaticRollover starts a rollover that nobody requested, if one is needed.
 func (m *Machine) startAutomaticRollover(now time.Time) bool {
-	if m.hasPendingSwitch() {
+	if m.HasPendingSwitch() {
 		return false
 	}
 	if m.Policy.Decommissioned {
@@ -50,7 +50,10 @@ func (m *Machine) startAutomaticRollover(now time.Time) bool {
 		}
 		return m.startCleanup(ActorDecommission, now)
 	}
-	if m.Quarantined || !m.contact.reachable {
+	if m.Quarantined {
+		return m.startCleanup(ActorRecovery, now)
+	}
+	if !m.contact.reachable {
 		return false
 	}
 	switch active := m.findKeyInState(api.KeyActive); {

@@ -1,0 +1,99 @@
+package ca
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/durable"
+)
+
+// maxHistoryBytes is how much of the end of the event log the API returns.
+const maxHistoryBytes = 16 << 20
+
+// eventLog is the append-only history of api.KeyEvent lines.
+type eventLog struct {
+	file *os.File
+}
+
+func openEventLog(path string) (*eventLog, error) {
+	if err := durable.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o640)
+	if err != nil {
+		return nil, err
+	}
+	log := &eventLog{file}
+	if err := log.truncatePartialLine(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return log, nil
+}
+
+// readTail returns at most maxBytes from the end of the file, and their offset.
+func (l *eventLog) readTail(maxBytes int64) ([]byte, int64, error) {
+	info, err := l.file.Stat()
+	if err != nil {
+		return nil, 0, err
+	}
+	offset := max(0, info.Size()-maxBytes)
+	tail, err := io.ReadAll(io.NewSectionReader(l.file, offset, info.Size()-offset))
+	return tail, offset, err
+}
+
+// truncatePartialLine removes what a crash or a full disk left of the last line.
+func (l *eventLog) truncatePartialLine() error {
+	tail, offset, err := l.readTail(64 << 10)
+	if length := bytes.LastIndexByte(tail, '\n') + 1; err == nil && length < len(tail) {
+		return l.file.Truncate(offset + int64(length))
+	}
+	return err
+}
+
+// appendEvents writes events, and flushes the file if one of them records who asked for a change.
+func (l *eventLog) appendEvents(events []api.KeyEvent) error {
+	var lines bytes.Buffer
+	needsSync := false
+	for _, event := range events {
+		if err := json.NewEncoder(&lines).Encode(event); err != nil {
+			return err
+		}
+		needsSync = needsSync || event.Type == api.EventRolloverStarted || event.Type == api.EventRevocationRequested
+	}
+	if _, err := l.file.Write(lines.Bytes()); err != nil {
+		return errors.Join(err, l.truncatePartialLine())
+	}
+	if needsSync {
+		return l.file.Sync()
+	}
+	return nil
+}
+
+// readEvents returns the most recent events, the oldest first.
+func (l *eventLog) readEvents() ([]api.KeyEvent, error) {
+	tail, offset, err := l.readTail(maxHistoryBytes)
+	if err != nil {
+		return nil, err
+	}
+	if offset > 0 {
+		_, tail, _ = bytes.Cut(tail, []byte{'\n'})
+	}
+	events := []api.KeyEvent{}
+	for line := range bytes.Lines(tail[:bytes.LastIndexByte(tail, '\n')+1]) {
+		var event api.KeyEvent
+		if err := json.Unmarshal(line, &event); err != nil {
+			return nil, fmt.Errorf("%s: %w", l.file.Name(), err)
+		}
+		if event.Version != api.KeyEventVersion {
+			return nil, fmt.Errorf("%s has an event of version %d, expected %d", l.file.Name(), event.Version, api.KeyEventVersion)
+		}
+		events = append(events, event)
+	}
+	return events, nil
+}

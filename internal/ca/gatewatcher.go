@@ -1,0 +1,80 @@
+package ca
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/report"
+)
+
+// gateOrder lists the gates of all of a CA's routers.
+type gateOrder struct {
+	gates          []api.GateQuery
+	silenceTimeout time.Duration
+}
+
+// gateWatcher keeps one long-poll open for all gates of a CA. Without gates it polls slowly,
+// because each response also tells whether the repository has started a new epoch.
+type gateWatcher struct {
+	client    *report.Client
+	cycle     time.Duration
+	alarms    *daemon.Alarms
+	publisher *publisher
+	orders    *mailbox[gateOrder]
+}
+
+// evidenceFunc receives the evidence for each gate, and returns once the orders account for it.
+type evidenceFunc func(context.Context, []api.GateQuery, []api.GateEvidence)
+
+// runQueries queries until ctx ends. apply may be nil for a CA that never has gates.
+func (w *gateWatcher) runQueries(ctx context.Context, apply evidenceFunc) error {
+	request := report.GateRequest{Incarnation: rand.Uint64()}
+	var backoff time.Duration
+	succeededAt := time.Now()
+	for ctx.Err() == nil {
+		order := w.orders.consumeValue()
+		request.Gates, request.SilenceTimeout, request.Wait = order.gates, order.silenceTimeout, 0
+		request.Sequence++
+		if len(request.Gates) > 0 {
+			// The wait also bounds the age of the holdouts that `rollover status` shows.
+			request.Wait = min(w.cycle/6, time.Second)
+		}
+		response, superseded, err := w.queryGates(ctx, request)
+		switch {
+		case err == nil:
+			backoff, succeededAt, request.Epoch = 0, time.Now(), response.Epoch
+			w.alarms.Clear(alarmRepositoryUnreachable)
+			w.publisher.observeEpoch(response.Epoch)
+			if len(request.Gates) > 0 {
+				apply(ctx, request.Gates, response.Evidence)
+			} else if !superseded {
+				w.orders.waitForChange(ctx, min(w.cycle/2, 30*time.Second))
+			}
+		case !superseded:
+			if time.Since(succeededAt) > w.cycle {
+				w.alarms.Raise(alarmRepositoryUnreachable, daemon.SeverityWarning, err.Error())
+			}
+			backoff = increaseBackoff(backoff, w.cycle)
+			w.orders.waitForChange(ctx, backoff)
+		}
+	}
+	return nil
+}
+
+// queryGates sends request, and cancels it if a new order supersedes it.
+func (w *gateWatcher) queryGates(ctx context.Context, request report.GateRequest) (response report.GateResponse, superseded bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		superseded = w.orders.waitForChange(ctx, time.Hour)
+		cancel()
+	})
+	response, err = w.client.QueryGates(ctx, request)
+	cancel()
+	group.Wait()
+	return response, superseded, err
+}

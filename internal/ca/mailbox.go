@@ -1,0 +1,64 @@
+package ca
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// mailbox passes the latest value to one consumer. Storing never blocks.
+type mailbox[T any] struct {
+	mutex   sync.Mutex
+	value   T
+	changed chan struct{}
+}
+
+func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{changed: make(chan struct{}, 1)} }
+
+func (m *mailbox[T]) storeValue(value T) {
+	m.mutex.Lock()
+	m.value = value
+	m.mutex.Unlock()
+	m.notifyConsumer()
+}
+
+func (m *mailbox[T]) loadValue() T {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.value
+}
+
+// consumeValue is loadValue for the consumer: it also discards a pending notification.
+func (m *mailbox[T]) consumeValue() T {
+	select {
+	case <-m.changed:
+	default:
+	}
+	return m.loadValue()
+}
+
+func (m *mailbox[T]) notifyConsumer() {
+	select {
+	case m.changed <- struct{}{}:
+	default:
+	}
+}
+
+// waitForChange returns after a notification, after timeout, or when ctx ends.
+// It reports whether it consumed a notification.
+func (m *mailbox[T]) waitForChange(ctx context.Context, timeout time.Duration) bool {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case <-m.changed:
+		return true
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// increaseBackoff returns the delay before the next retry, given the previous delay or 0.
+func increaseBackoff(previous, cycle time.Duration) time.Duration {
+	return min(previous*3/2+20*time.Millisecond, cycle/10, time.Second)
+}

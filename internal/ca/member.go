@@ -1,0 +1,326 @@
+package ca
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/rollover"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+// maxQueuedInputs bounds the inputs that wait for the event loop, and so those of one commit.
+const maxQueuedInputs = 256
+
+// memberState is the content of routersFileName.
+type memberState struct {
+	ASN     uint32                    `json:"asn"`
+	Frozen  bool                      `json:"frozen,omitempty"`
+	Routers map[string]rollover.State `json:"routers"`
+}
+
+// member drives the state machines of one network's routers. Its event loop applies a batch of
+// inputs, persists the result, and only then passes the machines' outputs to the goroutines
+// that do network I/O: the publisher, the gate watcher and one link per router.
+type member struct {
+	*node
+	file         *stateFile[memberState]
+	events       *eventLog
+	inputs       chan memberInput
+	links        sync.WaitGroup
+	eventCounter *prometheus.CounterVec
+
+	// mutex lets API handlers read the remaining fields, which only the event loop writes.
+	mutex   sync.Mutex
+	loaded  *memberSettings
+	frozen  bool
+	routers map[string]*managedRouter
+	// committed closes after each commit.
+	committed chan struct{}
+	// recovered means that the publication point has been read back.
+	recovered bool
+	// orderedSettings are the settings that the publisher's current order was built from.
+	orderedSettings *memberSettings
+	lastOverride    api.KeyEvent
+}
+
+// memberSettings is everything that a reload replaces. It is immutable.
+type memberSettings struct {
+	*Config
+	roas []roaObject
+}
+
+// managedRouter is an enrolled router, or a decommissioned one that still has keys.
+type managedRouter struct {
+	name      string
+	machine   *rollover.Machine
+	link      *routerLink // nil before the first read-back and while decommissioned
+	lastError string
+}
+
+type memberInput struct {
+	apply func(now time.Time)
+	// saved receives the result of persisting the input's effect.
+	saved chan error
+}
+
+func newMember(shared *node, loaded *memberSettings) (*member, error) {
+	m := &member{
+		node: shared, loaded: loaded,
+		file:    newStateFile[memberState](loaded.Config, routersFileName, shared.daemon.Alarms, alarmRouterStateNotSaved),
+		inputs:  make(chan memberInput, maxQueuedInputs),
+		routers: map[string]*managedRouter{}, committed: make(chan struct{}),
+	}
+	state, err := m.file.loadState()
+	if err != nil {
+		return nil, err
+	}
+	if state.ASN != 0 && state.ASN != loaded.ASN {
+		return nil, fmt.Errorf("%s belongs to AS%d, expected AS%d", m.file.path, state.ASN, loaded.ASN)
+	}
+	m.frozen = state.Frozen
+	for name, routerState := range state.Routers {
+		m.addRouter(name, routerState)
+	}
+	m.events, err = openEventLog(loaded.EventLogFile.String())
+	return m, err
+}
+
+func (m *member) addRouter(name string, state rollover.State) *managedRouter {
+	generateID := func() uint64 { return rand.Uint64() | 1 }
+	router := &managedRouter{name: name, machine: rollover.NewMachine(m.loaded.ASN, name, state, rollover.Policy{}, generateID)}
+	m.routers[name] = router
+	return router
+}
+
+// listRouters returns the routers sorted by name.
+func (m *member) listRouters() []*managedRouter {
+	routers := make([]*managedRouter, 0, len(m.routers))
+	for _, name := range slices.Sorted(maps.Keys(m.routers)) {
+		routers = append(routers, m.routers[name])
+	}
+	return routers
+}
+
+// submitInput runs apply on the event loop and returns once its effect has been committed.
+// If ctx ends first, apply may still run.
+func (m *member) submitInput(ctx context.Context, apply func(now time.Time)) error {
+	input := memberInput{apply, make(chan error, 1)}
+	select {
+	case m.inputs <- input:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	select {
+	case err := <-input.saved:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (m *member) runEventLoop(ctx context.Context) error {
+	defer m.links.Wait()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		var batch []memberInput
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+		case input := <-m.inputs:
+			batch = append(batch, input)
+		}
+		for range len(m.inputs) {
+			batch = append(batch, <-m.inputs)
+		}
+		deadline, err := m.commitBatch(ctx, batch)
+		for _, input := range batch {
+			input.saved <- err
+		}
+		timer.Reset(time.Until(deadline))
+	}
+}
+
+// commitBatch applies inputs, advances and persists every machine, and issues the orders that
+// follow. It returns when the loop must run again without input.
+//
+// If the state cannot be saved, the orders are issued regardless: a full disk must not delay an
+// emergency, and after a crash the outdated file is recovered like any restored disk.
+func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Time, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := time.Now()
+	m.reconcileRouters(ctx, now)
+	for _, input := range batch {
+		input.apply(now)
+	}
+	m.reconcileRouters(ctx, now)
+	deadline := now.Add(min(m.loaded.Cycle.Duration(), time.Minute))
+	state := memberState{ASN: m.loaded.ASN, Frozen: m.frozen, Routers: map[string]rollover.State{}}
+	var events []api.KeyEvent
+	var issueErr error
+	for _, router := range m.listRouters() {
+		issueErr = errors.Join(issueErr, m.advanceRouter(router, now))
+		events = append(events, router.machine.TakeEvents()...)
+		deadline = router.machine.ComputeDeadline(now, deadline)
+		if router.machine.IsRemovable() {
+			delete(m.routers, router.name)
+		} else {
+			state.Routers[router.name] = router.machine.State
+		}
+	}
+	setErrorAlarm(m.daemon.Alarms, alarmKeyNotIssued, daemon.SeverityCritical, issueErr)
+	m.logEvents(events)
+	err := m.file.saveState(state)
+	m.issueOrders(now)
+	m.updateRouterAlarms(now)
+	close(m.committed)
+	m.committed = make(chan struct{})
+	return deadline, err
+}
+
+func (m *member) advanceRouter(router *managedRouter, now time.Time) error {
+	router.machine.Advance(now)
+	if !router.machine.NeedsKey() {
+		return nil
+	}
+	material, err := createRouterKey(m.issuer, m.loaded.ASN, router.name, now)
+	if err == nil {
+		router.machine.AddStandby(material, now)
+	}
+	return err
+}
+
+func (m *member) logEvents(events []api.KeyEvent) {
+	if len(events) == 0 {
+		return
+	}
+	setErrorAlarm(m.daemon.Alarms, alarmEventLogFailed, daemon.SeverityWarning, m.events.appendEvents(events))
+	for _, event := range events {
+		m.eventCounter.WithLabelValues(event.Type).Inc()
+		m.daemon.Logger.Info("key event", "type", event.Type, "router", event.Router, "ski", event.SKI, "actor", event.Actor, "emergency", event.Emergency)
+		if event.Type == api.EventGateOverridden {
+			m.lastOverride = event
+		}
+	}
+}
+
+// reconcileRouters makes the machines, their policies and their links match the settings.
+func (m *member) reconcileRouters(ctx context.Context, now time.Time) {
+	enrolled := map[string]RouterConfig{}
+	for _, settings := range m.loaded.Routers {
+		enrolled[settings.Name] = settings
+		if m.routers[settings.Name] == nil {
+			if router := m.addRouter(settings.Name, m.takeOrphanState(settings.Name)); m.recovered {
+				router.machine.Recover(rollover.ReadBack{}, now)
+			}
+		}
+	}
+	for name, router := range m.routers {
+		settings, isEnrolled := enrolled[name]
+		router.machine.Policy = rollover.Policy{
+			Cycle: m.loaded.Cycle.Duration(), KeyLifetime: m.loaded.KeyLifetime.Duration(),
+			Frozen: m.isFrozen(), Decommissioned: !isEnrolled,
+		}
+		if router.link != nil && router.link.settings != settings {
+			router.link.cancel()
+			router.link, router.lastError = nil, ""
+		}
+		if router.link == nil && isEnrolled && m.recovered {
+			m.startLink(ctx, router, settings)
+		}
+	}
+}
+
+func (m *member) isFrozen() bool { return m.frozen || m.loaded.Freeze }
+
+func (m *member) startLink(ctx context.Context, router *managedRouter, settings RouterConfig) {
+	link := newRouterLink(settings, m.loaded.Cycle.Duration(), m.daemon.Credentials)
+	ctx, link.cancel = context.WithCancel(ctx)
+	router.link = link
+	m.links.Go(func() {
+		link.runCalls(ctx, func(status api.SigningKeyStatus, err error) {
+			_ = m.submitInput(ctx, func(now time.Time) {
+				switch {
+				case router.link != link:
+				case err != nil:
+					router.lastError = err.Error()
+					router.machine.ObserveFailure(now)
+				default:
+					router.lastError = ""
+					router.machine.ObserveRouter(status, now)
+				}
+			})
+		})
+	})
+}
+
+// formatOrphanName names the machine of published keys that belong to no known router.
+func formatOrphanName(serialTag string) string { return "(unknown router " + serialTag + ")" }
+
+// takeOrphanState removes and returns the state of keys that were published for a router
+// before it was enrolled again.
+func (m *member) takeOrphanState(routerName string) rollover.State {
+	orphanName := formatOrphanName(formatSerialTag(routerName))
+	orphan := m.routers[orphanName]
+	if orphan == nil {
+		return rollover.State{}
+	}
+	delete(m.routers, orphanName)
+	return orphan.machine.State
+}
+
+// recoverRouters is the member's recoverFunc.
+func (m *member) recoverRouters(ctx context.Context, published map[string]*rpki.Certificate, revocations revocationSet) error {
+	materials, revokedSerials := map[string][]rollover.Material{}, map[string]map[string]bool{}
+	for _, certificate := range published {
+		if material, err := convertCertificate(certificate); err == nil {
+			tag := extractSerialTag(material.Serial)
+			materials[tag] = append(materials[tag], material)
+		}
+	}
+	for serial := range revocations {
+		tag := extractSerialTag(serial)
+		if revokedSerials[tag] == nil {
+			revokedSerials[tag] = map[string]bool{}
+		}
+		revokedSerials[tag][serial] = true
+	}
+	_ = m.submitInput(ctx, func(now time.Time) {
+		tags := m.assignSerialTags(slices.Collect(maps.Keys(materials)))
+		for router, tag := range tags {
+			router.machine.Recover(rollover.ReadBack{Published: materials[tag], RevokedSerials: revokedSerials[tag]}, now)
+		}
+		m.recovered = true
+	})
+	return ctx.Err()
+}
+
+// assignSerialTags returns the tag of every router, and adds a machine for each published tag that has none.
+func (m *member) assignSerialTags(publishedTags []string) map[*managedRouter]string {
+	tags, assigned := map[*managedRouter]string{}, map[string]bool{}
+	for name, router := range m.routers {
+		tag := formatSerialTag(name)
+		if keys := router.machine.Keys; len(keys) > 0 {
+			tag = extractSerialTag(keys[0].Serial)
+		}
+		tags[router], assigned[tag] = tag, true
+	}
+	for _, tag := range publishedTags {
+		if !assigned[tag] {
+			tags[m.addRouter(formatOrphanName(tag), rollover.State{})] = tag
+		}
+	}
+	return tags
+}

@@ -1,0 +1,158 @@
+package ca
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/daemon"
+)
+
+// Alarm codes. docs/ca.md explains each.
+const (
+	alarmKeyOverdue               = "key_overdue"
+	alarmGateHeld                 = "gate_held"
+	alarmGateOverridden           = "gate_overridden"
+	alarmRouterUnreachable        = "router_unreachable"
+	alarmRouterQuarantined        = "router_quarantined"
+	alarmManifestExpiring         = "manifest_expiring"
+	alarmCertificateExpiring      = "ca_certificate_expiring"
+	alarmMemberExpiring           = "member_certificate_expiring"
+	alarmMembersUnreadable        = "members_unreadable"
+	alarmPublicationFailed        = "publication_failed"
+	alarmRepositoryUnreachable    = "repository_unreachable"
+	alarmKeyNotIssued             = "key_not_issued"
+	alarmRouterStateNotSaved      = "router_state_not_saved"
+	alarmPublicationStateNotSaved = "publication_state_not_saved"
+	alarmEventLogFailed           = "event_log_failed"
+)
+
+// certificateAlarmMargin is how long before a CA certificate's expiry its alarm is raised.
+const certificateAlarmMargin = 60 * day
+
+func (n *node) registerMetrics() {
+	n.daemon.AddGauge("pathseal_ca_manifest_expiry_timestamp_seconds", "When the published manifest expires, or 0 if unknown.",
+		func() float64 { return float64(n.publisher.manifestExpiresAt.Load()) })
+	n.daemon.AddGauge("pathseal_ca_certificate_expiry_timestamp_seconds", "When the CA's own certificate expires.",
+		func() float64 { return float64(n.certificateExpiresAt.Load()) })
+	n.daemon.AddCounter("pathseal_ca_publications_total", "Publications that the repository acknowledged.",
+		func() float64 { return float64(n.publisher.publicationCount.Load()) })
+}
+
+// watchExpiry raises the expiry alarms. The manifest's is raised once two reissues have been missed.
+func (n *node) watchExpiry(ctx context.Context) error {
+	reissueInterval := n.settings.ManifestLifetime.Duration() / 7
+	ticker := time.NewTicker(min(reissueInterval/2, time.Minute))
+	defer ticker.Stop()
+	for {
+		n.setExpiryAlarm(alarmManifestExpiring, "the published manifest", n.publisher.manifestExpiresAt.Load(), 4*reissueInterval)
+		n.setExpiryAlarm(alarmCertificateExpiring, "the CA certificate", n.certificateExpiresAt.Load(), certificateAlarmMargin)
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (n *node) setExpiryAlarm(code, subject string, unixSeconds int64, margin time.Duration) {
+	expiresAt := time.Unix(unixSeconds, 0).UTC()
+	n.daemon.Alarms.Set(unixSeconds != 0 && time.Until(expiresAt) < margin, code, daemon.SeverityCritical,
+		fmt.Sprintf("%s expires at %s, and everything that this CA issued with it", subject, expiresAt.Format(time.RFC3339)))
+}
+
+func (m *member) updateRouterAlarms(now time.Time) {
+	var overdue, held, unreachable, quarantined []string
+	for _, router := range m.listRouters() {
+		status := router.machine.GetStatus(now)
+		if status.Overdue {
+			overdue = append(overdue, router.name)
+		}
+		if status.Quarantined {
+			quarantined = append(quarantined, router.name)
+		}
+		if router.lastError != "" {
+			unreachable = append(unreachable, router.name)
+		}
+		if r := router.machine.FindHeldRollover(now); r != nil {
+			held = append(held, fmt.Sprintf("%s (%s, %d holdouts)", router.name, r.Phase, r.HoldoutCount))
+		}
+	}
+	m.setListAlarm(alarmKeyOverdue, "keys are older than key_lifetime", overdue)
+	m.setListAlarm(alarmGateHeld, "gates have been held for three cycles", held)
+	m.setListAlarm(alarmRouterUnreachable, "routers do not answer the CA", unreachable)
+	m.setListAlarm(alarmRouterQuarantined, "routers get no key until a rollover is started", quarantined)
+	m.daemon.Alarms.Set(now.Sub(m.lastOverride.Time) < day, alarmGateOverridden, daemon.SeverityCritical,
+		fmt.Sprintf("a gate of router %s was opened in spite of holdouts, which the history names", m.lastOverride.Router))
+}
+
+// setListAlarm raises a warning that names the first few subjects, or clears it if there are none.
+func (n *node) setListAlarm(code, text string, subjects []string) {
+	const maxNamedCount = 8
+	if count := len(subjects); count > maxNamedCount {
+		subjects = append(subjects[:maxNamedCount], fmt.Sprintf("and %d more", count-maxNamedCount))
+	}
+	n.daemon.Alarms.Set(len(subjects) > 0, code, daemon.SeverityWarning, text+": "+strings.Join(subjects, ", "))
+}
+
+// routerCollector exports gauges with one sample per router.
+type routerCollector struct {
+	member *member
+	gauges map[*prometheus.Desc]func(api.RolloverStatus) float64
+}
+
+func (m *member) registerRouterMetrics() {
+	describeGauge := func(name, help string) *prometheus.Desc {
+		return prometheus.NewDesc("pathseal_ca_"+name, help, []string{"router"}, nil)
+	}
+	m.eventCounter = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "pathseal_ca_events_total", Help: "Key events by type."}, []string{"type"})
+	m.daemon.Registry.MustRegister(m.eventCounter, &routerCollector{m, map[*prometheus.Desc]func(api.RolloverStatus) float64{
+		describeGauge("key_age_seconds", "Time since the router switched to its key, or 0 without one."): func(status api.RolloverStatus) float64 {
+			return convertBool(!status.ActivatedAt.IsZero()) * time.Since(status.ActivatedAt).Seconds()
+		},
+		describeGauge("key_overdue", "1 if the router's key is older than key_lifetime."): func(status api.RolloverStatus) float64 {
+			return convertBool(status.Overdue)
+		},
+		describeGauge("standby_staged", "1 if the router's standby key has passed the stage gate."): func(status api.RolloverStatus) float64 {
+			return convertBool(status.StandbyStaged)
+		},
+		describeGauge("rollover_in_progress", "1 if the router has an unfinished rollover."): func(status api.RolloverStatus) float64 {
+			return convertBool(status.Current != nil)
+		},
+		describeGauge("gate_holdouts", "Routers that hold the gate of the router's current rollover."): func(status api.RolloverStatus) float64 {
+			if status.Current == nil {
+				return 0
+			}
+			return float64(status.Current.HoldoutCount)
+		},
+	}})
+	m.daemon.AddGauge("pathseal_ca_schedule_frozen", "1 if the rollover schedule is frozen.",
+		func() float64 { return convertBool(readLocked(m, m.isFrozen)) })
+}
+
+// Describe implements prometheus.Collector.
+func (c *routerCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	for description := range c.gauges {
+		descriptions <- description
+	}
+}
+
+// Collect implements prometheus.Collector.
+func (c *routerCollector) Collect(metrics chan<- prometheus.Metric) {
+	for _, status := range readLocked(c.member, c.member.listStatuses) {
+		for description, getValue := range c.gauges {
+			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, getValue(status), status.Router)
+		}
+	}
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

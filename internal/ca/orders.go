@@ -1,0 +1,99 @@
+package ca
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/report"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+// issueOrders passes the machines' outputs to the I/O goroutines, waking only those whose order changed.
+func (m *member) issueOrders(now time.Time) {
+	if !m.recovered {
+		return
+	}
+	routers := m.listRouters()
+	for _, router := range routers {
+		order := routerOrder{switchPending: router.machine.HasPendingSwitch()}
+		if key := router.machine.GetDelivery(); key != nil {
+			order.ski, order.privateKey = key.SKI, string(key.PrivateKey)
+		}
+		if router.link != nil && router.link.orders.loadValue() != order {
+			router.link.orders.storeValue(order)
+		}
+	}
+	m.issueGateOrder(routers, now)
+	m.issuePublicationOrder(routers)
+}
+
+func (m *member) issueGateOrder(routers []*managedRouter, now time.Time) {
+	var emergencyGates, otherGates []api.GateQuery
+	for _, router := range routers {
+		if gates := router.machine.ListGates(now); router.machine.HasEmergency() {
+			emergencyGates = append(emergencyGates, gates...)
+		} else {
+			otherGates = append(otherGates, gates...)
+		}
+	}
+	// Emergencies come first, because the repository admits a limited number of probes in order.
+	gates := slices.Compact(slices.Concat(emergencyGates, otherGates))
+	order := gateOrder{gates[:min(len(gates), report.MaxGateCount)], m.loaded.SilenceTimeout.Duration()}
+	if previous := m.gates.orders.loadValue(); previous.silenceTimeout != order.silenceTimeout || !slices.Equal(previous.gates, order.gates) {
+		m.gates.orders.storeValue(order)
+	}
+}
+
+func (m *member) applyEvidence(ctx context.Context, gates []api.GateQuery, evidence []api.GateEvidence) {
+	_ = m.submitInput(ctx, func(now time.Time) {
+		for _, router := range m.routers {
+			for index, gate := range gates {
+				router.machine.ApplyEvidence(gate, evidence[index], now)
+			}
+		}
+	})
+}
+
+func (m *member) issuePublicationOrder(routers []*managedRouter) {
+	order := &publicationOrder{
+		certificates: map[string][]byte{}, revokedSerials: map[string]time.Time{},
+		roas: m.loaded.roas, roster: []api.EnrolledRouter{},
+	}
+	for _, router := range m.loaded.Routers {
+		order.roster = append(order.roster, api.EnrolledRouter{ASN: m.loaded.ASN, Name: router.Name, Reporting: !router.StandardRTR})
+	}
+	revokedBySKI := map[api.SKI]bool{}
+	for _, router := range routers {
+		for _, key := range router.machine.Keys {
+			if revokedBySKI[key.SKI] = key.State == api.KeyRevoked; revokedBySKI[key.SKI] {
+				order.revokedSerials[key.Serial] = key.ExpiresAt
+			} else {
+				order.certificates[rpki.FormatFileName(key.SKI, rpki.CertificateExtension)] = key.Certificate
+			}
+		}
+	}
+	if previous := m.publisher.orders.loadValue(); m.orderedSettings == m.loaded &&
+		maps.EqualFunc(previous.certificates, order.certificates, bytes.Equal) && maps.Equal(previous.revokedSerials, order.revokedSerials) {
+		return
+	}
+	order.acknowledge = func(ctx context.Context, position api.Position) {
+		_ = m.submitInput(ctx, func(now time.Time) { m.acknowledgeKeys(revokedBySKI, position, now) })
+		m.daemon.SetReady(true)
+	}
+	m.orderedSettings = m.loaded
+	m.publisher.orders.storeValue(order)
+}
+
+func (m *member) acknowledgeKeys(revokedBySKI map[api.SKI]bool, position api.Position, now time.Time) {
+	for _, router := range m.routers {
+		for _, key := range router.machine.Keys {
+			if revoked, found := revokedBySKI[key.SKI]; found {
+				router.machine.AcknowledgeKey(key.SKI, revoked, position, now)
+			}
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package ca
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+const (
+	// maxROAPayloadCount bounds the lines of roa_file. A line has at most bufio.MaxScanTokenSize bytes.
+	maxROAPayloadCount = 2_000_000
+	// averageROASize and maxROASize count the prefixes in one ROA object.
+	averageROASize = 4096
+	maxROASize     = 16384
+)
+
+// roaObject is the content of one ROA file. Its name is a hash of that content.
+type roaObject struct {
+	name     string
+	asn      uint32
+	prefixes []rpki.ROAPrefix
+}
+
+// loadROAs returns the ROA objects for the [[roa]] tables and roa_file.
+func loadROAs(settings *Config, resources rpki.Resources) ([]roaObject, error) {
+	payloads := slices.Clone(settings.ROAs)
+	if path := settings.ROAFile.String(); path != "" {
+		file, err := config.OpenText(path)
+		if err != nil {
+			return nil, err
+		}
+		listed, err := parseROAFile(path, file, settings.ASN)
+		if err = errors.Join(err, file.Close()); err != nil {
+			return nil, err
+		}
+		payloads = append(payloads, listed...)
+	}
+	for _, payload := range payloads {
+		if !resources.ContainsPrefix(payload.Prefix) {
+			return nil, config.InputErrorf("ROA prefix %s is outside the resources of %s", payload.Prefix, settings.CertificateFile)
+		}
+	}
+	return groupROAs(payloads), nil
+}
+
+func parseROAFile(path string, reader io.Reader, defaultASN uint32) ([]ROAConfig, error) {
+	var payloads []ROAConfig
+	scanner := bufio.NewScanner(reader)
+	lineNumber := 1
+	for ; scanner.Scan(); lineNumber++ {
+		line, _, _ := strings.Cut(scanner.Text(), "#")
+		fields := strings.Fields(line)
+		if len(fields) == 0 {
+			continue
+		}
+		payload, err := parseROAFields(fields, defaultASN)
+		if len(payloads) == maxROAPayloadCount {
+			err = fmt.Errorf("more than %d payloads", maxROAPayloadCount)
+		}
+		if err != nil {
+			return nil, &config.InputError{File: path, Line: lineNumber, Err: err}
+		}
+		payloads = append(payloads, payload)
+	}
+	if err := scanner.Err(); err != nil {
+		return nil, &config.InputError{File: path, Line: lineNumber, Err: err}
+	}
+	return payloads, nil
+}
+
+func parseROAFields(fields []string, defaultASN uint32) (ROAConfig, error) {
+	var numbers [2]uint64
+	if len(fields) > 1+len(numbers) {
+		return ROAConfig{}, fmt.Errorf("line has %d fields, expected PREFIX [MAX_LENGTH [ORIGIN_ASN]]", len(fields))
+	}
+	prefix, err := netip.ParsePrefix(fields[0])
+	if err != nil {
+		return ROAConfig{}, err
+	}
+	for index, field := range fields[1:] {
+		if numbers[index], err = strconv.ParseUint(field, 10, 32); err != nil || numbers[index] == 0 {
+			return ROAConfig{}, fmt.Errorf("%.32q is not a positive 32-bit number", field)
+		}
+	}
+	payload := ROAConfig{Prefix: prefix, MaxLength: int(numbers[0]), ASN: uint32(numbers[1])}
+	err = payload.normalizePayload(defaultASN)
+	return payload, err
+}
+
+// groupROAs splits payloads into objects at boundaries that depend only on the payload there,
+// so adding or removing one payload reissues one or two objects.
+func groupROAs(payloads []ROAConfig) []roaObject {
+	slices.SortFunc(payloads, func(x, y ROAConfig) int {
+		return cmp.Or(cmp.Compare(x.ASN, y.ASN), x.Prefix.Compare(y.Prefix), cmp.Compare(x.MaxLength, y.MaxLength))
+	})
+	payloads = slices.Compact(payloads)
+	var objects []roaObject
+	var prefixes []rpki.ROAPrefix
+	var content []byte
+	for index, payload := range payloads {
+		prefixes = append(prefixes, rpki.ROAPrefix{Prefix: payload.Prefix, MaxLength: uint8(payload.MaxLength)})
+		offset := len(content)
+		content = append(payload.Prefix.AppendTo(content), 0, byte(payload.MaxLength))
+		digest := sha256.Sum256(content[offset:])
+		isLast := index+1 == len(payloads) || payloads[index+1].ASN != payload.ASN
+		if isLast || len(prefixes) == maxROASize || binary.BigEndian.Uint32(digest[:])%averageROASize == 0 {
+			digest = sha256.Sum256(content)
+			name := fmt.Sprintf("as%d-%x%s", payload.ASN, digest[:16], rpki.ROAExtension)
+			objects = append(objects, roaObject{name, payload.ASN, prefixes})
+			prefixes, content = nil, content[:0]
+		}
+	}
+	return objects
+}
