@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/config"
 	"pathseal.example/pathseal/internal/daemon"
 	"pathseal.example/pathseal/internal/httpapi"
@@ -36,6 +37,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newRolloverCommand(), newKeyCommand(), newRouteCommand(), newPeerCommand(), newViewCommand(), newHealthCommand())
 	root.AddCommand(newGroupCommand("bench", "Measure performance", newBenchCryptoCommand()))
 	root.AddCommand(newGroupCommand("router", "Run a BGP router", newRunCommand(router.Run)))
+	root.AddCommand(newGroupCommand("ca", "Run and maintain a certificate authority", newRunCommand(ca.Run)))
 	return root
 }
 
