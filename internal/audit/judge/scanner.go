@@ -71,6 +71,8 @@ func (s *Scanner) AddRecord(record *transition.Record) {
 	case transition.KindSession:
 		s.hasSession = true
 		s.addDisturbance(ReasonSession, record.Time)
+	case transition.KindReload:
+		s.addDisturbance(ReasonPolicy, record.Time)
 	case transition.KindSigningKey:
 		if s.isSigning == record.Event.Key.SKI.IsZero() {
 			s.isSigning = !s.isSigning
