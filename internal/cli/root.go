@@ -34,6 +34,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().Bool("json", false, "print the result as JSON")
 	root.AddCommand(newCacheCommand())
+	root.AddCommand(newRepoCommand())
 	root.AddCommand(newRolloverCommand(), newKeyCommand(), newRouteCommand(), newPeerCommand(), newViewCommand(), newHealthCommand())
 	root.AddCommand(newGroupCommand("bench", "Measure performance", newBenchCryptoCommand()))
 	root.AddCommand(newGroupCommand("router", "Run a BGP router", newRunCommand(router.Run)))

@@ -37,6 +37,9 @@ func NewGroup(addresses []string, cycle time.Duration) *Group {
 	return group
 }
 
+// PreferNextReplica makes the next Call begin with another replica.
+func (g *Group) PreferNextReplica() { g.preferredIndex.Add(1) }
+
 // Attempt is one request to one replica.
 type Attempt struct {
 	// BaseURL is "https://host:port".

@@ -144,5 +144,10 @@ func (c *Client) postMessage(ctx context.Context, attempt failover.Attempt, mess
 		return result, fmt.Errorf("header %s: %w", api.HeaderPosition, err)
 	}
 	result.reply, err = DecodeReply(document)
+	if refusal := result.reply.Refusal; refusal != nil && refusal.Code == CodeBadCMSSignature {
+		// The connection may predate a certificate renewal, so the next attempt uses a new one.
+		c.http.Close()
+		return result, errors.New(refusal.Error())
+	}
 	return result, err
 }

@@ -7,10 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 )
 
 // ContentType is the media type of queries and replies.
 const ContentType = "application/rpki-publication"
+
+// RevocationRetention is how long after its revocation date a CRL entry must stay listed.
+// It is the lifetime of a router certificate.
+const RevocationRetention = 90 * 24 * time.Hour
 
 // Size limits of a message.
 const (

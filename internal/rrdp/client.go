@@ -40,7 +40,8 @@ type Update struct {
 }
 
 // Client mirrors the repository. Every call fails over across the replicas and has a timeout.
-// Sync and GetObjects belong to one goroutine; the other methods are safe for concurrent use.
+// Sync, RequestSnapshot and GetObjects belong to one goroutine; the other methods are safe
+// for concurrent use.
 type Client struct {
 	credentials *identity.Credentials
 	http        *httpapi.Client
@@ -72,6 +73,12 @@ func (c *Client) Close() { c.http.Close() }
 
 // GetObjects returns the mirror by rsync URI. The next Sync modifies the map; the caller must not.
 func (c *Client) GetObjects() map[string][]byte { return c.objects }
+
+// RequestSnapshot makes the next Sync load a snapshot, from another replica if one answers.
+func (c *Client) RequestSnapshot() {
+	c.cursor.HistoryHash = ""
+	c.replicas.PreferNextReplica()
+}
 
 // Sync brings the mirror up to date, normally in one request. An error leaves the mirror unchanged.
 func (c *Client) Sync(ctx context.Context) (*Update, error) {

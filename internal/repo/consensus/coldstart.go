@@ -1,0 +1,93 @@
+package consensus
+
+// Reason is why a cold start cannot begin.
+type Reason uint8
+
+// The reasons. Each comment describes Blocker.Replicas.
+const (
+	ReasonNone              Reason = iota
+	ReasonNoReply                  // they have not answered
+	ReasonForeignRepository        // they hold the result of another init
+	ReasonNotInitialized           // every disk is blank
+	ReasonEarlierEpochRuns         // they take part in an earlier epoch
+	ReasonQuorumRuns               // they are serving, so a barrier is on its way
+	ReasonMajorityLost             // their disks are blank or copied
+	ReasonLongerLog                // they hold entries that the recovered epoch lacks
+	ReasonAbsent                   // this replica is excluded from the epoch's first start
+)
+
+// Blocker is a Reason and the replicas that it concerns.
+type Blocker struct {
+	Reason   Reason
+	Replicas ReplicaSet
+}
+
+type coldStartPlan struct {
+	lineage    Lineage
+	term       uint64
+	longestLog LogPosition
+}
+
+// GetLastWrite returns the latest entry, of any epoch, whose effect the replica holds.
+func (s Status) GetLastWrite() LogPosition {
+	switch s.LastLog.Index {
+	case 0:
+		return LogPosition{}
+	case genesisIndex:
+		return s.Lineage.Origin
+	default:
+		return s.LastLog
+	}
+}
+
+// planColdStart decides from one round of replies whether replica selfID may join Raft without
+// a leader, and with which term and lower bound on a candidate's log.
+func planColdStart(selfID uint64, replies []pollReply) (plan coldStartPlan, blocker Blocker) {
+	for _, reply := range replies {
+		if reply.Lineage.compareEpoch(plan.lineage) > 0 {
+			plan = coldStartPlan{lineage: reply.Lineage}
+		}
+		if reply.Lineage == plan.lineage {
+			plan.term = max(plan.term, reply.Term)
+			if reply.LastLog.Compare(plan.longestLog) > 0 {
+				plan.longestLog = reply.LastLog
+			}
+		}
+	}
+	// In the first start of an epoch nothing has been acknowledged, so blank disks are harmless.
+	isFirstStart := plan.longestLog.Index == genesisIndex
+	isAbsent := func(id uint64) bool { return isFirstStart && plan.lineage.Absent.Contains(id) }
+	majority := len(replies)/2 + 1
+	for _, check := range []struct {
+		reason   Reason
+		minCount int
+		matches  func(id uint64, reply *pollReply) bool
+	}{
+		{ReasonNoReply, 1, func(id uint64, reply *pollReply) bool { return reply.incarnation == 0 && !isAbsent(id) }},
+		{ReasonForeignRepository, 1, func(_ uint64, reply *pollReply) bool { return reply.Lineage.isForeignTo(plan.lineage) }},
+		{ReasonNotInitialized, len(replies), func(_ uint64, reply *pollReply) bool { return reply.Lineage.Epoch == 0 }},
+		{ReasonAbsent, 1, func(id uint64, _ *pollReply) bool { return id == selfID && isAbsent(id) }},
+		{ReasonEarlierEpochRuns, 1, func(id uint64, reply *pollReply) bool {
+			return reply.Lineage != plan.lineage && reply.Phase != PhaseWaiting && !isAbsent(id)
+		}},
+		{ReasonQuorumRuns, majority, func(_ uint64, reply *pollReply) bool { return reply.Phase == PhaseServing }},
+		{ReasonLongerLog, 1, func(_ uint64, reply *pollReply) bool {
+			return isFirstStart && reply.GetLastWrite().Compare(plan.lineage.Origin) > 0
+		}},
+		{ReasonMajorityLost, majority, func(_ uint64, reply *pollReply) bool {
+			return !isFirstStart && (reply.Lineage != plan.lineage || !reply.Intact)
+		}},
+	} {
+		blocker, count := Blocker{Reason: check.reason}, 0
+		for index := range replies {
+			if id := uint64(index) + 1; check.matches(id, &replies[index]) {
+				blocker.Replicas |= 1 << id
+				count++
+			}
+		}
+		if count >= check.minCount {
+			return plan, blocker
+		}
+	}
+	return plan, Blocker{}
+}

@@ -1,0 +1,106 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Work is what the owner of a Node must complete, in field order, before it next calls the Node.
+type Work struct {
+	// Write, if not nil, must be on stable storage before anything else happens. If its ClearLog
+	// is set, its snapshot, which may be empty, replaces the application's state.
+	Write *Write
+	// Commands have committed.
+	Commands [][]byte
+	Messages []Message
+	// ConfirmedRead is the highest confirmed result of RequestRead.
+	ConfirmedRead uint64
+}
+
+// TakeWork returns the pending work, or false if there is none. Completing one Work can produce another.
+func (n *Node) TakeWork() (Work, bool) {
+	var work Work
+	var entries []raftpb.Entry
+	n.issueRead()
+	hasReady := n.raft != nil && n.raft.HasReady()
+	if hasReady {
+		ready := n.raft.Ready()
+		n.storeReady(&ready)
+		n.raft.Advance(ready) // Its effects appear only in the next Work.
+		n.queueRaftMessages(ready.Messages)
+		entries, work.Commands = ready.Entries, n.applyEntries(ready.CommittedEntries)
+		n.reads.answers = append(n.reads.answers, ready.ReadStates...)
+	}
+	n.restartedPeers = 0
+	n.finishRecovery()
+	if hasReads := n.confirmReads(); !hasReads && !hasReady && !n.needsWrite && len(n.outbox) == 0 {
+		return work, false
+	}
+	if n.needsWrite {
+		work.Write = &Write{DiskState{n.lineage, n.intact, n.log.hardState, requireValue(n.log.Snapshot()), entries}, n.clearLog}
+	}
+	status := n.GetStatus()
+	for index := range n.outbox {
+		header := &n.outbox[index].Header
+		header.From, header.FromIncarnation, header.Status = n.options.ID, n.incarnation, status
+	}
+	work.Messages, work.ConfirmedRead = n.outbox, n.reads.confirmed
+	n.outbox, n.needsWrite, n.clearLog = nil, false, false
+	return work, true
+}
+
+func (n *Node) storeReady(ready *raft.Ready) {
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		requireSuccess(n.log.ApplySnapshot(ready.Snapshot))
+		n.applied.Term, n.applied.Index = ready.Snapshot.Metadata.Term, ready.Snapshot.Metadata.Index
+		n.needsWrite, n.clearLog = true, true
+	}
+	if !raft.IsEmptyHardState(ready.HardState) {
+		n.log.hardState = ready.HardState
+	}
+	requireSuccess(n.log.Append(ready.Entries))
+	n.needsWrite = n.needsWrite || ready.MustSync
+}
+
+// queueRaftMessages drops the messages to restarted peers: they may have been built for the
+// previous incarnation.
+func (n *Node) queueRaftMessages(messages []raftpb.Message) {
+	for _, message := range messages {
+		if !n.restartedPeers.Contains(message.To) {
+			n.outbox = append(n.outbox, Message{Header{To: message.To, ToIncarnation: n.peerIncarnations[message.To]}, message})
+		} else if message.Type == raftpb.MsgSnap {
+			n.ReportSnapshotSent(message.To)
+		}
+	}
+}
+
+func (n *Node) applyEntries(entries []raftpb.Entry) (commands [][]byte) {
+	for _, entry := range entries {
+		n.applied.Term, n.applied.Index = entry.Term, entry.Index
+		switch {
+		case len(entry.Data) == 0: // a new leader's first entry
+		case entry.Data[0] == entryBarrier:
+			n.applyBarrier(entry.Data[1:], entry.Index)
+		default:
+			commands = append(commands, entry.Data[1:])
+		}
+	}
+	return commands
+}
+
+// GetApplied returns the position of the last entry that a Work has applied.
+func (n *Node) GetApplied() LogPosition { return n.applied }
+
+// CompactLog replaces the log up to position, an earlier result of GetApplied, with the
+// application's state at that position. It keeps retainedCount entries in memory for lagging peers.
+func (n *Node) CompactLog(position LogPosition, snapshotData []byte, retainedCount uint64) {
+	if position.Epoch != n.lineage.Epoch {
+		return
+	}
+	voters := listVoters(n.options.ReplicaCount)
+	if _, err := n.log.CreateSnapshot(position.Index, &voters, snapshotData); err != nil {
+		return // The leader has sent a later snapshot.
+	}
+	n.needsWrite = true
+	_ = n.log.Compact(position.Index - min(position.Index, retainedCount)) // It fails if already compacted.
+}

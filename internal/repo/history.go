@@ -1,0 +1,174 @@
+package repo
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"hash"
+	"maps"
+	"slices"
+
+	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/rrdp"
+)
+
+// The history keeps at most maxDeltaCount deltas and, beyond minDeltaCount, at most maxHistoryBytes.
+// A notification lists only the newest part, so that its files outlast it.
+const (
+	minDeltaCount       = 8
+	maxDeltaCount       = 4096
+	maxHistoryBytes     = 32 << 20
+	maxListedDeltaCount = 256
+	maxListedDeltaBytes = maxHistoryBytes / 4
+)
+
+// history holds the deltas that end at the state's serial, the oldest first.
+type history struct {
+	Deltas    []*delta
+	ByteCount int
+	// Hash is the rrdp.Cursor.HistoryHash of the state's serial.
+	Hash string
+}
+
+// delta holds the changed objects, by URI, before and after one serial. Earlier snapshots are
+// rebuilt by undoing deltas, so no RRDP file is stored.
+type delta struct {
+	Before, After       map[string][]byte
+	File                fileDigest
+	ByteCount           int
+	PreviousHistoryHash string
+}
+
+type fileDigest struct {
+	Hash string
+	Size int
+}
+
+type countingHash struct {
+	hash.Hash
+	byteCount int
+}
+
+func (h *countingHash) Write(data []byte) (int, error) {
+	h.byteCount += len(data)
+	return h.Hash.Write(data)
+}
+
+func digestDocument(document *rrdp.Document) fileDigest {
+	digest := &countingHash{Hash: sha256.New()}
+	_ = document.Encode(digest) // Writing to a hash cannot fail.
+	return fileDigest{hex.EncodeToString(digest.Sum(nil)), digest.byteCount}
+}
+
+// recordDelta advances the serial of a state under construction. objects precedes changes.
+func (s *state) recordDelta(objects map[string][]byte, changes []publication.Change) {
+	added := &delta{Before: map[string][]byte{}, After: map[string][]byte{}, PreviousHistoryHash: s.History.Hash}
+	publication.ApplyChanges(added.After, changes)
+	for _, change := range changes {
+		if content, exists := objects[change.URI]; exists {
+			added.Before[change.URI] = content
+		}
+		added.ByteCount += len(change.URI) + len(change.Content) + len(objects[change.URI])
+	}
+	s.Position.Serial++
+	added.File = digestDocument(s.mergeDeltas(s.Position.Serial, []*delta{added}))
+	s.History.Hash = publication.HashObject([]byte(s.History.Hash + added.File.Hash))
+	s.History.ByteCount += added.ByteCount
+	retained := s.History.Deltas
+	for len(retained) >= maxDeltaCount || len(retained) >= minDeltaCount && s.History.ByteCount > maxHistoryBytes {
+		s.History.ByteCount -= retained[0].ByteCount
+		retained = retained[1:]
+	}
+	s.History.Deltas = slices.Concat(retained, []*delta{added})
+}
+
+// listDeltasAfter returns the deltas from serial to the current one, if all are retained.
+func (s *state) listDeltasAfter(serial uint64) ([]*delta, bool) {
+	count := uint64(len(s.History.Deltas))
+	if serial > s.Position.Serial || s.Position.Serial-serial > count {
+		return nil, false
+	}
+	return s.History.Deltas[count-(s.Position.Serial-serial):], true
+}
+
+// mergeDeltas returns one document with the effect of consecutive deltas that end at serial.
+func (s *state) mergeDeltas(serial uint64, deltas []*delta) *rrdp.Document {
+	before, after := map[string][]byte{}, map[string][]byte{}
+	undoDeltas(before, deltas)
+	for _, delta := range deltas {
+		replaceObjects(after, delta.Before, delta.After)
+	}
+	return &rrdp.Document{SessionID: s.SessionID, Serial: serial, Changes: publication.DiffObjects(before, after)}
+}
+
+func undoDeltas(objects map[string][]byte, deltas []*delta) {
+	for _, delta := range slices.Backward(deltas) {
+		replaceObjects(objects, delta.After, delta.Before)
+	}
+}
+
+func replaceObjects(objects, removed, added map[string][]byte) {
+	for uri := range removed {
+		delete(objects, uri)
+	}
+	maps.Copy(objects, added)
+}
+
+// buildDelta returns the delta file of serial, or nil if it is not retained.
+func (s *state) buildDelta(serial uint64) *rrdp.Document {
+	if deltas, _ := s.listDeltasAfter(serial - 1); len(deltas) > 0 {
+		return s.mergeDeltas(serial, deltas[:1])
+	}
+	return nil
+}
+
+// buildSnapshot returns the snapshot file of serial, or nil if it is not retained.
+func (s *state) buildSnapshot(serial uint64) *rrdp.Document {
+	deltas, isRetained := s.listDeltasAfter(serial)
+	if !isRetained {
+		return nil
+	}
+	objects := map[string][]byte{}
+	for _, publisher := range s.Publishers {
+		maps.Copy(objects, publisher.Objects)
+	}
+	undoDeltas(objects, deltas)
+	return &rrdp.Document{IsSnapshot: true, SessionID: s.SessionID, Serial: serial, Changes: publication.DiffObjects(nil, objects)}
+}
+
+// buildUpdate returns the document that brings a client from cursor to the current serial.
+func (s *state) buildUpdate(cursor rrdp.Cursor) *rrdp.Document {
+	deltas, isRetained := s.listDeltasAfter(cursor.Position.Serial)
+	expectedHash := s.History.Hash
+	if len(deltas) > 0 {
+		expectedHash = deltas[0].PreviousHistoryHash
+	}
+	if !isRetained || cursor.HistoryHash != expectedHash {
+		return s.buildSnapshot(s.Position.Serial)
+	}
+	return s.mergeDeltas(s.Position.Serial, deltas)
+}
+
+// buildNotification hashes the whole snapshot, so it runs only when a standard client asks.
+func (s *state) buildNotification() rrdp.Notification {
+	formatURI := func(serial uint64, name string) string {
+		return fmt.Sprintf("%s/rrdp/%s/%d/%s", s.RRDPBaseURL, s.SessionID, serial, name)
+	}
+	serial := s.Position.Serial
+	snapshot := digestDocument(s.buildSnapshot(serial))
+	notification := rrdp.Notification{
+		Version: 1, SessionID: s.SessionID, Serial: serial,
+		Snapshot: rrdp.FileReference{URI: formatURI(serial, snapshotFileName), Hash: snapshot.Hash},
+	}
+	var fileBytes, historyBytes int
+	for _, delta := range slices.Backward(s.History.Deltas) {
+		// RFC 8182 section 3.3.2: the listed deltas must not be larger than the snapshot.
+		if fileBytes += delta.File.Size; fileBytes > snapshot.Size || historyBytes > maxListedDeltaBytes || len(notification.Deltas) == maxListedDeltaCount {
+			break
+		}
+		notification.Deltas = append(notification.Deltas, rrdp.FileReference{Serial: serial, URI: formatURI(serial, deltaFileName), Hash: delta.File.Hash})
+		historyBytes += delta.ByteCount
+		serial--
+	}
+	return notification
+}

@@ -1,0 +1,167 @@
+package repo
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/durable"
+	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/repo/consensus"
+	"pathseal.example/pathseal/internal/repo/store"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+// InitOptions describes a new repository.
+type InitOptions struct {
+	// ReplicaNames is in the order of Config.Replicas.
+	ReplicaNames []string
+	// TrustAnchor is the DER certificate. It fixes the rsync host and the base of RRDP URLs.
+	TrustAnchor []byte
+	// Epoch defaults to 1. It must exceed any epoch that running caches and routers have seen.
+	Epoch uint64
+}
+
+// NewEpoch returns an epoch that exceeds every earlier one, even one of which no disk has a record.
+func NewEpoch() uint64 { return uint64(time.Now().UnixMilli()) }
+
+// Init creates one empty repository in each of dataDirectories, none of which may hold a
+// repository. One directory is enough: blank replicas copy it at the first start.
+func Init(options InitOptions, dataDirectories ...string) error {
+	initial := &state{ReplicaNames: options.ReplicaNames}
+	if err := cmp.Or(validateReplicaNames(options.ReplicaNames), initial.setTrustAnchor(options.TrustAnchor)); err != nil {
+		return &config.InputError{Err: err}
+	}
+	genesis, err := beginEpoch(initial, consensus.Lineage{RepositoryID: generateUUID(), Epoch: cmp.Or(options.Epoch, 1)})
+	for _, directory := range dataDirectories {
+		if err != nil {
+			break
+		}
+		err = useDirectory(directory, func(storage *store.Store, disk consensus.DiskState) error {
+			if disk.Lineage.Epoch != 0 {
+				return config.InputErrorf("%s already holds a repository", directory)
+			}
+			return storage.SaveGenesis(genesis)
+		})
+	}
+	return err
+}
+
+func (s *state) setTrustAnchor(der []byte) error {
+	anchor, err := rpki.ParseCertificate(der)
+	if err != nil {
+		return fmt.Errorf("trust anchor: %w", err)
+	}
+	host, asn, err := publication.ParsePointURI(anchor.RepositoryURI)
+	baseURL, hasSuffix := strings.CutSuffix(anchor.NotificationURI, api.PathNotification)
+	if err != nil || asn != 0 || !hasSuffix || anchor.CheckIssuer(anchor) != nil {
+		return fmt.Errorf("trust anchor must be self-signed and name %s and https://HOST%s; it names %q and %q",
+			publication.FormatPointURI("HOST", 0), api.PathNotification, anchor.RepositoryURI, anchor.NotificationURI)
+	}
+	s.TrustAnchor, s.RsyncHost, s.RRDPBaseURL = der, host, baseURL
+	return nil
+}
+
+// generateUUID returns a version 4 UUID, as RRDP requires of a session ID.
+func generateUUID() (id [16]byte) {
+	_, _ = rand.Read(id[:]) // It never returns an error.
+	id[6], id[8] = id[6]&0x0f|0x40, id[8]&0x3f|0x80
+	return id
+}
+
+// beginEpoch gives content a new RRDP session and returns it as the first disk state of lineage.
+func beginEpoch(content *state, lineage consensus.Lineage) (consensus.DiskState, error) {
+	id := generateUUID()
+	lineage.SessionID = id
+	content.SessionID = fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:])
+	content.Position = api.Position{Epoch: lineage.Epoch, Serial: 1}
+	content.History = history{Hash: publication.HashObject(id[:])}
+	for _, publisher := range content.Publishers {
+		publisher.LastSerial = 0
+	}
+	data, err := encodeRecord(content)
+	return consensus.NewGenesis(lineage, len(content.ReplicaNames), data), err
+}
+
+func useDirectory(directory string, use func(*store.Store, consensus.DiskState) error) error {
+	lock, err := durable.LockDirectory(directory)
+	if err != nil {
+		return err
+	}
+	storage, disk, err := store.Open(directory)
+	if err == nil {
+		err = errors.Join(use(storage, disk), storage.Close())
+	}
+	return errors.Join(err, lock.Close())
+}
+
+// replayLog applies every entry of disk. A stopped replica cannot tell which of them were acknowledged.
+func replayLog(disk consensus.DiskState) (*state, error) {
+	current, err := decodeRecord[state](disk.Snapshot.Data)
+	if err != nil {
+		return nil, err
+	}
+	for _, data := range disk.ListCommands() {
+		decoded, err := decodeRecord[command](data)
+		if err != nil {
+			return nil, err
+		}
+		current = current.applyCommand(decoded)
+	}
+	return current, nil
+}
+
+// ReadStatus returns the status of a stopped replica from its data directory.
+func ReadStatus(settings *Config) (status api.RepoStatus, err error) {
+	err = useDirectory(settings.DataDirectory.String(), func(_ *store.Store, disk consensus.DiskState) error {
+		content, err := replayLog(disk)
+		if err == nil {
+			status = describeReplica(content, disk.GetStatus())
+			status.Name, status.Phase = settings.Name, "stopped"
+		}
+		return err
+	})
+	return status, err
+}
+
+// Recover starts a new epoch from the data directory of one stopped replica, with the replicas
+// that settings lists. The epoch begins to serve once all of them except absentNames are running.
+func Recover(settings *Config, absentNames []string) error {
+	names := settings.ListReplicaNames()
+	var absent consensus.ReplicaSet
+	for _, name := range absentNames {
+		if !slices.Contains(names, name) {
+			return config.InputErrorf("%q is not among the replicas %q", name, names)
+		}
+		absent |= 1 << (slices.Index(names, name) + 1)
+	}
+	if len(absentNames) > len(names)/2 {
+		return config.InputErrorf("at most %d of %d replicas may be absent; start the others with empty data directories", len(names)/2, len(names))
+	}
+	return useDirectory(settings.DataDirectory.String(), func(storage *store.Store, disk consensus.DiskState) error {
+		if len(disk.Snapshot.Data) == 0 {
+			return config.InputErrorf("%s holds no repository to recover", settings.DataDirectory)
+		}
+		content, err := replayLog(disk)
+		if err != nil {
+			return err
+		}
+		content.ReplicaNames = names
+		genesis, err := beginEpoch(content, consensus.Lineage{
+			RepositoryID: disk.Lineage.RepositoryID,
+			Epoch:        max(disk.Lineage.Epoch+1, NewEpoch()),
+			Origin:       disk.GetStatus().GetLastWrite(),
+			Absent:       absent,
+		})
+		if err != nil {
+			return err
+		}
+		return storage.SaveGenesis(genesis)
+	})
+}

@@ -1,0 +1,261 @@
+package repo
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/repo/consensus"
+	"pathseal.example/pathseal/internal/repo/store"
+	"pathseal.example/pathseal/internal/report"
+)
+
+const (
+	tickInterval       = 50 * time.Millisecond
+	minElectionTimeout = 400 * time.Millisecond
+	maxElectionTimeout = 3 * time.Second
+	writeRetryInterval = 250 * time.Millisecond
+	eventQueueLength   = 1024
+
+	// The log is compacted after this many entries or bytes.
+	compactionEntryCount = 4096
+	compactionBytes      = 32 << 20
+	retainedEntryCount   = 256
+)
+
+// replicaView is what request handlers see of a replica. It is immutable.
+type replicaView struct {
+	state   *state
+	status  consensus.Status
+	blocker consensus.Blocker
+	// leaderID is 0 unless the replica is serving and follows a leader.
+	leaderID uint64
+	// replaced closes when a later view is published; leadership ends when the leader or term changes.
+	replaced   chan struct{}
+	leadership context.Context
+}
+
+// replica connects a consensus.Node to the disk, the peers and the replicated state.
+type replica struct {
+	process         *daemon.Daemon
+	id              uint64
+	electionTimeout time.Duration
+	transport       *transport
+	reports         *report.Server
+	events          chan func()
+	view            atomic.Pointer[replicaView]
+	isDiskFailing   atomic.Bool
+	// proposals maps a command's RequestID to the chan bool that receives whether it was applied.
+	proposals sync.Map
+
+	// The goroutine of runLoop owns the remaining fields.
+	node          *consensus.Node
+	storage       *store.Store
+	state         *state
+	endLeadership context.CancelFunc
+	readBatches   map[uint64]chan struct{}
+
+	compactions         sync.WaitGroup
+	isCompacting        bool
+	compactedPosition   consensus.LogPosition
+	uncompactedLogBytes int
+}
+
+func openReplica(process *daemon.Daemon, settings *Config) (*replica, error) {
+	name, cycle := process.Credentials.Identity().Name, settings.Cycle.Duration()
+	r := &replica{
+		process:         process,
+		id:              uint64(slices.Index(settings.ListReplicaNames(), name) + 1),
+		electionTimeout: min(max(cycle/8, minElectionTimeout), maxElectionTimeout),
+		reports:         report.NewServer(cycle),
+		events:          make(chan func(), eventQueueLength),
+		readBatches:     map[uint64]chan struct{}{},
+	}
+	if r.id == 0 {
+		return nil, fmt.Errorf("no [[replica]] has the name %q of the TLS certificate", name)
+	}
+	storage, disk, err := store.Open(settings.DataDirectory.String())
+	if err != nil {
+		return nil, err
+	}
+	r.state, err = decodeRecord[state](disk.Snapshot.Data)
+	if count := len(disk.Snapshot.Metadata.ConfState.Voters); count != 0 && count != len(settings.Replicas) {
+		err = fmt.Errorf("the repository has %d replicas, but the configuration lists %d", count, len(settings.Replicas))
+	}
+	if err != nil {
+		_ = storage.Close()
+		return nil, err
+	}
+	r.storage, r.transport = storage, newTransport(r, settings.Replicas)
+	r.node = consensus.NewNode(consensus.Options{
+		ID:            r.id,
+		ReplicaCount:  len(settings.Replicas),
+		ElectionTicks: int(r.electionTimeout / tickInterval),
+		Random:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}, disk)
+	r.compactedPosition = r.node.GetApplied()
+	initial := &replicaView{state: r.state, status: r.node.GetStatus(), replaced: make(chan struct{})}
+	initial.leadership, r.endLeadership = context.WithCancel(context.Background())
+	r.view.Store(initial)
+	return r, nil
+}
+
+// submitEvent queues event for the goroutine of runLoop.
+func (r *replica) submitEvent(ctx context.Context, event func()) error {
+	select {
+	case r.events <- event:
+		return nil
+	case <-ctx.Done():
+		return r.explainUnavailability()
+	}
+}
+
+func (r *replica) runLoop(ctx context.Context) error {
+	defer r.compactions.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			r.node.Tick()
+		case event := <-r.events:
+			event()
+		case <-ctx.Done():
+			return nil
+		}
+		for range len(r.events) { // Queued events share one fsync.
+			(<-r.events)()
+		}
+		for work, exists := r.node.TakeWork(); exists; work, exists = r.node.TakeWork() {
+			if err := r.completeWork(ctx, &work); err != nil {
+				return err
+			}
+		}
+		r.startCompaction(ctx)
+	}
+}
+
+func (r *replica) completeWork(ctx context.Context, work *consensus.Work) (err error) {
+	if work.Write != nil {
+		if err := r.saveWrite(ctx, work.Write); err != nil {
+			return err
+		}
+		if work.Write.ClearLog {
+			if r.state, err = decodeRecord[state](work.Write.Snapshot.Data); err != nil {
+				return err
+			}
+			r.compactedPosition, r.uncompactedLogBytes = r.node.GetApplied(), 0
+		}
+	}
+	isAppliedByRequest := map[uint64]bool{}
+	for _, data := range work.Commands {
+		decoded, err := decodeRecord[command](data)
+		if err != nil {
+			return err
+		}
+		previous := r.state
+		r.state = previous.applyCommand(decoded)
+		r.uncompactedLogBytes += len(data)
+		isAppliedByRequest[decoded.RequestID] = r.state != previous
+	}
+	r.publishView()
+	for requestID, isApplied := range isAppliedByRequest {
+		if result, exists := r.proposals.LoadAndDelete(requestID); exists {
+			result.(chan bool) <- isApplied
+		}
+	}
+	for number, confirmed := range r.readBatches {
+		if number <= work.ConfirmedRead {
+			close(confirmed)
+			delete(r.readBatches, number)
+		}
+	}
+	for index := range work.Messages {
+		if message := &work.Messages[index]; !r.transport.queueMessage(message) && isSnapshot(message) {
+			r.node.ReportSnapshotSent(message.To)
+		}
+	}
+	return nil
+}
+
+// saveWrite retries until write is durable. Meanwhile the replica is silent, as if it were paused.
+func (r *replica) saveWrite(ctx context.Context, write *consensus.Write) error {
+	for {
+		err := r.storage.SaveWrite(write)
+		r.isDiskFailing.Store(err != nil)
+		if err == nil {
+			r.process.Alarms.Clear(alarmWriteFailed)
+			return nil
+		}
+		r.process.Alarms.Raise(alarmWriteFailed, daemon.SeverityCritical, err.Error())
+		suspended := *r.view.Load()
+		suspended.leaderID = 0
+		r.replaceView(&suspended)
+		select {
+		case <-time.After(writeRetryInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (r *replica) publishView() {
+	previous := r.view.Load()
+	next := *previous
+	next.state, next.status, next.blocker, next.leaderID = r.state, r.node.GetStatus(), r.node.GetBlocker(), r.node.GetLeader()
+	if next != *previous {
+		r.replaceView(&next)
+	}
+}
+
+func (r *replica) replaceView(next *replicaView) {
+	previous := r.view.Load()
+	isLeaderChanged := next.leaderID != previous.leaderID || next.status.Term != previous.status.Term
+	if next.leaderID == r.id && (isLeaderChanged || next.state.RosterVersion != previous.state.RosterVersion) {
+		r.reports.SetRoster(next.state.listRouters())
+	}
+	if isLeaderChanged {
+		if next.leaderID == r.id {
+			r.reports.Reset(next.state.Position.Epoch)
+		} else {
+			r.reports.Suspend()
+		}
+		defer r.endLeadership()
+		next.leadership, r.endLeadership = context.WithCancel(context.Background())
+	}
+	if next.leaderID != previous.leaderID || next.status.Phase != previous.status.Phase {
+		r.process.Logger.Info("replica state changed", "phase", next.status.Phase.String(), "term", next.status.Term,
+			"leader", r.transport.getReplica(next.leaderID).Name, "epoch", next.state.Position.Epoch, "serial", next.state.Position.Serial)
+	}
+	next.replaced = make(chan struct{})
+	r.view.Store(next)
+	close(previous.replaced)
+}
+
+// startCompaction writes a snapshot in the background once the log is long enough.
+func (r *replica) startCompaction(ctx context.Context) {
+	position, content := r.node.GetApplied(), r.state
+	if r.isCompacting || position.Index < r.compactedPosition.Index+compactionEntryCount && r.uncompactedLogBytes < compactionBytes {
+		return
+	}
+	r.isCompacting, r.compactedPosition, r.uncompactedLogBytes = true, position, 0
+	r.compactions.Go(func() {
+		data, err := encodeRecord(content)
+		if err == nil {
+			_, err = r.storage.WriteSnapshot(data)
+		}
+		r.process.Alarms.Set(err != nil, alarmCompactionFailed, daemon.SeverityWarning, fmt.Sprint(err))
+		_ = r.submitEvent(ctx, func() { // It fails only at shutdown.
+			if r.isCompacting = false; err == nil {
+				r.node.CompactLog(position, data, retainedEntryCount)
+			}
+		})
+	})
+}

@@ -1,0 +1,113 @@
+package repo
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"pathseal.example/pathseal/internal/httpapi"
+)
+
+// limitRequest gives ctx a timeout that outlasts an election.
+func (r *replica) limitRequest(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, 5*r.electionTimeout)
+}
+
+func (r *replica) explainUnavailability() error {
+	return httpapi.Errorf(http.StatusServiceUnavailable, "replica %s is unavailable: %s", r.process.Name, r.explainView(r.view.Load()))
+}
+
+// waitForView returns the first view that satisfies condition, or the current one and an error when ctx ends.
+func (r *replica) waitForView(ctx context.Context, condition func(*replicaView) bool) (*replicaView, error) {
+	for {
+		view := r.view.Load()
+		if condition(view) {
+			return view, nil
+		}
+		select {
+		case <-view.replaced:
+		case <-ctx.Done():
+			return view, r.explainUnavailability()
+		}
+	}
+}
+
+func hasLeader(view *replicaView) bool { return view.leaderID != 0 }
+
+// readConfirmed returns a view that includes every write acknowledged before the call.
+func (r *replica) readConfirmed(ctx context.Context) (*replicaView, error) {
+	ctx, cancel := r.limitRequest(ctx)
+	defer cancel()
+	batch := make(chan chan struct{}, 1)
+	err := r.submitEvent(ctx, func() {
+		number := r.node.RequestRead()
+		if r.readBatches[number] == nil {
+			r.readBatches[number] = make(chan struct{})
+		}
+		batch <- r.readBatches[number]
+	})
+	for confirmed := (chan struct{})(nil); err == nil; {
+		select {
+		case confirmed = <-batch:
+		case <-confirmed:
+			return r.waitForView(ctx, hasLeader)
+		case <-ctx.Done():
+			err = r.explainUnavailability()
+		}
+	}
+	return nil, err
+}
+
+// commitCommand commits the result of buildCommand, which sees a confirmed state and returns nil
+// if there is nothing to do. It starts again after a conflicting write or a lost proposal.
+// It returns a state in which the command is in effect.
+func (r *replica) commitCommand(ctx context.Context, buildCommand func(*state) (*command, error)) (*state, error) {
+	for {
+		view, err := r.readConfirmed(ctx)
+		if err != nil {
+			return nil, err
+		}
+		proposal, err := buildCommand(view.state)
+		if proposal == nil || err != nil {
+			return view.state, err
+		}
+		if isApplied, err := r.proposeCommand(ctx, view, proposal); err != nil {
+			return nil, err
+		} else if isApplied {
+			return r.getStateInEpoch(proposal.Epoch)
+		}
+	}
+}
+
+// getStateInEpoch returns the current state, unless the replica has left epoch.
+func (r *replica) getStateInEpoch(epoch uint64) (*state, error) {
+	if current := r.view.Load().state; current.Position.Epoch == epoch {
+		return current, nil
+	}
+	return nil, r.explainUnavailability()
+}
+
+// proposeCommand returns false if proposal had no effect or its outcome is unknown.
+func (r *replica) proposeCommand(ctx context.Context, view *replicaView, proposal *command) (isApplied bool, err error) {
+	proposal.RequestID, proposal.Epoch = rand.Uint64(), view.state.Position.Epoch
+	data, err := encodeRecord(proposal)
+	if err != nil {
+		return false, err
+	}
+	result := make(chan bool, 1)
+	r.proposals.Store(proposal.RequestID, result)
+	defer r.proposals.Delete(proposal.RequestID)
+	// A refused proposal is handled like a lost one.
+	if err := r.submitEvent(ctx, func() { _ = r.node.ProposeCommand(data) }); err != nil {
+		return false, err
+	}
+	select {
+	case isApplied = <-result:
+	case <-view.leadership.Done():
+	case <-time.After(r.transport.computeTimeout(len(data))):
+	case <-ctx.Done():
+		err = r.explainUnavailability()
+	}
+	return isApplied, err
+}

@@ -1,0 +1,54 @@
+package repo
+
+import (
+	"context"
+	"errors"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/httpapi"
+	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/report"
+)
+
+// Run runs the replica that the file at configPath describes until ctx ends or a signal stops it.
+func Run(ctx context.Context, configPath string) error {
+	settings, err := LoadConfig(configPath)
+	if err != nil {
+		return err
+	}
+	process, err := daemon.New(identity.RoleRepo, settings.Common)
+	if err != nil {
+		return err
+	}
+	defer process.Close()
+	r, err := openReplica(process, settings)
+	if err != nil {
+		return err
+	}
+	r.registerRoutes(process.Mux)
+	r.registerMetrics()
+	process.SetReadyFunc(func() bool { return hasLeader(r.view.Load()) })
+	process.SetReloadHook(func() error {
+		reloaded, err := LoadConfig(configPath)
+		if err != nil {
+			return err
+		}
+		if reloaded.Common != settings.Common {
+			return config.InputErrorf("only [[replica]] tables can change without a restart")
+		}
+		return r.transport.setReplicas(reloaded.Replicas)
+	})
+	return errors.Join(process.Run(ctx, r.runLoop, r.transport.runSenders, r.monitorAlarms), r.storage.Close())
+}
+
+func (r *replica) registerRoutes(mux *httpapi.Mux) {
+	registerRRDPRoutes(mux, r)
+	registerWriteRoutes(mux, r)
+	httpapi.HandleQuery(mux, "GET "+api.PathRepoStatus, httpapi.AllowAnyNetwork(), r.serveStatus)
+	mux.Handle("POST "+pathMessages, httpapi.AllowFederation(identity.RoleRepo), errorHandler(r.transport.receiveBatch))
+	for _, path := range report.Paths {
+		mux.Handle("POST "+path, httpapi.AllowAnyNetwork(), errorHandler(r.serveReport))
+	}
+}

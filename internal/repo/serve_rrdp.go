@@ -1,0 +1,171 @@
+package repo
+
+import (
+	"context"
+	"encoding/json"
+	"encoding/xml"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/httpapi"
+	"pathseal.example/pathseal/internal/rrdp"
+)
+
+const (
+	snapshotFileName = "snapshot.xml"
+	deltaFileName    = "delta.xml"
+	xmlContentType   = "application/xml"
+	// responseCacheLifetime bounds how long an attestation outlives a renewed TLS certificate.
+	responseCacheLifetime = time.Minute
+)
+
+// responseCache holds bytes derived from the latest state that was asked for.
+type responseCache struct {
+	mutex     sync.Mutex
+	position  api.Position
+	createdAt time.Time
+	content   []byte
+}
+
+// getLatest returns the replica's latest state in epoch, and the result of build for it.
+// Concurrent callers share one build.
+func (c *responseCache) getLatest(r *replica, epoch uint64, build func(*state) ([]byte, error)) (*state, []byte, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	current, err := r.getStateInEpoch(epoch)
+	if err != nil {
+		return nil, nil, err
+	}
+	if c.position != current.Position || time.Since(c.createdAt) > responseCacheLifetime {
+		content, err := build(current)
+		if err != nil {
+			return nil, nil, err
+		}
+		c.position, c.createdAt, c.content = current.Position, time.Now(), content
+	}
+	return current, c.content, nil
+}
+
+// rrdpServer serves standard RRDP and its extension, all without a client certificate.
+type rrdpServer struct {
+	replica                   *replica
+	notification, attestation responseCache
+}
+
+func registerRRDPRoutes(mux *httpapi.Mux, r *replica) {
+	server := &rrdpServer{replica: r}
+	for path, handler := range map[string]errorHandler{
+		api.PathTrustAnchor:  server.serveTrustAnchor,
+		api.PathNotification: server.serveNotification,
+		rrdp.PathUpdate:      server.serveUpdate,
+		"/rrdp/{session}/{serial}/" + snapshotFileName: server.newFileHandler((*state).buildSnapshot),
+		"/rrdp/{session}/{serial}/" + deltaFileName:    server.newFileHandler((*state).buildDelta),
+	} {
+		mux.Handle("GET "+path, httpapi.AllowPublic, handler)
+	}
+	httpapi.HandleQuery(mux, "GET "+rrdp.PathWait, httpapi.AllowPublic, server.waitForChange)
+}
+
+func writeContent(writer http.ResponseWriter, contentType string, content []byte) {
+	writer.Header().Set("Content-Type", contentType)
+	writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
+	_, _ = writer.Write(content) // A failure means that the client disconnected.
+}
+
+func writeDocument(writer http.ResponseWriter, document *rrdp.Document) {
+	writer.Header().Set("Content-Type", xmlContentType)
+	// The deadline keeps a client that does not read from retaining an old state.
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))
+	_ = document.Encode(writer) // A failure means that the client disconnected.
+}
+
+func (s *rrdpServer) serveTrustAnchor(writer http.ResponseWriter, request *http.Request) error {
+	view, err := s.replica.readConfirmed(request.Context())
+	if err == nil {
+		writeContent(writer, "application/pkix-cert", view.state.TrustAnchor)
+	}
+	return err
+}
+
+func (s *rrdpServer) serveNotification(writer http.ResponseWriter, request *http.Request) error {
+	view, err := s.replica.readConfirmed(request.Context())
+	if err != nil {
+		return err
+	}
+	_, content, err := s.notification.getLatest(s.replica, view.state.Position.Epoch, func(current *state) ([]byte, error) {
+		return xml.Marshal(current.buildNotification())
+	})
+	if err == nil {
+		writer.Header().Set("Cache-Control", "no-store")
+		writeContent(writer, xmlContentType, content)
+	}
+	return err
+}
+
+func (s *rrdpServer) newFileHandler(build func(*state, uint64) *rrdp.Document) errorHandler {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		// The confirmed read lets a lagging replica serve a file that another replica has named.
+		view, err := s.replica.readConfirmed(request.Context())
+		if err != nil {
+			return err
+		}
+		var document *rrdp.Document
+		if serial, err := strconv.ParseUint(request.PathValue("serial"), 10, 64); err == nil && request.PathValue("session") == view.state.SessionID {
+			document = build(view.state, serial)
+		}
+		if document == nil {
+			return httpapi.Errorf(http.StatusNotFound, "the history has no file %.200q", request.URL.Path)
+		}
+		writer.Header().Set("Cache-Control", "max-age=86400, immutable")
+		writeDocument(writer, document)
+		return nil
+	}
+}
+
+func (s *rrdpServer) serveUpdate(writer http.ResponseWriter, request *http.Request) error {
+	view, err := s.replica.readConfirmed(request.Context())
+	if err != nil {
+		return err
+	}
+	current, attestation, err := s.attestation.getLatest(s.replica, view.state.Position.Epoch, s.signPosition)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Cache-Control", "no-store")
+	writer.Header().Set(rrdp.HeaderAttestation, string(attestation))
+	writer.Header().Set(rrdp.HeaderHistoryHash, current.History.Hash)
+	writeDocument(writer, current.buildUpdate(rrdp.ParseCursor(request.URL.Query())))
+	return nil
+}
+
+func (s *rrdpServer) signPosition(current *state) ([]byte, error) {
+	signature, chain, err := s.replica.process.Credentials.Sign(current.Position.AppendSignedBytes(nil))
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(api.Attestation{Position: current.Position, Signature: signature, Chain: chain})
+}
+
+// waitForChange fails early on a replica that has lost its quorum, so that the client moves to another.
+func (s *rrdpServer) waitForChange(request *http.Request) (api.Position, error) {
+	query := request.URL.Query()
+	timeout, err := time.ParseDuration(query.Get("timeout"))
+	if err != nil {
+		return api.Position{}, httpapi.Errorf(http.StatusBadRequest, "timeout: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), min(timeout, rrdp.MaxWait))
+	defer cancel()
+	after := rrdp.ParseCursor(query).Position
+	view, _ := s.replica.waitForView(ctx, func(view *replicaView) bool { // A timeout is a normal result.
+		return !hasLeader(view) || view.state.Position.Compare(after) > 0
+	})
+	if !hasLeader(view) {
+		if view, err = s.replica.readConfirmed(request.Context()); err != nil {
+			return api.Position{}, err
+		}
+	}
+	return view.state.Position, nil
+}

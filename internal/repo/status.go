@@ -1,0 +1,125 @@
+package repo
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/repo/consensus"
+)
+
+// Alarm codes.
+const (
+	alarmNoQuorum           = "repo_no_quorum"
+	alarmReplicaUnreachable = "repo_replica_unreachable"
+	alarmWriteFailed        = "repo_write_failed"
+	alarmCompactionFailed   = "repo_compaction_failed"
+)
+
+func describeReplica(content *state, status consensus.Status) api.RepoStatus {
+	description := api.RepoStatus{
+		Phase: status.Phase.String(), Replicas: content.ReplicaNames, Position: content.Position, SessionID: content.SessionID,
+		Term: status.Term, LastLogTerm: status.LastLog.Term, LastLogIndex: status.LastLog.Index,
+		RouterCount: len(content.listRouters()),
+	}
+	for _, publisher := range content.Publishers {
+		description.ObjectCount += len(publisher.Objects)
+		if publisher.Membership == membershipCertified {
+			description.MemberCount++
+		}
+	}
+	return description
+}
+
+func (r *replica) getStatus() api.RepoStatus {
+	view := r.view.Load()
+	status := describeReplica(view.state, view.status)
+	status.Name, status.Leader = r.transport.getReplica(r.id).Name, r.transport.getReplica(view.leaderID).Name
+	if !hasLeader(view) {
+		status.Reason = r.explainView(view)
+	}
+	return status
+}
+
+func (r *replica) serveStatus(*http.Request) (api.RepoStatus, error) { return r.getStatus(), nil }
+
+// explainView says why requests are not being answered, and what an operator can do.
+func (r *replica) explainView(view *replicaView) string {
+	var names []string
+	for index, replica := range *r.transport.replicas.Load() {
+		if view.blocker.Replicas.Contains(uint64(index) + 1) {
+			names = append(names, replica.Name)
+		}
+	}
+	switch reason, replicas := view.blocker.Reason, strings.Join(names, ", "); {
+	case r.isDiskFailing.Load():
+		return "cannot write to the data directory"
+	case view.status.Phase == consensus.PhaseServing:
+		return "no answer from a quorum"
+	case reason == consensus.ReasonNoReply:
+		return "waiting for a leader, or for " + replicas + " to answer so that a cold start can begin"
+	case reason == consensus.ReasonNotInitialized:
+		return "every data directory is empty; `pathseal repo init` creates a repository"
+	case reason == consensus.ReasonForeignRepository:
+		return "`pathseal repo init` was run more than once; the older repository is on " + replicas
+	case reason == consensus.ReasonMajorityLost:
+		return "the data of " + replicas + " is lost or restored; run `pathseal repo recover` on the replica with the longest log"
+	case reason == consensus.ReasonLongerLog:
+		return "the recovered epoch lacks entries held by " + replicas + "; run `pathseal repo recover` there"
+	case reason == consensus.ReasonEarlierEpochRuns:
+		return "the new epoch begins after a restart of " + replicas
+	case reason == consensus.ReasonQuorumRuns && view.status.Phase == consensus.PhaseWaiting:
+		return "waiting for the leader's barrier; a replica with a new name needs `pathseal repo replace`"
+	default:
+		return "joining the other replicas"
+	}
+}
+
+// monitorAlarms raises an alarm for each condition that holds at two consecutive checks.
+func (r *replica) monitorAlarms(ctx context.Context) error {
+	ticker := time.NewTicker(2 * r.electionTimeout)
+	defer ticker.Stop()
+	var wasLeaderless, hadFailures bool
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil
+		}
+		view := r.view.Load()
+		var failures []string
+		for _, id := range slices.Sorted(maps.Keys(r.transport.peers)) {
+			// Only the leader sends to every peer.
+			if err := r.transport.peers[id].lastError.Load(); err != nil && view.leaderID == r.id {
+				failures = append(failures, fmt.Sprintf("%s: %v", r.transport.getReplica(id).Name, *err))
+			}
+		}
+		r.process.Alarms.Set(wasLeaderless && !hasLeader(view), alarmNoQuorum, daemon.SeverityCritical, r.explainView(view))
+		r.process.Alarms.Set(hadFailures && len(failures) > 0, alarmReplicaUnreachable, daemon.SeverityWarning, strings.Join(failures, "; "))
+		wasLeaderless, hadFailures = !hasLeader(view), len(failures) > 0
+	}
+}
+
+func (r *replica) registerMetrics() {
+	addGauge := func(name, help string, getValue func(api.RepoStatus) uint64) {
+		r.process.AddGauge("pathseal_repo_"+name, help, func() float64 { return float64(getValue(r.getStatus())) })
+	}
+	addGauge("epoch", "Epoch of the applied state.", func(status api.RepoStatus) uint64 { return status.Epoch })
+	addGauge("serial", "RRDP serial of the applied state.", func(status api.RepoStatus) uint64 { return status.Serial })
+	addGauge("term", "Raft term.", func(status api.RepoStatus) uint64 { return status.Term })
+	addGauge("objects", "Published objects.", func(status api.RepoStatus) uint64 { return uint64(status.ObjectCount) })
+	addGauge("members", "Networks that the trust anchor certifies.", func(status api.RepoStatus) uint64 { return uint64(status.MemberCount) })
+	addGauge("routers", "Enrolled signing routers.", func(status api.RepoStatus) uint64 { return uint64(status.RouterCount) })
+	addGauge("leader", "1 on the leader.", func(status api.RepoStatus) uint64 {
+		if status.Leader == status.Name {
+			return 1
+		}
+		return 0
+	})
+}

@@ -1,0 +1,185 @@
+// Package store owns a replica's data directory: the Raft log in a bbolt database, and the
+// snapshot file that the database names.
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"path/filepath"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
+
+	"pathseal.example/pathseal/internal/durable"
+	"pathseal.example/pathseal/internal/repo/consensus"
+)
+
+const (
+	formatVersion  = 1
+	databaseName   = "replica.db"
+	metadataBucket = "metadata"
+	entryBucket    = "entries"
+)
+
+// metadata is the JSON value in metadataBucket.
+type metadata struct {
+	Version   int
+	Lineage   consensus.Lineage
+	Intact    bool
+	HardState raftpb.HardState
+	Snapshot  raftpb.SnapshotMetadata
+	// SnapshotName is empty if there is no snapshot.
+	SnapshotName string
+	// FileID identifies the database file that was written, so that a copy is recognized.
+	// It is empty until the first start of an epoch.
+	FileID string
+}
+
+// Store is an open data directory. Only WriteSnapshot is safe for concurrent use.
+type Store struct {
+	directory string
+	database  *bbolt.DB
+	fileID    string
+	saved     metadata
+}
+
+// Open reads directory, which the caller has locked. A directory without a database is a blank disk.
+func Open(directory string) (*Store, consensus.DiskState, error) {
+	var disk consensus.DiskState
+	path := filepath.Join(directory, databaseName)
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType})
+	if err != nil {
+		return nil, disk, fmt.Errorf("open %s: %w", path, err)
+	}
+	store := &Store{directory: directory, database: database}
+	if store.fileID, err = getFileID(path); err == nil {
+		err = database.View(func(transaction *bbolt.Tx) error { return store.readDisk(transaction, &disk) })
+	}
+	if err = errors.Join(err, durable.SyncDirectory(directory)); err != nil {
+		return nil, disk, errors.Join(fmt.Errorf("read %s: %w", path, err), database.Close())
+	}
+	store.removeUnusedSnapshots()
+	return store, disk, nil
+}
+
+// Close closes the database.
+func (s *Store) Close() error { return s.database.Close() }
+
+// getFileID returns the inode number of path and, where the file system records it, its creation time.
+func getFileID(path string) (string, error) {
+	var status unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status)
+	return fmt.Sprintf("%d:%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec), err
+}
+
+func (s *Store) readDisk(transaction *bbolt.Tx, disk *consensus.DiskState) (err error) {
+	bucket := transaction.Bucket([]byte(metadataBucket))
+	if bucket == nil {
+		return nil
+	}
+	err = json.Unmarshal(bucket.Get([]byte(metadataBucket)), &s.saved)
+	if s.saved.Version != formatVersion {
+		return fmt.Errorf("format version is %d, expected %d", s.saved.Version, formatVersion)
+	} else if err != nil {
+		return err
+	}
+	disk.Lineage, disk.HardState, disk.Snapshot.Metadata = s.saved.Lineage, s.saved.HardState, s.saved.Snapshot
+	disk.Intact = s.saved.Intact && (s.saved.FileID == "" || s.saved.FileID == s.fileID)
+	if disk.Snapshot.Data, err = s.readSnapshot(s.saved.SnapshotName); err != nil {
+		return err
+	}
+	return transaction.Bucket([]byte(entryBucket)).ForEach(func(_, value []byte) error {
+		expectedIndex := disk.Snapshot.Metadata.Index + uint64(len(disk.Entries)) + 1
+		var entry raftpb.Entry
+		if len(value) < crc32.Size || binary.BigEndian.Uint32(value) != crc32.ChecksumIEEE(value[crc32.Size:]) ||
+			entry.Unmarshal(value[crc32.Size:]) != nil || entry.Index != expectedIndex {
+			return fmt.Errorf("log entry %d is missing or corrupt", expectedIndex)
+		}
+		disk.Entries = append(disk.Entries, entry)
+		return nil
+	})
+}
+
+// SaveWrite makes write durable. After an error the disk holds the state before or after write,
+// and the call may be repeated.
+func (s *Store) SaveWrite(write *consensus.Write) error { return s.commitWrite(write, s.fileID) }
+
+// SaveGenesis replaces the whole disk. The directory may be copied until the replica first starts.
+func (s *Store) SaveGenesis(disk consensus.DiskState) error {
+	return s.commitWrite(&consensus.Write{DiskState: disk, ClearLog: true}, "")
+}
+
+func (s *Store) commitWrite(write *consensus.Write, fileID string) (err error) {
+	next := metadata{formatVersion, write.Lineage, write.Intact, write.HardState, write.Snapshot.Metadata, s.saved.SnapshotName, fileID}
+	if next.Lineage != s.saved.Lineage || next.Snapshot.Index != s.saved.Snapshot.Index {
+		if next.SnapshotName, err = s.WriteSnapshot(write.Snapshot.Data); err != nil {
+			return err
+		}
+	}
+	encoded, err := json.Marshal(next)
+	if err != nil {
+		return err
+	}
+	err = s.database.Update(func(transaction *bbolt.Tx) error {
+		bucket, err := transaction.CreateBucketIfNotExists([]byte(metadataBucket))
+		if err != nil {
+			return err
+		}
+		return errors.Join(bucket.Put([]byte(metadataBucket), encoded), writeEntries(transaction, write))
+	})
+	if err != nil {
+		return err
+	}
+	if s.saved.SnapshotName != next.SnapshotName {
+		s.removeSnapshot(s.saved.SnapshotName)
+	}
+	s.saved = next
+	return nil
+}
+
+func encodeIndex(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }
+
+func writeEntries(transaction *bbolt.Tx, write *consensus.Write) error {
+	bucket, err := transaction.CreateBucketIfNotExists([]byte(entryBucket))
+	if err != nil {
+		return err
+	}
+	firstReplacedIndex := uint64(math.MaxUint64)
+	if write.ClearLog {
+		firstReplacedIndex = 0
+	} else if len(write.Entries) > 0 {
+		firstReplacedIndex = write.Entries[0].Index
+	}
+	if err := errors.Join(deleteEntries(bucket, 0, write.Snapshot.Metadata.Index), deleteEntries(bucket, firstReplacedIndex, math.MaxUint64)); err != nil {
+		return err
+	}
+	for _, entry := range write.Entries {
+		encoded, err := entry.Marshal()
+		if err == nil {
+			err = bucket.Put(encodeIndex(entry.Index), append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(encoded)), encoded...))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func deleteEntries(bucket *bbolt.Bucket, firstIndex, lastIndex uint64) (err error) {
+	var keys [][]byte
+	cursor := bucket.Cursor()
+	for key, _ := cursor.Seek(encodeIndex(firstIndex)); key != nil && binary.BigEndian.Uint64(key) <= lastIndex; key, _ = cursor.Next() {
+		keys = append(keys, bytes.Clone(key))
+	}
+	for _, key := range keys {
+		err = errors.Join(err, bucket.Delete(key))
+	}
+	return err
+}

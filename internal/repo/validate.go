@@ -1,0 +1,182 @@
+package repo
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+const (
+	// maxPointBytes limits the objects of one publication point.
+	maxPointBytes = 64 << 20
+	maxURILength  = 1024
+)
+
+func newRefusal(code, format string, arguments ...any) error {
+	return &publication.RefusalError{Code: code, Text: fmt.Sprintf(format, arguments...)}
+}
+
+// issuerIndex lists, by ASN, the certificates that may sign a publication point.
+type issuerIndex map[uint32][]*rpki.Certificate
+
+// validator decides whether a publication is acceptable. It is safe for concurrent use.
+type validator struct {
+	mutex sync.Mutex
+	// issuers was derived from the trust anchor's publication point as of position.
+	position api.Position
+	issuers  issuerIndex
+}
+
+func (v *validator) getIssuers(current *state) (issuerIndex, error) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	anchor := current.getPublisher(0)
+	if position := (api.Position{Epoch: current.Position.Epoch, Serial: anchor.LastSerial}); position != v.position {
+		issuers, err := indexIssuers(current, anchor.Objects)
+		if err != nil {
+			return nil, err
+		}
+		v.position, v.issuers = position, issuers
+	}
+	return v.issuers, nil
+}
+
+// indexIssuers returns the trust anchor and the unrevoked member certificates among anchorObjects.
+func indexIssuers(current *state, anchorObjects map[string][]byte) (issuerIndex, error) {
+	anchor, err := rpki.ParseCertificate(current.TrustAnchor)
+	if err != nil {
+		return nil, err
+	}
+	issuers := issuerIndex{0: {anchor}}
+	if len(anchorObjects) == 0 {
+		return issuers, nil
+	}
+	point, err := checkPoint(anchorObjects)
+	if err != nil {
+		return nil, err
+	}
+	for uri, content := range anchorObjects {
+		if !strings.HasSuffix(uri, rpki.CertificateExtension) {
+			continue
+		}
+		certificate, err := rpki.ParseCertificate(content)
+		if err != nil || certificate.CheckIssuer(anchor) != nil || point.CRL.IsRevoked(certificate.SerialNumber) {
+			continue
+		}
+		if host, asn, _ := publication.ParsePointURI(certificate.RepositoryURI); host == current.RsyncHost && asn != 0 {
+			issuers[asn] = append(issuers[asn], certificate)
+		}
+	}
+	return issuers, nil
+}
+
+func checkPoint(objects map[string][]byte) (*rpki.PublicationPoint, error) {
+	files := make(map[string][]byte, len(objects))
+	for uri, content := range objects {
+		files[path.Base(uri)] = content
+	}
+	return rpki.CheckPublicationPoint(files)
+}
+
+func isSignedByAny(point *rpki.PublicationPoint, issuers []*rpki.Certificate) bool {
+	return slices.ContainsFunc(issuers, func(issuer *rpki.Certificate) bool {
+		return path.Base(issuer.ManifestURI) == point.ManifestName && point.CheckIssuer(issuer) == nil
+	})
+}
+
+// buildCommand validates the changes of network asn against current. It returns nil if they are
+// already in effect, which makes a repeated request succeed.
+func (v *validator) buildCommand(current *state, asn uint32, changes []publication.Change, now time.Time) (*command, error) {
+	issuers, err := v.getIssuers(current)
+	if err != nil {
+		return nil, err
+	}
+	if len(issuers[asn]) == 0 {
+		return nil, newRefusal(publication.CodePermissionFailure, "the trust anchor publishes no unrevoked certificate for AS%d", asn)
+	}
+	if err := checkURIs(publication.FormatPointURI(current.RsyncHost, asn), changes); err != nil {
+		return nil, err
+	}
+	owner := current.getPublisher(asn)
+	objects := copyMap(owner.Objects)
+	publication.ApplyChanges(objects, changes)
+	if maps.EqualFunc(objects, owner.Objects, bytes.Equal) {
+		return nil, nil
+	}
+	for _, change := range changes {
+		if err := change.CheckOldHash(owner.Objects[change.URI]); err != nil {
+			return nil, err
+		}
+	}
+	if err := checkSuccessor(owner.Objects, objects, issuers[asn], now.Add(-publication.RevocationRetention)); err != nil {
+		return nil, newRefusal(publication.CodeConsistencyProblem, "%v", err)
+	}
+	accepted := &publicationCommand{LastSerial: owner.LastSerial, Changes: publication.DiffObjects(owner.Objects, objects)}
+	if asn == 0 {
+		if issuers, err = indexIssuers(current, objects); err != nil {
+			return nil, err
+		}
+		accepted.MemberASNs = slices.Sorted(maps.Keys(issuers))[1:]
+	}
+	return &command{ASN: asn, Publication: accepted}, nil
+}
+
+func checkURIs(pointURI string, changes []publication.Change) error {
+	seen := make(map[string]bool, len(changes))
+	for _, change := range changes {
+		if len(change.URI) > maxURILength || change.URI != pointURI+path.Base(change.URI) {
+			text := fmt.Sprintf("%.200q is not a file in %s", change.URI, pointURI)
+			return &publication.RefusalError{Code: publication.CodePermissionFailure, Tag: change.Tag, Text: text}
+		}
+		if seen[change.URI] {
+			return newRefusal(publication.CodeConsistencyProblem, "%q is changed twice", change.URI)
+		}
+		seen[change.URI] = true
+	}
+	return nil
+}
+
+// checkSuccessor checks that nextObjects is a consistent publication point that may follow
+// previousObjects. Only revocations dated before droppableBefore may disappear.
+func checkSuccessor(previousObjects, nextObjects map[string][]byte, issuers []*rpki.Certificate, droppableBefore time.Time) error {
+	byteCount := 0
+	for uri, content := range nextObjects {
+		if byteCount += len(uri) + len(content); len(content) > rpki.MaxObjectSize || byteCount > maxPointBytes {
+			return fmt.Errorf("publication point exceeds the limit of %d bytes, or %d bytes per object", maxPointBytes, rpki.MaxObjectSize)
+		}
+	}
+	next, err := checkPoint(nextObjects)
+	if err != nil {
+		return err
+	}
+	if !isSignedByAny(next, issuers) {
+		return fmt.Errorf("manifest %s and its CRL do not belong to the publisher's CA certificate", next.ManifestName)
+	}
+	// Numbers and revocations start afresh only once the previous CA key is no longer certified.
+	previous, _ := checkPoint(previousObjects)
+	if previous == nil || !isSignedByAny(previous, issuers) {
+		return nil
+	}
+	if next.ManifestNumber.Cmp(previous.ManifestNumber) <= 0 {
+		return fmt.Errorf("manifest number %s is not above %s", next.ManifestNumber, previous.ManifestNumber)
+	}
+	isCRLChanged := next.Manifest.Hashes[next.Manifest.CRLName] != previous.Manifest.Hashes[previous.Manifest.CRLName]
+	if isCRLChanged && next.CRLNumber.Cmp(previous.CRLNumber) <= 0 {
+		return fmt.Errorf("CRL number %s is not above %s", next.CRLNumber, previous.CRLNumber)
+	}
+	for _, revocation := range previous.CRL.Revocations {
+		if !next.CRL.IsRevoked(revocation.SerialNumber) && !revocation.RevokedAt.Before(droppableBefore) {
+			return fmt.Errorf("CRL drops the revocation of serial number %x", revocation.SerialNumber)
+		}
+	}
+	return nil
+}
