@@ -33,10 +33,11 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.PersistentFlags().Bool("json", false, "print the result as JSON")
+	root.AddCommand(newLabCommand())
 	root.AddCommand(newCacheCommand())
 	root.AddCommand(newRepoCommand())
 	root.AddCommand(newRolloverCommand(), newKeyCommand(), newRouteCommand(), newPeerCommand(), newViewCommand(), newHealthCommand())
-	root.AddCommand(newGroupCommand("bench", "Measure performance", newBenchCryptoCommand()))
+	root.AddCommand(newGroupCommand("bench", "Measure performance", newBenchCryptoCommand(), newBenchStormCommand()))
 	root.AddCommand(newGroupCommand("router", "Run a BGP router", newRunCommand(router.Run)))
 	root.AddCommand(newGroupCommand("ca", "Run and maintain a certificate authority", newRunCommand(ca.Run)))
 	return root

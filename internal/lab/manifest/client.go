@@ -3,7 +3,10 @@ package manifest
 import (
 	"context"
 	"fmt"
+	"net/netip"
+	"net/url"
 
+	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/httpapi"
 	"pathseal.example/pathseal/internal/identity"
 )
@@ -77,4 +80,10 @@ func (m *Manifest) Post(ctx context.Context, node *Node, path string, input, out
 		return err
 	}
 	return client.Post(ctx, node.APIAddress+path, input, output)
+}
+
+// FetchRoutes returns every route of a router to exactly prefix.
+func (m *Manifest) FetchRoutes(ctx context.Context, router *Node, prefix netip.Prefix) (detail api.RouteDetail, err error) {
+	err = m.Get(ctx, router, api.PathRoutes+"?prefix="+url.QueryEscape(prefix.String()), &detail)
+	return detail, err
 }

@@ -107,6 +107,8 @@ type Connection struct {
 	// Listen is the address in the configuration of Source. Target is the address of Destination.
 	Listen string `json:"listen"`
 	Target string `json:"target"`
+	// SourceIP is the address from which the proxy dials Target. If empty, the kernel chooses it.
+	SourceIP string `json:"source_ip,omitempty"`
 }
 
 // Load reads the manifest of the lab in directory. Every error is a config.InputError.

@@ -24,7 +24,7 @@ type Node struct {
 	// SupervisorIndex is an index into Manifest.Supervisors.
 	SupervisorIndex int  `json:"supervisor_index"`
 	Signing         bool `json:"signing,omitempty"`
-	// APIAddress is the mutual TLS API. ProtocolAddress is the BGP, RTR or Raft listener.
+	// APIAddress is the mutual TLS API. ProtocolAddress is the BGP or RTR listener.
 	// Neither crosses a proxy, so both stay reachable during a partition.
 	APIAddress      string `json:"api_address"`
 	ProtocolAddress string `json:"protocol_address,omitempty"`

@@ -38,6 +38,7 @@ type Set struct {
 
 type proxy struct {
 	target string
+	dialer net.Dialer
 	// forwardTap and reverseTap are nil unless the connection is a BGP link.
 	forwardTap, reverseTap *tap
 
@@ -61,6 +62,10 @@ func Listen(connections []manifest.Connection) (*Set, error) {
 		}
 		context.AfterFunc(ctx, func() { _ = listener.Close() })
 		p := &proxy{target: connection.Target, blockIDs: map[string]bool{}}
+		p.dialer = net.Dialer{Timeout: dialTimeout}
+		if connection.SourceIP != "" {
+			p.dialer.LocalAddr = &net.TCPAddr{IP: net.ParseIP(connection.SourceIP)}
+		}
 		if connection.Kind == manifest.KindBGP {
 			p.forwardTap, p.reverseTap = &tap{proxy: p}, &tap{proxy: p}
 			set.taps[[2]string{connection.Source, connection.Destination}] = p.forwardTap
@@ -157,7 +162,7 @@ func (p *proxy) serveClient(ctx context.Context, client *net.TCPConn) {
 	if !p.waitUntilUnblocked(ctx, client) {
 		return
 	}
-	dialed, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", p.target)
+	dialed, err := p.dialer.DialContext(ctx, "tcp", p.target)
 	if err != nil {
 		_ = client.SetLinger(0) // A reset is the closest equivalent of a refused connection.
 		return

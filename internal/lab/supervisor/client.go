@@ -3,7 +3,6 @@ package supervisor
 import (
 	"context"
 	"fmt"
-	"net/netip"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -130,32 +129,14 @@ func (c *Client) UnblockConnections(ctx context.Context, blockID string, connect
 	return c.applyToConnections(ctx, pathUnblock, blockID, connections)
 }
 
-// applyToLink sends o to the proxy between the routers named sender and receiver.
-func (c *Client) applyToLink(ctx context.Context, path, sender, receiver string, o operation, output any) error {
-	o.Sender, o.Receiver = "router:"+sender, "router:"+receiver
+// InjectMessage delivers whole BGP messages to the router named receiver as if the router named
+// sender had sent them. It fails unless their session is established and not blocked.
+func (c *Client) InjectMessage(ctx context.Context, sender, receiver string, message []byte) error {
+	o := operation{Sender: "router:" + sender, Receiver: "router:" + receiver, Message: message}
 	for _, link := range c.manifest.Connections {
 		if link.Source == o.Sender && link.Destination == o.Receiver || link.Source == o.Receiver && link.Destination == o.Sender {
-			return c.sendRequest(ctx, c.manifest.FindNode(link.Source).SupervisorIndex, path, o, output)
+			return c.sendRequest(ctx, c.manifest.FindNode(link.Source).SupervisorIndex, pathInject, o, nil)
 		}
 	}
 	return config.InputErrorf("routers %q and %q have no BGP session, or the lab was created with --direct", sender, receiver)
-}
-
-// WatchPrefix makes the link from router sender to router receiver remember, from now on,
-// the last UPDATE that announces prefix.
-func (c *Client) WatchPrefix(ctx context.Context, sender, receiver string, prefix netip.Prefix) error {
-	return c.applyToLink(ctx, pathWatch, sender, receiver, operation{Prefix: prefix}, nil)
-}
-
-// GetLastUpdate returns the last UPDATE, header included, in which sender announced a watched
-// prefix. It returns nil if there was none, or if sender has since withdrawn the prefix.
-func (c *Client) GetLastUpdate(ctx context.Context, sender, receiver string, prefix netip.Prefix) (message []byte, err error) {
-	err = c.applyToLink(ctx, pathLastUpdate, sender, receiver, operation{Prefix: prefix}, &message)
-	return message, err
-}
-
-// InjectMessage delivers whole BGP messages to receiver as if sender had sent them.
-// It fails unless the session is established and not blocked.
-func (c *Client) InjectMessage(ctx context.Context, sender, receiver string, message []byte) error {
-	return c.applyToLink(ctx, pathInject, sender, receiver, operation{Message: message}, nil)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -131,6 +130,16 @@ func (n NodeStatus) describeKeys(latest api.Position) string {
 	return ""
 }
 
+// CheckExits returns an error if the process of a node has ended without a request.
+func (s Status) CheckExits() error {
+	for _, node := range s {
+		if node.State == StateExited {
+			return fmt.Errorf("%s ended unexpectedly: %s", node.ID, node.Error)
+		}
+	}
+	return nil
+}
+
 // SumCounters adds up the counters of all routers that answered.
 func (s Status) SumCounters() (sum api.RouterCounters) {
 	for _, node := range s {
@@ -169,8 +178,8 @@ func (c *Client) WaitUntil(ctx context.Context, options WaitOptions) (Status, er
 		if ctx.Err() != nil {
 			return status, fmt.Errorf("%w%s", context.Cause(ctx), FormatConditions(conditions))
 		}
-		if index := slices.IndexFunc(status, func(node NodeStatus) bool { return node.State == StateExited }); index >= 0 {
-			return status, fmt.Errorf("%s ended unexpectedly: %s", status[index].ID, status[index].Error)
+		if err := status.CheckExits(); err != nil {
+			return status, err
 		}
 		if conditions = options.ListUnmetConditions(status); len(conditions) == 0 {
 			return status, nil

@@ -35,9 +35,9 @@ type Handle struct {
 	exited chan struct{}
 }
 
-// Launch starts supervisor index on this host and waits until it answers. The running program
+// Launch starts supervisor index on this host and waits until it answers. The executable
 // must implement 'lab supervise' and the roles' 'run' commands.
-func Launch(ctx context.Context, m *manifest.Manifest, index int) (*Handle, error) {
+func Launch(ctx context.Context, executable string, m *manifest.Manifest, index int) (*Handle, error) {
 	logPath := getFilePath(m, index, logFileName)
 	if err := os.MkdirAll(filepath.Dir(logPath), 0o700); err != nil {
 		return nil, err
@@ -47,7 +47,7 @@ func Launch(ctx context.Context, m *manifest.Manifest, index int) (*Handle, erro
 		return nil, err
 	}
 	defer func() { _ = logFile.Close() }()
-	child := exec.Command(findExecutable(), "lab", "supervise", m.Directory, "--index", strconv.Itoa(index))
+	child := exec.Command(executable, "lab", "supervise", m.Directory, "--index", strconv.Itoa(index))
 	child.Stdout, child.Stderr, child.Dir = logFile, logFile, m.Directory
 	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	handle := &Handle{exited: make(chan struct{})}

@@ -95,7 +95,7 @@ func (t *processTable) startProcess(id string, c command) error {
 	defer func() { _ = input.Close() }()
 	child := &process{state: StateRunning, exited: make(chan struct{})}
 	t.runOnLauncher(c.niceness, func() {
-		child.pid, err = syscall.ForkExec(findExecutable(), c.arguments, &syscall.ProcAttr{
+		child.pid, err = syscall.ForkExec(FindExecutable(), c.arguments, &syscall.ProcAttr{
 			Env:   c.environment,
 			Files: []uintptr{input.Fd(), logFile.Fd(), logFile.Fd()},
 			Sys:   &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
@@ -108,9 +108,9 @@ func (t *processTable) startProcess(id string, c command) error {
 	return nil
 }
 
-// findExecutable returns a path of the running program. It prefers the real path, which gives
+// FindExecutable returns a path of the running program. It prefers the real path, which gives
 // children their name in process listings, unless that file was replaced or removed, as by 'go run'.
-func findExecutable() string {
+func FindExecutable() string {
 	const runningProgram = "/proc/self/exe"
 	if path, err := os.Executable(); err == nil {
 		onDisk, diskErr := os.Stat(path)

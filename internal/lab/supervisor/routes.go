@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"net/netip"
 	"os"
 	"syscall"
 
@@ -18,23 +17,21 @@ import (
 )
 
 const (
-	pathPing       = "/v1/lab/ping"
-	pathStatus     = "/v1/lab/status"
-	pathStarting   = "/v1/lab/starting"
-	pathConverged  = "/v1/lab/converged"
-	pathShutdown   = "/v1/lab/shutdown"
-	pathStart      = "/v1/lab/nodes/start"
-	pathKill       = "/v1/lab/nodes/kill"
-	pathPause      = "/v1/lab/nodes/pause"
-	pathResume     = "/v1/lab/nodes/resume"
-	pathBackUp     = "/v1/lab/data/back-up"
-	pathWipe       = "/v1/lab/data/wipe"
-	pathRestore    = "/v1/lab/data/restore"
-	pathBlock      = "/v1/lab/connections/block"
-	pathUnblock    = "/v1/lab/connections/unblock"
-	pathWatch      = "/v1/lab/links/watch"
-	pathLastUpdate = "/v1/lab/links/last-update"
-	pathInject     = "/v1/lab/links/inject"
+	pathPing      = "/v1/lab/ping"
+	pathStatus    = "/v1/lab/status"
+	pathStarting  = "/v1/lab/starting"
+	pathConverged = "/v1/lab/converged"
+	pathShutdown  = "/v1/lab/shutdown"
+	pathStart     = "/v1/lab/nodes/start"
+	pathKill      = "/v1/lab/nodes/kill"
+	pathPause     = "/v1/lab/nodes/pause"
+	pathResume    = "/v1/lab/nodes/resume"
+	pathBackUp    = "/v1/lab/data/back-up"
+	pathWipe      = "/v1/lab/data/wipe"
+	pathRestore   = "/v1/lab/data/restore"
+	pathBlock     = "/v1/lab/connections/block"
+	pathUnblock   = "/v1/lab/connections/unblock"
+	pathInject    = "/v1/lab/links/inject"
 )
 
 // operation holds the parameters of every request that returns nothing.
@@ -45,10 +42,9 @@ type operation struct {
 	// Proxies lists values of Connection.Listen.
 	Proxies []string `json:"proxies,omitempty"`
 	// Sender and Receiver are node IDs.
-	Sender   string       `json:"sender,omitempty"`
-	Receiver string       `json:"receiver,omitempty"`
-	Prefix   netip.Prefix `json:"prefix,omitzero"`
-	Message  []byte       `json:"message,omitempty"`
+	Sender   string `json:"sender,omitempty"`
+	Receiver string `json:"receiver,omitempty"`
+	Message  []byte `json:"message,omitempty"`
 }
 
 func (s *supervisor) registerRoutes(mux *httpapi.Mux) {
@@ -97,14 +93,8 @@ func (s *supervisor) registerRoutes(mux *httpapi.Mux) {
 
 	handle(pathBlock, func(_ context.Context, o operation) error { return s.proxies.SetBlocked(o.Name, o.Proxies, true) })
 	handle(pathUnblock, func(_ context.Context, o operation) error { return s.proxies.SetBlocked(o.Name, o.Proxies, false) })
-	handle(pathWatch, func(_ context.Context, o operation) error {
-		return s.proxies.WatchPrefix(o.Sender, o.Receiver, o.Prefix)
-	})
 	handle(pathInject, func(_ context.Context, o operation) error {
 		return s.proxies.InjectMessage(o.Sender, o.Receiver, o.Message)
-	})
-	httpapi.HandleJSON(mux, "POST "+pathLastUpdate, rule, func(_ *http.Request, o operation) ([]byte, error) {
-		return s.proxies.GetLastUpdate(o.Sender, o.Receiver, o.Prefix)
 	})
 }
 

@@ -29,14 +29,16 @@ func ReadProcess(pid int) (Process, error) {
 	if err != nil {
 		return Process{}, err
 	}
-	// This is the clock of clock_getcpuclockid(3). The times in stat have a resolution of only 10 ms.
+	cpuTime, err := ReadCPUTime(pid)
+	return Process{RSSBytes: int64(stat.ResidentMemory()), CPUSeconds: cpuTime.Seconds(), ThreadCount: stat.NumThreads}, err
+}
+
+// ReadCPUTime returns the user plus system time of process pid from the clock of
+// clock_getcpuclockid(3). The times in /proc have a resolution of only 10 ms.
+func ReadCPUTime(pid int) (time.Duration, error) {
 	var cpuTime unix.Timespec
-	err = unix.ClockGettime(int32(^pid<<3|2), &cpuTime)
-	return Process{
-		RSSBytes:    int64(stat.ResidentMemory()),
-		CPUSeconds:  time.Duration(cpuTime.Nano()).Seconds(),
-		ThreadCount: stat.NumThreads,
-	}, err
+	err := unix.ClockGettime(int32(^pid<<3|2), &cpuTime)
+	return time.Duration(cpuTime.Nano()), err
 }
 
 // HasActiveThread reports whether process pid has a thread that is neither stopped nor dead.

@@ -1,0 +1,114 @@
+package lab
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"pathseal.example/pathseal/internal/config"
+)
+
+const localhostIP = "127.0.0.1"
+
+// PortRange is an inclusive range of TCP ports. It implements pflag.Value.
+type PortRange struct{ First, Last uint16 }
+
+// DefaultPorts holds the largest preset and lies below the kernel's ephemeral ports.
+var DefaultPorts = PortRange{First: 2000, Last: 16383}
+
+func (r *PortRange) String() string { return fmt.Sprintf("%d-%d", r.First, r.Last) }
+
+// Type returns the placeholder of the flag's value.
+func (*PortRange) Type() string { return "FIRST-LAST" }
+
+// Set parses "FIRST-LAST".
+func (r *PortRange) Set(text string) error {
+	firstText, lastText, _ := strings.Cut(text, "-")
+	first, firstErr := strconv.ParseUint(firstText, 10, 16)
+	last, lastErr := strconv.ParseUint(lastText, 10, 16)
+	if firstErr != nil || lastErr != nil || first == 0 || first > last {
+		return errors.New("expected FIRST-LAST with 1 <= FIRST <= LAST <= 65535")
+	}
+	*r = PortRange{First: uint16(first), Last: uint16(last)}
+	return nil
+}
+
+// drawLoopbackHost returns one of 16 million loopback addresses. Labs on different addresses
+// cannot collide, whatever their ports and whether or not they are running yet.
+func drawLoopbackHost() string {
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
+}
+
+// getLoopbackIP returns the address of a loopback host, or an empty string for any other host.
+func getLoopbackIP(host string) string {
+	if host == "localhost" {
+		return localhostIP
+	}
+	if address, err := netip.ParseAddr(host); err == nil && address.IsLoopback() {
+		return host
+	}
+	return ""
+}
+
+// getListenAddress returns the address on which a node accepts connections to address.
+func getListenAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address) // The allocator formatted it.
+	if ip := getLoopbackIP(host); ip != "" {
+		return net.JoinHostPort(ip, port)
+	}
+	return net.JoinHostPort("0.0.0.0", port)
+}
+
+// getDialAddress returns how a node on sourceHost refers to address. It avoids a host's own name,
+// which may resolve to an address other than the source address of its connections.
+func getDialAddress(sourceHost, address string) string {
+	host, port, _ := net.SplitHostPort(address) // The allocator formatted it.
+	if ip := getLoopbackIP(host); ip != "" {
+		host = ip
+	} else if host == sourceHost {
+		host = localhostIP
+	}
+	return net.JoinHostPort(host, port)
+}
+
+// portAllocator returns each port of a range at most once, from a random start.
+type portAllocator struct {
+	ports                                PortRange
+	startOffset, triedCount, neededCount int
+	isExhausted                          bool
+}
+
+func newPortAllocator(ports PortRange) *portAllocator {
+	return &portAllocator{ports: ports, startOffset: rand.IntN(1 << 30)}
+}
+
+// allocateAddress returns host with a port that is not in use on this machine.
+// If there is none, checkCapacity returns an error.
+func (a *portAllocator) allocateAddress(host string) string {
+	a.neededCount++
+	for size := int(a.ports.Last-a.ports.First) + 1; a.triedCount < size; {
+		address := net.JoinHostPort(host, strconv.Itoa(int(a.ports.First)+(a.startOffset+a.triedCount)%size))
+		a.triedCount++
+		listener, err := net.Listen("tcp", getListenAddress(address))
+		if err == nil {
+			_ = listener.Close()
+		}
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			return address
+		}
+	}
+	a.isExhausted = true
+	return net.JoinHostPort(host, "0")
+}
+
+func (a *portAllocator) checkCapacity() error {
+	if a.isExhausted {
+		return config.InputErrorf("the lab needs %d free ports, more than --ports %s has", a.neededCount, &a.ports)
+	}
+	return nil
+}

@@ -1,0 +1,180 @@
+// Package lab owns the life cycle of a lab: a whole federation of daemon processes, created from
+// a topology in one relocatable directory and run on one or several hosts.
+package lab
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/topology"
+	"pathseal.example/pathseal/internal/progress"
+	"pathseal.example/pathseal/internal/repo"
+)
+
+// minWriterCount keeps several fsync calls in flight on a machine with few cores.
+const minWriterCount = 16
+
+// Init creates a lab in directory, which must be absent or empty. After a failure it is so again.
+func Init(ctx context.Context, directory string, options InitOptions, reporter *progress.Reporter) (*manifest.Manifest, error) {
+	if err := options.validateSettings(); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(directory)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	switch {
+	case directory == "":
+		return nil, config.InputErrorf("the name of the lab directory is empty")
+	case err != nil && !isNew:
+		return nil, config.NewFileError(directory, err)
+	case len(entries) > 0:
+		return nil, config.InputErrorf("%s already exists and is not empty", directory)
+	}
+	shape, err := options.loadTopology()
+	if err != nil {
+		return nil, err
+	}
+	for _, warning := range shape.Warnings {
+		reporter.Printf("warning: %s", warning)
+	}
+	if directory, err = filepath.Abs(directory); err != nil {
+		return nil, err
+	}
+	p, err := newPlan(directory, shape, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return nil, err
+	}
+	if err := p.writeFiles(ctx, reporter); err != nil {
+		for _, name := range []string{"federation", "networks", "nodes"} {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, name)))
+		}
+		if isNew {
+			err = errors.Join(err, os.Remove(directory))
+		}
+		return nil, err
+	}
+	return p.manifest, nil
+}
+
+// writeFiles writes the manifest last, so that an incomplete directory is not taken for a lab.
+func (p *plan) writeFiles(ctx context.Context, reporter *progress.Reporter) error {
+	step := reporter.Start("Generating keys and configurations", len(p.topology.Networks))
+	defer step.Abort()
+	root, err := identity.NewRoot()
+	if err != nil {
+		return err
+	}
+	anchor, err := p.createRepository()
+	if err != nil {
+		return err
+	}
+	roas := p.formatROAs()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(runtime.GOMAXPROCS(0), minWriterCount))
+	group.Go(func() error { return p.writeNodes(root) })
+	for _, network := range p.topology.Networks {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			defer step.Add(1)
+			return p.writeNetwork(root, anchor, network, roas[network.ASN])
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	step.Done()
+	return p.manifest.Save()
+}
+
+// createRepository creates the trust anchor and the data directories of the replicas.
+func (p *plan) createRepository() (*ca.TrustAnchor, error) {
+	var urls, names, dataDirectories []string
+	for _, replica := range p.replicas {
+		urls, names = append(urls, "https://"+replica.APIAddress), append(names, replica.Name)
+		dataDirectories = append(dataDirectories, p.manifest.ResolvePath(replica.DataDirectory))
+	}
+	for _, name := range []string{"nodes", manifest.GetNetworkDirectory(identity.FederationASN)} {
+		if err := os.Mkdir(p.manifest.ResolvePath(name), 0o755); err != nil {
+			return nil, err
+		}
+	}
+	anchor, err := ca.CreateTrustAnchor(p.resolveNetworkFile(identity.FederationASN, ""), urls)
+	if err != nil {
+		return nil, err
+	}
+	return anchor, repo.Init(repo.InitOptions{ReplicaNames: names, TrustAnchor: anchor.GetCertificate().Raw}, dataDirectories...)
+}
+
+func (p *plan) resolveNetworkFile(asn uint32, name string) string {
+	return p.manifest.ResolvePath(getNetworkFile(asn, name))
+}
+
+func (p *plan) writeNetwork(root *identity.Authority, anchor *ca.TrustAnchor, network topology.Network, roas []byte) error {
+	asn := network.ASN
+	member, err := root.CreateMember(asn)
+	if err != nil {
+		return err
+	}
+	if err := p.writeNodes(member); err != nil {
+		return err
+	}
+	prefixPath := p.manifest.ResolvePath(p.manifest.FindNetwork(asn).PrefixFile)
+	if err := os.WriteFile(prefixPath, formatOriginations(network), 0o644); err != nil || !p.hasCA(asn) {
+		return err
+	}
+	if err := os.WriteFile(p.resolveNetworkFile(asn, roaFileName), roas, 0o644); err != nil {
+		return err
+	}
+	keyFile := p.resolveNetworkFile(asn, ca.KeyFileName)
+	request, err := ca.CreateMemberRequest(keyFile, asn)
+	if err != nil {
+		return err
+	}
+	certificate, err := anchor.CertifyMember(request, asn, listPrefixes(network))
+	if err != nil {
+		return err
+	}
+	return ca.InstallCertificate(keyFile, p.resolveNetworkFile(asn, ca.CertificateFileName), certificate)
+}
+
+func (p *plan) hasCA(asn uint32) bool {
+	_, err := p.manifest.GetCA(asn)
+	return err == nil
+}
+
+// writeNodes writes the TLS files and configurations of the operator and nodes of one authority.
+func (p *plan) writeNodes(authority *identity.Authority) error {
+	m, asn := p.manifest, authority.ASN()
+	if _, err := authority.IssueFiles(m.GetOperatorDirectory(asn), identity.RoleOperator, "lab"); err != nil {
+		return err
+	}
+	for _, node := range m.FilterNodes(func(node *manifest.Node) bool { return node.ASN == asn }) {
+		configPath := m.ResolvePath(node.ConfigFile)
+		if _, err := authority.IssueFiles(filepath.Join(filepath.Dir(configPath), tlsDirectoryName), node.Role, node.Name, node.Host); err != nil {
+			return err
+		}
+		settings := p.buildConfig(node)
+		if err := config.Write(configPath, settings); err != nil {
+			return err
+		}
+		// Validate comes second, because it fills in defaults that the file should omit.
+		if err := settings.Validate(); err != nil {
+			return config.InputErrorf("configuration of %s: %w", node.ID, err)
+		}
+	}
+	return authority.Save(p.resolveNetworkFile(asn, ""))
+}

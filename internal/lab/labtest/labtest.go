@@ -1,0 +1,130 @@
+// Package labtest runs the pathseal binary, and labs of real processes, for tests.
+package labtest
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/supervisor"
+)
+
+var binaryDirectory string
+
+var buildBinary = sync.OnceValues(func() (string, error) {
+	if binaryDirectory == "" {
+		return "", errors.New("TestMain must call labtest.Main")
+	}
+	path := filepath.Join(binaryDirectory, "pathseal")
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "pathseal.example/pathseal/cmd/pathseal").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("go build: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// Main runs a package's tests and removes the binary that they built. Call it from TestMain.
+func Main(m *testing.M) {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "pathseal-test-"); err != nil {
+		panic(err)
+	}
+	defer func() { _ = os.RemoveAll(binaryDirectory) }()
+	m.Run()
+}
+
+// GetBinary returns the path of the pathseal binary, which it builds on first use.
+func GetBinary(t testing.TB) string {
+	t.Helper()
+	path, err := buildBinary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// Result is the outcome of one command.
+type Result struct {
+	Stdout, Stderr string
+	ExitCode       int
+}
+
+// RunCommand runs pathseal with arguments.
+func RunCommand(t testing.TB, arguments ...string) Result {
+	t.Helper()
+	var stdout, stderr bytes.Buffer
+	command := exec.Command(GetBinary(t), arguments...)
+	command.Stdout, command.Stderr = &stdout, &stderr
+	if err := command.Run(); command.ProcessState == nil {
+		t.Fatal(err)
+	}
+	return Result{stdout.String(), stderr.String(), command.ProcessState.ExitCode()}
+}
+
+// RunJSON runs pathseal with arguments and --json, requires exit code 0,
+// and decodes the result into output unless that is nil.
+func RunJSON(t testing.TB, output any, arguments ...string) {
+	t.Helper()
+	result := RunCommand(t, append([]string{"--json"}, arguments...)...)
+	if result.ExitCode != 0 {
+		t.Fatalf("pathseal %q: exit code %d\n%s%s", arguments, result.ExitCode, result.Stderr, result.Stdout)
+	}
+	if output != nil {
+		if err := json.Unmarshal([]byte(result.Stdout), output); err != nil {
+			t.Fatalf("pathseal %q: %v\n%s", arguments, err, result.Stdout)
+		}
+	}
+}
+
+// InitLab runs "lab init" with initArguments in a new directory, which is kept if the test fails.
+func InitLab(t testing.TB, initArguments ...string) *manifest.Manifest {
+	t.Helper()
+	directory, err := os.MkdirTemp("", "pathseal-lab-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		RunCommand(t, "lab", "down", directory)
+		if t.Failed() {
+			t.Logf("the lab's logs are in %s", directory)
+		} else if err := os.RemoveAll(directory); err != nil {
+			t.Error(err)
+		}
+	})
+	RunJSON(t, nil, append([]string{"lab", "init", directory}, initArguments...)...)
+	m, err := manifest.Load(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(m.CloseClients)
+	return m
+}
+
+// UpLab starts a lab and waits for convergence. The test process owns the supervisors,
+// so they also end if it times out or is killed.
+func UpLab(t testing.TB, m *manifest.Manifest) {
+	t.Helper()
+	for index := range m.Supervisors {
+		handle, err := supervisor.Launch(context.Background(), GetBinary(t), m, index)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(handle.Stop)
+	}
+	RunJSON(t, nil, "lab", "up", m.Directory)
+}
+
+// Start is InitLab followed by UpLab.
+func Start(t testing.TB, initArguments ...string) *manifest.Manifest {
+	t.Helper()
+	m := InitLab(t, initArguments...)
+	UpLab(t, m)
+	return m
+}

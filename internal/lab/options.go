@@ -1,0 +1,108 @@
+package lab
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/lab/topology"
+	"pathseal.example/pathseal/internal/router"
+)
+
+const (
+	minCycle = 100 * time.Millisecond
+	// A lab is small if it is within both limits. It gets ROAs and short BGP timers.
+	maxSmallRouterCount = 100
+	maxSmallPrefixCount = 20_000
+	// sampledRouteCount is the target number of routes, over all signing routers, whose
+	// signatures are recorded for the audit. At least minSampledPrefixCount prefixes are sampled.
+	sampledRouteCount     = 16_000
+	minSampledPrefixCount = 200
+)
+
+// InitOptions describes a lab to create. A zero value that is not required selects a default.
+type InitOptions struct {
+	// Exactly one of Preset and TopologyDirectory is required. Seed and PrefixCount apply to a preset.
+	Preset            string
+	TopologyDirectory string
+	Seed              uint64
+	PrefixCount       int
+
+	// Cycle is required.
+	Cycle        time.Duration
+	Push         bool
+	PreferSigned string
+	HoldTime     time.Duration
+	KeyLifetime  time.Duration
+	ROAs         *bool
+	SampleOneIn  uint32
+
+	Hosts []string
+	Ports PortRange
+	// Direct leaves BGP links without proxies, which rules out faults on them.
+	Direct bool
+}
+
+func (o *InitOptions) validateSettings() error {
+	switch {
+	case (o.Preset == "") == (o.TopologyDirectory == ""):
+		return config.InputErrorf("exactly one of --preset and --topology is required")
+	case o.TopologyDirectory != "" && o.PrefixCount != 0:
+		return config.InputErrorf("--prefixes applies only to --preset: a topology lists its prefixes in pfx2as.txt")
+	case o.Cycle < minCycle:
+		return config.InputErrorf("--cycle %s is below the minimum of %s", o.Cycle, minCycle)
+	case o.HoldTime != 0 && (o.HoldTime < 3*time.Second || o.HoldTime > time.Hour):
+		return config.InputErrorf("--hold-time %s is not between 3s and 1h", o.HoldTime)
+	case !slices.Contains([]string{"", router.PreferSignedBeforePathLength, router.PreferSignedAfterPathLength}, o.PreferSigned):
+		return config.InputErrorf("--prefer-signed %q is invalid: expected %s or %s",
+			o.PreferSigned, router.PreferSignedBeforePathLength, router.PreferSignedAfterPathLength)
+	}
+	for index, host := range o.Hosts {
+		if _, err := netip.ParseAddr(host); err != nil && (host == "" || strings.ContainsAny(host, " \t:/[]")) {
+			return config.InputErrorf("--hosts entry %q is invalid: expected a host name or an IP address, without a port", host)
+		}
+		if slices.Contains(o.Hosts[:index], host) {
+			return config.InputErrorf("--hosts lists %q twice", host)
+		}
+	}
+	return nil
+}
+
+func (o *InitOptions) loadTopology() (*topology.Topology, error) {
+	if o.Preset != "" {
+		return topology.Generate(o.Preset, o.Seed, o.PrefixCount)
+	}
+	return topology.Load(o.TopologyDirectory)
+}
+
+// chooseSettings fills in the settings that depend on the cycle and on the size of the lab.
+func (p *plan) chooseSettings() {
+	m, options := p.manifest, p.options
+	m.Preset, m.Seed, m.Push, m.PreferSigned = options.Preset, options.Seed, options.Push, options.PreferSigned
+	m.Cycle, m.PrefixCount = config.Duration(options.Cycle), p.topology.CountPrefixes()
+	isSmall := len(p.topology.Routers) <= maxSmallRouterCount && m.PrefixCount <= maxSmallPrefixCount
+	m.ROAs = *cmp.Or(options.ROAs, &isSmall)
+
+	// At the default cycle these are the router's defaults of 90 s and 120 s. The lower bounds
+	// keep sessions up while the lab's processes compete for the CPU.
+	minHoldTime := 30 * time.Second
+	p.connectRetry = time.Second
+	if isSmall {
+		minHoldTime, p.connectRetry = 6*time.Second, 250*time.Millisecond
+	}
+	holdTime := cmp.Or(options.HoldTime, min(max(options.Cycle/20*3, minHoldTime), 90*time.Second)).Round(time.Second)
+	m.HoldTime = config.Duration(holdTime)
+	m.RestartTime = config.Duration(max(min(options.Cycle/5, 120*time.Second), holdTime).Round(time.Second))
+
+	signingRouterCount := 0
+	for _, r := range p.topology.Routers {
+		if r.Signing {
+			signingRouterCount++
+		}
+	}
+	sampledPrefixCount := max(sampledRouteCount/max(signingRouterCount, 1), minSampledPrefixCount)
+	m.SampleOneIn = cmp.Or(int(options.SampleOneIn), m.PrefixCount/sampledPrefixCount, 1)
+}

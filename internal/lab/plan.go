@@ -1,0 +1,221 @@
+package lab
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/topology"
+	"pathseal.example/pathseal/internal/router"
+)
+
+const (
+	replicaCount     = 5
+	backupCacheCount = 2
+	// maxNodesPerSupervisor keeps a supervisor below about 10,000 file descriptors.
+	maxNodesPerSupervisor = 256
+)
+
+// plan is the layout of a lab before any file is written.
+type plan struct {
+	options      InitOptions
+	topology     *topology.Topology
+	manifest     *manifest.Manifest
+	ports        *portAllocator
+	connectRetry time.Duration
+
+	hosts     []string
+	hostBytes []int64 // the memory estimate of each host so far
+	replicas  []*manifest.Node
+	backups   []*manifest.Node
+	// targets and peers hold what the configuration of each node lists.
+	targets map[targetKey][]target
+	peers   map[*manifest.Node][]router.PeerConfig
+}
+
+type targetKey struct {
+	source *manifest.Node
+	kind   manifest.ConnectionKind
+}
+
+// target is a node and the address at which one other node dials it.
+type target struct{ name, address string }
+
+func newPlan(directory string, shape *topology.Topology, options InitOptions) (*plan, error) {
+	p := &plan{
+		options: options, topology: shape, hosts: options.Hosts,
+		manifest: &manifest.Manifest{Directory: directory, Version: manifest.Version, Relationships: shape.Relationships},
+		ports:    newPortAllocator(cmp.Or(options.Ports, DefaultPorts)),
+		targets:  map[targetKey][]target{},
+		peers:    map[*manifest.Node][]router.PeerConfig{},
+	}
+	if len(p.hosts) == 0 {
+		p.hosts = []string{drawLoopbackHost()}
+	}
+	p.hostBytes = make([]int64, len(p.hosts))
+	p.manifest.TALFile = getNetworkFile(identity.FederationASN, ca.TALFileName)
+	p.chooseSettings()
+	p.addFederation()
+	routersByASN := map[uint32][]topology.Router{}
+	for _, r := range shape.Routers {
+		routersByASN[r.ASN] = append(routersByASN[r.ASN], r)
+	}
+	for _, network := range shape.Networks {
+		p.addNetwork(network, routersByASN[network.ASN])
+	}
+	p.addSessions()
+	p.addSupervisors()
+	return p, p.ports.checkCapacity()
+}
+
+func getNetworkFile(asn uint32, name string) string {
+	return path.Join(manifest.GetNetworkDirectory(asn), name)
+}
+
+// addNode completes node with its addresses and file names.
+func (p *plan) addNode(hostIndex int, node *manifest.Node) *manifest.Node {
+	index := len(p.manifest.Nodes)
+	directory := strings.Replace(node.ID, ":", "-", 1)
+	if url.PathEscape(directory) != directory {
+		directory = fmt.Sprintf("router.%d", index) // The router's name is not a portable file name.
+	}
+	getFile := func(name string) string { return path.Join("nodes", directory, name) }
+	node.ConfigFile, node.DataDirectory, node.LogFile = getFile("config.toml"), getFile("data"), getFile("daemon.log")
+	node.Host = p.hosts[hostIndex%len(p.hosts)]
+	node.APIAddress = p.ports.allocateAddress(node.Host)
+	switch node.Role {
+	case identity.RoleRouter:
+		node.ProtocolAddress, node.TransitionLog = p.ports.allocateAddress(node.Host), getFile("transitions.bin")
+		node.RouterID = netip.AddrFrom4([4]byte{10, 0, byte(index >> 8), byte(index)}).String()
+	case identity.RoleCache:
+		node.ProtocolAddress = p.ports.allocateAddress(node.Host)
+	case identity.RoleCA:
+		node.EventLog = getFile("events.jsonl")
+	}
+	p.hostBytes[hostIndex%len(p.hosts)] += estimateNodeBytes(node, p.manifest.PrefixCount, typicalSignedShare)
+	p.manifest.Nodes = append(p.manifest.Nodes, node)
+	return node
+}
+
+// connectNodes lets source dial destination, through a proxy unless the link is direct,
+// and returns the address to dial.
+func (p *plan) connectNodes(source, destination *manifest.Node, kind manifest.ConnectionKind) string {
+	address := destination.APIAddress
+	if kind == manifest.KindBGP || kind == manifest.KindRTR {
+		address = destination.ProtocolAddress
+	}
+	address = getDialAddress(source.Host, address)
+	if source != destination && (kind != manifest.KindBGP || !p.options.Direct) {
+		connection := manifest.Connection{
+			Source: source.ID, Destination: destination.ID, Kind: kind, Target: address, SourceIP: getLoopbackIP(source.Host),
+		}
+		address = p.ports.allocateAddress(cmp.Or(connection.SourceIP, localhostIP))
+		connection.Listen = address
+		p.manifest.Connections = append(p.manifest.Connections, connection)
+	}
+	key := targetKey{source, kind}
+	p.targets[key] = append(p.targets[key], target{destination.Name, address})
+	return address
+}
+
+// connectToRepository rotates the list of replicas, because a client starts with the first.
+func (p *plan) connectToRepository(source *manifest.Node, kind manifest.ConnectionKind) *manifest.Node {
+	for index := range replicaCount {
+		p.connectNodes(source, p.replicas[(len(p.manifest.Nodes)+index)%replicaCount], kind)
+	}
+	return source
+}
+
+func (p *plan) addFederation() {
+	for index := range replicaCount {
+		p.replicas = append(p.replicas, p.addNode(index*max(len(p.hosts)/replicaCount, 1), &manifest.Node{
+			ID: fmt.Sprintf("replica:%d", index), Role: identity.RoleRepo, Name: fmt.Sprintf("replica-%d", index),
+		}))
+	}
+	for _, source := range p.replicas {
+		for _, destination := range p.replicas {
+			p.connectNodes(source, destination, manifest.KindRaft)
+		}
+	}
+	p.connectToRepository(p.addNode(0, &manifest.Node{ID: manifest.TrustAnchorID, Role: identity.RoleCA, Name: "ta"}), manifest.KindPublication)
+	for index := range backupCacheCount {
+		name := fmt.Sprintf("backup-%d", index)
+		node := p.addNode(index*(len(p.hosts)-1), &manifest.Node{ID: "cache:" + name, Role: identity.RoleCache, Name: name})
+		p.backups = append(p.backups, p.connectToRepository(node, manifest.KindRRDP))
+	}
+}
+
+// addNetwork puts all nodes of a network on the host with the lowest memory estimate.
+func (p *plan) addNetwork(network topology.Network, routers []topology.Router) {
+	m, asn, asnText := p.manifest, network.ASN, strconv.FormatUint(uint64(network.ASN), 10)
+	hostIndex := slices.Index(p.hostBytes, slices.Min(p.hostBytes))
+	backup := p.backups[len(m.Networks)%backupCacheCount]
+	m.Networks = append(m.Networks, manifest.Network{ASN: asn, PrefixFile: getNetworkFile(asn, "prefixes.txt"), PrefixCount: len(network.Prefixes)})
+	var authority, cache *manifest.Node
+	if slices.ContainsFunc(routers, func(r topology.Router) bool { return r.Signing }) {
+		authority = p.addNode(hostIndex, &manifest.Node{ID: "ca:" + asnText, Role: identity.RoleCA, Name: "ca-" + asnText, ASN: asn})
+		p.connectToRepository(authority, manifest.KindPublication)
+		cache = p.addNode(hostIndex, &manifest.Node{ID: "cache:" + asnText, Role: identity.RoleCache, Name: "cache-" + asnText, ASN: asn})
+		p.connectToRepository(cache, manifest.KindRRDP)
+	}
+	for index, r := range routers {
+		node := p.addNode(hostIndex, &manifest.Node{ID: "router:" + r.Name, Role: identity.RoleRouter, Name: r.Name, ASN: asn, Signing: r.Signing})
+		if r.Signing {
+			node.Caches = []string{cache.ID, backup.ID}
+			p.connectNodes(node, cache, manifest.KindRTR)
+			p.connectNodes(node, backup, manifest.KindRTR)
+			p.connectNodes(authority, node, manifest.KindActivation)
+		}
+		for _, other := range routers[:index] {
+			m.Links = append(m.Links, manifest.Link{RouterA: r.Name, RouterB: other.Name, Internal: true})
+		}
+	}
+}
+
+func (p *plan) addSessions() {
+	m := p.manifest
+	m.Links = slices.Concat(p.topology.Links, m.Links)
+	roles := map[[2]uint32]string{} // what the second network is to the first
+	for _, relationship := range m.Relationships {
+		forward, reverse := router.RoleCustomer, router.RoleProvider
+		if relationship.Peering {
+			forward, reverse = router.RolePeer, router.RolePeer
+		}
+		roles[[2]uint32{relationship.A, relationship.B}], roles[[2]uint32{relationship.B, relationship.A}] = forward, reverse
+	}
+	addPeer := func(local, remote *manifest.Node, address string, isPassive bool) {
+		p.peers[local] = append(p.peers[local], router.PeerConfig{SessionConfig: router.SessionConfig{
+			Name: remote.Name, Address: address, ASN: remote.ASN, RouterID: netip.MustParseAddr(remote.RouterID),
+			Role: roles[[2]uint32{local.ASN, remote.ASN}], Passive: isPassive,
+		}})
+	}
+	for _, link := range m.Links {
+		dialer, listener := m.FindNode("router:"+link.RouterA), m.FindNode("router:"+link.RouterB)
+		addPeer(dialer, listener, p.connectNodes(dialer, listener, manifest.KindBGP), false)
+		addPeer(listener, dialer, getDialAddress(listener.Host, dialer.ProtocolAddress), true)
+	}
+}
+
+func (p *plan) addSupervisors() {
+	m := p.manifest
+	for _, host := range p.hosts {
+		for nodes := range slices.Chunk(m.FilterNodes(func(node *manifest.Node) bool { return node.Host == host }), maxNodesPerSupervisor) {
+			for _, node := range nodes {
+				node.SupervisorIndex = len(m.Supervisors)
+			}
+			address := p.ports.allocateAddress(host)
+			m.Supervisors = append(m.Supervisors, manifest.Supervisor{
+				Host: host, Address: address, Listen: getListenAddress(address), Directory: fmt.Sprintf("supervisors/%d", len(m.Supervisors)),
+			})
+		}
+	}
+}

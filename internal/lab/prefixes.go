@@ -1,0 +1,67 @@
+package lab
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/gaissmai/bart"
+
+	"pathseal.example/pathseal/internal/lab/topology"
+)
+
+const roaFileName = "roas.txt"
+
+func listPrefixes(network topology.Network) []netip.Prefix {
+	prefixes := make([]netip.Prefix, len(network.Prefixes))
+	for index, origination := range network.Prefixes {
+		prefixes[index] = origination.Prefix
+	}
+	return prefixes
+}
+
+// formatOriginations returns the originate_file of a network's routers.
+func formatOriginations(network topology.Network) (text []byte) {
+	for _, origination := range network.Prefixes {
+		if text = origination.Prefix.AppendTo(text); origination.PrependCount > 0 {
+			text = fmt.Appendf(text, " %d", origination.PrependCount)
+		}
+		text = append(text, '\n')
+	}
+	return text
+}
+
+// formatROAs returns the roa_file of each CA, by ASN. No route of the topology becomes
+// origin-invalid: a CA also authorizes networks without a CA whose prefixes its own cover.
+// The maximum length is the address length, so that a scenario can announce more-specifics.
+func (p *plan) formatROAs() map[uint32][]byte {
+	if !p.manifest.ROAs {
+		return nil
+	}
+	var holders bart.Table[uint32]
+	networks := p.topology.Networks
+	// A ROA for a default route would cover every other prefix.
+	listCoveredPrefixes := func(network topology.Network) []netip.Prefix {
+		return slices.DeleteFunc(listPrefixes(network), func(prefix netip.Prefix) bool { return prefix.Bits() == 0 })
+	}
+	for _, network := range networks {
+		if p.hasCA(network.ASN) {
+			for _, prefix := range listCoveredPrefixes(network) {
+				holders.Insert(prefix, network.ASN)
+			}
+		}
+	}
+	files := map[uint32][]byte{}
+	for _, network := range networks {
+		hasCA := p.hasCA(network.ASN)
+		for _, prefix := range listCoveredPrefixes(network) {
+			if issuer, isCovered := holders.LookupPrefix(prefix); isCovered {
+				if hasCA {
+					issuer = network.ASN
+				}
+				files[issuer] = fmt.Appendf(files[issuer], "%s %d %d\n", prefix, prefix.Addr().BitLen(), network.ASN)
+			}
+		}
+	}
+	return files
+}

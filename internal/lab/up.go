@@ -1,0 +1,224 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/supervisor"
+	"pathseal.example/pathseal/internal/progress"
+)
+
+// DefaultStallTimeout is how long Up waits without any progress.
+const DefaultStallTimeout = 3 * time.Minute
+
+// cacheRefreshInterval is how often Up makes caches read the repository when push is off.
+const cacheRefreshInterval = 500 * time.Millisecond
+
+// UpOptions controls the start of a lab.
+type UpOptions struct {
+	// Host selects the nodes to start. It may be empty if every host is a loopback address.
+	Host string
+	// Force skips the memory check.
+	Force bool
+	// StallTimeout defaults to DefaultStallTimeout.
+	StallTimeout time.Duration
+	// KeepOnFailure leaves the processes running, detached, if the lab does not converge.
+	KeepOnFailure bool
+}
+
+// Instance is the processes that one call of Up started. They end with the calling process
+// unless Detach is called.
+type Instance struct {
+	manifest *manifest.Manifest
+	client   *supervisor.Client
+	options  UpOptions
+	reporter *progress.Reporter
+	nodes    []*manifest.Node
+	handles  []*supervisor.Handle
+}
+
+// Up starts the nodes of one host that are not running, and returns when the whole lab has
+// converged. After an error, the supervisors that it started have exited with their nodes.
+func Up(ctx context.Context, m *manifest.Manifest, options UpOptions, reporter *progress.Reporter) (*Instance, error) {
+	nodes, err := selectHostNodes(m, options.Host)
+	if err != nil {
+		return nil, err
+	}
+	instance := &Instance{manifest: m, client: supervisor.NewClient(m), options: options, reporter: reporter, nodes: nodes}
+	if err = instance.launchSupervisors(ctx); err == nil && options.KeepOnFailure {
+		err = instance.Detach()
+	}
+	if err == nil {
+		err = instance.startNodes(ctx)
+	}
+	if err != nil {
+		instance.Stop()
+		return nil, err
+	}
+	return instance, nil
+}
+
+// Detach lets the processes outlive the calling process. Down stops them.
+func (i *Instance) Detach() (err error) {
+	for _, handle := range i.handles {
+		err = errors.Join(err, handle.Detach())
+	}
+	i.handles = nil
+	return err
+}
+
+// Stop ends the processes, unless they were detached, and waits until they have exited.
+func (i *Instance) Stop() {
+	i.manifest.CloseClients()
+	var group sync.WaitGroup
+	for _, handle := range i.handles {
+		group.Go(handle.Stop)
+	}
+	group.Wait()
+}
+
+func selectHostNodes(m *manifest.Manifest, host string) ([]*manifest.Node, error) {
+	hosts := m.ListHosts()
+	isRemote := func(host string) bool { return getLoopbackIP(host) == "" }
+	if host == "" && (len(hosts) == 1 || !slices.ContainsFunc(hosts, isRemote)) {
+		return m.Nodes, nil
+	}
+	if !slices.Contains(hosts, host) {
+		return nil, config.InputErrorf("--host %q is invalid: the hosts with nodes are %s", host, strings.Join(hosts, ", "))
+	}
+	return m.FilterNodes(func(node *manifest.Node) bool { return node.Host == host }), nil
+}
+
+func listSupervisorIndexes(nodes []*manifest.Node) (indexes []int) {
+	for _, node := range nodes {
+		indexes = append(indexes, node.SupervisorIndex)
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
+}
+
+func (i *Instance) launchSupervisors(ctx context.Context) error {
+	m := i.manifest
+	indexes := slices.DeleteFunc(listSupervisorIndexes(i.nodes), func(index int) bool { return supervisor.IsRunningLocally(m, index) })
+	newNodes := m.FilterNodes(func(node *manifest.Node) bool { return slices.Contains(indexes, node.SupervisorIndex) })
+	if err := checkMemory(m, newNodes); err != nil && !i.options.Force {
+		return err
+	}
+	for _, index := range indexes {
+		handle, err := supervisor.Launch(ctx, supervisor.FindExecutable(), m, index)
+		if err != nil {
+			return err
+		}
+		i.handles = append(i.handles, handle)
+	}
+	return nil
+}
+
+func (i *Instance) listLocalNodes(role identity.Role) []*manifest.Node {
+	return slices.DeleteFunc(slices.Clone(i.nodes), func(node *manifest.Node) bool { return node.Role != role })
+}
+
+// startNodes starts each role when the roles that it depends on are ready on all hosts,
+// so that no daemon spends the start of the lab in a retry interval.
+func (i *Instance) startNodes(ctx context.Context) error {
+	if err := i.client.RecordStartup(ctx, i.nodes...); err != nil {
+		return err
+	}
+	for _, role := range []identity.Role{identity.RoleRepo, identity.RoleCA, identity.RoleCache, identity.RoleRouter} {
+		if err := i.startRole(ctx, role); err != nil {
+			return err
+		}
+	}
+	if err := i.waitForConvergence(ctx); err != nil {
+		return err
+	}
+	return i.client.RecordConvergence(ctx, i.nodes...)
+}
+
+func (i *Instance) startRole(ctx context.Context, role identity.Role) error {
+	nodeCount := len(i.manifest.ListNodes(role))
+	step := i.reporter.Start(fmt.Sprintf("Starting %d %s processes", nodeCount, role), nodeCount)
+	defer step.Abort()
+	if err := i.client.StartNodes(ctx, i.listLocalNodes(role)...); err != nil {
+		return err
+	}
+	return i.waitUntil(ctx, step, func(status supervisor.Status) []string {
+		conditions := status.ListConditions(func(node supervisor.NodeStatus) string {
+			if i.manifest.FindNode(node.ID).Role != role {
+				return ""
+			}
+			return node.DescribeUnavailability()
+		})
+		step.Set(nodeCount - len(conditions))
+		return conditions
+	})
+}
+
+func (i *Instance) waitForConvergence(ctx context.Context) error {
+	m := i.manifest
+	step := i.reporter.Start("Converging (best routes)", m.PrefixCount*len(m.ListNodes(identity.RoleRouter)))
+	defer step.Abort()
+	if !m.Push {
+		refreshContext, stopRefreshing := context.WithCancel(ctx)
+		var refreshers sync.WaitGroup
+		defer refreshers.Wait()
+		defer stopRefreshing()
+		for _, cache := range i.listLocalNodes(identity.RoleCache) {
+			refreshers.Go(func() { refreshCacheRepeatedly(refreshContext, m, cache) })
+		}
+	}
+	listConditions := supervisor.NewConvergenceCheck(false)
+	return i.waitUntil(ctx, step, func(status supervisor.Status) []string {
+		step.Set(summarizeStatus(m, status).Best.Sum())
+		return listConditions(status)
+	})
+}
+
+// refreshCacheRepeatedly spares a lab without push the cycles that its first keys would take to arrive.
+func refreshCacheRepeatedly(ctx context.Context, m *manifest.Manifest, cache *manifest.Node) {
+	for {
+		select {
+		case <-time.After(cacheRefreshInterval):
+			_ = m.Post(ctx, cache, api.PathCacheRefresh, nil, nil) // The convergence check reports a failed cache.
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (i *Instance) waitUntil(ctx context.Context, step *progress.Step, listConditions func(supervisor.Status) []string) error {
+	_, err := i.client.WaitUntil(ctx, supervisor.WaitOptions{
+		ListUnmetConditions: listConditions, StallTimeout: cmp.Or(i.options.StallTimeout, DefaultStallTimeout),
+	})
+	if err == nil {
+		step.Done()
+	}
+	return err
+}
+
+// Down stops the nodes of host or, if host is empty, of every host. It keeps all files.
+func Down(ctx context.Context, m *manifest.Manifest, host string) (err error) {
+	nodes := m.Nodes
+	if host != "" {
+		if nodes, err = selectHostNodes(m, host); err != nil {
+			return err
+		}
+	}
+	var group errgroup.Group
+	for _, index := range listSupervisorIndexes(nodes) {
+		group.Go(func() error { return supervisor.NewClient(m).StopSupervisor(ctx, index) })
+	}
+	return group.Wait()
+}
