@@ -110,6 +110,8 @@ type RouteHop struct {
 	// Count is how many times the ASN stands in the path.
 	Count int `json:"count"`
 	SKI   SKI `json:"ski,omitzero"`
+	// Signature is the hop's DER-encoded signature, if the route is signed.
+	Signature []byte `json:"signature,omitempty"`
 	// Result is verified, bad-signature, unknown-key, withdrawn-key or unsigned.
 	Result string `json:"result"`
 }

@@ -108,6 +108,11 @@ func ParseRouteRefresh(body []byte) (Family, bool) {
 	return parseFamily(body, body[3])
 }
 
+// AppendRouteRefresh appends a ROUTE-REFRESH message for family.
+func AppendRouteRefresh(dst []byte, family Family) []byte {
+	return AppendMessage(dst, TypeRouteRefresh, []byte{0, family.AFI(), 0, safiUnicast})
+}
+
 // appendMarkerMessage appends a marker or an acknowledgement, selected by safi.
 func appendMarkerMessage(dst []byte, safi byte) []byte {
 	return AppendMessage(dst, TypeRouteRefresh, []byte{0, IPv4.AFI(), 0, safi})

@@ -130,6 +130,7 @@ func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *t
 		result.ASPath = append(result.ASPath, slices.Repeat([]uint32{hop.ASN}, int(hop.PCount))...)
 		explained := api.RouteHop{ASN: hop.ASN, Count: int(hop.PCount), SKI: hop.SKI, Result: "unsigned"}
 		if digests != nil {
+			explained.Signature = stored.signatures[index].AppendDER(nil)
 			explained.Result = current.explainSignature(api.KeyID{ASN: hop.ASN, SKI: hop.SKI}, digests[index], &stored.signatures[index])
 		} else if last := len(result.Hops) - 1; last >= 0 && result.Hops[last].ASN == hop.ASN {
 			result.Hops[last].Count++

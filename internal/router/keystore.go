@@ -100,6 +100,18 @@ func openKeyStore(dataDirectory string) (*keyStore, error) {
 	return store, nil
 }
 
+// ReadStoredKey returns the key most recently delivered to the router that uses dataDirectory.
+func ReadStoredKey(dataDirectory string) (api.SKI, *p256.PrivateKey, error) {
+	store, err := openKeyStore(dataDirectory)
+	if err != nil {
+		return api.SKI{}, nil, err
+	}
+	if len(store.keys) == 0 {
+		return api.SKI{}, nil, fmt.Errorf("%s holds no signing key", dataDirectory)
+	}
+	return store.keys[0].ski, store.keys[0].privateKey, nil
+}
+
 func (s *keyStore) decode(data []byte) error {
 	var file keyStoreFile
 	if err := json.Unmarshal(data, &file); err != nil {

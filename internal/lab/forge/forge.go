@@ -1,0 +1,94 @@
+// Package forge owns the construction of the altered and replayed UPDATEs with
+// which a lab tests its own routers. It performs no I/O.
+package forge
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgpsec"
+	"pathseal.example/pathseal/internal/p256"
+)
+
+// Key is a router's signing key.
+type Key struct {
+	SKI        api.SKI
+	PrivateKey *p256.PrivateKey
+}
+
+// GenerateKey returns a key that no repository has published.
+func GenerateKey() (*Key, error) {
+	generated, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	key := &Key{}
+	rand.Read(key.SKI[:])
+	key.PrivateKey, err = p256.NewPrivateKey(generated)
+	return key, err
+}
+
+// Announcement is one route as it is sent on a link.
+type Announcement struct {
+	Prefix bgp.Prefix
+	// Path has one signature per hop. They are zero unless IsSigned.
+	Path     bgpsec.Path
+	IsSigned bool
+	// TargetASN is the receiver's AS.
+	TargetASN uint32
+	NextHop   netip.Addr
+	// LocalPref is sent only if IsInternal.
+	IsInternal bool
+	LocalPref  uint32
+}
+
+// NewAnnouncement converts a route that a router in AS targetASN holds.
+func NewAnnouncement(prefix netip.Prefix, route api.Route, targetASN uint32) *Announcement {
+	a := &Announcement{Prefix: bgp.PrefixFrom(prefix), IsSigned: true, TargetASN: targetASN, NextHop: route.NextHop, LocalPref: route.LocalPref}
+	a.Path.Signatures = make([]p256.Signature, len(route.Hops))
+	for index, hop := range route.Hops {
+		a.Path.Hops = append(a.Path.Hops, bgpsec.Hop{ASN: hop.ASN, PCount: uint8(hop.Count), SKI: hop.SKI})
+		a.IsSigned = p256.ParseDER(hop.Signature, &a.Path.Signatures[index]) && a.IsSigned
+	}
+	return a
+}
+
+// AddHop forwards the route from its current target to targetASN. With a nil
+// key the route becomes unsigned.
+func (a *Announcement) AddHop(key *Key, targetASN uint32) {
+	a.Path.Hops = slices.Insert(a.Path.Hops, 0, bgpsec.Hop{ASN: a.TargetASN, PCount: 1})
+	a.Path.Signatures = slices.Insert(a.Path.Signatures, 0, p256.Signature{})
+	a.TargetASN, a.IsSigned = targetASN, a.IsSigned && key != nil
+	if a.IsSigned {
+		a.signHop(0, key, targetASN)
+	}
+}
+
+// signHop replaces the SKI and signature of hop index. targetASN is the target
+// of hop 0.
+func (a *Announcement) signHop(index int, key *Key, targetASN uint32) {
+	a.Path.Hops[index].SKI = key.SKI
+	input, offsets := bgpsec.AppendDigestInput(nil, nil, a.Path, targetASN, a.Prefix)
+	key.PrivateKey.SignBatch([][32]byte{sha256.Sum256(input[offsets[index]:])}, a.Path.Signatures[index:index+1])
+}
+
+// EncodeMessage returns the UPDATE, header included.
+func (a *Announcement) EncodeMessage() ([]byte, error) {
+	attributes := bgp.Attributes{HasLocalPref: true, LocalPref: a.LocalPref, ASPath: bgpsec.AppendASPath(nil, a.Path.Hops)}
+	if a.IsSigned {
+		attributes.BGPsecPath = bgpsec.AppendPath(nil, a.Path)
+	}
+	encoding := bgp.Encoding{FourByteASN: true, Internal: a.IsInternal}
+	message, ok := bgp.AppendAnnouncements(nil, encoding, &attributes, a.NextHop, []bgp.Prefix{a.Prefix})
+	if !ok {
+		return nil, fmt.Errorf("cannot encode %v with %d hops and next hop %v", a.Prefix, len(a.Path.Hops), a.NextHop)
+	}
+	return message, nil
+}

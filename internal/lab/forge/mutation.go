@@ -1,0 +1,110 @@
+package forge
+
+import (
+	"cmp"
+	"fmt"
+
+	"pathseal.example/pathseal/internal/bgp"
+)
+
+// The mutations.
+const (
+	FlipOriginSignatureBit   = "flip_origin_signature_bit"
+	FlipLastSignatureBit     = "flip_last_signature_bit"
+	RemoveOriginHop          = "remove_origin_hop"
+	ChangePrefix             = "change_prefix"
+	ChangeOriginPrependCount = "change_origin_prepend_count"
+	ZeroPrependCount         = "zero_prepend_count"
+	WrongTargetAS            = "wrong_target_as"
+	UnpublishedKey           = "unpublished_key"
+	KeyOfOtherAS             = "key_of_other_as"
+	OmitOneSignature         = "omit_one_signature"
+	StripSignatures          = "strip_signatures"
+)
+
+// Mutations lists every mutation.
+var Mutations = []string{
+	FlipOriginSignatureBit, FlipLastSignatureBit, RemoveOriginHop, ChangePrefix, ChangeOriginPrependCount,
+	ZeroPrependCount, WrongTargetAS, UnpublishedKey, KeyOfOtherAS, OmitOneSignature, StripSignatures,
+}
+
+// Parameters holds what a mutation needs besides the announcement.
+type Parameters struct {
+	// SenderKey is the published key of the most recent hop, or nil.
+	SenderKey *Key
+	// OtherKey, for KeyOfOtherAS, is a published key of an AS other than the
+	// most recent hop's.
+	OtherKey *Key
+	// Prefix, for ChangePrefix, replaces the prefix that was signed.
+	Prefix bgp.Prefix
+}
+
+// ApplyMutation alters the announcement so that it is no longer path-valid.
+//
+// When it alters an older hop, it signs the most recent hop again with
+// SenderKey, so that only a receiver that checks every hop rejects the route.
+// An unsigned announcement first gets signatures of an unpublished key.
+func (a *Announcement) ApplyMutation(mutation string, parameters Parameters) error {
+	if mutation == StripSignatures {
+		a.IsSigned = false
+		return nil
+	}
+	unpublished, err := GenerateKey()
+	if err != nil {
+		return err
+	}
+	if len(a.Path.Hops) == 0 {
+		a.AddHop(nil, a.TargetASN)
+	}
+	origin := len(a.Path.Hops) - 1
+	for index := origin; index >= 0 && !a.IsSigned; index-- {
+		a.signHop(index, unpublished, a.TargetASN)
+	}
+	a.IsSigned = true
+
+	const lastByte = len(a.Path.Signatures[0]) - 1
+	switch mutation {
+	case FlipOriginSignatureBit:
+		a.Path.Signatures[origin][lastByte] ^= 1
+		a.resignOverOlderHops(parameters.SenderKey)
+	case FlipLastSignatureBit:
+		a.Path.Signatures[0][lastByte] ^= 1
+	case RemoveOriginHop:
+		a.Path.Hops, a.Path.Signatures = a.Path.Hops[:origin], a.Path.Signatures[:origin]
+		a.resignOverOlderHops(parameters.SenderKey)
+	case ChangePrefix:
+		a.Prefix = parameters.Prefix
+		a.resignOverOlderHops(parameters.SenderKey)
+	case ChangeOriginPrependCount:
+		if count := &a.Path.Hops[origin].PCount; *count > 1 {
+			*count--
+		} else {
+			*count++
+		}
+		a.resignOverOlderHops(parameters.SenderKey)
+	case ZeroPrependCount:
+		a.Path.Hops[0].PCount = 0
+		if parameters.SenderKey != nil {
+			a.signHop(0, parameters.SenderKey, a.TargetASN)
+		}
+	case WrongTargetAS:
+		a.signHop(0, cmp.Or(parameters.SenderKey, &Key{a.Path.Hops[0].SKI, unpublished.PrivateKey}), a.TargetASN+1)
+	case UnpublishedKey:
+		a.signHop(0, unpublished, a.TargetASN)
+	case KeyOfOtherAS:
+		a.signHop(0, cmp.Or(parameters.OtherKey, unpublished), a.TargetASN)
+	case OmitOneSignature:
+		a.Path.Signatures = a.Path.Signatures[:origin]
+	default:
+		return fmt.Errorf("unknown mutation %q", mutation)
+	}
+	return nil
+}
+
+// resignOverOlderHops does nothing on a one-hop path, which a new signature
+// would make valid.
+func (a *Announcement) resignOverOlderHops(key *Key) {
+	if key != nil && len(a.Path.Hops) > 1 {
+		a.signHop(0, key, a.TargetASN)
+	}
+}

@@ -1,0 +1,98 @@
+package forge
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/sha256"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgpsec"
+	"pathseal.example/pathseal/internal/p256"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// describeMessage returns what a receiver finds for each hop, most recent first.
+// The SKI of AS n starts with the byte n.
+func describeMessage(t *testing.T, a *Announcement, publicKeys map[api.SKI]*ecdsa.PublicKey) string {
+	t.Helper()
+	message, err := a.EncodeMessage()
+	requireNoError(t, err)
+	var update bgp.Update
+	var path bgpsec.Path
+	requireNoError(t, bgp.ParseUpdate(message[bgp.HeaderLength:], bgp.Encoding{FourByteASN: true, BGPsec: [2]bool{true, true}}, &update))
+	requireNoError(t, update.Malformed)
+	if update.Attributes.BGPsecPath == nil {
+		return "unsigned"
+	}
+	if bgpsec.ParsePath(update.Attributes.BGPsecPath, &path) != nil {
+		return "malformed"
+	}
+	input, offsets := bgpsec.AppendDigestInput(nil, nil, path, a.TargetASN, update.Announced[bgp.IPv4][0])
+	results := make([]string, len(path.Hops))
+	for index, hop := range path.Hops {
+		switch digest := sha256.Sum256(input[offsets[index]:]); {
+		case publicKeys[hop.SKI] == nil:
+			results[index] = "unknown-key"
+		case !ecdsa.VerifyASN1(publicKeys[hop.SKI], digest[:], path.Signatures[index].AppendDER(nil)):
+			results[index] = "bad"
+		case uint32(hop.SKI[0]) != hop.ASN:
+			results[index] = "other-as"
+		case hop.PCount == 0:
+			results[index] = "zero-count"
+		default:
+			results[index] = "ok"
+		}
+	}
+	return strings.Join(results, " ")
+}
+
+func TestEachMutationHasItsOwnDefect(t *testing.T) {
+	keys, publicKeys := map[uint32]*Key{}, map[api.SKI]*ecdsa.PublicKey{}
+	for asn := uint32(1); asn <= 4; asn++ {
+		generated, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+		requireNoError(t, err)
+		privateKey, err := p256.NewPrivateKey(generated)
+		requireNoError(t, err)
+		keys[asn] = &Key{api.SKI{byte(asn)}, privateKey}
+		publicKeys[keys[asn].SKI] = &generated.PublicKey
+	}
+	// Results for paths of one, two and three hops.
+	results := map[string][3]string{
+		FlipOriginSignatureBit:   {"bad", "ok bad", "ok bad bad"},
+		FlipLastSignatureBit:     {"bad", "bad ok", "bad ok ok"},
+		RemoveOriginHop:          {"malformed", "bad", "ok bad"},
+		ChangePrefix:             {"bad", "ok bad", "ok bad bad"},
+		ChangeOriginPrependCount: {"bad", "ok bad", "ok bad bad"},
+		ZeroPrependCount:         {"zero-count", "zero-count ok", "zero-count ok ok"},
+		WrongTargetAS:            {"bad", "bad ok", "bad ok ok"},
+		UnpublishedKey:           {"unknown-key", "unknown-key ok", "unknown-key ok ok"},
+		KeyOfOtherAS:             {"other-as", "other-as ok", "other-as ok ok"},
+		OmitOneSignature:         {"malformed", "malformed", "malformed"},
+		StripSignatures:          {"unsigned", "unsigned", "unsigned"},
+	}
+	for _, mutation := range Mutations {
+		for index, expected := range results[mutation] {
+			senderASN := uint32(index + 1)
+			a := NewAnnouncement(netip.MustParsePrefix("198.51.100.0/24"), api.Route{NextHop: netip.MustParseAddr("192.0.2.1")}, 1)
+			for asn := uint32(1); asn <= senderASN; asn++ {
+				a.AddHop(keys[asn], asn+1)
+			}
+			otherPrefix := bgp.PrefixFrom(netip.MustParsePrefix("203.0.113.0/24"))
+			requireNoError(t, a.ApplyMutation(mutation, Parameters{SenderKey: keys[senderASN], OtherKey: keys[4], Prefix: otherPrefix}))
+			if actual := describeMessage(t, a, publicKeys); actual != expected {
+				t.Errorf("%s on %d hops: %q, expected %q", mutation, senderASN, actual, expected)
+			}
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+
+	"pathseal.example/pathseal/internal/lab/manifest"
+)
+
+// fault describes how an event changes the lab.
+type fault struct {
+	nodes []*manifest.Node
+	// undo runs even if apply has failed, and after an interrupt.
+	apply, undo func(context.Context) error
+	// maintain, if set, runs while the fault is in effect.
+	maintain func(context.Context) error
+}
+
+// runFault keeps f in effect for the duration of e or until ctx ends, between a
+// start and an end record in the fault log.
+func (r *runner) runFault(ctx context.Context, e *eventRun, f fault) error {
+	record := manifest.FaultRecord{
+		ID: r.getUniqueID(e), Type: e.Type, Scope: e.Scope, Disk: e.Disk,
+		Sender: e.Sender, Receiver: e.Receiver, Prefix: e.Prefix, Mutation: e.Mutation, Expected: e.Expected,
+	}
+	for _, node := range f.nodes {
+		record.Nodes = append(record.Nodes, node.ID)
+	}
+	return r.recordFault(record, func() error {
+		err := f.apply(ctx)
+		if err == nil {
+			r.markPhase(e, PhaseStarted)
+			err = r.maintainFault(ctx, e, f)
+		}
+		cleanup, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		defer cancel()
+		return errors.Join(err, f.undo(cleanup))
+	})
+}
+
+func (r *runner) maintainFault(ctx context.Context, e *eventRun, f fault) error {
+	if e.Duration != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, r.convertCycles(*e.Duration))
+		defer cancel()
+	}
+	if f.maintain != nil {
+		return f.maintain(ctx)
+	}
+	<-ctx.Done()
+	return nil
+}
+
+func (r *runner) recordFault(record manifest.FaultRecord, run func() error) error {
+	record.Phase = manifest.FaultStart
+	if err := r.lab.AppendFault(record); err != nil {
+		return err
+	}
+	err := run()
+	record.Phase = manifest.FaultEnd
+	return errors.Join(err, r.lab.AppendFault(record))
+}

@@ -1,0 +1,175 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/lab/forge"
+	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/router"
+)
+
+// injection is a forged or replayed UPDATE on the link from sender to receiver.
+type injection struct {
+	*runner
+	event            *eventRun
+	sender, receiver *manifest.Node
+	message          []byte
+}
+
+func (r *runner) planInjection(e *eventRun) (err error) {
+	in := &injection{runner: r, event: e}
+	if in.sender, err = r.getRouter(e.Sender); err != nil {
+		return err
+	}
+	if in.receiver, err = r.getRouter(e.Receiver); err != nil {
+		return err
+	}
+	e.Sender, e.Receiver = in.sender.Name, in.receiver.Name
+	if !slices.ContainsFunc(r.lab.Links, func(link manifest.Link) bool {
+		return link.RouterA == e.Sender && link.RouterB == e.Receiver || link.RouterA == e.Receiver && link.RouterB == e.Sender
+	}) {
+		return fmt.Errorf("sender %q has no BGP session with receiver %q", e.Sender, e.Receiver)
+	}
+	if e.Type == TypeReplayedUpdate {
+		e.prepareAt = e.CapturedAt
+		e.prepare = func(ctx context.Context) error { return r.retryRequest(ctx, in.captureMessage) }
+	}
+	e.execute = func(ctx context.Context) error {
+		return r.runFault(ctx, e, fault{apply: in.injectMessage, undo: in.restoreRoute})
+	}
+	return nil
+}
+
+// injectMessage waits for the session if it is down or blocked.
+func (in *injection) injectMessage(ctx context.Context) error {
+	return in.retryRequest(ctx, func(ctx context.Context) error {
+		if in.event.Type == TypeForgedUpdate {
+			if err := in.forgeMessage(ctx); err != nil {
+				return err
+			}
+		}
+		return in.supervisor.InjectMessage(ctx, in.sender.Name, in.receiver.Name, in.message)
+	})
+}
+
+// restoreRoute withdraws the injected route and has the sender advertise its
+// own again. Injecting a saved copy instead could overwrite a newer UPDATE. If
+// another fault has cut the link, it waits for that fault to end.
+func (in *injection) restoreRoute(cleanup context.Context) error {
+	if !in.event.hasReached(PhaseStarted) {
+		return nil
+	}
+	prefix := bgp.PrefixFrom(in.event.Prefix)
+	inject := func(ctx context.Context) error {
+		if err := in.supervisor.InjectMessage(ctx, in.sender.Name, in.receiver.Name, bgp.AppendWithdrawals(nil, []bgp.Prefix{prefix})); err != nil {
+			return err
+		}
+		return in.supervisor.InjectMessage(ctx, in.receiver.Name, in.sender.Name, bgp.AppendRouteRefresh(nil, prefix.Family))
+	}
+	if inject(cleanup) == nil {
+		return nil
+	}
+	return in.retryRequest(in.completion, inject)
+}
+
+func (in *injection) captureMessage(ctx context.Context) error {
+	announcement, err := in.fetchAnnouncement(ctx, in.event.Prefix)
+	if err == nil {
+		in.message, err = announcement.EncodeMessage()
+	}
+	return err
+}
+
+func (in *injection) forgeMessage(ctx context.Context) error {
+	announcement, err := in.fetchAnnouncement(ctx, in.event.Prefix)
+	if err == nil && in.event.Mutation == forge.ChangePrefix {
+		announcement, err = in.fetchAnnouncement(ctx, in.findOtherPrefix(announcement))
+	}
+	if err != nil {
+		return err
+	}
+	parameters := forge.Parameters{Prefix: bgp.PrefixFrom(in.event.Prefix)}
+	if !announcement.IsInternal {
+		parameters.SenderKey = in.readKey(in.sender)
+	}
+	for _, node := range in.lab.ListNodes(identity.RoleRouter) {
+		if hops := announcement.Path.Hops; parameters.OtherKey == nil && node.ASN != in.sender.ASN && (len(hops) == 0 || node.ASN != hops[0].ASN) {
+			parameters.OtherKey = in.readKey(node)
+		}
+	}
+	if err = announcement.ApplyMutation(in.event.Mutation, parameters); err == nil {
+		in.message, err = announcement.EncodeMessage()
+	}
+	return err
+}
+
+// readKey returns the signing key of node, or nil if it has none on this host.
+func (in *injection) readKey(node *manifest.Node) *forge.Key {
+	ski, privateKey, err := router.ReadStoredKey(in.lab.ResolvePath(node.DataDirectory))
+	if err != nil {
+		return nil
+	}
+	return &forge.Key{SKI: ski, PrivateKey: privateKey}
+}
+
+// fetchAnnouncement returns what the sender advertises to the receiver for
+// prefix. If policy withholds the prefix, it returns what the sender would
+// advertise; if the sender has no loop-free route, what it would originate.
+func (in *injection) fetchAnnouncement(ctx context.Context, prefix netip.Prefix) (*forge.Announcement, error) {
+	holder := in.receiver
+	route, isFound, err := in.findRoute(ctx, holder, prefix, func(route api.Route) bool { return route.Peer == in.sender.Name })
+	if err == nil && !isFound {
+		holder = in.sender
+		route, _, err = in.findRoute(ctx, holder, prefix, func(route api.Route) bool { return !slices.Contains(route.ASPath, in.receiver.ASN) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	announcement := forge.NewAnnouncement(prefix, route, holder.ASN)
+	announcement.IsInternal = in.sender.ASN == in.receiver.ASN
+	if holder.ASN != in.receiver.ASN {
+		announcement.AddHop(in.readKey(in.sender), in.receiver.ASN)
+	}
+	announcement.IsSigned = announcement.IsSigned && in.receiver.Signing && len(announcement.Path.Hops) > 0
+	if !isFound {
+		announcement.NextHop, err = netip.ParseAddr(in.sender.RouterID)
+	}
+	return announcement, err
+}
+
+// findRoute returns the first usable route of node, best first, that matches.
+func (in *injection) findRoute(ctx context.Context, node *manifest.Node, prefix netip.Prefix, matches func(api.Route) bool) (api.Route, bool, error) {
+	var detail api.RouteDetail
+	err := in.lab.Get(ctx, node, api.PathRoutes+"?prefix="+prefix.String(), &detail)
+	for _, route := range detail.Routes {
+		if route.State != "invalid" && route.State != "pending" && matches(route) {
+			return route, true, err
+		}
+	}
+	return api.Route{}, false, err
+}
+
+// findOtherPrefix returns the prefix whose signatures change_prefix reuses: if
+// possible, another one of the same origin and family.
+func (in *injection) findOtherPrefix(announcement *forge.Announcement) netip.Prefix {
+	prefix, originASN := in.event.Prefix, in.sender.ASN
+	if hops := announcement.Path.Hops; len(hops) > 0 {
+		originASN = hops[len(hops)-1].ASN
+	}
+	if network := in.lab.FindNetwork(originASN); network != nil {
+		// Without the prefix file, the fallback below still applies.
+		originations, _ := in.lab.ReadPrefixes(*network)
+		for _, origination := range originations {
+			if other := origination.Prefix; other != prefix && other.Addr().Is4() == prefix.Addr().Is4() {
+				return other
+			}
+		}
+	}
+	return netip.PrefixFrom(prefix.Addr(), prefix.Bits()%prefix.Addr().BitLen()+1).Masked()
+}

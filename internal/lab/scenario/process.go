@@ -1,0 +1,88 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"pathseal.example/pathseal/internal/lab/manifest"
+)
+
+// processState counts the faults in effect on one node, which may overlap. The
+// node runs again when the last one ends.
+type processState struct {
+	mutex        sync.Mutex
+	countsByType map[string]int
+}
+
+// forEachNode calls visit concurrently and returns the first error.
+func forEachNode(nodes []*manifest.Node, visit func(*manifest.Node) error) error {
+	var group errgroup.Group
+	for _, node := range nodes {
+		group.Go(func() error { return visit(node) })
+	}
+	return group.Wait()
+}
+
+func (r *runner) planProcessFault(e *eventRun) error {
+	nodes, err := r.lab.SelectNodes(e.Node)
+	for _, node := range nodes {
+		r.processes[node] = &processState{countsByType: map[string]int{}}
+	}
+	if e.Type == TypeCrash && e.Disk == DiskRestored {
+		e.prepareAt = e.BackupAt
+		e.prepare = func(ctx context.Context) error { return r.supervisor.BackUpData(ctx, r.getUniqueID(e), nodes...) }
+	}
+	changeCounts := func(delta int) func(context.Context) error {
+		return func(ctx context.Context) error {
+			// A cancelled request could take effect after the one that undoes it.
+			ctx = context.WithoutCancel(ctx)
+			return forEachNode(nodes, func(node *manifest.Node) error { return r.changeFaultCount(ctx, e, node, delta) })
+		}
+	}
+	e.execute = func(ctx context.Context) error {
+		err := r.runFault(ctx, e, fault{nodes: nodes, apply: changeCounts(1), undo: changeCounts(-1)})
+		if e.Type == TypeCrash {
+			err = errors.Join(err, forEachNode(nodes, r.repeatOriginations))
+		}
+		return err
+	}
+	return err
+}
+
+// changeFaultCount starts (delta 1) or ends (delta -1) the fault e on node.
+func (r *runner) changeFaultCount(ctx context.Context, e *eventRun, node *manifest.Node, delta int) error {
+	state := r.processes[node]
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	state.countsByType[e.Type] += delta
+	switch {
+	case e.Type == TypeCrash && delta > 0:
+		return r.crashNode(ctx, e, node)
+	case state.countsByType[TypeCrash] > 0:
+		return nil
+	case e.Type == TypeCrash:
+		if err := r.supervisor.StartNodes(ctx, node); err != nil {
+			return err
+		}
+	}
+	if state.countsByType[TypePause] > 0 {
+		return r.supervisor.PauseNodes(ctx, node)
+	}
+	return r.supervisor.ResumeNodes(ctx, node)
+}
+
+func (r *runner) crashNode(ctx context.Context, e *eventRun, node *manifest.Node) error {
+	if err := r.supervisor.KillNodes(ctx, node); err != nil {
+		return err
+	}
+	switch e.Disk {
+	case DiskWiped:
+		return r.supervisor.WipeData(ctx, node)
+	case DiskRestored:
+		return r.supervisor.RestoreData(ctx, r.getUniqueID(e), node)
+	}
+	return nil
+}

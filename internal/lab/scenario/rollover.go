@@ -1,0 +1,74 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/httpapi"
+	"pathseal.example/pathseal/internal/lab/manifest"
+)
+
+// getRouter accepts a router's name or its node ID.
+func (r *runner) getRouter(name string) (*manifest.Node, error) {
+	return r.lab.GetRouter(strings.TrimPrefix(name, "router:"))
+}
+
+func (r *runner) planRollover(e *eventRun) error {
+	router, err := r.getRouter(e.Router)
+	if err != nil {
+		return err
+	}
+	if !router.Signing {
+		return fmt.Errorf("router %q does not sign, so it has no key to roll", router.Name)
+	}
+	ca, err := r.lab.GetCA(router.ASN)
+	request := api.RolloverRequest{
+		ID: fmt.Sprintf("%s-%d", r.id, len(r.events)), Router: router.Name,
+		Emergency: e.Type == TypeEmergencyRollover, AllKeys: e.AllKeys,
+	}
+	e.execute = func(ctx context.Context) error { return r.runRollover(ctx, e, ca, request) }
+	return err
+}
+
+func (r *runner) runRollover(ctx context.Context, e *eventRun, ca *manifest.Node, request api.RolloverRequest) error {
+	var rollover api.Rollover
+	postRequest := func(ctx context.Context) error { return r.lab.Post(ctx, ca, api.PathRollovers, request, &rollover) }
+	if err := r.retryRequest(ctx, postRequest); err != nil {
+		return err
+	}
+	r.markPhase(e, PhaseStarted)
+	for r.markMilestones(e, &rollover); !rollover.IsFinished(); r.markMilestones(e, &rollover) {
+		err := r.retryRequest(r.completion, func(ctx context.Context) error {
+			// The CA holds the request while the phase is unchanged.
+			var current api.Rollover
+			err := r.lab.Get(ctx, ca, api.PathRollovers+"/"+rollover.ID+"?phase="+rollover.Phase, &current)
+			if httpapi.GetStatus(err) == http.StatusNotFound {
+				// The CA has lost its disk. Repeat the request, as its operator would.
+				return postRequest(ctx)
+			}
+			if err == nil {
+				rollover = current
+			}
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("the rollover of %s did not leave phase %s (holdouts %v): %w", request.Router, rollover.Phase, rollover.Holdouts, err)
+		}
+	}
+	return nil
+}
+
+func (r *runner) markMilestones(e *eventRun, rollover *api.Rollover) {
+	if !rollover.PublicationAcknowledgedAt.IsZero() {
+		r.markPhase(e, PhasePublicationAcknowledged)
+	}
+	if !rollover.SigningSwitchedAt.IsZero() {
+		r.markPhase(e, PhaseSigningSwitched)
+	}
+	if !rollover.RevocationAcknowledgedAt.IsZero() {
+		r.markPhase(e, PhaseRevocationAcknowledged)
+	}
+}
