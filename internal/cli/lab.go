@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pathseal.example/pathseal/internal/audit"
 	"pathseal.example/pathseal/internal/config"
 	"pathseal.example/pathseal/internal/daemon"
 	"pathseal.example/pathseal/internal/identity"
@@ -21,6 +20,9 @@ func newLabCommand() *cobra.Command {
 		newLabStatusCommand(),
 		newLabTraceCommand(),
 		newLabKeysCommand(),
+		newLabRunCommand(),
+		newLabFaultCommand(),
+		newLabSoakCommand(),
 		newLabAuditCommand(),
 		newLabDownCommand(),
 		newLabSuperviseCommand(),
@@ -139,7 +141,7 @@ func newLabDownCommand() *cobra.Command {
 func newLabSuperviseCommand() *cobra.Command {
 	var index int
 	command := &cobra.Command{Use: "supervise DIR", Hidden: true, Args: cobra.ExactArgs(1), RunE: func(command *cobra.Command, arguments []string) error {
-		return supervisor.Run(command.Context(), arguments[0], index, supervisor.Options{RegisterRoutes: audit.RegisterRoutes})
+		return supervisor.Run(command.Context(), arguments[0], index, supervisor.Options{RegisterRoutes: registerSupervisorRoutes})
 	}}
 	command.Flags().IntVar(&index, "index", 0, "index of the supervisor in the manifest")
 	return command
