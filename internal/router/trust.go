@@ -68,6 +68,16 @@ func (t *trust) deriveNext(next *view.View, cycle time.Duration, logger *slog.Lo
 	return derived, added, removed
 }
 
+// addKeys returns t with the added keys of next, or nil if there are none or one replaces a key of t.
+func (t *trust) addKeys(next *trust, added []api.KeyID) *trust {
+	if len(added) == 0 || slices.ContainsFunc(added, func(id api.KeyID) bool { return t.keys[id] != nil }) {
+		return nil
+	}
+	extended := &trust{t.view, maps.Clone(t.keys), t.withdrawnAt}
+	maps.Copy(extended.keys, next.keys)
+	return extended
+}
+
 func newRouterKey(points [][65]byte) *routerKey {
 	key := &routerKey{points: points}
 	for _, point := range points {

@@ -30,18 +30,35 @@ func (r *router) followViews(ctx context.Context) error {
 	}
 }
 
-// applyView switches to the next view and revalidates the routes that it affects. Routes that lose
-// a key stop being used in the same critical section as the switch.
+// applyView switches to the next view and reports it. A revocation must not overtake replacement
+// routes that have already been received, so those are first processed, under the view's new keys.
+// The view's age is not renewed until the revocation has been applied.
 func (r *router) applyView(ctx context.Context, next *view.View) {
 	previous := r.trust.Load()
 	current, added, removed := previous.deriveNext(next, r.cycle, r.logger)
 	if r.usesAnyKey(removed) {
-		// A revocation must not overtake replacement routes that have already been received.
+		if extended := previous.addKeys(current, added); extended != nil {
+			r.switchTrust(extended, added, nil)
+			added = nil
+		}
 		barrierContext, cancel := context.WithTimeout(ctx, r.cycle/10)
 		_ = r.waitForSessions(barrierContext, (*output).waitInputConsumed) // It applies after a timeout too.
 		cancel()
 	}
+	r.switchTrust(current, added, removed)
+	r.mutex.Lock()
+	r.report.Position, r.report.DegradedASNs = next.Position, next.DegradedASNs
+	r.mutex.Unlock()
+	r.reportSignal.notify()
+	if r.getStatus().Routes.Received.Pending > 0 {
+		r.viewClient.RequestRefresh()
+	}
+}
 
+// switchTrust revalidates the routes that the switch affects. Routes that lose a key stop being
+// used in the same critical section as the switch.
+func (r *router) switchTrust(current *trust, added, removed []api.KeyID) {
+	previous := r.trust.Load()
 	r.lock(transition.CauseKeyRemoved)
 	r.updateFreshness()
 	r.trust.Store(current)
@@ -63,14 +80,6 @@ func (r *router) applyView(ctx context.Context, next *view.View) {
 	r.monitorSignal.notify()
 
 	r.revalidateForView(previous, current, added, removed)
-
-	r.mutex.Lock()
-	r.report.Position, r.report.DegradedASNs = next.Position, next.DegradedASNs
-	r.mutex.Unlock()
-	r.reportSignal.notify()
-	if r.getStatus().Routes.Received.Pending > 0 {
-		r.viewClient.RequestRefresh()
-	}
 }
 
 func (r *router) usesAnyKey(keys []api.KeyID) bool {

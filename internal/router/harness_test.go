@@ -1,0 +1,199 @@
+package router
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/clock"
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/httpapi"
+	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/identity/identitytest"
+	"pathseal.example/pathseal/internal/roa"
+	"pathseal.example/pathseal/internal/rtr"
+	"pathseal.example/pathseal/internal/rtr/rtrtest"
+	"pathseal.example/pathseal/internal/view"
+)
+
+// The router under test has the customers "upstream", "signed" and "legacy" unless a test changes them.
+const (
+	originASN = 64500 + iota
+	upstreamASN
+	routerASN
+	signedASN
+	legacyASN
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// waitForValue polls until getValue returns expected.
+func waitForValue[T comparable](t testing.TB, name string, expected T, getValue func() T) {
+	t.Helper()
+	for deadline := time.Now().Add(3 * time.Minute); ; time.Sleep(2 * time.Millisecond) {
+		if actual := getValue(); actual == expected {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("%s = %+v, expected %+v", name, actual, expected)
+		}
+	}
+}
+
+type testKey struct {
+	*signingKey
+	asn       uint32
+	expiresAt time.Time
+}
+
+func newTestKey(t testing.TB, asn uint32) *testKey {
+	generated, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	requireNoError(t, err)
+	der, err := x509.MarshalPKCS8PrivateKey(generated)
+	requireNoError(t, err)
+	key, err := parseSigningKey(der)
+	requireNoError(t, err)
+	return &testKey{signingKey: key, asn: asn}
+}
+
+func (k *testKey) getID() api.KeyID { return api.KeyID{ASN: k.asn, SKI: k.ski} }
+
+// harness runs one router on real sockets behind a cache that the test controls.
+type harness struct {
+	t                           *testing.T
+	config                      Config
+	configPath                  string
+	federation                  *identitytest.Federation
+	cache                       *rtrtest.Cache
+	replica                     *identity.Credentials
+	operator, ca                *httpapi.Client
+	serial                      uint64
+	roas                        []roa.Payload
+	originKey, upstreamKey, key *testKey
+	stop                        func()
+
+	mutex  sync.Mutex
+	report api.RouterReport
+}
+
+func newHarness(t *testing.T, cycle time.Duration) *harness {
+	t.Parallel()
+	federation, directory := identitytest.NewFederation(t), t.TempDir()
+	h := &harness{
+		t: t, federation: federation, configPath: filepath.Join(directory, "router.toml"),
+		replica:   federation.IssueCredentials(0, identity.RoleRepo, "0"),
+		operator:  httpapi.NewClient(federation.IssueCredentials(routerASN, identity.RoleOperator, "operator"), identity.AcceptAny),
+		ca:        httpapi.NewClient(federation.IssueCredentials(routerASN, identity.RoleCA, "ca"), identity.AcceptAny),
+		originKey: newTestKey(t, originASN), upstreamKey: newTestKey(t, upstreamASN), key: newTestKey(t, routerASN),
+	}
+	var err error
+	h.cache, err = rtrtest.StartCache(rtr.ServerOptions{
+		Cycle: cycle, Credentials: federation.IssueCredentials(routerASN, identity.RoleCache, "cache"),
+		OnReport: func(report api.RouterReport) {
+			h.mutex.Lock()
+			defer h.mutex.Unlock()
+			h.report = report
+		},
+	})
+	requireNoError(t, err)
+	t.Cleanup(h.cache.Close)
+	host := fmt.Sprintf("127.%d.%d.%d", 1+mathrand.IntN(254), mathrand.IntN(256), 1+mathrand.IntN(254))
+	h.config = Config{
+		Common: daemon.Common{
+			DataDirectory: config.Path(filepath.Join(directory, "data")), Cycle: config.Duration(cycle), LogLevel: "error",
+			APIListen: host + ":11443", TLS: federation.IssueFiles(routerASN, identity.RoleRouter, "router"),
+		},
+		ASN: routerASN, RouterID: netip.MustParseAddr("192.0.2.1"), Listen: host + ":11790", BGPsec: true,
+		Caches: []view.CacheConfig{{Address: h.cache.Address}}, ViewWait: config.Duration(time.Hour),
+	}
+	for _, peer := range []SessionConfig{{Name: "upstream", ASN: upstreamASN}, {Name: "signed", ASN: signedASN}, {Name: "legacy", ASN: legacyASN}} {
+		peer.Address, peer.Role, peer.Passive = "127.0.0.1:1", RoleCustomer, true
+		h.config.Peers = append(h.config.Peers, PeerConfig{SessionConfig: peer})
+	}
+	return h
+}
+
+func (h *harness) startRouter() {
+	requireNoError(h.t, config.Write(h.configPath, h.config))
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() { result <- Run(ctx, h.configPath) }()
+	h.stop = sync.OnceFunc(func() {
+		cancel()
+		requireNoError(h.t, <-result)
+	})
+	h.t.Cleanup(h.stop)
+	waitForValue(h.t, "API error", nil, func() error { return h.operator.Get(ctx, h.config.APIListen+api.PathView, nil) })
+}
+
+// startFabric starts a signing router with the three usual keys in its view, and connects its peers.
+func (h *harness) startFabric() (upstream, signed, legacy *testPeer) {
+	h.startRouter()
+	h.publish(h.originKey, h.upstreamKey, h.key)
+	h.deliver(h.key)
+	return h.connect(upstreamASN, true), h.connect(signedASN, true), h.connect(legacyASN, false)
+}
+
+// publish serves a view read just now, and waits until the router reports that it has applied it.
+func (h *harness) publish(keys ...*testKey) {
+	h.t.Helper()
+	h.serial++
+	attestation, err := rtrtest.SignPosition(h.replica, api.Position{Epoch: 1, Serial: h.serial})
+	requireNoError(h.t, err)
+	data := rtr.Data{Attestation: attestation, ReadAt: clock.Now(), ROAs: roa.NewTable(slices.Values(h.roas))}
+	for _, key := range keys {
+		data.Keys = append(data.Keys, rtr.Key{KeyID: key.getID(), PublicKey: key.point, ExpiresAt: key.expiresAt})
+	}
+	h.cache.Publish(data)
+	waitForValue(h.t, "reported serial", h.serial, func() uint64 { return h.getReport().Position.Serial })
+}
+
+func (h *harness) getReport() api.RouterReport {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.report
+}
+
+func (h *harness) post(client *httpapi.Client, path string, input any) error {
+	return client.Post(h.t.Context(), h.config.APIListen+path, input, nil)
+}
+
+func (h *harness) deliver(key *testKey) {
+	requireNoError(h.t, h.post(h.ca, api.PathSigningKey, api.KeyActivation{PrivateKey: key.der}))
+}
+
+func (h *harness) reload() error {
+	requireNoError(h.t, config.Write(h.configPath, h.config))
+	return h.post(h.operator, api.PathReload, nil)
+}
+
+func getJSON[T any](h *harness, path string) (result T) {
+	h.t.Helper()
+	requireNoError(h.t, h.operator.Get(h.t.Context(), h.config.APIListen+path, &result))
+	return result
+}
+
+func (h *harness) getStatus() api.RouterStatus {
+	return getJSON[api.RouterStatus](h, api.PathRouterStatus)
+}
+
+func (h *harness) waitForReceived(expected api.ReceivedCounts) {
+	h.t.Helper()
+	waitForValue(h.t, "received routes", expected, func() api.ReceivedCounts { return h.getStatus().Routes.Received })
+}

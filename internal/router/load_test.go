@@ -1,0 +1,115 @@
+package router
+
+import (
+	"flag"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/config"
+)
+
+var loadRouteCount = flag.Int("routes", 30000, "table size of the tests under load")
+
+func TestFieldCase22RevocationAppliesWhileResignIsQueued(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, signed, legacy := h.startFabric()
+	count, newKey := *loadRouteCount, newTestKey(t, routerASN)
+	upstream.announce(0, count, h.upstreamKey)
+	upstream.announce(count, count+1, h.originKey, h.upstreamKey)
+	signed.waitForRoutes(count+1, h.key)
+	h.publish(h.originKey, h.upstreamKey, h.key, newKey)
+	resume := signed.pauseReading()
+	h.deliver(newKey)
+	h.publish(h.upstreamKey, h.key, newKey)
+	legacy.waitForRoutes(count, nil)
+	if queued := getJSON[[]api.Peer](h, api.PathPeers)[1].QueuedCount; queued < count-bulkWindow*signedBatchSize {
+		t.Errorf("%d prefixes are queued: the re-sign has run ahead of the peer", queued)
+	}
+	resume()
+	signed.waitForRoutes(count, newKey)
+}
+
+func TestFieldCase27LoadDropsNoSession(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.config.HoldTime = new(config.Duration(9 * time.Second))
+	upstream, signed, _ := h.startFabric()
+	startTime, key := time.Now(), h.key
+	upstream.announce(0, *loadRouteCount, h.originKey, h.upstreamKey)
+	signed.waitForRoutes(*loadRouteCount, key)
+	unreadDump, err := h.operator.Stream(t.Context(), http.MethodGet, h.config.APIListen+api.PathTable, nil)
+	requireNoError(t, err)
+	defer func() { requireNoError(t, unreadDump.Close()) }()
+	for ; key == h.key || time.Since(startTime) < 12*time.Second; time.Sleep(time.Second) {
+		previous := key
+		key = newTestKey(t, routerASN)
+		h.publish(h.originKey, h.upstreamKey, previous, key)
+		h.deliver(key)
+		signed.waitForRoutes(*loadRouteCount, key)
+	}
+	for _, peer := range getJSON[[]api.Peer](h, api.PathPeers) {
+		if peer.EstablishedCount != 1 || peer.EstablishedAt.IsZero() {
+			t.Errorf("peer = %+v, expected its first session", peer)
+		}
+	}
+}
+
+func TestFieldCase28PeerThatNeverReadsIsClosed(t *testing.T) {
+	for name, holdTime := range map[string]time.Duration{"keepalives": 90 * time.Second, "hold time 0": 0} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, time.Minute)
+			h.config.HoldTime, h.config.SendHoldTime = new(config.Duration(holdTime)), config.Duration(10*time.Second)
+			upstream, signed, legacy := h.startFabric()
+			signed.pauseReading()
+			upstream.announce(0, 10000, h.upstreamKey)
+			legacy.waitForRoutes(10000, nil)
+			upstream.send(bgp.AppendWithdrawals(nil, []bgp.Prefix{makePrefix(0)}))
+			legacy.waitForRoutes(9999, nil)
+			waitForValue(t, "session closed", true, func() bool { return getJSON[[]api.Peer](h, api.PathPeers)[1].EstablishedAt.IsZero() })
+			if peers := getJSON[[]api.Peer](h, api.PathPeers); peers[1].PrefixesSent >= 10000 || peers[0].EstablishedAt.IsZero() || peers[2].EstablishedCount != 1 {
+				t.Errorf("peers = %+v", peers)
+			}
+		})
+	}
+}
+
+func TestFloodOfBadRoutesBlocksNoOtherPeer(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, signed, legacy := h.startFabric()
+	flood := upstream.encodePaths(1000, append(signPaths(0, 1000, h.originKey, h.upstreamKey), signPaths(0, 1000, newTestKey(t, upstreamASN))...))
+	session := readField(upstream, &upstream.session)
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	defer upstream.speaker.Close()
+	sender.Go(func() {
+		for count := 0; count < 100000 && session.Write(flood) == nil; {
+			count++
+		}
+	})
+	for number := range 50 {
+		signed.announceUnsigned(number, number+1)
+		legacy.waitForRoutes(number+1, nil)
+		h.publish(h.originKey, h.upstreamKey, h.key)
+	}
+	if status := h.getStatus(); status.Routes.Best.Sum() != 50 || status.Counters.Verifications == 0 {
+		t.Errorf("status = %+v", status)
+	}
+}
+
+func TestRetainedRoutesExpireAndLoseRevokedKeys(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.config.RestartTime = config.Duration(10 * time.Second)
+	upstream, _, legacy := h.startFabric()
+	upstream.announce(0, 2, h.upstreamKey)
+	upstream.announce(2, 3, h.originKey, h.upstreamKey)
+	legacy.waitForRoutes(3, nil)
+	upstream.speaker.Close()
+	waitForValue(t, "route retained", true, func() bool { return h.getRoutes(0)[0].Retained })
+	h.publish(h.upstreamKey, h.key)
+	legacy.waitForRoutes(2, nil)
+	legacy.waitForRoutes(0, nil)
+	h.waitForReceived(api.ReceivedCounts{})
+}

@@ -1,0 +1,199 @@
+package router
+
+import (
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgpsec"
+	"pathseal.example/pathseal/internal/p256"
+)
+
+func makePrefix(number int) bgp.Prefix {
+	return bgp.Prefix{High: uint64(10<<16+number) << 40, Bits: 24}
+}
+
+type receivedRoute struct {
+	// ski is that of the most recent hop, or zero for an unsigned route.
+	ski         api.SKI
+	asPath      []uint32
+	communities []string
+}
+
+// testPeer is a scripted BGP speaker that keeps what the router sends it.
+type testPeer struct {
+	t       testing.TB
+	asn     uint32
+	bgpsec  bool
+	speaker *bgp.Speaker
+	// readMutex is held by a test to stop the peer from reading.
+	readMutex sync.Mutex
+
+	mutex                                   sync.Mutex
+	session                                 *bgp.Session
+	routes                                  map[bgp.Prefix]receivedRoute
+	sessionCount, updateCount, refreshCount int
+}
+
+func (h *harness) connect(asn uint32, bgpsec bool) *testPeer {
+	speaker, err := bgp.NewSpeaker(bgp.SpeakerConfig{
+		ASN: asn, RouterID: netip.AddrFrom4([4]byte{10, 0, byte(asn >> 8), byte(asn)}), Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
+	})
+	requireNoError(h.t, err)
+	h.t.Cleanup(speaker.Close)
+	p := &testPeer{t: h.t, asn: asn, bgpsec: bgpsec, speaker: speaker, routes: map[bgp.Prefix]receivedRoute{}}
+	_, err = speaker.AddPeer(bgp.PeerConfig{Address: h.config.Listen, ASN: h.config.ASN, HoldTime: 90 * time.Second, ConnectRetry: time.Second}, p)
+	requireNoError(h.t, err)
+	p.waitForSession(1)
+	return p
+}
+
+func (p *testPeer) LocalCapabilities() bgp.Capabilities {
+	all, bgpsec := selectFamilies(true), selectFamilies(p.bgpsec)
+	return bgp.Capabilities{
+		Families: all, BGPsecSend: bgpsec, BGPsecReceive: bgpsec, Markers: p.bgpsec,
+		GracefulRestart: true, RestartTime: time.Hour, RestartFamilies: all, ForwardingPreserved: all,
+	}
+}
+
+func (p *testPeer) Serve(session *bgp.Session) error {
+	p.mutex.Lock()
+	p.session = session
+	p.sessionCount++
+	p.mutex.Unlock()
+	for {
+		messages, err := session.ReadMessages()
+		for index := 0; err == nil && index < len(messages); index++ {
+			err = p.receive(messages[index], session.Encoding)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (p *testPeer) receive(message bgp.Message, encoding bgp.Encoding) error {
+	p.readMutex.Lock()
+	defer p.readMutex.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if message.Type == bgp.TypeRouteRefresh {
+		p.refreshCount++
+		return nil
+	}
+	var update bgp.Update
+	if err := bgp.ParseUpdate(message.Body, encoding, &update); err != nil || update.EndOfRIB {
+		return err
+	}
+	p.updateCount++
+	route, asPath := receivedRoute{communities: bgp.Communities(update.Attributes.Transitive)}, update.Attributes.ASPath
+	if path := (bgpsec.Path{}); bgpsec.ParsePath(update.Attributes.BGPsecPath, &path) == nil {
+		route.ski, asPath = path.Hops[0].SKI, bgpsec.AppendASPath(nil, path.Hops)
+	}
+	route.asPath = bgp.AppendASNs(nil, asPath)
+	for _, prefix := range update.Withdrawn {
+		delete(p.routes, prefix)
+	}
+	for _, prefix := range slices.Concat(update.Announced[:]...) {
+		p.routes[prefix] = route
+	}
+	return nil
+}
+
+// pauseReading stops the peer from reading until the returned function is called or the test ends.
+func (p *testPeer) pauseReading() (resume func()) {
+	p.readMutex.Lock()
+	resume = sync.OnceFunc(p.readMutex.Unlock)
+	p.t.Cleanup(resume)
+	return resume
+}
+
+func readField[T any](p *testPeer, field *T) T {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return *field
+}
+
+func (p *testPeer) getRoute(number int) receivedRoute {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.routes[makePrefix(number)]
+}
+
+func (p *testPeer) waitForSession(number int) {
+	p.t.Helper()
+	waitForValue(p.t, "session established", true, func() bool { return readField(p, &p.sessionCount) >= number })
+}
+
+// waitForRoutes waits until the peer has exactly count routes, all signed last with key, or unsigned if key is nil.
+func (p *testPeer) waitForRoutes(count int, key *testKey) {
+	p.t.Helper()
+	waitForValue(p.t, "[routes, matching routes] at the peer", [2]int{count, count}, func() (counts [2]int) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		for _, route := range p.routes {
+			if key == nil && !route.ski.IsZero() || key != nil && route.ski != key.ski {
+				break
+			}
+			counts[1]++
+		}
+		return [2]int{len(p.routes), counts[1]}
+	})
+}
+
+func (p *testPeer) send(messages []byte) {
+	p.t.Helper()
+	requireNoError(p.t, readField(p, &p.session).Write(messages))
+}
+
+func (p *testPeer) encode(dst []byte, attributes bgp.Attributes, prefixes ...bgp.Prefix) []byte {
+	dst, _ = bgp.AppendAnnouncements(dst, bgp.Encoding{FourByteASN: true}, &attributes, netip.MustParseAddr("192.0.2.9"), prefixes)
+	return dst
+}
+
+func (p *testPeer) announceUnsigned(start, end int, transitive ...byte) {
+	var prefixes []bgp.Prefix
+	for number := start; number < end; number++ {
+		prefixes = append(prefixes, makePrefix(number))
+	}
+	p.send(p.encode(nil, bgp.Attributes{ASPath: bgp.AppendPrepended(nil, nil, p.asn, 1), Transitive: transitive}, prefixes...))
+}
+
+// signPaths signs the prefixes numbered from start to end with keys, the origin's first, toward the router.
+func signPaths(start, end int, keys ...*testKey) []bgpsec.Path {
+	paths, signatures := make([]bgpsec.Path, end-start), make([]p256.Signature, end-start)
+	var d digester
+	for position, key := range keys {
+		targetASN := uint32(routerASN)
+		if position+1 < len(keys) {
+			targetASN = keys[position+1].asn
+		}
+		for index := range paths {
+			paths[index].Hops = slices.Insert(paths[index].Hops, 0, bgpsec.Hop{ASN: key.asn, PCount: 1, SKI: key.ski})
+			paths[index].Signatures = slices.Insert(paths[index].Signatures, 0, p256.Signature{})
+			d.addInputs(paths[index], 1, targetASN, makePrefix(start+index))
+		}
+		key.privateKey.SignBatch(d.computeDigests(), signatures)
+		for index := range paths {
+			paths[index].Signatures[0] = signatures[index]
+		}
+	}
+	return paths
+}
+
+func (p *testPeer) encodePaths(start int, paths []bgpsec.Path) (messages []byte) {
+	for index, path := range paths {
+		messages = p.encode(messages, bgp.Attributes{BGPsecPath: bgpsec.AppendPath(nil, path)}, makePrefix(start+index))
+	}
+	return messages
+}
+
+func (p *testPeer) announce(start, end int, keys ...*testKey) {
+	p.t.Helper()
+	p.send(p.encodePaths(start, signPaths(start, end, keys...)))
+}

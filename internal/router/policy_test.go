@@ -1,0 +1,84 @@
+package router
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+)
+
+func TestExportIsValleyFreeAndPassesCommunities(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.config.Peers[0].Role, h.config.Peers[1].Role, h.config.PrependCount = RoleProvider, RolePeer, 1
+	provider, peer, customer := h.startFabric()
+	provider.announceUnsigned(0, 1, 0xc0, 8, 4, 0xff, 0xff, 0xff, 0x01)
+	provider.announceUnsigned(1, 2, 0xc0, 8, 4, 0, 1, 0, 2)
+	customer.waitForRoutes(1, nil)
+	if route := customer.getRoute(1); !slices.Equal(route.communities, []string{"1:2"}) || !slices.Equal(route.asPath, []uint32{routerASN, routerASN, upstreamASN}) {
+		t.Errorf("route at the customer = %+v", route)
+	}
+	requireNoError(t, h.post(h.operator, api.PathOriginate, []api.Origination{{Prefix: makePrefix(9).Netip(), PrependCount: 2}}))
+	peer.waitForRoutes(1, h.key)
+	if route := peer.getRoute(9); len(route.asPath) != 4 {
+		t.Errorf("originated route at the peer = %+v", route)
+	}
+}
+
+func TestReloadAppliesAllOrNothingAndKeepsSessions(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, signed, legacy := h.startFabric()
+	upstream.announce(0, 4, h.upstreamKey)
+	upstream.announceUnsigned(4, 6)
+	legacy.waitForRoutes(6, nil)
+
+	h.config.Peers[0].RequireBGPsec, h.config.Peers[0].ImportDeny = true, []string{"10.0.0.0/24"}
+	h.config.Peers[2].ExportAllow, h.config.Originate = []string{"10.0.0.0/23 le 99"}, []netip.Prefix{makePrefix(9).Netip()}
+	if err := h.reload(); err == nil || !strings.Contains(err.Error(), "le 99") || h.getStatus().Routes.Best.Sum() != 6 {
+		t.Fatalf("reload of a bad filter: error %v, routes %+v", err, h.getStatus().Routes)
+	}
+	h.config.Peers[2].ExportAllow = []string{"10.0.0.0/23 le 24"}
+	requireNoError(t, h.reload())
+	h.waitForReceived(api.ReceivedCounts{Valid: 3, Filtered: 3})
+	signed.waitForRoutes(4, h.key)
+	legacy.waitForRoutes(1, nil)
+
+	h.config.Peers, h.config.Originate = []PeerConfig{{SessionConfig: h.config.Peers[0].SessionConfig}, {SessionConfig: h.config.Peers[2].SessionConfig}}, nil
+	requireNoError(t, h.reload())
+	legacy.waitForRoutes(6, nil)
+	if peers := getJSON[[]api.Peer](h, api.PathPeers); len(peers) != 2 || peers[0].EstablishedCount != 1 || peers[1].EstablishedCount != 1 {
+		t.Errorf("peers = %+v", peers)
+	}
+	h.config.ASN = 64999
+	if err := h.reload(); err == nil || !strings.Contains(err.Error(), "asn requires a restart") {
+		t.Errorf("reload of another ASN: %v", err)
+	}
+}
+
+func TestPrefixLimitClosesSessionUntilReload(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.config.Peers[0].MaxPrefixes = 5
+	upstream, _, legacy := h.startFabric()
+	upstream.announceUnsigned(0, 5)
+	legacy.waitForRoutes(5, nil)
+	upstream.announceUnsigned(5, 6)
+	legacy.waitForRoutes(0, nil)
+	upstream.waitForSession(3)
+	getSessionCount := func() int { return getJSON[[]api.Peer](h, api.PathPeers)[0].EstablishedCount }
+	if count := getSessionCount(); count != 1 {
+		t.Fatalf("the router accepted %d sessions, expected 1", count)
+	}
+	requireNoError(t, h.reload())
+	waitForValue(t, "accepted sessions", 2, getSessionCount)
+}
+
+func FuzzOrigination(f *testing.F) {
+	f.Add("10.0.0.0/8", "3")
+	f.Fuzz(func(t *testing.T, prefix, count string) {
+		if parsed, err := parseOrigination([]string{prefix, count}); err == nil && (!parsed.Prefix.IsValid() || parsed.PrependCount > MaxPrependCount) {
+			t.Fatalf("accepted %+v", parsed)
+		}
+	})
+}

@@ -1,0 +1,110 @@
+package router
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/httpapi"
+	"pathseal.example/pathseal/internal/identity"
+)
+
+func TestRouterSignsOnlyWithKeyInItsView(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, signed, _ := h.startFabric()
+	newKey := newTestKey(t, routerASN)
+	h.deliver(newKey)
+	upstream.announce(0, 10, h.upstreamKey)
+	signed.waitForRoutes(10, h.key)
+	h.publish(h.upstreamKey, h.key, newKey)
+	signed.waitForRoutes(10, newKey)
+	h.publish(h.upstreamKey, h.key)
+	signed.waitForRoutes(10, nil)
+	h.publish(h.upstreamKey, newKey)
+	signed.waitForRoutes(10, newKey)
+	newKey.expiresAt = time.Now().Add(170 * time.Second)
+	h.publish(h.upstreamKey, newKey)
+	signed.waitForRoutes(10, nil)
+}
+
+func TestCutOffRouterLeavesBGPsecBeforeKeysExpire(t *testing.T) {
+	h := newHarness(t, 5*time.Second)
+	h.upstreamKey.expiresAt = time.Now().Add(25 * time.Second)
+	upstream, _, _ := h.startFabric()
+	upstream.announce(0, 10, h.upstreamKey)
+	upstream.waitForSession(2)
+	if readField(upstream, &upstream.session).Remote.BGPsecReceive != (familySet{}) {
+		t.Error("the new session offers BGPsec")
+	}
+	h.waitForReceived(api.ReceivedCounts{Stale: 10})
+}
+
+func TestDeliveredKeyIsPrivateDurableAndNeverRolledBack(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.startFabric()
+	newKey := newTestKey(t, routerASN)
+	otherCA := httpapi.NewClient(h.federation.IssueCredentials(upstreamASN, identity.RoleCA, "ca"), identity.AcceptAny)
+	if err := h.post(otherCA, api.PathSigningKey, api.KeyActivation{PrivateKey: newKey.der}); httpapi.GetStatus(err) != http.StatusForbidden {
+		t.Errorf("delivery by another network: %v", err)
+	}
+	h.deliver(newKey)
+	h.stop()
+	h.startRouter()
+	h.publish(h.key)
+	if status := getJSON[api.SigningKeyStatus](h, api.PathSigningKey); status.DeliveredSKI != newKey.ski || status.SigningSKI != h.key.ski || len(status.History) != 2 {
+		t.Errorf("status after a restart = %+v", status)
+	}
+	if err := h.post(h.ca, api.PathSigningKey, api.KeyActivation{PrivateKey: h.key.der}); httpapi.GetStatus(err) != http.StatusConflict {
+		t.Errorf("delivery of a superseded key: %v", err)
+	}
+	if info, err := os.Stat(filepath.Join(h.config.DataDirectory.String(), keyStoreFileName)); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("key file = %v, %v", info, err)
+	}
+}
+
+func (h *harness) getAnswer() api.ProbeAnswer {
+	if answers := h.getReport().Answers; len(answers) > 0 {
+		return answers[0]
+	}
+	return api.ProbeAnswer{}
+}
+
+func TestProbeAnswersCountRoutesAndNoticeLateArrivals(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, signed, _ := h.startFabric()
+	id, newKey := h.upstreamKey.getID(), newTestKey(t, upstreamASN)
+	h.publish(h.upstreamKey, newKey, h.key)
+	resume := signed.pauseReading()
+	upstream.announce(0, 3, h.upstreamKey)
+	waitForValue(t, "routes sent to the paused peer", 3, func() int { return getJSON[[]api.Peer](h, api.PathPeers)[1].AdvertisedCount })
+	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1}})
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1, RouteCount: 3}, h.getAnswer)
+
+	upstream.announce(0, 3, newKey)
+	waitForValue(t, "re-signs", 3, func() uint64 { return h.getStatus().Counters.ResignsReceived })
+	if h.publish(h.upstreamKey, newKey, h.key); h.getAnswer() == (api.ProbeAnswer{Key: id, Wave: 1}) {
+		t.Fatal("the router answered zero while a peer had not consumed the old key")
+	}
+	resume()
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1}, h.getAnswer)
+
+	upstream.announce(0, 1, h.upstreamKey)
+	upstream.announce(0, 1, newKey)
+	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 2, PreviousWave: 1}})
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 2}, h.getAnswer)
+	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 3, PreviousWave: 2}})
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 3, Quiescent: true}, h.getAnswer)
+}
+
+func FuzzKeyStore(f *testing.F) {
+	f.Add([]byte(`{"version":1,"private_keys":["AA=="],"history":[]}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var store keyStore
+		if store.decode(data) == nil && len(store.keys) > 0 && store.keys[0].ski.IsZero() {
+			t.Fatal("a key without an SKI was accepted")
+		}
+	})
+}

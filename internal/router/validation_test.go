@@ -1,0 +1,188 @@
+package router
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/roa"
+)
+
+func (h *harness) getRoutes(number int) []api.Route {
+	return getJSON[api.RouteDetail](h, api.PathRoutes+"?prefix="+makePrefix(number).String()).Routes
+}
+
+func TestFieldCase24RevalidatesInBothDirections(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, signed, legacy := h.startFabric()
+	lateKey := newTestKey(t, originASN)
+	upstream.announce(0, 30, h.originKey, h.upstreamKey)
+	upstream.announce(30, 50, lateKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Valid: 30, Pending: 20})
+	legacy.waitForRoutes(30, nil)
+
+	upstream.announce(50, 5000, h.originKey, h.upstreamKey) // Still being verified at the revocation.
+	h.publish(lateKey, h.upstreamKey, h.key)
+	if valid := h.getStatus().Routes.Received.Valid; valid != 20 {
+		t.Errorf("%d routes are valid once the view is reported, expected 20", valid)
+	}
+	h.waitForReceived(api.ReceivedCounts{Valid: 20, Invalid: 4980})
+	signed.waitForRoutes(20, h.key)
+	legacy.waitForRoutes(20, nil)
+	if hops := h.getRoutes(0)[0].Hops; hops[0].Result != "verified" || hops[1].Result != "withdrawn-key" {
+		t.Errorf("hops = %+v", hops)
+	}
+}
+
+func TestFieldCase25KeyChangesVerifyOnlyDependentHops(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, signed, legacy := h.startFabric()
+	paths, newKey := signPaths(0, 100, h.originKey, h.upstreamKey), newTestKey(t, upstreamASN)
+	paths[99].Signatures[1][0] ^= 1
+	upstream.send(upstream.encodePaths(0, paths))
+	signed.waitForRoutes(99, h.key)
+	legacy.waitForRoutes(99, nil)
+	before, legacyUpdateCount := h.getStatus().Counters, readField(legacy, &legacy.updateCount)
+
+	h.publish(h.originKey, h.upstreamKey, h.key, newTestKey(t, originASN))
+	resigned := signPaths(0, 99, h.originKey, newKey)
+	for index, path := range resigned {
+		var d digester
+		path.Signatures[1] = paths[index].Signatures[1]
+		d.addInputs(path, 1, routerASN, makePrefix(index))
+		newKey.privateKey.SignBatch(d.computeDigests(), path.Signatures[:1])
+	}
+	upstream.send(upstream.encodePaths(0, resigned))
+	h.waitForReceived(api.ReceivedCounts{Valid: 99, Pending: 99, Invalid: 1})
+	h.publish(h.originKey, h.upstreamKey, h.key, newKey)
+	waitForValue(t, "UPDATEs at the signing peer", 198, func() int { return readField(signed, &signed.updateCount) })
+
+	after := h.getStatus().Counters
+	if after.Verifications != before.Verifications+99 || after.BestChanges != before.BestChanges {
+		t.Errorf("counters went from %+v to %+v, expected 99 verifications and no selection", before, after)
+	}
+	if readField(legacy, &legacy.updateCount) != legacyUpdateCount || readField(upstream, &upstream.refreshCount) != 0 {
+		t.Error("the key change sent an UPDATE to the legacy peer or a ROUTE-REFRESH")
+	}
+}
+
+func TestViewThatReplacesKeyDropsNoResignedRoute(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, _, legacy := h.startFabric()
+	newKey := newTestKey(t, upstreamASN)
+	upstream.announce(0, 100, h.upstreamKey)
+	upstream.announce(0, 100, newKey)
+	h.waitForReceived(api.ReceivedCounts{Valid: 100, Pending: 100})
+	h.publish(newKey, h.key)
+	h.waitForReceived(api.ReceivedCounts{Valid: 100})
+	legacy.waitForRoutes(100, nil)
+	if count := h.getStatus().Counters.BestChanges; count != 100 {
+		t.Errorf("%d selection changes, expected only the first 100", count)
+	}
+}
+
+func TestFieldCase26RouterWithoutViewRunsAsLegacyAndUpgrades(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.config.ViewWait = config.Duration(time.Millisecond)
+	h.startRouter()
+	upstream, legacy := h.connect(upstreamASN, true), h.connect(legacyASN, false)
+	if readField(upstream, &upstream.session).Remote.BGPsecReceive != (familySet{}) {
+		t.Fatal("the router offered BGPsec without a view")
+	}
+	upstream.announceUnsigned(0, 10)
+	legacy.waitForRoutes(10, nil)
+
+	h.publish(h.upstreamKey)
+	upstream.waitForSession(2)
+	h.waitForReceived(api.ReceivedCounts{Unsigned: 10})
+	upstream.announce(0, 9, h.upstreamKey)
+	upstream.send(bgp.AppendEndOfRIB(nil, bgp.IPv4))
+	h.waitForReceived(api.ReceivedCounts{Valid: 9})
+	legacy.waitForRoutes(9, nil)
+}
+
+func TestFieldCase29MalformedPathWithdrawsAndKeepsSession(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, _, legacy := h.startFabric()
+	upstream.announce(0, 4, h.originKey, h.upstreamKey)
+	legacy.waitForRoutes(4, nil)
+	zeroCount := signPaths(1, 2, h.upstreamKey)
+	zeroCount[0].Hops[0].PCount = 0
+	upstream.send(upstream.encode(nil, bgp.Attributes{BGPsecPath: []byte{0, 9, 1}}, makePrefix(0)))
+	upstream.send(upstream.encodePaths(1, zeroCount))
+	upstream.announce(2, 3, h.originKey)
+	legacy.waitForRoutes(1, nil)
+	if count := readField(upstream, &upstream.sessionCount); count != 1 {
+		t.Fatalf("%d sessions, expected 1", count)
+	}
+	upstream.send(bgp.AppendMessage(nil, bgp.TypeUpdate, []byte{0, 0, 0, 9, 1}))
+	upstream.waitForSession(2)
+	legacy.waitForRoutes(0, nil)
+}
+
+func TestFieldCase30RolloversLeaveNothingBehind(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, _, _ := h.startFabric()
+	key := h.upstreamKey
+	for range 1000 {
+		previous := key
+		key = newTestKey(t, upstreamASN)
+		h.publish(previous, key, h.key)
+		upstream.announce(0, 3, key)
+	}
+	h.publish(key, h.key)
+	h.waitForReceived(api.ReceivedCounts{Valid: 3})
+	body, err := h.operator.Stream(t.Context(), http.MethodGet, h.config.APIListen+"/metrics", nil)
+	requireNoError(t, err)
+	metrics, err := io.ReadAll(body)
+	requireNoError(t, err)
+	requireNoError(t, body.Close())
+	for _, expected := range []string{"view_keys 2\n", "indexed_keys 1\n", "attribute_sets 1\n", "stored_signatures 3\n"} {
+		if !strings.Contains(string(metrics), "\npathseal_router_"+expected) {
+			t.Errorf("the metrics lack %q", expected)
+		}
+	}
+}
+
+func TestFieldCase31KeyOfAnotherASIsInvalid(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, _, _ := h.startFabric()
+	upstream.announce(0, 1, &testKey{signingKey: h.upstreamKey.signingKey, asn: originASN}, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Pending: 1})
+	waitForValue(t, "routes after later views", api.ReceivedCounts{Invalid: 1}, func() api.ReceivedCounts {
+		h.publish(h.originKey, h.upstreamKey, h.key)
+		return h.getStatus().Routes.Received
+	})
+}
+
+func TestOriginValidationFollowsROAs(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.roas = []roa.Payload{{Prefix: makePrefix(0).Netip(), MaxLength: 24, ASN: originASN}}
+	upstream, signed, _ := h.startFabric()
+	paths := signPaths(0, 3, h.upstreamKey)
+	upstream.send(upstream.encodePaths(0, paths))
+	h.waitForReceived(api.ReceivedCounts{Valid: 2, Invalid: 1})
+
+	h.roas = []roa.Payload{{Prefix: makePrefix(0).Netip(), MaxLength: 24, ASN: upstreamASN}, {Prefix: bgp.Prefix{High: 10 << 56, Bits: 8}.Netip(), MaxLength: 23, ASN: upstreamASN}}
+	h.publish(h.upstreamKey, h.key)
+	signed.waitForRoutes(1, h.key)
+	if first, second := h.getRoutes(0)[0], h.getRoutes(1)[0]; !first.Best || first.OriginState != "valid" || second.Best || second.OriginState != "invalid" {
+		t.Errorf("routes = %+v and %+v", first, second)
+	}
+}
+
+func TestStaleViewIsFlaggedWithoutChurn(t *testing.T) {
+	h := newHarness(t, 5*time.Second)
+	upstream, signed, _ := h.startFabric()
+	upstream.announce(0, 5, h.upstreamKey)
+	signed.waitForRoutes(5, h.key)
+	h.waitForReceived(api.ReceivedCounts{Stale: 5})
+	if state, count := h.getRoutes(0)[0].State, readField(signed, &signed.updateCount); state != "stale" || count != 5 {
+		t.Errorf("state = %s after %d UPDATEs, expected stale after 5", state, count)
+	}
+}
