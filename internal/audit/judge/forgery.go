@@ -17,7 +17,9 @@ type injection struct {
 	// isInterrupted means that a fault at either end may have discarded the UPDATE.
 	isInterrupted bool
 	// isStored means that the route from the sender was last replaced during delivery.
-	isStored                            bool
+	isStored bool
+	// isRestored means that later records concern the sender's own route.
+	isRestored                          bool
 	sawRejection, sawUnsigned, sawValid bool
 }
 
@@ -49,22 +51,27 @@ func (j *RouterJudge) observeInjections(route *transition.Route) {
 		if route.Cause == transition.CauseUpdate || route.Cause == transition.CauseMalformed || route.Cause == transition.CauseSession {
 			i.isStored = isDelivery
 		}
-		if isDelivery && route.Cause != transition.CauseSession {
-			i.sawRejection = i.sawRejection || !route.State.IsUsable()
-			i.sawUnsigned = i.sawUnsigned || route.State == transition.StateUnsigned
-			// From the end of the fault, the lab restores the sender's own route.
-			i.sawValid = i.sawValid || route.State == transition.StateValid && j.now.Before(i.End)
+		if isDelivery && (route.Cause == transition.CauseUpdate || route.Cause == transition.CauseMalformed) && !i.isRestored {
+			j.observeUpdate(i, route)
 		}
 	}
 }
 
-// observeResigns notes counted re-signs, since that is how an accepted forgery
-// of only the signatures of an unsampled prefix would be recorded.
-func (j *RouterJudge) observeResigns(peer string) {
-	for _, i := range j.injections {
-		if i.Sender == peer && i.overlapsPeriod(j.now, j.now.Add(j.clockSkew)) && !isSampled(i.Prefix, j.manifest.SampleOneIn) {
-			i.sawValid = true
-		}
+func (j *RouterJudge) observeUpdate(i *injection, route *transition.Route) {
+	switch {
+	case isRejected(route.State) || route.Cause == transition.CauseMalformed:
+		i.sawRejection = true
+	case route.State == transition.StateAbsent:
+		// The lab ends the fault with a withdrawal. What that removes reveals an
+		// accepted forgery of only the signatures, which is otherwise just counted.
+		i.isRestored = i.End.Sub(j.now) < j.processingTime
+		i.sawValid = i.sawValid || i.isRestored && route.PreviousState == transition.StateValid
+		i.sawUnsigned = i.sawUnsigned || i.isRestored && route.PreviousState == transition.StateUnsigned
+	case route.PreviousState == transition.StateAbsent && !i.isInterrupted && j.now.Sub(i.Start) > j.processingTime:
+		i.isRestored = true // The injected UPDATE left no route, and this one is the sender's own.
+	default:
+		i.sawValid = i.sawValid || route.State == transition.StateValid
+		i.sawUnsigned = i.sawUnsigned || route.State == transition.StateUnsigned
 	}
 }
 

@@ -66,7 +66,6 @@ func (j *RouterJudge) AddRecord(record *transition.Record) {
 		}
 	case transition.KindResigns:
 		j.findings.Tallies[P2].Checked += event.Count
-		j.observeResigns(event.Peer)
 	case transition.KindRoute:
 		j.checkAcceptedRoute(&record.Route, func(id api.KeyID) []byte { return j.viewKeys[id] })
 		j.observeInjections(&record.Route)

@@ -51,6 +51,7 @@ func TestP1(t *testing.T) {
 			l.manifest.SampleOneIn = math.MaxInt32
 			l.addForgery(OutcomeRejected)
 			l.addEvent(111, transition.KindResigns, transition.Event{Peer: "r2", Count: 1})
+			l.withdrawRoute(130)
 		}},
 	})
 }
