@@ -70,7 +70,7 @@ func newRolloverStartCommand() *cobra.Command {
 // followRollover polls until rollover ends. It continues across a restart of the CA.
 func followRollover(ctx context.Context, authority *fleet.Endpoint, rollover api.Rollover, reporter *progress.Reporter) (api.Rollover, error) {
 	reportedPhase, noticeTime := "", time.Now()
-	for rollover.Phase != "done" && rollover.Phase != "preempted" {
+	for !rollover.IsFinished() {
 		if rollover.Phase != reportedPhase {
 			reportedPhase, noticeTime = rollover.Phase, time.Now()
 			reporter.Printf("%s: %s", rollover.Router, rollover.Phase)
@@ -110,7 +110,7 @@ func printFinishedRollover(command *cobra.Command, rollover api.Rollover) error 
 		}
 		output.addLine("  stage %.1f s, re-sign %.1f s, purge %.1f s", rollover.StageSeconds, rollover.ResignSeconds, rollover.PurgeSeconds)
 	})
-	if err == nil && rollover.Phase == "preempted" {
+	if err == nil && rollover.Phase == api.PhasePreempted {
 		return fmt.Errorf("rollover %s was pre-empted by an emergency rollover", rollover.ID)
 	}
 	return err
@@ -161,6 +161,9 @@ func showRolloverStatus(command *cobra.Command, daemons *fleet.Fleet, arguments 
 			if status.Overdue {
 				due = "OVERDUE"
 			}
+			if status.Quarantined {
+				phase = "quarantined"
+			}
 			if status.StandbyStaged {
 				standby += " (staged)"
 			}
@@ -170,6 +173,9 @@ func showRolloverStatus(command *cobra.Command, daemons *fleet.Fleet, arguments 
 			output.addRow(status.Router, status.ASN, abbreviateSKI(status.ActiveSKI), formatRelativeTime(status.ActivatedAt), due, standby, phase)
 		}
 		for _, status := range statuses {
+			if status.RouterError != "" {
+				output.addLine("%s: unreachable from its CA: %s", status.Router, status.RouterError)
+			}
 			if current := status.Current; current != nil && len(current.Holdouts) > 0 {
 				output.addLine("%s: %s gate %s", status.Router, current.Phase, describeHoldouts(*current, len(current.Holdouts)))
 			}

@@ -23,28 +23,30 @@ func GetVersion() string {
 
 // Health is the response of GET /v1/health.
 type Health struct {
-	Identity   identity.Identity `json:"identity"`
-	Version    string            `json:"version"`
-	Ready      bool              `json:"ready"`
-	Alarms     []Alarm           `json:"alarms"`
-	PID        int               `json:"pid"`
-	StartTime  time.Time         `json:"start_time"`
-	RSSBytes   int64             `json:"rss_bytes"`
-	CPUSeconds float64           `json:"cpu_seconds"`
+	Identity     identity.Identity `json:"identity"`
+	Version      string            `json:"version"`
+	Ready        bool              `json:"ready"`
+	Alarms       []Alarm           `json:"alarms"`
+	PID          int               `json:"pid"`
+	StartTime    time.Time         `json:"start_time"`
+	RSSBytes     int64             `json:"rss_bytes"`
+	CPUSeconds   float64           `json:"cpu_seconds"`
+	CycleSeconds float64           `json:"cycle_seconds"`
 }
 
 // GetHealth returns the daemon's current state and resource usage.
 func (d *Daemon) GetHealth() Health {
 	d.checkCredentialExpiry()
 	health := Health{
-		Identity:   identity.Identity{Role: d.role, Name: d.Name},
-		Version:    GetVersion(),
-		Ready:      d.IsReady(),
-		Alarms:     d.Alarms.List(),
-		PID:        os.Getpid(),
-		StartTime:  d.startTime,
-		RSSBytes:   readRSSBytes(),
-		CPUSeconds: readCPUSeconds(),
+		Identity:     identity.Identity{Role: d.role, Name: d.Name},
+		Version:      GetVersion(),
+		Ready:        d.IsReady(),
+		Alarms:       d.Alarms.List(),
+		PID:          os.Getpid(),
+		StartTime:    d.startTime,
+		RSSBytes:     readRSSBytes(),
+		CPUSeconds:   readCPUSeconds(),
+		CycleSeconds: d.settings.Cycle.Duration().Seconds(),
 	}
 	if d.Credentials != nil {
 		health.Identity = d.Credentials.Identity()

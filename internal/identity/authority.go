@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"slices"
 	"time"
 )
 
@@ -24,10 +25,11 @@ const (
 
 // Authority issues certificates: the federation root, or a member's intermediate.
 type Authority struct {
-	asn         uint32
-	key         *ecdsa.PrivateKey
-	certificate *x509.Certificate // nil until a member installs its certificate
-	rootPEM     []byte
+	asn           uint32
+	key           *ecdsa.PrivateKey
+	certificate   *x509.Certificate // nil until a member installs its certificate
+	rootPEM       []byte
+	revocationPEM []byte // this authority's own CRL; empty until it revokes a certificate
 }
 
 // NewRoot creates a federation root.
@@ -59,8 +61,8 @@ func NewMember(asn uint32) (*Authority, error) {
 // ASN returns the authority's network, or FederationASN for the root.
 func (a *Authority) ASN() uint32 { return a.asn }
 
-// RootPEM returns the content of Files.CAFile: the root certificate and its CRL.
-func (a *Authority) RootPEM() []byte { return a.rootPEM }
+// RootPEM returns the content of Files.CAFile: the root certificate and the CRLs.
+func (a *Authority) RootPEM() []byte { return slices.Concat(a.rootPEM, a.revocationPEM) }
 
 // CreateRequest returns the PEM certificate request of a member's authority.
 func (a *Authority) CreateRequest() ([]byte, error) {
@@ -107,8 +109,11 @@ func (a *Authority) InstallCertificate(certificatePEM, rootPEM []byte) error {
 	if !a.key.PublicKey.Equal(certificate.PublicKey) {
 		return errors.New("certificate is for another authority's key")
 	}
+	if err := checkSameRoot(a.rootPEM, rootPEM); err != nil {
+		return err
+	}
 	// A trial leaf checks the chain, the name constraints and the CRL at once.
-	candidate := Authority{asn: a.asn, key: a.key, certificate: certificate, rootPEM: rootPEM}
+	candidate := Authority{asn: a.asn, key: a.key, certificate: certificate, rootPEM: rootPEM, revocationPEM: a.revocationPEM}
 	if _, err := candidate.IssueCredentials(RoleOperator, "self-test"); err != nil {
 		return err
 	}
@@ -130,7 +135,7 @@ func (a *Authority) CreateMember(asn uint32) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return member, member.InstallCertificate(certificate, a.rootPEM)
+	return member, member.InstallCertificate(certificate, a.RootPEM())
 }
 
 // IssueLeaf creates a key and certificate for a node of the authority's network.
@@ -158,7 +163,7 @@ func (a *Authority) IssueLeaf(role Role, name string, hosts ...string) (Leaf, er
 	if err != nil {
 		return Leaf{}, err
 	}
-	leaf := Leaf{RootPEM: a.rootPEM}
+	leaf := Leaf{RootPEM: a.RootPEM()}
 	if leaf.CertificatePEM, err = a.signCertificate(template, key.Public()); err != nil {
 		return Leaf{}, err
 	}

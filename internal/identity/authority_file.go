@@ -21,6 +21,7 @@ type authorityFile struct {
 	Key         string `json:"key"`
 	Certificate string `json:"certificate,omitempty"`
 	Root        string `json:"root,omitempty"`
+	CRL         string `json:"crl,omitempty"`
 }
 
 // Save writes the authority to AuthorityFileName in directory, mode 0600.
@@ -29,7 +30,7 @@ func (a *Authority) Save(directory string) error {
 	if err != nil {
 		return err
 	}
-	file := authorityFile{Version: authorityFileVersion, ASN: a.asn, Key: string(keyPEM), Root: string(a.rootPEM)}
+	file := authorityFile{Version: authorityFileVersion, ASN: a.asn, Key: string(keyPEM), Root: string(a.rootPEM), CRL: string(a.revocationPEM)}
 	if a.certificate != nil {
 		file.Certificate = string(encodePEM(certificateBlock, a.certificate.Raw))
 	}
@@ -65,7 +66,7 @@ func parseAuthority(text []byte) (authority *Authority, err error) {
 	if file.Version != authorityFileVersion {
 		return nil, fmt.Errorf("unsupported format version %d: expected %d", file.Version, authorityFileVersion)
 	}
-	authority = &Authority{asn: file.ASN, rootPEM: []byte(file.Root)}
+	authority = &Authority{asn: file.ASN, rootPEM: []byte(file.Root), revocationPEM: []byte(file.CRL)}
 	if authority.key, err = parseFirstBlock([]byte(file.Key), keyBlock, parseKey); err != nil {
 		return nil, err
 	}

@@ -10,7 +10,7 @@ import (
 
 // Files is the [tls] table of a configuration.
 type Files struct {
-	// CAFile holds the federation root certificate and, optionally, its CRL.
+	// CAFile holds the federation root certificate and, optionally, CRLs.
 	CAFile config.Path `toml:"ca_file,omitempty" json:"ca_file"`
 	// CertFile holds the leaf, followed by the member's authority if there is one.
 	CertFile config.Path `toml:"cert_file,omitempty" json:"cert_file"`

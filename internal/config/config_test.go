@@ -1,0 +1,86 @@
+package config
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+type testPeer struct {
+	Name string `toml:"name,omitempty"`
+	File Path   `toml:"file"`
+}
+
+type testConfig struct {
+	ASN   uint32     `toml:"asn"`
+	Cycle Duration   `toml:"cycle"`
+	Peers []testPeer `toml:"peer"`
+}
+
+func (c *testConfig) Validate() error {
+	if c.ASN == 0 {
+		return errors.New("asn is required")
+	}
+	return nil
+}
+
+func writeTestFile(t *testing.T, text string) string {
+	path := filepath.Join(t.TempDir(), "node.toml")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+const validText = "asn = 64500\ncycle = \"10m\"\n[[peer]]\nfile = \"å.pem\"\n[[peer]]\nfile = \"/b.pem\"\n[[peer]]\n"
+
+func TestLoadAcceptsCommonEncodings(t *testing.T) {
+	utf16Text, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(validText)
+	for _, text := range []string{validText, "\ufeff" + validText, strings.ReplaceAll(validText, "\n", "\r\n"), utf16Text} {
+		path := writeTestFile(t, text)
+		expected := testConfig{64500, Duration(10 * time.Minute), []testPeer{{File: Path(filepath.Join(filepath.Dir(path), "å.pem"))}, {File: "/b.pem"}, {}}}
+		var loaded, reloaded testConfig
+		if err := errors.Join(Load(path, &loaded), Write(path, &loaded), Load(path, &reloaded)); err != nil || !reflect.DeepEqual(reloaded, expected) {
+			t.Errorf("%q: %+v, %v; expected %+v", text, reloaded, err, expected)
+		}
+	}
+}
+
+func TestLoadErrorsNameFileLineAndCause(t *testing.T) {
+	for text, expected := range map[string]string{
+		"asn = 1\n\n[[peer]]\nfiel = 'a'": `node.toml:4: unknown key "peer.fiel"`,
+		"asn = 1\ncycle = '10 minutes'":   `node.toml:2: invalid duration "10 minutes"`,
+		"asn = 1\ncycle = '-1s'":          `node.toml:2: invalid duration "-1s"`,
+		"asn = 1\ncycle = 600":            `node.toml:2: `,
+		"asn = 1\nasn = 2":                "node.toml:2: ",
+		"\nasn = 4294967296":              "node.toml:2: ",
+		"asn = 'AS1'":                     "node.toml:1: ",
+		"":                                "node.toml: asn is required",
+	} {
+		err := Load(writeTestFile(t, text), &testConfig{})
+		if !errors.As(err, new(*InputError)) || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q: error = %v, expected %q", text, err, expected)
+		}
+	}
+}
+
+func TestReadTextRefusesOversizeInput(t *testing.T) {
+	if _, err := ReadText(writeTestFile(t, validText), 8); err == nil || !strings.Contains(err.Error(), "limit of 8 bytes") {
+		t.Errorf("error = %v, expected the size limit", err)
+	}
+}
+
+func FuzzLoad(f *testing.F) {
+	f.Add(validText)
+	f.Fuzz(func(t *testing.T, text string) {
+		if err := Load(writeTestFile(t, text), &testConfig{}); err != nil && !errors.As(err, new(*InputError)) {
+			t.Errorf("error %v is not an InputError", err)
+		}
+	})
+}

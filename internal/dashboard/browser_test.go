@@ -1,0 +1,107 @@
+package dashboard
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+)
+
+type browserPage struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+// startBrowser starts the headless browser named by $CHROMIUM, or chromium on $PATH.
+func startBrowser(t *testing.T) browserPage {
+	path, err := exec.LookPath(cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
+	if testing.Short() || err != nil && os.Getenv("CI") == "" {
+		t.Skip("requires Chromium and no -short")
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	options := []chromedp.ExecAllocatorOption{chromedp.ExecPath(path), chromedp.WSURLReadTimeout(2 * time.Minute),
+		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")}
+	for _, flag := range []string{"headless", "disable-gpu", "disable-quic", "no-first-run", "no-proxy-server", "disable-dev-shm-usage",
+		"disable-background-networking", "disable-component-update", "disable-sync"} {
+		options = append(options, chromedp.Flag(flag, true))
+	}
+	ctx, cancelTimeout := context.WithTimeout(context.Background(), 5*time.Minute)
+	t.Cleanup(cancelTimeout)
+	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, options...)
+	t.Cleanup(stopBrowser)
+	ctx, closePage := chromedp.NewContext(ctx)
+	t.Cleanup(closePage)
+	return browserPage{t: t, ctx: ctx}
+}
+
+func (p browserPage) runActions(actions ...chromedp.Action[chromedp.Void]) {
+	p.t.Helper()
+	if err := chromedp.Do(p.ctx, actions...); err != nil {
+		p.t.Fatal(err)
+	}
+}
+
+func (p browserPage) waitUntil(expression string) {
+	p.t.Helper()
+	if _, err := chromedp.Run(p.ctx, chromedp.Poll[bool](expression, chromedp.WithPollingTimeout(time.Minute))); err != nil {
+		text, _ := chromedp.Run(p.ctx, chromedp.Evaluate[string]("document.body.innerText"))
+		p.t.Fatalf("%s: %v; page text:\n%.1000s", expression, err, text)
+	}
+}
+
+func (p browserPage) expectText(selector, expected string) {
+	p.t.Helper()
+	p.waitUntil(fmt.Sprintf("document.querySelector(%q)?.textContent.includes(%q)", selector, expected))
+}
+
+func (p browserPage) expectCount(selector string, expected int) {
+	p.t.Helper()
+	p.waitUntil(fmt.Sprintf("document.querySelectorAll(%q).length === %d", selector, expected))
+}
+
+func TestBrowserShowsFullFederation(t *testing.T) {
+	server := httptest.NewServer(NewHandler(&staticSource{nodes: generateFederation()}, true))
+	defer server.Close()
+	page := startBrowser(t)
+	page.runActions(chromedp.EmulateViewport(1440, 1000), chromedp.Navigate(server.URL))
+
+	page.expectText("#totals", "1,699of 1,700 in 420 networks")
+	page.expectCount("#rollovers tr", 50)
+	page.expectText("#rollovers tr", "emergency")
+	page.expectText("#rollovers .phases .active", "drain")
+	page.expectText("#key-ages", "Oldest: r1, 32")
+	page.expectText("#view-ages", "Oldest: r1, 25")
+	page.expectCount("#island-graph circle", 420)
+
+	page.expectCount("#routers tr", 25)
+	page.expectText("#routers", markupName)
+	page.runActions(chromedp.Click(chromedp.CSS("#next-page")))
+	page.expectText("#router-range", "26–50 of 1,700")
+	page.runActions(chromedp.Click(chromedp.CSS("#router-columns button")))
+	page.expectText("#routers tr", "r1698")
+	page.runActions(chromedp.SendKeys(chromedp.CSS("#router-filter"), "stale"))
+	page.expectCount("#routers tr", 1)
+	page.expectText("#routers tr", "overdue")
+
+	page.runActions(chromedp.Click(chromedp.CSS("#routers button")), chromedp.SendKeys(chromedp.CSS("#route-prefix"), "198.51.100.0/2\r"))
+	page.expectText("#routes .error", "host bits")
+	page.runActions(chromedp.KeyEvent("4\r"))
+	page.expectText("#routes", "198.51.100.0/24 at r1")
+	page.expectText(".hops li:first-child", "AS64501 ×3 verified")
+	page.expectText(".hops li:last-child", "The key was revoked")
+
+	for _, selector := range []string{"#alarms", "#rollovers summary", "#routes"} {
+		page.expectText(selector, markupName)
+	}
+	page.expectCount("main img", 0)
+
+	server.Close()
+	page.expectText("#connection", "out of date")
+}

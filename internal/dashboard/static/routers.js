@@ -1,0 +1,78 @@
+// The router table. Only one page is in the document, whatever the number of routers.
+
+import { createBadge, createElement, createRow, formatNumber, formatSeconds, getElement, setContent } from "./dom.js";
+import { selectRouter } from "./looking-glass.js";
+
+const pageSize = 25;
+
+function getState({ status }) {
+  if (!status) return "unreachable";
+  if (!status.bgpsec) return "legacy";
+  return status.signing_ski ? "signing" : "no key";
+}
+
+const getView = ({ status }) => status?.bgpsec ? status.view : undefined;
+const getKeyFlags = ({ key }) => ["overdue", "quarantined", "frozen"].filter((flag) => key?.[flag]);
+const getIslandNumber = ({ islandIndex }) => islandIndex === undefined ? undefined : islandIndex + 1;
+
+// Each column is [title, getValue, createCell]. An undefined value is an empty cell.
+const columns = [
+  ["Router", (router) => router.name, (name) => createElement("button", { click: () => selectRouter(name) }, name)],
+  ["Network", (router) => router.asn, (asn) => `AS${asn}`],
+  ["State", getState, (state, router) => [state, ...getKeyFlags(router)].map((label) => createBadge(label))],
+  ["Island", getIslandNumber, formatNumber],
+  ["Signing key", (router) => router.status?.signing_ski, (ski) => createElement("code", { title: ski }, ski.slice(0, 12))],
+  ["Key age", ({ key }) => key?.activated_at && key.ageSeconds, formatSeconds],
+  ["View", (router) => getView(router)?.age_seconds, (age, router) => [createBadge(getView(router).state), ` ${formatSeconds(age)}`]],
+  ["Sessions", (router) => router.status?.synchronized_peer_count, (count, { status }) => `${count} of ${status.peer_count}`],
+  ["Signed", ({ status }) => status && status.routes.best.valid + status.routes.best.stale, formatNumber],
+  ["Unsigned", (router) => router.status?.routes.best.unsigned, formatNumber],
+  ["Pending", (router) => router.status?.routes.received.pending, formatNumber],
+  ["Invalid", (router) => router.status?.routes.received.invalid, formatNumber],
+];
+
+const table = { routers: [], pageIndex: 0, sortIndex: 0, sortDirection: 1 };
+const collator = new Intl.Collator("en", { numeric: true });
+
+function matchesFilter(router, filter) {
+  const labels = [`as${router.asn}`, `${router.asn}`, `island ${getIslandNumber(router)}`, getState(router), getView(router)?.state, ...getKeyFlags(router)];
+  return labels.includes(filter) || router.name.toLowerCase().includes(filter);
+}
+
+function compareRouters(leftRouter, rightRouter) {
+  const [, getValue] = columns[table.sortIndex];
+  const [left, right] = [getValue(leftRouter), getValue(rightRouter)];
+  if (left === undefined || right === undefined) return (left === undefined) - (right === undefined);
+  return table.sortDirection * (typeof left === "string" ? collator.compare(left, right) : left - right);
+}
+
+function updateTable(changes) {
+  Object.assign(table, changes);
+  const filter = getElement("router-filter").value.trim().toLowerCase();
+  const matches = table.routers.filter((router) => matchesFilter(router, filter)).sort(compareRouters);
+  table.pageIndex = Math.max(0, Math.min(table.pageIndex, Math.ceil(matches.length / pageSize) - 1));
+  const offset = table.pageIndex * pageSize;
+  const page = matches.slice(offset, offset + pageSize);
+  setContent("router-columns", columns.map(([title], index) => createElement("th",
+    { "aria-sort": index !== table.sortIndex ? "none" : table.sortDirection > 0 ? "ascending" : "descending" },
+    createElement("button", { click: () => updateTable({ sortIndex: index, sortDirection: index === table.sortIndex ? -table.sortDirection : 1, pageIndex: 0 }) }, title))));
+  setContent("routers", page.map((router) => createRow(...columns.map(([, getValue, createCell]) => {
+    const value = getValue(router);
+    return value === undefined ? "" : createCell(value, router);
+  }))));
+  getElement("router-range").textContent = page.length > 0 ? `${offset + 1}–${offset + page.length} of ${formatNumber(matches.length)}` : "no match";
+  getElement("previous-page").disabled = offset === 0;
+  getElement("next-page").disabled = offset + pageSize >= matches.length;
+}
+
+export const renderRouters = ({ routers }) => updateTable({ routers });
+
+export function filterRouters(filter) {
+  getElement("router-filter").value = filter;
+  updateTable({ pageIndex: 0 });
+  getElement("router-panel").scrollIntoView({ block: "nearest" });
+}
+
+getElement("router-filter").addEventListener("input", () => updateTable({ pageIndex: 0 }));
+getElement("previous-page").addEventListener("click", () => updateTable({ pageIndex: table.pageIndex - 1 }));
+getElement("next-page").addEventListener("click", () => updateTable({ pageIndex: table.pageIndex + 1 }));

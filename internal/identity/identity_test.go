@@ -1,0 +1,202 @@
+package identity
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"net/url"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func createAuthorities() (root, member *Authority) {
+	root = requireValue(NewRoot())
+	return root, requireValue(root.CreateMember(64500))
+}
+
+// runHandshake returns the client's identity as the server sees it.
+func runHandshake(t *testing.T, serverConfig, clientConfig *tls.Config) (Identity, error) {
+	listener := requireValue(tls.Listen("tcp", "127.0.0.1:0", serverConfig))
+	defer func() { _ = listener.Close() }()
+	client := tls.Client(requireValue(net.Dial("tcp", listener.Addr().String())), clientConfig)
+	defer func() { _ = client.Close() }()
+	go func() { _ = client.HandshakeContext(t.Context()) }()
+	server := requireValue(listener.Accept()).(*tls.Conn)
+	defer func() { _ = server.Close() }()
+	if err := server.Handshake(); err != nil {
+		return Identity{}, err
+	}
+	return FromConnection(server.ConnectionState())
+}
+
+func TestHandshakeAuthenticatesBothSides(t *testing.T) {
+	root, member := createAuthorities()
+	_, foreignMember := createAuthorities()
+	repo := requireValue(root.IssueCredentials(RoleRepo, "0", "127.0.0.1"))
+	router := requireValue(member.IssueCredentials(RoleRouter, "edge 1/å?"))
+	foreign := requireValue(foreignMember.IssueCredentials(RoleRouter, "r1"))
+	foreign.current.trustStore = repo.current.trustStore
+
+	actual, err := runHandshake(t, repo.ServerConfig(true), router.ClientConfig(AcceptRole(FederationASN, RoleRepo)))
+	if err != nil || actual != router.Identity() {
+		t.Errorf("client = %v, %v; expected %v", actual, err, router.Identity())
+	}
+	standardClient := &tls.Config{RootCAs: repo.current.roots, ServerName: "127.0.0.1"}
+	if _, err := runHandshake(t, repo.ServerConfig(false), standardClient); err != ErrNoCertificate {
+		t.Errorf("standard HTTPS client: %v, expected an anonymous connection", err)
+	}
+	for name, configs := range map[string][2]*tls.Config{
+		"no client certificate":      {repo.ServerConfig(true), standardClient},
+		"unexpected server identity": {repo.ServerConfig(true), router.ClientConfig(AcceptRole(FederationASN, RoleCache))},
+		"foreign client":             {repo.ServerConfig(false), foreign.ClientConfig(AcceptAny)},
+		"foreign server":             {foreign.ServerConfig(true), router.ClientConfig(AcceptAny)},
+	} {
+		if _, err := runHandshake(t, configs[0], configs[1]); err == nil || err == ErrNoCertificate {
+			t.Errorf("%s: handshake succeeded", name)
+		}
+	}
+}
+
+func TestMemberCannotCertifyOtherNames(t *testing.T) {
+	root, member := createAuthorities()
+	store := requireValue(parseTrustStore(root.RootPEM()))
+	const ownURI = "pathseal://as64500/router/r1"
+	for _, test := range []struct {
+		uris, dnsName, address string
+		expectedValid          bool
+	}{
+		{uris: ownURI, expectedValid: true},
+		{uris: "pathseal://as64501/router/r1"},
+		{uris: "pathseal://as645001/router/r1"},
+		{uris: "pathseal://federation/repo/0"},
+		{uris: "pathseal://federation.as64500/operator/a"},
+		{uris: "pathseal://federation@as64500/operator/a"},
+		{uris: "pathseal://as64500/repo/0"},
+		{uris: ownURI + " pathseal://as64501/router/r1"},
+		{uris: ""},
+		{uris: ownURI, dnsName: "repo.example"},
+		{uris: ownURI, address: "127.0.0.1"},
+		{uris: ownURI, address: "::1"},
+	} {
+		template := newTemplate("test", time.Hour)
+		template.DNSNames = strings.Fields(test.dnsName)
+		for uri := range strings.FieldsSeq(test.uris) {
+			template.URIs = append(template.URIs, requireValue(url.Parse(uri)))
+		}
+		if test.address != "" {
+			template.IPAddresses = []net.IP{net.ParseIP(test.address)}
+		}
+		leafPEM := requireValue(member.signCertificate(template, root.key.Public()))
+		leaf := requireValue(parseFirstBlock(leafPEM, certificateBlock, x509.ParseCertificate))
+		if _, err := store.verifyChain([]*x509.Certificate{leaf, member.certificate}); (err == nil) != test.expectedValid {
+			t.Errorf("%+v: error = %v", test, err)
+		}
+	}
+	if _, err := root.SignMember(requireValue(member.CreateRequest()), 64501); err == nil {
+		t.Error("a request of AS64500 was certified for AS64501")
+	}
+}
+
+func TestSignatureBindsMessageAndSigner(t *testing.T) {
+	root, member := createAuthorities()
+	repo, router := requireValue(root.IssueCredentials(RoleRepo, "0")), requireValue(member.IssueCredentials(RoleRouter, "r1"))
+	signature, chain, err := repo.Sign([]byte("serial 7"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if signer, err := router.Verify([]byte("serial 7"), signature, chain); err != nil || signer != repo.Identity() {
+		t.Errorf("signer = %v, %v; expected %v", signer, err, repo.Identity())
+	}
+	if _, err := router.Verify([]byte("serial 8"), signature, chain); err == nil {
+		t.Error("signature verifies for another message")
+	}
+	if _, err := router.Verify([]byte("serial 7"), signature, router.current.certificate.Certificate); err == nil {
+		t.Error("signature verifies for another signer")
+	}
+}
+
+func TestRenewedFilesTakeEffect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, member := createAuthorities()
+		directory := t.TempDir()
+		files := requireValue(member.IssueFiles(directory, RoleRouter, "r1"))
+		if mode := requireValue(os.Stat(files.KeyFile.String())).Mode(); mode != 0o600 {
+			t.Errorf("key file mode = %v, expected 0600", mode)
+		}
+		credentials := requireValue(Load(files))
+		initialExpiry := credentials.Expiry()
+		for _, name := range []string{"r2", "r1"} {
+			time.Sleep(time.Hour)
+			requireValue(member.IssueFiles(directory, RoleRouter, name))
+			if renewed := credentials.Expiry().After(initialExpiry); renewed != (name == "r1") {
+				t.Errorf("files of %s: renewed = %v", name, renewed)
+			}
+		}
+	})
+}
+
+func TestRevocationSurvivesSaveAndReachesRunningNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		root, member := createAuthorities()
+		leaf := requireValue(member.IssueLeaf(RoleOperator, "anna"))
+		signature, chain, _ := requireValue(NewCredentials(leaf)).Sign(nil)
+		for issuer, revokedPEM := range map[*Authority][]byte{member: leaf.CertificatePEM, root: encodePEM(certificateBlock, member.certificate.Raw)} {
+			directory := t.TempDir()
+			files := requireValue(issuer.IssueFiles(directory, RoleCache, "cache"))
+			node := requireValue(Load(files))
+			requireValue(node.Verify(nil, signature, chain))
+			requireValue(0, issuer.RevokeCertificate(revokedPEM))
+			requireValue(0, issuer.RevokeCertificate(requireValue(issuer.IssueLeaf(RoleCA, "other")).CertificatePEM))
+			requireValue(0, issuer.Save(directory))
+			requireValue(0, os.WriteFile(files.CAFile.String(), requireValue(LoadAuthority(directory)).RootPEM(), 0o600))
+			time.Sleep(reloadInterval)
+			if _, err := node.Verify(nil, signature, chain); err == nil || !strings.Contains(err.Error(), "revoked") {
+				t.Errorf("issuer AS%d: error = %v, expected a revocation", issuer.asn, err)
+			}
+		}
+	})
+}
+
+func TestMemberRefusesRenewalFromAnotherFederation(t *testing.T) {
+	_, member := createAuthorities()
+	foreignRoot := requireValue(NewRoot())
+	certificate := requireValue(foreignRoot.SignMember(requireValue(member.CreateRequest()), 64500))
+	if err := member.InstallCertificate(certificate, foreignRoot.RootPEM()); err == nil {
+		t.Error("the member changed its root")
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add("pathseal://as64500/router/r1")
+	f.Add("pathseal://federation/operator/a%20b")
+	f.Fuzz(func(t *testing.T, text string) {
+		if parsed, err := Parse(text); err == nil && (parsed.String() != text || parsed.Validate() != nil) {
+			t.Errorf("Parse(%q) = %v", text, parsed)
+		}
+	})
+}
+
+func FuzzParseAuthority(f *testing.F) {
+	_, member := createAuthorities()
+	directory := f.TempDir()
+	requireValue(0, member.Save(directory))
+	f.Add(requireValue(os.ReadFile(directory + "/" + AuthorityFileName)))
+	f.Add([]byte(`{"version": 2}`))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if authority, err := parseAuthority(text); err == nil {
+			if _, err := authority.CreateRequest(); err != nil {
+				t.Errorf("accepted authority has an unusable key: %v", err)
+			}
+		}
+	})
+}
