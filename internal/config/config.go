@@ -27,7 +27,7 @@ func Load(path string, target any) error {
 	if err != nil {
 		return err
 	}
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target); err != nil {
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().EnableUnmarshalerInterface().Decode(target); err != nil {
 		return convertDecodeError(path, err)
 	}
 	directory, err := filepath.Abs(filepath.Dir(path))

@@ -1,10 +1,13 @@
 package config
 
 import (
+	"bytes"
 	"fmt"
 	"path/filepath"
 	"reflect"
 	"time"
+
+	"github.com/pelletier/go-toml/v2/unstable"
 )
 
 // Duration is a non-negative time.Duration written as text, such as "10m".
@@ -27,6 +30,16 @@ func (d *Duration) UnmarshalText(text []byte) error {
 	}
 	*d = Duration(value)
 	return nil
+}
+
+// UnmarshalTOML takes the raw value. Without it, the decoder would store a
+// number that has no unit as nanoseconds.
+func (d *Duration) UnmarshalTOML(raw []byte) error {
+	err := d.UnmarshalText(bytes.Trim(raw, `"'`))
+	if isTable := len(raw) == 0 || bytes.ContainsAny(raw, "=[{"); err != nil && !isTable {
+		return unstable.NewParserError(raw, "%v", err) // Adds the position, which a table lacks.
+	}
+	return err
 }
 
 // Path is a file name in a configuration. Load makes a non-empty Path absolute,
