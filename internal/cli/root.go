@@ -33,7 +33,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.PersistentFlags().Bool("json", false, "print the result as JSON")
-	root.AddCommand(newLabCommand())
+	root.AddCommand(newLabCommand(), newDemoCommand())
 	root.AddCommand(newCacheCommand())
 	root.AddCommand(newRepoCommand())
 	root.AddCommand(newRolloverCommand(), newKeyCommand(), newRouteCommand(), newPeerCommand(), newViewCommand(), newHealthCommand())
