@@ -35,7 +35,7 @@ const (
 type churn struct {
 	manifest  *manifest.Manifest
 	random    *rand.Rand
-	origins   [churnPrefixCount]*manifest.Node
+	origins   [churnPrefixCount][]*manifest.Node // the routers of each prefix's network
 	startTime time.Time
 	observers []*observer
 
@@ -53,8 +53,7 @@ func newChurn(m *manifest.Manifest, seed uint64) *churn {
 		for offset := c.random.IntN(m.PrefixCount); offset >= networks[0].PrefixCount; networks = networks[1:] {
 			offset -= networks[0].PrefixCount
 		}
-		routers := listRouters(m, networks[0].ASN)
-		c.origins[index] = routers[c.random.IntN(len(routers))]
+		c.origins[index] = listRouters(m, networks[0].ASN)
 	}
 	return c
 }
@@ -78,8 +77,10 @@ func getPrefixIndex(prefix netip.Prefix) int {
 // announcePrefixes originates version 0 of every prefix.
 func (c *churn) announcePrefixes(ctx context.Context) error {
 	batches := map[*manifest.Node][]api.Origination{}
-	for index, origin := range c.origins {
-		batches[origin] = append(batches[origin], buildOrigination(index, 0))
+	for index := range c.origins {
+		for _, origin := range c.origins[index] {
+			batches[origin] = append(batches[origin], buildOrigination(index, 0))
+		}
 	}
 	for origin, batch := range batches {
 		if err := c.manifest.Post(ctx, origin, api.PathOriginate, batch, nil); err != nil {
@@ -119,10 +120,12 @@ func (c *churn) scheduleUpdates(ctx context.Context, finished <-chan struct{}, q
 		c.scheduledTimes[index] = append(c.scheduledTimes[index], dueTime)
 		version := len(c.scheduledTimes[index])
 		c.mutex.Unlock()
-		select {
-		case queues[c.origins[index]] <- buildOrigination(index, version):
-		case <-ctx.Done():
-			return
+		for _, origin := range c.origins[index] {
+			select {
+			case queues[origin] <- buildOrigination(index, version):
+			case <-ctx.Done():
+				return
+			}
 		}
 	}
 }

@@ -127,14 +127,19 @@ func (o *observer) recordArrival(prefixIndex, prependCount int, arrivalTime time
 }
 
 // listDelays returns the sorted delays, to every edge router outside the origin's network,
-// of the updates that were due between startTime and endTime.
-func (c *churn) listDelays(startTime, endTime time.Time) (delays []time.Duration, err error) {
+// of the updates that were due between startTime and endTime. It omits the prefixes of
+// killedRouter, which lost its originations.
+func (c *churn) listDelays(startTime, endTime time.Time, killedRouter string) (delays []time.Duration, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, o := range c.observers {
 		for prefixIndex, scheduledTimes := range &c.scheduledTimes {
+			origins := c.origins[prefixIndex]
+			if origins[0].ASN == o.edge.ASN || slices.ContainsFunc(origins, func(node *manifest.Node) bool { return node.Name == killedRouter }) {
+				continue
+			}
 			for index, dueTime := range scheduledTimes {
-				if dueTime.Before(startTime) || dueTime.After(endTime) || c.origins[prefixIndex].ASN == o.edge.ASN {
+				if dueTime.Before(startTime) || dueTime.After(endTime) {
 					continue
 				}
 				if index >= len(o.arrivalTimes[prefixIndex]) {

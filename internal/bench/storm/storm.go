@@ -185,8 +185,8 @@ func (b *benchmark) measureStorm(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	idleDelays, idleErr := b.churn.listDelays(b.churn.startTime, b.churn.startTime.Add(idleDuration))
-	delays, stormErr := b.churn.listDelays(switchTime, endTime)
+	idleDelays, idleErr := b.churn.listDelays(b.churn.startTime, b.churn.startTime.Add(idleDuration), b.result.KilledRouter)
+	delays, stormErr := b.churn.listDelays(switchTime, endTime, b.result.KilledRouter)
 	if err := errors.Join(idleErr, stormErr); err != nil {
 		return fmt.Errorf("route churn: %w", err)
 	}
