@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"pathseal.example/pathseal/internal/api"
@@ -106,11 +107,15 @@ func (c *Client) sendQuery(ctx context.Context, query Query) (queryResult, error
 		return queryResult{}, err
 	}
 	uploadTime := time.Duration(len(message)) * uploadTimePerByte
+	var attemptCount atomic.Int32
 	result, err := failover.Call(ctx, c.replicas, uploadTime, func(ctx context.Context, attempt failover.Attempt) (queryResult, error) {
+		attemptCount.Add(1)
 		return c.postMessage(ctx, attempt, message)
 	})
-	if result.reply.Refusal != nil {
-		return queryResult{}, result.reply.Refusal
+	if refusal := result.reply.Refusal; refusal != nil && attemptCount.Load() > 1 {
+		return queryResult{}, fmt.Errorf("%s; the outcome on another replica is unknown", refusal.Error())
+	} else if refusal != nil {
+		return queryResult{}, refusal
 	}
 	return result, err
 }

@@ -12,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/config"
 	"pathseal.example/pathseal/internal/durable"
+	"pathseal.example/pathseal/internal/identity"
 	"pathseal.example/pathseal/internal/publication"
 	"pathseal.example/pathseal/internal/repo/consensus"
 	"pathseal.example/pathseal/internal/repo/store"
@@ -119,11 +120,15 @@ func replayLog(disk consensus.DiskState) (*state, error) {
 
 // ReadStatus returns the status of a stopped replica from its data directory.
 func ReadStatus(settings *Config) (status api.RepoStatus, err error) {
+	name := settings.Name
+	if credentials, err := identity.Load(settings.TLS); err == nil {
+		name = credentials.Identity().Name
+	}
 	err = useDirectory(settings.DataDirectory.String(), func(_ *store.Store, disk consensus.DiskState) error {
 		content, err := replayLog(disk)
 		if err == nil {
 			status = describeReplica(content, disk.GetStatus())
-			status.Name, status.Phase = settings.Name, "stopped"
+			status.Name, status.Phase = name, "stopped"
 		}
 		return err
 	})

@@ -2,12 +2,15 @@ package repo
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"time"
 
 	"pathseal.example/pathseal/internal/httpapi"
 )
+
+var errOutcomeUnknown = errors.New("proposal may have been lost")
 
 // limitRequest gives ctx a timeout that outlasts an election.
 func (r *replica) limitRequest(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -63,18 +66,23 @@ func (r *replica) readConfirmed(ctx context.Context) (*replicaView, error) {
 // if there is nothing to do. It starts again after a conflicting write or a lost proposal.
 // It returns a state in which the command is in effect.
 func (r *replica) commitCommand(ctx context.Context, buildCommand func(*state) (*command, error)) (*state, error) {
-	for {
+	for mayBeApplied := false; ; {
 		view, err := r.readConfirmed(ctx)
 		if err != nil {
 			return nil, err
 		}
 		proposal, err := buildCommand(view.state)
-		if proposal == nil || err != nil {
+		if err != nil && mayBeApplied { // A refusal would claim that nothing was applied.
+			return nil, httpapi.Errorf(http.StatusServiceUnavailable, "outcome of the write is unknown: %v", err)
+		} else if proposal == nil || err != nil {
 			return view.state, err
 		}
-		if isApplied, err := r.proposeCommand(ctx, view, proposal); err != nil {
+		switch isApplied, err := r.proposeCommand(ctx, view, proposal); {
+		case errors.Is(err, errOutcomeUnknown):
+			mayBeApplied = true
+		case err != nil:
 			return nil, err
-		} else if isApplied {
+		case isApplied:
 			return r.getStateInEpoch(proposal.Epoch)
 		}
 	}
@@ -88,7 +96,7 @@ func (r *replica) getStateInEpoch(epoch uint64) (*state, error) {
 	return nil, r.explainUnavailability()
 }
 
-// proposeCommand returns false if proposal had no effect or its outcome is unknown.
+// proposeCommand returns false if proposal has committed without effect.
 func (r *replica) proposeCommand(ctx context.Context, view *replicaView, proposal *command) (isApplied bool, err error) {
 	proposal.RequestID, proposal.Epoch = rand.Uint64(), view.state.Position.Epoch
 	data, err := encodeRecord(proposal)
@@ -105,7 +113,9 @@ func (r *replica) proposeCommand(ctx context.Context, view *replicaView, proposa
 	select {
 	case isApplied = <-result:
 	case <-view.leadership.Done():
+		err = errOutcomeUnknown
 	case <-time.After(r.transport.computeTimeout(len(data))):
+		err = errOutcomeUnknown
 	case <-ctx.Done():
 		err = r.explainUnavailability()
 	}

@@ -4,11 +4,13 @@ package rrdp
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/base64"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"strconv"
 	"strings"
 
@@ -91,8 +93,9 @@ func writeAttribute(writer *bufio.Writer, name, value string) {
 
 // DecodeDocument reads one complete snapshot or delta.
 func DecodeDocument(source io.Reader) (*Document, error) {
-	limited := &io.LimitedReader{R: source, N: MaxElementBytes}
-	decoder := xml.NewDecoder(limited)
+	limited := &io.LimitedReader{R: http.MaxBytesReader(nil, io.NopCloser(source), MaxDocumentBytes), N: MaxElementBytes}
+	buffered := bufio.NewReader(limited)
+	decoder := xml.NewDecoder(buffered)
 	var document *Document
 	for {
 		token, err := decoder.Token()
@@ -104,7 +107,7 @@ func DecodeDocument(source io.Reader) (*Document, error) {
 			if document == nil {
 				document, err = decodeRoot(element)
 			} else {
-				err = document.decodeChange(decoder, element)
+				err = document.decodeChange(decoder, buffered, element)
 			}
 		}
 		if err != nil && limited.N == 0 {
@@ -133,13 +136,17 @@ func decodeRoot(root xml.StartElement) (*Document, error) {
 	return &Document{IsSnapshot: isSnapshot, SessionID: getAttribute(root, "session_id"), Serial: serial}, err
 }
 
-func (d *Document) decodeChange(decoder *xml.Decoder, element xml.StartElement) (err error) {
-	if len(d.Changes) == MaxElementCount || decoder.InputOffset() > MaxDocumentBytes {
-		return fmt.Errorf("document exceeds the limit of %d elements or %d bytes", MaxElementCount, MaxDocumentBytes)
+func (d *Document) decodeChange(decoder *xml.Decoder, source *bufio.Reader, element xml.StartElement) (err error) {
+	if len(d.Changes) == MaxElementCount {
+		return fmt.Errorf("document exceeds the limit of %d elements", MaxElementCount)
 	}
 	var text []byte
+	plainText, offset := readPlainText(source), decoder.InputOffset()
 	if err := decoder.DecodeElement(&text, &element); err != nil {
 		return err
+	}
+	if isSelfClosing := decoder.InputOffset() == offset; !isSelfClosing {
+		text = append(plainText, text...)
 	}
 	change := publication.Change{URI: getAttribute(element, "uri"), OldHash: strings.ToLower(getAttribute(element, "hash"))}
 	if element.Name.Local == "publish" {
@@ -149,4 +156,19 @@ func (d *Document) decodeChange(decoder *xml.Decoder, element xml.StartElement) 
 	}
 	d.Changes = append(d.Changes, change)
 	return err
+}
+
+// readPlainText consumes character data up to the next markup or entity. Almost all of a document
+// is base64, which an xml.Decoder would read byte by byte; it adds no buffer to an io.ByteReader.
+func readPlainText(source *bufio.Reader) (text []byte) {
+	for {
+		_, _ = source.Peek(1) // This fills the buffer. The decoder's next read reports an error.
+		chunk, _ := source.Peek(source.Buffered())
+		chunk, _, _ = bytes.Cut(chunk, []byte("<"))
+		if chunk, _, _ = bytes.Cut(chunk, []byte("&")); len(chunk) == 0 {
+			return text
+		}
+		text = append(text, chunk...)
+		_, _ = source.Discard(len(chunk))
+	}
 }

@@ -19,7 +19,8 @@ type recoveryState struct {
 	// minCandidateLog is the longest log seen by the latest successful cold start poll.
 	minCandidateLog LogPosition
 
-	round uint64
+	round          uint64
+	roundStartTick int
 	// replies and previousReplies are indexed by replica ID minus 1.
 	replies, previousReplies []pollReply
 	blocker                  Blocker
@@ -116,9 +117,13 @@ func (n *Node) evaluateRound() {
 	recovery := &n.recovery
 	recovery.replies[n.options.ID-1] = pollReply{n.GetStatus(), n.incarnation}
 	plan, blocker := planColdStart(n.options.ID, recovery.replies)
-	if recovery.blocker = blocker; blocker.Reason == ReasonNoReply {
+	if blocker.Reason == ReasonNoReply {
+		if n.tickCount-recovery.roundStartTick > n.options.ElectionTicks {
+			recovery.blocker = blocker
+		}
 		return
 	}
+	recovery.blocker, recovery.roundStartTick = blocker, n.tickCount
 	isStable := slices.EqualFunc(recovery.replies, recovery.previousReplies, func(current, previous pollReply) bool {
 		return current.incarnation == previous.incarnation
 	})

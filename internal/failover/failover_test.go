@@ -1,0 +1,55 @@
+package failover
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// simulateReplica behaves as the replica's address says.
+func simulateReplica(ctx context.Context, attempt Attempt) (string, error) {
+	name := strings.TrimPrefix(attempt.BaseURL, "https://")
+	switch name {
+	case "failing":
+		return "", errors.New("failure")
+	case "silent":
+		<-ctx.Done()
+		return "", ctx.Err()
+	case "streaming":
+		for range 10 {
+			time.Sleep(100 * time.Millisecond)
+			_, _ = io.Copy(io.Discard, attempt.TrackProgress(bytes.NewReader(make([]byte, progressBytes))))
+		}
+	}
+	return name, nil
+}
+
+func TestCallHedgesAndPrefersLastSuccessfulReplica(t *testing.T) {
+	for _, test := range []struct {
+		addresses, expected string
+		expectedDurations   []time.Duration
+	}{
+		{"failing healthy", "healthy", []time.Duration{0}},
+		{"silent silent healthy", "healthy", []time.Duration{400 * time.Millisecond, 0}},
+		{"streaming healthy", "streaming", []time.Duration{time.Second}},
+		{"silent failing", "", []time.Duration{3200 * time.Millisecond}},
+		{"failing failing", "", []time.Duration{0}},
+		{"", "", []time.Duration{0}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			group := NewGroup(strings.Fields(test.addresses), 3*time.Second)
+			for _, expectedDuration := range test.expectedDurations {
+				startedAt := time.Now()
+				actual, err := Call(t.Context(), group, 0, simulateReplica)
+				if elapsed := time.Since(startedAt); actual != test.expected || (err != nil) != (actual == "") || elapsed != expectedDuration {
+					t.Errorf("%s: result is %q with error %v after %s, expected %q after %s", test.addresses, actual, err, elapsed, test.expected, expectedDuration)
+				}
+			}
+		})
+	}
+}
