@@ -2,32 +2,23 @@ package report
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
-	"strings"
-	"sync/atomic"
 	"time"
 
+	"pathseal.example/pathseal/internal/failover"
 	"pathseal.example/pathseal/internal/httpapi"
 )
 
-// Client calls the repository's report endpoints. It stays with one replica until that fails.
-// It is safe for concurrent use.
+// Client calls the repository's report endpoints, with failover. It is safe for concurrent use.
 type Client struct {
-	http         *httpapi.Client
-	replicas     []string
-	timeout      time.Duration
-	replicaIndex atomic.Int64
+	http     *httpapi.Client
+	replicas *failover.Group
 }
 
 // NewClient returns a client of the replicas, each "host:port" or "https://host:port".
 func NewClient(httpClient *http.Client, replicas []string, cycle time.Duration) *Client {
-	return &Client{
-		http:     &httpapi.Client{HTTP: httpClient},
-		replicas: replicas,
-		timeout:  min(max(cycle/4, time.Second), 10*time.Second),
-	}
+	return &Client{http: &httpapi.Client{HTTP: httpClient}, replicas: failover.NewGroup(replicas, cycle)}
 }
 
 // QueryGates registers the request's probes and returns the evidence for each of its gates.
@@ -39,19 +30,10 @@ func (c *Client) QueryGates(ctx context.Context, request GateRequest) (GateRespo
 	return response, err
 }
 
-// postWithFailover tries each replica once. The server may hold the request for wait.
+// postWithFailover sends a request that the server may hold for wait.
 func postWithFailover[Response any](ctx context.Context, c *Client, path string, request any, wait time.Duration) (Response, error) {
-	err := errors.New("no repository replica is configured")
-	for range c.replicas {
-		index := c.replicaIndex.Load()
-		var response Response
-		attemptContext, cancel := context.WithTimeout(ctx, wait+c.timeout)
-		err = c.http.Post(attemptContext, strings.TrimSuffix(c.replicas[index], "/")+path, request, &response)
-		cancel()
-		if err == nil || ctx.Err() != nil {
-			return response, err
-		}
-		c.replicaIndex.CompareAndSwap(index, (index+1)%int64(len(c.replicas)))
-	}
-	return *new(Response), err
+	return failover.Call(ctx, c.replicas, wait, func(ctx context.Context, attempt failover.Attempt) (response Response, err error) {
+		err = c.http.Post(ctx, attempt.BaseURL+path, request, &response)
+		return response, err
+	})
 }

@@ -156,7 +156,14 @@ func (k *Key) isRetired() bool { return k.State == api.KeyDraining || k.State ==
 
 // GetDelivery returns the key that the driver must deliver to the router, or nil.
 func (m *Machine) GetDelivery() *Key {
-	if r := m.findRolloverInPhase(api.PhaseSwitch); r != nil && m.recovered && m.contact.observed {
+	if key := m.findSwitchingKey(); key != nil && key.PrivateKey != nil && m.contact.observed {
+		return key
+	}
+	return nil
+}
+
+func (m *Machine) findSwitchingKey() *Key {
+	if r := m.findRolloverInPhase(api.PhaseSwitch); r != nil {
 		return m.FindKey(r.NewSKI)
 	}
 	return nil
@@ -165,7 +172,7 @@ func (m *Machine) GetDelivery() *Key {
 func (m *Machine) advanceSwitch(r *Rollover, now time.Time) {
 	key := m.FindKey(r.NewSKI)
 	switch {
-	case key == nil || key.State != api.KeyActive:
+	case key == nil || key.State != api.KeyActive || key.PrivateKey == nil && key.SKI != m.DeliveredSKI:
 		r.enterPhase(api.PhasePublish, now)
 	case m.contact.status.SigningSKI == key.SKI:
 		// The router's clock is more exact than the response's arrival, unless it is skewed.

@@ -81,7 +81,7 @@ func (m *Machine) ObserveRouter(status api.SigningKeyStatus, now time.Time) {
 	m.contact = routerContact{attempted: true, observed: true, reachable: true, observedAt: now, status: status}
 	m.DeliveredSKI = status.DeliveredSKI
 	key := m.FindKey(status.SigningSKI)
-	if key != nil && key.State == api.KeyActive && key.ActivatedAt.IsZero() && key != m.GetDelivery() {
+	if key != nil && key.State == api.KeyActive && key.ActivatedAt.IsZero() && key != m.findSwitchingKey() {
 		// The router switched while no rollover was waiting for it.
 		key.ActivatedAt, key.PrivateKey = status.SwitchedAt, nil
 		if key.ActivatedAt.IsZero() || key.ActivatedAt.After(now) {

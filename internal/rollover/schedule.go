@@ -51,7 +51,7 @@ func (m *Machine) startAutomaticRollover(now time.Time) bool {
 		return m.startCleanup(ActorDecommission, now)
 	}
 	if m.Quarantined {
-		return m.startCleanup(ActorRecovery, now)
+		return m.contact.observed && m.startCleanup(ActorRecovery, now)
 	}
 	if !m.contact.reachable {
 		return false
