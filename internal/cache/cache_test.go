@@ -87,6 +87,33 @@ func TestFieldCase11InconsistentPointDegradesOnlyItsNetwork(t *testing.T) {
 	})
 }
 
+func TestFieldCase11InconsistentFetchIsRetriedOnAnotherReplica(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *cacheFixture) {
+		f.startCache(true)
+		member := f.members[0]
+		f.setOmittedURI(member.Certificate.RepositoryURI + member.GetCRLName())
+		member.removeRouterKey(f.keys[0])
+		f.publishPoint(member.reissueManifest(testLifetime))
+		f.expectKeysAfter(time.Second, f.keys[1])
+		f.expectAlarms()
+	})
+}
+
+func TestEachProblemCausesOneRefetch(t *testing.T) {
+	for kind, expected := range map[rpki.ProblemKind][]int{rpki.ProblemFallback: {0}, rpki.ProblemRejected: {10}, rpki.ProblemObject: nil} {
+		var policy refetchPolicy
+		var actual []int
+		for minute := range 100 {
+			if policy.shouldRefetch([]rpki.Problem{{URI: "a.mft", Kind: kind}}, time.Unix(int64(60*minute), 0), testCycle) {
+				actual = append(actual, minute)
+			}
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("%s: refetches at minutes %v, expected %v", kind, actual, expected)
+		}
+	}
+}
+
 func TestFieldCase12NoDataUntilTrustAnchorValidates(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *cacheFixture) {
 		files := maps.Clone(f.anchor.files)

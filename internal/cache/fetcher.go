@@ -21,6 +21,7 @@ type repository interface {
 	Sync(context.Context) (*rrdp.Update, error)
 	WaitForChange(ctx context.Context, after api.Position) error
 	FetchTrustAnchor(context.Context) ([]byte, error)
+	RequestSnapshot()
 }
 
 // fetcher decides when the repository is read, and passes each read to the publisher.
@@ -31,6 +32,7 @@ type fetcher struct {
 	readRequested chan struct{}
 
 	trustAnchorDueAt time.Time
+	refetch          refetchPolicy
 
 	readCount, failureCount atomic.Uint64
 }
@@ -103,7 +105,12 @@ func (f *fetcher) fetchAndPublish(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return f.publisher.applyUpdate(update)
+	err = f.publisher.applyUpdate(update)
+	if result, _ := f.publisher.getResult(); f.refetch.shouldRefetch(result.Problems, time.Now(), f.cycle) {
+		f.repository.RequestSnapshot()
+		f.requestRead()
+	}
+	return err
 }
 
 // runLongPoll requests a read whenever the repository has advanced beyond the served position.

@@ -91,6 +91,8 @@ type memoryRepository struct {
 	syncDelay       time.Duration
 	syncError       error
 	syncTimes       []time.Time
+	// omittedURI is an object that the current replica fails to serve.
+	omittedURI string
 }
 
 func (r *memoryRepository) publishPoint(authority *testCA) {
@@ -127,10 +129,20 @@ func (r *memoryRepository) Sync(ctx context.Context) (*rrdp.Update, error) {
 	if r.syncTimes = append(r.syncTimes, time.Now()); r.syncError != nil {
 		return nil, r.syncError
 	}
-	changes := publication.DiffObjects(r.mirror, r.objects)
-	r.mirror = maps.Clone(r.objects)
+	served := maps.Clone(r.objects)
+	delete(served, r.omittedURI)
+	changes := publication.DiffObjects(r.mirror, served)
+	r.mirror = served
 	return &rrdp.Update{Changes: changes, Attestation: api.Attestation{Position: r.position}, ReadAt: clock.Now()}, nil
 }
+
+func (r *memoryRepository) setOmittedURI(uri string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.omittedURI = uri
+}
+
+func (r *memoryRepository) RequestSnapshot() { r.setOmittedURI("") }
 
 func (r *memoryRepository) WaitForChange(ctx context.Context, after api.Position) error {
 	r.mutex.Lock()
