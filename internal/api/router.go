@@ -15,7 +15,7 @@ const (
 	PathView         = "/v1/view"           // GET ViewStatus
 	PathSigningKey   = "/v1/signing-key"    // GET SigningKeyStatus; POST KeyActivation returns SigningKeyStatus
 	PathTable        = "/v1/table"          // GET a table dump as transition records
-	PathTableMRT     = "/v1/table.mrt"      // GET the usable routes as MRT TABLE_DUMP_V2
+	PathTableMRT     = "/v1/table.mrt"      // GET the usable routes as MRT; POST a dump to import returns ReceivedCounts
 	PathRecordAll    = "/v1/record-all"     // POST: record transitions of unsampled prefixes from now on
 	PathReload       = "/v1/reload"         // POST: reload the configuration file
 )

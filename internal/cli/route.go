@@ -2,12 +2,18 @@ package cli
 
 import (
 	"cmp"
+	"compress/bzip2"
+	"compress/gzip"
 	"fmt"
+	"io"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/config"
 	"pathseal.example/pathseal/internal/durable"
 	"pathseal.example/pathseal/internal/fleet"
 )
@@ -23,7 +29,8 @@ func newRouteCommand() *cobra.Command {
 		func(command *cobra.Command, router *fleet.Endpoint, arguments []string) error {
 			return sendOrigination(command, router, arguments[0], api.Origination{Withdraw: true}, "Withdrew")
 		})
-	return newGroupCommand("route", "Inspect, originate and export routes", announce, withdraw,
+	return newGroupCommand("route", "Inspect, originate, export and import routes", announce, withdraw,
+		newRouterQueryCommand("import ROUTER FILE", "Replace the imported routes with those of an MRT dump, until the router restarts", 2, importRoutes),
 		newRouterQueryCommand("show ROUTER PREFIX|ADDRESS", "Explain each hop of every route to a prefix", 2, showRoutes),
 		newRouterQueryCommand("summary ROUTER", "Count routes by state", 1, showRouteSummary),
 		newRouterQueryCommand("export ROUTER FILE", "Save the routing table as MRT (TABLE_DUMP_V2)", 2, exportRoutes))
@@ -112,6 +119,31 @@ func exportRoutes(command *cobra.Command, router *fleet.Endpoint, arguments []st
 	}
 	step.Done()
 	return printWrittenFiles(command, arguments[0])
+}
+
+func importRoutes(command *cobra.Command, router *fleet.Endpoint, arguments []string) error {
+	path := arguments[0]
+	file, err := os.Open(path)
+	if err != nil {
+		return config.NewFileError(path, err)
+	}
+	defer func() { _ = file.Close() }()
+	var dump io.Reader = file
+	switch filepath.Ext(path) {
+	case ".bz2":
+		dump = bzip2.NewReader(file)
+	case ".gz":
+		if dump, err = gzip.NewReader(file); err != nil {
+			return config.NewFileError(path, err)
+		}
+	}
+	var counts api.ReceivedCounts
+	if err := router.Upload(command.Context(), api.PathTableMRT, dump, &counts); err != nil {
+		return err
+	}
+	return printResult(command, counts, func(output *textOutput) {
+		output.addLine("Imported %d routes at %s; %d more have an invalid origin.", counts.Unsigned, router, counts.Invalid)
+	})
 }
 
 func newPeerCommand() *cobra.Command {

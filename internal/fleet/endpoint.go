@@ -15,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/daemon"
 	"pathseal.example/pathseal/internal/httpapi"
 	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/policy"
 )
 
 // Endpoint is the management API of one daemon.
@@ -71,12 +72,21 @@ func (e *Endpoint) Post(ctx context.Context, path string, input, output any) err
 }
 
 func (e *Endpoint) sendRequest(ctx context.Context, method, path string, input, output any) error {
+	ctx, cancel := context.WithTimeout(ctx, e.timeout)
+	defer cancel()
+	return e.sendWithoutTimeout(ctx, method, path, input, output)
+}
+
+// Upload is Post for a body of any size, without a timeout.
+func (e *Endpoint) Upload(ctx context.Context, path string, body io.Reader, output any) error {
+	return e.sendWithoutTimeout(ctx, http.MethodPost, path, body, output)
+}
+
+func (e *Endpoint) sendWithoutTimeout(ctx context.Context, method, path string, input, output any) error {
 	client, err := e.getClient()
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, e.timeout)
-	defer cancel()
 	if err := client.Do(ctx, method, e.Address+path, input, output); err != nil {
 		return fmt.Errorf("%s: %w", e, err)
 	}
@@ -107,12 +117,9 @@ func (e *Endpoint) FetchRoutes(ctx context.Context, prefixOrAddress string) (det
 
 // ParsePrefix parses a prefix that an operator typed. Errors are config.InputErrors.
 func ParsePrefix(text string) (netip.Prefix, error) {
-	prefix, err := netip.ParsePrefix(text)
+	prefix, err := policy.ParsePrefix(text)
 	if err != nil {
-		return prefix, config.InputErrorf("invalid prefix %.80q: expected a value such as 198.51.100.0/24 or 2001:db8::/32", text)
-	}
-	if prefix != prefix.Masked() {
-		return prefix, config.InputErrorf("prefix %s has host bits set: expected %s", prefix, prefix.Masked())
+		return prefix, &config.InputError{Err: err}
 	}
 	return prefix, nil
 }

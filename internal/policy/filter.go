@@ -50,7 +50,7 @@ func insertRules(table *bart.Table[lengthSet], rules []string) error {
 func ParsePrefix(text string) (netip.Prefix, error) {
 	prefix, err := netip.ParsePrefix(text)
 	if err != nil {
-		return prefix, fmt.Errorf("%.64q is not a prefix in the form ADDRESS/LENGTH", text)
+		return prefix, fmt.Errorf("invalid prefix %.80q: expected a value such as 198.51.100.0/24 or 2001:db8::/32", text)
 	}
 	return prefix, ValidatePrefix(prefix)
 }
@@ -61,7 +61,7 @@ func ValidatePrefix(prefix netip.Prefix) error {
 		return fmt.Errorf("prefix is missing")
 	}
 	if prefix != prefix.Masked() {
-		return fmt.Errorf("prefix %s has host bits set, expected %s", prefix, prefix.Masked())
+		return fmt.Errorf("prefix %s has host bits set: expected %s", prefix, prefix.Masked())
 	}
 	return nil
 }

@@ -27,6 +27,8 @@ func (r *router) registerAPI() {
 	})
 	httpapi.HandleQuery(mux, "GET "+api.PathRoutes, httpapi.AllowRead, r.handleRouteQuery)
 	mux.HandleFunc("GET "+api.PathTable, httpapi.AllowRead, r.handleTableDump)
+	mux.HandleFunc("GET "+api.PathTableMRT, httpapi.AllowRead, r.handleMRTExport)
+	mux.HandleFunc("POST "+api.PathTableMRT, operators, r.handleMRTImport)
 	httpapi.HandleJSON(mux, "POST "+api.PathOriginate, operators, r.handleOriginate)
 	httpapi.HandleJSON(mux, "POST "+api.PathSigningKey, httpapi.AllowSameNetwork(identity.RoleCA), r.activateKey)
 	httpapi.HandleQuery(mux, "POST "+api.PathRecordAll, operators, func(*http.Request) (struct{}, error) {

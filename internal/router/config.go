@@ -55,6 +55,8 @@ type Config struct {
 	ConnectRetry config.Duration  `toml:"connect_retry,omitempty"`
 	// ViewWait is how long the router waits for a fresh view and its signing key before it starts BGP.
 	ViewWait config.Duration `toml:"view_wait,omitempty"`
+	// KernelTable is the number of the kernel routing table that gets the selected routes. Zero means none.
+	KernelTable uint32 `toml:"kernel_table,omitempty"`
 	// KeyTableMiB is the memory budget of the verifier's precomputed tables.
 	KeyTableMiB uint16             `toml:"key_table_mib,omitempty"`
 	Transitions TransitionsConfig  `toml:"transitions,omitempty"`

@@ -70,7 +70,7 @@ func (r *router) forEachRoute(index rib.Index, visit func(source *rib.Source, ro
 	if route := r.local.GetRoute(rib.SlotUsable, index); route != 0 {
 		visit(r.local, route, false)
 	}
-	for _, p := range r.peers {
+	for _, p := range r.senders {
 		for slot := range rib.SlotCount {
 			if route := p.source.GetRoute(slot, index); route != 0 {
 				visit(p.source, route, p.retained.Contains(index))

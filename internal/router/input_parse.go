@@ -76,7 +76,7 @@ func (b *inputBatch) importPath(path *inputPath, family bgp.Family) error {
 		path.OriginASN, _ = bgp.OriginASN(path.ASPath)
 		path.PathLength = uint16(bgp.ASPathLength(path.ASPath))
 	}
-	if !peer.internal && path.NeighborASN != peer.config.ASN {
+	if !peer.internal && peer != peer.router.importer && path.NeighborASN != peer.config.ASN {
 		return fmt.Errorf("the path does not start with the peer's ASN %d", peer.config.ASN)
 	}
 	return nil

@@ -21,6 +21,9 @@ func (r *observer) OnBestChange(index rib.Index, previous rib.Route) {
 	if r.recorder.encoder != nil {
 		r.recorder.recordBest(index, previous)
 	}
+	if r.kernel != nil {
+		r.kernel.changed.Add(index)
+	}
 	source, route := r.table.GetBest(index)
 	for _, output := range r.outputs {
 		if source != nil && output.permitsRoute(source, r.table.GetHeader(route.Attributes())) || output.advertised.Contains(index) {

@@ -11,6 +11,7 @@ import (
 // LOCAL_PREF carries a route's class across iBGP. Routes at or above localPrefCustomer are
 // exported to every peer, and the others only to customers.
 const (
+	localPrefImported = 50
 	localPrefProvider = 100
 	localPrefPeer     = 200
 	localPrefCustomer = 300

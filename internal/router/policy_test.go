@@ -1,6 +1,10 @@
 package router
 
 import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
 	"net/netip"
 	"slices"
 	"strings"
@@ -81,4 +85,26 @@ func FuzzOrigination(f *testing.F) {
 			t.Fatalf("accepted %+v", parsed)
 		}
 	})
+}
+
+func TestMRTImportReplacesEarlierImportAndRanksLast(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, signed, _ := h.startFabric()
+	upstream.announce(0, 5, h.originKey, h.upstreamKey)
+	signed.waitForRoutes(5, h.key)
+	body, err := h.operator.Stream(t.Context(), http.MethodGet, h.config.APIListen+api.PathTableMRT, nil)
+	requireNoError(t, err)
+	dump, err := io.ReadAll(body)
+	requireNoError(t, errors.Join(err, body.Close()))
+
+	requireNoError(t, h.post(h.operator, api.PathTableMRT, bytes.NewReader(dump)))
+	if routes := h.getRoutes(0); len(routes) != 2 || routes[1].Peer != importerName || !slices.Equal(routes[1].ASPath, routes[0].ASPath) {
+		t.Errorf("routes = %+v", routes)
+	}
+	if err := h.post(h.operator, api.PathTableMRT, bytes.NewReader(dump[:len(dump)-1])); err == nil {
+		t.Error("a truncated dump was accepted")
+	}
+	h.waitForReceived(api.ReceivedCounts{Valid: 5, Unsigned: 5})
+	requireNoError(t, h.post(h.operator, api.PathTableMRT, nil))
+	h.waitForReceived(api.ReceivedCounts{Valid: 5})
 }

@@ -63,6 +63,7 @@ func (c *Config) findRestartSetting(next *Config) string {
 		{"send_hold_time", c.SendHoldTime != next.SendHoldTime},
 		{"restart_time", c.RestartTime != next.RestartTime},
 		{"connect_retry", c.ConnectRetry != next.ConnectRetry},
+		{"kernel_table", c.KernelTable != next.KernelTable},
 		{"[transitions]", c.Transitions != next.Transitions},
 		{"whether there is a signing_key_file", (c.SigningKeyFile == "") != (next.SigningKeyFile == "")},
 		{"whether there is a [[cache]]", (len(c.Caches) == 0) != (len(next.Caches) == 0)},
@@ -114,12 +115,13 @@ func (r *router) applyConfig(next *loadedConfig) error {
 	r.table.SetPreferSignedAfterLength(next.PreferSigned == PreferSignedAfterPathLength)
 	r.unlock()
 	r.applyPeers(next.policies)
+	r.importer.setPolicy(newImporterPolicy(next.Config))
 	return errors.Join(r.originate(diffOriginations(previous.originations, next.originations)), r.connectPeers())
 }
 
 func (r *router) applyPeers(policies []*peerPolicy) {
 	added := slices.Clone(policies)
-	for _, p := range r.getPeers() {
+	for _, p := range r.peers {
 		if index := slices.IndexFunc(added, func(policy *peerPolicy) bool { return policy.SessionConfig == p.config }); index >= 0 {
 			p.setPolicy(added[index])
 			added = slices.Delete(added, index, index+1)
@@ -130,7 +132,7 @@ func (r *router) applyPeers(policies []*peerPolicy) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, policy := range added {
-		r.peers = append(r.peers, r.newPeer(policy))
+		r.setPeers(append(r.peers, r.newPeer(policy)))
 	}
 }
 
@@ -145,7 +147,7 @@ func (r *router) removePeer(p *peer) {
 		p.stopRetentionTimer()
 		r.table.RemoveSource(p.source)
 		r.table.FreeSet(p.retained)
-		r.peers = slices.DeleteFunc(slices.Clone(r.peers), func(other *peer) bool { return other == p })
+		r.setPeers(slices.DeleteFunc(slices.Clone(r.peers), func(other *peer) bool { return other == p }))
 	})
 }
 

@@ -53,13 +53,17 @@ func (r *router) deferAdvertising(ctx context.Context) {
 	close(r.advertising)
 }
 
-// startRetention marks the routes of an ended session, and returns the families that must be dropped at once.
-func (p *peer) startRetention(session *bgp.Session) (dropped familySet) {
+func (p *peer) markRetained() {
 	for index := range p.router.table.Limit() {
 		if p.source.GetLatestRoute(index) != 0 {
 			p.retained.Add(index)
 		}
 	}
+}
+
+// startRetention marks the routes of an ended session, and returns the families that must be dropped at once.
+func (p *peer) startRetention(session *bgp.Session) (dropped familySet) {
+	p.markRetained()
 	isGraceful := session.Remote.GracefulRestart && bgp.AllowsGracefulRestart(session.Err())
 	for family := range dropped {
 		dropped[family] = !isGraceful || !session.Remote.RestartFamilies[family]

@@ -51,7 +51,10 @@ func (r *router) findIndexes(matches func(rib.Index) bool) (indexes []rib.Index)
 // other than the usable ones that lost a key.
 func (r *router) revalidateForView(previous, current *trust, added, removed []api.KeyID) {
 	isOriginAffected := r.newOriginMatcher(previous, current)
-	for _, peer := range r.getPeers() {
+	r.mutex.Lock()
+	senders := r.senders
+	r.mutex.Unlock()
+	for _, peer := range senders {
 		peer.revalidate(transition.CauseKeyRemoved, func() []rib.Index { return peer.findUnusable(removed, transition.StatePending) })
 		peer.revalidate(transition.CauseKeyAdded, func() []rib.Index {
 			return peer.findUnusable(added, transition.StatePending, transition.StateInvalid)

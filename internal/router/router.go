@@ -43,6 +43,9 @@ type router struct {
 	restarted  bool
 	viewClient *view.Client
 	keyStore   *keyStore
+	// importer holds the routes of an MRT import. kernel is nil without kernel_table.
+	importer *peer
+	kernel   *kernelWriter
 	// trust is replaced under mutex and may be read without it.
 	trust atomic.Pointer[trust]
 	// advertising is closed when the router may send routes (RFC 4724 section 4.1).
@@ -63,6 +66,7 @@ type router struct {
 	table        *rib.Table
 	local        *rib.Source
 	peers        []*peer
+	senders      []*peer // peers and the importer
 	outputs      []*output
 	recorder     recorder
 	signer       signer
@@ -103,6 +107,9 @@ func Run(ctx context.Context, configPath string) error {
 	if loaded.BGPsec {
 		tasks = append(tasks, r.sendReports, r.answerProbes)
 	}
+	if r.kernel != nil {
+		tasks = append(tasks, r.kernel.run, r.kernel.watchNetwork)
+	}
 	return process.Run(ctx, tasks...)
 }
 
@@ -115,6 +122,12 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 	r.viewClient = view.NewClient(view.Options{Caches: config.Caches, Cycle: r.cycle, Credentials: process.Credentials, Logger: r.logger})
 	r.table = rib.NewTable((*observer)(r), false)
 	r.local = r.table.AddSource("", false)
+	r.importer = r.newPeer(newImporterPolicy(config))
+	r.importer.localPref = localPrefImported
+	r.setPeers(nil)
+	if config.KernelTable != 0 {
+		r.kernel = r.newKernelWriter()
+	}
 	r.trust.Store(&trust{})
 	return r
 }
@@ -129,6 +142,7 @@ func (r *router) openFiles() (err error) {
 }
 
 func (r *router) close() {
+	r.importer.withInputPaused(func() { r.importer.removed = true })
 	r.lock(transition.CauseSession)
 	r.recorder.recordEvent(transition.KindEnd, transition.Event{})
 	r.closed = true
@@ -153,6 +167,9 @@ func (r *router) unlock() {
 			output.needsSignal, signals = false, append(signals, output.signal)
 		}
 	}
+	if r.kernel != nil && r.kernel.changed.Len() > 0 {
+		signals = append(signals, r.kernel.signal)
+	}
 	hasRecords := r.recorder.hasRecords()
 	r.mutex.Unlock()
 	if hasRecords {
@@ -163,9 +180,7 @@ func (r *router) unlock() {
 	}
 }
 
-// getPeers returns the configured peers. The slice is replaced on change, never modified.
-func (r *router) getPeers() []*peer {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.peers
+// setPeers is called with configMutex and the mutex held, so either suffices for reading the slices.
+func (r *router) setPeers(peers []*peer) {
+	r.peers, r.senders = peers, append([]*peer{r.importer}, peers...)
 }

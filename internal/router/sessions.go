@@ -58,7 +58,7 @@ func (r *router) stopSpeaker() {
 
 // connectPeers hands new peers to the speaker. The caller holds configMutex.
 func (r *router) connectPeers() error {
-	for _, p := range r.getPeers() {
+	for _, p := range r.peers {
 		if r.speaker == nil || p.connector.Load() != nil {
 			continue
 		}

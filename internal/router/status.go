@@ -58,7 +58,7 @@ func (r *router) getStatus() api.RouterStatus {
 	}
 	status.Counters.Verifications, status.Counters.Signatures = r.verificationCount.Load(), r.signatureCount.Load()
 	var received rib.StateCounts
-	for _, p := range r.peers {
+	for _, p := range r.senders {
 		for state, count := range p.source.GetCounts() {
 			received[state] += count
 		}
