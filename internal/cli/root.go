@@ -37,7 +37,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newCacheCommand())
 	root.AddCommand(newRepoCommand())
 	root.AddCommand(newRolloverCommand(), newKeyCommand(), newRouteCommand(), newPeerCommand(), newViewCommand(), newHealthCommand())
-	root.AddCommand(newGroupCommand("bench", "Measure performance", newBenchCryptoCommand(), newBenchStormCommand()))
+	root.AddCommand(newGroupCommand("bench", "Measure performance", newBenchCryptoCommand(), newBenchIngestCommand(), newBenchStormCommand()))
 	root.AddCommand(newGroupCommand("router", "Run a BGP router", newRunCommand(router.Run)))
 	root.AddCommand(newGroupCommand("ca", "Run and maintain a certificate authority", newRunCommand(ca.Run)))
 	root.AddCommand(newRolloverCommand(), newKeyCommand(), newRouteCommand(), newPeerCommand(), newViewCommand(), newHealthCommand(), newDashboardCommand())

@@ -38,9 +38,9 @@ func (r *PortRange) Set(text string) error {
 	return nil
 }
 
-// drawLoopbackHost returns one of 16 million loopback addresses. Labs on different addresses
+// DrawLoopbackHost returns one of 16 million loopback addresses. Labs on different addresses
 // cannot collide, whatever their ports and whether or not they are running yet.
-func drawLoopbackHost() string {
+func DrawLoopbackHost() string {
 	return fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
 }
 

@@ -59,7 +59,7 @@ func newPlan(directory string, shape *topology.Topology, options InitOptions) (*
 		peers:    map[*manifest.Node][]router.PeerConfig{},
 	}
 	if len(p.hosts) == 0 {
-		p.hosts = []string{drawLoopbackHost()}
+		p.hosts = []string{DrawLoopbackHost()}
 	}
 	p.hostBytes = make([]int64, len(p.hosts))
 	p.manifest.TALFile = getNetworkFile(identity.FederationASN, ca.TALFileName)

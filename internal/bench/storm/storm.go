@@ -20,12 +20,8 @@ import (
 	"pathseal.example/pathseal/internal/progress"
 )
 
-const (
-	// idleDuration is how long the churn runs before the rollover.
-	idleDuration = 3 * time.Second
-	// stdlibSignatureCount sizes the timing of crypto/ecdsa.
-	stdlibSignatureCount = 4096
-)
+// idleDuration is how long the churn runs before the rollover.
+const idleDuration = 3 * time.Second
 
 // Options selects the workload.
 type Options struct {
@@ -108,7 +104,7 @@ type benchmark struct {
 
 // Run creates a temporary lab and measures one storm. Its processes have exited when it returns.
 func Run(ctx context.Context, options Options, reporter *progress.Reporter) (*Result, error) {
-	crypto, err := cryptobench.Run(ctx, cryptobench.Options{SignatureCount: stdlibSignatureCount, BatchLength: 512, Seed: options.Seed}, nil)
+	crypto, err := cryptobench.Calibrate(ctx)
 	if err != nil {
 		return nil, err
 	}
