@@ -23,7 +23,7 @@ func newLabCommand() *cobra.Command {
 		newLabRunCommand(),
 		newLabFaultCommand(),
 		newLabSoakCommand(),
-		newLabAuditCommand(),
+		newLabAuditCommand(), newLabRecordFaultCommand(),
 		newLabDownCommand(),
 		newLabSuperviseCommand(),
 	)

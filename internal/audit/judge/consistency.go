@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"slices"
+	"time"
 )
 
 // consistencyJudge compares the table dumps of all routers.
@@ -28,7 +29,7 @@ func JudgeTables(history *History, origins *Origins, tables []*Table, period Int
 	byRouter := map[string]*Table{}
 	for _, table := range tables {
 		if table.Error != "" {
-			j.addDifference(P5, table.Router, netip.Prefix{}, "%s", table.Error)
+			j.addMissingDump(table, recoveryStart)
 			continue
 		}
 		byRouter[table.Router] = table
@@ -50,6 +51,14 @@ func JudgeTables(history *History, origins *Origins, tables []*Table, period Int
 		}
 	}
 	return j.findings
+}
+
+func (j *consistencyJudge) addMissingDump(table *Table, recoveryStart time.Time) {
+	if j.wasStopped(j.routers[table.Router].ID, recoveryStart, j.period.End) {
+		j.findings.getExcusal(ReasonConverging).Count++
+	} else {
+		j.findings.addViolation(Violation{Promise: P5, Router: table.Router, Time: j.period.Start}, "%s", table.Error)
+	}
 }
 
 func (j *consistencyJudge) addDifference(promise Promise, router string, prefix netip.Prefix, format string, arguments ...any) {
