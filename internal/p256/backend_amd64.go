@@ -19,7 +19,7 @@ func newAssemblyEngines() []engine {
 func newADXBackend() *backend[words] {
 	b := newPortableBackend()
 	b.name = "amd64-adx"
-	b.minAffineLength = 48
+	b.minAffineLength = 80
 	b.signingWindowBits = 6
 	b.field.mul, b.order.mul = mulADX, mulOrderADX
 	b.square, b.add, b.sub, b.mulSub, b.squareSub = squareADX, addADX, subADX, mulSubADX, squareSubADX
@@ -44,8 +44,8 @@ func newIFMABackend(scalar *backend[words]) *backend[ifmaElement] {
 	b := &backend[ifmaElement]{
 		name:              "avx512-ifma",
 		laneCount:         8,
-		stripLength:       8,
-		minAffineLength:   40,
+		stripLength:       16,
+		minAffineLength:   56,
 		signingWindowBits: 7,
 		field:             newIFMARing(&scalar.field),
 		order:             newIFMARing(&scalar.order),

@@ -8,7 +8,7 @@ func newPortableBackend() *backend[words] {
 	b := &backend[words]{
 		name:              "portable",
 		laneCount:         1,
-		stripLength:       16,
+		stripLength:       32,
 		minAffineLength:   40,
 		signingWindowBits: 5,
 		field:             newPortableRing(p),

@@ -2,10 +2,10 @@ package p256
 
 // maxRoundAdditions bounds the point additions that share one inversion, so
 // that their operands stay in the L2 cache.
-var maxRoundAdditions = 3072
+const maxRoundAdditions = 3072
 
-// minPrefetchDistance is the least number of entries requested ahead of use.
-var minPrefetchDistance = 128
+// prefetchDistance is the number of entries requested ahead of use.
+const prefetchDistance = 128
 
 // A pointMatrix names the table entries to be summed: one column per lane and
 // one row per term. Positions in it are element indexes in row-major order.
@@ -19,33 +19,15 @@ type pointMatrix struct {
 	references []reference
 	// prefetchRow and prefetchLane locate the first entry not yet prefetched.
 	prefetchRow, prefetchLane int
+
 	// A secret matrix has one digit per lane and row, and one window per row.
 	digits      []reference
 	secretTable *table
 }
 
-// fetchPoints loads len(x) elements of matrix from position.
-func (w *workspace[E]) fetchPoints(x, y []E, matrix *pointMatrix, position int) {
-	if matrix.secretTable == nil {
-		for first := 0; first < len(x); first += w.stripLength {
-			end := min(first+w.stripLength, len(x))
-			prefetched := matrix.prefetchRow*matrix.width*w.laneCount + matrix.prefetchLane
-			w.prefetchPoints(matrix, (position+end)*w.laneCount+minPrefetchDistance-prefetched)
-			w.gather(x[first:end], y[first:end], matrix.references[(position+first)*w.laneCount:(position+end)*w.laneCount])
-		}
-		return
-	}
-	for len(x) > 0 {
-		row := position / matrix.width
-		length := min(len(x), (row+1)*matrix.width-position)
-		w.selectSecret(x[:length], y[:length], matrix.secretTable.getWindow(row), matrix.digits[position*w.laneCount:(position+length)*w.laneCount])
-		x, y, position = x[length:], y[length:], position+length
-	}
-}
-
 // prefetchPoints requests the next count entries of a public matrix from memory.
 func (w *workspace[E]) prefetchPoints(matrix *pointMatrix, count int) {
-	for count > 0 && matrix.references != nil && matrix.prefetchRow < len(matrix.rowLengths) && !noPrefetch {
+	for count > 0 && matrix.references != nil && matrix.prefetchRow < len(matrix.rowLengths) {
 		row := matrix.references[matrix.prefetchRow*matrix.width*w.laneCount:][:matrix.rowLengths[matrix.prefetchRow]*w.laneCount]
 		length := min(count, len(row)-matrix.prefetchLane)
 		prefetchEntries(row[matrix.prefetchLane:][:length])
@@ -56,7 +38,21 @@ func (w *workspace[E]) prefetchPoints(matrix *pointMatrix, count int) {
 	}
 }
 
-var noPrefetch, noSpread bool
+// fetchPoints loads len(x) elements of matrix from position.
+func (w *workspace[E]) fetchPoints(x, y []E, matrix *pointMatrix, position int) {
+	for len(x) > 0 {
+		length := min(len(x), w.stripLength)
+		if matrix.secretTable == nil {
+			w.gather(x[:length], y[:length], matrix.references[position*w.laneCount:][:length*w.laneCount])
+			w.prefetchPoints(matrix, length*w.laneCount)
+		} else {
+			row := position / matrix.width
+			length = min(length, (row+1)*matrix.width-position)
+			w.selectSecret(x[:length], y[:length], matrix.secretTable.getWindow(row), matrix.digits[position*w.laneCount:][:length*w.laneCount])
+		}
+		x, y, position = x[length:], y[length:], position+length
+	}
+}
 
 // A strip is a run of affine additions: element target+i += element source+i.
 type strip struct {
@@ -99,6 +95,7 @@ func (w *workspace[E]) sumColumns(matrix *pointMatrix) (xyzzPoints[E], bool) {
 	accumulatorCount := max(1, min(fullRowCount, (rowCount+1)/2, maxRoundAdditions/(width*w.laneCount)))
 	staging := accumulatorCount * width
 	x, y := w.elements.allocate(2*staging), w.elements.allocate(2*staging)
+	w.prefetchPoints(matrix, prefetchDistance)
 	w.fetchPoints(x[:staging], y[:staging], matrix, 0)
 	nextRow := accumulatorCount
 
@@ -166,9 +163,6 @@ func (w *workspace[E]) addStrips(x, y []E, matrix *pointMatrix) bool {
 		x1, y1, x3 := x[s.target:][:s.length], y[s.target:][:s.length], scratch[:s.length]
 		// inverse is 1 / (dx times every earlier dx).
 		dx, slope, inverse := x[s.source:][:s.length], y[s.source:][:s.length], products[:s.length]
-		if !noSpread {
-			w.prefetchPoints(matrix, s.length*w.laneCount)
-		}
 		mul(slope, slope, inverse)
 		mul(inverse, inverse, dx)
 		w.squareSub(x3, slope, dx, x1) // slope^2 - x1 - x2

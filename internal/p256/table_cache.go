@@ -35,17 +35,22 @@ var tiers = [...]struct {
 }{
 	{tableLayout{4, 16}, 0},       // 2 KiB
 	{tableLayout{4, 1}, 16},       // 32 KiB
-	{tableLayout{6, 1}, 200},      // 86 KiB
-	{tableLayout{8, 1}, 1000},     // 256 KiB
-	{tableLayout{10, 1}, 8000},    // 832 KiB
-	{tableLayout{13, 1}, 50_000},  // 5 MiB
-	{tableLayout{16, 1}, 500_000}, // 32 MiB
+	{tableLayout{6, 1}, 400},      // 86 KiB
+	{tableLayout{8, 1}, 2500},     // 256 KiB
+	{tableLayout{10, 1}, 15_000},  // 832 KiB
+	{tableLayout{13, 1}, 100_000}, // 5 MiB
+	{tableLayout{16, 1}, 800_000}, // 32 MiB
 }
 
 // computeUtility returns the point additions that useCount uses save, per byte
 // added, when the table of tier replaces that of the previous tier.
 func computeUtility(tier int, useCount int64) float64 {
-	countOperations := func(l tableLayout) int { return l.countDigits() + (l.passCount-1)*l.windowBits }
+	countOperations := func(l tableLayout) int {
+		if l.passCount == 1 {
+			return l.countDigits()
+		}
+		return 2 * (l.countDigits() + (l.passCount-1)*l.windowBits) // XYZZ costs twice as much.
+	}
 	current, previous := tiers[tier].tableLayout, tiers[tier-1].tableLayout
 	return float64(useCount) * float64(countOperations(previous)-countOperations(current)) / float64(current.countBytes()-previous.countBytes())
 }

@@ -4,11 +4,12 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"unsafe"
 )
 
 // maxChunkLength bounds the signatures that are processed together, and with it
 // the scratch memory and the work that an exceptional signature can waste.
-var maxChunkLength = 256
+const maxChunkLength = 512
 
 // useSampleInterval is the sampling interval for the use count of a key with a
 // wide table. Counting every use would make cores contend for the counter.
@@ -61,6 +62,7 @@ func (b *backend[E]) verifyChunks(cache *tableCache, items []VerifyItem, builder
 // collectJobs decides the items that need no batch arithmetic and returns the
 // others in order of decreasing termCount.
 func (w *workspace[E]) collectJobs(cache *tableCache, items []VerifyItem, builder engine) []verifyJob {
+	w.prefetchTableHeaders(items)
 	sampleOffset := rand.IntN(useSampleInterval)
 	for i := range items {
 		item := &items[i]
@@ -90,6 +92,20 @@ func (w *workspace[E]) collectJobs(cache *tableCache, items []VerifyItem, builde
 	}
 	w.moveJobs(compactTier, 1)
 	return w.jobs
+}
+
+// prefetchTableHeaders overlaps the cache misses on the keys and their table
+// headers, which the previous batch has evicted.
+func (w *workspace[E]) prefetchTableHeaders(items []VerifyItem) {
+	defer w.references.releaseTo(w.references.used)
+	addresses := w.references.allocate(len(items))
+	for i := range items {
+		addresses[i] = 0
+		if key := items[i].Key; key != nil {
+			addresses[i] = uintptr(unsafe.Pointer(key.cached.wideTable.Load()))
+		}
+	}
+	prefetchEntries(addresses)
 }
 
 func (w *workspace[E]) moveJobs(tier, termCount int) {
