@@ -4,13 +4,17 @@ FUZZ_TIME ?= 10s
 
 export CGO_ENABLED := 0
 
-.PHONY: build test race lint check-generated cross fuzz dist clean
+.PHONY: build test interop race lint check-generated cross fuzz dist clean
 
 build: ## Build bin/pathseal
 	go build -trimpath -o bin/pathseal ./cmd/pathseal
 
 test: ## Run the tests
 	go test -timeout 60m ./...
+
+interop: build ## Test against BIRD, FRR, rpki-client and others (needs Debian 12)
+	interop/unpack-tools.sh
+	go test -tags interop -count 1 -timeout 30m -v ./interop
 
 race: ## Run the short tests under the race detector (needs a C compiler)
 	CGO_ENABLED=1 go test -race -short -timeout 60m ./...
