@@ -207,7 +207,13 @@ func (t *Table) GetHeader(id AttributesID) *Header { return &t.getRecord(id).Hea
 
 // GetFingerprint returns a non-zero value that differs between attributes, even if id is reused.
 func (t *Table) GetFingerprint(id AttributesID) uint64 {
-	return uint64(id)<<32 | uint64(t.getRecord(id).hash)
+	record := t.getRecord(id)
+	fingerprint := uint64(id)<<32 | uint64(record.hash)
+	// The hash covers key indexes, which are also reused, so the SKIs are mixed in.
+	for _, hop := range record.getHops() {
+		fingerprint ^= maphash.Bytes(t.attributes.seed, t.keys.entries[hop.key].id.SKI[:])
+	}
+	return max(fingerprint, 1)
 }
 
 // Load copies interned attributes into attributes, reusing its slices.

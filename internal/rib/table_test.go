@@ -58,6 +58,19 @@ func makeSignedRoute(source *Source, state transition.State, hops ...[3]byte) *m
 	return route
 }
 
+func TestFingerprintDiffersWhenKeyIndexIsReused(t *testing.T) {
+	table, _ := newTestTable(t, false)
+	var fingerprints [2]uint64
+	for keyNumber := range byte(2) {
+		id := table.Intern(&makeSignedRoute(nil, transition.StateValid, [3]byte{1, keyNumber, 0}).Attributes)
+		fingerprints[keyNumber] = table.GetFingerprint(id)
+		table.Release(id)
+	}
+	if fingerprints[0] == fingerprints[1] {
+		t.Fatal("paths with different keys have the same fingerprint")
+	}
+}
+
 func drawRoute(random *rand.Rand, source *Source, usesMED bool) *modelRoute {
 	draw := func(limit int) byte { return byte(random.IntN(limit)) }
 	route := &modelRoute{state: transition.StateUnsigned, source: source}
