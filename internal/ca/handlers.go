@@ -76,8 +76,8 @@ func (m *member) submitRequest(request *http.Request, apply func(actor string, n
 }
 
 func (m *member) handleRolloverRequest(request *http.Request, input api.RolloverRequest) (*api.Rollover, error) {
-	if !input.Emergency && (input.AllKeys || input.Quarantine) {
-		return nil, httpapi.Errorf(http.StatusBadRequest, "all_keys and quarantine require emergency")
+	if !input.Emergency && input.Quarantine {
+		return nil, httpapi.Errorf(http.StatusBadRequest, "quarantine requires emergency")
 	}
 	if len(input.ID) > maxRolloverIDLength {
 		return nil, httpapi.Errorf(http.StatusBadRequest, "id has %d bytes; the limit is %d", len(input.ID), maxRolloverIDLength)

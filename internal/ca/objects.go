@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/publication"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -51,7 +52,9 @@ func (p *publisher) buildFiles(order *publicationOrder, now time.Time) (map[stri
 			p.state.Revocations.addSerial(formatSerial(certificate.SerialNumber), revokedAt, certificate.NotAfter)
 		}
 	}
-	maps.DeleteFunc(p.state.Revocations, func(_ string, entry revocation) bool { return now.Sub(entry.ExpiresAt) > 2*day })
+	maps.DeleteFunc(p.state.Revocations, func(_ string, entry revocation) bool {
+		return now.Sub(entry.ExpiresAt) > 2*day && now.Sub(entry.RevokedAt) > publication.RevocationRetention+day
+	})
 	return files, p.addCRLAndManifest(files, now)
 }
 

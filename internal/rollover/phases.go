@@ -63,6 +63,9 @@ func (m *Machine) startRollover(r *Rollover, now time.Time) {
 	r.StartedAt = now
 	r.enterPhase(api.PhasePublish, now)
 	m.recordRolloverEvent(api.EventRolloverStarted, r, r.OldSKI, now)
+	if standby := m.findKeyInState(api.KeyStandby); standby != nil && (r.AllKeys || r.Quarantine) {
+		m.RevokeKey(standby, r.getCause(), now)
+	}
 }
 
 // startEmergency pre-empts the rollovers that have not switched. Those that have switched
@@ -81,11 +84,8 @@ func (m *Machine) startEmergency(emergency *Rollover, now time.Time) {
 		}
 	}
 	m.Quarantined = emergency.Quarantine
-	m.startRollover(emergency, now)
 	m.exposeUnknownKeys()
-	if standby := m.findKeyInState(api.KeyStandby); standby != nil && (emergency.AllKeys || emergency.Quarantine) {
-		m.RevokeKey(standby, emergency.getCause(), now)
-	}
+	m.startRollover(emergency, now)
 }
 
 func (m *Machine) advanceStage(r *Rollover, now time.Time) {
