@@ -142,16 +142,16 @@ func (c *cluster) limitFileSize(byteCount uint64, indexes ...int) {
 	}
 }
 
-func (c *cluster) waitForAlarm(index int, code string) {
+func (c *cluster) waitForAlarm(index int, code string) (health daemon.Health) {
 	c.t.Helper()
 	waitUntil(c.t, func() error {
-		var health daemon.Health
 		err := c.operator.Get(c.t.Context(), c.getAddress(index)+daemon.HealthPath, &health)
-		if health.Ready || !slices.ContainsFunc(health.Alarms, func(alarm daemon.Alarm) bool { return alarm.Code == code }) {
-			return fmt.Errorf("health is %+v with error %v, expected not ready with alarm %s", health, err, code)
+		if !slices.ContainsFunc(health.Alarms, func(alarm daemon.Alarm) bool { return alarm.Code == code }) {
+			return fmt.Errorf("health is %+v with error %v, expected alarm %s", health, err, code)
 		}
 		return nil
 	})
+	return health
 }
 
 func TestFieldCase06FullDiskAcknowledgesNothingAndLosesNothing(t *testing.T) {
@@ -167,7 +167,9 @@ func TestFieldCase06FullDiskAcknowledgesNothingAndLosesNothing(t *testing.T) {
 	if _, err := member.client.Publish(t.Context(), publication.DiffObjects(member.objects, next)); err == nil {
 		t.Fatal("a write was acknowledged although three of five disks are full")
 	}
-	c.waitForAlarm(others[3], alarmNoQuorum)
+	if c.waitForAlarm(others[3], alarmNoQuorum).Ready {
+		t.Error("a replica without a quorum is ready")
+	}
 	c.limitFileSize(unix.RLIM_INFINITY, others...)
 	member.publishObjects(t, next)
 

@@ -157,6 +157,9 @@ func Recover(settings *Config, absentNames []string) error {
 		if err != nil {
 			return err
 		}
+		if slices.ContainsFunc(names, func(name string) bool { return slices.Contains(content.RetiredNames, name) }) {
+			return config.InputErrorf("the configuration lists one of the retired replicas %q", content.RetiredNames)
+		}
 		content.ReplicaNames = names
 		genesis, err := beginEpoch(content, consensus.Lineage{
 			RepositoryID: disk.Lineage.RepositoryID,

@@ -144,3 +144,10 @@ func TestLongPollReturnsOnlyAfterChangeAndLeavesIsolatedReplica(t *testing.T) {
 	members[0].publishSuccessor(t)
 	waitUntil(t, func() error { return mirror.WaitForChange(t.Context(), position) })
 }
+
+func TestPositionAheadOfRepositoryRaisesAlarm(t *testing.T) {
+	c, _ := startCluster(t)
+	cursor := rrdp.Cursor{Position: api.Position{Epoch: 1, Serial: 100}}
+	waitUntil(t, func() error { _, err := c.fetchFile(0, rrdp.PathUpdate+"?"+cursor.EncodeQuery()); return err })
+	c.waitForAlarm(0, alarmRolledBack)
+}

@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"encoding/xml"
+	"fmt"
 	"net/http"
 	"strconv"
 	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/daemon"
 	"pathseal.example/pathseal/internal/httpapi"
 	"pathseal.example/pathseal/internal/rrdp"
 )
@@ -137,8 +139,22 @@ func (s *rrdpServer) serveUpdate(writer http.ResponseWriter, request *http.Reque
 	writer.Header().Set("Cache-Control", "no-store")
 	writer.Header().Set(rrdp.HeaderAttestation, string(attestation))
 	writer.Header().Set(rrdp.HeaderHistoryHash, current.History.Hash)
-	writeDocument(writer, current.buildUpdate(rrdp.ParseCursor(request.URL.Query())))
+	cursor := rrdp.ParseCursor(request.URL.Query())
+	s.detectRollback(request, cursor.Position, current.Position)
+	writeDocument(writer, current.buildUpdate(cursor))
 	return nil
+}
+
+// detectRollback raises an alarm if one of the federation's own nodes has seen a position after the
+// confirmed one. Replicas cannot tell by themselves that all their disk images were restored.
+func (s *rrdpServer) detectRollback(request *http.Request, seen, confirmed api.Position) {
+	if seen.Compare(confirmed) <= 0 {
+		return
+	}
+	if caller := httpapi.GetCaller(request); caller.Role != "" && caller.IsFederation() {
+		s.replica.process.Alarms.Raise(alarmRolledBack, daemon.SeverityCritical,
+			fmt.Sprintf("%s has seen position %+v, but the repository is at %+v; run `pathseal repo recover`", caller, seen, confirmed))
+	}
 }
 
 func (s *rrdpServer) signPosition(current *state) ([]byte, error) {

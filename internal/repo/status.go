@@ -18,6 +18,7 @@ import (
 const (
 	alarmNoQuorum           = "repo_no_quorum"
 	alarmReplicaUnreachable = "repo_replica_unreachable"
+	alarmRolledBack         = "repo_rolled_back"
 	alarmWriteFailed        = "repo_write_failed"
 	alarmCompactionFailed   = "repo_compaction_failed"
 )
@@ -69,7 +70,7 @@ func (r *replica) explainView(view *replicaView) string {
 	case reason == consensus.ReasonNotInitialized:
 		return "every data directory is empty; `pathseal repo init` creates a repository"
 	case reason == consensus.ReasonForeignRepository:
-		return "`pathseal repo init` was run more than once; the older repository is on " + replicas
+		return "`pathseal repo init` was run more than once; the older repository is on " + replicas + "; empty the data directories that hold the unneeded one"
 	case reason == consensus.ReasonMajorityLost:
 		return "the data of " + replicas + " is lost or restored; run `pathseal repo recover` on the replica with the longest log"
 	case reason == consensus.ReasonLongerLog:

@@ -89,6 +89,26 @@ func TestColdStartNeedsTwoRoundsWithSameIncarnations(t *testing.T) {
 	}
 }
 
+func TestColdStartVotesOnlyInLaterTermForLongestLog(t *testing.T) {
+	for _, test := range []struct {
+		term, lastIndex uint64
+		expected        bool
+	}{{10, 20, true}, {9, 20, false}, {10, 19, false}} {
+		s := newSimulator(1, 3)
+		s.startReplicas(s.replicas[0])
+		node := s.replicas[0].node
+		status := Status{Lineage: node.lineage, Intact: true, Term: 9, LastLog: LogPosition{1, 8, 20}}
+		for _, id := range []uint64{2, 3, 2, 3} {
+			node.recordPollReply(Header{From: id, FromIncarnation: 1, Round: node.recovery.round, Status: status})
+			node.evaluateRound()
+		}
+		node.stepRaft(raftpb.Message{Type: raftpb.MsgVote, From: 2, To: 1, Term: test.term, LogTerm: 8, Index: test.lastIndex})
+		if actual := node.raft.BasicStatus().Vote == 2; actual != test.expected {
+			t.Errorf("%+v: vote granted is %t", test, actual)
+		}
+	}
+}
+
 func TestColdStartNeedsEveryReplica(t *testing.T) {
 	s := startSimulator(t)
 	s.crashReplicas(s.replicas...)
