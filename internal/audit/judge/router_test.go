@@ -179,6 +179,7 @@ func TestP4(t *testing.T) {
 		{"minority of replicas cut off", "P4: could reach", isolateStaleRouter(scopeRepository, 2000, "replica:0")},
 		{"stale long after healing", "P4: could reach", isolateStaleRouter(scopeCacheRouter, 500, "router:r3")},
 		{"stale flag missing", "P4: not flagged stale", func(l *testLab) {
+			l.addFault(0, 101, manifest.FaultRecord{Type: manifest.FaultTypeDown})
 			l.cutOffAt["r3"] = 100
 			l.addPartition(100, 2000, scopeCacheRouter, "router:r3")
 		}},

@@ -82,7 +82,8 @@ func (j *RouterJudge) checkStaleFlag() {
 	if !j.now.After(j.staleDeadline) {
 		return
 	}
-	if !j.wasStopped(j.router.ID, j.view.ReadAt, j.staleDeadline) && !j.labDown.overlapsPeriod(j.view.ReadAt, j.now) {
+	staleAt := j.staleDeadline.Add(-j.processingTime)
+	if !j.wasStopped(j.router.ID, staleAt, j.staleDeadline) && !j.labDown.overlapsPeriod(staleAt, j.staleDeadline) {
 		j.addViolation(P4, "the view is %s old and not flagged stale", j.now.Sub(j.view.ReadAt).Round(time.Millisecond))
 	}
 	j.view.Fresh, j.staleDeadline = false, endOfTime
