@@ -1,0 +1,105 @@
+package scenarios
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/audit"
+	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/supervisor"
+)
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
+}
+
+func getRouteSummary(t *testing.T, lab *manifest.Manifest, router string) (summary api.RouteSummary) {
+	t.Helper()
+	labtest.RunJSON(t, &summary, "route", "summary", router, "--lab", lab.Directory)
+	return summary
+}
+
+// pauseNode pauses a node through "lab fault" until resume interrupts that command.
+func pauseNode(t *testing.T, lab *manifest.Manifest, id string) (resume func()) {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), labtest.GetBinary(t), "lab", "fault", lab.Directory, "pause", "--node", id, "--duration", "100")
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	waitUntil(t, id+" is paused", func() bool {
+		for _, node := range supervisor.NewClient(lab).GetStatus(t.Context()) {
+			if node.ID == id {
+				return node.State == supervisor.StatePaused
+			}
+		}
+		return false
+	})
+	return func() {
+		if err := command.Process.Signal(os.Interrupt); err != nil {
+			t.Fatal(err)
+		}
+		_ = command.Wait()
+	}
+}
+
+// r5 and the legacy r6 reach AS64500 only through r4 and the key of r2.
+func TestRevocationDuringResignRemovesExactlyTheDependentRoutes(t *testing.T) {
+	t.Parallel()
+	for _, push := range []bool{true, false} {
+		lab := startLab(t, push, "--hold-time", "90s")
+		dependentCount := lab.FindNetwork(64500).PrefixCount
+		expected := getRouteSummary(t, lab, "r5")
+		resume := pauseNode(t, lab, "router:r4")
+		labtest.RunJSON(t, nil, "rollover", "start", "r2", "--emergency", "--lab", lab.Directory)
+		waitUntil(t, "exactly the routes on the old key are gone", func() bool {
+			actual := getRouteSummary(t, lab, "r5")
+			return actual.Received.Invalid == dependentCount && actual.Best.Valid == expected.Best.Valid-dependentCount &&
+				getRouteSummary(t, lab, "r6").Best.Sum() == lab.PrefixCount-dependentCount
+		})
+		resume()
+		waitUntil(t, "the routes have returned", func() bool {
+			return getRouteSummary(t, lab, "r5") == expected && getRouteSummary(t, lab, "r6").Best.Sum() == lab.PrefixCount
+		})
+		labtest.RunJSON(t, nil, "lab", "audit", lab.Directory)
+	}
+}
+
+func TestRunReportsUnusableEvents(t *testing.T) {
+	t.Parallel()
+	lab := startLab(t, true)
+	runEvents := func(events string, expectedCode int, expectedText string) labtest.Result {
+		path := filepath.Join(t.TempDir(), "events.json")
+		if err := os.WriteFile(path, []byte(`{"cycle_count": 1, "events": [`+events+`]}`), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		result := labtest.RunCommand(t, "lab", "run", lab.Directory, "--events", path, "--json")
+		if result.ExitCode != expectedCode || !strings.Contains(result.Stderr, expectedText) {
+			t.Errorf("%s: exit code %d, expected %d and %q in:\n%s", events, result.ExitCode, expectedCode, expectedText, result.Stderr)
+		}
+		return result
+	}
+	runEvents(`{"type": "pause", "node": "replica:9"}`, 2, `no node "replica:9"`)
+	runEvents(`{"type": "scheduled_rollover", "router": "r6"}`, 2, "does not sign")
+	runEvents(`{"type": "replayed_update", "sender": "r1", "receiver": "r7", "prefix": "10.0.0.0/24"}`, 2, "no BGP session")
+
+	result := runEvents(`{"id": "crash", "type": "crash", "node": "ca:64501"},
+		{"type": "scheduled_rollover", "router": "r3", "after": {"event": "crash", "phase": "started"}}`, 1, "never started")
+	var report audit.Report
+	if err := json.Unmarshal([]byte(result.Stdout), &report); err != nil || report.Passed || len(report.Promises) == 0 {
+		t.Errorf("the report of a failed run is %s (%v)", result.Stdout, err)
+	}
+	// The end of the run has restarted the CA.
+	labtest.RunJSON(t, nil, "lab", "fault", lab.Directory, "scheduled_rollover", "--router", "r3")
+}

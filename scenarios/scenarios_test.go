@@ -1,0 +1,70 @@
+// Package scenarios runs the shipped scenario files on labs of real processes.
+package scenarios
+
+import (
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"pathseal.example/pathseal/internal/audit"
+	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/scenario"
+)
+
+// labsPerCore exceeds the 1 of t.Parallel, because a lab mostly waits for timers.
+const labsPerCore = 2
+
+func TestMain(m *testing.M) { labtest.Main(m) }
+
+func startLab(t *testing.T, push bool, initArguments ...string) *manifest.Manifest {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("starts a lab")
+	}
+	return labtest.Start(t, append(initArguments, "--topology", "topology", "--cycle", "3s", fmt.Sprintf("--push=%v", push))...)
+}
+
+func TestScenarios(t *testing.T) {
+	paths, err := filepath.Glob("*.json")
+	if len(paths) == 0 {
+		t.Fatalf("found no scenario files: %v", err)
+	}
+	var group errgroup.Group
+	group.SetLimit(labsPerCore * runtime.GOMAXPROCS(0))
+	for _, push := range []bool{false, true} {
+		for _, path := range paths {
+			group.Go(func() error {
+				t.Run(fmt.Sprintf("%s/push=%v", strings.TrimSuffix(path, ".json"), push), func(t *testing.T) { checkScenario(t, path, push) })
+				return nil
+			})
+		}
+	}
+	_ = group.Wait()
+}
+
+func checkScenario(t *testing.T, path string, push bool) {
+	if _, warnings, err := scenario.Load(path); err != nil || len(warnings) > 0 {
+		t.Fatalf("error %v, warnings %q", err, warnings)
+	}
+	var report audit.Report
+	labtest.RunJSON(t, &report, "lab", "run", startLab(t, push).Directory, "--events", path)
+	for promise, tally := range report.Promises {
+		if tally.Checked == 0 {
+			t.Errorf("the audit checked nothing for %s", promise)
+		}
+	}
+	for _, rollover := range report.Rollovers {
+		if rollover.Overridden && !rollover.Emergency {
+			t.Errorf("a gate of the scheduled rollover of %s was overridden", rollover.Router)
+		}
+	}
+	// Warnings include an injected UPDATE that had no effect.
+	for _, warning := range report.Warnings {
+		t.Errorf("audit warning: %+v", warning)
+	}
+}
