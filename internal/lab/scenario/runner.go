@@ -54,8 +54,8 @@ type eventRun struct {
 	execute func(context.Context) error
 	// reached has a channel per phase, which the event's goroutine closes.
 	reached map[string]chan struct{}
-	// awaitedPhases are those on which other events depend.
-	awaitedPhases []string
+	// ended is closed when the event can reach no further phase.
+	ended chan struct{}
 }
 
 // Run executes s on a started lab. It waits for convergence, applies the
@@ -96,19 +96,13 @@ func newRunner(ctx context.Context, lab *manifest.Manifest, s *Scenario, reporte
 		return nil, err
 	}
 	for index := range s.Events {
-		e := &eventRun{Event: &s.Events[index], prepared: make(chan struct{}), reached: map[string]chan struct{}{}}
+		e := &eventRun{Event: &s.Events[index], prepared: make(chan struct{}), ended: make(chan struct{}), reached: map[string]chan struct{}{}}
 		for _, phase := range allPhases {
 			e.reached[phase] = make(chan struct{})
 		}
 		r.events, r.eventsByID[e.ID] = append(r.events, e), e
 		if err := r.planEvent(e); err != nil {
 			return nil, s.newEventError(e.Event, err)
-		}
-	}
-	for _, e := range r.events {
-		if e.After != nil {
-			other := r.eventsByID[e.After.Event]
-			other.awaitedPhases = append(other.awaitedPhases, e.After.Phase)
 		}
 	}
 	return r, r.supervisor.CheckRunning(ctx)
@@ -176,6 +170,7 @@ func (r *runner) runEvents(ctx context.Context) error {
 }
 
 func (r *runner) runEvent(ctx context.Context, e *eventRun) error {
+	defer close(e.ended)
 	if err := r.waitForStart(ctx, e); err != nil {
 		return fmt.Errorf("%w: %w", errNotStarted, err)
 	}
@@ -191,10 +186,14 @@ func (r *runner) runEvent(ctx context.Context, e *eventRun) error {
 
 func (r *runner) waitForStart(ctx context.Context, e *eventRun) error {
 	if e.After != nil {
+		other := r.eventsByID[e.After.Event]
 		select {
-		case <-r.eventsByID[e.After.Event].reached[e.After.Phase]:
+		case <-other.reached[e.After.Phase]:
+		case <-other.ended:
 		case <-ctx.Done():
-			return fmt.Errorf("the run ended before event %q reached %s", e.After.Event, e.After.Phase)
+		}
+		if !other.hasReached(e.After.Phase) {
+			return fmt.Errorf("event %q did not reach %s during the run", e.After.Event, e.After.Phase)
 		}
 		if r.sleepCycles(ctx, e.After.Delay) != nil {
 			return errors.New("the run ended during after.delay")
