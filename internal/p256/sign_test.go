@@ -149,6 +149,9 @@ func measureLeakage(sampleCount int, prepare func(class int), run func()) float6
 				squaredDeviation[class] += deviation * (duration - mean[class])
 			}
 		}
+		if min(count[0], count[1]) < 2 { // One class is entirely slower than the cutoff.
+			return math.Inf(1)
+		}
 		standardError := math.Sqrt(squaredDeviation[0]/(count[0]*(count[0]-1)) + squaredDeviation[1]/(count[1]*(count[1]-1)))
 		largest = max(largest, math.Abs(mean[0]-mean[1])/standardError)
 	}
