@@ -18,8 +18,9 @@ func newBenchCryptoCommand() *cobra.Command {
 		Short: "Time P-256 verification and signing on one core against crypto/ecdsa",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if options.SignatureCount < 1 || options.BatchLength < 1 {
-				return &config.InputError{Err: fmt.Errorf("--prefixes (%d) and --batch (%d) must be positive", options.SignatureCount, options.BatchLength)}
+			if min(options.SignatureCount, options.WarmUpCount, options.BatchLength) < 1 {
+				return &config.InputError{Err: fmt.Errorf("--prefixes (%d), --warm-up (%d) and --batch (%d) must be positive",
+					options.SignatureCount, options.WarmUpCount, options.BatchLength)}
 			}
 			p256.SetTableBudget(int(tableBudgetMiB) << 20)
 			result, err := cryptobench.Run(command.Context(), options, newProgress(command))
@@ -40,7 +41,8 @@ func newBenchCryptoCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.IntVar(&options.SignatureCount, "prefixes", 950_000, "signatures in each of the two passes")
+	flags.IntVar(&options.SignatureCount, "prefixes", 950_000, "signatures to time after the warm-up")
+	flags.IntVar(&options.WarmUpCount, "warm-up", 950_000, "signatures in the first pass, which starts without tables")
 	flags.IntVar(&options.BatchLength, "batch", 512, "signatures per call")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the keys and messages")
 	flags.Uint16Var(&tableBudgetMiB, "table-budget", p256.DefaultTableBudget>>20, "memory for verification tables, in `MiB`")

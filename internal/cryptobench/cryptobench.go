@@ -22,10 +22,11 @@ const (
 	sampleLength = 256
 )
 
-// Options selects the workload.
+// Options selects the workload. Counts and lengths must be positive.
 type Options struct {
-	SignatureCount int // per pass; must be positive
-	BatchLength    int // must be positive
+	WarmUpCount    int // signatures in the first pass, which builds the tables
+	SignatureCount int // signatures in the second pass
+	BatchLength    int
 	Seed           uint64
 }
 
@@ -59,7 +60,7 @@ func (t *timer) computeMean() float64 {
 
 type pass struct {
 	*workload
-	batchLength                            int
+	signatureCount, batchLength            int
 	verify, sign, stdlibVerify, stdlibSign timer
 }
 
@@ -70,11 +71,12 @@ func Run(ctx context.Context, options Options, reporter *progress.Reporter) (Res
 	if err != nil {
 		return Result{}, err
 	}
-	step := reporter.Start("Signing and verifying", 2*options.SignatureCount)
+	step := reporter.Start("Signing and verifying", options.WarmUpCount+options.SignatureCount)
 	defer step.Abort()
-	cold, warm := &pass{workload: source, batchLength: options.BatchLength}, &pass{workload: source, batchLength: options.BatchLength}
+	cold := &pass{workload: source, signatureCount: options.WarmUpCount, batchLength: options.BatchLength}
+	warm := &pass{workload: source, signatureCount: options.SignatureCount, batchLength: options.BatchLength}
 	for _, p := range []*pass{cold, warm} {
-		for remaining := options.SignatureCount; remaining > 0; remaining -= roundLength {
+		for remaining := p.signatureCount; remaining > 0; remaining -= roundLength {
 			if err := ctx.Err(); err != nil {
 				return Result{}, err
 			}
