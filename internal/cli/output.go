@@ -86,3 +86,9 @@ func printWrittenFiles(command *cobra.Command, paths ...string) error {
 		}
 	})
 }
+
+// printMessage reports the success of a command that has no other result.
+func printMessage(command *cobra.Command, format string, arguments ...any) error {
+	return printResult(command, map[string]string{"message": fmt.Sprintf(format, arguments...)},
+		func(output *textOutput) { output.addLine(format, arguments...) })
+}

@@ -161,6 +161,9 @@ func showRolloverStatus(command *cobra.Command, daemons *fleet.Fleet, arguments 
 			if status.Overdue {
 				due = "OVERDUE"
 			}
+			if status.Frozen {
+				due += " (frozen)"
+			}
 			if status.Quarantined {
 				phase = "quarantined"
 			}

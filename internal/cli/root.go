@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/config"
 	"pathseal.example/pathseal/internal/daemon"
 	"pathseal.example/pathseal/internal/httpapi"
@@ -33,15 +32,23 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.PersistentFlags().Bool("json", false, "print the result as JSON")
-	root.AddCommand(newLabCommand(), newDemoCommand())
-	root.AddCommand(newCacheCommand())
-	root.AddCommand(newRepoCommand())
-	root.AddCommand(newRolloverCommand(), newKeyCommand(), newRouteCommand(), newPeerCommand(), newViewCommand(), newHealthCommand())
-	root.AddCommand(newGroupCommand("bench", "Measure performance", newBenchCryptoCommand(), newBenchIngestCommand(), newBenchStormCommand()))
-	root.AddCommand(newGroupCommand("router", "Run a BGP router", newRunCommand(router.Run)))
-	root.AddCommand(newGroupCommand("ca", "Run and maintain a certificate authority", newRunCommand(ca.Run)))
-	root.AddCommand(newRolloverCommand(), newKeyCommand(), newRouteCommand(), newPeerCommand(), newViewCommand(), newHealthCommand(), newDashboardCommand())
+	addSection(root, "Evaluation", newDemoCommand(), newLabCommand(),
+		newGroupCommand("bench", "Measure performance", newBenchCryptoCommand(), newBenchIngestCommand(), newBenchStormCommand()))
+	addSection(root, "Operation", newRolloverCommand(), newKeyCommand(), newScheduleCommand(), newRouteCommand(),
+		newPeerCommand(), newViewCommand(), newHealthCommand(), newDashboardCommand())
+	addSection(root, "Daemons", newGroupCommand("router", "Run a BGP router", newRunCommand(router.Run)),
+		newCacheCommand(), newCACommand(), newRepoCommand())
+	addSection(root, "Deployment", newFederationCommand(), newMemberCommand(), newTLSCommand(), newConfigCommand())
 	return root
+}
+
+// addSection adds commands to root under one heading of its help.
+func addSection(root *cobra.Command, heading string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: heading, Title: heading + ":"})
+	for _, command := range commands {
+		command.GroupID = heading
+	}
+	root.AddCommand(commands...)
 }
 
 // Execute runs one command line and returns its exit code.
@@ -56,7 +63,7 @@ func Execute(ctx context.Context, arguments []string, stdout, stderr io.Writer) 
 	if err == nil {
 		return exitSuccess
 	}
-	_, _ = fmt.Fprintln(stderr, "pathseal:", err)
+	_, _ = fmt.Fprintln(stderr, "pathseal:", escapeControls(err.Error(), "\n\t"))
 	if !started {
 		_, _ = fmt.Fprintf(stderr, "Usage: %s\nRun '%s --help' for details.\n", command.UseLine(), command.CommandPath())
 		return exitBadInput

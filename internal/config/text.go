@@ -1,9 +1,11 @@
 package config
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -38,4 +40,28 @@ func ReadText(path string, maxBytes int64) ([]byte, error) {
 		return nil, NewFileError(path, fmt.Errorf("file exceeds the limit of %d bytes", maxBytes))
 	}
 	return text, nil
+}
+
+// ScanFields calls visit with the whitespace-separated fields of each line of a
+// text file. It skips empty lines and "#" comments, refuses a line above 64 KiB,
+// and adds the file and line to visit's error.
+func ScanFields(path string, visit func(fields []string) error) error {
+	reader, err := OpenText(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = reader.Close() }()
+	scanner := bufio.NewScanner(reader)
+	for line := 1; scanner.Scan(); line++ {
+		text, _, _ := strings.Cut(scanner.Text(), "#")
+		if fields := strings.Fields(text); len(fields) > 0 {
+			if err := visit(fields); err != nil {
+				return &InputError{File: path, Line: line, Err: err}
+			}
+		}
+	}
+	if err := scanner.Err(); err != nil {
+		return NewFileError(path, err)
+	}
+	return nil
 }

@@ -62,9 +62,6 @@ func (c *Common) Validate() error {
 	return nil
 }
 
-// GetCommon returns c, so that code can reach it through any role's Config.
-func (c *Common) GetCommon() *Common { return c }
-
 func (c *Common) parseLogLevel() (level slog.Level, err error) {
 	if level.UnmarshalText([]byte(cmp.Or(c.LogLevel, "info"))) != nil {
 		return level, fmt.Errorf("log_level %q is invalid: expected debug, info, warn or error", c.LogLevel)

@@ -81,3 +81,15 @@ func CreateDirectory(directory string, mode fs.FileMode) error {
 	}
 	return SyncDirectory(parent)
 }
+
+// CreateMissingFile is CreateFile that also creates the parent directories
+// (mode 0700) and succeeds without a change if path exists.
+func CreateMissingFile(path string, data []byte, mode fs.FileMode) error {
+	if err := CreateDirectory(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	if err := CreateFile(path, data, mode); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}

@@ -30,6 +30,7 @@ type Authority struct {
 	certificate   *x509.Certificate // nil until a member installs its certificate
 	rootPEM       []byte
 	revocationPEM []byte // this authority's own CRL; empty until it revokes a certificate
+	issued        []issuedCertificate
 }
 
 // NewRoot creates a federation root.
@@ -113,7 +114,8 @@ func (a *Authority) InstallCertificate(certificatePEM, rootPEM []byte) error {
 		return err
 	}
 	// A trial leaf checks the chain, the name constraints and the CRL at once.
-	candidate := Authority{asn: a.asn, key: a.key, certificate: certificate, rootPEM: rootPEM, revocationPEM: a.revocationPEM}
+	candidate := *a
+	candidate.certificate, candidate.rootPEM = certificate, rootPEM
 	if _, err := candidate.IssueCredentials(RoleOperator, "self-test"); err != nil {
 		return err
 	}

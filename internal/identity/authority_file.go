@@ -13,15 +13,19 @@ import (
 // AuthorityFileName is the file that Authority.Save writes. It holds a private key.
 const AuthorityFileName = "tls-authority.json"
 
-const authorityFileVersion = 1
+const (
+	authorityFileVersion = 1
+	maxAuthorityBytes    = 64 << 20
+)
 
 type authorityFile struct {
-	Version     int    `json:"version"`
-	ASN         uint32 `json:"asn"`
-	Key         string `json:"key"`
-	Certificate string `json:"certificate,omitempty"`
-	Root        string `json:"root,omitempty"`
-	CRL         string `json:"crl,omitempty"`
+	Version     int                 `json:"version"`
+	ASN         uint32              `json:"asn"`
+	Key         string              `json:"key"`
+	Certificate string              `json:"certificate,omitempty"`
+	Root        string              `json:"root,omitempty"`
+	CRL         string              `json:"crl,omitempty"`
+	Issued      []issuedCertificate `json:"issued,omitempty"`
 }
 
 // Save writes the authority to AuthorityFileName in directory, mode 0600.
@@ -30,7 +34,7 @@ func (a *Authority) Save(directory string) error {
 	if err != nil {
 		return err
 	}
-	file := authorityFile{Version: authorityFileVersion, ASN: a.asn, Key: string(keyPEM), Root: string(a.rootPEM), CRL: string(a.revocationPEM)}
+	file := authorityFile{Version: authorityFileVersion, ASN: a.asn, Key: string(keyPEM), Root: string(a.rootPEM), CRL: string(a.revocationPEM), Issued: a.issued}
 	if a.certificate != nil {
 		file.Certificate = string(encodePEM(certificateBlock, a.certificate.Raw))
 	}
@@ -47,7 +51,7 @@ func (a *Authority) Save(directory string) error {
 // LoadAuthority reads the authority that Save wrote to directory.
 func LoadAuthority(directory string) (*Authority, error) {
 	path := filepath.Join(directory, AuthorityFileName)
-	text, err := config.ReadText(path, MaxPEMBytes)
+	text, err := config.ReadText(path, maxAuthorityBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +70,7 @@ func parseAuthority(text []byte) (authority *Authority, err error) {
 	if file.Version != authorityFileVersion {
 		return nil, fmt.Errorf("unsupported format version %d: expected %d", file.Version, authorityFileVersion)
 	}
-	authority = &Authority{asn: file.ASN, rootPEM: []byte(file.Root), revocationPEM: []byte(file.CRL)}
+	authority = &Authority{asn: file.ASN, rootPEM: []byte(file.Root), revocationPEM: []byte(file.CRL), issued: file.Issued}
 	if authority.key, err = parseFirstBlock([]byte(file.Key), keyBlock, parseKey); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"crypto/x509"
 	"errors"
 	"path/filepath"
 
@@ -69,4 +70,17 @@ func (l Leaf) Save(directory string) (Files, error) {
 		return files, err
 	}
 	return files, durable.WriteFile(files.CertFile.String(), l.CertificatePEM, 0o644)
+}
+
+// ReadHolder returns the identity that CertFile claims, even if it has expired.
+func (f Files) ReadHolder() (Identity, error) {
+	text, err := readPEM(f.CertFile.String())
+	if err != nil {
+		return Identity{}, err
+	}
+	certificate, err := parseFirstBlock(text, certificateBlock, x509.ParseCertificate)
+	if err != nil {
+		return Identity{}, err
+	}
+	return FromCertificate(certificate)
 }

@@ -150,13 +150,19 @@ func TestRevocationSurvivesSaveAndReachesRunningNode(t *testing.T) {
 		root, member := createAuthorities()
 		leaf := requireValue(member.IssueLeaf(RoleOperator, "anna"))
 		signature, chain, _ := requireValue(NewCredentials(leaf)).Sign(nil)
-		for issuer, revokedPEM := range map[*Authority][]byte{member: leaf.CertificatePEM, root: encodePEM(certificateBlock, member.certificate.Raw)} {
+		requireValue(0, member.RecordCertificate(leaf.CertificatePEM))
+		requireValue(0, root.RecordCertificate(encodePEM(certificateBlock, member.certificate.Raw)))
+		for issuer, revoke := range map[*Authority]func() error{
+			member: func() error { return member.RevokeLeaves(RoleOperator, "anna") },
+			root:   func() error { return root.RevokeMember(64500) },
+		} {
 			directory := t.TempDir()
 			files := requireValue(issuer.IssueFiles(directory, RoleCache, "cache"))
 			node := requireValue(Load(files))
 			requireValue(node.Verify(nil, signature, chain))
-			requireValue(0, issuer.RevokeCertificate(revokedPEM))
-			requireValue(0, issuer.RevokeCertificate(requireValue(issuer.IssueLeaf(RoleCA, "other")).CertificatePEM))
+			requireValue(0, revoke())
+			requireValue(0, issuer.RecordCertificate(requireValue(issuer.IssueLeaf(RoleCA, "other")).CertificatePEM))
+			requireValue(0, issuer.RevokeLeaves(RoleCA, "other"))
 			requireValue(0, issuer.Save(directory))
 			requireValue(0, os.WriteFile(files.CAFile.String(), requireValue(LoadAuthority(directory)).RootPEM(), 0o600))
 			time.Sleep(reloadInterval)

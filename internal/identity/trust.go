@@ -85,3 +85,19 @@ func parseChain(encoded [][]byte) ([]*x509.Certificate, error) {
 	}
 	return chain, nil
 }
+
+// checkSameRoot refuses a renewal that would move a member to another federation.
+func checkSameRoot(installedPEM, candidatePEM []byte) error {
+	if len(installedPEM) == 0 {
+		return nil
+	}
+	installed, installedErr := parseFirstBlock(installedPEM, certificateBlock, x509.ParseCertificate)
+	candidate, candidateErr := parseFirstBlock(candidatePEM, certificateBlock, x509.ParseCertificate)
+	if err := errors.Join(installedErr, candidateErr); err != nil {
+		return err
+	}
+	if !installed.Equal(candidate) {
+		return errors.New("the TLS root differs from the installed one: the certificate is from another federation")
+	}
+	return nil
+}
