@@ -33,7 +33,7 @@ func SetTableBudget(bytes int) { getProcessCache().setBudget(bytes) }
 func TableBytes() int { return getProcessCache().getUsedBytes() }
 
 // BackendName returns "avx512-ifma", "amd64-adx" or "portable".
-func BackendName() string { return standardEngine{}.getName() }
+func BackendName() string { return getEngines()[0].getName() }
 
 // PublicKey is a point on the curve, with a table that grows as the key is used.
 type PublicKey struct {
@@ -75,7 +75,7 @@ type VerifyItem struct {
 // VerifyBatch sets Valid in every item. An item with a nil Key is invalid.
 // It runs on the calling goroutine and is safe for concurrent use.
 func VerifyBatch(items []VerifyItem) {
-	standardEngine{}.verifyBatch(getProcessCache(), items)
+	getEngines()[0].verifyBatch(getProcessCache(), items)
 }
 
 // verifyComplete decides the item with the complete formulas of crypto/ecdsa.
@@ -86,9 +86,8 @@ func (item *VerifyItem) verifyComplete() {
 
 // PrivateKey is a P-256 signing key.
 type PrivateKey struct {
-	encoded  [32]byte // d, big-endian
-	standard *ecdsa.PrivateKey
-	scalar   words // d in Montgomery form
+	encoded [32]byte // d, big-endian
+	scalar  words    // d in Montgomery form
 }
 
 // NewPrivateKey converts a P-256 key for batch signing.
@@ -101,7 +100,7 @@ func NewPrivateKey(key *ecdsa.PrivateKey) (*PrivateKey, error) {
 		return nil, fmt.Errorf("invalid P-256 private key: %w", err)
 	}
 	defer clear(encoded)
-	k := &PrivateKey{standard: key, encoded: [32]byte(encoded)}
+	k := &PrivateKey{encoded: [32]byte(encoded)}
 	decodeWords(&k.scalar, encoded)
 	groupOrder.mul(&k.scalar, &k.scalar, &groupOrder.rSquared)
 	return k, nil
@@ -115,5 +114,5 @@ func (PrivateKey) Format(state fmt.State, _ rune) {
 // SignBatch writes the signature of digests[i] to signatures[i].
 // It is safe for concurrent use.
 func (k *PrivateKey) SignBatch(digests [][32]byte, signatures []Signature) {
-	standardEngine{}.signBatch(k, digests, signatures)
+	getEngines()[0].signBatch(k, digests, signatures)
 }
