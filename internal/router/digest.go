@@ -1,10 +1,11 @@
 package router
 
 import (
-	"crypto/sha256"
+	"slices"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgpsec"
+	"pathseal.example/pathseal/internal/shabatch"
 )
 
 // digester collects the octets that hops sign, and hashes them together.
@@ -25,10 +26,8 @@ func (d *digester) addInputs(path bgpsec.Path, hopCount int, targetASN uint32, p
 
 // computeDigests consumes the inputs. The result is valid until the next call.
 func (d *digester) computeDigests() [][32]byte {
-	d.digests = d.digests[:0]
-	for _, input := range d.inputs {
-		d.digests = append(d.digests, sha256.Sum256(input))
-	}
+	d.digests = slices.Grow(d.digests[:0], len(d.inputs))[:len(d.inputs)]
+	shabatch.Sum(d.inputs, d.digests)
 	d.buffer, d.inputs = d.buffer[:0], d.inputs[:0]
 	return d.digests
 }
