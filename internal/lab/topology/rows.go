@@ -2,6 +2,7 @@ package topology
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -31,6 +32,7 @@ func readLines(path string, handle func(lineNumber int, line string) error) erro
 	defer func() { _ = file.Close() }()
 	scanner := bufio.NewScanner(file)
 	scanner.Buffer(nil, maxLineBytes)
+	scanner.Split(scanLines)
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
 		content := strings.TrimFunc(scanner.Text(), func(character rune) bool {
@@ -39,8 +41,8 @@ func readLines(path string, handle func(lineNumber int, line string) error) erro
 		switch {
 		case lineNumber > maxLineCount:
 			err = fmt.Errorf("the file exceeds the limit of %d lines", maxLineCount)
-		case strings.ContainsAny(content, "\r\x00"):
-			err = errors.New("the line contains a carriage return or NUL byte: save the file as UTF-8 with LF or CRLF line endings")
+		case strings.ContainsRune(content, 0):
+			err = errors.New("the line contains a NUL byte: expected uncompressed UTF-8 text")
 		case content != "" && content[0] != '#':
 			err = handle(lineNumber, scanner.Text())
 		}
@@ -54,6 +56,14 @@ func readLines(path string, handle func(lineNumber int, line string) error) erro
 		return config.NewFileError(path, scanner.Err())
 	}
 	return nil
+}
+
+// scanLines is bufio.ScanLines that also ends a line at a lone carriage return.
+func scanLines(data []byte, atEOF bool) (int, []byte, error) {
+	if index := bytes.IndexAny(data, "\r\n"); index >= 0 && index+1 < len(data) && data[index] == '\r' && data[index+1] != '\n' {
+		return index + 1, data[:index], nil
+	}
+	return bufio.ScanLines(data, atEOF)
 }
 
 // readCSV calls handle with the values of columns in each row. The header selects the delimiter.

@@ -1,0 +1,153 @@
+package lab_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/audit"
+	"pathseal.example/pathseal/internal/lab"
+	"pathseal.example/pathseal/internal/lab/labtest"
+)
+
+const exampleTopology = "../../examples/topology"
+
+func TestMain(m *testing.M) { labtest.Main(m) }
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func getStatus(t *testing.T, directory string) (status lab.Status) {
+	t.Helper()
+	labtest.RunJSON(t, &status, "lab", "status", directory, "--nodes")
+	return status
+}
+
+func requireCleanAudit(t *testing.T, expectedRolloverCount int, arguments ...string) (report audit.Report) {
+	t.Helper()
+	labtest.RunJSON(t, &report, arguments...)
+	if !report.Passed || len(report.Rollovers) != expectedRolloverCount || len(report.Promises) != 5 {
+		t.Fatalf("the audit is %+v, expected a clean one with %d rollovers", report, expectedRolloverCount)
+	}
+	for promise, tally := range report.Promises {
+		if tally.Checked == 0 {
+			t.Errorf("the audit checked nothing for %s", promise)
+		}
+	}
+	return report
+}
+
+func TestConsecutiveRolloversChangeNoRoute(t *testing.T) {
+	for _, pushFlag := range []string{"--push=true", "--push=false"} {
+		t.Run(pushFlag, func(t *testing.T) {
+			t.Parallel()
+			directory := labtest.Start(t, "--topology", exampleTopology, "--cycle", "3s", pushFlag).Directory
+			before := getStatus(t, directory)
+			if before.FullTableRouterCount != 8 || before.Best.Valid == 0 || before.Best.Unsigned == 0 {
+				t.Fatalf("the status after convergence is %+v", before)
+			}
+			var first, second api.Rollover
+			labtest.RunJSON(t, &first, "rollover", "start", "umea-2", "--wait", "--lab", directory)
+			labtest.RunJSON(t, &second, "rollover", "start", "umea-2", "--wait", "--lab", directory)
+			if first.OldSKI == first.NewSKI || second.OldSKI != first.NewSKI || second.NewSKI == second.OldSKI {
+				t.Errorf("the rollovers are %+v and %+v", first, second)
+			}
+			after := getStatus(t, directory)
+			countersBefore, countersAfter := before.Nodes.SumCounters(), after.Nodes.SumCounters()
+			if after.Best != before.Best || countersAfter.BestChanges != countersBefore.BestChanges || countersAfter.ResignsReceived == countersBefore.ResignsReceived {
+				t.Errorf("best routes and counters went from %+v %+v to %+v %+v", before.Best, countersBefore, after.Best, countersAfter)
+			}
+			if report := requireCleanAudit(t, 2, "lab", "audit", directory); len(report.Excused) > 0 {
+				t.Errorf("the audit excused route changes: %+v", report.Excused)
+			}
+		})
+	}
+}
+
+// The lab has ten-minute cycles and no push, so this also shows that its start waits for no cycle.
+func TestTraceFollowsBestRoutes(t *testing.T) {
+	directory := labtest.Start(t, "--topology", exampleTopology, "--push=false").Directory
+	for _, test := range []struct {
+		source, address string
+		expectedHops    []string
+	}{
+		{"umea-1", "2001:db8:1::1", []string{"umea-1 valid", "umea-2 valid", "kiruna-1 valid", "abisko-1 local"}},
+		{"umea-1", "198.51.100.200", []string{"umea-1 unsigned", "lulea-1 unsigned", "boden-1 local"}},
+	} {
+		var trace lab.Trace
+		labtest.RunJSON(t, &trace, "lab", "trace", directory, "--from", test.source, test.address)
+		var actualHops []string
+		for _, hop := range trace.Hops {
+			actualHops = append(actualHops, hop.Router+" "+hop.State)
+		}
+		if !trace.Reached || !slices.Equal(actualHops, test.expectedHops) {
+			t.Errorf("the trace to %s is %q, expected %q", test.address, actualHops, test.expectedHops)
+		}
+	}
+	expectFailure(t, 1, "has no usable route", "lab", "trace", directory, "--from", "umea-1", "2001:db8:ffff::1")
+	expectFailure(t, 2, "other", "lab", "trace", directory, "--from", "other", "192.0.2.1")
+	expectFailure(t, 2, "192.0.2", "lab", "trace", directory, "--from", "umea-1", "192.0.2")
+}
+
+func expectFailure(t *testing.T, expectedExitCode int, expectedText string, arguments ...string) {
+	t.Helper()
+	if result := labtest.RunCommand(t, arguments...); result.ExitCode != expectedExitCode || !strings.Contains(result.Stderr, expectedText) {
+		t.Errorf("pathseal %q gave %+v, expected exit code %d and %q", arguments, result, expectedExitCode, expectedText)
+	}
+}
+
+func TestRouterNamesAreOnlyText(t *testing.T) {
+	const name = "../Umeå <b>$(2)"
+	input := t.TempDir()
+	for _, file := range []string{"as-rel.txt", "pfx2as.txt", "routers.csv", "links.csv"} {
+		text, err := os.ReadFile(filepath.Join(exampleTopology, file))
+		requireNoError(t, err)
+		requireNoError(t, os.WriteFile(filepath.Join(input, file), []byte(strings.ReplaceAll(string(text), "umea-2", name)), 0o644))
+	}
+	directory := labtest.Start(t, "--topology", input).Directory
+	labtest.RunJSON(t, nil, "rollover", "start", name, "--wait", "--lab", directory)
+	requireCleanAudit(t, 1, "lab", "audit", directory)
+}
+
+func TestLabSpansHostsThatEachHaveACopy(t *testing.T) {
+	hosts := []string{lab.DrawLoopbackHost(), lab.DrawLoopbackHost(), lab.DrawLoopbackHost()}
+	original := labtest.InitLab(t, "--topology", exampleTopology, "--hosts", strings.Join(hosts, ",")).Directory
+	parent := t.TempDir()
+	var commands []*exec.Cmd
+	for index, host := range hosts {
+		directory := filepath.Join(parent, fmt.Sprint(index))
+		requireNoError(t, exec.Command("cp", "-a", original, directory).Run())
+		t.Cleanup(func() { labtest.RunJSON(t, nil, "lab", "down", directory, "--host", host) })
+		commands = append(commands, startCommand(t, parent, "lab", "up", directory, "--host", host))
+	}
+	for _, command := range commands {
+		requireNoError(t, command.Wait())
+	}
+	if status := getStatus(t, original); status.FullTableRouterCount != 8 || status.ProcessCount != status.NodeCount {
+		t.Fatalf("the status is %+v", status)
+	}
+	labtest.RunJSON(t, nil, "rollover", "start", "kiruna-1", "--wait", "--lab", original)
+	requireCleanAudit(t, 1, "lab", "audit", original)
+	labtest.RunJSON(t, nil, "lab", "down", original)
+	waitUntil(t, "every process has exited", func() bool { return countProcesses(parent) == 0 })
+}
+
+func TestDemoPasses(t *testing.T) {
+	directory := t.TempDir()
+	t.Setenv("TMPDIR", directory)
+	report := requireCleanAudit(t, 2, "demo")
+	if report.Rollovers[0].Emergency == report.Rollovers[1].Emergency || len(report.Forgeries) != 1 || report.Forgeries[0].Outcome != "rejected" {
+		t.Errorf("the rollovers are %+v and the forgeries %+v", report.Rollovers, report.Forgeries)
+	}
+	expectEmptyDirectory(t, directory)
+	expectNoProcess(t, directory)
+}

@@ -1,0 +1,135 @@
+package proxy
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/lab/manifest"
+)
+
+const (
+	testTimeout = 30 * time.Second
+	// silencePeriod is how long a test watches for data that must not arrive.
+	silencePeriod = 100 * time.Millisecond
+)
+
+type fixture struct {
+	*Set
+	t      *testing.T
+	listen string
+	target net.Listener
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func startProxy(t *testing.T, kind manifest.ConnectionKind) *fixture {
+	target, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	_, port, _ := net.SplitHostPort(target.Addr().String())
+	f := &fixture{t: t, listen: "127.0.77.1:" + port, target: target}
+	f.Set, err = Listen([]manifest.Connection{{Source: "a", Destination: "b", Kind: kind, Listen: f.listen, Target: target.Addr().String()}})
+	requireNoError(t, err)
+	t.Cleanup(func() { f.Close(); _ = target.Close() })
+	return f
+}
+
+func (f *fixture) adoptConnection(connection net.Conn, err error) net.Conn {
+	requireNoError(f.t, err)
+	f.t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+func (f *fixture) setBlocked(blockID string, isBlocked bool) {
+	requireNoError(f.t, f.SetBlocked(blockID, []string{f.listen}, isBlocked))
+}
+
+func sendData(t *testing.T, connection net.Conn, data []byte) {
+	t.Helper()
+	_, err := connection.Write(data)
+	requireNoError(t, err)
+}
+
+func expectData(t *testing.T, connection net.Conn, expected []byte) {
+	t.Helper()
+	requireNoError(t, connection.SetReadDeadline(time.Now().Add(testTimeout)))
+	actual := make([]byte, len(expected))
+	if _, err := io.ReadFull(connection, actual); err != nil || !bytes.Equal(actual, expected) {
+		t.Fatalf("read %.60q, %v; expected %.60q", actual, err, expected)
+	}
+}
+
+func expectReadError(t *testing.T, connection net.Conn, timeout time.Duration, expected error) {
+	t.Helper()
+	requireNoError(t, connection.SetReadDeadline(time.Now().Add(timeout)))
+	if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, expected) {
+		t.Fatalf("the read returned %v, expected %v", err, expected)
+	}
+}
+
+func TestDataAndCloseAreHeldUntilTheLastBlockIsRemoved(t *testing.T) {
+	f := startProxy(t, manifest.KindRTR)
+	client := f.adoptConnection(net.Dial("tcp", f.listen))
+	server := f.adoptConnection(f.target.Accept())
+	f.setBlocked("first", true)
+	f.setBlocked("second", true)
+	sendData(t, client, []byte("query"))
+	sendData(t, server, []byte("notify"))
+	requireNoError(t, client.(*net.TCPConn).CloseWrite())
+	f.setBlocked("first", false)
+	expectReadError(t, server, silencePeriod, os.ErrDeadlineExceeded)
+	expectReadError(t, client, silencePeriod, os.ErrDeadlineExceeded)
+	f.setBlocked("second", false)
+	expectData(t, server, []byte("query"))
+	expectReadError(t, server, testTimeout, io.EOF)
+	expectData(t, client, []byte("notify"))
+}
+
+func TestConnectionAbandonedDuringABlockNeverArrives(t *testing.T) {
+	f := startProxy(t, manifest.KindRTR)
+	f.setBlocked("partition", true)
+	abandoned := f.adoptConnection(net.Dial("tcp", f.listen))
+	sendData(t, abandoned, []byte("old"))
+	requireNoError(t, abandoned.(*net.TCPConn).CloseWrite())
+	requireNoError(t, abandoned.SetReadDeadline(time.Now().Add(testTimeout)))
+	if _, err := io.ReadAll(abandoned); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("the proxy kept the abandoned connection")
+	}
+	sendData(t, f.adoptConnection(net.Dial("tcp", f.listen)), []byte("new"))
+	f.setBlocked("partition", false)
+	expectData(t, f.adoptConnection(f.target.Accept()), []byte("new"))
+}
+
+func TestInjectionNeverSplitsAMessage(t *testing.T) {
+	f := startProxy(t, manifest.KindBGP)
+	keepalive := bgp.AppendMessage(nil, bgp.TypeKeepalive, nil)
+	update := bgp.AppendMessage(nil, bgp.TypeUpdate, make([]byte, bgp.MaxMessageLength-bgp.HeaderLength))
+	injected := bgp.AppendEndOfRIB(nil, bgp.IPv6)
+	if f.InjectMessage("a", "b", injected) == nil {
+		t.Fatal("InjectMessage succeeded without a session")
+	}
+	ends := map[string]net.Conn{"a": f.adoptConnection(net.Dial("tcp", f.listen))}
+	ends["b"] = f.adoptConnection(f.target.Accept())
+	for sender, receiver := range map[string]string{"a": "b", "b": "a"} {
+		for range 2 {
+			sendData(t, ends[sender], keepalive)
+			expectData(t, ends[receiver], keepalive)
+		}
+		sendData(t, ends[sender], update[:3000])
+		expectReadError(t, ends[receiver], silencePeriod, os.ErrDeadlineExceeded)
+		requireNoError(t, f.InjectMessage(sender, receiver, injected))
+		sendData(t, ends[sender], update[3000:])
+		expectData(t, ends[receiver], slices.Concat(injected, update))
+	}
+}
