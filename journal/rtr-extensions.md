@@ -29,6 +29,12 @@ path could inject keys.
 - **A key change does not depend on the ROA count.** `BenchmarkKeyChange` (1,190 keys, server and client
   together over TLS, shared machine, one run): 0.71 ms and 324 KB allocated with no ROAs, 0.46 ms and
   324 KB with 950,000. The difference in time is noise. The first full transfer of 950,000 took 278 ms.
+- **Worst-case probe traffic.** `BenchmarkProbeWave` (one cache, 595 routers, 595 active probes, both
+  ends over TLS) takes 151, 213 and 156 ms of CPU per change of the probe list, about 0.3 ms per session.
+  A router spaces its reports by 1 ms per answer, up to 0.5 s, which bounds the rate.
+- **A size limit must not become a way to block revocations.** One member's storage quota has room for
+  more ROA payloads than routers accept, and a router refuses an oversize response as a whole. The cache
+  therefore freezes its ROA table at the limit and keeps serving keys.
 
 ## Departures
 

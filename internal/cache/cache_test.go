@@ -99,6 +99,24 @@ func TestFieldCase11InconsistentFetchIsRetriedOnAnotherReplica(t *testing.T) {
 	})
 }
 
+func TestFieldCase11ExcessROAsDoNotHoldBackRevocation(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *cacheFixture) {
+		f.publisher.maxROACount = 1
+		object := f.members[0].files["a.roa"]
+		delete(f.members[0].files, "a.roa")
+		f.publishPoint(f.members[0].reissueManifest(testLifetime))
+		f.startCache(true)
+		f.members[0].files["a.roa"] = object
+		f.publishPoint(f.members[0].reissueManifest(testLifetime))
+		f.members[1].removeRouterKey(f.keys[1])
+		f.publishPoint(f.members[1].reissueManifest(testLifetime))
+		if count := f.expectKeysAfter(time.Second, f.keys[0]).ROAs.Len(); count != 1 {
+			t.Errorf("%d payloads are served, expected 1", count)
+		}
+		f.expectAlarms(alarmROALimit)
+	})
+}
+
 func TestEachProblemCausesOneRefetch(t *testing.T) {
 	for kind, expected := range map[rpki.ProblemKind][]int{rpki.ProblemFallback: {0}, rpki.ProblemRejected: {10}, rpki.ProblemObject: nil} {
 		var policy refetchPolicy

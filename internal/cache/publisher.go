@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 // The alarm codes of a cache.
 const (
 	alarmReadFailed         = "repository_read_failed"
+	alarmROALimit           = "roa_limit_exceeded"
 	alarmViewStale          = "view_stale"
 	alarmValidationProblems = "validation_problems"
 )
@@ -34,10 +36,11 @@ var errTrustAnchorInvalid = errors.New("the trust anchor has no valid manifest a
 
 // publisher validates the mirrored objects and publishes the result to the RTR server.
 type publisher struct {
-	tal    *rpki.TAL
-	server *rtr.Server
-	alarms *daemon.Alarms
-	cycle  time.Duration
+	tal         *rpki.TAL
+	server      *rtr.Server
+	alarms      *daemon.Alarms
+	cycle       time.Duration
+	maxROACount int
 
 	mutex     sync.Mutex
 	validator *rpki.Validator // nil until the trust anchor certificate is known
@@ -47,7 +50,8 @@ type publisher struct {
 }
 
 func newPublisher(tal *rpki.TAL, server *rtr.Server, alarms *daemon.Alarms, cycle time.Duration) *publisher {
-	return &publisher{tal: tal, server: server, alarms: alarms, cycle: cycle, result: &rpki.Result{}, published: make(chan struct{})}
+	return &publisher{tal: tal, server: server, alarms: alarms, cycle: cycle, maxROACount: rtr.MaxROACount,
+		result: &rpki.Result{}, published: make(chan struct{})}
 }
 
 func (p *publisher) setTrustAnchor(certificate []byte) (err error) {
@@ -100,12 +104,24 @@ func (p *publisher) validateAndPublish(update *rrdp.Update) {
 		data.Keys = convertKeys(p.result.RouterKeys)
 	}
 	if p.result.ROAsChanged || data.ROAs == nil {
-		data.ROAs = convertROAs(p.result.ROAs)
+		data.ROAs = p.selectROAs(data.ROAs)
 	}
 	data.DegradedASNs = p.result.DegradedASNs[:min(len(p.result.DegradedASNs), rtr.MaxListLength)]
 	p.server.Publish(data)
 	close(p.published)
 	p.published = make(chan struct{})
+}
+
+// selectROAs keeps the previous table while the result exceeds what routers accept. They would
+// refuse the whole response, so one member's ROAs could hold back every other member's revocations.
+func (p *publisher) selectROAs(previous *roa.Table) *roa.Table {
+	isOversize := len(p.result.ROAs) > p.maxROACount
+	p.alarms.Set(isOversize, alarmROALimit, daemon.SeverityCritical,
+		fmt.Sprintf("ROA changes are not served: the repository has %d payloads; the limit is %d", len(p.result.ROAs), p.maxROACount))
+	if isOversize {
+		return cmp.Or(previous, &roa.Table{})
+	}
+	return convertROAs(p.result.ROAs)
 }
 
 func convertKeys(validated []rpki.RouterKey) []rtr.Key {

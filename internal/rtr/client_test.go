@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -203,4 +204,46 @@ func BenchmarkKeyChange(b *testing.B) {
 			b.ReportMetric(float64(resetDuration.Milliseconds()), "reset-ms")
 		})
 	}
+}
+
+// BenchmarkProbeWave measures a backup cache with 595 routers and 595 active probes, from one new
+// wave until every router's answer has arrived. The CPU time is that of the cache and all routers.
+func BenchmarkProbeWave(b *testing.B) {
+	const routerCount = 595
+	federation, reports := identitytest.NewFederation(b), make(chan api.RouterReport, routerCount)
+	server, address := startServer(b, ServerOptions{
+		Credentials: federation.IssueCredentials(0, identity.RoleCache, "backup"),
+		OnReport:    func(report api.RouterReport) { reports <- report },
+	})
+	var probes []api.Probe
+	clients := map[*Client]*recordingHandler{}
+	for number := range routerCount {
+		client, events := startClient(b, address, federation.IssueCredentials(1, identity.RoleRouter, fmt.Sprint("r", number)))
+		clients[client], probes = events, append(probes, api.Probe{Key: createKey(number).KeyID, Wave: 1})
+	}
+	runWave := func() {
+		probes[0].Wave++
+		server.SetProbes(probes)
+		for client, events := range clients {
+			report := &api.RouterReport{Answers: make([]api.ProbeAnswer, 0, routerCount)}
+			for _, probe := range receiveValue(b, events.probes) {
+				report.Answers = append(report.Answers, api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave})
+			}
+			client.SetReport(report)
+		}
+		for range routerCount {
+			receiveValue(b, reports)
+		}
+	}
+	getCPUMilliseconds := func() float64 {
+		var usage syscall.Rusage
+		requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e6
+	}
+	runWave()
+	initialMilliseconds := getCPUMilliseconds()
+	for b.Loop() {
+		runWave()
+	}
+	b.ReportMetric((getCPUMilliseconds()-initialMilliseconds)/float64(b.N), "cpu-ms/op")
 }
