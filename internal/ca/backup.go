@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -72,10 +71,10 @@ func RestoreBackup(settings *Config, backupPath string) error {
 	if existing, err := config.ReadText(settings.KeyFile.String(), MaxPEMBytes); err == nil && !bytes.Equal(existing, content.Key) {
 		return config.InputErrorf("%s holds a different key than %s", settings.KeyFile, backupPath)
 	}
-	err = errors.Join(createMissingFile(settings.KeyFile.String(), content.Key, 0o600),
-		createMissingFile(settings.CertificateFile.String(), content.Certificate, 0o644))
+	err = errors.Join(durable.CreateMissingFile(settings.KeyFile.String(), content.Key, 0o600),
+		durable.CreateMissingFile(settings.CertificateFile.String(), content.Certificate, 0o644))
 	for name, member := range content.Members {
-		err = errors.Join(err, createMissingFile(filepath.Join(settings.MembersDirectory.String(), name), member, 0o644))
+		err = errors.Join(err, durable.CreateMissingFile(filepath.Join(settings.MembersDirectory.String(), name), member, 0o644))
 	}
 	return err
 }
@@ -102,14 +101,4 @@ func parseBackup(data []byte, asn uint32) (*backup, error) {
 		return nil, err
 	}
 	return &content, errors.Join(checkCertifiedKey(certificate, key), checkCertificateOwner(certificate, asn))
-}
-
-func createMissingFile(path string, data []byte, mode fs.FileMode) error {
-	if err := durable.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	if err := durable.CreateFile(path, data, mode); !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return nil
 }

@@ -23,9 +23,11 @@ const maxQueuedInputs = 256
 
 // memberState is the content of routersFileName.
 type memberState struct {
-	ASN     uint32                    `json:"asn"`
-	Frozen  bool                      `json:"frozen,omitempty"`
-	Routers map[string]rollover.State `json:"routers"`
+	ASN uint32 `json:"asn"`
+	// IssuerSKI identifies the CA key that certified the routers' keys.
+	IssuerSKI api.SKI                   `json:"issuer_ski"`
+	Frozen    bool                      `json:"frozen,omitempty"`
+	Routers   map[string]rollover.State `json:"routers"`
 }
 
 // member drives the state machines of one network's routers. Its event loop applies a batch of
@@ -89,6 +91,10 @@ func newMember(shared *node, loaded *memberSettings) (*member, error) {
 	}
 	m.frozen = state.Frozen
 	for name, routerState := range state.Routers {
+		if state.IssuerSKI != shared.issuer.Certificate.SKI {
+			// The CA has enrolled again with a new key, so its earlier certificates are void.
+			routerState = rollover.State{Quarantined: routerState.Quarantined}
+		}
 		m.addRouter(name, routerState)
 	}
 	m.events, err = openEventLog(loaded.EventLogFile.String())
@@ -167,7 +173,7 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	}
 	m.reconcileRouters(ctx, now)
 	deadline := now.Add(min(m.loaded.Cycle.Duration(), time.Minute))
-	state := memberState{ASN: m.loaded.ASN, Frozen: m.frozen, Routers: map[string]rollover.State{}}
+	state := memberState{ASN: m.loaded.ASN, IssuerSKI: m.issuer.Certificate.SKI, Frozen: m.frozen, Routers: map[string]rollover.State{}}
 	var events []api.KeyEvent
 	var issueErr error
 	for _, router := range m.listRouters() {

@@ -1,24 +1,20 @@
 package ca
 
 import (
-	"bufio"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"net/netip"
 	"slices"
 	"strconv"
-	"strings"
 
 	"pathseal.example/pathseal/internal/config"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
 const (
-	// maxROAPayloadCount bounds the lines of roa_file. A line has at most bufio.MaxScanTokenSize bytes.
+	// maxROAPayloadCount bounds the lines of roa_file.
 	maxROAPayloadCount = 2_000_000
 	// averageROASize and maxROASize count the prefixes in one ROA object.
 	averageROASize = 4096
@@ -36,12 +32,8 @@ type roaObject struct {
 func loadROAs(settings *Config, resources rpki.Resources) ([]roaObject, error) {
 	payloads := slices.Clone(settings.ROAs)
 	if path := settings.ROAFile.String(); path != "" {
-		file, err := config.OpenText(path)
+		listed, err := readROAFile(path, settings.ASN)
 		if err != nil {
-			return nil, err
-		}
-		listed, err := parseROAFile(path, file, settings.ASN)
-		if err = errors.Join(err, file.Close()); err != nil {
 			return nil, err
 		}
 		payloads = append(payloads, listed...)
@@ -54,29 +46,16 @@ func loadROAs(settings *Config, resources rpki.Resources) ([]roaObject, error) {
 	return groupROAs(payloads), nil
 }
 
-func parseROAFile(path string, reader io.Reader, defaultASN uint32) ([]ROAConfig, error) {
-	var payloads []ROAConfig
-	scanner := bufio.NewScanner(reader)
-	lineNumber := 1
-	for ; scanner.Scan(); lineNumber++ {
-		line, _, _ := strings.Cut(scanner.Text(), "#")
-		fields := strings.Fields(line)
-		if len(fields) == 0 {
-			continue
+func readROAFile(path string, defaultASN uint32) (payloads []ROAConfig, err error) {
+	err = config.ScanFields(path, func(fields []string) error {
+		if len(payloads) == maxROAPayloadCount {
+			return fmt.Errorf("more than %d payloads", maxROAPayloadCount)
 		}
 		payload, err := parseROAFields(fields, defaultASN)
-		if len(payloads) == maxROAPayloadCount {
-			err = fmt.Errorf("more than %d payloads", maxROAPayloadCount)
-		}
-		if err != nil {
-			return nil, &config.InputError{File: path, Line: lineNumber, Err: err}
-		}
 		payloads = append(payloads, payload)
-	}
-	if err := scanner.Err(); err != nil {
-		return nil, &config.InputError{File: path, Line: lineNumber, Err: err}
-	}
-	return payloads, nil
+		return err
+	})
+	return payloads, err
 }
 
 func parseROAFields(fields []string, defaultASN uint32) (ROAConfig, error) {

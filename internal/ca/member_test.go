@@ -1,0 +1,259 @@
+package ca
+
+import (
+	"net/http"
+	"net/netip"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/httpapi"
+	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rrdp"
+)
+
+// gatedPhases are the phases in which a rollover can wait while the repository is reachable.
+var gatedPhases = []string{api.PhaseStage, api.PhaseSwitch, api.PhaseDrain, api.PhasePurge}
+
+func (f *fixture) readMemberPoint() *rpki.PublicationPoint {
+	files := map[string][]byte{}
+	f.fabric.runLocked(func() {
+		for uri, content := range f.fabric.objects {
+			if strings.Contains(uri, "/as64500/") {
+				files[path.Base(uri)] = content
+			}
+		}
+	})
+	return requireValue(rpki.CheckPublicationPoint(files))
+}
+
+// checkPointSucceeds checks that the member's numbers are not below those of earlier, and that no revocation is missing.
+func (f *fixture) checkPointSucceeds(earlier *rpki.PublicationPoint) {
+	f.t.Helper()
+	point := f.readMemberPoint()
+	if point.ManifestNumber.Cmp(earlier.ManifestNumber) < 0 || point.CRLNumber.Cmp(earlier.CRLNumber) < 0 {
+		f.t.Errorf("manifest number fell from %s to %s", earlier.ManifestNumber, point.ManifestNumber)
+	}
+	for _, serial := range earlier.RevokedSerials {
+		if !point.CRL.IsRevoked(serial) {
+			f.t.Errorf("the revocation of serial %x was dropped", serial)
+		}
+	}
+}
+
+func TestFieldCase07CertificateCRLAndManifestChangeTogether(t *testing.T) {
+	f := startFixture(t, 3, nil)
+	updateCount := 0
+	f.fabric.runLocked(func() {
+		f.fabric.observeUpdate = func(update *rrdp.Update, _ *rpki.Result) {
+			updateCount++
+			extensions := map[string]bool{}
+			for _, change := range update.Changes {
+				extensions[path.Ext(change.URI)] = true
+			}
+			// A new validator has no earlier state to fall back on.
+			validator := requireValue(rpki.NewValidator(rpki.NewTAL(f.anchor.GetCertificate()), f.anchor.GetCertificate().Raw))
+			validator.ReplaceObjects(f.fabric.objects)
+			if result := validator.Validate(time.Now()); len(extensions) != 3 || len(result.Problems) > 0 || len(result.RouterKeys) < 6 {
+				t.Errorf("a change of %v gives %d keys and the problems %+v", extensions, len(result.RouterKeys), result.Problems)
+			}
+		}
+	})
+	// A corrupt member file must not disturb the trust anchor's other members.
+	requireNoError(t, os.WriteFile(f.anchor.formatMemberPath(64501), []byte("corrupt"), 0o600))
+	for range 5 {
+		for _, router := range f.memberSettings.Routers {
+			requireNoError(t, f.postRequest(api.PathRollovers, api.RolloverRequest{Router: router.Name}, nil))
+		}
+	}
+	f.waitUntilIdle()
+	f.fabric.runLocked(func() {
+		if keyCount := len(f.fabric.routers["r3"].History); updateCount < 5 || keyCount != 6 {
+			t.Errorf("%d updates were checked and r3 received %d keys, expected at least 5 and exactly 6", updateCount, keyCount)
+		}
+	})
+}
+
+func TestFieldCase08NothingExpiresInAnyPhase(t *testing.T) {
+	const lifetime = 7 * time.Second
+	f := startFixture(t, len(gatedPhases), func(settings *Config) { settings.ManifestLifetime = config.Duration(lifetime) })
+	// Later phases are blocked first, so that each router reaches its own.
+	phasesByID := map[string]string{}
+	for index, phase := range slices.Backward(gatedPhases) {
+		f.fabric.blockPhases(gatedPhases[index:]...)
+		request := api.RolloverRequest{Router: f.memberSettings.Routers[index].Name, AllKeys: phase == api.PhaseStage}
+		phasesByID[f.runRollover(request, phase).ID] = phase
+	}
+	signingSKI := f.fabric.getStatus("r1").SigningSKI
+	for end := time.Now().Add(3 * lifetime); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if !f.fabric.hasKey(signingSKI) {
+			t.Fatalf("the signing key left the view: %+v", f.fabric.validateMirror().Problems)
+		}
+	}
+	for id, phase := range phasesByID {
+		f.waitForPhase(id, phase)
+	}
+	f.waitForAlarm(alarmGateHeld)
+	f.replica.stopDaemon()
+	raisedAt := f.waitForAlarm(alarmManifestExpiring).Since
+	if expiresAt := f.readMemberPoint().Manifest.Validity.NotAfter; !raisedAt.Before(expiresAt) {
+		t.Errorf("the alarm was raised at %s, after the expiry at %s", raisedAt, expiresAt)
+	}
+	f.waitUntil("the keys have expired", func() bool { return len(f.fabric.validateMirror().RouterKeys) == 0 })
+}
+
+func TestRecoveryFromEachDiskInEachPhase(t *testing.T) {
+	f := startFixture(t, 2, nil)
+	f.member.stopDaemon()
+	backupDirectory := t.TempDir()
+	requireNoError(t, os.CopyFS(backupDirectory, os.DirFS(f.member.getDataDirectory())))
+	f.member.startDaemon()
+	f.waitUntilIdle()
+	f.fabric.requireSigningKeysValid()
+	for _, phase := range gatedPhases {
+		for _, disk := range []string{"intact", "", backupDirectory} {
+			started, before := f.parkInPhase(phase), f.readMemberPoint()
+			if f.member.stopDaemon(); disk != "intact" {
+				f.member.replaceDisk(disk)
+			}
+			f.member.startDaemon()
+			f.fabric.blockPhases()
+			f.waitUntilIdle()
+			f.checkPointSucceeds(before)
+			if disk == "intact" && f.fabric.hasKey(f.waitForPhase(started.ID, api.PhaseDone).OldSKI) {
+				t.Errorf("the old key is still published after a restart in phase %s", phase)
+			}
+		}
+	}
+	if count := len(f.fabric.getStatus("r2").History); count != 1 {
+		t.Errorf("the uninvolved router received %d keys, expected 1", count)
+	}
+}
+
+func TestNewEpochIsRepublished(t *testing.T) {
+	f := startFixture(t, 1, func(settings *Config) { settings.ROAs = []ROAConfig{{Prefix: testPrefix}} })
+	started, before := f.parkInPhase(api.PhasePurge), f.readMemberPoint()
+	f.startEpoch(2)
+	f.waitUntil("the mirror has epoch 2", func() (reached bool) {
+		f.fabric.runLocked(func() { reached = f.fabric.position.Epoch == 2 })
+		return reached
+	})
+	f.fabric.blockPhases()
+	f.waitUntilIdle()
+	f.checkPointSucceeds(before)
+	if f.fabric.hasKey(started.OldSKI) || len(f.fabric.validateMirror().ROAs) != 1 {
+		t.Error("the new epoch holds the revoked key or lacks the ROA")
+	}
+}
+
+func TestCompressedMonthLeavesNoKeyOverdue(t *testing.T) {
+	f := startFixture(t, 8, func(settings *Config) { settings.KeyLifetime = config.Duration(30 * time.Second) })
+	f.fabric.requireSigningKeysValid()
+	for _, first := range queryMember[[]api.RolloverStatus](f, api.PathRollovers) {
+		f.waitUntil("the first key is revoked", func() bool { return !f.fabric.hasKey(first.ActiveSKI) })
+		started := slices.ContainsFunc(queryMember[[]api.KeyEvent](f, api.PathHistory), func(event api.KeyEvent) bool {
+			return event.Type == api.EventRolloverStarted && event.SKI == first.ActiveSKI && event.Actor == "schedule" &&
+				event.Time.Sub(first.ActivatedAt) >= 21*time.Second && event.Time.Before(first.OverdueAt)
+		})
+		if !started {
+			t.Errorf("the schedule did not roll %s between day 21 and day 30", first.Router)
+		}
+	}
+}
+
+func TestFreezeHoldsTheScheduleAcrossRestarts(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	requireNoError(t, f.postRequest(api.PathFreeze, api.Freeze{Frozen: true}, nil))
+	f.member.stopDaemon()
+	f.memberSettings.KeyLifetime = config.Duration(time.Second)
+	f.member.startDaemon()
+	f.waitForAlarm(alarmKeyOverdue)
+	if count := len(f.fabric.getStatus("r1").History); count != 1 {
+		t.Fatalf("the router received %d keys under a freeze, expected 1", count)
+	}
+	requireNoError(t, f.postRequest(api.PathFreeze, api.Freeze{}, nil))
+	f.waitUntil("the key has rolled", func() bool { return len(f.fabric.getStatus("r1").History) > 1 })
+}
+
+func TestLostOrRevokedKeyIsReplaced(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	lostSKI := f.fabric.getStatus("r1").SigningSKI
+	f.fabric.wipeRouter("r1")
+	f.waitUntilIdle()
+	revokedSKI := f.fabric.getStatus("r1").SigningSKI
+	requireNoError(t, f.postRequest(api.PathKeyRevoke, api.KeyID{SKI: revokedSKI}, nil))
+	f.waitUntilIdle()
+	if f.fabric.hasKey(lostSKI) || f.fabric.hasKey(revokedSKI) {
+		t.Error("a replaced key is still published")
+	}
+	if !slices.ContainsFunc(queryMember[[]api.KeyEvent](f, api.PathHistory), func(event api.KeyEvent) bool {
+		return event.Type == api.EventRevocationAcknowledged && event.SKI == revokedSKI && event.Actor == "pathseal://as64500/operator/test"
+	}) {
+		t.Error("the history does not say who revoked the key")
+	}
+}
+
+func TestEmergencyProceedsWhenStateCannotBeSaved(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	statePath, compromisedSKI := filepath.Join(f.member.getDataDirectory(), routersFileName), f.fabric.getStatus("r1").SigningSKI
+	if mode := requireValue(os.Stat(statePath)).Mode().Perm(); mode != 0o600 {
+		t.Errorf("%s has mode %o, expected 600", statePath, mode)
+	}
+	requireNoError(t, os.Remove(statePath))
+	requireNoError(t, os.Mkdir(statePath, 0o700))
+	err := f.postRequest(api.PathRollovers, api.RolloverRequest{Router: "r1", Emergency: true}, nil)
+	if httpapi.GetStatus(err) != http.StatusInsufficientStorage {
+		t.Errorf("error is %v, expected status 507", err)
+	}
+	f.waitForAlarm(alarmRouterStateNotSaved)
+	f.waitUntil("the key is revoked", func() bool { return !f.fabric.hasKey(compromisedSKI) })
+}
+
+func TestReloadIsAllOrNothing(t *testing.T) {
+	f := startFixture(t, 1, func(settings *Config) { settings.ROAs = []ROAConfig{{Prefix: testPrefix}} })
+	f.memberSettings.Routers = []RouterConfig{f.fabric.startRouter()}
+	f.memberSettings.ROAs = []ROAConfig{{Prefix: netip.MustParsePrefix("203.0.113.0/24")}}
+	if err := f.reloadMember(); err == nil || len(queryMember[[]api.RolloverStatus](f, api.PathRollovers)) != 1 {
+		t.Fatalf("a reload with another network's prefix returned %v or changed the routers", err)
+	}
+	f.memberSettings.ROAs = []ROAConfig{{Prefix: testPrefix, MaxLength: 24}}
+	requireNoError(t, f.reloadMember())
+	f.fabric.wipeRouter("r1")
+	f.waitUntilIdle()
+	if roas := f.fabric.validateMirror().ROAs; len(roas) != 1 || roas[0].MaxLength != 24 {
+		t.Errorf("ROAs are %+v, expected one with a maximum length of 24", roas)
+	}
+}
+
+func TestInvalidRequestsAreRefused(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	ski, valid := f.fabric.getStatus("r1").SigningSKI, api.RolloverRequest{Router: "r1"}
+	for _, test := range []struct {
+		client         *httpapi.Client
+		path           string
+		input          any
+		expectedStatus int
+	}{
+		{f.newClient(64501, identity.RoleOperator), api.PathRollovers, valid, http.StatusForbidden},
+		{f.newClient(0, identity.RoleOperator), api.PathKeyRevoke, api.KeyID{SKI: ski}, http.StatusForbidden},
+		{f.newClient(testASN, identity.RoleRouter), api.PathRollovers, valid, http.StatusForbidden},
+		{f.operator, api.PathRollovers, api.RolloverRequest{Router: "r9"}, http.StatusNotFound},
+		{f.operator, api.PathRollovers, api.RolloverRequest{Router: "r1", Quarantine: true}, http.StatusBadRequest},
+		{f.operator, api.PathKeyRevoke, api.KeyID{SKI: api.SKI{1}}, http.StatusNotFound},
+		{f.operator, api.PathKeyRevoke, api.KeyID{ASN: 64501, SKI: ski}, http.StatusForbidden},
+	} {
+		if err := test.client.Post(t.Context(), f.member.formatURL(test.path), test.input, nil); httpapi.GetStatus(err) != test.expectedStatus {
+			t.Errorf("POST %s %+v returned %v, expected status %d", test.path, test.input, err, test.expectedStatus)
+		}
+	}
+	if f.waitUntilIdle(); f.fabric.getStatus("r1").SigningSKI != ski {
+		t.Error("a refused request changed the key")
+	}
+}

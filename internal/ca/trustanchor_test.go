@@ -1,0 +1,106 @@
+package ca
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/publication"
+)
+
+func (f *fixture) waitForMemberCertificate(certificatePEM []byte) {
+	f.t.Helper()
+	expected := string(requireValue(parseCertificatePEM(certificatePEM)).Raw)
+	f.waitUntil("the member's certificate is published", func() (published bool) {
+		uri := publication.FormatPointURI(f.host, 0) + formatMemberFileName(testASN)
+		f.fabric.runLocked(func() { published = string(f.fabric.objects[uri]) == expected })
+		return published
+	})
+}
+
+func TestMemberRenewalRevocationAndReenrolment(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	renewed := requireValue(f.anchor.RenewMember(testASN))
+	f.waitForMemberCertificate(renewed)
+	f.waitUntilIdle()
+	f.installCertificate(renewed)
+	requireNoError(t, f.reloadMember())
+
+	requireNoError(t, f.anchor.RevokeMember(testASN))
+	f.waitUntil("the member's keys are gone", func() bool { return len(f.fabric.validateMirror().RouterKeys) == 0 })
+	request := requireValue(CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN))
+	for _, asn := range []uint32{testASN, 64501} {
+		if _, err := f.anchor.CertifyMember(request, asn, nil); err == nil {
+			t.Errorf("the revoked key was certified for AS%d", asn)
+		}
+	}
+
+	f.member.stopDaemon()
+	requireNoError(t, os.Remove(f.memberSettings.KeyFile.String()))
+	f.enrolMember()
+	f.member.startDaemon()
+	f.waitUntilIdle()
+}
+
+func TestRestoreFromAnOutdatedBackup(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	anchorBackup, memberBackup := filepath.Join(t.TempDir(), "anchor"), filepath.Join(t.TempDir(), "member")
+	requireNoError(t, WriteBackup(&f.anchorSettings, anchorBackup))
+	requireNoError(t, WriteBackup(&f.memberSettings, memberBackup))
+	if err := RestoreBackup(&f.memberSettings, anchorBackup); err == nil {
+		t.Error("the trust anchor's backup was restored over a member")
+	}
+	renewed := requireValue(f.anchor.RenewMember(testASN))
+	f.waitForMemberCertificate(renewed)
+	f.fabric.requireSigningKeysValid()
+	for process, backupPath := range map[*testProcess]string{f.anchorProcess: anchorBackup, f.member: memberBackup} {
+		settings, _ := process.settings.(*Config)
+		process.replaceDisk("")
+		requireNoError(t, os.RemoveAll(filepath.Dir(settings.KeyFile.String())))
+		requireNoError(t, RestoreBackup(settings, backupPath))
+		process.startDaemon()
+	}
+	client := f.newClient(0, identity.RoleOperator)
+	f.waitUntil("the trust anchor lists its member", func() bool {
+		var members []api.Member
+		return client.Get(t.Context(), f.anchorProcess.formatURL(api.PathMembers), &members) == nil && len(members) == 1
+	})
+	f.waitUntilIdle()
+	f.runRollover(api.RolloverRequest{}, api.PhaseDone)
+	f.waitForMemberCertificate(renewed)
+}
+
+func TestStateFileRefusesUnknownVersionAndCorruption(t *testing.T) {
+	file := &stateFile[memberState]{path: filepath.Join(t.TempDir(), routersFileName)}
+	for content, expected := range map[string]string{`{"version": 2, "state": []}`: "format version 2", `{"version": 1, "sta`: "is corrupt"} {
+		requireNoError(t, os.WriteFile(file.path, []byte(content), 0o600))
+		if _, err := file.loadState(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected %q", err, expected)
+		}
+	}
+}
+
+func TestEventLogDropsAPartialLine(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "events.jsonl")
+	requireNoError(t, os.WriteFile(path, []byte("{\"version\":1}\n{\"vers"), 0o600))
+	log := requireValue(openEventLog(path))
+	requireNoError(t, log.appendEvents([]api.KeyEvent{{Version: api.KeyEventVersion, Router: "r1"}}))
+	if events := requireValue(log.readEvents()); len(events) != 2 || events[1].Router != "r1" {
+		t.Errorf("events are %+v, expected the complete one and the new one", events)
+	}
+	requireNoError(t, log.file.Close())
+}
+
+func FuzzParseEnrolmentFiles(f *testing.F) {
+	f.Add(requireValue(CreateMemberRequest(filepath.Join(f.TempDir(), KeyFileName), testASN)))
+	f.Add([]byte(`{"version": 1, "key": "", "members": {"../as1.pem": ""}}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, requestErr := parseMemberRequest(data, testASN)
+		if _, backupErr := parseBackup(data, 0); requestErr == nil && backupErr == nil {
+			t.Error("one input is both a request and a backup")
+		}
+	})
+}

@@ -1,0 +1,242 @@
+package report
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/httpapi"
+	"pathseal.example/pathseal/internal/identity"
+)
+
+const (
+	testASN   = 64500
+	testCycle = 10 * time.Minute
+)
+
+var (
+	testStart    = time.Unix(1_800_000_000, 0)
+	testPosition = api.Position{Epoch: 2, Serial: 10}
+	testProbe    = api.Probe{Key: api.KeyID{ASN: testASN, SKI: api.SKI{1}}, Wave: 8, PreviousWave: 7}
+	testRoster   = []api.EnrolledRouter{{ASN: 64501, Name: "r1", Reporting: true}, {ASN: 64501, Name: "standard"}}
+)
+
+func TestGateVerdicts(t *testing.T) {
+	stage, purge, drain := api.GateQuery{Position: testPosition}, api.GateQuery{Position: testPosition, FreshOnly: true}, api.GateQuery{Probe: testProbe}
+	buildAnswer := func(asn uint32, wave uint64, routeCount int, quiescent bool) api.RouterReport {
+		return api.RouterReport{Answers: []api.ProbeAnswer{{Wave: 9}, {Key: api.KeyID{ASN: asn}, Wave: wave, RouteCount: routeCount, Quiescent: quiescent}}}
+	}
+	for name, test := range map[string]struct {
+		query           api.GateQuery
+		report          api.RouterReport
+		open, quiescent bool
+	}{
+		"view at the position":        {stage, api.RouterReport{Position: testPosition, DegradedASNs: []uint32{64502}}, true, false},
+		"older view":                  {stage, api.RouterReport{Position: api.Position{Epoch: 2, Serial: 9}}, false, false},
+		"later epoch":                 {stage, api.RouterReport{Position: api.Position{Epoch: 3, Serial: 11}}, false, false},
+		"degraded publication point":  {stage, api.RouterReport{Position: testPosition, DegradedASNs: []uint32{testASN}}, false, false},
+		"purge with a fresh old view": {purge, api.RouterReport{Fresh: true}, false, false},
+		"purge with a stale view":     {purge, api.RouterReport{}, true, false},
+		"answer to the previous wave": {drain, buildAnswer(testASN, 7, 0, true), false, false},
+		"answer to another network":   {drain, buildAnswer(64502, 8, 0, true), false, false},
+		"dependent routes":            {drain, buildAnswer(testASN, 8, 1, true), false, false},
+		"zero but not quiescent":      {drain, buildAnswer(testASN, 8, 0, false), true, false},
+		"quiescent":                   {drain, buildAnswer(testASN, 8, 0, true), true, true},
+	} {
+		aggregator := NewAggregator(testCycle)
+		aggregator.SetRoster(testRoster, testStart)
+		test.report.ASN, test.report.Router = 64501, "r1"
+		aggregator.AddReport(test.report, testStart)
+		actual := aggregator.EvaluateGate(testASN, test.query, 0, testStart)
+		if (actual.HoldoutCount == 0) != test.open || len(actual.Holdouts) != actual.HoldoutCount || actual.Quiescent != test.quiescent || actual.NonReportingCount != 1 {
+			t.Errorf("%s: evidence is %+v, expected open=%t and quiescent=%t", name, actual, test.open, test.quiescent)
+		}
+	}
+}
+
+func TestSilentRouterIsSkippedAfterBothTimeouts(t *testing.T) {
+	for silenceTimeout, expected := range map[time.Duration]time.Duration{time.Minute: 2 * testCycle, time.Hour: time.Hour} {
+		aggregator := NewAggregator(testCycle)
+		aggregator.SetRoster(testRoster, testStart)
+		for _, elapsed := range []time.Duration{0, expected, expected + time.Second} {
+			now := testStart.Add(elapsed)
+			aggregator.AddReport(api.RouterReport{ASN: 64501, Router: "r1", Sequence: 1}, now) // A repeated report does not end a silence.
+			if actual := aggregator.EvaluateGate(testASN, api.GateQuery{Probe: testProbe}, silenceTimeout, now); (actual.SkippedCount == 1) != (elapsed > expected) {
+				t.Errorf("after %s with a timeout of %s the evidence is %+v", elapsed, silenceTimeout, actual)
+			}
+		}
+	}
+}
+
+func TestDelayedReportDoesNotLockOutTheLiveIncarnation(t *testing.T) {
+	var filter sequenceFilter
+	actual := []bool{filter.acceptMessage(2, 5), filter.acceptMessage(1, 900), filter.acceptMessage(2, 4), filter.acceptMessage(2, 6), filter.acceptMessage(1, 900)}
+	if expected := []bool{true, true, false, true, false}; !slices.Equal(actual, expected) {
+		t.Errorf("accepted %v, expected %v", actual, expected)
+	}
+}
+
+func TestProbesAreBoundedAndExpire(t *testing.T) {
+	aggregator := NewAggregator(testCycle)
+	aggregator.SetProbes(testASN, make([]api.Probe, MaxProbeCount), testStart)
+	aggregator.SetProbes(64501, make([]api.Probe, 1), testStart.Add(time.Hour))
+	before := len(aggregator.ListProbes())
+	if aggregator.ExpireProbes(testStart.Add(time.Second)); before != maxProbesPerNetwork+1 || len(aggregator.ListProbes()) != 1 {
+		t.Errorf("%d probes were active, then %d, expected %d and 1", before, len(aggregator.ListProbes()), maxProbesPerNetwork+1)
+	}
+}
+
+// serverTransport calls a Server without a socket, so that tests can use synthetic time.
+type serverTransport struct {
+	server *Server
+	caller identity.Identity
+}
+
+func (s serverTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	s.server.Serve(recorder, request, s.caller)
+	return recorder.Result(), nil
+}
+
+func connectClient(server *Server, asn uint32, role identity.Role) *Client {
+	return NewClient(&http.Client{Transport: serverTransport{server, identity.Identity{ASN: asn, Role: role}}}, []string{"replica"}, testCycle)
+}
+
+func startServer(roster []api.EnrolledRouter) *Server {
+	server := NewServer(testCycle)
+	server.SetRoster(roster)
+	server.Reset(testPosition.Epoch)
+	return server
+}
+
+// waitForOpenGate long-polls as a CA does and returns the elapsed time.
+func waitForOpenGate(t *testing.T, server *Server, gate api.GateQuery) time.Duration {
+	start := time.Now()
+	request := GateRequest{Incarnation: gate.Probe.Wave, Epoch: testPosition.Epoch, Gates: []api.GateQuery{gate}, Wait: maxWait}
+	for {
+		request.Sequence++
+		response, err := connectClient(server, testASN, identity.RoleCA).QueryGates(t.Context(), request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if response.Evidence[0].HoldoutCount == 0 {
+			return time.Since(start)
+		}
+	}
+}
+
+func TestWaveAndLeaderChangeLatency(t *testing.T) {
+	for push, limit := range map[bool]time.Duration{true: 100 * time.Millisecond, false: testCycle/10 + time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			server := startServer(testRoster)
+			var forwarder *Forwarder
+			var sequence uint64
+			forwarder = NewForwarder(ForwarderOptions{
+				Client: connectClient(server, 64501, identity.RoleCache), Cycle: testCycle, Push: push,
+				OnProbes: func(probes []api.Probe) {
+					for _, probe := range probes {
+						sequence++
+						answers := []api.ProbeAnswer{{Key: probe.Key, Wave: probe.Wave}}
+						forwarder.Submit(api.RouterReport{ASN: 64501, Router: "r1", Sequence: sequence, Position: testPosition, Answers: answers})
+					}
+				},
+			})
+			var group sync.WaitGroup
+			group.Go(func() { forwarder.Run(t.Context()) })
+			t.Cleanup(group.Wait)
+			synctest.Wait()
+			if elapsed := waitForOpenGate(t, server, api.GateQuery{Probe: testProbe}); elapsed > limit {
+				t.Errorf("with push=%t a wave took %s, expected at most %s", push, elapsed, limit)
+			}
+			server.Suspend()
+			server.Reset(testPosition.Epoch)
+			if elapsed := waitForOpenGate(t, server, api.GateQuery{Position: testPosition}); elapsed > limit {
+				t.Errorf("with push=%t a new leader had the reports after %s, expected at most %s", push, elapsed, limit)
+			}
+		})
+	}
+}
+
+func TestPausedLeaderDoesNotSkipEveryRouter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startServer(testRoster)
+		time.Sleep(10 * testCycle)
+		if elapsed := waitForOpenGate(t, server, api.GateQuery{Probe: testProbe}); elapsed < testCycle {
+			t.Errorf("the gate opened %s after the pause, expected at least a cycle", elapsed)
+		}
+	})
+}
+
+func TestMemberCannotActForAnother(t *testing.T) {
+	server := startServer(testRoster)
+	reports, gates := cacheRequest{Reports: []packedReport{packReport(api.RouterReport{ASN: 64501, Router: "r1"})}}, GateRequest{Gates: []api.GateQuery{{Probe: testProbe}}}
+	for _, test := range []struct {
+		asn            uint32
+		role           identity.Role
+		path           string
+		request        any
+		expectedStatus int
+	}{
+		{64502, identity.RoleCache, pathSubmit, reports, http.StatusForbidden},
+		{64501, identity.RoleRouter, pathSubmit, reports, http.StatusForbidden},
+		{0, "", pathSubmit, reports, http.StatusForbidden},
+		{0, identity.RoleCache, pathSubmit, reports, 0},
+		{64501, identity.RoleCA, pathGates, gates, http.StatusForbidden},
+		{testASN, identity.RoleCache, pathGates, gates, http.StatusForbidden},
+		{0, identity.RoleCache, pathSubmit, cacheRequest{Reports: []packedReport{{PackedAnswers: []byte{1}}}}, http.StatusBadRequest},
+	} {
+		_, err := postWithFailover[any](t.Context(), connectClient(server, test.asn, test.role), test.path, test.request, 0)
+		if httpapi.GetStatus(err) != test.expectedStatus {
+			t.Errorf("%s of AS%d on %s: error is %v, expected status %d", test.role, test.asn, test.path, err, test.expectedStatus)
+		}
+	}
+}
+
+func FuzzPackedRecords(f *testing.F) {
+	f.Add(packProbes([]api.Probe{testProbe, testProbe}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if probes, err := unpackProbes(data); err == nil && !bytes.Equal(packProbes(probes), data) {
+			t.Error("probes changed in a round trip")
+		}
+		if report, err := unpackReport(packedReport{PackedAnswers: data}); err == nil && !bytes.Equal(packReport(report).PackedAnswers, data) {
+			t.Error("answers changed in a round trip")
+		}
+	})
+}
+
+// BenchmarkReportRound measures the leader's work for one report from each of 595 routers.
+func BenchmarkReportRound(b *testing.B) {
+	for _, probeCount := range []int{0, 50, 595} {
+		b.Run(fmt.Sprint("probes=", probeCount), func(b *testing.B) {
+			var roster []api.EnrolledRouter
+			var bodies [][]byte
+			message := api.RouterReport{ASN: testASN, Position: testPosition}
+			for wave := range probeCount {
+				message.Answers = append(message.Answers, api.ProbeAnswer{Key: testProbe.Key, Wave: 1<<63 + uint64(wave)})
+			}
+			for index := range 595 {
+				message.Router = fmt.Sprint("r", index)
+				body, _ := json.Marshal(cacheRequest{Reports: []packedReport{packReport(message)}})
+				roster, bodies = append(roster, api.EnrolledRouter{ASN: testASN, Name: message.Router, Reporting: true}), append(bodies, body)
+			}
+			for b.Loop() {
+				server := startServer(roster)
+				for _, body := range bodies {
+					request := httptest.NewRequestWithContext(b.Context(), http.MethodPost, pathSubmit, bytes.NewReader(body))
+					server.Serve(httptest.NewRecorder(), request, identity.Identity{Role: identity.RoleCache})
+				}
+			}
+			unpacked, _ := json.Marshal(message)
+			b.ReportMetric(float64(len(bodies[0])), "bytes/report")
+			b.ReportMetric(float64(len(unpacked)), "unpacked-bytes/report")
+		})
+	}
+}
