@@ -1,0 +1,76 @@
+# Replica recovery
+
+**Problem.** Raft assumes that a node never forgets. If A, B and C acknowledge a write and C is
+restored from a backup, C, D and E can elect a leader without it. C cannot see that its disk is old.
+
+## Additions to the designed rule
+
+- **Two rounds at a cold start.** One round of "every replica's position" is unsafe. R acknowledges
+  entry e, is wiped, and polls X, which lacks e. X then stores e, and the leader commits it, is wiped,
+  and answers R. R has heard from everyone and knows nothing of e. Two consecutive rounds with the
+  same incarnations exclude this. It was found by reasoning; 1,000 random schedules do not reach it.
+- **A cold start votes before it catches up**, but only in a later term and for a log at least as
+  long as any stated. Otherwise `init` and `recover`, where one replica has the data, could elect nobody.
+- **A cold start refuses when three disks are known to be lost.** With every position stated, the
+  design would continue from the longest log and could reuse serials. A copy is recognized by the
+  database file's inode and creation time. Starting a new epoch automatically was rejected, since
+  it can bring back a revoked key. An image-level rollback of all disks stays invisible to replicas;
+  a federation cache that is ahead raises an alarm.
+- **Epochs are Unix milliseconds.** "Stored epoch plus one" repeats an epoch when the backup predates
+  an earlier recovery.
+- **`init` and `recover` cannot displace a serving quorum**, and `recover` is refused while a survivor
+  has a longer log. Under a plain "highest epoch wins", an `init` on one wiped replica would have
+  emptied the repository.
+- **A failed write is retried** while the replica stays silent. To its peers that is a pause. Exiting
+  would turn three full disks into a cold start.
+
+## Simulation
+
+`go test ./internal/repo/consensus -run RandomSchedules -schedules 100000 -timeout 0` runs the real
+node on three or five replicas with message loss, delay and reordering, symmetric and one-way
+partitions, pauses, crashes before and after a write, compaction, wipes and undetectable rollbacks.
+It checks agreement, one leader per term, fresh reads, and service after the last fault.
+
+Seeds 1 to 100,000 had **no violation**: 3,071,591 commits, 4,518,213 confirmed reads, 1,599,621
+crashes, 590,985 lost disks and 1,112,554 entries into a cold start, in 575 s on three cores.
+`recover` and `replace` have directed tests only.
+
+## Removing the rule
+
+Each part was removed in turn, with 1,000 schedules.
+
+| Removed | Failing schedules | Directed test that fails |
+|---|---|---|
+| The whole rule (trust the disk) | about 140: lost writes, two leaders, stale reads | six, and on real processes `TestRestoredReplicaFormsNoQuorumWithLaggingReplicas`, where the restored replica served without the acknowledged write |
+| Every replica at a cold start (a majority instead) | about 25 | `TestColdStartNeedsEveryReplica` |
+| The cold start's bound on a candidate's log | 53 | `TestColdStartVotesOnlyInLaterTermForLongestLog` |
+| The cold start's term | 0 | the same |
+| The second round | 0 | `TestColdStartNeedsTwoRoundsWithSameIncarnations` |
+| The barrier's term | 0 | `TestCatchingUpReplicaNeitherVotesNorCampaigns` |
+| No vote while catching up | 0 | the same |
+| Resetting the match index | about 620 | |
+| Addressing by incarnation | about 300 | |
+
+Wrong guess: that random schedules would catch every part. Four parts are caught only by directed
+tests, and removing the cold start's term at first failed no test at all, so one was added.
+
+## P3 on five machines
+
+Five one-core virtual machines ran one replica each, and a sixth ran 15 writers and 10 RRDP readers
+on 10 publication points for 360 s, at a 3-second cycle. The clients and the porcupine check are
+those of `TestClientHistoryIsLinearizableUnderFaults`. A power loss killed the processes and
+discarded writes that had not been fsynced.
+
+| Fault | Count |
+|---|---|
+| Power loss on one machine | 14, of which 3 also wiped the disk |
+| Power loss on two, including the leader | 1 |
+| Power loss on all five | 6 |
+| Partition of one or two machines, symmetric or one-way | 26 |
+
+The last loss of all five came during a partition, after which two of the three disks that held the
+latest 240 serials were wiped.
+
+Result: 24,951 acknowledged writes, 77,250 reads, 10,476 refusals of competing writes and 448
+writes of unknown outcome. **All ten histories were linearizable, so no acknowledged write was
+lost.** All replicas ended at serial 24,972. The longest gap between acknowledgements was 4.1 s.
