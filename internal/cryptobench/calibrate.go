@@ -2,7 +2,18 @@ package cryptobench
 
 import "context"
 
-// Calibrate is a short Run that gives other benchmarks the crypto/ecdsa times for their targets.
+const calibrationRunCount = 8
+
+// Calibrate gives other benchmarks the backend and the crypto/ecdsa times for their targets.
+// It keeps the fastest of several short runs, because a slow one would loosen those targets.
 func Calibrate(ctx context.Context) (Result, error) {
-	return Run(ctx, Options{SignatureCount: 4096, BatchLength: 512}, nil)
+	options := Options{WarmUpCount: 1, SignatureCount: sampleLength, BatchLength: sampleLength}
+	fastest, err := Run(ctx, options, nil)
+	for run := 1; run < calibrationRunCount && err == nil; run++ {
+		var result Result
+		result, err = Run(ctx, options, nil)
+		fastest.StdlibVerifyNS = min(fastest.StdlibVerifyNS, result.StdlibVerifyNS)
+		fastest.StdlibSignNS = min(fastest.StdlibSignNS, result.StdlibSignNS)
+	}
+	return fastest, err
 }

@@ -1,13 +1,11 @@
 package manifest
 
 import (
-	"bytes"
-	"fmt"
 	"net/netip"
-	"os"
 	"strconv"
 
 	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/config"
 )
 
 // Network is one autonomous system.
@@ -30,22 +28,15 @@ func (m *Manifest) FindNetwork(asn uint32) *Network {
 
 // ReadPrefixes returns what each router of network originates when it starts.
 func (m *Manifest) ReadPrefixes(network Network) ([]api.Origination, error) {
-	text, err := os.ReadFile(m.ResolvePath(network.PrefixFile))
-	if err != nil {
-		return nil, err
-	}
 	originations := make([]api.Origination, 0, network.PrefixCount)
-	for line := range bytes.Lines(text) {
-		prefixText, countText, hasCount := bytes.Cut(bytes.TrimSpace(line), []byte(" "))
-		prefix, err := netip.ParsePrefix(string(prefixText))
+	err := config.ScanFields(m.ResolvePath(network.PrefixFile), func(fields []string) error {
+		prefix, err := netip.ParsePrefix(fields[0])
 		var prependCount uint64
-		if err == nil && hasCount {
-			prependCount, err = strconv.ParseUint(string(countText), 10, 8)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s:%d: %w", network.PrefixFile, len(originations)+1, err)
+		if err == nil && len(fields) > 1 {
+			prependCount, err = strconv.ParseUint(fields[1], 10, 8)
 		}
 		originations = append(originations, api.Origination{Prefix: prefix, PrependCount: uint8(prependCount)})
-	}
-	return originations, nil
+		return err
+	})
+	return originations, err
 }
