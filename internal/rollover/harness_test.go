@@ -109,7 +109,9 @@ func (h *harness) callRouter() {
 }
 
 func (h *harness) publishKeys() {
-	needsRevocation := findFirst(h.Keys, func(key *Key) bool { return key.State == api.KeyRevoked && !key.IsAcknowledged() && !key.ActivatedAt.IsZero() }) != nil
+	needsRevocation := findFirst(h.Keys, func(key *Key) bool {
+		return key.State == api.KeyRevoked && !key.IsAcknowledged() && !key.ActivatedAt.IsZero()
+	}) != nil
 	if h.blockedPhase == api.PhasePublish || h.blockedPhase == api.PhaseRevoke && needsRevocation {
 		return
 	}
