@@ -144,7 +144,8 @@ func newLabSoakCommand() *cobra.Command {
 func auditSoak(command *cobra.Command, labs []*manifest.Manifest, hasCompleted bool) error {
 	result := soakResult{Labs: map[string]*audit.Report{}}
 	for _, m := range labs {
-		report, err := audit.Run(command.Context(), m, audit.Options{Progress: newProgress(command)})
+		newProgress(command).Printf("Auditing %s", m.Directory)
+		report, err := audit.Run(command.Context(), m, audit.Options{})
 		if err != nil {
 			return err
 		}

@@ -204,6 +204,9 @@ func (b *inputBatch) commitEntry(entry *inputEntry) {
 func (b *inputBatch) commitWithdrawal(entry *inputEntry) {
 	r, p := b.peer.router, b.peer
 	index, found := r.table.FindPrefix(entry.prefix, entry.indexHint)
+	if entry.path == pathMalformed && (!found || p.source.GetLatestRoute(index) == 0) {
+		r.recorder.recordDiscard(entry.prefix, p.config.Name)
+	}
 	if !found {
 		return
 	}

@@ -95,20 +95,20 @@ func (r *router) handleOriginate(_ *http.Request, originations []api.Origination
 			return struct{}{}, httpapi.Errorf(http.StatusBadRequest, "prepend_count %d exceeds %d", origination.PrependCount, MaxPrependCount)
 		}
 	}
-	return struct{}{}, r.originate(originations)
+	return struct{}{}, r.originate(originations, transition.CauseLocal)
 }
 
-func (r *router) originate(originations []api.Origination) error {
+func (r *router) originate(originations []api.Origination, cause transition.Cause) error {
 	for chunk := range slices.Chunk(originations, scanChunkSize) {
-		if err := r.originateChunk(chunk); err != nil {
+		if err := r.originateChunk(chunk, cause); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *router) originateChunk(originations []api.Origination) error {
-	r.lock(transition.CauseLocal)
+func (r *router) originateChunk(originations []api.Origination, cause transition.Cause) error {
+	r.lock(cause)
 	defer r.unlock()
 	if r.closed {
 		return errStopping

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/daemon"
 	"pathseal.example/pathseal/internal/durable"
 	"pathseal.example/pathseal/internal/p256"
@@ -152,6 +153,13 @@ func (c *recorder) recordChange(change rib.Change) {
 		Peer: change.Source.Name(), PreviousState: change.Previous.State(), State: change.Current.State(),
 		SignaturesOnly: change.SignaturesOnly, WasUsable: change.WasUsable, Usable: change.Usable,
 	})
+}
+
+// recordDiscard records a malformed UPDATE that has no earlier route to withdraw.
+func (c *recorder) recordDiscard(prefix bgp.Prefix, peer string) {
+	if c.encoder != nil && (c.recordsAll || transition.IsSampled(prefix.High, c.sampleOneIn)) {
+		c.encoder.AppendRoute(transition.KindRoute, &transition.Route{Prefix: prefix.Netip(), Peer: peer, Cause: transition.CauseMalformed}, 0)
+	}
 }
 
 func (c *recorder) recordBest(index rib.Index, previous rib.Route) {

@@ -116,7 +116,7 @@ func (r *router) applyConfig(next *loadedConfig) error {
 	r.unlock()
 	r.applyPeers(next.policies)
 	r.importer.setPolicy(newImporterPolicy(next.Config))
-	return errors.Join(r.originate(diffOriginations(previous.originations, next.originations)), r.connectPeers())
+	return errors.Join(r.originate(diffOriginations(previous.originations, next.originations), transition.CausePolicy), r.connectPeers())
 }
 
 func (r *router) applyPeers(policies []*peerPolicy) {

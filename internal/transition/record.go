@@ -74,8 +74,8 @@ const (
 	CauseKeyAdded                // a key on the path entered the view
 	CauseKeyMissing              // a pending route's key is still unknown in a later view
 	CauseOrigin                  // the ROAs changed
-	CausePolicy                  // the configuration changed
-	CauseLocal                   // the router originated or withdrew the prefix
+	CausePolicy                  // the configuration was loaded or changed
+	CauseLocal                   // an operator announced or withdrew the prefix
 	CauseDump                    // a row of a table dump
 )
 

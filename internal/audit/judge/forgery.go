@@ -109,9 +109,7 @@ func (j *RouterJudge) judgeInjections() {
 		if outcome == OutcomeNoEffect || i.isInterrupted {
 			report = j.findings.addWarning
 		}
-		// A malformed UPDATE is a withdrawal, which leaves no record if there was no route.
-		isMalformed := i.Mutation == "zero_prepend_count" || i.Mutation == "omit_one_signature"
-		if outcome != i.Expected && (outcome != OutcomeNoEffect || !isMalformed) {
+		if outcome != i.Expected {
 			report(violation, "%s %q from %s had the outcome %s; expected %s", i.Type, i.ID, i.Sender, outcome, i.Expected)
 		}
 	}

@@ -106,6 +106,17 @@ func NewExpectation(history *History, origins *Origins, at time.Time) *Expectati
 	return e
 }
 
+// hasInvalidOrigin reports whether a router rejected one of the current origins of prefix under
+// RFC 6811. Such a route also displaces a valid one wherever it is preferred and not validated.
+func (h *History) hasInvalidOrigin(prefix netip.Prefix, origins []uint32) bool {
+	for _, activity := range h.activities {
+		if slices.ContainsFunc(activity.InvalidOrigins[prefix], func(asn uint32) bool { return slices.Contains(origins, asn) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // findReachableASNs returns the networks to which asn has a valley-free path:
 // up through providers, across at most one peering, and down through customers.
 func (e *Expectation) findReachableASNs(asn uint32) map[uint32]bool {

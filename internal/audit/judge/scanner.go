@@ -2,6 +2,7 @@ package judge
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/transition"
@@ -30,6 +31,8 @@ type Activity struct {
 	ViewOutages Intervals
 	// Originations holds the announcements (true) and withdrawals since the router last started.
 	Originations map[netip.Prefix]bool
+	// InvalidOrigins holds, by prefix, the origin ASNs whose routes RFC 6811 rejected.
+	InvalidOrigins map[netip.Prefix][]uint32
 	// SignatureCount counts the signatures of the accepted routes in the log.
 	SignatureCount int
 }
@@ -48,7 +51,7 @@ type Scanner struct {
 // NewScanner returns a Scanner for one router of fabric.
 func NewScanner(fabric *Fabric) *Scanner {
 	return &Scanner{fabric: fabric, changeCounts: map[Reason]int{}, activity: Activity{
-		Disturbances: map[Reason]Intervals{}, Originations: map[netip.Prefix]bool{},
+		Disturbances: map[Reason]Intervals{}, Originations: map[netip.Prefix]bool{}, InvalidOrigins: map[netip.Prefix][]uint32{},
 	}}
 }
 
@@ -87,9 +90,14 @@ func (s *Scanner) scanRoute(route *transition.Route, at time.Time) {
 	if route.State == transition.StateValid {
 		s.activity.SignatureCount += len(route.Signatures)
 	}
+	if route.State == transition.StateOriginInvalid && len(route.Hops) > 0 {
+		if known, asn := s.activity.InvalidOrigins[route.Prefix], route.Hops[len(route.Hops)-1].ASN; !slices.Contains(known, asn) {
+			s.activity.InvalidOrigins[route.Prefix] = append(known, asn)
+		}
+	}
 	switch {
 	case route.Peer == "":
-		if s.hasSession || !route.Usable || route.WasUsable || len(s.activity.Originations) > 0 { // Not the configured prefixes at start.
+		if s.hasSession || !route.Usable || route.WasUsable || route.Cause == transition.CauseLocal { // Not the configured prefixes at start.
 			s.activity.Originations[route.Prefix] = route.Usable
 			s.addChange(Change{route.Prefix, at, ReasonChurn}, maxChurnChangeCount)
 		}

@@ -179,7 +179,9 @@ func (j *TableJudge) FinishDump(readErr error) (*Findings, *Table) {
 		case isReached && len(origins) == 0 && !j.expectation.hasImpairedRouter:
 			j.table.addDiscrepancy(&j.table.Unexpected, prefix)
 		case !isReached && slices.ContainsFunc(origins, func(asn uint32) bool { return reachable[asn] }):
-			j.table.addDiscrepancy(&j.table.Missing, prefix)
+			if j.expectation.changed[prefix] == nil || !j.hasInvalidOrigin(prefix, origins) {
+				j.table.addDiscrepancy(&j.table.Missing, prefix)
+			}
 		}
 	}
 	isReached := func(index int32) bool { return j.reachedBits[index/64]>>(index%64)&1 != 0 }

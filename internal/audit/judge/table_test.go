@@ -21,6 +21,11 @@ func (l *testLab) newTables() testTables {
 	}
 }
 
+func (l *testLab) announceAtOrigin(second int) {
+	route := transition.Route{Prefix: testPrefix, State: transition.StateLocal, Cause: transition.CauseLocal, Usable: true}
+	l.logs["r1"] = append(l.logs["r1"], transition.Record{Kind: transition.KindRoute, Time: makeTime(second), Route: route})
+}
+
 // judgeTables judges dumps taken at second 500.
 func (l *testLab) judgeTables(routes testTables) *Findings {
 	history, now := l.buildHistory(), makeTime(500)
@@ -86,6 +91,15 @@ func TestTables(t *testing.T) {
 		}},
 		{"withdrawn everywhere", "", func(l *testLab, routes testTables) { l.withdrawAtOrigin(200, testPrefix); clear(routes) }},
 		{"withdrawal in transit", "route_churn", func(l *testLab, routes testTables) { l.withdrawAtOrigin(499, testPrefix); delete(routes, "r1") }},
+		{"announced at run time against a ROA", "", func(l *testLab, routes testTables) {
+			l.announceAtOrigin(200)
+			l.dropRoute(200, l.oldKey, transition.StateOriginInvalid, transition.CauseUpdate)
+			clear(routes)
+		}},
+		{"configured origin is rejected", "P5: valley-free path", func(l *testLab, routes testTables) {
+			l.dropRoute(200, l.oldKey, transition.StateOriginInvalid, transition.CauseUpdate)
+			clear(routes)
+		}},
 		{"withdrawal lost", "P5: no router originates", func(l *testLab, routes testTables) { l.withdrawAtOrigin(200, testPrefix); delete(routes, "r1") }},
 		{"legacy router keeps a dropped route", "P4: no longer selects", func(_ *testLab, routes testTables) { delete(routes, "r3") }},
 		{"revoked key in use", "P4: still uses key", func(l *testLab, _ testTables) { l.revokeKey(110, l.oldKey) }},

@@ -54,7 +54,9 @@ func (a *Announcement) ApplyMutation(mutation string, parameters Parameters) err
 		return err
 	}
 	if len(a.Path.Hops) == 0 {
+		// An internal peer's own route has no hop. A hop of the same AS would be a loop.
 		a.AddHop(nil, a.TargetASN)
+		a.Path.Hops[0].ASN++
 	}
 	origin := len(a.Path.Hops) - 1
 	for index := origin; index >= 0 && !a.IsSigned; index-- {

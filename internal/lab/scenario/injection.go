@@ -87,10 +87,11 @@ func (in *injection) captureMessage(ctx context.Context) error {
 }
 
 func (in *injection) forgeMessage(ctx context.Context) error {
-	announcement, err := in.fetchAnnouncement(ctx, in.event.Prefix)
-	if err == nil && in.event.Mutation == forge.ChangePrefix {
-		announcement, err = in.fetchAnnouncement(ctx, in.findOtherPrefix(announcement))
+	signedPrefix := in.event.Prefix
+	if in.event.Mutation == forge.ChangePrefix {
+		signedPrefix = in.findOtherPrefix()
 	}
+	announcement, err := in.fetchAnnouncement(ctx, signedPrefix)
 	if err != nil {
 		return err
 	}
@@ -120,16 +121,22 @@ func (in *injection) readKey(node *manifest.Node) *forge.Key {
 
 // fetchAnnouncement returns what the sender advertises to the receiver for
 // prefix. If policy withholds the prefix, it returns what the sender would
-// advertise; if the sender has no loop-free route, what it would originate.
+// advertise. If the sender has no loop-free route, it returns an unsigned one
+// that claims a direct link to the origin.
 func (in *injection) fetchAnnouncement(ctx context.Context, prefix netip.Prefix) (*forge.Announcement, error) {
 	holder := in.receiver
 	route, isFound, err := in.findRoute(ctx, holder, prefix, func(route api.Route) bool { return route.Peer == in.sender.Name })
 	if err == nil && !isFound {
 		holder = in.sender
-		route, _, err = in.findRoute(ctx, holder, prefix, func(route api.Route) bool { return !slices.Contains(route.ASPath, in.receiver.ASN) })
+		route, isFound, err = in.findRoute(ctx, holder, prefix, func(route api.Route) bool { return !slices.Contains(route.ASPath, in.receiver.ASN) })
 	}
 	if err != nil {
 		return nil, err
+	}
+	if !isFound {
+		if asn, _ := in.findOrigin(); asn != in.sender.ASN && asn != in.receiver.ASN {
+			route.Hops = []api.RouteHop{{ASN: asn, Count: 1}}
+		}
 	}
 	announcement := forge.NewAnnouncement(prefix, route, holder.ASN)
 	announcement.IsInternal = in.sender.ASN == in.receiver.ASN
@@ -137,7 +144,7 @@ func (in *injection) fetchAnnouncement(ctx context.Context, prefix netip.Prefix)
 		announcement.AddHop(in.readKey(in.sender), in.receiver.ASN)
 	}
 	announcement.IsSigned = announcement.IsSigned && in.receiver.Signing && len(announcement.Path.Hops) > 0
-	if !isFound {
+	if holder == in.sender {
 		announcement.NextHop, err = netip.ParseAddr(in.sender.RouterID)
 	}
 	return announcement, err
@@ -157,19 +164,26 @@ func (in *injection) findRoute(ctx context.Context, node *manifest.Node, prefix 
 
 // findOtherPrefix returns the prefix whose signatures change_prefix reuses: if
 // possible, another one of the same origin and family.
-func (in *injection) findOtherPrefix(announcement *forge.Announcement) netip.Prefix {
-	prefix, originASN := in.event.Prefix, in.sender.ASN
-	if hops := announcement.Path.Hops; len(hops) > 0 {
-		originASN = hops[len(hops)-1].ASN
-	}
-	if network := in.lab.FindNetwork(originASN); network != nil {
-		// Without the prefix file, the fallback below still applies.
-		originations, _ := in.lab.ReadPrefixes(*network)
-		for _, origination := range originations {
-			if other := origination.Prefix; other != prefix && other.Addr().Is4() == prefix.Addr().Is4() {
-				return other
-			}
+func (in *injection) findOtherPrefix() netip.Prefix {
+	prefix := in.event.Prefix
+	_, originations := in.findOrigin()
+	for _, origination := range originations {
+		if other := origination.Prefix; other != prefix && other.Addr().Is4() == prefix.Addr().Is4() {
+			return other
 		}
 	}
 	return netip.PrefixFrom(prefix.Addr(), prefix.Bits()%prefix.Addr().BitLen()+1).Masked()
+}
+
+// findOrigin returns the network that is configured with the event's prefix,
+// and all of its prefixes. For any other prefix it returns the sender's ASN.
+func (in *injection) findOrigin() (uint32, []api.Origination) {
+	for _, network := range in.lab.Networks {
+		// An unreadable file counts as not listing the prefix.
+		originations, _ := in.lab.ReadPrefixes(network)
+		if slices.ContainsFunc(originations, func(origination api.Origination) bool { return origination.Prefix == in.event.Prefix }) {
+			return network.ASN, originations
+		}
+	}
+	return in.sender.ASN, nil
 }

@@ -88,7 +88,7 @@ func (g *generator) drawRollovers(count int) []Event {
 			phase = drawElement(g, PhaseSigningSwitched, PhaseRevocationAcknowledged, PhaseFinished)
 		}
 		if previous := previousIDs[event.Router]; previous != "" {
-			event.After = &Dependency{Event: previous, Phase: phase}
+			event.After = &Dependency{Event: previous, Phase: phase, OrFinished: true}
 		}
 		previousIDs[event.Router], events[index] = event.ID, event
 	}
@@ -115,7 +115,8 @@ func (g *generator) drawFault(rollovers []Event) Event {
 		// Aim at one phase of a rollover, and often at one of its participants.
 		rollover := drawElement(g, rollovers...)
 		event.At = rollover.At
-		event.After = &Dependency{Event: rollover.ID, Phase: drawElement(g, PhasePublicationAcknowledged, PhaseSigningSwitched, PhaseRevocationAcknowledged)}
+		phase := drawElement(g, PhasePublicationAcknowledged, PhaseSigningSwitched, PhaseRevocationAcknowledged)
+		event.After = &Dependency{Event: rollover.ID, Phase: phase, OrFinished: true}
 		router := g.lab.FindNode("router:" + rollover.Router)
 		node = drawElement(g, node, node, router, g.lab.FindNode(fmt.Sprintf("ca:%d", router.ASN)))
 	}
@@ -166,7 +167,7 @@ func (g *generator) drawInjection(event *Event) {
 	if g.random.IntN(4) == 0 {
 		event.Type, event.CapturedAt = TypeReplayedUpdate, min(g.drawCycles(event.At), event.At)
 	} else if event.Mutation = drawElement(g, forge.Mutations...); event.Mutation == forge.StripSignatures {
-		// Origin validation rejects the route if the sender had to originate it.
+		// The receiver rejects the route if its own network is the origin.
 		event.Expected = ExpectedUnspecified
 	}
 }

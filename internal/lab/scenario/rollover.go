@@ -49,6 +49,9 @@ func (r *runner) runRollover(ctx context.Context, e *eventRun, ca *manifest.Node
 				// The CA has lost its disk. Repeat the request, as its operator would.
 				return postRequest(ctx)
 			}
+			if err == nil && current.Phase == api.PhasePreempted {
+				err = r.followPreemption(ctx, ca, &current)
+			}
 			if err == nil {
 				rollover = current
 			}
@@ -59,6 +62,21 @@ func (r *runner) runRollover(ctx context.Context, e *eventRun, ca *manifest.Node
 		}
 	}
 	return nil
+}
+
+// followPreemption replaces rollover with the emergency that pre-empted it,
+// which completes its remaining phases.
+func (r *runner) followPreemption(ctx context.Context, ca *manifest.Node, rollover *api.Rollover) error {
+	var statuses []api.RolloverStatus
+	err := r.lab.Get(ctx, ca, api.PathRollovers, &statuses)
+	for _, status := range statuses {
+		for _, other := range []*api.Rollover{status.Current, status.Last} {
+			if other != nil && other.Router == rollover.Router && other.Emergency && other.StartedAt.After(rollover.StartedAt) {
+				*rollover = *other
+			}
+		}
+	}
+	return err
 }
 
 func (r *runner) markMilestones(e *eventRun, rollover *api.Rollover) {

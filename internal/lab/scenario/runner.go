@@ -192,7 +192,7 @@ func (r *runner) waitForStart(ctx context.Context, e *eventRun) error {
 		case <-other.ended:
 		case <-ctx.Done():
 		}
-		if !other.hasReached(e.After.Phase) {
+		if isMet := other.hasReached(e.After.Phase) || e.After.OrFinished && other.hasReached(PhaseFinished); !isMet {
 			return fmt.Errorf("event %q did not reach %s during the run", e.After.Event, e.After.Phase)
 		}
 		if r.sleepCycles(ctx, e.After.Delay) != nil {

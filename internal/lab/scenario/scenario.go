@@ -132,6 +132,8 @@ type Dependency struct {
 	Event string  `json:"event"`
 	Phase string  `json:"phase"`
 	Delay float64 `json:"delay,omitempty"`
+	// OrFinished also accepts a rollover that finishes without reaching Phase.
+	OrFinished bool `json:"or_finished,omitempty"`
 }
 
 // RouteUpdate is one row of a route_churn event. Its JSON form is
