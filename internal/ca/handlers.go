@@ -130,10 +130,12 @@ func (m *member) findRollover(id string) *api.Rollover {
 
 func (m *member) handleKeyRevocation(request *http.Request, input api.KeyID) (api.Key, error) {
 	// A CA without its disk knows its keys only after the read-back.
-	m.waitUntil(request.Context(), acknowledgementTimeout, func() bool {
+	if !m.waitUntil(request.Context(), acknowledgementTimeout, func() bool {
 		_, key := m.findKey(input.SKI)
 		return m.recovered || key != nil
-	})
+	}) {
+		return api.Key{}, httpapi.Errorf(http.StatusServiceUnavailable, "key %s is unknown and the repository is unreachable; nothing was revoked", input.SKI)
+	}
 	var router *managedRouter
 	var key *rollover.Key
 	err := m.submitRequest(request, func(actor string, now time.Time) error {
