@@ -94,3 +94,9 @@ func NewFabric(m *manifest.Manifest) *Fabric {
 func (f *Fabric) GetRecoveryTime() time.Duration {
 	return f.manifest.HoldTime.Duration() + f.settleTime
 }
+
+// getSkipAge returns the lowest view age of a router that a gate may skip as silent.
+// A router's last report can be somewhat older than its last view.
+func (f *Fabric) getSkipAge() time.Duration {
+	return max(2*f.cycle-f.cycle/5, f.manifest.HoldTime.Duration()+f.manifest.RestartTime.Duration()-f.cycle)
+}

@@ -102,6 +102,10 @@ func TestP2(t *testing.T) {
 		}},
 		{"drain skipped an upstream router", "router_cut_off", func(l *testLab) { l.cutOffAt["r2"] = 100; l.revokeUsedKey(310) }},
 		{"drain skipped a router too early", "P2: while it was in use", func(l *testLab) { l.cutOffAt["r2"] = 100; l.revokeUsedKey(260) }},
+		{"drain skipped a router before its BGP timers", "P2: while it was in use", func(l *testLab) {
+			l.manifest.RestartTime, l.cutOffAt["r2"] = 4*l.manifest.Cycle, 100
+			l.revokeUsedKey(310)
+		}},
 		{"correct route invalid", "P2: was not forged", func(l *testLab) { l.dropRoute(60, l.oldKey, transition.StateInvalid, transition.CauseUpdate) }},
 		{"malformed", "P2: malformed", func(l *testLab) { l.dropRoute(60, l.oldKey, transition.StateAbsent, transition.CauseMalformed) }},
 		{"downgrade", "P2: valid to unsigned", func(l *testLab) {

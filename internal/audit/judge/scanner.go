@@ -27,7 +27,7 @@ type Activity struct {
 	Changes []Change
 	// Disturbances are the periods in which the router may have changed any route.
 	Disturbances map[Reason]Intervals
-	// ViewOutages are the periods in which the router had no view or an almost stale one.
+	// ViewOutages are the periods in which the router had no view, or one old enough for a gate to skip it.
 	ViewOutages Intervals
 	// Originations holds the announcements (true) and withdrawals since the router last started.
 	Originations map[netip.Prefix]bool
@@ -64,8 +64,7 @@ func (s *Scanner) AddRecord(record *transition.Record) {
 	case transition.KindRecordAll:
 		s.converged = true
 	case transition.KindView:
-		// A router's last report can be 0.2 cycle older than its last view.
-		if expiry := record.Event.ReadAt.Add(s.fabric.cycle * 18 / 10); expiry.After(record.Time) {
+		if expiry := record.Event.ReadAt.Add(s.fabric.getSkipAge()); expiry.After(record.Time) {
 			if s.converged && s.outageStart.Before(record.Time) {
 				s.activity.ViewOutages.addPeriod(s.outageStart, record.Time)
 			}
