@@ -74,3 +74,11 @@ latest 240 serials were wiped.
 Result: 24,951 acknowledged writes, 77,250 reads, 10,476 refusals of competing writes and 448
 writes of unknown outcome. **All ten histories were linearizable, so no acknowledged write was
 lost.** All replicas ended at serial 24,972. The longest gap between acknowledgements was 4.1 s.
+
+## On one machine
+
+`TestClientHistoryIsLinearizableUnderFaults -faults 120 -fault-seed 7` (partitions, pauses, kills,
+wipes, restores and cold starts) gave a linearizable history of 16,693 operations.
+
+Trying `repo replace` on a lab showed a fault that the tests had missed: a retired follower still
+received heartbeats, so it reported ready and forwarded reports. It now has no leader and alarms.

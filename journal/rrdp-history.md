@@ -30,3 +30,7 @@ clients and all five replicas shared the stated cores of a busy 32-core machine,
 
 In the first run the clients used 51 CPU-seconds, so they set the rate. In the second, each replica's
 RSS stayed between 155 and 239 MB once the history was full, with no trend.
+
+**Fuzzing.** The decoders of RRDP documents, publication queries, replies, point URIs and replica
+messages each ran for ten minutes with one worker on a saturated machine: 0.8 to 1.6 million inputs
+each, and no failure.

@@ -111,6 +111,18 @@ func TestReplaceRetiresLeaderAndAdmitsSuccessor(t *testing.T) {
 	c.requireMirrored(c.newMirror(index), members[0])
 }
 
+func TestRetiredFollowerIsNotReady(t *testing.T) {
+	c, _ := startCluster(t)
+	followers := listOtherReplicas(c.waitForLeader(allReplicas...))
+	replacement := api.ReplicaReplacement{OldName: c.replicas[followers[0]].settings.Name, NewName: "successor"}
+	waitUntil(t, func() error {
+		return c.operator.Post(t.Context(), c.getAddress(followers[1])+api.PathRepoReplace, replacement, nil)
+	})
+	if c.waitForAlarm(followers[0], alarmNoQuorum).Ready {
+		t.Error("a retired replica is ready")
+	}
+}
+
 func TestFieldCase05BlankReplicasServeNothingUntilInit(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, testCycle)

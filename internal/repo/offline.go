@@ -157,7 +157,7 @@ func Recover(settings *Config, absentNames []string) error {
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(names, func(name string) bool { return slices.Contains(content.RetiredNames, name) }) {
+		if slices.ContainsFunc(names, func(name string) bool { return content.isRetired(name) }) {
 			return config.InputErrorf("the configuration lists one of the retired replicas %q", content.RetiredNames)
 		}
 		content.ReplicaNames = names

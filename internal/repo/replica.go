@@ -210,6 +210,9 @@ func (r *replica) publishView() {
 	previous := r.view.Load()
 	next := *previous
 	next.state, next.status, next.blocker, next.leaderID = r.state, r.node.GetStatus(), r.node.GetBlocker(), r.node.GetLeader()
+	if r.state.isRetired(r.transport.getReplica(r.id).Name) {
+		next.leaderID = 0 // Heartbeats still arrive, but the leader refuses every request.
+	}
 	if next != *previous {
 		r.replaceView(&next)
 	}

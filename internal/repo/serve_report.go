@@ -20,7 +20,7 @@ const (
 // serveReport answers a report request on the leader, and forwards it from any other replica.
 func (r *replica) serveReport(writer http.ResponseWriter, request *http.Request) (err error) {
 	caller := httpapi.GetCaller(request)
-	isForwarded := caller.Role == identity.RoleRepo
+	isForwarded := caller.Role == identity.RoleRepo && !r.view.Load().state.isRetired(caller.Name)
 	if isForwarded {
 		if caller, err = identity.Parse(request.Header.Get(headerCaller)); err != nil {
 			return httpapi.Errorf(http.StatusBadRequest, "header %s: %w", headerCaller, err)

@@ -203,7 +203,7 @@ func (s *writeServer) putRoster(request *http.Request, roster api.Roster) (api.R
 
 func (s *writeServer) replaceReplica(request *http.Request, replacement api.ReplicaReplacement) (api.RepoStatus, error) {
 	_, err := s.replica.commitCommand(request.Context(), func(current *state) (*command, error) {
-		if slices.Contains(current.RetiredNames, replacement.OldName) && slices.Contains(current.ReplicaNames, replacement.NewName) {
+		if current.isRetired(replacement.OldName) && slices.Contains(current.ReplicaNames, replacement.NewName) {
 			return nil, nil
 		}
 		if err := errors.Join(identity.ValidateName(replacement.NewName), current.checkReplacement(replacement)); err != nil {

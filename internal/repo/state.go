@@ -157,11 +157,13 @@ func (s *state) setMembers(memberASNs []uint32) {
 	s.RosterVersion++
 }
 
+func (s *state) isRetired(name string) bool { return slices.Contains(s.RetiredNames, name) }
+
 func (s *state) checkReplacement(replacement api.ReplicaReplacement) error {
 	if !slices.Contains(s.ReplicaNames, replacement.OldName) {
 		return fmt.Errorf("%q is not among the replicas %q", replacement.OldName, s.ReplicaNames)
 	}
-	if slices.Contains(s.ReplicaNames, replacement.NewName) || slices.Contains(s.RetiredNames, replacement.NewName) {
+	if slices.Contains(s.ReplicaNames, replacement.NewName) || s.isRetired(replacement.NewName) {
 		return fmt.Errorf("%q is the name of a current or retired replica", replacement.NewName)
 	}
 	return nil

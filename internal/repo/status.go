@@ -61,7 +61,7 @@ func (r *replica) explainView(view *replicaView) string {
 	switch reason, replicas := view.blocker.Reason, strings.Join(names, ", "); {
 	case r.isDiskFailing.Load():
 		return "cannot write to the data directory"
-	case slices.Contains(view.state.RetiredNames, r.transport.getReplica(r.id).Name):
+	case view.state.isRetired(r.transport.getReplica(r.id).Name):
 		return "this replica has been replaced"
 	case view.status.Phase == consensus.PhaseServing:
 		return "no answer from a quorum"

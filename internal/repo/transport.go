@@ -164,14 +164,14 @@ func (t *transport) receiveBatch(writer http.ResponseWriter, request *http.Reque
 			return httpapi.Errorf(http.StatusConflict, "the [[replica]] tables of %s and %s differ", sender, owner.process.Name)
 		}
 	}
-	if slices.Contains(owner.view.Load().state.RetiredNames, sender) {
+	if owner.view.Load().state.isRetired(sender) {
 		return httpapi.Errorf(http.StatusForbidden, "replica %s has been replaced", sender)
 	}
 	if owner.isDiskFailing.Load() {
 		return owner.explainUnavailability()
 	}
 	return owner.submitEvent(request.Context(), func() {
-		if slices.Contains(owner.state.RetiredNames, sender) {
+		if owner.state.isRetired(sender) {
 			return
 		}
 		for _, message := range messages {
