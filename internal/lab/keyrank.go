@@ -15,6 +15,7 @@ import (
 
 const (
 	rankedPrefixCount = 400
+	maxRankQueryCount = 30_000
 	rankConcurrency   = 128
 )
 
@@ -35,21 +36,23 @@ func RankKeys(ctx context.Context, m *manifest.Manifest) ([]KeyRank, error) {
 		return nil, err
 	}
 	routers := ListSigningRouters(m)
+	// In a large lab, each router is asked about a different part of the sample.
+	partCount := 1 + len(routers)*len(prefixes)/maxRankQueryCount
 	ranks, routeCounts := make([]KeyRank, len(routers)), map[api.SKI]int{}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(rankConcurrency)
 	for index, node := range routers {
 		group.Go(func() error {
-			for _, prefix := range prefixes {
-				detail, err := m.FetchRoutes(ctx, node, prefix)
+			for prefixIndex := index % partCount; prefixIndex < len(prefixes); prefixIndex += partCount {
+				detail, err := m.FetchRoutes(ctx, node, prefixes[prefixIndex])
 				if err != nil {
 					return err
 				}
 				mutex.Lock()
 				for _, route := range detail.Routes {
 					for _, hop := range route.Hops {
-						routeCounts[hop.SKI] += stride
+						routeCounts[hop.SKI] += stride * partCount
 					}
 				}
 				mutex.Unlock()
