@@ -74,6 +74,9 @@ func (o fleetOptions) openFleet() (*fleet.Fleet, error) {
 	if err != nil {
 		return nil, err
 	}
+	if expiry := credentials.Expiry(); time.Now().After(expiry) {
+		return nil, config.InputErrorf("the credentials in %s expired at %s: renew them with 'tls issue'", credentialsDirectory, expiry.Format(time.RFC3339))
+	}
 	return fleet.OpenServers(o.servers, credentials, o.timeout)
 }
 

@@ -80,6 +80,17 @@ func TestReadTextRefusesOversizeInput(t *testing.T) {
 	}
 }
 
+func TestScanFieldsSkipsCommentsAndNamesOversizeLine(t *testing.T) {
+	var actual []string
+	err := ScanFields(writeTestFile(t, "# comment\r\n\r\na\tb # c\r\n"+strings.Repeat("x", 1<<17)), func(fields []string) error {
+		actual = append(actual, fields...)
+		return nil
+	})
+	if !reflect.DeepEqual(actual, []string{"a", "b"}) || err == nil || !strings.Contains(err.Error(), ":4: line exceeds") {
+		t.Errorf("fields = %q, error = %v; expected a, b and an error at line 4", actual, err)
+	}
+}
+
 func FuzzLoad(f *testing.F) {
 	f.Add(validText)
 	f.Fuzz(func(t *testing.T, text string) {

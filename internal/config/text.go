@@ -2,6 +2,7 @@ package config
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -51,8 +52,8 @@ func ScanFields(path string, visit func(fields []string) error) error {
 		return err
 	}
 	defer func() { _ = reader.Close() }()
-	scanner := bufio.NewScanner(reader)
-	for line := 1; scanner.Scan(); line++ {
+	scanner, line := bufio.NewScanner(reader), 1
+	for ; scanner.Scan(); line++ {
 		text, _, _ := strings.Cut(scanner.Text(), "#")
 		if fields := strings.Fields(text); len(fields) > 0 {
 			if err := visit(fields); err != nil {
@@ -60,7 +61,9 @@ func ScanFields(path string, visit func(fields []string) error) error {
 			}
 		}
 	}
-	if err := scanner.Err(); err != nil {
+	if err := scanner.Err(); errors.Is(err, bufio.ErrTooLong) {
+		return &InputError{File: path, Line: line, Err: fmt.Errorf("line exceeds the limit of %d bytes", bufio.MaxScanTokenSize)}
+	} else if err != nil {
 		return NewFileError(path, err)
 	}
 	return nil

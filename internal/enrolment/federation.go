@@ -65,17 +65,22 @@ func (f *Federation) IsMember(asn uint32) (bool, error) {
 
 // CertifyMember answers the request of network asn with certificates for asn and prefixes.
 func (f *Federation) CertifyMember(requestPath, responsePath string, asn uint32, prefixes []netip.Prefix) error {
-	return f.answerRequest(requestPath, responsePath, asn, func(requestPEM []byte) ([]byte, error) {
+	return f.answerRequest(requestPath, responsePath, asn, func(requestPEM []byte, _ bool) ([]byte, error) {
 		return f.anchor.CertifyMember(requestPEM, asn, prefixes)
 	})
 }
 
 // RenewMember is CertifyMember for the RPKI key and the prefixes that asn already has.
 func (f *Federation) RenewMember(requestPath, responsePath string, asn uint32) error {
-	return f.answerRequest(requestPath, responsePath, asn, func([]byte) ([]byte, error) { return f.anchor.RenewMember(asn) })
+	return f.answerRequest(requestPath, responsePath, asn, func(_ []byte, isKnownTLSKey bool) ([]byte, error) {
+		if !isKnownTLSKey {
+			return nil, config.InputErrorf("%s has other keys than AS%d enrolled with, so it is not a renewal", requestPath, asn)
+		}
+		return f.anchor.RenewMember(asn)
+	})
 }
 
-func (f *Federation) answerRequest(requestPath, responsePath string, asn uint32, issueRPKI func(requestPEM []byte) ([]byte, error)) error {
+func (f *Federation) answerRequest(requestPath, responsePath string, asn uint32, issueRPKI func(requestPEM []byte, isKnownTLSKey bool) ([]byte, error)) error {
 	request, err := readDocument(requestPath, requestType, asn)
 	if err != nil {
 		return err
@@ -93,7 +98,11 @@ func (f *Federation) answerRequest(requestPath, responsePath string, asn uint32,
 		if err != nil {
 			return config.NewFileError(requestPath, err)
 		}
-		rpkiPEM, err := issueRPKI([]byte(request.RPKI))
+		isKnown, isRevoked := root.LookUpRequestKey([]byte(request.TLS))
+		if isRevoked {
+			return config.InputErrorf("%s has revoked keys: AS%d must enrol from a new directory", requestPath, asn)
+		}
+		rpkiPEM, err := issueRPKI([]byte(request.RPKI), isKnown)
 		if err != nil {
 			return err
 		}

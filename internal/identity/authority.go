@@ -110,6 +110,9 @@ func (a *Authority) InstallCertificate(certificatePEM, rootPEM []byte) error {
 	if !a.key.PublicKey.Equal(certificate.PublicKey) {
 		return errors.New("certificate is for another authority's key")
 	}
+	if time.Now().After(certificate.NotAfter) {
+		return fmt.Errorf("certificate expired at %s", certificate.NotAfter.Format(time.RFC3339))
+	}
 	if err := checkSameRoot(a.rootPEM, rootPEM); err != nil {
 		return err
 	}

@@ -90,7 +90,8 @@ func parseKeyMaterial(leaf Leaf) (material *keyMaterial, err error) {
 			material.expiry = certificate.NotAfter
 		}
 	}
-	material.identity, err = material.verifyChain(chain)
+	// Expired credentials still load: peers refuse them, but a restarted router must keep routing.
+	material.identity, err = material.verifyChainAt(chain, material.expiry)
 	return material, err
 }
 

@@ -173,6 +173,19 @@ func TestRevocationSurvivesSaveAndReachesRunningNode(t *testing.T) {
 	})
 }
 
+func TestExpiredCredentialsLoadButAreRefusedByPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, member := createAuthorities()
+		leaf := requireValue(member.IssueLeaf(RoleRouter, "r1"))
+		time.Sleep(leafLifetime + time.Minute)
+		credentials := requireValue(NewCredentials(leaf))
+		signature, chain, _ := credentials.Sign(nil)
+		if _, err := credentials.Verify(nil, signature, chain); err == nil || !strings.Contains(err.Error(), "expired") {
+			t.Errorf("error = %v, expected an expiry", err)
+		}
+	})
+}
+
 func TestMemberRefusesRenewalFromAnotherFederation(t *testing.T) {
 	_, member := createAuthorities()
 	foreignRoot := requireValue(NewRoot())

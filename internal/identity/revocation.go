@@ -1,18 +1,23 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/x509"
 	"fmt"
 	"math/big"
+	"slices"
 	"time"
 )
 
 // issuedCertificate is what an authority retains in order to revoke a certificate.
 type issuedCertificate struct {
 	// Holder is a leaf's identity URI, or the URI host of a member's authority.
-	Holder    string    `json:"holder"`
-	Serial    []byte    `json:"serial"`
+	Holder string `json:"holder"`
+	Serial []byte `json:"serial"`
+	// KeyDigest is the SHA-256 of the SubjectPublicKeyInfo.
+	KeyDigest []byte    `json:"key_digest"`
 	RevokedAt time.Time `json:"revoked_at,omitzero"`
 }
 
@@ -26,10 +31,23 @@ func (a *Authority) RecordCertificate(certificatePEM []byte) error {
 	for _, uri := range certificate.URIs {
 		holders = append(holders, uri.String())
 	}
+	keyDigest := sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
 	for _, holder := range holders {
-		a.issued = append(a.issued, issuedCertificate{Holder: holder, Serial: certificate.SerialNumber.Bytes()})
+		a.issued = append(a.issued, issuedCertificate{Holder: holder, Serial: certificate.SerialNumber.Bytes(), KeyDigest: keyDigest[:]})
 	}
 	return nil
+}
+
+// LookUpRequestKey reports whether a recorded certificate holds the key of a
+// certificate request, and whether one such certificate is revoked.
+func (a *Authority) LookUpRequestKey(requestPEM []byte) (recorded, revoked bool) {
+	request, err := parseFirstBlock(requestPEM, requestBlock, x509.ParseCertificateRequest)
+	if err != nil {
+		return false, false
+	}
+	keyDigest := sha256.Sum256(request.RawSubjectPublicKeyInfo)
+	index := slices.IndexFunc(a.issued, func(issued issuedCertificate) bool { return bytes.Equal(issued.KeyDigest, keyDigest[:]) })
+	return index >= 0, index >= 0 && !a.issued[index].RevokedAt.IsZero()
 }
 
 // RevokeLeaves revokes every recorded certificate of one identity. A node

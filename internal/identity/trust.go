@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"time"
 )
 
 const (
@@ -53,6 +54,10 @@ func (s *trustStore) checkRevocation(chain []*x509.Certificate) error {
 }
 
 func (s *trustStore) verifyChain(chain []*x509.Certificate) (Identity, error) {
+	return s.verifyChainAt(chain, time.Now())
+}
+
+func (s *trustStore) verifyChainAt(chain []*x509.Certificate, verificationTime time.Time) (Identity, error) {
 	if len(chain) == 0 {
 		return Identity{}, ErrNoCertificate
 	}
@@ -60,7 +65,7 @@ func (s *trustStore) verifyChain(chain []*x509.Certificate) (Identity, error) {
 	for _, certificate := range chain[1:] {
 		intermediates.AddCert(certificate)
 	}
-	if _, err := chain[0].Verify(x509.VerifyOptions{Roots: s.roots, Intermediates: intermediates}); err != nil {
+	if _, err := chain[0].Verify(x509.VerifyOptions{Roots: s.roots, Intermediates: intermediates, CurrentTime: verificationTime}); err != nil {
 		return Identity{}, err
 	}
 	if err := s.checkRevocation(chain); err != nil {

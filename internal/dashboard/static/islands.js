@@ -3,7 +3,7 @@
 import { createBadge, createElement, createShape, formatCount, setContent } from "./dom.js";
 import { filterRouters } from "./routers.js";
 
-const [width, height, margin] = [520, 380, 28];
+const [width, height, margin] = [520, 500, 32];
 const islandColorCount = 6;
 const maxLabelledNetworks = 40;
 const maxPairEvaluations = 3e7;

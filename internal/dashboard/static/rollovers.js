@@ -31,7 +31,9 @@ function createRolloverRow(key, rollover, detail, seconds) {
 export function renderRollovers({ keys, getAge }) {
   const inFlight = keys.filter((key) => key.current).sort(({ current: left }, { current: right }) =>
     right.emergency - left.emergency || getAge(right.started_at) - getAge(left.started_at));
-  const finished = keys.filter((key) => key.last).sort(({ last: left }, { last: right }) => getAge(left.started_at) - getAge(right.started_at));
+  // The delivery of a first key has an all-zero old_ski and is left out.
+  const finished = keys.filter((key) => /[^0]/.test(key.last?.old_ski ?? ""))
+    .sort(({ last: left }, { last: right }) => getAge(left.started_at) - getAge(right.started_at));
   const rows = [
     ...inFlight.map((key) => createRolloverRow(key, key.current, createHoldouts(key.current), getAge(key.current.started_at))),
     ...finished.slice(0, maxFinishedRows).map((key) => createRolloverRow(key, key.last,

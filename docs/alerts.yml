@@ -1,0 +1,60 @@
+# Example Prometheus alert rules. monitoring.md says how to load them.
+groups:
+  - name: pathseal
+    rules:
+      - alert: PathsealNodeDown
+        expr: up{job="pathseal"} == 0 or pathseal_ready == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready"
+      - alert: PathsealViewStale
+        expr: pathseal_router_view_fresh == 0 or pathseal_cache_view_age_seconds >= 2 * pathseal_cycle_seconds
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no view younger than two cycles and may have missed a revocation"
+      - alert: PathsealRouterNotSigning
+        expr: pathseal_router_signing == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no usable key and sends its routes unsigned"
+      - alert: PathsealKeyOverdue
+        expr: pathseal_ca_key_overdue == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The key of {{ $labels.router }} is older than key_lifetime"
+      - alert: PathsealGateHeld
+        expr: pathseal_ca_gate_holdouts > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} routers hold the rollover of {{ $labels.router }}; 'pathseal rollover status' names them"
+      - alert: PathsealManifestExpiring
+        expr: (pathseal_ca_manifest_expiry_timestamp_seconds > 0) - time() < 4 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "The manifest of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}, and its keys with it"
+      - alert: PathsealCertificateExpiring
+        expr: pathseal_tls_expiry_timestamp_seconds - time() < 30 * 86400 or pathseal_ca_certificate_expiry_timestamp_seconds - time() < 60 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+      - alert: PathsealRepositoryWithoutLeader
+        expr: sum(pathseal_repo_leader) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The repository has no leader, so nothing can be published or revoked"
+      - alert: PathsealInvalidRoutes
+        expr: pathseal_router_received_routes{state="invalid"} > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} holds {{ $value }} invalid routes"
+      - alert: PathsealAlarm
+        expr: pathseal_alarm{code!~"view_stale|not_signing|key_overdue|gate_held|manifest_expiring|(tls|ca)_certificate_expiring"} == 1
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} has the alarm {{ $labels.code }}; 'pathseal health' gives its text"
