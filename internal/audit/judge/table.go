@@ -119,12 +119,24 @@ func (j *TableJudge) judgeRow(route *transition.Route, isBest bool) {
 	}
 	offset := fingerprintSize * j.expectation.entries[index].comparedIndex
 	switch {
-	case offset < 0 || !route.State.IsUsable():
+	case offset < 0 || !route.State.IsUsable() && route.State != transition.StateOriginInvalid:
 	case isBest:
 		j.recordExports(route, offset)
 	case j.table.Received[route.Peer] != nil:
-		binary.BigEndian.PutUint16(j.table.Received[route.Peer][offset:], computeFingerprint(route.Hops, route.State == transition.StateValid))
+		binary.BigEndian.PutUint16(j.table.Received[route.Peer][offset:], computeFingerprint(route.Hops, j.wasSentSigned(route)))
 	}
+}
+
+// wasSentSigned also covers a route that was delivered but rejected by RFC 6811.
+func (j *TableJudge) wasSentSigned(route *transition.Route) bool {
+	if route.State != transition.StateOriginInvalid {
+		return route.State == transition.StateValid
+	}
+	if len(route.Hops) > 0 {
+		return !route.Hops[0].SKI.IsZero()
+	}
+	session := j.sessions[route.Peer]
+	return session != nil && session.BGPsec
 }
 
 func (j *TableJudge) checkRevocations(route *transition.Route, isBest bool) {

@@ -96,6 +96,7 @@ func TestTables(t *testing.T) {
 			l.dropRoute(200, l.oldKey, transition.StateOriginInvalid, transition.CauseUpdate)
 			clear(routes)
 		}},
+		{"neighbour holds the route as origin-invalid", "", func(_ *testLab, routes testTables) { routes["r4"].State = transition.StateOriginInvalid }},
 		{"configured origin is rejected", "P5: valley-free path", func(l *testLab, routes testTables) {
 			l.dropRoute(200, l.oldKey, transition.StateOriginInvalid, transition.CauseUpdate)
 			clear(routes)
