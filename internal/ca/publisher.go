@@ -11,6 +11,7 @@ import (
 
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/rollover"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -141,7 +142,7 @@ func (p *publisher) runPublications(ctx context.Context, recoverOwner recoverFun
 }
 
 func (p *publisher) synchronizePoint(ctx context.Context, recoverOwner recoverFunc) error {
-	readBackInterval := max(6*p.settings.Cycle.Duration(), time.Minute)
+	readBackInterval := max(rollover.ReadBackCycles*p.settings.Cycle.Duration(), time.Minute)
 	if p.point == nil || p.observedEpoch.Load() > p.point.position.Epoch || time.Since(p.point.readAt) > readBackInterval {
 		if err := p.readBack(ctx); err != nil {
 			return fmt.Errorf("read back the publication point: %w", err)

@@ -15,6 +15,10 @@ type routerContact struct {
 	status                         api.SigningKeyStatus
 }
 
+// ReadBackCycles is the interval of read-backs while nothing fails. They are needed because
+// a publication of a crashed process can be committed after its successor's first read-back.
+const ReadBackCycles = 6
+
 // ReadBack is what the CA's publication point says about one router.
 type ReadBack struct {
 	// Published lists the router's unrevoked certificates.

@@ -3,6 +3,7 @@ package rollover
 import (
 	"encoding/json"
 	"slices"
+	"time"
 
 	"pathseal.example/pathseal/internal/api"
 )
@@ -12,6 +13,7 @@ type simulatedCA struct {
 	machine *Machine
 	// base is the publication point as last read or written, or nil if it must be read back.
 	base                       *simulatedView
+	readBackAt                 time.Time
 	repositoryBusy, routerBusy bool
 }
 
@@ -59,6 +61,9 @@ func (s *simulation) pollCA() {
 
 func (s *simulation) callRepository(process *simulatedCA) {
 	base := process.base
+	if s.now.Sub(process.readBackAt) > ReadBackCycles*testCycle {
+		base = nil
+	}
 	if process.repositoryBusy || base != nil && !slices.ContainsFunc(process.machine.Keys, func(key *Key) bool { return !key.IsAcknowledged() }) {
 		return
 	}
@@ -78,6 +83,7 @@ func (s *simulation) callRepository(process *simulatedCA) {
 			process.repositoryBusy, process.base = false, view
 			s.applyInput(process, func(machine *Machine) {
 				if base == nil {
+					process.readBackAt = s.now
 					machine.Recover(ReadBack{view.published, view.revoked}, s.now)
 					return
 				}

@@ -1,0 +1,49 @@
+package ca
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+// BenchmarkPublication measures a CA's own work for one publication, without disk and network.
+func BenchmarkPublication(b *testing.B) {
+	anchor := requireValue(CreateTrustAnchor(b.TempDir(), []string{"https://127.0.0.1"}))
+	settings := &Config{ManifestLifetime: config.Duration(defaultManifestLifetime)}
+	settings.DataDirectory = config.Path(b.TempDir())
+	for _, size := range []struct{ revocationCount, newPrefixCount int }{{0, 0}, {3000, 0}, {0, 950_000}} {
+		b.Run(fmt.Sprintf("revocations=%d/new_prefixes=%d", size.revocationCount, size.newPrefixCount), func(b *testing.B) {
+			p, now := requireValue(newPublisher(settings, anchor.issuer, repositoryClient{}, nil)), time.Now()
+			p.point = &publishedPoint{}
+			requireValue(p.objectKeys.getKey(now))
+			for index := range size.revocationCount {
+				p.state.Revocations.addSerial(fmt.Sprintf("1%023x", index), now, now.Add(day))
+			}
+			payloads := make([]ROAConfig, size.newPrefixCount)
+			for index := range payloads {
+				address := netip.AddrFrom4([4]byte{byte(1 + index>>15), byte(index >> 7), byte(index << 1)})
+				payloads[index] = ROAConfig{Prefix: netip.PrefixFrom(address, 24), MaxLength: 24, ASN: testASN}
+			}
+			var files map[string][]byte
+			for b.Loop() {
+				files = requireValue(p.buildFiles(&publicationOrder{certificates: map[string][]byte{}, roas: groupROAs(payloads)}, now))
+			}
+			requireValue(rpki.CheckPublicationPoint(files))
+			byteCount := 0
+			for _, content := range files {
+				byteCount += len(content)
+			}
+			b.ReportMetric(float64(byteCount), "bytes")
+		})
+	}
+}
+
+func BenchmarkObjectKeyGeneration(b *testing.B) {
+	for b.Loop() {
+		requireValue(rpki.GenerateKey())
+	}
+}
