@@ -7,8 +7,35 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/publication"
 	"pathseal.example/pathseal/internal/rpki"
 )
+
+func TestObjectsOfACAWithASkewedClockValidate(t *testing.T) {
+	f := startFixture(t, 1, func(settings *Config) { settings.ROAs = []ROAConfig{{Prefix: testPrefix}} })
+	f.member.stopDaemon()
+	loaded, issuer, err := loadSettings(f.member.configPath)
+	requireNoError(t, err)
+	client := publication.NewClient(f.federation.IssueCredentials(testASN, identity.RoleCA, "ca"), loaded.Repository, testCycle)
+	defer client.Close()
+	p := requireValue(newPublisher(loaded.Config, issuer, repositoryClient{client, issuer.Certificate.RepositoryURI}, nil))
+	for _, skew := range []time.Duration{5 * time.Minute, 0, -5 * time.Minute} {
+		now, before := time.Now().Add(skew), f.readMemberPoint()
+		requireNoError(t, p.readBack(t.Context()))
+		key := requireValue(createRouterKey(issuer, testASN, "r1", now))
+		files := requireValue(p.buildFiles(&publicationOrder{certificates: map[string][]byte{"r1.cer": key.Certificate}, roas: loaded.roas}, now))
+		requireValue(p.repository.replaceFiles(t.Context(), p.point.files, files))
+		f.waitUntil("the key validates", func() bool { return f.fabric.hasKey(key.SKI) })
+		f.checkPointSucceeds(before)
+		if problems := f.fabric.validateMirror().Problems; len(problems) > 0 {
+			t.Errorf("with a skew of %s the validator reports %+v", skew, problems)
+		}
+		if thisUpdate := f.readMemberPoint().Manifest.Validity.NotBefore; !thisUpdate.After(before.Manifest.Validity.NotBefore) {
+			t.Errorf("with a skew of %s thisUpdate went from %s to %s", skew, before.Manifest.Validity.NotBefore, thisUpdate)
+		}
+	}
+}
 
 // BenchmarkPublication measures a CA's own work for one publication, without disk and network.
 func BenchmarkPublication(b *testing.B) {

@@ -35,6 +35,7 @@ type harness struct {
 	events []api.KeyEvent
 
 	blockedPhase      string
+	routerClockSkew   time.Duration
 	unreachable       bool
 	nonReportingCount int
 	router            api.SigningKeyStatus
@@ -103,7 +104,7 @@ func (h *harness) callRouter() {
 		h.router.DeliveredSKI, h.router.History = key.SKI, append(h.router.History, key.SKI)
 	}
 	if h.blockedPhase != api.PhaseSwitch && h.router.SigningSKI != h.router.DeliveredSKI {
-		h.router.SigningSKI, h.router.SwitchedAt = h.router.DeliveredSKI, h.now
+		h.router.SigningSKI, h.router.SwitchedAt = h.router.DeliveredSKI, h.now.Add(h.routerClockSkew)
 	}
 	h.ObserveRouter(h.router, h.now)
 }

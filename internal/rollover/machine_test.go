@@ -273,3 +273,29 @@ func TestFreezeMakesAKeyOverdueButNeverExpired(t *testing.T) {
 		t.Errorf("the key in use expires in %s, expected at least 30 days", remaining)
 	}
 }
+
+func TestRouterClockSkewDoesNotDistortARollover(t *testing.T) {
+	for _, skew := range []time.Duration{-5 * time.Minute, 5 * time.Minute} {
+		h := newHarness(t)
+		h.routerClockSkew = skew
+		result := h.GetRollover(h.startRequest(api.RolloverRequest{}), h.now)
+		if h.checkIdle(); result.ResignSeconds <= 0 || result.ResignSeconds > result.TotalSeconds {
+			t.Errorf("with a skew of %s the result is %+v, expected a re-sign time within the total", skew, result)
+		}
+	}
+}
+
+func TestRestartWithAnEarlierClockDelaysNothing(t *testing.T) {
+	for _, request := range []api.RolloverRequest{{}, {Emergency: true}} {
+		h := newHarness(t)
+		h.blockedPhase = map[bool]string{false: api.PhaseStage, true: api.PhaseDrain}[request.Emergency]
+		id := h.startRequest(request)
+		h.now = h.now.Add(-5 * time.Minute)
+		if h.restartFrom(h.copyDisk()); request.Emergency {
+			h.runFor(testCycle/10, day)
+		} else {
+			h.unblockAll()
+		}
+		h.checkPhase(id, api.PhaseDone)
+	}
+}

@@ -246,3 +246,10 @@ func selectLater(x, y time.Time) time.Time {
 	}
 	return y
 }
+
+func selectEarlier(x, y time.Time) time.Time {
+	if x.Before(y) {
+		return x
+	}
+	return y
+}

@@ -31,6 +31,7 @@ type ReadBack struct {
 // before it contacts the router, and after every later read-back.
 func (m *Machine) Recover(readBack ReadBack, now time.Time) {
 	for _, key := range m.Keys {
+		key.AcknowledgedAt, key.StagedAt = selectEarlier(key.AcknowledgedAt, now), selectEarlier(key.StagedAt, now)
 		if key.State != api.KeyRevoked && readBack.RevokedSerials[key.Serial] {
 			key.markRevoked(Cause{Actor: ActorRecovery})
 		}
@@ -50,6 +51,12 @@ func (m *Machine) Recover(readBack ReadBack, now time.Time) {
 			if r.loaded && r.Phase == api.PhaseQueued {
 				m.finishRollover(r, api.PhasePreempted, now)
 			}
+		}
+	}
+	for _, r := range m.Rollovers {
+		// The clock may have been set back since the state was saved, which must not extend a deadline.
+		if !r.IsFinished() {
+			r.StartedAt, r.PhaseStartedAt = selectEarlier(r.StartedAt, now), selectEarlier(r.PhaseStartedAt, now)
 		}
 	}
 	m.recovered = true
