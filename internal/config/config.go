@@ -49,11 +49,14 @@ func convertDecodeError(path string, err error) error {
 		line, _ := first.Position()
 		return &InputError{File: path, Line: line, Err: fmt.Errorf("unknown key %q", strings.Join(first.Key(), "."))}
 	}
-	line := 0
+	line, cause := 0, strings.TrimPrefix(err.Error(), "toml: ")
 	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ = decodeError.Position()
+		if key := decodeError.Key(); len(key) > 0 {
+			cause += fmt.Sprintf(" (key %q)", strings.Join(key, "."))
+		}
 	}
-	return &InputError{File: path, Line: line, Err: errors.New(strings.TrimPrefix(err.Error(), "toml: "))}
+	return &InputError{File: path, Line: line, Err: errors.New(cause)}
 }
 
 // Write encodes value as TOML into the file at path. It does not fsync:
