@@ -35,7 +35,12 @@ func (r *runner) planRollover(e *eventRun) error {
 
 func (r *runner) runRollover(ctx context.Context, e *eventRun, ca *manifest.Node, request api.RolloverRequest) error {
 	var rollover api.Rollover
-	postRequest := func(ctx context.Context) error { return r.lab.Post(ctx, ca, api.PathRollovers, request, &rollover) }
+	postRequest := func(ctx context.Context) error {
+		if err := r.lab.Post(ctx, ca, api.PathRollovers, request, &rollover); err != nil {
+			return err
+		}
+		return r.followPreemption(ctx, ca, &rollover)
+	}
 	if err := r.retryRequest(ctx, postRequest); err != nil {
 		return err
 	}
@@ -49,7 +54,7 @@ func (r *runner) runRollover(ctx context.Context, e *eventRun, ca *manifest.Node
 				// The CA has lost its disk. Repeat the request, as its operator would.
 				return postRequest(ctx)
 			}
-			if err == nil && current.Phase == api.PhasePreempted {
+			if err == nil {
 				err = r.followPreemption(ctx, ca, &current)
 			}
 			if err == nil {
@@ -64,14 +69,17 @@ func (r *runner) runRollover(ctx context.Context, e *eventRun, ca *manifest.Node
 	return nil
 }
 
-// followPreemption replaces rollover with the emergency that pre-empted it,
-// which completes its remaining phases.
+// followPreemption replaces a pre-empted rollover with the emergency that
+// completes its remaining phases.
 func (r *runner) followPreemption(ctx context.Context, ca *manifest.Node, rollover *api.Rollover) error {
+	if rollover.Phase != api.PhasePreempted {
+		return nil
+	}
 	var statuses []api.RolloverStatus
 	err := r.lab.Get(ctx, ca, api.PathRollovers, &statuses)
 	for _, status := range statuses {
 		for _, other := range []*api.Rollover{status.Current, status.Last} {
-			if other != nil && other.Router == rollover.Router && other.Emergency && other.StartedAt.After(rollover.StartedAt) {
+			if other != nil && other.Router == rollover.Router && other.Emergency && !other.StartedAt.Before(rollover.StartedAt) {
 				*rollover = *other
 			}
 		}
