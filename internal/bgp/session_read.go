@@ -48,11 +48,15 @@ type sessionInput struct {
 	socketMutex   sync.Mutex
 	receivedBytes uint64
 	consumedBytes waitableCounter
+
+	// deferrals has the progress that each unfinished deferral holds back, the oldest first.
+	deferralMutex sync.Mutex
+	deferrals     []inputProgress
 }
 
 // ReadMessages blocks until an UPDATE or ROUTE-REFRESH arrives, and returns all
 // those that one read delivered. They are valid until the next call, which
-// declares them processed. An error is the session's close reason.
+// declares them processed (see BeginDeferral). An error is the session's close reason.
 func (s *Session) ReadMessages() ([]Message, error) {
 	input := &s.input
 	if input.buffer == nil {
@@ -60,11 +64,7 @@ func (s *Session) ReadMessages() ([]Message, error) {
 		input.buffer, input.readCallback = &input.small, input.readSocket
 	}
 	for s.Err() == nil && input.closeReason == nil {
-		input.consumedBytes.setValue(input.receivedBytes)
-		if input.markerCount > 0 {
-			s.acknowledgeMarkers(input.markerCount)
-			input.markerCount = 0
-		}
+		s.finishBatch()
 		if input.closeReason = s.fillBuffer(); input.closeReason != nil {
 			break
 		}

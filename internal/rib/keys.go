@@ -151,6 +151,19 @@ func (t *Table) FindDependents(source *Source, slot Slot, keys []api.KeyID) iter
 	}
 }
 
+// HasValidPath reports whether source's usable route to a prefix is valid and has the header and the
+// networks of attributes, in which case a route with those attributes is most likely a re-sign.
+func (t *Table) HasValidPath(source *Source, index Index, attributes *Attributes) bool {
+	route := source.GetRoute(SlotUsable, index)
+	if route.State() != transition.StateValid {
+		return false
+	}
+	stored := t.getRecord(route.Attributes())
+	return stored.Header == attributes.Header && slices.EqualFunc(stored.getHops(), attributes.Hops, func(left storedHop, right bgpsec.Hop) bool {
+		return t.keys.entries[left.key].id.ASN == right.ASN
+	})
+}
+
 // CountVerifiedHops returns how many of the oldest hops of path need no verification, because
 // source's valid route to the prefix has the same keys, signatures and digest inputs for them.
 func (t *Table) CountVerifiedHops(source *Source, index Index, path bgpsec.Path) int {

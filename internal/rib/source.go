@@ -62,6 +62,8 @@ type Source struct {
 	prefixCount int
 	// arrivalTimes is written only for pending routes.
 	arrivalTimes array[time.Duration]
+	// updateNumbers is written only by SetUpdateNumber.
+	updateNumbers array[uint32]
 }
 
 // AddSource returns a source without routes. Its name is the last tie-break of selection.
@@ -105,6 +107,7 @@ func (s *Source) grow(capacity int) {
 		s.slots[slot].signatureOffsets.grow(capacity)
 	}
 	s.arrivalTimes.grow(capacity)
+	s.updateNumbers.grow(capacity)
 }
 
 func (s *Source) free() {
@@ -113,6 +116,7 @@ func (s *Source) free() {
 		s.slots[slot].signatureOffsets.free()
 	}
 	s.arrivalTimes.free()
+	s.updateNumbers.free()
 }
 
 // Name returns the name given to AddSource.
@@ -148,6 +152,12 @@ func (s *Source) GetLatestRoute(index Index) Route {
 
 // GetArrivalTime returns the time that was stored with a pending route.
 func (s *Source) GetArrivalTime(index Index) time.Duration { return s.arrivalTimes.items[index] }
+
+// SetUpdateNumber notes which update to a prefix is the source's latest, for a caller that applies updates out of order.
+func (s *Source) SetUpdateNumber(index Index, number uint32) { s.updateNumbers.items[index] = number }
+
+// GetUpdateNumber returns the value given to SetUpdateNumber.
+func (s *Source) GetUpdateNumber(index Index) uint32 { return s.updateNumbers.items[index] }
 
 // GetSignatures returns a route's signatures, the most recent first. They are valid until the table changes.
 func (t *Table) GetSignatures(source *Source, slot Slot, index Index) []p256.Signature {

@@ -42,9 +42,12 @@ type inputEntry struct {
 	path            int32
 	signatureOffset int32
 	indexHint       rib.Index
-	// unverifiedCount is the number of most recent hops whose signatures must be checked.
-	unverifiedCount uint8
-	state           transition.State
+	// updateNumber is not zero for a re-sign that is verified in the background.
+	updateNumber uint32
+	// If needsVerification is set, the signatures of the unverifiedCount most recent hops decide the state.
+	needsVerification bool
+	unverifiedCount   uint8
+	state             transition.State
 }
 
 // inputBatch carries one peer's updates, in order, through parsing, validation and commit.
@@ -53,12 +56,14 @@ type inputBatch struct {
 	cause        transition.Cause
 	startTime    time.Duration
 	messageCount int
-	entries      []inputEntry
-	paths        []inputPath
-	signatures   []p256.Signature
-	unverified   []*inputEntry
-	update       bgp.Update
-	parsedPath   bgpsec.Path
+	// exceededLimit stays set once the peer has more prefixes than max_prefixes or the table allows.
+	exceededLimit bool
+	entries       []inputEntry
+	paths         []inputPath
+	signatures    []p256.Signature
+	unverified    []*inputEntry
+	update        bgp.Update
+	parsedPath    bgpsec.Path
 }
 
 var inputBatchPool = sync.Pool{New: func() any { return &inputBatch{} }}
@@ -71,7 +76,7 @@ func newInputBatch(p *peer, cause transition.Cause) *inputBatch {
 
 func (b *inputBatch) free() {
 	b.reset()
-	b.peer = nil
+	b.peer, b.exceededLimit = nil, false
 	inputBatchPool.Put(b)
 }
 
@@ -137,7 +142,10 @@ func (b *inputBatch) getSignedPath(entry *inputEntry) bgpsec.Path {
 // process validates and commits the entries, and empties the batch. The caller holds the peer's inputMutex.
 func (b *inputBatch) process() {
 	if len(b.entries) > 0 {
-		b.validate()
+		b.classifyEntries()
+		b.compareWithTable()
+		b.deferResigns()
+		forEachChunk(b.listUnverified(), func(_ int, entries []*inputEntry) { b.verify(entries) })
 		b.commit()
 	}
 	b.reset()
@@ -165,36 +173,43 @@ func (b *inputBatch) commit() {
 	p.updateCount += uint64(b.messageCount)
 	r.recorder.recordResignCount(p.config.Name)
 	if limit := p.policy.Load().MaxPrefixes; limit > 0 && p.source.PrefixCount()-p.retained.Len() > int(limit) {
-		p.exceededLimit = true
+		b.exceededLimit = true
 	}
 }
 
 func (b *inputBatch) commitEntry(entry *inputEntry) {
 	r, p := b.peer.router, b.peer
+	if entry.updateNumber != 0 && entry.updateNumber != p.source.GetUpdateNumber(entry.indexHint) {
+		return // A later update to the prefix has overtaken this re-sign.
+	}
 	if entry.indexHint == 0 {
 		entry.indexHint = p.lastIndex + 1 // Routers tend to number prefixes in the same order.
 	}
+	var index rib.Index
 	var found bool
 	if entry.path >= 0 && b.paths[entry.path].id != 0 {
-		p.lastIndex, found = r.table.AddPrefix(entry.prefix, entry.indexHint)
+		index, found = r.table.AddPrefix(entry.prefix, entry.indexHint)
 	}
 	if !found {
-		p.exceededLimit = p.exceededLimit || entry.path >= 0
+		b.exceededLimit = b.exceededLimit || entry.path >= 0
 		b.commitWithdrawal(entry)
 		return
+	}
+	if entry.updateNumber == 0 {
+		p.lastIndex = index
 	}
 	path, signatures := &b.paths[entry.path], b.getSignedPath(entry).Signatures
 	if path.hasRemovedKey && (entry.state == transition.StateValid || entry.state == transition.StatePending) {
 		entry.state = transition.StateInvalid
 	}
-	isResign := r.table.Announce(p.source, p.lastIndex, rib.NewRoute(path.id, entry.state), signatures, entry.arrivalTime)
+	isResign := r.table.Announce(p.source, index, rib.NewRoute(path.id, entry.state), signatures, entry.arrivalTime)
 	if isResign && entry.state == transition.StateValid {
 		r.lastResignAt = r.now
 	}
 	if b.cause != transition.CauseUpdate {
 		return
 	}
-	p.retained.Remove(p.lastIndex)
+	p.retained.Remove(index)
 	if isResign {
 		r.counters.ResignsReceived++
 		r.counters.ResignSegments += uint64(len(signatures))

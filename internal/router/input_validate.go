@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -10,30 +11,33 @@ import (
 	"pathseal.example/pathseal/internal/transition"
 )
 
-// validate sets the state of every announcement. Only this file produces StateValid.
-func (b *inputBatch) validate() {
+// This file alone produces StateValid.
+
+func (b *inputBatch) classifyEntries() {
 	trust, policy := b.peer.router.trust.Load(), b.peer.policy.Load()
 	for index := range b.paths {
 		b.paths[index].resolveKeys(trust)
 	}
-	b.unverified = b.unverified[:0]
 	hasPending := false
 	for index := range b.entries {
 		if entry := &b.entries[index]; entry.path >= 0 {
 			entry.state = b.classify(entry, trust, policy)
 			hasPending = hasPending || entry.state == transition.StatePending
-			if entry.unverifiedCount > 0 {
-				b.unverified = append(b.unverified, entry)
-			}
 		}
 	}
 	if hasPending {
 		b.peer.router.viewClient.RequestRefresh()
 	}
-	if len(b.unverified) > 0 {
-		b.reuseVerifications()
-		forEachChunk(b.unverified, func(_ int, entries []*inputEntry) { b.verify(entries) })
+}
+
+func (b *inputBatch) listUnverified() []*inputEntry {
+	b.unverified = b.unverified[:0]
+	for index := range b.entries {
+		if entry := &b.entries[index]; entry.needsVerification {
+			b.unverified = append(b.unverified, entry)
+		}
 	}
+	return b.unverified
 }
 
 func (p *inputPath) resolveKeys(trust *trust) {
@@ -63,24 +67,39 @@ func (b *inputBatch) classify(entry *inputEntry, trust *trust, policy *peerPolic
 	case len(path.Hops) == 0:
 		return transition.StateValid
 	case !path.hasUnknownKey:
-		entry.unverifiedCount = uint8(len(path.Hops))
+		entry.needsVerification, entry.unverifiedCount = true, uint8(len(path.Hops))
 	case !path.hasRemovedKey && !trust.provesKeyMissing(entry.arrivalTime, b.peer.router.cycle):
 		return transition.StatePending
 	}
 	return transition.StateInvalid
 }
 
-// reuseVerifications skips the oldest hops that equal those of the peer's valid route to the same prefix.
-func (b *inputBatch) reuseVerifications() {
-	r, source := b.peer.router, b.peer.source
+// compareWithTable skips the oldest hops that equal those of the peer's valid route to the same
+// prefix. It numbers the re-signs, and cancels deferred ones that these entries supersede.
+func (b *inputBatch) compareWithTable() {
+	r, p := b.peer.router, b.peer
+	if len(b.signatures) == 0 && p.resigns.isEmpty() {
+		return
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	hint := b.peer.lastIndex + 1
-	for _, entry := range b.unverified {
-		if index, found := r.table.FindPrefix(entry.prefix, hint); found {
-			entry.indexHint, hint = index, index+1
-			entry.unverifiedCount -= uint8(r.table.CountVerifiedHops(source, index, b.getSignedPath(entry)))
+	// Once an entry of this batch is committed at once, so is every later one for the same prefix.
+	batchNumber := p.allocateUpdateNumber()
+	for position := range b.entries {
+		entry := &b.entries[position]
+		index, found := r.table.FindPrefix(entry.prefix, p.lastIndex+1)
+		if !found {
+			continue
 		}
+		entry.indexHint, p.lastIndex = index, index
+		if entry.needsVerification {
+			entry.unverifiedCount -= uint8(r.table.CountVerifiedHops(p.source, index, b.getSignedPath(entry)))
+			if b.cause == transition.CauseUpdate && len(b.entries) >= minBackgroundBatchSize &&
+				r.table.HasValidPath(p.source, index, &b.paths[entry.path].Attributes) && p.source.GetUpdateNumber(index) != batchNumber {
+				entry.updateNumber = p.allocateUpdateNumber()
+			}
+		}
+		p.source.SetUpdateNumber(index, cmp.Or(entry.updateNumber, batchNumber))
 	}
 }
 

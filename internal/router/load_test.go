@@ -2,6 +2,7 @@ package router
 
 import (
 	"flag"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgpsec"
 	"pathseal.example/pathseal/internal/config"
 )
 
@@ -112,4 +114,37 @@ func TestRetainedRoutesExpireAndLoseRevokedKeys(t *testing.T) {
 	legacy.waitForRoutes(2, nil)
 	legacy.waitForRoutes(0, nil)
 	h.waitForReceived(api.ReceivedCounts{})
+}
+
+// Re-signs are verified and signed in the background. The last update to each prefix must still win.
+func TestOvertakingKeepsOrderPerPrefix(t *testing.T) {
+	const prefixCount = 600
+	h := newHarness(t, time.Minute)
+	upstream, signed, _ := h.startFabric()
+	versions := [][]bgpsec.Path{signPaths(0, prefixCount, h.upstreamKey)}
+	for range 6 {
+		versions = append(versions, signPaths(0, prefixCount, h.originKey, h.upstreamKey))
+	}
+	random, expectedLengths := rand.New(rand.NewPCG(1, 0)), make([]int, prefixCount)
+	for round := range 30 {
+		var messages []byte
+		for range 5 * prefixCount {
+			number, version := random.IntN(prefixCount), random.IntN(len(versions)+1)
+			if expectedLengths[number] = 0; version == len(versions) {
+				messages = bgp.AppendWithdrawals(messages, []bgp.Prefix{makePrefix(number)})
+			} else {
+				messages = append(messages, upstream.encodePaths(number, versions[version][number:number+1])...)
+				expectedLengths[number] = len(versions[version][number].Hops) + 1
+			}
+		}
+		upstream.send(messages)
+		requireNoError(t, readField(upstream, &upstream.session).WaitOutputConsumed(t.Context()))
+		waitForValue(t, "queued output", 0, func() int { return h.getStatus().QueuedCount })
+		requireNoError(t, readField(signed, &signed.session).WaitInputConsumed(t.Context()))
+		for number, expected := range expectedLengths {
+			if actual := len(signed.getRoute(number).asPath); actual != expected {
+				t.Fatalf("round %d: prefix %d has a path of %d networks, expected %d", round, number, actual, expected)
+			}
+		}
+	}
 }

@@ -1,20 +1,23 @@
 package router
 
 import (
+	"context"
+	"slices"
+	"sync"
+
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/rib"
 	"pathseal.example/pathseal/internal/transition"
 )
 
 const (
-	// A batch is the most that an urgent update waits for in the sender.
 	signedBatchSize   = 512
 	unsignedBatchSize = 4096
 	// A peer that acknowledges markers is sent at most this many batches that it has not processed.
 	// The small bulk window keeps re-signs in the sender's queue, where urgent updates pass them,
 	// and out of socket buffers, where nothing can.
-	bulkWindow   = 2
-	urgentWindow = 6
+	bulkWindow   = 4
+	urgentWindow = 8
 	// minMarkedBatchSize spares ordinary churn the acknowledgements.
 	minMarkedBatchSize = 64
 )
@@ -26,8 +29,6 @@ type output struct {
 	session *bgp.Session
 	bgpsec  familySet
 	signal  signal
-	// batchToken is held from dequeueing a batch until it is written.
-	batchToken chan struct{}
 	// exportsAll is true for customers and iBGP peers; forbiddenFlags keep a route from this peer.
 	exportsAll     bool
 	forbiddenFlags rib.Flags
@@ -36,6 +37,9 @@ type output struct {
 	advertised *rib.Set
 	// urgent holds withdrawals and changed routes; bulk holds re-signs and table transfers.
 	urgent, bulk *rib.Set
+	// batches have been dequeued but not yet written; unwritten holds their prefixes.
+	batches      []*outputBatch
+	unwritten    *rib.Set
 	needsSignal  bool
 	sentEndOfRIB bool
 	// tableCheckpoint and keyCheckpoint tell when bulk has sent the first table and the last key switch.
@@ -47,9 +51,9 @@ type output struct {
 func newOutput(p *peer, session *bgp.Session) *output {
 	table := p.router.table
 	o := &output{
-		peer: p, session: session, signal: newSignal(), batchToken: make(chan struct{}, 1),
+		peer: p, session: session, signal: newSignal(),
 		exportsAll: p.internal || p.config.Role == RoleCustomer, forbiddenFlags: rib.FlagNoAdvertise,
-		advertised: table.NewSet(), urgent: table.NewSet(), bulk: table.NewSet(),
+		advertised: table.NewSet(), urgent: table.NewSet(), bulk: table.NewSet(), unwritten: table.NewSet(),
 	}
 	if !p.internal {
 		o.forbiddenFlags |= rib.FlagNoExport
@@ -63,14 +67,14 @@ func newOutput(p *peer, session *bgp.Session) *output {
 }
 
 func (o *output) free() {
-	for _, set := range []*rib.Set{o.advertised, o.urgent, o.bulk} {
+	for _, set := range []*rib.Set{o.advertised, o.urgent, o.bulk, o.unwritten} {
 		o.peer.router.table.FreeSet(set)
 	}
 }
 
 func (o *output) sendsBGPsec() bool { return o.bgpsec != familySet{} }
 
-func (o *output) getQueuedCount() int { return o.urgent.Len() + o.bulk.Len() }
+func (o *output) getQueuedCount() int { return o.urgent.Len() + o.bulk.Len() + o.unwritten.Len() }
 
 // permitsRoute applies split horizon, the well-known communities and valley-free export.
 func (o *output) permitsRoute(source *rib.Source, header *rib.Header) bool {
@@ -105,50 +109,127 @@ func (o *output) queueResign() {
 	}
 }
 
-// run sends until the session ends. It alternates between the queues, so that neither starves.
-func (o *output) run() error {
+// run sends until the session ends. Urgent batches are encoded and written at once. Bulk batches
+// get their own goroutines, so an urgent update never waits for their signatures.
+func (o *output) run() {
 	select {
 	case <-o.peer.router.advertising:
 	case <-o.session.Done():
-		return o.session.Err()
 	}
-	for {
-		urgentCount, err := o.sendBatch(o.urgent, urgentWindow)
-		if err != nil {
-			return err
+	var bulkSenders sync.WaitGroup
+	defer bulkSenders.Wait()
+	for o.session.Err() == nil {
+		urgent, bulk := o.dequeueBatches()
+		if bulk != nil {
+			bulkSenders.Go(func() {
+				var messages []byte
+				runInBackground(len(bulk.signedRoutes), func() { messages = bulk.encode(false) })
+				o.writeBatch(bulk, messages, true)
+				o.signal.notify()
+			})
 		}
-		bulkCount, err := o.sendBatch(o.bulk, bulkWindow)
-		if err != nil {
-			return err
+		if urgent != nil {
+			o.writeBatch(urgent, urgent.encode(true), len(urgent.indexes) >= minMarkedBatchSize)
 		}
-		if urgentCount+bulkCount > 0 {
-			continue
-		}
-		select {
-		case <-o.signal:
-		case <-o.session.Acknowledged():
-		case <-o.session.Done():
-			return o.session.Err()
+		if urgent == nil && bulk == nil {
+			select {
+			case <-o.signal:
+			case <-o.session.Acknowledged():
+			case <-o.session.Done():
+			}
 		}
 	}
 }
 
-// sendBatch returns the number of prefixes that it took from queue.
-func (o *output) sendBatch(queue *rib.Set, window int) (int, error) {
-	if o.session.UnacknowledgedMarkers() >= window {
-		return 0, nil
+func (o *output) dequeueBatches() (urgent, bulk *outputBatch) {
+	r := o.peer.router
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if o.keyCheckpoint != 0 && o.bulk.HasPassed(o.keyCheckpoint) {
+		o.keyCheckpoint = 0
+		r.drainSignal.notify()
 	}
-	o.batchToken <- struct{}{}
-	defer func() { <-o.batchToken }()
+	// End-of-RIB must follow the whole table, so it waits for the bulk batches and no more are started.
+	owesEndOfRIB := !o.sentEndOfRIB && o.bulk.HasPassed(o.tableCheckpoint)
+	if owesEndOfRIB && len(o.batches) == 0 {
+		urgent = newOutputBatch(o)
+		urgent.endOfRIB, o.sentEndOfRIB = true, true
+		r.sessionSignal.notify()
+		return urgent, nil
+	}
+	outstandingCount := len(o.batches) + o.session.UnacknowledgedMarkers()
+	if outstandingCount < urgentWindow {
+		urgent = o.dequeue(o.urgent)
+	}
+	if outstandingCount < bulkWindow && !owesEndOfRIB {
+		bulk = o.dequeue(o.bulk)
+	}
+	return urgent, bulk
+}
+
+// dequeue returns nil if nothing can be sent. A prefix stays queued while an earlier route to it is
+// still to be written, which keeps the order per prefix.
+func (o *output) dequeue(queue *rib.Set) *outputBatch {
+	limit := unsignedBatchSize
+	if o.sendsBGPsec() {
+		limit = signedBatchSize
+	}
+	if queue.Len() == 0 {
+		return nil
+	}
 	batch := newOutputBatch(o)
-	defer batch.free()
-	batch.dequeue(queue)
-	switch messages := batch.encode(); {
-	case len(messages) == 0:
-		return len(batch.indexes), nil
-	case queue == o.bulk || len(batch.indexes) >= minMarkedBatchSize:
-		return len(batch.indexes), o.session.WriteMarked(messages)
-	default:
-		return len(batch.indexes), o.session.Write(messages)
+	batch.indexes = slices.DeleteFunc(queue.Take(batch.indexes, limit), func(index rib.Index) bool {
+		isBlocked := o.unwritten.Contains(index)
+		if o.unwritten.Add(index); isBlocked {
+			queue.Add(index)
+		}
+		return isBlocked
+	})
+	if len(batch.indexes) == 0 {
+		batch.free()
+		return nil
 	}
+	batch.copyRoutes()
+	o.batches = append(o.batches, batch)
+	return batch
+}
+
+func (o *output) writeBatch(batch *outputBatch, messages []byte, isMarked bool) {
+	write := o.session.Write
+	if isMarked {
+		write = o.session.WriteMarked
+	}
+	if len(messages) > 0 {
+		if err := write(messages); err != nil {
+			o.session.Close(err)
+		}
+	}
+	o.peer.router.mutex.Lock()
+	defer o.peer.router.mutex.Unlock()
+	for _, index := range batch.indexes {
+		o.unwritten.Remove(index)
+	}
+	o.batches = slices.DeleteFunc(o.batches, func(other *outputBatch) bool { return other == batch })
+	for _, waiter := range batch.waiters {
+		waiter <- struct{}{}
+	}
+	batch.free()
+}
+
+// waitOutputConsumed returns when the peer has consumed every route dequeued so far.
+func (o *output) waitOutputConsumed(ctx context.Context) error {
+	o.peer.router.mutex.Lock()
+	written := make(chan struct{}, len(o.batches))
+	for _, batch := range o.batches {
+		batch.waiters = append(batch.waiters, written)
+	}
+	o.peer.router.mutex.Unlock()
+	for range cap(written) {
+		select {
+		case <-written:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return o.session.WaitOutputConsumed(ctx)
 }

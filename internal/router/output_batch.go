@@ -37,6 +37,8 @@ type outputBatch struct {
 	key            *signingKey
 	signatureCache *signatureCache
 	endOfRIB       bool
+	// waiters each get a value, for which they have room, once the batch is written.
+	waiters []chan<- struct{}
 
 	indexes      []rib.Index
 	sortKeys     []uint64
@@ -54,27 +56,20 @@ var outputBatchPool = sync.Pool{New: func() any {
 
 func newOutputBatch(o *output) *outputBatch {
 	batch := outputBatchPool.Get().(*outputBatch)
-	batch.output = o
+	batch.output, batch.policy, batch.indexes, batch.endOfRIB = o, o.peer.policy.Load(), batch.indexes[:0], false
 	return batch
 }
 
 func (b *outputBatch) free() {
-	b.output, b.policy, b.key, b.signatureCache = nil, nil, nil, nil
+	b.output, b.policy, b.key, b.signatureCache, b.waiters = nil, nil, nil, nil, nil
 	b.withdrawn, b.groups, b.signedRoutes, b.signatures = b.withdrawn[:0], b.groups[:0], b.signedRoutes[:0], b.signatures[:0]
 	outputBatchPool.Put(b)
 }
 
-// dequeue takes prefixes from queue, copies their selected routes and updates the Adj-RIB-Out.
-func (b *outputBatch) dequeue(queue *rib.Set) {
+// copyRoutes copies the selected routes to b.indexes and updates the Adj-RIB-Out. The caller holds the router's mutex.
+func (b *outputBatch) copyRoutes() {
 	o, r := b.output, b.output.peer.router
-	limit := unsignedBatchSize
-	if o.sendsBGPsec() {
-		limit = signedBatchSize
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	b.policy, b.key, b.signatureCache = o.peer.policy.Load(), r.signer.key, o.signatureCache
-	b.indexes, b.sortKeys = queue.Take(b.indexes[:0], limit), b.sortKeys[:0]
+	b.key, b.signatureCache, b.sortKeys = r.signer.key, o.signatureCache, b.sortKeys[:0]
 	for _, index := range b.indexes {
 		o.urgent.Remove(index)
 		o.bulk.Remove(index)
@@ -95,15 +90,6 @@ func (b *outputBatch) dequeue(queue *rib.Set) {
 		}
 		b.addGroup(rib.Route(keys[0]>>32), bgp.Family(keys[0]>>sortKeyIndexBits&1), keys[:length])
 		keys = keys[length:]
-	}
-	b.endOfRIB = !o.sentEndOfRIB && o.bulk.HasPassed(o.tableCheckpoint)
-	if b.endOfRIB {
-		o.sentEndOfRIB = true
-		r.sessionSignal.notify()
-	}
-	if o.keyCheckpoint != 0 && o.bulk.HasPassed(o.keyCheckpoint) {
-		o.keyCheckpoint = 0
-		r.drainSignal.notify()
 	}
 }
 

@@ -19,7 +19,7 @@ type encoder struct {
 }
 
 // encode signs and encodes the batch. The result is valid until the batch is freed.
-func (b *outputBatch) encode() []byte {
+func (b *outputBatch) encode(inParallel bool) []byte {
 	session := b.output.session
 	b.nextHops = b.policy.getNextHops(session.LocalAddress, b.output.peer.router.config.RouterID)
 	for index := range b.encoders {
@@ -34,7 +34,9 @@ func (b *outputBatch) encode() []byte {
 			first.encodeUnsigned(b, group, group.prefixes)
 		}
 	}
-	if len(b.signedRoutes) > 0 {
+	if len(b.signedRoutes) > 0 && !inParallel {
+		first.encodeSigned(b, b.signedRoutes)
+	} else {
 		forEachChunk(b.signedRoutes, func(chunkIndex int, routes []signedRoute) { b.encoders[chunkIndex].encodeSigned(b, routes) })
 	}
 	for index := 1; index < len(b.encoders); index++ {

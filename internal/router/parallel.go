@@ -16,8 +16,11 @@ func countChunks(length int) int { return (length + cryptoChunkSize - 1) / crypt
 
 // forEachChunk splits items evenly into countChunks(len(items)) chunks and processes them, in parallel if workers are free.
 func forEachChunk[T any](items []T, process func(chunkIndex int, chunk []T)) {
-	var workers sync.WaitGroup
 	chunkCount := countChunks(len(items))
+	if chunkCount == 0 {
+		return
+	}
+	var workers sync.WaitGroup
 	for index := range chunkCount {
 		chunk, tokens := items[index*len(items)/chunkCount:(index+1)*len(items)/chunkCount], workerTokens
 		if index == chunkCount-1 {

@@ -33,15 +33,16 @@ type peer struct {
 	connector    atomic.Pointer[bgp.Peer]
 	malformedLog rate.Sometimes
 
-	// inputMutex is held from the start of a batch to its commit, so that the peer's routes change
-	// in order. It is taken before the router's mutex.
-	inputMutex    sync.Mutex
-	removed       bool
-	exceededLimit bool
-	lastIndex     rib.Index
+	// inputMutex is held from the start of a batch to its commit or deferral, so that the peer's
+	// routes change in order. It is taken before the router's mutex.
+	inputMutex sync.Mutex
+	removed    bool
+	resigns    resignQueue
 
 	// The router's mutex guards the remaining fields.
-	source *rib.Source
+	source           *rib.Source
+	lastIndex        rib.Index
+	lastUpdateNumber uint32
 	// output is nil while no session is established.
 	output            *output
 	retained          *rib.Set
@@ -61,6 +62,7 @@ func (r *router) newPeer(policy *peerPolicy) *peer {
 		router: r, logger: r.logger.With("peer", policy.Name), config: policy.SessionConfig,
 		internal: policy.Role == RoleInternal, localPref: cmp.Or(localPrefByRole[policy.Role], localPrefProvider),
 		malformedLog: rate.Sometimes{First: 3, Interval: time.Minute}, retained: r.table.NewSet(),
+		resigns: resignQueue{tokens: make(chan struct{}, maxDeferredBatches)},
 	}
 	p.source = r.table.AddSource(policy.Name, p.internal)
 	p.policy.Store(policy)
@@ -87,9 +89,10 @@ func (p *peer) Serve(session *bgp.Session) error {
 		return errPrefixLimit
 	}
 	var writer sync.WaitGroup
-	writer.Go(func() { session.Close(output.run()) })
+	writer.Go(output.run)
 	session.Close(p.readSession(session))
 	writer.Wait()
+	p.resigns.batches.Wait()
 	p.endSession(session)
 	return session.Err()
 }
@@ -113,8 +116,7 @@ func (p *peer) processMessages(session *bgp.Session, messages []bgp.Message) err
 	defer p.inputMutex.Unlock()
 	batch := newInputBatch(p, transition.CauseUpdate)
 	defer batch.free()
-	p.exceededLimit = false
-	for index := 0; index < len(messages) && !p.exceededLimit; index++ {
+	for index := 0; index < len(messages) && !batch.exceededLimit; index++ {
 		if messages[index].Type == bgp.TypeRouteRefresh {
 			if _, known := bgp.ParseRouteRefresh(messages[index].Body); known {
 				p.readvertise()
@@ -128,10 +130,11 @@ func (p *peer) processMessages(session *bgp.Session, messages []bgp.Message) err
 			batch.process()
 		}
 		if batch.update.EndOfRIB {
+			p.resigns.batches.Wait()
 			p.receiveEndOfRIB(batch.update.EndOfRIBFamily)
 		}
 	}
-	if batch.process(); p.exceededLimit {
+	if batch.process(); batch.exceededLimit {
 		p.router.mutex.Lock()
 		defer p.router.mutex.Unlock()
 		p.refusedUntil = time.Now().Add(limitRetryFactor * p.router.config.ConnectRetry.Duration())
@@ -159,7 +162,7 @@ func (p *peer) startSession(session *bgp.Session) *output {
 	if r.now.Before(p.refusedUntil) {
 		return nil
 	}
-	p.output = newOutput(p, session)
+	p.output, p.resigns.session = newOutput(p, session), session
 	r.outputs = append(r.outputs, p.output)
 	r.shareSignatures(p.config.ASN)
 	p.establishedAt = r.now

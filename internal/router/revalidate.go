@@ -129,11 +129,11 @@ func (p *peer) revalidate(cause transition.Cause, find func() []rib.Index) {
 	}
 }
 
-// withInputPaused calls work between two of the peer's input batches, unless the peer has been removed.
+// withInputPaused calls work while none of the peer's input batches is in progress, unless the peer has been removed.
 func (p *peer) withInputPaused(work func()) {
 	p.inputMutex.Lock()
 	defer p.inputMutex.Unlock()
-	if !p.removed {
+	if p.resigns.batches.Wait(); !p.removed {
 		work()
 	}
 }

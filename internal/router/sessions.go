@@ -144,14 +144,3 @@ func (r *router) waitForSessions(ctx context.Context, barrier func(*output, cont
 func (o *output) waitInputConsumed(ctx context.Context) error {
 	return o.session.WaitInputConsumed(ctx)
 }
-
-// waitOutputConsumed returns when the peer has consumed every route dequeued so far.
-func (o *output) waitOutputConsumed(ctx context.Context) error {
-	select {
-	case o.batchToken <- struct{}{}:
-		<-o.batchToken
-		return o.session.WaitOutputConsumed(ctx)
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

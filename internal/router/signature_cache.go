@@ -14,7 +14,7 @@ const signatureCacheSize = 1 << 14
 // together. It is direct-mapped by digest, so a slow session costs no memory and delays no other.
 type signatureCache struct {
 	mutex    sync.Mutex
-	computed [cryptoChunkSize]p256.Signature
+	computed [signedBatchSize]p256.Signature
 	entries  [signatureCacheSize]struct {
 		ski       api.SKI
 		digest    [32]byte
@@ -44,7 +44,7 @@ func getCacheSlot(digest *[32]byte) uint32 {
 }
 
 // sign fills signatures, and returns how many it had to compute. It overwrites digests, of which
-// there are at most cryptoChunkSize. A nil cache computes them all.
+// there are at most signedBatchSize. A nil cache computes them all.
 func (c *signatureCache) sign(key *signingKey, digests [][32]byte, signatures []p256.Signature) int {
 	if c == nil {
 		key.privateKey.SignBatch(digests, signatures)
@@ -53,7 +53,7 @@ func (c *signatureCache) sign(key *signingKey, digests [][32]byte, signatures []
 	// The mutex is held while signing, or sessions that dequeue the same routes at once would both miss.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	missing := make([]int, 0, cryptoChunkSize)
+	missing := make([]int, 0, signedBatchSize)
 	for index := range digests {
 		if entry := &c.entries[getCacheSlot(&digests[index])]; entry.digest == digests[index] && entry.ski == key.ski {
 			signatures[index] = entry.signature
