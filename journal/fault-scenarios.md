@@ -1,0 +1,61 @@
+# Fault scenarios and the soak
+
+## Problem
+
+Daemons contain no fault hooks, yet a scenario must hit a rollover phase that lasts tens of
+milliseconds, and forge an UPDATE that is wrong in exactly one way.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Source of the genuine route | The router's route API, which returns signatures | Watching the link: a converged link carries no UPDATE, and policy may withhold the prefix. |
+| Ending a forgery | A withdrawal, then ROUTE-REFRESH to the sender. This re-signs that session's table for the family. | Injecting a saved copy, which could overwrite a newer re-sign and revive a drained key. |
+| Altering an older hop | Sign the sender's hop again with its real key. | Leaving it broken: a receiver that checks only the newest hop would pass. |
+| Observing a phase | Long-poll the CA. | Polling every 3 ms. |
+| Topology | Nine routers in `scenarios/topology` | The `small` preset: 46 processes instead of 29, and names that depend on its generator. |
+
+With push, a short phase can still end before the signal arrives. The deterministic simulations
+cover exact interleavings.
+
+## Can the scenarios fail?
+
+Each gate was removed from `internal/rollover` in turn, and four scenarios were run with push.
+
+| Gate removed | Result |
+|---|---|
+| Drain | `router-paused` fails with P2: a key was revoked while in use. |
+| Staging | At first all four passed. |
+
+The wrong guess was that back-to-back rollovers under cache skew exercise staging. A pending re-sign
+keeps its verified predecessor, so nothing is lost unless a route changes at the switch. `cache-skew`
+now discards the standby and changes a route at each switch. Without the gate it fails with P2, with
+push on and off.
+
+## Defects that random scenarios found
+
+All four were false or missing audit evidence, not wrong routing.
+
+| Symptom | Cause |
+|---|---|
+| P1: "signature does not verify" after quick rollovers | The transition log identified a path by attribute ID and key indexes. Both are reused, so it named an earlier key. |
+| P5 after announcing another network's prefix | The audit expected an origin-invalid route to be usable. |
+| P5: "no router originates the prefix" | The audit took an announcement before a restarted router's first session for a configured prefix. |
+| A malformed forgery counted as accepted | Without an earlier route it left no record, and the genuine route arrived next. |
+
+## Soak
+
+Commit f8283e0, `lab soak --seed 2 --rollovers 10000 --faults 1000`, cycle 3 s, on 14 labs: ten with
+the scenario topology and four `small` with 200 prefixes, half without push. It took 539 s on 32
+shared cores, at load averages of up to 500.
+
+| | Count |
+|---|---|
+| Requested rollovers completed, including repeats after a CA lost its disk | 8,036 scheduled, 1,987 emergency |
+| Faults | 391 crashes, 255 partitions, 123 pauses, 116 stale caches, 87 forgeries, 28 replays |
+| Checks of P1 to P5 | 632,744; 946,558; 159,004; 365,045; 816,561 |
+| Violations and warnings | 0 |
+
+An earlier soak (seed 1, 3,412 rollovers) had no violation either, but one round failed: an event
+waited for the switch of an emergency rollover that finished without one. Random scenarios now set
+`or_finished`.
