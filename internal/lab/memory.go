@@ -10,12 +10,16 @@ import (
 
 // The memory model. journal/lab-scale.md has its calibration.
 const (
-	// processBytes is the private memory of a daemon without routes.
-	processBytes = 16 << 20
+	// The private memory of a daemon without routes. Replicas, caches and signing routers hold keys.
+	processBytes    = 8 << 20
+	keyStorageBytes = 10 << 20
 	// bytesPerPrefix is a router's cost of one prefix over all its peers, and
 	// bytesPerSignedPrefix the additional cost if its routes are signed.
-	bytesPerPrefix       = 90
-	bytesPerSignedPrefix = 500
+	bytesPerPrefix       = 65
+	bytesPerSignedPrefix = 460
+	// Verification tables and batch buffers grow with the signed prefixes up to maxVerifierBytes.
+	verifierBytesPerPrefix = 1000
+	maxVerifierBytes       = 48 << 20
 	// typicalSignedShare stands in for the share of signed routes while nodes are assigned to hosts.
 	typicalSignedShare = 0.25
 )
@@ -25,8 +29,12 @@ func estimateNodeBytes(node *manifest.Node, prefixCount int, signedShare float64
 	if node.Role == identity.RoleRouter {
 		estimate += int64(prefixCount) * bytesPerPrefix
 	}
+	if node.Signing || node.Role == identity.RoleCache || node.Role == identity.RoleRepo {
+		estimate += keyStorageBytes
+	}
 	if node.Signing {
-		estimate += int64(float64(prefixCount) * signedShare * bytesPerSignedPrefix)
+		signedCount := int64(float64(prefixCount) * signedShare)
+		estimate += signedCount*bytesPerSignedPrefix + min(signedCount*verifierBytesPerPrefix, maxVerifierBytes)
 	}
 	return estimate
 }

@@ -155,12 +155,19 @@ func (i *Instance) startRole(ctx context.Context, role identity.Role) error {
 		return err
 	}
 	return i.waitUntil(ctx, step, func(status supervisor.Status) []string {
+		// An unreachable host does not delay the next role, so that a host can restart during a partition.
+		isDelayed := false
 		conditions := status.ListConditions(func(node supervisor.NodeStatus) string {
 			if i.manifest.FindNode(node.ID).Role != role {
 				return ""
 			}
-			return node.DescribeUnavailability()
+			condition := node.DescribeUnavailability()
+			isDelayed = isDelayed || condition != "" && node.State != supervisor.StateUnknown
+			return condition
 		})
+		if !isDelayed {
+			return nil
+		}
 		step.Set(nodeCount - len(conditions))
 		return conditions
 	})
