@@ -6,8 +6,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/audit"
@@ -118,7 +121,7 @@ func TestRouterNamesAreOnlyText(t *testing.T) {
 	requireCleanAudit(t, 1, "lab", "audit", directory)
 }
 
-func TestLabSpansHostsThatEachHaveACopy(t *testing.T) {
+func TestLabSpansHostsAndSurvivesTheLossOfOne(t *testing.T) {
 	hosts := []string{lab.DrawLoopbackHost(), lab.DrawLoopbackHost(), lab.DrawLoopbackHost()}
 	original := labtest.InitLab(t, "--topology", exampleTopology, "--hosts", strings.Join(hosts, ",")).Directory
 	parent := t.TempDir()
@@ -135,6 +138,15 @@ func TestLabSpansHostsThatEachHaveACopy(t *testing.T) {
 	if status := getStatus(t, original); status.FullTableRouterCount != 8 || status.ProcessCount != status.NodeCount {
 		t.Fatalf("the status is %+v", status)
 	}
+	lostDirectory := filepath.Join(parent, "1")
+	text, err := os.ReadFile(filepath.Join(lostDirectory, "supervisors/1/pid"))
+	requireNoError(t, err)
+	pid, err := strconv.Atoi(string(text))
+	requireNoError(t, err)
+	requireNoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	waitUntil(t, "the host's nodes have exited", func() bool { return countProcesses(lostDirectory) == 0 })
+	time.Sleep(2 * time.Second) // The outage must exceed the audit's tolerance for clock skew.
+	labtest.RunJSON(t, nil, "lab", "up", lostDirectory, "--host", hosts[1])
 	labtest.RunJSON(t, nil, "rollover", "start", "kiruna-1", "--wait", "--lab", original)
 	requireCleanAudit(t, 1, "lab", "audit", original)
 	labtest.RunJSON(t, nil, "lab", "down", original)

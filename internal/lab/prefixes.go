@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/gaissmai/bart"
-
 	"pathseal.example/pathseal/internal/lab/topology"
 )
 
@@ -38,7 +36,7 @@ func (p *plan) formatROAs() map[uint32][]byte {
 	if !p.manifest.ROAs {
 		return nil
 	}
-	var holders bart.Table[uint32]
+	holders := map[netip.Prefix]uint32{}
 	networks := p.topology.Networks
 	// A ROA for a default route would cover every other prefix.
 	listCoveredPrefixes := func(network topology.Network) []netip.Prefix {
@@ -47,7 +45,7 @@ func (p *plan) formatROAs() map[uint32][]byte {
 	for _, network := range networks {
 		if p.hasCA(network.ASN) {
 			for _, prefix := range listCoveredPrefixes(network) {
-				holders.Insert(prefix, network.ASN)
+				holders[prefix] = network.ASN
 			}
 		}
 	}
@@ -55,7 +53,7 @@ func (p *plan) formatROAs() map[uint32][]byte {
 	for _, network := range networks {
 		hasCA := p.hasCA(network.ASN)
 		for _, prefix := range listCoveredPrefixes(network) {
-			if issuer, isCovered := holders.LookupPrefix(prefix); isCovered {
+			if issuer, isCovered := findHolder(holders, prefix); isCovered {
 				if hasCA {
 					issuer = network.ASN
 				}
@@ -64,4 +62,12 @@ func (p *plan) formatROAs() map[uint32][]byte {
 		}
 	}
 	return files
+}
+
+// findHolder returns the ASN of the longest prefix in holders that covers prefix.
+func findHolder(holders map[netip.Prefix]uint32, prefix netip.Prefix) (asn uint32, isCovered bool) {
+	for bits := prefix.Bits(); bits > 0 && !isCovered; bits-- {
+		asn, isCovered = holders[netip.PrefixFrom(prefix.Addr(), bits).Masked()]
+	}
+	return asn, isCovered
 }

@@ -22,8 +22,8 @@ const (
 	prefixCount = 2000
 	cycle       = 10 * time.Second
 	// The churn is churnUpdateCount updates over churnCycleCount cycles.
-	churnUpdateCount = 300
-	churnCycleCount  = 0.5
+	churnUpdateCount = 200
+	churnCycleCount  = 0.3
 	maxCycleCount    = 12
 )
 

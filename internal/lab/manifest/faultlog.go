@@ -61,7 +61,7 @@ func (m *Manifest) AppendFault(record FaultRecord) error {
 		return err
 	}
 	_, err = file.Write(append(line, '\n'))
-	return errors.Join(err, file.Close())
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // ReadFaults returns the fault log in the order of writing.

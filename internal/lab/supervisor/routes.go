@@ -73,7 +73,7 @@ func (s *supervisor) registerRoutes(mux *httpapi.Mux) {
 	}
 
 	httpapi.HandleJSON(mux, "POST "+pathPing, rule, func(*http.Request, operation) (int, error) { return os.Getpid(), nil })
-	handle(pathStarting, func(context.Context, operation) error { return s.recordDowntime(manifest.FaultStart) })
+	handle(pathStarting, func(context.Context, operation) error { return s.downtime.recordStartup() })
 	handle(pathConverged, func(ctx context.Context, _ operation) error { return s.recordConvergence(ctx) })
 	handle(pathShutdown, func(context.Context, operation) error { s.shutDown(); return nil })
 	httpapi.HandleJSON(mux, "POST "+pathStatus, rule, func(request *http.Request, query statusQuery) ([]NodeStatus, error) {
@@ -110,5 +110,5 @@ func (s *supervisor) recordConvergence(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return s.recordDowntime(manifest.FaultEnd)
+	return s.downtime.recordConvergence()
 }

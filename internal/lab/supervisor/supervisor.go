@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -48,6 +47,7 @@ type supervisor struct {
 	hostRouterCount int
 	processes       *processTable
 	proxies         *proxy.Set
+	downtime        *downtimeLog
 	statuses        statusCache
 	shutDown        context.CancelFunc
 }
@@ -96,6 +96,11 @@ func Run(ctx context.Context, directory string, index int, options Options) erro
 	if err != nil {
 		return err
 	}
+	ids := listNodeIDs(s.nodes)
+	if s.downtime, err = openDowntimeLog(m, index, ids); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	go s.downtime.writeHeartbeats(ctx)
 	reaperContext, stopReaper := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopReaper()
 	go s.processes.reapChildren(reaperContext)
@@ -106,8 +111,7 @@ func Run(ctx context.Context, directory string, index int, options Options) erro
 		options.RegisterRoutes(mux, m, s.nodes)
 	}
 	err = httpapi.Serve(ctx, tls.NewListener(listener, credentials.ServerConfig(true)), mux, slog.Default())
-	ids := listNodeIDs(s.nodes)
-	err = errors.Join(err, s.recordDowntime(manifest.FaultStart))
+	err = errors.Join(err, s.downtime.recordShutdown())
 	s.processes.terminateProcesses(ids)
 	return err
 }
@@ -117,12 +121,6 @@ func (s *supervisor) watchOwner() {
 	if count, _ := os.Stdin.Read(make([]byte, 1)); count == 0 {
 		s.shutDown()
 	}
-}
-
-func (s *supervisor) recordDowntime(phase string) error {
-	return s.manifest.AppendFault(manifest.FaultRecord{
-		ID: fmt.Sprintf("supervisor-%d", s.index), Phase: phase, Type: manifest.FaultTypeDown, Nodes: listNodeIDs(s.nodes),
-	})
 }
 
 func (s *supervisor) listConnections() []manifest.Connection {
