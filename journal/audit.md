@@ -51,6 +51,8 @@ into the router and run on the `small` preset with 500 prefixes:
   It now looks at the state that this withdrawal removes.
 - The first three soaks reported 658 to 2,496 violations each, all the listed ones of P1. The router
   had logged an earlier path's SKIs after reusing a key index; the fix was in the log's path fingerprint.
+- An audit during a partition reported 224 P5 violations: a cut-off router kept selecting routes on a
+  revoked key, which its fresh neighbours rightly rejected.
 - A skipped router was first excused after two cycles of silence, which would have hidden a gate that
   ignores hold time and restart retention.
 

@@ -12,7 +12,10 @@ type consistencyJudge struct {
 	*History
 	period       Interval
 	isConverging bool
-	findings     *Findings
+	// laggingRouters holds the routers whose view an ongoing fault keeps behind the repository.
+	// They reject routes on new keys and advertise routes on revoked ones.
+	laggingRouters map[string]bool
+	findings       *Findings
 }
 
 // JudgeTables judges reachability, and checks that each router holds exactly
@@ -20,12 +23,13 @@ type consistencyJudge struct {
 // history must cover. A difference while the fabric is changing is excused as
 // ReasonConverging; the caller then takes new dumps.
 func JudgeTables(history *History, origins *Origins, tables []*Table, period Interval) *Findings {
-	j := &consistencyJudge{History: history, period: period, findings: &Findings{}}
+	j := &consistencyJudge{History: history, period: period, findings: &Findings{}, laggingRouters: map[string]bool{}}
 	recoveryStart := period.Start.Add(-history.GetRecoveryTime())
 	j.isConverging = history.fabricWindows.findReason(period.Start, period.End) != "" ||
 		history.hasFault(recoveryStart, period.End, func(f *fault) bool {
 			return history.affectsBGP(f) && (f.Start.After(recoveryStart) || f.End.Before(endOfTime))
 		})
+	j.findLaggingRouters(tables)
 	byRouter := map[string]*Table{}
 	for _, table := range tables {
 		if table.Error != "" {
@@ -35,7 +39,7 @@ func JudgeTables(history *History, origins *Origins, tables []*Table, period Int
 		byRouter[table.Router] = table
 		violationCount := j.findings.Tallies[P5].Violations
 		for _, prefix := range table.Missing {
-			j.addDifference(P5, table.Router, prefix, "no route, although a valley-free path to an origin exists")
+			j.addMissingRoute(len(j.laggingRouters) > 0, table.Router, prefix, "no route, although a valley-free path to an origin exists")
 		}
 		for _, prefix := range table.Unexpected {
 			j.addDifference(P5, table.Router, prefix, "a route is selected although no router originates the prefix")
@@ -51,6 +55,27 @@ func JudgeTables(history *History, origins *Origins, tables []*Table, period Int
 		}
 	}
 	return j.findings
+}
+
+func (j *consistencyJudge) findLaggingRouters(tables []*Table) {
+	start, end := j.period.Start, j.period.End
+	for _, table := range tables {
+		switch router := j.routers[table.Router]; {
+		case !router.Signing || table.Position.Compare(j.getAcknowledgedPosition(end)) >= 0:
+		case !j.wasReachable(router, end, end):
+			j.laggingRouters[table.Router] = true
+		case !j.wasReachable(router, start.Add(-2*j.cycle), end):
+			j.isConverging = true
+		}
+	}
+}
+
+func (j *consistencyJudge) addMissingRoute(isLagging bool, router string, prefix netip.Prefix, format string, arguments ...any) {
+	if isLagging {
+		j.findings.getExcusal(ReasonCutOff).Count++
+	} else {
+		j.addDifference(P5, router, prefix, format, arguments...)
+	}
 }
 
 func (j *consistencyJudge) addMissingDump(table *Table, recoveryStart time.Time) {
@@ -86,7 +111,8 @@ func (j *consistencyJudge) compareNeighbours(sender, receiver *Table, prefixes [
 		case slices.ContainsFunc(j.forgeries[prefix], func(f *fault) bool { return f.Sender == sender.Router && f.Receiver == receiver.Router }):
 			j.findings.getExcusal(ReasonForgery).Count++
 		case actual == 0:
-			j.addDifference(P5, receiver.Router, prefix, "no usable route from %s, which selects one that it must export", sender.Router)
+			isLagging := j.laggingRouters[sender.Router] || j.laggingRouters[receiver.Router]
+			j.addMissingRoute(isLagging, receiver.Router, prefix, "no usable route from %s, which selects one that it must export", sender.Router)
 		case expected^actual != fingerprintSigned:
 			j.addDifference(P4, receiver.Router, prefix, "the route from %s is still usable, although that peer no longer selects or exports it", sender.Router)
 		case actual&fingerprintSigned != 0:

@@ -35,6 +35,7 @@ type Table struct {
 	// the route that the peer should hold. Received holds those of Adj-RIB-In.
 	Exported, Received map[string][]byte
 	IsSigning          bool
+	Position           api.Position
 }
 
 func (t *Table) addDiscrepancy(list *[]netip.Prefix, prefix netip.Prefix) {
@@ -76,7 +77,7 @@ func (j *TableJudge) AddRecord(record *transition.Record) {
 	j.beginRecord(record)
 	switch event := &record.Event; record.Kind {
 	case transition.KindView:
-		j.view, j.startedAt = *event, record.Time
+		j.view, j.startedAt, j.table.Position = *event, record.Time, event.Position
 		for _, added := range event.AddedKeys {
 			j.viewKeys[added.KeyID] = added.PublicKey
 		}

@@ -40,6 +40,9 @@ func (l *testLab) judgeTables(routes testTables) *Findings {
 			{Kind: transition.KindView, Event: *l.addView(500, []*testKey{l.originKey, l.oldKey})},
 			{Kind: transition.KindSigningKey, Event: transition.Event{Key: l.ownKey.KeyID}},
 		}
+		if l.cutOffAt[name] != 0 {
+			records[0].Event.Position.Serial--
+		}
 		for _, peer := range history.peers[name] {
 			records = append(records, transition.Record{Kind: transition.KindSession, Event: transition.Event{Peer: peer.Name, Established: true, BGPsec: peer.Signing && router.Signing}})
 		}
@@ -87,6 +90,17 @@ func TestTables(t *testing.T) {
 		}},
 		{"transit router returned long ago", "P5: valley-free path", func(l *testLab, routes testTables) {
 			l.addPartition(100, 400, scopeAll, "router:r3")
+			delete(routes, "r4")
+		}},
+		{"a fault keeps a view behind", "router_cut_off", func(l *testLab, routes testTables) {
+			l.cutOffAt["r3"] = 50
+			l.addPartition(50, 2000, scopeCacheRouter, "router:r3")
+			delete(routes, "r3")
+			delete(routes, "r4")
+		}},
+		{"a view is behind without a fault", "P5: valley-free path", func(l *testLab, routes testTables) {
+			l.cutOffAt["r3"] = 50
+			delete(routes, "r3")
 			delete(routes, "r4")
 		}},
 		{"withdrawn everywhere", "", func(l *testLab, routes testTables) { l.withdrawAtOrigin(200, testPrefix); clear(routes) }},
