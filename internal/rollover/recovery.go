@@ -62,9 +62,6 @@ func (m *Machine) Recover(readBack ReadBack, now time.Time) {
 	m.recovered = true
 }
 
-// IsRecovered reports whether Recover has been called.
-func (m *Machine) IsRecovered() bool { return m.recovered }
-
 // exposeUnknownKeys makes sure that no key of unknown history is ever delivered.
 func (m *Machine) exposeUnknownKeys() {
 	for _, key := range m.Keys {

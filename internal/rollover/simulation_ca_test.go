@@ -53,7 +53,7 @@ func (s *simulation) pollCA() {
 	process := s.ca
 	s.applyInput(process, func(*Machine) {})
 	s.callRepository(process)
-	if process.machine.IsRecovered() {
+	if process.machine.recovered {
 		s.callRouter(process)
 		s.queryGates(process)
 	}
