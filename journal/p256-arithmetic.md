@@ -81,3 +81,14 @@ are half of the time, and prefetching and gathering table entries a quarter.
 
 With IFMA, batches of 64, 8 and 1 verify 35.6, 21.5 and 3.7 times faster and sign 31.0, 14.6 and 2.2
 times faster (one run each, under heavy load).
+
+## Checks outside CI
+
+- Random and corrupted signatures against `crypto/ecdsa`, seed 20270108: 10,001,933 on `avx512-ifma`,
+  10,002,245 on `amd64-adx` and 10,002,636 on `portable`, a third of them invalid. No disagreement.
+- Signing time, fixed against random secrets, 200,000 samples for each backend at batches of 8 and
+  32, on a loaded machine: |t| from 0.77 to 1.95, against a threshold of 4.5. A control with one
+  variable-time inversion gave 8.9 to 124.
+- Removing the check for zz = 0, for r < p - n, for the range of r, for the range of s or for a zero
+  in a shared inversion makes a constructed test fail in each case.
+- `ParseDER` was fuzzed for ten minutes (5.3 million inputs). The tests pass for arm64 under QEMU.
