@@ -76,24 +76,30 @@ func getDialAddress(sourceHost, address string) string {
 	return net.JoinHostPort(host, port)
 }
 
-// portAllocator returns each port of a range at most once, from a random start.
+// portAllocator returns the ports of a range in rotation, from a random start. Two hosts get
+// the same port only after the whole range has been used.
 type portAllocator struct {
-	ports                                PortRange
-	startOffset, triedCount, neededCount int
-	isExhausted                          bool
+	ports               PortRange
+	offset, neededCount int
+	isTried             map[string]bool // by address
+	isExhausted         bool
 }
 
 func newPortAllocator(ports PortRange) *portAllocator {
-	return &portAllocator{ports: ports, startOffset: rand.IntN(1 << 30)}
+	return &portAllocator{ports: ports, offset: rand.IntN(1 << 30), isTried: map[string]bool{}}
 }
 
 // allocateAddress returns host with a port that is not in use on this machine.
 // If there is none, checkCapacity returns an error.
 func (a *portAllocator) allocateAddress(host string) string {
 	a.neededCount++
-	for size := int(a.ports.Last-a.ports.First) + 1; a.triedCount < size; {
-		address := net.JoinHostPort(host, strconv.Itoa(int(a.ports.First)+(a.startOffset+a.triedCount)%size))
-		a.triedCount++
+	size := int(a.ports.Last-a.ports.First) + 1
+	for endOffset := a.offset + size; a.offset < endOffset && !a.isExhausted; {
+		address := net.JoinHostPort(host, strconv.Itoa(int(a.ports.First)+a.offset%size))
+		if a.offset++; a.isTried[address] {
+			continue
+		}
+		a.isTried[address] = true
 		listener, err := net.Listen("tcp", getListenAddress(address))
 		if err == nil {
 			_ = listener.Close()

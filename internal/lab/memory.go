@@ -13,38 +13,29 @@ const (
 	// The private memory of a daemon without routes. Replicas, caches and signing routers hold keys.
 	processBytes    = 8 << 20
 	keyStorageBytes = 10 << 20
-	// bytesPerPrefix is a router's cost of one prefix over all its peers, and
-	// bytesPerSignedPrefix the additional cost if its routes are signed.
-	bytesPerPrefix       = 65
-	bytesPerSignedPrefix = 460
-	// Verification tables and batch buffers grow with the signed prefixes up to maxVerifierBytes.
-	verifierBytesPerPrefix = 1000
-	maxVerifierBytes       = 48 << 20
-	// typicalSignedShare stands in for the share of signed routes while nodes are assigned to hosts.
-	typicalSignedShare = 0.25
+	// signingBytes is a signing router's additional cost of views and verification tables.
+	signingBytes = 16 << 20
+	// bytesPerPrefix is a router's cost of one prefix over all its peers.
+	bytesPerPrefix = 45
+	// bytesPerSignedRoute is the additional cost of each signed route that a router receives.
+	bytesPerSignedRoute = 500
 )
 
-func estimateNodeBytes(node *manifest.Node, prefixCount int, signedShare float64) int64 {
-	estimate := int64(processBytes)
-	if node.Role == identity.RoleRouter {
-		estimate += int64(prefixCount) * bytesPerPrefix
-	}
-	if node.Signing || node.Role == identity.RoleCache || node.Role == identity.RoleRepo {
-		estimate += keyStorageBytes
-	}
-	if node.Signing {
-		signedCount := int64(float64(prefixCount) * signedShare)
-		estimate += signedCount*bytesPerSignedPrefix + min(signedCount*verifierBytesPerPrefix, maxVerifierBytes)
+func estimateRouterBytes(isSigning bool, prefixCount, signedRouteCount int) int64 {
+	estimate := int64(prefixCount) * bytesPerPrefix
+	if isSigning {
+		estimate += signingBytes + int64(signedRouteCount)*bytesPerSignedRoute
 	}
 	return estimate
 }
 
 // EstimateMemory returns the bytes that nodes need once the lab has converged.
 func EstimateMemory(m *manifest.Manifest, nodes []*manifest.Node) (estimate int64) {
-	signingShare := float64(len(ListSigningRouters(m))) / float64(len(m.ListNodes(identity.RoleRouter)))
 	for _, node := range nodes {
-		// A route is signed only if both its origin and its transit routers sign.
-		estimate += estimateNodeBytes(node, m.PrefixCount, signingShare*signingShare)
+		estimate += processBytes
+		if node.Role == identity.RoleRouter {
+			estimate += estimateRouterBytes(node.Signing, m.PrefixCount, node.SignedRouteEstimate)
+		}
 	}
 	return estimate
 }

@@ -33,10 +33,10 @@ type plan struct {
 	ports        *portAllocator
 	connectRetry time.Duration
 
-	hosts     []string
-	hostBytes []int64 // the memory estimate of each host so far
-	replicas  []*manifest.Node
-	backups   []*manifest.Node
+	hosts             []string
+	signedRouteCounts map[string]int // by router name
+	replicas          []*manifest.Node
+	backups           []*manifest.Node
 	// targets and peers hold what the configuration of each node lists.
 	targets map[targetKey][]target
 	peers   map[*manifest.Node][]router.PeerConfig
@@ -61,7 +61,7 @@ func newPlan(directory string, shape *topology.Topology, options InitOptions) (*
 	if len(p.hosts) == 0 {
 		p.hosts = []string{DrawLoopbackHost()}
 	}
-	p.hostBytes = make([]int64, len(p.hosts))
+	p.signedRouteCounts = shape.EstimateSignedRoutes()
 	p.manifest.TALFile = getNetworkFile(identity.FederationASN, ca.TALFileName)
 	p.chooseSettings()
 	p.addFederation()
@@ -69,8 +69,9 @@ func newPlan(directory string, shape *topology.Topology, options InitOptions) (*
 	for _, r := range shape.Routers {
 		routersByASN[r.ASN] = append(routersByASN[r.ASN], r)
 	}
+	hostIndexes := p.assignHosts()
 	for _, network := range shape.Networks {
-		p.addNetwork(network, routersByASN[network.ASN])
+		p.addNetwork(hostIndexes[network.ASN], network, routersByASN[network.ASN])
 	}
 	p.addSessions()
 	p.addSupervisors()
@@ -101,7 +102,6 @@ func (p *plan) addNode(hostIndex int, node *manifest.Node) *manifest.Node {
 	case identity.RoleCA:
 		node.EventLog = getFile("events.jsonl")
 	}
-	p.hostBytes[hostIndex%len(p.hosts)] += estimateNodeBytes(node, p.manifest.PrefixCount, typicalSignedShare)
 	p.manifest.Nodes = append(p.manifest.Nodes, node)
 	return node
 }
@@ -118,7 +118,7 @@ func (p *plan) connectNodes(source, destination *manifest.Node, kind manifest.Co
 		connection := manifest.Connection{
 			Source: source.ID, Destination: destination.ID, Kind: kind, Target: address, SourceIP: getLoopbackIP(source.Host),
 		}
-		address = p.ports.allocateAddress(cmp.Or(connection.SourceIP, localhostIP))
+		address = getDialAddress(source.Host, p.ports.allocateAddress(source.Host))
 		connection.Listen = address
 		p.manifest.Connections = append(p.manifest.Connections, connection)
 	}
@@ -154,10 +154,9 @@ func (p *plan) addFederation() {
 	}
 }
 
-// addNetwork puts all nodes of a network on the host with the lowest memory estimate.
-func (p *plan) addNetwork(network topology.Network, routers []topology.Router) {
+// addNetwork puts all nodes of a network on one host.
+func (p *plan) addNetwork(hostIndex int, network topology.Network, routers []topology.Router) {
 	m, asn, asnText := p.manifest, network.ASN, strconv.FormatUint(uint64(network.ASN), 10)
-	hostIndex := slices.Index(p.hostBytes, slices.Min(p.hostBytes))
 	backup := p.backups[len(m.Networks)%backupCacheCount]
 	m.Networks = append(m.Networks, manifest.Network{ASN: asn, PrefixFile: getNetworkFile(asn, "prefixes.txt"), PrefixCount: len(network.Prefixes)})
 	var authority, cache *manifest.Node
@@ -170,6 +169,7 @@ func (p *plan) addNetwork(network topology.Network, routers []topology.Router) {
 	for index, r := range routers {
 		node := p.addNode(hostIndex, &manifest.Node{ID: "router:" + r.Name, Role: identity.RoleRouter, Name: r.Name, ASN: asn, Signing: r.Signing})
 		if r.Signing {
+			node.SignedRouteEstimate = p.signedRouteCounts[r.Name]
 			node.Caches = []string{cache.ID, backup.ID}
 			p.connectNodes(node, cache, manifest.KindRTR)
 			p.connectNodes(node, backup, manifest.KindRTR)

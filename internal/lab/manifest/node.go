@@ -24,6 +24,8 @@ type Node struct {
 	// SupervisorIndex is an index into Manifest.Supervisors.
 	SupervisorIndex int  `json:"supervisor_index"`
 	Signing         bool `json:"signing,omitempty"`
+	// SignedRouteEstimate is about how many signed routes a router receives, for the memory estimate.
+	SignedRouteEstimate int `json:"signed_route_estimate,omitempty"`
 	// APIAddress is the mutual TLS API. ProtocolAddress is the BGP or RTR listener.
 	// Neither crosses a proxy, so both stay reachable during a partition.
 	APIAddress      string `json:"api_address"`

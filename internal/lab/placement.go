@@ -1,0 +1,27 @@
+package lab
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// assignHosts returns the host index of each network. The networks with the most signed routes
+// are assigned first, each to the host with the lowest memory estimate. That balances signed
+// routes too, and the host with the most of them determines the re-sign time.
+func (p *plan) assignHosts() map[uint32]int {
+	networkBytes, signedRouteCounts := map[uint32]int64{}, map[uint32]int{}
+	for _, r := range p.topology.Routers {
+		networkBytes[r.ASN] += processBytes + estimateRouterBytes(r.Signing, p.manifest.PrefixCount, p.signedRouteCounts[r.Name])
+		signedRouteCounts[r.ASN] += p.signedRouteCounts[r.Name]
+	}
+	asns := slices.SortedFunc(maps.Keys(networkBytes), func(first, second uint32) int {
+		return cmp.Or(cmp.Compare(signedRouteCounts[second], signedRouteCounts[first]), cmp.Compare(first, second))
+	})
+	hostBytes, hostIndexes := make([]int64, len(p.hosts)), map[uint32]int{}
+	for _, asn := range asns {
+		hostIndexes[asn] = slices.Index(hostBytes, slices.Min(hostBytes))
+		hostBytes[hostIndexes[asn]] += networkBytes[asn]
+	}
+	return hostIndexes
+}

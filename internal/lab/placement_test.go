@@ -1,0 +1,52 @@
+package lab
+
+import (
+	"fmt"
+	"net"
+	"testing"
+	"time"
+
+	"pathseal.example/pathseal/internal/lab/topology"
+)
+
+func TestNorrlandOnSixteenHosts(t *testing.T) {
+	shape, err := topology.Generate("norrland", 1, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The whole lab needs more ports than this range has, but no single host does.
+	options := InitOptions{Cycle: time.Minute, Ports: PortRange{First: 20000, Last: 30000}}
+	for index := range 16 {
+		options.Hosts = append(options.Hosts, fmt.Sprintf("host-%d.example", index))
+	}
+	p, err := newPlan(t.TempDir(), shape, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	isUsed := map[[2]string]bool{}
+	checkPort := func(host, address string) {
+		_, port, _ := net.SplitHostPort(address)
+		if port != "" && isUsed[[2]string{host, port}] {
+			t.Errorf("port %s of %s is allocated twice", port, host)
+		}
+		isUsed[[2]string{host, port}] = true
+	}
+	for _, connection := range p.manifest.Connections {
+		checkPort(p.manifest.FindNode(connection.Source).Host, connection.Listen)
+	}
+	routeCounts, networkCounts, totalCount, maxNetworkCount := map[string]int{}, map[uint32]int{}, 0, 0
+	for _, node := range p.manifest.Nodes {
+		checkPort(node.Host, node.APIAddress)
+		checkPort(node.Host, node.ProtocolAddress)
+		routeCounts[node.Host] += node.SignedRouteEstimate
+		networkCounts[node.ASN] += node.SignedRouteEstimate
+		maxNetworkCount = max(maxNetworkCount, networkCounts[node.ASN])
+		totalCount += node.SignedRouteEstimate
+	}
+	// A network is not divided among hosts.
+	for host, count := range routeCounts {
+		if limit := max(totalCount/len(options.Hosts)*5/4, maxNetworkCount); count == 0 || count > limit {
+			t.Errorf("%s has an estimated %d signed routes, expected 1 to %d", host, count, limit)
+		}
+	}
+}
