@@ -61,9 +61,20 @@ func newOutput(p *peer, session *bgp.Session) *output {
 	for family := range o.bgpsec {
 		o.bgpsec[family] = session.Local.BGPsecSend[family] && session.Remote.BGPsecReceive[family] && session.Encoding.FourByteASN
 	}
+	return o
+}
+
+// queueFirstTable queues what End-of-RIB must follow: the table as it is when advertising starts.
+// After a restart that is later than the start of the session.
+func (o *output) queueFirstTable() {
+	o.peer.router.mutex.Lock()
+	defer o.peer.router.mutex.Unlock()
 	o.queueTable()
 	o.tableCheckpoint = o.bulk.Checkpoint()
-	return o
+	// Nothing has been advertised, so bulk now covers urgent, which must stay short for later changes.
+	for indexes := []rib.Index(nil); o.urgent.Len() > 0; {
+		indexes = o.urgent.Take(indexes[:0], unsignedBatchSize)
+	}
 }
 
 func (o *output) free() {
@@ -114,6 +125,7 @@ func (o *output) queueResign() {
 func (o *output) run() {
 	select {
 	case <-o.peer.router.advertising:
+		o.queueFirstTable()
 	case <-o.session.Done():
 	}
 	var bulkSenders sync.WaitGroup

@@ -38,6 +38,8 @@ type testPeer struct {
 	session                                 *bgp.Session
 	routes                                  map[bgp.Prefix]receivedRoute
 	sessionCount, updateCount, refreshCount int
+	// endOfRIBRouteCounts holds the length of routes at each End-of-RIB.
+	endOfRIBRouteCounts []int
 }
 
 func (h *harness) connect(asn uint32, bgpsec bool) *testPeer {
@@ -87,8 +89,12 @@ func (p *testPeer) receive(message bgp.Message, encoding bgp.Encoding) error {
 		return nil
 	}
 	var update bgp.Update
-	if err := bgp.ParseUpdate(message.Body, encoding, &update); err != nil || update.EndOfRIB {
+	if err := bgp.ParseUpdate(message.Body, encoding, &update); err != nil {
 		return err
+	}
+	if update.EndOfRIB {
+		p.endOfRIBRouteCounts = append(p.endOfRIBRouteCounts, len(p.routes))
+		return nil
 	}
 	p.updateCount++
 	route, asPath := receivedRoute{communities: bgp.Communities(update.Attributes.Transitive)}, update.Attributes.ASPath

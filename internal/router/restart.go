@@ -41,12 +41,14 @@ func (r *router) isAdvertising() bool {
 }
 
 // deferAdvertising makes a restarted router learn its peers' routes before it sends any, since
-// its End-of-RIB makes them drop what it has not advertised again.
+// its End-of-RIB makes them drop what it has not advertised again. Its first view can be older than
+// the one that it had, so it also waits for pending routes.
 func (r *router) deferAdvertising(ctx context.Context) {
 	if r.restarted {
 		r.waitUntil(ctx, r.config.RestartTime.Duration()/2, func() bool {
 			return !slices.ContainsFunc(r.peers, func(p *peer) bool {
-				return p.output == nil || p.awaitsEndOfRIB != familySet{} && !p.output.session.Remote.Restarting
+				return p.output == nil || p.awaitsEndOfRIB != familySet{} && !p.output.session.Remote.Restarting ||
+					p.source.GetCounts()[transition.StatePending] > 0
 			})
 		})
 	}

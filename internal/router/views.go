@@ -80,6 +80,7 @@ func (r *router) switchTrust(current *trust, added, removed []api.KeyID) {
 	r.monitorSignal.notify()
 
 	r.revalidateForView(previous, current, added, removed)
+	r.sessionSignal.notify()
 }
 
 func (r *router) usesAnyKey(keys []api.KeyID) bool {

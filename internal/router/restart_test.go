@@ -1,0 +1,50 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/config"
+)
+
+// A peer drops every retained route that has not been advertised again before End-of-RIB.
+func TestRestartedRouterSendsWholeTableBeforeEndOfRIB(t *testing.T) {
+	const routeCount = unsignedBatchSize + signedBatchSize
+	for name, isViewBehind := range map[string]bool{"current view": false, "view that lacks a key": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, time.Hour)
+			h.config.RestartTime = config.Duration(time.Hour)
+			upstream, signed, legacy := h.startFabric()
+			h.stop()
+			if isViewBehind {
+				h.startRouter()
+				h.publish(h.upstreamKey, h.key)
+				h.stop()
+			}
+			for _, peer := range []*testPeer{upstream, signed, legacy} {
+				peer.speaker.Close()
+			}
+			h.startRouter()
+			upstream, signed, legacy = h.connect(upstreamASN, true), h.connect(signedASN, true), h.connect(legacyASN, false)
+			upstream.announce(0, routeCount, h.originKey, h.upstreamKey)
+			for _, peer := range []*testPeer{upstream, signed, legacy} {
+				peer.send(bgp.AppendEndOfRIB(bgp.AppendEndOfRIB(nil, bgp.IPv4), bgp.IPv6))
+			}
+			if isViewBehind {
+				h.waitForReceived(api.ReceivedCounts{Pending: routeCount})
+				for _, peer := range []*testPeer{legacy, signed, upstream} {
+					requireNoError(t, readField(peer, &peer.session).WaitOutputConsumed(t.Context()))
+				}
+				h.publish(h.originKey, h.upstreamKey, h.key)
+			}
+			for _, peer := range []*testPeer{signed, legacy} {
+				waitForValue(t, "End-of-RIB count", 2, func() int { return len(readField(peer, &peer.endOfRIBRouteCounts)) })
+				if actual := readField(peer, &peer.endOfRIBRouteCounts)[0]; actual != routeCount {
+					t.Errorf("AS%d had %d routes at End-of-RIB, expected %d", peer.asn, actual, routeCount)
+				}
+			}
+		})
+	}
+}
