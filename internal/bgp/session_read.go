@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"pathseal.example/pathseal/internal/pool"
 )
 
 const largeBufferSize = 256 << 10
@@ -23,7 +25,7 @@ type readBuffer struct {
 
 // largeBuffers serves the sessions that have input waiting. A blocked session
 // holds only its small buffer.
-var largeBuffers = sync.Pool{New: func() any { return &readBuffer{data: make([]byte, largeBufferSize)} }}
+var largeBuffers pool.Pool[readBuffer]
 
 // sessionInput is the read side of a session. Fields without a comment about
 // concurrency belong to the goroutine that calls ReadMessages.
@@ -154,7 +156,9 @@ func (in *sessionInput) selectBuffer(isLarge bool) {
 	if !isLarge {
 		in.buffer = &in.small
 	} else if previous == &in.small {
-		in.buffer = largeBuffers.Get().(*readBuffer)
+		if in.buffer = largeBuffers.Get(); in.buffer.data == nil {
+			in.buffer.data = make([]byte, largeBufferSize)
+		}
 	}
 	in.start, in.end = 0, copy(in.buffer.data, previous.data[in.start:in.end])
 	if !isLarge && previous != &in.small {

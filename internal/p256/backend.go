@@ -3,6 +3,8 @@ package p256
 import (
 	"sync"
 	"unsafe"
+
+	"pathseal.example/pathseal/internal/pool"
 )
 
 // An entry is an affine point (x, y) in Montgomery form. It fills a cache line.
@@ -65,7 +67,7 @@ type backend[E any] struct {
 	// scalar is the one-lane backend for serial work. It may be this backend.
 	scalar *backend[words]
 
-	workspaces       sync.Pool
+	workspaces       pool.Pool[workspace[E]]
 	signingTable     *table
 	signingTableOnce sync.Once
 }

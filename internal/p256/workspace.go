@@ -41,10 +41,11 @@ type workspace[E any] struct {
 }
 
 func (b *backend[E]) acquireWorkspace() *workspace[E] {
-	if w, ok := b.workspaces.Get().(*workspace[E]); ok {
+	w := b.workspaces.Get()
+	if w.backend != nil {
 		return w
 	}
-	w := &workspace[E]{backend: b, recodeInputs: make([]recodeInput, b.laneCount)}
+	w.backend, w.recodeInputs = b, make([]recodeInput, b.laneCount)
 	w.one = w.broadcastValue(&b.field, &fieldPrime.r)
 	w.rSquared = w.broadcastValue(&b.field, &fieldPrime.rSquared)
 	return w

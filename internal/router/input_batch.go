@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgpsec"
 	"pathseal.example/pathseal/internal/clock"
 	"pathseal.example/pathseal/internal/p256"
+	"pathseal.example/pathseal/internal/pool"
 	"pathseal.example/pathseal/internal/rib"
 	"pathseal.example/pathseal/internal/transition"
 )
@@ -66,10 +66,10 @@ type inputBatch struct {
 	parsedPath    bgpsec.Path
 }
 
-var inputBatchPool = sync.Pool{New: func() any { return &inputBatch{} }}
+var inputBatchPool pool.Pool[inputBatch]
 
 func newInputBatch(p *peer, cause transition.Cause) *inputBatch {
-	batch := inputBatchPool.Get().(*inputBatch)
+	batch := inputBatchPool.Get()
 	batch.peer, batch.cause, batch.startTime = p, cause, clock.Now()
 	return batch
 }

@@ -3,10 +3,10 @@ package router
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/p256"
+	"pathseal.example/pathseal/internal/pool"
 	"pathseal.example/pathseal/internal/roa"
 	"pathseal.example/pathseal/internal/transition"
 )
@@ -110,10 +110,10 @@ type verifier struct {
 	keys  []*routerKey
 }
 
-var verifierPool = sync.Pool{New: func() any { return &verifier{} }}
+var verifierPool pool.Pool[verifier]
 
 func (b *inputBatch) verify(entries []*inputEntry) {
-	v := verifierPool.Get().(*verifier)
+	v := verifierPool.Get()
 	defer verifierPool.Put(v)
 	v.items, v.keys = v.items[:0], v.keys[:0]
 	for _, entry := range entries {

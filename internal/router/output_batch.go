@@ -3,11 +3,11 @@ package router
 import (
 	"net/netip"
 	"slices"
-	"sync"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgpsec"
 	"pathseal.example/pathseal/internal/p256"
+	"pathseal.example/pathseal/internal/pool"
 	"pathseal.example/pathseal/internal/rib"
 	"pathseal.example/pathseal/internal/transition"
 )
@@ -50,12 +50,13 @@ type outputBatch struct {
 	encoders []encoder
 }
 
-var outputBatchPool = sync.Pool{New: func() any {
-	return &outputBatch{encoders: make([]encoder, countChunks(signedBatchSize))}
-}}
+var outputBatchPool pool.Pool[outputBatch]
 
 func newOutputBatch(o *output) *outputBatch {
-	batch := outputBatchPool.Get().(*outputBatch)
+	batch := outputBatchPool.Get()
+	if batch.encoders == nil {
+		batch.encoders = make([]encoder, countChunks(signedBatchSize))
+	}
 	batch.output, batch.policy, batch.indexes, batch.endOfRIB = o, o.peer.policy.Load(), batch.indexes[:0], false
 	return batch
 }
