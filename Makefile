@@ -4,13 +4,16 @@ FUZZ_TIME ?= 10s
 
 export CGO_ENABLED := 0
 
-.PHONY: build test interop race lint check-generated cross fuzz dist clean
+.PHONY: build test blackbox interop race lint check-generated cross fuzz dist clean
 
 build: ## Build bin/pathseal
 	go build -trimpath -o bin/pathseal ./cmd/pathseal
 
 test: ## Run the tests
 	go test -timeout 60m ./...
+
+blackbox: build ## Check the promises from outside, on a new seed (about 5 minutes)
+	go test -tags blackbox -count 1 -timeout 60m -v ./blackbox
 
 interop: build ## Test against BIRD, FRR, rpki-client and others (needs Debian 12)
 	interop/unpack-tools.sh

@@ -1,0 +1,68 @@
+//go:build blackbox
+
+package blackbox
+
+import (
+	"slices"
+	"testing"
+)
+
+// editEntries replaces *list with a copy in which edit has changed each entry.
+func editEntries[T any](list *[]T, edit func(*T)) {
+	*list = slices.Clone(*list)
+	for index := range *list {
+		edit(&(*list)[index])
+	}
+}
+
+// corruptions maps a check to a change that turns a passing record into that of a faulty product.
+var corruptions = map[string]func(*record){
+	"P1 every sent signed path verifies": func(r *record) {
+		r.Updates = slices.Clone(r.Updates)
+		u := &r.Updates[slices.IndexFunc(r.Updates, func(u update) bool { return len(u.Hops) > 1 })]
+		u.Hops = u.Hops[:1]
+	},
+	"P1 a forgery is never sent on": func(r *record) {
+		editEntries(&r.Injections, func(route *injection) { route.Mutation = mutations[0] })
+	},
+	"P2 no route is dropped, downgraded or moved": func(r *record) {
+		r.Updates = slices.Clone(r.Updates)
+		r.Updates[slices.IndexFunc(r.Updates, func(u update) bool {
+			return len(u.Hops) > 0 && r.Topology.Origins[u.Prefix] != 0 && r.findEpisode(u.Time).Name == "minority_replicas"
+		})].Hops = nil
+	},
+	"P3 reads are linearizable in one session": func(r *record) {
+		r.Reads = slices.Clone(r.Reads)
+		r.Reads[len(r.Reads)-1].Serial--
+	},
+	"P3 an acknowledged revocation is in every later read": func(r *record) {
+		editEntries(&r.Rollovers, func(result *rollover) { result.OldSKI = result.NewSKI })
+	},
+	"P4 a revoked route is withdrawn or its router is stale": func(r *record) {
+		r.Updates = slices.DeleteFunc(slices.Clone(r.Updates), func(u update) bool { return u.Prefix == r.Injections[0].Prefix && u.Hops == nil })
+	},
+	"P4 a view that is two cycles old is flagged": func(r *record) {
+		editEntries(&r.Samples, func(s *sample) { s.View.State = "fresh" })
+	},
+	"P4 RTR data is under two cycles old": func(r *record) {
+		editEntries(&r.Transfers, func(response *transfer) {
+			if !response.Reset {
+				response.Changes = nil
+			}
+		})
+	},
+	"P5 every prefix has the modelled path and state": func(r *record) {
+		r.Updates = slices.DeleteFunc(slices.Clone(r.Updates), func(u update) bool { return u.Observer.ASN == signedObserverASN && u.ASPath != nil && u.Hops == nil })
+	},
+}
+
+// checkCorruptions shows that the judge can fail on the record of this round.
+func checkCorruptions(t *testing.T, passing record, verifications map[string]bool) {
+	for name, corruptRecord := range corruptions {
+		corrupted := passing
+		corruptRecord(&corrupted)
+		if result := judgeRecord(corrupted, verifications)[name]; result == nil || result.violationCount == 0 {
+			t.Errorf("check %q passed a corrupted record, expected a violation", name)
+		}
+	}
+}

@@ -1,0 +1,148 @@
+//go:build blackbox
+
+package blackbox
+
+import (
+	"crypto/ecdsa"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+)
+
+// checkSignedPath checks a path that router r has shown as valid, or sent, by the time instant.
+func (j *judge) checkSignedPath(source string, r *router, targetASN uint32, prefix netip.Prefix, hops []hop, instant time.Time) {
+	isVerified, isContiguous := true, r.Signing
+	for index, h := range hops {
+		key, digest := j.keys[h.SKI], computeDigest(targetASN, hops[index:], prefix)
+		cacheKey := h.SKI + string(digest) + string(h.Signature)
+		if _, found := j.verifications[cacheKey]; !found && key != nil {
+			j.verifications[cacheKey] = ecdsa.VerifyASN1(key.publicKey, digest, h.Signature)
+		}
+		isVerified = isVerified && key != nil && key.asn == h.ASN && h.Count > 0 && j.verifications[cacheKey]
+		isContiguous = isContiguous && (targetASN == signedObserverASN || h.ASN >= originASN || j.Topology.hasSignedLink(targetASN, h.ASN))
+		targetASN = h.ASN
+	}
+	if asn, isStable := j.Topology.Origins[prefix]; isStable {
+		isContiguous = isContiguous && targetASN == asn
+	}
+	j.checkThat("P1 every "+source+" signed path verifies", isVerified, instant, "%s, %s: %v", r.Name, prefix, hops)
+	j.checkThat("P5 no signed path crosses a legacy router", isContiguous, instant, "%s, %s: %v", r.Name, prefix, hops)
+}
+
+// tableModel holds the observers' tables, and the routes that they must converge to by origin ASN and router.
+type tableModel struct {
+	*judge
+	tables     map[observer]map[netip.Prefix]update
+	bestRoutes map[uint32]map[string]modelRoute
+}
+
+// isExpected reports whether u is the converged route to a stable prefix.
+func (m *tableModel) isExpected(u update) bool {
+	r := m.Topology.findRouter(u.Observer.Router)
+	route := m.bestRoutes[m.Topology.Origins[u.Prefix]][r.Name]
+	isSigned := r.Signing && route.signed == 1 && u.Observer.ASN == signedObserverASN
+	return slices.Equal(u.ASPath, append([]uint32{r.ASN}, route.asPath...)) && isSigned == (len(u.Hops) > 0)
+}
+
+func (j *judge) checkUpdates() {
+	m := tableModel{j, map[observer]map[netip.Prefix]update{}, map[uint32]map[string]modelRoute{}}
+	for _, r := range j.Topology.Routers {
+		m.bestRoutes[r.ASN] = j.Topology.computeBestRoutes(r.ASN)
+		if m.tables[observer{r.Name, signedObserverASN}] = map[netip.Prefix]update{}; r.Signing {
+			m.tables[observer{r.Name, legacyObserverASN}] = map[netip.Prefix]update{}
+		}
+	}
+	updates := j.Updates
+	for _, c := range j.Checkpoints {
+		for ; len(updates) > 0 && updates[0].Time.Before(c.Time); updates = updates[1:] {
+			m.applyUpdate(updates[0])
+		}
+		if c.DuringFault {
+			m.checkReachability(c.Time)
+			continue
+		}
+		j.checkThat("the lab converges after faults", c.Error == "", c.Time, "%s", c.Error)
+		m.checkTables(c.Time)
+	}
+}
+
+func (m *tableModel) applyUpdate(u update) {
+	checkThat := func(name string, holds bool) {
+		m.checkThat(name, holds, u.Time, "%v received %s with path %v and %d signatures", u.Observer, u.Prefix, u.ASPath, len(u.Hops))
+	}
+	table, e := m.tables[u.Observer], m.findEpisode(u.Time)
+	isLossless := e.Lossless && e.RestartedRouter != u.Observer.Router
+	if !u.Prefix.IsValid() {
+		for _, held := range table {
+			m.checkRevokedKeys(held, u.Time)
+		}
+		if clear(table); isLossless {
+			checkThat("P2 no session is reset", false)
+		}
+		return
+	}
+	if _, isStable := m.Topology.Origins[u.Prefix]; isStable && isLossless {
+		checkThat("P2 no route is dropped, downgraded or moved", m.isExpected(u))
+		checkThat("P2 a re-sign sends no unsigned UPDATE", len(u.Hops) > 0 || e.RestartedRouter != "")
+	}
+	if len(u.Hops) > 0 {
+		m.checkSignedPath("sent", m.Topology.findRouter(u.Observer.Router), u.Observer.ASN, u.Prefix, u.Hops, u.Time)
+	}
+	if route, isInjected := m.injected[u.Prefix]; isInjected {
+		checkThat("P1 a forgery is never sent on", route.Mutation == "" || route.Replaces || route.Mutation == stripSignatures && len(u.Hops) == 0)
+	}
+	m.checkRevokedKeys(table[u.Prefix], u.Time)
+	if table[u.Prefix] = u; u.ASPath == nil {
+		delete(table, u.Prefix)
+	}
+}
+
+// checkRevokedKeys checks an advertisement that was in effect until end. Beyond
+// two cycles after a revocation, its router must not have reported a fresh view.
+func (j *judge) checkRevokedKeys(u update, end time.Time) {
+	for _, h := range u.Hops {
+		if key := j.keys[h.SKI]; key != nil && j.isSuperseded(key.revokedSerial-1, end) {
+			overdue := span{j.firstReadAt[key.revokedSerial].Add(2 * j.Cycle), end.Add(-deliveryAllowance)}
+			j.checkThat("P4 a revoked route is withdrawn or its router is stale", overdue.End.Before(overdue.Start) || !slices.ContainsFunc(j.Samples, func(s sample) bool {
+				return s.Router == u.Observer.Router && s.View.State == "fresh" && overdue.contains(s.Start) && overdue.contains(s.End)
+			}), end, "%v held %s under key %s since %s", u.Observer, u.Prefix, h.SKI, formatTime(u.Time))
+		}
+	}
+}
+
+func (m *tableModel) checkReachability(instant time.Time) {
+	for self, table := range m.tables {
+		for prefix := range m.Topology.Origins {
+			m.checkThat("P5 a router without a key or view carries every route", table[prefix].ASPath != nil, instant, "%v lacks %s", self, prefix)
+		}
+	}
+}
+
+// checkTables checks the converged lab.
+func (m *tableModel) checkTables(instant time.Time) {
+	serial := 1
+	for m.isSuperseded(serial, instant) {
+		serial++
+	}
+	keyCount, expectedCount := strings.Count(m.keySets[serial], "\n")+1, 2*(len(m.Topology.listSigners())+2)
+	m.checkThat("an idle router has two published keys", keyCount == expectedCount, instant, "%d keys, expected %d", keyCount, expectedCount)
+	for self, table := range m.tables {
+		checkThat := func(name string, holds bool, prefix netip.Prefix) {
+			m.checkThat(name, holds, instant, "%v has path %v and %d signatures for %s", self, table[prefix].ASPath, len(table[prefix].Hops), prefix)
+		}
+		for prefix := range m.Topology.Origins {
+			u, found := table[prefix]
+			checkThat("P5 every prefix has the modelled path and state", found && m.isExpected(u), prefix)
+		}
+		for prefix, u := range table {
+			m.checkRevokedKeys(u, instant)
+			checkThat("no withdrawn prefix remains", m.Topology.Origins[prefix] != 0 || m.injected[prefix].Prefix.IsValid(), prefix)
+		}
+		for prefix, route := range m.injected {
+			if key := m.keys[route.OriginSKI]; key != nil && route.Mutation == "" && route.Time.Before(instant) {
+				checkThat("P4 an injected route is present exactly while its key is", (table[prefix].ASPath != nil) == (key.revokedSerial > serial), prefix)
+			}
+		}
+	}
+}

@@ -1,0 +1,137 @@
+//go:build blackbox
+
+package blackbox
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// isVisibleFrom reports whether every read that started after instant returned at least serial.
+func (j *judge) isVisibleFrom(serial int, instant time.Time) bool {
+	return !slices.ContainsFunc(j.Reads, func(read repositoryRead) bool { return read.Serial < serial && read.Start.After(instant) })
+}
+
+func (j *judge) checkRollovers() {
+	firstUses := map[string]update{}
+	for _, u := range slices.Backward(j.Updates) {
+		if len(u.Hops) > 0 {
+			firstUses[u.Hops[0].SKI] = u
+		}
+	}
+	for _, r := range j.Rollovers {
+		j.checkThat("rollovers end without an override", !r.TimedOut && !r.GateOverridden, r.Start, "%+v", r)
+		if r.Phase != "done" {
+			continue
+		}
+		if key := j.keys[r.NewSKI]; strings.Trim(r.NewSKI, "0") != "" {
+			j.checkThat("P3 an acknowledged publication is in every later read", key != nil && j.isVisibleFrom(key.publishedSerial, r.PublishedAt), r.Start, "%+v", r)
+		}
+		if key := j.keys[r.OldSKI]; strings.Trim(r.OldSKI, "0") != "" {
+			j.checkThat("P3 an acknowledged revocation is in every later read", key != nil && j.isVisibleFrom(key.revokedSerial, r.RevokedAt), r.Start, "%+v", r)
+			if key != nil && j.findEpisode(r.Start).Reachable {
+				j.checkThat("P4 done means that fresh routers have the revocation", !slices.ContainsFunc(j.Samples, func(s sample) bool {
+					return s.View.Serial < key.revokedSerial && s.View.State == "fresh" && s.Start.After(r.End) && s.End.Before(j.findEpisode(r.Start).End)
+				}), r.End, "%+v", r)
+			}
+		}
+		if !r.Emergency {
+			continue
+		}
+		for ski, use := range firstUses {
+			if key := j.keys[ski]; key != nil && use.Observer.Router == r.Router && use.Time.Before(r.Start) {
+				j.checkThat("an emergency revokes every earlier key", j.isSuperseded(key.revokedSerial-1, r.End) || j.isVisibleFrom(key.revokedSerial, r.End),
+					r.End, "key %s outlived %+v", ski, r)
+			}
+		}
+		if j.findEpisode(r.Start).Name == "emergencies" {
+			j.checkThat("an emergency takes at most 4.1 cycles", r.TotalSeconds <= (j.Cycle*41/10+deliveryAllowance).Seconds(), r.Start, "%+v", r)
+		}
+	}
+}
+
+func (j *judge) checkSamples() {
+	previousSamples := map[string]sample{}
+	for _, s := range j.Samples {
+		e, r, previous := j.findEpisode(s.Start), j.Topology.findRouter(s.Router), previousSamples[s.Router]
+		previousSamples[s.Router] = s
+		if r.Signing {
+			j.checkView(s, previous, e)
+		}
+		for _, route := range s.Routes {
+			j.checkShownRoute(s, route, r)
+		}
+		for index, peer := range s.Peers {
+			if !e.Lossless || !e.contains(s.End) || peer.Name == fmt.Sprint("as", senderASN) {
+				continue
+			}
+			j.checkThat("P2 no route is marked invalid", peer.Received.Invalid == 0 || peer.Received.Invalid <= j.countRevokedInjections(s, peer.Name),
+				s.Start, "%s: %+v", s.Router, peer)
+			if e.contains(previous.Start) && e.RestartedRouter != s.Router && e.RestartedRouter != peer.Name {
+				j.checkThat("P2 no session is reset", peer.EstablishedCount == previous.Peers[index].EstablishedCount, s.Start, "%s: %+v", s.Router, peer)
+			}
+		}
+	}
+}
+
+// countRevokedInjections returns how many injected routes the sampled router must mark invalid
+// while its peer, whose view was older, may not have withdrawn them.
+func (j *judge) countRevokedInjections(s sample, peerName string) (count int) {
+	peerSerial := 0
+	for _, other := range j.Samples {
+		if other.Router == peerName && other.End.Add(deliveryAllowance).Before(s.Start) {
+			peerSerial = other.View.Serial
+		}
+	}
+	for _, route := range j.Injections {
+		key := j.keys[route.OriginSKI]
+		if key != nil && (route.Mutation == "" || route.Replaces) && key.revokedSerial > peerSerial && j.isVisibleFrom(key.revokedSerial, s.End) {
+			count++
+		}
+	}
+	return count
+}
+
+func (j *judge) checkView(s, previous sample, e episode) {
+	checkThat := func(name string, holds bool) {
+		j.checkThat(name, holds, s.Start, "%s has view %+v after %+v", s.Router, s.View, previous.View)
+	}
+	if e.Reachable && e.contains(s.End) {
+		checkThat("P4 a reachable router stays fresh", s.View.State == "fresh")
+	}
+	if s.CrashCount == previous.CrashCount && s.CrashCount%2 == 0 {
+		checkThat("a view never moves back", s.View.Serial >= previous.View.Serial)
+	}
+	age := time.Duration(s.View.AgeSeconds * float64(time.Second))
+	if s.View.Serial > 0 {
+		checkThat("P4 a view is no older than it claims", !j.isSuperseded(s.View.Serial, s.Start.Add(-age)))
+	}
+	if j.isSuperseded(s.View.Serial, s.Start.Add(-2*j.Cycle)) || age > 2*j.Cycle+s.End.Sub(s.Start) {
+		checkThat("P4 a view that is two cycles old is flagged", s.View.State != "fresh")
+	}
+}
+
+func (j *judge) checkShownRoute(s sample, route shownRoute, r *router) {
+	checkThat := func(name string, holds bool) {
+		j.checkThat(name, holds, s.Start, "%s shows %s from %s as %s under view %+v", s.Router, s.Prefix, route.Peer, route.State, s.View)
+	}
+	isSigned := route.State == "valid" || route.State == "stale"
+	if forgery := j.injected[s.Prefix]; forgery.Mutation != "" && !forgery.Replaces {
+		checkThat("P1 a forgery is never shown as usable", !isSigned && (forgery.Mutation == stripSignatures || !route.Best && route.State != "unsigned"))
+	}
+	if j.Topology.Origins[s.Prefix] != 0 && j.findEpisode(s.Start).Lossless {
+		checkThat("P2 no route is marked invalid", route.State != "invalid")
+	}
+	if !isSigned {
+		return
+	}
+	j.checkSignedPath("shown", r, r.ASN, s.Prefix, route.Hops, s.End)
+	for _, h := range route.Hops {
+		if key := j.keys[h.SKI]; key != nil {
+			checkThat("P1 a usable route has no key that its view revokes", key.revokedSerial > s.View.Serial)
+			checkThat("P4 no route is valid two cycles after a revocation", route.State == "stale" || !j.isSuperseded(key.revokedSerial-1, s.Start.Add(-2*j.Cycle)))
+		}
+	}
+}

@@ -1,0 +1,262 @@
+//go:build blackbox
+
+package blackbox
+
+import (
+	"bytes"
+	"crypto/ecdsa"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/asn1"
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/big"
+	"path"
+	"slices"
+	"strings"
+	"time"
+)
+
+const neverRevoked = math.MaxInt
+
+// routerKey is the life of one router certificate in the repository.
+type routerKey struct {
+	asn                            uint32
+	publicKey                      *ecdsa.PublicKey
+	certificateSerial, point, text string
+	publishedSerial, revokedSerial int
+}
+
+// publicationPoint is the last validated state of one CA.
+type publicationPoint struct {
+	manifestNumber *big.Int
+	crl            *x509.RevocationList
+}
+
+func computeHash(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
+
+func joinKeys(keys map[string]bool) string {
+	return strings.Join(slices.Sorted(maps.Keys(keys)), "\n")
+}
+
+func (j *judge) checkReads() {
+	for _, read := range j.Reads {
+		for serial := read.Serial; serial > 0 && !j.isSuperseded(serial-1, read.End); serial-- {
+			j.firstReadAt[serial] = read.End
+		}
+	}
+	for _, read := range j.Reads {
+		j.checkThat("P3 reads are linearizable in one session", read.Session == j.Reads[0].Session && !j.isSuperseded(read.Serial, read.Start),
+			read.Start, "%s returned session %s, serial %d", read.Replica, read.Session, read.Serial)
+	}
+}
+
+// checkDocuments applies the deltas in order, and validates the repository at every serial.
+func (j *judge) checkDocuments() {
+	deltas, snapshots := map[int][]byte{}, map[int][]byte{}
+	for _, d := range j.Documents {
+		bodies := deltas
+		if d.Snapshot {
+			bodies = snapshots
+		}
+		if bodies[d.Serial] == nil {
+			bodies[d.Serial] = d.Body
+		}
+		j.checkThat("P3 RRDP bytes are identical on all replicas", (d.Hash == "" || strings.EqualFold(computeHash(d.Body), d.Hash)) && bytes.Equal(bodies[d.Serial], d.Body),
+			j.firstReadAt[d.Serial], "%s differs at serial %d", d.Replica, d.Serial)
+	}
+	objects, points, authorities := map[string][]byte{}, map[string]publicationPoint{}, map[string]*x509.Certificate{}
+	for serial := 1; serial <= len(j.firstReadAt); serial++ {
+		changedPoints, err := applyDocument(objects, deltas[serial])
+		for point := range changedPoints {
+			err = errors.Join(err, j.validatePoint(objects, point, serial, points, authorities))
+		}
+		j.checkThat("every serial validates alone", err == nil, j.firstReadAt[serial], "serial %d: %v", serial, err)
+		if snapshot := map[string][]byte{}; snapshots[serial] != nil {
+			_, err = applyDocument(snapshot, snapshots[serial])
+			j.checkThat("P3 snapshots equal the applied deltas", err == nil && maps.EqualFunc(snapshot, objects, bytes.Equal), j.firstReadAt[serial], "serial %d", serial)
+		}
+		keys := map[string]bool{}
+		for _, key := range j.keys {
+			if key.revokedSerial == neverRevoked {
+				keys[key.text] = true
+			}
+		}
+		j.keySets[serial] = joinKeys(keys)
+	}
+}
+
+func applyDocument(objects map[string][]byte, body []byte) (changedPoints map[string]bool, err error) {
+	var root rrdpElement
+	if body != nil {
+		err = xml.Unmarshal(body, &root)
+	}
+	changedPoints = map[string]bool{}
+	for _, change := range root.Children {
+		if previous, exists := objects[change.URI]; exists != (change.Hash != "") || exists && !strings.EqualFold(computeHash(previous), change.Hash) {
+			return nil, fmt.Errorf("hash %q does not match the previous %s", change.Hash, change.URI)
+		}
+		if changedPoints[path.Dir(change.URI)] = true; change.XMLName.Local == "withdraw" {
+			delete(objects, change.URI)
+		} else if objects[change.URI], err = base64.StdEncoding.DecodeString(strings.TrimSpace(change.Content)); err != nil {
+			return nil, err
+		}
+	}
+	return changedPoints, err
+}
+
+// manifest is the content of an RFC 9286 manifest.
+type manifest struct {
+	Number                 *big.Int
+	ThisUpdate, NextUpdate time.Time `asn1:"generalized"`
+	Algorithm              asn1.ObjectIdentifier
+	Files                  []struct {
+		Name string `asn1:"ia5"`
+		Hash asn1.BitString
+	}
+}
+
+func parseManifest(der []byte) (m manifest, err error) {
+	var contentInfo struct {
+		Type       asn1.ObjectIdentifier
+		SignedData struct {
+			Version    int
+			Algorithms asn1.RawValue
+			Content    struct {
+				Type  asn1.ObjectIdentifier
+				Bytes []byte `asn1:"explicit,tag:0"`
+			}
+		} `asn1:"explicit,tag:0"`
+	}
+	if _, err = asn1.Unmarshal(der, &contentInfo); err == nil {
+		_, err = asn1.Unmarshal(contentInfo.SignedData.Content.Bytes, &m)
+	}
+	return m, err
+}
+
+// parseASN returns the only ASN in a router certificate's RFC 3779 extension, or 0.
+func parseASN(certificate *x509.Certificate) int {
+	for _, extension := range certificate.Extensions {
+		var resources struct {
+			ASNs []int `asn1:"explicit,tag:0"`
+		}
+		if _, err := asn1.Unmarshal(extension.Value, &resources); err == nil && extension.Id.String() == "1.3.6.1.5.5.7.1.8" && len(resources.ASNs) == 1 {
+			return resources.ASNs[0]
+		}
+	}
+	return 0
+}
+
+func (j *judge) validatePoint(objects map[string][]byte, point string, serial int, points map[string]publicationPoint, authorities map[string]*x509.Certificate) (err error) {
+	var listing manifest
+	var crl *x509.RevocationList
+	hashes, listedHashes, certificates := map[string]string{}, map[string]string{}, map[string]*x509.Certificate{}
+	for uri, content := range objects {
+		if path.Dir(uri) != point {
+			continue
+		}
+		hashes[path.Base(uri)] = computeHash(content)
+		switch path.Ext(uri) {
+		case ".mft":
+			delete(hashes, path.Base(uri))
+			listing, err = parseManifest(content)
+		case ".crl":
+			crl, err = x509.ParseRevocationList(content)
+		case ".cer":
+			var certificate *x509.Certificate
+			if certificate, err = x509.ParseCertificate(content); err == nil && certificate.IsCA {
+				authorities[string(certificate.SubjectKeyId)] = certificate
+			} else if err == nil {
+				certificates[hex.EncodeToString(certificate.SubjectKeyId)] = certificate
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", uri, err)
+		}
+	}
+	for _, file := range listing.Files {
+		listedHashes[file.Name] = hex.EncodeToString(file.Hash.Bytes)
+	}
+	if crl == nil || !maps.Equal(hashes, listedHashes) {
+		return fmt.Errorf("%s has files %v, expected a CRL and %v", point, hashes, listedHashes)
+	}
+	if issuer := authorities[string(crl.AuthorityKeyId)]; issuer != nil {
+		err = crl.CheckSignatureFrom(issuer)
+		for _, certificate := range certificates {
+			err = errors.Join(err, certificate.CheckSignatureFrom(issuer))
+		}
+	} else if len(certificates) > 0 {
+		return fmt.Errorf("%s has no published CA certificate", point)
+	}
+	revoked := map[string]bool{}
+	for _, entry := range crl.RevokedCertificateEntries {
+		revoked[entry.SerialNumber.String()] = true
+	}
+	if previous, found := points[point]; found {
+		j.checkThat("manifest and CRL numbers rise", listing.Number.Cmp(previous.manifestNumber) > 0 &&
+			(crl.Number.Cmp(previous.crl.Number) > 0 || bytes.Equal(crl.Raw, previous.crl.Raw)), j.firstReadAt[serial], "%s at serial %d", point, serial)
+		j.checkThat("P3 no revocation is dropped", !slices.ContainsFunc(previous.crl.RevokedCertificateEntries, func(entry x509.RevocationListEntry) bool {
+			return !revoked[entry.SerialNumber.String()]
+		}), j.firstReadAt[serial], "%s at serial %d", point, serial)
+	}
+	points[point] = publicationPoint{listing.Number, crl}
+	j.trackKeys(point, serial, certificates, revoked)
+	return err
+}
+
+// trackKeys records the publications and revocations of one CA at serial.
+func (j *judge) trackKeys(point string, serial int, certificates map[string]*x509.Certificate, revoked map[string]bool) {
+	usedSerials := maps.Clone(revoked)
+	for ski, key := range j.keys {
+		if key.point != point {
+			continue
+		}
+		if usedSerials[key.certificateSerial] = true; certificates[ski] == nil {
+			key.revokedSerial = min(key.revokedSerial, serial)
+		}
+		j.checkThat("P3 a certificate is either published or revoked", (certificates[ski] == nil) == revoked[key.certificateSerial],
+			j.firstReadAt[serial], "key %s at serial %d", ski, serial)
+	}
+	for ski, certificate := range certificates {
+		if asn, certificateSerial := parseASN(certificate), certificate.SerialNumber.String(); j.keys[ski] == nil {
+			j.checkThat("no certificate serial is reused", !usedSerials[certificateSerial], j.firstReadAt[serial], "key %s", ski)
+			usedSerials[certificateSerial] = true
+			j.keys[ski] = &routerKey{
+				uint32(asn), certificate.PublicKey.(*ecdsa.PublicKey), certificateSerial, point,
+				formatKey(certificate.SubjectKeyId, asn, certificate.RawSubjectPublicKeyInfo), serial, neverRevoked,
+			}
+		}
+	}
+}
+
+// checkTransfers matches the keys that each RTR client holds with a repository serial.
+func (j *judge) checkTransfers() {
+	lastSerials, keysByCache, serialsByCache := map[string]int{}, map[string]map[string]bool{}, map[string]int{}
+	for serial, keySet := range j.keySets {
+		lastSerials[keySet] = max(lastSerials[keySet], serial)
+	}
+	for _, t := range j.Transfers {
+		if t.Reset {
+			keysByCache[t.Cache] = map[string]bool{}
+		}
+		keys, serial := keysByCache[t.Cache], serialsByCache[t.Cache]
+		for _, change := range t.Changes {
+			j.checkThat("RTR has no duplicate or unknown record", keys[change.Key] != change.Announce, t.Start, "%s sent %+v", t.Cache, change)
+			if keys[change.Key] = true; !change.Announce {
+				delete(keys, change.Key)
+			}
+		}
+		if t.Reset || len(t.Changes) > 0 {
+			serial = lastSerials[joinKeys(keys)]
+			j.checkThat("RTR keys are those of one serial, in order", serial > 0 && serial >= serialsByCache[t.Cache],
+				t.Start, "%s matches serial %d after %d", t.Cache, serial, serialsByCache[t.Cache])
+		}
+		j.checkThat("P4 RTR data is under two cycles old", !j.isSuperseded(serial, t.Start.Add(-2*j.Cycle)), t.Start, "%s served serial %d", t.Cache, serial)
+		serialsByCache[t.Cache] = serial
+	}
+}

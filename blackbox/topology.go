@@ -1,0 +1,172 @@
+//go:build blackbox
+
+package blackbox
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+)
+
+// The checker signs as originASN and senderASN, with the keys of two routers that have no links.
+const (
+	firstASN          = 64500
+	originASN         = 64600
+	senderASN         = 64601
+	signedObserverASN = 65001
+	legacyObserverASN = 65002
+	originRouter      = "origin"
+	senderRouter      = "sender"
+	networkCount      = 8
+	// largestPrefixCount makes one network's routes span several of a router's batches. It is at most 4,096.
+	largestPrefixCount = 1100
+)
+
+// Local preferences by the source of a route.
+const (
+	fromProvider = iota + 1
+	fromPeer
+	fromCustomer
+	fromOwnNetwork
+)
+
+type router struct {
+	Name    string
+	ASN     uint32
+	Signing bool
+	ID      netip.Addr
+	// Neighbours maps the name of each eBGP peer to the local preference of its routes.
+	Neighbours map[string]int
+}
+
+type topology struct {
+	Routers []*router
+	// Origins holds the stable prefixes, which no churn or injection touches.
+	Origins map[netip.Prefix]uint32
+	files   map[string]string
+}
+
+func selectRandom[T any](random *rand.Rand, items ...T) T { return items[random.IntN(len(items))] }
+
+func shuffleCopy[T any](random *rand.Rand, items []T) []T {
+	items = slices.Clone(items)
+	random.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+	return items
+}
+
+// generateTopology returns a provider hierarchy with peerings, one legacy network and one mixed network.
+func generateTopology(random *rand.Rand) *topology {
+	t := &topology{Origins: map[netip.Prefix]uint32{}, files: map[string]string{}}
+	addRow := func(file, format string, values ...any) { t.files[file] += fmt.Sprintf(format+"\n", values...) }
+	addRow("links.csv", "router_a,router_b")
+	addRow("routers.csv", "name,asn,signing\n%s,%d,true\n%s,%d,true", originRouter, originASN, senderRouter, senderASN)
+	addRow("pfx2as.txt", "10.200.0.0\t16\t%d\n10.200.0.0\t16\t%d", originASN, senderASN)
+	order := random.Perm(networkCount - 1)
+	legacyIndex, mixedIndex, largestIndex := order[0]+1, order[1]+1, random.IntN(networkCount)
+	var networks [networkCount][]*router
+	for index := range networks {
+		asn := uint32(firstASN + index)
+		for position := range 2 {
+			if position == 0 || index == mixedIndex || random.IntN(3) == 0 {
+				r := &router{Name: fmt.Sprint("r", len(t.Routers)+1), ASN: asn, Neighbours: map[string]int{}}
+				r.Signing = index != legacyIndex && (index != mixedIndex || position == 0)
+				networks[index], t.Routers = append(networks[index], r), append(t.Routers, r)
+				addRow("routers.csv", "%s,%d,%t", r.Name, asn, r.Signing)
+			}
+		}
+		for rank, distance := range random.Perm(min(index, 3)) {
+			if rank > 0 && random.IntN(2) == 0 {
+				continue
+			}
+			upper, lower := selectRandom(random, networks[index-1-distance]...), selectRandom(random, networks[index]...)
+			relationship := -1
+			upper.Neighbours[lower.Name], lower.Neighbours[upper.Name] = fromCustomer, fromProvider
+			if rank > 0 && random.IntN(2) == 0 {
+				relationship, upper.Neighbours[lower.Name], lower.Neighbours[upper.Name] = 0, fromPeer, fromPeer
+			}
+			addRow("as-rel.txt", "%d|%d|%d", upper.ASN, asn, relationship)
+			addRow("links.csv", "%s,%s", upper.Name, lower.Name)
+		}
+		prefixCount := 8 << random.IntN(5)
+		if index == largestIndex {
+			prefixCount = largestPrefixCount
+		}
+		for number := range prefixCount {
+			prefix := netip.MustParsePrefix(fmt.Sprintf("10.%d.%d.0/24", index<<4|number>>8, number&0xff))
+			if number%5 == 4 {
+				prefix = netip.MustParsePrefix(fmt.Sprintf("2001:db8:%x::/48", index<<12|number))
+			}
+			t.Origins[prefix] = asn
+			addRow("pfx2as.txt", "%s\t%d\t%d", prefix.Addr(), prefix.Bits(), asn)
+		}
+	}
+	return t
+}
+
+func (t *topology) findRouter(name string) *router {
+	return t.Routers[slices.IndexFunc(t.Routers, func(r *router) bool { return r.Name == name })]
+}
+
+func (t *topology) listSigners() []*router {
+	return slices.DeleteFunc(slices.Clone(t.Routers), func(r *router) bool { return !r.Signing })
+}
+
+// hasSignedLink reports whether signing routers of the two networks have a session.
+func (t *topology) hasSignedLink(asnA, asnB uint32) bool {
+	for _, a := range t.Routers {
+		for _, b := range t.Routers {
+			if a.ASN == asnA && b.ASN == asnB && a.Signing && b.Signing && a.Neighbours[b.Name] != 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// modelRoute is a route in the model of the documented selection rules.
+type modelRoute struct {
+	preference, signed, external int
+	senderID                     netip.Addr
+	asPath                       []uint32
+}
+
+func compareRoutes(x, y modelRoute) int {
+	return cmp.Or(x.preference-y.preference, x.signed-y.signed, len(y.asPath)-len(x.asPath), x.external-y.external,
+		y.senderID.Compare(x.senderID), slices.Compare(x.asPath, y.asPath))
+}
+
+// computeBestRoutes returns, by router name, the converged route to the prefixes of network asn.
+func (t *topology) computeBestRoutes(asn uint32) map[string]modelRoute {
+	best := map[string]modelRoute{}
+	for {
+		previous := maps.Clone(best)
+		for _, receiver := range t.Routers {
+			candidates := []modelRoute{{}}
+			if receiver.ASN == asn {
+				candidates[0] = modelRoute{preference: fromOwnNetwork, signed: 1}
+			}
+			for _, sender := range t.Routers {
+				route, preference := best[sender.Name], receiver.Neighbours[sender.Name]
+				if route.senderID = sender.ID; !sender.Signing || !receiver.Signing {
+					route.signed = 0
+				}
+				switch {
+				case sender == receiver || route.preference == 0 || slices.Contains(route.asPath, receiver.ASN):
+				case sender.ASN == receiver.ASN && route.external == 1:
+					route.external = 0
+					candidates = append(candidates, route)
+				case preference == fromProvider || preference != 0 && route.preference >= fromCustomer:
+					route.preference, route.external, route.asPath = preference, 1, append([]uint32{sender.ASN}, route.asPath...)
+					candidates = append(candidates, route)
+				}
+			}
+			best[receiver.Name] = slices.MaxFunc(candidates, compareRoutes)
+		}
+		if maps.EqualFunc(previous, best, func(x, y modelRoute) bool { return compareRoutes(x, y) == 0 }) {
+			return best
+		}
+	}
+}
