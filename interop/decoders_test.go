@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"pathseal.example/pathseal/internal/require"
 )
 
 var (
@@ -25,7 +27,7 @@ var (
 // startRTRClient runs rtrclient under stdbuf, because it does not flush its output.
 func (w *workspace) startRTRClient() {
 	stdbufPath, err := exec.LookPath("stdbuf")
-	requireNoError(w.t, err)
+	require.NoError(w.t, err)
 	ctx, cancel := context.WithCancel(w.t.Context())
 	command := w.createCommand(ctx, programRTRClient, "-k", "-p", "tcp", "127.0.0.1", cachePort)
 	command.Path, command.Args = stdbufPath, append([]string{"stdbuf", "--output=L"}, command.Args...)
@@ -60,7 +62,7 @@ func (w *workspace) readRTRClientRecords(t *testing.T) (current, withdrawn recor
 func (w *workspace) startCapture() (stop func()) {
 	stop = w.startDaemon("dumpcap", programDumpcap, "-q", "-i", "lo", "-B", "64", "-w", "capture.pcapng",
 		"-f", fmt.Sprintf("tcp port %s or tcp port %s", bgpPort, cachePort))
-	waitUntil(w.t, func() error {
+	require.WaitForSuccess(w.t, testTimeout, func() error {
 		if output := readFile(w.t, w.resolvePath("dumpcap.log")); !strings.Contains(output, "File: ") {
 			return errors.New("dumpcap is not capturing: " + output)
 		}

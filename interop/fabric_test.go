@@ -15,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/cache"
 	"pathseal.example/pathseal/internal/config"
 	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/router"
 	"pathseal.example/pathseal/internal/view"
 )
@@ -106,7 +107,7 @@ func newFabric(t *testing.T) *fabric {
 	f.runProgram(t, programPathseal, "lab", "init", "lab", "--topology", "topology", "--cycle", "5s", "--hold-time", "30s", "--roas")
 	var err error
 	f.lab, err = manifest.Load(f.resolvePath("lab"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(f.lab.CloseClients)
 	f.removeProxies()
 	f.connectOtherImplementations()
@@ -121,15 +122,15 @@ func (f *fabric) removeProxies() {
 	for _, connection := range f.lab.Connections {
 		path := f.getConfigPath(connection.Source)
 		text := strings.ReplaceAll(readFile(f.t, path), "'"+connection.Listen+"'", strconv.Quote(connection.Target))
-		requireNoError(f.t, os.WriteFile(path, []byte(text), 0o644))
+		require.NoError(f.t, os.WriteFile(path, []byte(text), 0o644))
 	}
 }
 
 func editConfig[T any](f *fabric, nodeID string, load func(string) (*T, error), edit func(*T)) {
 	settings, err := load(f.getConfigPath(nodeID))
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	edit(settings)
-	requireNoError(f.t, config.Write(f.getConfigPath(nodeID), settings))
+	require.NoError(f.t, config.Write(f.getConfigPath(nodeID), settings))
 }
 
 func (f *fabric) connectOtherImplementations() {

@@ -15,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/identity"
 	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/require"
 )
 
 // TestInteroperability rolls every key of one fabric in which all the other implementations take part.
@@ -31,7 +32,7 @@ func TestInteroperability(t *testing.T) {
 	f.startRTRClient()
 
 	// Each wait runs rpki-client, which keeps StayRTR current.
-	waitUntil(t, func() error {
+	require.WaitForSuccess(t, testTimeout, func() error {
 		validator.compareWithCache(t)
 		records, _ := f.readRTRClientRecords(t)
 		return errors.Join(f.checkRolloversIdle(), f.checkRoutes(), checkRecords(records, fetchCacheRecords(t)))
@@ -43,7 +44,7 @@ func TestInteroperability(t *testing.T) {
 	validator.compareWithCache(t)
 
 	t.Run("RoutesSurviveRollover", func(t *testing.T) {
-		requireNoError(t, f.checkRoutes())
+		require.NoError(t, f.checkRoutes())
 		if actual := f.fetchRouterCounters(t); !maps.Equal(actual, countersBefore) {
 			t.Errorf("router counters changed from %+v to %+v", countersBefore, actual)
 		}
@@ -53,7 +54,7 @@ func TestInteroperability(t *testing.T) {
 	t.Run("FORTAcceptsTree", f.checkFORT)
 	t.Run("RouterFollowsStayRTR", f.checkViewBehindStayRTR)
 	t.Run("FieldCase20RTRClientReadsAnnouncementsAndWithdrawals", func(t *testing.T) {
-		waitUntil(t, func() error {
+		require.WaitForSuccess(t, testTimeout, func() error {
 			current, withdrawn := f.readRTRClientRecords(t)
 			if slices.ContainsFunc(rollovers, func(rollover api.Rollover) bool { return !withdrawn.hasKey(rollover.OldSKI) }) {
 				return fmt.Errorf("withdrawals %q lack an old key of %+v", withdrawn, rollovers)
@@ -78,16 +79,16 @@ func (f *fabric) rollAllKeys(t *testing.T, poll func()) []api.Rollover {
 			results <- err
 		}()
 	}
-	waitUntil(t, func() error {
+	require.WaitForSuccess(t, testTimeout, func() error {
 		if poll(); len(results) < len(networks) {
 			return fmt.Errorf("%d of %d rollovers are done", len(results), len(networks))
 		}
 		return nil
 	})
 	for index, n := range networks {
-		requireNoError(t, <-results)
+		require.NoError(t, <-results)
 		var status api.RouterStatus
-		requireNoError(t, f.queryRouter(n, api.PathRouterStatus, &status))
+		require.NoError(t, f.queryRouter(n, api.PathRouterStatus, &status))
 		if rollover := rollovers[index]; status.SigningSKI != rollover.NewSKI || rollover.NewSKI == rollover.OldSKI {
 			t.Errorf("%s signs with %s after the rollover %+v", status.Name, status.SigningSKI, rollover)
 		}
@@ -118,7 +119,7 @@ func (f *fabric) checkNoLegacyUpdateSince(t *testing.T, startedAt time.Time) {
 	}
 	f.runProgram(t, programPathseal, "route", "withdraw", origin.getRouterName(), origin.listPrefixes()[0].String(), "--lab", "lab")
 	for _, n := range []network{birdNetwork, frrNetwork} {
-		waitUntil(t, func() error {
+		require.WaitForSuccess(t, testTimeout, func() error {
 			withdrawals, withdrawalErr := f.listPackets(formatFilter(n, endedAt))
 			updates, updateErr := f.listPackets(formatFilter(n, startedAt) + " && !" + formatFilter(n, endedAt))
 			if updates != "" {
@@ -150,9 +151,9 @@ func (c *rpkiClient) checkCoverage(t *testing.T, rollovers []api.Rollover) {
 
 func (f *fabric) checkViewBehindStayRTR(t *testing.T) {
 	expectedCount := len(fetchCacheRecords(t))
-	waitUntil(t, func() error {
+	require.WaitForSuccess(t, testTimeout, func() error {
 		var status api.ViewStatus
-		requireNoError(t, f.queryRouter(stayRTRNetwork, api.PathView, &status))
+		require.NoError(t, f.queryRouter(stayRTRNetwork, api.PathView, &status))
 		expectedCaches := []api.CacheStatus{{Address: "127.0.0.1:" + stayRTRPort, Connected: true, Selected: true}}
 		if status.State != "fresh" || status.KeyCount+status.ROACount != expectedCount || !slices.Equal(status.Caches, expectedCaches) {
 			return fmt.Errorf("view is %+v, expected %d fresh records from StayRTR", status, expectedCount)

@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"pathseal.example/pathseal/internal/require"
 )
 
 const (
@@ -36,25 +38,6 @@ const (
 	programIP         = "bin/ip"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// waitUntil polls check until it returns nil, and fails with its last error after testTimeout.
-func waitUntil(t *testing.T, check func() error) {
-	t.Helper()
-	deadline := time.Now().Add(testTimeout)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %s: %v", testTimeout, err)
-		}
-		time.Sleep(200 * time.Millisecond)
-	}
-}
-
 // workspace runs programs in one temporary directory, until the end of the test that created it.
 type workspace struct {
 	t                         *testing.T
@@ -63,16 +46,16 @@ type workspace struct {
 
 func newWorkspace(t *testing.T) *workspace {
 	toolsDirectory, err := filepath.Abs("../.tools/interop")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// The path of t.TempDir can be too long for a Unix socket, and is closed to other users.
 	directory, err := os.MkdirTemp("", "interop")
-	requireNoError(t, err)
-	requireNoError(t, os.Chmod(directory, 0o755))
+	require.NoError(t, err)
+	require.NoError(t, os.Chmod(directory, 0o755))
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("logs, configurations and the capture remain in %s", directory)
 		} else {
-			requireNoError(t, os.RemoveAll(directory))
+			require.NoError(t, os.RemoveAll(directory))
 		}
 	})
 	return &workspace{t, directory, toolsDirectory}
@@ -83,15 +66,15 @@ func (w *workspace) resolvePath(name string) string { return filepath.Join(w.dir
 // writeFile creates the file name with its directories and returns its absolute path.
 func (w *workspace) writeFile(name, content string) string {
 	path := w.resolvePath(name)
-	requireNoError(w.t, os.MkdirAll(filepath.Dir(path), 0o755))
-	requireNoError(w.t, os.WriteFile(path, []byte(content), 0o644))
+	require.NoError(w.t, os.MkdirAll(filepath.Dir(path), 0o755))
+	require.NoError(w.t, os.WriteFile(path, []byte(content), 0o644))
 	return path
 }
 
 func readFile(t *testing.T, path string) string {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(content)
 }
 
@@ -126,7 +109,7 @@ func (w *workspace) tryProgram(program string, arguments ...string) (string, err
 func (w *workspace) runProgram(t *testing.T, program string, arguments ...string) string {
 	t.Helper()
 	output, err := w.tryProgram(program, arguments...)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return output
 }
 
@@ -139,10 +122,10 @@ func (w *workspace) startDaemon(name, program string, arguments ...string) (stop
 
 func (w *workspace) superviseCommand(ctx context.Context, cancel func(), name string, command *exec.Cmd) (stop func()) {
 	logFile, err := os.Create(w.resolvePath(name + ".log"))
-	requireNoError(w.t, err)
+	require.NoError(w.t, err)
 	command.Stdout, command.Stderr = logFile, logFile
-	requireNoError(w.t, command.Start())
-	requireNoError(w.t, logFile.Close())
+	require.NoError(w.t, command.Start())
+	require.NoError(w.t, logFile.Close())
 	var group sync.WaitGroup
 	group.Go(func() {
 		if err := command.Wait(); ctx.Err() == nil {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/require"
 )
 
 // checkRoutes requires every router to reach every prefix over the expected path. A route must be
@@ -85,8 +86,8 @@ func (f *fabric) fetchRouterCounters(t *testing.T) map[string]routerCounters {
 	for _, n := range listSigningNetworks() {
 		var status api.RouterStatus
 		var peers []api.Peer
-		requireNoError(t, f.queryRouter(n, api.PathRouterStatus, &status))
-		requireNoError(t, f.queryRouter(n, api.PathPeers, &peers))
+		require.NoError(t, f.queryRouter(n, api.PathRouterStatus, &status))
+		require.NoError(t, f.queryRouter(n, api.PathPeers, &peers))
 		counters := routerCounters{BestChangeCount: status.Counters.BestChanges}
 		for _, peer := range peers {
 			counters.EstablishedCount += peer.EstablishedCount

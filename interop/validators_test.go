@@ -17,6 +17,7 @@ import (
 
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/roa"
 	"pathseal.example/pathseal/internal/view"
 )
@@ -61,7 +62,7 @@ func checkRecords(actual, expected recordSet) error {
 // refreshCache makes the reference cache read the repository, and returns the position.
 func (f *fabric) refreshCache(t *testing.T) api.Position {
 	var status api.ValidationStatus
-	waitUntil(t, func() error {
+	require.WaitForSuccess(t, testTimeout, func() error {
 		return f.lab.Post(t.Context(), f.lab.FindNode(referenceCacheID), api.PathCacheRefresh, nil, &status)
 	})
 	return status.Position
@@ -109,12 +110,12 @@ const rpkiClientOutputFile = "rpki-client/output/json"
 func newRPKIClient(f *fabric) *rpkiClient {
 	sources, _ := filepath.Glob(filepath.Join(f.toolsDirectory, "usr/lib/*/libtls.so.*"))
 	for _, source := range append(sources, filepath.Join(f.toolsDirectory, programRPKIClient), f.lab.ResolvePath(f.lab.TALFile), f.getRootCertificatePath()) {
-		requireNoError(f.t, os.Chmod(f.writeFile("rpki-client/"+filepath.Base(source), readFile(f.t, source)), 0o755))
+		require.NoError(f.t, os.Chmod(f.writeFile("rpki-client/"+filepath.Base(source), readFile(f.t, source)), 0o755))
 	}
 	for _, name := range []string{"rpki-client/cache", "rpki-client/output"} {
-		requireNoError(f.t, os.Mkdir(f.resolvePath(name), 0o755))
+		require.NoError(f.t, os.Mkdir(f.resolvePath(name), 0o755))
 		if os.Geteuid() == 0 {
-			requireNoError(f.t, os.Chown(f.resolvePath(name), unprivilegedID, unprivilegedID))
+			require.NoError(f.t, os.Chown(f.resolvePath(name), unprivilegedID, unprivilegedID))
 		}
 	}
 	return &rpkiClient{fabric: f}
@@ -140,7 +141,7 @@ func (c *rpkiClient) validateRepository(t *testing.T) (records recordSet) {
 			KeyInfo []byte `json:"pubkey"`
 		} `json:"bgpsec_keys"`
 	}
-	requireNoError(t, json.Unmarshal([]byte(readFile(t, c.resolvePath(rpkiClientOutputFile))), &output))
+	require.NoError(t, json.Unmarshal([]byte(readFile(t, c.resolvePath(rpkiClientOutputFile))), &output))
 	for _, key := range output.Keys {
 		records = append(records, formatKey(key.ASN, key.SKI, key.KeyInfo[len(key.KeyInfo)-pointLength:]))
 	}
@@ -153,7 +154,7 @@ func (c *rpkiClient) validateRepository(t *testing.T) (records recordSet) {
 // compareWithCache runs rpki-client until one run falls within a single repository position,
 // and requires its result to equal that of the reference cache.
 func (c *rpkiClient) compareWithCache(t *testing.T) {
-	waitUntil(t, func() error {
+	require.WaitForSuccess(t, testTimeout, func() error {
 		position, expected, actual := c.refreshCache(t), fetchCacheRecords(t), c.validateRepository(t)
 		if latest := c.refreshCache(t); latest != position {
 			return fmt.Errorf("the repository advanced from %+v to %+v during the run", position, latest)
@@ -180,5 +181,5 @@ func (f *fabric) checkFORT(t *testing.T) {
 		t.Fatalf("FORT: %v\n%s", err, diagnostics)
 	}
 	rows := strings.Split(strings.TrimSpace(readFile(t, f.resolvePath("fort/roas.csv"))), "\n")
-	requireNoError(t, checkRecords(rows[1:], slices.DeleteFunc(fetchCacheRecords(t), isKeyRecord)))
+	require.NoError(t, checkRecords(rows[1:], slices.DeleteFunc(fetchCacheRecords(t), isKeyRecord)))
 }

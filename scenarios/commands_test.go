@@ -14,16 +14,10 @@ import (
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/lab/manifest"
 	"pathseal.example/pathseal/internal/lab/supervisor"
+	"pathseal.example/pathseal/internal/require"
 )
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
-}
+const testTimeout = 2 * time.Minute
 
 func getRouteSummary(t *testing.T, lab *manifest.Manifest, router string) (summary api.RouteSummary) {
 	t.Helper()
@@ -38,7 +32,7 @@ func pauseNode(t *testing.T, lab *manifest.Manifest, id string) (resume func()) 
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}
-	waitUntil(t, id+" is paused", func() bool {
+	require.WaitUntil(t, testTimeout, id+" is paused", func() bool {
 		for _, node := range supervisor.NewClient(lab).GetStatus(t.Context()) {
 			if node.ID == id {
 				return node.State == supervisor.StatePaused
@@ -63,13 +57,13 @@ func TestRevocationDuringResignRemovesExactlyTheDependentRoutes(t *testing.T) {
 		expected := getRouteSummary(t, lab, "r5")
 		resume := pauseNode(t, lab, "router:r4")
 		labtest.RunJSON(t, nil, "rollover", "start", "r2", "--emergency", "--lab", lab.Directory)
-		waitUntil(t, "exactly the routes on the old key are gone", func() bool {
+		require.WaitUntil(t, testTimeout, "exactly the routes on the old key are gone", func() bool {
 			actual := getRouteSummary(t, lab, "r5")
 			return actual.Received.Invalid == dependentCount && actual.Best.Valid == expected.Best.Valid-dependentCount &&
 				getRouteSummary(t, lab, "r6").Best.Sum() == lab.PrefixCount-dependentCount
 		})
 		resume()
-		waitUntil(t, "the routes have returned", func() bool {
+		require.WaitUntil(t, testTimeout, "the routes have returned", func() bool {
 			return getRouteSummary(t, lab, "r5") == expected && getRouteSummary(t, lab, "r6").Best.Sum() == lab.PrefixCount
 		})
 		labtest.RunJSON(t, nil, "lab", "audit", lab.Directory)

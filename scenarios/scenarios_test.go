@@ -53,8 +53,8 @@ func checkScenario(t *testing.T, path string, push bool) {
 	}
 	var report audit.Report
 	labtest.RunJSON(t, &report, "lab", "run", startLab(t, push).Directory, "--events", path)
-	for promise, tally := range report.Promises {
-		if tally.Checked == 0 {
+	for promise, counts := range report.Promises {
+		if counts.Checked == 0 {
 			t.Errorf("the audit checked nothing for %s", promise)
 		}
 	}

@@ -109,7 +109,7 @@ func (a *auditor) judgeCurrentState(ctx context.Context, request *judgeRequest, 
 			return nil, 0, err
 		}
 		findings = state.judgeAgainst(history, origins)
-		hasNewKeys := findings.Tallies[judge.P1].Violations > 0 && history.CountKeys() > previous.CountKeys()
+		hasNewKeys := findings.Counts[judge.P1].Violations > 0 && history.CountKeys() > previous.CountKeys()
 		if findings.Excused[judge.ReasonConverging] == nil && !hasNewKeys || time.Now().After(deadline) {
 			return findings, len(state.tables), nil
 		}
@@ -148,7 +148,7 @@ func (s *labState) judgeAgainst(history *judge.History, origins *judge.Origins) 
 
 func isClean(findings *judge.Findings) bool {
 	return findings.Excused[judge.ReasonConverging] == nil &&
-		!slices.ContainsFunc(findings.Tallies[:], func(tally judge.Tally) bool { return tally.Violations > 0 })
+		!slices.ContainsFunc(findings.Counts[:], func(counts judge.CheckCounts) bool { return counts.Violations > 0 })
 }
 
 func mergeFindings(parts []*judge.Findings) *judge.Findings {

@@ -12,8 +12,8 @@ import (
 type Report struct {
 	Passed bool `json:"passed"`
 	// Promises is keyed by "P1" to "P5".
-	Promises  map[string]judge.Tally `json:"promises"`
-	Rollovers []api.Rollover         `json:"rollovers"`
+	Promises  map[string]judge.CheckCounts `json:"promises"`
+	Rollovers []api.Rollover               `json:"rollovers"`
 	// Violations holds the earliest violations of each promise.
 	Violations []judge.Violation `json:"violations,omitempty"`
 	// Warnings holds the earliest of WarningCount anomalies that violate no promise.
@@ -42,15 +42,15 @@ type SignatureSample struct {
 func newReport(findings *judge.Findings, history *judge.History, prefixOneIn int) *Report {
 	slices.SortFunc(findings.Forgeries, func(a, b judge.ForgeryResult) int { return cmp.Compare(a.ID, b.ID) })
 	report := &Report{
-		Passed: true, Promises: map[string]judge.Tally{}, Rollovers: history.ListRollovers(),
+		Passed: true, Promises: map[string]judge.CheckCounts{}, Rollovers: history.ListRollovers(),
 		Violations: findings.Violations, Warnings: findings.Warnings, WarningCount: findings.WarningCount,
 		Excused: findings.Excused, Forgeries: findings.Forgeries,
 		Signatures:       SignatureSample{max(prefixOneIn, 1), findings.RecordedSignatureCount, findings.VerifiedSignatureCount},
 		CutOffRouteCount: findings.CutOffRouteCount, LegacyExposedRouteCount: findings.LegacyExposedRouteCount,
 	}
 	for promise := range judge.PromiseCount {
-		report.Promises[promise.String()] = findings.Tallies[promise]
-		report.Passed = report.Passed && findings.Tallies[promise].Violations == 0
+		report.Promises[promise.String()] = findings.Counts[promise]
+		report.Passed = report.Passed && findings.Counts[promise].Violations == 0
 	}
 	return report
 }

@@ -6,13 +6,15 @@ import (
 	"time"
 
 	gobgp "github.com/osrg/gobgp/v3/pkg/packet/bgp"
+
+	"pathseal.example/pathseal/internal/require"
 )
 
 var fullOpen = openMessage{asn: 4200000000, holdTime: 90 * time.Second, routerID: makeRouterID(1), fourByteASN: true, capabilities: fullCapabilities}
 
 func TestOpenAgreesWithGoBGP(t *testing.T) {
 	reference, err := gobgp.ParseBGPMessage(fullOpen.appendMessage(nil))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	restarting := fullOpen
 	onlyIPv6 := [FamilyCount]bool{IPv6: true}
 	restarting.capabilities = Capabilities{
@@ -30,7 +32,7 @@ func TestOpenAgreesWithGoBGP(t *testing.T) {
 		}),
 	} {
 		body, err := message.Body.Serialize()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual, err := parseOpen(body); err != nil || actual != expected {
 			t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
 		}

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"pathseal.example/pathseal/internal/require"
 )
 
 func TestSimultaneousConnectionsConvergeOnOneSession(t *testing.T) {
@@ -14,7 +16,7 @@ func TestSimultaneousConnectionsConvergeOnOneSession(t *testing.T) {
 		_, firstSessions := addTestPeer(t, first, second, PeerConfig{})
 		_, secondSessions := addTestPeer(t, second, first, PeerConfig{})
 		var ends [2]*Session
-		waitUntil(t, "both ends use one connection", func() bool {
+		require.WaitUntil(t, testTimeout, "both ends use one connection", func() bool {
 			for index, sessions := range []testHandler{firstSessions, secondSessions} {
 				if len(sessions) > 0 {
 					ends[index] = <-sessions
@@ -40,13 +42,13 @@ func TestPeersAtOneAddressAreMatchedByOpen(t *testing.T) {
 	}
 	for _, index := range []int{1, 2, 0} {
 		addTestPeer(t, remotes[index], hub, PeerConfig{})
-		session := receiveValue(t, handlers[index])
+		session := require.ReceiveValue(t, testTimeout, handlers[index])
 		if session.RemoteID != remotes[index].config.RouterID || session.Encoding.Internal != (index == 2) {
 			t.Fatalf("peer %d has router ID %v and encoding %+v", index, session.RemoteID, session.Encoding)
 		}
 	}
 	unknown, _ := addTestPeer(t, startSpeaker(t, 64999, 9), hub, PeerConfig{})
-	waitUntil(t, "the unknown peer is refused", func() bool { return strings.Contains(unknown.Status().LastError, "NOTIFICATION 2/2") })
+	require.WaitUntil(t, testTimeout, "the unknown peer is refused", func() bool { return strings.Contains(unknown.Status().LastError, "NOTIFICATION 2/2") })
 }
 
 func TestPassivePeerResolvesHostName(t *testing.T) {
@@ -54,7 +56,7 @@ func TestPassivePeerResolvesHostName(t *testing.T) {
 	first, second := startSpeaker(t, 64500, 1), startSpeaker(t, 64501, 2)
 	peer, _ := addTestPeer(t, first, second, PeerConfig{Address: "localhost:0", Passive: true})
 	addTestPeer(t, second, first, PeerConfig{})
-	waitUntil(t, "the session is established", func() bool { return peer.Status().State == StateEstablished })
+	require.WaitUntil(t, testTimeout, "the session is established", func() bool { return peer.Status().State == StateEstablished })
 }
 
 func TestWrongASNAppearsInStatus(t *testing.T) {
@@ -62,15 +64,15 @@ func TestWrongASNAppearsInStatus(t *testing.T) {
 	raw := newRawPeer(t, PeerConfig{}, Capabilities{})
 	raw.open.asn = 64999
 	requireNotification(t, raw.dialSpeaker(t).exchangeOpens(), CodeOpen, subcodeBadPeerAS)
-	waitUntil(t, "the status names both ASNs", func() bool { return strings.Contains(raw.peer.Status().LastError, "64999, expected 64501") })
+	require.WaitUntil(t, testTimeout, "the status names both ASNs", func() bool { return strings.Contains(raw.peer.Status().LastError, "64999, expected 64501") })
 }
 
 func TestNewConnectionReplacesSessionOnlyWithGracefulRestart(t *testing.T) {
 	t.Parallel()
 	raw := newRawPeer(t, PeerConfig{}, fullCapabilities)
 	_, previous := raw.establishSession(t)
-	requireNoError(t, raw.dialSpeaker(t).exchangeOpens())
-	requireNoError(t, previous.Err())
+	require.NoError(t, raw.dialSpeaker(t).exchangeOpens())
+	require.NoError(t, previous.Err())
 	raw.establishSession(t)
 	if err := previous.Err(); err == nil || !AllowsGracefulRestart(err) {
 		t.Fatalf("replaced session ended with %v", err)
@@ -79,7 +81,7 @@ func TestNewConnectionReplacesSessionOnlyWithGracefulRestart(t *testing.T) {
 	raw = newRawPeer(t, PeerConfig{}, Capabilities{})
 	_, previous = raw.establishSession(t)
 	requireNotification(t, raw.dialSpeaker(t).exchangeOpens(), CodeCease, CeaseConnectionCollision)
-	requireNoError(t, previous.Err())
+	require.NoError(t, previous.Err())
 }
 
 func TestPeerCloseSendsCeaseAndSpeakerCloseDoesNot(t *testing.T) {
@@ -87,19 +89,19 @@ func TestPeerCloseSendsCeaseAndSpeakerCloseDoesNot(t *testing.T) {
 	first, second := startSpeaker(t, 64500, 1), startSpeaker(t, 64501, 2)
 	_, sessions := addTestPeer(t, first, second, PeerConfig{Passive: true})
 	peer, remoteSessions := addTestPeer(t, second, first, PeerConfig{})
-	receiveValue(t, remoteSessions)
-	result := discardMessages(receiveValue(t, sessions))
+	require.ReceiveValue(t, testTimeout, remoteSessions)
+	result := discardMessages(require.ReceiveValue(t, testTimeout, sessions))
 	peer.Close()
-	err := receiveValue(t, result)
+	err := require.ReceiveValue(t, testTimeout, result)
 	requireNotification(t, err, CodeCease, CeasePeerDeconfigured)
 	if AllowsGracefulRestart(err) || peer.Status().State != StateIdle {
 		t.Fatalf("after Peer.Close: error %v, status %+v", err, peer.Status())
 	}
 
 	addTestPeer(t, second, first, PeerConfig{})
-	result = discardMessages(receiveValue(t, sessions))
+	result = discardMessages(require.ReceiveValue(t, testTimeout, sessions))
 	second.Close()
-	if err := receiveValue(t, result); !AllowsGracefulRestart(err) {
+	if err := require.ReceiveValue(t, testTimeout, result); !AllowsGracefulRestart(err) {
 		t.Fatalf("Speaker.Close ended the session with %v", err)
 	}
 }
@@ -114,7 +116,7 @@ func TestPendingConnectionsAreBounded(t *testing.T) {
 	if raw.dialSpeaker(t).exchangeOpens() == nil {
 		t.Fatal("a connection above the limit was accepted")
 	}
-	requireNoError(t, admitted.exchangeOpens())
+	require.NoError(t, admitted.exchangeOpens())
 }
 
 func TestMD5PasswordMustMatch(t *testing.T) {
@@ -125,13 +127,13 @@ func TestMD5PasswordMustMatch(t *testing.T) {
 	}
 	_, sessions := addTestPeer(t, first, second, PeerConfig{Passive: true, MD5Password: "correct"})
 	peer, _ := addTestPeer(t, second, first, PeerConfig{MD5Password: "incorrect"})
-	waitUntil(t, "the connection attempt times out", func() bool { return strings.Contains(peer.Status().LastError, "timeout") })
+	require.WaitUntil(t, testTimeout, "the connection attempt times out", func() bool { return strings.Contains(peer.Status().LastError, "timeout") })
 	peer.Close()
 	if len(sessions) > 0 {
 		t.Fatal("a session was established with an incorrect password")
 	}
 	addTestPeer(t, second, first, PeerConfig{MD5Password: "correct"})
-	receiveValue(t, sessions)
+	require.ReceiveValue(t, testTimeout, sessions)
 	if _, err := first.AddPeer(PeerConfig{Address: "127.0.0.1:0", ASN: 64502, Passive: true}, sessions); err == nil {
 		t.Fatal("AddPeer accepted a second password for one address")
 	}

@@ -133,11 +133,3 @@ func drainAndClose(connection *net.TCPConn) {
 	}
 	_ = connection.Close()
 }
-
-// sendSignal sets a capacity-1 signal channel.
-func sendSignal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}

@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"pathseal.example/pathseal/internal/require"
 )
 
 const testTimeout = 60 * time.Second
@@ -32,33 +34,6 @@ func (h testHandler) Serve(session *Session) error {
 	return nil
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func receiveValue[T any](t *testing.T, channel <-chan T) T {
-	t.Helper()
-	select {
-	case value := <-channel:
-		return value
-	case <-time.After(testTimeout):
-		t.Fatal("timeout while waiting on a channel")
-		panic("unreachable")
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
-}
-
 func requireBlocked(t *testing.T, wait func(context.Context) error) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
@@ -80,7 +55,7 @@ func makeRouterID(index byte) netip.Addr { return netip.AddrFrom4([4]byte{192, 0
 func startSpeaker(t *testing.T, asn uint32, index byte) *Speaker {
 	t.Helper()
 	speaker, err := NewSpeaker(SpeakerConfig{ASN: asn, RouterID: makeRouterID(index), Listen: "127.0.0.1:0"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(speaker.Close)
 	return speaker
 }
@@ -97,7 +72,7 @@ func addTestPeer(t *testing.T, local, remote *Speaker, config PeerConfig) (*Peer
 	config.ConnectRetry = 200 * time.Millisecond
 	handler := make(testHandler, 64)
 	peer, err := local.AddPeer(config, handler)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return peer, handler
 }
 
@@ -108,7 +83,7 @@ func connectSessions(t *testing.T, config PeerConfig) (active, passive *Session)
 	passiveConfig.Passive = true
 	_, passiveSessions := addTestPeer(t, second, first, passiveConfig)
 	_, activeSessions := addTestPeer(t, first, second, config)
-	return receiveValue(t, activeSessions), receiveValue(t, passiveSessions)
+	return require.ReceiveValue(t, testTimeout, activeSessions), require.ReceiveValue(t, testTimeout, passiveSessions)
 }
 
 // rawPeer drives the remote end of a speaker's sessions byte by byte.
@@ -131,7 +106,7 @@ func newRawPeer(t *testing.T, config PeerConfig, capabilities Capabilities) *raw
 func (r *rawPeer) dialSpeaker(t *testing.T) *handshake {
 	t.Helper()
 	connection, err := net.DialTCP("tcp", nil, r.speaker.Addr().(*net.TCPAddr))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	h := newHandshake(connection, false)
 	h.local = r.open
 	t.Cleanup(func() { h.closeConnection(nil) })
@@ -141,9 +116,9 @@ func (r *rawPeer) dialSpeaker(t *testing.T) *handshake {
 func (r *rawPeer) establishSession(t *testing.T) (*net.TCPConn, *Session) {
 	t.Helper()
 	h := r.dialSpeaker(t)
-	requireNoError(t, h.exchangeOpens())
-	requireNoError(t, h.exchangeKeepalives())
-	return h.connection, receiveValue(t, r.sessions)
+	require.NoError(t, h.exchangeOpens())
+	require.NoError(t, h.exchangeKeepalives())
+	return h.connection, require.ReceiveValue(t, testTimeout, r.sessions)
 }
 
 // discardMessages reads session in the background and returns its close reason.
@@ -184,9 +159,9 @@ func TestSessionDeliversLargeStreamInOrder(t *testing.T) {
 	var update Update
 	for index := 0; index < len(prefixes); {
 		messages, err := receiver.ReadMessages()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, message := range messages {
-			requireNoError(t, ParseUpdate(message.Body, receiver.Encoding, &update))
+			require.NoError(t, ParseUpdate(message.Body, receiver.Encoding, &update))
 			for _, actual := range update.Withdrawn {
 				if actual != prefixes[index] {
 					t.Fatalf("prefix %d is %v, expected %v", index, actual, prefixes[index])
@@ -196,7 +171,7 @@ func TestSessionDeliversLargeStreamInOrder(t *testing.T) {
 		}
 	}
 	discardMessages(receiver)
-	waitUntil(t, "all markers are acknowledged", func() bool { return sender.UnacknowledgedMarkers() == 0 })
+	require.WaitUntil(t, testTimeout, "all markers are acknowledged", func() bool { return sender.UnacknowledgedMarkers() == 0 })
 }
 
 func TestConsumptionIsReportedOnlyAfterProcessing(t *testing.T) {
@@ -205,12 +180,12 @@ func TestConsumptionIsReportedOnlyAfterProcessing(t *testing.T) {
 	discardMessages(sender)
 	expired, cancel := context.WithCancel(t.Context())
 	cancel()
-	requireNoError(t, sender.WaitOutputConsumed(expired))
-	requireNoError(t, receiver.WaitInputConsumed(expired))
+	require.NoError(t, sender.WaitOutputConsumed(expired))
+	require.NoError(t, receiver.WaitInputConsumed(expired))
 
-	requireNoError(t, sender.Write(AppendEndOfRIB(nil, IPv4)))
+	require.NoError(t, sender.Write(AppendEndOfRIB(nil, IPv4)))
 	requireBlocked(t, sender.WaitOutputConsumed)
-	waitUntil(t, "the marker is sent", func() bool { return sender.UnacknowledgedMarkers() == 1 && receiver.getInputEnd() > 0 })
+	require.WaitUntil(t, testTimeout, "the marker is sent", func() bool { return sender.UnacknowledgedMarkers() == 1 && receiver.getInputEnd() > 0 })
 	requireBlocked(t, receiver.WaitInputConsumed)
 	if messages, err := receiver.ReadMessages(); err != nil || len(messages) != 1 {
 		t.Fatalf("read %v, %v; expected one UPDATE", messages, err)
@@ -219,18 +194,18 @@ func TestConsumptionIsReportedOnlyAfterProcessing(t *testing.T) {
 	requireBlocked(t, receiver.WaitInputConsumed)
 
 	discardMessages(receiver)
-	receiveValue(t, sender.Acknowledged())
-	requireNoError(t, sender.WaitOutputConsumed(expired))
-	requireNoError(t, receiver.WaitInputConsumed(expired))
+	require.ReceiveValue(t, testTimeout, sender.Acknowledged())
+	require.NoError(t, sender.WaitOutputConsumed(expired))
+	require.NoError(t, receiver.WaitInputConsumed(expired))
 }
 
 func TestWaitsReturnWhenSessionCloses(t *testing.T) {
 	t.Parallel()
 	sender, receiver := connectSessions(t, PeerConfig{})
-	requireNoError(t, sender.WriteMarked(AppendEndOfRIB(nil, IPv4)))
+	require.NoError(t, sender.WriteMarked(AppendEndOfRIB(nil, IPv4)))
 	time.AfterFunc(50*time.Millisecond, func() { sender.Close(nil); receiver.Close(nil) })
-	requireNoError(t, sender.WaitOutputConsumed(t.Context()))
-	requireNoError(t, receiver.WaitInputConsumed(t.Context()))
+	require.NoError(t, sender.WaitOutputConsumed(t.Context()))
+	require.NoError(t, receiver.WaitInputConsumed(t.Context()))
 	if sender.Err() == nil {
 		t.Fatal("WaitOutputConsumed returned before the session closed")
 	}
@@ -243,12 +218,12 @@ func TestStandardPeerReceivesNoMarkers(t *testing.T) {
 	written := make(chan error, 1)
 	go func() { written <- session.WriteMarked(stream) }()
 	_, err := io.CopyN(io.Discard, connection, 1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireBlocked(t, session.WaitOutputConsumed)
 	_, err = io.CopyN(io.Discard, connection, int64(len(stream)-1))
-	requireNoError(t, err)
-	requireNoError(t, receiveValue(t, written))
-	requireNoError(t, session.WaitOutputConsumed(t.Context()))
+	require.NoError(t, err)
+	require.NoError(t, require.ReceiveValue(t, testTimeout, written))
+	require.NoError(t, session.WaitOutputConsumed(t.Context()))
 	session.Close(nil)
 	if extra, _ := io.ReadAll(connection); len(extra) > 0 || session.UnacknowledgedMarkers() != 0 {
 		t.Fatalf("standard peer received %x after the data", extra)
@@ -266,7 +241,7 @@ func TestReaderDoesNotBlockOnAcknowledgements(t *testing.T) {
 	go func() { _, _ = connection.Write(AppendEndOfRIB(markers, IPv4)) }()
 	// The peer reads nothing until the session has consumed all of its input.
 	_, err := session.ReadMessages()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	discardMessages(session)
 	for range markerCount {
 		if message, err := ReadMessage(connection); err != nil || message.Body[3] != safiAcknowledgement {
@@ -279,13 +254,13 @@ func TestHoldTimerExpiresForSilentPeer(t *testing.T) {
 	t.Parallel()
 	start := time.Now()
 	connection, session := newRawPeer(t, PeerConfig{HoldTime: minHoldTime}, Capabilities{}).establishSession(t)
-	requireNotification(t, receiveValue(t, discardMessages(session)), CodeHoldTimerExpired, 0)
+	requireNotification(t, require.ReceiveValue(t, testTimeout, discardMessages(session)), CodeHoldTimerExpired, 0)
 	if elapsed := time.Since(start); elapsed < minHoldTime {
 		t.Fatalf("hold timer expired after %v", elapsed)
 	}
 	for {
 		message, err := ReadMessage(connection)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if message.Type != TypeKeepalive {
 			requireNotification(t, parseNotification(message.Body), CodeHoldTimerExpired, 0)
 			return
@@ -299,7 +274,7 @@ func TestHoldTimerIgnoresBusyReader(t *testing.T) {
 	time.AfterFunc(minHoldTime+time.Second, func() { _ = sender.Write(AppendEndOfRIB(nil, IPv4)) })
 	time.Sleep(minHoldTime + 500*time.Millisecond)
 	_, err := receiver.ReadMessages()
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestFieldCase28PeerThatNeverReadsIsClosed(t *testing.T) {
@@ -330,7 +305,7 @@ func TestFieldCase28PeerThatNeverReadsIsClosed(t *testing.T) {
 			}()
 			start := time.Now()
 			go test.write(session)
-			requireNotification(t, receiveValue(t, discardMessages(session)), CodeSendHoldTimerExpired, 0)
+			requireNotification(t, require.ReceiveValue(t, testTimeout, discardMessages(session)), CodeSendHoldTimerExpired, 0)
 			if elapsed := time.Since(start); elapsed < sendHoldTime {
 				t.Fatalf("send hold timer expired after %v", elapsed)
 			}
@@ -343,19 +318,19 @@ func TestFieldCase28IdleSessionWithHoldTimeZeroStaysOpen(t *testing.T) {
 	sender, receiver := connectSessions(t, PeerConfig{SendHoldTime: time.Second})
 	discardMessages(sender)
 	for range 2 {
-		requireNoError(t, sender.Write(AppendEndOfRIB(nil, IPv4)))
+		require.NoError(t, sender.Write(AppendEndOfRIB(nil, IPv4)))
 		_, err := receiver.ReadMessages()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		time.Sleep(1500 * time.Millisecond)
 	}
-	requireNoError(t, sender.Err())
+	require.NoError(t, sender.Err())
 }
 
 func TestMessagesBeforeHeaderErrorAreDelivered(t *testing.T) {
 	t.Parallel()
 	connection, session := newRawPeer(t, PeerConfig{}, Capabilities{}).establishSession(t)
 	_, err := connection.Write(append(AppendEndOfRIB(nil, IPv6), make([]byte, HeaderLength)...))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if messages, err := session.ReadMessages(); err != nil || len(messages) != 1 {
 		t.Fatalf("read %v, %v; expected one UPDATE", messages, err)
 	}

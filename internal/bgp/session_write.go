@@ -6,6 +6,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"pathseal.example/pathseal/internal/notify"
 )
 
 const (
@@ -103,7 +105,7 @@ func (out *sessionOutput) collectAcknowledgements() {
 		out.pendingAcknowledgements--
 	}
 	if out.pendingAcknowledgements > 0 {
-		sendSignal(out.controlRequested)
+		notify.Send(out.controlRequested)
 	}
 }
 
@@ -116,7 +118,7 @@ func (s *Session) acknowledgeMarkers(markerCount int) {
 	defer out.stateMutex.Unlock()
 	out.pendingAcknowledgements += markerCount
 	if !out.writeMutex.TryLock() {
-		sendSignal(out.controlRequested)
+		notify.Send(out.controlRequested)
 		return
 	}
 	defer out.writeMutex.Unlock()
@@ -132,7 +134,7 @@ func (s *Session) acknowledgeMarkers(markerCount int) {
 		})
 	}
 	if len(out.control) > 0 {
-		sendSignal(out.controlRequested)
+		notify.Send(out.controlRequested)
 	}
 }
 
@@ -141,7 +143,7 @@ func (out *sessionOutput) recordAcknowledgement() {
 	out.stateMutex.Lock()
 	defer out.stateMutex.Unlock()
 	out.acknowledgedMarkers.setValue(min(out.acknowledgedMarkers.getValue()+1, out.sentMarkers))
-	sendSignal(out.acknowledged)
+	notify.Send(out.acknowledged)
 }
 
 // runControlWriter sends keepalives, requested markers, deferred
@@ -202,7 +204,7 @@ func (s *Session) WaitOutputConsumed(ctx context.Context) error {
 	if s.hasMarkers && out.hasUnmarkedData {
 		targetMarker++
 		out.requestedMarkers = targetMarker
-		sendSignal(out.controlRequested)
+		notify.Send(out.controlRequested)
 	}
 	out.stateMutex.Unlock()
 	if s.hasMarkers {

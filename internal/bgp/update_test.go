@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	gobgp "github.com/osrg/gobgp/v3/pkg/packet/bgp"
+
+	"pathseal.example/pathseal/internal/require"
 )
 
 var (
@@ -33,7 +35,7 @@ const (
 func decodeHex(t testing.TB, text string) []byte {
 	t.Helper()
 	data, err := hex.DecodeString(strings.ReplaceAll(text, " ", ""))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return data
 }
 
@@ -125,13 +127,13 @@ func transcodeStream(t *testing.T, stream []byte, encoding Encoding, visit func(
 	var update Update
 	for len(stream) > 0 {
 		_, length, err := SplitMessage(stream)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		reference, err := gobgp.ParseBGPMessage(stream[:length])
-		requireNoError(t, err)
+		require.NoError(t, err)
 		body, err := reference.Body.Serialize()
-		requireNoError(t, err)
-		requireNoError(t, ParseUpdate(body, encoding, &update))
-		requireNoError(t, update.Malformed)
+		require.NoError(t, err)
+		require.NoError(t, ParseUpdate(body, encoding, &update))
+		require.NoError(t, update.Malformed)
 		var actual []string
 		for _, prefix := range slices.Concat(update.Withdrawn, update.Announced[IPv4], update.Announced[IPv6]) {
 			actual = append(actual, prefix.String())
@@ -201,12 +203,12 @@ func TestAnnouncementsAndWithdrawalsAgreeWithGoBGP(t *testing.T) {
 func TestEndOfRIB(t *testing.T) {
 	var update Update
 	for family := range Family(FamilyCount) {
-		requireNoError(t, ParseUpdate(AppendEndOfRIB(nil, family)[HeaderLength:], signedEncoding, &update))
+		require.NoError(t, ParseUpdate(AppendEndOfRIB(nil, family)[HeaderLength:], signedEncoding, &update))
 		if !update.EndOfRIB || update.EndOfRIBFamily != family {
 			t.Errorf("End-of-RIB for %v decodes as %+v", family, update)
 		}
 	}
-	requireNoError(t, ParseUpdate(buildUpdateBody(t, "800f03 000201"+hexMandatory, hexNLRI), signedEncoding, &update))
+	require.NoError(t, ParseUpdate(buildUpdateBody(t, "800f03 000201"+hexMandatory, hexNLRI), signedEncoding, &update))
 	if update.EndOfRIB {
 		t.Error("an announcement with an empty MP_UNREACH_NLRI decodes as End-of-RIB")
 	}
@@ -239,7 +241,7 @@ func TestAS4PathIsMergedBehindTwoByteHops(t *testing.T) {
 		"c0110a 0202 fa56ea00 0000fbf5 c00706 fbf4c0000201 c01208 fa56ea00c0000201": {64500, asTrans, 64501},
 	} {
 		var update Update
-		requireNoError(t, ParseUpdate(buildUpdateBody(t, attributes+extra, hexNLRI), Encoding{}, &update))
+		require.NoError(t, ParseUpdate(buildUpdateBody(t, attributes+extra, hexNLRI), Encoding{}, &update))
 		if actual := AppendASNs(nil, update.Attributes.ASPath); !slices.Equal(actual, expected) {
 			t.Errorf("%s: path is %v, expected %v", extra, actual, expected)
 		}
@@ -262,9 +264,9 @@ func TestASPathHelpers(t *testing.T) {
 func TestTransitiveAttributes(t *testing.T) {
 	var update Update
 	body := buildUpdateBody(t, hexMandatory+"c00808 fbf40001ffffff01 c01010 0002fbf400000001 4004fbf400000002 c0c801 07", hexNLRI)
-	requireNoError(t, ParseUpdate(body, signedEncoding, &update))
+	require.NoError(t, ParseUpdate(body, signedEncoding, &update))
 	forwarded, _ := AppendAnnouncements(nil, signedEncoding, &update.Attributes, testNextHops[IPv4], update.Announced[IPv4])
-	requireNoError(t, ParseUpdate(forwarded[HeaderLength:], signedEncoding, &update))
+	require.NoError(t, ParseUpdate(forwarded[HeaderLength:], signedEncoding, &update))
 	transitive := update.Attributes.Transitive
 	if actual, expected := Communities(transitive), []string{"64500:1", "65535:65281", "0x0002fbf400000001"}; !slices.Equal(actual, expected) {
 		t.Errorf("communities are %v, expected %v", actual, expected)
@@ -304,7 +306,7 @@ func FuzzParseUpdate(f *testing.F) {
 		encoding.FourByteASN = true
 		for family, prefixes := range expected.Announced {
 			if stream, _ := AppendAnnouncements(nil, encoding, &expected.Attributes, expected.NextHop[family], prefixes[:min(1, len(prefixes))]); len(stream) > 0 {
-				requireNoError(t, ParseUpdate(stream[HeaderLength:], encoding, &actual))
+				require.NoError(t, ParseUpdate(stream[HeaderLength:], encoding, &actual))
 				if len(expected.Attributes.ASPath)+len(actual.Attributes.ASPath) == 0 {
 					actual.Attributes.ASPath = expected.Attributes.ASPath
 				}

@@ -16,6 +16,7 @@ import (
 	"pathseal.example/pathseal/internal/httpapi"
 	"pathseal.example/pathseal/internal/identity"
 	"pathseal.example/pathseal/internal/report"
+	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rrdp"
 )
@@ -41,7 +42,7 @@ type mockFabric struct {
 func startMockFabric(f *fixture) *mockFabric {
 	certificate, replicas := f.anchor.GetCertificate(), []string{f.replica.formatURL("")}
 	m := &mockFabric{fixture: f, routers: map[string]*api.SigningKeyStatus{}, objects: map[string][]byte{}}
-	m.validator = requireValue(rpki.NewValidator(rpki.NewTAL(certificate), certificate.Raw))
+	m.validator = require.Value(rpki.NewValidator(rpki.NewTAL(certificate), certificate.Raw))
 	m.forwarder = report.NewForwarder(report.ForwarderOptions{
 		Client: report.NewClient(f.newClient(0, identity.RoleCache).HTTP, replicas, testCycle), Cycle: testCycle, Push: true,
 		OnProbes: func(probes []api.Probe) { m.runLocked(func() { m.probes = probes }) },
@@ -125,7 +126,7 @@ func (m *mockFabric) startRouter() (settings RouterConfig) {
 		func(_ *http.Request, activation api.KeyActivation) (api.SigningKeyStatus, error) {
 			return m.answerCall(settings.Name, activation), nil
 		})
-	listener := requireValue(tls.Listen("tcp", settings.Address, credentials.ServerConfig(true)))
+	listener := require.Value(tls.Listen("tcp", settings.Address, credentials.ServerConfig(true)))
 	startTask(f.t, func(ctx context.Context) error {
 		return httpapi.Serve(ctx, listener, mux, slog.New(slog.DiscardHandler))
 	})
@@ -137,8 +138,8 @@ func (m *mockFabric) answerCall(routerName string, activation api.KeyActivation)
 	defer m.mutex.Unlock()
 	status := m.routers[routerName]
 	if activation.PrivateKey != nil {
-		key, _ := requireValue(x509.ParsePKCS8PrivateKey(activation.PrivateKey)).(*ecdsa.PrivateKey)
-		if ski := api.SKI(requireValue(rpki.ComputeSKI(&key.PublicKey))); ski != status.DeliveredSKI {
+		key, _ := require.Value(x509.ParsePKCS8PrivateKey(activation.PrivateKey)).(*ecdsa.PrivateKey)
+		if ski := api.SKI(require.Value(rpki.ComputeSKI(&key.PublicKey))); ski != status.DeliveredSKI {
 			if slices.Contains(status.History, ski) {
 				m.fixture.t.Errorf("key %s was delivered again after it had been replaced", ski)
 			}

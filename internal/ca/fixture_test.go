@@ -20,6 +20,7 @@ import (
 	"pathseal.example/pathseal/internal/identity"
 	"pathseal.example/pathseal/internal/identity/identitytest"
 	"pathseal.example/pathseal/internal/repo"
+	"pathseal.example/pathseal/internal/require"
 )
 
 const (
@@ -56,20 +57,6 @@ type testProcess struct {
 	stopDaemon func()
 }
 
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startFixture returns once each of routerCount routers has a key and a staged standby.
 func startFixture(t *testing.T, routerCount int, configure func(*Config)) *fixture {
 	t.Parallel()
@@ -79,7 +66,7 @@ func startFixture(t *testing.T, routerCount int, configure func(*Config)) *fixtu
 	replicaSettings := &repo.Config{Common: f.createCommon(0, identity.RoleRepo)}
 	replicaSettings.Replicas = []repo.ReplicaConfig{{Name: "repo", Address: replicaSettings.APIListen}}
 	anchorDirectory := t.TempDir()
-	f.anchor = requireValue(CreateTrustAnchor(anchorDirectory, []string{"https://" + replicaSettings.APIListen}))
+	f.anchor = require.Value(CreateTrustAnchor(anchorDirectory, []string{"https://" + replicaSettings.APIListen}))
 	f.replica = f.createProcess(repo.Run, replicaSettings, &replicaSettings.Common)
 	f.startEpoch(1)
 
@@ -122,19 +109,19 @@ func (f *fixture) createSettings(asn uint32, keyDirectory string) Config {
 }
 
 func (f *fixture) enrolMember() {
-	request := requireValue(CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN))
-	f.installCertificate(requireValue(f.anchor.CertifyMember(request, testASN, []netip.Prefix{testPrefix})))
+	request := require.Value(CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN))
+	f.installCertificate(require.Value(f.anchor.CertifyMember(request, testASN, []netip.Prefix{testPrefix})))
 }
 
 func (f *fixture) installCertificate(certificatePEM []byte) {
-	requireNoError(f.t, InstallCertificate(f.memberSettings.KeyFile.String(), f.memberSettings.CertificateFile.String(), certificatePEM))
+	require.NoError(f.t, InstallCertificate(f.memberSettings.KeyFile.String(), f.memberSettings.CertificateFile.String(), certificatePEM))
 }
 
 // startEpoch replaces the repository with an empty one.
 func (f *fixture) startEpoch(epoch uint64) {
 	f.replica.replaceDisk("")
 	options := repo.InitOptions{ReplicaNames: []string{"repo"}, TrustAnchor: f.anchor.GetCertificate().Raw, Epoch: epoch}
-	requireNoError(f.t, repo.Init(options, f.replica.getDataDirectory()))
+	require.NoError(f.t, repo.Init(options, f.replica.getDataDirectory()))
 	f.replica.startDaemon()
 }
 
@@ -165,7 +152,7 @@ func startTask(t *testing.T, task func(context.Context) error) (stopTask func())
 }
 
 func (p *testProcess) startDaemon() {
-	requireNoError(p.t, config.Write(p.configPath, p.settings))
+	require.NoError(p.t, config.Write(p.configPath, p.settings))
 	p.stopDaemon = startTask(p.t, func(ctx context.Context) error { return p.run(ctx, p.configPath) })
 }
 
@@ -176,14 +163,14 @@ func (p *testProcess) formatURL(path string) string { return p.common.APIListen 
 // replaceDisk stops the daemon and replaces its data directory with a copy of source, or removes it if source is "".
 func (p *testProcess) replaceDisk(source string) {
 	p.stopDaemon()
-	requireNoError(p.t, os.RemoveAll(p.getDataDirectory()))
+	require.NoError(p.t, os.RemoveAll(p.getDataDirectory()))
 	if source != "" {
-		requireNoError(p.t, os.CopyFS(p.getDataDirectory(), os.DirFS(source)))
+		require.NoError(p.t, os.CopyFS(p.getDataDirectory(), os.DirFS(source)))
 	}
 }
 
 func (f *fixture) reloadMember() error {
-	requireNoError(f.t, config.Write(f.member.configPath, f.member.settings))
+	require.NoError(f.t, config.Write(f.member.configPath, f.member.settings))
 	return f.postRequest(daemon.ReloadPath, nil, nil)
 }
 
@@ -235,7 +222,7 @@ func (f *fixture) waitForAlarm(code string) (found daemon.Alarm) {
 func (f *fixture) runRollover(request api.RolloverRequest, phase string) (result api.Rollover) {
 	f.t.Helper()
 	request.Router = cmp.Or(request.Router, "r1")
-	requireNoError(f.t, f.postRequest(api.PathRollovers, request, &result))
+	require.NoError(f.t, f.postRequest(api.PathRollovers, request, &result))
 	return f.waitForPhase(result.ID, phase)
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"pathseal.example/pathseal/internal/notify"
 )
 
 // mailbox passes the latest value to one consumer. Storing never blocks.
@@ -38,10 +40,7 @@ func (m *mailbox[T]) consumeValue() T {
 }
 
 func (m *mailbox[T]) notifyConsumer() {
-	select {
-	case m.changed <- struct{}{}:
-	default:
-	}
+	notify.Send(m.changed)
 }
 
 // waitForChange returns after a notification, after timeout, or when ctx ends.

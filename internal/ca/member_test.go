@@ -15,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/config"
 	"pathseal.example/pathseal/internal/httpapi"
 	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rrdp"
 )
@@ -31,7 +32,7 @@ func (f *fixture) readMemberPoint() *rpki.PublicationPoint {
 			}
 		}
 	})
-	return requireValue(rpki.CheckPublicationPoint(files))
+	return require.Value(rpki.CheckPublicationPoint(files))
 }
 
 // checkPointSucceeds checks that the member's numbers are not below those of earlier, and that no revocation is missing.
@@ -59,7 +60,7 @@ func TestFieldCase07CertificateCRLAndManifestChangeTogether(t *testing.T) {
 				extensions[path.Ext(change.URI)] = true
 			}
 			// A new validator has no earlier state to fall back on.
-			validator := requireValue(rpki.NewValidator(rpki.NewTAL(f.anchor.GetCertificate()), f.anchor.GetCertificate().Raw))
+			validator := require.Value(rpki.NewValidator(rpki.NewTAL(f.anchor.GetCertificate()), f.anchor.GetCertificate().Raw))
 			validator.ReplaceObjects(f.fabric.objects)
 			if result := validator.Validate(time.Now()); len(extensions) != 3 || len(result.Problems) > 0 || len(result.RouterKeys) < 6 {
 				t.Errorf("a change of %v gives %d keys and the problems %+v", extensions, len(result.RouterKeys), result.Problems)
@@ -67,10 +68,10 @@ func TestFieldCase07CertificateCRLAndManifestChangeTogether(t *testing.T) {
 		}
 	})
 	// A corrupt member file must not disturb the trust anchor's other members.
-	requireNoError(t, os.WriteFile(f.anchor.formatMemberPath(64501), []byte("corrupt"), 0o600))
+	require.NoError(t, os.WriteFile(f.anchor.formatMemberPath(64501), []byte("corrupt"), 0o600))
 	for range 5 {
 		for _, router := range f.memberSettings.Routers {
-			requireNoError(t, f.postRequest(api.PathRollovers, api.RolloverRequest{Router: router.Name}, nil))
+			require.NoError(t, f.postRequest(api.PathRollovers, api.RolloverRequest{Router: router.Name}, nil))
 		}
 	}
 	f.waitUntilIdle()
@@ -113,7 +114,7 @@ func TestRecoveryFromEachDiskInEachPhase(t *testing.T) {
 	f := startFixture(t, 2, nil)
 	f.member.stopDaemon()
 	backupDirectory := t.TempDir()
-	requireNoError(t, os.CopyFS(backupDirectory, os.DirFS(f.member.getDataDirectory())))
+	require.NoError(t, os.CopyFS(backupDirectory, os.DirFS(f.member.getDataDirectory())))
 	f.member.startDaemon()
 	f.waitUntilIdle()
 	f.fabric.requireSigningKeysValid()
@@ -170,7 +171,7 @@ func TestCompressedMonthLeavesNoKeyOverdue(t *testing.T) {
 
 func TestFreezeHoldsTheScheduleAcrossRestarts(t *testing.T) {
 	f := startFixture(t, 1, nil)
-	requireNoError(t, f.postRequest(api.PathFreeze, api.Freeze{Frozen: true}, nil))
+	require.NoError(t, f.postRequest(api.PathFreeze, api.Freeze{Frozen: true}, nil))
 	f.member.stopDaemon()
 	f.memberSettings.KeyLifetime = config.Duration(time.Second)
 	f.member.startDaemon()
@@ -178,7 +179,7 @@ func TestFreezeHoldsTheScheduleAcrossRestarts(t *testing.T) {
 	if count := len(f.fabric.getStatus("r1").History); count != 1 {
 		t.Fatalf("the router received %d keys under a freeze, expected 1", count)
 	}
-	requireNoError(t, f.postRequest(api.PathFreeze, api.Freeze{}, nil))
+	require.NoError(t, f.postRequest(api.PathFreeze, api.Freeze{}, nil))
 	f.waitUntil("the key has rolled", func() bool { return len(f.fabric.getStatus("r1").History) > 1 })
 }
 
@@ -188,7 +189,7 @@ func TestLostOrRevokedKeyIsReplaced(t *testing.T) {
 	f.fabric.wipeRouter("r1")
 	f.waitUntilIdle()
 	revokedSKI := f.fabric.getStatus("r1").SigningSKI
-	requireNoError(t, f.postRequest(api.PathKeyRevoke, api.KeyID{SKI: revokedSKI}, nil))
+	require.NoError(t, f.postRequest(api.PathKeyRevoke, api.KeyID{SKI: revokedSKI}, nil))
 	f.waitUntilIdle()
 	if f.fabric.hasKey(lostSKI) || f.fabric.hasKey(revokedSKI) {
 		t.Error("a replaced key is still published")
@@ -203,11 +204,11 @@ func TestLostOrRevokedKeyIsReplaced(t *testing.T) {
 func TestEmergencyProceedsWhenStateCannotBeSaved(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	statePath, compromisedSKI := filepath.Join(f.member.getDataDirectory(), routersFileName), f.fabric.getStatus("r1").SigningSKI
-	if mode := requireValue(os.Stat(statePath)).Mode().Perm(); mode != 0o600 {
+	if mode := require.Value(os.Stat(statePath)).Mode().Perm(); mode != 0o600 {
 		t.Errorf("%s has mode %o, expected 600", statePath, mode)
 	}
-	requireNoError(t, os.Remove(statePath))
-	requireNoError(t, os.Mkdir(statePath, 0o700))
+	require.NoError(t, os.Remove(statePath))
+	require.NoError(t, os.Mkdir(statePath, 0o700))
 	err := f.postRequest(api.PathRollovers, api.RolloverRequest{Router: "r1", Emergency: true}, nil)
 	if httpapi.GetStatus(err) != http.StatusInsufficientStorage {
 		t.Errorf("error is %v, expected status 507", err)
@@ -224,7 +225,7 @@ func TestReloadIsAllOrNothing(t *testing.T) {
 		t.Fatalf("a reload with another network's prefix returned %v or changed the routers", err)
 	}
 	f.memberSettings.ROAs = []ROAConfig{{Prefix: testPrefix, MaxLength: 24}}
-	requireNoError(t, f.reloadMember())
+	require.NoError(t, f.reloadMember())
 	f.fabric.wipeRouter("r1")
 	f.waitUntilIdle()
 	if roas := f.fabric.validateMirror().ROAs; len(roas) != 1 || roas[0].MaxLength != 24 {

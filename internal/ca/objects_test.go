@@ -9,6 +9,7 @@ import (
 	"pathseal.example/pathseal/internal/config"
 	"pathseal.example/pathseal/internal/identity"
 	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -16,16 +17,16 @@ func TestObjectsOfACAWithASkewedClockValidate(t *testing.T) {
 	f := startFixture(t, 1, func(settings *Config) { settings.ROAs = []ROAConfig{{Prefix: testPrefix}} })
 	f.member.stopDaemon()
 	loaded, issuer, err := loadSettings(f.member.configPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	client := publication.NewClient(f.federation.IssueCredentials(testASN, identity.RoleCA, "ca"), loaded.Repository, testCycle)
 	defer client.Close()
-	p := requireValue(newPublisher(loaded.Config, issuer, repositoryClient{client, issuer.Certificate.RepositoryURI}, nil))
+	p := require.Value(newPublisher(loaded.Config, issuer, repositoryClient{client, issuer.Certificate.RepositoryURI}, nil))
 	for _, skew := range []time.Duration{5 * time.Minute, 0, -5 * time.Minute} {
 		now, before := time.Now().Add(skew), f.readMemberPoint()
-		requireNoError(t, p.readBack(t.Context()))
-		key := requireValue(createRouterKey(issuer, testASN, "r1", now))
-		files := requireValue(p.buildFiles(&publicationOrder{certificates: map[string][]byte{"r1.cer": key.Certificate}, roas: loaded.roas}, now))
-		requireValue(p.repository.replaceFiles(t.Context(), p.point.files, files))
+		require.NoError(t, p.readBack(t.Context()))
+		key := require.Value(createRouterKey(issuer, testASN, "r1", now))
+		files := require.Value(p.buildFiles(&publicationOrder{certificates: map[string][]byte{"r1.cer": key.Certificate}, roas: loaded.roas}, now))
+		require.Value(p.repository.replaceFiles(t.Context(), p.point.files, files))
 		f.waitUntil("the key validates", func() bool { return f.fabric.hasKey(key.SKI) })
 		f.checkPointSucceeds(before)
 		if problems := f.fabric.validateMirror().Problems; len(problems) > 0 {
@@ -39,14 +40,14 @@ func TestObjectsOfACAWithASkewedClockValidate(t *testing.T) {
 
 // BenchmarkPublication measures a CA's own work for one publication, without disk and network.
 func BenchmarkPublication(b *testing.B) {
-	anchor := requireValue(CreateTrustAnchor(b.TempDir(), []string{"https://127.0.0.1"}))
+	anchor := require.Value(CreateTrustAnchor(b.TempDir(), []string{"https://127.0.0.1"}))
 	settings := &Config{ManifestLifetime: config.Duration(defaultManifestLifetime)}
 	settings.DataDirectory = config.Path(b.TempDir())
 	for _, size := range []struct{ revocationCount, newPrefixCount int }{{0, 0}, {3000, 0}, {0, 950_000}} {
 		b.Run(fmt.Sprintf("revocations=%d/new_prefixes=%d", size.revocationCount, size.newPrefixCount), func(b *testing.B) {
-			p, now := requireValue(newPublisher(settings, anchor.issuer, repositoryClient{}, nil)), time.Now()
+			p, now := require.Value(newPublisher(settings, anchor.issuer, repositoryClient{}, nil)), time.Now()
 			p.point = &publishedPoint{}
-			requireValue(p.objectKeys.getKey(now))
+			require.Value(p.objectKeys.getKey(now))
 			for index := range size.revocationCount {
 				p.state.Revocations.addSerial(fmt.Sprintf("1%023x", index), now, now.Add(day))
 			}
@@ -57,9 +58,9 @@ func BenchmarkPublication(b *testing.B) {
 			}
 			var files map[string][]byte
 			for b.Loop() {
-				files = requireValue(p.buildFiles(&publicationOrder{certificates: map[string][]byte{}, roas: groupROAs(payloads)}, now))
+				files = require.Value(p.buildFiles(&publicationOrder{certificates: map[string][]byte{}, roas: groupROAs(payloads)}, now))
 			}
-			requireValue(rpki.CheckPublicationPoint(files))
+			require.Value(rpki.CheckPublicationPoint(files))
 			byteCount := 0
 			for _, content := range files {
 				byteCount += len(content)
@@ -71,6 +72,6 @@ func BenchmarkPublication(b *testing.B) {
 
 func BenchmarkObjectKeyGeneration(b *testing.B) {
 	for b.Loop() {
-		requireValue(rpki.GenerateKey())
+		require.Value(rpki.GenerateKey())
 	}
 }

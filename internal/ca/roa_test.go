@@ -7,12 +7,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"pathseal.example/pathseal/internal/require"
 )
 
 func TestROAFileErrorsNameTheLine(t *testing.T) {
 	for _, line := range []string{"10.0.0.1/8", "10.0.0.0/8 7", "10.0.0.0/8 33", "10.0.0.0/8 8 0", "10.0.0.0/8 8 1 1", "text"} {
 		path := filepath.Join(t.TempDir(), "roas.txt")
-		requireNoError(t, os.WriteFile(path, []byte("# comment\r\n2001:db8::/32 48 64501\r\n"+line), 0o600))
+		require.NoError(t, os.WriteFile(path, []byte("# comment\r\n2001:db8::/32 48 64501\r\n"+line), 0o600))
 		_, err := readROAFile(path, testASN)
 		if err == nil || !strings.HasPrefix(err.Error(), path+":3: ") {
 			t.Errorf("error for %.20q is %v, expected one for line 3", line, err)

@@ -9,11 +9,12 @@ import (
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/identity"
 	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/require"
 )
 
 func (f *fixture) waitForMemberCertificate(certificatePEM []byte) {
 	f.t.Helper()
-	expected := string(requireValue(parseCertificatePEM(certificatePEM)).Raw)
+	expected := string(require.Value(parseCertificatePEM(certificatePEM)).Raw)
 	f.waitUntil("the member's certificate is published", func() (published bool) {
 		uri := publication.FormatPointURI(f.host, 0) + formatMemberFileName(testASN)
 		f.fabric.runLocked(func() { published = string(f.fabric.objects[uri]) == expected })
@@ -23,15 +24,15 @@ func (f *fixture) waitForMemberCertificate(certificatePEM []byte) {
 
 func TestMemberRenewalRevocationAndReenrolment(t *testing.T) {
 	f := startFixture(t, 1, nil)
-	renewed := requireValue(f.anchor.RenewMember(testASN))
+	renewed := require.Value(f.anchor.RenewMember(testASN))
 	f.waitForMemberCertificate(renewed)
 	f.waitUntilIdle()
 	f.installCertificate(renewed)
-	requireNoError(t, f.reloadMember())
+	require.NoError(t, f.reloadMember())
 
-	requireNoError(t, f.anchor.RevokeMember(testASN))
+	require.NoError(t, f.anchor.RevokeMember(testASN))
 	f.waitUntil("the member's keys are gone", func() bool { return len(f.fabric.validateMirror().RouterKeys) == 0 })
-	request := requireValue(CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN))
+	request := require.Value(CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN))
 	for _, asn := range []uint32{testASN, 64501} {
 		if _, err := f.anchor.CertifyMember(request, asn, nil); err == nil {
 			t.Errorf("the revoked key was certified for AS%d", asn)
@@ -39,7 +40,7 @@ func TestMemberRenewalRevocationAndReenrolment(t *testing.T) {
 	}
 
 	f.member.stopDaemon()
-	requireNoError(t, os.Remove(f.memberSettings.KeyFile.String()))
+	require.NoError(t, os.Remove(f.memberSettings.KeyFile.String()))
 	f.enrolMember()
 	f.member.startDaemon()
 	f.waitUntilIdle()
@@ -48,19 +49,19 @@ func TestMemberRenewalRevocationAndReenrolment(t *testing.T) {
 func TestRestoreFromAnOutdatedBackup(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	anchorBackup, memberBackup := filepath.Join(t.TempDir(), "anchor"), filepath.Join(t.TempDir(), "member")
-	requireNoError(t, WriteBackup(&f.anchorSettings, anchorBackup))
-	requireNoError(t, WriteBackup(&f.memberSettings, memberBackup))
+	require.NoError(t, WriteBackup(&f.anchorSettings, anchorBackup))
+	require.NoError(t, WriteBackup(&f.memberSettings, memberBackup))
 	if err := RestoreBackup(&f.memberSettings, anchorBackup); err == nil {
 		t.Error("the trust anchor's backup was restored over a member")
 	}
-	renewed := requireValue(f.anchor.RenewMember(testASN))
+	renewed := require.Value(f.anchor.RenewMember(testASN))
 	f.waitForMemberCertificate(renewed)
 	f.fabric.requireSigningKeysValid()
 	for process, backupPath := range map[*testProcess]string{f.anchorProcess: anchorBackup, f.member: memberBackup} {
 		settings, _ := process.settings.(*Config)
 		process.replaceDisk("")
-		requireNoError(t, os.RemoveAll(filepath.Dir(settings.KeyFile.String())))
-		requireNoError(t, RestoreBackup(settings, backupPath))
+		require.NoError(t, os.RemoveAll(filepath.Dir(settings.KeyFile.String())))
+		require.NoError(t, RestoreBackup(settings, backupPath))
 		process.startDaemon()
 	}
 	client := f.newClient(0, identity.RoleOperator)
@@ -76,7 +77,7 @@ func TestRestoreFromAnOutdatedBackup(t *testing.T) {
 func TestStateFileRefusesUnknownVersionAndCorruption(t *testing.T) {
 	file := &stateFile[memberState]{path: filepath.Join(t.TempDir(), routersFileName)}
 	for content, expected := range map[string]string{`{"version": 2, "state": []}`: "format version 2", `{"version": 1, "sta`: "is corrupt"} {
-		requireNoError(t, os.WriteFile(file.path, []byte(content), 0o600))
+		require.NoError(t, os.WriteFile(file.path, []byte(content), 0o600))
 		if _, err := file.loadState(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
@@ -85,17 +86,17 @@ func TestStateFileRefusesUnknownVersionAndCorruption(t *testing.T) {
 
 func TestEventLogDropsAPartialLine(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "events.jsonl")
-	requireNoError(t, os.WriteFile(path, []byte("{\"version\":1}\n{\"vers"), 0o600))
-	log := requireValue(openEventLog(path))
-	requireNoError(t, log.appendEvents([]api.KeyEvent{{Version: api.KeyEventVersion, Router: "r1"}}))
-	if events := requireValue(log.readEvents()); len(events) != 2 || events[1].Router != "r1" {
+	require.NoError(t, os.WriteFile(path, []byte("{\"version\":1}\n{\"vers"), 0o600))
+	log := require.Value(openEventLog(path))
+	require.NoError(t, log.appendEvents([]api.KeyEvent{{Version: api.KeyEventVersion, Router: "r1"}}))
+	if events := require.Value(log.readEvents()); len(events) != 2 || events[1].Router != "r1" {
 		t.Errorf("events are %+v, expected the complete one and the new one", events)
 	}
-	requireNoError(t, log.file.Close())
+	require.NoError(t, log.file.Close())
 }
 
 func FuzzParseEnrolmentFiles(f *testing.F) {
-	f.Add(requireValue(CreateMemberRequest(filepath.Join(f.TempDir(), KeyFileName), testASN)))
+	f.Add(require.Value(CreateMemberRequest(filepath.Join(f.TempDir(), KeyFileName), testASN)))
 	f.Add([]byte(`{"version": 1, "key": "", "members": {"../as1.pem": ""}}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, requestErr := parseMemberRequest(data, testASN)

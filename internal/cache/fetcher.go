@@ -9,6 +9,7 @@ import (
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/clock"
 	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/notify"
 	"pathseal.example/pathseal/internal/rrdp"
 	"pathseal.example/pathseal/internal/rtr"
 )
@@ -43,10 +44,7 @@ func newFetcher(source repository, output *publisher, cycle time.Duration) *fetc
 
 // requestRead makes a read start after this call, subject to the rate limit. It does not block.
 func (f *fetcher) requestRead() {
-	select {
-	case f.readRequested <- struct{}{}:
-	default:
-	}
+	notify.Send(f.readRequested)
 }
 
 // runReads reads once per cycle, on a schedule that neither slow nor requested reads shift.

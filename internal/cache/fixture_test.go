@@ -22,6 +22,7 @@ import (
 	"pathseal.example/pathseal/internal/clock"
 	"pathseal.example/pathseal/internal/daemon"
 	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rrdp"
 	"pathseal.example/pathseal/internal/rtr"
@@ -34,17 +35,10 @@ const (
 	testNotificationURI = "https://127.0.0.1/notification.xml"
 )
 
-func mustSucceed[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // getTestKeys returns the key of the signed objects, that of the trust anchor and those of two members.
 var getTestKeys = sync.OnceValue(func() (keys [4]*rsa.PrivateKey) {
 	for index := range keys {
-		keys[index] = mustSucceed(rpki.GenerateKey())
+		keys[index] = require.Value(rpki.GenerateKey())
 	}
 	return keys
 })
@@ -61,8 +55,8 @@ type testCA struct {
 }
 
 func (c *testCA) addRouterKey() api.SKI {
-	key := mustSucceed(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	certificate := mustSucceed(c.IssueRouterCertificate(&key.PublicKey,
+	key := require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	certificate := require.Value(c.IssueRouterCertificate(&key.PublicKey,
 		rpki.RouterTemplate{Validity: createValidity(testLifetime), ASN: c.Certificate.Resources.ListASNs(1)[0], RouterID: 1}))
 	c.files[rpki.FormatFileName(certificate.SKI, rpki.CertificateExtension)] = certificate.Raw
 	return certificate.SKI
@@ -75,8 +69,8 @@ func (c *testCA) removeRouterKey(ski api.SKI) {
 func (c *testCA) reissueManifest(lifetime time.Duration) *testCA {
 	c.manifestNumber++
 	number, validity := big.NewInt(c.manifestNumber), createValidity(lifetime)
-	c.files[c.GetCRLName()] = mustSucceed(c.IssueCRL(number, validity, nil))
-	c.files[c.GetManifestName()] = mustSucceed(c.IssueManifest(number, c.files, rpki.ObjectTemplate{Key: getTestKeys()[0], Validity: validity}))
+	c.files[c.GetCRLName()] = require.Value(c.IssueCRL(number, validity, nil))
+	c.files[c.GetManifestName()] = require.Value(c.IssueManifest(number, c.files, rpki.ObjectTemplate{Key: getTestKeys()[0], Validity: validity}))
 	return c
 }
 
@@ -174,7 +168,7 @@ type cacheFixture struct {
 func runWithFixture(t *testing.T, test func(*testing.T, *cacheFixture)) {
 	keys := getTestKeys()
 	synctest.Test(t, func(t *testing.T) {
-		certificate := mustSucceed(rpki.IssueTrustAnchor(keys[1], rpki.CATemplate{Validity: createValidity(testLifetime),
+		certificate := require.Value(rpki.IssueTrustAnchor(keys[1], rpki.CATemplate{Validity: createValidity(testLifetime),
 			Resources: rpki.NewAllResources(), RepositoryURI: testBaseURI + "ta/", NotificationURI: testNotificationURI}))
 		f := &cacheFixture{
 			t:                t,
@@ -196,13 +190,13 @@ func runWithFixture(t *testing.T, test func(*testing.T, *cacheFixture)) {
 
 func (f *cacheFixture) addMember(asn uint32, key *rsa.PrivateKey) *testCA {
 	prefix, validity := netip.MustParsePrefix(fmt.Sprintf("10.%d.0.0/16", asn)), createValidity(testLifetime)
-	certificate := mustSucceed(f.anchor.IssueCACertificate(&key.PublicKey, rpki.CATemplate{
+	certificate := require.Value(f.anchor.IssueCACertificate(&key.PublicKey, rpki.CATemplate{
 		Validity: validity, Resources: rpki.NewResources([]uint32{asn}, []netip.Prefix{prefix}),
 		RepositoryURI: fmt.Sprintf("%sas%d/", testBaseURI, asn), NotificationURI: testNotificationURI}))
 	name := rpki.FormatFileName(certificate.SKI, rpki.CertificateExtension)
 	f.anchor.files[name] = certificate.Raw
 	issuer := rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: f.anchor.Certificate.RepositoryURI + name}
-	object := mustSucceed(issuer.IssueROA("a.roa", asn, []rpki.ROAPrefix{{Prefix: prefix}}, rpki.ObjectTemplate{Key: getTestKeys()[0], Validity: validity}))
+	object := require.Value(issuer.IssueROA("a.roa", asn, []rpki.ROAPrefix{{Prefix: prefix}}, rpki.ObjectTemplate{Key: getTestKeys()[0], Validity: validity}))
 	return &testCA{Issuer: issuer, files: map[string][]byte{"a.roa": object}}
 }
 

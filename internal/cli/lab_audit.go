@@ -57,8 +57,8 @@ func printAuditReport(command *cobra.Command, report *audit.Report) error {
 func formatAuditReport(output *textOutput, report *audit.Report) {
 	output.addRow("PROMISE", "CHECKED", "VIOLATIONS")
 	for promise := range judge.PromiseCount {
-		tally := report.Promises[promise.String()]
-		output.addRow(fmt.Sprintf("%s %s", promise, promiseSummaries[promise]), tally.Checked, tally.Violations)
+		counts := report.Promises[promise.String()]
+		output.addRow(fmt.Sprintf("%s %s", promise, promiseSummaries[promise]), counts.Checked, counts.Violations)
 	}
 	if len(report.Excused) > 0 {
 		output.addLine("")

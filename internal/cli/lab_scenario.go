@@ -150,8 +150,8 @@ func auditSoak(command *cobra.Command, labs []*manifest.Manifest, hasCompleted b
 			return err
 		}
 		result.RolloverCount += len(report.Rollovers)
-		for _, tally := range report.Promises {
-			result.ViolationCount += tally.Violations
+		for _, counts := range report.Promises {
+			result.ViolationCount += counts.Violations
 		}
 		report.Rollovers, result.Labs[m.Directory] = nil, report
 	}

@@ -1,4 +1,4 @@
-// Package clock owns the monotonic clock on which view ages are measured.
+// Package clock owns the monotonic clock on which view ages are measured, and helpers for times.
 package clock
 
 import (
@@ -27,4 +27,20 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 		}
 	}
 	return ctx.Err() == nil
+}
+
+// SelectEarlier returns the earlier of two times.
+func SelectEarlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}
+
+// SelectLater returns the later of two times.
+func SelectLater(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }

@@ -11,6 +11,7 @@ import (
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/config"
 	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/require"
 )
 
 const caConfigText = `# The member's CA.
@@ -22,29 +23,22 @@ data_directory = "data"
 tls = { ca_file = "tls/ca.pem", cert_file = "tls/cert.pem", key_file = "tls/key.pem" }
 `
 
-func requireSuccess(t *testing.T, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
-
 func getError[T any](_ T, err error) error { return err }
 
 // enrolMember creates "federation" and its member "member" in a new working directory.
 func enrolMember(t *testing.T) *Federation {
 	t.Chdir(t.TempDir())
-	requireSuccess(t, CreateFederation("federation", []string{"127.0.0.1:8443"}), WriteRequest("member", "request.json", 64500))
+	require.NoError(t, CreateFederation("federation", []string{"127.0.0.1:8443"}), WriteRequest("member", "request.json", 64500))
 	federation, err := OpenFederation("federation")
-	requireSuccess(t, err)
-	requireSuccess(t, federation.CertifyMember("request.json", "response.json", 64500, nil), InstallResponse("member", "response.json"),
+	require.NoError(t, err)
+	require.NoError(t, federation.CertifyMember("request.json", "response.json", 64500, nil), InstallResponse("member", "response.json"),
 		getError(IssueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)), os.WriteFile("member/ca.toml", []byte(caConfigText), 0o600))
 	return federation
 }
 
 func readTree(t *testing.T, directory string) map[string]string {
 	files := map[string]string{}
-	requireSuccess(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, _ fs.DirEntry, err error) error {
+	require.NoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, _ fs.DirEntry, err error) error {
 		content, _ := os.ReadFile(filepath.Join(directory, path))
 		files[path] = string(content)
 		return err
@@ -54,7 +48,7 @@ func readTree(t *testing.T, directory string) map[string]string {
 
 func TestBadInputChangesNoFile(t *testing.T) {
 	federation := enrolMember(t)
-	requireSuccess(t, WriteRequest("other", "other.json", 64500))
+	require.NoError(t, WriteRequest("other", "other.json", 64500))
 	expected := readTree(t, ".")
 	for name, err := range map[string]error{
 		"second init":            CreateFederation("federation", []string{"127.0.0.1:8443"}),
@@ -87,7 +81,7 @@ func TestBadInputChangesNoFile(t *testing.T) {
 
 func TestRestoreRecreatesEveryFileOnNewHost(t *testing.T) {
 	enrolMember(t)
-	requireSuccess(t, BackUpCA("member/ca.toml", "backup"), RestoreCA("restored/ca.toml", "backup"), ca.CheckConfig("restored/ca.toml"))
+	require.NoError(t, BackUpCA("member/ca.toml", "backup"), RestoreCA("restored/ca.toml", "backup"), ca.CheckConfig("restored/ca.toml"))
 	if !maps.Equal(readTree(t, "restored"), readTree(t, "member")) {
 		t.Error("the restored directory differs from the original")
 	}
@@ -97,7 +91,7 @@ func TestRouterEditsKeepOtherText(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "ca.toml")
 	const routerText, roaText = "[[router]] # r1\nname = 'r1'\naddress = \"\"\"\n127.0.0.1:1\"\"\" # API\n\n", "# Our prefix.\n[[roa]]\nprefix = '192.0.2.0/24'\n"
 	added := ca.RouterConfig{Name: `r"2`, Address: "127.0.0.1:2"}
-	requireSuccess(t, os.WriteFile(path, []byte(caConfigText+routerText+roaText), 0o600),
+	require.NoError(t, os.WriteFile(path, []byte(caConfigText+routerText+roaText), 0o600),
 		EnrolRouter(path, added), EnrolRouter(path, added), DecommissionRouter(path, "r1"))
 	expected := caConfigText + roaText + "\n[[router]]\nname = 'r\"2'\naddress = '127.0.0.1:2'\n"
 	if actual, _ := os.ReadFile(path); string(actual) != expected {

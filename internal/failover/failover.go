@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"pathseal.example/pathseal/internal/notify"
 )
 
 // progressBytes is how much of a response must arrive within one hedge delay to count as progress.
@@ -62,10 +64,7 @@ func (r *progressReader) Read(buffer []byte) (int, error) {
 	count, err := r.body.Read(buffer)
 	if r.byteCount += count; r.byteCount >= progressBytes {
 		r.byteCount = 0
-		select {
-		case r.progress <- struct{}{}:
-		default:
-		}
+		notify.Send(r.progress)
 	}
 	return count, err
 }

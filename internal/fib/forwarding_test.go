@@ -20,21 +20,17 @@ import (
 	"pathseal.example/pathseal/internal/fib"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/router"
 )
+
+const testTimeout = time.Minute
 
 // The routers r1 to r5 form a chain, each in its own network namespace. They are managed over a
 // bridge in a sixth namespace, and forward over one veth pair per link. No packet leaves these.
 const routerCount = 5
 
 func TestMain(m *testing.M) { labtest.Main(m) }
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // runOnThread runs work on a thread that ends with it, so that no other goroutine inherits its namespace.
 func runOnThread(t *testing.T, work func()) {
@@ -50,7 +46,7 @@ func runOnThread(t *testing.T, work func()) {
 
 func runInNamespace(t *testing.T, namespace netns.NsHandle, work func()) {
 	runOnThread(t, func() {
-		requireNoError(t, netns.Set(namespace))
+		require.NoError(t, netns.Set(namespace))
 		work()
 	})
 }
@@ -60,10 +56,10 @@ func createNamespace(t *testing.T) (namespace netns.NsHandle) {
 	if runOnThread(t, func() { namespace, err = netns.New() }); err != nil {
 		t.Skipf("creating a network namespace requires root: %v", err)
 	}
-	t.Cleanup(func() { requireNoError(t, namespace.Close()) })
+	t.Cleanup(func() { require.NoError(t, namespace.Close()) })
 	runInNamespace(t, namespace, func() {
 		for name, value := range map[string]string{"ipv4/ip_forward": "1", "ipv6/conf/all/forwarding": "1", "ipv6/conf/default/accept_dad": "0"} {
-			requireNoError(t, os.WriteFile("/proc/sys/net/"+name, []byte(value), 0o600))
+			require.NoError(t, os.WriteFile("/proc/sys/net/"+name, []byte(value), 0o600))
 		}
 		configureLink(t, "lo")
 	})
@@ -72,12 +68,12 @@ func createNamespace(t *testing.T) (namespace netns.NsHandle) {
 
 func configureLink(t *testing.T, name string, addresses ...string) netlink.Link {
 	link, err := netlink.LinkByName(name)
-	requireNoError(t, err)
-	requireNoError(t, netlink.LinkSetUp(link))
+	require.NoError(t, err)
+	require.NoError(t, netlink.LinkSetUp(link))
 	for _, text := range addresses {
 		address, err := netlink.ParseAddr(text)
-		requireNoError(t, err)
-		requireNoError(t, netlink.AddrAdd(link, address))
+		require.NoError(t, err)
+		require.NoError(t, netlink.AddrAdd(link, address))
 	}
 	return link
 }
@@ -85,7 +81,7 @@ func configureLink(t *testing.T, name string, addresses ...string) netlink.Link 
 func addVethPair(t *testing.T, name, peerName string, peerNamespace netns.NsHandle) {
 	veth := netlink.NewVeth(netlink.NewLinkAttrs())
 	veth.Name, veth.PeerName, veth.PeerNamespace = name, peerName, netlink.NsFd(peerNamespace)
-	requireNoError(t, netlink.LinkAdd(veth))
+	require.NoError(t, netlink.LinkAdd(veth))
 }
 
 func initChainLab(t *testing.T) *manifest.Manifest {
@@ -102,7 +98,7 @@ func initChainLab(t *testing.T) *manifest.Manifest {
 	}
 	directory := t.TempDir()
 	for name, content := range files {
-		requireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
 	return labtest.InitLab(t, "--topology", directory, "--hosts", strings.Join(hosts, ","))
 }
@@ -115,21 +111,21 @@ func formatLinkAddresses(number, neighbor int) []string {
 
 func enableKernelTable(t *testing.T, path string, number int) {
 	settings, err := router.LoadConfig(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	settings.KernelTable = 254
 	for index := range settings.Peers {
 		peer := &settings.Peers[index]
 		addresses := formatLinkAddresses(number, int(peer.ASN-64500))
 		peer.NextHopIPv4, peer.NextHopIPv6 = netip.MustParsePrefix(addresses[0]).Addr(), netip.MustParsePrefix(addresses[1]).Addr()
 	}
-	requireNoError(t, config.Write(path, settings))
+	require.NoError(t, config.Write(path, settings))
 }
 
 // startChain returns the bridge's namespace followed by those of the routers.
 func startChain(t *testing.T, lab *manifest.Manifest) []netns.NsHandle {
 	namespaces, bridge := []netns.NsHandle{createNamespace(t)}, &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: "bridge"}}
 	runInNamespace(t, namespaces[0], func() {
-		requireNoError(t, netlink.LinkAdd(bridge))
+		require.NoError(t, netlink.LinkAdd(bridge))
 		configureLink(t, "bridge", "198.19.0.254/24")
 	})
 	t.Cleanup(func() {
@@ -151,7 +147,7 @@ func startChain(t *testing.T, lab *manifest.Manifest) []netns.NsHandle {
 				runInNamespace(t, namespaces[number-1], func() { configureLink(t, "customer", formatLinkAddresses(number-1, number)...) })
 			}
 		})
-		runInNamespace(t, namespaces[0], func() { requireNoError(t, netlink.LinkSetMaster(configureLink(t, node.Name), bridge)) })
+		runInNamespace(t, namespaces[0], func() { require.NoError(t, netlink.LinkSetMaster(configureLink(t, node.Name), bridge)) })
 		hosts.Go(func() {
 			runInNamespace(t, namespace, func() { labtest.RunJSON(t, nil, "lab", "up", lab.Directory, "--host", node.Host) })
 		})
@@ -159,21 +155,12 @@ func startChain(t *testing.T, lab *manifest.Manifest) []netns.NsHandle {
 	return namespaces
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
-
 func waitForKernelRoutes(t *testing.T, namespace netns.NsHandle, expected int) {
 	runInNamespace(t, namespace, func() {
 		table, err := fib.Open(254)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer table.Close()
-		waitUntil(t, fmt.Sprintf("the kernel has %d routes", expected), func() bool {
+		require.WaitUntil(t, testTimeout, fmt.Sprintf("the kernel has %d routes", expected), func() bool {
 			prefixes, err := table.ListPrefixes()
 			return err == nil && len(prefixes) == expected
 		})
@@ -186,9 +173,9 @@ func startFlow(t *testing.T, source, destination netns.NsHandle, sourceIP, desti
 	var err error
 	target := &net.UDPAddr{IP: net.ParseIP(destinationIP), Port: 9}
 	runInNamespace(t, destination, func() { receiver, err = net.ListenUDP("udp", target) })
-	requireNoError(t, err)
+	require.NoError(t, err)
 	runInNamespace(t, source, func() { sender, err = net.DialUDP("udp", &net.UDPAddr{IP: net.ParseIP(sourceIP)}, target) })
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var sentCount, receivedCount atomic.Int64
 	var stopped atomic.Bool
 	var sending sync.WaitGroup
@@ -206,14 +193,14 @@ func startFlow(t *testing.T, source, destination netns.NsHandle, sourceIP, desti
 			}
 		}
 	})
-	waitUntil(t, "a datagram reaches "+destinationIP, func() bool { return receivedCount.Load() > 0 })
+	require.WaitUntil(t, testTimeout, "a datagram reaches "+destinationIP, func() bool { return receivedCount.Load() > 0 })
 	return func() {
 		stopped.Store(true)
 		sending.Wait()
-		waitUntil(t, "every datagram has reached "+destinationIP, func() bool { return receivedCount.Load() == sentCount.Load() })
+		require.WaitUntil(t, testTimeout, "every datagram has reached "+destinationIP, func() bool { return receivedCount.Load() == sentCount.Load() })
 		t.Logf("%s received %d of %d datagrams", destinationIP, receivedCount.Load(), sentCount.Load())
-		requireNoError(t, sender.Close())
-		requireNoError(t, receiver.Close())
+		require.NoError(t, sender.Close())
+		require.NoError(t, receiver.Close())
 	}
 }
 
@@ -240,7 +227,7 @@ func TestPacketsCrossFiveRoutersThroughRollovers(t *testing.T) {
 
 	// The kernel drops the routes of a link that goes down, and the router must put them back.
 	runInNamespace(t, namespaces[1], func() {
-		requireNoError(t, netlink.LinkSetDown(configureLink(t, "customer")))
+		require.NoError(t, netlink.LinkSetDown(configureLink(t, "customer")))
 		configureLink(t, "customer", formatLinkAddresses(1, 2)[1])
 	})
 	waitForKernelRoutes(t, namespaces[1], routeCount-1)

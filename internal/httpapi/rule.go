@@ -33,13 +33,6 @@ func AllowAnyNetwork(roles ...identity.Role) Rule {
 	return func(_, caller identity.Identity) bool { return hasRole(caller, roles) }
 }
 
-// AllowAnyOf admits a caller that at least one of rules admits.
-func AllowAnyOf(rules ...Rule) Rule {
-	return func(server, caller identity.Identity) bool {
-		return slices.ContainsFunc(rules, func(rule Rule) bool { return rule(server, caller) })
-	}
-}
-
 func hasRole(caller identity.Identity, roles []identity.Role) bool {
 	return caller.Role != "" && (len(roles) == 0 || slices.Contains(roles, caller.Role))
 }

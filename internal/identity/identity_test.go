@@ -10,28 +10,23 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"pathseal.example/pathseal/internal/require"
 )
 
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func createAuthorities() (root, member *Authority) {
-	root = requireValue(NewRoot())
-	return root, requireValue(root.CreateMember(64500))
+	root = require.Value(NewRoot())
+	return root, require.Value(root.CreateMember(64500))
 }
 
 // runHandshake returns the client's identity as the server sees it.
 func runHandshake(t *testing.T, serverConfig, clientConfig *tls.Config) (Identity, error) {
-	listener := requireValue(tls.Listen("tcp", "127.0.0.1:0", serverConfig))
+	listener := require.Value(tls.Listen("tcp", "127.0.0.1:0", serverConfig))
 	defer func() { _ = listener.Close() }()
-	client := tls.Client(requireValue(net.Dial("tcp", listener.Addr().String())), clientConfig)
+	client := tls.Client(require.Value(net.Dial("tcp", listener.Addr().String())), clientConfig)
 	defer func() { _ = client.Close() }()
 	go func() { _ = client.HandshakeContext(t.Context()) }()
-	server := requireValue(listener.Accept()).(*tls.Conn)
+	server := require.Value(listener.Accept()).(*tls.Conn)
 	defer func() { _ = server.Close() }()
 	if err := server.Handshake(); err != nil {
 		return Identity{}, err
@@ -42,9 +37,9 @@ func runHandshake(t *testing.T, serverConfig, clientConfig *tls.Config) (Identit
 func TestHandshakeAuthenticatesBothSides(t *testing.T) {
 	root, member := createAuthorities()
 	_, foreignMember := createAuthorities()
-	repo := requireValue(root.IssueCredentials(RoleRepo, "0", "127.0.0.1"))
-	router := requireValue(member.IssueCredentials(RoleRouter, "edge 1/å?"))
-	foreign := requireValue(foreignMember.IssueCredentials(RoleRouter, "r1"))
+	repo := require.Value(root.IssueCredentials(RoleRepo, "0", "127.0.0.1"))
+	router := require.Value(member.IssueCredentials(RoleRouter, "edge 1/å?"))
+	foreign := require.Value(foreignMember.IssueCredentials(RoleRouter, "r1"))
 	foreign.current.trustStore = repo.current.trustStore
 
 	actual, err := runHandshake(t, repo.ServerConfig(true), router.ClientConfig(AcceptRole(FederationASN, RoleRepo)))
@@ -69,7 +64,7 @@ func TestHandshakeAuthenticatesBothSides(t *testing.T) {
 
 func TestMemberCannotCertifyOtherNames(t *testing.T) {
 	root, member := createAuthorities()
-	store := requireValue(parseTrustStore(root.RootPEM()))
+	store := require.Value(parseTrustStore(root.RootPEM()))
 	const ownURI = "pathseal://as64500/router/r1"
 	for _, test := range []struct {
 		uris, dnsName, address string
@@ -91,25 +86,25 @@ func TestMemberCannotCertifyOtherNames(t *testing.T) {
 		template := newTemplate("test", time.Hour)
 		template.DNSNames = strings.Fields(test.dnsName)
 		for uri := range strings.FieldsSeq(test.uris) {
-			template.URIs = append(template.URIs, requireValue(url.Parse(uri)))
+			template.URIs = append(template.URIs, require.Value(url.Parse(uri)))
 		}
 		if test.address != "" {
 			template.IPAddresses = []net.IP{net.ParseIP(test.address)}
 		}
-		leafPEM := requireValue(member.signCertificate(template, root.key.Public()))
-		leaf := requireValue(parseFirstBlock(leafPEM, certificateBlock, x509.ParseCertificate))
+		leafPEM := require.Value(member.signCertificate(template, root.key.Public()))
+		leaf := require.Value(parseFirstBlock(leafPEM, certificateBlock, x509.ParseCertificate))
 		if _, err := store.verifyChain([]*x509.Certificate{leaf, member.certificate}); (err == nil) != test.expectedValid {
 			t.Errorf("%+v: error = %v", test, err)
 		}
 	}
-	if _, err := root.SignMember(requireValue(member.CreateRequest()), 64501); err == nil {
+	if _, err := root.SignMember(require.Value(member.CreateRequest()), 64501); err == nil {
 		t.Error("a request of AS64500 was certified for AS64501")
 	}
 }
 
 func TestSignatureBindsMessageAndSigner(t *testing.T) {
 	root, member := createAuthorities()
-	repo, router := requireValue(root.IssueCredentials(RoleRepo, "0")), requireValue(member.IssueCredentials(RoleRouter, "r1"))
+	repo, router := require.Value(root.IssueCredentials(RoleRepo, "0")), require.Value(member.IssueCredentials(RoleRouter, "r1"))
 	signature, chain, err := repo.Sign([]byte("serial 7"))
 	if err != nil {
 		t.Fatal(err)
@@ -129,15 +124,15 @@ func TestRenewedFilesTakeEffect(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, member := createAuthorities()
 		directory := t.TempDir()
-		files := requireValue(member.IssueFiles(directory, RoleRouter, "r1"))
-		if mode := requireValue(os.Stat(files.KeyFile.String())).Mode(); mode != 0o600 {
+		files := require.Value(member.IssueFiles(directory, RoleRouter, "r1"))
+		if mode := require.Value(os.Stat(files.KeyFile.String())).Mode(); mode != 0o600 {
 			t.Errorf("key file mode = %v, expected 0600", mode)
 		}
-		credentials := requireValue(Load(files))
+		credentials := require.Value(Load(files))
 		initialExpiry := credentials.Expiry()
 		for _, name := range []string{"r2", "r1"} {
 			time.Sleep(time.Hour)
-			requireValue(member.IssueFiles(directory, RoleRouter, name))
+			require.Value(member.IssueFiles(directory, RoleRouter, name))
 			if renewed := credentials.Expiry().After(initialExpiry); renewed != (name == "r1") {
 				t.Errorf("files of %s: renewed = %v", name, renewed)
 			}
@@ -148,23 +143,23 @@ func TestRenewedFilesTakeEffect(t *testing.T) {
 func TestRevocationSurvivesSaveAndReachesRunningNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		root, member := createAuthorities()
-		leaf := requireValue(member.IssueLeaf(RoleOperator, "anna"))
-		signature, chain, _ := requireValue(NewCredentials(leaf)).Sign(nil)
-		requireValue(0, member.RecordCertificate(leaf.CertificatePEM))
-		requireValue(0, root.RecordCertificate(encodePEM(certificateBlock, member.certificate.Raw)))
+		leaf := require.Value(member.IssueLeaf(RoleOperator, "anna"))
+		signature, chain, _ := require.Value(NewCredentials(leaf)).Sign(nil)
+		require.Value(0, member.RecordCertificate(leaf.CertificatePEM))
+		require.Value(0, root.RecordCertificate(encodePEM(certificateBlock, member.certificate.Raw)))
 		for issuer, revoke := range map[*Authority]func() error{
 			member: func() error { return member.RevokeLeaves(RoleOperator, "anna") },
 			root:   func() error { return root.RevokeMember(64500) },
 		} {
 			directory := t.TempDir()
-			files := requireValue(issuer.IssueFiles(directory, RoleCache, "cache"))
-			node := requireValue(Load(files))
-			requireValue(node.Verify(nil, signature, chain))
-			requireValue(0, revoke())
-			requireValue(0, issuer.RecordCertificate(requireValue(issuer.IssueLeaf(RoleCA, "other")).CertificatePEM))
-			requireValue(0, issuer.RevokeLeaves(RoleCA, "other"))
-			requireValue(0, issuer.Save(directory))
-			requireValue(0, os.WriteFile(files.CAFile.String(), requireValue(LoadAuthority(directory)).RootPEM(), 0o600))
+			files := require.Value(issuer.IssueFiles(directory, RoleCache, "cache"))
+			node := require.Value(Load(files))
+			require.Value(node.Verify(nil, signature, chain))
+			require.Value(0, revoke())
+			require.Value(0, issuer.RecordCertificate(require.Value(issuer.IssueLeaf(RoleCA, "other")).CertificatePEM))
+			require.Value(0, issuer.RevokeLeaves(RoleCA, "other"))
+			require.Value(0, issuer.Save(directory))
+			require.Value(0, os.WriteFile(files.CAFile.String(), require.Value(LoadAuthority(directory)).RootPEM(), 0o600))
 			time.Sleep(reloadInterval)
 			if _, err := node.Verify(nil, signature, chain); err == nil || !strings.Contains(err.Error(), "revoked") {
 				t.Errorf("issuer AS%d: error = %v, expected a revocation", issuer.asn, err)
@@ -176,9 +171,9 @@ func TestRevocationSurvivesSaveAndReachesRunningNode(t *testing.T) {
 func TestExpiredCredentialsLoadButAreRefusedByPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, member := createAuthorities()
-		leaf := requireValue(member.IssueLeaf(RoleRouter, "r1"))
+		leaf := require.Value(member.IssueLeaf(RoleRouter, "r1"))
 		time.Sleep(leafLifetime + time.Minute)
-		credentials := requireValue(NewCredentials(leaf))
+		credentials := require.Value(NewCredentials(leaf))
 		signature, chain, _ := credentials.Sign(nil)
 		if _, err := credentials.Verify(nil, signature, chain); err == nil || !strings.Contains(err.Error(), "expired") {
 			t.Errorf("error = %v, expected an expiry", err)
@@ -188,8 +183,8 @@ func TestExpiredCredentialsLoadButAreRefusedByPeers(t *testing.T) {
 
 func TestMemberRefusesRenewalFromAnotherFederation(t *testing.T) {
 	_, member := createAuthorities()
-	foreignRoot := requireValue(NewRoot())
-	certificate := requireValue(foreignRoot.SignMember(requireValue(member.CreateRequest()), 64500))
+	foreignRoot := require.Value(NewRoot())
+	certificate := require.Value(foreignRoot.SignMember(require.Value(member.CreateRequest()), 64500))
 	if err := member.InstallCertificate(certificate, foreignRoot.RootPEM()); err == nil {
 		t.Error("the member changed its root")
 	}
@@ -208,8 +203,8 @@ func FuzzParse(f *testing.F) {
 func FuzzParseAuthority(f *testing.F) {
 	_, member := createAuthorities()
 	directory := f.TempDir()
-	requireValue(0, member.Save(directory))
-	f.Add(requireValue(os.ReadFile(directory + "/" + AuthorityFileName)))
+	require.Value(0, member.Save(directory))
+	f.Add(require.Value(os.ReadFile(directory + "/" + AuthorityFileName)))
 	f.Add([]byte(`{"version": 2}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if authority, err := parseAuthority(text); err == nil {

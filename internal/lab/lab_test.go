@@ -16,18 +16,12 @@ import (
 	"pathseal.example/pathseal/internal/audit"
 	"pathseal.example/pathseal/internal/lab"
 	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/require"
 )
 
 const exampleTopology = "../../examples/topology"
 
 func TestMain(m *testing.M) { labtest.Main(m) }
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func getStatus(t *testing.T, directory string) (status lab.Status) {
 	t.Helper()
@@ -41,8 +35,8 @@ func requireCleanAudit(t *testing.T, expectedRolloverCount int, arguments ...str
 	if !report.Passed || len(report.Rollovers) != expectedRolloverCount || len(report.Promises) != 5 {
 		t.Fatalf("the audit is %+v, expected a clean one with %d rollovers", report, expectedRolloverCount)
 	}
-	for promise, tally := range report.Promises {
-		if tally.Checked == 0 {
+	for promise, counts := range report.Promises {
+		if counts.Checked == 0 {
 			t.Errorf("the audit checked nothing for %s", promise)
 		}
 	}
@@ -113,8 +107,8 @@ func TestRouterNamesAreOnlyText(t *testing.T) {
 	input := t.TempDir()
 	for _, file := range []string{"as-rel.txt", "pfx2as.txt", "routers.csv", "links.csv"} {
 		text, err := os.ReadFile(filepath.Join(exampleTopology, file))
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(filepath.Join(input, file), []byte(strings.ReplaceAll(string(text), "umea-2", name)), 0o644))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(input, file), []byte(strings.ReplaceAll(string(text), "umea-2", name)), 0o644))
 	}
 	directory := labtest.Start(t, "--topology", input).Directory
 	labtest.RunJSON(t, nil, "rollover", "start", name, "--wait", "--lab", directory)
@@ -128,29 +122,29 @@ func TestLabSpansHostsAndSurvivesTheLossOfOne(t *testing.T) {
 	var commands []*exec.Cmd
 	for index, host := range hosts {
 		directory := filepath.Join(parent, fmt.Sprint(index))
-		requireNoError(t, exec.Command("cp", "-a", original, directory).Run())
+		require.NoError(t, exec.Command("cp", "-a", original, directory).Run())
 		t.Cleanup(func() { labtest.RunJSON(t, nil, "lab", "down", directory, "--host", host) })
 		commands = append(commands, startCommand(t, parent, "lab", "up", directory, "--host", host))
 	}
 	for _, command := range commands {
-		requireNoError(t, command.Wait())
+		require.NoError(t, command.Wait())
 	}
 	if status := getStatus(t, original); status.FullTableRouterCount != 8 || status.ProcessCount != status.NodeCount {
 		t.Fatalf("the status is %+v", status)
 	}
 	lostDirectory := filepath.Join(parent, "1")
 	text, err := os.ReadFile(filepath.Join(lostDirectory, "supervisors/1/pid"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	pid, err := strconv.Atoi(string(text))
-	requireNoError(t, err)
-	requireNoError(t, syscall.Kill(pid, syscall.SIGKILL))
-	waitUntil(t, "the host's nodes have exited", func() bool { return countProcesses(lostDirectory) == 0 })
+	require.NoError(t, err)
+	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	require.WaitUntil(t, testTimeout, "the host's nodes have exited", func() bool { return countProcesses(lostDirectory) == 0 })
 	time.Sleep(2 * time.Second) // The outage must exceed the audit's tolerance for clock skew.
 	labtest.RunJSON(t, nil, "lab", "up", lostDirectory, "--host", hosts[1])
 	labtest.RunJSON(t, nil, "rollover", "start", "kiruna-1", "--wait", "--lab", original)
 	requireCleanAudit(t, 1, "lab", "audit", original)
 	labtest.RunJSON(t, nil, "lab", "down", original)
-	waitUntil(t, "every process has exited", func() bool { return countProcesses(parent) == 0 })
+	require.WaitUntil(t, testTimeout, "every process has exited", func() bool { return countProcesses(parent) == 0 })
 }
 
 func TestDemoPasses(t *testing.T) {

@@ -12,9 +12,10 @@ import (
 
 	"pathseal.example/pathseal/internal/lab"
 	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/require"
 )
 
-const conditionTimeout = 2 * time.Minute
+const testTimeout = 2 * time.Minute
 
 // countProcesses counts the processes that have directory in their command line.
 func countProcesses(directory string) (count int) {
@@ -41,20 +42,11 @@ func expectEmptyDirectory(t *testing.T, directory string) {
 	}
 }
 
-func waitUntil(t *testing.T, description string, isMet func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(conditionTimeout); !isMet(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
 func startCommand(t *testing.T, temporaryDirectory string, arguments ...string) *exec.Cmd {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), labtest.GetBinary(t), arguments...)
 	command.Env, command.Stderr = append(os.Environ(), "TMPDIR="+temporaryDirectory), t.Output()
-	requireNoError(t, command.Start())
+	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
 	return command
 }
@@ -85,13 +77,13 @@ func TestFailedUpNamesTheCauseAndLeavesNoProcess(t *testing.T) {
 	m := labtest.InitLab(t, "--topology", exampleTopology)
 	for _, address := range []string{m.Connections[0].Listen, m.FindNode("router:boden-1").ProtocolAddress} {
 		listener, err := net.Listen("tcp", address)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expectFailure(t, 1, address+": bind: address already in use", "lab", "up", m.Directory)
 		expectNoProcess(t, m.Directory)
-		requireNoError(t, listener.Close())
+		require.NoError(t, listener.Close())
 	}
 	m.PrefixCount = 1 << 40
-	requireNoError(t, m.Save())
+	require.NoError(t, m.Save())
 	expectFailure(t, 1, "need an estimated", "lab", "up", m.Directory)
 }
 
@@ -119,13 +111,13 @@ func TestInterruptedDemoLeavesNoProcess(t *testing.T) {
 // interruptCommand signals command once processCount processes run in directory, and expects them to end.
 func interruptCommand(t *testing.T, command *exec.Cmd, number syscall.Signal, directory string, processCount int) {
 	t.Helper()
-	waitUntil(t, "the nodes are running", func() bool { return countProcesses(directory) >= processCount })
-	requireNoError(t, command.Process.Signal(number))
+	require.WaitUntil(t, testTimeout, "the nodes are running", func() bool { return countProcesses(directory) >= processCount })
+	require.NoError(t, command.Process.Signal(number))
 	if command.Wait() == nil {
 		t.Errorf("the command succeeded despite signal %d", number)
 	}
 	if number == syscall.SIGKILL {
-		waitUntil(t, "every process has exited", func() bool { return countProcesses(directory) == 0 })
+		require.WaitUntil(t, testTimeout, "every process has exited", func() bool { return countProcesses(directory) == 0 })
 	}
 	expectNoProcess(t, directory)
 }
@@ -146,7 +138,7 @@ func TestInitRefusesBadArgumentsAndWritesNothing(t *testing.T) {
 		expectFailure(t, 2, expectedText, append([]string{"lab", "init", filepath.Join(parent, "lab")}, arguments...)...)
 		expectEmptyDirectory(t, parent)
 	}
-	requireNoError(t, os.WriteFile(filepath.Join(parent, "notes"), nil, 0o644))
+	require.NoError(t, os.WriteFile(filepath.Join(parent, "notes"), nil, 0o644))
 	expectFailure(t, 2, "is not empty", "lab", "init", parent, "--preset", "small")
 	expectFailure(t, 2, "is not a lab directory", "lab", "up", parent)
 }

@@ -48,7 +48,7 @@ type Status struct {
 func GetStatus(ctx context.Context, m *manifest.Manifest, includeNodes bool) Status {
 	nodes := supervisor.NewClient(m).GetStatus(ctx)
 	status := summarizeStatus(m, nodes)
-	status.UnmetConditions = nodes.ListUnmetConditions(false)
+	status.UnmetConditions = nodes.ListUnmetConditions()
 	if status.ProcessCount == 0 {
 		status.UnmetConditions = []string{"the lab is not running"}
 	}

@@ -186,7 +186,7 @@ func (i *Instance) waitForConvergence(ctx context.Context) error {
 			refreshers.Go(func() { refreshCacheRepeatedly(refreshContext, m, cache) })
 		}
 	}
-	listConditions := supervisor.NewConvergenceCheck(false)
+	listConditions := supervisor.NewConvergenceCheck()
 	return i.waitUntil(ctx, step, func(status supervisor.Status) []string {
 		step.Set(summarizeStatus(m, status).Best.Sum())
 		return listConditions(status)

@@ -25,6 +25,7 @@ import (
 	"pathseal.example/pathseal/internal/lab/manifest"
 	"pathseal.example/pathseal/internal/lab/proxy"
 	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/rrdp"
 )
 
@@ -83,7 +84,7 @@ func newCluster(t testing.TB, cycle time.Duration) *cluster {
 		}
 		c.replicas = append(c.replicas, replica)
 	}
-	c.proxies = requireValue(proxy.Listen(connections))
+	c.proxies = require.Value(proxy.Listen(connections))
 	t.Cleanup(func() {
 		c.killReplicas(allReplicas...)
 		c.proxies.Close()
@@ -125,24 +126,24 @@ func listOtherReplicas(excluded ...int) []int {
 
 func (c *cluster) initRepository(indexes ...int) {
 	options := InitOptions{ReplicaNames: c.replicas[0].settings.ListReplicaNames(), TrustAnchor: c.anchor.Certificate.Raw}
-	requireNoError(c.t, Init(options, mapIndexes(indexes, c.getDirectory)...))
+	require.NoError(c.t, Init(options, mapIndexes(indexes, c.getDirectory)...))
 }
 
 func (c *cluster) startReplicas(indexes ...int) {
 	for _, index := range indexes {
 		replica := c.replicas[index]
-		requireNoError(c.t, config.Write(replica.configPath, replica.settings))
-		replica.command = exec.Command(requireValue(os.Executable()))
+		require.NoError(c.t, config.Write(replica.configPath, replica.settings))
+		replica.command = exec.Command(require.Value(os.Executable()))
 		replica.command.Env = append(os.Environ(), replicaConfigVariable+"="+replica.configPath)
 		replica.command.Stderr, replica.command.SysProcAttr = &replica.log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-		requireNoError(c.t, replica.command.Start())
+		require.NoError(c.t, replica.command.Start())
 	}
 }
 
 func (c *cluster) signalReplicas(signal syscall.Signal, indexes ...int) {
 	for _, index := range indexes {
 		if command := c.replicas[index].command; command != nil {
-			requireNoError(c.t, command.Process.Signal(signal))
+			require.NoError(c.t, command.Process.Signal(signal))
 		}
 	}
 }
@@ -160,20 +161,20 @@ func (c *cluster) killReplicas(indexes ...int) {
 // backUpDisk copies the data directory of a stopped replica.
 func (c *cluster) backUpDisk(index int) (backupDirectory string) {
 	backupDirectory = c.t.TempDir()
-	requireNoError(c.t, os.CopyFS(backupDirectory, os.DirFS(c.getDirectory(index))))
+	require.NoError(c.t, os.CopyFS(backupDirectory, os.DirFS(c.getDirectory(index))))
 	return backupDirectory
 }
 
 func (c *cluster) restoreDisk(index int, backupDirectory string) {
 	c.wipeDisks(index)
-	requireNoError(c.t, os.CopyFS(c.getDirectory(index), os.DirFS(backupDirectory)))
+	require.NoError(c.t, os.CopyFS(c.getDirectory(index), os.DirFS(backupDirectory)))
 }
 
 // wipeDisks kills the replicas and deletes their data directories.
 func (c *cluster) wipeDisks(indexes ...int) {
 	c.killReplicas(indexes...)
 	for _, index := range indexes {
-		requireNoError(c.t, os.RemoveAll(c.getDirectory(index)))
+		require.NoError(c.t, os.RemoveAll(c.getDirectory(index)))
 	}
 }
 
@@ -182,14 +183,14 @@ func (c *cluster) isolateReplicas(isolated ...int) {
 	for source, replica := range c.replicas {
 		for _, destination := range listOtherReplicas(source) {
 			isBlocked := slices.Contains(isolated, source) != slices.Contains(isolated, destination)
-			requireNoError(c.t, c.proxies.SetBlocked("partition", []string{replica.settings.Replicas[destination].Address}, isBlocked))
+			require.NoError(c.t, c.proxies.SetBlocked("partition", []string{replica.settings.Replicas[destination].Address}, isBlocked))
 		}
 	}
 }
 
 func (c *cluster) waitForStatus(index int, condition func(api.RepoStatus) bool) (status api.RepoStatus) {
 	c.t.Helper()
-	waitUntil(c.t, func() error {
+	require.WaitForSuccess(c.t, testTimeout, func() error {
 		status = api.RepoStatus{}
 		if err := c.operator.Get(c.t.Context(), c.getAddress(index)+api.PathRepoStatus, &status); err != nil || condition(status) {
 			return err
@@ -250,7 +251,7 @@ func (c *cluster) newMirror(indexes ...int) *rrdp.Client {
 // requireMirrored syncs mirror once successfully and checks that it holds the objects of publisher.
 func (c *cluster) requireMirrored(mirror *rrdp.Client, publisher *testPublisher) (update *rrdp.Update) {
 	c.t.Helper()
-	waitUntil(c.t, func() (err error) { update, err = mirror.Sync(c.t.Context()); return err })
+	require.WaitForSuccess(c.t, testTimeout, func() (err error) { update, err = mirror.Sync(c.t.Context()); return err })
 	actual := objectMap{}
 	for uri, content := range mirror.GetObjects() {
 		if strings.HasPrefix(uri, publisher.Certificate.RepositoryURI) {
@@ -283,7 +284,7 @@ func (c *cluster) enrolMembers(asns ...uint32) (members []*testPublisher) {
 
 func (p *testPublisher) publishObjects(t testing.TB, objects objectMap) (position api.Position) {
 	t.Helper()
-	waitUntil(t, func() (err error) {
+	require.WaitForSuccess(t, testTimeout, func() (err error) {
 		position, err = p.client.Publish(t.Context(), publication.DiffObjects(p.objects, objects))
 		return err
 	})

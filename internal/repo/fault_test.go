@@ -13,6 +13,7 @@ import (
 	"pathseal.example/pathseal/internal/daemon"
 	"pathseal.example/pathseal/internal/identity"
 	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/require"
 )
 
 func TestAcknowledgedWriteSurvivesLossOfAnyTwoReplicas(t *testing.T) {
@@ -75,7 +76,7 @@ func TestRecoverStartsNewEpochAfterLossOfMajority(t *testing.T) {
 	}
 	c.killReplicas(allReplicas...)
 	c.wipeDisks(1, 2, 3)
-	requireNoError(t, Recover(&c.replicas[0].settings, []string{"replica3", "replica4"}))
+	require.NoError(t, Recover(&c.replicas[0].settings, []string{"replica3", "replica4"}))
 	c.startReplicas(0, 1, 2)
 	if after := c.requireMirrored(mirror, members[0]); after.Attestation.Position.Epoch <= before.Attestation.Position.Epoch || len(after.Changes) != 0 {
 		t.Errorf("update has position %+v and %d changes, expected a later epoch and none", after.Attestation.Position, len(after.Changes))
@@ -91,7 +92,7 @@ func TestReplaceRetiresLeaderAndAdmitsSuccessor(t *testing.T) {
 	index := c.waitForLeader(allReplicas...)
 	others, replaced := listOtherReplicas(index), c.replicas[index]
 	replacement := api.ReplicaReplacement{OldName: replaced.settings.Name, NewName: "successor"}
-	waitUntil(t, func() error {
+	require.WaitForSuccess(t, testTimeout, func() error {
 		return c.operator.Post(t.Context(), c.getAddress(others[0])+api.PathRepoReplace, replacement, nil)
 	})
 	c.requireUnavailable(index, "replaced")
@@ -101,7 +102,7 @@ func TestReplaceRetiresLeaderAndAdmitsSuccessor(t *testing.T) {
 	replaced.settings.TLS = c.federation.IssueFiles(0, identity.RoleRepo, replacement.NewName)
 	for _, replica := range c.replicas {
 		replica.settings.Replicas[index].Name = replacement.NewName
-		requireNoError(t, config.Write(replica.configPath, replica.settings))
+		require.NoError(t, config.Write(replica.configPath, replica.settings))
 	}
 	c.signalReplicas(syscall.SIGHUP, others...)
 	c.startReplicas(index)
@@ -115,7 +116,7 @@ func TestRetiredFollowerIsNotReady(t *testing.T) {
 	c, _ := startCluster(t)
 	followers := listOtherReplicas(c.waitForLeader(allReplicas...))
 	replacement := api.ReplicaReplacement{OldName: c.replicas[followers[0]].settings.Name, NewName: "successor"}
-	waitUntil(t, func() error {
+	require.WaitForSuccess(t, testTimeout, func() error {
 		return c.operator.Post(t.Context(), c.getAddress(followers[1])+api.PathRepoReplace, replacement, nil)
 	})
 	if c.waitForAlarm(followers[0], alarmNoQuorum).Ready {
@@ -150,13 +151,13 @@ func TestFieldCase05BlankReplicasServeNothingUntilInit(t *testing.T) {
 func (c *cluster) limitFileSize(byteCount uint64, indexes ...int) {
 	for _, index := range indexes {
 		limit := unix.Rlimit{Cur: byteCount, Max: unix.RLIM_INFINITY}
-		requireNoError(c.t, unix.Prlimit(c.replicas[index].command.Process.Pid, unix.RLIMIT_FSIZE, &limit, nil))
+		require.NoError(c.t, unix.Prlimit(c.replicas[index].command.Process.Pid, unix.RLIMIT_FSIZE, &limit, nil))
 	}
 }
 
 func (c *cluster) waitForAlarm(index int, code string) (health daemon.Health) {
 	c.t.Helper()
-	waitUntil(c.t, func() error {
+	require.WaitForSuccess(c.t, testTimeout, func() error {
 		err := c.operator.Get(c.t.Context(), c.getAddress(index)+daemon.HealthPath, &health)
 		if !slices.ContainsFunc(health.Alarms, func(alarm daemon.Alarm) bool { return alarm.Code == code }) {
 			return fmt.Errorf("health is %+v with error %v, expected alarm %s", health, err, code)

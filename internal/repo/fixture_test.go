@@ -7,11 +7,11 @@ import (
 	"math/big"
 	"path"
 	"sync"
-	"testing"
 	"time"
 
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -25,36 +25,10 @@ const (
 
 type objectMap = map[string][]byte
 
-func requireValue[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// waitUntil repeats check until it succeeds.
-func waitUntil(t testing.TB, check func() error) {
-	t.Helper()
-	deadline := time.Now().Add(testTimeout)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout: %v", err)
-		}
-		time.Sleep(10 * time.Millisecond)
-	}
-}
-
 type testKeys struct{ anchor, member, otherMember, endEntity *rsa.PrivateKey }
 
 var getTestKeys = sync.OnceValue(func() testKeys {
-	generateKey := func() *rsa.PrivateKey { return requireValue(rpki.GenerateKey()) }
+	generateKey := func() *rsa.PrivateKey { return require.Value(rpki.GenerateKey()) }
 	return testKeys{generateKey(), generateKey(), generateKey(), generateKey()}
 })
 
@@ -74,12 +48,12 @@ func newCATemplate(asn uint32, resources rpki.Resources) rpki.CATemplate {
 
 func newTestAnchor() testCA {
 	key := getTestKeys().anchor
-	certificate := requireValue(rpki.IssueTrustAnchor(key, newCATemplate(0, rpki.NewAllResources())))
+	certificate := require.Value(rpki.IssueTrustAnchor(key, newCATemplate(0, rpki.NewAllResources())))
 	return testCA{&rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: publication.FormatTrustAnchorURI(testHost)}}
 }
 
 func (c testCA) certifyMember(asn uint32, key *rsa.PrivateKey) testCA {
-	certificate := requireValue(c.IssueCACertificate(&key.PublicKey, newCATemplate(asn, rpki.NewResources([]uint32{asn}, nil))))
+	certificate := require.Value(c.IssueCACertificate(&key.PublicKey, newCATemplate(asn, rpki.NewResources([]uint32{asn}, nil))))
 	return testCA{&rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: c.formatURI(rand.Text() + rpki.CertificateExtension)}}
 }
 
@@ -102,10 +76,10 @@ func listCertificates(members ...testCA) objectMap {
 }
 
 func (c testCA) issuePoint(content pointContent) objectMap {
-	files := objectMap{c.GetCRLName(): requireValue(c.IssueCRL(big.NewInt(content.crlNumber), newValidity(), content.revocations))}
+	files := objectMap{c.GetCRLName(): require.Value(c.IssueCRL(big.NewInt(content.crlNumber), newValidity(), content.revocations))}
 	maps.Copy(files, content.files)
 	template := rpki.ObjectTemplate{Key: getTestKeys().endEntity, Validity: newValidity()}
-	files[c.GetManifestName()] = requireValue(c.IssueManifest(big.NewInt(content.manifestNumber), files, template))
+	files[c.GetManifestName()] = require.Value(c.IssueManifest(big.NewInt(content.manifestNumber), files, template))
 	objects := objectMap{}
 	for name, data := range files {
 		objects[c.formatURI(name)] = data
@@ -117,7 +91,7 @@ func (c testCA) issuePoint(content pointContent) objectMap {
 func (c testCA) issueSuccessor(previous objectMap) objectMap {
 	number := int64(1)
 	if len(previous) > 0 {
-		number += requireValue(checkPoint(previous)).ManifestNumber.Int64()
+		number += require.Value(checkPoint(previous)).ManifestNumber.Int64()
 	}
 	return c.issuePoint(pointContent{manifestNumber: number, crlNumber: number, files: objectMap{rand.Text() + ".cer": []byte(rand.Text())}})
 }

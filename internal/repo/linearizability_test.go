@@ -18,6 +18,7 @@ import (
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/clock"
 	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/rrdp"
 )
 
@@ -117,7 +118,7 @@ func (h *clientHistory) runReader(ctx context.Context, mirror *rrdp.Client) {
 
 func (h *clientHistory) waitForWrites(t *testing.T, count int) {
 	expected := h.countOutcomes()[outcomeAcknowledged] + count
-	waitUntil(t, func() error {
+	require.WaitForSuccess(t, testTimeout, func() error {
 		if actual := h.countOutcomes()[outcomeAcknowledged]; actual < expected {
 			return fmt.Errorf("%d writes are acknowledged, expected %d", actual, expected)
 		}

@@ -14,6 +14,7 @@ import (
 
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/require"
 )
 
 // BenchmarkFederationLoad has 420 members publish at once, each with 2 kB of other objects,
@@ -58,7 +59,7 @@ func BenchmarkFederationLoad(b *testing.B) {
 		publishers.Wait()
 		publishingTime += time.Since(startedAt)
 		for index := range mirroredSerials {
-			waitUntil(b, func() error {
+			require.WaitForSuccess(b, testTimeout, func() error {
 				if mirroredSerials[index].Load() < slices.Max(serials) {
 					return errors.New("a mirror is behind")
 				}
@@ -73,9 +74,9 @@ func BenchmarkFederationLoad(b *testing.B) {
 func (c *cluster) reportLeaderUsage(b *testing.B) {
 	leader := c.waitForLeader(allReplicas...)
 	var health daemon.Health
-	requireNoError(b, c.operator.Get(b.Context(), c.getAddress(leader)+daemon.HealthPath, &health))
+	require.NoError(b, c.operator.Get(b.Context(), c.getAddress(leader)+daemon.HealthPath, &health))
 	var diskBytes int64
-	for _, file := range requireValue(os.ReadDir(c.getDirectory(leader))) {
+	for _, file := range require.Value(os.ReadDir(c.getDirectory(leader))) {
 		if info, err := file.Info(); err == nil {
 			diskBytes += info.Size()
 		}

@@ -11,6 +11,7 @@ import (
 
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/rrdp"
 )
 
@@ -19,11 +20,11 @@ func (c *cluster) fetchListedFiles(notifyingIndex, servingIndex int) objectMap {
 	c.t.Helper()
 	files := objectMap{}
 	fetchFile := func(index int, url string) []byte {
-		waitUntil(c.t, func() (err error) { files[url], err = c.fetchFile(index, url); return err })
+		require.WaitForSuccess(c.t, testTimeout, func() (err error) { files[url], err = c.fetchFile(index, url); return err })
 		return files[url]
 	}
 	var notification rrdp.Notification
-	requireNoError(c.t, xml.Unmarshal(fetchFile(notifyingIndex, api.PathNotification), &notification))
+	require.NoError(c.t, xml.Unmarshal(fetchFile(notifyingIndex, api.PathNotification), &notification))
 	for _, file := range append(notification.Deltas, notification.Snapshot) {
 		if actual := publication.HashObject(fetchFile(servingIndex, file.URI)); actual != file.Hash {
 			c.t.Fatalf("%s has hash %s, expected %s", file.URI, actual, file.Hash)
@@ -76,11 +77,11 @@ func TestFieldCase02OnlyRestoreOfWholeRepositoryChangesSession(t *testing.T) {
 	c.killReplicas(allReplicas...)
 	longest := &c.replicas[0].settings
 	for _, replica := range c.replicas {
-		if requireValue(ReadStatus(&replica.settings)).LastLogIndex > requireValue(ReadStatus(longest)).LastLogIndex {
+		if require.Value(ReadStatus(&replica.settings)).LastLogIndex > require.Value(ReadStatus(longest)).LastLogIndex {
 			longest = &replica.settings
 		}
 	}
-	requireNoError(t, Recover(longest, nil))
+	require.NoError(t, Recover(longest, nil))
 	c.startReplicas(allReplicas...)
 	if actual := c.requireMirrored(mirror, &backedUp); actual.SessionID == initial.SessionID || actual.Attestation.Position.Compare(latest) <= 0 {
 		t.Errorf("restored repository has session %s at %+v, expected a new session after %+v", actual.SessionID, actual.Attestation.Position, latest)
@@ -120,13 +121,13 @@ func TestFieldCase04PublicationWithoutChangeKeepsSerial(t *testing.T) {
 		"identical object": {{URI: member.Certificate.ManifestURI, OldHash: publication.HashObject(manifest), Content: manifest}},
 	} {
 		var actual api.Position
-		waitUntil(t, func() (err error) { actual, err = member.client.Publish(t.Context(), changes); return err })
+		require.WaitForSuccess(t, testTimeout, func() (err error) { actual, err = member.client.Publish(t.Context(), changes); return err })
 		if actual != expected {
 			t.Errorf("%s: position is %+v, expected %+v", name, actual, expected)
 		}
 	}
 	var hashes map[string]string
-	waitUntil(t, func() (err error) { hashes, _, err = member.client.List(t.Context()); return err })
+	require.WaitForSuccess(t, testTimeout, func() (err error) { hashes, _, err = member.client.List(t.Context()); return err })
 	if len(hashes) != len(member.objects) || hashes[member.Certificate.ManifestURI] != publication.HashObject(manifest) {
 		t.Errorf("list reply %v does not match the published objects", hashes)
 	}
@@ -142,12 +143,12 @@ func TestLongPollReturnsOnlyAfterChangeAndLeavesIsolatedReplica(t *testing.T) {
 	}
 	c.isolateReplicas(0)
 	members[0].publishSuccessor(t)
-	waitUntil(t, func() error { return mirror.WaitForChange(t.Context(), position) })
+	require.WaitForSuccess(t, testTimeout, func() error { return mirror.WaitForChange(t.Context(), position) })
 }
 
 func TestPositionAheadOfRepositoryRaisesAlarm(t *testing.T) {
 	c, _ := startCluster(t)
 	cursor := rrdp.Cursor{Position: api.Position{Epoch: 1, Serial: 100}}
-	waitUntil(t, func() error { _, err := c.fetchFile(0, rrdp.PathUpdate+"?"+cursor.EncodeQuery()); return err })
+	require.WaitForSuccess(t, testTimeout, func() error { _, err := c.fetchFile(0, rrdp.PathUpdate+"?"+cursor.EncodeQuery()); return err })
 	c.waitForAlarm(0, alarmRolledBack)
 }

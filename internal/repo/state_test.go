@@ -13,6 +13,7 @@ import (
 
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rrdp"
 )
@@ -40,10 +41,10 @@ func TestFieldCase11InconsistentPublicationIsRefused(t *testing.T) {
 	anchor, now := newTestAnchor(), time.Now()
 	member, rekeyed := anchor.certifyMember(firstASN, getTestKeys().member), anchor.certifyMember(firstASN, getTestKeys().otherMember)
 	s := &validatedState{state: newEmptyState()}
-	requireNoError(t, s.setTrustAnchor(anchor.Certificate.Raw))
-	requireNoError(t, s.publishObjects(0, anchor.issuePoint(pointContent{1, 1, nil, listCertificates(member)}), now))
+	require.NoError(t, s.setTrustAnchor(anchor.Certificate.Raw))
+	require.NoError(t, s.publishObjects(0, anchor.issuePoint(pointContent{1, 1, nil, listCertificates(member)}), now))
 	revocations, files := []rpki.Revocation{{SerialNumber: big.NewInt(7), RevokedAt: now}}, objectMap{"router.cer": []byte("certificate")}
-	requireNoError(t, s.publishObjects(firstASN, member.issuePoint(pointContent{5, 5, revocations, files}), now))
+	require.NoError(t, s.publishObjects(firstASN, member.issuePoint(pointContent{5, 5, revocations, files}), now))
 
 	replaceFile := func(name, content string) objectMap {
 		objects := member.issuePoint(pointContent{6, 6, revocations, files})
@@ -68,13 +69,13 @@ func TestFieldCase11InconsistentPublicationIsRefused(t *testing.T) {
 		}
 	}
 	for _, name := range []string{"../as64501/router.cer", "child/router.cer", "", strings.Repeat("x", maxURILength)} {
-		requireNoError(t, checkRefusal(s.publishObjects(firstASN, replaceFile(name, "other"), now), publication.CodePermissionFailure))
+		require.NoError(t, checkRefusal(s.publishObjects(firstASN, replaceFile(name, "other"), now), publication.CodePermissionFailure))
 	}
 
 	afterExpiry := now.Add(publication.RevocationRetention + time.Second)
-	requireNoError(t, s.publishObjects(firstASN, member.issuePoint(pointContent{6, 6, nil, files}), afterExpiry))
-	requireNoError(t, s.publishObjects(0, anchor.issuePoint(pointContent{2, 2, nil, listCertificates(rekeyed)}), now))
-	requireNoError(t, s.publishObjects(firstASN, rekeyed.issueSuccessor(nil), now))
+	require.NoError(t, s.publishObjects(firstASN, member.issuePoint(pointContent{6, 6, nil, files}), afterExpiry))
+	require.NoError(t, s.publishObjects(0, anchor.issuePoint(pointContent{2, 2, nil, listCertificates(rekeyed)}), now))
+	require.NoError(t, s.publishObjects(firstASN, rekeyed.issueSuccessor(nil), now))
 }
 
 func newPublicationCommand(current *state, asn uint32, objects objectMap) *command {
@@ -106,7 +107,7 @@ func TestHistoryRebuildsEveryRetainedSerial(t *testing.T) {
 		publication.ApplyChanges(objects, next.Publication.Changes)
 		objectsByCursor[rrdp.Cursor{Position: current.Position, HistoryHash: current.History.Hash}] = maps.Clone(objects)
 	}
-	current = requireValue(decodeRecord[state](requireValue(encodeRecord(current))))
+	current = require.Value(decodeRecord[state](require.Value(encodeRecord(current))))
 	for cursor, earlier := range objectsByCursor {
 		if !reflect.DeepEqual(current.buildSnapshot(cursor.Position.Serial).Changes, publication.DiffObjects(nil, earlier)) {
 			t.Fatalf("snapshot of %+v differs from the objects at that time", cursor)

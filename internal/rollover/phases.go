@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/clock"
 )
 
 // computePropagationTime returns the time after which every fresh view holds a publication.
@@ -99,7 +100,7 @@ func (m *Machine) advanceStage(r *Rollover, now time.Time) {
 		}
 		return
 	}
-	r.NewSKI, r.PublicationAcknowledgedAt = standby.SKI, selectLater(r.StartedAt, standby.AcknowledgedAt)
+	r.NewSKI, r.PublicationAcknowledgedAt = standby.SKI, clock.SelectLater(r.StartedAt, standby.AcknowledgedAt)
 	if r.Phase == api.PhasePublish {
 		r.enterPhase(api.PhaseStage, now)
 	} else if standby.historyKnown && m.contact.reachable && m.isStageGateOpen(r, standby, now) {
@@ -238,18 +239,4 @@ func (m *Machine) finishRollover(r *Rollover, phase string, now time.Time) {
 	r.TotalSeconds, r.RetiringSKIs = now.Sub(r.StartedAt).Seconds(), nil
 	r.enterPhase(phase, now)
 	m.recordRolloverEvent(api.EventRolloverFinished, r, r.NewSKI, now)
-}
-
-func selectLater(x, y time.Time) time.Time {
-	if x.After(y) {
-		return x
-	}
-	return y
-}
-
-func selectEarlier(x, y time.Time) time.Time {
-	if x.Before(y) {
-		return x
-	}
-	return y
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/clock"
 )
 
 // routerContact is what this process has learnt from its calls to the router.
@@ -31,7 +32,7 @@ type ReadBack struct {
 // before it contacts the router, and after every later read-back.
 func (m *Machine) Recover(readBack ReadBack, now time.Time) {
 	for _, key := range m.Keys {
-		key.AcknowledgedAt, key.StagedAt = selectEarlier(key.AcknowledgedAt, now), selectEarlier(key.StagedAt, now)
+		key.AcknowledgedAt, key.StagedAt = clock.SelectEarlier(key.AcknowledgedAt, now), clock.SelectEarlier(key.StagedAt, now)
 		if key.State != api.KeyRevoked && readBack.RevokedSerials[key.Serial] {
 			key.markRevoked(Cause{Actor: ActorRecovery})
 		}
@@ -56,7 +57,7 @@ func (m *Machine) Recover(readBack ReadBack, now time.Time) {
 	for _, r := range m.Rollovers {
 		// The clock may have been set back since the state was saved, which must not extend a deadline.
 		if !r.IsFinished() {
-			r.StartedAt, r.PhaseStartedAt = selectEarlier(r.StartedAt, now), selectEarlier(r.PhaseStartedAt, now)
+			r.StartedAt, r.PhaseStartedAt = clock.SelectEarlier(r.StartedAt, now), clock.SelectEarlier(r.PhaseStartedAt, now)
 		}
 	}
 	m.recovered = true

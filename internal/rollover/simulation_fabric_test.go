@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/clock"
 	"pathseal.example/pathseal/internal/report"
 )
 
@@ -99,7 +100,7 @@ func (s *simulation) advertiseRoute(router *simulatedRouter, ski api.SKI) {
 			continue
 		}
 		link.sent, link.inTransit = ski, append(link.inTransit, ski)
-		link.lastArrival = selectLater(link.lastArrival, s.now.Add(s.drawDuration(s.maxUpdateDelay)))
+		link.lastArrival = clock.SelectLater(link.lastArrival, s.now.Add(s.drawDuration(s.maxUpdateDelay)))
 		s.scheduleAction(link.lastArrival.Sub(s.now), func() {
 			link.received, link.inTransit = link.inTransit[0], link.inTransit[1:]
 			link.receiver.seenCounts[link.received]++

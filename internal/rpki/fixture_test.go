@@ -10,6 +10,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"pathseal.example/pathseal/internal/require"
 )
 
 const (
@@ -23,17 +25,10 @@ var testStart = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 // getTestKeys returns the signed objects' end-entity key, then four CA keys.
 var getTestKeys = sync.OnceValue(func() (keys [5]*rsa.PrivateKey) {
 	for index := range keys {
-		keys[index] = mustSucceed(GenerateKey())
+		keys[index] = require.Value(GenerateKey())
 	}
 	return keys
 })
-
-func mustSucceed[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func makeValidity(lifetime time.Duration) Validity {
 	return Validity{testStart, testStart.Add(lifetime)}
@@ -53,7 +48,7 @@ type testCA struct {
 
 func newTestAnchor() *testCA {
 	key := getTestKeys()[1]
-	certificate := mustSucceed(IssueTrustAnchor(key, CATemplate{
+	certificate := require.Value(IssueTrustAnchor(key, CATemplate{
 		Validity: makeValidity(3650 * day), Resources: NewAllResources(), RepositoryURI: testBaseURI + "ta/", NotificationURI: testNotificationURI,
 	}))
 	return &testCA{Issuer: Issuer{key, certificate, testBaseURI + "ta.cer"}, files: map[string][]byte{}}
@@ -67,7 +62,7 @@ func (c *testCA) addMember(index int, lifetime time.Duration) *testCA {
 
 func (c *testCA) addMemberWithResources(index int, lifetime time.Duration, resources Resources) *testCA {
 	key := getTestKeys()[2+index]
-	certificate := mustSucceed(c.IssueCACertificate(&key.PublicKey, CATemplate{
+	certificate := require.Value(c.IssueCACertificate(&key.PublicKey, CATemplate{
 		Validity: makeValidity(lifetime), Resources: resources,
 		RepositoryURI: fmt.Sprintf("%sas%d/", testBaseURI, 64500+index), NotificationURI: testNotificationURI,
 	}))
@@ -77,8 +72,8 @@ func (c *testCA) addMemberWithResources(index int, lifetime time.Duration, resou
 }
 
 func (c *testCA) addRouter(lifetime time.Duration) *Certificate {
-	key := mustSucceed(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	certificate := mustSucceed(c.IssueRouterCertificate(&key.PublicKey,
+	key := require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	certificate := require.Value(c.IssueRouterCertificate(&key.PublicKey,
 		RouterTemplate{Validity: makeValidity(lifetime), ASN: c.Certificate.Resources.ListASNs(1)[0], RouterID: 0xc0000201}))
 	c.files[FormatFileName(certificate.SKI, CertificateExtension)] = certificate.Raw
 	return certificate
@@ -89,7 +84,7 @@ func (c *testCA) addROA(name string, lifetime time.Duration, prefixes ...netip.P
 	for _, prefix := range prefixes {
 		entries = append(entries, ROAPrefix{Prefix: prefix})
 	}
-	c.files[name] = mustSucceed(c.IssueROA(name, c.Certificate.Resources.ListASNs(1)[0], entries, makeObjectTemplate(makeValidity(lifetime))))
+	c.files[name] = require.Value(c.IssueROA(name, c.Certificate.Resources.ListASNs(1)[0], entries, makeObjectTemplate(makeValidity(lifetime))))
 }
 
 func (c *testCA) revokeCertificate(certificate *Certificate) {
@@ -99,8 +94,8 @@ func (c *testCA) revokeCertificate(certificate *Certificate) {
 // reissueManifest issues the next CRL and manifest.
 func (c *testCA) reissueManifest(manifestValidity, crlValidity Validity) {
 	c.number++
-	c.files[c.GetCRLName()] = mustSucceed(c.IssueCRL(big.NewInt(c.number), crlValidity, c.revocations))
-	c.files[c.GetManifestName()] = mustSucceed(c.IssueManifest(big.NewInt(c.number), c.files, makeObjectTemplate(manifestValidity)))
+	c.files[c.GetCRLName()] = require.Value(c.IssueCRL(big.NewInt(c.number), crlValidity, c.revocations))
+	c.files[c.GetManifestName()] = require.Value(c.IssueManifest(big.NewInt(c.number), c.files, makeObjectTemplate(manifestValidity)))
 }
 
 func parsePrefixes(texts ...string) (prefixes []netip.Prefix) {

@@ -6,6 +6,8 @@ import (
 	"math/big"
 	"slices"
 	"testing"
+
+	"pathseal.example/pathseal/internal/require"
 )
 
 func FuzzResources(f *testing.F) {
@@ -31,8 +33,8 @@ func FuzzObject(f *testing.F) {
 	tree := newTestTree(f)
 	member := tree.members[0]
 	seeds := slices.AppendSeq(slices.Collect(maps.Values(member.files)), maps.Values(tree.anchor.files))
-	manifest := mustSucceed(verifySignedData(member.files[member.GetManifestName()], oidContentManifest))
-	for _, seed := range append(seeds, mustSucceed(SignMessage([]byte("<msg/>"), getTestKeys()[0], manifest.chain, testStart))) {
+	manifest := require.Value(verifySignedData(member.files[member.GetManifestName()], oidContentManifest))
+	for _, seed := range append(seeds, require.Value(SignMessage([]byte("<msg/>"), getTestKeys()[0], manifest.chain, testStart))) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, der []byte) {
@@ -58,8 +60,8 @@ func FuzzObject(f *testing.F) {
 // FuzzContent reaches the manifest and ROA decoders, which a signature shields from FuzzObject.
 func FuzzContent(f *testing.F) {
 	member := newTestTree(f).members[0]
-	f.Add(mustSucceed(ParseManifest(member.files[member.GetManifestName()])).encodeContent())
-	f.Add(mustSucceed(ParseROA(member.files["a.roa"])).encodeContent())
+	f.Add(require.Value(ParseManifest(member.files[member.GetManifestName()])).encodeContent())
+	f.Add(require.Value(ParseROA(member.files["a.roa"])).encodeContent())
 	holder := &Certificate{Resources: NewAllResources()}
 	f.Fuzz(func(t *testing.T, content []byte) {
 		var manifest, manifestCopy Manifest

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"strings"
 	"testing"
+
+	"pathseal.example/pathseal/internal/require"
 )
 
 func expectError(t *testing.T, err error, expected string) {
@@ -21,7 +23,7 @@ func TestCheckPublicationPoint(t *testing.T) {
 	member.addROA("a.roa", day, parsePrefixes("10.0.0.0/24", "2001:db8::/48")...)
 	member.reissueManifest(makeValidity(day), makeValidity(day))
 
-	point := mustSucceed(CheckPublicationPoint(member.files))
+	point := require.Value(CheckPublicationPoint(member.files))
 	if point.ManifestNumber.Int64() != 1 || point.CRLNumber.Int64() != 1 || len(point.RevokedSerials) != 1 || point.RevokedSerials[0].Cmp(revoked.SerialNumber) != 0 {
 		t.Errorf("unexpected summary %+v", point)
 	}

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"testing"
+
+	"pathseal.example/pathseal/internal/require"
 )
 
 func TestResourcesEncodeCanonically(t *testing.T) {
@@ -61,7 +63,7 @@ func TestNonCanonicalResourcesAreRefused(t *testing.T) {
 		"long address": "3010300e0402000130080306000a00000000",
 		"family 3":     "300c300a0402000330040302000a",
 	} {
-		if new(Resources).parseIPExtension(mustSucceed(hex.DecodeString(der))) == nil {
+		if new(Resources).parseIPExtension(require.Value(hex.DecodeString(der))) == nil {
 			t.Errorf("%s: expected an error", name)
 		}
 	}

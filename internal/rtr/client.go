@@ -13,6 +13,7 @@ import (
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/clock"
 	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/notify"
 )
 
 // Handler receives the events of a Client. Calls of one Client do not overlap.
@@ -58,12 +59,12 @@ func NewClient(options ClientOptions) *Client {
 // The caller must not modify report afterwards.
 func (c *Client) SetReport(report *api.RouterReport) {
 	c.report.Store(report)
-	sendSignal(c.reportChanged)
+	notify.Send(c.reportChanged)
 }
 
 // RequestRefresh asks the cache to read the repository. It does not block: a request that is
 // rate-limited, or made while there is no extended session, is deferred.
-func (c *Client) RequestRefresh() { sendSignal(c.refreshPending) }
+func (c *Client) RequestRefresh() { notify.Send(c.refreshPending) }
 
 // Run keeps a session open until ctx ends.
 func (c *Client) Run(ctx context.Context) {

@@ -13,6 +13,7 @@ import (
 	"pathseal.example/pathseal/internal/clock"
 	"pathseal.example/pathseal/internal/identity"
 	"pathseal.example/pathseal/internal/identity/identitytest"
+	"pathseal.example/pathseal/internal/require"
 )
 
 func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
@@ -30,7 +31,7 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 	client, events := startClient(t, address, federation.IssueCredentials(64500, identity.RoleRouter, "r1"))
 	expectData := func() {
 		t.Helper()
-		actual := receiveValue(t, events.updates).Data
+		actual := require.ReceiveValue(t, testTimeout, events.updates).Data
 		if actual.ReadAt > data.ReadAt || actual.ReadAt < data.ReadAt-testTimeout {
 			t.Errorf("ReadAt is %s, expected a lower bound of %s", actual.ReadAt, data.ReadAt)
 		}
@@ -48,7 +49,7 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 	expectData()
 
 	client.RequestRefresh()
-	receiveValue(t, refreshRequests)
+	require.ReceiveValue(t, testTimeout, refreshRequests)
 	data.ReadAt = clock.Now()
 	server.Publish(data)
 	expectData()
@@ -62,11 +63,11 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 			expected.Answers = append(expected.Answers, api.ProbeAnswer{Key: createKey(number).KeyID, Wave: expected.Sequence, RouteCount: number, Quiescent: number == 0})
 		}
 		server.SetProbes(probes)
-		if actual := receiveValue(t, events.probes); !slices.Equal(actual, probes) {
+		if actual := require.ReceiveValue(t, testTimeout, events.probes); !slices.Equal(actual, probes) {
 			t.Errorf("received %d probes that differ from the %d sent", len(actual), count)
 		}
 		client.SetReport(&expected)
-		if actual := receiveValue(t, reports); fmt.Sprint(actual) != fmt.Sprint(expected) {
+		if actual := require.ReceiveValue(t, testTimeout, reports); fmt.Sprint(actual) != fmt.Sprint(expected) {
 			t.Errorf("received report with %d answers differs from the one sent with %d", len(actual.Answers), count)
 		}
 	}
@@ -92,7 +93,7 @@ func TestReportForAnotherMemberIsRefused(t *testing.T) {
 		t.Fatalf("refused report %+v was forwarded", <-reports)
 	}
 	sendReport(1, identity.RoleRouter).expectPDUs()
-	if report := receiveValue(t, reports); report.ASN != 1 || report.Router != "sender" {
+	if report := require.ReceiveValue(t, testTimeout, reports); report.ASN != 1 || report.Router != "sender" {
 		t.Errorf("report is attributed to AS%d %q, expected the certificate's identity", report.ASN, report.Router)
 	}
 }
@@ -102,7 +103,7 @@ func TestClientRefusesServerThatIsNotItsCache(t *testing.T) {
 	for asn, role := range map[uint32]identity.Role{1: identity.RoleRouter, 2: identity.RoleCache} {
 		_, address := startServer(t, ServerOptions{Credentials: federation.IssueCredentials(asn, role, "server")})
 		_, events := startClient(t, address, federation.IssueCredentials(1, identity.RoleRouter, "r1"))
-		if err := receiveValue(t, events.errors); !strings.Contains(err.Error(), "unexpected server identity") {
+		if err := require.ReceiveValue(t, testTimeout, events.errors); !strings.Contains(err.Error(), "unexpected server identity") {
 			t.Errorf("AS%d %s: error is %v, expected a refused identity", asn, role, err)
 		}
 	}
@@ -127,7 +128,7 @@ func TestFieldCase21TruncatedTransferChangesNothing(t *testing.T) {
 	cache.addResponse(2, keyChange{Item: createKey(1), Withdraw: true}, keyChange{Item: createKey(2)})
 	cache.buffer = cache.buffer[:len(cache.buffer)-1]
 	cache.expectPDUs()
-	requireNoError(t, cache.connection.Close())
+	require.NoError(t, cache.connection.Close())
 
 	cache = acceptClient(t, listener, 1)
 	if serial := cache.expectPDUs(typeSerialQuery)[0].getSerial(); serial != 1 {
@@ -136,7 +137,7 @@ func TestFieldCase21TruncatedTransferChangesNothing(t *testing.T) {
 	cache.addResponse(1)
 	cache.expectPDUs()
 	for range 2 {
-		if keys := receiveValue(t, events.updates).Keys; !slices.Equal(keys, []Key{createKey(1)}) {
+		if keys := require.ReceiveValue(t, testTimeout, events.updates).Keys; !slices.Equal(keys, []Key{createKey(1)}) {
 			t.Errorf("keys are %v, expected only key 1", keys)
 		}
 	}
@@ -166,7 +167,7 @@ func TestClientDowngradesToVersionZero(t *testing.T) {
 		cache := acceptClient(t, listener, 0)
 		cache.expectPDUs(typeResetQuery)
 		if refusesVersionOne {
-			requireNoError(t, cache.sendErrorReport(0, newError(CodeUnsupportedVersion, "version 0 only")))
+			require.NoError(t, cache.sendErrorReport(0, newError(CodeUnsupportedVersion, "version 0 only")))
 			cache = acceptClient(t, listener, 0)
 			if version := cache.expectPDUs(typeResetQuery)[0].getVersion(); version != 0 {
 				t.Errorf("second query has version %d, expected 0", version)
@@ -175,7 +176,7 @@ func TestClientDowngradesToVersionZero(t *testing.T) {
 		cache.addPDU(typeCacheResponse, 1)
 		cache.addPDU(typeEndOfData, 1, 1)
 		cache.expectPDUs()
-		if version := receiveValue(t, events.updates).Version; version != 0 {
+		if version := require.ReceiveValue(t, testTimeout, events.updates).Version; version != 0 {
 			t.Errorf("update has version %d, expected 0", version)
 		}
 	}
@@ -194,12 +195,12 @@ func BenchmarkKeyChange(b *testing.B) {
 			server.Publish(data)
 			startedAt := time.Now()
 			_, events := startClient(b, address, federation.IssueCredentials(1, identity.RoleRouter, "r1"))
-			receiveValue(b, events.updates)
+			require.ReceiveValue(b, testTimeout, events.updates)
 			resetDuration := time.Since(startedAt)
 			for b.Loop() {
 				data.Keys[600].PublicKey[2]++
 				server.Publish(data)
-				receiveValue(b, events.updates)
+				require.ReceiveValue(b, testTimeout, events.updates)
 			}
 			b.ReportMetric(float64(resetDuration.Milliseconds()), "reset-ms")
 		})
@@ -226,18 +227,18 @@ func BenchmarkProbeWave(b *testing.B) {
 		server.SetProbes(probes)
 		for client, events := range clients {
 			report := &api.RouterReport{Answers: make([]api.ProbeAnswer, 0, routerCount)}
-			for _, probe := range receiveValue(b, events.probes) {
+			for _, probe := range require.ReceiveValue(b, testTimeout, events.probes) {
 				report.Answers = append(report.Answers, api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave})
 			}
 			client.SetReport(report)
 		}
 		for range routerCount {
-			receiveValue(b, reports)
+			require.ReceiveValue(b, testTimeout, reports)
 		}
 	}
 	getCPUMilliseconds := func() float64 {
 		var usage syscall.Rusage
-		requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 		return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e6
 	}
 	runWave()

@@ -12,28 +12,11 @@ import (
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/clock"
 	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/roa"
 )
 
 const testTimeout = 30 * time.Second
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func receiveValue[T any](t testing.TB, channel <-chan T) T {
-	t.Helper()
-	select {
-	case value := <-channel:
-		return value
-	case <-time.After(testTimeout):
-		t.Fatalf("received no %T within %s", *new(T), testTimeout)
-		panic("unreachable")
-	}
-}
 
 func createKey(number int) Key {
 	return Key{KeyID: api.KeyID{ASN: 64500, SKI: api.SKI{byte(number >> 8), byte(number)}}, PublicKey: [65]byte{4, byte(number)}}
@@ -69,7 +52,7 @@ func runInBackground(t testing.TB, run func(context.Context)) {
 
 func openListener(t testing.TB) net.Listener {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener
 }
@@ -119,13 +102,13 @@ type scriptedPeer struct {
 func newScriptedPeer(t *testing.T, connection net.Conn, version uint8) *scriptedPeer {
 	t.Cleanup(func() { _ = connection.Close() })
 	transport, err := openStream(t.Context(), connection, nil, testTimeout)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return &scriptedPeer{transport, encoder{version: version}, t}
 }
 
 func dialServer(t *testing.T, address string, version uint8, tlsConfig *tls.Config) *scriptedPeer {
 	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if tlsConfig != nil {
 		connection = tls.Client(connection, tlsConfig)
 	}
@@ -134,17 +117,17 @@ func dialServer(t *testing.T, address string, version uint8, tlsConfig *tls.Conf
 
 func acceptClient(t *testing.T, listener net.Listener, version uint8) *scriptedPeer {
 	connection, err := listener.Accept()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return newScriptedPeer(t, connection, version)
 }
 
 // expectPDUs sends the pending output, reads one PDU of each type, and returns them.
 func (p *scriptedPeer) expectPDUs(expected ...pduType) (messages []pdu) {
 	p.t.Helper()
-	requireNoError(p.t, p.flushOutput(&p.encoder))
+	require.NoError(p.t, p.flushOutput(&p.encoder))
 	for _, kind := range expected {
 		message, err := p.readPDU()
-		requireNoError(p.t, err)
+		require.NoError(p.t, err)
 		if message.getType() != kind {
 			p.t.Fatalf("received PDU %x, expected type %d", message, kind)
 		}

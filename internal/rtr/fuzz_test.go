@@ -12,6 +12,7 @@ import (
 
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/clock"
+	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/roa"
 )
 
@@ -30,7 +31,7 @@ func (c *memoryConnection) SetWriteDeadline(time.Time) error { return nil }
 func openMemoryStream(t *testing.T, input []byte, extended bool) (*stream, *memoryConnection) {
 	connection := &memoryConnection{input: bytes.NewReader(input)}
 	transport, err := openStream(t.Context(), connection, nil, testTimeout)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	transport.extended = extended
 	return transport, connection
 }
@@ -76,7 +77,7 @@ func FuzzClientSession(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte, extended bool) {
 		transport, _ := openMemoryStream(t, input, extended)
 		session := clientSession{stream: transport, version: 1, client: NewClient(ClientOptions{Handler: invariantHandler{t}})}
-		requireNoError(t, session.sendErrorReport(1, session.pollCache()))
+		require.NoError(t, session.sendErrorReport(1, session.pollCache()))
 	})
 }
 
@@ -96,11 +97,11 @@ func FuzzServerSession(f *testing.F) {
 		transport, connection := openMemoryStream(t, input, extended)
 		session := serverSession{stream: transport, server: server, version: 1}
 		err := session.handleRequests()
-		requireNoError(t, session.sendErrorReport(session.version, err))
+		require.NoError(t, session.sendErrorReport(session.version, err))
 		responses := pduReader{input: bufio.NewReader(&connection.output), extended: extended}
 		for connection.output.Len()+responses.input.Buffered() > 0 {
 			_, err := responses.readPDU()
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/clock"
 	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/notify"
 	"pathseal.example/pathseal/internal/roa"
 	"pathseal.example/pathseal/internal/sortedset"
 )
@@ -74,7 +75,7 @@ func (s *Server) Publish(data Data) {
 	s.current.Store(next)
 	for session := range s.sessions {
 		if changed || session.refreshRequestedAt.Load() != 0 {
-			sendSignal(session.wakeup)
+			notify.Send(session.wakeup)
 		}
 	}
 }
@@ -92,7 +93,7 @@ func (s *Server) SetProbes(probes []api.Probe) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for session := range s.sessions {
-		sendSignal(session.wakeup)
+		notify.Send(session.wakeup)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/clock"
 	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/notify"
 	"pathseal.example/pathseal/internal/roa"
 	"pathseal.example/pathseal/internal/sortedset"
 )
@@ -116,7 +117,7 @@ func (s *serverSession) answerQuery(query pdu) error {
 	defer s.mutex.Unlock()
 	if !s.negotiated {
 		s.version, s.negotiated = query.getVersion(), true
-		sendSignal(s.wakeup) // for the initial probes
+		notify.Send(s.wakeup) // for the initial probes
 	} else if query.getVersion() != s.version {
 		return newError(CodeUnexpectedVersion, "query has version %d in a session of version %d", query.getVersion(), s.version)
 	}

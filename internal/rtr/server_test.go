@@ -15,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/identity"
 	"pathseal.example/pathseal/internal/identity/identitytest"
+	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/roa"
 )
 
@@ -81,7 +82,7 @@ func applyResponse(t *testing.T, router *scriptedPeer, records map[any]bool) {
 	router.expectPDUs(typeCacheResponse)
 	for {
 		message, err := router.readPDU()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var record any
 		var withdraw bool
 		switch message.getType() {
@@ -92,7 +93,7 @@ func applyResponse(t *testing.T, router *scriptedPeer, records map[any]bool) {
 			record, withdraw = change.Item, change.Withdraw
 		default:
 			change, err := parsePrefix(message)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			record, withdraw = change.Item, change.Withdraw
 		}
 		if records[record] != withdraw {
@@ -154,11 +155,11 @@ func TestFieldCase19TwoCertificatesGiveOneKey(t *testing.T) {
 
 func TestFieldCase20RouterKeyEncoding(t *testing.T) {
 	private, err := ecdsa.GenerateKey(elliptic.P256(), cryptorand.Reader)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	keyInfo, err := x509.MarshalPKIXPublicKey(private.Public())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	point, err := private.PublicKey.Bytes()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	key := Key{KeyID: api.KeyID{ASN: 0x01020304, SKI: api.SKI{9}}, PublicKey: [65]byte(point)}
 	for flags, withdraw := range []bool{true, false} {
 		output := encoder{version: 1}

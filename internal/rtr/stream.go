@@ -16,14 +16,6 @@ func computeTimeout(cycle time.Duration) time.Duration {
 	return min(max(cycle, 5*time.Second), 30*time.Second)
 }
 
-// sendSignal fills a channel of capacity 1 without blocking.
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
 // stream is the transport of one session, on either side. One goroutine reads; any may write.
 type stream struct {
 	pduReader

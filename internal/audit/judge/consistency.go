@@ -37,15 +37,15 @@ func JudgeTables(history *History, origins *Origins, tables []*Table, period Int
 			continue
 		}
 		byRouter[table.Router] = table
-		violationCount := j.findings.Tallies[P5].Violations
+		violationCount := j.findings.Counts[P5].Violations
 		for _, prefix := range table.Missing {
 			j.addMissingRoute(len(j.laggingRouters) > 0, table.Router, prefix, "no route, although a valley-free path to an origin exists")
 		}
 		for _, prefix := range table.Unexpected {
 			j.addDifference(P5, table.Router, prefix, "a route is selected although no router originates the prefix")
 		}
-		if j.findings.Tallies[P5].Violations > violationCount {
-			j.findings.Tallies[P5].Violations += table.OmittedCount
+		if j.findings.Counts[P5].Violations > violationCount {
+			j.findings.Counts[P5].Violations += table.OmittedCount
 		}
 	}
 	for _, link := range history.manifest.Links {
@@ -103,7 +103,7 @@ func (j *consistencyJudge) compareNeighbours(sender, receiver *Table, prefixes [
 		j.findings.addViolation(Violation{Promise: P5, Router: receiver.Router, Time: j.period.Start}, "the hosts' copies of the prefix files differ")
 		return
 	}
-	j.findings.Tallies[P5].Checked += len(prefixes)
+	j.findings.Counts[P5].Checked += len(prefixes)
 	for index, prefix := range prefixes {
 		expected, actual := binary.BigEndian.Uint16(exported[fingerprintSize*index:]), binary.BigEndian.Uint16(received[fingerprintSize*index:])
 		switch {

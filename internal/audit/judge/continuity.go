@@ -17,7 +17,7 @@ func (j *RouterJudge) isJudged() bool {
 	if !j.converged || j.labDown.containsTime(j.now) {
 		return false
 	}
-	j.findings.Tallies[P2].Checked++
+	j.findings.Counts[P2].Checked++
 	return true
 }
 

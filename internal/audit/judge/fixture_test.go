@@ -15,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/config"
 	"pathseal.example/pathseal/internal/identity"
 	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/transition"
 )
 
@@ -24,13 +25,6 @@ var (
 )
 
 func makeTime(second int) time.Time { return time.Date(2027, 1, 1, 0, 0, second, 0, time.UTC) }
-
-func mustSucceed[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // newTestManifest returns the chain r1 - r2 - r3 - r4, in which router N is in AS N
 // and each network is a customer of the next. Only r4 is legacy. A cycle is 100 s.
@@ -95,8 +89,8 @@ func (l *testLab) addKeyEvent(second int, eventType string, key *testKey) *api.K
 }
 
 func newTestKey(asn uint32, number byte) *testKey {
-	privateKey := mustSucceed(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	return &testKey{transition.ViewKey{KeyID: api.KeyID{ASN: asn, SKI: api.SKI{number}}, PublicKey: mustSucceed(privateKey.PublicKey.Bytes())}, privateKey}
+	privateKey := require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	return &testKey{transition.ViewKey{KeyID: api.KeyID{ASN: asn, SKI: api.SKI{number}}, PublicKey: require.Value(privateKey.PublicKey.Bytes())}, privateKey}
 }
 
 func (l *testLab) publishKey(second int, asn uint32) *testKey {
@@ -164,7 +158,7 @@ func (l *testLab) signRoute(keys ...*testKey) transition.Route {
 	for index, key := range slices.Backward(keys) {
 		digest := computeDigest(targets[index], route.Hops[index:], route.Signatures[index:], route.Prefix)
 		r, s, err := ecdsa.Sign(rand.Reader, key.privateKey, digest[:])
-		mustSucceed(r, err).FillBytes(route.Signatures[index][:32])
+		require.Value(r, err).FillBytes(route.Signatures[index][:32])
 		s.FillBytes(route.Signatures[index][32:])
 	}
 	return route

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"pathseal.example/pathseal/internal/clock"
 	"pathseal.example/pathseal/internal/lab/manifest"
 	"pathseal.example/pathseal/internal/transition"
 )
@@ -33,7 +34,7 @@ func (h *History) listInjections(receiver *manifest.Node) (injections []*injecti
 			i := &injection{fault: f, delivery: Interval{f.Start.Add(-h.clockSkew), f.End.Add(h.settleTime)}}
 			for _, other := range h.faults {
 				if other.overlapsPeriod(f.Start.Add(-h.GetRecoveryTime()), i.delivery.End) && other.cutsConnection(sender.ID, receiver.ID, scopeAll) {
-					i.isInterrupted, i.delivery.End = true, selectLater(i.delivery.End, other.End.Add(h.settleTime))
+					i.isInterrupted, i.delivery.End = true, clock.SelectLater(i.delivery.End, other.End.Add(h.settleTime))
 				}
 			}
 			injections = append(injections, i)
@@ -104,7 +105,7 @@ func (j *RouterJudge) judgeInjections() {
 		} else if i.Expected != OutcomeRejected {
 			continue
 		}
-		j.findings.Tallies[violation.Promise].Checked++
+		j.findings.Counts[violation.Promise].Checked++
 		report := j.findings.addViolation
 		if outcome == OutcomeNoEffect || i.isInterrupted {
 			report = j.findings.addWarning

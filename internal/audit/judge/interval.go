@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"pathseal.example/pathseal/internal/clock"
 )
 
 // endOfTime ends an interval that is still open.
@@ -24,7 +26,7 @@ func (s *Intervals) addPeriod(start, end time.Time) {
 	first := s.findIndex(start)
 	last := first
 	for ; last < len(*s) && (*s)[last].overlapsPeriod(start, end); last++ {
-		start, end = selectEarlier(start, (*s)[last].Start), selectLater(end, (*s)[last].End)
+		start, end = clock.SelectEarlier(start, (*s)[last].Start), clock.SelectLater(end, (*s)[last].End)
 	}
 	*s = slices.Replace(*s, first, last, Interval{start, end})
 }
@@ -40,17 +42,3 @@ func (s Intervals) overlapsPeriod(start, end time.Time) bool {
 }
 
 func (s Intervals) containsTime(at time.Time) bool { return s.overlapsPeriod(at, at) }
-
-func selectEarlier(a, b time.Time) time.Time {
-	if a.Before(b) {
-		return a
-	}
-	return b
-}
-
-func selectLater(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}

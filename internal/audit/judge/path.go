@@ -57,11 +57,11 @@ func (j *pathJudge) checkAcceptedRoute(route *transition.Route, getPublicKey fun
 	if route.State != transition.StateValid && route.State != transition.StateUnsigned {
 		return
 	}
-	j.findings.Tallies[P5].Checked++
+	j.findings.Counts[P5].Checked++
 	if route.State == transition.StateUnsigned {
 		return
 	}
-	j.findings.Tallies[P1].Checked++
+	j.findings.Counts[P1].Checked++
 	peer := j.routers[route.Peer]
 	if !j.router.Signing || peer == nil || !peer.Signing {
 		j.addViolation(P5, "route from %s is shown as valid, but one end of the session does not sign", route.Peer)

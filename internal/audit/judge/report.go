@@ -76,8 +76,8 @@ type Violation struct {
 	Cause  string       `json:"cause"`
 }
 
-// Tally counts the checks of one promise and those that failed.
-type Tally struct {
+// CheckCounts counts the checks of one promise and those that failed.
+type CheckCounts struct {
 	Checked    int `json:"checked"`
 	Violations int `json:"violations"`
 }
@@ -110,7 +110,7 @@ type ForgeryResult struct {
 
 // Findings is a verdict of bounded size on any part of a lab.
 type Findings struct {
-	Tallies [PromiseCount]Tally
+	Counts [PromiseCount]CheckCounts
 	// Violations holds the earliest MaxExampleCount violations of each promise.
 	Violations []Violation
 	// Warnings are anomalies that no promise covers.
@@ -129,9 +129,9 @@ type Findings struct {
 
 // Merge adds other to f.
 func (f *Findings) Merge(other *Findings) {
-	for promise, tally := range other.Tallies {
-		f.Tallies[promise].Checked += tally.Checked
-		f.Tallies[promise].Violations += tally.Violations
+	for promise, counts := range other.Counts {
+		f.Counts[promise].Checked += counts.Checked
+		f.Counts[promise].Violations += counts.Violations
 	}
 	for reason, excusal := range other.Excused {
 		f.getExcusal(reason).Count += excusal.Count
@@ -170,8 +170,8 @@ func (f *Findings) getExcusal(reason Reason) *Excusal {
 
 // addViolation counts violation and, if it is among the first, keeps it with the formatted cause.
 func (f *Findings) addViolation(violation Violation, format string, arguments ...any) {
-	tally := &f.Tallies[violation.Promise]
-	if tally.Violations++; tally.Violations <= MaxExampleCount {
+	counts := &f.Counts[violation.Promise]
+	if counts.Violations++; counts.Violations <= MaxExampleCount {
 		violation.Cause = fmt.Sprintf(format, arguments...)
 		f.Violations = append(f.Violations, violation)
 	}

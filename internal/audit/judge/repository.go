@@ -41,18 +41,18 @@ func JudgeReplica(history *History, content *ReplicaContent) *Findings {
 		findings.getExcusal(ReasonConverging).Count++
 		return findings
 	default:
-		findings.Tallies[P3].Checked++
+		findings.Counts[P3].Checked++
 		findings.addViolation(violation, "the replica serves nothing although no fault affects it: %v", content.Err)
 		return findings
 	}
-	findings.Tallies[P3].Checked++
+	findings.Counts[P3].Checked++
 	if expected := history.getAcknowledgedPosition(start); content.Position.Compare(expected) < 0 {
 		findings.addViolation(violation, "the replica is at position %v, but position %v was acknowledged", content.Position, expected)
 	}
 	certified, revoked := indexObjects(content.Objects)
 	for _, k := range history.published {
 		if k.publication.acknowledgedAt.Before(start.Add(-history.clockSkew)) && !k.revocation.wasRequestedBy(end.Add(history.clockSkew)) {
-			if findings.Tallies[P3].Checked++; !certified[publishedItem{k.ASN, string(k.SKI[:])}] {
+			if findings.Counts[P3].Checked++; !certified[publishedItem{k.ASN, string(k.SKI[:])}] {
 				findings.addViolation(violation, "the acknowledged certificate of key %s of AS%d is missing", k.SKI, k.ASN)
 			}
 		}
@@ -60,7 +60,7 @@ func JudgeReplica(history *History, content *ReplicaContent) *Findings {
 	for _, k := range history.revoked {
 		if k.revocation.acknowledgedAt.Before(start.Add(-history.clockSkew)) {
 			serial, ok := new(big.Int).SetString(k.certificateSerial, 16)
-			if findings.Tallies[P3].Checked++; !ok || !revoked[publishedItem{k.ASN, serial.String()}] {
+			if findings.Counts[P3].Checked++; !ok || !revoked[publishedItem{k.ASN, serial.String()}] {
 				findings.addViolation(violation, "the acknowledged revocation of key %s of AS%d (serial %s) is not on the CRL", k.SKI, k.ASN, k.certificateSerial)
 			}
 		}

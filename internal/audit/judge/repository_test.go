@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/require"
 )
 
 func TestP3InReplicas(t *testing.T) {
@@ -34,11 +35,11 @@ func TestP3InReplicas(t *testing.T) {
 			signer, issuer := lab.ownKey.privateKey, &x509.Certificate{KeyUsage: x509.KeyUsageCRLSign, SubjectKeyId: []byte{1}}
 			for _, key := range []*testKey{lab.originKey, lab.newKey, lab.ownKey} {
 				content.Objects[publication.FormatPointURI("host", key.ASN)+key.SKI.String()+".cer"] =
-					mustSucceed(x509.CreateCertificate(rand.Reader, &x509.Certificate{SubjectKeyId: key.SKI[:]}, issuer, key.privateKey.Public(), signer))
+					require.Value(x509.CreateCertificate(rand.Reader, &x509.Certificate{SubjectKeyId: key.SKI[:]}, issuer, key.privateKey.Public(), signer))
 			}
 			entries := []x509.RevocationListEntry{{SerialNumber: big.NewInt(int64(lab.oldKey.SKI[0])), RevocationTime: makeTime(110)}}
 			content.Objects[directory+"a.crl"] =
-				mustSucceed(x509.CreateRevocationList(rand.Reader, &x509.RevocationList{Number: big.NewInt(1), RevokedCertificateEntries: entries}, issuer, signer))
+				require.Value(x509.CreateRevocationList(rand.Reader, &x509.RevocationList{Number: big.NewInt(1), RevokedCertificateEntries: entries}, issuer, signer))
 			c.changeContent(lab, content)
 			expectVerdict(t, JudgeReplica(lab.buildHistory(), content), c.expected)
 		})

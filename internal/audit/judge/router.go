@@ -65,7 +65,7 @@ func (j *RouterJudge) AddRecord(record *transition.Record) {
 			j.endKeyUsage(event.Key)
 		}
 	case transition.KindResigns:
-		j.findings.Tallies[P2].Checked += event.Count
+		j.findings.Counts[P2].Checked += event.Count
 	case transition.KindRoute:
 		j.checkAcceptedRoute(&record.Route, func(id api.KeyID) []byte { return j.viewKeys[id] })
 		j.observeInjections(&record.Route)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/clock"
 	"pathseal.example/pathseal/internal/transition"
 )
 
@@ -60,7 +61,7 @@ func (s *Scanner) AddRecord(record *transition.Record) {
 	switch record.Kind {
 	case transition.KindStart:
 		clear(s.activity.Originations)
-		s.hasSession, s.isSigning, s.outageStart = false, false, selectEarlier(s.outageStart, record.Time)
+		s.hasSession, s.isSigning, s.outageStart = false, false, clock.SelectEarlier(s.outageStart, record.Time)
 	case transition.KindRecordAll:
 		s.converged = true
 	case transition.KindView:
@@ -132,7 +133,7 @@ func (s *Scanner) addDisturbance(reason Reason, at time.Time) {
 	}
 	periods := s.activity.Disturbances[reason]
 	if last := len(periods) - 1; last >= 0 && at.Sub(periods[last].End) < s.fabric.settleTime {
-		periods[last].End = selectLater(periods[last].End, at)
+		periods[last].End = clock.SelectLater(periods[last].End, at)
 	} else {
 		s.activity.Disturbances[reason] = append(periods, Interval{at, at})
 	}

@@ -141,7 +141,7 @@ func (j *TableJudge) wasSentSigned(route *transition.Route) bool {
 }
 
 func (j *TableJudge) checkRevocations(route *transition.Route, isBest bool) {
-	j.findings.Tallies[P4].Checked++
+	j.findings.Counts[P4].Checked++
 	switch index := j.findOverdueHop(route, j.startedAt); {
 	case index < 0:
 	case j.view.Fresh:
@@ -213,6 +213,6 @@ func (j *TableJudge) FinishDump(readErr error) (*Findings, *Table) {
 	for prefix := range j.reachedOthers {
 		checkPrefix(prefix, nil, true)
 	}
-	j.findings.Tallies[P5].Checked += len(j.expectation.entries)
+	j.findings.Counts[P5].Checked += len(j.expectation.entries)
 	return j.findings, &j.table
 }

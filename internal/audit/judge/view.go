@@ -12,7 +12,7 @@ import (
 // and judges how long the router used each revoked key (P4).
 
 func (j *RouterJudge) judgeView(view *transition.Event) {
-	j.findings.Tallies[P4].Checked++
+	j.findings.Counts[P4].Checked++
 	if view.Attested && j.view.Attested && view.Position.Compare(j.view.Position) < 0 {
 		j.addViolation(P4, "the view moved back from position %v to %v", j.view.Position, view.Position)
 	}
@@ -33,7 +33,7 @@ func (j *RouterJudge) judgeView(view *transition.Event) {
 	}
 	for _, added := range view.AddedKeys {
 		j.viewKeys[added.KeyID], j.keyAddedAt[added.KeyID] = added.PublicKey, j.now
-		j.findings.Tallies[P1].Checked++
+		j.findings.Counts[P1].Checked++
 		if k := j.keys[added.KeyID]; k == nil || !bytes.Equal(k.publicKey, added.PublicKey) || !k.publication.wasRequestedBy(j.now.Add(j.clockSkew)) {
 			j.addViolation(P1, "the view holds key %s of AS%d, which that network's CA had not published", added.SKI, added.ASN)
 		}
@@ -66,11 +66,11 @@ func (j *RouterJudge) checkViewContent(view *transition.Event) {
 		isPresent := j.viewKeys[k.KeyID] != nil
 		switch {
 		case k.revocation.isInEffectAt(view.Position):
-			if j.findings.Tallies[P4].Checked++; isPresent {
+			if j.findings.Counts[P4].Checked++; isPresent {
 				j.addViolation(P4, "the view at position %v holds key %s of AS%d, revoked at position %v", view.Position, k.SKI, k.ASN, k.revocation.position)
 			}
 		case k.publication.isInEffectAt(view.Position) && !k.revocation.wasRequestedBy(j.now.Add(j.clockSkew)):
-			if j.findings.Tallies[P3].Checked++; !isPresent {
+			if j.findings.Counts[P3].Checked++; !isPresent {
 				j.addViolation(P3, "the view at position %v lacks key %s of AS%d, published at position %v", view.Position, k.SKI, k.ASN, k.publication.position)
 			}
 		}
@@ -96,7 +96,7 @@ func (j *RouterJudge) endKeyUsage(id api.KeyID) {
 	if k == nil || !k.revocation.isAcknowledged() {
 		return
 	}
-	j.findings.Tallies[P4].Checked++
+	j.findings.Counts[P4].Checked++
 	deadline := j.getPurgeDeadline(k)
 	if j.now.Sub(deadline) <= j.processingTime {
 		return

@@ -13,25 +13,19 @@ import (
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgpsec"
 	"pathseal.example/pathseal/internal/p256"
+	"pathseal.example/pathseal/internal/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // describeMessage returns what a receiver finds for each hop, most recent first.
 // The SKI of AS n starts with the byte n.
 func describeMessage(t *testing.T, a *Announcement, publicKeys map[api.SKI]*ecdsa.PublicKey) string {
 	t.Helper()
 	message, err := a.EncodeMessage()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var update bgp.Update
 	var path bgpsec.Path
-	requireNoError(t, bgp.ParseUpdate(message[bgp.HeaderLength:], bgp.Encoding{FourByteASN: true, BGPsec: [2]bool{true, true}}, &update))
-	requireNoError(t, update.Malformed)
+	require.NoError(t, bgp.ParseUpdate(message[bgp.HeaderLength:], bgp.Encoding{FourByteASN: true, BGPsec: [2]bool{true, true}}, &update))
+	require.NoError(t, update.Malformed)
 	if update.Attributes.BGPsecPath == nil {
 		return "unsigned"
 	}
@@ -61,9 +55,9 @@ func TestEachMutationHasItsOwnDefect(t *testing.T) {
 	keys, publicKeys := map[uint32]*Key{}, map[api.SKI]*ecdsa.PublicKey{}
 	for asn := uint32(1); asn <= 4; asn++ {
 		generated, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		privateKey, err := p256.NewPrivateKey(generated)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		keys[asn] = &Key{api.SKI{byte(asn)}, privateKey}
 		publicKeys[keys[asn].SKI] = &generated.PublicKey
 	}
@@ -89,7 +83,7 @@ func TestEachMutationHasItsOwnDefect(t *testing.T) {
 				a.AddHop(keys[asn], asn+1)
 			}
 			otherPrefix := bgp.PrefixFrom(netip.MustParsePrefix("203.0.113.0/24"))
-			requireNoError(t, a.ApplyMutation(mutation, Parameters{SenderKey: keys[senderASN], OtherKey: keys[4], Prefix: otherPrefix}))
+			require.NoError(t, a.ApplyMutation(mutation, Parameters{SenderKey: keys[senderASN], OtherKey: keys[4], Prefix: otherPrefix}))
 			if actual := describeMessage(t, a, publicKeys); actual != expected {
 				t.Errorf("%s on %d hops: %q, expected %q", mutation, senderASN, actual, expected)
 			}

@@ -12,6 +12,7 @@ import (
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/require"
 )
 
 const (
@@ -27,43 +28,36 @@ type fixture struct {
 	target net.Listener
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startProxy(t *testing.T, kind manifest.ConnectionKind) *fixture {
 	target, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, port, _ := net.SplitHostPort(target.Addr().String())
 	f := &fixture{t: t, listen: "127.0.77.1:" + port, target: target}
 	f.Set, err = Listen([]manifest.Connection{{Source: "a", Destination: "b", Kind: kind, Listen: f.listen, Target: target.Addr().String()}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { f.Close(); _ = target.Close() })
 	return f
 }
 
 func (f *fixture) adoptConnection(connection net.Conn, err error) net.Conn {
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = connection.Close() })
 	return connection
 }
 
 func (f *fixture) setBlocked(blockID string, isBlocked bool) {
-	requireNoError(f.t, f.SetBlocked(blockID, []string{f.listen}, isBlocked))
+	require.NoError(f.t, f.SetBlocked(blockID, []string{f.listen}, isBlocked))
 }
 
 func sendData(t *testing.T, connection net.Conn, data []byte) {
 	t.Helper()
 	_, err := connection.Write(data)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func expectData(t *testing.T, connection net.Conn, expected []byte) {
 	t.Helper()
-	requireNoError(t, connection.SetReadDeadline(time.Now().Add(testTimeout)))
+	require.NoError(t, connection.SetReadDeadline(time.Now().Add(testTimeout)))
 	actual := make([]byte, len(expected))
 	if _, err := io.ReadFull(connection, actual); err != nil || !bytes.Equal(actual, expected) {
 		t.Fatalf("read %.60q, %v; expected %.60q", actual, err, expected)
@@ -72,7 +66,7 @@ func expectData(t *testing.T, connection net.Conn, expected []byte) {
 
 func expectReadError(t *testing.T, connection net.Conn, timeout time.Duration, expected error) {
 	t.Helper()
-	requireNoError(t, connection.SetReadDeadline(time.Now().Add(timeout)))
+	require.NoError(t, connection.SetReadDeadline(time.Now().Add(timeout)))
 	if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, expected) {
 		t.Fatalf("the read returned %v, expected %v", err, expected)
 	}
@@ -86,7 +80,7 @@ func TestDataAndCloseAreHeldUntilTheLastBlockIsRemoved(t *testing.T) {
 	f.setBlocked("second", true)
 	sendData(t, client, []byte("query"))
 	sendData(t, server, []byte("notify"))
-	requireNoError(t, client.(*net.TCPConn).CloseWrite())
+	require.NoError(t, client.(*net.TCPConn).CloseWrite())
 	f.setBlocked("first", false)
 	expectReadError(t, server, silencePeriod, os.ErrDeadlineExceeded)
 	expectReadError(t, client, silencePeriod, os.ErrDeadlineExceeded)
@@ -101,8 +95,8 @@ func TestConnectionAbandonedDuringABlockNeverArrives(t *testing.T) {
 	f.setBlocked("partition", true)
 	abandoned := f.adoptConnection(net.Dial("tcp", f.listen))
 	sendData(t, abandoned, []byte("old"))
-	requireNoError(t, abandoned.(*net.TCPConn).CloseWrite())
-	requireNoError(t, abandoned.SetReadDeadline(time.Now().Add(testTimeout)))
+	require.NoError(t, abandoned.(*net.TCPConn).CloseWrite())
+	require.NoError(t, abandoned.SetReadDeadline(time.Now().Add(testTimeout)))
 	if _, err := io.ReadAll(abandoned); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatal("the proxy kept the abandoned connection")
 	}
@@ -128,7 +122,7 @@ func TestInjectionNeverSplitsAMessage(t *testing.T) {
 		}
 		sendData(t, ends[sender], update[:3000])
 		expectReadError(t, ends[receiver], silencePeriod, os.ErrDeadlineExceeded)
-		requireNoError(t, f.InjectMessage(sender, receiver, injected))
+		require.NoError(t, f.InjectMessage(sender, receiver, injected))
 		sendData(t, ends[sender], update[3000:])
 		expectData(t, ends[receiver], slices.Concat(injected, update))
 	}

@@ -49,8 +49,7 @@ func (c *Client) getRecentStatus(ctx context.Context, maxAge time.Duration) Stat
 }
 
 // ListUnmetConditions returns one line for each node that keeps the lab from being converged.
-// With routingOnly it considers only the sessions, queues and tables of routers.
-func (s Status) ListUnmetConditions(routingOnly bool) []string {
+func (s Status) ListUnmetConditions() []string {
 	var latest api.Position
 	for _, node := range s {
 		if node.Router != nil && getViewPosition(node.Router).Compare(latest) > 0 {
@@ -58,14 +57,11 @@ func (s Status) ListUnmetConditions(routingOnly bool) []string {
 		}
 	}
 	return s.ListConditions(func(node NodeStatus) string {
-		if routingOnly && !strings.HasPrefix(node.ID, "router:") {
-			return ""
-		}
 		condition := node.DescribeUnavailability()
 		if condition == "" && node.Router != nil {
 			condition = node.describeRouting()
 		}
-		if condition == "" && !routingOnly {
+		if condition == "" {
 			condition = node.describeKeys(latest)
 		}
 		return condition
@@ -198,10 +194,10 @@ func (c *Client) WaitUntil(ctx context.Context, options WaitOptions) (Status, er
 
 // NewConvergenceCheck returns a WaitOptions.ListUnmetConditions for convergence. One poll can miss
 // an UPDATE in transit, so it also requires the same counters as in the previous poll.
-func NewConvergenceCheck(routingOnly bool) func(Status) []string {
+func NewConvergenceCheck() func(Status) []string {
 	var previous *api.RouterCounters
 	return func(status Status) []string {
-		conditions, counters := status.ListUnmetConditions(routingOnly), status.SumCounters()
+		conditions, counters := status.ListUnmetConditions(), status.SumCounters()
 		if len(conditions) == 0 && (previous == nil || *previous != counters) {
 			conditions = []string{"routers are exchanging UPDATEs"}
 		}
@@ -213,12 +209,7 @@ func NewConvergenceCheck(routingOnly bool) func(Status) []string {
 // WaitForConvergence waits until every node is ready, all sessions are synchronized, queues are
 // empty, tables are quiescent, and each signing router signs and has a staged standby key.
 func (c *Client) WaitForConvergence(ctx context.Context) (Status, error) {
-	return c.WaitUntil(ctx, WaitOptions{ListUnmetConditions: NewConvergenceCheck(false)})
-}
-
-// WaitForRouting is WaitForConvergence without the conditions on keys, views and other roles.
-func (c *Client) WaitForRouting(ctx context.Context) (Status, error) {
-	return c.WaitUntil(ctx, WaitOptions{ListUnmetConditions: NewConvergenceCheck(true)})
+	return c.WaitUntil(ctx, WaitOptions{ListUnmetConditions: NewConvergenceCheck()})
 }
 
 // FormatConditions returns the first few conditions, each on a new indented line.

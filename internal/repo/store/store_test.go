@@ -13,14 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pathseal.example/pathseal/internal/repo/consensus"
+	"pathseal.example/pathseal/internal/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newEntries(term uint64, indexes ...uint64) (entries []raftpb.Entry) {
 	for _, index := range indexes {
@@ -32,18 +26,18 @@ func newEntries(term uint64, indexes ...uint64) (entries []raftpb.Entry) {
 // createStore returns a store with entries 2 to 5 of term 1.
 func createStore(t *testing.T) (*Store, consensus.DiskState) {
 	store, _, err := Open(t.TempDir())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	disk := consensus.NewGenesis(consensus.Lineage{Epoch: 1}, 5, []byte("snapshot-data"))
 	disk.Entries = newEntries(1, 2, 3, 4, 5)
-	requireNoError(t, store.SaveWrite(&consensus.Write{DiskState: disk}))
+	require.NoError(t, store.SaveWrite(&consensus.Write{DiskState: disk}))
 	return store, disk
 }
 
 func readDirectory(t *testing.T, directory string) consensus.DiskState {
 	t.Helper()
 	store, disk, err := Open(directory)
-	requireNoError(t, err)
-	requireNoError(t, store.Close())
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
 	return disk
 }
 
@@ -59,22 +53,22 @@ func TestFieldCase06FailedWriteLeavesPreviousStateAndCanBeRepeated(t *testing.T)
 		return
 	}
 	var original unix.Rlimit
-	requireNoError(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &original))
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &original))
 	for step := uint64(0); ; step++ {
 		store, expected := createStore(t)
 		write := consensus.Write{DiskState: expected}
 		write.Snapshot.Metadata.Index, write.Snapshot.Data, write.Entries = 2, make([]byte, 10_000), newEntries(2, 4)
-		requireNoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: step / 2 * 3000, Max: original.Max}))
+		require.NoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: step / 2 * 3000, Max: original.Max}))
 		err := store.SaveWrite(&write)
-		requireNoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &original))
+		require.NoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &original))
 		isRepeated := step%2 == 1
 		if isRepeated {
-			requireNoError(t, store.SaveWrite(&write))
+			require.NoError(t, store.SaveWrite(&write))
 		}
 		if err == nil || isRepeated {
 			expected.Snapshot, expected.Entries = write.Snapshot, append(newEntries(1, 3), write.Entries...)
 		}
-		requireNoError(t, store.Close())
+		require.NoError(t, store.Close())
 		if !reflect.DeepEqual(readDirectory(t, store.directory), expected) || step == 0 && err == nil {
 			t.Fatalf("step %d with error %v has left an unexpected state", step, err)
 		}
@@ -86,9 +80,9 @@ func TestFieldCase06FailedWriteLeavesPreviousStateAndCanBeRepeated(t *testing.T)
 
 func TestCopiedDirectoryIsNotIntact(t *testing.T) {
 	store, expected := createStore(t)
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 	copyDirectory := t.TempDir()
-	requireNoError(t, os.CopyFS(copyDirectory, os.DirFS(store.directory)))
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(store.directory)))
 	if expected.Intact = false; !reflect.DeepEqual(readDirectory(t, copyDirectory), expected) {
 		t.Error("the copy is intact or has other content")
 	}
@@ -101,12 +95,12 @@ func TestCorruptionAndUnknownVersionAreRefused(t *testing.T) {
 		{`"Version":1`, `"Version":2`, "format version is 2"},
 	} {
 		store, _ := createStore(t)
-		requireNoError(t, store.Close())
+		require.NoError(t, store.Close())
 		for _, name := range []string{databaseName, store.saved.SnapshotName} {
 			path := filepath.Join(store.directory, name)
 			content, err := os.ReadFile(path)
-			requireNoError(t, err)
-			requireNoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(test.original), []byte(test.replacement)), 0o600))
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(test.original), []byte(test.replacement)), 0o600))
 		}
 		if _, _, err := Open(store.directory); err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("error is %v, expected %q", err, test.expected)
