@@ -19,6 +19,8 @@ const (
 	FlagMED Flags = 1 << iota
 	FlagNoExport
 	FlagNoAdvertise
+	// FlagSignedOrigin marks a route without hops that an iBGP peer with BGPsec originated.
+	FlagSignedOrigin
 )
 
 // Header holds the fixed-size attributes of a route. It has no padding, so that it hashes as bytes.

@@ -27,13 +27,13 @@ const (
 // inputPath is a set of attributes that consecutive entries share.
 type inputPath struct {
 	rib.Attributes
-	// signed is true without hops for a route that an iBGP peer with BGPsec originated.
-	signed bool
 	// keys has one element per hop, nil where the key is not in the view.
 	keys                         []*routerKey
 	hasUnknownKey, hasRemovedKey bool
 	id                           rib.AttributesID
 }
+
+func (p *inputPath) isSigned() bool { return len(p.Hops) > 0 || p.Flags&rib.FlagSignedOrigin != 0 }
 
 // inputEntry is the announcement or withdrawal of one prefix.
 type inputEntry struct {
@@ -95,7 +95,7 @@ func (b *inputBatch) finishPath() int32 {
 	last := len(b.paths) - 1
 	if last > 0 {
 		previous, added := &b.paths[last-1], &b.paths[last]
-		if previous.Header == added.Header && previous.signed == added.signed && slices.Equal(previous.Hops, added.Hops) &&
+		if previous.Header == added.Header && slices.Equal(previous.Hops, added.Hops) &&
 			bytes.Equal(previous.ASPath, added.ASPath) && bytes.Equal(previous.Transitive, added.Transitive) {
 			b.paths = b.paths[:last]
 			last--
@@ -129,7 +129,6 @@ func (b *inputBatch) addStoredRoutes(indexes []rib.Index) {
 		}
 		path := extendSlice(&b.paths)
 		r.table.Load(route.Attributes(), &path.Attributes)
-		path.signed = len(path.Hops) > 0 || route.State() == transition.StateValid
 		b.addEntries([]bgp.Prefix{r.table.GetPrefix(index)}, b.finishPath(), r.table.GetSignatures(source, route.Slot(), index), arrivalTime)
 	}
 }

@@ -25,13 +25,15 @@ func (b *inputBatch) addMessage(body []byte, encoding bgp.Encoding) error {
 			continue
 		}
 		path := extendSlice(&b.paths)
-		path.signed = encoding.Internal && encoding.BGPsec[family] && len(update.Attributes.ASPath) == 0
 		if err := b.importPath(path, bgp.Family(family)); err != nil {
 			b.paths = b.paths[:len(b.paths)-1]
 			b.addWithdrawals(prefixes, err)
-		} else {
-			b.addEntries(prefixes, b.finishPath(), b.parsedPath.Signatures, b.startTime)
+			continue
 		}
+		if encoding.Internal && encoding.BGPsec[family] && len(path.ASPath) == 0 && update.Attributes.BGPsecPath == nil {
+			path.Flags |= rib.FlagSignedOrigin
+		}
+		b.addEntries(prefixes, b.finishPath(), b.parsedPath.Signatures, b.startTime)
 	}
 	return nil
 }
@@ -95,14 +97,20 @@ func (b *inputBatch) importSignedPath(path *inputPath) error {
 		if hops[index].Flags&bgpsec.FlagConfederation != 0 {
 			return errors.New("a Secure_Path segment has the Confed_Segment flag")
 		}
+		if hops[index].ASN == 0 {
+			return errors.New("a Secure_Path segment has AS 0") // RFC 7607
+		}
 		if hops[index].ASN == b.peer.router.config.ASN {
 			return errLoop
 		}
 		path.PathLength += uint16(hops[index].PCount)
 	}
 	path.NeighborASN, path.OriginASN = hops[0].ASN, hops[len(hops)-1].ASN
-	if path.signed = len(b.parsedPath.Signatures) > 0; path.signed {
+	if len(b.parsedPath.Signatures) > 0 {
 		path.Hops = append(path.Hops, hops...)
+	} else if 4*int(path.PathLength) > bgp.MaxMessageLength {
+		// pCount would otherwise expand 252 received bytes to 43 KB of stored attributes.
+		return fmt.Errorf("the reconstructed AS_PATH of %d ASNs does not fit in a message", path.PathLength)
 	} else {
 		path.ASPath = bgpsec.AppendASPath(path.ASPath, hops)
 	}

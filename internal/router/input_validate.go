@@ -58,11 +58,11 @@ func (p *inputPath) resolveKeys(trust *trust) {
 func (b *inputBatch) classify(entry *inputEntry, trust *trust, policy *peerPolicy) transition.State {
 	path := &b.paths[entry.path]
 	switch {
-	case policy.RequireBGPsec && !path.signed, policy.importFilter != nil && !policy.importFilter.Permits(entry.prefix.Netip()):
+	case policy.RequireBGPsec && !path.isSigned(), policy.importFilter != nil && !policy.importFilter.Permits(entry.prefix.Netip()):
 		return transition.StateFiltered
 	case !policy.acceptInvalidOrigins && trust.validateOrigin(entry.prefix, path.OriginASN) == roa.Invalid:
 		return transition.StateOriginInvalid
-	case !path.signed:
+	case !path.isSigned():
 		return transition.StateUnsigned
 	case len(path.Hops) == 0:
 		return transition.StateValid

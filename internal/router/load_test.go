@@ -4,7 +4,6 @@ import (
 	"flag"
 	"math/rand/v2"
 	"net/http"
-	"sync"
 	"testing"
 	"time"
 
@@ -82,15 +81,7 @@ func TestFloodOfBadRoutesBlocksNoOtherPeer(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, signed, legacy := h.startFabric()
 	flood := upstream.encodePaths(1000, append(signPaths(0, 1000, h.originKey, h.upstreamKey), signPaths(0, 1000, newTestKey(t, upstreamASN))...))
-	session := readField(upstream, &upstream.session)
-	var sender sync.WaitGroup
-	defer sender.Wait()
-	defer upstream.speaker.Close()
-	sender.Go(func() {
-		for count := 0; count < 100000 && session.Write(flood) == nil; {
-			count++
-		}
-	})
+	upstream.startFlood(flood)
 	for number := range 50 {
 		signed.announceUnsigned(number, number+1)
 		legacy.waitForRoutes(number+1, nil)

@@ -18,6 +18,9 @@ import (
 // limitRetryFactor times connect_retry is how long a peer that exceeded its prefix limit is refused.
 const limitRetryFactor = 60
 
+// minRefreshInterval separates answers to one peer's ROUTE-REFRESH, each of which scans the table under the mutex.
+const minRefreshInterval = time.Second
+
 type familySet = [bgp.FamilyCount]bool
 
 func selectFamilies(enabled bool) familySet { return familySet{enabled, enabled} }
@@ -38,6 +41,8 @@ type peer struct {
 	inputMutex sync.Mutex
 	removed    bool
 	resigns    resignQueue
+	// refreshAt is when the latest answer to a ROUTE-REFRESH starts.
+	refreshAt time.Time
 
 	// The router's mutex guards the remaining fields.
 	source           *rib.Source
@@ -119,7 +124,7 @@ func (p *peer) processMessages(session *bgp.Session, messages []bgp.Message) err
 	for index := 0; index < len(messages) && !batch.exceededLimit; index++ {
 		if messages[index].Type == bgp.TypeRouteRefresh {
 			if _, known := bgp.ParseRouteRefresh(messages[index].Body); known {
-				p.readvertise()
+				p.scheduleRefresh()
 			}
 			continue
 		}
@@ -141,6 +146,15 @@ func (p *peer) processMessages(session *bgp.Session, messages []bgp.Message) err
 		return errPrefixLimit
 	}
 	return nil
+}
+
+// scheduleRefresh answers a ROUTE-REFRESH. Requests coalesce until the answer starts. The caller holds inputMutex.
+func (p *peer) scheduleRefresh() {
+	if now := time.Now(); !now.Before(p.refreshAt) {
+		delay := max(minRefreshInterval-now.Sub(p.refreshAt), 0)
+		p.refreshAt = now.Add(delay)
+		time.AfterFunc(delay, p.readvertise)
+	}
 }
 
 // readvertise queues the whole table for the peer.

@@ -43,8 +43,12 @@ type testPeer struct {
 }
 
 func (h *harness) connect(asn uint32, bgpsec bool) *testPeer {
+	return h.connectWithRouterID(asn, netip.AddrFrom4([4]byte{10, 0, byte(asn >> 8), byte(asn)}), bgpsec)
+}
+
+func (h *harness) connectWithRouterID(asn uint32, routerID netip.Addr, bgpsec bool) *testPeer {
 	speaker, err := bgp.NewSpeaker(bgp.SpeakerConfig{
-		ASN: asn, RouterID: netip.AddrFrom4([4]byte{10, 0, byte(asn >> 8), byte(asn)}), Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
+		ASN: asn, RouterID: routerID, Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
 	})
 	requireNoError(h.t, err)
 	h.t.Cleanup(speaker.Close)

@@ -3,13 +3,16 @@ package router
 import (
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgpsec"
 	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/p256"
 	"pathseal.example/pathseal/internal/roa"
 )
 
@@ -184,5 +187,42 @@ func TestStaleViewIsFlaggedWithoutChurn(t *testing.T) {
 	h.waitForReceived(api.ReceivedCounts{Stale: 5})
 	if state, count := h.getRoutes(0)[0].State, readField(signed, &signed.updateCount); state != "stale" || count != 5 {
 		t.Errorf("state = %s after %d UPDATEs, expected stale after 5", state, count)
+	}
+}
+
+func TestEveryKeyThatSharesAnSKIVerifies(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, _, legacy := h.startFabric()
+	second, unpublished := newTestKey(t, originASN), newTestKey(t, originASN)
+	second.ski, unpublished.ski = h.originKey.ski, h.originKey.ski
+	h.publish(h.originKey, second, h.upstreamKey, h.key)
+	upstream.announce(0, 1, h.originKey, h.upstreamKey)
+	upstream.announce(1, 3, second, h.upstreamKey)
+	upstream.announce(3, 7, unpublished, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Valid: 3, Invalid: 4})
+
+	h.publish(second, h.upstreamKey, h.key)
+	h.waitForReceived(api.ReceivedCounts{Valid: 2, Invalid: 5})
+	legacy.waitForRoutes(2, nil)
+}
+
+// A path without a supported algorithm suite needs no key, and is sent on as an AS_PATH.
+func TestSecurePathThatYieldsInvalidASPathIsWithdrawn(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, _, _ := h.startFabric()
+	neighbor := bgpsec.Hop{ASN: upstreamASN, PCount: 255}
+	for name, hops := range map[string][]bgpsec.Hop{
+		"AS 0":                  {neighbor, {ASN: 0, PCount: 1}},
+		"longer than a message": slices.Repeat([]bgpsec.Hop{neighbor}, bgpsec.MaxHops),
+	} {
+		for step, hops := range [][]bgpsec.Hop{{neighbor}, hops} {
+			attribute := bgpsec.AppendPath(nil, bgpsec.Path{Hops: hops, Signatures: make([]p256.Signature, len(hops))})
+			attribute[2+6*len(hops)+2] = 2 // The algorithm suite.
+			upstream.send(upstream.encode(nil, bgp.Attributes{BGPsecPath: attribute}, makePrefix(0)))
+			requireNoError(t, readField(upstream, &upstream.session).WaitOutputConsumed(t.Context()))
+			if actual, expected := h.getStatus().Routes.Received, (api.ReceivedCounts{Unsigned: 1 - step}); actual != expected {
+				t.Errorf("%s, step %d: received routes = %+v, expected %+v", name, step, actual, expected)
+			}
+		}
 	}
 }

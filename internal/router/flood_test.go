@@ -1,0 +1,73 @@
+package router
+
+import (
+	"bytes"
+	"sync"
+	"testing"
+	"time"
+
+	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/config"
+)
+
+// startFlood sends messages repeatedly until the test ends.
+func (p *testPeer) startFlood(messages []byte) {
+	session := readField(p, &p.session)
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for err := error(nil); err == nil; {
+			err = session.Write(messages)
+		}
+	})
+	p.t.Cleanup(func() {
+		p.speaker.Close()
+		sender.Wait()
+	})
+}
+
+func TestFloodOfExceptionalSignaturesBlocksNoOtherPeerOrKeepalive(t *testing.T) {
+	const holdTime = 9 * time.Second
+	h := newHarness(t, time.Minute)
+	h.config.HoldTime = new(config.Duration(holdTime))
+	upstream, signed, legacy := h.startFabric()
+	signedKey, paths := newTestKey(t, signedASN), signPaths(0, 1000, h.originKey, h.upstreamKey)
+	h.publish(h.originKey, h.upstreamKey, h.key, signedKey)
+	for _, path := range paths {
+		for hop := range path.Signatures {
+			clear(path.Signatures[hop][:17]) // r < p - n is decided outside the batch, by crypto/ecdsa.
+		}
+	}
+	upstream.startFlood(upstream.encodePaths(1000, paths))
+	h.waitForReceived(api.ReceivedCounts{Invalid: len(paths)})
+
+	for number, startTime := 0, time.Now(); number < 10 || time.Since(startTime) < holdTime*4/3; number++ {
+		signed.announce(number, number+1, signedKey)
+		legacy.waitForRoutes(number+1, nil)
+		h.publish(h.originKey, h.upstreamKey, h.key, signedKey)
+		time.Sleep(100 * time.Millisecond)
+	}
+	for _, peer := range getJSON[[]api.Peer](h, api.PathPeers) {
+		if peer.EstablishedCount != 1 || peer.EstablishedAt.IsZero() {
+			t.Errorf("peer = %+v, expected its first session", peer)
+		}
+	}
+}
+
+func TestRouteRefreshRequestsCoalesce(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, signed, _ := h.startFabric()
+	upstream.announce(0, 1, h.upstreamKey)
+	signed.waitForRoutes(1, h.key)
+	request, startTime := bgp.AppendMessage(nil, bgp.TypeRouteRefresh, []byte{0, 1, 0, 1}), time.Now()
+	for range 200 {
+		signed.send(bytes.Repeat(request, 100))
+		requireNoError(t, readField(signed, &signed.session).WaitOutputConsumed(t.Context()))
+	}
+	updateCount := readField(signed, &signed.updateCount)
+	if limit := 2 + int(time.Since(startTime)/minRefreshInterval); updateCount > limit {
+		t.Errorf("the table was sent %d times, expected at most %d", updateCount, limit)
+	}
+	signed.send(request)
+	waitForValue(t, "last request answered", true, func() bool { return readField(signed, &signed.updateCount) > updateCount })
+}
