@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -158,7 +159,7 @@ func (l *lab) applyFault(arguments string) {
 		countCrash := func() {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
-			l.crashCounts[fields[2]]++
+			l.crashCounts[fields[slices.Index(fields, "--node")+1]]++
 		}
 		countCrash()
 		defer countCrash()
