@@ -104,8 +104,11 @@ func (b *inputBatch) importSignedPath(path *inputPath) error {
 			return errLoop
 		}
 		path.PathLength += uint16(hops[index].PCount)
+		if hops[index].PCount > 0 { // The origin is the last AS of the reconstructed AS_PATH.
+			path.OriginASN = hops[index].ASN
+		}
 	}
-	path.NeighborASN, path.OriginASN = hops[0].ASN, hops[len(hops)-1].ASN
+	path.NeighborASN = hops[0].ASN
 	if len(b.parsedPath.Signatures) > 0 {
 		path.Hops = append(path.Hops, hops...)
 	} else if 4*int(path.PathLength) > bgp.MaxMessageLength {

@@ -179,6 +179,23 @@ func TestOriginValidationFollowsROAs(t *testing.T) {
 	}
 }
 
+// Nothing verifies the hops of a path with an unsupported algorithm suite, and one with pCount 0 is not in its AS_PATH.
+func TestHopWithZeroPCountIsNotTheOrigin(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.roas = []roa.Payload{{Prefix: makePrefix(0).Netip(), MaxLength: 24, ASN: originASN}}
+	upstream, _, _ := h.startFabric()
+	path := signPaths(0, 1, newTestKey(t, originASN), h.upstreamKey)[0]
+	path.Hops[1].PCount = 0
+	attribute := bgpsec.AppendPath(nil, path)
+	const suiteOffset = 2 + 2*6 + 2
+	attribute[suiteOffset] = 2
+	upstream.send(upstream.encode(nil, bgp.Attributes{BGPsecPath: attribute}, makePrefix(0)))
+	waitForValue(t, "route count", 1, func() int { return len(h.getRoutes(0)) })
+	if route := h.getRoutes(0)[0]; route.Best || route.OriginState != "invalid" {
+		t.Errorf("route = %+v, expected an invalid origin", route)
+	}
+}
+
 func TestStaleViewIsFlaggedWithoutChurn(t *testing.T) {
 	h := newHarness(t, 5*time.Second)
 	upstream, signed, _ := h.startFabric()
