@@ -109,6 +109,9 @@ func printFinishedRollover(command *cobra.Command, rollover api.Rollover) error 
 			output.addRow("  new key", rollover.NewSKI)
 		}
 		output.addLine("  stage %.1f s, re-sign %.1f s, purge %.1f s", rollover.StageSeconds, rollover.ResignSeconds, rollover.PurgeSeconds)
+		if rollover.HoldoutCount > 0 {
+			output.addLine("  the purge ended at its deadline, %s", describeHoldouts(rollover, maxListedHoldouts))
+		}
 	})
 	if err == nil && rollover.Phase == api.PhasePreempted {
 		return fmt.Errorf("rollover %s was pre-empted by an emergency rollover", rollover.ID)

@@ -101,6 +101,10 @@ func (m *Machine) applyDrainEvidence(key *Key, evidence api.GateEvidence, now ti
 func (m *Machine) applyPurgeEvidence(r *Rollover, evidence api.GateEvidence, now time.Time) {
 	if m.judgeEvidence(r, r.OldSKI, evidence, r.PhaseStartedAt, now) && m.checkFixedWait(evidence, r.PhaseStartedAt, &r.waitUntil, now) {
 		m.finishRollover(r, api.PhaseDone, now)
+	} else if r.Emergency && evidence.HoldoutCount > 0 && now.Sub(r.heldSince) >= m.Policy.computePropagationTime() {
+		// Every view is now current or stale, so the holdouts are faulty. One may be the compromised router.
+		r.Holdouts, r.HoldoutCount = evidence.Holdouts, evidence.HoldoutCount
+		m.finishRollover(r, api.PhaseDone, now)
 	}
 }
 

@@ -148,6 +148,18 @@ func TestEmergencyWaitsForItsGatesUntilTheirDeadlines(t *testing.T) {
 	}
 }
 
+func TestHoldoutDelaysAnEmergencyPurgeByAtMostTwoCycles(t *testing.T) {
+	h := newHarness(t)
+	h.blockedPhase = api.PhasePurge
+	id := h.startRequest(api.RolloverRequest{Emergency: true, Quarantine: true})
+	h.runFor(2*testCycle-time.Second, time.Second)
+	h.checkPhase(id, api.PhasePurge)
+	h.runFor(2*time.Second, time.Second)
+	if result := h.GetRollover(id, h.now); result.Phase != api.PhaseDone || result.HoldoutCount != 1 {
+		t.Errorf("the result is %+v, expected phase done with 1 holdout", result)
+	}
+}
+
 func TestEmergencyRevokesTheKeyOfAnUnreachableRouter(t *testing.T) {
 	h := newHarness(t)
 	compromised := h.router.SigningSKI

@@ -101,8 +101,8 @@ func (r *Rollover) isInPhase(phases ...string) bool { return slices.Contains(pha
 // buildStatus returns the rollover as the API shows it.
 func (r *Rollover) buildStatus(now time.Time) *api.Rollover {
 	status := r.Rollover
-	status.Holdouts, status.HoldoutCount = r.evidence.Holdouts, r.evidence.HoldoutCount
 	if !r.IsFinished() {
+		status.Holdouts, status.HoldoutCount = r.evidence.Holdouts, r.evidence.HoldoutCount
 		status.TotalSeconds = now.Sub(r.StartedAt).Seconds()
 	}
 	return &status
