@@ -1,7 +1,9 @@
 package router
 
 import (
+	"os"
 	"runtime"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,9 +13,13 @@ const (
 	// minBackgroundBatchSize is the number of routes from which a handover to another thread pays.
 	minBackgroundBatchSize = 32
 	// backgroundNiceness makes the kernel prefer the threads that carry ordinary updates, in this
-	// and in other processes, to those that re-sign.
-	backgroundNiceness    = 10
+	// and in other processes, to those that re-sign. More would stall the former whenever one
+	// of the latter is descheduled while it holds a lock of the runtime.
+	backgroundNiceness    = 3
 	backgroundIdleTimeout = 2 * time.Second
+	// From Linux 6.12, a thread that wakes preempts one with a longer time slice.
+	foregroundTimeSlice = 200 * time.Microsecond
+	backgroundTimeSlice = 3 * time.Millisecond
 )
 
 var (
@@ -50,10 +56,7 @@ func runInBackground(routeCount int, work func()) {
 func runBackgroundThread(task func()) {
 	defer func() { <-backgroundTokens }()
 	runtime.LockOSThread()
-	if attributes, err := unix.SchedGetAttr(0, 0); err == nil {
-		attributes.Nice = min(attributes.Nice+backgroundNiceness, 19)
-		_ = unix.SchedSetAttr(0, attributes, 0) // A refusal costs only latency.
-	}
+	setThreadScheduling(0, backgroundNiceness, backgroundTimeSlice)
 	for timeout := time.NewTimer(backgroundIdleTimeout); ; {
 		task()
 		timeout.Reset(backgroundIdleTimeout)
@@ -62,5 +65,23 @@ func runBackgroundThread(task func()) {
 		case <-timeout.C:
 			return
 		}
+	}
+}
+
+// shortenTimeSlices applies foregroundTimeSlice to every thread. New threads inherit it.
+func shortenTimeSlices() {
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		if threadID, err := strconv.Atoi(thread.Name()); err == nil {
+			setThreadScheduling(threadID, 0, foregroundTimeSlice)
+		}
+	}
+}
+
+// setThreadScheduling ignores a refusal, which costs only latency. threadID 0 is the calling thread.
+func setThreadScheduling(threadID int, addedNiceness int32, timeSlice time.Duration) {
+	if attributes, err := unix.SchedGetAttr(threadID, 0); err == nil {
+		attributes.Nice, attributes.Runtime = min(attributes.Nice+addedNiceness, 19), uint64(timeSlice)
+		_ = unix.SchedSetAttr(threadID, attributes, 0)
 	}
 }

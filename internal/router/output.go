@@ -16,7 +16,7 @@ const (
 	// A peer that acknowledges markers is sent at most this many batches that it has not processed.
 	// The small bulk window keeps re-signs in the sender's queue, where urgent updates pass them,
 	// and out of socket buffers, where nothing can.
-	bulkWindow   = 4
+	bulkWindow   = 2
 	urgentWindow = 8
 	// minMarkedBatchSize spares ordinary churn the acknowledgements.
 	minMarkedBatchSize = 64
@@ -42,6 +42,8 @@ type output struct {
 	unwritten    *rib.Set
 	needsSignal  bool
 	sentEndOfRIB bool
+	// urgentRunLength counts the marked urgent batches since bulk had its turn.
+	urgentRunLength int
 	// tableCheckpoint and keyCheckpoint tell when bulk has sent the first table and the last key switch.
 	tableCheckpoint, keyCheckpoint uint64
 	signatureCache                 *signatureCache
@@ -173,8 +175,12 @@ func (o *output) dequeueBatches() (urgent, bulk *outputBatch) {
 	if outstandingCount < urgentWindow {
 		urgent = o.dequeue(o.urgent)
 	}
-	if outstandingCount < bulkWindow && !owesEndOfRIB {
-		bulk = o.dequeue(o.bulk)
+	// Marked urgent batches can fill the window for good, so bulk then gets a fixed share.
+	if urgent != nil && len(urgent.indexes) >= minMarkedBatchSize {
+		o.urgentRunLength++
+	}
+	if (outstandingCount < bulkWindow || o.urgentRunLength >= urgentWindow/2) && !owesEndOfRIB {
+		bulk, o.urgentRunLength = o.dequeue(o.bulk), 0
 	}
 	return urgent, bulk
 }

@@ -89,6 +89,7 @@ func Run(ctx context.Context, configPath string) error {
 		return err
 	}
 	defer process.Close()
+	shortenTimeSlices()
 	r := newRouter(process, loaded.Config, configPath)
 	defer r.close()
 	if err := r.openFiles(); err != nil {
