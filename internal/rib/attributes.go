@@ -2,6 +2,7 @@ package rib
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
 	"slices"
 	"unsafe"
@@ -23,12 +24,11 @@ const (
 	FlagSignedOrigin
 )
 
-// Header holds the fixed-size attributes of a route. It has no padding, so that it hashes as bytes.
+// Header holds the fixed-size attributes of a route. Few values occur, so they are interned apart.
 type Header struct {
 	LocalPref   uint32
 	MED         uint32
 	NeighborASN uint32
-	OriginASN   uint32
 	NextHop     [16]byte
 	// PathLength is the AS path length. On a local route it is the prepend count.
 	PathLength uint16
@@ -40,6 +40,7 @@ type Header struct {
 // A signed route has Hops and no ASPath.
 type Attributes struct {
 	Header
+	OriginASN  uint32
 	Hops       []bgpsec.Hop
 	ASPath     []byte
 	Transitive []byte
@@ -50,21 +51,22 @@ type AttributesID uint32
 
 // record is the stored form of Attributes. Its hops, AS path and transitive attributes follow it in memory.
 type record struct {
-	referenceCount uint32
-	hash           uint32
-	Header
+	referenceCount                          uint32
+	hash                                    uint32
+	header, originASN                       uint32
 	hopCount, asPathSize, transitiveSize, _ uint16
 }
 
 type storedHop struct {
-	key           keyIndex
+	key           [4]byte // bytes, so that the struct needs no padding
 	pCount, flags uint8
-	_             uint16
 }
+
+func (h *storedHop) getKey() uint32 { return binary.NativeEndian.Uint32(h.key[:]) }
 
 const (
 	recordSize    = int(unsafe.Sizeof(record{}))
-	contentOffset = int(unsafe.Offsetof(record{}.Header))
+	contentOffset = int(unsafe.Offsetof(record{}.header))
 	storedHopSize = int(unsafe.Sizeof(storedHop{}))
 	// maxRecordWords keeps every AttributesID within the bits that a Route has for it.
 	maxRecordWords = 1<<(32-stateBits) - 1<<16
@@ -100,10 +102,10 @@ func (t *Table) getRecord(id AttributesID) *record {
 	return (*record)(unsafe.Pointer(&t.attributes.words.items[id]))
 }
 
-// encodeRecord builds the stored form in scratch memory, holding a reference to each key.
+// encodeRecord builds the stored form in scratch memory, holding a reference to its header and keys.
 func (t *Table) encodeRecord(attributes *Attributes) *record {
 	fixed := record{
-		referenceCount: 1, Header: attributes.Header, hopCount: uint16(len(attributes.Hops)),
+		referenceCount: 1, header: t.headers.acquire(attributes.Header), originASN: attributes.OriginASN, hopCount: uint16(len(attributes.Hops)),
 		asPathSize: uint16(len(attributes.ASPath)), transitiveSize: uint16(len(attributes.Transitive)),
 	}
 	store := &t.attributes
@@ -113,7 +115,8 @@ func (t *Table) encodeRecord(attributes *Attributes) *record {
 	hops := encoded.getHops()
 	for index := range hops {
 		hop := &attributes.Hops[index]
-		hops[index] = storedHop{key: t.keys.acquire(api.KeyID{ASN: hop.ASN, SKI: hop.SKI}), pCount: hop.PCount, flags: hop.Flags}
+		hops[index] = storedHop{pCount: hop.PCount, flags: hop.Flags}
+		binary.NativeEndian.PutUint32(hops[index].key[:], t.keys.acquire(api.KeyID{ASN: hop.ASN, SKI: hop.SKI}))
 	}
 	tail := encoded.getTail()
 	copy(tail[copy(tail, attributes.ASPath):], attributes.Transitive)
@@ -136,26 +139,27 @@ func (t *Table) Intern(attributes *Attributes) AttributesID {
 		if uint32(slots[position]>>32) == encoded.hash &&
 			bytes.Equal(t.getRecord(id).getBytes()[contentOffset:], encoded.getBytes()[contentOffset:]) {
 			t.getRecord(id).referenceCount++
-			t.releaseKeys(encoded)
+			t.releaseParts(encoded)
 			return id
 		}
 	}
 	offset := store.words.allocate(len(store.scratch))
 	if offset > maxRecordWords {
 		store.words.release(offset, len(store.scratch))
-		t.releaseKeys(encoded)
+		t.releaseParts(encoded)
 		return 0
 	}
 	copy(store.words.items[offset:], store.scratch)
 	slots[position] = uint64(encoded.hash)<<32 | uint64(offset)
 	store.count++
-	store.medCount += int(encoded.Flags & FlagMED)
+	store.medCount += int(attributes.Flags & FlagMED)
 	return AttributesID(offset)
 }
 
-func (t *Table) releaseKeys(stored *record) {
+func (t *Table) releaseParts(stored *record) {
+	t.headers.release(stored.header)
 	for _, hop := range stored.getHops() {
-		t.keys.release(hop.key)
+		t.keys.release(hop.getKey())
 	}
 }
 
@@ -166,10 +170,10 @@ func (t *Table) Release(id AttributesID) {
 		return
 	}
 	store := &t.attributes
-	t.releaseKeys(stored)
+	store.medCount -= int(t.GetHeader(id).Flags & FlagMED)
+	t.releaseParts(stored)
 	store.removeSlot(stored.hash, id)
 	store.count--
-	store.medCount -= int(stored.Flags & FlagMED)
 	store.words.release(uint32(id), stored.getWordCount())
 }
 
@@ -205,7 +209,9 @@ func (s *attributeStore) removeSlot(hash uint32, id AttributesID) {
 }
 
 // GetHeader returns the fixed-size attributes. The pointer is valid until the table changes.
-func (t *Table) GetHeader(id AttributesID) *Header { return &t.getRecord(id).Header }
+func (t *Table) GetHeader(id AttributesID) *Header {
+	return &t.headers.entries[t.getRecord(id).header].id
+}
 
 // GetFingerprint returns a non-zero value that differs between attributes, even if id is reused.
 func (t *Table) GetFingerprint(id AttributesID) uint64 {
@@ -213,7 +219,7 @@ func (t *Table) GetFingerprint(id AttributesID) uint64 {
 	fingerprint := uint64(id)<<32 | uint64(record.hash)
 	// The hash covers key indexes, which are also reused, so the SKIs are mixed in.
 	for _, hop := range record.getHops() {
-		fingerprint ^= maphash.Bytes(t.attributes.seed, t.keys.entries[hop.key].id.SKI[:])
+		fingerprint ^= maphash.Bytes(t.attributes.seed, t.keys.entries[hop.getKey()].id.SKI[:])
 	}
 	return max(fingerprint, 1)
 }
@@ -222,12 +228,12 @@ func (t *Table) GetFingerprint(id AttributesID) uint64 {
 func (t *Table) Load(id AttributesID, attributes *Attributes) {
 	stored := t.getRecord(id)
 	tail := stored.getTail()
-	attributes.Header = stored.Header
+	attributes.Header, attributes.OriginASN = *t.GetHeader(id), stored.originASN
 	attributes.ASPath = append(attributes.ASPath[:0], tail[:stored.asPathSize]...)
 	attributes.Transitive = append(attributes.Transitive[:0], tail[stored.asPathSize:]...)
 	attributes.Hops = attributes.Hops[:0]
 	for _, hop := range stored.getHops() {
-		key := &t.keys.entries[hop.key].id
+		key := &t.keys.entries[hop.getKey()].id
 		attributes.Hops = append(attributes.Hops, bgpsec.Hop{ASN: key.ASN, PCount: hop.pCount, Flags: hop.flags, SKI: key.SKI})
 	}
 }
@@ -236,7 +242,7 @@ func (t *Table) Load(id AttributesID, attributes *Attributes) {
 func (t *Table) ContainsASN(id AttributesID, asn uint32) bool {
 	stored := t.getRecord(id)
 	for _, hop := range stored.getHops() {
-		if t.keys.entries[hop.key].id.ASN == asn {
+		if t.keys.entries[hop.getKey()].id.ASN == asn {
 			return true
 		}
 	}
@@ -249,9 +255,9 @@ func (t *Table) IsEqualExceptKeys(leftID, rightID AttributesID) bool {
 		return true
 	}
 	left, right := t.getRecord(leftID), t.getRecord(rightID)
-	return left.hopCount > 0 && left.Header == right.Header && bytes.Equal(left.getTail(), right.getTail()) &&
+	return left.hopCount > 0 && left.header == right.header && bytes.Equal(left.getTail(), right.getTail()) &&
 		slices.EqualFunc(left.getHops(), right.getHops(), func(leftHop, rightHop storedHop) bool {
 			return leftHop.pCount == rightHop.pCount && leftHop.flags == rightHop.flags &&
-				t.keys.entries[leftHop.key].id.ASN == t.keys.entries[rightHop.key].id.ASN
+				t.keys.entries[leftHop.getKey()].id.ASN == t.keys.entries[rightHop.getKey()].id.ASN
 		})
 }

@@ -9,8 +9,6 @@ import (
 	"pathseal.example/pathseal/internal/transition"
 )
 
-type keyIndex uint32
-
 const (
 	// The key index notes in which blocks of prefixes a key has been used. Block numbers wrap at
 	// blockCount, so an entry has a fixed size however large the table is.
@@ -39,55 +37,25 @@ type KeyUsage struct {
 }
 
 type keyEntry struct {
-	id api.KeyID
 	KeyUsage
-	referenceCount uint32
-	blocks         blockSet
-}
-
-// keyStore interns the (ASN, SKI) pairs on stored paths.
-type keyStore struct {
-	entries     []keyEntry
-	indexes     map[api.KeyID]keyIndex
-	freeIndexes []keyIndex
-}
-
-func (s *keyStore) acquire(id api.KeyID) keyIndex {
-	index, found := s.indexes[id]
-	if !found {
-		if last := len(s.freeIndexes) - 1; last >= 0 {
-			index, s.freeIndexes = s.freeIndexes[last], s.freeIndexes[:last]
-		} else {
-			index, s.entries = keyIndex(len(s.entries)), append(s.entries, keyEntry{})
-		}
-		s.entries[index], s.indexes[id] = keyEntry{id: id}, index
-	}
-	s.entries[index].referenceCount++
-	return index
-}
-
-func (s *keyStore) release(index keyIndex) {
-	entry := &s.entries[index]
-	if entry.referenceCount--; entry.referenceCount == 0 {
-		delete(s.indexes, entry.id)
-		s.freeIndexes = append(s.freeIndexes, index)
-	}
+	blocks blockSet
 }
 
 // countKeys adds a route to the usage of its keys (delta 1) or removes it (delta -1).
 func (t *Table) countKeys(index Index, route Route, hops []storedHop, delta int32) {
 	for _, hop := range hops {
-		entry := &t.keys.entries[hop.key]
+		key := &t.keys.entries[hop.getKey()]
+		entry := &key.value
 		if entry.RouteCount += delta; delta > 0 {
 			entry.StoreCount++
 			entry.blocks.add(index)
 		} else if entry.RouteCount == 0 {
 			entry.blocks = blockSet{}
-			t.observer.OnKeyDrained(entry.id)
+			t.observer.OnKeyDrained(key.id)
 		}
 		if route.State().IsUsable() {
 			if entry.UsableCount += delta; entry.UsableCount == max(delta, 0) {
-				t.observer.OnKeyUsageChange(entry.id, delta > 0)
+				t.observer.OnKeyUsageChange(key.id, delta > 0)
 			}
 		}
 	}
@@ -102,7 +70,7 @@ func (t *Table) UnpinKey(id api.KeyID) { t.keys.release(t.keys.indexes[id]) }
 // GetKeyUsage returns the counts of routes that depend on a key.
 func (t *Table) GetKeyUsage(id api.KeyID) KeyUsage {
 	if index, found := t.keys.indexes[id]; found {
-		return t.keys.entries[index].KeyUsage
+		return t.keys.entries[index].value.KeyUsage
 	}
 	return KeyUsage{}
 }
@@ -110,7 +78,7 @@ func (t *Table) GetKeyUsage(id api.KeyID) KeyUsage {
 // ListKeysInUse returns the keys on which a usable route depends.
 func (t *Table) ListKeysInUse() (ids []api.KeyID) {
 	for id, index := range t.keys.indexes {
-		if t.keys.entries[index].UsableCount > 0 {
+		if t.keys.entries[index].value.UsableCount > 0 {
 			ids = append(ids, id)
 		}
 	}
@@ -121,11 +89,11 @@ func (t *Table) ListKeysInUse() (ids []api.KeyID) {
 // with one of keys. The caller may change the yielded prefix's routes, but not intern attributes.
 func (t *Table) FindDependents(source *Source, slot Slot, keys []api.KeyID) iter.Seq[Index] {
 	var blocks blockSet
-	selected := map[keyIndex]bool{}
+	selected := map[uint32]bool{}
 	for _, id := range keys {
-		if index, found := t.keys.indexes[id]; found && t.keys.entries[index].RouteCount > 0 {
+		if index, found := t.keys.indexes[id]; found && t.keys.entries[index].value.RouteCount > 0 {
 			selected[index] = true
-			for word, value := range t.keys.entries[index].blocks {
+			for word, value := range t.keys.entries[index].value.blocks {
 				blocks[word] |= value
 			}
 		}
@@ -141,7 +109,7 @@ func (t *Table) FindDependents(source *Source, slot Slot, keys []api.KeyID) iter
 				if route != previous {
 					previous = route
 					isDependent = route != 0 && slices.ContainsFunc(t.getRecord(route.Attributes()).getHops(),
-						func(hop storedHop) bool { return selected[hop.key] })
+						func(hop storedHop) bool { return selected[hop.getKey()] })
 				}
 				if isDependent && !yield(start+Index(offset)) {
 					return
@@ -159,8 +127,8 @@ func (t *Table) HasValidPath(source *Source, index Index, attributes *Attributes
 		return false
 	}
 	stored := t.getRecord(route.Attributes())
-	return stored.Header == attributes.Header && slices.EqualFunc(stored.getHops(), attributes.Hops, func(left storedHop, right bgpsec.Hop) bool {
-		return t.keys.entries[left.key].id.ASN == right.ASN
+	return t.headers.entries[stored.header].id == attributes.Header && slices.EqualFunc(stored.getHops(), attributes.Hops, func(left storedHop, right bgpsec.Hop) bool {
+		return t.keys.entries[left.getKey()].id.ASN == right.ASN
 	})
 }
 
@@ -175,7 +143,7 @@ func (t *Table) CountVerifiedHops(source *Source, index Index, path bgpsec.Path)
 	storedIndex, newIndex, count := len(hops)-1, len(path.Hops)-1, 0
 	for ; storedIndex >= 0 && newIndex >= 0; storedIndex, newIndex, count = storedIndex-1, newIndex-1, count+1 {
 		stored, hop := hops[storedIndex], &path.Hops[newIndex]
-		key := &t.keys.entries[stored.key].id
+		key := &t.keys.entries[stored.getKey()].id
 		if key.ASN != hop.ASN {
 			break
 		}

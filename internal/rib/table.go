@@ -48,7 +48,8 @@ type Table struct {
 	observer   Observer
 	prefixes   prefixIndex
 	attributes attributeStore
-	keys       keyStore
+	headers    interner[Header, struct{}]
+	keys       interner[api.KeyID, keyEntry]
 	signatures arena[p256.Signature]
 	// sources is indexed by the numbers in best. Element 0 and those of removed sources are nil.
 	sources    []*Source
@@ -64,9 +65,10 @@ type Table struct {
 func NewTable(observer Observer, preferSignedAfterLength bool) *Table {
 	table := &Table{
 		observer: observer, preferSignedAfterLength: preferSignedAfterLength, prefixes: newPrefixIndex(),
-		attributes: attributeStore{seed: maphash.MakeSeed()}, keys: keyStore{indexes: map[api.KeyID]keyIndex{}},
-		sources: []*Source{nil},
+		attributes: attributeStore{seed: maphash.MakeSeed()},
+		sources:    []*Source{nil},
 	}
+	table.headers.indexes, table.keys.indexes = map[Header]uint32{}, map[api.KeyID]uint32{}
 	table.resize(initialCapacity)
 	return table
 }

@@ -52,9 +52,9 @@ func (b *inputBatch) addWithdrawals(prefixes []bgp.Prefix, reason error) {
 // importPath fills path from b.update. An error means treat-as-withdraw.
 func (b *inputBatch) importPath(path *inputPath, family bgp.Family) error {
 	attributes, peer, ownASN := &b.update.Attributes, b.peer, b.peer.router.config.ASN
-	path.Header = rib.Header{
+	path.OriginASN, path.Header = ownASN, rib.Header{
 		LocalPref: peer.localPref, Origin: attributes.Origin, NextHop: b.update.NextHop[family].As16(),
-		NeighborASN: ownASN, OriginASN: ownASN, Flags: getCommunityFlags(attributes.Transitive),
+		NeighborASN: ownASN, Flags: getCommunityFlags(attributes.Transitive),
 	}
 	if peer.internal && attributes.HasLocalPref {
 		path.LocalPref = attributes.LocalPref

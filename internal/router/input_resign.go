@@ -65,7 +65,7 @@ func (b *inputBatch) copyEntry(source *inputBatch, entry inputEntry) {
 	if entry.path >= 0 {
 		original, signatures := &source.paths[entry.path], source.getSignedPath(&entry).Signatures
 		path := extendSlice(&b.paths)
-		path.Header = original.Header
+		path.Header, path.OriginASN = original.Header, original.OriginASN
 		path.Hops, path.keys = append(path.Hops[:0], original.Hops...), append(path.keys[:0], original.keys...)
 		path.ASPath, path.Transitive = append(path.ASPath[:0], original.ASPath...), append(path.Transitive[:0], original.Transitive...)
 		entry.path, entry.signatureOffset = b.finishPath(), int32(len(b.signatures))
