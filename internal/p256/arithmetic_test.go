@@ -190,3 +190,24 @@ func TestTableEntries(t *testing.T) {
 		}
 	})
 }
+
+// The packed fields have no spare bit, so every g is compared with unpacked division steps.
+func TestPackedStepsDoNotOverflow(t *testing.T) {
+	const scale = 1 << stepsPerPack
+	for _, start := range []struct{ zeta, f int64 }{{-1, 1}, {-1, scale - 1}, {0, scale - 1}, {-600, 1}, {10, scale/2 + 1}, {600, scale - 1}} {
+		for startG := range int64(scale) {
+			zeta, f, g, expected := start.zeta, start.f, startG, transition{u: 1, r: 1}
+			for range stepsPerPack {
+				if g&1 == 1 && zeta < 0 {
+					zeta, f, g, expected = ^zeta, g, -f, transition{expected.q, expected.r, -expected.u, -expected.v}
+				}
+				odd := g & 1
+				zeta, g = zeta-1, (g+odd*f)>>1
+				expected = transition{2 * expected.u, 2 * expected.v, expected.q + odd*expected.u, expected.r + odd*expected.v}
+			}
+			if actualZeta, actual := runPackedSteps(start.zeta, start.f, startG); actualZeta != zeta || actual != expected {
+				t.Fatalf("%+v, g = %d: result = %d, %+v, expected %d, %+v", start, startG, actualZeta, actual, zeta, expected)
+			}
+		}
+	}
+}

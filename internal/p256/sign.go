@@ -23,7 +23,6 @@ func (b *backend[E]) signBatch(key *PrivateKey, digests [][32]byte, signatures [
 		count := min(chunkLength, len(digests))
 		var entropy [32]byte
 		_, _ = rand.Read(entropy[:]) // It never returns an error.
-		w.reset()
 		nonces := w.values.allocate(b.countElements(count) * b.laneCount)
 		key.deriveNonces(nonces, &entropy, digests[:count])
 		// A chunk fails with probability 2^-32 per nonce. The retry uses unrelated
@@ -31,7 +30,7 @@ func (b *backend[E]) signBatch(key *PrivateKey, digests [][32]byte, signatures [
 		if w.signWithNonces(key, digests[:count], nonces, signatures[:count]) {
 			digests, signatures = digests[count:], signatures[count:]
 		}
-		clear(nonces)
+		w.eraseSecrets()
 	}
 }
 
@@ -68,7 +67,6 @@ func (w *workspace[E]) signWithNonces(key *PrivateKey, digests [][32]byte, nonce
 	}
 	order := &w.order
 	inverses, numerators := w.loadValues(order, nonces), w.loadValues(order, r)
-	defer clear(inverses)
 	if !w.invertAll(order, inverses, &groupOrder.r) {
 		return false
 	}
@@ -101,7 +99,6 @@ func (w *workspace[E]) computeCommitments(nonces []words) ([]words, bool) {
 	defer w.elements.releaseTo(w.elements.used)
 	t := w.getSigningTable()
 	width, digits := len(nonces)/w.laneCount, w.computeDigits(nonces, t.tableLayout)
-	defer clear(digits)
 	w.rowLengths = w.rowLengths[:0]
 	w.extendRows(t.countDigits(), width)
 	sum, ok := w.sumColumns(&pointMatrix{width: width, rowLengths: w.rowLengths, digits: digits, secretTable: t})

@@ -193,3 +193,32 @@ func TestSigningTime(t *testing.T) {
 		}
 	})
 }
+
+func hasNonZeroValue[T comparable](values []T) bool {
+	return slices.ContainsFunc(values, func(value T) bool { return value != *new(T) })
+}
+
+func checkScratchIsErased[E comparable](t *testing.T, b *backend[E]) {
+	key := newKeyPair(generateScalar(newRandom(1)))
+	b.getSigningTable()
+	b.acquireWorkspace() // Discards the workspace that holds the table's public values.
+	for _, count := range []int{2, 64, maxChunkLength + 1, 9} {
+		key.signItems(b, newRandom(2), count)
+		w := b.acquireWorkspace()
+		if hasNonZeroValue(w.elements.buffer) || hasNonZeroValue(w.values.buffer) || hasNonZeroValue(w.references.buffer) || hasNonZeroValue(w.recodeInputs) {
+			t.Errorf("scratch memory is not zero after a batch of %d", count)
+		}
+		w.release()
+	}
+}
+
+func TestPortableSigningErasesScratch(t *testing.T) { checkScratchIsErased(t, newPortableBackend()) }
+
+func TestArenaErasesReplacedBuffers(t *testing.T) {
+	var a arena[int]
+	first, second := fillSlice(a.allocate(4), new(1)), fillSlice(a.allocate(100), new(1))
+	a.releaseTo(0)
+	if a.erase(); hasNonZeroValue(first) || hasNonZeroValue(second) {
+		t.Errorf("allocations after erase = %v and %v", first, second)
+	}
+}

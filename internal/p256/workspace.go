@@ -4,6 +4,9 @@ package p256
 type arena[T any] struct {
 	buffer []T
 	used   int
+	// peak is the highest value of used, and replaced holds the outgrown buffers, since the last reset.
+	peak     int
+	replaced [][]T
 }
 
 // allocate returns count values with arbitrary contents. When the buffer grows,
@@ -11,7 +14,9 @@ type arena[T any] struct {
 func (a *arena[T]) allocate(count int) []T {
 	start := a.used
 	a.used += count
+	a.peak = max(a.peak, a.used)
 	if a.used > len(a.buffer) {
+		a.replaced = append(a.replaced, a.buffer)
 		a.buffer = make([]T, a.used+a.used/4)
 	}
 	return a.buffer[start:a.used:a.used]
@@ -19,6 +24,16 @@ func (a *arena[T]) allocate(count int) []T {
 
 // releaseTo frees everything allocated since a.used was equal to used.
 func (a *arena[T]) releaseTo(used int) { a.used = used }
+
+func (a *arena[T]) reset() { a.used, a.peak, a.replaced = 0, 0, nil }
+
+// erase zeroes everything allocated since the last reset.
+func (a *arena[T]) erase() {
+	for _, buffer := range a.replaced {
+		clear(buffer)
+	}
+	clear(a.buffer[:a.peak])
+}
 
 // A workspace is a backend with the scratch memory of one goroutine.
 type workspace[E any] struct {
@@ -58,8 +73,19 @@ func (w *workspace[E]) release() {
 
 // reset frees all scratch memory for reuse.
 func (w *workspace[E]) reset() {
-	w.elements.used, w.values.used, w.entries.used, w.references.used = 0, 0, 0, 0
+	w.elements.reset()
+	w.values.reset()
+	w.entries.reset()
+	w.references.reset()
 	w.exceptionalLanes = w.exceptionalLanes[:0]
+}
+
+// eraseSecrets is reset after signing. Any value derived from a nonce reveals the private key.
+func (w *workspace[E]) eraseSecrets() {
+	w.elements.erase()
+	w.values.erase()
+	w.references.erase()
+	w.reset()
 }
 
 func fillSlice[T any](destination []T, value *T) []T {
