@@ -93,7 +93,7 @@ func (s *selector) chooseSource(now time.Duration) *source {
 		switch update := candidate.update; {
 		case update == nil:
 		case update.Extended:
-			if s.allowsAttested(candidate) && (attested == nil || compareUpdates(update, attested.update) > 0) {
+			if s.allowsAttested(candidate, now) && (attested == nil || compareUpdates(update, attested.update) > 0) {
 				attested = candidate
 			}
 		case s.allowsStandard(candidate, now) && (standard == nil || update.Version > standard.update.Version):
@@ -111,7 +111,7 @@ func compareUpdates(x, y *rtr.Update) int {
 }
 
 // allowsAttested reports whether adopting an attested candidate cannot move the view back.
-func (s *selector) allowsAttested(candidate *source) bool {
+func (s *selector) allowsAttested(candidate *source, now time.Duration) bool {
 	if s.view == nil {
 		return true
 	}
@@ -124,8 +124,18 @@ func (s *selector) allowsAttested(candidate *source) bool {
 	case !s.view.Attested:
 		return candidate.update.ReadAt >= s.contentChangedAt
 	default:
-		return order > 0 || candidate == s.selected || candidate.update.ReadAt > s.view.ReadAt
+		return order > 0 || candidate == s.selected || candidate.update.ReadAt > s.view.ReadAt && s.allowsOtherCache(candidate.update, now)
 	}
+}
+
+// allowsOtherCache reports whether another cache's later read at the view's position may replace the
+// view. Different content needs a fault of the selected cache, or two caches that disagree would
+// alternate with every read.
+func (s *selector) allowsOtherCache(update *rtr.Update, now time.Duration) bool {
+	isEmpty := len(s.view.Keys) == 0 && s.view.ROAs.Len() == 0
+	isNearlyStale := now-s.view.ReadAt >= s.cycle*7/4
+	return s.selected.update == nil || isEmpty || isNearlyStale || len(update.DegradedASNs) < len(s.view.DegradedASNs) ||
+		slices.Equal(update.DegradedASNs, s.view.DegradedASNs) && slices.Equal(update.Keys, s.adopted.Keys) && update.ROAs.Equal(s.view.ROAs)
 }
 
 // allowsStandard reports whether a standard candidate may be used. A standard cache is assumed to

@@ -82,13 +82,15 @@ func TestHigherEpochOutranksHigherSerial(t *testing.T) {
 
 func TestLatestReadWinsAtEqualPosition(t *testing.T) {
 	f := newSelectorFixture(t)
-	f.deliverAttested(0, 5, 2*time.Second, createKeys(1))
+	f.deliverAttested(0, 5, 2*time.Second, createKeys(2))
 	f.deliverAttested(1, 5, time.Second, createKeys(2))
 	f.deliverAttested(2, 5, 3*time.Second, createKeys(3))
 	f.expectView(time.Second, 2)
 	// The selected cache's own later answer applies even if its lower bound of the read is earlier.
 	f.deliverAttested(1, 5, 4*time.Second, nil)
 	f.expectView(time.Second)
+	f.deliverAttested(0, 5, 0, createKeys(2))
+	f.expectView(0, 2)
 }
 
 func TestFieldCase15KeyExpiresWithoutCache(t *testing.T) {
@@ -191,4 +193,32 @@ func TestViewIsOneRepositoryStateAndNeverMovesBack(t *testing.T) {
 			f.advanceTime(time.Minute)
 		}
 	}
+}
+
+func TestDisagreeingCachesDoNotAlternate(t *testing.T) {
+	f := newSelectorFixture(t)
+	for range 3 {
+		f.deliverAttested(0, 5, 0, createKeys(1))
+		f.advanceTime(testCycle - time.Second)
+		f.deliverAttested(1, 5, 0, createKeys(2))
+		f.expectView(testCycle-time.Second, 1)
+		f.advanceTime(time.Second)
+	}
+	// The selected cache stops reading. The other takes over before the view is stale.
+	f.advanceTime(testCycle * 8 / 10)
+	f.expectView(testCycle*8/10+time.Second, 2)
+	f.deliverAttested(0, 5, 0, createKeys(1))
+	f.expectView(testCycle*8/10+time.Second, 2)
+	f.setUpdate(1, nil)
+	f.expectView(0, 1)
+}
+
+func TestCompleteViewReplacesDegradedOneAtEqualPosition(t *testing.T) {
+	f := newSelectorFixture(t)
+	f.deliverAttested(0, 5, time.Second, createKeys(1, 2))
+	degraded := *f.sources[0].update
+	degraded.DegradedASNs = []uint32{64500}
+	f.setUpdate(0, &degraded)
+	f.deliverAttested(1, 5, 0, createKeys(2))
+	f.expectView(0, 2)
 }
