@@ -18,6 +18,6 @@
 
 ## Found
 
-- BIRD treats an IPv6 route with an IPv4-mapped next hop as withdrawn. That is Pathseal's default on an
-  IPv4 session, where it has no IPv6 address to offer. The manual now says to set `next_hop_ipv6`.
+- BIRD treats an IPv6 route with an IPv4-mapped next hop as withdrawn. That was Pathseal's default on an
+  IPv4 session. The default is now a global IPv6 address of the session's interface, if it has one.
 - rpki-client, FORT, StayRTR, rtrclient and tshark accepted the first version that they were given.

@@ -44,25 +44,22 @@ func (r *router) handleRouteQuery(request *http.Request) (api.RouteDetail, error
 	}
 	detail := api.RouteDetail{Prefix: prefixes[0], Routes: []api.Route{}}
 	var routes []storedRoute
-	r.mutex.Lock()
-	if r.closed {
-		r.mutex.Unlock()
-		return detail, errStopping
-	}
-	for _, prefix := range prefixes {
-		if index, found := r.table.FindPrefix(bgp.PrefixFrom(prefix), 0); found {
-			if best, _ := r.table.GetBest(index); best != nil || len(prefixes) == 1 {
-				detail.Prefix, routes = prefix, r.copyRoutes(index)
-				break
+	var current *trust
+	err = r.readTables(func() {
+		for _, prefix := range prefixes {
+			if index, found := r.table.FindPrefix(bgp.PrefixFrom(prefix), 0); found {
+				if best, _ := r.table.GetBest(index); best != nil || len(prefixes) == 1 {
+					detail.Prefix, routes = prefix, r.copyRoutes(index)
+					break
+				}
 			}
 		}
-	}
-	current := r.trust.Load()
-	r.mutex.Unlock()
+		current = r.trust.Load()
+	})
 	for index := range routes {
 		detail.Routes = append(detail.Routes, r.explainRoute(&routes[index], bgp.PrefixFrom(detail.Prefix), current))
 	}
-	return detail, nil
+	return detail, err
 }
 
 // forEachRoute visits every stored route to a prefix. The caller holds the mutex.

@@ -30,8 +30,11 @@ type output struct {
 	bgpsec  familySet
 	signal  signal
 	// exportsAll is true for customers and iBGP peers; forbiddenFlags keep a route from this peer.
-	exportsAll     bool
-	forbiddenFlags rib.Flags
+	exportsAll      bool
+	forbiddenFlags  rib.Flags
+	defaultNextHops nextHops
+	// ended is closed when the session has closed and all of its input is committed.
+	ended chan struct{}
 
 	// The router's mutex guards the remaining fields.
 	advertised *rib.Set
@@ -53,7 +56,7 @@ type output struct {
 func newOutput(p *peer, session *bgp.Session) *output {
 	table := p.router.table
 	o := &output{
-		peer: p, session: session, signal: newSignal(),
+		peer: p, session: session, signal: newSignal(), ended: make(chan struct{}),
 		exportsAll: p.internal || p.config.Role == RoleCustomer, forbiddenFlags: rib.FlagNoAdvertise,
 		advertised: table.NewSet(), urgent: table.NewSet(), bulk: table.NewSet(), unwritten: table.NewSet(),
 	}
@@ -125,6 +128,7 @@ func (o *output) queueResign() {
 // run sends until the session ends. Urgent batches are encoded and written at once. Bulk batches
 // get their own goroutines, so an urgent update never waits for their signatures.
 func (o *output) run() {
+	o.defaultNextHops = o.peer.findDefaultNextHops(o.session.LocalAddress)
 	select {
 	case <-o.peer.router.advertising:
 		o.queueFirstTable()

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"net/netip"
 	"slices"
 
 	"pathseal.example/pathseal/internal/bgp"
@@ -33,7 +32,7 @@ type signedRoute struct {
 type outputBatch struct {
 	output         *output
 	policy         *peerPolicy
-	nextHops       [bgp.FamilyCount]netip.Addr
+	nextHops       nextHops
 	key            *signingKey
 	signatureCache *signatureCache
 	endOfRIB       bool

@@ -21,7 +21,7 @@ type encoder struct {
 // encode signs and encodes the batch. The result is valid until the batch is freed.
 func (b *outputBatch) encode(inParallel bool) []byte {
 	session := b.output.session
-	b.nextHops = b.policy.getNextHops(session.LocalAddress, b.output.peer.router.config.RouterID)
+	b.nextHops = b.policy.getNextHops(b.output.defaultNextHops)
 	for index := range b.encoders {
 		b.encoders[index].messages = b.encoders[index].messages[:0]
 	}

@@ -99,6 +99,7 @@ func (p *peer) Serve(session *bgp.Session) error {
 	writer.Wait()
 	p.resigns.batches.Wait()
 	p.endSession(session)
+	close(output.ended)
 	return session.Err()
 }
 

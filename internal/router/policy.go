@@ -2,7 +2,6 @@ package router
 
 import (
 	"cmp"
-	"net/netip"
 	"slices"
 
 	"pathseal.example/pathseal/internal/policy"
@@ -46,13 +45,4 @@ func (p *peerPolicy) hasSameExport(other *peerPolicy) bool {
 	return p.prependCount == other.prependCount &&
 		p.NextHopIPv4 == other.NextHopIPv4 && p.NextHopIPv6 == other.NextHopIPv6 &&
 		slices.Equal(p.ExportAllow, other.ExportAllow) && slices.Equal(p.ExportDeny, other.ExportDeny)
-}
-
-// getNextHops returns the IPv4 and IPv6 next hops for a session. For the family that the session
-// does not run over, the defaults are the router ID and the IPv4-mapped local address.
-func (p *peerPolicy) getNextHops(localAddress, routerID netip.Addr) [2]netip.Addr {
-	if localAddress.Is4() {
-		routerID = localAddress
-	}
-	return [2]netip.Addr{cmp.Or(p.NextHopIPv4, routerID), cmp.Or(p.NextHopIPv6, netip.AddrFrom16(localAddress.As16()))}
 }

@@ -111,12 +111,16 @@ func (r *router) applyConfig(next *loadedConfig) error {
 	if next.signingKey != nil {
 		r.preferSigningKey(next.signingKey)
 	}
-	r.lock(transition.CausePolicy)
-	r.table.SetPreferSignedAfterLength(next.PreferSigned == PreferSignedAfterPathLength)
-	r.unlock()
+	r.applyPreferSigned(next.PreferSigned)
 	r.applyPeers(next.policies)
 	r.importer.setPolicy(newImporterPolicy(next.Config))
 	return errors.Join(r.originate(diffOriginations(previous.originations, next.originations), transition.CausePolicy), r.connectPeers())
+}
+
+func (r *router) applyPreferSigned(value string) {
+	r.lock(transition.CausePolicy)
+	defer r.unlock()
+	r.table.SetPreferSignedAfterLength(value == PreferSignedAfterPathLength)
 }
 
 func (r *router) applyPeers(policies []*peerPolicy) {

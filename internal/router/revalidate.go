@@ -18,20 +18,17 @@ const scanChunkSize = 4096
 // chunks it releases the mutex and calls afterChunk, if that is not nil.
 func (r *router) scanTable(visit func(rib.Index), afterChunk func() error) error {
 	for start, limit := rib.Index(0), rib.Index(1); start < limit; start += scanChunkSize {
-		r.mutex.Lock()
-		if r.closed {
-			r.mutex.Unlock()
-			return errStopping
-		}
-		limit = r.table.Limit()
-		for index := start; index < min(start+scanChunkSize, limit); index++ {
-			visit(index)
-		}
-		r.mutex.Unlock()
-		if afterChunk != nil {
-			if err := afterChunk(); err != nil {
-				return err
+		err := r.readTables(func() {
+			limit = r.table.Limit()
+			for index := start; index < min(start+scanChunkSize, limit); index++ {
+				visit(index)
 			}
+		})
+		if err == nil && afterChunk != nil {
+			err = afterChunk()
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -7,7 +7,10 @@ package router
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"os"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -152,6 +155,17 @@ func (r *router) close() {
 	r.recorder.closeFile()
 }
 
+// readTables calls read with the mutex held, unless the tables are closed. A panic releases the mutex.
+func (r *router) readTables(read func()) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.closed {
+		return errStopping
+	}
+	read()
+	return nil
+}
+
 // lock begins a change to the tables. Transitions until unlock are recorded with the given cause.
 func (r *router) lock(cause transition.Cause) {
 	r.mutex.Lock()
@@ -160,7 +174,13 @@ func (r *router) lock(cause transition.Cause) {
 }
 
 // unlock ends a change: it wakes the writers that have work and writes out the transition records.
+// When deferred during a panic it ends the process, because net/http would recover and leave
+// the router running on half-changed tables.
 func (r *router) unlock() {
+	if value := recover(); value != nil {
+		fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", value, debug.Stack())
+		os.Exit(1)
+	}
 	var buffer [16]signal
 	signals := buffer[:0]
 	for _, output := range r.outputs {

@@ -142,5 +142,14 @@ func (r *router) waitForSessions(ctx context.Context, barrier func(*output, cont
 
 // waitInputConsumed returns when the input received so far has been committed.
 func (o *output) waitInputConsumed(ctx context.Context) error {
-	return o.session.WaitInputConsumed(ctx)
+	if err := o.session.WaitInputConsumed(ctx); err != nil || o.session.Err() == nil {
+		return err
+	}
+	// The session's barrier ends when it closes, but its last updates may still be in verification.
+	select {
+	case <-o.ended:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

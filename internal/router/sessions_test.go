@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"net/netip"
 	"slices"
 	"testing"
@@ -97,4 +98,19 @@ func TestTwoSessionsToOneASShareSignatures(t *testing.T) {
 			t.Errorf("%d signatures for %d routes", count, routeCount)
 		}
 	}
+}
+
+// A closed session's last updates can still be in verification, and graceful restart retains them.
+func TestInputBarrierOutlastsClosedSession(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, _, _ := h.startFabric()
+	upstream.speaker.Close()
+	o := &output{session: readField(upstream, &upstream.session), ended: make(chan struct{})}
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if o.waitInputConsumed(ctx) == nil {
+		t.Error("the barrier ended before the session's input was committed")
+	}
+	close(o.ended)
+	requireNoError(t, o.waitInputConsumed(t.Context()))
 }

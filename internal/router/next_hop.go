@@ -1,0 +1,65 @@
+package router
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+
+	"pathseal.example/pathseal/internal/bgp"
+)
+
+// nextHops holds one address for each family.
+type nextHops [bgp.FamilyCount]netip.Addr
+
+// selectDefaultNextHops prefers a session's local address. For the other family it uses routerID, or
+// a global IPv6 address among interfaceAddresses. The last resort is the IPv4-mapped local address,
+// which some peers reject.
+func selectDefaultNextHops(localAddress, routerID netip.Addr, interfaceAddresses []netip.Addr) nextHops {
+	defaults := nextHops{routerID, netip.AddrFrom16(localAddress.As16())}
+	if localAddress.Is4() {
+		defaults[bgp.IPv4] = localAddress
+	} else if !localAddress.IsLinkLocalUnicast() {
+		return defaults
+	}
+	var global, uniqueLocal netip.Addr
+	for _, address := range slices.SortedFunc(slices.Values(interfaceAddresses), netip.Addr.Compare) {
+		switch {
+		case !address.Is6() || !address.IsGlobalUnicast():
+		case address.IsPrivate():
+			uniqueLocal = cmp.Or(uniqueLocal, address)
+		default:
+			global = cmp.Or(global, address)
+		}
+	}
+	defaults[bgp.IPv6] = cmp.Or(global, uniqueLocal, defaults[bgp.IPv6])
+	return defaults
+}
+
+// listInterfaceAddresses returns the addresses of the interface that has localAddress, or nil if none has.
+func listInterfaceAddresses(localAddress netip.Addr) ([]netip.Addr, error) {
+	assigned, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
+	addressesByInterface, localInterface := map[int][]netip.Addr{}, 0
+	for _, entry := range assigned {
+		address, _ := netip.AddrFromSlice(entry.IP)
+		addressesByInterface[entry.LinkIndex] = append(addressesByInterface[entry.LinkIndex], address.Unmap())
+		if address.Unmap() == localAddress.WithZone("") {
+			localInterface = entry.LinkIndex
+		}
+	}
+	return addressesByInterface[localInterface], err
+}
+
+// findDefaultNextHops makes system calls, so it is called once per session and without the mutex.
+func (p *peer) findDefaultNextHops(localAddress netip.Addr) nextHops {
+	addresses, err := listInterfaceAddresses(localAddress)
+	if err != nil {
+		p.logger.Warn("cannot list the interface addresses for the default of next_hop_ipv6", "error", err)
+	}
+	return selectDefaultNextHops(localAddress, p.router.config.RouterID, addresses)
+}
+
+func (p *peerPolicy) getNextHops(defaults nextHops) nextHops {
+	return nextHops{cmp.Or(p.NextHopIPv4, defaults[bgp.IPv4]), cmp.Or(p.NextHopIPv6, defaults[bgp.IPv6])}
+}
