@@ -30,6 +30,14 @@ needs (outside emergencies), or deliver a key a second time.
 | A freeze yields seven days before a certificate expires. | Expiry would downgrade the routes. |
 | A CA that cannot save its state continues, and answers 507. | Stopping would block an emergency; the outdated file is just a restored disk. |
 
+## The fixed wait also applies to a first key
+
+One router that cannot report delays every router's first key by two cycles. Skipping that wait was
+considered and rejected. A router without a key advertises unsigned routes, which its peers use. Its
+first signed update replaces them, and a receiver that lacks the key cannot use it and has no verified
+predecessor to keep. The wait costs 20 minutes of unsigned routes; skipping it can cost 20 minutes of
+unreachability. The CA cannot tell whether a router without a key already carries traffic.
+
 ## Simulation
 
 `TestSimulation` runs the real machine and the real aggregator against a model of 3-6 routers: updates in

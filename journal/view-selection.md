@@ -12,9 +12,18 @@ back. The selector is a state machine without clocks or sockets. These cases wer
 | Age behind a standard cache | Arrival of End of Data, or the query that it answers | The query, a small departure from the design. An End of Data that waited in the socket of a paused router would otherwise look new. |
 | The trust anchor stops validating | Serve the empty set as a new read; No Data Available; serve it without renewing | Without renewing. Standard routers still get the withdrawals, and any cache that does validate wins at its next read. |
 
-## Known limit
+## Caches that disagree at one position
 
-Two caches can disagree at one position, for example when one has a wrong clock, or holds a fallback
-set that a restarted one lacks. The router then alternates between them with the latest read.
-Preferring the larger set would be a merge in effect. The repository refuses inconsistent
-publications, and the cache raises `validation_problems`, so this is left to the operator.
+One cache may have a wrong clock, or hold a fallback set that a restarted one lacks. Under the design's
+rule the router alternated between them with each read, and revalidated the affected routes twice per cycle.
+
+| Option | Result |
+|---|---|
+| Prefer the larger set | A merge in effect: a fallback set would sustain a revoked key. |
+| Prefer the configured order | A degraded first cache would hide a revocation that the second has applied. |
+| Keep the selected cache unless it shows a fault (chosen, a departure from the design) | Stable. A fault is a failed session, an empty set, more degraded networks than the other has, or no read for 1.75 cycles. |
+
+The age limit is below two cycles, so the view cannot become stale while another cache reads. Caches
+with equal content still renew each other's age. A new position is taken from whichever cache delivers
+it first, so a lasting disagreement can still change the view with each publication. The cache's
+`validation_problems` alarm leaves that to the operator.
