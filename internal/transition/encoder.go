@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"hash/crc32"
+	"net/netip"
 	"time"
 )
 
@@ -41,6 +42,9 @@ type Encoder struct {
 	lastPeer   string
 	lastPeerID uint64
 	pathKeys   [pathSlotCount]uint64
+
+	lastRoute, lastBest routeFields
+	lastPrefix          netip.Prefix
 }
 
 // SetTime sets the time of the records that follow.
@@ -145,21 +149,38 @@ func selectFlag(condition bool, flag byte) byte {
 // AppendRoute encodes a KindRoute or KindBest record. Equal values of pathKey must mean equal
 // Hops; zero means none. Signatures must be empty or as many as the hops.
 func (e *Encoder) AppendRoute(kind Kind, route *Route, pathKey uint64) {
-	slot, peerID := e.definePath(pathKey, route.Hops), e.definePeer(route.Peer)
-	e.beginRecord(kind)
-	address, isIPv6 := route.Prefix.Addr().As16(), route.Prefix.Addr().Is6()
-	offset := int(selectFlag(!isIPv6, 12))
-	buffer := append(e.buffer,
-		byte(route.State)|byte(route.PreviousState)<<3|
-			selectFlag(len(route.Signatures) > 0, flagSignatures)|selectFlag(isIPv6, flagIPv6),
-		byte(route.Cause)<<4|selectFlag(route.SignaturesOnly, flagSignaturesOnly)|
-			selectFlag(route.WasUsable, flagWasUsable)|selectFlag(route.Usable, flagUsable)|
+	fields := routeFields{
+		isSet: true, pathSlot: e.definePath(pathKey, route.Hops), peerID: e.definePeer(route.Peer),
+		states: byte(route.State) | byte(route.PreviousState)<<3 |
+			selectFlag(len(route.Signatures) > 0, flagSignatures) | selectFlag(route.Prefix.Addr().Is6(), flagIPv6),
+		flags: byte(route.Cause)<<4 | selectFlag(route.SignaturesOnly, flagSignaturesOnly) |
+			selectFlag(route.WasUsable, flagWasUsable) | selectFlag(route.Usable, flagUsable) |
 			selectFlag(route.Retained, flagRetained),
-		byte(route.Prefix.Bits()))
-	buffer = append(buffer, address[offset:offset+(route.Prefix.Bits()+7)/8]...)
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, peerID), slot)
-	for index := range route.Signatures {
-		buffer = append(buffer, route.Signatures[index][:]...)
 	}
-	e.buffer = buffer
+	switch {
+	case kind == KindRoute && fields == e.lastRoute:
+		e.beginRecord(kindRepeatedRoute)
+		e.appendPrefix(route.Prefix)
+	case kind == KindBest && fields == e.lastBest && route.Prefix == e.lastPrefix:
+		e.beginRecord(kindRepeatedBest)
+	default:
+		e.beginRecord(kind)
+		e.buffer = append(e.buffer, fields.states, fields.flags)
+		e.appendPrefix(route.Prefix)
+		e.buffer = binary.AppendUvarint(binary.AppendUvarint(e.buffer, fields.peerID), fields.pathSlot)
+		if kind == KindRoute {
+			e.lastRoute = fields
+		} else {
+			e.lastBest = fields
+		}
+	}
+	for index := range route.Signatures {
+		e.buffer = append(e.buffer, route.Signatures[index][:]...)
+	}
+}
+
+func (e *Encoder) appendPrefix(prefix netip.Prefix) {
+	address, offset := prefix.Addr().As16(), int(selectFlag(!prefix.Addr().Is6(), 12))
+	e.buffer = append(append(e.buffer, byte(prefix.Bits())), address[offset:offset+(prefix.Bits()+7)/8]...)
+	e.lastPrefix = prefix
 }

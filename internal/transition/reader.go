@@ -28,6 +28,8 @@ type Reader struct {
 	paths   [pathSlotCount][]Hop
 	record  Record
 	padding [signatureSize]byte
+
+	lastRoute, lastBest routeFields
 }
 
 // NewReader returns a Reader of source, which should be buffered.
@@ -42,8 +44,7 @@ func (r *Reader) Next() (*Record, error) {
 				return nil, err
 			}
 		}
-		kind := Kind(r.readBytes(1)[0])
-		r.decodeRecord(kind)
+		kind := r.decodeRecord(Kind(r.readBytes(1)[0]))
 		if r.failed {
 			return nil, errBadRecord
 		}
@@ -103,10 +104,15 @@ func (r *Reader) readInteger(limit int) int {
 
 func (r *Reader) readSized() []byte { return r.readBytes(r.readInteger(len(r.unread))) }
 
-func (r *Reader) decodeRecord(kind Kind) {
+// decodeRecord returns the kind that the record has for the caller.
+func (r *Reader) decodeRecord(kind Kind) Kind {
 	switch {
-	case kind == KindRoute || kind == KindBest:
-		r.decodeRoute()
+	case kind == KindRoute || kind == kindRepeatedRoute:
+		r.decodeRoute(kind, &r.lastRoute)
+		return KindRoute
+	case kind == KindBest || kind == kindRepeatedBest:
+		r.decodeRoute(kind, &r.lastBest)
+		return KindBest
 	case kind == kindTime:
 		r.record.Time = time.Unix(0, int64(binary.BigEndian.Uint64(r.readBytes(8))))
 	case kind == kindPeer:
@@ -121,7 +127,7 @@ func (r *Reader) decodeRecord(kind Kind) {
 		r.paths[slot] = hops
 	case kind >= KindStart && kind <= KindEnd:
 		if kind == KindStart {
-			r.peers = r.peers[:1]
+			r.peers, r.lastRoute, r.lastBest = r.peers[:1], routeFields{}, routeFields{}
 		}
 		r.record.Event = Event{}
 		if json.Unmarshal(r.readSized(), &r.record.Event) != nil {
@@ -130,27 +136,40 @@ func (r *Reader) decodeRecord(kind Kind) {
 	default:
 		r.failed = true
 	}
+	return kind
 }
 
-func (r *Reader) decodeRoute() {
-	fixed := r.readBytes(3)
-	states, flags, bits := fixed[0], fixed[1], int(fixed[2])
+func (r *Reader) readPrefix(isIPv6 bool) netip.Prefix {
+	bits := int(r.readBytes(1)[0])
 	var octets [16]byte
 	copy(octets[:], r.readBytes((bits+7)/8))
-	address := netip.AddrFrom4([4]byte(octets[:]))
-	if states&flagIPv6 != 0 {
-		address = netip.AddrFrom16(octets)
+	if isIPv6 {
+		return netip.PrefixFrom(netip.AddrFrom16(octets), bits)
 	}
-	route := &r.record.Route
+	return netip.PrefixFrom(netip.AddrFrom4([4]byte(octets[:])), bits)
+}
+
+// decodeRoute replaces fields, unless kind is one that repeats them.
+func (r *Reader) decodeRoute(kind Kind, fields *routeFields) {
+	route, isRepeated := &r.record.Route, kind > KindBest
+	if !isRepeated {
+		fixed := r.readBytes(2)
+		fields.states, fields.flags, fields.isSet = fixed[0], fixed[1], true
+	}
+	prefix, states, flags := route.Prefix, fields.states, fields.flags
+	if kind != kindRepeatedBest {
+		prefix = r.readPrefix(states&flagIPv6 != 0)
+	}
+	if !isRepeated {
+		fields.peerID, fields.pathSlot = uint64(r.readInteger(len(r.peers))), uint64(r.readInteger(pathSlotCount))
+	}
 	*route = Route{
-		Prefix: netip.PrefixFrom(address, bits), Signatures: route.Signatures[:0],
+		Prefix: prefix, Peer: r.peers[fields.peerID], Hops: r.paths[fields.pathSlot], Signatures: route.Signatures[:0],
 		State: State(states & 7), PreviousState: State(states >> 3 & 7), Cause: Cause(flags >> 4),
 		SignaturesOnly: flags&flagSignaturesOnly != 0, Retained: flags&flagRetained != 0,
 		WasUsable: flags&flagWasUsable != 0, Usable: flags&flagUsable != 0,
 	}
-	route.Peer = r.peers[r.readInteger(len(r.peers))]
-	route.Hops = r.paths[r.readInteger(pathSlotCount)]
-	r.failed = r.failed || !route.Prefix.IsValid()
+	r.failed = r.failed || !fields.isSet || !prefix.IsValid()
 	for index := 0; states&flagSignatures != 0 && index < len(route.Hops) && !r.failed; index++ {
 		route.Signatures = append(route.Signatures, [signatureSize]byte(r.readBytes(signatureSize)))
 	}

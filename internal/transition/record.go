@@ -35,6 +35,8 @@ const (
 	kindTime
 	kindPath
 	kindPeer
+	kindRepeatedRoute // a KindRoute record that differs from the previous one only in prefix and signatures
+	kindRepeatedBest  // a KindBest record that equals the previous one, for the prefix of the last route record
 )
 
 // State is the state of a route. A valid route is stale while the latest KindView is not fresh.
@@ -85,6 +87,13 @@ type Hop struct {
 	PCount uint8
 	Flags  uint8
 	SKI    api.SKI
+}
+
+// routeFields is the encoded form of a Route without its prefix and signatures.
+type routeFields struct {
+	states, flags    byte
+	isSet            bool
+	peerID, pathSlot uint64
 }
 
 // Route is the body of a KindRoute or KindBest record.
