@@ -10,7 +10,7 @@ import (
 
 const (
 	// DefaultTableBudget is the table budget until SetTableBudget is called.
-	DefaultTableBudget = 256 << 20
+	DefaultTableBudget = 48 << 20
 
 	// compactTier is the 2 KiB table that every key in use has.
 	compactTier = 0

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	minMappedBytes = 64 << 10
+	minMappedBytes = 32 << 10
 	hugePageBytes  = 2 << 20
 )
 
