@@ -56,23 +56,18 @@ func (l *eventLog) truncatePartialLine() error {
 	return err
 }
 
-// appendEvents writes events, and flushes the file if one of them records who asked for a change.
+// appendEvents writes events, and flushes the file, so that the history survives a power loss.
 func (l *eventLog) appendEvents(events []api.KeyEvent) error {
 	var lines bytes.Buffer
-	needsSync := false
 	for _, event := range events {
 		if err := json.NewEncoder(&lines).Encode(event); err != nil {
 			return err
 		}
-		needsSync = needsSync || event.Type == api.EventRolloverStarted || event.Type == api.EventRevocationRequested
 	}
 	if _, err := l.file.Write(lines.Bytes()); err != nil {
 		return errors.Join(err, l.truncatePartialLine())
 	}
-	if needsSync {
-		return l.file.Sync()
-	}
-	return nil
+	return l.file.Sync()
 }
 
 // readEvents returns the most recent events, the oldest first.
