@@ -31,7 +31,9 @@ func newLabRecordFaultCommand() *cobra.Command {
 				return err
 			}
 			slices.Sort(selectors)
-			record := manifest.FaultRecord{ID: "external " + strings.Join(selectors, " "), Phase: phase, Type: faultType, Scope: scenario.ScopeAll}
+			record := manifest.FaultRecord{
+				ID: "external " + strings.Join(selectors, " "), Phase: phase, Type: faultType, Scope: scenario.ScopeAll, External: true,
+			}
 			for _, selector := range selectors {
 				nodes := m.FilterNodes(func(node *manifest.Node) bool { return "host:"+node.Host == selector })
 				if len(nodes) == 0 {

@@ -39,7 +39,9 @@ func (r *router) dumpState(dump *recorder) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	dump.begin(time.Now(), transition.CauseDump)
-	dump.recordEvent(transition.KindStart, r.getStartEvent())
+	start := r.getStartEvent()
+	start.Reason = r.recorder.failure
+	dump.recordEvent(transition.KindStart, start)
 	if current := r.trust.Load(); current.view != nil {
 		keys := slices.Collect(maps.Keys(current.keys))
 		dump.recordEvent(transition.KindView, current.getViewEvent(current.getFreshTime(r.cycle) > 0, keys, nil))

@@ -25,6 +25,8 @@ type recorder struct {
 	cause       transition.Cause
 	// resignCount counts re-signs of unsampled prefixes since the last KindResigns record.
 	resignCount int
+	// failure is the write error that ended the recording.
+	failure string
 
 	attributes rib.Attributes
 	hops       []transition.Hop
@@ -87,7 +89,7 @@ func (r *router) flushRecords() {
 	if _, err := log.file.Write(chunks); err != nil {
 		r.daemon.Alarms.Raise("transition_log_failed", daemon.SeverityWarning, "recording has stopped: "+err.Error())
 		r.mutex.Lock()
-		log.encoder = nil
+		log.encoder, log.failure = nil, err.Error()
 		r.mutex.Unlock()
 	}
 	if cap(chunks) <= maxSpareBufferSize {

@@ -21,7 +21,7 @@ type Kind uint8
 
 // The kinds of record.
 const (
-	KindStart      Kind = iota + 1 // Event.Router, ASN, BGPsec, SampleOneIn; all earlier state is gone
+	KindStart      Kind = iota + 1 // Event.Router, ASN, BGPsec, SampleOneIn; all earlier state is gone. In a dump, Reason says why the log failed
 	KindRecordAll                  // unsampled prefixes are recorded from here on
 	KindView                       // Event.Position, Attested, ReadAt, Fresh, AddedKeys, RemovedKeys
 	KindSession                    // Event.Peer, ASN, Established, BGPsec, Retained, Reason

@@ -73,6 +73,18 @@ func (l *testLab) resetSession(second int) {
 	l.addEvent(second, transition.KindSession, transition.Event{Peer: "r2"})
 }
 
+func (l *testLab) crashRouter(name string, isExternal bool) {
+	l.addFault(125, 145, manifest.FaultRecord{Type: faultCrash, Nodes: []string{"router:" + name}, External: isExternal})
+	l.logs[name] = append(l.logs[name], transition.Record{Kind: transition.KindStart, Time: makeTime(145)})
+}
+
+func TestFailedTransitionLogFailsTheAudit(t *testing.T) {
+	history := newTestLab().buildHistory()
+	tableJudge := NewTableJudge(history, NewExpectation(history, NewOrigins(history.Fabric, nil), makeTime(200)), history.routers["r3"], NewVerifier(1))
+	tableJudge.AddRecord(&transition.Record{Kind: transition.KindStart, Time: makeTime(200), Event: transition.Event{Reason: "no space left"}})
+	expectVerdict(t, tableJudge.findings, "P2: log is incomplete: no space left")
+}
+
 func TestP2(t *testing.T) {
 	runLogCases(t, []logCase{
 		{"clean rollover", "", func(l *testLab) {
@@ -123,6 +135,9 @@ func TestP2(t *testing.T) {
 		{"earlier churn", "P2: valid to absent", func(l *testLab) { l.withdrawAtOrigin(105, testPrefix); l.withdrawRoute(120) }},
 		{"later churn", "P2: valid to absent", func(l *testLab) { l.withdrawAtOrigin(121, testPrefix); l.withdrawRoute(120) }},
 		{"churn does not excuse invalidity", "P2: while it was in use", func(l *testLab) { l.withdrawAtOrigin(109, testPrefix); l.revokeUsedKey(110) }},
+		{"power loss erased the churn", "lost_records", func(l *testLab) { l.crashRouter("r1", true); l.withdrawRoute(120) }},
+		{"power loss of another network", "P2: valid to absent", func(l *testLab) { l.crashRouter("r2", true); l.withdrawRoute(120) }},
+		{"process crash erases no record", "P2: valid to absent", func(l *testLab) { l.crashRouter("r1", false); l.withdrawRoute(120) }},
 		{"restart", "P2: restarted", func(l *testLab) { l.addEvent(120, transition.KindStart, transition.Event{}) }},
 		{"session reset", "P2: session with r2", func(l *testLab) { l.resetSession(120) }},
 		{"peer partitioned", "router_fault", func(l *testLab) { l.addPartition(110, 130, scopeAll, "router:r2"); l.resetSession(120) }},

@@ -76,6 +76,10 @@ func NewTableJudge(history *History, expectation *Expectation, router *manifest.
 func (j *TableJudge) AddRecord(record *transition.Record) {
 	j.beginRecord(record)
 	switch event := &record.Event; record.Kind {
+	case transition.KindStart:
+		if event.Reason != "" {
+			j.addViolation(P2, "the transition log is incomplete: %s", event.Reason)
+		}
 	case transition.KindView:
 		j.view, j.startedAt, j.table.Position = *event, record.Time, event.Position
 		for _, added := range event.AddedKeys {

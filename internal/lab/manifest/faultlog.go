@@ -37,6 +37,8 @@ type FaultRecord struct {
 	Nodes []string `json:"nodes,omitempty"`
 	Scope string   `json:"scope,omitempty"`
 	Disk  string   `json:"disk,omitempty"`
+	// External marks a fault from outside the lab. Such a crash can lose the end of a transition log.
+	External bool `json:"external,omitempty"`
 	// Sender and Receiver are router names.
 	Sender   string       `json:"sender,omitempty"`
 	Receiver string       `json:"receiver,omitempty"`
