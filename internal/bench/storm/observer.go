@@ -28,6 +28,13 @@ type observer struct {
 	edge  *manifest.Node
 	// arrivalTimes is parallel to churn.scheduledTimes and shares its mutex.
 	arrivalTimes [churnPrefixCount][]time.Time
+	// latest holds the last announcement of each prefix, under the same mutex.
+	latest [churnPrefixCount]announcement
+}
+
+type announcement struct {
+	prependCount int
+	arrivalTime  time.Time
 }
 
 // attachObservers peers with the last router of each network that has no customer.
@@ -117,6 +124,7 @@ func (o *observer) Serve(session *bgp.Session) error {
 func (o *observer) recordArrival(prefixIndex, prependCount int, arrivalTime time.Time) {
 	o.churn.mutex.Lock()
 	defer o.churn.mutex.Unlock()
+	o.latest[prefixIndex] = announcement{prependCount, arrivalTime}
 	arrivals := &o.arrivalTimes[prefixIndex]
 	for version := len(*arrivals) + 1; version <= len(o.churn.scheduledTimes[prefixIndex]); version++ {
 		if getPrependCount(version) == prependCount {
@@ -124,6 +132,19 @@ func (o *observer) recordArrival(prefixIndex, prependCount int, arrivalTime time
 			return
 		}
 	}
+}
+
+// getArrivalTime returns the zero time for a version that has not arrived. Once prependModulus
+// versions have coalesced, recordArrival matches versions that are too old, which overstates their
+// delays and leaves the last ones unmatched. Those arrive with the final path.
+func (o *observer) getArrivalTime(prefixIndex, version int) time.Time {
+	if arrivals := o.arrivalTimes[prefixIndex]; version <= len(arrivals) {
+		return arrivals[version-1]
+	}
+	if latest := o.latest[prefixIndex]; latest.prependCount == getPrependCount(len(o.churn.scheduledTimes[prefixIndex])) {
+		return latest.arrivalTime
+	}
+	return time.Time{}
 }
 
 // listDelays returns the sorted delays, to every edge router outside the origin's network,
@@ -142,10 +163,11 @@ func (c *churn) listDelays(startTime, endTime time.Time, killedRouter string) (d
 				if dueTime.Before(startTime) || dueTime.After(endTime) {
 					continue
 				}
-				if index >= len(o.arrivalTimes[prefixIndex]) {
+				arrivalTime := o.getArrivalTime(prefixIndex, index+1)
+				if arrivalTime.IsZero() {
 					return nil, fmt.Errorf("update %d of %s never reached %s", index+1, buildOrigination(prefixIndex, 0).Prefix, o.edge.Name)
 				}
-				delays = append(delays, o.arrivalTimes[prefixIndex][index].Sub(dueTime))
+				delays = append(delays, max(arrivalTime.Sub(dueTime), 0))
 			}
 		}
 	}

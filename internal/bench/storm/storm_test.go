@@ -22,13 +22,29 @@ func TestBenchmarkMeasuresAStorm(t *testing.T) {
 	}
 }
 
-func TestCoalescedUpdatesCountFromTheirOwnDueTimes(t *testing.T) {
+func newObservedChurn() (*churn, *observer) {
 	c := &churn{}
 	o := &observer{churn: c, edge: &manifest.Node{Name: "edge", ASN: 2}}
 	c.observers = []*observer{o}
 	for index := range c.origins {
 		c.origins[index] = []*manifest.Node{{Name: "origin", ASN: 1}}
 	}
+	return c, o
+}
+
+func TestMoreCoalescedUpdatesThanPrependCounts(t *testing.T) {
+	c, o := newObservedChurn()
+	const versionCount = 2*prependModulus + 5
+	c.scheduledTimes[7] = slices.Repeat([]time.Time{time.Unix(1, 0)}, versionCount)
+	o.recordArrival(7, getPrependCount(versionCount), time.Unix(10, 0))
+	actual, err := c.listDelays(time.Unix(0, 0), time.Unix(3, 0), "")
+	if expected := slices.Repeat([]time.Duration{9 * time.Second}, versionCount); !slices.Equal(actual, expected) {
+		t.Errorf("the delays are %v, %v; expected %d of 9s", actual, err, versionCount)
+	}
+}
+
+func TestCoalescedUpdatesCountFromTheirOwnDueTimes(t *testing.T) {
+	c, o := newObservedChurn()
 	c.scheduledTimes[7] = []time.Time{time.Unix(1, 0), time.Unix(2, 0), time.Unix(3, 0)}
 	o.recordArrival(7, getPrependCount(2), time.Unix(10, 0))
 	o.recordArrival(7, getPrependCount(1), time.Unix(11, 0)) // An older version over another path.
