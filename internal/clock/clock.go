@@ -10,10 +10,16 @@ import (
 
 // Now returns the time since boot on CLOCK_BOOTTIME. Unlike the monotonic reading of time.Now, it
 // advances while the machine is suspended. Each call is a system call.
-func Now() time.Duration {
+func Now() time.Duration { return readClock(unix.CLOCK_BOOTTIME) }
+
+// ReadThreadCPUTime returns the CPU time of the calling thread. Differences are meaningful only
+// under runtime.LockOSThread.
+func ReadThreadCPUTime() time.Duration { return readClock(unix.CLOCK_THREAD_CPUTIME_ID) }
+
+func readClock(clockID int32) time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic("clock_gettime(CLOCK_BOOTTIME): " + err.Error())
+	if err := unix.ClockGettime(clockID, &now); err != nil {
+		panic("clock_gettime: " + err.Error())
 	}
 	return time.Duration(now.Nano())
 }

@@ -8,8 +8,10 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"runtime"
 	"time"
 
+	"pathseal.example/pathseal/internal/clock"
 	"pathseal.example/pathseal/internal/p256"
 	"pathseal.example/pathseal/internal/progress"
 	"pathseal.example/pathseal/internal/shabatch"
@@ -43,14 +45,14 @@ type Result struct {
 	TableBytes   int     `json:"table_bytes"`
 }
 
-// A timer accumulates the duration of operations.
+// A timer accumulates the CPU time of operations, so that waiting for a busy core does not count.
 type timer struct {
 	elapsed        time.Duration
 	operationCount int
 }
 
-func (t *timer) recordSince(start time.Time, operationCount int) {
-	t.elapsed += time.Since(start)
+func (t *timer) recordSince(start time.Duration, operationCount int) {
+	t.elapsed += clock.ReadThreadCPUTime() - start
 	t.operationCount += operationCount
 }
 
@@ -67,6 +69,8 @@ type pass struct {
 // Run makes two passes over different signatures of the same keys and reports
 // the second. It returns an error if any result is wrong.
 func Run(ctx context.Context, options Options, reporter *progress.Reporter) (Result, error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	source, err := newWorkload(options.Seed)
 	if err != nil {
 		return Result{}, err
@@ -106,7 +110,7 @@ func (p *pass) measureVerification(r *round) error {
 	count := len(r.messages)
 	batchLength := min(p.batchLength, count)
 	items, digests, results := make([]p256.VerifyItem, batchLength), make([][32]byte, batchLength), make([]bool, 0, count+sampleLength)
-	start := time.Now()
+	start := clock.ReadThreadCPUTime()
 	for first := 0; first < count; first += batchLength {
 		batch := items[:min(batchLength, count-first)]
 		shabatch.Sum(r.messages[first:][:len(batch)], digests)
@@ -121,7 +125,7 @@ func (p *pass) measureVerification(r *round) error {
 	}
 	p.verify.recordSince(start, count)
 
-	start = time.Now()
+	start = clock.ReadThreadCPUTime()
 	for i := range min(sampleLength, count) {
 		digest := sha256.Sum256(r.messages[i])
 		results = append(results, ecdsa.VerifyASN1(&r.keys[i].standard.PublicKey, digest[:], r.signatures[i]))
@@ -141,7 +145,7 @@ func (p *pass) measureVerification(r *round) error {
 func (p *pass) measureSigning(digests [][32]byte) error {
 	key, count := p.keys[0], len(digests)
 	signatures, encoded, buffer := make([]p256.Signature, min(p.batchLength, count)), make([][]byte, count), p.signatureBuffer[:0]
-	start := time.Now()
+	start := clock.ReadThreadCPUTime()
 	for first := 0; first < count; first += len(signatures) {
 		batch := digests[first:min(first+len(signatures), count)]
 		key.private.SignBatch(batch, signatures)
@@ -154,7 +158,7 @@ func (p *pass) measureSigning(digests [][32]byte) error {
 	p.sign.recordSince(start, count)
 
 	sampleCount := min(sampleLength, count)
-	start = time.Now()
+	start = clock.ReadThreadCPUTime()
 	for i := range sampleCount {
 		if _, err := ecdsa.SignASN1(rand.Reader, key.standard, digests[i][:]); err != nil {
 			return fmt.Errorf("sign with crypto/ecdsa: %w", err)
