@@ -55,7 +55,7 @@ type source struct {
 // closed at once.
 func NewSpeaker(config SpeakerConfig) (*Speaker, error) {
 	if config.ASN == 0 || !config.RouterID.Is4() || config.RouterID.IsUnspecified() {
-		return nil, fmt.Errorf("BGP speaker requires a non-zero ASN and IPv4 router ID, got %d and %v", config.ASN, config.RouterID)
+		return nil, fmt.Errorf("BGP speaker requires a non-zero ASN and IPv4 router ID, not %d and %v", config.ASN, config.RouterID)
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
