@@ -37,12 +37,13 @@ func (p *inputPath) isSigned() bool { return len(p.Hops) > 0 || p.Flags&rib.Flag
 
 // inputEntry is the announcement or withdrawal of one prefix.
 type inputEntry struct {
-	prefix          bgp.Prefix
-	arrivalTime     time.Duration
-	path            int32
-	signatureOffset int32
-	indexHint       rib.Index
-	// updateNumber is not zero for a re-sign that is verified in the background.
+	prefix             bgp.Prefix
+	arrivalTime        time.Duration
+	path               int32
+	signatureOffset    int32
+	indexHint          rib.Index
+	hasIndex, isResign bool
+	// updateNumber is not zero for an entry that is verified in the background.
 	updateNumber uint32
 	// If needsVerification is set, the signatures of the unverifiedCount most recent hops decide the state.
 	needsVerification bool
@@ -56,14 +57,13 @@ type inputBatch struct {
 	cause        transition.Cause
 	startTime    time.Duration
 	messageCount int
-	// exceededLimit stays set once the peer has more prefixes than max_prefixes or the table allows.
-	exceededLimit bool
-	entries       []inputEntry
-	paths         []inputPath
-	signatures    []p256.Signature
-	unverified    []*inputEntry
-	update        bgp.Update
-	parsedPath    bgpsec.Path
+	isTableFull  bool
+	entries      []inputEntry
+	paths        []inputPath
+	signatures   []p256.Signature
+	unverified   []*inputEntry
+	update       bgp.Update
+	parsedPath   bgpsec.Path
 }
 
 var inputBatchPool pool.Pool[inputBatch]
@@ -76,7 +76,7 @@ func newInputBatch(p *peer, cause transition.Cause) *inputBatch {
 
 func (b *inputBatch) free() {
 	b.reset()
-	b.peer, b.exceededLimit = nil, false
+	b.peer, b.isTableFull = nil, false
 	inputBatchPool.Put(b)
 }
 
@@ -141,10 +141,9 @@ func (b *inputBatch) getSignedPath(entry *inputEntry) bgpsec.Path {
 // process validates and commits the entries, and empties the batch. The caller holds the peer's inputMutex.
 func (b *inputBatch) process() {
 	if len(b.entries) > 0 {
-		b.classifyEntries()
-		b.compareWithTable()
-		b.deferResigns()
-		forEachChunk(b.listUnverified(), func(_ int, entries []*inputEntry) { b.verify(entries) })
+		b.compareWithTable(b.classifyEntries())
+		b.deferEntries()
+		b.verify()
 		b.commit()
 	}
 	b.reset()
@@ -171,15 +170,20 @@ func (b *inputBatch) commit() {
 	r.counters.UpdatesReceived += uint64(b.messageCount)
 	p.updateCount += uint64(b.messageCount)
 	r.recorder.recordResignCount(p.config.Name)
-	if limit := p.policy.Load().MaxPrefixes; limit > 0 && p.source.PrefixCount()-p.retained.Len() > int(limit) {
-		b.exceededLimit = true
+	limit := int(p.policy.Load().MaxPrefixes)
+	if p.output != nil && (b.isTableFull || limit > 0 && p.source.PrefixCount()-p.retained.Len() > limit) {
+		p.refusedUntil = r.now.Add(limitRetryFactor * r.config.ConnectRetry.Duration())
+		p.output.session.Close(errPrefixLimit)
 	}
 }
 
 func (b *inputBatch) commitEntry(entry *inputEntry) {
 	r, p := b.peer.router, b.peer
 	if entry.updateNumber != 0 && entry.updateNumber != p.source.GetUpdateNumber(entry.indexHint) {
-		return // A later update to the prefix has overtaken this re-sign.
+		return // A later update to the prefix has overtaken this one.
+	}
+	if entry.updateNumber != 0 {
+		p.deferred.prefixes.Remove(entry.indexHint)
 	}
 	if entry.indexHint == 0 {
 		entry.indexHint = p.lastIndex + 1 // Routers tend to number prefixes in the same order.
@@ -190,7 +194,7 @@ func (b *inputBatch) commitEntry(entry *inputEntry) {
 		index, found = r.table.AddPrefix(entry.prefix, entry.indexHint)
 	}
 	if !found {
-		b.exceededLimit = b.exceededLimit || entry.path >= 0
+		b.isTableFull = b.isTableFull || entry.path >= 0
 		b.commitWithdrawal(entry)
 		return
 	}

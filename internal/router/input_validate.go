@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"slices"
 
 	"pathseal.example/pathseal/internal/api"
@@ -13,12 +12,11 @@ import (
 
 // This file alone produces StateValid.
 
-func (b *inputBatch) classifyEntries() {
+func (b *inputBatch) classifyEntries() (hasPending bool) {
 	trust, policy := b.peer.router.trust.Load(), b.peer.policy.Load()
 	for index := range b.paths {
 		b.paths[index].resolveKeys(trust)
 	}
-	hasPending := false
 	for index := range b.entries {
 		if entry := &b.entries[index]; entry.path >= 0 {
 			entry.state = b.classify(entry, trust, policy)
@@ -28,6 +26,7 @@ func (b *inputBatch) classifyEntries() {
 	if hasPending {
 		b.peer.router.viewClient.RequestRefresh()
 	}
+	return hasPending
 }
 
 func (b *inputBatch) listUnverified() []*inputEntry {
@@ -74,35 +73,6 @@ func (b *inputBatch) classify(entry *inputEntry, trust *trust, policy *peerPolic
 	return transition.StateInvalid
 }
 
-// compareWithTable skips the oldest hops that equal those of the peer's valid route to the same
-// prefix. It numbers the re-signs, and cancels deferred ones that these entries supersede.
-func (b *inputBatch) compareWithTable() {
-	r, p := b.peer.router, b.peer
-	if len(b.signatures) == 0 && p.resigns.isEmpty() {
-		return
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	// Once an entry of this batch is committed at once, so is every later one for the same prefix.
-	batchNumber := p.allocateUpdateNumber()
-	for position := range b.entries {
-		entry := &b.entries[position]
-		index, found := r.table.FindPrefix(entry.prefix, p.lastIndex+1)
-		if !found {
-			continue
-		}
-		entry.indexHint, p.lastIndex = index, index
-		if entry.needsVerification {
-			entry.unverifiedCount -= uint8(r.table.CountVerifiedHops(p.source, index, b.getSignedPath(entry)))
-			if b.cause == transition.CauseUpdate && len(b.entries) >= minBackgroundBatchSize &&
-				r.table.HasValidPath(p.source, index, &b.paths[entry.path].Attributes) && p.source.GetUpdateNumber(index) != batchNumber {
-				entry.updateNumber = p.allocateUpdateNumber()
-			}
-		}
-		p.source.SetUpdateNumber(index, cmp.Or(entry.updateNumber, batchNumber))
-	}
-}
-
 // verifier checks the signatures of many hops at once.
 type verifier struct {
 	digester
@@ -112,7 +82,11 @@ type verifier struct {
 
 var verifierPool pool.Pool[verifier]
 
-func (b *inputBatch) verify(entries []*inputEntry) {
+func (b *inputBatch) verify() {
+	entries := b.listUnverified()
+	if len(entries) == 0 {
+		return
+	}
 	v := verifierPool.Get()
 	defer verifierPool.Put(v)
 	v.items, v.keys = v.items[:0], v.keys[:0]

@@ -141,13 +141,13 @@ func (o *output) run() {
 		if bulk != nil {
 			bulkSenders.Go(func() {
 				var messages []byte
-				runInBackground(len(bulk.signedRoutes), func() { messages = bulk.encode(false) })
+				runInBackground(len(bulk.signedRoutes), func() { messages = bulk.encode() })
 				o.writeBatch(bulk, messages, true)
 				o.signal.notify()
 			})
 		}
 		if urgent != nil {
-			o.writeBatch(urgent, urgent.encode(true), len(urgent.indexes) >= minMarkedBatchSize)
+			o.writeBatch(urgent, urgent.encode(), len(urgent.indexes) >= minMarkedBatchSize)
 		}
 		if urgent == nil && bulk == nil {
 			select {

@@ -45,17 +45,13 @@ type outputBatch struct {
 	groups       []outputGroup
 	signedRoutes []signedRoute
 	signatures   []p256.Signature
-	// encoders has one element for each chunk of signedRoutes, and at least one.
-	encoders []encoder
+	encoder
 }
 
 var outputBatchPool pool.Pool[outputBatch]
 
 func newOutputBatch(o *output) *outputBatch {
 	batch := outputBatchPool.Get()
-	if batch.encoders == nil {
-		batch.encoders = make([]encoder, countChunks(signedBatchSize))
-	}
 	batch.output, batch.policy, batch.indexes, batch.endOfRIB = o, o.peer.policy.Load(), batch.indexes[:0], false
 	return batch
 }

@@ -40,7 +40,7 @@ type peer struct {
 	// routes change in order. It is taken before the router's mutex.
 	inputMutex sync.Mutex
 	removed    bool
-	resigns    resignQueue
+	deferred   deferredInput
 	// refreshAt is when the latest answer to a ROUTE-REFRESH starts.
 	refreshAt time.Time
 
@@ -67,7 +67,7 @@ func (r *router) newPeer(policy *peerPolicy) *peer {
 		router: r, logger: r.logger.With("peer", policy.Name), config: policy.SessionConfig,
 		internal: policy.Role == RoleInternal, localPref: cmp.Or(localPrefByRole[policy.Role], localPrefProvider),
 		malformedLog: rate.Sometimes{First: 3, Interval: time.Minute}, retained: r.table.NewSet(),
-		resigns: resignQueue{tokens: make(chan struct{}, maxDeferredBatches)},
+		deferred: deferredInput{tokens: make(chan struct{}, maxDeferredBatches), prefixes: r.table.NewSet()},
 	}
 	p.source = r.table.AddSource(policy.Name, p.internal)
 	p.policy.Store(policy)
@@ -97,7 +97,7 @@ func (p *peer) Serve(session *bgp.Session) error {
 	writer.Go(output.run)
 	session.Close(p.readSession(session))
 	writer.Wait()
-	p.resigns.batches.Wait()
+	p.deferred.batches.Wait()
 	p.endSession(session)
 	close(output.ended)
 	return session.Err()
@@ -122,7 +122,7 @@ func (p *peer) processMessages(session *bgp.Session, messages []bgp.Message) err
 	defer p.inputMutex.Unlock()
 	batch := newInputBatch(p, transition.CauseUpdate)
 	defer batch.free()
-	for index := 0; index < len(messages) && !batch.exceededLimit; index++ {
+	for index := 0; index < len(messages) && session.Err() == nil; index++ {
 		if messages[index].Type == bgp.TypeRouteRefresh {
 			if _, known := bgp.ParseRouteRefresh(messages[index].Body); known {
 				p.scheduleRefresh()
@@ -136,16 +136,11 @@ func (p *peer) processMessages(session *bgp.Session, messages []bgp.Message) err
 			batch.process()
 		}
 		if batch.update.EndOfRIB {
-			p.resigns.batches.Wait()
+			p.deferred.batches.Wait()
 			p.receiveEndOfRIB(batch.update.EndOfRIBFamily)
 		}
 	}
-	if batch.process(); batch.exceededLimit {
-		p.router.mutex.Lock()
-		defer p.router.mutex.Unlock()
-		p.refusedUntil = time.Now().Add(limitRetryFactor * p.router.config.ConnectRetry.Duration())
-		return errPrefixLimit
-	}
+	batch.process()
 	return nil
 }
 
@@ -177,7 +172,7 @@ func (p *peer) startSession(session *bgp.Session) *output {
 	if r.now.Before(p.refusedUntil) {
 		return nil
 	}
-	p.output, p.resigns.session = newOutput(p, session), session
+	p.output, p.deferred.session = newOutput(p, session), session
 	r.outputs = append(r.outputs, p.output)
 	r.shareSignatures(p.config.ASN)
 	p.establishedAt = r.now

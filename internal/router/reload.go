@@ -151,6 +151,7 @@ func (r *router) removePeer(p *peer) {
 		p.stopRetentionTimer()
 		r.table.RemoveSource(p.source)
 		r.table.FreeSet(p.retained)
+		r.table.FreeSet(p.deferred.prefixes)
 		r.setPeers(slices.DeleteFunc(slices.Clone(r.peers), func(other *peer) bool { return other == p }))
 	})
 }

@@ -130,7 +130,7 @@ func (p *peer) revalidate(cause transition.Cause, find func() []rib.Index) {
 func (p *peer) withInputPaused(work func()) {
 	p.inputMutex.Lock()
 	defer p.inputMutex.Unlock()
-	if p.resigns.batches.Wait(); !p.removed {
+	if p.deferred.batches.Wait(); !p.removed {
 		work()
 	}
 }
