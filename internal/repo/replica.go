@@ -242,12 +242,19 @@ func (r *replica) replaceView(next *replicaView) {
 	close(previous.replaced)
 }
 
+// computeRetainedCount returns how many log entries stay in memory for lagging replicas. Keeping none
+// from before the previous compaction also bounds their size, to about compactionBytes.
+func computeRetainedCount(previous, current consensus.LogPosition) uint64 {
+	return min(retainedEntryCount, current.Index-previous.Index)
+}
+
 // startCompaction writes a snapshot in the background once the log is long enough.
 func (r *replica) startCompaction(ctx context.Context) {
 	position, content := r.node.GetApplied(), r.state
 	if r.isCompacting || position.Index < r.compactedPosition.Index+compactionEntryCount && r.uncompactedLogBytes < compactionBytes {
 		return
 	}
+	retainedCount := computeRetainedCount(r.compactedPosition, position)
 	r.isCompacting, r.compactedPosition, r.uncompactedLogBytes = true, position, 0
 	r.compactions.Go(func() {
 		data, err := encodeRecord(content)
@@ -257,7 +264,7 @@ func (r *replica) startCompaction(ctx context.Context) {
 		r.process.Alarms.Set(err != nil, alarmCompactionFailed, daemon.SeverityWarning, fmt.Sprint(err))
 		_ = r.submitEvent(ctx, func() { // It fails only at shutdown.
 			if r.isCompacting = false; err == nil {
-				r.node.CompactLog(position, data, retainedEntryCount)
+				r.node.CompactLog(position, data, retainedCount)
 			}
 		})
 	})

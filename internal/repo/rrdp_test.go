@@ -11,6 +11,7 @@ import (
 
 	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/repo/consensus"
 	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/rrdp"
 )
@@ -106,6 +107,15 @@ func TestFieldCase03FilesAreIdenticalAcrossReplicasRestartsAndCompaction(t *test
 	for _, index := range allReplicas {
 		if !reflect.DeepEqual(c.fetchListedFiles(index, index), expected) {
 			t.Errorf("files of replica %d differ", index)
+		}
+	}
+}
+
+func TestCompactionOfLargeEntriesRetainsFewer(t *testing.T) {
+	previous := consensus.LogPosition{Index: 1000}
+	for entryCount, expected := range map[uint64]uint64{1: 1, 32: 32, compactionEntryCount: retainedEntryCount} {
+		if actual := computeRetainedCount(previous, consensus.LogPosition{Index: previous.Index + entryCount}); actual != expected {
+			t.Errorf("compaction after %d entries retains %d, expected %d", entryCount, actual, expected)
 		}
 	}
 }
