@@ -83,6 +83,13 @@ One at a time, with the default 1,000 schedules:
 | Evidence must match the current wave | none | | 1 |
 | Purge evidence | none | | 3 |
 
+A model review by a non-author checked that adding the periodic read-back did not weaken the simulation.
+That commit changes no invariant, limit or fault, and the daemon had the same interval before it. The first
+eight removals above still fail, seven at the same seed and the read-back of certificates at seed 1.
+Seed 1074517 fails again if `ReadBackCycles` is 6,000. That seed is now a test, and so is the daemon's
+periodic read-back, which had none. With cycles under 10 s the daemon reads back less often than the
+model, at most once a minute.
+
 ## Known limits
 
 - A wiped or restored CA forgets unfinished requests. It drains and revokes the leftover keys, but without an

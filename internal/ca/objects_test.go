@@ -1,6 +1,8 @@
 package ca
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"testing"
@@ -10,22 +12,28 @@ import (
 	"pathseal.example/pathseal/internal/identity"
 	"pathseal.example/pathseal/internal/publication"
 	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/rollover"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
-func TestObjectsOfACAWithASkewedClockValidate(t *testing.T) {
-	f := startFixture(t, 1, func(settings *Config) { settings.ROAs = []ROAConfig{{Prefix: testPrefix}} })
+func (f *fixture) replaceDaemonWithPublisher(t *testing.T) (*publisher, []roaObject) {
 	f.member.stopDaemon()
 	loaded, issuer, err := loadSettings(f.member.configPath)
 	require.NoError(t, err)
 	client := publication.NewClient(f.federation.IssueCredentials(testASN, identity.RoleCA, "ca"), loaded.Repository, testCycle)
-	defer client.Close()
+	t.Cleanup(client.Close)
 	p := require.Value(newPublisher(loaded.Config, issuer, repositoryClient{client, issuer.Certificate.RepositoryURI}, nil))
+	return p, loaded.roas
+}
+
+func TestObjectsOfACAWithASkewedClockValidate(t *testing.T) {
+	f := startFixture(t, 1, func(settings *Config) { settings.ROAs = []ROAConfig{{Prefix: testPrefix}} })
+	p, roas := f.replaceDaemonWithPublisher(t)
 	for _, skew := range []time.Duration{5 * time.Minute, 0, -5 * time.Minute} {
 		now, before := time.Now().Add(skew), f.readMemberPoint()
 		require.NoError(t, p.readBack(t.Context()))
-		key := require.Value(createRouterKey(issuer, testASN, "r1", now))
-		files := require.Value(p.buildFiles(&publicationOrder{certificates: map[string][]byte{"r1.cer": key.Certificate}, roas: loaded.roas}, now))
+		key := require.Value(createRouterKey(p.issuer, testASN, "r1", now))
+		files := require.Value(p.buildFiles(&publicationOrder{certificates: map[string][]byte{"r1.cer": key.Certificate}, roas: roas}, now))
 		require.Value(p.repository.replaceFiles(t.Context(), p.point.files, files))
 		f.waitUntil("the key validates", func() bool { return f.fabric.hasKey(key.SKI) })
 		f.checkPointSucceeds(before)
@@ -35,6 +43,20 @@ func TestObjectsOfACAWithASkewedClockValidate(t *testing.T) {
 		if thisUpdate := f.readMemberPoint().Manifest.Validity.NotBefore; !thisUpdate.After(before.Manifest.Validity.NotBefore) {
 			t.Errorf("with a skew of %s thisUpdate went from %s to %s", skew, before.Manifest.Validity.NotBefore, thisUpdate)
 		}
+	}
+}
+
+// The rollover simulation assumes this read-back.
+func TestPublisherReadsBackPeriodically(t *testing.T) {
+	f := startFixture(t, 1, func(*Config) {})
+	p, _ := f.replaceDaemonWithPublisher(t)
+	p.settings.Cycle = config.Duration(10 * time.Minute)
+	require.NoError(t, p.readBack(t.Context()))
+	p.point.readAt = time.Now().Add(-rollover.ReadBackCycles*p.settings.Cycle.Duration() - time.Second)
+	errRecovered := errors.New("recovery was called")
+	recoverOwner := func(context.Context, map[string]*rpki.Certificate, revocationSet) error { return errRecovered }
+	if err := p.synchronizePoint(t.Context(), recoverOwner); !errors.Is(err, errRecovered) {
+		t.Errorf("synchronizePoint returned %v, expected a read-back and recovery", err)
 	}
 }
 

@@ -55,6 +55,13 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
+// In this schedule, a crashed CA's publication is committed after its successor's first read-back.
+func TestSimulationWithLatePublication(t *testing.T) {
+	if violation := runSchedule(1074517).violation; violation != "" {
+		t.Error(violation)
+	}
+}
+
 type scheduledAction struct {
 	time time.Time
 	run  func()
