@@ -14,8 +14,8 @@ A model review of `internal/router` and `internal/rib` by a reviewer that wrote 
 
 - A route that names an old key holds its drain gate even if its signature is bad. The holdout is named,
   and an emergency does not wait for it.
-- Re-signs of all peers share the background threads in arrival order. A peer that sends slow signatures
-  as re-signs delays the others' re-signs by up to its 16 queued batches. An ordinary update waits only
+- Re-signs and table transfers of all peers share the background threads in arrival order. A peer that
+  sends slow signatures delays those of others by up to its queued batches. An ordinary update waits only
   if its prefix is in a batch that is being signed.
 - When the set of public keys under one (ASN, SKI) changes, its routes are invalid until they have been
   verified again. That needs a SHA-1 collision within one network, or a faulty cache.
