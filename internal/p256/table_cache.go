@@ -3,6 +3,7 @@ package p256
 import (
 	"cmp"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -80,10 +81,11 @@ type tableCache struct {
 	generator         cachedPoint
 	verificationCount atomic.Int64
 
-	mutex       sync.Mutex
-	budgetBytes int
-	usedBytes   int            // wide tables, including those being built
-	owners      []*cachedPoint // the points that have a wide table
+	mutex        sync.Mutex
+	budgetBytes  int
+	usedBytes    int            // wide tables, including those being built
+	retiredBytes int            // tables that await a garbage collection
+	owners       []*cachedPoint // the points that have a wide table
 }
 
 func newTableCache(budgetBytes int) *tableCache {
@@ -155,12 +157,22 @@ func (c *tableCache) installTable(p *cachedPoint, t *table) {
 	defer c.mutex.Unlock()
 	p.building = false
 	if previous := p.wideTable.Swap(t); previous != nil {
-		c.usedBytes -= previous.countBytes()
+		c.retireTable(previous)
 	} else {
 		c.owners = append(c.owners, p)
 	}
 	if p.discard {
 		c.dropTable(p)
+	}
+}
+
+// retireTable returns a table's bytes to the budget. Only a collection can unmap it, and mapped
+// memory triggers none, so one is started when an eighth of the budget waits.
+func (c *tableCache) retireTable(t *table) {
+	c.usedBytes -= t.countBytes()
+	if c.retiredBytes += t.countBytes(); c.retiredBytes > max(c.budgetBytes/8, 1<<20) {
+		c.retiredBytes = 0
+		go runtime.GC()
 	}
 }
 
@@ -207,7 +219,7 @@ func (c *tableCache) evictBytes(byteCount int, maxUtility float64, exempt *cache
 // dropTable removes p's wide table. Batches in progress keep it alive.
 func (c *tableCache) dropTable(p *cachedPoint) {
 	if t := p.wideTable.Swap(nil); t != nil {
-		c.usedBytes -= t.countBytes()
+		c.retireTable(t)
 		c.owners = slices.DeleteFunc(c.owners, func(owner *cachedPoint) bool { return owner == p })
 	}
 	p.nextReview.Store(0)

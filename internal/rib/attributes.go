@@ -40,10 +40,24 @@ type Header struct {
 // A signed route has Hops and no ASPath.
 type Attributes struct {
 	Header
-	OriginASN  uint32
 	Hops       []bgpsec.Hop
 	ASPath     []byte
 	Transitive []byte
+}
+
+// GetOriginASN returns the last AS of the AS_PATH, reconstructed for a signed route, or 0 if
+// that ends with an AS_SET. An empty path gives ownASN.
+func (a *Attributes) GetOriginASN(ownASN uint32) uint32 {
+	for index := len(a.Hops) - 1; index >= 0; index-- {
+		if a.Hops[index].PCount > 0 {
+			return a.Hops[index].ASN
+		}
+	}
+	if len(a.ASPath) == 0 {
+		return ownASN
+	}
+	asn, _ := bgp.OriginASN(a.ASPath)
+	return asn
 }
 
 // AttributesID names interned Attributes. Equal attributes have the same ID.
@@ -52,8 +66,7 @@ type AttributesID uint32
 // record is the stored form of Attributes. Its hops, AS path and transitive attributes follow it in memory.
 type record struct {
 	referenceCount                          uint32
-	hash                                    uint32
-	header, originASN                       uint32
+	header                                  uint32
 	hopCount, asPathSize, transitiveSize, _ uint16
 }
 
@@ -98,6 +111,10 @@ type attributeStore struct {
 	scratch  []uint64
 }
 
+func (s *attributeStore) hashRecord(stored *record) uint64 {
+	return maphash.Bytes(s.seed, stored.getBytes()[contentOffset:])
+}
+
 func (t *Table) getRecord(id AttributesID) *record {
 	return (*record)(unsafe.Pointer(&t.attributes.words.items[id]))
 }
@@ -105,7 +122,7 @@ func (t *Table) getRecord(id AttributesID) *record {
 // encodeRecord builds the stored form in scratch memory, holding a reference to its header and keys.
 func (t *Table) encodeRecord(attributes *Attributes) *record {
 	fixed := record{
-		referenceCount: 1, header: t.headers.acquire(attributes.Header), originASN: attributes.OriginASN, hopCount: uint16(len(attributes.Hops)),
+		referenceCount: 1, header: t.headers.acquire(attributes.Header), hopCount: uint16(len(attributes.Hops)),
 		asPathSize: uint16(len(attributes.ASPath)), transitiveSize: uint16(len(attributes.Transitive)),
 	}
 	store := &t.attributes
@@ -120,7 +137,6 @@ func (t *Table) encodeRecord(attributes *Attributes) *record {
 	}
 	tail := encoded.getTail()
 	copy(tail[copy(tail, attributes.ASPath):], attributes.Transitive)
-	encoded.hash = uint32(maphash.Bytes(store.seed, encoded.getBytes()[contentOffset:]))
 	return encoded
 }
 
@@ -132,11 +148,12 @@ func (t *Table) Intern(attributes *Attributes) AttributesID {
 		store.growSlots()
 	}
 	encoded := t.encodeRecord(attributes)
+	hash := uint32(store.hashRecord(encoded))
 	slots, mask := store.slots.items, uint32(len(store.slots.items)-1)
-	position := encoded.hash & mask
+	position := hash & mask
 	for ; slots[position] != 0; position = (position + 1) & mask {
 		id := AttributesID(slots[position])
-		if uint32(slots[position]>>32) == encoded.hash &&
+		if uint32(slots[position]>>32) == hash &&
 			bytes.Equal(t.getRecord(id).getBytes()[contentOffset:], encoded.getBytes()[contentOffset:]) {
 			t.getRecord(id).referenceCount++
 			t.releaseParts(encoded)
@@ -150,7 +167,7 @@ func (t *Table) Intern(attributes *Attributes) AttributesID {
 		return 0
 	}
 	copy(store.words.items[offset:], store.scratch)
-	slots[position] = uint64(encoded.hash)<<32 | uint64(offset)
+	slots[position] = uint64(hash)<<32 | uint64(offset)
 	store.count++
 	store.medCount += int(attributes.Flags & FlagMED)
 	return AttributesID(offset)
@@ -172,7 +189,7 @@ func (t *Table) Release(id AttributesID) {
 	store := &t.attributes
 	store.medCount -= int(t.GetHeader(id).Flags & FlagMED)
 	t.releaseParts(stored)
-	store.removeSlot(stored.hash, id)
+	store.removeSlot(uint32(store.hashRecord(stored)), id)
 	store.count--
 	store.words.release(uint32(id), stored.getWordCount())
 }
@@ -213,22 +230,17 @@ func (t *Table) GetHeader(id AttributesID) *Header {
 	return &t.headers.entries[t.getRecord(id).header].id
 }
 
-// GetFingerprint returns a non-zero value that differs between attributes, even if id is reused.
+// GetFingerprint returns a non-zero value that differs between paths, even if id is reused.
 func (t *Table) GetFingerprint(id AttributesID) uint64 {
-	record := t.getRecord(id)
-	fingerprint := uint64(id)<<32 | uint64(record.hash)
-	// The hash covers key indexes, which are also reused, so the SKIs are mixed in.
-	for _, hop := range record.getHops() {
-		fingerprint ^= maphash.Bytes(t.attributes.seed, t.keys.entries[hop.getKey()].id.SKI[:])
-	}
-	return max(fingerprint, 1)
+	// The hash covers key indexes, whose meaning changes when one is reused.
+	return max(t.attributes.hashRecord(t.getRecord(id))+t.keys.reuseCount, 1)
 }
 
 // Load copies interned attributes into attributes, reusing its slices.
 func (t *Table) Load(id AttributesID, attributes *Attributes) {
 	stored := t.getRecord(id)
 	tail := stored.getTail()
-	attributes.Header, attributes.OriginASN = *t.GetHeader(id), stored.originASN
+	attributes.Header = *t.GetHeader(id)
 	attributes.ASPath = append(attributes.ASPath[:0], tail[:stored.asPathSize]...)
 	attributes.Transitive = append(attributes.Transitive[:0], tail[stored.asPathSize:]...)
 	attributes.Hops = attributes.Hops[:0]

@@ -11,6 +11,7 @@ type interner[ID comparable, Value any] struct {
 	entries     []internedEntry[ID, Value]
 	indexes     map[ID]uint32
 	freeIndexes []uint32
+	reuseCount  uint64
 }
 
 func (s *interner[ID, Value]) acquire(id ID) uint32 {
@@ -18,6 +19,7 @@ func (s *interner[ID, Value]) acquire(id ID) uint32 {
 	if !found {
 		if last := len(s.freeIndexes) - 1; last >= 0 {
 			index, s.freeIndexes = s.freeIndexes[last], s.freeIndexes[:last]
+			s.reuseCount++
 		} else {
 			index, s.entries = uint32(len(s.entries)), append(s.entries, internedEntry[ID, Value]{})
 		}

@@ -106,7 +106,7 @@ func appendHops(hops []transition.Hop, attributes *rib.Attributes) []transition.
 
 func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *trust) api.Route {
 	result := stored.result
-	result.State, result.OriginState = stored.state.String(), current.validateOrigin(prefix, stored.OriginASN).String()
+	result.State, result.OriginState = stored.state.String(), current.validateOrigin(prefix, &stored.Attributes, r.config.ASN).String()
 	if stored.state == transition.StateOriginInvalid {
 		result.State = transition.StateInvalid.String()
 	} else if stored.state == transition.StateValid && current.getFreshTime(r.cycle) <= 0 {

@@ -122,7 +122,7 @@ func (b *inputBatch) copyEntry(source *inputBatch, entry inputEntry) {
 	if entry.path >= 0 {
 		original, signatures := &source.paths[entry.path], source.getSignedPath(&entry).Signatures
 		path := extendSlice(&b.paths)
-		path.Header, path.OriginASN = original.Header, original.OriginASN
+		path.Header = original.Header
 		path.Hops, path.keys = append(path.Hops[:0], original.Hops...), append(path.keys[:0], original.keys...)
 		path.ASPath, path.Transitive = append(path.ASPath[:0], original.ASPath...), append(path.Transitive[:0], original.Transitive...)
 		entry.path, entry.signatureOffset = b.finishPath(), int32(len(b.signatures))

@@ -52,7 +52,7 @@ func (b *inputBatch) addWithdrawals(prefixes []bgp.Prefix, reason error) {
 // importPath fills path from b.update. An error means treat-as-withdraw.
 func (b *inputBatch) importPath(path *inputPath, family bgp.Family) error {
 	attributes, peer, ownASN := &b.update.Attributes, b.peer, b.peer.router.config.ASN
-	path.OriginASN, path.Header = ownASN, rib.Header{
+	path.Header = rib.Header{
 		LocalPref: peer.localPref, Origin: attributes.Origin, NextHop: b.update.NextHop[family].As16(),
 		NeighborASN: ownASN, Flags: getCommunityFlags(attributes.Transitive),
 	}
@@ -73,9 +73,8 @@ func (b *inputBatch) importPath(path *inputPath, family bgp.Family) error {
 		if bgp.ASPathContains(path.ASPath, ownASN) {
 			return errLoop
 		}
-		// Both are 0 where the path starts or ends with an AS_SET, which matches no peer and no ROA.
+		// It is 0 where the path starts with an AS_SET, which matches no peer.
 		path.NeighborASN, _ = bgp.FirstASN(path.ASPath)
-		path.OriginASN, _ = bgp.OriginASN(path.ASPath)
 		path.PathLength = uint16(bgp.ASPathLength(path.ASPath))
 	}
 	if !peer.internal && peer != peer.router.importer && path.NeighborASN != peer.config.ASN {
@@ -104,9 +103,6 @@ func (b *inputBatch) importSignedPath(path *inputPath) error {
 			return errLoop
 		}
 		path.PathLength += uint16(hops[index].PCount)
-		if hops[index].PCount > 0 { // The origin is the last AS of the reconstructed AS_PATH.
-			path.OriginASN = hops[index].ASN
-		}
 	}
 	path.NeighborASN = hops[0].ASN
 	if len(b.parsedPath.Signatures) > 0 {

@@ -59,7 +59,7 @@ func (b *inputBatch) classify(entry *inputEntry, trust *trust, policy *peerPolic
 	switch {
 	case policy.RequireBGPsec && !path.isSigned(), policy.importFilter != nil && !policy.importFilter.Permits(entry.prefix.Netip()):
 		return transition.StateFiltered
-	case !policy.acceptInvalidOrigins && trust.validateOrigin(entry.prefix, path.OriginASN) == roa.Invalid:
+	case !policy.acceptInvalidOrigins && trust.validateOrigin(entry.prefix, &path.Attributes, b.peer.router.config.ASN) == roa.Invalid:
 		return transition.StateOriginInvalid
 	case !path.isSigned():
 		return transition.StateUnsigned

@@ -122,7 +122,7 @@ func (r *router) originateChunk(originations []api.Origination, cause transition
 		var id rib.AttributesID
 		if added {
 			header := rib.Header{LocalPref: localPrefLocal, PathLength: uint16(origination.PrependCount)}
-			id = r.table.Intern(&rib.Attributes{Header: header, OriginASN: r.config.ASN})
+			id = r.table.Intern(&rib.Attributes{Header: header})
 		}
 		if id == 0 {
 			return httpapi.Errorf(http.StatusInsufficientStorage, "prefix %s was not added: the table is full", origination.Prefix)

@@ -10,6 +10,7 @@ import (
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/clock"
 	"pathseal.example/pathseal/internal/p256"
+	"pathseal.example/pathseal/internal/rib"
 	"pathseal.example/pathseal/internal/roa"
 	"pathseal.example/pathseal/internal/transition"
 	"pathseal.example/pathseal/internal/view"
@@ -107,11 +108,11 @@ func (t *trust) provesKeyMissing(arrivalTime, cycle time.Duration) bool {
 
 func (t *trust) hasROAs() bool { return t.view != nil && t.view.ROAs.Len() > 0 }
 
-func (t *trust) validateOrigin(prefix bgp.Prefix, originASN uint32) roa.State {
+func (t *trust) validateOrigin(prefix bgp.Prefix, attributes *rib.Attributes, ownASN uint32) roa.State {
 	if !t.hasROAs() {
 		return roa.NotFound
 	}
-	return t.view.ROAs.Validate(prefix.Netip(), originASN)
+	return t.view.ROAs.Validate(prefix.Netip(), attributes.GetOriginASN(ownASN))
 }
 
 // getViewEvent describes the view for the transition log.
