@@ -3,6 +3,7 @@
 package blackbox
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 )
@@ -57,11 +58,22 @@ var corruptions = map[string]func(*record){
 }
 
 // checkCorruptions shows that the judge can fail on the record of this round.
-func checkCorruptions(t *testing.T, passing record, verifications map[string]bool) {
+func checkCorruptions(t *testing.T, passing record) {
+	// Sixteen stable prefixes suffice, and keep the repeated judging short.
+	complete := passing.Topology
+	passing.Topology = &topology{Routers: complete.Routers, Origins: map[netip.Prefix]uint32{}}
+	for prefix, asn := range complete.Origins {
+		if octets := prefix.Addr().AsSlice(); octets[1]%16 == 0 && octets[2] < 2 {
+			passing.Topology.Origins[prefix] = asn
+		}
+	}
+	passing.Updates = slices.DeleteFunc(slices.Clone(passing.Updates), func(u update) bool {
+		return complete.Origins[u.Prefix] != passing.Topology.Origins[u.Prefix]
+	})
 	for name, corruptRecord := range corruptions {
 		corrupted := passing
 		corruptRecord(&corrupted)
-		if result := judgeRecord(corrupted, verifications)[name]; result == nil || result.violationCount == 0 {
+		if result := judgeRecord(corrupted)[name]; result == nil || result.violationCount == 0 {
 			t.Errorf("check %q passed a corrupted record, expected a violation", name)
 		}
 	}

@@ -121,6 +121,7 @@ func (l *lab) runEpisode(p *plan) bool {
 	p.Start = time.Now()
 	l.test.Logf("%s %s: faults %q, emergencies %q", formatTime(p.Start), p.Name, p.faults, p.emergencies)
 	ctx, cancel := context.WithCancel(context.Background())
+	l.delaysLinks.Store(p.Name != "no_key_or_view") // That episode checks reachability at a fixed time.
 	var faults, workload sync.WaitGroup
 	faults.Go(func() { time.Sleep(2 * l.Cycle) })
 	for _, arguments := range p.faults {
@@ -172,6 +173,7 @@ func (l *lab) runEpisode(p *plan) bool {
 	faults.Wait()
 	cancel()
 	workload.Wait()
+	l.delaysLinks.Store(false)
 	// A CA that lost its disk drains exposed keys, which the injected routes would block. The manual
 	// has the operator repeat an unfinished emergency.
 	if p.Name == "ca_faults" || p.Name == "total_outage" {

@@ -28,16 +28,16 @@ type judge struct {
 	keys    map[string]*routerKey
 	keySets map[int]string
 	// firstReadAt is, for each serial, the earliest time at which a read had returned it or a later one.
-	firstReadAt   map[int]time.Time
-	injected      map[netip.Prefix]injection
-	verifications map[string]bool
+	firstReadAt        map[int]time.Time
+	injected           map[netip.Prefix]injection
+	verifiedSignatures [shardCount]map[string]bool
 }
 
-// judgeRecord returns the tally of each check. verifications caches ECDSA results between calls.
-func judgeRecord(r record, verifications map[string]bool) map[string]*tally {
+// judgeRecord returns the tally of each check.
+func judgeRecord(r record) map[string]*tally {
 	j := &judge{
 		record: r, tallies: map[string]*tally{}, keys: map[string]*routerKey{}, keySets: map[int]string{},
-		firstReadAt: map[int]time.Time{}, injected: map[netip.Prefix]injection{}, verifications: verifications,
+		firstReadAt: map[int]time.Time{}, injected: map[netip.Prefix]injection{},
 	}
 	for _, route := range r.Injections {
 		j.injected[route.Prefix] = route
@@ -46,6 +46,7 @@ func judgeRecord(r record, verifications map[string]bool) map[string]*tally {
 	j.checkDocuments()
 	j.checkTransfers()
 	j.checkRollovers()
+	j.verifyUpdates()
 	j.checkSamples()
 	j.checkUpdates()
 	return j.tallies

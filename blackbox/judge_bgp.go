@@ -4,22 +4,55 @@ package blackbox
 
 import (
 	"crypto/ecdsa"
+	"hash/crc32"
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
-// checkSignedPath checks a path that router r has shown as valid, or sent, by the time instant.
-func (j *judge) checkSignedPath(source string, r *router, targetASN uint32, prefix netip.Prefix, hops []hop, instant time.Time) {
-	isVerified, isContiguous := true, r.Signing
+// shardCount is the number of goroutines that verify signatures.
+const shardCount = 3
+
+func computeShard(prefix netip.Prefix) int {
+	return int(crc32.ChecksumIEEE(prefix.Addr().AsSlice()) % shardCount)
+}
+
+// verifyPath may run concurrently for prefixes of different shards.
+func (j *judge) verifyPath(targetASN uint32, prefix netip.Prefix, hops []hop) bool {
+	verified := j.verifiedSignatures[computeShard(prefix)]
 	for index, h := range hops {
 		key, digest := j.keys[h.SKI], computeDigest(targetASN, hops[index:], prefix)
 		cacheKey := h.SKI + string(digest) + string(h.Signature)
-		if _, found := j.verifications[cacheKey]; !found && key != nil {
-			j.verifications[cacheKey] = ecdsa.VerifyASN1(key.publicKey, digest, h.Signature)
+		if key == nil || key.asn != h.ASN || h.Count == 0 || !verified[cacheKey] && !ecdsa.VerifyASN1(key.publicKey, digest, h.Signature) {
+			return false
 		}
-		isVerified = isVerified && key != nil && key.asn == h.ASN && h.Count > 0 && j.verifications[cacheKey]
+		verified[cacheKey], targetASN = true, h.ASN
+	}
+	return true
+}
+
+// verifyUpdates fills verifiedSignatures in parallel, ahead of the sequential checks.
+func (j *judge) verifyUpdates() {
+	var group sync.WaitGroup
+	for shard := range shardCount {
+		j.verifiedSignatures[shard] = map[string]bool{}
+		group.Go(func() {
+			for _, u := range j.Updates {
+				if computeShard(u.Prefix) == shard {
+					j.verifyPath(u.Observer.ASN, u.Prefix, u.Hops)
+				}
+			}
+		})
+	}
+	group.Wait()
+}
+
+// checkSignedPath checks a path that router r has shown as valid, or sent, by the time instant.
+func (j *judge) checkSignedPath(source string, r *router, targetASN uint32, prefix netip.Prefix, hops []hop, instant time.Time) {
+	isVerified, isContiguous := j.verifyPath(targetASN, prefix, hops), r.Signing
+	for _, h := range hops {
 		isContiguous = isContiguous && (targetASN == signedObserverASN || h.ASN >= originASN || j.Topology.hasSignedLink(targetASN, h.ASN))
 		targetASN = h.ASN
 	}

@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -42,6 +43,8 @@ type lab struct {
 	nodes                   []node
 	httpClient              *http.Client
 	clients                 sync.WaitGroup
+	linkCount               int
+	delaysLinks             atomic.Bool
 	// The recorder's mutex guards the remaining fields.
 	injectedRoutes []injectedRoute
 	crashCounts    map[string]int
@@ -104,10 +107,13 @@ func (l *lab) startLab(ctx context.Context, push bool) {
 			settings = fmt.Sprintf("tcp_listen = %q\n%s", address, settings)
 			l.startDialer(ctx, address, func(_ context.Context, connection net.Conn) { l.runRTRSession(connection, n.ID) })
 		case n.Role == "router" && n.Name != originRouter && n.Name != senderRouter:
-			settings += l.attachPeers(ctx, n)
+			settings = l.delayLinks(ctx, settings) + l.attachPeers(ctx, n)
 			l.startSampler(ctx, n)
 		}
 		l.requireSuccess(os.WriteFile(filepath.Join(l.directory, "lab", n.ConfigFile), []byte(settings), 0o600))
+	}
+	if l.linkCount == 0 {
+		l.test.Fatal("peerAddressPattern matches no router configuration")
 	}
 	l.requireSuccess(l.runCommand(nil, "lab up lab"))
 }

@@ -34,10 +34,9 @@ func TestRound(t *testing.T) {
 			t.Logf("seed %d", seed)
 			l := &lab{test: t}
 			r := recordRound(l, rand.New(rand.NewPCG(seed, uint64(stream))), push)
-			verifications := map[string]bool{}
-			tallies := judgeRecord(r, verifications)
-			t.Logf("%d routers, %d prefixes, %d rollover commands, %d updates, %d injections, %d distinct signatures",
-				len(r.Topology.Routers), len(r.Topology.Origins), len(r.Rollovers), len(r.Updates), len(r.Injections), len(verifications))
+			tallies := judgeRecord(r)
+			t.Logf("%d routers, %d prefixes, %d rollover commands, %d updates, %d injections",
+				len(r.Topology.Routers), len(r.Topology.Origins), len(r.Rollovers), len(r.Updates), len(r.Injections))
 			for _, name := range slices.Sorted(maps.Keys(tallies)) {
 				result := tallies[name]
 				if t.Logf("%8d checked: %s", result.checkedCount, name); result.violationCount > 0 {
@@ -45,7 +44,7 @@ func TestRound(t *testing.T) {
 				}
 			}
 			if !t.Failed() && *episodesFlag == strings.Join(episodeNames, ",") {
-				checkCorruptions(t, r, verifications)
+				checkCorruptions(t, r)
 			}
 			if !t.Failed() {
 				l.requireSuccess(os.RemoveAll(l.directory))

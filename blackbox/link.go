@@ -1,0 +1,65 @@
+//go:build blackbox
+
+package blackbox
+
+import (
+	"context"
+	"net"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// maxLinkDelay keeps re-signed routes in transit for longer than a revocation takes to spread.
+// Without it, a fabric on loopback loses no route even with no drain gate.
+const maxLinkDelay = 300 * time.Millisecond
+
+var peerAddressPattern = regexp.MustCompile(`\[\[peer]]\nname = '\w+'\naddress = '([^']+)'`)
+
+// delayLinks returns a router's settings with a delaying relay in front of each BGP peer.
+func (l *lab) delayLinks(ctx context.Context, settings string) string {
+	for _, match := range peerAddressPattern.FindAllStringSubmatch(settings, -1) {
+		listener, err := net.Listen("tcp", net.JoinHostPort(l.host, "0"))
+		l.requireSuccess(err)
+		context.AfterFunc(ctx, func() { _ = listener.Close() })
+		settings = strings.Replace(settings, "'"+match[1]+"'", "'"+listener.Addr().String()+"'", 1)
+		l.linkCount++
+		delay := maxLinkDelay >> (l.linkCount % 3)
+		l.clients.Go(func() {
+			for source, err := listener.Accept(); err == nil; source, err = listener.Accept() {
+				if destination, err := net.Dial("tcp", match[1]); err != nil {
+					_ = source.Close()
+				} else {
+					l.startRelay(source, destination, delay)
+					l.startRelay(destination, source, delay)
+				}
+			}
+		})
+	}
+	return settings
+}
+
+func (l *lab) startRelay(source, destination net.Conn, delay time.Duration) {
+	type segment struct {
+		dueAt time.Time
+		data  []byte
+	}
+	segments := make(chan segment, 1024)
+	l.clients.Go(func() {
+		defer close(segments)
+		buffer := make([]byte, 64<<10)
+		for length, err := source.Read(buffer); err == nil; length, err = source.Read(buffer) {
+			segments <- segment{time.Now().Add(delay), slices.Clone(buffer[:length])}
+		}
+	})
+	l.clients.Go(func() {
+		for next := range segments {
+			if l.delaysLinks.Load() {
+				time.Sleep(time.Until(next.dueAt))
+			}
+			_, _ = destination.Write(next.data) // The opposite relay detects a failure and closes source.
+		}
+		_ = destination.Close()
+	})
+}
