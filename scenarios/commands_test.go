@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -25,8 +27,8 @@ func getRouteSummary(t *testing.T, lab *manifest.Manifest, router string) (summa
 	return summary
 }
 
-// pauseNode pauses a node through "lab fault" until resume interrupts that command.
-func pauseNode(t *testing.T, lab *manifest.Manifest, id string) (resume func()) {
+// pauseNode pauses a node through "lab fault" until resume sends interrupt to that command.
+func pauseNode(t *testing.T, lab *manifest.Manifest, id string, interrupt os.Signal) (resume func()) {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), labtest.GetBinary(t), "lab", "fault", lab.Directory, "pause", "--node", id, "--duration", "100")
 	if err := command.Start(); err != nil {
@@ -41,7 +43,7 @@ func pauseNode(t *testing.T, lab *manifest.Manifest, id string) (resume func()) 
 		return false
 	})
 	return func() {
-		if err := command.Process.Signal(os.Interrupt); err != nil {
+		if err := command.Process.Signal(interrupt); err != nil {
 			t.Fatal(err)
 		}
 		_ = command.Wait()
@@ -51,11 +53,11 @@ func pauseNode(t *testing.T, lab *manifest.Manifest, id string) (resume func()) 
 // r5 and the legacy r6 reach AS64500 only through r4 and the key of r2.
 func TestRevocationDuringResignRemovesExactlyTheDependentRoutes(t *testing.T) {
 	t.Parallel()
-	for _, push := range []bool{true, false} {
+	for push, interrupt := range map[bool]os.Signal{true: syscall.SIGINT, false: syscall.SIGTERM} {
 		lab := startLab(t, push, "--hold-time", "90s")
 		dependentCount := lab.FindNetwork(64500).PrefixCount
 		expected := getRouteSummary(t, lab, "r5")
-		resume := pauseNode(t, lab, "router:r4")
+		resume := pauseNode(t, lab, "router:r4", interrupt)
 		labtest.RunJSON(t, nil, "rollover", "start", "r2", "--emergency", "--lab", lab.Directory)
 		require.WaitUntil(t, testTimeout, "exactly the routes on the old key are gone", func() bool {
 			actual := getRouteSummary(t, lab, "r5")
@@ -70,7 +72,7 @@ func TestRevocationDuringResignRemovesExactlyTheDependentRoutes(t *testing.T) {
 	}
 }
 
-func TestRunReportsUnusableEvents(t *testing.T) {
+func TestRunReportsUnusableEventsAndLeavesNoFault(t *testing.T) {
 	t.Parallel()
 	lab := startLab(t, true)
 	runEvents := func(events string, expectedCode int, expectedText string) labtest.Result {
@@ -96,4 +98,11 @@ func TestRunReportsUnusableEvents(t *testing.T) {
 	}
 	// The end of the run has restarted the CA.
 	labtest.RunJSON(t, nil, "lab", "fault", lab.Directory, "scheduled_rollover", "--router", "r3")
+
+	// A handler keeps the command from inheriting an ignored SIGHUP.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	pauseNode(t, lab, "replica:0", syscall.SIGHUP)()
+	if _, err := supervisor.NewClient(lab).WaitForConvergence(t.Context()); err != nil {
+		t.Errorf("SIGHUP left a fault in effect: %v", err)
+	}
 }

@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"net/netip"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -28,9 +30,23 @@ type scenarioResult struct {
 	Error  string `json:"error,omitempty"`
 }
 
+// newFaultCommand is newManifestCommand for a command that must undo its faults before it exits.
+// A closed terminal interrupts it, except under nohup, and a closed output pipe does not stop it.
+func newFaultCommand(usage, summary string, run func(*cobra.Command, *manifest.Manifest) error) *cobra.Command {
+	return newManifestCommand(usage, summary, func(command *cobra.Command, m *manifest.Manifest) error {
+		signal.Ignore(syscall.SIGPIPE)
+		if !signal.Ignored(syscall.SIGHUP) {
+			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
+			defer stop()
+			command.SetContext(ctx)
+		}
+		return run(command, m)
+	})
+}
+
 func newLabRunCommand() *cobra.Command {
 	var eventsPath string
-	command := newManifestCommand("run DIR --events FILE", "Run a scenario on a started lab, then audit", func(command *cobra.Command, m *manifest.Manifest) error {
+	command := newFaultCommand("run DIR --events FILE", "Run a scenario on a started lab, then audit", func(command *cobra.Command, m *manifest.Manifest) error {
 		ctx, reporter := command.Context(), newProgress(command)
 		s, warnings, err := scenario.Load(eventsPath)
 		for _, warning := range warnings {
@@ -42,6 +58,9 @@ func newLabRunCommand() *cobra.Command {
 		runErr := scenario.Run(ctx, m, s, reporter)
 		if _, isInputError := errors.AsType[*config.InputError](runErr); isInputError {
 			return runErr
+		}
+		if ctx.Err() != nil {
+			return errors.Join(errors.New("the scenario was interrupted"), runErr)
 		}
 		report, err := audit.Run(ctx, m, audit.Options{Progress: reporter})
 		if err != nil {
@@ -64,7 +83,7 @@ func newLabFaultCommand() *cobra.Command {
 	event := scenario.Event{ID: "fault"}
 	var caches []string
 	var updates string
-	command := newManifestCommand("fault DIR TYPE", "Apply one scenario event, wait for its duration and undo it", func(command *cobra.Command, m *manifest.Manifest) error {
+	command := newFaultCommand("fault DIR TYPE", "Apply one scenario event, wait for its duration and undo it", func(command *cobra.Command, m *manifest.Manifest) error {
 		event.Type = strings.ReplaceAll(command.Flags().Arg(1), "-", "_")
 		for _, name := range caches {
 			event.Caches = append(event.Caches, scenario.CacheName(name))
