@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/audit"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/lab/manifest"
@@ -21,12 +22,33 @@ const labsPerCore = 2
 
 func TestMain(m *testing.M) { labtest.Main(m) }
 
-func startLab(t *testing.T, push bool, initArguments ...string) *manifest.Manifest {
-	t.Helper()
+func skipIfShort(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a lab")
 	}
-	return labtest.Start(t, append(initArguments, "--topology", "topology", "--cycle", "3s", fmt.Sprintf("--push=%v", push))...)
+}
+
+func initLab(t *testing.T, push bool, initArguments ...string) *manifest.Manifest {
+	t.Helper()
+	skipIfShort(t)
+	return labtest.InitLab(t, append(initArguments, "--topology", "topology", "--cycle", "3s", fmt.Sprintf("--push=%v", push))...)
+}
+
+func startLab(t *testing.T, push bool, initArguments ...string) *manifest.Manifest {
+	t.Helper()
+	lab := initLab(t, push, initArguments...)
+	labtest.UpLab(t, lab)
+	return lab
+}
+
+func runWithAndWithoutPush(t *testing.T, test func(t *testing.T, push bool)) {
+	t.Parallel()
+	for _, push := range []bool{true, false} {
+		t.Run(fmt.Sprint("push=", push), func(t *testing.T) {
+			t.Parallel()
+			test(t, push)
+		})
+	}
 }
 
 func TestScenarios(t *testing.T) {
@@ -52,7 +74,13 @@ func checkScenario(t *testing.T, path string, push bool) {
 		t.Fatalf("error %v, warnings %q", err, warnings)
 	}
 	var report audit.Report
-	labtest.RunJSON(t, &report, "lab", "run", startLab(t, push).Directory, "--events", path)
+	directory := startLab(t, push).Directory
+	labtest.RunJSON(t, &report, "lab", "run", directory, "--events", path)
+	var replicas []api.RepoStatus
+	labtest.RunJSON(t, &replicas, "repo", "status", "--lab", directory)
+	if epoch := replicas[0].Epoch; (epoch > 1) != (path == "majority-lost.json") {
+		t.Errorf("the epoch is %d, expected a new one only after the loss of a majority", epoch)
+	}
 	for promise, counts := range report.Promises {
 		if counts.Checked == 0 {
 			t.Errorf("the audit checked nothing for %s", promise)

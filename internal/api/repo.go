@@ -38,6 +38,8 @@ type RepoStatus struct {
 	Phase string `json:"phase"`
 	// Reason says why the replica is not serving.
 	Reason string `json:"reason,omitempty"`
+	// NeedsRecovery is true if only "repo recover" can restore service.
+	NeedsRecovery bool `json:"needs_recovery,omitempty"`
 	// Leader is the leader's name, or empty if the replica knows none.
 	Leader   string   `json:"leader"`
 	Replicas []string `json:"replicas"`

@@ -44,6 +44,7 @@ func (r *replica) getStatus() api.RepoStatus {
 	status.Name, status.Leader = r.transport.getReplica(r.id).Name, r.transport.getReplica(view.leaderID).Name
 	if !hasLeader(view) {
 		status.Reason = r.explainView(view)
+		status.NeedsRecovery = view.blocker.Reason == consensus.ReasonMajorityLost
 	}
 	return status
 }

@@ -24,11 +24,17 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		return "", errors.New("TestMain must call labtest.Main")
 	}
 	path := filepath.Join(binaryDirectory, "pathseal")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "pathseal.example/pathseal/cmd/pathseal").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("go build: %w\n%s", err, output)
-	}
-	return path, nil
+	return path, BuildBinary(path)
 })
+
+// BuildBinary builds pathseal at path, with further flags for "go build".
+func BuildBinary(path string, flags ...string) error {
+	arguments := append([]string{"build", "-buildvcs=false", "-o", path}, flags...)
+	if output, err := exec.Command("go", append(arguments, "pathseal.example/pathseal/cmd/pathseal")...).CombinedOutput(); err != nil {
+		return fmt.Errorf("go build: %w\n%s", err, output)
+	}
+	return nil
+}
 
 // Main runs a package's tests and removes the binary that they built. Call it from TestMain.
 func Main(m *testing.M) {
@@ -111,8 +117,14 @@ func InitLab(t testing.TB, initArguments ...string) *manifest.Manifest {
 // so they also end if it times out or is killed.
 func UpLab(t testing.TB, m *manifest.Manifest) {
 	t.Helper()
+	UpLabWithBinary(t, m, GetBinary(t))
+}
+
+// UpLabWithBinary is UpLab with another executable for the supervisors and nodes.
+func UpLabWithBinary(t testing.TB, m *manifest.Manifest, binary string) {
+	t.Helper()
 	for index := range m.Supervisors {
-		handle, err := supervisor.Launch(context.Background(), GetBinary(t), m, index)
+		handle, err := supervisor.Launch(context.Background(), binary, m, index)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"errors"
+	"time"
 
 	"pathseal.example/pathseal/internal/lab/manifest"
 )
@@ -57,6 +58,6 @@ func (r *runner) recordFault(record manifest.FaultRecord, run func() error) erro
 		return err
 	}
 	err := run()
-	record.Phase = manifest.FaultEnd
+	record.Phase, record.Time = manifest.FaultEnd, time.Now()
 	return errors.Join(err, r.lab.AppendFault(record))
 }

@@ -104,7 +104,10 @@ func (in *injection) forgeMessage(ctx context.Context) error {
 			parameters.OtherKey = in.readKey(node)
 		}
 	}
+	// An attacker with an unsigned route can invent signatures for it, or alter its plain AS_PATH.
+	staysUnsigned := !announcement.IsSigned && in.event.Expected == ExpectedUnsigned
 	if err = announcement.ApplyMutation(in.event.Mutation, parameters); err == nil {
+		announcement.IsSigned = announcement.IsSigned && !staysUnsigned
 		in.message, err = announcement.EncodeMessage()
 	}
 	return err

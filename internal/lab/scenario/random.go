@@ -72,7 +72,7 @@ func (g *generator) drawScenario(rolloverCount, faultCount int) *Scenario {
 		event.ID = fmt.Sprintf("fault-%d", index)
 		events = append(events, event)
 	}
-	return &Scenario{CycleCount: randomCycleCount, StopWhenIdle: true, Events: events}
+	return &Scenario{CycleCount: randomCycleCount, StopWhenIdle: true, NoRecovery: true, Events: events}
 }
 
 // drawRollovers chains the rollovers of each router, so that each one replaces a key.

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"pathseal.example/pathseal/internal/lab/manifest"
 	"pathseal.example/pathseal/internal/lab/supervisor"
 	"pathseal.example/pathseal/internal/progress"
@@ -74,7 +76,12 @@ func Run(ctx context.Context, lab *manifest.Manifest, s *Scenario, reporter *pro
 	if err := r.applyPrepending(ctx); err != nil {
 		return err
 	}
-	return errors.Join(r.runEvents(ctx), r.waitForConvergence(ctx))
+	supervision, stopSupervision := context.WithCancel(ctx)
+	var group errgroup.Group
+	group.Go(func() error { return r.superviseRepository(supervision) })
+	err = errors.Join(r.runEvents(ctx), r.waitForConvergence(ctx))
+	stopSupervision()
+	return errors.Join(group.Wait(), err)
 }
 
 // RunEvent executes one event and returns when it is over. It does not wait for

@@ -72,9 +72,11 @@ type Scenario struct {
 	// every fault that is still in effect ends then.
 	CycleCount float64 `json:"cycle_count"`
 	// StopWhenIdle ends the run as soon as every event has finished.
-	StopWhenIdle bool         `json:"stop_when_idle,omitempty"`
-	Prepending   []Prepending `json:"prepending,omitempty"`
-	Events       []Event      `json:"events"`
+	StopWhenIdle bool `json:"stop_when_idle,omitempty"`
+	// NoRecovery leaves a repository that asks for "repo recover" down, which fails the run.
+	NoRecovery bool         `json:"no_recovery,omitempty"`
+	Prepending []Prepending `json:"prepending,omitempty"`
+	Events     []Event      `json:"events"`
 
 	// file is the name in error messages.
 	file string

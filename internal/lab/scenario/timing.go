@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"pathseal.example/pathseal/internal/clock"
 	"pathseal.example/pathseal/internal/httpapi"
 )
 
@@ -36,10 +37,7 @@ func sleepUntil(ctx context.Context, deadline time.Time) error {
 }
 
 func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
+	clock.Sleep(ctx, duration)
 	return ctx.Err()
 }
 
