@@ -59,3 +59,18 @@ shared cores, at load averages of up to 500.
 An earlier soak (seed 1, 3,412 rollovers) had no violation either, but one round failed: an event
 waited for the switch of an emergency rollover that finished without one. Random scenarios now set
 `or_finished`.
+
+## Scenarios outside the promises
+
+A model review wrote new scenarios from the file format. Two kinds failed for reasons in the lab:
+
+- **Three replicas wiped or restored.** The repository rightly stayed down, but the 42-second scenario
+  took 238 s to fail and then reported five P3 violations, although P3 covers only a minority. Failing
+  sooner was the alternative. The run now applies `repo recover` instead, because that also tests the
+  change of epoch in CAs, caches and routers. So that it cannot hide a wrong claim of lost disks, the
+  soak sets `no_recovery` and the scenario test requires epoch 1 of all other files.
+- **A mutation of an unsigned route with `expected: unsigned`.** The lab always invented signatures,
+  so the receiver rejected the route and the audit reported P5. Both forms can now be injected.
+
+Clock skew is tested with a binary whose `time.Now` is patched through `go build -overlay`. Time
+namespaces do not shift the wall clock, and a static binary ignores libfaketime.

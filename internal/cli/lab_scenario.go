@@ -30,23 +30,25 @@ type scenarioResult struct {
 	Error  string `json:"error,omitempty"`
 }
 
-// newFaultCommand is newManifestCommand for a command that must undo its faults before it exits.
+// handleHangup modifies a command that must undo its faults before it exits.
 // A closed terminal interrupts it, except under nohup, and a closed output pipe does not stop it.
-func newFaultCommand(usage, summary string, run func(*cobra.Command, *manifest.Manifest) error) *cobra.Command {
-	return newManifestCommand(usage, summary, func(command *cobra.Command, m *manifest.Manifest) error {
+func handleHangup(command *cobra.Command) *cobra.Command {
+	run := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
 		signal.Ignore(syscall.SIGPIPE)
 		if !signal.Ignored(syscall.SIGHUP) {
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
 			defer stop()
 			command.SetContext(ctx)
 		}
-		return run(command, m)
-	})
+		return run(command, arguments)
+	}
+	return command
 }
 
 func newLabRunCommand() *cobra.Command {
 	var eventsPath string
-	command := newFaultCommand("run DIR --events FILE", "Run a scenario on a started lab, then audit", func(command *cobra.Command, m *manifest.Manifest) error {
+	command := newManifestCommand("run DIR --events FILE", "Run a scenario on a started lab, then audit", func(command *cobra.Command, m *manifest.Manifest) error {
 		ctx, reporter := command.Context(), newProgress(command)
 		s, warnings, err := scenario.Load(eventsPath)
 		for _, warning := range warnings {
@@ -76,14 +78,14 @@ func newLabRunCommand() *cobra.Command {
 	})
 	command.Flags().StringVar(&eventsPath, "events", "", "scenario `FILE`")
 	requireFlags(command, "events")
-	return command
+	return handleHangup(command)
 }
 
 func newLabFaultCommand() *cobra.Command {
 	event := scenario.Event{ID: "fault"}
 	var caches []string
 	var updates string
-	command := newFaultCommand("fault DIR TYPE", "Apply one scenario event, wait for its duration and undo it", func(command *cobra.Command, m *manifest.Manifest) error {
+	command := newManifestCommand("fault DIR TYPE", "Apply one scenario event, wait for its duration and undo it", func(command *cobra.Command, m *manifest.Manifest) error {
 		event.Type = strings.ReplaceAll(command.Flags().Arg(1), "-", "_")
 		for _, name := range caches {
 			event.Caches = append(event.Caches, scenario.CacheName(name))
@@ -119,7 +121,7 @@ func newLabFaultCommand() *cobra.Command {
 	flags.StringVar(&event.Router, "router", "", "scheduled_rollover, emergency_rollover: the `ROUTER`")
 	flags.BoolVar(&event.AllKeys, "all-keys", false, "emergency_rollover: also discard the standby key")
 	flags.StringVar(&updates, "updates", "", "route_churn: the rows, as `JSON`")
-	return command
+	return handleHangup(command)
 }
 
 // soakResult sums the audits of a soak's labs.
@@ -157,7 +159,7 @@ func newLabSoakCommand() *cobra.Command {
 	command.Flags().Uint64Var(&options.Seed, "seed", 1, "seed of the random scenarios")
 	command.Flags().IntVar(&options.RolloverCount, "rollovers", 100, "number of rollovers, over all labs")
 	command.Flags().IntVar(&options.FaultCount, "faults", 10, "number of faults, over all labs")
-	return command
+	return handleHangup(command)
 }
 
 func auditSoak(command *cobra.Command, labs []*manifest.Manifest, hasCompleted bool) error {
