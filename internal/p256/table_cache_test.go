@@ -22,7 +22,7 @@ func usePoint(cache *tableCache, p *cachedPoint, count int, builder layoutBuilde
 }
 
 func TestTableGrowsWithUse(t *testing.T) {
-	cache, p := newTableCache(DefaultTableBudget), &cachedPoint{}
+	cache, p := newTableCache(4*tiers[tierCount-1].countBytes()), &cachedPoint{}
 	if tier := usePoint(cache, p, 1, layoutBuilder{}); tier != compactTier || cache.getUsedBytes() != 0 {
 		t.Fatalf("first use: tier %d with %d bytes, expected the compact tier", tier, cache.getUsedBytes())
 	}
