@@ -17,9 +17,6 @@ import (
 	"pathseal.example/pathseal/internal/lab/scenario"
 )
 
-// labsPerCore exceeds the 1 of t.Parallel, because a lab mostly waits for timers.
-const labsPerCore = 2
-
 func TestMain(m *testing.M) { labtest.Main(m) }
 
 func skipIfShort(t *testing.T) {
@@ -57,7 +54,8 @@ func TestScenarios(t *testing.T) {
 		t.Fatalf("found no scenario files: %v", err)
 	}
 	var group errgroup.Group
-	group.SetLimit(labsPerCore * runtime.GOMAXPROCS(0))
+	// With three-second cycles, the heartbeats and reports of two idle labs nearly saturate a core.
+	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, push := range []bool{false, true} {
 		for _, path := range paths {
 			group.Go(func() error {
