@@ -126,7 +126,7 @@ func (m *mockFabric) startRouter() (settings RouterConfig) {
 		func(_ *http.Request, activation api.KeyActivation) (api.SigningKeyStatus, error) {
 			return m.answerCall(settings.Name, activation), nil
 		})
-	listener := require.Value(tls.Listen("tcp", settings.Address, credentials.ServerConfig(true)))
+	listener := require.Value(tls.Listen("tcp", settings.Address, credentials.NewServerConfig(true)))
 	startTask(f.t, func(ctx context.Context) error {
 		return httpapi.Serve(ctx, listener, mux, slog.New(slog.DiscardHandler))
 	})

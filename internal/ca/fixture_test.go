@@ -235,7 +235,7 @@ func (f *fixture) waitForPhase(id, phase string) (result api.Rollover) {
 	return result
 }
 
-func (f *fixture) parkInPhase(phase string) api.Rollover {
+func (f *fixture) holdInPhase(phase string) api.Rollover {
 	f.t.Helper()
 	f.fabric.blockPhases(phase)
 	return f.runRollover(api.RolloverRequest{AllKeys: phase == api.PhaseStage}, phase)

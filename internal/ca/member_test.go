@@ -120,7 +120,7 @@ func TestRecoveryFromEachDiskInEachPhase(t *testing.T) {
 	f.fabric.requireSigningKeysValid()
 	for _, phase := range gatedPhases {
 		for _, disk := range []string{"intact", "", backupDirectory} {
-			started, before := f.parkInPhase(phase), f.readMemberPoint()
+			started, before := f.holdInPhase(phase), f.readMemberPoint()
 			if f.member.stopDaemon(); disk != "intact" {
 				f.member.replaceDisk(disk)
 			}
@@ -140,7 +140,7 @@ func TestRecoveryFromEachDiskInEachPhase(t *testing.T) {
 
 func TestNewEpochIsRepublished(t *testing.T) {
 	f := startFixture(t, 1, func(settings *Config) { settings.ROAs = []ROAConfig{{Prefix: testPrefix}} })
-	started, before := f.parkInPhase(api.PhasePurge), f.readMemberPoint()
+	started, before := f.holdInPhase(api.PhasePurge), f.readMemberPoint()
 	f.startEpoch(2)
 	f.waitUntil("the mirror has epoch 2", func() (reached bool) {
 		f.fabric.runLocked(func() { reached = f.fabric.position.Epoch == 2 })

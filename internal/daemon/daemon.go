@@ -173,7 +173,7 @@ func (d *Daemon) startServers(ctx context.Context, group *errgroup.Group) error 
 		if err != nil {
 			return fmt.Errorf("api_listen: %w", err)
 		}
-		listener = tls.NewListener(listener, d.Credentials.ServerConfig(false))
+		listener = tls.NewListener(listener, d.Credentials.NewServerConfig(false))
 		group.Go(func() error { return httpapi.Serve(ctx, listener, d.Mux, d.Logger) })
 	}
 	if d.settings.MetricsListen != "" {

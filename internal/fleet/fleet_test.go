@@ -36,7 +36,7 @@ func TestUnreachableDaemonDoesNotHideOthers(t *testing.T) {
 	}
 	unresponsive, responsive := openListener(t), openListener(t)
 	go func() {
-		_ = httpapi.Serve(t.Context(), tls.NewListener(responsive, credentials.ServerConfig(true)), mux, slog.Default())
+		_ = httpapi.Serve(t.Context(), tls.NewListener(responsive, credentials.NewServerConfig(true)), mux, slog.Default())
 	}()
 	daemons, err := OpenServers([]string{unresponsive.Addr().String(), "https://" + responsive.Addr().String() + "/"}, credentials, time.Hour)
 	if err != nil {

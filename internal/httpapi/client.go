@@ -35,7 +35,7 @@ func NewClient(credentials *identity.Credentials, accept func(identity.Identity)
 	return &Client{HTTP: &http.Client{
 		Transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-			TLSClientConfig:     credentials.ClientConfig(accept),
+			TLSClientConfig:     credentials.NewClientConfig(accept),
 			TLSHandshakeTimeout: connectTimeout,
 			IdleConnTimeout:     clientIdleTimeout,
 			MaxIdleConnsPerHost: 16,

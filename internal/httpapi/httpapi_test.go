@@ -22,7 +22,7 @@ func startServer(t *testing.T, credentials *identity.Credentials) (*Mux, string)
 	}
 	mux, result := NewMux(credentials), make(chan error)
 	go func() {
-		result <- Serve(t.Context(), tls.NewListener(listener, credentials.ServerConfig(false)), mux, slog.Default())
+		result <- Serve(t.Context(), tls.NewListener(listener, credentials.NewServerConfig(false)), mux, slog.Default())
 	}()
 	t.Cleanup(func() {
 		if err := <-result; err != nil {

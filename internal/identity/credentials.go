@@ -116,9 +116,9 @@ func (c *Credentials) Identity() Identity { return c.identity }
 // Expiry returns the earliest expiry along the holder's certificate chain.
 func (c *Credentials) Expiry() time.Time { return c.getMaterial().expiry }
 
-// ServerConfig returns a TLS server configuration. A client certificate is
+// NewServerConfig returns a TLS server configuration. A client certificate is
 // always verified if presented; requireClient refuses clients without one.
-func (c *Credentials) ServerConfig(requireClient bool) *tls.Config {
+func (c *Credentials) NewServerConfig(requireClient bool) *tls.Config {
 	clientAuth := tls.RequestClientCert
 	if requireClient {
 		clientAuth = tls.RequireAnyClientCert
@@ -140,10 +140,10 @@ func (c *Credentials) ServerConfig(requireClient bool) *tls.Config {
 	}
 }
 
-// ClientConfig returns a TLS client configuration that verifies the server's
+// NewClientConfig returns a TLS client configuration that verifies the server's
 // chain and requires accept to approve its identity. The host name is not
 // checked, because a connection may cross TCP proxies.
-func (c *Credentials) ClientConfig(accept func(Identity) bool) *tls.Config {
+func (c *Credentials) NewClientConfig(accept func(Identity) bool) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		InsecureSkipVerify: true, // VerifyConnection replaces the default verification.

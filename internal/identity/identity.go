@@ -125,7 +125,7 @@ func FromCertificate(certificate *x509.Certificate) (Identity, error) {
 }
 
 // FromConnection returns the peer of a connection whose handshake completed
-// under Credentials.ServerConfig or Credentials.ClientConfig.
+// under Credentials.NewServerConfig or Credentials.NewClientConfig.
 func FromConnection(state tls.ConnectionState) (Identity, error) {
 	if !state.HandshakeComplete || len(state.PeerCertificates) == 0 {
 		return Identity{}, ErrNoCertificate

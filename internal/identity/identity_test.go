@@ -42,19 +42,19 @@ func TestHandshakeAuthenticatesBothSides(t *testing.T) {
 	foreign := require.Value(foreignMember.IssueCredentials(RoleRouter, "r1"))
 	foreign.current.trustStore = repo.current.trustStore
 
-	actual, err := runHandshake(t, repo.ServerConfig(true), router.ClientConfig(AcceptRole(FederationASN, RoleRepo)))
+	actual, err := runHandshake(t, repo.NewServerConfig(true), router.NewClientConfig(AcceptRole(FederationASN, RoleRepo)))
 	if err != nil || actual != router.Identity() {
 		t.Errorf("client = %v, %v; expected %v", actual, err, router.Identity())
 	}
 	standardClient := &tls.Config{RootCAs: repo.current.roots, ServerName: "127.0.0.1"}
-	if _, err := runHandshake(t, repo.ServerConfig(false), standardClient); err != ErrNoCertificate {
+	if _, err := runHandshake(t, repo.NewServerConfig(false), standardClient); err != ErrNoCertificate {
 		t.Errorf("standard HTTPS client: %v, expected an anonymous connection", err)
 	}
 	for name, configs := range map[string][2]*tls.Config{
-		"no client certificate":      {repo.ServerConfig(true), standardClient},
-		"unexpected server identity": {repo.ServerConfig(true), router.ClientConfig(AcceptRole(FederationASN, RoleCache))},
-		"foreign client":             {repo.ServerConfig(false), foreign.ClientConfig(AcceptAny)},
-		"foreign server":             {foreign.ServerConfig(true), router.ClientConfig(AcceptAny)},
+		"no client certificate":      {repo.NewServerConfig(true), standardClient},
+		"unexpected server identity": {repo.NewServerConfig(true), router.NewClientConfig(AcceptRole(FederationASN, RoleCache))},
+		"foreign client":             {repo.NewServerConfig(false), foreign.NewClientConfig(AcceptAny)},
+		"foreign server":             {foreign.NewServerConfig(true), router.NewClientConfig(AcceptAny)},
 	} {
 		if _, err := runHandshake(t, configs[0], configs[1]); err == nil || err == ErrNoCertificate {
 			t.Errorf("%s: handshake succeeded", name)

@@ -18,7 +18,7 @@ var ErrSignerMismatch = errors.New("CMS signer differs from the TLS certificate 
 
 // SignDocument wraps an XML document in CMS, signed with the TLS key of credentials.
 func SignDocument(credentials *identity.Credentials, document []byte) ([]byte, error) {
-	certificate, err := credentials.ClientConfig(identity.AcceptAny).GetClientCertificate(&tls.CertificateRequestInfo{})
+	certificate, err := credentials.NewClientConfig(identity.AcceptAny).GetClientCertificate(&tls.CertificateRequestInfo{})
 	if err != nil {
 		return nil, err
 	}

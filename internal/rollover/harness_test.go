@@ -153,8 +153,8 @@ func (h *harness) startRequest(request api.RolloverRequest) string {
 	return id
 }
 
-// parkInPhase starts a scheduled rollover with a new standby and blocks it in phase.
-func (h *harness) parkInPhase(phase string) string {
+// holdInPhase starts a scheduled rollover with a new standby and blocks it in phase.
+func (h *harness) holdInPhase(phase string) string {
 	h.t.Helper()
 	h.blockedPhase = phase
 	id := h.startRequest(api.RolloverRequest{AllKeys: true})

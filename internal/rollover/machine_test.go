@@ -32,7 +32,7 @@ func TestScheduledRolloverEvents(t *testing.T) {
 
 func TestDrainNeedsAQuiescentWaveAfterAZeroWave(t *testing.T) {
 	h := newHarness(t)
-	id := h.parkInPhase(api.PhaseDrain)
+	id := h.holdInPhase(api.PhaseDrain)
 	var previous api.GateQuery
 	for _, quiescent := range []bool{true, false, true} {
 		h.checkPhase(id, api.PhaseDrain)
@@ -52,7 +52,7 @@ func TestHoldoutIsNamedAndOverriddenAfter144Cycles(t *testing.T) {
 	for _, phase := range []string{api.PhaseStage, api.PhaseDrain, api.PhasePurge} {
 		t.Run(phase, func(t *testing.T) {
 			h := newHarness(t)
-			id := h.parkInPhase(phase)
+			id := h.holdInPhase(phase)
 			h.runFor(144*testCycle-time.Second, testCycle)
 			if held := h.FindHeldRollover(h.now); held == nil || held.Phase != phase || held.Holdouts[0].Router != "r9" {
 				t.Fatalf("held rollover is %+v, expected holdout r9 in phase %s", held, phase)
@@ -68,7 +68,7 @@ func TestHoldoutIsNamedAndOverriddenAfter144Cycles(t *testing.T) {
 
 func TestDowntimeDoesNotOverrideAGate(t *testing.T) {
 	h := newHarness(t)
-	id := h.parkInPhase(api.PhaseDrain)
+	id := h.holdInPhase(api.PhaseDrain)
 	h.runFor(2*day, 2*day)
 	h.checkPhase(id, api.PhaseDrain)
 }
@@ -87,7 +87,7 @@ func TestNonReportingRoutersGetTwoCyclesPerGate(t *testing.T) {
 
 func TestRequestsQueueAndAreIdempotent(t *testing.T) {
 	h := newHarness(t)
-	h.parkInPhase(api.PhaseDrain)
+	h.holdInPhase(api.PhaseDrain)
 	for range 2 {
 		h.checkPhase(h.startRequest(api.RolloverRequest{ID: "second"}), api.PhaseQueued)
 	}
@@ -110,7 +110,7 @@ func TestEmergencyPreemptsEveryPhase(t *testing.T) {
 	for index, phase := range waitingPhases {
 		t.Run(phase, func(t *testing.T) {
 			h := newHarness(t)
-			scheduledID := h.parkInPhase(phase)
+			scheduledID := h.holdInPhase(phase)
 			compromised := slices.Clone(h.router.History)
 			emergencyID := h.startRequest(api.RolloverRequest{Emergency: true})
 			if phase == api.PhasePublish || phase == api.PhaseRevoke {
@@ -193,7 +193,7 @@ func TestRecoveryInEveryPhase(t *testing.T) {
 			t.Run(phase+"/"+fault, func(t *testing.T) {
 				h := newHarness(t)
 				backup, routerBackup := h.copyDisk(), h.router
-				id := h.parkInPhase(phase)
+				id := h.holdInPhase(phase)
 				switch fault {
 				case "intact":
 					h.restartFrom(h.copyDisk())

@@ -40,7 +40,7 @@ func startRepository(t *testing.T, replicaCount int) *scriptedRepository {
 	var addresses []string
 	for range replicaCount {
 		server := httptest.NewUnstartedServer(r)
-		server.Listener = tls.NewListener(server.Listener, r.federation.IssueCredentials(0, identity.RoleRepo, "replica").ServerConfig(false))
+		server.Listener = tls.NewListener(server.Listener, r.federation.IssueCredentials(0, identity.RoleRepo, "replica").NewServerConfig(false))
 		server.Start()
 		t.Cleanup(server.Close)
 		addresses = append(addresses, server.Listener.Addr().String())

@@ -106,7 +106,7 @@ func (c *Client) runSession(ctx context.Context, version uint8) error {
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	connection := socket
 	if !c.options.PlainTCP {
-		tlsConfig := credentials.ClientConfig(func(server identity.Identity) bool {
+		tlsConfig := credentials.NewClientConfig(func(server identity.Identity) bool {
 			return server.Role == identity.RoleCache && (server.IsFederation() || server.ASN == credentials.Identity().ASN)
 		})
 		tlsConfig.NextProtos = []string{ExtensionProtocol}

@@ -81,7 +81,7 @@ func TestReportForAnotherMemberIsRefused(t *testing.T) {
 		OnReport:    func(report api.RouterReport) { reports <- report },
 	})
 	sendReport := func(asn uint32, role identity.Role) *scriptedPeer {
-		tlsConfig := federation.IssueCredentials(asn, role, "sender").ClientConfig(identity.AcceptAny)
+		tlsConfig := federation.IssueCredentials(asn, role, "sender").NewClientConfig(identity.AcceptAny)
 		tlsConfig.NextProtos = []string{ExtensionProtocol}
 		sender := dialServer(t, address, 1, tlsConfig)
 		sender.addReport(&api.RouterReport{ASN: 3, Router: "other"}, nil)

@@ -110,7 +110,7 @@ func Run(ctx context.Context, directory string, index int, options Options) erro
 	if options.RegisterRoutes != nil {
 		options.RegisterRoutes(mux, m, s.nodes)
 	}
-	err = httpapi.Serve(ctx, tls.NewListener(listener, credentials.ServerConfig(true)), mux, slog.Default())
+	err = httpapi.Serve(ctx, tls.NewListener(listener, credentials.NewServerConfig(true)), mux, slog.Default())
 	err = errors.Join(err, s.downtime.recordShutdown())
 	s.processes.terminateProcesses(ids)
 	return err
