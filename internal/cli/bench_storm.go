@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/bench/storm"
+	"pathseal.example/pathseal/internal/config"
 	"pathseal.example/pathseal/internal/lab"
 )
 
@@ -17,6 +18,8 @@ func addSeedFlag(command *cobra.Command, seed *uint64) {
 	command.Flags().Uint64Var(seed, "seed", 0, "seed of the workload (default: a new one)")
 	*seed = uint64(rand.Uint32())
 }
+
+const maxChurnRate = 100_000
 
 func newBenchStormCommand() *cobra.Command {
 	var options storm.Options
@@ -27,6 +30,9 @@ func newBenchStormCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := checkPrefixCount(command, options.PrefixCount); err != nil {
 				return err
+			}
+			if options.ChurnRate < 1 || options.ChurnRate > maxChurnRate {
+				return config.InputErrorf("--churn-rate %d is invalid: expected 1 to %d", options.ChurnRate, maxChurnRate)
 			}
 			result, err := storm.Run(command.Context(), options, newProgress(command))
 			if err != nil {
@@ -42,6 +48,7 @@ func newBenchStormCommand() *cobra.Command {
 	addSeedFlag(command, &options.Seed)
 	flags := command.Flags()
 	flags.IntVar(&options.PrefixCount, "prefixes", 950_000, "number of prefixes")
+	flags.IntVar(&options.ChurnRate, "churn-rate", 1000, "ordinary updates per second")
 	flags.BoolVar(&options.AllKeys, "all-keys", false, "roll every router's key at once")
 	flags.BoolVar(&options.KillRouter, "kill-router", false, "kill the busiest router at the storm's peak and start it again")
 	flags.BoolVar(&options.Force, "force", false, "start even if the memory estimate exceeds the available memory")

@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	updatesPerSecond = 1000
 	// The churn uses churnPrefixCount /24s of churnBlock, which no preset allocates.
 	churnPrefixCount = 2000
 	churnBlock       = "10.0.0.0/8"
@@ -36,6 +35,7 @@ type churn struct {
 	manifest  *manifest.Manifest
 	random    *rand.Rand
 	origins   [churnPrefixCount][]*manifest.Node // the routers of each prefix's network
+	interval  time.Duration                      // between two updates
 	startTime time.Time
 	observers []*observer
 
@@ -46,8 +46,8 @@ type churn struct {
 }
 
 // newChurn draws each prefix's origin network in proportion to its share of the table.
-func newChurn(m *manifest.Manifest, seed uint64) *churn {
-	c := &churn{manifest: m, random: rand.New(rand.NewPCG(seed, 1))}
+func newChurn(m *manifest.Manifest, options Options) *churn {
+	c := &churn{manifest: m, random: rand.New(rand.NewPCG(options.Seed, 1)), interval: time.Second / time.Duration(options.ChurnRate)}
 	for index := range c.origins {
 		networks := m.Networks
 		for offset := c.random.IntN(m.PrefixCount); offset >= networks[0].PrefixCount; networks = networks[1:] {
@@ -109,7 +109,7 @@ func (c *churn) sendUpdates(ctx context.Context, finished <-chan struct{}) error
 func (c *churn) scheduleUpdates(ctx context.Context, finished <-chan struct{}, queues map[*manifest.Node]chan api.Origination) {
 	zipf := rand.NewZipf(c.random, zipfExponent, zipfOffset, churnPrefixCount-1)
 	c.startTime = time.Now()
-	for dueTime := c.startTime; ; dueTime = dueTime.Add(time.Second / updatesPerSecond) {
+	for dueTime := c.startTime; ; dueTime = dueTime.Add(c.interval) {
 		select {
 		case <-time.After(time.Until(dueTime)):
 		case <-finished:

@@ -28,6 +28,8 @@ type Options struct {
 	Seed uint64
 	// PrefixCount defaults to that of the preset.
 	PrefixCount int
+	// ChurnRate is in updates per second, and must be positive.
+	ChurnRate int
 	// AllKeys rolls every router's key at once instead of only the worst.
 	AllKeys bool
 	// KillRouter kills the busiest other router at the storm's peak and starts it again.
@@ -120,7 +122,7 @@ func Run(ctx context.Context, options Options, reporter *progress.Reporter) (*Re
 	}
 	err = lab.RunTemporary(ctx, initOptions, lab.UpOptions{Force: options.Force}, reporter, func(m *manifest.Manifest) error {
 		result.SetupSeconds, result.PrefixCount = time.Since(startTime).Seconds(), m.PrefixCount
-		b := &benchmark{options: options, manifest: m, client: supervisor.NewClient(m), churn: newChurn(m, options.Seed), reporter: reporter, result: result}
+		b := &benchmark{options: options, manifest: m, client: supervisor.NewClient(m), churn: newChurn(m, options), reporter: reporter, result: result}
 		speaker, err := b.churn.attachObservers(ctx)
 		if err != nil {
 			return err
@@ -164,7 +166,7 @@ func (b *benchmark) measureStorm(ctx context.Context) error {
 	group.Go(func() error { meter.sampleCPU(finished); return nil })
 	group.Go(func() (err error) {
 		defer close(finished)
-		b.reporter.Printf("Measuring %d updates a second on the idle fabric", updatesPerSecond)
+		b.reporter.Printf("Measuring %d updates a second on the idle fabric", b.options.ChurnRate)
 		if err = sleep(groupContext, idleDuration); err == nil {
 			switchTime, err = b.rollKeys(groupContext, ranks, meter)
 		}

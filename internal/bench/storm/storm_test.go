@@ -1,7 +1,9 @@
 package storm
 
 import (
+	"runtime"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -12,8 +14,10 @@ import (
 func TestMain(m *testing.M) { labtest.Main(m) }
 
 func TestBenchmarkMeasuresAStorm(t *testing.T) {
+	// The default rate alone overloads two cores.
+	churnRate := min(1000, 100*runtime.GOMAXPROCS(0))
 	var result Result
-	labtest.RunJSON(t, &result, "bench", "storm", "--prefixes", "500", "--seed", "1")
+	labtest.RunJSON(t, &result, "bench", "storm", "--prefixes", "500", "--seed", "1", "--churn-rate", strconv.Itoa(churnRate))
 	if !result.Passed || result.UpdateCount < 4*500 || result.SegmentCount < 3*result.UpdateCount || result.VerifyCount == 0 || result.SignCount == 0 {
 		t.Errorf("the counts are implausible in %+v", result)
 	}
