@@ -31,6 +31,14 @@ clients and all five replicas shared the stated cores of a busy 32-core machine,
 In the first run the clients used 51 CPU-seconds, so they set the rate. In the second, each replica's
 RSS stayed between 155 and 239 MB once the history was full, with no trend.
 
+**Memory under continuous rollovers.** Five replicas of the example topology grew from 130 MB in total to
+716 MB in 900 rollovers, which looked like a leak. It was the history and the log filling up. From the
+first compaction, near 1,000 rollovers, to the end of the run at 1,844, they stayed at 1.1 to 1.3 GB
+apart from the two compactions, with sampled peaks of 1.7 and 2.1 GB. Both snapshots had 32 MiB. A replica
+holds the history, the log and the encoded snapshot, each about 32 MiB at most beyond the objects, and the
+collector doubles that. CRLs grow until their entries expire after about 90 days. One term had no byte
+limit: the 256 entries kept after a compaction. None from before the previous compaction is kept now.
+
 **Fuzzing.** The decoders of RRDP documents, publication queries, replies, point URIs and replica
 messages each ran for ten minutes with one worker on a saturated machine: 0.8 to 1.6 million inputs
 each, and no failure.
