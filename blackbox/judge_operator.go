@@ -79,15 +79,24 @@ func (j *judge) checkSamples() {
 // countRevokedInjections returns how many injected routes the sampled router must mark invalid
 // while its peer, whose view was older, may not have withdrawn them.
 func (j *judge) countRevokedInjections(s sample, peerName string) (count int) {
-	peerSerial := 0
+	peerSerial, sentAt := 0, s.Start
+	if e := j.findEpisode(s.Start); e.RestartedRouter == peerName {
+		// Graceful restart retains what the peer had sent when its sessions ended.
+		for _, u := range j.Updates {
+			if !u.Prefix.IsValid() && u.Observer.Router == peerName && e.contains(u.Time) && u.Time.Before(sentAt) {
+				sentAt = u.Time
+			}
+		}
+	}
 	for _, other := range j.Samples {
-		if other.Router == peerName && other.End.Add(deliveryAllowance).Before(s.Start) {
+		if other.Router == peerName && other.End.Add(deliveryAllowance).Before(sentAt) {
 			peerSerial = other.View.Serial
 		}
 	}
 	for _, route := range j.Injections {
 		key := j.keys[route.OriginSKI]
-		if key != nil && (route.Mutation == "" || route.Replaces) && key.revokedSerial > peerSerial && j.isVisibleFrom(key.revokedSerial, s.End) {
+		if key != nil && route.Time.Before(sentAt.Add(s.End.Sub(s.Start))) &&
+			(route.Mutation == "" || route.Replaces) && key.revokedSerial > peerSerial && j.isVisibleFrom(key.revokedSerial, s.End) {
 			count++
 		}
 	}
