@@ -7,6 +7,8 @@ type Probe struct {
 	Wave uint64 `json:"wave"`
 	// PreviousWave is the wave that all required routers answered with zero, or 0 for a first wave.
 	PreviousWave uint64 `json:"previous_wave,omitempty"`
+	// Emergency asks routers to send the re-signs that replace Key before other re-signs.
+	Emergency bool `json:"emergency,omitempty"`
 }
 
 // ProbeAnswer is a router's latest answer to a Probe. Before each zero answer the router processes

@@ -25,7 +25,7 @@ const (
 var (
 	testStart    = time.Unix(1_800_000_000, 0)
 	testPosition = api.Position{Epoch: 2, Serial: 10}
-	testProbe    = api.Probe{Key: api.KeyID{ASN: testASN, SKI: api.SKI{1}}, Wave: 8, PreviousWave: 7}
+	testProbe    = api.Probe{Key: api.KeyID{ASN: testASN, SKI: api.SKI{1}}, Wave: 8, PreviousWave: 7, Emergency: true}
 	testRoster   = []api.EnrolledRouter{{ASN: 64501, Name: "r1", Reporting: true}, {ASN: 64501, Name: "standard"}}
 )
 

@@ -30,7 +30,7 @@ const (
 	// Probes and answers are packed, because with every key rolling at once there are
 	// as many answers as routers squared.
 	packedAnswerSize = 16
-	packedProbeSize  = 40
+	packedProbeSize  = 41
 	quiescentBit     = 1 << 31
 )
 
@@ -141,7 +141,10 @@ func packProbes(probes []api.Probe) []byte {
 		packed = binary.BigEndian.AppendUint64(packed, probe.Wave)
 		packed = binary.BigEndian.AppendUint64(packed, probe.PreviousWave)
 		packed = binary.BigEndian.AppendUint32(packed, probe.Key.ASN)
-		packed = append(packed, probe.Key.SKI[:]...)
+		packed = append(append(packed, probe.Key.SKI[:]...), 0)
+		if probe.Emergency {
+			packed[len(packed)-1] = 1
+		}
 	}
 	return packed
 }
@@ -154,10 +157,14 @@ func unpackProbes(data []byte) ([]api.Probe, error) {
 	probes := make([]api.Probe, count)
 	for index := range probes {
 		record := data[index*packedProbeSize:]
+		if record[40] > 1 {
+			return nil, fmt.Errorf("packed_probes has the emergency flag %d, expected 0 or 1", record[40])
+		}
 		probes[index] = api.Probe{
 			Wave:         binary.BigEndian.Uint64(record),
 			PreviousWave: binary.BigEndian.Uint64(record[8:]),
 			Key:          api.KeyID{ASN: binary.BigEndian.Uint32(record[16:]), SKI: api.SKI(record[20:])},
+			Emergency:    record[40] != 0,
 		}
 	}
 	return probes, nil

@@ -1,6 +1,9 @@
 package rib
 
-import "math/bits"
+import (
+	"iter"
+	"math/bits"
+)
 
 // Set is a set of prefixes that grows with its Table. It serves as a queue in which a prefix
 // stands at most once. Like the Table, it needs external locking.
@@ -23,6 +26,19 @@ func (s *Set) Len() int { return s.count }
 
 // Contains reports whether index is a member.
 func (s *Set) Contains(index Index) bool { return s.words.items[index/64]>>(index%64)&1 != 0 }
+
+// All yields the members in order. The set must not change meanwhile.
+func (s *Set) All() iter.Seq[Index] {
+	return func(yield func(Index) bool) {
+		for wordIndex, word := range s.words.items {
+			for ; word != 0; word &= word - 1 {
+				if !yield(Index(wordIndex*64 + bits.TrailingZeros64(word))) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // Add inserts index.
 func (s *Set) Add(index Index) {

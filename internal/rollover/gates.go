@@ -26,6 +26,7 @@ func (m *Machine) ListGates(now time.Time) []api.GateQuery {
 			if key.probe.Wave == 0 {
 				key.probe = api.Probe{Key: api.KeyID{ASN: m.asn, SKI: key.SKI}, Wave: m.generateID()}
 			}
+			key.probe.Emergency = slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool { return r.Emergency && r.Phase == api.PhaseDrain })
 			gates = append(gates, api.GateQuery{Probe: key.probe})
 		}
 	}

@@ -132,6 +132,19 @@ func TestEmergencyPreemptsEveryPhase(t *testing.T) {
 	}
 }
 
+func TestOnlyAnEmergencyMarksItsProbes(t *testing.T) {
+	h := newHarness(t)
+	h.holdInPhase(api.PhaseDrain)
+	isMarked := func(query api.GateQuery) bool { return query.Probe.Emergency }
+	if slices.ContainsFunc(h.ListGates(h.now), isMarked) {
+		t.Error("a scheduled rollover sent an emergency probe")
+	}
+	h.startRequest(api.RolloverRequest{Emergency: true})
+	if !slices.ContainsFunc(h.ListGates(h.now), isMarked) {
+		t.Error("an emergency rollover sent no emergency probe")
+	}
+}
+
 func TestEmergencyWaitsForItsGatesUntilTheirDeadlines(t *testing.T) {
 	for phase, deadline := range map[string]time.Duration{api.PhaseStage: 2 * testCycle, api.PhaseDrain: testCycle / 10} {
 		h := newHarness(t)

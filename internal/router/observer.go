@@ -35,9 +35,13 @@ func (r *observer) OnBestChange(index rib.Index, previous rib.Route) {
 
 // OnBestResign queues nothing for legacy peers, so a re-signing storm ends at the island's edge.
 func (r *observer) OnBestResign(index rib.Index) {
+	isEmergency := (*router)(r).isEmergencyRoute(index)
 	for _, output := range r.outputs {
 		if output.sendsBGPsec() && output.advertised.Contains(index) && output.bgpsec[r.table.GetPrefix(index).Family] {
 			output.bulk.Add(index)
+			if isEmergency {
+				output.emergency.Add(index)
+			}
 			output.needsSignal = true
 		}
 	}

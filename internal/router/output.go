@@ -40,6 +40,8 @@ type output struct {
 	advertised *rib.Set
 	// urgent holds withdrawals and changed routes; bulk holds re-signs and table transfers.
 	urgent, bulk *rib.Set
+	// emergency is the subset of bulk that is sent first.
+	emergency *rib.Set
 	// batches have been dequeued but not yet written; unwritten holds their prefixes.
 	batches      []*outputBatch
 	unwritten    *rib.Set
@@ -58,7 +60,7 @@ func newOutput(p *peer, session *bgp.Session) *output {
 	o := &output{
 		peer: p, session: session, signal: newSignal(), ended: make(chan struct{}),
 		exportsAll: p.internal || p.config.Role == RoleCustomer, forbiddenFlags: rib.FlagNoAdvertise,
-		advertised: table.NewSet(), urgent: table.NewSet(), bulk: table.NewSet(), unwritten: table.NewSet(),
+		advertised: table.NewSet(), urgent: table.NewSet(), bulk: table.NewSet(), emergency: table.NewSet(), unwritten: table.NewSet(),
 	}
 	if !p.internal {
 		o.forbiddenFlags |= rib.FlagNoExport
@@ -83,7 +85,7 @@ func (o *output) queueFirstTable() {
 }
 
 func (o *output) free() {
-	for _, set := range []*rib.Set{o.advertised, o.urgent, o.bulk, o.unwritten} {
+	for _, set := range []*rib.Set{o.advertised, o.urgent, o.bulk, o.emergency, o.unwritten} {
 		o.peer.router.table.FreeSet(set)
 	}
 }
@@ -184,7 +186,7 @@ func (o *output) dequeueBatches() (urgent, bulk *outputBatch) {
 		o.urgentRunLength++
 	}
 	if (outstandingCount < bulkWindow || o.urgentRunLength >= urgentWindow/2) && !owesEndOfRIB {
-		bulk, o.urgentRunLength = o.dequeue(o.bulk), 0
+		bulk, o.urgentRunLength = o.dequeueBulk(), 0
 	}
 	return urgent, bulk
 }

@@ -69,6 +69,7 @@ func (b *outputBatch) copyRoutes() {
 	for _, index := range b.indexes {
 		o.urgent.Remove(index)
 		o.bulk.Remove(index)
+		o.emergency.Remove(index)
 		source, route := r.table.GetBest(index)
 		prefix := r.table.GetPrefix(index)
 		if source == nil || !o.session.Remote.Families[prefix.Family] || !o.permitsRoute(source, r.table.GetHeader(route.Attributes())) ||

@@ -38,6 +38,8 @@ type testPeer struct {
 	session                                 *bgp.Session
 	routes                                  map[bgp.Prefix]receivedRoute
 	sessionCount, updateCount, refreshCount int
+	// updateNumbers holds updateCount at the last announcement of each prefix.
+	updateNumbers map[bgp.Prefix]int
 	// endOfRIBRouteCounts holds the length of routes at each End-of-RIB.
 	endOfRIBRouteCounts []int
 }
@@ -52,7 +54,7 @@ func (h *harness) connectWithRouterID(asn uint32, routerID netip.Addr, bgpsec bo
 	})
 	requireNoError(h.t, err)
 	h.t.Cleanup(speaker.Close)
-	p := &testPeer{t: h.t, asn: asn, bgpsec: bgpsec, speaker: speaker, routes: map[bgp.Prefix]receivedRoute{}}
+	p := &testPeer{t: h.t, asn: asn, bgpsec: bgpsec, speaker: speaker, routes: map[bgp.Prefix]receivedRoute{}, updateNumbers: map[bgp.Prefix]int{}}
 	_, err = speaker.AddPeer(bgp.PeerConfig{Address: h.config.Listen, ASN: h.config.ASN, HoldTime: 90 * time.Second, ConnectRetry: time.Second}, p)
 	requireNoError(h.t, err)
 	p.waitForSession(1)
@@ -110,7 +112,7 @@ func (p *testPeer) receive(message bgp.Message, encoding bgp.Encoding) error {
 		delete(p.routes, prefix)
 	}
 	for _, prefix := range slices.Concat(update.Announced[:]...) {
-		p.routes[prefix] = route
+		p.routes[prefix], p.updateNumbers[prefix] = route, p.updateCount
 	}
 	return nil
 }

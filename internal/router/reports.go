@@ -72,6 +72,7 @@ func (r *router) answerProbes(ctx context.Context) error {
 		case <-timeout:
 		}
 		probes := r.viewClient.Probes()
+		r.prioritizeEmergencies(probes)
 		if len(p.updateAnswers(probes, nil)) == 0 {
 			continue
 		}

@@ -79,6 +79,8 @@ type router struct {
 	now          time.Time
 	lastChangeAt time.Time
 	lastResignAt time.Time
+	// emergencyASNs lists the networks whose emergency rollover is draining.
+	emergencyASNs []uint32
 }
 
 // Run runs a router until ctx ends or the process is asked to stop.

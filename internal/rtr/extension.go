@@ -16,7 +16,8 @@ const maxAge = 100 * 365 * 24 * time.Hour
 
 // CompareProbes is the order of the probe lists that a Client delivers.
 func CompareProbes(x, y api.Probe) int {
-	return cmp.Or(compareKeyIDs(&x.Key, &y.Key), cmp.Compare(x.Wave, y.Wave), cmp.Compare(x.PreviousWave, y.PreviousWave))
+	return cmp.Or(compareKeyIDs(&x.Key, &y.Key), cmp.Compare(x.Wave, y.Wave), cmp.Compare(x.PreviousWave, y.PreviousWave),
+		cmp.Compare(encodeFlag(x.Emergency), encodeFlag(y.Emergency)))
 }
 
 func compareAnswers(x, y api.ProbeAnswer) int {
@@ -115,13 +116,14 @@ func (e *encoder) addProbes(before, after []api.Probe) {
 		e.addKeyID(change.Item.Key)
 		e.addUint64(change.Item.Wave)
 		e.addUint64(change.Item.PreviousWave)
+		e.addBytes(encodeFlag(change.Item.Emergency))
 	}
 }
 
 func parseProbes(message pdu, before []api.Probe) ([]api.Probe, error) {
 	body := newDecoder(message)
 	return readListChanges(body, before, CompareProbes, func() api.Probe {
-		return api.Probe{Key: body.readKeyID(), Wave: body.readUint64(), PreviousWave: body.readUint64()}
+		return api.Probe{Key: body.readKeyID(), Wave: body.readUint64(), PreviousWave: body.readUint64(), Emergency: body.readFlag()}
 	})
 }
 
