@@ -39,6 +39,9 @@ overtake inside TCP, and a receiver that reads ahead needs a queue as large as t
 routers instead acknowledge batches, and the sender keeps all but a small window of re-signs in its
 bit set. Toward other BGPsec software only `TCP_NOTSENT_LOWAT` limits the backlog.
 
+That alone proved too slow, and reordering in the receiver was added within the window: see
+[router-speed.md](router-speed.md).
+
 `SIOCOUTQ` was the first idea for "unacknowledged output". It is wrong behind any TCP proxy, which
 acknowledges bytes that the peer has not seen. It remains the evidence for peers without markers.
 
