@@ -107,8 +107,11 @@ func (s *Speaker) AddPeer(config PeerConfig, handler Handler) (*Peer, error) {
 		speaker: s, config: config, handler: handler, host: host,
 		events: make(chan peerEvent), stopped: make(chan struct{}), status: PeerStatus{State: StateActive},
 	}
+	// An incoming connection can use p as soon as it has an address.
+	p.ctx, p.cancel = context.WithCancelCause(s.ctx)
 	if address, err := netip.ParseAddr(host); err == nil {
 		if err := s.setPeerAddresses(p, []netip.Addr{canonicalizeAddress(address)}); err != nil {
+			p.cancel(err)
 			return nil, fmt.Errorf("peer %s: %w", config.Address, err)
 		}
 	}
@@ -117,7 +120,6 @@ func (s *Speaker) AddPeer(config PeerConfig, handler Handler) (*Peer, error) {
 	if s.ctx.Err() != nil {
 		return nil, ErrSpeakerClosed
 	}
-	p.ctx, p.cancel = context.WithCancelCause(s.ctx)
 	s.goroutines.Go(func() {
 		defer close(p.stopped)
 		(&peerMachine{peer: p}).processEvents()
