@@ -30,45 +30,45 @@ Counts are from the last rounds below, which had no violation.
 
 | Promise | Source | Check | Count |
 |---|---|---|---|
-| P1: valid means signed by published keys | design, promises | Signed UPDATEs verify under `crypto/ecdsa` with the key of each hop's AS | 551,197 |
-| | | So do routes shown as `valid` or `stale` | 14,088 |
-| | | No hop of a usable route is revoked at its view's serial | 25,292 |
-| P1: no forgery is accepted | design, promises | UPDATEs for injected prefixes | 20,823 |
-| | | Shown routes to forged prefixes | 1,356 |
-| P2: a scheduled rollover changes no route, also under replica, cache and CA faults, with all of them down, and across a graceful restart | design, README, promises, router, cache | Each UPDATE has the modelled path and state | 198,652 |
-| | | No route is invalid | 79,198 |
-| | | No session is reset | 65,825 |
-| Re-signs reach no legacy peer | design, architecture | No unsigned UPDATE in those episodes | 198,652 |
-| P3: acknowledged writes survive | design, promises | A publication is in every later read of every replica | 225 |
-| | | So is a revocation | 226 |
-| | | At each serial, each certificate is either published or on the CRL | 7,069 |
-| Reads are quorum-confirmed; an old or empty replica serves nothing; restarts keep the session | design, repository | Notification files are linearizable | 10,252 |
-| RRDP bytes are identical on all replicas | design, repository | Files compared | 2,902 |
-| | | Snapshots equal the applied deltas | 84 |
-| A publication is atomic | repository | Each serial has a matching manifest, and a correctly signed CRL and router certificates | 545 |
-| A CA never lowers a number, drops a revocation or reuses a serial | design, ca | Manifest and CRL numbers | 523 |
-| | | CRL entries | 523 |
-| | | Certificate serials | 321 |
-| P4: a revoked key goes within two cycles | design, promises | Advertisements that outlived a revocation end in time, or the router is stale | 25,541 |
-| | | Hops shown as `valid` | 25,292 |
-| | | Injected routes are present exactly while their key is, at legacy routers too | 13,888 |
-| P4: cut-off routers flag their view | design, promises, cache | Views that are provably two cycles old | 1,464 |
-| | | Reachable routers stay fresh | 5,454 |
-| Age counts from the confirmed read | design, cache | A view holds all that was readable at its claimed age | 23,894 |
-| A view never moves back | design, cache | Within one process | 23,984 |
-| A cache serves one validated state, never an empty or old one | design, cache | Keys equal those of one serial, in order | 2,578 |
-| | | No duplicate announcement or unknown withdrawal | 7,831 |
-| | | Responses are under two cycles old | 26,334 |
-| `done` means that fresh routers have dropped the key | rollover, emergency | Rollovers with every router reachable | 82 |
-| An emergency revokes every earlier key, within 4.1 cycles | design, rollover | Keys seen on the wire | 203 |
-| | | Durations, with a CA and a quorum | 25 |
-| A rollover resumes after any crash; a partition does not block it | design, rollover, ca | Commands end, with no gate overridden | 268 |
-| Lost keys are replaced and exposed ones revoked | design, ca | After each episode, two keys per signing router | 24 |
-| Every failure recovers by itself | all failure tables | The lab converges | 24 |
-| | | No withdrawn prefix remains | 726,980 |
-| P5: unsigned routes are never shown as signed | design, promises | Signed paths follow signing routers back to the origin | 565,285 |
-| P5: they stay reachable; selection and export follow the stated order | design, router | Converged routes equal an independent model | 722,928 |
-| A router without a key or view keeps traffic flowing | design, router | Routes during a quarantine and a start without caches | 60,244 |
+| P1: valid means signed by published keys | design, promises | Signed UPDATEs verify under `crypto/ecdsa` with the key of each hop's AS | 920,744 |
+| | | So do routes shown as `valid` or `stale` | 23,587 |
+| | | No hop of a usable route is revoked at its view's serial | 44,825 |
+| P1: no forgery is accepted | design, promises | UPDATEs for injected prefixes | 50,045 |
+| | | Shown routes to forged prefixes | 2,481 |
+| P2: a scheduled rollover changes no route, also under replica, cache and CA faults, with all of them down, and across a graceful restart | design, README, promises, router, cache | Each UPDATE has the modelled path and state | 419,027 |
+| | | No route is invalid | 157,259 |
+| | | No session is reset | 130,171 |
+| Re-signs reach no legacy peer | design, architecture | No unsigned UPDATE in those episodes | 419,027 |
+| P3: acknowledged writes survive | design, promises | A publication is in every later read of every replica | 463 |
+| | | So is a revocation | 462 |
+| | | At each serial, each certificate is either published or on the CRL | 13,252 |
+| Reads are quorum-confirmed; an old or empty replica serves nothing; restarts keep the session | design, repository | Notification files are linearizable | 19,697 |
+| RRDP bytes are identical on all replicas | design, repository | Files compared | 5,767 |
+| | | Snapshots equal the applied deltas | 192 |
+| A publication is atomic | repository | Each serial has a matching manifest, and a correctly signed CRL and router certificates | 1,085 |
+| A CA never lowers a number, drops a revocation or reuses a serial | design, ca | Manifest and CRL numbers | 1,041 |
+| | | CRL entries | 1,041 |
+| | | Certificate serials | 632 |
+| P4: a revoked key goes within two cycles | design, promises | Advertisements that outlived a revocation end in time, or the router is stale | 46,103 |
+| | | Hops shown as `valid` | 44,825 |
+| | | Injected routes are present exactly while their key is, at legacy routers too | 27,332 |
+| P4: cut-off routers flag their view | design, promises, cache | Views that are provably two cycles old | 3,066 |
+| | | Reachable routers stay fresh | 9,866 |
+| Age counts from the confirmed read | design, cache | A view holds all that was readable at its claimed age | 44,337 |
+| A view never moves back | design, cache | Within one process | 44,483 |
+| A cache serves one validated state, never an empty or old one | design, cache | Keys equal those of one serial, in order | 5,317 |
+| | | No duplicate announcement or unknown withdrawal | 15,190 |
+| | | Responses are under two cycles old | 50,439 |
+| `done` means that fresh routers have dropped the key | rollover, emergency | Rollovers with every router reachable | 164 |
+| An emergency revokes every earlier key, within 4.1 cycles | design, rollover | Keys seen on the wire | 216 |
+| | | Durations, with a CA and a quorum | 38 |
+| A rollover resumes after any crash; a partition does not block it | design, rollover, ca | Commands end, with no gate overridden | 509 |
+| Lost keys are replaced and exposed ones revoked | design, ca | After each episode, two keys per signing router | 48 |
+| Every failure recovers by itself | all failure tables | The lab converges | 48 |
+| | | No withdrawn prefix remains | 1,405,176 |
+| P5: unsigned routes are never shown as signed | design, promises | Signed paths follow signing routers back to the origin | 944,331 |
+| P5: they stay reachable; selection and export follow the stated order | design, router | Converged routes equal an independent model | 1,398,048 |
+| A router without a key or view keeps traffic flowing | design, router | Routes during a quarantine and a start without caches | 116,504 |
 
 ### Not checked this way
 
@@ -119,7 +119,8 @@ The checker's own mistakes:
 - It missed the first RRDP delta, which a notification file soon stops listing, and one form of its own
   crash command. Both gave false violations.
 - It counted an injected route under an emergency-revoked key as a P2 violation while a neighbour's
-  withdrawal was in transit. It now allows for exactly those routes.
+  withdrawal was in transit, or graceful restart retained the route. `peer list` gives only a count, so the
+  check now allows as many invalid routes as there are such injections. Shown and sent routes have no allowance.
 - It judged a revoked advertisement only when that was replaced. The corrupted records showed this.
 
 ## Rounds
@@ -129,4 +130,7 @@ The checker's own mistakes:
 | 1 | 115956889 | The End-of-RIB fault, and mistakes of the checker |
 | 2, 3 | 3280497777, 3803653244 | Mistakes of the checker only |
 | 4, 5 | 4068874271, 1346519693 | No violation, without link delay |
-| 6 | 2711244383 | No violation, at commit 3088838 |
+| 6 | 2711244383 | No violation |
+| 7, repeated lossless episodes | 1476829106 | Three samples counted a retained injected route; the record passes the corrected judge |
+| 8, 9, repeated episodes (8 with a 3 s cycle) | 3539940654, 3083037549 | No violation |
+| 10, 11 | 359967869, 2144885163 | No violation |
