@@ -74,3 +74,15 @@ A model review wrote new scenarios from the file format. Two kinds failed for re
 
 Clock skew is tested with a binary whose `time.Now` is patched through `go build -overlay`. Time
 namespaces do not shift the wall clock, and a static binary ignores libfaketime.
+
+## Two cores
+
+An idle scenario lab takes 0.4 core at three-second cycles, nearly half of it in the replicas, so the
+test now runs one lab per core instead of two; no scenario changed. On two cores it took 17 minutes.
+`cache-faults` and `forgeries` without push failed while another lab shared those cores: the replicas
+lost their leader and views turned stale, which the audit reports as a warning. No promise was
+violated, and both passed once that lab had stopped. The election timeout of 0.4 s was left as it is.
+
+`bench storm` at 1,000 updates a second on one busy core delayed updates by 30 s at p99. That exceeds
+the audit's settle time, so it reported the churn under P2. The allowance stays; the benchmark's test
+uses 100 updates a second per core.
