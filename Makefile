@@ -9,8 +9,12 @@ export CGO_ENABLED := 0
 build: ## Build bin/pathseal
 	go build -trimpath -o bin/pathseal ./cmd/pathseal
 
+# Labs have real-time deadlines, so they run after the packages that saturate the CPU and the disk.
+LIST_TEST_IMPORTS := go list -e -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./...
+
 test: ## Run the tests
-	go test -timeout 60m ./...
+	go test -timeout 60m $$($(LIST_TEST_IMPORTS) | awk '!/ .*\/labtest/ { print $$1 }')
+	go test -timeout 60m -p 1 $$($(LIST_TEST_IMPORTS) | awk '/ .*\/labtest/ { print $$1 }')
 
 blackbox: build ## Check the promises from outside, on a new seed (about 5 minutes)
 	go test -tags blackbox -count 1 -timeout 60m -v ./blackbox
