@@ -40,6 +40,8 @@ var allReplicas = []int{0, 1, 2, 3, 4}
 func TestMain(m *testing.M) {
 	if path := os.Getenv(replicaConfigVariable); path == "" {
 		m.Run()
+	} else if _, err := os.Stat(path + slowDiskSuffix); err == nil {
+		runReplicaOnSlowDisk(path)
 	} else if err := Run(context.Background(), path); err != nil {
 		panic(err)
 	}

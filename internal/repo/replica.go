@@ -19,7 +19,6 @@ const (
 	tickInterval       = 50 * time.Millisecond
 	minElectionTimeout = 400 * time.Millisecond
 	maxElectionTimeout = 3 * time.Second
-	writeRetryInterval = 250 * time.Millisecond
 	eventQueueLength   = 1024
 
 	// The log is compacted after this many entries or bytes.
@@ -55,10 +54,12 @@ type replica struct {
 
 	// The goroutine of runLoop owns the remaining fields.
 	node          *consensus.Node
-	storage       *store.Store
+	storage       logStore
 	state         *state
 	endLeadership context.CancelFunc
 	readBatches   map[uint64]chan struct{}
+	// voteDeadline suspends the timers of a replica without a leader: see attemptWrite.
+	voteDeadline time.Time
 
 	compactions         sync.WaitGroup
 	isCompacting        bool
@@ -124,7 +125,9 @@ func (r *replica) runLoop(ctx context.Context) error {
 	for {
 		select {
 		case <-ticker.C:
-			r.node.Tick()
+			if r.node.GetLeader() != 0 || time.Now().After(r.voteDeadline) {
+				r.node.Tick()
+			}
 		case event := <-r.events:
 			event()
 		case <-ctx.Done():
@@ -144,7 +147,7 @@ func (r *replica) runLoop(ctx context.Context) error {
 
 func (r *replica) completeWork(ctx context.Context, work *consensus.Work) (err error) {
 	if work.Write != nil {
-		if err := r.saveWrite(ctx, work.Write); err != nil {
+		if err := r.saveWrite(ctx, work); err != nil {
 			return err
 		}
 		if work.Write.ClearLog {
@@ -183,27 +186,6 @@ func (r *replica) completeWork(ctx context.Context, work *consensus.Work) (err e
 		}
 	}
 	return nil
-}
-
-// saveWrite retries until write is durable. Meanwhile the replica is silent, as if it were paused.
-func (r *replica) saveWrite(ctx context.Context, write *consensus.Write) error {
-	for {
-		err := r.storage.SaveWrite(write)
-		r.isDiskFailing.Store(err != nil)
-		if err == nil {
-			r.process.Alarms.Clear(alarmWriteFailed)
-			return nil
-		}
-		r.process.Alarms.Raise(alarmWriteFailed, daemon.SeverityCritical, err.Error())
-		suspended := *r.view.Load()
-		suspended.leaderID = 0
-		r.replaceView(&suspended)
-		select {
-		case <-time.After(writeRetryInterval):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
 }
 
 func (r *replica) publishView() {

@@ -27,6 +27,11 @@ func Run(ctx context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
+	return r.serveRequests(ctx, configPath, settings)
+}
+
+func (r *replica) serveRequests(ctx context.Context, configPath string, settings *Config) error {
+	process := r.process
 	r.registerRoutes(process.Mux)
 	r.registerMetrics()
 	process.SetReadyFunc(func() bool { return hasLeader(r.view.Load()) })

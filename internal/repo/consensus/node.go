@@ -87,7 +87,7 @@ func (n *Node) startRaft(term uint64) {
 	n.raft = requireValue(raft.NewRawNode(&raft.Config{
 		ID:                        n.options.ID,
 		ElectionTick:              n.options.ElectionTicks,
-		HeartbeatTick:             max(n.options.ElectionTicks/heartbeatsPerPeriod, 1),
+		HeartbeatTick:             computeHeartbeatTicks(n.options.ElectionTicks),
 		Storage:                   n.log,
 		Applied:                   n.applied.Index,
 		MaxSizePerMsg:             maxAppendBytes,
@@ -99,6 +99,15 @@ func (n *Node) startRaft(term uint64) {
 		PreVote:                   true,
 		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	}))
+}
+
+// computeHeartbeatTicks halves the heartbeat count of a short election timeout, at which a heartbeat
+// on every tick would be most of an idle replica's CPU time.
+func computeHeartbeatTicks(electionTicks int) int {
+	if electionTicks < heartbeatsPerPeriod {
+		return 1
+	}
+	return max(electionTicks/heartbeatsPerPeriod, 2)
 }
 
 // GetStatus returns the replica's current status.

@@ -21,13 +21,14 @@ const faultTickCount = 250
 
 // runSchedule injects random faults, repairs them, and expects every replica to serve again.
 // prepareTick runs on each started node before each tick.
-func runSchedule(seed uint64, prepareTick func(*Node)) (counts simulationCounts, err error) {
+func runSchedule(seed uint64, sendsKeepalives bool, prepareTick func(*Node)) (counts simulationCounts, err error) {
 	defer func() {
 		if violation := recover(); violation != nil {
 			err = fmt.Errorf("%v", violation)
 		}
 	}()
 	s := newSimulator(seed, []int{3, 5, 5, 5}[seed%4])
+	s.sendsKeepalives = sendsKeepalives
 	s.lossRate, s.longDelayRate, s.writeCrashRate = 0.1*s.random.Float64(), 0.15*s.random.Float64(), 0.004*s.random.Float64()
 	faultRate := 0.03 + 0.2*s.random.Float64()
 	s.startReplicas(s.replicas...)
@@ -103,14 +104,18 @@ func (s *simulator) rollBackDisk(replica *simulatedReplica) {
 	}
 }
 
-func TestRecoveryUnderRandomSchedules(t *testing.T) {
+func TestRecoveryUnderRandomSchedules(t *testing.T) { checkSchedules(t, false) }
+
+func TestRecoveryUnderRandomSchedulesWithKeepalives(t *testing.T) { checkSchedules(t, true) }
+
+func checkSchedules(t *testing.T, sendsKeepalives bool) {
 	var group errgroup.Group
 	var mutex sync.Mutex
 	var total simulationCounts
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
 		group.Go(func() error {
-			counts, err := runSchedule(seed, func(*Node) {})
+			counts, err := runSchedule(seed, sendsKeepalives, func(*Node) {})
 			if err != nil {
 				t.Errorf("seed %d: %v", seed, err)
 			}
@@ -129,8 +134,8 @@ func TestRecoveryUnderRandomSchedules(t *testing.T) {
 
 func TestScheduleIsDeterministic(t *testing.T) {
 	for seed := range uint64(5) {
-		expected, _ := runSchedule(seed, func(*Node) {})
-		if actual, err := runSchedule(seed, func(*Node) {}); actual != expected || err != nil {
+		expected, _ := runSchedule(seed, false, func(*Node) {})
+		if actual, err := runSchedule(seed, false, func(*Node) {}); actual != expected || err != nil {
 			t.Errorf("seed %d: second run has %+v and error %v, expected %+v", seed, actual, err, expected)
 		}
 	}
@@ -144,7 +149,7 @@ func TestSimulationDetectsRaftWithoutRecoveryRule(t *testing.T) {
 		}
 	}
 	for seed := range uint64(1000) {
-		if _, err := runSchedule(seed, trustDisk); err != nil {
+		if _, err := runSchedule(seed, false, trustDisk); err != nil {
 			t.Logf("seed %d: %v", seed, err)
 			return
 		}

@@ -21,6 +21,8 @@ type simulator struct {
 	inFlight map[int][]Message
 
 	lossRate, longDelayRate, writeCrashRate float64
+	// sendsKeepalives sends Work.Keepalives before each write, which a crash may then lose.
+	sendsKeepalives bool
 
 	// committed is the longest state applied in each epoch.
 	committed map[uint64][]byte
@@ -125,6 +127,11 @@ func (s *simulator) deliverMessage(message Message) {
 func (s *simulator) completeWork(replica *simulatedReplica) {
 	node := replica.node
 	for work, exists := node.TakeWork(); exists; work, exists = node.TakeWork() {
+		if s.sendsKeepalives {
+			for _, message := range work.Keepalives {
+				s.sendMessage(message)
+			}
+		}
 		if work.Write != nil {
 			isCrashing := s.drawEvent(s.writeCrashRate)
 			if !isCrashing || s.drawEvent(0.5) {

@@ -7,6 +7,8 @@ import (
 
 // Work is what the owner of a Node must complete, in field order, before it next calls the Node.
 type Work struct {
+	// Keepalives may be sent any number of times while Write is in progress, to prevent an election.
+	Keepalives []Message
 	// Write, if not nil, must be on stable storage before anything else happens. If its ClearLog
 	// is set, its snapshot, which may be empty, replaces the application's state.
 	Write *Write
@@ -38,15 +40,44 @@ func (n *Node) TakeWork() (Work, bool) {
 	}
 	if n.needsWrite {
 		work.Write = &Write{DiskState{n.lineage, n.intact, n.log.hardState, requireValue(n.log.Snapshot()), entries}, n.clearLog}
+		work.Keepalives = n.setSender(n.buildKeepalives())
 	}
-	status := n.GetStatus()
-	for index := range n.outbox {
-		header := &n.outbox[index].Header
-		header.From, header.FromIncarnation, header.Status = n.options.ID, n.incarnation, status
-	}
-	work.Messages, work.ConfirmedRead = n.outbox, n.reads.confirmed
+	work.Messages, work.ConfirmedRead = n.setSender(n.outbox), n.reads.confirmed
 	n.outbox, n.needsWrite, n.clearLog = nil, false, false
 	return work, true
+}
+
+func (n *Node) setSender(messages []Message) []Message {
+	status := n.GetStatus()
+	for index := range messages {
+		header := &messages[index].Header
+		header.From, header.FromIncarnation, header.Status = n.options.ID, n.incarnation, status
+	}
+	return messages
+}
+
+// buildKeepalives returns a leader's heartbeats or a follower's heartbeat response. They carry no
+// commit index and no read context, so they acknowledge no entry and confirm no read.
+func (n *Node) buildKeepalives() (messages []Message) {
+	if n.raft == nil {
+		return nil
+	}
+	status := n.raft.BasicStatus()
+	for id := uint64(1); id <= uint64(n.options.ReplicaCount); id++ {
+		message := raftpb.Message{From: status.ID, To: id, Term: status.Term}
+		switch {
+		case id == status.ID:
+			continue
+		case status.Lead == status.ID:
+			message.Type = raftpb.MsgHeartbeat
+		case status.Lead == id:
+			message.Type = raftpb.MsgHeartbeatResp
+		default:
+			continue
+		}
+		messages = append(messages, Message{Header{To: id, ToIncarnation: n.peerIncarnations[id]}, message})
+	}
+	return messages
 }
 
 func (n *Node) storeReady(ready *raft.Ready) {

@@ -1,0 +1,47 @@
+package repo
+
+import (
+	"context"
+	"os"
+	"testing"
+	"time"
+
+	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/repo/consensus"
+	"pathseal.example/pathseal/internal/require"
+)
+
+const (
+	// slowDiskSuffix names a file, beside the configuration, that selects slowStore for a test replica.
+	slowDiskSuffix = ".slow-disk"
+	slowWriteDelay = 2*minElectionTimeout + 2*tickInterval
+)
+
+// slowStore delays each write for longer than any election timer of testCycle.
+type slowStore struct{ logStore }
+
+func (s slowStore) SaveWrite(write *consensus.Write) error {
+	time.Sleep(slowWriteDelay)
+	return s.logStore.SaveWrite(write)
+}
+
+func runReplicaOnSlowDisk(configPath string) {
+	settings := require.Value(LoadConfig(configPath))
+	r := require.Value(openReplica(require.Value(daemon.New(identity.RoleRepo, settings.Common)), settings))
+	r.storage = slowStore{r.storage}
+	panic(r.serveRequests(context.Background(), configPath, settings))
+}
+
+func TestReplicasServeWhenWritesOutlastElectionTimeout(t *testing.T) {
+	c, members := startCluster(t, firstASN)
+	c.killReplicas(allReplicas...)
+	for _, replica := range c.replicas {
+		require.NoError(t, os.WriteFile(replica.configPath+slowDiskSuffix, nil, 0o600))
+	}
+	c.startReplicas(allReplicas...)
+	leader := c.waitForLeader(allReplicas...)
+	members[0].publishSuccessor(t)
+	c.killReplicas(leader)
+	c.requireMirrored(c.newMirror(listOtherReplicas(leader)...), members[0])
+}
