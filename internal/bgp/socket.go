@@ -2,10 +2,12 @@ package bgp
 
 import (
 	"cmp"
+	"math"
 	"net"
 	"net/netip"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -99,3 +101,13 @@ func getHostAddress(address net.Addr) netip.Addr {
 }
 
 func canonicalizeAddress(address netip.Addr) netip.Addr { return address.Unmap().WithZone("") }
+
+// GetRoundTripTime returns the lowest round-trip time that TCP has measured, or 0 if it is unknown.
+func (s *Session) GetRoundTripTime() (roundTripTime time.Duration) {
+	_ = s.socket.Control(func(descriptor uintptr) { // It fails only on a closed socket.
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Min_rtt != math.MaxUint32 {
+			roundTripTime = time.Duration(info.Min_rtt) * time.Microsecond
+		}
+	})
+	return roundTripTime
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/rib"
@@ -18,6 +19,10 @@ const (
 	// and out of socket buffers, where nothing can.
 	bulkWindow   = 2
 	urgentWindow = 8
+	// Both windows grow by one batch for each roundTripPerBatch of a link's round-trip time, so that
+	// a long link still carries about 100,000 signed routes a second.
+	roundTripPerBatch      = 5 * time.Millisecond
+	maxInTransitBatchCount = 60
 	// minMarkedBatchSize spares ordinary churn the acknowledgements.
 	minMarkedBatchSize = 64
 )
@@ -33,6 +38,8 @@ type output struct {
 	exportsAll      bool
 	forbiddenFlags  rib.Flags
 	defaultNextHops nextHops
+	// inTransitBatchCount is how many outstanding batches do not count against the windows.
+	inTransitBatchCount int
 	// ended is closed when the session has closed and all of its input is committed.
 	ended chan struct{}
 
@@ -62,6 +69,7 @@ func newOutput(p *peer, session *bgp.Session) *output {
 		exportsAll: p.internal || p.config.Role == RoleCustomer, forbiddenFlags: rib.FlagNoAdvertise,
 		advertised: table.NewSet(), urgent: table.NewSet(), bulk: table.NewSet(), emergency: table.NewSet(), unwritten: table.NewSet(),
 	}
+	o.inTransitBatchCount = min(int(session.GetRoundTripTime()/roundTripPerBatch), maxInTransitBatchCount)
 	if !p.internal {
 		o.forbiddenFlags |= rib.FlagNoExport
 	}
@@ -177,7 +185,7 @@ func (o *output) dequeueBatches() (urgent, bulk *outputBatch) {
 		r.sessionSignal.notify()
 		return urgent, nil
 	}
-	outstandingCount := len(o.batches) + o.session.UnacknowledgedMarkers()
+	outstandingCount := len(o.batches) + max(o.session.UnacknowledgedMarkers()-o.inTransitBatchCount, 0)
 	if outstandingCount < urgentWindow {
 		urgent = o.dequeue(o.urgent)
 	}
