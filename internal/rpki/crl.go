@@ -68,6 +68,7 @@ func ParseCRL(der []byte) (*CRL, error) {
 	for _, entry := range list.RevokedCertificateEntries {
 		crl.Revocations = append(crl.Revocations, Revocation{entry.SerialNumber, entry.RevocationTime})
 	}
+	list.RevokedCertificateEntries, list.RevokedCertificates = nil, nil //nolint:staticcheck // The parser also fills the deprecated field.
 	slices.SortFunc(crl.Revocations, func(a, b Revocation) int { return a.SerialNumber.Cmp(b.SerialNumber) })
 	return crl, nil
 }
