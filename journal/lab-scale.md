@@ -57,7 +57,7 @@ acknowledges bytes before the peer has them, so TCP state proves nothing about d
 The idle lab used 0.55 cores. At 95,000 prefixes, 4.4% of the best routes were signed and private memory
 was 39 GB. The sum of RSS counts about 14 MB of shared executable for each process, so the estimate models
 private memory. `storm` at 300,000 prefixes had 229 MB of RSS for each router, which gives the cost of a signed
-prefix. The model is not calibrated at 950,000 prefixes or with ROAs.
+prefix. The [runs at full size](federation-runs.md) recalibrated the model. It is not calibrated with ROAs.
 
 ## Presets
 

@@ -2,7 +2,7 @@
 # Prints a scenario of docs/scale.md for a started lab. Needs jq.
 set -euo pipefail
 
-usage="usage: $0 skew|storm|all-keys LAB_DIRECTORY"
+usage="usage: $0 skew|storm LAB_DIRECTORY"
 scenario_name=${1:?$usage}
 lab_directory=${2:?$usage}
 
@@ -37,7 +37,4 @@ list_churn_prefixes | jq --null-input --raw-input --compact-output --arg name "$
 			+ ($routers[:50] | build_rollovers(""; 1.35))
 		elif $name == "storm" then
 			[build_churn(0.5)] + ($routers[:50] | build_rollovers(""; 0.02))
-		elif $name == "all-keys" then
-			[build_churn(0.1)] + ($routers | build_rollovers(""; 0))
-			+ [{id: "emergency", at: 0.005, type: "emergency_rollover", router: $routers[50]}]
 		else error($usage) end)}'

@@ -1,0 +1,70 @@
+# The norrland preset at full size
+
+[docs/scale.md](../docs/scale.md) has the hardware and the method. Each figure here is one run.
+
+## Wrong guesses
+
+The expected problems were path hunting, legacy routers' memory, hold timers and Raft leadership on saturated
+hosts. None appeared. The first run converged in 86 s with 1.41 best-path changes for each route, so no
+minimum advertisement interval was added: queues of prefixes already coalesce changes. What broke was the
+evidence for the audit, and the order of work.
+
+## Runs
+
+| Commit | `lab up` | RSS | Worst-key emergency | Other result |
+|---|---|---|---|---|
+| a916b66 | 86 s | 181 GB | 24.3 s | Fifty rollovers with stale caches: passed |
+| a916b66, no push | 80 s | 177 GB | 520 s | |
+| 32cd2e3 | 60 s | 168 GB | 13.5 s | Power loss and partition: **failed** with 10,115 P1 and 36,879 P2 violations |
+| 2451f5e | 74 s | 170 GB | 45.8 s with all keys rolling | All keys in 50 s; three key lifetimes: passed |
+| b646add | 70 s | 160 GB | 18.0 s | Power loss and partition: passed |
+| 1f75f05 before its rebase | 77 s | 161 GB | 46.9 s with all keys rolling | All keys in 50 s and 48 s: passed |
+| 1f75f05 | **failed** | | | A router crashed at its start |
+| ea8b94e | 71 s | 161 GB | 16.2 s, 14.9 s, 15.3 s | |
+
+The host that lost power held the Raft leader in the failed run, and a follower in the one that passed.
+
+## What broke
+
+| Symptom | Cause | Change | Effect |
+|---|---|---|---|
+| `lab init` found too few ports | Ports of all 16 hosts came from one range, probed on the local machine. | Hosts share ports once the range is used up. | |
+| The emergency kept a third of the cores busy | Hosts were balanced by process count. One had 18.9 million of 94.5 million re-signs. | Estimate each router's signed routes (R² = 0.90) and assign the largest networks first. | 24.3 s to 13.5 s, at 1,050 and 1,023 CPU seconds. The memory estimate went from 213 GB to 162 GB. |
+| Four hosts filled their 8 GB disks | A partition and its end make 11 billion transitions. | A record that repeats its predecessor stores only the prefix. | One host's logs went from 6.0 GB to 2.2 GB. |
+| The audit did not mention the 127 logs that had stopped | It could not tell a stopped log from a quiet one. | The table dump carries the write error, which fails the audit. | |
+| P1: keys "that the CA had not published" | The CA flushed its event log only for operators' requests, and the power loss erased publications. | Flush every append. | No P1 violation |
+| P2: withdrawals without a cause | The power loss erased the origin's record of the churn. | The reason `lost_records`, limited to that origin and to the gap in its log. Flushing was rejected: it would put a disk write before each local route change. | No P2 violation |
+| A router crashed | An incoming connection found a peer whose context was not set yet. | Set it before the peer gets an address. | |
+| An emergency waited behind 595 scheduled rollovers | All re-signs shared one queue. | See below. | |
+| Long links carried few re-signs | Two batches of 512 for each round trip are 25,600 routes a second at 40 ms. | The window grows by a batch for each 5 ms of TCP's lowest round-trip time. | `storm` with `--direct` on the 16 hosts: 27.7 s twice, then 17.4 s and 13.1 s |
+
+The window was not sized from the acknowledgements of markers, because those include the receiver's backlog:
+a busy receiver would get a larger window, which is the opposite of what urgent updates need. Behind the lab's
+proxies the dialling router sees no distance, so `norrland` gains only in part.
+
+## Letting an emergency overtake
+
+A drain probe now says that it belongs to an emergency, and routers send the re-signs through that network first.
+This adds a flag to the design's probes. Moving them to the urgent queue was rejected: the worst key would then
+delay withdrawals.
+
+| With all 595 keys rolling | Before | After |
+|---|---|---|
+| `r799`, a minor key | 50 s, as a scheduled rollover | 9.9 s |
+| `r148` and the worst key together | 37 s and 46 s | 35 s and 47 s |
+| One machine, 95,000 prefixes: a minor key, and the last scheduled rollover | 56 s and 59 s | 39 s and 47 s |
+
+The second row was measured first and looked like a failure. The worst key is on three quarters of the signed
+routes, so nearly every route had priority.
+
+## The compressed schedule
+
+| Lab | Key lifetime | Result |
+|---|---|---|
+| One machine, 95,000 prefixes | 120 s | **Failed**: up to 11 keys were overdue. The lab got 19 of 32 cores and fell behind. Stopped without an audit. |
+| The same | 360 s | One lifetime, no key overdue |
+| 16 hosts, 950,000 prefixes | 240 s | Three lifetimes, no key overdue |
+| 16 hosts, 5,000 prefixes | 40 s | Ten lifetimes, 7,719 rollovers, no key overdue |
+
+In the last run, a replica's RSS levelled off at 270 MB once its delta history was full. A cache's RSS kept
+growing, from 44 MB to 66 MB.
