@@ -48,18 +48,18 @@ func ASPathContains(path []byte, asn uint32) bool {
 	return false
 }
 
-// FirstASN returns the neighbour AS, or false if path is empty or starts with
+// GetFirstASN returns the neighbour AS, or false if path is empty or starts with
 // an AS_SET.
-func FirstASN(path []byte) (uint32, bool) {
+func GetFirstASN(path []byte) (uint32, bool) {
 	if len(path) == 0 || path[0] != segmentSequence {
 		return 0, false
 	}
 	return binary.BigEndian.Uint32(path[2:]), true
 }
 
-// OriginASN returns the origin AS, or false if path is empty or ends with an
+// GetOriginASN returns the origin AS, or false if path is empty or ends with an
 // AS_SET.
-func OriginASN(path []byte) (uint32, bool) {
+func GetOriginASN(path []byte) (uint32, bool) {
 	for len(path) > 0 {
 		asns, rest := splitSegment(path)
 		if len(rest) == 0 && path[0] == segmentSequence {

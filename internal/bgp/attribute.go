@@ -115,9 +115,9 @@ func HasCommunity(transitive []byte, community uint32) bool {
 	return false
 }
 
-// Communities formats the communities in transitive: standard ones as "A:B",
+// GetCommunities formats the communities in transitive: standard ones as "A:B",
 // large ones as "A:B:C" and extended ones in hexadecimal.
-func Communities(transitive []byte) []string {
+func GetCommunities(transitive []byte) []string {
 	var communities []string
 	order := binary.BigEndian
 	for value := findAttribute(transitive, attributeCommunities); len(value) >= 4; value = value[4:] {

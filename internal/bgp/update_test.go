@@ -251,12 +251,12 @@ func TestAS4PathIsMergedBehindTwoByteHops(t *testing.T) {
 func TestASPathHelpers(t *testing.T) {
 	set := decodeHex(t, "0102 00000007 00000008")
 	path := AppendPrepended(nil, set, 64500, 300)
-	first, hasFirst := FirstASN(path)
-	_, hasOrigin := OriginASN(path)
+	first, hasFirst := GetFirstASN(path)
+	_, hasOrigin := GetOriginASN(path)
 	if !isValidASPath(path) || ASPathLength(path) != 301 || !hasFirst || first != 64500 || hasOrigin || !ASPathContains(path, 8) || ASPathContains(path, 9) {
 		t.Errorf("incorrect result for path %x", path)
 	}
-	if origin, ok := OriginASN(buildASPath(1, 2, 3)); !ok || origin != 3 {
+	if origin, ok := GetOriginASN(buildASPath(1, 2, 3)); !ok || origin != 3 {
 		t.Errorf("origin is %d, expected 3", origin)
 	}
 }
@@ -268,7 +268,7 @@ func TestTransitiveAttributes(t *testing.T) {
 	forwarded, _ := AppendAnnouncements(nil, signedEncoding, &update.Attributes, testNextHops[IPv4], update.Announced[IPv4])
 	require.NoError(t, ParseUpdate(forwarded[HeaderLength:], signedEncoding, &update))
 	transitive := update.Attributes.Transitive
-	if actual, expected := Communities(transitive), []string{"64500:1", "65535:65281", "0x0002fbf400000001"}; !slices.Equal(actual, expected) {
+	if actual, expected := GetCommunities(transitive), []string{"64500:1", "65535:65281", "0x0002fbf400000001"}; !slices.Equal(actual, expected) {
 		t.Errorf("communities are %v, expected %v", actual, expected)
 	}
 	if !HasCommunity(transitive, CommunityNoExport) || HasCommunity(transitive, CommunityNoAdvertise) || !bytes.HasSuffix(transitive, decodeHex(t, "e0c801 07")) {
@@ -301,7 +301,7 @@ func FuzzParseUpdate(f *testing.F) {
 		if ParseUpdate(body, encoding, &expected) != nil {
 			return
 		}
-		Communities(expected.Attributes.Transitive)
+		GetCommunities(expected.Attributes.Transitive)
 		AppendAttributes(nil, Encoding{}, &expected.Attributes, netip.Addr{})
 		encoding.FourByteASN = true
 		for family, prefixes := range expected.Announced {

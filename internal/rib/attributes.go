@@ -56,7 +56,7 @@ func (a *Attributes) GetOriginASN(ownASN uint32) uint32 {
 	if len(a.ASPath) == 0 {
 		return ownASN
 	}
-	asn, _ := bgp.OriginASN(a.ASPath)
+	asn, _ := bgp.GetOriginASN(a.ASPath)
 	return asn
 }
 

@@ -3,6 +3,7 @@ package rib
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	"pathseal.example/pathseal/internal/bgp"
 )
@@ -29,6 +30,7 @@ type prefixIndex struct {
 	// slots is an open-addressing hash table of index+1, with eight bits of the hash above it.
 	slots        array[uint32]
 	seed         uint64
+	prefetchSum  uint32 // keeps the loads of prefetchSlots from being optimized away
 	limit        Index
 	freeIndexes  []Index
 	longIndexes  map[bgp.Prefix]Index
@@ -67,6 +69,30 @@ func (p *prefixIndex) findSlot(key uint64) (slot *uint32, tag uint32) {
 		if *slot == 0 || *slot&^indexMask == tag && p.keys.items[*slot&indexMask-1] == key {
 			return slot, tag
 		}
+	}
+}
+
+// PrefetchLength is the number of prefixes that one call of PrefetchPrefixes takes.
+const PrefetchLength = 64
+
+// prefetchSlots loads the slots of keys. No branch depends on them, so their cache misses overlap.
+func (p *prefixIndex) prefetchSlots(keys []uint64) {
+	slots, sum := p.slots.items, uint32(0)
+	for _, key := range keys {
+		sum += slots[p.hashKey(key)&uint64(len(slots)-1)]
+	}
+	p.prefetchSum = sum
+}
+
+// PrefetchPrefixes speeds up the next lookups of at most PrefetchLength prefixes.
+// It does nothing if they appear to have consecutive indexes from hint.
+func (t *Table) PrefetchPrefixes(prefixes []bgp.Prefix, hint Index) {
+	keys := make([]uint64, 0, PrefetchLength)
+	for _, prefix := range prefixes {
+		keys = append(keys, packPrefix(prefix))
+	}
+	if end := int(hint) + len(keys); end > int(t.Limit()) || !slices.Equal(keys, t.prefixes.keys.items[hint:end]) {
+		t.prefixes.prefetchSlots(keys)
 	}
 }
 
@@ -127,6 +153,9 @@ func (p *prefixIndex) rebuild(capacity int) {
 	// Writing first maps each page once; a read would map the zero page and fault again.
 	clear(p.slots.items)
 	for index := range p.limit {
+		if index%PrefetchLength == 0 {
+			p.prefetchSlots(p.keys.items[index:][:PrefetchLength])
+		}
 		if p.keys.items[index] > longKey {
 			p.fillSlot(index)
 		}

@@ -112,6 +112,8 @@ func (c *Config) Validate() error {
 	switch {
 	case c.ASN == 0:
 		return errors.New("asn is required and must not be 0")
+	case c.ASN == 23456:
+		return errors.New("asn 23456 is reserved for AS_TRANS (RFC 6793)")
 	case !c.RouterID.Is4() || c.RouterID.IsUnspecified():
 		return errors.New("router_id is required and must be a non-zero IPv4 address")
 	case c.PreferSigned != PreferSignedBeforePathLength && c.PreferSigned != PreferSignedAfterPathLength:

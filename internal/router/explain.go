@@ -115,7 +115,7 @@ func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *t
 	if stored.state != transition.StateLocal {
 		result.NextHop = netip.AddrFrom16(stored.NextHop).Unmap()
 	}
-	result.LocalPref, result.Communities = stored.LocalPref, bgp.Communities(stored.Transitive)
+	result.LocalPref, result.Communities = stored.LocalPref, bgp.GetCommunities(stored.Transitive)
 	result.ASPath, result.Hops = []uint32{}, []api.RouteHop{}
 	var digests [][32]byte
 	if len(stored.Hops) > 0 {

@@ -160,6 +160,7 @@ func (b *inputBatch) commit() {
 		path.hasRemovedKey = slices.ContainsFunc(path.keys, func(key *routerKey) bool { return key != nil && key.withdrawn })
 	}
 	for index := range b.entries {
+		b.prefetchFrom(index)
 		b.commitEntry(&b.entries[index])
 	}
 	for index := range b.paths {
@@ -175,6 +176,18 @@ func (b *inputBatch) commit() {
 		p.refusedUntil = r.now.Add(limitRetryFactor * r.config.ConnectRetry.Duration())
 		p.output.session.Close(errPrefixLimit)
 	}
+}
+
+// prefetchFrom is called for each entry in turn, and prefetches at the start of each group that has no indexes yet.
+func (b *inputBatch) prefetchFrom(position int) {
+	if position%rib.PrefetchLength != 0 || b.entries[position].hasIndex {
+		return
+	}
+	prefixes := make([]bgp.Prefix, 0, rib.PrefetchLength)
+	for _, entry := range b.entries[position:min(position+rib.PrefetchLength, len(b.entries))] {
+		prefixes = append(prefixes, entry.prefix)
+	}
+	b.peer.router.table.PrefetchPrefixes(prefixes, b.peer.lastIndex+1)
 }
 
 func (b *inputBatch) commitEntry(entry *inputEntry) {

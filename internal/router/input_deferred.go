@@ -63,6 +63,7 @@ func (b *inputBatch) compareWithTable(hasPending bool) {
 	defer r.mutex.Unlock()
 	changeCount := 0
 	for position := range b.entries {
+		b.prefetchFrom(position)
 		entry := &b.entries[position]
 		entry.indexHint, entry.hasIndex = r.table.AddPrefix(entry.prefix, p.lastIndex+1)
 		if !entry.hasIndex {

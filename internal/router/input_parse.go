@@ -74,7 +74,7 @@ func (b *inputBatch) importPath(path *inputPath, family bgp.Family) error {
 			return errLoop
 		}
 		// It is 0 where the path starts with an AS_SET, which matches no peer.
-		path.NeighborASN, _ = bgp.FirstASN(path.ASPath)
+		path.NeighborASN, _ = bgp.GetFirstASN(path.ASPath)
 		path.PathLength = uint16(bgp.ASPathLength(path.ASPath))
 	}
 	if !peer.internal && peer != peer.router.importer && path.NeighborASN != peer.config.ASN {

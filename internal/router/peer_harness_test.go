@@ -103,7 +103,7 @@ func (p *testPeer) receive(message bgp.Message, encoding bgp.Encoding) error {
 		return nil
 	}
 	p.updateCount++
-	route, asPath := receivedRoute{communities: bgp.Communities(update.Attributes.Transitive)}, update.Attributes.ASPath
+	route, asPath := receivedRoute{communities: bgp.GetCommunities(update.Attributes.Transitive)}, update.Attributes.ASPath
 	if path := (bgpsec.Path{}); bgpsec.ParsePath(update.Attributes.BGPsecPath, &path) == nil {
 		route.ski, asPath = path.Hops[0].SKI, bgpsec.AppendASPath(nil, path.Hops)
 	}
