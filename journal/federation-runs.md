@@ -13,14 +13,14 @@ evidence for the audit, and the order of work.
 
 | Commit | `lab up` | RSS | Worst-key emergency | Other result |
 |---|---|---|---|---|
-| a916b66 | 86 s | 181 GB | 24.3 s | Fifty rollovers with stale caches: passed |
+| a916b66 | 86 s | 181 GB | 24.3 s | Fifty rollovers with stale caches, in 48 to 58 s: passed |
 | a916b66, no push | 80 s | 177 GB | 520 s | |
 | 32cd2e3 | 60 s | 168 GB | 13.5 s | Power loss and partition: **failed** with 10,115 P1 and 36,879 P2 violations |
 | 2451f5e | 74 s | 170 GB | 45.8 s with all keys rolling | All keys in 50 s; three key lifetimes: passed |
 | b646add | 70 s | 160 GB | 18.0 s | Power loss and partition: passed |
 | 1f75f05 before its rebase | 77 s | 161 GB | 46.9 s with all keys rolling | All keys in 50 s and 48 s: passed |
 | 1f75f05 | **failed** | | | A router crashed at its start |
-| ea8b94e | 71 s | 161 GB | 16.2 s, 14.9 s, 15.3 s | |
+| ea8b94e | 71 s | 161 GB | 16.2 s, 14.9 s, 15.3 s | Fifty rollovers with stale caches, in 78 to 80 s: passed |
 
 The host that lost power held the Raft leader in the failed run, and a follower in the one that passed.
 
@@ -67,4 +67,6 @@ routes, so nearly every route had priority.
 | 16 hosts, 5,000 prefixes | 40 s | Ten lifetimes, 7,719 rollovers, no key overdue |
 
 In the last run, a replica's RSS levelled off at 270 MB once its delta history was full. A cache's RSS kept
-growing, from 44 MB to 66 MB.
+growing, from 44 MB to 66 MB, with the CRLs: certificates still last 90 days, so no entry expired. Each entry was
+held in three parsed forms. Keeping one cut the growth over the first 250 s from 14 MB to 8 MB.
+On the real schedule a CRL holds fewer than three entries for each router, not 13.
