@@ -1,7 +1,7 @@
 # Router speed: the storm and ingest
 
 The machine is a virtual 32-core EPYC (Zen 5, IFMA) on a shared host. Even when it is idle,
-`crypto/ecdsa` takes anything from 67 to 112 µs a verification, so compare seconds, not ratios.
+`crypto/ecdsa` takes anything from 47 to 112 µs a verification, so compare seconds, not ratios.
 [baseline.md](baseline.md) has the starting point.
 
 ## Each change by itself
@@ -77,7 +77,9 @@ The smaller budget cost nothing measurable: `bench crypto` verified in 2,412, 2,
 and 256 MiB. Wider tables save additions and lose as much to cache and TLB misses.
 
 Unsigned ingest spent 30% in the prefix hash table. Loading the slots of 64 prefixes before using them took
-it from 0.84, 0.83, 0.88 and 0.83 CPU seconds to 0.74, 0.65, 0.76 and 0.71, timed in turn.
+it from 0.84, 0.83, 0.88 and 0.83 CPU seconds to 0.74, 0.65, 0.76 and 0.71, timed in turn. On an idle Zen 3
+machine the median of nine runs went from 0.59 to 0.48. Before this change one of three runs missed half of
+BIRD's CPU time (0.59, 0.41, 0.48).
 
 ## What is left
 
