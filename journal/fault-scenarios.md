@@ -60,6 +60,17 @@ An earlier soak (seed 1, 3,412 rollovers) had no violation either, but one round
 waited for the switch of an emergency rollover that finished without one. Random scenarios now set
 `or_finished`.
 
+The soak was repeated on commit cfc0b37 with seeds 7016 to 7031, on 16 machines of 8 cores. Each ran two labs
+with the scenario topology and one `small` with 200 prefixes. Half of the 48 labs had no push. It took 244 s.
+
+| | Count |
+|---|---|
+| Requested rollovers | 11,503 scheduled, 2,897 emergency |
+| Faults | 529 crashes, 400 partitions, 165 stale caches, 162 pauses, 124 forgeries, 60 replays |
+| Checks of P1 to P5 | 1,051,861; 1,451,974; 243,412; 493,664; 1,717,231 |
+| Violations | 0 |
+| Warnings | 1: a forged UPDATE left no record at its receiver (`no_effect`). The cause was not investigated. |
+
 ## Scenarios outside the promises
 
 A model review wrote new scenarios from the file format. Two kinds failed for reasons in the lab:

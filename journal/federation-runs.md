@@ -21,8 +21,18 @@ evidence for the audit, and the order of work.
 | 1f75f05 before its rebase | 77 s | 161 GB | 46.9 s with all keys rolling | All keys in 50 s and 48 s: passed |
 | 1f75f05 | **failed** | | | A router crashed at its start |
 | ea8b94e | 71 s | 161 GB | 16.2 s, 14.9 s, 15.3 s | Fifty rollovers with stale caches, in 78 to 80 s: passed |
+| 3ccb1f2, no push | 77 s | 161 GB | 519 s | |
+| cfc0b37 | 73 s | 161 GB | 17.7 s, 17.0 s, 16.5 s | Power loss and partition: passed |
 
-The host that lost power held the Raft leader in the failed run, and a follower in the one that passed.
+The host that lost power held the Raft leader in the failed run, and a follower in the two that passed.
+After 32cd2e3 the emergency took 12% to 23% more CPU time on these oversubscribed hosts. The cause was not isolated.
+
+The `storm` preset with `--direct` on the same 16 hosts, with a scheduled rollover of `r3`. Both audits passed.
+
+| Commit | `lab up` | Routers' RSS | `resign_seconds` | Routers' CPU time for the rollover |
+|---|---|---|---|---|
+| `baseline` (13f594c) | 284.8 s | 7.9 GB | 147.7 s | 4,992 s |
+| cfc0b37 | 16.6 s | 9.7 GB | 10.9 s | 274 s |
 
 ## What broke
 
