@@ -80,3 +80,11 @@ In the last run, a replica's RSS levelled off at 270 MB once its delta history w
 growing, from 44 MB to 66 MB, with the CRLs: certificates still last 90 days, so no entry expired. Each entry was
 held in three parsed forms. Keeping one cut the growth over the first 250 s from 14 MB to 8 MB.
 On the real schedule a CRL holds fewer than three entries for each router, not 13.
+
+## Model review of `lost_records`, by a non-author
+
+The excuse applies only after an external crash, to prefixes of the crashed routers' networks, and never to an
+invalid or pending route. It is still less strict than the audit was: from a crashed router's last surviving
+record until the power loss, a rollover that dropped one of those prefixes would be excused too. The run with
+stale caches covers the same fifty rollovers without that excuse. Matching the excused prefixes against the
+scenario's own list of churn would close the gap.
