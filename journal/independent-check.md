@@ -26,49 +26,49 @@ deltas and checks everything else against it. The seed fixes topology and faults
 
 ## Promises and counts
 
-Counts are from the last rounds below, which had no violation.
+Counts are from rounds 12 and 13, which had no violation.
 
 | Promise | Source | Check | Count |
 |---|---|---|---|
-| P1: valid means signed by published keys | design, promises | Signed UPDATEs verify under `crypto/ecdsa` with the key of each hop's AS | 920,744 |
-| | | So do routes shown as `valid` or `stale` | 23,587 |
-| | | No hop of a usable route is revoked at its view's serial | 44,825 |
-| P1: no forgery is accepted | design, promises | UPDATEs for injected prefixes | 50,045 |
-| | | Shown routes to forged prefixes | 2,481 |
-| P2: a scheduled rollover changes no route, also under replica, cache and CA faults, with all of them down, and across a graceful restart | design, README, promises, router, cache | Each UPDATE has the modelled path and state | 419,027 |
-| | | No route is invalid | 157,259 |
-| | | No session is reset | 130,171 |
-| Re-signs reach no legacy peer | design, architecture | No unsigned UPDATE in those episodes | 419,027 |
-| P3: acknowledged writes survive | design, promises | A publication is in every later read of every replica | 463 |
-| | | So is a revocation | 462 |
-| | | At each serial, each certificate is either published or on the CRL | 13,252 |
-| Reads are quorum-confirmed; an old or empty replica serves nothing; restarts keep the session | design, repository | Notification files are linearizable | 19,697 |
-| RRDP bytes are identical on all replicas | design, repository | Files compared | 5,767 |
-| | | Snapshots equal the applied deltas | 192 |
-| A publication is atomic | repository | Each serial has a matching manifest, and a correctly signed CRL and router certificates | 1,085 |
-| A CA never lowers a number, drops a revocation or reuses a serial | design, ca | Manifest and CRL numbers | 1,041 |
-| | | CRL entries | 1,041 |
-| | | Certificate serials | 632 |
-| P4: a revoked key goes within two cycles | design, promises | Advertisements that outlived a revocation end in time, or the router is stale | 46,103 |
-| | | Hops shown as `valid` | 44,825 |
-| | | Injected routes are present exactly while their key is, at legacy routers too | 27,332 |
-| P4: cut-off routers flag their view | design, promises, cache | Views that are provably two cycles old | 3,066 |
-| | | Reachable routers stay fresh | 9,866 |
-| Age counts from the confirmed read | design, cache | A view holds all that was readable at its claimed age | 44,337 |
-| A view never moves back | design, cache | Within one process | 44,483 |
-| A cache serves one validated state, never an empty or old one | design, cache | Keys equal those of one serial, in order | 5,317 |
-| | | No duplicate announcement or unknown withdrawal | 15,190 |
-| | | Responses are under two cycles old | 50,439 |
-| `done` means that fresh routers have dropped the key | rollover, emergency | Rollovers with every router reachable | 164 |
-| An emergency revokes every earlier key, within 4.1 cycles | design, rollover | Keys seen on the wire | 216 |
-| | | Durations, with a CA and a quorum | 38 |
-| A rollover resumes after any crash; a partition does not block it | design, rollover, ca | Commands end, with no gate overridden | 509 |
+| P1: valid means signed by published keys | design, promises | Signed UPDATEs verify under `crypto/ecdsa` with the key of each hop's AS | 1,141,998 |
+| | | So do routes shown as `valid` or `stale` | 23,819 |
+| | | No hop of a usable route is revoked at its view's serial | 43,542 |
+| P1: no forgery is accepted | design, promises | UPDATEs for injected prefixes | 50,198 |
+| | | Shown routes to forged prefixes | 2,832 |
+| P2: a scheduled rollover changes no route, also under replica, cache and CA faults, with all of them down, and across a graceful restart | design, README, promises, router, cache | Each UPDATE has the modelled path and state | 442,454 |
+| | | No route is invalid | 171,015 |
+| | | No session is reset | 143,708 |
+| Re-signs reach no legacy peer | design, architecture | No unsigned UPDATE in those episodes | 442,454 |
+| P3: acknowledged writes survive | design, promises | A publication is in every later read of every replica | 512 |
+| | | So is a revocation | 513 |
+| | | At each serial, each certificate is either published or on the CRL | 15,810 |
+| Reads are quorum-confirmed; an old or empty replica serves nothing; restarts keep the session | design, repository | Notification files are linearizable | 20,392 |
+| RRDP bytes are identical on all replicas | design, repository | Files compared | 6,191 |
+| | | Snapshots equal the applied deltas | 220 |
+| A publication is atomic | repository | Each serial has a matching manifest, and a correctly signed CRL and router certificates | 1,166 |
+| A CA never lowers a number, drops a revocation or reuses a serial | design, ca | Manifest and CRL numbers | 1,122 |
+| | | CRL entries | 1,122 |
+| | | Certificate serials | 679 |
+| P4: a revoked key goes within two cycles | design, promises | Advertisements that outlived a revocation end in time, or the router is stale | 57,784 |
+| | | Hops shown as `valid` | 43,542 |
+| | | Injected routes are present exactly while their key is, at legacy routers too | 31,754 |
+| P4: cut-off routers flag their view | design, promises, cache | Views that are provably two cycles old | 3,063 |
+| | | Reachable routers stay fresh | 10,703 |
+| Age counts from the confirmed read | design, cache | A view holds all that was readable at its claimed age | 46,137 |
+| A view never moves back | design, cache | Within one process | 46,261 |
+| A cache serves one validated state, never an empty or old one | design, cache | Keys equal those of one serial, in order | 5,386 |
+| | | No duplicate announcement or unknown withdrawal | 16,390 |
+| | | Responses are under two cycles old | 51,281 |
+| `done` means that fresh routers have dropped the key | rollover, emergency | Rollovers with every router reachable | 175 |
+| An emergency revokes every earlier key, within 4.1 cycles | design, rollover | Keys seen on the wire | 269 |
+| | | Durations, with a CA and a quorum | 43 |
+| A rollover resumes after any crash; a partition does not block it | design, rollover, ca | Commands end, with no gate overridden | 554 |
 | Lost keys are replaced and exposed ones revoked | design, ca | After each episode, two keys per signing router | 48 |
 | Every failure recovers by itself | all failure tables | The lab converges | 48 |
-| | | No withdrawn prefix remains | 1,405,176 |
-| P5: unsigned routes are never shown as signed | design, promises | Signed paths follow signing routers back to the origin | 944,331 |
-| P5: they stay reachable; selection and export follow the stated order | design, router | Converged routes equal an independent model | 1,398,048 |
-| A router without a key or view keeps traffic flowing | design, router | Routes during a quarantine and a start without caches | 116,504 |
+| | | No withdrawn prefix remains | 1,491,410 |
+| P5: unsigned routes are never shown as signed | design, promises | Signed paths follow signing routers back to the origin | 1,165,817 |
+| P5: they stay reachable; selection and export follow the stated order | design, router | Converged routes equal an independent model | 1,484,544 |
+| A router without a key or view keeps traffic flowing | design, router | Routes during a quarantine and a start without caches | 123,712 |
 
 ### Not checked this way
 
@@ -134,3 +134,4 @@ The checker's own mistakes:
 | 7, repeated lossless episodes | 1476829106 | Three samples counted a retained injected route; the record passes the corrected judge |
 | 8, 9, repeated episodes (8 with a 3 s cycle) | 3539940654, 3083037549 | No violation |
 | 10, 11 | 359967869, 2144885163 | No violation |
+| **12, 13** | 3705138193, 3688684084 | No violation at commit `bffb839`: four labs, 554 rollover commands, 800 injected routes, 1,993,839 recorded route updates |
