@@ -135,3 +135,10 @@ The checker's own mistakes:
 | 8, 9, repeated episodes (8 with a 3 s cycle) | 3539940654, 3083037549 | No violation |
 | 10, 11 | 359967869, 2144885163 | No violation |
 | **12, 13** | 3705138193, 3688684084 | No violation at commit `bffb839`: four labs, 554 rollover commands, 800 injected routes, 1,993,839 recorded route updates |
+
+## Model review of `countRevokedInjections`, by a non-author
+
+The original check was wrong: P4 requires an injected route under an emergency-revoked key to become invalid.
+The allowance counts only such routes, and only while the sending peer's view predates the revocation. Being an
+upper bound, it could hide that many other invalid routes in one sample; a selected one would still fail the
+check of every UPDATE against the model.
