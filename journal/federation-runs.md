@@ -88,3 +88,6 @@ invalid or pending route. It is still less strict than the audit was: from a cra
 record until the power loss, a rollover that dropped one of those prefixes would be excused too. The run with
 stale caches covers the same fifty rollovers without that excuse. Matching the excused prefixes against the
 scenario's own list of churn would close the gap.
+
+The excuse was therefore removed. The runs above that passed with it do not establish P2: the last has 70,072
+transitions without a recorded cause. The power loss was not repeated after the removal.

@@ -56,23 +56,10 @@ func (j *RouterJudge) judgeRoute(route *transition.Route) Reason {
 	if reason == "" && isRejected(route.PreviousState) && !route.WasUsable {
 		return ReasonUpstream // An unusable route was replaced; its rejection has been judged.
 	}
-	if reason == "" && j.mayHaveLostOrigination(route) {
-		return ReasonLostRecords
-	}
 	if reason == "" {
 		j.addUnexplained("route from %s changed (%s to %s) without churn, fault or revocation", route.Peer, route.PreviousState, route.State)
 	}
 	return reason
-}
-
-// mayHaveLostOrigination reports whether a power loss can have erased the record of a recent
-// announcement or withdrawal at the route's origin.
-func (j *RouterJudge) mayHaveLostOrigination(route *transition.Route) bool {
-	originASN := j.router.ASN
-	if len(route.Hops) > 0 {
-		originASN = route.Hops[len(route.Hops)-1].ASN
-	}
-	return j.lostRecords[originASN].overlapsPeriod(j.now.Add(-j.settleTime), j.now.Add(j.clockSkew))
 }
 
 // judgeRejection finds the key that made a route pending or invalid, and why the view may lack it.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/clock"
 	"pathseal.example/pathseal/internal/lab/manifest"
 )
 
@@ -66,8 +65,6 @@ type History struct {
 	faults    []*fault
 	forgeries map[netip.Prefix][]*fault
 	labDown   Intervals
-	// lostRecords holds, by ASN, the periods whose records an external crash may have erased.
-	lostRecords map[uint32]Intervals
 
 	// prefixWindows explain changes to one prefix, and fabricWindows changes to any.
 	prefixWindows map[netip.Prefix]windows
@@ -98,7 +95,6 @@ func NewHistory(fabric *Fabric, evidence []*Evidence) *History {
 			}
 		}
 	}
-	h.indexLostRecords()
 	h.indexKeyEvents(events)
 	for _, k := range h.keys {
 		if k.publication.isAcknowledged() {
@@ -127,25 +123,6 @@ func (h *History) addFault(f *fault) {
 		}
 	default:
 		h.addWindow(netip.Prefix{}, ReasonPolicy, f.Interval)
-	}
-}
-
-func (h *History) indexLostRecords() {
-	h.lostRecords = map[uint32]Intervals{}
-	for _, f := range h.faults {
-		if !f.External || f.Type != faultCrash {
-			continue
-		}
-		for name, activity := range h.activities {
-			// The gap ends with the first restart after the fault.
-			router, index := h.routers[name], activity.LogGaps.findIndex(f.Start)
-			if router == nil || !f.stopsNode(router.ID) || index == len(activity.LogGaps) {
-				continue
-			}
-			periods, start := h.lostRecords[router.ASN], activity.LogGaps[index].Start
-			periods.addPeriod(start, clock.SelectLater(start, f.Start))
-			h.lostRecords[router.ASN] = periods
-		}
 	}
 }
 

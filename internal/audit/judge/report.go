@@ -60,7 +60,6 @@ const (
 	ReasonSigning     Reason = "signing_change"
 	ReasonUpstream    Reason = "upstream_rejection"
 	ReasonPolicy      Reason = "policy_change"
-	ReasonLostRecords Reason = "lost_records"
 	ReasonConverging  Reason = "still_converging"
 )
 

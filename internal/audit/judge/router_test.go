@@ -135,7 +135,7 @@ func TestP2(t *testing.T) {
 		{"earlier churn", "P2: valid to absent", func(l *testLab) { l.withdrawAtOrigin(105, testPrefix); l.withdrawRoute(120) }},
 		{"later churn", "P2: valid to absent", func(l *testLab) { l.withdrawAtOrigin(121, testPrefix); l.withdrawRoute(120) }},
 		{"churn does not excuse invalidity", "P2: while it was in use", func(l *testLab) { l.withdrawAtOrigin(109, testPrefix); l.revokeUsedKey(110) }},
-		{"power loss erased the churn", "lost_records", func(l *testLab) { l.crashRouter("r1", true); l.withdrawRoute(120) }},
+		{"power loss excuses no earlier change", "P2: valid to absent", func(l *testLab) { l.crashRouter("r1", true); l.withdrawRoute(120) }},
 		{"power loss of another network", "P2: valid to absent", func(l *testLab) { l.crashRouter("r2", true); l.withdrawRoute(120) }},
 		{"process crash erases no record", "P2: valid to absent", func(l *testLab) { l.crashRouter("r1", false); l.withdrawRoute(120) }},
 		{"restart", "P2: restarted", func(l *testLab) { l.addEvent(120, transition.KindStart, transition.Event{}) }},

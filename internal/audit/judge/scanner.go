@@ -30,8 +30,6 @@ type Activity struct {
 	Disturbances map[Reason]Intervals
 	// ViewOutages are the periods in which the router had no view, or one old enough for a gate to skip it.
 	ViewOutages Intervals
-	// LogGaps are the periods from the last record of a process to the start of the next process.
-	LogGaps Intervals
 	// Originations holds the announcements (true) and withdrawals since the router last started.
 	Originations map[netip.Prefix]bool
 	// InvalidOrigins holds, by prefix, the origin ASNs whose routes RFC 6811 rejected.
@@ -46,9 +44,9 @@ type Scanner struct {
 	activity     Activity
 	changeCounts map[Reason]int
 	// converged is set by the first KindRecordAll, and hasSession by a process's first session.
-	converged, hasSession     bool
-	isSigning                 bool
-	outageStart, lastRecordAt time.Time
+	converged, hasSession bool
+	isSigning             bool
+	outageStart           time.Time
 }
 
 // NewScanner returns a Scanner for one router of fabric.
@@ -62,7 +60,6 @@ func NewScanner(fabric *Fabric) *Scanner {
 func (s *Scanner) AddRecord(record *transition.Record) {
 	switch record.Kind {
 	case transition.KindStart:
-		s.activity.LogGaps.addPeriod(s.lastRecordAt, record.Time)
 		clear(s.activity.Originations)
 		s.hasSession, s.isSigning, s.outageStart = false, false, clock.SelectEarlier(s.outageStart, record.Time)
 	case transition.KindRecordAll:
@@ -87,7 +84,6 @@ func (s *Scanner) AddRecord(record *transition.Record) {
 	case transition.KindRoute:
 		s.scanRoute(&record.Route, record.Time)
 	}
-	s.lastRecordAt = record.Time
 }
 
 func (s *Scanner) scanRoute(route *transition.Route, at time.Time) {
