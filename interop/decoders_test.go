@@ -15,7 +15,9 @@ import (
 	"strings"
 	"testing"
 
-	"pathseal.example/pathseal/internal/require"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
 )
 
 var (
@@ -62,7 +64,7 @@ func (w *workspace) readRTRClientRecords(t *testing.T) (current, withdrawn recor
 func (w *workspace) startCapture() (stop func()) {
 	stop = w.startDaemon("dumpcap", programDumpcap, "-q", "-i", "lo", "-B", "64", "-w", "capture.pcapng",
 		"-f", fmt.Sprintf("tcp port %s or tcp port %s", bgpPort, cachePort))
-	require.WaitForSuccess(w.t, testTimeout, func() error {
+	testutil.WaitForSuccess(w.t, testTimeout, func() error {
 		if output := readFile(w.t, w.resolvePath("dumpcap.log")); !strings.Contains(output, "File: ") {
 			return errors.New("dumpcap is not capturing: " + output)
 		}

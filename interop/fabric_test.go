@@ -11,13 +11,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/cache"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/lab/manifest"
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/router"
-	"pathseal.example/pathseal/internal/view"
+	"pathseal.example/pathseal/internal/router/view"
 )
 
 const (
@@ -83,7 +84,7 @@ func (n network) listHopsTo(origin network) []network {
 // implementations can replace some of its nodes.
 type fabric struct {
 	*workspace
-	lab *manifest.Manifest
+	lab *inventory.Inventory
 }
 
 func newFabric(t *testing.T) *fabric {
@@ -106,7 +107,7 @@ func newFabric(t *testing.T) *fabric {
 	}
 	f.runProgram(t, programPathseal, "lab", "init", "lab", "--topology", "topology", "--cycle", "5s", "--hold-time", "30s", "--roas")
 	var err error
-	f.lab, err = manifest.Load(f.resolvePath("lab"))
+	f.lab, err = inventory.Load(f.resolvePath("lab"))
 	require.NoError(t, err)
 	t.Cleanup(f.lab.CloseClients)
 	f.removeProxies()
@@ -152,7 +153,7 @@ func (f *fabric) connectOtherImplementations() {
 	editConfig(f, referenceCacheID, cache.LoadConfig, func(settings *cache.Config) { settings.TCPListen = "127.0.0.1:" + cachePort })
 }
 
-func (f *fabric) startNodes(include func(*manifest.Node) bool) {
+func (f *fabric) startNodes(include func(*inventory.Node) bool) {
 	for _, node := range f.lab.FilterNodes(include) {
 		f.startDaemon(node.ID, programPathseal, string(node.Role), "run", "--config", f.getConfigPath(node.ID))
 	}

@@ -12,17 +12,19 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/lab/manifest"
-	"pathseal.example/pathseal/internal/require"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 // TestInteroperability rolls every key of one fabric in which all the other implementations take part.
 func TestInteroperability(t *testing.T) {
 	f := newFabric(t)
 	stopCapture := f.startCapture()
-	f.startNodes(func(node *manifest.Node) bool { return node.Role != identity.RoleRouter || node.Signing })
+	f.startNodes(func(node *inventory.Node) bool { return node.Role != identity.RoleRouter || node.Signing })
 	f.startBIRD()
 	f.startFRR()
 	validator := newRPKIClient(f)
@@ -32,7 +34,7 @@ func TestInteroperability(t *testing.T) {
 	f.startRTRClient()
 
 	// Each wait runs rpki-client, which keeps StayRTR current.
-	require.WaitForSuccess(t, testTimeout, func() error {
+	testutil.WaitForSuccess(t, testTimeout, func() error {
 		validator.compareWithCache(t)
 		records, _ := f.readRTRClientRecords(t)
 		return errors.Join(f.checkRolloversIdle(), f.checkRoutes(), checkRecords(records, fetchCacheRecords(t)))
@@ -54,7 +56,7 @@ func TestInteroperability(t *testing.T) {
 	t.Run("FORTAcceptsTree", f.checkFORT)
 	t.Run("RouterFollowsStayRTR", f.checkViewBehindStayRTR)
 	t.Run("FieldCase20RTRClientReadsAnnouncementsAndWithdrawals", func(t *testing.T) {
-		require.WaitForSuccess(t, testTimeout, func() error {
+		testutil.WaitForSuccess(t, testTimeout, func() error {
 			current, withdrawn := f.readRTRClientRecords(t)
 			if slices.ContainsFunc(rollovers, func(rollover api.Rollover) bool { return !withdrawn.hasKey(rollover.OldSKI) }) {
 				return fmt.Errorf("withdrawals %q lack an old key of %+v", withdrawn, rollovers)
@@ -79,7 +81,7 @@ func (f *fabric) rollAllKeys(t *testing.T, poll func()) []api.Rollover {
 			results <- err
 		}()
 	}
-	require.WaitForSuccess(t, testTimeout, func() error {
+	testutil.WaitForSuccess(t, testTimeout, func() error {
 		if poll(); len(results) < len(networks) {
 			return fmt.Errorf("%d of %d rollovers are done", len(results), len(networks))
 		}
@@ -119,7 +121,7 @@ func (f *fabric) checkNoLegacyUpdateSince(t *testing.T, startedAt time.Time) {
 	}
 	f.runProgram(t, programPathseal, "route", "withdraw", origin.getRouterName(), origin.listPrefixes()[0].String(), "--lab", "lab")
 	for _, n := range []network{birdNetwork, frrNetwork} {
-		require.WaitForSuccess(t, testTimeout, func() error {
+		testutil.WaitForSuccess(t, testTimeout, func() error {
 			withdrawals, withdrawalErr := f.listPackets(formatFilter(n, endedAt))
 			updates, updateErr := f.listPackets(formatFilter(n, startedAt) + " && !" + formatFilter(n, endedAt))
 			if updates != "" {
@@ -151,7 +153,7 @@ func (c *rpkiClient) checkCoverage(t *testing.T, rollovers []api.Rollover) {
 
 func (f *fabric) checkViewBehindStayRTR(t *testing.T) {
 	expectedCount := len(fetchCacheRecords(t))
-	require.WaitForSuccess(t, testTimeout, func() error {
+	testutil.WaitForSuccess(t, testTimeout, func() error {
 		var status api.ViewStatus
 		require.NoError(t, f.queryRouter(stayRTRNetwork, api.PathView, &status))
 		expectedCaches := []api.CacheStatus{{Address: "127.0.0.1:" + stayRTRPort, Connected: true, Selected: true}}

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 const (

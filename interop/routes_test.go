@@ -7,14 +7,16 @@ import (
 	"slices"
 	"testing"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/require"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 // checkRoutes requires every router to reach every prefix over the expected path. A route must be
 // signed with the current keys within an island, and unsigned once it has crossed BIRD or FRR.
 func (f *fabric) checkRoutes() error {
-	signingKeys := map[network]api.SKI{}
+	signingKeys := map[network]model.SKI{}
 	for _, n := range listSigningNetworks() {
 		var status api.RouterStatus
 		if err := f.queryRouter(n, api.PathRouterStatus, &status); err != nil {
@@ -35,7 +37,7 @@ func (f *fabric) checkRoutes() error {
 	return nil
 }
 
-func (f *fabric) checkRoutesTo(n, origin network, signingKeys map[network]api.SKI) error {
+func (f *fabric) checkRoutesTo(n, origin network, signingKeys map[network]model.SKI) error {
 	if n == origin {
 		return nil
 	}

@@ -15,11 +15,14 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/require"
-	"pathseal.example/pathseal/internal/roa"
-	"pathseal.example/pathseal/internal/view"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/router/view"
+	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
 const (
@@ -43,7 +46,7 @@ func formatPayload(asn uint32, prefix netip.Prefix, maxLength uint8) string {
 
 func isKeyRecord(record string) bool { return strings.HasPrefix(record, "key ") }
 
-func (s recordSet) hasKey(ski api.SKI) bool {
+func (s recordSet) hasKey(ski model.SKI) bool {
 	return slices.ContainsFunc(s, func(record string) bool { return strings.HasPrefix(record, "key "+ski.String()) })
 }
 
@@ -60,9 +63,9 @@ func checkRecords(actual, expected recordSet) error {
 }
 
 // refreshCache makes the reference cache read the repository, and returns the position.
-func (f *fabric) refreshCache(t *testing.T) api.Position {
+func (f *fabric) refreshCache(t *testing.T) model.Position {
 	var status api.ValidationStatus
-	require.WaitForSuccess(t, testTimeout, func() error {
+	testutil.WaitForSuccess(t, testTimeout, func() error {
 		return f.lab.Post(t.Context(), f.lab.FindNode(referenceCacheID), api.PathCacheRefresh, nil, &status)
 	})
 	return status.Position
@@ -154,7 +157,7 @@ func (c *rpkiClient) validateRepository(t *testing.T) (records recordSet) {
 // compareWithCache runs rpki-client until one run falls within a single repository position,
 // and requires its result to equal that of the reference cache.
 func (c *rpkiClient) compareWithCache(t *testing.T) {
-	require.WaitForSuccess(t, testTimeout, func() error {
+	testutil.WaitForSuccess(t, testTimeout, func() error {
 		position, expected, actual := c.refreshCache(t), fetchCacheRecords(t), c.validateRepository(t)
 		if latest := c.refreshCache(t); latest != position {
 			return fmt.Errorf("the repository advanced from %+v to %+v during the run", position, latest)

@@ -49,7 +49,7 @@ cp LICENSE "$root/usr/share/doc/pathseal/copyright"
 for architecture in amd64 arm64; do
 	name=pathseal_${version}_$architecture
 	GOOS=linux GOARCH=$architecture go build -trimpath -o "$root/usr/bin/pathseal" \
-		-ldflags "-s -w -X pathseal.example/pathseal/internal/daemon.version=$version" ./cmd/pathseal
+		-ldflags "-s -w -X pathseal.example/pathseal/internal/node/daemon.version=$version" ./cmd/pathseal
 	tar -czf "$output_directory/$name.tar.gz" -C "$root" --transform "s/^usr/$name/" \
 		--sort=name --owner=0 --group=0 --mtime="@$SOURCE_DATE_EPOCH" usr
 	sed -e "s/@VERSION@/$version/" -e "s/@ARCHITECTURE@/$architecture/" \

@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/lab/supervisor"
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 const clockLag = 10 * time.Minute
@@ -33,19 +35,19 @@ func init() {
 // per process, and a static binary ignores LD_PRELOAD.
 func buildSkewedBinary(t *testing.T) string {
 	var environment struct{ GOROOT, GOMODCACHE string }
-	require.NoError(t, json.Unmarshal(require.Value(exec.Command("go", "env", "-json").Output()), &environment))
+	require.NoError(t, json.Unmarshal(testutil.Must(exec.Command("go", "env", "-json").Output()), &environment))
 	if strings.HasPrefix(environment.GOROOT, environment.GOMODCACHE) {
 		t.Skip("go build -overlay requires a toolchain outside the module cache")
 	}
 	const clockRead = "sec, nsec, mono := runtimeNow()"
 	timePath, directory := filepath.Join(environment.GOROOT, "src/time/time.go"), t.TempDir()
-	timeSource := strings.Replace(string(require.Value(os.ReadFile(timePath))), clockRead, clockRead+"; sec += OffsetSeconds", 1)
+	timeSource := strings.Replace(string(testutil.Must(os.ReadFile(timePath))), clockRead, clockRead+"; sec += OffsetSeconds", 1)
 	writeFile := func(name, text string) string {
 		path := filepath.Join(directory, name)
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 		return path
 	}
-	overlay := require.Value(json.Marshal(map[string]map[string]string{"Replace": {
+	overlay := testutil.Must(json.Marshal(map[string]map[string]string{"Replace": {
 		timePath:                    writeFile("time.go", timeSource+"\nvar OffsetSeconds int64\n"),
 		"../cmd/pathseal/offset.go": writeFile("offset.go", offsetInitializer),
 	}}))
@@ -91,7 +93,7 @@ func TestRolloversWithClocksTenMinutesApart(t *testing.T) {
 		}
 
 		rollKey("r2", "--emergency", "--all-keys")
-		for index, node := range require.Value(client.WaitForConvergence(t.Context())) {
+		for index, node := range testutil.Must(client.WaitForConvergence(t.Context())) {
 			if actual, expected := node.Router, before[index].Router; actual != nil && (actual.Routes != expected.Routes || actual.View.KeyCount != expected.View.KeyCount) {
 				t.Errorf("%s has status %+v, expected the routes and key count of %+v", node.ID, actual, expected)
 			}

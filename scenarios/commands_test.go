@@ -11,30 +11,30 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/audit"
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/lab/audit"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
-	"pathseal.example/pathseal/internal/lab/manifest"
 	"pathseal.example/pathseal/internal/lab/supervisor"
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 const testTimeout = 2 * time.Minute
 
-func getRouteSummary(t *testing.T, lab *manifest.Manifest, router string) (summary api.RouteSummary) {
+func getRouteSummary(t *testing.T, lab *inventory.Inventory, router string) (summary api.RouteSummary) {
 	t.Helper()
 	labtest.RunJSON(t, &summary, "route", "summary", router, "--lab", lab.Directory)
 	return summary
 }
 
 // pauseNode pauses a node through "lab fault" until resume sends interrupt to that command.
-func pauseNode(t *testing.T, lab *manifest.Manifest, id string, interrupt os.Signal) (resume func()) {
+func pauseNode(t *testing.T, lab *inventory.Inventory, id string, interrupt os.Signal) (resume func()) {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), labtest.GetBinary(t), "lab", "fault", lab.Directory, "pause", "--node", id, "--duration", "100")
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}
-	require.WaitUntil(t, testTimeout, id+" is paused", func() bool {
+	testutil.WaitUntil(t, testTimeout, id+" is paused", func() bool {
 		for _, node := range supervisor.NewClient(lab).GetStatus(t.Context()) {
 			if node.ID == id {
 				return node.State == supervisor.StatePaused
@@ -59,13 +59,13 @@ func TestRevocationDuringResignRemovesExactlyTheDependentRoutes(t *testing.T) {
 		expected := getRouteSummary(t, lab, "r5")
 		resume := pauseNode(t, lab, "router:r4", interrupt)
 		labtest.RunJSON(t, nil, "rollover", "start", "r2", "--emergency", "--lab", lab.Directory)
-		require.WaitUntil(t, testTimeout, "exactly the routes on the old key are gone", func() bool {
+		testutil.WaitUntil(t, testTimeout, "exactly the routes on the old key are gone", func() bool {
 			actual := getRouteSummary(t, lab, "r5")
 			return actual.Received.Invalid == dependentCount && actual.Best.Valid == expected.Best.Valid-dependentCount &&
 				getRouteSummary(t, lab, "r6").Best.Sum() == lab.PrefixCount-dependentCount
 		})
 		resume()
-		require.WaitUntil(t, testTimeout, "the routes have returned", func() bool {
+		testutil.WaitUntil(t, testTimeout, "the routes have returned", func() bool {
 			return getRouteSummary(t, lab, "r5") == expected && getRouteSummary(t, lab, "r6").Best.Sum() == lab.PrefixCount
 		})
 		labtest.RunJSON(t, nil, "lab", "audit", lab.Directory)

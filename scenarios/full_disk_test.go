@@ -8,21 +8,22 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
-	"pathseal.example/pathseal/internal/lab/manifest"
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
 )
 
 // smallDisk is the path of a tmpfs that holds one node's data directory.
 type smallDisk string
 
-func mountSmallDisk(t *testing.T, lab *manifest.Manifest, id string) smallDisk {
+func mountSmallDisk(t *testing.T, lab *inventory.Inventory, id string) smallDisk {
 	directory, copied := lab.ResolvePath(lab.FindNode(id).DataDirectory), t.TempDir()
-	require.NoError(t, os.MkdirAll(directory, 0o700), exec.Command("cp", "-a", directory+"/.", copied).Run())
+	require.NoError(t, errors.Join(os.MkdirAll(directory, 0o700), exec.Command("cp", "-a", directory+"/.", copied).Run()))
 	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "size=16m,mode=700"); errors.Is(err, os.ErrPermission) {
 		t.Skip("mounting a tmpfs requires CAP_SYS_ADMIN")
 	} else {
@@ -43,13 +44,13 @@ func (d smallDisk) freeSpace(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(string(d), "padding")))
 }
 
-func hasAlarm(t *testing.T, lab *manifest.Manifest, id, code string) bool {
+func hasAlarm(t *testing.T, lab *inventory.Inventory, id, code string) bool {
 	var health daemon.Health
 	require.NoError(t, lab.Get(t.Context(), lab.FindNode(id), daemon.HealthPath, &health))
 	return slices.ContainsFunc(health.Alarms, func(alarm daemon.Alarm) bool { return alarm.Code == code })
 }
 
-func getRolloverStatus(t *testing.T, lab *manifest.Manifest, router string) api.RolloverStatus {
+func getRolloverStatus(t *testing.T, lab *inventory.Inventory, router string) api.RolloverStatus {
 	var statuses []api.RolloverStatus
 	labtest.RunJSON(t, &statuses, "rollover", "status", router, "--lab", lab.Directory)
 	return statuses[0]
@@ -67,7 +68,7 @@ func TestFieldCase06FullFileSystemOfEachRole(t *testing.T) {
 		replica.fillSpace(t)
 		cache.fillSpace(t)
 		labtest.RunJSON(t, nil, "lab", "fault", lab.Directory, "crash", "--node", "cache:64502", "--duration", "0")
-		require.WaitUntil(t, testTimeout, "the replica raises its alarm", func() bool {
+		testutil.WaitUntil(t, testTimeout, "the replica raises its alarm", func() bool {
 			labtest.RunJSON(t, nil, "rollover", "start", "r2", "--wait", "--lab", lab.Directory)
 			return hasAlarm(t, lab, "replica:0", "repo_write_failed")
 		})
@@ -76,13 +77,13 @@ func TestFieldCase06FullFileSystemOfEachRole(t *testing.T) {
 		router.fillSpace(t)
 		oldSKI := getRolloverStatus(t, lab, "r4").ActiveSKI
 		labtest.RunJSON(t, nil, "rollover", "start", "r4", "--lab", lab.Directory)
-		require.WaitUntil(t, testTimeout, "the CA raises its alarm", func() bool { return hasAlarm(t, lab, "ca:64502", "router_unreachable") })
+		testutil.WaitUntil(t, testTimeout, "the CA raises its alarm", func() bool { return hasAlarm(t, lab, "ca:64502", "router_unreachable") })
 		if status := getRolloverStatus(t, lab, "r4"); status.ActiveSKI != oldSKI {
 			t.Fatalf("the router switched to a key that it cannot store: %+v", status)
 		}
 		router.freeSpace(t)
 		waitForNextKey := func() {
-			require.WaitUntil(t, testTimeout, "r4 has its next key", func() bool {
+			testutil.WaitUntil(t, testTimeout, "r4 has its next key", func() bool {
 				status := getRolloverStatus(t, lab, "r4")
 				return status.Current == nil && status.ActiveSKI != oldSKI && !status.ActiveSKI.IsZero()
 			})

@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/audit"
+	"pathseal.example/pathseal/internal/lab/audit"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
-	"pathseal.example/pathseal/internal/lab/manifest"
 	"pathseal.example/pathseal/internal/lab/scenario"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 func TestMain(m *testing.M) { labtest.Main(m) }
@@ -25,13 +25,13 @@ func skipIfShort(t *testing.T) {
 	}
 }
 
-func initLab(t *testing.T, push bool, initArguments ...string) *manifest.Manifest {
+func initLab(t *testing.T, push bool, initArguments ...string) *inventory.Inventory {
 	t.Helper()
 	skipIfShort(t)
 	return labtest.InitLab(t, append(initArguments, "--topology", "topology", "--cycle", "3s", fmt.Sprintf("--push=%v", push))...)
 }
 
-func startLab(t *testing.T, push bool, initArguments ...string) *manifest.Manifest {
+func startLab(t *testing.T, push bool, initArguments ...string) *inventory.Inventory {
 	t.Helper()
 	lab := initLab(t, push, initArguments...)
 	labtest.UpLab(t, lab)

@@ -8,7 +8,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"pathseal.example/pathseal/internal/cli"
+	"pathseal.example/pathseal/internal/operator/cli"
 )
 
 func main() {

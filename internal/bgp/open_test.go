@@ -7,7 +7,7 @@ import (
 
 	gobgp "github.com/osrg/gobgp/v3/pkg/packet/bgp"
 
-	"pathseal.example/pathseal/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 var fullOpen = openMessage{asn: 4200000000, holdTime: 90 * time.Second, routerID: makeRouterID(1), fourByteASN: true, capabilities: fullCapabilities}

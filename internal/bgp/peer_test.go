@@ -6,7 +6,9 @@ import (
 	"syscall"
 	"testing"
 
-	"pathseal.example/pathseal/internal/require"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
 )
 
 func TestSimultaneousConnectionsConvergeOnOneSession(t *testing.T) {
@@ -16,7 +18,7 @@ func TestSimultaneousConnectionsConvergeOnOneSession(t *testing.T) {
 		_, firstSessions := addTestPeer(t, first, second, PeerConfig{})
 		_, secondSessions := addTestPeer(t, second, first, PeerConfig{})
 		var ends [2]*Session
-		require.WaitUntil(t, testTimeout, "both ends use one connection", func() bool {
+		testutil.WaitUntil(t, testTimeout, "both ends use one connection", func() bool {
 			for index, sessions := range []testHandler{firstSessions, secondSessions} {
 				if len(sessions) > 0 {
 					ends[index] = <-sessions
@@ -42,13 +44,13 @@ func TestPeersAtOneAddressAreMatchedByOpen(t *testing.T) {
 	}
 	for _, index := range []int{1, 2, 0} {
 		addTestPeer(t, remotes[index], hub, PeerConfig{})
-		session := require.ReceiveValue(t, testTimeout, handlers[index])
+		session := testutil.ReceiveValue(t, testTimeout, handlers[index])
 		if session.RemoteID != remotes[index].config.RouterID || session.Encoding.Internal != (index == 2) {
 			t.Fatalf("peer %d has router ID %v and encoding %+v", index, session.RemoteID, session.Encoding)
 		}
 	}
 	unknown, _ := addTestPeer(t, startSpeaker(t, 64999, 9), hub, PeerConfig{})
-	require.WaitUntil(t, testTimeout, "the unknown peer is refused", func() bool { return strings.Contains(unknown.Status().LastError, "NOTIFICATION 2/2") })
+	testutil.WaitUntil(t, testTimeout, "the unknown peer is refused", func() bool { return strings.Contains(unknown.Status().LastError, "NOTIFICATION 2/2") })
 }
 
 func TestPassivePeerResolvesHostName(t *testing.T) {
@@ -56,7 +58,7 @@ func TestPassivePeerResolvesHostName(t *testing.T) {
 	first, second := startSpeaker(t, 64500, 1), startSpeaker(t, 64501, 2)
 	peer, _ := addTestPeer(t, first, second, PeerConfig{Address: "localhost:0", Passive: true})
 	addTestPeer(t, second, first, PeerConfig{})
-	require.WaitUntil(t, testTimeout, "the session is established", func() bool { return peer.Status().State == StateEstablished })
+	testutil.WaitUntil(t, testTimeout, "the session is established", func() bool { return peer.Status().State == StateEstablished })
 }
 
 func TestWrongASNAppearsInStatus(t *testing.T) {
@@ -64,7 +66,7 @@ func TestWrongASNAppearsInStatus(t *testing.T) {
 	raw := newRawPeer(t, PeerConfig{}, Capabilities{})
 	raw.open.asn = 64999
 	requireNotification(t, raw.dialSpeaker(t).exchangeOpens(), CodeOpen, subcodeBadPeerAS)
-	require.WaitUntil(t, testTimeout, "the status names both ASNs", func() bool { return strings.Contains(raw.peer.Status().LastError, "64999, expected 64501") })
+	testutil.WaitUntil(t, testTimeout, "the status names both ASNs", func() bool { return strings.Contains(raw.peer.Status().LastError, "64999, expected 64501") })
 }
 
 func TestNewConnectionReplacesSessionOnlyWithGracefulRestart(t *testing.T) {
@@ -89,19 +91,19 @@ func TestPeerCloseSendsCeaseAndSpeakerCloseDoesNot(t *testing.T) {
 	first, second := startSpeaker(t, 64500, 1), startSpeaker(t, 64501, 2)
 	_, sessions := addTestPeer(t, first, second, PeerConfig{Passive: true})
 	peer, remoteSessions := addTestPeer(t, second, first, PeerConfig{})
-	require.ReceiveValue(t, testTimeout, remoteSessions)
-	result := discardMessages(require.ReceiveValue(t, testTimeout, sessions))
+	testutil.ReceiveValue(t, testTimeout, remoteSessions)
+	result := discardMessages(testutil.ReceiveValue(t, testTimeout, sessions))
 	peer.Close()
-	err := require.ReceiveValue(t, testTimeout, result)
+	err := testutil.ReceiveValue(t, testTimeout, result)
 	requireNotification(t, err, CodeCease, CeasePeerDeconfigured)
 	if AllowsGracefulRestart(err) || peer.Status().State != StateIdle {
 		t.Fatalf("after Peer.Close: error %v, status %+v", err, peer.Status())
 	}
 
 	addTestPeer(t, second, first, PeerConfig{})
-	result = discardMessages(require.ReceiveValue(t, testTimeout, sessions))
+	result = discardMessages(testutil.ReceiveValue(t, testTimeout, sessions))
 	second.Close()
-	if err := require.ReceiveValue(t, testTimeout, result); !AllowsGracefulRestart(err) {
+	if err := testutil.ReceiveValue(t, testTimeout, result); !AllowsGracefulRestart(err) {
 		t.Fatalf("Speaker.Close ended the session with %v", err)
 	}
 }
@@ -127,13 +129,13 @@ func TestMD5PasswordMustMatch(t *testing.T) {
 	}
 	_, sessions := addTestPeer(t, first, second, PeerConfig{Passive: true, MD5Password: "correct"})
 	peer, _ := addTestPeer(t, second, first, PeerConfig{MD5Password: "incorrect"})
-	require.WaitUntil(t, testTimeout, "the connection attempt times out", func() bool { return strings.Contains(peer.Status().LastError, "timeout") })
+	testutil.WaitUntil(t, testTimeout, "the connection attempt times out", func() bool { return strings.Contains(peer.Status().LastError, "timeout") })
 	peer.Close()
 	if len(sessions) > 0 {
 		t.Fatal("a session was established with an incorrect password")
 	}
 	addTestPeer(t, second, first, PeerConfig{MD5Password: "correct"})
-	require.ReceiveValue(t, testTimeout, sessions)
+	testutil.ReceiveValue(t, testTimeout, sessions)
 	if _, err := first.AddPeer(PeerConfig{Address: "127.0.0.1:0", ASN: 64502, Passive: true}, sessions); err == nil {
 		t.Fatal("AddPeer accepted a second password for one address")
 	}

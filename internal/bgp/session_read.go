@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"pathseal.example/pathseal/internal/pool"
+	"pathseal.example/pathseal/internal/base/pool"
 )
 
 const largeBufferSize = 256 << 10

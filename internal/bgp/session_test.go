@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/require"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
 )
 
 const testTimeout = 60 * time.Second
@@ -83,7 +85,7 @@ func connectSessions(t *testing.T, config PeerConfig) (active, passive *Session)
 	passiveConfig.Passive = true
 	_, passiveSessions := addTestPeer(t, second, first, passiveConfig)
 	_, activeSessions := addTestPeer(t, first, second, config)
-	return require.ReceiveValue(t, testTimeout, activeSessions), require.ReceiveValue(t, testTimeout, passiveSessions)
+	return testutil.ReceiveValue(t, testTimeout, activeSessions), testutil.ReceiveValue(t, testTimeout, passiveSessions)
 }
 
 // rawPeer drives the remote end of a speaker's sessions byte by byte.
@@ -118,7 +120,7 @@ func (r *rawPeer) establishSession(t *testing.T) (*net.TCPConn, *Session) {
 	h := r.dialSpeaker(t)
 	require.NoError(t, h.exchangeOpens())
 	require.NoError(t, h.exchangeKeepalives())
-	return h.connection, require.ReceiveValue(t, testTimeout, r.sessions)
+	return h.connection, testutil.ReceiveValue(t, testTimeout, r.sessions)
 }
 
 // discardMessages reads session in the background and returns its close reason.
@@ -171,7 +173,7 @@ func TestSessionDeliversLargeStreamInOrder(t *testing.T) {
 		}
 	}
 	discardMessages(receiver)
-	require.WaitUntil(t, testTimeout, "all markers are acknowledged", func() bool { return sender.UnacknowledgedMarkers() == 0 })
+	testutil.WaitUntil(t, testTimeout, "all markers are acknowledged", func() bool { return sender.UnacknowledgedMarkers() == 0 })
 }
 
 func TestConsumptionIsReportedOnlyAfterProcessing(t *testing.T) {
@@ -185,7 +187,7 @@ func TestConsumptionIsReportedOnlyAfterProcessing(t *testing.T) {
 
 	require.NoError(t, sender.Write(AppendEndOfRIB(nil, IPv4)))
 	requireBlocked(t, sender.WaitOutputConsumed)
-	require.WaitUntil(t, testTimeout, "the marker is sent", func() bool { return sender.UnacknowledgedMarkers() == 1 && receiver.getInputEnd() > 0 })
+	testutil.WaitUntil(t, testTimeout, "the marker is sent", func() bool { return sender.UnacknowledgedMarkers() == 1 && receiver.getInputEnd() > 0 })
 	requireBlocked(t, receiver.WaitInputConsumed)
 	if messages, err := receiver.ReadMessages(); err != nil || len(messages) != 1 {
 		t.Fatalf("read %v, %v; expected one UPDATE", messages, err)
@@ -194,7 +196,7 @@ func TestConsumptionIsReportedOnlyAfterProcessing(t *testing.T) {
 	requireBlocked(t, receiver.WaitInputConsumed)
 
 	discardMessages(receiver)
-	require.ReceiveValue(t, testTimeout, sender.Acknowledged())
+	testutil.ReceiveValue(t, testTimeout, sender.Acknowledged())
 	require.NoError(t, sender.WaitOutputConsumed(expired))
 	require.NoError(t, receiver.WaitInputConsumed(expired))
 }
@@ -222,7 +224,7 @@ func TestStandardPeerReceivesNoMarkers(t *testing.T) {
 	requireBlocked(t, session.WaitOutputConsumed)
 	_, err = io.CopyN(io.Discard, connection, int64(len(stream)-1))
 	require.NoError(t, err)
-	require.NoError(t, require.ReceiveValue(t, testTimeout, written))
+	require.NoError(t, testutil.ReceiveValue(t, testTimeout, written))
 	require.NoError(t, session.WaitOutputConsumed(t.Context()))
 	session.Close(nil)
 	if extra, _ := io.ReadAll(connection); len(extra) > 0 || session.UnacknowledgedMarkers() != 0 {
@@ -254,7 +256,7 @@ func TestHoldTimerExpiresForSilentPeer(t *testing.T) {
 	t.Parallel()
 	start := time.Now()
 	connection, session := newRawPeer(t, PeerConfig{HoldTime: minHoldTime}, Capabilities{}).establishSession(t)
-	requireNotification(t, require.ReceiveValue(t, testTimeout, discardMessages(session)), CodeHoldTimerExpired, 0)
+	requireNotification(t, testutil.ReceiveValue(t, testTimeout, discardMessages(session)), CodeHoldTimerExpired, 0)
 	if elapsed := time.Since(start); elapsed < minHoldTime {
 		t.Fatalf("hold timer expired after %v", elapsed)
 	}
@@ -305,7 +307,7 @@ func TestFieldCase28PeerThatNeverReadsIsClosed(t *testing.T) {
 			}()
 			start := time.Now()
 			go test.write(session)
-			requireNotification(t, require.ReceiveValue(t, testTimeout, discardMessages(session)), CodeSendHoldTimerExpired, 0)
+			requireNotification(t, testutil.ReceiveValue(t, testTimeout, discardMessages(session)), CodeSendHoldTimerExpired, 0)
 			if elapsed := time.Since(start); elapsed < sendHoldTime {
 				t.Fatalf("send hold timer expired after %v", elapsed)
 			}

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"pathseal.example/pathseal/internal/notify"
+	"pathseal.example/pathseal/internal/base/notify"
 )
 
 const (

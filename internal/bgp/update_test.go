@@ -13,7 +13,7 @@ import (
 
 	gobgp "github.com/osrg/gobgp/v3/pkg/packet/bgp"
 
-	"pathseal.example/pathseal/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 var (

@@ -13,10 +13,11 @@ import (
 	"sync"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/httpapi"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -130,7 +131,7 @@ func (a *anchorDaemon) orderPublication() error {
 	slices.Sort(expiring)
 	a.setListAlarm(alarmMemberExpiring, "member certificates expire within 60 days", expiring)
 	described := members.describeMembers()
-	order.acknowledge = func(context.Context, api.Position) {
+	order.acknowledge = func(context.Context, model.Position) {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		a.acknowledged = described

@@ -8,8 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/durable"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/durable"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/rollover"
+	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/rpki"
 )
 

@@ -9,8 +9,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/durable"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/durable"
 )
 
 // maxHistoryBytes is how much of the end of the event log the API returns.

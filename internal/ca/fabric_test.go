@@ -12,13 +12,14 @@ import (
 	"sync"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/report"
-	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/rpki"
-	"pathseal.example/pathseal/internal/rrdp"
+	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
 // mockFabric stands in for a cache and its routers. It mirrors and validates the repository,
@@ -29,7 +30,7 @@ type mockFabric struct {
 
 	mutex         sync.Mutex
 	validator     *rpki.Validator
-	position      api.Position
+	position      model.Position
 	probes        []api.Probe
 	routers       map[string]*api.SigningKeyStatus
 	blockedPhases []string
@@ -42,7 +43,7 @@ type mockFabric struct {
 func startMockFabric(f *fixture) *mockFabric {
 	certificate, replicas := f.anchor.GetCertificate(), []string{f.replica.formatURL("")}
 	m := &mockFabric{fixture: f, routers: map[string]*api.SigningKeyStatus{}, objects: map[string][]byte{}}
-	m.validator = require.Value(rpki.NewValidator(rpki.NewTAL(certificate), certificate.Raw))
+	m.validator = testutil.Must(rpki.NewValidator(rpki.NewTAL(certificate), certificate.Raw))
 	m.forwarder = report.NewForwarder(report.ForwarderOptions{
 		Client: report.NewClient(f.newClient(0, identity.RoleCache).HTTP, replicas, testCycle), Cycle: testCycle, Push: true,
 		OnProbes: func(probes []api.Probe) { m.runLocked(func() { m.probes = probes }) },
@@ -126,7 +127,7 @@ func (m *mockFabric) startRouter() (settings RouterConfig) {
 		func(_ *http.Request, activation api.KeyActivation) (api.SigningKeyStatus, error) {
 			return m.answerCall(settings.Name, activation), nil
 		})
-	listener := require.Value(tls.Listen("tcp", settings.Address, credentials.NewServerConfig(true)))
+	listener := testutil.Must(tls.Listen("tcp", settings.Address, credentials.NewServerConfig(true)))
 	startTask(f.t, func(ctx context.Context) error {
 		return httpapi.Serve(ctx, listener, mux, slog.New(slog.DiscardHandler))
 	})
@@ -138,8 +139,8 @@ func (m *mockFabric) answerCall(routerName string, activation api.KeyActivation)
 	defer m.mutex.Unlock()
 	status := m.routers[routerName]
 	if activation.PrivateKey != nil {
-		key, _ := require.Value(x509.ParsePKCS8PrivateKey(activation.PrivateKey)).(*ecdsa.PrivateKey)
-		if ski := api.SKI(require.Value(rpki.ComputeSKI(&key.PublicKey))); ski != status.DeliveredSKI {
+		key, _ := testutil.Must(x509.ParsePKCS8PrivateKey(activation.PrivateKey)).(*ecdsa.PrivateKey)
+		if ski := model.SKI(testutil.Must(rpki.ComputeSKI(&key.PublicKey))); ski != status.DeliveredSKI {
 			if slices.Contains(status.History, ski) {
 				m.fixture.t.Errorf("key %s was delivered again after it had been replaced", ski)
 			}
@@ -166,9 +167,9 @@ func (m *mockFabric) validateMirror() (result *rpki.Result) {
 	return result
 }
 
-func (m *mockFabric) hasKey(ski api.SKI) bool { return containsKey(m.validateMirror(), ski) }
+func (m *mockFabric) hasKey(ski model.SKI) bool { return containsKey(m.validateMirror(), ski) }
 
-func containsKey(result *rpki.Result, ski api.SKI) bool {
+func containsKey(result *rpki.Result, ski model.SKI) bool {
 	return slices.ContainsFunc(result.RouterKeys, func(key rpki.RouterKey) bool { return key.SKI == ski })
 }
 

@@ -13,14 +13,16 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/identity/identitytest"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/identity/identitytest"
 	"pathseal.example/pathseal/internal/repo"
-	"pathseal.example/pathseal/internal/require"
 )
 
 const (
@@ -66,7 +68,7 @@ func startFixture(t *testing.T, routerCount int, configure func(*Config)) *fixtu
 	replicaSettings := &repo.Config{Common: f.createCommon(0, identity.RoleRepo)}
 	replicaSettings.Replicas = []repo.ReplicaConfig{{Name: "repo", Address: replicaSettings.APIListen}}
 	anchorDirectory := t.TempDir()
-	f.anchor = require.Value(CreateTrustAnchor(anchorDirectory, []string{"https://" + replicaSettings.APIListen}))
+	f.anchor = testutil.Must(CreateTrustAnchor(anchorDirectory, []string{"https://" + replicaSettings.APIListen}))
 	f.replica = f.createProcess(repo.Run, replicaSettings, &replicaSettings.Common)
 	f.startEpoch(1)
 
@@ -109,8 +111,8 @@ func (f *fixture) createSettings(asn uint32, keyDirectory string) Config {
 }
 
 func (f *fixture) enrolMember() {
-	request := require.Value(CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN))
-	f.installCertificate(require.Value(f.anchor.CertifyMember(request, testASN, []netip.Prefix{testPrefix})))
+	request := testutil.Must(CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN))
+	f.installCertificate(testutil.Must(f.anchor.CertifyMember(request, testASN, []netip.Prefix{testPrefix})))
 }
 
 func (f *fixture) installCertificate(certificatePEM []byte) {

@@ -5,10 +5,11 @@ import (
 	"net/http"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/rollover"
+	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 const (
@@ -128,7 +129,7 @@ func (m *member) findRollover(id string) *api.Rollover {
 	return nil
 }
 
-func (m *member) handleKeyRevocation(request *http.Request, input api.KeyID) (api.Key, error) {
+func (m *member) handleKeyRevocation(request *http.Request, input model.KeyID) (api.Key, error) {
 	// A CA without its disk knows its keys only after the read-back.
 	if !m.waitUntil(request.Context(), acknowledgementTimeout, func() bool {
 		_, key := m.findKey(input.SKI)
@@ -157,7 +158,7 @@ func (m *member) handleKeyRevocation(request *http.Request, input api.KeyID) (ap
 	return readLocked(m, func() api.Key { return m.describeKey(router, key) }), nil
 }
 
-func (m *member) findKey(ski api.SKI) (*managedRouter, *rollover.Key) {
+func (m *member) findKey(ski model.SKI) (*managedRouter, *rollover.Key) {
 	for _, router := range m.routers {
 		if key := router.machine.FindKey(ski); key != nil {
 			return router, key
@@ -199,7 +200,7 @@ func (m *member) listKeys() []api.Key {
 
 func (m *member) describeKey(router *managedRouter, key *rollover.Key) api.Key {
 	return api.Key{
-		KeyID: api.KeyID{ASN: m.loaded.ASN, SKI: key.SKI}, Router: router.name,
+		KeyID: model.KeyID{ASN: m.loaded.ASN, SKI: key.SKI}, Router: router.name,
 		State: key.State, ActivatedAt: key.ActivatedAt, ExpiresAt: key.ExpiresAt,
 	}
 }

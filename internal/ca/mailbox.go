@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"pathseal.example/pathseal/internal/notify"
+	"pathseal.example/pathseal/internal/base/notify"
 )
 
 // mailbox passes the latest value to one consumer. Storing never blocks.

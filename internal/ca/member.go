@@ -12,9 +12,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/rollover"
+	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
 )
 
 // maxQueuedInputs bounds the inputs that wait for the event loop, and so those of one commit.
@@ -24,7 +25,7 @@ const maxQueuedInputs = 256
 type memberState struct {
 	ASN uint32 `json:"asn"`
 	// IssuerSKI identifies the CA key that certified the routers' keys.
-	IssuerSKI api.SKI                   `json:"issuer_ski"`
+	IssuerSKI model.SKI                 `json:"issuer_ski"`
 	Frozen    bool                      `json:"frozen,omitempty"`
 	Routers   map[string]rollover.State `json:"routers"`
 }

@@ -11,13 +11,16 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/require"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki"
-	"pathseal.example/pathseal/internal/rrdp"
+	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
 // gatedPhases are the phases in which a rollover can wait while the repository is reachable.
@@ -32,7 +35,7 @@ func (f *fixture) readMemberPoint() *rpki.PublicationPoint {
 			}
 		}
 	})
-	return require.Value(rpki.CheckPublicationPoint(files))
+	return testutil.Must(rpki.CheckPublicationPoint(files))
 }
 
 // checkPointSucceeds checks that the member's numbers are not below those of earlier, and that no revocation is missing.
@@ -60,7 +63,7 @@ func TestFieldCase07CertificateCRLAndManifestChangeTogether(t *testing.T) {
 				extensions[path.Ext(change.URI)] = true
 			}
 			// A new validator has no earlier state to fall back on.
-			validator := require.Value(rpki.NewValidator(rpki.NewTAL(f.anchor.GetCertificate()), f.anchor.GetCertificate().Raw))
+			validator := testutil.Must(rpki.NewValidator(rpki.NewTAL(f.anchor.GetCertificate()), f.anchor.GetCertificate().Raw))
 			validator.ReplaceObjects(f.fabric.objects)
 			if result := validator.Validate(time.Now()); len(extensions) != 3 || len(result.Problems) > 0 || len(result.RouterKeys) < 6 {
 				t.Errorf("a change of %v gives %d keys and the problems %+v", extensions, len(result.RouterKeys), result.Problems)
@@ -189,7 +192,7 @@ func TestLostOrRevokedKeyIsReplaced(t *testing.T) {
 	f.fabric.wipeRouter("r1")
 	f.waitUntilIdle()
 	revokedSKI := f.fabric.getStatus("r1").SigningSKI
-	require.NoError(t, f.postRequest(api.PathKeyRevoke, api.KeyID{SKI: revokedSKI}, nil))
+	require.NoError(t, f.postRequest(api.PathKeyRevoke, model.KeyID{SKI: revokedSKI}, nil))
 	f.waitUntilIdle()
 	if f.fabric.hasKey(lostSKI) || f.fabric.hasKey(revokedSKI) {
 		t.Error("a replaced key is still published")
@@ -204,7 +207,7 @@ func TestLostOrRevokedKeyIsReplaced(t *testing.T) {
 func TestEmergencyProceedsWhenStateCannotBeSaved(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	statePath, compromisedSKI := filepath.Join(f.member.getDataDirectory(), routersFileName), f.fabric.getStatus("r1").SigningSKI
-	if mode := require.Value(os.Stat(statePath)).Mode().Perm(); mode != 0o600 {
+	if mode := testutil.Must(os.Stat(statePath)).Mode().Perm(); mode != 0o600 {
 		t.Errorf("%s has mode %o, expected 600", statePath, mode)
 	}
 	require.NoError(t, os.Remove(statePath))
@@ -243,12 +246,12 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		expectedStatus int
 	}{
 		{f.newClient(64501, identity.RoleOperator), api.PathRollovers, valid, http.StatusForbidden},
-		{f.newClient(0, identity.RoleOperator), api.PathKeyRevoke, api.KeyID{SKI: ski}, http.StatusForbidden},
+		{f.newClient(0, identity.RoleOperator), api.PathKeyRevoke, model.KeyID{SKI: ski}, http.StatusForbidden},
 		{f.newClient(testASN, identity.RoleRouter), api.PathRollovers, valid, http.StatusForbidden},
 		{f.operator, api.PathRollovers, api.RolloverRequest{Router: "r9"}, http.StatusNotFound},
 		{f.operator, api.PathRollovers, api.RolloverRequest{Router: "r1", Quarantine: true}, http.StatusBadRequest},
-		{f.operator, api.PathKeyRevoke, api.KeyID{SKI: api.SKI{1}}, http.StatusNotFound},
-		{f.operator, api.PathKeyRevoke, api.KeyID{ASN: 64501, SKI: ski}, http.StatusForbidden},
+		{f.operator, api.PathKeyRevoke, model.KeyID{SKI: model.SKI{1}}, http.StatusNotFound},
+		{f.operator, api.PathKeyRevoke, model.KeyID{ASN: 64501, SKI: ski}, http.StatusForbidden},
 	} {
 		if err := test.client.Post(t.Context(), f.member.formatURL(test.path), test.input, nil); httpapi.GetStatus(err) != test.expectedStatus {
 			t.Errorf("POST %s %+v returned %v, expected status %d", test.path, test.input, err, test.expectedStatus)

@@ -8,8 +8,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
 )
 
 // Alarm codes. docs/ca.md explains each.

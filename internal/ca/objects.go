@@ -10,9 +10,9 @@ import (
 	"path"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 const (
@@ -110,7 +110,7 @@ func (p *publisher) addCRLAndManifest(files map[string][]byte, now time.Time) er
 }
 
 // replaceFiles records an acknowledged publication.
-func (p *publishedPoint) replaceFiles(files map[string][]byte, position api.Position) (err error) {
+func (p *publishedPoint) replaceFiles(files map[string][]byte, position model.Position) (err error) {
 	maps.DeleteFunc(p.certificates, func(name string, _ *rpki.Certificate) bool { return !bytes.Equal(files[name], p.files[name]) })
 	p.files, p.position = files, position
 	for name, der := range files {

@@ -8,12 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/publication"
-	"pathseal.example/pathseal/internal/require"
-	"pathseal.example/pathseal/internal/rollover"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 func (f *fixture) replaceDaemonWithPublisher(t *testing.T) (*publisher, []roaObject) {
@@ -22,7 +24,7 @@ func (f *fixture) replaceDaemonWithPublisher(t *testing.T) (*publisher, []roaObj
 	require.NoError(t, err)
 	client := publication.NewClient(f.federation.IssueCredentials(testASN, identity.RoleCA, "ca"), loaded.Repository, testCycle)
 	t.Cleanup(client.Close)
-	p := require.Value(newPublisher(loaded.Config, issuer, repositoryClient{client, issuer.Certificate.RepositoryURI}, nil))
+	p := testutil.Must(newPublisher(loaded.Config, issuer, repositoryClient{client, issuer.Certificate.RepositoryURI}, nil))
 	return p, loaded.roas
 }
 
@@ -32,9 +34,9 @@ func TestObjectsOfACAWithASkewedClockValidate(t *testing.T) {
 	for _, skew := range []time.Duration{5 * time.Minute, 0, -5 * time.Minute} {
 		now, before := time.Now().Add(skew), f.readMemberPoint()
 		require.NoError(t, p.readBack(t.Context()))
-		key := require.Value(createRouterKey(p.issuer, testASN, "r1", now))
-		files := require.Value(p.buildFiles(&publicationOrder{certificates: map[string][]byte{"r1.cer": key.Certificate}, roas: roas}, now))
-		require.Value(p.repository.replaceFiles(t.Context(), p.point.files, files))
+		key := testutil.Must(createRouterKey(p.issuer, testASN, "r1", now))
+		files := testutil.Must(p.buildFiles(&publicationOrder{certificates: map[string][]byte{"r1.cer": key.Certificate}, roas: roas}, now))
+		testutil.Must(p.repository.replaceFiles(t.Context(), p.point.files, files))
 		f.waitUntil("the key validates", func() bool { return f.fabric.hasKey(key.SKI) })
 		f.checkPointSucceeds(before)
 		if problems := f.fabric.validateMirror().Problems; len(problems) > 0 {
@@ -62,14 +64,14 @@ func TestPublisherReadsBackPeriodically(t *testing.T) {
 
 // BenchmarkPublication measures a CA's own work for one publication, without disk and network.
 func BenchmarkPublication(b *testing.B) {
-	anchor := require.Value(CreateTrustAnchor(b.TempDir(), []string{"https://127.0.0.1"}))
+	anchor := testutil.Must(CreateTrustAnchor(b.TempDir(), []string{"https://127.0.0.1"}))
 	settings := &Config{ManifestLifetime: config.Duration(defaultManifestLifetime)}
 	settings.DataDirectory = config.Path(b.TempDir())
 	for _, size := range []struct{ revocationCount, newPrefixCount int }{{0, 0}, {3000, 0}, {0, 950_000}} {
 		b.Run(fmt.Sprintf("revocations=%d/new_prefixes=%d", size.revocationCount, size.newPrefixCount), func(b *testing.B) {
-			p, now := require.Value(newPublisher(settings, anchor.issuer, repositoryClient{}, nil)), time.Now()
+			p, now := testutil.Must(newPublisher(settings, anchor.issuer, repositoryClient{}, nil)), time.Now()
 			p.point = &publishedPoint{}
-			require.Value(p.objectKeys.getKey(now))
+			testutil.Must(p.objectKeys.getKey(now))
 			for index := range size.revocationCount {
 				p.state.Revocations.addSerial(fmt.Sprintf("1%023x", index), now, now.Add(day))
 			}
@@ -80,9 +82,9 @@ func BenchmarkPublication(b *testing.B) {
 			}
 			var files map[string][]byte
 			for b.Loop() {
-				files = require.Value(p.buildFiles(&publicationOrder{certificates: map[string][]byte{}, roas: groupROAs(payloads)}, now))
+				files = testutil.Must(p.buildFiles(&publicationOrder{certificates: map[string][]byte{}, roas: groupROAs(payloads)}, now))
 			}
-			require.Value(rpki.CheckPublicationPoint(files))
+			testutil.Must(rpki.CheckPublicationPoint(files))
 			byteCount := 0
 			for _, content := range files {
 				byteCount += len(content)
@@ -94,6 +96,6 @@ func BenchmarkPublication(b *testing.B) {
 
 func BenchmarkObjectKeyGeneration(b *testing.B) {
 	for b.Loop() {
-		require.Value(rpki.GenerateKey())
+		testutil.Must(rpki.GenerateKey())
 	}
 }

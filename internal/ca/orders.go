@@ -7,7 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/report"
 	"pathseal.example/pathseal/internal/rpki"
 )
@@ -66,7 +67,7 @@ func (m *member) issuePublicationOrder(routers []*managedRouter) {
 	for _, router := range m.loaded.Routers {
 		order.roster = append(order.roster, api.EnrolledRouter{ASN: m.loaded.ASN, Name: router.Name, Reporting: !router.StandardRTR})
 	}
-	revokedBySKI := map[api.SKI]bool{}
+	revokedBySKI := map[model.SKI]bool{}
 	for _, router := range routers {
 		for _, key := range router.machine.Keys {
 			if revokedBySKI[key.SKI] = key.State == api.KeyRevoked; revokedBySKI[key.SKI] {
@@ -80,7 +81,7 @@ func (m *member) issuePublicationOrder(routers []*managedRouter) {
 		maps.EqualFunc(previous.certificates, order.certificates, bytes.Equal) && maps.Equal(previous.revokedSerials, order.revokedSerials) {
 		return
 	}
-	order.acknowledge = func(ctx context.Context, position api.Position) {
+	order.acknowledge = func(ctx context.Context, position model.Position) {
 		_ = m.submitInput(ctx, func(now time.Time) { m.acknowledgeKeys(revokedBySKI, position, now) })
 		m.daemon.SetReady(true)
 	}
@@ -88,7 +89,7 @@ func (m *member) issuePublicationOrder(routers []*managedRouter) {
 	m.publisher.orders.storeValue(order)
 }
 
-func (m *member) acknowledgeKeys(revokedBySKI map[api.SKI]bool, position api.Position, now time.Time) {
+func (m *member) acknowledgeKeys(revokedBySKI map[model.SKI]bool, position model.Position, now time.Time) {
 	for _, router := range m.routers {
 		for _, key := range router.machine.Keys {
 			if revoked, found := revokedBySKI[key.SKI]; found {

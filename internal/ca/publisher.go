@@ -9,9 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/rollover"
+	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -58,7 +59,7 @@ type publicationOrder struct {
 	// roster is nil for the trust anchor.
 	roster []api.EnrolledRouter
 	// acknowledge is called, possibly repeatedly, with a position at which the order is in effect.
-	acknowledge func(context.Context, api.Position)
+	acknowledge func(context.Context, model.Position)
 }
 
 // publisher makes a publication point match the latest order, and keeps its manifest and CRL
@@ -84,7 +85,7 @@ type publisher struct {
 
 type publishedPoint struct {
 	files    map[string][]byte
-	position api.Position
+	position model.Position
 	// certificates holds the certificate of each file that this CA issued, or that the file embeds.
 	certificates map[string]*rpki.Certificate
 	// reissueAt is when the manifest and CRL must be replaced; zero means now.

@@ -6,10 +6,11 @@ import (
 	"net/url"
 	"strings"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 // repositoryClient accesses one publication point by file name.
@@ -18,7 +19,7 @@ type repositoryClient struct {
 	pointURI string
 }
 
-func (r repositoryClient) readFiles(ctx context.Context) (map[string][]byte, api.Position, error) {
+func (r repositoryClient) readFiles(ctx context.Context) (map[string][]byte, model.Position, error) {
 	objects, position, err := r.ReadBack(ctx)
 	files := make(map[string][]byte, len(objects))
 	for uri, content := range objects {
@@ -28,7 +29,7 @@ func (r repositoryClient) readFiles(ctx context.Context) (map[string][]byte, api
 }
 
 // replaceFiles applies the difference in one delta, and fails unless the repository holds current.
-func (r repositoryClient) replaceFiles(ctx context.Context, current, next map[string][]byte) (api.Position, error) {
+func (r repositoryClient) replaceFiles(ctx context.Context, current, next map[string][]byte) (model.Position, error) {
 	changes := publication.DiffObjects(current, next)
 	for index := range changes {
 		changes[index].URI = r.pointURI + changes[index].URI

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strconv"
 
-	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/rpki"
 )
 

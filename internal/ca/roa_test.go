@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"pathseal.example/pathseal/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestROAFileErrorsNameTheLine(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"math/big"
 	"time"
 
-	"pathseal.example/pathseal/internal/rollover"
+	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/rpki"
 )
 

@@ -4,15 +4,16 @@ import (
 	"context"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 // routerOrder is what a state machine asks of its router's link.
 type routerOrder struct {
 	// ski and privateKey are the key to deliver, or zero.
-	ski        api.SKI
+	ski        model.SKI
 	privateKey string
 	// switchPending means that a rollover waits to switch, so it needs the router's current status.
 	switchPending bool
@@ -65,7 +66,7 @@ func (l *routerLink) runCalls(ctx context.Context, observe func(api.SigningKeySt
 	}
 }
 
-func (l *routerLink) callRouter(ctx context.Context, order routerOrder, deliveredSKI api.SKI) (status api.SigningKeyStatus, err error) {
+func (l *routerLink) callRouter(ctx context.Context, order routerOrder, deliveredSKI model.SKI) (status api.SigningKeyStatus, err error) {
 	ctx, cancel := context.WithTimeout(ctx, min(max(l.cycle/2, 2*time.Second), 10*time.Second))
 	defer cancel()
 	url := l.settings.Address + api.PathSigningKey

@@ -7,13 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/report"
 	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 // node is what the trust anchor and a member share.

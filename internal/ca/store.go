@@ -9,8 +9,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/durable"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/durable"
 )
 
 const (

@@ -11,11 +11,12 @@ import (
 	"path/filepath"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/durable"
-	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 // Names that CreateTrustAnchor uses beside KeyFileName and CertificateFileName.
@@ -145,7 +146,7 @@ func (t *TrustAnchor) formatMemberPath(asn uint32) string {
 	return filepath.Join(t.membersDirectory, fmt.Sprintf("as%d%s", asn, memberExtension))
 }
 
-func (t *TrustAnchor) formatRevokedPath(ski api.SKI) string {
+func (t *TrustAnchor) formatRevokedPath(ski model.SKI) string {
 	return filepath.Join(t.membersDirectory, ski.String()+revokedExtension)
 }
 

@@ -6,15 +6,17 @@ import (
 	"strings"
 	"testing"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/publication"
-	"pathseal.example/pathseal/internal/require"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 func (f *fixture) waitForMemberCertificate(certificatePEM []byte) {
 	f.t.Helper()
-	expected := string(require.Value(parseCertificatePEM(certificatePEM)).Raw)
+	expected := string(testutil.Must(parseCertificatePEM(certificatePEM)).Raw)
 	f.waitUntil("the member's certificate is published", func() (published bool) {
 		uri := publication.FormatPointURI(f.host, 0) + formatMemberFileName(testASN)
 		f.fabric.runLocked(func() { published = string(f.fabric.objects[uri]) == expected })
@@ -24,7 +26,7 @@ func (f *fixture) waitForMemberCertificate(certificatePEM []byte) {
 
 func TestMemberRenewalRevocationAndReenrolment(t *testing.T) {
 	f := startFixture(t, 1, nil)
-	renewed := require.Value(f.anchor.RenewMember(testASN))
+	renewed := testutil.Must(f.anchor.RenewMember(testASN))
 	f.waitForMemberCertificate(renewed)
 	f.waitUntilIdle()
 	f.installCertificate(renewed)
@@ -32,7 +34,7 @@ func TestMemberRenewalRevocationAndReenrolment(t *testing.T) {
 
 	require.NoError(t, f.anchor.RevokeMember(testASN))
 	f.waitUntil("the member's keys are gone", func() bool { return len(f.fabric.validateMirror().RouterKeys) == 0 })
-	request := require.Value(CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN))
+	request := testutil.Must(CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN))
 	for _, asn := range []uint32{testASN, 64501} {
 		if _, err := f.anchor.CertifyMember(request, asn, nil); err == nil {
 			t.Errorf("the revoked key was certified for AS%d", asn)
@@ -54,7 +56,7 @@ func TestRestoreFromAnOutdatedBackup(t *testing.T) {
 	if err := RestoreBackup(&f.memberSettings, anchorBackup); err == nil {
 		t.Error("the trust anchor's backup was restored over a member")
 	}
-	renewed := require.Value(f.anchor.RenewMember(testASN))
+	renewed := testutil.Must(f.anchor.RenewMember(testASN))
 	f.waitForMemberCertificate(renewed)
 	f.fabric.requireSigningKeysValid()
 	for process, backupPath := range map[*testProcess]string{f.anchorProcess: anchorBackup, f.member: memberBackup} {
@@ -87,16 +89,16 @@ func TestStateFileRefusesUnknownVersionAndCorruption(t *testing.T) {
 func TestEventLogDropsAPartialLine(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "events.jsonl")
 	require.NoError(t, os.WriteFile(path, []byte("{\"version\":1}\n{\"vers"), 0o600))
-	log := require.Value(openEventLog(path))
+	log := testutil.Must(openEventLog(path))
 	require.NoError(t, log.appendEvents([]api.KeyEvent{{Version: api.KeyEventVersion, Router: "r1"}}))
-	if events := require.Value(log.readEvents()); len(events) != 2 || events[1].Router != "r1" {
+	if events := testutil.Must(log.readEvents()); len(events) != 2 || events[1].Router != "r1" {
 		t.Errorf("events are %+v, expected the complete one and the new one", events)
 	}
 	require.NoError(t, log.file.Close())
 }
 
 func FuzzParseEnrolmentFiles(f *testing.F) {
-	f.Add(require.Value(CreateMemberRequest(filepath.Join(f.TempDir(), KeyFileName), testASN)))
+	f.Add(testutil.Must(CreateMemberRequest(filepath.Join(f.TempDir(), KeyFileName), testASN)))
 	f.Add([]byte(`{"version": 1, "key": "", "members": {"../as1.pem": ""}}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, requestErr := parseMemberRequest(data, testASN)

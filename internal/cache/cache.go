@@ -5,15 +5,15 @@ import (
 	"math/rand/v2"
 	"net"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/report"
 	"pathseal.example/pathseal/internal/rpki"
-	"pathseal.example/pathseal/internal/rrdp"
-	"pathseal.example/pathseal/internal/rtr"
+	"pathseal.example/pathseal/internal/rpki/rrdp"
+	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 const maxTALBytes = 64 << 10

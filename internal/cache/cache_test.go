@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -206,7 +206,7 @@ func TestFieldCase17SlowReadsDoNotShiftSchedule(t *testing.T) {
 func TestFieldCase18EachStartHasNewSessionID(t *testing.T) {
 	directory, logger, used := t.TempDir(), slog.New(slog.DiscardHandler), map[uint16]bool{}
 	for range 5 {
-		used[require.Value(allocateSessionID(directory, logger))] = true
+		used[testutil.Must(allocateSessionID(directory, logger))] = true
 	}
 	if len(used) != 5 {
 		t.Errorf("5 starts used the session IDs %v", used)

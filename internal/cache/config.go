@@ -6,8 +6,8 @@ import (
 	"errors"
 	"strings"
 
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
 )
 
 // Config is the configuration file of `pathseal cache run`.

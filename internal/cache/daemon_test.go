@@ -4,17 +4,17 @@ import (
 	"slices"
 	"testing"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 func TestMain(m *testing.M) { labtest.Main(m) }
 
 func TestRefreshCommandReadsRepositoryWithoutPush(t *testing.T) {
 	lab := labtest.Start(t, "--preset", "small", "--prefixes", "100", "--cycle", "1h", "--push=false", "--roas")
-	signerCount := len(lab.FilterNodes(func(node *manifest.Node) bool { return node.Signing }))
+	signerCount := len(lab.FilterNodes(func(node *inventory.Node) bool { return node.Signing }))
 	for _, subcommand := range []string{"refresh", "status"} {
 		var statuses []api.ValidationStatus
 		labtest.RunJSON(t, &statuses, "cache", subcommand, "--lab", lab.Directory)

@@ -6,12 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/clock"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/notify"
-	"pathseal.example/pathseal/internal/rrdp"
-	"pathseal.example/pathseal/internal/rtr"
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/rpki/rrdp"
+	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 // trustAnchorInterval is how often the trust anchor certificate is fetched again, for a renewal.
@@ -20,7 +20,7 @@ const trustAnchorInterval = time.Hour
 // repository is the part of rrdp.Client that a cache uses.
 type repository interface {
 	Sync(context.Context) (*rrdp.Update, error)
-	WaitForChange(ctx context.Context, after api.Position) error
+	WaitForChange(ctx context.Context, after model.Position) error
 	FetchTrustAnchor(context.Context) ([]byte, error)
 	RequestSnapshot()
 }

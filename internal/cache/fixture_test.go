@@ -18,14 +18,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/clock"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/publication"
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/rpki"
-	"pathseal.example/pathseal/internal/rrdp"
-	"pathseal.example/pathseal/internal/rtr"
+	"pathseal.example/pathseal/internal/rpki/publication"
+	"pathseal.example/pathseal/internal/rpki/rrdp"
+	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 const (
@@ -38,7 +38,7 @@ const (
 // getTestKeys returns the key of the signed objects, that of the trust anchor and those of two members.
 var getTestKeys = sync.OnceValue(func() (keys [4]*rsa.PrivateKey) {
 	for index := range keys {
-		keys[index] = require.Value(rpki.GenerateKey())
+		keys[index] = testutil.Must(rpki.GenerateKey())
 	}
 	return keys
 })
@@ -54,23 +54,23 @@ type testCA struct {
 	manifestNumber int64
 }
 
-func (c *testCA) addRouterKey() api.SKI {
-	key := require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	certificate := require.Value(c.IssueRouterCertificate(&key.PublicKey,
+func (c *testCA) addRouterKey() model.SKI {
+	key := testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	certificate := testutil.Must(c.IssueRouterCertificate(&key.PublicKey,
 		rpki.RouterTemplate{Validity: createValidity(testLifetime), ASN: c.Certificate.Resources.ListASNs(1)[0], RouterID: 1}))
 	c.files[rpki.FormatFileName(certificate.SKI, rpki.CertificateExtension)] = certificate.Raw
 	return certificate.SKI
 }
 
-func (c *testCA) removeRouterKey(ski api.SKI) {
+func (c *testCA) removeRouterKey(ski model.SKI) {
 	delete(c.files, rpki.FormatFileName(ski, rpki.CertificateExtension))
 }
 
 func (c *testCA) reissueManifest(lifetime time.Duration) *testCA {
 	c.manifestNumber++
 	number, validity := big.NewInt(c.manifestNumber), createValidity(lifetime)
-	c.files[c.GetCRLName()] = require.Value(c.IssueCRL(number, validity, nil))
-	c.files[c.GetManifestName()] = require.Value(c.IssueManifest(number, c.files, rpki.ObjectTemplate{Key: getTestKeys()[0], Validity: validity}))
+	c.files[c.GetCRLName()] = testutil.Must(c.IssueCRL(number, validity, nil))
+	c.files[c.GetManifestName()] = testutil.Must(c.IssueManifest(number, c.files, rpki.ObjectTemplate{Key: getTestKeys()[0], Validity: validity}))
 	return c
 }
 
@@ -80,7 +80,7 @@ type memoryRepository struct {
 
 	mutex           sync.Mutex
 	objects, mirror map[string][]byte
-	position        api.Position
+	position        model.Position
 	changed         chan struct{}
 	syncDelay       time.Duration
 	syncError       error
@@ -127,7 +127,7 @@ func (r *memoryRepository) Sync(ctx context.Context) (*rrdp.Update, error) {
 	delete(served, r.omittedURI)
 	changes := publication.DiffObjects(r.mirror, served)
 	r.mirror = served
-	return &rrdp.Update{Changes: changes, Attestation: api.Attestation{Position: r.position}, ReadAt: clock.Now()}, nil
+	return &rrdp.Update{Changes: changes, Attestation: model.Attestation{Position: r.position}, ReadAt: clock.Now()}, nil
 }
 
 func (r *memoryRepository) setOmittedURI(uri string) {
@@ -138,7 +138,7 @@ func (r *memoryRepository) setOmittedURI(uri string) {
 
 func (r *memoryRepository) RequestSnapshot() { r.setOmittedURI("") }
 
-func (r *memoryRepository) WaitForChange(ctx context.Context, after api.Position) error {
+func (r *memoryRepository) WaitForChange(ctx context.Context, after model.Position) error {
 	r.mutex.Lock()
 	position, changed := r.position, r.changed
 	r.mutex.Unlock()
@@ -162,13 +162,13 @@ type cacheFixture struct {
 	t       *testing.T
 	anchor  *testCA
 	members [2]*testCA
-	keys    [2]api.SKI
+	keys    [2]model.SKI
 }
 
 func runWithFixture(t *testing.T, test func(*testing.T, *cacheFixture)) {
 	keys := getTestKeys()
 	synctest.Test(t, func(t *testing.T) {
-		certificate := require.Value(rpki.IssueTrustAnchor(keys[1], rpki.CATemplate{Validity: createValidity(testLifetime),
+		certificate := testutil.Must(rpki.IssueTrustAnchor(keys[1], rpki.CATemplate{Validity: createValidity(testLifetime),
 			Resources: rpki.NewAllResources(), RepositoryURI: testBaseURI + "ta/", NotificationURI: testNotificationURI}))
 		f := &cacheFixture{
 			t:                t,
@@ -190,13 +190,13 @@ func runWithFixture(t *testing.T, test func(*testing.T, *cacheFixture)) {
 
 func (f *cacheFixture) addMember(asn uint32, key *rsa.PrivateKey) *testCA {
 	prefix, validity := netip.MustParsePrefix(fmt.Sprintf("10.%d.0.0/16", asn)), createValidity(testLifetime)
-	certificate := require.Value(f.anchor.IssueCACertificate(&key.PublicKey, rpki.CATemplate{
+	certificate := testutil.Must(f.anchor.IssueCACertificate(&key.PublicKey, rpki.CATemplate{
 		Validity: validity, Resources: rpki.NewResources([]uint32{asn}, []netip.Prefix{prefix}),
 		RepositoryURI: fmt.Sprintf("%sas%d/", testBaseURI, asn), NotificationURI: testNotificationURI}))
 	name := rpki.FormatFileName(certificate.SKI, rpki.CertificateExtension)
 	f.anchor.files[name] = certificate.Raw
 	issuer := rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: f.anchor.Certificate.RepositoryURI + name}
-	object := require.Value(issuer.IssueROA("a.roa", asn, []rpki.ROAPrefix{{Prefix: prefix}}, rpki.ObjectTemplate{Key: getTestKeys()[0], Validity: validity}))
+	object := testutil.Must(issuer.IssueROA("a.roa", asn, []rpki.ROAPrefix{{Prefix: prefix}}, rpki.ObjectTemplate{Key: getTestKeys()[0], Validity: validity}))
 	return &testCA{Issuer: issuer, files: map[string][]byte{"a.roa": object}}
 }
 
@@ -210,7 +210,7 @@ func (f *cacheFixture) startCache(push bool) {
 }
 
 // expectKeysAfter advances the simulated time, checks the served keys, and returns the served data.
-func (f *cacheFixture) expectKeysAfter(delay time.Duration, expected ...api.SKI) *rtr.Data {
+func (f *cacheFixture) expectKeysAfter(delay time.Duration, expected ...model.SKI) *rtr.Data {
 	f.t.Helper()
 	time.Sleep(delay)
 	synctest.Wait()

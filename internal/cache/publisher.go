@@ -8,13 +8,13 @@ import (
 	"sync"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/clock"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/roa"
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/rpki"
-	"pathseal.example/pathseal/internal/rrdp"
-	"pathseal.example/pathseal/internal/rtr"
+	"pathseal.example/pathseal/internal/rpki/roa"
+	"pathseal.example/pathseal/internal/rpki/rrdp"
+	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 // The alarm codes of a cache.
@@ -127,7 +127,7 @@ func (p *publisher) selectROAs(previous *roa.Table) *roa.Table {
 func convertKeys(validated []rpki.RouterKey) []rtr.Key {
 	keys := make([]rtr.Key, len(validated))
 	for index, key := range validated {
-		keys[index] = rtr.Key{KeyID: api.KeyID{ASN: key.ASN, SKI: key.SKI},
+		keys[index] = rtr.Key{KeyID: model.KeyID{ASN: key.ASN, SKI: key.SKI},
 			PublicKey: [65]byte(key.SPKI[rpki.RouterSPKILength-65:]), ExpiresAt: key.ExpiresAt}
 	}
 	return keys

@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/durable"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/durable"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"syscall"
 
-	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/node/config"
 )
 
 const localhostIP = "127.0.0.1"

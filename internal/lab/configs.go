@@ -6,13 +6,13 @@ import (
 
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/cache"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/repo"
 	"pathseal.example/pathseal/internal/router"
-	"pathseal.example/pathseal/internal/view"
+	"pathseal.example/pathseal/internal/router/view"
 )
 
 const tlsDirectoryName = "tls"
@@ -20,18 +20,18 @@ const tlsDirectoryName = "tls"
 // referToLabFile returns how a node's configuration names a file given relative to the lab directory.
 func referToLabFile(name string) config.Path { return config.Path(path.Join("../..", name)) }
 
-func (p *plan) buildConfig(node *manifest.Node) interface{ Validate() error } {
+func (p *plan) buildConfig(node *inventory.Node) interface{ Validate() error } {
 	common := daemon.Common{
 		Name:          node.Name,
 		DataDirectory: config.Path(path.Base(node.DataDirectory)),
-		Cycle:         p.manifest.Cycle,
+		Cycle:         p.inventory.Cycle,
 		APIListen:     getListenAddress(node.APIAddress),
 		TLS:           identity.NewFiles(tlsDirectoryName),
 	}
 	switch node.Role {
 	case identity.RoleRepo:
 		settings := &repo.Config{Common: common}
-		for _, replica := range p.targets[targetKey{node, manifest.KindRaft}] {
+		for _, replica := range p.targets[targetKey{node, inventory.KindRaft}] {
 			settings.Replicas = append(settings.Replicas, repo.ReplicaConfig{Name: replica.name, Address: replica.address})
 		}
 		return settings
@@ -39,9 +39,9 @@ func (p *plan) buildConfig(node *manifest.Node) interface{ Validate() error } {
 		return &cache.Config{
 			Common:     common,
 			Listen:     getListenAddress(node.ProtocolAddress),
-			TALFile:    referToLabFile(p.manifest.TALFile),
-			Repository: p.listAddresses(node, manifest.KindRRDP),
-			Push:       p.manifest.Push,
+			TALFile:    referToLabFile(p.inventory.TALFile),
+			Repository: p.listAddresses(node, inventory.KindRRDP),
+			Push:       p.inventory.Push,
 		}
 	case identity.RoleCA:
 		return p.buildCAConfig(node, common)
@@ -50,38 +50,38 @@ func (p *plan) buildConfig(node *manifest.Node) interface{ Validate() error } {
 	}
 }
 
-func (p *plan) listAddresses(node *manifest.Node, kind manifest.ConnectionKind) (addresses []string) {
+func (p *plan) listAddresses(node *inventory.Node, kind inventory.ConnectionKind) (addresses []string) {
 	for _, destination := range p.targets[targetKey{node, kind}] {
 		addresses = append(addresses, destination.address)
 	}
 	return addresses
 }
 
-func (p *plan) buildCAConfig(node *manifest.Node, common daemon.Common) *ca.Config {
+func (p *plan) buildCAConfig(node *inventory.Node, common daemon.Common) *ca.Config {
 	settings := &ca.Config{
 		Common:          common,
 		ASN:             node.ASN,
 		KeyFile:         referToLabFile(getNetworkFile(node.ASN, ca.KeyFileName)),
 		CertificateFile: referToLabFile(getNetworkFile(node.ASN, ca.CertificateFileName)),
-		Repository:      p.listAddresses(node, manifest.KindPublication),
+		Repository:      p.listAddresses(node, inventory.KindPublication),
 		EventLogFile:    config.Path(path.Base(node.EventLog)),
 	}
-	if node.ID == manifest.TrustAnchorID {
+	if node.ID == inventory.TrustAnchorID {
 		settings.TrustAnchor = true
 		settings.MembersDirectory = referToLabFile(getNetworkFile(node.ASN, ca.MembersDirectoryName))
 		return settings
 	}
 	settings.KeyLifetime = config.Duration(p.options.KeyLifetime)
-	settings.SilenceTimeout = p.manifest.HoldTime + p.manifest.RestartTime
+	settings.SilenceTimeout = p.inventory.HoldTime + p.inventory.RestartTime
 	settings.ROAFile = referToLabFile(getNetworkFile(node.ASN, roaFileName))
-	for _, signer := range p.targets[targetKey{node, manifest.KindActivation}] {
+	for _, signer := range p.targets[targetKey{node, inventory.KindActivation}] {
 		settings.Routers = append(settings.Routers, ca.RouterConfig{Name: signer.name, Address: signer.address})
 	}
 	return settings
 }
 
-func (p *plan) buildRouterConfig(node *manifest.Node, common daemon.Common) *router.Config {
-	m := p.manifest
+func (p *plan) buildRouterConfig(node *inventory.Node, common daemon.Common) *router.Config {
+	m := p.inventory
 	settings := &router.Config{
 		Common:        common,
 		ASN:           node.ASN,
@@ -97,7 +97,7 @@ func (p *plan) buildRouterConfig(node *manifest.Node, common daemon.Common) *rou
 		Transitions:   router.TransitionsConfig{File: config.Path(path.Base(node.TransitionLog)), SampleOneIn: uint32(m.SampleOneIn)},
 		Peers:         p.peers[node],
 	}
-	for _, address := range p.listAddresses(node, manifest.KindRTR) {
+	for _, address := range p.listAddresses(node, inventory.KindRTR) {
 		settings.Caches = append(settings.Caches, view.CacheConfig{Address: address})
 	}
 	return settings

@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pathseal.example/pathseal/internal/ca"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/topology"
-	"pathseal.example/pathseal/internal/progress"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/operator/progress"
 	"pathseal.example/pathseal/internal/repo"
 )
 
@@ -25,7 +25,7 @@ import (
 const minWriterCount = 16
 
 // Init creates a lab in directory, which must be absent or empty. After a failure it is so again.
-func Init(ctx context.Context, directory string, options InitOptions, reporter *progress.Reporter) (*manifest.Manifest, error) {
+func Init(ctx context.Context, directory string, options InitOptions, reporter *progress.Reporter) (*inventory.Inventory, error) {
 	if err := options.validateSettings(); err != nil {
 		return nil, err
 	}
@@ -65,10 +65,10 @@ func Init(ctx context.Context, directory string, options InitOptions, reporter *
 		}
 		return nil, err
 	}
-	return p.manifest, nil
+	return p.inventory, nil
 }
 
-// writeFiles writes the manifest last, so that an incomplete directory is not taken for a lab.
+// writeFiles writes the inventory last, so that an incomplete directory is not taken for a lab.
 func (p *plan) writeFiles(ctx context.Context, reporter *progress.Reporter) error {
 	step := reporter.Start("Generating keys and configurations", len(p.topology.Networks))
 	defer step.Abort()
@@ -97,7 +97,7 @@ func (p *plan) writeFiles(ctx context.Context, reporter *progress.Reporter) erro
 		return err
 	}
 	step.Done()
-	return p.manifest.Save()
+	return p.inventory.Save()
 }
 
 // createRepository creates the trust anchor and the data directories of the replicas.
@@ -105,10 +105,10 @@ func (p *plan) createRepository() (*ca.TrustAnchor, error) {
 	var urls, names, dataDirectories []string
 	for _, replica := range p.replicas {
 		urls, names = append(urls, "https://"+replica.APIAddress), append(names, replica.Name)
-		dataDirectories = append(dataDirectories, p.manifest.ResolvePath(replica.DataDirectory))
+		dataDirectories = append(dataDirectories, p.inventory.ResolvePath(replica.DataDirectory))
 	}
-	for _, name := range []string{"nodes", manifest.GetNetworkDirectory(identity.FederationASN)} {
-		if err := os.Mkdir(p.manifest.ResolvePath(name), 0o755); err != nil {
+	for _, name := range []string{"nodes", inventory.GetNetworkDirectory(identity.FederationASN)} {
+		if err := os.Mkdir(p.inventory.ResolvePath(name), 0o755); err != nil {
 			return nil, err
 		}
 	}
@@ -120,7 +120,7 @@ func (p *plan) createRepository() (*ca.TrustAnchor, error) {
 }
 
 func (p *plan) resolveNetworkFile(asn uint32, name string) string {
-	return p.manifest.ResolvePath(getNetworkFile(asn, name))
+	return p.inventory.ResolvePath(getNetworkFile(asn, name))
 }
 
 func (p *plan) writeNetwork(root *identity.Authority, anchor *ca.TrustAnchor, network topology.Network, roas []byte) error {
@@ -132,7 +132,7 @@ func (p *plan) writeNetwork(root *identity.Authority, anchor *ca.TrustAnchor, ne
 	if err := p.writeNodes(member); err != nil {
 		return err
 	}
-	prefixPath := p.manifest.ResolvePath(p.manifest.FindNetwork(asn).PrefixFile)
+	prefixPath := p.inventory.ResolvePath(p.inventory.FindNetwork(asn).PrefixFile)
 	if err := os.WriteFile(prefixPath, formatOriginations(network), 0o644); err != nil || !p.hasCA(asn) {
 		return err
 	}
@@ -152,17 +152,17 @@ func (p *plan) writeNetwork(root *identity.Authority, anchor *ca.TrustAnchor, ne
 }
 
 func (p *plan) hasCA(asn uint32) bool {
-	_, err := p.manifest.GetCA(asn)
+	_, err := p.inventory.GetCA(asn)
 	return err == nil
 }
 
 // writeNodes writes the TLS files and configurations of the operator and nodes of one authority.
 func (p *plan) writeNodes(authority *identity.Authority) error {
-	m, asn := p.manifest, authority.ASN()
+	m, asn := p.inventory, authority.ASN()
 	if _, err := authority.IssueFiles(m.GetOperatorDirectory(asn), identity.RoleOperator, "lab"); err != nil {
 		return err
 	}
-	for _, node := range m.FilterNodes(func(node *manifest.Node) bool { return node.ASN == asn }) {
+	for _, node := range m.FilterNodes(func(node *inventory.Node) bool { return node.ASN == asn }) {
 		configPath := m.ResolvePath(node.ConfigFile)
 		if _, err := authority.IssueFiles(filepath.Join(filepath.Dir(configPath), tlsDirectoryName), node.Role, node.Name, node.Host); err != nil {
 			return err

@@ -9,8 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 const (
@@ -21,15 +22,15 @@ const (
 
 // KeyRank is the estimated number of routes, in all routers, that depend on one router's key.
 type KeyRank struct {
-	Router     string  `json:"router"`
-	ASN        uint32  `json:"asn"`
-	SKI        api.SKI `json:"ski"`
-	RouteCount int     `json:"route_count"`
+	Router     string    `json:"router"`
+	ASN        uint32    `json:"asn"`
+	SKI        model.SKI `json:"ski"`
+	RouteCount int       `json:"route_count"`
 }
 
 // RankKeys returns the signing routers, the one with the most dependent routes first.
 // It extrapolates from every router's routes to an evenly spaced sample of the prefixes.
-func RankKeys(ctx context.Context, m *manifest.Manifest) ([]KeyRank, error) {
+func RankKeys(ctx context.Context, m *inventory.Inventory) ([]KeyRank, error) {
 	stride := max(m.PrefixCount/rankedPrefixCount, 1)
 	prefixes, err := samplePrefixes(m, stride)
 	if err != nil {
@@ -38,7 +39,7 @@ func RankKeys(ctx context.Context, m *manifest.Manifest) ([]KeyRank, error) {
 	routers := ListSigningRouters(m)
 	// In a large lab, each router is asked about a different part of the sample.
 	partCount := 1 + len(routers)*len(prefixes)/maxRankQueryCount
-	ranks, routeCounts := make([]KeyRank, len(routers)), map[api.SKI]int{}
+	ranks, routeCounts := make([]KeyRank, len(routers)), map[model.SKI]int{}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(rankConcurrency)
@@ -66,7 +67,7 @@ func RankKeys(ctx context.Context, m *manifest.Manifest) ([]KeyRank, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	delete(routeCounts, api.SKI{}) // The hops of unsigned routes.
+	delete(routeCounts, model.SKI{}) // The hops of unsigned routes.
 	for index := range ranks {
 		ranks[index].RouteCount = routeCounts[ranks[index].SKI]
 	}
@@ -74,7 +75,7 @@ func RankKeys(ctx context.Context, m *manifest.Manifest) ([]KeyRank, error) {
 	return ranks, nil
 }
 
-func samplePrefixes(m *manifest.Manifest, stride int) (prefixes []netip.Prefix, err error) {
+func samplePrefixes(m *inventory.Inventory, stride int) (prefixes []netip.Prefix, err error) {
 	index := 0
 	for _, network := range m.Networks {
 		originations, err := m.ReadPrefixes(network)

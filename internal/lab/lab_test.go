@@ -12,11 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/audit"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab"
+	"pathseal.example/pathseal/internal/lab/audit"
 	"pathseal.example/pathseal/internal/lab/labtest"
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 const exampleTopology = "../../examples/topology"
@@ -138,13 +140,13 @@ func TestLabSpansHostsAndSurvivesTheLossOfOne(t *testing.T) {
 	pid, err := strconv.Atoi(string(text))
 	require.NoError(t, err)
 	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
-	require.WaitUntil(t, testTimeout, "the host's nodes have exited", func() bool { return countProcesses(lostDirectory) == 0 })
+	testutil.WaitUntil(t, testTimeout, "the host's nodes have exited", func() bool { return countProcesses(lostDirectory) == 0 })
 	time.Sleep(2 * time.Second) // The outage must exceed the audit's tolerance for clock skew.
 	labtest.RunJSON(t, nil, "lab", "up", lostDirectory, "--host", hosts[1])
 	labtest.RunJSON(t, nil, "rollover", "start", "kiruna-1", "--wait", "--lab", original)
 	requireCleanAudit(t, 1, "lab", "audit", original)
 	labtest.RunJSON(t, nil, "lab", "down", original)
-	require.WaitUntil(t, testTimeout, "every process has exited", func() bool { return countProcesses(parent) == 0 })
+	testutil.WaitUntil(t, testTimeout, "every process has exited", func() bool { return countProcesses(parent) == 0 })
 }
 
 func TestDemoPasses(t *testing.T) {

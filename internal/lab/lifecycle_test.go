@@ -10,9 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab"
 	"pathseal.example/pathseal/internal/lab/labtest"
-	"pathseal.example/pathseal/internal/require"
 )
 
 const testTimeout = 2 * time.Minute
@@ -111,13 +113,13 @@ func TestInterruptedDemoLeavesNoProcess(t *testing.T) {
 // interruptCommand signals command once processCount processes run in directory, and expects them to end.
 func interruptCommand(t *testing.T, command *exec.Cmd, number syscall.Signal, directory string, processCount int) {
 	t.Helper()
-	require.WaitUntil(t, testTimeout, "the nodes are running", func() bool { return countProcesses(directory) >= processCount })
+	testutil.WaitUntil(t, testTimeout, "the nodes are running", func() bool { return countProcesses(directory) >= processCount })
 	require.NoError(t, command.Process.Signal(number))
 	if command.Wait() == nil {
 		t.Errorf("the command succeeded despite signal %d", number)
 	}
 	if number == syscall.SIGKILL {
-		require.WaitUntil(t, testTimeout, "every process has exited", func() bool { return countProcesses(directory) == 0 })
+		testutil.WaitUntil(t, testTimeout, "every process has exited", func() bool { return countProcesses(directory) == 0 })
 	}
 	expectNoProcess(t, directory)
 }

@@ -3,9 +3,9 @@ package lab
 import (
 	"fmt"
 
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/usage"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 // The memory model. journal/lab-scale.md has its calibration.
@@ -30,7 +30,7 @@ func estimateRouterBytes(isSigning bool, prefixCount, signedRouteCount int) int6
 }
 
 // EstimateMemory returns the bytes that nodes need once the lab has converged.
-func EstimateMemory(m *manifest.Manifest, nodes []*manifest.Node) (estimate int64) {
+func EstimateMemory(m *inventory.Inventory, nodes []*inventory.Node) (estimate int64) {
 	for _, node := range nodes {
 		estimate += processBytes
 		if node.Role == identity.RoleRouter {
@@ -41,11 +41,11 @@ func EstimateMemory(m *manifest.Manifest, nodes []*manifest.Node) (estimate int6
 }
 
 // ListSigningRouters returns the routers that use BGPsec.
-func ListSigningRouters(m *manifest.Manifest) []*manifest.Node {
-	return m.FilterNodes(func(node *manifest.Node) bool { return node.Signing })
+func ListSigningRouters(m *inventory.Inventory) []*inventory.Node {
+	return m.FilterNodes(func(node *inventory.Node) bool { return node.Signing })
 }
 
-func checkMemory(m *manifest.Manifest, nodes []*manifest.Node) error {
+func checkMemory(m *inventory.Inventory, nodes []*inventory.Node) error {
 	availableBytes, err := usage.ReadAvailableMemory()
 	if estimate := EstimateMemory(m, nodes); err == nil && estimate > availableBytes {
 		return fmt.Errorf("the %d processes of this host need an estimated %s of memory, but only %s is available: "+

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"pathseal.example/pathseal/internal/config"
 	"pathseal.example/pathseal/internal/lab/topology"
+	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/router"
 )
 
@@ -80,7 +80,7 @@ func (o *InitOptions) loadTopology() (*topology.Topology, error) {
 
 // chooseSettings fills in the settings that depend on the cycle and on the size of the lab.
 func (p *plan) chooseSettings() {
-	m, options := p.manifest, p.options
+	m, options := p.inventory, p.options
 	m.Preset, m.Seed, m.Push, m.PreferSigned = options.Preset, options.Seed, options.Push, options.PreferSigned
 	m.Cycle, m.PrefixCount = config.Duration(options.Cycle), p.topology.CountPrefixes()
 	isSmall := len(p.topology.Routers) <= maxSmallRouterCount && m.PrefixCount <= maxSmallPrefixCount

@@ -31,11 +31,11 @@ func TestNorrlandOnSixteenHosts(t *testing.T) {
 		}
 		isUsed[[2]string{host, port}] = true
 	}
-	for _, connection := range p.manifest.Connections {
-		checkPort(p.manifest.FindNode(connection.Source).Host, connection.Listen)
+	for _, connection := range p.inventory.Connections {
+		checkPort(p.inventory.FindNode(connection.Source).Host, connection.Listen)
 	}
 	routeCounts, networkCounts, totalCount, maxNetworkCount := map[string]int{}, map[uint32]int{}, 0, 0
-	for _, node := range p.manifest.Nodes {
+	for _, node := range p.inventory.Nodes {
 		checkPort(node.Host, node.APIAddress)
 		checkPort(node.Host, node.ProtocolAddress)
 		routeCounts[node.Host] += node.SignedRouteEstimate

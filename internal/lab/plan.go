@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/ca"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/topology"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/router"
 )
 
@@ -29,22 +29,22 @@ const (
 type plan struct {
 	options      InitOptions
 	topology     *topology.Topology
-	manifest     *manifest.Manifest
+	inventory    *inventory.Inventory
 	ports        *portAllocator
 	connectRetry time.Duration
 
 	hosts             []string
 	signedRouteCounts map[string]int // by router name
-	replicas          []*manifest.Node
-	backups           []*manifest.Node
+	replicas          []*inventory.Node
+	backups           []*inventory.Node
 	// targets and peers hold what the configuration of each node lists.
 	targets map[targetKey][]target
-	peers   map[*manifest.Node][]router.PeerConfig
+	peers   map[*inventory.Node][]router.PeerConfig
 }
 
 type targetKey struct {
-	source *manifest.Node
-	kind   manifest.ConnectionKind
+	source *inventory.Node
+	kind   inventory.ConnectionKind
 }
 
 // target is a node and the address at which one other node dials it.
@@ -53,16 +53,16 @@ type target struct{ name, address string }
 func newPlan(directory string, shape *topology.Topology, options InitOptions) (*plan, error) {
 	p := &plan{
 		options: options, topology: shape, hosts: options.Hosts,
-		manifest: &manifest.Manifest{Directory: directory, Version: manifest.Version, Relationships: shape.Relationships},
-		ports:    newPortAllocator(cmp.Or(options.Ports, DefaultPorts)),
-		targets:  map[targetKey][]target{},
-		peers:    map[*manifest.Node][]router.PeerConfig{},
+		inventory: &inventory.Inventory{Directory: directory, Version: inventory.Version, Relationships: shape.Relationships},
+		ports:     newPortAllocator(cmp.Or(options.Ports, DefaultPorts)),
+		targets:   map[targetKey][]target{},
+		peers:     map[*inventory.Node][]router.PeerConfig{},
 	}
 	if len(p.hosts) == 0 {
 		p.hosts = []string{DrawLoopbackHost()}
 	}
 	p.signedRouteCounts = shape.EstimateSignedRoutes()
-	p.manifest.TALFile = getNetworkFile(identity.FederationASN, ca.TALFileName)
+	p.inventory.TALFile = getNetworkFile(identity.FederationASN, ca.TALFileName)
 	p.chooseSettings()
 	p.addFederation()
 	routersByASN := map[uint32][]topology.Router{}
@@ -79,12 +79,12 @@ func newPlan(directory string, shape *topology.Topology, options InitOptions) (*
 }
 
 func getNetworkFile(asn uint32, name string) string {
-	return path.Join(manifest.GetNetworkDirectory(asn), name)
+	return path.Join(inventory.GetNetworkDirectory(asn), name)
 }
 
 // addNode completes node with its addresses and file names.
-func (p *plan) addNode(hostIndex int, node *manifest.Node) *manifest.Node {
-	index := len(p.manifest.Nodes)
+func (p *plan) addNode(hostIndex int, node *inventory.Node) *inventory.Node {
+	index := len(p.inventory.Nodes)
 	directory := strings.Replace(node.ID, ":", "-", 1)
 	if url.PathEscape(directory) != directory {
 		directory = fmt.Sprintf("router.%d", index) // The router's name is not a portable file name.
@@ -102,25 +102,25 @@ func (p *plan) addNode(hostIndex int, node *manifest.Node) *manifest.Node {
 	case identity.RoleCA:
 		node.EventLog = getFile("events.jsonl")
 	}
-	p.manifest.Nodes = append(p.manifest.Nodes, node)
+	p.inventory.Nodes = append(p.inventory.Nodes, node)
 	return node
 }
 
 // connectNodes lets source dial destination, through a proxy unless the link is direct,
 // and returns the address to dial.
-func (p *plan) connectNodes(source, destination *manifest.Node, kind manifest.ConnectionKind) string {
+func (p *plan) connectNodes(source, destination *inventory.Node, kind inventory.ConnectionKind) string {
 	address := destination.APIAddress
-	if kind == manifest.KindBGP || kind == manifest.KindRTR {
+	if kind == inventory.KindBGP || kind == inventory.KindRTR {
 		address = destination.ProtocolAddress
 	}
 	address = getDialAddress(source.Host, address)
-	if source != destination && (kind != manifest.KindBGP || !p.options.Direct) {
-		connection := manifest.Connection{
+	if source != destination && (kind != inventory.KindBGP || !p.options.Direct) {
+		connection := inventory.Connection{
 			Source: source.ID, Destination: destination.ID, Kind: kind, Target: address, SourceIP: getLoopbackIP(source.Host),
 		}
 		address = getDialAddress(source.Host, p.ports.allocateAddress(source.Host))
 		connection.Listen = address
-		p.manifest.Connections = append(p.manifest.Connections, connection)
+		p.inventory.Connections = append(p.inventory.Connections, connection)
 	}
 	key := targetKey{source, kind}
 	p.targets[key] = append(p.targets[key], target{destination.Name, address})
@@ -128,61 +128,61 @@ func (p *plan) connectNodes(source, destination *manifest.Node, kind manifest.Co
 }
 
 // connectToRepository rotates the list of replicas, because a client starts with the first.
-func (p *plan) connectToRepository(source *manifest.Node, kind manifest.ConnectionKind) *manifest.Node {
+func (p *plan) connectToRepository(source *inventory.Node, kind inventory.ConnectionKind) *inventory.Node {
 	for index := range replicaCount {
-		p.connectNodes(source, p.replicas[(len(p.manifest.Nodes)+index)%replicaCount], kind)
+		p.connectNodes(source, p.replicas[(len(p.inventory.Nodes)+index)%replicaCount], kind)
 	}
 	return source
 }
 
 func (p *plan) addFederation() {
 	for index := range replicaCount {
-		p.replicas = append(p.replicas, p.addNode(index*max(len(p.hosts)/replicaCount, 1), &manifest.Node{
+		p.replicas = append(p.replicas, p.addNode(index*max(len(p.hosts)/replicaCount, 1), &inventory.Node{
 			ID: fmt.Sprintf("replica:%d", index), Role: identity.RoleRepo, Name: fmt.Sprintf("replica-%d", index),
 		}))
 	}
 	for _, source := range p.replicas {
 		for _, destination := range p.replicas {
-			p.connectNodes(source, destination, manifest.KindRaft)
+			p.connectNodes(source, destination, inventory.KindRaft)
 		}
 	}
-	p.connectToRepository(p.addNode(0, &manifest.Node{ID: manifest.TrustAnchorID, Role: identity.RoleCA, Name: "ta"}), manifest.KindPublication)
+	p.connectToRepository(p.addNode(0, &inventory.Node{ID: inventory.TrustAnchorID, Role: identity.RoleCA, Name: "ta"}), inventory.KindPublication)
 	for index := range backupCacheCount {
 		name := fmt.Sprintf("backup-%d", index)
-		node := p.addNode(index*(len(p.hosts)-1), &manifest.Node{ID: "cache:" + name, Role: identity.RoleCache, Name: name})
-		p.backups = append(p.backups, p.connectToRepository(node, manifest.KindRRDP))
+		node := p.addNode(index*(len(p.hosts)-1), &inventory.Node{ID: "cache:" + name, Role: identity.RoleCache, Name: name})
+		p.backups = append(p.backups, p.connectToRepository(node, inventory.KindRRDP))
 	}
 }
 
 // addNetwork puts all nodes of a network on one host.
 func (p *plan) addNetwork(hostIndex int, network topology.Network, routers []topology.Router) {
-	m, asn, asnText := p.manifest, network.ASN, strconv.FormatUint(uint64(network.ASN), 10)
+	m, asn, asnText := p.inventory, network.ASN, strconv.FormatUint(uint64(network.ASN), 10)
 	backup := p.backups[len(m.Networks)%backupCacheCount]
-	m.Networks = append(m.Networks, manifest.Network{ASN: asn, PrefixFile: getNetworkFile(asn, "prefixes.txt"), PrefixCount: len(network.Prefixes)})
-	var authority, cache *manifest.Node
+	m.Networks = append(m.Networks, inventory.Network{ASN: asn, PrefixFile: getNetworkFile(asn, "prefixes.txt"), PrefixCount: len(network.Prefixes)})
+	var authority, cache *inventory.Node
 	if slices.ContainsFunc(routers, func(r topology.Router) bool { return r.Signing }) {
-		authority = p.addNode(hostIndex, &manifest.Node{ID: "ca:" + asnText, Role: identity.RoleCA, Name: "ca-" + asnText, ASN: asn})
-		p.connectToRepository(authority, manifest.KindPublication)
-		cache = p.addNode(hostIndex, &manifest.Node{ID: "cache:" + asnText, Role: identity.RoleCache, Name: "cache-" + asnText, ASN: asn})
-		p.connectToRepository(cache, manifest.KindRRDP)
+		authority = p.addNode(hostIndex, &inventory.Node{ID: "ca:" + asnText, Role: identity.RoleCA, Name: "ca-" + asnText, ASN: asn})
+		p.connectToRepository(authority, inventory.KindPublication)
+		cache = p.addNode(hostIndex, &inventory.Node{ID: "cache:" + asnText, Role: identity.RoleCache, Name: "cache-" + asnText, ASN: asn})
+		p.connectToRepository(cache, inventory.KindRRDP)
 	}
 	for index, r := range routers {
-		node := p.addNode(hostIndex, &manifest.Node{ID: "router:" + r.Name, Role: identity.RoleRouter, Name: r.Name, ASN: asn, Signing: r.Signing})
+		node := p.addNode(hostIndex, &inventory.Node{ID: "router:" + r.Name, Role: identity.RoleRouter, Name: r.Name, ASN: asn, Signing: r.Signing})
 		if r.Signing {
 			node.SignedRouteEstimate = p.signedRouteCounts[r.Name]
 			node.Caches = []string{cache.ID, backup.ID}
-			p.connectNodes(node, cache, manifest.KindRTR)
-			p.connectNodes(node, backup, manifest.KindRTR)
-			p.connectNodes(authority, node, manifest.KindActivation)
+			p.connectNodes(node, cache, inventory.KindRTR)
+			p.connectNodes(node, backup, inventory.KindRTR)
+			p.connectNodes(authority, node, inventory.KindActivation)
 		}
 		for _, other := range routers[:index] {
-			m.Links = append(m.Links, manifest.Link{RouterA: r.Name, RouterB: other.Name, Internal: true})
+			m.Links = append(m.Links, inventory.Link{RouterA: r.Name, RouterB: other.Name, Internal: true})
 		}
 	}
 }
 
 func (p *plan) addSessions() {
-	m := p.manifest
+	m := p.inventory
 	m.Links = slices.Concat(p.topology.Links, m.Links)
 	roles := map[[2]uint32]string{} // what the second network is to the first
 	for _, relationship := range m.Relationships {
@@ -192,7 +192,7 @@ func (p *plan) addSessions() {
 		}
 		roles[[2]uint32{relationship.A, relationship.B}], roles[[2]uint32{relationship.B, relationship.A}] = forward, reverse
 	}
-	addPeer := func(local, remote *manifest.Node, address string, isPassive bool) {
+	addPeer := func(local, remote *inventory.Node, address string, isPassive bool) {
 		p.peers[local] = append(p.peers[local], router.PeerConfig{SessionConfig: router.SessionConfig{
 			Name: remote.Name, Address: address, ASN: remote.ASN, RouterID: netip.MustParseAddr(remote.RouterID),
 			Role: roles[[2]uint32{local.ASN, remote.ASN}], Passive: isPassive,
@@ -200,20 +200,20 @@ func (p *plan) addSessions() {
 	}
 	for _, link := range m.Links {
 		dialer, listener := m.FindNode("router:"+link.RouterA), m.FindNode("router:"+link.RouterB)
-		addPeer(dialer, listener, p.connectNodes(dialer, listener, manifest.KindBGP), false)
+		addPeer(dialer, listener, p.connectNodes(dialer, listener, inventory.KindBGP), false)
 		addPeer(listener, dialer, getDialAddress(listener.Host, dialer.ProtocolAddress), true)
 	}
 }
 
 func (p *plan) addSupervisors() {
-	m := p.manifest
+	m := p.inventory
 	for _, host := range p.hosts {
-		for nodes := range slices.Chunk(m.FilterNodes(func(node *manifest.Node) bool { return node.Host == host }), maxNodesPerSupervisor) {
+		for nodes := range slices.Chunk(m.FilterNodes(func(node *inventory.Node) bool { return node.Host == host }), maxNodesPerSupervisor) {
 			for _, node := range nodes {
 				node.SupervisorIndex = len(m.Supervisors)
 			}
 			address := p.ports.allocateAddress(host)
-			m.Supervisors = append(m.Supervisors, manifest.Supervisor{
+			m.Supervisors = append(m.Supervisors, inventory.Supervisor{
 				Host: host, Address: address, Listen: getListenAddress(address), Directory: fmt.Sprintf("supervisors/%d", len(m.Supervisors)),
 			})
 		}

@@ -33,7 +33,7 @@ func formatOriginations(network topology.Network) (text []byte) {
 // origin-invalid: a CA also authorizes networks without a CA whose prefixes its own cover.
 // The maximum length is the address length, so that a scenario can announce more-specifics.
 func (p *plan) formatROAs() map[uint32][]byte {
-	if !p.manifest.ROAs {
+	if !p.inventory.ROAs {
 		return nil
 	}
 	holders := map[netip.Prefix]uint32{}

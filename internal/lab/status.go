@@ -3,11 +3,11 @@ package lab
 import (
 	"context"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/supervisor"
 	"pathseal.example/pathseal/internal/lab/usage"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 // Usage is the total resource usage of a group of daemons. RSSBytes counts the pages of the
@@ -45,7 +45,7 @@ type Status struct {
 }
 
 // GetStatus queries every node of the lab. A lab that is not running has no processes.
-func GetStatus(ctx context.Context, m *manifest.Manifest, includeNodes bool) Status {
+func GetStatus(ctx context.Context, m *inventory.Inventory, includeNodes bool) Status {
 	nodes := supervisor.NewClient(m).GetStatus(ctx)
 	status := summarizeStatus(m, nodes)
 	status.UnmetConditions = nodes.ListUnmetConditions()
@@ -59,7 +59,7 @@ func GetStatus(ctx context.Context, m *manifest.Manifest, includeNodes bool) Sta
 	return status
 }
 
-func summarizeStatus(m *manifest.Manifest, nodes supervisor.Status) Status {
+func summarizeStatus(m *inventory.Inventory, nodes supervisor.Status) Status {
 	status := Status{
 		NodeCount:          len(m.Nodes),
 		RouterCount:        len(m.ListNodes(identity.RoleRouter)),
@@ -86,7 +86,7 @@ func summarizeStatus(m *manifest.Manifest, nodes supervisor.Status) Status {
 	return status
 }
 
-func getUsageGroup(node *manifest.Node) string {
+func getUsageGroup(node *inventory.Node) string {
 	switch {
 	case node.Signing:
 		return "signing_router"

@@ -6,8 +6,8 @@ import (
 	"net/netip"
 	"slices"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/fleet"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/operator/fleet"
 )
 
 // TraceHop is one router's best route towards the destination.

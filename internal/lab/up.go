@@ -12,12 +12,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/supervisor"
-	"pathseal.example/pathseal/internal/progress"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/operator/progress"
 )
 
 // DefaultStallTimeout is how long Up waits without any progress.
@@ -41,22 +41,22 @@ type UpOptions struct {
 // Instance is the processes that one call of Up started. They end with the calling process
 // unless Detach is called.
 type Instance struct {
-	manifest *manifest.Manifest
-	client   *supervisor.Client
-	options  UpOptions
-	reporter *progress.Reporter
-	nodes    []*manifest.Node
-	handles  []*supervisor.Handle
+	inventory *inventory.Inventory
+	client    *supervisor.Client
+	options   UpOptions
+	reporter  *progress.Reporter
+	nodes     []*inventory.Node
+	handles   []*supervisor.Handle
 }
 
 // Up starts the nodes of one host that are not running, and returns when the whole lab has
 // converged. After an error, the supervisors that it started have exited with their nodes.
-func Up(ctx context.Context, m *manifest.Manifest, options UpOptions, reporter *progress.Reporter) (*Instance, error) {
+func Up(ctx context.Context, m *inventory.Inventory, options UpOptions, reporter *progress.Reporter) (*Instance, error) {
 	nodes, err := selectHostNodes(m, options.Host)
 	if err != nil {
 		return nil, err
 	}
-	instance := &Instance{manifest: m, client: supervisor.NewClient(m), options: options, reporter: reporter, nodes: nodes}
+	instance := &Instance{inventory: m, client: supervisor.NewClient(m), options: options, reporter: reporter, nodes: nodes}
 	if err = instance.launchSupervisors(ctx); err == nil && options.KeepOnFailure {
 		err = instance.Detach()
 	}
@@ -81,7 +81,7 @@ func (i *Instance) Detach() (err error) {
 
 // Stop ends the processes, unless they were detached, and waits until they have exited.
 func (i *Instance) Stop() {
-	i.manifest.CloseClients()
+	i.inventory.CloseClients()
 	var group sync.WaitGroup
 	for _, handle := range i.handles {
 		group.Go(handle.Stop)
@@ -89,7 +89,7 @@ func (i *Instance) Stop() {
 	group.Wait()
 }
 
-func selectHostNodes(m *manifest.Manifest, host string) ([]*manifest.Node, error) {
+func selectHostNodes(m *inventory.Inventory, host string) ([]*inventory.Node, error) {
 	hosts := m.ListHosts()
 	isRemote := func(host string) bool { return getLoopbackIP(host) == "" }
 	if host == "" && (len(hosts) == 1 || !slices.ContainsFunc(hosts, isRemote)) {
@@ -98,10 +98,10 @@ func selectHostNodes(m *manifest.Manifest, host string) ([]*manifest.Node, error
 	if !slices.Contains(hosts, host) {
 		return nil, config.InputErrorf("--host %q is invalid: the hosts with nodes are %s", host, strings.Join(hosts, ", "))
 	}
-	return m.FilterNodes(func(node *manifest.Node) bool { return node.Host == host }), nil
+	return m.FilterNodes(func(node *inventory.Node) bool { return node.Host == host }), nil
 }
 
-func listSupervisorIndexes(nodes []*manifest.Node) (indexes []int) {
+func listSupervisorIndexes(nodes []*inventory.Node) (indexes []int) {
 	for _, node := range nodes {
 		indexes = append(indexes, node.SupervisorIndex)
 	}
@@ -110,9 +110,9 @@ func listSupervisorIndexes(nodes []*manifest.Node) (indexes []int) {
 }
 
 func (i *Instance) launchSupervisors(ctx context.Context) error {
-	m := i.manifest
+	m := i.inventory
 	indexes := slices.DeleteFunc(listSupervisorIndexes(i.nodes), func(index int) bool { return supervisor.IsRunningLocally(m, index) })
-	newNodes := m.FilterNodes(func(node *manifest.Node) bool { return slices.Contains(indexes, node.SupervisorIndex) })
+	newNodes := m.FilterNodes(func(node *inventory.Node) bool { return slices.Contains(indexes, node.SupervisorIndex) })
 	if err := checkMemory(m, newNodes); err != nil && !i.options.Force {
 		return err
 	}
@@ -126,8 +126,8 @@ func (i *Instance) launchSupervisors(ctx context.Context) error {
 	return nil
 }
 
-func (i *Instance) listLocalNodes(role identity.Role) []*manifest.Node {
-	return slices.DeleteFunc(slices.Clone(i.nodes), func(node *manifest.Node) bool { return node.Role != role })
+func (i *Instance) listLocalNodes(role identity.Role) []*inventory.Node {
+	return slices.DeleteFunc(slices.Clone(i.nodes), func(node *inventory.Node) bool { return node.Role != role })
 }
 
 // startNodes starts each role when the roles that it depends on are ready on all hosts,
@@ -148,7 +148,7 @@ func (i *Instance) startNodes(ctx context.Context) error {
 }
 
 func (i *Instance) startRole(ctx context.Context, role identity.Role) error {
-	nodeCount := len(i.manifest.ListNodes(role))
+	nodeCount := len(i.inventory.ListNodes(role))
 	step := i.reporter.Start(fmt.Sprintf("Starting %d %s processes", nodeCount, role), nodeCount)
 	defer step.Abort()
 	if err := i.client.StartNodes(ctx, i.listLocalNodes(role)...); err != nil {
@@ -158,7 +158,7 @@ func (i *Instance) startRole(ctx context.Context, role identity.Role) error {
 		// An unreachable host does not delay the next role, so that a host can restart during a partition.
 		isDelayed := false
 		conditions := status.ListConditions(func(node supervisor.NodeStatus) string {
-			if i.manifest.FindNode(node.ID).Role != role {
+			if i.inventory.FindNode(node.ID).Role != role {
 				return ""
 			}
 			condition := node.DescribeUnavailability()
@@ -174,7 +174,7 @@ func (i *Instance) startRole(ctx context.Context, role identity.Role) error {
 }
 
 func (i *Instance) waitForConvergence(ctx context.Context) error {
-	m := i.manifest
+	m := i.inventory
 	step := i.reporter.Start("Converging (best routes)", m.PrefixCount*len(m.ListNodes(identity.RoleRouter)))
 	defer step.Abort()
 	if !m.Push {
@@ -194,7 +194,7 @@ func (i *Instance) waitForConvergence(ctx context.Context) error {
 }
 
 // refreshCacheRepeatedly spares a lab without push the cycles that its first keys would take to arrive.
-func refreshCacheRepeatedly(ctx context.Context, m *manifest.Manifest, cache *manifest.Node) {
+func refreshCacheRepeatedly(ctx context.Context, m *inventory.Inventory, cache *inventory.Node) {
 	for {
 		select {
 		case <-time.After(cacheRefreshInterval):
@@ -216,7 +216,7 @@ func (i *Instance) waitUntil(ctx context.Context, step *progress.Step, listCondi
 }
 
 // Down stops the nodes of host or, if host is empty, of every host. It keeps all files.
-func Down(ctx context.Context, m *manifest.Manifest, host string) (err error) {
+func Down(ctx context.Context, m *inventory.Inventory, host string) (err error) {
 	nodes := m.Nodes
 	if host != "" {
 		if nodes, err = selectHostNodes(m, host); err != nil {

@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/report"
-	"pathseal.example/pathseal/internal/require"
 	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 func checkRefusal(err error, expectedCode string) error {
@@ -27,7 +27,7 @@ func checkRefusal(err error, expectedCode string) error {
 func (c *cluster) requireHTTPStatus(expected int, client *httpapi.Client, method, path string, input any) {
 	c.t.Helper()
 	for _, index := range allReplicas {
-		require.WaitForSuccess(c.t, testTimeout, func() error {
+		testutil.WaitForSuccess(c.t, testTimeout, func() error {
 			err := client.Do(c.t.Context(), method, c.getAddress(index)+path, input, nil)
 			if actual := httpapi.GetStatus(err); actual >= http.StatusBadGateway {
 				return err
@@ -53,7 +53,7 @@ func TestMemberCannotActForAnotherMember(t *testing.T) {
 		owner.issuePoint(pointContent{manifestNumber: 2, crlNumber: 2, revocations: revocations}),
 		nil,
 	} {
-		require.WaitForSuccess(t, testTimeout, func() error {
+		testutil.WaitForSuccess(t, testTimeout, func() error {
 			_, err := other.client.Publish(t.Context(), publication.DiffObjects(owner.objects, objects))
 			return checkRefusal(err, publication.CodePermissionFailure)
 		})
@@ -73,13 +73,13 @@ func TestRevokedMemberIsRefusedAndLeavesRoster(t *testing.T) {
 	c, members := startCluster(t, firstASN, secondASN)
 	for index, member := range members {
 		roster := []api.EnrolledRouter{{ASN: firstASN + uint32(index), Name: "r1", Reporting: true}}
-		require.WaitForSuccess(t, testTimeout, func() error { return member.client.PutRoster(t.Context(), roster) })
+		testutil.WaitForSuccess(t, testTimeout, func() error { return member.client.PutRoster(t.Context(), roster) })
 	}
 	c.waitForStatus(0, func(status api.RepoStatus) bool { return status.RouterCount == 2 })
 	c.requireHTTPStatus(http.StatusConflict, c.newHTTPClient(firstASN, identity.RoleCA), http.MethodPut, api.PathRoster, api.Roster{Version: 0})
 
 	revoked, anchor := members[0], &testPublisher{testCA: c.anchor, client: c.newPublicationClient(0, allReplicas...)}
-	require.WaitForSuccess(t, testTimeout, func() (err error) { anchor.objects, _, err = anchor.client.ReadBack(t.Context()); return err })
+	testutil.WaitForSuccess(t, testTimeout, func() (err error) { anchor.objects, _, err = anchor.client.ReadBack(t.Context()); return err })
 	anchor.publishObjects(t, anchor.issuePoint(pointContent{
 		manifestNumber: 2, crlNumber: 2, files: listCertificates(revoked.testCA, members[1].testCA),
 		revocations: []rpki.Revocation{{SerialNumber: revoked.Certificate.SerialNumber, RevokedAt: time.Now()}},
@@ -87,7 +87,7 @@ func TestRevokedMemberIsRefusedAndLeavesRoster(t *testing.T) {
 	for _, index := range allReplicas {
 		c.waitForStatus(index, func(status api.RepoStatus) bool { return status.RouterCount == 1 && status.MemberCount == 1 })
 	}
-	require.WaitForSuccess(t, testTimeout, func() error {
+	testutil.WaitForSuccess(t, testTimeout, func() error {
 		_, err := revoked.client.Publish(t.Context(), publication.DiffObjects(nil, revoked.issueSuccessor(nil)))
 		return checkRefusal(err, publication.CodePermissionFailure)
 	})

@@ -17,16 +17,19 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/identity/identitytest"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/proxy"
-	"pathseal.example/pathseal/internal/publication"
-	"pathseal.example/pathseal/internal/require"
-	"pathseal.example/pathseal/internal/rrdp"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/identity/identitytest"
+	"pathseal.example/pathseal/internal/rpki/publication"
+	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
 const (
@@ -71,7 +74,7 @@ func newCluster(t testing.TB, cycle time.Duration) *cluster {
 	// A loopback address of its own keeps the ports of a stopped replica free.
 	host := fmt.Sprintf("127.%d.%d.%d", 200+rand.N(50), rand.N(256), 1+rand.N(254))
 	formatAddress := func(source, destination int) string { return fmt.Sprintf("%s:%d", host, 7100+10*source+destination) }
-	var connections []manifest.Connection
+	var connections []inventory.Connection
 	for _, index := range allReplicas {
 		directory := t.TempDir()
 		replica := &replicaProcess{configPath: filepath.Join(directory, "repo.toml")}
@@ -81,12 +84,12 @@ func newCluster(t testing.TB, cycle time.Duration) *cluster {
 		for _, peer := range allReplicas {
 			settings.Replicas = append(settings.Replicas, ReplicaConfig{fmt.Sprint("replica", peer), formatAddress(index, peer)})
 			if peer != index {
-				connections = append(connections, manifest.Connection{Listen: formatAddress(index, peer), Target: formatAddress(peer, peer)})
+				connections = append(connections, inventory.Connection{Listen: formatAddress(index, peer), Target: formatAddress(peer, peer)})
 			}
 		}
 		c.replicas = append(c.replicas, replica)
 	}
-	c.proxies = require.Value(proxy.Listen(connections))
+	c.proxies = testutil.Must(proxy.Listen(connections))
 	t.Cleanup(func() {
 		c.killReplicas(allReplicas...)
 		c.proxies.Close()
@@ -135,7 +138,7 @@ func (c *cluster) startReplicas(indexes ...int) {
 	for _, index := range indexes {
 		replica := c.replicas[index]
 		require.NoError(c.t, config.Write(replica.configPath, replica.settings))
-		replica.command = exec.Command(require.Value(os.Executable()))
+		replica.command = exec.Command(testutil.Must(os.Executable()))
 		replica.command.Env = append(os.Environ(), replicaConfigVariable+"="+replica.configPath)
 		replica.command.Stderr, replica.command.SysProcAttr = &replica.log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		require.NoError(c.t, replica.command.Start())
@@ -192,7 +195,7 @@ func (c *cluster) isolateReplicas(isolated ...int) {
 
 func (c *cluster) waitForStatus(index int, condition func(api.RepoStatus) bool) (status api.RepoStatus) {
 	c.t.Helper()
-	require.WaitForSuccess(c.t, testTimeout, func() error {
+	testutil.WaitForSuccess(c.t, testTimeout, func() error {
 		status = api.RepoStatus{}
 		if err := c.operator.Get(c.t.Context(), c.getAddress(index)+api.PathRepoStatus, &status); err != nil || condition(status) {
 			return err
@@ -253,7 +256,7 @@ func (c *cluster) newMirror(indexes ...int) *rrdp.Client {
 // requireMirrored syncs mirror once successfully and checks that it holds the objects of publisher.
 func (c *cluster) requireMirrored(mirror *rrdp.Client, publisher *testPublisher) (update *rrdp.Update) {
 	c.t.Helper()
-	require.WaitForSuccess(c.t, testTimeout, func() (err error) { update, err = mirror.Sync(c.t.Context()); return err })
+	testutil.WaitForSuccess(c.t, testTimeout, func() (err error) { update, err = mirror.Sync(c.t.Context()); return err })
 	actual := objectMap{}
 	for uri, content := range mirror.GetObjects() {
 		if strings.HasPrefix(uri, publisher.Certificate.RepositoryURI) {
@@ -284,9 +287,9 @@ func (c *cluster) enrolMembers(asns ...uint32) (members []*testPublisher) {
 	return members
 }
 
-func (p *testPublisher) publishObjects(t testing.TB, objects objectMap) (position api.Position) {
+func (p *testPublisher) publishObjects(t testing.TB, objects objectMap) (position model.Position) {
 	t.Helper()
-	require.WaitForSuccess(t, testTimeout, func() (err error) {
+	testutil.WaitForSuccess(t, testTimeout, func() (err error) {
 		position, err = p.client.Publish(t.Context(), publication.DiffObjects(p.objects, objects))
 		return err
 	})
@@ -294,7 +297,7 @@ func (p *testPublisher) publishObjects(t testing.TB, objects objectMap) (positio
 	return position
 }
 
-func (p *testPublisher) publishSuccessor(t testing.TB) api.Position {
+func (p *testPublisher) publishSuccessor(t testing.TB) model.Position {
 	t.Helper()
 	return p.publishObjects(t, p.issueSuccessor(p.objects))
 }

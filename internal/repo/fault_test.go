@@ -6,14 +6,15 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/publication"
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 func TestAcknowledgedWriteSurvivesLossOfAnyTwoReplicas(t *testing.T) {
@@ -92,7 +93,7 @@ func TestReplaceRetiresLeaderAndAdmitsSuccessor(t *testing.T) {
 	index := c.waitForLeader(allReplicas...)
 	others, replaced := listOtherReplicas(index), c.replicas[index]
 	replacement := api.ReplicaReplacement{OldName: replaced.settings.Name, NewName: "successor"}
-	require.WaitForSuccess(t, testTimeout, func() error {
+	testutil.WaitForSuccess(t, testTimeout, func() error {
 		return c.operator.Post(t.Context(), c.getAddress(others[0])+api.PathRepoReplace, replacement, nil)
 	})
 	c.requireUnavailable(index, "replaced")
@@ -116,7 +117,7 @@ func TestRetiredFollowerIsNotReady(t *testing.T) {
 	c, _ := startCluster(t)
 	followers := listOtherReplicas(c.waitForLeader(allReplicas...))
 	replacement := api.ReplicaReplacement{OldName: c.replicas[followers[0]].settings.Name, NewName: "successor"}
-	require.WaitForSuccess(t, testTimeout, func() error {
+	testutil.WaitForSuccess(t, testTimeout, func() error {
 		return c.operator.Post(t.Context(), c.getAddress(followers[1])+api.PathRepoReplace, replacement, nil)
 	})
 	if c.waitForAlarm(followers[0], alarmNoQuorum).Ready {
@@ -157,7 +158,7 @@ func (c *cluster) limitFileSize(byteCount uint64, indexes ...int) {
 
 func (c *cluster) waitForAlarm(index int, code string) (health daemon.Health) {
 	c.t.Helper()
-	require.WaitForSuccess(c.t, testTimeout, func() error {
+	testutil.WaitForSuccess(c.t, testTimeout, func() error {
 		err := c.operator.Get(c.t.Context(), c.getAddress(index)+daemon.HealthPath, &health)
 		if !slices.ContainsFunc(health.Alarms, func(alarm daemon.Alarm) bool { return alarm.Code == code }) {
 			return fmt.Errorf("health is %+v with error %v, expected alarm %s", health, err, code)

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/publication"
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 const (
@@ -28,7 +28,7 @@ type objectMap = map[string][]byte
 type testKeys struct{ anchor, member, otherMember, endEntity *rsa.PrivateKey }
 
 var getTestKeys = sync.OnceValue(func() testKeys {
-	generateKey := func() *rsa.PrivateKey { return require.Value(rpki.GenerateKey()) }
+	generateKey := func() *rsa.PrivateKey { return testutil.Must(rpki.GenerateKey()) }
 	return testKeys{generateKey(), generateKey(), generateKey(), generateKey()}
 })
 
@@ -48,12 +48,12 @@ func newCATemplate(asn uint32, resources rpki.Resources) rpki.CATemplate {
 
 func newTestAnchor() testCA {
 	key := getTestKeys().anchor
-	certificate := require.Value(rpki.IssueTrustAnchor(key, newCATemplate(0, rpki.NewAllResources())))
+	certificate := testutil.Must(rpki.IssueTrustAnchor(key, newCATemplate(0, rpki.NewAllResources())))
 	return testCA{&rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: publication.FormatTrustAnchorURI(testHost)}}
 }
 
 func (c testCA) certifyMember(asn uint32, key *rsa.PrivateKey) testCA {
-	certificate := require.Value(c.IssueCACertificate(&key.PublicKey, newCATemplate(asn, rpki.NewResources([]uint32{asn}, nil))))
+	certificate := testutil.Must(c.IssueCACertificate(&key.PublicKey, newCATemplate(asn, rpki.NewResources([]uint32{asn}, nil))))
 	return testCA{&rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: c.formatURI(rand.Text() + rpki.CertificateExtension)}}
 }
 
@@ -76,10 +76,10 @@ func listCertificates(members ...testCA) objectMap {
 }
 
 func (c testCA) issuePoint(content pointContent) objectMap {
-	files := objectMap{c.GetCRLName(): require.Value(c.IssueCRL(big.NewInt(content.crlNumber), newValidity(), content.revocations))}
+	files := objectMap{c.GetCRLName(): testutil.Must(c.IssueCRL(big.NewInt(content.crlNumber), newValidity(), content.revocations))}
 	maps.Copy(files, content.files)
 	template := rpki.ObjectTemplate{Key: getTestKeys().endEntity, Validity: newValidity()}
-	files[c.GetManifestName()] = require.Value(c.IssueManifest(big.NewInt(content.manifestNumber), files, template))
+	files[c.GetManifestName()] = testutil.Must(c.IssueManifest(big.NewInt(content.manifestNumber), files, template))
 	objects := objectMap{}
 	for name, data := range files {
 		objects[c.formatURI(name)] = data
@@ -91,7 +91,7 @@ func (c testCA) issuePoint(content pointContent) objectMap {
 func (c testCA) issueSuccessor(previous objectMap) objectMap {
 	number := int64(1)
 	if len(previous) > 0 {
-		number += require.Value(checkPoint(previous)).ManifestNumber.Int64()
+		number += testutil.Must(checkPoint(previous)).ManifestNumber.Int64()
 	}
 	return c.issuePoint(pointContent{manifestNumber: number, crlNumber: number, files: objectMap{rand.Text() + ".cer": []byte(rand.Text())}})
 }

@@ -8,8 +8,8 @@ import (
 	"maps"
 	"slices"
 
-	"pathseal.example/pathseal/internal/publication"
-	"pathseal.example/pathseal/internal/rrdp"
+	"pathseal.example/pathseal/internal/rpki/publication"
+	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
 // The history keeps at most maxDeltaCount deltas and, beyond minDeltaCount, at most maxHistoryBytes.

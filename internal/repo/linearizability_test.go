@@ -15,11 +15,11 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/clock"
-	"pathseal.example/pathseal/internal/publication"
-	"pathseal.example/pathseal/internal/require"
-	"pathseal.example/pathseal/internal/rrdp"
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki/publication"
+	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
 var (
@@ -31,7 +31,7 @@ var (
 type registerOperation struct {
 	outcome            operationOutcome
 	oldValue, newValue string
-	position           api.Position
+	position           model.Position
 }
 
 type operationOutcome string
@@ -118,7 +118,7 @@ func (h *clientHistory) runReader(ctx context.Context, mirror *rrdp.Client) {
 
 func (h *clientHistory) waitForWrites(t *testing.T, count int) {
 	expected := h.countOutcomes()[outcomeAcknowledged] + count
-	require.WaitForSuccess(t, testTimeout, func() error {
+	testutil.WaitForSuccess(t, testTimeout, func() error {
 		if actual := h.countOutcomes()[outcomeAcknowledged]; actual < expected {
 			return fmt.Errorf("%d writes are acknowledged, expected %d", actual, expected)
 		}
@@ -129,7 +129,7 @@ func (h *clientHistory) waitForWrites(t *testing.T, count int) {
 func (h *clientHistory) checkLinearizability(t *testing.T) {
 	// Values are unique and every write follows a read of its old value. So a write of unknown
 	// outcome was applied if its value was read, and can otherwise be left out.
-	wasRead, valueByPosition := map[string]bool{}, map[api.Position]string{}
+	wasRead, valueByPosition := map[string]bool{}, map[model.Position]string{}
 	for _, recorded := range h.operations {
 		if operation := recorded.Input.(registerOperation); operation.outcome == outcomeRead {
 			if value, exists := valueByPosition[operation.position]; exists && value != operation.newValue {

@@ -12,9 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/require"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
 )
 
 // BenchmarkFederationLoad has 420 members publish at once, each with 2 kB of other objects,
@@ -59,7 +61,7 @@ func BenchmarkFederationLoad(b *testing.B) {
 		publishers.Wait()
 		publishingTime += time.Since(startedAt)
 		for index := range mirroredSerials {
-			require.WaitForSuccess(b, testTimeout, func() error {
+			testutil.WaitForSuccess(b, testTimeout, func() error {
 				if mirroredSerials[index].Load() < slices.Max(serials) {
 					return errors.New("a mirror is behind")
 				}
@@ -76,7 +78,7 @@ func (c *cluster) reportLeaderUsage(b *testing.B) {
 	var health daemon.Health
 	require.NoError(b, c.operator.Get(b.Context(), c.getAddress(leader)+daemon.HealthPath, &health))
 	var diskBytes int64
-	for _, file := range require.Value(os.ReadDir(c.getDirectory(leader))) {
+	for _, file := range testutil.Must(os.ReadDir(c.getDirectory(leader))) {
 		if info, err := file.Info(); err == nil {
 			diskBytes += info.Size()
 		}

@@ -9,14 +9,15 @@ import (
 	"strings"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/durable"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/repo/consensus"
 	"pathseal.example/pathseal/internal/repo/store"
 	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 // InitOptions describes a new repository.
@@ -81,7 +82,7 @@ func beginEpoch(content *state, lineage consensus.Lineage) (consensus.DiskState,
 	id := generateUUID()
 	lineage.SessionID = id
 	content.SessionID = fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:])
-	content.Position = api.Position{Epoch: lineage.Epoch, Serial: 1}
+	content.Position = model.Position{Epoch: lineage.Epoch, Serial: 1}
 	content.History = history{Hash: publication.HashObject(id[:])}
 	for _, publisher := range content.Publishers {
 		publisher.LastSerial = 0

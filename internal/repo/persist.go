@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/repo/consensus"
 )
 

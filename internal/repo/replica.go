@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/repo/consensus"
 	"pathseal.example/pathseal/internal/repo/store"
 	"pathseal.example/pathseal/internal/report"

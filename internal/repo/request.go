@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"pathseal.example/pathseal/internal/httpapi"
+	"pathseal.example/pathseal/internal/node/httpapi"
 )
 
 var errOutcomeUnknown = errors.New("proposal may have been lost")

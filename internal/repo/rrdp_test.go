@@ -9,11 +9,14 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/publication"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/repo/consensus"
-	"pathseal.example/pathseal/internal/require"
-	"pathseal.example/pathseal/internal/rrdp"
+	"pathseal.example/pathseal/internal/rpki/publication"
+	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
 // fetchListedFiles returns the notification of one replica and the files that it names, from another.
@@ -21,7 +24,7 @@ func (c *cluster) fetchListedFiles(notifyingIndex, servingIndex int) objectMap {
 	c.t.Helper()
 	files := objectMap{}
 	fetchFile := func(index int, url string) []byte {
-		require.WaitForSuccess(c.t, testTimeout, func() (err error) { files[url], err = c.fetchFile(index, url); return err })
+		testutil.WaitForSuccess(c.t, testTimeout, func() (err error) { files[url], err = c.fetchFile(index, url); return err })
 		return files[url]
 	}
 	var notification rrdp.Notification
@@ -78,7 +81,7 @@ func TestFieldCase02OnlyRestoreOfWholeRepositoryChangesSession(t *testing.T) {
 	c.killReplicas(allReplicas...)
 	longest := &c.replicas[0].settings
 	for _, replica := range c.replicas {
-		if require.Value(ReadStatus(&replica.settings)).LastLogIndex > require.Value(ReadStatus(longest)).LastLogIndex {
+		if testutil.Must(ReadStatus(&replica.settings)).LastLogIndex > testutil.Must(ReadStatus(longest)).LastLogIndex {
 			longest = &replica.settings
 		}
 	}
@@ -130,14 +133,14 @@ func TestFieldCase04PublicationWithoutChangeKeepsSerial(t *testing.T) {
 		"repeated query":   publication.DiffObjects(nil, member.objects),
 		"identical object": {{URI: member.Certificate.ManifestURI, OldHash: publication.HashObject(manifest), Content: manifest}},
 	} {
-		var actual api.Position
-		require.WaitForSuccess(t, testTimeout, func() (err error) { actual, err = member.client.Publish(t.Context(), changes); return err })
+		var actual model.Position
+		testutil.WaitForSuccess(t, testTimeout, func() (err error) { actual, err = member.client.Publish(t.Context(), changes); return err })
 		if actual != expected {
 			t.Errorf("%s: position is %+v, expected %+v", name, actual, expected)
 		}
 	}
 	var hashes map[string]string
-	require.WaitForSuccess(t, testTimeout, func() (err error) { hashes, _, err = member.client.List(t.Context()); return err })
+	testutil.WaitForSuccess(t, testTimeout, func() (err error) { hashes, _, err = member.client.List(t.Context()); return err })
 	if len(hashes) != len(member.objects) || hashes[member.Certificate.ManifestURI] != publication.HashObject(manifest) {
 		t.Errorf("list reply %v does not match the published objects", hashes)
 	}
@@ -153,12 +156,12 @@ func TestLongPollReturnsOnlyAfterChangeAndLeavesIsolatedReplica(t *testing.T) {
 	}
 	c.isolateReplicas(0)
 	members[0].publishSuccessor(t)
-	require.WaitForSuccess(t, testTimeout, func() error { return mirror.WaitForChange(t.Context(), position) })
+	testutil.WaitForSuccess(t, testTimeout, func() error { return mirror.WaitForChange(t.Context(), position) })
 }
 
 func TestPositionAheadOfRepositoryRaisesAlarm(t *testing.T) {
 	c, _ := startCluster(t)
-	cursor := rrdp.Cursor{Position: api.Position{Epoch: 1, Serial: 100}}
-	require.WaitForSuccess(t, testTimeout, func() error { _, err := c.fetchFile(0, rrdp.PathUpdate+"?"+cursor.EncodeQuery()); return err })
+	cursor := rrdp.Cursor{Position: model.Position{Epoch: 1, Serial: 100}}
+	testutil.WaitForSuccess(t, testTimeout, func() error { _, err := c.fetchFile(0, rrdp.PathUpdate+"?"+cursor.EncodeQuery()); return err })
 	c.waitForAlarm(0, alarmRolledBack)
 }

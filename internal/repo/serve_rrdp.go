@@ -10,10 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/rrdp"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 // responseCache holds bytes derived from the latest state that was asked for.
 type responseCache struct {
 	mutex     sync.Mutex
-	position  api.Position
+	position  model.Position
 	createdAt time.Time
 	content   []byte
 }
@@ -147,7 +148,7 @@ func (s *rrdpServer) serveUpdate(writer http.ResponseWriter, request *http.Reque
 
 // detectRollback raises an alarm if one of the federation's own nodes has seen a position after the
 // confirmed one. Replicas cannot tell by themselves that all their disk images were restored.
-func (s *rrdpServer) detectRollback(request *http.Request, seen, confirmed api.Position) {
+func (s *rrdpServer) detectRollback(request *http.Request, seen, confirmed model.Position) {
 	if seen.Compare(confirmed) <= 0 {
 		return
 	}
@@ -162,15 +163,15 @@ func (s *rrdpServer) signPosition(current *state) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(api.Attestation{Position: current.Position, Signature: signature, Chain: chain})
+	return json.Marshal(model.Attestation{Position: current.Position, Signature: signature, Chain: chain})
 }
 
 // waitForChange fails early on a replica that has lost its quorum, so that the client moves to another.
-func (s *rrdpServer) waitForChange(request *http.Request) (api.Position, error) {
+func (s *rrdpServer) waitForChange(request *http.Request) (model.Position, error) {
 	query := request.URL.Query()
 	timeout, err := time.ParseDuration(query.Get("timeout"))
 	if err != nil {
-		return api.Position{}, httpapi.Errorf(http.StatusBadRequest, "timeout: %w", err)
+		return model.Position{}, httpapi.Errorf(http.StatusBadRequest, "timeout: %w", err)
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), min(timeout, rrdp.MaxWait))
 	defer cancel()
@@ -180,7 +181,7 @@ func (s *rrdpServer) waitForChange(request *http.Request) (api.Position, error) 
 	})
 	if !hasLeader(view) {
 		if view, err = s.replica.readConfirmed(request.Context()); err != nil {
-			return api.Position{}, err
+			return model.Position{}, err
 		}
 	}
 	return view.state.Position, nil

@@ -11,11 +11,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/report"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 const (
@@ -106,7 +107,7 @@ func (s *writeServer) serveQuery(writer http.ResponseWriter, request *http.Reque
 	return nil
 }
 
-func (s *writeServer) executeQuery(request *http.Request, asn uint32, message []byte) (reply publication.Reply, position api.Position, err error) {
+func (s *writeServer) executeQuery(request *http.Request, asn uint32, message []byte) (reply publication.Reply, position model.Position, err error) {
 	document, err := publication.VerifyDocument(message, request.TLS)
 	if err != nil {
 		return reply, position, newRefusal(publication.CodeBadCMSSignature, "%v", err)

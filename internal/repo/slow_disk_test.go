@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/identity"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/repo/consensus"
-	"pathseal.example/pathseal/internal/require"
 )
 
 const (
@@ -27,8 +29,8 @@ func (s slowStore) SaveWrite(write *consensus.Write) error {
 }
 
 func runReplicaOnSlowDisk(configPath string) {
-	settings := require.Value(LoadConfig(configPath))
-	r := require.Value(openReplica(require.Value(daemon.New(identity.RoleRepo, settings.Common)), settings))
+	settings := testutil.Must(LoadConfig(configPath))
+	r := testutil.Must(openReplica(testutil.Must(daemon.New(identity.RoleRepo, settings.Common)), settings))
 	r.storage = slowStore{r.storage}
 	panic(r.serveRequests(context.Background(), configPath, settings))
 }

@@ -7,8 +7,9 @@ import (
 	"maps"
 	"slices"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 // recordVersion is the first byte of an encoded state or command.
@@ -17,7 +18,7 @@ const recordVersion = 1
 // state is the replicated content of the repository. It is immutable: a command yields a new
 // state that shares all unchanged parts, so readers take no lock.
 type state struct {
-	Position  api.Position
+	Position  model.Position
 	SessionID string
 	// TrustAnchor is the DER certificate from which RsyncHost and RRDPBaseURL derive.
 	TrustAnchor []byte

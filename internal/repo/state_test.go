@@ -11,15 +11,17 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/publication"
-	"pathseal.example/pathseal/internal/require"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki"
-	"pathseal.example/pathseal/internal/rrdp"
+	"pathseal.example/pathseal/internal/rpki/publication"
+	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
 func newEmptyState() *state {
-	return &state{Position: api.Position{Epoch: 1, Serial: 1}, SessionID: "session", History: history{Hash: "initial"}}
+	return &state{Position: model.Position{Epoch: 1, Serial: 1}, SessionID: "session", History: history{Hash: "initial"}}
 }
 
 // validatedState validates and applies publications without Raft.
@@ -107,7 +109,7 @@ func TestHistoryRebuildsEveryRetainedSerial(t *testing.T) {
 		publication.ApplyChanges(objects, next.Publication.Changes)
 		objectsByCursor[rrdp.Cursor{Position: current.Position, HistoryHash: current.History.Hash}] = maps.Clone(objects)
 	}
-	current = require.Value(decodeRecord[state](require.Value(encodeRecord(current))))
+	current = testutil.Must(decodeRecord[state](testutil.Must(encodeRecord(current))))
 	for cursor, earlier := range objectsByCursor {
 		if !reflect.DeepEqual(current.buildSnapshot(cursor.Position.Serial).Changes, publication.DiffObjects(nil, earlier)) {
 			t.Fatalf("snapshot of %+v differs from the objects at that time", cursor)

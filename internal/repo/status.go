@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/daemon"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/repo/consensus"
 )
 

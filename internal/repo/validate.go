@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/publication"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 const (
@@ -32,7 +32,7 @@ type issuerIndex map[uint32][]*rpki.Certificate
 type validator struct {
 	mutex sync.Mutex
 	// issuers was derived from the trust anchor's publication point as of position.
-	position api.Position
+	position model.Position
 	issuers  issuerIndex
 }
 
@@ -40,7 +40,7 @@ func (v *validator) getIssuers(current *state) (issuerIndex, error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	anchor := current.getPublisher(0)
-	if position := (api.Position{Epoch: current.Position.Epoch, Serial: anchor.LastSerial}); position != v.position {
+	if position := (model.Position{Epoch: current.Position.Epoch, Serial: anchor.LastSerial}); position != v.position {
 		issuers, err := indexIssuers(current, anchor.Objects)
 		if err != nil {
 			return nil, err

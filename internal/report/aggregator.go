@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 // Bounds on the aggregator's state.

@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"time"
 
-	"pathseal.example/pathseal/internal/failover"
-	"pathseal.example/pathseal/internal/httpapi"
+	"pathseal.example/pathseal/internal/node/failover"
+	"pathseal.example/pathseal/internal/node/httpapi"
 )
 
 // Client calls the repository's report endpoints, with failover. It is safe for concurrent use.

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 // ForwarderOptions configures a Forwarder.

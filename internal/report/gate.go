@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 // maxNamedHoldouts bounds api.GateEvidence.Holdouts.

@@ -12,9 +12,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 const (
@@ -24,15 +25,15 @@ const (
 
 var (
 	testStart    = time.Unix(1_800_000_000, 0)
-	testPosition = api.Position{Epoch: 2, Serial: 10}
-	testProbe    = api.Probe{Key: api.KeyID{ASN: testASN, SKI: api.SKI{1}}, Wave: 8, PreviousWave: 7, Emergency: true}
+	testPosition = model.Position{Epoch: 2, Serial: 10}
+	testProbe    = api.Probe{Key: model.KeyID{ASN: testASN, SKI: model.SKI{1}}, Wave: 8, PreviousWave: 7, Emergency: true}
 	testRoster   = []api.EnrolledRouter{{ASN: 64501, Name: "r1", Reporting: true}, {ASN: 64501, Name: "standard"}}
 )
 
 func TestGateVerdicts(t *testing.T) {
 	stage, purge, drain := api.GateQuery{Position: testPosition}, api.GateQuery{Position: testPosition, FreshOnly: true}, api.GateQuery{Probe: testProbe}
 	buildAnswer := func(asn uint32, wave uint64, routeCount int, quiescent bool) api.RouterReport {
-		return api.RouterReport{Answers: []api.ProbeAnswer{{Wave: 9}, {Key: api.KeyID{ASN: asn}, Wave: wave, RouteCount: routeCount, Quiescent: quiescent}}}
+		return api.RouterReport{Answers: []api.ProbeAnswer{{Wave: 9}, {Key: model.KeyID{ASN: asn}, Wave: wave, RouteCount: routeCount, Quiescent: quiescent}}}
 	}
 	for name, test := range map[string]struct {
 		query           api.GateQuery
@@ -40,8 +41,8 @@ func TestGateVerdicts(t *testing.T) {
 		open, quiescent bool
 	}{
 		"view at the position":        {stage, api.RouterReport{Position: testPosition, DegradedASNs: []uint32{64502}}, true, false},
-		"older view":                  {stage, api.RouterReport{Position: api.Position{Epoch: 2, Serial: 9}}, false, false},
-		"later epoch":                 {stage, api.RouterReport{Position: api.Position{Epoch: 3, Serial: 11}}, false, false},
+		"older view":                  {stage, api.RouterReport{Position: model.Position{Epoch: 2, Serial: 9}}, false, false},
+		"later epoch":                 {stage, api.RouterReport{Position: model.Position{Epoch: 3, Serial: 11}}, false, false},
 		"degraded publication point":  {stage, api.RouterReport{Position: testPosition, DegradedASNs: []uint32{testASN}}, false, false},
 		"purge with a fresh old view": {purge, api.RouterReport{Fresh: true}, false, false},
 		"purge with a stale view":     {purge, api.RouterReport{}, true, false},

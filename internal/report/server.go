@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 var errSuspended = httpapi.Errorf(http.StatusServiceUnavailable, "this replica is not the leader")

@@ -6,7 +6,8 @@ import (
 	"math"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 const (
@@ -117,7 +118,7 @@ func unpackReport(packed packedReport) (api.RouterReport, error) {
 		value := binary.BigEndian.Uint32(record[12:])
 		report.Answers[index] = api.ProbeAnswer{
 			Wave:       binary.BigEndian.Uint64(record),
-			Key:        api.KeyID{ASN: binary.BigEndian.Uint32(record[8:])},
+			Key:        model.KeyID{ASN: binary.BigEndian.Uint32(record[8:])},
 			RouteCount: int(value &^ quiescentBit),
 			Quiescent:  value&quiescentBit != 0,
 		}
@@ -163,7 +164,7 @@ func unpackProbes(data []byte) ([]api.Probe, error) {
 		probes[index] = api.Probe{
 			Wave:         binary.BigEndian.Uint64(record),
 			PreviousWave: binary.BigEndian.Uint64(record[8:]),
-			Key:          api.KeyID{ASN: binary.BigEndian.Uint32(record[16:]), SKI: api.SKI(record[20:])},
+			Key:          model.KeyID{ASN: binary.BigEndian.Uint32(record[16:]), SKI: model.SKI(record[20:])},
 			Emergency:    record[40] != 0,
 		}
 	}

@@ -3,9 +3,9 @@ package router
 import (
 	"net/http"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 var errStopping = httpapi.Errorf(http.StatusServiceUnavailable, "the router is stopping")

@@ -8,10 +8,10 @@ import (
 	"net/netip"
 	"time"
 
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/policy"
-	"pathseal.example/pathseal/internal/view"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/view"
 )
 
 // Values of Config.PreferSigned.

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/bgpsec"
-	"pathseal.example/pathseal/internal/shabatch"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/crypto/shabatch"
 )
 
 // digester collects the octets that hops sign, and hashes them together.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/p256"
-	"pathseal.example/pathseal/internal/rib"
-	"pathseal.example/pathseal/internal/transition"
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 // handleTableDump streams the tables as transition records. It holds the mutex for one chunk at a

@@ -3,8 +3,8 @@ package router
 import (
 	"slices"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/rib"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/router/rib"
 )
 
 // maxEmergencyASNCount bounds the work for each re-sign. With more emergencies, an order gains little.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 func TestEmergencyResignsOvertakeScheduledOnes(t *testing.T) {

@@ -5,20 +5,21 @@ import (
 	"net/netip"
 	"slices"
 
-	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/bgpsec"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/p256"
-	"pathseal.example/pathseal/internal/policy"
-	"pathseal.example/pathseal/internal/rib"
-	"pathseal.example/pathseal/internal/transition"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 // storedRoute is a copy of a route, taken under the mutex and explained outside it.
 type storedRoute struct {
 	rib.Attributes
-	state      transition.State
+	state      model.RouteState
 	signatures []p256.Signature
 	result     api.Route
 }
@@ -107,12 +108,12 @@ func appendHops(hops []transition.Hop, attributes *rib.Attributes) []transition.
 func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *trust) api.Route {
 	result := stored.result
 	result.State, result.OriginState = stored.state.String(), current.validateOrigin(prefix, &stored.Attributes, r.config.ASN).String()
-	if stored.state == transition.StateOriginInvalid {
-		result.State = transition.StateInvalid.String()
-	} else if stored.state == transition.StateValid && current.getFreshTime(r.cycle) <= 0 {
+	if stored.state == model.RouteOriginInvalid {
+		result.State = model.RouteInvalid.String()
+	} else if stored.state == model.RouteValid && current.getFreshTime(r.cycle) <= 0 {
 		result.State = viewStale
 	}
-	if stored.state != transition.StateLocal {
+	if stored.state != model.RouteLocal {
 		result.NextHop = netip.AddrFrom16(stored.NextHop).Unmap()
 	}
 	result.LocalPref, result.Communities = stored.LocalPref, bgp.GetCommunities(stored.Transitive)
@@ -128,7 +129,7 @@ func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *t
 		explained := api.RouteHop{ASN: hop.ASN, Count: int(hop.PCount), SKI: hop.SKI, Result: "unsigned"}
 		if digests != nil {
 			explained.Signature = stored.signatures[index].AppendDER(nil)
-			explained.Result = current.explainSignature(api.KeyID{ASN: hop.ASN, SKI: hop.SKI}, digests[index], &stored.signatures[index])
+			explained.Result = current.explainSignature(model.KeyID{ASN: hop.ASN, SKI: hop.SKI}, digests[index], &stored.signatures[index])
 		} else if last := len(result.Hops) - 1; last >= 0 && result.Hops[last].ASN == hop.ASN {
 			result.Hops[last].Count++
 			continue
@@ -139,7 +140,7 @@ func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *t
 }
 
 // explainSignature verifies one hop again and names the result.
-func (t *trust) explainSignature(id api.KeyID, digest [32]byte, signature *p256.Signature) string {
+func (t *trust) explainSignature(id model.KeyID, digest [32]byte, signature *p256.Signature) string {
 	if _, withdrawn := t.withdrawnAt[id]; withdrawn {
 		return "withdrawn-key"
 	}

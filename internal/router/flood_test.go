@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
 )
 
 // startFlood sends messages repeatedly until the test ends.

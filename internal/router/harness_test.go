@@ -15,17 +15,18 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/clock"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/identity/identitytest"
-	"pathseal.example/pathseal/internal/roa"
-	"pathseal.example/pathseal/internal/rtr"
-	"pathseal.example/pathseal/internal/rtr/rtrtest"
-	"pathseal.example/pathseal/internal/view"
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/identity/identitytest"
+	"pathseal.example/pathseal/internal/router/view"
+	"pathseal.example/pathseal/internal/rpki/roa"
+	"pathseal.example/pathseal/internal/rpki/rtr"
+	"pathseal.example/pathseal/internal/rpki/rtr/rtrtest"
 )
 
 // The router under test has the customers "upstream", "signed" and "legacy" unless a test changes them.
@@ -72,7 +73,7 @@ func newTestKey(t testing.TB, asn uint32) *testKey {
 	return &testKey{signingKey: key, asn: asn}
 }
 
-func (k *testKey) getID() api.KeyID { return api.KeyID{ASN: k.asn, SKI: k.ski} }
+func (k *testKey) getID() model.KeyID { return model.KeyID{ASN: k.asn, SKI: k.ski} }
 
 // harness runs one router on real sockets behind a cache that the test controls.
 type harness struct {
@@ -154,7 +155,7 @@ func (h *harness) startFabric() (upstream, signed, legacy *testPeer) {
 func (h *harness) publish(keys ...*testKey) {
 	h.t.Helper()
 	h.serial++
-	attestation, err := rtrtest.SignPosition(h.replica, api.Position{Epoch: 1, Serial: h.serial})
+	attestation, err := rtrtest.SignPosition(h.replica, model.Position{Epoch: 1, Serial: h.serial})
 	requireNoError(h.t, err)
 	data := rtr.Data{Attestation: attestation, ReadAt: clock.Now(), ROAs: roa.NewTable(slices.Values(h.roas))}
 	for _, key := range keys {

@@ -6,13 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/pool"
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/bgpsec"
-	"pathseal.example/pathseal/internal/clock"
-	"pathseal.example/pathseal/internal/p256"
-	"pathseal.example/pathseal/internal/pool"
-	"pathseal.example/pathseal/internal/rib"
-	"pathseal.example/pathseal/internal/transition"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 // maxInputBatchSize is the number of prefixes after which a batch takes no further message.
@@ -48,7 +49,7 @@ type inputEntry struct {
 	// If needsVerification is set, the signatures of the unverifiedCount most recent hops decide the state.
 	needsVerification bool
 	unverifiedCount   uint8
-	state             transition.State
+	state             model.RouteState
 }
 
 // inputBatch carries one peer's updates, in order, through parsing, validation and commit.
@@ -119,11 +120,11 @@ func (b *inputBatch) addStoredRoutes(indexes []rib.Index) {
 	for _, index := range indexes {
 		route, arrivalTime := source.GetLatestRoute(index), b.startTime
 		switch route.State() {
-		case transition.StateAbsent:
+		case model.RouteAbsent:
 			continue
-		case transition.StatePending:
+		case model.RoutePending:
 			arrivalTime = source.GetArrivalTime(index)
-		case transition.StateInvalid:
+		case model.RouteInvalid:
 			arrivalTime = math.MinInt64 // Before every view, so that the route cannot become pending again.
 		default:
 		}
@@ -215,11 +216,11 @@ func (b *inputBatch) commitEntry(entry *inputEntry) {
 		p.lastIndex = index
 	}
 	path, signatures := &b.paths[entry.path], b.getSignedPath(entry).Signatures
-	if path.hasRemovedKey && (entry.state == transition.StateValid || entry.state == transition.StatePending) {
-		entry.state = transition.StateInvalid
+	if path.hasRemovedKey && (entry.state == model.RouteValid || entry.state == model.RoutePending) {
+		entry.state = model.RouteInvalid
 	}
 	isResign := r.table.Announce(p.source, index, rib.NewRoute(path.id, entry.state), signatures, entry.arrivalTime)
-	if isResign && entry.state == transition.StateValid {
+	if isResign && entry.state == model.RouteValid {
 		r.lastResignAt = r.now
 	}
 	if b.cause != transition.CauseUpdate {

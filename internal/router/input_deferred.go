@@ -5,8 +5,8 @@ import (
 	"sync"
 
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/rib"
-	"pathseal.example/pathseal/internal/transition"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/bgpsec"
-	"pathseal.example/pathseal/internal/rib"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/router/rib"
 )
 
 // errLoop marks a path that holds the router's own ASN: an ordinary withdrawal, not a malformed UPDATE.

@@ -3,11 +3,10 @@ package router
 import (
 	"slices"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/p256"
-	"pathseal.example/pathseal/internal/pool"
-	"pathseal.example/pathseal/internal/roa"
-	"pathseal.example/pathseal/internal/transition"
+	"pathseal.example/pathseal/internal/base/pool"
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
 // This file alone produces StateValid.
@@ -20,7 +19,7 @@ func (b *inputBatch) classifyEntries() (hasPending bool) {
 	for index := range b.entries {
 		if entry := &b.entries[index]; entry.path >= 0 {
 			entry.state = b.classify(entry, trust, policy)
-			hasPending = hasPending || entry.state == transition.StatePending
+			hasPending = hasPending || entry.state == model.RoutePending
 		}
 	}
 	if hasPending {
@@ -42,7 +41,7 @@ func (b *inputBatch) listUnverified() []*inputEntry {
 func (p *inputPath) resolveKeys(trust *trust) {
 	p.keys, p.hasUnknownKey, p.hasRemovedKey = p.keys[:0], false, false
 	for index := range p.Hops {
-		id := api.KeyID{ASN: p.Hops[index].ASN, SKI: p.Hops[index].SKI}
+		id := model.KeyID{ASN: p.Hops[index].ASN, SKI: p.Hops[index].SKI}
 		key := trust.keys[id]
 		if key == nil {
 			_, removed := trust.withdrawnAt[id]
@@ -54,23 +53,23 @@ func (p *inputPath) resolveKeys(trust *trust) {
 
 // classify returns an entry's state before any signature is checked. An entry whose signatures
 // decide is invalid so far and gets an unverifiedCount.
-func (b *inputBatch) classify(entry *inputEntry, trust *trust, policy *peerPolicy) transition.State {
+func (b *inputBatch) classify(entry *inputEntry, trust *trust, policy *peerPolicy) model.RouteState {
 	path := &b.paths[entry.path]
 	switch {
 	case policy.RequireBGPsec && !path.isSigned(), policy.importFilter != nil && !policy.importFilter.Permits(entry.prefix.Netip()):
-		return transition.StateFiltered
+		return model.RouteFiltered
 	case !policy.acceptInvalidOrigins && trust.validateOrigin(entry.prefix, &path.Attributes, b.peer.router.config.ASN) == roa.Invalid:
-		return transition.StateOriginInvalid
+		return model.RouteOriginInvalid
 	case !path.isSigned():
-		return transition.StateUnsigned
+		return model.RouteUnsigned
 	case len(path.Hops) == 0:
-		return transition.StateValid
+		return model.RouteValid
 	case !path.hasUnknownKey:
 		entry.needsVerification, entry.unverifiedCount = true, uint8(len(path.Hops))
 	case !path.hasRemovedKey && !trust.provesKeyMissing(entry.arrivalTime, b.peer.router.cycle):
-		return transition.StatePending
+		return model.RoutePending
 	}
-	return transition.StateInvalid
+	return model.RouteInvalid
 }
 
 // verifier checks the signatures of many hops at once.
@@ -100,10 +99,10 @@ func (b *inputBatch) verify() {
 	items := v.verifyAll(v.computeDigests())
 	b.peer.router.verificationCount.Add(uint64(len(items)))
 	for _, entry := range entries {
-		entry.state = transition.StateValid
+		entry.state = model.RouteValid
 		for hop := range entry.unverifiedCount {
 			if !items[hop].Valid {
-				entry.state = transition.StateInvalid
+				entry.state = model.RouteInvalid
 			}
 		}
 		items = items[entry.unverifiedCount:]

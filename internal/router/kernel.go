@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/fib"
-	"pathseal.example/pathseal/internal/rib"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/router/fib"
+	"pathseal.example/pathseal/internal/router/rib"
 )
 
 const (

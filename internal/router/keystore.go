@@ -14,12 +14,12 @@ import (
 	"slices"
 	"sync"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/durable"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/p256"
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -30,7 +30,7 @@ const (
 )
 
 type signingKey struct {
-	ski        api.SKI
+	ski        model.SKI
 	point      [65]byte
 	privateKey *p256.PrivateKey
 	der        []byte
@@ -71,9 +71,9 @@ func loadSigningKeyFile(path string) (*signingKey, error) {
 }
 
 type keyStoreFile struct {
-	Version     int       `json:"version"`
-	PrivateKeys [][]byte  `json:"private_keys"`
-	History     []api.SKI `json:"history"`
+	Version     int         `json:"version"`
+	PrivateKeys [][]byte    `json:"private_keys"`
+	History     []model.SKI `json:"history"`
 }
 
 // keyStore keeps the keys that a CA has delivered. Its mutex is taken before the router's.
@@ -82,7 +82,7 @@ type keyStore struct {
 	path  string
 	// keys holds the latest delivered key, and then the one that was in use at the delivery.
 	keys    []*signingKey
-	history []api.SKI
+	history []model.SKI
 }
 
 func openKeyStore(dataDirectory string) (*keyStore, error) {
@@ -101,13 +101,13 @@ func openKeyStore(dataDirectory string) (*keyStore, error) {
 }
 
 // ReadStoredKey returns the key most recently delivered to the router that uses dataDirectory.
-func ReadStoredKey(dataDirectory string) (api.SKI, *p256.PrivateKey, error) {
+func ReadStoredKey(dataDirectory string) (model.SKI, *p256.PrivateKey, error) {
 	store, err := openKeyStore(dataDirectory)
 	if err != nil {
-		return api.SKI{}, nil, err
+		return model.SKI{}, nil, err
 	}
 	if len(store.keys) == 0 {
-		return api.SKI{}, nil, fmt.Errorf("%s holds no signing key", dataDirectory)
+		return model.SKI{}, nil, fmt.Errorf("%s holds no signing key", dataDirectory)
 	}
 	return store.keys[0].ski, store.keys[0].privateKey, nil
 }
@@ -148,7 +148,7 @@ func (s *keyStore) save(delivered, inUse *signingKey) error {
 }
 
 // discardSuperseded erases the previous private key once the delivered one is in use.
-func (s *keyStore) discardSuperseded(inUse api.SKI) error {
+func (s *keyStore) discardSuperseded(inUse model.SKI) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.keys) < 2 || s.keys[0].ski != inUse {
@@ -157,7 +157,7 @@ func (s *keyStore) discardSuperseded(inUse api.SKI) error {
 	return s.write([]*signingKey{s.keys[0]}, s.history)
 }
 
-func (s *keyStore) write(keys []*signingKey, history []api.SKI) error {
+func (s *keyStore) write(keys []*signingKey, history []model.SKI) error {
 	file := keyStoreFile{Version: keyStoreVersion, History: history}
 	for _, key := range keys {
 		file.PrivateKeys = append(file.PrivateKeys, key.der)

@@ -1,9 +1,9 @@
 package router
 
 import (
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/rib"
-	"pathseal.example/pathseal/internal/transition"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 // observer is the router as a rib.Observer: it turns table changes into queued output and records.
@@ -47,8 +47,8 @@ func (r *observer) OnBestResign(index rib.Index) {
 	}
 }
 
-func (r *observer) OnKeyUsageChange(id api.KeyID, inUse bool) {
+func (r *observer) OnKeyUsageChange(id model.KeyID, inUse bool) {
 	r.recorder.recordEvent(transition.KindKeyUsage, transition.Event{Key: id, InUse: inUse})
 }
 
-func (r *observer) OnKeyDrained(api.KeyID) { r.drainSignal.notify() }
+func (r *observer) OnKeyDrained(model.KeyID) { r.drainSignal.notify() }

@@ -9,13 +9,14 @@ import (
 	"strconv"
 	"strings"
 
-	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/policy"
-	"pathseal.example/pathseal/internal/rib"
-	"pathseal.example/pathseal/internal/transition"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 func loadOriginations(settings *Config) (originations []api.Origination, err error) {
@@ -127,7 +128,7 @@ func (r *router) originateChunk(originations []api.Origination, cause transition
 		if id == 0 {
 			return httpapi.Errorf(http.StatusInsufficientStorage, "prefix %s was not added: the table is full", origination.Prefix)
 		}
-		r.table.Announce(r.local, index, rib.NewRoute(id, transition.StateLocal), nil, 0)
+		r.table.Announce(r.local, index, rib.NewRoute(id, model.RouteLocal), nil, 0)
 		r.table.Release(id)
 	}
 	return nil

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/rib"
-	"pathseal.example/pathseal/internal/transition"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/rib"
 )
 
 const (
@@ -129,7 +129,7 @@ func (o *output) queueTable() {
 func (o *output) queueResign() {
 	if !o.peer.internal && o.sendsBGPsec() {
 		o.queueMatching(func(index rib.Index, _ *rib.Source, route rib.Route) bool {
-			return route.State() != transition.StateUnsigned && o.advertised.Contains(index)
+			return route.State() != model.RouteUnsigned && o.advertised.Contains(index)
 		})
 		o.keyCheckpoint = o.bulk.Checkpoint()
 	}

@@ -3,12 +3,12 @@ package router
 import (
 	"slices"
 
+	"pathseal.example/pathseal/internal/base/pool"
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/bgpsec"
-	"pathseal.example/pathseal/internal/p256"
-	"pathseal.example/pathseal/internal/pool"
-	"pathseal.example/pathseal/internal/rib"
-	"pathseal.example/pathseal/internal/transition"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/rib"
 )
 
 // outputGroup is a run of prefixes of one family that share their attributes.
@@ -132,17 +132,17 @@ func (b *outputBatch) addGroup(route rib.Route, family bgp.Family, sortKeys []ui
 }
 
 // addOwnHop decides whether the group is sent signed, and extends the path for eBGP.
-func (b *outputBatch) addOwnHop(group *outputGroup, state transition.State, family bgp.Family) {
+func (b *outputBatch) addOwnHop(group *outputGroup, state model.RouteState, family bgp.Family) {
 	o := b.output
 	if o.peer.internal {
 		group.pCount, group.signed = 0, o.bgpsec[family] && len(group.Hops) > 0
 		return
 	}
 	group.pCount = 1 + b.policy.prependCount
-	if state == transition.StateLocal {
+	if state == model.RouteLocal {
 		group.pCount += uint8(group.PathLength)
 	}
-	group.signed = o.bgpsec[family] && state != transition.StateUnsigned && b.key != nil && len(group.Hops) < bgpsec.MaxHops
+	group.signed = o.bgpsec[family] && state != model.RouteUnsigned && b.key != nil && len(group.Hops) < bgpsec.MaxHops
 	if group.signed {
 		group.Hops = slices.Insert(group.Hops, 0, bgpsec.Hop{ASN: o.peer.router.config.ASN, PCount: group.pCount, SKI: b.key.ski})
 		group.pCount = 0

@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/bgpsec"
-	"pathseal.example/pathseal/internal/p256"
-	"pathseal.example/pathseal/internal/rib"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/router/rib"
 )
 
 // encoder holds the buffers in which an outputBatch builds its messages.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"pathseal.example/pathseal/internal/rib"
-	"pathseal.example/pathseal/internal/transition"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 // recoverPanic calls handler as net/http does.

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/rib"
-	"pathseal.example/pathseal/internal/transition"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 // limitRetryFactor times connect_retry is how long a peer that exceeded its prefix limit is refused.

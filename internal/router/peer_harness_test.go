@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/bgpsec"
-	"pathseal.example/pathseal/internal/p256"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/model"
 )
 
 func makePrefix(number int) bgp.Prefix {
@@ -20,7 +20,7 @@ func makePrefix(number int) bgp.Prefix {
 
 type receivedRoute struct {
 	// ski is that of the most recent hop, or zero for an unsigned route.
-	ski         api.SKI
+	ski         model.SKI
 	asPath      []uint32
 	communities []string
 }

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"pathseal.example/pathseal/internal/policy"
+	"pathseal.example/pathseal/internal/router/policy"
 )
 
 // LOCAL_PREF carries a route's class across iBGP. Routes at or above localPrefCustomer are

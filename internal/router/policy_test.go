@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 func TestExportIsValleyFreeAndPassesCommunities(t *testing.T) {

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/p256"
-	"pathseal.example/pathseal/internal/rib"
-	"pathseal.example/pathseal/internal/transition"
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 // loadedConfig is a configuration with the files that it names, parsed completely before anything is applied.

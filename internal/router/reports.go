@@ -6,7 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 // sendReports sends the router's soft state when it changes, and every 0.1 cycle as a heartbeat.
@@ -54,11 +55,11 @@ func (k *probedKey) findZeroAnswer(wave uint64) int {
 // prober answers the probes of drain gates. One goroutine owns it.
 type prober struct {
 	*router
-	keys map[api.KeyID]*probedKey
+	keys map[model.KeyID]*probedKey
 }
 
 func (r *router) answerProbes(ctx context.Context) error {
-	p := prober{r, map[api.KeyID]*probedKey{}}
+	p := prober{r, map[model.KeyID]*probedKey{}}
 	for {
 		var timeout <-chan time.Time
 		if len(p.keys) > 0 {
@@ -90,12 +91,12 @@ func (r *router) answerProbes(ctx context.Context) error {
 
 // updateAnswers puts the answers to probes in the report. flushed maps keys to the StoreCount at which
 // no route depended on them before the barriers. The result is the same for keys that still need barriers.
-func (p *prober) updateAnswers(probes []api.Probe, flushed map[api.KeyID]uint64) (unflushed map[api.KeyID]uint64) {
+func (p *prober) updateAnswers(probes []api.Probe, flushed map[model.KeyID]uint64) (unflushed map[model.KeyID]uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.trackKeys(probes)
 	var answers []api.ProbeAnswer
-	unflushed = map[api.KeyID]uint64{}
+	unflushed = map[model.KeyID]uint64{}
 	for _, probe := range probes {
 		key, usage := p.keys[probe.Key], p.table.GetKeyUsage(probe.Key)
 		answer := api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: int(usage.RouteCount) + p.countOwnDependents(probe.Key)}
@@ -150,7 +151,7 @@ func (p *prober) trackKeys(probes []api.Probe) {
 
 // countOwnDependents counts the queued advertisements that the previous key signed. It returns 1
 // while the router signs with the key or could fall back to it.
-func (r *router) countOwnDependents(id api.KeyID) (count int) {
+func (r *router) countOwnDependents(id model.KeyID) (count int) {
 	if id.ASN != r.config.ASN {
 		return 0
 	}

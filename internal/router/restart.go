@@ -9,8 +9,9 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/rib"
-	"pathseal.example/pathseal/internal/transition"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 // This file implements graceful restart (RFC 4724). The peer methods other than receiveEndOfRIB
@@ -48,7 +49,7 @@ func (r *router) deferAdvertising(ctx context.Context) {
 		r.waitUntil(ctx, r.config.RestartTime.Duration()/2, func() bool {
 			return !slices.ContainsFunc(r.peers, func(p *peer) bool {
 				return p.output == nil || p.awaitsEndOfRIB != familySet{} && !p.output.session.Remote.Restarting ||
-					p.source.GetCounts()[transition.StatePending] > 0
+					p.source.GetCounts()[model.RoutePending] > 0
 			})
 		})
 	}

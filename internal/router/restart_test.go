@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
 )
 
 // A peer drops every retained route that has not been advertised again before End-of-RIB.

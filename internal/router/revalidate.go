@@ -5,10 +5,10 @@ import (
 
 	"github.com/gaissmai/bart"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/rib"
-	"pathseal.example/pathseal/internal/roa"
-	"pathseal.example/pathseal/internal/transition"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
+	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
 // scanChunkSize is how many prefixes a scan of the table visits without releasing the mutex.
@@ -46,15 +46,15 @@ func (r *router) findIndexes(matches func(rib.Index) bool) (indexes []rib.Index)
 
 // revalidateForView re-evaluates the stored routes whose state the switch to current can change,
 // other than the usable ones that lost a key.
-func (r *router) revalidateForView(previous, current *trust, added, removed []api.KeyID) {
+func (r *router) revalidateForView(previous, current *trust, added, removed []model.KeyID) {
 	isOriginAffected := r.newOriginMatcher(previous, current)
 	r.mutex.Lock()
 	senders := r.senders
 	r.mutex.Unlock()
 	for _, peer := range senders {
-		peer.revalidate(transition.CauseKeyRemoved, func() []rib.Index { return peer.findUnusable(removed, transition.StatePending) })
+		peer.revalidate(transition.CauseKeyRemoved, func() []rib.Index { return peer.findUnusable(removed, model.RoutePending) })
 		peer.revalidate(transition.CauseKeyAdded, func() []rib.Index {
-			return peer.findUnusable(added, transition.StatePending, transition.StateInvalid)
+			return peer.findUnusable(added, model.RoutePending, model.RouteInvalid)
 		})
 		peer.revalidate(transition.CauseKeyMissing, func() []rib.Index { return peer.findExpiredPending(current) })
 		if isOriginAffected != nil {
@@ -78,10 +78,10 @@ func (r *router) newOriginMatcher(previous, current *trust) func(rib.Index) bool
 	return func(index rib.Index) bool { return changed.LookupPrefix(r.table.GetPrefix(index).Netip()) }
 }
 
-func (p *peer) findUnusable(keys []api.KeyID, states ...transition.State) (indexes []rib.Index) {
+func (p *peer) findUnusable(keys []model.KeyID, states ...model.RouteState) (indexes []rib.Index) {
 	p.router.mutex.Lock()
 	defer p.router.mutex.Unlock()
-	if counts := p.source.GetCounts(); !slices.ContainsFunc(states, func(state transition.State) bool { return counts[state] > 0 }) {
+	if counts := p.source.GetCounts(); !slices.ContainsFunc(states, func(state model.RouteState) bool { return counts[state] > 0 }) {
 		return nil
 	}
 	for index := range p.router.table.FindDependents(p.source, rib.SlotUnusable, keys) {
@@ -94,13 +94,13 @@ func (p *peer) findUnusable(keys []api.KeyID, states ...transition.State) (index
 
 func (p *peer) findExpiredPending(current *trust) []rib.Index {
 	p.router.mutex.Lock()
-	pendingCount := p.source.GetCounts()[transition.StatePending]
+	pendingCount := p.source.GetCounts()[model.RoutePending]
 	p.router.mutex.Unlock()
 	if pendingCount == 0 {
 		return nil
 	}
 	return p.router.findIndexes(func(index rib.Index) bool {
-		return p.source.GetRoute(rib.SlotUnusable, index).State() == transition.StatePending &&
+		return p.source.GetRoute(rib.SlotUnusable, index).State() == model.RoutePending &&
 			current.provesKeyMissing(p.source.GetArrivalTime(index), p.router.cycle)
 	})
 }

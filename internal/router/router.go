@@ -15,13 +15,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/rib"
-	"pathseal.example/pathseal/internal/transition"
-	"pathseal.example/pathseal/internal/view"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
+	"pathseal.example/pathseal/internal/router/view"
 )
 
 // signal wakes one goroutine. Notifications that it has not yet received coalesce.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/roa"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
 var peerRouterIDs = [2]netip.Addr{netip.MustParseAddr("192.0.2.11"), netip.MustParseAddr("192.0.2.12")}

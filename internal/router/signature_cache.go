@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"sync"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/p256"
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/model"
 )
 
 const signatureCacheSize = 1 << 14
@@ -16,7 +16,7 @@ type signatureCache struct {
 	mutex    sync.Mutex
 	computed [signedBatchSize]p256.Signature
 	entries  [signatureCacheSize]struct {
-		ski       api.SKI
+		ski       model.SKI
 		digest    [32]byte
 		signature p256.Signature
 	}

@@ -5,11 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/clock"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/transition"
-	"pathseal.example/pathseal/internal/view"
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/router/transition"
+	"pathseal.example/pathseal/internal/router/view"
 )
 
 // expiryMarginCycles is how long before a key expires the router stops relying on it: time for
@@ -23,15 +24,15 @@ type signer struct {
 	// key is nil while no candidate can be used.
 	key          *signingKey
 	switchedAt   time.Time
-	previousSKI  api.SKI
+	previousSKI  model.SKI
 	offersBGPsec bool
 	// sawPreferredKey tells a preferred key that was revoked from one that has yet to arrive.
 	sawPreferredKey bool
 }
 
-func (s *signer) getSKI() api.SKI {
+func (s *signer) getSKI() model.SKI {
 	if s.key == nil {
-		return api.SKI{}
+		return model.SKI{}
 	}
 	return s.key.ski
 }
@@ -50,7 +51,7 @@ func (r *router) selectSigningKey() {
 	var selected *signingKey
 	current := r.trust.Load().view
 	index := slices.IndexFunc(r.signer.candidates, func(candidate *signingKey) bool {
-		id := api.KeyID{ASN: r.config.ASN, SKI: candidate.ski}
+		id := model.KeyID{ASN: r.config.ASN, SKI: candidate.ski}
 		return current != nil && r.config.BGPsec && slices.ContainsFunc(current.Keys, func(key view.Key) bool {
 			return key.KeyID == id && key.PublicKey == candidate.point && !r.isExpiring(&key)
 		})
@@ -75,7 +76,7 @@ func (r *router) selectSigningKey() {
 }
 
 func (r *router) getSigningKeyEvent() transition.Event {
-	return transition.Event{Key: api.KeyID{ASN: r.config.ASN, SKI: r.signer.getSKI()}}
+	return transition.Event{Key: model.KeyID{ASN: r.config.ASN, SKI: r.signer.getSKI()}}
 }
 
 // updateBGPsecOffer offers BGPsec from the first fresh view. It stops when keys in use are about

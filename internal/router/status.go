@@ -1,10 +1,10 @@
 package router
 
 import (
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/clock"
-	"pathseal.example/pathseal/internal/rib"
-	"pathseal.example/pathseal/internal/transition"
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/router/rib"
 )
 
 const (
@@ -34,16 +34,16 @@ func (r *router) getViewStatus() api.ViewStatus {
 // splitValid derives the stale state: verified routes are valid only under a fresh view.
 func splitValid(counts *rib.StateCounts, fresh bool) (validCount, staleCount int) {
 	if fresh {
-		return counts[transition.StateValid], 0
+		return counts[model.RouteValid], 0
 	}
-	return 0, counts[transition.StateValid]
+	return 0, counts[model.RouteValid]
 }
 
 func summarizeReceived(counts rib.StateCounts, fresh bool) api.ReceivedCounts {
 	summary := api.ReceivedCounts{
-		Unsigned: counts[transition.StateUnsigned], Pending: counts[transition.StatePending],
-		Invalid:  counts[transition.StateInvalid] + counts[transition.StateOriginInvalid],
-		Filtered: counts[transition.StateFiltered],
+		Unsigned: counts[model.RouteUnsigned], Pending: counts[model.RoutePending],
+		Invalid:  counts[model.RouteInvalid] + counts[model.RouteOriginInvalid],
+		Filtered: counts[model.RouteFiltered],
 	}
 	summary.Valid, summary.Stale = splitValid(&counts, fresh)
 	return summary
@@ -71,7 +71,7 @@ func (r *router) getStatus() api.RouterStatus {
 	}
 	best, fresh := r.table.GetBestCounts(), status.View.State == viewFresh
 	status.Routes.Received = summarizeReceived(received, fresh)
-	status.Routes.Best = api.BestCounts{Unsigned: best[transition.StateUnsigned], Local: best[transition.StateLocal]}
+	status.Routes.Best = api.BestCounts{Unsigned: best[model.RouteUnsigned], Local: best[model.RouteLocal]}
 	status.Routes.Best.Valid, status.Routes.Best.Stale = splitValid(&best, fresh)
 	return status
 }

@@ -6,14 +6,14 @@ import (
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/clock"
-	"pathseal.example/pathseal/internal/p256"
-	"pathseal.example/pathseal/internal/rib"
-	"pathseal.example/pathseal/internal/roa"
-	"pathseal.example/pathseal/internal/transition"
-	"pathseal.example/pathseal/internal/view"
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
+	"pathseal.example/pathseal/internal/router/view"
+	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
 // freshCycles is the age from which a view is stale.
@@ -32,18 +32,18 @@ type routerKey struct {
 type trust struct {
 	// view is nil before the first view.
 	view *view.View
-	keys map[api.KeyID]*routerKey
+	keys map[model.KeyID]*routerKey
 	// withdrawnAt lists the keys that left the view recently, whose routes are invalid, not pending.
-	withdrawnAt map[api.KeyID]time.Duration
+	withdrawnAt map[model.KeyID]time.Duration
 }
 
 // deriveNext returns the trust of the next view, and the keys that differ. A key whose points changed is in both lists.
-func (t *trust) deriveNext(next *view.View, cycle time.Duration, logger *slog.Logger) (derived *trust, added, removed []api.KeyID) {
+func (t *trust) deriveNext(next *view.View, cycle time.Duration, logger *slog.Logger) (derived *trust, added, removed []model.KeyID) {
 	if t.view != nil && t.view.KeysVersion == next.KeysVersion {
 		return &trust{next, t.keys, t.withdrawnAt}, nil, nil
 	}
-	derived = &trust{next, make(map[api.KeyID]*routerKey, len(next.Keys)), map[api.KeyID]time.Duration{}}
-	points := make(map[api.KeyID][][65]byte, len(next.Keys))
+	derived = &trust{next, make(map[model.KeyID]*routerKey, len(next.Keys)), map[model.KeyID]time.Duration{}}
+	points := make(map[model.KeyID][][65]byte, len(next.Keys))
 	for _, key := range next.Keys {
 		points[key.KeyID] = append(points[key.KeyID], key.PublicKey)
 	}
@@ -63,15 +63,15 @@ func (t *trust) deriveNext(next *view.View, cycle time.Duration, logger *slog.Lo
 			derived.withdrawnAt[id], removed = now, append(removed, id)
 		}
 	}
-	maps.DeleteFunc(derived.withdrawnAt, func(id api.KeyID, withdrawnAt time.Duration) bool {
+	maps.DeleteFunc(derived.withdrawnAt, func(id model.KeyID, withdrawnAt time.Duration) bool {
 		return derived.keys[id] != nil || now-withdrawnAt > freshCycles*cycle
 	})
 	return derived, added, removed
 }
 
 // addKeys returns t with the added keys of next, or nil if there are none or one replaces a key of t.
-func (t *trust) addKeys(next *trust, added []api.KeyID) *trust {
-	if len(added) == 0 || slices.ContainsFunc(added, func(id api.KeyID) bool { return t.keys[id] != nil }) {
+func (t *trust) addKeys(next *trust, added []model.KeyID) *trust {
+	if len(added) == 0 || slices.ContainsFunc(added, func(id model.KeyID) bool { return t.keys[id] != nil }) {
 		return nil
 	}
 	extended := &trust{t.view, maps.Clone(t.keys), t.withdrawnAt}
@@ -116,7 +116,7 @@ func (t *trust) validateOrigin(prefix bgp.Prefix, attributes *rib.Attributes, ow
 }
 
 // getViewEvent describes the view for the transition log.
-func (t *trust) getViewEvent(fresh bool, added, removed []api.KeyID) transition.Event {
+func (t *trust) getViewEvent(fresh bool, added, removed []model.KeyID) transition.Event {
 	event := transition.Event{
 		Position: t.view.Position, Attested: t.view.Attested, Fresh: fresh, RemovedKeys: removed,
 		ReadAt: time.Now().Add(t.view.ReadAt - clock.Now()),

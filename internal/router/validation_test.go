@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/bgpsec"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/p256"
-	"pathseal.example/pathseal/internal/roa"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
 func (h *harness) getRoutes(number int) []api.Route {

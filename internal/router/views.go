@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/rib"
-	"pathseal.example/pathseal/internal/transition"
-	"pathseal.example/pathseal/internal/view"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
+	"pathseal.example/pathseal/internal/router/view"
 )
 
 func (r *router) followViews(ctx context.Context) error {
@@ -57,7 +57,7 @@ func (r *router) applyView(ctx context.Context, next *view.View) {
 
 // switchTrust revalidates the routes that the switch affects. Routes that lose a key stop being
 // used in the same critical section as the switch.
-func (r *router) switchTrust(current *trust, added, removed []api.KeyID) {
+func (r *router) switchTrust(current *trust, added, removed []model.KeyID) {
 	previous := r.trust.Load()
 	r.lock(transition.CauseKeyRemoved)
 	r.updateFreshness()
@@ -83,10 +83,10 @@ func (r *router) switchTrust(current *trust, added, removed []api.KeyID) {
 	r.sessionSignal.notify()
 }
 
-func (r *router) usesAnyKey(keys []api.KeyID) bool {
+func (r *router) usesAnyKey(keys []model.KeyID) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.ContainsFunc(keys, func(id api.KeyID) bool { return r.table.GetKeyUsage(id).UsableCount > 0 })
+	return slices.ContainsFunc(keys, func(id model.KeyID) bool { return r.table.GetKeyUsage(id).UsableCount > 0 })
 }
 
 // updateFreshness records that the view has become stale, if it has. The caller holds the lock.

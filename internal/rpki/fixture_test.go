@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/base/testutil"
 )
 
 const (
@@ -25,7 +25,7 @@ var testStart = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 // getTestKeys returns the signed objects' end-entity key, then four CA keys.
 var getTestKeys = sync.OnceValue(func() (keys [5]*rsa.PrivateKey) {
 	for index := range keys {
-		keys[index] = require.Value(GenerateKey())
+		keys[index] = testutil.Must(GenerateKey())
 	}
 	return keys
 })
@@ -48,7 +48,7 @@ type testCA struct {
 
 func newTestAnchor() *testCA {
 	key := getTestKeys()[1]
-	certificate := require.Value(IssueTrustAnchor(key, CATemplate{
+	certificate := testutil.Must(IssueTrustAnchor(key, CATemplate{
 		Validity: makeValidity(3650 * day), Resources: NewAllResources(), RepositoryURI: testBaseURI + "ta/", NotificationURI: testNotificationURI,
 	}))
 	return &testCA{Issuer: Issuer{key, certificate, testBaseURI + "ta.cer"}, files: map[string][]byte{}}
@@ -62,7 +62,7 @@ func (c *testCA) addMember(index int, lifetime time.Duration) *testCA {
 
 func (c *testCA) addMemberWithResources(index int, lifetime time.Duration, resources Resources) *testCA {
 	key := getTestKeys()[2+index]
-	certificate := require.Value(c.IssueCACertificate(&key.PublicKey, CATemplate{
+	certificate := testutil.Must(c.IssueCACertificate(&key.PublicKey, CATemplate{
 		Validity: makeValidity(lifetime), Resources: resources,
 		RepositoryURI: fmt.Sprintf("%sas%d/", testBaseURI, 64500+index), NotificationURI: testNotificationURI,
 	}))
@@ -72,8 +72,8 @@ func (c *testCA) addMemberWithResources(index int, lifetime time.Duration, resou
 }
 
 func (c *testCA) addRouter(lifetime time.Duration) *Certificate {
-	key := require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	certificate := require.Value(c.IssueRouterCertificate(&key.PublicKey,
+	key := testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	certificate := testutil.Must(c.IssueRouterCertificate(&key.PublicKey,
 		RouterTemplate{Validity: makeValidity(lifetime), ASN: c.Certificate.Resources.ListASNs(1)[0], RouterID: 0xc0000201}))
 	c.files[FormatFileName(certificate.SKI, CertificateExtension)] = certificate.Raw
 	return certificate
@@ -84,7 +84,7 @@ func (c *testCA) addROA(name string, lifetime time.Duration, prefixes ...netip.P
 	for _, prefix := range prefixes {
 		entries = append(entries, ROAPrefix{Prefix: prefix})
 	}
-	c.files[name] = require.Value(c.IssueROA(name, c.Certificate.Resources.ListASNs(1)[0], entries, makeObjectTemplate(makeValidity(lifetime))))
+	c.files[name] = testutil.Must(c.IssueROA(name, c.Certificate.Resources.ListASNs(1)[0], entries, makeObjectTemplate(makeValidity(lifetime))))
 }
 
 func (c *testCA) revokeCertificate(certificate *Certificate) {
@@ -94,8 +94,8 @@ func (c *testCA) revokeCertificate(certificate *Certificate) {
 // reissueManifest issues the next CRL and manifest.
 func (c *testCA) reissueManifest(manifestValidity, crlValidity Validity) {
 	c.number++
-	c.files[c.GetCRLName()] = require.Value(c.IssueCRL(big.NewInt(c.number), crlValidity, c.revocations))
-	c.files[c.GetManifestName()] = require.Value(c.IssueManifest(big.NewInt(c.number), c.files, makeObjectTemplate(manifestValidity)))
+	c.files[c.GetCRLName()] = testutil.Must(c.IssueCRL(big.NewInt(c.number), crlValidity, c.revocations))
+	c.files[c.GetManifestName()] = testutil.Must(c.IssueManifest(big.NewInt(c.number), c.files, makeObjectTemplate(manifestValidity)))
 }
 
 func parsePrefixes(texts ...string) (prefixes []netip.Prefix) {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/base/testutil"
 )
 
 func FuzzResources(f *testing.F) {
@@ -33,8 +33,8 @@ func FuzzObject(f *testing.F) {
 	tree := newTestTree(f)
 	member := tree.members[0]
 	seeds := slices.AppendSeq(slices.Collect(maps.Values(member.files)), maps.Values(tree.anchor.files))
-	manifest := require.Value(verifySignedData(member.files[member.GetManifestName()], oidContentManifest))
-	for _, seed := range append(seeds, require.Value(SignMessage([]byte("<msg/>"), getTestKeys()[0], manifest.chain, testStart))) {
+	manifest := testutil.Must(verifySignedData(member.files[member.GetManifestName()], oidContentManifest))
+	for _, seed := range append(seeds, testutil.Must(SignMessage([]byte("<msg/>"), getTestKeys()[0], manifest.chain, testStart))) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, der []byte) {
@@ -60,8 +60,8 @@ func FuzzObject(f *testing.F) {
 // FuzzContent reaches the manifest and ROA decoders, which a signature shields from FuzzObject.
 func FuzzContent(f *testing.F) {
 	member := newTestTree(f).members[0]
-	f.Add(require.Value(ParseManifest(member.files[member.GetManifestName()])).encodeContent())
-	f.Add(require.Value(ParseROA(member.files["a.roa"])).encodeContent())
+	f.Add(testutil.Must(ParseManifest(member.files[member.GetManifestName()])).encodeContent())
+	f.Add(testutil.Must(ParseROA(member.files["a.roa"])).encodeContent())
 	holder := &Certificate{Resources: NewAllResources()}
 	f.Fuzz(func(t *testing.T, content []byte) {
 		var manifest, manifestCopy Manifest

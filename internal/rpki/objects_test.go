@@ -13,7 +13,7 @@ import (
 	"strings"
 	"testing"
 
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/base/testutil"
 )
 
 func TestFieldCase09RouterCertificateProfile(t *testing.T) {
@@ -50,9 +50,9 @@ func TestTwentyOctetNumbers(t *testing.T) {
 	overflow := new(big.Int).Lsh(big.NewInt(1), maxNumberBits)
 	largest := new(big.Int).Sub(overflow, big.NewInt(1))
 	template := makeObjectTemplate(makeValidity(day))
-	ca.files[ca.GetCRLName()] = require.Value(ca.IssueCRL(largest, template.Validity, []Revocation{{largest, testStart}, {big.NewInt(1), testStart}}))
-	ca.files[ca.GetManifestName()] = require.Value(ca.IssueManifest(largest, ca.files, template))
-	point := require.Value(CheckPublicationPoint(ca.files))
+	ca.files[ca.GetCRLName()] = testutil.Must(ca.IssueCRL(largest, template.Validity, []Revocation{{largest, testStart}, {big.NewInt(1), testStart}}))
+	ca.files[ca.GetManifestName()] = testutil.Must(ca.IssueManifest(largest, ca.files, template))
+	point := testutil.Must(CheckPublicationPoint(ca.files))
 	if point.ManifestNumber.Cmp(largest) != 0 || point.CRLNumber.Cmp(largest) != 0 || !point.CRL.IsRevoked(largest) || point.CRL.IsRevoked(big.NewInt(2)) {
 		t.Errorf("numbers did not round-trip: %+v", point)
 	}
@@ -72,18 +72,18 @@ func TestManifestRefusesUnsafeFileNames(t *testing.T) {
 
 func TestMessageSignatureCoversContent(t *testing.T) {
 	content := []byte("<msg/>")
-	for _, signer := range []crypto.Signer{getTestKeys()[0], require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))} {
+	for _, signer := range []crypto.Signer{getTestKeys()[0], testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))} {
 		fields := &x509.Certificate{}
-		leaf := require.Value(x509.ParseCertificate(require.Value(x509.CreateCertificate(rand.Reader, fields, fields, signer.Public(), signer))))
+		leaf := testutil.Must(x509.ParseCertificate(testutil.Must(x509.CreateCertificate(rand.Reader, fields, fields, signer.Public(), signer))))
 		other := newTestAnchor().Certificate.Certificate
-		der := require.Value(SignMessage(content, signer, []*x509.Certificate{leaf, other}, testStart))
-		message := require.Value(VerifyMessage(der))
+		der := testutil.Must(SignMessage(content, signer, []*x509.Certificate{leaf, other}, testStart))
+		message := testutil.Must(VerifyMessage(der))
 		if !bytes.Equal(message.Content, content) || len(message.Chain) != 2 || !message.Chain[0].Equal(leaf) || !message.SigningTime.Equal(testStart) {
 			t.Errorf("%T: unexpected message %+v", signer, message)
 		}
 		_, err := VerifyMessage(bytes.Replace(der, content, []byte("<bad/>"), 1))
 		expectError(t, err, "signed digest")
-		_, err = VerifyMessage(require.Value(SignMessage(content, signer, []*x509.Certificate{other}, testStart)))
+		_, err = VerifyMessage(testutil.Must(SignMessage(content, signer, []*x509.Certificate{other}, testStart)))
 		expectError(t, err, "CMS signature")
 	}
 }
@@ -91,7 +91,7 @@ func TestMessageSignatureCoversContent(t *testing.T) {
 func TestTAL(t *testing.T) {
 	anchor := newTestAnchor()
 	text := string(NewTAL(anchor.Certificate, "https://127.0.0.1/ta.cer", anchor.CertificateURI).Marshal())
-	tal := require.Value(ParseTAL([]byte(strings.ReplaceAll("# comment\n"+text, "\n", "\r\n"))))
+	tal := testutil.Must(ParseTAL([]byte(strings.ReplaceAll("# comment\n"+text, "\n", "\r\n"))))
 	if _, err := tal.ParseTrustAnchor(anchor.Certificate.Raw); err != nil || len(tal.URIs) != 2 {
 		t.Errorf("URIs %v, error %v", tal.URIs, err)
 	}

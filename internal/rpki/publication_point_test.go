@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/base/testutil"
 )
 
 func expectError(t *testing.T, err error, expected string) {
@@ -23,7 +23,7 @@ func TestCheckPublicationPoint(t *testing.T) {
 	member.addROA("a.roa", day, parsePrefixes("10.0.0.0/24", "2001:db8::/48")...)
 	member.reissueManifest(makeValidity(day), makeValidity(day))
 
-	point := require.Value(CheckPublicationPoint(member.files))
+	point := testutil.Must(CheckPublicationPoint(member.files))
 	if point.ManifestNumber.Int64() != 1 || point.CRLNumber.Int64() != 1 || len(point.RevokedSerials) != 1 || point.RevokedSerials[0].Cmp(revoked.SerialNumber) != 0 {
 		t.Errorf("unexpected summary %+v", point)
 	}

@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"testing"
 
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/base/testutil"
 )
 
 func TestResourcesEncodeCanonically(t *testing.T) {
@@ -63,7 +63,7 @@ func TestNonCanonicalResourcesAreRefused(t *testing.T) {
 		"long address": "3010300e0402000130080306000a00000000",
 		"family 3":     "300c300a0402000330040302000a",
 	} {
-		if new(Resources).parseIPExtension(require.Value(hex.DecodeString(der))) == nil {
+		if new(Resources).parseIPExtension(testutil.Must(hex.DecodeString(der))) == nil {
 			t.Errorf("%s: expected an error", name)
 		}
 	}

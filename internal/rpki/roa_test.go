@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/base/testutil"
 )
 
 // makeScatteredPrefixes returns count prefixes, a fifth of them IPv6, of which no two are adjacent.
@@ -26,7 +26,7 @@ func makeScatteredPrefixes(count int) []netip.Prefix {
 func TestROARoundTrip(t *testing.T) {
 	member := newTestAnchor().addMember(0, day)
 	prefixes, template := parsePrefixes("2001:db8::/48", "10.0.128.0/17", "11.0.0.0/8"), makeObjectTemplate(makeValidity(day))
-	roa := require.Value(ParseROA(require.Value(member.IssueROA("a.roa", 4_200_000_000, []ROAPrefix{{prefixes[0], 128}, {prefixes[1], 0}, {prefixes[1], 17}}, template))))
+	roa := testutil.Must(ParseROA(testutil.Must(member.IssueROA("a.roa", 4_200_000_000, []ROAPrefix{{prefixes[0], 128}, {prefixes[1], 0}, {prefixes[1], 17}}, template))))
 	var actual []string
 	for _, payload := range roa.Payloads {
 		actual = append(actual, fmt.Sprint(payload.GetPrefix(), payload.MaxLength, payload.ASN))
@@ -38,7 +38,7 @@ func TestROARoundTrip(t *testing.T) {
 		_, err := member.IssueROA("a.roa", 1, []ROAPrefix{entry}, template)
 		expectError(t, err, expected)
 	}
-	_, err := ParseROA(require.Value(member.signObject("a.roa", template, NewResources(nil, prefixes[:1]), oidContentROA, roa.encodeContent())))
+	_, err := ParseROA(testutil.Must(member.signObject("a.roa", template, NewResources(nil, prefixes[:1]), oidContentROA, roa.encodeContent())))
 	expectError(t, err, "outside its certificate's resources")
 }
 

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/base/testutil"
 )
 
 // testTree is a validator over a trust anchor and two members with one router key and one ROA each.
@@ -21,7 +21,7 @@ type testTree struct {
 
 func newTestTree(t testing.TB) *testTree {
 	anchor := newTestAnchor()
-	tree := &testTree{Validator: require.Value(NewValidator(NewTAL(anchor.Certificate), anchor.Certificate.Raw)), anchor: anchor}
+	tree := &testTree{Validator: testutil.Must(NewValidator(NewTAL(anchor.Certificate), anchor.Certificate.Raw)), anchor: anchor}
 	for index, prefix := range parsePrefixes("10.0.0.0/24", "10.1.0.0/24") {
 		member := anchor.addMember(index, 365*day)
 		tree.members[index], tree.routers[index] = member, member.addRouter(90*day)
@@ -91,7 +91,7 @@ func TestKeyChangeReusesROAsAndUnchangedObjects(t *testing.T) {
 func TestDuplicateCertificatesYieldOneKeyWithLatestExpiry(t *testing.T) {
 	tree := newTestTree(t)
 	member := tree.members[0]
-	member.files["duplicate.cer"] = require.Value(member.IssueRouterCertificate(tree.routers[0].PublicKey.(*ecdsa.PublicKey),
+	member.files["duplicate.cer"] = testutil.Must(member.IssueRouterCertificate(tree.routers[0].PublicKey.(*ecdsa.PublicKey),
 		RouterTemplate{Validity: makeValidity(day), ASN: 64500})).Raw
 	for _, expected := range []time.Duration{7 * day, day} {
 		tree.publishFiles(member)
@@ -132,11 +132,11 @@ func TestMemberCannotAffectAnotherMember(t *testing.T) {
 	forged := *member.Certificate
 	forged.Resources = NewAllResources()
 	issuer := Issuer{member.Key, &forged, member.CertificateURI}
-	member.files["overclaim.cer"] = require.Value(issuer.IssueRouterCertificate(tree.routers[0].PublicKey.(*ecdsa.PublicKey),
+	member.files["overclaim.cer"] = testutil.Must(issuer.IssueRouterCertificate(tree.routers[0].PublicKey.(*ecdsa.PublicKey),
 		RouterTemplate{Validity: makeValidity(day), ASN: 64501})).Raw
 	member.files["copied.roa"] = sibling.files["a.roa"]
 	for name, target := range map[string]*testCA{"loop.cer": member, "sibling.cer": sibling} {
-		member.files[name] = require.Value(member.IssueCACertificate(&target.Key.PublicKey, CATemplate{
+		member.files[name] = testutil.Must(member.IssueCACertificate(&target.Key.PublicKey, CATemplate{
 			Validity: makeValidity(day), Resources: member.Certificate.Resources, RepositoryURI: target.Certificate.RepositoryURI,
 		})).Raw
 	}
@@ -221,7 +221,7 @@ func TestFieldCase15KeyLeavesAtEarliestExpiryAlongChain(t *testing.T) {
 		},
 		"anchor certificate": func(tree *testTree) {
 			template := CATemplate{Validity: short, Resources: NewAllResources(), RepositoryURI: testBaseURI + "ta/"}
-			require.Value(0, tree.SetTrustAnchor(require.Value(IssueTrustAnchor(tree.anchor.Key, template)).Raw))
+			testutil.Must(0, tree.SetTrustAnchor(testutil.Must(IssueTrustAnchor(tree.anchor.Key, template)).Raw))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -246,7 +246,7 @@ func TestPrematureObjectsDegradeTheirNetworkUntilValid(t *testing.T) {
 	tree := newTestTree(t)
 	member := tree.members[0]
 	future := Validity{testStart.Add(time.Minute), testStart.Add(day)}
-	added := require.Value(member.IssueRouterCertificate(tree.routers[1].PublicKey.(*ecdsa.PublicKey),
+	added := testutil.Must(member.IssueRouterCertificate(tree.routers[1].PublicKey.(*ecdsa.PublicKey),
 		RouterTemplate{Validity: Validity{testStart.Add(time.Hour), future.NotAfter}, ASN: 64500}))
 	member.files["added.cer"] = added.Raw
 	member.reissueManifest(future, future)

@@ -9,12 +9,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/audit"
 	"pathseal.example/pathseal/internal/lab"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/audit"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/scenario"
-	"pathseal.example/pathseal/internal/progress"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/operator/progress"
 )
 
 const (
@@ -30,7 +30,7 @@ const (
 // Run returns the audit of the demonstration. Its processes have exited when it returns.
 func Run(ctx context.Context, reporter *progress.Reporter) (report *audit.Report, err error) {
 	options := lab.InitOptions{Preset: "small", Seed: seed, PrefixCount: prefixCount, Cycle: cycle, Push: true}
-	err = lab.RunTemporary(ctx, options, lab.UpOptions{}, reporter, func(m *manifest.Manifest) error {
+	err = lab.RunTemporary(ctx, options, lab.UpOptions{}, reporter, func(m *inventory.Inventory) error {
 		status := lab.GetStatus(ctx, m, false)
 		reporter.Printf("Converged: %d processes, %d networks, %d routers (%d signing), %d prefixes",
 			status.ProcessCount, len(m.Networks), status.RouterCount, status.SigningRouterCount, status.PrefixCount)
@@ -48,7 +48,7 @@ func Run(ctx context.Context, reporter *progress.Reporter) (report *audit.Report
 }
 
 // buildScenario rolls the keys at both ends of the link that carries the forgery.
-func buildScenario(ctx context.Context, m *manifest.Manifest) (*scenario.Scenario, error) {
+func buildScenario(ctx context.Context, m *inventory.Inventory) (*scenario.Scenario, error) {
 	prefixes := make([][]api.Origination, len(m.Networks))
 	for index, network := range m.Networks {
 		var err error
@@ -71,7 +71,7 @@ func buildScenario(ctx context.Context, m *manifest.Manifest) (*scenario.Scenari
 }
 
 // buildForgery alters the longest signed path to the first prefix of any network.
-func buildForgery(ctx context.Context, m *manifest.Manifest, prefixes [][]api.Origination) (scenario.Event, error) {
+func buildForgery(ctx context.Context, m *inventory.Inventory, prefixes [][]api.Origination) (scenario.Event, error) {
 	event := scenario.Event{
 		ID: "forgery", Type: scenario.TypeForgedUpdate, Mutation: "flip_origin_signature_bit",
 		Expected: scenario.ExpectedRejected, Duration: new(0.05),
@@ -102,7 +102,7 @@ func buildForgery(ctx context.Context, m *manifest.Manifest, prefixes [][]api.Or
 
 // buildChurn withdraws prefixes and announces them again with another prepend count.
 // It leaves the first prefix of each network to the forgery.
-func buildChurn(m *manifest.Manifest, prefixes [][]api.Origination) scenario.Event {
+func buildChurn(m *inventory.Inventory, prefixes [][]api.Origination) scenario.Event {
 	const interval = churnCycleCount / churnUpdateCount
 	random := rand.New(rand.NewPCG(seed, 0))
 	event := scenario.Event{ID: "churn", Type: scenario.TypeRouteChurn}

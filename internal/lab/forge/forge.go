@@ -11,15 +11,16 @@ import (
 	"net/netip"
 	"slices"
 
-	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/bgpsec"
-	"pathseal.example/pathseal/internal/p256"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 // Key is a router's signing key.
 type Key struct {
-	SKI        api.SKI
+	SKI        model.SKI
 	PrivateKey *p256.PrivateKey
 }
 

@@ -9,16 +9,18 @@ import (
 	"strings"
 	"testing"
 
-	"pathseal.example/pathseal/internal/api"
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/bgpsec"
-	"pathseal.example/pathseal/internal/p256"
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 // describeMessage returns what a receiver finds for each hop, most recent first.
 // The SKI of AS n starts with the byte n.
-func describeMessage(t *testing.T, a *Announcement, publicKeys map[api.SKI]*ecdsa.PublicKey) string {
+func describeMessage(t *testing.T, a *Announcement, publicKeys map[model.SKI]*ecdsa.PublicKey) string {
 	t.Helper()
 	message, err := a.EncodeMessage()
 	require.NoError(t, err)
@@ -52,13 +54,13 @@ func describeMessage(t *testing.T, a *Announcement, publicKeys map[api.SKI]*ecds
 }
 
 func TestEachMutationHasItsOwnDefect(t *testing.T) {
-	keys, publicKeys := map[uint32]*Key{}, map[api.SKI]*ecdsa.PublicKey{}
+	keys, publicKeys := map[uint32]*Key{}, map[model.SKI]*ecdsa.PublicKey{}
 	for asn := uint32(1); asn <= 4; asn++ {
 		generated, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 		require.NoError(t, err)
 		privateKey, err := p256.NewPrivateKey(generated)
 		require.NoError(t, err)
-		keys[asn] = &Key{api.SKI{byte(asn)}, privateKey}
+		keys[asn] = &Key{model.SKI{byte(asn)}, privateKey}
 		publicKeys[keys[asn].SKI] = &generated.PublicKey
 	}
 	// Results for paths of one, two and three hops.

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"testing"
 
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/supervisor"
 )
 
@@ -90,7 +90,7 @@ func RunJSON(t testing.TB, output any, arguments ...string) {
 }
 
 // InitLab runs "lab init" with initArguments in a new directory, which is kept if the test fails.
-func InitLab(t testing.TB, initArguments ...string) *manifest.Manifest {
+func InitLab(t testing.TB, initArguments ...string) *inventory.Inventory {
 	t.Helper()
 	directory, err := os.MkdirTemp("", "pathseal-lab-")
 	if err != nil {
@@ -105,7 +105,7 @@ func InitLab(t testing.TB, initArguments ...string) *manifest.Manifest {
 		}
 	})
 	RunJSON(t, nil, append([]string{"lab", "init", directory}, initArguments...)...)
-	m, err := manifest.Load(directory)
+	m, err := inventory.Load(directory)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -115,13 +115,13 @@ func InitLab(t testing.TB, initArguments ...string) *manifest.Manifest {
 
 // UpLab starts a lab and waits for convergence. The test process owns the supervisors,
 // so they also end if it times out or is killed.
-func UpLab(t testing.TB, m *manifest.Manifest) {
+func UpLab(t testing.TB, m *inventory.Inventory) {
 	t.Helper()
 	UpLabWithBinary(t, m, GetBinary(t))
 }
 
 // UpLabWithBinary is UpLab with another executable for the supervisors and nodes.
-func UpLabWithBinary(t testing.TB, m *manifest.Manifest, binary string) {
+func UpLabWithBinary(t testing.TB, m *inventory.Inventory, binary string) {
 	t.Helper()
 	for index := range m.Supervisors {
 		handle, err := supervisor.Launch(context.Background(), binary, m, index)
@@ -134,7 +134,7 @@ func UpLabWithBinary(t testing.TB, m *manifest.Manifest, binary string) {
 }
 
 // Start is InitLab followed by UpLab.
-func Start(t testing.TB, initArguments ...string) *manifest.Manifest {
+func Start(t testing.TB, initArguments ...string) *inventory.Inventory {
 	t.Helper()
 	m := InitLab(t, initArguments...)
 	UpLab(t, m)

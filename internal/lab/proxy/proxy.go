@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/config"
 )
 
 const (
@@ -49,7 +49,7 @@ type proxy struct {
 }
 
 // Listen starts a proxy for each connection.
-func Listen(connections []manifest.Connection) (*Set, error) {
+func Listen(connections []inventory.Connection) (*Set, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	set := &Set{byListen: map[string]*proxy{}, taps: map[[2]string]*tap{}, cancel: cancel}
 	var listenConfig net.ListenConfig
@@ -66,7 +66,7 @@ func Listen(connections []manifest.Connection) (*Set, error) {
 		if connection.SourceIP != "" {
 			p.dialer.LocalAddr = &net.TCPAddr{IP: net.ParseIP(connection.SourceIP)}
 		}
-		if connection.Kind == manifest.KindBGP {
+		if connection.Kind == inventory.KindBGP {
 			p.forwardTap, p.reverseTap = &tap{proxy: p}, &tap{proxy: p}
 			set.taps[[2]string{connection.Source, connection.Destination}] = p.forwardTap
 			set.taps[[2]string{connection.Destination, connection.Source}] = p.reverseTap

@@ -10,9 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/lab/manifest"
-	"pathseal.example/pathseal/internal/require"
+	"pathseal.example/pathseal/internal/lab/inventory"
 )
 
 const (
@@ -28,12 +29,12 @@ type fixture struct {
 	target net.Listener
 }
 
-func startProxy(t *testing.T, kind manifest.ConnectionKind) *fixture {
+func startProxy(t *testing.T, kind inventory.ConnectionKind) *fixture {
 	target, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	_, port, _ := net.SplitHostPort(target.Addr().String())
 	f := &fixture{t: t, listen: "127.0.77.1:" + port, target: target}
-	f.Set, err = Listen([]manifest.Connection{{Source: "a", Destination: "b", Kind: kind, Listen: f.listen, Target: target.Addr().String()}})
+	f.Set, err = Listen([]inventory.Connection{{Source: "a", Destination: "b", Kind: kind, Listen: f.listen, Target: target.Addr().String()}})
 	require.NoError(t, err)
 	t.Cleanup(func() { f.Close(); _ = target.Close() })
 	return f
@@ -73,7 +74,7 @@ func expectReadError(t *testing.T, connection net.Conn, timeout time.Duration, e
 }
 
 func TestDataAndCloseAreHeldUntilTheLastBlockIsRemoved(t *testing.T) {
-	f := startProxy(t, manifest.KindRTR)
+	f := startProxy(t, inventory.KindRTR)
 	client := f.adoptConnection(net.Dial("tcp", f.listen))
 	server := f.adoptConnection(f.target.Accept())
 	f.setBlocked("first", true)
@@ -91,7 +92,7 @@ func TestDataAndCloseAreHeldUntilTheLastBlockIsRemoved(t *testing.T) {
 }
 
 func TestConnectionAbandonedDuringABlockNeverArrives(t *testing.T) {
-	f := startProxy(t, manifest.KindRTR)
+	f := startProxy(t, inventory.KindRTR)
 	f.setBlocked("partition", true)
 	abandoned := f.adoptConnection(net.Dial("tcp", f.listen))
 	sendData(t, abandoned, []byte("old"))
@@ -106,7 +107,7 @@ func TestConnectionAbandonedDuringABlockNeverArrives(t *testing.T) {
 }
 
 func TestInjectionNeverSplitsAMessage(t *testing.T) {
-	f := startProxy(t, manifest.KindBGP)
+	f := startProxy(t, inventory.KindBGP)
 	keepalive := bgp.AppendMessage(nil, bgp.TypeKeepalive, nil)
 	update := bgp.AppendMessage(nil, bgp.TypeUpdate, make([]byte, bgp.MaxMessageLength-bgp.HeaderLength))
 	injected := bgp.AppendEndOfRIB(nil, bgp.IPv6)

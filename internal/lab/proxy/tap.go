@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/node/config"
 )
 
 // tap is one direction of a BGP link, across its TCP connections.

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 // maxOriginationsPerRequest keeps a request below httpapi.MaxRequestBytes.
@@ -47,7 +47,7 @@ func (r *runner) planChurn(e *eventRun) error {
 		}
 		updatesByASN[update.OriginASN] = append(updatesByASN[update.OriginASN], update)
 	}
-	routers := r.lab.FilterNodes(func(node *manifest.Node) bool {
+	routers := r.lab.FilterNodes(func(node *inventory.Node) bool {
 		return node.Role == identity.RoleRouter && updatesByASN[node.ASN] != nil
 	})
 	for _, router := range routers {
@@ -56,14 +56,14 @@ func (r *runner) planChurn(e *eventRun) error {
 	e.execute = func(ctx context.Context) error {
 		start := time.Now()
 		r.markPhase(e, PhaseStarted)
-		return forEachNode(routers, func(router *manifest.Node) error { return r.runChurn(ctx, router, start, updatesByASN[router.ASN]) })
+		return forEachNode(routers, func(router *inventory.Node) error { return r.runChurn(ctx, router, start, updatesByASN[router.ASN]) })
 	}
 	return nil
 }
 
 // runChurn sends each update at its time, or when router is next available.
 // Updates that remain at the end of the run are sent at once.
-func (r *runner) runChurn(ctx context.Context, router *manifest.Node, start time.Time, updates []RouteUpdate) error {
+func (r *runner) runChurn(ctx context.Context, router *inventory.Node, start time.Time, updates []RouteUpdate) error {
 	for len(updates) > 0 {
 		hasEnded := sleepUntil(ctx, start.Add(r.convertCycles(updates[0].Time))) != nil
 		var batch []api.Origination
@@ -77,7 +77,7 @@ func (r *runner) runChurn(ctx context.Context, router *manifest.Node, start time
 	return nil
 }
 
-func (r *runner) changeOriginations(router *manifest.Node, originations []api.Origination) error {
+func (r *runner) changeOriginations(router *inventory.Node, originations []api.Origination) error {
 	state := r.origins[router]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -88,7 +88,7 @@ func (r *runner) changeOriginations(router *manifest.Node, originations []api.Or
 }
 
 // repeatOriginations sends a restarted node the route changes made so far.
-func (r *runner) repeatOriginations(node *manifest.Node) error {
+func (r *runner) repeatOriginations(node *inventory.Node) error {
 	state := r.origins[node]
 	if state == nil {
 		return nil
@@ -98,7 +98,7 @@ func (r *runner) repeatOriginations(node *manifest.Node) error {
 	return r.postOriginations(node, slices.Collect(maps.Values(state.latest)))
 }
 
-func (r *runner) postOriginations(router *manifest.Node, originations []api.Origination) error {
+func (r *runner) postOriginations(router *inventory.Node, originations []api.Origination) error {
 	for batch := range slices.Chunk(originations, maxOriginationsPerRequest) {
 		err := r.retryRequest(r.completion, func(ctx context.Context) error { return r.lab.Post(ctx, router, api.PathOriginate, batch, nil) })
 		if err != nil {

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"time"
 
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
 )
 
 // fault describes how an event changes the lab.
 type fault struct {
-	nodes []*manifest.Node
+	nodes []*inventory.Node
 	// undo runs even if apply has failed, and after an interrupt.
 	apply, undo func(context.Context) error
 	// maintain, if set, runs while the fault is in effect.
@@ -20,7 +20,7 @@ type fault struct {
 // runFault keeps f in effect for the duration of e or until ctx ends, between a
 // start and an end record in the fault log.
 func (r *runner) runFault(ctx context.Context, e *eventRun, f fault) error {
-	record := manifest.FaultRecord{
+	record := inventory.FaultRecord{
 		ID: r.getUniqueID(e), Type: e.Type, Scope: e.Scope, Disk: e.Disk,
 		Sender: e.Sender, Receiver: e.Receiver, Prefix: e.Prefix, Mutation: e.Mutation, Expected: e.Expected,
 	}
@@ -52,12 +52,12 @@ func (r *runner) maintainFault(ctx context.Context, e *eventRun, f fault) error 
 	return nil
 }
 
-func (r *runner) recordFault(record manifest.FaultRecord, run func() error) error {
-	record.Phase = manifest.FaultStart
+func (r *runner) recordFault(record inventory.FaultRecord, run func() error) error {
+	record.Phase = inventory.FaultStart
 	if err := r.lab.AppendFault(record); err != nil {
 		return err
 	}
 	err := run()
-	record.Phase, record.Time = manifest.FaultEnd, time.Now()
+	record.Phase, record.Time = inventory.FaultEnd, time.Now()
 	return errors.Join(err, r.lab.AppendFault(record))
 }

@@ -6,11 +6,11 @@ import (
 	"net/netip"
 	"slices"
 
-	"pathseal.example/pathseal/internal/api"
 	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/identity"
 	"pathseal.example/pathseal/internal/lab/forge"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/router"
 )
 
@@ -18,7 +18,7 @@ import (
 type injection struct {
 	*runner
 	event            *eventRun
-	sender, receiver *manifest.Node
+	sender, receiver *inventory.Node
 	message          []byte
 }
 
@@ -31,7 +31,7 @@ func (r *runner) planInjection(e *eventRun) (err error) {
 		return err
 	}
 	e.Sender, e.Receiver = in.sender.Name, in.receiver.Name
-	if !slices.ContainsFunc(r.lab.Links, func(link manifest.Link) bool {
+	if !slices.ContainsFunc(r.lab.Links, func(link inventory.Link) bool {
 		return link.RouterA == e.Sender && link.RouterB == e.Receiver || link.RouterA == e.Receiver && link.RouterB == e.Sender
 	}) {
 		return fmt.Errorf("sender %q has no BGP session with receiver %q", e.Sender, e.Receiver)
@@ -114,7 +114,7 @@ func (in *injection) forgeMessage(ctx context.Context) error {
 }
 
 // readKey returns the signing key of node, or nil if it has none on this host.
-func (in *injection) readKey(node *manifest.Node) *forge.Key {
+func (in *injection) readKey(node *inventory.Node) *forge.Key {
 	ski, privateKey, err := router.ReadStoredKey(in.lab.ResolvePath(node.DataDirectory))
 	if err != nil {
 		return nil
@@ -154,7 +154,7 @@ func (in *injection) fetchAnnouncement(ctx context.Context, prefix netip.Prefix)
 }
 
 // findRoute returns the first usable route of node, best first, that matches.
-func (in *injection) findRoute(ctx context.Context, node *manifest.Node, prefix netip.Prefix, matches func(api.Route) bool) (api.Route, bool, error) {
+func (in *injection) findRoute(ctx context.Context, node *inventory.Node, prefix netip.Prefix, matches func(api.Route) bool) (api.Route, bool, error) {
 	var detail api.RouteDetail
 	err := in.lab.Get(ctx, node, api.PathRoutes+"?prefix="+prefix.String(), &detail)
 	for _, route := range detail.Routes {

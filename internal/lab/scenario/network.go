@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 // reportWindowCycles is how long a stale cache stays connected after a refresh:
@@ -18,8 +18,8 @@ const reportWindowCycles = 0.2
 
 // selectNodes resolves a list of selectors. It skips the cache or CA of an
 // existing network that has none, unless that leaves no node.
-func (r *runner) selectNodes(selectors []string) ([]*manifest.Node, error) {
-	var nodes []*manifest.Node
+func (r *runner) selectNodes(selectors []string) ([]*inventory.Node, error) {
+	var nodes []*inventory.Node
 	var skipped error
 	for _, selector := range selectors {
 		selected, err := r.lab.SelectNodes(selector)
@@ -41,11 +41,11 @@ func (r *runner) selectNodes(selectors []string) ([]*manifest.Node, error) {
 	return nodes, nil
 }
 
-func getScope(kind manifest.ConnectionKind) string {
+func getScope(kind inventory.ConnectionKind) string {
 	switch kind {
-	case manifest.KindRRDP, manifest.KindPublication, manifest.KindRaft:
+	case inventory.KindRRDP, inventory.KindPublication, inventory.KindRaft:
 		return ScopeRepository
-	case manifest.KindRTR:
+	case inventory.KindRTR:
 		return ScopeCacheRouter
 	default:
 		return ScopeAll
@@ -53,12 +53,12 @@ func getScope(kind manifest.ConnectionKind) string {
 }
 
 // listCutConnections returns the connections of scope with exactly one end in isolated.
-func listCutConnections(lab *manifest.Manifest, scope string, isolated ...*manifest.Node) []manifest.Connection {
+func listCutConnections(lab *inventory.Inventory, scope string, isolated ...*inventory.Node) []inventory.Connection {
 	isIsolated := map[string]bool{}
 	for _, node := range isolated {
 		isIsolated[node.ID] = true
 	}
-	var connections []manifest.Connection
+	var connections []inventory.Connection
 	for _, connection := range lab.Connections {
 		if isIsolated[connection.Source] != isIsolated[connection.Destination] && (scope == ScopeAll || scope == getScope(connection.Kind)) {
 			connections = append(connections, connection)
@@ -69,7 +69,7 @@ func listCutConnections(lab *manifest.Manifest, scope string, isolated ...*manif
 
 // newBlockFault returns the fault that cuts nodes off within scope. Its
 // requests ignore cancellation, so that they take effect in order.
-func (r *runner) newBlockFault(e *eventRun, scope string, nodes ...*manifest.Node) fault {
+func (r *runner) newBlockFault(e *eventRun, scope string, nodes ...*inventory.Node) fault {
 	connections := listCutConnections(r.lab, scope, nodes...)
 	if len(connections) == 0 {
 		r.reporter.Printf("warning: event %q cuts no connection of scope %s", e.ID, scope)
@@ -100,7 +100,7 @@ func (r *runner) planStaleness(e *eventRun) error {
 	e.execute = func(ctx context.Context) error {
 		f := r.newBlockFault(e, ScopeRepository, caches...)
 		f.maintain = func(ctx context.Context) error {
-			return forEachNode(caches, func(cache *manifest.Node) error { return r.limitRefreshes(ctx, e, cache) })
+			return forEachNode(caches, func(cache *inventory.Node) error { return r.limitRefreshes(ctx, e, cache) })
 		}
 		return r.runFault(ctx, e, f)
 	}
@@ -109,7 +109,7 @@ func (r *runner) planStaleness(e *eventRun) error {
 
 // limitRefreshes lets a blocked cache refresh only when its data is e.MaxAge
 // old, until ctx ends.
-func (r *runner) limitRefreshes(ctx context.Context, e *eventRun, cache *manifest.Node) error {
+func (r *runner) limitRefreshes(ctx context.Context, e *eventRun, cache *inventory.Node) error {
 	block := r.newBlockFault(e, ScopeRepository, cache)
 	for sleepUntil(ctx, r.fetchReadTime(ctx, cache).Add(r.convertCycles(e.MaxAge))) == nil {
 		// A read that was held by the block may have started before it ended.
@@ -132,7 +132,7 @@ func (r *runner) limitRefreshes(ctx context.Context, e *eventRun, cache *manifes
 
 // fetchReadTime returns when cache last read the repository, or the zero time
 // if it has no data or ctx ends.
-func (r *runner) fetchReadTime(ctx context.Context, cache *manifest.Node) time.Time {
+func (r *runner) fetchReadTime(ctx context.Context, cache *inventory.Node) time.Time {
 	var status api.ValidationStatus
 	err := r.retryRequest(ctx, func(ctx context.Context) error { return r.lab.Get(ctx, cache, api.PathCacheStatus, &status) })
 	if err != nil || status.Serial == 0 {

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"strings"
 
-	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/node/config"
 )
 
 const (

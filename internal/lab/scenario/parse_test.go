@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/config"
 )
 
 const validScenario = `{"cycle_count": 28, "prepending": [{"asn": 64500, "prepend_count": 2}], "events": [
@@ -61,16 +61,16 @@ func TestInvalidScenarioNamesLineAndCause(t *testing.T) {
 }
 
 func TestPartitionCutsOnlyCrossingConnectionsOfItsScope(t *testing.T) {
-	lab := &manifest.Manifest{Connections: []manifest.Connection{
-		{Source: "cache:1", Destination: "replica:0", Kind: manifest.KindRRDP},
-		{Source: "cache:1", Destination: "replica:1", Kind: manifest.KindRRDP},
-		{Source: "replica:1", Destination: "replica:0", Kind: manifest.KindRaft},
-		{Source: "router:a", Destination: "cache:1", Kind: manifest.KindRTR},
+	lab := &inventory.Inventory{Connections: []inventory.Connection{
+		{Source: "cache:1", Destination: "replica:0", Kind: inventory.KindRRDP},
+		{Source: "cache:1", Destination: "replica:1", Kind: inventory.KindRRDP},
+		{Source: "replica:1", Destination: "replica:0", Kind: inventory.KindRaft},
+		{Source: "router:a", Destination: "cache:1", Kind: inventory.KindRTR},
 	}}
-	for scope, expected := range map[string][]manifest.Connection{
+	for scope, expected := range map[string][]inventory.Connection{
 		ScopeRepository: lab.Connections[1:3], ScopeCacheRouter: lab.Connections[3:], ScopeAll: lab.Connections[1:],
 	} {
-		if actual := listCutConnections(lab, scope, &manifest.Node{ID: "cache:1"}, &manifest.Node{ID: "replica:0"}); !slices.Equal(actual, expected) {
+		if actual := listCutConnections(lab, scope, &inventory.Node{ID: "cache:1"}, &inventory.Node{ID: "replica:0"}); !slices.Equal(actual, expected) {
 			t.Errorf("scope %s cuts %v, expected %v", scope, actual, expected)
 		}
 	}

@@ -7,12 +7,12 @@ import (
 	"os"
 	"regexp"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/durable"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 
 // RegisterRoutes adds to a supervisor the operation that sets prepend_count in
 // the configuration files of its routers.
-func RegisterRoutes(mux *httpapi.Mux, lab *manifest.Manifest, localNodes []*manifest.Node) {
+func RegisterRoutes(mux *httpapi.Mux, lab *inventory.Inventory, localNodes []*inventory.Node) {
 	rule := httpapi.AllowFederation(identity.RoleOperator)
 	httpapi.HandleJSON(mux, "POST "+pathPrepending, rule, func(request *http.Request, countsByASN map[uint32]uint8) (struct{}, error) {
 		for _, node := range localNodes {
@@ -39,7 +39,7 @@ func RegisterRoutes(mux *httpapi.Mux, lab *manifest.Manifest, localNodes []*mani
 }
 
 // setPrependCount edits the text of the file, so that comments are kept.
-func setPrependCount(ctx context.Context, lab *manifest.Manifest, router *manifest.Node, count uint8) error {
+func setPrependCount(ctx context.Context, lab *inventory.Inventory, router *inventory.Node, count uint8) error {
 	path := lab.ResolvePath(router.ConfigFile)
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -70,7 +70,7 @@ func (r *runner) applyPrepending(ctx context.Context) error {
 	if err != nil || len(countsByASN) == 0 {
 		return err
 	}
-	return r.recordFault(manifest.FaultRecord{ID: r.id, Type: faultTypePrepending}, func() error {
+	return r.recordFault(inventory.FaultRecord{ID: r.id, Type: faultTypePrepending}, func() error {
 		for _, supervisor := range r.lab.Supervisors {
 			if err := client.Post(ctx, supervisor.Address+pathPrepending, countsByASN, nil); err != nil {
 				return fmt.Errorf("apply prepending on %s: %w", supervisor.Host, err)

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
 )
 
 // processState counts the faults in effect on one node, which may overlap. The
@@ -18,7 +18,7 @@ type processState struct {
 }
 
 // forEachNode calls visit concurrently and returns the first error.
-func forEachNode(nodes []*manifest.Node, visit func(*manifest.Node) error) error {
+func forEachNode(nodes []*inventory.Node, visit func(*inventory.Node) error) error {
 	var group errgroup.Group
 	for _, node := range nodes {
 		group.Go(func() error { return visit(node) })
@@ -39,7 +39,7 @@ func (r *runner) planProcessFault(e *eventRun) error {
 		return func(ctx context.Context) error {
 			// A cancelled request could take effect after the one that undoes it.
 			ctx = context.WithoutCancel(ctx)
-			return forEachNode(nodes, func(node *manifest.Node) error { return r.changeFaultCount(ctx, e, node, delta) })
+			return forEachNode(nodes, func(node *inventory.Node) error { return r.changeFaultCount(ctx, e, node, delta) })
 		}
 	}
 	e.execute = func(ctx context.Context) error {
@@ -53,7 +53,7 @@ func (r *runner) planProcessFault(e *eventRun) error {
 }
 
 // changeFaultCount starts (delta 1) or ends (delta -1) the fault e on node.
-func (r *runner) changeFaultCount(ctx context.Context, e *eventRun, node *manifest.Node, delta int) error {
+func (r *runner) changeFaultCount(ctx context.Context, e *eventRun, node *inventory.Node, delta int) error {
 	state := r.processes[node]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -74,7 +74,7 @@ func (r *runner) changeFaultCount(ctx context.Context, e *eventRun, node *manife
 	return r.supervisor.ResumeNodes(ctx, node)
 }
 
-func (r *runner) crashNode(ctx context.Context, e *eventRun, node *manifest.Node) error {
+func (r *runner) crashNode(ctx context.Context, e *eventRun, node *inventory.Node) error {
 	if err := r.supervisor.KillNodes(ctx, node); err != nil {
 		return err
 	}

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/identity"
 	"pathseal.example/pathseal/internal/lab/forge"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 const (
@@ -25,17 +25,17 @@ const (
 
 // generator draws random scenarios for one lab.
 type generator struct {
-	lab     *manifest.Manifest
+	lab     *inventory.Inventory
 	random  *rand.Rand
-	signers []*manifest.Node
+	signers []*inventory.Node
 	routes  []RouteUpdate
 	// damagedReplicaCount counts within one scenario, which ends converged.
 	damagedReplicaCount int
 }
 
-func newGenerator(lab *manifest.Manifest, seed, stream uint64) (*generator, error) {
+func newGenerator(lab *inventory.Inventory, seed, stream uint64) (*generator, error) {
 	g := &generator{lab: lab, random: rand.New(rand.NewPCG(seed, stream))}
-	g.signers = lab.FilterNodes(func(node *manifest.Node) bool { return node.Signing })
+	g.signers = lab.FilterNodes(func(node *inventory.Node) bool { return node.Signing })
 	for _, network := range lab.Networks {
 		originations, err := lab.ReadPrefixes(network)
 		if err != nil {
@@ -58,7 +58,7 @@ func (g *generator) drawCycles(limit float64) float64 {
 }
 
 // drawNode gives each role the same probability.
-func (g *generator) drawNode() *manifest.Node {
+func (g *generator) drawNode() *inventory.Node {
 	role := drawElement(g, identity.RoleRepo, identity.RoleCache, identity.RoleCA, identity.RoleRouter)
 	return drawElement(g, g.lab.ListNodes(role)...)
 }
@@ -147,7 +147,7 @@ func (g *generator) drawFault(rollovers []Event) Event {
 	return event
 }
 
-func (g *generator) drawDisk(node *manifest.Node) string {
+func (g *generator) drawDisk(node *inventory.Node) string {
 	disk := drawElement(g, DiskIntact, DiskWiped, DiskRestored)
 	if node.Role == identity.RoleRepo && disk != DiskIntact {
 		if g.damagedReplicaCount++; g.damagedReplicaCount > maxDamagedReplicas {

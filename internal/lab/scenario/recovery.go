@@ -8,16 +8,16 @@ import (
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/repo"
 )
 
 const replicaPollInterval = 500 * time.Millisecond
 
 // mayLoseMajority reports whether the events wipe or restore more than half of replicas.
-func (r *runner) mayLoseMajority(replicas []*manifest.Node) bool {
+func (r *runner) mayLoseMajority(replicas []*inventory.Node) bool {
 	lostCount := 0
 	for _, replica := range replicas {
 		if slices.ContainsFunc(r.events, func(e *eventRun) bool { return e.Node == replica.ID && (e.Disk == DiskWiped || e.Disk == DiskRestored) }) {
@@ -38,7 +38,7 @@ func (r *runner) superviseRepository(ctx context.Context) error {
 	for availableAt := time.Now(); sleepFor(ctx, replicaPollInterval) == nil; {
 		statuses := make([]api.RepoStatus, len(replicas))
 		request, cancel := context.WithTimeout(ctx, minRequestTimeout)
-		err := forEachNode(replicas, func(replica *manifest.Node) error {
+		err := forEachNode(replicas, func(replica *inventory.Node) error {
 			return r.lab.Get(request, replica, api.PathRepoStatus, &statuses[slices.Index(replicas, replica)])
 		})
 		cancel()
@@ -55,8 +55,8 @@ func (r *runner) superviseRepository(ctx context.Context) error {
 
 // recoverRepository does nothing while a replica is under a fault. It records the whole outage,
 // from availableAt, as a crash of all replicas.
-func (r *runner) recoverRepository(ctx context.Context, replicas []*manifest.Node, availableAt time.Time) error {
-	record := manifest.FaultRecord{ID: "repo recover@" + r.id, Type: TypeCrash, Time: availableAt}
+func (r *runner) recoverRepository(ctx context.Context, replicas []*inventory.Node, availableAt time.Time) error {
+	record := inventory.FaultRecord{ID: "repo recover@" + r.id, Type: TypeCrash, Time: availableAt}
 	for _, replica := range replicas {
 		record.Nodes = append(record.Nodes, replica.ID)
 		if state := r.processes[replica]; state != nil {
@@ -76,7 +76,7 @@ func (r *runner) recoverRepository(ctx context.Context, replicas []*manifest.Nod
 	})
 }
 
-func (r *runner) recoverLongestLog(replicas []*manifest.Node) error {
+func (r *runner) recoverLongestLog(replicas []*inventory.Node) error {
 	var source *repo.Config
 	var longest api.RepoStatus
 	for _, replica := range replicas {

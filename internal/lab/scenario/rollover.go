@@ -6,13 +6,13 @@ import (
 	"net/http"
 	"strings"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
 )
 
 // getRouter accepts a router's name or its node ID.
-func (r *runner) getRouter(name string) (*manifest.Node, error) {
+func (r *runner) getRouter(name string) (*inventory.Node, error) {
 	return r.lab.GetRouter(strings.TrimPrefix(name, "router:"))
 }
 
@@ -33,7 +33,7 @@ func (r *runner) planRollover(e *eventRun) error {
 	return err
 }
 
-func (r *runner) runRollover(ctx context.Context, e *eventRun, ca *manifest.Node, request api.RolloverRequest) error {
+func (r *runner) runRollover(ctx context.Context, e *eventRun, ca *inventory.Node, request api.RolloverRequest) error {
 	var rollover api.Rollover
 	postRequest := func(ctx context.Context) error {
 		if err := r.lab.Post(ctx, ca, api.PathRollovers, request, &rollover); err != nil {
@@ -71,7 +71,7 @@ func (r *runner) runRollover(ctx context.Context, e *eventRun, ca *manifest.Node
 
 // followPreemption replaces a pre-empted rollover with the emergency that
 // completes its remaining phases.
-func (r *runner) followPreemption(ctx context.Context, ca *manifest.Node, rollover *api.Rollover) error {
+func (r *runner) followPreemption(ctx context.Context, ca *inventory.Node, rollover *api.Rollover) error {
 	if rollover.Phase != api.PhasePreempted {
 		return nil
 	}

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/supervisor"
-	"pathseal.example/pathseal/internal/progress"
+	"pathseal.example/pathseal/internal/operator/progress"
 )
 
 const (
@@ -28,7 +28,7 @@ var errNotStarted = errors.New("never started")
 
 // runner executes one scenario, with one goroutine per event.
 type runner struct {
-	lab        *manifest.Manifest
+	lab        *inventory.Inventory
 	supervisor *supervisor.Client
 	scenario   *Scenario
 	reporter   *progress.Reporter
@@ -38,8 +38,8 @@ type runner struct {
 
 	events     []*eventRun
 	eventsByID map[string]*eventRun
-	processes  map[*manifest.Node]*processState
-	origins    map[*manifest.Node]*originState
+	processes  map[*inventory.Node]*processState
+	origins    map[*inventory.Node]*originState
 	// completion outlives the run, for work that must finish after the faults end.
 	completion context.Context
 }
@@ -65,7 +65,7 @@ type eventRun struct {
 // again. It does not audit. A scenario that does not fit the lab is refused
 // with a config.InputError before anything changes. Faults are also undone if
 // ctx ends.
-func Run(ctx context.Context, lab *manifest.Manifest, s *Scenario, reporter *progress.Reporter) error {
+func Run(ctx context.Context, lab *inventory.Inventory, s *Scenario, reporter *progress.Reporter) error {
 	r, err := newRunner(ctx, lab, s, reporter)
 	if err != nil {
 		return err
@@ -86,7 +86,7 @@ func Run(ctx context.Context, lab *manifest.Manifest, s *Scenario, reporter *pro
 
 // RunEvent executes one event and returns when it is over. It does not wait for
 // convergence, so it can overlap other faults.
-func RunEvent(ctx context.Context, lab *manifest.Manifest, event Event, reporter *progress.Reporter) error {
+func RunEvent(ctx context.Context, lab *inventory.Inventory, event Event, reporter *progress.Reporter) error {
 	r, err := newRunner(ctx, lab, &Scenario{CycleCount: MaxCycleCount, StopWhenIdle: true, Events: []Event{event}}, reporter)
 	if err != nil {
 		return err
@@ -94,10 +94,10 @@ func RunEvent(ctx context.Context, lab *manifest.Manifest, event Event, reporter
 	return r.runEvents(ctx)
 }
 
-func newRunner(ctx context.Context, lab *manifest.Manifest, s *Scenario, reporter *progress.Reporter) (*runner, error) {
+func newRunner(ctx context.Context, lab *inventory.Inventory, s *Scenario, reporter *progress.Reporter) (*runner, error) {
 	r := &runner{
 		lab: lab, supervisor: supervisor.NewClient(lab), scenario: s, reporter: reporter, id: rand.Text()[:8],
-		eventsByID: map[string]*eventRun{}, processes: map[*manifest.Node]*processState{}, origins: map[*manifest.Node]*originState{},
+		eventsByID: map[string]*eventRun{}, processes: map[*inventory.Node]*processState{}, origins: map[*inventory.Node]*originState{},
 	}
 	if err := errors.Join(s.Validate(), r.checkPrepending()); err != nil {
 		return nil, err

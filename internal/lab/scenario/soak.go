@@ -8,9 +8,9 @@ import (
 	"os"
 	"sync"
 
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/lab/manifest"
-	"pathseal.example/pathseal/internal/progress"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/operator/progress"
 )
 
 const (
@@ -28,7 +28,7 @@ type SoakOptions struct {
 // labs, which work in parallel. Each round is a scenario, saved in the lab's
 // directory for Run to repeat. A lab stops at its first failed round. RunSoak
 // does not audit.
-func RunSoak(ctx context.Context, labs []*manifest.Manifest, options SoakOptions, reporter *progress.Reporter) error {
+func RunSoak(ctx context.Context, labs []*inventory.Inventory, options SoakOptions, reporter *progress.Reporter) error {
 	if options.RolloverCount < 1 || options.FaultCount < 0 {
 		return config.InputErrorf("%d rollovers and %d faults are invalid: expected at least 1 and 0", options.RolloverCount, options.FaultCount)
 	}
@@ -53,7 +53,7 @@ func RunSoak(ctx context.Context, labs []*manifest.Manifest, options SoakOptions
 	return errors.Join(errs...)
 }
 
-func runSoakRound(ctx context.Context, lab *manifest.Manifest, options SoakOptions, round, roundCount int) error {
+func runSoakRound(ctx context.Context, lab *inventory.Inventory, options SoakOptions, round, roundCount int) error {
 	g, err := newGenerator(lab, options.Seed, uint64(round))
 	if err != nil {
 		return err

@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"time"
 
-	"pathseal.example/pathseal/internal/clock"
-	"pathseal.example/pathseal/internal/httpapi"
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/node/httpapi"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"pathseal.example/pathseal/internal/config"
 	"pathseal.example/pathseal/internal/lab/forge"
-	"pathseal.example/pathseal/internal/policy"
+	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/router"
+	"pathseal.example/pathseal/internal/router/policy"
 )
 
 // Validate applies defaults and checks everything that does not depend on a

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 const supervisorRequestTimeout = 2 * time.Minute
@@ -17,20 +17,20 @@ const supervisorRequestTimeout = 2 * time.Minute
 // Client sends each operation to the supervisors that are responsible for it, on any host.
 // It is safe for concurrent use. Operations on nodes and connections are idempotent.
 type Client struct {
-	manifest *manifest.Manifest
+	inventory *inventory.Inventory
 }
 
 // NewClient returns a client of the lab that m describes.
-func NewClient(m *manifest.Manifest) *Client { return &Client{manifest: m} }
+func NewClient(m *inventory.Inventory) *Client { return &Client{inventory: m} }
 
 func (c *Client) sendRequest(ctx context.Context, index int, path string, input, output any) error {
-	client, err := c.manifest.GetOperatorClient(identity.FederationASN)
+	client, err := c.inventory.GetOperatorClient(identity.FederationASN)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, supervisorRequestTimeout)
 	defer cancel()
-	settings := c.manifest.Supervisors[index]
+	settings := c.inventory.Supervisors[index]
 	if err := client.Post(ctx, settings.Address+path, input, output); err != nil {
 		return fmt.Errorf("lab supervisor on %s: %w", settings.Host, err)
 	}
@@ -46,7 +46,7 @@ func (c *Client) sendOperations(ctx context.Context, path string, operations map
 	return group.Wait()
 }
 
-func (c *Client) applyToNodes(ctx context.Context, path, name string, nodes []*manifest.Node) error {
+func (c *Client) applyToNodes(ctx context.Context, path, name string, nodes []*inventory.Node) error {
 	operations := map[int]operation{}
 	for _, node := range nodes {
 		index := node.SupervisorIndex
@@ -55,10 +55,10 @@ func (c *Client) applyToNodes(ctx context.Context, path, name string, nodes []*m
 	return c.sendOperations(ctx, path, operations)
 }
 
-func (c *Client) applyToConnections(ctx context.Context, path, name string, connections []manifest.Connection) error {
+func (c *Client) applyToConnections(ctx context.Context, path, name string, connections []inventory.Connection) error {
 	operations := map[int]operation{}
 	for _, connection := range connections {
-		index := c.manifest.FindNode(connection.Source).SupervisorIndex
+		index := c.inventory.FindNode(connection.Source).SupervisorIndex
 		operations[index] = operation{Name: name, Proxies: append(operations[index].Proxies, connection.Listen)}
 	}
 	return c.sendOperations(ctx, path, operations)
@@ -66,66 +66,66 @@ func (c *Client) applyToConnections(ctx context.Context, path, name string, conn
 
 // CheckRunning returns an error unless every supervisor answers.
 func (c *Client) CheckRunning(ctx context.Context) error {
-	if err := c.applyToNodes(ctx, pathPing, "", c.manifest.Nodes); err != nil {
-		return fmt.Errorf("the lab in %s is not running; start it with 'pathseal lab up': %w", c.manifest.Directory, err)
+	if err := c.applyToNodes(ctx, pathPing, "", c.inventory.Nodes); err != nil {
+		return fmt.Errorf("the lab in %s is not running; start it with 'pathseal lab up': %w", c.inventory.Directory, err)
 	}
 	return nil
 }
 
 // RecordStartup writes to the fault log that the supervisors of nodes are starting them.
-func (c *Client) RecordStartup(ctx context.Context, nodes ...*manifest.Node) error {
+func (c *Client) RecordStartup(ctx context.Context, nodes ...*inventory.Node) error {
 	return c.applyToNodes(ctx, pathStarting, "", nodes)
 }
 
 // RecordConvergence ends the period that RecordStartup began. From then on, the routers
 // record the transitions of every prefix.
-func (c *Client) RecordConvergence(ctx context.Context, nodes ...*manifest.Node) error {
+func (c *Client) RecordConvergence(ctx context.Context, nodes ...*inventory.Node) error {
 	return c.applyToNodes(ctx, pathConverged, "", nodes)
 }
 
 // StartNodes starts the processes of nodes. It does not wait until they are ready.
-func (c *Client) StartNodes(ctx context.Context, nodes ...*manifest.Node) error {
+func (c *Client) StartNodes(ctx context.Context, nodes ...*inventory.Node) error {
 	return c.applyToNodes(ctx, pathStart, "", nodes)
 }
 
 // KillNodes sends SIGKILL and returns when the processes have exited.
-func (c *Client) KillNodes(ctx context.Context, nodes ...*manifest.Node) error {
+func (c *Client) KillNodes(ctx context.Context, nodes ...*inventory.Node) error {
 	return c.applyToNodes(ctx, pathKill, "", nodes)
 }
 
 // PauseNodes sends SIGSTOP.
-func (c *Client) PauseNodes(ctx context.Context, nodes ...*manifest.Node) error {
+func (c *Client) PauseNodes(ctx context.Context, nodes ...*inventory.Node) error {
 	return c.applyToNodes(ctx, pathPause, "", nodes)
 }
 
 // ResumeNodes sends SIGCONT.
-func (c *Client) ResumeNodes(ctx context.Context, nodes ...*manifest.Node) error {
+func (c *Client) ResumeNodes(ctx context.Context, nodes ...*inventory.Node) error {
 	return c.applyToNodes(ctx, pathResume, "", nodes)
 }
 
 // BackUpData takes a crash-consistent copy, called name, of each node's data directory.
-func (c *Client) BackUpData(ctx context.Context, name string, nodes ...*manifest.Node) error {
+func (c *Client) BackUpData(ctx context.Context, name string, nodes ...*inventory.Node) error {
 	return c.applyToNodes(ctx, pathBackUp, name, nodes)
 }
 
 // WipeData empties the data directories of killed nodes.
-func (c *Client) WipeData(ctx context.Context, nodes ...*manifest.Node) error {
+func (c *Client) WipeData(ctx context.Context, nodes ...*inventory.Node) error {
 	return c.applyToNodes(ctx, pathWipe, "", nodes)
 }
 
 // RestoreData replaces the data directories of killed nodes with the backup called name.
-func (c *Client) RestoreData(ctx context.Context, name string, nodes ...*manifest.Node) error {
+func (c *Client) RestoreData(ctx context.Context, name string, nodes ...*inventory.Node) error {
 	return c.applyToNodes(ctx, pathRestore, name, nodes)
 }
 
 // BlockConnections makes connections hold all data in both directions, without a reset.
 // A connection stays blocked until every blockID that blocks it has been removed.
-func (c *Client) BlockConnections(ctx context.Context, blockID string, connections []manifest.Connection) error {
+func (c *Client) BlockConnections(ctx context.Context, blockID string, connections []inventory.Connection) error {
 	return c.applyToConnections(ctx, pathBlock, blockID, connections)
 }
 
 // UnblockConnections removes blockID from connections.
-func (c *Client) UnblockConnections(ctx context.Context, blockID string, connections []manifest.Connection) error {
+func (c *Client) UnblockConnections(ctx context.Context, blockID string, connections []inventory.Connection) error {
 	return c.applyToConnections(ctx, pathUnblock, blockID, connections)
 }
 
@@ -133,9 +133,9 @@ func (c *Client) UnblockConnections(ctx context.Context, blockID string, connect
 // sender had sent them. It fails unless their session is established and not blocked.
 func (c *Client) InjectMessage(ctx context.Context, sender, receiver string, message []byte) error {
 	o := operation{Sender: "router:" + sender, Receiver: "router:" + receiver, Message: message}
-	for _, link := range c.manifest.Connections {
+	for _, link := range c.inventory.Connections {
 		if link.Source == o.Sender && link.Destination == o.Receiver || link.Source == o.Receiver && link.Destination == o.Sender {
-			return c.sendRequest(ctx, c.manifest.FindNode(link.Source).SupervisorIndex, pathInject, o, nil)
+			return c.sendRequest(ctx, c.inventory.FindNode(link.Source).SupervisorIndex, pathInject, o, nil)
 		}
 	}
 	return config.InputErrorf("routers %q and %q have no BGP session, or the lab was created with --direct", sender, receiver)

@@ -9,7 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 const (
@@ -23,22 +24,22 @@ const (
 	maxListedConditions = 10
 )
 
-// Status holds the state of every node, in manifest order.
+// Status holds the state of every node, in inventory order.
 type Status []NodeStatus
 
 // GetStatus queries every node. The nodes of a supervisor that does not answer have StateUnknown.
 func (c *Client) GetStatus(ctx context.Context) Status { return c.getRecentStatus(ctx, 0) }
 
 func (c *Client) getRecentStatus(ctx context.Context, maxAge time.Duration) Status {
-	answers := make([][]NodeStatus, len(c.manifest.Supervisors))
+	answers := make([][]NodeStatus, len(c.inventory.Supervisors))
 	failures := make([]error, len(answers))
 	var group sync.WaitGroup
 	for index := range answers {
 		group.Go(func() { failures[index] = c.sendRequest(ctx, index, pathStatus, statusQuery{maxAge}, &answers[index]) })
 	}
 	group.Wait()
-	status := make(Status, len(c.manifest.Nodes))
-	for index, node := range c.manifest.Nodes {
+	status := make(Status, len(c.inventory.Nodes))
+	for index, node := range c.inventory.Nodes {
 		if remaining := answers[node.SupervisorIndex]; len(remaining) > 0 {
 			status[index], answers[node.SupervisorIndex] = remaining[0], remaining[1:]
 		} else {
@@ -50,7 +51,7 @@ func (c *Client) getRecentStatus(ctx context.Context, maxAge time.Duration) Stat
 
 // ListUnmetConditions returns one line for each node that keeps the lab from being converged.
 func (s Status) ListUnmetConditions() []string {
-	var latest api.Position
+	var latest model.Position
 	for _, node := range s {
 		if node.Router != nil && getViewPosition(node.Router).Compare(latest) > 0 {
 			latest = getViewPosition(node.Router)
@@ -79,8 +80,8 @@ func (s Status) ListConditions(describe func(NodeStatus) string) []string {
 	return conditions
 }
 
-func getViewPosition(router *api.RouterStatus) api.Position {
-	return api.Position{Epoch: router.View.Epoch, Serial: router.View.Serial}
+func getViewPosition(router *api.RouterStatus) model.Position {
+	return model.Position{Epoch: router.View.Epoch, Serial: router.View.Serial}
 }
 
 // DescribeUnavailability returns why the node is not running and ready, or an empty string.
@@ -105,7 +106,7 @@ func (n NodeStatus) describeRouting() string {
 	return ""
 }
 
-func (n NodeStatus) describeKeys(latest api.Position) string {
+func (n NodeStatus) describeKeys(latest model.Position) string {
 	for _, keys := range n.Rollovers {
 		if keys.Current != nil {
 			return fmt.Sprintf("the rollover of %s is in phase %s", keys.Router, keys.Current.Phase)
@@ -164,8 +165,8 @@ type WaitOptions struct {
 // WaitUntil polls the lab until no condition is unmet, and returns the last status.
 // It fails at once if a node exits without a request. Errors name the unmet conditions.
 func (c *Client) WaitUntil(ctx context.Context, options WaitOptions) (Status, error) {
-	timeout := cmp.Or(options.StallTimeout, stallTimeout+stallCycleCount*c.manifest.Cycle.Duration())
-	interval := max(minPollInterval, time.Duration(len(c.manifest.Nodes))*pollIntervalPerNode)
+	timeout := cmp.Or(options.StallTimeout, stallTimeout+stallCycleCount*c.inventory.Cycle.Duration())
+	interval := max(minPollInterval, time.Duration(len(c.inventory.Nodes))*pollIntervalPerNode)
 	var conditions []string
 	var updateCount uint64
 	minConditionCount, progressTime := math.MaxInt, time.Now()

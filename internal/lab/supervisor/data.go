@@ -11,21 +11,21 @@ import (
 	"syscall"
 	"time"
 
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/usage"
+	"pathseal.example/pathseal/internal/node/config"
 )
 
 // pauseTimeout bounds the wait for the threads of a process to leave their system calls.
 const pauseTimeout = 30 * time.Second
 
-func (s *supervisor) getBackupPath(node *manifest.Node, name string) string {
-	return s.manifest.ResolvePath(node.DataDirectory) + ".backup-" + url.PathEscape(name)
+func (s *supervisor) getBackupPath(node *inventory.Node, name string) string {
+	return s.inventory.ResolvePath(node.DataDirectory) + ".backup-" + url.PathEscape(name)
 }
 
 // backUpData copies the data directory of node. A running node is paused meanwhile,
 // so that the copy is crash-consistent, like a file system snapshot.
-func (s *supervisor) backUpData(node *manifest.Node, name string) error {
+func (s *supervisor) backUpData(node *inventory.Node, name string) error {
 	backupPath := s.getBackupPath(node, name)
 	if err := os.RemoveAll(backupPath); err != nil {
 		return err
@@ -41,15 +41,15 @@ func (s *supervisor) backUpData(node *manifest.Node, name string) error {
 		}
 		time.Sleep(time.Millisecond)
 	}
-	return copyDirectory(s.manifest.ResolvePath(node.DataDirectory), backupPath)
+	return copyDirectory(s.inventory.ResolvePath(node.DataDirectory), backupPath)
 }
 
 // wipeData leaves a stopped node with an empty data directory.
-func (s *supervisor) wipeData(node *manifest.Node) error {
+func (s *supervisor) wipeData(node *inventory.Node) error {
 	if s.processes.getProcess(node.ID).pid != 0 {
 		return config.InputErrorf("%s is running: kill it before changing its data directory", node.ID)
 	}
-	dataPath := s.manifest.ResolvePath(node.DataDirectory)
+	dataPath := s.inventory.ResolvePath(node.DataDirectory)
 	if err := os.RemoveAll(dataPath); err != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func (s *supervisor) wipeData(node *manifest.Node) error {
 }
 
 // restoreData replaces the data directory of a stopped node with a backup.
-func (s *supervisor) restoreData(node *manifest.Node, name string) error {
+func (s *supervisor) restoreData(node *inventory.Node, name string) error {
 	backupPath := s.getBackupPath(node, name)
 	if _, err := os.Stat(backupPath); err != nil {
 		return config.InputErrorf("%s has no backup %q: %w", node.ID, name, err)
@@ -65,7 +65,7 @@ func (s *supervisor) restoreData(node *manifest.Node, name string) error {
 	if err := s.wipeData(node); err != nil {
 		return err
 	}
-	return copyDirectory(backupPath, s.manifest.ResolvePath(node.DataDirectory))
+	return copyDirectory(backupPath, s.inventory.ResolvePath(node.DataDirectory))
 }
 
 // copyDirectory differs from os.CopyFS in that only the owner can read the copy, which holds keys.

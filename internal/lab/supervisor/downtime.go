@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"pathseal.example/pathseal/internal/durable"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/durable"
 )
 
 const (
@@ -24,8 +24,8 @@ const (
 // A supervisor that is killed or loses power cannot write that itself. So from convergence until
 // an orderly stop it keeps replacing a heartbeat file, from which its successor dates the crash.
 type downtimeLog struct {
-	manifest      *manifest.Manifest
-	template      manifest.FaultRecord
+	inventory     *inventory.Inventory
+	template      inventory.FaultRecord
 	heartbeatPath string
 
 	mutex        sync.Mutex
@@ -35,10 +35,10 @@ type downtimeLog struct {
 	isRejoining bool
 }
 
-func openDowntimeLog(m *manifest.Manifest, index int, nodeIDs []string) (*downtimeLog, error) {
+func openDowntimeLog(m *inventory.Inventory, index int, nodeIDs []string) (*downtimeLog, error) {
 	l := &downtimeLog{
-		manifest: m, heartbeatPath: getFilePath(m, index, heartbeatFileName),
-		template: manifest.FaultRecord{ID: fmt.Sprintf("supervisor-%d", index), Nodes: nodeIDs},
+		inventory: m, heartbeatPath: getFilePath(m, index, heartbeatFileName),
+		template: inventory.FaultRecord{ID: fmt.Sprintf("supervisor-%d", index), Nodes: nodeIDs},
 	}
 	heartbeat, err := os.Stat(l.heartbeatPath)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -47,13 +47,13 @@ func openDowntimeLog(m *manifest.Manifest, index int, nodeIDs []string) (*downti
 		return nil, err
 	}
 	l.isRejoining = len(m.ListHosts()) > 1
-	return l, l.appendRecord(faultTypeCrash, manifest.FaultStart, heartbeat.ModTime())
+	return l, l.appendRecord(faultTypeCrash, inventory.FaultStart, heartbeat.ModTime())
 }
 
 func (l *downtimeLog) appendRecord(faultType, phase string, instant time.Time) error {
 	record := l.template
 	record.Type, record.Phase, record.Time = faultType, phase, instant
-	return l.manifest.AppendFault(record)
+	return l.inventory.AppendFault(record)
 }
 
 func (l *downtimeLog) recordStartup() error {
@@ -68,12 +68,12 @@ func (l *downtimeLog) recordStartup() error {
 func (l *downtimeLog) recordConvergence() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	faultType := manifest.FaultTypeDown
+	faultType := inventory.FaultTypeDown
 	if l.isRejoining {
 		faultType = faultTypeCrash
 	}
 	l.hasConverged, l.isRejoining = true, false
-	return errors.Join(l.appendRecord(faultType, manifest.FaultEnd, time.Now()), l.writeHeartbeat())
+	return errors.Join(l.appendRecord(faultType, inventory.FaultEnd, time.Now()), l.writeHeartbeat())
 }
 
 func (l *downtimeLog) recordShutdown() error {
@@ -84,7 +84,7 @@ func (l *downtimeLog) recordShutdown() error {
 
 func (l *downtimeLog) startDowntime() error {
 	l.hasConverged = false
-	return errors.Join(l.appendRecord(manifest.FaultTypeDown, manifest.FaultStart, time.Now()), os.RemoveAll(l.heartbeatPath))
+	return errors.Join(l.appendRecord(inventory.FaultTypeDown, inventory.FaultStart, time.Now()), os.RemoveAll(l.heartbeatPath))
 }
 
 func (l *downtimeLog) writeHeartbeat() error {

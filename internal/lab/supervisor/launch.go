@@ -12,9 +12,9 @@ import (
 	"syscall"
 	"time"
 
-	"pathseal.example/pathseal/internal/durable"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/usage"
+	"pathseal.example/pathseal/internal/node/durable"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 	processInterval = 10 * time.Millisecond
 )
 
-func getFilePath(m *manifest.Manifest, index int, name string) string {
+func getFilePath(m *inventory.Inventory, index int, name string) string {
 	return m.ResolvePath(filepath.Join(m.Supervisors[index].Directory, name))
 }
 
@@ -37,7 +37,7 @@ type Handle struct {
 
 // Launch starts supervisor index on this host and waits until it answers. The executable
 // must implement 'lab supervise' and the roles' 'run' commands.
-func Launch(ctx context.Context, executable string, m *manifest.Manifest, index int) (*Handle, error) {
+func Launch(ctx context.Context, executable string, m *inventory.Inventory, index int) (*Handle, error) {
 	logPath := getFilePath(m, index, logFileName)
 	if err := os.MkdirAll(filepath.Dir(logPath), 0o700); err != nil {
 		return nil, err
@@ -94,7 +94,7 @@ func (h *Handle) Stop() {
 }
 
 // IsRunningLocally reports whether supervisor index runs from this copy of the lab directory.
-func IsRunningLocally(m *manifest.Manifest, index int) bool {
+func IsRunningLocally(m *inventory.Inventory, index int) bool {
 	if _, err := os.Stat(getFilePath(m, index, pidFileName)); err != nil {
 		return false
 	}
@@ -108,8 +108,8 @@ func IsRunningLocally(m *manifest.Manifest, index int) bool {
 // StopSupervisor stops supervisor index and its nodes. It succeeds if they are not running.
 // For a supervisor on this host, it returns when all of them have exited.
 func (c *Client) StopSupervisor(ctx context.Context, index int) error {
-	if !IsRunningLocally(c.manifest, index) {
-		if len(c.manifest.ListHosts()) == 1 {
+	if !IsRunningLocally(c.inventory, index) {
+		if len(c.inventory.ListHosts()) == 1 {
 			return nil
 		}
 		ctx, cancel := context.WithTimeout(ctx, nodeRequestTimeout)
@@ -119,13 +119,13 @@ func (c *Client) StopSupervisor(ctx context.Context, index int) error {
 		}
 		return nil
 	}
-	text, err := os.ReadFile(getFilePath(c.manifest, index, pidFileName))
+	text, err := os.ReadFile(getFilePath(c.inventory, index, pidFileName))
 	if err != nil {
 		return err
 	}
 	pid, err := strconv.Atoi(string(text))
 	if err != nil || pid <= 1 {
-		return fmt.Errorf("%s does not hold a process ID", getFilePath(c.manifest, index, pidFileName))
+		return fmt.Errorf("%s does not hold a process ID", getFilePath(c.inventory, index, pidFileName))
 	}
 	return terminateProcess(pid)
 }

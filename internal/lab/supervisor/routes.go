@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 const (
@@ -54,10 +54,10 @@ func (s *supervisor) registerRoutes(mux *httpapi.Mux) {
 			return struct{}{}, apply(request.Context(), o)
 		})
 	}
-	handleNodes := func(path string, apply func(*manifest.Node, operation) error) {
+	handleNodes := func(path string, apply func(*inventory.Node, operation) error) {
 		handle(path, func(_ context.Context, o operation) (err error) {
 			for _, id := range o.Nodes {
-				node := s.manifest.FindNode(id)
+				node := s.inventory.FindNode(id)
 				if node == nil || node.SupervisorIndex != s.index {
 					return config.InputErrorf("supervisor %d has no node %q", s.index, id)
 				}
@@ -69,7 +69,7 @@ func (s *supervisor) registerRoutes(mux *httpapi.Mux) {
 		})
 	}
 	handleSignal := func(path string, number syscall.Signal) {
-		handleNodes(path, func(node *manifest.Node, _ operation) error { s.processes.sendSignal(node.ID, number); return nil })
+		handleNodes(path, func(node *inventory.Node, _ operation) error { s.processes.sendSignal(node.ID, number); return nil })
 	}
 
 	httpapi.HandleJSON(mux, "POST "+pathPing, rule, func(*http.Request, operation) (int, error) { return os.Getpid(), nil })
@@ -80,16 +80,16 @@ func (s *supervisor) registerRoutes(mux *httpapi.Mux) {
 		return s.getStatuses(request.Context(), query.MaxAge), nil
 	})
 
-	handleNodes(pathStart, func(node *manifest.Node, _ operation) error { return s.startNode(node) })
+	handleNodes(pathStart, func(node *inventory.Node, _ operation) error { return s.startNode(node) })
 	handle(pathKill, func(ctx context.Context, o operation) error {
 		return s.processes.stopProcesses(ctx, o.Nodes, syscall.SIGKILL)
 	})
 	handleSignal(pathPause, syscall.SIGSTOP)
 	handleSignal(pathResume, syscall.SIGCONT)
 
-	handleNodes(pathBackUp, func(node *manifest.Node, o operation) error { return s.backUpData(node, o.Name) })
-	handleNodes(pathWipe, func(node *manifest.Node, _ operation) error { return s.wipeData(node) })
-	handleNodes(pathRestore, func(node *manifest.Node, o operation) error { return s.restoreData(node, o.Name) })
+	handleNodes(pathBackUp, func(node *inventory.Node, o operation) error { return s.backUpData(node, o.Name) })
+	handleNodes(pathWipe, func(node *inventory.Node, _ operation) error { return s.wipeData(node) })
+	handleNodes(pathRestore, func(node *inventory.Node, o operation) error { return s.restoreData(node, o.Name) })
 
 	handle(pathBlock, func(_ context.Context, o operation) error { return s.proxies.SetBlocked(o.Name, o.Proxies, true) })
 	handle(pathUnblock, func(_ context.Context, o operation) error { return s.proxies.SetBlocked(o.Name, o.Proxies, false) })
@@ -104,7 +104,7 @@ func (s *supervisor) recordConvergence(ctx context.Context) error {
 	group.SetLimit(requestConcurrency)
 	for _, node := range s.nodes {
 		if node.Role == identity.RoleRouter {
-			group.Go(func() error { return s.manifest.Post(ctx, node, api.PathRecordAll, nil, nil) })
+			group.Go(func() error { return s.inventory.Post(ctx, node, api.PathRecordAll, nil, nil) })
 		}
 	}
 	if err := group.Wait(); err != nil {

@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/daemon"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/usage"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 const (
@@ -70,12 +70,12 @@ func (s *supervisor) getStatuses(ctx context.Context, maxAge time.Duration) []No
 	return statuses
 }
 
-func (s *supervisor) observeNode(ctx context.Context, node *manifest.Node) NodeStatus {
+func (s *supervisor) observeNode(ctx context.Context, node *inventory.Node) NodeStatus {
 	child := s.processes.getProcess(node.ID)
 	status := NodeStatus{ID: node.ID, State: child.state, PID: child.pid, ObservedAt: time.Now()}
 	switch child.state {
 	case StateExited:
-		status.Error = fmt.Sprintf("%s; %s ends with: %s", child.exitReason, node.LogFile, readLastLine(s.manifest.ResolvePath(node.LogFile)))
+		status.Error = fmt.Sprintf("%s; %s ends with: %s", child.exitReason, node.LogFile, readLastLine(s.inventory.ResolvePath(node.LogFile)))
 	case StateRunning:
 		if err := s.queryNode(ctx, node, &status); err != nil {
 			status.Error = err.Error()
@@ -87,15 +87,15 @@ func (s *supervisor) observeNode(ctx context.Context, node *manifest.Node) NodeS
 	return status
 }
 
-func (s *supervisor) queryNode(ctx context.Context, node *manifest.Node, status *NodeStatus) error {
+func (s *supervisor) queryNode(ctx context.Context, node *inventory.Node, status *NodeStatus) error {
 	ctx, cancel := context.WithTimeout(ctx, nodeRequestTimeout)
 	defer cancel()
 	if node.Role == identity.RoleRouter {
-		return s.manifest.Get(ctx, node, api.PathRouterStatus, &status.Router)
+		return s.inventory.Get(ctx, node, api.PathRouterStatus, &status.Router)
 	}
-	err := s.manifest.Get(ctx, node, daemon.ReadyPath, nil)
-	if err == nil && node.Role == identity.RoleCA && node.ID != manifest.TrustAnchorID {
-		err = s.manifest.Get(ctx, node, api.PathRollovers, &status.Rollovers)
+	err := s.inventory.Get(ctx, node, daemon.ReadyPath, nil)
+	if err == nil && node.Role == identity.RoleCA && node.ID != inventory.TrustAnchorID {
+		err = s.inventory.Get(ctx, node, api.PathRollovers, &status.Rollovers)
 	}
 	return err
 }

@@ -14,12 +14,12 @@ import (
 	"strconv"
 	"sync"
 
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/durable"
-	"pathseal.example/pathseal/internal/httpapi"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/proxy"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 const (
@@ -36,13 +36,13 @@ const (
 // Options extends a supervisor.
 type Options struct {
 	// RegisterRoutes adds operations that need the files of the supervisor's own nodes.
-	RegisterRoutes func(mux *httpapi.Mux, m *manifest.Manifest, localNodes []*manifest.Node)
+	RegisterRoutes func(mux *httpapi.Mux, m *inventory.Inventory, localNodes []*inventory.Node)
 }
 
 type supervisor struct {
-	manifest        *manifest.Manifest
+	inventory       *inventory.Inventory
 	index           int
-	nodes           []*manifest.Node
+	nodes           []*inventory.Node
 	nodeMutexes     map[string]*sync.Mutex // serialize the operations on one node
 	hostRouterCount int
 	processes       *processTable
@@ -55,7 +55,7 @@ type supervisor struct {
 // Run runs supervisor index of the lab in directory until ctx ends or a client stops it.
 // It also stops if standard input closes before one byte has arrived: see Launch.
 func Run(ctx context.Context, directory string, index int, options Options) error {
-	m, err := manifest.Load(directory)
+	m, err := inventory.Load(directory)
 	if err != nil {
 		return err
 	}
@@ -76,13 +76,13 @@ func Run(ctx context.Context, directory string, index int, options Options) erro
 		return err
 	}
 
-	s := &supervisor{manifest: m, index: index, processes: newProcessTable()}
-	s.nodes = m.FilterNodes(func(node *manifest.Node) bool { return node.SupervisorIndex == index })
+	s := &supervisor{inventory: m, index: index, processes: newProcessTable()}
+	s.nodes = m.FilterNodes(func(node *inventory.Node) bool { return node.SupervisorIndex == index })
 	s.nodeMutexes = map[string]*sync.Mutex{}
 	for _, node := range s.nodes {
 		s.nodeMutexes[node.ID] = &sync.Mutex{}
 	}
-	s.hostRouterCount = len(m.FilterNodes(func(node *manifest.Node) bool {
+	s.hostRouterCount = len(m.FilterNodes(func(node *inventory.Node) bool {
 		return node.Host == settings.Host && node.Role == identity.RoleRouter
 	}))
 	ctx, s.shutDown = context.WithCancel(ctx)
@@ -123,21 +123,21 @@ func (s *supervisor) watchOwner() {
 	}
 }
 
-func (s *supervisor) listConnections() []manifest.Connection {
-	var connections []manifest.Connection
-	for _, connection := range s.manifest.Connections {
-		if s.manifest.FindNode(connection.Source).SupervisorIndex == s.index {
+func (s *supervisor) listConnections() []inventory.Connection {
+	var connections []inventory.Connection
+	for _, connection := range s.inventory.Connections {
+		if s.inventory.FindNode(connection.Source).SupervisorIndex == s.index {
 			connections = append(connections, connection)
 		}
 	}
 	return connections
 }
 
-func (s *supervisor) startNode(node *manifest.Node) error {
+func (s *supervisor) startNode(node *inventory.Node) error {
 	c := command{
-		arguments:   []string{os.Args[0], string(node.Role), "run", "--config", s.manifest.ResolvePath(node.ConfigFile)},
+		arguments:   []string{os.Args[0], string(node.Role), "run", "--config", s.inventory.ResolvePath(node.ConfigFile)},
 		environment: os.Environ(),
-		logPath:     s.manifest.ResolvePath(node.LogFile),
+		logPath:     s.inventory.ResolvePath(node.LogFile),
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		c.environment = append(c.environment, "GOMAXPROCS="+strconv.Itoa(s.chooseThreadCount(node)))
@@ -149,18 +149,18 @@ func (s *supervisor) startNode(node *manifest.Node) error {
 }
 
 // chooseThreadCount returns the GOMAXPROCS of node.
-func (s *supervisor) chooseThreadCount(node *manifest.Node) int {
+func (s *supervisor) chooseThreadCount(node *inventory.Node) int {
 	threadCount := 0
 	switch node.Role {
 	case identity.RoleRouter:
-		threadCount = min(hostThreadBudget/s.hostRouterCount, s.manifest.PrefixCount/prefixesPerThread)
+		threadCount = min(hostThreadBudget/s.hostRouterCount, s.inventory.PrefixCount/prefixesPerThread)
 	case identity.RoleRepo:
-		threadCount = min(len(s.manifest.Nodes)/100, 8)
+		threadCount = min(len(s.inventory.Nodes)/100, 8)
 	}
 	return min(max(threadCount, 2), runtime.GOMAXPROCS(0))
 }
 
-func listNodeIDs(nodes []*manifest.Node) []string {
+func listNodeIDs(nodes []*inventory.Node) []string {
 	ids := make([]string, len(nodes))
 	for index, node := range nodes {
 		ids[index] = node.ID

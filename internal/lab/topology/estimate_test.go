@@ -4,15 +4,15 @@ import (
 	"maps"
 	"testing"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 func TestEstimateSignedRoutesStopsAtLegacyRouters(t *testing.T) {
 	shape := Topology{
-		Relationships: []manifest.Relationship{{A: 1, B: 2}, {A: 1, B: 3}, {A: 3, B: 4}},
+		Relationships: []inventory.Relationship{{A: 1, B: 2}, {A: 1, B: 3}, {A: 3, B: 4}},
 		Routers:       []Router{{"core", 1, true}, {"left", 2, true}, {"right", 2, true}, {"legacy", 3, false}, {"remote", 4, true}},
-		Links: []manifest.Link{
+		Links: []inventory.Link{
 			{RouterA: "core", RouterB: "left"}, {RouterA: "right", RouterB: "core"},
 			{RouterA: "core", RouterB: "legacy"}, {RouterA: "legacy", RouterB: "remote"},
 		},

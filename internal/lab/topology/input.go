@@ -10,10 +10,10 @@ import (
 	"strconv"
 	"strings"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/identity"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 // The files of a topology directory.
@@ -34,7 +34,7 @@ type loader struct {
 	topology       Topology
 	networkIndexes map[uint32]int
 	routers        map[string]definition[Router]
-	relationships  map[[2]uint32]definition[manifest.Relationship]
+	relationships  map[[2]uint32]definition[inventory.Relationship]
 	links          map[[2]string]bool
 	originations   map[originationKey]bool
 	// declared holds every relationship, and linked those that have a session.
@@ -59,7 +59,7 @@ func Load(directory string) (*Topology, error) {
 	l := &loader{
 		networkIndexes: map[uint32]int{},
 		routers:        map[string]definition[Router]{},
-		relationships:  map[[2]uint32]definition[manifest.Relationship]{},
+		relationships:  map[[2]uint32]definition[inventory.Relationship]{},
 		links:          map[[2]string]bool{},
 		originations:   map[originationKey]bool{},
 	}
@@ -142,12 +142,12 @@ func (l *loader) addRelationship(lineNumber int, line string) error {
 	if err := cmp.Or(firstErr, secondErr); err != nil {
 		return err
 	}
-	pair, relationship := sortPair(first, second), manifest.Relationship{A: first, B: second}
+	pair, relationship := sortPair(first, second), inventory.Relationship{A: first, B: second}
 	switch kind := strings.TrimSpace(fields[2]); {
 	case first == second:
 		return fmt.Errorf("AS%d has a relationship with itself", first)
 	case kind == "0":
-		relationship = manifest.Relationship{A: pair[0], B: pair[1], Peering: true}
+		relationship = inventory.Relationship{A: pair[0], B: pair[1], Peering: true}
 	case kind != "-1":
 		return fmt.Errorf("relationship %.40q is invalid: expected -1 (provider to customer) or 0 (peers)", kind)
 	}
@@ -162,7 +162,7 @@ func (l *loader) addRelationship(lineNumber int, line string) error {
 		return fmt.Errorf("provider cycle: AS%d is already an indirect customer of AS%d", first, second)
 	}
 	l.declared.addRelationship(indexA, indexB, relationship.Peering)
-	l.relationships[pair] = definition[manifest.Relationship]{relationship, lineNumber}
+	l.relationships[pair] = definition[inventory.Relationship]{relationship, lineNumber}
 	l.topology.Relationships = append(l.topology.Relationships, relationship)
 	return nil
 }
@@ -183,7 +183,7 @@ func (l *loader) addLink(_ int, names []string) error {
 	case !l.links[pair]:
 		l.links[pair] = true
 		l.linked.addRelationship(l.networkIndexes[relationship.value.A], l.networkIndexes[relationship.value.B], relationship.value.Peering)
-		l.topology.Links = append(l.topology.Links, manifest.Link{RouterA: first.Name, RouterB: second.Name})
+		l.topology.Links = append(l.topology.Links, inventory.Link{RouterA: first.Name, RouterB: second.Name})
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
-	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/node/config"
 )
 
 const exampleDirectory = "../../../examples/topology"

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 
-	"pathseal.example/pathseal/internal/api"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 // MaxPrefixCount is the largest table that fits in the generator's IPv4 address space.

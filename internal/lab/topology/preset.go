@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"pathseal.example/pathseal/internal/config"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/config"
 )
 
 const (
@@ -94,7 +94,7 @@ type generator struct {
 func (g *generator) relateNetworks(first, second int, isPeering bool) {
 	g.addRelationship(first, second, isPeering)
 	g.topology.Relationships = append(g.topology.Relationships,
-		manifest.Relationship{A: uint32(firstASN + first), B: uint32(firstASN + second), Peering: isPeering})
+		inventory.Relationship{A: uint32(firstASN + first), B: uint32(firstASN + second), Peering: isPeering})
 }
 
 // drawNetwork returns a network with probability proportional to getWeight, or -1.
@@ -233,7 +233,7 @@ func (g *generator) drawRoutersAndLinks() {
 	}
 	for _, relationship := range g.topology.Relationships {
 		for range max(len(names[relationship.A]), len(names[relationship.B])) {
-			g.topology.Links = append(g.topology.Links, manifest.Link{RouterA: takeRouter(relationship.A), RouterB: takeRouter(relationship.B)})
+			g.topology.Links = append(g.topology.Links, inventory.Link{RouterA: takeRouter(relationship.A), RouterB: takeRouter(relationship.B)})
 			if g.random.Float64() >= g.sessionProbability {
 				break
 			}

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"unicode"
 
-	"pathseal.example/pathseal/internal/config"
+	"pathseal.example/pathseal/internal/node/config"
 )
 
 // Size limits of one input file.

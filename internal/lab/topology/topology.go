@@ -5,17 +5,17 @@ package topology
 import (
 	"net/netip"
 
-	"pathseal.example/pathseal/internal/api"
-	"pathseal.example/pathseal/internal/lab/manifest"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 // Topology is a validated lab shape. Every network has a router and every link a relationship.
 type Topology struct {
 	Networks      []Network
-	Relationships []manifest.Relationship
+	Relationships []inventory.Relationship
 	Routers       []Router
 	// Links lists the eBGP sessions. The routers of one network form a full mesh.
-	Links []manifest.Link
+	Links []inventory.Link
 	// Warnings describes input that is valid but may not be what its author intended.
 	Warnings []string
 }

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"pathseal.example/pathseal/internal/durable"
+	"pathseal.example/pathseal/internal/node/durable"
 )
 
 const snapshotPrefix = "snapshot-"

@@ -17,7 +17,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
 
-	"pathseal.example/pathseal/internal/durable"
+	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/repo/consensus"
 )
 

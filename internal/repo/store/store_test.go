@@ -9,11 +9,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
 
 	"pathseal.example/pathseal/internal/repo/consensus"
-	"pathseal.example/pathseal/internal/require"
 )
 
 func newEntries(term uint64, indexes ...uint64) (entries []raftpb.Entry) {

@@ -1,0 +1,116 @@
+package rollover
+
+import (
+	"encoding/binary"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+const (
+	day = 24 * time.Hour
+	// CertificateLifetime is the validity of a router certificate.
+	CertificateLifetime = 90 * day
+	// expiryMargin is how long before its certificate expires a key rolls, even under a freeze.
+	expiryMargin = 7 * day
+	// standbyExpiryMargin is the remaining validity at which an unused standby is replaced.
+	standbyExpiryMargin = 35 * day
+)
+
+// computeDueTime returns when the schedule rolls key: between 21/30 and 28/30 of the key lifetime.
+// The SKI is a hash, so it spreads keys evenly with no state and no coordination between CAs.
+func (m *Machine) computeDueTime(key *Key) time.Time {
+	fraction := float64(binary.BigEndian.Uint32(key.SKI[:])) / (1 << 32)
+	due := key.ActivatedAt.Add(time.Duration(float64(m.Policy.KeyLifetime) * (21 + 7*fraction) / 30))
+	if latest := key.ExpiresAt.Add(-expiryMargin); m.Policy.Frozen || due.After(latest) {
+		return latest
+	}
+	return due
+}
+
+func (m *Machine) revokeExpiringKeys(now time.Time) {
+	for _, key := range m.Keys {
+		remaining := key.ExpiresAt.Sub(now)
+		if remaining <= 0 || key.State == api.KeyStandby && key.historyKnown && remaining <= standbyExpiryMargin {
+			m.RevokeKey(key, Cause{Actor: ActorSchedule}, now)
+		}
+	}
+}
+
+// startAutomaticRollover starts a rollover that nobody requested, if one is needed.
+func (m *Machine) startAutomaticRollover(now time.Time) bool {
+	if m.HasPendingSwitch() {
+		return false
+	}
+	if m.Policy.Decommissioned {
+		for _, key := range m.Keys {
+			if key.State == api.KeyStandby || key.State == api.KeyActive {
+				key.State, key.PrivateKey = api.KeyDraining, nil
+			}
+		}
+		return m.startCleanup(ActorDecommission, now)
+	}
+	if m.Quarantined {
+		return m.contact.observed && m.startCleanup(ActorRecovery, now)
+	}
+	if !m.contact.reachable {
+		return false
+	}
+	switch active := m.findKeyInState(api.KeyActive); {
+	case active == nil || active.SKI != m.DeliveredSKI:
+		m.startRollover(m.queueRollover(ActorRecovery, now), now)
+	case active.SKI != m.contact.status.SigningSKI:
+		return false
+	case !now.Before(m.computeDueTime(active)) && m.findRolloverInPhase(api.PhaseQueued) == nil:
+		m.queueRollover(ActorSchedule, now)
+	default:
+		return m.startCleanup(ActorRecovery, now)
+	}
+	return true
+}
+
+// startCleanup starts a rollover without a switch for the retired keys that no rollover drains.
+func (m *Machine) startCleanup(actor string, now time.Time) bool {
+	var skis []model.SKI
+	for _, key := range m.Keys {
+		if key.isRetired() && m.findRetiringRollover(key, api.PhaseDrain) == nil {
+			skis = append(skis, key.SKI)
+		}
+	}
+	if len(skis) == 0 {
+		return false
+	}
+	r := m.queueRollover(actor, now)
+	r.OldSKI, r.RetiringSKIs = skis[0], skis
+	r.enterPhase(api.PhaseDrain, now)
+	m.recordRolloverEvent(api.EventRolloverStarted, r, r.OldSKI, now)
+	return true
+}
+
+// ComputeDeadline returns the next time, no later than limit, at which Advance or ListGates
+// may give a new result without new input.
+func (m *Machine) ComputeDeadline(now, limit time.Time) time.Time {
+	considerTime := func(candidate time.Time) {
+		if candidate.After(now) && candidate.Before(limit) {
+			limit = candidate
+		}
+	}
+	for _, key := range m.Keys {
+		considerTime(key.waitUntil)
+		switch key.State {
+		case api.KeyActive:
+			considerTime(m.computeDueTime(key))
+		case api.KeyStandby:
+			considerTime(key.AcknowledgedAt.Add(m.Policy.computePropagationTime()))
+			considerTime(key.ExpiresAt.Add(-standbyExpiryMargin))
+		}
+	}
+	for _, r := range m.Rollovers {
+		considerTime(r.waitUntil)
+		if r.Emergency && r.Phase == api.PhaseDrain {
+			considerTime(r.PhaseStartedAt.Add(m.Policy.computeEmergencyTimeout()))
+		}
+	}
+	return limit
+}

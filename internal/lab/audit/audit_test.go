@@ -1,0 +1,89 @@
+package audit_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"pathseal.example/pathseal/internal/lab/audit"
+	"pathseal.example/pathseal/internal/lab/audit/judge"
+	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/lab/supervisor"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+func TestMain(m *testing.M) { labtest.Main(m) }
+
+func TestAuditSharesNoValidationCodeWithRouter(t *testing.T) {
+	dependencies, err := exec.Command("go", "list", "-deps", ".").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if shared := regexp.MustCompile(`pathseal/internal/(router|rib|bgp|p256|shabatch|view)\w*`).FindAll(dependencies, -1); shared != nil {
+		t.Errorf("the audit depends on %s", shared)
+	}
+}
+
+func TestAuditOfLabOnTwoHosts(t *testing.T) {
+	subnet := fmt.Sprintf("127.%d.%d", 1+rand.IntN(250), rand.IntN(256))
+	hosts := []string{subnet + ".201", subnet + ".202"}
+	m := labtest.Start(t, "--preset", "small", "--prefixes", "200", "--cycle", "10s", "--hosts", hosts[0]+","+hosts[1])
+	runAudit := func(expectedExitCode int) (report audit.Report) {
+		t.Helper()
+		result := labtest.RunCommand(t, "lab", "audit", m.Directory, "--all-signatures", "--json")
+		if err := json.Unmarshal([]byte(result.Stdout), &report); err != nil || result.ExitCode != expectedExitCode || report.Passed != (expectedExitCode == 0) {
+			t.Fatalf("expected exit code %d and a report (%v): %+v", expectedExitCode, err, result)
+		}
+		return report
+	}
+
+	labtest.RunJSON(t, nil, "rollover", "start", "r1", "--wait", "--lab", m.Directory)
+	report := runAudit(0)
+	for _, promise := range []string{"P1", "P2", "P3", "P4", "P5"} {
+		if report.Promises[promise].Checked == 0 {
+			t.Errorf("%s was not checked", promise)
+		}
+	}
+	if signatures := report.Signatures; len(report.Rollovers) != 1 || signatures.VerifiedCount == 0 || signatures.VerifiedCount != signatures.RecordedCount {
+		t.Errorf("expected one rollover and every signature verified: %+v", report)
+	}
+
+	if err := supervisor.NewClient(m).KillNodes(t.Context(), m.FindNode("router:r24")); err != nil {
+		t.Fatal(err)
+	}
+	if report = runAudit(1); !slices.ContainsFunc(report.Violations, func(v judge.Violation) bool { return v.Router == "r24" }) {
+		t.Errorf("expected a violation for the stopped router r24: %+v", report)
+	}
+}
+
+func TestAuditDetectsLostRevocationBesideRecordedFault(t *testing.T) {
+	m := labtest.Start(t, "--preset", "small", "--prefixes", "200", "--cycle", "3s")
+	labtest.RunJSON(t, nil, "lab", "record-fault", m.Directory, "start", "crash", "ca:64500", "router:r24")
+	if err := supervisor.NewClient(m).KillNodes(t.Context(), m.FindNode("ca:64500"), m.FindNode("router:r24")); err != nil {
+		t.Fatal(err)
+	}
+	log, err := os.OpenFile(m.ResolvePath(m.FindNode("ca:64500").EventLog), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = log.Close() }()
+	if err := json.NewEncoder(log).Encode(api.KeyEvent{
+		Version: api.KeyEventVersion, Time: time.Now(), Type: api.EventRevocationAcknowledged, KeyID: model.KeyID{ASN: 64500, SKI: model.SKI{1}}, CertificateSerial: "1",
+	}); err != nil {
+		t.Fatal(err)
+	}
+	report, err := audit.Run(t.Context(), m, audit.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.Passed || report.Promises["P3"].Violations != 5 || len(report.Violations) != 5 || report.SkippedTableCount != 1 {
+		t.Errorf("expected one P3 violation per replica, no other, and one skipped table: %+v", report)
+	}
+}

@@ -1,0 +1,56 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+
+	"pathseal.example/pathseal/internal/lab/audit/judge"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// Report is the result of an audit.
+type Report struct {
+	Passed bool `json:"passed"`
+	// Promises is keyed by "P1" to "P5".
+	Promises  map[string]judge.CheckCounts `json:"promises"`
+	Rollovers []api.Rollover               `json:"rollovers"`
+	// Violations holds the earliest violations of each promise.
+	Violations []judge.Violation `json:"violations,omitempty"`
+	// Warnings holds the earliest of WarningCount anomalies that violate no promise.
+	Warnings     []judge.Violation               `json:"warnings,omitempty"`
+	WarningCount int                             `json:"warning_count"`
+	Excused      map[judge.Reason]*judge.Excusal `json:"excused,omitempty"`
+	Forgeries    []judge.ForgeryResult           `json:"forgeries,omitempty"`
+	Signatures   SignatureSample                 `json:"signatures"`
+	// CutOffRouteCount counts selected routes that stale routers kept on a revoked
+	// key beyond two cycles; LegacyExposedRouteCount counts their exports to legacy peers.
+	CutOffRouteCount        int `json:"cut_off_route_count"`
+	LegacyExposedRouteCount int `json:"legacy_exposed_route_count"`
+	// SkippedTableCount counts the routers whose tables were not read, because a fault was in effect.
+	SkippedTableCount int     `json:"skipped_table_count"`
+	AuditSeconds      float64 `json:"audit_seconds"`
+}
+
+// SignatureSample says which signatures the audit verified again.
+type SignatureSample struct {
+	// PrefixOneIn is the share of prefixes that routers record with signatures.
+	PrefixOneIn   int `json:"prefix_one_in"`
+	RecordedCount int `json:"recorded_count"`
+	VerifiedCount int `json:"verified_count"`
+}
+
+func newReport(findings *judge.Findings, history *judge.History, prefixOneIn int) *Report {
+	slices.SortFunc(findings.Forgeries, func(a, b judge.ForgeryResult) int { return cmp.Compare(a.ID, b.ID) })
+	report := &Report{
+		Passed: true, Promises: map[string]judge.CheckCounts{}, Rollovers: history.ListRollovers(),
+		Violations: findings.Violations, Warnings: findings.Warnings, WarningCount: findings.WarningCount,
+		Excused: findings.Excused, Forgeries: findings.Forgeries,
+		Signatures:       SignatureSample{max(prefixOneIn, 1), findings.RecordedSignatureCount, findings.VerifiedSignatureCount},
+		CutOffRouteCount: findings.CutOffRouteCount, LegacyExposedRouteCount: findings.LegacyExposedRouteCount,
+	}
+	for promise := range judge.PromiseCount {
+		report.Promises[promise.String()] = findings.Counts[promise]
+		report.Passed = report.Passed && findings.Counts[promise].Violations == 0
+	}
+	return report
+}

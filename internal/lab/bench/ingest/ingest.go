@@ -1,0 +1,149 @@
+// Package ingest owns "pathseal bench ingest": a feeder sends a table through one router process
+// to a sink over loopback TCP, and the operating system measures the router's CPU time and memory.
+package ingest
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"pathseal.example/pathseal/internal/lab/bench/cryptobench"
+	"pathseal.example/pathseal/internal/lab/usage"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/operator/progress"
+)
+
+// maxRouteCount keeps the prefixes within 11.0.0.0 to 126.255.255.0.
+const maxRouteCount = 4_000_000
+
+// Options selects the workloads.
+type Options struct {
+	Seed       uint64
+	RouteCount int
+	// Only is "signed" or "unsigned" to run one workload, or empty to run both.
+	Only string
+	// ROAs makes the router validate each origin against a ROA for its prefix.
+	ROAs bool
+	// BIRDPath is a BIRD 2 executable that also gets the unsigned workload.
+	BIRDPath string
+}
+
+// Measurement is one router's cost from the first UPDATE sent until the sink has the last route.
+type Measurement struct {
+	Seconds            float64 `json:"seconds"`
+	CPUSeconds         float64 `json:"cpu_seconds"`
+	RoutesPerCPUSecond float64 `json:"routes_per_cpu_second"`
+	// RSSBytes is the whole process afterwards, and IdleRSSBytes the same before the first UPDATE.
+	RSSBytes     int64 `json:"rss_bytes"`
+	IdleRSSBytes int64 `json:"idle_rss_bytes"`
+	// BytesPerRoute is RSSBytes divided by the number of routes.
+	BytesPerRoute float64 `json:"bytes_per_route"`
+}
+
+// Result holds the measurements of all workloads.
+type Result struct {
+	SignedRoutesPerCPUSecond   float64 `json:"signed_routes_per_cpu_second"`
+	UnsignedRoutesPerCPUSecond float64 `json:"unsigned_routes_per_cpu_second"`
+	SignedRSSBytes             int64   `json:"signed_rss_bytes"`
+	UnsignedRSSBytes           int64   `json:"unsigned_rss_bytes"`
+
+	Signed   Measurement `json:"signed,omitzero"`
+	Unsigned Measurement `json:"unsigned,omitzero"`
+	BIRD     Measurement `json:"bird,omitzero"`
+
+	Backend        string  `json:"backend"`
+	StdlibVerifyNS float64 `json:"stdlib_verify_ns"`
+	StdlibSignNS   float64 `json:"stdlib_sign_ns"`
+	// StdlibCeiling is the routes per CPU second of 4.5 verifications and one signature with crypto/ecdsa.
+	StdlibCeiling float64 `json:"stdlib_ceiling_routes_per_cpu_second"`
+	Seed          uint64  `json:"seed"`
+	RouteCount    int     `json:"route_count"`
+	ROAs          bool    `json:"roas"`
+}
+
+// Run measures each workload. It returns an error if the sink receives a wrong route.
+func Run(ctx context.Context, options Options, reporter *progress.Reporter) (*Result, error) {
+	switch {
+	case options.RouteCount < 1 || options.RouteCount > maxRouteCount:
+		return nil, config.InputErrorf("--prefixes %d is not between 1 and %d", options.RouteCount, maxRouteCount)
+	case options.Only != "" && options.Only != "signed" && options.Only != "unsigned":
+		return nil, config.InputErrorf("--only %q is invalid: expected signed or unsigned", options.Only)
+	}
+	crypto, err := cryptobench.Calibrate(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{
+		Seed: options.Seed, RouteCount: options.RouteCount, ROAs: options.ROAs,
+		Backend: crypto.Backend, StdlibVerifyNS: crypto.StdlibVerifyNS, StdlibSignNS: crypto.StdlibSignNS,
+		StdlibCeiling: 1e9 / (4.5*crypto.StdlibVerifyNS + crypto.StdlibSignNS),
+	}
+	for _, run := range []struct {
+		name                 string
+		isSelected, isSigned bool
+		configure            configureFunc
+		measurement          *Measurement
+	}{
+		{"Signed ingest", options.Only != "unsigned", true, configurePathseal, &result.Signed},
+		{"Unsigned ingest", options.Only != "signed", false, configurePathseal, &result.Unsigned},
+		{"Unsigned ingest by BIRD", options.BIRDPath != "", false, configureBIRD, &result.BIRD},
+	} {
+		if !run.isSelected {
+			continue
+		}
+		step := reporter.Start(run.name+" (routes generated, forwarded and checked)", 3*options.RouteCount)
+		w, err := generateWorkload(ctx, options, run.isSigned, step)
+		if err == nil {
+			*run.measurement, err = measureRouter(ctx, w, run.configure)
+		}
+		if err != nil {
+			step.Abort()
+			return nil, err
+		}
+		step.Done()
+	}
+	result.SignedRoutesPerCPUSecond, result.SignedRSSBytes = result.Signed.RoutesPerCPUSecond, result.Signed.RSSBytes
+	result.UnsignedRoutesPerCPUSecond, result.UnsignedRSSBytes = result.Unsigned.RoutesPerCPUSecond, result.Unsigned.RSSBytes
+	return result, nil
+}
+
+func measureRouter(ctx context.Context, w *workload, configure configureFunc) (Measurement, error) {
+	directory, err := os.MkdirTemp("", "pathseal-ingest-")
+	if err != nil {
+		return Measurement{}, err
+	}
+	defer func() { _ = os.RemoveAll(directory) }()
+	bed := newTestbed(ctx, directory, w)
+	measurement, err := bed.measureTransfer(configure)
+	bed.stop()
+	if err != nil {
+		return Measurement{}, err
+	}
+	return measurement, w.checkOutput(ctx, bed.sink.chunks)
+}
+
+func (t *testbed) measureTransfer(configure configureFunc) (Measurement, error) {
+	pid, feeder, err := t.start(configure)
+	if err != nil {
+		return Measurement{}, err
+	}
+	before, beforeErr := usage.ReadProcess(pid)
+	startTime := time.Now()
+	t.tasks.Go(func() {
+		for _, chunk := range t.workload.chunks {
+			if feeder.Write(chunk) != nil {
+				return // The session's handler reports the error.
+			}
+		}
+	})
+	if err := t.sink.waitForRoutes(t.ctx); err != nil {
+		return Measurement{}, err
+	}
+	after, afterErr := usage.ReadProcess(pid)
+	cpuSeconds, routeCount := after.CPUSeconds-before.CPUSeconds, float64(len(t.workload.routes))
+	return Measurement{
+		Seconds: time.Since(startTime).Seconds(), CPUSeconds: cpuSeconds, RoutesPerCPUSecond: routeCount / cpuSeconds,
+		RSSBytes: after.RSSBytes, IdleRSSBytes: before.RSSBytes, BytesPerRoute: float64(after.RSSBytes) / routeCount,
+	}, errors.Join(beforeErr, afterErr)
+}

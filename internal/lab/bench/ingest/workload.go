@@ -1,0 +1,187 @@
+package ingest
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	cryptorand "crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/operator/progress"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/rtr"
+)
+
+const (
+	// The keyCount networks from routerASN upwards have one key each.
+	keyCount  = 421
+	routerASN = 64512
+	feederASN = routerASN + 1
+	sinkASN   = routerASN - 1
+
+	firstSubnet       = 11 << 16 // the number of the first /24
+	prefixesPerUpdate = 5        // in the unsigned workload
+	routesPerChunk    = 1000 * prefixesPerUpdate
+	nextHop           = "192.0.2.2"
+)
+
+var encoding = bgp.Encoding{FourByteASN: true, BGPsec: [bgp.FamilyCount]bool{bgp.IPv4: true}}
+
+type signingKey struct {
+	rtr.Key
+	standard *ecdsa.PrivateKey
+	batch    *p256.PrivateKey
+}
+
+// workload is a table of /24s. A signed route has its own random path of 4 or 5 networks.
+// Unsigned routes share one of 4 to 6 networks with the others in their UPDATE.
+type workload struct {
+	options  Options
+	isSigned bool
+	step     *progress.Step
+	keys     [keyCount]signingKey
+	routes   []bgpsec.Path // in the order of their prefixes
+	chunks   [][]byte      // the UPDATEs, with the prefixes shuffled
+}
+
+func getPrefix(routeIndex int) bgp.Prefix {
+	return bgp.Prefix{High: uint64(firstSubnet+routeIndex) << 40, Bits: 24, Family: bgp.IPv4}
+}
+
+func getRouteIndex(prefix bgp.Prefix) int { return int(prefix.High>>40) - firstSubnet }
+
+func generateKey(asn uint32) (signingKey, error) {
+	standard, err := ecdsa.GenerateKey(elliptic.P256(), cryptorand.Reader)
+	if err != nil {
+		return signingKey{}, err
+	}
+	point, pointErr := standard.PublicKey.Bytes()
+	ski, skiErr := rpki.ComputeSKI(&standard.PublicKey)
+	batch, err := p256.NewPrivateKey(standard)
+	if err := errors.Join(pointErr, skiErr, err); err != nil {
+		return signingKey{}, err
+	}
+	return signingKey{rtr.Key{KeyID: model.KeyID{ASN: asn, SKI: ski}, PublicKey: [65]byte(point)}, standard, batch}, nil
+}
+
+func generateWorkload(ctx context.Context, options Options, isSigned bool, step *progress.Step) (w *workload, err error) {
+	w = &workload{options: options, isSigned: isSigned, step: step, routes: make([]bgpsec.Path, options.RouteCount)}
+	for index := range w.keys {
+		if w.keys[index], err = generateKey(uint32(routerASN + index)); err != nil {
+			return nil, err
+		}
+	}
+	orders := slices.Collect(slices.Chunk(rand.New(rand.NewPCG(options.Seed, 0)).Perm(options.RouteCount), routesPerChunk))
+	w.chunks = make([][]byte, len(orders))
+	return w, runParallel(ctx, len(orders), func(index int) error {
+		random := rand.New(rand.NewPCG(options.Seed, uint64(1+index)))
+		if isSigned {
+			w.chunks[index] = w.generateSignedChunk(random, orders[index])
+		} else {
+			w.chunks[index] = w.generateUnsignedChunk(random, orders[index])
+		}
+		step.Add(len(orders[index]))
+		return nil
+	})
+}
+
+// runParallel calls run for each index below count, on all cores.
+func runParallel(ctx context.Context, count int, run func(index int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range count {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			return run(index)
+		})
+	}
+	return group.Wait()
+}
+
+// drawHops returns a loop-free path that starts with the feeder.
+func (w *workload) drawHops(random *rand.Rand, hopCount int) []bgpsec.Hop {
+	hops := make([]bgpsec.Hop, 0, hopCount)
+	for asn := uint32(feederASN); len(hops) < hopCount; asn = feederASN + random.Uint32N(keyCount-1) {
+		if hop := w.getHop(asn); !slices.Contains(hops, hop) {
+			hops = append(hops, hop)
+		}
+	}
+	return hops
+}
+
+func (w *workload) getHop(asn uint32) bgpsec.Hop {
+	return bgpsec.Hop{ASN: asn, PCount: 1, SKI: w.keys[asn-routerASN].SKI}
+}
+
+// appendUpdate cannot fail: the workload's attributes are far below the message size limit.
+func appendUpdate(chunk []byte, attributes *bgp.Attributes, prefixes ...bgp.Prefix) []byte {
+	chunk, _ = bgp.AppendAnnouncements(chunk, encoding, attributes, netip.MustParseAddr(nextHop), prefixes)
+	return chunk
+}
+
+func (w *workload) generateUnsignedChunk(random *rand.Rand, routeIndexes []int) (chunk []byte) {
+	for group := range slices.Chunk(routeIndexes, prefixesPerUpdate) {
+		hops := w.drawHops(random, 4+random.IntN(3))
+		var prefixes []bgp.Prefix
+		for _, index := range group {
+			w.routes[index].Hops = hops
+			prefixes = append(prefixes, getPrefix(index))
+		}
+		chunk = appendUpdate(chunk, &bgp.Attributes{ASPath: bgpsec.AppendASPath(nil, hops)}, prefixes...)
+	}
+	return chunk
+}
+
+func (w *workload) generateSignedChunk(random *rand.Rand, routeIndexes []int) (chunk []byte) {
+	const maxHopCount = 5
+	for _, index := range routeIndexes {
+		hops := w.drawHops(random, maxHopCount-random.IntN(2))
+		w.routes[index] = bgpsec.Path{Hops: hops, Signatures: make([]p256.Signature, len(hops))}
+	}
+	for distance := range maxHopCount {
+		w.signHops(routeIndexes, distance)
+	}
+	var attributes bgp.Attributes
+	for _, index := range routeIndexes {
+		attributes.BGPsecPath = bgpsec.AppendPath(attributes.BGPsecPath[:0], w.routes[index])
+		chunk = appendUpdate(chunk, &attributes, getPrefix(index))
+	}
+	return chunk
+}
+
+// signHops signs, in one batch for each key, the hops at the given distance from their origins.
+func (w *workload) signHops(routeIndexes []int, distance int) {
+	var digests [keyCount][][32]byte
+	var destinations [keyCount][]*p256.Signature
+	var input []byte
+	var offsets []int
+	for _, index := range routeIndexes {
+		path := w.routes[index]
+		if hop := len(path.Hops) - 1 - distance; hop >= 0 {
+			input, offsets = bgpsec.AppendDigestInput(input[:0], offsets[:0], path, routerASN, getPrefix(index))
+			key := path.Hops[hop].ASN - routerASN
+			digests[key] = append(digests[key], sha256.Sum256(input[offsets[hop]:]))
+			destinations[key] = append(destinations[key], &path.Signatures[hop])
+		}
+	}
+	for key := range w.keys {
+		signatures := make([]p256.Signature, len(digests[key]))
+		w.keys[key].batch.SignBatch(digests[key], signatures)
+		for index, destination := range destinations[key] {
+			*destination = signatures[index]
+		}
+	}
+}

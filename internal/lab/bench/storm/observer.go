@@ -1,0 +1,184 @@
+package storm
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/router"
+)
+
+const (
+	observerASN      = 64496
+	observerRouterID = "192.0.2.1"
+)
+
+// observer is a legacy BGP customer of one edge router that receives only the churn's prefixes.
+type observer struct {
+	churn *churn
+	edge  *inventory.Node
+	// arrivalTimes is parallel to churn.scheduledTimes and shares its mutex.
+	arrivalTimes [churnPrefixCount][]time.Time
+	// latest holds the last announcement of each prefix, under the same mutex.
+	latest [churnPrefixCount]announcement
+}
+
+type announcement struct {
+	prependCount int
+	arrivalTime  time.Time
+}
+
+// attachObservers peers with the last router of each network that has no customer.
+func (c *churn) attachObservers(ctx context.Context) (*bgp.Speaker, error) {
+	m := c.inventory
+	speaker, err := bgp.NewSpeaker(bgp.SpeakerConfig{
+		ASN: observerASN, RouterID: netip.MustParseAddr(observerRouterID), Listen: net.JoinHostPort(m.ListHosts()[0], "0"),
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, network := range m.Networks {
+		if slices.ContainsFunc(m.Relationships, func(r inventory.Relationship) bool { return r.A == network.ASN && !r.Peering }) {
+			continue
+		}
+		routers := listRouters(m, network.ASN)
+		o := &observer{churn: c, edge: routers[len(routers)-1]}
+		c.observers = append(c.observers, o)
+		if err := o.connectToEdge(ctx, speaker); err != nil {
+			speaker.Close()
+			return nil, fmt.Errorf("attach an observer to %s: %w", o.edge.ID, err)
+		}
+	}
+	return speaker, nil
+}
+
+func (o *observer) connectToEdge(ctx context.Context, speaker *bgp.Speaker) error {
+	m := o.churn.inventory
+	configPath := m.ResolvePath(o.edge.ConfigFile)
+	text, err := os.ReadFile(configPath)
+	if err != nil {
+		return err
+	}
+	peerTable, err := toml.Marshal(map[string][]router.PeerConfig{"peer": {{
+		SessionConfig: router.SessionConfig{Name: "observer", Address: speaker.Addr().String(), ASN: observerASN, Role: router.RoleCustomer, Passive: true},
+		ExportAllow:   []string{churnBlock + " le 24"},
+	}}})
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(configPath, append(text, peerTable...), 0o640); err != nil {
+		return err
+	}
+	if err := m.Post(ctx, o.edge, api.PathReload, nil, nil); err != nil {
+		return err
+	}
+	_, err = speaker.AddPeer(bgp.PeerConfig{Address: o.edge.ProtocolAddress, ASN: o.edge.ASN, HoldTime: m.HoldTime.Duration(), ConnectRetry: 100 * time.Millisecond}, o)
+	return err
+}
+
+// LocalCapabilities implements bgp.Handler.
+func (*observer) LocalCapabilities() bgp.Capabilities {
+	return bgp.Capabilities{Families: [bgp.FamilyCount]bool{bgp.IPv4: true}}
+}
+
+// Serve implements bgp.Handler.
+func (o *observer) Serve(session *bgp.Session) error {
+	if err := session.Write(bgp.AppendEndOfRIB(nil, bgp.IPv4)); err != nil {
+		return err
+	}
+	var update bgp.Update
+	var asns []uint32
+	for {
+		messages, err := session.ReadMessages()
+		if err != nil {
+			return err
+		}
+		arrivalTime := time.Now()
+		for _, message := range messages {
+			if message.Type != bgp.TypeUpdate {
+				continue
+			}
+			if err := bgp.ParseUpdate(message.Body, session.Encoding, &update); err != nil {
+				return err
+			}
+			asns = bgp.AppendASNs(asns[:0], update.Attributes.ASPath)
+			for _, prefix := range update.Announced[bgp.IPv4] {
+				prependCount := len(asns) - 1 - slices.Index(asns, asns[len(asns)-1])
+				o.recordArrival(getPrefixIndex(prefix.Netip()), prependCount, arrivalTime)
+			}
+		}
+	}
+}
+
+// recordArrival matches an announcement to the oldest outstanding version with prependCount.
+// Earlier versions were coalesced into it on the way, so they arrive with it.
+func (o *observer) recordArrival(prefixIndex, prependCount int, arrivalTime time.Time) {
+	o.churn.mutex.Lock()
+	defer o.churn.mutex.Unlock()
+	o.latest[prefixIndex] = announcement{prependCount, arrivalTime}
+	arrivals := &o.arrivalTimes[prefixIndex]
+	for version := len(*arrivals) + 1; version <= len(o.churn.scheduledTimes[prefixIndex]); version++ {
+		if getPrependCount(version) == prependCount {
+			*arrivals = append(*arrivals, slices.Repeat([]time.Time{arrivalTime}, version-len(*arrivals))...)
+			return
+		}
+	}
+}
+
+// getArrivalTime returns the zero time for a version that has not arrived. Once prependModulus
+// versions have coalesced, recordArrival matches versions that are too old, which overstates their
+// delays and leaves the last ones unmatched. Those arrive with the final path.
+func (o *observer) getArrivalTime(prefixIndex, version int) time.Time {
+	if arrivals := o.arrivalTimes[prefixIndex]; version <= len(arrivals) {
+		return arrivals[version-1]
+	}
+	if latest := o.latest[prefixIndex]; latest.prependCount == getPrependCount(len(o.churn.scheduledTimes[prefixIndex])) {
+		return latest.arrivalTime
+	}
+	return time.Time{}
+}
+
+// listDelays returns the sorted delays, to every edge router outside the origin's network,
+// of the updates that were due between startTime and endTime. It omits the prefixes of
+// killedRouter, which lost its originations.
+func (c *churn) listDelays(startTime, endTime time.Time, killedRouter string) (delays []time.Duration, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, o := range c.observers {
+		for prefixIndex, scheduledTimes := range &c.scheduledTimes {
+			origins := c.origins[prefixIndex]
+			if origins[0].ASN == o.edge.ASN || slices.ContainsFunc(origins, func(node *inventory.Node) bool { return node.Name == killedRouter }) {
+				continue
+			}
+			for index, dueTime := range scheduledTimes {
+				if dueTime.Before(startTime) || dueTime.After(endTime) {
+					continue
+				}
+				arrivalTime := o.getArrivalTime(prefixIndex, index+1)
+				if arrivalTime.IsZero() {
+					return nil, fmt.Errorf("update %d of %s never reached %s", index+1, buildOrigination(prefixIndex, 0).Prefix, o.edge.Name)
+				}
+				delays = append(delays, max(arrivalTime.Sub(dueTime), 0))
+			}
+		}
+	}
+	slices.Sort(delays)
+	return delays, nil
+}
+
+// getPercentileMS returns the nearest-rank percentile of sorted delays, or 0 if there are none.
+func getPercentileMS(delays []time.Duration, percent int) float64 {
+	if len(delays) == 0 {
+		return 0
+	}
+	return delays[(len(delays)*percent+99)/100-1].Seconds() * 1000
+}

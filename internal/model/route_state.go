@@ -1,0 +1,26 @@
+package model
+
+// RouteState is the state of a route. A valid route is stale while the router's view is not fresh.
+type RouteState uint8
+
+// The states of a route. Those from RouteUnsigned to RouteLocal are usable.
+const (
+	RouteAbsent RouteState = iota
+	RouteUnsigned
+	RouteValid // with no hops: originated by an iBGP peer that negotiated BGPsec
+	RouteLocal
+	RoutePending
+	RouteInvalid
+	RouteOriginInvalid // rejected by RFC 6811; signatures were not checked
+	RouteFiltered      // rejected by import policy; signatures were not checked
+	RouteStateCount
+)
+
+// IsUsable reports whether a route in this state takes part in selection.
+func (s RouteState) IsUsable() bool { return s >= RouteUnsigned && s <= RouteLocal }
+
+func (s RouteState) String() string {
+	return [RouteStateCount]string{
+		"absent", "unsigned", "valid", "local", "pending", "invalid", "origin-invalid", "filtered",
+	}[s%RouteStateCount]
+}

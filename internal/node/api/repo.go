@@ -1,0 +1,56 @@
+package api
+
+import "pathseal.example/pathseal/internal/model"
+
+// Paths of the repository's API.
+const (
+	PathNotification = "/rrdp/notification.xml" // GET the RRDP notification file; public
+	PathTrustAnchor  = "/ta.cer"                // GET the trust anchor certificate in DER; public
+	PathPublication  = "/v1/publication"        // POST an RFC 8181 query; GET the caller's PublicationPoint
+	PathRoster       = "/v1/roster"             // GET or PUT the caller's Roster
+	PathRepoStatus   = "/v1/status"             // GET RepoStatus
+	PathRepoReplace  = "/v1/replicas/replace"   // POST ReplicaReplacement
+)
+
+// HeaderPosition is the response header that holds, in JSON, the Position of an acknowledged publication.
+const HeaderPosition = "Pathseal-Position"
+
+// PublicationPoint is a quorum-confirmed read of one CA's objects, keyed by rsync URI.
+type PublicationPoint struct {
+	Position model.Position    `json:"position"`
+	Objects  map[string][]byte `json:"objects"`
+}
+
+// Roster lists one member's signing routers. A PUT must state the Version that it replaces.
+type Roster struct {
+	Version uint64           `json:"version"`
+	Routers []EnrolledRouter `json:"routers"`
+}
+
+// ReplicaReplacement retires the replica OldName and admits NewName with the same Raft ID.
+type ReplicaReplacement struct {
+	OldName string `json:"old_name"`
+	NewName string `json:"new_name"`
+}
+
+// RepoStatus is the local state of one replica.
+type RepoStatus struct {
+	Name string `json:"name"`
+	// Phase is waiting, catching_up, cold_start or serving; stopped if read from a data directory.
+	Phase string `json:"phase"`
+	// Reason says why the replica is not serving.
+	Reason string `json:"reason,omitempty"`
+	// NeedsRecovery is true if only "repo recover" can restore service.
+	NeedsRecovery bool `json:"needs_recovery,omitempty"`
+	// Leader is the leader's name, or empty if the replica knows none.
+	Leader   string   `json:"leader"`
+	Replicas []string `json:"replicas"`
+	model.Position
+	SessionID    string `json:"session_id"`
+	Term         uint64 `json:"term"`
+	LastLogTerm  uint64 `json:"last_log_term"`
+	LastLogIndex uint64 `json:"last_log_index"`
+	MemberCount  int    `json:"member_count"`
+	RouterCount  int    `json:"router_count"`
+	ObjectCount  int    `json:"object_count"`
+}

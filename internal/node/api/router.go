@@ -1,0 +1,183 @@
+package api
+
+import (
+	"net/netip"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+)
+
+// Paths of the router's management API.
+const (
+	PathRouterStatus = "/v1/status"         // GET RouterStatus
+	PathRouteSummary = "/v1/routes/summary" // GET RouteSummary
+	PathRoutes       = "/v1/routes"         // GET ?prefix=P (exact) or ?address=A (longest match): RouteDetail
+	PathOriginate    = "/v1/originate"      // POST []Origination; in effect until the router restarts
+	PathPeers        = "/v1/peers"          // GET []Peer
+	PathView         = "/v1/view"           // GET ViewStatus
+	PathSigningKey   = "/v1/signing-key"    // GET SigningKeyStatus; POST KeyActivation returns SigningKeyStatus
+	PathTable        = "/v1/table"          // GET a table dump as transition records
+	PathTableMRT     = "/v1/table.mrt"      // GET the usable routes as MRT; POST a dump to import returns ReceivedCounts
+	PathRecordAll    = "/v1/record-all"     // POST: record transitions of unsampled prefixes from now on
+	PathReload       = "/v1/reload"         // POST: reload the configuration file
+)
+
+// RouterStatus is a constant-time summary of a router.
+type RouterStatus struct {
+	Name   string `json:"name"`
+	ASN    uint32 `json:"asn"`
+	BGPsec bool   `json:"bgpsec"`
+	// SigningSKI is zero while the router does not sign.
+	SigningSKI model.SKI `json:"signing_ski,omitzero"`
+	PeerCount  int       `json:"peer_count"`
+	// SynchronizedPeerCount counts established sessions that have received End-of-RIB
+	// and await no upgrade to BGPsec.
+	SynchronizedPeerCount int `json:"synchronized_peer_count"`
+	// QueuedCount counts prefixes that are queued for output to all peers.
+	QueuedCount int `json:"queued_count"`
+	// LastChangeAt is when a route last changed, re-signs included. LastResignAt is when
+	// a route whose signatures alone had changed was last verified.
+	LastChangeAt time.Time      `json:"last_change_at,omitzero"`
+	LastResignAt time.Time      `json:"last_resign_at,omitzero"`
+	Routes       RouteSummary   `json:"routes"`
+	View         ViewStatus     `json:"view"`
+	Counters     RouterCounters `json:"counters"`
+}
+
+// RouterCounters are totals since the process started.
+type RouterCounters struct {
+	UpdatesReceived uint64 `json:"updates_received"`
+	// ResignsReceived counts UPDATEs that changed only signatures; ResignSegments counts their signatures.
+	ResignsReceived uint64 `json:"resigns_received"`
+	ResignSegments  uint64 `json:"resign_segments"`
+	Verifications   uint64 `json:"verifications"`
+	Signatures      uint64 `json:"signatures"`
+	BestChanges     uint64 `json:"best_changes"`
+}
+
+// RouteSummary counts routes by state.
+type RouteSummary struct {
+	Best     BestCounts     `json:"best"`
+	Received ReceivedCounts `json:"received"`
+}
+
+// BestCounts counts selected routes.
+type BestCounts struct {
+	Valid    int `json:"valid"`
+	Stale    int `json:"stale"`
+	Unsigned int `json:"unsigned"`
+	Local    int `json:"local"`
+}
+
+// Sum returns the number of reachable prefixes.
+func (c BestCounts) Sum() int { return c.Valid + c.Stale + c.Unsigned + c.Local }
+
+// ReceivedCounts counts routes in Adj-RIB-In.
+type ReceivedCounts struct {
+	Valid    int `json:"valid"`
+	Stale    int `json:"stale"`
+	Unsigned int `json:"unsigned"`
+	Pending  int `json:"pending"`
+	// Invalid includes routes with an invalid origin; Filtered counts those that import policy rejects.
+	Invalid  int `json:"invalid"`
+	Filtered int `json:"filtered"`
+}
+
+// RouteDetail lists every route to one prefix, the best first. Routes is empty for an unknown prefix.
+type RouteDetail struct {
+	Prefix netip.Prefix `json:"prefix"`
+	Routes []Route      `json:"routes"`
+}
+
+// Route is one received or originated route.
+type Route struct {
+	// Peer is the name of the peer that sent the route, or empty for a local route.
+	Peer string `json:"peer"`
+	Best bool   `json:"best"`
+	// State is valid, stale, unsigned, pending, invalid, filtered or local.
+	State string `json:"state"`
+	// OriginState is valid, invalid or not-found (RFC 6811).
+	OriginState string     `json:"origin_state"`
+	Retained    bool       `json:"retained,omitempty"`
+	NextHop     netip.Addr `json:"next_hop,omitzero"`
+	LocalPref   uint32     `json:"local_pref"`
+	ASPath      []uint32   `json:"as_path"`
+	Communities []string   `json:"communities,omitempty"`
+	Hops        []RouteHop `json:"hops"`
+}
+
+// RouteHop explains one network on a path, the nearest first.
+type RouteHop struct {
+	ASN uint32 `json:"asn"`
+	// Count is how many times the ASN stands in the path.
+	Count int       `json:"count"`
+	SKI   model.SKI `json:"ski,omitzero"`
+	// Signature is the hop's DER-encoded signature, if the route is signed.
+	Signature []byte `json:"signature,omitempty"`
+	// Result is verified, bad-signature, unknown-key, withdrawn-key or unsigned.
+	Result string `json:"result"`
+}
+
+// Origination announces or withdraws a prefix of the router's own network.
+type Origination struct {
+	Prefix   netip.Prefix `json:"prefix"`
+	Withdraw bool         `json:"withdraw,omitempty"`
+	// PrependCount is the number of extra copies of the router's ASN.
+	PrependCount uint8 `json:"prepend_count,omitempty"`
+}
+
+// Peer is the state of one BGP neighbour.
+type Peer struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	ASN     uint32 `json:"asn"`
+	// Role is customer, peer, provider or internal.
+	Role             string         `json:"role"`
+	State            string         `json:"state"`
+	BGPsec           bool           `json:"bgpsec"`
+	EstablishedAt    time.Time      `json:"established_at,omitzero"`
+	EstablishedCount int            `json:"established_count"`
+	LastError        string         `json:"last_error,omitempty"`
+	Received         ReceivedCounts `json:"received"`
+	AdvertisedCount  int            `json:"advertised_count"`
+	QueuedCount      int            `json:"queued_count"`
+	UpdatesReceived  uint64         `json:"updates_received"`
+	PrefixesSent     uint64         `json:"prefixes_sent"`
+}
+
+// ViewStatus describes the view that a router validates against.
+type ViewStatus struct {
+	// State is fresh, stale or expired. A router without a view reports expired.
+	State      string        `json:"state"`
+	Epoch      uint64        `json:"epoch"`
+	Serial     uint64        `json:"serial"`
+	AgeSeconds float64       `json:"age_seconds"`
+	KeyCount   int           `json:"key_count"`
+	ROACount   int           `json:"roa_count"`
+	Caches     []CacheStatus `json:"caches,omitempty"`
+}
+
+// CacheStatus describes one of a router's RTR sessions.
+type CacheStatus struct {
+	Address   string `json:"address"`
+	Connected bool   `json:"connected"`
+	Selected  bool   `json:"selected"`
+	LastError string `json:"last_error,omitempty"`
+}
+
+// KeyActivation delivers a signing key to a router.
+type KeyActivation struct {
+	// PrivateKey is a P-256 key in PKCS #8 DER.
+	PrivateKey []byte `json:"private_key"`
+}
+
+// SigningKeyStatus tells a CA which keys a router has held.
+type SigningKeyStatus struct {
+	// DeliveredSKI is the key most recently persisted, or zero if the router has none.
+	DeliveredSKI model.SKI `json:"delivered_ski,omitzero"`
+	// SigningSKI is the key in use. It equals DeliveredSKI once that key is in the router's view.
+	SigningSKI model.SKI `json:"signing_ski,omitzero"`
+	SwitchedAt time.Time `json:"switched_at,omitzero"`
+	// History lists the most recent keys delivered to this data directory, the oldest first.
+	History []model.SKI `json:"history"`
+}

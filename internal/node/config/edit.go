@@ -1,0 +1,86 @@
+package config
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+
+	"pathseal.example/pathseal/internal/node/durable"
+)
+
+// AppendTable adds value as a [[name]] table at the end of the file at path.
+// The rest of the file, comments included, is unchanged.
+func AppendTable(path, name string, value any) error {
+	return editFile(path, name, func(text []byte) ([]byte, error) {
+		table, err := toml.Marshal(map[string][]any{name: {value}})
+		return slices.Concat(bytes.TrimRight(text, "\r\n"), []byte("\n\n"), table), err
+	})
+}
+
+// RemoveTable deletes the [[name]] table with the given 0-based index, from its
+// header to its last key.
+func RemoveTable(path, name string, index int) error {
+	return editFile(path, name, func(text []byte) ([]byte, error) {
+		ranges := findTableRanges(text, name)
+		if index >= len(ranges) {
+			return nil, fmt.Errorf("the file has %d such tables", len(ranges))
+		}
+		start := bytes.LastIndexByte(text[:ranges[index][0]], '\n') + 1
+		_, rest, _ := bytes.Cut(text[ranges[index][1]:], []byte("\n"))
+		return slices.Concat(text[:start], bytes.TrimLeft(rest, "\r\n")), nil
+	})
+}
+
+// findTableRanges returns the offsets of each [[name]] table's name and of the end of its last value.
+func findTableRanges(text []byte, name string) (ranges [][2]uint32) {
+	var parser unstable.Parser
+	parser.Reset(text)
+	for inTable := false; parser.NextExpression(); {
+		expression := parser.Expression()
+		if expression.Kind == unstable.KeyValue {
+			if inTable {
+				ranges[len(ranges)-1][1] = expression.Raw.Offset + expression.Raw.Length
+			}
+			continue
+		}
+		keys := expression.Key()
+		keys.Next()
+		if inTable = expression.Kind == unstable.ArrayTable && string(keys.Node().Data) == name; inTable {
+			ranges = append(ranges, [2]uint32{keys.Node().Raw.Offset, keys.Node().Raw.Offset})
+		}
+	}
+	return ranges
+}
+
+// editFile atomically replaces a file if the edited text is valid TOML. It
+// follows a symbolic link and keeps the mode and the owner.
+func editFile(path, tableName string, edit func([]byte) ([]byte, error)) error {
+	text, err := ReadText(path, MaxFileBytes)
+	if err != nil {
+		return err
+	}
+	if text, err = edit(text); err == nil {
+		err = toml.Unmarshal(text, new(map[string]any))
+	}
+	if err != nil {
+		return NewFileError(path, fmt.Errorf("only a list written as [[%s]] tables can be edited: %w", tableName, err))
+	}
+	if path, err = filepath.EvalSymlinks(path); err != nil {
+		return err
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if err := durable.WriteFile(path, text, info.Mode()); err != nil || os.Geteuid() != 0 {
+		return err
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	return os.Chown(path, int(owner.Uid), int(owner.Gid))
+}

@@ -1,0 +1,82 @@
+package daemon
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+// DefaultCycle is the cache refresh interval from which other timers derive.
+const DefaultCycle = 10 * time.Minute
+
+const minCycle = 10 * time.Millisecond
+
+// Common holds the top-level settings of every role. A role embeds it without
+// a TOML tag and calls Validate from its own Validate method.
+type Common struct {
+	// Name labels the logs. The default is the name in the TLS certificate.
+	Name          string          `toml:"name,omitempty"`
+	DataDirectory config.Path     `toml:"data_directory"`
+	Cycle         config.Duration `toml:"cycle,omitempty"`
+	// APIListen is the host:port of the mutual TLS API. Empty disables it.
+	APIListen string `toml:"api_listen,omitempty"`
+	// MetricsListen is the host:port of plain HTTP /metrics and /readyz. Empty disables it.
+	MetricsListen string `toml:"metrics_listen,omitempty"`
+	// LogLevel is debug, info (the default), warn or error.
+	LogLevel string         `toml:"log_level,omitempty"`
+	TLS      identity.Files `toml:"tls,omitempty"`
+}
+
+// Validate checks the settings and applies the default cycle.
+func (c *Common) Validate() error {
+	c.Cycle = cmp.Or(c.Cycle, config.Duration(DefaultCycle))
+	if c.Cycle.Duration() < minCycle {
+		return fmt.Errorf("cycle %s is below the minimum of %s", c.Cycle, minCycle)
+	}
+	if c.DataDirectory == "" {
+		return errors.New("data_directory is required")
+	}
+	if _, err := c.parseLogLevel(); err != nil {
+		return err
+	}
+	if c.MetricsListen != "" {
+		if err := ValidateAddress("metrics_listen", c.MetricsListen); err != nil {
+			return err
+		}
+	}
+	if c.APIListen != "" {
+		if err := ValidateAddress("api_listen", c.APIListen); err != nil {
+			return err
+		}
+	}
+	if c.APIListen != "" || !c.TLS.IsZero() {
+		return c.TLS.Validate()
+	}
+	return nil
+}
+
+func (c *Common) parseLogLevel() (level slog.Level, err error) {
+	if level.UnmarshalText([]byte(cmp.Or(c.LogLevel, "info"))) != nil {
+		return level, fmt.Errorf("log_level %q is invalid: expected debug, info, warn or error", c.LogLevel)
+	}
+	return level, nil
+}
+
+// ValidateAddress checks that address, the value of the setting key, is host:port.
+func ValidateAddress(key, address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		return fmt.Errorf("%s %q is invalid: expected host:port", key, address)
+	}
+	return nil
+}

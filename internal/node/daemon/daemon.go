@@ -1,0 +1,197 @@
+// Package daemon owns what the four roles share: common settings, logging,
+// alarms, readiness, metrics, the API listener and signal handling.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+const (
+	expiryCheckInterval = time.Hour
+	expiryWarningPeriod = 30 * 24 * time.Hour
+)
+
+// Daemon is one running node. A role calls New, defers Close, registers its
+// routes and metrics, and calls Run.
+type Daemon struct {
+	Name     string
+	Logger   *slog.Logger
+	Alarms   *Alarms
+	Registry *prometheus.Registry
+	// Mux serves api_listen. Clients without a certificate reach only public routes.
+	Mux *httpapi.Mux
+	// Credentials is nil if the configuration has no [tls] table.
+	Credentials *identity.Credentials
+
+	role      identity.Role
+	settings  Common
+	startTime time.Time
+	lock      *durable.Lock
+	ready     atomic.Pointer[func() bool]
+
+	reloadMutex sync.Mutex
+	reloadHook  func() error
+}
+
+// New loads the credentials, and creates and locks the data directory. Logs go
+// to standard error as JSON lines.
+func New(role identity.Role, settings Common) (*Daemon, error) {
+	if err := settings.Validate(); err != nil {
+		return nil, &config.InputError{Err: err}
+	}
+	level, err := settings.parseLogLevel()
+	if err != nil {
+		return nil, err
+	}
+	d := &Daemon{Name: cmp.Or(settings.Name, string(role)), role: role, settings: settings, startTime: time.Now()}
+	if !settings.TLS.IsZero() {
+		if d.Credentials, err = LoadCredentials(role, settings.TLS); err != nil {
+			return nil, err
+		}
+		d.Name = cmp.Or(settings.Name, d.Credentials.Identity().Name)
+	}
+	if d.lock, err = durable.LockDirectory(settings.DataDirectory.String()); err != nil {
+		return nil, err
+	}
+	d.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("role", role, "node", d.Name)
+	d.Alarms = NewAlarms(d.Logger)
+	d.Mux = httpapi.NewMux(d.Credentials)
+	d.SetReady(false)
+	d.registerMetrics()
+	d.registerRoutes()
+	return d, nil
+}
+
+// LoadCredentials loads files and checks that they were issued for role.
+func LoadCredentials(role identity.Role, files identity.Files) (*identity.Credentials, error) {
+	credentials, err := identity.Load(files)
+	if err != nil {
+		return nil, err
+	}
+	if holder := credentials.Identity(); holder.Role != role {
+		return nil, config.NewFileError(files.CertFile.String(), fmt.Errorf("certificate is for %s, expected role %s", holder, role))
+	}
+	return credentials, nil
+}
+
+// Close releases the data directory.
+func (d *Daemon) Close() { _ = d.lock.Close() }
+
+// SetReady sets the result of /readyz. A daemon starts not ready.
+func (d *Daemon) SetReady(ready bool) { d.SetReadyFunc(func() bool { return ready }) }
+
+// SetReadyFunc makes isReady, which must be safe for concurrent use, decide /readyz.
+func (d *Daemon) SetReadyFunc(isReady func() bool) { d.ready.Store(&isReady) }
+
+// IsReady reports the result of /readyz.
+func (d *Daemon) IsReady() bool { return (*d.ready.Load())() }
+
+// SetReloadHook sets the function that SIGHUP and POST /v1/reload call. Calls
+// never overlap. A hook that fails must leave the running configuration unchanged.
+func (d *Daemon) SetReloadHook(hook func() error) {
+	d.reloadMutex.Lock()
+	defer d.reloadMutex.Unlock()
+	d.reloadHook = hook
+}
+
+func (d *Daemon) reloadConfig() error {
+	d.reloadMutex.Lock()
+	defer d.reloadMutex.Unlock()
+	err := httpapi.Errorf(http.StatusNotImplemented, "role %s applies configuration changes only at a restart", d.role)
+	if d.reloadHook != nil {
+		err = d.reloadHook()
+	}
+	if err != nil {
+		d.Logger.Error("configuration not reloaded", "error", err)
+		return err
+	}
+	d.Logger.Info("configuration reloaded")
+	return nil
+}
+
+// Run opens the listeners and runs each task in its own goroutine. The end of
+// ctx, SIGTERM, SIGINT or a task's error cancels the tasks' context; Run then
+// waits for them and returns the first error other than cancellation.
+func (d *Daemon) Run(ctx context.Context, tasks ...func(context.Context) error) error {
+	ctx, stop := signal.NotifyContext(ctx, syscall.SIGTERM, syscall.SIGINT)
+	defer stop()
+	reloadSignals := make(chan os.Signal, 1)
+	signal.Notify(reloadSignals, syscall.SIGHUP)
+	defer signal.Stop(reloadSignals)
+
+	group, ctx := errgroup.WithContext(ctx)
+	if err := d.startServers(ctx, group); err != nil {
+		stop()
+		return errors.Join(err, group.Wait())
+	}
+	d.Logger.Info("started", "version", GetVersion(), "pid", os.Getpid(), "api_listen", d.settings.APIListen)
+	for _, task := range tasks {
+		group.Go(func() error {
+			if err := task(ctx); ctx.Err() == nil || !errors.Is(err, ctx.Err()) {
+				return err
+			}
+			return nil
+		})
+	}
+	for ctx.Err() == nil {
+		d.checkCredentialExpiry()
+		select {
+		case <-reloadSignals:
+			_ = d.reloadConfig() // reloadConfig logs the error.
+		case <-time.After(expiryCheckInterval):
+		case <-ctx.Done():
+		}
+	}
+	defer d.Logger.Info("stopped")
+	return group.Wait()
+}
+
+func (d *Daemon) startServers(ctx context.Context, group *errgroup.Group) error {
+	if d.settings.APIListen != "" {
+		listener, err := net.Listen("tcp", d.settings.APIListen)
+		if err != nil {
+			return fmt.Errorf("api_listen: %w", err)
+		}
+		listener = tls.NewListener(listener, d.Credentials.NewServerConfig(false))
+		group.Go(func() error { return httpapi.Serve(ctx, listener, d.Mux, d.Logger) })
+	}
+	if d.settings.MetricsListen != "" {
+		listener, err := net.Listen("tcp", d.settings.MetricsListen)
+		if err != nil {
+			return fmt.Errorf("metrics_listen: %w", err)
+		}
+		mux := httpapi.NewMux(nil)
+		d.registerMonitoringRoutes(mux, httpapi.AllowPublic)
+		group.Go(func() error { return httpapi.Serve(ctx, listener, mux, d.Logger) })
+	}
+	return nil
+}
+
+func (d *Daemon) checkCredentialExpiry() {
+	if d.Credentials != nil {
+		expiry := d.Credentials.Expiry()
+		d.Alarms.Set(time.Until(expiry) < expiryWarningPeriod, "tls_certificate_expiring", SeverityWarning,
+			"TLS certificate expires at "+expiry.UTC().Format(time.RFC3339))
+	}
+}

@@ -1,0 +1,135 @@
+// Package failover owns the choice among repository replicas. It hedges idempotent requests,
+// so a silent or slow replica costs a fraction of a cycle.
+package failover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/notify"
+)
+
+// progressBytes is how much of a response must arrive within one hedge delay to count as progress.
+const progressBytes = 64 << 10
+
+// Group is a list of equivalent replicas. It prefers the one that answered last, and is safe
+// for concurrent use.
+type Group struct {
+	baseURLs       []string
+	hedgeDelay     time.Duration
+	timeout        time.Duration
+	preferredIndex atomic.Int64
+}
+
+// NewGroup returns a Group of addresses, each "host:port" or "https://host:port".
+func NewGroup(addresses []string, cycle time.Duration) *Group {
+	group := &Group{
+		hedgeDelay: min(max(cycle/15, 100*time.Millisecond), 3*time.Second),
+		timeout:    min(max(cycle/2, 3*time.Second), 30*time.Second),
+	}
+	for _, address := range addresses {
+		group.baseURLs = append(group.baseURLs, "https://"+strings.TrimSuffix(strings.TrimPrefix(address, "https://"), "/"))
+	}
+	return group
+}
+
+// PreferNextReplica makes the next Call begin with another replica.
+func (g *Group) PreferNextReplica() { g.preferredIndex.Add(1) }
+
+// Attempt is one request to one replica.
+type Attempt struct {
+	// BaseURL is "https://host:port".
+	BaseURL  string
+	progress chan struct{}
+}
+
+// TrackProgress returns a reader that postpones hedging and the timeout while body arrives quickly.
+func (a Attempt) TrackProgress(body io.Reader) io.Reader {
+	return &progressReader{body: body, progress: a.progress}
+}
+
+type progressReader struct {
+	body      io.Reader
+	progress  chan struct{}
+	byteCount int
+}
+
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	count, err := r.body.Read(buffer)
+	if r.byteCount += count; r.byteCount >= progressBytes {
+		r.byteCount = 0
+		notify.Send(r.progress)
+	}
+	return count, err
+}
+
+type outcome[Result any] struct {
+	index  int
+	result Result
+	err    error
+}
+
+// Call returns the first successful result of send. It adds an attempt on the next replica
+// whenever one fails, or none has made progress for expectedDelay plus the hedge delay.
+// Attempts run concurrently; all have returned when Call returns.
+func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Duration,
+	send func(context.Context, Attempt) (Result, error),
+) (result Result, err error) {
+	replicaCount := len(group.baseURLs)
+	if replicaCount == 0 {
+		return result, errors.New("no repository replica is configured")
+	}
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	outcomes, progress := make(chan outcome[Result], replicaCount), make(chan struct{}, 1)
+	firstIndex, startedCount := int(group.preferredIndex.Load()), 0
+	startAttempt := func() bool {
+		if startedCount == replicaCount {
+			return false
+		}
+		index := (firstIndex + startedCount) % replicaCount
+		startedCount++
+		group.preferredIndex.Store(int64(index))
+		attempts.Go(func() {
+			result, err := send(ctx, Attempt{group.baseURLs[index], progress})
+			outcomes <- outcome[Result]{index, result, err}
+		})
+		return true
+	}
+	var failures []error
+	for startAttempt(); len(failures) < replicaCount; {
+		delay := group.hedgeDelay
+		if startedCount == replicaCount {
+			delay = group.timeout
+		}
+		select {
+		case finished := <-outcomes:
+			if finished.err == nil {
+				group.preferredIndex.Store(int64(finished.index))
+				return finished.result, nil
+			}
+			if ctx.Err() != nil {
+				return result, ctx.Err()
+			}
+			failures = append(failures, fmt.Errorf("%s: %w", group.baseURLs[finished.index], finished.err))
+			startAttempt()
+		case <-progress:
+		case <-time.After(expectedDelay + delay):
+			if !startAttempt() {
+				return result, errors.Join(append(failures, fmt.Errorf("no repository replica answered within %s", expectedDelay+delay))...)
+			}
+		case <-ctx.Done():
+			return result, ctx.Err()
+		}
+	}
+	return result, errors.Join(failures...)
+}

@@ -1,0 +1,111 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+// MaxResponseBytes is the response limit of Get, Post and Do. Stream has none.
+const MaxResponseBytes = 256 << 20
+
+const (
+	connectTimeout    = 30 * time.Second
+	clientIdleTimeout = 90 * time.Second
+)
+
+// Client calls any number of servers and reuses connections. Each URL is
+// "https://host:port/path" or "host:port/path". The caller's context is the only
+// limit on a request's duration. It uses no proxy and follows no redirect.
+type Client struct {
+	// HTTP is the underlying client, for protocols other than JSON.
+	HTTP *http.Client
+}
+
+// NewClient returns a Client that talks to the servers that accept approves.
+func NewClient(credentials *identity.Credentials, accept func(identity.Identity) bool) *Client {
+	return &Client{HTTP: &http.Client{
+		Transport: &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+			TLSClientConfig:     credentials.NewClientConfig(accept),
+			TLSHandshakeTimeout: connectTimeout,
+			IdleConnTimeout:     clientIdleTimeout,
+			MaxIdleConnsPerHost: 16,
+		},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.HTTP.CloseIdleConnections() }
+
+// Get decodes the JSON at url into output.
+func (c *Client) Get(ctx context.Context, url string, output any) error {
+	return c.Do(ctx, http.MethodGet, url, nil, output)
+}
+
+// Post sends input and decodes the response into output. Either may be nil.
+func (c *Client) Post(ctx context.Context, url string, input, output any) error {
+	return c.Do(ctx, http.MethodPost, url, input, output)
+}
+
+// Do is Post with any method. A status other than 2xx is returned as an *Error.
+func (c *Client) Do(ctx context.Context, method, url string, input, output any) error {
+	stream, err := c.Stream(ctx, method, url, input)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }()
+	body, err := io.ReadAll(http.MaxBytesReader(nil, stream, MaxResponseBytes))
+	if err == nil && output != nil {
+		err = json.Unmarshal(body, output)
+	}
+	if err != nil {
+		return fmt.Errorf("read response of %s: %w", url, err)
+	}
+	return nil
+}
+
+// Stream returns the response body, which the caller must close. An input that
+// is an io.Reader is sent unchanged; any other non-nil input is sent as JSON.
+func (c *Client) Stream(ctx context.Context, method, url string, input any) (io.ReadCloser, error) {
+	if !strings.HasPrefix(url, "https://") {
+		if strings.HasPrefix(url, "http://") {
+			return nil, fmt.Errorf("URL %q must use https", url)
+		}
+		url = "https://" + url
+	}
+	body, isReader := input.(io.Reader)
+	isJSON := input != nil && !isReader
+	if isJSON {
+		encoded, err := json.Marshal(input)
+		if err != nil {
+			return nil, err
+		}
+		body = bytes.NewReader(encoded)
+	}
+	request, err := http.NewRequestWithContext(ctx, method, url, body)
+	if err != nil {
+		return nil, err
+	}
+	if isJSON {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	response, err := c.HTTP.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode/100 != 2 {
+		defer func() { _ = response.Body.Close() }()
+		return nil, readError(response)
+	}
+	return response.Body, nil
+}

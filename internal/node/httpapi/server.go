@@ -1,0 +1,177 @@
+// Package httpapi owns JSON over mutual TLS: a mux in which every route states
+// its authorization rule, typed handlers, and the matching client.
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+// MaxRequestBytes is the request body limit of HandleJSON.
+const MaxRequestBytes = 4 << 20
+
+const (
+	readHeaderTimeout = 30 * time.Second
+	readBodyTimeout   = time.Minute
+	serverIdleTimeout = 2 * clientIdleTimeout
+	shutdownTimeout   = time.Second
+	maxHeaderBytes    = 64 << 10
+)
+
+// Mux routes requests after checking each route's Rule.
+type Mux struct {
+	credentials *identity.Credentials
+	server      identity.Identity
+	routes      http.ServeMux
+}
+
+// NewMux returns an empty Mux for the holder of credentials. With nil
+// credentials every caller is anonymous.
+func NewMux(credentials *identity.Credentials) *Mux {
+	mux := &Mux{credentials: credentials}
+	if credentials != nil {
+		mux.server = credentials.Identity()
+	}
+	return mux
+}
+
+// Handle registers handler under an http.ServeMux pattern such as "GET /v1/peers".
+func (m *Mux) Handle(pattern string, rule Rule, handler http.Handler) {
+	m.routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		if err := m.authorizeRequest(request, rule); err != nil {
+			WriteError(writer, err)
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+// HandleFunc is Handle for a function.
+func (m *Mux) HandleFunc(pattern string, rule Rule, handler http.HandlerFunc) {
+	m.Handle(pattern, rule, handler)
+}
+
+// ServeHTTP implements http.Handler.
+func (m *Mux) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	m.routes.ServeHTTP(writer, request)
+}
+
+func (m *Mux) authorizeRequest(request *http.Request, rule Rule) error {
+	caller := GetCaller(request)
+	if m.credentials == nil || caller.Role == "" {
+		if rule(m.server, identity.Identity{}) {
+			return nil
+		}
+		return Errorf(http.StatusUnauthorized, "%s requires a client certificate", request.Pattern)
+	}
+	if err := m.credentials.CheckRevocation(*request.TLS); err != nil {
+		return Errorf(http.StatusForbidden, "%w", err)
+	}
+	if !rule(m.server, caller) {
+		return Errorf(http.StatusForbidden, "%s is not authorized for %s on %s", caller, request.Pattern, m.server)
+	}
+	return nil
+}
+
+// GetCaller returns the authenticated client, or the zero Identity if it
+// presented no certificate. The zero Identity has ASN 0 and an empty Role.
+func GetCaller(request *http.Request) identity.Identity {
+	if request.TLS == nil {
+		return identity.Identity{}
+	}
+	caller, _ := identity.FromConnection(*request.TLS)
+	return caller
+}
+
+// HandleJSON registers a handler that takes and returns JSON. An empty body is
+// the zero Input, and a body above MaxRequestBytes is refused.
+func HandleJSON[Input, Output any](mux *Mux, pattern string, rule Rule, handle func(*http.Request, Input) (Output, error)) {
+	HandleQuery(mux, pattern, rule, func(request *http.Request) (output Output, err error) {
+		var input Input
+		if err := ReadJSON(request, MaxRequestBytes, &input); err != nil {
+			return output, err
+		}
+		return handle(request, input)
+	})
+}
+
+// HandleQuery registers a handler that returns JSON and reads its input itself,
+// from the URL or through ReadJSON.
+func HandleQuery[Output any](mux *Mux, pattern string, rule Rule, handle func(*http.Request) (Output, error)) {
+	mux.HandleFunc(pattern, rule, func(writer http.ResponseWriter, request *http.Request) {
+		if request.ContentLength != 0 {
+			// net/http clears this deadline at the end of the body.
+			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(readBodyTimeout))
+		}
+		output, err := handle(request)
+		if err != nil {
+			WriteError(writer, err)
+			return
+		}
+		WriteJSON(writer, http.StatusOK, output)
+	})
+}
+
+// ReadJSON decodes a request body of at most maxBytes into target. An empty
+// body leaves target unchanged.
+func ReadJSON(request *http.Request, maxBytes int64, target any) error {
+	body, err := io.ReadAll(io.LimitReader(request.Body, maxBytes+1))
+	if int64(len(body)) > maxBytes {
+		return Errorf(http.StatusRequestEntityTooLarge, "request body exceeds the limit of %d bytes", maxBytes)
+	}
+	if err == nil && len(body) > 0 {
+		err = json.Unmarshal(body, target)
+	}
+	if err != nil {
+		return Errorf(http.StatusBadRequest, "invalid request body: %w", err)
+	}
+	return nil
+}
+
+// WriteJSON sends value as the response.
+func WriteJSON(writer http.ResponseWriter, status int, value any) {
+	body, err := json.Marshal(value)
+	if err != nil {
+		WriteError(writer, err)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(status)
+	_, _ = writer.Write(append(body, '\n')) // A failure means that the client disconnected.
+}
+
+// Serve serves handler on listener (wrap it with tls.NewListener for TLS) until
+// ctx ends, which also cancels the requests in progress. It closes listener.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	server := &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       serverIdleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
+	stopped := make(chan struct{})
+	cancelShutdown := context.AfterFunc(ctx, func() {
+		defer close(stopped)
+		shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+		defer cancel()
+		if server.Shutdown(shutdownContext) != nil {
+			_ = server.Close()
+		}
+	})
+	err := server.Serve(listener)
+	if cancelShutdown() {
+		return errors.Join(err, server.Close())
+	}
+	<-stopped
+	return nil
+}

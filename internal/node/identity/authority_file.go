@@ -1,0 +1,81 @@
+package identity
+
+import (
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/durable"
+)
+
+// AuthorityFileName is the file that Authority.Save writes. It holds a private key.
+const AuthorityFileName = "tls-authority.json"
+
+const (
+	authorityFileVersion = 1
+	maxAuthorityBytes    = 64 << 20
+)
+
+type authorityFile struct {
+	Version     int                 `json:"version"`
+	ASN         uint32              `json:"asn"`
+	Key         string              `json:"key"`
+	Certificate string              `json:"certificate,omitempty"`
+	Root        string              `json:"root,omitempty"`
+	CRL         string              `json:"crl,omitempty"`
+	Issued      []issuedCertificate `json:"issued,omitempty"`
+}
+
+// Save writes the authority to AuthorityFileName in directory, mode 0600.
+func (a *Authority) Save(directory string) error {
+	keyPEM, err := encodeKey(a.key)
+	if err != nil {
+		return err
+	}
+	file := authorityFile{Version: authorityFileVersion, ASN: a.asn, Key: string(keyPEM), Root: string(a.rootPEM), CRL: string(a.revocationPEM), Issued: a.issued}
+	if a.certificate != nil {
+		file.Certificate = string(encodePEM(certificateBlock, a.certificate.Raw))
+	}
+	text, err := json.MarshalIndent(file, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := durable.CreateDirectory(directory, 0o700); err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(directory, AuthorityFileName), text, 0o600)
+}
+
+// LoadAuthority reads the authority that Save wrote to directory.
+func LoadAuthority(directory string) (*Authority, error) {
+	path := filepath.Join(directory, AuthorityFileName)
+	text, err := config.ReadText(path, maxAuthorityBytes)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := parseAuthority(text)
+	if err != nil {
+		return nil, config.NewFileError(path, err)
+	}
+	return authority, nil
+}
+
+func parseAuthority(text []byte) (authority *Authority, err error) {
+	var file authorityFile
+	if err := json.Unmarshal(text, &file); err != nil {
+		return nil, err
+	}
+	if file.Version != authorityFileVersion {
+		return nil, fmt.Errorf("unsupported format version %d: expected %d", file.Version, authorityFileVersion)
+	}
+	authority = &Authority{asn: file.ASN, rootPEM: []byte(file.Root), revocationPEM: []byte(file.CRL), issued: file.Issued}
+	if authority.key, err = parseFirstBlock([]byte(file.Key), keyBlock, parseKey); err != nil {
+		return nil, err
+	}
+	if file.Certificate != "" {
+		authority.certificate, err = parseFirstBlock([]byte(file.Certificate), certificateBlock, x509.ParseCertificate)
+	}
+	return authority, err
+}

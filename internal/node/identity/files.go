@@ -1,0 +1,86 @@
+package identity
+
+import (
+	"crypto/x509"
+	"errors"
+	"path/filepath"
+
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/durable"
+)
+
+// Files is the [tls] table of a configuration.
+type Files struct {
+	// CAFile holds the federation root certificate and, optionally, CRLs.
+	CAFile config.Path `toml:"ca_file,omitempty" json:"ca_file"`
+	// CertFile holds the leaf, followed by the member's authority if there is one.
+	CertFile config.Path `toml:"cert_file,omitempty" json:"cert_file"`
+	// KeyFile holds the leaf's private key.
+	KeyFile config.Path `toml:"key_file,omitempty" json:"key_file"`
+}
+
+// NewFiles returns the conventional names in directory: ca.pem, cert.pem and key.pem.
+func NewFiles(directory string) Files {
+	return Files{
+		CAFile:   config.Path(filepath.Join(directory, "ca.pem")),
+		CertFile: config.Path(filepath.Join(directory, "cert.pem")),
+		KeyFile:  config.Path(filepath.Join(directory, "key.pem")),
+	}
+}
+
+// IsZero reports whether the table is absent.
+func (f Files) IsZero() bool { return f == Files{} }
+
+// Validate checks that all three files are named.
+func (f Files) Validate() error {
+	if f.CAFile == "" || f.CertFile == "" || f.KeyFile == "" {
+		return errors.New("[tls] requires ca_file, cert_file and key_file")
+	}
+	return nil
+}
+
+func (f Files) readLeaf() (leaf Leaf, err error) {
+	if leaf.RootPEM, err = readPEM(f.CAFile.String()); err != nil {
+		return leaf, err
+	}
+	if leaf.CertificatePEM, err = readPEM(f.CertFile.String()); err != nil {
+		return leaf, err
+	}
+	leaf.KeyPEM, err = readPEM(f.KeyFile.String())
+	return leaf, err
+}
+
+// Leaf is the content of one node's Files.
+type Leaf struct {
+	RootPEM        []byte
+	CertificatePEM []byte
+	KeyPEM         []byte
+}
+
+// Save writes the leaf to NewFiles(directory), creating directory if needed.
+func (l Leaf) Save(directory string) (Files, error) {
+	files := NewFiles(directory)
+	if err := durable.CreateDirectory(directory, 0o700); err != nil {
+		return files, err
+	}
+	if err := durable.WriteFile(files.CAFile.String(), l.RootPEM, 0o644); err != nil {
+		return files, err
+	}
+	if err := durable.WriteFile(files.KeyFile.String(), l.KeyPEM, 0o600); err != nil {
+		return files, err
+	}
+	return files, durable.WriteFile(files.CertFile.String(), l.CertificatePEM, 0o644)
+}
+
+// ReadHolder returns the identity that CertFile claims, even if it has expired.
+func (f Files) ReadHolder() (Identity, error) {
+	text, err := readPEM(f.CertFile.String())
+	if err != nil {
+		return Identity{}, err
+	}
+	certificate, err := parseFirstBlock(text, certificateBlock, x509.ParseCertificate)
+	if err != nil {
+		return Identity{}, err
+	}
+	return FromCertificate(certificate)
+}

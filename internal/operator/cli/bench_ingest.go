@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"pathseal.example/pathseal/internal/lab"
+	"pathseal.example/pathseal/internal/lab/bench/ingest"
+)
+
+func newBenchIngestCommand() *cobra.Command {
+	var options ingest.Options
+	command := &cobra.Command{
+		Use:   "ingest",
+		Short: "Measure the CPU time and memory of one router that forwards a full table",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			result, err := ingest.Run(command.Context(), options, newProgress(command))
+			if err != nil {
+				return err
+			}
+			return printResult(command, result, func(output *textOutput) { formatIngestResult(output, result) })
+		},
+	}
+	addSeedFlag(command, &options.Seed)
+	flags := command.Flags()
+	flags.IntVar(&options.RouteCount, "prefixes", 950_000, "number of routes")
+	flags.StringVar(&options.Only, "only", "", "run only the `WORKLOAD` signed or unsigned")
+	flags.BoolVar(&options.ROAs, "roas", false, "validate origins against a ROA for every prefix")
+	flags.StringVar(&options.BIRDPath, "bird", "", "also give the unsigned workload to the BIRD 2 executable at `PATH`")
+	return command
+}
+
+func formatIngestResult(output *textOutput, result *ingest.Result) {
+	output.addLine("Seed %d, %d routes, backend %s.", result.Seed, result.RouteCount, result.Backend)
+	output.addRow("WORKLOAD", "SECONDS", "CPU SECONDS", "ROUTES/CPU SECOND", "RSS", "BYTES/ROUTE")
+	addMeasurement := func(name string, m ingest.Measurement) {
+		if m.Seconds > 0 {
+			output.addRow(name, fmt.Sprintf("%.2f", m.Seconds), fmt.Sprintf("%.2f", m.CPUSeconds), int(m.RoutesPerCPUSecond),
+				lab.FormatBytes(m.RSSBytes), int(m.BytesPerRoute))
+		}
+	}
+	addMeasurement("signed", result.Signed)
+	addMeasurement("unsigned", result.Unsigned)
+	addMeasurement("unsigned, BIRD", result.BIRD)
+	if result.Signed.Seconds > 0 {
+		output.addLine("Signed ingest is %.1fx the crypto/ecdsa ceiling of %.0f routes per CPU second.",
+			result.Signed.RoutesPerCPUSecond/result.StdlibCeiling, result.StdlibCeiling)
+	}
+	if result.Unsigned.Seconds > 0 && result.BIRD.Seconds > 0 {
+		output.addLine("Unsigned ingest takes %.2fx the CPU time and %.2fx the memory of BIRD.",
+			result.Unsigned.CPUSeconds/result.BIRD.CPUSeconds, result.Unsigned.BytesPerRoute/result.BIRD.BytesPerRoute)
+	}
+}

@@ -1,0 +1,156 @@
+package cli
+
+import (
+	"errors"
+	"net/netip"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/operator/enrolment"
+	"pathseal.example/pathseal/internal/router/policy"
+)
+
+// asnFlag is a non-zero AS number, with or without the "AS" prefix.
+type asnFlag uint32
+
+func (a *asnFlag) String() string { return strconv.FormatUint(uint64(*a), 10) }
+func (a *asnFlag) Type() string   { return "ASN" }
+
+func (a *asnFlag) Set(text string) error {
+	asn, err := strconv.ParseUint(strings.TrimPrefix(strings.ToUpper(text), "AS"), 10, 32)
+	if err != nil || asn == 0 {
+		return errors.New("expected an AS number from 1 to 4294967295")
+	}
+	*a = asnFlag(asn)
+	return nil
+}
+
+func addASNFlag(command *cobra.Command, asn *uint32) {
+	command.Flags().Var((*asnFlag)(asn), "asn", "the member's AS number")
+	requireFlags(command, "asn")
+}
+
+func addOutputFlag(command *cobra.Command, path *string, description string) {
+	command.Flags().StringVarP(path, "output", "o", "", description)
+	requireFlags(command, "output")
+}
+
+func newFederationCommand() *cobra.Command {
+	return newGroupCommand("federation", "Found a federation and manage its members",
+		newFederationInitCommand(), newFederationCertifyCommand(), newFederationRevokeCommand(),
+		newFederationResponseCommand("renew", "Renew a member's certificates for the same resources", (*enrolment.Federation).RenewMember),
+		newFederationSubcommand("members DIR", "List the members' certificates", 1, listMembers))
+}
+
+func newFederationInitCommand() *cobra.Command {
+	var addresses []string
+	command := &cobra.Command{Use: "init DIR --repository HOST:PORT,...", Short: "Create the trust anchor and the TLS root", Args: cobra.ExactArgs(1)}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		directory := arguments[0]
+		if err := enrolment.CreateFederation(directory, addresses); err != nil {
+			return err
+		}
+		return printWrittenFiles(command, filepath.Join(directory, ca.KeyFileName), filepath.Join(directory, identity.AuthorityFileName),
+			filepath.Join(directory, ca.CertificateFileName), filepath.Join(directory, ca.TALFileName), enrolment.GetTrustFile(directory))
+	}
+	command.Flags().StringSliceVar(&addresses, "repository", nil, "public `HOST:PORT` of the repository; certificates name the first one permanently")
+	requireFlags(command, "repository")
+	return command
+}
+
+// newFederationSubcommand returns a command whose first argument is the federation's directory.
+func newFederationSubcommand(usage, summary string, argumentCount int, run func(*cobra.Command, *enrolment.Federation, []string) error) *cobra.Command {
+	return &cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(argumentCount), RunE: func(command *cobra.Command, arguments []string) error {
+		federation, err := enrolment.OpenFederation(arguments[0])
+		if err != nil {
+			return err
+		}
+		return run(command, federation, arguments)
+	}}
+}
+
+// newFederationResponseCommand returns a command that answers a member's request.
+func newFederationResponseCommand(name, summary string, answer func(federation *enrolment.Federation, requestPath, responsePath string, asn uint32) error) *cobra.Command {
+	var asn uint32
+	var responsePath string
+	command := newFederationSubcommand(name+" DIR REQUEST_FILE --asn ASN --output FILE", summary, 2,
+		func(command *cobra.Command, federation *enrolment.Federation, arguments []string) error {
+			if err := answer(federation, arguments[1], responsePath, asn); err != nil {
+				return err
+			}
+			return printWrittenFiles(command, responsePath)
+		})
+	addASNFlag(command, &asn)
+	addOutputFlag(command, &responsePath, "response `FILE` to send to the member")
+	return command
+}
+
+func newFederationCertifyCommand() *cobra.Command {
+	var prefixTexts []string
+	var prefixPath string
+	var replace bool
+	command := newFederationResponseCommand("certify", "Admit a member with its AS number and prefixes",
+		func(federation *enrolment.Federation, requestPath, responsePath string, asn uint32) error {
+			prefixes, err := collectPrefixes(prefixTexts, prefixPath)
+			if err != nil {
+				return err
+			}
+			if isMember, err := federation.IsMember(asn); err != nil {
+				return err
+			} else if isMember && !replace {
+				return config.InputErrorf("AS%d is already a member: use 'federation renew', or --replace to change its key or prefixes", asn)
+			}
+			return federation.CertifyMember(requestPath, responsePath, asn, prefixes)
+		})
+	command.Flags().StringSliceVar(&prefixTexts, "prefix", nil, "a `PREFIX` that the member holds; repeat it or separate by commas")
+	command.Flags().StringVar(&prefixPath, "prefix-file", "", "`FILE` with one prefix per line")
+	command.Flags().BoolVar(&replace, "replace", false, "replace an existing member's key and complete prefix list")
+	return command
+}
+
+func collectPrefixes(prefixTexts []string, path string) (prefixes []netip.Prefix, err error) {
+	addPrefixes := func(fields []string) error {
+		for _, field := range fields {
+			prefix, err := policy.ParsePrefix(field)
+			if err != nil {
+				return &config.InputError{Err: err}
+			}
+			prefixes = append(prefixes, prefix)
+		}
+		return nil
+	}
+	if err = addPrefixes(prefixTexts); err == nil && path != "" {
+		err = config.ScanFields(path, addPrefixes)
+	}
+	return prefixes, err
+}
+
+func newFederationRevokeCommand() *cobra.Command {
+	var asn uint32
+	command := newFederationSubcommand("revoke DIR --asn ASN", "Permanently revoke a member's CA, router keys and TLS credentials", 1,
+		func(command *cobra.Command, federation *enrolment.Federation, arguments []string) error {
+			if err := federation.RevokeMember(asn); err != nil {
+				return err
+			}
+			return printMessage(command, "Revoked AS%d; the running trust anchor publishes this. Nodes refuse its TLS credentials once their ca_file is a copy of %s.",
+				asn, enrolment.GetTrustFile(arguments[0]))
+		})
+	addASNFlag(command, &asn)
+	return command
+}
+
+func listMembers(command *cobra.Command, federation *enrolment.Federation, _ []string) error {
+	members, err := federation.ListMembers()
+	return printRows(command, members, err, func(output *textOutput) {
+		output.addRow("ASN", "CA KEY", "EXPIRES", "REVOKED")
+		for _, member := range members {
+			output.addRow(member.ASN, member.SKI, formatRelativeTime(member.ExpiresAt), formatYesNo(member.Revoked))
+		}
+	})
+}

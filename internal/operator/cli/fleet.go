@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/operator/fleet"
+)
+
+// fleetOptions are the flags through which an operator command finds daemons.
+type fleetOptions struct {
+	labDirectory         string
+	servers              []string
+	credentialsDirectory string
+	timeout              time.Duration
+}
+
+// newFleetCommand returns an operator command that takes fleetOptions.
+func newFleetCommand(usage, summary string, checkArguments cobra.PositionalArgs, run func(*cobra.Command, *fleet.Fleet, []string) error) *cobra.Command {
+	var options fleetOptions
+	command := &cobra.Command{Use: usage, Short: summary, Args: checkArguments}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		daemons, err := options.openFleet()
+		if err != nil {
+			return err
+		}
+		defer daemons.Close()
+		return run(command, daemons, arguments)
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.labDirectory, "lab", "", "lab `DIR` (default $PATHSEAL_LAB)")
+	flags.StringSliceVar(&options.servers, "server", nil, "API `URL` of a daemon; repeat it or separate by commas (default $PATHSEAL_SERVER)")
+	flags.StringVar(&options.credentialsDirectory, "credentials", "", "`DIR` with an operator's ca.pem, cert.pem and key.pem (default $PATHSEAL_CREDENTIALS)")
+	flags.DurationVar(&options.timeout, "request-timeout", time.Minute, "time limit of each request")
+	return command
+}
+
+// newRouterQueryCommand returns an operator command whose first argument names a router.
+func newRouterQueryCommand(usage, summary string, argumentCount int, run func(*cobra.Command, *fleet.Endpoint, []string) error) *cobra.Command {
+	return newFleetCommand(usage, summary, cobra.ExactArgs(argumentCount), func(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
+		router, err := daemons.FindRouter(command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		return run(command, router, arguments[1:])
+	})
+}
+
+func (o fleetOptions) openFleet() (*fleet.Fleet, error) {
+	if o.labDirectory == "" && len(o.servers) == 0 {
+		o.labDirectory = os.Getenv("PATHSEAL_LAB")
+		o.servers = strings.Fields(strings.ReplaceAll(os.Getenv("PATHSEAL_SERVER"), ",", " "))
+	}
+	credentialsDirectory := cmp.Or(o.credentialsDirectory, os.Getenv("PATHSEAL_CREDENTIALS"))
+	switch {
+	case (o.labDirectory == "") == (len(o.servers) == 0):
+		return nil, config.InputErrorf("set exactly one of --lab (PATHSEAL_LAB) and --server (PATHSEAL_SERVER)")
+	case o.timeout <= 0:
+		return nil, config.InputErrorf("--request-timeout %s must be positive", o.timeout)
+	case o.labDirectory != "":
+		return openLabFleet(o.labDirectory, o.timeout)
+	case credentialsDirectory == "":
+		return nil, config.InputErrorf("--server requires --credentials (PATHSEAL_CREDENTIALS)")
+	}
+	credentials, err := identity.Load(identity.NewFiles(credentialsDirectory))
+	if err != nil {
+		return nil, err
+	}
+	if expiry := credentials.Expiry(); time.Now().After(expiry) {
+		return nil, config.InputErrorf("the credentials in %s expired at %s: renew them with 'tls issue'", credentialsDirectory, expiry.Format(time.RFC3339))
+	}
+	return fleet.OpenServers(o.servers, credentials, o.timeout)
+}
+
+// printRows prints the rows that a fleet query returned, and then returns
+// queryErr, the failure of the daemons that contributed none.
+func printRows[T any](command *cobra.Command, rows []T, queryErr error, formatText func(*textOutput)) error {
+	if queryErr != nil && len(rows) == 0 {
+		return queryErr
+	}
+	return cmp.Or(printResult(command, rows, formatText), queryErr)
+}
+
+// emptyCell stands for an absent value in a table.
+const emptyCell = "-"
+
+func abbreviateSKI(ski model.SKI) string {
+	if ski.IsZero() {
+		return emptyCell
+	}
+	return ski.String()[:12]
+}
+
+// formatInterval rounds an interval to its two largest units.
+func formatInterval(interval time.Duration) string {
+	seconds := int(interval.Abs().Seconds())
+	switch {
+	case seconds >= 86400:
+		return fmt.Sprintf("%dd%dh", seconds/86400, seconds%86400/3600)
+	case seconds >= 3600:
+		return fmt.Sprintf("%dh%dm", seconds/3600, seconds%3600/60)
+	default:
+		return (time.Duration(seconds) * time.Second).String()
+	}
+}
+
+func formatRelativeTime(timestamp time.Time) string {
+	switch elapsed := time.Since(timestamp); {
+	case timestamp.IsZero():
+		return emptyCell
+	case elapsed < 0:
+		return "in " + formatInterval(elapsed)
+	default:
+		return formatInterval(elapsed) + " ago"
+	}
+}
+
+func formatYesNo(value bool) string {
+	if value {
+		return "yes"
+	}
+	return "no"
+}

@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/operator/fleet"
+)
+
+func newKeyCommand() *cobra.Command {
+	return newGroupCommand("key", "List and revoke router keys",
+		newFleetCommand("list [ROUTER]", "List router keys", cobra.MaximumNArgs(1), listKeys),
+		newFleetCommand("revoke SKI", "Revoke one key now; routes that still depend on it are withdrawn", cobra.ExactArgs(1), revokeKey))
+}
+
+func listKeys(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
+	keys, err := queryRouterRows(command.Context(), daemons, arguments, api.PathKeys, func(key api.Key) string { return key.Router })
+	return printRows(command, keys, err, func(output *textOutput) {
+		output.addRow("SKI", "ASN", "ROUTER", "STATE", "ACTIVATED", "EXPIRES")
+		for _, key := range keys {
+			output.addRow(key.SKI, key.ASN, key.Router, key.State, formatRelativeTime(key.ActivatedAt), formatRelativeTime(key.ExpiresAt))
+		}
+	})
+}
+
+func revokeKey(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
+	var key model.KeyID
+	// OpenSSL and rpki-client print an SKI with colons.
+	if err := key.SKI.UnmarshalText([]byte(strings.ReplaceAll(arguments[0], ":", ""))); err != nil {
+		return &config.InputError{Err: err}
+	}
+	authority, err := daemons.FindKeyCA(command.Context(), key.SKI)
+	if err != nil {
+		return err
+	}
+	key.ASN = authority.GetIdentity().ASN
+	if err := authority.Post(command.Context(), api.PathKeyRevoke, key, nil); err != nil {
+		return err
+	}
+	return printResult(command, key, func(output *textOutput) { output.addLine("Revoked key %s of AS%d.", key.SKI, key.ASN) })
+}

@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"pathseal.example/pathseal/internal/lab/audit"
+	"pathseal.example/pathseal/internal/lab/audit/judge"
+	"pathseal.example/pathseal/internal/lab/inventory"
+)
+
+var promiseSummaries = [judge.PromiseCount]string{
+	"only correctly signed paths are valid",
+	"a scheduled rollover changes no route",
+	"acknowledged publications survive",
+	"revoked keys go within two cycles",
+	"unsigned routes stay reachable",
+}
+
+func newLabAuditCommand() *cobra.Command {
+	var options audit.Options
+	command := &cobra.Command{
+		Use:   "audit DIR",
+		Short: "Check promises P1 to P5 against everything that a running lab has recorded",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			m, err := inventory.Load(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer m.CloseClients()
+			options.Progress = newProgress(command)
+			report, err := audit.Run(command.Context(), m, options)
+			if err != nil {
+				return err
+			}
+			return printAuditReport(command, report)
+		},
+	}
+	command.Flags().BoolVar(&options.AllSignatures, "all-signatures", false, "verify every recorded signature instead of a sample")
+	return command
+}
+
+// printAuditReport prints report and returns an error if a promise was violated.
+func printAuditReport(command *cobra.Command, report *audit.Report) error {
+	err := printResult(command, report, func(output *textOutput) { formatAuditReport(output, report) })
+	if err == nil && !report.Passed {
+		return errors.New("a promise was violated")
+	}
+	return err
+}
+
+func formatAuditReport(output *textOutput, report *audit.Report) {
+	output.addRow("PROMISE", "CHECKED", "VIOLATIONS")
+	for promise := range judge.PromiseCount {
+		counts := report.Promises[promise.String()]
+		output.addRow(fmt.Sprintf("%s %s", promise, promiseSummaries[promise]), counts.Checked, counts.Violations)
+	}
+	if len(report.Excused) > 0 {
+		output.addLine("")
+		output.addRow("EXCUSED BY", "TRANSITIONS", "PREFIXES LOST")
+		for _, reason := range slices.Sorted(maps.Keys(report.Excused)) {
+			output.addRow(reason, report.Excused[reason].Count, report.Excused[reason].LostPrefixCount)
+		}
+	}
+	if len(report.Forgeries) > 0 {
+		output.addLine("")
+		output.addRow("INJECTED UPDATE", "RECEIVER", "PREFIX", "EXPECTED", "OUTCOME")
+		for _, forgery := range report.Forgeries {
+			output.addRow(forgery.ID, forgery.Receiver, forgery.Prefix, forgery.Expected, forgery.Outcome)
+		}
+	}
+	output.addLine("\nRollovers finished: %d", len(report.Rollovers))
+	output.addLine("Signatures verified again: %d of %d recorded, on 1 in %d prefixes",
+		report.Signatures.VerifiedCount, report.Signatures.RecordedCount, report.Signatures.PrefixOneIn)
+	if report.CutOffRouteCount > 0 {
+		output.addLine("Routes kept on a revoked key: %d at cut-off routers, %d at their legacy peers", report.CutOffRouteCount, report.LegacyExposedRouteCount)
+	}
+	if report.SkippedTableCount > 0 {
+		output.addLine("Tables not read because a fault is in effect: %d", report.SkippedTableCount)
+	}
+	formatViolations(output, "Warning", report.Warnings)
+	if omittedCount := report.WarningCount - len(report.Warnings); omittedCount > 0 {
+		output.addLine("Further warnings: %d", omittedCount)
+	}
+	formatViolations(output, "Violation", report.Violations)
+	if report.Passed {
+		output.addLine("Audit passed.")
+	} else {
+		output.addLine("Audit FAILED.")
+	}
+}
+
+func formatViolations(output *textOutput, label string, violations []judge.Violation) {
+	for _, violation := range violations {
+		location := violation.Router
+		if violation.Prefix.IsValid() {
+			location += " " + violation.Prefix.String()
+		}
+		output.addLine("%s %s at %s, %s: %s", label, violation.Promise, violation.Time.Local().Format("15:04:05.000"), location, violation.Cause)
+	}
+}

@@ -1,0 +1,192 @@
+package cli
+
+import (
+	"cmp"
+	"compress/bzip2"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/operator/fleet"
+)
+
+func newRouteCommand() *cobra.Command {
+	var announcement api.Origination
+	announce := newRouterQueryCommand("announce ROUTER PREFIX", "Originate a prefix until the router restarts", 2,
+		func(command *cobra.Command, router *fleet.Endpoint, arguments []string) error {
+			return sendOrigination(command, router, arguments[0], announcement, "Announced")
+		})
+	announce.Flags().Uint8Var(&announcement.PrependCount, "prepend", 0, "`COUNT` of extra copies of the router's ASN")
+	withdraw := newRouterQueryCommand("withdraw ROUTER PREFIX", "Stop originating a prefix until the router restarts", 2,
+		func(command *cobra.Command, router *fleet.Endpoint, arguments []string) error {
+			return sendOrigination(command, router, arguments[0], api.Origination{Withdraw: true}, "Withdrew")
+		})
+	return newGroupCommand("route", "Inspect, originate, export and import routes", announce, withdraw,
+		newRouterQueryCommand("import ROUTER FILE", "Replace the imported routes with those of an MRT dump, until the router restarts", 2, importRoutes),
+		newRouterQueryCommand("show ROUTER PREFIX|ADDRESS", "Explain each hop of every route to a prefix", 2, showRoutes),
+		newRouterQueryCommand("summary ROUTER", "Count routes by state", 1, showRouteSummary),
+		newRouterQueryCommand("export ROUTER FILE", "Save the routing table as MRT (TABLE_DUMP_V2)", 2, exportRoutes))
+}
+
+func sendOrigination(command *cobra.Command, router *fleet.Endpoint, prefixText string, origination api.Origination, verb string) (err error) {
+	if origination.Prefix, err = fleet.ParsePrefix(prefixText); err != nil {
+		return err
+	}
+	if err := router.Post(command.Context(), api.PathOriginate, []api.Origination{origination}, nil); err != nil {
+		return err
+	}
+	return printResult(command, origination, func(output *textOutput) { output.addLine("%s %s at %s.", verb, origination.Prefix, router) })
+}
+
+func showRoutes(command *cobra.Command, router *fleet.Endpoint, arguments []string) error {
+	detail, err := router.FetchRoutes(command.Context(), arguments[0])
+	if err != nil {
+		return err
+	}
+	return printResult(command, detail, func(output *textOutput) {
+		if len(detail.Routes) == 0 {
+			output.addLine("No route to %s at %s.", arguments[0], router)
+			return
+		}
+		output.addLine("%s at %s (* marks the best route)", detail.Prefix, router)
+		for _, route := range detail.Routes {
+			formatRouteDetail(output, route)
+		}
+	})
+}
+
+func formatRouteDetail(output *textOutput, route api.Route) {
+	marker, source := " ", "originated here"
+	if route.Best {
+		marker = "*"
+	}
+	if route.Peer != "" {
+		source = fmt.Sprintf("from %s, local preference %d, origin %s", route.Peer, route.LocalPref, route.OriginState)
+	}
+	if route.Retained {
+		source += ", retained by graceful restart"
+	}
+	output.addLine("\n%s %s, %s", marker, route.State, source)
+	if len(route.Communities) > 0 {
+		output.addLine("  communities %s", strings.Join(route.Communities, " "))
+	}
+	for _, hop := range route.Hops {
+		network, key := fmt.Sprintf("    AS%d", hop.ASN), emptyCell
+		if hop.Count != 1 {
+			network += fmt.Sprintf(" x%d", hop.Count)
+		}
+		if !hop.SKI.IsZero() {
+			key = "key " + hop.SKI.String()
+		}
+		output.addRow(network, key, hop.Result)
+	}
+}
+
+func showRouteSummary(command *cobra.Command, router *fleet.Endpoint, _ []string) error {
+	var summary api.RouteSummary
+	if err := router.Get(command.Context(), api.PathRouteSummary, &summary); err != nil {
+		return err
+	}
+	return printResult(command, summary, func(output *textOutput) {
+		output.addRow("STATE", "BEST", "RECEIVED")
+		output.addRow("valid", summary.Best.Valid, summary.Received.Valid)
+		output.addRow("stale", summary.Best.Stale, summary.Received.Stale)
+		output.addRow("unsigned", summary.Best.Unsigned, summary.Received.Unsigned)
+		output.addRow("pending", emptyCell, summary.Received.Pending)
+		output.addRow("invalid", emptyCell, summary.Received.Invalid)
+		output.addRow("local", summary.Best.Local, emptyCell)
+	})
+}
+
+func exportRoutes(command *cobra.Command, router *fleet.Endpoint, arguments []string) error {
+	step := newProgress(command).Start("Exporting the table", 0)
+	defer step.Abort()
+	stream, err := router.OpenStream(command.Context(), api.PathTableMRT)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }()
+	if err := durable.WriteStream(arguments[0], stream, 0o644); err != nil {
+		return err
+	}
+	step.Done()
+	return printWrittenFiles(command, arguments[0])
+}
+
+func importRoutes(command *cobra.Command, router *fleet.Endpoint, arguments []string) error {
+	path := arguments[0]
+	file, err := os.Open(path)
+	if err != nil {
+		return config.NewFileError(path, err)
+	}
+	defer func() { _ = file.Close() }()
+	var dump io.Reader = file
+	switch filepath.Ext(path) {
+	case ".bz2":
+		dump = bzip2.NewReader(file)
+	case ".gz":
+		if dump, err = gzip.NewReader(file); err != nil {
+			return config.NewFileError(path, err)
+		}
+	}
+	var counts api.ReceivedCounts
+	if err := router.Upload(command.Context(), api.PathTableMRT, dump, &counts); err != nil {
+		return err
+	}
+	return printResult(command, counts, func(output *textOutput) {
+		output.addLine("Imported %d routes at %s; %d more have an invalid origin.", counts.Unsigned, router, counts.Invalid)
+	})
+}
+
+func newPeerCommand() *cobra.Command {
+	return newGroupCommand("peer", "Inspect BGP sessions", newRouterQueryCommand("list ROUTER", "List a router's BGP sessions", 1, listPeers))
+}
+
+func listPeers(command *cobra.Command, router *fleet.Endpoint, _ []string) error {
+	peers := []api.Peer{}
+	if err := router.Get(command.Context(), api.PathPeers, &peers); err != nil {
+		return err
+	}
+	return printResult(command, peers, func(output *textOutput) {
+		output.addRow("PEER", "ASN", "ROLE", "STATE", "ESTABLISHED", "BGPSEC", "SIGNED", "UNSIGNED", "PENDING", "INVALID", "ADVERTISED", "LAST ERROR")
+		for _, peer := range peers {
+			received := peer.Received
+			output.addRow(peer.Name, peer.ASN, peer.Role, peer.State, formatRelativeTime(peer.EstablishedAt), formatYesNo(peer.BGPsec),
+				received.Valid+received.Stale, received.Unsigned, received.Pending, received.Invalid, peer.AdvertisedCount, cmp.Or(peer.LastError, emptyCell))
+		}
+	})
+}
+
+func newViewCommand() *cobra.Command {
+	return newGroupCommand("view", "Inspect the RPKI data that a router validates against",
+		newRouterQueryCommand("show ROUTER", "Show a router's view and its caches", 1, showView))
+}
+
+func showView(command *cobra.Command, router *fleet.Endpoint, _ []string) error {
+	var view api.ViewStatus
+	if err := router.Get(command.Context(), api.PathView, &view); err != nil {
+		return err
+	}
+	return printResult(command, view, func(output *textOutput) {
+		output.addRow("State", view.State)
+		output.addRow("Age", fmt.Sprintf("%.1f s", view.AgeSeconds))
+		output.addRow("Position", fmt.Sprintf("epoch %d, serial %d", view.Epoch, view.Serial))
+		output.addRow("Router keys", view.KeyCount)
+		output.addRow("ROA payloads", view.ROACount)
+		if len(view.Caches) > 0 {
+			output.addLine("")
+			output.addRow("CACHE", "CONNECTED", "SELECTED", "LAST ERROR")
+		}
+		for _, cache := range view.Caches {
+			output.addRow(cache.Address, formatYesNo(cache.Connected), formatYesNo(cache.Selected), cmp.Or(cache.LastError, emptyCell))
+		}
+	})
+}

@@ -1,0 +1,130 @@
+package dashboard
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/operator/fleet"
+)
+
+const markupName = `<img src=x onerror="document.title='changed'">`
+
+// staticSource serves fixed nodes and one route per prefix.
+type staticSource struct {
+	nodes           []Node
+	collectionCount int
+}
+
+func (s *staticSource) CollectNodes(context.Context) []Node {
+	s.collectionCount++
+	return s.nodes
+}
+
+func (s *staticSource) FetchRoutes(_ context.Context, _, text string) (api.RouteDetail, error) {
+	prefix, err := fleet.ParsePrefix(text)
+	return api.RouteDetail{Prefix: prefix, Routes: []api.Route{{Peer: markupName, State: "invalid", OriginState: "valid", Hops: []api.RouteHop{
+		{ASN: 64501, Count: 3, SKI: model.SKI{0xab}, Result: "verified"},
+		{ASN: 64502, Count: 1, SKI: model.SKI{0xcd}, Result: "withdrawn-key"},
+	}}}}, err
+}
+
+// generateFederation returns 1,700 routers in 420 networks and a CA with 50
+// rollovers in flight. Router r1 is stale and overdue, and one is unreachable.
+func generateFederation() []Node {
+	const networkCount, signingNetworkCount, firstASN, day = 420, 120, 64500, 24 * time.Hour
+	random, now := rand.New(rand.NewPCG(1, 2)), time.Now()
+	authority := Node{
+		Identity: identity.Identity{ASN: firstASN, Role: identity.RoleCA, Name: "ca"},
+		Alarms:   []daemon.Alarm{{Code: "key_overdue", Severity: daemon.SeverityWarning, Text: markupName}},
+	}
+	nodes := []Node{{Identity: identity.Identity{ASN: firstASN, Role: identity.RoleRouter, Name: markupName}, Error: "connection refused"}}
+	for index := range 1699 {
+		network, name := index%networkCount, fmt.Sprintf("r%d", index)
+		status := &api.RouterStatus{BGPsec: network < signingNetworkCount, View: api.ViewStatus{State: "fresh", AgeSeconds: 600 * random.Float64()}}
+		node := Node{Identity: identity.Identity{ASN: uint32(firstASN + network), Role: identity.RoleRouter, Name: name}, CycleSeconds: 600, Router: status}
+		if provider := random.IntN(network/3 + 1); index < 600 {
+			node.Peers = []api.Peer{{ASN: uint32(firstASN + provider), State: "established", BGPsec: status.BGPsec && network%10 != 5}}
+		}
+		if index == 1 {
+			status.View = api.ViewStatus{State: "stale", AgeSeconds: 1500}
+		}
+		nodes = append(nodes, node)
+		if !status.BGPsec {
+			continue
+		}
+		status.SigningSKI = model.SKI{1, byte(index)}
+		key := api.RolloverStatus{ASN: node.ASN, Router: name, ActiveSKI: status.SigningSKI, ActivatedAt: now.Add(-time.Duration(index%28) * day)}
+		if index == 1 {
+			key.Overdue, key.ActivatedAt = true, now.Add(-32*day)
+		}
+		key.OverdueAt = key.ActivatedAt.Add(30 * day)
+		if index < 50 {
+			key.Current = &api.Rollover{ID: name, Phase: api.PhaseDrain, Emergency: index == 49, StartedAt: now,
+				HoldoutCount: 1, Holdouts: []api.Holdout{{ASN: firstASN, Router: markupName, Reason: "no report"}}}
+		}
+		authority.Keys = append(authority.Keys, key)
+	}
+	return append(nodes, authority)
+}
+
+func TestIslandsEndAtLegacyAndFailedSessions(t *testing.T) {
+	newRouter := func(asn uint32, signing bool, peers ...api.Peer) Node {
+		return Node{Identity: identity.Identity{ASN: asn}, Router: &api.RouterStatus{BGPsec: signing}, Peers: peers}
+	}
+	actual := buildTopology([]Node{
+		newRouter(1, true, api.Peer{ASN: 2, State: "established"}),
+		newRouter(2, false, api.Peer{ASN: 3, State: "established"}),
+		newRouter(3, true, api.Peer{ASN: 4, State: "established", BGPsec: true}),
+		newRouter(3, false, api.Peer{ASN: 4, State: "established"}),
+		newRouter(5, true, api.Peer{ASN: 4, State: "idle", BGPsec: true}),
+	}).Islands
+	if expected := [][]uint32{{3, 4}, {1}, {5}}; !reflect.DeepEqual(actual, expected) {
+		t.Errorf("islands = %v, expected %v", actual, expected)
+	}
+}
+
+func TestHandlerIsReadOnlyAndChecksHost(t *testing.T) {
+	handler := NewHandler(&staticSource{}, true)
+	for _, test := range []struct {
+		method, url string
+		expected    int
+	}{
+		{"GET", "http://localhost:8179/", http.StatusOK},
+		{"GET", "http://[::1]:8179/api/snapshot", http.StatusOK},
+		{"GET", "http://127.0.0.1/api/routes?prefix=x", http.StatusBadRequest},
+		{"GET", "http://127.0.0.1/server.go", http.StatusNotFound},
+		{"POST", "http://127.0.0.1/api/snapshot", http.StatusMethodNotAllowed},
+		{"GET", "http://other.invalid:8179/api/snapshot", http.StatusForbidden},
+	} {
+		recorder := httptest.NewRecorder()
+		handler.ServeHTTP(recorder, httptest.NewRequest(test.method, test.url, nil))
+		if recorder.Code != test.expected {
+			t.Errorf("%s %s: status %d, expected %d", test.method, test.url, recorder.Code, test.expected)
+		}
+	}
+}
+
+func TestViewersShareSnapshots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := &staticSource{}
+		handler := NewHandler(source, false)
+		for range 20 {
+			handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/api/snapshot", nil))
+			time.Sleep(minSnapshotLifetime / 10)
+		}
+		if source.collectionCount != 2 {
+			t.Errorf("%d collections in two snapshot lifetimes, expected 2", source.collectionCount)
+		}
+	})
+}

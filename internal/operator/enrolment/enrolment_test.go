@@ -1,0 +1,110 @@
+package enrolment
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+const caConfigText = `# The member's CA.
+asn = 64500
+key_file = "rpki-key.pem"
+certificate_file = "rpki-cert.pem"
+repository = ["127.0.0.1:8443"]
+data_directory = "data"
+tls = { ca_file = "tls/ca.pem", cert_file = "tls/cert.pem", key_file = "tls/key.pem" }
+`
+
+func getError[T any](_ T, err error) error { return err }
+
+// enrolMember creates "federation" and its member "member" in a new working directory.
+func enrolMember(t *testing.T) *Federation {
+	t.Chdir(t.TempDir())
+	require.NoError(t, errors.Join(CreateFederation("federation", []string{"127.0.0.1:8443"}), WriteRequest("member", "request.json", 64500)))
+	federation, err := OpenFederation("federation")
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(federation.CertifyMember("request.json", "response.json", 64500, nil), InstallResponse("member", "response.json"),
+		getError(IssueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)), os.WriteFile("member/ca.toml", []byte(caConfigText), 0o600)))
+	return federation
+}
+
+func readTree(t *testing.T, directory string) map[string]string {
+	files := map[string]string{}
+	require.NoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, _ fs.DirEntry, err error) error {
+		content, _ := os.ReadFile(filepath.Join(directory, path))
+		files[path] = string(content)
+		return err
+	}))
+	return files
+}
+
+func TestBadInputChangesNoFile(t *testing.T) {
+	federation := enrolMember(t)
+	require.NoError(t, WriteRequest("other", "other.json", 64500))
+	expected := readTree(t, ".")
+	for name, err := range map[string]error{
+		"second init":            CreateFederation("federation", []string{"127.0.0.1:8443"}),
+		"address without port":   CreateFederation("new", []string{"repo.example"}),
+		"request in federation":  WriteRequest("federation", "new.json", 64500),
+		"request replaces a key": WriteRequest("member", "member/rpki-key.pem", 64500),
+		"mistyped ASN":           federation.CertifyMember("request.json", "new.json", 64501, nil),
+		"response as request":    federation.CertifyMember("response.json", "new.json", 64500, nil),
+		"missing directory":      federation.CertifyMember("request.json", "none/new.json", 64500, nil),
+		"renewal of another key": federation.RenewMember("other.json", "new.json", 64500),
+		"unknown member":         federation.RevokeMember(64501),
+		"response of other keys": InstallResponse("other", "response.json"),
+		"unknown credentials":    RevokeCredentials("member", identity.RoleRouter, "r1"),
+		"replaces other holder":  getError(IssueCredentials("member", "member/tls", identity.RoleRouter, "r1", nil)),
+		"member issues replica":  getError(IssueCredentials("member", "new", identity.RoleRepo, "r1", nil)),
+		"issue before install":   getError(IssueCredentials("other", "new", identity.RoleRouter, "r1", nil)),
+		"router without port":    EnrolRouter("member/ca.toml", ca.RouterConfig{Name: "r1", Address: "r1"}),
+		"unknown router":         DecommissionRouter("member/ca.toml", "r1"),
+		"backup into used path":  BackUpCA("member/ca.toml", "federation"),
+		"restore without backup": RestoreCA("new/ca.toml", "member"),
+	} {
+		if !errors.As(err, new(*config.InputError)) {
+			t.Errorf("%s: error = %v, expected an InputError", name, err)
+		}
+	}
+	if !maps.Equal(readTree(t, "."), expected) {
+		t.Error("a refused procedure changed a file")
+	}
+}
+
+func TestRestoreRecreatesEveryFileOnNewHost(t *testing.T) {
+	enrolMember(t)
+	require.NoError(t, errors.Join(BackUpCA("member/ca.toml", "backup"), RestoreCA("restored/ca.toml", "backup"), ca.CheckConfig("restored/ca.toml")))
+	if !maps.Equal(readTree(t, "restored"), readTree(t, "member")) {
+		t.Error("the restored directory differs from the original")
+	}
+}
+
+func TestRouterEditsKeepOtherText(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "ca.toml")
+	const routerText, roaText = "[[router]] # r1\nname = 'r1'\naddress = \"\"\"\n127.0.0.1:1\"\"\" # API\n\n", "# Our prefix.\n[[roa]]\nprefix = '192.0.2.0/24'\n"
+	added := ca.RouterConfig{Name: `r"2`, Address: "127.0.0.1:2"}
+	require.NoError(t, errors.Join(os.WriteFile(path, []byte(caConfigText+routerText+roaText), 0o600),
+		EnrolRouter(path, added), EnrolRouter(path, added), DecommissionRouter(path, "r1")))
+	expected := caConfigText + roaText + "\n[[router]]\nname = 'r\"2'\naddress = '127.0.0.1:2'\n"
+	if actual, _ := os.ReadFile(path); string(actual) != expected {
+		t.Errorf("file:\n%s\nexpected:\n%s", actual, expected)
+	}
+}
+
+func FuzzParseDocument(f *testing.F) {
+	f.Add([]byte(`{"type": "pathseal member request", "version": 1, "asn": 64500, "rpki": "", "tls": ""}`))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if content, err := parseDocument(text, requestType, 64500); err == nil && (content.ASN != 64500 || content.Version != documentVersion) {
+			t.Errorf("accepted %+v", content)
+		}
+	})
+}

@@ -1,0 +1,36 @@
+package enrolment
+
+import (
+	"slices"
+
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/node/config"
+)
+
+const routerTableName = "router"
+
+// EnrolRouter adds a [[router]] table to a CA's configuration file.
+func EnrolRouter(configPath string, router ca.RouterConfig) error {
+	settings, err := ca.LoadConfig(configPath)
+	if err != nil || slices.Contains(settings.Routers, router) {
+		return err
+	}
+	settings.Routers = append(settings.Routers, router)
+	if err := settings.Validate(); err != nil {
+		return config.InputErrorf("cannot enrol the router in %s: %w", configPath, err)
+	}
+	return config.AppendTable(configPath, routerTableName, router)
+}
+
+// DecommissionRouter removes a [[router]] table from a CA's configuration file.
+func DecommissionRouter(configPath, name string) error {
+	settings, err := ca.LoadConfig(configPath)
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(settings.Routers, func(router ca.RouterConfig) bool { return router.Name == name })
+	if index < 0 {
+		return config.InputErrorf("%s has no router named %q", configPath, name)
+	}
+	return config.RemoveTable(configPath, routerTableName, index)
+}

@@ -1,0 +1,125 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/router/policy"
+)
+
+// Endpoint is the management API of one daemon.
+type Endpoint struct {
+	// Address is host:port.
+	Address string
+
+	identity  atomic.Pointer[identity.Identity] // nil until known
+	timeout   time.Duration
+	getClient func() (*httpapi.Client, error)
+}
+
+// GetIdentity returns the daemon's identity, or the zero Identity if the daemon
+// has never answered.
+func (e *Endpoint) GetIdentity() identity.Identity {
+	if known := e.identity.Load(); known != nil {
+		return *known
+	}
+	return identity.Identity{}
+}
+
+// String names the daemon for messages.
+func (e *Endpoint) String() string {
+	if known := e.identity.Load(); known != nil {
+		return fmt.Sprintf("%s %s", known.Role, known.Name)
+	}
+	return e.Address
+}
+
+// FetchHealth returns the daemon's health and records its identity.
+func (e *Endpoint) FetchHealth(ctx context.Context) (health daemon.Health, err error) {
+	if err = e.Get(ctx, daemon.HealthPath, &health); err == nil {
+		e.identity.Store(new(health.Identity))
+	}
+	return health, err
+}
+
+func (e *Endpoint) resolveIdentity(ctx context.Context) (identity.Identity, error) {
+	if known := e.identity.Load(); known != nil {
+		return *known, nil
+	}
+	health, err := e.FetchHealth(ctx)
+	return health.Identity, err
+}
+
+// Get decodes the JSON at path into output.
+func (e *Endpoint) Get(ctx context.Context, path string, output any) error {
+	return e.sendRequest(ctx, http.MethodGet, path, nil, output)
+}
+
+// Post sends input to path and decodes the response into output. Either may be nil.
+func (e *Endpoint) Post(ctx context.Context, path string, input, output any) error {
+	return e.sendRequest(ctx, http.MethodPost, path, input, output)
+}
+
+func (e *Endpoint) sendRequest(ctx context.Context, method, path string, input, output any) error {
+	ctx, cancel := context.WithTimeout(ctx, e.timeout)
+	defer cancel()
+	return e.sendWithoutTimeout(ctx, method, path, input, output)
+}
+
+// Upload is Post for a body of any size, without a timeout.
+func (e *Endpoint) Upload(ctx context.Context, path string, body io.Reader, output any) error {
+	return e.sendWithoutTimeout(ctx, http.MethodPost, path, body, output)
+}
+
+func (e *Endpoint) sendWithoutTimeout(ctx context.Context, method, path string, input, output any) error {
+	client, err := e.getClient()
+	if err != nil {
+		return err
+	}
+	if err := client.Do(ctx, method, e.Address+path, input, output); err != nil {
+		return fmt.Errorf("%s: %w", e, err)
+	}
+	return nil
+}
+
+// OpenStream returns the body at path, without a timeout. The caller closes it.
+func (e *Endpoint) OpenStream(ctx context.Context, path string) (io.ReadCloser, error) {
+	client, err := e.getClient()
+	if err != nil {
+		return nil, err
+	}
+	return client.Stream(ctx, http.MethodGet, e.Address+path, nil)
+}
+
+// FetchRoutes returns a router's routes to a prefix, or to the longest match of an address.
+func (e *Endpoint) FetchRoutes(ctx context.Context, prefixOrAddress string) (detail api.RouteDetail, err error) {
+	query := url.Values{"address": {prefixOrAddress}}
+	if _, err := netip.ParseAddr(prefixOrAddress); err != nil {
+		if _, err := ParsePrefix(prefixOrAddress); err != nil {
+			return detail, err
+		}
+		query = url.Values{"prefix": {prefixOrAddress}}
+	}
+	err = e.Get(ctx, api.PathRoutes+"?"+query.Encode(), &detail)
+	return detail, err
+}
+
+// ParsePrefix parses a prefix that an operator typed. Errors are config.InputErrors.
+func ParsePrefix(text string) (netip.Prefix, error) {
+	prefix, err := policy.ParsePrefix(text)
+	if err != nil {
+		return prefix, &config.InputError{Err: err}
+	}
+	return prefix, nil
+}

@@ -1,0 +1,196 @@
+package view
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki/rtr"
+)
+
+// Options configures a Client.
+type Options struct {
+	Caches []CacheConfig
+	Cycle  time.Duration
+	// Credentials may be nil if every cache has the transport "tcp".
+	Credentials *identity.Credentials
+	Logger      *slog.Logger
+}
+
+// Client maintains a router's view. It is safe for concurrent use.
+type Client struct {
+	options       Options
+	verifier      attestationVerifier
+	current       atomic.Pointer[View]
+	changed       chan struct{}
+	probesChanged chan struct{}
+	cachesChanged chan struct{}
+	timer         *time.Timer
+
+	mutex    sync.Mutex
+	sessions []*cacheSession // in configured order
+	selector selector
+	probes   []api.Probe
+	report   *api.RouterReport
+}
+
+// NewClient returns a client that connects when Run is called.
+func NewClient(options Options) *Client {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	client := &Client{
+		options:       options,
+		verifier:      attestationVerifier{credentials: options.Credentials},
+		changed:       make(chan struct{}, 1),
+		probesChanged: make(chan struct{}, 1),
+		cachesChanged: make(chan struct{}, 1),
+		timer:         time.NewTimer(options.Cycle),
+		selector:      selector{cycle: options.Cycle},
+	}
+	client.SetCaches(options.Caches)
+	return client
+}
+
+// Run maintains the RTR sessions and the expiry timer until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.cachesChanged:
+		case <-c.timer.C:
+		}
+		c.mutex.Lock()
+		for _, session := range c.sessions {
+			if session.cancel == nil {
+				sessionContext, cancel := context.WithCancel(ctx)
+				session.cancel = cancel
+				group.Go(func() { session.rtrClient.Run(sessionContext) })
+			}
+		}
+		c.updateView()
+		c.mutex.Unlock()
+	}
+}
+
+// Current returns the view, or nil before the first.
+func (c *Client) Current() *View { return c.current.Load() }
+
+// Changed returns a channel of capacity 1 that signals each new view, even if only ReadAt has advanced.
+func (c *Client) Changed() <-chan struct{} { return c.changed }
+
+// Probes returns the union of the connected caches' probes. The caller must not modify it.
+func (c *Client) Probes() []api.Probe {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.probes
+}
+
+// ProbesChanged returns a channel of capacity 1 that signals each change of Probes.
+func (c *Client) ProbesChanged() <-chan struct{} { return c.probesChanged }
+
+// Report sends a copy of report to every cache without blocking. It replaces an unsent report.
+// The caches take the ASN and the router name from the TLS certificate.
+func (c *Client) Report(report api.RouterReport) {
+	report.Answers, report.DegradedASNs = slices.Clone(report.Answers), slices.Clone(report.DegradedASNs)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.report = &report
+	for _, session := range c.sessions {
+		session.rtrClient.SetReport(c.report)
+	}
+}
+
+// RequestRefresh asks every cache to read the repository, without blocking. A rate-limited request
+// is deferred. Changed signals the result even if the repository is unchanged.
+func (c *Client) RequestRefresh() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, session := range c.sessions {
+		session.rtrClient.RequestRefresh()
+	}
+}
+
+// SetCaches replaces the list of caches. Sessions to caches that remain listed stay open.
+func (c *Client) SetCaches(caches []CacheConfig) {
+	if isOrphaned := c.replaceSessions(caches); isOrphaned {
+		c.RequestRefresh()
+	}
+	sendSignal(c.cachesChanged)
+}
+
+func (c *Client) replaceSessions(caches []CacheConfig) (isOrphaned bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	removed := c.sessions
+	c.sessions, c.selector.sources = nil, nil
+	for _, cache := range caches {
+		cache.Transport = cmp.Or(cache.Transport, TransportTLS)
+		var session *cacheSession
+		if index := slices.IndexFunc(removed, func(s *cacheSession) bool { return s.config == cache }); index >= 0 {
+			session = removed[index]
+			removed = slices.Delete(removed, index, index+1)
+		} else {
+			session = newCacheSession(c, cache)
+		}
+		c.sessions, c.selector.sources = append(c.sessions, session), append(c.selector.sources, &session.source)
+	}
+	for _, session := range removed {
+		if session.cancel != nil {
+			session.cancel()
+		}
+	}
+	c.updateView()
+	c.updateProbes()
+	return c.selector.isOrphaned()
+}
+
+// CacheStatuses describes the sessions in configured order.
+func (c *Client) CacheStatuses() []api.CacheStatus {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	statuses := make([]api.CacheStatus, len(c.sessions))
+	for index, session := range c.sessions {
+		statuses[index] = api.CacheStatus{Address: session.config.Address, Connected: session.connected,
+			Selected: c.selector.selected == &session.source, LastError: session.lastError}
+	}
+	return statuses
+}
+
+// updateView requires c.mutex.
+func (c *Client) updateView() {
+	now := instant{boot: clock.Now(), wall: time.Now()}
+	c.selector.updateView(now)
+	c.timer.Reset(c.selector.computeTimerDelay(now))
+	if c.current.Swap(c.selector.view) != c.selector.view {
+		sendSignal(c.changed)
+	}
+}
+
+// updateProbes requires c.mutex.
+func (c *Client) updateProbes() {
+	var union []api.Probe
+	for _, session := range c.sessions {
+		union = sortedset.Union(union, session.probes, rtr.CompareProbes)
+	}
+	if !slices.Equal(union, c.probes) {
+		c.probes = union
+		sendSignal(c.probesChanged)
+	}
+}
+
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,212 @@
+package view
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/rpki/roa"
+	"pathseal.example/pathseal/internal/rpki/rtr"
+)
+
+// source is what the selector knows about one configured cache.
+type source struct {
+	// update is the cache's latest data, or nil since its latest failure.
+	update *rtr.Update
+}
+
+// instant is one reading of both clocks. Ages use boot, and key expiries use wall.
+type instant struct {
+	boot time.Duration
+	wall time.Time
+}
+
+// selector is the state machine that chooses the view. It performs no I/O and reads no clock.
+type selector struct {
+	cycle   time.Duration
+	sources []*source // in configured order
+	view    *View
+	// selected and adopted are the source and the update from which view derives.
+	selected *source
+	adopted  *rtr.Update
+	// contentChangedAt is when an adopted update last changed the keys or the ROAs.
+	contentChangedAt time.Duration
+	// nextKeyExpiry is the earliest expiry in view.Keys, or zero if there is none.
+	nextKeyExpiry time.Time
+}
+
+// updateView reevaluates the view after a change of the sources or of the time.
+func (s *selector) updateView(now instant) {
+	if candidate := s.chooseSource(now.boot); candidate != nil && candidate.update != s.adopted {
+		s.adoptSource(candidate, now)
+	}
+	if s.view == nil || s.view.Expired {
+		return
+	}
+	if deadline, ok := s.getViewDeadline(); ok && now.boot >= deadline {
+		s.setView(View{Position: s.view.Position, Attested: s.view.Attested, Expired: true,
+			ReadAt: min(s.view.ReadAt, now.boot-2*s.cycle), ROAs: &roa.Table{}}, now)
+	} else if !s.nextKeyExpiry.IsZero() && !now.wall.Before(s.nextKeyExpiry) {
+		s.setView(*s.view, now)
+	}
+}
+
+// isOrphaned reports whether the view came from a cache that is no longer configured.
+func (s *selector) isOrphaned() bool {
+	return s.view != nil && !slices.Contains(s.sources, s.selected)
+}
+
+// getViewDeadline returns when the whole view expires. The data of a removed cache bridges the time
+// until another cache catches up, but only while it is fresh.
+func (s *selector) getViewDeadline() (time.Duration, bool) {
+	switch {
+	case len(s.sources) == 0:
+		return s.view.ReadAt, true
+	case s.isOrphaned():
+		return s.view.ReadAt + 2*s.cycle, true
+	default:
+		return s.view.ExpiresAt, !s.view.Attested
+	}
+}
+
+// computeTimerDelay returns the time until updateView is due. It is at most 0.1 cycle, because
+// timers neither follow steps of the wall clock nor count suspension.
+func (s *selector) computeTimerDelay(now instant) time.Duration {
+	delay := s.cycle / 10
+	if s.view == nil || s.view.Expired {
+		return delay
+	}
+	if deadline, ok := s.getViewDeadline(); ok {
+		delay = min(delay, deadline-now.boot)
+	}
+	if !s.nextKeyExpiry.IsZero() {
+		delay = min(delay, s.nextKeyExpiry.Sub(now.wall))
+	}
+	return delay
+}
+
+// chooseSource returns the source to adopt, or nil to keep the view.
+func (s *selector) chooseSource(now time.Duration) *source {
+	var attested, standard *source
+	for _, candidate := range s.sources {
+		switch update := candidate.update; {
+		case update == nil:
+		case update.Extended:
+			if s.allowsAttested(candidate, now) && (attested == nil || compareUpdates(update, attested.update) > 0) {
+				attested = candidate
+			}
+		case s.allowsStandard(candidate, now) && (standard == nil || update.Version > standard.update.Version):
+			standard = candidate
+		}
+	}
+	if attested == nil || standard != nil && standard.update.ReadAt >= attested.update.ReadAt+2*s.cycle {
+		return standard
+	}
+	return attested
+}
+
+func compareUpdates(x, y *rtr.Update) int {
+	return cmp.Or(x.Attestation.Position.Compare(y.Attestation.Position), cmp.Compare(x.ReadAt, y.ReadAt))
+}
+
+// allowsAttested reports whether adopting an attested candidate cannot move the view back.
+func (s *selector) allowsAttested(candidate *source, now time.Duration) bool {
+	if s.view == nil {
+		return true
+	}
+	order := candidate.update.Attestation.Position.Compare(s.view.Position)
+	switch {
+	case order < 0:
+		return false
+	case s.isOrphaned():
+		return true
+	case !s.view.Attested:
+		return candidate.update.ReadAt >= s.contentChangedAt
+	default:
+		return order > 0 || candidate == s.selected || candidate.update.ReadAt > s.view.ReadAt && s.allowsOtherCache(candidate.update, now)
+	}
+}
+
+// allowsOtherCache reports whether another cache's later read at the view's position may replace the
+// view. Different content needs a fault of the selected cache, or two caches that disagree would
+// alternate with every read.
+func (s *selector) allowsOtherCache(update *rtr.Update, now time.Duration) bool {
+	isEmpty := len(s.view.Keys) == 0 && s.view.ROAs.Len() == 0
+	isNearlyStale := now-s.view.ReadAt >= s.cycle*7/4
+	return s.selected.update == nil || isEmpty || isNearlyStale || len(update.DegradedASNs) < len(s.view.DegradedASNs) ||
+		slices.Equal(update.DegradedASNs, s.view.DegradedASNs) && slices.Equal(update.Keys, s.adopted.Keys) && update.ROAs.Equal(s.view.ROAs)
+}
+
+// allowsStandard reports whether a standard candidate may be used. A standard cache is assumed to
+// lag by less than two cycles, so it replaces an attested view only when that view is stale.
+func (s *selector) allowsStandard(candidate *source, now time.Duration) bool {
+	update := candidate.update
+	switch {
+	case s.view == nil || s.isOrphaned():
+		return true
+	case update.Version < s.adopted.Version && !s.view.Expired:
+		return false // Version 0 would withdraw every key.
+	case s.view.Attested:
+		return update.ReadAt >= s.view.ReadAt+2*s.cycle
+	default:
+		return now-update.ReadAt < s.cycle || update.ReadAt > s.view.ReadAt
+	}
+}
+
+func (s *selector) adoptSource(candidate *source, now instant) {
+	update, previous := candidate.update, s.view
+	next := View{Position: update.Attestation.Position, Attested: update.Extended, ReadAt: update.ReadAt,
+		Keys: update.Keys, ROAs: update.ROAs, DegradedASNs: update.DegradedASNs}
+	if !next.Attested {
+		next.ExpiresAt = update.ReadAt + update.ExpireInterval
+	}
+	if previous != nil && !next.Attested {
+		next.Position = previous.Position
+	} else if previous != nil && previous.Attested && previous.Position.Epoch == next.Position.Epoch && !s.isOrphaned() {
+		// This position includes everything that the previous read returned.
+		next.ReadAt = max(next.ReadAt, previous.ReadAt)
+	}
+	if previous != nil && !previous.Expired && sortedset.IsSame(update.Keys, s.adopted.Keys) && len(update.Keys) == len(previous.Keys) {
+		next.Keys = previous.Keys
+	}
+	s.selected, s.adopted = candidate, update
+	s.setView(next, now)
+	if previous == nil || previous.KeysVersion != s.view.KeysVersion || previous.ROAs != s.view.ROAs {
+		s.contentChangedAt = now.boot
+	}
+}
+
+// setView removes expired keys from next and installs it, unless it equals the current view.
+func (s *selector) setView(next View, now instant) {
+	previous := cmp.Or(s.view, &View{})
+	if !sortedset.IsSame(next.Keys, previous.Keys) || !s.nextKeyExpiry.IsZero() && !now.wall.Before(s.nextKeyExpiry) {
+		next.Keys, s.nextKeyExpiry = removeExpiredKeys(next.Keys, now.wall)
+	}
+	next.KeysVersion = previous.KeysVersion + 1
+	if s.view != nil && (sortedset.IsSame(next.Keys, previous.Keys) || slices.Equal(next.Keys, previous.Keys)) {
+		next.Keys, next.KeysVersion = previous.Keys, previous.KeysVersion
+	}
+	if s.view != nil && next.ROAs.Equal(previous.ROAs) {
+		next.ROAs = previous.ROAs
+	}
+	if next.KeysVersion != previous.KeysVersion || next.ROAs != previous.ROAs || next.Position != previous.Position ||
+		next.ReadAt != previous.ReadAt || next.Attested != previous.Attested || next.Expired != previous.Expired ||
+		!slices.Equal(next.DegradedASNs, previous.DegradedASNs) {
+		s.view = &next
+	}
+}
+
+// removeExpiredKeys does not modify keys. It also returns the earliest expiry of the remaining keys.
+func removeExpiredKeys(keys []Key, now time.Time) (remaining []Key, nextExpiry time.Time) {
+	isExpired := func(key Key) bool { return !key.ExpiresAt.IsZero() && !now.Before(key.ExpiresAt) }
+	if slices.ContainsFunc(keys, isExpired) {
+		keys = slices.DeleteFunc(slices.Clone(keys), isExpired)
+	}
+	for index := range keys {
+		if expiry := keys[index].ExpiresAt; !expiry.IsZero() && (nextExpiry.IsZero() || expiry.Before(nextExpiry)) {
+			nextExpiry = expiry
+		}
+	}
+	return keys, nextExpiry
+}

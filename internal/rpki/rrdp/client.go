@@ -1,0 +1,190 @@
+package rrdp
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/failover"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+// maxTrailerBytes limits what the client reads of an error response or after a document.
+const maxTrailerBytes = 512
+
+var errDeltaMismatch = errors.New("delta does not apply to the mirror")
+
+// Update is the result of one quorum-confirmed read.
+type Update struct {
+	// Changes turns the previous mirror into the current one, also after a snapshot.
+	// A change with empty Content is a withdrawal.
+	Changes []publication.Change
+	// Attestation is verified. Its position is never before that of an earlier Update.
+	Attestation model.Attestation
+	SessionID   string
+	// ReadAt is the value of clock.Now before the request was sent.
+	ReadAt time.Duration
+	// FromSnapshot reports whether the replica sent a snapshot instead of a delta.
+	FromSnapshot bool
+
+	historyHash string
+}
+
+// Client mirrors the repository. Every call fails over across the replicas and has a timeout.
+// Sync, RequestSnapshot and GetObjects belong to one goroutine; the other methods are safe
+// for concurrent use.
+type Client struct {
+	credentials *identity.Credentials
+	http        *httpapi.Client
+	replicas    *failover.Group
+	waitTimeout time.Duration
+
+	cursor    Cursor
+	sessionID string
+	objects   map[string][]byte
+}
+
+// NewClient returns an empty mirror of replicas, each "host:port" or "https://host:port".
+func NewClient(credentials *identity.Credentials, replicas []string, cycle time.Duration) *Client {
+	return &Client{
+		credentials: credentials,
+		http:        httpapi.NewClient(credentials, isReplica),
+		replicas:    failover.NewGroup(replicas, cycle),
+		waitTimeout: min(cycle/2, MaxWait),
+		objects:     map[string][]byte{},
+	}
+}
+
+func isReplica(peer identity.Identity) bool {
+	return peer.IsFederation() && peer.Role == identity.RoleRepo
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.http.Close() }
+
+// GetObjects returns the mirror by rsync URI. The next Sync modifies the map; the caller must not.
+func (c *Client) GetObjects() map[string][]byte { return c.objects }
+
+// RequestSnapshot makes the next Sync load a snapshot, from another replica if one answers.
+func (c *Client) RequestSnapshot() {
+	c.cursor.HistoryHash = ""
+	c.replicas.PreferNextReplica()
+}
+
+// Sync brings the mirror up to date, normally in one request. An error leaves the mirror unchanged.
+func (c *Client) Sync(ctx context.Context) (*Update, error) {
+	update, err := failover.Call(ctx, c.replicas, 0, func(ctx context.Context, attempt failover.Attempt) (*Update, error) {
+		update, err := c.fetchUpdate(ctx, attempt, c.cursor)
+		if errors.Is(err, errDeltaMismatch) {
+			return c.fetchUpdate(ctx, attempt, Cursor{})
+		}
+		return update, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	publication.ApplyChanges(c.objects, update.Changes)
+	c.cursor, c.sessionID = Cursor{update.Attestation.Position, update.historyHash}, update.SessionID
+	return update, nil
+}
+
+// WaitForChange long-polls until a replica has a position after the given one. It returns an
+// error if ctx ends or no replica is serving.
+func (c *Client) WaitForChange(ctx context.Context, after model.Position) error {
+	path := fmt.Sprintf("%s?%s&timeout=%dms", PathWait, Cursor{Position: after}.EncodeQuery(), c.waitTimeout.Milliseconds())
+	for {
+		position, err := failover.Call(ctx, c.replicas, c.waitTimeout, func(ctx context.Context, attempt failover.Attempt) (position model.Position, err error) {
+			err = c.http.Get(ctx, attempt.BaseURL+path, &position)
+			return position, err
+		})
+		if err != nil || position.Compare(after) > 0 {
+			return err
+		}
+	}
+}
+
+// FetchTrustAnchor returns the trust anchor certificate in DER. The caller checks it against its TAL.
+func (c *Client) FetchTrustAnchor(ctx context.Context) ([]byte, error) {
+	return failover.Call(ctx, c.replicas, 0, func(ctx context.Context, attempt failover.Attempt) ([]byte, error) {
+		body, err := c.http.Stream(ctx, http.MethodGet, attempt.BaseURL+api.PathTrustAnchor, nil)
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = body.Close() }()
+		return io.ReadAll(http.MaxBytesReader(nil, body, rpki.MaxObjectSize))
+	})
+}
+
+func (c *Client) fetchUpdate(ctx context.Context, attempt failover.Attempt, cursor Cursor) (*Update, error) {
+	update := &Update{ReadAt: clock.Now()}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, attempt.BaseURL+PathUpdate+"?"+cursor.EncodeQuery(), nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.http.HTTP.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	trailer := io.LimitReader(response.Body, maxTrailerBytes)
+	if response.StatusCode != http.StatusOK {
+		text, _ := io.ReadAll(trailer)
+		return nil, httpapi.Errorf(response.StatusCode, "HTTP %d: %s", response.StatusCode, text)
+	}
+	if update.Attestation, err = c.verifyAttestation(response.Header.Get(HeaderAttestation)); err != nil {
+		return nil, err
+	}
+	document, err := DecodeDocument(attempt.TrackProgress(response.Body))
+	if err != nil {
+		return nil, err
+	}
+	_, _ = io.Copy(io.Discard, trailer) // Reaching EOF makes the connection reusable.
+	if serial := update.Attestation.Position.Serial; document.Serial != serial {
+		return nil, fmt.Errorf("document has serial %d, its attestation %d", document.Serial, serial)
+	}
+	update.SessionID, update.FromSnapshot = document.SessionID, document.IsSnapshot
+	update.historyHash, update.Changes = response.Header.Get(HeaderHistoryHash), document.Changes
+	if !document.IsSnapshot {
+		return update, c.checkDelta(update)
+	}
+	objects := make(map[string][]byte, len(document.Changes))
+	publication.ApplyChanges(objects, document.Changes)
+	update.Changes = publication.DiffObjects(c.objects, objects)
+	return update, nil
+}
+
+func (c *Client) verifyAttestation(header string) (attestation model.Attestation, err error) {
+	if err := json.Unmarshal([]byte(header), &attestation); err != nil {
+		return attestation, fmt.Errorf("header %s: %w", HeaderAttestation, err)
+	}
+	if attestation.Position.Compare(c.cursor.Position) < 0 {
+		return attestation, fmt.Errorf("replica position %+v is before the mirror's position %+v", attestation.Position, c.cursor.Position)
+	}
+	signer, err := c.credentials.Verify(attestation.Position.AppendSignedBytes(nil), attestation.Signature, attestation.Chain)
+	if err == nil && !isReplica(signer) {
+		err = fmt.Errorf("attestation is signed by %s, expected a replica", signer)
+	}
+	return attestation, err
+}
+
+func (c *Client) checkDelta(update *Update) error {
+	if update.SessionID != c.sessionID || update.Attestation.Position == c.cursor.Position && update.historyHash != c.cursor.HistoryHash {
+		return errDeltaMismatch
+	}
+	for _, change := range update.Changes {
+		if change.CheckOldHash(c.objects[change.URI]) != nil {
+			return errDeltaMismatch
+		}
+	}
+	return nil
+}

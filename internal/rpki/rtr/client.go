@@ -1,0 +1,129 @@
+package rtr
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+// Handler receives the events of a Client. Calls of one Client do not overlap.
+type Handler interface {
+	// VerifyAttestation is called before each Update of an extended session. An error ends the session.
+	VerifyAttestation(model.Attestation) error
+	// HandleUpdate receives the immutable result of each complete transfer, even an empty one.
+	// The Handler may replace ROAs with an equal table, which the Client then uses as its own.
+	HandleUpdate(*Update)
+	// HandleProbes receives the cache's complete, sorted probe list.
+	HandleProbes([]api.Probe)
+	// HandleError receives each failure. The connection stays open only after No Data Available.
+	HandleError(err error, connected bool)
+}
+
+// ClientOptions configures a Client.
+type ClientOptions struct {
+	Address string
+	// PlainTCP selects standard RTR without TLS. Otherwise Credentials are required, and the server
+	// must be a cache of the same network or of the federation.
+	PlainTCP    bool
+	Credentials *identity.Credentials
+	Cycle       time.Duration
+	Handler     Handler
+}
+
+// Client mirrors one cache. It queries every 0.1 cycle and on Serial Notify, and reconnects after failures.
+type Client struct {
+	options        ClientOptions
+	report         atomic.Pointer[api.RouterReport]
+	reportChanged  chan struct{}
+	refreshPending chan struct{}
+	// base is the Update from which the next Serial Query starts, or nil.
+	base *Update
+}
+
+// NewClient returns a client that does nothing until Run is called.
+func NewClient(options ClientOptions) *Client {
+	return &Client{options: options, reportChanged: make(chan struct{}, 1), refreshPending: make(chan struct{}, 1)}
+}
+
+// SetReport replaces the report that extended sessions send. It does not block.
+// The caller must not modify report afterwards.
+func (c *Client) SetReport(report *api.RouterReport) {
+	c.report.Store(report)
+	notify.Send(c.reportChanged)
+}
+
+// RequestRefresh asks the cache to read the repository. It does not block: a request that is
+// rate-limited, or made while there is no extended session, is deferred.
+func (c *Client) RequestRefresh() { notify.Send(c.refreshPending) }
+
+// Run keeps a session open until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	var backoff time.Duration
+	for ctx.Err() == nil {
+		previous := c.base
+		err := c.runSession(ctx, latestVersion)
+		if hasCode(err, CodeUnsupportedVersion) {
+			err = c.runSession(ctx, 0)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if c.base != previous {
+			backoff = 0
+		}
+		if _, ok := errors.AsType[*Error](err); ok {
+			c.base = nil // The two sides may disagree about the data, so start from a Reset Query.
+		}
+		c.options.Handler.HandleError(err, false)
+		backoff = min(2*backoff+50*time.Millisecond, c.options.Cycle/10, 5*time.Second)
+		clock.Sleep(ctx, backoff-rand.N(backoff/4+1))
+	}
+}
+
+func (c *Client) runSession(ctx context.Context, version uint8) error {
+	credentials, timeout := c.options.Credentials, computeTimeout(c.options.Cycle)
+	if !c.options.PlainTCP && credentials == nil {
+		return errors.New(`transport "tls" requires a [tls] table`)
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	socket, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", c.options.Address)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	connection := socket
+	if !c.options.PlainTCP {
+		tlsConfig := credentials.NewClientConfig(func(server identity.Identity) bool {
+			return server.Role == identity.RoleCache && (server.IsFederation() || server.ASN == credentials.Identity().ASN)
+		})
+		tlsConfig.NextProtos = []string{ExtensionProtocol}
+		connection = tls.Client(socket, tlsConfig)
+	}
+	transport, err := openStream(ctx, connection, credentials, timeout)
+	if err != nil {
+		return err
+	}
+	session := &clientSession{stream: transport, client: c, version: version}
+	if session.extended {
+		group.Go(func() { cancel(session.sendReports(ctx)) })
+		group.Go(func() { cancel(session.sendRefreshRequests(ctx)) })
+	}
+	err = session.pollCache()
+	_ = session.sendErrorReport(session.version, err) // The session ends in either case.
+	cancel(err)
+	return context.Cause(ctx)
+}

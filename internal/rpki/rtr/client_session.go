@@ -1,0 +1,210 @@
+package rtr
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/rpki/roa"
+)
+
+// clientSession is the router's side of one connection.
+type clientSession struct {
+	*stream
+	client     *Client
+	version    uint8
+	negotiated bool
+	notified   bool // a Serial Notify has arrived after the latest query
+	probes     []api.Probe
+	// attestation is the latest one received. The cache omits it while the position is unchanged.
+	attestation model.Attestation
+}
+
+// pollCache alternates between querying and waiting until the session fails.
+func (s *clientSession) pollCache() error {
+	handler := s.client.options.Handler
+	for {
+		update, err := s.queryCache()
+		switch {
+		case hasCode(err, CodeNoDataAvailable):
+			handler.HandleError(err, true)
+		case err != nil:
+			return err
+		default:
+			handler.HandleUpdate(update)
+			s.client.base = update
+		}
+		if err := s.waitForNotify(time.Now().Add(s.client.options.Cycle / 10)); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *clientSession) queryCache() (*Update, error) {
+	result := Update{Data: Data{ROAs: &roa.Table{}}, Extended: s.extended}
+	output := encoder{version: s.version}
+	base := s.client.base
+	isIncremental := base != nil && base.Version == s.version && base.Extended == s.extended
+	if isIncremental {
+		result = *base
+		output.addPDU(typeSerialQuery, base.sessionID, base.serial)
+	} else {
+		output.addPDU(typeResetQuery, 0)
+	}
+	result.Attestation, result.ReadAt, s.notified = s.attestation, clock.Now(), false
+	if err := s.flushOutput(&output); err != nil {
+		return nil, err
+	}
+	response, err := s.readResponsePDU()
+	switch {
+	case err != nil:
+		return nil, err
+	case response.getType() == typeCacheReset && isIncremental:
+		s.client.base = nil
+		return s.queryCache()
+	case response.getType() != typeCacheResponse:
+		return nil, newError(CodeCorruptData, "response starts with PDU type %d, expected Cache Response", response.getType())
+	case isIncremental && (response.getField() != base.sessionID || s.version != base.Version):
+		return nil, newError(CodeCorruptData, "response has session ID %d and version %d, expected %d and %d",
+			response.getField(), s.version, base.sessionID, base.Version)
+	}
+	result.sessionID, result.Version = response.getField(), s.version
+	return s.receiveTransfer(&transfer{result: result})
+}
+
+func (s *clientSession) receiveTransfer(pending *transfer) (*Update, error) {
+	for complete := false; !complete; {
+		message, err := s.readResponsePDU()
+		if err != nil {
+			return nil, err
+		}
+		if complete, err = pending.addPDU(message); err != nil {
+			return nil, err
+		}
+	}
+	if s.extended {
+		s.attestation = pending.result.Attestation
+		if err := s.client.options.Handler.VerifyAttestation(s.attestation); err != nil {
+			return nil, newError(CodeCorruptData, "attestation of position %+v is invalid: %v", s.attestation.Position, err)
+		}
+	}
+	return &pending.result, s.checkRevocation()
+}
+
+// waitForNotify returns nil after a Serial Notify or at deadline.
+func (s *clientSession) waitForNotify(deadline time.Time) error {
+	for !s.notified {
+		s.readTimeout = time.Until(deadline)
+		_, err := s.input.Peek(1)
+		s.readTimeout = s.writeTimeout
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if message, err := s.dispatchPDU(); err != nil {
+			return err
+		} else if message != nil {
+			return newError(CodeCorruptData, "PDU of type %d answers no query", message.getType())
+		}
+	}
+	return nil
+}
+
+func (s *clientSession) readResponsePDU() (pdu, error) {
+	for {
+		if message, err := s.dispatchPDU(); message != nil || err != nil {
+			return message, err
+		}
+	}
+}
+
+// dispatchPDU reads one PDU. It handles the types that may arrive at any time, and returns any other.
+func (s *clientSession) dispatchPDU() (pdu, error) {
+	message, err := s.readPDU()
+	if err != nil {
+		return nil, err
+	}
+	switch message.getType() {
+	case typeErrorReport:
+		return nil, parseErrorReport(message)
+	case typeSerialNotify:
+		s.notified = true
+		return nil, nil
+	case typeProbes:
+		if s.probes, err = parseProbes(message, s.probes); err == nil {
+			s.client.options.Handler.HandleProbes(s.probes)
+		}
+		return nil, err
+	}
+	if !s.negotiated {
+		s.version, s.negotiated = min(s.version, message.getVersion()), true
+	}
+	if message.getVersion() != s.version {
+		return nil, newError(CodeUnexpectedVersion, "PDU has version %d in a session of version %d", message.getVersion(), s.version)
+	}
+	return message, nil
+}
+
+// sendReports sends the latest report at the start of the session and after each change. The
+// minimum interval grows with the answer count, which bounds the CPU time when many keys roll at once.
+func (s *clientSession) sendReports(ctx context.Context) error {
+	var sent *api.RouterReport
+	var sentAnswers []api.ProbeAnswer
+	for {
+		if latest := s.client.report.Load(); latest != sent {
+			report, output := *latest, encoder{version: latestVersion}
+			report.Answers = sortedset.New(report.Answers[:min(len(report.Answers), MaxListLength)], compareAnswers)
+			output.addReport(&report, sentAnswers)
+			if err := s.flushOutput(&output); err != nil {
+				return err
+			}
+			sent, sentAnswers = latest, report.Answers
+			clock.Sleep(ctx, min(time.Duration(len(sentAnswers))*time.Millisecond, s.client.options.Cycle/20, 500*time.Millisecond))
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.client.reportChanged:
+		}
+	}
+}
+
+func (s *clientSession) sendRefreshRequests(ctx context.Context) error {
+	limiter := NewRefreshLimiter(s.client.options.Cycle)
+	var requestedAt time.Time
+	defer func() {
+		if time.Since(requestedAt) < 2*s.writeTimeout+s.client.options.Cycle/10 {
+			s.client.RequestRefresh() // The failed connection may not have delivered it.
+		}
+	}()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.client.refreshPending:
+		}
+		requestedAt = time.Now()
+		if !clock.Sleep(ctx, limiter.Reserve().Delay()) {
+			return ctx.Err()
+		}
+		output := encoder{version: latestVersion}
+		output.addPDU(typeRefreshRequest, 0)
+		if err := s.flushOutput(&output); err != nil {
+			return err
+		}
+	}
+}
+
+// NewRefreshLimiter returns the rate limit that routers apply to refresh requests and caches to
+// unscheduled reads: a burst of four, then one per 0.1 cycle or per second, whichever is shorter.
+func NewRefreshLimiter(cycle time.Duration) *rate.Limiter {
+	return rate.NewLimiter(rate.Every(min(cycle/10, time.Second)), 4)
+}

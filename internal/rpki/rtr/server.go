@@ -1,0 +1,176 @@
+package rtr
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki/roa"
+)
+
+// maxSessionCount bounds the sessions of one listener.
+const maxSessionCount = 8192
+
+// ServerOptions configures a Server.
+type ServerOptions struct {
+	Cycle time.Duration
+	// SessionID must differ from that of the previous server at the same address.
+	SessionID   uint16
+	FirstSerial uint32
+	// Credentials are required by ServeTLS.
+	Credentials *identity.Credentials
+	// OnReport receives each authorized report, and OnRefreshRequest each refresh request.
+	// Both are optional, are called concurrently and must not block.
+	OnReport         func(api.RouterReport)
+	OnRefreshRequest func()
+	Logger           *slog.Logger
+}
+
+// Server serves one changing data set. It answers No Data Available until the first Publish.
+type Server struct {
+	options ServerOptions
+	current atomic.Pointer[snapshot]
+	probes  atomic.Pointer[[]api.Probe]
+
+	mutex    sync.Mutex // also serializes Publish
+	sessions map[*serverSession]struct{}
+}
+
+// NewServer returns a server without data.
+func NewServer(options ServerOptions) *Server {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	server := &Server{options: options, sessions: map[*serverSession]struct{}{}}
+	server.probes.Store(new([]api.Probe))
+	return server
+}
+
+// Publish replaces the data and notifies the routers. Keys may be unsorted and contain duplicates,
+// and ROAs may be nil. Keys or ROAs that come from GetData cost nothing.
+func (s *Server) Publish(data Data) {
+	data.ROAs = cmp.Or(data.ROAs, &roa.Table{})
+	if previous := s.GetData(); previous == nil || !sortedset.IsSame(previous.Keys, data.Keys) {
+		data.Keys = normalizeKeys(data.Keys)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	next, changed := &snapshot{Data: data, serial: s.options.FirstSerial}, true
+	if previous := s.current.Load(); previous != nil {
+		next = previous.createSuccessor(data)
+		changed = !s.isEquivalent(previous, next, true)
+	}
+	s.current.Store(next)
+	for session := range s.sessions {
+		if changed || session.refreshRequestedAt.Load() != 0 {
+			notify.Send(session.wakeup)
+		}
+	}
+}
+
+// isEquivalent reports whether a router that has received known needs no notification of current.
+func (s *Server) isEquivalent(known, current *snapshot, extended bool) bool {
+	return known.serial == current.serial && (!extended || current.ReadAt-known.ReadAt < s.options.Cycle &&
+		known.Attestation.Position == current.Attestation.Position && slices.Equal(known.DegradedASNs, current.DegradedASNs))
+}
+
+// SetProbes replaces the probes that extended sessions receive. It keeps at most MaxListLength.
+func (s *Server) SetProbes(probes []api.Probe) {
+	probes = sortedset.New(probes[:min(len(probes), MaxListLength)], CompareProbes)
+	s.probes.Store(&probes)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for session := range s.sessions {
+		notify.Send(session.wakeup)
+	}
+}
+
+// GetData returns the data being served, with sorted and distinct keys, or nil before the first Publish.
+func (s *Server) GetData() *Data {
+	if current := s.current.Load(); current != nil {
+		return &current.Data
+	}
+	return nil
+}
+
+// CountSessions returns the number of connected routers.
+func (s *Server) CountSessions() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.sessions)
+}
+
+// ServeTCP serves standard RTR until ctx ends. It closes listener and waits for its sessions.
+func (s *Server) ServeTCP(ctx context.Context, listener net.Listener) error {
+	return s.acceptConnections(ctx, listener, nil)
+}
+
+// ServeTLS is ServeTCP with mutual TLS, and with the extensions for clients that negotiate them.
+func (s *Server) ServeTLS(ctx context.Context, listener net.Listener) error {
+	tlsConfig := s.options.Credentials.NewServerConfig(true)
+	tlsConfig.NextProtos = []string{ExtensionProtocol}
+	return s.acceptConnections(ctx, listener, tlsConfig)
+}
+
+func (s *Server) acceptConnections(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
+	var group errgroup.Group
+	group.SetLimit(maxSessionCount)
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return group.Wait()
+		case err != nil:
+			s.options.Logger.Warn("accepting an RTR connection failed", "error", err)
+			clock.Sleep(ctx, time.Second)
+		case !group.TryGo(func() error { s.serveConnection(ctx, socket, tlsConfig); return nil }):
+			_ = socket.Close()
+		}
+	}
+}
+
+func (s *Server) serveConnection(ctx context.Context, socket net.Conn, tlsConfig *tls.Config) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	connection := socket
+	if tlsConfig != nil {
+		connection = tls.Server(socket, tlsConfig)
+	}
+	transport, err := openStream(ctx, connection, s.options.Credentials, computeTimeout(s.options.Cycle))
+	if err != nil {
+		s.options.Logger.Info("RTR handshake failed", "address", socket.RemoteAddr().String(), "error", err)
+		return
+	}
+	session := &serverSession{server: s, stream: transport, version: latestVersion, wakeup: make(chan struct{}, 1)}
+	s.mutex.Lock()
+	s.sessions[session] = struct{}{}
+	s.mutex.Unlock()
+	group.Go(func() {
+		defer cancel()
+		session.runNotifier(ctx)
+	})
+	err = session.handleRequests()
+	s.mutex.Lock()
+	delete(s.sessions, session)
+	s.mutex.Unlock()
+	if _, ok := errors.AsType[*Error](err); ok {
+		_ = session.sendErrorReport(session.version, err) // The session ends in either case.
+		s.options.Logger.Warn("RTR session failed", "address", socket.RemoteAddr().String(), "error", err)
+	}
+}

@@ -1,0 +1,230 @@
+package rtr
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki/roa"
+)
+
+const (
+	// flushThreshold bounds the output that a session buffers.
+	flushThreshold = 32 << 10
+	// expireSeconds is the largest Expire Interval that RFC 8210 allows, so that a standard router
+	// keeps routing through a repository outage for as long as it can.
+	expireSeconds = 172800
+)
+
+// serverSession is the cache's side of one connection.
+type serverSession struct {
+	*stream
+	server *Server
+	wakeup chan struct{}
+	// refreshRequestedAt is the clock.Now of the latest refresh request that no read has followed, or 0.
+	refreshRequestedAt atomic.Int64
+	answers            []api.ProbeAnswer
+
+	mutex        sync.Mutex // held while writing; protects the fields below
+	version      uint8
+	negotiated   bool
+	announcedID  bool      // a Cache Response has carried the session ID
+	notified     bool      // a Serial Notify was sent after the latest query
+	sentSnapshot *snapshot // nil if the latest query got no data
+	sentProbes   []api.Probe
+}
+
+// getSessionID returns a different ID for each protocol version, as RFC 8210 recommends.
+func (s *serverSession) getSessionID() uint16 {
+	return s.server.options.SessionID ^ uint16(latestVersion-s.version)<<15
+}
+
+// getSnapshot returns the data that the session may serve, or nil. A standard router takes
+// End of Data as proof of freshness, so it gets no stale data.
+func (s *serverSession) getSnapshot() *snapshot {
+	if current := s.server.current.Load(); current != nil && (s.extended || !current.IsStale(clock.Now(), s.server.options.Cycle)) {
+		return current
+	}
+	return nil
+}
+
+func (s *serverSession) handleRequests() error {
+	for {
+		message, err := s.readPDU()
+		if err != nil {
+			return err
+		}
+		s.readTimeout = expireSeconds * time.Second
+		if s.extended {
+			s.readTimeout = max(2*s.server.options.Cycle, time.Minute)
+		}
+		switch message.getType() {
+		case typeSerialQuery, typeResetQuery:
+			err = s.answerQuery(message)
+		case typeReport:
+			err = s.handleReport(message)
+		case typeRefreshRequest:
+			s.refreshRequestedAt.Store(int64(clock.Now()))
+			if callback := s.server.options.OnRefreshRequest; callback != nil {
+				callback()
+			}
+		case typeErrorReport:
+			err = parseErrorReport(message)
+		default:
+			err = newError(CodeInvalidRequest, "PDU type %d is not a request", message.getType())
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *serverSession) handleReport(message pdu) error {
+	if err := s.checkRevocation(); err != nil {
+		return err
+	}
+	peer, err := identity.FromConnection(s.tlsState)
+	if err != nil {
+		return err
+	}
+	if local := s.credentials.Identity(); peer.Role != identity.RoleRouter || !local.IsFederation() && local.ASN != peer.ASN {
+		return newError(CodeInvalidRequest, "%s may not report through %s", peer, local)
+	}
+	report, err := parseReport(message, s.answers)
+	if err != nil {
+		return err
+	}
+	report.ASN, report.Router, s.answers = peer.ASN, peer.Name, report.Answers
+	if callback := s.server.options.OnReport; callback != nil {
+		callback(report)
+	}
+	return nil
+}
+
+func (s *serverSession) answerQuery(query pdu) error {
+	if err := s.checkRevocation(); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.negotiated {
+		s.version, s.negotiated = query.getVersion(), true
+		notify.Send(s.wakeup) // for the initial probes
+	} else if query.getVersion() != s.version {
+		return newError(CodeUnexpectedVersion, "query has version %d in a session of version %d", query.getVersion(), s.version)
+	}
+	s.notified = false
+	current := s.getSnapshot()
+	if current == nil {
+		s.sentSnapshot = nil
+		return s.sendErrorReport(s.version, newError(CodeNoDataAvailable, "the cache has no fresh validated repository read"))
+	}
+	if query.getType() == typeResetQuery {
+		return s.sendResponse(current, sortedset.Diff(nil, current.Keys, compareKeys), roa.IterateChanges(&roa.Table{}, current.ROAs))
+	}
+	if query.getField() == s.getSessionID() {
+		if changes, ok := current.computeDelta(query.getSerial(), s.extended); ok {
+			return s.sendResponse(current, slices.Values(changes.keys), slices.Values(changes.roas))
+		}
+	} else if s.announcedID {
+		return newError(CodeCorruptData, "query has session ID %d, expected %d", query.getField(), s.getSessionID())
+	}
+	s.notified = true // The Reset Query that follows needs no prompt.
+	output := encoder{version: s.version}
+	output.addPDU(typeCacheReset, 0)
+	return s.flushOutput(&output)
+}
+
+func (s *serverSession) sendResponse(current *snapshot, keys iter.Seq[keyChange], roas iter.Seq[roa.Change]) error {
+	output := &encoder{version: s.version, buffer: make([]byte, 0, 256)}
+	output.addPDU(typeCacheResponse, s.getSessionID())
+	if s.extended {
+		if s.sentSnapshot == nil || s.sentSnapshot.Attestation.Position != current.Attestation.Position {
+			output.addAttestation(current.Attestation)
+		}
+		output.addViewStatus(clock.Now()-current.ReadAt, current.DegradedASNs)
+	}
+	for change := range roas {
+		output.addPrefix(change)
+		if err := s.flushFullOutput(output); err != nil {
+			return err
+		}
+	}
+	if s.version == 0 {
+		output.addPDU(typeEndOfData, s.getSessionID(), current.serial)
+	} else {
+		if err := s.sendKeys(output, keys); err != nil {
+			return err
+		}
+		pollSeconds := uint32(min(max(s.server.options.Cycle/10, time.Second), 2*time.Hour) / time.Second)
+		output.addPDU(typeEndOfData, s.getSessionID(), current.serial, pollSeconds, pollSeconds, expireSeconds)
+	}
+	s.sentSnapshot, s.announcedID = current, true
+	return s.flushOutput(output)
+}
+
+func (s *serverSession) sendKeys(output *encoder, keys iter.Seq[keyChange]) error {
+	var expiry time.Time
+	for change := range keys {
+		if s.extended && !change.Item.ExpiresAt.Equal(expiry) {
+			expiry = change.Item.ExpiresAt
+			output.addKeyExpiry(expiry)
+		}
+		output.addRouterKey(change)
+		if err := s.flushFullOutput(output); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *serverSession) flushFullOutput(output *encoder) error {
+	if len(output.buffer) < flushThreshold {
+		return nil
+	}
+	return s.flushOutput(output)
+}
+
+// runNotifier sends the PDUs that answer no query, until ctx ends or a write fails.
+func (s *serverSession) runNotifier(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.wakeup:
+			if s.sendNotifications() != nil {
+				return
+			}
+		}
+	}
+}
+
+func (s *serverSession) sendNotifications() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.negotiated {
+		return nil
+	}
+	output := encoder{version: s.version}
+	if current := s.getSnapshot(); current != nil {
+		requestedAt := s.refreshRequestedAt.Load()
+		refreshed := requestedAt != 0 && int64(current.ReadAt) >= requestedAt && s.refreshRequestedAt.CompareAndSwap(requestedAt, 0)
+		if !s.notified && (refreshed || s.sentSnapshot == nil || !s.server.isEquivalent(s.sentSnapshot, current, s.extended)) {
+			s.notified = true
+			output.addPDU(typeSerialNotify, s.getSessionID(), current.serial)
+		}
+	}
+	if probes := *s.server.probes.Load(); s.extended && !slices.Equal(probes, s.sentProbes) {
+		output.addProbes(s.sentProbes, probes)
+		s.sentProbes = probes
+	}
+	return s.flushOutput(&output)
+}

@@ -1,0 +1,83 @@
+package rtr
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+// computeTimeout returns the limit of a handshake, of one write and of a pause within a response.
+func computeTimeout(cycle time.Duration) time.Duration {
+	return min(max(cycle, 5*time.Second), 30*time.Second)
+}
+
+// stream is the transport of one session, on either side. One goroutine reads; any may write.
+type stream struct {
+	pduReader
+	connection   net.Conn
+	credentials  *identity.Credentials // nil on plain TCP
+	tlsState     tls.ConnectionState
+	writeTimeout time.Duration
+	// readTimeout limits each read from the connection.
+	readTimeout time.Duration
+}
+
+// openStream completes the handshake if connection is a *tls.Conn.
+func openStream(ctx context.Context, connection net.Conn, credentials *identity.Credentials, timeout time.Duration) (*stream, error) {
+	result := &stream{connection: connection, readTimeout: timeout, writeTimeout: timeout}
+	result.input = bufio.NewReader(result)
+	if secured, ok := connection.(*tls.Conn); ok {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if err := secured.HandshakeContext(ctx); err != nil {
+			return nil, err
+		}
+		result.credentials, result.tlsState = credentials, secured.ConnectionState()
+		result.extended = result.tlsState.NegotiatedProtocol == ExtensionProtocol
+	}
+	return result, nil
+}
+
+// Read implements io.Reader for the buffered input.
+func (s *stream) Read(buffer []byte) (int, error) {
+	if err := s.connection.SetReadDeadline(time.Now().Add(s.readTimeout)); err != nil {
+		return 0, err
+	}
+	return s.connection.Read(buffer)
+}
+
+// flushOutput writes and empties the buffer of output.
+func (s *stream) flushOutput(output *encoder) error {
+	if len(output.buffer) == 0 {
+		return nil
+	}
+	if err := s.connection.SetWriteDeadline(time.Now().Add(s.writeTimeout)); err != nil {
+		return err
+	}
+	_, err := s.connection.Write(output.buffer)
+	output.buffer = output.buffer[:0]
+	return err
+}
+
+// sendErrorReport reports err to the peer if it is a locally detected protocol error whose cause
+// is not itself an Error Report.
+func (s *stream) sendErrorReport(version uint8, err error) error {
+	output := encoder{version: version}
+	if report, ok := errors.AsType[*Error](err); ok && len(s.lastPDU) >= headerLength && s.lastPDU.getType() != typeErrorReport {
+		output.addErrorReport(report, s.lastPDU)
+	}
+	return s.flushOutput(&output)
+}
+
+// checkRevocation returns an error if the peer's certificate was revoked after the handshake.
+func (s *stream) checkRevocation() error {
+	if s.credentials == nil {
+		return nil
+	}
+	return s.credentials.CheckRevocation(s.tlsState)
+}

@@ -1,0 +1,98 @@
+package rtr
+
+import (
+	"time"
+
+	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/rpki/roa"
+)
+
+// Update is a cache's complete data after one End of Data. On a standard session, ReadAt is the
+// time of the query that the End of Data answered.
+type Update struct {
+	Data
+	// Extended means that the attestation is verified and that the age and the key expiries are known.
+	Extended bool
+	// Version is the protocol version. Version 0 carries no keys.
+	Version uint8
+	// ExpireInterval is how long after ReadAt the data of a standard session may be used.
+	ExpireInterval time.Duration
+
+	sessionID uint16
+	serial    uint32
+}
+
+// transfer accumulates the PDUs between Cache Response and End of Data. It performs no I/O, and
+// the previous Update is unaffected by it.
+type transfer struct {
+	// result starts as the base to which the changes apply, with ReadAt set to the time of the query.
+	result    Update
+	keys      []keyChange
+	roas      roa.Delta
+	keyExpiry time.Time
+	hasStatus bool
+}
+
+// addPDU consumes one PDU and reports whether it completed the result.
+func (t *transfer) addPDU(message pdu) (complete bool, err error) {
+	switch message.getType() {
+	case typeIPv4Prefix, typeIPv6Prefix:
+		change, err := parsePrefix(message)
+		if err != nil {
+			return false, err
+		}
+		t.roas.Add(change)
+	case typeRouterKey:
+		if change, ok := parseRouterKey(message); ok {
+			change.Item.ExpiresAt = t.keyExpiry
+			t.keys = append(t.keys, change)
+		}
+	case typeKeyExpiry:
+		t.keyExpiry = decodeExpiry(newDecoder(message).readUint64())
+	case typeAttestation:
+		t.result.Attestation, err = parseAttestation(message)
+		return false, err
+	case typeViewStatus:
+		var age time.Duration
+		age, t.result.DegradedASNs, err = parseViewStatus(message)
+		t.result.ReadAt, t.hasStatus = t.result.ReadAt-age, !t.hasStatus
+		if !t.hasStatus {
+			return false, newError(CodeCorruptData, "response has two View Status PDUs")
+		}
+		return false, err
+	case typeEndOfData:
+		return true, t.applyChanges(message)
+	default:
+		return false, newError(CodeCorruptData, "PDU type %d is not allowed in a response", message.getType())
+	}
+	return false, checkCounts(len(t.keys)-len(t.result.Keys), t.roas.Len()-t.result.ROAs.Len())
+}
+
+func (t *transfer) applyChanges(endOfData pdu) (err error) {
+	result := &t.result
+	if endOfData.getField() != result.sessionID {
+		return newError(CodeCorruptData, "End of Data has session ID %d, expected %d", endOfData.getField(), result.sessionID)
+	}
+	if result.Extended && !t.hasStatus {
+		return newError(CodeCorruptData, "response has no View Status PDU")
+	}
+	result.serial, result.ExpireInterval = endOfData.getSerial(), 2*time.Hour
+	if endOfData.getVersion() > 0 {
+		result.ExpireInterval = time.Duration(min(max(endOfData.getUint32(20), 600), expireSeconds)) * time.Second
+	}
+	if result.Keys, err = sortedset.Apply(result.Keys, t.keys, compareKeys); err != nil {
+		return convertApplyError(err)
+	}
+	if result.ROAs, err = result.ROAs.Apply(t.roas); err != nil {
+		return convertApplyError(err)
+	}
+	t.keys, t.roas = nil, roa.Delta{}
+	return checkCounts(len(result.Keys), result.ROAs.Len())
+}
+
+func checkCounts(keyCount, roaCount int) error {
+	if keyCount > MaxKeyCount || roaCount > MaxROACount {
+		return newError(CodeCorruptData, "response exceeds the limit of %d router keys or %d ROA payloads", MaxKeyCount, MaxROACount)
+	}
+	return nil
+}
