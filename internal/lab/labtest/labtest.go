@@ -17,9 +17,15 @@ import (
 	"pathseal.example/pathseal/internal/lab/supervisor"
 )
 
+// binaryVariable names an executable to test in place of this source tree, such as an earlier release.
+const binaryVariable = "PATHSEAL_TEST_BINARY"
+
 var binaryDirectory string
 
 var buildBinary = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv(binaryVariable); path != "" {
+		return path, nil
+	}
 	if binaryDirectory == "" {
 		return "", errors.New("TestMain must call labtest.Main")
 	}
