@@ -1,0 +1,23 @@
+package model
+
+import "time"
+
+// RefreshTimeout is how long a router waits for a refresh to bring a key that it lacks. It then asks
+// its peers for routes under that key unsigned or, if the key is its own, stops signing.
+func (c Cycle) RefreshTimeout() time.Duration { return min(time.Duration(c)/20, 3*time.Second) }
+
+// PredecessorTimeout is how long a route stays in use after a pending successor has changed more
+// than its signatures: RefreshTimeout, and as long again for the unsigned route to arrive.
+func (c Cycle) PredecessorTimeout() time.Duration { return 2 * c.RefreshTimeout() }
+
+// MaxHoldTime bounds the hold time of a signing router. Its legacy peers depend on it to withdraw
+// revoked routes, and keep its routes for the hold time plus 1.5 restart times after it fails.
+// From a cycle of 135 s, MaxHoldTime and MaxRestartTime keep that sum within FreshnessLimit.
+func (c Cycle) MaxHoldTime() time.Duration {
+	return max(time.Duration(c), 90*time.Second).Truncate(time.Second)
+}
+
+// MaxRestartTime bounds the graceful restart time of a signing router. See MaxHoldTime.
+func (c Cycle) MaxRestartTime() time.Duration {
+	return max(time.Duration(c)/2, min(c.FreshnessLimit(), 2*time.Minute), time.Second).Truncate(time.Second)
+}
