@@ -48,7 +48,7 @@ func (r *Reader) Next() (*Record, error) {
 		if r.failed {
 			return nil, errBadRecord
 		}
-		if kind <= KindBest {
+		if kind == KindRoute || kind == KindBest || kind.hasEvent() {
 			r.record.Kind = kind
 			return &r.record, nil
 		}
@@ -125,7 +125,7 @@ func (r *Reader) decodeRecord(kind Kind) Kind {
 			hops[index] = Hop{binary.BigEndian.Uint32(data), data[4], data[5], model.SKI(data[6:])}
 		}
 		r.paths[slot] = hops
-	case kind >= KindStart && kind <= KindEnd:
+	case kind.hasEvent():
 		if kind == KindStart {
 			r.peers, r.lastRoute, r.lastBest = r.peers[:1], routeFields{}, routeFields{}
 		}

@@ -7,6 +7,10 @@
 // Sampled prefixes (see IsSampled) are recorded from the start of the process, with signatures and
 // with every re-sign. Other prefixes are recorded after a KindRecordAll record, without signatures,
 // and their re-signs are only counted.
+//
+// The records of one prefix are in the order of its changes. A KindView, KindSession or KindSigningKey
+// record precedes the route records that follow from it. A KindBest record's time is not later than
+// the UPDATEs that it causes.
 package transition
 
 import (
@@ -37,23 +41,30 @@ const (
 	kindPeer
 	kindRepeatedRoute // a KindRoute record that differs from the previous one only in prefix and signatures
 	kindRepeatedBest  // a KindBest record that equals the previous one, for the prefix of the last route record
+	// KindFallback: Event.Peer, Key, InUse, Requested. The unsigned fallback for Key began (InUse) or ended
+	// on the session with Peer. Requested is set at the router that asked for it.
+	KindFallback
 )
+
+func (k Kind) hasEvent() bool { return k >= KindStart && k <= KindEnd || k == KindFallback }
 
 // Cause is the input that led to a transition.
 type Cause uint8
 
 // The causes of a transition.
 const (
-	CauseUpdate     Cause = iota // an announcement or withdrawal; a looped path is a withdrawal
-	CauseMalformed               // treat-as-withdraw
-	CauseSession                 // a session ended, or graceful restart stopped retaining the route
-	CauseKeyRemoved              // a key on the path left the view
-	CauseKeyAdded                // a key on the path entered the view
-	CauseKeyMissing              // a pending route's key is still unknown in a later view
-	CauseOrigin                  // the ROAs changed
-	CausePolicy                  // the configuration was loaded or changed
-	CauseLocal                   // an operator announced or withdrew the prefix
-	CauseDump                    // a row of a table dump
+	CauseUpdate         Cause = iota // an announcement or withdrawal; a looped path is a withdrawal
+	CauseMalformed                   // treat-as-withdraw
+	CauseSession                     // a session ended, or graceful restart stopped retaining the route
+	CauseKeyRemoved                  // a key on the path left the view
+	CauseKeyAdded                    // a key on the path entered the view
+	CauseKeyMissing                  // a pending route's key is still unknown in a later view
+	CauseOrigin                      // the ROAs changed
+	CausePolicy                      // the configuration was loaded or changed
+	CauseLocal                       // an operator announced or withdrew the prefix
+	CauseDump                        // a row of a table dump
+	CauseNextHop                     // the next hop became resolvable or unresolvable
+	CausePendingTimeout              // the predecessor of a pending route expired
 )
 
 // Hop is one network on a path. SKI is zero on an unsigned path, whose prepends are separate hops.
@@ -118,6 +129,7 @@ type Event struct {
 	Reason      string         `json:"reason,omitempty"`
 	Key         model.KeyID    `json:"key,omitzero"`
 	InUse       bool           `json:"in_use,omitempty"`
+	Requested   bool           `json:"requested,omitempty"`
 	Count       int            `json:"count,omitempty"`
 }
 
