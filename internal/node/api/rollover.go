@@ -1,0 +1,149 @@
+package api
+
+import (
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+)
+
+// RolloverRequest starts a rollover. A scheduled request queues behind a rollover in progress.
+type RolloverRequest struct {
+	// ID is optional. Repeating a request with the same ID returns the rollover that it started.
+	ID         string `json:"id,omitempty"`
+	Router     string `json:"router"`
+	Emergency  bool   `json:"emergency,omitempty"`
+	AllKeys    bool   `json:"all_keys,omitempty"`
+	Quarantine bool   `json:"quarantine,omitempty"`
+}
+
+// Values of Rollover.Phase.
+const (
+	PhaseQueued    = "queued"
+	PhasePublish   = "publish"
+	PhaseStage     = "stage"
+	PhaseSwitch    = "switch"
+	PhaseDrain     = "drain"
+	PhaseRevoke    = "revoke"
+	PhasePurge     = "purge"
+	PhaseDone      = "done"
+	PhasePreempted = "preempted"
+)
+
+// Values of Rollover.WaitCause.
+const (
+	WaitEarlierRollover = "earlier_rollover"
+	WaitRepository      = "repository" // the repository has not acknowledged a write or sent evidence
+	WaitRouter          = "router"     // the router does not answer, or has not switched
+	WaitHoldouts        = "holdouts"
+	WaitNonReporting    = "non_reporting" // the fixed wait for routers that cannot report
+	WaitMajoritySilent  = "majority_silent"
+	WaitKeyRequest      = "key_request"  // an external router's next key must be enrolled
+	WaitConfirmation    = "confirmation" // an external router must be switched to NewSKI
+)
+
+// Values of Rollover.SwitchResult.
+const (
+	SwitchSigning     = "signing"     // the router signs with the new key
+	SwitchUnsigned    = "unsigned"    // it has the new key, and sends routes unsigned until its view has it too
+	SwitchTimeout     = "timeout"     // it had not switched at an emergency's deadline
+	SwitchUnreachable = "unreachable" // it did not answer an emergency
+	SwitchWithheld    = "withheld"    // it is quarantined or decommissioned
+)
+
+// Values of Rollover.DrainResult.
+const (
+	DrainComplete    = "complete"    // every required router confirmed that no route depends on the old keys
+	DrainStalled     = "stalled"     // an emergency's drain stopped making progress
+	DrainTimeout     = "timeout"     // the gate reached its deadline
+	DrainOverridden  = "overridden"  // a scheduled gate was opened in spite of dependent routes
+	DrainInterrupted = "interrupted" // another request revoked the keys
+)
+
+// DrainProgress sums, over the reporting routers, the routes that depend on a rollover's old keys.
+type DrainProgress struct {
+	RouteCount     int `json:"route_count"`
+	PeakRouteCount int `json:"peak_route_count"`
+	// RoutesPerSecond is the mean rate at which RouteCount has fallen since its peak.
+	RoutesPerSecond float64 `json:"routes_per_second"`
+}
+
+// Rollover is the progress or the result of one rollover.
+type Rollover struct {
+	ID         string `json:"id"`
+	Router     string `json:"router"`
+	Emergency  bool   `json:"emergency"`
+	AllKeys    bool   `json:"all_keys,omitempty"`
+	Quarantine bool   `json:"quarantine,omitempty"`
+	// Actor is the requesting identity, or "schedule", "recovery" or "decommission".
+	Actor string `json:"actor"`
+	// Durable means that the repository has the request, so it survives the loss of the CA.
+	Durable bool `json:"durable"`
+	// Phase is queued, publish, stage, switch, drain, revoke, purge, done or preempted.
+	Phase       string    `json:"phase"`
+	OldSKI      model.SKI `json:"old_ski"`
+	NewSKI      model.SKI `json:"new_ski"`
+	RequestedAt time.Time `json:"requested_at,omitzero"`
+	StartedAt   time.Time `json:"started_at"`
+	// Each milestone is zero until it is reached. A standby that was published before the start
+	// has PublicationAcknowledgedAt equal to StartedAt.
+	PublicationAcknowledgedAt time.Time `json:"publication_acknowledged_at,omitzero"`
+	SigningSwitchedAt         time.Time `json:"signing_switched_at,omitzero"`
+	RevocationAcknowledgedAt  time.Time `json:"revocation_acknowledged_at,omitzero"`
+	FinishedAt                time.Time `json:"finished_at,omitzero"`
+	// RevokedSKIs lists the earlier keys whose revocation was acknowledged at RevocationAcknowledgedAt.
+	RevokedSKIs []model.SKI `json:"revoked_skis,omitempty"`
+	// SwitchResult and DrainResult say how those phases ended, and are empty for one that did not run.
+	// ResignSeconds is a measured re-sign time only with DrainComplete.
+	SwitchResult string `json:"switch_result,omitempty"`
+	DrainResult  string `json:"drain_result,omitempty"`
+	// WaitCause is a stable code for what the phase waits for, and WaitReason describes it.
+	WaitCause  string `json:"wait_cause,omitempty"`
+	WaitReason string `json:"wait_reason,omitempty"`
+	// Deadline is when the phase ends if nothing changes, or zero if time alone does not end it.
+	Deadline time.Time `json:"deadline,omitzero"`
+	// Drain is live in the drain phase, and afterwards its last value. It is nil before the first report.
+	Drain *DrainProgress `json:"drain,omitempty"`
+	// Holdouts and Skipped name the first few routers of the current gate. In a finished rollover,
+	// Holdouts had not confirmed the revocation, and Skipped had not confirmed the drain.
+	Holdouts     []Holdout `json:"holdouts,omitempty"`
+	HoldoutCount int       `json:"holdout_count,omitempty"`
+	Skipped      []Holdout `json:"skipped,omitempty"`
+	SkippedCount int       `json:"skipped_count,omitempty"`
+	// NonReportingCount counts the federation's routers that cannot report.
+	NonReportingCount int `json:"non_reporting_count,omitempty"`
+	// Overridden means that a gate was opened in spite of holdouts.
+	Overridden    bool    `json:"overridden,omitempty"`
+	StageSeconds  float64 `json:"stage_seconds"`
+	ResignSeconds float64 `json:"resign_seconds"`
+	PurgeSeconds  float64 `json:"purge_seconds"`
+	TotalSeconds  float64 `json:"total_seconds"`
+}
+
+// IsFinished reports whether the rollover has reached a terminal phase.
+func (r *Rollover) IsFinished() bool { return r.Phase == PhaseDone || r.Phase == PhasePreempted }
+
+// RolloverStatus is the key state of one router.
+type RolloverStatus struct {
+	ASN           uint32    `json:"asn"`
+	Router        string    `json:"router"`
+	ActiveSKI     model.SKI `json:"active_ski,omitzero"`
+	ActivatedAt   time.Time `json:"activated_at,omitzero"`
+	DueAt         time.Time `json:"due_at,omitzero"`
+	OverdueAt     time.Time `json:"overdue_at,omitzero"`
+	Frozen        bool      `json:"frozen,omitempty"`
+	Overdue       bool      `json:"overdue"`
+	StandbySKI    model.SKI `json:"standby_ski,omitzero"`
+	StandbyStaged bool      `json:"standby_staged"`
+	// Quarantined means that the router gets no key until an operator starts a rollover.
+	// Until the repository has the request, QuarantinePending is set instead.
+	Quarantined       bool `json:"quarantined,omitempty"`
+	QuarantinePending bool `json:"quarantine_pending,omitempty"`
+	// ReplacementSuspended means that the router has lost too many keys to get another without a request.
+	ReplacementSuspended bool `json:"replacement_suspended,omitempty"`
+	// External marks a router that generates its own keys.
+	External bool `json:"external,omitempty"`
+	// RouterError is why the CA's last call to the router failed.
+	RouterError string    `json:"router_error,omitempty"`
+	Current     *Rollover `json:"current,omitempty"`
+	Last        *Rollover `json:"last,omitempty"`
+}
