@@ -1,13 +1,7 @@
 package inventory
 
 import (
-	"bytes"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io/fs"
 	"net/netip"
-	"os"
 	"time"
 )
 
@@ -22,6 +16,10 @@ const (
 // FaultTypeDown is the FaultRecord.Type of the period from 'lab down' or the start of 'lab up'
 // until convergence. It can start more than once before it ends.
 const FaultTypeDown = "lab_down"
+
+// FaultTypeSetup is the FaultRecord.Type of the period in which a scenario's prepending is applied.
+// It precedes the audited period.
+const FaultTypeSetup = "prepending"
 
 // FaultRecord is one line of the fault log. A start is written before the fault takes effect,
 // and an end after it has been undone.
@@ -54,36 +52,13 @@ func (m *Inventory) AppendFault(record FaultRecord) error {
 	if record.Time.IsZero() {
 		record.Time = time.Now()
 	}
-	line, err := json.Marshal(record)
-	if err != nil {
+	if err := m.appendLine(faultLogName, record); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(m.ResolvePath(faultLogName), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(append(line, '\n'))
-	return errors.Join(err, file.Sync(), file.Close())
+	return m.syncFile(faultLogName)
 }
 
 // ReadFaults returns the fault log in the order of writing.
 func (m *Inventory) ReadFaults() ([]FaultRecord, error) {
-	path := m.ResolvePath(faultLogName)
-	text, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	var records []FaultRecord
-	for line := range bytes.Lines(text) {
-		var record FaultRecord
-		err := json.Unmarshal(line, &record)
-		if err == nil && record.Version != Version {
-			err = fmt.Errorf("format version %d is not supported: expected %d", record.Version, Version)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s:%d: %w", path, len(records)+1, err)
-		}
-		records = append(records, record)
-	}
-	return records, nil
+	return ReadLines(m.ResolvePath(faultLogName), Version, func(record *FaultRecord) int { return record.Version })
 }

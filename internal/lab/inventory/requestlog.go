@@ -1,0 +1,100 @@
+package inventory
+
+import (
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+)
+
+const requestLogName = "requests.jsonl"
+
+// RequestRecord is one line of the request log: a command that the lab's clients were about to send
+// to a node. The node may have refused it or never received it.
+type RequestRecord struct {
+	Version int       `json:"version"`
+	Time    time.Time `json:"time"`
+	// Node is a node ID.
+	Node string `json:"node"`
+	Path string `json:"path"`
+	// Originations and Rollover are the bodies of api.PathOriginate and api.PathRollovers.
+	Originations []api.Origination    `json:"originations,omitempty"`
+	Rollover     *api.RolloverRequest `json:"rollover,omitempty"`
+}
+
+// ReadRequests returns the request log in the order of writing.
+func (m *Inventory) ReadRequests() ([]RequestRecord, error) {
+	return ReadLines(m.ResolvePath(requestLogName), Version, func(record *RequestRecord) int { return record.Version })
+}
+
+// requestRecorder is an http.RoundTripper that appends each command to the request log before it
+// sends it. It syncs the log in the background, so that the disk does not add to a command's latency.
+type requestRecorder struct {
+	inventory      *Inventory
+	next           http.RoundTripper
+	nodesByAddress map[string]*Node
+
+	isDirty   atomic.Bool
+	syncMutex sync.Mutex
+}
+
+// recordRequests makes client, the operator client of network asn, write the request log.
+func (m *Inventory) recordRequests(asn uint32, client *httpapi.Client) *httpapi.Client {
+	recorder := &requestRecorder{inventory: m, next: client.HTTP.Transport, nodesByAddress: map[string]*Node{}}
+	for _, node := range m.FilterNodes(func(node *Node) bool { return node.ASN == asn }) {
+		recorder.nodesByAddress[node.APIAddress] = node
+	}
+	client.HTTP.Transport = recorder
+	return client
+}
+
+// RoundTrip implements http.RoundTripper.
+func (r *requestRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
+	if node := r.nodesByAddress[request.URL.Host]; node != nil && request.Method != http.MethodGet && request.URL.Path != api.PathRecordAll {
+		if err := r.appendRequest(node, request); err != nil {
+			if request.Body != nil {
+				err = errors.Join(err, request.Body.Close())
+			}
+			return nil, err
+		}
+		if !r.isDirty.Swap(true) {
+			go r.syncLog()
+		}
+	}
+	return r.next.RoundTrip(request)
+}
+
+func (r *requestRecorder) appendRequest(node *Node, request *http.Request) error {
+	record := RequestRecord{Version: Version, Time: time.Now(), Node: node.ID, Path: request.URL.Path}
+	target := map[string]any{api.PathOriginate: &record.Originations, api.PathRollovers: &record.Rollover}[record.Path]
+	if target != nil && request.GetBody != nil {
+		body, err := request.GetBody()
+		if err != nil {
+			return err
+		}
+		_ = json.NewDecoder(body).Decode(target) // The node refuses a malformed body.
+	}
+	return r.inventory.appendLine(requestLogName, record)
+}
+
+func (r *requestRecorder) syncLog() {
+	r.syncMutex.Lock()
+	defer r.syncMutex.Unlock()
+	if r.isDirty.Swap(false) {
+		if err := r.inventory.syncFile(requestLogName); err != nil {
+			slog.Warn("the lab's request log is not durable", "error", err)
+		}
+	}
+}
+
+// CloseIdleConnections is called by http.Client. It returns once the request log is durable.
+func (r *requestRecorder) CloseIdleConnections() {
+	r.syncLog()
+	(&http.Client{Transport: r.next}).CloseIdleConnections()
+}
