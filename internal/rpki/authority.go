@@ -1,6 +1,7 @@
 package rpki
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 )
 
 var errOverclaim = errors.New("certificate lists resources that its issuer does not hold")
@@ -45,7 +47,9 @@ type authority struct {
 type objectSet struct {
 	manifestHash   [sha256.Size]byte
 	manifestNumber *big.Int
+	thisUpdate     time.Time
 	crl            *CRL
+	crlURI         string
 	// validity is the period in which the manifest, its certificate and the CRL are all valid.
 	validity Validity
 	// objects is sorted by name and excludes the manifest and the CRL.
@@ -88,7 +92,7 @@ func (a *authority) setCertificate(certificate *Certificate, issuerResources Res
 	a.latest, a.latestErr = nil, nil
 	if a.accepted != nil {
 		for index, object := range a.accepted.objects {
-			a.accepted.objects[index] = a.checkObject(object.name, object.storedObject)
+			a.accepted.objects[index] = a.checkObject(object.name, object.storedObject, a.accepted.crlURI)
 		}
 	}
 }
@@ -128,7 +132,13 @@ func (a *authority) loadSet(files map[string]storedObject) (*objectSet, error) {
 		return nil, fmt.Errorf("manifest number %s and CRL number %s do not follow the accepted numbers %s and %s",
 			manifest.Number, point.CRLNumber, last.manifestNumber, last.crl.Number)
 	}
+	// Equal times are accepted, because thisUpdate has a resolution of one second and the number orders them.
+	if last := a.accepted; last != nil && manifest.Validity.NotBefore.Before(last.thisUpdate) {
+		return nil, fmt.Errorf("manifest thisUpdate %s is before the accepted %s",
+			manifest.Validity.NotBefore.Format(time.RFC3339), last.thisUpdate.Format(time.RFC3339))
+	}
 	set := &objectSet{
+		thisUpdate: manifest.Validity.NotBefore, crlURI: a.certificate.RepositoryURI + manifest.CRLName,
 		manifestHash: stored.hash, manifestNumber: manifest.Number, crl: point.CRL,
 		validity: manifest.Validity.intersectWith(manifest.Certificate.getValidity()).intersectWith(point.CRL.Validity),
 	}
@@ -137,8 +147,8 @@ func (a *authority) loadSet(files map[string]storedObject) (*objectSet, error) {
 			continue
 		}
 		object := a.accepted.findObject(name)
-		if object == nil || object.hash != files[name].hash {
-			object = a.checkObject(name, files[name])
+		if object == nil || object.hash != files[name].hash || a.accepted.crlURI != set.crlURI {
+			object = a.checkObject(name, files[name], set.crlURI)
 		}
 		set.objects = append(set.objects, object)
 	}
@@ -157,11 +167,11 @@ func (s *objectSet) findObject(name string) *checkedObject {
 	return s.objects[index]
 }
 
-func (a *authority) checkObject(name string, stored storedObject) *checkedObject {
+func (a *authority) checkObject(name string, stored storedObject, crlURI string) *checkedObject {
 	object := &checkedObject{storedObject: stored, name: name}
 	certificate, err := parseObjectCertificate(name, stored.content)
 	if err == nil {
-		err = certificate.CheckIssuer(a.certificate)
+		err = cmp.Or(certificate.CheckIssuer(a.certificate), certificate.checkCRLLocation(crlURI))
 	}
 	if err == nil && !a.resources.Contains(certificate.Resources) {
 		err = errOverclaim

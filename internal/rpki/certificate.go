@@ -94,7 +94,12 @@ func (c *Certificate) parseSubjectInfoAccess(der []byte) error {
 }
 
 func (c *Certificate) checkProfile() error {
-	switch {
+	isRsyncURI := func(uri string) bool { return strings.HasPrefix(uri, rsyncScheme) }
+	switch isSelfSigned := len(c.AuthorityKeyId) == 0 || bytes.Equal(c.AuthorityKeyId, c.SKI[:]); {
+	case !isSelfSigned && !slices.ContainsFunc(c.CRLDistributionPoints, isRsyncURI):
+		return errors.New("certificate has no rsync URI as its CRL distribution point")
+	case !isSelfSigned && !slices.ContainsFunc(c.IssuingCertificateURL, isRsyncURI):
+		return errors.New("certificate has no rsync URI in its authority information access")
 	case c.SignatureAlgorithm != x509.SHA256WithRSA:
 		return fmt.Errorf("certificate signature algorithm is %s; expected SHA256-RSA", c.SignatureAlgorithm)
 	case c.SerialNumber.Sign() <= 0 || c.SerialNumber.BitLen() > maxNumberBits:
@@ -153,4 +158,12 @@ func (c *Certificate) CheckIssuer(issuer *Certificate) error {
 		return fmt.Errorf("certificate %X does not name CA %X as its issuer", c.SKI, issuer.SKI)
 	}
 	return c.CheckSignatureFrom(issuer.Certificate)
+}
+
+// checkCRLLocation checks that c names crlURI, the CRL on its issuer's manifest (RFC 6487 section 4.8.6).
+func (c *Certificate) checkCRLLocation(crlURI string) error {
+	if !slices.Contains(c.CRLDistributionPoints, crlURI) {
+		return fmt.Errorf("CRL distribution point is %.200q; expected %.200q", c.CRLDistributionPoints, crlURI)
+	}
+	return nil
 }

@@ -46,6 +46,8 @@ type CATemplate struct {
 	RepositoryURI string
 	// NotificationURI is the https URI of the RRDP notification file.
 	NotificationURI string
+	// KeyLabel is a result of NewKeyLabel, or empty for the key with which the CA enrols.
+	KeyLabel string
 }
 
 // RouterTemplate describes a router certificate.
@@ -81,7 +83,7 @@ func (i *Issuer) IssueCACertificate(publicKey *rsa.PublicKey, template CATemplat
 	if err != nil {
 		return nil, err
 	}
-	fields.IsCA, fields.BasicConstraintsValid = true, true
+	fields.IsCA, fields.BasicConstraintsValid, fields.Subject.SerialNumber = true, true, template.KeyLabel
 	fields.KeyUsage = x509.KeyUsageCertSign | x509.KeyUsageCRLSign
 	directory := addTrailingSlash(template.RepositoryURI)
 	addSubjectInfoAccess(fields,

@@ -16,7 +16,7 @@ import (
 	"pathseal.example/pathseal/internal/base/testutil"
 )
 
-func TestFieldCase09RouterCertificateProfile(t *testing.T) {
+func TestRouterCertificateProfile(t *testing.T) {
 	member := newTestAnchor().addMember(0, day)
 	certificate := member.addRouter(day)
 	actual := map[string]bool{}

@@ -2,6 +2,7 @@ package rpki
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -11,7 +12,10 @@ import (
 	"strings"
 )
 
-// PublicationPoint summarizes a consistent publication point.
+// MaxInstanceCount limits the CA keys that share one publication point during a key rollover.
+const MaxInstanceCount = 2
+
+// PublicationPoint summarizes what one CA key publishes in a consistent publication point.
 type PublicationPoint struct {
 	ManifestNumber *big.Int
 	CRLNumber      *big.Int
@@ -28,6 +32,20 @@ type PublicationPoint struct {
 // CRL among them. The verdict depends on files alone, not on the time or on the
 // CA's certificate, so all replicas reach the same one.
 func CheckPublicationPoint(files map[string][]byte) (*PublicationPoint, error) {
+	instances, err := checkInstances(files, 1)
+	if err != nil {
+		return nil, err
+	}
+	return instances[0], nil
+}
+
+// CheckSharedPublicationPoint is CheckPublicationPoint for a directory that up to MaxInstanceCount keys
+// of one CA share (RFC 6489): exactly one manifest lists each file. The result is sorted by ManifestName.
+func CheckSharedPublicationPoint(files map[string][]byte) ([]*PublicationPoint, error) {
+	return checkInstances(files, MaxInstanceCount)
+}
+
+func checkInstances(files map[string][]byte, maxInstanceCount int) (instances []*PublicationPoint, err error) {
 	names := slices.Sorted(maps.Keys(files))
 	stored := make(map[string]storedObject, len(files))
 	var manifestNames []string
@@ -40,20 +58,31 @@ func CheckPublicationPoint(files map[string][]byte) (*PublicationPoint, error) {
 			manifestNames = append(manifestNames, name)
 		}
 	}
-	if len(manifestNames) != 1 {
-		return nil, fmt.Errorf("publication point has %d manifests; expected 1", len(manifestNames))
+	if len(manifestNames) == 0 || len(manifestNames) > maxInstanceCount {
+		return nil, fmt.Errorf("publication point has %d manifests; expected at least 1 and at most %d", len(manifestNames), maxInstanceCount)
 	}
-	manifestName := manifestNames[0]
-	manifest, err := ParseManifest(files[manifestName])
-	if err != nil {
-		return nil, fmt.Errorf("manifest %q: %w", manifestName, err)
-	}
-	for _, name := range names {
-		if _, isListed := manifest.Hashes[name]; !isListed && name != manifestName {
-			return nil, fmt.Errorf("file %q is not listed in the manifest", name)
+	listingCounts := make(map[string]int, len(files))
+	for _, manifestName := range manifestNames {
+		manifest, err := ParseManifest(files[manifestName])
+		if err != nil {
+			return nil, fmt.Errorf("manifest %q: %w", manifestName, err)
+		}
+		instance, err := newPublicationPoint(manifestName, manifest, stored)
+		if err != nil {
+			return nil, err
+		}
+		instances = append(instances, instance)
+		listingCounts[manifestName]++
+		for name := range manifest.Hashes {
+			listingCounts[name]++
 		}
 	}
-	return newPublicationPoint(manifestName, manifest, stored)
+	for _, name := range names {
+		if listingCounts[name] != 1 {
+			return nil, fmt.Errorf("file %q is not listed in exactly one manifest", name)
+		}
+	}
+	return instances, nil
 }
 
 // newPublicationPoint checks the files that manifest lists and ignores any others.
@@ -81,7 +110,8 @@ func newPublicationPoint(manifestName string, manifest *Manifest, files map[stri
 
 // CheckIssuer checks that issuer signed the manifest's certificate and the CRL.
 func (p *PublicationPoint) CheckIssuer(issuer *Certificate) error {
-	if err := p.Manifest.Certificate.CheckIssuer(issuer); err != nil {
+	certificate := p.Manifest.Certificate
+	if err := cmp.Or(certificate.CheckIssuer(issuer), certificate.checkCRLLocation(issuer.RepositoryURI+p.Manifest.CRLName)); err != nil {
 		return fmt.Errorf("manifest %q: %w", p.ManifestName, err)
 	}
 	return p.CRL.CheckIssuer(issuer)

@@ -102,3 +102,8 @@ func (s rangeSet) containsRange(r valueRange) bool {
 	index := sort.Search(len(s.ranges), func(i int) bool { return s.ranges[i].last.compare(r.last) >= 0 })
 	return index < len(s.ranges) && s.ranges[index].first.compare(r.first) <= 0
 }
+
+func (s rangeSet) overlapsRange(r valueRange) bool {
+	// Some range of s ends at or after r.first and starts at or before r.last.
+	return s.containsRange(valueRange{first: r.last, last: r.first})
+}

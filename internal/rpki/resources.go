@@ -84,6 +84,12 @@ func (r Resources) Contains(other Resources) bool {
 	return true
 }
 
+// OverlapsPrefix reports whether r lists any address of prefix.
+func (r Resources) OverlapsPrefix(prefix netip.Prefix) bool {
+	kind, addresses := convertPrefix(prefix)
+	return r.sets[kind].overlapsRange(addresses)
+}
+
 // Equal reports whether r and other are the same set.
 func (r Resources) Equal(other Resources) bool {
 	return slices.EqualFunc(r.sets[:], other.sets[:], func(a, b rangeSet) bool {

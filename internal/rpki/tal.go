@@ -69,6 +69,8 @@ func (t *TAL) ParseTrustAnchor(der []byte) (*Certificate, error) {
 		err = fmt.Errorf("key %X differs from the TAL's key", certificate.SKI)
 	case !certificate.IsCA || certificate.Resources.hasInheritance():
 		err = errors.New("not a CA certificate with explicit resources")
+	case len(certificate.CRLDistributionPoints)+len(certificate.IssuingCertificateURL) > 0:
+		err = errors.New("not self-signed: it has a CRL distribution point or authority information access")
 	default:
 		err = certificate.CheckIssuer(certificate)
 	}

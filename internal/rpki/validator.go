@@ -106,31 +106,36 @@ type Validator struct {
 	previousTime    time.Time
 }
 
-// NewValidator returns a Validator without objects. trustAnchor is the
-// DER-encoded certificate that tal locates.
-func NewValidator(tal *TAL, trustAnchor []byte) (*Validator, error) {
-	v := &Validator{tal: tal, directories: map[string]directory{}}
-	if err := v.SetTrustAnchor(trustAnchor); err != nil {
+// NewValidator returns a Validator without objects. The other parameters are those of SetTrustAnchor.
+func NewValidator(tal *TAL, trustAnchor []byte, successions ...Succession) (*Validator, error) {
+	v := &Validator{tal: tal, directories: map[string]directory{}, root: &authority{}}
+	if err := v.SetTrustAnchor(trustAnchor, successions...); err != nil {
 		return nil, err
 	}
 	return v, nil
 }
 
-// SetTrustAnchor replaces the trust anchor certificate. On an error the previous one stays in use.
-func (v *Validator) SetTrustAnchor(der []byte) error {
-	if v.trustAnchor != nil && bytes.Equal(der, v.trustAnchor.Raw) {
-		return nil
-	}
-	certificate, err := v.tal.ParseTrustAnchor(der)
-	if err != nil {
+// SetTAL replaces the locator that later calls of SetTrustAnchor use.
+func (v *Validator) SetTAL(tal *TAL) { v.tal = tal }
+
+// SetTrustAnchor validates from now on from the result of TAL.FollowSuccessions.
+// On an error the previous certificate stays in use.
+func (v *Validator) SetTrustAnchor(der []byte, successions ...Succession) error {
+	certificate, err := v.tal.FollowSuccessions(der, successions)
+	if err != nil || v.trustAnchor != nil && certificate.Equal(v.trustAnchor.Certificate) {
 		return err
 	}
-	if v.trustAnchor == nil || makeAuthorityID(certificate) != makeAuthorityID(v.trustAnchor) {
-		v.root = &authority{}
+	if id := makeAuthorityID(certificate); v.trustAnchor != nil && id != makeAuthorityID(v.trustAnchor) {
+		v.root = cmp.Or(v.root.children[id], &authority{children: v.root.children})
 	}
 	v.trustAnchor = certificate
 	v.version++
 	return nil
+}
+
+// IsTALOutdated reports whether the trust anchor in use is a successor of the locator's key.
+func (v *Validator) IsTALOutdated() bool {
+	return !bytes.Equal(v.trustAnchor.RawSubjectPublicKeyInfo, v.tal.SPKI)
 }
 
 // PutObject adds or replaces the object at the rsync URI uri. The Validator retains content.
@@ -188,9 +193,9 @@ func (v *Validator) Validate(now time.Time) *Result {
 		return &result
 	}
 	result := &Result{RouterKeys: make([]RouterKey, 0, len(v.previous.RouterKeys)+1)}
-	walk := treeWalk{now: now, directories: v.directories, result: result, roas: map[[sha256.Size]byte][]byte{}}
+	walk := treeWalk{now: now, root: v.root, directories: v.directories, result: result, roas: map[[sha256.Size]byte][]byte{}}
 	v.root.setCertificate(v.trustAnchor, v.trustAnchor.Resources)
-	walk.visitTrustAnchor(v.root)
+	walk.visitTrustAnchor()
 
 	slices.SortFunc(result.RouterKeys, func(a, b RouterKey) int {
 		return cmp.Or(a.compareIdentity(b), b.ExpiresAt.Compare(a.ExpiresAt))

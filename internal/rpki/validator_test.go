@@ -104,7 +104,7 @@ func TestDuplicateCertificatesYieldOneKeyWithLatestExpiry(t *testing.T) {
 	}
 }
 
-func TestFieldCase07BadChildCostsSiblingsNothing(t *testing.T) {
+func TestBadChildCostsSiblingsNothing(t *testing.T) {
 	for name, damageMember := range map[string]func(*testTree){
 		"revoked":   func(tree *testTree) { tree.anchor.revokeCertificate(tree.members[0].Certificate) },
 		"expired":   func(tree *testTree) { tree.anchor.addMember(0, time.Second) },
@@ -148,7 +148,7 @@ func TestMemberCannotAffectAnotherMember(t *testing.T) {
 	}
 }
 
-func TestFieldCase10MalformedObjectIsRejectedAlone(t *testing.T) {
+func TestMalformedObjectIsRejectedAlone(t *testing.T) {
 	tree := newTestTree(t)
 	member := tree.members[0]
 	corrupted := slices.Clone(tree.routers[0].Raw)
@@ -162,7 +162,7 @@ func TestFieldCase10MalformedObjectIsRejectedAlone(t *testing.T) {
 	expectProblems(t, result, nil, slices.Repeat([]ProblemKind{ProblemObject}, 5)...)
 }
 
-func TestFieldCase11InconsistentFetchKeepsLastCompleteSet(t *testing.T) {
+func TestInconsistentFetchKeepsLastCompleteSet(t *testing.T) {
 	const roaURI = testBaseURI + "as64500/a.roa"
 	for name, damageFiles := range map[string]func(tree *testTree, earlier map[string][]byte){
 		"missing file":     func(tree *testTree, _ map[string][]byte) { tree.DeleteObject(roaURI) },
@@ -200,7 +200,7 @@ func TestFieldCase11InconsistentFetchKeepsLastCompleteSet(t *testing.T) {
 	}
 }
 
-func TestFieldCase11EmptySnapshotKeepsKeys(t *testing.T) {
+func TestEmptySnapshotKeepsKeys(t *testing.T) {
 	tree := newTestTree(t)
 	tree.ReplaceObjects(nil)
 	result := tree.Validate(testStart)
@@ -208,7 +208,7 @@ func TestFieldCase11EmptySnapshotKeepsKeys(t *testing.T) {
 	expectProblems(t, result, []uint32{64500, 64501}, ProblemFallback, ProblemFallback, ProblemFallback)
 }
 
-func TestFieldCase15KeyLeavesAtEarliestExpiryAlongChain(t *testing.T) {
+func TestKeyLeavesAtEarliestExpiryAlongChain(t *testing.T) {
 	short, long := makeValidity(day), makeValidity(7*day)
 	for name, shortenLifetime := range map[string]func(*testTree){
 		"member manifest": func(tree *testTree) { tree.members[0].reissueManifest(short, long) },

@@ -19,6 +19,7 @@ var errRevoked = errors.New("certificate is revoked")
 // treeWalk is one top-down pass that applies the time and revocation checks.
 type treeWalk struct {
 	now         time.Time
+	root        *authority
 	directories map[string]directory
 	result      *Result
 	// roas holds the valid ROAs by hash.
@@ -53,7 +54,8 @@ func (w *treeWalk) addProblem(kind ProblemKind, uri string, asns []uint32, err e
 	}
 }
 
-func (w *treeWalk) visitTrustAnchor(root *authority) {
+func (w *treeWalk) visitTrustAnchor() {
+	root := w.root
 	validity := root.certificate.getValidity()
 	if err := w.checkValidity(validity); err != nil {
 		w.addProblem(ProblemRejected, root.certificate.ManifestURI, root.listASNs(), fmt.Errorf("trust anchor certificate: %w", err))
@@ -83,6 +85,9 @@ func (w *treeWalk) selectSet(ca *authority) *objectSet {
 // visitAuthority collects the products of ca and its descendants. chain is the
 // period in which ca's certificate and everything above it is valid.
 func (w *treeWalk) visitAuthority(ca *authority, chain Validity, depth int) {
+	if depth > 0 && ca.accepted == nil && len(w.directories[ca.certificate.RepositoryURI].files) == 0 {
+		return // The CA is certified and has not started yet. The repository never empties a publication point.
+	}
 	set := w.selectSet(ca)
 	if set == nil {
 		return
@@ -143,6 +148,11 @@ func (w *treeWalk) visitChildren(parent *authority, certificates []*Certificate,
 		}
 		parent.children[id] = child
 		child.setCertificate(selected[id], parent.resources)
+		if depth == 1 && parent == w.root && child.certificate.isSuccessorOf(parent.certificate) {
+			// The trust anchor's next key is no member: the limits apply to each of its children.
+			w.visitAuthority(child, chain.intersectWith(child.certificate.getValidity()), 0)
+			continue
+		}
 		if depth == 1 {
 			w.visited = map[[20]byte]bool{parent.certificate.SKI: true}
 		}
