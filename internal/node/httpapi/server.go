@@ -66,10 +66,14 @@ func (m *Mux) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 func (m *Mux) authorizeRequest(request *http.Request, rule Rule) error {
 	caller := GetCaller(request)
-	if m.credentials == nil || caller.Role == "" {
-		if rule(m.server, identity.Identity{}) {
-			return nil
+	if rule(m.server, identity.Identity{}) {
+		// A revoked member's nodes read their own revocation from public routes, as anonymous clients.
+		if m.credentials != nil && caller.Role != "" && m.credentials.CheckRevocation(*request.TLS) != nil {
+			request.TLS = nil
 		}
+		return nil
+	}
+	if m.credentials == nil || caller.Role == "" {
 		return Errorf(http.StatusUnauthorized, "%s requires a client certificate", request.Pattern)
 	}
 	if err := m.credentials.CheckRevocation(*request.TLS); err != nil {

@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	rootName = "Pathseal federation TLS root"
+
 	year           = 365 * 24 * time.Hour
 	rootLifetime   = 20 * year
 	memberLifetime = 5 * year
@@ -31,15 +33,19 @@ type Authority struct {
 	rootPEM       []byte
 	revocationPEM []byte // this authority's own CRL; empty until it revokes a certificate
 	issued        []issuedCertificate
+	// previousSecrets holds the derivation secrets of the root keys that key has replaced.
+	previousSecrets [][]byte
 }
 
 // NewRoot creates a federation root.
-func NewRoot() (*Authority, error) {
+func NewRoot() (*Authority, error) { return newNamedRoot(rootName) }
+
+func newNamedRoot(commonName string) (*Authority, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, err
 	}
-	template := newAuthorityTemplate("Pathseal federation TLS root", rootLifetime)
+	template := newAuthorityTemplate(commonName, rootLifetime)
 	template.MaxPathLen = 1
 	root := &Authority{key: key, certificate: template}
 	if root.rootPEM, err = root.signCertificate(template, key.Public()); err != nil {
@@ -90,6 +96,9 @@ func (a *Authority) SignMember(requestPEM []byte, asn uint32) ([]byte, error) {
 		return nil, fmt.Errorf("certificate request is for %q, expected %q", request.Subject.CommonName, host)
 	}
 	template := newAuthorityTemplate(fmt.Sprintf("Pathseal AS%d TLS authority", asn), memberLifetime)
+	if revocation := a.findMemberRevocation(asn); revocation != nil && revocation.RevokedAt.Add(time.Second).After(template.NotBefore) {
+		template.NotBefore = revocation.RevokedAt.Add(time.Second)
+	}
 	template.MaxPathLenZero = true
 	template.PermittedDNSDomainsCritical = true
 	template.PermittedURIDomains = []string{host}
@@ -119,7 +128,11 @@ func (a *Authority) InstallCertificate(certificatePEM, rootPEM []byte) error {
 	// A trial leaf checks the chain, the name constraints and the CRL at once.
 	candidate := *a
 	candidate.certificate, candidate.rootPEM = certificate, rootPEM
-	if _, err := candidate.IssueCredentials(RoleOperator, "self-test"); err != nil {
+	trial, err := candidate.IssueCredentials(RoleOperator, "self-test")
+	if err == nil {
+		err = trial.CheckOwnRevocation()
+	}
+	if err != nil {
 		return err
 	}
 	*a = candidate
@@ -174,6 +187,9 @@ func (a *Authority) IssueLeaf(role Role, name string, hosts ...string) (Leaf, er
 	}
 	if !holder.IsFederation() {
 		leaf.CertificatePEM = append(leaf.CertificatePEM, encodePEM(certificateBlock, a.certificate.Raw)...)
+	}
+	if succession := a.findSuccession(); succession != nil {
+		leaf.CertificatePEM = append(leaf.CertificatePEM, encodePEM(certificateBlock, succession.Raw)...)
 	}
 	leaf.KeyPEM, err = encodeKey(key)
 	return leaf, err

@@ -26,6 +26,8 @@ type authorityFile struct {
 	Root        string              `json:"root,omitempty"`
 	CRL         string              `json:"crl,omitempty"`
 	Issued      []issuedCertificate `json:"issued,omitempty"`
+	// PreviousSecrets is set once the root has been replaced.
+	PreviousSecrets [][]byte `json:"previous_secrets,omitempty"`
 }
 
 // Save writes the authority to AuthorityFileName in directory, mode 0600.
@@ -34,7 +36,10 @@ func (a *Authority) Save(directory string) error {
 	if err != nil {
 		return err
 	}
-	file := authorityFile{Version: authorityFileVersion, ASN: a.asn, Key: string(keyPEM), Root: string(a.rootPEM), CRL: string(a.revocationPEM), Issued: a.issued}
+	file := authorityFile{
+		Version: authorityFileVersion, ASN: a.asn, Key: string(keyPEM), Root: string(a.rootPEM), CRL: string(a.revocationPEM),
+		Issued: a.issued, PreviousSecrets: a.previousSecrets,
+	}
 	if a.certificate != nil {
 		file.Certificate = string(encodePEM(certificateBlock, a.certificate.Raw))
 	}
@@ -70,7 +75,7 @@ func parseAuthority(text []byte) (authority *Authority, err error) {
 	if file.Version != authorityFileVersion {
 		return nil, fmt.Errorf("unsupported format version %d: expected %d", file.Version, authorityFileVersion)
 	}
-	authority = &Authority{asn: file.ASN, rootPEM: []byte(file.Root), revocationPEM: []byte(file.CRL), issued: file.Issued}
+	authority = &Authority{asn: file.ASN, rootPEM: []byte(file.Root), revocationPEM: []byte(file.CRL), issued: file.Issued, previousSecrets: file.PreviousSecrets}
 	if authority.key, err = parseFirstBlock([]byte(file.Key), keyBlock, parseKey); err != nil {
 		return nil, err
 	}

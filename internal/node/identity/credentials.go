@@ -1,12 +1,15 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +35,14 @@ type Credentials struct {
 	mutex    sync.Mutex
 	current  *keyMaterial
 	loadedAt time.Time
+	// changed is closed and replaced when current changes.
+	changed chan struct{}
+
+	// updateMutex serializes ApplyTrustUpdate and guards the fields below. It is taken before mutex.
+	updateMutex sync.Mutex
+	updatePath  string
+	// appliedUpdate is the last argument that ApplyTrustUpdate applied, and savedUpdate the content of updatePath.
+	appliedUpdate, savedUpdate []byte
 }
 
 type keyMaterial struct {
@@ -39,8 +50,11 @@ type keyMaterial struct {
 	identity    Identity
 	certificate *tls.Certificate
 	key         *ecdsa.PrivateKey
+	chain       []*x509.Certificate
 	expiry      time.Time
-	digest      [sha256.Size]byte
+	// leaf and update are the inputs from which the other fields were parsed.
+	leaf   Leaf
+	update []byte
 }
 
 // Load reads and verifies files. Every error is a config.InputError.
@@ -62,36 +76,31 @@ func Load(files Files) (*Credentials, error) {
 
 // NewCredentials returns credentials that are held in memory and never reloaded.
 func NewCredentials(leaf Leaf) (*Credentials, error) {
-	material, err := parseKeyMaterial(leaf)
+	material, err := parseKeyMaterial(leaf, nil)
 	if err != nil {
 		return nil, err
 	}
-	return &Credentials{identity: material.identity, current: material, loadedAt: time.Now()}, nil
+	return &Credentials{identity: material.identity, current: material, loadedAt: time.Now(), changed: make(chan struct{})}, nil
 }
 
-func hashLeaf(leaf Leaf) [sha256.Size]byte {
-	return sha256.Sum256(slices.Concat(leaf.RootPEM, leaf.CertificatePEM, leaf.KeyPEM))
-}
-
-func parseKeyMaterial(leaf Leaf) (material *keyMaterial, err error) {
-	material = &keyMaterial{digest: hashLeaf(leaf)}
-	if material.trustStore, err = parseTrustStore(leaf.RootPEM); err != nil {
+func parseKeyMaterial(leaf Leaf, update []byte) (material *keyMaterial, err error) {
+	material = &keyMaterial{leaf: leaf, update: update}
+	if material.trustStore, err = parseTrustStore(leaf.RootPEM, update); err != nil {
 		return nil, fmt.Errorf("ca_file: %w", err)
 	}
 	if material.certificate, material.key, err = parseKeyPair(leaf.CertificatePEM, leaf.KeyPEM); err != nil {
 		return nil, err
 	}
-	chain, err := parseChain(material.certificate.Certificate)
-	if err != nil {
+	if material.chain, err = parseChain(material.certificate.Certificate); err != nil {
 		return nil, err
 	}
-	for _, certificate := range chain {
-		if material.expiry.IsZero() || certificate.NotAfter.Before(material.expiry) {
+	for _, certificate := range material.chain {
+		if material.expiry.IsZero() || certificate.NotAfter.Before(material.expiry) && !isSuccession(certificate) {
 			material.expiry = certificate.NotAfter
 		}
 	}
-	// Expired credentials still load: peers refuse them, but a restarted router must keep routing.
-	material.identity, err = material.verifyChainAt(chain, material.expiry)
+	// Expired and revoked credentials still load: peers refuse them, but a restarted router must keep routing.
+	material.identity, err = verifySignatures(material.chain, material.roots, material.expiry)
 	return material, err
 }
 
@@ -102,12 +111,47 @@ func (c *Credentials) getMaterial() *keyMaterial {
 		return c.current
 	}
 	c.loadedAt = time.Now()
-	if leaf, err := c.files.readLeaf(); err == nil && hashLeaf(leaf) != c.current.digest {
-		if material, err := parseKeyMaterial(leaf); err == nil && material.identity == c.identity {
-			c.current = material
+	if leaf, err := c.files.readLeaf(); err == nil && !reflect.DeepEqual(leaf, c.current.leaf) {
+		if material, err := parseKeyMaterial(leaf, c.current.update); err == nil && material.identity == c.identity {
+			c.setMaterial(material)
 		}
 	}
 	return c.current
+}
+
+// setMaterial requires c.mutex.
+func (c *Credentials) setMaterial(material *keyMaterial) {
+	close(c.changed)
+	c.current, c.changed = material, make(chan struct{})
+}
+
+// WatchTrust returns a channel that closes when the credentials or the revocations next change.
+// A changed file is noticed at the next use of the credentials.
+func (c *Credentials) WatchTrust() <-chan struct{} {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.changed
+}
+
+// IsAuthorityRevoked reports whether the federation has revoked the member that issued these credentials.
+func (c *Credentials) IsAuthorityRevoked() bool {
+	material := c.getMaterial()
+	return material.checkAuthorityRevocation(material.chain) != nil
+}
+
+// CheckOwnRevocation returns the revocation for which peers refuse these credentials, or nil.
+func (c *Credentials) CheckOwnRevocation() error {
+	material := c.getMaterial()
+	return material.checkRevocation(material.chain)
+}
+
+// IsRootReplaced reports whether the root of these credentials has a successor.
+func (c *Credentials) IsRootReplaced() bool {
+	material := c.getMaterial()
+	root := material.findRoot(material.chain)
+	return root != nil && slices.ContainsFunc(material.roots, func(successor *x509.Certificate) bool {
+		return isSuccession(successor) && bytes.Equal(successor.RawIssuer, root.RawSubject)
+	})
 }
 
 // Identity returns the holder's identity.
@@ -118,6 +162,8 @@ func (c *Credentials) Expiry() time.Time { return c.getMaterial().expiry }
 
 // NewServerConfig returns a TLS server configuration. A client certificate is
 // always verified if presented; requireClient refuses clients without one.
+// The nodes of a revoked member complete the handshake, so that they can read public
+// data, their revocation included. Call CheckRevocation before authorizing a client.
 func (c *Credentials) NewServerConfig(requireClient bool) *tls.Config {
 	clientAuth := tls.RequestClientCert
 	if requireClient {
@@ -134,7 +180,7 @@ func (c *Credentials) NewServerConfig(requireClient bool) *tls.Config {
 			if len(state.PeerCertificates) == 0 && !requireClient {
 				return nil
 			}
-			_, err := c.getMaterial().verifyChain(state.PeerCertificates)
+			_, err := c.getMaterial().verifyLeaf(state.PeerCertificates)
 			return err
 		},
 	}
@@ -164,6 +210,11 @@ func (c *Credentials) NewClientConfig(accept func(Identity) bool) *tls.Config {
 // has been revoked since its handshake.
 func (c *Credentials) CheckRevocation(state tls.ConnectionState) error {
 	return c.getMaterial().checkRevocation(state.PeerCertificates)
+}
+
+// CheckLeafRevocation is CheckRevocation for a server of public data: it accepts the nodes of a revoked member.
+func (c *Credentials) CheckLeafRevocation(state tls.ConnectionState) error {
+	return c.getMaterial().checkLeafRevocation(state.PeerCertificates)
 }
 
 // Sign signs message and returns the DER certificate chain that Verify needs.

@@ -46,7 +46,7 @@ func TestHandshakeAuthenticatesBothSides(t *testing.T) {
 	if err != nil || actual != router.Identity() {
 		t.Errorf("client = %v, %v; expected %v", actual, err, router.Identity())
 	}
-	standardClient := &tls.Config{RootCAs: repo.current.roots, ServerName: "127.0.0.1"}
+	standardClient := &tls.Config{RootCAs: newPool(repo.current.roots), ServerName: "127.0.0.1"}
 	if _, err := runHandshake(t, repo.NewServerConfig(false), standardClient); err != ErrNoCertificate {
 		t.Errorf("standard HTTPS client: %v, expected an anonymous connection", err)
 	}
@@ -64,7 +64,7 @@ func TestHandshakeAuthenticatesBothSides(t *testing.T) {
 
 func TestMemberCannotCertifyOtherNames(t *testing.T) {
 	root, member := createAuthorities()
-	store := testutil.Must(parseTrustStore(root.RootPEM()))
+	store := testutil.Must(parseTrustStore(root.RootPEM(), nil))
 	const ownURI = "pathseal://as64500/router/r1"
 	for _, test := range []struct {
 		uris, dnsName, address string

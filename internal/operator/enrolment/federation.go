@@ -126,9 +126,9 @@ func (f *Federation) RevokeMember(asn uint32) error {
 		if err != nil {
 			return err
 		}
-		if err := root.RevokeMember(asn); err != nil {
-			return config.InputErrorf("AS%d is not a member, and %w", asn, err)
+		if !isMember && !root.HasMemberRecord(asn) {
+			return config.InputErrorf("AS%d is not a member", asn)
 		}
-		return nil
+		return root.RevokeMember(asn)
 	})
 }

@@ -1,0 +1,143 @@
+package identity
+
+import (
+	"bytes"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A succession certificate is a root's certificate for the root that replaces it. It has the serial
+// number of that root's own certificate, so that one CRL entry retires both. A chain under the new
+// root includes it, so the chain is also valid at a node that has only the old root.
+
+// retiredRootHolder is the issuedCertificate.Holder of the roots that have been retired.
+const retiredRootHolder = "retired root"
+
+func hasRootProfile(certificate *x509.Certificate) bool {
+	return certificate.IsCA && certificate.MaxPathLen == 1 && len(certificate.PermittedURIDomains) == 0
+}
+
+func isSuccession(certificate *x509.Certificate) bool {
+	return hasRootProfile(certificate) && !bytes.Equal(certificate.RawIssuer, certificate.RawSubject)
+}
+
+func containsKey(certificates []*x509.Certificate, certificate *x509.Certificate) bool {
+	return slices.ContainsFunc(certificates, func(other *x509.Certificate) bool {
+		return bytes.Equal(other.RawSubjectPublicKeyInfo, certificate.RawSubjectPublicKeyInfo)
+	})
+}
+
+// appendSuccessors returns roots and the succession certificates among candidates that descend from them.
+// candidates lists predecessors first.
+func appendSuccessors(roots, candidates []*x509.Certificate) []*x509.Certificate {
+	for _, candidate := range candidates {
+		if isSuccession(candidate) && isSignedByAny(candidate, roots) {
+			roots = append(slices.Clip(roots), candidate)
+		}
+	}
+	return roots
+}
+
+// checkSameRoot refuses a renewal that would move a member to another federation.
+func checkSameRoot(installedPEM, candidatePEM []byte) error {
+	if len(installedPEM) == 0 {
+		return nil
+	}
+	installed, installedErr := parseBundle(installedPEM)
+	candidate, candidateErr := parseBundle(candidatePEM)
+	if err := errors.Join(installedErr, candidateErr); err != nil {
+		return err
+	}
+	trusted := appendSuccessors(installed.certificates, candidate.certificates)
+	if slices.ContainsFunc(candidate.certificates, func(root *x509.Certificate) bool { return !containsKey(trusted, root) }) {
+		return errors.New("the TLS root is neither the installed one nor its successor: the certificate is outdated or from another federation")
+	}
+	return nil
+}
+
+// findReplacement returns the root that is being replaced and its succession certificate, or nil.
+func (a *Authority) findReplacement() (previous, succession *x509.Certificate) {
+	certificates, _ := parseBlocks(a.rootPEM, certificateBlock, x509.ParseCertificate) // rootPEM was parsed when it was set.
+	for _, succession := range certificates {
+		for _, root := range certificates {
+			if isSuccession(succession) && !isSuccession(root) && bytes.Equal(succession.RawIssuer, root.RawSubject) {
+				return root, succession
+			}
+		}
+	}
+	return nil, nil
+}
+
+func (a *Authority) findSuccession() *x509.Certificate {
+	_, succession := a.findReplacement()
+	return succession
+}
+
+// IsReplacingRoot reports whether ReplaceRoot has been called and RetirePreviousRoot has not.
+func (a *Authority) IsReplacingRoot() bool { return a.findSuccession() != nil }
+
+// ReplaceRoot gives the root a new key, which issues all later certificates, and destroys the
+// previous one. The certificates issued so far stay valid until RetirePreviousRoot.
+func (a *Authority) ReplaceRoot() error {
+	if a.asn != FederationASN || a.IsReplacingRoot() {
+		return errors.New("only a federation root that has retired its predecessor can be replaced")
+	}
+	secrets, err := a.ListDerivationSecrets()
+	if err != nil {
+		return err
+	}
+	next, err := newNamedRoot(fmt.Sprintf("%s %d", rootName, len(secrets)+1))
+	if err != nil {
+		return err
+	}
+	// Unlike signCertificate, this does not limit the validity to that of the previous root.
+	succession, err := x509.CreateCertificate(rand.Reader, next.certificate, a.certificate, next.key.Public(), a.key)
+	if err != nil {
+		return err
+	}
+	a.key, a.certificate, a.previousSecrets = next.key, next.certificate, secrets
+	a.rootPEM = slices.Concat(next.rootPEM, a.rootPEM, encodePEM(certificateBlock, succession))
+	return nil
+}
+
+// ListPreviousRootHolders returns, sorted, the members and the federation's own identities that have a
+// valid recorded certificate from an earlier root and none from the current one.
+func (a *Authority) ListPreviousRootHolders() []string {
+	isRenewed := map[string]bool{}
+	for _, issued := range a.issued {
+		if issued.RevokedAt.IsZero() && (issued.NotAfter.IsZero() || issued.NotAfter.After(time.Now())) {
+			isRenewed[issued.Holder] = isRenewed[issued.Holder] || bytes.Equal(issued.IssuerKeyID, a.certificate.SubjectKeyId)
+		}
+	}
+	maps.DeleteFunc(isRenewed, func(_ string, renewed bool) bool { return renewed })
+	return slices.Sorted(maps.Keys(isRenewed))
+}
+
+// RetirePreviousRoot revokes the root that ReplaceRoot replaced, and so everything that it issued.
+func (a *Authority) RetirePreviousRoot() error {
+	previous, _ := a.findReplacement()
+	if previous == nil || a.asn != FederationASN {
+		return errors.New("no replacement of the TLS root is in progress")
+	}
+	a.rootPEM = bytes.Replace(a.rootPEM, encodePEM(certificateBlock, previous.Raw), nil, 1)
+	a.issued = append(a.issued, issuedCertificate{Holder: retiredRootHolder, Serial: previous.SerialNumber.Bytes()})
+	return a.revokeHolder(retiredRootHolder)
+}
+
+// ListDerivationSecrets returns the secrets from which the network's CA derives its successor keys,
+// the current one first. Every copy of the authority has them, and they reveal nothing about its key.
+func (a *Authority) ListDerivationSecrets() ([][]byte, error) {
+	scalar, err := a.key.Bytes()
+	if err != nil {
+		return nil, err
+	}
+	secret, err := hkdf.Key(sha256.New, scalar, nil, "pathseal CA key derivation secret v1", sha256.Size)
+	return append([][]byte{secret}, a.previousSecrets...), err
+}
