@@ -12,10 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/node/durable"
 )
 
-const (
-	backupVersion  = 1
-	maxBackupBytes = 256 << 20
-)
+const backupVersion = 1
 
 // backup holds what a CA cannot recover from the repository and its routers. It has no router
 // key: a standby that came out of a backup would count as exposed anyway.
@@ -27,20 +24,20 @@ type backup struct {
 	Members map[string][]byte `json:"members,omitempty"`
 }
 
-// WriteBackup writes the CA's key, its certificate and, for a trust anchor, its members directory
-// to the new file backupPath, mode 0600. The CA may be running.
-func WriteBackup(settings *Config, backupPath string) error {
-	content := backup{Version: backupVersion, Members: map[string][]byte{}}
-	_, err := loadIssuer(settings.KeyFile.String(), settings.CertificateFile.String(), settings.ASN)
+// EncodeBackup returns the CA's key, its certificate and, for a trust anchor, its members directory.
+// The CA may be running.
+func EncodeBackup(settings *Config) ([]byte, error) {
+	issuer, err := loadIssuer(settings.KeyFile.String(), settings.CertificateFile.String(), settings.ASN)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	content := backup{Version: backupVersion, Certificate: encodePEM(pemCertificate, issuer.Certificate.Raw), Members: map[string][]byte{}}
+	content.Key, err = encodeKeyPEM(issuer.Key)
 	readFile := func(path string) []byte {
 		data, readErr := config.ReadText(path, MaxPEMBytes)
 		err = errors.Join(err, readErr)
 		return data
 	}
-	content.Key, content.Certificate = readFile(settings.KeyFile.String()), readFile(settings.CertificateFile.String())
 	if directory := settings.MembersDirectory.String(); directory != "" {
 		entries, listErr := os.ReadDir(directory)
 		for _, entry := range entries {
@@ -51,19 +48,13 @@ func WriteBackup(settings *Config, backupPath string) error {
 		err = errors.Join(err, listErr)
 	}
 	data, encodeErr := json.Marshal(content)
-	if err = errors.Join(err, encodeErr); err != nil {
-		return err
-	}
-	return durable.CreateFile(backupPath, data, 0o600)
+	return data, errors.Join(err, encodeErr)
 }
 
 // RestoreBackup creates the files of a backup that are missing at the paths that settings names.
 // It replaces no file, since an existing one is newer, and refuses a different existing key.
-func RestoreBackup(settings *Config, backupPath string) error {
-	data, err := config.ReadText(backupPath, maxBackupBytes)
-	if err != nil {
-		return err
-	}
+// data is a result of EncodeBackup that was read from backupPath.
+func RestoreBackup(settings *Config, backupPath string, data []byte) error {
 	content, err := parseBackup(data, settings.ASN)
 	if err != nil {
 		return config.NewFileError(backupPath, err)

@@ -73,14 +73,19 @@ func createKeyFile(path string) (*rsa.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	der, err := x509.MarshalPKCS8PrivateKey(key)
+	text, err := encodeKeyPEM(key)
 	if err != nil {
 		return nil, err
 	}
 	if err := durable.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
-	return key, durable.CreateFile(path, encodePEM(pemPrivateKey, der), 0o600)
+	return key, durable.CreateFile(path, text, 0o600)
+}
+
+func encodeKeyPEM(key *rsa.PrivateKey) ([]byte, error) {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	return encodePEM(pemPrivateKey, der), err
 }
 
 func writeCertificate(path string, certificate *rpki.Certificate) error {

@@ -50,20 +50,18 @@ func TestMemberRenewalRevocationAndReenrolment(t *testing.T) {
 
 func TestRestoreFromAnOutdatedBackup(t *testing.T) {
 	f := startFixture(t, 1, nil)
-	anchorBackup, memberBackup := filepath.Join(t.TempDir(), "anchor"), filepath.Join(t.TempDir(), "member")
-	require.NoError(t, WriteBackup(&f.anchorSettings, anchorBackup))
-	require.NoError(t, WriteBackup(&f.memberSettings, memberBackup))
-	if err := RestoreBackup(&f.memberSettings, anchorBackup); err == nil {
+	anchorBackup, memberBackup := testutil.Must(EncodeBackup(&f.anchorSettings)), testutil.Must(EncodeBackup(&f.memberSettings))
+	if err := RestoreBackup(&f.memberSettings, "backup", anchorBackup); err == nil {
 		t.Error("the trust anchor's backup was restored over a member")
 	}
 	renewed := testutil.Must(f.anchor.RenewMember(testASN))
 	f.waitForMemberCertificate(renewed)
 	f.fabric.requireSigningKeysValid()
-	for process, backupPath := range map[*testProcess]string{f.anchorProcess: anchorBackup, f.member: memberBackup} {
+	for process, data := range map[*testProcess][]byte{f.anchorProcess: anchorBackup, f.member: memberBackup} {
 		settings, _ := process.settings.(*Config)
 		process.replaceDisk("")
 		require.NoError(t, os.RemoveAll(filepath.Dir(settings.KeyFile.String())))
-		require.NoError(t, RestoreBackup(settings, backupPath))
+		require.NoError(t, RestoreBackup(settings, "backup", data))
 		process.startDaemon()
 	}
 	client := f.newClient(0, identity.RoleOperator)

@@ -11,35 +11,32 @@ import (
 )
 
 func newCACommand() *cobra.Command {
-	var isStandardRTR bool
-	enrol := newCAFileCommand("enrol-router NAME HOST:PORT", "Add a signing router, by TLS name and API address", 2,
-		"Enrolled. After 'pathseal config reload ca', the CA delivers the router's first key.",
-		func(configPath string, arguments []string) error {
-			return enrolment.EnrolRouter(configPath, ca.RouterConfig{Name: arguments[0], Address: arguments[1], StandardRTR: isStandardRTR})
-		})
-	enrol.Flags().BoolVar(&isStandardRTR, "standard-rtr", false, "the router uses standard RTR caches and cannot report")
-	return newGroupCommand("ca", "Run and maintain a certificate authority", newRunCommand(ca.Run), enrol,
-		newCAFileCommand("decommission-router NAME", "Remove a signing router", 1,
-			"Removed. After 'pathseal config reload ca', the CA drains and revokes the router's keys.",
-			func(configPath string, arguments []string) error {
-				return enrolment.DecommissionRouter(configPath, arguments[0])
-			}),
-		newCAFileCommand("backup BACKUP_DIR", "Copy the CA's keys, certificates and configuration", 1,
-			"Backup written. It holds unencrypted private keys.",
-			func(configPath string, arguments []string) error { return enrolment.BackUpCA(configPath, arguments[0]) }),
-		newCAFileCommand("restore BACKUP_DIR", "Recreate the CA's missing files from a backup", 1,
-			"Restored. Before starting the CA, repeat any enrolment or revocation made after the backup.",
-			func(configPath string, arguments []string) error {
-				return enrolment.RestoreCA(configPath, arguments[0])
-			}))
+	return newGroupCommand("ca", "Run and maintain a certificate authority", newRunCommand(ca.Run), newEnrolRouterCommand(),
+		newCAFileCommand("decommission-router NAME", "Remove a signing router", 1, func(configPath string, arguments []string) (string, error) {
+			return "Removed. After 'pathseal config reload ca', the CA drains and revokes the router's keys.",
+				enrolment.DecommissionRouter(configPath, arguments[0])
+		}),
+		newBackupKeyCommand(), newBackupCommand(), newRestoreCommand())
 }
 
-// newCAFileCommand returns a command that works on a CA's files and prints message on success.
-func newCAFileCommand(usage, summary string, argumentCount int, message string, run func(configPath string, arguments []string) error) *cobra.Command {
+func newEnrolRouterCommand() *cobra.Command {
+	var router ca.RouterConfig
+	command := newCAFileCommand("enrol-router NAME HOST:PORT", "Add a signing router, by TLS name and API address", 2,
+		func(configPath string, arguments []string) (string, error) {
+			router.Name, router.Address = arguments[0], arguments[1]
+			return "Enrolled. After 'pathseal config reload ca', the CA delivers the router's first key.", enrolment.EnrolRouter(configPath, router)
+		})
+	command.Flags().BoolVar(&router.StandardRTR, "standard-rtr", false, "the router uses standard RTR caches and cannot report")
+	return command
+}
+
+// newCAFileCommand returns a command that works on a CA's files and, on success, prints the message that run returns.
+func newCAFileCommand(usage, summary string, argumentCount int, run func(configPath string, arguments []string) (string, error)) *cobra.Command {
 	var configPath string
 	command := &cobra.Command{Use: usage + " --config FILE", Short: summary, Args: cobra.ExactArgs(argumentCount)}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if err := run(configPath, arguments); err != nil {
+		message, err := run(configPath, arguments)
+		if err != nil {
 			return err
 		}
 		return printMessage(command, "%s", message)

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"filippo.io/age"
+
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
@@ -19,7 +21,7 @@ const (
 	configBackupName = "ca.toml"
 )
 
-// listBackupFiles maps each name in a backup directory to its original path.
+// listBackupFiles maps each name in a backup, other than rpkiBackupName, to its original path.
 func listBackupFiles(configPath string, settings *ca.Config) map[string]string {
 	directory := filepath.Dir(settings.KeyFile.String())
 	return map[string]string{
@@ -28,15 +30,16 @@ func listBackupFiles(configPath string, settings *ca.Config) map[string]string {
 		ca.TALFileName:             filepath.Join(directory, ca.TALFileName),
 		"trust.pem":                GetTrustFile(directory),
 		"roas.txt":                 settings.ROAFile.String(),
+		"events.jsonl":             settings.EventLogFile.String(),
 		"tls-ca.pem":               settings.TLS.CAFile.String(),
 		"tls-cert.pem":             settings.TLS.CertFile.String(),
 		"tls-key.pem":              settings.TLS.KeyFile.String(),
 	}
 }
 
-// BackUpCA copies the keys, certificates and configuration of a CA, which may be
-// running, into the new directory backupDirectory.
-func BackUpCA(configPath, backupDirectory string) error {
+// BackUpCA copies the keys, certificates, configuration and history of a CA, which may be running,
+// into the new directory backupDirectory. With recipients, it holds one encrypted archive of them.
+func BackUpCA(configPath, backupDirectory string, recipients ...age.Recipient) error {
 	settings, err := ca.LoadConfig(configPath)
 	if err != nil {
 		return err
@@ -44,41 +47,63 @@ func BackUpCA(configPath, backupDirectory string) error {
 	if entries, _ := os.ReadDir(backupDirectory); len(entries) > 0 {
 		return config.InputErrorf("%s is not empty: each backup needs a new directory", backupDirectory)
 	}
+	rpkiBackup, err := ca.EncodeBackup(settings)
+	if err != nil {
+		return err
+	}
+	files := map[string][]byte{}
 	for name, path := range listBackupFiles(configPath, settings) {
-		if err := copyMissingFile(path, filepath.Join(backupDirectory, name)); err != nil {
+		if content, err := os.ReadFile(path); err == nil {
+			files[name] = content
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	return ca.WriteBackup(settings, filepath.Join(backupDirectory, rpkiBackupName))
+	if len(recipients) > 0 {
+		files[rpkiBackupName] = rpkiBackup
+		return writeArchive(filepath.Join(backupDirectory, archiveName), files, recipients)
+	}
+	for name, content := range files {
+		if err := durable.CreateMissingFile(filepath.Join(backupDirectory, name), content, 0o600); err != nil {
+			return err
+		}
+	}
+	return durable.CreateMissingFile(filepath.Join(backupDirectory, rpkiBackupName), rpkiBackup, 0o600)
 }
 
-// RestoreCA creates configPath and the files that it names from a backup. It
-// replaces no existing file.
-func RestoreCA(configPath, backupDirectory string) error {
-	rpkiPath := filepath.Join(backupDirectory, rpkiBackupName)
-	if _, err := os.Stat(rpkiPath); err != nil {
+// RestoreCA creates configPath and the files that it names from a backup, which one of identities
+// decrypts if it is encrypted. It replaces no existing file.
+func RestoreCA(configPath, backupDirectory string, identities ...age.Identity) error {
+	backup, err := openArchive(filepath.Join(backupDirectory, archiveName), identities)
+	if errors.Is(err, fs.ErrNotExist) {
+		backup = os.DirFS(backupDirectory)
+	} else if err != nil {
+		return err
+	}
+	rpkiBackup, err := fs.ReadFile(backup, rpkiBackupName)
+	if err != nil {
 		return config.InputErrorf("%s is not a complete CA backup: %w", backupDirectory, err)
 	}
-	if err := copyMissingFile(filepath.Join(backupDirectory, configBackupName), configPath); err != nil {
+	if err := restoreMissingFile(backup, configBackupName, configPath); err != nil {
 		return err
 	}
 	settings, err := ca.LoadConfig(configPath)
 	if err != nil {
 		return err
 	}
-	if err := ca.RestoreBackup(settings, rpkiPath); err != nil {
+	if err := ca.RestoreBackup(settings, backupDirectory, rpkiBackup); err != nil {
 		return err
 	}
 	for name, path := range listBackupFiles(configPath, settings) {
-		err = errors.Join(err, copyMissingFile(filepath.Join(backupDirectory, name), path))
+		err = errors.Join(err, restoreMissingFile(backup, name, path))
 	}
 	return err
 }
 
-// copyMissingFile does nothing if source does not exist or destination does.
-func copyMissingFile(source, destination string) error {
-	content, err := os.ReadFile(source)
-	if errors.Is(err, fs.ErrNotExist) {
+// restoreMissingFile does nothing if backup lacks name, or destination is empty or exists.
+func restoreMissingFile(backup fs.FS, name, destination string) error {
+	content, err := fs.ReadFile(backup, name)
+	if errors.Is(err, fs.ErrNotExist) || destination == "" {
 		return nil
 	} else if err != nil {
 		return err

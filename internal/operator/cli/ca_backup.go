@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"pathseal.example/pathseal/internal/operator/enrolment"
+)
+
+func newBackupKeyCommand() *cobra.Command {
+	command := &cobra.Command{Use: "backup-key FILE", Short: "Create a key for encrypted backups and print its recipient", Args: cobra.ExactArgs(1)}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		recipient, err := enrolment.CreateBackupKey(arguments[0])
+		if err != nil {
+			return err
+		}
+		return printResult(command, map[string]string{"recipient": recipient}, func(output *textOutput) { output.addLine("%s", recipient) })
+	}
+	return command
+}
+
+func newBackupCommand() *cobra.Command {
+	var recipientTexts []string
+	command := newCAFileCommand("backup BACKUP_DIR", "Copy the CA's keys, certificates, configuration and history", 1,
+		func(configPath string, arguments []string) (string, error) {
+			recipients, err := enrolment.ParseRecipients(recipientTexts)
+			if err != nil {
+				return "", err
+			}
+			message := "Encrypted backup written."
+			if len(recipients) == 0 {
+				message = "Backup written. It holds unencrypted private keys; --recipient encrypts a backup."
+			}
+			return message, enrolment.BackUpCA(configPath, arguments[0], recipients...)
+		})
+	command.Flags().StringArrayVar(&recipientTexts, "recipient", nil, "encrypt to this public age `KEY`; repeat it for several holders")
+	return command
+}
+
+func newRestoreCommand() *cobra.Command {
+	var identityPath string
+	command := newCAFileCommand("restore BACKUP_DIR", "Recreate the CA's missing files from a backup", 1,
+		func(configPath string, arguments []string) (string, error) {
+			identities, err := enrolment.ReadIdentities(identityPath)
+			if err != nil {
+				return "", err
+			}
+			return "Restored. Before starting the CA, repeat any enrolment or revocation made after the backup.",
+				enrolment.RestoreCA(configPath, arguments[0], identities...)
+		})
+	command.Flags().StringVar(&identityPath, "identity", "", "`FILE` with the private age key of an encrypted backup")
+	return command
+}

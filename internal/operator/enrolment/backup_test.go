@@ -1,0 +1,53 @@
+package enrolment
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"filippo.io/age"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+func TestEncryptedBackupRestoresOnlyWholeAndWithItsKey(t *testing.T) {
+	enrolMember(t)
+	require.NoError(t, durable.CreateMissingFile("member/data/events.jsonl", []byte("{\"version\":1}\n"), 0o600))
+	recipients := testutil.Must(ParseRecipients([]string{testutil.Must(CreateBackupKey("backup.key"))}))
+	identities := testutil.Must(ReadIdentities("backup.key"))
+	require.NoError(t, BackUpCA("member/ca.toml", "backup", recipients...))
+	require.Len(t, testutil.Must(os.ReadDir("backup")), 1)
+	encrypted := testutil.Must(os.ReadFile("backup/" + archiveName))
+	require.NoError(t, durable.CreateMissingFile("truncated/"+archiveName, encrypted[:len(encrypted)-1], 0o600))
+
+	for name, err := range map[string]error{
+		"no key":          RestoreCA("restored/ca.toml", "backup"),
+		"another key":     RestoreCA("restored/ca.toml", "backup", testutil.Must(age.GenerateX25519Identity())),
+		"truncated":       RestoreCA("restored/ca.toml", "truncated", identities...),
+		"empty recipient": getError(ParseRecipients([]string{""})),
+		"existing key":    getError(CreateBackupKey("backup.key")),
+	} {
+		require.ErrorAs(t, err, new(*config.InputError), name)
+	}
+	require.NoDirExists(t, "restored")
+	require.NoError(t, RestoreCA("restored/ca.toml", "backup", identities...))
+	require.Equal(t, readTree(t, "member"), readTree(t, "restored"))
+}
+
+func TestBackupsOfTheFirstReleaseRestore(t *testing.T) {
+	directory := t.TempDir()
+	for _, name := range []string{"anchor", "member"} {
+		configPath := filepath.Join(directory, name, "ca.toml")
+		require.NoError(t, RestoreCA(configPath, filepath.Join("testdata", "v0.1.0", name)))
+		require.NoError(t, ca.CheckConfig(configPath))
+		require.NoError(t, getError(identity.LoadAuthority(filepath.Dir(configPath))))
+	}
+	members := testutil.Must(testutil.Must(OpenFederation(filepath.Join(directory, "anchor"))).ListMembers())
+	require.Len(t, members, 1)
+	require.EqualValues(t, 64500, members[0].ASN)
+}
