@@ -9,9 +9,11 @@ import (
 // 4-byte ASNs, such as Attributes.ASPath.
 
 const (
-	segmentSet      = 1
-	segmentSequence = 2
-	maxSegmentASNs  = 255
+	segmentSet                   = 1
+	segmentSequence              = 2
+	segmentConfederationSequence = 3
+	segmentConfederationSet      = 4
+	maxSegmentASNs               = 255
 	// asTrans replaces an ASN that does not fit in two bytes (RFC 6793).
 	asTrans = 23456
 )
@@ -117,11 +119,16 @@ func (e *SequenceEncoder) AppendASN(dst []byte, asn uint32, count int) []byte {
 // member (RFC 5065 section 5).
 func isValidASPath(path []byte) bool {
 	for rest := path; len(rest) > 0; _, rest = splitSegment(rest) {
-		if len(rest) < 2 || rest[0] != segmentSequence && rest[0] != segmentSet || rest[1] == 0 || len(rest) < 2+4*int(rest[1]) {
+		if !hasWholeSegment(rest, segmentSequence) {
 			return false
 		}
 	}
 	return !ASPathContains(path, 0)
+}
+
+// hasWholeSegment reports whether path starts with a non-empty segment of a type up to maxType.
+func hasWholeSegment(path []byte, maxType byte) bool {
+	return len(path) >= 2 && path[0] != 0 && path[0] <= maxType && path[1] != 0 && len(path) >= 2+4*int(path[1])
 }
 
 // appendWidenedPath converts path from 2-byte to 4-byte ASNs. It returns false
@@ -161,6 +168,20 @@ func narrowASN(asn uint32) uint16 {
 		return asTrans
 	}
 	return uint16(asn)
+}
+
+// appendAS4Path appends as4Path without its confederation segments, and reports whether it is
+// well-formed (RFC 6793 section 6, RFC 7607).
+func appendAS4Path(dst, as4Path []byte) ([]byte, bool) {
+	for rest := as4Path; len(rest) > 0; _, rest = splitSegment(rest) {
+		if !hasWholeSegment(rest, segmentConfederationSet) {
+			return dst, false
+		}
+		if rest[0] < segmentConfederationSequence {
+			dst = append(dst, rest[:2+4*int(rest[1])]...)
+		}
+	}
+	return dst, !ASPathContains(as4Path, 0)
 }
 
 // mergeAS4Path replaces the tail of path with as4Path, in place (RFC 6793

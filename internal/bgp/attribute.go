@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"net/netip"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	attributeAtomicAggregate         = 6
 	attributeAggregator              = 7
 	attributeCommunities             = 8
+	attributeOriginatorID            = 9
+	attributeClusterList             = 10
 	attributeMPReach                 = 14
 	attributeMPUnreach               = 15
 	attributeExtendedCommunities     = 16
@@ -32,6 +35,7 @@ const (
 	attributeIPv6ExtendedCommunities = 25
 	attributeLargeCommunities        = 32
 	attributeBGPsecPath              = 33
+	attributeOnlyToCustomer          = 35
 )
 
 // Values of Attributes.Origin.
@@ -54,6 +58,14 @@ type Attributes struct {
 	Origin               uint8
 	HasMED, HasLocalPref bool
 	MED, LocalPref       uint32
+	// OnlyToCustomer is the OTC attribute of RFC 9234, or zero if it is absent.
+	OnlyToCustomer uint32
+	// OriginatorID (zero if absent) and ClusterList (4 bytes per cluster) are the attributes of
+	// RFC 4456. They are parsed and encoded only for internal peers.
+	OriginatorID uint32
+	ClusterList  []byte
+	// LinkLocalNextHop is the second IPv6 next hop of RFC 2545, if there is one.
+	LinkLocalNextHop netip.Addr
 	// ASPath holds wire segments with 4-byte ASNs. AS4_PATH is merged in.
 	ASPath []byte
 	// Transitive holds the wire-encoded attributes to pass on: communities of

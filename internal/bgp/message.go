@@ -1,8 +1,8 @@
 // Package bgp owns the BGP-4 wire format and the sessions that carry it.
 //
-// The codec (RFC 4271, 4760, 6793, 7606, 2918, 4724 and the framing of RFC
+// The codec (RFC 4271, 4760, 6793, 7606, 2918, 4724, 4456, 8654, 9234 and the framing of RFC
 // 8205) uses no sockets or clocks, and does not allocate on the UPDATE path.
-// Every decoder refuses a message longer than MaxMessageLength.
+// Every decoder refuses a message longer than MaxExtendedMessageLength.
 //
 // A Speaker accepts and dials TCP connections, negotiates a Session with each
 // Peer and passes it to a Handler. Routes and policy belong to the Handler.
@@ -27,27 +27,37 @@ const (
 	HeaderLength = 19
 	// MaxMessageLength is the limit on a message, header included.
 	MaxMessageLength = 4096
+	// MaxExtendedMessageLength replaces it, except for OPEN, under RFC 8654.
+	MaxExtendedMessageLength = 65535
 
-	maxBodyLength = MaxMessageLength - HeaderLength
-	lengthOffset  = 16
-	headerPrefix  = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff"
+	maxBodyLength         = MaxMessageLength - HeaderLength
+	maxExtendedBodyLength = MaxExtendedMessageLength - HeaderLength
+	lengthOffset          = 16
+	headerPrefix          = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff"
 
 	safiUnicast = 1
-	// The marker extension uses two private-use SAFIs (RFC 4760 section 9).
+	// Markers and extension messages use private-use SAFIs (RFC 4760 section 9).
 	safiMarker          = 241
 	safiAcknowledgement = 242
+	safiExtension       = 243
 )
 
 // Message is one BGP message without its header.
 type Message struct {
 	Type MessageType
-	Body []byte
+	// Subtype is set only for TypeExtension.
+	Subtype ExtensionSubtype
+	Body    []byte
 }
 
 // SplitMessage returns the first message of stream and its length, header
 // included. The length is 0 while the message is incomplete. An error is a
-// *Notification.
+// *Notification. It accepts extended messages.
 func SplitMessage(stream []byte) (Message, int, error) {
+	return splitLimitedMessage(stream, MaxExtendedMessageLength)
+}
+
+func splitLimitedMessage(stream []byte, maxLength int) (Message, int, error) {
 	if len(stream) < HeaderLength {
 		return Message{}, 0, nil
 	}
@@ -56,12 +66,12 @@ func SplitMessage(stream []byte) (Message, int, error) {
 	}
 	length := int(binary.BigEndian.Uint16(stream[lengthOffset:]))
 	messageType := MessageType(stream[HeaderLength-1])
-	minimum, maximum := 0, maxBodyLength
+	minimum, maximum := 0, maxLength-HeaderLength
 	switch messageType {
 	case TypeUpdate, TypeRouteRefresh:
 		minimum = 4
 	case TypeOpen:
-		minimum = openFixedLength
+		minimum, maximum = openFixedLength, maxBodyLength
 	case TypeNotification:
 		minimum = 2
 	case TypeKeepalive:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strconv"
 )
 
 // NOTIFICATION error codes of RFC 4271 and RFC 9687.
@@ -26,6 +27,8 @@ const (
 	CeaseConnectionRejected     = 5
 	CeaseConfigurationChange    = 6
 	CeaseConnectionCollision    = 7
+	// CeaseBFDDown is from RFC 9384.
+	CeaseBFDDown = 10
 )
 
 // OpenUnsupportedCapability is the subcode of CodeOpen for a peer that lacks a
@@ -42,6 +45,7 @@ const (
 	subcodeBadIdentifier        = 3
 	subcodeUnsupportedParameter = 4
 	subcodeUnacceptableHoldTime = 6
+	subcodeRoleMismatch         = 11
 
 	subcodeMalformedAttributeList = 1
 	subcodeUnrecognizedWellKnown  = 2
@@ -61,6 +65,24 @@ var codeNames = [...]string{
 	CodeStateMachine:         "finite state machine error",
 	CodeCease:                "cease",
 	CodeSendHoldTimerExpired: "send hold timer expired",
+}
+
+// subcodeNames is indexed by code and subcode.
+var subcodeNames = map[uint8][]string{
+	CodeHeader: {1: "connection not synchronized", "bad message length", "bad message type"},
+	CodeOpen: {
+		1: "unsupported version", "bad peer AS", "bad BGP identifier", "unsupported optional parameter",
+		6: "unacceptable hold time", "unsupported capability", 11: "role mismatch",
+	},
+	CodeUpdate: {
+		1: "malformed attribute list", "unrecognized well-known attribute", "missing well-known attribute",
+		"attribute flags error", "attribute length error", "invalid ORIGIN",
+		8: "invalid NEXT_HOP", "optional attribute error", "invalid network field", "malformed AS_PATH",
+	},
+	CodeCease: {
+		1: "maximum number of prefixes reached", "administrative shutdown", "peer de-configured", "administrative reset",
+		"connection rejected", "configuration change", "connection collision", "out of resources", "hard reset", "BFD down",
+	},
 }
 
 // Notification is an error that ends a session with a NOTIFICATION message.
@@ -99,12 +121,29 @@ func (n *Notification) Error() string {
 	}
 	text := fmt.Sprintf("%s NOTIFICATION %d/%d", direction, n.Code, n.Subcode)
 	if int(n.Code) < len(codeNames) && codeNames[n.Code] != "" {
-		text += " (" + codeNames[n.Code] + ")"
+		text += " (" + codeNames[n.Code]
+		if names := subcodeNames[n.Code]; int(n.Subcode) < len(names) && names[n.Subcode] != "" {
+			text += ", " + names[n.Subcode]
+		}
+		text += ")"
+	}
+	if shutdownText := n.getShutdownText(); shutdownText != "" {
+		// Quoting escapes control characters and invalid UTF-8 in the peer's text.
+		text += ": " + strconv.Quote(shutdownText)
 	}
 	if n.Reason != "" {
 		text += ": " + n.Reason
 	}
 	return text
+}
+
+// getShutdownText returns the shutdown communication of RFC 9003, which is untrusted input.
+func (n *Notification) getShutdownText() string {
+	if n.Code != CodeCease || n.Subcode != CeaseAdministrativeShutdown && n.Subcode != CeaseAdministrativeReset {
+		return ""
+	}
+	text, _, _ := splitShortField(n.Data)
+	return string(text)
 }
 
 // findOutgoingNotification returns the NOTIFICATION to send for err, or nil.

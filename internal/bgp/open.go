@@ -1,6 +1,7 @@
 package bgp
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"net/netip"
@@ -18,13 +19,16 @@ const (
 
 	capabilityMultiprotocol   = 1
 	capabilityRouteRefresh    = 2
+	capabilityExtendedMessage = 6
 	capabilityBGPsec          = 7
+	capabilityRole            = 9
 	capabilityGracefulRestart = 64
 	capabilityFourByteASN     = 65
-	// capabilityMarkers is in the experimental range of RFC 8810. Its value,
-	// markerIdentifier, distinguishes it from other uses and ends in a version.
-	capabilityMarkers = 239
-	markerIdentifier  = "PSMK\x01"
+	// capabilityPathseal is in the experimental range of RFC 8810, so an identifier distinguishes
+	// it from other uses. One instance is markerIdentifier; another is featuresIdentifier and 32 bits.
+	capabilityPathseal = 239
+	markerIdentifier   = "PSMK\x01"
+	featuresIdentifier = "PSFT"
 
 	bgpsecSendBit          = 0x08
 	restartingBit          = 0x8000
@@ -44,6 +48,12 @@ type Capabilities struct {
 
 	// Markers offers the extension behind Session.WriteMarked.
 	Markers bool
+	// Features offers further extensions between Pathseal routers.
+	Features Features
+	// ExtendedMessage offers messages of up to MaxExtendedMessageLength (RFC 8654).
+	ExtendedMessage bool
+	// Role is the sender's role. The local value comes from PeerConfig, not from the Handler.
+	Role Role
 }
 
 // openMessage is a decoded OPEN.
@@ -101,7 +111,17 @@ func (c *Capabilities) appendEncoding(dst []byte) []byte {
 		dst = append(binary.BigEndian.AppendUint16(dst, header), restartFamilies...)
 	}
 	if c.Markers {
-		dst = append(append(dst, capabilityMarkers, byte(len(markerIdentifier))), markerIdentifier...)
+		dst = append(append(dst, capabilityPathseal, byte(len(markerIdentifier))), markerIdentifier...)
+	}
+	if c.Features != 0 {
+		dst = append(append(dst, capabilityPathseal, byte(len(featuresIdentifier)+4)), featuresIdentifier...)
+		dst = binary.BigEndian.AppendUint32(dst, uint32(c.Features))
+	}
+	if c.ExtendedMessage {
+		dst = append(dst, capabilityExtendedMessage, 0)
+	}
+	if c.Role != RoleNone {
+		dst = append(dst, capabilityRole, 1, byte(c.Role-1))
 	}
 	return dst
 }
@@ -225,7 +245,18 @@ func (o *openMessage) parseCapability(code byte, value []byte) bool {
 				capabilities.ForwardingPreserved[family] = value[3]&forwardingPreservedBit != 0
 			}
 		}
-	case capabilityMarkers:
+	case capabilityExtendedMessage:
+		capabilities.ExtendedMessage = true
+		return len(value) == 0
+	case capabilityRole:
+		if len(value) != 1 {
+			return false
+		}
+		capabilities.Role = mergeRole(capabilities.Role, value[0])
+	case capabilityPathseal:
+		if bits, ok := bytes.CutPrefix(value, []byte(featuresIdentifier)); ok && len(bits) >= 4 {
+			capabilities.Features = Features(binary.BigEndian.Uint32(bits))
+		}
 		capabilities.Markers = capabilities.Markers || string(value) == markerIdentifier
 	}
 	return true

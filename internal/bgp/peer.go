@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"sync"
@@ -31,6 +32,8 @@ const (
 
 // PeerConfig describes one neighbour.
 type PeerConfig struct {
+	// Name identifies the peer in the log. The default is Address.
+	Name string
 	// Address is host:port. A host name is resolved again at each retry.
 	Address string
 	ASN     uint32
@@ -47,6 +50,20 @@ type PeerConfig struct {
 	ConnectRetry time.Duration
 	// MD5Password enables TCP-MD5 (RFC 2385).
 	MD5Password string
+	// Role is the local speaker's role towards an external peer. A peer that announces a role that
+	// does not match is refused, and so is one that announces none if RequireRole is set.
+	Role        Role
+	RequireRole bool
+	// GTSMHops, unless zero, sends with TTL 255 and drops packets from more than this many hops
+	// away (RFC 5082). A directly connected peer is 1 hop away.
+	GTSMHops uint8
+	// BFDInterval, unless zero, enables single-hop BFD (RFC 5881) with this packet interval. The
+	// peer detects a failure after BFDMultiplier intervals; the default is 3.
+	BFDInterval   time.Duration
+	BFDMultiplier uint8
+	// IsShutDown starts the peer as after Peer.Shutdown(ShutdownText).
+	IsShutDown   bool
+	ShutdownText string
 }
 
 // Handler is the routing side of a peer.
@@ -62,6 +79,8 @@ type Handler interface {
 // PeerStatus is a snapshot of a peer's connection state.
 type PeerStatus struct {
 	State, LastError string
+	// IsShutDown is true between Peer.Shutdown and Peer.Enable.
+	IsShutDown bool
 }
 
 // Peer maintains a session with one neighbour.
@@ -69,6 +88,7 @@ type Peer struct {
 	speaker *Speaker
 	config  PeerConfig
 	handler Handler
+	logger  *slog.Logger
 	host    string
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -80,7 +100,8 @@ type Peer struct {
 	lastRemoteID netip.Addr
 }
 
-func (c *PeerConfig) applyDefaults() error {
+// Check returns an error for settings that AddPeer would refuse, apart from the address.
+func (c *PeerConfig) Check() error {
 	switch {
 	case c.ASN == 0:
 		return errors.New("ASN must not be 0")
@@ -91,21 +112,32 @@ func (c *PeerConfig) applyDefaults() error {
 	case len(c.MD5Password) > unix.TCP_MD5SIG_MAXKEYLEN:
 		return fmt.Errorf("TCP-MD5 password is longer than %d bytes", unix.TCP_MD5SIG_MAXKEYLEN)
 	}
+	return CheckShutdownText(c.ShutdownText)
+}
+
+func (c *PeerConfig) applyDefaults(localASN uint32) {
+	if c.ASN == localASN {
+		c.Role = RoleNone
+	}
 	c.HoldTime = time.Duration(roundUpToSeconds(c.HoldTime)) * time.Second
 	c.SendHoldTime = cmp.Or(c.SendHoldTime, max(minDefaultSendHoldTime, 2*c.HoldTime))
 	c.ConnectRetry = cmp.Or(c.ConnectRetry, defaultConnectRetry)
-	return nil
 }
 
 // AddPeer starts connecting to a neighbour and accepting its connections.
 func (s *Speaker) AddPeer(config PeerConfig, handler Handler) (*Peer, error) {
 	host, _, err := net.SplitHostPort(config.Address)
-	if err = cmp.Or(err, config.applyDefaults()); err != nil {
+	if err = cmp.Or(err, config.Check()); err != nil {
 		return nil, fmt.Errorf("peer %s: %w", config.Address, err)
 	}
+	config.applyDefaults(s.config.ASN)
 	p := &Peer{
+		logger:  s.config.Logger.With("peer", cmp.Or(config.Name, config.Address), "asn", config.ASN),
 		speaker: s, config: config, handler: handler, host: host,
 		events: make(chan peerEvent), stopped: make(chan struct{}), status: PeerStatus{State: StateActive},
+	}
+	if config.IsShutDown {
+		p.status = PeerStatus{State: StateIdle, IsShutDown: true}
 	}
 	// An incoming connection can use p as soon as it has an address.
 	p.ctx, p.cancel = context.WithCancelCause(s.ctx)
@@ -143,10 +175,10 @@ func (p *Peer) Status() PeerStatus {
 	return p.status
 }
 
-func (p *Peer) setState(state string) {
+func (p *Peer) setState(state string, isShutDown bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.status.State = state
+	p.status.State, p.status.IsShutDown = state, isShutDown
 }
 
 func (p *Peer) setRemoteID(routerID netip.Addr) {
@@ -156,7 +188,7 @@ func (p *Peer) setRemoteID(routerID netip.Addr) {
 }
 
 func (p *Peer) recordError(err error) {
-	p.speaker.config.Logger.Debug("BGP connection ended", "peer", p.config.Address, "asn", p.config.ASN, "error", err)
+	p.logger.Debug("BGP connection ended", "error", err)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.status.LastError = err.Error()
@@ -172,7 +204,7 @@ func (p *Peer) checkOpen(open *openMessage) error {
 	case open.asn == local.ASN && open.routerID == local.RouterID:
 		return newNotification(CodeOpen, subcodeBadIdentifier, "internal peer uses the local router ID %v", open.routerID)
 	}
-	return nil
+	return p.config.checkRole(open.capabilities.Role)
 }
 
 // rankOpen returns the preference that Speaker.findPeer describes, or 0 if

@@ -1,14 +1,16 @@
 package bgp
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"time"
-)
 
-const initialRetryDelay = 100 * time.Millisecond
+	"github.com/cenkalti/backoff/v5"
+
+	"pathseal.example/pathseal/internal/base/retry"
+)
 
 var errSessionReplaced = errors.New("the peer opened a new connection")
 
@@ -19,9 +21,13 @@ const (
 	eventOpenReceived
 	eventKeepaliveReceived
 	eventServeReturned
+	eventShutdown
+	eventReset
+	eventEnable
+	eventBarrier
 )
 
-// peerEvent is the result of one blocking step.
+// peerEvent is the result of one blocking step, or a command.
 type peerEvent struct {
 	kind      peerEventKind
 	handshake *handshake
@@ -43,9 +49,10 @@ type peerMachine struct {
 	establishedAt                    time.Time
 
 	retryTimer *time.Timer
-	// failureCount sets the backoff. flapCount is the number of consecutive
-	// sessions that were shorter than ConnectRetry.
-	failureCount, flapCount int
+	// backOff is reset by a session that lasts for ConnectRetry, so it also damps a flapping peer.
+	backOff *backoff.ExponentialBackOff
+	// shutdownReason is set while the peer is shut down.
+	shutdownReason error
 }
 
 // sendEvent passes ownership of event.handshake to the state machine.
@@ -60,7 +67,11 @@ func (p *Peer) sendEvent(event peerEvent) {
 }
 
 func (m *peerMachine) processEvents() {
-	m.retryTimer = time.NewTimer(0)
+	config := &m.peer.config
+	if config.IsShutDown {
+		m.shutdownReason = newAdministrativeCease(CeaseAdministrativeShutdown, config.ShutdownText)
+	}
+	m.retryTimer, m.backOff = time.NewTimer(0), retry.NewBackOff(config.ConnectRetry)
 	isRetryScheduled := true
 	for {
 		select {
@@ -71,16 +82,17 @@ func (m *peerMachine) processEvents() {
 			m.handleEvent(event)
 		case <-m.peer.ctx.Done():
 			m.closeConnections(context.Cause(m.peer.ctx))
+			m.workers.Wait()
+			m.peer.setState(StateIdle, false)
 			return
 		}
 		state := m.getState()
-		m.peer.setState(state)
+		m.peer.setState(state, m.shutdownReason != nil)
 		if state == StateEstablished {
 			m.retryTimer.Stop()
 			isRetryScheduled = false
 		} else if state == StateActive && !isRetryScheduled {
-			m.retryTimer.Reset(m.getRetryDelay())
-			m.failureCount++
+			m.retryTimer.Reset(m.backOff.NextBackOff())
 			isRetryScheduled = true
 		}
 	}
@@ -88,6 +100,8 @@ func (m *peerMachine) processEvents() {
 
 func (m *peerMachine) getState() string {
 	switch {
+	case m.shutdownReason != nil:
+		return StateIdle
 	case m.session != nil:
 		return StateEstablished
 	case m.openConfirm != nil:
@@ -99,13 +113,6 @@ func (m *peerMachine) getState() string {
 	default:
 		return StateActive
 	}
-}
-
-// getRetryDelay returns an exponential backoff with the jitter of RFC 4271
-// section 10.
-func (m *peerMachine) getRetryDelay() time.Duration {
-	delay := min(initialRetryDelay<<min(m.failureCount, 20), m.peer.config.ConnectRetry)
-	return delay - rand.N(delay/4+1)
 }
 
 func (m *peerMachine) startDial() {
@@ -122,6 +129,10 @@ func (m *peerMachine) startDial() {
 func (m *peerMachine) handleEvent(event peerEvent) {
 	h, err := event.handshake, event.err
 	switch event.kind {
+	case eventBarrier:
+	case eventShutdown, eventReset, eventEnable:
+		m.handleCommand(event)
+		return
 	case eventDialed:
 		m.isDialing = false
 		if h != nil {
@@ -159,10 +170,11 @@ func (m *peerMachine) handleEvent(event peerEvent) {
 }
 
 func (m *peerMachine) createOpen() openMessage {
-	local := m.peer.speaker.config
+	local, capabilities := m.peer.speaker.config, m.peer.handler.LocalCapabilities()
+	capabilities.Role = m.peer.config.Role
 	return openMessage{
 		asn: local.ASN, routerID: local.RouterID, holdTime: m.peer.config.HoldTime,
-		fourByteASN: true, capabilities: m.peer.handler.LocalCapabilities(),
+		fourByteASN: true, capabilities: capabilities,
 	}
 }
 
@@ -171,6 +183,9 @@ func newCollisionError() error {
 }
 
 func (m *peerMachine) sendOpen(h *handshake) error {
+	if m.shutdownReason != nil {
+		return m.shutdownReason
+	}
 	if m.session != nil {
 		return newCollisionError()
 	}
@@ -181,7 +196,7 @@ func (m *peerMachine) sendOpen(h *handshake) error {
 
 // acceptOpen resolves collisions and moves h to OpenConfirm.
 func (m *peerMachine) acceptOpen(h *handshake) error {
-	if err := m.peer.checkOpen(&h.remote); err != nil {
+	if err := cmp.Or(m.peer.checkOpen(&h.remote), m.shutdownReason); err != nil {
 		return err
 	}
 	// RFC 4724 section 5: only a peer that can restart replaces an open session.
@@ -222,7 +237,7 @@ func (m *peerMachine) establishSession(h *handshake) error {
 	}
 	m.session, m.establishedAt = session, time.Now()
 	m.peer.setRemoteID(session.RemoteID)
-	m.peer.setState(StateEstablished)
+	m.peer.setState(StateEstablished, false)
 	m.workers.Go(func() {
 		session.Close(m.peer.handler.Serve(session))
 		m.peer.sendEvent(peerEvent{kind: eventServeReturned})
@@ -235,14 +250,11 @@ func (m *peerMachine) finishSession() {
 	m.peer.recordError(m.session.Err())
 	m.session = nil
 	if time.Since(m.establishedAt) >= m.peer.config.ConnectRetry {
-		m.flapCount = 0
+		m.backOff.Reset()
 	}
-	m.failureCount = m.flapCount
-	m.flapCount++
 }
 
 func (m *peerMachine) closeConnections(reason error) {
-	m.retryTimer.Stop()
 	for _, h := range []*handshake{m.openSent, m.openConfirm, m.successor} {
 		if h != nil {
 			h.closeConnection(reason)
@@ -251,6 +263,5 @@ func (m *peerMachine) closeConnections(reason error) {
 	if m.session != nil {
 		m.session.Close(reason)
 	}
-	m.workers.Wait()
-	m.peer.setState(StateIdle)
+	m.openSent, m.openConfirm, m.successor = nil, nil, nil
 }

@@ -23,6 +23,11 @@ type Session struct {
 	Encoding               Encoding
 	RemoteID, LocalAddress netip.Addr
 	RemoteAddress          netip.Addr
+	// Zone is the interface name of a session on IPv6 link-local addresses, and otherwise empty.
+	// The addresses above have no zone.
+	Zone string
+	// Features holds the features that both sides offered.
+	Features Features
 	// HoldTime is the negotiated value. Zero disables keepalives.
 	HoldTime time.Duration
 
@@ -56,6 +61,8 @@ func startSession(h *handshake, sendHoldTime time.Duration) (*Session, error) {
 		RemoteID:       h.remote.routerID,
 		LocalAddress:   getHostAddress(h.connection.LocalAddr()),
 		RemoteAddress:  getHostAddress(h.connection.RemoteAddr()),
+		Zone:           h.connection.RemoteAddr().(*net.TCPAddr).Zone,
+		Features:       h.local.capabilities.Features & h.remote.capabilities.Features,
 		HoldTime:       min(h.local.holdTime, h.remote.holdTime),
 		connection:     h.connection,
 		socket:         socket,
@@ -67,6 +74,7 @@ func startSession(h *handshake, sendHoldTime time.Duration) (*Session, error) {
 	for family := range FamilyCount {
 		s.Encoding.BGPsec[family] = s.Local.BGPsecReceive[family] && s.Remote.BGPsecSend[family]
 	}
+	s.Encoding.ExtendedMessages = s.Local.ExtendedMessage && s.Remote.ExtendedMessage
 	limitUnsentBytes(socket)
 	if s.HoldTime == 0 {
 		// Without BGP keepalives, only TCP can detect a host that has failed.

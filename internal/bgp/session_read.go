@@ -56,7 +56,7 @@ type sessionInput struct {
 	deferrals     []inputProgress
 }
 
-// ReadMessages blocks until an UPDATE or ROUTE-REFRESH arrives, and returns all
+// ReadMessages blocks until an UPDATE, ROUTE-REFRESH or extension message arrives, and returns all
 // those that one read delivered. They are valid until the next call, which
 // declares them processed (see BeginDeferral). An error is the session's close reason.
 func (s *Session) ReadMessages() ([]Message, error) {
@@ -152,6 +152,8 @@ func (in *sessionInput) readOnce(descriptor uintptr) error {
 
 // selectBuffer moves the unparsed bytes to the start of a large or small buffer.
 func (in *sessionInput) selectBuffer(isLarge bool) {
+	// An incomplete extended message may not fit in the small buffer.
+	isLarge = isLarge || in.end-in.start >= len(in.small.data)
 	previous := in.buffer
 	if !isLarge {
 		in.buffer = &in.small
@@ -171,8 +173,10 @@ func (in *sessionInput) selectBuffer(isLarge bool) {
 func (s *Session) splitBuffer() error {
 	input, buffer, now := &s.input, s.input.buffer, time.Now()
 	buffer.messages = buffer.messages[:0]
+	// RFC 8654 section 4: the local offer alone permits the peer to send extended messages.
+	maxLength := Encoding{ExtendedMessages: s.Local.ExtendedMessage}.GetMaxMessageLength()
 	for {
-		message, length, err := SplitMessage(buffer.data[input.start:input.end])
+		message, length, err := splitLimitedMessage(buffer.data[input.start:input.end], maxLength)
 		if length == 0 {
 			return err
 		}
@@ -187,6 +191,8 @@ func (s *Session) splitBuffer() error {
 				input.markerCount++
 			case s.hasMarkers && safi == safiAcknowledgement:
 				s.output.recordAcknowledgement()
+			case s.Features != 0 && safi == safiExtension:
+				buffer.messages = append(buffer.messages, parseExtension(message.Body))
 			default:
 				buffer.messages = append(buffer.messages, message)
 			}

@@ -12,14 +12,14 @@ import (
 // IPv4 nextHop for IPv6 prefixes is sent in IPv4-mapped form.
 //
 // It returns dst unchanged and false if the attributes leave no room for a
-// prefix, if a signed route has several prefixes, or if IPv4 prefixes have no
-// IPv4 nextHop.
+// prefix, if a signed route has several prefixes or a BGPsec_PATH longer than
+// MaxMessageLength (the parser's limit), or if IPv4 prefixes have no IPv4 nextHop.
 func AppendAnnouncements(dst []byte, encoding Encoding, attributes *Attributes, nextHop netip.Addr, prefixes []Prefix) ([]byte, bool) {
 	if len(prefixes) == 0 {
 		return dst, true
 	}
 	family, isSigned := prefixes[0].Family, attributes.BGPsecPath != nil
-	if isSigned && len(prefixes) > 1 || family == IPv4 && !nextHop.Is4() && !nextHop.Is4In6() {
+	if isSigned && (len(prefixes) > 1 || len(attributes.BGPsecPath) > MaxMessageLength) || family == IPv4 && !nextHop.Is4() && !nextHop.Is4In6() {
 		return dst, false
 	}
 	originalLength := len(dst)
@@ -44,7 +44,7 @@ func appendIPv4Update(dst []byte, encoding Encoding, attributes *Attributes, nex
 	dst = append(appendHeader(dst, TypeUpdate), 0, 0, 0, 0)
 	dst = AppendAttributes(dst, encoding, attributes, nextHop)
 	finishLength(dst, start+HeaderLength+2)
-	dst, count := appendPrefixes(dst, prefixes, start+MaxMessageLength)
+	dst, count := appendPrefixes(dst, prefixes, start+encoding.GetMaxMessageLength())
 	return finishMessage(dst, start), count
 }
 
@@ -52,7 +52,7 @@ func appendIPv4Update(dst []byte, encoding Encoding, attributes *Attributes, nex
 // MP_REACH_NLRI (RFC 7606 section 5.1), and returns how many prefixes it holds.
 func appendMultiprotocolUpdate(dst []byte, encoding Encoding, attributes *Attributes, nextHop netip.Addr, prefixes []Prefix) ([]byte, int) {
 	start, family := len(dst), prefixes[0].Family
-	limit := start + MaxMessageLength
+	limit := start + encoding.GetMaxMessageLength()
 	if len(prefixes) > 1 {
 		// Measure the attributes, which follow the prefixes.
 		dst = AppendAttributes(dst, encoding, attributes, netip.Addr{})
@@ -63,16 +63,29 @@ func appendMultiprotocolUpdate(dst []byte, encoding Encoding, attributes *Attrib
 	if address := nextHop.As16(); family == IPv4 {
 		dst = append(dst, 4, address[12], address[13], address[14], address[15], 0)
 	} else {
-		dst = append(append(append(dst, 16), address[:]...), 0)
+		dst = append(appendIPv6NextHop(dst, nextHop, attributes.LinkLocalNextHop), 0)
 	}
 	dst, count := appendPrefixes(dst, prefixes, limit)
 	finishLength(dst, start+HeaderLength+6)
 	dst = AppendAttributes(dst, encoding, attributes, netip.Addr{})
-	if len(dst)-start > MaxMessageLength {
+	if len(dst)-start > encoding.GetMaxMessageLength() {
 		return dst, 0
 	}
 	finishLength(dst, start+HeaderLength+2)
 	return finishMessage(dst, start), count
+}
+
+// appendIPv6NextHop appends the length and the addresses of RFC 2545 section 3. A link-local
+// nextHop is sent after the unspecified address.
+func appendIPv6NextHop(dst []byte, nextHop, linkLocal netip.Addr) []byte {
+	if isIPv6LinkLocal(nextHop) {
+		nextHop, linkLocal = netip.IPv6Unspecified(), nextHop
+	}
+	first, second := nextHop.As16(), linkLocal.As16()
+	if !linkLocal.IsValid() {
+		return append(append(dst, 16), first[:]...)
+	}
+	return append(append(append(dst, 32), first[:]...), second[:]...)
 }
 
 // appendPrefixes appends prefixes while len(dst) stays within limit, and
@@ -111,14 +124,24 @@ func AppendAttributes(dst []byte, encoding Encoding, attributes *Attributes, nex
 	if attributes.HasLocalPref && encoding.Internal {
 		dst = binary.BigEndian.AppendUint32(append(dst, flagTransitive, attributeLocalPref, 4), attributes.LocalPref)
 	}
+	if attributes.OriginatorID != 0 && encoding.Internal {
+		dst = binary.BigEndian.AppendUint32(append(dst, flagOptional, attributeOriginatorID, 4), attributes.OriginatorID)
+	}
+	if len(attributes.ClusterList) > 0 && encoding.Internal {
+		dst = appendAttribute(dst, flagOptional, attributeClusterList, attributes.ClusterList)
+	}
 	if len(attributes.Transitive) > 0 {
 		dst = appendTransitive(dst, encoding, attributes.Transitive)
 	}
 	if needsAS4Path {
 		dst = appendAttribute(dst, flagsOptionalTransitive, attributeAS4Path, attributes.ASPath)
 	}
-	if attributes.BGPsecPath != nil {
-		dst = appendAttribute(dst, flagOptional, attributeBGPsecPath, attributes.BGPsecPath)
+	if attributes.OnlyToCustomer != 0 {
+		dst = binary.BigEndian.AppendUint32(append(dst, flagsOptionalTransitive, attributeOnlyToCustomer, 4), attributes.OnlyToCustomer)
+	}
+	if path := attributes.BGPsecPath; path != nil {
+		// Extended Length is always set, because another implementation crashes without it.
+		dst = append(append(dst, flagOptional|flagExtendedLength, attributeBGPsecPath, byte(len(path)>>8), byte(len(path))), path...)
 	}
 	return dst
 }

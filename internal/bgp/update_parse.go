@@ -12,6 +12,16 @@ type Encoding struct {
 	Internal bool
 	// BGPsec is true for each family in which BGPsec_PATH may be received.
 	BGPsec [FamilyCount]bool
+	// ExtendedMessages is true if both sides offered RFC 8654.
+	ExtendedMessages bool
+}
+
+// GetMaxMessageLength returns the limit on a message that is sent, header included.
+func (e Encoding) GetMaxMessageLength() int {
+	if e.ExtendedMessages {
+		return MaxExtendedMessageLength
+	}
+	return MaxMessageLength
 }
 
 // Update is a decoded UPDATE message.
@@ -27,33 +37,7 @@ type Update struct {
 	Malformed error
 
 	// Storage for attribute values that cannot alias the message body.
-	pathBuffer, transitiveBuffer []byte
-}
-
-// attributeError is a cause of treat-as-withdraw. Converting a constant to it
-// does not allocate, so a flood of malformed UPDATEs creates no garbage.
-type attributeError string
-
-func (e attributeError) Error() string { return string(e) }
-
-// requiredFlags holds the Optional and Transitive bits of each known attribute.
-var requiredFlags = [256]byte{
-	attributeOrigin:                  flagTransitive,
-	attributeASPath:                  flagTransitive,
-	attributeNextHop:                 flagTransitive,
-	attributeMED:                     flagOptional,
-	attributeLocalPref:               flagTransitive,
-	attributeAtomicAggregate:         flagTransitive,
-	attributeAggregator:              flagsOptionalTransitive,
-	attributeCommunities:             flagsOptionalTransitive,
-	attributeMPReach:                 flagOptional,
-	attributeMPUnreach:               flagOptional,
-	attributeExtendedCommunities:     flagsOptionalTransitive,
-	attributeAS4Path:                 flagsOptionalTransitive,
-	attributeAS4Aggregator:           flagsOptionalTransitive,
-	attributeIPv6ExtendedCommunities: flagsOptionalTransitive,
-	attributeLargeCommunities:        flagsOptionalTransitive,
-	attributeBGPsecPath:              flagOptional,
+	pathBuffer, as4PathBuffer, transitiveBuffer []byte
 }
 
 // updateParser holds the state of one ParseUpdate call.
@@ -73,7 +57,7 @@ func ParseUpdate(body []byte, encoding Encoding, update *Update) error {
 	update.reset()
 	withdrawn, rest, withdrawnOK := splitField(body)
 	attributes, nlri, attributesOK := splitField(rest)
-	if !withdrawnOK || !attributesOK || len(body) > maxBodyLength {
+	if !withdrawnOK || !attributesOK || len(body) > maxExtendedBodyLength {
 		return newNotification(CodeUpdate, subcodeMalformedAttributeList, "field lengths do not fit an UPDATE body of %d bytes", len(body))
 	}
 	if len(body) == 4 {
@@ -177,7 +161,10 @@ func (p *updateParser) parseAttributes(update *Update, data []byte) error {
 			}
 		case p.isSkipped(code):
 		case category != requiredFlags[code]:
-			update.Malformed = attributeError("attribute flags conflict with the attribute type")
+			// RFC 7606 section 3 (f) discards these two attributes on any error.
+			if code != attributeAtomicAggregate && code != attributeAggregator {
+				update.Malformed = attributeError("attribute flags conflict with the attribute type")
+			}
 		default:
 			if err := p.parseAttribute(update, flags, code, value); err != nil {
 				update.Malformed = err
@@ -186,76 +173,6 @@ func (p *updateParser) parseAttributes(update *Update, data []byte) error {
 		data = rest
 	}
 	return nil
-}
-
-// isSkipped reports whether the attribute code cannot cause treat-as-withdraw,
-// because it is ignored in this message or left to mergeAS4Attributes.
-func (p *updateParser) isSkipped(code byte) bool {
-	return code == attributeNextHop && !p.hasNLRIField ||
-		code == attributeLocalPref && !p.encoding.Internal ||
-		code == attributeAS4Path || code == attributeAS4Aggregator
-}
-
-// parseAttribute stores one known attribute. An error means treat-as-withdraw.
-func (p *updateParser) parseAttribute(update *Update, flags, code byte, value []byte) error {
-	attributes := &update.Attributes
-	switch code {
-	case attributeOrigin:
-		if len(value) != 1 || value[0] > OriginIncomplete {
-			return attributeError("ORIGIN has an invalid length or value")
-		}
-		attributes.Origin = value[0]
-	case attributeASPath:
-		ok := true
-		if !p.encoding.FourByteASN {
-			update.pathBuffer, ok = appendWidenedPath(update.pathBuffer[:0], value)
-			value = update.pathBuffer
-		}
-		if !ok || !isValidASPath(value) {
-			return attributeError("AS_PATH has a malformed segment, a confederation segment or AS 0")
-		}
-		attributes.ASPath = value
-	case attributeNextHop:
-		if len(value) != 4 {
-			return attributeError("NEXT_HOP length is not 4")
-		}
-		update.NextHop[IPv4] = netip.AddrFrom4([4]byte(value))
-	case attributeMED:
-		if len(value) != 4 {
-			return attributeError("MULTI_EXIT_DISC length is not 4")
-		}
-		attributes.HasMED, attributes.MED = true, binary.BigEndian.Uint32(value)
-	case attributeLocalPref:
-		if len(value) != 4 {
-			return attributeError("LOCAL_PREF length is not 4")
-		}
-		attributes.HasLocalPref, attributes.LocalPref = true, binary.BigEndian.Uint32(value)
-	case attributeBGPsecPath:
-		if len(value) == 0 {
-			return attributeError("BGPsec_PATH is empty")
-		}
-		attributes.BGPsecPath = value
-	case attributeAtomicAggregate:
-		if len(value) == 0 {
-			update.addTransitive(flagTransitive, code, nil)
-		}
-	case attributeAggregator:
-		if p.encoding.FourByteASN && len(value) == 8 || !p.encoding.FourByteASN && len(value) == 6 {
-			var widened [8]byte
-			copy(widened[len(widened)-len(value):], value)
-			update.addTransitive(flags, code, widened[:])
-		}
-	case attributeCommunities, attributeExtendedCommunities, attributeIPv6ExtendedCommunities, attributeLargeCommunities:
-		if len(value) == 0 || len(value)%getCommunitySize(code) != 0 {
-			return attributeError("community attribute length is not a positive multiple of the community size")
-		}
-		update.addTransitive(flags, code, value)
-	}
-	return nil
-}
-
-func (u *Update) addTransitive(flags, code byte, value []byte) {
-	u.transitiveBuffer = appendAttribute(u.transitiveBuffer, flags, code, value)
 }
 
 // parseMultiprotocol decodes MP_REACH_NLRI or MP_UNREACH_NLRI, and reports
@@ -278,16 +195,28 @@ func (u *Update) parseMultiprotocol(code byte, value []byte) (ok bool) {
 	case family == IPv4 && nextHopLength == 4:
 		u.NextHop[IPv4] = netip.AddrFrom4([4]byte(value[4:]))
 	case family == IPv6 && (nextHopLength == 16 || nextHopLength == 32):
-		u.NextHop[IPv6] = netip.AddrFrom16([16]byte(value[4:]))
-		if nextHopLength == 32 && u.NextHop[IPv6].IsUnspecified() {
-			// The peer has only a link-local address.
-			u.NextHop[IPv6] = netip.AddrFrom16([16]byte(value[20:]))
-		}
+		u.parseIPv6NextHop(value[4 : 4+nextHopLength])
 	default:
 		return false
 	}
 	u.Announced[family], ok = parseNLRI(u.Announced[family], value[5+nextHopLength:], family)
 	return ok
+}
+
+// parseIPv6NextHop decodes one or two addresses. A peer without a global address sends its
+// link-local address alone, twice, or after the unspecified address; NextHop is then link-local too.
+func (u *Update) parseIPv6NextHop(value []byte) {
+	u.NextHop[IPv6] = netip.AddrFrom16([16]byte(value))
+	if last := netip.AddrFrom16([16]byte(value[len(value)-16:])); isIPv6LinkLocal(last) {
+		u.Attributes.LinkLocalNextHop = last
+		if u.NextHop[IPv6].IsUnspecified() {
+			u.NextHop[IPv6] = last
+		}
+	}
+}
+
+func isIPv6LinkLocal(address netip.Addr) bool {
+	return address.Is6() && !address.Is4In6() && address.IsLinkLocalUnicast()
 }
 
 // checkAttributeSet checks for missing and conflicting attributes.
@@ -308,20 +237,4 @@ func (p *updateParser) checkAttributeSet(ipv4Count, ipv6Count int) error {
 		return attributeError("BGPsec_PATH was not negotiated for this address family")
 	}
 	return nil
-}
-
-// mergeAS4Attributes restores the 4-byte ASNs that crossed a 2-byte speaker.
-// Malformed AS4 attributes are discarded (RFC 6793 sections 4.2.3 and 6).
-func (u *Update) mergeAS4Attributes(attributes []byte) {
-	aggregator := findAttribute(u.transitiveBuffer, attributeAggregator)
-	if as4Aggregator := findAttribute(attributes, attributeAS4Aggregator); aggregator != nil && len(as4Aggregator) == len(aggregator) {
-		if binary.BigEndian.Uint32(aggregator) != asTrans {
-			return
-		}
-		copy(aggregator, as4Aggregator)
-	}
-	if as4Path := findAttribute(attributes, attributeAS4Path); len(u.Attributes.ASPath) > 0 && isValidASPath(as4Path) {
-		u.pathBuffer = mergeAS4Path(u.pathBuffer, as4Path)
-		u.Attributes.ASPath = u.pathBuffer
-	}
 }

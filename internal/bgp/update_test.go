@@ -87,7 +87,7 @@ var errorHandlingCases = []struct{ name, attributes, nlri, expected string }{
 	{"truncated prefix", hexMandatory, "18c633", "reset"},
 }
 
-func TestFieldCase29ErrorHandlingFollowsRFC7606(t *testing.T) {
+func TestErrorHandlingFollowsRFC7606(t *testing.T) {
 	prefix := PrefixFrom(netip.MustParsePrefix("198.51.100.0/24"))
 	var update Update
 	for _, test := range errorHandlingCases {

@@ -1,0 +1,56 @@
+package bgp
+
+// Features is a set of extensions between Pathseal routers.
+type Features uint32
+
+// The defined features. A session may use those that both sides offer.
+const (
+	// FeatureExportClass means that the router marks routes for customers only with OTC on iBGP.
+	FeatureExportClass Features = 1 << iota
+	// FeatureUnsignedFallback lets a router ask for the routes under one key without signatures.
+	FeatureUnsignedFallback
+	// FeatureCompactResign lets a router send only the changed signatures of a route.
+	FeatureCompactResign
+)
+
+// Has reports whether f contains all of features.
+func (f Features) Has(features Features) bool { return f&features == features }
+
+// ExtensionSubtype selects the format of an extension message's body.
+type ExtensionSubtype uint8
+
+// Each feature has 16 subtypes, which start at these values.
+const (
+	SubtypeUnsignedFallback ExtensionSubtype = 0x10
+	SubtypeCompactResign    ExtensionSubtype = 0x20
+)
+
+// TypeExtension is the type that Session.ReadMessages gives an extension message. On the wire it
+// is a ROUTE-REFRESH with a private-use SAFI, the subtype in the third octet, and the body appended.
+const TypeExtension MessageType = 0xff
+
+const extensionPrefixLength = 4
+
+// GetMaxExtensionLength returns the limit on the body of an extension message.
+func (e Encoding) GetMaxExtensionLength() int {
+	return e.GetMaxMessageLength() - HeaderLength - extensionPrefixLength
+}
+
+// AppendExtension appends an extension message. The session must have negotiated the feature of
+// subtype, and body must not exceed its Encoding.GetMaxExtensionLength.
+func AppendExtension(dst []byte, subtype ExtensionSubtype, body []byte) []byte {
+	return FinishExtension(append(BeginExtension(dst, subtype), body...), len(dst))
+}
+
+// BeginExtension starts an extension message whose body the caller appends in place.
+func BeginExtension(dst []byte, subtype ExtensionSubtype) []byte {
+	return append(appendHeader(dst, TypeRouteRefresh), 0, IPv4.AFI(), byte(subtype), safiExtension)
+}
+
+// FinishExtension completes the message that BeginExtension started when len(dst) was start.
+func FinishExtension(dst []byte, start int) []byte { return finishMessage(dst, start) }
+
+// parseExtension decodes the body of a ROUTE-REFRESH with safiExtension.
+func parseExtension(body []byte) Message {
+	return Message{Type: TypeExtension, Subtype: ExtensionSubtype(body[2]), Body: body[extensionPrefixLength:]}
+}
