@@ -1,6 +1,8 @@
 package api
 
 import (
+	"time"
+
 	"pathseal.example/pathseal/internal/model"
 )
 
@@ -19,4 +21,44 @@ type KeyUsage struct {
 	Signing bool `json:"signing"`
 	// DependentRouteCount counts the usable received routes that have a hop signed with the key.
 	DependentRouteCount int `json:"dependent_route_count"`
+}
+
+// KeyActivation delivers a signing key to a router. The router switches to it once its view holds
+// it. If a refresh does not bring it, the router leaves its earlier key and advertises unsigned.
+type KeyActivation struct {
+	// Lease is the sender's lease. The router answers 409 if it has seen a newer one.
+	Lease Lease `json:"lease,omitzero"`
+	// PrivateKey is a P-256 key in PKCS #8 DER.
+	PrivateKey []byte `json:"private_key"`
+}
+
+// MaxStoppedKeyCount bounds SigningKeyStop.SKIs and SigningKeyStatus.StoppedSKIs.
+const MaxStoppedKeyCount = 256
+
+// SigningKeyStop makes a router erase keys and refuse their delivery, durably. Without SKIs it
+// only records Lease, which fences the CAs that hold an older one.
+type SigningKeyStop struct {
+	Lease Lease       `json:"lease,omitzero"`
+	SKIs  []model.SKI `json:"skis,omitempty"`
+}
+
+// SigningKeyStatus tells a CA which keys a router has held.
+type SigningKeyStatus struct {
+	// DeliveredSKI is the key most recently delivered, even if it is stopped, or zero if there is none.
+	DeliveredSKI model.SKI `json:"delivered_ski,omitzero"`
+	// ActivatedAt is when the router persisted DeliveredSKI. It survives a restart.
+	ActivatedAt time.Time `json:"activated_at,omitzero"`
+	// SigningSKI is the key in use. It equals DeliveredSKI once that key is in the router's view.
+	SigningSKI model.SKI `json:"signing_ski,omitzero"`
+	// SwitchedAt is when SigningSKI last changed in this process.
+	SwitchedAt time.Time `json:"switched_at,omitzero"`
+	// AwaitingView means that the router has left every earlier key and advertises unsigned until
+	// its view holds DeliveredSKI. For a rollover, that completes the switch.
+	AwaitingView bool `json:"awaiting_view,omitempty"`
+	// History lists the most recent keys delivered to this data directory, the oldest first.
+	History []model.SKI `json:"history"`
+	// StoppedSKIs lists the keys most recently named by a SigningKeyStop, the oldest first.
+	StoppedSKIs []model.SKI `json:"stopped_skis,omitempty"`
+	// Lease is the newest lease that the router has persisted.
+	Lease LeaseID `json:"lease,omitzero"`
 }
