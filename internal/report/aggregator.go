@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -27,12 +29,13 @@ type routerID struct {
 
 // routerRecord is the latest report of one router. Its answers are sorted by wave.
 type routerRecord struct {
-	id        routerID
-	enrolled  bool
-	reported  bool
-	heardAt   time.Time
-	report    api.RouterReport
-	sequences sequenceFilter
+	id       routerID
+	enrolled bool
+	reported bool
+	// lastReportAt is the time of the record's creation until the router has reported.
+	lastReportAt time.Time
+	report       api.RouterReport
+	sequences    sequenceFilter
 }
 
 type probeSet struct {
@@ -43,7 +46,7 @@ type probeSet struct {
 // Aggregator holds the latest report of every router and the active probes, and evaluates gates.
 // It does no I/O, reads no clock and is not safe for concurrent use.
 type Aggregator struct {
-	cycle             time.Duration
+	cycle             model.Cycle
 	routers           map[routerID]*routerRecord
 	routerCounts      map[uint32]int
 	required          []*routerRecord
@@ -56,7 +59,7 @@ type Aggregator struct {
 // NewAggregator returns an aggregator with no roster, reports or probes.
 func NewAggregator(cycle time.Duration) *Aggregator {
 	return &Aggregator{
-		cycle:        cycle,
+		cycle:        model.Cycle(cycle),
 		routers:      map[routerID]*routerRecord{},
 		routerCounts: map[uint32]int{},
 		probeSets:    map[uint32]probeSet{},
@@ -82,7 +85,7 @@ func (a *Aggregator) SetRoster(roster []api.EnrolledRouter, now time.Time) {
 		return cmp.Or(cmp.Compare(x.id.asn, y.id.asn), cmp.Compare(x.id.name, y.id.name))
 	})
 	for id, record := range a.routers {
-		if !record.enrolled && now.Sub(record.heardAt) > 2*a.cycle {
+		if !record.enrolled && now.Sub(record.lastReportAt) > a.cycle.FreshnessLimit() {
 			delete(a.routers, id)
 			a.routerCounts[id.asn]--
 		}
@@ -92,7 +95,7 @@ func (a *Aggregator) SetRoster(roster []api.EnrolledRouter, now time.Time) {
 func (a *Aggregator) ensureRecord(id routerID, now time.Time) *routerRecord {
 	record := a.routers[id]
 	if record == nil {
-		record = &routerRecord{id: id, heardAt: now}
+		record = &routerRecord{id: id, lastReportAt: now}
 		a.routers[id] = record
 		a.routerCounts[id.asn]++
 	}
@@ -101,17 +104,24 @@ func (a *Aggregator) ensureRecord(id routerID, now time.Time) *routerRecord {
 
 // AddReport stores a report unless it repeats or precedes a known one, and takes ownership of
 // its answers. It keeps reports of routers that are not enrolled yet, since a roster may follow.
-func (a *Aggregator) AddReport(report api.RouterReport, now time.Time) {
+// receivedAt is when a cache received the report.
+func (a *Aggregator) AddReport(report api.RouterReport, receivedAt time.Time) {
 	id := routerID{report.ASN, report.Router}
 	if a.routers[id] == nil && a.routerCounts[id.asn] >= MaxRoutersPerNetwork {
 		return
 	}
-	record := a.ensureRecord(id, now)
-	if !record.sequences.acceptMessage(report.Incarnation, report.Sequence) {
+	record := a.ensureRecord(id, receivedAt)
+	// A cache sends a new leader its last report of a process that may have been replaced long ago.
+	isSuperseded := record.reported && report.Incarnation != record.report.Incarnation &&
+		record.lastReportAt.Sub(receivedAt) > a.cycle.PollInterval()
+	if isSuperseded || !record.sequences.acceptMessage(report.Incarnation, report.Sequence) {
 		return
 	}
 	slices.SortFunc(report.Answers, func(x, y api.ProbeAnswer) int { return cmp.Compare(x.Wave, y.Wave) })
-	record.report, record.reported, record.heardAt = report, true, now
+	if record.reported {
+		receivedAt = clock.SelectLater(receivedAt, record.lastReportAt)
+	}
+	record.report, record.reported, record.lastReportAt = report, true, receivedAt
 }
 
 // SetProbes replaces the probes of one network, in order of priority, until expiresAt.

@@ -7,6 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/base/retry"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -25,6 +29,7 @@ type ForwarderOptions struct {
 // on change and every 0.1 cycle, and receives the active probes.
 type Forwarder struct {
 	options ForwarderOptions
+	cycle   model.Cycle
 	changed chan struct{}
 
 	reportsMutex sync.Mutex
@@ -46,7 +51,7 @@ func NewForwarder(options ForwarderOptions) *Forwarder {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	return &Forwarder{options: options, changed: make(chan struct{}, 1), reports: map[routerID]*forwardedReport{}}
+	return &Forwarder{options: options, cycle: model.Cycle(options.Cycle), changed: make(chan struct{}, 1), reports: map[routerID]*forwardedReport{}}
 }
 
 // Submit queues the report of an authenticated router, replacing its previous one. It does not
@@ -60,7 +65,7 @@ func (f *Forwarder) Submit(report api.RouterReport) {
 	f.reportsMutex.Lock()
 	defer f.reportsMutex.Unlock()
 	if previous := f.reports[id]; previous == nil || !hasSameContent(previous.report, report) {
-		f.signalChange()
+		notify.Send(f.changed)
 	}
 	f.reports[id] = &forwardedReport{report: report, receivedAt: time.Now()}
 }
@@ -68,13 +73,6 @@ func (f *Forwarder) Submit(report api.RouterReport) {
 func hasSameContent(x, y api.RouterReport) bool {
 	return x.Incarnation == y.Incarnation && x.Position == y.Position && x.Fresh == y.Fresh &&
 		slices.Equal(x.DegradedASNs, y.DegradedASNs) && slices.Equal(x.Answers, y.Answers)
-}
-
-func (f *Forwarder) signalChange() {
-	select {
-	case f.changed <- struct{}{}:
-	default:
-	}
 }
 
 // Run forwards until ctx ends.
@@ -89,17 +87,20 @@ func (f *Forwarder) Run(ctx context.Context) {
 
 // repeatExchange calls exchange until ctx ends, with exponential backoff after failures.
 func (f *Forwarder) repeatExchange(ctx context.Context, exchange func(context.Context) error) {
-	var backoff time.Duration
+	backOff, isFailing := retry.NewBackOff(min(f.cycle.PollInterval(), 2*time.Second)), false
 	for ctx.Err() == nil {
-		if err := exchange(ctx); err == nil {
-			backoff = 0
+		var delay time.Duration
+		err := exchange(ctx)
+		if err == nil {
+			backOff.Reset()
 		} else {
-			if backoff == 0 && ctx.Err() == nil {
-				f.options.Logger.Warn("report exchange with the repository failed", "error", err)
-			}
-			backoff = min(2*backoff+25*time.Millisecond, f.options.Cycle/10, 2*time.Second)
+			delay = backOff.NextBackOff()
 		}
-		waitForSignal(ctx, nil, max(backoff, f.computeDebounce()))
+		if err != nil && !isFailing && ctx.Err() == nil {
+			f.options.Logger.Warn("report exchange with the repository failed", "error", err)
+		}
+		isFailing = err != nil
+		clock.Sleep(ctx, max(delay, f.computeDebounce()))
 	}
 }
 
@@ -108,7 +109,7 @@ func (f *Forwarder) repeatExchange(ctx context.Context, exchange func(context.Co
 func (f *Forwarder) computeDebounce() time.Duration {
 	f.probesMutex.Lock()
 	defer f.probesMutex.Unlock()
-	return min(time.Duration(1+len(f.probes))*4*time.Millisecond, f.options.Cycle/10, time.Second)
+	return min(time.Duration(1+len(f.probes))*4*time.Millisecond, f.cycle.PollInterval(), time.Second)
 }
 
 func (f *Forwarder) pollProbes(ctx context.Context) error {
@@ -123,7 +124,7 @@ func (f *Forwarder) sendReports(ctx context.Context) error {
 			return err
 		}
 	}
-	waitForSignal(ctx, f.changed, f.options.Cycle/10-f.computeDebounce())
+	waitForSignal(ctx, f.changed, f.cycle.PollInterval()-f.computeDebounce())
 	return nil
 }
 
@@ -139,14 +140,15 @@ func (f *Forwarder) collectBatch() []packedReport {
 	byteCount := 0
 	for id, entry := range f.reports {
 		switch {
-		case time.Since(entry.receivedAt) > 2*f.options.Cycle:
+		case time.Since(entry.receivedAt) > f.cycle.FreshnessLimit():
 			delete(f.reports, id)
 		case entry.sent:
 		case byteCount > maxMessageBytes/2:
-			f.signalChange()
+			notify.Send(f.changed)
 		default:
 			entry.sent = true
 			packed := packReport(entry.report)
+			packed.Age = time.Since(entry.receivedAt)
 			batch = append(batch, packed)
 			byteCount += packed.computeSizeBound()
 		}
@@ -160,7 +162,7 @@ func (f *Forwarder) markAllUnsent() {
 	for _, entry := range f.reports {
 		entry.sent = false
 	}
-	f.signalChange()
+	notify.Send(f.changed)
 }
 
 // postRequest sends a request and applies the probes of its response.

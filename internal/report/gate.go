@@ -2,14 +2,14 @@ package report
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// maxNamedHoldouts bounds api.GateEvidence.Holdouts.
+// maxNamedHoldouts bounds api.GateEvidence.Holdouts and Skipped.
 const maxNamedHoldouts = 16
 
 // verdict is what one router's report means for one gate. Values from verdictNoReport on hold it.
@@ -18,7 +18,8 @@ type verdict int
 const (
 	verdictPassed verdict = iota
 	verdictNotQuiescent
-	verdictSkipped
+	verdictSkippedSilent
+	verdictSkippedStale
 	verdictNoReport
 	verdictOlderView
 	verdictNewerEpoch
@@ -27,74 +28,109 @@ const (
 	verdictDependent
 )
 
+// requester is the network whose gates are evaluated, with its parameters.
+type requester struct {
+	asn            uint32
+	silenceTimeout time.Duration
+	// silentSince is what the requester knows from earlier leaders of routers that have not reported to this one.
+	silentSince map[*routerRecord]time.Time
+}
+
+func (q requester) getSilenceStart(record *routerRecord) time.Time {
+	if !record.reported {
+		if since, found := q.silentSince[record]; found {
+			return since
+		}
+	}
+	return record.lastReportAt
+}
+
+// computeSkipDelay returns the silence after which a gate skips a router.
+func (q requester) computeSkipDelay(query api.GateQuery, cycle model.Cycle) time.Duration {
+	if query.FreshOnly {
+		// The view of a router that has been cut off for two cycles is stale, whatever its BGP timers.
+		return cycle.FreshnessLimit()
+	}
+	return max(q.silenceTimeout, cycle.FreshnessLimit())
+}
+
 // EvaluateGate returns the evidence for a gate of network asn. It skips a router that has been
 // silent for two cycles and for longer than silenceTimeout.
 func (a *Aggregator) EvaluateGate(asn uint32, query api.GateQuery, silenceTimeout time.Duration, now time.Time) api.GateEvidence {
-	evidence := api.GateEvidence{Quiescent: query.Probe.PreviousWave != 0, NonReportingCount: a.nonReportingCount}
-	silentBefore := a.computeSilenceCutoff(query, silenceTimeout, now)
+	return a.collectEvidence(requester{asn: asn, silenceTimeout: silenceTimeout}, query, now)
+}
+
+func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, now time.Time) api.GateEvidence {
+	evidence := api.GateEvidence{Quiescent: query.Probe.PreviousWave != 0, EnrolledCount: len(a.required), NonReportingCount: a.nonReportingCount}
+	skipDelay := caller.computeSkipDelay(query, a.cycle)
 	for _, record := range a.required {
-		switch result := record.judgeGate(asn, query, silentBefore); result {
+		result := record.evaluateGate(caller, query, now.Add(-skipDelay))
+		appendNamed := func(named []api.Holdout) []api.Holdout {
+			if len(named) == maxNamedHoldouts {
+				return named
+			}
+			return append(named, a.describeRouter(record, result, caller, query, now))
+		}
+		if record.reported && result != verdictSkippedSilent {
+			evidence.ReportedCount++
+			if answer := record.findAnswer(query.Probe); query.Probe.Wave != 0 && answer != nil {
+				evidence.AnsweredCount++
+				evidence.DependentCount += min(answer.RouteCount, 1)
+				evidence.RouteCount += answer.RouteCount
+			}
+		}
+		switch result {
 		case verdictPassed:
-		case verdictSkipped:
+		case verdictSkippedSilent, verdictSkippedStale:
 			evidence.SkippedCount++
+			evidence.Skipped = appendNamed(evidence.Skipped)
 		case verdictNotQuiescent:
 			evidence.Quiescent = false
 		default:
 			evidence.Quiescent = false
 			evidence.HoldoutCount++
-			if len(evidence.Holdouts) < maxNamedHoldouts {
-				evidence.Holdouts = append(evidence.Holdouts,
-					api.Holdout{ASN: record.id.asn, Router: record.id.name, Reason: record.describeVerdict(result, query)})
-			}
+			evidence.Holdouts = appendNamed(evidence.Holdouts)
 		}
 	}
 	return evidence
 }
 
-// hasHoldout reports whether any router holds the gate. The search starts at *cursor and leaves
+// isGateOpen reports whether a CA can act on the gate's evidence. The search starts at *cursor and leaves
 // it at the holdout, so checking a gate after every report costs one pass over the roster in total.
-func (a *Aggregator) hasHoldout(asn uint32, query api.GateQuery, silenceTimeout time.Duration, now time.Time, cursor *int) bool {
-	silentBefore := a.computeSilenceCutoff(query, silenceTimeout, now)
+func (a *Aggregator) isGateOpen(caller requester, query api.GateQuery, now time.Time, cursor *int) bool {
+	silentBefore := now.Add(-caller.computeSkipDelay(query, a.cycle))
 	for range a.required {
 		*cursor %= len(a.required)
-		if a.required[*cursor].judgeGate(asn, query, silentBefore) >= verdictNoReport {
-			return true
+		if a.required[*cursor].evaluateGate(caller, query, silentBefore) >= verdictNoReport {
+			return false
 		}
 		*cursor++
 	}
-	return false
+	return query.Probe.Emergency || query.FreshOnly || !a.collectEvidence(caller, query, now).IsMajoritySilent()
 }
 
-func (a *Aggregator) computeSilenceCutoff(query api.GateQuery, silenceTimeout time.Duration, now time.Time) time.Time {
-	if query.FreshOnly {
-		// The view of a router that has been cut off for two cycles is stale, whatever its BGP timers.
-		silenceTimeout = 0
-	}
-	return now.Add(-max(silenceTimeout, 2*a.cycle))
-}
-
-func (r *routerRecord) judgeGate(asn uint32, query api.GateQuery, silentBefore time.Time) verdict {
+func (r *routerRecord) evaluateGate(caller requester, query api.GateQuery, silentBefore time.Time) verdict {
 	switch {
-	case r.heardAt.Before(silentBefore):
-		return verdictSkipped
+	case caller.getSilenceStart(r).Before(silentBefore):
+		return verdictSkippedSilent
 	case !r.reported:
 		return verdictNoReport
 	case query.Probe.Wave != 0:
-		return judgeAnswer(r.findAnswer(query.Probe))
+		return evaluateAnswer(r.findAnswer(query.Probe))
 	case query.FreshOnly && !r.report.Fresh:
-		return verdictSkipped
+		return verdictSkippedStale
 	case r.report.Position.Compare(query.Position) < 0:
 		return verdictOlderView
 	case r.report.Position.Epoch != query.Position.Epoch:
 		// A later epoch may have lost the publication.
 		return verdictNewerEpoch
-	case slices.Contains(r.report.DegradedASNs, asn):
+	case slices.Contains(r.report.DegradedASNs, caller.asn):
 		return verdictDegraded
 	}
 	return verdictPassed
 }
 
-func judgeAnswer(answer *api.ProbeAnswer) verdict {
+func evaluateAnswer(answer *api.ProbeAnswer) verdict {
 	switch {
 	case answer == nil:
 		return verdictNoAnswer
@@ -118,20 +154,4 @@ func (r *routerRecord) findAnswer(probe api.Probe) *api.ProbeAnswer {
 		}
 	}
 	return nil
-}
-
-func (r *routerRecord) describeVerdict(result verdict, query api.GateQuery) string {
-	switch result {
-	case verdictOlderView, verdictNewerEpoch:
-		return fmt.Sprintf("view is at epoch %d serial %d, expected epoch %d serial %d",
-			r.report.Position.Epoch, r.report.Position.Serial, query.Position.Epoch, query.Position.Serial)
-	case verdictDegraded:
-		return "view holds an outdated copy of this publication point"
-	case verdictNoAnswer:
-		return "has not answered the probe"
-	case verdictDependent:
-		return fmt.Sprintf("%d routes depend on the old key", r.findAnswer(query.Probe).RouteCount)
-	default:
-		return "has not reported"
-	}
 }

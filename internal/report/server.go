@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -16,6 +17,9 @@ var errSuspended = httpapi.Errorf(http.StatusServiceUnavailable, "this replica i
 
 // Server serves an Aggregator on the repository leader. It is safe for concurrent use.
 type Server struct {
+	// HoldsASN, if set before the first request, reports whether a member may probe keys of a further ASN.
+	HoldsASN func(member, asn uint32) bool
+
 	cycle time.Duration
 
 	mutex      sync.Mutex
@@ -30,12 +34,12 @@ type Server struct {
 	probesChanged chan struct{}
 }
 
-// gateWaiter is a CA's long-poll. done closes when one of its gates has no holdout.
+// gateWaiter is a CA's long-poll. done closes when one of its gates is open.
 type gateWaiter struct {
-	asn     uint32
-	request *GateRequest
-	cursors []int
-	done    chan struct{}
+	requester requester
+	request   *GateRequest
+	cursors   []int
+	done      chan struct{}
 }
 
 // serviceClock measures the time during which reports could reach the server. An interval without
@@ -56,6 +60,7 @@ func (c *serviceClock) advanceTime(maxStep time.Duration) time.Time {
 func NewServer(cycle time.Duration) *Server {
 	return &Server{
 		cycle:         cycle,
+		clock:         serviceClock{lastCall: time.Now(), now: time.Now().Round(0)},
 		requests:      map[uint32]*sequenceFilter{},
 		waiters:       map[*gateWaiter]struct{}{},
 		probesChanged: make(chan struct{}),
@@ -153,8 +158,9 @@ func (s *Server) addReports(caller identity.Identity, batch []packedReport) erro
 		}
 	}
 	return s.useAggregator(func(now time.Time) {
-		for _, report := range reports {
-			s.aggregator.AddReport(report, now)
+		for index, report := range reports {
+			age := min(max(batch[index].Age, 0), model.Cycle(s.cycle).FreshnessLimit())
+			s.aggregator.AddReport(report, now.Add(-age))
 		}
 		s.notifyGateWaiters(now)
 	})
@@ -182,7 +188,7 @@ func (s *Server) notifyGateWaiters(now time.Time) {
 
 func (s *Server) hasOpenGate(waiter *gateWaiter, now time.Time) bool {
 	for index, gate := range waiter.request.Gates {
-		if !s.aggregator.hasHoldout(waiter.asn, gate, waiter.request.SilenceTimeout, now, &waiter.cursors[index]) {
+		if s.aggregator.isGateOpen(waiter.requester, gate, now, &waiter.cursors[index]) {
 			return true
 		}
 	}
@@ -216,12 +222,13 @@ func (s *Server) pollProbes(ctx context.Context, known probeVersion, wait time.D
 }
 
 func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateRequest) (GateResponse, error) {
-	if err := request.validateGates(asn); err != nil {
+	if err := request.validateGates(asn, s.HoldsASN); err != nil {
 		return GateResponse{}, httpapi.Errorf(http.StatusForbidden, "%v", err)
 	}
 	wait := min(request.Wait, maxWait)
-	waiter := &gateWaiter{asn, request, make([]int, len(request.Gates)), make(chan struct{})}
+	waiter := &gateWaiter{requester{asn: asn, silenceTimeout: request.SilenceTimeout}, request, make([]int, len(request.Gates)), make(chan struct{})}
 	err := s.useAggregator(func(now time.Time) {
+		waiter.requester.silentSince = s.aggregator.resolveSilence(request.Silence, s.probes.Version.Generation)
 		s.registerProbes(asn, request, now.Add(wait+s.cycle))
 		s.refreshProbes(now)
 		if request.Epoch != s.epoch || s.hasOpenGate(waiter, now) {
@@ -238,9 +245,16 @@ func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateReques
 	err = s.useAggregator(func(now time.Time) {
 		delete(s.waiters, waiter)
 		response.Epoch = s.epoch
-		for _, gate := range request.Gates {
-			response.Evidence = append(response.Evidence, s.aggregator.EvaluateGate(asn, gate, request.SilenceTimeout, now))
+		if len(request.Gates) == 0 {
+			return
 		}
+		// The aggregator may have been replaced during the wait.
+		generation := s.probes.Version.Generation
+		waiter.requester.silentSince = s.aggregator.resolveSilence(request.Silence, generation)
+		for _, gate := range request.Gates {
+			response.Evidence = append(response.Evidence, s.aggregator.collectEvidence(waiter.requester, gate, now))
+		}
+		response.Silence = s.aggregator.summarizeSilence(waiter.requester, generation, now)
 	})
 	return response, err
 }

@@ -57,6 +57,8 @@ type probeResponse struct {
 type packedReport struct {
 	api.RouterReport
 	PackedAnswers []byte `json:"packed_answers,omitempty"`
+	// Age is the time since the cache received the report.
+	Age time.Duration `json:"age_ns,omitempty"`
 }
 
 // GateRequest lists every gate that a CA waits for. Its probes replace that CA's earlier ones.
@@ -70,20 +72,26 @@ type GateRequest struct {
 	SilenceTimeout time.Duration   `json:"silence_timeout_ns"`
 	// Wait is how long the server may delay its response while every gate has a holdout.
 	Wait time.Duration `json:"wait_ns,omitempty"`
+	// Silence repeats that of the previous response. Client sets it.
+	Silence silenceSummary `json:"silence,omitzero"`
 }
 
 // GateResponse holds the repository's epoch and the evidence for each gate of a GateRequest.
 type GateResponse struct {
 	Epoch    uint64             `json:"epoch"`
 	Evidence []api.GateEvidence `json:"evidence,omitempty"`
+	Silence  silenceSummary     `json:"silence,omitzero"`
 }
 
-func (r *GateRequest) validateGates(asn uint32) error {
+func (r *GateRequest) validateGates(asn uint32, holdsASN func(member, asn uint32) bool) error {
 	if len(r.Gates) > MaxGateCount {
 		return fmt.Errorf("request has %d gates; the limit is %d", len(r.Gates), MaxGateCount)
 	}
+	if count := len(r.Silence.Routers); count > maxSilentRouterCount {
+		return fmt.Errorf("request lists %d silent routers; the limit is %d", count, maxSilentRouterCount)
+	}
 	for _, gate := range r.Gates {
-		if gate.Probe.Wave != 0 && gate.Probe.Key.ASN != asn {
+		if gate.Probe.Wave != 0 && gate.Probe.Key.ASN != asn && (holdsASN == nil || !holdsASN(asn, gate.Probe.Key.ASN)) {
 			return fmt.Errorf("AS%d may not probe a key of AS%d", asn, gate.Probe.Key.ASN)
 		}
 	}
@@ -103,7 +111,7 @@ func packReport(report api.RouterReport) packedReport {
 		packed = binary.BigEndian.AppendUint32(packed, value)
 	}
 	report.Answers = nil
-	return packedReport{report, packed}
+	return packedReport{RouterReport: report, PackedAnswers: packed}
 }
 
 func unpackReport(packed packedReport) (api.RouterReport, error) {
@@ -180,5 +188,5 @@ func countRecords(field string, data []byte, recordSize int) (int, error) {
 
 // computeSizeBound returns an upper bound of the report's size in JSON.
 func (r packedReport) computeSizeBound() int {
-	return 256 + 6*len(r.Router) + 11*len(r.DegradedASNs) + 2*len(r.PackedAnswers)
+	return 320 + 6*len(r.Router) + 11*len(r.DegradedASNs) + 2*len(r.PackedAnswers)
 }

@@ -1,0 +1,105 @@
+package report
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+func TestHoldoutNamesCauseAndNextStep(t *testing.T) {
+	stage, drain := api.GateQuery{Position: testPosition}, api.GateQuery{Probe: testProbe}
+	older := model.Position{Epoch: 2, Serial: 9}
+	answers := []api.ProbeAnswer{{Key: testProbe.Key, Wave: testProbe.Wave, RouteCount: 3}}
+	for cause, test := range map[string]struct {
+		query   api.GateQuery
+		report  api.RouterReport
+		silence time.Duration
+	}{
+		api.CauseNoView:     {stage, api.RouterReport{}, 0},
+		api.CauseOlderView:  {stage, api.RouterReport{Position: older, Fresh: true}, 0},
+		api.CauseStaleView:  {stage, api.RouterReport{Position: older}, 0},
+		api.CauseNewerEpoch: {stage, api.RouterReport{Position: model.Position{Epoch: 3}, Fresh: true}, 0},
+		api.CauseDegraded:   {stage, api.RouterReport{Position: testPosition, Fresh: true, DegradedASNs: []uint32{testASN}}, 0},
+		api.CauseNoAnswer:   {drain, api.RouterReport{Position: testPosition, Fresh: true}, 0},
+		api.CauseDependent:  {drain, api.RouterReport{Position: testPosition, Answers: answers}, 0},
+		api.CauseSilent:     {drain, api.RouterReport{Position: testPosition, Fresh: true}, testCycle / 2},
+	} {
+		aggregator := NewAggregator(testCycle)
+		aggregator.SetRoster(testRoster, testStart)
+		test.report.ASN, test.report.Router = 64501, "r1"
+		aggregator.AddReport(test.report, testStart)
+		holdouts := aggregator.EvaluateGate(testASN, test.query, 0, testStart.Add(test.silence)).Holdouts
+		require.Len(t, holdouts, 1, cause)
+		assert.Equal(t, cause, holdouts[0].Cause)
+		assert.NotEmpty(t, holdouts[0].NextStep, cause)
+		assert.Equal(t, cause == api.CauseSilent, holdouts[0].WaitEndsAt.Equal(testStart.Add(2*testCycle)), cause)
+	}
+}
+
+func TestEvidenceTotalsRoutesAndNamesSkippedRouters(t *testing.T) {
+	aggregator, now := NewAggregator(testCycle), testStart.Add(3*testCycle)
+	var roster []api.EnrolledRouter
+	for _, name := range []string{"a", "b", "c", "dead"} {
+		roster = append(roster, api.EnrolledRouter{ASN: 64501, Name: name, Reporting: true})
+	}
+	aggregator.SetRoster(roster, testStart)
+	query := api.GateQuery{Probe: api.Probe{Key: testProbe.Key, Wave: 1}}
+	evidence := aggregator.EvaluateGate(testASN, query, 0, now)
+	assert.True(t, evidence.IsMajoritySilent())
+	assert.Equal(t, 4, evidence.SkippedCount)
+	assert.False(t, aggregator.isGateOpen(requester{asn: testASN}, query, now, new(0)))
+
+	for name, routeCount := range map[string]int{"a": 5, "b": 7, "c": 0} {
+		answers := []api.ProbeAnswer{{Key: testProbe.Key, Wave: 1, RouteCount: routeCount}}
+		aggregator.AddReport(api.RouterReport{ASN: 64501, Router: name, Answers: answers}, now)
+	}
+	evidence = aggregator.EvaluateGate(testASN, query, 0, now)
+	require.Len(t, evidence.Skipped, 1)
+	assert.Equal(t, "dead", evidence.Skipped[0].Router)
+	evidence.Holdouts, evidence.Skipped = nil, nil
+	assert.Equal(t, api.GateEvidence{
+		HoldoutCount: 2, DependentCount: 2, RouteCount: 12, AnsweredCount: 3, SkippedCount: 1, EnrolledCount: 4, ReportedCount: 3,
+	}, evidence)
+}
+
+func TestSilenceAccumulatesAcrossElections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, start := startServer(testRoster), time.Now()
+		client := connectClient(server, testASN, identity.RoleCA)
+		request := GateRequest{Epoch: testPosition.Epoch, Gates: []api.GateQuery{{Probe: testProbe}}, Wait: maxWait}
+		for isOpen := false; !isOpen; {
+			require.Less(t, time.Since(start), 2*testCycle+2*maxWait)
+			if request.Sequence++; request.Sequence%4 == 0 {
+				server.Reset(testPosition.Epoch)
+			}
+			response, err := client.QueryGates(t.Context(), request)
+			require.NoError(t, err)
+			isOpen = response.Evidence[0].HoldoutCount == 0
+			for _, holdout := range response.Evidence[0].Holdouts {
+				assert.WithinDuration(t, start.Add(2*testCycle), holdout.WaitEndsAt, time.Second)
+			}
+		}
+		assert.GreaterOrEqual(t, time.Since(start), 2*testCycle)
+
+		// Another network's gates do not rely on this CA's summary.
+		request.Gates, request.Wait = []api.GateQuery{{Position: testPosition}}, 0
+		response, err := connectClient(server, 64502, identity.RoleCA).QueryGates(t.Context(), request)
+		require.NoError(t, err)
+		assert.Equal(t, 1, response.Evidence[0].HoldoutCount)
+
+		// A report ends the silence, and counts from its arrival at the cache.
+		report := packedReport{RouterReport: api.RouterReport{ASN: 64501, Router: "r1"}, Age: testCycle}
+		require.NoError(t, server.addReports(identity.Identity{ASN: 64501}, []packedReport{report}))
+		response, err = client.QueryGates(t.Context(), request)
+		require.NoError(t, err)
+		require.Len(t, response.Evidence[0].Holdouts, 1)
+		assert.WithinDuration(t, time.Now().Add(testCycle), response.Evidence[0].Holdouts[0].WaitEndsAt, time.Second)
+	})
+}
