@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/rtr"
@@ -18,8 +20,13 @@ import (
 
 // Options configures a Client.
 type Options struct {
-	Caches []CacheConfig
-	Cycle  time.Duration
+	Caches     []CacheConfig
+	ROASources []ROASourceConfig
+	// NeedsKeys is true for a BGPsec router, which expects a view from a standard cache too.
+	NeedsKeys bool
+	// StartedAt, on clock.Now, is when the router started. The first view must have been read later.
+	StartedAt time.Duration
+	Cycle     time.Duration
 	// Credentials may be nil if every cache has the transport "tcp".
 	Credentials *identity.Credentials
 	Logger      *slog.Logger
@@ -30,6 +37,7 @@ type Client struct {
 	options       Options
 	verifier      attestationVerifier
 	current       atomic.Pointer[View]
+	origins       atomic.Pointer[Origins]
 	changed       chan struct{}
 	probesChanged chan struct{}
 	cachesChanged chan struct{}
@@ -52,9 +60,9 @@ func NewClient(options Options) *Client {
 		probesChanged: make(chan struct{}, 1),
 		cachesChanged: make(chan struct{}, 1),
 		timer:         time.NewTimer(options.Cycle),
-		selector:      selector{cycle: options.Cycle},
+		selector:      selector{cycle: model.Cycle(options.Cycle), startedAt: options.StartedAt, needsKeys: options.NeedsKeys},
 	}
-	client.SetCaches(options.Caches)
+	client.SetCaches(options.Caches, options.ROASources...)
 	return client
 }
 
@@ -85,7 +93,24 @@ func (c *Client) Run(ctx context.Context) {
 // Current returns the view, or nil before the first.
 func (c *Client) Current() *View { return c.current.Load() }
 
-// Changed returns a channel of capacity 1 that signals each new view, even if only ReadAt has advanced.
+// GetOrigins returns the ROA payloads in use. The pointer changes only when they do.
+func (c *Client) GetOrigins() *Origins { return c.origins.Load() }
+
+// ExpectsView reports whether a configured cache provides a view or may do so, which a ROA-only one does not.
+func (c *Client) ExpectsView() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.selector.expectsView()
+}
+
+// IsSynchronized reports whether every standard session has delivered its data or failed.
+func (c *Client) IsSynchronized() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !slices.ContainsFunc(c.sessions, func(s *cacheSession) bool { return s.isPlainTCP && s.retained == nil && s.lastError == "" })
+}
+
+// Changed returns a channel of capacity 1 that signals new origins and each new view, even if only ReadAt has advanced.
 func (c *Client) Changed() <-chan struct{} { return c.changed }
 
 // Probes returns the union of the connected caches' probes. The caller must not modify it.
@@ -120,21 +145,27 @@ func (c *Client) RequestRefresh() {
 	}
 }
 
-// SetCaches replaces the list of caches. Sessions to caches that remain listed stay open.
-func (c *Client) SetCaches(caches []CacheConfig) {
-	if isOrphaned := c.replaceSessions(caches); isOrphaned {
+// SetCaches replaces the list of caches and ROA sources. Sessions to caches that remain listed stay open.
+func (c *Client) SetCaches(caches []CacheConfig, roaSources ...ROASourceConfig) {
+	var configs []sessionConfig
+	for _, cache := range caches {
+		configs = append(configs, sessionConfig{CacheConfig{cache.Address, cmp.Or(cache.Transport, TransportTLS)}, false})
+	}
+	for _, roaSource := range roaSources {
+		configs = append(configs, sessionConfig{CacheConfig{roaSource.Address, TransportTCP}, true})
+	}
+	if isOrphaned := c.replaceSessions(configs); isOrphaned {
 		c.RequestRefresh()
 	}
-	sendSignal(c.cachesChanged)
+	notify.Send(c.cachesChanged)
 }
 
-func (c *Client) replaceSessions(caches []CacheConfig) (isOrphaned bool) {
+func (c *Client) replaceSessions(caches []sessionConfig) (isOrphaned bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	removed := c.sessions
 	c.sessions, c.selector.sources = nil, nil
 	for _, cache := range caches {
-		cache.Transport = cmp.Or(cache.Transport, TransportTLS)
 		var session *cacheSession
 		if index := slices.IndexFunc(removed, func(s *cacheSession) bool { return s.config == cache }); index >= 0 {
 			session = removed[index]
@@ -154,25 +185,37 @@ func (c *Client) replaceSessions(caches []CacheConfig) (isOrphaned bool) {
 	return c.selector.isOrphaned()
 }
 
-// CacheStatuses describes the sessions in configured order.
-func (c *Client) CacheStatuses() []api.CacheStatus {
+// CacheStatuses describes the sessions to caches in configured order.
+func (c *Client) CacheStatuses() []api.CacheStatus { return c.listStatuses(false) }
+
+// ROASourceStatuses describes the sessions to ROA sources in configured order.
+func (c *Client) ROASourceStatuses() []api.CacheStatus { return c.listStatuses(true) }
+
+func (c *Client) listStatuses(isROASource bool) (statuses []api.CacheStatus) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	statuses := make([]api.CacheStatus, len(c.sessions))
-	for index, session := range c.sessions {
-		statuses[index] = api.CacheStatus{Address: session.config.Address, Connected: session.connected,
-			Selected: c.selector.selected == &session.source, LastError: session.lastError}
+	for _, session := range c.sessions {
+		if session.isROASource != isROASource {
+			continue
+		}
+		status := api.CacheStatus{Address: session.config.Address, Connected: session.connected, LastError: session.lastError,
+			Selected: c.selector.selected == &session.source, ROAOnly: c.selector.isROAOnly(&session.source)}
+		if table := c.selector.getOwnROAs(&session.source, clock.Now()); table != nil {
+			status.ROACount = table.Len()
+		}
+		statuses = append(statuses, status)
 	}
 	return statuses
 }
 
 // updateView requires c.mutex.
 func (c *Client) updateView() {
-	now := instant{boot: clock.Now(), wall: time.Now()}
+	now := ReadClocks()
 	c.selector.updateView(now)
 	c.timer.Reset(c.selector.computeTimerDelay(now))
-	if c.current.Swap(c.selector.view) != c.selector.view {
-		sendSignal(c.changed)
+	previousOrigins, previousView := c.origins.Swap(c.selector.origins), c.current.Swap(c.selector.view)
+	if previousOrigins != c.selector.origins || previousView != c.selector.view {
+		notify.Send(c.changed)
 	}
 }
 
@@ -184,13 +227,6 @@ func (c *Client) updateProbes() {
 	}
 	if !slices.Equal(union, c.probes) {
 		c.probes = union
-		sendSignal(c.probesChanged)
-	}
-}
-
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
+		notify.Send(c.probesChanged)
 	}
 }

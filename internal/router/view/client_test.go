@@ -86,7 +86,7 @@ func (f *clientFixture) createData(signerRole identity.Role, serial uint64, numb
 	return rtr.Data{Keys: createKeys(numbers...), Attestation: attestation, ReadAt: clock.Now()}
 }
 
-func TestFieldCase14HealthySessionDoesNotRenewAge(t *testing.T) {
+func TestHealthySessionDoesNotRenewAge(t *testing.T) {
 	f := newClientFixture(t)
 	data := f.createData(identity.RoleRepo, 1, 1)
 	f.caches[0].Publish(data)
@@ -117,7 +117,7 @@ func TestForgedPositionIsRefused(t *testing.T) {
 	waitUntil(t, "the attested position is used", func() bool { return hasKeys(f.Current(), 1) })
 }
 
-func TestFieldCase12RouterKeepsKeysWhileCacheHasNoData(t *testing.T) {
+func TestRouterKeepsKeysWhileCacheHasNoData(t *testing.T) {
 	f := newClientFixture(t)
 	f.caches[0].Publish(f.createData(identity.RoleRepo, 1, 1))
 	waitUntil(t, "key 1 is in the view", func() bool { return hasKeys(f.Current(), 1) })
@@ -131,7 +131,7 @@ func TestFieldCase12RouterKeepsKeysWhileCacheHasNoData(t *testing.T) {
 	}
 }
 
-func TestFieldCase21FailoverOntoIdenticalDataChangesNothing(t *testing.T) {
+func TestFailoverOntoIdenticalDataChangesNothing(t *testing.T) {
 	primary, secondary := startCache(t, rtr.ServerOptions{}), startCache(t, rtr.ServerOptions{})
 	payloads := []roa.Payload{{Prefix: netip.MustParsePrefix("192.0.2.0/24"), MaxLength: 24, ASN: 64500}}
 	primary.SetData(createKeys(1, 2), payloads)

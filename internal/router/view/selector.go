@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
@@ -14,19 +15,21 @@ import (
 type source struct {
 	// update is the cache's latest data, or nil since its latest failure.
 	update *rtr.Update
-}
-
-// instant is one reading of both clocks. Ages use boot, and key expiries use wall.
-type instant struct {
-	boot time.Duration
-	wall time.Time
+	// retained is the cache's latest data, even after a failure.
+	retained *rtr.Update
+	// isROASource is true for a [[roa_source]], and isPlainTCP for any session without TLS.
+	isROASource, isPlainTCP bool
 }
 
 // selector is the state machine that chooses the view. It performs no I/O and reads no clock.
 type selector struct {
-	cycle   time.Duration
-	sources []*source // in configured order
-	view    *View
+	cycle model.Cycle
+	// startedAt is when the router started. An earlier process may have used any view read before then.
+	startedAt time.Duration
+	needsKeys bool
+	origins   *Origins
+	sources   []*source // in configured order
+	view      *View
 	// selected and adopted are the source and the update from which view derives.
 	selected *source
 	adopted  *rtr.Update
@@ -36,18 +39,26 @@ type selector struct {
 	nextKeyExpiry time.Time
 }
 
-// updateView reevaluates the view after a change of the sources or of the time.
-func (s *selector) updateView(now instant) {
-	if candidate := s.chooseSource(now.boot); candidate != nil && candidate.update != s.adopted {
+// updateView reevaluates the view and the origins after a change of the sources or of the time.
+func (s *selector) updateView(now Instant) {
+	for _, candidate := range s.sources {
+		candidate.retained = cmp.Or(candidate.update, candidate.retained)
+	}
+	if candidate := s.chooseSource(now.Boot); candidate != nil && candidate.update != s.adopted {
 		s.adoptSource(candidate, now)
 	}
+	s.applyExpiries(now)
+	s.updateOrigins(now.Boot)
+}
+
+func (s *selector) applyExpiries(now Instant) {
 	if s.view == nil || s.view.Expired {
 		return
 	}
-	if deadline, ok := s.getViewDeadline(); ok && now.boot >= deadline {
+	if deadline, ok := s.getViewDeadline(); ok && now.Boot >= deadline {
 		s.setView(View{Position: s.view.Position, Attested: s.view.Attested, Expired: true,
-			ReadAt: min(s.view.ReadAt, now.boot-2*s.cycle), ROAs: &roa.Table{}}, now)
-	} else if !s.nextKeyExpiry.IsZero() && !now.wall.Before(s.nextKeyExpiry) {
+			ReadAt: min(s.view.ReadAt, now.Boot-s.cycle.FreshnessLimit()), ROAs: &roa.Table{}}, now)
+	} else if !s.nextKeyExpiry.IsZero() && !now.Wall.Before(s.nextKeyExpiry) {
 		s.setView(*s.view, now)
 	}
 }
@@ -61,10 +72,10 @@ func (s *selector) isOrphaned() bool {
 // until another cache catches up, but only while it is fresh.
 func (s *selector) getViewDeadline() (time.Duration, bool) {
 	switch {
-	case len(s.sources) == 0:
+	case !slices.ContainsFunc(s.sources, func(candidate *source) bool { return !candidate.isROASource }):
 		return s.view.ReadAt, true
 	case s.isOrphaned():
-		return s.view.ReadAt + 2*s.cycle, true
+		return s.view.ReadAt + s.cycle.FreshnessLimit(), true
 	default:
 		return s.view.ExpiresAt, !s.view.Attested
 	}
@@ -72,16 +83,21 @@ func (s *selector) getViewDeadline() (time.Duration, bool) {
 
 // computeTimerDelay returns the time until updateView is due. It is at most 0.1 cycle, because
 // timers neither follow steps of the wall clock nor count suspension.
-func (s *selector) computeTimerDelay(now instant) time.Duration {
-	delay := s.cycle / 10
+func (s *selector) computeTimerDelay(now Instant) time.Duration {
+	delay := s.cycle.PollInterval()
+	for _, candidate := range s.sources {
+		if s.getOwnROAs(candidate, now.Boot) != nil {
+			delay = min(delay, candidate.retained.ReadAt+candidate.retained.ExpireInterval-now.Boot)
+		}
+	}
 	if s.view == nil || s.view.Expired {
 		return delay
 	}
 	if deadline, ok := s.getViewDeadline(); ok {
-		delay = min(delay, deadline-now.boot)
+		delay = min(delay, deadline-now.Boot)
 	}
 	if !s.nextKeyExpiry.IsZero() {
-		delay = min(delay, s.nextKeyExpiry.Sub(now.wall))
+		delay = min(delay, s.nextKeyExpiry.Sub(now.Wall))
 	}
 	return delay
 }
@@ -91,16 +107,16 @@ func (s *selector) chooseSource(now time.Duration) *source {
 	var attested, standard *source
 	for _, candidate := range s.sources {
 		switch update := candidate.update; {
-		case update == nil:
+		case update == nil || s.isROAOnly(candidate):
 		case update.Extended:
 			if s.allowsAttested(candidate, now) && (attested == nil || compareUpdates(update, attested.update) > 0) {
 				attested = candidate
 			}
-		case s.allowsStandard(candidate, now) && (standard == nil || update.Version > standard.update.Version):
+		case standard == nil && s.allowsStandard(candidate, now):
 			standard = candidate
 		}
 	}
-	if attested == nil || standard != nil && standard.update.ReadAt >= attested.update.ReadAt+2*s.cycle {
+	if attested == nil || standard != nil && standard.update.ReadAt >= attested.update.ReadAt+s.cycle.FreshnessLimit() {
 		return standard
 	}
 	return attested
@@ -113,14 +129,14 @@ func compareUpdates(x, y *rtr.Update) int {
 // allowsAttested reports whether adopting an attested candidate cannot move the view back.
 func (s *selector) allowsAttested(candidate *source, now time.Duration) bool {
 	if s.view == nil {
-		return true
+		return candidate.update.ReadAt >= s.startedAt
 	}
 	order := candidate.update.Attestation.Position.Compare(s.view.Position)
 	switch {
 	case order < 0:
 		return false
 	case s.isOrphaned():
-		return true
+		return s.view.Attested || candidate.update.ReadAt >= s.startedAt
 	case !s.view.Attested:
 		return candidate.update.ReadAt >= s.contentChangedAt
 	default:
@@ -133,7 +149,7 @@ func (s *selector) allowsAttested(candidate *source, now time.Duration) bool {
 // alternate with every read.
 func (s *selector) allowsOtherCache(update *rtr.Update, now time.Duration) bool {
 	isEmpty := len(s.view.Keys) == 0 && s.view.ROAs.Len() == 0
-	isNearlyStale := now-s.view.ReadAt >= s.cycle*7/4
+	isNearlyStale := now-s.view.ReadAt >= s.cycle.FreshnessLimit()*7/8
 	return s.selected.update == nil || isEmpty || isNearlyStale || len(update.DegradedASNs) < len(s.view.DegradedASNs) ||
 		slices.Equal(update.DegradedASNs, s.view.DegradedASNs) && slices.Equal(update.Keys, s.adopted.Keys) && update.ROAs.Equal(s.view.ROAs)
 }
@@ -145,16 +161,14 @@ func (s *selector) allowsStandard(candidate *source, now time.Duration) bool {
 	switch {
 	case s.view == nil || s.isOrphaned():
 		return true
-	case update.Version < s.adopted.Version && !s.view.Expired:
-		return false // Version 0 would withdraw every key.
 	case s.view.Attested:
-		return update.ReadAt >= s.view.ReadAt+2*s.cycle
+		return update.ReadAt >= s.view.ReadAt+s.cycle.FreshnessLimit()
 	default:
-		return now-update.ReadAt < s.cycle || update.ReadAt > s.view.ReadAt
+		return now-update.ReadAt < time.Duration(s.cycle) || update.ReadAt > s.view.ReadAt
 	}
 }
 
-func (s *selector) adoptSource(candidate *source, now instant) {
+func (s *selector) adoptSource(candidate *source, now Instant) {
 	update, previous := candidate.update, s.view
 	next := View{Position: update.Attestation.Position, Attested: update.Extended, ReadAt: update.ReadAt,
 		Keys: update.Keys, ROAs: update.ROAs, DegradedASNs: update.DegradedASNs}
@@ -173,15 +187,15 @@ func (s *selector) adoptSource(candidate *source, now instant) {
 	s.selected, s.adopted = candidate, update
 	s.setView(next, now)
 	if previous == nil || previous.KeysVersion != s.view.KeysVersion || previous.ROAs != s.view.ROAs {
-		s.contentChangedAt = now.boot
+		s.contentChangedAt = now.Boot
 	}
 }
 
 // setView removes expired keys from next and installs it, unless it equals the current view.
-func (s *selector) setView(next View, now instant) {
+func (s *selector) setView(next View, now Instant) {
 	previous := cmp.Or(s.view, &View{})
-	if !sortedset.IsSame(next.Keys, previous.Keys) || !s.nextKeyExpiry.IsZero() && !now.wall.Before(s.nextKeyExpiry) {
-		next.Keys, s.nextKeyExpiry = removeExpiredKeys(next.Keys, now.wall)
+	if !sortedset.IsSame(next.Keys, previous.Keys) || !s.nextKeyExpiry.IsZero() && !now.Wall.Before(s.nextKeyExpiry) {
+		next.Keys, s.nextKeyExpiry = removeExpiredKeys(next.Keys, now.Wall)
 	}
 	next.KeysVersion = previous.KeysVersion + 1
 	if s.view != nil && (sortedset.IsSame(next.Keys, previous.Keys) || slices.Equal(next.Keys, previous.Keys)) {

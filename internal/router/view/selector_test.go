@@ -28,15 +28,15 @@ func hasKeys(view *View, numbers ...byte) bool {
 type selectorFixture struct {
 	selector
 	t   *testing.T
-	now instant
+	now Instant
 }
 
 func newSelectorFixture(t *testing.T) *selectorFixture {
-	return &selectorFixture{selector{cycle: testCycle, sources: []*source{{}, {}, {}}}, t, instant{time.Minute, time.Unix(1e9, 0)}}
+	return &selectorFixture{selector{cycle: model.Cycle(testCycle), startedAt: -time.Hour, sources: []*source{{}, {}, {}}}, t, Instant{time.Minute, time.Unix(1e9, 0)}}
 }
 
 func (f *selectorFixture) advanceTime(duration time.Duration) {
-	f.now = instant{f.now.boot + duration, f.now.wall.Add(duration)}
+	f.now = Instant{f.now.Boot + duration, f.now.Wall.Add(duration)}
 	f.updateView(f.now)
 }
 
@@ -47,22 +47,22 @@ func (f *selectorFixture) setUpdate(index int, update *rtr.Update) {
 
 func (f *selectorFixture) deliverAttested(index int, serial uint64, age time.Duration, keys []Key) {
 	f.setUpdate(index, &rtr.Update{Extended: true, Version: 1, Data: rtr.Data{Keys: keys, ROAs: &roa.Table{},
-		ReadAt: f.now.boot - age, Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: serial}}}})
+		ReadAt: f.now.Boot - age, Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: serial}}}})
 }
 
 func (f *selectorFixture) deliverStandard(index int, version uint8, keys []Key) {
 	f.setUpdate(index, &rtr.Update{Version: version, ExpireInterval: 2 * time.Hour,
-		Data: rtr.Data{Keys: keys, ROAs: &roa.Table{}, ReadAt: f.now.boot}})
+		Data: rtr.Data{Keys: keys, ROAs: &roa.Table{}, ReadAt: f.now.Boot}})
 }
 
 func (f *selectorFixture) expectView(age time.Duration, numbers ...byte) {
 	f.t.Helper()
-	if actualAge := f.now.boot - f.view.ReadAt; actualAge != age || !hasKeys(f.view, numbers...) {
+	if actualAge := f.now.Boot - f.view.ReadAt; actualAge != age || !hasKeys(f.view, numbers...) {
 		f.t.Fatalf("view has age %s and keys %v, expected age %s and key numbers %v", actualAge, f.view.Keys, age, numbers)
 	}
 }
 
-func TestFieldCase01LowerPositionNeitherAppliesNorRenews(t *testing.T) {
+func TestLowerPositionNeitherAppliesNorRenews(t *testing.T) {
 	f := newSelectorFixture(t)
 	f.deliverAttested(0, 5, 0, createKeys(2))
 	f.advanceTime(3 * testCycle)
@@ -75,7 +75,7 @@ func TestHigherEpochOutranksHigherSerial(t *testing.T) {
 	f := newSelectorFixture(t)
 	f.deliverAttested(0, 100, 0, createKeys(1))
 	f.setUpdate(1, &rtr.Update{Extended: true, Version: 1, Data: rtr.Data{Keys: createKeys(2), ROAs: &roa.Table{},
-		ReadAt: f.now.boot - time.Second, Attestation: model.Attestation{Position: model.Position{Epoch: 2, Serial: 1}}}})
+		ReadAt: f.now.Boot - time.Second, Attestation: model.Attestation{Position: model.Position{Epoch: 2, Serial: 1}}}})
 	f.deliverAttested(0, 101, 0, createKeys(1))
 	f.expectView(time.Second, 2)
 }
@@ -93,10 +93,10 @@ func TestLatestReadWinsAtEqualPosition(t *testing.T) {
 	f.expectView(0, 2)
 }
 
-func TestFieldCase15KeyExpiresWithoutCache(t *testing.T) {
+func TestKeyExpiresWithoutCache(t *testing.T) {
 	f := newSelectorFixture(t)
 	keys := createKeys(1, 2)
-	keys[0].ExpiresAt = f.now.wall.Add(time.Second)
+	keys[0].ExpiresAt = f.now.Wall.Add(time.Second)
 	f.deliverAttested(0, 1, 0, keys)
 	f.setUpdate(0, nil)
 	version := f.view.KeysVersion
@@ -109,7 +109,7 @@ func TestFieldCase15KeyExpiresWithoutCache(t *testing.T) {
 	}
 }
 
-func TestFieldCase23StaleCacheCannotSustainRevokedKey(t *testing.T) {
+func TestStaleCacheCannotSustainRevokedKey(t *testing.T) {
 	f := newSelectorFixture(t)
 	f.deliverAttested(0, 1, 0, createKeys(1, 2))
 	f.deliverAttested(1, 2, 0, createKeys(2, 3))
@@ -119,7 +119,7 @@ func TestFieldCase23StaleCacheCannotSustainRevokedKey(t *testing.T) {
 	f.expectView(5*testCycle, 2, 3)
 }
 
-func TestFieldCase23RemovedCacheStopsContributing(t *testing.T) {
+func TestRemovedCacheStopsContributing(t *testing.T) {
 	f := newSelectorFixture(t)
 	f.deliverAttested(0, 2, 0, createKeys(2, 9))
 	f.deliverAttested(1, 2, time.Second, createKeys(2))

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
@@ -15,17 +16,26 @@ import (
 type cacheSession struct {
 	source
 	owner     *Client
-	config    CacheConfig
+	config    sessionConfig
 	rtrClient *rtr.Client
 	cancel    context.CancelFunc // nil until Run has started the session
 	connected bool
 	lastError string
 	probes    []api.Probe
+	// appliedTrustUpdate belongs to the goroutine of rtrClient.
+	appliedTrustUpdate []byte
 }
 
-func newCacheSession(owner *Client, config CacheConfig) *cacheSession {
+// sessionConfig identifies a session across reloads.
+type sessionConfig struct {
+	CacheConfig
+	isROASource bool
+}
+
+func newCacheSession(owner *Client, config sessionConfig) *cacheSession {
 	session := &cacheSession{owner: owner, config: config}
-	session.rtrClient = rtr.NewClient(rtr.ClientOptions{Address: config.Address, PlainTCP: config.Transport == TransportTCP,
+	session.isROASource, session.isPlainTCP = config.isROASource, config.Transport == TransportTCP
+	session.rtrClient = rtr.NewClient(rtr.ClientOptions{Address: config.Address, PlainTCP: session.isPlainTCP, ROAOnly: config.isROASource,
 		Credentials: owner.options.Credentials, Cycle: owner.options.Cycle, Handler: session})
 	session.rtrClient.SetReport(owner.report)
 	return session
@@ -38,17 +48,29 @@ func (s *cacheSession) VerifyAttestation(attestation model.Attestation) error {
 
 // HandleUpdate implements rtr.Handler.
 func (s *cacheSession) HandleUpdate(update *rtr.Update) {
+	// The view comes first, since the trust update may revoke this cache.
+	s.storeUpdate(update)
+	if len(update.TrustUpdate) > 0 && !bytes.Equal(update.TrustUpdate, s.appliedTrustUpdate) {
+		if err := s.owner.options.Credentials.ApplyTrustUpdate(update.TrustUpdate); err != nil {
+			s.owner.options.Logger.Warn("trust update failed", "cache", s.config.Address, "error", err)
+		} else {
+			s.appliedTrustUpdate = update.TrustUpdate
+		}
+	}
+}
+
+func (s *cacheSession) storeUpdate(update *rtr.Update) {
 	s.owner.mutex.Lock()
 	defer s.owner.mutex.Unlock()
-	// Caches that agree share one table.
-	if view := s.owner.selector.view; view != nil && update.ROAs.Equal(view.ROAs) {
-		update.ROAs = view.ROAs
-	}
+	update.ROAs = s.owner.selector.findEqualROAs(update.ROAs)
 	if s.update == nil {
 		s.owner.options.Logger.Info("cache synchronized", "cache", s.config.Address, "attested", update.Extended)
 	}
 	s.update, s.connected, s.lastError = update, true, ""
 	s.owner.updateView()
+	if view := s.owner.selector.view; update.Extended && (view == nil || !view.Attested) {
+		s.rtrClient.RequestRefresh() // The cache's latest read is too early to become the view.
+	}
 }
 
 // HandleProbes implements rtr.Handler.

@@ -1,11 +1,13 @@
 // Package view owns a router's view of the RPKI: it connects to the configured caches and selects
-// the data of exactly one of them.
+// the keys of exactly one of them. ROA-only sources add to that cache's ROA payloads.
 package view
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/rpki/roa"
@@ -57,3 +59,63 @@ type View struct {
 	// DegradedASNs lists networks whose keys are older than Position.
 	DegradedASNs []uint32
 }
+
+// ComputeFreshTime returns how long after now the view is still fresh. It is not positive for a stale or nil view.
+func (v *View) ComputeFreshTime(cycle model.Cycle, now time.Duration) time.Duration {
+	if v == nil || v.Expired {
+		return 0
+	}
+	return v.ReadAt + cycle.FreshnessLimit() - now
+}
+
+// IsReadAfter reports whether the view holds everything that network asn had published at the given
+// time on clock.Now. A standard cache may be two cycles behind. It is false for a nil view.
+func (v *View) IsReadAfter(instant time.Duration, asn uint32, cycle model.Cycle) bool {
+	if v == nil || v.Expired || slices.Contains(v.DegradedASNs, asn) {
+		return false
+	}
+	if !v.Attested {
+		instant += cycle.FreshnessLimit()
+	}
+	return v.ReadAt > instant
+}
+
+// FindKeys returns the keys with the given ASN and SKI, normally at most one. A nil view has none.
+func (v *View) FindKeys(id model.KeyID) []Key {
+	if v == nil {
+		return nil
+	}
+	start := v.findKeyIndex(id)
+	end := start
+	for end < len(v.Keys) && v.Keys[end].KeyID == id {
+		end++
+	}
+	return v.Keys[start:end]
+}
+
+// HasKeysOf reports whether the view holds any key of network asn.
+func (v *View) HasKeysOf(asn uint32) bool {
+	index := v.findKeyIndex(model.KeyID{ASN: asn})
+	return index < len(v.Keys) && v.Keys[index].ASN == asn
+}
+
+func (v *View) findKeyIndex(id model.KeyID) int {
+	index, _ := slices.BinarySearchFunc(v.Keys, id, func(key Key, id model.KeyID) int { return key.Compare(id) })
+	return index
+}
+
+// IsExpiring reports whether key, one of Keys, foreseeably leaves the view within the expiry margin.
+func (v *View) IsExpiring(key *Key, cycle model.Cycle, now Instant) bool {
+	margin := cycle.ExpiryMargin()
+	return !key.ExpiresAt.IsZero() && key.ExpiresAt.Sub(now.Wall) < margin ||
+		v.ComputeFreshTime(cycle, now.Boot) <= 0 && v.ExpiresAt != 0 && v.ExpiresAt-now.Boot < margin
+}
+
+// Instant is one reading of both clocks. Ages use Boot, a value of clock.Now, and key expiries use Wall.
+type Instant struct {
+	Boot time.Duration
+	Wall time.Time
+}
+
+// ReadClocks returns the current Instant.
+func ReadClocks() Instant { return Instant{Boot: clock.Now(), Wall: time.Now()} }

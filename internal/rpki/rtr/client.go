@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/base/retry"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -35,13 +35,15 @@ type ClientOptions struct {
 	Address string
 	// PlainTCP selects standard RTR without TLS. Otherwise Credentials are required, and the server
 	// must be a cache of the same network or of the federation.
-	PlainTCP    bool
+	PlainTCP bool
+	// ROAOnly means that the cache's router keys are not used, so its data need not stay fresh.
+	ROAOnly     bool
 	Credentials *identity.Credentials
 	Cycle       time.Duration
 	Handler     Handler
 }
 
-// Client mirrors one cache. It queries every 0.1 cycle and on Serial Notify, and reconnects after failures.
+// Client mirrors one cache. It queries periodically and on Serial Notify, and reconnects after failures.
 type Client struct {
 	options        ClientOptions
 	report         atomic.Pointer[api.RouterReport]
@@ -49,11 +51,32 @@ type Client struct {
 	refreshPending chan struct{}
 	// base is the Update from which the next Serial Query starts, or nil.
 	base *Update
+	// refreshDelay follows a successful query, and retryDelay a failed one.
+	refreshDelay, retryDelay       time.Duration
+	hasSynchronized, hasServedKeys bool
 }
 
 // NewClient returns a client that does nothing until Run is called.
 func NewClient(options ClientOptions) *Client {
-	return &Client{options: options, reportChanged: make(chan struct{}, 1), refreshPending: make(chan struct{}, 1)}
+	delay := model.Cycle(options.Cycle).PollInterval()
+	return &Client{options: options, reportChanged: make(chan struct{}, 1), refreshPending: make(chan struct{}, 1),
+		refreshDelay: delay, retryDelay: delay}
+}
+
+// setBase records a complete transfer, and adopts the Refresh and Retry Intervals of a standard cache.
+// They are shortened where the data would otherwise expire or, if it holds keys, approach staleness.
+func (c *Client) setBase(update *Update) {
+	c.base, c.hasSynchronized = update, true
+	if update.Extended {
+		c.refreshDelay = model.Cycle(c.options.Cycle).PollInterval()
+		c.retryDelay = c.refreshDelay
+		return
+	}
+	limit := update.ExpireInterval / 2
+	if !c.options.ROAOnly && (len(update.Keys) > 0 || c.hasServedKeys) {
+		limit, c.hasServedKeys = min(limit, c.options.Cycle/2), true
+	}
+	c.refreshDelay, c.retryDelay = min(update.refreshInterval, limit), min(update.retryInterval, limit)
 }
 
 // SetReport replaces the report that extended sessions send. It does not block.
@@ -69,7 +92,7 @@ func (c *Client) RequestRefresh() { notify.Send(c.refreshPending) }
 
 // Run keeps a session open until ctx ends.
 func (c *Client) Run(ctx context.Context) {
-	var backoff time.Duration
+	backOff := retry.NewBackOff(min(model.Cycle(c.options.Cycle).PollInterval(), 5*time.Second))
 	for ctx.Err() == nil {
 		previous := c.base
 		err := c.runSession(ctx, latestVersion)
@@ -80,14 +103,17 @@ func (c *Client) Run(ctx context.Context) {
 			return
 		}
 		if c.base != previous {
-			backoff = 0
+			backOff.Reset()
 		}
+		delay := backOff.NextBackOff()
 		if _, ok := errors.AsType[*Error](err); ok {
+			if c.base == nil && c.options.PlainTCP && c.hasSynchronized {
+				delay = c.retryDelay // A Reset Query has failed, so an immediate one would fail too.
+			}
 			c.base = nil // The two sides may disagree about the data, so start from a Reset Query.
 		}
 		c.options.Handler.HandleError(err, false)
-		backoff = min(2*backoff+50*time.Millisecond, c.options.Cycle/10, 5*time.Second)
-		clock.Sleep(ctx, backoff-rand.N(backoff/4+1))
+		clock.Sleep(ctx, delay)
 	}
 }
 
@@ -110,7 +136,7 @@ func (c *Client) runSession(ctx context.Context, version uint8) error {
 		tlsConfig := credentials.NewClientConfig(func(server identity.Identity) bool {
 			return server.Role == identity.RoleCache && (server.IsFederation() || server.ASN == credentials.Identity().ASN)
 		})
-		tlsConfig.NextProtos = []string{ExtensionProtocol}
+		tlsConfig.NextProtos = []string{trustUpdateProtocol, ExtensionProtocol}
 		connection = tls.Client(socket, tlsConfig)
 	}
 	transport, err := openStream(ctx, connection, credentials, timeout)

@@ -12,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -32,6 +33,7 @@ func (s *clientSession) pollCache() error {
 	handler := s.client.options.Handler
 	for {
 		update, err := s.queryCache()
+		delay := s.client.retryDelay
 		switch {
 		case hasCode(err, CodeNoDataAvailable):
 			handler.HandleError(err, true)
@@ -39,9 +41,10 @@ func (s *clientSession) pollCache() error {
 			return err
 		default:
 			handler.HandleUpdate(update)
-			s.client.base = update
+			s.client.setBase(update)
+			delay = s.client.refreshDelay
 		}
-		if err := s.waitForNotify(time.Now().Add(s.client.options.Cycle / 10)); err != nil {
+		if err := s.waitForNotify(time.Now().Add(delay)); err != nil {
 			return err
 		}
 	}
@@ -95,7 +98,7 @@ func (s *clientSession) receiveTransfer(pending *transfer) (*Update, error) {
 			return nil, newError(CodeCorruptData, "attestation of position %+v is invalid: %v", s.attestation.Position, err)
 		}
 	}
-	return &pending.result, s.checkRevocation()
+	return &pending.result, s.checkRevocation((*identity.Credentials).CheckRevocation)
 }
 
 // waitForNotify returns nil after a Serial Notify or at deadline.
@@ -181,7 +184,7 @@ func (s *clientSession) sendRefreshRequests(ctx context.Context) error {
 	limiter := NewRefreshLimiter(s.client.options.Cycle)
 	var requestedAt time.Time
 	defer func() {
-		if time.Since(requestedAt) < 2*s.writeTimeout+s.client.options.Cycle/10 {
+		if time.Since(requestedAt) < 2*s.writeTimeout+model.Cycle(s.client.options.Cycle).PollInterval() {
 			s.client.RequestRefresh() // The failed connection may not have delivered it.
 		}
 	}()
@@ -206,5 +209,5 @@ func (s *clientSession) sendRefreshRequests(ctx context.Context) error {
 // NewRefreshLimiter returns the rate limit that routers apply to refresh requests and caches to
 // unscheduled reads: a burst of four, then one per 0.1 cycle or per second, whichever is shorter.
 func NewRefreshLimiter(cycle time.Duration) *rate.Limiter {
-	return rate.NewLimiter(rate.Every(min(cycle/10, time.Second)), 4)
+	return rate.NewLimiter(rate.Every(min(model.Cycle(cycle).PollInterval(), time.Second)), 4)
 }

@@ -51,6 +51,10 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 	server.Publish(data)
 	expectData()
 
+	data.TrustUpdate = make([]byte, identity.MaxTrustUpdateBytes)
+	server.Publish(data)
+	expectData()
+
 	client.RequestRefresh()
 	testutil.ReceiveValue(t, testTimeout, refreshRequests)
 	data.ReadAt = clock.Now()
@@ -120,7 +124,7 @@ func (p *scriptedPeer) addResponse(serial uint32, changes ...keyChange) {
 	p.addPDU(typeEndOfData, 1, serial, 3600, 600, 7200)
 }
 
-func TestFieldCase21TruncatedTransferChangesNothing(t *testing.T) {
+func TestTruncatedTransferChangesNothing(t *testing.T) {
 	listener := openListener(t)
 	_, events := startClient(t, listener.Addr().String(), nil)
 	cache := acceptClient(t, listener, 1)

@@ -17,12 +17,12 @@ const maxAge = 100 * 365 * 24 * time.Hour
 
 // CompareProbes is the order of the probe lists that a Client delivers.
 func CompareProbes(x, y api.Probe) int {
-	return cmp.Or(compareKeyIDs(&x.Key, &y.Key), cmp.Compare(x.Wave, y.Wave), cmp.Compare(x.PreviousWave, y.PreviousWave),
+	return cmp.Or(x.Key.Compare(y.Key), cmp.Compare(x.Wave, y.Wave), cmp.Compare(x.PreviousWave, y.PreviousWave),
 		cmp.Compare(encodeFlag(x.Emergency), encodeFlag(y.Emergency)))
 }
 
 func compareAnswers(x, y api.ProbeAnswer) int {
-	return cmp.Or(compareKeyIDs(&x.Key, &y.Key), cmp.Compare(x.Wave, y.Wave),
+	return cmp.Or(x.Key.Compare(y.Key), cmp.Compare(x.Wave, y.Wave),
 		cmp.Compare(x.RouteCount, y.RouteCount), cmp.Compare(encodeFlag(x.Quiescent), encodeFlag(y.Quiescent)))
 }
 
@@ -96,6 +96,11 @@ func parseAttestation(message pdu) (model.Attestation, error) {
 		attestation.Chain = append(attestation.Chain, body.readLengthPrefixed())
 	}
 	return attestation, body.checkEnd()
+}
+
+func (e *encoder) addTrustUpdate(update []byte) {
+	defer e.endPDU(e.beginPDU(typeTrustUpdate, 0))
+	e.addBytes(update...)
 }
 
 func (e *encoder) addViewStatus(age time.Duration, degradedASNs []uint32) {

@@ -33,23 +33,20 @@ type Data struct {
 	ReadAt time.Duration
 	// DegradedASNs lists networks whose keys are older than the attested position.
 	DegradedASNs []uint32
+	// TrustUpdate is the federation's signed TLS roots and revocations, for Credentials.ApplyTrustUpdate.
+	TrustUpdate []byte
 }
 
 // IsStale reports whether the data is at least two cycles old at now, a value of clock.Now.
-func (d *Data) IsStale(now, cycle time.Duration) bool { return now-d.ReadAt >= 2*cycle }
+func (d *Data) IsStale(now, cycle time.Duration) bool {
+	return now-d.ReadAt >= model.Cycle(cycle).FreshnessLimit()
+}
 
 type keyChange = sortedset.Change[Key]
 
-func compareKeyIDs(x, y *model.KeyID) int {
-	if x.ASN != y.ASN {
-		return cmp.Compare(x.ASN, y.ASN)
-	}
-	return bytes.Compare(x.SKI[:], y.SKI[:])
-}
-
 // compareKeyContent orders keys as a standard session distinguishes them: without their expiry.
 func compareKeyContent(x, y Key) int {
-	if order := compareKeyIDs(&x.KeyID, &y.KeyID); order != 0 {
+	if order := x.Compare(y.KeyID); order != 0 {
 		return order
 	}
 	return bytes.Compare(x.PublicKey[:], y.PublicKey[:])

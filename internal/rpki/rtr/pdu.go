@@ -10,10 +10,15 @@ import (
 	"fmt"
 	"io"
 	"strings"
+
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 // ExtensionProtocol is the ALPN name of RTR version 1 with the Pathseal extensions.
 const ExtensionProtocol = "pathseal-rtr/1"
+
+// trustUpdateProtocol is ExtensionProtocol with the Trust Update PDU.
+const trustUpdateProtocol = "pathseal-rtr/2"
 
 // Size limits of the decoders.
 const (
@@ -52,6 +57,7 @@ const (
 	typeProbes         pduType = 195
 	typeReport         pduType = 196
 	typeRefreshRequest pduType = 197
+	typeTrustUpdate    pduType = 198
 )
 
 // ErrorCode is the code of an Error Report PDU.
@@ -135,6 +141,8 @@ func getLengthLimits(version uint8, kind pduType, extended bool) (minimum, maxim
 		return 8, maxAttestationLength
 	case typeViewStatus, typeProbes, typeReport:
 		return 8, maxListPDULength
+	case typeTrustUpdate:
+		return 8, 8 + identity.MaxTrustUpdateBytes
 	}
 	return 0, 0
 }

@@ -1,6 +1,7 @@
 package rtr
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -83,7 +84,8 @@ func (s *Server) Publish(data Data) {
 // isEquivalent reports whether a router that has received known needs no notification of current.
 func (s *Server) isEquivalent(known, current *snapshot, extended bool) bool {
 	return known.serial == current.serial && (!extended || current.ReadAt-known.ReadAt < s.options.Cycle &&
-		known.Attestation.Position == current.Attestation.Position && slices.Equal(known.DegradedASNs, current.DegradedASNs))
+		known.Attestation.Position == current.Attestation.Position && slices.Equal(known.DegradedASNs, current.DegradedASNs) &&
+		bytes.Equal(known.TrustUpdate, current.TrustUpdate))
 }
 
 // SetProbes replaces the probes that extended sessions receive. It keeps at most MaxListLength.
@@ -120,7 +122,7 @@ func (s *Server) ServeTCP(ctx context.Context, listener net.Listener) error {
 // ServeTLS is ServeTCP with mutual TLS, and with the extensions for clients that negotiate them.
 func (s *Server) ServeTLS(ctx context.Context, listener net.Listener) error {
 	tlsConfig := s.options.Credentials.NewServerConfig(true)
-	tlsConfig.NextProtos = []string{ExtensionProtocol}
+	tlsConfig.NextProtos = []string{trustUpdateProtocol, ExtensionProtocol}
 	return s.acceptConnections(ctx, listener, tlsConfig)
 }
 

@@ -1,6 +1,7 @@
 package rtr
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/roa"
@@ -88,7 +90,7 @@ func (s *serverSession) handleRequests() error {
 }
 
 func (s *serverSession) handleReport(message pdu) error {
-	if err := s.checkRevocation(); err != nil {
+	if err := s.checkRevocation((*identity.Credentials).CheckLeafRevocation); err != nil {
 		return err
 	}
 	peer, err := identity.FromConnection(s.tlsState)
@@ -109,8 +111,9 @@ func (s *serverSession) handleReport(message pdu) error {
 	return nil
 }
 
+// answerQuery also serves the routers of a revoked member, which must learn of the revocation.
 func (s *serverSession) answerQuery(query pdu) error {
-	if err := s.checkRevocation(); err != nil {
+	if err := s.checkRevocation((*identity.Credentials).CheckLeafRevocation); err != nil {
 		return err
 	}
 	s.mutex.Lock()
@@ -152,6 +155,9 @@ func (s *serverSession) sendResponse(current *snapshot, keys iter.Seq[keyChange]
 		}
 		output.addViewStatus(clock.Now()-current.ReadAt, current.DegradedASNs)
 	}
+	if s.carriesTrustUpdates() && len(current.TrustUpdate) > 0 && (s.sentSnapshot == nil || !bytes.Equal(s.sentSnapshot.TrustUpdate, current.TrustUpdate)) {
+		output.addTrustUpdate(current.TrustUpdate)
+	}
 	for change := range roas {
 		output.addPrefix(change)
 		if err := s.flushFullOutput(output); err != nil {
@@ -164,7 +170,7 @@ func (s *serverSession) sendResponse(current *snapshot, keys iter.Seq[keyChange]
 		if err := s.sendKeys(output, keys); err != nil {
 			return err
 		}
-		pollSeconds := uint32(min(max(s.server.options.Cycle/10, time.Second), 2*time.Hour) / time.Second)
+		pollSeconds := uint32(min(max(model.Cycle(s.server.options.Cycle).PollInterval(), time.Second), 2*time.Hour) / time.Second)
 		output.addPDU(typeEndOfData, s.getSessionID(), current.serial, pollSeconds, pollSeconds, expireSeconds)
 	}
 	s.sentSnapshot, s.announcedID = current, true

@@ -21,7 +21,7 @@ import (
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
-func TestFieldCase12NoDataAvailableUntilFirstPublish(t *testing.T) {
+func TestNoDataAvailableUntilFirstPublish(t *testing.T) {
 	server, address := startServer(t, ServerOptions{})
 	router := dialServer(t, address, 1, nil)
 	router.addPDU(typeResetQuery, 0)
@@ -34,7 +34,7 @@ func TestFieldCase12NoDataAvailableUntilFirstPublish(t *testing.T) {
 	router.expectPDUs(typeCacheResponse, typeIPv4Prefix, typeRouterKey, typeEndOfData)
 }
 
-func TestFieldCase13RevokingOnlyKeyYieldsWithdrawal(t *testing.T) {
+func TestRevokingOnlyKeyYieldsWithdrawal(t *testing.T) {
 	server, address := startServer(t, ServerOptions{})
 	server.Publish(Data{Keys: []Key{createKey(1)}})
 	server.Publish(createData())
@@ -48,7 +48,7 @@ func TestFieldCase13RevokingOnlyKeyYieldsWithdrawal(t *testing.T) {
 	router.expectPDUs(typeCacheResponse, typeEndOfData)
 }
 
-func TestFieldCase14StandardSessionGetsNoStaleData(t *testing.T) {
+func TestStandardSessionGetsNoStaleData(t *testing.T) {
 	server, address := startServer(t, ServerOptions{})
 	data := createData(1)
 	data.ReadAt -= 2 * server.options.Cycle
@@ -62,7 +62,7 @@ func TestFieldCase14StandardSessionGetsNoStaleData(t *testing.T) {
 	router.expectPDUs(typeSerialNotify)
 }
 
-func TestFieldCase18ForeignSessionOrUnknownSerialGetsNoDelta(t *testing.T) {
+func TestForeignSessionOrUnknownSerialGetsNoDelta(t *testing.T) {
 	server, address := startServer(t, ServerOptions{SessionID: 7, FirstSerial: math.MaxUint32})
 	server.Publish(createData(1))
 	server.Publish(createData(1, 2))
@@ -107,7 +107,7 @@ func applyResponse(t *testing.T, router *scriptedPeer, records map[any]bool) {
 	}
 }
 
-func TestFieldCase19DeltaFromEveryRetainedSerial(t *testing.T) {
+func TestDeltaFromEveryRetainedSerial(t *testing.T) {
 	for seed := range uint64(10) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		server, address := startServer(t, ServerOptions{FirstSerial: math.MaxUint32 - 20})
@@ -138,7 +138,7 @@ func TestFieldCase19DeltaFromEveryRetainedSerial(t *testing.T) {
 	}
 }
 
-func TestFieldCase19TwoCertificatesGiveOneKey(t *testing.T) {
+func TestTwoCertificatesGiveOneKey(t *testing.T) {
 	server, address := startServer(t, ServerOptions{})
 	shortLived, longLived := createKey(1), createKey(1)
 	shortLived.ExpiresAt, longLived.ExpiresAt = time.Unix(100, 0), time.Unix(200, 0)
@@ -155,7 +155,7 @@ func TestFieldCase19TwoCertificatesGiveOneKey(t *testing.T) {
 	router.expectPDUs(typeCacheResponse, typeEndOfData)
 }
 
-func TestFieldCase20RouterKeyEncoding(t *testing.T) {
+func TestRouterKeyEncoding(t *testing.T) {
 	private, err := ecdsa.GenerateKey(elliptic.P256(), cryptorand.Reader)
 	require.NoError(t, err)
 	keyInfo, err := x509.MarshalPKIXPublicKey(private.Public())
@@ -173,7 +173,7 @@ func TestFieldCase20RouterKeyEncoding(t *testing.T) {
 	}
 }
 
-func TestFieldCase20VersionZeroGetsNoRouterKey(t *testing.T) {
+func TestVersionZeroGetsNoRouterKey(t *testing.T) {
 	server, address := startServer(t, ServerOptions{})
 	server.Publish(createData(5))
 	router := dialServer(t, address, 0, nil)

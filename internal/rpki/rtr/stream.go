@@ -38,9 +38,13 @@ func openStream(ctx context.Context, connection net.Conn, credentials *identity.
 			return nil, err
 		}
 		result.credentials, result.tlsState = credentials, secured.ConnectionState()
-		result.extended = result.tlsState.NegotiatedProtocol == ExtensionProtocol
+		result.extended = result.tlsState.NegotiatedProtocol == ExtensionProtocol || result.carriesTrustUpdates()
 	}
 	return result, nil
+}
+
+func (s *stream) carriesTrustUpdates() bool {
+	return s.tlsState.NegotiatedProtocol == trustUpdateProtocol
 }
 
 // Read implements io.Reader for the buffered input.
@@ -75,9 +79,9 @@ func (s *stream) sendErrorReport(version uint8, err error) error {
 }
 
 // checkRevocation returns an error if the peer's certificate was revoked after the handshake.
-func (s *stream) checkRevocation() error {
+func (s *stream) checkRevocation(check func(*identity.Credentials, tls.ConnectionState) error) error {
 	if s.credentials == nil {
 		return nil
 	}
-	return s.credentials.CheckRevocation(s.tlsState)
+	return check(s.credentials, s.tlsState)
 }

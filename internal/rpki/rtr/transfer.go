@@ -1,6 +1,7 @@
 package rtr
 
 import (
+	"bytes"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/sortedset"
@@ -17,6 +18,8 @@ type Update struct {
 	Version uint8
 	// ExpireInterval is how long after ReadAt the data of a standard session may be used.
 	ExpireInterval time.Duration
+	// refreshInterval and retryInterval are the cache's other timing parameters (RFC 8210 section 6).
+	refreshInterval, retryInterval time.Duration
 
 	sessionID uint16
 	serial    uint32
@@ -52,6 +55,8 @@ func (t *transfer) addPDU(message pdu) (complete bool, err error) {
 	case typeAttestation:
 		t.result.Attestation, err = parseAttestation(message)
 		return false, err
+	case typeTrustUpdate:
+		t.result.TrustUpdate = bytes.Clone(message[headerLength:])
 	case typeViewStatus:
 		var age time.Duration
 		age, t.result.DegradedASNs, err = parseViewStatus(message)
@@ -77,8 +82,13 @@ func (t *transfer) applyChanges(endOfData pdu) (err error) {
 		return newError(CodeCorruptData, "response has no View Status PDU")
 	}
 	result.serial, result.ExpireInterval = endOfData.getSerial(), 2*time.Hour
+	result.refreshInterval, result.retryInterval = time.Hour, 10*time.Minute
 	if endOfData.getVersion() > 0 {
-		result.ExpireInterval = time.Duration(min(max(endOfData.getUint32(20), 600), expireSeconds)) * time.Second
+		readInterval := func(offset int, minSeconds, maxSeconds uint32) time.Duration {
+			return time.Duration(min(max(endOfData.getUint32(offset), minSeconds), maxSeconds)) * time.Second
+		}
+		result.refreshInterval, result.retryInterval = readInterval(12, 1, 86400), readInterval(16, 1, 7200)
+		result.ExpireInterval = readInterval(20, 600, expireSeconds)
 	}
 	if result.Keys, err = sortedset.Apply(result.Keys, t.keys, compareKeys); err != nil {
 		return convertApplyError(err)

@@ -1,0 +1,104 @@
+package view
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/gaissmai/bart"
+
+	"pathseal.example/pathseal/internal/rpki/roa"
+)
+
+// maxMatchedPrefixCount is the size of a ROA change from which every route is validated again,
+// which then costs less than a trie of the changed prefixes.
+const maxMatchedPrefixCount = 1 << 16
+
+// Origins is the immutable set of ROA payloads against which a router validates: the view's and
+// those of ROA-only sources. The zero value is empty.
+type Origins struct {
+	tables roa.Union
+	// isPartial means that the view's payloads are missing. One of them could authorize a route
+	// that the others contradict, so no route is invalid.
+	isPartial bool
+}
+
+// IsEmpty reports whether there are no payloads.
+func (o *Origins) IsEmpty() bool { return len(o.tables) == 0 }
+
+// Validate returns the origin state of a route (RFC 6811).
+func (o *Origins) Validate(prefix netip.Prefix, originASN uint32) roa.State {
+	state := o.tables.Validate(prefix, originASN)
+	if state == roa.Invalid && o.isPartial {
+		return roa.NotFound
+	}
+	return state
+}
+
+// NewChangeMatcher returns a test for the prefixes whose origin state can differ in next, or nil if there are none.
+func (o *Origins) NewChangeMatcher(next *Origins) func(netip.Prefix) bool {
+	matchAll := func(netip.Prefix) bool { return true }
+	if o.isPartial != next.isPartial && !o.IsEmpty() && !next.IsEmpty() {
+		return matchAll
+	}
+	var changed bart.Lite
+	for prefix := range roa.IterateChangedPrefixes(o.tables, next.tables) {
+		changed.Insert(prefix)
+		if changed.Size() > maxMatchedPrefixCount {
+			return matchAll
+		}
+	}
+	if changed.Size() == 0 {
+		return nil
+	}
+	return changed.LookupPrefix
+}
+
+// isROAOnly reports whether the source's data cannot become the view. The selected cache stays the
+// view without keys, because it has then withdrawn the last one.
+func (s *selector) isROAOnly(candidate *source) bool {
+	update := candidate.retained
+	return candidate.isROASource || update != nil && !update.Extended && len(update.Keys) == 0 &&
+		(candidate != s.selected || update.Version == 0)
+}
+
+// expectsView reports whether a configured cache may still provide a view.
+func (s *selector) expectsView() bool {
+	return slices.ContainsFunc(s.sources, func(candidate *source) bool {
+		return !s.isROAOnly(candidate) && (s.needsKeys || !candidate.isPlainTCP || candidate.retained != nil)
+	})
+}
+
+// getOwnROAs returns the payloads that a ROA-only source contributes until its Expire Interval ends, or nil.
+func (s *selector) getOwnROAs(candidate *source, now time.Duration) *roa.Table {
+	if update := candidate.retained; update != nil && s.isROAOnly(candidate) && now < update.ReadAt+update.ExpireInterval {
+		return update.ROAs
+	}
+	return nil
+}
+
+func (s *selector) updateOrigins(now time.Duration) {
+	next := &Origins{isPartial: s.expectsView() && (s.view == nil || s.view.Expired)}
+	addTable := func(table *roa.Table) {
+		if table != nil && table.Len() > 0 && !slices.Contains(next.tables, table) {
+			next.tables = append(next.tables, table)
+		}
+	}
+	if s.view != nil {
+		addTable(s.view.ROAs)
+	}
+	for _, candidate := range s.sources {
+		addTable(s.getOwnROAs(candidate, now))
+	}
+	if s.origins == nil || next.isPartial != s.origins.isPartial || !slices.Equal(next.tables, s.origins.tables) {
+		s.origins = next
+	}
+}
+
+// findEqualROAs returns a table in use that equals table, or table, so that caches that agree share memory.
+func (s *selector) findEqualROAs(table *roa.Table) *roa.Table {
+	if index := slices.IndexFunc(s.origins.tables, table.Equal); index >= 0 {
+		return s.origins.tables[index]
+	}
+	return table
+}

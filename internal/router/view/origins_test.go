@@ -1,0 +1,93 @@
+package view
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/rpki/roa"
+	"pathseal.example/pathseal/internal/rpki/rtr"
+)
+
+var testPrefix = netip.MustParsePrefix("192.0.2.0/24")
+
+func createROAs(asn uint32) *roa.Table {
+	return roa.NewTable(slices.Values([]roa.Payload{{Prefix: testPrefix, MaxLength: 24, ASN: asn}}))
+}
+
+func (f *selectorFixture) deliverROAs(index int, version uint8, table *roa.Table, keys []Key) {
+	f.setUpdate(index, &rtr.Update{Version: version, ExpireInterval: 2 * time.Hour, Data: rtr.Data{Keys: keys, ROAs: table, ReadAt: f.now.Boot}})
+}
+
+func TestFirstViewIsReadAfterTheStart(t *testing.T) {
+	f := newSelectorFixture(t)
+	f.startedAt = f.now.Boot
+	f.advanceTime(time.Second)
+	f.deliverAttested(0, 5, 2*time.Second, createKeys(1))
+	require.Nil(t, f.view)
+	f.deliverAttested(0, 6, 0, createKeys(2))
+	f.expectView(0, 2)
+}
+
+func TestCacheWithoutKeysAddsROAsAndNeverBecomesTheView(t *testing.T) {
+	for version := range uint8(2) {
+		f := newSelectorFixture(t)
+		f.deliverROAs(1, version, createROAs(1), nil)
+		require.Nil(t, f.view)
+		assert.Equal(t, roa.Valid, f.origins.Validate(testPrefix, 1))
+		assert.Equal(t, roa.NotFound, f.origins.Validate(testPrefix, 2), "the missing view may authorize AS2")
+
+		partial := f.origins
+		f.deliverAttested(0, 5, 0, createKeys(1))
+		assert.Equal(t, roa.Invalid, f.origins.Validate(testPrefix, 2))
+		assert.True(t, partial.NewChangeMatcher(f.origins)(testPrefix))
+
+		f.setUpdate(0, nil)
+		f.advanceTime(3 * testCycle)
+		f.deliverROAs(1, version, createROAs(1), nil)
+		f.expectView(3*testCycle, 1)
+
+		f.setUpdate(1, nil)
+		f.advanceTime(2*time.Hour - time.Second)
+		assert.Equal(t, roa.Invalid, f.origins.Validate(testPrefix, 2))
+		f.advanceTime(f.computeTimerDelay(f.now))
+		assert.Equal(t, roa.NotFound, f.origins.Validate(testPrefix, 2))
+		f.expectView(3*testCycle+2*time.Hour, 1)
+	}
+}
+
+func TestROASourceJoinsTheViewWithoutItsKeys(t *testing.T) {
+	f := newSelectorFixture(t)
+	f.sources[0].isROASource = true
+	f.deliverROAs(1, 1, createROAs(1), createKeys(1))
+	before := f.origins
+	f.deliverROAs(0, 1, createROAs(2), createKeys(2))
+	f.expectView(0, 1)
+	for asn, expected := range map[uint32]roa.State{1: roa.Valid, 2: roa.Valid, 3: roa.Invalid} {
+		assert.Equal(t, expected, f.origins.Validate(testPrefix, asn))
+	}
+	matches := before.NewChangeMatcher(f.origins)
+	assert.True(t, matches(netip.MustParsePrefix("192.0.2.128/25")))
+	assert.False(t, matches(netip.MustParsePrefix("192.0.0.0/16")))
+}
+
+func TestROAOnlyCachesAloneRejectWrongOrigins(t *testing.T) {
+	f := newSelectorFixture(t)
+	for _, candidate := range f.sources {
+		candidate.isPlainTCP = true
+	}
+	f.deliverROAs(1, 1, createROAs(1), nil)
+	assert.False(t, f.expectsView())
+	assert.Equal(t, roa.Invalid, f.origins.Validate(testPrefix, 2))
+}
+
+func TestStandardCacheCanWithdrawItsLastKey(t *testing.T) {
+	f := newSelectorFixture(t)
+	f.deliverStandard(0, 1, createKeys(1))
+	f.deliverStandard(0, 1, nil)
+	f.expectView(0)
+}
