@@ -1,0 +1,150 @@
+// Package drain owns a router's answers to the probes of drain gates.
+//
+// A router answers zero only when no usable route depends on the key, it has processed the input
+// that it had received, and every peer that was sent the key has consumed that output. The answer
+// is local to the router's sessions, so it holds for any topology, route reflectors included.
+package drain
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// maxRememberedWaves bounds the waves kept per key. Only the previous wave is ever asked about,
+// but caches may list different waves for a while.
+const maxRememberedWaves = 8
+
+// Usage is what depends on a key at one moment.
+type Usage struct {
+	// RouteCount counts usable routes and, for the router's own key, advertisements still to be replaced.
+	RouteCount int
+	// StoreCount rises whenever a usable route with the key is stored.
+	StoreCount uint64
+}
+
+// Router is the part of a router that a Tracker observes.
+type Router interface {
+	// PinKey keeps a key's StoreCount monotonic until UnpinKey.
+	PinKey(model.KeyID)
+	UnpinKey(model.KeyID)
+	GetUsage(model.KeyID) Usage
+	// ListSessions returns the sessions that carry BGPsec in either direction.
+	ListSessions() []Session
+}
+
+// waveState is the progress of one wave towards an answer of zero.
+type waveState struct {
+	wave uint64
+	// zeroRound is the round since which nothing has depended on the key, at storeCount, or 0.
+	zeroRound, storeCount uint64
+	// isFlushed means that barriers started in zeroRound or later have passed.
+	isFlushed bool
+	// firstZeroStoreCount is the StoreCount at the first answer of zero, if hasAnsweredZero.
+	hasAnsweredZero     bool
+	firstZeroStoreCount uint64
+}
+
+type keyState struct {
+	lastProbedAt time.Time
+	waves        []*waveState
+}
+
+func (k *keyState) findWave(wave uint64) *waveState {
+	if index := slices.IndexFunc(k.waves, func(state *waveState) bool { return state.wave == wave }); index >= 0 {
+		return k.waves[index]
+	}
+	return nil
+}
+
+// Tracker answers probes. One goroutine owns it.
+type Tracker struct {
+	router   Router
+	cycle    model.Cycle
+	keys     map[model.KeyID]*keyState
+	barriers barriers
+}
+
+// NewTracker returns a tracker that signals progressed when AnswerProbes may have a new result.
+func NewTracker(router Router, cycle model.Cycle, progressed chan<- struct{}) *Tracker {
+	return &Tracker{router: router, cycle: cycle, keys: map[model.KeyID]*keyState{}, barriers: barriers{progressed: progressed}}
+}
+
+// IsIdle reports whether the tracker remembers no key.
+func (t *Tracker) IsIdle() bool { return len(t.keys) == 0 }
+
+// WaitForBarriers returns when all barriers have ended, as they do with the context of AnswerProbes.
+func (t *Tracker) WaitForBarriers() { t.barriers.group.Wait() }
+
+// AnswerProbes returns the answers that are ready, and starts the barriers that the others need.
+// It does not block, so a stalled session delays only the keys that it was sent.
+func (t *Tracker) AnswerProbes(ctx context.Context, probes []api.Probe, now time.Time) (answers []api.ProbeAnswer) {
+	t.trackKeys(probes, now)
+	// Every usage is read before any barrier of this round starts.
+	usages := make([]Usage, len(probes))
+	for index, probe := range probes {
+		usages[index] = t.router.GetUsage(probe.Key)
+	}
+	t.barriers.beginRound(t.router.ListSessions())
+	for index, probe := range probes {
+		if answer, isReady := t.answerProbe(ctx, probe, usages[index]); isReady {
+			answers = append(answers, answer)
+		}
+	}
+	return answers
+}
+
+func (t *Tracker) answerProbe(ctx context.Context, probe api.Probe, usage Usage) (answer api.ProbeAnswer, isReady bool) {
+	key := t.keys[probe.Key]
+	state := key.findWave(probe.Wave)
+	if state == nil {
+		state = &waveState{wave: probe.Wave}
+		key.waves = append(key.waves[max(len(key.waves)-maxRememberedWaves, 0):], state)
+	}
+	answer = api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: usage.RouteCount}
+	if usage.RouteCount > 0 {
+		state.zeroRound = 0
+		return answer, true
+	}
+	if state.zeroRound == 0 || state.storeCount != usage.StoreCount {
+		state.zeroRound, state.storeCount, state.isFlushed = t.barriers.round, usage.StoreCount, false
+	}
+	state.isFlushed = state.isFlushed || t.barriers.checkPassed(ctx, probe.Key, state.zeroRound)
+	if !state.isFlushed {
+		return answer, false
+	}
+	if !state.hasAnsweredZero {
+		state.hasAnsweredZero, state.firstZeroStoreCount = true, usage.StoreCount
+	}
+	previous := key.findWave(probe.PreviousWave)
+	answer.Quiescent = previous != nil && previous.hasAnsweredZero && previous.firstZeroStoreCount == usage.StoreCount
+	return answer, true
+}
+
+// trackKeys remembers a key for a cycle after its last probe, since the list is empty after a leader change.
+func (t *Tracker) trackKeys(probes []api.Probe, now time.Time) {
+	for _, probe := range probes {
+		if t.keys[probe.Key] == nil {
+			t.keys[probe.Key] = &keyState{}
+			t.router.PinKey(probe.Key)
+		}
+		t.keys[probe.Key].lastProbedAt = now
+	}
+	for id, key := range t.keys {
+		if now.Sub(key.lastProbedAt) > time.Duration(t.cycle) {
+			delete(t.keys, id)
+			t.router.UnpinKey(id)
+		}
+	}
+}
+
+// HaveSameVerdicts reports whether two lists of answers differ at most in the size of non-zero counts.
+func HaveSameVerdicts(x, y []api.ProbeAnswer) bool {
+	return slices.EqualFunc(x, y, func(left, right api.ProbeAnswer) bool {
+		left.RouteCount, right.RouteCount = min(left.RouteCount, 1), min(right.RouteCount, 1)
+		return left == right
+	})
+}

@@ -1,0 +1,61 @@
+package drain
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+var sentKey, otherKey = model.KeyID{ASN: 1}, model.KeyID{ASN: 2}
+
+// fakeRouter has one session, which was sent sentKey and whose peer reads once consumed is closed.
+type fakeRouter struct {
+	usages   map[model.KeyID]Usage
+	pinCount int
+	consumed chan struct{}
+}
+
+func (r *fakeRouter) PinKey(model.KeyID)                      { r.pinCount++ }
+func (r *fakeRouter) UnpinKey(model.KeyID)                    { r.pinCount-- }
+func (r *fakeRouter) GetUsage(id model.KeyID) Usage           { return r.usages[id] }
+func (r *fakeRouter) ListSessions() []Session                 { return []Session{r} }
+func (r *fakeRouter) HasSentKey(id model.KeyID) bool          { return id == sentKey }
+func (r *fakeRouter) WaitInputConsumed(context.Context) error { return nil }
+
+func (r *fakeRouter) WaitOutputConsumed(context.Context) error {
+	<-r.consumed
+	return nil
+}
+
+func TestAnswersFollowBarriersAndLateArrivals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router := &fakeRouter{usages: map[model.KeyID]Usage{otherKey: {3, 3}}, consumed: make(chan struct{})}
+		tracker := NewTracker(router, model.Cycle(time.Minute), make(chan struct{}, 1))
+		answerProbes := func(probes ...api.Probe) []api.ProbeAnswer {
+			tracker.AnswerProbes(t.Context(), probes, time.Now())
+			synctest.Wait()
+			return tracker.AnswerProbes(t.Context(), probes, time.Now())
+		}
+		probes := []api.Probe{{Key: sentKey, Wave: 1}, {Key: otherKey, Wave: 1}}
+		assert.Equal(t, []api.ProbeAnswer{{Key: otherKey, Wave: 1, RouteCount: 3}}, answerProbes(probes...))
+		router.usages[otherKey] = Usage{0, 3}
+		assert.Equal(t, []api.ProbeAnswer{{Key: otherKey, Wave: 1}}, answerProbes(probes...), "the stalled peer was never sent this key")
+		close(router.consumed)
+		assert.Len(t, answerProbes(probes...), 2)
+
+		router.usages[otherKey] = Usage{0, 4}
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 2, Quiescent: true}, {Key: otherKey, Wave: 2}},
+			answerProbes(api.Probe{Key: sentKey, Wave: 2, PreviousWave: 1}, api.Probe{Key: otherKey, Wave: 2, PreviousWave: 1}))
+
+		time.Sleep(2 * time.Minute)
+		answerProbes()
+		assert.Zero(t, router.pinCount)
+		assert.True(t, tracker.IsIdle())
+	})
+}

@@ -1,0 +1,71 @@
+package fallback
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
+)
+
+const (
+	// MaxKeyCount bounds the keys under which one session's routes are sent unsigned.
+	MaxKeyCount = 4096
+
+	// A message is a list of records: an action, the ASN and the SKI.
+	recordLength = 1 + 4 + len(model.SKI{})
+	actionEnd    = 0
+	actionStart  = 1
+	// maxRecordCount keeps a message within 4,096 bytes.
+	maxRecordCount = 160
+)
+
+// AppendRequests appends the BGP messages that change a peer's set of unsigned keys from before to
+// after. Both are sorted.
+func AppendRequests(dst []byte, before, after []model.KeyID) []byte {
+	var records [2][]byte
+	for change := range sortedset.Diff(before, after, model.KeyID.Compare) {
+		action := byte(actionStart)
+		if change.Withdraw {
+			action = actionEnd
+		}
+		record := binary.BigEndian.AppendUint32(append(records[action], action), change.Item.ASN)
+		records[action] = append(record, change.Item.SKI[:]...)
+	}
+	// Ends come first, so that the set never exceeds MaxKeyCount in between.
+	for body := range slices.Chunk(slices.Concat(records[actionEnd], records[actionStart]), maxRecordCount*recordLength) {
+		dst = bgp.AppendExtension(dst, bgp.SubtypeUnsignedFallback, body)
+	}
+	return dst
+}
+
+// KeySet holds the keys under which a peer wants routes unsigned. It starts empty with each session.
+type KeySet map[model.KeyID]struct{}
+
+// ApplyRequest applies the body of one message. An error must end the session.
+func (s KeySet) ApplyRequest(body []byte) error {
+	if len(body)%recordLength != 0 || len(body) > maxRecordCount*recordLength {
+		return fmt.Errorf("fallback request has %d bytes, expected at most %d records of %d bytes", len(body), maxRecordCount, recordLength)
+	}
+	for record := range slices.Chunk(body, recordLength) {
+		id := model.KeyID{ASN: binary.BigEndian.Uint32(record[1:]), SKI: model.SKI(record[5:])}
+		_, isKnown := s[id]
+		switch {
+		case record[0] == actionEnd:
+			delete(s, id)
+		case record[0] != actionStart:
+			return fmt.Errorf("fallback request has action %d, expected %d or %d", record[0], actionEnd, actionStart)
+		case !isKnown && len(s) == MaxKeyCount:
+			return fmt.Errorf("fallback requests name more than %d keys", MaxKeyCount)
+		default:
+			s[id] = struct{}{}
+		}
+	}
+	return nil
+}
+
+// ListKeys returns the keys in sorted order.
+func (s KeySet) ListKeys() []model.KeyID { return slices.SortedFunc(maps.Keys(s), model.KeyID.Compare) }

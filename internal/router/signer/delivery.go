@@ -1,0 +1,103 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// ErrSuperseded is wrapped by the errors for a lease or a key that a later one has replaced.
+var ErrSuperseded = errors.New("superseded")
+
+// acceptLease records lease, which the caller has verified, unless a newer one is known.
+// The zero lease of a CA that predates leases is accepted only until the first real one.
+func (s *storedState) acceptLease(lease api.Lease) error {
+	if lease.Compare(s.Lease) < 0 {
+		return fmt.Errorf("lease %d.%d is %w: this router has seen lease %d.%d of %q",
+			lease.Epoch, lease.Counter, ErrSuperseded, s.Lease.Epoch, s.Lease.Counter, s.LeaseHolder)
+	}
+	s.Lease, s.LeaseHolder = lease.LeaseID, lease.Holder
+	return nil
+}
+
+// appendBounded returns a new slice with the last limit elements of list and added.
+func appendBounded(list []model.SKI, added model.SKI, limit int) []model.SKI {
+	return append(slices.Clone(list[max(len(list)+1-limit, 0):]), added)
+}
+
+// ActivateKey persists a delivered key and then prefers it. It refuses a key that was replaced or
+// stopped, which a delayed request or a CA restored from a backup could deliver again.
+func (s *Signer) ActivateKey(lease api.Lease, key *Key, now time.Time) error {
+	s.storeMutex.Lock()
+	defer s.storeMutex.Unlock()
+	s.mutex.Lock()
+	next, keys := s.state, s.prependToKeyInUse(key)
+	s.mutex.Unlock()
+	isRepeated, hasNewLease := next.getDeliveredSKI() == key.SKI, next.Lease != lease.LeaseID
+	if err := next.acceptLease(lease); err != nil {
+		return err
+	}
+	if slices.Contains(next.StoppedSKIs, key.SKI) || !isRepeated && slices.Contains(next.History, key.SKI) {
+		return fmt.Errorf("key %s has been %w on this router", key.SKI, ErrSuperseded)
+	}
+	if !isRepeated {
+		next.keys, next.History, next.ActivatedAt = keys, appendBounded(next.History, key.SKI, maxKeyHistory), now
+	} else if !hasNewLease {
+		return nil
+	}
+	if err := writeStore(s.path, next); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A view may have changed the keys during the write.
+	writtenKeys := next.keys
+	if next.keys = s.state.keys; !isRepeated {
+		next.keys = s.prependToKeyInUse(key)
+	}
+	s.state, s.isUnsaved = next, !slices.Equal(writtenKeys, next.keys)
+	return nil
+}
+
+// StopKeys gives up keys and refuses their later delivery. It changes only memory, so that a full
+// disk cannot keep a router signing; SaveChanges makes it durable.
+func (s *Signer) StopKeys(lease api.Lease, skis []model.SKI) error {
+	s.storeMutex.Lock()
+	defer s.storeMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hasNewLease := s.state.Lease != lease.LeaseID
+	if err := s.state.acceptLease(lease); err != nil {
+		return err
+	}
+	s.isUnsaved = s.isUnsaved || hasNewLease
+	for _, ski := range skis {
+		if !slices.Contains(s.state.StoppedSKIs, ski) {
+			s.state.StoppedSKIs, s.isUnsaved = appendBounded(s.state.StoppedSKIs, ski, api.MaxStoppedKeyCount), true
+		}
+	}
+	s.state.keys = slices.DeleteFunc(slices.Clone(s.state.keys), func(key *Key) bool { return slices.Contains(skis, key.SKI) })
+	return nil
+}
+
+// SaveChanges writes the store if SelectKey or StopKeys has changed it, which erases the keys that were left.
+func (s *Signer) SaveChanges() error {
+	s.storeMutex.Lock()
+	defer s.storeMutex.Unlock()
+	s.mutex.Lock()
+	state, isUnsaved := s.state, s.isUnsaved
+	s.isUnsaved = false
+	s.mutex.Unlock()
+	if !isUnsaved {
+		return nil
+	}
+	err := writeStore(s.path, state)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isUnsaved = s.isUnsaved || err != nil
+	return err
+}

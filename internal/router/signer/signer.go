@@ -1,0 +1,155 @@
+// Package signer owns a router's private keys: their delivery under a CA's lease, their storage, and
+// the choice of the key that signs.
+package signer
+
+import (
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/router/view"
+)
+
+// Signer holds the keys of one router. It is safe for concurrent use.
+type Signer struct {
+	path  string
+	asn   uint32
+	cycle model.Cycle
+
+	// storeMutex is held during writes to the file. It is taken before mutex.
+	storeMutex sync.Mutex
+
+	// mutex is never held during I/O, so that a slow disk cannot delay a view.
+	mutex sync.Mutex
+	state storedState
+	// isUnsaved means that the file still holds a key that state has lost.
+	isUnsaved bool
+	// configured replaces state.keys on a router with a signing_key_file.
+	configured []*Key
+	inUse      *Key
+	switchedAt time.Time
+	// awaitedSKI is the preferred key since awaitedSince, or zero once a view has held it.
+	awaitedSKI, lastPreferredSKI model.SKI
+	awaitedSince                 time.Duration
+	isRefreshOverdue             bool
+}
+
+// Open loads the key store in dataDirectory, if there is one.
+func Open(dataDirectory string, asn uint32, cycle model.Cycle) (*Signer, error) {
+	path := filepath.Join(dataDirectory, StoreFileName)
+	state, err := readStore(path)
+	if err != nil {
+		return nil, err
+	}
+	return &Signer{path: path, asn: asn, cycle: cycle, state: state}, nil
+}
+
+// getCandidates returns the keys that the router may use, the preferred first. It requires mutex.
+func (s *Signer) getCandidates() []*Key {
+	if s.configured != nil {
+		return s.configured
+	}
+	return s.state.keys
+}
+
+// truncateCandidates requires mutex. A router never returns to a key that it has left, which may be compromised.
+func (s *Signer) truncateCandidates(count int) {
+	if s.configured != nil {
+		s.configured = s.configured[:count]
+	} else if count < len(s.state.keys) {
+		s.state.keys, s.isUnsaved = slices.Clone(s.state.keys[:count]), true
+	}
+}
+
+// Selection is the result of SelectKey.
+type Selection struct {
+	// Key is nil if the router must advertise unsigned.
+	Key *Key
+	// NeedsRefresh means that a newer view is likely to bring the preferred key.
+	NeedsRefresh bool
+	// Deadline, on clock.Now, is when the wait for the preferred key ends, or 0.
+	Deadline time.Duration
+}
+
+// SelectKey chooses the first key that is in current, which may be nil, and far from its expiry.
+// The CA revokes the predecessor of a delivered key, possibly unseen by this router, so the
+// predecessor is left after the refresh timeout even if its successor cannot be used yet.
+func (s *Signer) SelectKey(current *view.View, now view.Instant) (selection Selection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	candidates := s.getCandidates()
+	if len(candidates) > 0 && candidates[0].SKI != s.lastPreferredSKI {
+		s.awaitedSKI, s.lastPreferredSKI, s.awaitedSince = candidates[0].SKI, candidates[0].SKI, now.Boot
+	}
+	deadline := s.awaitedSince + s.cycle.RefreshTimeout()
+	s.isRefreshOverdue = now.Boot >= deadline
+	if !s.isRefreshOverdue {
+		selection.Deadline = deadline
+	} else if s.configured == nil {
+		s.truncateCandidates(1)
+	}
+	for index, candidate := range s.getCandidates() {
+		published := current.FindKeys(model.KeyID{ASN: s.asn, SKI: candidate.SKI})
+		if len(published) > 0 && index == 0 {
+			s.awaitedSKI = model.SKI{}
+		}
+		if slices.ContainsFunc(published, func(key view.Key) bool {
+			return key.PublicKey == candidate.Point && !current.IsExpiring(&key, s.cycle, now)
+		}) {
+			selection.Key = candidate
+			s.truncateCandidates(index + 1)
+			break
+		}
+	}
+	if selection.Key != s.inUse {
+		s.inUse, s.switchedAt = selection.Key, now.Wall
+	}
+	selection.NeedsRefresh = len(candidates) > 0 && candidates[0].SKI == s.awaitedSKI
+	return selection
+}
+
+// SetConfiguredKey prefers the key of a signing_key_file. The key in use stays until the view holds it.
+func (s *Signer) SetConfiguredKey(key *Key) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.configured == nil || s.configured[0].SKI != key.SKI {
+		s.configured = s.prependToKeyInUse(key)
+	}
+}
+
+// prependToKeyInUse requires mutex.
+func (s *Signer) prependToKeyInUse(key *Key) []*Key {
+	if s.inUse == nil || !slices.Contains(s.getCandidates(), s.inUse) {
+		return []*Key{key}
+	}
+	return []*Key{key, s.inUse}
+}
+
+// HoldsKey reports whether the router signs with a key or may still do so.
+func (s *Signer) HoldsKey(ski model.SKI) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.inUse != nil && s.inUse.SKI == ski || slices.ContainsFunc(s.getCandidates(), func(key *Key) bool { return key.SKI == ski })
+}
+
+// GetStatus describes the keys as of the last SelectKey.
+func (s *Signer) GetStatus() api.SigningKeyStatus {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	status := api.SigningKeyStatus{
+		DeliveredSKI: s.state.getDeliveredSKI(), ActivatedAt: s.state.ActivatedAt, SwitchedAt: s.switchedAt,
+		History: s.state.History, StoppedSKIs: s.state.StoppedSKIs, Lease: s.state.Lease,
+	}
+	if s.configured != nil {
+		status.DeliveredSKI, status.ActivatedAt = s.configured[0].SKI, time.Time{}
+	}
+	if s.inUse != nil {
+		status.SigningSKI = s.inUse.SKI
+	} else if keys := s.getCandidates(); len(keys) == 1 && keys[0].SKI == status.DeliveredSKI && s.isRefreshOverdue {
+		status.AwaitingView = keys[0].SKI == s.lastPreferredSKI
+	}
+	return status
+}
