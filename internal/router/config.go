@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"time"
 
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/router/policy"
@@ -18,14 +18,6 @@ import (
 const (
 	PreferSignedBeforePathLength = "before-path-length"
 	PreferSignedAfterPathLength  = "after-path-length"
-)
-
-// Values of PeerConfig.Role: what the peer is to this router.
-const (
-	RoleCustomer = "customer"
-	RolePeer     = "peer"
-	RoleProvider = "provider"
-	RoleInternal = "internal"
 )
 
 // MaxPrependCount limits prepend_count and the prepends of one originated prefix, so that their sum fits pCount.
@@ -48,6 +40,10 @@ type Config struct {
 	PreferSigned   string      `toml:"prefer_signed,omitempty"`
 	// AcceptInvalidOrigins uses routes that RFC 6811 marks invalid.
 	AcceptInvalidOrigins bool `toml:"accept_invalid_origins,omitempty"`
+	// CustomerCommunity marks the routes of customers for iBGP peers that are not Pathseal routers.
+	CustomerCommunity string `toml:"customer_community,omitempty"`
+	// ClusterID is the CLUSTER_ID of a route reflector (RFC 4456). It defaults to RouterID.
+	ClusterID netip.Addr `toml:"cluster_id,omitempty"`
 	// HoldTime defaults to 90 s; zero disables keepalives.
 	HoldTime     *config.Duration `toml:"hold_time,omitempty"`
 	SendHoldTime config.Duration  `toml:"send_hold_time,omitempty"`
@@ -58,45 +54,21 @@ type Config struct {
 	// KernelTable is the number of the kernel routing table that gets the selected routes. Zero means none.
 	KernelTable uint32 `toml:"kernel_table,omitempty"`
 	// KeyTableMiB is the memory budget of the verifier's precomputed tables.
-	KeyTableMiB uint16             `toml:"key_table_mib,omitempty"`
-	Transitions TransitionsConfig  `toml:"transitions,omitempty"`
-	Caches      []view.CacheConfig `toml:"cache,omitempty"`
-	Peers       []PeerConfig       `toml:"peer,omitempty"`
+	KeyTableMiB uint16                    `toml:"key_table_mib,omitempty"`
+	Transitions TransitionsConfig         `toml:"transitions,omitempty"`
+	Caches      []view.CacheConfig        `toml:"cache,omitempty"`
+	ROASources  []view.ROASourceConfig    `toml:"roa_source,omitempty"`
+	PrefixLists []policy.PrefixListConfig `toml:"prefix_list,omitempty"`
+	Policies    []policy.Config           `toml:"policy,omitempty"`
+	Peers       []PeerConfig              `toml:"peer,omitempty"`
+
+	warnings []string
 }
 
 // TransitionsConfig enables the transition log that the audit reads.
 type TransitionsConfig struct {
 	File        config.Path `toml:"file,omitempty"`
 	SampleOneIn uint32      `toml:"sample_one_in,omitempty"`
-}
-
-// SessionConfig holds the peer settings that cannot change without a new session.
-type SessionConfig struct {
-	// Name defaults to Address.
-	Name    string `toml:"name,omitempty"`
-	Address string `toml:"address"`
-	ASN     uint32 `toml:"asn"`
-	// RouterID tells apart peers with the same host and ASN.
-	RouterID    netip.Addr `toml:"router_id,omitempty"`
-	Role        string     `toml:"role,omitempty"`
-	Passive     bool       `toml:"passive,omitempty"`
-	MD5Password string     `toml:"md5_password,omitempty"`
-}
-
-// PeerConfig is one [[peer]] table.
-type PeerConfig struct {
-	SessionConfig
-	// NextHopIPv4 and NextHopIPv6 default to the session's local address.
-	NextHopIPv4 netip.Addr `toml:"next_hop_ipv4,omitempty"`
-	NextHopIPv6 netip.Addr `toml:"next_hop_ipv6,omitempty"`
-	// RequireBGPsec rejects the peer's unsigned routes.
-	RequireBGPsec bool `toml:"require_bgpsec,omitempty"`
-	// MaxPrefixes closes the session when the peer has sent more prefixes. Zero means no limit.
-	MaxPrefixes uint32   `toml:"max_prefixes,omitempty"`
-	ImportAllow []string `toml:"import_allow,omitempty"`
-	ImportDeny  []string `toml:"import_deny,omitempty"`
-	ExportAllow []string `toml:"export_allow,omitempty"`
-	ExportDeny  []string `toml:"export_deny,omitempty"`
 }
 
 // LoadConfig reads and validates a configuration file.
@@ -116,6 +88,8 @@ func (c *Config) Validate() error {
 		return errors.New("asn 23456 is reserved for AS_TRANS (RFC 6793)")
 	case !c.RouterID.Is4() || c.RouterID.IsUnspecified():
 		return errors.New("router_id is required and must be a non-zero IPv4 address")
+	case c.ClusterID.Is6() || c.ClusterID.IsUnspecified():
+		return errors.New("cluster_id must be a non-zero IPv4 address")
 	case c.PreferSigned != PreferSignedBeforePathLength && c.PreferSigned != PreferSignedAfterPathLength:
 		return fmt.Errorf("prefer_signed %q is invalid: expected %s or %s", c.PreferSigned,
 			PreferSignedBeforePathLength, PreferSignedAfterPathLength)
@@ -149,10 +123,31 @@ func (c *Config) validateTimers() error {
 	if restartTime < time.Second || restartTime > 4095*time.Second {
 		return fmt.Errorf("restart_time %s is invalid: expected 1s to 4095s", restartTime)
 	}
+	if cycle := model.Cycle(c.Cycle); c.BGPsec {
+		c.capTimer("hold_time", c.HoldTime, cycle.MaxHoldTime())
+		c.capTimer("restart_time", &c.RestartTime, cycle.MaxRestartTime())
+	}
 	return nil
 }
 
+// capTimer limits a timer for which legacy peers keep a failed signing router's routes, revoked or not.
+// Zero means that the timer never expires.
+func (c *Config) capTimer(name string, value *config.Duration, limit time.Duration) {
+	if *value == 0 || value.Duration() > limit {
+		c.warnings = append(c.warnings, fmt.Sprintf("%s %s is capped at %s, so that a revocation reaches legacy peers in time", name, value, limit))
+		*value = config.Duration(limit)
+	}
+}
+
+// ListWarnings describes the settings that Validate has adjusted.
+func (c *Config) ListWarnings() []string { return c.warnings }
+
 func (c *Config) validateCaches() error {
+	for _, source := range c.ROASources {
+		if err := source.Validate(); err != nil {
+			return err
+		}
+	}
 	for _, cache := range c.Caches {
 		if err := cache.Validate(); err != nil {
 			return err
@@ -162,54 +157,4 @@ func (c *Config) validateCaches() error {
 		}
 	}
 	return nil
-}
-
-func (c *Config) validatePeers() error {
-	type inboundKey struct {
-		host string
-		asn  uint32
-	}
-	names, earlierPeers := map[string]bool{}, map[inboundKey][]*PeerConfig{}
-	for index := range c.Peers {
-		peer := &c.Peers[index]
-		peer.Name = cmp.Or(peer.Name, peer.Address)
-		if err := peer.validate(c); err != nil {
-			return fmt.Errorf("peer %d (%q): %w", index+1, peer.Name, err)
-		}
-		if names[peer.Name] {
-			return fmt.Errorf("peer %q is listed twice", peer.Name)
-		}
-		names[peer.Name] = true
-		host, _, _ := net.SplitHostPort(peer.Address)
-		key := inboundKey{host, peer.ASN}
-		for _, other := range earlierPeers[key] {
-			if other.RouterID == peer.RouterID || !other.RouterID.IsValid() || !peer.RouterID.IsValid() {
-				return fmt.Errorf("peers %q and %q have the same host and asn, so each needs its own router_id", other.Name, peer.Name)
-			}
-		}
-		earlierPeers[key] = append(earlierPeers[key], peer)
-	}
-	return nil
-}
-
-func (p *PeerConfig) validate(router *Config) error {
-	if p.ASN == router.ASN {
-		p.Role = cmp.Or(p.Role, RoleInternal)
-	}
-	switch {
-	case p.ASN == 0:
-		return errors.New("asn is required and must not be 0")
-	case p.ASN == router.ASN && p.Role != RoleInternal:
-		return fmt.Errorf("role %q is invalid for a peer in the router's own AS: omit it", p.Role)
-	case p.ASN != router.ASN && localPrefByRole[p.Role] == 0:
-		return fmt.Errorf("role %q is invalid: expected customer, peer or provider", p.Role)
-	case p.RouterID.Is6(), p.NextHopIPv4.Is6(), p.NextHopIPv6.Is4():
-		return errors.New("router_id and next_hop_ipv4 must be IPv4 addresses, and next_hop_ipv6 an IPv6 address")
-	case p.RequireBGPsec && !router.BGPsec:
-		return errors.New("require_bgpsec requires bgpsec = true")
-	case len(p.MD5Password) > 80:
-		return errors.New("md5_password exceeds 80 bytes")
-	}
-	_, err := newPeerPolicy(router, p)
-	return cmp.Or(daemon.ValidateAddress("address", p.Address), err)
 }

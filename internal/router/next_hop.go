@@ -13,11 +13,14 @@ import (
 // nextHops holds one address for each family.
 type nextHops [bgp.FamilyCount]netip.Addr
 
-// selectDefaultNextHops prefers a session's local address. For the other family it uses routerID, or
-// a global IPv6 address among interfaceAddresses. The last resort is the IPv4-mapped local address,
-// which some peers reject.
+// selectDefaultNextHops prefers a session's local address. For the other family it uses a global
+// address among interfaceAddresses. The last resorts are routerID, and the IPv4-mapped local
+// address, which some peers reject.
 func selectDefaultNextHops(localAddress, routerID netip.Addr, interfaceAddresses []netip.Addr) nextHops {
 	defaults := nextHops{routerID, netip.AddrFrom16(localAddress.As16())}
+	if index := slices.IndexFunc(interfaceAddresses, func(address netip.Addr) bool { return address.Is4() && !address.IsLoopback() }); index >= 0 {
+		defaults[bgp.IPv4] = interfaceAddresses[index]
+	}
 	if localAddress.Is4() {
 		defaults[bgp.IPv4] = localAddress
 	} else if !localAddress.IsLinkLocalUnicast() {

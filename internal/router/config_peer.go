@@ -1,0 +1,228 @@
+package router
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/router/policy"
+)
+
+// Values of PeerConfig.Role: what the peer is to this router.
+const (
+	RoleCustomer = "customer"
+	RolePeer     = "peer"
+	RoleProvider = "provider"
+	RoleInternal = "internal"
+)
+
+var policyRoles = map[string]policy.Role{
+	RoleCustomer: policy.RoleCustomer, RolePeer: policy.RolePeer, RoleProvider: policy.RoleProvider, RoleInternal: policy.RoleInternal,
+}
+
+// SessionConfig holds the peer settings that cannot change without a new session.
+type SessionConfig struct {
+	// Name defaults to Address.
+	Name    string `toml:"name,omitempty"`
+	Address string `toml:"address"`
+	ASN     uint32 `toml:"asn"`
+	// RouterID tells apart peers with the same host and ASN.
+	RouterID    netip.Addr `toml:"router_id,omitempty"`
+	Role        string     `toml:"role,omitempty"`
+	Passive     bool       `toml:"passive,omitempty"`
+	MD5Password string     `toml:"md5_password,omitempty"`
+	// RouteServer marks a transparent route server (RFC 7947).
+	RouteServer bool `toml:"route_server,omitempty"`
+	// SkipRoleCheck turns off RFC 9234, for a peer whose view of the relationship differs from Role.
+	SkipRoleCheck bool `toml:"skip_role_check,omitempty"`
+	// GTSMHops enables GTSM (RFC 5082) for a peer at most this many hops away.
+	GTSMHops uint8 `toml:"gtsm_hops,omitempty"`
+	// BFD enables single-hop BFD (RFC 5881).
+	BFD           bool            `toml:"bfd,omitempty"`
+	BFDInterval   config.Duration `toml:"bfd_interval,omitempty"`
+	BFDMultiplier uint8           `toml:"bfd_multiplier,omitempty"`
+	// Multihop lets an eBGP peer on a shared link give next hops that are not on that link.
+	Multihop bool `toml:"multihop,omitempty"`
+	// isFamilyDisabled is derived from PeerConfig.Families.
+	isFamilyDisabled [bgp.FamilyCount]bool
+}
+
+// PeerConfig is one [[peer]] table.
+type PeerConfig struct {
+	SessionConfig
+	// NextHopIPv4 and NextHopIPv6 default to the session's local address.
+	NextHopIPv4 netip.Addr `toml:"next_hop_ipv4,omitempty"`
+	NextHopIPv6 netip.Addr `toml:"next_hop_ipv6,omitempty"`
+	// RequireBGPsec rejects the peer's unsigned routes.
+	RequireBGPsec bool `toml:"require_bgpsec,omitempty"`
+	// MaxPrefixes closes the session when the peer has sent more prefixes. Zero means no limit.
+	MaxPrefixes uint32 `toml:"max_prefixes,omitempty"`
+	// Families lists the address families to offer. The default is both.
+	Families             []string `toml:"families,omitempty"`
+	RouteReflectorClient bool     `toml:"route_reflector_client,omitempty"`
+	// AcceptBlackhole obeys the BLACKHOLE community (RFC 7999) within the import filter's address space.
+	AcceptBlackhole  bool `toml:"accept_blackhole,omitempty"`
+	DefaultOriginate bool `toml:"default_originate,omitempty"`
+	// An empty ImportAllow or ExportAllow permits nothing, and a nil one everything.
+	ImportAllow []string `toml:"import_allow,omitzero"`
+	ImportDeny  []string `toml:"import_deny,omitempty"`
+	ExportAllow []string `toml:"export_allow,omitzero"`
+	ExportDeny  []string `toml:"export_deny,omitempty"`
+	// ImportPrefixList and ExportPrefixList name a [[prefix_list]] that extends the allow list.
+	ImportPrefixList string   `toml:"import_prefix_list,omitempty"`
+	ExportPrefixList string   `toml:"export_prefix_list,omitempty"`
+	ImportPolicies   []string `toml:"import_policies,omitempty"`
+	ExportPolicies   []string `toml:"export_policies,omitempty"`
+
+	compiledPolicy *policy.Peer
+}
+
+func (c *Config) validatePeers() error {
+	type inboundKey struct {
+		host string
+		asn  uint32
+	}
+	library, err := policy.NewLibrary(c.PrefixLists, c.Policies)
+	if err != nil {
+		return err
+	}
+	local := policy.Neighbor{LocalASN: c.ASN, RouterID: c.RouterID, ClusterID: cmp.Or(c.ClusterID, c.RouterID)}
+	if c.CustomerCommunity != "" {
+		if local.CustomerCommunity, err = policy.ParseCommunity(c.CustomerCommunity); err != nil {
+			return fmt.Errorf("customer_community: %w", err)
+		}
+	}
+	names, earlierPeers := map[string]bool{}, map[inboundKey][]*PeerConfig{}
+	for index := range c.Peers {
+		peer := &c.Peers[index]
+		peer.Name = cmp.Or(peer.Name, peer.Address)
+		if err := cmp.Or(peer.validate(c), peer.parseFamilies(), peer.compilePolicy(c, local, library)); err != nil {
+			return fmt.Errorf("peer %d (%q): %w", index+1, peer.Name, err)
+		}
+		if names[peer.Name] {
+			return fmt.Errorf("peer %q is listed twice", peer.Name)
+		}
+		names[peer.Name] = true
+		host, _, _ := net.SplitHostPort(peer.Address)
+		key := inboundKey{host, peer.ASN}
+		for _, other := range earlierPeers[key] {
+			if other.RouterID == peer.RouterID || !other.RouterID.IsValid() || !peer.RouterID.IsValid() {
+				return fmt.Errorf("peers %q and %q have the same host and asn, so each needs its own router_id", other.Name, peer.Name)
+			}
+		}
+		earlierPeers[key] = append(earlierPeers[key], peer)
+	}
+	return nil
+}
+
+func (p *PeerConfig) validate(router *Config) error {
+	if p.ASN == router.ASN {
+		p.Role = cmp.Or(p.Role, RoleInternal)
+	}
+	if p.BFD {
+		p.BFDInterval, p.BFDMultiplier = cmp.Or(p.BFDInterval, config.Duration(300*time.Millisecond)), cmp.Or(p.BFDMultiplier, 3)
+	}
+	switch {
+	case !p.BFD && (p.BFDInterval != 0 || p.BFDMultiplier != 0):
+		return errors.New("bfd_interval and bfd_multiplier require bfd = true")
+	case p.ASN == 0:
+		return errors.New("asn is required and must not be 0")
+	case p.ASN == router.ASN && p.Role != RoleInternal:
+		return fmt.Errorf("role %q is invalid for a peer in the router's own AS: omit it", p.Role)
+	case p.ASN != router.ASN && (policyRoles[p.Role] == 0 || p.Role == RoleInternal):
+		return fmt.Errorf("role %q is invalid: expected customer, peer or provider", p.Role)
+	case p.RouterID.Is6(), p.NextHopIPv4.Is6(), p.NextHopIPv6.Is4():
+		return errors.New("router_id and next_hop_ipv4 must be IPv4 addresses, and next_hop_ipv6 an IPv6 address")
+	case p.RequireBGPsec && !router.BGPsec:
+		return errors.New("require_bgpsec requires bgpsec = true")
+	case len(p.MD5Password) > 80:
+		return errors.New("md5_password exceeds 80 bytes")
+	case p.RouteReflectorClient && p.Role != RoleInternal:
+		return errors.New("route_reflector_client requires a peer in the router's own AS")
+	case p.RouteServer && p.Role != RolePeer && p.Role != RoleProvider:
+		return errors.New("route_server requires the role peer or provider")
+	case p.AcceptBlackhole && p.Role != RoleInternal && p.ImportAllow == nil && p.ImportPrefixList == "":
+		return errors.New("accept_blackhole requires import_allow or import_prefix_list, which limit what the peer can discard")
+	}
+	speakerConfig := p.getSpeakerConfig(router)
+	return cmp.Or(daemon.ValidateAddress("address", p.Address), speakerConfig.Check())
+}
+
+// getSpeakerConfig returns the settings for bgp.Speaker.AddPeer.
+func (s *SessionConfig) getSpeakerConfig(router *Config) bgp.PeerConfig {
+	return bgp.PeerConfig{
+		Name: s.Name, Address: s.Address, ASN: s.ASN, RouterID: s.RouterID, Passive: s.Passive, MD5Password: s.MD5Password,
+		HoldTime: router.HoldTime.Duration(), SendHoldTime: router.SendHoldTime.Duration(), ConnectRetry: router.ConnectRetry.Duration(),
+		Role: s.getLocalRole(), GTSMHops: s.GTSMHops, BFDInterval: s.BFDInterval.Duration(), BFDMultiplier: s.BFDMultiplier,
+	}
+}
+
+// getLocalRole returns what this router is to the peer.
+func (s *SessionConfig) getLocalRole() bgp.Role {
+	switch {
+	case s.SkipRoleCheck:
+		return bgp.RoleNone
+	case s.RouteServer:
+		return bgp.RoleRouteServerClient
+	}
+	return map[string]bgp.Role{RoleCustomer: bgp.RoleProvider, RolePeer: bgp.RolePeer, RoleProvider: bgp.RoleCustomer}[s.Role]
+}
+
+// getFamilies returns the address families to offer.
+func (s *SessionConfig) getFamilies() [bgp.FamilyCount]bool {
+	return [...]bool{!s.isFamilyDisabled[bgp.IPv4], !s.isFamilyDisabled[bgp.IPv6]}
+}
+
+func (p *PeerConfig) parseFamilies() error {
+	enabledCount := 0
+	for family := range bgp.Family(bgp.FamilyCount) {
+		isListed := slices.Contains(p.Families, family.String())
+		p.isFamilyDisabled[family] = p.Families != nil && !isListed
+		if isListed {
+			enabledCount++
+		}
+	}
+	if p.Families != nil && (enabledCount == 0 || enabledCount != len(p.Families)) {
+		return fmt.Errorf("families %.20q is invalid: expected ipv4, ipv6 or both", p.Families)
+	}
+	return nil
+}
+
+func (p *PeerConfig) compilePolicy(router *Config, neighbor policy.Neighbor, library *policy.Library) error {
+	neighbor.ASN, neighbor.Role, neighbor.SkipsRoleCheck = p.ASN, policyRoles[p.Role], p.SkipRoleCheck
+	neighbor.IsRouteServer, neighbor.IsReflectorClient = p.RouteServer, p.RouteReflectorClient
+	importFilter, importFilterErr := library.NewFilter(p.ImportPrefixList, p.ImportAllow, p.ImportDeny)
+	exportFilter, exportFilterErr := library.NewFilter(p.ExportPrefixList, p.ExportAllow, p.ExportDeny)
+	importChain, importChainErr := library.NewChain(p.ImportPolicies, true)
+	exportChain, exportChainErr := library.NewChain(p.ExportPolicies, false)
+	p.compiledPolicy = &policy.Peer{
+		Neighbor: neighbor,
+		Import: policy.ImportSettings{
+			Filter: importFilter, Chain: importChain, RequireBGPsec: p.RequireBGPsec,
+			AcceptInvalidOrigins: router.AcceptInvalidOrigins, AcceptBlackhole: p.AcceptBlackhole, IsMultihop: p.Multihop,
+		},
+		Export: policy.ExportSettings{
+			Filter: exportFilter, Chain: exportChain, PrependCount: router.PrependCount,
+			NextHops: [...]netip.Addr{p.NextHopIPv4, p.NextHopIPv6}, OriginatesDefault: p.DefaultOriginate,
+		},
+	}
+	return cmp.Or(importFilterErr, exportFilterErr, importChainErr, exportChainErr)
+}
+
+// GetPolicy returns the policy that Validate compiled for one of c.Peers.
+func (*Config) GetPolicy(peer *PeerConfig) *policy.Peer { return peer.compiledPolicy }
+
+// GetImporterPolicy returns the policy for the routes of an MRT file.
+func (c *Config) GetImporterPolicy() *policy.Peer {
+	return &policy.Peer{
+		Neighbor: policy.Neighbor{LocalASN: c.ASN, Role: policy.RoleImported},
+		Import:   policy.ImportSettings{AcceptInvalidOrigins: c.AcceptInvalidOrigins},
+	}
+}

@@ -1,0 +1,89 @@
+package policy
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/rpki/roa"
+)
+
+// maxRuleCount limits the rules of a Chain, so that a set of them fits in a word.
+const maxRuleCount = 64
+
+// Chain is the rules of a peer's policies for one direction, in order. The zero value accepts every route.
+type Chain struct {
+	rules           []*rule
+	usesOriginState bool
+}
+
+// Match is the part of a result that depends only on a route's attributes.
+type Match struct {
+	// rules has one bit for each rule whose conditions on the attributes hold.
+	rules uint64
+	// Reason, unless it is ReasonAccepted, rejects every prefix of the route.
+	Reason      Reason
+	isBlackhole bool
+}
+
+// Decision is the result for one prefix. Equal decisions for the same attributes give equal attributes.
+type Decision struct {
+	// rules has one bit for each rule that changes the attributes.
+	rules       uint64
+	Reason      Reason
+	isBlackhole bool
+}
+
+func (c Chain) equal(other Chain) bool {
+	return slices.EqualFunc(c.rules, other.rules, func(left, right *rule) bool {
+		return left.definition == right.definition && left.prefixList.equal(right.prefixList)
+	})
+}
+
+func (c *Chain) describe(reason Reason) string {
+	if reason < reasonFirstRule {
+		return reasonTexts[reason]
+	}
+	if index := int(reason - reasonFirstRule); index < len(c.rules) {
+		return c.rules[index].label
+	}
+	return "a policy rule that a reload has removed"
+}
+
+func (c *Chain) match(route *Attributes) (matched uint64) {
+	for index, rule := range c.rules {
+		if rule.matchesAttributes(route) {
+			matched |= 1 << index
+		}
+	}
+	return matched
+}
+
+func (c *Chain) decide(match Match, prefix bgp.Prefix, originState roa.State) Decision {
+	decision := Decision{isBlackhole: match.isBlackhole}
+	for remaining := match.rules; remaining != 0; remaining &= remaining - 1 {
+		index := bits.TrailingZeros64(remaining)
+		rule := c.rules[index]
+		if rule.hasOriginState && rule.originState != originState || rule.prefixList != nil && !rule.prefixList.matches(prefix) {
+			continue
+		}
+		if rule.action == actionReject {
+			return Decision{Reason: reasonFirstRule + Reason(index)}
+		}
+		if rule.changesAttributes {
+			decision.rules |= 1 << index
+		}
+		if rule.action == actionAccept {
+			break
+		}
+	}
+	return decision
+}
+
+func (c *Chain) selectRules(selected uint64) iter.Seq[*rule] {
+	return func(yield func(*rule) bool) {
+		for ; selected != 0 && yield(c.rules[bits.TrailingZeros64(selected)]); selected &= selected - 1 {
+		}
+	}
+}

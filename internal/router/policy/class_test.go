@@ -1,0 +1,100 @@
+package policy
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func isSentToProviders(route *Attributes) bool {
+	return newTargetSession(RoleProvider).exportRoute(route) != nil
+}
+
+// receiveOutgoing returns route as an iBGP peer reads it from the UPDATE that out describes.
+func receiveOutgoing(route *Attributes, out *Outgoing) *Attributes {
+	received := newTestRoute(nil)
+	received.LocalPref, received.Flags, received.OnlyToCustomer, received.OriginatorID = out.LocalPref, FlagLocalPref, out.OnlyToCustomer, out.OriginatorID
+	received.ASPath, received.Transitive, received.ClusterList = route.ASPath, out.Transitive, out.ClusterList
+	return received
+}
+
+func TestExportClassCrossesIBGPWhateverTheLocalPreference(t *testing.T) {
+	for _, role := range []Role{RoleCustomer, RolePeer, RoleProvider, RoleImported} {
+		for _, localPref := range []uint32{0, 100, 299, 300, 1000} {
+			for _, skipsRoleCheck := range []bool{false, true} {
+				source := newTestSession(role)
+				source.CustomerCommunity, source.SkipsRoleCheck = "\xfb\xf4\x00\x01", skipsRoleCheck
+				source.Import.Chain = newTestChain(t, fmt.Sprintf("{set_local_pref = %d}", localPref), true)
+				route := source.acceptRoute(t, newTestRoute([]uint32{remoteASN}, "64500:1"))
+				for implementation := range ImplementationPathseal + 1 {
+					internal := newTestSession(RoleInternal)
+					internal.Implementation, internal.CustomerCommunity = implementation, source.CustomerCommunity
+					out := internal.exportRoute(route)
+					name := fmt.Sprint(role, localPref, skipsRoleCheck, implementation)
+					assert.Equal(t, role == RoleCustomer, isSentToProviders(internal.acceptRoute(t, receiveOutgoing(route, out))), name)
+					if implementation == ImplementationPathsealV010 {
+						assert.Equal(t, role == RoleCustomer, out.LocalPref >= 300, name)
+					} else {
+						assert.Equal(t, localPref, out.LocalPref, name)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestUnmarkedRoutesOfOtherRoutersGoOnlyToCustomers(t *testing.T) {
+	internal, upstream := newTestSession(RoleInternal), newTestRoute([]uint32{64510})
+	upstream.LocalPref, upstream.Flags = 300, FlagLocalPref
+	assert.False(t, isSentToProviders(internal.acceptRoute(t, upstream)))
+	assert.NotNil(t, newTargetSession(RoleCustomer).exportRoute(internal.acceptRoute(t, upstream)))
+	assert.True(t, isSentToProviders(internal.acceptRoute(t, newTestRoute(nil))), "own prefix")
+}
+
+func TestOnlyToCustomerProcedures(t *testing.T) {
+	for _, row := range []struct {
+		role                             Role
+		isRouteServer                    bool
+		received, expected, expectedSent uint32
+		expectedReason                   Reason
+	}{
+		{role: RoleCustomer, expectedSent: localASN},
+		{role: RoleCustomer, received: 7, expected: 7, expectedSent: localASN, expectedReason: ReasonRouteLeak},
+		{role: RolePeer, expected: remoteASN, expectedSent: localASN},
+		{role: RolePeer, received: remoteASN, expected: remoteASN, expectedSent: localASN},
+		{role: RolePeer, received: 7, expected: 7, expectedSent: localASN, expectedReason: ReasonRouteLeak},
+		{role: RolePeer, isRouteServer: true, received: 7, expected: 7},
+		{role: RoleProvider, expected: remoteASN},
+		{role: RoleProvider, received: 7, expected: 7},
+	} {
+		session, route := newTestSession(row.role), newTestRoute([]uint32{remoteASN})
+		session.IsRouteServer, route.OnlyToCustomer = row.isRouteServer, row.received
+		accepted, reason := session.importRoute(route)
+		assert.Equal(t, row.expectedReason, reason, "%+v", row)
+		assert.Equal(t, row.expected, accepted.OnlyToCustomer, "%+v", row)
+		assert.Equal(t, row.expectedSent, session.exportRoute(new(NewLocalAttributes(0))).OnlyToCustomer, "%+v", row)
+	}
+}
+
+func TestReflectionRules(t *testing.T) {
+	for _, isFromClient := range []bool{false, true} {
+		for _, isToClient := range []bool{false, true} {
+			source, target := newTestSession(RoleInternal), newTargetSession(RoleInternal)
+			source.IsReflectorClient, target.IsReflectorClient = isFromClient, isToClient
+			route := source.acceptRoute(t, newTestRoute([]uint32{64510}))
+			out := target.exportRoute(route)
+			require.Equal(t, isFromClient || isToClient, out != nil)
+			if out == nil {
+				continue
+			}
+			assert.Equal(t, source.RemoteAddress, out.NextHop)
+			assert.Equal(t, convertID(source.RemoteID), out.OriginatorID)
+			assert.Equal(t, []byte{10, 0, 0, 1}, out.ClusterList)
+			assert.Zero(t, out.OnlyToCustomer, "other implementations keep their own export rules")
+			assert.Nil(t, source.exportRoute(route), "a route does not return to its originator")
+			assert.Equal(t, ReasonReflectionLoop, target.getReason(receiveOutgoing(route, out)))
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package policy
+
+import (
+	"encoding/binary"
+	"math"
+	"net/netip"
+	"reflect"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/rpki/roa"
+)
+
+// Export is the immutable policy for the routes that one session advertises. The caller keeps a
+// route from the peer that sent it.
+type Export struct {
+	Neighbor
+	settings       ExportSettings
+	session        Session
+	nextHops       [bgp.FamilyCount]netip.Addr
+	forbiddenFlags Flags
+}
+
+// Outgoing holds what an UPDATE carries besides its prefixes and path.
+type Outgoing struct {
+	bgp.Attributes
+	NextHop netip.Addr
+	// PCount is the number of copies of its ASN that the router adds to the path: 0 over iBGP.
+	PCount uint8
+}
+
+// Equal reports whether other gives the same result for every route.
+func (e *Export) Equal(other *Export) bool {
+	left, right := *e, *other
+	left.settings.Filter, left.settings.Chain = right.settings.Filter, right.settings.Chain
+	return e.settings.Filter.equal(other.settings.Filter) && e.settings.Chain.equal(other.settings.Chain) && reflect.DeepEqual(left, right)
+}
+
+// UsesOriginState reports whether Decide reads its originState.
+func (e *Export) UsesOriginState() bool { return e.settings.Chain.usesOriginState }
+
+// OriginatesDefault reports whether the peer gets the router's own default routes in place of the table's.
+func (e *Export) OriginatesDefault() bool { return e.settings.OriginatesDefault }
+
+// Describe returns the text of a reason that Decide has returned.
+func (e *Export) Describe(reason Reason) string { return e.settings.Chain.describe(reason) }
+
+// PermitsHeader applies the export class, the well-known communities and the rules of route
+// reflection. No policy can export a route that it refuses.
+func (e *Export) PermitsHeader(header *Header) bool { return header.Flags&e.forbiddenFlags == 0 }
+
+// Match runs the checks and conditions that do not depend on the prefix.
+func (e *Export) Match(route *Attributes) Match {
+	switch {
+	case !e.PermitsHeader(&route.Header):
+		return Match{Reason: ReasonExportClass}
+	case e.Role != RoleInternal && route.ContainsASN(e.ASN):
+		return Match{Reason: ReasonASPathLoop}
+	case e.isReflected(route) && route.OriginatorID == convertID(e.session.RemoteID):
+		return Match{Reason: ReasonReflectionLoop}
+	}
+	return Match{rules: e.settings.Chain.match(route)}
+}
+
+func (e *Export) isReflected(route *Attributes) bool {
+	return e.Role == RoleInternal && route.Flags&flagsInternal != 0
+}
+
+// Decide returns the result for one prefix of a route.
+func (e *Export) Decide(match Match, prefix bgp.Prefix, originState roa.State) Decision {
+	switch {
+	case match.Reason != ReasonAccepted:
+		return Decision{Reason: match.Reason}
+	case prefix.Bits == 0 && e.settings.OriginatesDefault:
+		return Decision{Reason: ReasonDefaultOriginated}
+	case !e.settings.Filter.permits(prefix):
+		return Decision{Reason: ReasonPrefixFilter}
+	}
+	return e.settings.Chain.decide(match, prefix, originState)
+}
+
+// Apply sets out to the attributes with which route is advertised. out.Transitive aliases that of
+// route unless communities are edited; the memory of out.ClusterList is reused.
+func (e *Export) Apply(decision Decision, route *Attributes, family bgp.Family, out *Outgoing) {
+	header, transitive, pCount := route.Header, route.Transitive, 1+int(e.settings.PrependCount)
+	if e.Role != RoleInternal {
+		header.Flags &^= FlagMED
+	}
+	if route.Flags&FlagLocal != 0 {
+		pCount += int(route.PathLength)
+	}
+	nextHop := e.nextHops[family]
+	if e.isReflected(route) {
+		nextHop = e.getUnchangedNextHop(route, family)
+	}
+	for rule := range e.settings.Chain.selectRules(decision.rules) {
+		rule.apply(&header, &transitive)
+		pCount += int(rule.prependCount)
+		switch address := rule.nextHop.address; {
+		case rule.nextHop.keyword == nextHopSelf:
+			nextHop = e.nextHops[family]
+		case rule.nextHop.keyword == nextHopUnchanged:
+			nextHop = e.getUnchangedNextHop(route, family)
+		case address.IsValid() && address.Is4() == (family == bgp.IPv4):
+			nextHop = address
+		}
+	}
+	if e.session.IsDraining {
+		transitive, header.LocalPref = communityGracefulShutdown.addTo(transitive), 0
+	}
+	*out = Outgoing{NextHop: nextHop, Attributes: bgp.Attributes{
+		Origin: header.Origin, HasMED: header.Flags&FlagMED != 0, MED: header.MED, Transitive: transitive,
+		OnlyToCustomer: header.OnlyToCustomer, ClusterList: out.ClusterList[:0],
+	}}
+	if family == bgp.IPv6 && nextHop == e.session.DefaultNextHops[family] && !nextHop.Is4In6() {
+		out.LinkLocalNextHop = e.session.LinkLocalAddress
+	}
+	if e.Role == RoleInternal {
+		e.addInternalAttributes(route, header.LocalPref, out)
+		return
+	}
+	out.PCount = uint8(min(pCount, math.MaxUint8))
+	if out.OnlyToCustomer == 0 && e.Role != RoleProvider && !e.IsRouteServer && !e.SkipsRoleCheck {
+		out.OnlyToCustomer = e.LocalASN
+	}
+}
+
+// getUnchangedNextHop returns the router's own address where the route's next hop means nothing to the peer.
+func (e *Export) getUnchangedNextHop(route *Attributes, family bgp.Family) netip.Addr {
+	if address := route.NextHop.GetAddress(); address.IsGlobalUnicast() && address.Unmap() != e.session.RemoteAddress {
+		return address
+	}
+	return e.nextHops[family]
+}
+
+func (e *Export) addInternalAttributes(route *Attributes, localPref uint32, out *Outgoing) {
+	out.HasLocalPref, out.LocalPref = true, localPref
+	if e.isReflected(route) {
+		out.OriginatorID = route.OriginatorID
+		out.ClusterList = append(binary.BigEndian.AppendUint32(out.ClusterList, convertID(e.ClusterID)), route.ClusterList...)
+	}
+	switch isRestricted := route.Flags&FlagCustomersOnly != 0; {
+	case e.session.Implementation == ImplementationPathsealV010 && isRestricted:
+		out.LocalPref = min(localPref, localPrefCustomer-1)
+	case e.session.Implementation == ImplementationPathsealV010:
+		out.LocalPref = max(localPref, localPrefCustomer)
+	case e.session.Implementation == ImplementationPathseal && isRestricted && out.OnlyToCustomer == 0:
+		out.OnlyToCustomer = e.LocalASN
+	}
+}

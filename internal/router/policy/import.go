@@ -1,0 +1,228 @@
+package policy
+
+import (
+	"cmp"
+	"encoding/binary"
+	"net/netip"
+	"reflect"
+	"slices"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/rpki/roa"
+)
+
+// Import is the immutable policy for the routes that one session receives.
+type Import struct {
+	Neighbor
+	settings ImportSettings
+	session  Session
+}
+
+// Equal reports whether other gives the same result for every route.
+func (i *Import) Equal(other *Import) bool {
+	left, right := *i, *other
+	left.settings.Filter, left.settings.Chain = right.settings.Filter, right.settings.Chain
+	return i.settings.Filter.equal(other.settings.Filter) && i.settings.Chain.equal(other.settings.Chain) && reflect.DeepEqual(left, right)
+}
+
+// UsesOriginState reports whether a rule has a condition on the origin state.
+func (i *Import) UsesOriginState() bool { return i.settings.Chain.usesOriginState }
+
+// Describe returns the text of a reason that Decide has returned.
+func (i *Import) Describe(reason Reason) string { return i.settings.Chain.describe(reason) }
+
+// SelectNextHop returns the next hop of a received route. linkLocal is the second address of an
+// IPv6 next hop (RFC 2545), if there is one.
+func (i *Import) SelectNextHop(family bgp.Family, address, linkLocal netip.Addr) NextHop {
+	session := &i.session
+	if linkLocal.IsValid() && linkLocal.IsLinkLocalUnicast() && session.Interface != 0 &&
+		(address.IsUnspecified() || address.Is4In6() || session.RemoteAddress.IsLinkLocalUnicast()) {
+		address = linkLocal
+	}
+	nextHop := NextHop{Address: address.As16(), Family: family}
+	nextHop.UsesDefaultRoute = session.UsesDefaultRoute && address == session.RemoteAddress
+	// RFC 4271 section 6.3 confines the next hops of a directly connected eBGP peer to the shared link.
+	// On an IPv6 session, that link may have no IPv4 subnet, so the peer may give its identifier.
+	isConfined := i.Role != RoleInternal && !i.settings.IsMultihop && (address != session.RemoteID || session.RemoteAddress.Is4())
+	if isConfined || address.IsLinkLocalUnicast() {
+		nextHop.Interface = session.Interface
+	}
+	return nextHop
+}
+
+// Match runs the checks and conditions that do not depend on the prefix.
+func (i *Import) Match(received *Attributes) Match {
+	match := Match{Reason: i.checkPath(received)}
+	if match.Reason == ReasonAccepted && i.Role != RoleImported {
+		match.Reason = i.checkNextHop(received.NextHop)
+	}
+	if match.Reason == ReasonAccepted {
+		match.rules = i.settings.Chain.match(received)
+		match.isBlackhole = i.settings.AcceptBlackhole && communityBlackhole.isIn(received.Transitive)
+	}
+	return match
+}
+
+func (i *Import) checkPath(received *Attributes) Reason {
+	switch {
+	case received.ContainsASN(i.LocalASN):
+		return ReasonASPathLoop
+	case i.settings.RequireBGPsec && !received.IsSigned():
+		return ReasonUnsigned
+	case i.Role == RoleInternal && i.hasReflectionLoop(received):
+		return ReasonReflectionLoop
+	case i.Role == RoleInternal, i.Role == RoleImported:
+		return ReasonAccepted
+	case len(received.Hops) > 0 && received.Hops[0].ASN != i.ASN:
+		return ReasonFirstASN
+	case len(received.Hops) > 0 && received.Hops[0].PCount == 0 && !i.IsRouteServer:
+		return ReasonZeroPCount
+	case received.PathLength == 0, received.NeighborASN != i.ASN && !i.IsRouteServer:
+		return ReasonFirstASN
+	case received.OnlyToCustomer == 0, i.SkipsRoleCheck, i.IsRouteServer:
+		return ReasonAccepted
+	case i.Role == RoleCustomer, i.Role == RolePeer && received.OnlyToCustomer != i.ASN:
+		return ReasonRouteLeak
+	}
+	return ReasonAccepted
+}
+
+func (i *Import) hasReflectionLoop(received *Attributes) bool {
+	for list := received.ClusterList; len(list) >= 4; list = list[4:] {
+		if binary.BigEndian.Uint32(list) == convertID(i.ClusterID) {
+			return true
+		}
+	}
+	return received.OriginatorID == convertID(i.RouterID)
+}
+
+// checkNextHop applies the checks of RFC 4271 section 6.3 that need no routing table.
+func (i *Import) checkNextHop(nextHop NextHop) Reason {
+	address, session := netip.AddrFrom16(nextHop.Address).Unmap(), &i.session
+	switch {
+	case address == session.RemoteAddress:
+		return ReasonAccepted
+	case address == session.LocalAddress, slices.Contains(session.OwnAddresses, address):
+		return ReasonOwnNextHop
+	case address.Is4() && nextHop.Address[12] == 0:
+		return ReasonInvalidNextHop
+	case address.IsGlobalUnicast(), address.IsLinkLocalUnicast(), address.IsLoopback() && session.RemoteAddress.IsLoopback():
+		return ReasonAccepted
+	}
+	return ReasonInvalidNextHop
+}
+
+func isUnicastPrefix(prefix bgp.Prefix) bool {
+	if prefix.Family == bgp.IPv4 {
+		return (prefix.High>>60 != 0xe || prefix.Bits < 4) && prefix.High>>56 != 127 && prefix.High>>32 != 0xffffffff
+	}
+	return prefix.High>>56 != 0xff && (prefix.High>>54 != 0xfe80>>6 || prefix.Bits < 10) && (prefix.High != 0 || prefix.Low != 1)
+}
+
+// Decide returns the result for one prefix of a route, whose origin validation gave originState.
+func (i *Import) Decide(match Match, prefix bgp.Prefix, originState roa.State) Decision {
+	switch {
+	case match.Reason != ReasonAccepted:
+		return Decision{Reason: match.Reason}
+	case !isUnicastPrefix(prefix):
+		return Decision{Reason: ReasonInvalidPrefix}
+	case match.isBlackhole:
+		// A blackhole route is longer than prefix filters and ROAs permit, so the filter's address
+		// space authorises it (RFC 7999 section 3.3).
+		if !i.settings.Filter.covers(prefix) {
+			return Decision{Reason: ReasonPrefixFilter}
+		}
+	case !i.settings.Filter.permits(prefix):
+		return Decision{Reason: ReasonPrefixFilter}
+	case originState == roa.Invalid && !i.settings.AcceptInvalidOrigins:
+		return Decision{Reason: ReasonOriginInvalid}
+	}
+	return i.settings.Chain.decide(match, prefix, originState)
+}
+
+// Apply sets accepted to the attributes after policy. Its slices alias those of received, except
+// that edited communities are in a new Transitive; it never writes to either's slices.
+func (i *Import) Apply(decision Decision, received, accepted *Attributes) {
+	*accepted = *received
+	if i.Role != RoleInternal || accepted.Flags&FlagLocalPref == 0 {
+		accepted.LocalPref = localPrefByRole[i.Role]
+	}
+	if i.Role == RoleInternal {
+		i.classifyInternal(accepted)
+	} else {
+		i.classifyExternal(accepted)
+	}
+	if !decision.isBlackhole && i.Role != RoleInternal {
+		// An iBGP peer with accept_blackhole could not tell that this route is not authorised.
+		accepted.Transitive = communityBlackhole.removeFrom(accepted.Transitive)
+	}
+	for rule := range i.settings.Chain.selectRules(decision.rules) {
+		rule.apply(&accepted.Header, &accepted.Transitive)
+		if address := rule.nextHop.address; address.IsValid() && address.Is4() == (accepted.NextHop.Family == bgp.IPv4) {
+			accepted.NextHop = NextHop{Address: address.As16(), Family: accepted.NextHop.Family}
+		}
+		decision.isBlackhole = decision.isBlackhole || rule.nextHop.keyword == nextHopDiscard
+	}
+	if decision.isBlackhole {
+		accepted.NextHop, accepted.Flags = NextHop{}, accepted.Flags|FlagBlackhole
+		accepted.Transitive = communityNoExport.addTo(accepted.Transitive)
+	}
+	if i.session.IsDraining {
+		accepted.Transitive = communityGracefulShutdown.addTo(accepted.Transitive)
+	}
+	if len(accepted.Transitive) > 0 {
+		obeyWellKnownCommunities(accepted)
+	}
+}
+
+func (i *Import) classifyExternal(route *Attributes) {
+	route.OriginatorID, route.ClusterList = 0, nil
+	if i.SkipsRoleCheck {
+		route.OnlyToCustomer = 0
+	}
+	if i.Role == RoleCustomer {
+		route.Transitive = i.CustomerCommunity.addTo(route.Transitive)
+		return
+	}
+	route.Flags |= FlagCustomersOnly
+	route.Transitive = i.CustomerCommunity.removeFrom(route.Transitive)
+	if i.Role != RoleImported && !i.SkipsRoleCheck {
+		route.OnlyToCustomer = cmp.Or(route.OnlyToCustomer, i.ASN)
+	}
+}
+
+func (i *Import) classifyInternal(route *Attributes) {
+	route.OriginatorID = cmp.Or(route.OriginatorID, convertID(i.session.RemoteID))
+	if i.IsReflectorClient {
+		route.Flags |= FlagFromClient
+	} else {
+		route.Flags |= FlagFromNonClient
+	}
+	isUnrestricted := true
+	switch i.session.Implementation {
+	case ImplementationPathsealV010:
+		isUnrestricted = route.LocalPref >= localPrefCustomer
+	case ImplementationOther:
+		isUnrestricted = len(route.ASPath)+len(route.Hops) == 0 || i.CustomerCommunity.isIn(route.Transitive)
+	case ImplementationPathseal:
+	}
+	if !isUnrestricted || route.OnlyToCustomer != 0 {
+		route.Flags |= FlagCustomersOnly
+	}
+	if route.OnlyToCustomer == i.LocalASN && i.session.Implementation == ImplementationPathseal {
+		route.OnlyToCustomer = 0
+	}
+}
+
+func obeyWellKnownCommunities(route *Attributes) {
+	for values := bgp.GetCommunityValues(route.Transitive, standardCommunitySize); len(values) >= 4; values = values[4:] {
+		switch Community(values[:4]) {
+		case communityNoExport, communityNoExportSubconfed:
+			route.Flags |= FlagNoExport
+		case communityNoAdvertise:
+			route.Flags |= FlagNoAdvertise
+		case communityGracefulShutdown:
+			route.LocalPref = 0
+		}
+	}
+}

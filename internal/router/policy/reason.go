@@ -1,0 +1,49 @@
+package policy
+
+// Reason says why a route is not imported or not exported.
+type Reason uint8
+
+// The reasons. The values from reasonFirstRule to ReasonCount stand for the rules of a peer's policies.
+const (
+	ReasonAccepted Reason = iota
+	ReasonOriginInvalid
+	ReasonASPathLoop
+	ReasonReflectionLoop
+	ReasonFirstASN
+	ReasonZeroPCount
+	ReasonRouteLeak
+	ReasonInvalidNextHop
+	ReasonOwnNextHop
+	ReasonInvalidPrefix
+	ReasonUnsigned
+	ReasonPrefixFilter
+	ReasonExportClass
+	ReasonDefaultOriginated
+
+	reasonFirstRule Reason = 16
+	// ReasonCount is above every Reason.
+	ReasonCount = int(reasonFirstRule) + maxRuleCount
+)
+
+var reasonTexts = [reasonFirstRule]string{
+	ReasonOriginInvalid:     "a ROA contradicts the origin AS or the prefix length",
+	ReasonASPathLoop:        "AS path loop",
+	ReasonReflectionLoop:    "ORIGINATOR_ID or CLUSTER_LIST loop",
+	ReasonFirstASN:          "the path does not start with the peer's ASN (a route server needs route_server = true)",
+	ReasonZeroPCount:        "the peer's Secure_Path segment has pCount 0 (a route server needs route_server = true)",
+	ReasonRouteLeak:         "route leak: the OTC attribute contradicts the peer's role",
+	ReasonInvalidNextHop:    "the next hop is not a unicast host address",
+	ReasonOwnNextHop:        "the next hop is an address of this router",
+	ReasonInvalidPrefix:     "the prefix is multicast, broadcast, loopback or link-local",
+	ReasonUnsigned:          "the path is unsigned and require_bgpsec is set",
+	ReasonPrefixFilter:      "the peer's prefix filter does not permit the prefix",
+	ReasonExportClass:       "the route's export class, source or communities exclude the peer",
+	ReasonDefaultOriginated: "default_originate replaces the route",
+}
+
+// IsMalformed reports whether the path fails a check of RFC 4271 section 6.3 or RFC 8205 section 5.2
+// that only a route server may fail.
+func (r Reason) IsMalformed() bool { return r == ReasonFirstASN || r == ReasonZeroPCount }
+
+// IsLoop reports whether the route has passed through this router or its AS before.
+func (r Reason) IsLoop() bool { return r == ReasonASPathLoop || r == ReasonReflectionLoop }

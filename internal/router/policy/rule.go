@@ -1,0 +1,211 @@
+package policy
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"pathseal.example/pathseal/internal/rpki/roa"
+)
+
+const (
+	actionAccept = "accept"
+	actionReject = "reject"
+
+	nextHopSelf      = "self"
+	nextHopUnchanged = "unchanged"
+	nextHopDiscard   = "discard"
+
+	pathStateValid    = "valid"
+	pathStateUnsigned = "unsigned"
+	pathStateLocal    = "local"
+)
+
+// RuleConfig is one [[policy.rule]] table. A rule applies if all of its conditions hold for the
+// route as it was before the first rule.
+type RuleConfig struct {
+	Name string `toml:"name,omitempty"`
+
+	PrefixList string `toml:"prefix_list,omitempty"`
+	// ASPath is a regular expression over the path's decimal ASNs, separated by spaces.
+	ASPath string `toml:"as_path,omitempty"`
+	// ASPathContains and Communities hold if any element matches.
+	ASPathContains  []string `toml:"as_path_contains,omitempty"`
+	MinASPathLength uint16   `toml:"min_as_path_length,omitempty"`
+	Communities     []string `toml:"communities,omitempty"`
+	OriginState     string   `toml:"origin_state,omitempty"`
+	PathState       string   `toml:"path_state,omitempty"`
+
+	SetLocalPref      *uint32  `toml:"set_local_pref,omitempty"`
+	SetMED            *uint32  `toml:"set_med,omitempty"`
+	SetNextHop        string   `toml:"set_next_hop,omitempty"`
+	PrependCount      uint8    `toml:"prepend_count,omitempty"`
+	RemoveCommunities []string `toml:"remove_communities,omitempty"`
+	AddCommunities    []string `toml:"add_communities,omitempty"`
+	// Action ends the evaluation. Without one, the next rule follows.
+	Action string `toml:"action,omitempty"`
+}
+
+// rule is a compiled RuleConfig. An absent condition is nil or zero.
+type rule struct {
+	// label names the rule in messages, and definition is equal between equal rules.
+	label, definition string
+
+	prefixList      *PrefixList
+	asPath          *regexp.Regexp
+	asnRanges       []numberRange
+	minASPathLength uint16
+	communities     []communityPattern
+	pathState       string
+	originState     roa.State
+	hasOriginState  bool
+
+	action             string
+	changesAttributes  bool
+	localPref, med     *uint32
+	prependCount       uint8
+	removedCommunities []communityPattern
+	addedCommunities   []Community
+	nextHop            struct {
+		keyword string
+		address netip.Addr
+	}
+}
+
+func compileRule(label string, config *RuleConfig, library *Library) (*rule, error) {
+	definition, err := json.Marshal(config)
+	r := &rule{label: label, definition: label + string(definition)}
+	if err := cmp.Or(err, r.compileConditions(config, library), r.compileActions(config)); err != nil {
+		return nil, fmt.Errorf("%s: %w", label, err)
+	}
+	return r, nil
+}
+
+func (r *rule) compileConditions(config *RuleConfig, library *Library) (err error) {
+	r.minASPathLength, r.pathState = config.MinASPathLength, config.PathState
+	if !slices.Contains([]string{"", pathStateValid, pathStateUnsigned, pathStateLocal}, r.pathState) {
+		return fmt.Errorf("path_state %.80q is invalid: expected valid, unsigned or local", r.pathState)
+	}
+	for _, state := range []roa.State{roa.NotFound, roa.Valid, roa.Invalid} {
+		if state.String() == config.OriginState {
+			r.originState, r.hasOriginState = state, true
+		}
+	}
+	if config.OriginState != "" && !r.hasOriginState {
+		return fmt.Errorf("origin_state %.80q is invalid: expected valid, invalid or not-found", config.OriginState)
+	}
+	if config.ASPath != "" {
+		if r.asPath, err = regexp.Compile(strings.ReplaceAll(config.ASPath, "_", "(?:^| |$)")); err != nil {
+			return fmt.Errorf("as_path %.80q: %w", config.ASPath, err)
+		}
+	}
+	if config.ASPathContains != nil {
+		r.asnRanges, err = parseEach(config.ASPathContains, func(text string) (numberRange, error) { return parseNumberRange(text, 32) })
+		if err != nil {
+			return fmt.Errorf("as_path_contains: %w", err)
+		}
+	}
+	if config.Communities != nil {
+		r.communities, err = parseEach(config.Communities, parseCommunityPattern)
+	}
+	if err == nil && config.PrefixList != "" {
+		r.prefixList, err = library.getPrefixList(config.PrefixList)
+	}
+	return err
+}
+
+func (r *rule) compileActions(config *RuleConfig) (err error) {
+	r.action, r.localPref, r.med, r.prependCount = config.Action, config.SetLocalPref, config.SetMED, config.PrependCount
+	r.changesAttributes = r.localPref != nil || r.med != nil || r.prependCount > 0 || config.SetNextHop != "" ||
+		config.RemoveCommunities != nil || config.AddCommunities != nil
+	switch {
+	case r.action != "" && r.action != actionAccept && r.action != actionReject:
+		return fmt.Errorf("action %.80q is invalid: expected accept or reject", r.action)
+	case r.action == "" && !r.changesAttributes:
+		return errors.New("the rule has no action and changes no attribute")
+	case slices.Contains([]string{"", nextHopSelf, nextHopUnchanged, nextHopDiscard}, config.SetNextHop):
+		r.nextHop.keyword = config.SetNextHop
+	default:
+		if r.nextHop.address, err = netip.ParseAddr(config.SetNextHop); err != nil || !r.nextHop.address.IsGlobalUnicast() {
+			return fmt.Errorf("set_next_hop %.80q is invalid: expected self, unchanged, discard or a unicast address", config.SetNextHop)
+		}
+	}
+	if r.removedCommunities, err = parseEach(config.RemoveCommunities, parseCommunityPattern); err != nil {
+		return err
+	}
+	r.addedCommunities, err = parseEach(config.AddCommunities, ParseCommunity)
+	return err
+}
+
+// checkDirection refuses an action that has no meaning for an import, or for an export.
+func (r *rule) checkDirection(isImport bool) error {
+	switch {
+	case isImport && r.prependCount > 0:
+		return fmt.Errorf("%s: prepend_count applies only to exports, because a received path may be signed", r.label)
+	case r.nextHop.keyword != "" && isImport != (r.nextHop.keyword == nextHopDiscard):
+		return fmt.Errorf("%s: set_next_hop %q does not apply in this direction", r.label, r.nextHop.keyword)
+	}
+	return nil
+}
+
+func getPathState(route *Attributes) string {
+	switch {
+	case route.Flags&FlagLocal != 0:
+		return pathStateLocal
+	case route.IsSigned():
+		return pathStateValid
+	}
+	return pathStateUnsigned
+}
+
+func (r *rule) matchesAttributes(route *Attributes) bool {
+	return (r.minASPathLength == 0 || route.PathLength >= r.minASPathLength && route.Flags&FlagLocal == 0) &&
+		(r.pathState == "" || r.pathState == getPathState(route)) &&
+		(r.communities == nil || slices.ContainsFunc(r.communities, func(p communityPattern) bool { return p.isIn(route.Transitive) })) &&
+		(r.asnRanges == nil || r.matchesASNRanges(route)) &&
+		(r.asPath == nil || r.matchesExpression(route))
+}
+
+func (r *rule) matchesASNRanges(route *Attributes) bool {
+	for _, asn := range route.AppendASNs(make([]uint32, 0, 32)) {
+		for _, asnRange := range r.asnRanges {
+			if asnRange.contains(asn) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (r *rule) matchesExpression(route *Attributes) bool {
+	text := make([]byte, 0, 64)
+	for index, asn := range route.AppendASNs(make([]uint32, 0, 32)) {
+		if index > 0 {
+			text = append(text, ' ')
+		}
+		text = strconv.AppendUint(text, uint64(asn), 10)
+	}
+	return r.asPath.Match(text)
+}
+
+// apply makes the changes that are the same in both directions. It does not write to the memory of *transitive.
+func (r *rule) apply(header *Header, transitive *[]byte) {
+	if r.localPref != nil {
+		header.LocalPref = *r.localPref
+	}
+	if r.med != nil {
+		header.MED, header.Flags = *r.med, header.Flags|FlagMED
+	}
+	for _, pattern := range r.removedCommunities {
+		*transitive = removeCommunities(*transitive, pattern.getSize(), pattern.matchesValue)
+	}
+	for _, community := range r.addedCommunities {
+		*transitive = community.addTo(*transitive)
+	}
+}

@@ -1,0 +1,93 @@
+package router
+
+import (
+	"cmp"
+	"errors"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/router/policy"
+)
+
+var errBGPsecRequired = &bgp.Notification{
+	Code: bgp.CodeCease, Subcode: bgp.CeaseConnectionRejected,
+	Reason: "require_bgpsec is set, but the session did not negotiate BGPsec",
+}
+
+// checkBGPsecRequirement refuses a session that can receive no signed route (RFC 8205 section 7.1).
+func (p *PeerConfig) checkBGPsecRequirement(session *bgp.Session) error {
+	if p.RequireBGPsec && !slices.Contains(session.Encoding.BGPsec[:], true) {
+		return errBGPsecRequired
+	}
+	return nil
+}
+
+// describeSession makes system calls, so it is called once per session and outside transactions.
+// If the kernel does not answer, the session counts as multihop and its local address is the next hop.
+func describeSession(session *bgp.Session, routerID netip.Addr) policy.Session {
+	described := policy.Session{
+		RemoteID: session.RemoteID, LocalAddress: session.LocalAddress, RemoteAddress: session.RemoteAddress,
+	}
+	if session.Remote.Features.Has(bgp.FeatureExportClass) {
+		described.Implementation = policy.ImplementationPathseal
+	} else if session.Remote.Markers {
+		described.Implementation = policy.ImplementationPathsealV010
+	}
+	addressesByInterface, localInterface := listHostAddresses(), uint32(0)
+	for index, addresses := range addressesByInterface {
+		described.OwnAddresses = append(described.OwnAddresses, addresses...)
+		if slices.Contains(addresses, described.LocalAddress) {
+			localInterface = index
+		}
+	}
+	if described.RemoteAddress.IsLoopback() || slices.Contains(described.OwnAddresses, described.RemoteAddress) {
+		described.OwnAddresses = nil
+	} else {
+		described.Interface, described.UsesDefaultRoute = findPathToPeer(session.RemoteAddress, session.Zone)
+	}
+	for _, address := range addressesByInterface[described.Interface] {
+		if address.Is6() && address.IsLinkLocalUnicast() && described.LinkLocalAddress != described.LocalAddress {
+			described.LinkLocalAddress = address
+		}
+	}
+	if described.LocalAddress.IsLinkLocalUnicast() { // Several interfaces may have the same one.
+		localInterface = cmp.Or(described.Interface, localInterface)
+	}
+	described.DefaultNextHops = selectDefaultNextHops(described.LocalAddress, routerID, addressesByInterface[localInterface])
+	return described
+}
+
+// listHostAddresses returns the host's addresses by interface index.
+func listHostAddresses() map[uint32][]netip.Addr {
+	assigned, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
+	if errors.Is(err, netlink.ErrDumpInterrupted) {
+		assigned, _ = netlink.AddrList(nil, netlink.FAMILY_ALL)
+	}
+	addresses := map[uint32][]netip.Addr{}
+	for _, entry := range assigned {
+		address, _ := netip.AddrFromSlice(entry.IP)
+		addresses[uint32(entry.LinkIndex)] = append(addresses[uint32(entry.LinkIndex)], address.Unmap())
+	}
+	return addresses
+}
+
+// findPathToPeer returns the interface on whose link the peer is, or zero if a router is between.
+func findPathToPeer(address netip.Addr, zone string) (interfaceIndex uint32, usesDefaultRoute bool) {
+	if zone != "" {
+		if link, err := netlink.LinkByName(zone); err == nil {
+			return uint32(link.Attrs().Index), false
+		}
+	}
+	routes, err := netlink.RouteGetWithOptions(address.AsSlice(), &netlink.RouteGetOptions{FIBMatch: true})
+	if err != nil || len(routes) == 0 {
+		return 0, false
+	}
+	route := &routes[0]
+	if length, _ := route.Dst.Mask.Size(); length == 0 || route.Gw != nil || route.Via != nil {
+		return 0, length == 0
+	}
+	return uint32(route.LinkIndex), false
+}
