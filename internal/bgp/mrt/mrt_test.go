@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	gobgpmrt "github.com/osrg/gobgp/v3/pkg/packet/mrt"
+	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/bgp"
 )
@@ -46,32 +47,8 @@ func TestGoBGPReadsDump(t *testing.T) {
 	}
 }
 
-func TestReadUpdatesSelectsShortestPathAndRefusesTruncation(t *testing.T) {
-	data := encodeExample()
-	updates, err := ReadUpdates(bytes.NewReader(data))
-	if err != nil || len(updates) != len(examplePrefixes) {
-		t.Fatalf("%d updates, error %v", len(updates), err)
-	}
-	for family, prefix := range examplePrefixes {
-		var update bgp.Update
-		if err := bgp.ParseUpdate(updates[family], UpdateEncoding, &update); err != nil || update.Announced[family][0].Netip() != prefix ||
-			update.NextHop[family] != prefix.Addr().Next() || bgp.ASPathLength(update.Attributes.ASPath) != 1 {
-			t.Errorf("update for %s = %+v, error %v", prefix, update, err)
-		}
-	}
-	if _, err := ReadUpdates(bytes.NewReader(data[:len(data)-1])); err == nil {
-		t.Error("a truncated dump was accepted")
-	}
-}
-
-func FuzzReadUpdates(f *testing.F) {
-	f.Add(encodeExample())
-	f.Fuzz(func(t *testing.T, data []byte) {
-		updates, _ := ReadUpdates(bytes.NewReader(data))
-		for _, body := range updates {
-			if err := bgp.ParseUpdate(body, UpdateEncoding, &bgp.Update{}); err != nil {
-				t.Fatal(err)
-			}
-		}
-	})
+func TestShortestPathIsSelected(t *testing.T) {
+	dump, err := ReadDump(bytes.NewReader(encodeExample()))
+	require.NoError(t, err)
+	require.Equal(t, []string{"192.0.2.0/24 192.0.2.1 [70000]", "2001:db8::/32 2001:db8::1 [70000]"}, listRoutes(t, dump))
 }

@@ -1,8 +1,10 @@
-// Package mrt owns the TABLE_DUMP_V2 format of RFC 6396 section 4.3, for IPv4 and IPv6 unicast.
+// Package mrt owns the table dumps of RFC 6396, for IPv4 and IPv6 unicast. It reads every table
+// format and writes TABLE_DUMP_V2.
 package mrt
 
 import (
 	"encoding/binary"
+	"math"
 	"net/netip"
 	"time"
 
@@ -86,9 +88,10 @@ func (e *Encoder) BeginPrefix(prefix bgp.Prefix) {
 	e.appendUint16(0)
 }
 
-// AppendRoute adds the route of the peer at peerIndex to the current prefix.
+// AppendRoute adds the route of the peer at peerIndex to the current prefix. It omits a route whose
+// attributes exceed the format's 65,535 bytes.
 func (e *Encoder) AppendRoute(peerIndex int, attributes *bgp.Attributes, nextHop [16]byte) {
-	binary.BigEndian.PutUint16(e.Buffer[e.countOffset:], binary.BigEndian.Uint16(e.Buffer[e.countOffset:])+1)
+	entryStart := len(e.Buffer)
 	e.appendUint16(peerIndex)
 	e.appendUint32(uint32(e.Time.Unix()))
 	e.appendUint16(0)
@@ -100,6 +103,11 @@ func (e *Encoder) AppendRoute(peerIndex int, attributes *bgp.Attributes, nextHop
 		e.Buffer = bgp.AppendAttributes(e.Buffer, encoding, attributes, netip.Addr{})
 		e.Buffer = append(append(e.Buffer, flagOptional, attributeMPReach, 17, 16), nextHop[:]...)
 	}
-	binary.BigEndian.PutUint16(e.Buffer[start-2:], uint16(len(e.Buffer)-start))
+	if length := len(e.Buffer) - start; length > math.MaxUint16 {
+		e.Buffer = e.Buffer[:entryStart]
+	} else {
+		binary.BigEndian.PutUint16(e.Buffer[start-2:], uint16(length))
+		binary.BigEndian.PutUint16(e.Buffer[e.countOffset:], binary.BigEndian.Uint16(e.Buffer[e.countOffset:])+1)
+	}
 	e.updateRecordLength()
 }
