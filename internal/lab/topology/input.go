@@ -91,12 +91,26 @@ func Load(directory string) (*Topology, error) {
 	return &l.topology, nil
 }
 
+// parseASN accepts reserved ASNs, which occur in CAIDA's files.
 func parseASN(text string) (uint32, error) {
 	asn, err := strconv.ParseUint(strings.TrimPrefix(strings.ToUpper(strings.TrimSpace(text)), "AS"), 10, 32)
-	if err != nil || asn == 0 || asn == asTrans {
-		return 0, fmt.Errorf("ASN %.40q is invalid: expected an integer from 1 to 4294967295 other than %d", text, asTrans)
+	if err != nil {
+		return 0, fmt.Errorf("ASN %.40q is invalid: expected an integer up to 4294967295", text)
 	}
 	return uint32(asn), nil
+}
+
+// parseCAIDAASN also accepts the asdot notation of RFC 5396. In a CSV file, which may come from a
+// spreadsheet, the dot could be a thousands separator.
+func parseCAIDAASN(text string) (uint32, error) {
+	if highText, lowText, hasDot := strings.Cut(strings.TrimSpace(text), "."); hasDot {
+		high, highErr := strconv.ParseUint(highText, 10, 16)
+		low, lowErr := strconv.ParseUint(lowText, 10, 16)
+		if highErr == nil && lowErr == nil {
+			return uint32(high<<16 | low), nil
+		}
+	}
+	return parseASN(text)
 }
 
 func (l *loader) addRouter(lineNumber int, values []string) error {
@@ -104,6 +118,9 @@ func (l *loader) addRouter(lineNumber int, values []string) error {
 	router := Router{Name: values[0], ASN: asn}
 	if err := cmp.Or(identity.ValidateName(router.Name), err); err != nil {
 		return err
+	}
+	if asn == 0 || asn == asTrans {
+		return fmt.Errorf("ASN %d is reserved: a router cannot have it", asn)
 	}
 	switch strings.ToLower(values[2]) {
 	case "true", "yes", "y", "1":
@@ -137,8 +154,8 @@ func (l *loader) addRelationship(lineNumber int, line string) error {
 	if len(fields) < 3 || len(fields) > 4 {
 		return fmt.Errorf("expected provider|customer|-1 or peer|peer|0, found %.80q", line)
 	}
-	first, firstErr := parseASN(fields[0])
-	second, secondErr := parseASN(fields[1])
+	first, firstErr := parseCAIDAASN(fields[0])
+	second, secondErr := parseCAIDAASN(fields[1])
 	if err := cmp.Or(firstErr, secondErr); err != nil {
 		return err
 	}
@@ -195,7 +212,7 @@ func (l *loader) addPrefix(lineNumber int, line string) error {
 		return fmt.Errorf("expected address, length and ASN separated by tabs, found %.80q", line)
 	}
 	address, err := netip.ParseAddr(fields[0])
-	if err != nil || address.Zone() != "" || address.Is4In6() {
+	if err != nil || address.Zone() != "" {
 		return fmt.Errorf("address %.60q is invalid: expected an IPv4 or IPv6 address", fields[0])
 	}
 	length, err := strconv.ParseUint(fields[1], 10, 8)
@@ -203,19 +220,22 @@ func (l *loader) addPrefix(lineNumber int, line string) error {
 	if err != nil || !prefix.IsValid() {
 		return fmt.Errorf("prefix length %.40q is invalid: expected 0 to %d", fields[1], address.BitLen())
 	}
-	if prefix != prefix.Masked() {
-		return fmt.Errorf("prefix %s has host bits set: its network is %s", prefix, prefix.Masked())
-	}
 	hasOrigin := false
 	// CAIDA joins multiple origins with "_", and the members of an AS set with ",".
 	for origin := range strings.SplitSeq(strings.ReplaceAll(fields[2], ",", "_"), "_") {
-		asn, err := parseASN(origin)
+		asn, err := parseCAIDAASN(origin)
 		if err != nil {
 			return err
 		}
 		index, hasRouter := l.networkIndexes[asn]
 		hasOrigin = hasOrigin || hasRouter
 		if key := (originationKey{prefix, asn}); hasRouter && !l.originations[key] {
+			if address.Is4In6() {
+				return fmt.Errorf("prefix %s is IPv4-mapped: write it as an IPv4 prefix", prefix)
+			}
+			if prefix != prefix.Masked() {
+				return fmt.Errorf("prefix %s has host bits set: its network is %s", prefix, prefix.Masked())
+			}
 			l.originations[key] = true
 			l.topology.Networks[index].Prefixes = append(l.topology.Networks[index].Prefixes, api.Origination{Prefix: prefix})
 		}

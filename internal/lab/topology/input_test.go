@@ -65,6 +65,7 @@ func TestEquivalentFormsGiveTheSameTopology(t *testing.T) {
 	checkForm(routersFile, "a title and an empty row", func(text string) string { return "Routers,,\n" + text + ",,\n" })
 	checkForm(relationshipsFile, "a fourth column", strings.NewReplacer("\n", "|bgp\n").Replace)
 	checkForm(relationshipsFile, "a repeated peering and other networks", appendLine("64501|64500|0\n1|2|-1"))
+	checkForm(relationshipsFile, "reserved and asdot ASNs", appendLine("64500|23456|0|mlp\n0|64501|-1\n3.21|64500|0"))
 	checkForm(linksFile, "a link in both directions", appendLine("lulea-1,umea-1"))
 	checkForm(prefixesFile, "an AS set", strings.NewReplacer("_", ",").Replace)
 }
@@ -73,10 +74,12 @@ func TestMalformedInputNamesFileLineAndCause(t *testing.T) {
 	for _, test := range []struct{ name, line, expected string }{
 		{routersFile, "umea-1,64500,true", `:10: duplicate router "umea-1": line 2`},
 		{routersFile, "r,4294967296,true", `:10: ASN "4294967296"`},
+		{routersFile, "r,23456,true", ":10: ASN 23456 is reserved"},
+		{prefixesFile, "::ffff:0:0\t96\t64500", ":8: prefix ::ffff:0.0.0.0/96 is IPv4-mapped"},
 		{routersFile, "r,1,maybe", `:10: signing "maybe"`},
 		{routersFile, "r,1", ":10: the row has 2 fields"},
 		{routersFile, "r,64,500,true", ":10: the row has 4 fields"},
-		{routersFile, strings.Repeat("r", maxLineBytes), ":10: the line exceeds"},
+		{routersFile, strings.Repeat("r", config.MaxLineBytes), ":10: the line exceeds"},
 		{relationshipsFile, "64500|64503", ":8: expected provider|customer|-1"},
 		{relationshipsFile, "64500|64503|1", `:8: relationship "1"`},
 		{relationshipsFile, "64500|64500|0", ":8: AS64500 has a relationship with itself"},
@@ -100,6 +103,7 @@ func TestMalformedInputNamesFileLineAndCause(t *testing.T) {
 func TestQuestionableInputGivesAWarning(t *testing.T) {
 	for _, test := range []struct{ name, line, expected string }{
 		{prefixesFile, "192.0.2.0\t25\t65000", "pfx2as.txt:8: skipped a prefix"},
+		{prefixesFile, "10.0.0.0\t8\t23456\n10.0.0.1\t8\t0_65000,23456\n::ffff:0:0\t96\t3.21", "(3 in total)"},
 		{routersFile, "isolated,65000,true", "AS65000 has no valley-free path"},
 	} {
 		actual, err := loadEditedExample(t, test.name, appendLine(test.line))

@@ -1,8 +1,6 @@
 package topology
 
 import (
-	"bufio"
-	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -13,57 +11,21 @@ import (
 	"pathseal.example/pathseal/internal/node/config"
 )
 
-// Size limits of one input file.
-const (
-	maxLineBytes = 64 << 10
-	maxLineCount = 16 << 20
-)
-
 // csvDelimiters lists the field separators that spreadsheets write.
 const csvDelimiters = ",;\t|"
 
 // readLines calls handle for each line that is neither empty nor a comment,
 // and adds the file and line to its error.
 func readLines(path string, handle func(lineNumber int, line string) error) error {
-	file, err := config.OpenText(path)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }()
-	scanner := bufio.NewScanner(file)
-	scanner.Buffer(nil, maxLineBytes)
-	scanner.Split(scanLines)
-	lineNumber := 1
-	for ; scanner.Scan(); lineNumber++ {
-		content := strings.TrimFunc(scanner.Text(), func(character rune) bool {
+	return config.ScanLines(path, func(lineNumber int, line string) error {
+		content := strings.TrimFunc(line, func(character rune) bool {
 			return unicode.IsSpace(character) || strings.ContainsRune(csvDelimiters+`"`, character)
 		})
-		switch {
-		case lineNumber > maxLineCount:
-			err = fmt.Errorf("the file exceeds the limit of %d lines", maxLineCount)
-		case strings.ContainsRune(content, 0):
-			err = errors.New("the line contains a NUL byte: expected uncompressed UTF-8 text")
-		case content != "" && content[0] != '#':
-			err = handle(lineNumber, scanner.Text())
+		if content == "" || content[0] == '#' {
+			return nil
 		}
-		if err != nil {
-			return &config.InputError{File: path, Line: lineNumber, Err: err}
-		}
-	}
-	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return &config.InputError{File: path, Line: lineNumber, Err: fmt.Errorf("the line exceeds the limit of %d bytes", maxLineBytes)}
-	} else if scanner.Err() != nil {
-		return config.NewFileError(path, scanner.Err())
-	}
-	return nil
-}
-
-// scanLines is bufio.ScanLines that also ends a line at a lone carriage return.
-func scanLines(data []byte, atEOF bool) (int, []byte, error) {
-	if index := bytes.IndexAny(data, "\r\n"); index >= 0 && index+1 < len(data) && data[index] == '\r' && data[index+1] != '\n' {
-		return index + 1, data[:index], nil
-	}
-	return bufio.ScanLines(data, atEOF)
+		return handle(lineNumber, line)
+	})
 }
 
 // readCSV calls handle with the values of columns in each row. The header selects the delimiter.

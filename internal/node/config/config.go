@@ -27,6 +27,9 @@ func Load(path string, target any) error {
 	if err != nil {
 		return err
 	}
+	if err := checkStructure(path, text, reflect.TypeOf(target)); err != nil {
+		return err
+	}
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().EnableUnmarshalerInterface().Decode(target); err != nil {
 		return convertDecodeError(path, err)
 	}

@@ -2,13 +2,16 @@ package config
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -54,18 +57,20 @@ func TestLoadAcceptsCommonEncodings(t *testing.T) {
 
 func TestLoadErrorsNameFileLineAndCause(t *testing.T) {
 	for text, expected := range map[string]string{
-		"asn = 1\n\n[[peer]]\nfiel = 'a'": `node.toml:4: unknown key "peer.fiel"`,
-		"asn = 1\ncycle = '10 minutes'":   `node.toml:2: invalid duration "10 minutes"`,
-		"asn = 1\ncycle = '-1s'":          `node.toml:2: invalid duration "-1s"`,
-		"asn = 1\ncycle = 600":            `node.toml:2: `,
-		"[cycle]\na = 1":                  "invalid duration",
-		"cycle = [1]":                     "invalid duration",
-		"cycle = true":                    "invalid duration",
-		"cycle = 10:00:00":                "invalid duration",
-		"asn = 1\nasn = 2":                "node.toml:2: ",
-		"\nasn = 4294967296":              "node.toml:2: ",
-		"asn = 'AS1'":                     "node.toml:1: ",
-		"":                                "node.toml: asn is required",
+		"asn = 1\n\n[[peer]]\nfiel = 'a'":    `node.toml:4: unknown key "peer.fiel"`,
+		"asn = 1\ncycle = '10 minutes'":      `node.toml:2: invalid duration "10 minutes"`,
+		"asn = 1\ncycle = '-1s'":             `node.toml:2: invalid duration "-1s"`,
+		"asn = 1\ncycle = 600":               `node.toml:2: `,
+		"[cycle]\na = 1":                     "invalid duration",
+		"cycle = [1]":                        "invalid duration",
+		"cycle = true":                       "invalid duration",
+		"cycle = 10:00:00":                   "invalid duration",
+		"asn = 1\nasn = 2":                   "node.toml:2: ",
+		"\nasn = 4294967296":                 "node.toml:2: ",
+		"# comment\rasn = 1\r":               "node.toml:1: ",
+		"peer = [{name = 'a'},\n{fiel = 1}]": `node.toml:2: unknown key "peer.fiel"`,
+		"asn = 'AS1'":                        "node.toml:1: ",
+		"":                                   "node.toml: asn is required",
 	} {
 		err := Load(writeTestFile(t, text), &testConfig{})
 		if !errors.As(err, new(*InputError)) || !strings.Contains(err.Error(), expected) {
@@ -86,9 +91,57 @@ func TestScanFieldsSkipsCommentsAndNamesOversizeLine(t *testing.T) {
 		actual = append(actual, fields...)
 		return nil
 	})
-	if !reflect.DeepEqual(actual, []string{"a", "b"}) || err == nil || !strings.Contains(err.Error(), ":4: line exceeds") {
+	if !reflect.DeepEqual(actual, []string{"a", "b"}) || err == nil || !strings.Contains(err.Error(), ":4: the line exceeds") {
 		t.Errorf("fields = %q, error = %v; expected a, b and an error at line 4", actual, err)
 	}
+}
+
+func TestCommentEndsAtEveryKindOfLineEnding(t *testing.T) {
+	for _, ending := range []string{"\n", "\r\n", "\r", "\r\r\n"} {
+		var actual [][]string
+		require.NoError(t, ScanFields(writeTestFile(t, strings.ReplaceAll("# list\na 1\nb # c\nd\n", "\n", ending)), func(fields []string) error {
+			actual = append(actual, fields)
+			return nil
+		}))
+		require.Equal(t, [][]string{{"a", "1"}, {"b"}, {"d"}}, actual, "%q", ending)
+	}
+}
+
+func repeatNumbered(format string, count int) string {
+	var text strings.Builder
+	for index := range count {
+		fmt.Fprintf(&text, format, index)
+	}
+	return text.String()
+}
+
+func TestOversizeStructureIsRefusedWithLittleMemory(t *testing.T) {
+	for _, test := range []struct {
+		text, expected string
+		target         any
+	}{
+		{repeatNumbered("key%d = 1\n", 8000), `:1: unknown key "key0"`, &testConfig{}},
+		{repeatNumbered("[[peer]]\nfiel = %d\n", 8000), `:2: unknown key "peer.fiel"`, &testConfig{}},
+		{repeatNumbered("key%d = 1\n", 100_000), "20000 distinct keys", &map[string]any{}},
+		{repeatNumbered("[table%d]\n", 100_000), "20000 distinct keys", &map[string]any{}},
+		{"a = {" + repeatNumbered("key%d = 1,", 20_000) + "b = 1}", "20000 distinct keys", &map[string]any{}},
+		{strings.Repeat("a.", 100) + "a = 1", "nested deeper", &map[string]any{}},
+		{strings.Repeat("a.", maxDotCount+1) + "a = 1", "2000000 values", &map[string]any{}},
+		{"peer = [" + strings.Repeat("1,", maxValueCount) + "]", "2000000 values", &testConfig{}},
+	} {
+		path := writeTestFile(t, test.text)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		require.ErrorContains(t, Load(path, test.target), test.expected)
+		runtime.ReadMemStats(&after)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(64<<20), test.expected)
+	}
+}
+
+func TestLongArrayOfTablesIsAccepted(t *testing.T) {
+	var loaded testConfig
+	require.NoError(t, Load(writeTestFile(t, "asn = 1\n"+repeatNumbered("[[peer]]\nName = '%d'\n", 2*maxKeyCount)), &loaded))
+	require.Len(t, loaded.Peers, 2*maxKeyCount)
 }
 
 func FuzzLoad(f *testing.F) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"syscall"
 
@@ -63,6 +64,9 @@ func findTableRanges(text []byte, name string) (ranges [][2]uint32) {
 func editFile(path, tableName string, edit func([]byte) ([]byte, error)) error {
 	text, err := ReadText(path, MaxFileBytes)
 	if err != nil {
+		return err
+	}
+	if err := checkStructure(path, text, reflect.TypeFor[any]()); err != nil {
 		return err
 	}
 	if text, err = edit(text); err == nil {

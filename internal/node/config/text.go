@@ -2,6 +2,7 @@ package config
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -12,9 +13,15 @@ import (
 	"golang.org/x/text/transform"
 )
 
+// Limits of a file that ScanLines reads.
+const (
+	MaxLineBytes = 64 << 10
+	maxLineCount = 16 << 20
+)
+
 // OpenText opens a text file for streaming as UTF-8. A byte order mark selects
-// UTF-8 or UTF-16 and is removed. Line endings are unchanged: bufio.Scanner and
-// the CSV, JSON, PEM and TOML parsers accept CRLF. Errors are InputErrors.
+// UTF-8 or UTF-16 and is removed. Line endings are unchanged, so a list must be
+// read with ScanLines or ScanFields. Errors are InputErrors.
 func OpenText(path string) (io.ReadCloser, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -44,27 +51,53 @@ func ReadText(path string, maxBytes int64) ([]byte, error) {
 }
 
 // ScanFields calls visit with the whitespace-separated fields of each line of a
-// text file. It skips empty lines and "#" comments, refuses a line above 64 KiB,
-// and adds the file and line to visit's error.
+// text file, as ScanLines does. It skips empty lines and "#" comments.
 func ScanFields(path string, visit func(fields []string) error) error {
+	return ScanLines(path, func(_ int, line string) error {
+		text, _, _ := strings.Cut(line, "#")
+		if fields := strings.Fields(text); len(fields) > 0 {
+			return visit(fields)
+		}
+		return nil
+	})
+}
+
+// ScanLines calls visit with each line of a text file, which may end in LF, CRLF
+// or CR. It adds the file and line to visit's error.
+func ScanLines(path string, visit func(lineNumber int, line string) error) error {
 	reader, err := OpenText(path)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = reader.Close() }()
-	scanner, line := bufio.NewScanner(reader), 1
-	for ; scanner.Scan(); line++ {
-		text, _, _ := strings.Cut(scanner.Text(), "#")
-		if fields := strings.Fields(text); len(fields) > 0 {
-			if err := visit(fields); err != nil {
-				return &InputError{File: path, Line: line, Err: err}
-			}
+	scanner, lineNumber := bufio.NewScanner(reader), 1
+	scanner.Buffer(nil, MaxLineBytes)
+	scanner.Split(splitLine)
+	for ; scanner.Scan(); lineNumber++ {
+		switch {
+		case lineNumber > maxLineCount:
+			err = fmt.Errorf("the file exceeds the limit of %d lines", maxLineCount)
+		case bytes.IndexByte(scanner.Bytes(), 0) >= 0:
+			err = errors.New("the line contains a NUL byte: expected uncompressed UTF-8 text")
+		default:
+			err = visit(lineNumber, scanner.Text())
+		}
+		if err != nil {
+			return &InputError{File: path, Line: lineNumber, Err: err}
 		}
 	}
 	if err := scanner.Err(); errors.Is(err, bufio.ErrTooLong) {
-		return &InputError{File: path, Line: line, Err: fmt.Errorf("line exceeds the limit of %d bytes", bufio.MaxScanTokenSize)}
+		return &InputError{File: path, Line: lineNumber, Err: fmt.Errorf("the line exceeds the limit of %d bytes", MaxLineBytes)}
 	} else if err != nil {
 		return NewFileError(path, err)
 	}
 	return nil
+}
+
+// splitLine is bufio.ScanLines that also ends a line at a lone carriage return.
+func splitLine(data []byte, atEOF bool) (int, []byte, error) {
+	if index := bytes.IndexAny(data, "\r\n"); index >= 0 && index+1 < len(data) && data[index] == '\r' && data[index+1] != '\n' {
+		return index + 1, data[:index], nil
+	}
+	return bufio.ScanLines(data, atEOF)
 }
