@@ -4,13 +4,12 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"strconv"
 	"strings"
 	"text/tabwriter"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
+	"pathseal.example/pathseal/internal/base/escape"
 	"pathseal.example/pathseal/internal/operator/progress"
 )
 
@@ -29,7 +28,7 @@ func newProgress(command *cobra.Command) *progress.Reporter {
 // through formatText otherwise.
 func printResult(command *cobra.Command, result any, formatText func(*textOutput)) error {
 	if isJSON(command) {
-		encoder := json.NewEncoder(command.OutOrStdout())
+		encoder := json.NewEncoder(escape.JSONWriter{Output: command.OutOrStdout()})
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(result)
 	}
@@ -47,10 +46,28 @@ type textOutput struct {
 	table  *tabwriter.Writer
 }
 
-// addLine ends the current table and adds one line.
+// addLine ends the current table and adds one line. Only format and multiline arguments can add
+// further lines.
 func (o *textOutput) addLine(format string, arguments ...any) {
 	o.endTable()
-	o.buffer.WriteString(escapeControls(fmt.Sprintf(format, arguments...), "\n") + "\n")
+	escaped := make([]any, len(arguments))
+	for index, argument := range arguments {
+		escaped[index] = singleLine{argument}
+		if _, isMultiline := argument.(multiline); isMultiline {
+			escaped[index] = argument
+		}
+	}
+	o.buffer.WriteString(escapeControls(fmt.Sprintf(format, escaped...), "\n") + "\n")
+}
+
+// multiline is an argument of addLine whose newlines are kept.
+type multiline string
+
+// singleLine formats its value with newlines escaped.
+type singleLine struct{ value any }
+
+func (s singleLine) Format(state fmt.State, verb rune) {
+	_, _ = fmt.Fprint(state, escapeControls(fmt.Sprintf(fmt.FormatString(state, verb), s.value), ""))
 }
 
 // addRow adds a table row. Consecutive rows are aligned.
@@ -64,19 +81,8 @@ func (o *textOutput) addRow(cells ...any) {
 
 func (o *textOutput) endTable() { _ = o.table.Flush() }
 
-// escapeControls escapes the control characters that are not in allowed, so
-// that text from another network cannot drive the terminal.
-func escapeControls(text, allowed string) string {
-	var escaped strings.Builder
-	for _, character := range text {
-		if unicode.IsControl(character) && !strings.ContainsRune(allowed, character) {
-			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
-		} else {
-			escaped.WriteRune(character)
-		}
-	}
-	return escaped.String()
-}
+// escapeControls keeps text from another network from driving the terminal.
+func escapeControls(text, allowed string) string { return escape.FormatText(text, allowed) }
 
 // printWrittenFiles reports the files that a command wrote.
 func printWrittenFiles(command *cobra.Command, paths ...string) error {
@@ -89,6 +95,6 @@ func printWrittenFiles(command *cobra.Command, paths ...string) error {
 
 // printMessage reports the success of a command that has no other result.
 func printMessage(command *cobra.Command, format string, arguments ...any) error {
-	return printResult(command, map[string]string{"message": fmt.Sprintf(format, arguments...)},
-		func(output *textOutput) { output.addLine(format, arguments...) })
+	message := fmt.Sprintf(format, arguments...)
+	return printResult(command, map[string]string{"message": message}, func(output *textOutput) { output.addLine("%s", multiline(message)) })
 }
