@@ -79,6 +79,8 @@ type Handler interface {
 // PeerStatus is a snapshot of a peer's connection state.
 type PeerStatus struct {
 	State, LastError string
+	// LastSessionError is why the last established session ended. Failed attempts do not replace it.
+	LastSessionError string
 	// IsShutDown is true between Peer.Shutdown and Peer.Enable.
 	IsShutDown bool
 }
@@ -95,9 +97,10 @@ type Peer struct {
 	events  chan peerEvent
 	stopped chan struct{}
 
-	mutex        sync.Mutex
-	status       PeerStatus
-	lastRemoteID netip.Addr
+	mutex           sync.Mutex
+	status          PeerStatus
+	lastRemoteID    netip.Addr
+	lastLoggedError string
 }
 
 // Check returns an error for settings that AddPeer would refuse, apart from the address.
@@ -185,13 +188,6 @@ func (p *Peer) setRemoteID(routerID netip.Addr) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.lastRemoteID = routerID
-}
-
-func (p *Peer) recordError(err error) {
-	p.logger.Debug("BGP connection ended", "error", err)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.status.LastError = err.Error()
 }
 
 // checkOpen returns a *Notification unless open identifies this peer.

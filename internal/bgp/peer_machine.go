@@ -238,6 +238,7 @@ func (m *peerMachine) establishSession(h *handshake) error {
 	m.session, m.establishedAt = session, time.Now()
 	m.peer.setRemoteID(session.RemoteID)
 	m.peer.setState(StateEstablished, false)
+	m.peer.logger.Info("BGP session established", "router_id", session.RemoteID)
 	m.workers.Go(func() {
 		session.Close(m.peer.handler.Serve(session))
 		m.peer.sendEvent(peerEvent{kind: eventServeReturned})
@@ -247,7 +248,7 @@ func (m *peerMachine) establishSession(h *handshake) error {
 }
 
 func (m *peerMachine) finishSession() {
-	m.peer.recordError(m.session.Err())
+	m.peer.recordSessionEnd(m.session.Err(), time.Since(m.establishedAt))
 	m.session = nil
 	if time.Since(m.establishedAt) >= m.peer.config.ConnectRetry {
 		m.backOff.Reset()
