@@ -83,15 +83,21 @@ type portAllocator struct {
 	offset, neededCount int
 	isTried             map[string]bool // by address
 	isExhausted         bool
+	// overflowHosts maps a loopback host that has no free port to the address that continues it.
+	overflowHosts map[string]string
 }
 
 func newPortAllocator(ports PortRange) *portAllocator {
-	return &portAllocator{ports: ports, offset: rand.IntN(1 << 30), isTried: map[string]bool{}}
+	return &portAllocator{ports: ports, offset: rand.IntN(1 << 30), isTried: map[string]bool{}, overflowHosts: map[string]string{}}
 }
 
 // allocateAddress returns host with a port that is not in use on this machine.
-// If there is none, checkCapacity returns an error.
+// If there is none, a loopback host with DefaultPorts continues on another loopback address.
+// For any other host, checkCapacity returns an error.
 func (a *portAllocator) allocateAddress(host string) string {
+	if overflowHost, found := a.overflowHosts[host]; found {
+		return a.allocateAddress(overflowHost)
+	}
 	a.neededCount++
 	size := int(a.ports.Last-a.ports.First) + 1
 	for endOffset := a.offset + size; a.offset < endOffset && !a.isExhausted; {
@@ -107,6 +113,10 @@ func (a *portAllocator) allocateAddress(host string) string {
 		if !errors.Is(err, syscall.EADDRINUSE) {
 			return address
 		}
+	}
+	if a.ports == DefaultPorts && getLoopbackIP(host) != "" && !a.isExhausted {
+		a.overflowHosts[host] = DrawLoopbackHost()
+		return a.allocateAddress(host)
 	}
 	a.isExhausted = true
 	return net.JoinHostPort(host, "0")

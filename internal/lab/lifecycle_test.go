@@ -15,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab"
 	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/lab/supervisor"
 )
 
 const testTimeout = 2 * time.Minute
@@ -73,6 +74,20 @@ func TestDownLeavesNoProcessAndTheLabStartsAgain(t *testing.T) {
 			t.Errorf("the status after down is %+v", status)
 		}
 	}
+}
+
+func TestUpRestartsKilledNodes(t *testing.T) {
+	m := labtest.Start(t, "--topology", exampleTopology, "--cycle", "10s")
+	for _, node := range supervisor.NewClient(m).GetStatus(t.Context()) {
+		if node.ID == "router:umea-1" || node.ID == "cache:backup-0" {
+			require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
+		}
+	}
+	testutil.WaitUntil(t, testTimeout, "two nodes have exited", func() bool { return getStatus(t, m.Directory).ProcessCount == len(m.Nodes)-2 })
+	var status lab.Status
+	labtest.RunJSON(t, &status, "lab", "up", m.Directory)
+	require.Equal(t, len(m.Nodes), status.ProcessCount)
+	require.Equal(t, status.RouterCount, status.FullTableRouterCount)
 }
 
 func TestFailedUpNamesTheCauseAndLeavesNoProcess(t *testing.T) {

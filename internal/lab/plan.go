@@ -3,6 +3,7 @@ package lab
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"net/netip"
 	"net/url"
 	"path"
@@ -117,6 +118,11 @@ func (p *plan) connectNodes(source, destination *inventory.Node, kind inventory.
 	if source != destination && (kind != inventory.KindBGP || !p.options.Direct) {
 		connection := inventory.Connection{
 			Source: source.ID, Destination: destination.ID, Kind: kind, Target: address, SourceIP: getLoopbackIP(source.Host),
+		}
+		if kind == inventory.KindBGP {
+			// A router recognizes its peer by the host of that peer's listener, which may be an overflow host.
+			listenHost, _, _ := net.SplitHostPort(source.ProtocolAddress)
+			connection.SourceIP = getLoopbackIP(listenHost)
 		}
 		address = getDialAddress(source.Host, p.ports.allocateAddress(source.Host))
 		connection.Listen = address

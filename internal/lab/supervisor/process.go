@@ -1,8 +1,10 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"os/signal"
 	"runtime"
@@ -95,7 +97,7 @@ func (t *processTable) startProcess(id string, c command) error {
 	defer func() { _ = input.Close() }()
 	child := &process{state: StateRunning, exited: make(chan struct{})}
 	t.runOnLauncher(c.niceness, func() {
-		child.pid, err = syscall.ForkExec(FindExecutable(), c.arguments, &syscall.ProcAttr{
+		child.pid, err = syscall.ForkExec(FindNodeExecutable(), c.arguments, &syscall.ProcAttr{
 			Env:   c.environment,
 			Files: []uintptr{input.Fd(), logFile.Fd(), logFile.Fd()},
 			Sys:   &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
@@ -107,6 +109,12 @@ func (t *processTable) startProcess(id string, c command) error {
 	t.byID[id], t.byPID[child.pid] = child, child
 	return nil
 }
+
+// NodeExecutableVariable names the environment variable that selects another release for the daemons.
+const NodeExecutableVariable = "PATHSEAL_NODE_EXECUTABLE"
+
+// FindNodeExecutable returns the path of the program that daemons are started from.
+func FindNodeExecutable() string { return cmp.Or(os.Getenv(NodeExecutableVariable), FindExecutable()) }
 
 // FindExecutable returns a path of the running program. It prefers the real path, which gives
 // children their name in process listings, unless that file was replaced or removed, as by 'go run'.
@@ -206,6 +214,13 @@ func (t *processTable) terminateProcesses(ids []string) {
 	if t.stopProcesses(ctx, ids, syscall.SIGTERM) != nil {
 		_ = t.stopProcesses(context.Background(), ids, syscall.SIGKILL) // This context never ends.
 	}
+}
+
+// clearExits marks the processes that ended without a request as stopped, since they are about to be started.
+func (t *processTable) clearExits() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.byID, func(_ string, child *process) bool { return child.state == StateExited })
 }
 
 // getProcess returns a copy of the record of node id.

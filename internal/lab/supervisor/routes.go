@@ -73,7 +73,10 @@ func (s *supervisor) registerRoutes(mux *httpapi.Mux) {
 	}
 
 	httpapi.HandleJSON(mux, "POST "+pathPing, rule, func(*http.Request, operation) (int, error) { return os.Getpid(), nil })
-	handle(pathStarting, func(context.Context, operation) error { return s.downtime.recordStartup() })
+	handle(pathStarting, func(context.Context, operation) error {
+		s.processes.clearExits()
+		return s.downtime.recordStartup()
+	})
 	handle(pathConverged, func(ctx context.Context, _ operation) error { return s.recordConvergence(ctx) })
 	handle(pathShutdown, func(context.Context, operation) error { s.shutDown(); return nil })
 	httpapi.HandleJSON(mux, "POST "+pathStatus, rule, func(request *http.Request, query statusQuery) ([]NodeStatus, error) {
