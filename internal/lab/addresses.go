@@ -55,8 +55,8 @@ func getLoopbackIP(host string) string {
 	return ""
 }
 
-// getListenAddress returns the address on which a node accepts connections to address.
-func getListenAddress(address string) string {
+// GetListenAddress returns the address on which a node accepts connections to address.
+func GetListenAddress(address string) string {
 	host, port, _ := net.SplitHostPort(address) // The allocator formatted it.
 	if ip := getLoopbackIP(host); ip != "" {
 		return net.JoinHostPort(ip, port)
@@ -64,9 +64,9 @@ func getListenAddress(address string) string {
 	return net.JoinHostPort("0.0.0.0", port)
 }
 
-// getDialAddress returns how a node on sourceHost refers to address. It avoids a host's own name,
+// GetDialAddress returns how a node on sourceHost refers to address. It avoids a host's own name,
 // which may resolve to an address other than the source address of its connections.
-func getDialAddress(sourceHost, address string) string {
+func GetDialAddress(sourceHost, address string) string {
 	host, port, _ := net.SplitHostPort(address) // The allocator formatted it.
 	if ip := getLoopbackIP(host); ip != "" {
 		host = ip
@@ -106,7 +106,7 @@ func (a *portAllocator) allocateAddress(host string) string {
 			continue
 		}
 		a.isTried[address] = true
-		listener, err := net.Listen("tcp", getListenAddress(address))
+		listener, err := net.Listen("tcp", GetListenAddress(address))
 		if err == nil {
 			_ = listener.Close()
 		}

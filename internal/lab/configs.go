@@ -25,7 +25,7 @@ func (p *plan) buildConfig(node *inventory.Node) interface{ Validate() error } {
 		Name:          node.Name,
 		DataDirectory: config.Path(path.Base(node.DataDirectory)),
 		Cycle:         p.inventory.Cycle,
-		APIListen:     getListenAddress(node.APIAddress),
+		APIListen:     GetListenAddress(node.APIAddress),
 		TLS:           identity.NewFiles(tlsDirectoryName),
 	}
 	switch node.Role {
@@ -38,7 +38,7 @@ func (p *plan) buildConfig(node *inventory.Node) interface{ Validate() error } {
 	case identity.RoleCache:
 		return &cache.Config{
 			Common:     common,
-			Listen:     getListenAddress(node.ProtocolAddress),
+			Listen:     GetListenAddress(node.ProtocolAddress),
 			TALFile:    referToLabFile(p.inventory.TALFile),
 			Repository: p.listAddresses(node, inventory.KindRRDP),
 			Push:       p.inventory.Push,
@@ -86,7 +86,7 @@ func (p *plan) buildRouterConfig(node *inventory.Node, common daemon.Common) *ro
 		Common:        common,
 		ASN:           node.ASN,
 		RouterID:      netip.MustParseAddr(node.RouterID),
-		Listen:        getListenAddress(node.ProtocolAddress),
+		Listen:        GetListenAddress(node.ProtocolAddress),
 		BGPsec:        node.Signing,
 		OriginateFile: referToLabFile(m.FindNetwork(node.ASN).PrefixFile),
 		PreferSigned:  m.PreferSigned,

@@ -39,12 +39,9 @@ func Init(ctx context.Context, directory string, options InitOptions, reporter *
 	case len(entries) > 0:
 		return nil, config.InputErrorf("%s already exists and is not empty", directory)
 	}
-	shape, err := options.loadTopology()
+	shape, err := options.LoadTopology(reporter)
 	if err != nil {
 		return nil, err
-	}
-	for _, warning := range shape.Warnings {
-		reporter.Printf("warning: %s", warning)
 	}
 	if directory, err = filepath.Abs(directory); err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 
 	"pathseal.example/pathseal/internal/lab/topology"
 	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/operator/progress"
 	"pathseal.example/pathseal/internal/router"
 )
 
@@ -23,22 +24,27 @@ const (
 	minSampledPrefixCount = 200
 )
 
-// InitOptions describes a lab to create. A zero value that is not required selects a default.
-type InitOptions struct {
+// TopologyOptions selects a topology and how its routers rank signed routes.
+type TopologyOptions struct {
 	// Exactly one of Preset and TopologyDirectory is required. Seed and PrefixCount apply to a preset.
 	Preset            string
 	TopologyDirectory string
 	Seed              uint64
 	PrefixCount       int
+	PreferSigned      string
+}
+
+// InitOptions describes a lab to create. A zero value that is not required selects a default.
+type InitOptions struct {
+	TopologyOptions
 
 	// Cycle is required.
-	Cycle        time.Duration
-	Push         bool
-	PreferSigned string
-	HoldTime     time.Duration
-	KeyLifetime  time.Duration
-	ROAs         *bool
-	SampleOneIn  uint32
+	Cycle       time.Duration
+	Push        bool
+	HoldTime    time.Duration
+	KeyLifetime time.Duration
+	ROAs        *bool
+	SampleOneIn uint32
 
 	Hosts []string
 	Ports PortRange
@@ -48,17 +54,10 @@ type InitOptions struct {
 
 func (o *InitOptions) validateSettings() error {
 	switch {
-	case (o.Preset == "") == (o.TopologyDirectory == ""):
-		return config.InputErrorf("exactly one of --preset and --topology is required")
-	case o.TopologyDirectory != "" && o.PrefixCount != 0:
-		return config.InputErrorf("--prefixes applies only to --preset: a topology lists its prefixes in pfx2as.txt")
 	case o.Cycle < minCycle:
 		return config.InputErrorf("--cycle %s is below the minimum of %s", o.Cycle, minCycle)
 	case o.HoldTime != 0 && (o.HoldTime < 3*time.Second || o.HoldTime > time.Hour):
 		return config.InputErrorf("--hold-time %s is not between 3s and 1h", o.HoldTime)
-	case !slices.Contains([]string{"", router.PreferSignedBeforePathLength, router.PreferSignedAfterPathLength}, o.PreferSigned):
-		return config.InputErrorf("--prefer-signed %q is invalid: expected %s or %s",
-			o.PreferSigned, router.PreferSignedBeforePathLength, router.PreferSignedAfterPathLength)
 	}
 	for index, host := range o.Hosts {
 		if _, err := netip.ParseAddr(host); err != nil && (host == "" || strings.ContainsAny(host, " \t:/[]")) {
@@ -71,11 +70,27 @@ func (o *InitOptions) validateSettings() error {
 	return nil
 }
 
-func (o *InitOptions) loadTopology() (*topology.Topology, error) {
-	if o.Preset != "" {
+// LoadTopology validates the options, reads or generates the topology, and reports its warnings.
+func (o *TopologyOptions) LoadTopology(reporter *progress.Reporter) (*topology.Topology, error) {
+	switch {
+	case (o.Preset == "") == (o.TopologyDirectory == ""):
+		return nil, config.InputErrorf("exactly one of --preset and --topology is required")
+	case o.TopologyDirectory != "" && o.PrefixCount != 0:
+		return nil, config.InputErrorf("--prefixes applies only to --preset: a topology lists its prefixes in pfx2as.txt")
+	case !slices.Contains([]string{"", router.PreferSignedBeforePathLength, router.PreferSignedAfterPathLength}, o.PreferSigned):
+		return nil, config.InputErrorf("--prefer-signed %q is invalid: expected %s or %s",
+			o.PreferSigned, router.PreferSignedBeforePathLength, router.PreferSignedAfterPathLength)
+	case o.Preset != "":
 		return topology.Generate(o.Preset, o.Seed, o.PrefixCount)
 	}
-	return topology.Load(o.TopologyDirectory)
+	shape, err := topology.Load(o.TopologyDirectory)
+	if err != nil {
+		return nil, err
+	}
+	for _, warning := range shape.Warnings {
+		reporter.Printf("warning: %s", warning)
+	}
+	return shape, nil
 }
 
 // chooseSettings fills in the settings that depend on the cycle and on the size of the lab.

@@ -114,7 +114,7 @@ func (p *plan) connectNodes(source, destination *inventory.Node, kind inventory.
 	if kind == inventory.KindBGP || kind == inventory.KindRTR {
 		address = destination.ProtocolAddress
 	}
-	address = getDialAddress(source.Host, address)
+	address = GetDialAddress(source.Host, address)
 	if source != destination && (kind != inventory.KindBGP || !p.options.Direct) {
 		connection := inventory.Connection{
 			Source: source.ID, Destination: destination.ID, Kind: kind, Target: address, SourceIP: getLoopbackIP(source.Host),
@@ -124,7 +124,7 @@ func (p *plan) connectNodes(source, destination *inventory.Node, kind inventory.
 			listenHost, _, _ := net.SplitHostPort(source.ProtocolAddress)
 			connection.SourceIP = getLoopbackIP(listenHost)
 		}
-		address = getDialAddress(source.Host, p.ports.allocateAddress(source.Host))
+		address = GetDialAddress(source.Host, p.ports.allocateAddress(source.Host))
 		connection.Listen = address
 		p.inventory.Connections = append(p.inventory.Connections, connection)
 	}
@@ -207,7 +207,7 @@ func (p *plan) addSessions() {
 	for _, link := range m.Links {
 		dialer, listener := m.FindNode("router:"+link.RouterA), m.FindNode("router:"+link.RouterB)
 		addPeer(dialer, listener, p.connectNodes(dialer, listener, inventory.KindBGP), false)
-		addPeer(listener, dialer, getDialAddress(listener.Host, dialer.ProtocolAddress), true)
+		addPeer(listener, dialer, GetDialAddress(listener.Host, dialer.ProtocolAddress), true)
 	}
 }
 
@@ -220,7 +220,7 @@ func (p *plan) addSupervisors() {
 			}
 			address := p.ports.allocateAddress(host)
 			m.Supervisors = append(m.Supervisors, inventory.Supervisor{
-				Host: host, Address: address, Listen: getListenAddress(address), Directory: fmt.Sprintf("supervisors/%d", len(m.Supervisors)),
+				Host: host, Address: address, Listen: GetListenAddress(address), Directory: fmt.Sprintf("supervisors/%d", len(m.Supervisors)),
 			})
 		}
 	}

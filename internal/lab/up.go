@@ -52,7 +52,7 @@ type Instance struct {
 // Up starts the nodes of one host that are not running, and returns when the whole lab has
 // converged. After an error, the supervisors that it started have exited with their nodes.
 func Up(ctx context.Context, m *inventory.Inventory, options UpOptions, reporter *progress.Reporter) (*Instance, error) {
-	nodes, err := selectHostNodes(m, options.Host)
+	nodes, err := SelectHostNodes(m, options.Host)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +89,8 @@ func (i *Instance) Stop() {
 	group.Wait()
 }
 
-func selectHostNodes(m *inventory.Inventory, host string) ([]*inventory.Node, error) {
+// SelectHostNodes returns the nodes of host, which may be empty if all nodes run on this machine.
+func SelectHostNodes(m *inventory.Inventory, host string) ([]*inventory.Node, error) {
 	hosts := m.ListHosts()
 	isRemote := func(host string) bool { return getLoopbackIP(host) == "" }
 	if host == "" && (len(hosts) == 1 || !slices.ContainsFunc(hosts, isRemote)) {
@@ -219,7 +220,7 @@ func (i *Instance) waitUntil(ctx context.Context, step *progress.Step, listCondi
 func Down(ctx context.Context, m *inventory.Inventory, host string) (err error) {
 	nodes := m.Nodes
 	if host != "" {
-		if nodes, err = selectHostNodes(m, host); err != nil {
+		if nodes, err = SelectHostNodes(m, host); err != nil {
 			return err
 		}
 	}

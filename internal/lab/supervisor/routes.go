@@ -42,9 +42,10 @@ type operation struct {
 	// Proxies lists values of Connection.Listen.
 	Proxies []string `json:"proxies,omitempty"`
 	// Sender and Receiver are node IDs.
-	Sender   string `json:"sender,omitempty"`
-	Receiver string `json:"receiver,omitempty"`
-	Message  []byte `json:"message,omitempty"`
+	Sender   string    `json:"sender,omitempty"`
+	Receiver string    `json:"receiver,omitempty"`
+	Message  []byte    `json:"message,omitempty"`
+	Observer *Observer `json:"observer,omitempty"`
 }
 
 func (s *supervisor) registerRoutes(mux *httpapi.Mux) {
@@ -82,6 +83,9 @@ func (s *supervisor) registerRoutes(mux *httpapi.Mux) {
 	httpapi.HandleJSON(mux, "POST "+pathStatus, rule, func(request *http.Request, query statusQuery) ([]NodeStatus, error) {
 		return s.getStatuses(request.Context(), query.MaxAge), nil
 	})
+
+	httpapi.HandleJSON(mux, "POST "+pathCPUTimes, rule, s.readCPUTimes)
+	handleNodes(pathObserver, s.writeObserver)
 
 	handleNodes(pathStart, func(node *inventory.Node, _ operation) error { return s.startNode(node) })
 	handle(pathKill, func(ctx context.Context, o operation) error {

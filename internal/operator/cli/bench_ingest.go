@@ -6,17 +6,17 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/lab"
-	"pathseal.example/pathseal/internal/lab/bench/ingest"
+	"pathseal.example/pathseal/internal/lab/bench/routerbench"
 )
 
 func newBenchIngestCommand() *cobra.Command {
-	var options ingest.Options
+	var options routerbench.IngestOptions
 	command := &cobra.Command{
 		Use:   "ingest",
 		Short: "Measure the CPU time and memory of one router that forwards a full table",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			result, err := ingest.Run(command.Context(), options, newProgress(command))
+			result, err := routerbench.RunIngest(command.Context(), options, newProgress(command))
 			if err != nil {
 				return err
 			}
@@ -32,10 +32,10 @@ func newBenchIngestCommand() *cobra.Command {
 	return command
 }
 
-func formatIngestResult(output *textOutput, result *ingest.Result) {
+func formatIngestResult(output *textOutput, result *routerbench.IngestResult) {
 	output.addLine("Seed %d, %d routes, backend %s.", result.Seed, result.RouteCount, result.Backend)
 	output.addRow("WORKLOAD", "SECONDS", "CPU SECONDS", "ROUTES/CPU SECOND", "RSS", "BYTES/ROUTE")
-	addMeasurement := func(name string, m ingest.Measurement) {
+	addMeasurement := func(name string, m routerbench.Measurement) {
 		if m.Seconds > 0 {
 			output.addRow(name, fmt.Sprintf("%.2f", m.Seconds), fmt.Sprintf("%.2f", m.CPUSeconds), int(m.RoutesPerCPUSecond),
 				lab.FormatBytes(m.RSSBytes), int(m.BytesPerRoute))

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"strings"
 
@@ -10,6 +9,7 @@ import (
 
 	"pathseal.example/pathseal/internal/lab"
 	"pathseal.example/pathseal/internal/lab/bench/storm"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/config"
 )
 
@@ -23,6 +23,7 @@ const maxChurnRate = 100_000
 
 func newBenchStormCommand() *cobra.Command {
 	var options storm.Options
+	var labDirectory, host string
 	command := &cobra.Command{
 		Use:   "storm",
 		Short: "Time the rollover of the worst key on the storm preset under route churn",
@@ -34,7 +35,7 @@ func newBenchStormCommand() *cobra.Command {
 			if options.ChurnRate < 1 || options.ChurnRate > maxChurnRate {
 				return config.InputErrorf("--churn-rate %d is invalid: expected 1 to %d", options.ChurnRate, maxChurnRate)
 			}
-			result, err := storm.Run(command.Context(), options, newProgress(command))
+			result, err := runStorm(command, labDirectory, host, options)
 			if err != nil {
 				return err
 			}
@@ -52,7 +53,22 @@ func newBenchStormCommand() *cobra.Command {
 	flags.BoolVar(&options.AllKeys, "all-keys", false, "roll every router's key at once")
 	flags.BoolVar(&options.KillRouter, "kill-router", false, "kill the busiest router at the storm's peak and start it again")
 	flags.BoolVar(&options.Force, "force", false, "start even if the memory estimate exceeds the available memory")
+	flags.StringVar(&labDirectory, "lab", "", "use the started lab in `DIR`, which may span several hosts, instead of a temporary one")
+	flags.StringVar(&host, "host", "", "with --lab: this machine's `NAME` in the lab's --hosts")
+	command.MarkFlagsMutuallyExclusive("lab", "prefixes")
 	return command
+}
+
+func runStorm(command *cobra.Command, labDirectory, host string, options storm.Options) (*storm.Result, error) {
+	if labDirectory == "" {
+		return storm.Run(command.Context(), options, newProgress(command))
+	}
+	m, err := inventory.Load(labDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer m.CloseClients()
+	return storm.RunOnLab(command.Context(), m, host, options, newProgress(command))
 }
 
 func formatStormResult(output *textOutput, result *storm.Result) {
@@ -63,16 +79,9 @@ func formatStormResult(output *textOutput, result *storm.Result) {
 	}
 	output.addLine("%d re-signed UPDATEs with %d signatures took %d verifications and %d new signatures.",
 		result.UpdateCount, result.SegmentCount, result.VerifyCount, result.SignCount)
-	output.addLine("crypto/ecdsa: verify %.0f ns, sign %.0f ns. Router RSS: %s. Idle update p99: %.1f ms.\n",
-		result.StdlibVerifyNS, result.StdlibSignNS, lab.FormatBytes(result.RSSBytes), result.IdleChurnP99MS)
-	output.addRow("MEASURE", "VALUE", "LIMIT", "RATIO", "MET")
-	addTarget := func(name string, value float64) {
-		target := result.Targets[name]
-		output.addRow(name, fmt.Sprintf("%.2f", value), fmt.Sprintf("%.2f", target.Limit), fmt.Sprintf("%.2f", target.Ratio), formatYesNo(target.Met))
-	}
-	addTarget("resign_seconds", result.ResignSeconds)
-	addTarget("cpu_seconds", result.CPUSeconds)
-	addTarget("churn_p99_ms", result.ChurnP99MS)
+	output.addLine("crypto/ecdsa: verify %.0f ns, sign %.0f ns. Router RSS: %s.", result.StdlibVerifyNS, result.StdlibSignNS, lab.FormatBytes(result.RSSBytes))
+	output.addLine("Re-sign time %.2f s, CPU time %.1f s. Ordinary updates: p99 %.1f ms during the storm, %.1f ms before it.",
+		result.ResignSeconds, result.CPUSeconds, result.ChurnP99MS, result.IdleChurnP99MS)
 	output.addLine("")
 	formatAuditReport(output, result.Audit)
 }

@@ -70,14 +70,10 @@ func newLabInitCommand() *cobra.Command {
 			return printCreatedLab(command, m)
 		},
 	}
+	addTopologyFlags(command, &options.TopologyOptions)
 	flags := command.Flags()
-	flags.StringVar(&options.Preset, "preset", "", "generate the topology `NAME`: small, storm or norrland")
-	flags.StringVar(&options.TopologyDirectory, "topology", "", "read as-rel.txt, pfx2as.txt, routers.csv and links.csv from `INPUT_DIR`")
-	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the preset")
-	flags.IntVar(&options.PrefixCount, "prefixes", 0, "number of prefixes (default: that of the preset)")
 	flags.DurationVar(&options.Cycle, "cycle", daemon.DefaultCycle, "cache refresh interval, from which other timers derive")
 	flags.BoolVar(&options.Push, "push", true, "let caches long-poll the repository")
-	flags.StringVar(&options.PreferSigned, "prefer-signed", "", "when selection prefers signed routes: before-path-length (default) or after-path-length")
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "spread the nodes over the hosts `A,B,...` (default: a loopback address)")
 	flags.Var(&options.Ports, "ports", "range of the TCP ports that the lab listens on")
 	flags.BoolVar(&issueROAs, "roas", false, "issue ROAs (default: up to 100 routers and 20,000 prefixes)")
@@ -86,6 +82,15 @@ func newLabInitCommand() *cobra.Command {
 	flags.DurationVar(&options.KeyLifetime, "key-lifetime", 0, "age at which a router key is overdue (default 720h)")
 	flags.Uint32Var(&options.SampleOneIn, "sample-one-in", 0, "record the signatures of one prefix in `N` for the audit (default: from the size of the lab)")
 	return command
+}
+
+func addTopologyFlags(command *cobra.Command, options *lab.TopologyOptions) {
+	flags := command.Flags()
+	flags.StringVar(&options.Preset, "preset", "", "generate the topology `NAME`: small, storm or norrland")
+	flags.StringVar(&options.TopologyDirectory, "topology", "", "read as-rel.txt, pfx2as.txt, routers.csv and links.csv from `INPUT_DIR`")
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the preset")
+	flags.IntVar(&options.PrefixCount, "prefixes", 0, "number of prefixes (default: that of the preset)")
+	flags.StringVar(&options.PreferSigned, "prefer-signed", "", "when selection prefers signed routes: before-path-length (default) or after-path-length")
 }
 
 func printCreatedLab(command *cobra.Command, m *inventory.Inventory) error {

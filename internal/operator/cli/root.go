@@ -32,8 +32,8 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.PersistentFlags().Bool("json", false, "print the result as JSON")
-	addSection(root, "Evaluation", newDemoCommand(), newLabCommand(),
-		newGroupCommand("bench", "Measure performance", newBenchCryptoCommand(), newBenchIngestCommand(), newBenchStormCommand()))
+	addSection(root, "Evaluation", newDemoCommand(), newLabCommand(), newPlanCommand(),
+		newGroupCommand("bench", "Measure performance", newBenchCryptoCommand(), newBenchIngestCommand(), newBenchStormCommand(), newBenchPeersCommand()))
 	addSection(root, "Operation", newRolloverCommand(), newKeyCommand(), newScheduleCommand(), newRouteCommand(),
 		newPeerCommand(), newViewCommand(), newHealthCommand(), newDashboardCommand())
 	addSection(root, "Daemons", newGroupCommand("router", "Run a BGP router", newRunCommand(router.Run)),

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -38,6 +39,7 @@ type churn struct {
 	interval  time.Duration                       // between two updates
 	startTime time.Time
 	observers []*observer
+	speaker   *bgp.Speaker
 
 	mutex sync.Mutex
 	// scheduledTimes[p][v-1] is when version v of prefix p was due. A delay counts from then, not

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/lab/supervisor"
-	"pathseal.example/pathseal/internal/lab/usage"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -18,12 +17,14 @@ const cpuSampleInterval = 10 * time.Millisecond
 
 // meter tracks the counters and CPU time of every router, across a restart.
 type meter struct {
-	mutex   sync.Mutex
-	routers []*routerMeter // by node index; nil for other roles
+	mutex      sync.Mutex
+	routers    []*routerMeter // by node index; nil for other roles
+	coreCounts map[string]int // by host
 }
 
 type routerMeter struct {
-	pid int
+	nodeID string
+	pid    int
 	// baseline is subtracted from the counters of the current process, modulo 2^64.
 	baseline api.RouterCounters
 	// previousCPUTime is the CPU time of a killed predecessor.
@@ -37,46 +38,56 @@ type cpuSample struct {
 }
 
 func newMeter(status supervisor.Status) *meter {
-	m := &meter{routers: make([]*routerMeter, len(status))}
+	m := &meter{routers: make([]*routerMeter, len(status)), coreCounts: map[string]int{}}
 	for index, node := range status {
 		if node.Router != nil {
-			m.routers[index] = &routerMeter{pid: node.PID, baseline: node.Router.Counters}
+			m.routers[index] = &routerMeter{nodeID: node.ID, pid: node.PID, baseline: node.Router.Counters}
 		}
 	}
 	return m
 }
 
-// sampleCPU records samples until finished closes, and one more after that.
-func (m *meter) sampleCPU(finished <-chan struct{}) {
-	for isFinished := false; !isFinished; m.addSamples() {
+// sampleCPU records samples of one supervisor's routers until finished closes, and one more after that.
+func (m *meter) sampleCPU(host string, readTimes func() (supervisor.CPUTimes, error), finished <-chan struct{}) error {
+	for isFinished := false; !isFinished; {
 		select {
 		case <-time.After(cpuSampleInterval):
 		case <-finished:
 			isFinished = true
 		}
+		times, err := readTimes()
+		if err != nil {
+			return err
+		}
+		m.addSamples(host, times)
 	}
+	return nil
 }
 
-func (m *meter) addSamples() {
+func (m *meter) addSamples(host string, times supervisor.CPUTimes) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.coreCounts[host] = times.CoreCount
 	for _, router := range m.routers {
 		if router == nil {
 			continue
 		}
-		if cpuTime, err := usage.ReadCPUTime(router.pid); err == nil {
-			router.samples = append(router.samples, cpuSample{time.Now(), router.previousCPUTime + cpuTime})
+		process, isRunning := times.Processes[router.nodeID]
+		if !isRunning {
+			continue
 		}
+		if process.PID != router.pid && len(router.samples) > 0 {
+			router.pid, router.previousCPUTime = process.PID, interpolateCPUTime(router.samples, times.Time)
+		}
+		router.samples = append(router.samples, cpuSample{times.Time, router.previousCPUTime + process.CPUTime})
 	}
 }
 
-// replaceProcess continues the totals of a killed router with the new process pid.
-func (m *meter) replaceProcess(nodeIndex int, finalCounters api.RouterCounters, pid int) {
+// carryCounters continues the counters of a killed router in its next process.
+func (m *meter) carryCounters(nodeIndex int, finalCounters api.RouterCounters) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	router := m.routers[nodeIndex]
-	router.pid, router.baseline = pid, subtractCounters(router.baseline, finalCounters)
-	router.previousCPUTime = interpolateCPUTime(router.samples, time.Now())
+	m.routers[nodeIndex].baseline = subtractCounters(m.routers[nodeIndex].baseline, finalCounters)
 }
 
 func subtractCounters(counters, baseline api.RouterCounters) api.RouterCounters {
@@ -121,6 +132,9 @@ func (m *meter) recordStorm(result *Result, switchTime time.Time, after supervis
 	}
 	if !endTime.After(switchTime) {
 		return endTime, errors.New("no router received a re-signed route")
+	}
+	for _, coreCount := range m.coreCounts {
+		result.CoreCount += coreCount
 	}
 	result.ResignSeconds = endTime.Sub(switchTime).Seconds()
 	for index, router := range m.routers {

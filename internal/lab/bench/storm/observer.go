@@ -2,19 +2,17 @@ package storm
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"time"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/lab"
 	"pathseal.example/pathseal/internal/lab/inventory"
-	"pathseal.example/pathseal/internal/node/api"
-	"pathseal.example/pathseal/internal/router"
+	"pathseal.example/pathseal/internal/lab/supervisor"
 )
 
 const (
@@ -37,14 +35,15 @@ type announcement struct {
 	arrivalTime  time.Time
 }
 
-// attachObservers peers with the last router of each network that has no customer.
-func (c *churn) attachObservers(ctx context.Context) (*bgp.Speaker, error) {
+// attachObservers peers with the last router of each network that has no customer. The routers
+// know this machine as host. The caller must call detachObservers, also after an error.
+func (c *churn) attachObservers(ctx context.Context, host string) (err error) {
 	m := c.inventory
-	speaker, err := bgp.NewSpeaker(bgp.SpeakerConfig{
-		ASN: observerASN, RouterID: netip.MustParseAddr(observerRouterID), Listen: net.JoinHostPort(m.ListHosts()[0], "0"),
+	c.speaker, err = bgp.NewSpeaker(bgp.SpeakerConfig{
+		ASN: observerASN, RouterID: netip.MustParseAddr(observerRouterID), Listen: lab.GetListenAddress(net.JoinHostPort(host, "0")),
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, network := range m.Networks {
 		if slices.ContainsFunc(m.Relationships, func(r inventory.Relationship) bool { return r.A == network.ASN && !r.Peering }) {
@@ -53,35 +52,35 @@ func (c *churn) attachObservers(ctx context.Context) (*bgp.Speaker, error) {
 		routers := listRouters(m, network.ASN)
 		o := &observer{churn: c, edge: routers[len(routers)-1]}
 		c.observers = append(c.observers, o)
-		if err := o.connectToEdge(ctx, speaker); err != nil {
-			speaker.Close()
-			return nil, fmt.Errorf("attach an observer to %s: %w", o.edge.ID, err)
+		if err := o.connectToEdge(ctx, host); err != nil {
+			return fmt.Errorf("attach an observer to %s: %w", o.edge.ID, err)
 		}
 	}
-	return speaker, nil
+	return nil
 }
 
-func (o *observer) connectToEdge(ctx context.Context, speaker *bgp.Speaker) error {
+// detachObservers restores the routers' configurations, so that the lab can converge again.
+func (c *churn) detachObservers(ctx context.Context) (err error) {
+	for _, o := range c.observers {
+		err = errors.Join(err, supervisor.NewClient(c.inventory).SetObserver(ctx, o.edge, nil))
+	}
+	if c.speaker != nil {
+		c.speaker.Close()
+	}
+	return err
+}
+
+func (o *observer) connectToEdge(ctx context.Context, host string) error {
 	m := o.churn.inventory
-	configPath := m.ResolvePath(o.edge.ConfigFile)
-	text, err := os.ReadFile(configPath)
-	if err != nil {
+	// The edge router never dials the observer, so the port has no effect.
+	address := lab.GetDialAddress(o.edge.Host, net.JoinHostPort(host, "1"))
+	settings := &supervisor.Observer{Address: address, ASN: observerASN, Block: netip.MustParsePrefix(churnBlock)}
+	if err := supervisor.NewClient(m).SetObserver(ctx, o.edge, settings); err != nil {
 		return err
 	}
-	peerTable, err := toml.Marshal(map[string][]router.PeerConfig{"peer": {{
-		SessionConfig: router.SessionConfig{Name: "observer", Address: speaker.Addr().String(), ASN: observerASN, Role: router.RoleCustomer, Passive: true},
-		ExportAllow:   []string{churnBlock + " le 24"},
-	}}})
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(configPath, append(text, peerTable...), 0o640); err != nil {
-		return err
-	}
-	if err := m.Post(ctx, o.edge, api.PathReload, nil, nil); err != nil {
-		return err
-	}
-	_, err = speaker.AddPeer(bgp.PeerConfig{Address: o.edge.ProtocolAddress, ASN: o.edge.ASN, HoldTime: m.HoldTime.Duration(), ConnectRetry: 100 * time.Millisecond}, o)
+	_, err := o.churn.speaker.AddPeer(bgp.PeerConfig{
+		Address: lab.GetDialAddress(host, o.edge.ProtocolAddress), ASN: o.edge.ASN, HoldTime: m.HoldTime.Duration(), ConnectRetry: 100 * time.Millisecond,
+	}, o)
 	return err
 }
 

@@ -122,7 +122,7 @@ func (b *benchmark) killRouterAtPeak(ctx context.Context, worst lab.KeyRank, met
 	if err != nil {
 		return err
 	}
-	meter.replaceProcess(nodeIndex, status[nodeIndex].Router.Counters, b.client.GetStatus(ctx)[nodeIndex].PID)
+	meter.carryCounters(nodeIndex, status[nodeIndex].Router.Counters)
 	record.Phase = inventory.FaultEnd
 	return b.inventory.AppendFault(record)
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,13 +40,14 @@ type Options struct {
 // Result holds the measurements. The storm lasts from the first signing switch until the last
 // router has verified the last re-signed route.
 type Result struct {
-	// Passed is the verdict of the audit. Targets has the verdicts on speed.
+	// Passed is the verdict of the audit.
 	Passed        bool    `json:"passed"`
 	ResignSeconds float64 `json:"resign_seconds"`
 	// CPUSeconds covers all router processes during the storm, and RSSBytes all of them after it.
 	CPUSeconds float64 `json:"cpu_seconds"`
 	RSSBytes   int64   `json:"rss_bytes"`
-	CoreCount  int     `json:"core_count"`
+	// CoreCount is the sum over the lab's hosts.
+	CoreCount int `json:"core_count"`
 	// UpdateCount counts received re-signed UPDATEs, and SegmentCount the signatures in them.
 	UpdateCount  uint64 `json:"update_count"`
 	SegmentCount uint64 `json:"segment_count"`
@@ -63,8 +63,6 @@ type Result struct {
 	Backend        string  `json:"backend"`
 	StdlibVerifyNS float64 `json:"stdlib_verify_ns"`
 	StdlibSignNS   float64 `json:"stdlib_sign_ns"`
-	// Targets is keyed by the JSON name of a measurement.
-	Targets map[string]Target `json:"targets"`
 
 	Seed          uint64   `json:"seed"`
 	PrefixCount   int      `json:"prefix_count"`
@@ -86,14 +84,6 @@ type RouterResult struct {
 	RSSBytes    int64   `json:"rss_bytes"`
 }
 
-// Target compares a measurement with its upper limit.
-type Target struct {
-	Limit float64 `json:"limit"`
-	// Ratio is the measurement divided by Limit.
-	Ratio float64 `json:"ratio"`
-	Met   bool    `json:"met"`
-}
-
 // benchmark is one run on a converged lab.
 type benchmark struct {
 	options   Options
@@ -105,41 +95,52 @@ type benchmark struct {
 }
 
 // Run creates a temporary lab and measures one storm. Its processes have exited when it returns.
-func Run(ctx context.Context, options Options, reporter *progress.Reporter) (*Result, error) {
+func Run(ctx context.Context, options Options, reporter *progress.Reporter) (result *Result, err error) {
+	reporter.Printf("Seed %d", options.Seed)
+	startTime := time.Now()
+	initOptions := lab.InitOptions{
+		TopologyOptions: lab.TopologyOptions{Preset: "storm", Seed: options.Seed, PrefixCount: options.PrefixCount},
+		Cycle:           daemon.DefaultCycle, Push: true, ROAs: new(false), Direct: true,
+	}
+	err = lab.RunTemporary(ctx, initOptions, lab.UpOptions{Force: options.Force}, reporter, func(m *inventory.Inventory) (err error) {
+		setupSeconds := time.Since(startTime).Seconds()
+		if result, err = RunOnLab(ctx, m, "", options, reporter); err == nil {
+			result.SetupSeconds = setupSeconds
+		}
+		return err
+	})
+	return result, err
+}
+
+// RunOnLab measures one storm on a started lab. host is this machine's name among several hosts.
+func RunOnLab(ctx context.Context, m *inventory.Inventory, host string, options Options, reporter *progress.Reporter) (*Result, error) {
+	localNodes, err := lab.SelectHostNodes(m, host)
+	if err != nil {
+		return nil, err
+	}
+	client := supervisor.NewClient(m)
+	if err := client.CheckRunning(ctx); err != nil {
+		return nil, err
+	}
 	crypto, err := cryptobench.Calibrate(ctx)
 	if err != nil {
 		return nil, err
 	}
 	result := &Result{
-		Seed: options.Seed, CoreCount: runtime.GOMAXPROCS(0),
+		Seed: options.Seed, PrefixCount: m.PrefixCount,
 		Backend: crypto.Backend, StdlibVerifyNS: crypto.StdlibVerifyNS, StdlibSignNS: crypto.StdlibSignNS,
 	}
-	reporter.Printf("Seed %d", options.Seed)
-	startTime := time.Now()
-	initOptions := lab.InitOptions{
-		Preset: "storm", Seed: options.Seed, PrefixCount: options.PrefixCount,
-		Cycle: daemon.DefaultCycle, Push: true, ROAs: new(false), Direct: true,
+	b := &benchmark{options: options, inventory: m, client: client, churn: newChurn(m, options), reporter: reporter, result: result}
+	if err = b.churn.attachObservers(ctx, localNodes[0].Host); err == nil {
+		err = b.measureStorm(ctx)
 	}
-	err = lab.RunTemporary(ctx, initOptions, lab.UpOptions{Force: options.Force}, reporter, func(m *inventory.Inventory) error {
-		result.SetupSeconds, result.PrefixCount = time.Since(startTime).Seconds(), m.PrefixCount
-		b := &benchmark{options: options, inventory: m, client: supervisor.NewClient(m), churn: newChurn(m, options), reporter: reporter, result: result}
-		speaker, err := b.churn.attachObservers(ctx)
-		if err != nil {
-			return err
-		}
-		defer speaker.Close()
-		if err := b.measureStorm(ctx); err != nil {
-			return err
-		}
+	if err == nil {
+		reporter.Printf("Re-signed in %.2f s and %.1f CPU seconds; update p99 %.1f ms, idle %.1f ms",
+			result.ResignSeconds, result.CPUSeconds, result.ChurnP99MS, result.IdleChurnP99MS)
 		result.Audit, err = audit.Run(ctx, m, audit.Options{Progress: reporter})
-		return err
-	})
-	if err != nil {
-		return nil, err
+		result.Passed = err == nil && result.Audit.Passed
 	}
-	result.Passed = result.Audit.Passed
-	result.computeTargets()
-	return result, nil
+	return result, errors.Join(err, b.churn.detachObservers(context.WithoutCancel(ctx)))
 }
 
 func (b *benchmark) measureStorm(ctx context.Context) error {
@@ -163,7 +164,10 @@ func (b *benchmark) measureStorm(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	finished := make(chan struct{})
 	group.Go(func() error { return b.churn.sendUpdates(groupContext, finished) })
-	group.Go(func() error { meter.sampleCPU(finished); return nil })
+	for index, settings := range b.inventory.Supervisors {
+		readTimes := func() (supervisor.CPUTimes, error) { return b.client.ReadCPUTimes(groupContext, index) }
+		group.Go(func() error { return meter.sampleCPU(settings.Host, readTimes, finished) })
+	}
 	group.Go(func() (err error) {
 		defer close(finished)
 		b.reporter.Printf("Measuring %d updates a second on the idle fabric", b.options.ChurnRate)
@@ -191,18 +195,6 @@ func (b *benchmark) measureStorm(ctx context.Context) error {
 	b.result.IdleChurnP99MS, b.result.ChurnSampleCount = getPercentileMS(idleDelays, 99), len(delays)
 	b.result.ChurnP50MS, b.result.ChurnP99MS = getPercentileMS(delays, 50), getPercentileMS(delays, 99)
 	return nil
-}
-
-func (r *Result) computeTargets() {
-	compare := func(value, limit float64) Target {
-		return Target{Limit: limit, Ratio: value / limit, Met: value <= limit}
-	}
-	stdlibSeconds := (float64(r.SegmentCount)*r.StdlibVerifyNS + float64(r.UpdateCount)*r.StdlibSignNS) / 1e9
-	r.Targets = map[string]Target{
-		"cpu_seconds":    compare(r.CPUSeconds, stdlibSeconds/25),
-		"resign_seconds": compare(r.ResignSeconds, 1.5*r.CPUSeconds/float64(r.CoreCount)),
-		"churn_p99_ms":   compare(r.ChurnP99MS, max(r.ResignSeconds*1000/100, 50)),
-	}
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {

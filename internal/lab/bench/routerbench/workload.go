@@ -1,4 +1,4 @@
-package ingest
+package routerbench
 
 import (
 	"context"
@@ -47,7 +47,7 @@ type signingKey struct {
 // workload is a table of /24s. A signed route has its own random path of 4 or 5 networks.
 // Unsigned routes share one of 4 to 6 networks with the others in their UPDATE.
 type workload struct {
-	options  Options
+	options  IngestOptions
 	isSigned bool
 	step     *progress.Step
 	keys     [keyCount]signingKey
@@ -75,7 +75,7 @@ func generateKey(asn uint32) (signingKey, error) {
 	return signingKey{rtr.Key{KeyID: model.KeyID{ASN: asn, SKI: ski}, PublicKey: [65]byte(point)}, standard, batch}, nil
 }
 
-func generateWorkload(ctx context.Context, options Options, isSigned bool, step *progress.Step) (w *workload, err error) {
+func generateWorkload(ctx context.Context, options IngestOptions, isSigned bool, step *progress.Step) (w *workload, err error) {
 	w = &workload{options: options, isSigned: isSigned, step: step, routes: make([]bgpsec.Path, options.RouteCount)}
 	for index := range w.keys {
 		if w.keys[index], err = generateKey(uint32(routerASN + index)); err != nil {
@@ -120,6 +120,11 @@ func (w *workload) drawHops(random *rand.Rand, hopCount int) []bgpsec.Hop {
 		}
 	}
 	return hops
+}
+
+func (w *workload) getOrigin(routeIndex int) bgpsec.Hop {
+	hops := w.routes[routeIndex].Hops
+	return hops[len(hops)-1]
 }
 
 func (w *workload) getHop(asn uint32) bgpsec.Hop {

@@ -1,9 +1,10 @@
-package ingest
+package routerbench
 
 import (
 	"bytes"
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"os/exec"
@@ -13,12 +14,14 @@ import (
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/lab"
+	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 const (
-	routerPort = "1790"
-	routerID   = "192.0.2.1"
-	holdTime   = 90 * time.Second
+	routerPort  = "1790"
+	metricsPort = "1791"
+	routerID    = "192.0.2.1"
+	holdTime    = 90 * time.Second
 )
 
 // configureFunc writes a router's configuration into the testbed and returns its command line.
@@ -35,6 +38,7 @@ type testbed struct {
 	routerHost, feederHost, sinkHost string
 	workload                         *workload
 	sink                             *sink
+	cache                            *rtr.Server
 }
 
 func newTestbed(ctx context.Context, directory string, w *workload) *testbed {
@@ -57,34 +61,48 @@ func (t *testbed) start(configure configureFunc) (pid int, feeder *bgp.Session, 
 	if err != nil {
 		return 0, nil, err
 	}
+	if pid, err = t.startProcess(arguments); err != nil {
+		return 0, nil, err
+	}
+	if _, err := t.connectPeer(t.sinkHost, sinkASN, t.sink.storeUpdate); err != nil {
+		return 0, nil, err
+	}
+	feeder, err = t.connectPeer(t.feederHost, feederASN, discardUpdate)
+	return pid, feeder, err
+}
+
+func (t *testbed) startProcess(arguments []string) (pid int, err error) {
 	var log bytes.Buffer
 	command := exec.CommandContext(t.ctx, arguments[0], arguments[1:]...)
 	command.Stderr, command.SysProcAttr = &log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {
-		return 0, nil, err
+		return 0, err
 	}
 	t.tasks.Go(func() {
 		_ = command.Wait() // ProcessState describes the result.
 		t.cancel(fmt.Errorf("%s ended with %s:\n%s", arguments[0], command.ProcessState, &log))
 	})
-	if _, err := t.connectPeer(t.sinkHost, sinkASN, t.sink.storeUpdate); err != nil {
-		return 0, nil, err
-	}
-	feeder, err = t.connectPeer(t.feederHost, feederASN, func([]byte) error { return nil })
-	return command.Process.Pid, feeder, err
+	return command.Process.Pid, nil
 }
 
-func (t *testbed) connectPeer(host string, asn uint32, handleUpdate func(body []byte) error) (*bgp.Session, error) {
+// startSpeaker makes a speaker on host dial the router until the testbed stops.
+func (t *testbed) startSpeaker(host string, asn uint32, handler bgp.Handler) (*bgp.Peer, error) {
+	id := netip.MustParseAddr(host).As4()
+	id[0] = 10
 	speaker, err := bgp.NewSpeaker(bgp.SpeakerConfig{
-		ASN: asn, RouterID: netip.AddrFrom4([4]byte{10, 0, byte(asn), 1}), Listen: net.JoinHostPort(host, "0"),
+		ASN: asn, RouterID: netip.AddrFrom4(id), Listen: net.JoinHostPort(host, "0"), Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		return nil, err
 	}
 	t.tasks.Go(func() { <-t.ctx.Done(); speaker.Close() })
-	handler := &peerHandler{testbed: t, handleUpdate: handleUpdate, established: make(chan *bgp.Session)}
 	settings := bgp.PeerConfig{Address: net.JoinHostPort(t.routerHost, routerPort), ASN: routerASN, HoldTime: holdTime, ConnectRetry: 50 * time.Millisecond}
-	peer, err := speaker.AddPeer(settings, handler)
+	return speaker.AddPeer(settings, handler)
+}
+
+func (t *testbed) connectPeer(host string, asn uint32, handleUpdate func(body []byte) error) (*bgp.Session, error) {
+	handler := &peerHandler{testbed: t, handleUpdate: handleUpdate, established: make(chan *bgp.Session)}
+	peer, err := t.startSpeaker(host, asn, handler)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +124,11 @@ type peerHandler struct {
 }
 
 func (h *peerHandler) LocalCapabilities() bgp.Capabilities {
-	signedFamilies := [bgp.FamilyCount]bool{bgp.IPv4: h.workload.isSigned}
+	return buildCapabilities(h.workload.isSigned)
+}
+
+func buildCapabilities(isSigned bool) bgp.Capabilities {
+	signedFamilies := [bgp.FamilyCount]bool{bgp.IPv4: isSigned}
 	return bgp.Capabilities{Families: [bgp.FamilyCount]bool{bgp.IPv4: true}, BGPsecSend: signedFamilies, BGPsecReceive: signedFamilies}
 }
 
@@ -118,15 +140,33 @@ func (h *peerHandler) Serve(session *bgp.Session) (err error) {
 	case <-h.ctx.Done():
 		return nil
 	}
+	if err == nil {
+		err = readUpdates(session, h.handleUpdate)
+	}
+	h.cancel(fmt.Errorf("BGP session with the router: %w", err))
+	return err
+}
+
+// readUpdates passes the body of each UPDATE to handleUpdate until either fails.
+func readUpdates(session *bgp.Session, handleUpdate func(body []byte) error) (err error) {
 	for err == nil {
 		var messages []bgp.Message
 		messages, err = session.ReadMessages()
 		for _, message := range messages {
 			if message.Type == bgp.TypeUpdate && err == nil {
-				err = h.handleUpdate(message.Body)
+				err = handleUpdate(message.Body)
 			}
 		}
 	}
-	h.cancel(fmt.Errorf("BGP session with the router: %w", err))
 	return err
+}
+
+func discardUpdate([]byte) error { return nil }
+
+func writeChunks(session *bgp.Session, chunks [][]byte) {
+	for _, chunk := range chunks {
+		if session.Write(chunk) != nil {
+			return // The session's reader gets the error too.
+		}
+	}
 }

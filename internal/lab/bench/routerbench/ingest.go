@@ -1,6 +1,6 @@
-// Package ingest owns "pathseal bench ingest": a feeder sends a table through one router process
-// to a sink over loopback TCP, and the operating system measures the router's CPU time and memory.
-package ingest
+// Package routerbench owns the benchmarks of one router process between synthetic peers on
+// loopback TCP: "pathseal bench ingest" and "pathseal bench peers".
+package routerbench
 
 import (
 	"context"
@@ -17,8 +17,8 @@ import (
 // maxRouteCount keeps the prefixes within 11.0.0.0 to 126.255.255.0.
 const maxRouteCount = 4_000_000
 
-// Options selects the workloads.
-type Options struct {
+// IngestOptions selects the workloads.
+type IngestOptions struct {
 	Seed       uint64
 	RouteCount int
 	// Only is "signed" or "unsigned" to run one workload, or empty to run both.
@@ -41,8 +41,8 @@ type Measurement struct {
 	BytesPerRoute float64 `json:"bytes_per_route"`
 }
 
-// Result holds the measurements of all workloads.
-type Result struct {
+// IngestResult holds the measurements of all workloads.
+type IngestResult struct {
 	SignedRoutesPerCPUSecond   float64 `json:"signed_routes_per_cpu_second"`
 	UnsignedRoutesPerCPUSecond float64 `json:"unsigned_routes_per_cpu_second"`
 	SignedRSSBytes             int64   `json:"signed_rss_bytes"`
@@ -62,19 +62,19 @@ type Result struct {
 	ROAs          bool    `json:"roas"`
 }
 
-// Run measures each workload. It returns an error if the sink receives a wrong route.
-func Run(ctx context.Context, options Options, reporter *progress.Reporter) (*Result, error) {
-	switch {
-	case options.RouteCount < 1 || options.RouteCount > maxRouteCount:
-		return nil, config.InputErrorf("--prefixes %d is not between 1 and %d", options.RouteCount, maxRouteCount)
-	case options.Only != "" && options.Only != "signed" && options.Only != "unsigned":
+// RunIngest measures each workload. It returns an error if the sink receives a wrong route.
+func RunIngest(ctx context.Context, options IngestOptions, reporter *progress.Reporter) (*IngestResult, error) {
+	if err := checkRouteCount(options.RouteCount); err != nil {
+		return nil, err
+	}
+	if options.Only != "" && options.Only != "signed" && options.Only != "unsigned" {
 		return nil, config.InputErrorf("--only %q is invalid: expected signed or unsigned", options.Only)
 	}
 	crypto, err := cryptobench.Calibrate(ctx)
 	if err != nil {
 		return nil, err
 	}
-	result := &Result{
+	result := &IngestResult{
 		Seed: options.Seed, RouteCount: options.RouteCount, ROAs: options.ROAs,
 		Backend: crypto.Backend, StdlibVerifyNS: crypto.StdlibVerifyNS, StdlibSignNS: crypto.StdlibSignNS,
 		StdlibCeiling: 1e9 / (4.5*crypto.StdlibVerifyNS + crypto.StdlibSignNS),
@@ -108,6 +108,13 @@ func Run(ctx context.Context, options Options, reporter *progress.Reporter) (*Re
 	return result, nil
 }
 
+func checkRouteCount(routeCount int) error {
+	if routeCount < 1 || routeCount > maxRouteCount {
+		return config.InputErrorf("--prefixes %d is not between 1 and %d", routeCount, maxRouteCount)
+	}
+	return nil
+}
+
 func measureRouter(ctx context.Context, w *workload, configure configureFunc) (Measurement, error) {
 	directory, err := os.MkdirTemp("", "pathseal-ingest-")
 	if err != nil {
@@ -130,13 +137,7 @@ func (t *testbed) measureTransfer(configure configureFunc) (Measurement, error) 
 	}
 	before, beforeErr := usage.ReadProcess(pid)
 	startTime := time.Now()
-	t.tasks.Go(func() {
-		for _, chunk := range t.workload.chunks {
-			if feeder.Write(chunk) != nil {
-				return // The session's handler reports the error.
-			}
-		}
-	})
+	t.tasks.Go(func() { writeChunks(feeder, t.workload.chunks) })
 	if err := t.sink.waitForRoutes(t.ctx); err != nil {
 		return Measurement{}, err
 	}

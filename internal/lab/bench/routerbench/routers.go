@@ -1,4 +1,4 @@
-package ingest
+package routerbench
 
 import (
 	"crypto/x509"
@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/lab/supervisor"
@@ -22,22 +23,33 @@ import (
 
 func configurePathseal(t *testbed) ([]string, error) {
 	w := t.workload
-	buildPeer := func(host string, asn uint32) router.PeerConfig {
-		return router.PeerConfig{SessionConfig: router.SessionConfig{
-			Address: net.JoinHostPort(host, routerPort), ASN: asn, Role: router.RoleCustomer, Passive: true,
-		}}
+	var data *rtr.Data
+	if w.options.ROAs {
+		data = w.buildCacheData(w.listROAs(1))
+	} else if w.isSigned {
+		data = w.buildCacheData(nil)
 	}
+	return t.writeRouterConfig(data, buildPeerConfig(t.feederHost, feederASN, router.RoleCustomer), buildPeerConfig(t.sinkHost, sinkASN, router.RoleCustomer))
+}
+
+func buildPeerConfig(host string, asn uint32, role string) router.PeerConfig {
+	return router.PeerConfig{SessionConfig: router.SessionConfig{Address: net.JoinHostPort(host, routerPort), ASN: asn, Role: role, Passive: true}}
+}
+
+// writeRouterConfig returns the command line of a Pathseal router. Unless cacheData is nil, it also starts its cache.
+func (t *testbed) writeRouterConfig(cacheData *rtr.Data, peers ...router.PeerConfig) ([]string, error) {
+	w := t.workload
 	settings := router.Config{
-		Common:   daemon.Common{DataDirectory: "data"},
+		Common:   daemon.Common{DataDirectory: "data", MetricsListen: net.JoinHostPort(t.routerHost, metricsPort)},
 		ASN:      routerASN,
 		RouterID: netip.MustParseAddr(routerID),
 		Listen:   net.JoinHostPort(t.routerHost, routerPort),
 		BGPsec:   w.isSigned,
 		ViewWait: config.Duration(stallTimeout),
-		Peers:    []router.PeerConfig{buildPeer(t.feederHost, feederASN), buildPeer(t.sinkHost, sinkASN)},
+		Peers:    peers,
 	}
-	if w.isSigned || w.options.ROAs {
-		address, err := t.startCache()
+	if cacheData != nil {
+		address, err := t.startCache(cacheData)
 		if err != nil {
 			return nil, err
 		}
@@ -54,32 +66,37 @@ func configurePathseal(t *testbed) ([]string, error) {
 		}
 	}
 	configPath := filepath.Join(t.directory, "router.toml")
-	return []string{supervisor.FindExecutable(), "router", "run", "--config", configPath}, config.Write(configPath, settings)
+	return []string{supervisor.FindNodeExecutable(), "router", "run", "--config", configPath}, config.Write(configPath, settings)
 }
 
-// startCache serves the workload's keys and ROAs over standard RTR and returns the address.
-func (t *testbed) startCache() (string, error) {
+// startCache serves data over standard RTR and returns the address.
+func (t *testbed) startCache(data *rtr.Data) (string, error) {
 	listener, err := net.Listen("tcp", net.JoinHostPort(t.feederHost, "0"))
 	if err != nil {
 		return "", err
 	}
-	w, data := t.workload, rtr.Data{ReadAt: clock.Now()}
+	t.cache = rtr.NewServer(rtr.ServerOptions{Cycle: daemon.DefaultCycle, Logger: slog.New(slog.DiscardHandler)})
+	t.cache.Publish(*data)
+	t.tasks.Go(func() { t.cancel(t.cache.ServeTCP(t.ctx, listener)) })
+	return listener.Addr().String(), nil
+}
+
+// buildCacheData returns the workload's keys with payloads.
+func (w *workload) buildCacheData(payloads []roa.Payload) *rtr.Data {
+	data := &rtr.Data{ReadAt: clock.Now()}
+	data.ROAs = roa.NewTable(slices.Values(payloads))
 	for index := range w.keys {
 		data.Keys = append(data.Keys, w.keys[index].Key)
 	}
-	if w.options.ROAs {
-		data.ROAs = roa.NewTable(func(yield func(roa.Payload) bool) {
-			for index, route := range w.routes {
-				if !yield(roa.Payload{Prefix: getPrefix(index).Netip(), MaxLength: 24, ASN: route.Hops[len(route.Hops)-1].ASN}) {
-					return
-				}
-			}
-		})
+	return data
+}
+
+// listROAs authorizes the origin of one route in stride.
+func (w *workload) listROAs(stride int) (payloads []roa.Payload) {
+	for index := 0; index < len(w.routes); index += stride {
+		payloads = append(payloads, roa.Payload{Prefix: getPrefix(index).Netip(), MaxLength: 24, ASN: w.getOrigin(index).ASN})
 	}
-	server := rtr.NewServer(rtr.ServerOptions{Cycle: daemon.DefaultCycle, Logger: slog.New(slog.DiscardHandler)})
-	server.Publish(data)
-	t.tasks.Go(func() { t.cancel(server.ServeTCP(t.ctx, listener)) })
-	return listener.Addr().String(), nil
+	return payloads
 }
 
 // birdTemplate has no kernel protocol, so BIRD installs no route. The static route resolves the

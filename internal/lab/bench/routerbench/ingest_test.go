@@ -1,4 +1,4 @@
-package ingest
+package routerbench
 
 import (
 	"crypto/sha256"
@@ -15,7 +15,7 @@ import (
 func TestMain(m *testing.M) { labtest.Main(m) }
 
 func TestBenchmarkMeasuresBothWorkloads(t *testing.T) {
-	var result Result
+	var result IngestResult
 	labtest.RunJSON(t, &result, "bench", "ingest", "--prefixes", "1001", "--seed", "1", "--roas")
 	if result.SignedRoutesPerCPUSecond <= 0 || result.UnsignedRoutesPerCPUSecond <= 0 || result.SignedRSSBytes <= 0 || result.UnsignedRSSBytes <= 0 {
 		t.Errorf("a measurement is missing in %+v", result)
@@ -23,7 +23,7 @@ func TestBenchmarkMeasuresBothWorkloads(t *testing.T) {
 }
 
 func TestCheckRejectsWrongOutput(t *testing.T) {
-	w, err := generateWorkload(t.Context(), Options{Seed: 1, RouteCount: 2}, true, (*progress.Reporter)(nil).Start("", 0))
+	w, err := generateWorkload(t.Context(), IngestOptions{Seed: 1, RouteCount: 2}, true, (*progress.Reporter)(nil).Start("", 0))
 	if err != nil {
 		t.Fatal(err)
 	}

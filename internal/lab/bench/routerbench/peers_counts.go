@@ -1,0 +1,76 @@
+package routerbench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/lab/usage"
+)
+
+const countsPollInterval = 100 * time.Millisecond
+
+// routerCounts holds a router's established sessions, usable received routes and queued prefixes.
+type routerCounts struct{ sessions, unsigned, valid, queued int }
+
+// waitForCounts polls the router's metrics until they equal expected, and returns its largest RSS meanwhile.
+func (b *peersBenchmark) waitForCounts(expected routerCounts) (maxRSSBytes int64, err error) {
+	var previous routerCounts
+	for progressTime := time.Now(); time.Since(progressTime) < stallTimeout; {
+		if !clock.Sleep(b.ctx, countsPollInterval) {
+			return 0, context.Cause(b.ctx)
+		}
+		var counts routerCounts
+		if counts, err = b.fetchCounts(); err != nil {
+			continue // The router may not be listening yet.
+		}
+		process, err := usage.ReadProcess(b.pid)
+		maxRSSBytes = max(maxRSSBytes, process.RSSBytes)
+		if counts == expected || err != nil {
+			return maxRSSBytes, err
+		}
+		if counts != previous {
+			previous, progressTime = counts, time.Now()
+		}
+	}
+	return 0, errors.Join(fmt.Errorf("the router has had %+v for %s, expected %+v", previous, stallTimeout, expected), err)
+}
+
+func (b *peersBenchmark) fetchCounts() (counts routerCounts, err error) {
+	ctx, cancel := context.WithTimeout(b.ctx, stallTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+net.JoinHostPort(b.routerHost, metricsPort)+"/metrics", nil)
+	if err != nil {
+		return counts, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return counts, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	// sumGauges adds the gauges of one family whose first label has labelValue, or all of them if that is empty.
+	sumGauges := func(name, labelValue string) (sum int) {
+		for _, metric := range families["pathseal_router_"+name].GetMetric() {
+			if labelValue == "" || metric.GetLabel()[0].GetValue() == labelValue {
+				sum += int(metric.GetGauge().GetValue())
+			}
+		}
+		return sum
+	}
+	sessionCount := sumGauges("peer_established", "")
+	return routerCounts{
+		sessions: sessionCount,
+		// The probe can be in the queue and in a batch of each session.
+		queued:   max(sumGauges("peer_queued_prefixes", "")-2*sessionCount, 0),
+		unsigned: sumGauges("received_routes", "unsigned"), valid: sumGauges("received_routes", "valid"),
+	}, err
+}

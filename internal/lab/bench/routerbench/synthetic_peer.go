@@ -1,0 +1,61 @@
+package routerbench
+
+import (
+	"sync"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/lab"
+	"pathseal.example/pathseal/internal/router"
+)
+
+// syntheticPeer is a bgp.Handler that sends fixed UPDATEs at the start of each session.
+type syntheticPeer struct {
+	host string
+	// settings is the peer's entry in the router's configuration.
+	settings     router.PeerConfig
+	isSigned     bool
+	sendUpdates  func(*bgp.Session)
+	handleUpdate func(body []byte) error
+	connector    *bgp.Peer
+}
+
+func newSyntheticPeer(asn uint32, role string, chunks ...[]byte) *syntheticPeer {
+	host := lab.DrawLoopbackHost()
+	return &syntheticPeer{
+		host: host, settings: buildPeerConfig(host, asn, role), handleUpdate: discardUpdate,
+		sendUpdates: func(session *bgp.Session) { writeChunks(session, chunks) },
+	}
+}
+
+func (p *syntheticPeer) LocalCapabilities() bgp.Capabilities { return buildCapabilities(p.isSigned) }
+
+func (p *syntheticPeer) Serve(session *bgp.Session) error {
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(func() {
+		if session.Write(bgp.AppendEndOfRIB(nil, bgp.IPv4)) == nil {
+			p.sendUpdates(session)
+		}
+	})
+	err := readUpdates(session, p.handleUpdate)
+	session.Close(err)
+	return err
+}
+
+func (t *testbed) connectPeers(peers ...*syntheticPeer) (err error) {
+	for _, peer := range peers {
+		if peer.connector, err = t.startSpeaker(peer.host, peer.settings.ASN, peer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// disconnectPeers closes all sessions at once.
+func disconnectPeers(peers ...*syntheticPeer) {
+	var group sync.WaitGroup
+	for _, peer := range peers {
+		group.Go(peer.connector.Close)
+	}
+	group.Wait()
+}

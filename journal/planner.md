@@ -1,0 +1,20 @@
+# Planner
+
+**Problem.** Choose 100 of 1,105 legacy routers in under a minute, with a share that equals a running lab's.
+
+**Rejected on paper: simulate BGP per candidate.** 420 origins on 5,368 sessions at about 0.2 ms each, for 1,105
+candidates and 100 steps, is over an hour.
+
+**Chosen: reachability on fixed edge sets.** The steps of selection before "signed over unsigned" (local preference, and
+path length with `after-path-length`) do not depend on who signs, and all routers of a network agree on them. So each
+direction between two networks has a fixed bit set of origins for which it ties, and the signed routes are a monotone
+closure over the directions that have a session between two signing routers. A candidate is evaluated incrementally and undone.
+
+Candidates are single routers, both ends of a session, and the cheapest provider chain from each network to each of its
+ancestors; the best gain per router wins.
+
+**Result.** `norrland`, 950,000 prefixes: 1.9 s including generation; 4.46% to 28.32% with 100 routers. The full-size lab
+of v0.1.0 had measured 4.5%. A test compares both shares with running labs for exact equality, in both selection orders
+and with multi-origin prefixes.
+
+**Not tried.** Local search after the greedy pass.
