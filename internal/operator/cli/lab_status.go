@@ -31,7 +31,7 @@ func printLabStatus(command *cobra.Command, status lab.Status) error {
 		if status.Converged {
 			output.addLine("The lab has converged.")
 		} else {
-			output.addLine("The lab has not converged:%s", supervisor.FormatConditions(status.UnmetConditions))
+			output.addLine("The lab has not converged:%s", multiline(supervisor.FormatConditions(status.UnmetConditions)))
 		}
 		output.addLine("%d of %d processes are running. %d of %d routers (%d signing) reach all %d prefixes.", status.ProcessCount,
 			status.NodeCount, status.FullTableRouterCount, status.RouterCount, status.SigningRouterCount, status.PrefixCount)

@@ -190,7 +190,7 @@ func (b *peersBenchmark) listEvents(payloads []roa.Payload) []event {
 	return []event{
 		{"idle", func(*routerCounts) error { clock.Sleep(b.ctx, idleDuration); return nil }},
 		{"sessions_start", func(expected *routerCounts) error {
-			expected.sessions, expected.unsigned, expected.valid = expected.sessions+2+len(b.peers), 2*routeCount, signedCount
+			expected.sessions, expected.unsigned, expected.valid = expected.sessions+2+len(b.peers), expected.unsigned+2*routeCount, signedCount
 			return b.connectPeers(append([]*syntheticPeer{b.provider, b.signedProvider}, b.peers...)...)
 		}},
 		{"provider_closes", func(expected *routerCounts) error {
