@@ -65,8 +65,8 @@ func TestConsecutiveRolloversChangeNoRoute(t *testing.T) {
 			if after.Best != before.Best || countersAfter.BestChanges != countersBefore.BestChanges || countersAfter.ResignsReceived == countersBefore.ResignsReceived {
 				t.Errorf("best routes and counters went from %+v %+v to %+v %+v", before.Best, countersBefore, after.Best, countersAfter)
 			}
-			if report := requireCleanAudit(t, 2, "lab", "audit", directory); len(report.Excused) > 0 {
-				t.Errorf("the audit excused route changes: %+v", report.Excused)
+			if report := requireCleanAudit(t, 2, "lab", "audit", directory); len(report.Exemptions) > 0 {
+				t.Errorf("the audit exempted route changes: %+v", report.Exemptions)
 			}
 		})
 	}

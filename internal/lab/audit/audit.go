@@ -1,11 +1,12 @@
 // Package audit owns the audit of a running lab: it reads transition logs, CA
-// event logs, the fault log, table dumps and the replicas' content, and passes
+// event logs, the lab's inputs, table dumps and the replicas' content, and passes
 // them to package judge. Each log is read on the host that holds it.
 package audit
 
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -44,40 +45,69 @@ func Run(ctx context.Context, m *inventory.Inventory, options Options) (*Report,
 	if a.hosts = listRemoteHosts(m); len(a.hosts) <= 1 {
 		a.hosts = []host{a.local}
 	}
-	request, history, err := a.collectHistory(ctx)
+	trace, err := a.traceCauses(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if history.IsLabDown(time.Now()) {
-		return nil, errors.New("the lab is stopped or has not converged: run 'pathseal lab up' first")
-	}
 	step.Add(1)
 	parts, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*judge.Findings, error) {
-		return h.judgeLogs(ctx, request)
+		return h.judgeLogs(ctx, trace.newRequest(h.listRouters()))
 	})
 	if err != nil {
 		return nil, err
 	}
 	step.Add(1)
-	findings, tableCount, err := a.judgeCurrentState(ctx, request, history)
+	findings, tableCount, err := a.judgeCurrentState(ctx, trace)
 	if err != nil {
 		return nil, err
 	}
 	step.Done()
-	report := newReport(mergeFindings(append(parts, findings)), history, m.SampleOneIn)
+	parts = append(parts, findings, judge.JudgeCAs(trace.history, trace.getCutoffTime()))
+	report := newReport(mergeFindings(parts), trace.history, m.SampleOneIn)
 	report.SkippedTableCount = len(m.ListNodes(identity.RoleRouter)) - tableCount
 	report.AuditSeconds = time.Since(startedAt).Seconds()
 	return report, nil
 }
 
-func (a *auditor) collectHistory(ctx context.Context) (*judgeRequest, *judge.History, error) {
+// causeTrace is the lab's history, and the route changes that it explains.
+type causeTrace struct {
+	judgeRequest
+	history *judge.History
+}
+
+// newRequest returns the request for judging the logs of routers, or only tables if there are none.
+func (t *causeTrace) newRequest(routers []*inventory.Node) *judgeRequest {
+	request := t.judgeRequest
+	request.Activities = t.Activities.SelectChanges(t.history.Fabric, routers)
+	return &request
+}
+
+func (a *auditor) traceCauses(ctx context.Context) (*causeTrace, error) {
 	evidence, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*judge.Evidence, error) {
 		return h.collectEvidence(ctx)
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return &judgeRequest{evidence, a.options.AllSignatures}, judge.NewHistory(a.local.fabric, evidence), nil
+	trace := &causeTrace{judgeRequest: judgeRequest{Evidence: evidence, AllSignatures: a.options.AllSignatures}}
+	if trace.history, err = a.local.newHistory(&trace.judgeRequest); err != nil {
+		return nil, err
+	}
+	if trace.history.IsLabDown(time.Now()) {
+		return nil, errors.New("the lab is stopped or has not converged: run 'pathseal lab up' first")
+	}
+	parts, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*judge.Activities, error) {
+		return h.scanLogs(ctx, &trace.judgeRequest)
+	})
+	if err != nil {
+		return nil, err
+	}
+	activities := judge.Activities{}
+	for _, part := range parts {
+		maps.Copy(activities, *part)
+	}
+	trace.Activities = judge.TraceCauses(trace.history, activities)
+	return trace, nil
 }
 
 // labState is the table dumps and replica contents that were read during period.
@@ -90,29 +120,27 @@ type labState struct {
 
 // judgeCurrentState judges the tables and the replicas. It reads them again while
 // a difference can be due to changes in progress, for at most twice the recovery time.
-func (a *auditor) judgeCurrentState(ctx context.Context, request *judgeRequest, history *judge.History) (findings *judge.Findings, tableCount int, err error) {
-	origins, err := a.local.loadOrigins()
-	if err != nil {
-		return nil, 0, err
-	}
-	for deadline := time.Now().Add(2 * history.GetRecoveryTime()); ; {
-		state, err := a.readState(ctx, request, history)
+func (a *auditor) judgeCurrentState(ctx context.Context, trace *causeTrace) (findings *judge.Findings, tableCount int, err error) {
+	for deadline := time.Now().Add(2 * trace.history.GetRecoveryTime()); ; {
+		state, err := a.readState(ctx, trace)
 		if err != nil {
 			return nil, 0, err
 		}
-		if findings = state.judgeAgainst(history, origins); isClean(findings) {
+		if findings = state.judgeAgainst(trace); isClean(findings) {
 			return findings, len(state.tables), nil
 		}
 		// Only a later history knows the churn and the keys that came during the reads.
-		previous := history
-		if request, history, err = a.collectHistory(ctx); err != nil {
+		previousKeyCount := trace.history.CountKeys()
+		if trace, err = a.traceCauses(ctx); err != nil {
 			return nil, 0, err
 		}
-		findings = state.judgeAgainst(history, origins)
-		hasNewKeys := findings.Counts[judge.P1].Violations > 0 && history.CountKeys() > previous.CountKeys()
-		if findings.Excused[judge.ReasonConverging] == nil && !hasNewKeys || time.Now().After(deadline) {
+		findings = state.judgeAgainst(trace)
+		hasNewKeys := findings.Counts[judge.P1].Violations > 0 && trace.history.CountKeys() > previousKeyCount
+		differenceCount := findings.Exemptions[judge.ReasonConverging].Count
+		if differenceCount == 0 && !hasNewKeys || time.Now().After(deadline) {
 			return findings, len(state.tables), nil
 		}
+		a.options.Progress.Printf("%d differences may be transient: reading the tables again", differenceCount)
 		select {
 		case <-ctx.Done():
 			return nil, 0, ctx.Err()
@@ -121,8 +149,8 @@ func (a *auditor) judgeCurrentState(ctx context.Context, request *judgeRequest, 
 	}
 }
 
-func (a *auditor) readState(ctx context.Context, request *judgeRequest, history *judge.History) (*labState, error) {
-	state := &labState{period: judge.Interval{Start: request.getCutoffTime()}}
+func (a *auditor) readState(ctx context.Context, trace *causeTrace) (*labState, error) {
+	state, request := &labState{period: judge.Interval{Start: trace.getCutoffTime()}}, trace.newRequest(nil)
 	results, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*tableResult, error) {
 		return h.judgeTables(ctx, request)
 	})
@@ -133,21 +161,21 @@ func (a *auditor) readState(ctx context.Context, request *judgeRequest, history 
 		state.parts, state.tables = append(state.parts, result.Findings), append(state.tables, result.Tables...)
 	}
 	state.period.End = time.Now()
-	state.replicas, err = readReplicas(ctx, a.local.inventory, history)
+	state.replicas, err = readReplicas(ctx, a.local.inventory, trace.history)
 	return state, err
 }
 
-func (s *labState) judgeAgainst(history *judge.History, origins *judge.Origins) *judge.Findings {
+func (s *labState) judgeAgainst(trace *causeTrace) *judge.Findings {
 	findings := mergeFindings(s.parts)
-	findings.Merge(judge.JudgeTables(history, origins, s.tables, s.period))
+	findings.Merge(judge.JudgeTables(trace.history, trace.Activities, s.tables, s.period))
 	for _, content := range s.replicas {
-		findings.Merge(judge.JudgeReplica(history, content))
+		findings.Merge(judge.JudgeReplica(trace.history, content))
 	}
 	return findings
 }
 
 func isClean(findings *judge.Findings) bool {
-	return findings.Excused[judge.ReasonConverging] == nil &&
+	return findings.Exemptions[judge.ReasonConverging].Count == 0 &&
 		!slices.ContainsFunc(findings.Counts[:], func(counts judge.CheckCounts) bool { return counts.Violations > 0 })
 }
 

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -14,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 // signaturesPerCore is how many recorded signatures a host verifies per core by
@@ -23,12 +25,16 @@ const signaturesPerCore = 30_000
 // host is the part of an audit that runs where the logs are.
 type host interface {
 	collectEvidence(context.Context) (*judge.Evidence, error)
+	listRouters() []*inventory.Node
+	scanLogs(context.Context, *judgeRequest) (*judge.Activities, error)
 	judgeLogs(context.Context, *judgeRequest) (*judge.Findings, error)
 	judgeTables(context.Context, *judgeRequest) (*tableResult, error)
 }
 
 type judgeRequest struct {
-	Evidence      []*judge.Evidence
+	Evidence []*judge.Evidence
+	// Activities is the result of judge.TraceCauses. It is nil in a request to scan.
+	Activities    judge.Activities
 	AllSignatures bool
 }
 
@@ -76,11 +82,9 @@ func (h *localHost) readOrigins() (*judge.Origins, error) {
 func (h *localHost) getVerifier(request *judgeRequest) *judge.Verifier {
 	if h.verifier == nil {
 		signatureCount := 0
-		for _, evidence := range request.Evidence {
-			for _, router := range h.routers {
-				if activity := evidence.Activities[router.Name]; activity != nil && !request.AllSignatures {
-					signatureCount += activity.SignatureCount
-				}
+		for _, router := range h.routers {
+			if !request.AllSignatures {
+				signatureCount += request.Activities[router.Name].SignatureCount
 			}
 		}
 		h.verifier = judge.NewVerifier(1 + signatureCount/(signaturesPerCore*runtime.GOMAXPROCS(0)))
@@ -88,50 +92,88 @@ func (h *localHost) getVerifier(request *judgeRequest) *judge.Verifier {
 	return h.verifier
 }
 
-func (h *localHost) collectEvidence(ctx context.Context) (*judge.Evidence, error) {
-	evidence := &judge.Evidence{Time: time.Now(), Activities: map[string]*judge.Activity{}}
-	time.Sleep(flushDelay)
-	readUntil := time.Now()
-	activities, err := mapConcurrently(ctx, h.routers, runtime.GOMAXPROCS(0), func(_ context.Context, router *inventory.Node) (*judge.Activity, error) {
-		scanner := judge.NewScanner(h.fabric)
-		err := readTransitionLog(h.inventory.ResolvePath(router.TransitionLog), readUntil, scanner.AddRecord)
-		return scanner.FinishScan(), err
-	})
+func (h *localHost) listRouters() []*inventory.Node { return h.routers }
+
+func (h *localHost) newHistory(request *judgeRequest) (*judge.History, error) {
+	origins, err := h.loadOrigins()
 	if err != nil {
 		return nil, err
 	}
-	for index, router := range h.routers {
-		evidence.Activities[router.Name] = activities[index]
+	return judge.NewHistory(h.fabric, origins, request.Evidence), nil
+}
+
+func (h *localHost) collectEvidence(ctx context.Context) (*judge.Evidence, error) {
+	statuses, err := fetchStatuses(ctx, h.inventory, h.nodes)
+	if err != nil {
+		return nil, err
 	}
+	evidence := &judge.Evidence{Time: time.Now()}
+	time.Sleep(flushDelay)
 	for _, node := range h.nodes {
 		if node.EventLog == "" {
 			continue
 		}
-		if evidence.KeyEvents, err = appendKeyEvents(evidence.KeyEvents, h.inventory.ResolvePath(node.EventLog)); err != nil {
+		events, err := inventory.ReadLines(h.inventory.ResolvePath(node.EventLog), api.KeyEventVersion, func(event *api.KeyEvent) int { return event.Version })
+		if err != nil {
 			return nil, err
 		}
+		evidence.KeyEvents = append(evidence.KeyEvents, events...)
 	}
-	evidence.Faults, err = h.inventory.ReadFaults()
-	return evidence, err
+	var errs [3]error
+	evidence.Faults, errs[0] = h.inventory.ReadFaults()
+	evidence.Requests, errs[1] = h.inventory.ReadRequests()
+	evidence.Statuses, errs[2] = h.inventory.ReadStatuses()
+	evidence.Statuses = append(evidence.Statuses, statuses...)
+	return evidence, errors.Join(errs[:]...)
+}
+
+// readLogs passes each router's log to its consumer, and returns the consumers' results in the order of h.routers.
+func readLogs[Result any](ctx context.Context, h *localHost, cutoff time.Time,
+	newConsumer func(*inventory.Node) (func(*transition.Record), func(time.Time) Result)) ([]Result, error) {
+	return mapConcurrently(ctx, h.routers, runtime.GOMAXPROCS(0), func(_ context.Context, router *inventory.Node) (Result, error) {
+		addRecord, finishLog := newConsumer(router)
+		err := readTransitionLog(h.inventory.ResolvePath(router.TransitionLog), cutoff, addRecord)
+		return finishLog(cutoff), err
+	})
+}
+
+func (h *localHost) scanLogs(ctx context.Context, request *judgeRequest) (*judge.Activities, error) {
+	history, err := h.newHistory(request)
+	if err != nil {
+		return nil, err
+	}
+	// With clock skew, a change at a peer can have a later time than its effect.
+	scanned, err := readLogs(ctx, h, request.getCutoffTime().Add(flushDelay), func(router *inventory.Node) (func(*transition.Record), func(time.Time) judge.Activity) {
+		scanner := judge.NewScanner(history, router)
+		return scanner.AddRecord, scanner.FinishScan
+	})
+	activities := judge.Activities{}
+	for index, activity := range scanned {
+		activities[h.routers[index].Name] = activity
+	}
+	return &activities, err
 }
 
 func (h *localHost) judgeLogs(ctx context.Context, request *judgeRequest) (*judge.Findings, error) {
-	history, verifier, cutoff := judge.NewHistory(h.fabric, request.Evidence), h.getVerifier(request), request.getCutoffTime()
-	parts, err := mapConcurrently(ctx, h.routers, runtime.GOMAXPROCS(0), func(_ context.Context, router *inventory.Node) (*judge.Findings, error) {
-		routerJudge := judge.NewRouterJudge(history, router, verifier)
-		err := readTransitionLog(h.inventory.ResolvePath(router.TransitionLog), cutoff, routerJudge.AddRecord)
-		return routerJudge.FinishLog(cutoff), err
+	history, err := h.newHistory(request)
+	if err != nil {
+		return nil, err
+	}
+	verifier := h.getVerifier(request)
+	parts, err := readLogs(ctx, h, request.getCutoffTime(), func(router *inventory.Node) (func(*transition.Record), func(time.Time) *judge.Findings) {
+		routerJudge := judge.NewRouterJudge(history, request.Activities, router, verifier)
+		return routerJudge.AddRecord, routerJudge.FinishLog
 	})
 	return mergeFindings(parts), err
 }
 
 func (h *localHost) judgeTables(ctx context.Context, request *judgeRequest) (*tableResult, error) {
-	origins, err := h.loadOrigins()
+	history, err := h.newHistory(request)
 	if err != nil {
 		return nil, err
 	}
-	history, verifier, cutoff := judge.NewHistory(h.fabric, request.Evidence), h.getVerifier(request), request.getCutoffTime()
-	expectation := judge.NewExpectation(history, origins, cutoff)
+	verifier, cutoff := h.getVerifier(request), request.getCutoffTime()
+	expectation := judge.NewExpectation(history, request.Activities, cutoff)
 	routers := slices.DeleteFunc(slices.Clone(h.routers), func(router *inventory.Node) bool { return history.IsImpaired(router, cutoff) })
 	parts, err := mapConcurrently(ctx, routers, runtime.GOMAXPROCS(0), func(ctx context.Context, router *inventory.Node) (tableResult, error) {
 		ctx, cancel := context.WithTimeout(ctx, history.GetRecoveryTime())

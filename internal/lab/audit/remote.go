@@ -15,10 +15,11 @@ import (
 // The audit's endpoints on a lab supervisor. They only read the supervisor's own lab.
 const (
 	pathEvidence = "/v1/audit/evidence"
+	pathScan     = "/v1/audit/scan"
 	pathLogs     = "/v1/audit/logs"
 	pathTables   = "/v1/audit/tables"
 
-	maxRequestBytes = 256 << 20
+	maxRequestBytes = 1 << 30
 )
 
 // RegisterRoutes lets a supervisor of lab m audit the whole host that localNodes run on.
@@ -30,6 +31,7 @@ func RegisterRoutes(mux *httpapi.Mux, m *inventory.Inventory, localNodes []*inve
 	httpapi.HandleQuery(mux, "POST "+pathEvidence, rule, func(request *http.Request) (*judge.Evidence, error) {
 		return newHost().collectEvidence(request.Context())
 	})
+	httpapi.HandleQuery(mux, "POST "+pathScan, rule, newJudgeHandler(newHost, (*localHost).scanLogs))
 	httpapi.HandleQuery(mux, "POST "+pathLogs, rule, newJudgeHandler(newHost, (*localHost).judgeLogs))
 	httpapi.HandleQuery(mux, "POST "+pathTables, rule, newJudgeHandler(newHost, (*localHost).judgeTables))
 }
@@ -66,6 +68,16 @@ func listRemoteHosts(m *inventory.Inventory) (hosts []host) {
 
 func (h remoteHost) collectEvidence(ctx context.Context) (*judge.Evidence, error) {
 	return callHost[judge.Evidence](ctx, h, pathEvidence, nil)
+}
+
+func (h remoteHost) listRouters() []*inventory.Node {
+	return h.inventory.FilterNodes(func(node *inventory.Node) bool {
+		return node.Role == identity.RoleRouter && node.Host == h.supervisor.Host
+	})
+}
+
+func (h remoteHost) scanLogs(ctx context.Context, request *judgeRequest) (*judge.Activities, error) {
+	return callHost[judge.Activities](ctx, h, pathScan, request)
 }
 
 func (h remoteHost) judgeLogs(ctx context.Context, request *judgeRequest) (*judge.Findings, error) {

@@ -17,11 +17,15 @@ type Report struct {
 	// Violations holds the earliest violations of each promise.
 	Violations []judge.Violation `json:"violations,omitempty"`
 	// Warnings holds the earliest of WarningCount anomalies that violate no promise.
-	Warnings     []judge.Violation               `json:"warnings,omitempty"`
-	WarningCount int                             `json:"warning_count"`
-	Excused      map[judge.Reason]*judge.Excusal `json:"excused,omitempty"`
-	Forgeries    []judge.ForgeryResult           `json:"forgeries,omitempty"`
-	Signatures   SignatureSample                 `json:"signatures"`
+	Warnings     []judge.Violation                `json:"warnings,omitempty"`
+	WarningCount int                              `json:"warning_count"`
+	Exemptions   map[judge.Reason]judge.Exemption `json:"excused,omitempty"`
+	// ExemptedShare is the fraction of the transitions checked for P2 that were exempted.
+	ExemptedShare float64 `json:"exempted_share"`
+	// RouteLossSeconds holds, by cause, the router-prefix-seconds without a route.
+	RouteLossSeconds map[judge.Reason]float64 `json:"route_loss_seconds"`
+	Forgeries        []judge.ForgeryResult    `json:"forgeries,omitempty"`
+	Signatures       SignatureSample          `json:"signatures"`
 	// CutOffRouteCount counts selected routes that stale routers kept on a revoked
 	// key beyond two cycles; LegacyExposedRouteCount counts their exports to legacy peers.
 	CutOffRouteCount        int `json:"cut_off_route_count"`
@@ -44,13 +48,22 @@ func newReport(findings *judge.Findings, history *judge.History, prefixOneIn int
 	report := &Report{
 		Passed: true, Promises: map[string]judge.CheckCounts{}, Rollovers: history.ListRollovers(),
 		Violations: findings.Violations, Warnings: findings.Warnings, WarningCount: findings.WarningCount,
-		Excused: findings.Excused, Forgeries: findings.Forgeries,
+		Exemptions: map[judge.Reason]judge.Exemption{}, RouteLossSeconds: map[judge.Reason]float64{}, Forgeries: findings.Forgeries,
+		ExemptedShare:    float64(findings.ExemptedTransitionCount) / float64(max(findings.Counts[judge.P2].Checked, 1)),
 		Signatures:       SignatureSample{max(prefixOneIn, 1), findings.RecordedSignatureCount, findings.VerifiedSignatureCount},
 		CutOffRouteCount: findings.CutOffRouteCount, LegacyExposedRouteCount: findings.LegacyExposedRouteCount,
 	}
 	for promise := range judge.PromiseCount {
 		report.Promises[promise.String()] = findings.Counts[promise]
 		report.Passed = report.Passed && findings.Counts[promise].Violations == 0
+	}
+	for reason := range judge.ReasonCount {
+		if exemption := findings.Exemptions[reason]; exemption.Count > 0 {
+			report.Exemptions[reason] = exemption
+		}
+		if seconds := findings.LossSeconds[reason]; seconds > 0 {
+			report.RouteLossSeconds[reason] = seconds
+		}
 	}
 	return report
 }

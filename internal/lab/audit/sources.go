@@ -2,20 +2,16 @@ package audit
 
 import (
 	"bufio"
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/lab/audit/judge"
 	"pathseal.example/pathseal/internal/lab/inventory"
-	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/router/transition"
 	"pathseal.example/pathseal/internal/rpki/rrdp"
@@ -26,6 +22,7 @@ const (
 	flushDelay = 300 * time.Millisecond
 	// replicaTimeout replaces the lab's cycle as the scale of the RRDP client's timeouts.
 	replicaTimeout = time.Minute
+	statusTimeout  = 2 * time.Second
 	readBufferSize = 256 << 10
 )
 
@@ -55,26 +52,21 @@ func readTransitionLog(path string, until time.Time, consume func(*transition.Re
 	return nil
 }
 
-// appendKeyEvents appends the complete lines of a CA's event log.
-func appendKeyEvents(events []api.KeyEvent, path string) ([]api.KeyEvent, error) {
-	text, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	lineNumber := 0
-	for line := range bytes.Lines(text[:bytes.LastIndexByte(text, '\n')+1]) {
-		lineNumber++
-		var event api.KeyEvent
-		err := json.Unmarshal(line, &event)
-		if err == nil && event.Version != api.KeyEventVersion {
-			err = fmt.Errorf("format version %d is not supported: expected %d", event.Version, api.KeyEventVersion)
+// fetchStatuses returns what those of nodes that answer in time show their operators.
+func fetchStatuses(ctx context.Context, m *inventory.Inventory, nodes []*inventory.Node) ([]inventory.StatusRecord, error) {
+	statuses, err := mapConcurrently(ctx, nodes, len(nodes), func(ctx context.Context, node *inventory.Node) ([]inventory.StatusRecord, error) {
+		if !node.HasAuditedStatus() {
+			return nil, nil
 		}
+		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+		defer cancel()
+		status, err := m.FetchStatus(ctx, node)
 		if err != nil {
-			return nil, fmt.Errorf("%s:%d: %w", path, lineNumber, err)
+			return nil, nil //nolint:nilerr // The table dump reports a router that should have answered.
 		}
-		events = append(events, event)
-	}
-	return events, nil
+		return []inventory.StatusRecord{status}, nil
+	})
+	return slices.Concat(statuses...), err
 }
 
 // readReplicas mirrors each replica that no fault separates from a quorum.

@@ -10,6 +10,7 @@ import (
 // The mutations.
 const (
 	FlipOriginSignatureBit   = "flip_origin_signature_bit"
+	FlipMiddleSignatureBit   = "flip_middle_signature_bit"
 	FlipLastSignatureBit     = "flip_last_signature_bit"
 	RemoveOriginHop          = "remove_origin_hop"
 	ChangePrefix             = "change_prefix"
@@ -24,7 +25,7 @@ const (
 
 // Mutations lists every mutation.
 var Mutations = []string{
-	FlipOriginSignatureBit, FlipLastSignatureBit, RemoveOriginHop, ChangePrefix, ChangeOriginPrependCount,
+	FlipOriginSignatureBit, FlipMiddleSignatureBit, FlipLastSignatureBit, RemoveOriginHop, ChangePrefix, ChangeOriginPrependCount,
 	ZeroPrependCount, WrongTargetAS, UnpublishedKey, KeyOfOtherAS, OmitOneSignature, StripSignatures,
 }
 
@@ -68,6 +69,10 @@ func (a *Announcement) ApplyMutation(mutation string, parameters Parameters) err
 	switch mutation {
 	case FlipOriginSignatureBit:
 		a.Path.Signatures[origin][lastByte] ^= 1
+		a.resignOverOlderHops(parameters.SenderKey)
+	case FlipMiddleSignatureBit:
+		// Later signatures cover it, so it must be the one before the sender's.
+		a.Path.Signatures[min(1, origin)][lastByte] ^= 1
 		a.resignOverOlderHops(parameters.SenderKey)
 	case FlipLastSignatureBit:
 		a.Path.Signatures[0][lastByte] ^= 1

@@ -66,6 +66,7 @@ func TestEachMutationHasItsOwnDefect(t *testing.T) {
 	// Results for paths of one, two and three hops.
 	results := map[string][3]string{
 		FlipOriginSignatureBit:   {"bad", "ok bad", "ok bad bad"},
+		FlipMiddleSignatureBit:   {"bad", "ok bad", "ok bad ok"},
 		FlipLastSignatureBit:     {"bad", "bad ok", "bad ok ok"},
 		RemoveOriginHop:          {"malformed", "bad", "ok bad"},
 		ChangePrefix:             {"bad", "ok bad", "ok bad bad"},

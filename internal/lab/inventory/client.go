@@ -45,7 +45,7 @@ func (m *Inventory) GetOperatorClient(asn uint32) (*httpapi.Client, error) {
 	if m.clientsByASN == nil {
 		m.clientsByASN = map[uint32]*httpapi.Client{}
 	}
-	m.clientsByASN[asn] = httpapi.NewClient(credentials, identity.AcceptAny)
+	m.clientsByASN[asn] = m.recordRequests(asn, httpapi.NewClient(credentials, identity.AcceptAny))
 	return m.clientsByASN[asn], nil
 }
 

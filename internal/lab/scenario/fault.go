@@ -57,6 +57,8 @@ func (r *runner) recordFault(record inventory.FaultRecord, run func() error) err
 	if err := r.lab.AppendFault(record); err != nil {
 		return err
 	}
+	r.activeFaultCount.Add(1)
+	defer r.activeFaultCount.Add(-1)
 	err := run()
 	record.Phase, record.Time = inventory.FaultEnd, time.Now()
 	return errors.Join(err, r.lab.AppendFault(record))

@@ -15,12 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
-const (
-	pathPrepending = "/v1/lab/prepending"
-	// faultTypePrepending tells the audit that best paths change for a reason
-	// other than a rollover.
-	faultTypePrepending = "prepending"
-)
+const pathPrepending = "/v1/lab/prepending"
 
 // RegisterRoutes adds to a supervisor the operation that sets prepend_count in
 // the configuration files of its routers.
@@ -61,6 +56,7 @@ func (r *runner) checkPrepending() error {
 	return nil
 }
 
+// applyPrepending returns once the lab has converged again, which starts the audited period.
 func (r *runner) applyPrepending(ctx context.Context) error {
 	countsByASN := map[uint32]uint8{}
 	for _, prepending := range r.scenario.Prepending {
@@ -70,7 +66,7 @@ func (r *runner) applyPrepending(ctx context.Context) error {
 	if err != nil || len(countsByASN) == 0 {
 		return err
 	}
-	return r.recordFault(inventory.FaultRecord{ID: r.id, Type: faultTypePrepending}, func() error {
+	return r.recordFault(inventory.FaultRecord{ID: r.id, Type: inventory.FaultTypeSetup}, func() error {
 		for _, supervisor := range r.lab.Supervisors {
 			if err := client.Post(ctx, supervisor.Address+pathPrepending, countsByASN, nil); err != nil {
 				return fmt.Errorf("apply prepending on %s: %w", supervisor.Host, err)

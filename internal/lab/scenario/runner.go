@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,6 +41,8 @@ type runner struct {
 	eventsByID map[string]*eventRun
 	processes  map[*inventory.Node]*processState
 	origins    map[*inventory.Node]*originState
+	// activeFaultCount counts the faults in effect.
+	activeFaultCount atomic.Int32
 	// completion outlives the run, for work that must finish after the faults end.
 	completion context.Context
 }
@@ -151,6 +154,7 @@ func (r *runner) runEvents(ctx context.Context) error {
 	ctx, cancel := context.WithDeadline(ctx, r.getTime(r.scenario.CycleCount))
 	defer cancel()
 
+	stopSampling := r.startStatusSampling(ctx)
 	var tasks sync.WaitGroup
 	errs := make([]error, len(r.events))
 	for index, e := range r.events {
@@ -173,7 +177,7 @@ func (r *runner) runEvents(ctx context.Context) error {
 	if !r.scenario.StopWhenIdle {
 		<-ctx.Done()
 	}
-	return errors.Join(errs...)
+	return errors.Join(append(errs, stopSampling())...)
 }
 
 func (r *runner) runEvent(ctx context.Context, e *eventRun) error {

@@ -3,8 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -60,11 +58,13 @@ func formatAuditReport(output *textOutput, report *audit.Report) {
 		counts := report.Promises[promise.String()]
 		output.addRow(fmt.Sprintf("%s %s", promise, promiseSummaries[promise]), counts.Checked, counts.Violations)
 	}
-	if len(report.Excused) > 0 {
+	if len(report.Exemptions)+len(report.RouteLossSeconds) > 0 {
 		output.addLine("")
-		output.addRow("EXCUSED BY", "TRANSITIONS", "PREFIXES LOST")
-		for _, reason := range slices.Sorted(maps.Keys(report.Excused)) {
-			output.addRow(reason, report.Excused[reason].Count, report.Excused[reason].LostPrefixCount)
+		output.addRow("CAUSE", "TRANSITIONS EXEMPTED", "PREFIXES LOST", "ROUTER-PREFIX-SECONDS LOST")
+		for reason := range judge.ReasonCount {
+			if exemption, seconds := report.Exemptions[reason], report.RouteLossSeconds[reason]; exemption.Count > 0 || seconds > 0 {
+				output.addRow(reason, exemption.Count, exemption.LostPrefixCount, fmt.Sprintf("%.3f", seconds))
+			}
 		}
 	}
 	if len(report.Forgeries) > 0 {
@@ -75,6 +75,7 @@ func formatAuditReport(output *textOutput, report *audit.Report) {
 		}
 	}
 	output.addLine("\nRollovers finished: %d", len(report.Rollovers))
+	output.addLine("Transitions exempted: %.2f%%", 100*report.ExemptedShare)
 	output.addLine("Signatures verified again: %d of %d recorded, on 1 in %d prefixes",
 		report.Signatures.VerifiedCount, report.Signatures.RecordedCount, report.Signatures.PrefixOneIn)
 	if report.CutOffRouteCount > 0 {

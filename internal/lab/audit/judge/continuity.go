@@ -1,29 +1,130 @@
 package judge
 
 import (
+	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/transition"
 )
 
-// This file judges P2. A transition is either a root cause, which needs a fault
-// or a key event that justifies it, or it follows from a peer's UPDATE and needs
-// a recent root cause somewhere in the fabric.
+// cause is what the records of one router, and the lab's inputs, say about a change of a route.
+type cause struct {
+	// reason justifies the change without a change at the peer.
+	reason Reason
+	// peer is set if that peer's UPDATE brought the change, so that its own change can justify it.
+	peer           *peerState
+	changesSigning bool
+	// needsReason is false if the change is harmless, or has been reported as a violation.
+	needsReason bool
+}
 
-// isJudged reports whether P2 applies to the current record, and counts the record if so.
-func (j *RouterJudge) isJudged() bool {
-	if !j.converged || j.labDown.containsTime(j.now) {
-		return false
+// logJudge follows one router's log and judges the root causes in it against P2. Both passes run it.
+type logJudge struct {
+	pathJudge
+	// recordsAll is set by the first KindRecordAll, and isAudited while P2 applies.
+	recordsAll, isAudited bool
+	// prefixIndex is that of the latest route record.
+	prefixIndex int32
+
+	// requests delays the lab's requests to the router while that is stopped.
+	requests      delivery
+	startedAt     time.Time
+	restartReason Reason
+	signingReason Reason
+
+	peerStates   map[string]*peerState
+	lastPeerName string
+	lastPeer     *peerState
+
+	// removedKeys is what the latest view with removals removed.
+	removedKeys []model.KeyID
+	keyAddedAt  map[model.KeyID]time.Time
+	// unknownKeyReasons memoizes explainUnknownKeys for the current time and view.
+	unknownKeyReasons map[uint32]Reason
+	injections        []*injection
+}
+
+func newLogJudge(history *History, router *inventory.Node, activities Activities, verifier *Verifier) logJudge {
+	j := logJudge{
+		pathJudge: newPathJudge(history, router, verifier), peerStates: map[string]*peerState{},
+		requests:   history.newDelivery(func(f *fault) bool { return f.stopsNode(router.ID) }),
+		keyAddedAt: map[model.KeyID]time.Time{}, unknownKeyReasons: map[uint32]Reason{}, injections: history.listInjections(router),
 	}
-	j.findings.Counts[P2].Checked++
-	return true
+	for index, peer := range history.peers[router.Name] {
+		j.peerStates[peer.Name] = &peerState{
+			inboundLink: history.newInboundLink(router, peer, activities), node: peer, index: int32(index), powerLosses: history.listPowerLosses(peer),
+		}
+	}
+	return j
+}
+
+// applyRecord updates the state, and judges the record unless it concerns a route.
+func (j *logJudge) applyRecord(record *transition.Record) {
+	if isRoute := record.Kind == transition.KindRoute || record.Kind == transition.KindBest; !isRoute || !record.Time.Equal(j.now) {
+		j.recordsAll = j.recordsAll || record.Kind == transition.KindRecordAll
+		j.isAudited = j.recordsAll && !j.unaudited.containsTime(record.Time)
+		clear(j.unknownKeyReasons)
+	}
+	j.beginRecord(record)
+	switch event := &record.Event; record.Kind {
+	case transition.KindRoute, transition.KindBest:
+		j.prefixIndex = j.findPrefixIndex(j.prefix, j.prefixIndex)
+	case transition.KindStart:
+		j.resetProcess()
+		j.judgeRestart()
+	case transition.KindEnd:
+		j.resetProcess()
+	case transition.KindView:
+		j.applyView(event)
+	case transition.KindSession:
+		j.judgeSession(event)
+	case transition.KindSigningKey:
+		j.judgeSigningKey(event.Key)
+	}
+}
+
+func (j *logJudge) resetProcess() {
+	clear(j.viewKeys)
+	clear(j.keyAddedAt)
+	clear(j.sessions)
+	j.prefix, j.view, j.signingKey = netip.Prefix{}, transition.Event{}, model.KeyID{}
+}
+
+func (j *logJudge) applyView(view *transition.Event) {
+	j.view = *view
+	for _, id := range view.RemovedKeys {
+		delete(j.viewKeys, id)
+		j.removedKeys = view.RemovedKeys
+	}
+	for _, added := range view.AddedKeys {
+		j.viewKeys[added.KeyID], j.keyAddedAt[added.KeyID] = added.PublicKey, j.now
+	}
+}
+
+// countTransition reports whether P2 applies to the current record, and counts the record if so.
+func (j *logJudge) countTransition() bool {
+	if j.isAudited {
+		j.findings.Counts[P2].Checked++
+	}
+	return j.isAudited
+}
+
+// countExemption reports whether reason exempts the current record, and counts the record if so.
+func (j *logJudge) countExemption(reason Reason) bool {
+	if reason != ReasonNone {
+		j.findings.Exemptions[reason].Count++
+		j.findings.ExemptedTransitionCount++
+	}
+	return reason != ReasonNone
 }
 
 // addUnexplained reports a transition without a known cause: a violation during
 // a scheduled rollover, and otherwise a warning.
-func (j *RouterJudge) addUnexplained(format string, arguments ...any) {
+func (j *logJudge) addUnexplained(format string, arguments ...any) {
 	if j.scheduledRollovers.containsTime(j.now) {
 		j.addViolation(P2, format, arguments...)
 	} else {
@@ -31,180 +132,100 @@ func (j *RouterJudge) addUnexplained(format string, arguments ...any) {
 	}
 }
 
-// judgeRoute returns the transition's excuse, or "" if it is harmless or has been reported.
-func (j *RouterJudge) judgeRoute(route *transition.Route) Reason {
+func isRejected(state model.RouteState) bool {
+	return state != model.RouteAbsent && !state.IsUsable()
+}
+
+func lacksKey(state model.RouteState) bool {
+	return state == model.RoutePending || state == model.RouteInvalid
+}
+
+// findCause classifies the KindRoute record that applyRecord was last given.
+func (j *logJudge) findCause(route *transition.Route) cause {
+	j.observeInjections(route)
+	if !j.countTransition() {
+		return cause{}
+	}
+	peer := j.findPeer(route.Peer)
 	switch {
-	case !j.isJudged() || route.SignaturesOnly && route.State == model.RouteValid:
-		return ""
+	case route.SignaturesOnly && route.WasUsable && route.State == model.RouteValid:
+		return cause{}
 	case route.Peer == "":
-		return ReasonChurn
+		return cause{reason: j.explainOrigination(), needsReason: true}
+	case peer == nil:
+		return cause{reason: ReasonExternalPeer, needsReason: true}
 	case route.Cause == transition.CauseSession:
-		return ReasonSession
-	case route.Cause == transition.CauseOrigin || route.Cause == transition.CausePolicy:
-		return ReasonPolicy
+		return cause{reason: peer.resetReason, peer: peer, needsReason: true}
 	case j.isInjected(route):
-		return ReasonForgery
+		return cause{reason: ReasonForgery, needsReason: true}
+	case route.Cause == transition.CauseOrigin:
+		return cause{reason: j.explainOriginState(route), needsReason: true}
+	case route.Cause == transition.CausePolicy || route.Cause == transition.CauseNextHop:
+		return cause{reason: j.explainCommand(), needsReason: true}
 	case route.Cause == transition.CauseMalformed:
 		j.addViolation(P2, "UPDATE from %s was treated as malformed", route.Peer)
-		return ""
+		return cause{}
 	case route.State == model.RoutePending && route.Usable:
-		return ReasonPredecessor
-	case route.State == model.RoutePending || route.State == model.RouteInvalid:
-		return j.judgeRejection(route)
+		return cause{reason: ReasonPredecessor}
+	case route.State == model.RouteInvalid || route.State == model.RoutePending && route.WasUsable:
+		return cause{reason: peer.noteImpairment(j.judgeRejection(route, peer))}
+	case !route.WasUsable && !route.Usable:
+		return cause{}
 	}
-	reason := j.explainChange(route.Prefix, j.now)
-	if reason == "" && isRejected(route.PreviousState) && !route.WasUsable {
-		return ReasonUpstream // An unusable route was replaced; its rejection has been judged.
+	return j.findUpdateCause(route, peer)
+}
+
+// findUpdateCause classifies a usable route that came, went or changed at the peer's instigation.
+func (j *logJudge) findUpdateCause(route *transition.Route, peer *peerState) cause {
+	c := cause{reason: peer.linkReason, peer: peer, needsReason: true}
+	if route.Usable && peer.resetReason != ReasonNone && peer.earliestSendTime+j.settleTime.Milliseconds() <= peer.transferDeadline.UnixMilli() {
+		c.reason = selectReason(c.reason, peer.resetReason)
 	}
-	if reason == "" {
-		j.addUnexplained("route from %s changed (%s to %s) without churn, fault or revocation", route.Peer, route.PreviousState, route.State)
+	c.changesSigning = route.WasUsable && route.Usable && route.State != route.PreviousState
+	switch {
+	case c.changesSigning && route.State == model.RouteUnsigned:
+		c.reason = selectReason(c.reason, peer.noteImpairment(j.explainDowngrade(route)))
+	case c.changesSigning || route.Usable && lacksKey(route.PreviousState):
+		// The earlier rejection or downgrade has been judged.
+		c.reason = selectReason(c.reason, cmp.Or(peer.impairmentReason, ReasonRestored))
+	}
+	return c
+}
+
+// noteImpairment returns reason. An injected UPDATE impairs only its own prefix, so it is not remembered.
+func (p *peerState) noteImpairment(reason Reason) Reason {
+	if reason != ReasonNone && reason != ReasonForgery {
+		p.impairmentReason = reason
 	}
 	return reason
 }
 
-// judgeRejection finds the key that made a route pending or invalid, and why the view may lack it.
-func (j *RouterJudge) judgeRejection(route *transition.Route) Reason {
-	var missing []model.KeyID
-	for _, hop := range route.Hops {
-		if id := getKeyID(hop); j.viewKeys[id] == nil {
-			missing = append(missing, id)
-		}
-	}
-	if route.Cause == transition.CauseKeyRemoved && route.PreviousState == model.RoutePending && route.WasUsable {
-		// The record shows the pending route, but the removed key was its predecessor's.
-		for _, id := range j.removedKeys {
-			if slices.ContainsFunc(route.Hops, func(hop transition.Hop) bool { return hop.ASN == id.ASN }) {
-				missing = append(missing, id)
-			}
-		}
-	}
-	if len(missing) == 0 && route.State == model.RoutePending {
-		// The route was validated against the previous view and is about to be revalidated.
-		for _, hop := range route.Hops {
-			if id := getKeyID(hop); j.now.Sub(j.keyAddedAt[id]) < j.processingTime {
-				missing = append(missing, id)
-			}
-		}
-	}
-	for _, id := range missing {
-		if reason := j.explainMissingKey(id, route.Hops); reason != "" {
-			return reason
-		}
-	}
-	if len(missing) == 0 {
-		j.addViolation(P2, "route from %s is %s although it was not forged and all its keys are in the view", route.Peer, route.State)
-	} else {
-		j.addViolation(P2, "route from %s is %s: key %s of AS%d %s", route.Peer, route.State, missing[0].SKI, missing[0].ASN, j.describeMissingKey(missing[0]))
-	}
-	return ""
-}
-
-func (j *RouterJudge) describeMissingKey(id model.KeyID) string {
-	switch k := j.keys[id]; {
-	case k == nil:
-		return "was never certified"
-	case k.revocation.wasRequestedBy(j.now.Add(j.clockSkew)):
-		return "was revoked by a scheduled rollover while it was in use"
-	}
-	return "was used before it reached this router's view"
-}
-
-// explainMissingKey returns why the key id may be absent from the view while a route with the given hops needs it.
-func (j *RouterJudge) explainMissingKey(id model.KeyID, hops []transition.Hop) Reason {
-	k := j.keys[id]
-	if k == nil {
-		return ""
-	}
-	if !k.publication.isInEffectAt(j.view.Position) || j.viewKeys[id] != nil {
-		if k.activationExcuse != "" {
-			return k.activationExcuse
-		}
-		if j.hadViewOutage(j.router.Name, k.publication.requestedAt, j.now) {
-			return ReasonCutOff
-		}
-	}
-	switch revokedAt := k.revocation.requestedAt; {
-	case !k.revocation.wasRequestedBy(j.now.Add(j.clockSkew)):
-		return ""
-	case k.revocationExcuse != "":
-		return k.revocationExcuse
-	case j.wasCutOff(j.router.ASN, revokedAt, j.now) ||
-		slices.ContainsFunc(hops, func(hop transition.Hop) bool { return j.wasCutOff(hop.ASN, revokedAt, j.now) }):
-		return ReasonCutOff
-	case j.wasInjectedSince(revokedAt):
-		return ReasonForgery // A replayed or restored UPDATE brought back the drained key.
-	}
-	return ""
-}
-
-func (j *RouterJudge) wasInjectedSince(start time.Time) bool {
-	return slices.ContainsFunc(j.forgeries[j.prefix], func(f *fault) bool { return f.overlapsPeriod(start.Add(-j.settleTime), j.now) })
-}
-
-func (j *RouterJudge) judgeBest(best *transition.Route) {
-	cause := j.lastRoute
-	j.lastRoute = transition.Route{}
-	if cause.Prefix == best.Prefix && cause.Cause == transition.CauseKeyRemoved && j.findOverdueHop(&cause, j.now) >= 0 {
-		j.countCutOffRoute(&cause)
-	}
-	if !j.isJudged() {
-		return
-	}
-	reason := j.lastReason
+func (j *logJudge) explainOrigination() Reason {
+	earliest := j.requests.getEarliestSendTime(j.now)
 	switch {
-	case cause.Prefix != best.Prefix:
-		if reason = j.explainChange(best.Prefix, j.now); reason == "" {
-			j.addUnexplained("best route changed (%s to %s) although no received route did", best.PreviousState, best.State)
-		}
-	case cause.SignaturesOnly && cause.Usable:
-		j.addViolation(P2, "best route changed because the route from %s was re-signed", cause.Peer)
-		return
+	case j.originations[originationKey{j.router, j.classes[j.prefixIndex]}].overlapsPeriod(earliest, j.now.Add(j.clockSkew)):
+		return ReasonChurn
+	case len(j.sessions) == 0:
+		return selectReason(j.restartReason, j.explainCommand()) // The configured prefixes of a new process.
 	}
-	j.countExcusal(reason)
-	if reason != "" && best.State == model.RouteAbsent {
-		j.findings.getExcusal(reason).LostPrefixCount++
-	}
-
+	return j.explainCommand()
 }
 
-func (j *RouterJudge) judgeRestart() {
-	if !j.isJudged() {
-		return
+func (j *logJudge) explainCommand() Reason {
+	if j.hadCommand(j.router, j.requests.getEarliestSendTime(j.now)) {
+		return ReasonPolicy
 	}
-	if j.hasFault(j.now.Add(-j.settleTime), j.now, func(f *fault) bool { return f.Type == faultCrash && f.stopsNode(j.router.ID) }) {
-		j.countExcusal(ReasonFault)
-	} else {
-		j.addUnexplained("the router restarted without an injected crash")
-	}
+	return ReasonNone
 }
 
-func (j *RouterJudge) judgeSession(event *transition.Event) {
-	previous, peer := j.sessions[event.Peer], j.routers[event.Peer]
-	j.sessions[event.Peer] = new(*event)
-	switch {
-	case event.Established || previous == nil || !previous.Established || peer == nil || !j.isJudged():
-	case j.wasCut(j.router.ID, peer.ID, scopeAll, j.now.Add(-j.GetRecoveryTime()), j.now):
-		j.countExcusal(ReasonFault)
-	case !previous.BGPsec && j.router.Signing && peer.Signing:
-		j.countExcusal(ReasonUpgrade)
-	default:
-		j.addUnexplained("session with %s ended without a fault at either end: %s", event.Peer, event.Reason)
+// explainOriginState returns why a change of the ROAs may have rejected a route or accepted it again.
+func (j *logJudge) explainOriginState(route *transition.Route) Reason {
+	if int(j.prefixIndex) >= len(j.origins.entries) ||
+		len(route.Hops) > 0 && !slices.Contains(j.origins.entries[j.prefixIndex].asns, route.Hops[len(route.Hops)-1].ASN) {
+		return ReasonChurn // Only configured origins have a ROA.
 	}
-}
-
-func (j *RouterJudge) judgeSigningKey(id model.KeyID) {
-	previous := j.signingKey
-	j.signingKey = id
-	switch {
-	case !j.isJudged():
-	case !id.SKI.IsZero():
-		if j.viewKeys[id] == nil {
-			j.addViolation(P2, "the router signs with key %s, which is not in its own view", id.SKI)
-		}
-	case !previous.SKI.IsZero():
-		reason := j.explainMissingKey(previous, nil)
-		if j.countExcusal(reason); reason == "" {
-			j.addViolation(P2, "the router stopped signing with key %s and has no other, so its routes are downgraded to unsigned", previous.SKI)
-		}
+	if j.caReloads.overlapsPeriod(j.now.Add(-2*j.cycle-j.settleTime), j.now.Add(j.clockSkew)) {
+		return ReasonPolicy
 	}
+	return j.explainCommand()
 }

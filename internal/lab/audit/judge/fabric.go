@@ -33,16 +33,19 @@ type asnPair struct{ local, neighbour uint32 }
 type Fabric struct {
 	inventory *inventory.Inventory
 	routers   map[string]*inventory.Node
-	replicas  []*inventory.Node
-	peers     map[string][]*inventory.Node
-	relations map[asnPair]relation
-	// signers holds the names of the signing routers of each network.
-	signers map[uint32][]string
+	// routerIndexes holds each router's index in routerList.
+	routerList    []*inventory.Node
+	routerIndexes map[*inventory.Node]int
+	replicas      []*inventory.Node
+	peers         map[string][]*inventory.Node
+	relations     map[asnPair]relation
+	// signers and cas hold the signing routers and the CAs of each network.
+	signers, cas map[uint32][]*inventory.Node
 	// signedLinks holds the networks that a session between two signing routers joins.
 	signedLinks map[asnPair]bool
 
 	cycle time.Duration
-	// settleTime bounds how long a route change takes to cross the fabric.
+	// settleTime bounds how long a route change takes to reach a peer.
 	settleTime time.Duration
 	// processingTime bounds how long a router takes to record an input or a timer.
 	processingTime time.Duration
@@ -55,16 +58,20 @@ func NewFabric(m *inventory.Inventory) *Fabric {
 	f := &Fabric{
 		inventory: m, routers: map[string]*inventory.Node{}, replicas: m.ListNodes(identity.RoleRepo),
 		peers: map[string][]*inventory.Node{}, relations: map[asnPair]relation{}, signedLinks: map[asnPair]bool{},
-		signers: map[uint32][]string{}, cycle: m.Cycle.Duration(), clockSkew: singleHostSkew,
+		routerIndexes: map[*inventory.Node]int{}, signers: map[uint32][]*inventory.Node{}, cas: map[uint32][]*inventory.Node{},
+		cycle: m.Cycle.Duration(), clockSkew: singleHostSkew,
 	}
 	hosts := map[string]bool{}
 	for _, node := range m.Nodes {
 		hosts[node.Host] = true
 		if node.Signing {
-			f.signers[node.ASN] = append(f.signers[node.ASN], node.Name)
+			f.signers[node.ASN] = append(f.signers[node.ASN], node)
 		}
-		if node.Role == identity.RoleRouter {
-			f.routers[node.Name] = node
+		switch node.Role {
+		case identity.RoleRouter:
+			f.routers[node.Name], f.routerIndexes[node], f.routerList = node, len(f.routerList), append(f.routerList, node)
+		case identity.RoleCA:
+			f.cas[node.ASN] = append(f.cas[node.ASN], node)
 		}
 	}
 	if len(hosts) > 1 {
@@ -95,8 +102,14 @@ func (f *Fabric) GetRecoveryTime() time.Duration {
 	return f.inventory.HoldTime.Duration() + f.settleTime
 }
 
-// getSkipAge returns the lowest view age of a router that a gate may skip as silent.
-// A router's last report can be somewhat older than its last view.
+// getPendingTimeout returns how long a route may wait for its key or its unsigned replacement.
+func (f *Fabric) getPendingTimeout() time.Duration { return f.cycle/10 + f.processingTime }
+
+// getBurstGap returns the longest pause within a Burst.
+func (f *Fabric) getBurstGap() time.Duration { return f.processingTime / 10 }
+
+// getSkipAge returns how long a router must have been cut off before a gate may skip it as silent.
+// Its last report can be somewhat older than the fault.
 func (f *Fabric) getSkipAge() time.Duration {
 	return max(2*f.cycle-f.cycle/5, f.inventory.HoldTime.Duration()+f.inventory.RestartTime.Duration()-f.cycle)
 }

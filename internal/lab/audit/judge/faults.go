@@ -26,6 +26,8 @@ const (
 type fault struct {
 	inventory.FaultRecord
 	Interval
+	// includes is the set of Nodes.
+	includes map[string]bool
 }
 
 // pairFaults joins the start and end records of one host's fault log.
@@ -39,7 +41,10 @@ func pairFaults(records []inventory.FaultRecord) []*fault {
 		}
 		switch current := active[key]; {
 		case record.Phase == inventory.FaultStart && current == nil:
-			active[key] = &fault{record, Interval{record.Time, endOfTime}}
+			active[key] = &fault{record, Interval{record.Time, endOfTime}, map[string]bool{}}
+			for _, id := range record.Nodes {
+				active[key].includes[id] = true
+			}
 			faults = append(faults, active[key])
 		case record.Phase == inventory.FaultEnd && record.Type == inventory.FaultTypeDown:
 			for _, interrupted := range active { // Restarting the lab undoes every fault.
@@ -55,7 +60,7 @@ func pairFaults(records []inventory.FaultRecord) []*fault {
 }
 
 func (f *fault) stopsNode(id string) bool {
-	return (f.Type == faultCrash || f.Type == faultPause) && slices.Contains(f.Nodes, id)
+	return (f.Type == faultCrash || f.Type == faultPause) && f.includes[id]
 }
 
 // cutsConnection reports whether f keeps the nodes a and b from communicating.
@@ -63,9 +68,9 @@ func (f *fault) stopsNode(id string) bool {
 func (f *fault) cutsConnection(a, b, scope string) bool {
 	switch f.Type {
 	case faultPartition:
-		return (f.Scope == scope || f.Scope == scopeAll) && slices.Contains(f.Nodes, a) != slices.Contains(f.Nodes, b)
+		return (f.Scope == scope || f.Scope == scopeAll) && f.includes[a] != f.includes[b]
 	case faultStaleness:
-		return scope == scopeRepository && slices.Contains(f.Nodes, a)
+		return scope == scopeRepository && f.includes[a]
 	}
 	return f.stopsNode(a) || f.stopsNode(b)
 }
@@ -113,6 +118,74 @@ func (h *History) wasReachable(router *inventory.Node, start, end time.Time) boo
 // IsImpaired reports whether router is stopped or isolated by a fault at the given time.
 func (h *History) IsImpaired(router *inventory.Node, at time.Time) bool {
 	return slices.ContainsFunc(h.faults, func(f *fault) bool {
-		return f.overlapsPeriod(at, at) && slices.Contains(f.Nodes, router.ID) && h.affectsBGP(f)
+		return f.overlapsPeriod(at, at) && f.includes[router.ID] && h.affectsBGP(f)
 	})
+}
+
+// hadBGPFault reports whether a fault kept router from one of its peers at any time from start to end.
+func (h *History) hadBGPFault(router *inventory.Node, start, end time.Time) bool {
+	return slices.ContainsFunc(h.peers[router.Name], func(peer *inventory.Node) bool {
+		return h.wasCut(router.ID, peer.ID, scopeAll, start.Add(-h.inventory.HoldTime.Duration()), end)
+	})
+}
+
+// listPowerLosses returns the periods of the crashes that can erase the end of router's transition log.
+func (h *History) listPowerLosses(router *inventory.Node) (periods Intervals) {
+	for _, f := range h.faults {
+		if f.External && f.Type == faultCrash && f.includes[router.ID] {
+			periods.addPeriod(f.Start, f.End)
+		}
+	}
+	return periods
+}
+
+// findCutOffPeriods evaluates reachability between each two consecutive starts or ends of faults.
+func (h *History) findCutOffPeriods() map[*inventory.Node]Intervals {
+	var bounds []time.Time
+	for _, f := range h.faults {
+		bounds = append(bounds, f.Start, f.End)
+	}
+	slices.SortFunc(bounds, time.Time.Compare)
+	bounds = slices.CompactFunc(bounds, time.Time.Equal)
+	periodsByRouter := map[*inventory.Node]Intervals{}
+	for index := 1; index < len(bounds); index++ {
+		start, end := bounds[index-1], bounds[index]
+		segment := History{Fabric: h.Fabric, faults: slices.DeleteFunc(slices.Clone(h.faults), func(f *fault) bool { return f.Start.After(start) || f.End.Before(end) })}
+		for _, router := range h.routerList {
+			if periods := periodsByRouter[router]; router.Signing && !segment.wasReachable(router, start, end) {
+				// A router stays behind until its cache has read the repository, and silent until its next report.
+				periods.addPeriod(start, end.Add(h.cycle/2+h.processingTime))
+				periodsByRouter[router] = periods
+			}
+		}
+	}
+	return periodsByRouter
+}
+
+// delivery bounds the delay of the messages on one connection.
+type delivery struct {
+	maxDelay time.Duration
+	// outages holds the periods in which faults held the messages back, with the time to reconnect.
+	outages Intervals
+}
+
+func (h *History) newDelivery(cutsConnection func(*fault) bool) delivery {
+	d := delivery{maxDelay: h.settleTime}
+	for _, f := range h.faults {
+		if cutsConnection(f) {
+			d.outages.addPeriod(f.Start, f.End.Add(h.inventory.HoldTime.Duration()))
+		}
+	}
+	return d
+}
+
+// getEarliestSendTime returns the earliest time at which a message that arrives at receivedAt can have been queued.
+func (d *delivery) getEarliestSendTime(receivedAt time.Time) time.Time {
+	earliest := receivedAt.Add(-d.maxDelay)
+	for _, outage := range slices.Backward(d.outages) {
+		if outage.overlapsPeriod(earliest, receivedAt) {
+			earliest = outage.Start.Add(-d.maxDelay)
+		}
+	}
+	return earliest
 }

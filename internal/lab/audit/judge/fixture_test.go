@@ -4,6 +4,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -42,6 +43,7 @@ func newTestInventory() *inventory.Inventory {
 			m.Nodes = append(m.Nodes, &inventory.Node{ID: fmt.Sprint("replica:", asn-2), Role: identity.RoleRepo})
 		}
 	}
+	m.Nodes = append(m.Nodes, &inventory.Node{ID: "ca:2", Role: identity.RoleCA, ASN: 2})
 	return m
 }
 
@@ -59,8 +61,9 @@ type testLab struct {
 	// originKey belongs to r1; r2 rolls from oldKey to newKey.
 	originKey, oldKey, newKey, ownKey *testKey
 	// cutOffAt is when a router's views stop being renewed, and endAt when the logs end.
-	cutOffAt map[string]int
-	endAt    int
+	cutOffAt     map[string]int
+	endAt        int
+	otherOrigins []uint32
 }
 
 // newTestLab returns a converged lab in which a scheduled rollover of r2 starts at second 100.
@@ -77,14 +80,15 @@ func newTestLab() *testLab {
 	l.addEvent(1, transition.KindSession, transition.Event{Peer: "r4", Established: true})
 	l.addRoute(1, l.signRoute(l.oldKey, l.originKey))
 	l.addEvent(2, transition.KindRecordAll, transition.Event{})
-	l.addKeyEvent(100, api.EventRolloverStarted, l.oldKey).Rollover = &api.Rollover{ID: "a", Router: "r2", StartedAt: makeTime(100)}
+	l.addKeyEvent(100, api.EventRolloverStarted, l.oldKey).Rollover = &api.Rollover{ID: "a", Router: "r2", OldSKI: l.oldKey.SKI, StartedAt: makeTime(100)}
 	l.newKey = l.publishKey(100, 2)
 	return l
 }
 
 func (l *testLab) addKeyEvent(second int, eventType string, key *testKey) *api.KeyEvent {
 	l.evidence.KeyEvents = append(l.evidence.KeyEvents, api.KeyEvent{
-		Time: makeTime(second), Type: eventType, KeyID: key.KeyID, PublicKey: key.PublicKey, CertificateSerial: fmt.Sprintf("%x", key.SKI[0]), Position: l.position,
+		Time: makeTime(second), Type: eventType, Router: fmt.Sprint("r", key.ASN),
+		KeyID: key.KeyID, PublicKey: key.PublicKey, CertificateSerial: fmt.Sprintf("%x", key.SKI[0]), Position: l.position,
 	})
 	return &l.evidence.KeyEvents[len(l.evidence.KeyEvents)-1]
 }
@@ -140,10 +144,31 @@ func (l *testLab) dropRoute(second int, key *testKey, state model.RouteState, ca
 	l.addBest(second, model.RouteAbsent)
 }
 
+// addChange records route at router, and that it changed the best route.
+func (l *testLab) addChange(router string, second int, route transition.Route) {
+	for _, kind := range []transition.Kind{transition.KindRoute, transition.KindBest} {
+		l.logs[router] = append(l.logs[router], transition.Record{Kind: kind, Time: makeTime(second), Route: route})
+	}
+}
+
+func newWithdrawal(prefix netip.Prefix, peer string, cause transition.Cause) transition.Route {
+	return transition.Route{Prefix: prefix, Peer: peer, Cause: cause, PreviousState: model.RouteValid, WasUsable: true}
+}
+
+func (l *testLab) addRequest(second int, node, path string) *inventory.RequestRecord {
+	l.evidence.Requests = append(l.evidence.Requests, inventory.RequestRecord{Time: makeTime(second), Node: node, Path: path})
+	return &l.evidence.Requests[len(l.evidence.Requests)-1]
+}
+
+func (l *testLab) requestWithdrawal(second int, prefix netip.Prefix) {
+	l.addRequest(second, "router:r1", api.PathOriginate).Originations = []api.Origination{{Prefix: prefix, Withdraw: true}}
+}
+
+// withdrawAtOrigin records a request to r1, and its effect at r1 and r2.
 func (l *testLab) withdrawAtOrigin(second int, prefix netip.Prefix) {
-	l.logs["r1"] = append(l.logs["r1"], transition.Record{
-		Kind: transition.KindRoute, Time: makeTime(second), Route: transition.Route{Prefix: prefix, Cause: transition.CauseLocal, WasUsable: true},
-	})
+	l.requestWithdrawal(second, prefix)
+	l.addChange("r1", second, newWithdrawal(prefix, "", transition.CauseLocal))
+	l.addChange("r2", second, newWithdrawal(prefix, "r1", transition.CauseUpdate))
 }
 
 // signRoute returns a valid re-sign from r2 to r3. The last of keys is the origin's.
@@ -203,41 +228,58 @@ func (l *testLab) cutOffRouter(second int) {
 	l.addEvent(second+200, transition.KindView, transition.Event{ReadAt: makeTime(second)})
 }
 
+// buildHistory configures testPrefix at r1, and otherPrefix at the networks in otherOrigins.
 func (l *testLab) buildHistory() *History {
-	fabric := NewFabric(l.inventory)
-	l.evidence.Activities = map[string]*Activity{}
-	for name := range fabric.routers {
-		scanner := NewScanner(fabric)
+	fabric, prefixes := NewFabric(l.inventory), map[uint32][]netip.Prefix{1: {testPrefix}}
+	for _, asn := range l.otherOrigins {
+		prefixes[asn] = append(prefixes[asn], otherPrefix)
+	}
+	return NewHistory(fabric, NewOrigins(fabric, prefixes), []*Evidence{&l.evidence})
+}
+
+// traceCauses passes the activities through JSON, as the hosts of a lab do.
+func (l *testLab) traceCauses(history *History) Activities {
+	scanned, decoded := Activities{}, Activities{}
+	for name, router := range history.routers {
+		scanner := NewScanner(history, router)
 		for _, record := range l.renewViews(name) {
 			scanner.AddRecord(&record)
 		}
-		l.evidence.Activities[name] = scanner.FinishScan()
+		scanned[name] = scanner.FinishScan(makeTime(l.endAt))
 	}
-	return NewHistory(fabric, []*Evidence{&l.evidence})
+	return TraceCauses(history, testutil.Must(decoded, json.Unmarshal(testutil.Must(json.Marshal(scanned)), &decoded)))
 }
 
 func (l *testLab) judgeLog() *Findings {
 	history := l.buildHistory()
-	routerJudge := NewRouterJudge(history, history.routers["r3"], NewVerifier(1))
+	routerJudge := NewRouterJudge(history, l.traceCauses(history), history.routers["r3"], NewVerifier(1))
 	for _, record := range l.renewViews("r3") {
 		routerJudge.AddRecord(&record)
 	}
-	return routerJudge.FinishLog(makeTime(l.endAt))
+	findings := routerJudge.FinishLog(makeTime(l.endAt))
+	findings.Merge(JudgeCAs(history, makeTime(l.endAt)))
+	return findings
 }
 
 // expectVerdict checks findings against expected: "" for nothing at all, a Reason
-// for an excusal without a violation, or "PN: text" for a violation whose cause contains text.
+// for an exemption without a violation, or "PN: text" for a violation whose cause contains text.
 func expectVerdict(t *testing.T, findings *Findings, expected string) {
 	t.Helper()
 	promise, text, isViolation := strings.Cut(expected, ": ")
-	matches := len(findings.Violations) == 0 && (findings.Excused[Reason(expected)] != nil || expected == "" && len(findings.Excused) == 0)
+	var reasons []string
+	for reason := range ReasonCount {
+		if findings.Exemptions[reason].Count > 0 {
+			reasons = append(reasons, reason.String())
+		}
+	}
+	matches := len(findings.Violations) == 0 && (slices.Contains(reasons, expected) || expected == "" && len(reasons) == 0)
 	if isViolation {
 		matches = slices.ContainsFunc(findings.Violations, func(v Violation) bool {
 			return v.Promise.String() == promise && strings.Contains(v.Cause, text) && v.Router != "" && !v.Time.IsZero()
 		})
 	}
 	if !matches {
-		t.Errorf("expected %q; violations %v, excused %v", expected, findings.Violations, findings.Excused)
+		t.Errorf("expected %q; violations %v, exemptions %v", expected, findings.Violations, reasons)
 	}
 }
 

@@ -44,7 +44,7 @@ func (h *History) listInjections(receiver *inventory.Node) (injections []*inject
 	return injections
 }
 
-func (j *RouterJudge) observeInjections(route *transition.Route) {
+func (j *logJudge) observeInjections(route *transition.Route) {
 	for _, i := range j.injections {
 		if i.Prefix != route.Prefix || i.Sender != route.Peer {
 			continue
@@ -59,7 +59,7 @@ func (j *RouterJudge) observeInjections(route *transition.Route) {
 	}
 }
 
-func (j *RouterJudge) observeUpdate(i *injection, route *transition.Route) {
+func (j *logJudge) observeUpdate(i *injection, route *transition.Route) {
 	switch {
 	case isRejected(route.State) || route.Cause == transition.CauseMalformed:
 		i.sawRejection = true
@@ -78,7 +78,7 @@ func (j *RouterJudge) observeUpdate(i *injection, route *transition.Route) {
 }
 
 // isInjected reports whether route may be the product of an injected UPDATE.
-func (j *RouterJudge) isInjected(route *transition.Route) bool {
+func (j *logJudge) isInjected(route *transition.Route) bool {
 	return slices.ContainsFunc(j.injections, func(i *injection) bool {
 		return i.isStored && i.Prefix == route.Prefix && i.Sender == route.Peer
 	})
@@ -96,7 +96,7 @@ func (i *injection) getOutcome() string {
 	return OutcomeNoEffect
 }
 
-func (j *RouterJudge) judgeInjections() {
+func (j *logJudge) judgeInjections() {
 	for _, i := range j.injections {
 		outcome := i.getOutcome()
 		j.findings.Forgeries = append(j.findings.Forgeries, ForgeryResult{i.ID, i.Receiver, i.Prefix, i.Mutation, i.Expected, outcome})

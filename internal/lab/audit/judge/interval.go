@@ -42,3 +42,10 @@ func (s Intervals) overlapsPeriod(start, end time.Time) bool {
 }
 
 func (s Intervals) containsTime(at time.Time) bool { return s.overlapsPeriod(at, at) }
+
+// hasLongPeriod reports whether a period had lasted for duration at some time from start to end.
+func (s Intervals) hasLongPeriod(duration time.Duration, start, end time.Time) bool {
+	return slices.ContainsFunc(s[s.findIndex(start):], func(period Interval) bool {
+		return clock.SelectEarlier(period.End, end).Sub(period.Start) >= duration
+	})
+}

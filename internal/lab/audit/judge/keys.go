@@ -22,6 +22,10 @@ func (c *keyChange) wasRequestedBy(at time.Time) bool {
 	return !c.requestedAt.IsZero() && !c.requestedAt.After(at)
 }
 
+func (c *keyChange) wasAcknowledgedBy(at time.Time) bool {
+	return c.isAcknowledged() && !c.acknowledgedAt.After(at)
+}
+
 // isInEffectAt is false in another epoch, because 'repo recover' may lose acknowledged changes.
 func (c *keyChange) isInEffectAt(position model.Position) bool {
 	return c.isAcknowledged() && c.position.Epoch == position.Epoch && c.position.Serial <= position.Serial
@@ -42,8 +46,12 @@ type key struct {
 	publicKey               []byte
 	certificateSerial       string
 	publication, revocation keyChange
-	// activationExcuse and revocationExcuse say why the step may have skipped its gate.
-	activationExcuse, revocationExcuse Reason
+	// activatedAt is when its router switched to it, and retiringAt when the first rollover that replaces it started.
+	activatedAt, retiringAt time.Time
+	// isEmergencyKey means that an emergency activated the key, possibly before every router had it.
+	isEmergencyKey bool
+	// revocationExemption says why the revocation did not wait for the drain gate.
+	revocationExemption Reason
 }
 
 // acknowledgement is the highest position that any CA had been given by a time.
@@ -55,30 +63,37 @@ type acknowledgement struct {
 func (h *History) indexKeyEvents(events []api.KeyEvent) {
 	events = slices.Clone(events)
 	slices.SortStableFunc(events, func(a, b api.KeyEvent) int { return a.Time.Compare(b.Time) })
-	scheduled := map[[2]string]Interval{}
 	for index := range events {
-		event := &events[index]
-		h.applyKeyEvent(event)
-		r := event.Rollover
-		if r == nil {
-			continue
-		}
-		end := endOfTime
-		if event.Type == api.EventRolloverFinished {
-			end = event.Time
-			if !r.OldSKI.IsZero() || r.Emergency {
-				h.rollovers = append(h.rollovers, *r)
+		if event := &events[index]; event.Type != api.EventKeyRecovered && event.Type != api.EventRolloverRecovered {
+			h.applyKeyEvent(event)
+			if event.Rollover != nil {
+				h.addRolloverEvent(event)
 			}
 		}
+	}
+	for _, r := range h.rollovers {
 		if !r.Emergency {
-			scheduled[[2]string{r.Router, r.ID}] = Interval{r.StartedAt, end}
-		} else if activated := h.keys[model.KeyID{ASN: event.ASN, SKI: r.NewSKI}]; activated != nil {
-			activated.activationExcuse = ReasonEmergency
+			h.scheduledRollovers.addPeriod(r.StartedAt.Add(-h.clockSkew), r.endedAt.Add(h.settleTime))
+		}
+		for _, k := range h.keysByASN[r.asn] {
+			if k.SKI == r.NewSKI {
+				k.isEmergencyKey = k.isEmergencyKey || r.Emergency
+			} else if k.SKI == r.OldSKI || k.router == r.Router && k.revocation.requestedAt.After(r.StartedAt) && k.revocation.wasRequestedBy(r.endedAt) {
+				k.retiringAt = cmp.Or(k.retiringAt, r.StartedAt)
+			}
 		}
 	}
-	for _, period := range scheduled {
-		h.scheduledRollovers.addPeriod(period.Start.Add(-h.clockSkew), period.End.Add(h.settleTime))
+	for _, k := range h.keys {
+		k.retiringAt = cmp.Or(k.retiringAt, k.revocation.requestedAt)
+		if k.publication.isAcknowledged() {
+			h.published = append(h.published, k)
+		}
+		if k.revocation.isAcknowledged() {
+			h.revoked = append(h.revoked, k)
+		}
 	}
+	slices.SortFunc(h.published, func(a, b *key) int { return a.publication.position.Compare(b.publication.position) })
+	slices.SortFunc(h.revoked, func(a, b *key) int { return a.revocation.position.Compare(b.revocation.position) })
 }
 
 func (h *History) applyKeyEvent(event *api.KeyEvent) {
@@ -88,7 +103,7 @@ func (h *History) applyKeyEvent(event *api.KeyEvent) {
 	k := h.keys[event.KeyID]
 	if k == nil {
 		k = &key{KeyID: event.KeyID, router: event.Router}
-		h.keys[event.KeyID] = k
+		h.keys[event.KeyID], h.keysByASN[k.ASN] = k, append(h.keysByASN[k.ASN], k)
 	}
 	if len(k.publicKey) == 0 {
 		k.publicKey = event.PublicKey
@@ -100,14 +115,14 @@ func (h *History) applyKeyEvent(event *api.KeyEvent) {
 		k.publication.applyEvent(event, isAcknowledgement)
 	case api.EventRevocationRequested, api.EventRevocationAcknowledged:
 		if event.Emergency && !k.revocation.isAcknowledged() {
-			k.revocationExcuse = ReasonEmergency
+			k.revocationExemption = ReasonEmergency
 		}
 		k.revocation.applyEvent(event, isAcknowledgement)
+	case api.EventSigningSwitched:
+		k.activatedAt = cmp.Or(k.activatedAt, event.Time)
 	case api.EventGateOverridden:
-		if event.Rollover != nil && event.Rollover.NewSKI == event.SKI {
-			k.activationExcuse = ReasonOverride
-		} else {
-			k.revocationExcuse = ReasonOverride
+		if event.Rollover == nil || event.Rollover.NewSKI != event.SKI {
+			k.revocationExemption = ReasonOverride
 		}
 	}
 	if count := len(h.acknowledgements); isAcknowledgement && (count == 0 || event.Position.Compare(h.acknowledgements[count-1].position) > 0) {

@@ -58,6 +58,7 @@ func NewOrigins(fabric *Fabric, prefixesByASN map[uint32][]netip.Prefix) *Origin
 // Expectation says which prefixes each router must reach at one time. It is immutable.
 type Expectation struct {
 	*Origins
+	activities Activities
 	// changed holds the current origins of the prefixes that were announced or withdrawn at run time.
 	changed map[netip.Prefix][]uint32
 	// activeRouters holds each network's routers that are not impaired.
@@ -68,8 +69,8 @@ type Expectation struct {
 }
 
 // NewExpectation derives the valley-free expectation without the routers that are impaired at the given time.
-func NewExpectation(history *History, origins *Origins, at time.Time) *Expectation {
-	e := &Expectation{Origins: origins, changed: map[netip.Prefix][]uint32{}, activeRouters: map[uint32][]*inventory.Node{}}
+func NewExpectation(history *History, activities Activities, at time.Time) *Expectation {
+	e := &Expectation{Origins: history.origins, activities: activities, changed: map[netip.Prefix][]uint32{}, activeRouters: map[uint32][]*inventory.Node{}}
 	for index := range e.neighbours {
 		e.neighbours[index] = map[uint32][]uint32{}
 	}
@@ -84,7 +85,7 @@ func NewExpectation(history *History, origins *Origins, at time.Time) *Expectati
 			}
 		}
 	}
-	for name, activity := range history.activities {
+	for name, activity := range activities {
 		for prefix := range activity.Originations {
 			e.changed[prefix] = append(e.changed[prefix], history.routers[name].ASN)
 		}
@@ -98,7 +99,7 @@ func NewExpectation(history *History, origins *Origins, at time.Time) *Expectati
 		slices.Sort(candidates)
 		e.changed[prefix] = slices.DeleteFunc(slices.Compact(candidates), func(asn uint32) bool {
 			return !slices.ContainsFunc(e.activeRouters[asn], func(router *inventory.Node) bool {
-				isAnnounced, isChanged := history.activities[router.Name].Originations[prefix]
+				isAnnounced, isChanged := activities[router.Name].Originations[prefix]
 				return isAnnounced || !isChanged && slices.Contains(configured, asn)
 			})
 		})
@@ -108,8 +109,8 @@ func NewExpectation(history *History, origins *Origins, at time.Time) *Expectati
 
 // hasInvalidOrigin reports whether a router rejected one of the current origins of prefix under
 // RFC 6811. Such a route also displaces a valid one wherever it is preferred and not validated.
-func (h *History) hasInvalidOrigin(prefix netip.Prefix, origins []uint32) bool {
-	for _, activity := range h.activities {
+func (e *Expectation) hasInvalidOrigin(prefix netip.Prefix, origins []uint32) bool {
+	for _, activity := range e.activities {
 		if slices.ContainsFunc(activity.InvalidOrigins[prefix], func(asn uint32) bool { return slices.Contains(origins, asn) }) {
 			return true
 		}

@@ -1,11 +1,11 @@
 // Package judge owns the verdict on promises P1 to P5. It reads no file, socket
 // or clock, and shares no validation code with the router.
 //
-// An audit has two passes. A Scanner reduces each router's log to the Activity
-// that can explain changes at other routers; with the CAs' events and the
-// injected faults this forms a History. Then a RouterJudge checks every record
-// of one router against the History, a TableJudge checks its table dump, and
-// the resulting Findings are merged. docs/promises.md states the rules.
+// The lab's record of its inputs and the CAs' events form a History. An audit then
+// reads each router's log twice. A Scanner reduces the log to the router's
+// best-route changes, and TraceCauses keeps those that lead back to an input. Then
+// a RouterJudge checks every record against the History and its peers' changes,
+// and a TableJudge checks the table dump. docs/audit.md states the rules.
 package judge
 
 import (
@@ -43,26 +43,6 @@ func (p *Promise) UnmarshalText(text []byte) error {
 	return fmt.Errorf("promise %.16q is not one of P1 to P5", text)
 }
 
-// Reason says why an adverse transition is not a violation.
-type Reason string
-
-// The reasons.
-const (
-	ReasonChurn       Reason = "route_churn"
-	ReasonForgery     Reason = "injected_update"
-	ReasonEmergency   Reason = "emergency"
-	ReasonOverride    Reason = "gate_overridden"
-	ReasonCutOff      Reason = "router_cut_off"
-	ReasonPredecessor Reason = "predecessor_in_use"
-	ReasonFault       Reason = "router_fault"
-	ReasonSession     Reason = "session_change"
-	ReasonUpgrade     Reason = "bgpsec_upgrade"
-	ReasonSigning     Reason = "signing_change"
-	ReasonUpstream    Reason = "upstream_rejection"
-	ReasonPolicy      Reason = "policy_change"
-	ReasonConverging  Reason = "still_converging"
-)
-
 // MaxExampleCount is how many violations of each promise, and how many warnings, are kept in full.
 const MaxExampleCount = 20
 
@@ -82,8 +62,8 @@ type CheckCounts struct {
 	Violations int `json:"violations"`
 }
 
-// Excusal counts the transitions that one Reason explains.
-type Excusal struct {
+// Exemption counts the transitions that one Reason explains.
+type Exemption struct {
 	Count int `json:"count"`
 	// LostPrefixCount counts those after which a router had no route to the prefix.
 	LostPrefixCount int `json:"lost_prefix_count"`
@@ -116,8 +96,12 @@ type Findings struct {
 	// Warnings are anomalies that no promise covers.
 	Warnings     []Violation
 	WarningCount int
-	Excused      map[Reason]*Excusal
-	Forgeries    []ForgeryResult
+	Exemptions   [ReasonCount]Exemption
+	// ExemptedTransitionCount leaves out the Exemptions that concern table dumps and P4.
+	ExemptedTransitionCount int
+	// LossSeconds holds, by cause, the router-prefix-seconds without a route.
+	LossSeconds [ReasonCount]float64
+	Forgeries   []ForgeryResult
 	// RecordedSignatureCount counts the signatures that accepted routes were recorded with.
 	RecordedSignatureCount int
 	VerifiedSignatureCount int
@@ -133,10 +117,12 @@ func (f *Findings) Merge(other *Findings) {
 		f.Counts[promise].Checked += counts.Checked
 		f.Counts[promise].Violations += counts.Violations
 	}
-	for reason, excusal := range other.Excused {
-		f.getExcusal(reason).Count += excusal.Count
-		f.getExcusal(reason).LostPrefixCount += excusal.LostPrefixCount
+	for reason, exemption := range other.Exemptions {
+		f.Exemptions[reason].Count += exemption.Count
+		f.Exemptions[reason].LostPrefixCount += exemption.LostPrefixCount
+		f.LossSeconds[reason] += other.LossSeconds[reason]
 	}
+	f.ExemptedTransitionCount += other.ExemptedTransitionCount
 	f.Violations = selectEarliest(append(f.Violations, other.Violations...))
 	f.Warnings = selectEarliest(append(f.Warnings, other.Warnings...))
 	f.WarningCount += other.WarningCount
@@ -154,18 +140,6 @@ func selectEarliest(violations []Violation) []Violation {
 		counts[violation.Promise]++
 		return counts[violation.Promise] > MaxExampleCount
 	})
-}
-
-func (f *Findings) getExcusal(reason Reason) *Excusal {
-	excusal := f.Excused[reason]
-	if excusal == nil {
-		if f.Excused == nil {
-			f.Excused = map[Reason]*Excusal{}
-		}
-		excusal = &Excusal{}
-		f.Excused[reason] = excusal
-	}
-	return excusal
 }
 
 // addViolation counts violation and, if it is among the first, keeps it with the formatted cause.

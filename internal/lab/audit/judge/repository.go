@@ -28,7 +28,7 @@ type publishedItem struct {
 
 // JudgeReplica checks that a replica holds every acknowledged publication and
 // revocation (P3).
-// A replica that is recovering from a fault is excused as ReasonConverging.
+// A replica that is recovering from a fault is exempted as ReasonConverging.
 func JudgeReplica(history *History, content *ReplicaContent) *Findings {
 	findings := &Findings{}
 	start, end := content.Period.Start, content.Period.End
@@ -38,7 +38,7 @@ func JudgeReplica(history *History, content *ReplicaContent) *Findings {
 	case !history.ReachedQuorum(content.NodeID, start, end):
 		return findings
 	case !history.ReachedQuorum(content.NodeID, start.Add(-history.GetRecoveryTime()), end):
-		findings.getExcusal(ReasonConverging).Count++
+		findings.Exemptions[ReasonConverging].Count++
 		return findings
 	default:
 		findings.Counts[P3].Checked++

@@ -74,14 +74,9 @@ func (l *testLab) resetSession(second int) {
 	l.addEvent(second, transition.KindSession, transition.Event{Peer: "r2"})
 }
 
-func (l *testLab) crashRouter(name string, isExternal bool) {
-	l.addFault(125, 145, inventory.FaultRecord{Type: faultCrash, Nodes: []string{"router:" + name}, External: isExternal})
-	l.logs[name] = append(l.logs[name], transition.Record{Kind: transition.KindStart, Time: makeTime(145)})
-}
-
 func TestFailedTransitionLogFailsTheAudit(t *testing.T) {
 	history := newTestLab().buildHistory()
-	tableJudge := NewTableJudge(history, NewExpectation(history, NewOrigins(history.Fabric, nil), makeTime(200)), history.routers["r3"], NewVerifier(1))
+	tableJudge := NewTableJudge(history, NewExpectation(history, nil, makeTime(200)), history.routers["r3"], NewVerifier(1))
 	tableJudge.AddRecord(&transition.Record{Kind: transition.KindStart, Time: makeTime(200), Event: transition.Event{Reason: "no space left"}})
 	expectVerdict(t, tableJudge.findings, "P2: log is incomplete: no space left")
 }
@@ -95,7 +90,8 @@ func TestP2(t *testing.T) {
 			l.addView(111, nil, l.oldKey)
 		}},
 		{"no staging gate", "P2: before it reached", func(l *testLab) { l.dropRoute(102, l.newKey, model.RoutePending, transition.CauseUpdate) }},
-		{"staging skipped this router", "router_cut_off", func(l *testLab) {
+		{"staging skipped this router", "P2: before it reached", func(l *testLab) {
+			l.addPartition(50, 2000, scopeCacheRouter, "router:r3")
 			l.cutOffRouter(50)
 			l.dropRoute(300, l.newKey, model.RoutePending, transition.CauseUpdate)
 		}},
@@ -113,10 +109,15 @@ func TestP2(t *testing.T) {
 			l.addKeyEvent(109, api.EventGateOverridden, l.oldKey)
 			l.revokeUsedKey(110)
 		}},
-		{"drain skipped an upstream router", "router_cut_off", func(l *testLab) { l.cutOffAt["r2"] = 100; l.revokeUsedKey(310) }},
-		{"drain skipped a router too early", "P2: while it was in use", func(l *testLab) { l.cutOffAt["r2"] = 100; l.revokeUsedKey(260) }},
+		{"drain skipped a router without caches", "P2: while it was in use", func(l *testLab) {
+			l.addPartition(100, 400, scopeCacheRouter, "router:r2")
+			l.revokeUsedKey(310)
+		}},
+		{"drain skipped an isolated router", "router_fault", func(l *testLab) { l.addPartition(100, 400, scopeAll, "router:r2"); l.revokeUsedKey(310) }},
+		{"drain skipped a router too early", "P2: while it was in use", func(l *testLab) { l.addPartition(100, 400, scopeAll, "router:r2"); l.revokeUsedKey(260) }},
 		{"drain skipped a router before its BGP timers", "P2: while it was in use", func(l *testLab) {
-			l.inventory.RestartTime, l.cutOffAt["r2"] = 4*l.inventory.Cycle, 100
+			l.inventory.RestartTime = 4 * l.inventory.Cycle
+			l.addPartition(100, 400, scopeAll, "router:r2")
 			l.revokeUsedKey(310)
 		}},
 		{"correct route invalid", "P2: was not forged", func(l *testLab) { l.dropRoute(60, l.oldKey, model.RouteInvalid, transition.CauseUpdate) }},
@@ -135,10 +136,7 @@ func TestP2(t *testing.T) {
 		{"churn of another prefix", "P2: valid to absent", func(l *testLab) { l.withdrawAtOrigin(119, otherPrefix); l.withdrawRoute(120) }},
 		{"earlier churn", "P2: valid to absent", func(l *testLab) { l.withdrawAtOrigin(105, testPrefix); l.withdrawRoute(120) }},
 		{"later churn", "P2: valid to absent", func(l *testLab) { l.withdrawAtOrigin(121, testPrefix); l.withdrawRoute(120) }},
-		{"churn does not excuse invalidity", "P2: while it was in use", func(l *testLab) { l.withdrawAtOrigin(109, testPrefix); l.revokeUsedKey(110) }},
-		{"power loss excuses no earlier change", "P2: valid to absent", func(l *testLab) { l.crashRouter("r1", true); l.withdrawRoute(120) }},
-		{"power loss of another network", "P2: valid to absent", func(l *testLab) { l.crashRouter("r2", true); l.withdrawRoute(120) }},
-		{"process crash erases no record", "P2: valid to absent", func(l *testLab) { l.crashRouter("r1", false); l.withdrawRoute(120) }},
+		{"churn does not exempt invalidity", "P2: while it was in use", func(l *testLab) { l.withdrawAtOrigin(109, testPrefix); l.revokeUsedKey(110) }},
 		{"restart", "P2: restarted", func(l *testLab) { l.addEvent(120, transition.KindStart, transition.Event{}) }},
 		{"session reset", "P2: session with r2", func(l *testLab) { l.resetSession(120) }},
 		{"peer partitioned", "router_fault", func(l *testLab) { l.addPartition(110, 130, scopeAll, "router:r2"); l.resetSession(120) }},
@@ -223,7 +221,7 @@ func TestCutOffRoutesAreCountedSeparately(t *testing.T) {
 	lab.dropRoute(510, lab.oldKey, model.RouteInvalid, transition.CauseKeyRemoved)
 	findings := lab.judgeLog()
 	expectVerdict(t, findings, "router_cut_off")
-	if findings.CutOffRouteCount != 1 || findings.LegacyExposedRouteCount != 1 || findings.Excused[ReasonEmergency].LostPrefixCount != 1 {
+	if findings.CutOffRouteCount != 1 || findings.LegacyExposedRouteCount != 1 || findings.Exemptions[ReasonEmergency].LostPrefixCount != 1 {
 		t.Errorf("expected one cut-off, one legacy and one lost route: %+v", findings)
 	}
 }

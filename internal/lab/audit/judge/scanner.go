@@ -1,36 +1,25 @@
 package judge
 
 import (
+	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/transition"
 )
 
-// Above these counts, a router's further changes are kept as disturbances of the whole fabric.
-const (
-	maxChurnChangeCount = 200_000
-	maxOtherChangeCount = 1_000
-)
-
-// Change is a route change that began at the router that recorded it.
-type Change struct {
-	Prefix netip.Prefix
-	Time   time.Time
-	Reason Reason
-}
-
-// Activity is what one router did that can affect others. The router's own
-// judge decides whether each of these causes was legitimate.
+// Activity is what one router did that can affect others.
 type Activity struct {
-	Changes []Change
-	// Disturbances are the periods in which the router may have changed any route.
-	Disturbances map[Reason]Intervals
-	// ViewOutages are the periods in which the router had no view, or one old enough for a gate to skip it.
-	ViewOutages Intervals
+	// Changes holds its best-route changes, and SigningChanges when it stopped or resumed signing.
+	Changes, SigningChanges Bursts
+	// ErasedPeriods run from the last record before each power loss to the start of that fault.
+	ErasedPeriods Intervals
+	// LastEventAt is when a session last began or ended, or the router stopped or resumed signing.
+	LastEventAt time.Time
 	// Originations holds the announcements (true) and withdrawals since the router last started.
 	Originations map[netip.Prefix]bool
 	// InvalidOrigins holds, by prefix, the origin ASNs whose routes RFC 6811 rejected.
@@ -39,55 +28,81 @@ type Activity struct {
 	SignatureCount int
 }
 
-// Scanner reduces a router's log to its Activity.
-type Scanner struct {
-	fabric       *Fabric
-	activity     Activity
-	changeCounts map[Reason]int
-	// converged is set by the first KindRecordAll, and hasSession by a process's first session.
-	converged, hasSession bool
-	isSigning             bool
-	outageStart           time.Time
+// Activities is keyed by router name.
+type Activities map[string]Activity
+
+// SelectChanges returns a copy that has only the Changes that the judges of routers need: those of their peers.
+func (a Activities) SelectChanges(fabric *Fabric, routers []*inventory.Node) Activities {
+	isNeeded := map[string]bool{}
+	for _, router := range routers {
+		for _, peer := range fabric.peers[router.Name] {
+			isNeeded[peer.Name] = true
+		}
+	}
+	selected := maps.Clone(a)
+	for name, activity := range selected {
+		if !isNeeded[name] {
+			activity.Changes = nil
+			selected[name] = activity
+		}
+	}
+	return selected
 }
 
-// NewScanner returns a Scanner for one router of fabric.
-func NewScanner(fabric *Fabric) *Scanner {
-	return &Scanner{fabric: fabric, changeCounts: map[Reason]int{}, activity: Activity{
-		Disturbances: map[Reason]Intervals{}, Originations: map[netip.Prefix]bool{}, InvalidOrigins: map[netip.Prefix][]uint32{},
-	}}
+// Scanner reduces a router's log to its Activity.
+type Scanner struct {
+	logJudge
+	activity Activity
+	// lastCause is that of the latest KindRoute record, for lastPrefix.
+	lastCause  cause
+	lastPrefix netip.Prefix
+	// openBursts holds the index in activity.Changes of the latest burst of each class and cause.
+	// Its keys have no times and no count. lastKey and lastIndex cache one entry.
+	openBursts map[Burst]int
+	lastKey    Burst
+	lastIndex  int
+}
+
+// NewScanner returns a Scanner for the log of router.
+func NewScanner(history *History, router *inventory.Node) *Scanner {
+	return &Scanner{
+		logJudge: newLogJudge(history, router, nil, nil), openBursts: map[Burst]int{}, lastKey: Burst{class: -1},
+		activity: Activity{Originations: map[netip.Prefix]bool{}, InvalidOrigins: map[netip.Prefix][]uint32{}},
+	}
 }
 
 // AddRecord consumes the next record of the log.
 func (s *Scanner) AddRecord(record *transition.Record) {
-	switch record.Kind {
-	case transition.KindStart:
+	wasSigning := record.Kind == transition.KindSigningKey && !s.signingKey.SKI.IsZero()
+	if record.Kind == transition.KindStart {
 		clear(s.activity.Originations)
-		s.hasSession, s.isSigning, s.outageStart = false, false, clock.SelectEarlier(s.outageStart, record.Time)
-	case transition.KindRecordAll:
-		s.converged = true
-	case transition.KindView:
-		if expiry := record.Event.ReadAt.Add(s.fabric.getSkipAge()); expiry.After(record.Time) {
-			if s.converged && s.outageStart.Before(record.Time) {
-				s.activity.ViewOutages.addPeriod(s.outageStart, record.Time)
-			}
-			s.outageStart = expiry
-		}
+		s.findErasedPeriod(record.Time)
+	}
+	s.applyRecord(record)
+	switch record.Kind {
 	case transition.KindSession:
-		s.hasSession = true
-		s.addDisturbance(ReasonSession, record.Time)
-	case transition.KindReload:
-		s.addDisturbance(ReasonPolicy, record.Time)
+		if s.isAudited {
+			s.activity.LastEventAt = s.now
+		}
 	case transition.KindSigningKey:
-		if s.isSigning == record.Event.Key.SKI.IsZero() {
-			s.isSigning = !s.isSigning
-			s.addDisturbance(ReasonSigning, record.Time)
+		if now := s.now.UnixMilli(); s.isAudited && wasSigning == s.signingKey.SKI.IsZero() {
+			s.activity.LastEventAt = s.now
+			s.activity.SigningChanges = s.activity.SigningChanges.insertBurst(Burst{start: now, end: now, reason: s.signingReason})
 		}
 	case transition.KindRoute:
-		s.scanRoute(&record.Route, record.Time)
+		s.scanRoute(&record.Route)
+		s.lastCause, s.lastPrefix = s.findCause(&record.Route), s.prefix
+	case transition.KindBest:
+		if s.lastPrefix != s.prefix {
+			s.lastCause = cause{reason: s.explainCommand()}
+		}
+		if s.lastPrefix = (netip.Prefix{}); s.isAudited {
+			s.addChange(s.lastCause)
+		}
 	}
 }
 
-func (s *Scanner) scanRoute(route *transition.Route, at time.Time) {
+func (s *Scanner) scanRoute(route *transition.Route) {
 	if route.State == model.RouteValid {
 		s.activity.SignatureCount += len(route.Signatures)
 	}
@@ -96,52 +111,45 @@ func (s *Scanner) scanRoute(route *transition.Route, at time.Time) {
 			s.activity.InvalidOrigins[route.Prefix] = append(known, asn)
 		}
 	}
-	switch {
-	case route.Peer == "":
-		if s.hasSession || !route.Usable || route.WasUsable || route.Cause == transition.CauseLocal { // Not the configured prefixes at start.
-			s.activity.Originations[route.Prefix] = route.Usable
-			s.addChange(Change{route.Prefix, at, ReasonChurn}, maxChurnChangeCount)
+	// A process loads its configured prefixes before its first session.
+	if route.Peer == "" && (len(s.sessions) > 0 || !route.Usable || route.WasUsable || route.Cause == transition.CauseLocal) {
+		s.activity.Originations[route.Prefix] = route.Usable
+	}
+}
+
+func (s *Scanner) addChange(c cause) {
+	key := Burst{class: s.classes[s.prefixIndex], peerIndex: noPeer, reason: c.reason, changesSigning: c.changesSigning}
+	if c.peer != nil && !c.reason.exemptsLoss() {
+		key.peerIndex = c.peer.index
+	}
+	exists := true
+	if key != s.lastKey {
+		s.lastKey = key
+		s.lastIndex, exists = s.openBursts[key]
+	}
+	now := s.now.UnixMilli()
+	if !exists || now-s.activity.Changes[s.lastIndex].end > s.getBurstGap().Milliseconds() {
+		s.lastIndex, s.openBursts[key] = len(s.activity.Changes), len(s.activity.Changes)
+		key.start, key.end = now, now
+		s.activity.Changes = append(s.activity.Changes, key)
+	}
+	burst := &s.activity.Changes[s.lastIndex]
+	burst.start, burst.end = min(burst.start, now), max(burst.end, now)
+	burst.count++
+}
+
+// findErasedPeriod looks for a power loss between the latest record and the time end.
+func (s *Scanner) findErasedPeriod(end time.Time) {
+	for _, powerLoss := range s.listPowerLosses(s.router) {
+		if s.recordsAll && powerLoss.Start.After(s.now) && !powerLoss.Start.After(end) {
+			s.activity.ErasedPeriods.addPeriod(s.now, powerLoss.Start)
 		}
-	case route.Cause == transition.CauseSession:
-		s.addDisturbance(ReasonSession, at)
-	case route.Cause == transition.CauseOrigin || route.Cause == transition.CausePolicy:
-		s.addChange(Change{route.Prefix, at, ReasonPolicy}, maxOtherChangeCount)
-	case route.WasUsable != route.Usable &&
-		(isRejected(route.State) || isRejected(route.PreviousState) || route.Cause == transition.CauseMalformed):
-		s.addChange(Change{route.Prefix, at, ReasonUpstream}, maxOtherChangeCount)
 	}
 }
 
-func isRejected(state model.RouteState) bool {
-	return state != model.RouteAbsent && !state.IsUsable()
-}
-
-func (s *Scanner) addChange(change Change, limit int) {
-	if !s.converged {
-		return
-	}
-	if s.changeCounts[change.Reason]++; s.changeCounts[change.Reason] > limit {
-		s.addDisturbance(change.Reason, change.Time)
-	} else {
-		s.activity.Changes = append(s.activity.Changes, change)
-	}
-}
-
-// addDisturbance joins causes whose settle times overlap, so the list stays short.
-func (s *Scanner) addDisturbance(reason Reason, at time.Time) {
-	if !s.converged {
-		return
-	}
-	periods := s.activity.Disturbances[reason]
-	if last := len(periods) - 1; last >= 0 && at.Sub(periods[last].End) < s.fabric.settleTime {
-		periods[last].End = clock.SelectLater(periods[last].End, at)
-	} else {
-		s.activity.Disturbances[reason] = append(periods, Interval{at, at})
-	}
-}
-
-// FinishScan returns the Activity. The Scanner must not be used afterwards.
-func (s *Scanner) FinishScan() *Activity {
-	s.activity.ViewOutages.addPeriod(s.outageStart, endOfTime)
-	return &s.activity
+// FinishScan returns the Activity of a log that was read up to the time end. The Scanner must not be used afterwards.
+func (s *Scanner) FinishScan(end time.Time) Activity {
+	s.findErasedPeriod(end)
+	slices.SortFunc(s.activity.Changes, func(a, b Burst) int { return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.start, b.start)) })
+	return s.activity
 }

@@ -196,7 +196,7 @@ func (j *TableJudge) FinishDump(readErr error) (*Findings, *Table) {
 		case isReached && len(origins) == 0 && !j.expectation.hasImpairedRouter:
 			j.table.addDiscrepancy(&j.table.Unexpected, prefix)
 		case !isReached && slices.ContainsFunc(origins, func(asn uint32) bool { return reachable[asn] }):
-			if j.expectation.changed[prefix] == nil || !j.hasInvalidOrigin(prefix, origins) {
+			if j.expectation.changed[prefix] == nil || !j.expectation.hasInvalidOrigin(prefix, origins) {
 				j.table.addDiscrepancy(&j.table.Missing, prefix)
 			}
 		}

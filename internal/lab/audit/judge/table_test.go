@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"net/netip"
 	"testing"
 
 	"pathseal.example/pathseal/internal/lab/inventory"
@@ -30,7 +29,7 @@ func (l *testLab) announceAtOrigin(second int) {
 // judgeTables judges dumps taken at second 500.
 func (l *testLab) judgeTables(routes testTables) *Findings {
 	history, now := l.buildHistory(), makeTime(500)
-	origins := NewOrigins(history.Fabric, map[uint32][]netip.Prefix{1: {testPrefix}})
+	activities := l.traceCauses(history)
 	findings := &Findings{}
 	var tables []*Table
 	for name, router := range history.routers {
@@ -53,7 +52,7 @@ func (l *testLab) judgeTables(routes testTables) *Findings {
 		if route, isListed := routes[name]; route != nil || !isListed { // A nil entry stands for a truncated dump.
 			records = append(records, transition.Record{Kind: transition.KindEnd})
 		}
-		tableJudge := NewTableJudge(history, NewExpectation(history, origins, now), router, NewVerifier(1))
+		tableJudge := NewTableJudge(history, NewExpectation(history, activities, now), router, NewVerifier(1))
 		for _, record := range records {
 			record.Time = now
 			tableJudge.AddRecord(&record)
@@ -62,7 +61,7 @@ func (l *testLab) judgeTables(routes testTables) *Findings {
 		findings.Merge(part)
 		tables = append(tables, table)
 	}
-	findings.Merge(JudgeTables(history, origins, tables, Interval{now, now}))
+	findings.Merge(JudgeTables(history, activities, tables, Interval{now, now}))
 	return findings
 }
 
@@ -93,7 +92,12 @@ func TestTables(t *testing.T) {
 			l.addPartition(100, 400, scopeAll, "router:r3")
 			delete(routes, "r4")
 		}},
-		{"a fault keeps a view behind", "router_cut_off", func(l *testLab, routes testTables) {
+		{"a cut-off router has the route unsigned", "router_cut_off", func(l *testLab, routes testTables) {
+			l.cutOffAt["r3"] = 50
+			l.addPartition(50, 2000, scopeCacheRouter, "router:r3")
+			routes["r3"].State = model.RouteUnsigned
+		}},
+		{"a cut-off router lacks the route", "P5: valley-free path", func(l *testLab, routes testTables) {
 			l.cutOffAt["r3"] = 50
 			l.addPartition(50, 2000, scopeCacheRouter, "router:r3")
 			delete(routes, "r3")
@@ -105,7 +109,8 @@ func TestTables(t *testing.T) {
 			delete(routes, "r4")
 		}},
 		{"withdrawn everywhere", "", func(l *testLab, routes testTables) { l.withdrawAtOrigin(200, testPrefix); clear(routes) }},
-		{"withdrawal in transit", "route_churn", func(l *testLab, routes testTables) { l.withdrawAtOrigin(499, testPrefix); delete(routes, "r1") }},
+		{"withdrawal during the dumps", "route_churn", func(l *testLab, routes testTables) { l.withdrawAtOrigin(500, testPrefix); delete(routes, "r1") }},
+		{"withdrawal in transit", "still_converging", func(l *testLab, routes testTables) { l.withdrawAtOrigin(499, testPrefix); delete(routes, "r1") }},
 		{"announced at run time against a ROA", "", func(l *testLab, routes testTables) {
 			l.announceAtOrigin(200)
 			l.dropRoute(200, l.oldKey, model.RouteOriginInvalid, transition.CauseUpdate)

@@ -8,31 +8,28 @@ import (
 	"pathseal.example/pathseal/internal/router/transition"
 )
 
+const viewFresh = "fresh"
+
 // This file compares a router's views with what the CAs were told (P1, P3, P4)
 // and judges how long the router used each revoked key (P4).
 
-func (j *RouterJudge) judgeView(view *transition.Event) {
+func (j *RouterJudge) judgeView(previous, view *transition.Event) {
 	j.findings.Counts[P4].Checked++
-	if view.Attested && j.view.Attested && view.Position.Compare(j.view.Position) < 0 {
-		j.addViolation(P4, "the view moved back from position %v to %v", j.view.Position, view.Position)
+	if view.Attested && previous.Attested && view.Position.Compare(previous.Position) < 0 {
+		j.addViolation(P4, "the view moved back from position %v to %v", previous.Position, view.Position)
 	}
-	if view.Fresh && !j.view.Fresh {
+	wasFresh := j.staleDeadline.Before(endOfTime)
+	if view.Fresh && !wasFresh {
 		j.freshSince = j.now
 	}
-	if !view.Fresh && j.view.Fresh && j.wasReachable(j.router, view.ReadAt.Add(-j.cycle), j.now) {
+	if !view.Fresh && wasFresh && j.wasReachable(j.router, view.ReadAt.Add(-j.cycle), j.now) {
 		j.findings.addWarning(j.newViolation(P4), "the view became stale although a cache could reach a repository quorum")
 	}
-	j.view, j.staleDeadline = *view, endOfTime
+	j.staleDeadline = endOfTime
 	if view.Fresh {
 		j.staleDeadline = view.ReadAt.Add(2*j.cycle + j.processingTime)
 	}
-	for _, id := range view.RemovedKeys {
-		delete(j.viewKeys, id)
-		delete(j.keyAddedAt, id)
-		j.removedKeys = view.RemovedKeys
-	}
 	for _, added := range view.AddedKeys {
-		j.viewKeys[added.KeyID], j.keyAddedAt[added.KeyID] = added.PublicKey, j.now
 		j.findings.Counts[P1].Checked++
 		if k := j.keys[added.KeyID]; k == nil || !bytes.Equal(k.publicKey, added.PublicKey) || !k.publication.wasRequestedBy(j.now.Add(j.clockSkew)) {
 			j.addViolation(P1, "the view holds key %s of AS%d, which that network's CA had not published", added.SKI, added.ASN)
@@ -78,15 +75,32 @@ func (j *RouterJudge) checkViewContent(view *transition.Event) {
 }
 
 // checkStaleFlag checks that a running router has flagged a view of two cycles' age.
-func (j *RouterJudge) checkStaleFlag() {
-	if !j.now.After(j.staleDeadline) {
+func (j *RouterJudge) checkStaleFlag(now time.Time) {
+	if !now.After(j.staleDeadline) {
 		return
 	}
 	staleAt := j.staleDeadline.Add(-j.processingTime)
 	if !j.wasStopped(j.router.ID, staleAt, j.staleDeadline) && !j.labDown.overlapsPeriod(staleAt, j.staleDeadline) {
-		j.addViolation(P4, "the view is %s old and not flagged stale", j.now.Sub(j.view.ReadAt).Round(time.Millisecond))
+		j.findings.addViolation(Violation{Promise: P4, Router: j.router.Name, Time: now},
+			"the view is %s old and not flagged stale", now.Sub(j.view.ReadAt).Round(time.Millisecond))
 	}
 	j.view.Fresh, j.staleDeadline = false, endOfTime
+}
+
+// checkStatuses compares what the status API showed until the time end with the current view.
+func (j *RouterJudge) checkStatuses(end time.Time) {
+	for ; len(j.uncheckedStatuses) > 0 && !j.uncheckedStatuses[0].End.After(end); j.uncheckedStatuses = j.uncheckedStatuses[1:] {
+		status := &j.uncheckedStatuses[0]
+		age := status.Start.Sub(j.view.ReadAt)
+		if j.view.ReadAt.IsZero() || age <= 2*j.cycle+j.processingTime || j.wasStopped(j.router.ID, status.Start.Add(-j.processingTime), status.End) {
+			continue
+		}
+		j.findings.Counts[P4].Checked++
+		if status.ViewState == viewFresh || status.ValidRouteCount > 0 {
+			j.findings.addViolation(Violation{Promise: P4, Router: j.router.Name, Time: status.End},
+				"the status API shows a %s view and %d valid routes, although the view is %s old", status.ViewState, status.ValidRouteCount, age.Round(time.Millisecond))
+		}
+	}
 }
 
 // endKeyUsage judges a key that the router's usable routes depended on until now.
@@ -109,6 +123,6 @@ func (j *RouterJudge) endKeyUsage(id model.KeyID) {
 	case wasReachableUntil(deadline.Add(j.processingTime)) || wasReachableUntil(j.now):
 		j.addViolation(P4, "key %s of AS%d was in use %s after its revocation, although a cache could reach a repository quorum", id.SKI, id.ASN, age)
 	default:
-		j.countExcusal(ReasonCutOff)
+		j.findings.Exemptions[ReasonCutOff].Count++
 	}
 }

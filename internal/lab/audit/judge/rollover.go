@@ -1,0 +1,134 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+// An emergency stages for at most 0.1 cycle, drains for 0.5 and purges for 2.
+const (
+	emergencyRevocationCycles = 0.6
+	emergencyTotalCycles      = 2.6
+)
+
+// rollover is the latest state of a rollover in the CAs' event logs.
+type rollover struct {
+	api.Rollover
+	asn uint32
+	// endedAt is endOfTime while the rollover is in progress.
+	endedAt time.Time
+}
+
+func (h *History) addRolloverEvent(event *api.KeyEvent) {
+	siblings := h.rolloversByRouter[event.Rollover.Router]
+	index := slices.IndexFunc(siblings, func(r *rollover) bool {
+		// A CA that has lost its disk can start a rollover again under the same ID.
+		return r.ID == event.Rollover.ID && (r.endedAt.Equal(endOfTime) || r.StartedAt.Equal(event.Rollover.StartedAt))
+	})
+	if index < 0 {
+		index, siblings = len(siblings), append(siblings, &rollover{asn: event.ASN, endedAt: endOfTime})
+		h.rollovers, h.rolloversByRouter[event.Rollover.Router] = append(h.rollovers, siblings[index]), siblings
+	}
+	if r := siblings[index]; r.endedAt.Equal(endOfTime) {
+		if r.Rollover = *event.Rollover; event.Type == api.EventRolloverFinished {
+			r.endedAt = event.Time
+		}
+	}
+}
+
+// ListRollovers returns the finished rollovers in the order of their end, other than deliveries of a first key.
+func (h *History) ListRollovers() []api.Rollover {
+	finished := []api.Rollover{}
+	for _, r := range slices.SortedStableFunc(slices.Values(h.rollovers), func(a, b *rollover) int { return a.endedAt.Compare(b.endedAt) }) {
+		if r.endedAt.Before(endOfTime) && (!r.OldSKI.IsZero() || r.Emergency) {
+			finished = append(finished, r.Rollover)
+		}
+	}
+	return finished
+}
+
+// JudgeCAs checks what the CAs did and showed up to the time end: a finished rollover revoked its
+// keys, an emergency met its deadlines, and a key was listed as revoked only once that was acknowledged.
+func JudgeCAs(history *History, end time.Time) *Findings {
+	findings := &Findings{}
+	for _, r := range history.rollovers {
+		request := api.RolloverRequest{Emergency: r.Emergency, AllKeys: r.AllKeys, Quarantine: r.Quarantine}
+		startedAt := r.StartedAt
+		for _, record := range history.rolloverRequests[r.Router] {
+			if record.Rollover.ID == r.ID {
+				request, startedAt = *record.Rollover, clock.SelectEarlier(startedAt, record.Time)
+			}
+		}
+		if request.Emergency != r.Emergency {
+			findings.addViolation(Violation{Promise: P2, Router: r.Router, Time: r.StartedAt},
+				"rollover %s ran with emergency=%v, but was requested with emergency=%v", r.ID, r.Emergency, request.Emergency)
+		}
+		if r.Phase == api.PhaseDone {
+			history.checkRevokedKeys(findings, r, request.AllKeys || request.Quarantine)
+		}
+		if request.Emergency {
+			history.checkEmergencyDeadlines(findings, r, Interval{startedAt, end})
+		}
+	}
+	return findings
+}
+
+// checkRevokedKeys checks the acknowledgements. JudgeReplica then finds each on the CRL.
+func (h *History) checkRevokedKeys(findings *Findings, r *rollover, includesStandby bool) {
+	// A recovering CA can retire exposed keys and leave the active one.
+	replacesActiveKey := r.Emergency || !r.NewSKI.IsZero()
+	for _, k := range h.keysByASN[r.asn] {
+		wasActive := replacesActiveKey && !k.activatedAt.IsZero() && k.activatedAt.Before(r.StartedAt)
+		wasStandby := includesStandby && k.publication.isAcknowledged() && k.publication.acknowledgedAt.Before(r.StartedAt)
+		if k.SKI != r.OldSKI && (k.router != r.Router || k.SKI == r.NewSKI || !wasActive && !wasStandby) {
+			continue
+		}
+		findings.Counts[P4].Checked++
+		if !k.revocation.wasAcknowledgedBy(r.endedAt.Add(h.clockSkew)) {
+			findings.addViolation(Violation{Promise: P4, Router: r.Router, Time: r.endedAt}, "rollover %s is done, but key %s is not revoked", r.ID, k.SKI)
+		}
+	}
+}
+
+func (h *History) checkEmergencyDeadlines(findings *Findings, r *rollover, period Interval) {
+	period.End = clock.SelectEarlier(period.End, r.endedAt)
+	revokedAt := period.End
+	if !r.RevocationAcknowledgedAt.IsZero() {
+		revokedAt = r.RevocationAcknowledgedAt
+	}
+	for _, step := range []struct {
+		name       string
+		end        time.Time
+		cycleCount float64
+	}{{"revoked", revokedAt, emergencyRevocationCycles}, {"finished", period.End, emergencyTotalCycles}} {
+		findings.Counts[P4].Checked++
+		limit := time.Duration(step.cycleCount * float64(h.cycle))
+		if elapsed := step.end.Sub(h.findCARecovery(r.asn, period.Start, step.end)); elapsed > limit+2*h.processingTime {
+			findings.addViolation(Violation{Promise: P4, Router: r.Router, Time: step.end},
+				"emergency %s had not %s after %s with a running CA and a repository quorum; the deadline is %s", r.ID, step.name, elapsed.Round(time.Millisecond), limit)
+		}
+	}
+}
+
+// findCARecovery returns start, or a cycle after the last fault until end that involved a replica or
+// a CA of network asn. That cycle covers an election, the expiry of a lease and a retry.
+func (h *History) findCARecovery(asn uint32, start, end time.Time) time.Time {
+	for _, f := range h.faults {
+		if !f.Start.After(end) && f.Scope != scopeCacheRouter && slices.ContainsFunc(f.Nodes, func(id string) bool {
+			node := h.inventory.FindNode(id)
+			return node != nil && (node.Role == identity.RoleRepo || node.Role == identity.RoleCA && node.ASN == asn)
+		}) {
+			start = clock.SelectLater(start, f.End.Add(h.cycle))
+		}
+	}
+	for _, period := range h.labDown {
+		if !period.Start.After(end) {
+			start = clock.SelectLater(start, period.End)
+		}
+	}
+	return start
+}

@@ -1,0 +1,129 @@
+package judge
+
+import (
+	"cmp"
+	"time"
+
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/transition"
+)
+
+// peerState is what the judge knows about a router's session with one of the lab's routers.
+type peerState struct {
+	inboundLink
+	node  *inventory.Node
+	index int32
+	// resetReason is why the session last ended. It exempts the routes that the session takes with it,
+	// and the announcements of the next table transfer, until transferDeadline.
+	resetReason      Reason
+	transferDeadline time.Time
+	// impairmentReason is why a route from the peer was last rejected or downgraded. It exempts the route's return.
+	impairmentReason Reason
+	// powerLosses holds the periods in which the peer's records can be missing because its host was about to lose power.
+	powerLosses Intervals
+	// earliestSendTime is inboundLink.getEarliestSendTime of receivedAt, in Unix milliseconds.
+	receivedAt       time.Time
+	earliestSendTime int64
+	// linkReason exempts every UPDATE from the peer at receivedAt.
+	linkReason Reason
+}
+
+// findPeer returns nil for a local route and for a peer that is not one of the lab's routers.
+func (j *logJudge) findPeer(name string) *peerState {
+	if name != j.lastPeerName {
+		j.lastPeerName, j.lastPeer = name, j.peerStates[name]
+	}
+	peer := j.lastPeer
+	if peer != nil && !peer.receivedAt.Equal(j.now) {
+		earliest := peer.getEarliestSendTime(j.now)
+		peer.receivedAt, peer.earliestSendTime, peer.linkReason = j.now, earliest.UnixMilli(), ReasonNone
+		if peer.powerLosses.overlapsPeriod(j.now.Add(-j.processingTime), j.now) {
+			peer.linkReason = ReasonFault
+		} else if j.hadCommand(peer.node, earliest) || j.hadCommand(j.router, earliest) {
+			peer.linkReason = ReasonPolicy
+		}
+	}
+	return peer
+}
+
+func (j *logJudge) hadCommand(router *inventory.Node, start time.Time) bool {
+	return j.commands[router].overlapsPeriod(j.clampToAuditedPeriod(start), j.now.Add(j.clockSkew))
+}
+
+// clampToAuditedPeriod returns the later of start and the last convergence, which ends the effects of earlier inputs.
+func (j *logJudge) clampToAuditedPeriod(start time.Time) time.Time {
+	if index := j.unaudited.findIndex(j.now); index > 0 && j.unaudited[index-1].End.After(start) {
+		return j.unaudited[index-1].End
+	}
+	return start
+}
+
+func (j *logJudge) judgeRestart() {
+	j.startedAt, j.restartReason = j.now, ReasonNone
+	if j.hasFault(j.now.Add(-j.settleTime), j.now, func(f *fault) bool { return f.Type == faultCrash && f.stopsNode(j.router.ID) }) {
+		j.restartReason = ReasonFault
+	}
+	j.signingReason = j.restartReason
+	for _, peer := range j.peerStates {
+		peer.resetReason = j.restartReason
+	}
+	if j.countTransition() && !j.countExemption(j.restartReason) {
+		j.addUnexplained("the router restarted without an injected crash")
+	}
+}
+
+func (j *logJudge) judgeSession(event *transition.Event) {
+	previous, peer := j.sessions[event.Peer], j.findPeer(event.Peer)
+	j.sessions[event.Peer] = new(*event)
+	switch {
+	case peer == nil:
+		return
+	case event.Established:
+		// A restarting peer defers its table until it has those of its own peers.
+		peer.transferDeadline = j.now.Add(j.inventory.RestartTime.Duration() + j.settleTime)
+		return
+	case previous == nil || !previous.Established:
+		return
+	case j.wasCut(j.router.ID, peer.node.ID, scopeAll, j.now.Add(-j.GetRecoveryTime()), j.now):
+		peer.resetReason = ReasonFault
+	case peer.linkReason != ReasonNone:
+		peer.resetReason = peer.linkReason
+	case !previous.BGPsec && j.router.Signing && peer.node.Signing && j.isAudited:
+		peer.resetReason = ReasonUpgrade
+	default:
+		peer.resetReason = ReasonNone
+	}
+	if j.countTransition() && !j.countExemption(peer.resetReason) {
+		j.addUnexplained("session with %s ended without a fault or a command at either end: %s", event.Peer, event.Reason)
+	}
+}
+
+// judgeSigningKey leaves in signingReason why the router stopped or resumed signing.
+func (j *logJudge) judgeSigningKey(id model.KeyID) {
+	previous := j.signingKey
+	j.signingKey = id
+	switch {
+	case !j.countTransition():
+	case !id.SKI.IsZero():
+		j.signingReason = cmp.Or(j.signingReason, ReasonRestored)
+		if j.viewKeys[id] == nil {
+			j.addViolation(P2, "the router signs with key %s, which is not in its own view", id.SKI)
+		}
+	case !previous.SKI.IsZero():
+		j.signingReason = j.explainSigningStop(j.keys[previous])
+		if !j.countExemption(j.signingReason) {
+			j.addViolation(P2, "the router stopped signing with key %s and has no other, so its routes are downgraded to unsigned", previous.SKI)
+		}
+	}
+}
+
+func (j *logJudge) explainSigningStop(k *key) Reason {
+	if k == nil {
+		return ReasonNone
+	}
+	if j.hadEmergency(j.router.Name, cmp.Or(k.activatedAt, k.publication.requestedAt).Add(-j.processingTime), j.now) {
+		return ReasonEmergency
+	}
+	return cmp.Or(j.explainRevocation(k, nil), j.explainUnknownKeys(j.router.ASN))
+}
