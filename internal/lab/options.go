@@ -44,7 +44,9 @@ type InitOptions struct {
 	HoldTime    time.Duration
 	KeyLifetime time.Duration
 	ROAs        *bool
-	SampleOneIn uint32
+	// RouteReflectors replaces the full iBGP mesh of each network with two reflectors.
+	RouteReflectors bool
+	SampleOneIn     uint32
 
 	Hosts []string
 	Ports PortRange

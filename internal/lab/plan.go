@@ -22,6 +22,7 @@ import (
 const (
 	replicaCount     = 5
 	backupCacheCount = 2
+	reflectorCount   = 2
 	// maxNodesPerSupervisor keeps a supervisor below about 10,000 file descriptors.
 	maxNodesPerSupervisor = 256
 )
@@ -172,7 +173,7 @@ func (p *plan) addNetwork(hostIndex int, network topology.Network, routers []top
 		cache = p.addNode(hostIndex, &inventory.Node{ID: "cache:" + asnText, Role: identity.RoleCache, Name: "cache-" + asnText, ASN: asn})
 		p.connectToRepository(cache, inventory.KindRRDP)
 	}
-	for index, r := range routers {
+	for _, r := range routers {
 		node := p.addNode(hostIndex, &inventory.Node{ID: "router:" + r.Name, Role: identity.RoleRouter, Name: r.Name, ASN: asn, Signing: r.Signing})
 		if r.Signing {
 			node.SignedRouteEstimate = p.signedRouteCounts[r.Name]
@@ -181,10 +182,25 @@ func (p *plan) addNetwork(hostIndex int, network topology.Network, routers []top
 			p.connectNodes(node, backup, inventory.KindRTR)
 			p.connectNodes(authority, node, inventory.KindActivation)
 		}
-		for _, other := range routers[:index] {
-			m.Links = append(m.Links, inventory.Link{RouterA: r.Name, RouterB: other.Name, Internal: true})
+	}
+	m.Links = append(m.Links, listInternalLinks(routers, p.options.RouteReflectors)...)
+}
+
+// listInternalLinks returns the iBGP sessions of one network's routers.
+func listInternalLinks(routers []topology.Router, useReflectors bool) (links []inventory.Link) {
+	meshSize := len(routers)
+	if useReflectors && len(routers) > reflectorCount {
+		// A legacy reflector would drop the signatures, so signing routers come first.
+		isSigning, isLegacy := func(r topology.Router) bool { return r.Signing }, func(r topology.Router) bool { return !r.Signing }
+		routers = append(slices.DeleteFunc(slices.Clone(routers), isLegacy), slices.DeleteFunc(slices.Clone(routers), isSigning)...)
+		meshSize = reflectorCount
+	}
+	for index, r := range routers {
+		for _, other := range routers[:min(index, meshSize)] {
+			links = append(links, inventory.Link{RouterA: r.Name, RouterB: other.Name, Internal: true, ReflectorClient: index >= meshSize})
 		}
 	}
+	return links
 }
 
 func (p *plan) addSessions() {
@@ -198,16 +214,16 @@ func (p *plan) addSessions() {
 		}
 		roles[[2]uint32{relationship.A, relationship.B}], roles[[2]uint32{relationship.B, relationship.A}] = forward, reverse
 	}
-	addPeer := func(local, remote *inventory.Node, address string, isPassive bool) {
+	addPeer := func(local, remote *inventory.Node, address string, isPassive, isClient bool) {
 		p.peers[local] = append(p.peers[local], router.PeerConfig{SessionConfig: router.SessionConfig{
 			Name: remote.Name, Address: address, ASN: remote.ASN, RouterID: netip.MustParseAddr(remote.RouterID),
 			Role: roles[[2]uint32{local.ASN, remote.ASN}], Passive: isPassive,
-		}})
+		}, RouteReflectorClient: isClient})
 	}
 	for _, link := range m.Links {
 		dialer, listener := m.FindNode("router:"+link.RouterA), m.FindNode("router:"+link.RouterB)
-		addPeer(dialer, listener, p.connectNodes(dialer, listener, inventory.KindBGP), false)
-		addPeer(listener, dialer, GetDialAddress(listener.Host, dialer.ProtocolAddress), true)
+		addPeer(dialer, listener, p.connectNodes(dialer, listener, inventory.KindBGP), false, false)
+		addPeer(listener, dialer, GetDialAddress(listener.Host, dialer.ProtocolAddress), true, link.ReflectorClient)
 	}
 }
 

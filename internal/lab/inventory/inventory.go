@@ -74,6 +74,8 @@ type Link struct {
 	RouterA  string `json:"router_a"`
 	RouterB  string `json:"router_b"`
 	Internal bool   `json:"internal,omitempty"`
+	// ReflectorClient means that RouterB is a route reflector and RouterA its client.
+	ReflectorClient bool `json:"reflector_client,omitempty"`
 }
 
 // Supervisor is a process that runs a group of nodes and the proxies that they dial.
