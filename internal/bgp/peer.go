@@ -3,21 +3,16 @@ package bgp
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
+	"strconv"
+	"strings"
 	"sync"
 	"syscall"
-	"time"
 
-	"golang.org/x/sys/unix"
-)
-
-const (
-	defaultConnectRetry    = 30 * time.Second
-	minDefaultSendHoldTime = 8 * time.Minute
+	"pathseal.example/pathseal/internal/bgp/bfd"
 )
 
 // Values of PeerStatus.State (RFC 4271 section 8).
@@ -29,42 +24,6 @@ const (
 	StateOpenConfirm = "open_confirm"
 	StateEstablished = "established"
 )
-
-// PeerConfig describes one neighbour.
-type PeerConfig struct {
-	// Name identifies the peer in the log. The default is Address.
-	Name string
-	// Address is host:port. A host name is resolved again at each retry.
-	Address string
-	ASN     uint32
-	// RouterID, if set, must match the peer's OPEN. It distinguishes peers that
-	// share an IP address and ASN.
-	RouterID netip.Addr
-	// Passive disables outbound connections.
-	Passive bool
-	// HoldTime is at least 3 s, or zero to disable keepalives.
-	HoldTime time.Duration
-	// SendHoldTime defaults to the larger of 8 minutes and twice HoldTime.
-	SendHoldTime time.Duration
-	// ConnectRetry limits the backoff between attempts. The default is 30 s.
-	ConnectRetry time.Duration
-	// MD5Password enables TCP-MD5 (RFC 2385).
-	MD5Password string
-	// Role is the local speaker's role towards an external peer. A peer that announces a role that
-	// does not match is refused, and so is one that announces none if RequireRole is set.
-	Role        Role
-	RequireRole bool
-	// GTSMHops, unless zero, sends with TTL 255 and drops packets from more than this many hops
-	// away (RFC 5082). A directly connected peer is 1 hop away.
-	GTSMHops uint8
-	// BFDInterval, unless zero, enables single-hop BFD (RFC 5881) with this packet interval. The
-	// peer detects a failure after BFDMultiplier intervals; the default is 3.
-	BFDInterval   time.Duration
-	BFDMultiplier uint8
-	// IsShutDown starts the peer as after Peer.Shutdown(ShutdownText).
-	IsShutDown   bool
-	ShutdownText string
-}
 
 // Handler is the routing side of a peer.
 type Handler interface {
@@ -81,6 +40,8 @@ type PeerStatus struct {
 	State, LastError string
 	// LastSessionError is why the last established session ended. Failed attempts do not replace it.
 	LastSessionError string
+	// BFDState is empty without BFD, and otherwise "down", "init", "up" or BFDUnavailable.
+	BFDState string
 	// IsShutDown is true between Peer.Shutdown and Peer.Enable.
 	IsShutDown bool
 }
@@ -101,30 +62,8 @@ type Peer struct {
 	status          PeerStatus
 	lastRemoteID    netip.Addr
 	lastLoggedError string
-}
-
-// Check returns an error for settings that AddPeer would refuse, apart from the address.
-func (c *PeerConfig) Check() error {
-	switch {
-	case c.ASN == 0:
-		return errors.New("ASN must not be 0")
-	case c.HoldTime != 0 && (c.HoldTime < minHoldTime || c.HoldTime > maxHoldTime):
-		return fmt.Errorf("hold time %v must be 0 or between %v and %v", c.HoldTime, minHoldTime, maxHoldTime)
-	case c.SendHoldTime < 0 || c.ConnectRetry < 0:
-		return fmt.Errorf("send hold time %v and connect retry %v must not be negative", c.SendHoldTime, c.ConnectRetry)
-	case len(c.MD5Password) > unix.TCP_MD5SIG_MAXKEYLEN:
-		return fmt.Errorf("TCP-MD5 password is longer than %d bytes", unix.TCP_MD5SIG_MAXKEYLEN)
-	}
-	return CheckShutdownText(c.ShutdownText)
-}
-
-func (c *PeerConfig) applyDefaults(localASN uint32) {
-	if c.ASN == localASN {
-		c.Role = RoleNone
-	}
-	c.HoldTime = time.Duration(roundUpToSeconds(c.HoldTime)) * time.Second
-	c.SendHoldTime = cmp.Or(c.SendHoldTime, max(minDefaultSendHoldTime, 2*c.HoldTime))
-	c.ConnectRetry = cmp.Or(c.ConnectRetry, defaultConnectRetry)
+	bfdSession      *bfd.Session
+	bfdErr          error
 }
 
 // AddPeer starts connecting to a neighbour and accepting its connections.
@@ -175,7 +114,9 @@ func (p *Peer) Close() {
 func (p *Peer) Status() PeerStatus {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.status
+	status := p.status
+	status.BFDState = p.getBFDState()
+	return status
 }
 
 func (p *Peer) setState(state string, isShutDown bool) {
@@ -203,7 +144,7 @@ func (p *Peer) checkOpen(open *openMessage) error {
 	return p.config.checkRole(open.capabilities.Role)
 }
 
-// rankOpen returns the preference that Speaker.findPeer describes, or 0 if
+// rankOpen returns the preference that findPeer describes, or 0 if
 // open cannot be from this peer.
 func (p *Peer) rankOpen(open *openMessage) int {
 	p.mutex.Lock()
@@ -220,6 +161,17 @@ func (p *Peer) rankOpen(open *openMessage) int {
 	default:
 		return 1
 	}
+}
+
+// acceptsZone reports whether the peer may connect through the interface named zone. Several links
+// can have the same link-local address.
+func (p *Peer) acceptsZone(zone string) bool {
+	_, configured, hasZone := strings.Cut(p.host, "%")
+	if !hasZone || zone == "" || configured == zone {
+		return true
+	}
+	link, err := net.InterfaceByName(zone)
+	return err == nil && configured == strconv.Itoa(link.Index)
 }
 
 // resolveHost updates the addresses from which the peer may connect.
@@ -253,12 +205,16 @@ func (p *Peer) openConnection() (*handshake, error) {
 
 func (p *Peer) configureSocket(_, address string, socket syscall.RawConn) error {
 	deferPortSelection(socket)
-	if p.config.MD5Password == "" {
-		return nil
-	}
 	endpoint, err := netip.ParseAddrPort(address)
 	if err != nil {
 		return err
 	}
-	return setMD5Password(socket, canonicalizeAddress(endpoint.Addr()), p.config.MD5Password)
+	remote := canonicalizeAddress(endpoint.Addr())
+	if p.config.GTSMHops != 0 {
+		err = setTTLOptions(socket, remote, getMinTTL(p.config.GTSMHops))
+	}
+	if err != nil || p.config.MD5Password == "" {
+		return err
+	}
+	return setMD5Password(socket, remote, p.config.MD5Password)
 }

@@ -240,7 +240,9 @@ func (m *peerMachine) establishSession(h *handshake) error {
 	m.peer.setState(StateEstablished, false)
 	m.peer.logger.Info("BGP session established", "router_id", session.RemoteID)
 	m.workers.Go(func() {
+		stopBFD := m.peer.startBFD(session)
 		session.Close(m.peer.handler.Serve(session))
+		stopBFD()
 		m.peer.sendEvent(peerEvent{kind: eventServeReturned})
 		session.releaseConnection()
 	})

@@ -40,6 +40,8 @@ type Speaker struct {
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
+	// bfdAddressPairs is the set of the local and remote addresses of running BFD sessions.
+	bfdAddressPairs sync.Map
 
 	mutex   sync.Mutex
 	sources map[netip.Addr]*source
@@ -49,6 +51,8 @@ type Speaker struct {
 type source struct {
 	peers        []*Peer
 	pendingCount int
+	// gtsmHops is constant.
+	gtsmHops uint8
 }
 
 // NewSpeaker starts listening. Connections from addresses without a peer are
@@ -127,9 +131,16 @@ func (s *Speaker) identifyConnection(h *handshake, origin *source) {
 	stop := context.AfterFunc(s.ctx, func() { h.closeConnection(nil) })
 	defer stop()
 	var peer *Peer
-	err := h.readOpen()
+	err := acceptWithGTSM(h.connection, origin.gtsmHops)
 	if err == nil {
-		peer, err = s.findPeer(origin, &h.remote)
+		err = h.readOpen()
+	} else {
+		for _, candidate := range s.listCandidates(origin, h) {
+			candidate.recordError(err)
+		}
+	}
+	if err == nil {
+		peer, err = findPeer(s.listCandidates(origin, h), &h.remote)
 	}
 	if err != nil {
 		s.config.Logger.Debug("refused a BGP connection", "source", h.connection.RemoteAddr(), "error", err)
@@ -139,19 +150,26 @@ func (s *Speaker) identifyConnection(h *handshake, origin *source) {
 	peer.sendEvent(peerEvent{kind: eventOpenReceived, handshake: h})
 }
 
-// findPeer selects the peer at origin that sent open. Among peers with the
+// listCandidates returns the peers at origin that may connect through the interface of h.
+func (s *Speaker) listCandidates(origin *source, h *handshake) []*Peer {
+	s.mutex.Lock()
+	peers := slices.Clone(origin.peers)
+	s.mutex.Unlock()
+	zone := h.connection.RemoteAddr().(*net.TCPAddr).Zone
+	return slices.DeleteFunc(peers, func(peer *Peer) bool { return !peer.acceptsZone(zone) })
+}
+
+// findPeer selects the candidate that sent open. Among peers with the
 // same ASN it prefers the configured router ID, then the router ID of the last
 // session, then a peer without a session.
-func (s *Speaker) findPeer(origin *source, open *openMessage) (*Peer, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(origin.peers) == 1 {
+func findPeer(candidates []*Peer, open *openMessage) (*Peer, error) {
+	if len(candidates) == 1 {
 		// The peer checks open itself, and shows a mismatch in its status.
-		return origin.peers[0], nil
+		return candidates[0], nil
 	}
 	var best *Peer
 	bestRank := 0
-	for _, peer := range origin.peers {
+	for _, peer := range candidates {
 		if rank := peer.rankOpen(open); rank > bestRank {
 			best, bestRank = peer, rank
 		}
@@ -189,14 +207,21 @@ func (s *Speaker) addPeerAddress(peer *Peer, address netip.Addr) error {
 	password := peer.config.MD5Password
 	switch origin := s.sources[address]; {
 	case origin == nil:
+		if peer.config.GTSMHops != 0 {
+			if err := prepareListenerForGTSM(s.listener, address); err != nil {
+				return err
+			}
+		}
 		if password != "" {
 			if err := s.setListenerPassword(address, password); err != nil {
 				return err
 			}
 		}
-		s.sources[address] = &source{peers: []*Peer{peer}}
+		s.sources[address] = &source{peers: []*Peer{peer}, gtsmHops: peer.config.GTSMHops}
 	case origin.peers[0].config.MD5Password != password:
 		return fmt.Errorf("peers at %v have different TCP-MD5 passwords, but a listener has one per address", address)
+	case origin.gtsmHops != peer.config.GTSMHops:
+		return fmt.Errorf("peers at %v have different GTSM settings, but a listener has one per address", address)
 	case !slices.Contains(origin.peers, peer):
 		origin.peers = append(origin.peers, peer)
 	}

@@ -1,0 +1,133 @@
+package bfd
+
+import (
+	"errors"
+	"time"
+)
+
+// slowInterval is the lowest transmit interval of a session that is not up.
+const slowInterval = time.Second
+
+// The failures of a session that was up. The peer's AdminDown is none (RFC 5882 section 3.2).
+var (
+	ErrDetectionTimeExpired = errors.New("no BFD packet within the detection time")
+	ErrPeerSignaledDown     = errors.New("the peer reported the BFD session down")
+)
+
+// machine is the state machine of RFC 5880 section 6.8, in the active role.
+type machine struct {
+	interval      time.Duration
+	multiplier    uint8
+	discriminator uint32
+
+	state      State
+	diagnostic uint8
+	// remote is the last accepted packet. Its myDiscriminator is zero after the detection time.
+	remote packet
+
+	lastReceivedAt, lastSentAt time.Time
+	// intervalFraction is the jitter of the current transmit interval.
+	intervalFraction                     float64
+	isPolling, isFinalDue, isStateUnsent bool
+}
+
+func newMachine(interval time.Duration, multiplier uint8, discriminator uint32) *machine {
+	return &machine{
+		interval: interval, multiplier: multiplier, discriminator: discriminator,
+		state: StateDown, isStateUnsent: true, remote: packet{state: StateDown, receiveInterval: time.Microsecond},
+	}
+}
+
+// setState starts a Poll Sequence on entering StateUp, where the transmit interval falls.
+func (m *machine) setState(state State, diagnostic uint8) {
+	m.state, m.diagnostic, m.isStateUnsent = state, diagnostic, true
+	m.isPolling = state == StateUp && m.interval < slowInterval
+}
+
+// handlePacket applies section 6.8.6, and returns the failure that received signals, if any.
+func (m *machine) handlePacket(received packet, now time.Time) (failure error) {
+	if received.yourDiscriminator != 0 && received.yourDiscriminator != m.discriminator || m.state == StateAdminDown {
+		return nil
+	}
+	m.remote, m.lastReceivedAt = received, now
+	m.isPolling = m.isPolling && received.flags&flagFinal == 0
+	m.isFinalDue = m.isFinalDue || received.flags&flagPoll != 0
+	switch local, remote := m.state, received.state; {
+	case remote == StateAdminDown && local != StateDown:
+		m.setState(StateDown, diagnosticNeighborDown)
+	case local == StateDown && remote == StateDown:
+		m.setState(StateInit, m.diagnostic)
+	case local == StateDown && remote == StateInit, local == StateInit && remote >= StateInit:
+		m.setState(StateUp, diagnosticNone)
+	case local == StateUp && remote == StateDown:
+		m.setState(StateDown, diagnosticNeighborDown)
+		return ErrPeerSignaledDown
+	}
+	return nil
+}
+
+func (m *machine) getDetectionDeadline() time.Time {
+	return m.lastReceivedAt.Add(time.Duration(m.remote.multiplier) * max(m.interval, m.remote.transmitInterval))
+}
+
+// checkDetectionTime applies section 6.8.4, and returns the failure of a session that was up.
+func (m *machine) checkDetectionTime(now time.Time) (failure error) {
+	if m.remote.myDiscriminator == 0 || now.Before(m.getDetectionDeadline()) {
+		return nil
+	}
+	m.remote.myDiscriminator = 0
+	if m.state == StateUp {
+		failure = ErrDetectionTimeExpired
+	}
+	if m.state >= StateInit {
+		m.setState(StateDown, diagnosticTimeExpired)
+	}
+	return failure
+}
+
+func (m *machine) getDesiredInterval() time.Duration {
+	if m.state == StateUp {
+		return m.interval
+	}
+	return max(m.interval, slowInterval)
+}
+
+// getPeriodicDeadline returns when the next periodic packet is due, or false if the peer asks for none.
+func (m *machine) getPeriodicDeadline() (time.Time, bool) {
+	isDemandMode := m.remote.flags&flagDemand != 0 && m.state == StateUp && m.remote.state == StateUp && !m.isPolling
+	interval := max(m.getDesiredInterval(), m.remote.receiveInterval)
+	return m.lastSentAt.Add(time.Duration(float64(interval) * m.intervalFraction)), m.remote.receiveInterval != 0 && !isDemandMode
+}
+
+// takePacket returns the packet that is due at now, if any (section 6.8.7). random is in [0, 1).
+func (m *machine) takePacket(now time.Time, random float64) (packet, bool) {
+	next := packet{
+		state: m.state, diagnostic: m.diagnostic, multiplier: m.multiplier,
+		myDiscriminator: m.discriminator, yourDiscriminator: m.remote.myDiscriminator,
+		transmitInterval: m.getDesiredInterval(), receiveInterval: m.interval,
+	}
+	if m.isFinalDue {
+		m.isFinalDue, next.flags = false, flagFinal
+		return next, true
+	}
+	if deadline, isPeriodic := m.getPeriodicDeadline(); !m.isStateUnsent && (!isPeriodic || now.Before(deadline)) {
+		return packet{}, false
+	}
+	if m.isPolling {
+		next.flags = flagPoll
+	}
+	// 75% to 90% of the interval is valid for every multiplier.
+	m.isStateUnsent, m.lastSentAt, m.intervalFraction = false, now, 0.75+0.15*random
+	return next, true
+}
+
+// getNextDeadline returns the earliest of limit and the running timers.
+func (m *machine) getNextDeadline(limit time.Time) time.Time {
+	if deadline, isPeriodic := m.getPeriodicDeadline(); isPeriodic && deadline.Before(limit) {
+		limit = deadline
+	}
+	if deadline := m.getDetectionDeadline(); m.remote.myDiscriminator != 0 && deadline.Before(limit) {
+		limit = deadline
+	}
+	return limit
+}

@@ -1,0 +1,81 @@
+package bgp
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"pathseal.example/pathseal/internal/bgp/bfd"
+)
+
+const (
+	defaultConnectRetry    = 30 * time.Second
+	minDefaultSendHoldTime = 8 * time.Minute
+)
+
+// PeerConfig describes one neighbour.
+type PeerConfig struct {
+	// Name identifies the peer in the log. The default is Address.
+	Name string
+	// Address is host:port. A host name is resolved again at each retry.
+	Address string
+	ASN     uint32
+	// RouterID, if set, must match the peer's OPEN. It distinguishes peers that
+	// share an IP address and ASN.
+	RouterID netip.Addr
+	// Passive disables outbound connections.
+	Passive bool
+	// HoldTime is at least 3 s, or zero to disable keepalives.
+	HoldTime time.Duration
+	// SendHoldTime defaults to the larger of 8 minutes and twice HoldTime.
+	SendHoldTime time.Duration
+	// ConnectRetry limits the backoff between attempts. The default is 30 s.
+	ConnectRetry time.Duration
+	// MD5Password enables TCP-MD5 (RFC 2385).
+	MD5Password string
+	// Role is the local speaker's role towards an external peer. A peer that announces a role that
+	// does not match is refused, and so is one that announces none if RequireRole is set.
+	Role        Role
+	RequireRole bool
+	// GTSMHops, unless zero, sends with TTL 255 and drops packets from more than this many hops
+	// away (RFC 5082). A directly connected peer is 1 hop away.
+	GTSMHops uint8
+	// BFDInterval, unless zero, enables single-hop BFD (RFC 5881) with this packet interval. The
+	// peer detects a failure after BFDMultiplier intervals; the default is 3.
+	BFDInterval   time.Duration
+	BFDMultiplier uint8
+	// IsShutDown starts the peer as after Peer.Shutdown(ShutdownText).
+	IsShutDown   bool
+	ShutdownText string
+}
+
+// Check returns an error for settings that AddPeer would refuse, apart from the address.
+func (c *PeerConfig) Check() error {
+	switch {
+	case c.ASN == 0:
+		return errors.New("ASN must not be 0")
+	case c.HoldTime != 0 && (c.HoldTime < minHoldTime || c.HoldTime > maxHoldTime):
+		return fmt.Errorf("hold time %v must be 0 or between %v and %v", c.HoldTime, minHoldTime, maxHoldTime)
+	case c.SendHoldTime < 0 || c.ConnectRetry < 0:
+		return fmt.Errorf("send hold time %v and connect retry %v must not be negative", c.SendHoldTime, c.ConnectRetry)
+	case len(c.MD5Password) > unix.TCP_MD5SIG_MAXKEYLEN:
+		return fmt.Errorf("TCP-MD5 password is longer than %d bytes", unix.TCP_MD5SIG_MAXKEYLEN)
+	}
+	if err := bfd.CheckInterval(cmp.Or(c.BFDInterval, bfd.MinInterval)); err != nil {
+		return err
+	}
+	return CheckShutdownText(c.ShutdownText)
+}
+
+func (c *PeerConfig) applyDefaults(localASN uint32) {
+	if c.ASN == localASN {
+		c.Role = RoleNone
+	}
+	c.HoldTime = time.Duration(roundUpToSeconds(c.HoldTime)) * time.Second
+	c.SendHoldTime = cmp.Or(c.SendHoldTime, max(minDefaultSendHoldTime, 2*c.HoldTime))
+	c.ConnectRetry = cmp.Or(c.ConnectRetry, defaultConnectRetry)
+}
