@@ -76,13 +76,22 @@ func FuzzSplitMessage(f *testing.F) {
 	f.Add(fullOpen.appendMessage(nil))
 	f.Add(newNotification(CodeCease, CeaseAdministrativeReset, "").appendMessage(nil))
 	f.Add(appendMarkerMessage(nil, safiMarker))
+	extended := fullOpen
+	extended.capabilities.Role, extended.capabilities.ExtendedMessage = RolePeer, true
+	f.Add(extended.appendMessage(nil))
+	f.Add(newAdministrativeCease(CeaseAdministrativeShutdown, "text").appendMessage(nil))
+	f.Add(AppendExtension(nil, SubtypeUnsignedFallback, []byte{1}))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		message, length, _ := SplitMessage(stream)
 		if _, err := ReadMessage(bytes.NewReader(stream)); (err == nil) != (length > 0) {
 			t.Fatalf("ReadMessage returned %v, but SplitMessage returned length %d", err, length)
 		}
 		ParseRouteRefresh(message.Body)
-		if message.Type == TypeNotification {
+		if message.Type == TypeRouteRefresh {
+			extension := parseExtension(message.Body)
+			require.Equal(t, extension, parseExtension(AppendExtension(nil, extension.Subtype, extension.Body)[HeaderLength:]))
+		}
+		if message.Type == TypeNotification && length <= MaxMessageLength {
 			if notification := parseNotification(message.Body); notification.Error() == "" || !bytes.Equal(notification.appendMessage(nil), stream[:length]) {
 				t.Fatalf("%v does not encode to its input", notification)
 			}

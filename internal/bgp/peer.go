@@ -62,8 +62,6 @@ type Peer struct {
 	status          PeerStatus
 	lastRemoteID    netip.Addr
 	lastLoggedError string
-	bfdSession      *bfd.Session
-	bfdErr          error
 }
 
 // AddPeer starts connecting to a neighbour and accepting its connections.
@@ -80,6 +78,9 @@ func (s *Speaker) AddPeer(config PeerConfig, handler Handler) (*Peer, error) {
 	}
 	if config.IsShutDown {
 		p.status = PeerStatus{State: StateIdle, IsShutDown: true}
+	}
+	if config.BFDInterval != 0 {
+		p.status.BFDState = bfd.StateDown.String()
 	}
 	// An incoming connection can use p as soon as it has an address.
 	p.ctx, p.cancel = context.WithCancelCause(s.ctx)
@@ -114,9 +115,7 @@ func (p *Peer) Close() {
 func (p *Peer) Status() PeerStatus {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	status := p.status
-	status.BFDState = p.getBFDState()
-	return status
+	return p.status
 }
 
 func (p *Peer) setState(state string, isShutDown bool) {

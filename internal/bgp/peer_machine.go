@@ -240,9 +240,12 @@ func (m *peerMachine) establishSession(h *handshake) error {
 	m.peer.setState(StateEstablished, false)
 	m.peer.logger.Info("BGP session established", "router_id", session.RemoteID)
 	m.workers.Go(func() {
-		stopBFD := m.peer.startBFD(session)
+		var bfdRunner sync.WaitGroup
+		if m.peer.config.BFDInterval != 0 {
+			bfdRunner.Go(func() { m.peer.runBFD(session) })
+		}
 		session.Close(m.peer.handler.Serve(session))
-		stopBFD()
+		bfdRunner.Wait()
 		m.peer.sendEvent(peerEvent{kind: eventServeReturned})
 		session.releaseConnection()
 	})

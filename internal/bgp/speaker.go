@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"pathseal.example/pathseal/internal/bgp/bfd"
 )
 
 const (
@@ -40,8 +42,7 @@ type Speaker struct {
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
-	// bfdAddressPairs is the set of the local and remote addresses of running BFD sessions.
-	bfdAddressPairs sync.Map
+	bfdService bfd.Service
 
 	mutex   sync.Mutex
 	sources map[netip.Addr]*source
@@ -88,6 +89,7 @@ func (s *Speaker) Close() {
 	s.mutex.Unlock()
 	_ = s.listener.Close()
 	s.goroutines.Wait()
+	s.bfdService.Close()
 }
 
 func (s *Speaker) acceptConnections() {

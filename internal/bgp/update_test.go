@@ -60,6 +60,13 @@ var errorHandlingCases = []struct{ name, attributes, nlri, expected string }{
 	{"external LOCAL_PREF", hexMandatory + "400501 00", hexNLRI, "accept"},
 	{"bad AS4_PATH", hexMandatory + "c01101 02", hexNLRI, "accept"},
 	{"unknown non-transitive", hexMandatory + "80c801 00", hexNLRI, "accept"},
+	{"AGGREGATOR with AS 0", hexMandatory + "c00708 00000000 c0000201", hexNLRI, "accept"},
+	{"AGGREGATOR flags", hexMandatory + "400708 0000fbf4 c0000201", hexNLRI, "accept"},
+	{"ATOMIC_AGGREGATE flags", hexMandatory + "c00600", hexNLRI, "accept"},
+	{"bad OTC", hexMandatory + "c02303 00fbf4", hexNLRI, "withdraw"},
+	{"bad NEXT_HOP", hexOrigin + hexASPath + "400300", hexNLRI, "withdraw"},
+	{"bad extended communities", hexMandatory + "c01004 00000001", hexNLRI, "withdraw"},
+	{"bad IPv6 extended communities", hexMandatory + "c01908 00000001 00000001", hexNLRI, "withdraw"},
 	{"bad ORIGIN", "400101 03" + hexASPath + hexNextHop, hexNLRI, "withdraw"},
 	{"ORIGIN flags", "c00101 00" + hexASPath + hexNextHop, hexNLRI, "withdraw"},
 	{"no ORIGIN", hexASPath + hexNextHop, hexNLRI, "withdraw"},
@@ -237,6 +244,12 @@ func TestAS4PathIsMergedBehindTwoByteHops(t *testing.T) {
 	const attributes = hexOrigin + hexNextHop + "400208 0203 fbf4 5ba0 fbf5"
 	for extra, expected := range map[string][]uint32{
 		"c0110a 0202 fa56ea00 0000fbf5":                                             {64500, 4200000000, 64501},
+		"c01116 0301 0000fc00 0401 0000fc01 0202 fa56ea00 0000fbf5":                 {64500, 4200000000, 64501},
+		"c0110a 0202 fa56ea00 0000fbf5 c00706 fbf4c0000201 c01208 00000000c0000201": {64500, 4200000000, 64501},
+		"c01106 0301 0000fc00":                                                      {64500, asTrans, 64501},
+		"c0110a 0202 fa56ea00 00000000":                                             {64500, asTrans, 64501},
+		"c0110a 0502 fa56ea00 0000fbf5":                                             {64500, asTrans, 64501},
+		"c0110c 0202 fa56ea00 0000fbf5 0300":                                        {64500, asTrans, 64501},
 		"c01112 0204 00000001 00000002 00000003 00000004":                           {64500, asTrans, 64501},
 		"c0110a 0202 fa56ea00 0000fbf5 c00706 fbf4c0000201 c01208 fa56ea00c0000201": {64500, asTrans, 64501},
 	} {
@@ -295,6 +308,7 @@ func FuzzParseUpdate(f *testing.F) {
 		f.Add(buildUpdateBody(f, test.attributes, test.nlri), true)
 	}
 	f.Add(buildUpdateBody(f, hexOrigin+hexNextHop+"400206 0202 fbf4 5ba0 c01106 0201 fa56ea00", hexNLRI), false)
+	f.Add(buildUpdateBody(f, hexMandatory+"800904 c0000209 800a04 0a000001 c02304 0000fbf4", hexNLRI), true)
 	f.Fuzz(func(t *testing.T, body []byte, isFourByte bool) {
 		var expected, actual Update
 		encoding := Encoding{FourByteASN: isFourByte, Internal: true, BGPsec: bothFamilies}
@@ -309,6 +323,9 @@ func FuzzParseUpdate(f *testing.F) {
 				require.NoError(t, ParseUpdate(stream[HeaderLength:], encoding, &actual))
 				if len(expected.Attributes.ASPath)+len(actual.Attributes.ASPath) == 0 {
 					actual.Attributes.ASPath = expected.Attributes.ASPath
+				}
+				if Family(family) == IPv4 { // The IPv6 next hop is not sent with IPv4 prefixes.
+					actual.Attributes.LinkLocalNextHop = expected.Attributes.LinkLocalNextHop
 				}
 				if !reflect.DeepEqual(actual.Attributes, expected.Attributes) || !slices.Equal(actual.Announced[family], prefixes[:1]) {
 					t.Fatalf("forwarded %+v, expected %+v", actual, expected)

@@ -10,8 +10,8 @@ const slowInterval = time.Second
 
 // The failures of a session that was up. The peer's AdminDown is none (RFC 5882 section 3.2).
 var (
-	ErrDetectionTimeExpired = errors.New("no BFD packet within the detection time")
-	ErrPeerSignaledDown     = errors.New("the peer reported the BFD session down")
+	errDetectionTimeExpired = errors.New("no BFD packet within the detection time")
+	errPeerSignaledDown     = errors.New("the peer reported the BFD session down")
 )
 
 // machine is the state machine of RFC 5880 section 6.8, in the active role.
@@ -61,7 +61,7 @@ func (m *machine) handlePacket(received packet, now time.Time) (failure error) {
 		m.setState(StateUp, diagnosticNone)
 	case local == StateUp && remote == StateDown:
 		m.setState(StateDown, diagnosticNeighborDown)
-		return ErrPeerSignaledDown
+		return errPeerSignaledDown
 	}
 	return nil
 }
@@ -77,7 +77,7 @@ func (m *machine) checkDetectionTime(now time.Time) (failure error) {
 	}
 	m.remote.myDiscriminator = 0
 	if m.state == StateUp {
-		failure = ErrDetectionTimeExpired
+		failure = errDetectionTimeExpired
 	}
 	if m.state >= StateInit {
 		m.setState(StateDown, diagnosticTimeExpired)

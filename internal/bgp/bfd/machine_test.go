@@ -102,7 +102,7 @@ func TestOneWayLossFailsBothSidesAtTheDetectionTimeAndRecovers(t *testing.T) {
 	s.advanceTime(s.machines[0].lastReceivedAt.Add(999 * time.Millisecond).Sub(s.now))
 	s.requireStates(t, StateUp, StateUp)
 	s.advanceTime(time.Millisecond)
-	expected := [2][]error{{ErrDetectionTimeExpired}, {ErrPeerSignaledDown}}
+	expected := [2][]error{{errDetectionTimeExpired}, {errPeerSignaledDown}}
 	require.Equal(t, expected, s.failures)
 
 	s.sentAt[0] = nil

@@ -1,7 +1,7 @@
 // Package bfd owns single-hop Bidirectional Forwarding Detection (RFC 5880, RFC 5881) in
 // asynchronous mode, without authentication or the Echo function.
 //
-// The codec and the state machine use no sockets or clocks. A Session drives them.
+// The codec and the state machine use no sockets or clocks. A Service runs them in a worker process.
 package bfd
 
 import (

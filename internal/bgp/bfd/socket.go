@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
 	"syscall"
-	"unsafe"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,35 +25,29 @@ const (
 	maxBindAttempts = 64
 )
 
-// socket is a connected, non-blocking UDP socket. Its I/O uses raw system calls, during which the
-// Go scheduler cannot give the goroutine's processor away, and does not allocate.
+// socket is a connected UDP socket.
 type socket struct {
 	connection net.Conn
-	descriptor uintptr
-	data       [256]byte
-	control    struct {
-		header unix.Cmsghdr
-		ttl    [8]byte
-	}
-	vector  unix.Iovec
-	message unix.Msghdr
+	raw        syscall.RawConn
 }
 
 type socketOption struct{ level, name, value int }
 
-func openSocket(local, remote netip.AddrPort, options ...socketOption) (s *socket, err error) {
-	s = &socket{}
+func openSocket(local, remote netip.AddrPort, options ...socketOption) (*socket, error) {
 	dialer := net.Dialer{LocalAddr: net.UDPAddrFromAddrPort(local), Control: func(_, _ string, raw syscall.RawConn) (optionErr error) {
 		controlErr := raw.Control(func(descriptor uintptr) {
-			s.descriptor = descriptor
 			for _, option := range options {
 				optionErr = cmp.Or(optionErr, unix.SetsockoptInt(int(descriptor), option.level, option.name, option.value))
 			}
 		})
 		return cmp.Or(controlErr, os.NewSyscallError("setsockopt", optionErr))
 	}}
-	s.connection, err = dialer.Dial("udp", remote.String())
-	return s, err
+	connection, err := dialer.Dial("udp", remote.String())
+	if err != nil {
+		return nil, err
+	}
+	raw, err := connection.(*net.UDPConn).SyscallConn()
+	return &socket{connection, raw}, err
 }
 
 // openReceiver connects to port 0 of remote, which Linux matches with every source port. Sessions
@@ -84,24 +79,31 @@ func (s *socket) close() { _ = s.connection.Close() }
 
 // sendPacket ignores errors, because the peer detects the loss.
 func (s *socket) sendPacket(p packet) {
-	*(*[packetLength]byte)(s.data[:]) = p.encode()
-	// A write that reports the ICMP error of an earlier packet sends nothing, so it is repeated.
-	for range 2 {
-		if _, _, errno := unix.RawSyscall(unix.SYS_WRITE, s.descriptor, uintptr(unsafe.Pointer(&s.data)), packetLength); errno == 0 {
-			return
-		}
+	data := p.encode()
+	// A write that reports the ICMP error of an earlier packet sends nothing.
+	if _, err := s.connection.Write(data[:]); err != nil {
+		_, _ = s.connection.Write(data[:])
 	}
+}
+
+// waitUntilReadable blocks until a datagram is waiting or deadline passes. It returns false once
+// the socket is closed.
+func (s *socket) waitUntilReadable(deadline time.Time) bool {
+	err := cmp.Or(s.connection.SetReadDeadline(deadline), s.raw.Read(func(descriptor uintptr) bool {
+		_, _, err := unix.Recvfrom(int(descriptor), nil, unix.MSG_PEEK)
+		return err == nil
+	}))
+	return !errors.Is(err, net.ErrClosed)
 }
 
 // receiveDatagram returns the next datagram and its TTL, or false if none is waiting.
 func (s *socket) receiveDatagram() (data []byte, ttl uint32, ok bool) {
-	s.control.ttl = [8]byte{}
-	s.vector.Base, s.message = &s.data[0], unix.Msghdr{Iov: &s.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&s.control))}
-	s.vector.SetLen(len(s.data))
-	s.message.SetControllen(int(unsafe.Sizeof(s.control)))
-	length, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, s.descriptor, uintptr(unsafe.Pointer(&s.message)), 0)
-	if errno != 0 {
-		return nil, 0, false
-	}
-	return s.data[:length], binary.NativeEndian.Uint32(s.control.ttl[:]), true
+	data, control := make([]byte, math.MaxUint8), make([]byte, unix.CmsgSpace(4))
+	_ = s.raw.Control(func(descriptor uintptr) { // It fails only on a closed socket.
+		if length, _, _, _, err := unix.Recvmsg(int(descriptor), data, control, 0); err == nil {
+			data, ok = data[:length], true
+		}
+	})
+	// The TTL is the only control message that the socket requests.
+	return data, binary.NativeEndian.Uint32(control[unix.CmsgLen(0):]), ok
 }

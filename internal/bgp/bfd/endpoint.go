@@ -1,0 +1,75 @@
+package bfd
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	defaultMultiplier = 3
+	// maxDatagramsPerStep keeps a flood from delaying transmission.
+	maxDatagramsPerStep = 512
+)
+
+// endpoint connects a machine to its sockets and the clock, in the worker process.
+type endpoint struct {
+	machine          *machine
+	sender, receiver *socket
+}
+
+func openEndpoint(config Config) (*endpoint, error) {
+	receiver, err := openReceiver(config.Local, config.Remote)
+	if err != nil {
+		return nil, err
+	}
+	sender, err := openSender(config.Local, config.Remote, requiredTTL)
+	if err != nil {
+		receiver.close()
+		return nil, err
+	}
+	return &endpoint{newMachine(config.Interval, cmp.Or(config.Multiplier, defaultMultiplier), 1+rand.Uint32N(math.MaxUint32)), sender, receiver}, nil
+}
+
+// exchangePackets calls reportChange for each new state and failure, until the receiver is closed.
+// It then sends AdminDown, so that the peer sees no failure.
+func (e *endpoint) exchangePackets(reportChange func(state State, failure error)) {
+	for isOpen := true; isOpen; isOpen = e.receiver.waitUntilReadable(e.machine.getNextDeadline(time.Now().Add(MaxInterval))) {
+		previous := e.machine.state
+		if failure := e.runStep(); failure != nil || e.machine.state != previous {
+			reportChange(e.machine.state, failure)
+		}
+	}
+	e.machine.setState(StateAdminDown, diagnosticAdminDown)
+	e.sendDuePackets()
+	e.sender.close()
+}
+
+// runStep evaluates the detection time as of before it read the socket, so a pause of this
+// process cannot expire it.
+func (e *endpoint) runStep() (failure error) {
+	startedAt := time.Now()
+	for range maxDatagramsPerStep {
+		data, ttl, ok := e.receiver.receiveDatagram()
+		if !ok {
+			break
+		}
+		if received, isValid := parsePacket(data); isValid && ttl == requiredTTL {
+			failure = cmp.Or(failure, e.machine.handlePacket(received, time.Now()))
+		}
+	}
+	failure = cmp.Or(failure, e.machine.checkDetectionTime(startedAt))
+	e.sendDuePackets()
+	return failure
+}
+
+func (e *endpoint) sendDuePackets() {
+	for now := time.Now(); ; {
+		next, isDue := e.machine.takePacket(now, rand.Float64())
+		if !isDue {
+			return
+		}
+		e.sender.sendPacket(next)
+	}
+}

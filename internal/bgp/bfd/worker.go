@@ -1,0 +1,75 @@
+package bfd
+
+import (
+	"encoding/json"
+	"io"
+	"os"
+	"os/signal"
+	"sync"
+	"syscall"
+)
+
+// workerName is the argument 0 that makes this executable run as the worker process.
+const workerName = "pathseal-bfd"
+
+// request starts the session ID or, without Config, stops it.
+type request struct {
+	ID     uint64
+	Config *Config
+}
+
+// event is a change of the session ID. StartError and Failure are empty if there is none.
+type event struct {
+	ID                  uint64
+	State               State
+	StartError, Failure string
+}
+
+// The check is here, not in main, so that every executable that can start a worker can also be one.
+func init() {
+	if len(os.Args) == 1 && os.Args[0] == workerName {
+		// A signal to the process group is meant for the parent, whose exit closes the pipes.
+		signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM, syscall.SIGPIPE)
+		serveRequests(os.Stdin, os.Stdout)
+		os.Exit(0)
+	}
+}
+
+// serveRequests runs the requested sessions until input ends.
+func serveRequests(input io.Reader, output io.Writer) {
+	sendEvent := func(change event) {
+		// An event is one atomic write to a pipe, which fails only when the parent has exited.
+		_ = json.NewEncoder(output).Encode(change)
+	}
+	var goroutines sync.WaitGroup
+	endpoints, decoder := map[uint64]*endpoint{}, json.NewDecoder(input)
+	for next := (request{}); decoder.Decode(&next) == nil; next = (request{}) {
+		id := next.ID
+		if running := endpoints[id]; running != nil {
+			running.receiver.close()
+			delete(endpoints, id)
+		}
+		if next.Config == nil {
+			continue
+		}
+		opened, err := openEndpoint(*next.Config)
+		if err != nil {
+			sendEvent(event{ID: id, StartError: err.Error()})
+			continue
+		}
+		endpoints[id] = opened
+		goroutines.Go(func() {
+			opened.exchangePackets(func(state State, failure error) {
+				change := event{ID: id, State: state}
+				if failure != nil {
+					change.Failure = failure.Error()
+				}
+				sendEvent(change)
+			})
+		})
+	}
+	for _, running := range endpoints {
+		running.receiver.close()
+	}
+	goroutines.Wait()
+}
