@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -80,8 +81,14 @@ type anchorDaemon struct {
 	// retained holds the certificates that were last read back or ordered. They stay published
 	// until they are replaced or revoked, so a lost or outdated directory withdraws no member.
 	retained       map[uint32]*rpki.Certificate
-	revokedSerials revocationSet
+	revokedSerials publisher.RevocationSet
 	acknowledged   []api.Member
+}
+
+func (n *node) runTrustAnchor(ctx context.Context) error {
+	anchor := newAnchorDaemon(n)
+	n.setReloadHook(func(*memberSettings) error { return anchor.orderPublication() })
+	return n.runTasks(ctx, anchor.watchDirectory, anchor.recoverMembers, nil)
 }
 
 func newAnchorDaemon(shared *node) *anchorDaemon {
@@ -95,10 +102,10 @@ func newAnchorDaemon(shared *node) *anchorDaemon {
 }
 
 // recoverMembers is the trust anchor's recoverFunc.
-func (a *anchorDaemon) recoverMembers(_ context.Context, published map[string]*rpki.Certificate, revocations revocationSet) error {
+func (a *anchorDaemon) recoverMembers(_ context.Context, readBack publisher.ReadBack) error {
 	a.mutex.Lock()
-	a.retained, a.revokedSerials = map[uint32]*rpki.Certificate{}, maps.Clone(revocations)
-	for _, certificate := range published {
+	a.retained, a.revokedSerials = map[uint32]*rpki.Certificate{}, maps.Clone(readBack.Revocations)
+	for _, certificate := range readBack.Certificates {
 		a.retained[getMemberASN(certificate)] = certificate
 	}
 	a.mutex.Unlock()
@@ -110,20 +117,20 @@ func (a *anchorDaemon) recoverMembers(_ context.Context, published map[string]*r
 func (a *anchorDaemon) orderPublication() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	members, err := readMembersDirectory(a.settings.MembersDirectory.String(), a.issuer.Certificate)
+	members, err := readMembersDirectory(a.settings.MembersDirectory.String(), a.getIssuer().Certificate)
 	setErrorAlarm(a.daemon.Alarms, alarmMembersUnreadable, daemon.SeverityWarning, err)
 	if a.retained == nil {
 		return err // The first read-back calls again.
 	}
 	a.mergeMembers(members)
 	members.current = a.retained
-	order := &publicationOrder{certificates: map[string][]byte{}, revokedSerials: map[string]time.Time{}}
+	order := &publisher.Desired{Certificates: map[string][]byte{}, RevokedSerials: map[string]time.Time{}}
 	for _, certificate := range members.revoked {
-		order.revokedSerials[formatSerial(certificate.SerialNumber)] = certificate.NotAfter
+		order.RevokedSerials[publisher.FormatSerial(certificate.SerialNumber)] = certificate.NotAfter
 	}
 	var expiring []string
 	for asn, certificate := range members.current {
-		order.certificates[formatMemberFileName(asn)] = certificate.Raw
+		order.Certificates[formatMemberFileName(asn)] = certificate.Raw
 		if time.Until(certificate.NotAfter) < certificateAlarmMargin {
 			expiring = append(expiring, fmt.Sprintf("AS%d", asn))
 		}
@@ -131,13 +138,13 @@ func (a *anchorDaemon) orderPublication() error {
 	slices.Sort(expiring)
 	a.setListAlarm(alarmMemberExpiring, "member certificates expire within 60 days", expiring)
 	described := members.describeMembers()
-	order.acknowledge = func(context.Context, model.Position) {
+	order.Acknowledge = func(context.Context, model.Position) {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		a.acknowledged = described
 		a.daemon.SetReady(true)
 	}
-	a.publisher.orders.storeValue(order)
+	a.publisher.SetDesired(order)
 	return err
 }
 
@@ -148,13 +155,13 @@ func (a *anchorDaemon) mergeMembers(members memberCertificates) {
 	previous := maps.Clone(a.retained)
 	maps.DeleteFunc(a.retained, func(_ uint32, certificate *rpki.Certificate) bool { return hasRevokedKey(certificate) })
 	for asn, certificate := range members.current {
-		if !a.revokedSerials.hasCertificate(certificate) && !hasRevokedKey(certificate) {
+		if !a.revokedSerials.HasCertificate(certificate) && !hasRevokedKey(certificate) {
 			a.retained[asn] = certificate
 		}
 	}
 	for asn, certificate := range previous {
 		if current := a.retained[asn]; current == nil || !current.Equal(certificate.Certificate) {
-			a.revokedSerials.addSerial(formatSerial(certificate.SerialNumber), time.Now(), certificate.NotAfter)
+			a.revokedSerials.AddSerial(publisher.FormatSerial(certificate.SerialNumber), time.Now(), certificate.NotAfter)
 		}
 	}
 }

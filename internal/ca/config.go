@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/netip"
 	"path/filepath"
 	"strings"
 	"time"
@@ -66,13 +65,8 @@ type RouterConfig struct {
 	StandardRTR bool `toml:"standard_rtr,omitempty"`
 }
 
-// ROAConfig authorizes an origin for one prefix.
-type ROAConfig struct {
-	Prefix netip.Prefix `toml:"prefix"`
-	// MaxLength defaults to the prefix length, and ASN to the CA's own.
-	MaxLength int    `toml:"max_length,omitempty"`
-	ASN       uint32 `toml:"asn,omitempty"`
-}
+// IsReporting reports whether the router sends the reports that rollover gates wait for.
+func (r RouterConfig) IsReporting() bool { return !r.StandardRTR }
 
 // LoadConfig reads and validates a configuration file.
 func LoadConfig(path string) (*Config, error) {
@@ -116,7 +110,7 @@ func (c *Config) Validate() error {
 		}
 	}
 	for index := range c.ROAs {
-		if err := c.ROAs[index].normalizePayload(c.ASN); err != nil {
+		if _, err := c.ROAs[index].buildPayload(c.ASN); err != nil {
 			return fmt.Errorf("[[roa]] %d: %w", index+1, err)
 		}
 	}
@@ -136,18 +130,6 @@ func validateRouters(routers []RouterConfig) error {
 			return fmt.Errorf("router %q is listed twice", router.Name)
 		}
 		names[router.Name] = true
-	}
-	return nil
-}
-
-// normalizePayload checks the payload and applies its defaults.
-func (r *ROAConfig) normalizePayload(defaultASN uint32) error {
-	if !r.Prefix.IsValid() || r.Prefix != r.Prefix.Masked() {
-		return fmt.Errorf("prefix %s is missing or has host bits set", r.Prefix)
-	}
-	r.ASN, r.MaxLength = cmp.Or(r.ASN, defaultASN), cmp.Or(r.MaxLength, r.Prefix.Bits())
-	if r.MaxLength < r.Prefix.Bits() || r.MaxLength > r.Prefix.Addr().BitLen() {
-		return fmt.Errorf("max_length %d of %s is not between %d and %d", r.MaxLength, r.Prefix, r.Prefix.Bits(), r.Prefix.Addr().BitLen())
 	}
 	return nil
 }

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/node/api"
-	"pathseal.example/pathseal/internal/rpki"
 )
 
 // reconcileRouters makes the machines, their policies and their links match the settings.
@@ -77,15 +77,15 @@ func (m *member) takeOrphanState(routerName string) rollover.State {
 }
 
 // recoverRouters is the member's recoverFunc.
-func (m *member) recoverRouters(ctx context.Context, published map[string]*rpki.Certificate, revocations revocationSet) error {
+func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack) error {
 	materials, revokedSerials := map[string][]rollover.Material{}, map[string]map[string]bool{}
-	for _, certificate := range published {
+	for _, certificate := range readBack.Certificates {
 		if material, err := convertCertificate(certificate); err == nil {
 			tag := extractSerialTag(material.Serial)
 			materials[tag] = append(materials[tag], material)
 		}
 	}
-	for serial := range revocations {
+	for serial := range readBack.Revocations {
 		tag := extractSerialTag(serial)
 		if revokedSerials[tag] == nil {
 			revokedSerials[tag] = map[string]bool{}

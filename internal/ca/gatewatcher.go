@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/report"
@@ -23,8 +24,12 @@ type gateWatcher struct {
 	client    *report.Client
 	cycle     time.Duration
 	alarms    *daemon.Alarms
-	publisher *publisher
+	publisher *publisher.Publisher
 	orders    *mailbox[gateOrder]
+}
+
+func newGateWatcher(n *node, client *report.Client) *gateWatcher {
+	return &gateWatcher{client: client, cycle: n.settings.Cycle.Duration(), alarms: n.daemon.Alarms, publisher: n.publisher, orders: newMailbox[gateOrder]()}
 }
 
 // evidenceFunc receives the evidence for each gate, and returns once the orders account for it.
@@ -48,7 +53,7 @@ func (w *gateWatcher) runQueries(ctx context.Context, apply evidenceFunc) error 
 		case err == nil:
 			backoff, succeededAt, request.Epoch = 0, time.Now(), response.Epoch
 			w.alarms.Clear(alarmRepositoryUnreachable)
-			w.publisher.observeEpoch(response.Epoch)
+			w.publisher.ObserveEpoch(response.Epoch)
 			if len(request.Gates) > 0 {
 				apply(ctx, request.Gates, response.Evidence)
 			} else if !superseded {

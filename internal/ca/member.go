@@ -49,16 +49,13 @@ type member struct {
 	// committed closes after each commit.
 	committed chan struct{}
 	// recovered means that the publication point has been read back.
-	recovered bool
-	// orderedSettings are the settings that the publisher's current order was built from.
-	orderedSettings *memberSettings
-	lastOverride    api.KeyEvent
+	recovered    bool
+	lastOverride api.KeyEvent
 }
 
 // memberSettings is everything that a reload replaces. It is immutable.
 type memberSettings struct {
 	*Config
-	roas []roaObject
 }
 
 // managedRouter is an enrolled router, or a decommissioned one that still has keys.
@@ -73,6 +70,23 @@ type memberInput struct {
 	apply func(now time.Time)
 	// saved receives the result of persisting the input's effect.
 	saved chan error
+}
+
+func (n *node) runMember(ctx context.Context, loaded *memberSettings) error {
+	m, err := newMember(n, loaded)
+	if err != nil {
+		return err
+	}
+	m.registerHandlers()
+	m.registerRouterMetrics()
+	n.setReloadHook(func(reloaded *memberSettings) error {
+		ctx, cancel := context.WithTimeout(ctx, acknowledgementTimeout)
+		defer cancel()
+		_ = m.submitInput(ctx, func(time.Time) { m.loaded = reloaded }) // The settings are not part of the saved state.
+		return ctx.Err()
+	})
+	err = n.runTasks(ctx, m.runEventLoop, m.recoverRouters, m.applyEvidence)
+	return errors.Join(err, m.events.file.Close())
 }
 
 func newMember(shared *node, loaded *memberSettings) (*member, error) {
@@ -91,7 +105,7 @@ func newMember(shared *node, loaded *memberSettings) (*member, error) {
 	}
 	m.frozen = state.Frozen
 	for name, routerState := range state.Routers {
-		if state.IssuerSKI != shared.issuer.Certificate.SKI {
+		if state.IssuerSKI != shared.getIssuer().Certificate.SKI {
 			// The CA has enrolled again with a new key, so its earlier certificates are void.
 			routerState = rollover.State{Quarantined: routerState.Quarantined}
 		}
@@ -173,7 +187,7 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	}
 	m.reconcileRouters(ctx, now)
 	deadline := now.Add(min(m.loaded.Cycle.Duration(), time.Minute))
-	state := memberState{ASN: m.loaded.ASN, IssuerSKI: m.issuer.Certificate.SKI, Frozen: m.frozen, Routers: map[string]rollover.State{}}
+	state := memberState{ASN: m.loaded.ASN, IssuerSKI: m.getIssuer().Certificate.SKI, Frozen: m.frozen, Routers: map[string]rollover.State{}}
 	var events []api.KeyEvent
 	var issueErr error
 	for _, router := range m.listRouters() {
@@ -201,7 +215,7 @@ func (m *member) advanceRouter(router *managedRouter, now time.Time) error {
 	if !router.machine.NeedsKey() {
 		return nil
 	}
-	material, err := createRouterKey(m.issuer, m.loaded.ASN, router.name, now)
+	material, err := createRouterKey(m.getIssuer(), m.loaded.ASN, router.name, now)
 	if err == nil {
 		router.machine.AddStandby(material, now)
 	}

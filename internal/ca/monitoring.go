@@ -23,7 +23,6 @@ const (
 	alarmCertificateExpiring      = "ca_certificate_expiring"
 	alarmMemberExpiring           = "member_certificate_expiring"
 	alarmMembersUnreadable        = "members_unreadable"
-	alarmPublicationFailed        = "publication_failed"
 	alarmRepositoryUnreachable    = "repository_unreachable"
 	alarmKeyNotIssued             = "key_not_issued"
 	alarmRouterStateNotSaved      = "router_state_not_saved"
@@ -36,11 +35,16 @@ const certificateAlarmMargin = 60 * day
 
 func (n *node) registerMetrics() {
 	n.daemon.AddGauge("pathseal_ca_manifest_expiry_timestamp_seconds", "When the published manifest expires, or 0 if unknown.",
-		func() float64 { return float64(n.publisher.manifestExpiresAt.Load()) })
+		func() float64 { return float64(n.getManifestExpiry()) })
 	n.daemon.AddGauge("pathseal_ca_certificate_expiry_timestamp_seconds", "When the CA's own certificate expires.",
-		func() float64 { return float64(n.certificateExpiresAt.Load()) })
+		func() float64 { return float64(n.getIssuer().Certificate.NotAfter.Unix()) })
 	n.daemon.AddCounter("pathseal_ca_publications_total", "Publications that the repository acknowledged.",
-		func() float64 { return float64(n.publisher.publicationCount.Load()) })
+		func() float64 { return float64(n.publisher.GetStatus().PublicationCount) })
+}
+
+// getManifestExpiry returns Unix seconds, or 0 if the expiry is unknown.
+func (n *node) getManifestExpiry() int64 {
+	return max(0, n.publisher.GetStatus().ManifestExpiresAt.Unix())
 }
 
 // watchExpiry raises the expiry alarms. The manifest's is raised once two reissues have been missed.
@@ -49,8 +53,8 @@ func (n *node) watchExpiry(ctx context.Context) error {
 	ticker := time.NewTicker(min(reissueInterval/2, time.Minute))
 	defer ticker.Stop()
 	for {
-		n.setExpiryAlarm(alarmManifestExpiring, "the published manifest", n.publisher.manifestExpiresAt.Load(), 4*reissueInterval)
-		n.setExpiryAlarm(alarmCertificateExpiring, "the CA certificate", n.certificateExpiresAt.Load(), certificateAlarmMargin)
+		n.setExpiryAlarm(alarmManifestExpiring, "the published manifest", n.getManifestExpiry(), 4*reissueInterval)
+		n.setExpiryAlarm(alarmCertificateExpiring, "the CA certificate", n.getIssuer().Certificate.NotAfter.Unix(), certificateAlarmMargin)
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():

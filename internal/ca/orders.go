@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/report"
@@ -60,33 +61,26 @@ func (m *member) applyEvidence(ctx context.Context, gates []api.GateQuery, evide
 }
 
 func (m *member) issuePublicationOrder(routers []*managedRouter) {
-	order := &publicationOrder{
-		certificates: map[string][]byte{}, revokedSerials: map[string]time.Time{},
-		roas: m.loaded.roas, roster: []api.EnrolledRouter{},
-	}
-	for _, router := range m.loaded.Routers {
-		order.roster = append(order.roster, api.EnrolledRouter{ASN: m.loaded.ASN, Name: router.Name, Reporting: !router.StandardRTR})
-	}
+	order := &publisher.Desired{Certificates: map[string][]byte{}, RevokedSerials: map[string]time.Time{}}
 	revokedBySKI := map[model.SKI]bool{}
 	for _, router := range routers {
 		for _, key := range router.machine.Keys {
 			if revokedBySKI[key.SKI] = key.State == api.KeyRevoked; revokedBySKI[key.SKI] {
-				order.revokedSerials[key.Serial] = key.ExpiresAt
+				order.RevokedSerials[key.Serial] = key.ExpiresAt
 			} else {
-				order.certificates[rpki.FormatFileName(key.SKI, rpki.CertificateExtension)] = key.Certificate
+				order.Certificates[rpki.FormatFileName(key.SKI, rpki.CertificateExtension)] = key.Certificate
 			}
 		}
 	}
-	if previous := m.publisher.orders.loadValue(); m.orderedSettings == m.loaded &&
-		maps.EqualFunc(previous.certificates, order.certificates, bytes.Equal) && maps.Equal(previous.revokedSerials, order.revokedSerials) {
+	if previous := m.publisher.GetDesired(); previous != nil &&
+		maps.EqualFunc(previous.Certificates, order.Certificates, bytes.Equal) && maps.Equal(previous.RevokedSerials, order.RevokedSerials) {
 		return
 	}
-	order.acknowledge = func(ctx context.Context, position model.Position) {
+	order.Acknowledge = func(ctx context.Context, position model.Position) {
 		_ = m.submitInput(ctx, func(now time.Time) { m.acknowledgeKeys(revokedBySKI, position, now) })
 		m.daemon.SetReady(true)
 	}
-	m.orderedSettings = m.loaded
-	m.publisher.orders.storeValue(order)
+	m.publisher.SetDesired(order)
 }
 
 func (m *member) acknowledgeKeys(revokedBySKI map[model.SKI]bool, position model.Position, now time.Time) {

@@ -2,54 +2,74 @@ package ca
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"net/netip"
-	"slices"
 	"strconv"
 
+	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
-const (
-	// maxROAPayloadCount bounds the lines of roa_file.
-	maxROAPayloadCount = 2_000_000
-	// averageROASize and maxROASize count the prefixes in one ROA object.
-	averageROASize = 4096
-	maxROASize     = 16384
-)
+// maxROAFileLineCount bounds the lines of roa_file, which may repeat payloads.
+const maxROAFileLineCount = 2 * publication.MaxROAPayloadCount
 
-// roaObject is the content of one ROA file. Its name is a hash of that content.
-type roaObject struct {
-	name     string
-	asn      uint32
-	prefixes []rpki.ROAPrefix
+// ROAConfig authorizes an origin for one prefix.
+type ROAConfig struct {
+	Prefix netip.Prefix `toml:"prefix"`
+	// MaxLength defaults to the prefix length.
+	MaxLength int `toml:"max_length,omitempty"`
+	// ASN defaults to the CA's own. AS0 authorizes no origin (RFC 6483 section 4).
+	ASN *uint32 `toml:"asn,omitempty"`
 }
 
-// loadROAs returns the ROA objects for the [[roa]] tables and roa_file.
-func loadROAs(settings *Config, resources rpki.Resources) ([]roaObject, error) {
-	payloads := slices.Clone(settings.ROAs)
+// buildPayload checks the settings and applies their defaults.
+func (r ROAConfig) buildPayload(defaultASN uint32) (publisher.Payload, error) {
+	if !r.Prefix.IsValid() || r.Prefix != r.Prefix.Masked() {
+		return publisher.Payload{}, fmt.Errorf("prefix %s is missing or has host bits set", r.Prefix)
+	}
+	maxLength := cmp.Or(r.MaxLength, r.Prefix.Bits())
+	if maxLength < r.Prefix.Bits() || maxLength > r.Prefix.Addr().BitLen() {
+		return publisher.Payload{}, fmt.Errorf("max_length %d of %s is not between %d and %d", maxLength, r.Prefix, r.Prefix.Bits(), r.Prefix.Addr().BitLen())
+	}
+	return publisher.Payload{ROAPrefix: rpki.ROAPrefix{Prefix: r.Prefix, MaxLength: uint8(maxLength)}, ASN: *cmp.Or(r.ASN, &defaultASN)}, nil
+}
+
+// loadPayloads returns the sorted payloads of roa_file and the [[roa]] tables.
+func loadPayloads(settings *Config) (payloads []publisher.Payload, err error) {
 	if path := settings.ROAFile.String(); path != "" {
-		listed, err := readROAFile(path, settings.ASN)
+		if payloads, err = readROAFile(path, settings.ASN); err != nil {
+			return nil, err
+		}
+	}
+	for _, table := range settings.ROAs {
+		payload, err := table.buildPayload(settings.ASN)
 		if err != nil {
 			return nil, err
 		}
-		payloads = append(payloads, listed...)
+		payloads = append(payloads, payload)
 	}
-	for _, payload := range payloads {
-		if !resources.ContainsPrefix(payload.Prefix) {
-			return nil, config.InputErrorf("ROA prefix %s is outside the resources of %s", payload.Prefix, settings.CertificateFile)
-		}
-	}
-	return groupROAs(payloads), nil
+	return publisher.SortPayloads(payloads), nil
 }
 
-func readROAFile(path string, defaultASN uint32) (payloads []ROAConfig, err error) {
+// checkROAs returns an error unless every payload can be published.
+func (f *loadedFiles) checkROAs() error {
+	for _, payload := range f.payloads {
+		if !f.issuer.Certificate.Resources.ContainsPrefix(payload.Prefix) {
+			return config.InputErrorf("ROA prefix %s is outside the resources of %s", payload.Prefix, f.CertificateFile)
+		}
+	}
+	if err := publisher.CheckPayloads(f.payloads); err != nil {
+		return config.InputErrorf("[[roa]] and roa_file: %w", err)
+	}
+	return nil
+}
+
+func readROAFile(path string, defaultASN uint32) (payloads []publisher.Payload, err error) {
 	err = config.ScanFields(path, func(fields []string) error {
-		if len(payloads) == maxROAPayloadCount {
-			return fmt.Errorf("more than %d payloads", maxROAPayloadCount)
+		if len(payloads) == maxROAFileLineCount {
+			return fmt.Errorf("more than %d payloads", maxROAFileLineCount)
 		}
 		payload, err := parseROAFields(fields, defaultASN)
 		payloads = append(payloads, payload)
@@ -58,47 +78,22 @@ func readROAFile(path string, defaultASN uint32) (payloads []ROAConfig, err erro
 	return payloads, err
 }
 
-func parseROAFields(fields []string, defaultASN uint32) (ROAConfig, error) {
-	var numbers [2]uint64
-	if len(fields) > 1+len(numbers) {
-		return ROAConfig{}, fmt.Errorf("line has %d fields, expected PREFIX [MAX_LENGTH [ORIGIN_ASN]]", len(fields))
+func parseROAFields(fields []string, asn uint32) (publisher.Payload, error) {
+	if len(fields) > 3 {
+		return publisher.Payload{}, fmt.Errorf("line has %d fields, expected PREFIX [MAX_LENGTH [ORIGIN_ASN]]", len(fields))
 	}
 	prefix, err := netip.ParsePrefix(fields[0])
 	if err != nil {
-		return ROAConfig{}, err
+		return publisher.Payload{}, err
 	}
+	numbers := [2]uint64{uint64(prefix.Bits()), uint64(asn)}
 	for index, field := range fields[1:] {
-		if numbers[index], err = strconv.ParseUint(field, 10, 32); err != nil || numbers[index] == 0 {
-			return ROAConfig{}, fmt.Errorf("%.32q is not a positive 32-bit number", field)
+		if numbers[index], err = strconv.ParseUint(field, 10, 32); err != nil {
+			return publisher.Payload{}, fmt.Errorf("%.32q is not an unsigned 32-bit number", field)
 		}
 	}
-	payload := ROAConfig{Prefix: prefix, MaxLength: int(numbers[0]), ASN: uint32(numbers[1])}
-	err = payload.normalizePayload(defaultASN)
-	return payload, err
-}
-
-// groupROAs splits payloads into objects at boundaries that depend only on the payload there,
-// so adding or removing one payload reissues one or two objects.
-func groupROAs(payloads []ROAConfig) []roaObject {
-	slices.SortFunc(payloads, func(x, y ROAConfig) int {
-		return cmp.Or(cmp.Compare(x.ASN, y.ASN), x.Prefix.Compare(y.Prefix), cmp.Compare(x.MaxLength, y.MaxLength))
-	})
-	payloads = slices.Compact(payloads)
-	var objects []roaObject
-	var prefixes []rpki.ROAPrefix
-	var content []byte
-	for index, payload := range payloads {
-		prefixes = append(prefixes, rpki.ROAPrefix{Prefix: payload.Prefix, MaxLength: uint8(payload.MaxLength)})
-		offset := len(content)
-		content = append(payload.Prefix.AppendTo(content), 0, byte(payload.MaxLength))
-		digest := sha256.Sum256(content[offset:])
-		isLast := index+1 == len(payloads) || payloads[index+1].ASN != payload.ASN
-		if isLast || len(prefixes) == maxROASize || binary.BigEndian.Uint32(digest[:])%averageROASize == 0 {
-			digest = sha256.Sum256(content)
-			name := fmt.Sprintf("as%d-%x%s", payload.ASN, digest[:16], rpki.ROAExtension)
-			objects = append(objects, roaObject{name, payload.ASN, prefixes})
-			prefixes, content = nil, content[:0]
-		}
+	if numbers[0] < uint64(prefix.Bits()) {
+		return publisher.Payload{}, fmt.Errorf("MAX_LENGTH %d is below the length of %s", numbers[0], prefix)
 	}
-	return objects
+	return ROAConfig{Prefix: prefix, MaxLength: int(numbers[0])}.buildPayload(uint32(numbers[1]))
 }

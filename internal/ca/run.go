@@ -3,10 +3,16 @@ package ca
 import (
 	"context"
 	"errors"
+	"os/signal"
 	"reflect"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca/lease"
+	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -16,116 +22,173 @@ import (
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
-// node is what the trust anchor and a member share.
-type node struct {
+// process is what a CA keeps when it changes between active and standby.
+type process struct {
 	configPath string
 	// settings is the configuration at start. Use it only for settings that a reload cannot change.
-	settings  *Config
-	daemon    *daemon.Daemon
-	issuer    *rpki.Issuer
-	publisher *publisher
-	gates     *gateWatcher
-	// certificateExpiresAt follows renewals of the CA's own certificate, in Unix seconds.
-	certificateExpiresAt atomic.Int64
+	settings *Config
+	// files is the result of the last successful load.
+	files atomic.Pointer[loadedFiles]
+	lease *lease.Keeper
+	// wasActive means that the process has held the lease.
+	wasActive atomic.Bool
+}
+
+// node is what the trust anchor and a member share, for one period as active or as standby CA.
+type node struct {
+	*process
+	daemon        *daemon.Daemon
+	repository    *publication.Client
+	publisher     *publisher.Publisher
+	gates         *gateWatcher
+	leaseFile     *stateFile[lease.State]
+	isUncertified atomic.Bool
+}
+
+// loadedFiles is the configuration file with the files that it names. It is immutable.
+type loadedFiles struct {
+	*memberSettings
+	issuer   *rpki.Issuer
+	payloads []publisher.Payload
 }
 
 // Run runs the CA that configPath describes until ctx ends or the process is signalled.
 func Run(ctx context.Context, configPath string) error {
-	loaded, issuer, err := loadSettings(configPath)
+	files, err := loadFiles(configPath)
 	if err != nil {
 		return err
 	}
-	process, err := daemon.New(identity.RoleCA, loaded.Common)
-	if err != nil {
+	// Signals keep their meaning between two nodes.
+	ctx, stop := signal.NotifyContext(ctx, syscall.SIGTERM, syscall.SIGINT)
+	defer stop()
+	_, stopReloads := signal.NotifyContext(ctx, syscall.SIGHUP)
+	defer stopReloads()
+	p := &process{configPath: configPath, settings: files.Config}
+	p.files.Store(files)
+	for {
+		// A new node starts from the disk and the repository, so nothing survives from an earlier lease.
+		if err := (&node{process: p}).runRole(ctx); !errors.Is(err, lease.ErrRoleChanged) {
+			return err
+		}
+	}
+}
+
+func (n *node) runRole(ctx context.Context) (err error) {
+	if n.daemon, err = daemon.New(identity.RoleCA, n.settings.Common); err != nil {
 		return err
 	}
-	defer process.Close()
-	if holder := process.Credentials.Identity(); holder.ASN != loaded.ASN {
-		return config.InputErrorf("%s: the TLS certificate is for %s, which is another network", configPath, holder)
+	defer n.daemon.Close()
+	credentials, cycle := n.daemon.Credentials, n.settings.Cycle.Duration()
+	if holder := credentials.Identity(); holder.ASN != n.settings.ASN {
+		return config.InputErrorf("%s: the TLS certificate is for %s, which is another network", n.configPath, holder)
 	}
-	client := httpapi.NewClient(process.Credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo))
+	n.repository = publication.NewClient(credentials, n.settings.Repository, cycle)
+	defer n.repository.Close()
+	if err := errors.Join(n.openLease(), n.openPublisher()); err != nil {
+		return err
+	}
+	if n.lease.GetStatus().State == api.LeaseStandby {
+		return n.runStandby(ctx)
+	}
+	client := httpapi.NewClient(credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo))
 	defer client.Close()
-	n := &node{configPath: configPath, settings: loaded.Config, daemon: process, issuer: issuer}
-	n.certificateExpiresAt.Store(issuer.Certificate.NotAfter.Unix())
-	repository := repositoryClient{publication.NewClient(process.Credentials, loaded.Repository, loaded.Cycle.Duration()), issuer.Certificate.RepositoryURI}
-	defer repository.Close()
-	if n.publisher, err = newPublisher(loaded.Config, issuer, repository, process.Alarms); err != nil {
-		return err
-	}
-	n.gates = &gateWatcher{
-		client: report.NewClient(client.HTTP, loaded.Repository, loaded.Cycle.Duration()),
-		cycle:  loaded.Cycle.Duration(), alarms: process.Alarms, publisher: n.publisher, orders: newMailbox[gateOrder](),
-	}
+	n.gates = newGateWatcher(n, report.NewClient(client.HTTP, n.settings.Repository, cycle))
+	n.daemon.AddReadyCondition(func() bool { return !n.isUncertified.Load() && n.publisher.GetStatus().IsInitialized })
 	n.registerMetrics()
-	if loaded.TrustAnchor {
+	if n.settings.TrustAnchor {
 		return n.runTrustAnchor(ctx)
 	}
-	return n.runMember(ctx, loaded)
+	return n.runMember(ctx, n.files.Load().memberSettings)
 }
 
-func (n *node) runTrustAnchor(ctx context.Context) error {
-	anchor := newAnchorDaemon(n)
-	n.setReloadHook(func(*memberSettings) error { return anchor.orderPublication() })
-	return n.runTasks(ctx, anchor.watchDirectory, anchor.recoverMembers, nil)
+func (n *node) openPublisher() error {
+	file := newStateFile[publisher.State](n.settings, publicationFileName, n.daemon.Alarms, alarmPublicationStateNotSaved)
+	state, err := file.loadState()
+	files, cycle := n.files.Load(), n.settings.Cycle.Duration()
+	n.publisher = publisher.New(publisher.Options{
+		Client: n.repository, Issuer: files.issuer, Cycle: cycle, ManifestLifetime: n.settings.ManifestLifetime.Duration(),
+		ReadBackInterval: max(rollover.ReadBackCycles*cycle, time.Minute), Alarms: n.daemon.Alarms, State: state, SaveState: file.saveState,
+		IsCertificateSerial: func(serial string) bool { return n.settings.TrustAnchor || extractSerialTag(serial) != "" },
+	})
+	n.setROAsAndRoster(files)
+	return err
 }
 
-func (n *node) runMember(ctx context.Context, loaded *memberSettings) error {
-	m, err := newMember(n, loaded)
-	if err != nil {
+func (n *node) setROAsAndRoster(files *loadedFiles) {
+	if files.TrustAnchor {
+		return
+	}
+	var roster []api.EnrolledRouter
+	for _, router := range files.Routers {
+		roster = append(roster, api.EnrolledRouter{ASN: files.ASN, Name: router.Name, Reporting: router.IsReporting()})
+	}
+	n.publisher.SetRoster(roster)
+	n.publisher.SetROAs(files.payloads)
+}
+
+// getIssuer returns the CA's current key and certificate.
+func (n *node) getIssuer() *rpki.Issuer { return n.publisher.GetIssuer() }
+
+func (n *node) runTasks(ctx context.Context, runOwner func(context.Context) error, recoverOwner publisher.RecoverFunc, applyEvidence evidenceFunc) error {
+	recoverAndConfirm := func(ctx context.Context, readBack publisher.ReadBack) error {
+		n.wasActive.Store(true)
+		err := recoverOwner(ctx, readBack)
+		if err == nil {
+			n.lease.ConfirmRecovery()
+		}
 		return err
 	}
-	m.registerHandlers()
-	m.registerRouterMetrics()
-	n.setReloadHook(func(reloaded *memberSettings) error {
-		ctx, cancel := context.WithTimeout(ctx, acknowledgementTimeout)
-		defer cancel()
-		_ = m.submitInput(ctx, func(time.Time) { m.loaded = reloaded }) // The settings are not part of the saved state.
-		return ctx.Err()
-	})
-	err = n.runTasks(ctx, m.runEventLoop, m.recoverRouters, m.applyEvidence)
-	return errors.Join(err, m.events.file.Close())
-}
-
-func (n *node) runTasks(ctx context.Context, runOwner func(context.Context) error, recoverOwner recoverFunc, applyEvidence evidenceFunc) error {
-	return n.daemon.Run(ctx, runOwner, n.watchExpiry,
-		func(ctx context.Context) error { return n.publisher.runPublications(ctx, recoverOwner) },
-		func(ctx context.Context) error { return n.gates.runQueries(ctx, applyEvidence) })
+	return n.daemon.Run(ctx, runOwner, n.watchExpiry, n.runLease,
+		func(ctx context.Context) error { return n.publisher.Run(ctx, n.lease.WaitForLease, recoverAndConfirm) },
+		func(ctx context.Context) error {
+			n.lease.WaitForLease(ctx) // A query replaces the probes of the lease's holder.
+			return n.gates.runQueries(ctx, applyEvidence)
+		})
 }
 
 // CheckConfig checks a configuration file and the key, certificate and ROA files that it names.
 func CheckConfig(configPath string) error {
-	_, _, err := loadSettings(configPath)
-	return err
+	files, err := loadFiles(configPath)
+	if err != nil {
+		return err
+	}
+	return files.checkROAs()
 }
 
-func loadSettings(configPath string) (*memberSettings, *rpki.Issuer, error) {
+// loadFiles accepts ROAs that cannot be published: they must not keep a CA from starting and revoking.
+func loadFiles(configPath string) (*loadedFiles, error) {
 	settings, err := LoadConfig(configPath)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	issuer, err := loadIssuer(settings.KeyFile.String(), settings.CertificateFile.String(), settings.ASN)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	roas, err := loadROAs(settings, issuer.Certificate.Resources)
-	return &memberSettings{settings, roas}, issuer, err
+	payloads, err := loadPayloads(settings)
+	return &loadedFiles{&memberSettings{Config: settings}, issuer, payloads}, err
 }
 
 // setReloadHook makes a reload call apply once every file has been read and checked.
 func (n *node) setReloadHook(apply func(*memberSettings) error) {
 	n.daemon.SetReloadHook(func() error {
-		loaded, issuer, err := loadSettings(n.configPath)
+		files, err := loadFiles(n.configPath)
 		if err != nil {
 			return err
 		}
-		if !issuer.Key.Equal(n.issuer.Key) || !reflect.DeepEqual(loaded.selectFixedSettings(), n.settings.selectFixedSettings()) {
+		if !files.issuer.Key.Equal(n.getIssuer().Key) || !reflect.DeepEqual(files.selectFixedSettings(), n.settings.selectFixedSettings()) {
 			return config.InputErrorf("%s: a reload can change only [[router]], [[roa]], roa_file, certificate_file, "+
 				"key_lifetime, freeze and silence_timeout; other changes need a restart", n.configPath)
 		}
-		if err := apply(loaded); err != nil {
+		if err := files.checkROAs(); err != nil {
 			return err
 		}
-		n.certificateExpiresAt.Store(issuer.Certificate.NotAfter.Unix())
+		if err := apply(files.memberSettings); err != nil {
+			return err
+		}
+		n.files.Store(files)
+		n.publisher.SetIssuers(files.issuer)
+		n.setROAsAndRoster(files)
 		return nil
 	})
 }

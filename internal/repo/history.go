@@ -13,13 +13,15 @@ import (
 )
 
 // The history keeps at most maxDeltaCount deltas and, beyond minDeltaCount, at most maxHistoryBytes.
+// From format version 2, it never keeps more than one delta above maxLargeHistoryBytes.
 // A notification lists only the newest part, so that its files outlast it.
 const (
-	minDeltaCount       = 8
-	maxDeltaCount       = 4096
-	maxHistoryBytes     = 32 << 20
-	maxListedDeltaCount = 256
-	maxListedDeltaBytes = maxHistoryBytes / 4
+	minDeltaCount        = 8
+	maxDeltaCount        = 4096
+	maxHistoryBytes      = 32 << 20
+	maxLargeHistoryBytes = 128 << 20
+	maxListedDeltaCount  = 256
+	maxListedDeltaBytes  = maxHistoryBytes / 4
 )
 
 // history holds the deltas that end at the state's serial, the oldest first.
@@ -75,7 +77,8 @@ func (s *state) recordDelta(objects map[string][]byte, changes []publication.Cha
 	s.History.Hash = publication.HashObject([]byte(s.History.Hash + added.File.Hash))
 	s.History.ByteCount += added.ByteCount
 	retained := s.History.Deltas
-	for len(retained) >= maxDeltaCount || len(retained) >= minDeltaCount && s.History.ByteCount > maxHistoryBytes {
+	for len(retained) >= maxDeltaCount || len(retained) >= minDeltaCount && s.History.ByteCount > maxHistoryBytes ||
+		s.getFormatVersion() > initialFormatVersion && len(retained) > 0 && s.History.ByteCount > maxLargeHistoryBytes {
 		s.History.ByteCount -= retained[0].ByteCount
 		retained = retained[1:]
 	}

@@ -48,6 +48,7 @@ type replica struct {
 	reports         *report.Server
 	events          chan func()
 	view            atomic.Pointer[replicaView]
+	rates           writeRates
 	isDiskFailing   atomic.Bool
 	// proposals maps a command's RequestID to the chan bool that receives whether it was applied.
 	proposals sync.Map
@@ -166,6 +167,9 @@ func (r *replica) completeWork(ctx context.Context, work *consensus.Work) (err e
 		previous := r.state
 		r.state = previous.applyCommand(decoded)
 		r.uncompactedLogBytes += len(data)
+		if hasLeader(r.view.Load()) { // Otherwise the replica is catching up, and the command is old.
+			r.rates.chargeCommand(decoded, len(data), time.Now())
+		}
 		isAppliedByRequest[decoded.RequestID] = r.state != previous
 	}
 	r.publishView()

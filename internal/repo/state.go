@@ -1,8 +1,6 @@
 package repo
 
 import (
-	"bytes"
-	"encoding/gob"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,14 +10,13 @@ import (
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
-// recordVersion is the first byte of an encoded state or command.
-const recordVersion = 1
-
 // state is the replicated content of the repository. It is immutable: a command yields a new
 // state that shares all unchanged parts, so readers take no lock.
 type state struct {
-	Position  model.Position
-	SessionID string
+	// FormatVersion is the highest of any applied command, or 0 while that is the initial one.
+	FormatVersion byte
+	Position      model.Position
+	SessionID     string
 	// TrustAnchor is the DER certificate from which RsyncHost and RRDPBaseURL derive.
 	TrustAnchor []byte
 	RsyncHost   string
@@ -43,6 +40,11 @@ type publisher struct {
 	LastSerial uint64
 	Roster     api.Roster
 	Membership membership
+	Lease      leaseState
+	Record     api.MemberRecord
+	// UploadVersion increases with each batch of an Upload.
+	Upload        api.Upload
+	UploadVersion uint64
 }
 
 type membership uint8
@@ -60,35 +62,24 @@ type command struct {
 	RequestID uint64
 	Epoch     uint64
 	ASN       uint32
+	// Lease must be the current lease of ASN, except in a Replacement.
+	Lease api.LeaseID
 	// Exactly one of the following is set.
 	Publication *publicationCommand
 	Roster      *api.Roster
 	Replacement *api.ReplicaReplacement
+	LeaseChange *leaseCommand
+	Record      *api.MemberRecord
+	Upload      *api.Upload
 }
 
 type publicationCommand struct {
 	LastSerial uint64
 	Changes    []publication.Change
+	// UploadVersion, unless it is 0, identifies an upload whose objects are published with Changes.
+	UploadVersion uint64
 	// MemberASNs is set by the trust anchor: the sorted networks that it certifies after Changes.
 	MemberASNs []uint32
-}
-
-func encodeRecord(value any) ([]byte, error) {
-	buffer := bytes.NewBuffer([]byte{recordVersion})
-	err := gob.NewEncoder(buffer).Encode(value)
-	return buffer.Bytes(), err
-}
-
-// decodeRecord returns the zero Record for empty data.
-func decodeRecord[Record any](data []byte) (*Record, error) {
-	record := new(Record)
-	if len(data) == 0 {
-		return record, nil
-	}
-	if data[0] != recordVersion {
-		return nil, fmt.Errorf("repository record has format version %d, expected %d", data[0], recordVersion)
-	}
-	return record, gob.NewDecoder(bytes.NewReader(data[1:])).Decode(record)
 }
 
 func (s *state) getPublisher(asn uint32) publisher {
@@ -104,6 +95,9 @@ func (s *state) applyCommand(command *command) *state {
 		return s
 	}
 	next, owner := *s, s.getPublisher(command.ASN)
+	if version := command.getFormatVersion(); version > s.getFormatVersion() {
+		next.FormatVersion = version
+	}
 	switch {
 	case command.Replacement != nil:
 		if s.checkReplacement(*command.Replacement) != nil {
@@ -113,15 +107,29 @@ func (s *state) applyCommand(command *command) *state {
 		next.ReplicaNames[slices.Index(s.ReplicaNames, command.Replacement.OldName)] = command.Replacement.NewName
 		next.RetiredNames = append(slices.Clip(s.RetiredNames), command.Replacement.OldName)
 		return &next
-	case owner.Membership == membershipRevoked:
+	case owner.Membership == membershipRevoked || command.Lease != owner.Lease.ID:
 		return s
+	case command.LeaseChange != nil && command.LeaseChange.Expected == owner.Lease:
+		if owner.Lease = command.LeaseChange.Next; owner.Lease.ID != command.Lease {
+			owner.Record.Sequence, owner.Upload = 0, api.Upload{}
+		}
+	case command.Record != nil && command.Record.Sequence > owner.Record.Sequence:
+		owner.Record = *command.Record
+	case command.Upload != nil:
+		owner.Upload, owner.UploadVersion = mergeUpload(owner.Upload, *command.Upload), owner.UploadVersion+1
 	case command.Roster != nil && command.Roster.Version == owner.Roster.Version+1:
 		owner.Roster = *command.Roster
 		next.RosterVersion++
 	case command.Publication != nil && command.Publication.LastSerial == owner.LastSerial:
-		next.recordDelta(owner.Objects, command.Publication.Changes)
+		changes := command.Publication.Changes
+		if version := command.Publication.UploadVersion; version != 0 && version != owner.UploadVersion {
+			return s
+		} else if version != 0 {
+			changes, owner.Upload = owner.addUploadedChanges(changes), api.Upload{}
+		}
+		next.recordDelta(owner.Objects, changes)
 		owner.Objects, owner.LastSerial = copyMap(owner.Objects), next.Position.Serial
-		publication.ApplyChanges(owner.Objects, command.Publication.Changes)
+		publication.ApplyChanges(owner.Objects, changes)
 	default:
 		return s
 	}

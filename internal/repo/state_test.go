@@ -141,7 +141,7 @@ func TestHistoryIsBoundedAndOutlastsNotification(t *testing.T) {
 }
 
 func TestUnknownRecordVersionIsRefused(t *testing.T) {
-	if _, err := decodeRecord[state]([]byte{recordVersion + 1}); err == nil || !strings.Contains(err.Error(), "format version") {
+	if _, err := decodeRecord[state]([]byte{maxFormatVersion + 1}); err == nil || !strings.Contains(err.Error(), "format version") {
 		t.Errorf("error is %v, expected one about the format version", err)
 	}
 }

@@ -27,7 +27,7 @@ func describeReplica(content *state, status consensus.Status) api.RepoStatus {
 	description := api.RepoStatus{
 		Phase: status.Phase.String(), Replicas: content.ReplicaNames, Position: content.Position, SessionID: content.SessionID,
 		Term: status.Term, LastLogTerm: status.LastLog.Term, LastLogIndex: status.LastLog.Index,
-		RouterCount: len(content.listRouters()),
+		RouterCount: len(content.listRouters()), FormatVersion: content.getFormatVersion(), MaxFormatVersion: maxFormatVersion,
 	}
 	for _, publisher := range content.Publishers {
 		description.ObjectCount += len(publisher.Objects)

@@ -15,11 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
-const (
-	// maxPointBytes limits the objects of one publication point.
-	maxPointBytes = 64 << 20
-	maxURILength  = 1024
-)
+const maxURILength = 1024
 
 func newRefusal(code, format string, arguments ...any) error {
 	return &publication.RefusalError{Code: code, Text: fmt.Sprintf(format, arguments...)}
@@ -148,12 +144,6 @@ func checkURIs(pointURI string, changes []publication.Change) error {
 // checkSuccessor checks that nextObjects is a consistent publication point that may follow
 // previousObjects. Only revocations dated before droppableBefore may disappear.
 func checkSuccessor(previousObjects, nextObjects map[string][]byte, issuers []*rpki.Certificate, droppableBefore time.Time) error {
-	byteCount := 0
-	for uri, content := range nextObjects {
-		if byteCount += len(uri) + len(content); len(content) > rpki.MaxObjectSize || byteCount > maxPointBytes {
-			return fmt.Errorf("publication point exceeds the limit of %d bytes, or %d bytes per object", maxPointBytes, rpki.MaxObjectSize)
-		}
-	}
 	next, err := checkPoint(nextObjects)
 	if err != nil {
 		return err
@@ -172,6 +162,9 @@ func checkSuccessor(previousObjects, nextObjects map[string][]byte, issuers []*r
 	isCRLChanged := next.Manifest.Hashes[next.Manifest.CRLName] != previous.Manifest.Hashes[previous.Manifest.CRLName]
 	if isCRLChanged && next.CRLNumber.Cmp(previous.CRLNumber) <= 0 {
 		return fmt.Errorf("CRL number %s is not above %s", next.CRLNumber, previous.CRLNumber)
+	}
+	if len(previous.CRL.Revocations) >= publication.MaxRevocationCount {
+		return nil // A full CRL must not block the next revocation.
 	}
 	for _, revocation := range previous.CRL.Revocations {
 		if !next.CRL.IsRevoked(revocation.SerialNumber) && !revocation.RevokedAt.Before(droppableBefore) {

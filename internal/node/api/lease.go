@@ -74,10 +74,17 @@ type LeaseRequest struct {
 	// Token is a random number that identifies one attempt to acquire, and then to hold, the lease.
 	Token  uint64 `json:"token"`
 	Holder string `json:"holder"`
+	// Proof is an RSA signature of EncodeProofInput by a CA key that the trust anchor certifies.
+	Proof []byte `json:"proof"`
 	// Previous is the last lease of the caller's data directory. Its successor is granted at once.
 	Previous LeaseID `json:"previous,omitzero"`
 	// ReplacedVersion, if it is the lease's current Version, takes the lease from its holder.
 	ReplacedVersion uint64 `json:"replaced_version,omitempty"`
+}
+
+// EncodeProofInput returns the message that Proof signs.
+func (r *LeaseRequest) EncodeProofInput() []byte {
+	return append(binary.BigEndian.AppendUint64([]byte("pathseal lease request v1"), r.Token), r.Holder...)
 }
 
 // LeaseResponse is a quorum-confirmed state of a network's lease.

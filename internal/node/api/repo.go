@@ -7,9 +7,16 @@ const (
 	PathNotification = "/rrdp/notification.xml" // GET the RRDP notification file; public
 	PathTrustAnchor  = "/ta.cer"                // GET the trust anchor certificate in DER; public
 	PathPublication  = "/v1/publication"        // POST an RFC 8181 query; GET the caller's PublicationPoint
+	PathUpload       = "/v1/publication/upload" // POST one batch of an Upload
 	PathRoster       = "/v1/roster"             // GET or PUT the caller's Roster
 	PathRepoStatus   = "/v1/status"             // GET RepoStatus
 	PathRepoReplace  = "/v1/replicas/replace"   // POST ReplicaReplacement
+)
+
+// Query parameters of PathPublication.
+const (
+	ParameterUpload    = "upload"     // POST: the ID of an Upload whose objects the query also publishes
+	ParameterKnownROAs = "known_roas" // GET: a hash of the ROAs that the caller already has
 )
 
 // HeaderPosition is the response header that holds, in JSON, the Position of an acknowledged publication.
@@ -19,6 +26,18 @@ const HeaderPosition = "Pathseal-Position"
 type PublicationPoint struct {
 	Position model.Position    `json:"position"`
 	Objects  map[string][]byte `json:"objects"`
+	// OmitsROAs means that Objects lacks the ROAs, because they match ParameterKnownROAs.
+	OmitsROAs bool `json:"omits_roas,omitempty"`
+	// Certificates holds the unrevoked DER certificates that the trust anchor publishes for the CA.
+	Certificates [][]byte `json:"certificates,omitempty"`
+	// Record is the content of the CA's MemberRecord.
+	Record []byte `json:"record,omitempty"`
+}
+
+// Upload holds ROAs, keyed by rsync URI, that are replicated but not yet published.
+type Upload struct {
+	ID      uint64            `json:"id"`
+	Objects map[string][]byte `json:"objects"`
 }
 
 // Roster lists one member's signing routers. A PUT must state the Version that it replaces.
@@ -53,4 +72,7 @@ type RepoStatus struct {
 	MemberCount  int    `json:"member_count"`
 	RouterCount  int    `json:"router_count"`
 	ObjectCount  int    `json:"object_count"`
+	// FormatVersion is that of the replicated state. MaxFormatVersion is the highest that the replica can read.
+	FormatVersion    byte `json:"format_version"`
+	MaxFormatVersion byte `json:"max_format_version"`
 }

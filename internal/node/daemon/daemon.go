@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -21,15 +22,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"pathseal.example/pathseal/internal/base/escape"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
-)
-
-const (
-	expiryCheckInterval = time.Hour
-	expiryWarningPeriod = 30 * 24 * time.Hour
 )
 
 // Daemon is one running node. A role calls New, defers Close, registers its
@@ -44,11 +41,12 @@ type Daemon struct {
 	// Credentials is nil if the configuration has no [tls] table.
 	Credentials *identity.Credentials
 
-	role      identity.Role
-	settings  Common
-	startTime time.Time
-	lock      *durable.Lock
-	ready     atomic.Pointer[func() bool]
+	role            identity.Role
+	settings        Common
+	startTime       time.Time
+	lock            *durable.Lock
+	ready           atomic.Pointer[func() bool]
+	readyConditions []func() bool
 
 	reloadMutex sync.Mutex
 	reloadHook  func() error
@@ -74,7 +72,11 @@ func New(role identity.Role, settings Common) (*Daemon, error) {
 	if d.lock, err = durable.LockDirectory(settings.DataDirectory.String()); err != nil {
 		return nil, err
 	}
-	d.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("role", role, "node", d.Name)
+	if err := d.loadTrustUpdates(); err != nil {
+		d.Close()
+		return nil, err
+	}
+	d.Logger = slog.New(slog.NewJSONHandler(escape.JSONWriter{Output: os.Stderr}, &slog.HandlerOptions{Level: level})).With("role", role, "node", d.Name)
 	d.Alarms = NewAlarms(d.Logger)
 	d.Mux = httpapi.NewMux(d.Credentials)
 	d.SetReady(false)
@@ -104,8 +106,15 @@ func (d *Daemon) SetReady(ready bool) { d.SetReadyFunc(func() bool { return read
 // SetReadyFunc makes isReady, which must be safe for concurrent use, decide /readyz.
 func (d *Daemon) SetReadyFunc(isReady func() bool) { d.ready.Store(&isReady) }
 
+// AddReadyCondition makes /readyz also require isReady. It must be called before Run.
+func (d *Daemon) AddReadyCondition(isReady func() bool) {
+	d.readyConditions = append(d.readyConditions, isReady)
+}
+
 // IsReady reports the result of /readyz.
-func (d *Daemon) IsReady() bool { return (*d.ready.Load())() }
+func (d *Daemon) IsReady() bool {
+	return (*d.ready.Load())() && !slices.ContainsFunc(d.readyConditions, func(isReady func() bool) bool { return !isReady() })
+}
 
 // SetReloadHook sets the function that SIGHUP and POST /v1/reload call. Calls
 // never overlap. A hook that fails must leave the running configuration unchanged.
@@ -155,11 +164,13 @@ func (d *Daemon) Run(ctx context.Context, tasks ...func(context.Context) error) 
 		})
 	}
 	for ctx.Err() == nil {
+		trustChanged := d.watchTrust()
 		d.checkCredentialExpiry()
 		select {
+		case <-trustChanged:
 		case <-reloadSignals:
 			_ = d.reloadConfig() // reloadConfig logs the error.
-		case <-time.After(expiryCheckInterval):
+		case <-time.After(d.getCredentialCheckInterval()):
 		case <-ctx.Done():
 		}
 	}
@@ -186,12 +197,4 @@ func (d *Daemon) startServers(ctx context.Context, group *errgroup.Group) error 
 		group.Go(func() error { return httpapi.Serve(ctx, listener, mux, d.Logger) })
 	}
 	return nil
-}
-
-func (d *Daemon) checkCredentialExpiry() {
-	if d.Credentials != nil {
-		expiry := d.Credentials.Expiry()
-		d.Alarms.Set(time.Until(expiry) < expiryWarningPeriod, "tls_certificate_expiring", SeverityWarning,
-			"TLS certificate expires at "+expiry.UTC().Format(time.RFC3339))
-	}
 }

@@ -69,6 +69,11 @@ func (r *progressReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+type finalError struct{ error }
+
+// MarkFinal makes Call return err without trying further replicas.
+func MarkFinal(err error) error { return finalError{err} }
+
 type outcome[Result any] struct {
 	index  int
 	result Result
@@ -119,6 +124,9 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 			}
 			if ctx.Err() != nil {
 				return result, ctx.Err()
+			}
+			if final, isFinal := errors.AsType[finalError](finished.err); isFinal {
+				return result, final.error
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", group.baseURLs[finished.index], finished.err))
 			startAttempt()

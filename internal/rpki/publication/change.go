@@ -20,6 +20,9 @@ type Change struct {
 	Tag string
 }
 
+// PublishesROA reports whether c adds or replaces a ROA.
+func (c Change) PublishesROA() bool { return IsROA(c.URI) && len(c.Content) > 0 }
+
 // HashObject returns the SHA-256 hash of content in lower-case hexadecimal.
 func HashObject(content []byte) string {
 	hash := sha256.Sum256(content)

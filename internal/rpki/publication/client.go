@@ -1,13 +1,12 @@
 package publication
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +26,9 @@ type Client struct {
 	credentials *identity.Credentials
 	http        *httpapi.Client
 	replicas    *failover.Group
+	// lease is nil for a client that writes without one.
+	lease          atomic.Pointer[api.LeaseID]
+	recordSequence atomic.Uint64
 }
 
 // NewClient returns a client of replicas, each "host:port" or "https://host:port".
@@ -45,7 +47,17 @@ func (c *Client) Close() { c.http.Close() }
 // majority of disks. Repeating changes that are in effect succeeds. A *RefusalError is definite;
 // after any other error the changes may still take effect.
 func (c *Client) Publish(ctx context.Context, changes []Change) (model.Position, error) {
-	result, err := c.sendQuery(ctx, Query{Changes: changes})
+	return c.PublishUpload(ctx, changes, 0)
+}
+
+// PublishUpload is Publish for changes whose new ROAs are those of the upload uploadID, unless that is 0.
+func (c *Client) PublishUpload(ctx context.Context, changes []Change, uploadID uint64) (model.Position, error) {
+	path := api.PathPublication
+	if uploadID != 0 {
+		path += fmt.Sprintf("?%s=%d", api.ParameterUpload, uploadID)
+		changes = slices.DeleteFunc(slices.Clone(changes), Change.PublishesROA)
+	}
+	result, err := c.sendQuery(ctx, path, Query{Changes: changes})
 	if err == nil && result.reply.Hashes != nil {
 		err = errors.New("reply has no success element")
 	}
@@ -54,43 +66,14 @@ func (c *Client) Publish(ctx context.Context, changes []Change) (model.Position,
 
 // List returns the hash of each of the caller's objects by URI, from a quorum-confirmed read.
 func (c *Client) List(ctx context.Context) (map[string]string, model.Position, error) {
-	result, err := c.sendQuery(ctx, Query{List: true})
+	result, err := c.sendQuery(ctx, api.PathPublication, Query{List: true})
 	return result.reply.Hashes, result.position, err
 }
 
 // ReadBack returns the caller's objects by URI, from a quorum-confirmed read.
 func (c *Client) ReadBack(ctx context.Context) (map[string][]byte, model.Position, error) {
-	point, err := failover.Call(ctx, c.replicas, 0, func(ctx context.Context, attempt failover.Attempt) (point api.PublicationPoint, err error) {
-		body, err := c.http.Stream(ctx, http.MethodGet, attempt.BaseURL+api.PathPublication, nil)
-		if err != nil {
-			return point, err
-		}
-		defer func() { _ = body.Close() }()
-		document, err := ReadMessage(attempt.TrackProgress(body))
-		if err == nil {
-			err = json.Unmarshal(document, &point)
-		}
-		return point, err
-	})
+	point, err := c.ReadPoint(ctx, nil)
 	return point.Objects, point.Position, err
-}
-
-// PutRoster replaces the caller's enrolled routers.
-func (c *Client) PutRoster(ctx context.Context, routers []api.EnrolledRouter) error {
-	_, err := failover.Call(ctx, c.replicas, 0, func(ctx context.Context, attempt failover.Attempt) (roster api.Roster, err error) {
-		// The version keeps a delayed request from overwriting a later roster.
-		if err := c.http.Get(ctx, attempt.BaseURL+api.PathRoster, &roster); err != nil {
-			return roster, err
-		}
-		roster.Routers = routers
-		return roster, c.http.Do(ctx, http.MethodPut, attempt.BaseURL+api.PathRoster, roster, nil)
-	})
-	return err
-}
-
-// ReadMessage reads a body of at most MaxMessageBytes.
-func ReadMessage(body io.Reader) ([]byte, error) {
-	return io.ReadAll(http.MaxBytesReader(nil, io.NopCloser(body), MaxMessageBytes))
 }
 
 type queryResult struct {
@@ -98,7 +81,7 @@ type queryResult struct {
 	position model.Position
 }
 
-func (c *Client) sendQuery(ctx context.Context, query Query) (queryResult, error) {
+func (c *Client) sendQuery(ctx context.Context, path string, query Query) (queryResult, error) {
 	document, err := EncodeQuery(query)
 	if err != nil {
 		return queryResult{}, err
@@ -111,7 +94,7 @@ func (c *Client) sendQuery(ctx context.Context, query Query) (queryResult, error
 	var attemptCount atomic.Int32
 	result, err := failover.Call(ctx, c.replicas, uploadTime, func(ctx context.Context, attempt failover.Attempt) (queryResult, error) {
 		attemptCount.Add(1)
-		return c.postMessage(ctx, attempt, message)
+		return c.postMessage(ctx, attempt, path, message)
 	})
 	if refusal := result.reply.Refusal; refusal != nil && attemptCount.Load() > 1 {
 		return queryResult{}, fmt.Errorf("%s; the outcome on another replica is unknown", refusal.Error())
@@ -121,32 +104,19 @@ func (c *Client) sendQuery(ctx context.Context, query Query) (queryResult, error
 	return result, err
 }
 
-func (c *Client) postMessage(ctx context.Context, attempt failover.Attempt, message []byte) (result queryResult, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, attempt.BaseURL+api.PathPublication, bytes.NewReader(message))
+func (c *Client) postMessage(ctx context.Context, attempt failover.Attempt, path string, message []byte) (result queryResult, err error) {
+	response, err := c.sendRequest(ctx, attempt, http.MethodPost, path, ContentType, message)
 	if err != nil {
 		return result, err
 	}
-	request.Header.Set("Content-Type", ContentType)
-	response, err := c.http.HTTP.Do(request)
-	if err != nil {
-		return result, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	body, err := ReadMessage(attempt.TrackProgress(response.Body))
-	if err != nil {
-		return result, err
-	}
-	if response.StatusCode != http.StatusOK {
-		return result, httpapi.Errorf(response.StatusCode, "HTTP %d: %.300s", response.StatusCode, bytes.TrimSpace(body))
-	}
-	document, err := VerifyDocument(body, response.TLS)
+	document, err := VerifyDocument(response.body, response.connection)
 	if errors.Is(err, ErrSignerMismatch) {
 		c.http.Close()
 	}
 	if err != nil {
 		return result, err
 	}
-	if err := json.Unmarshal([]byte(response.Header.Get(api.HeaderPosition)), &result.position); err != nil {
+	if err := json.Unmarshal([]byte(response.header.Get(api.HeaderPosition)), &result.position); err != nil {
 		return result, fmt.Errorf("header %s: %w", api.HeaderPosition, err)
 	}
 	result.reply, err = DecodeReply(document)

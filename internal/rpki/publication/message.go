@@ -37,6 +37,8 @@ const (
 	CodeNoObjectPresent      = "no_object_present"
 	CodeNoObjectMatchingHash = "no_object_matching_hash"
 	CodeConsistencyProblem   = "consistency_problem"
+	// CodeOtherError reports an exceeded quota.
+	CodeOtherError = "other_error"
 )
 
 // RefusalError is a report_error reply: the repository has applied no part of the query.

@@ -1,0 +1,60 @@
+package publisher
+
+import (
+	"crypto/rsa"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+// objectKeyLifetime is how long one end-entity key signs manifests and ROAs. A key per object
+// would cost 100 ms of CPU per publication; see journal/ca-publication.md.
+const objectKeyLifetime = time.Hour
+
+// objectKeySource supplies the end-entity key of manifests and ROAs. It generates each key in the
+// background, so only a process's first publication can wait for one. Keys never reach the disk.
+// Only getKey is safe for concurrent use.
+type objectKeySource struct {
+	mutex       sync.Mutex
+	key         *rsa.PrivateKey
+	firstUsedAt time.Time
+	generated   chan objectKeyResult // nil unless a generation has started
+}
+
+type objectKeyResult struct {
+	key *rsa.PrivateKey
+	err error
+}
+
+func (s *objectKeySource) startGeneration() {
+	generated := make(chan objectKeyResult, 1)
+	s.generated = generated
+	go func() {
+		key, err := rpki.GenerateKey()
+		generated <- objectKeyResult{key, err}
+	}()
+}
+
+func (s *objectKeySource) waitForGeneration() (result objectKeyResult) {
+	if s.generated != nil {
+		result, s.generated = <-s.generated, nil
+	}
+	return result
+}
+
+func (s *objectKeySource) getKey(now time.Time) (*rsa.PrivateKey, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.generated == nil && now.Sub(s.firstUsedAt) > objectKeyLifetime {
+		s.startGeneration()
+	}
+	if s.key == nil || len(s.generated) > 0 {
+		result := s.waitForGeneration()
+		if result.err != nil {
+			return nil, result.err
+		}
+		s.key, s.firstUsedAt = result.key, now
+	}
+	return s.key, nil
+}

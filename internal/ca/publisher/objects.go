@@ -1,0 +1,145 @@
+package publisher
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+const (
+	day = 24 * time.Hour
+	// clockSkewAllowance is how far the start of every validity period is backdated.
+	clockSkewAllowance = time.Hour
+	// filesPerIssuer counts the manifest and the CRL.
+	filesPerIssuer = 2
+)
+
+// ComputeValidity returns the validity period of an object that is issued at now.
+func ComputeValidity(now time.Time, lifetime time.Duration) rpki.Validity {
+	return rpki.Validity{NotBefore: now.Add(-clockSkewAllowance), NotAfter: now.Add(lifetime)}
+}
+
+// buildObjects returns the complete publication point and the content of its CRLs, or nil if the
+// published point is still right.
+func (p *Publisher) buildObjects(desired *Desired, roas objectSet, now time.Time) (objects objectSet, _ RevocationSet, err error) {
+	point := p.point.Load()
+	issuers, objects := point.issuers, maps.Clone(roas)
+	for name, content := range desired.Certificates {
+		if objects[name], err = prepareCertificate(content, point.objects[name], issuers[0]); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	maps.DeleteFunc(objects, func(_ string, file object) bool { return !slices.ContainsFunc(issuers, file.isIssuedBy) })
+	revokedAt := now.Add(-clockSkewAllowance)
+	for serial, expiresAt := range desired.RevokedSerials {
+		if expiresAt.After(revokedAt) {
+			p.state.Revocations.AddSerial(serial, revokedAt, expiresAt)
+		}
+	}
+	if now.Before(p.computeReissueTime()) && len(p.state.Revocations) == point.revocationCount &&
+		len(objects)+filesPerIssuer*len(issuers) == len(point.objects) && len(objects.subtractObjects(point.objects)) == 0 {
+		return nil, nil, nil
+	}
+	revocations := p.revokeObjects(point.objects, objects, revokedAt)
+	revocations.removeExpired(now)
+	if point.revocationCount >= publication.MaxRevocationCount {
+		revocations.trimEntries(p.options.IsCertificateSerial)
+	}
+	// The clock keeps numbers increasing even if the disk and the repository both lose their state.
+	p.state.Number = selectLargest(new(big.Int).Add(p.state.Number, big.NewInt(1)), big.NewInt(now.UnixMilli()))
+	for _, issuer := range issuers {
+		if err := p.addCRLAndManifest(objects, issuer, revocations, now); err != nil {
+			return nil, nil, err
+		}
+	}
+	return objects, revocations, nil
+}
+
+// prepareCertificate returns the object for a desired certificate, which issuer reissues if another of
+// the CA's keys has signed it. The exception is one that certifies issuer itself.
+func prepareCertificate(content []byte, published object, issuer *rpki.Issuer) (object, error) {
+	if published.isIssuedBy(issuer) && bytes.Equal(published.content, content) {
+		return published, nil
+	}
+	certificate, err := rpki.ParseCertificate(content)
+	if desired := (object{content, certificate}); err != nil || desired.isIssuedBy(issuer) || certificate.SKI == issuer.Certificate.SKI {
+		return desired, err
+	}
+	if published.isIssuedBy(issuer) && published.certificate.SerialNumber.Cmp(certificate.SerialNumber) == 0 {
+		return published, nil
+	}
+	if certificate, err = issuer.ReissueCertificate(certificate); err != nil {
+		return object{}, err
+	}
+	return object{certificate.Raw, certificate}, nil
+}
+
+// revokeObjects returns the state's revocations with those of the objects that next removes. Certificates
+// are revoked in the state itself. Manifests and ROAs are not: they stay in use if the publication fails.
+func (p *Publisher) revokeObjects(published, next objectSet, revokedAt time.Time) RevocationSet {
+	revocations := maps.Clone(p.state.Revocations)
+	for name, file := range published.subtractObjects(next) {
+		switch c, successor := file.certificate, next[name].certificate; {
+		case c == nil || successor != nil && successor.SerialNumber.Cmp(c.SerialNumber) == 0: // Another key has reissued it.
+		case c.IsCA || c.IsRouter:
+			p.state.Revocations.AddSerial(FormatSerial(c.SerialNumber), revokedAt, c.NotAfter)
+			fallthrough
+		case len(revocations) < maxObjectRevocationCount:
+			revocations.AddSerial(FormatSerial(c.SerialNumber), revokedAt, c.NotAfter)
+		}
+	}
+	return revocations
+}
+
+// computeThisUpdate returns the start of a manifest's validity. RFC 9286 requires it to increase, but
+// its resolution is one second, so a long burst of publications repeats it instead of reaching the present.
+func computeThisUpdate(previous, now time.Time) time.Time {
+	earliest := now.Add(-clockSkewAllowance)
+	if previous.After(now.Add(clockSkewAllowance)) {
+		return earliest // A wrong clock issued the previous manifest, and no validator has accepted it.
+	}
+	increased := clock.SelectEarlier(previous.Add(time.Second), now.Add(-clockSkewAllowance/4))
+	return clock.SelectLater(clock.SelectLater(earliest, previous), increased)
+}
+
+func (p *Publisher) addCRLAndManifest(objects objectSet, issuer *rpki.Issuer, revocations RevocationSet, now time.Time) error {
+	number, manifestName := p.state.Number, issuer.GetManifestName()
+	validity := ComputeValidity(now, p.options.ManifestLifetime)
+	if previous := p.point.Load().objects[manifestName].certificate; previous != nil {
+		validity.NotBefore = computeThisUpdate(previous.NotBefore, now)
+	}
+	entries := make([]rpki.Revocation, 0, len(revocations))
+	for serial, entry := range revocations {
+		serialNumber, valid := new(big.Int).SetString(serial, 16)
+		if !valid {
+			return fmt.Errorf("the saved publication state has the malformed serial %q", serial)
+		}
+		entries = append(entries, rpki.Revocation{SerialNumber: serialNumber, RevokedAt: entry.RevokedAt})
+	}
+	key, err := p.objectKeys.getKey(now)
+	if err != nil {
+		return err
+	}
+	crl, err := issuer.IssueCRL(number, validity, entries)
+	if err != nil {
+		return err
+	}
+	objects[issuer.GetCRLName()] = object{content: crl}
+	// Every replaced manifest adds a CRL entry, so its serial is short: the number and 32 random bits.
+	serial := new(big.Int).Lsh(number, 32)
+	serial.Add(serial, big.NewInt(int64(rand.Uint32())))
+	template := rpki.ObjectTemplate{Key: key, SerialNumber: serial, Validity: validity}
+	manifest, err := issuer.IssueManifest(number, objects.selectByIssuer(issuer).listContents(""), template)
+	if err == nil {
+		objects[manifestName], err = parseObject(manifestName, manifest)
+	}
+	return err
+}

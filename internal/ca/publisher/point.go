@@ -1,0 +1,119 @@
+package publisher
+
+import (
+	"bytes"
+	"path"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+// object is one file of a publication point.
+type object struct {
+	content []byte
+	// certificate is the one that the file is or embeds. It is nil for a CRL, and for a file that
+	// none of the CA's keys has issued.
+	certificate *rpki.Certificate
+}
+
+func parseObject(name string, content []byte) (object, error) {
+	switch path.Ext(name) {
+	case rpki.CRLExtension:
+		return object{content: content}, nil
+	case rpki.ManifestExtension:
+		manifest, err := rpki.ParseManifest(content)
+		if err != nil {
+			return object{content: content}, err
+		}
+		return object{content, manifest.Certificate}, nil
+	case rpki.ROAExtension:
+		roa, err := rpki.ParseROA(content)
+		if err != nil {
+			return object{content: content}, err
+		}
+		return object{content, roa.Certificate}, nil
+	default:
+		certificate, err := rpki.ParseCertificate(content)
+		return object{content, certificate}, err
+	}
+}
+
+func (o object) isIssuedBy(issuer *rpki.Issuer) bool {
+	return o.certificate != nil && bytes.Equal(o.certificate.AuthorityKeyId, issuer.Certificate.SKI[:])
+}
+
+// objectSet is keyed by file name.
+type objectSet map[string]object
+
+// listContents returns the content of each object, keyed by prefix and its name.
+func (s objectSet) listContents(prefix string) map[string][]byte {
+	contents := make(map[string][]byte, len(s))
+	for name, file := range s {
+		contents[prefix+name] = file.content
+	}
+	return contents
+}
+
+// selectByIssuer returns the objects that issuer signed, its CRL and manifest included.
+func (s objectSet) selectByIssuer(issuer *rpki.Issuer) objectSet {
+	selected, crlName := objectSet{}, issuer.GetCRLName()
+	for name, file := range s {
+		if file.isIssuedBy(issuer) || name == crlName {
+			selected[name] = file
+		}
+	}
+	return selected
+}
+
+// selectROAs returns the ROAs that the CA's keys have issued.
+func (s objectSet) selectROAs() objectSet {
+	selected := objectSet{}
+	for name, file := range s {
+		if file.certificate != nil && path.Ext(name) == rpki.ROAExtension {
+			selected[name] = file
+		}
+	}
+	return selected
+}
+
+// subtractObjects returns the objects that other lacks or holds with a different content.
+func (s objectSet) subtractObjects(other objectSet) objectSet {
+	difference := objectSet{}
+	for name, file := range s {
+		if !bytes.Equal(file.content, other[name].content) {
+			difference[name] = file
+		}
+	}
+	return difference
+}
+
+// publishedPoint is a publication point that the repository has confirmed. It is immutable.
+type publishedPoint struct {
+	objects  objectSet
+	position model.Position
+	// readAt, readEpoch and issuers belong to the last read-back.
+	issuers   []*rpki.Issuer
+	readAt    time.Time
+	readEpoch uint64
+	// certificates are those that the trust anchor publishes for this CA.
+	certificates     []*rpki.Certificate
+	certificatesHash string
+	// revocationCount is the length of the shortest CRL, or -1 if one of the CA's keys has none.
+	revocationCount int
+
+	// storePoint derives the remaining fields.
+	manifestExpiresAt time.Time
+	objectCounts      map[model.SKI]int
+}
+
+func (p *Publisher) storePoint(point publishedPoint) {
+	point.manifestExpiresAt, point.objectCounts = time.Time{}, map[model.SKI]int{}
+	for _, issuer := range point.issuers {
+		if manifest := point.objects[issuer.GetManifestName()].certificate; manifest != nil {
+			point.manifestExpiresAt, p.state.ManifestExpiresAt = manifest.NotAfter, manifest.NotAfter
+			point.objectCounts[issuer.Certificate.SKI] = len(point.objects.selectByIssuer(issuer)) - filesPerIssuer
+		}
+	}
+	p.point.Store(&point)
+}

@@ -1,0 +1,223 @@
+// Package publisher owns everything that a CA writes to the repository. Certificates and
+// revocations, ROAs, the roster and the member record are independent inputs: the failure or
+// slowness of one delays no other.
+package publisher
+
+import (
+	"context"
+	"math/big"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+// Alarm codes. docs/ca.md explains each.
+const (
+	AlarmPublicationFailed = "publication_failed"
+	alarmROAsNotPublished  = "roas_not_published"
+	alarmROAsNotCovered    = "roas_not_covered"
+	alarmRosterNotWritten  = "roster_not_written"
+	alarmRecordNotWritten  = "record_not_written"
+)
+
+// Desired is the certificates and revocations that a publication point must hold. It is immutable.
+type Desired struct {
+	// Certificates maps file names to DER certificates.
+	Certificates map[string][]byte
+	// RevokedSerials maps serials that the CRL must list to the expiry of their certificates.
+	RevokedSerials map[string]time.Time
+	// Acknowledge is called, possibly repeatedly, with a position at which all of this is in effect.
+	Acknowledge func(context.Context, model.Position)
+}
+
+// Record is the content of the member record, at most publication.MaxRecordBytes. It is immutable.
+type Record struct {
+	Content []byte
+	// Acknowledge is called, possibly repeatedly, once a majority of replicas has stored Content.
+	Acknowledge func(context.Context)
+}
+
+// ReadBack is what the repository holds for a CA.
+type ReadBack struct {
+	// Certificates maps file names to the unrevoked router or CA certificates of this CA's keys.
+	Certificates map[string]*rpki.Certificate
+	// Revocations holds every revocation that the CRL or the CA's disk lists.
+	Revocations RevocationSet
+	// Record is the content of the member record, or empty.
+	Record []byte
+	// IsTakeover is set in the first ReadBack if the previous lease was held from another data directory.
+	IsTakeover bool
+}
+
+// RecoverFunc returns once the publisher's inputs account for a ReadBack, which it must not retain.
+type RecoverFunc func(context.Context, ReadBack) error
+
+// State is the durable state of a Publisher. A read-back restores all of it.
+type State struct {
+	// Number is the highest manifest and CRL number issued.
+	Number      *big.Int      `json:"number"`
+	Revocations RevocationSet `json:"revocations"`
+	// ManifestExpiresAt belongs to a manifest that the repository acknowledged.
+	ManifestExpiresAt time.Time `json:"manifest_expires_at,omitzero"`
+}
+
+// Status describes what the repository has acknowledged.
+type Status struct {
+	// ManifestExpiresAt is zero if it is unknown.
+	ManifestExpiresAt time.Time
+	PublicationCount  uint64
+	// ObjectCounts has, for each CA key with a published manifest, the number of its certificates and ROAs.
+	ObjectCounts map[model.SKI]int
+	// IsInitialized means that the first attempts to write the ROAs and the roster have ended.
+	IsInitialized bool
+}
+
+// Options configures a Publisher.
+type Options struct {
+	Client                  *publication.Client
+	Issuer                  *rpki.Issuer
+	Cycle, ManifestLifetime time.Duration
+	// ReadBackInterval is the longest time between two read-backs.
+	ReadBackInterval time.Duration
+	Alarms           *daemon.Alarms
+	// State is the last argument of SaveState, or zero.
+	State     State
+	SaveState func(State) error
+	// PrepareIssuers, if set, runs before every read-back and may call SetIssuers.
+	PrepareIssuers func(context.Context) error
+	// IsCertificateSerial distinguishes the serials of Desired certificates from those of manifests and ROAs.
+	IsCertificateSerial func(serial string) bool
+}
+
+// Publisher makes the repository match its latest inputs, and keeps manifests and CRLs current.
+// Inputs that arrive during a write coalesce into the next one. It is safe for concurrent use.
+type Publisher struct {
+	options    Options
+	issuers    atomic.Pointer[[]*rpki.Issuer]
+	objectKeys objectKeySource
+
+	desired     *input[Desired]
+	record      *input[Record]
+	roster      *input[[]api.EnrolledRouter]
+	roaPayloads *input[[]Payload]
+	// roaUpdate passes a signed and uploaded set of ROAs to the goroutine of synchronizePoint.
+	roaUpdate atomic.Pointer[roaUpdate]
+
+	// point is the publication point as last read or written. It is nil before the first read-back.
+	point            atomic.Pointer[publishedPoint]
+	isReadBackNeeded atomic.Bool
+	publicationCount atomic.Uint64
+
+	// state belongs to the goroutine of synchronizePoint.
+	state State
+}
+
+// New returns a Publisher that writes nothing before Run.
+func New(options Options) *Publisher {
+	p := &Publisher{
+		options: options, state: options.State,
+		desired: newInput[Desired](), record: newInput[Record](), roster: newInput[[]api.EnrolledRouter](), roaPayloads: newInput[[]Payload](),
+	}
+	if p.state.Number == nil || p.state.Revocations == nil {
+		p.state = State{Number: new(big.Int), Revocations: RevocationSet{}}
+	}
+	p.SetIssuers(options.Issuer)
+	return p
+}
+
+// SetDesired replaces the certificates and revocations. The first RecoverFunc must have called it.
+func (p *Publisher) SetDesired(desired *Desired) { p.desired.storeValue(desired) }
+
+// GetDesired returns the last argument of SetDesired, or nil.
+func (p *Publisher) GetDesired() *Desired { return p.desired.value.Load() }
+
+// SetRecord replaces the member record. None is written before the first RecoverFunc has returned.
+func (p *Publisher) SetRecord(record *Record) { p.record.storeValue(record) }
+
+// SetRoster replaces the enrolled routers.
+func (p *Publisher) SetRoster(routers []api.EnrolledRouter) { p.roster.storeValue(&routers) }
+
+// SetROAs replaces the ROA payloads, which must be sorted by SortPayloads. Until the first call,
+// published ROAs stay as they are.
+func (p *Publisher) SetROAs(payloads []Payload) { p.roaPayloads.storeValue(&payloads) }
+
+// SetIssuers replaces the CA's keys and certificates. Each gets a CRL and a manifest, which lists
+// the files that it signed (RFC 6489). ROAs move to current in the background.
+func (p *Publisher) SetIssuers(current *rpki.Issuer, others ...*rpki.Issuer) {
+	issuers := append([]*rpki.Issuer{current}, others...)
+	isSame := func(x, y *rpki.Issuer) bool { return x.Certificate.Equal(y.Certificate.Certificate) }
+	if previous := p.issuers.Swap(&issuers); previous == nil || !slices.EqualFunc(*previous, issuers, isSame) {
+		p.requestReadBack()
+	}
+}
+
+// GetIssuer returns the current issuer.
+func (p *Publisher) GetIssuer() *rpki.Issuer { return (*p.issuers.Load())[0] }
+
+// ObserveEpoch triggers a read-back when the repository has a new epoch, which may have lost writes.
+func (p *Publisher) ObserveEpoch(epoch uint64) {
+	if point := p.point.Load(); point != nil && epoch > point.readEpoch {
+		p.requestReadBack()
+	}
+}
+
+// ObserveLease triggers a read-back when the repository has a new epoch, or other certificates for this CA.
+func (p *Publisher) ObserveLease(response api.LeaseResponse) {
+	p.ObserveEpoch(response.Lease.Epoch)
+	if point := p.point.Load(); point != nil && response.CertificatesHash != point.certificatesHash {
+		p.requestReadBack()
+	}
+}
+
+func (p *Publisher) requestReadBack() {
+	p.isReadBackNeeded.Store(true)
+	p.desired.notifyConsumer()
+}
+
+// GetStatus returns the state of the publication point.
+func (p *Publisher) GetStatus() Status {
+	status := Status{
+		ManifestExpiresAt: p.options.State.ManifestExpiresAt, PublicationCount: p.publicationCount.Load(),
+		IsInitialized: p.roaPayloads.isInitialized() && p.roster.isInitialized(),
+	}
+	if point := p.point.Load(); point != nil && !point.manifestExpiresAt.IsZero() {
+		status.ManifestExpiresAt, status.ObjectCounts = point.manifestExpiresAt, point.objectCounts
+	}
+	return status
+}
+
+// Run publishes from the moment that waitForLease returns until ctx ends.
+func (p *Publisher) Run(ctx context.Context, waitForLease func(context.Context) (isTakeover bool), recoverOwner RecoverFunc) error {
+	p.objectKeys.startGeneration()
+	defer p.objectKeys.waitForGeneration()
+	isTakeover := waitForLease(ctx)
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	startWriters := sync.OnceFunc(func() {
+		writers.Go(func() { runWriter(ctx, p, p.record, alarmRecordNotWritten, p.writeRecord) })
+		writers.Go(func() { runWriter(ctx, p, p.roster, alarmRosterNotWritten, p.writeRoster) })
+		writers.Go(func() {
+			runWriter(ctx, p, p.roaPayloads, alarmROAsNotPublished, (&roaSigner{Publisher: p}).synchronizeROAs)
+		})
+	})
+	recoverInputs := func(ctx context.Context, readBack ReadBack) error {
+		readBack.IsTakeover = isTakeover
+		err := recoverOwner(ctx, readBack)
+		if err == nil {
+			isTakeover = false
+			startWriters()
+		}
+		return err
+	}
+	p.repeatAttempts(ctx, p.desired.changed, AlarmPublicationFailed, func() (time.Duration, error) {
+		return p.synchronizePoint(ctx, recoverInputs)
+	})
+	return nil
+}

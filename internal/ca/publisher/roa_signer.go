@@ -1,0 +1,145 @@
+package publisher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+const (
+	roaLifetime      = 365 * day
+	roaRenewalMargin = 60 * day
+)
+
+var errQuotaExceeded = errors.New("the published ROAs stay as they are")
+
+// roaUpdate is a complete set of ROAs. It is published in one delta, because a part of it could
+// make routes invalid that neither the old set nor the new one does.
+type roaUpdate struct {
+	objects objectSet
+	// uploadID is 0 if the new objects are few enough to travel in the publication itself.
+	uploadID uint64
+	result   chan error
+}
+
+// roaSigner signs and uploads ROAs on a goroutine of its own.
+type roaSigner struct {
+	*Publisher
+	// signed holds the objects of the last attempt, so that a retry does not sign them again.
+	signed objectSet
+	// refusal names the quota that refusedPayloads exceed. They are not sent again before retryAt.
+	refusal         error
+	refusedPayloads *[]Payload
+	retryAt         time.Time
+}
+
+func (s *roaSigner) synchronizeROAs(ctx context.Context, payloads *[]Payload) error {
+	if payloads == s.refusedPayloads && time.Now().Before(s.retryAt) {
+		return s.refusal
+	}
+	err := s.publishPayloads(ctx, *payloads)
+	if refusal, isRefusal := errors.AsType[*publication.RefusalError](err); errors.Is(err, errQuotaExceeded) || isRefusal && refusal.Code == publication.CodeOtherError {
+		s.refusal, s.refusedPayloads, s.retryAt = err, payloads, time.Now().Add(model.Cycle(s.options.Cycle).FreshnessLimit())
+	}
+	return err
+}
+
+func (s *roaSigner) publishPayloads(ctx context.Context, payloads []Payload) error {
+	point := s.point.Load()
+	issuer := point.issuers[0]
+	index := slices.IndexFunc(point.certificates, func(certificate *rpki.Certificate) bool { return certificate.SKI == issuer.Certificate.SKI })
+	if index < 0 {
+		return errors.New("the trust anchor publishes no certificate for the key of this CA")
+	}
+	published := point.objects.selectROAs()
+	contents := groupPayloads(s.selectCovered(payloads, issuer.Certificate.Resources, point.certificates[index].Resources))
+	if err := estimateUsage(contents).CheckQuota(); err != nil {
+		return fmt.Errorf("%w: %w", errQuotaExceeded, err)
+	}
+	if err := s.signObjects(ctx, issuer, contents, published); err != nil {
+		return err
+	}
+	added := s.signed.subtractObjects(published)
+	if len(added) == 0 && len(s.signed) == len(published) {
+		return nil
+	}
+	update := &roaUpdate{objects: s.signed, result: make(chan error, 1)}
+	if batches := publication.SplitUpload(added.listContents(s.getPointURI())); len(batches) > 1 {
+		update.uploadID = rand.Uint64() | 1
+		for _, batch := range batches {
+			if err := s.options.Client.UploadROAs(ctx, update.uploadID, batch); err != nil {
+				return fmt.Errorf("upload ROAs: %w", err)
+			}
+		}
+	}
+	s.roaUpdate.Store(update)
+	s.desired.notifyConsumer()
+	select {
+	case err := <-update.result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// selectCovered returns the payloads that both the installed and the published certificate cover,
+// and raises an alarm for the others.
+func (s *roaSigner) selectCovered(payloads []Payload, installed, published rpki.Resources) []Payload {
+	isUncovered := func(payload Payload) bool {
+		return !installed.ContainsPrefix(payload.Prefix) || !published.ContainsPrefix(payload.Prefix)
+	}
+	index := slices.IndexFunc(payloads, isUncovered)
+	if index < 0 {
+		s.options.Alarms.Clear(alarmROAsNotCovered)
+		return payloads
+	}
+	covered := slices.DeleteFunc(slices.Clone(payloads), isUncovered)
+	s.options.Alarms.Raise(alarmROAsNotCovered, daemon.SeverityWarning, fmt.Sprintf(
+		"%d of %d ROA payloads are not published, because the certificate that the trust anchor publishes does not cover them; the first is %s",
+		len(payloads)-len(covered), len(payloads), payloads[index].Prefix))
+	return covered
+}
+
+// signObjects sets s.signed to the objects of contents. It reuses each published ROA that is still good.
+func (s *roaSigner) signObjects(ctx context.Context, issuer *rpki.Issuer, contents []roaContent, published objectSet) error {
+	now, reusable := time.Now(), objectSet{}
+	for _, candidates := range []objectSet{maps.Clone(s.signed), maps.Clone(published)} {
+		maps.DeleteFunc(candidates, func(_ string, file object) bool {
+			return !file.isIssuedBy(issuer) || file.certificate.NotAfter.Sub(now) <= roaRenewalMargin
+		})
+		maps.Copy(reusable, candidates)
+	}
+	s.signed = objectSet{}
+	for _, content := range contents {
+		file, err := reusable[content.name], ctx.Err()
+		if err == nil && file.content == nil {
+			file, err = s.signObject(issuer, content, now)
+		}
+		if err != nil {
+			return err
+		}
+		s.signed[content.name] = file
+	}
+	return nil
+}
+
+func (s *roaSigner) signObject(issuer *rpki.Issuer, content roaContent, now time.Time) (object, error) {
+	key, err := s.objectKeys.getKey(now)
+	if err != nil {
+		return object{}, err
+	}
+	der, err := issuer.IssueROA(content.name, content.asn, content.prefixes, rpki.ObjectTemplate{Key: key, Validity: ComputeValidity(now, roaLifetime)})
+	if err != nil {
+		return object{}, err
+	}
+	return parseObject(content.name, der)
+}

@@ -1,0 +1,189 @@
+package publisher
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+	"time"
+
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+// maxCertificateLifetime is assumed for a CRL entry that is read back, because a CRL does not say
+// when a certificate expires.
+const maxCertificateLifetime = 548 * day
+
+// synchronizePoint publishes the desired certificates, and then any ROAs that are ready. It returns
+// the delay until it must run again.
+func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFunc) (delay time.Duration, err error) {
+	defer func() {
+		if err != nil { // A failed request may still have been committed.
+			p.isReadBackNeeded.Store(true)
+		}
+	}()
+	if p.isReadBackNeeded.Swap(false) || time.Since(p.point.Load().readAt) > p.options.ReadBackInterval {
+		readBack, err := p.readBack(ctx)
+		if err != nil {
+			return 0, fmt.Errorf("read back the publication point: %w", err)
+		}
+		if err := recoverOwner(ctx, readBack); err != nil {
+			return 0, err
+		}
+	}
+	desired := p.GetDesired()
+	if err := p.publishObjects(ctx, desired, p.point.Load().objects.selectROAs(), 0); err != nil {
+		return 0, fmt.Errorf("publish: %w", err)
+	}
+	desired.Acknowledge(ctx, p.point.Load().position)
+	if update := p.roaUpdate.Swap(nil); update != nil {
+		err := p.publishObjects(ctx, desired, update.objects, update.uploadID)
+		if update.result <- err; err != nil {
+			p.requestReadBack()
+		}
+	}
+	return min(time.Until(p.computeReissueTime()), time.Minute), nil
+}
+
+// computeReissueTime returns when the manifests and CRLs must be replaced.
+func (p *Publisher) computeReissueTime() time.Time {
+	return p.point.Load().manifestExpiresAt.Add(-p.options.ManifestLifetime / 7 * 6)
+}
+
+func (p *Publisher) getPointURI() string { return p.GetIssuer().Certificate.RepositoryURI }
+
+// readBack loads the publication point and merges its numbers and revocations into the state,
+// so that an old or empty disk never lowers a number or drops a revocation.
+func (p *Publisher) readBack(ctx context.Context) (ReadBack, error) {
+	if p.options.PrepareIssuers != nil {
+		if err := p.options.PrepareIssuers(ctx); err != nil {
+			return ReadBack{}, err
+		}
+	}
+	previous, issuers := p.point.Load(), *p.issuers.Load()
+	if previous == nil {
+		previous = &publishedPoint{}
+	}
+	stored, err := p.options.Client.ReadPoint(ctx, previous.objects.listContents(p.getPointURI()))
+	if err != nil {
+		return ReadBack{}, err
+	}
+	point := publishedPoint{
+		objects: objectSet{}, position: stored.Position, readAt: time.Now(), readEpoch: stored.Position.Epoch,
+		issuers: issuers, certificatesHash: publication.HashCertificates(stored.Certificates),
+	}
+	for _, der := range stored.Certificates {
+		certificate, err := rpki.ParseCertificate(der)
+		if err != nil {
+			return ReadBack{}, err
+		}
+		point.certificates = append(point.certificates, certificate)
+	}
+	for uri, content := range stored.Objects {
+		name := strings.TrimPrefix(uri, p.getPointURI())
+		point.objects[name] = verifyObject(name, content, previous.objects[name], issuers)
+	}
+	if point.revocationCount, err = p.mergeCRLs(point.objects, issuers); err != nil {
+		return ReadBack{}, err
+	}
+	for name, file := range point.objects.selectROAs() {
+		if p.state.Revocations.HasCertificate(file.certificate) { // The repository has lost the publication that replaced it.
+			point.objects[name] = object{content: file.content}
+		}
+	}
+	p.storePoint(point)
+	p.notifyWriters(previous, &point)
+
+	readBack := ReadBack{Certificates: map[string]*rpki.Certificate{}, Revocations: p.state.Revocations, Record: stored.Record}
+	for name, file := range point.objects {
+		if c := file.certificate; c != nil && (c.IsCA || c.IsRouter) && !p.state.Revocations.HasCertificate(c) {
+			readBack.Certificates[name] = c
+		}
+	}
+	return readBack, nil
+}
+
+// verifyObject returns content with its certificate if one of issuers signed that. It reuses known if it is the same file.
+func verifyObject(name string, content []byte, known object, issuers []*rpki.Issuer) object {
+	if bytes.Equal(known.content, content) && slices.ContainsFunc(issuers, known.isIssuedBy) {
+		return known
+	}
+	file, err := parseObject(name, content)
+	if index := slices.IndexFunc(issuers, file.isIssuedBy); err != nil || index < 0 || file.certificate.CheckIssuer(issuers[index].Certificate) != nil {
+		return object{content: content}
+	}
+	return file
+}
+
+// notifyWriters wakes the goroutines whose writes a read-back has shown to be outdated.
+func (p *Publisher) notifyWriters(previous, point *publishedPoint) {
+	if point.readEpoch != previous.readEpoch {
+		p.record.notifyConsumer()
+		p.roster.notifyConsumer()
+	}
+	if point.certificatesHash != previous.certificatesHash || len(previous.objects.selectROAs().subtractObjects(point.objects)) > 0 ||
+		point.readEpoch != previous.readEpoch || !slices.Equal(point.issuers, previous.issuers) {
+		p.roaPayloads.notifyConsumer()
+	}
+}
+
+// mergeCRLs adds each issuer's numbers and revocations to the state, and returns publishedPoint.revocationCount.
+func (p *Publisher) mergeCRLs(objects objectSet, issuers []*rpki.Issuer) (int, error) {
+	counts := make([]int, len(issuers))
+	for index, issuer := range issuers {
+		if objects[issuer.GetManifestName()].certificate == nil {
+			counts[index] = -1
+			continue
+		}
+		summary, err := rpki.CheckPublicationPoint(objects.selectListed(issuer))
+		if err == nil {
+			err = summary.CheckIssuer(issuer.Certificate)
+		}
+		if err != nil {
+			return 0, err
+		}
+		p.state.Number = selectLargest(p.state.Number, summary.ManifestNumber, summary.CRLNumber)
+		for _, entry := range summary.CRL.Revocations {
+			p.state.Revocations.AddSerial(FormatSerial(entry.SerialNumber), entry.RevokedAt, entry.RevokedAt.Add(maxCertificateLifetime))
+		}
+		counts[index] = len(summary.CRL.Revocations)
+	}
+	return slices.Min(counts), nil
+}
+
+// selectListed returns, by name, the manifest of issuer and the files that it lists.
+func (s objectSet) selectListed(issuer *rpki.Issuer) map[string][]byte {
+	manifestName := issuer.GetManifestName()
+	files := map[string][]byte{manifestName: s[manifestName].content}
+	if manifest, err := rpki.ParseManifest(files[manifestName]); err == nil {
+		for name := range manifest.Hashes {
+			files[name] = s[name].content
+		}
+	}
+	return files
+}
+
+func selectLargest(numbers ...*big.Int) *big.Int { return slices.MaxFunc(numbers, (*big.Int).Cmp) }
+
+// publishObjects makes the point hold desired and roas, in one delta. Unless uploadID is 0, the
+// repository already has the new ROAs under it.
+func (p *Publisher) publishObjects(ctx context.Context, desired *Desired, roas objectSet, uploadID uint64) error {
+	objects, revocations, err := p.buildObjects(desired, roas, time.Now())
+	if err != nil || objects == nil {
+		return err
+	}
+	// A read-back restores everything in the state, so a full disk must not delay a revocation.
+	_ = p.options.SaveState(p.state)
+	point := *p.point.Load()
+	changes := publication.DiffObjects(point.objects.listContents(p.getPointURI()), objects.listContents(p.getPointURI()))
+	if point.position, err = p.options.Client.PublishUpload(ctx, changes, uploadID); err != nil {
+		return err
+	}
+	p.publicationCount.Add(1)
+	p.state.Revocations, point.objects, point.revocationCount = revocations, objects, len(revocations)
+	p.storePoint(point)
+	return nil
+}

@@ -1,0 +1,142 @@
+package repo
+
+import (
+	"crypto/x509"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strings"
+	"unicode"
+
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+const maxHolderBytes = 512
+
+// leaseState is the replicated lease of one network. It holds no time: a contender measures on its
+// own clock how long Version stays the same, and fencing makes a wrong measurement harmless.
+type leaseState struct {
+	ID, Predecessor api.LeaseID
+	Token           uint64
+	Holder          string
+	Version         uint64
+	// IsContested means that another process has asked since the last renewal. Only such a renewal is logged.
+	IsContested bool
+}
+
+// leaseCommand is a compare-and-swap.
+type leaseCommand struct{ Expected, Next leaseState }
+
+// computeSuccessor returns the lease that follows request.
+func (l leaseState) computeSuccessor(request api.LeaseRequest, epoch uint64) leaseState {
+	switch isHolder := request.Token == l.Token; {
+	case isHolder && l.ID.Epoch == epoch:
+		if l.IsContested {
+			l.IsContested, l.Version = false, l.Version+1
+		}
+	case isHolder || request.Previous.Compare(l.ID) >= 0 || request.ReplacedVersion == l.Version:
+		return leaseState{
+			ID: api.LeaseID{Epoch: epoch, Counter: l.ID.Counter + 1}, Predecessor: l.ID,
+			Token: request.Token, Holder: request.Holder, Version: l.Version + 1,
+		}
+	default:
+		l.IsContested = true
+	}
+	return l
+}
+
+// checkLeaseProof checks that the caller has the network's CA key, and not only TLS credentials.
+func checkLeaseProof(current *state, asn uint32, certificates []*rpki.Certificate, request api.LeaseRequest) error {
+	if asn != 0 && current.getPublisher(asn).Membership == membershipUnknown {
+		return httpapi.Errorf(http.StatusTooEarly, "the trust anchor has not published a certificate for AS%d", asn)
+	}
+	if err := current.checkNotRevoked(asn); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(certificates, func(certificate *rpki.Certificate) bool {
+		return certificate.CheckSignature(x509.SHA256WithRSA, request.EncodeProofInput(), request.Proof) == nil
+	}) {
+		return httpapi.Errorf(http.StatusForbidden, "the trust anchor certifies another CA key for AS%d", asn)
+	}
+	return nil
+}
+
+func listRawCertificates(certificates []*rpki.Certificate) (raw [][]byte) {
+	for _, certificate := range certificates {
+		raw = append(raw, certificate.Raw)
+	}
+	slices.SortFunc(raw, slices.Compare)
+	return raw
+}
+
+func (s *writeServer) serveLease(request *http.Request, input api.LeaseRequest) (response api.LeaseResponse, err error) {
+	if input.Token == 0 || len(input.Holder) > maxHolderBytes || strings.ContainsFunc(input.Holder, unicode.IsControl) {
+		return response, httpapi.Errorf(http.StatusBadRequest, "token must not be 0, and holder must be at most %d bytes without control characters", maxHolderBytes)
+	}
+	asn := httpapi.GetCaller(request).ASN
+	s.waitForFirstCertificate(request.Context(), asn)
+	result, err := s.replica.commitCommand(request.Context(), func(current *state) (*command, error) {
+		issuers, err := s.validator.getIssuers(current)
+		if err == nil {
+			err = checkLeaseProof(current, asn, issuers[asn], input)
+		}
+		response.CertificatesHash = publication.HashCertificates(listRawCertificates(issuers[asn]))
+		stored := current.getPublisher(asn).Lease
+		if next := stored.computeSuccessor(input, current.Position.Epoch); next != stored {
+			return &command{ASN: asn, Lease: stored.ID, LeaseChange: &leaseCommand{stored, next}}, err
+		}
+		return nil, err
+	})
+	if err != nil {
+		return response, err
+	}
+	stored := result.getPublisher(asn).Lease
+	response.Granted, response.Predecessor, response.Version = stored.Token == input.Token, stored.Predecessor, stored.Version
+	response.Lease = api.Lease{ASN: asn, LeaseID: stored.ID, Holder: stored.Holder}
+	if response.Granted {
+		err = response.Lease.Sign(s.replica.process.Credentials)
+	}
+	return response, err
+}
+
+// commitLeased is commitCommand for a write of the calling CA, which must name the current lease.
+// A network that has never acquired one writes without, as a standard RFC 8181 client does.
+func (r *replica) commitLeased(request *http.Request, buildCommand func(*state) (*command, error)) (*state, error) {
+	var lease api.LeaseID
+	if header := request.Header.Get(api.HeaderLease); header != "" {
+		if err := json.Unmarshal([]byte(header), &lease); err != nil {
+			return nil, httpapi.Errorf(http.StatusBadRequest, "header %s: %w", api.HeaderLease, err)
+		}
+	}
+	asn := httpapi.GetCaller(request).ASN
+	return r.commitCommand(request.Context(), func(current *state) (*command, error) {
+		if stored := current.getPublisher(asn).Lease; stored.ID != lease {
+			return nil, httpapi.Errorf(http.StatusConflict, "this CA is superseded: %s holds the lease of AS%d", stored.Holder, asn)
+		}
+		proposal, err := buildCommand(current)
+		if proposal != nil {
+			proposal.ASN, proposal.Lease = asn, lease
+		}
+		return proposal, err
+	})
+}
+
+func (s *writeServer) putRecord(request *http.Request, record api.MemberRecord) (struct{}, error) {
+	if len(record.Content) > publication.MaxRecordBytes {
+		return struct{}{}, httpapi.Errorf(http.StatusRequestEntityTooLarge, "record has %d bytes; the limit is %d", len(record.Content), publication.MaxRecordBytes)
+	}
+	asn := httpapi.GetCaller(request).ASN
+	_, err := s.replica.commitLeased(request, func(current *state) (*command, error) {
+		switch owner := current.getPublisher(asn); {
+		case owner.Lease.Token == 0:
+			return nil, httpapi.Errorf(http.StatusConflict, "writing the record of AS%d requires its lease", asn)
+		case record.Sequence <= owner.Record.Sequence:
+			return nil, nil
+		}
+		return &command{Record: &record}, current.checkNotRevoked(asn)
+	})
+	return struct{}{}, err
+}

@@ -1,0 +1,92 @@
+package repo
+
+import (
+	"fmt"
+	"path"
+	"slices"
+
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+// federationQuota limits a sum over all members. The part above sharedLimit is reserved for members
+// that stay within reservedPerMember, so large members cannot take the room of small ones.
+type federationQuota struct {
+	unit                                       string
+	sharedLimit, totalLimit, reservedPerMember int
+}
+
+var (
+	// payloadQuota stays below rtr.MaxROACount, which is what a cache can serve.
+	payloadQuota = federationQuota{"ROA payloads", 3_000_000, 4_000_000, 50_000}
+	byteQuota    = federationQuota{"bytes of ROAs", 192 << 20, 320 << 20, 4 << 20}
+)
+
+func (q federationQuota) checkGrowth(previous, next, others int) error {
+	limit := q.totalLimit
+	if next > q.reservedPerMember {
+		limit = q.sharedLimit
+	}
+	if next > previous && others+next > limit {
+		return fmt.Errorf("%d %s, with the %d of other members, exceed the federation's quota of %d", next, q.unit, others, limit)
+	}
+	return nil
+}
+
+// measureROAFiles is measureROAs without the payload count.
+func measureROAFiles(objects map[string][]byte) (usage publication.ROAUsage) {
+	usage.ObjectCount, usage.ByteCount = measureFiles(objects, publication.IsROA)
+	return usage
+}
+
+func measureROAs(objects map[string][]byte) publication.ROAUsage {
+	usage := measureROAFiles(objects)
+	for _, content := range publication.SelectROAs(objects) {
+		usage.PayloadCount += rpki.CountROAPayloads(content)
+	}
+	return usage
+}
+
+func measureFiles(objects map[string][]byte, isSelected func(uri string) bool) (objectCount, byteCount int) {
+	for uri, content := range objects {
+		if isSelected(uri) {
+			objectCount++
+			byteCount += len(uri) + len(content)
+		}
+	}
+	return objectCount, byteCount
+}
+
+func isOtherObject(uri string) bool {
+	return !slices.Contains([]string{rpki.ROAExtension, rpki.ManifestExtension, rpki.CRLExtension}, path.Ext(uri))
+}
+
+// checkQuotas refuses only growth, and never that of a manifest or CRL, so it cannot refuse a revocation.
+func (s *state) checkQuotas(asn uint32, nextObjects map[string][]byte, changes []publication.Change) error {
+	previousObjects := s.getPublisher(asn).Objects
+	previousCount, previousBytes := measureFiles(previousObjects, isOtherObject)
+	count, byteCount := measureFiles(nextObjects, isOtherObject)
+	if asn != 0 && (count > max(previousCount, publication.MaxOtherObjectCount) || byteCount > max(previousBytes, publication.MaxOtherBytes)) {
+		return fmt.Errorf("%d certificates of %d bytes exceed a member's quota of %d and %d bytes",
+			count, byteCount, publication.MaxOtherObjectCount, publication.MaxOtherBytes)
+	}
+	if !slices.ContainsFunc(changes, publication.Change.PublishesROA) {
+		return nil
+	}
+	previous, next := measureROAs(previousObjects), measureROAs(nextObjects)
+	if err := next.CheckQuota(); err != nil {
+		return err
+	}
+	var others publication.ROAUsage
+	for otherASN, other := range s.Publishers {
+		if otherASN != asn && other.Membership != membershipRevoked {
+			usage := measureROAs(other.Objects)
+			others.PayloadCount += usage.PayloadCount
+			others.ByteCount += usage.ByteCount
+		}
+	}
+	if err := payloadQuota.checkGrowth(previous.PayloadCount, next.PayloadCount, others.PayloadCount); err != nil {
+		return err
+	}
+	return byteQuota.checkGrowth(previous.ByteCount, next.ByteCount, others.ByteCount)
+}
