@@ -46,7 +46,9 @@ type InitOptions struct {
 	ROAs        *bool
 	// RouteReflectors replaces the full iBGP mesh of each network with two reflectors.
 	RouteReflectors bool
-	SampleOneIn     uint32
+	// StandbyCAs gives each network that has a CA a second one.
+	StandbyCAs  bool
+	SampleOneIn uint32
 
 	Hosts []string
 	Ports PortRange

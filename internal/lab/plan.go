@@ -166,10 +166,17 @@ func (p *plan) addNetwork(hostIndex int, network topology.Network, routers []top
 	m, asn, asnText := p.inventory, network.ASN, strconv.FormatUint(uint64(network.ASN), 10)
 	backup := p.backups[len(m.Networks)%backupCacheCount]
 	m.Networks = append(m.Networks, inventory.Network{ASN: asn, PrefixFile: getNetworkFile(asn, "prefixes.txt"), PrefixCount: len(network.Prefixes)})
-	var authority, cache *inventory.Node
+	var cache *inventory.Node
+	var authorities []*inventory.Node
+	addCA := func(name string, isStandby bool) {
+		node := p.addNode(hostIndex, &inventory.Node{ID: "ca:" + name, Role: identity.RoleCA, Name: "ca-" + name, ASN: asn, Standby: isStandby})
+		authorities = append(authorities, p.connectToRepository(node, inventory.KindPublication))
+	}
 	if slices.ContainsFunc(routers, func(r topology.Router) bool { return r.Signing }) {
-		authority = p.addNode(hostIndex, &inventory.Node{ID: "ca:" + asnText, Role: identity.RoleCA, Name: "ca-" + asnText, ASN: asn})
-		p.connectToRepository(authority, inventory.KindPublication)
+		addCA(asnText, false)
+		if p.options.StandbyCAs {
+			addCA(asnText+"-standby", true)
+		}
 		cache = p.addNode(hostIndex, &inventory.Node{ID: "cache:" + asnText, Role: identity.RoleCache, Name: "cache-" + asnText, ASN: asn})
 		p.connectToRepository(cache, inventory.KindRRDP)
 	}
@@ -180,7 +187,9 @@ func (p *plan) addNetwork(hostIndex int, network topology.Network, routers []top
 			node.Caches = []string{cache.ID, backup.ID}
 			p.connectNodes(node, cache, inventory.KindRTR)
 			p.connectNodes(node, backup, inventory.KindRTR)
-			p.connectNodes(authority, node, inventory.KindActivation)
+			for _, authority := range authorities {
+				p.connectNodes(authority, node, inventory.KindActivation)
+			}
 		}
 	}
 	m.Links = append(m.Links, listInternalLinks(routers, p.options.RouteReflectors)...)

@@ -127,8 +127,8 @@ func (i *Instance) launchSupervisors(ctx context.Context) error {
 	return nil
 }
 
-func (i *Instance) listLocalNodes(role identity.Role) []*inventory.Node {
-	return slices.DeleteFunc(slices.Clone(i.nodes), func(node *inventory.Node) bool { return node.Role != role })
+func (i *Instance) listLocalNodes(group startGroup) []*inventory.Node {
+	return slices.DeleteFunc(slices.Clone(i.nodes), func(node *inventory.Node) bool { return !group.containsNode(node) })
 }
 
 // startNodes starts each role when the roles that it depends on are ready on all hosts,
@@ -137,8 +137,10 @@ func (i *Instance) startNodes(ctx context.Context) error {
 	if err := i.client.RecordStartup(ctx, i.nodes...); err != nil {
 		return err
 	}
-	for _, role := range []identity.Role{identity.RoleRepo, identity.RoleCA, identity.RoleCache, identity.RoleRouter} {
-		if err := i.startRole(ctx, role); err != nil {
+	for _, group := range []startGroup{
+		{role: identity.RoleRepo}, {role: identity.RoleCA}, {role: identity.RoleCA, isStandby: true}, {role: identity.RoleCache}, {role: identity.RoleRouter},
+	} {
+		if err := i.startGroup(ctx, group); err != nil {
 			return err
 		}
 	}
@@ -148,18 +150,31 @@ func (i *Instance) startNodes(ctx context.Context) error {
 	return i.client.RecordConvergence(ctx, i.nodes...)
 }
 
-func (i *Instance) startRole(ctx context.Context, role identity.Role) error {
-	nodeCount := len(i.inventory.ListNodes(role))
-	step := i.reporter.Start(fmt.Sprintf("Starting %d %s processes", nodeCount, role), nodeCount)
+// startGroup selects nodes that start together.
+type startGroup struct {
+	role      identity.Role
+	isStandby bool
+}
+
+func (g startGroup) containsNode(node *inventory.Node) bool {
+	return node.Role == g.role && node.Standby == g.isStandby
+}
+
+func (i *Instance) startGroup(ctx context.Context, group startGroup) error {
+	nodeCount := len(i.inventory.FilterNodes(group.containsNode))
+	if nodeCount == 0 {
+		return nil
+	}
+	step := i.reporter.Start(fmt.Sprintf("Starting %d %s processes", nodeCount, group.role), nodeCount)
 	defer step.Abort()
-	if err := i.client.StartNodes(ctx, i.listLocalNodes(role)...); err != nil {
+	if err := i.client.StartNodes(ctx, i.listLocalNodes(group)...); err != nil {
 		return err
 	}
 	return i.waitUntil(ctx, step, func(status supervisor.Status) []string {
 		// An unreachable host does not delay the next role, so that a host can restart during a partition.
 		isDelayed := false
 		conditions := status.ListConditions(func(node supervisor.NodeStatus) string {
-			if i.inventory.FindNode(node.ID).Role != role {
+			if !group.containsNode(i.inventory.FindNode(node.ID)) {
 				return ""
 			}
 			condition := node.DescribeUnavailability()
@@ -183,7 +198,7 @@ func (i *Instance) waitForConvergence(ctx context.Context) error {
 		var refreshers sync.WaitGroup
 		defer refreshers.Wait()
 		defer stopRefreshing()
-		for _, cache := range i.listLocalNodes(identity.RoleCache) {
+		for _, cache := range i.listLocalNodes(startGroup{role: identity.RoleCache}) {
 			refreshers.Go(func() { refreshCacheRepeatedly(refreshContext, m, cache) })
 		}
 	}

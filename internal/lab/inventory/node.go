@@ -13,7 +13,7 @@ const TrustAnchorID = "ca:ta"
 
 // Node is one daemon process.
 type Node struct {
-	// ID is replica:INDEX, cache:ASN, cache:backup-INDEX, ca:ASN, ca:ta or router:NAME.
+	// ID is replica:INDEX, cache:ASN, cache:backup-INDEX, ca:ASN, ca:ASN-standby, ca:ta or router:NAME.
 	ID   string        `json:"id"`
 	Role identity.Role `json:"role"`
 	// Name is the name in the node's TLS identity.
@@ -24,6 +24,8 @@ type Node struct {
 	// SupervisorIndex is an index into Inventory.Supervisors.
 	SupervisorIndex int  `json:"supervisor_index"`
 	Signing         bool `json:"signing,omitempty"`
+	// Standby marks a network's second CA, which starts after the first. Either can hold the lease later.
+	Standby bool `json:"standby,omitempty"`
 	// SignedRouteEstimate is about how many signed routes a router receives, for the memory estimate.
 	SignedRouteEstimate int `json:"signed_route_estimate,omitempty"`
 	// APIAddress is the mutual TLS API. ProtocolAddress is the BGP or RTR listener.

@@ -38,7 +38,7 @@ type downtimeLog struct {
 func openDowntimeLog(m *inventory.Inventory, index int, nodeIDs []string) (*downtimeLog, error) {
 	l := &downtimeLog{
 		inventory: m, heartbeatPath: getFilePath(m, index, heartbeatFileName),
-		template: inventory.FaultRecord{ID: fmt.Sprintf("supervisor-%d", index), Nodes: nodeIDs},
+		template: inventory.FaultRecord{ID: fmt.Sprintf("supervisor-%d", index), Nodes: nodeIDs, External: true},
 	}
 	heartbeat, err := os.Stat(l.heartbeatPath)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"pathseal.example/pathseal/internal/lab/usage"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
@@ -96,6 +98,9 @@ func (s *supervisor) queryNode(ctx context.Context, node *inventory.Node, status
 	err := s.inventory.Get(ctx, node, daemon.ReadyPath, nil)
 	if err == nil && node.Role == identity.RoleCA && node.ID != inventory.TrustAnchorID {
 		err = s.inventory.Get(ctx, node, api.PathRollovers, &status.Rollovers)
+		if httpapi.GetStatus(err) == http.StatusConflict {
+			return nil // Another CA of the network holds the lease.
+		}
 	}
 	return err
 }

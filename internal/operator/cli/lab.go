@@ -79,6 +79,7 @@ func newLabInitCommand() *cobra.Command {
 	flags.BoolVar(&issueROAs, "roas", false, "issue ROAs (default: up to 100 routers and 20,000 prefixes)")
 	flags.BoolVar(&options.Direct, "direct", false, "leave BGP links without proxies, for benchmarks; rules out faults on them")
 	flags.BoolVar(&options.RouteReflectors, "route-reflectors", false, "give each network two route reflectors instead of a full iBGP mesh")
+	flags.BoolVar(&options.StandbyCAs, "standby-cas", false, "give each member a standby CA")
 	flags.DurationVar(&options.HoldTime, "hold-time", 0, "BGP hold time (default: from the cycle and the size of the lab)")
 	flags.DurationVar(&options.KeyLifetime, "key-lifetime", 0, "age at which a router key is overdue (default 720h)")
 	flags.Uint32Var(&options.SampleOneIn, "sample-one-in", 0, "record the signatures of one prefix in `N` for the audit (default: from the size of the lab)")
