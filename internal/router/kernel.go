@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/router/fib"
 	"pathseal.example/pathseal/internal/router/rib"
@@ -26,15 +27,14 @@ type kernelWriter struct {
 	router                *router
 	table                 *fib.Table
 	signal, networkSignal signal
-	// The router's mutex guards the sets. As for a peer, changes pass a refresh of the whole table.
+	// The table's lock guards the sets. As for a peer, changes pass a refresh of the whole table.
 	changed, refresh, failed *rib.Set
 }
 
-func (r *router) newKernelWriter() *kernelWriter {
-	return &kernelWriter{
-		router: r, signal: newSignal(), networkSignal: newSignal(),
-		changed: r.table.NewSet(), refresh: r.table.NewSet(), failed: r.table.NewSet(),
-	}
+func (r *router) newKernelWriter(tx *rib.Tx) *kernelWriter {
+	k := &kernelWriter{router: r, signal: newSignal(), networkSignal: newSignal(), changed: tx.NewSet(), refresh: tx.NewSet(), failed: tx.NewSet()}
+	tx.WatchBest(k.changed, k.refresh, k.signal)
+	return k
 }
 
 func (k *kernelWriter) watchNetwork(ctx context.Context) error {
@@ -81,17 +81,17 @@ func (k *kernelWriter) run(ctx context.Context) (err error) {
 }
 
 func (k *kernelWriter) queueRefresh(wholeTable bool) {
-	_ = k.router.scanTable(func(index rib.Index) { // It fails only after this goroutine has ended.
-		if source, _ := k.router.table.GetBest(index); wholeTable && source != nil || k.failed.Contains(index) {
+	_ = k.router.table.Scan(rib.WholeTable(), func(tx *rib.ReadTx, index rib.Index) { // It fails only after this goroutine has ended.
+		if wholeTable && tx.GetBest(index).IsBest || k.failed.Contains(index) {
 			k.refresh.Add(index)
 		}
 	}, nil)
 }
 
-// getNextHop returns the zero Addr for a prefix that must have no kernel route. The caller holds the mutex.
-func (k *kernelWriter) getNextHop(index rib.Index) netip.Addr {
-	if source, route := k.router.table.GetBest(index); source != nil && source != k.router.local {
-		return netip.AddrFrom16(k.router.table.GetHeader(route.Attributes()).NextHop).Unmap()
+// getKernelNextHop returns the zero Addr for a prefix that must have no kernel route.
+func getKernelNextHop(tx *rib.ReadTx, index rib.Index) netip.Addr {
+	if route := tx.GetBest(index); route.IsBest && route.State != model.RouteLocal {
+		return netip.AddrFrom16(tx.GetHeader(route.Path).NextHop.Address).Unmap()
 	}
 	return netip.Addr{}
 }
@@ -99,11 +99,12 @@ func (k *kernelWriter) getNextHop(index rib.Index) netip.Addr {
 func (k *kernelWriter) removeUnknownRoutes() error {
 	prefixes, err := k.table.ListPrefixes()
 	for position := 0; err == nil && position < len(prefixes); position++ {
-		k.router.mutex.Lock()
-		index, found := k.router.table.FindPrefix(bgp.PrefixFrom(prefixes[position]), 0)
-		found = found && k.getNextHop(index).IsValid()
-		k.router.mutex.Unlock()
-		if !found {
+		isSelected := true
+		k.router.table.Read(func(tx *rib.ReadTx) {
+			index, found := tx.FindPrefix(bgp.PrefixFrom(prefixes[position]), 0)
+			isSelected = found && getKernelNextHop(tx, index).IsValid()
+		})
+		if !isSelected {
 			err = k.table.Remove(prefixes[position])
 		}
 	}
@@ -111,30 +112,36 @@ func (k *kernelWriter) removeUnknownRoutes() error {
 }
 
 func (k *kernelWriter) writeBatch() (lastErr error) {
-	r := k.router
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	indexes := k.refresh.Take(k.changed.Take(nil, kernelBatchSize), kernelBatchSize)
-	for _, index := range indexes {
-		k.failed.Add(index) // This also keeps the index from being reused while the mutex is released.
-	}
-	for _, index := range indexes {
-		prefix, nextHop := r.table.GetPrefix(index).Netip(), k.getNextHop(index)
-		r.mutex.Unlock()
-		err := k.writeRoute(prefix, nextHop)
-		r.mutex.Lock()
-		if err == nil {
-			k.failed.Remove(index)
+	var indexes, written []rib.Index
+	var prefixes []netip.Prefix
+	var nextHops []netip.Addr
+	k.router.table.Read(func(tx *rib.ReadTx) {
+		indexes = k.refresh.Take(k.changed.Take(nil, kernelBatchSize), kernelBatchSize)
+		for _, index := range indexes {
+			k.failed.Add(index) // This also keeps the index from being reused after the transaction.
+			prefixes, nextHops = append(prefixes, tx.GetPrefix(index).Netip()), append(nextHops, getKernelNextHop(tx, index))
+		}
+	})
+	for position, index := range indexes {
+		if err := k.writeRoute(prefixes[position], nextHops[position]); err == nil {
+			written = append(written, index)
 		} else {
 			lastErr = err
 		}
 	}
+	var failedCount int
+	k.router.table.Read(func(*rib.ReadTx) {
+		for _, index := range written {
+			k.failed.Remove(index)
+		}
+		failedCount = k.failed.Len()
+	})
 	if len(indexes) > 0 {
 		k.signal.notify()
 	}
-	if lastErr != nil || k.failed.Len() == 0 {
-		r.daemon.Alarms.Set(lastErr != nil, "kernel_routes_refused", daemon.SeverityCritical,
-			fmt.Sprintf("%d routes are not in the kernel: %v", k.failed.Len(), lastErr))
+	if lastErr != nil || failedCount == 0 {
+		k.router.daemon.Alarms.Set(lastErr != nil, "kernel_routes_refused", daemon.SeverityCritical,
+			fmt.Sprintf("%d routes are not in the kernel: %v", failedCount, lastErr))
 	}
 	return lastErr
 }

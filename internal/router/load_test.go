@@ -15,7 +15,7 @@ import (
 
 var loadRouteCount = flag.Int("routes", 30000, "table size of the tests under load")
 
-func TestFieldCase22RevocationAppliesWhileResignIsQueued(t *testing.T) {
+func TestRevocationAppliesWhileResignIsQueued(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, signed, legacy := h.startFabric()
 	count, newKey := *loadRouteCount, newTestKey(t, routerASN)
@@ -27,14 +27,14 @@ func TestFieldCase22RevocationAppliesWhileResignIsQueued(t *testing.T) {
 	h.deliver(newKey)
 	h.publish(h.upstreamKey, h.key, newKey)
 	legacy.waitForRoutes(count, nil)
-	if queued := getJSON[[]api.Peer](h, api.PathPeers)[1].QueuedCount; queued < count-bulkWindow*signedBatchSize {
+	if queued := getJSON[[]api.Peer](h, api.PathPeers)[1].QueuedCount; queued < count-1024 {
 		t.Errorf("%d prefixes are queued: the re-sign has run ahead of the peer", queued)
 	}
 	resume()
 	signed.waitForRoutes(count, newKey)
 }
 
-func TestFieldCase27LoadDropsNoSession(t *testing.T) {
+func TestLoadDropsNoSession(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	h.config.HoldTime = new(config.Duration(9 * time.Second))
 	upstream, signed, _ := h.startFabric()
@@ -58,8 +58,8 @@ func TestFieldCase27LoadDropsNoSession(t *testing.T) {
 	}
 }
 
-func TestFieldCase28PeerThatNeverReadsIsClosed(t *testing.T) {
-	for name, holdTime := range map[string]time.Duration{"keepalives": 90 * time.Second, "hold time 0": 0} {
+func TestPeerThatNeverReadsIsClosed(t *testing.T) {
+	for name, holdTime := range map[string]time.Duration{"keepalives": 9 * time.Second, "hold time 0": 0} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, time.Minute)
 			h.config.HoldTime, h.config.SendHoldTime = new(config.Duration(holdTime)), config.Duration(10*time.Second)

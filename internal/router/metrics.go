@@ -2,6 +2,8 @@ package router
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
+
+	"pathseal.example/pathseal/internal/router/rib"
 )
 
 // metricSink emits constant metrics whose labels are given as name, value pairs.
@@ -58,9 +60,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sink.emitCounter("verifications", "Signatures verified.", status.Counters.Verifications)
 	sink.emitCounter("signatures", "Signatures made.", status.Counters.Signatures)
 	sink.emitCounter("best_changes", "Changes of a selected route, other than re-signs.", status.Counters.BestChanges)
-	c.mutex.Lock()
-	usage := c.table.GetUsage()
-	c.mutex.Unlock()
+	var usage rib.Usage
+	c.table.Read(func(tx *rib.ReadTx) { usage = tx.GetStatistics().Usage })
 	sink.emitGauge("attribute_sets", "Distinct sets of path attributes.", usage.AttributesCount)
 	sink.emitGauge("indexed_keys", "Keys in the index of routes by key.", usage.KeyCount)
 	sink.emitGauge("stored_signatures", "Signatures in Adj-RIB-In.", usage.SignatureCount)

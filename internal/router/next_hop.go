@@ -53,16 +53,3 @@ func listInterfaceAddresses(localAddress netip.Addr) ([]netip.Addr, error) {
 	}
 	return addressesByInterface[localInterface], err
 }
-
-// findDefaultNextHops makes system calls, so it is called once per session and without the mutex.
-func (p *peer) findDefaultNextHops(localAddress netip.Addr) nextHops {
-	addresses, err := listInterfaceAddresses(localAddress)
-	if err != nil {
-		p.logger.Warn("cannot list the interface addresses for the default of next_hop_ipv6", "error", err)
-	}
-	return selectDefaultNextHops(localAddress, p.router.config.RouterID, addresses)
-}
-
-func (p *peerPolicy) getNextHops(defaults nextHops) nextHops {
-	return nextHops{cmp.Or(p.NextHopIPv4, defaults[bgp.IPv4]), cmp.Or(p.NextHopIPv6, defaults[bgp.IPv6])}
-}

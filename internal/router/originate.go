@@ -2,6 +2,7 @@ package router
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -99,37 +100,39 @@ func (r *router) handleOriginate(_ *http.Request, originations []api.Origination
 	return struct{}{}, r.originate(originations, transition.CauseLocal)
 }
 
-func (r *router) originate(originations []api.Origination, cause transition.Cause) error {
-	for chunk := range slices.Chunk(originations, scanChunkSize) {
-		if err := r.originateChunk(chunk, cause); err != nil {
-			return err
+// originationChunkSize is the number of originations in one transaction.
+const originationChunkSize = 2048
+
+func (r *router) originate(originations []api.Origination, cause transition.Cause) (err error) {
+	update := r.table.Update
+	if len(originations) > originationChunkSize {
+		update = r.table.UpdateBulk
+	}
+	for chunk := range slices.Chunk(originations, originationChunkSize) {
+		if !update(cause, func(tx *rib.Tx) { err = r.originateChunk(tx, chunk) }) || err != nil {
+			return cmp.Or(err, errStopping)
 		}
 	}
 	return nil
 }
 
-func (r *router) originateChunk(originations []api.Origination, cause transition.Cause) error {
-	r.lock(cause)
-	defer r.unlock()
-	if r.closed {
-		return errStopping
-	}
+func (r *router) originateChunk(tx *rib.Tx, originations []api.Origination) error {
 	for _, origination := range originations {
-		index, added := r.table.AddPrefix(bgp.PrefixFrom(origination.Prefix), 0)
-		if added && origination.Withdraw {
-			r.table.Withdraw(r.local, index)
+		route := rib.Announcement{Prefix: bgp.PrefixFrom(origination.Prefix), State: model.RouteLocal}
+		if origination.Withdraw {
+			if index, found := tx.FindPrefix(route.Prefix, 0); found {
+				tx.Withdraw(r.local, index)
+			}
 			continue
 		}
-		var id rib.AttributesID
-		if added {
-			header := rib.Header{LocalPref: localPrefLocal, PathLength: uint16(origination.PrependCount)}
-			id = r.table.Intern(&rib.Attributes{Header: header})
+		attributes, outcome := policy.NewLocalAttributes(origination.PrependCount), rib.OutcomeTableFull
+		if route.Path = tx.InternPath(r.local, &attributes, &attributes); route.Path != 0 {
+			_, outcome = tx.Announce(r.local, &route)
+			tx.ReleasePath(route.Path)
 		}
-		if id == 0 {
+		if outcome == rib.OutcomeTableFull {
 			return httpapi.Errorf(http.StatusInsufficientStorage, "prefix %s was not added: the table is full", origination.Prefix)
 		}
-		r.table.Announce(r.local, index, rib.NewRoute(id, model.RouteLocal), nil, 0)
-		r.table.Release(id)
 	}
 	return nil
 }

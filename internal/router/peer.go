@@ -1,16 +1,17 @@
 package router
 
 import (
-	"cmp"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/router/egress"
+	"pathseal.example/pathseal/internal/router/ingress"
+	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
 )
@@ -18,7 +19,7 @@ import (
 // limitRetryFactor times connect_retry is how long a peer that exceeded its prefix limit is refused.
 const limitRetryFactor = 60
 
-// minRefreshInterval separates answers to one peer's ROUTE-REFRESH, each of which scans the table under the mutex.
+// minRefreshInterval separates answers to one peer's ROUTE-REFRESH, each of which signs and sends the table.
 const minRefreshInterval = time.Second
 
 type familySet = [bgp.FamilyCount]bool
@@ -27,89 +28,107 @@ func selectFamilies(enabled bool) familySet { return familySet{enabled, enabled}
 
 // peer is a configured neighbour. It outlives its sessions, and is their bgp.Handler.
 type peer struct {
-	router       *router
-	logger       *slog.Logger
-	config       SessionConfig
-	internal     bool
-	localPref    uint32
-	policy       atomic.Pointer[peerPolicy]
-	connector    atomic.Pointer[bgp.Peer]
-	malformedLog rate.Sometimes
-
-	// inputMutex is held from the start of a batch to its commit or deferral, so that the peer's
-	// routes change in order. It is taken before the router's mutex.
-	inputMutex sync.Mutex
-	removed    bool
-	deferred   deferredInput
-	// refreshAt is when the latest answer to a ROUTE-REFRESH starts.
+	router    *router
+	logger    *slog.Logger
+	config    SessionConfig
+	receiver  *ingress.Receiver
+	connector atomic.Pointer[bgp.Peer]
+	// refreshAt, which belongs to the session's reader, is when the latest answer to a ROUTE-REFRESH starts.
 	refreshAt time.Time
 
-	// The router's mutex guards the remaining fields.
-	source           *rib.Source
-	lastIndex        rib.Index
-	lastUpdateNumber uint32
-	// output is nil while no session is established.
-	output            *output
-	retained          *rib.Set
-	retentionTimer    *time.Timer
-	retentionExtended bool
-	awaitsEndOfRIB    familySet
-	refusedUntil      time.Time
-	establishedAt     time.Time
-	establishedCount  int
-	updateCount       uint64
-	sentCount         uint64
+	// policyMutex guards settings and description, and is held while a policy is applied.
+	policyMutex sync.Mutex
+	settings    *PeerConfig
+	// description is that of the latest session.
+	description policy.Session
+
+	// The table's lock guards the remaining fields.
+	// link is nil while no session is established.
+	link             *link
+	refusedUntil     time.Time
+	establishedAt    time.Time
+	establishedCount int
+	// sentCount counts the prefixes sent in earlier sessions.
+	sentCount uint64
 }
 
-// newPeer is called with the router's mutex held.
-func (r *router) newPeer(policy *peerPolicy) *peer {
-	p := &peer{
-		router: r, logger: r.logger.With("peer", policy.Name), config: policy.SessionConfig,
-		internal: policy.Role == RoleInternal, localPref: cmp.Or(localPrefByRole[policy.Role], localPrefProvider),
-		malformedLog: rate.Sometimes{First: 3, Interval: time.Minute}, retained: r.table.NewSet(),
-		deferred: deferredInput{tokens: make(chan struct{}, maxDeferredBatches), prefixes: r.table.NewSet()},
-	}
-	p.source = r.table.AddSource(policy.Name, p.internal)
-	p.policy.Store(policy)
+// link is an established session of a peer.
+type link struct {
+	peer    *peer
+	session *bgp.Session
+	sender  *egress.Sender
+	// ended is closed when the session has closed and all of its input is committed.
+	ended chan struct{}
+}
+
+func (r *router) newPeer(tx *rib.Tx, settings *PeerConfig) *peer {
+	p := &peer{router: r, logger: r.logger.With("peer", settings.Name), config: settings.SessionConfig, settings: settings}
+	p.receiver = r.ingress.AddReceiver(tx, settings.Name, settings.Role == RoleInternal, p.logger)
 	return p
 }
 
+func (p *peer) getLink() (current *link) {
+	p.router.table.Read(func(*rib.ReadTx) { current = p.link })
+	return current
+}
+
 // LocalCapabilities implements bgp.Handler.
-func (p *peer) LocalCapabilities() bgp.Capabilities {
-	r := p.router
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	bgpsec := selectFamilies(r.signer.offersBGPsec)
-	return bgp.Capabilities{
-		Families: selectFamilies(true), BGPsecSend: bgpsec, BGPsecReceive: bgpsec, Markers: true,
-		GracefulRestart: true, Restarting: r.restarted && !r.isAdvertising(), RestartTime: r.config.RestartTime.Duration(),
-		RestartFamilies: selectFamilies(true), ForwardingPreserved: selectFamilies(r.restarted || p.establishedCount > 0),
+func (p *peer) LocalCapabilities() (capabilities bgp.Capabilities) {
+	r, families := p.router, p.config.getFamilies()
+	r.table.Read(func(*rib.ReadTx) {
+		bgpsec := p.getBGPsecOffer()
+		capabilities = bgp.Capabilities{
+			Families: families, BGPsecSend: bgpsec, BGPsecReceive: bgpsec,
+			Markers: true, ExtendedMessage: true, Features: bgp.FeatureExportClass,
+			GracefulRestart: true, Restarting: r.restarted && !r.isAdvertising(), RestartTime: r.config.RestartTime.Duration(),
+			RestartFamilies: families, ForwardingPreserved: selectFamilies(r.restarted || p.establishedCount > 0),
+		}
+	})
+	return capabilities
+}
+
+// getBGPsecOffer is called within a transaction.
+func (p *peer) getBGPsecOffer() familySet {
+	if !p.router.signer.offersBGPsec {
+		return familySet{}
 	}
+	return p.config.getFamilies()
 }
 
 // Serve implements bgp.Handler. It reads from the session and owns the goroutine that writes to it.
 func (p *peer) Serve(session *bgp.Session) error {
-	output := p.startSession(session)
-	if output == nil {
-		return errPrefixLimit
+	current, err := p.startSession(session)
+	if err != nil {
+		return err
 	}
 	var writer sync.WaitGroup
-	writer.Go(output.run)
-	session.Close(p.readSession(session))
+	writer.Go(func() {
+		select {
+		case <-p.router.advertising:
+			current.sender.Run()
+		case <-session.Done():
+		}
+	})
+	session.Close(current.readMessages())
 	writer.Wait()
-	p.deferred.batches.Wait()
-	p.endSession(session)
-	close(output.ended)
+	p.receiver.WaitForBatches()
+	p.endSession(current)
 	return session.Err()
 }
 
-var errPrefixLimit = &bgp.Notification{Code: bgp.CodeCease, Subcode: bgp.CeaseMaximumPrefixes, Reason: "the peer exceeded max_prefixes or filled the table"}
-
-func (p *peer) readSession(session *bgp.Session) error {
+func (l *link) readMessages() error {
 	for {
-		messages, err := session.ReadMessages()
-		if err == nil {
-			err = p.processMessages(session, messages)
+		messages, err := l.session.ReadMessages()
+		for err == nil && len(messages) > 0 {
+			count := slices.IndexFunc(messages, func(message bgp.Message) bool { return message.Type != bgp.TypeUpdate })
+			switch count {
+			case -1:
+				messages, err = nil, l.peer.receiver.ProcessUpdates(messages)
+			case 0:
+				messages, err = messages[1:], l.handleMessage(messages[0])
+			default:
+				messages, err = messages[count:], l.peer.receiver.ProcessUpdates(messages[:count])
+			}
 		}
 		if err != nil {
 			return err
@@ -117,99 +136,106 @@ func (p *peer) readSession(session *bgp.Session) error {
 	}
 }
 
-func (p *peer) processMessages(session *bgp.Session, messages []bgp.Message) error {
-	p.inputMutex.Lock()
-	defer p.inputMutex.Unlock()
-	batch := newInputBatch(p, transition.CauseUpdate)
-	defer batch.free()
-	for index := 0; index < len(messages) && session.Err() == nil; index++ {
-		if messages[index].Type == bgp.TypeRouteRefresh {
-			if _, known := bgp.ParseRouteRefresh(messages[index].Body); known {
-				p.scheduleRefresh()
-			}
-			continue
-		}
-		if err := batch.addMessage(messages[index].Body, session.Encoding); err != nil {
-			return err
-		}
-		if batch.update.EndOfRIB || len(batch.entries) >= maxInputBatchSize {
-			batch.process()
-		}
-		if batch.update.EndOfRIB {
-			p.deferred.batches.Wait()
-			p.receiveEndOfRIB(batch.update.EndOfRIBFamily)
+// handleMessage handles a message that carries no routes. An error ends the session.
+func (l *link) handleMessage(message bgp.Message) error {
+	if message.Type == bgp.TypeRouteRefresh {
+		if _, isKnown := bgp.ParseRouteRefresh(message.Body); isKnown {
+			l.peer.scheduleRefresh()
 		}
 	}
-	batch.process()
 	return nil
 }
 
-// scheduleRefresh answers a ROUTE-REFRESH. Requests coalesce until the answer starts. The caller holds inputMutex.
+// scheduleRefresh answers a ROUTE-REFRESH. Requests coalesce until the answer starts.
 func (p *peer) scheduleRefresh() {
 	if now := time.Now(); !now.Before(p.refreshAt) {
 		delay := max(minRefreshInterval-now.Sub(p.refreshAt), 0)
 		p.refreshAt = now.Add(delay)
-		time.AfterFunc(delay, p.readvertise)
+		time.AfterFunc(delay, func() {
+			if current := p.getLink(); current != nil {
+				current.sender.QueueTable()
+			}
+		})
 	}
 }
 
-// readvertise queues the whole table for the peer.
-func (p *peer) readvertise() {
-	p.router.lock(transition.CausePolicy)
-	defer p.router.unlock()
-	if p.output != nil {
-		p.output.queueTable()
+// setSettings applies reloaded settings to the peer's stored and advertised routes.
+func (p *peer) setSettings(settings *PeerConfig) {
+	p.policyMutex.Lock()
+	defer p.policyMutex.Unlock()
+	p.settings = settings
+	p.router.table.Update(transition.CausePolicy, func(*rib.Tx) { p.refusedUntil = time.Time{} })
+	importPolicy, exportPolicy := p.bindPolicy()
+	p.receiver.SetImport(importPolicy, settings.MaxPrefixes)
+	if current := p.getLink(); current != nil {
+		current.sender.SetExport(exportPolicy)
 	}
 }
 
-// startSession returns nil if the peer is refused.
-func (p *peer) startSession(session *bgp.Session) *output {
+// bindPolicy is called with policyMutex held.
+func (p *peer) bindPolicy() (*policy.Import, *policy.Export) {
+	return p.router.config.GetPolicy(p.settings).Bind(p.description)
+}
+
+func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 	r := p.router
-	p.inputMutex.Lock()
-	defer p.inputMutex.Unlock()
-	r.lock(transition.CauseSession)
-	defer r.unlock()
-	if r.now.Before(p.refusedUntil) {
-		return nil
+	p.policyMutex.Lock()
+	defer p.policyMutex.Unlock()
+	if err := p.settings.checkBGPsecRequirement(session); err != nil {
+		return nil, err
 	}
-	p.output, p.deferred.session = newOutput(p, session), session
-	r.outputs = append(r.outputs, p.output)
-	r.shareSignatures(p.config.ASN)
-	p.establishedAt = r.now
-	p.establishedCount++
-	r.recorder.recordEvent(transition.KindSession, p.getSessionEvent(""))
-	p.resumeRetention(session)
-	r.table.SetRouterID(p.source, session.RemoteID)
-	r.sessionSignal.notify()
-	return p.output
+	p.description = describeSession(session, r.config.RouterID)
+	importPolicy, exportPolicy := p.bindPolicy()
+	r.table.Update(transition.CauseSession, func(tx *rib.Tx) {
+		if tx.Now().Before(p.refusedUntil) {
+			return
+		}
+		started = &link{p, session, r.egress.AddSender(tx, session, p.receiver.Source(), exportPolicy), make(chan struct{})}
+		p.link, p.establishedAt = started, tx.Now()
+		p.establishedCount++
+		p.receiver.ExpectTable(session)
+		r.recorder.RecordEvent(tx, transition.KindSession, p.getSessionEvent())
+		tx.Notify(r.sessionSignal)
+	})
+	if started == nil {
+		return nil, ingress.ErrPrefixLimit
+	}
+	p.receiver.StartSession(session)
+	p.receiver.SetImport(importPolicy, p.settings.MaxPrefixes)
+	return started, nil
 }
 
-func (p *peer) endSession(session *bgp.Session) {
-	r := p.router
-	p.inputMutex.Lock()
-	defer p.inputMutex.Unlock()
-	r.lock(transition.CauseSession)
-	defer r.unlock()
-	r.outputs = slices.DeleteFunc(r.outputs, func(other *output) bool { return other == p.output })
-	p.output.free()
-	p.output = nil
+func (p *peer) endSession(ended *link) {
+	r, isStopping := p.router, false
+	r.table.Update(transition.CauseSession, func(tx *rib.Tx) {
+		p.sentCount += ended.sender.GetStatus(&tx.ReadTx).SentCount
+		r.egress.RemoveSender(tx, ended.sender)
+		p.link, isStopping = nil, r.stopping
+		if errors.Is(ended.session.Err(), ingress.ErrPrefixLimit) {
+			p.refusedUntil = tx.Now().Add(limitRetryFactor * r.config.ConnectRetry.Duration())
+		}
+		if !isStopping {
+			event := p.getSessionEvent()
+			event.Reason, event.Retained = ended.session.Err().Error(), ingress.AllowsRetention(ended.session)
+			r.recorder.RecordEvent(tx, transition.KindSession, event)
+		}
+	})
 	// A stopping router keeps its routes: withdrawing them would tell its other peers to drop theirs.
-	if !r.stopping {
-		dropped := p.startRetention(session)
-		r.recorder.recordEvent(transition.KindSession, p.getSessionEvent(session.Err().Error()))
-		p.dropRetained(dropped)
+	if !isStopping {
+		p.receiver.EndSession()
 	}
+	close(ended.ended)
 	r.sessionSignal.notify()
 	r.drainSignal.notify()
 }
 
-func (p *peer) getSessionEvent(reason string) transition.Event {
+// getSessionEvent and receivesBGPsec are called within a transaction.
+func (p *peer) getSessionEvent() transition.Event {
 	return transition.Event{
-		Peer: p.config.Name, ASN: p.config.ASN, Established: p.output != nil, Retained: p.retentionTimer != nil,
-		BGPsec: p.receivesBGPsec(), Reason: reason,
+		Peer: p.config.Name, ASN: p.config.ASN, Established: p.link != nil, Retained: p.receiver.IsRetaining(), BGPsec: p.receivesBGPsec(),
 	}
 }
 
 func (p *peer) receivesBGPsec() bool {
-	return p.output != nil && p.output.session.Encoding.BGPsec != familySet{}
+	return p.link != nil && p.link.session.Encoding.BGPsec != familySet{}
 }

@@ -179,7 +179,7 @@ func (p *testPeer) announceUnsigned(start, end int, transitive ...byte) {
 // signPaths signs the prefixes numbered from start to end with keys, the origin's first, toward the router.
 func signPaths(start, end int, keys ...*testKey) []bgpsec.Path {
 	paths, signatures := make([]bgpsec.Path, end-start), make([]p256.Signature, end-start)
-	var d digester
+	var d bgpsec.Digester
 	for position, key := range keys {
 		targetASN := uint32(routerASN)
 		if position+1 < len(keys) {
@@ -188,9 +188,9 @@ func signPaths(start, end int, keys ...*testKey) []bgpsec.Path {
 		for index := range paths {
 			paths[index].Hops = slices.Insert(paths[index].Hops, 0, bgpsec.Hop{ASN: key.asn, PCount: 1, SKI: key.ski})
 			paths[index].Signatures = slices.Insert(paths[index].Signatures, 0, p256.Signature{})
-			d.addInputs(paths[index], 1, targetASN, makePrefix(start+index))
+			d.AddInputs(paths[index], 1, targetASN, makePrefix(start+index))
 		}
-		key.privateKey.SignBatch(d.computeDigests(), signatures)
+		key.privateKey.SignBatch(d.ComputeDigests(), signatures)
 		for index := range paths {
 			paths[index].Signatures[0] = signatures[index]
 		}

@@ -3,11 +3,11 @@ package router
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
 )
@@ -17,7 +17,6 @@ type loadedConfig struct {
 	*Config
 	originations []api.Origination
 	signingKey   *signingKey
-	policies     []*peerPolicy
 }
 
 // CheckConfig validates a configuration file and the files that it names.
@@ -34,13 +33,6 @@ func loadConfigFiles(path string) (*loadedConfig, error) {
 	loaded := &loadedConfig{Config: settings}
 	if loaded.originations, err = loadOriginations(settings); err != nil {
 		return nil, err
-	}
-	for index := range settings.Peers {
-		policy, err := newPeerPolicy(settings, &settings.Peers[index])
-		if err != nil {
-			return nil, err
-		}
-		loaded.policies = append(loaded.policies, policy)
 	}
 	if settings.SigningKeyFile != "" {
 		loaded.signingKey, err = loadSigningKeyFile(settings.SigningKeyFile.String())
@@ -90,9 +82,7 @@ func (r *router) reloadConfig() error {
 	if r.stopping {
 		return errStopping
 	}
-	r.lock(transition.CausePolicy)
-	r.recorder.recordEvent(transition.KindReload, transition.Event{})
-	r.unlock()
+	r.table.Update(transition.CausePolicy, func(tx *rib.Tx) { r.recorder.RecordEvent(tx, transition.KindReload, transition.Event{}) })
 	previous := r.loaded
 	if err := r.applyConfig(next); err != nil {
 		return errors.Join(err, r.applyConfig(previous))
@@ -111,61 +101,41 @@ func (r *router) applyConfig(next *loadedConfig) error {
 	if next.signingKey != nil {
 		r.preferSigningKey(next.signingKey)
 	}
-	r.applyPreferSigned(next.PreferSigned)
-	r.applyPeers(next.policies)
-	r.importer.setPolicy(newImporterPolicy(next.Config))
+	r.table.SetPreferSignedAfterLength(next.PreferSigned == PreferSignedAfterPathLength)
+	r.applyPeers(next.Peers)
+	importerPolicy, _ := next.GetImporterPolicy().Bind(policy.Session{})
+	r.importer.SetImport(importerPolicy, 0)
 	return errors.Join(r.originate(diffOriginations(previous.originations, next.originations), transition.CausePolicy), r.connectPeers())
 }
 
-func (r *router) applyPreferSigned(value string) {
-	r.lock(transition.CausePolicy)
-	defer r.unlock()
-	r.table.SetPreferSignedAfterLength(value == PreferSignedAfterPathLength)
-}
-
-func (r *router) applyPeers(policies []*peerPolicy) {
-	added := slices.Clone(policies)
+func (r *router) applyPeers(configured []PeerConfig) {
+	added := map[SessionConfig]*PeerConfig{}
+	for index := range configured {
+		added[configured[index].SessionConfig] = &configured[index]
+	}
 	for _, p := range r.peers {
-		if index := slices.IndexFunc(added, func(policy *peerPolicy) bool { return policy.SessionConfig == p.config }); index >= 0 {
-			p.setPolicy(added[index])
-			added = slices.Delete(added, index, index+1)
+		if settings := added[p.config]; settings != nil {
+			p.setSettings(settings)
+			delete(added, p.config)
 		} else {
 			r.removePeer(p)
 		}
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, policy := range added {
-		r.setPeers(append(r.peers, r.newPeer(policy)))
-	}
+	r.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
+		for index := range configured {
+			if settings := added[configured[index].SessionConfig]; settings != nil {
+				r.peers = append(r.peers, r.newPeer(tx, settings))
+			}
+		}
+	})
 }
 
 func (r *router) removePeer(p *peer) {
 	if connector := p.connector.Load(); connector != nil {
 		connector.Close()
 	}
-	p.withInputPaused(func() {
-		r.lock(transition.CauseSession)
-		defer r.unlock()
-		p.removed = true
-		p.stopRetentionTimer()
-		r.table.RemoveSource(p.source)
-		r.table.FreeSet(p.retained)
-		r.table.FreeSet(p.deferred.prefixes)
-		r.setPeers(slices.DeleteFunc(slices.Clone(r.peers), func(other *peer) bool { return other == p }))
+	p.receiver.Remove()
+	r.table.Update(transition.CauseSession, func(*rib.Tx) {
+		r.peers = slices.DeleteFunc(slices.Clone(r.peers), func(other *peer) bool { return other == p })
 	})
-}
-
-// setPolicy needs no ROUTE-REFRESH, because rejected routes stay in Adj-RIB-In.
-func (p *peer) setPolicy(policy *peerPolicy) {
-	p.router.mutex.Lock()
-	previous := p.policy.Swap(policy)
-	p.refusedUntil = time.Time{}
-	p.router.mutex.Unlock()
-	if !policy.hasSameImport(previous) {
-		p.revalidateMatching(transition.CausePolicy, func(rib.Index) bool { return true })
-	}
-	if !policy.hasSameExport(previous) {
-		p.readvertise()
-	}
 }

@@ -8,6 +8,8 @@ import (
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 // sendReports sends the router's soft state when it changes, and every 0.1 cycle as a heartbeat.
@@ -18,9 +20,8 @@ func (r *router) sendReports(ctx context.Context) error {
 	}
 	incarnation := rand.Uint64() //nolint:gosec // It tells process starts apart and is no secret.
 	for sequence := uint64(1); ; sequence++ {
-		r.mutex.Lock()
-		report := r.report
-		r.mutex.Unlock()
+		var report api.RouterReport
+		r.table.Read(func(*rib.ReadTx) { report = r.report })
 		report.ASN, report.Router, report.Incarnation, report.Sequence = r.config.ASN, name, incarnation, sequence
 		report.Fresh = r.trust.Load().getFreshTime(r.cycle) > 0
 		r.viewClient.Report(report)
@@ -78,11 +79,11 @@ func (r *router) answerProbes(ctx context.Context) error {
 			continue
 		}
 		// One pair of barriers serves all probes. A barrier ends at the latest with its session.
-		if err := r.waitForSessions(ctx, (*output).waitInputConsumed); err != nil {
+		if err := r.waitForSessions(ctx, (*link).waitInputConsumed); err != nil {
 			return err
 		}
 		unflushed := p.updateAnswers(probes, nil)
-		if err := r.waitForSessions(ctx, (*output).waitOutputConsumed); err != nil {
+		if err := r.waitForSessions(ctx, (*link).waitOutputConsumed); err != nil {
 			return err
 		}
 		p.updateAnswers(probes, unflushed)
@@ -92,14 +93,17 @@ func (r *router) answerProbes(ctx context.Context) error {
 // updateAnswers puts the answers to probes in the report. flushed maps keys to the StoreCount at which
 // no route depended on them before the barriers. The result is the same for keys that still need barriers.
 func (p *prober) updateAnswers(probes []api.Probe, flushed map[model.KeyID]uint64) (unflushed map[model.KeyID]uint64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.trackKeys(probes)
+	p.table.Update(transition.CausePolicy, func(tx *rib.Tx) { unflushed = p.computeAnswers(tx, probes, flushed) })
+	return unflushed
+}
+
+func (p *prober) computeAnswers(tx *rib.Tx, probes []api.Probe, flushed map[model.KeyID]uint64) (unflushed map[model.KeyID]uint64) {
+	p.trackKeys(tx, probes)
 	var answers []api.ProbeAnswer
 	unflushed = map[model.KeyID]uint64{}
 	for _, probe := range probes {
-		key, usage := p.keys[probe.Key], p.table.GetKeyUsage(probe.Key)
-		answer := api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: int(usage.RouteCount) + p.countOwnDependents(probe.Key)}
+		key, usage := p.keys[probe.Key], tx.GetKeyUsage(probe.Key)
+		answer := api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: int(usage.RouteCount) + p.countOwnDependents(&tx.ReadTx, probe.Key)}
 		if answer.RouteCount > 0 {
 			answers = append(answers, answer)
 			continue
@@ -132,36 +136,41 @@ func hasSameVerdict(left, right api.ProbeAnswer) bool {
 }
 
 // trackKeys remembers a key for a cycle after its last probe, since the list is empty after a leader change.
-func (p *prober) trackKeys(probes []api.Probe) {
+func (p *prober) trackKeys(tx *rib.Tx, probes []api.Probe) {
 	now := time.Now()
 	for _, probe := range probes {
 		if p.keys[probe.Key] == nil {
 			p.keys[probe.Key] = &probedKey{}
-			p.table.PinKey(probe.Key)
+			tx.PinKey(probe.Key)
 		}
 		p.keys[probe.Key].lastProbedAt = now
 	}
 	for id, key := range p.keys {
 		if now.Sub(key.lastProbedAt) > p.cycle {
 			delete(p.keys, id)
-			p.table.UnpinKey(id)
+			tx.UnpinKey(id)
 		}
 	}
 }
 
 // countOwnDependents counts the queued advertisements that the previous key signed. It returns 1
 // while the router signs with the key or could fall back to it.
-func (r *router) countOwnDependents(id model.KeyID) (count int) {
+func (r *router) countOwnDependents(tx *rib.ReadTx, id model.KeyID) int {
 	if id.ASN != r.config.ASN {
 		return 0
 	}
 	if slices.ContainsFunc(r.signer.candidates, func(key *signingKey) bool { return key.ski == id.SKI }) {
 		return 1
 	}
-	for _, output := range r.outputs {
-		if output.keyCheckpoint != 0 && id.SKI == r.signer.previousSKI {
-			count += output.bulk.Len()
+	return r.egress.CountQueuedUnder(tx, id.SKI)
+}
+
+func (r *router) prioritizeEmergencies(probes []api.Probe) {
+	var asns []uint32
+	for _, probe := range probes {
+		if probe.Emergency {
+			asns = append(asns, probe.Key.ASN)
 		}
 	}
-	return count
+	r.egress.PrioritizeASNs(asns)
 }

@@ -11,7 +11,7 @@ import (
 
 // A peer drops every retained route that has not been advertised again before End-of-RIB.
 func TestRestartedRouterSendsWholeTableBeforeEndOfRIB(t *testing.T) {
-	const routeCount = unsignedBatchSize + signedBatchSize
+	const routeCount = 4608 // several batches
 	for name, isViewBehind := range map[string]bool{"current view": false, "view that lacks a key": true} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, time.Hour)

@@ -1,27 +1,37 @@
-// Package router owns the router daemon: the pipelines between BGP sessions and the RIB, the
-// application of views, the signing key, reports and the management API.
+// Package router owns the router daemon. It connects the table (rib), the pipelines into and out of it
+// (ingress, egress) and the recorder with BGP sessions, views, the signing key and the management API.
 //
-// One mutex guards the tables. Each session has a reader and a writer goroutine that take it once
-// or twice per batch; parsing, cryptography and system calls happen outside it.
+// Locks are taken in this order:
+//
+//  1. router.configMutex
+//  2. peer.policyMutex
+//  3. the mutex of an ingress.Receiver
+//  4. the table's lock, through a transaction
+//  5. the mutex of an egress.Sender, or of the recorder's queue
+//
+// Parsing, cryptography and system calls happen outside transactions.
 package router
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
-	"os"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/router/background"
+	"pathseal.example/pathseal/internal/router/egress"
+	"pathseal.example/pathseal/internal/router/ingress"
+	"pathseal.example/pathseal/internal/router/recorder"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
 	"pathseal.example/pathseal/internal/router/view"
+	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
 // signal wakes one goroutine. Notifications that it has not yet received coalesce.
@@ -46,41 +56,32 @@ type router struct {
 	restarted  bool
 	viewClient *view.Client
 	keyStore   *keyStore
+	table      *rib.Table
+	ingress    *ingress.Pipeline
+	egress     *egress.Pipeline
+	recorder   recorder.Recorder
+	local      *rib.Source
 	// importer holds the routes of an MRT import. kernel is nil without kernel_table.
-	importer *peer
+	importer *ingress.Receiver
 	kernel   *kernelWriter
-	// trust is replaced under mutex and may be read without it.
+	// trust is replaced within a transaction and may be read outside one.
 	trust atomic.Pointer[trust]
 	// advertising is closed when the router may send routes (RFC 4724 section 4.1).
 	advertising chan struct{}
 
 	sessionSignal, monitorSignal, reportSignal, drainSignal signal
 
-	verificationCount, signatureCount atomic.Uint64
-
-	// configMutex serializes changes to the set of peers, and is taken before any other mutex.
+	// configMutex serializes changes to the set of peers.
 	configMutex sync.Mutex
 	speaker     *bgp.Speaker
 	loaded      *loadedConfig
 
-	mutex        sync.Mutex
-	stopping     bool
-	closed       bool
-	table        *rib.Table
-	local        *rib.Source
-	peers        []*peer
-	senders      []*peer // peers and the importer
-	outputs      []*output
-	recorder     recorder
-	signer       signer
-	fresh        bool
-	counters     api.RouterCounters
-	report       api.RouterReport
-	now          time.Time
-	lastChangeAt time.Time
-	lastResignAt time.Time
-	// emergencyASNs lists the networks whose emergency rollover is draining.
-	emergencyASNs []uint32
+	// The table's lock guards the remaining fields. peers also changes only under configMutex, so either suffices for reading it.
+	peers    []*peer
+	stopping bool
+	signer   signer
+	fresh    bool
+	report   api.RouterReport
 }
 
 // Run runs a router until ctx ends or the process is asked to stop.
@@ -94,7 +95,7 @@ func Run(ctx context.Context, configPath string) error {
 		return err
 	}
 	defer process.Close()
-	shortenTimeSlices()
+	background.ShortenTimeSlices()
 	r := newRouter(process, loaded.Config, configPath)
 	defer r.close()
 	if err := r.openFiles(); err != nil {
@@ -122,19 +123,32 @@ func Run(ctx context.Context, configPath string) error {
 func newRouter(process *daemon.Daemon, config *Config, configPath string) *router {
 	r := &router{
 		daemon: process, logger: process.Logger, config: config, configPath: configPath, cycle: config.Cycle.Duration(),
-		advertising: make(chan struct{}), loaded: &loadedConfig{Config: &Config{}},
+		table: rib.NewTable(), advertising: make(chan struct{}), loaded: &loadedConfig{Config: &Config{}},
 		sessionSignal: newSignal(), monitorSignal: newSignal(), reportSignal: newSignal(), drainSignal: newSignal(),
 	}
 	r.viewClient = view.NewClient(view.Options{Caches: config.Caches, Cycle: r.cycle, Credentials: process.Credentials, Logger: r.logger})
-	r.table = rib.NewTable((*observer)(r), false)
-	r.local = r.table.AddSource("", false)
-	r.importer = r.newPeer(newImporterPolicy(config))
-	r.importer.localPref = localPrefImported
-	r.setPeers(nil)
-	if config.KernelTable != 0 {
-		r.kernel = r.newKernelWriter()
-	}
 	r.trust.Store(&trust{})
+	r.ingress = ingress.NewPipeline(ingress.Options{
+		Table: r.table, Recorder: &r.recorder, ASN: config.ASN,
+		RestartTime: config.RestartTime.Duration(), PredecessorTimeout: model.Cycle(r.cycle).PredecessorTimeout(),
+		GetValidator: func() ingress.Validator { return r.trust.Load() },
+		OnPending:    func(*ingress.Receiver) { r.viewClient.RequestRefresh() },
+		OnEndOfRIB:   r.sessionSignal.notify, BeforeCommit: r.updateFreshness,
+	})
+	r.table.Update(transition.CauseLocal, func(tx *rib.Tx) {
+		r.egress = egress.NewPipeline(tx, egress.Options{
+			Table: r.table, ASN: config.ASN, EndOfRIBSent: r.sessionSignal, KeyDrained: r.drainSignal,
+			ValidateOrigin: func(prefix bgp.Prefix, originASN uint32) roa.State {
+				return r.trust.Load().ValidateOrigin(prefix, originASN)
+			},
+		})
+		tx.WatchDrainedKeys(r.drainSignal)
+		r.local = tx.AddSource("", false)
+		r.importer = r.ingress.AddReceiver(tx, importerName, false, r.logger.With("peer", importerName))
+		if config.KernelTable != 0 {
+			r.kernel = r.newKernelWriter(tx)
+		}
+	})
 	return r
 }
 
@@ -148,62 +162,10 @@ func (r *router) openFiles() (err error) {
 }
 
 func (r *router) close() {
-	r.importer.withInputPaused(func() { r.importer.removed = true })
-	r.lock(transition.CauseSession)
-	r.recorder.recordEvent(transition.KindEnd, transition.Event{})
-	r.closed = true
+	r.table.Update(transition.CauseSession, func(tx *rib.Tx) {
+		r.recorder.RecordEvent(tx, transition.KindEnd, transition.Event{})
+		tx.CloseTable()
+	})
 	r.table.Close()
-	r.unlock()
-	r.recorder.closeFile()
-}
-
-// readTables calls read with the mutex held, unless the tables are closed. A panic releases the mutex.
-func (r *router) readTables(read func()) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.closed {
-		return errStopping
-	}
-	read()
-	return nil
-}
-
-// lock begins a change to the tables. Transitions until unlock are recorded with the given cause.
-func (r *router) lock(cause transition.Cause) {
-	r.mutex.Lock()
-	r.now = time.Now()
-	r.recorder.begin(r.now, cause)
-}
-
-// unlock ends a change: it wakes the writers that have work and writes out the transition records.
-// When deferred during a panic it ends the process, because net/http would recover and leave
-// the router running on half-changed tables.
-func (r *router) unlock() {
-	if value := recover(); value != nil {
-		fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", value, debug.Stack())
-		os.Exit(1)
-	}
-	var buffer [16]signal
-	signals := buffer[:0]
-	for _, output := range r.outputs {
-		if output.needsSignal {
-			output.needsSignal, signals = false, append(signals, output.signal)
-		}
-	}
-	if r.kernel != nil && r.kernel.changed.Len() > 0 {
-		signals = append(signals, r.kernel.signal)
-	}
-	hasRecords := r.recorder.hasRecords()
-	r.mutex.Unlock()
-	if hasRecords {
-		r.flushRecords()
-	}
-	for _, signal := range signals {
-		signal.notify()
-	}
-}
-
-// setPeers is called with configMutex and the mutex held, so either suffices for reading the slices.
-func (r *router) setPeers(peers []*peer) {
-	r.peers, r.senders = peers, append([]*peer{r.importer}, peers...)
+	r.recorder.Close()
 }

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 // errRenegotiation closes a session without a NOTIFICATION, so that both sides retain their routes.
@@ -18,7 +20,7 @@ var errRenegotiation = errors.New("renegotiating BGPsec")
 // runSpeaker starts BGP once the router can sign or has waited long enough, and stops it when ctx ends.
 func (r *router) runSpeaker(ctx context.Context) error {
 	if len(r.config.Caches) > 0 {
-		r.waitUntil(ctx, r.config.ViewWait.Duration(), func() bool {
+		r.waitUntil(ctx, r.config.ViewWait.Duration(), func(*rib.ReadTx) bool {
 			return r.fresh && (!r.config.BGPsec || r.signer.offersBGPsec && r.signer.key != nil)
 		})
 		r.monitorSignal.notify()
@@ -48,11 +50,12 @@ func (r *router) startSpeaker() (err error) {
 func (r *router) stopSpeaker() {
 	r.configMutex.Lock()
 	defer r.configMutex.Unlock()
-	r.mutex.Lock()
-	r.stopping = true
-	r.mutex.Unlock()
+	r.table.Update(transition.CauseSession, func(*rib.Tx) { r.stopping = true })
 	if r.speaker != nil {
 		r.speaker.Close()
+	}
+	for _, p := range r.peers {
+		p.receiver.Stop()
 	}
 }
 
@@ -62,11 +65,7 @@ func (r *router) connectPeers() error {
 		if r.speaker == nil || p.connector.Load() != nil {
 			continue
 		}
-		connector, err := r.speaker.AddPeer(bgp.PeerConfig{
-			Address: p.config.Address, ASN: p.config.ASN, RouterID: p.config.RouterID, Passive: p.config.Passive,
-			MD5Password: p.config.MD5Password, HoldTime: r.config.HoldTime.Duration(),
-			SendHoldTime: r.config.SendHoldTime.Duration(), ConnectRetry: r.config.ConnectRetry.Duration(),
-		}, p)
+		connector, err := r.speaker.AddPeer(p.config.getSpeakerConfig(r.config), p)
 		if err != nil {
 			return fmt.Errorf("peer %q: %w", p.config.Name, err)
 		}
@@ -75,15 +74,14 @@ func (r *router) connectPeers() error {
 	return nil
 }
 
-// waitUntil waits for condition, which is evaluated with the mutex held whenever a session or the
+// waitUntil waits for condition, which is evaluated within a transaction whenever a session or the
 // signing state has changed. Only the goroutine of runSpeaker may call it.
-func (r *router) waitUntil(ctx context.Context, timeout time.Duration, condition func() bool) bool {
+func (r *router) waitUntil(ctx context.Context, timeout time.Duration, condition func(*rib.ReadTx) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
-		r.mutex.Lock()
-		satisfied := condition()
-		r.mutex.Unlock()
+		var satisfied bool
+		r.table.Read(func(tx *rib.ReadTx) { satisfied = condition(tx) })
 		if satisfied {
 			return true
 		}
@@ -98,56 +96,67 @@ func (r *router) waitUntil(ctx context.Context, timeout time.Duration, condition
 // needsRenegotiation reports whether the session was opened with another BGPsec offer than today's.
 // A peer that offered no BGPsec has nothing to gain, and restarts the session itself when it does.
 func (p *peer) needsRenegotiation() bool {
-	if p.output == nil {
+	if p.link == nil {
 		return false
 	}
-	session := p.output.session
+	session := p.link.session
 	peerOffersBGPsec := session.Remote.BGPsecSend != familySet{} || session.Remote.BGPsecReceive != familySet{}
-	return peerOffersBGPsec && session.Local.BGPsecSend != selectFamilies(p.router.signer.offersBGPsec)
+	return peerOffersBGPsec && session.Local.BGPsecSend != p.getBGPsecOffer()
 }
 
-func (p *peer) isSynchronized() bool {
-	return p.output != nil && p.output.sentEndOfRIB && p.awaitsEndOfRIB == familySet{} && !p.needsRenegotiation()
+func (p *peer) isSynchronized(tx *rib.ReadTx) bool {
+	return p.link != nil && p.link.sender.GetStatus(tx).HasSentEndOfRIB && !p.receiver.AwaitsEndOfRIB() && !p.needsRenegotiation()
 }
 
 // renegotiateOneSession restarts one session under graceful restart, and waits for its tables to be exchanged.
 func (r *router) renegotiateOneSession(ctx context.Context) {
-	var selected *output
-	if r.waitUntil(ctx, time.Hour, func() bool {
+	var selected *link
+	if r.waitUntil(ctx, time.Hour, func(*rib.ReadTx) bool {
 		if index := slices.IndexFunc(r.peers, (*peer).needsRenegotiation); index >= 0 {
-			selected = r.peers[index].output
+			selected = r.peers[index].link
 		}
 		return selected != nil
 	}) {
 		selected.session.Close(errRenegotiation)
-		r.waitUntil(ctx, r.config.RestartTime.Duration(), func() bool {
-			return selected.peer.output != selected && selected.peer.isSynchronized()
+		r.waitUntil(ctx, r.config.RestartTime.Duration(), func(tx *rib.ReadTx) bool {
+			return selected.peer.link != selected && selected.peer.isSynchronized(tx)
 		})
 	}
 }
 
 // waitForSessions runs a barrier on every BGPsec session at once.
-func (r *router) waitForSessions(ctx context.Context, barrier func(*output, context.Context) error) error {
-	r.mutex.Lock()
-	outputs := slices.Clone(r.outputs)
-	r.mutex.Unlock()
+func (r *router) waitForSessions(ctx context.Context, barrier func(*link, context.Context) error) error {
 	var group errgroup.Group
-	for _, output := range outputs {
-		if output.sendsBGPsec() || output.session.Encoding.BGPsec != (familySet{}) {
-			group.Go(func() error { return barrier(output, ctx) })
+	for _, current := range r.listLinks() {
+		if current.sender.SendsBGPsec() || current.session.Encoding.BGPsec != (familySet{}) {
+			group.Go(func() error { return barrier(current, ctx) })
 		}
 	}
 	return group.Wait()
 }
 
+func (r *router) listLinks() (links []*link) {
+	r.table.Read(func(*rib.ReadTx) {
+		for _, p := range r.peers {
+			if p.link != nil {
+				links = append(links, p.link)
+			}
+		}
+	})
+	return links
+}
+
+// waitOutputConsumed returns when the peer has consumed every route dequeued so far.
+func (l *link) waitOutputConsumed(ctx context.Context) error { return l.sender.WaitOutputConsumed(ctx) }
+
 // waitInputConsumed returns when the input received so far has been committed.
-func (o *output) waitInputConsumed(ctx context.Context) error {
-	if err := o.session.WaitInputConsumed(ctx); err != nil || o.session.Err() == nil {
+func (l *link) waitInputConsumed(ctx context.Context) error {
+	if err := l.session.WaitInputConsumed(ctx); err != nil || l.session.Err() == nil {
 		return err
 	}
 	// The session's barrier ends when it closes, but its last updates may still be in verification.
 	select {
-	case <-o.ended:
+	case <-l.ended:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

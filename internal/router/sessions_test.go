@@ -59,7 +59,7 @@ func TestIBGPOriginationIsSignedAfterItsROAIsCorrected(t *testing.T) {
 	h.roas = []roa.Payload{{Prefix: makePrefix(0).Netip(), MaxLength: 24, ASN: originASN}}
 	_, signed, _ := h.startFabric()
 	first, _ := h.connectTwoPeers(routerASN)
-	first.send(first.encode(nil, bgp.Attributes{HasLocalPref: true, LocalPref: localPrefLocal}, makePrefix(0), makePrefix(1)))
+	first.send(first.encode(nil, bgp.Attributes{HasLocalPref: true, LocalPref: 400}, makePrefix(0), makePrefix(1)))
 	h.waitForReceived(api.ReceivedCounts{Valid: 1, Invalid: 1})
 
 	h.roas[0].ASN = routerASN
@@ -105,7 +105,7 @@ func TestInputBarrierOutlastsClosedSession(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, _, _ := h.startFabric()
 	upstream.speaker.Close()
-	o := &output{session: readField(upstream, &upstream.session), ended: make(chan struct{})}
+	o := &link{session: readField(upstream, &upstream.session), ended: make(chan struct{})}
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	if o.waitInputConsumed(ctx) == nil {

@@ -9,6 +9,8 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/router/egress"
+	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
 	"pathseal.example/pathseal/internal/router/view"
 )
@@ -17,7 +19,7 @@ import (
 // the unsigned routes to spread, even if clocks differ by minutes.
 const expiryMarginCycles = 3
 
-// signer is the router's signing state. The router's mutex guards it.
+// signer is the router's signing state. The table's lock guards it.
 type signer struct {
 	// candidates are the keys that the router holds, the preferred first.
 	candidates []*signingKey
@@ -42,12 +44,12 @@ func (s *signer) isAwaitingView() bool { return len(s.candidates) > 0 && !s.sawP
 
 func (r *router) isExpiring(key *view.Key) bool {
 	margin, viewExpiresAt := expiryMarginCycles*r.cycle, r.trust.Load().view.ExpiresAt
-	return !key.ExpiresAt.IsZero() && key.ExpiresAt.Sub(r.now) < margin ||
+	return !key.ExpiresAt.IsZero() && time.Until(key.ExpiresAt) < margin ||
 		!r.fresh && viewExpiresAt != 0 && viewExpiresAt-clock.Now() < margin
 }
 
-// selectSigningKey signs with the first candidate that is in the view. The caller holds the lock.
-func (r *router) selectSigningKey() {
+// selectSigningKey signs with the first candidate that is in the view.
+func (r *router) selectSigningKey(tx *rib.Tx) {
 	var selected *signingKey
 	current := r.trust.Load().view
 	index := slices.IndexFunc(r.signer.candidates, func(candidate *signingKey) bool {
@@ -66,11 +68,13 @@ func (r *router) selectSigningKey() {
 		return
 	}
 	r.signer.previousSKI = r.signer.getSKI()
-	r.signer.key, r.signer.switchedAt = selected, r.now
-	r.recorder.recordEvent(transition.KindSigningKey, r.getSigningKeyEvent())
+	r.signer.key, r.signer.switchedAt = selected, tx.Now()
+	r.recorder.RecordEvent(tx, transition.KindSigningKey, r.getSigningKeyEvent())
 	r.logger.Info("signing key changed", "signing", selected != nil, "ski", r.signer.getSKI())
-	for _, output := range r.outputs {
-		output.queueResign()
+	if selected == nil {
+		r.egress.SetSigningKey(tx, nil)
+	} else {
+		r.egress.SetSigningKey(tx, &egress.SigningKey{SKI: selected.ski, PrivateKey: selected.privateKey})
 	}
 	r.drainSignal.notify()
 }
@@ -81,29 +85,29 @@ func (r *router) getSigningKeyEvent() transition.Event {
 
 // updateBGPsecOffer offers BGPsec from the first fresh view. It stops when keys in use are about
 // to expire from a stale view, since the peers' signed routes would all become invalid.
-func (r *router) updateBGPsecOffer() {
+func (r *router) updateBGPsecOffer(tx *rib.Tx) {
 	if r.fresh {
 		r.signer.offersBGPsec = r.config.BGPsec
 	} else if current := r.trust.Load().view; r.signer.offersBGPsec {
 		r.signer.offersBGPsec = !current.Expired && !slices.ContainsFunc(current.Keys, func(key view.Key) bool {
-			return r.isExpiring(&key) && r.table.GetKeyUsage(key.KeyID).RouteCount > 0
+			return r.isExpiring(&key) && tx.GetKeyUsage(key.KeyID).RouteCount > 0
 		})
 	}
 }
 
 // preferSigningKey makes key the preferred one. The key in use stays until the view holds it.
 func (r *router) preferSigningKey(key *signingKey) {
-	r.lock(transition.CausePolicy)
-	defer r.unlock()
-	if len(r.signer.candidates) > 0 && r.signer.candidates[0].ski == key.ski {
-		return
-	}
-	r.signer.candidates, r.signer.sawPreferredKey = []*signingKey{key}, false
-	if r.signer.key != nil {
-		r.signer.candidates = append(r.signer.candidates, r.signer.key)
-	}
-	r.selectSigningKey()
-	r.monitorSignal.notify()
+	r.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
+		if len(r.signer.candidates) > 0 && r.signer.candidates[0].ski == key.ski {
+			return
+		}
+		r.signer.candidates, r.signer.sawPreferredKey = []*signingKey{key}, false
+		if r.signer.key != nil {
+			r.signer.candidates = append(r.signer.candidates, r.signer.key)
+		}
+		r.selectSigningKey(tx)
+		tx.Notify(r.monitorSignal)
+	})
 }
 
 // activateKey persists and prefers a key that the router's CA delivers.
@@ -116,9 +120,8 @@ func (r *router) activateKey(request *http.Request, activation api.KeyActivation
 		return api.SigningKeyStatus{}, httpapi.Errorf(http.StatusBadRequest, "private_key: %v", err)
 	}
 	r.keyStore.mutex.Lock()
-	r.mutex.Lock()
-	keyInUse := r.signer.key
-	r.mutex.Unlock()
+	var keyInUse *signingKey
+	r.table.Read(func(*rib.ReadTx) { keyInUse = r.signer.key })
 	if err = r.keyStore.save(key, keyInUse); err == nil {
 		r.preferSigningKey(key)
 	}
@@ -130,14 +133,14 @@ func (r *router) activateKey(request *http.Request, activation api.KeyActivation
 	return r.getSigningKeyStatus(), nil
 }
 
-func (r *router) getSigningKeyStatus() api.SigningKeyStatus {
+func (r *router) getSigningKeyStatus() (status api.SigningKeyStatus) {
 	r.keyStore.mutex.Lock()
 	defer r.keyStore.mutex.Unlock()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	status := api.SigningKeyStatus{SigningSKI: r.signer.getSKI(), SwitchedAt: r.signer.switchedAt, History: r.keyStore.history}
-	if len(r.signer.candidates) > 0 {
-		status.DeliveredSKI = r.signer.candidates[0].ski
-	}
+	r.table.Read(func(*rib.ReadTx) {
+		status = api.SigningKeyStatus{SigningSKI: r.signer.getSKI(), SwitchedAt: r.signer.switchedAt, History: r.keyStore.history}
+		if len(r.signer.candidates) > 0 {
+			status.DeliveredSKI = r.signer.candidates[0].ski
+		}
+	})
 	return status
 }

@@ -49,49 +49,63 @@ func summarizeReceived(counts rib.StateCounts, fresh bool) api.ReceivedCounts {
 	return summary
 }
 
-func (r *router) getStatus() api.RouterStatus {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+func (r *router) getStatus() (status api.RouterStatus) {
+	r.table.Read(func(tx *rib.ReadTx) { status = r.readStatus(tx) })
+	return status
+}
+
+func (r *router) readStatus(tx *rib.ReadTx) api.RouterStatus {
+	statistics, counters := tx.GetStatistics(), r.ingress.GetCounters()
 	status := api.RouterStatus{
 		Name: r.daemon.Name, ASN: r.config.ASN, BGPsec: r.config.BGPsec, SigningSKI: r.signer.getSKI(), PeerCount: len(r.peers),
-		LastChangeAt: r.lastChangeAt, LastResignAt: r.lastResignAt, View: r.getViewStatus(), Counters: r.counters,
+		LastChangeAt: statistics.LastChangeAt, LastResignAt: statistics.LastResignAt, View: r.getViewStatus(),
+		Counters: api.RouterCounters{
+			UpdatesReceived: counters.UpdateCount, ResignsReceived: counters.ResignCount, ResignSegments: counters.ResignSegmentCount,
+			Verifications: counters.VerificationCount, Signatures: r.egress.GetSignatureCount(), BestChanges: statistics.BestChangeCount,
+		},
 	}
-	status.Counters.Verifications, status.Counters.Signatures = r.verificationCount.Load(), r.signatureCount.Load()
-	var received rib.StateCounts
-	for _, p := range r.senders {
-		for state, count := range p.source.GetCounts() {
+	received := tx.GetCounts(r.importer.Source()).States
+	for _, p := range r.peers {
+		for state, count := range tx.GetCounts(p.receiver.Source()).States {
 			received[state] += count
 		}
-		if p.isSynchronized() {
+		if p.isSynchronized(tx) {
 			status.SynchronizedPeerCount++
 		}
+		if p.link != nil {
+			status.QueuedCount += p.link.sender.GetStatus(tx).QueuedCount + p.link.session.UnacknowledgedMarkers()
+		}
 	}
-	for _, output := range r.outputs {
-		status.QueuedCount += output.getQueuedCount() + output.session.UnacknowledgedMarkers()
-	}
-	best, fresh := r.table.GetBestCounts(), status.View.State == viewFresh
+	best, fresh := statistics.BestCounts, status.View.State == viewFresh
 	status.Routes.Received = summarizeReceived(received, fresh)
 	status.Routes.Best = api.BestCounts{Unsigned: best[model.RouteUnsigned], Local: best[model.RouteLocal]}
 	status.Routes.Best.Valid, status.Routes.Best.Stale = splitValid(&best, fresh)
 	return status
 }
 
-func (r *router) listPeers() []api.Peer {
-	r.mutex.Lock()
-	configured, fresh := r.peers, r.getViewStatus().State == viewFresh
-	peers := make([]api.Peer, len(configured))
-	for index, p := range configured {
-		peers[index] = api.Peer{
-			Name: p.config.Name, Address: p.config.Address, ASN: p.config.ASN, Role: p.config.Role, State: "idle",
-			BGPsec: p.receivesBGPsec(), EstablishedCount: p.establishedCount,
-			Received: summarizeReceived(p.source.GetCounts(), fresh), UpdatesReceived: p.updateCount, PrefixesSent: p.sentCount,
-		}
-		if p.output != nil {
-			peers[index].EstablishedAt = p.establishedAt
-			peers[index].AdvertisedCount, peers[index].QueuedCount = p.output.advertised.Len(), p.output.getQueuedCount()
-		}
+func (p *peer) readStatus(tx *rib.ReadTx, fresh bool) api.Peer {
+	status := api.Peer{
+		Name: p.config.Name, Address: p.config.Address, ASN: p.config.ASN, Role: p.config.Role, State: "idle",
+		BGPsec: p.receivesBGPsec(), EstablishedCount: p.establishedCount, UpdatesReceived: p.receiver.GetUpdateCount(), PrefixesSent: p.sentCount,
+		Received: summarizeReceived(tx.GetCounts(p.receiver.Source()).States, fresh),
 	}
-	r.mutex.Unlock()
+	if p.link != nil {
+		sending := p.link.sender.GetStatus(tx)
+		status.EstablishedAt, status.AdvertisedCount, status.QueuedCount = p.establishedAt, sending.AdvertisedCount, sending.QueuedCount
+		status.PrefixesSent += sending.SentCount
+	}
+	return status
+}
+
+func (r *router) listPeers() []api.Peer {
+	var configured []*peer
+	peers, fresh := []api.Peer{}, r.getViewStatus().State == viewFresh
+	r.table.Read(func(tx *rib.ReadTx) {
+		configured = r.peers
+		for _, p := range configured {
+			peers = append(peers, p.readStatus(tx, fresh))
+		}
+	})
 	for index, p := range configured {
 		if connector := p.connector.Load(); connector != nil {
 			status := connector.Status()

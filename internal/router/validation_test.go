@@ -20,7 +20,7 @@ func (h *harness) getRoutes(number int) []api.Route {
 	return getJSON[api.RouteDetail](h, api.PathRoutes+"?prefix="+makePrefix(number).String()).Routes
 }
 
-func TestFieldCase24RevalidatesInBothDirections(t *testing.T) {
+func TestRevalidatesInBothDirections(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, signed, legacy := h.startFabric()
 	lateKey := newTestKey(t, originASN)
@@ -42,7 +42,7 @@ func TestFieldCase24RevalidatesInBothDirections(t *testing.T) {
 	}
 }
 
-func TestFieldCase25KeyChangesVerifyOnlyDependentHops(t *testing.T) {
+func TestKeyChangesVerifyOnlyDependentHops(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, signed, legacy := h.startFabric()
 	paths, newKey := signPaths(0, 100, h.originKey, h.upstreamKey), newTestKey(t, upstreamASN)
@@ -55,10 +55,10 @@ func TestFieldCase25KeyChangesVerifyOnlyDependentHops(t *testing.T) {
 	h.publish(h.originKey, h.upstreamKey, h.key, newTestKey(t, originASN))
 	resigned := signPaths(0, 99, h.originKey, newKey)
 	for index, path := range resigned {
-		var d digester
+		var d bgpsec.Digester
 		path.Signatures[1] = paths[index].Signatures[1]
-		d.addInputs(path, 1, routerASN, makePrefix(index))
-		newKey.privateKey.SignBatch(d.computeDigests(), path.Signatures[:1])
+		d.AddInputs(path, 1, routerASN, makePrefix(index))
+		newKey.privateKey.SignBatch(d.ComputeDigests(), path.Signatures[:1])
 	}
 	upstream.send(upstream.encodePaths(0, resigned))
 	h.waitForReceived(api.ReceivedCounts{Valid: 99, Pending: 99, Invalid: 1})
@@ -89,7 +89,7 @@ func TestViewThatReplacesKeyDropsNoResignedRoute(t *testing.T) {
 	}
 }
 
-func TestFieldCase26RouterWithoutViewRunsAsLegacyAndUpgrades(t *testing.T) {
+func TestRouterWithoutViewRunsAsLegacyAndUpgrades(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	h.config.ViewWait = config.Duration(time.Millisecond)
 	h.startRouter()
@@ -109,7 +109,7 @@ func TestFieldCase26RouterWithoutViewRunsAsLegacyAndUpgrades(t *testing.T) {
 	legacy.waitForRoutes(9, nil)
 }
 
-func TestFieldCase29MalformedPathWithdrawsAndKeepsSession(t *testing.T) {
+func TestMalformedPathWithdrawsAndKeepsSession(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, _, legacy := h.startFabric()
 	upstream.announce(0, 4, h.originKey, h.upstreamKey)
@@ -128,7 +128,7 @@ func TestFieldCase29MalformedPathWithdrawsAndKeepsSession(t *testing.T) {
 	legacy.waitForRoutes(0, nil)
 }
 
-func TestFieldCase30RolloversLeaveNothingBehind(t *testing.T) {
+func TestRolloversLeaveNothingBehind(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, _, _ := h.startFabric()
 	key := h.upstreamKey
@@ -152,7 +152,7 @@ func TestFieldCase30RolloversLeaveNothingBehind(t *testing.T) {
 	}
 }
 
-func TestFieldCase31KeyOfAnotherASIsInvalid(t *testing.T) {
+func TestKeyOfAnotherASIsInvalid(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, _, _ := h.startFabric()
 	upstream.announce(0, 1, &testKey{signingKey: h.upstreamKey.signingKey, asn: originASN}, h.upstreamKey)

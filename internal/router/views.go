@@ -42,58 +42,46 @@ func (r *router) applyView(ctx context.Context, next *view.View) {
 			added = nil
 		}
 		barrierContext, cancel := context.WithTimeout(ctx, r.cycle/10)
-		_ = r.waitForSessions(barrierContext, (*output).waitInputConsumed) // It applies after a timeout too.
+		_ = r.waitForSessions(barrierContext, (*link).waitInputConsumed) // It applies after a timeout too.
 		cancel()
 	}
 	r.switchTrust(current, added, removed)
-	r.mutex.Lock()
-	r.report.Position, r.report.DegradedASNs = next.Position, next.DegradedASNs
-	r.mutex.Unlock()
+	r.table.Update(transition.CausePolicy, func(*rib.Tx) { r.report.Position, r.report.DegradedASNs = next.Position, next.DegradedASNs })
 	r.reportSignal.notify()
 	if r.getStatus().Routes.Received.Pending > 0 {
 		r.viewClient.RequestRefresh()
 	}
 }
 
-// switchTrust revalidates the routes that the switch affects. Routes that lose a key stop being
-// used in the same critical section as the switch.
+// switchTrust revalidates the routes that the switch affects. From the switch on no route is
+// accepted under a removed key; the stored ones are invalidated in the transactions that follow.
 func (r *router) switchTrust(current *trust, added, removed []model.KeyID) {
 	previous := r.trust.Load()
-	r.lock(transition.CauseKeyRemoved)
-	r.updateFreshness()
-	r.trust.Store(current)
-	r.fresh = current.getFreshTime(r.cycle) > 0
-	r.recorder.recordEvent(transition.KindView, current.getViewEvent(r.fresh, added, removed))
-	for _, id := range removed {
-		previous.keys[id].withdrawn = true
-		for _, publicKey := range previous.keys[id].publicKeys {
-			publicKey.Release()
-		}
-	}
-	for _, peer := range r.peers {
-		for index := range r.table.FindDependents(peer.source, rib.SlotUsable, removed) {
-			r.table.Invalidate(peer.source, index)
-		}
-	}
-	r.selectSigningKey()
-	r.unlock()
+	r.ingress.WithdrawKeys(removed, func(tx *rib.Tx) {
+		r.updateFreshness(tx)
+		r.trust.Store(current)
+		r.fresh = current.getFreshTime(r.cycle) > 0
+		r.recorder.RecordEvent(tx, transition.KindView, current.getViewEvent(r.fresh, added, removed))
+		r.selectSigningKey(tx)
+	})
 	r.monitorSignal.notify()
 
 	r.revalidateForView(previous, current, added, removed)
 	r.sessionSignal.notify()
 }
 
-func (r *router) usesAnyKey(keys []model.KeyID) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return slices.ContainsFunc(keys, func(id model.KeyID) bool { return r.table.GetKeyUsage(id).UsableCount > 0 })
+func (r *router) usesAnyKey(keys []model.KeyID) (isUsed bool) {
+	r.table.Read(func(tx *rib.ReadTx) {
+		isUsed = slices.ContainsFunc(keys, func(id model.KeyID) bool { return tx.GetKeyUsage(id).UsableCount > 0 })
+	})
+	return isUsed
 }
 
-// updateFreshness records that the view has become stale, if it has. The caller holds the lock.
-func (r *router) updateFreshness() {
+// updateFreshness records that the view has become stale, if it has.
+func (r *router) updateFreshness(tx *rib.Tx) {
 	if current := r.trust.Load(); r.fresh && current.getFreshTime(r.cycle) <= 0 {
 		r.fresh = false
-		r.recorder.recordEvent(transition.KindView, current.getViewEvent(false, nil, nil))
+		r.recorder.RecordEvent(tx, transition.KindView, current.getViewEvent(false, nil, nil))
 		r.reportSignal.notify()
 	}
 }
@@ -111,12 +99,14 @@ func (r *router) monitorView(ctx context.Context) error {
 		case <-r.monitorSignal:
 		case <-time.After(interval):
 		}
-		r.lock(transition.CausePolicy)
-		r.updateFreshness()
-		r.selectSigningKey()
-		r.updateBGPsecOffer()
-		fresh, signer := r.fresh, r.signer
-		r.unlock()
+		var fresh bool
+		var signer signer
+		r.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
+			r.updateFreshness(tx)
+			r.selectSigningKey(tx)
+			r.updateBGPsecOffer(tx)
+			fresh, signer = r.fresh, r.signer
+		})
 		if signer.isAwaitingView() {
 			r.viewClient.RequestRefresh()
 		}

@@ -1,159 +1,156 @@
 package rib
 
 import (
-	"iter"
 	"slices"
 
-	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/model"
 )
 
-const (
-	// The key index notes in which blocks of prefixes a key has been used. Block numbers wrap at
-	// blockCount, so an entry has a fixed size however large the table is.
-	blockSize  = 2048
-	blockCount = 512
-)
-
-type blockSet [blockCount / 64]uint64
-
-func (s *blockSet) add(index Index) {
-	block := index / blockSize % blockCount
-	s[block/64] |= 1 << (block % 64)
-}
-
-func (s *blockSet) contains(index Index) bool {
-	block := index / blockSize % blockCount
-	return s[block/64]>>(block%64)&1 != 0
-}
-
 // KeyUsage counts the stored routes that have a hop signed with a key.
 type KeyUsage struct {
-	// RouteCount includes unusable routes; UsableCount does not.
-	RouteCount, UsableCount int32
-	// StoreCount rises whenever such a route is stored. It is monotonic while the key is pinned.
+	// RouteCount includes the routes in every state.
+	RouteCount, UsableCount, PendingCount int32
+	// StoreCount rises whenever such a route is stored as usable. It is monotonic while the key is pinned.
 	StoreCount uint64
 }
 
-type keyEntry struct {
+func (u *KeyUsage) addRoute(state model.RouteState, delta int32) {
+	u.RouteCount += delta
+	if state == model.RoutePending {
+		u.PendingCount += delta
+	} else if state.IsUsable() {
+		u.UsableCount += delta
+		u.StoreCount += uint64(max(delta, 0))
+	}
+}
+
+type keyValue struct {
 	KeyUsage
-	blocks blockSet
+	scope Scope
+}
+
+// sourceKeyID is a key as the routes of one source use it. Hops refer to these, so counting by
+// source needs no lookup.
+type sourceKeyID struct {
+	model.KeyID
+	source uint32
+}
+
+type sourceKeyValue struct {
+	KeyUsage
+	// key is an offset in ReadTx.keys.
+	key uint32
+}
+
+func (t *Tx) acquireSourceKey(source *Source, id model.KeyID) uint32 {
+	offset, isNew := t.sourceKeys.acquire(&sourceKeyID{id, uint32(source.number)})
+	if isNew {
+		t.sourceKeys.getEntry(offset).value.key, _ = t.keys.acquire(&id)
+	}
+	return offset
+}
+
+func (t *Tx) releaseSourceKey(offset uint32) {
+	key := t.sourceKeys.getEntry(offset).value.key
+	if t.sourceKeys.release(offset) {
+		t.keys.release(key)
+	}
 }
 
 // countKeys adds a route to the usage of its keys (delta 1) or removes it (delta -1).
-func (t *Table) countKeys(index Index, route Route, hops []storedHop, delta int32) {
-	for _, hop := range hops {
-		key := &t.keys.entries[hop.getKey()]
-		entry := &key.value
-		if entry.RouteCount += delta; delta > 0 {
-			entry.StoreCount++
-			entry.blocks.add(index)
-		} else if entry.RouteCount == 0 {
-			entry.blocks = blockSet{}
-			t.observer.OnKeyDrained(key.id)
+func (t *Tx) countKeys(index Index, path PathID, state model.RouteState, delta int32) {
+	for _, hop := range t.getRecord(path).getHops() {
+		sourceKey := &t.sourceKeys.getEntry(hop.getSourceKey()).value
+		sourceKey.addRoute(state, delta)
+		entry := t.keys.getEntry(sourceKey.key)
+		key := &entry.value
+		key.addRoute(state, delta)
+		if delta > 0 {
+			key.scope.add(index)
+		} else if key.RouteCount == 0 {
+			key.scope = Scope{}
 		}
-		if route.State().IsUsable() {
-			if entry.UsableCount += delta; entry.UsableCount == max(delta, 0) {
-				t.observer.OnKeyUsageChange(key.id, delta > 0)
-			}
+		if state.IsUsable() && key.UsableCount == max(delta, 0) && t.observer != nil {
+			t.observer.OnKeyUsageChange(t, entry.id, delta > 0)
+		}
+		if state.IsUsable() && key.UsableCount == 0 || state == model.RoutePending && key.PendingCount == 0 || key.RouteCount == 0 {
+			t.Notify(t.keyDrained)
 		}
 	}
 }
 
+// WatchDrainedKeys makes the table notify signal whenever one of a key's counts reaches zero.
+func (t *Tx) WatchDrainedKeys(signal chan<- struct{}) { t.keyDrained = signal }
+
 // PinKey keeps a key's usage until a matching UnpinKey, even if no route depends on the key.
-func (t *Table) PinKey(id model.KeyID) { t.keys.acquire(id) }
+func (t *Tx) PinKey(id model.KeyID) { t.keys.acquire(&id) }
 
 // UnpinKey undoes PinKey.
-func (t *Table) UnpinKey(id model.KeyID) { t.keys.release(t.keys.indexes[id]) }
+func (t *Tx) UnpinKey(id model.KeyID) {
+	offset, _ := t.keys.find(&id)
+	t.keys.release(offset)
+}
 
-// GetKeyUsage returns the counts of routes that depend on a key.
-func (t *Table) GetKeyUsage(id model.KeyID) KeyUsage {
-	if index, found := t.keys.indexes[id]; found {
-		return t.keys.entries[index].value.KeyUsage
+// GetKeyUsage counts the routes that depend on a key.
+func (t *ReadTx) GetKeyUsage(id model.KeyID) KeyUsage {
+	if offset, _ := t.keys.find(&id); offset != 0 {
+		return t.keys.getEntry(offset).value.KeyUsage
 	}
 	return KeyUsage{}
 }
 
+// GetSourceKeyUsage counts the routes of one source that depend on a key.
+func (t *ReadTx) GetSourceKeyUsage(source *Source, id model.KeyID) KeyUsage {
+	if offset, _ := t.sourceKeys.find(&sourceKeyID{id, uint32(source.number)}); offset != 0 {
+		return t.sourceKeys.getEntry(offset).value.KeyUsage
+	}
+	return KeyUsage{}
+}
+
+// ListSourceKeys returns the usage of every key on which a route of source depends.
+func (t *ReadTx) ListSourceKeys(source *Source) map[model.KeyID]KeyUsage {
+	usages := map[model.KeyID]KeyUsage{}
+	for entry := range t.sourceKeys.all() {
+		if entry.id.source == uint32(source.number) {
+			usages[entry.id.KeyID] = entry.value.KeyUsage
+		}
+	}
+	return usages
+}
+
 // ListKeysInUse returns the keys on which a usable route depends.
-func (t *Table) ListKeysInUse() (ids []model.KeyID) {
-	for id, index := range t.keys.indexes {
-		if t.keys.entries[index].value.UsableCount > 0 {
-			ids = append(ids, id)
+func (t *ReadTx) ListKeysInUse() (ids []model.KeyID) {
+	for entry := range t.keys.all() {
+		if entry.value.UsableCount > 0 {
+			ids = append(ids, entry.id)
 		}
 	}
 	return ids
 }
 
-// FindDependents yields the prefixes whose route from source, in the given slot, has a hop signed
-// with one of keys. The caller may change the yielded prefix's routes, but not intern attributes.
-func (t *Table) FindDependents(source *Source, slot Slot, keys []model.KeyID) iter.Seq[Index] {
-	var blocks blockSet
-	selected := map[uint32]bool{}
-	for _, id := range keys {
-		if index, found := t.keys.indexes[id]; found && t.keys.entries[index].value.RouteCount > 0 {
-			selected[index] = true
-			for word, value := range t.keys.entries[index].value.blocks {
-				blocks[word] |= value
-			}
+// GetKeyScope returns the scope of the routes that depend on one of the keys.
+func (t *ReadTx) GetKeyScope(ids ...model.KeyID) (scope Scope) {
+	for _, id := range ids {
+		if offset, _ := t.keys.find(&id); offset != 0 {
+			scope.Merge(t.keys.getEntry(offset).value.scope)
 		}
 	}
-	return func(yield func(Index) bool) {
-		var previous Route
-		var isDependent bool
-		for start := Index(0); len(selected) > 0 && start < t.Limit(); start += blockSize {
-			if !blocks.contains(start) {
-				continue
-			}
-			for offset, route := range source.slots[slot].routes.items[start : start+blockSize] {
-				if route != previous {
-					previous = route
-					isDependent = route != 0 && slices.ContainsFunc(t.getRecord(route.Attributes()).getHops(),
-						func(hop storedHop) bool { return selected[hop.getKey()] })
-				}
-				if isDependent && !yield(start+Index(offset)) {
-					return
-				}
-			}
-		}
-	}
+	return scope
 }
 
-// HasValidPath reports whether source's usable route to a prefix is valid and has the header and the
-// networks of attributes, in which case a route with those attributes is most likely a re-sign.
-func (t *Table) HasValidPath(source *Source, index Index, attributes *Attributes) bool {
-	route := source.GetRoute(SlotUsable, index)
-	if route.State() != model.RouteValid {
-		return false
+// KeySet is a set of keys.
+type KeySet map[model.KeyID]bool
+
+// NewKeySet returns the set of ids.
+func NewKeySet(ids []model.KeyID) KeySet {
+	keys := make(KeySet, len(ids))
+	for _, id := range ids {
+		keys[id] = true
 	}
-	stored := t.getRecord(route.Attributes())
-	return t.headers.entries[stored.header].id == attributes.Header && slices.EqualFunc(stored.getHops(), attributes.Hops, func(left storedHop, right bgpsec.Hop) bool {
-		return t.keys.entries[left.getKey()].id.ASN == right.ASN
-	})
+	return keys
 }
 
-// CountVerifiedHops returns how many of the oldest hops of path need no verification, because
-// source's valid route to the prefix has the same keys, signatures and digest inputs for them.
-func (t *Table) CountVerifiedHops(source *Source, index Index, path bgpsec.Path) int {
-	route := source.GetRoute(SlotUsable, index)
-	if route.State() != model.RouteValid {
-		return 0
-	}
-	hops, signatures := t.getRecord(route.Attributes()).getHops(), t.GetSignatures(source, SlotUsable, index)
-	storedIndex, newIndex, count := len(hops)-1, len(path.Hops)-1, 0
-	for ; storedIndex >= 0 && newIndex >= 0; storedIndex, newIndex, count = storedIndex-1, newIndex-1, count+1 {
-		stored, hop := hops[storedIndex], &path.Hops[newIndex]
-		key := &t.keys.entries[stored.getKey()].id
-		if key.ASN != hop.ASN {
-			break
-		}
-		if key.SKI != hop.SKI || stored.pCount != hop.PCount || stored.flags != hop.Flags ||
-			signatures[storedIndex] != path.Signatures[newIndex] {
-			return count
-		}
-	}
-	if storedIndex < 0 && newIndex < 0 {
-		return count
-	}
-	// The last matching hop was signed for a different target AS.
-	return max(count-1, 0)
+// DependsOn reports whether a hop of the path is signed with one of keys.
+func (t *ReadTx) DependsOn(path PathID, keys KeySet) bool {
+	return len(keys) > 0 && slices.ContainsFunc(t.getRecord(path).getHops(), func(hop storedHop) bool { return keys[*t.getHopKey(hop)] })
 }

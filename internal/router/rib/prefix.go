@@ -3,6 +3,7 @@ package rib
 import (
 	"math/bits"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 
 	"pathseal.example/pathseal/internal/bgp"
@@ -30,9 +31,8 @@ type prefixIndex struct {
 	// slots is an open-addressing hash table of index+1, with eight bits of the hash above it.
 	slots        array[uint32]
 	seed         uint64
-	prefetchSum  uint32 // keeps the loads of prefetchSlots from being optimized away
 	limit        Index
-	freeIndexes  []Index
+	freeIndexes  Set
 	longIndexes  map[bgp.Prefix]Index
 	longPrefixes map[Index]bgp.Prefix
 }
@@ -81,17 +81,17 @@ func (p *prefixIndex) prefetchSlots(keys []uint64) {
 	for _, key := range keys {
 		sum += slots[p.hashKey(key)&uint64(len(slots)-1)]
 	}
-	p.prefetchSum = sum
+	runtime.KeepAlive(sum)
 }
 
 // PrefetchPrefixes speeds up the next lookups of at most PrefetchLength prefixes.
 // It does nothing if they appear to have consecutive indexes from hint.
-func (t *Table) PrefetchPrefixes(prefixes []bgp.Prefix, hint Index) {
+func (t *ReadTx) PrefetchPrefixes(prefixes []bgp.Prefix, hint Index) {
 	keys := make([]uint64, 0, PrefetchLength)
 	for _, prefix := range prefixes {
 		keys = append(keys, packPrefix(prefix))
 	}
-	if end := int(hint) + len(keys); end > int(t.Limit()) || !slices.Equal(keys, t.prefixes.keys.items[hint:end]) {
+	if end := int(hint) + len(keys); end > int(t.prefixes.limit) || !slices.Equal(keys, t.prefixes.keys.items[hint:end]) {
 		t.prefixes.prefetchSlots(keys)
 	}
 }
@@ -110,14 +110,14 @@ func (p *prefixIndex) find(prefix bgp.Prefix, hint Index) (Index, bool) {
 }
 
 func (p *prefixIndex) isFull() bool {
-	return len(p.freeIndexes) == 0 && int(p.limit) >= min(len(p.keys.items), MaxPrefixes)
+	return p.freeIndexes.Len() == 0 && int(p.limit) >= min(len(p.keys.items), MaxPrefixes)
 }
 
 // insert adds a prefix that is not present to an index that is not full.
 func (p *prefixIndex) insert(prefix bgp.Prefix) Index {
 	index := p.limit
-	if last := len(p.freeIndexes) - 1; last >= 0 {
-		index, p.freeIndexes = p.freeIndexes[last], p.freeIndexes[:last]
+	if p.freeIndexes.Len() > 0 {
+		index = p.freeIndexes.Take(make([]Index, 0, 1), 1)[0]
 	} else {
 		p.limit++
 	}
@@ -135,14 +135,17 @@ func (p *prefixIndex) fillSlot(index Index) {
 	*slot = tag | uint32(index+1)
 }
 
-// remove frees an index. The hash table is inconsistent until the next rebuild.
+// remove frees an index.
 func (p *prefixIndex) remove(index Index) {
-	if p.keys.items[index] == longKey {
+	if key := p.keys.items[index]; key == longKey {
 		delete(p.longIndexes, p.longPrefixes[index])
 		delete(p.longPrefixes, index)
+	} else {
+		slot, _ := p.findSlot(key)
+		removeSlot(p.slots.items, *slot, func(slot uint32) uint32 { return uint32(p.hashKey(p.keys.items[slot&indexMask-1])) })
 	}
 	p.keys.items[index] = freeKey
-	p.freeIndexes = append(p.freeIndexes, index)
+	p.freeIndexes.Add(index)
 }
 
 // rebuild sizes the index for capacity prefixes, a power of two.
@@ -160,4 +163,60 @@ func (p *prefixIndex) rebuild(capacity int) {
 			p.fillSlot(index)
 		}
 	}
+}
+
+// GetIndexLimit returns a number above every Index in use.
+func (t *ReadTx) GetIndexLimit() Index { return t.prefixes.limit }
+
+// GetPrefix returns the prefix that has the given index.
+func (t *ReadTx) GetPrefix(index Index) bgp.Prefix { return t.prefixes.getPrefix(index) }
+
+// FindPrefix returns the index of a known prefix. A correct hint saves the hash lookup; any value is allowed.
+func (t *ReadTx) FindPrefix(prefix bgp.Prefix, hint Index) (Index, bool) {
+	return t.prefixes.find(prefix, hint)
+}
+
+// addPrefix is FindPrefix that adds an unknown prefix. It fails when the table holds MaxPrefixes.
+func (t *Tx) addPrefix(prefix bgp.Prefix, hint Index) (Index, bool) {
+	if index, found := t.prefixes.find(prefix, hint); found {
+		return index, true
+	}
+	t.insertsSinceReclaim++
+	if t.vacant.Len() >= reclaimLength && t.prefixes.freeIndexes.Len() == 0 && t.insertsSinceReclaim >= reclaimLength {
+		t.reclaimIndexes()
+	}
+	if t.prefixes.isFull() {
+		if t.prefixes.limit >= MaxPrefixes {
+			return 0, false
+		}
+		t.resize(2 * len(t.entries.items))
+	}
+	return t.prefixes.insert(prefix), true
+}
+
+// reclaimLength is the number of vacant indexes that one call of reclaimIndexes examines.
+const reclaimLength = 512
+
+// reclaimIndexes frees vacant indexes that no Set pins.
+func (t *Tx) reclaimIndexes() {
+	t.insertsSinceReclaim = 0
+	wordIndex, pinned := -1, uint64(0)
+	for _, index := range t.vacant.Take(make([]Index, 0, reclaimLength), reclaimLength) {
+		if wordIndex != int(index/64) {
+			wordIndex, pinned = int(index/64), 0
+			for _, set := range t.pinningSets {
+				pinned |= set.GetWord(wordIndex)
+			}
+		}
+		if pinned>>(index%64)&1 != 0 {
+			t.vacant.Add(index)
+		} else {
+			t.prefixes.remove(index)
+		}
+	}
+}
+
+func (t *Tx) resize(capacity int) {
+	t.prefixes.rebuild(capacity)
+	t.entries.growDense(capacity)
 }

@@ -2,141 +2,147 @@ package rib
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"strings"
 
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
-// candidate is a usable route, or none if source is nil.
-type candidate struct {
-	source *Source
-	route  Route
-}
-
-// GetBest returns the selected route to a prefix and its source, or nil and the zero Route.
-func (t *Table) GetBest(index Index) (*Source, Route) {
-	source := t.sources[t.best.items[index]]
-	if source == nil {
-		return nil, 0
-	}
-	return source, source.slots[SlotUsable].routes.items[index]
+// contender is a route that takes part in selection.
+type contender struct {
+	candidate
+	header *headerID
 }
 
 // SetPreferSignedAfterLength chooses whether path length is compared before signedness.
-func (t *Table) SetPreferSignedAfterLength(enabled bool) {
-	if enabled != t.preferSignedAfterLength {
-		t.preferSignedAfterLength = enabled
-		t.reselectAll()
-	}
-}
-
-func (t *Table) reselectAll() {
-	for index := range t.Limit() {
-		source, route := t.GetBest(index)
-		if best := t.selectBest(index); best.source != source {
-			t.setBest(index, best, route)
+func (t *Table) SetPreferSignedAfterLength(isEnabled bool) {
+	t.changeSelection(transition.CausePolicy, func(tx *Tx) (scope Scope) {
+		if tx.prefersSignedAfterLength != isEnabled {
+			tx.prefersSignedAfterLength, scope = isEnabled, WholeTable()
 		}
-	}
-}
-
-// reselect updates the selected route after the usable route of changed has replaced previousUsable.
-func (t *Table) reselect(changed *Source, index Index, previousUsable Route) {
-	source, route := t.GetBest(index)
-	challenger := candidate{changed, changed.GetRoute(SlotUsable, index)}
-	switch {
-	case source == nil:
-		t.setBest(index, challenger, 0)
-	case source == changed:
-		t.setBest(index, t.selectBest(index), previousUsable)
-	case t.attributes.medCount > 0:
-		// MED does not order all routes, so even a losing route can change the result.
-		if best := t.selectBest(index); best.source != source {
-			t.setBest(index, best, route)
-		}
-	case challenger.route != 0 && t.compareCandidates(challenger, candidate{source, route}) < 0:
-		t.setBest(index, challenger, route)
-	}
-}
-
-func (t *Table) setBest(index Index, best candidate, previous Route) {
-	t.best.items[index] = 0
-	if best.source != nil {
-		t.best.items[index] = best.source.number
-	}
-	t.bestCounts[previous.State()]--
-	t.bestCounts[best.route.State()]++
-	t.observer.OnBestChange(index, previous)
-}
-
-// selectBest runs the decision process of RFC 4271 section 9.1.2 over all usable routes to a prefix.
-func (t *Table) selectBest(index Index) (best candidate) {
-	var buffer [8]candidate
-	tied, bestRank := buffer[:0], uint64(0)
-	for _, source := range t.sources {
-		if source == nil {
-			continue
-		}
-		route := source.GetRoute(SlotUsable, index)
-		if route == 0 {
-			continue
-		}
-		if rank := t.computeRank(route); len(tied) == 0 || rank < bestRank {
-			tied, bestRank = append(tied[:0], candidate{source, route}), rank
-		} else if rank == bestRank {
-			tied = append(tied, candidate{source, route})
-		}
-	}
-	for _, contender := range tied {
-		if !t.losesOnMED(contender, tied) && (best.source == nil || compareSources(contender.source, best.source) < 0) {
-			best = contender
-		}
-	}
-	return best
-}
-
-func (t *Table) losesOnMED(contender candidate, tied []candidate) bool {
-	header := t.GetHeader(contender.route.Attributes())
-	return header.MED > 0 && slices.ContainsFunc(tied, func(other candidate) bool {
-		otherHeader := t.GetHeader(other.route.Attributes())
-		return otherHeader.NeighborASN == header.NeighborASN && otherHeader.MED < header.MED
+		return scope
 	})
+}
+
+// changeSelection changes an input of selection, and selects again in the scope that change returns.
+func (t *Table) changeSelection(cause transition.Cause, change func(*Tx) Scope) {
+	var scope Scope
+	t.Update(cause, func(tx *Tx) { scope = change(tx) })
+	t.Sweep(cause, scope, func(tx *Tx, index Index) {
+		if best, previous := tx.selectBest(tx.getCandidates(index)), tx.getSelected(index); best != previous {
+			tx.setBest(index, best, previous)
+		}
+	})
+}
+
+// selectAfterChange updates the selected route after challenger has replaced the usable route of source.
+func (t *Tx) selectAfterChange(source *Source, index Index, previous, challenger candidate) {
+	candidates := t.getCandidates(index)
+	// MED does not order all routes, so with it even a losing route can change the result.
+	if len(candidates) > 2 && previous.source != source.number && t.paths.medCount == 0 {
+		if !previous.isPresent() || t.IsResolvable(t.getPath(previous)) {
+			candidates = []candidate{previous, challenger}
+		}
+	}
+	if best := t.selectBest(candidates); best != previous {
+		t.setBest(index, best, previous)
+	}
+}
+
+func (t *Tx) setBest(index Index, best, previous candidate) {
+	var flags policy.Flags
+	if candidates := t.getCandidates(index); len(candidates) > 0 {
+		candidates[0].flags &^= flagSelected
+		if best.isPresent() {
+			candidates[slices.Index(candidates, best)] = candidates[0]
+			best.flags |= flagSelected
+			candidates[0], flags = best, t.getHeaderID(t.getRecord(t.getPath(best))).accepted.Flags
+		}
+	}
+	t.statistics.BestCounts[previous.getState()]--
+	t.statistics.BestCounts[best.getState()]++
+	t.statistics.BestChangeCount++
+	if t.observer != nil {
+		t.observer.OnBestChange(t, index, previous.getState())
+	}
+	t.addBestChange(index, t.sources[best.source], flags, false)
+}
+
+// selectBest runs the decision process of RFC 4271 section 9.1.2.
+func (t *ReadTx) selectBest(candidates []candidate) candidate {
+	tied, bestRank := make([]contender, 0, 4), uint64(0)
+	for _, stored := range candidates {
+		if !stored.getState().IsUsable() || !t.IsResolvable(t.getPath(stored)) {
+			continue
+		}
+		if len(candidates) == 1 {
+			return stored
+		}
+		route := contender{stored, t.getHeaderID(t.getRecord(t.getPath(stored)))}
+		if rank := t.computeRank(route); len(tied) == 0 || rank < bestRank {
+			tied, bestRank = append(tied[:0], route), rank
+		} else if rank == bestRank {
+			tied = append(tied, route)
+		}
+	}
+	// Only the routes with the lowest MED of their neighbour AS remain.
+	if t.paths.medCount > 0 && len(tied) > 1 {
+		slices.SortFunc(tied, func(left, right contender) int {
+			return cmp.Or(cmp.Compare(left.header.accepted.NeighborASN, right.header.accepted.NeighborASN),
+				cmp.Compare(left.header.accepted.MED, right.header.accepted.MED))
+		})
+	}
+	var best contender
+	var lowest *policy.Header
+	for _, route := range tied {
+		header := &route.header.accepted
+		if lowest == nil || lowest.NeighborASN != header.NeighborASN {
+			lowest = header
+		}
+		if header.MED == lowest.MED && (best.header == nil || t.breakTie(route, best) < 0) {
+			best = route
+		}
+	}
+	return best.candidate
 }
 
 // computeRank packs the steps before MED into one number, the lowest of which wins: local origin,
 // local preference, signedness and path length in the configured order, and ORIGIN.
-func (t *Table) computeRank(route Route) uint64 {
-	if route.State() == model.RouteLocal {
+func (t *ReadTx) computeRank(route contender) uint64 {
+	if route.getState() == model.RouteLocal {
 		return 0
 	}
-	header := t.GetHeader(route.Attributes())
+	header := &route.header.accepted
 	rank := 1<<63 | uint64(^header.LocalPref)<<20 | uint64(header.PathLength)<<3 | uint64(header.Origin&3)
 	switch {
-	case route.State() == model.RouteValid:
+	case route.getState() == model.RouteValid:
 		return rank
-	case t.preferSignedAfterLength:
+	case t.prefersSignedAfterLength:
 		return rank | 1<<2
 	default:
 		return rank | 1<<19
 	}
 }
 
-func (t *Table) compareCandidates(left, right candidate) int {
-	if order := cmp.Compare(t.computeRank(left.route), t.computeRank(right.route)); order != 0 {
+// breakTie applies the steps after MED, with the changes of RFC 4456 section 9.
+func (t *ReadTx) breakTie(left, right contender) int {
+	leftSource, rightSource := t.sources[left.source], t.sources[right.source]
+	switch {
+	case leftSource.isInternal && !rightSource.isInternal:
+		return 1
+	case rightSource.isInternal && !leftSource.isInternal:
+		return -1
+	}
+	if order := cmp.Compare(t.getOriginatorID(left), t.getOriginatorID(right)); order != 0 {
 		return order
 	}
-	return compareSources(left.source, right.source)
+	return cmp.Or(cmp.Compare(left.header.clusterListSize, right.header.clusterListSize), strings.Compare(leftSource.name, rightSource.name))
 }
 
-func compareSources(left, right *Source) int {
-	switch {
-	case left.internal && !right.internal:
-		return 1
-	case right.internal && !left.internal:
-		return -1
-	case left.routerID != right.routerID:
-		return left.routerID.Compare(right.routerID)
-	default:
-		return strings.Compare(left.name, right.name)
-	}
+func (t *ReadTx) getOriginatorID(route contender) uint32 {
+	routerID := t.sources[route.source].routerID.As16()
+	return cmp.Or(route.header.accepted.OriginatorID, binary.BigEndian.Uint32(routerID[12:]))
 }

@@ -1,96 +1,212 @@
 package rib
 
 import (
-	"iter"
 	"math/bits"
+	"slices"
+	"sync"
 )
 
-// Set is a set of prefixes that grows with its Table. It serves as a queue in which a prefix
-// stands at most once. Like the Table, it needs external locking.
+const (
+	setBlockWords = 64
+	setBlockSize  = 64 * setBlockWords
+)
+
+type setBlock [setBlockWords]uint64
+
+// fullBlock stands for every block in which all prefixes are members. It is never written.
+var fullBlock = (*setBlock)(slices.Repeat([]uint64{^uint64(0)}, setBlockWords))
+
+var setBlockPool = sync.Pool{New: func() any { return new(setBlock) }}
+
+// Set is a set of prefixes, which also serves as a queue that holds a prefix at most once.
+// Empty and full blocks of 4,096 prefixes take no memory. The zero value is an empty set.
+// It is not safe for concurrent use.
+//
+// Word w has bit b set if Index 64w + b is a member.
 type Set struct {
-	words array[uint64]
-	// summary has one bit for each non-zero word.
-	summary   []uint64
-	count     int
-	cursor    int
-	passCount uint64
+	blocks      []*setBlock
+	blockCounts []uint16
+	count       int
+	// cursor is the word at which Take continues.
+	cursor int
 }
 
-func (s *Set) grow(capacity int) {
-	s.words.grow(capacity / 64)
-	s.summary = append(s.summary, make([]uint64, capacity/4096-len(s.summary))...)
+// NewSet returns an empty set whose members keep their Index even when they have no route.
+// It may be changed only within a transaction.
+func (t *Tx) NewSet() *Set {
+	set := &Set{}
+	t.pinningSets = append(t.pinningSets, set)
+	return set
+}
+
+// FreeSet releases a set from NewSet.
+func (t *Tx) FreeSet(set *Set) {
+	t.pinningSets = slices.DeleteFunc(t.pinningSets, func(other *Set) bool { return other == set })
+	*set = Set{}
 }
 
 // Len returns the number of members.
 func (s *Set) Len() int { return s.count }
 
-// Contains reports whether index is a member.
-func (s *Set) Contains(index Index) bool { return s.words.items[index/64]>>(index%64)&1 != 0 }
+// GetWord returns the members in one word.
+func (s *Set) GetWord(wordIndex int) uint64 {
+	if number := uint(wordIndex) / setBlockWords; number < uint(len(s.blocks)) && s.blocks[number] != nil {
+		return s.blocks[number][uint(wordIndex)%setBlockWords]
+	}
+	return 0
+}
 
-// All yields the members in order. The set must not change meanwhile.
-func (s *Set) All() iter.Seq[Index] {
-	return func(yield func(Index) bool) {
-		for wordIndex, word := range s.words.items {
-			for ; word != 0; word &= word - 1 {
-				if !yield(Index(wordIndex*64 + bits.TrailingZeros64(word))) {
-					return
-				}
-			}
-		}
+// AddWord inserts the members of mask.
+func (s *Set) AddWord(wordIndex int, mask uint64) {
+	if added := mask &^ s.GetWord(wordIndex); added != 0 {
+		s.toggleBits(wordIndex, added, bits.OnesCount64(added))
 	}
 }
+
+// RemoveWord deletes the members of mask, and returns those that were present.
+func (s *Set) RemoveWord(wordIndex int, mask uint64) uint64 {
+	removed := mask & s.GetWord(wordIndex)
+	if removed != 0 {
+		s.toggleBits(wordIndex, removed, -bits.OnesCount64(removed))
+	}
+	return removed
+}
+
+func (s *Set) growBlocks(blockCount int) {
+	if missingCount := blockCount - len(s.blocks); missingCount > 0 {
+		s.blocks, s.blockCounts = append(s.blocks, make([]*setBlock, missingCount)...), append(s.blockCounts, make([]uint16, missingCount)...)
+	}
+}
+
+func (s *Set) toggleBits(wordIndex int, mask uint64, countDelta int) {
+	number := wordIndex / setBlockWords
+	s.growBlocks(number + 1)
+	block := s.blocks[number]
+	switch block {
+	case nil:
+		block = setBlockPool.Get().(*setBlock)
+		*block = setBlock{}
+	case fullBlock:
+		block = setBlockPool.Get().(*setBlock)
+		*block = *fullBlock
+	}
+	block[wordIndex%setBlockWords] ^= mask
+	s.count += countDelta
+	s.blockCounts[number] += uint16(countDelta)
+	switch s.blockCounts[number] {
+	case 0:
+		setBlockPool.Put(block)
+		block = nil
+	case setBlockSize:
+		setBlockPool.Put(block)
+		block = fullBlock
+	}
+	s.blocks[number] = block
+}
+
+func (s *Set) fillBlock(number int) {
+	s.growBlocks(number + 1)
+	s.count += setBlockSize - int(s.blockCounts[number])
+	s.blocks[number], s.blockCounts[number] = fullBlock, setBlockSize
+}
+
+// Contains reports whether index is a member.
+func (s *Set) Contains(index Index) bool { return s.GetWord(int(index/64))>>(index%64)&1 != 0 }
 
 // Add inserts index.
-func (s *Set) Add(index Index) {
-	if word, bit := &s.words.items[index/64], uint64(1)<<(index%64); *word&bit == 0 {
-		*word |= bit
-		s.summary[index/4096] |= 1 << (index / 64 % 64)
-		s.count++
-	}
-}
+func (s *Set) Add(index Index) { s.AddWord(int(index/64), 1<<(index%64)) }
 
 // Remove deletes index and reports whether it was a member.
-func (s *Set) Remove(index Index) bool {
-	if s.count == 0 || !s.Contains(index) {
-		return false
+func (s *Set) Remove(index Index) bool { return s.RemoveWord(int(index/64), 1<<(index%64)) != 0 }
+
+// AddBelow inserts every Index below limit.
+func (s *Set) AddBelow(limit Index) {
+	for number := range int(limit / setBlockSize) {
+		s.fillBlock(number)
 	}
-	word := &s.words.items[index/64]
-	if *word &^= 1 << (index % 64); *word == 0 {
-		s.summary[index/4096] &^= 1 << (index / 64 % 64)
+	for index := limit &^ (setBlockSize - 1); index < limit; index += 64 {
+		s.AddWord(int(index/64), 1<<(limit-index)-1)
 	}
-	s.count--
-	return true
 }
 
-// Take removes up to limit members and appends them to dst. Successive calls continue in index
-// order and wrap around, so no member waits for more than one pass.
+// AddSet inserts the members of other.
+func (s *Set) AddSet(other *Set) {
+	for number, block := range other.blocks {
+		if block == fullBlock {
+			s.fillBlock(number)
+		} else if block != nil {
+			s.mergeBlock(number, block)
+		}
+	}
+}
+
+func (s *Set) mergeBlock(number int, added *setBlock) {
+	s.growBlocks(number + 1)
+	switch s.blocks[number] {
+	case fullBlock:
+		return
+	case nil:
+		s.blocks[number] = new(setBlock)
+	}
+	block, count := s.blocks[number], 0
+	for position := range block {
+		block[position] |= added[position]
+		count += bits.OnesCount64(block[position])
+	}
+	s.count += count - int(s.blockCounts[number])
+	s.blockCounts[number] = uint16(count)
+}
+
+// TakeWord removes between one and limit members of one word from a set that is not empty. Successive
+// calls continue in index order and wrap around, so no member waits for more than one pass.
+func (s *Set) TakeWord(limit int) (wordIndex int, mask uint64) {
+	for ; ; s.cursor++ {
+		if number := s.cursor / setBlockWords; number >= len(s.blocks) {
+			s.cursor = -1
+		} else if s.blocks[number] == nil {
+			s.cursor |= setBlockWords - 1
+		} else if mask = s.blocks[number][s.cursor%setBlockWords]; mask != 0 {
+			break
+		}
+	}
+	wordIndex = s.cursor
+	excessCount := bits.OnesCount64(mask) - limit
+	if excessCount <= 0 {
+		s.cursor++
+	}
+	for ; excessCount > 0; excessCount-- {
+		mask &^= 1 << (bits.Len64(mask) - 1)
+	}
+	return wordIndex, s.RemoveWord(wordIndex, mask)
+}
+
+// Take removes up to limit members, in the order of TakeWord, and appends them to dst.
 func (s *Set) Take(dst []Index, limit int) []Index {
-	for limit > 0 && s.count > 0 {
-		if s.cursor/64 >= len(s.summary) {
-			s.cursor = 0
-			s.passCount++
-		}
-		following := s.summary[s.cursor/64] >> (s.cursor % 64)
-		if following == 0 {
-			s.cursor = s.cursor&^63 + 64
-			continue
-		}
-		s.cursor += bits.TrailingZeros64(following)
-		for word := s.words.items[s.cursor]; word != 0 && limit > 0; word &= word - 1 {
-			index := Index(s.cursor*64 + bits.TrailingZeros64(word))
-			s.Remove(index)
-			dst = append(dst, index)
-			limit--
-		}
-		if s.words.items[s.cursor] == 0 {
-			s.cursor++
+	for end := len(dst) + limit; len(dst) < end && s.count > 0; {
+		for wordIndex, mask := s.TakeWord(end - len(dst)); mask != 0; mask &= mask - 1 {
+			dst = append(dst, GetFirstIndex(wordIndex, mask))
 		}
 	}
 	return dst
 }
 
-// Checkpoint returns a value for which HasPassed becomes true once every present member has left the set.
-func (s *Set) Checkpoint() uint64 { return s.passCount + 2 }
+// GetFirstIndex returns the lowest Index in a word of a Set.
+func GetFirstIndex(wordIndex int, mask uint64) Index {
+	return Index(wordIndex*64 + bits.TrailingZeros64(mask))
+}
 
-// HasPassed reports whether all that were members at the checkpoint have left the set since.
-func (s *Set) HasPassed(checkpoint uint64) bool { return s.count == 0 || s.passCount >= checkpoint }
+// AddIntersection inserts the prefixes that are members of both left and right.
+func (s *Set) AddIntersection(left, right *Set) {
+	for number := range min(len(left.blocks), len(right.blocks)) {
+		if left.blocks[number] == nil || right.blocks[number] == nil {
+			continue
+		}
+		block := *left.blocks[number]
+		for position := range block {
+			block[position] &= right.blocks[number][position]
+		}
+		if block != (setBlock{}) {
+			s.mergeBlock(number, &block)
+		}
+	}
+}

@@ -1,170 +1,97 @@
 package rib
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
-	"time"
 
-	"pathseal.example/pathseal/internal/crypto/p256"
-	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/transition"
 )
-
-// Route packs an AttributesID and a state. The zero Route is absent.
-type Route uint32
-
-const stateBits = 3
-
-// NewRoute returns the route with the given attributes and state.
-func NewRoute(id AttributesID, state model.RouteState) Route {
-	return Route(id)<<stateBits | Route(state)
-}
-
-// State returns the route's validation state.
-func (r Route) State() model.RouteState { return model.RouteState(r & (1<<stateBits - 1)) }
-
-// Attributes returns the ID of the route's attributes.
-func (r Route) Attributes() AttributesID { return AttributesID(r >> stateBits) }
-
-// Slot selects one of the two routes that a source can have to a prefix. It has both only
-// while a pending route waits to replace its verified predecessor.
-type Slot uint8
-
-// The slots.
-const (
-	SlotUsable Slot = iota
-	SlotUnusable
-	SlotCount
-)
-
-// Slot returns the slot that holds routes in this state.
-func (r Route) Slot() Slot {
-	if r.State().IsUsable() {
-		return SlotUsable
-	}
-	return SlotUnusable
-}
-
-type slotArrays struct {
-	routes array[Route]
-	// signatureOffsets is written only for signed routes, so unsigned ones do not pay for it.
-	signatureOffsets array[uint32]
-	count            int
-}
 
 // Source is a peer's Adj-RIB-In, or the router's own routes.
 type Source struct {
-	name        string
-	internal    bool
-	routerID    netip.Addr
-	number      uint16
-	slots       [SlotCount]slotArrays
-	counts      StateCounts
-	prefixCount int
-	// arrivalTimes is written only for pending routes.
-	arrivalTimes array[time.Duration]
-	// updateNumbers is written only by SetUpdateNumber.
-	updateNumbers array[uint32]
+	name       string
+	isInternal bool
+
+	// The remaining fields belong to the table.
+	routerID netip.Addr
+	// number is zero once the source has been removed.
+	number uint16
+	// generation is 0 or flagGeneration. A route of the other generation is retained.
+	generation   uint8
+	counts       SourceCounts
+	rejectCounts map[policy.Reason]int
+	scope        Scope
 }
 
-// AddSource returns a source without routes. Its name is the last tie-break of selection.
-func (t *Table) AddSource(name string, internal bool) *Source {
-	number := slices.Index(t.sources[1:], nil) + 1
-	if number == 0 {
-		number, t.sources = len(t.sources), append(t.sources, nil)
-	}
-	source := &Source{name: name, internal: internal, number: uint16(number)}
-	source.grow(t.capacity)
-	t.sources[number] = source
-	return source
-}
-
-// RemoveSource withdraws a source's routes and frees it.
-func (t *Table) RemoveSource(source *Source) {
-	t.WithdrawAll(source)
-	t.sources[source.number] = nil
-	source.free()
-}
-
-// WithdrawAll removes every route of source.
-func (t *Table) WithdrawAll(source *Source) {
-	for index := Index(0); source.prefixCount > 0; index++ {
-		t.Withdraw(source, index)
-	}
-}
-
-// SetRouterID sets the BGP identifier that selection compares.
-func (t *Table) SetRouterID(source *Source, routerID netip.Addr) {
-	changed := source.routerID != routerID
-	source.routerID = routerID
-	if changed && source.prefixCount > 0 {
-		t.reselectAll()
-	}
-}
-
-func (s *Source) grow(capacity int) {
-	for slot := range s.slots {
-		s.slots[slot].routes.grow(capacity)
-		s.slots[slot].signatureOffsets.grow(capacity)
-	}
-	s.arrivalTimes.grow(capacity)
-	s.updateNumbers.grow(capacity)
-}
-
-func (s *Source) free() {
-	for slot := range s.slots {
-		s.slots[slot].routes.free()
-		s.slots[slot].signatureOffsets.free()
-	}
-	s.arrivalTimes.free()
-	s.updateNumbers.free()
+// SourceCounts counts the routes of a source.
+type SourceCounts struct {
+	States StateCounts
+	// PrefixCount is the number of prefixes to which the source has a route, and RetainedCount that
+	// of those which it has not announced since RetainRoutes.
+	PrefixCount, RetainedCount int
 }
 
 // Name returns the name given to AddSource.
 func (s *Source) Name() string { return s.name }
 
-// RouterID returns the value given to SetRouterID.
-func (s *Source) RouterID() netip.Addr { return s.routerID }
-
 // IsInternal reports whether the source is an iBGP peer.
-func (s *Source) IsInternal() bool { return s.internal }
+func (s *Source) IsInternal() bool { return s.isInternal }
 
-// GetCounts counts the source's routes by state. The count of StateAbsent is meaningless.
-func (s *Source) GetCounts() StateCounts { return s.counts }
-
-// PrefixCount returns the number of prefixes to which the source has a route.
-func (s *Source) PrefixCount() int { return s.prefixCount }
-
-// GetRoute returns the source's route to a prefix in one slot.
-func (s *Source) GetRoute(slot Slot, index Index) Route {
-	if s.slots[slot].count == 0 {
-		return 0 // Reading an unwritten array would fault its pages in.
+// AddSource returns a source without routes. Its name is the last tie-break of selection.
+// A table holds at most 32,767 sources.
+func (t *Tx) AddSource(name string, isInternal bool) *Source {
+	number := slices.Index(t.sources[1:], nil) + 1
+	if number == 0 {
+		number, t.sources = len(t.sources), append(t.sources, nil)
 	}
-	return s.slots[slot].routes.items[index]
+	t.sources[number] = &Source{name: name, isInternal: isInternal, number: uint16(number), rejectCounts: map[policy.Reason]int{}}
+	return t.sources[number]
 }
 
-// GetLatestRoute returns the route to a prefix that the source sent last.
-func (s *Source) GetLatestRoute(index Index) Route {
-	if route := s.GetRoute(SlotUnusable, index); route != 0 {
-		return route
-	}
-	return s.GetRoute(SlotUsable, index)
+// RemoveSource withdraws the routes of a source that announces no more, and frees it.
+func (t *Table) RemoveSource(source *Source) {
+	t.SweepSource(transition.CauseSession, source, func(tx *Tx, index Index) { tx.Withdraw(source, index) })
+	t.Update(transition.CauseSession, func(tx *Tx) { tx.sources[source.number], source.number = nil, 0 })
 }
 
-// GetArrivalTime returns the time that was stored with a pending route.
-func (s *Source) GetArrivalTime(index Index) time.Duration { return s.arrivalTimes.items[index] }
-
-// SetUpdateNumber notes which update to a prefix is the source's latest, for a caller that applies updates out of order.
-func (s *Source) SetUpdateNumber(index Index, number uint32) { s.updateNumbers.items[index] = number }
-
-// GetUpdateNumber returns the value given to SetUpdateNumber.
-func (s *Source) GetUpdateNumber(index Index) uint32 { return s.updateNumbers.items[index] }
-
-// GetSignatures returns a route's signatures, the most recent first. They are valid until the table changes.
-func (t *Table) GetSignatures(source *Source, slot Slot, index Index) []p256.Signature {
-	route := source.GetRoute(slot, index)
-	if route == 0 || t.getRecord(route.Attributes()).hopCount == 0 {
-		return nil
-	}
-	offset := source.slots[slot].signatureOffsets.items[index]
-	return t.signatures.items[offset:][:t.getRecord(route.Attributes()).hopCount]
+// SweepSource is Sweep over the scope of a source's routes.
+func (t *Table) SweepSource(cause transition.Cause, source *Source, visit func(*Tx, Index)) {
+	var scope Scope
+	t.Read(func(tx *ReadTx) { scope = tx.GetSourceScope(source) })
+	t.Sweep(cause, scope, visit)
 }
+
+// SetRouterID sets the BGP identifier that selection compares.
+func (t *Table) SetRouterID(source *Source, routerID netip.Addr) {
+	t.changeSelection(transition.CauseSession, func(*Tx) (scope Scope) {
+		if source.routerID != routerID {
+			source.routerID, scope = routerID, source.scope
+		}
+		return scope
+	})
+}
+
+// RetainRoutes marks all routes of a source as retained until they are announced again.
+// The source must have no retained routes.
+func (t *Tx) RetainRoutes(source *Source) {
+	source.generation ^= flagGeneration
+	source.counts.RetainedCount = source.counts.PrefixCount
+}
+
+// GetRouterID returns the value given to SetRouterID.
+func (t *ReadTx) GetRouterID(source *Source) netip.Addr { return source.routerID }
+
+// GetCounts counts a source's routes.
+func (t *ReadTx) GetCounts(source *Source) SourceCounts { return source.counts }
+
+// GetRejectCounts counts a source's rejected routes by reason.
+func (t *ReadTx) GetRejectCounts(source *Source) map[policy.Reason]int {
+	counts := maps.Clone(source.rejectCounts)
+	maps.DeleteFunc(counts, func(_ policy.Reason, count int) bool { return count == 0 })
+	return counts
+}
+
+// GetSourceScope returns the scope of a source's routes.
+func (t *ReadTx) GetSourceScope(source *Source) Scope { return source.scope }

@@ -1,181 +1,203 @@
-// Package rib owns the routing tables: Adj-RIB-In, route selection and the index of routes by key.
+// Package rib owns the routing table: Adj-RIB-In, route selection, and the indexes by key and next hop.
 //
-// Nothing is stored per route but array elements. A prefix has a dense Index, attributes are
-// interned, and each Source of routes has arrays by Index. Nothing here is safe for concurrent use.
+// A prefix has a dense Index and a list of eight-byte candidates, the selected one first. Attributes
+// are interned. All of it is outside the Go heap.
+//
+// The table is reached only through transactions, which return copies and never table memory. A
+// transaction is short: it does not block, make system calls or start another one. Work on many
+// prefixes uses Scan or Sweep, which split it into transactions of bounded length.
 package rib
 
 import (
-	"hash/maphash"
-	"slices"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"sync"
+	"time"
 
-	"pathseal.example/pathseal/internal/bgp"
-	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 const initialCapacity = 4096
 
-// Change describes how a source's routes to a prefix changed.
-type Change struct {
-	Source *Source
-	Index  Index
-	// Previous and Current are the latest received routes.
-	Previous, Current Route
-	// SignaturesOnly means that Current equals the previously usable route but for keys and signatures.
-	SignaturesOnly    bool
-	WasUsable, Usable bool
+// Table holds the routes of all sources and selects the best to each prefix. It is safe for concurrent use.
+type Table struct {
+	// bulkMutex admits one long transaction at a time to mutex, so a short one waits for at most one.
+	bulkMutex sync.Mutex
+	mutex     sync.RWMutex
+	// maintenanceTimer is set from the scheduling of maintenance to its end.
+	maintenanceTimer *time.Timer
+	tx               Tx
 }
 
-// Observer is told of changes while they happen. It may read the Table and change Sets.
-type Observer interface {
-	// OnRouteChange precedes the OnBestChange or OnBestResign that the change causes.
-	OnRouteChange(change Change)
-	OnBestChange(index Index, previous Route)
-	// OnBestResign means that the selected route has new signatures and is otherwise the same.
-	OnBestResign(index Index)
-	// OnKeyUsageChange means that the first usable route with the key came, or that the last went.
-	OnKeyUsageChange(id model.KeyID, inUse bool)
-	// OnKeyDrained means that no stored route depends on the key any more.
-	OnKeyDrained(id model.KeyID)
+// ReadTx is a transaction that reads the table. Several can run at once. An Index, PathID or Route
+// is valid only within the transaction that returned it.
+type ReadTx struct {
+	prefixes prefixIndex
+	// entries holds, by Index, a prefix's only candidate or a reference to its list.
+	entries array[candidate]
+	// words holds path records, signature blocks and candidate lists.
+	words      arena
+	paths      pathIndex
+	headers    interner[headerID, headerValue]
+	nextHops   interner[policy.NextHop, nextHopValue]
+	keys       interner[model.KeyID, keyValue]
+	sourceKeys interner[sourceKeyID, sourceKeyValue]
+	// sources is indexed by candidate.source. Element 0 and those of removed sources are nil.
+	sources    []*Source
+	statistics Statistics
+
+	prefersSignedAfterLength bool
 }
 
-// StateCounts counts routes by state.
+// Tx is a transaction that changes the table. It excludes all others.
+type Tx struct {
+	ReadTx
+	now              time.Time
+	cause            transition.Cause
+	isBulk, isClosed bool
+
+	// vacant holds the prefixes that have lost their last route.
+	vacant              Set
+	pinningSets         []*Set
+	insertsSinceReclaim int
+
+	observer       Observer
+	nextHopTracker NextHopTracker
+	subscribers    []Subscriber
+	keyDrained     chan<- struct{}
+	bestChanges    []BestChange
+	signals        []chan<- struct{}
+}
+
+// StateCounts counts routes by state. The count of model.RouteAbsent is meaningless.
 type StateCounts [model.RouteStateCount]int
 
-// Table holds the routes of all sources and selects the best to each prefix.
-type Table struct {
-	observer   Observer
-	prefixes   prefixIndex
-	attributes attributeStore
-	headers    interner[Header, struct{}]
-	keys       interner[model.KeyID, keyEntry]
-	signatures arena[p256.Signature]
-	// sources is indexed by the numbers in best. Element 0 and those of removed sources are nil.
-	sources    []*Source
-	sets       []*Set
-	best       array[uint16]
-	bestCounts StateCounts
-	capacity   int
-
-	preferSignedAfterLength bool
+// Statistics describes the table's activity and size.
+type Statistics struct {
+	BestCounts StateCounts
+	// BestChangeCount does not count re-signs.
+	BestChangeCount            uint64
+	LastChangeAt, LastResignAt time.Time
+	Usage
 }
-
-// NewTable returns an empty table. The caller must Close it.
-func NewTable(observer Observer, preferSignedAfterLength bool) *Table {
-	table := &Table{
-		observer: observer, preferSignedAfterLength: preferSignedAfterLength, prefixes: newPrefixIndex(),
-		attributes: attributeStore{seed: maphash.MakeSeed()},
-		sources:    []*Source{nil},
-	}
-	table.headers.indexes, table.keys.indexes = map[Header]uint32{}, map[model.KeyID]uint32{}
-	table.resize(initialCapacity)
-	return table
-}
-
-// Close frees the table's memory, including that of its sources and sets.
-func (t *Table) Close() {
-	for _, source := range t.sources {
-		if source != nil {
-			source.free()
-		}
-	}
-	for _, set := range t.sets {
-		set.words.free()
-	}
-	t.prefixes.keys.free()
-	t.prefixes.slots.free()
-	t.attributes.words.free()
-	t.attributes.slots.free()
-	t.signatures.free()
-	t.best.free()
-}
-
-func (t *Table) resize(capacity int) {
-	t.capacity = capacity
-	t.prefixes.rebuild(capacity)
-	t.best.grow(capacity)
-	for _, source := range t.sources {
-		if source != nil {
-			source.grow(capacity)
-		}
-	}
-	for _, set := range t.sets {
-		set.grow(capacity)
-	}
-}
-
-// NewSet returns an empty set of this table's prefixes. Membership keeps a prefix's Index from being reused.
-func (t *Table) NewSet() *Set {
-	set := &Set{}
-	set.grow(t.capacity)
-	t.sets = append(t.sets, set)
-	return set
-}
-
-// FreeSet releases a set from NewSet.
-func (t *Table) FreeSet(set *Set) {
-	t.sets = slices.DeleteFunc(t.sets, func(other *Set) bool { return other == set })
-	set.words.free()
-	*set = Set{}
-}
-
-// Limit returns a number above every Index in use.
-func (t *Table) Limit() Index { return t.prefixes.limit }
-
-// GetPrefix returns the prefix that has the given index.
-func (t *Table) GetPrefix(index Index) bgp.Prefix { return t.prefixes.getPrefix(index) }
-
-// FindPrefix returns the index of a known prefix. A correct hint saves the hash lookup; any value is allowed.
-func (t *Table) FindPrefix(prefix bgp.Prefix, hint Index) (Index, bool) {
-	return t.prefixes.find(prefix, hint)
-}
-
-// AddPrefix is FindPrefix that adds an unknown prefix. It fails when the table holds MaxPrefixes.
-// It may reuse the index of any prefix that has no route and is in no Set.
-func (t *Table) AddPrefix(prefix bgp.Prefix, hint Index) (Index, bool) {
-	if index, found := t.prefixes.find(prefix, hint); found {
-		return index, true
-	}
-	if t.prefixes.isFull() && !t.reserveIndex() {
-		return 0, false
-	}
-	return t.prefixes.insert(prefix), true
-}
-
-// reserveIndex reclaims unused indexes, and doubles the capacity if that yields less than an eighth of it.
-func (t *Table) reserveIndex() bool {
-	// Each selected route is subtracted from the absent count.
-	if unreachableCount := t.capacity + t.bestCounts[model.RouteAbsent]; unreachableCount >= t.capacity/8 {
-		for index := t.Limit(); index > 0; index-- {
-			if !t.isReferenced(index - 1) {
-				t.prefixes.remove(index - 1)
-			}
-		}
-	}
-	switch freeCount := len(t.prefixes.freeIndexes); {
-	case freeCount < t.capacity/8 && t.capacity < MaxPrefixes:
-		t.resize(2 * t.capacity)
-	case freeCount > 0:
-		t.resize(t.capacity)
-	}
-	return !t.prefixes.isFull()
-}
-
-func (t *Table) isReferenced(index Index) bool {
-	return t.best.items[index] != 0 ||
-		slices.ContainsFunc(t.sets, func(set *Set) bool { return set.count > 0 && set.Contains(index) }) ||
-		slices.ContainsFunc(t.sources, func(source *Source) bool {
-			return source != nil && source.GetRoute(SlotUnusable, index) != 0
-		})
-}
-
-// GetBestCounts counts the selected routes by state. The count of StateAbsent is meaningless.
-func (t *Table) GetBestCounts() StateCounts { return t.bestCounts }
 
 // Usage describes the size of the table's interned data.
 type Usage struct{ AttributesCount, KeyCount, SignatureCount int }
 
-// GetUsage returns the size of the table's interned data.
-func (t *Table) GetUsage() Usage {
-	return Usage{t.attributes.count, len(t.keys.indexes), t.signatures.liveCount}
+// NewTable returns an empty table. The caller must Close it.
+func NewTable() *Table {
+	table := &Table{}
+	table.tx.prefixes, table.tx.sources = newPrefixIndex(), []*Source{nil}
+	table.tx.resize(initialCapacity)
+	return table
+}
+
+// Close frees the table's memory. Later transactions do not run.
+func (t *Table) Close() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.tx.isClosed = true
+	if t.maintenanceTimer != nil {
+		t.maintenanceTimer.Stop()
+	}
+	tx := &t.tx
+	for _, arena := range tx.listArenas() {
+		arena.free()
+	}
+	for _, index := range []*offsetIndex{&tx.paths.offsetIndex, &tx.headers.index, &tx.nextHops.index, &tx.keys.index, &tx.sourceKeys.index} {
+		index.slots.free()
+	}
+	tx.prefixes.keys.free()
+	tx.prefixes.slots.free()
+	tx.entries.free()
+}
+
+func (t *ReadTx) listArenas() [5]*arena {
+	return [...]*arena{&t.words, &t.headers.words, &t.nextHops.words, &t.keys.words, &t.sourceKeys.words}
+}
+
+// Read runs read in a transaction. It returns false if the table is closed.
+func (t *Table) Read(read func(*ReadTx)) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if !t.tx.isClosed {
+		read(&t.tx.ReadTx)
+	}
+	return !t.tx.isClosed
+}
+
+// Update runs update in a transaction whose changes have the given cause. It returns false if the table is closed.
+func (t *Table) Update(cause transition.Cause, update func(*Tx)) bool {
+	return t.runUpdate(cause, false, update)
+}
+
+// UpdateBulk is Update for one chunk of a large change. It yields to other transactions, and
+// subscribers queue its changes behind ordinary ones.
+func (t *Table) UpdateBulk(cause transition.Cause, update func(*Tx)) bool {
+	return t.runUpdate(cause, true, update)
+}
+
+func (t *Table) runUpdate(cause transition.Cause, isBulk bool, update func(*Tx)) bool {
+	defer exitOnPanic()
+	if isBulk {
+		t.bulkMutex.Lock()
+	}
+	t.mutex.Lock()
+	tx, isOpen, needsFlush := &t.tx, !t.tx.isClosed, false
+	if isOpen {
+		tx.now, tx.cause, tx.isBulk = time.Now(), cause, isBulk
+		update(tx)
+		needsFlush = tx.publishChanges()
+		t.scheduleMaintenance()
+	}
+	observer, signals := tx.observer, append(make([]chan<- struct{}, 0, 16), tx.signals...)
+	tx.signals = tx.signals[:0]
+	t.mutex.Unlock()
+	if isBulk {
+		t.bulkMutex.Unlock()
+	}
+	if needsFlush {
+		observer.Flush()
+	}
+	for _, signal := range signals {
+		notify.Send(signal)
+	}
+	return isOpen
+}
+
+// exitOnPanic ends the process, because net/http would recover and leave the router running on a half-changed table.
+func exitOnPanic() {
+	if value := recover(); value != nil {
+		fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", value, debug.Stack())
+		os.Exit(1)
+	}
+}
+
+// CloseTable makes this transaction the last. Table.Close must follow.
+func (t *Tx) CloseTable() { t.isClosed = true }
+
+// Now returns the time at which the transaction started.
+func (t *Tx) Now() time.Time { return t.now }
+
+// Cause returns the cause of the transaction's changes.
+func (t *Tx) Cause() transition.Cause { return t.cause }
+
+// SetCause sets the cause of the transaction's further changes.
+func (t *Tx) SetCause(cause transition.Cause) { t.cause = cause }
+
+// Notify signals a channel, without blocking, once the transaction has ended.
+func (t *Tx) Notify(signal chan<- struct{}) { t.signals = append(t.signals, signal) }
+
+// GetBestCounts counts the selected routes by state.
+func (t *ReadTx) GetBestCounts() StateCounts { return t.statistics.BestCounts }
+
+// GetStatistics describes the table's activity and size.
+func (t *ReadTx) GetStatistics() Statistics {
+	statistics := t.statistics
+	statistics.AttributesCount, statistics.KeyCount = t.paths.count, t.keys.index.count
+	return statistics
 }

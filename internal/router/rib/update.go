@@ -1,113 +1,187 @@
 package rib
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/policy"
 )
 
-// Announce makes route the source's latest route to a prefix. It has one signature per hop, which
-// must not alias the table's memory. The previous route is dropped, unless it is usable and route is
-// pending and differs from it only in signatures. arrivalTime is kept with a pending route.
-// Announce reports whether only signatures changed.
-func (t *Table) Announce(source *Source, index Index, route Route, signatures []p256.Signature, arrivalTime time.Duration) bool {
-	usable, latest := source.GetRoute(SlotUsable, index), source.GetLatestRoute(index)
-	if route == latest && slices.Equal(signatures, t.GetSignatures(source, route.Slot(), index)) {
-		return false
-	}
-	signaturesOnly := usable != 0 && len(signatures) > 0 && t.IsEqualExceptKeys(usable.Attributes(), route.Attributes()) &&
-		(usable.Attributes() != route.Attributes() || !slices.Equal(signatures, t.GetSignatures(source, SlotUsable, index)))
-	isPending := route.State() == model.RoutePending
-	if isPending {
-		source.arrivalTimes.items[index] = arrivalTime
-	}
-	t.storeRoute(source, route.Slot(), index, route, signatures)
-	if !isPending || !signaturesOnly {
-		t.storeRoute(source, SlotUnusable-route.Slot(), index, 0, nil)
-	}
-	t.finishChange(Change{Source: source, Index: index, Previous: latest, Current: route, SignaturesOnly: signaturesOnly}, usable)
-	return signaturesOnly
+// NoChangeTime is the change time of a pending route that has no outdated predecessor.
+const NoChangeTime = time.Duration(math.MaxInt64)
+
+// Announcement is a route to store.
+type Announcement struct {
+	Prefix bgp.Prefix
+	// IndexHint is as for FindPrefix.
+	IndexHint Index
+	Path      PathID
+	State     model.RouteState
+	Reason    policy.Reason
+	// IsRevalidation means that the source has not sent the route again, so a retained route stays retained.
+	IsRevalidation bool
+	// Signatures has one element per hop.
+	Signatures []p256.Signature
+	// ArrivalTime is kept with a pending route.
+	ArrivalTime time.Duration
 }
 
-// Withdraw removes the source's routes to a prefix.
-func (t *Table) Withdraw(source *Source, index Index) {
-	usable, latest := source.GetRoute(SlotUsable, index), source.GetLatestRoute(index)
-	if latest == 0 {
-		return
-	}
-	t.getRecord(latest.Attributes()).referenceCount++ // The observer may read the removed path.
-	for slot := range SlotCount {
-		t.storeRoute(source, slot, index, 0, nil)
-	}
-	t.finishChange(Change{Source: source, Index: index, Previous: latest}, usable)
-	t.Release(latest.Attributes())
-}
+// Outcome is the result of Announce.
+type Outcome uint8
 
-// Invalidate stops the use of the source's usable route to a prefix. The route is kept as invalid,
-// unless a pending successor has superseded it.
-func (t *Table) Invalidate(source *Source, index Index) {
-	usable, latest := source.GetRoute(SlotUsable, index), source.GetLatestRoute(index)
-	if latest == usable {
-		var buffer [16]p256.Signature
-		signatures := append(buffer[:0], t.GetSignatures(source, SlotUsable, index)...)
-		t.storeRoute(source, SlotUnusable, index, NewRoute(usable.Attributes(), model.RouteInvalid), signatures)
-	}
-	t.storeRoute(source, SlotUsable, index, 0, nil)
-	t.finishChange(Change{Source: source, Index: index, Previous: latest, Current: source.GetLatestRoute(index)}, usable)
-}
+// The outcomes.
+const (
+	OutcomeStored Outcome = iota
+	// OutcomeResigned means that the route equals the source's usable one but for keys and signatures.
+	OutcomeResigned
+	// OutcomePredecessorOutdated means that the route is pending, and that a predecessor which differs
+	// in more than signatures stays in use until ExpirePredecessor.
+	OutcomePredecessorOutdated
+	OutcomeTableFull
+)
 
-// storeRoute replaces the content of one slot and keeps all counts and references in step.
-func (t *Table) storeRoute(source *Source, slot Slot, index Index, route Route, signatures []p256.Signature) {
-	arrays, previous := &source.slots[slot], source.GetRoute(slot, index)
-	if previous == 0 && route == 0 {
-		return
+// Announce stores a source's latest route to a prefix. The previous route is dropped, unless it is
+// usable and the new one is pending.
+func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
+	index, isAdded := t.addPrefix(route.Prefix, route.IndexHint)
+	if !isAdded {
+		return 0, OutcomeTableFull
 	}
-	arrays.routes.items[index] = route
-	source.counts[previous.State()]--
-	source.counts[route.State()]++
-	previousHopCount := 0
-	if route != 0 {
-		stored := t.getRecord(route.Attributes())
-		stored.referenceCount++
-		arrays.count++
-		t.countKeys(index, route, stored.getHops(), 1)
-	}
-	if previous != 0 {
-		hops := t.getRecord(previous.Attributes()).getHops()
-		previousHopCount = len(hops)
-		arrays.count--
-		t.countKeys(index, previous, hops, -1)
-		t.Release(previous.Attributes())
-	}
-	if previousHopCount > 0 {
-		t.signatures.release(arrays.signatureOffsets.items[index], previousHopCount)
-	}
-	if len(signatures) > 0 {
-		offset := t.signatures.allocate(len(signatures))
-		arrays.signatureOffsets.items[index] = offset
-		copy(t.signatures.items[offset:], signatures)
-	}
-}
-
-// finishChange notifies the observer and runs selection if the source's usable route changed.
-func (t *Table) finishChange(change Change, previousUsable Route) {
-	source, index := change.Source, change.Index
-	usable := source.GetRoute(SlotUsable, index)
-	change.WasUsable, change.Usable = previousUsable != 0, usable != 0
-	if change.Previous == 0 {
-		source.prefixCount++
-	} else if change.Current == 0 {
-		source.prefixCount--
-	}
-	t.observer.OnRouteChange(change)
-	switch {
-	case change.SignaturesOnly && change.Current == usable:
-		if t.best.items[index] == source.number {
-			t.observer.OnBestResign(index)
+	usable, latest := t.findCandidates(source, index)
+	generation := source.generation
+	if latest.isPresent() {
+		if route.IsRevalidation {
+			generation = latest.flags & flagGeneration
+		} else if latest.flags&flagGeneration != generation {
+			t.clearRetention(source, index)
+			usable, latest = t.findCandidates(source, index)
 		}
-	case usable != previousUsable:
-		t.reselect(source, index, previousUsable)
+		if latest.getState() == route.State && latest.reason == route.Reason && t.isSameRoute(latest, route) {
+			return index, OutcomeStored
+		}
 	}
+	outcome := OutcomeStored
+	if usable.isPresent() && t.isSameRoute(usable, route) {
+		if route.State == usable.getState() {
+			t.replaceRoutes(source, index, routePair{usable, latest}, routePair{usable, usable}, false)
+			return index, outcome
+		}
+	} else if usable.isSigned() && t.IsEqualExceptKeys(t.getPath(usable), route.Path) {
+		outcome = OutcomeResigned
+		if usable == latest && route.State == model.RouteValid {
+			t.replaceSignatures(source, index, usable, route)
+			return index, outcome
+		}
+	}
+	added := t.newCandidate(source, index, route, generation)
+	next := routePair{latest: added}
+	if route.State.IsUsable() {
+		next.usable = added
+	} else if route.State == model.RoutePending && usable.isPresent() {
+		next.usable = usable
+		if outcome != OutcomeResigned && !t.isUnsignedFormOf(t.getPath(usable), route.Path) {
+			outcome = OutcomePredecessorOutdated
+			t.getBlock(added.reference).getPendingTimes().changeTime = min(route.ArrivalTime, t.getChangeTime(latest))
+		}
+	}
+	t.replaceRoutes(source, index, routePair{usable, latest}, next, outcome == OutcomeResigned)
+	return index, outcome
+}
+
+func (t *Tx) clearRetention(source *Source, index Index) {
+	candidates := t.getCandidates(index)
+	for position := range candidates {
+		if candidates[position].source == source.number {
+			candidates[position].flags ^= flagGeneration
+		}
+	}
+	source.counts.RetainedCount--
+}
+
+func (t *ReadTx) isSameRoute(stored candidate, route *Announcement) bool {
+	return (!stored.isSigned() || slices.Equal(t.getBlock(stored.reference).getSignatures(), route.Signatures)) &&
+		t.isSamePath(t.getPath(stored), route.Path)
+}
+
+func (t *ReadTx) getChangeTime(latest candidate) time.Duration {
+	if latest.getState() != model.RoutePending {
+		return NoChangeTime
+	}
+	return t.getBlock(latest.reference).getPendingTimes().changeTime
+}
+
+// replaceSignatures stores a valid re-sign of a valid route in place, and runs no selection.
+func (t *Tx) replaceSignatures(source *Source, index Index, stored candidate, route *Announcement) {
+	block := t.getBlock(stored.reference)
+	previousPath, signatures := block.path, block.getSignatures()
+	previousHops, hops := t.getRecord(previousPath).getHops(), t.getRecord(route.Path).getHops()
+	count := len(signatures)
+	for count > 0 && previousHops[count-1] == hops[count-1] && signatures[count-1] == route.Signatures[count-1] {
+		count--
+	}
+	copy(signatures, route.Signatures[:count])
+	block.path, block.changedHopCount = route.Path, uint16(count)
+	t.getRecord(route.Path).referenceCount++
+	t.countKeys(index, route.Path, model.RouteValid, 1)
+	t.countKeys(index, previousPath, model.RouteValid, -1)
+	t.statistics.LastChangeAt, t.statistics.LastResignAt = t.now, t.now
+	if t.observer != nil {
+		t.observer.OnRouteChange(t, Change{
+			Source: source, Index: index, Previous: Route{Source: source, Path: previousPath, State: model.RouteValid},
+			Current: t.describeRoute(stored), SignaturesOnly: true, WasUsable: true, Usable: true,
+		})
+	}
+	t.ReleasePath(previousPath)
+	if stored.isSelected() {
+		t.addBestChange(index, source, 0, true)
+	}
+}
+
+// Withdraw removes the source's routes to a prefix, and reports whether it had any.
+func (t *Tx) Withdraw(source *Source, index Index) bool {
+	usable, latest := t.findCandidates(source, index)
+	if latest.isPresent() {
+		t.replaceRoutes(source, index, routePair{usable, latest}, routePair{}, false)
+	}
+	return latest.isPresent()
+}
+
+// InvalidateDependents stops the use of the routes to a prefix that depend on one of keys. Each is
+// kept as invalid, unless a pending successor has superseded it.
+func (t *Tx) InvalidateDependents(index Index, keys KeySet) {
+	sources := make([]*Source, 0, 8)
+	for _, stored := range t.getCandidates(index) {
+		if stored.isSigned() && stored.getState().IsUsable() && t.DependsOn(t.getPath(stored), keys) {
+			sources = append(sources, t.sources[stored.source])
+		}
+	}
+	// The selected route goes last, so that no other dependent route replaces it.
+	for _, source := range slices.Backward(sources) {
+		usable, latest := t.findCandidates(source, index)
+		next := routePair{latest: latest}
+		if latest == usable {
+			signatures := t.AppendSignatures(make([]p256.Signature, 0, 8), t.describeRoute(usable))
+			invalid := Announcement{Path: t.getPath(usable), State: model.RouteInvalid, Signatures: signatures}
+			next.latest = t.newCandidate(source, index, &invalid, usable.flags&flagGeneration)
+		}
+		t.replaceRoutes(source, index, routePair{usable, latest}, next, false)
+	}
+}
+
+// ExpirePredecessor drops the predecessor of a source's pending route if it has been outdated since
+// deadline or longer. Otherwise it returns the time since which it has been outdated, or NoChangeTime.
+func (t *Tx) ExpirePredecessor(source *Source, index Index, deadline time.Duration) time.Duration {
+	usable, latest := t.findCandidates(source, index)
+	if !usable.isPresent() {
+		return NoChangeTime
+	}
+	if changeTime := t.getChangeTime(latest); changeTime > deadline {
+		return changeTime
+	}
+	t.replaceRoutes(source, index, routePair{usable, latest}, routePair{latest: latest}, false)
+	return NoChangeTime
 }

@@ -1,4 +1,5 @@
-package router
+// Package background owns the low-priority threads on which a router signs and verifies in bulk.
+package background
 
 import (
 	"os"
@@ -10,8 +11,8 @@ import (
 )
 
 const (
-	// minBackgroundBatchSize is the number of routes from which a handover to another thread pays.
-	minBackgroundBatchSize = 32
+	// MinBatchSize is the number of routes from which a handover to another thread pays.
+	MinBatchSize = 32
 	// backgroundNiceness makes the kernel prefer the threads that carry ordinary updates, in this
 	// and in other processes, to those that re-sign. More would stall the former whenever one
 	// of the latter is descheduled while it holds a lock of the runtime.
@@ -28,10 +29,10 @@ var (
 	backgroundTokens = make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1))
 )
 
-// runInBackground does the cryptography for routeCount routes on a thread of low priority, and
-// waits for it. work must not take the router's mutex, which others would then wait for.
-func runInBackground(routeCount int, work func()) {
-	if routeCount < minBackgroundBatchSize {
+// Run does the cryptography for routeCount routes on a thread of low priority, and
+// waits for it. work must not start a transaction, which others would then wait for.
+func Run(routeCount int, work func()) {
+	if routeCount < MinBatchSize {
 		work()
 		return
 	}
@@ -68,8 +69,8 @@ func runBackgroundThread(task func()) {
 	}
 }
 
-// shortenTimeSlices applies foregroundTimeSlice to every thread. New threads inherit it.
-func shortenTimeSlices() {
+// ShortenTimeSlices applies foregroundTimeSlice to every thread. New threads inherit it.
+func ShortenTimeSlices() {
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
 		if threadID, err := strconv.Atoi(thread.Name()); err == nil {

@@ -1,4 +1,4 @@
-package router
+package egress
 
 import (
 	"encoding/binary"
@@ -23,18 +23,18 @@ type signatureCache struct {
 }
 
 // shareSignatures gives the signing sessions to an AS a common cache if there are several.
-func (r *router) shareSignatures(asn uint32) {
-	var first *output
-	for _, o := range r.outputs {
+func (p *Pipeline) shareSignatures(asn uint32) {
+	var first *Sender
+	for _, sender := range p.senders {
 		switch {
-		case o.peer.config.ASN != asn || o.peer.internal || !o.sendsBGPsec():
+		case sender.peerASN != asn || !sender.isSigning():
 		case first == nil:
-			first = o
+			first = sender
 		default:
 			if first.signatureCache == nil {
 				first.signatureCache = &signatureCache{}
 			}
-			o.signatureCache = first.signatureCache
+			sender.signatureCache = first.signatureCache
 		}
 	}
 }
@@ -45,9 +45,9 @@ func getCacheSlot(digest *[32]byte) uint32 {
 
 // sign fills signatures, and returns how many it had to compute. It overwrites digests, of which
 // there are at most signedBatchSize. A nil cache computes them all.
-func (c *signatureCache) sign(key *signingKey, digests [][32]byte, signatures []p256.Signature) int {
+func (c *signatureCache) sign(key *SigningKey, digests [][32]byte, signatures []p256.Signature) int {
 	if c == nil {
-		key.privateKey.SignBatch(digests, signatures)
+		key.PrivateKey.SignBatch(digests, signatures)
 		return len(digests)
 	}
 	// The mutex is held while signing, or sessions that dequeue the same routes at once would both miss.
@@ -55,17 +55,17 @@ func (c *signatureCache) sign(key *signingKey, digests [][32]byte, signatures []
 	defer c.mutex.Unlock()
 	missing := make([]int, 0, signedBatchSize)
 	for index := range digests {
-		if entry := &c.entries[getCacheSlot(&digests[index])]; entry.digest == digests[index] && entry.ski == key.ski {
+		if entry := &c.entries[getCacheSlot(&digests[index])]; entry.digest == digests[index] && entry.ski == key.SKI {
 			signatures[index] = entry.signature
 		} else {
 			digests[len(missing)] = digests[index]
 			missing = append(missing, index)
 		}
 	}
-	key.privateKey.SignBatch(digests[:len(missing)], c.computed[:len(missing)])
+	key.PrivateKey.SignBatch(digests[:len(missing)], c.computed[:len(missing)])
 	for position, index := range missing {
 		entry := &c.entries[getCacheSlot(&digests[position])]
-		entry.ski, entry.digest, entry.signature = key.ski, digests[position], c.computed[position]
+		entry.ski, entry.digest, entry.signature = key.SKI, digests[position], c.computed[position]
 		signatures[index] = entry.signature
 	}
 	return len(missing)

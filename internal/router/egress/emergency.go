@@ -1,0 +1,56 @@
+package egress
+
+import (
+	"slices"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
+)
+
+// maxEmergencyASNCount bounds the work for each re-sign. With more emergencies, an order gains little.
+const maxEmergencyASNCount = 8
+
+// PrioritizeASNs puts the re-signs through networks with an emergency rollover ahead of the others.
+// It matches by ASN, because a queued route no longer has the retiring key.
+func (p *Pipeline) PrioritizeASNs(asns []uint32) {
+	asns = slices.Compact(slices.Sorted(slices.Values(asns)))
+	asns = asns[:min(len(asns), maxEmergencyASNCount)]
+	var previous []uint32
+	p.options.Table.Read(func(*rib.ReadTx) { previous = p.emergencyASNs })
+	if slices.Equal(previous, asns) {
+		return
+	}
+	needsScan := slices.ContainsFunc(asns, func(asn uint32) bool { return !slices.Contains(previous, asn) })
+	p.options.Table.Update(transition.CausePolicy, func(*rib.Tx) {
+		p.emergencyASNs = asns
+		needsScan = needsScan && slices.ContainsFunc(p.senders, func(sender *Sender) bool { return sender.resigns.Len() > 0 })
+	})
+	if !needsScan {
+		return
+	}
+	affected := p.findPrefixes(rib.WholeTable(), func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
+		return route.State == model.RouteValid && tx.IsSignedByAny(route.Path, asns)
+	})
+	for _, sender := range p.listSenders() {
+		sender.changeQueues(func(*rib.ReadTx) { sender.emergency.AddIntersection(affected, &sender.resigns) })
+	}
+}
+
+func (p *Pipeline) queueEmergencies(tx *rib.Tx, changes []rib.BestChange) {
+	if len(p.emergencyASNs) == 0 {
+		return
+	}
+	for _, change := range changes {
+		var affected uint64
+		for mask := change.Mask; change.IsResign && mask != 0; mask &= mask - 1 {
+			if route := tx.GetBest(rib.GetFirstIndex(change.WordIndex, mask)); route.IsBest && tx.IsSignedByAny(route.Path, p.emergencyASNs) {
+				affected |= mask & -mask
+			}
+		}
+		for position := 0; affected != 0 && position < len(p.senders); position++ {
+			sender := p.senders[position]
+			sender.emergency.AddWord(change.WordIndex, affected&sender.resigns.GetWord(change.WordIndex))
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package egress
+
+import (
+	"slices"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/crypto/p256"
+)
+
+// encoder holds the buffers in which a batch builds its messages.
+type encoder struct {
+	bgpsec.Digester
+	path          []byte
+	prependedPath []byte
+	ownSignatures []p256.Signature
+}
+
+// encode signs and encodes the batch, and frees it.
+func (b *batch) encode() *pendingWrite {
+	defer b.free()
+	if len(b.withdrawn) > 0 {
+		b.write.messages = bgp.AppendWithdrawals(b.write.messages, b.withdrawn)
+	}
+	for index := range b.groups {
+		if group := &b.groups[index]; !group.isSigned {
+			b.encodeUnsigned(group, group.prefixes)
+		}
+	}
+	if len(b.signedRoutes) > 0 {
+		b.encodeSigned(b.signedRoutes)
+	}
+	return b.write
+}
+
+// appendUpdates reports false if the attributes do not fit in a message.
+func (b *batch) appendUpdates(group *group, asPath, bgpsecPath []byte, prefixes []bgp.Prefix) (fits bool) {
+	attributes := &group.outgoing.Attributes
+	attributes.ASPath, attributes.BGPsecPath = asPath, bgpsecPath
+	b.write.messages, fits = bgp.AppendAnnouncements(b.write.messages, b.sender.session.Encoding, attributes, group.outgoing.NextHop, prefixes)
+	return fits
+}
+
+// encodeUnsigned reconstructs the AS_PATH of a signed route (RFC 8205 section 4.4).
+// It withdraws a route that is too large for a message (RFC 4271 section 9.2).
+func (b *batch) encodeUnsigned(group *group, prefixes []bgp.Prefix) {
+	path := group.ASPath
+	if len(group.Hops) > 0 {
+		b.path = bgpsec.AppendASPath(b.path[:0], group.Hops)
+		path = b.path
+	}
+	if pCount := group.outgoing.PCount; pCount > 0 {
+		b.prependedPath = bgp.AppendPrepended(b.prependedPath[:0], path, b.sender.pipeline.options.ASN, int(pCount))
+		path = b.prependedPath
+	}
+	if !b.appendUpdates(group, path, nil, prefixes) {
+		b.write.messages = bgp.AppendWithdrawals(b.write.messages, prefixes)
+	}
+}
+
+func (b *batch) getSignedPath(route *signedRoute) bgpsec.Path {
+	hops := b.groups[route.group].Hops
+	return bgpsec.Path{Hops: hops, Signatures: b.signatures[route.signatureOffset:][:len(hops)]}
+}
+
+// encodeSigned sends a route unsigned if its signatures do not fit in a message.
+func (b *batch) encodeSigned(routes []signedRoute) {
+	if b.sender.isSigning() {
+		b.sign(routes)
+	}
+	for index := range routes {
+		route := &routes[index]
+		group, prefixes := &b.groups[route.group], []bgp.Prefix{route.prefix}
+		b.path = bgpsec.AppendPath(b.path[:0], b.getSignedPath(route))
+		if !b.appendUpdates(group, nil, b.path, prefixes) {
+			b.encodeUnsigned(group, prefixes)
+		}
+	}
+}
+
+func (b *batch) sign(routes []signedRoute) {
+	for index := range routes {
+		b.AddInputs(b.getSignedPath(&routes[index]), 1, b.sender.peerASN, routes[index].prefix)
+	}
+	b.ownSignatures = slices.Grow(b.ownSignatures[:0], len(routes))[:len(routes)]
+	b.sender.pipeline.signatureCount.Add(uint64(b.signatureCache.sign(b.key, b.ComputeDigests(), b.ownSignatures)))
+	for index := range routes {
+		b.signatures[routes[index].signatureOffset] = b.ownSignatures[index]
+	}
+}

@@ -1,0 +1,134 @@
+// Package egress owns the way from the table to a peer: queues, export policy, signing, encoding and flow control.
+//
+// A queue holds prefixes, not messages. A route is copied, signed and encoded when its prefix is
+// dequeued, so changes in between coalesce, memory is bounded, and a slow peer delays no other.
+package egress
+
+import (
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/rpki/roa"
+)
+
+// SigningKey is a key with which the router signs.
+type SigningKey struct {
+	SKI        model.SKI
+	PrivateKey *p256.PrivateKey
+}
+
+// Options configures a Pipeline.
+type Options struct {
+	Table *rib.Table
+	ASN   uint32
+	// ValidateOrigin is called within transactions, for export policies that use the origin state.
+	ValidateOrigin func(prefix bgp.Prefix, originASN uint32) roa.State
+	// EndOfRIBSent is signalled when a sender has sent its first table, and KeyDrained when it has
+	// replaced its last advertisement under an earlier signing key.
+	EndOfRIBSent, KeyDrained chan<- struct{}
+}
+
+// Pipeline holds the senders of a router.
+type Pipeline struct {
+	options Options
+	// encoderTokens bounds the bulk batches between dequeue and encoding, and with them memory and lock contention.
+	encoderTokens  chan struct{}
+	signatureCount atomic.Uint64
+
+	// The table's lock guards the remaining fields.
+	senders []*Sender
+	key     *SigningKey
+	// emergencyASNs lists the networks whose emergency rollover is draining.
+	emergencyASNs []uint32
+}
+
+// NewPipeline returns a pipeline without senders.
+func NewPipeline(tx *rib.Tx, options Options) *Pipeline {
+	p := &Pipeline{options: options, encoderTokens: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	tx.Subscribe(p.queueChanges)
+	return p
+}
+
+// GetSignatureCount returns the number of signatures made.
+func (p *Pipeline) GetSignatureCount() uint64 { return p.signatureCount.Load() }
+
+func (p *Pipeline) listSenders() (senders []*Sender) {
+	p.options.Table.Read(func(*rib.ReadTx) { senders = slices.Clone(p.senders) })
+	return senders
+}
+
+func (p *Pipeline) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk bool) {
+	for _, sender := range p.senders {
+		if sender.isStarted && sender.queueChanges(changes, isBulk) {
+			tx.Notify(sender.signal)
+		}
+	}
+	p.queueEmergencies(tx, changes)
+}
+
+// SetSigningKey queues every advertised route that the router signs. With a nil key they are sent unsigned.
+func (p *Pipeline) SetSigningKey(tx *rib.Tx, key *SigningKey) {
+	previous := p.key
+	p.key = key
+	for _, sender := range p.senders {
+		if !sender.isSigning() {
+			continue
+		}
+		sender.resigns.AddSet(sender.advertised)
+		if previous != nil && sender.sentKeys[model.KeyID{ASN: p.options.ASN, SKI: previous.SKI}] {
+			sender.underRetiredKey.AddSet(sender.advertised)
+			sender.retiredSKIs = append(sender.retiredSKIs, previous.SKI)
+		}
+		tx.Notify(sender.signal)
+	}
+}
+
+// CountQueuedUnder returns at least the number of advertisements that an earlier signing key
+// signed and whose replacements have not been dequeued.
+func (p *Pipeline) CountQueuedUnder(_ *rib.ReadTx, ski model.SKI) (count int) {
+	for _, sender := range p.senders {
+		sender.mutex.Lock()
+		if slices.Contains(sender.retiredSKIs, ski) {
+			count += sender.underRetiredKey.Len()
+		}
+		sender.mutex.Unlock()
+	}
+	return count
+}
+
+// ForgetKeys makes Sender.HasSentKey false for keys that have left the view.
+func (p *Pipeline) ForgetKeys(_ *rib.Tx, ids []model.KeyID) {
+	for _, sender := range p.senders {
+		for _, id := range ids {
+			delete(sender.sentKeys, id)
+		}
+	}
+}
+
+// QueueOriginChanges queues the prefixes whose ROAs have changed for the senders whose policy uses the origin state.
+func (p *Pipeline) QueueOriginChanges(isChanged func(bgp.Prefix) bool) {
+	senders := slices.DeleteFunc(p.listSenders(), func(sender *Sender) bool { return !sender.GetExport().UsesOriginState() })
+	if len(senders) == 0 {
+		return
+	}
+	changed := p.findPrefixes(rib.WholeTable(), func(tx *rib.ReadTx, index rib.Index, _ rib.Route) bool { return isChanged(tx.GetPrefix(index)) })
+	for _, sender := range senders {
+		sender.changeQueues(func(*rib.ReadTx) { sender.bulk.AddSet(changed) })
+	}
+}
+
+// findPrefixes returns the prefixes whose selected route matches.
+func (p *Pipeline) findPrefixes(scope rib.Scope, matches func(*rib.ReadTx, rib.Index, rib.Route) bool) *rib.Set {
+	found := &rib.Set{}
+	_ = p.options.Table.Scan(scope, func(tx *rib.ReadTx, index rib.Index) { // A closed table has no routes to find.
+		if route := tx.GetBest(index); route.IsBest && matches(tx, index, route) {
+			found.Add(index)
+		}
+	}, nil)
+	return found
+}

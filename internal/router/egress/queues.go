@@ -1,0 +1,153 @@
+package egress
+
+import (
+	"math/bits"
+	"slices"
+
+	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/base/pool"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/rib"
+)
+
+const (
+	// A batch ends after batchSize prefixes or signedBatchSize signed routes.
+	batchSize       = 2048
+	signedBatchSize = 512
+	// resignShare gives re-signs one in this many bulk batches while real changes are queued.
+	resignShare = 4
+)
+
+// queues is a session's Adj-RIB-Out, as sets of prefixes. Dequeuing a prefix removes it from all queues.
+type queues struct {
+	// unwritten holds the prefixes that are dequeued but not written. They stay in the queues
+	// meanwhile, which keeps the order per prefix.
+	advertised, unwritten *rib.Set
+	// urgent holds ordinary changes, bulk table transfers and changes to many routes, and resigns the
+	// routes that changed only in signatures.
+	urgent, bulk, resigns rib.Set
+	// emergency is the subset of resigns that is sent first, and underRetiredKey the one that an
+	// earlier key of the router may have signed.
+	emergency, underRetiredKey rib.Set
+	// firstTable is the subset of bulk that End-of-RIB must follow.
+	firstTable     rib.Set
+	bulkBatchCount int
+	// isBulkBlocked means that the last bulk dequeue found only unwritten prefixes.
+	isBulkBlocked bool
+}
+
+// setWord is one word of a rib.Set.
+type setWord struct {
+	index int
+	mask  uint64
+}
+
+// pendingWrite is a batch from its dequeue to the end of its write.
+type pendingWrite struct {
+	words      []setWord
+	routeCount int
+	messages   []byte
+	// waiters each get a value, for which they have room, once the messages are written.
+	waiters []chan<- struct{}
+}
+
+var pendingWritePool pool.Pool[pendingWrite]
+
+func (q *queues) getBulkCount() int { return q.bulk.Len() + q.resigns.Len() }
+
+// queueChanges reports whether the writer has to be woken.
+func (s *Sender) queueChanges(changes []rib.BestChange, isBulk bool) bool {
+	export, queue := s.GetExport(), &s.urgent
+	if isBulk {
+		queue = &s.bulk
+	}
+	urgentCount, bulkCount := s.urgent.Len(), s.getBulkCount()
+	for position := range changes {
+		switch change := &changes[position]; {
+		case change.IsResign && !s.SendsBGPsec(): // A re-signing storm ends at the island's edge.
+		case change.IsResign:
+			s.resigns.AddWord(change.WordIndex, change.Mask&s.advertised.GetWord(change.WordIndex))
+		case change.Source != nil && change.Source != s.source && export.PermitsHeader(&policy.Header{Flags: change.Flags}):
+			queue.AddWord(change.WordIndex, change.Mask)
+		default:
+			queue.AddWord(change.WordIndex, change.Mask&s.advertised.GetWord(change.WordIndex))
+		}
+	}
+	return s.urgent.Len() > urgentCount || s.getBulkCount() > bulkCount && s.needsWorker()
+}
+
+func (s *Sender) selectBulkQueue() *rib.Set {
+	s.bulkBatchCount++
+	switch {
+	case s.bulk.Len() > 0 && (s.resigns.Len() == 0 || s.bulkBatchCount%resignShare != 0):
+		return &s.bulk
+	case s.emergency.Len() > 0:
+		return &s.emergency
+	case s.underRetiredKey.Len() > 0 && slices.Contains(s.pipeline.emergencyASNs, s.pipeline.options.ASN):
+		return &s.underRetiredKey
+	default:
+		return &s.resigns
+	}
+}
+
+// dequeue returns nil if the queue has no prefix that can be sent now.
+func (s *Sender) dequeue(tx *rib.ReadTx, queue *rib.Set) *batch {
+	if queue.Len() == 0 || s.isDefaultPending() {
+		return nil
+	}
+	b, blocked := newBatch(s), make([]setWord, 0, 16)
+	for takenCount := 0; queue.Len() > 0 && takenCount < batchSize && b.signedCount < signedBatchSize; {
+		limit := batchSize - takenCount
+		if s.SendsBGPsec() {
+			limit = min(limit, signedBatchSize-b.signedCount)
+		}
+		wordIndex, mask := queue.TakeWord(limit)
+		if unwritten := mask & s.unwritten.GetWord(wordIndex); unwritten != 0 {
+			blocked, mask = append(blocked, setWord{wordIndex, unwritten}), mask&^unwritten
+		}
+		if mask != 0 {
+			takenCount += bits.OnesCount64(mask)
+			changed := s.removeFromQueues(setWord{wordIndex, mask})
+			if queue == &s.urgent || queue == &s.bulk {
+				changed = mask
+			}
+			b.addPrefixes(tx, setWord{wordIndex, mask}, changed)
+		}
+	}
+	for _, word := range blocked {
+		queue.AddWord(word.index, word.mask)
+	}
+	if len(s.retiredSKIs) > 0 && s.underRetiredKey.Len() == 0 {
+		s.retiredSKIs = nil
+		notify.Send(s.pipeline.options.KeyDrained)
+	}
+	if len(b.write.words) == 0 {
+		pendingWritePool.Put(b.write)
+		b.free()
+		return nil
+	}
+	b.copyRoutes(tx)
+	s.writes, s.sentCount = append(s.writes, b.write), s.sentCount+uint64(b.write.routeCount)
+	return b
+}
+
+// removeFromQueues moves prefixes to unwritten, and returns those that changed in more than signatures.
+func (q *queues) removeFromQueues(word setWord) (changed uint64) {
+	q.unwritten.AddWord(word.index, word.mask)
+	for _, set := range [...]*rib.Set{&q.resigns, &q.emergency, &q.underRetiredKey, &q.firstTable} {
+		set.RemoveWord(word.index, word.mask)
+	}
+	return q.urgent.RemoveWord(word.index, word.mask) | q.bulk.RemoveWord(word.index, word.mask)
+}
+
+func (s *Sender) finishWrite(write *pendingWrite) {
+	for _, word := range write.words {
+		s.unwritten.RemoveWord(word.index, word.mask)
+	}
+	for _, waiter := range write.waiters {
+		waiter <- struct{}{}
+	}
+	s.writes, s.isBulkBlocked = slices.DeleteFunc(s.writes, func(other *pendingWrite) bool { return other == write }), false
+	*write = pendingWrite{words: write.words[:0], messages: write.messages[:0]}
+	pendingWritePool.Put(write)
+}

@@ -1,0 +1,179 @@
+package egress
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/rib"
+)
+
+type familySet = [bgp.FamilyCount]bool
+
+// Sender is the sending half of an established session.
+type Sender struct {
+	pipeline *Pipeline
+	table    *rib.Table
+	session  *bgp.Session
+	// source holds the peer's own routes, which it is not sent.
+	source  *rib.Source
+	peerASN uint32
+	// families are those that the session negotiated, and bgpsec those in which the peer takes signed routes.
+	families, bgpsec familySet
+	signal           chan struct{}
+	export           atomic.Pointer[policy.Export]
+
+	// The remaining fields need either a rib.Tx, or a rib.ReadTx and then mutex.
+	mutex sync.Mutex
+	queues
+	isStarted, hasSentEndOfRIB bool
+	// defaultExport is the policy under which the router's own default routes were last sent or withdrawn.
+	defaultExport *policy.Export
+	// unsignedKeys are the keys whose routes the peer gets without signatures.
+	unsignedKeys, sentKeys rib.KeySet
+	retiredSKIs            []model.SKI
+	// writes have been dequeued but not yet written.
+	writes []*pendingWrite
+	// workerCount counts the goroutines that each send one bulk batch; waitingWorkerCount of them have yet to dequeue.
+	workerCount, waitingWorkerCount int
+	// urgentRunLength counts the marked urgent batches since bulk had its turn.
+	urgentRunLength int
+	signatureCache  *signatureCache
+	sentCount       uint64
+}
+
+// AddSender returns the sender of a session. It queues nothing before Run.
+func (p *Pipeline) AddSender(tx *rib.Tx, session *bgp.Session, source *rib.Source, export *policy.Export) *Sender {
+	s := &Sender{
+		pipeline: p, table: p.options.Table, session: session, source: source, peerASN: export.ASN, signal: make(chan struct{}, 1),
+		queues: queues{advertised: tx.NewSet(), unwritten: tx.NewSet()}, sentKeys: rib.KeySet{},
+	}
+	s.export.Store(export)
+	for family := range s.bgpsec {
+		s.families[family] = session.Local.Families[family] && session.Remote.Families[family]
+		s.bgpsec[family] = session.Local.BGPsecSend[family] && session.Remote.BGPsecReceive[family] && session.Encoding.FourByteASN
+	}
+	p.senders = append(p.senders, s)
+	p.shareSignatures(s.peerASN)
+	return s
+}
+
+// RemoveSender frees a sender whose Run has returned or was never called.
+func (p *Pipeline) RemoveSender(tx *rib.Tx, sender *Sender) {
+	p.senders = slices.DeleteFunc(p.senders, func(other *Sender) bool { return other == sender })
+	tx.FreeSet(sender.advertised)
+	tx.FreeSet(sender.unwritten)
+}
+
+// SendsBGPsec reports whether the peer takes signed routes.
+func (s *Sender) SendsBGPsec() bool { return s.bgpsec != familySet{} }
+
+func (s *Sender) isSigning() bool { return s.SendsBGPsec() && !s.session.Encoding.Internal }
+
+// access runs use with access to the table and to all fields of the sender.
+func (s *Sender) access(use func(*rib.ReadTx)) {
+	s.table.Read(func(tx *rib.ReadTx) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		use(tx)
+	})
+}
+
+// changeQueues is access that then wakes the writer.
+func (s *Sender) changeQueues(change func(*rib.ReadTx)) {
+	s.access(change)
+	notify.Send(s.signal)
+}
+
+// QueueTable advertises all routes again.
+func (s *Sender) QueueTable() {
+	s.changeQueues(func(tx *rib.ReadTx) { s.bulk.AddBelow(tx.GetIndexLimit()) })
+}
+
+// GetExport returns the export policy.
+func (s *Sender) GetExport() *policy.Export { return s.export.Load() }
+
+// SetExport applies a policy to the advertised and future routes.
+func (s *Sender) SetExport(export *policy.Export) {
+	if !s.GetExport().Equal(export) {
+		s.changeQueues(func(tx *rib.ReadTx) {
+			s.export.Store(export)
+			s.bulk.AddBelow(tx.GetIndexLimit())
+		})
+	}
+}
+
+// SetUnsignedKeys names all keys, which may include the router's own, whose routes the peer gets
+// without signatures. It returns once the advertised routes that this changes are queued.
+func (s *Sender) SetUnsignedKeys(ids []model.KeyID) {
+	next, changed := rib.NewKeySet(ids), rib.KeySet{}
+	var scope rib.Scope
+	s.changeQueues(func(tx *rib.ReadTx) {
+		for _, id := range slices.AppendSeq(slices.Clone(ids), maps.Keys(s.unsignedKeys)) {
+			if next[id] != s.unsignedKeys[id] {
+				changed[id] = true
+				scope.Merge(tx.GetKeyScope(id))
+			}
+		}
+		s.unsignedKeys = next
+		if key := s.pipeline.key; key != nil && s.isSigning() && changed[model.KeyID{ASN: s.pipeline.options.ASN, SKI: key.SKI}] {
+			s.resigns.AddSet(s.advertised)
+		}
+	})
+	affected := s.pipeline.findPrefixes(scope, func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool { return tx.DependsOn(route.Path, changed) })
+	s.changeQueues(func(*rib.ReadTx) { s.bulk.AddIntersection(affected, s.advertised) })
+}
+
+// HasSentKey reports whether the session has carried a route signed with a key that is still in the view.
+func (s *Sender) HasSentKey(id model.KeyID) (hasSent bool) {
+	s.access(func(*rib.ReadTx) { hasSent = s.sentKeys[id] })
+	return hasSent
+}
+
+// IsAdvertised reports whether the peer has been sent a route to the prefix.
+func (s *Sender) IsAdvertised(_ *rib.ReadTx, index rib.Index) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.advertised.Contains(index)
+}
+
+// Status describes a Sender.
+type Status struct {
+	// QueuedCount includes the prefixes that are dequeued but not written.
+	AdvertisedCount, QueuedCount int
+	// SentCount counts the prefixes announced or withdrawn.
+	SentCount       uint64
+	HasSentEndOfRIB bool
+}
+
+// GetStatus describes the sender.
+func (s *Sender) GetStatus(*rib.ReadTx) Status {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return Status{s.advertised.Len(), s.urgent.Len() + s.getBulkCount() + s.unwritten.Len(), s.sentCount, s.hasSentEndOfRIB}
+}
+
+// WaitOutputConsumed returns when the peer has consumed every route dequeued so far, or the session has ended.
+func (s *Sender) WaitOutputConsumed(ctx context.Context) error {
+	var written chan struct{}
+	s.access(func(*rib.ReadTx) {
+		written = make(chan struct{}, len(s.writes))
+		for _, write := range s.writes {
+			write.waiters = append(write.waiters, written)
+		}
+	})
+	for range cap(written) {
+		select {
+		case <-written:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return s.session.WaitOutputConsumed(ctx)
+}

@@ -1,0 +1,235 @@
+package ingress
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/pool"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/background"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
+)
+
+const (
+	// maxBatchSize is the number of prefixes after which a batch takes no further message.
+	maxBatchSize = 1024
+	// minTransferSize is the number of changed routes from which a batch counts as part of a table transfer.
+	minTransferSize = 256
+)
+
+// Values of entry.path that stand for no route.
+const (
+	pathWithdrawn = -1
+	pathMalformed = -2
+)
+
+// receivedPath is a set of attributes that consecutive entries share.
+type receivedPath struct {
+	policy.Attributes
+	match policy.Match
+	// keys has one element per hop, nil where the key is not in the view.
+	keys                           []*Key
+	hasUnknownKey, hasWithdrawnKey bool
+}
+
+// acceptedPath is a receivedPath after one decision of the import policy.
+type acceptedPath struct {
+	// Attributes alias those of the receivedPath. They are not set if the decision is a rejection.
+	policy.Attributes
+	decision policy.Decision
+	received int32
+	id       rib.PathID
+}
+
+// entry is the announcement or withdrawal of one prefix.
+type entry struct {
+	prefix      bgp.Prefix
+	arrivalTime time.Duration
+	// path and accepted are positions in batch.paths and batch.acceptedPaths.
+	path, accepted  int32
+	signatureOffset int32
+	index           rib.Index
+	hasIndex        bool
+	isDeferred      bool
+	// If needsVerification is set, the signatures of the unverifiedCount most recent hops decide the state.
+	needsVerification bool
+	unverifiedCount   uint8
+	state             model.RouteState
+}
+
+// batch carries one peer's updates, in order, through parsing, validation and commit.
+type batch struct {
+	receiver     *Receiver
+	session      *bgp.Session
+	importPolicy *policy.Import
+	cause        transition.Cause
+	startTime    time.Duration
+	messageCount int
+	// firstSequence is the position of the first entry among all entries of the receiver.
+	firstSequence           uint64
+	hasPending, hasDeferred bool
+
+	entries       []entry
+	paths         []receivedPath
+	acceptedPaths []acceptedPath
+	signatures    []p256.Signature
+	update        bgp.Update
+	parsedPath    bgpsec.Path
+}
+
+var batchPool pool.Pool[batch]
+
+// newBatch is called with r.mutex held.
+func (r *Receiver) newBatch(cause transition.Cause) *batch {
+	b := batchPool.Get()
+	b.receiver, b.session, b.importPolicy, b.cause, b.startTime = r, r.session, r.importPolicy.Load(), cause, clock.Now()
+	return b
+}
+
+func (b *batch) free() {
+	b.entries, b.paths, b.acceptedPaths, b.signatures = b.entries[:0], b.paths[:0], b.acceptedPaths[:0], b.signatures[:0]
+	b.receiver, b.session, b.importPolicy, b.messageCount, b.hasPending = nil, nil, nil, 0, false
+	batchPool.Put(b)
+}
+
+// finishPath returns the position of the path added last, merging it with an equal one before it.
+func (b *batch) finishPath() int32 {
+	last := len(b.paths) - 1
+	added := &b.paths[last]
+	if last > 0 {
+		previous := &b.paths[last-1]
+		if bytes.Equal(previous.ASPath, added.ASPath) && previous.Header == added.Header && slices.Equal(previous.Hops, added.Hops) &&
+			bytes.Equal(previous.Transitive, added.Transitive) && bytes.Equal(previous.ClusterList, added.ClusterList) {
+			b.paths = b.paths[:last]
+			return int32(last - 1)
+		}
+	}
+	added.match = b.importPolicy.Match(&added.Attributes)
+	return int32(last)
+}
+
+// addEntries adds entries whose signatures, if any, the caller appends next.
+func (b *batch) addEntries(prefixes []bgp.Prefix, path int32, arrivalTime time.Duration) {
+	if path >= 0 && b.paths[path].match.Reason.IsLoop() {
+		path = pathWithdrawn
+	}
+	for _, prefix := range prefixes {
+		b.entries = append(b.entries, entry{prefix: prefix, path: path, arrivalTime: arrivalTime, signatureOffset: int32(len(b.signatures))})
+	}
+}
+
+// addStoredRoutes adds the peer's latest routes from the table.
+func (b *batch) addStoredRoutes(indexes []rib.Index) {
+	b.receiver.table.Read(func(tx *rib.ReadTx) {
+		for _, index := range indexes {
+			route, arrivalTime := tx.GetLatest(b.receiver.source, index), b.startTime
+			switch route.State {
+			case model.RouteAbsent:
+				continue
+			case model.RoutePending:
+				arrivalTime = tx.GetArrivalTime(route)
+			case model.RouteInvalid:
+				arrivalTime = math.MinInt64 // Before every view, so that the route cannot become pending again.
+			default:
+			}
+			tx.LoadReceived(route.Path, &pool.ExtendSlice(&b.paths).Attributes)
+			b.addEntries([]bgp.Prefix{tx.GetPrefix(index)}, b.finishPath(), arrivalTime)
+			b.signatures = tx.AppendSignatures(b.signatures, route)
+		}
+	})
+}
+
+func (b *batch) getSignedPath(entry *entry) bgpsec.Path {
+	hops := b.paths[entry.path].Hops
+	return bgpsec.Path{Hops: hops, Signatures: b.signatures[entry.signatureOffset:][:len(hops)]}
+}
+
+// process validates and commits the entries, some of them later, and frees the batch.
+// The caller holds the receiver's mutex.
+func (b *batch) process() {
+	r := b.receiver
+	r.updateCount.Add(uint64(b.messageCount))
+	r.pipeline.updateCount.Add(uint64(b.messageCount))
+	b.firstSequence = r.deferred.allocateSequences(len(b.entries))
+	b.classifyEntries()
+	if b.hasPending {
+		r.deferred.wait() // A pending route needs its predecessor, so it must not overtake it.
+	}
+	deferredCount := b.compareWithTable()
+	b.hasDeferred = deferredCount > 0
+	if count := len(b.entries) - deferredCount; count > 0 {
+		b.verify(false)
+		b.commit(false, count >= minTransferSize)
+	}
+	if deferredCount == 0 {
+		b.free()
+		return
+	}
+	r.deferred.add(b.session, func() { background.Run(deferredCount, func() { b.verify(true) }) }, func() {
+		b.commit(true, true)
+		b.free()
+	})
+}
+
+// compareWithTable skips the oldest hops that equal those of the peer's valid route to the same
+// prefix, and marks the re-signs and table transfers that later updates may overtake.
+func (b *batch) compareWithTable() (deferredCount int) {
+	if len(b.signatures) == 0 {
+		return 0
+	}
+	r, changeCount := b.receiver, 0
+	r.table.Read(func(tx *rib.ReadTx) {
+		lastIndex := rib.Index(r.lastIndex.Load())
+		for position := range b.entries {
+			b.prefetchFrom(tx, position, lastIndex+1)
+			entry := &b.entries[position]
+			if entry.index, entry.hasIndex = tx.FindPrefix(entry.prefix, lastIndex+1); entry.hasIndex {
+				lastIndex = entry.index
+			}
+			if entry.needsVerification && entry.hasIndex && !r.pipeline.isReplacingKey.Load() {
+				verifiedCount, isResign := tx.CompareWithValid(r.source, entry.index, &b.paths[entry.path].Attributes, b.getSignedPath(entry).Signatures)
+				entry.unverifiedCount, entry.isDeferred = entry.unverifiedCount-uint8(verifiedCount), isResign
+			}
+			if entry.needsVerification && !entry.isDeferred {
+				changeCount++
+			}
+		}
+		r.lastIndex.Store(uint32(lastIndex))
+	})
+	canDefer := !b.hasPending && b.cause == transition.CauseUpdate && b.session != nil && len(b.entries) >= background.MinBatchSize
+	for position := range b.entries {
+		entry := &b.entries[position]
+		if entry.isDeferred = canDefer && entry.needsVerification && (entry.isDeferred || changeCount >= minTransferSize); entry.isDeferred {
+			deferredCount++
+		}
+	}
+	return deferredCount
+}
+
+// prefetchFrom is called for each entry in turn, and prefetches at the start of each group that has no indexes yet.
+func (b *batch) prefetchFrom(tx *rib.ReadTx, position int, hint rib.Index) {
+	if position%rib.PrefetchLength != 0 || b.entries[position].hasIndex {
+		return
+	}
+	prefixes := make([]bgp.Prefix, 0, rib.PrefetchLength)
+	for end := min(position+rib.PrefetchLength, len(b.entries)); position < end; position++ {
+		prefixes = append(prefixes, b.entries[position].prefix)
+	}
+	tx.PrefetchPrefixes(prefixes, hint)
+}
+
+// getAttributes returns nil for a rejected path.
+func (p *acceptedPath) getAttributes() *policy.Attributes {
+	if p.decision.Reason != policy.ReasonAccepted {
+		return nil
+	}
+	return &p.Attributes
+}

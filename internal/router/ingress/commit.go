@@ -1,0 +1,128 @@
+package ingress
+
+import (
+	"slices"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
+)
+
+// committer stores the entries of a batch in one transaction.
+type committer struct {
+	*batch
+	tx                              *rib.Tx
+	lastIndex                       rib.Index
+	resignCount, resignSegmentCount uint64
+	isTableFull                     bool
+}
+
+// commit stores either the deferred entries or the others.
+func (b *batch) commit(isDeferred, isBulk bool) {
+	r := b.receiver
+	update := r.table.Update
+	if isBulk {
+		update = r.table.UpdateBulk
+	}
+	var exceedsLimit, mustWait bool
+	update(b.cause, func(tx *rib.Tx) {
+		r.pipeline.options.BeforeCommit(tx)
+		c := committer{batch: b, tx: tx, lastIndex: rib.Index(r.lastIndex.Load())}
+		c.commitEntries(isDeferred)
+		r.lastIndex.Store(uint32(c.lastIndex))
+		r.pipeline.resignCount.Add(c.resignCount)
+		r.pipeline.resignSegmentCount.Add(c.resignSegmentCount)
+		counts, limit := tx.GetCounts(r.source), int(r.maxPrefixCount.Load())
+		exceedsLimit = c.isTableFull || limit > 0 && counts.PrefixCount-counts.RetainedCount > limit
+		mustWait = !isDeferred && len(r.deferred.overtaken) > maxOvertakenCount
+	})
+	if exceedsLimit && b.session != nil {
+		b.session.Close(ErrPrefixLimit)
+	}
+	if mustWait {
+		r.deferred.wait()
+	}
+	if b.hasPending {
+		r.pipeline.options.OnPending(r)
+	}
+}
+
+func (c *committer) commitEntries(isDeferred bool) {
+	c.internPaths()
+	deferred := &c.receiver.deferred
+	overtakes := !isDeferred && !deferred.isEmpty()
+	if isDeferred {
+		deferred.forgetOvertakenBefore(c.firstSequence)
+	} else if !overtakes {
+		deferred.overtaken = nil
+	}
+	for position := range c.entries {
+		entry, sequence := &c.entries[position], c.firstSequence+uint64(position)
+		if entry.isDeferred != isDeferred || isDeferred && deferred.isOvertaken(entry.prefix, sequence) {
+			continue
+		}
+		c.prefetchFrom(&c.tx.ReadTx, position, c.lastIndex+1)
+		if overtakes || c.hasDeferred && !isDeferred {
+			deferred.markOvertaken(entry.prefix, sequence)
+		}
+		if !entry.hasIndex {
+			entry.index = c.lastIndex + 1
+		}
+		if entry.path < 0 || !c.commitAnnouncement(entry) {
+			c.isTableFull = c.isTableFull || entry.path >= 0
+			c.commitWithdrawal(entry)
+		}
+	}
+	for position := range c.acceptedPaths {
+		if id := c.acceptedPaths[position].id; id != 0 {
+			c.tx.ReleasePath(id)
+		}
+	}
+}
+
+func (c *committer) internPaths() {
+	for position := range c.acceptedPaths {
+		accepted := &c.acceptedPaths[position]
+		received := &c.paths[accepted.received]
+		accepted.id = c.tx.InternPath(c.receiver.source, &received.Attributes, accepted.getAttributes())
+		received.hasWithdrawnKey = slices.ContainsFunc(received.keys, func(key *Key) bool { return key != nil && key.isWithdrawn })
+	}
+}
+
+// commitAnnouncement returns false if the table is full.
+func (c *committer) commitAnnouncement(entry *entry) bool {
+	accepted := &c.acceptedPaths[entry.accepted]
+	if accepted.id == 0 {
+		return false
+	}
+	route := rib.Announcement{
+		Prefix: entry.prefix, IndexHint: entry.index, Path: accepted.id, State: entry.state, Reason: accepted.decision.Reason,
+		IsRevalidation: c.cause != transition.CauseUpdate, Signatures: c.getSignedPath(entry).Signatures, ArrivalTime: entry.arrivalTime,
+	}
+	if c.paths[entry.path].hasWithdrawnKey && (route.State == model.RouteValid || route.State == model.RoutePending) {
+		route.State = model.RouteInvalid
+	}
+	var outcome rib.Outcome
+	c.lastIndex, outcome = c.tx.Announce(c.receiver.source, &route)
+	if outcome == rib.OutcomePredecessorOutdated {
+		c.receiver.scheduleExpiry(c.tx, entry.arrivalTime)
+	} else if outcome == rib.OutcomeResigned && !route.IsRevalidation {
+		c.resignCount++
+		c.resignSegmentCount += uint64(len(route.Signatures))
+	}
+	return outcome != rib.OutcomeTableFull
+}
+
+func (c *committer) commitWithdrawal(entry *entry) {
+	if entry.path == pathMalformed {
+		c.tx.SetCause(transition.CauseMalformed)
+		defer c.tx.SetCause(c.cause)
+	}
+	index, found := c.tx.FindPrefix(entry.prefix, entry.index)
+	if found {
+		c.lastIndex, found = index, c.tx.Withdraw(c.receiver.source, index)
+	}
+	if entry.path == pathMalformed && !found {
+		c.receiver.pipeline.options.Recorder.RecordDiscard(c.tx, entry.prefix, c.receiver.source.Name())
+	}
+}

@@ -1,0 +1,84 @@
+package ingress
+
+import "pathseal.example/pathseal/internal/bgp"
+
+const (
+	// maxDeferredBatchCount bounds a peer's input that awaits verification.
+	maxDeferredBatchCount = 4
+	// maxOvertakenCount is the number of prefixes after which later updates wait for deferred batches.
+	maxOvertakenCount = 4096
+)
+
+// deferredBatches tracks a peer's re-signs and table transfers. They are verified in parallel and
+// committed in order, while the session's reader goes on to later updates.
+type deferredBatches struct {
+	tokens chan struct{}
+	// lastFinished is closed when the batch added last and all before it are committed.
+	lastFinished chan struct{}
+	nextSequence uint64
+
+	// The table's lock guards the remaining fields.
+	// overtaken holds the sequence number of the last entry that was committed ahead of deferred batches.
+	overtaken map[bgp.Prefix]uint64
+	// overtakenFilter has the bit of getFilterBit set for each prefix in overtaken.
+	overtakenFilter [64]uint64
+}
+
+func (d *deferredBatches) isEmpty() bool { return len(d.tokens) == 0 }
+
+func (d *deferredBatches) allocateSequences(count int) (first uint64) {
+	first = d.nextSequence
+	d.nextSequence += uint64(count)
+	return first
+}
+
+// add runs prepare at once on a new goroutine, and commit after those of all earlier batches.
+func (d *deferredBatches) add(session *bgp.Session, prepare, commit func()) {
+	d.tokens <- struct{}{}
+	session.BeginDeferral()
+	previousFinished, finished := d.lastFinished, make(chan struct{})
+	d.lastFinished = finished
+	go func() {
+		prepare()
+		if previousFinished != nil {
+			<-previousFinished
+		}
+		commit()
+		session.EndDeferral()
+		<-d.tokens
+		close(finished)
+	}()
+}
+
+func (d *deferredBatches) wait() {
+	if d.lastFinished != nil {
+		<-d.lastFinished
+	}
+}
+
+func getFilterBit(prefix bgp.Prefix) uint64 { return prefix.High * 0x9e3779b97f4a7c15 >> 52 }
+
+func (d *deferredBatches) markOvertaken(prefix bgp.Prefix, sequence uint64) {
+	if d.overtaken == nil {
+		d.overtaken = map[bgp.Prefix]uint64{}
+	}
+	d.overtaken[prefix] = sequence
+}
+
+// forgetOvertakenBefore precedes the commit of the deferred batch that starts at sequence.
+func (d *deferredBatches) forgetOvertakenBefore(sequence uint64) {
+	clear(d.overtakenFilter[:])
+	for prefix, overtakingSequence := range d.overtaken {
+		if bit := getFilterBit(prefix); overtakingSequence < sequence {
+			delete(d.overtaken, prefix)
+		} else {
+			d.overtakenFilter[bit/64] |= 1 << (bit % 64)
+		}
+	}
+}
+
+// isOvertaken reports whether an update to prefix that was received after sequence has been committed.
+func (d *deferredBatches) isOvertaken(prefix bgp.Prefix, sequence uint64) bool {
+	bit := getFilterBit(prefix)
+	return d.overtakenFilter[bit/64]>>(bit%64)&1 != 0 && d.overtaken[prefix] > sequence
+}

@@ -1,0 +1,143 @@
+// Package ingress owns the way from a peer's messages to the table: parsing, import policy, path
+// validation, revalidation of stored routes, and their retention under graceful restart.
+//
+// Messages travel in batches. A batch reads the table once and changes it once; parsing and
+// cryptography happen outside transactions.
+package ingress
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/recorder"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
+	"pathseal.example/pathseal/internal/rpki/roa"
+)
+
+// Validator is the immutable result of one view and its ROAs.
+type Validator interface {
+	// FindKey returns nil for a key that is not in the view. isWithdrawn means that it was recently.
+	FindKey(id model.KeyID) (key *Key, isWithdrawn bool)
+	// ProvesKeyMissing reports whether an unknown key makes a route that arrived at arrivalTime
+	// invalid, and not pending.
+	ProvesKeyMissing(id model.KeyID, arrivalTime time.Duration) bool
+	ValidateOrigin(prefix bgp.Prefix, originASN uint32) roa.State
+}
+
+// Options configures a Pipeline. Its callbacks are called outside transactions and must not block.
+type Options struct {
+	Table    *rib.Table
+	Recorder *recorder.Recorder
+	ASN      uint32
+	// RestartTime limits retention while a peer is down, and again while it sends its table.
+	RestartTime time.Duration
+	// PredecessorTimeout is how long a route stays in use after a pending successor has changed more than its signatures.
+	PredecessorTimeout time.Duration
+	GetValidator       func() Validator
+	// OnPending follows each batch that stored pending routes.
+	OnPending func(*Receiver)
+	// OnEndOfRIB follows each End-of-RIB.
+	OnEndOfRIB func()
+	// BeforeCommit, unlike the others, starts each transaction that stores routes.
+	BeforeCommit func(*rib.Tx)
+}
+
+// Pipeline holds the receivers of a router.
+type Pipeline struct {
+	options Options
+
+	updateCount, resignCount, resignSegmentCount, verificationCount atomic.Uint64
+
+	// isReplacingKey means that valid routes may have been verified under another public key with the same SKI.
+	isReplacingKey atomic.Bool
+
+	// The table's lock guards receivers.
+	receivers map[*rib.Source]*Receiver
+}
+
+// Counters counts the work of a Pipeline.
+type Counters struct{ UpdateCount, ResignCount, ResignSegmentCount, VerificationCount uint64 }
+
+// NewPipeline returns a pipeline without receivers.
+func NewPipeline(options Options) *Pipeline {
+	return &Pipeline{options: options, receivers: map[*rib.Source]*Receiver{}}
+}
+
+// GetCounters returns the totals since the start.
+func (p *Pipeline) GetCounters() Counters {
+	return Counters{p.updateCount.Load(), p.resignCount.Load(), p.resignSegmentCount.Load(), p.verificationCount.Load()}
+}
+
+// WithdrawKeys calls switchValidator, which must make GetValidator return a Validator in which ids
+// are absent or replaced. It returns once no route that was verified under those keys is in use.
+func (p *Pipeline) WithdrawKeys(ids []model.KeyID, switchValidator func(*rib.Tx)) {
+	var scope rib.Scope
+	var withdrawn []*Key
+	p.options.Table.Update(transition.CauseKeyRemoved, func(tx *rib.Tx) {
+		previous := p.options.GetValidator()
+		switchValidator(tx)
+		for _, id := range ids {
+			if key, _ := previous.FindKey(id); key != nil {
+				key.isWithdrawn, withdrawn = true, append(withdrawn, key)
+			}
+			if replacement, _ := p.options.GetValidator().FindKey(id); replacement != nil {
+				p.isReplacingKey.Store(true)
+			}
+		}
+		scope = tx.GetKeyScope(ids...)
+	})
+	keys := rib.NewKeySet(ids)
+	p.options.Table.Sweep(transition.CauseKeyRemoved, scope, func(tx *rib.Tx, index rib.Index) { tx.InvalidateDependents(index, keys) })
+	p.isReplacingKey.Store(false)
+	for _, key := range withdrawn {
+		for _, publicKey := range key.publicKeys {
+			publicKey.Release()
+		}
+	}
+}
+
+// RouteFilter selects stored routes.
+type RouteFilter func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool
+
+// Revalidate passes the stored routes that match through import policy and validation again. It
+// calls getScope after the batches in progress, which may have used an earlier Validator, are committed.
+func (p *Pipeline) Revalidate(cause transition.Cause, getScope func(*rib.ReadTx) rib.Scope, matches RouteFilter) {
+	var receivers []*Receiver
+	p.options.Table.Read(func(*rib.ReadTx) { receivers = slices.Collect(maps.Values(p.receivers)) })
+	for _, receiver := range receivers {
+		receiver.WaitForBatches()
+	}
+	p.revalidateMatching(cause, getScope, matches)
+}
+
+func (p *Pipeline) revalidateMatching(cause transition.Cause, getScope func(*rib.ReadTx) rib.Scope, matches RouteFilter) {
+	var scope rib.Scope
+	p.options.Table.Read(func(tx *rib.ReadTx) { scope = getScope(tx) })
+	found := map[*Receiver][]rib.Index{}
+	revalidateFound := func(minCount int) {
+		for receiver, indexes := range found {
+			if len(indexes) >= minCount {
+				receiver.revalidate(cause, indexes)
+				delete(found, receiver)
+			}
+		}
+	}
+	_ = p.options.Table.Scan(scope, func(tx *rib.ReadTx, index rib.Index) { // A closed table has no routes to revalidate.
+		for route := range tx.Routes(index) {
+			if route.State != model.RouteLocal && matches(tx, index, route) {
+				if receiver := p.receivers[route.Source]; receiver != nil {
+					found[receiver] = append(found[receiver], index)
+				}
+			}
+		}
+	}, func() error {
+		revalidateFound(maxBatchSize)
+		return nil
+	})
+	revalidateFound(1)
+}

@@ -1,0 +1,197 @@
+package ingress
+
+import (
+	"iter"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
+)
+
+// ErrPrefixLimit is the reason with which a Receiver closes the session of a peer that sends too many routes.
+var ErrPrefixLimit = &bgp.Notification{Code: bgp.CodeCease, Subcode: bgp.CeaseMaximumPrefixes, Reason: "the peer exceeded max_prefixes or filled the table"}
+
+// Receiver maintains the routes of one peer. It outlives the peer's sessions.
+type Receiver struct {
+	pipeline     *Pipeline
+	table        *rib.Table
+	source       *rib.Source
+	logger       *slog.Logger
+	malformedLog rate.Sometimes
+
+	updateCount    atomic.Uint64
+	maxPrefixCount atomic.Uint32
+	isRetaining    atomic.Bool
+	awaitsEndOfRIB [bgp.FamilyCount]atomic.Bool
+	importPolicy   atomic.Pointer[policy.Import]
+	// lastIndex is the index of the last batch's last prefix. Routers tend to number prefixes in the same order.
+	lastIndex atomic.Uint32
+
+	// mutex is held from the start of a batch to its commit or deferral, so that the peer's routes
+	// change in order. It is taken before the table's lock, and guards the fields below.
+	mutex          sync.Mutex
+	isClosed       bool
+	session        *bgp.Session
+	retentionTimer *time.Timer
+	deferred       deferredBatches
+
+	// The table's lock guards the remaining fields.
+	isExpiryScheduled bool
+	// unscheduledChangeTime is the earliest change time that scheduleExpiry got while isExpiryScheduled.
+	unscheduledChangeTime time.Duration
+}
+
+// AddReceiver returns the receiver of a new peer. It needs SetImport before its first message.
+func (p *Pipeline) AddReceiver(tx *rib.Tx, name string, isInternal bool, logger *slog.Logger) *Receiver {
+	receiver := &Receiver{
+		pipeline: p, table: p.options.Table, source: tx.AddSource(name, isInternal), logger: logger,
+		malformedLog: rate.Sometimes{First: 3, Interval: time.Minute},
+		deferred:     deferredBatches{tokens: make(chan struct{}, maxDeferredBatchCount)},
+	}
+	p.receivers[receiver.source] = receiver
+	return receiver
+}
+
+// Remove withdraws the routes of a receiver that has no session, and frees it.
+func (r *Receiver) Remove() {
+	r.Stop()
+	r.table.Update(transition.CauseSession, func(*rib.Tx) { delete(r.pipeline.receivers, r.source) })
+	r.table.RemoveSource(r.source)
+}
+
+// Stop ends the revalidation and the expiry of the peer's routes.
+func (r *Receiver) Stop() {
+	r.runPaused(func() {
+		r.isClosed = true
+		r.stopRetentionTimer()
+	})
+}
+
+// Source returns the source of the peer's routes.
+func (r *Receiver) Source() *rib.Source { return r.source }
+
+// GetUpdateCount returns the number of UPDATEs received.
+func (r *Receiver) GetUpdateCount() uint64 { return r.updateCount.Load() }
+
+// GetImport returns the policy given to SetImport, or nil.
+func (r *Receiver) GetImport() *policy.Import { return r.importPolicy.Load() }
+
+// SetImport applies a policy to the peer's stored and future routes. It needs no ROUTE-REFRESH,
+// because rejected routes stay in the table. A maxPrefixCount of zero means no limit.
+func (r *Receiver) SetImport(importPolicy *policy.Import, maxPrefixCount uint32) {
+	r.maxPrefixCount.Store(maxPrefixCount)
+	if previous := r.importPolicy.Swap(importPolicy); previous == nil || previous.Equal(importPolicy) {
+		return
+	}
+	r.WaitForBatches()
+	r.pipeline.revalidateMatching(transition.CausePolicy,
+		func(tx *rib.ReadTx) rib.Scope { return tx.GetSourceScope(r.source) },
+		func(_ *rib.ReadTx, _ rib.Index, route rib.Route) bool { return route.Source == r.source })
+}
+
+// ProcessUpdates applies UPDATE messages from the last ReadMessages of the session. An error ends the session.
+func (r *Receiver) ProcessUpdates(messages []bgp.Message) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.processBodies(r.session.Encoding, func(yield func([]byte) bool) {
+		for index := range messages {
+			if !yield(messages[index].Body) {
+				return
+			}
+		}
+	})
+}
+
+func (r *Receiver) processBodies(encoding bgp.Encoding, bodies iter.Seq[[]byte]) (err error) {
+	current := r.newBatch(transition.CauseUpdate)
+	for body := range bodies {
+		if err = current.addMessage(body, encoding); err != nil {
+			break
+		}
+		if isEndOfRIB, family := current.update.EndOfRIB, current.update.EndOfRIBFamily; isEndOfRIB || len(current.entries) >= maxBatchSize {
+			current.process()
+			if isEndOfRIB && r.session != nil {
+				r.receiveEndOfRIB(family)
+			}
+			if r.session != nil && r.session.Err() != nil {
+				return nil
+			}
+			current = r.newBatch(transition.CauseUpdate)
+		}
+	}
+	current.process()
+	return err
+}
+
+// ReplaceRoutes replaces all routes of a receiver that has no sessions with those of UPDATE bodies.
+func (r *Receiver) ReplaceRoutes(encoding bgp.Encoding, bodies iter.Seq[[]byte]) (err error) {
+	r.runPaused(func() {
+		r.table.Update(transition.CauseUpdate, func(tx *rib.Tx) { tx.RetainRoutes(r.source) })
+		err = r.processBodies(encoding, bodies)
+		r.dropRetained(transition.CauseUpdate, allFamilies)
+	})
+	return err
+}
+
+func (r *Receiver) revalidate(cause transition.Cause, indexes []rib.Index) {
+	for chunk := range slices.Chunk(slices.Compact(indexes), maxBatchSize) {
+		r.runPaused(func() {
+			stored := r.newBatch(cause)
+			stored.addStoredRoutes(chunk)
+			stored.process()
+		})
+	}
+}
+
+// runPaused calls work while none of the peer's batches is in progress, unless the receiver has stopped.
+func (r *Receiver) runPaused(work func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.deferred.wait()
+	if !r.isClosed {
+		work()
+	}
+}
+
+// WaitForBatches returns once the batches in progress are committed. Later ones start meanwhile.
+func (r *Receiver) WaitForBatches() {
+	r.mutex.Lock()
+	finished := r.deferred.lastFinished
+	r.mutex.Unlock()
+	if finished != nil {
+		<-finished
+	}
+}
+
+// scheduleExpiry ends the use of outdated predecessors, the oldest of which was replaced at changeTime.
+func (r *Receiver) scheduleExpiry(_ *rib.Tx, changeTime time.Duration) {
+	if r.isExpiryScheduled {
+		r.unscheduledChangeTime = min(r.unscheduledChangeTime, changeTime)
+		return
+	}
+	timeout := r.pipeline.options.PredecessorTimeout
+	r.isExpiryScheduled, r.unscheduledChangeTime = true, rib.NoChangeTime
+	// The minimum delay limits how often the peer's routes are visited.
+	time.AfterFunc(max(changeTime+timeout-clock.Now(), timeout/8), func() {
+		startTime, oldestTime := clock.Now(), rib.NoChangeTime
+		r.table.SweepSource(transition.CausePendingTimeout, r.source, func(tx *rib.Tx, index rib.Index) {
+			oldestTime = min(oldestTime, tx.ExpirePredecessor(r.source, index, startTime-timeout))
+		})
+		r.table.Update(transition.CausePendingTimeout, func(tx *rib.Tx) {
+			oldestTime = min(oldestTime, r.unscheduledChangeTime)
+			r.isExpiryScheduled = false
+			if oldestTime != rib.NoChangeTime {
+				r.scheduleExpiry(tx, oldestTime)
+			}
+		})
+	})
+}

@@ -1,0 +1,94 @@
+package ingress
+
+import (
+	"errors"
+
+	"pathseal.example/pathseal/internal/base/pool"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/rib"
+)
+
+// This file and verify.go alone produce model.RouteValid.
+
+var errAttributesTooLarge = errors.New("the attributes exceed 64 KiB in their stored form")
+
+// classifyEntries applies the import policy and sets each entry's state before any signature is checked.
+func (b *batch) classifyEntries() {
+	validator := b.receiver.pipeline.options.GetValidator()
+	var path *receivedPath
+	var originASN uint32
+	for position := range b.entries {
+		entry := &b.entries[position]
+		if entry.path < 0 {
+			continue
+		}
+		if path != &b.paths[entry.path] {
+			path = &b.paths[entry.path]
+			path.resolveKeys(validator)
+			originASN = path.GetOriginASN(b.receiver.pipeline.options.ASN)
+		}
+		decision := b.importPolicy.Decide(path.match, entry.prefix, validator.ValidateOrigin(entry.prefix, originASN))
+		switch entry.accepted = b.applyDecision(entry.path, decision); {
+		case entry.accepted < 0:
+			entry.path = pathMalformed
+			b.logMalformed(errAttributesTooLarge, 1)
+		case decision.Reason == policy.ReasonOriginInvalid:
+			entry.state = model.RouteOriginInvalid
+		case decision.Reason != policy.ReasonAccepted:
+			entry.state = model.RouteFiltered
+		case !path.IsSigned():
+			entry.state = model.RouteUnsigned
+		case len(path.Hops) == 0:
+			entry.state = model.RouteValid
+		default:
+			b.classifySigned(entry, validator)
+		}
+	}
+}
+
+// applyDecision returns a position in acceptedPaths, or -1 if the table cannot store the attributes.
+func (b *batch) applyDecision(path int32, decision policy.Decision) int32 {
+	for position := len(b.acceptedPaths) - 1; position >= 0 && b.acceptedPaths[position].received == path; position-- {
+		if b.acceptedPaths[position].decision == decision {
+			return int32(position)
+		}
+	}
+	received, accepted := &b.paths[path].Attributes, pool.ExtendSlice(&b.acceptedPaths)
+	accepted.received, accepted.decision = path, decision
+	if decision.Reason == policy.ReasonAccepted {
+		b.importPolicy.Apply(decision, received, &accepted.Attributes)
+	}
+	if !rib.IsStorable(received, accepted.getAttributes()) {
+		b.acceptedPaths = b.acceptedPaths[:len(b.acceptedPaths)-1]
+		return -1
+	}
+	return int32(len(b.acceptedPaths) - 1)
+}
+
+func getKeyID(hop *bgpsec.Hop) model.KeyID { return model.KeyID{ASN: hop.ASN, SKI: hop.SKI} }
+
+func (p *receivedPath) resolveKeys(validator Validator) {
+	p.keys, p.hasUnknownKey, p.hasWithdrawnKey = p.keys[:0], false, false
+	for index := range p.Hops {
+		key, isWithdrawn := validator.FindKey(getKeyID(&p.Hops[index]))
+		p.keys, p.hasUnknownKey, p.hasWithdrawnKey = append(p.keys, key), p.hasUnknownKey || key == nil, p.hasWithdrawnKey || isWithdrawn
+	}
+}
+
+// classifySigned leaves an entry whose signatures decide invalid so far, with an unverifiedCount.
+func (b *batch) classifySigned(entry *entry, validator Validator) {
+	path := &b.paths[entry.path]
+	entry.state = model.RouteInvalid
+	if !path.hasUnknownKey {
+		entry.needsVerification, entry.unverifiedCount = true, uint8(len(path.Hops))
+		return
+	}
+	for index, key := range path.keys {
+		if path.hasWithdrawnKey || key == nil && validator.ProvesKeyMissing(getKeyID(&path.Hops[index]), entry.arrivalTime) {
+			return
+		}
+	}
+	entry.state, b.hasPending = model.RoutePending, true
+}

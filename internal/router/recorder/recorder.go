@@ -1,0 +1,158 @@
+// Package recorder owns the translation of table changes and table contents into transition records.
+package recorder
+
+import (
+	"cmp"
+	"os"
+	"sync"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
+)
+
+// maxSpareSize is the largest buffer that a Recorder keeps for reuse.
+const maxSpareSize = 256 << 10
+
+// Recorder writes a router's transition log. The zero value records nothing.
+type Recorder struct {
+	// The table's lock guards builder, resignCount and resignSource.
+	builder
+	// resignCount counts the re-signs of unsampled prefixes by resignSource since the last KindResigns record.
+	resignCount  int
+	resignSource *rib.Source
+	onFailure    func(error)
+
+	// fileMutex is taken outside transactions, and before queueMutex.
+	fileMutex sync.Mutex
+	file      *os.File
+
+	// queueMutex is the last lock to be taken. queued holds the chunks that are yet to be written.
+	queueMutex    sync.Mutex
+	queued, spare []byte
+	failure       error
+}
+
+// Open starts recording the changes of tx's table at the end of a log file. A write error ends the
+// recording, but not the routing, and is passed to onFailure.
+func (r *Recorder) Open(tx *rib.Tx, file *os.File, sampleOneIn uint32, onFailure func(error)) {
+	r.builder, r.file, r.onFailure = builder{encoder: &transition.Encoder{}, sampleOneIn: sampleOneIn}, file, onFailure
+	tx.SetObserver(r)
+}
+
+// Close closes the log, after the table.
+func (r *Recorder) Close() {
+	if r.file != nil {
+		r.Flush()
+		_ = r.file.Close() // Each write has reported its own error.
+	}
+}
+
+// GetFailure returns the text of the write error that ended the recording, or "".
+func (r *Recorder) GetFailure() string {
+	r.queueMutex.Lock()
+	defer r.queueMutex.Unlock()
+	if r.failure == nil {
+		return ""
+	}
+	return r.failure.Error()
+}
+
+// RecordAllPrefixes records unsampled prefixes from now on.
+func (r *Recorder) RecordAllPrefixes(tx *rib.Tx) {
+	if !r.recordsAll {
+		r.recordsAll = true
+		r.RecordEvent(tx, transition.KindRecordAll, transition.Event{})
+	}
+}
+
+// RecordEvent adds a record that does not concern one prefix.
+func (r *Recorder) RecordEvent(tx *rib.Tx, kind transition.Kind, event transition.Event) {
+	if r.encoder != nil {
+		r.setTime(tx.Now())
+		r.encoder.AppendEvent(kind, new(event))
+	}
+}
+
+// RecordDiscard records a malformed UPDATE that has no earlier route to withdraw.
+func (r *Recorder) RecordDiscard(tx *rib.Tx, prefix bgp.Prefix, peer string) {
+	if r.encoder != nil && (r.recordsAll || r.isSampled(prefix)) {
+		r.setTime(tx.Now())
+		r.encoder.AppendRoute(transition.KindRoute, &transition.Route{Prefix: prefix.Netip(), Peer: peer, Cause: transition.CauseMalformed}, 0)
+	}
+}
+
+// OnRouteChange implements rib.Observer.
+func (r *Recorder) OnRouteChange(tx *rib.Tx, change rib.Change) {
+	prefix := tx.GetPrefix(change.Index)
+	isSampled := r.isSampled(prefix)
+	switch {
+	case isSampled:
+	case change.SignaturesOnly && change.Current.State == change.Previous.State && change.Current.State.IsUsable():
+		r.setTime(tx.Now())
+		r.resignCount, r.resignSource = r.resignCount+1, change.Source
+		return
+	case !r.recordsAll:
+		return
+	}
+	r.setTime(tx.Now())
+	r.addRoute(&tx.ReadTx, transition.KindRoute, cmp.Or(change.Current, change.Previous), isSampled && change.Current.State != model.RouteAbsent, transition.Route{
+		Prefix: prefix.Netip(), Peer: change.Source.Name(), PreviousState: change.Previous.State, State: change.Current.State,
+		Cause: tx.Cause(), SignaturesOnly: change.SignaturesOnly, WasUsable: change.WasUsable, Usable: change.Usable,
+	})
+}
+
+// OnBestChange implements rib.Observer.
+func (r *Recorder) OnBestChange(tx *rib.Tx, index rib.Index, previousState model.RouteState) {
+	r.setTime(tx.Now())
+	r.addBest(&tx.ReadTx, index, previousState, tx.Cause())
+}
+
+// OnKeyUsageChange implements rib.Observer.
+func (r *Recorder) OnKeyUsageChange(tx *rib.Tx, id model.KeyID, inUse bool) {
+	r.RecordEvent(tx, transition.KindKeyUsage, transition.Event{Key: id, InUse: inUse})
+}
+
+// OnCommit implements rib.Observer. A transaction has the re-signs of at most one source.
+func (r *Recorder) OnCommit() (needsFlush bool) {
+	if r.resignCount > 0 {
+		r.encoder.AppendEvent(transition.KindResigns, &transition.Event{Peer: r.resignSource.Name(), Count: r.resignCount})
+		r.resignCount = 0
+	}
+	if r.encoder.Size() == 0 {
+		return false
+	}
+	r.chunks = r.encoder.TakeChunks(r.chunks)
+	r.queueMutex.Lock()
+	defer r.queueMutex.Unlock()
+	if r.failure == nil {
+		r.queued = append(r.queued, r.chunks...)
+	}
+	if cap(r.chunks) > maxSpareSize {
+		r.chunks = nil
+	}
+	return r.failure == nil
+}
+
+// Flush implements rib.Observer. It returns once the records of all ended transactions are written.
+func (r *Recorder) Flush() {
+	r.fileMutex.Lock()
+	defer r.fileMutex.Unlock()
+	r.queueMutex.Lock()
+	chunks := r.queued
+	r.queued, r.spare = r.spare[:0], nil
+	if cap(chunks) <= maxSpareSize {
+		r.spare = chunks
+	}
+	r.queueMutex.Unlock()
+	if len(chunks) == 0 {
+		return
+	}
+	if _, err := r.file.Write(chunks); err != nil {
+		r.queueMutex.Lock()
+		r.queued, r.failure = nil, err
+		r.queueMutex.Unlock()
+		r.onFailure(err)
+	}
+}

@@ -1,0 +1,94 @@
+package rib
+
+import (
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/policy"
+)
+
+// Change describes how a source's routes to a prefix changed.
+type Change struct {
+	Source *Source
+	Index  Index
+	// Previous and Current are the latest received routes. Previous has no signatures.
+	Previous, Current Route
+	// SignaturesOnly means that Current equals the previously usable route but for keys and signatures.
+	SignaturesOnly    bool
+	WasUsable, Usable bool
+}
+
+// Observer is told of every change while it happens. It may read the table.
+type Observer interface {
+	// OnRouteChange directly precedes the OnBestChange that the change causes.
+	OnRouteChange(tx *Tx, change Change)
+	// OnBestChange is not called for a re-sign.
+	OnBestChange(tx *Tx, index Index, previousState model.RouteState)
+	// OnKeyUsageChange means that the first usable route with the key came, or that the last went.
+	OnKeyUsageChange(tx *Tx, id model.KeyID, inUse bool)
+	// OnCommit ends each transaction. If it returns true, Flush follows outside the transaction,
+	// before the channels given to Notify are signalled.
+	OnCommit() (needsFlush bool)
+	Flush()
+}
+
+// SetObserver sets the table's only observer.
+func (t *Tx) SetObserver(observer Observer) { t.observer = observer }
+
+// BestChange names prefixes, as one word of a Set, whose selected routes changed alike.
+type BestChange struct {
+	WordIndex int
+	Mask      uint64
+	// Source is nil if the prefixes have no selected route any more.
+	Source *Source
+	// Flags are those of the accepted attributes. They are zero for a re-sign.
+	Flags policy.Flags
+	// IsResign means that the routes have new signatures and are otherwise the same.
+	IsResign bool
+}
+
+// Subscriber is called at the end of each transaction that changed selected routes. isBulk is true
+// for a chunk of a large change. It must not change the table or keep changes.
+type Subscriber func(tx *Tx, changes []BestChange, isBulk bool)
+
+// Subscribe adds a subscriber for the life of the table.
+func (t *Tx) Subscribe(subscriber Subscriber) { t.subscribers = append(t.subscribers, subscriber) }
+
+// WatchBest adds the prefixes whose selected route changes, other than by a re-sign, to changed, or
+// to bulkChanged if they are part of a large change, and then notifies signal.
+func (t *Tx) WatchBest(changed, bulkChanged *Set, signal chan<- struct{}) {
+	t.Subscribe(func(tx *Tx, changes []BestChange, isBulk bool) {
+		queue := changed
+		if isBulk {
+			queue = bulkChanged
+		}
+		for _, change := range changes {
+			if !change.IsResign {
+				queue.AddWord(change.WordIndex, change.Mask)
+			}
+		}
+		if queue.Len() > 0 {
+			tx.Notify(signal)
+		}
+	})
+}
+
+func (t *Tx) addBestChange(index Index, source *Source, flags policy.Flags, isResign bool) {
+	wordIndex, bit := int(index/64), uint64(1)<<(index%64)
+	if count := len(t.bestChanges); count > 0 {
+		last := &t.bestChanges[count-1]
+		if last.WordIndex == wordIndex && last.Mask&bit == 0 && last.Source == source && last.Flags == flags && last.IsResign == isResign {
+			last.Mask |= bit
+			return
+		}
+	}
+	t.bestChanges = append(t.bestChanges, BestChange{wordIndex, bit, source, flags, isResign})
+}
+
+func (t *Tx) publishChanges() (needsFlush bool) {
+	if len(t.bestChanges) > 0 {
+		for _, subscriber := range t.subscribers {
+			subscriber(t, t.bestChanges, t.isBulk)
+		}
+		t.bestChanges = t.bestChanges[:0]
+	}
+	return t.observer != nil && t.observer.OnCommit()
+}

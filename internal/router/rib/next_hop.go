@@ -1,0 +1,82 @@
+package rib
+
+import (
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/transition"
+)
+
+// NextHopTracker is told, within a transaction, when the first accepted route with a next hop comes
+// and when the last goes. Without a tracker, every next hop is resolvable.
+type NextHopTracker interface {
+	OnNextHopAdded(nextHop policy.NextHop) (isResolvable bool)
+	OnNextHopRemoved(nextHop policy.NextHop)
+}
+
+type nextHopValue struct {
+	isResolvable bool
+	scope        Scope
+}
+
+// SetNextHopTracker must be called before the table has routes.
+func (t *Tx) SetNextHopTracker(tracker NextHopTracker) { t.nextHopTracker = tracker }
+
+func (t *Tx) acquireNextHop(nextHop policy.NextHop) uint32 {
+	if nextHop == (policy.NextHop{}) {
+		return 0
+	}
+	offset, isNew := t.nextHops.acquire(&nextHop)
+	if isNew {
+		t.nextHops.getEntry(offset).value.isResolvable = t.nextHopTracker == nil || t.nextHopTracker.OnNextHopAdded(nextHop)
+	}
+	return offset
+}
+
+func (t *Tx) releaseNextHop(offset uint32) {
+	if offset == 0 {
+		return
+	}
+	nextHop := t.nextHops.getEntry(offset).id
+	if t.nextHops.release(offset) && t.nextHopTracker != nil {
+		t.nextHopTracker.OnNextHopRemoved(nextHop)
+	}
+}
+
+// getNextHop returns nil for a next hop that needs no resolution.
+func (t *ReadTx) getNextHop(path PathID) *nextHopValue {
+	if offset := t.headers.getEntry(t.getRecord(path).header).value.nextHop; offset != 0 {
+		return &t.nextHops.getEntry(offset).value
+	}
+	return nil
+}
+
+// IsResolvable reports whether the next hop of a path permits its selection (RFC 4271 section 9.1.2).
+func (t *ReadTx) IsResolvable(path PathID) bool {
+	nextHop := t.getNextHop(path)
+	return nextHop == nil || nextHop.isResolvable
+}
+
+// GetNextHopScope returns the scope of the routes that have one of the next hops.
+func (t *ReadTx) GetNextHopScope(nextHops ...policy.NextHop) (scope Scope) {
+	for _, nextHop := range nextHops {
+		if offset, _ := t.nextHops.find(&nextHop); offset != 0 {
+			scope.Merge(t.nextHops.getEntry(offset).value.scope)
+		}
+	}
+	return scope
+}
+
+// SetNextHopsResolvable changes the resolvability of next hops, ignoring those that no route has,
+// and returns once the affected prefixes have been selected again.
+func (t *Table) SetNextHopsResolvable(resolvability map[policy.NextHop]bool) {
+	t.changeSelection(transition.CauseNextHop, func(tx *Tx) (scope Scope) {
+		for nextHop, isResolvable := range resolvability {
+			if offset, _ := tx.nextHops.find(&nextHop); offset != 0 {
+				if value := &tx.nextHops.getEntry(offset).value; value.isResolvable != isResolvable {
+					value.isResolvable = isResolvable
+					scope.Merge(value.scope)
+				}
+			}
+		}
+		return scope
+	})
+}

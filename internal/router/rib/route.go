@@ -1,0 +1,206 @@
+package rib
+
+import (
+	"iter"
+	"time"
+	"unsafe"
+
+	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/policy"
+)
+
+// Route describes a stored route. The zero value stands for none.
+// A source has two routes to a prefix only while a pending route waits to replace its usable predecessor.
+type Route struct {
+	Source *Source
+	Path   PathID
+	// block is the offset of the route's signatureBlock, or 0.
+	block uint32
+	State model.RouteState
+	// Reason says why the import policy rejected the route.
+	Reason policy.Reason
+	// IsRetained means that only graceful restart keeps the route.
+	IsBest, IsRetained bool
+}
+
+// candidate is the stored form of a route. The zero value stands for none.
+type candidate struct {
+	// reference is a PathID, or with flagSigned the offset of a signatureBlock.
+	// With flagList it is the offset of a list of candidates, and source is that list's length.
+	reference uint32
+	source    uint16
+	reason    policy.Reason
+	flags     uint8
+}
+
+// The low bits of candidate.flags hold the state.
+const (
+	stateMask = 1<<3 - 1
+	// flagSelected can be set only on a prefix's first candidate.
+	flagSelected   = 1 << 3
+	flagSigned     = 1 << 4
+	flagGeneration = 1 << 5
+	flagList       = 1 << 6
+)
+
+func (c candidate) getState() model.RouteState { return model.RouteState(c.flags & stateMask) }
+func (c candidate) isPresent() bool            { return c.flags != 0 }
+func (c candidate) isSigned() bool             { return c.flags&flagSigned != 0 }
+func (c candidate) isSelected() bool           { return c.flags&flagSelected != 0 }
+
+// signatureBlock is followed in memory by one signature per hop and, for a pending route, by pendingTimes.
+type signatureBlock struct {
+	path     PathID
+	hopCount uint16
+	// changedHopCount is the number of most recent hops that the last re-sign changed.
+	changedHopCount uint16
+}
+
+type pendingTimes struct {
+	arrivalTime time.Duration
+	// changeTime is the arrival time of the first successor that differed from the predecessor in
+	// more than signatures, or NoChangeTime.
+	changeTime time.Duration
+}
+
+const (
+	signatureWords    = int(unsafe.Sizeof(p256.Signature{})) / wordSize
+	pendingTimesWords = int(unsafe.Sizeof(pendingTimes{})) / wordSize
+)
+
+func (b *signatureBlock) getSignatures() []p256.Signature {
+	return unsafe.Slice((*p256.Signature)(unsafe.Add(unsafe.Pointer(b), wordSize)), b.hopCount)
+}
+
+func (b *signatureBlock) getPendingTimes() *pendingTimes {
+	return (*pendingTimes)(unsafe.Add(unsafe.Pointer(b), (1+int(b.hopCount)*signatureWords)*wordSize))
+}
+
+func (t *ReadTx) getBlock(offset uint32) *signatureBlock {
+	return (*signatureBlock)(unsafe.Pointer(&t.words.items[offset]))
+}
+
+func (t *ReadTx) getPath(stored candidate) PathID {
+	if stored.isSigned() {
+		return t.getBlock(stored.reference).path
+	}
+	return PathID(stored.reference)
+}
+
+// getCandidates returns table memory, which is valid until the next allocation.
+func (t *ReadTx) getCandidates(index Index) []candidate {
+	switch entry := &t.entries.items[index]; {
+	case entry.flags&flagList != 0:
+		return unsafe.Slice((*candidate)(unsafe.Pointer(&t.words.items[entry.reference])), entry.source)
+	case entry.flags != 0:
+		return unsafe.Slice(entry, 1)
+	default:
+		return nil
+	}
+}
+
+// resizeCandidates changes the length of a prefix's list, whose added elements the caller must set.
+func (t *Tx) resizeCandidates(index Index, length int) []candidate {
+	entry := &t.entries.items[index]
+	previous, resized := *entry, candidate{}
+	switch {
+	case length > 1 && previous.flags&flagList != 0 && roundWordCount(length) == roundWordCount(int(previous.source)):
+		entry.source = uint16(length)
+		return t.getCandidates(index)
+	case length > 1:
+		resized = candidate{reference: t.words.allocate(roundWordCount(length)), source: uint16(length), flags: flagList}
+		copy(unsafe.Slice((*candidate)(unsafe.Pointer(&t.words.items[resized.reference])), length), t.getCandidates(index))
+	case length == 1 && previous.isPresent():
+		resized = t.getCandidates(index)[0]
+	case length == 0:
+		t.vacant.Add(index)
+	}
+	if previous.flags&flagList != 0 {
+		t.words.release(previous.reference)
+	} else if !previous.isPresent() {
+		t.vacant.Remove(index)
+	}
+	*entry = resized
+	if length == 1 {
+		return unsafe.Slice(entry, 1)
+	}
+	return t.getCandidates(index)
+}
+
+// findCandidates returns a source's usable route to a prefix, and the one that it sent last.
+func (t *ReadTx) findCandidates(source *Source, index Index) (usable, latest candidate) {
+	for _, stored := range t.getCandidates(index) {
+		switch {
+		case stored.source != source.number:
+		case stored.getState().IsUsable():
+			usable = stored
+		default:
+			latest = stored
+		}
+	}
+	if !latest.isPresent() {
+		latest = usable
+	}
+	return usable, latest
+}
+
+func (t *ReadTx) describeRoute(stored candidate) (route Route) {
+	if stored.isPresent() {
+		source := t.sources[stored.source]
+		route.Source, route.Path, route.State, route.Reason = source, PathID(stored.reference), stored.getState(), stored.reason
+		route.IsBest, route.IsRetained = stored.isSelected(), stored.flags&flagGeneration != source.generation
+		if stored.isSigned() {
+			route.Path, route.block = t.getBlock(stored.reference).path, stored.reference
+		}
+	}
+	return route
+}
+
+func (t *ReadTx) getSelected(index Index) candidate {
+	if candidates := t.getCandidates(index); len(candidates) > 0 && candidates[0].isSelected() {
+		return candidates[0]
+	}
+	return candidate{}
+}
+
+// GetBest returns the selected route to a prefix.
+func (t *ReadTx) GetBest(index Index) Route { return t.describeRoute(t.getSelected(index)) }
+
+// GetLatest returns the route to a prefix that source sent last.
+func (t *ReadTx) GetLatest(source *Source, index Index) Route {
+	_, latest := t.findCandidates(source, index)
+	return t.describeRoute(latest)
+}
+
+// Routes yields the routes to a prefix, the selected one first. The table must not change meanwhile.
+func (t *ReadTx) Routes(index Index) iter.Seq[Route] {
+	return func(yield func(Route) bool) {
+		for _, stored := range t.getCandidates(index) {
+			if !yield(t.describeRoute(stored)) {
+				return
+			}
+		}
+	}
+}
+
+// AppendSignatures appends a route's signatures to dst, the most recent first.
+func (t *ReadTx) AppendSignatures(dst []p256.Signature, route Route) []p256.Signature {
+	if route.block == 0 {
+		return dst
+	}
+	return append(dst, t.getBlock(route.block).getSignatures()...)
+}
+
+// GetChangedHopCount returns how many of a route's most recent hops its last re-sign changed, at most.
+func (t *ReadTx) GetChangedHopCount(route Route) int {
+	if route.block == 0 {
+		return 0
+	}
+	return int(t.getBlock(route.block).changedHopCount)
+}
+
+// GetArrivalTime returns the time that was stored with a pending route.
+func (t *ReadTx) GetArrivalTime(route Route) time.Duration {
+	return t.getBlock(route.block).getPendingTimes().arrivalTime
+}
