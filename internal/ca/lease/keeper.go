@@ -111,6 +111,8 @@ func (k *Keeper) GetStatus() api.LeaseStatus {
 	}
 	if k.lastError != nil {
 		status.Error = k.lastError.Error()
+	} else if silence := time.Since(k.answeredAt); !k.answeredAt.IsZero() && silence > k.options.Duration/2 {
+		status.Error = "the repository has not answered for " + silence.Round(time.Millisecond).String()
 	}
 	return status
 }

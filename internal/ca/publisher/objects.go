@@ -55,6 +55,7 @@ func (p *Publisher) buildObjects(desired *Desired, roas objectSet, now time.Time
 	}
 	// The clock keeps numbers increasing even if the disk and the repository both lose their state.
 	p.state.Number = selectLargest(new(big.Int).Add(p.state.Number, big.NewInt(1)), big.NewInt(now.UnixMilli()))
+	p.state.ThisUpdate = computeThisUpdate(p.state.ThisUpdate, now.Truncate(time.Second))
 	for _, issuer := range issuers {
 		if err := p.addCRLAndManifest(objects, issuer, revocations, now); err != nil {
 			return nil, nil, err
@@ -112,10 +113,7 @@ func computeThisUpdate(previous, now time.Time) time.Time {
 
 func (p *Publisher) addCRLAndManifest(objects objectSet, issuer *rpki.Issuer, revocations RevocationSet, now time.Time) error {
 	number, manifestName := p.state.Number, issuer.GetManifestName()
-	validity := ComputeValidity(now, p.options.ManifestLifetime)
-	if previous := p.point.Load().objects[manifestName].certificate; previous != nil {
-		validity.NotBefore = computeThisUpdate(previous.NotBefore, now)
-	}
+	validity := rpki.Validity{NotBefore: p.state.ThisUpdate, NotAfter: now.Add(p.options.ManifestLifetime)}
 	entries := make([]rpki.Revocation, 0, len(revocations))
 	for serial, entry := range revocations {
 		serialNumber, valid := new(big.Int).SetString(serial, 16)

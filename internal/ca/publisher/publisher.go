@@ -64,6 +64,8 @@ type State struct {
 	// Number is the highest manifest and CRL number issued.
 	Number      *big.Int      `json:"number"`
 	Revocations RevocationSet `json:"revocations"`
+	// ThisUpdate is the start of the validity of the latest manifest issued.
+	ThisUpdate time.Time `json:"this_update,omitzero"`
 	// ManifestExpiresAt belongs to a manifest that the repository acknowledged.
 	ManifestExpiresAt time.Time `json:"manifest_expires_at,omitzero"`
 }

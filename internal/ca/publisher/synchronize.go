@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -146,6 +147,7 @@ func (p *Publisher) mergeCRLs(objects objectSet, issuers []*rpki.Issuer) (int, e
 			return 0, err
 		}
 		p.state.Number = selectLargest(p.state.Number, summary.ManifestNumber, summary.CRLNumber)
+		p.state.ThisUpdate = clock.SelectLater(p.state.ThisUpdate, summary.Manifest.Validity.NotBefore)
 		for _, entry := range summary.CRL.Revocations {
 			p.state.Revocations.AddSerial(FormatSerial(entry.SerialNumber), entry.RevokedAt, entry.RevokedAt.Add(maxCertificateLifetime))
 		}
