@@ -33,6 +33,7 @@ func newFleetCommand(usage, summary string, checkArguments cobra.PositionalArgs,
 			return err
 		}
 		defer daemons.Close()
+		daemons.Notify = func(text string) { command.PrintErrln(text) }
 		return run(command, daemons, arguments)
 	}
 	flags := command.Flags()

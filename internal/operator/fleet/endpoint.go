@@ -26,6 +26,20 @@ type Endpoint struct {
 	identity  atomic.Pointer[identity.Identity] // nil until known
 	timeout   time.Duration
 	getClient func() (*httpapi.Client, error)
+	// group is set if requests go to the active CA among several, which is then active.
+	group  *caGroup
+	active atomic.Pointer[Endpoint]
+}
+
+// acceptServer admits a daemon of the operator's network or of the federation, and any daemon for the
+// federation's operator. The certificate, not the daemon's answers, determines its identity.
+func (e *Endpoint) acceptServer(server, operator identity.Identity) bool {
+	isAccepted := server.ASN == operator.ASN || server.IsFederation() || operator.IsFederation()
+	if isAccepted {
+		e.identity.CompareAndSwap(nil, &server)
+	}
+	known := e.GetIdentity()
+	return isAccepted && known.ASN == server.ASN && known.Role == server.Role
 }
 
 // GetIdentity returns the daemon's identity, or the zero Identity if the daemon
@@ -45,10 +59,10 @@ func (e *Endpoint) String() string {
 	return e.Address
 }
 
-// FetchHealth returns the daemon's health and records its identity.
+// FetchHealth returns the daemon's health, with the identity that its certificate or the list of nodes gives.
 func (e *Endpoint) FetchHealth(ctx context.Context) (health daemon.Health, err error) {
 	if err = e.Get(ctx, daemon.HealthPath, &health); err == nil {
-		e.identity.Store(new(health.Identity))
+		health.Identity = e.GetIdentity()
 	}
 	return health, err
 }
@@ -72,6 +86,9 @@ func (e *Endpoint) Post(ctx context.Context, path string, input, output any) err
 }
 
 func (e *Endpoint) sendRequest(ctx context.Context, method, path string, input, output any) error {
+	if e.group != nil {
+		return e.sendToActive(ctx, method, path, input, output)
+	}
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
 	defer cancel()
 	return e.sendWithoutTimeout(ctx, method, path, input, output)

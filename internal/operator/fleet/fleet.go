@@ -4,6 +4,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -25,12 +26,16 @@ const maxConcurrentRequests = 128
 // Fleet is a set of daemons and the credentials that reach them.
 type Fleet struct {
 	Endpoints []*Endpoint
+	// Notify receives a line for the operator when a search has to wait.
+	Notify func(string)
 
 	// source names where the list of daemons came from, for error messages.
 	source string
 	// nodes is nil if the daemons' identities are learned by connecting to them.
 	nodes       []Node
 	closeClient func()
+	// operatorASN is the network of the credentials, if one set of them reaches every daemon.
+	operatorASN uint32
 }
 
 // Node is a daemon whose identity is known in advance.
@@ -44,7 +49,7 @@ type Node struct {
 
 // OpenNodes returns the fleet of nodes, which source names. timeout limits each request.
 func OpenNodes(source string, nodes []Node, closeClients func(), timeout time.Duration) *Fleet {
-	fleet := &Fleet{source: source, nodes: nodes, closeClient: closeClients}
+	fleet := &Fleet{Notify: func(string) {}, source: source, nodes: nodes, closeClient: closeClients}
 	for _, node := range nodes {
 		endpoint := &Endpoint{Address: node.Address, timeout: timeout, getClient: node.GetClient}
 		endpoint.identity.Store(&node.Identity)
@@ -55,9 +60,13 @@ func OpenNodes(source string, nodes []Node, closeClients func(), timeout time.Du
 
 // OpenServers returns the daemons at servers, each "https://host:port" or "host:port".
 func OpenServers(servers []string, credentials *identity.Credentials, timeout time.Duration) (*Fleet, error) {
-	client := httpapi.NewClient(credentials, identity.AcceptAny)
-	getClient := func() (*httpapi.Client, error) { return client, nil }
-	fleet := &Fleet{source: "the --server list", closeClient: client.Close}
+	var clients []*httpapi.Client
+	fleet := OpenNodes("the --server list", nil, func() {
+		for _, client := range clients {
+			client.Close()
+		}
+	}, timeout)
+	fleet.operatorASN = credentials.Identity().ASN
 	listed := map[string]bool{}
 	for _, server := range servers {
 		address := strings.TrimSuffix(strings.TrimPrefix(strings.TrimSpace(server), "https://"), "/")
@@ -66,7 +75,10 @@ func OpenServers(servers []string, credentials *identity.Credentials, timeout ti
 		}
 		if !listed[address] {
 			listed[address] = true
-			fleet.Endpoints = append(fleet.Endpoints, &Endpoint{Address: address, timeout: timeout, getClient: getClient})
+			endpoint := &Endpoint{Address: address, timeout: timeout}
+			client := httpapi.NewClient(credentials, func(server identity.Identity) bool { return endpoint.acceptServer(server, credentials.Identity()) })
+			endpoint.getClient = func() (*httpapi.Client, error) { return client, nil }
+			fleet.Endpoints, clients = append(fleet.Endpoints, endpoint), append(clients, client)
 		}
 	}
 	return fleet, nil
@@ -95,9 +107,9 @@ func Query[T any](ctx context.Context, f *Fleet, include func(identity.Identity)
 	return append([]T{}, slices.Concat(results...)...), errors.Join(failures...)
 }
 
-// QueryList is Query for a path that returns a JSON array.
+// QueryList is QueryActiveCAs for a path that returns a JSON array.
 func QueryList[T any](ctx context.Context, f *Fleet, include func(identity.Identity) bool, path string) ([]T, error) {
-	return Query(ctx, f, include, func(endpoint *Endpoint) (items []T, err error) {
+	return QueryActiveCAs(ctx, f, include, func(endpoint *Endpoint) (items []T, err error) {
 		err = endpoint.Get(ctx, path, &items)
 		return items, err
 	})
@@ -105,50 +117,47 @@ func QueryList[T any](ctx context.Context, f *Fleet, include func(identity.Ident
 
 // VisitEndpoints calls visit concurrently for every endpoint and waits for all calls.
 func (f *Fleet) VisitEndpoints(visit func(index int, endpoint *Endpoint)) {
+	visitConcurrently(f.Endpoints, visit)
+}
+
+func visitConcurrently[T any](items []T, visit func(index int, item T)) {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentRequests)
-	for index, endpoint := range f.Endpoints {
+	for index, item := range items {
 		group.Go(func() error {
-			visit(index, endpoint)
+			visit(index, item)
 			return nil
 		})
 	}
 	_ = group.Wait()
 }
 
-// findEndpoint returns a daemon that include and match select. It returns at
-// the first match, so that an unreachable daemon cannot delay an emergency.
-func (f *Fleet) findEndpoint(ctx context.Context, notFound error, include func(identity.Identity) bool, match func(context.Context, *Endpoint) (bool, error)) (*Endpoint, error) {
+// matchFunc reports whether a CA is the one that a search is for.
+type matchFunc func(context.Context, *Endpoint) (bool, error)
+
+func selectFirstMatch(matches []*Endpoint, queryErr, notFound error) (*Endpoint, error) {
+	if match := cmp.Or(matches...); match != nil {
+		return match, nil
+	}
+	return nil, cmp.Or(queryErr, notFound)
+}
+
+// FindRouter returns the router with the given name. It returns at the first match, so that an
+// unreachable daemon cannot delay it.
+func (f *Fleet) FindRouter(ctx context.Context, name string) (*Endpoint, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	include := func(node identity.Identity) bool { return node.Role == identity.RoleRouter && node.Name == name }
 	matches, err := Query(ctx, f, include, func(endpoint *Endpoint) ([]*Endpoint, error) {
-		if match != nil {
-			if matched, err := match(ctx, endpoint); !matched {
-				return nil, err
-			}
-		}
 		cancel()
 		return []*Endpoint{endpoint}, nil
 	})
-	switch {
-	case len(matches) > 0:
-		return matches[0], nil
-	case err != nil:
-		return nil, err
-	default:
-		return nil, notFound
-	}
-}
-
-// FindRouter returns the router with the given name.
-func (f *Fleet) FindRouter(ctx context.Context, name string) (*Endpoint, error) {
-	return f.findEndpoint(ctx, f.newUnknownRouterError(name),
-		func(node identity.Identity) bool { return node.Role == identity.RoleRouter && node.Name == name }, nil)
+	return selectFirstMatch(matches, err, f.newUnknownRouterError(name))
 }
 
 // FindTrustAnchor returns the federation's CA.
 func (f *Fleet) FindTrustAnchor(ctx context.Context) (*Endpoint, error) {
-	return f.findEndpoint(ctx, config.InputErrorf("no trust anchor in %s", f.source),
+	return f.findActiveCA(ctx, config.InputErrorf("no trust anchor in %s", f.source),
 		identity.AcceptRole(identity.FederationASN, identity.RoleCA), nil)
 }
 
@@ -156,7 +165,7 @@ func (f *Fleet) FindTrustAnchor(ctx context.Context) (*Endpoint, error) {
 func (f *Fleet) FindRouterCA(ctx context.Context, name string) (*Endpoint, error) {
 	notFound := config.InputErrorf("no CA in %s manages a router named %q", f.source, name)
 	if f.nodes == nil {
-		return f.findEndpoint(ctx, notFound, IsMemberCA,
+		return f.findActiveCA(ctx, notFound, IsMemberCA,
 			matchListItem(api.PathRollovers, func(status api.RolloverStatus) bool { return status.Router == name }))
 	}
 	index := slices.IndexFunc(f.nodes, func(node Node) bool { return node.Role == identity.RoleRouter && node.Name == name })
@@ -167,16 +176,16 @@ func (f *Fleet) FindRouterCA(ctx context.Context, name string) (*Endpoint, error
 	if !router.Signing {
 		return nil, config.InputErrorf("router %q does not sign, so it has no key", name)
 	}
-	return f.findEndpoint(ctx, notFound, identity.AcceptRole(router.ASN, identity.RoleCA), nil)
+	return f.findActiveCA(ctx, notFound, identity.AcceptRole(router.ASN, identity.RoleCA), nil)
 }
 
 // FindKeyCA returns the CA that certified the key ski.
 func (f *Fleet) FindKeyCA(ctx context.Context, ski model.SKI) (*Endpoint, error) {
-	return f.findEndpoint(ctx, config.InputErrorf("no CA in %s has a key with SKI %s", f.source, ski), IsMemberCA,
+	return f.findActiveCA(ctx, config.InputErrorf("no CA in %s has a key with SKI %s", f.source, ski), IsMemberCA,
 		matchListItem(api.PathKeys, func(key api.Key) bool { return key.SKI == ski }))
 }
 
-func matchListItem[T any](path string, match func(T) bool) func(context.Context, *Endpoint) (bool, error) {
+func matchListItem[T any](path string, match func(T) bool) matchFunc {
 	return func(ctx context.Context, endpoint *Endpoint) (bool, error) {
 		var items []T
 		err := endpoint.Get(ctx, path, &items)

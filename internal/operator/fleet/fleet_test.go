@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -25,19 +27,24 @@ func openListener(t *testing.T) net.Listener {
 	return listener
 }
 
+// serveResponses starts a daemon that answers each path with a fixed value.
+func serveResponses(t *testing.T, credentials *identity.Credentials, responses map[string]any) net.Listener {
+	mux, listener := httpapi.NewMux(credentials), openListener(t)
+	for path, response := range responses {
+		httpapi.HandleQuery(mux, path, httpapi.AllowAnyNetwork(), func(*http.Request) (any, error) { return response, nil })
+	}
+	go func() {
+		_ = httpapi.Serve(t.Context(), tls.NewListener(listener, credentials.NewServerConfig(true)), mux, slog.Default())
+	}()
+	return listener
+}
+
 func TestUnreachableDaemonDoesNotHideOthers(t *testing.T) {
 	credentials := identitytest.NewFederation(t).IssueCredentials(64500, identity.RoleCA, "ca")
-	mux := httpapi.NewMux(credentials)
-	for path, response := range map[string]any{
+	unresponsive, responsive := openListener(t), serveResponses(t, credentials, map[string]any{
 		daemon.HealthPath: daemon.Health{Identity: credentials.Identity()},
 		api.PathRollovers: []api.RolloverStatus{{Router: "r1"}},
-	} {
-		httpapi.HandleQuery(mux, path, httpapi.AllowRead, func(*http.Request) (any, error) { return response, nil })
-	}
-	unresponsive, responsive := openListener(t), openListener(t)
-	go func() {
-		_ = httpapi.Serve(t.Context(), tls.NewListener(responsive, credentials.NewServerConfig(true)), mux, slog.Default())
-	}()
+	})
 	daemons, err := OpenServers([]string{unresponsive.Addr().String(), "https://" + responsive.Addr().String() + "/"}, credentials, time.Hour)
 	if err != nil {
 		t.Fatal(err)
@@ -47,7 +54,7 @@ func TestUnreachableDaemonDoesNotHideOthers(t *testing.T) {
 	client, _ := daemons.Endpoints[0].getClient()
 	client.HTTP.Transport.(*http.Transport).TLSHandshakeTimeout = 0
 
-	if actual, err := daemons.FindRouterCA(t.Context(), "r1"); actual != daemons.Endpoints[1] {
+	if actual, err := daemons.FindRouterCA(t.Context(), "r1"); err != nil || actual.Address != daemons.Endpoints[1].Address {
 		t.Errorf("CA = %v, %v; expected the responsive daemon", actual, err)
 	}
 	_ = unresponsive.Close()
@@ -55,4 +62,32 @@ func TestUnreachableDaemonDoesNotHideOthers(t *testing.T) {
 	if len(rows) != 1 || err == nil || !strings.Contains(err.Error(), unresponsive.Addr().String()) {
 		t.Errorf("rows = %v, error = %v; expected one row and the failed address", rows, err)
 	}
+}
+
+func TestCertificateDeterminesTheIdentityOfADaemon(t *testing.T) {
+	federation := identitytest.NewFederation(t)
+	member := serveResponses(t, federation.IssueCredentials(64501, identity.RoleCA, "ca"), map[string]any{
+		daemon.HealthPath: daemon.Health{Identity: identity.Identity{Role: identity.RoleCA, Name: "ta"}},
+	})
+	daemons, err := OpenServers([]string{member.Addr().String()}, federation.IssueCredentials(0, identity.RoleOperator, "operator"), time.Minute)
+	require.NoError(t, err)
+	defer daemons.Close()
+	_, err = daemons.FindTrustAnchor(t.Context())
+	require.ErrorContains(t, err, "no trust anchor")
+}
+
+func TestListsComeFromTheActiveCABesideADeadOneAndAStandby(t *testing.T) {
+	credentials := identitytest.NewFederation(t).IssueCredentials(64500, identity.RoleCA, "ca")
+	servers := []string{openListener(t).Addr().String()}
+	for _, state := range []string{api.LeaseStandby, api.LeaseActive} {
+		servers = append(servers, serveResponses(t, credentials, map[string]any{
+			daemon.HealthPath: daemon.Health{}, api.PathLease: api.LeaseStatus{State: state}, api.PathRollovers: []api.RolloverStatus{{Router: state}},
+		}).Addr().String())
+	}
+	daemons, err := OpenServers(servers, credentials, time.Hour)
+	require.NoError(t, err)
+	defer daemons.Close()
+	rows, err := QueryList[api.RolloverStatus](t.Context(), daemons, IsMemberCA, api.PathRollovers)
+	require.NoError(t, err)
+	require.Equal(t, []api.RolloverStatus{{Router: api.LeaseActive}}, rows)
 }

@@ -1,0 +1,225 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+const (
+	// siblingTimeout is how long the other CAs of a network may take to answer after the first one.
+	siblingTimeout = 2 * time.Second
+	// takeoverTimeout outlasts the longest lease.
+	takeoverTimeout      = 2 * time.Minute
+	takeoverPollInterval = 100 * time.Millisecond
+)
+
+var errTakeoverPending = errors.New("the active CA does not answer, and a standby is waiting for its lease to expire")
+
+// caGroup holds daemons among which there may be several CAs of one network.
+type caGroup struct {
+	endpoints []*Endpoint
+	include   func(identity.Identity) bool
+	notify    func(string)
+}
+
+// groupCAs groups the daemons that are, or may be, CAs which include selects.
+func (f *Fleet) groupCAs(include func(identity.Identity) bool) (groups []*caGroup) {
+	isSelected := func(node identity.Identity) bool { return node.Role == identity.RoleCA && include(node) }
+	groupsByASN := map[uint32]*caGroup{}
+	for _, endpoint := range f.Endpoints {
+		node := endpoint.GetIdentity()
+		hasNetwork := node.Role != "" || f.operatorASN != identity.FederationASN
+		if node.Role == "" {
+			node.ASN = f.operatorASN // A member's operator can read no other network's CA.
+		} else if !isSelected(node) {
+			continue
+		}
+		group := groupsByASN[node.ASN]
+		if group == nil || !hasNetwork {
+			group = &caGroup{include: isSelected, notify: f.Notify}
+			groups = append(groups, group)
+		}
+		if hasNetwork {
+			groupsByASN[node.ASN] = group
+		}
+		group.endpoints = append(group.endpoints, endpoint)
+	}
+	return groups
+}
+
+// fetchLease returns the zero status for a daemon that the group does not select.
+func (g *caGroup) fetchLease(ctx context.Context, endpoint *Endpoint) (status api.LeaseStatus, err error) {
+	node, err := endpoint.resolveIdentity(ctx)
+	if err != nil || !g.include(node) {
+		return status, err
+	}
+	if err = endpoint.Get(ctx, api.PathLease, &status); httpapi.GetStatus(err) == http.StatusNotFound {
+		return api.LeaseStatus{State: api.LeaseAcquiring}, nil // A CA of v0.1.0 works without a lease.
+	}
+	return status, err
+}
+
+func isConfirmedActive(status api.LeaseStatus) bool {
+	return status.State == api.LeaseActive && status.Error == ""
+}
+
+// selectActive returns the CA that holds the lease, or else one that is cut off from the repository.
+// With a standby that will take over, it returns errTakeoverPending as well. It returns nil and no
+// error if the group has no CA.
+func (g *caGroup) selectActive(ctx context.Context) (*Endpoint, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	startTimeout := sync.OnceFunc(func() { time.AfterFunc(siblingTimeout, cancel) })
+	statuses, failures := make([]api.LeaseStatus, len(g.endpoints)), make([]error, len(g.endpoints))
+	visitConcurrently(g.endpoints, func(index int, endpoint *Endpoint) {
+		statuses[index], failures[index] = g.fetchLease(ctx, endpoint)
+		if isConfirmedActive(statuses[index]) {
+			cancel()
+		} else if statuses[index].State != "" {
+			startTimeout()
+		}
+	})
+	var unconfirmed *Endpoint
+	for index, status := range statuses {
+		switch endpoint := g.endpoints[index]; {
+		case isConfirmedActive(status):
+			return endpoint, nil
+		case status.State == api.LeaseStandby && status.Error == "":
+			failures[index] = fmt.Errorf("%w: %s reports the holder %s", errTakeoverPending, endpoint, status.Holder)
+		case status.State == api.LeaseStandby:
+			failures[index] = fmt.Errorf("%s is a standby and cannot reach the repository: %s", endpoint, status.Error)
+		case status.State != "":
+			unconfirmed = endpoint
+		}
+	}
+	return unconfirmed, errors.Join(failures...)
+}
+
+// waitForActive is selectActive, but waits for a pending takeover if the holder may be in the group.
+func (g *caGroup) waitForActive(ctx context.Context) (*Endpoint, error) {
+	notify := sync.OnceFunc(func() { g.notify("Waiting for the standby CA to take over; 'pathseal ca takeover' ends the wait.") })
+	for deadline := time.Now().Add(takeoverTimeout); ; notify() {
+		active, err := g.selectActive(ctx)
+		if !errors.Is(err, errTakeoverPending) || g.countPossibleCAs() == 1 || time.Now().After(deadline) || !clock.Sleep(ctx, takeoverPollInterval) {
+			return active, err
+		}
+	}
+}
+
+func (g *caGroup) countPossibleCAs() (count int) {
+	for _, endpoint := range g.endpoints {
+		if node := endpoint.GetIdentity(); node.Role == "" || g.include(node) {
+			count++
+		}
+	}
+	return count
+}
+
+// QueryActiveCAs is Query for the active CA of each network. It ignores a standby or failed CA
+// beside one that holds the lease.
+func QueryActiveCAs[T any](ctx context.Context, f *Fleet, include func(identity.Identity) bool, fetch func(*Endpoint) ([]T, error)) ([]T, error) {
+	groups := f.groupCAs(include)
+	results, failures := make([][]T, len(groups)), make([]error, len(groups))
+	var activeASNs sync.Map
+	visitConcurrently(groups, func(index int, group *caGroup) {
+		active, err := group.selectActive(ctx)
+		if active != nil {
+			activeASNs.Store(active.GetIdentity().ASN, true)
+			results[index], failures[index] = fetch(active)
+		}
+		failures[index] = errors.Join(failures[index], err)
+	})
+	for index, group := range groups { // A standby of an unknown network had a group of its own.
+		if _, hasActive := activeASNs.Load(group.endpoints[0].GetIdentity().ASN); hasActive && len(group.endpoints) == 1 && errors.Is(failures[index], errTakeoverPending) {
+			failures[index] = nil
+		}
+	}
+	return append([]T{}, slices.Concat(results...)...), errors.Join(failures...)
+}
+
+// findActiveCA returns an active CA that include and match select. It returns at the first match, so
+// that another network's CA cannot delay an emergency. The result follows later takeovers.
+func (f *Fleet) findActiveCA(ctx context.Context, notFound error, include func(identity.Identity) bool, match matchFunc) (*Endpoint, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	groups := f.groupCAs(include)
+	matches, failures := make([]*Endpoint, len(groups)), make([]error, len(groups))
+	visitConcurrently(groups, func(index int, group *caGroup) {
+		active, err := group.waitForActive(ctx)
+		isMatch := active != nil
+		if isMatch && match != nil {
+			isMatch, err = match(ctx, active)
+		}
+		if failures[index] = err; isMatch {
+			matches[index] = active.followTakeovers(group)
+			cancel()
+		}
+	})
+	return selectFirstMatch(matches, errors.Join(failures...), notFound)
+}
+
+// FindActiveCA returns the CA that holds the lease of network asn, which is 0 for the trust anchor.
+func (f *Fleet) FindActiveCA(ctx context.Context, asn uint32) (*Endpoint, error) {
+	return f.findActiveCA(ctx, config.InputErrorf("no CA of AS%d in %s", asn, f.source), identity.AcceptRole(asn, identity.RoleCA), nil)
+}
+
+// followTakeovers returns a copy of e whose requests move to another CA of group when that takes over.
+func (e *Endpoint) followTakeovers(group *caGroup) *Endpoint {
+	if group.countPossibleCAs() == 1 {
+		return e
+	}
+	follower := &Endpoint{Address: e.Address, timeout: e.timeout, getClient: e.getClient, group: group}
+	follower.identity.Store(e.identity.Load())
+	follower.active.Store(e)
+	return follower
+}
+
+// sendToActive repeats a request at the successor only if that cannot carry it out twice.
+func (e *Endpoint) sendToActive(ctx context.Context, method, path string, input, output any) error {
+	previous := e.active.Load()
+	err := previous.sendRequest(ctx, method, path, input, output)
+	status := httpapi.GetStatus(err)
+	if err == nil || !slices.Contains([]int{0, http.StatusConflict, http.StatusServiceUnavailable}, status) {
+		return err
+	}
+	if active, _ := e.group.waitForActive(ctx); active != nil && active != previous {
+		e.active.Store(active)
+		if method == http.MethodGet || status == http.StatusConflict {
+			return active.sendRequest(ctx, method, path, input, output)
+		}
+	}
+	return err
+}
+
+// FindStandbyCA returns the standby CA with the given name or address, or the only standby if name is empty.
+func (f *Fleet) FindStandbyCA(ctx context.Context, name string) (*Endpoint, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isCA := func(node identity.Identity) bool { return node.Role == identity.RoleCA }
+	standbys, err := Query(ctx, f, isCA, func(endpoint *Endpoint) ([]*Endpoint, error) {
+		var status api.LeaseStatus
+		if !slices.Contains([]string{"", endpoint.GetIdentity().Name, endpoint.Address}, name) {
+			return nil, nil
+		}
+		if err := endpoint.Get(ctx, api.PathLease, &status); err != nil || status.State != api.LeaseStandby {
+			return nil, err
+		}
+		time.AfterFunc(siblingTimeout, cancel)
+		return []*Endpoint{endpoint}, nil
+	})
+	if len(standbys) > 1 {
+		return nil, config.InputErrorf("%s has %d such standby CAs: give the name or address of one", f.source, len(standbys))
+	}
+	return selectFirstMatch(standbys, err, config.InputErrorf("no such standby CA in %s", f.source))
+}
