@@ -9,6 +9,7 @@ import (
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 // getRouter accepts a router's name or its node ID.
@@ -24,35 +25,46 @@ func (r *runner) planRollover(e *eventRun) error {
 	if !router.Signing {
 		return fmt.Errorf("router %q does not sign, so it has no key to roll", router.Name)
 	}
-	ca, err := r.lab.GetCA(router.ASN)
+	cas := r.lab.FilterNodes(func(node *inventory.Node) bool { return node.Role == identity.RoleCA && node.ASN == router.ASN })
 	request := api.RolloverRequest{
 		ID: fmt.Sprintf("%s-%d", r.id, len(r.events)), Router: router.Name,
-		Emergency: e.Type == TypeEmergencyRollover, AllKeys: e.AllKeys,
+		Emergency: e.Type == TypeEmergencyRollover, AllKeys: e.AllKeys, Quarantine: e.Quarantine,
 	}
-	e.execute = func(ctx context.Context) error { return r.runRollover(ctx, e, ca, request) }
-	return err
+	e.execute = func(ctx context.Context) error { return r.runRollover(ctx, e, cas, request) }
+	return nil
 }
 
-func (r *runner) runRollover(ctx context.Context, e *eventRun, ca *inventory.Node, request api.RolloverRequest) error {
+func (r *runner) runRollover(ctx context.Context, e *eventRun, cas []*inventory.Node, request api.RolloverRequest) error {
+	// Only the holder of the lease answers, so each failure moves on to the network's next CA.
+	failureCount := 0
+	retryAtActiveCA := func(ctx context.Context, send func(context.Context, *inventory.Node) error) error {
+		return r.retryRequest(ctx, func(ctx context.Context) error {
+			err := send(ctx, cas[failureCount%len(cas)])
+			if err != nil {
+				failureCount++
+			}
+			return err
+		})
+	}
 	var rollover api.Rollover
-	postRequest := func(ctx context.Context) error {
+	postRequest := func(ctx context.Context, ca *inventory.Node) error {
 		if err := r.lab.Post(ctx, ca, api.PathRollovers, request, &rollover); err != nil {
 			return err
 		}
 		return r.followPreemption(ctx, ca, &rollover)
 	}
-	if err := r.retryRequest(ctx, postRequest); err != nil {
+	if err := retryAtActiveCA(ctx, postRequest); err != nil {
 		return err
 	}
 	r.markPhase(e, PhaseStarted)
 	for r.markMilestones(e, &rollover); !rollover.IsFinished(); r.markMilestones(e, &rollover) {
-		err := r.retryRequest(r.completion, func(ctx context.Context) error {
+		err := retryAtActiveCA(r.completion, func(ctx context.Context, ca *inventory.Node) error {
 			// The CA holds the request while the phase is unchanged.
 			var current api.Rollover
 			err := r.lab.Get(ctx, ca, api.PathRollovers+"/"+rollover.ID+"?phase="+rollover.Phase, &current)
 			if httpapi.GetStatus(err) == http.StatusNotFound {
 				// The CA has lost its disk. Repeat the request, as its operator would.
-				return postRequest(ctx)
+				return postRequest(ctx, ca)
 			}
 			if err == nil {
 				err = r.followPreemption(ctx, ca, &current)

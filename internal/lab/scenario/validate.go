@@ -58,6 +58,9 @@ func (e *Event) validateFields() error {
 	}
 	switch e.Type {
 	case TypeScheduledRollover, TypeEmergencyRollover:
+		if e.Quarantine && e.Type != TypeEmergencyRollover {
+			return fmt.Errorf("quarantine requires the type %s", TypeEmergencyRollover)
+		}
 		return checkPresent("router", e.Router != "")
 	case TypeRouteChurn:
 		for index, update := range e.Updates {

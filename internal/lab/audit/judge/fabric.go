@@ -43,6 +43,8 @@ type Fabric struct {
 	signers, cas map[uint32][]*inventory.Node
 	// signedLinks holds the networks that a session between two signing routers joins.
 	signedLinks map[asnPair]bool
+	// reflectors holds the route reflectors of each client.
+	reflectors map[*inventory.Node][]*inventory.Node
 
 	cycle time.Duration
 	// settleTime bounds how long a route change takes to reach a peer.
@@ -59,7 +61,7 @@ func NewFabric(m *inventory.Inventory) *Fabric {
 		inventory: m, routers: map[string]*inventory.Node{}, replicas: m.ListNodes(identity.RoleRepo),
 		peers: map[string][]*inventory.Node{}, relations: map[asnPair]relation{}, signedLinks: map[asnPair]bool{},
 		routerIndexes: map[*inventory.Node]int{}, signers: map[uint32][]*inventory.Node{}, cas: map[uint32][]*inventory.Node{},
-		cycle: m.Cycle.Duration(), clockSkew: singleHostSkew,
+		reflectors: map[*inventory.Node][]*inventory.Node{}, cycle: m.Cycle.Duration(), clockSkew: singleHostSkew,
 	}
 	hosts := map[string]bool{}
 	for _, node := range m.Nodes {
@@ -90,6 +92,9 @@ func NewFabric(m *inventory.Inventory) *Fabric {
 	for _, link := range m.Links {
 		a, b := f.routers[link.RouterA], f.routers[link.RouterB]
 		f.peers[a.Name], f.peers[b.Name] = append(f.peers[a.Name], b), append(f.peers[b.Name], a)
+		if link.ReflectorClient {
+			f.reflectors[a] = append(f.reflectors[a], b)
+		}
 		if a.Signing && b.Signing && a.ASN != b.ASN {
 			f.signedLinks[asnPair{a.ASN, b.ASN}], f.signedLinks[asnPair{b.ASN, a.ASN}] = true, true
 		}

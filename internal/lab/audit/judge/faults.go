@@ -115,8 +115,12 @@ func (h *History) wasReachable(router *inventory.Node, start, end time.Time) boo
 	})
 }
 
-// IsImpaired reports whether router is stopped or isolated by a fault at the given time.
+// IsImpaired reports whether a fault stops or isolates router, or all its route reflectors, at the given time.
 func (h *History) IsImpaired(router *inventory.Node, at time.Time) bool {
+	reflectors := h.reflectors[router]
+	if len(reflectors) > 0 && !slices.ContainsFunc(reflectors, func(reflector *inventory.Node) bool { return !h.IsImpaired(reflector, at) }) {
+		return true
+	}
 	return slices.ContainsFunc(h.faults, func(f *fault) bool {
 		return f.overlapsPeriod(at, at) && f.includes[router.ID] && h.affectsBGP(f)
 	})

@@ -96,11 +96,12 @@ func (j *pathJudge) checkAcceptedRoute(route *transition.Route, getPublicKey fun
 	}
 }
 
-// isExported reports whether valley-free policy and loop detection let peer hold the router's selected route.
+// isExported reports whether valley-free policy, route reflection and loop detection let peer hold the router's selected route.
 func (j *pathJudge) isExported(route *transition.Route, peer *inventory.Node) bool {
 	if peer.ASN == j.router.ASN {
 		source := j.routers[route.Peer]
-		return source == nil || source.ASN != peer.ASN
+		return source == nil || source.ASN != peer.ASN ||
+			source != peer && (slices.Contains(j.reflectors[source], j.router) || slices.Contains(j.reflectors[peer], j.router))
 	}
 	if slices.ContainsFunc(route.Hops, func(hop transition.Hop) bool { return hop.ASN == peer.ASN }) {
 		return false

@@ -55,12 +55,16 @@ func (j *RouterJudge) endPendingRoute(id pendingKey, pending pendingRoute) {
 		// The predecessor serves the routers downstream only until its key is revoked.
 		start = clock.SelectLater(start, j.findSiblingRevocation(pending.key, start.Add(-j.processingTime)))
 	}
+	for _, f := range j.faults {
+		if f.overlapsPeriod(pending.since, j.now) && f.cutsConnection(j.router.ID, id.peer.node.ID, scopeAll) {
+			start = clock.SelectLater(start, f.End) // Until then, the peer could not send the route unsigned.
+		}
+	}
 	end := j.now
 	if j.explainRevocation(pending.key, pending.hops) != ReasonNone {
 		end = clock.SelectEarlier(end, pending.key.revocation.requestedAt)
 	}
-	if duration := end.Sub(start); duration > j.getPendingTimeout() && !j.unaudited.overlapsPeriod(start, end) &&
-		!j.wasCut(j.router.ID, id.peer.node.ID, scopeAll, start, end) {
+	if duration := end.Sub(start); duration > j.getPendingTimeout() && !j.unaudited.overlapsPeriod(start, end) {
 		j.addViolation(P2, "route from %s was withheld for %s for lack of key %s of AS%d, and no unsigned route replaced it",
 			id.peer.node.Name, duration.Round(time.Millisecond), pending.key.SKI, pending.key.ASN)
 	}
