@@ -21,3 +21,9 @@ func (c Cycle) MaxHoldTime() time.Duration {
 func (c Cycle) MaxRestartTime() time.Duration {
 	return max(time.Duration(c)/2, min(c.FreshnessLimit(), 2*time.Minute), time.Second).Truncate(time.Second)
 }
+
+// DrainProgressInterval is how often a router reports changed counts of a drain: several times per
+// EmergencyStallTimeout, and often enough for an operator who watches.
+func (c Cycle) DrainProgressInterval() time.Duration {
+	return min(c.EmergencyStallTimeout()/4, time.Second)
+}

@@ -19,18 +19,13 @@ func (r *router) registerAPI() {
 	handleGet(r, api.PathRouterStatus, r.getStatus)
 	handleGet(r, api.PathRouteSummary, func() api.RouteSummary { return r.getStatus().Routes })
 	handleGet(r, api.PathPeers, r.listPeers)
-	handleGet(r, api.PathSigningKey, r.getSigningKeyStatus)
-	handleGet(r, api.PathView, func() api.ViewStatus {
-		status := r.getViewStatus()
-		status.Caches = r.viewClient.CacheStatuses()
-		return status
-	})
+	handleGet(r, api.PathView, r.describeView)
+	r.registerKeyAPI()
 	httpapi.HandleQuery(mux, "GET "+api.PathRoutes, httpapi.AllowRead, r.handleRouteQuery)
 	mux.HandleFunc("GET "+api.PathTable, httpapi.AllowRead, r.handleTableDump)
 	mux.HandleFunc("GET "+api.PathTableMRT, httpapi.AllowRead, r.handleMRTExport)
 	mux.HandleFunc("POST "+api.PathTableMRT, operators, r.handleMRTImport)
 	httpapi.HandleJSON(mux, "POST "+api.PathOriginate, operators, r.handleOriginate)
-	httpapi.HandleJSON(mux, "POST "+api.PathSigningKey, httpapi.AllowSameNetwork(identity.RoleCA), r.activateKey)
 	httpapi.HandleQuery(mux, "POST "+api.PathRecordAll, operators, func(*http.Request) (struct{}, error) {
 		if r.config.Transitions.File == "" {
 			return struct{}{}, httpapi.Errorf(http.StatusConflict, "the configuration has no [transitions] file")

@@ -45,7 +45,7 @@ func (r *router) handleRouteQuery(request *http.Request) (api.RouteDetail, error
 	}
 	detail := api.RouteDetail{Prefix: prefixes[0], Routes: []api.Route{}}
 	var routes []storedRoute
-	var current *trust
+	var current *validationSnapshot
 	if !r.table.Read(func(tx *rib.ReadTx) {
 		for _, prefix := range prefixes {
 			if index, found := tx.FindPrefix(bgp.PrefixFrom(prefix), 0); found && (tx.GetBest(index).IsBest || len(prefixes) == 1) {
@@ -53,7 +53,7 @@ func (r *router) handleRouteQuery(request *http.Request) (api.RouteDetail, error
 				break
 			}
 		}
-		current = r.trust.Load()
+		current = r.snapshot.Load()
 	}) {
 		return detail, errStopping
 	}
@@ -75,12 +75,12 @@ func copyRoutes(tx *rib.ReadTx, index rib.Index) (routes []storedRoute) {
 	return routes
 }
 
-func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *trust) api.Route {
+func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *validationSnapshot) api.Route {
 	result := stored.result
 	result.State, result.OriginState = stored.state.String(), current.ValidateOrigin(prefix, stored.GetOriginASN(r.config.ASN)).String()
 	if stored.state == model.RouteOriginInvalid {
 		result.State = model.RouteInvalid.String()
-	} else if stored.state == model.RouteValid && current.getFreshTime(r.cycle) <= 0 {
+	} else if stored.state == model.RouteValid && current.getFreshTime() <= 0 {
 		result.State = viewStale
 	}
 	if stored.state != model.RouteLocal {
@@ -110,14 +110,14 @@ func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *t
 }
 
 // explainSignature verifies one hop again and names the result.
-func (t *trust) explainSignature(id model.KeyID, digest [32]byte, signature *p256.Signature) string {
-	if _, withdrawn := t.withdrawnAt[id]; withdrawn {
+func (s *validationSnapshot) explainSignature(id model.KeyID, digest [32]byte, signature *p256.Signature) string {
+	if _, withdrawn := s.withdrawals[id]; withdrawn {
 		return "withdrawn-key"
 	}
-	if t.keys[id] == nil {
+	if s.keys[id] == nil {
 		return "unknown-key"
 	}
-	if t.keys[id].Verify(digest, signature) {
+	if s.keys[id].Verify(digest, signature) {
 		return "verified"
 	}
 	return "bad-signature"

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -23,6 +24,7 @@ import (
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/node/identity/identitytest"
+	"pathseal.example/pathseal/internal/router/signer"
 	"pathseal.example/pathseal/internal/router/view"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
@@ -57,6 +59,13 @@ func waitForValue[T comparable](t testing.TB, name string, expected T, getValue 
 	}
 }
 
+type signingKey struct {
+	ski        model.SKI
+	point      [65]byte
+	privateKey *p256.PrivateKey
+	der        []byte
+}
+
 type testKey struct {
 	*signingKey
 	asn       uint32
@@ -68,9 +77,9 @@ func newTestKey(t testing.TB, asn uint32) *testKey {
 	requireNoError(t, err)
 	der, err := x509.MarshalPKCS8PrivateKey(generated)
 	requireNoError(t, err)
-	key, err := parseSigningKey(der)
+	key, err := signer.ParseKey(der)
 	requireNoError(t, err)
-	return &testKey{signingKey: key, asn: asn}
+	return &testKey{signingKey: &signingKey{key.SKI, key.Point, key.PrivateKey, der}, asn: asn}
 }
 
 func (k *testKey) getID() model.KeyID { return model.KeyID{ASN: k.asn, SKI: k.ski} }

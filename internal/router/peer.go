@@ -33,6 +33,7 @@ type peer struct {
 	config    SessionConfig
 	receiver  *ingress.Receiver
 	connector atomic.Pointer[bgp.Peer]
+	fallback  peerFallback
 	// refreshAt, which belongs to the session's reader, is when the latest answer to a ROUTE-REFRESH starts.
 	refreshAt time.Time
 
@@ -58,11 +59,13 @@ type link struct {
 	session *bgp.Session
 	sender  *egress.Sender
 	// ended is closed when the session has closed and all of its input is committed.
-	ended chan struct{}
+	ended    chan struct{}
+	fallback *linkFallback
 }
 
 func (r *router) newPeer(tx *rib.Tx, settings *PeerConfig) *peer {
 	p := &peer{router: r, logger: r.logger.With("peer", settings.Name), config: settings.SessionConfig, settings: settings}
+	p.fallback.requiresBGPsec.Store(settings.RequireBGPsec)
 	p.receiver = r.ingress.AddReceiver(tx, settings.Name, settings.Role == RoleInternal, p.logger)
 	return p
 }
@@ -76,10 +79,10 @@ func (p *peer) getLink() (current *link) {
 func (p *peer) LocalCapabilities() (capabilities bgp.Capabilities) {
 	r, families := p.router, p.config.getFamilies()
 	r.table.Read(func(*rib.ReadTx) {
-		bgpsec := p.getBGPsecOffer()
+		send, receive := p.getBGPsecOffer()
 		capabilities = bgp.Capabilities{
-			Families: families, BGPsecSend: bgpsec, BGPsecReceive: bgpsec,
-			Markers: true, ExtendedMessage: true, Features: bgp.FeatureExportClass,
+			Families: families, BGPsecSend: send, BGPsecReceive: receive,
+			Markers: true, ExtendedMessage: true, Features: bgp.FeatureExportClass | bgp.FeatureUnsignedFallback,
 			GracefulRestart: true, Restarting: r.restarted && !r.isAdvertising(), RestartTime: r.config.RestartTime.Duration(),
 			RestartFamilies: families, ForwardingPreserved: selectFamilies(r.restarted || p.establishedCount > 0),
 		}
@@ -88,11 +91,14 @@ func (p *peer) LocalCapabilities() (capabilities bgp.Capabilities) {
 }
 
 // getBGPsecOffer is called within a transaction.
-func (p *peer) getBGPsecOffer() familySet {
-	if !p.router.signer.offersBGPsec {
-		return familySet{}
+func (p *peer) getBGPsecOffer() (send, receive familySet) {
+	if p.router.signing.offersBGPsec {
+		send = p.config.getFamilies()
 	}
-	return p.config.getFamilies()
+	if !p.fallback.declinesBGPsec {
+		receive = send
+	}
+	return send, receive
 }
 
 // Serve implements bgp.Handler. It reads from the session and owns the goroutine that writes to it.
@@ -109,6 +115,7 @@ func (p *peer) Serve(session *bgp.Session) error {
 		case <-session.Done():
 		}
 	})
+	writer.Go(current.exchangeFallbackRequests)
 	session.Close(current.readMessages())
 	writer.Wait()
 	p.receiver.WaitForBatches()
@@ -138,6 +145,9 @@ func (l *link) readMessages() error {
 
 // handleMessage handles a message that carries no routes. An error ends the session.
 func (l *link) handleMessage(message bgp.Message) error {
+	if message.Type == bgp.TypeExtension && message.Subtype == bgp.SubtypeUnsignedFallback {
+		return l.receiveFallbackRequest(message.Body)
+	}
 	if message.Type == bgp.TypeRouteRefresh {
 		if _, isKnown := bgp.ParseRouteRefresh(message.Body); isKnown {
 			l.peer.scheduleRefresh()
@@ -164,6 +174,7 @@ func (p *peer) setSettings(settings *PeerConfig) {
 	p.policyMutex.Lock()
 	defer p.policyMutex.Unlock()
 	p.settings = settings
+	p.fallback.requiresBGPsec.Store(settings.RequireBGPsec)
 	p.router.table.Update(transition.CausePolicy, func(*rib.Tx) { p.refusedUntil = time.Time{} })
 	importPolicy, exportPolicy := p.bindPolicy()
 	p.receiver.SetImport(importPolicy, settings.MaxPrefixes)
@@ -190,7 +201,7 @@ func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 		if tx.Now().Before(p.refusedUntil) {
 			return
 		}
-		started = &link{p, session, r.egress.AddSender(tx, session, p.receiver.Source(), exportPolicy), make(chan struct{})}
+		started = &link{p, session, r.egress.AddSender(tx, session, p.receiver.Source(), exportPolicy), make(chan struct{}), newLinkFallback()}
 		p.link, p.establishedAt = started, tx.Now()
 		p.establishedCount++
 		p.receiver.ExpectTable(session)

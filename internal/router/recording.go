@@ -64,8 +64,8 @@ func (r *router) dumpState(_ *rib.ReadTx, addEvent func(transition.Kind, transit
 	start := r.getStartEvent()
 	start.Reason = r.recorder.GetFailure()
 	addEvent(transition.KindStart, start)
-	if current := r.trust.Load(); current.view != nil {
-		addEvent(transition.KindView, current.getViewEvent(current.getFreshTime(r.cycle) > 0, slices.Collect(maps.Keys(current.keys)), nil))
+	if current := r.snapshot.Load(); current.view != nil {
+		addEvent(transition.KindView, current.getViewEvent(current.getFreshTime() > 0, slices.Collect(maps.Keys(current.keys)), nil))
 	}
 	addEvent(transition.KindSigningKey, r.getSigningKeyEvent())
 	for _, p := range r.peers {

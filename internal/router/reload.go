@@ -9,6 +9,7 @@ import (
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/signer"
 	"pathseal.example/pathseal/internal/router/transition"
 )
 
@@ -16,7 +17,7 @@ import (
 type loadedConfig struct {
 	*Config
 	originations []api.Origination
-	signingKey   *signingKey
+	signingKey   *signer.Key
 }
 
 // CheckConfig validates a configuration file and the files that it names.
@@ -35,7 +36,7 @@ func loadConfigFiles(path string) (*loadedConfig, error) {
 		return nil, err
 	}
 	if settings.SigningKeyFile != "" {
-		loaded.signingKey, err = loadSigningKeyFile(settings.SigningKeyFile.String())
+		loaded.signingKey, err = signer.LoadKeyFile(settings.SigningKeyFile.String())
 	}
 	return loaded, err
 }
@@ -97,9 +98,10 @@ func (r *router) applyConfig(next *loadedConfig) error {
 	if next.KeyTableMiB > 0 {
 		p256.SetTableBudget(int(next.KeyTableMiB) << 20)
 	}
-	r.viewClient.SetCaches(next.Caches)
+	r.viewClient.SetCaches(next.Caches, next.ROASources...)
 	if next.signingKey != nil {
-		r.preferSigningKey(next.signingKey)
+		r.signer.SetConfiguredKey(next.signingKey)
+		r.applyKeyChange()
 	}
 	r.table.SetPreferSignedAfterLength(next.PreferSigned == PreferSignedAfterPathLength)
 	r.applyPeers(next.Peers)

@@ -18,15 +18,15 @@ func TestRestartedRouterSendsWholeTableBeforeEndOfRIB(t *testing.T) {
 			h.config.RestartTime = config.Duration(time.Hour)
 			upstream, signed, legacy := h.startFabric()
 			h.stop()
-			if isViewBehind {
-				h.startRouter()
-				h.publish(h.upstreamKey, h.key)
-				h.stop()
-			}
 			for _, peer := range []*testPeer{upstream, signed, legacy} {
 				peer.speaker.Close()
 			}
 			h.startRouter()
+			if isViewBehind {
+				h.publish(h.upstreamKey, h.key)
+			} else {
+				h.publish(h.originKey, h.upstreamKey, h.key)
+			}
 			upstream, signed, legacy = h.connect(upstreamASN, true), h.connect(signedASN, true), h.connect(legacyASN, false)
 			upstream.announce(0, routeCount, h.originKey, h.upstreamKey)
 			for _, peer := range []*testPeer{upstream, signed, legacy} {

@@ -3,24 +3,22 @@ package router
 import (
 	"slices"
 
-	"github.com/gaissmai/bart"
-
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
-	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
 // revalidateForView re-evaluates the stored routes whose state the switch to current can change,
 // other than the usable ones that lost a key.
-func (r *router) revalidateForView(previous, current *trust, added, removed []model.KeyID) {
+func (r *router) revalidateForView(previous, current *validationSnapshot, added, removed []model.KeyID) {
 	r.revalidateDependents(transition.CauseKeyRemoved, removed, model.RoutePending)
 	r.revalidateDependents(transition.CauseKeyAdded, added, model.RoutePending, model.RouteInvalid)
 	r.ingress.Revalidate(transition.CauseKeyMissing, r.getPendingScope, func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
 		return route.State == model.RoutePending && current.ProvesKeyMissing(model.KeyID{}, tx.GetArrivalTime(route))
 	})
-	if isAffected := newOriginMatcher(previous, current); isAffected != nil {
+	if matches := previous.origins.NewChangeMatcher(current.origins); matches != nil {
+		isAffected := func(prefix bgp.Prefix) bool { return matches(prefix.Netip()) }
 		r.ingress.Revalidate(transition.CauseOrigin, func(*rib.ReadTx) rib.Scope { return rib.WholeTable() },
 			func(tx *rib.ReadTx, index rib.Index, _ rib.Route) bool { return isAffected(tx.GetPrefix(index)) })
 		r.egress.QueueOriginChanges(isAffected)
@@ -52,19 +50,4 @@ func (r *router) getPendingScope(tx *rib.ReadTx) (scope rib.Scope) {
 		}
 	}
 	return scope
-}
-
-// newOriginMatcher returns a test for prefixes that a changed ROA covers, or nil if no ROA changed.
-func newOriginMatcher(previous, current *trust) func(bgp.Prefix) bool {
-	if !previous.hasROAs() && !current.hasROAs() || previous.view != nil && previous.view.ROAs == current.view.ROAs {
-		return nil
-	}
-	if !previous.hasROAs() || !current.hasROAs() {
-		return func(bgp.Prefix) bool { return true }
-	}
-	var changed bart.Lite
-	for _, prefix := range roa.Diff(previous.view.ROAs, current.view.ROAs) {
-		changed.Insert(prefix)
-	}
-	return func(prefix bgp.Prefix) bool { return changed.LookupPrefix(prefix.Netip()) }
 }

@@ -7,7 +7,7 @@
 //  2. peer.policyMutex
 //  3. the mutex of an ingress.Receiver
 //  4. the table's lock, through a transaction
-//  5. the mutex of an egress.Sender, or of the recorder's queue
+//  5. the mutex of an egress.Sender, of the signer's state, or of the recorder's queue
 //
 // Parsing, cryptography and system calls happen outside transactions.
 package router
@@ -17,11 +17,10 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
-	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/router/background"
@@ -29,6 +28,7 @@ import (
 	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/recorder"
 	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/signer"
 	"pathseal.example/pathseal/internal/router/transition"
 	"pathseal.example/pathseal/internal/router/view"
 	"pathseal.example/pathseal/internal/rpki/roa"
@@ -52,10 +52,10 @@ type router struct {
 	configPath string
 	// config is the configuration at the start. Only settings that need a restart are read from it.
 	config     *Config
-	cycle      time.Duration
+	cycle      model.Cycle
 	restarted  bool
 	viewClient *view.Client
-	keyStore   *keyStore
+	signer     *signer.Signer
 	table      *rib.Table
 	ingress    *ingress.Pipeline
 	egress     *egress.Pipeline
@@ -64,12 +64,15 @@ type router struct {
 	// importer holds the routes of an MRT import. kernel is nil without kernel_table.
 	importer *ingress.Receiver
 	kernel   *kernelWriter
-	// trust is replaced within a transaction and may be read outside one.
-	trust atomic.Pointer[trust]
+	// snapshot is replaced within a transaction and may be read outside one.
+	snapshot atomic.Pointer[validationSnapshot]
+	// appliedSnapshot follows snapshot once no route under a removed key is in use. The API shows its view.
+	appliedSnapshot atomic.Pointer[validationSnapshot]
+	report          reportState
 	// advertising is closed when the router may send routes (RFC 4724 section 4.1).
 	advertising chan struct{}
 
-	sessionSignal, monitorSignal, reportSignal, drainSignal signal
+	sessionSignal, monitorSignal, reportSignal, drainSignal, fallbackSignal signal
 
 	// configMutex serializes changes to the set of peers.
 	configMutex sync.Mutex
@@ -79,9 +82,8 @@ type router struct {
 	// The table's lock guards the remaining fields. peers also changes only under configMutex, so either suffices for reading it.
 	peers    []*peer
 	stopping bool
-	signer   signer
+	signing  signingState
 	fresh    bool
-	report   api.RouterReport
 }
 
 // Run runs a router until ctx ends or the process is asked to stop.
@@ -107,12 +109,9 @@ func Run(ctx context.Context, configPath string) error {
 	r.registerAPI()
 	r.registerMetrics()
 	process.SetReloadHook(r.reloadConfig)
-	tasks := []func(context.Context) error{r.runSpeaker}
-	if len(loaded.Caches) > 0 {
-		tasks = append(tasks, r.followViews, r.monitorView)
-	}
+	tasks := []func(context.Context) error{r.runSpeaker, r.followViews, r.monitorView}
 	if loaded.BGPsec {
-		tasks = append(tasks, r.sendReports, r.answerProbes)
+		tasks = append(tasks, r.sendReports, r.answerProbes, r.runFallback)
 	}
 	if r.kernel != nil {
 		tasks = append(tasks, r.kernel.run, r.kernel.watchNetwork)
@@ -122,24 +121,31 @@ func Run(ctx context.Context, configPath string) error {
 
 func newRouter(process *daemon.Daemon, config *Config, configPath string) *router {
 	r := &router{
-		daemon: process, logger: process.Logger, config: config, configPath: configPath, cycle: config.Cycle.Duration(),
+		daemon: process, logger: process.Logger, config: config, configPath: configPath, cycle: model.Cycle(config.Cycle),
 		table: rib.NewTable(), advertising: make(chan struct{}), loaded: &loadedConfig{Config: &Config{}},
-		sessionSignal: newSignal(), monitorSignal: newSignal(), reportSignal: newSignal(), drainSignal: newSignal(),
+		sessionSignal: newSignal(), monitorSignal: newSignal(), reportSignal: newSignal(), drainSignal: newSignal(), fallbackSignal: newSignal(),
 	}
-	r.viewClient = view.NewClient(view.Options{Caches: config.Caches, Cycle: r.cycle, Credentials: process.Credentials, Logger: r.logger})
-	r.trust.Store(&trust{})
+	r.viewClient = view.NewClient(view.Options{
+		Caches: config.Caches, ROASources: config.ROASources, NeedsKeys: config.BGPsec, StartedAt: clock.Now(),
+		Cycle: config.Cycle.Duration(), Credentials: process.Credentials, Logger: r.logger,
+	})
+	r.snapshot.Store(&validationSnapshot{cycle: r.cycle, origins: r.viewClient.GetOrigins()})
+	r.appliedSnapshot.Store(r.snapshot.Load())
 	r.ingress = ingress.NewPipeline(ingress.Options{
 		Table: r.table, Recorder: &r.recorder, ASN: config.ASN,
-		RestartTime: config.RestartTime.Duration(), PredecessorTimeout: model.Cycle(r.cycle).PredecessorTimeout(),
-		GetValidator: func() ingress.Validator { return r.trust.Load() },
-		OnPending:    func(*ingress.Receiver) { r.viewClient.RequestRefresh() },
-		OnEndOfRIB:   r.sessionSignal.notify, BeforeCommit: r.updateFreshness,
+		RestartTime: config.RestartTime.Duration(), PredecessorTimeout: r.cycle.PredecessorTimeout(),
+		GetValidator: func() ingress.Validator { return r.snapshot.Load() },
+		OnPending: func(*ingress.Receiver) {
+			r.viewClient.RequestRefresh()
+			r.fallbackSignal.notify()
+		},
+		OnEndOfRIB: r.sessionSignal.notify, BeforeCommit: r.updateFreshness,
 	})
 	r.table.Update(transition.CauseLocal, func(tx *rib.Tx) {
 		r.egress = egress.NewPipeline(tx, egress.Options{
 			Table: r.table, ASN: config.ASN, EndOfRIBSent: r.sessionSignal, KeyDrained: r.drainSignal,
 			ValidateOrigin: func(prefix bgp.Prefix, originASN uint32) roa.State {
-				return r.trust.Load().ValidateOrigin(prefix, originASN)
+				return r.snapshot.Load().ValidateOrigin(prefix, originASN)
 			},
 		})
 		tx.WatchDrainedKeys(r.drainSignal)
@@ -153,10 +159,10 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 }
 
 func (r *router) openFiles() (err error) {
-	if r.keyStore, err = openKeyStore(r.config.DataDirectory.String()); err != nil {
+	if r.signer, err = signer.Open(r.config.DataDirectory.String(), r.config.ASN, r.cycle); err != nil {
 		return err
 	}
-	r.signer.candidates = r.keyStore.keys
+	r.signing.isMemberRevoked = r.isMemberRevoked()
 	r.restarted = detectRestart(r.config.DataDirectory.String())
 	return r.startRecording()
 }

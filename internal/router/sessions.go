@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -19,12 +17,8 @@ var errRenegotiation = errors.New("renegotiating BGPsec")
 
 // runSpeaker starts BGP once the router can sign or has waited long enough, and stops it when ctx ends.
 func (r *router) runSpeaker(ctx context.Context) error {
-	if len(r.config.Caches) > 0 {
-		r.waitUntil(ctx, r.config.ViewWait.Duration(), func(*rib.ReadTx) bool {
-			return r.fresh && (!r.config.BGPsec || r.signer.offersBGPsec && r.signer.key != nil)
-		})
-		r.monitorSignal.notify()
-	}
+	r.waitUntil(ctx, r.config.ViewWait.Duration(), r.isReadyToValidate)
+	r.monitorSignal.notify()
 	defer r.stopSpeaker()
 	if err := r.startSpeaker(); err != nil {
 		return err
@@ -101,7 +95,8 @@ func (p *peer) needsRenegotiation() bool {
 	}
 	session := p.link.session
 	peerOffersBGPsec := session.Remote.BGPsecSend != familySet{} || session.Remote.BGPsecReceive != familySet{}
-	return peerOffersBGPsec && session.Local.BGPsecSend != p.getBGPsecOffer()
+	send, receive := p.getBGPsecOffer()
+	return peerOffersBGPsec && (session.Local.BGPsecSend != send || session.Local.BGPsecReceive != receive)
 }
 
 func (p *peer) isSynchronized(tx *rib.ReadTx) bool {
@@ -111,12 +106,18 @@ func (p *peer) isSynchronized(tx *rib.ReadTx) bool {
 // renegotiateOneSession restarts one session under graceful restart, and waits for its tables to be exchanged.
 func (r *router) renegotiateOneSession(ctx context.Context) {
 	var selected *link
-	if r.waitUntil(ctx, time.Hour, func(*rib.ReadTx) bool {
-		if index := slices.IndexFunc(r.peers, (*peer).needsRenegotiation); index >= 0 {
+	if r.waitUntil(ctx, time.Hour, func(tx *rib.ReadTx) bool {
+		// A second restart would drop the routes that either side still retains from the first.
+		if index := slices.IndexFunc(r.peers, func(p *peer) bool {
+			return p.needsRenegotiation() && p.link.sender.GetStatus(tx).HasSentEndOfRIB && !p.receiver.IsRetaining()
+		}); index >= 0 {
 			selected = r.peers[index].link
 		}
 		return selected != nil
 	}) {
+		barrierContext, cancel := context.WithTimeout(ctx, r.cycle.RefreshTimeout())
+		_ = selected.sender.WaitOutputConsumed(barrierContext) // The session is restarted after a timeout too.
+		cancel()
 		selected.session.Close(errRenegotiation)
 		r.waitUntil(ctx, r.config.RestartTime.Duration(), func(tx *rib.ReadTx) bool {
 			return selected.peer.link != selected && selected.peer.isSynchronized(tx)
@@ -124,15 +125,10 @@ func (r *router) renegotiateOneSession(ctx context.Context) {
 	}
 }
 
-// waitForSessions runs a barrier on every BGPsec session at once.
-func (r *router) waitForSessions(ctx context.Context, barrier func(*link, context.Context) error) error {
-	var group errgroup.Group
-	for _, current := range r.listLinks() {
-		if current.sender.SendsBGPsec() || current.session.Encoding.BGPsec != (familySet{}) {
-			group.Go(func() error { return barrier(current, ctx) })
-		}
-	}
-	return group.Wait()
+func (r *router) listBGPsecLinks() []*link {
+	return slices.DeleteFunc(r.listLinks(), func(current *link) bool {
+		return !current.sender.SendsBGPsec() && current.session.Encoding.BGPsec == familySet{}
+	})
 }
 
 func (r *router) listLinks() (links []*link) {
@@ -145,9 +141,6 @@ func (r *router) listLinks() (links []*link) {
 	})
 	return links
 }
-
-// waitOutputConsumed returns when the peer has consumed every route dequeued so far.
-func (l *link) waitOutputConsumed(ctx context.Context) error { return l.sender.WaitOutputConsumed(ctx) }
 
 // waitInputConsumed returns when the input received so far has been committed.
 func (l *link) waitInputConsumed(ctx context.Context) error {

@@ -10,6 +10,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/router/signer"
 )
 
 func TestRouterSignsOnlyWithKeyInItsView(t *testing.T) {
@@ -60,7 +61,7 @@ func TestDeliveredKeyIsPrivateDurableAndNeverRolledBack(t *testing.T) {
 	if err := h.post(h.ca, api.PathSigningKey, api.KeyActivation{PrivateKey: h.key.der}); httpapi.GetStatus(err) != http.StatusConflict {
 		t.Errorf("delivery of a superseded key: %v", err)
 	}
-	if info, err := os.Stat(filepath.Join(h.config.DataDirectory.String(), keyStoreFileName)); err != nil || info.Mode().Perm() != 0o600 {
+	if info, err := os.Stat(filepath.Join(h.config.DataDirectory.String(), signer.StoreFileName)); err != nil || info.Mode().Perm() != 0o600 {
 		t.Errorf("key file = %v, %v", info, err)
 	}
 }
@@ -97,14 +98,4 @@ func TestProbeAnswersCountRoutesAndNoticeLateArrivals(t *testing.T) {
 	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 2}, h.getAnswer)
 	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 3, PreviousWave: 2}})
 	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 3, Quiescent: true}, h.getAnswer)
-}
-
-func FuzzKeyStore(f *testing.F) {
-	f.Add([]byte(`{"version":1,"private_keys":["AA=="],"history":[]}`))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		var store keyStore
-		if store.decode(data) == nil && len(store.keys) > 0 && store.keys[0].ski.IsZero() {
-			t.Fatal("a key without an SKI was accepted")
-		}
-	})
 }

@@ -14,7 +14,7 @@ const (
 )
 
 func (r *router) getViewStatus() api.ViewStatus {
-	current := r.trust.Load()
+	current := r.appliedSnapshot.Load()
 	if current.view == nil || current.view.Expired {
 		return api.ViewStatus{State: viewExpired}
 	}
@@ -23,7 +23,7 @@ func (r *router) getViewStatus() api.ViewStatus {
 		State: viewExpired, Epoch: current.view.Position.Epoch, Serial: current.view.Position.Serial,
 		AgeSeconds: age.Seconds(), KeyCount: len(current.keys), ROACount: current.view.ROAs.Len(),
 	}
-	if age < freshCycles*r.cycle {
+	if age < r.cycle.FreshnessLimit() {
 		status.State = viewFresh
 	} else if status.KeyCount > 0 || !r.config.BGPsec {
 		status.State = viewStale
@@ -57,7 +57,7 @@ func (r *router) getStatus() (status api.RouterStatus) {
 func (r *router) readStatus(tx *rib.ReadTx) api.RouterStatus {
 	statistics, counters := tx.GetStatistics(), r.ingress.GetCounters()
 	status := api.RouterStatus{
-		Name: r.daemon.Name, ASN: r.config.ASN, BGPsec: r.config.BGPsec, SigningSKI: r.signer.getSKI(), PeerCount: len(r.peers),
+		Name: r.daemon.Name, ASN: r.config.ASN, BGPsec: r.config.BGPsec, SigningSKI: r.signing.getSKI(), PeerCount: len(r.peers),
 		LastChangeAt: statistics.LastChangeAt, LastResignAt: statistics.LastResignAt, View: r.getViewStatus(),
 		Counters: api.RouterCounters{
 			UpdatesReceived: counters.UpdateCount, ResignsReceived: counters.ResignCount, ResignSegments: counters.ResignSegmentCount,

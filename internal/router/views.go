@@ -2,13 +2,11 @@ package router
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"pathseal.example/pathseal/internal/model"
-	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
 	"pathseal.example/pathseal/internal/router/view"
@@ -24,8 +22,9 @@ func (r *router) followViews(ctx context.Context) error {
 			return nil
 		case <-r.viewClient.Changed():
 		}
-		if next := r.viewClient.Current(); next != r.trust.Load().view {
-			r.applyView(ctx, next)
+		next, origins := r.viewClient.GetState()
+		if current := r.snapshot.Load(); next != current.view || origins != current.origins {
+			r.applyView(ctx, next, origins)
 		}
 	}
 }
@@ -33,39 +32,60 @@ func (r *router) followViews(ctx context.Context) error {
 // applyView switches to the next view and reports it. A revocation must not overtake replacement
 // routes that have already been received, so those are first processed, under the view's new keys.
 // The view's age is not renewed until the revocation has been applied.
-func (r *router) applyView(ctx context.Context, next *view.View) {
-	previous := r.trust.Load()
-	current, added, removed := previous.deriveNext(next, r.cycle, r.logger)
+func (r *router) applyView(ctx context.Context, next *view.View, origins *view.Origins) {
+	previous := r.snapshot.Load()
+	current, added, removed := previous.deriveNext(next, origins, r.logger)
 	if r.usesAnyKey(removed) {
 		if extended := previous.addKeys(current, added); extended != nil {
-			r.switchTrust(extended, added, nil)
+			r.switchSnapshot(extended, added, nil)
 			added = nil
 		}
-		barrierContext, cancel := context.WithTimeout(ctx, r.cycle/10)
-		_ = r.waitForSessions(barrierContext, (*link).waitInputConsumed) // It applies after a timeout too.
-		cancel()
+		r.waitForReceivedInput(ctx)
 	}
-	r.switchTrust(current, added, removed)
-	r.table.Update(transition.CausePolicy, func(*rib.Tx) { r.report.Position, r.report.DegradedASNs = next.Position, next.DegradedASNs })
-	r.reportSignal.notify()
-	if r.getStatus().Routes.Received.Pending > 0 {
+	r.switchSnapshot(current, added, removed)
+	if next == previous.view {
+		return
+	}
+	r.updateReport(func(report *api.RouterReport) {
+		report.Position, report.DegradedASNs = next.Position, next.DegradedASNs
+	})
+	// Routes can stay pending through any number of degraded reads.
+	if len(next.DegradedASNs) == 0 && r.getStatus().Routes.Received.Pending > 0 {
 		r.viewClient.RequestRefresh()
 	}
 }
 
-// switchTrust revalidates the routes that the switch affects. From the switch on no route is
+// waitForReceivedInput returns when the signed routes received so far are in the table, or after a timeout.
+func (r *router) waitForReceivedInput(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, r.cycle.InputBarrierTimeout())
+	defer cancel()
+	var group sync.WaitGroup
+	for _, current := range r.listBGPsecLinks() {
+		group.Go(func() { _ = current.waitInputConsumed(ctx) })
+	}
+	group.Wait()
+}
+
+// switchSnapshot revalidates the routes that the switch affects. From the switch on no route is
 // accepted under a removed key; the stored ones are invalidated in the transactions that follow.
-func (r *router) switchTrust(current *trust, added, removed []model.KeyID) {
-	previous := r.trust.Load()
+func (r *router) switchSnapshot(current *validationSnapshot, added, removed []model.KeyID) {
+	previous := r.snapshot.Load()
 	r.ingress.WithdrawKeys(removed, func(tx *rib.Tx) {
 		r.updateFreshness(tx)
-		r.trust.Store(current)
-		r.fresh = current.getFreshTime(r.cycle) > 0
-		r.recorder.RecordEvent(tx, transition.KindView, current.getViewEvent(r.fresh, added, removed))
+		r.snapshot.Store(current)
+		r.fresh = current.getFreshTime() > 0
+		if current.view != previous.view || len(added) > 0 {
+			r.recorder.RecordEvent(tx, transition.KindView, current.getViewEvent(r.fresh, added, removed))
+		}
 		r.selectSigningKey(tx)
 	})
+	r.appliedSnapshot.Store(current)
 	r.monitorSignal.notify()
+	r.fallbackSignal.notify()
 
+	if len(removed) > 0 {
+		r.table.Update(transition.CauseKeyRemoved, func(tx *rib.Tx) { r.egress.ForgetKeys(tx, removed) })
+	}
 	r.revalidateForView(previous, current, added, removed)
 	r.sessionSignal.notify()
 }
@@ -79,43 +99,21 @@ func (r *router) usesAnyKey(keys []model.KeyID) (isUsed bool) {
 
 // updateFreshness records that the view has become stale, if it has.
 func (r *router) updateFreshness(tx *rib.Tx) {
-	if current := r.trust.Load(); r.fresh && current.getFreshTime(r.cycle) <= 0 {
+	if current := r.snapshot.Load(); r.fresh && current.getFreshTime() <= 0 {
 		r.fresh = false
 		r.recorder.RecordEvent(tx, transition.KindView, current.getViewEvent(false, nil, nil))
 		r.reportSignal.notify()
 	}
 }
 
-// monitorView acts on the passing of time: staleness and the approaching expiry of keys.
-func (r *router) monitorView(ctx context.Context) error {
-	for alarms := r.daemon.Alarms; ; {
-		interval := r.cycle / 10
-		if freshTime := r.trust.Load().getFreshTime(r.cycle); freshTime > 0 {
-			interval = min(interval, freshTime)
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-r.monitorSignal:
-		case <-time.After(interval):
-		}
-		var fresh bool
-		var signer signer
-		r.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
-			r.updateFreshness(tx)
-			r.selectSigningKey(tx)
-			r.updateBGPsecOffer(tx)
-			fresh, signer = r.fresh, r.signer
-		})
-		if signer.isAwaitingView() {
-			r.viewClient.RequestRefresh()
-		}
-		err := r.keyStore.discardSuperseded(signer.getSKI())
-		alarms.Set(err != nil, "key_store_failed", daemon.SeverityWarning, fmt.Sprint("the previous signing key is still on disk: ", err))
-		alarms.Set(!fresh, "view_stale", daemon.SeverityCritical, "no cache has provided a view younger than two cycles")
-		alarms.Set(r.config.BGPsec && signer.key == nil, "not_signing", daemon.SeverityCritical,
-			"no signing key of this router is in its view and far from expiry: routes are advertised unsigned")
-		alarms.Set(r.config.BGPsec && !signer.offersBGPsec, "bgpsec_disabled", daemon.SeverityCritical,
-			"the view is missing or about to expire: sessions run without BGPsec")
-	}
+// isReadyToValidate reports whether a starting router has what it waits for: its ROAs, its view and its key.
+func (r *router) isReadyToValidate(*rib.ReadTx) bool {
+	origins := r.snapshot.Load().origins
+	return origins.IsSynchronized && (r.fresh || !origins.ExpectsView) && (!r.config.BGPsec || r.signing.offersBGPsec && r.signing.Key != nil)
+}
+
+func (r *router) describeView() api.ViewStatus {
+	status := r.getViewStatus()
+	status.Caches, status.ROASources, status.Fallbacks = r.viewClient.CacheStatuses(), r.viewClient.ROASourceStatuses(), r.listFallbacks()
+	return status
 }

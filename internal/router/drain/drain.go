@@ -31,7 +31,8 @@ type Router interface {
 	// PinKey keeps a key's StoreCount monotonic until UnpinKey.
 	PinKey(model.KeyID)
 	UnpinKey(model.KeyID)
-	GetUsage(model.KeyID) Usage
+	// GetUsages returns the usage of each probe's key.
+	GetUsages([]api.Probe) []Usage
 	// ListSessions returns the sessions that carry BGPsec in either direction.
 	ListSessions() []Session
 }
@@ -84,10 +85,7 @@ func (t *Tracker) WaitForBarriers() { t.barriers.group.Wait() }
 func (t *Tracker) AnswerProbes(ctx context.Context, probes []api.Probe, now time.Time) (answers []api.ProbeAnswer) {
 	t.trackKeys(probes, now)
 	// Every usage is read before any barrier of this round starts.
-	usages := make([]Usage, len(probes))
-	for index, probe := range probes {
-		usages[index] = t.router.GetUsage(probe.Key)
-	}
+	usages := t.router.GetUsages(probes)
 	t.barriers.beginRound(t.router.ListSessions())
 	for index, probe := range probes {
 		if answer, isReady := t.answerProbe(ctx, probe, usages[index]); isReady {

@@ -23,10 +23,16 @@ type fakeRouter struct {
 
 func (r *fakeRouter) PinKey(model.KeyID)                      { r.pinCount++ }
 func (r *fakeRouter) UnpinKey(model.KeyID)                    { r.pinCount-- }
-func (r *fakeRouter) GetUsage(id model.KeyID) Usage           { return r.usages[id] }
 func (r *fakeRouter) ListSessions() []Session                 { return []Session{r} }
 func (r *fakeRouter) HasSentKey(id model.KeyID) bool          { return id == sentKey }
 func (r *fakeRouter) WaitInputConsumed(context.Context) error { return nil }
+
+func (r *fakeRouter) GetUsages(probes []api.Probe) (usages []Usage) {
+	for _, probe := range probes {
+		usages = append(usages, r.usages[probe.Key])
+	}
+	return usages
+}
 
 func (r *fakeRouter) WaitOutputConsumed(context.Context) error {
 	<-r.consumed

@@ -37,7 +37,8 @@ type Observation struct {
 	// RetiringKeys are those that a scheduled rollover is draining.
 	RetiringKeys []model.KeyID
 	Method       Method
-	Usages       map[model.KeyID]KeyUsage
+	// Usages covers at least RetiringKeys, Peer.ListKeys and the keys of pending routes.
+	Usages map[model.KeyID]KeyUsage
 }
 
 // Request is a key under which routes are needed unsigned. Reason is a value of api.Fallback.Reason.
@@ -54,7 +55,7 @@ type Decision struct {
 	DeclinesBGPsec bool
 	// NeedsRefresh means that a later view would decide on a key.
 	NeedsRefresh bool
-	// Delay is the time after which Advance is due even without a new event, or 0 if it is not.
+	// Delay is the time after which Advance is due even without a new event, or 0 if the machine has no state left.
 	Delay time.Duration
 }
 
@@ -99,8 +100,10 @@ func NewPeer(cycle model.Cycle, recoveryTime time.Duration) *Peer {
 		missing: map[model.KeyID]*missingKey{}, retiring: map[model.KeyID]*retiringKey{}}
 }
 
-// IsIdle reports whether only a pending route or a retiring key can lead to a request.
-func (p *Peer) IsIdle() bool { return len(p.missing)+len(p.retiring) == 0 }
+// ListKeys returns the keys that the machine tracks.
+func (p *Peer) ListKeys() []model.KeyID {
+	return slices.AppendSeq(slices.Collect(maps.Keys(p.missing)), maps.Keys(p.retiring))
+}
 
 func (p *Peer) hasRoom() bool { return len(p.missing)+len(p.retiring) < MaxKeyCount }
 
@@ -108,7 +111,7 @@ func (p *Peer) hasRoom() bool { return len(p.missing)+len(p.retiring) < MaxKeyCo
 func (p *Peer) Advance(observed Observation) (decision Decision) {
 	p.advanceMissingKeys(observed)
 	p.advanceRetiringKeys(observed)
-	if !p.IsIdle() {
+	if len(p.missing)+len(p.retiring) > 0 || observed.Now < p.nextDeclineAt {
 		decision.Delay = min(p.cycle.PollInterval(), time.Second)
 	}
 	// A restart affects every route of the session, so it waits until no gate protects this router any more.

@@ -71,7 +71,7 @@ func TestLaterReadWithoutTheKeyPreventsOrEndsTheRequest(t *testing.T) {
 		assert.Empty(t, f.advanceTime(time.Hour).Requests, "routes that are signed again start no second request")
 		f.Usages = nil
 		f.advanceTime(0)
-		assert.True(t, f.peer.IsIdle())
+		assert.Empty(t, f.peer.ListKeys())
 	}
 }
 
@@ -120,7 +120,8 @@ func TestStalledDrainIsRequestedUntilTheRevocation(t *testing.T) {
 	f.Usages, f.RetiringKeys = nil, nil
 	assert.True(t, f.readView().DeclinesBGPsec)
 	f.View.Keys = nil
-	assert.Zero(t, f.readView())
+	assert.False(t, f.readView().DeclinesBGPsec)
+	assert.Zero(t, f.advanceTime(time.Duration(testCycle)))
 }
 
 func createKeys(start, count int) (keys []model.KeyID) {

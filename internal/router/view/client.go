@@ -37,7 +37,6 @@ type Client struct {
 	options       Options
 	verifier      attestationVerifier
 	current       atomic.Pointer[View]
-	origins       atomic.Pointer[Origins]
 	changed       chan struct{}
 	probesChanged chan struct{}
 	cachesChanged chan struct{}
@@ -93,21 +92,17 @@ func (c *Client) Run(ctx context.Context) {
 // Current returns the view, or nil before the first.
 func (c *Client) Current() *View { return c.current.Load() }
 
-// GetOrigins returns the ROA payloads in use. The pointer changes only when they do.
-func (c *Client) GetOrigins() *Origins { return c.origins.Load() }
-
-// ExpectsView reports whether a configured cache provides a view or may do so, which a ROA-only one does not.
-func (c *Client) ExpectsView() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.selector.expectsView()
+// GetOrigins returns the ROA payloads in use. The pointer changes only with the content.
+func (c *Client) GetOrigins() *Origins {
+	_, origins := c.GetState()
+	return origins
 }
 
-// IsSynchronized reports whether every standard session has delivered its data or failed.
-func (c *Client) IsSynchronized() bool {
+// GetState returns the results of Current and GetOrigins at one moment.
+func (c *Client) GetState() (*View, *Origins) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return !slices.ContainsFunc(c.sessions, func(s *cacheSession) bool { return s.isPlainTCP && s.retained == nil && s.lastError == "" })
+	return c.selector.view, c.selector.origins
 }
 
 // Changed returns a channel of capacity 1 that signals new origins and each new view, even if only ReadAt has advanced.
@@ -210,10 +205,10 @@ func (c *Client) listStatuses(isROASource bool) (statuses []api.CacheStatus) {
 
 // updateView requires c.mutex.
 func (c *Client) updateView() {
-	now := ReadClocks()
+	now, previousOrigins := ReadClocks(), c.selector.origins
 	c.selector.updateView(now)
 	c.timer.Reset(c.selector.computeTimerDelay(now))
-	previousOrigins, previousView := c.origins.Swap(c.selector.origins), c.current.Swap(c.selector.view)
+	previousView := c.current.Swap(c.selector.view)
 	if previousOrigins != c.selector.origins || previousView != c.selector.view {
 		notify.Send(c.changed)
 	}

@@ -18,6 +18,17 @@ const maxMatchedPrefixCount = 1 << 16
 // those of ROA-only sources. The zero value is empty.
 type Origins struct {
 	tables roa.Union
+	SourceSummary
+}
+
+// SourceSummary describes the sessions behind an Origins.
+type SourceSummary struct {
+	// ExpectsView means that a configured cache provides a view or may do so, which a ROA-only one does not.
+	ExpectsView bool
+	// IsSynchronized means that every standard session has delivered its data or failed.
+	IsSynchronized bool
+	// FailedSourceCount counts the ROA-only sources whose latest query failed.
+	FailedSourceCount int
 	// isPartial means that the view's payloads are missing. One of them could authorize a route
 	// that the others contradict, so no route is invalid.
 	isPartial bool
@@ -78,7 +89,8 @@ func (s *selector) getOwnROAs(candidate *source, now time.Duration) *roa.Table {
 }
 
 func (s *selector) updateOrigins(now time.Duration) {
-	next := &Origins{isPartial: s.expectsView() && (s.view == nil || s.view.Expired)}
+	next := &Origins{SourceSummary: SourceSummary{ExpectsView: s.expectsView(), IsSynchronized: true}}
+	next.isPartial = next.ExpectsView && (s.view == nil || s.view.Expired)
 	addTable := func(table *roa.Table) {
 		if table != nil && table.Len() > 0 && !slices.Contains(next.tables, table) {
 			next.tables = append(next.tables, table)
@@ -89,8 +101,13 @@ func (s *selector) updateOrigins(now time.Duration) {
 	}
 	for _, candidate := range s.sources {
 		addTable(s.getOwnROAs(candidate, now))
+		if candidate.hasFailed && s.isROAOnly(candidate) {
+			next.FailedSourceCount++
+		} else if !candidate.hasFailed && candidate.isPlainTCP && candidate.retained == nil {
+			next.IsSynchronized = false
+		}
 	}
-	if s.origins == nil || next.isPartial != s.origins.isPartial || !slices.Equal(next.tables, s.origins.tables) {
+	if s.origins == nil || next.SourceSummary != s.origins.SourceSummary || !slices.Equal(next.tables, s.origins.tables) {
 		s.origins = next
 	}
 }

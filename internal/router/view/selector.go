@@ -19,6 +19,8 @@ type source struct {
 	retained *rtr.Update
 	// isROASource is true for a [[roa_source]], and isPlainTCP for any session without TLS.
 	isROASource, isPlainTCP bool
+	// hasFailed means that the latest query or connection failed.
+	hasFailed bool
 }
 
 // selector is the state machine that chooses the view. It performs no I/O and reads no clock.

@@ -66,7 +66,7 @@ func (s *cacheSession) storeUpdate(update *rtr.Update) {
 	if s.update == nil {
 		s.owner.options.Logger.Info("cache synchronized", "cache", s.config.Address, "attested", update.Extended)
 	}
-	s.update, s.connected, s.lastError = update, true, ""
+	s.update, s.connected, s.lastError, s.hasFailed = update, true, "", false
 	s.owner.updateView()
 	if view := s.owner.selector.view; update.Extended && (view == nil || !view.Attested) {
 		s.rtrClient.RequestRefresh() // The cache's latest read is too early to become the view.
@@ -88,7 +88,7 @@ func (s *cacheSession) HandleError(err error, connected bool) {
 	if s.lastError == "" {
 		s.owner.options.Logger.Warn("cache unavailable", "cache", s.config.Address, "error", err)
 	}
-	s.update, s.connected, s.lastError = nil, connected, err.Error()
+	s.update, s.connected, s.lastError, s.hasFailed = nil, connected, err.Error(), true
 	if !connected {
 		s.probes = nil
 		s.owner.updateProbes()

@@ -93,8 +93,19 @@ func (v *View) FindKeys(id model.KeyID) []Key {
 	return v.Keys[start:end]
 }
 
-// HasKeysOf reports whether the view holds any key of network asn.
-func (v *View) HasKeysOf(asn uint32) bool {
+// IsRevokedIn reports whether a key of v that next lacks was revoked. A key that has expired, or was lost
+// with its publication point or in a repository recovery, can return.
+func (v *View) IsRevokedIn(next *View, id model.KeyID, cycle model.Cycle, now Instant) bool {
+	if len(next.Keys) == 0 || next.Position.Epoch != v.Position.Epoch || slices.Contains(next.DegradedASNs, id.ASN) {
+		return false
+	}
+	if !v.Attested {
+		return next.hasKeysOf(id.ASN) // A standard cache gives no expiry, which removes all keys of a network.
+	}
+	return !slices.ContainsFunc(v.FindKeys(id), func(key Key) bool { return v.IsExpiring(&key, cycle, now) })
+}
+
+func (v *View) hasKeysOf(asn uint32) bool {
 	index := v.findKeyIndex(model.KeyID{ASN: asn})
 	return index < len(v.Keys) && v.Keys[index].ASN == asn
 }

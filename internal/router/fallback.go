@@ -1,0 +1,174 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/router/fallback"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
+)
+
+// fallbackPassesPerTimeout bounds how often the fallback is evaluated within one refresh timeout.
+const fallbackPassesPerTimeout = 16
+
+// peerFallback is the unsigned fallback that the router needs from one peer.
+type peerFallback struct {
+	// requiresBGPsec mirrors the peer's require_bgpsec, under which an unsigned route would be rejected.
+	requiresBGPsec atomic.Bool
+	// machine and method, which is that of the latest session, belong to runFallback.
+	machine *fallback.Peer
+	method  fallback.Method
+	// runFallback changes requests and declinesBGPsec within a transaction.
+	requests       []fallback.Request
+	declinesBGPsec bool
+}
+
+// runFallback feeds each peer's state machine and carries out its decisions.
+func (r *router) runFallback(ctx context.Context) error {
+	for {
+		delay, nextPassAt := r.advanceFallbacks(), time.Now().Add(r.cycle.RefreshTimeout()/fallbackPassesPerTimeout)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.fallbackSignal:
+			clock.Sleep(ctx, time.Until(nextPassAt))
+		case <-time.After(delay):
+		}
+	}
+}
+
+// advanceFallbacks returns the delay until it is due again.
+func (r *router) advanceFallbacks() time.Duration {
+	observed := fallback.Observation{View: r.snapshot.Load().view}
+	for _, probe := range r.viewClient.Probes() {
+		if !probe.Emergency {
+			observed.RetiringKeys = append(observed.RetiringKeys, probe.Key)
+		}
+	}
+	var peers []*peer
+	r.table.Read(func(tx *rib.ReadTx) {
+		for _, p := range r.peers {
+			counts := tx.GetCounts(p.receiver.Source()).States
+			if p.fallback.machine != nil || counts[model.RoutePending] > 0 || counts[model.RouteValid] > 0 && len(observed.RetiringKeys) > 0 {
+				peers = append(peers, p)
+			}
+		}
+	})
+	delay, askedPeerCount := r.cycle.PollInterval(), 0
+	for _, p := range peers {
+		decision := p.advanceFallback(observed)
+		delay, askedPeerCount = min(delay, cmp.Or(decision.Delay, delay)), askedPeerCount+min(len(decision.Requests), 1)
+		if decision.NeedsRefresh {
+			r.viewClient.RequestRefresh()
+		}
+	}
+	r.daemon.Alarms.Set(askedPeerCount > 0, "unsigned_fallback", daemon.SeverityWarning,
+		fmt.Sprintf(`%d peers are asked for routes without signatures; "view show" lists the keys and the reasons`, askedPeerCount))
+	return delay
+}
+
+func (p *peer) advanceFallback(observed fallback.Observation) fallback.Decision {
+	r, state := p.router, &p.fallback
+	if state.machine == nil {
+		state.machine = fallback.NewPeer(r.cycle, r.config.HoldTime.Duration()+r.config.RestartTime.Duration())
+	}
+	r.table.Read(func(tx *rib.ReadTx) {
+		if p.link != nil {
+			state.method = selectFallbackMethod(p.link.session)
+		}
+		if slices.Contains(r.peers, p) {
+			observed.Usages = p.readKeyUsages(tx, append(state.machine.ListKeys(), observed.RetiringKeys...))
+		}
+	})
+	observed.Now = clock.Now()
+	if !state.requiresBGPsec.Load() {
+		observed.Method = state.method
+	}
+	decision := state.machine.Advance(observed)
+	if !slices.Equal(decision.Requests, state.requests) || decision.DeclinesBGPsec != state.declinesBGPsec {
+		p.applyFallback(decision)
+	}
+	if decision.Delay == 0 {
+		state.machine = nil
+	}
+	return decision
+}
+
+func selectFallbackMethod(session *bgp.Session) fallback.Method {
+	switch {
+	case session.Features.Has(bgp.FeatureUnsignedFallback):
+		return fallback.MethodMessage
+	case session.Remote.GracefulRestart:
+		return fallback.MethodRestart
+	default:
+		return fallback.MethodNone
+	}
+}
+
+// readKeyUsages returns the usage of ids and of every key of the peer's pending routes.
+func (p *peer) readKeyUsages(tx *rib.ReadTx, ids []model.KeyID) map[model.KeyID]fallback.KeyUsage {
+	source, usages := p.receiver.Source(), map[model.KeyID]fallback.KeyUsage{}
+	addUsage := func(id model.KeyID, usage rib.KeyUsage) {
+		if usage.RouteCount > 0 {
+			usages[id] = fallback.KeyUsage{RouteCount: int(usage.RouteCount), UsableCount: int(usage.UsableCount), PendingCount: int(usage.PendingCount)}
+		}
+	}
+	if tx.GetCounts(source).States[model.RoutePending] > 0 {
+		for id, usage := range tx.ListSourceKeys(source) {
+			addUsage(id, usage)
+		}
+		return usages
+	}
+	for _, id := range ids {
+		addUsage(id, tx.GetSourceKeyUsage(source, id))
+	}
+	return usages
+}
+
+func (p *peer) applyFallback(decision fallback.Decision) {
+	p.router.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
+		p.recordFallback(tx, listRequestedKeys(p.fallback.requests), listRequestedKeys(decision.Requests), true)
+		p.fallback.requests, p.fallback.declinesBGPsec = decision.Requests, decision.DeclinesBGPsec
+		tx.Notify(p.router.sessionSignal)
+		if p.link != nil {
+			tx.Notify(p.link.fallback.changed)
+		}
+	})
+	p.logger.Info("unsigned fallback changed", "key_count", len(decision.Requests), "whole_session", decision.DeclinesBGPsec)
+}
+
+func listRequestedKeys(requests []fallback.Request) (ids []model.KeyID) {
+	for _, request := range requests {
+		ids = append(ids, request.Key)
+	}
+	return ids
+}
+
+func (p *peer) recordFallback(tx *rib.Tx, before, after []model.KeyID, isRequester bool) {
+	for change := range sortedset.Diff(before, after, model.KeyID.Compare) {
+		p.router.recorder.RecordEvent(tx, transition.KindFallback,
+			transition.Event{Peer: p.config.Name, Key: change.Item, InUse: !change.Withdraw, Requested: isRequester})
+	}
+}
+
+func (r *router) listFallbacks() (fallbacks []api.Fallback) {
+	r.table.Read(func(*rib.ReadTx) {
+		for _, p := range r.peers {
+			for _, request := range p.fallback.requests {
+				fallbacks = append(fallbacks, api.Fallback{Peer: p.config.Name, Key: request.Key, Reason: request.Reason, WholeSession: p.fallback.declinesBGPsec})
+			}
+		}
+	})
+	return fallbacks
+}

@@ -1,0 +1,96 @@
+package router
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/signer"
+)
+
+func (r *router) registerKeyAPI() {
+	mux, authorities := r.daemon.Mux, httpapi.AllowSameNetwork(identity.RoleCA)
+	handleGet(r, api.PathSigningKey, r.signer.GetStatus)
+	httpapi.HandleJSON(mux, "POST "+api.PathSigningKey, authorities, r.activateKey)
+	httpapi.HandleJSON(mux, "POST "+api.PathSigningKeyStop, authorities, r.stopKeys)
+	httpapi.HandleQuery(mux, "GET "+api.PathKeyUsage, httpapi.AllowRead, r.getKeyUsage)
+}
+
+// checkKeyRequest verifies a lease. The signer decides whether it is recent enough, or may be absent.
+func (r *router) checkKeyRequest(lease api.Lease) error {
+	if !r.config.BGPsec || r.config.SigningKeyFile != "" {
+		return httpapi.Errorf(http.StatusConflict, "a delivered key requires bgpsec = true and no signing_key_file")
+	}
+	if lease.LeaseID != (api.LeaseID{}) {
+		if err := lease.Verify(r.daemon.Credentials); err != nil {
+			return httpapi.Errorf(http.StatusForbidden, "%w", err)
+		}
+	}
+	return nil
+}
+
+func convertSignerError(err error) error {
+	if errors.Is(err, signer.ErrSuperseded) {
+		return httpapi.Errorf(http.StatusConflict, "%w", err)
+	}
+	return err
+}
+
+func (r *router) activateKey(request *http.Request, activation api.KeyActivation) (status api.SigningKeyStatus, err error) {
+	if err := r.checkKeyRequest(activation.Lease); err != nil {
+		return status, err
+	}
+	key, err := signer.ParseKey(activation.PrivateKey)
+	if err != nil {
+		return status, httpapi.Errorf(http.StatusBadRequest, "private_key: %v", err)
+	}
+	if err := r.signer.ActivateKey(activation.Lease, key, time.Now()); err != nil {
+		return status, convertSignerError(err)
+	}
+	r.applyKeyChange()
+	r.logger.Info("signing key delivered", "ski", key.SKI, "by", httpapi.GetCaller(request))
+	return r.signer.GetStatus(), nil
+}
+
+func (r *router) stopKeys(request *http.Request, stop api.SigningKeyStop) (status api.SigningKeyStatus, err error) {
+	if err := r.checkKeyRequest(stop.Lease); err != nil {
+		return status, err
+	}
+	if len(stop.SKIs) > api.MaxStoppedKeyCount {
+		return status, httpapi.Errorf(http.StatusBadRequest, "skis has %d entries; the limit is %d", len(stop.SKIs), api.MaxStoppedKeyCount)
+	}
+	if err := r.signer.StopKeys(stop.Lease, stop.SKIs); err != nil {
+		return status, convertSignerError(err)
+	}
+	if len(stop.SKIs) > 0 {
+		r.applyKeyChange()
+		r.logger.Info("signing keys stopped", "skis", stop.SKIs, "by", httpapi.GetCaller(request))
+	}
+	return r.signer.GetStatus(), r.signer.SaveChanges()
+}
+
+func (r *router) getKeyUsage(request *http.Request) (api.KeyUsage, error) {
+	usage := api.KeyUsage{ASNs: []uint32{}}
+	if err := usage.SKI.UnmarshalText([]byte(request.URL.Query().Get("ski"))); err != nil {
+		return usage, httpapi.Errorf(http.StatusBadRequest, "ski: %w", err)
+	}
+	for id := range r.snapshot.Load().keys {
+		if id.SKI == usage.SKI {
+			usage.ASNs = append(usage.ASNs, id.ASN)
+		}
+	}
+	slices.Sort(usage.ASNs)
+	r.table.Read(func(tx *rib.ReadTx) {
+		usage.Signing = r.signing.Key != nil && r.signing.Key.SKI == usage.SKI
+		for _, asn := range usage.ASNs {
+			usage.DependentRouteCount += int(tx.GetKeyUsage(model.KeyID{ASN: asn, SKI: usage.SKI}).UsableCount)
+		}
+	})
+	return usage, nil
+}

@@ -1,0 +1,116 @@
+package router
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/ingress"
+	"pathseal.example/pathseal/internal/router/transition"
+	"pathseal.example/pathseal/internal/router/view"
+	"pathseal.example/pathseal/internal/rpki/roa"
+)
+
+// validationSnapshot is an immutable view and set of ROAs, prepared for validation.
+type validationSnapshot struct {
+	cycle model.Cycle
+	// view is nil before the first view.
+	view    *view.View
+	origins *view.Origins
+	keys    map[model.KeyID]*ingress.Key
+	// withdrawals lists the keys that left the view recently.
+	withdrawals map[model.KeyID]keyWithdrawal
+}
+
+type keyWithdrawal struct {
+	appliedAt time.Duration
+	// isFinal means that the key cannot return, so later routes under it are invalid, not pending.
+	isFinal bool
+}
+
+// deriveNext returns the snapshot of the next view, and the keys that differ. A key whose points changed is in both lists.
+func (s *validationSnapshot) deriveNext(next *view.View, origins *view.Origins, logger *slog.Logger) (derived *validationSnapshot, added, removed []model.KeyID) {
+	derived = &validationSnapshot{s.cycle, next, origins, s.keys, s.withdrawals}
+	if next == nil || s.view != nil && s.view.KeysVersion == next.KeysVersion {
+		return derived, nil, nil
+	}
+	derived.keys, derived.withdrawals = make(map[model.KeyID]*ingress.Key, len(next.Keys)), map[model.KeyID]keyWithdrawal{}
+	points := make(map[model.KeyID][][65]byte, len(next.Keys))
+	for _, key := range next.Keys {
+		points[key.KeyID] = append(points[key.KeyID], key.PublicKey)
+	}
+	for id, keyPoints := range points {
+		if key := s.keys[id]; key != nil && slices.Equal(key.Points(), keyPoints) {
+			derived.keys[id] = key
+		} else if key := ingress.NewKey(keyPoints); key != nil {
+			derived.keys[id], added = key, append(added, id)
+		} else {
+			logger.Warn("router key is not a P-256 point", "asn", id.ASN, "ski", id.SKI)
+		}
+	}
+	now := view.ReadClocks()
+	maps.Copy(derived.withdrawals, s.withdrawals)
+	for id, key := range s.keys {
+		if derived.keys[id] != key {
+			derived.withdrawals[id] = keyWithdrawal{now.Boot, s.view.IsRevokedIn(next, id, s.cycle, now)}
+			removed = append(removed, id)
+		}
+	}
+	maps.DeleteFunc(derived.withdrawals, func(id model.KeyID, withdrawal keyWithdrawal) bool {
+		return derived.keys[id] != nil || now.Boot-withdrawal.appliedAt > s.cycle.FreshnessLimit()
+	})
+	return derived, added, removed
+}
+
+// addKeys returns s with the added keys of next, or nil if there are none or one replaces a key of s.
+func (s *validationSnapshot) addKeys(next *validationSnapshot, added []model.KeyID) *validationSnapshot {
+	if len(added) == 0 || slices.ContainsFunc(added, func(id model.KeyID) bool { return s.keys[id] != nil }) {
+		return nil
+	}
+	extended := *s
+	extended.keys = maps.Clone(s.keys)
+	maps.Copy(extended.keys, next.keys)
+	return &extended
+}
+
+// FindKey implements ingress.Validator.
+func (s *validationSnapshot) FindKey(id model.KeyID) (key *ingress.Key, isWithdrawn bool) {
+	key = s.keys[id]
+	return key, key == nil && s.withdrawals[id].isFinal
+}
+
+// ProvesKeyMissing implements ingress.Validator.
+func (s *validationSnapshot) ProvesKeyMissing(id model.KeyID, arrivalTime time.Duration) bool {
+	return s.view.IsReadAfter(arrivalTime, id.ASN, s.cycle)
+}
+
+// ValidateOrigin implements ingress.Validator.
+func (s *validationSnapshot) ValidateOrigin(prefix bgp.Prefix, originASN uint32) roa.State {
+	if s.origins.IsEmpty() {
+		return roa.NotFound
+	}
+	return s.origins.Validate(prefix.Netip(), originASN)
+}
+
+// getFreshTime returns how much longer the view is fresh. It is not positive for a stale view or none.
+func (s *validationSnapshot) getFreshTime() time.Duration {
+	return s.view.ComputeFreshTime(s.cycle, clock.Now())
+}
+
+// getViewEvent describes the view for the transition log.
+func (s *validationSnapshot) getViewEvent(fresh bool, added, removed []model.KeyID) transition.Event {
+	event := transition.Event{
+		Position: s.view.Position, Attested: s.view.Attested, Fresh: fresh, RemovedKeys: removed,
+		ReadAt: time.Now().Add(s.view.ReadAt - clock.Now()),
+	}
+	for _, id := range added {
+		for _, point := range s.keys[id].Points() {
+			event.AddedKeys = append(event.AddedKeys, transition.ViewKey{KeyID: id, PublicKey: point[:]})
+		}
+	}
+	return event
+}

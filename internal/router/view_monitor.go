@@ -1,0 +1,65 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
+)
+
+// monitorView acts on the passing of time: staleness and the approaching expiry of keys.
+func (r *router) monitorView(ctx context.Context) error {
+	interval := r.cycle.PollInterval()
+	for {
+		var trustChanged <-chan struct{}
+		if r.daemon.Credentials != nil {
+			trustChanged = r.daemon.Credentials.WatchTrust()
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.monitorSignal:
+		case <-trustChanged:
+		case <-time.After(interval):
+		}
+		var signing signingState
+		isMemberRevoked := r.isMemberRevoked()
+		r.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
+			r.signing.isMemberRevoked = isMemberRevoked
+			r.updateFreshness(tx)
+			r.selectSigningKey(tx)
+			r.updateBGPsecOffer(tx)
+			signing = r.signing
+		})
+		if signing.NeedsRefresh && r.config.BGPsec && !isMemberRevoked {
+			r.viewClient.RequestRefresh()
+		}
+		err := r.signer.SaveChanges()
+		r.daemon.Alarms.Set(err != nil, "key_store_failed", daemon.SeverityWarning, fmt.Sprint("the previous signing key is still on disk: ", err))
+		freshTime := r.snapshot.Load().getFreshTime()
+		r.updateViewAlarms(freshTime > 0, signing)
+		interval = r.cycle.PollInterval()
+		if freshTime > 0 {
+			interval = min(interval, freshTime)
+		}
+		if signing.Deadline != 0 {
+			interval = min(interval, signing.Deadline-clock.Now())
+		}
+	}
+}
+
+func (r *router) updateViewAlarms(isFresh bool, signing signingState) {
+	alarms, origins := r.daemon.Alarms, r.snapshot.Load().origins
+	alarms.Set(!isFresh && (origins.ExpectsView || r.config.BGPsec), "view_stale", daemon.SeverityCritical,
+		"no cache has provided a view younger than two cycles and than the router's start")
+	alarms.Set(origins.FailedSourceCount > 0, "roa_source_failed", daemon.SeverityWarning,
+		fmt.Sprintf(`%d ROA-only sources do not answer; their payloads are used until they expire; "view show" gives the errors`, origins.FailedSourceCount))
+	alarms.Set(r.config.BGPsec && signing.Key == nil, "not_signing", daemon.SeverityCritical,
+		"no signing key of this router is in its view and far from expiry: routes are advertised unsigned")
+	alarms.Set(r.config.BGPsec && !signing.offersBGPsec, "bgpsec_disabled", daemon.SeverityCritical,
+		"the view is missing or about to expire: sessions run without BGPsec")
+}
