@@ -12,8 +12,6 @@ import (
 
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
-	"pathseal.example/pathseal/internal/node/identity"
-	"pathseal.example/pathseal/internal/report"
 )
 
 const (
@@ -54,19 +52,6 @@ type Config struct {
 	ROAs    []ROAConfig    `toml:"roa,omitempty"`
 	Routers []RouterConfig `toml:"router,omitempty"`
 }
-
-// RouterConfig enrols one signing router.
-type RouterConfig struct {
-	// Name is the name in the router's TLS certificate.
-	Name string `toml:"name"`
-	// Address is the host:port of the router's API.
-	Address string `toml:"address"`
-	// StandardRTR marks a router behind standard RTR caches, which cannot report.
-	StandardRTR bool `toml:"standard_rtr,omitempty"`
-}
-
-// IsReporting reports whether the router sends the reports that rollover gates wait for.
-func (r RouterConfig) IsReporting() bool { return !r.StandardRTR }
 
 // LoadConfig reads and validates a configuration file.
 func LoadConfig(path string) (*Config, error) {
@@ -115,21 +100,4 @@ func (c *Config) Validate() error {
 		}
 	}
 	return validateRouters(c.Routers)
-}
-
-func validateRouters(routers []RouterConfig) error {
-	if len(routers) > report.MaxRoutersPerNetwork {
-		return fmt.Errorf("%d routers exceed the limit of %d", len(routers), report.MaxRoutersPerNetwork)
-	}
-	names := map[string]bool{}
-	for _, router := range routers {
-		if err := cmp.Or(identity.ValidateName(router.Name), daemon.ValidateAddress("address", router.Address)); err != nil {
-			return fmt.Errorf("router %q: %w", router.Name, err)
-		}
-		if names[router.Name] {
-			return fmt.Errorf("router %q is listed twice", router.Name)
-		}
-		names[router.Name] = true
-	}
-	return nil
 }

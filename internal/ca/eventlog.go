@@ -1,14 +1,17 @@
 package ca
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 
+	"pathseal.example/pathseal/internal/ca/history"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/durable"
 )
@@ -68,6 +71,26 @@ func (l *eventLog) appendEvents(events []api.KeyEvent) error {
 		return errors.Join(err, l.truncatePartialLine())
 	}
 	return l.file.Sync()
+}
+
+// buildIndex reads the whole log. A line that it cannot use is a gap in the history, and not an
+// error: a damaged history must not keep a CA from revoking keys.
+func (l *eventLog) buildIndex() *history.Index {
+	index := history.NewIndex()
+	lines := bufio.NewScanner(io.NewSectionReader(l.file, 0, math.MaxInt64))
+	lines.Buffer(nil, maxHistoryBytes)
+	for lines.Scan() {
+		var event api.KeyEvent
+		if json.Unmarshal(lines.Bytes(), &event) == nil && event.Version == api.KeyEventVersion {
+			index.AddEvent(event)
+		} else {
+			index.AddUnreadableEvent()
+		}
+	}
+	if lines.Err() != nil {
+		index.AddUnreadableEvent()
+	}
+	return index
 }
 
 // readEvents returns the most recent events, the oldest first.

@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/retry"
 	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/report"
@@ -16,6 +18,19 @@ import (
 type gateOrder struct {
 	gates          []api.GateQuery
 	silenceTimeout time.Duration
+	hasEmergency   bool
+}
+
+// computeWait returns the duration of a long-poll, which also bounds the age of the evidence that
+// `rollover status` shows. An emergency samples its drain several times per stall timeout.
+func (o gateOrder) computeWait(cycle time.Duration) time.Duration {
+	switch {
+	case len(o.gates) == 0:
+		return 0
+	case o.hasEmergency:
+		return min(model.Cycle(cycle).EmergencyStallTimeout()/4, 250*time.Millisecond)
+	}
+	return min(cycle/6, 500*time.Millisecond)
 }
 
 // gateWatcher keeps one long-poll open for all gates of a CA. Without gates it polls slowly,
@@ -38,20 +53,17 @@ type evidenceFunc func(context.Context, []api.GateQuery, []api.GateEvidence)
 // runQueries queries until ctx ends. apply may be nil for a CA that never has gates.
 func (w *gateWatcher) runQueries(ctx context.Context, apply evidenceFunc) error {
 	request := report.GateRequest{Incarnation: rand.Uint64()}
-	var backoff time.Duration
+	backOff := retry.NewBackOff(computeMaxRetryDelay(w.cycle))
 	succeededAt := time.Now()
 	for ctx.Err() == nil {
 		order := w.orders.consumeValue()
-		request.Gates, request.SilenceTimeout, request.Wait = order.gates, order.silenceTimeout, 0
+		request.Gates, request.SilenceTimeout, request.Wait = order.gates, order.silenceTimeout, order.computeWait(w.cycle)
 		request.Sequence++
-		if len(request.Gates) > 0 {
-			// The wait also bounds the age of the holdouts that `rollover status` shows.
-			request.Wait = min(w.cycle/6, time.Second)
-		}
 		response, superseded, err := w.queryGates(ctx, request)
 		switch {
 		case err == nil:
-			backoff, succeededAt, request.Epoch = 0, time.Now(), response.Epoch
+			backOff.Reset()
+			succeededAt, request.Epoch = time.Now(), response.Epoch
 			w.alarms.Clear(alarmRepositoryUnreachable)
 			w.publisher.ObserveEpoch(response.Epoch)
 			if len(request.Gates) > 0 {
@@ -63,8 +75,7 @@ func (w *gateWatcher) runQueries(ctx context.Context, apply evidenceFunc) error 
 			if time.Since(succeededAt) > w.cycle {
 				w.alarms.Raise(alarmRepositoryUnreachable, daemon.SeverityWarning, err.Error())
 			}
-			backoff = increaseBackoff(backoff, w.cycle)
-			w.orders.waitForChange(ctx, backoff)
+			w.orders.waitForChange(ctx, backOff.NextBackOff())
 		}
 	}
 	return nil

@@ -15,7 +15,9 @@ import (
 const (
 	// acknowledgementTimeout bounds a request's wait for the repository, and the wait of a long-poll.
 	acknowledgementTimeout = 25 * time.Second
-	maxRolloverIDLength    = 128
+	// recordTimeout bounds the wait until the repository has stored a request.
+	recordTimeout       = 10 * time.Second
+	maxRolloverIDLength = 128
 )
 
 func (m *member) registerHandlers() {
@@ -23,6 +25,9 @@ func (m *member) registerHandlers() {
 	httpapi.HandleJSON(mux, "POST "+api.PathRollovers, allowWrite, m.handleRolloverRequest)
 	httpapi.HandleJSON(mux, "POST "+api.PathKeyRevoke, allowWrite, m.handleKeyRevocation)
 	httpapi.HandleJSON(mux, "POST "+api.PathFreeze, allowWrite, m.handleFreeze)
+	httpapi.HandleJSON(mux, "POST "+api.PathKeyEnrol, allowWrite, m.handleKeyEnrolment)
+	httpapi.HandleJSON(mux, "POST "+api.PathKeyConfirm, allowWrite, m.handleSwitchConfirmation)
+	httpapi.HandleQuery(mux, "GET "+api.PathKeyHistory, httpapi.AllowRead, m.handleHistoryQuery)
 	httpapi.HandleQuery(mux, "GET "+api.PathRollovers+"/{id}", httpapi.AllowRead, m.handleRolloverQuery)
 	httpapi.HandleQuery(mux, "GET "+api.PathRollovers, httpapi.AllowRead, func(*http.Request) ([]api.RolloverStatus, error) {
 		return readLocked(m, m.listStatuses), nil
@@ -62,18 +67,31 @@ func (m *member) waitUntil(ctx context.Context, timeout time.Duration, condition
 	}
 }
 
-// submitRequest runs an operator's request on the event loop. It succeeds only if the effect is durable.
+// submitRequest runs an operator's request on the event loop. It succeeds only once the disk and the
+// repository have its effect. apply does not run after submitRequest has returned.
 func (m *member) submitRequest(request *http.Request, apply func(actor string, now time.Time) error) error {
-	ctx, actor := request.Context(), httpapi.GetCaller(request).String()
+	ctx, actor, deadline := request.Context(), httpapi.GetCaller(request).String(), time.Now().Add(recordTimeout)
+	// A request that precedes the read-back cannot lift a quarantine, or name a key that the disk lacks.
+	m.waitUntil(ctx, recordTimeout/2, func() bool { return m.recovered })
 	var refusal error
-	err := m.submitInput(ctx, func(now time.Time) { refusal = apply(actor, now) })
+	err := m.submitInput(ctx, func(now time.Time) {
+		if ctx.Err() == nil {
+			refusal = apply(actor, now)
+		}
+	})
+	recordCount := readLocked(m, func() int { return m.recordCount })
 	switch {
-	case ctx.Err() != nil:
-		return httpapi.Errorf(http.StatusServiceUnavailable, "the CA is stopping")
-	case refusal == nil && err != nil:
+	case refusal != nil:
+		return refusal
+	case ctx.Err() == nil && err != nil:
 		return httpapi.Errorf(http.StatusInsufficientStorage, "the request is being carried out, but a restart may lose it: %v", err)
+	case ctx.Err() == nil && m.waitUntil(ctx, time.Until(deadline), func() bool { return m.acknowledgedRecordCount >= max(recordCount, 1) }):
+		return nil
+	case ctx.Err() != nil:
+		return httpapi.Errorf(http.StatusServiceUnavailable, "the CA is stopping or has lost its lease, so the request may have no effect")
 	}
-	return refusal
+	return httpapi.Errorf(http.StatusGatewayTimeout,
+		"the request is not durable yet: the repository has not acknowledged it; the CA keeps retrying, but would lose it with its disk or its lease")
 }
 
 func (m *member) handleRolloverRequest(request *http.Request, input api.RolloverRequest) (*api.Rollover, error) {
@@ -85,9 +103,9 @@ func (m *member) handleRolloverRequest(request *http.Request, input api.Rollover
 	}
 	var id string
 	err := m.submitRequest(request, func(actor string, now time.Time) (err error) {
-		router := m.routers[input.Router]
-		if router == nil {
-			return httpapi.Errorf(http.StatusNotFound, "AS%d has no signing router %.128q", m.loaded.ASN, input.Router)
+		router, err := m.findRouter(input.Router)
+		if err != nil {
+			return err
 		}
 		if existing := m.findRollover(input.ID); existing != nil && existing.Router != input.Router {
 			return httpapi.Errorf(http.StatusConflict, "id %q belongs to a rollover of router %q", input.ID, existing.Router)
@@ -103,47 +121,16 @@ func (m *member) handleRolloverRequest(request *http.Request, input api.Rollover
 	return m.waitForRollover(request.Context(), id, "", 0)
 }
 
-// handleRolloverQuery returns one rollover. With ?phase=P it first waits for the phase to differ from P.
-func (m *member) handleRolloverQuery(request *http.Request) (*api.Rollover, error) {
-	return m.waitForRollover(request.Context(), request.PathValue("id"), request.URL.Query().Get("phase"), time.Second)
-}
-
-func (m *member) waitForRollover(ctx context.Context, id, knownPhase string, timeout time.Duration) (found *api.Rollover, err error) {
-	m.waitUntil(ctx, timeout, func() bool {
-		found = m.findRollover(id)
-		return found == nil || found.Phase != knownPhase
-	})
-	if found == nil {
-		return nil, httpapi.Errorf(http.StatusNotFound, "no recent rollover has the id %.128q", id)
-	}
-	return found, nil
-}
-
-func (m *member) findRollover(id string) *api.Rollover {
-	now := time.Now()
-	for _, router := range m.routers {
-		if found := router.machine.GetRollover(id, now); found != nil {
-			return found
-		}
-	}
-	return nil
-}
-
 func (m *member) handleKeyRevocation(request *http.Request, input model.KeyID) (api.Key, error) {
-	// A CA without its disk knows its keys only after the read-back.
-	if !m.waitUntil(request.Context(), acknowledgementTimeout, func() bool {
-		_, key := m.findKey(input.SKI)
-		return m.recovered || key != nil
-	}) {
-		return api.Key{}, httpapi.Errorf(http.StatusServiceUnavailable, "key %s is unknown and the repository is unreachable; nothing was revoked", input.SKI)
-	}
 	var router *managedRouter
 	var key *rollover.Key
 	err := m.submitRequest(request, func(actor string, now time.Time) error {
-		if input.ASN != 0 && input.ASN != m.loaded.ASN {
+		if input.ASN != 0 && !m.getIssuer().Certificate.Resources.ContainsASN(input.ASN) {
 			return httpapi.Errorf(http.StatusForbidden, "the CA of AS%d cannot revoke a key of AS%d", m.loaded.ASN, input.ASN)
 		}
-		if router, key = m.findKey(input.SKI); key == nil {
+		if router, key = m.findKey(input.SKI); key == nil && !m.recovered {
+			return httpapi.Errorf(http.StatusServiceUnavailable, "key %s is unknown and the repository is unreachable; nothing was revoked", input.SKI)
+		} else if key == nil {
 			return httpapi.Errorf(http.StatusNotFound, "AS%d has no key %s", m.loaded.ASN, input.SKI)
 		}
 		router.machine.RevokeKey(key, rollover.Cause{Actor: actor, Emergency: true}, now)
@@ -152,55 +139,26 @@ func (m *member) handleKeyRevocation(request *http.Request, input model.KeyID) (
 	if err != nil {
 		return api.Key{}, err
 	}
-	if !m.waitUntil(request.Context(), acknowledgementTimeout, key.IsAcknowledged) {
-		return api.Key{}, httpapi.Errorf(http.StatusGatewayTimeout, "the repository has not acknowledged the revocation of %s yet; the CA keeps retrying", input.SKI)
-	}
-	return readLocked(m, func() api.Key { return m.describeKey(router, key) }), nil
+	return m.waitForKey(request.Context(), router, key)
 }
 
-func (m *member) findKey(ski model.SKI) (*managedRouter, *rollover.Key) {
-	for _, router := range m.routers {
-		if key := router.machine.FindKey(ski); key != nil {
-			return router, key
-		}
+// waitForKey returns key once the repository has acknowledged its certificate or its revocation.
+func (m *member) waitForKey(ctx context.Context, router *managedRouter, key *rollover.Key) (api.Key, error) {
+	isAcknowledged := m.waitUntil(ctx, acknowledgementTimeout, key.IsAcknowledged)
+	result := readLocked(m, func() api.Key { return router.machine.DescribeKey(key) })
+	if !isAcknowledged {
+		return result, httpapi.Errorf(http.StatusGatewayTimeout, "key %s is still %s: the repository has not acknowledged that yet; the CA keeps retrying", result.SKI, result.State)
 	}
-	return nil, nil
+	return result, nil
 }
 
 func (m *member) handleFreeze(request *http.Request, input api.Freeze) (api.Freeze, error) {
-	return input, m.submitRequest(request, func(actor string, _ time.Time) error {
+	return input, m.submitRequest(request, func(actor string, now time.Time) error {
 		if m.loaded.Freeze && !input.Frozen {
 			return httpapi.Errorf(http.StatusConflict, "the configuration file sets freeze = true; change it and reload")
 		}
-		m.frozen = input.Frozen
+		m.freeze = freezeState{input.Frozen, now}
 		m.daemon.Logger.Info("schedule freeze changed", "frozen", input.Frozen, "actor", actor)
 		return nil
 	})
-}
-
-func (m *member) listStatuses() []api.RolloverStatus {
-	statuses, now := []api.RolloverStatus{}, time.Now()
-	for _, router := range m.listRouters() {
-		status := router.machine.GetStatus(now)
-		status.RouterError = router.lastError
-		statuses = append(statuses, status)
-	}
-	return statuses
-}
-
-func (m *member) listKeys() []api.Key {
-	keys := []api.Key{}
-	for _, router := range m.listRouters() {
-		for _, key := range router.machine.Keys {
-			keys = append(keys, m.describeKey(router, key))
-		}
-	}
-	return keys
-}
-
-func (m *member) describeKey(router *managedRouter, key *rollover.Key) api.Key {
-	return api.Key{
-		KeyID: model.KeyID{ASN: m.loaded.ASN, SKI: key.SKI}, Router: router.name,
-		State: key.State, ActivatedAt: key.ActivatedAt, ExpiresAt: key.ExpiresAt,
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/model"
 )
 
 // mailbox passes the latest value to one consumer. Storing never blocks.
@@ -57,7 +58,7 @@ func (m *mailbox[T]) waitForChange(ctx context.Context, timeout time.Duration) b
 	return false
 }
 
-// increaseBackoff returns the delay before the next retry, given the previous delay or 0.
-func increaseBackoff(previous, cycle time.Duration) time.Duration {
-	return min(previous*3/2+20*time.Millisecond, cycle/10, time.Second)
+// computeMaxRetryDelay bounds the back-off of calls to the repository and to routers.
+func computeMaxRetryDelay(cycle time.Duration) time.Duration {
+	return min(model.Cycle(cycle).PollInterval(), time.Second)
 }

@@ -12,8 +12,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"pathseal.example/pathseal/internal/ca/history"
 	"pathseal.example/pathseal/internal/ca/rollover"
-	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 )
@@ -21,14 +21,8 @@ import (
 // maxQueuedInputs bounds the inputs that wait for the event loop, and so those of one commit.
 const maxQueuedInputs = 256
 
-// memberState is the content of routersFileName.
-type memberState struct {
-	ASN uint32 `json:"asn"`
-	// IssuerSKI identifies the CA key that certified the routers' keys.
-	IssuerSKI model.SKI                 `json:"issuer_ski"`
-	Frozen    bool                      `json:"frozen,omitempty"`
-	Routers   map[string]rollover.State `json:"routers"`
-}
+// removedRouterRetention is how long the state of a removed router, and so its quarantine, is kept.
+const removedRouterRetention = 400 * day
 
 // member drives the state machines of one network's routers. Its event loop applies a batch of
 // inputs, persists the result, and only then passes the machines' outputs to the goroutines
@@ -44,8 +38,13 @@ type member struct {
 	// mutex lets API handlers read the remaining fields, which only the event loop writes.
 	mutex   sync.Mutex
 	loaded  *memberSettings
-	frozen  bool
+	freeze  freezeState
+	history *history.Index
 	routers map[string]*managedRouter
+	// record is the latest member record. recordCount counts the records that this process has built,
+	// and acknowledgedRecordCount is its value for the latest one that the repository has stored.
+	record                               *memberState
+	recordCount, acknowledgedRecordCount int
 	// committed closes after each commit.
 	committed chan struct{}
 	// recovered means that the publication point has been read back.
@@ -61,6 +60,7 @@ type memberSettings struct {
 // managedRouter is an enrolled router, or a decommissioned one that still has keys.
 type managedRouter struct {
 	name      string
+	settings  RouterConfig // zero while decommissioned
 	machine   *rollover.Machine
 	link      *routerLink // nil before the first read-back and while decommissioned
 	lastError string
@@ -100,33 +100,35 @@ func newMember(shared *node, loaded *memberSettings) (*member, error) {
 	if err != nil {
 		return nil, err
 	}
-	if state.ASN != 0 && state.ASN != loaded.ASN {
-		return nil, fmt.Errorf("%s belongs to AS%d, expected AS%d", m.file.path, state.ASN, loaded.ASN)
+	if err := normalizeState(&state, loaded.ASN, m.getEnrolmentSKI()); err != nil {
+		return nil, fmt.Errorf("%s %w", m.file.path, err)
 	}
-	m.frozen = state.Frozen
+	m.freeze = state.freezeState
 	for name, routerState := range state.Routers {
-		if state.IssuerSKI != shared.getIssuer().Certificate.SKI {
-			// The CA has enrolled again with a new key, so its earlier certificates are void.
-			routerState = rollover.State{Quarantined: routerState.Quarantined}
-		}
-		m.addRouter(name, routerState)
+		m.addRouter(name, *routerState)
 	}
-	m.events, err = openEventLog(loaded.EventLogFile.String())
-	return m, err
+	m.reconcileMachines(time.Now())
+	if m.events, err = openEventLog(loaded.EventLogFile.String()); err != nil {
+		return nil, err
+	}
+	m.history = m.events.buildIndex()
+	return m, nil
 }
 
 func (m *member) addRouter(name string, state rollover.State) *managedRouter {
 	generateID := func() uint64 { return rand.Uint64() | 1 }
-	router := &managedRouter{name: name, machine: rollover.NewMachine(m.loaded.ASN, name, state, rollover.Policy{}, generateID)}
+	router := &managedRouter{name: name, machine: rollover.NewMachine(name, state, rollover.Policy{}, generateID)}
 	m.routers[name] = router
 	return router
 }
 
-// listRouters returns the routers sorted by name.
+// listRouters returns the routers sorted by name, without the removed ones that have no key left.
 func (m *member) listRouters() []*managedRouter {
 	routers := make([]*managedRouter, 0, len(m.routers))
 	for _, name := range slices.Sorted(maps.Keys(m.routers)) {
-		routers = append(routers, m.routers[name])
+		if router := m.routers[name]; !router.machine.IsRemovable() {
+			routers = append(routers, router)
+		}
 	}
 	return routers
 }
@@ -181,30 +183,35 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
-	m.reconcileRouters(ctx, now)
 	for _, input := range batch {
 		input.apply(now)
 	}
-	m.reconcileRouters(ctx, now)
+	m.reconcileMachines(now)
+	m.reconcileLinks(ctx)
 	deadline := now.Add(min(m.loaded.Cycle.Duration(), time.Minute))
-	state := memberState{ASN: m.loaded.ASN, IssuerSKI: m.getIssuer().Certificate.SKI, Frozen: m.frozen, Routers: map[string]rollover.State{}}
+	state := m.createEmptyState()
 	var events []api.KeyEvent
 	var issueErr error
-	for _, router := range m.listRouters() {
+	for _, name := range slices.Sorted(maps.Keys(m.routers)) {
+		router := m.routers[name]
 		issueErr = errors.Join(issueErr, m.advanceRouter(router, now))
 		events = append(events, router.machine.TakeEvents()...)
 		deadline = router.machine.ComputeDeadline(now, deadline)
-		if router.machine.IsRemovable() {
+		if router.isObsolete(now) {
 			delete(m.routers, router.name)
 		} else {
-			state.Routers[router.name] = router.machine.State
+			state.Routers[router.name] = &router.machine.State
 		}
 	}
 	setErrorAlarm(m.daemon.Alarms, alarmKeyNotIssued, daemon.SeverityCritical, issueErr)
 	m.logEvents(events)
+	record := m.updateRecord()
 	err := m.file.saveState(state)
 	m.issueOrders(now)
-	m.updateRouterAlarms(now)
+	if record != nil {
+		err = errors.Join(err, m.writeRecord(record))
+	}
+	deadline = m.updateRouterAlarms(now, deadline)
 	close(m.committed)
 	m.committed = make(chan struct{})
 	return deadline, err
@@ -212,14 +219,22 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 
 func (m *member) advanceRouter(router *managedRouter, now time.Time) error {
 	router.machine.Advance(now)
-	if !router.machine.NeedsKey() {
+	if !router.machine.NeedsKey() || router.machine.Policy.External {
 		return nil
 	}
-	material, err := createRouterKey(m.getIssuer(), m.loaded.ASN, router.name, now)
-	if err == nil {
-		router.machine.AddStandby(material, now)
+	material, err := createRouterKey(m.getIssuer(), router.machine.Policy.ASN, router.name, now)
+	if err != nil {
+		router.machine.ObserveIssueFailure()
+		return err
 	}
-	return err
+	router.machine.AddStandby(material, now)
+	return nil
+}
+
+// isObsolete reports whether a removed router's state has been kept for removedRouterRetention.
+func (r *managedRouter) isObsolete(now time.Time) bool {
+	return r.machine.IsRemovable() &&
+		!slices.ContainsFunc(r.machine.Keys, func(key *rollover.Key) bool { return now.Sub(key.AcknowledgedAt) < removedRouterRetention })
 }
 
 func (m *member) logEvents(events []api.KeyEvent) {
@@ -228,6 +243,7 @@ func (m *member) logEvents(events []api.KeyEvent) {
 	}
 	setErrorAlarm(m.daemon.Alarms, alarmEventLogFailed, daemon.SeverityWarning, m.events.appendEvents(events))
 	for _, event := range events {
+		m.history.AddEvent(event)
 		m.eventCounter.WithLabelValues(event.Type).Inc()
 		m.daemon.Logger.Info("key event", "type", event.Type, "router", event.Router, "ski", event.SKI, "actor", event.Actor, "emergency", event.Emergency)
 		if event.Type == api.EventGateOverridden {

@@ -52,7 +52,7 @@ func (f *fixture) checkPointSucceeds(earlier *rpki.PublicationPoint) {
 	}
 }
 
-func TestFieldCase07CertificateCRLAndManifestChangeTogether(t *testing.T) {
+func TestCertificateCRLAndManifestChangeTogether(t *testing.T) {
 	f := startFixture(t, 3, nil)
 	updateCount := 0
 	f.fabric.runLocked(func() {
@@ -85,14 +85,16 @@ func TestFieldCase07CertificateCRLAndManifestChangeTogether(t *testing.T) {
 	})
 }
 
-func TestFieldCase08NothingExpiresInAnyPhase(t *testing.T) {
+func TestNothingExpiresWhileARolloverWaits(t *testing.T) {
 	const lifetime = 7 * time.Second
-	f := startFixture(t, len(gatedPhases), func(settings *Config) { settings.ManifestLifetime = config.Duration(lifetime) })
+	// The other gates open after two cycles.
+	phases := []string{api.PhaseSwitch, api.PhaseDrain}
+	f := startFixture(t, len(phases), func(settings *Config) { settings.ManifestLifetime = config.Duration(lifetime) })
 	// Later phases are blocked first, so that each router reaches its own.
 	phasesByID := map[string]string{}
-	for index, phase := range slices.Backward(gatedPhases) {
-		f.fabric.blockPhases(gatedPhases[index:]...)
-		request := api.RolloverRequest{Router: f.memberSettings.Routers[index].Name, AllKeys: phase == api.PhaseStage}
+	for index, phase := range slices.Backward(phases) {
+		f.fabric.blockPhases(phases[index:]...)
+		request := api.RolloverRequest{Router: f.memberSettings.Routers[index].Name}
 		phasesByID[f.runRollover(request, phase).ID] = phase
 	}
 	signingSKI := f.fabric.getStatus("r1").SigningSKI

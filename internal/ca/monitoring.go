@@ -3,7 +3,6 @@ package ca
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,11 +13,6 @@ import (
 
 // Alarm codes. docs/ca.md explains each.
 const (
-	alarmKeyOverdue               = "key_overdue"
-	alarmGateHeld                 = "gate_held"
-	alarmGateOverridden           = "gate_overridden"
-	alarmRouterUnreachable        = "router_unreachable"
-	alarmRouterQuarantined        = "router_quarantined"
 	alarmManifestExpiring         = "manifest_expiring"
 	alarmCertificateExpiring      = "ca_certificate_expiring"
 	alarmMemberExpiring           = "member_certificate_expiring"
@@ -67,40 +61,6 @@ func (n *node) setExpiryAlarm(code, subject string, unixSeconds int64, margin ti
 	expiresAt := time.Unix(unixSeconds, 0).UTC()
 	n.daemon.Alarms.Set(unixSeconds != 0 && time.Until(expiresAt) < margin, code, daemon.SeverityCritical,
 		fmt.Sprintf("%s expires at %s, and everything that this CA issued with it", subject, expiresAt.Format(time.RFC3339)))
-}
-
-func (m *member) updateRouterAlarms(now time.Time) {
-	var overdue, held, unreachable, quarantined []string
-	for _, router := range m.listRouters() {
-		status := router.machine.GetStatus(now)
-		if status.Overdue {
-			overdue = append(overdue, router.name)
-		}
-		if status.Quarantined {
-			quarantined = append(quarantined, router.name)
-		}
-		if router.lastError != "" {
-			unreachable = append(unreachable, router.name)
-		}
-		if r := router.machine.FindHeldRollover(now); r != nil {
-			held = append(held, fmt.Sprintf("%s (%s, %d holdouts)", router.name, r.Phase, r.HoldoutCount))
-		}
-	}
-	m.setListAlarm(alarmKeyOverdue, "keys are older than key_lifetime", overdue)
-	m.setListAlarm(alarmGateHeld, "gates have been held for three cycles", held)
-	m.setListAlarm(alarmRouterUnreachable, "routers do not answer the CA", unreachable)
-	m.setListAlarm(alarmRouterQuarantined, "routers get no key until a rollover is started", quarantined)
-	m.daemon.Alarms.Set(now.Sub(m.lastOverride.Time) < day, alarmGateOverridden, daemon.SeverityCritical,
-		fmt.Sprintf("a gate of router %s was opened in spite of holdouts, which the history names", m.lastOverride.Router))
-}
-
-// setListAlarm raises a warning that names the first few subjects, or clears it if there are none.
-func (n *node) setListAlarm(code, text string, subjects []string) {
-	const maxNamedCount = 8
-	if count := len(subjects); count > maxNamedCount {
-		subjects = append(subjects[:maxNamedCount], fmt.Sprintf("and %d more", count-maxNamedCount))
-	}
-	n.daemon.Alarms.Set(len(subjects) > 0, code, daemon.SeverityWarning, text+": "+strings.Join(subjects, ", "))
 }
 
 // routerCollector exports gauges with one sample per router.

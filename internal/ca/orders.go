@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -21,11 +22,12 @@ func (m *member) issueOrders(now time.Time) {
 	}
 	routers := m.listRouters()
 	for _, router := range routers {
-		order := routerOrder{switchPending: router.machine.HasPendingSwitch()}
-		if key := router.machine.GetDelivery(); key != nil {
-			order.ski, order.privateKey = key.SKI, string(key.PrivateKey)
+		machine := router.machine
+		order := routerOrder{switchPending: machine.HasPendingSwitch(), stoppedSKIs: machine.ListStoppedKeys(), needsRequest: machine.NeedsKey()}
+		if key := machine.GetDelivery(); key != nil {
+			order.delivery = key.Material
 		}
-		if router.link != nil && router.link.orders.loadValue() != order {
+		if router.link != nil && !reflect.DeepEqual(router.link.orders.loadValue(), order) {
 			router.link.orders.storeValue(order)
 		}
 	}
@@ -44,8 +46,8 @@ func (m *member) issueGateOrder(routers []*managedRouter, now time.Time) {
 	}
 	// Emergencies come first, because the repository admits a limited number of probes in order.
 	gates := slices.Compact(slices.Concat(emergencyGates, otherGates))
-	order := gateOrder{gates[:min(len(gates), report.MaxGateCount)], m.loaded.SilenceTimeout.Duration()}
-	if previous := m.gates.orders.loadValue(); previous.silenceTimeout != order.silenceTimeout || !slices.Equal(previous.gates, order.gates) {
+	order := gateOrder{gates[:min(len(gates), report.MaxGateCount)], m.loaded.SilenceTimeout.Duration(), len(emergencyGates) > 0}
+	if !reflect.DeepEqual(m.gates.orders.loadValue(), order) {
 		m.gates.orders.storeValue(order)
 	}
 }

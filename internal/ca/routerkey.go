@@ -7,11 +7,16 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
+	"encoding/pem"
+	"errors"
 	"fmt"
 	"math/big"
+	"strings"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -46,29 +51,55 @@ func createRouterKey(issuer *rpki.Issuer, asn uint32, routerName string, now tim
 	if err != nil {
 		return rollover.Material{}, err
 	}
-	serial := append(computeSerialTag(routerName), make([]byte, serialRandomSize)...)
-	_, _ = rand.Read(serial[serialTagSize:]) // It never fails.
-	certificate, err := issuer.IssueRouterCertificate(&key.PublicKey, rpki.RouterTemplate{
-		SerialNumber: new(big.Int).SetBytes(serial), Validity: computeValidity(now, rollover.CertificateLifetime), ASN: asn,
-	})
-	if err != nil {
-		return rollover.Material{}, err
-	}
-	material, err := convertCertificate(certificate)
+	material, err := certifyRouterKey(issuer, &key.PublicKey, asn, routerName, now)
 	if err == nil {
 		material.PrivateKey, err = x509.MarshalPKCS8PrivateKey(key)
 	}
 	return material, err
 }
 
+func certifyRouterKey(issuer *rpki.Issuer, publicKey *ecdsa.PublicKey, asn uint32, routerName string, now time.Time) (rollover.Material, error) {
+	serial := append(computeSerialTag(routerName), make([]byte, serialRandomSize)...)
+	_, _ = rand.Read(serial[serialTagSize:]) // It never fails.
+	certificate, err := issuer.IssueRouterCertificate(publicKey, rpki.RouterTemplate{
+		SerialNumber: new(big.Int).SetBytes(serial), Validity: publisher.ComputeValidity(now, rollover.CertificateLifetime), ASN: asn,
+	})
+	if err != nil {
+		return rollover.Material{}, err
+	}
+	return convertCertificate(certificate)
+}
+
+// parseRouterRequest returns the key of a PKCS #10 request that uses the algorithms of RFC 8608 and
+// proves possession. The certificate takes neither the subject nor an extension from it (RFC 8209 3.2).
+func parseRouterRequest(text string) (*ecdsa.PublicKey, error) {
+	if len(text) > api.MaxKeyRequestBytes {
+		return nil, fmt.Errorf("exceeds the limit of %d bytes", api.MaxKeyRequestBytes)
+	}
+	block, rest := pem.Decode([]byte(text))
+	if next, _ := pem.Decode(rest); block == nil || next != nil || !strings.HasSuffix(block.Type, "CERTIFICATE REQUEST") {
+		return nil, errors.New(`expected one PEM block "CERTIFICATE REQUEST"; "openssl req -inform DER" converts a binary request`)
+	}
+	request, err := x509.ParseCertificateRequest(block.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	key, isECDSA := request.PublicKey.(*ecdsa.PublicKey)
+	if !isECDSA || key.Curve != elliptic.P256() || request.SignatureAlgorithm != x509.ECDSAWithSHA256 {
+		return nil, errors.New("expected a P-256 key and an ECDSA signature with SHA-256")
+	}
+	return key, request.CheckSignature()
+}
+
 func convertCertificate(certificate *rpki.Certificate) (rollover.Material, error) {
 	key, isECDSA := certificate.PublicKey.(*ecdsa.PublicKey)
-	if !isECDSA {
+	asns := certificate.Resources.ListASNs(1)
+	if !isECDSA || len(asns) == 0 {
 		return rollover.Material{}, fmt.Errorf("certificate %x is not a router certificate", certificate.SKI)
 	}
 	point, err := key.Bytes()
 	return rollover.Material{
-		SKI: certificate.SKI, ExpiresAt: certificate.NotAfter, Serial: formatSerial(certificate.SerialNumber),
+		ASN: asns[0], SKI: certificate.SKI, ExpiresAt: certificate.NotAfter, Serial: publisher.FormatSerial(certificate.SerialNumber),
 		PublicKey: point, Certificate: certificate.Raw,
 	}, err
 }

@@ -2,8 +2,14 @@ package ca
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"reflect"
+	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/retry"
+	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -12,68 +18,102 @@ import (
 
 // routerOrder is what a state machine asks of its router's link.
 type routerOrder struct {
-	// ski and privateKey are the key to deliver, or zero.
-	ski        model.SKI
-	privateKey string
+	// delivery is the key to which the router must switch, or zero.
+	delivery rollover.Material
+	// stoppedSKIs lists revoked keys with which the router must stop signing.
+	stoppedSKIs []model.SKI
 	// switchPending means that a rollover waits to switch, so it needs the router's current status.
 	switchPending bool
+	// needsRequest means that an external router must generate its next key.
+	needsRequest bool
 }
 
-// routerLink polls one router's key status and delivers keys to it, one call at a time.
+// routerLink is the goroutine that carries out the orders for one router, one call at a time.
 type routerLink struct {
 	settings RouterConfig
-	cycle    time.Duration
-	client   *httpapi.Client
 	orders   *mailbox[routerOrder]
 	cancel   context.CancelFunc
 }
 
-func newRouterLink(settings RouterConfig, cycle time.Duration, credentials *identity.Credentials) *routerLink {
-	expected := identity.Identity{ASN: credentials.Identity().ASN, Role: identity.RoleRouter, Name: settings.Name}
-	return &routerLink{
-		settings: settings,
-		cycle:    cycle,
-		client:   httpapi.NewClient(credentials, func(server identity.Identity) bool { return server == expected }),
-		orders:   newMailbox[routerOrder](),
-	}
+// routerClient uses the key API of a Pathseal router.
+type routerClient struct {
+	*httpapi.Client
+	address string
+	// status is the result of the last call, or nil if it failed.
+	status *api.SigningKeyStatus
 }
 
-// runCalls calls the router until ctx ends and passes each result to observe.
-func (l *routerLink) runCalls(ctx context.Context, observe func(api.SigningKeyStatus, error)) {
-	defer l.client.Close()
-	var previous api.SigningKeyStatus
-	var backoff time.Duration
-	reachable := false
+// runRouterCalls polls a Pathseal router, and delivers and stops its keys, until ctx ends.
+func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link *routerLink) {
+	expected := identity.Identity{ASN: m.settings.ASN, Role: identity.RoleRouter, Name: router.name}
+	client := routerClient{
+		Client:  httpapi.NewClient(m.daemon.Credentials, func(server identity.Identity) bool { return server == expected }),
+		address: link.settings.Address,
+	}
+	defer client.Close()
+	cycle := m.settings.Cycle.Duration()
+	backOff := retry.NewBackOff(computeMaxRetryDelay(cycle))
 	for {
-		order := l.orders.loadValue()
-		status, err := l.callRouter(ctx, order, previous.DeliveredSKI)
+		order, previous := link.orders.loadValue(), client.status
+		callContext, cancel := context.WithTimeout(ctx, min(max(cycle/2, 2*time.Second), 10*time.Second))
+		status, err := client.applyOrder(callContext, order, m.lease.GetLease())
+		cancel()
 		if ctx.Err() != nil {
 			return
 		}
-		unchanged := reachable && status.DeliveredSKI == previous.DeliveredSKI && status.SigningSKI == previous.SigningSKI
-		if err != nil || !unchanged || order.switchPending {
-			observe(status, err)
+		if client.status = nil; err == nil {
+			client.status = &status
 		}
-		previous, reachable = status, err == nil
-		delay := min(l.cycle/4, 10*time.Second)
-		if err != nil || !order.ski.IsZero() {
-			backoff = increaseBackoff(backoff, l.cycle)
-			delay = backoff
+		if err != nil || order.switchPending || !reflect.DeepEqual(previous, client.status) {
+			m.submitLinkResult(ctx, router, link, func(now time.Time) error {
+				if err != nil {
+					router.machine.ObserveFailure(now)
+				} else {
+					router.machine.ObserveRouter(status, now)
+				}
+				return err
+			})
 		}
-		if l.orders.waitForChange(ctx, delay) {
-			backoff = 0
+		delay := min(cycle/4, 10*time.Second)
+		if err != nil || !order.delivery.SKI.IsZero() {
+			delay = backOff.NextBackOff()
+		}
+		if link.orders.waitForChange(ctx, delay) {
+			backOff.Reset()
 		}
 	}
 }
 
-func (l *routerLink) callRouter(ctx context.Context, order routerOrder, deliveredSKI model.SKI) (status api.SigningKeyStatus, err error) {
-	ctx, cancel := context.WithTimeout(ctx, min(max(l.cycle/2, 2*time.Second), 10*time.Second))
-	defer cancel()
-	url := l.settings.Address + api.PathSigningKey
-	if order.ski.IsZero() || order.ski == deliveredSKI {
-		err = l.client.Get(ctx, url, &status)
+// submitLinkResult runs apply on the event loop, unless link has been replaced, and stores its error in the router's status.
+func (m *member) submitLinkResult(ctx context.Context, router *managedRouter, link *routerLink, apply func(now time.Time) error) {
+	_ = m.submitInput(ctx, func(now time.Time) {
+		if router.link != link {
+			return
+		}
+		router.lastError = ""
+		if err := apply(now); err != nil {
+			router.lastError = err.Error()
+		}
+	})
+}
+
+// applyOrder returns the router's status after it has carried out order.
+func (c *routerClient) applyOrder(ctx context.Context, order routerOrder, lease api.Lease) (status api.SigningKeyStatus, err error) {
+	// The router learns the lease before it is asked for its keys, so no superseded CA can deliver one after the answer.
+	if c.status == nil || c.status.Lease != lease.LeaseID ||
+		slices.ContainsFunc(order.stoppedSKIs, func(ski model.SKI) bool { return !slices.Contains(c.status.StoppedSKIs, ski) }) {
+		err := c.Post(ctx, c.address+api.PathSigningKeyStop, api.SigningKeyStop{Lease: lease, SKIs: order.stoppedSKIs}, nil)
+		if err != nil && httpapi.GetStatus(err) != http.StatusNotFound { // A router of release 0.1 lacks the path.
+			return status, err
+		}
+	}
+	if ski := order.delivery.SKI; ski.IsZero() || c.status != nil && c.status.DeliveredSKI == ski {
+		err = c.Get(ctx, c.address+api.PathSigningKey, &status)
 	} else {
-		err = l.client.Post(ctx, url, api.KeyActivation{PrivateKey: []byte(order.privateKey)}, &status)
+		err = c.Post(ctx, c.address+api.PathSigningKey, api.KeyActivation{PrivateKey: order.delivery.PrivateKey, Lease: lease}, &status)
+	}
+	if err == nil && status.Lease.Compare(lease.LeaseID) > 0 {
+		err = fmt.Errorf("this CA is superseded: the router has seen lease %d.%d", status.Lease.Epoch, status.Lease.Counter)
 	}
 	return status, err
 }

@@ -18,12 +18,19 @@ const (
 
 var (
 	testStart  = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-	testPolicy = Policy{Cycle: testCycle, KeyLifetime: 30 * day}
+	testPolicy = Policy{ASN: testASN, Cycle: model.Cycle(testCycle), KeyLifetime: 30 * day}
 )
 
 func createMaterial(id uint64, now time.Time) Material {
 	serial := fmt.Sprint(id)
-	return Material{SKI: sha1.Sum([]byte(serial)), Serial: serial, ExpiresAt: now.Add(CertificateLifetime), PrivateKey: []byte(serial)}
+	return Material{
+		ASN: testASN, SKI: sha1.Sum([]byte(serial)), Serial: serial, ExpiresAt: now.Add(CertificateLifetime),
+		Certificate: []byte(serial), PrivateKey: []byte(serial),
+	}
+}
+
+func extractPublicMaterial(key *Key) Material {
+	return Material{ASN: key.ASN, SKI: key.SKI, Serial: key.Serial, ExpiresAt: key.ExpiresAt, Certificate: key.Certificate}
 }
 
 // harness drives a Machine against a repository, router and fabric that answer at once,
@@ -35,7 +42,11 @@ type harness struct {
 	lastID uint64
 	events []api.KeyEvent
 
-	blockedPhase      string
+	blockedPhase string
+	// blockedEvidence, if set, replaces the evidence of one dependent holdout in blockedPhase.
+	blockedEvidence *api.GateEvidence
+	// isCutOff means that the CA cannot reach the repository.
+	isCutOff          bool
 	routerClockSkew   time.Duration
 	unreachable       bool
 	nonReportingCount int
@@ -45,8 +56,10 @@ type harness struct {
 }
 
 // newHarness returns a machine whose router has its first key and a staged standby.
-func newHarness(t *testing.T) *harness {
-	h := &harness{t: t, now: testStart, position: model.Position{Epoch: 1}, repository: ReadBack{RevokedSerials: map[string]bool{}}}
+func newHarness(t *testing.T) *harness { return newHarnessWithPolicy(t, testPolicy) }
+
+func newHarnessWithPolicy(t *testing.T, policy Policy) *harness {
+	h := &harness{Machine: &Machine{Policy: policy}, t: t, now: testStart, position: model.Position{Epoch: 1}, repository: ReadBack{RevokedSerials: map[string]bool{}}}
 	h.restartFrom([]byte("{}"))
 	return h
 }
@@ -69,7 +82,7 @@ func (h *harness) restartFrom(disk []byte) {
 	if err := json.Unmarshal(disk, &state); err != nil {
 		h.t.Fatal(err)
 	}
-	h.Machine = NewMachine(testASN, "r1", state, testPolicy, h.generateID)
+	h.Machine = NewMachine("r1", state, h.Policy, h.generateID)
 	h.Recover(h.repository, h.now)
 	h.runSteps()
 }
@@ -80,11 +93,15 @@ func (h *harness) runSteps() {
 		h.now = h.now.Add(time.Nanosecond)
 		h.callRouter()
 		h.Advance(h.now)
-		if h.NeedsKey() {
+		if h.NeedsKey() && !h.Policy.External {
 			h.AddStandby(createMaterial(h.generateID(), h.now), h.now)
 		}
-		h.publishKeys()
-		h.answerGates()
+		if record := h.UpdateRecord(api.LeaseID{Counter: h.lastID}, HistoryLimit); !h.isCutOff {
+			h.repository.Record = record
+			h.AcknowledgeRecord(record)
+			h.publishKeys()
+			h.answerGates()
+		}
 		h.events = append(h.events, h.TakeEvents()...)
 	}
 }
@@ -97,12 +114,16 @@ func (h *harness) runFor(duration, interval time.Duration) {
 }
 
 func (h *harness) callRouter() {
+	if h.Policy.External {
+		return
+	}
 	if h.unreachable {
 		h.ObserveFailure(h.now)
 		return
 	}
 	if key := h.GetDelivery(); key != nil && key.SKI != h.router.DeliveredSKI {
 		h.router.DeliveredSKI, h.router.History = key.SKI, append(h.router.History, key.SKI)
+		h.router.ActivatedAt = h.now.Add(h.routerClockSkew)
 	}
 	if h.blockedPhase != api.PhaseSwitch && h.router.SigningSKI != h.router.DeliveredSKI {
 		h.router.SigningSKI, h.router.SwitchedAt = h.router.DeliveredSKI, h.now.Add(h.routerClockSkew)
@@ -123,13 +144,14 @@ func (h *harness) publishKeys() {
 		if key.State == api.KeyRevoked {
 			h.repository.RevokedSerials[key.Serial] = true
 		} else {
-			h.repository.Published = append(h.repository.Published, Material{SKI: key.SKI, Serial: key.Serial, ExpiresAt: key.ExpiresAt})
+			h.repository.Published = append(h.repository.Published, extractPublicMaterial(key))
 		}
 		h.AcknowledgeKey(key.SKI, key.State == api.KeyRevoked, h.position, h.now)
 	}
 }
 
 func (h *harness) answerGates() {
+	h.now = h.now.Add(time.Nanosecond)
 	for _, gate := range h.ListGates(h.now) {
 		phase := api.PhaseStage
 		if gate.FreshOnly {
@@ -137,9 +159,12 @@ func (h *harness) answerGates() {
 		} else if gate.Probe.Wave != 0 {
 			phase = api.PhaseDrain
 		}
-		evidence := api.GateEvidence{Quiescent: gate.Probe.PreviousWave != 0, NonReportingCount: h.nonReportingCount}
-		if phase == h.blockedPhase || phase == api.PhaseDrain && gate.Probe.Key.SKI == h.router.SigningSKI {
-			evidence = api.GateEvidence{HoldoutCount: 1, Holdouts: []api.Holdout{{Router: "r9"}}}
+		evidence := api.GateEvidence{Quiescent: gate.Probe.PreviousWave != 0, NonReportingCount: h.nonReportingCount, EnrolledCount: 9, ReportedCount: 9, AnsweredCount: 9}
+		if phase == h.blockedPhase && h.blockedEvidence != nil {
+			evidence = *h.blockedEvidence
+		} else if phase == h.blockedPhase || phase == api.PhaseDrain && gate.Probe.Key.SKI == h.router.SigningSKI {
+			evidence.Quiescent, evidence.HoldoutCount, evidence.Holdouts = false, 1, []api.Holdout{{Router: "r9"}}
+			evidence.DependentCount, evidence.RouteCount = 1, 7
 		}
 		h.ApplyEvidence(gate, evidence, h.now)
 	}

@@ -13,8 +13,8 @@ import (
 // Bounds on a State.
 const (
 	maxUnfinishedRollovers = 64
-	maxFinishedRollovers   = 16
-	maxRevokedKeys         = 4
+	// HistoryLimit is how many finished rollovers, and how many revoked keys, a State keeps.
+	HistoryLimit = 16
 )
 
 // ErrQueueFull refuses a scheduled request. An emergency is never refused.
@@ -25,8 +25,14 @@ var ErrDecommissioned = errors.New("the router is being decommissioned")
 
 // Policy holds the settings of a Machine. The driver may change them between calls.
 type Policy struct {
-	Cycle       time.Duration
+	// ASN is the AS number for which the router signs.
+	ASN         uint32
+	Cycle       model.Cycle
 	KeyLifetime time.Duration
+	// SilenceTimeout is the federation's longest BGP hold time plus restart time.
+	SilenceTimeout time.Duration
+	// External means that the router generates its keys, and that ConfirmSwitch replaces ObserveRouter.
+	External bool
 	// Frozen keeps the schedule from starting rollovers, except ahead of a certificate's expiry.
 	Frozen bool
 	// Decommissioned drains and revokes every key, and issues none.
@@ -38,28 +44,31 @@ type Machine struct {
 	State
 	Policy Policy
 
-	asn        uint32
 	routerName string
 	generateID func() uint64
 	events     []api.KeyEvent
 	recovered  bool
 	contact    routerContact
+	// hasIssueFailed means that the last attempt to create a standby failed.
+	hasIssueFailed bool
+	// record is the result of the last UpdateRecord.
+	record *State
 }
 
 // NewMachine returns a machine that resumes from state, which may be empty or outdated.
 // It changes nothing until Recover is called. generateID returns non-zero values that never
 // repeat, across restarts and restores too; they identify waves and rollovers.
-func NewMachine(asn uint32, routerName string, state State, policy Policy, generateID func() uint64) *Machine {
+func NewMachine(routerName string, state State, policy Policy, generateID func() uint64) *Machine {
 	for _, r := range state.Rollovers {
 		r.loaded = true
 	}
-	return &Machine{State: state, Policy: policy, asn: asn, routerName: routerName, generateID: generateID}
+	return &Machine{State: state, Policy: policy, routerName: routerName, generateID: generateID}
 }
 
 // RequestRollover queues a rollover for the next Advance and returns its ID.
 func (m *Machine) RequestRollover(request api.RolloverRequest, actor string, now time.Time) (string, error) {
 	switch {
-	case m.GetRollover(request.ID, now) != nil:
+	case m.findRollover(request.ID) != nil:
 		return request.ID, nil
 	case m.Policy.Decommissioned && !request.Emergency:
 		return "", ErrDecommissioned
@@ -69,43 +78,50 @@ func (m *Machine) RequestRollover(request api.RolloverRequest, actor string, now
 	r := m.queueRollover(actor, now)
 	r.ID = cmp.Or(request.ID, r.ID)
 	r.Emergency, r.AllKeys, r.Quarantine = request.Emergency, request.AllKeys, request.Quarantine
+	if r.Emergency {
+		r.CompromisedSKIs = m.listCompromisedKeys()
+	}
 	return r.ID, nil
 }
 
 func isUnfinished(r *Rollover) bool { return !r.IsFinished() }
 
 func (m *Machine) queueRollover(actor string, now time.Time) *Rollover {
-	r := &Rollover{Actor: actor, PhaseStartedAt: now, Rollover: api.Rollover{
-		ID: fmt.Sprintf("%016x", m.generateID()), Router: m.routerName, Phase: api.PhaseQueued, StartedAt: now,
+	r := &Rollover{PhaseStartedAt: now, Rollover: api.Rollover{
+		ID: fmt.Sprintf("%016x", m.generateID()), Router: m.routerName, Actor: actor, Phase: api.PhaseQueued, RequestedAt: now, StartedAt: now,
 	}}
 	m.Rollovers = append(m.Rollovers, r)
 	return r
 }
 
-// NeedsKey reports whether the driver must create a key and call AddStandby.
+// NeedsKey reports whether the driver must create a key, or obtain one from an external router, and call AddStandby.
 func (m *Machine) NeedsKey() bool {
 	return m.recovered && m.mayHoldKey() && m.findKeyInState(api.KeyStandby) == nil
 }
 
 func (m *Machine) mayHoldKey() bool { return !m.Quarantined && !m.Policy.Decommissioned }
 
-// AddStandby adds a key that the driver has just created.
+// AddStandby adds a key that the driver has just certified. It replaces an existing standby, which is
+// drained before its revocation because an external router may already sign with it.
 func (m *Machine) AddStandby(material Material, now time.Time) {
+	if previous := m.findKeyInState(api.KeyStandby); previous != nil {
+		previous.markExposed()
+	}
 	key := &Key{Material: material, State: api.KeyStandby, historyKnown: true}
-	m.Keys = append(m.Keys, key)
+	m.Keys, m.hasIssueFailed = append(m.Keys, key), false
 	m.recordKeyEvent(api.EventPublicationRequested, key, now)
 }
 
 // RevokeKey revokes one of the machine's keys without draining it.
 func (m *Machine) RevokeKey(key *Key, cause Cause, now time.Time) {
 	if key.State != api.KeyRevoked {
-		key.markRevoked(cause)
+		key.markRevoked(cause, now)
 		m.recordKeyEvent(api.EventRevocationRequested, key, now)
 	}
 }
 
-func (k *Key) markRevoked(cause Cause) {
-	k.State, k.RevokedBy, k.Position = api.KeyRevoked, cause, model.Position{}
+func (k *Key) markRevoked(cause Cause, now time.Time) {
+	k.State, k.RevokedBy, k.RevocationRequestedAt, k.Position = api.KeyRevoked, cause, now, model.Position{}
 	k.PrivateKey, k.Certificate = nil, nil
 }
 
@@ -118,23 +134,30 @@ func (m *Machine) AcknowledgeKey(ski model.SKI, revoked bool, position model.Pos
 	}
 	key.Position, key.AcknowledgedAt, key.StagedAt = position, now, time.Time{}
 	if !revoked {
+		key.PublishedAt = cmp.Or(key.PublishedAt, now)
 		m.recordKeyEvent(api.EventPublicationAcknowledged, key, now)
 		return
 	}
+	key.RevokedAt = cmp.Or(key.RevokedAt, now)
+	key.endUse(now)
 	m.recordKeyEvent(api.EventRevocationAcknowledged, key, now)
 	for _, r := range m.Rollovers {
 		if r.Phase == api.PhasePurge && r.RevocationPosition.Epoch != position.Epoch {
-			r.RevocationPosition = position
+			r.RevocationPosition, r.PhaseStartedAt = position, now
 		}
 	}
 }
 
 // Advance makes every transition that the inputs so far and the time allow.
 func (m *Machine) Advance(now time.Time) {
-	if !m.recovered || !m.contact.attempted && !m.Policy.Decommissioned {
+	if m.Policy.External {
+		m.assumeExternalStatus(now)
+	}
+	// The router's answer decides which keys are exposed, unless all are revoked in any case.
+	if !m.recovered || !m.contact.attempted && m.mayHoldKey() && !m.hasQueuedQuarantine() {
 		return
 	}
-	m.revokeExpiringKeys(now)
+	m.discardUnusableKeys(now)
 	for changed := true; changed; {
 		changed = false
 		for _, r := range m.Rollovers {
@@ -144,17 +167,13 @@ func (m *Machine) Advance(now time.Time) {
 		}
 		changed = changed || m.startAutomaticRollover(now)
 	}
-	m.Rollovers = trimOldest(m.Rollovers, maxFinishedRollovers, (*Rollover).IsFinished)
-	m.Keys = trimOldest(m.Keys, maxRevokedKeys, func(key *Key) bool {
-		return key.State == api.KeyRevoked && key.IsAcknowledged() &&
-			m.findRetiringRollover(key, api.PhaseSwitch, api.PhaseDrain, api.PhaseRevoke) == nil
-	})
+	m.trimHistory(HistoryLimit)
 }
 
 // IsRemovable reports whether a decommissioned router has no key or rollover left.
 func (m *Machine) IsRemovable() bool {
 	return m.recovered && m.Policy.Decommissioned && findFirst(m.Rollovers, isUnfinished) == nil &&
-		findFirst(m.Keys, func(key *Key) bool { return key.State != api.KeyRevoked || !key.IsAcknowledged() }) == nil
+		findFirst(m.Keys, func(key *Key) bool { return !key.isRevocationAcknowledged() }) == nil
 }
 
 // TakeEvents returns the events since the previous call.
@@ -166,11 +185,11 @@ func (m *Machine) TakeEvents() []api.KeyEvent {
 
 func (m *Machine) buildEvent(eventType string, ski model.SKI, cause Cause, now time.Time) api.KeyEvent {
 	event := api.KeyEvent{
-		Version: api.KeyEventVersion, Time: now, Type: eventType, KeyID: model.KeyID{ASN: m.asn, SKI: ski},
+		Version: api.KeyEventVersion, Time: now, Type: eventType, KeyID: model.KeyID{ASN: m.Policy.ASN, SKI: ski},
 		Router: m.routerName, Actor: cause.Actor, Emergency: cause.Emergency,
 	}
 	if key := m.FindKey(ski); key != nil {
-		event.PublicKey, event.CertificateSerial = key.PublicKey, key.Serial
+		event.ASN, event.PublicKey, event.CertificateSerial, event.Key = key.ASN, key.PublicKey, key.Serial, new(m.DescribeKey(key))
 	}
 	return event
 }
@@ -183,61 +202,6 @@ func (m *Machine) recordKeyEvent(eventType string, key *Key, now time.Time) {
 
 func (m *Machine) recordRolloverEvent(eventType string, r *Rollover, ski model.SKI, now time.Time) {
 	event := m.buildEvent(eventType, ski, r.getCause(), now)
-	event.Rollover = r.buildStatus(now)
+	event.Rollover = m.describeRollover(r, now)
 	m.events = append(m.events, event)
-}
-
-// GetRollover returns the rollover with the given ID, or nil.
-func (m *Machine) GetRollover(id string, now time.Time) *api.Rollover {
-	if r := findFirst(m.Rollovers, func(r *Rollover) bool { return r.ID == id }); r != nil {
-		return r.buildStatus(now)
-	}
-	return nil
-}
-
-// GetStatus returns the router's key state. Its current rollover is the one that started last.
-func (m *Machine) GetStatus(now time.Time) api.RolloverStatus {
-	status := api.RolloverStatus{ASN: m.asn, Router: m.routerName, Quarantined: m.Quarantined, Frozen: m.Policy.Frozen}
-	if key := m.findSigningKey(); key != nil {
-		status.ActiveSKI, status.ActivatedAt, status.DueAt = key.SKI, key.ActivatedAt, m.computeDueTime(key)
-		status.OverdueAt = key.ActivatedAt.Add(m.Policy.KeyLifetime)
-		status.Overdue = !now.Before(status.OverdueAt)
-	}
-	if key := m.findKeyInState(api.KeyStandby); key != nil {
-		status.StandbySKI, status.StandbyStaged = key.SKI, !key.StagedAt.IsZero()
-	}
-	var current, last *Rollover
-	for _, r := range m.Rollovers {
-		switch {
-		case r.IsFinished():
-			last = r
-		case current == nil || r.Phase != api.PhaseQueued:
-			current = r
-		}
-	}
-	if current != nil {
-		status.Current = current.buildStatus(now)
-	}
-	if last != nil {
-		status.Last = last.buildStatus(now)
-	}
-	return status
-}
-
-// findSigningKey returns the unrevoked key that the router most recently switched to, or nil.
-// It differs from the active key while a switch is incomplete.
-func (m *Machine) findSigningKey() *Key {
-	var latest *Key
-	for _, key := range m.Keys {
-		if key.State == api.KeyRevoked || key.ActivatedAt.IsZero() {
-			continue
-		}
-		if key.State == api.KeyActive {
-			return key
-		}
-		if latest == nil || key.ActivatedAt.After(latest.ActivatedAt) {
-			latest = key
-		}
-	}
-	return latest
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -48,22 +50,17 @@ func TestDrainNeedsAQuiescentWaveAfterAZeroWave(t *testing.T) {
 	h.checkPhase(id, api.PhaseRevoke)
 }
 
-func TestHoldoutIsNamedAndOverriddenAfter144Cycles(t *testing.T) {
-	for _, phase := range []string{api.PhaseStage, api.PhaseDrain, api.PhasePurge} {
-		t.Run(phase, func(t *testing.T) {
-			h := newHarness(t)
-			id := h.holdInPhase(phase)
-			h.runFor(144*testCycle-time.Second, testCycle)
-			if held := h.FindHeldRollover(h.now); held == nil || held.Phase != phase || held.Holdouts[0].Router != "r9" {
-				t.Fatalf("held rollover is %+v, expected holdout r9 in phase %s", held, phase)
-			}
-			h.runFor(2*time.Second, testCycle)
-			h.checkPhase(id, api.PhaseDone)
-			if count := h.countEvents(api.EventGateOverridden); count != 1 || !h.GetRollover(id, h.now).Overridden {
-				t.Errorf("%d overrides were recorded, expected 1", count)
-			}
-		})
-	}
+func TestDependentHoldoutIsNamedAndOverriddenAfter144Cycles(t *testing.T) {
+	h := newHarness(t)
+	id := h.holdInPhase(api.PhaseDrain)
+	h.runFor(144*testCycle-time.Second, testCycle/2)
+	held := h.FindHeldRollover(h.now)
+	require.Equal(t, "r9", held.Holdouts[0].Router)
+	require.WithinDuration(t, h.now.Add(time.Second), held.Holdouts[0].WaitEndsAt, time.Millisecond)
+	h.runFor(2*time.Second, testCycle)
+	h.checkPhase(id, api.PhaseDone)
+	require.Equal(t, 1, h.countEvents(api.EventGateOverridden))
+	require.True(t, h.GetRollover(id, h.now).Overridden)
 }
 
 func TestDowntimeDoesNotOverrideAGate(t *testing.T) {
@@ -116,7 +113,7 @@ func TestEmergencyPreemptsEveryPhase(t *testing.T) {
 			if phase == api.PhasePublish || phase == api.PhaseRevoke {
 				h.unblockAll() // The bound assumes a repository quorum.
 			}
-			h.runFor(2*testCycle+testCycle/10+time.Second, testCycle/10)
+			h.runFor(testCycle/5+time.Second, testCycle/10)
 			for _, ski := range compromised {
 				h.checkPublished(ski, false)
 			}
@@ -146,7 +143,7 @@ func TestOnlyAnEmergencyMarksItsProbes(t *testing.T) {
 }
 
 func TestEmergencyWaitsForItsGatesUntilTheirDeadlines(t *testing.T) {
-	for phase, deadline := range map[string]time.Duration{api.PhaseStage: 2 * testCycle, api.PhaseDrain: testCycle / 10} {
+	for phase, deadline := range map[string]time.Duration{api.PhaseStage: testCycle / 10, api.PhaseDrain: testCycle / 10} {
 		h := newHarness(t)
 		standby := h.GetStatus(h.now).StandbySKI
 		h.blockedPhase = phase
@@ -280,7 +277,7 @@ func TestScheduleRollsBetweenDay21AndDay28(t *testing.T) {
 	if slices.Min(countsByDay[:]) < 70 || slices.Max(countsByDay[:]) > 130 {
 		t.Errorf("rollovers per day are %v, expected about 100 each", countsByDay)
 	}
-	if len(h.Keys) != 2+maxRevokedKeys || len(h.Rollovers) != maxFinishedRollovers {
+	if len(h.Keys) != 2+HistoryLimit || len(h.Rollovers) != HistoryLimit {
 		t.Errorf("the state has grown to %d keys and %d rollovers", len(h.Keys), len(h.Rollovers))
 	}
 }

@@ -1,6 +1,7 @@
 package rollover
 
 import (
+	"cmp"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
@@ -8,24 +9,12 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// computePropagationTime returns the time after which every fresh view holds a publication.
-// It is the fixed wait for routers that cannot report, and an emergency's staging deadline.
-func (p Policy) computePropagationTime() time.Duration { return 2 * p.Cycle }
-
-// computeEmergencyTimeout returns how long an emergency waits for a switch or a drain.
-func (p Policy) computeEmergencyTimeout() time.Duration { return p.Cycle / 10 }
-
-// computeUnreachableTimeout returns how long an emergency retries a router that does not answer.
-func (p Policy) computeUnreachableTimeout() time.Duration {
-	return min(p.computeEmergencyTimeout(), 5*time.Second)
-}
-
 func (r *Rollover) enterPhase(phase string, now time.Time) {
 	r.Phase, r.PhaseStartedAt = phase, now
-	r.evidence, r.heldSince = api.GateEvidence{}, time.Time{}
+	r.evidence, r.evidenceAt = api.GateEvidence{}, time.Time{}
 }
 
-// advanceRollover makes at most one transition. The purge phase ends on evidence alone.
+// advanceRollover makes at most one transition.
 func (m *Machine) advanceRollover(r *Rollover, now time.Time) {
 	switch r.Phase {
 	case api.PhaseQueued:
@@ -38,17 +27,22 @@ func (m *Machine) advanceRollover(r *Rollover, now time.Time) {
 		m.advanceDrain(r, now)
 	case api.PhaseRevoke:
 		m.advanceRevoke(r, now)
+	case api.PhasePurge:
+		m.advancePurge(r, now)
 	}
 }
 
 func (m *Machine) advanceQueued(r *Rollover, now time.Time) {
 	switch {
-	case r.Emergency:
+	case r.Quarantine || r.Emergency && m.Policy.Decommissioned:
 		m.startEmergency(r, now)
 	case m.Policy.Decommissioned:
 		m.finishRollover(r, api.PhasePreempted, now)
+	case m.Quarantined && !r.Durable:
+		// A successor that found the quarantine in the record, but not this request, would revoke the new key.
+	case r.Emergency && m.contact.attempted:
+		m.startEmergency(r, now)
 	case m.contact.observed && !m.HasPendingSwitch() && m.findRolloverInPhase(api.PhaseDrain, api.PhaseRevoke) == nil:
-		m.Quarantined = false
 		m.startRollover(r, now)
 	}
 }
@@ -62,36 +56,20 @@ func (m *Machine) startRollover(r *Rollover, now time.Time) {
 	if key := m.findSigningKey(); key != nil {
 		r.OldSKI = key.SKI
 	}
-	r.StartedAt = now
+	if r.Actor != ActorRecovery {
+		m.Replacements = Replacements{}
+	}
+	m.Quarantined, r.StartedAt = r.Quarantine, now
 	r.enterPhase(api.PhasePublish, now)
 	m.recordRolloverEvent(api.EventRolloverStarted, r, r.OldSKI, now)
-	if standby := m.findKeyInState(api.KeyStandby); standby != nil && (r.AllKeys || r.Quarantine) {
+	// An external router holds its own standby, so that key is as compromised as the active one.
+	if standby := m.findKeyInState(api.KeyStandby); standby != nil && (r.AllKeys || r.Quarantine || r.Emergency && standby.External) {
 		m.RevokeKey(standby, r.getCause(), now)
 	}
 }
 
-// startEmergency pre-empts the rollovers that have not switched. Those that have switched
-// continue, and finish when this one revokes their keys.
-func (m *Machine) startEmergency(emergency *Rollover, now time.Time) {
-	isEarlier := true
-	for _, r := range m.Rollovers {
-		switch {
-		case r == emergency:
-			isEarlier = false
-		case r.Emergency && r.Phase == api.PhaseSwitch:
-			r.enterPhase(api.PhaseDrain, now) // Its keys keep their earlier deadline.
-		case r.isInPhase(api.PhasePublish, api.PhaseStage, api.PhaseSwitch),
-			r.Phase == api.PhaseQueued && isEarlier && emergency.Quarantine:
-			m.finishRollover(r, api.PhasePreempted, now)
-		}
-	}
-	m.Quarantined = emergency.Quarantine
-	m.exposeUnknownKeys()
-	m.startRollover(emergency, now)
-}
-
 func (m *Machine) advanceStage(r *Rollover, now time.Time) {
-	if m.abortDelivery(r, now) {
+	if m.abortSwitch(r, now) {
 		return
 	}
 	standby := m.findKeyInState(api.KeyStandby)
@@ -102,9 +80,12 @@ func (m *Machine) advanceStage(r *Rollover, now time.Time) {
 		return
 	}
 	r.NewSKI, r.PublicationAcknowledgedAt = standby.SKI, clock.SelectLater(r.StartedAt, standby.AcknowledgedAt)
+	if r.Emergency {
+		r.StageDeadline = cmp.Or(r.StageDeadline, standby.AcknowledgedAt.Add(m.Policy.Cycle.EmergencyStageTimeout()))
+	}
 	if r.Phase == api.PhasePublish {
 		r.enterPhase(api.PhaseStage, now)
-	} else if standby.historyKnown && m.contact.reachable && m.isStageGateOpen(r, standby, now) {
+	} else if (standby.historyKnown || standby.External) && m.contact.reachable && m.isStageGateOpen(r, standby, now) && r.maySwitch() {
 		m.retireKeys(r)
 		standby.State = api.KeyActive
 		r.StageSeconds = now.Sub(r.StartedAt).Seconds()
@@ -112,28 +93,30 @@ func (m *Machine) advanceStage(r *Rollover, now time.Time) {
 	}
 }
 
-func (m *Machine) isStageGateOpen(r *Rollover, standby *Key, now time.Time) bool {
-	switch {
-	case r.Emergency:
-		return !standby.StagedAt.IsZero() || now.Sub(standby.AcknowledgedAt) >= m.Policy.computePropagationTime()
-	case r.Actor == ActorRecovery:
-		return !standby.StagedAt.IsZero()
-	default:
-		// A scheduled rollover confirms the gate: a router that was skipped earlier may be back.
-		return !standby.StagedAt.Before(r.StartedAt)
-	}
-}
+// maySwitch keeps a rollover that is not urgent from using up the standby while the CA cannot publish the next one.
+func (r *Rollover) maySwitch() bool { return r.Durable || r.Emergency || r.Actor == ActorRecovery }
 
-// abortDelivery ends a rollover's attempt to deliver a key if the router must not or, in an
-// emergency, cannot receive one. An emergency still revokes the earlier keys.
-func (m *Machine) abortDelivery(r *Rollover, now time.Time) bool {
-	unreachable := !m.contact.reachable && !m.contact.failedAt.Before(r.StartedAt.Add(m.Policy.computeUnreachableTimeout()))
-	if m.mayHoldKey() && (!r.Emergency || !unreachable) {
+// abortSwitch ends a rollover's attempt to switch if the router must not or, in an emergency,
+// cannot receive a key. An emergency still revokes the earlier keys.
+func (m *Machine) abortSwitch(r *Rollover, now time.Time) bool {
+	switch {
+	case !m.mayHoldKey():
+		r.SwitchResult = api.SwitchWithheld
+	case !r.Emergency:
+		return false
+	case !m.contact.reachable && !m.contact.failedAt.Before(m.computeContactDeadline(r)):
+		r.SwitchResult = api.SwitchUnreachable
+	case m.lacksEmergencyKey(r) && !now.Before(m.computeSwitchDeadline(r)):
+		r.SwitchResult = api.SwitchTimeout
+	default:
 		return false
 	}
 	if !r.Emergency {
 		m.finishRollover(r, api.PhasePreempted, now)
 		return true
+	}
+	if key := m.findSwitchingKey(); key != nil && key.External {
+		key.State = api.KeyStandby // A recovery rollover offers it again.
 	}
 	m.exposeUnknownKeys()
 	m.retireKeys(r)
@@ -144,21 +127,22 @@ func (m *Machine) abortDelivery(r *Rollover, now time.Time) bool {
 
 // retireKeys assigns to r every key, other than the standby, whose revocation is not yet acknowledged.
 func (m *Machine) retireKeys(r *Rollover) {
+	r.RetiringSKIs = nil
 	for _, key := range m.Keys {
 		if key.State == api.KeyActive {
-			key.State, key.PrivateKey = api.KeyDraining, nil
+			key.markDraining()
 		}
-		if key.isRetired() || key.State == api.KeyRevoked && !key.IsAcknowledged() {
+		if key.State != api.KeyStandby && !key.isRevocationAcknowledged() {
 			r.RetiringSKIs = append(r.RetiringSKIs, key.SKI)
 		}
 	}
 }
 
-func (k *Key) isRetired() bool { return k.State == api.KeyDraining || k.State == api.KeyExposed }
+func (k *Key) markDraining() { k.State, k.PrivateKey = api.KeyDraining, nil }
 
-// GetDelivery returns the key that the driver must deliver to the router, or nil.
+// GetDelivery returns the key that the driver must deliver, or to which an external router must switch, or nil.
 func (m *Machine) GetDelivery() *Key {
-	if key := m.findSwitchingKey(); key != nil && key.PrivateKey != nil && m.contact.observed {
+	if key := m.findSwitchingKey(); key != nil && (key.PrivateKey != nil || key.External) && m.contact.observed {
 		return key
 	}
 	return nil
@@ -174,39 +158,73 @@ func (m *Machine) findSwitchingKey() *Key {
 func (m *Machine) advanceSwitch(r *Rollover, now time.Time) {
 	key := m.FindKey(r.NewSKI)
 	switch {
-	case key == nil || key.State != api.KeyActive || key.PrivateKey == nil && key.SKI != m.DeliveredSKI:
+	case key == nil || key.State != api.KeyActive || key.External != m.Policy.External,
+		key.PrivateKey == nil && !key.External && key.SKI != m.DeliveredSKI:
 		r.enterPhase(api.PhasePublish, now)
-	case m.contact.status.SigningSKI == key.SKI:
-		// The router's clock is more exact than the response's arrival, unless it is skewed.
-		r.SigningSwitchedAt = m.contact.status.SwitchedAt
-		if r.SigningSwitchedAt.Before(r.PhaseStartedAt) || r.SigningSwitchedAt.After(now) {
-			r.SigningSwitchedAt = now
-		}
-		key.ActivatedAt, key.PrivateKey = r.SigningSwitchedAt, nil
-		r.enterPhase(api.PhaseDrain, now)
-		m.recordRolloverEvent(api.EventSigningSwitched, r, key.SKI, now)
-	case m.abortDelivery(r, now):
-	case r.Emergency && m.contact.observedAt.Sub(r.PhaseStartedAt) >= m.Policy.computeEmergencyTimeout():
-		// The router answers but does not sign with the key, which its view may lack.
+	case m.contact.hasSwitchedTo(key):
+		m.completeSwitch(r, key, now)
+	case m.abortSwitch(r, now):
+	case r.Emergency && !m.contact.observedAt.Before(m.computeSwitchDeadline(r)):
+		r.SwitchResult = api.SwitchTimeout
 		m.revokeRetiringKeys(r, now)
 	}
 }
 
-func (m *Machine) advanceDrain(r *Rollover, now time.Time) {
-	drained := findFirst(m.listRetiringKeys(r), (*Key).isRetired) == nil
-	if !drained && (!r.Emergency || now.Sub(r.PhaseStartedAt) < m.Policy.computeEmergencyTimeout()) {
-		return
+func (m *Machine) completeSwitch(r *Rollover, key *Key, now time.Time) {
+	status := m.contact.status
+	r.SwitchResult, r.SigningSwitchedAt = api.SwitchSigning, now
+	if status.SigningSKI.IsZero() {
+		r.SwitchResult = api.SwitchUnsigned
 	}
-	if !drained || r.ResignSeconds == 0 {
-		r.recordResignEnd(now)
+	// The router's clock is more exact than the response's arrival, unless it is skewed.
+	if isWithin(status.SwitchedAt, r.PhaseStartedAt, now) {
+		r.SigningSwitchedAt = status.SwitchedAt
 	}
-	m.revokeRetiringKeys(r, now)
+	activatedAt := r.SigningSwitchedAt
+	if isWithin(status.ActivatedAt, r.PhaseStartedAt, activatedAt) {
+		activatedAt = status.ActivatedAt
+	} else if r.loaded && !key.External {
+		activatedAt = r.PhaseStartedAt // A restart of the router may have reset SwitchedAt.
+	}
+	m.recordActivation(key, activatedAt, r.SigningSwitchedAt)
+	r.enterPhase(api.PhaseDrain, now)
+	m.recordRolloverEvent(api.EventSigningSwitched, r, key.SKI, now)
 }
 
-func (r *Rollover) recordResignEnd(end time.Time) {
-	if !r.SigningSwitchedAt.IsZero() {
-		r.ResignSeconds = max(r.ResignSeconds, end.Sub(r.SigningSwitchedAt).Seconds())
+func isWithin(instant, earliest, latest time.Time) bool {
+	return !instant.Before(earliest) && !instant.After(latest)
+}
+
+// recordActivation starts the time in use of key at activatedAt, and ends that of every other key at switchedAt.
+func (m *Machine) recordActivation(key *Key, activatedAt, switchedAt time.Time) {
+	key.PrivateKey = nil
+	if !key.ActivatedAt.IsZero() {
+		return
 	}
+	for _, other := range m.Keys {
+		other.endUse(switchedAt)
+	}
+	key.ActivatedAt, key.PreviousSKI, key.First = activatedAt, m.LastActivatedSKI, m.IsNew
+	m.LastActivatedSKI, m.IsNew = key.SKI, false
+}
+
+func (k *Key) endUse(end time.Time) {
+	if !k.ActivatedAt.IsZero() && k.RetiredAt.IsZero() {
+		k.RetiredAt = end
+	}
+}
+
+func (m *Machine) advanceDrain(r *Rollover, now time.Time) {
+	if findFirst(m.listRetiringKeys(r), (*Key).isRetired) != nil {
+		deadline, result := m.computeEmergencyDrainDeadline(r)
+		if !r.Emergency || now.Before(deadline) {
+			return
+		}
+		r.recordDrainEnd(result, r.evidence, now)
+	} else if r.DrainResult == "" && len(r.RetiringSKIs) > 0 {
+		r.recordDrainEnd(api.DrainInterrupted, r.evidence, now)
+	}
+	m.revokeRetiringKeys(r, now)
 }
 
 func (m *Machine) revokeRetiringKeys(r *Rollover, now time.Time) {
@@ -217,27 +235,38 @@ func (m *Machine) revokeRetiringKeys(r *Rollover, now time.Time) {
 }
 
 func (m *Machine) advanceRevoke(r *Rollover, now time.Time) {
-	var position model.Position
-	for _, key := range m.listRetiringKeys(r) {
-		if !key.IsAcknowledged() {
-			return
-		}
-		if key.Position.Compare(position) > 0 {
-			position = key.Position
+	keys := m.listRetiringKeys(r)
+	// Without an acknowledged request, this process may be superseded and know only some of the keys.
+	if r.Emergency && !r.Durable || findFirst(keys, func(key *Key) bool { return !key.IsAcknowledged() }) != nil {
+		return
+	}
+	for _, key := range keys {
+		r.RevokedSKIs = append(r.RevokedSKIs, key.SKI)
+		if key.Position.Compare(r.RevocationPosition) > 0 {
+			r.RevocationPosition = key.Position
 		}
 	}
-	r.RevocationPosition, r.RevocationAcknowledgedAt = position, now
+	r.RevocationAcknowledgedAt = now
 	r.enterPhase(api.PhasePurge, now)
-	if position == (model.Position{}) {
-		m.finishRollover(r, api.PhaseDone, now) // The router had no earlier key.
+	if len(keys) == 0 {
+		m.finishRollover(r, api.PhaseDone, now)
+	}
+}
+
+// advancePurge ends the purge once every view is either current or stale. Evidence can end it earlier.
+func (m *Machine) advancePurge(r *Rollover, now time.Time) {
+	if !now.Before(m.computePurgeDeadline(r)) {
+		r.Holdouts, r.HoldoutCount = selectStoredRouters(r.evidence.Holdouts), r.evidence.HoldoutCount
+		m.finishRollover(r, api.PhaseDone, now)
 	}
 }
 
 func (m *Machine) finishRollover(r *Rollover, phase string, now time.Time) {
 	if r.Phase == api.PhasePurge {
-		r.PurgeSeconds = now.Sub(r.PhaseStartedAt).Seconds()
+		r.PurgeSeconds = now.Sub(r.RevocationAcknowledgedAt).Seconds()
 	}
-	r.TotalSeconds, r.RetiringSKIs = now.Sub(r.StartedAt).Seconds(), nil
+	r.TotalSeconds, r.FinishedAt = now.Sub(r.StartedAt).Seconds(), now
+	r.RetiringSKIs, r.CompromisedSKIs = nil, nil
 	r.enterPhase(phase, now)
 	m.recordRolloverEvent(api.EventRolloverFinished, r, r.NewSKI, now)
 }

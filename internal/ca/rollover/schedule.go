@@ -22,6 +22,9 @@ const (
 // The SKI is a hash, so it spreads keys evenly with no state and no coordination between CAs.
 func (m *Machine) computeDueTime(key *Key) time.Time {
 	fraction := float64(binary.BigEndian.Uint32(key.SKI[:])) / (1 << 32)
+	if m.Policy.External {
+		fraction = 0 // An operator who must act gets the longest notice.
+	}
 	due := key.ActivatedAt.Add(time.Duration(float64(m.Policy.KeyLifetime) * (21 + 7*fraction) / 30))
 	if latest := key.ExpiresAt.Add(-expiryMargin); m.Policy.Frozen || due.After(latest) {
 		return latest
@@ -29,11 +32,21 @@ func (m *Machine) computeDueTime(key *Key) time.Time {
 	return due
 }
 
-func (m *Machine) revokeExpiringKeys(now time.Time) {
+// matchesPolicy reports whether key suits the router's current settings.
+func (m *Machine) matchesPolicy(key *Key) bool {
+	return key.ASN == m.Policy.ASN && key.External == m.Policy.External
+}
+
+func (m *Machine) discardUnusableKeys(now time.Time) {
 	for _, key := range m.Keys {
-		remaining := key.ExpiresAt.Sub(now)
-		if remaining <= 0 || key.State == api.KeyStandby && key.historyKnown && remaining <= standbyExpiryMargin {
+		switch remaining := key.ExpiresAt.Sub(now); {
+		case remaining <= 0, key.State == api.KeyStandby && key.historyKnown && !key.External && remaining <= standbyExpiryMargin:
 			m.RevokeKey(key, Cause{Actor: ActorSchedule}, now)
+		case key.State == api.KeyStandby && (!m.matchesPolicy(key) || key.External && remaining <= standbyExpiryMargin):
+			key.markExposed()
+		case m.Quarantined:
+			// A read-back found the key after the quarantine had revoked the known ones.
+			m.RevokeKey(key, Cause{Actor: ActorRecovery, Emergency: true}, now)
 		}
 	}
 }
@@ -43,31 +56,40 @@ func (m *Machine) startAutomaticRollover(now time.Time) bool {
 	if m.HasPendingSwitch() {
 		return false
 	}
-	if m.Policy.Decommissioned {
-		for _, key := range m.Keys {
-			if key.State == api.KeyStandby || key.State == api.KeyActive {
-				key.State, key.PrivateKey = api.KeyDraining, nil
-			}
-		}
-		return m.startCleanup(ActorDecommission, now)
+	if m.Policy.Decommissioned || m.Replacements.IsSuspended {
+		return m.retireAllKeys(now)
 	}
-	if m.Quarantined {
-		return m.contact.observed && m.startCleanup(ActorRecovery, now)
-	}
-	if !m.contact.reachable {
+	if m.Quarantined || !m.contact.reachable {
 		return false
 	}
 	switch active := m.findKeyInState(api.KeyActive); {
-	case active == nil || active.SKI != m.DeliveredSKI:
-		m.startRollover(m.queueRollover(ActorRecovery, now), now)
-	case active.SKI != m.contact.status.SigningSKI:
+	case active == nil && m.Policy.External && m.findKeyInState(api.KeyStandby) == nil:
 		return false
-	case !now.Before(m.computeDueTime(active)) && m.findRolloverInPhase(api.PhaseQueued) == nil:
+	case active == nil:
+		m.startRollover(m.queueRollover(ActorRecovery, now), now)
+	case active.SKI != m.DeliveredSKI:
+		return m.replaceLostKey(now)
+	case !m.contact.hasSwitchedTo(active):
+		return false
+	case (!now.Before(m.computeDueTime(active)) || !m.matchesPolicy(active)) && m.findRolloverInPhase(api.PhaseQueued) == nil:
 		m.queueRollover(ActorSchedule, now)
 	default:
 		return m.startCleanup(ActorRecovery, now)
 	}
 	return true
+}
+
+// retireAllKeys drains the keys of a router that gets no other. Unless it is decommissioned, it keeps its standby.
+func (m *Machine) retireAllKeys(now time.Time) bool {
+	for _, key := range m.Keys {
+		if key.State == api.KeyActive || key.State == api.KeyStandby && m.Policy.Decommissioned {
+			key.markDraining()
+		}
+	}
+	if m.Policy.Decommissioned {
+		return m.startCleanup(ActorDecommission, now)
+	}
+	return m.startCleanup(ActorRecovery, now)
 }
 
 // startCleanup starts a rollover without a switch for the retired keys that no rollover drains.
@@ -96,20 +118,29 @@ func (m *Machine) ComputeDeadline(now, limit time.Time) time.Time {
 			limit = candidate
 		}
 	}
+	considerTime(m.computeReplacementTime())
 	for _, key := range m.Keys {
 		considerTime(key.waitUntil)
+		considerTime(key.drain.waitUntil)
 		switch key.State {
 		case api.KeyActive:
 			considerTime(m.computeDueTime(key))
 		case api.KeyStandby:
-			considerTime(key.AcknowledgedAt.Add(m.Policy.computePropagationTime()))
+			considerTime(m.computeStageDeadline(key))
 			considerTime(key.ExpiresAt.Add(-standbyExpiryMargin))
 		}
 	}
 	for _, r := range m.Rollovers {
-		considerTime(r.waitUntil)
-		if r.Emergency && r.Phase == api.PhaseDrain {
-			considerTime(r.PhaseStartedAt.Add(m.Policy.computeEmergencyTimeout()))
+		switch {
+		case r.Phase == api.PhasePurge:
+			considerTime(r.waitUntil)
+			considerTime(m.computePurgeDeadline(r))
+		case r.Emergency && r.Phase == api.PhaseDrain:
+			deadline, _ := m.computeEmergencyDrainDeadline(r)
+			considerTime(deadline)
+		case r.Emergency && !r.IsFinished():
+			considerTime(r.StageDeadline)
+			considerTime(m.computeSwitchDeadline(r))
 		}
 	}
 	return limit

@@ -9,33 +9,66 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
+// simulatedDisk is a CA's data directory.
+type simulatedDisk struct {
+	state []byte
+	lease api.LeaseID
+}
+
+// simulatedHost runs one of the network's two CA processes.
+type simulatedHost struct {
+	process *simulatedCA
+	backup  simulatedDisk
+	// A paused host receives its messages when it resumes. One that is cut off reaches only the router.
+	pausedUntil, cutOffUntil time.Time
+}
+
 // simulatedCA is one process of the CA. It drives a Machine as the daemon does.
 type simulatedCA struct {
+	host    *simulatedHost
 	machine *Machine
+	// lease is the one from the disk until hasLease.
+	lease                api.LeaseID
+	hasLease, isTakeover bool
 	// base is the publication point as last read or written, or nil if it must be read back.
-	base                       *simulatedView
-	readBackAt                 time.Time
-	repositoryBusy, routerBusy bool
+	base               *simulatedView
+	readBackAt         time.Time
+	acknowledgedRecord *State
+	// roaRetryAt is the earliest time of the next publication of ROAs.
+	roaRetryAt                                       time.Time
+	leaseBusy, publisherBusy, recordBusy, routerBusy bool
 }
 
-func (s *simulation) startCA(disk []byte) {
-	var state State
-	if disk != nil {
-		s.checkInvariant(json.Unmarshal(disk, &state) == nil, "the persisted state does not decode")
-	}
-	s.ca = &simulatedCA{machine: NewMachine(testASN, "a", state, testPolicy, s.generateID)}
+func (s *simulation) decodeState(encoded []byte) (state State) {
+	s.checkInvariant(encoded == nil || json.Unmarshal(encoded, &state) == nil, "the persisted state does not decode")
+	return state
 }
 
-// copyDisk returns what the CA has persisted: its state after the last input.
-func (s *simulation) copyDisk() []byte {
-	disk, err := json.Marshal(s.ca.machine.State)
+func (s *simulation) encodeState(state *State) []byte {
+	encoded, err := json.Marshal(state)
 	s.checkInvariant(err == nil, "the state does not encode")
-	return disk
+	return encoded
 }
 
-// applyInput feeds an input to a process, unless that process has crashed.
+func (s *simulation) startCA(host *simulatedHost, disk simulatedDisk) {
+	host.process = &simulatedCA{host: host, lease: disk.lease, machine: NewMachine("a", s.decodeState(disk.state), testPolicy, s.generateID)}
+}
+
+// copyDisk returns what a host has persisted: its state after the last input.
+func (s *simulation) copyDisk(host *simulatedHost) simulatedDisk {
+	if process := host.process; process.machine.recovered {
+		process.machine.UpdateRecord(process.lease, HistoryLimit)
+	}
+	return simulatedDisk{s.encodeState(&host.process.machine.State), host.process.lease}
+}
+
+// applyInput feeds an input to a process, unless that process has ended.
 func (s *simulation) applyInput(process *simulatedCA, input func(*Machine)) {
-	if process != s.ca {
+	if process != process.host.process {
+		return
+	}
+	if delay := process.host.pausedUntil.Sub(s.now); delay > 0 {
+		s.scheduleAction(delay, func() { s.applyInput(process, input) })
 		return
 	}
 	machine := process.machine
@@ -44,88 +77,181 @@ func (s *simulation) applyInput(process *simulatedCA, input func(*Machine)) {
 	if machine.NeedsKey() {
 		machine.AddStandby(createMaterial(s.generateID(), s.now), s.now)
 	}
-	for _, event := range machine.TakeEvents() {
-		s.checkEvent(event)
-	}
-	s.checkSwitch(machine)
+	s.checkProcess(process)
 }
 
-func (s *simulation) pollCA() {
-	process := s.ca
+func (s *simulation) pollCA(host *simulatedHost) {
+	process := host.process
+	if s.now.Before(host.pausedUntil) {
+		return
+	}
 	s.applyInput(process, func(*Machine) {})
-	s.callRepository(process)
+	s.requestLease(process, false)
+	if process.hasLease {
+		s.runPublisher(process)
+	}
 	if process.machine.recovered {
+		s.writeRecord(process)
 		s.callRouter(process)
 		s.queryGates(process)
 	}
 }
 
-func (s *simulation) callRepository(process *simulatedCA) {
-	base := process.base
-	if s.now.Sub(process.readBackAt) > ReadBackCycles*testCycle {
-		base = nil
-	}
-	if process.repositoryBusy || base != nil && !slices.ContainsFunc(process.machine.Keys, func(key *Key) bool { return !key.IsAcknowledged() }) {
+// sendRequest makes one call at a time per isBusy. serve runs at the server and returns the
+// input that its response causes, or nil if it refuses. onFailure is the input otherwise.
+func (s *simulation) sendRequest(process *simulatedCA, isBusy *bool, serve func() func(*Machine), onFailure func(*Machine)) {
+	if *isBusy {
 		return
 	}
-	var keys []Key
-	for _, key := range process.machine.Keys {
-		keys = append(keys, *key)
-	}
-	process.repositoryBusy = true
-	failCall := func() { process.repositoryBusy, process.base = false, nil }
-	s.sendMessage(func() {
-		if base != nil && !s.commitPublication(base, keys) {
-			failCall()
-			return
-		}
-		view := s.repository
-		s.sendMessage(func() {
-			process.repositoryBusy, process.base = false, view
+	*isBusy = true
+	finishCall := func(input func(*Machine)) func() {
+		return func() {
 			s.applyInput(process, func(machine *Machine) {
-				if base == nil {
-					process.readBackAt = s.now
-					machine.Recover(ReadBack{view.published, view.revoked}, s.now)
-					return
+				*isBusy = false
+				input(machine)
+			})
+		}
+	}
+	s.sendMessage(func() {
+		input := serve()
+		if input == nil {
+			input = onFailure
+		}
+		s.sendMessage(finishCall(input), finishCall(onFailure))
+	}, finishCall(onFailure))
+}
+
+func (s *simulation) callRepository(process *simulatedCA, isBusy *bool, serve func() func(*Machine), onFailure func(*Machine)) {
+	if !s.now.Before(process.host.cutOffUntil) {
+		s.sendRequest(process, isBusy, serve, onFailure)
+	}
+}
+
+func ignoreFailure(*Machine) {}
+
+func (s *simulation) requestLease(process *simulatedCA, isForced bool) {
+	s.callRepository(process, &process.leaseBusy, func() func(*Machine) {
+		if !process.hasLease && s.holder != process && (isForced || process.lease == s.lease || s.now.After(s.leaseExpiresAt)) {
+			process.isTakeover = process.lease != s.lease
+			s.holder, s.lease = process, api.LeaseID{Epoch: 1, Counter: s.lease.Counter + 1}
+		}
+		if s.holder != process {
+			return func(*Machine) {
+				if process.hasLease {
+					s.startCA(process.host, s.copyDisk(process.host))
 				}
+			}
+		}
+		// Renewals are as slow as other messages here, so the lease allows for that.
+		s.leaseExpiresAt = s.now.Add(testCycle/2 + 4*s.maxMessageDelay)
+		lease := s.lease
+		return func(*Machine) { process.lease, process.hasLease = lease, true }
+	}, ignoreFailure)
+}
+
+// runPublisher reads back, publishes the keys or, with nothing else to do, publishes ROAs.
+func (s *simulation) runPublisher(process *simulatedCA) {
+	base, lease := process.base, process.lease
+	discardBase := func(*Machine) { process.base = nil }
+	switch {
+	case process.publisherBusy:
+	case base == nil || s.now.Sub(process.readBackAt) > ReadBackCycles*testCycle:
+		s.callRepository(process, &process.publisherBusy, func() func(*Machine) { return s.serveReadBack(process) }, discardBase)
+	case slices.ContainsFunc(process.machine.Keys, func(key *Key) bool { return !key.IsAcknowledged() }):
+		keys := cloneItems(process.machine.Keys)
+		s.callRepository(process, &process.publisherBusy, func() func(*Machine) {
+			if lease != s.lease || !s.commitPublication(base, keys) {
+				return nil
+			}
+			view := s.repository
+			return func(machine *Machine) {
+				process.base = view
 				for _, key := range keys {
 					machine.AcknowledgeKey(key.SKI, key.State == api.KeyRevoked, view.position, s.now)
 				}
-			})
-		}, failCall)
-	}, failCall)
+			}
+		}, discardBase)
+	case s.now.Before(s.roaFaultUntil) && s.now.After(process.roaRetryAt):
+		process.roaRetryAt = s.now.Add(testCycle / 2)
+		s.callRepository(process, &process.publisherBusy, func() func(*Machine) {
+			s.stallROAPublication(base, lease)
+			return nil
+		}, discardBase)
+	}
+}
+
+// stallROAPublication models a publication of ROAs that is refused, or committed after its timeout.
+func (s *simulation) stallROAPublication(base *simulatedView, lease api.LeaseID) {
+	s.scheduleAction(s.drawDuration(testCycle), func() {
+		if s.random.IntN(2) == 0 && base == s.repository && lease == s.lease {
+			s.repository = new(*base)
+			s.repository.position.Serial++
+		}
+	})
+}
+
+func (s *simulation) serveReadBack(process *simulatedCA) func(*Machine) {
+	view := s.repository
+	readBack := ReadBack{Published: view.published, RevokedSerials: view.revoked}
+	if !process.machine.recovered {
+		readBack.IsTakeover = process.isTakeover
+		if s.record != nil {
+			readBack.Record = new(s.decodeState(s.encodeState(s.record)))
+		}
+	}
+	return func(machine *Machine) {
+		if readBack.IsTakeover {
+			s.counts[countTakeovers]++
+		}
+		process.base, process.readBackAt = view, s.now
+		machine.Recover(readBack, s.now)
+	}
+}
+
+func (s *simulation) writeRecord(process *simulatedCA) {
+	record := process.machine.UpdateRecord(process.lease, HistoryLimit)
+	if record == process.acknowledgedRecord {
+		return
+	}
+	s.callRepository(process, &process.recordBusy, func() func(*Machine) {
+		if process.lease != s.lease {
+			return nil
+		}
+		s.record = record
+		s.checkRecord(record)
+		return func(machine *Machine) {
+			process.acknowledgedRecord = record
+			machine.AcknowledgeRecord(record)
+		}
+	}, ignoreFailure)
 }
 
 func (s *simulation) callRouter(process *simulatedCA) {
-	if process.routerBusy {
-		return
-	}
 	var ski model.SKI
 	if key := process.machine.GetDelivery(); key != nil {
 		s.checkInvariant(key.PrivateKey != nil, "a key without its private half is to be delivered")
 		ski = key.SKI
 	}
-	process.routerBusy = true
-	failCall := func() {
-		process.routerBusy = false
-		s.applyInput(process, func(machine *Machine) { machine.ObserveFailure(s.now) })
-	}
-	s.sendMessage(func() {
-		if process != s.ca || s.now.Before(s.ownerUnreachableUntil) {
-			failCall()
-			return
+	stoppedSKIs := process.machine.ListStoppedKeys()
+	s.sendRequest(process, &process.routerBusy, func() func(*Machine) {
+		status := &s.ownerStatus
+		if process != process.host.process || s.now.Before(s.ownerUnreachableUntil) || process.lease.Compare(status.Lease) < 0 {
+			return nil
 		}
-		if !ski.IsZero() && ski != s.ownerStatus.DeliveredSKI {
-			s.checkDelivery(ski)
-			s.ownerStatus.DeliveredSKI, s.ownerStatus.History = ski, append(slices.Clone(s.ownerStatus.History), ski)
-			s.updateSigningKey()
+		status.Lease = process.lease
+		for _, stopped := range stoppedSKIs {
+			if !slices.Contains(status.StoppedSKIs, stopped) {
+				status.StoppedSKIs = append(slices.Clone(status.StoppedSKIs), stopped)
+			}
 		}
-		status := s.ownerStatus
-		s.sendMessage(func() {
-			process.routerBusy = false
-			s.applyInput(process, func(machine *Machine) { machine.ObserveRouter(status, s.now) })
-		}, failCall)
-	}, failCall)
+		if !ski.IsZero() && ski != status.DeliveredSKI {
+			s.checkDelivery(process, ski)
+			status.DeliveredSKI, status.ActivatedAt, status.History = ski, s.now, append(slices.Clone(status.History), ski)
+		}
+		s.updateSigningKey()
+		response := *status
+		return func(machine *Machine) { machine.ObserveRouter(response, s.now) }
+	}, func(machine *Machine) { machine.ObserveFailure(s.now) })
 }
 
 func (s *simulation) queryGates(process *simulatedCA) {
@@ -133,7 +259,7 @@ func (s *simulation) queryGates(process *simulatedCA) {
 	if len(gates) == 0 {
 		return
 	}
-	s.sendMessage(func() {
+	s.callRepository(process, new(bool), func() func(*Machine) {
 		var probes []api.Probe
 		var evidence []api.GateEvidence
 		for _, gate := range gates {
@@ -143,12 +269,10 @@ func (s *simulation) queryGates(process *simulatedCA) {
 			evidence = append(evidence, s.aggregator.EvaluateGate(testASN, gate, 0, s.now))
 		}
 		s.aggregator.SetProbes(testASN, probes, s.now.Add(testCycle))
-		s.sendMessage(func() {
-			s.applyInput(process, func(machine *Machine) {
-				for index, gate := range gates {
-					machine.ApplyEvidence(gate, evidence[index], s.now)
-				}
-			})
-		}, nil)
-	}, nil)
+		return func(machine *Machine) {
+			for index, gate := range gates {
+				machine.ApplyEvidence(gate, evidence[index], s.now)
+			}
+		}
+	}, ignoreFailure)
 }

@@ -38,10 +38,10 @@ type simulatedRouter struct {
 	inputs, outputs []*simulatedLink
 	probes          []api.Probe
 	// seenCounts counts the updates received per key; seenAtZero holds that count at each wave's first zero answer.
-	seenCounts            map[model.SKI]int
-	seenAtZero            map[uint64]int
-	incarnation, sequence uint64
-	cutOffUntil           time.Time
+	seenCounts              map[model.SKI]int
+	seenAtZero              map[uint64]int
+	incarnation, sequence   uint64
+	cutOffUntil, viewReadAt time.Time
 }
 
 func (s *simulation) createFabric() {
@@ -74,8 +74,9 @@ func (s *simulation) resetAggregator() {
 }
 
 func (s *simulation) fetchView(router *simulatedRouter) {
-	if view := s.repository; !s.now.Before(router.cutOffUntil) {
+	if view, readAt := s.repository, s.now; !s.now.Before(router.cutOffUntil) {
 		s.sendMessage(func() {
+			router.viewReadAt = clock.SelectLater(router.viewReadAt, readAt)
 			if view.position.Compare(router.view.position) > 0 {
 				router.view = view
 				s.updateSigningKey()
@@ -84,14 +85,21 @@ func (s *simulation) fetchView(router *simulatedRouter) {
 	}
 }
 
-// updateSigningKey makes the owner sign with its delivered key once that is in its view.
+// updateSigningKey makes the owner sign with its delivered key once that is in its view. If the
+// key does not arrive in time, the owner leaves its old key regardless.
 func (s *simulation) updateSigningKey() {
 	owner, status := s.routers[0], &s.ownerStatus
-	if owner.view.hasKey(status.DeliveredSKI) && status.SigningSKI != status.DeliveredSKI {
-		status.SigningSKI, status.SwitchedAt = status.DeliveredSKI, s.now
-	} else if !owner.view.hasKey(status.SigningSKI) {
-		status.SigningSKI = model.SKI{}
+	isUsable := func(ski model.SKI) bool { return owner.view.hasKey(ski) && !slices.Contains(status.StoppedSKIs, ski) }
+	var selected model.SKI
+	if isUsable(status.DeliveredSKI) {
+		selected = status.DeliveredSKI
+	} else if isUsable(status.SigningSKI) && s.now.Sub(status.ActivatedAt) < testPolicy.Cycle.RefreshTimeout() {
+		selected = status.SigningSKI
 	}
+	if selected != status.SigningSKI {
+		status.SigningSKI, status.SwitchedAt = selected, s.now
+	}
+	status.AwaitingView = selected.IsZero() && !status.DeliveredSKI.IsZero() && !slices.Contains(status.StoppedSKIs, status.DeliveredSKI)
 	s.advertiseRoute(owner, status.SigningSKI)
 }
 
@@ -166,7 +174,7 @@ func (s *simulation) exchangeReport(router *simulatedRouter) {
 
 // commitPublication replaces the publication point if it is still the one that the CA last read,
 // as the hash preconditions of RFC 8181 require.
-func (s *simulation) commitPublication(base *simulatedView, keys []Key) bool {
+func (s *simulation) commitPublication(base *simulatedView, keys []*Key) bool {
 	if base != s.repository {
 		return false
 	}
@@ -175,8 +183,8 @@ func (s *simulation) commitPublication(base *simulatedView, keys []Key) bool {
 		if key.State == api.KeyRevoked {
 			view.revoked[key.Serial] = true
 		} else {
-			s.checkInvariant(!base.revoked[key.Serial], "a revoked key was published again")
-			view.published = append(view.published, Material{SKI: key.SKI, Serial: key.Serial, ExpiresAt: key.ExpiresAt})
+			s.checkPublication(key)
+			view.published = append(view.published, extractPublicMaterial(key))
 		}
 	}
 	for _, material := range base.published {

@@ -28,18 +28,30 @@ const (
 	recoveryPeriod = 120 * testCycle // Below the override, so every gate must open on evidence.
 )
 
+// Indexes of simulation.counts.
+const (
+	countFaults = iota
+	countTakeovers
+	countSwitches
+	countRevocations
+	countEmergencies
+	countQuarantines
+	counterCount
+)
+
 // TestSimulation runs the real Machine and report.Aggregator against a model of the fabric,
-// under message delay, reordering and loss, crashes, leader changes, and wiped and restored disks.
+// under message delay, reordering and loss, leader changes, failing ROA publications, and two CA
+// processes that crash, pause, are cut off, take the lease over, and have their disks wiped and restored.
 func TestSimulation(t *testing.T) {
-	var switchCount, revocationCount, faultCount atomic.Int64
+	var totals [counterCount]atomic.Int64
 	group, ctx := errgroup.WithContext(t.Context())
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount && ctx.Err() == nil; seed++ {
 		group.Go(func() error {
 			s := runSchedule(seed)
-			switchCount.Add(s.checkedSwitchCount)
-			revocationCount.Add(s.checkedRevocationCount)
-			faultCount.Add(s.faultCount)
+			for index, count := range s.counts {
+				totals[index].Add(count)
+			}
 			if s.violation != "" {
 				return fmt.Errorf("seed %d: %s", seed, s.violation)
 			}
@@ -49,17 +61,11 @@ func TestSimulation(t *testing.T) {
 	if err := group.Wait(); err != nil {
 		t.Fatal(err)
 	}
-	t.Logf("%d schedules, %d faults, %d gated switches and %d gated revocations checked",
-		*scheduleCount, faultCount.Load(), switchCount.Load(), revocationCount.Load())
-	if *scheduleCount >= 100 && min(switchCount.Load(), revocationCount.Load()) < int64(*scheduleCount) {
-		t.Error("the schedules checked each gate less than once on average")
-	}
-}
-
-// In this schedule, a crashed CA's publication is committed after its successor's first read-back.
-func TestSimulationWithLatePublication(t *testing.T) {
-	if violation := runSchedule(1074517).violation; violation != "" {
-		t.Error(violation)
+	t.Logf("%d schedules, %d faults, %d takeovers; checked %d gated switches, %d gated revocations, %d acknowledged emergencies and %d quarantines",
+		*scheduleCount, totals[countFaults].Load(), totals[countTakeovers].Load(), totals[countSwitches].Load(),
+		totals[countRevocations].Load(), totals[countEmergencies].Load(), totals[countQuarantines].Load())
+	if *scheduleCount >= 100 && min(totals[countSwitches].Load(), totals[countRevocations].Load(), totals[countTakeovers].Load()) < int64(*scheduleCount) {
+		t.Error("the schedules checked each gate, or a takeover, less than once on average")
 	}
 }
 
@@ -87,29 +93,38 @@ type simulation struct {
 	ownerStatus           api.SigningKeyStatus
 	ownerBackup           api.SigningKeyStatus
 	ownerUnreachableUntil time.Time
-	ca                    *simulatedCA
-	caBackup              []byte
+	hosts                 [2]simulatedHost
+	// The repository has granted lease to holder, and stores record.
+	lease          api.LeaseID
+	holder         *simulatedCA
+	leaseExpiresAt time.Time
+	record         *State
+	roaFaultUntil  time.Time
 
-	deliveredSKIs []model.SKI
-	switchedSKIs  map[model.SKI]bool
-	// compromisedSKIs holds, per emergency, the keys that had been delivered when it was requested.
-	compromisedSKIs map[string][]model.SKI
+	deliveredSKIs   []model.SKI
+	switchedSKIs    map[model.SKI]bool
+	activationTimes map[model.SKI]time.Time
+	emergencies     map[string]*simulatedEmergency
+	// quarantinedAt is when a quarantine was acknowledged, or zero if a later request may lift it.
+	quarantinedAt, liftRequestedAt time.Time
 
-	violation                                              string
-	checkedSwitchCount, checkedRevocationCount, faultCount int64
+	violation string
+	counts    [counterCount]int64
 }
 
 func runSchedule(seed uint64) *simulation {
 	s := &simulation{
 		random: rand.New(rand.NewPCG(seed, 0)), now: testStart,
 		repository:   &simulatedView{position: model.Position{Epoch: 1, Serial: 1}, revoked: map[string]bool{}},
-		switchedSKIs: map[model.SKI]bool{}, compromisedSKIs: map[string][]model.SKI{},
+		switchedSKIs: map[model.SKI]bool{}, activationTimes: map[model.SKI]time.Time{}, emergencies: map[string]*simulatedEmergency{},
 	}
 	s.maxMessageDelay, s.maxUpdateDelay = s.drawDuration(testCycle/5), s.drawDuration(3*testCycle)
 	s.lossProbability, s.routerFaults = s.random.Float64()/10, s.random.IntN(4) == 0
 	s.createFabric()
-	s.startCA(nil)
-	s.repeatAction(testCycle/10, s.pollCA)
+	for index := range s.hosts {
+		s.startCA(&s.hosts[index], simulatedDisk{})
+		s.repeatAction(testCycle/10, func() { s.pollCA(&s.hosts[index]) })
+	}
 	for range 2 + s.random.IntN(8) {
 		s.scheduleAction(s.drawDuration(faultPeriod), s.requestRollover)
 	}
@@ -119,9 +134,12 @@ func runSchedule(seed uint64) *simulation {
 	s.runUntil(testStart.Add(faultPeriod))
 	s.lossProbability = 0
 	for s.violation == "" && !s.isConverged() {
-		s.checkInvariant(s.now.Sub(testStart) < faultPeriod+recoveryPeriod, "the keys did not converge after the last fault")
+		if s.now.Sub(testStart) >= faultPeriod+recoveryPeriod {
+			s.checkInvariant(false, fmt.Sprintf("the keys did not converge after the last fault: CA %s, router %+v", s.copyDisk(s.holder.host).state, s.ownerStatus))
+		}
 		s.runUntil(s.now.Add(testCycle))
 	}
+	s.checkFinalState()
 	return s
 }
 
@@ -168,28 +186,46 @@ func (s *simulation) sendMessage(deliver, onTimeout func()) {
 
 func (s *simulation) requestRollover() {
 	emergency := s.random.IntN(4) == 0
-	request := api.RolloverRequest{Emergency: emergency, AllKeys: emergency && s.random.IntN(3) == 0, Quarantine: emergency && s.random.IntN(6) == 0}
-	s.applyInput(s.ca, func(machine *Machine) {
+	request := api.RolloverRequest{Emergency: emergency, AllKeys: emergency && s.random.IntN(3) == 0, Quarantine: emergency && s.random.IntN(3) == 0}
+	// A process that has learnt of another holder refuses requests.
+	if host := s.drawHost(); host.process.hasLease || host.process.lease == s.lease || s.now.Before(host.cutOffUntil) {
+		s.submitRequest(host.process, request)
+	}
+}
+
+func (s *simulation) submitRequest(process *simulatedCA, request api.RolloverRequest) {
+	s.applyInput(process, func(machine *Machine) {
 		id, err := machine.RequestRollover(request, "operator", s.now)
 		s.checkInvariant(err == nil, "a request was refused")
-		if emergency {
-			s.compromisedSKIs[id] = slices.Clone(s.deliveredSKIs)
+		if request.Emergency {
+			s.emergencies[id] = &simulatedEmergency{requestedAt: s.now, compromisedSKIs: slices.Clone(s.deliveredSKIs)}
+		}
+		if !request.Quarantine {
+			s.quarantinedAt, s.liftRequestedAt = time.Time{}, s.now
 		}
 	})
 }
 
+// drawHost returns a random host, which is the lease holder's three times in four.
+func (s *simulation) drawHost() *simulatedHost {
+	if s.holder != nil && s.random.IntN(2) == 0 {
+		return s.holder.host
+	}
+	return &s.hosts[s.random.IntN(len(s.hosts))]
+}
+
 func (s *simulation) injectFault() {
-	router := s.routers[s.random.IntN(len(s.routers))]
-	switch choice := s.random.IntN(20); {
+	router, host := s.routers[s.random.IntN(len(s.routers))], s.drawHost()
+	switch choice := s.random.IntN(24); {
 	case choice < 2:
-		s.caBackup, s.ownerBackup = s.copyDisk(), s.ownerStatus
+		host.backup, s.ownerBackup = s.copyDisk(host), s.ownerStatus
 		return
 	case choice < 4:
-		s.startCA(s.copyDisk())
+		s.startCA(host, s.copyDisk(host))
 	case choice == 4:
-		s.startCA(nil)
+		s.startCA(host, simulatedDisk{})
 	case choice == 5:
-		s.startCA(s.caBackup)
+		s.startCA(host, s.drawHost().backup)
 	case choice == 6:
 		s.resetAggregator()
 	case choice == 7:
@@ -205,70 +241,18 @@ func (s *simulation) injectFault() {
 		s.updateSigningKey()
 	case choice == 11 && s.routerFaults:
 		router.cutOffUntil = s.now.Add(s.drawDuration(6 * testCycle))
+	case choice == 20:
+		host.pausedUntil = s.now.Add(s.drawDuration(4 * testCycle))
+	case choice == 21:
+		host.cutOffUntil = s.now.Add(s.drawDuration(4 * testCycle))
+	case choice == 22:
+		s.requestLease(s.hosts[s.random.IntN(len(s.hosts))].process, true)
+	case choice == 23:
+		s.roaFaultUntil = s.now.Add(s.drawDuration(faultPeriod + recoveryPeriod))
 	case s.now.Sub(router.cutOffUntil) > testCycle:
 		router.cutOffUntil = s.now.Add(s.drawDuration(testCycle))
 	default:
 		return
 	}
-	s.faultCount++
-}
-
-func (s *simulation) checkInvariant(holds bool, violation string) {
-	if !holds && s.violation == "" {
-		s.violation = fmt.Sprintf("cycle %.2f: %s", float64(s.now.Sub(testStart))/float64(testCycle), violation)
-	}
-}
-
-// checkSwitch checks the stage gate: outside emergencies, every view holds a key before its delivery.
-func (s *simulation) checkSwitch(machine *Machine) {
-	r := machine.findRolloverInPhase(api.PhaseSwitch)
-	if r == nil || s.switchedSKIs[r.NewSKI] {
-		return
-	}
-	s.switchedSKIs[r.NewSKI] = true
-	if r.Emergency || s.routerFaults {
-		return
-	}
-	s.checkedSwitchCount++
-	for _, router := range s.routers {
-		// A delayed publication of a crashed process may have revoked the key; the router then never signs with it.
-		s.checkInvariant(router.view.hasKey(r.NewSKI) || !s.repository.hasKey(r.NewSKI), "switch to a key that a view lacks")
-	}
-}
-
-// checkDelivery checks the recovery rule: a key that a router has held and replaced is never activated again.
-func (s *simulation) checkDelivery(ski model.SKI) {
-	if index := slices.Index(s.deliveredSKIs, ski); index < 0 {
-		s.deliveredSKIs = append(s.deliveredSKIs, ski)
-	} else {
-		s.checkInvariant(index == len(s.deliveredSKIs)-1, "a replaced key was delivered again")
-	}
-}
-
-// checkEvent checks the drain gate and the result of emergencies.
-func (s *simulation) checkEvent(event api.KeyEvent) {
-	switch {
-	case event.Type == api.EventGateOverridden:
-		s.checkInvariant(false, "a gate was overridden")
-	case event.Type == api.EventRevocationRequested && !event.Emergency && !s.routerFaults:
-		s.checkedRevocationCount++
-		for _, router := range s.routers {
-			s.checkInvariant(s.countDependentRoutes(router, event.SKI) == 0, "revocation of a key that a route depends on")
-		}
-	case event.Type == api.EventRolloverFinished && event.Rollover.Phase == api.PhaseDone:
-		for _, ski := range s.compromisedSKIs[event.Rollover.ID] {
-			s.checkInvariant(!s.repository.hasKey(ski), "an emergency finished and left an earlier key published")
-		}
-	}
-}
-
-// isConverged reports whether every rollover has finished, and the repository holds either
-// the key in use and a staged standby or, for a quarantined router, nothing.
-func (s *simulation) isConverged() bool {
-	status := s.ca.machine.GetStatus(s.now)
-	if status.Current != nil || status.Quarantined {
-		return status.Current == nil && len(s.repository.published) == 0
-	}
-	return len(s.repository.published) == 2 && status.StandbyStaged && s.repository.hasKey(status.StandbySKI) &&
-		s.repository.hasKey(status.ActiveSKI) && s.ownerStatus.SigningSKI == status.ActiveSKI
+	s.counts[countFaults]++
 }

@@ -1,8 +1,8 @@
 // Package rollover owns the state machine that replaces one router's signing keys.
 //
 // A Machine does no I/O and reads no clock. Its driver feeds it inputs, calls Advance, persists
-// its State, and only then acts on its outputs: NeedsKey, State.Keys, GetDelivery and ListGates.
-// Outputs describe the desired state, so a lost or repeated action is harmless.
+// its State, and only then acts on its outputs: NeedsKey, State.Keys, GetDelivery, ListStoppedKeys,
+// ListGates and UpdateRecord. Outputs describe the desired state, so a lost or repeated action is harmless.
 package rollover
 
 import (
@@ -22,44 +22,58 @@ type State struct {
 	// DeliveredSKI is the key that the router last reported as its own.
 	DeliveredSKI model.SKI `json:"delivered_ski,omitzero"`
 	Quarantined  bool      `json:"quarantined,omitempty"`
+	// LastActivatedSKI links each key to its predecessor. IsNew means that the router has never had a key.
+	LastActivatedSKI model.SKI    `json:"last_activated_ski,omitzero"`
+	IsNew            bool         `json:"is_new,omitempty"`
+	Replacements     Replacements `json:"replacements,omitzero"`
+	// Revision is that of the latest record of this state.
+	Revision Revision `json:"revision,omitzero"`
 }
 
-// Material is a certified key. The machine reads only SKI and ExpiresAt, and erases PrivateKey
-// once the key can no longer be delivered.
+// Material is a certified key. The machine erases PrivateKey once the key can no longer be delivered.
 type Material struct {
+	ASN         uint32    `json:"asn,omitempty"`
 	SKI         model.SKI `json:"ski"`
 	ExpiresAt   time.Time `json:"expires_at"`
 	Serial      string    `json:"serial"`
 	PublicKey   []byte    `json:"public_key"`
 	Certificate []byte    `json:"certificate,omitempty"`
 	PrivateKey  []byte    `json:"private_key,omitempty"`
+	// External means that the router generated the key, so the CA never has PrivateKey.
+	External bool `json:"external,omitempty"`
 }
 
 // Key is one key of the router and its progress.
 type Key struct {
 	Material
-	// State is an api.Key state. A key becomes active before its delivery is attempted.
+	// State is the desired state: a key is active before its delivery is attempted, and revoked
+	// before the repository has acknowledged that. DescribeKey gives the state to show.
 	State string `json:"state"`
 	// Position is where the repository acknowledged the certificate or, for a revoked key,
 	// the revocation. It is zero while that acknowledgement is outstanding.
 	Position       model.Position `json:"position,omitzero"`
 	AcknowledgedAt time.Time      `json:"acknowledged_at,omitzero"`
 	// StagedAt is when the stage gate was last seen open.
-	StagedAt    time.Time `json:"staged_at,omitzero"`
-	ActivatedAt time.Time `json:"activated_at,omitzero"`
-	RevokedBy   Cause     `json:"revoked_by,omitzero"`
+	StagedAt              time.Time `json:"staged_at,omitzero"`
+	RevokedBy             Cause     `json:"revoked_by,omitzero"`
+	RevocationRequestedAt time.Time `json:"revocation_requested_at,omitzero"`
+	api.KeyTimeline
 
 	// historyKnown means that this process created the key, or the router confirmed its history.
 	historyKnown bool
-	probe        api.Probe
-	// previousWaveAt is when probe.PreviousWave was answered with zero by all.
-	previousWaveAt time.Time
-	// waitUntil suspends the key's gate during the fixed wait for routers that cannot report.
+	drain        drainGate
+	// waitUntil suspends the queries for the key's stage gate.
 	waitUntil time.Time
 }
 
 // IsAcknowledged reports whether the repository has acknowledged the key's certificate or revocation.
 func (k *Key) IsAcknowledged() bool { return k.Position != model.Position{} }
+
+func (k *Key) isRevocationAcknowledged() bool { return k.State == api.KeyRevoked && k.IsAcknowledged() }
+
+func (k *Key) isUnrevoked() bool { return k.State != api.KeyRevoked }
+
+func (k *Key) isRetired() bool { return k.State == api.KeyDraining || k.State == api.KeyExposed }
 
 // Cause says who asked for a change.
 type Cause struct {
@@ -77,37 +91,35 @@ const (
 // Rollover is one run through the phases.
 type Rollover struct {
 	api.Rollover
-	Actor      string `json:"actor"`
-	AllKeys    bool   `json:"all_keys,omitempty"`
-	Quarantine bool   `json:"quarantine,omitempty"`
+	// CompromisedSKIs lists the keys that an emergency was requested for. Once they are revoked,
+	// an outdated copy of the request has no effect.
+	CompromisedSKIs []model.SKI `json:"compromised_skis,omitempty"`
+	// StageDeadline ends an emergency's staging. A later emergency that pre-empts it inherits the value.
+	StageDeadline time.Time `json:"stage_deadline,omitzero"`
 	// RetiringSKIs lists the keys that this rollover drains and revokes.
 	RetiringSKIs   []model.SKI `json:"retiring_skis,omitempty"`
 	PhaseStartedAt time.Time   `json:"phase_started_at"`
 	// RevocationPosition is a position at which every retiring key is revoked.
 	RevocationPosition model.Position `json:"revocation_position,omitzero"`
+	observations
+}
 
-	// loaded means that the rollover came from the disk, which may be an old one.
+// observations is what this process has learnt about a rollover.
+type observations struct {
+	// loaded means that the rollover came from the disk or the record, which may be outdated.
 	loaded bool
-	// evidence is the latest for the current phase's gate, which had holdouts from heldSince to lastHeldAt.
+	// evidence is the latest for the current phase's gate, and arrived at evidenceAt.
 	evidence   api.GateEvidence
-	heldSince  time.Time
-	lastHeldAt time.Time
-	waitUntil  time.Time
+	evidenceAt time.Time
+	// progressAt is when the drain last made progress, and peakAt when it had the most routes left.
+	progressAt, peakAt time.Time
+	// waitUntil suspends the queries for the purge gate.
+	waitUntil time.Time
 }
 
 func (r *Rollover) getCause() Cause { return Cause{r.Actor, r.Emergency} }
 
 func (r *Rollover) isInPhase(phases ...string) bool { return slices.Contains(phases, r.Phase) }
-
-// buildStatus returns the rollover as the API shows it.
-func (r *Rollover) buildStatus(now time.Time) *api.Rollover {
-	status := r.Rollover
-	if !r.IsFinished() {
-		status.Holdouts, status.HoldoutCount = r.evidence.Holdouts, r.evidence.HoldoutCount
-		status.TotalSeconds = now.Sub(r.StartedAt).Seconds()
-	}
-	return &status
-}
 
 // FindKey returns the key with the given SKI, or nil.
 func (s *State) FindKey(ski model.SKI) *Key {
@@ -116,6 +128,10 @@ func (s *State) FindKey(ski model.SKI) *Key {
 
 func (s *State) findKeyInState(state string) *Key {
 	return findFirst(s.Keys, func(key *Key) bool { return key.State == state })
+}
+
+func (s *State) findRollover(id string) *Rollover {
+	return findFirst(s.Rollovers, func(r *Rollover) bool { return r.ID == id })
 }
 
 func (s *State) findRolloverInPhase(phases ...string) *Rollover {
@@ -131,6 +147,14 @@ func (s *State) findRetiringRollover(key *Key, phases ...string) *Rollover {
 
 func (s *State) listRetiringKeys(r *Rollover) []*Key {
 	return slices.DeleteFunc(slices.Clone(s.Keys), func(key *Key) bool { return !slices.Contains(r.RetiringSKIs, key.SKI) })
+}
+
+// trimHistory keeps the latest limit finished rollovers, and as many revoked keys.
+func (s *State) trimHistory(limit int) {
+	s.Rollovers = trimOldest(s.Rollovers, limit, (*Rollover).IsFinished)
+	s.Keys = trimOldest(s.Keys, limit, func(key *Key) bool {
+		return key.isRevocationAcknowledged() && s.findRetiringRollover(key, api.PhaseSwitch, api.PhaseDrain, api.PhaseRevoke) == nil
+	})
 }
 
 func findFirst[T any](items []*T, matches func(*T) bool) *T {

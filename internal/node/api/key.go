@@ -18,21 +18,27 @@ const (
 	KeyUnknown    = "unknown" // only in a KeyHistory: the CA no longer certifies the key and has no record of its revocation
 )
 
-// Key is a router key that a CA has certified. A time is zero if it has not been reached or is unknown.
+// Key is a router key that a CA has certified.
 type Key struct {
 	model.KeyID
-	Router      string    `json:"router"`
-	State       string    `json:"state"`
+	Router    string    `json:"router"`
+	State     string    `json:"state"`
+	ExpiresAt time.Time `json:"expires_at"`
+	// RevokedBy is the actor that requested the revocation.
+	RevokedBy string `json:"revoked_by,omitempty"`
+	KeyTimeline
+}
+
+// KeyTimeline holds the milestones of a key. A time is zero if it has not been reached or is unknown.
+type KeyTimeline struct {
 	PublishedAt time.Time `json:"published_at,omitzero"`
 	ActivatedAt time.Time `json:"activated_at,omitzero"`
 	// ActivationEstimated means that the activation time was lost, and ActivatedAt is the earliest possible one.
 	ActivationEstimated bool `json:"activation_estimated,omitempty"`
 	// RetiredAt ends the key's time in use: the switch to its successor or its revocation, whichever was first.
 	RetiredAt time.Time `json:"retired_at,omitzero"`
-	// RevokedAt is when the repository acknowledged the revocation that the actor RevokedBy requested.
+	// RevokedAt is when the repository acknowledged the revocation.
 	RevokedAt time.Time `json:"revoked_at,omitzero"`
-	RevokedBy string    `json:"revoked_by,omitempty"`
-	ExpiresAt time.Time `json:"expires_at"`
 	// PreviousSKI is the key that was activated before this one. First means that there was none.
 	PreviousSKI model.SKI `json:"previous_ski,omitzero"`
 	First       bool      `json:"first,omitempty"`
@@ -61,8 +67,18 @@ type HistoryGap struct {
 // KeyEnrolment asks for the certification of an external router's next key (RFC 8635).
 type KeyEnrolment struct {
 	Router string `json:"router"`
-	// Request is a PKCS #10 certification request, in PEM or DER.
-	Request []byte `json:"request"`
+	// Request is a PKCS #10 certification request, in PEM.
+	Request string `json:"request"`
+}
+
+// MaxKeyRequestBytes bounds KeyEnrolment.Request.
+const MaxKeyRequestBytes = 64 << 10
+
+// EnrolledKey is the result of a KeyEnrolment.
+type EnrolledKey struct {
+	Key
+	// Certificate is the router certificate, in PEM.
+	Certificate string `json:"certificate"`
 }
 
 // SwitchConfirmation states that an external router signs with the key SKI.

@@ -122,6 +122,11 @@ type Rollover struct {
 // IsFinished reports whether the rollover has reached a terminal phase.
 func (r *Rollover) IsFinished() bool { return r.Phase == PhaseDone || r.Phase == PhasePreempted }
 
+// NeedsOperator reports whether the rollover waits for an action on an external router.
+func (r *Rollover) NeedsOperator() bool {
+	return r.WaitCause == WaitKeyRequest || r.WaitCause == WaitConfirmation
+}
+
 // RolloverStatus is the key state of one router.
 type RolloverStatus struct {
 	ASN           uint32    `json:"asn"`

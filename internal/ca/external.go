@@ -1,0 +1,164 @@
+package ca
+
+import (
+	"bytes"
+	"context"
+	"crypto/ecdsa"
+	"encoding/pem"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/httpapi"
+)
+
+// commandTimeout bounds one run of an external router's command.
+const commandTimeout = 2 * time.Minute
+
+func (m *member) handleKeyEnrolment(request *http.Request, input api.KeyEnrolment) (result api.EnrolledKey, err error) {
+	publicKey, err := parseRouterRequest(input.Request)
+	if err != nil {
+		return result, httpapi.Errorf(http.StatusBadRequest, "certification request: %v", err)
+	}
+	result.Key, err = m.changeExternalKey(request, input.Router, func(router *managedRouter, now time.Time) (*rollover.Key, error) {
+		key, err := m.enrolKey(router, publicKey, now)
+		if err == nil {
+			result.Certificate = string(encodeRouterCertificate(key.Material))
+		}
+		return key, err
+	})
+	return result, err
+}
+
+func (m *member) handleSwitchConfirmation(request *http.Request, input api.SwitchConfirmation) (api.Key, error) {
+	return m.changeExternalKey(request, input.Router, func(router *managedRouter, now time.Time) (*rollover.Key, error) {
+		return router.machine.FindKey(input.SKI), router.machine.ConfirmSwitch(input.SKI, now)
+	})
+}
+
+// changeExternalKey runs change on the event loop, and returns its key once the repository has the certificate and the record.
+func (m *member) changeExternalKey(request *http.Request, routerName string, change func(*managedRouter, time.Time) (*rollover.Key, error)) (api.Key, error) {
+	var router *managedRouter
+	var key *rollover.Key
+	err := m.submitRequest(request, func(_ string, now time.Time) (err error) {
+		if !m.recovered {
+			return httpapi.Errorf(http.StatusServiceUnavailable, "the repository is unreachable; nothing was changed")
+		}
+		if router, err = m.findRouter(routerName); err != nil {
+			return err
+		}
+		if key, err = change(router, now); err != nil {
+			return httpapi.Errorf(http.StatusConflict, "router %q: %v", routerName, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return api.Key{}, err
+	}
+	return m.waitForKey(request.Context(), router, key)
+}
+
+// enrolKey makes publicKey the standby of an external router. Repeating an enrolment changes nothing.
+func (m *member) enrolKey(router *managedRouter, publicKey *ecdsa.PublicKey, now time.Time) (*rollover.Key, error) {
+	material, err := certifyRouterKey(m.getIssuer(), publicKey, router.machine.Policy.ASN, router.name, now)
+	if err != nil {
+		return nil, err
+	}
+	known := router.machine.FindKey(material.SKI)
+	if known != nil && known.External && (known.State == api.KeyStandby || known.State == api.KeyActive && known.ActivatedAt.IsZero()) {
+		return known, nil
+	}
+	if err := router.machine.CheckEnrolment(); err != nil {
+		return nil, err
+	}
+	if _, other := m.findKey(material.SKI); other != nil || m.history.HasKey(material.SKI) {
+		return nil, fmt.Errorf("key %s has been certified before; generate a new key", material.SKI)
+	}
+	material.External = true
+	router.machine.AddStandby(material, now)
+	return router.machine.FindKey(material.SKI), nil
+}
+
+func encodeRouterCertificate(material rollover.Material) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: material.Certificate})
+}
+
+// runRouterCommands runs the configured commands of an external router until ctx ends.
+// A command that fails is repeated after 0.1 cycle.
+func (m *member) runRouterCommands(ctx context.Context, router *managedRouter, link *routerLink) {
+	var stoppedSKIs []model.SKI
+	for settings := link.settings; ctx.Err() == nil; {
+		var err error
+		apply := func(time.Time) error { return nil }
+		order := link.orders.consumeValue()
+		if len(order.stoppedSKIs) > 0 && settings.StopCommand != "" && !slices.Equal(order.stoppedSKIs, stoppedSKIs) {
+			if _, err = m.runCommand(ctx, router.name, settings.StopCommand, order.stoppedSKIs[0], nil); err == nil {
+				stoppedSKIs = order.stoppedSKIs
+				continue
+			}
+		}
+		if ski := order.delivery.SKI; !ski.IsZero() && settings.SwitchCommand != "" {
+			_, err = m.runCommand(ctx, router.name, settings.SwitchCommand, ski, encodeRouterCertificate(order.delivery))
+			apply = func(now time.Time) error { return router.machine.ConfirmSwitch(ski, now) }
+		} else if ski.IsZero() && order.needsRequest && settings.RequestCommand != "" {
+			var output []byte
+			output, err = m.runCommand(ctx, router.name, settings.RequestCommand, model.SKI{}, nil)
+			apply = func(now time.Time) error { return m.enrolCommandOutput(router, output, now) }
+		}
+		m.submitLinkResult(ctx, router, link, func(now time.Time) error {
+			if err != nil {
+				return err
+			}
+			return apply(now)
+		})
+		link.orders.waitForChange(ctx, model.Cycle(m.settings.Cycle).PollInterval())
+	}
+}
+
+func (m *member) enrolCommandOutput(router *managedRouter, output []byte, now time.Time) error {
+	publicKey, err := parseRouterRequest(string(output))
+	if err == nil && router.machine.NeedsKey() {
+		_, err = m.enrolKey(router, publicKey, now)
+	}
+	if err != nil {
+		return fmt.Errorf("output of request_command: %w", err)
+	}
+	return nil
+}
+
+// runCommand runs a program, without a shell, in the directory of the configuration file, and returns its standard output.
+func (m *member) runCommand(ctx context.Context, routerName string, program config.Path, ski model.SKI, input []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, program.String())
+	var stdout, stderr truncatingBuffer
+	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(input), &stdout, &stderr
+	command.Dir, command.Env = filepath.Dir(m.configPath), append(os.Environ(), "PATHSEAL_ROUTER="+routerName)
+	if !ski.IsZero() {
+		command.Env = append(command.Env, "PATHSEAL_SKI="+ski.String())
+	}
+	// A timeout also ends the processes that the command has started.
+	command.SysProcAttr, command.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	if err := command.Run(); err != nil {
+		return nil, fmt.Errorf("%s: %w: %.256q", program, err, bytes.TrimSpace(stderr))
+	}
+	return stdout, nil
+}
+
+// truncatingBuffer keeps one byte more than the largest valid request, and discards the rest.
+type truncatingBuffer []byte
+
+func (b *truncatingBuffer) Write(data []byte) (int, error) {
+	*b = append(*b, data[:min(len(data), api.MaxKeyRequestBytes+1-len(*b))]...)
+	return len(data), nil
+}

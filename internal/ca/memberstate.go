@@ -1,0 +1,134 @@
+package ca
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/model"
+)
+
+const (
+	recordVersion = 1
+	// maxRecordJSONBytes bounds a record after decompression.
+	maxRecordJSONBytes = 64 << 20
+	// recordHistoryBudget is how many finished rollovers, and revoked keys, all routers share in the record.
+	recordHistoryBudget = 256
+)
+
+// memberState is the content of routersFileName. With each router's record in place of its state,
+// it is also the member record, from which another process of the CA resumes.
+type memberState struct {
+	ASN uint32 `json:"asn"`
+	// IssuerSKI identifies the enrolment under which the routers' keys were certified.
+	IssuerSKI model.SKI `json:"issuer_ski"`
+	freezeState
+	Routers map[string]*rollover.State `json:"routers"`
+}
+
+// freezeState is the result of the latest `schedule freeze` or its reversal.
+type freezeState struct {
+	Frozen    bool      `json:"frozen,omitempty"`
+	ChangedAt time.Time `json:"frozen_changed_at,omitzero"`
+}
+
+// getEnrolmentSKI identifies the CA's enrolment. If it changes, the earlier certificates are void.
+func (n *node) getEnrolmentSKI() model.SKI { return n.getIssuer().Certificate.GetEnrolmentSKI() }
+
+func (m *member) createEmptyState() memberState {
+	return memberState{ASN: m.loaded.ASN, IssuerSKI: m.getEnrolmentSKI(), freezeState: m.freeze, Routers: map[string]*rollover.State{}}
+}
+
+// normalizeState checks a decoded state, fills in defaults, and discards what an earlier enrolment certified.
+func normalizeState(state *memberState, asn uint32, enrolmentSKI model.SKI) error {
+	if state.ASN != 0 && state.ASN != asn {
+		return fmt.Errorf("belongs to AS%d, expected AS%d", state.ASN, asn)
+	}
+	for name, router := range state.Routers {
+		if router == nil || slices.Contains(router.Keys, nil) || slices.Contains(router.Rollovers, nil) {
+			return fmt.Errorf("has a null entry for router %.128q", name)
+		}
+		if state.IssuerSKI != enrolmentSKI {
+			*router = rollover.State{Quarantined: router.Quarantined, LastActivatedSKI: router.LastActivatedSKI, Revision: router.Revision}
+		}
+		for _, key := range router.Keys {
+			key.ASN = cmp.Or(key.ASN, state.ASN)
+		}
+	}
+	return nil
+}
+
+func encodeRecord(state memberState) ([]byte, error) {
+	var content bytes.Buffer
+	writer := gzip.NewWriter(&content)
+	err := errors.Join(json.NewEncoder(writer).Encode(stateEnvelope[memberState]{recordVersion, state}), writer.Close())
+	return content.Bytes(), err
+}
+
+// decodeRecord returns the zero memberState for empty content and with an error.
+func decodeRecord(content []byte, asn uint32, enrolmentSKI model.SKI) (memberState, error) {
+	if len(content) == 0 {
+		return memberState{}, nil
+	}
+	reader, err := gzip.NewReader(bytes.NewReader(content))
+	if err != nil {
+		return memberState{}, err
+	}
+	var envelope stateEnvelope[memberState]
+	if err := json.NewDecoder(io.LimitReader(reader, maxRecordJSONBytes)).Decode(&envelope); err != nil {
+		return memberState{}, err
+	}
+	if envelope.Version != recordVersion {
+		return memberState{}, fmt.Errorf("has format version %d, expected %d", envelope.Version, recordVersion)
+	}
+	if err := normalizeState(&envelope.State, asn, enrolmentSKI); err != nil {
+		return memberState{}, err
+	}
+	return envelope.State, nil
+}
+
+// updateRecord returns the record to write, or nil if it has not changed.
+func (m *member) updateRecord() *memberState {
+	if !m.recovered {
+		return nil
+	}
+	record, lease := m.createEmptyState(), m.lease.GetLease().LeaseID
+	for name, router := range m.routers {
+		record.Routers[name] = router.machine.UpdateRecord(lease, max(1, recordHistoryBudget/len(m.routers)))
+	}
+	if m.record != nil && m.record.freezeState == record.freezeState && maps.Equal(m.record.Routers, record.Routers) {
+		return nil
+	}
+	m.record = &record
+	m.recordCount++
+	return m.record
+}
+
+func (m *member) writeRecord(record *memberState) error {
+	content, err := encodeRecord(*record)
+	if err != nil {
+		return fmt.Errorf("encode the member record: %w", err)
+	}
+	recordCount := m.recordCount
+	m.publisher.SetRecord(&publisher.Record{Content: content, Acknowledge: func(ctx context.Context) {
+		_ = m.submitInput(ctx, func(time.Time) {
+			m.acknowledgedRecordCount = recordCount
+			for name, state := range record.Routers {
+				if router := m.routers[name]; router != nil {
+					router.machine.AcknowledgeRecord(state)
+				}
+			}
+		})
+	}})
+	return nil
+}

@@ -1,0 +1,89 @@
+package ca
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// The files of release 0.1.0 record a first key, a rollover, a quarantine, its lifting, and a rollover in its stage phase.
+const releasedMemberDirectory = "testdata/v0.1.0-member/"
+
+func loadReleasedState(t *testing.T) memberState {
+	state, err := (&stateFile[memberState]{path: releasedMemberDirectory + routersFileName}).loadState()
+	require.NoError(t, err)
+	require.NoError(t, normalizeState(&state, 64502, state.IssuerSKI))
+	return state
+}
+
+// listJSONLeaves returns "path=value" for each scalar of a decoded JSON document.
+func listJSONLeaves(path string, value any) (leaves []string) {
+	switch value := value.(type) {
+	case map[string]any:
+		for name, field := range value {
+			leaves = append(leaves, listJSONLeaves(path+"/"+name, field)...)
+		}
+	case []any:
+		for index, item := range value {
+			leaves = append(leaves, listJSONLeaves(fmt.Sprint(path, "/", index), item)...)
+		}
+	default:
+		leaves = append(leaves, fmt.Sprint(path, "=", value))
+	}
+	return leaves
+}
+
+func TestReleasedRouterStateOpensWhole(t *testing.T) {
+	state := loadReleasedState(t)
+	var released, saved any
+	require.NoError(t, json.Unmarshal(testutil.Must(os.ReadFile(releasedMemberDirectory+routersFileName)), &released))
+	require.NoError(t, json.Unmarshal(testutil.Must(json.Marshal(stateEnvelope[memberState]{stateVersion, state})), &saved))
+	assert.Subset(t, listJSONLeaves("", saved), listJSONLeaves("", released))
+	assert.EqualValues(t, 64502, state.Routers["r4"].Keys[0].ASN)
+}
+
+func TestReleasedEventLogGivesTheKeyHistory(t *testing.T) {
+	log := eventLog{testutil.Must(os.Open(releasedMemberDirectory + "events.jsonl"))}
+	history := log.buildIndex().BuildHistory(nil, nil, true, time.Now())
+	require.NoError(t, log.file.Close())
+	require.Len(t, history.Rollovers, 4)
+	assert.Contains(t, history.Rollovers[2].Actor, "operator")
+	first, second := history.Keys[0], history.Keys[1]
+	if second.ActivatedAt.IsZero() {
+		second = history.Keys[2]
+	}
+	assert.Equal(t, api.KeyRevoked, first.State)
+	assert.Equal(t, second.ActivatedAt, first.RetiredAt)
+	// The log does not say that its first key had no predecessor, and its last key is still in use.
+	require.Len(t, history.Gaps, 2)
+	assert.Equal(t, first.ActivatedAt, history.Gaps[0].To)
+}
+
+func TestRecordOfAnEarlierEnrolmentKeepsOnlyQuarantines(t *testing.T) {
+	state := loadReleasedState(t)
+	state.Routers["r4"].Quarantined = true
+	record, err := decodeRecord(testutil.Must(encodeRecord(state)), state.ASN, model.SKI{1})
+	require.NoError(t, err)
+	assert.True(t, record.Routers["r4"].Quarantined)
+	assert.Empty(t, record.Routers["r4"].Keys)
+	assert.Empty(t, record.Routers["r4"].Rollovers)
+}
+
+func TestMalformedRecordIsRefused(t *testing.T) {
+	state := loadReleasedState(t)
+	valid := testutil.Must(encodeRecord(state))
+	state.Routers["r4"].Keys[1] = nil
+	for _, content := range [][]byte{[]byte("{}"), valid[:len(valid)/2], testutil.Must(encodeRecord(state))} {
+		_, err := decodeRecord(content, state.ASN, state.IssuerSKI)
+		assert.Error(t, err)
+	}
+}

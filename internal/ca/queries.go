@@ -1,0 +1,110 @@
+package ca
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+)
+
+// handleRolloverQuery returns one rollover. With ?phase=P it first waits for the phase to differ from P.
+func (m *member) handleRolloverQuery(request *http.Request) (*api.Rollover, error) {
+	return m.waitForRollover(request.Context(), request.PathValue("id"), request.URL.Query().Get("phase"), time.Second)
+}
+
+func (m *member) waitForRollover(ctx context.Context, id, knownPhase string, timeout time.Duration) (found *api.Rollover, err error) {
+	m.waitUntil(ctx, timeout, func() bool {
+		found = m.findRollover(id)
+		return found == nil || found.Phase != knownPhase
+	})
+	if found == nil {
+		return nil, httpapi.Errorf(http.StatusNotFound, "no recent rollover has the id %.128q", id)
+	}
+	return found, nil
+}
+
+func (m *member) findRollover(id string) *api.Rollover {
+	now := time.Now()
+	for _, router := range m.routers {
+		if found := router.machine.GetRollover(id, now); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+func (m *member) findKey(ski model.SKI) (*managedRouter, *rollover.Key) {
+	for _, router := range m.routers {
+		if key := router.machine.FindKey(ski); key != nil {
+			return router, key
+		}
+	}
+	return nil, nil
+}
+
+func (m *member) listStatuses() []api.RolloverStatus {
+	statuses, now := []api.RolloverStatus{}, time.Now()
+	for _, router := range m.listRouters() {
+		status := router.machine.GetStatus(now)
+		status.RouterError = router.lastError
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+func (m *member) listKeys() []api.Key {
+	keys := []api.Key{}
+	for _, router := range m.listRouters() {
+		for _, key := range router.machine.Keys {
+			keys = append(keys, router.machine.DescribeKey(key))
+		}
+	}
+	return keys
+}
+
+func (m *member) findRouter(name string) (*managedRouter, error) {
+	if router := m.routers[name]; router != nil && !router.machine.IsRemovable() {
+		return router, nil
+	}
+	return nil, httpapi.Errorf(http.StatusNotFound, "AS%d has no signing router %.128q", m.loaded.ASN, name)
+}
+
+func (m *member) buildHistory() api.KeyHistory {
+	m.mutex.Lock()
+	now := time.Now()
+	index, keys, settings, isCurrent := m.history.Clone(), m.listKeys(), m.loaded, m.recovered
+	var rollovers []api.Rollover
+	for _, router := range m.routers {
+		rollovers = append(rollovers, router.machine.ListRollovers(now)...)
+	}
+	m.mutex.Unlock()
+	result := index.BuildHistory(keys, rollovers, isCurrent, now)
+	result.ASN, result.KeyLifetimeSeconds = settings.ASN, settings.KeyLifetime.Duration().Seconds()
+	return result
+}
+
+func (m *member) handleHistoryQuery(request *http.Request) (api.KeyHistory, error) {
+	query := request.URL.Query()
+	limit, err := strconv.ParseUint(cmp.Or(query.Get("limit"), "0"), 10, 31)
+	if err != nil {
+		return api.KeyHistory{}, httpapi.Errorf(http.StatusBadRequest, "limit %.32q is not a non-negative integer", query.Get("limit"))
+	}
+	result := m.buildHistory()
+	if name := query.Get("router"); name != "" {
+		result.Keys = slices.DeleteFunc(result.Keys, func(key api.Key) bool { return key.Router != name })
+		result.Rollovers = slices.DeleteFunc(result.Rollovers, func(r api.Rollover) bool { return r.Router != name })
+		result.Gaps = slices.DeleteFunc(result.Gaps, func(gap api.HistoryGap) bool { return gap.Router != name && gap.Router != "" })
+	}
+	if limit > 0 {
+		result.Keys = result.Keys[max(0, len(result.Keys)-int(limit)):]
+		result.Rollovers = result.Rollovers[max(0, len(result.Rollovers)-int(limit)):]
+	}
+	return result, nil
+}

@@ -1,0 +1,96 @@
+package rollover
+
+import (
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// routerContact is what this process has learnt from its calls to the router.
+type routerContact struct {
+	// attempted means that a call has ended, observed that one has succeeded, and reachable that the last one did.
+	attempted, observed, reachable bool
+	observedAt, failedAt           time.Time
+	status                         api.SigningKeyStatus
+}
+
+// hasSwitchedTo reports whether the router holds key and signs with no other. While its view
+// lacks key, it sends its routes unsigned.
+func (c *routerContact) hasSwitchedTo(key *Key) bool {
+	return c.status.DeliveredSKI == key.SKI && (c.status.SigningSKI == key.SKI || c.status.AwaitingView)
+}
+
+// exposeUnknownKeys makes sure that no key of unknown history is ever delivered.
+func (m *Machine) exposeUnknownKeys() {
+	for _, key := range m.Keys {
+		isDeliverable := key.State == api.KeyStandby || key.State == api.KeyActive && key.ActivatedAt.IsZero()
+		if isDeliverable && !key.historyKnown && !key.External {
+			key.markExposed()
+		}
+	}
+}
+
+func (k *Key) markExposed() { k.State, k.PrivateKey = api.KeyExposed, nil }
+
+// ObserveFailure records that a call to the router failed.
+func (m *Machine) ObserveFailure(now time.Time) {
+	m.contact.attempted, m.contact.reachable, m.contact.failedAt = true, false, now
+}
+
+// ObserveRouter records the router's answer to a call. The driver makes one call at a time, so
+// answers arrive in order, and its first call makes the router refuse earlier leases.
+func (m *Machine) ObserveRouter(status api.SigningKeyStatus, now time.Time) {
+	if !m.contact.observed {
+		m.reconcileHistory(status)
+	}
+	m.contact = routerContact{attempted: true, observed: true, reachable: true, observedAt: now, status: status}
+	m.DeliveredSKI = status.DeliveredSKI
+	if slices.Contains(status.StoppedSKIs, status.DeliveredSKI) && m.hasUnrevokedKey([]model.SKI{status.DeliveredSKI}) && !m.hasQueuedQuarantine() {
+		// An earlier process stopped the key for a request that never reached the repository. It may have been a quarantine.
+		r := m.queueRollover(ActorRecovery, now)
+		r.Emergency, r.Quarantine = true, true
+	}
+	key := m.findKeyInState(api.KeyActive)
+	if key != nil && key.ActivatedAt.IsZero() && m.contact.hasSwitchedTo(key) && key != m.findSwitchingKey() {
+		m.recoverActivation(key, status, now)
+	}
+}
+
+// recoverActivation records a switch for which no rollover was waiting. It uses the activation time
+// that the router has persisted or, lacking a plausible one, the issue time of the certificate.
+func (m *Machine) recoverActivation(key *Key, status api.SigningKeyStatus, now time.Time) {
+	if index := slices.Index(status.History, key.SKI); index > 0 {
+		m.LastActivatedSKI, m.IsNew = status.History[index-1], false
+	}
+	if issuedAt := key.ExpiresAt.Add(-CertificateLifetime); isWithin(status.ActivatedAt, issuedAt, now) {
+		m.recordActivation(key, status.ActivatedAt, status.ActivatedAt)
+	} else {
+		m.recordActivation(key, issuedAt, now)
+		key.ActivationEstimated = true
+	}
+	m.recordKeyEvent(api.EventKeyRecovered, key, now)
+}
+
+// reconcileHistory compares the recovered state with the keys that the router has held.
+func (m *Machine) reconcileHistory(status api.SigningKeyStatus) {
+	delivered, active := m.FindKey(status.DeliveredSKI), m.findKeyInState(api.KeyActive)
+	// A router that still has the key that the state expects has received no later one.
+	consistent := !status.DeliveredSKI.IsZero() && status.DeliveredSKI == m.DeliveredSKI || delivered != nil && delivered == active
+	for _, key := range m.Keys {
+		if consistent && (key == delivered || !slices.Contains(status.History, key.SKI)) {
+			key.historyKnown = true
+		}
+	}
+	m.IsNew = m.IsNew && (len(status.History) == 0 || len(status.History) == 1 && delivered != nil)
+	m.exposeUnknownKeys()
+	if delivered == nil || delivered.State != api.KeyExposed || m.findRetiringRollover(delivered, api.PhaseSwitch, api.PhaseDrain) != nil {
+		return
+	}
+	// The router received this key from an earlier process, so it is the active one.
+	if active != nil && active.State == api.KeyActive {
+		active.markDraining()
+	}
+	delivered.State, delivered.historyKnown = api.KeyActive, true
+}

@@ -1,0 +1,192 @@
+package rollover
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// maxStoredRouters bounds the holdouts and skipped routers that a rollover's result names.
+const maxStoredRouters = 4
+
+// drainGate is the evidence that this process has collected for one retired key.
+type drainGate struct {
+	probe api.Probe
+	// previousWaveAt is when probe.PreviousWave was answered with zero by all.
+	previousWaveAt time.Time
+	// drainedAt is when the reporting routers were first confirmed to have drained.
+	drainedAt time.Time
+	// waitUntil suspends the queries of a scheduled gate.
+	waitUntil time.Time
+
+	evidence         api.GateEvidence
+	maxAnsweredCount int
+	// Most routers have answered, with no interruption longer than a cycle, from observedSince to observedAt.
+	observedSince, observedAt time.Time
+	// dependentAt is when a router last reported routes under the key.
+	dependentAt time.Time
+}
+
+// findDrainingRollover returns the rollover whose rules apply to the drain of key, or nil. An emergency has precedence.
+func (s *State) findDrainingRollover(key *Key) *Rollover {
+	rollovers := s.listDrainingRollovers(key)
+	return cmp.Or(findFirst(rollovers, func(r *Rollover) bool { return r.Emergency }), cmp.Or(rollovers...))
+}
+
+func (s *State) listDrainingRollovers(key *Key) (rollovers []*Rollover) {
+	for _, r := range s.Rollovers {
+		if r.Phase == api.PhaseDrain && slices.Contains(r.RetiringSKIs, key.SKI) {
+			rollovers = append(rollovers, r)
+		}
+	}
+	return rollovers
+}
+
+func (m *Machine) needsDrainEvidence(key *Key, now time.Time) bool {
+	r := m.findDrainingRollover(key)
+	return r != nil && (r.Emergency || !now.Before(key.drain.waitUntil))
+}
+
+func (m *Machine) applyDrainEvidence(key *Key, evidence api.GateEvidence, now time.Time) {
+	r, gate := m.findDrainingRollover(key), &key.drain
+	if r == nil {
+		return
+	}
+	hasProgressed := gate.storeEvidence(evidence, time.Duration(m.Policy.Cycle), now)
+	for _, draining := range m.listDrainingRollovers(key) {
+		m.updateDrainProgress(draining, hasProgressed, now)
+	}
+	result := m.evaluateDrainGate(r, gate, now)
+	if result == "" {
+		return
+	}
+	if result == api.DrainOverridden {
+		r.Overridden = true
+		m.recordRolloverEvent(api.EventGateOverridden, r, key.SKI, now)
+	}
+	for _, draining := range m.listDrainingRollovers(key) {
+		draining.recordDrainEnd(result, evidence, cmp.Or(gate.drainedAt, now))
+	}
+	m.RevokeKey(key, r.getCause(), now)
+}
+
+// storeEvidence reports whether evidence shows progress: fewer routes, or more routers that have answered.
+func (g *drainGate) storeEvidence(evidence api.GateEvidence, maxInterruption time.Duration, now time.Time) bool {
+	hasProgressed := evidence.AnsweredCount > g.maxAnsweredCount || evidence.RouteCount < g.evidence.RouteCount
+	g.evidence, g.maxAnsweredCount = evidence, max(g.maxAnsweredCount, evidence.AnsweredCount)
+	if evidence.DependentCount > 0 {
+		g.dependentAt = now
+	}
+	if hasMajorityAnswered(evidence) {
+		if now.Sub(g.observedAt) > maxInterruption {
+			g.observedSince = now
+		}
+		g.observedAt = now
+	}
+	return hasProgressed
+}
+
+func hasMajorityAnswered(evidence api.GateEvidence) bool {
+	return evidence.AnsweredCount > 0 && 2*evidence.AnsweredCount >= evidence.ReportedCount && !evidence.IsMajoritySilent()
+}
+
+// evaluateDrainGate returns the api.Rollover.DrainResult if the latest evidence opens gate, and otherwise "".
+func (m *Machine) evaluateDrainGate(r *Rollover, gate *drainGate, now time.Time) string {
+	evidence := gate.evidence
+	if evidence.IsMajoritySilent() && !r.Emergency {
+		if evidence.HoldoutCount == 0 {
+			gate.waitUntil = now.Add(m.Policy.Cycle.PollInterval()) // See evaluateViewGate.
+		}
+		return ""
+	}
+	if evidence.HoldoutCount == 0 && gate.probe.PreviousWave != 0 && evidence.Quiescent {
+		gate.drainedAt = cmp.Or(gate.drainedAt, gate.previousWaveAt)
+		if end := m.computeFixedWaitEnd(r); evidence.NonReportingCount > 0 && !r.Emergency && now.Before(end) {
+			// Routers forget a wave that is no longer asked for, so the gate resumes with a new pair.
+			gate.waitUntil, gate.probe = end, api.Probe{}
+			return ""
+		}
+		return api.DrainComplete
+	}
+	if deadline, result := m.computeDrainDeadline(r, gate); hasMajorityAnswered(evidence) && !now.Before(deadline) {
+		return result
+	}
+	if evidence.HoldoutCount == 0 {
+		// Zero counts alone are no proof, because an update may have been in transit between them.
+		gate.probe.PreviousWave, gate.probe.Wave, gate.previousWaveAt = gate.probe.Wave, m.generateID(), now
+	}
+	return ""
+}
+
+// computeFixedWaitEnd returns until when a scheduled drain waits for routers that cannot report.
+func (m *Machine) computeFixedWaitEnd(r *Rollover) time.Time {
+	return r.PhaseStartedAt.Add(m.Policy.Cycle.FreshnessLimit())
+}
+
+// computeDrainDeadline returns when a scheduled drain gate opens if its evidence stays the same, and
+// the api.Rollover.DrainResult. Each router first gets a full silence timeout in which to report routes,
+// so a CA or repository that was down does not override routers that it has not asked yet.
+func (m *Machine) computeDrainDeadline(r *Rollover, gate *drainGate) (time.Time, string) {
+	cycle := m.Policy.Cycle
+	silenceTimeout := max(cycle.FreshnessLimit(), m.Policy.SilenceTimeout)
+	if gate.evidence.DependentCount > 0 {
+		return clock.SelectLater(r.PhaseStartedAt.Add(cycle.GateOverrideDelay()), gate.observedSince.Add(silenceTimeout)), api.DrainOverridden
+	}
+	unusedSince := clock.SelectLater(gate.observedSince, gate.dependentAt)
+	return clock.SelectLater(r.PhaseStartedAt.Add(cycle.GateAlarmDelay()), unusedSince.Add(silenceTimeout)), api.DrainTimeout
+}
+
+// updateDrainProgress sums the evidence of r's keys, and keeps that of the key with the most routes or holdouts.
+func (m *Machine) updateDrainProgress(r *Rollover, hasProgressed bool, now time.Time) {
+	var progress api.DrainProgress
+	var evidence []api.GateEvidence
+	for _, key := range m.listRetiringKeys(r) {
+		if key.isRetired() {
+			progress.RouteCount += key.drain.evidence.RouteCount
+			evidence = append(evidence, key.drain.evidence)
+		}
+	}
+	r.storeEvidence(slices.MaxFunc(evidence, func(left, right api.GateEvidence) int {
+		return cmp.Or(left.RouteCount-right.RouteCount, left.HoldoutCount-right.HoldoutCount, left.EnrolledCount-right.EnrolledCount)
+	}), now)
+	if r.evidence.AnsweredCount == 0 {
+		return
+	}
+	if hasProgressed || r.progressAt.IsZero() {
+		r.progressAt = now
+	}
+	if r.Drain != nil && !r.peakAt.IsZero() && progress.RouteCount <= r.Drain.PeakRouteCount {
+		progress.PeakRouteCount = r.Drain.PeakRouteCount
+	} else {
+		progress.PeakRouteCount, r.peakAt = progress.RouteCount, now
+	}
+	if elapsed := now.Sub(r.peakAt).Seconds(); elapsed > 0 {
+		progress.RoutesPerSecond = float64(progress.PeakRouteCount-progress.RouteCount) / elapsed
+	}
+	r.Drain = &progress
+}
+
+// recordDrainEnd records how the drain of one of r's keys ended. Any other result replaces api.DrainComplete.
+func (r *Rollover) recordDrainEnd(result string, evidence api.GateEvidence, end time.Time) {
+	if r.DrainResult == "" || r.DrainResult == api.DrainComplete {
+		r.DrainResult = result
+	}
+	if count := evidence.HoldoutCount + evidence.SkippedCount; count > r.SkippedCount {
+		r.Skipped, r.SkippedCount = selectStoredRouters(slices.Concat(evidence.Holdouts, evidence.Skipped)), count
+	}
+	if !r.SigningSwitchedAt.IsZero() {
+		r.ResignSeconds = max(r.ResignSeconds, end.Sub(r.SigningSwitchedAt).Seconds())
+	}
+}
+
+// selectStoredRouters returns the first few routers, without the fields that apply only during a wait.
+func selectStoredRouters(routers []api.Holdout) (stored []api.Holdout) {
+	for _, router := range routers[:min(len(routers), maxStoredRouters)] {
+		router.NextStep, router.WaitEndsAt = "", time.Time{}
+		stored = append(stored, router)
+	}
+	return stored
+}

@@ -1,0 +1,105 @@
+package rollover
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// maxContactTimeout bounds how long an emergency retries a router that does not answer.
+const maxContactTimeout = 5 * time.Second
+
+// startEmergency pre-empts the rollovers that have not switched. Those that have switched
+// continue, and finish when this one revokes their keys.
+func (m *Machine) startEmergency(emergency *Rollover, now time.Time) {
+	isEarlier := true
+	for _, r := range m.Rollovers {
+		switch {
+		case r == emergency:
+			isEarlier = false
+		case r.Emergency && r.Phase == api.PhaseSwitch:
+			r.enterPhase(api.PhaseDrain, now) // Its keys keep their earlier deadline.
+		case r.isInPhase(api.PhasePublish, api.PhaseStage, api.PhaseSwitch),
+			r.Phase == api.PhaseQueued && isEarlier && emergency.Quarantine:
+			emergency.StageDeadline = cmp.Or(emergency.StageDeadline, r.StageDeadline)
+			m.finishRollover(r, api.PhasePreempted, now)
+		}
+	}
+	m.exposeUnknownKeys()
+	emergency.CompromisedSKIs = m.listCompromisedKeys()
+	m.startRollover(emergency, now)
+}
+
+// listCompromisedKeys returns the unrevoked keys that the router may have held.
+func (s *State) listCompromisedKeys() (skis []model.SKI) {
+	for _, key := range s.Keys {
+		if key.isUnrevoked() && key.State != api.KeyStandby {
+			skis = append(skis, key.SKI)
+		}
+	}
+	return skis
+}
+
+func (s *State) hasUnrevokedKey(skis []model.SKI) bool {
+	return findFirst(s.Keys, func(key *Key) bool { return key.isUnrevoked() && slices.Contains(skis, key.SKI) }) != nil
+}
+
+func (s *State) hasQueuedQuarantine() bool {
+	return findFirst(s.Rollovers, func(r *Rollover) bool { return r.Quarantine && r.Phase == api.PhaseQueued }) != nil
+}
+
+// HasEmergency reports whether an emergency rollover is unfinished.
+func (m *Machine) HasEmergency() bool {
+	return findFirst(m.Rollovers, func(r *Rollover) bool { return r.Emergency && !r.IsFinished() }) != nil
+}
+
+// ListStoppedKeys returns the revoked keys that the router holds. The driver tells the router to
+// stop signing with them, because its view may be too old to show the revocation.
+func (m *Machine) ListStoppedKeys() (skis []model.SKI) {
+	for _, key := range m.Keys {
+		if key.State == api.KeyRevoked && (key.SKI == m.DeliveredSKI || key.SKI == m.contact.status.SigningSKI) {
+			skis = append(skis, key.SKI)
+		}
+	}
+	return skis
+}
+
+// computeContactDeadline returns when an emergency stops retrying a router that does not answer.
+func (m *Machine) computeContactDeadline(r *Rollover) time.Time {
+	return r.StartedAt.Add(min(m.Policy.Cycle.EmergencyStallTimeout(), maxContactTimeout))
+}
+
+// lacksEmergencyKey reports whether r depends on a key that may never be issued, enrolled or confirmed.
+func (m *Machine) lacksEmergencyKey(r *Rollover) bool {
+	return m.Policy.External || r.Phase == api.PhasePublish && m.findKeyInState(api.KeyStandby) == nil && m.hasIssueFailed
+}
+
+// ObserveIssueFailure records that the driver could not create the key that NeedsKey asks for.
+func (m *Machine) ObserveIssueFailure() { m.hasIssueFailed = true }
+
+// computeSwitchDeadline returns when an emergency revokes although the router has not switched.
+// A person may have to act for an external router, which therefore gets the drain's share of the time.
+func (m *Machine) computeSwitchDeadline(r *Rollover) time.Time {
+	if m.Policy.External {
+		return r.StartedAt.Add(m.Policy.Cycle.EmergencyDrainTimeout())
+	}
+	return r.PhaseStartedAt.Add(m.Policy.Cycle.EmergencyStallTimeout())
+}
+
+// computeEmergencyDrainDeadline returns when an emergency revokes keys that have not drained, and the api.Rollover.DrainResult.
+func (m *Machine) computeEmergencyDrainDeadline(r *Rollover) (time.Time, string) {
+	cycle := m.Policy.Cycle
+	switchStartedAt := r.StartedAt.Add(time.Duration(r.StageSeconds * float64(time.Second)))
+	if m.Policy.External {
+		switchStartedAt = r.StartedAt.Add(cycle.EmergencyStageTimeout())
+	}
+	deadline := clock.SelectEarlier(switchStartedAt, r.PhaseStartedAt).Add(cycle.EmergencyDrainTimeout())
+	if stalledAt := r.progressAt.Add(cycle.EmergencyStallTimeout()); !r.progressAt.IsZero() && stalledAt.Before(deadline) {
+		return stalledAt, api.DrainStalled
+	}
+	return deadline, api.DrainTimeout
+}

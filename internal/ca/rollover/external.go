@@ -1,0 +1,54 @@
+package rollover
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// maxUnrevokedKeys bounds the certificates that enrolments can create for one router.
+const maxUnrevokedKeys = 8
+
+var errNotExternal = errors.New("the CA generates and delivers its keys; set external = true for a router that generates its own")
+
+// assumeExternalStatus substitutes the last confirmed switch for the status that an external router cannot send.
+func (m *Machine) assumeExternalStatus(now time.Time) {
+	status := api.SigningKeyStatus{DeliveredSKI: m.DeliveredSKI, SigningSKI: m.DeliveredSKI}
+	m.contact = routerContact{attempted: true, observed: true, reachable: true, observedAt: now, status: status}
+}
+
+// CheckEnrolment returns an error unless the driver may call AddStandby with a key that the router generated.
+func (m *Machine) CheckEnrolment() error {
+	switch {
+	case m.Policy.Decommissioned:
+		return ErrDecommissioned
+	case !m.Policy.External:
+		return errNotExternal
+	case m.Quarantined:
+		return errors.New("it is quarantined; 'rollover start' lifts the quarantine")
+	case countMatches(m.Keys, (*Key).isUnrevoked) >= maxUnrevokedKeys:
+		return fmt.Errorf("it already has %d unrevoked keys", maxUnrevokedKeys)
+	}
+	return nil
+}
+
+// ConfirmSwitch records that an external router signs with the key ski.
+func (m *Machine) ConfirmSwitch(ski model.SKI, now time.Time) error {
+	switch key := m.FindKey(ski); {
+	case !m.Policy.External:
+		return errNotExternal
+	case key == nil:
+		return fmt.Errorf("it has no key %s", ski)
+	case key.State == api.KeyExposed && m.findSigningKey() == nil && !m.HasPendingSwitch():
+		// Neither the disk nor the record says which of the published keys is in use.
+		key.State, key.External = api.KeyActive, true
+		m.recoverActivation(key, api.SigningKeyStatus{}, now)
+	case key.State != api.KeyActive:
+		return fmt.Errorf("key %s is %s, and no rollover has asked for a switch to it", ski, m.DescribeKey(key).State)
+	}
+	m.DeliveredSKI = ski
+	return nil
+}

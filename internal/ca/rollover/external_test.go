@@ -1,0 +1,81 @@
+package rollover
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// newExternalHarness returns a machine whose external router signs with its first key.
+func newExternalHarness(t *testing.T) *harness {
+	policy := testPolicy
+	policy.External = true
+	h := newHarnessWithPolicy(t, policy)
+	h.confirmKey(h.enrolKey())
+	return h
+}
+
+func (h *harness) enrolKey() model.SKI {
+	require.NoError(h.t, h.CheckEnrolment())
+	material := createMaterial(h.generateID(), h.now)
+	material.PrivateKey, material.External = nil, true
+	h.AddStandby(material, h.now)
+	h.runSteps()
+	return material.SKI
+}
+
+func (h *harness) confirmKey(ski model.SKI) {
+	require.NoError(h.t, h.ConfirmSwitch(ski, h.now))
+	h.router.SigningSKI = ski
+	h.runSteps()
+}
+
+func TestScheduleAsksForEachStepOfAnExternalRouter(t *testing.T) {
+	h := newExternalHarness(t)
+	oldSKI := h.router.SigningSKI
+	h.runFor(20*day, day)
+	require.Nil(t, h.GetStatus(h.now).Current)
+	h.runFor(day, day)
+	require.Equal(t, api.WaitKeyRequest, h.GetStatus(h.now).Current.WaitCause)
+	h.blockedPhase = api.PhaseStage
+	newSKI := h.enrolKey()
+	require.ErrorContains(t, h.ConfirmSwitch(newSKI, h.now), "standby")
+	h.unblockAll()
+	h.restartFrom(emptyDisk)
+	h.runFor(10*day, day)
+	status := h.GetStatus(h.now)
+	require.Equal(t, api.WaitConfirmation, status.Current.WaitCause)
+	require.True(t, status.Overdue)
+	h.checkPublished(oldSKI, true)
+	h.confirmKey(newSKI)
+	h.checkPhase(status.Current.ID, api.PhaseDone)
+	h.checkPublished(oldSKI, false)
+	h.checkPublished(newSKI, true)
+}
+
+func TestEmergencyRevokesBothKeysOfAnUnattendedExternalRouter(t *testing.T) {
+	h := newExternalHarness(t)
+	standby := h.enrolKey()
+	id := h.startRequest(api.RolloverRequest{Emergency: true})
+	h.checkPublished(standby, false)
+	newSKI := h.enrolKey()
+	h.checkPhaseDuration(id, api.PhaseSwitch, testCycle/2)
+	h.checkPublished(h.router.SigningSKI, false)
+	h.confirmKey(newSKI)
+	require.Equal(t, newSKI, h.GetStatus(h.now).ActiveSKI)
+}
+
+func TestExternalKeysOfUnknownHistoryStayPublishedUntilOneIsConfirmed(t *testing.T) {
+	h := newExternalHarness(t)
+	standby := h.enrolKey()
+	h.repository.Record = nil
+	h.restartFrom(emptyDisk)
+	h.runFor(2*day, testCycle)
+	require.Len(t, h.repository.Published, 2)
+	h.confirmKey(h.router.SigningSKI)
+	h.checkPublished(standby, false)
+	h.checkPublished(h.router.SigningSKI, true)
+}

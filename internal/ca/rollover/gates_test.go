@@ -1,0 +1,111 @@
+package rollover
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// createHoldoutEvidence returns the evidence of nine reporting routers, one of which has not answered.
+func createHoldoutEvidence() *api.GateEvidence {
+	return &api.GateEvidence{HoldoutCount: 1, Holdouts: []api.Holdout{{Router: "r9"}}, EnrolledCount: 9, ReportedCount: 9, AnsweredCount: 8}
+}
+
+// checkPhaseDuration checks that a rollover announces the end of its phase after duration, and leaves it then.
+func (h *harness) checkPhaseDuration(id, phase string, duration time.Duration) {
+	h.t.Helper()
+	require.WithinDuration(h.t, h.now.Add(duration), h.GetRollover(id, h.now).Deadline, time.Second)
+	h.runFor(duration-time.Second, testCycle/20)
+	h.checkPhase(id, phase)
+	h.runFor(2*time.Second, time.Second)
+	require.NotEqual(h.t, phase, h.GetRollover(id, h.now).Phase)
+}
+
+func TestHoldoutWithoutRoutesDelaysAScheduledGateBoundedly(t *testing.T) {
+	for phase, duration := range map[string]time.Duration{api.PhaseStage: 2 * testCycle, api.PhaseDrain: 3 * testCycle, api.PhasePurge: 2 * testCycle} {
+		h := newHarness(t)
+		h.blockedEvidence = createHoldoutEvidence()
+		id := h.holdInPhase(phase)
+		h.checkPhaseDuration(id, phase, duration)
+		h.checkPhase(id, api.PhaseDone)
+		require.Zero(t, h.countEvents(api.EventGateOverridden))
+		if result := h.GetRollover(id, h.now); phase == api.PhaseDrain {
+			require.Equal(t, api.DrainTimeout, result.DrainResult)
+			require.Equal(t, "r9", result.Skipped[0].Router)
+		}
+	}
+}
+
+func TestScheduledDrainWaitsWhileMostRoutersAreSilent(t *testing.T) {
+	h := newHarness(t)
+	h.blockedEvidence = &api.GateEvidence{Quiescent: true, EnrolledCount: 9, ReportedCount: 4, AnsweredCount: 4, SkippedCount: 5}
+	id := h.holdInPhase(api.PhaseDrain)
+	h.runFor(200*testCycle, testCycle)
+	held := h.FindHeldRollover(h.now)
+	require.Equal(t, api.WaitMajoritySilent, held.WaitCause)
+	require.Equal(t, 5, held.SkippedCount)
+	require.Zero(t, held.Deadline)
+	h.unblockAll()
+	h.runFor(testCycle/10, testCycle)
+	h.checkPhase(id, api.PhaseDone)
+}
+
+func TestLossOfReportsDoesNotOpenALongDrain(t *testing.T) {
+	h := newHarness(t)
+	id := h.holdInPhase(api.PhaseDrain)
+	h.runFor(10*testCycle, testCycle/2)
+	h.blockedEvidence = createHoldoutEvidence()
+	h.runSteps()
+	h.checkPhaseDuration(id, api.PhaseDrain, 2*testCycle)
+}
+
+func TestEmergencyDrainContinuesWithProgressForHalfACycle(t *testing.T) {
+	h := newHarness(t)
+	h.blockedPhase, h.blockedEvidence = api.PhaseDrain, createHoldoutEvidence()
+	h.blockedEvidence.RouteCount = 10_000
+	id := h.startRequest(api.RolloverRequest{Emergency: true})
+	for range 299 {
+		h.blockedEvidence.RouteCount -= 10
+		h.runFor(time.Second, time.Second)
+	}
+	h.checkPhase(id, api.PhaseDrain)
+	progress := h.GetRollover(id, h.now).Drain
+	require.Equal(t, 7010, progress.RouteCount)
+	require.InDelta(t, 10, progress.RoutesPerSecond, 0.01)
+	h.checkPhaseDuration(id, api.PhaseDrain, time.Second)
+	require.Equal(t, api.DrainTimeout, h.GetRollover(id, h.now).DrainResult)
+}
+
+func TestEmergencyDoesNotWaitForNonReportingRouters(t *testing.T) {
+	h := newHarness(t)
+	h.nonReportingCount = 1
+	id := h.startRequest(api.RolloverRequest{Emergency: true, AllKeys: true})
+	h.checkPhaseDuration(id, api.PhaseStage, testCycle/10)
+	h.checkPhase(id, api.PhaseDone)
+}
+
+func TestRepeatedEmergenciesDoNotPostponeTheRevocation(t *testing.T) {
+	h := newHarness(t)
+	compromised := h.router.SigningSKI
+	h.blockedPhase = api.PhaseStage
+	for range 3 {
+		h.startRequest(api.RolloverRequest{Emergency: true, AllKeys: true})
+		h.runFor(testCycle/25, testCycle)
+	}
+	h.checkPublished(compromised, false)
+}
+
+func TestRouterWithoutTheKeyInItsViewCompletesTheSwitch(t *testing.T) {
+	h := newHarness(t)
+	id := h.holdInPhase(api.PhaseSwitch)
+	h.runFor(3*testCycle, testCycle)
+	require.Equal(t, api.WaitRouter, h.FindHeldRollover(h.now).WaitCause)
+	clear(h.router.SigningSKI[:])
+	h.router.AwaitingView = true
+	h.runSteps()
+	h.checkPhase(id, api.PhaseDone)
+	require.Equal(t, api.SwitchUnsigned, h.GetRollover(id, h.now).SwitchResult)
+}

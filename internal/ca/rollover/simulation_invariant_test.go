@@ -1,0 +1,148 @@
+package rollover
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// simulatedEmergency is an emergency request as its operator knows it.
+type simulatedEmergency struct {
+	requestedAt time.Time
+	// compromisedSKIs holds the keys that had been delivered at requestedAt.
+	compromisedSKIs []model.SKI
+	isAcknowledged  bool
+}
+
+func (s *simulation) checkInvariant(holds bool, violation string) {
+	if !holds && s.violation == "" {
+		s.violation = fmt.Sprintf("cycle %.2f: %s", float64(s.now.Sub(testStart))/float64(testCycle), violation)
+	}
+}
+
+// checkProcess compares what a process shows and does after an input with the true state.
+func (s *simulation) checkProcess(process *simulatedCA) {
+	machine := process.machine
+	for _, event := range machine.TakeEvents() {
+		s.checkEvent(process, event)
+	}
+	for _, key := range machine.Keys {
+		s.checkInvariant(machine.DescribeKey(key).State != api.KeyRevoked || s.repository.revoked[key.Serial], "a key is shown as revoked and is not on the CRL")
+	}
+	for _, r := range machine.Rollovers {
+		if emergency := s.emergencies[r.ID]; r.Durable && emergency != nil && !emergency.isAcknowledged {
+			emergency.isAcknowledged = true
+			s.counts[countEmergencies]++
+			if r.Quarantine && s.liftRequestedAt.Before(emergency.requestedAt) && s.quarantinedAt.IsZero() {
+				s.quarantinedAt = s.now
+				s.counts[countQuarantines]++
+			}
+		}
+	}
+	if process == s.holder && machine.recovered {
+		s.checkAges(&machine.State, !s.routerFaults)
+	}
+	s.checkSwitch(machine)
+}
+
+// checkAges checks that no activation time is later than a binding one. A time that the repository
+// has is always binding. One that was only shown is binding unless the router can lose its disk too.
+func (s *simulation) checkAges(state *State, isBinding bool) {
+	for _, key := range state.Keys {
+		if earliest, found := s.activationTimes[key.SKI]; found {
+			s.checkInvariant(!key.ActivatedAt.After(earliest), "the age of a key fell")
+		}
+		if isBinding && !key.ActivatedAt.IsZero() {
+			s.activationTimes[key.SKI] = key.ActivatedAt
+		}
+	}
+}
+
+func (s *simulation) checkRecord(record *State) {
+	s.checkAges(record, true)
+	s.checkInvariant(findFirst(record.Keys, func(key *Key) bool { return key.PrivateKey != nil }) == nil, "a private key left the network")
+	s.checkInvariant(s.quarantinedAt.IsZero() || record.Quarantined || record.hasQueuedQuarantine(), "an acknowledged quarantine was undone")
+}
+
+// checkPublication checks a key that a publication adds or keeps.
+func (s *simulation) checkPublication(key *Key) {
+	s.checkInvariant(!s.repository.revoked[key.Serial], "a revoked key was published again")
+	s.checkInvariant(key.Certificate != nil, "a key without a certificate was published")
+	issuedAt := key.ExpiresAt.Add(-CertificateLifetime)
+	s.checkInvariant(s.quarantinedAt.IsZero() || !issuedAt.After(s.quarantinedAt), "a key was issued and published during a quarantine")
+}
+
+// checkSwitch checks the stage gate: outside emergencies, every fresh view holds a key before its delivery.
+func (s *simulation) checkSwitch(machine *Machine) {
+	r := machine.findRolloverInPhase(api.PhaseSwitch)
+	if r == nil || s.switchedSKIs[r.NewSKI] {
+		return
+	}
+	s.switchedSKIs[r.NewSKI] = true
+	if r.Emergency || s.routerFaults {
+		return
+	}
+	s.counts[countSwitches]++
+	for _, router := range s.routers {
+		isStale := s.now.Sub(router.viewReadAt) >= 2*testCycle
+		// A successor may have revoked the key of a superseded process.
+		s.checkInvariant(router.view.hasKey(r.NewSKI) || isStale || !s.repository.hasKey(r.NewSKI), "switch to a key that a fresh view lacks")
+	}
+}
+
+// checkDelivery checks the recovery rule: a key that a router has held and replaced is never activated again.
+func (s *simulation) checkDelivery(process *simulatedCA, ski model.SKI) {
+	if process != s.holder && s.routerFaults {
+		return // A router that has lost its disk cannot recognise a superseded process.
+	}
+	if index := slices.Index(s.deliveredSKIs, ski); index < 0 {
+		s.deliveredSKIs = append(s.deliveredSKIs, ski)
+	} else {
+		s.checkInvariant(index == len(s.deliveredSKIs)-1, "a replaced key was delivered again")
+	}
+}
+
+// checkEvent checks the drain gate and the result of emergencies.
+func (s *simulation) checkEvent(process *simulatedCA, event api.KeyEvent) {
+	switch {
+	case event.Type == api.EventGateOverridden:
+		s.checkInvariant(false, "a gate was overridden")
+	case event.Type == api.EventRevocationRequested && !event.Emergency && !s.routerFaults && process == s.holder:
+		s.counts[countRevocations]++
+		for _, router := range s.routers {
+			s.checkInvariant(s.countDependentRoutes(router, event.SKI) == 0, "revocation of a key that a route depends on")
+		}
+	case event.Type == api.EventRolloverFinished && event.Rollover.Phase == api.PhaseDone && s.emergencies[event.Rollover.ID] != nil:
+		isPublished := slices.ContainsFunc(s.emergencies[event.Rollover.ID].compromisedSKIs, s.repository.hasKey)
+		s.checkInvariant(!isPublished, "an emergency finished and left an earlier key published")
+	}
+}
+
+// isConverged reports whether every rollover has finished, and the repository holds either
+// the key in use and a staged standby or, for a quarantined router, nothing.
+func (s *simulation) isConverged() bool {
+	if s.holder == nil || s.holder != s.holder.host.process || !s.holder.machine.contact.observed {
+		return false
+	}
+	status := s.holder.machine.GetStatus(s.now)
+	if status.ReplacementSuspended && !s.holder.machine.HasEmergency() {
+		s.submitRequest(s.holder, api.RolloverRequest{Emergency: true}) // The operator responds to the alarm.
+	}
+	if status.Current != nil || status.Quarantined {
+		return status.Current == nil && len(s.repository.published) == 0
+	}
+	return len(s.repository.published) == 2 && status.StandbyStaged && s.repository.hasKey(status.StandbySKI) &&
+		s.repository.hasKey(status.ActiveSKI) && s.ownerStatus.SigningSKI == status.ActiveSKI
+}
+
+// checkFinalState checks that every acknowledged request has taken effect.
+func (s *simulation) checkFinalState() {
+	s.checkInvariant(s.quarantinedAt.IsZero() || len(s.repository.published) == 0, "a quarantined router has a published key")
+	for _, emergency := range s.emergencies {
+		isPublished := slices.ContainsFunc(emergency.compromisedSKIs, s.repository.hasKey)
+		s.checkInvariant(!emergency.isAcknowledged || !isPublished, "an acknowledged emergency left an earlier key published")
+	}
+}

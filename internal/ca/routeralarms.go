@@ -1,0 +1,112 @@
+package ca
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
+)
+
+// Codes of the alarms about routers. docs/ca.md explains each.
+const (
+	alarmKeyOverdue            = "key_overdue"
+	alarmGateHeld              = "gate_held"
+	alarmGateOverridden        = "gate_overridden"
+	alarmRouterUnreachable     = "router_unreachable"
+	alarmRouterQuarantined     = "router_quarantined"
+	alarmRevocationUnpublished = "revocation_unpublished"
+	alarmRouterLosingKeys      = "router_losing_keys"
+	alarmReplacementSuspended  = "key_replacement_suspended"
+	alarmOperatorNeeded        = "operator_action_needed"
+	alarmCommandFailed         = "router_command_failed"
+)
+
+// revocationAlarmDelay keeps the normal duration of a publication from raising alarmRevocationUnpublished.
+const revocationAlarmDelay = 3 * time.Second
+
+var routerAlarms = []struct {
+	code     string
+	severity daemon.Severity
+	text     string
+}{
+	{alarmKeyOverdue, daemon.SeverityWarning, "keys are older than key_lifetime"},
+	{alarmGateHeld, daemon.SeverityWarning, "rollovers have been held for three cycles"},
+	{alarmRouterUnreachable, daemon.SeverityWarning, "routers do not answer the CA"},
+	{alarmRouterQuarantined, daemon.SeverityWarning, "routers get no key until a rollover is started"},
+	{alarmRevocationUnpublished, daemon.SeverityCritical, "the repository has not acknowledged a revocation or emergency, so the keys of these routers are still valid"},
+	{alarmRouterLosingKeys, daemon.SeverityWarning, "routers have repeatedly reported the loss of their key"},
+	{alarmReplacementSuspended, daemon.SeverityCritical, "routers have lost too many keys, may be compromised, and get no key until a rollover is started"},
+	{alarmOperatorNeeded, daemon.SeverityWarning, "external routers wait for an operator"},
+	{alarmCommandFailed, daemon.SeverityWarning, "commands of external routers have failed"},
+}
+
+// updateRouterAlarms returns the next time, no later than limit, at which an urgent alarm is due.
+func (m *member) updateRouterAlarms(now, limit time.Time) time.Time {
+	subjects := map[string][]string{}
+	for _, router := range m.listRouters() {
+		addSubject := func(isRaised bool, code, detail string) {
+			if isRaised {
+				subjects[code] = append(subjects[code], router.name+detail)
+			}
+		}
+		status := router.machine.GetStatus(now)
+		addSubject(status.Overdue, alarmKeyOverdue, "")
+		addSubject(status.Quarantined, alarmRouterQuarantined, "")
+		addSubject(router.lastError != "" && !status.External, alarmRouterUnreachable, "")
+		addSubject(router.lastError != "" && status.External, alarmCommandFailed, " ("+router.lastError+")")
+		addSubject(router.machine.IsLosingKeys(now) && !status.ReplacementSuspended, alarmRouterLosingKeys, "")
+		addSubject(status.ReplacementSuspended, alarmReplacementSuspended, "")
+		if action := describeOperatorAction(router.settings, status); action != "" {
+			addSubject(m.recovered, alarmOperatorNeeded, " ("+action+")")
+		}
+		if r := router.machine.FindHeldRollover(now); r != nil {
+			addSubject(true, alarmGateHeld, fmt.Sprintf(" (%s: %s)", r.Phase, r.WaitReason))
+		}
+		requestedAt, isUnpublished := router.machine.FindUnpublishedRevocation(now)
+		if dueAt := requestedAt.Add(revocationAlarmDelay); isUnpublished && now.Before(dueAt) {
+			limit = clock.SelectEarlier(limit, dueAt)
+		} else {
+			addSubject(isUnpublished, alarmRevocationUnpublished, "")
+		}
+	}
+	for _, alarm := range routerAlarms {
+		m.daemon.Alarms.Set(len(subjects[alarm.code]) > 0, alarm.code, alarm.severity, formatAlarmText(alarm.text, subjects[alarm.code]))
+	}
+	m.daemon.Alarms.Set(now.Sub(m.lastOverride.Time) < day, alarmGateOverridden, daemon.SeverityCritical,
+		fmt.Sprintf("a gate of router %s was opened in spite of holdouts, which the history names", m.lastOverride.Router))
+	return limit
+}
+
+// describeOperatorAction returns the step that an external router needs and no configured command performs, or "".
+func describeOperatorAction(settings RouterConfig, status api.RolloverStatus) string {
+	var cause string
+	if status.Current != nil {
+		cause = status.Current.WaitCause
+	} else if status.External && status.ActiveSKI.IsZero() && !status.Quarantined {
+		cause = api.WaitKeyRequest
+	}
+	switch {
+	case cause == api.WaitKeyRequest && settings.RequestCommand == "":
+		return rollover.DescribeEnrolment(status.Router)
+	case cause == api.WaitConfirmation && settings.SwitchCommand == "":
+		return status.Current.WaitReason
+	}
+	return ""
+}
+
+// setListAlarm raises a warning that names the first few subjects, or clears it if there are none.
+func (n *node) setListAlarm(code, text string, subjects []string) {
+	n.daemon.Alarms.Set(len(subjects) > 0, code, daemon.SeverityWarning, formatAlarmText(text, subjects))
+}
+
+func formatAlarmText(text string, subjects []string) string {
+	const maxNamedCount = 8
+	if count := len(subjects); count > maxNamedCount {
+		subjects = append(subjects[:maxNamedCount], fmt.Sprintf("and %d more", count-maxNamedCount))
+	}
+	return text + ": " + strings.Join(subjects, ", ")
+}

@@ -1,0 +1,63 @@
+package ca
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/report"
+)
+
+// RouterConfig enrols one signing router.
+type RouterConfig struct {
+	// Name is the name in the router's TLS certificate.
+	Name string `toml:"name"`
+	// Address is the host:port of the router's API.
+	Address string `toml:"address,omitempty"`
+	// ASN is the AS number for which the router signs. The default is the CA's.
+	ASN uint32 `toml:"asn,omitempty"`
+	// StandardRTR marks a router behind standard RTR caches, which cannot report.
+	StandardRTR bool `toml:"standard_rtr,omitempty"`
+	// External marks a router that generates its own keys and has no Pathseal API.
+	External bool `toml:"external,omitempty"`
+	// The optional commands of an external router are executable files. They print a
+	// certification request for a new key, switch to a key, and stop signing with a revoked key.
+	RequestCommand config.Path `toml:"request_command,omitempty"`
+	SwitchCommand  config.Path `toml:"switch_command,omitempty"`
+	StopCommand    config.Path `toml:"stop_command,omitempty"`
+}
+
+// IsReporting reports whether the router sends the reports that rollover gates wait for.
+func (r RouterConfig) IsReporting() bool { return !r.StandardRTR && !r.External }
+
+func (r RouterConfig) validateAccess() error {
+	switch {
+	case r.External && r.Address != "":
+		return errors.New("external = true excludes address")
+	case r.External:
+		return nil
+	case cmp.Or(r.RequestCommand, r.SwitchCommand, r.StopCommand) != "":
+		return errors.New("request_command, switch_command and stop_command require external = true")
+	}
+	return daemon.ValidateAddress("address", r.Address)
+}
+
+func validateRouters(routers []RouterConfig) error {
+	if len(routers) > report.MaxRoutersPerNetwork {
+		return fmt.Errorf("%d routers exceed the limit of %d", len(routers), report.MaxRoutersPerNetwork)
+	}
+	names := map[string]bool{}
+	for _, router := range routers {
+		if err := cmp.Or(identity.ValidateName(router.Name), router.validateAccess()); err != nil {
+			return fmt.Errorf("router %q: %w", router.Name, err)
+		}
+		if names[router.Name] {
+			return fmt.Errorf("router %q is listed twice", router.Name)
+		}
+		names[router.Name] = true
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package ca
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/model"
+)
+
+// reconcileMachines makes the machines and their policies match the settings.
+func (m *member) reconcileMachines(now time.Time) {
+	common := rollover.Policy{
+		ASN: m.loaded.ASN, Cycle: model.Cycle(m.loaded.Cycle), KeyLifetime: m.loaded.KeyLifetime.Duration(),
+		SilenceTimeout: m.loaded.SilenceTimeout.Duration(), Frozen: m.isFrozen(), Decommissioned: true,
+	}
+	for _, router := range m.routers {
+		router.machine.Policy, router.settings = common, RouterConfig{}
+	}
+	for _, settings := range m.loaded.Routers {
+		router, exists := m.routers[settings.Name]
+		if !exists {
+			router = m.addRouter(settings.Name, m.takeOrphanState(settings.Name))
+		}
+		router.settings = settings
+		policy := common
+		policy.ASN, policy.External, policy.Decommissioned = cmp.Or(settings.ASN, m.loaded.ASN), settings.External, false
+		router.machine.Policy = policy
+		if !exists && m.recovered {
+			router.machine.Recover(rollover.ReadBack{}, now)
+		}
+	}
+}
+
+// reconcileLinks gives each enrolled router a link with its current settings.
+func (m *member) reconcileLinks(ctx context.Context) {
+	for _, router := range m.routers {
+		if router.link != nil && router.link.settings != router.settings {
+			router.link.cancel()
+			router.link, router.lastError = nil, ""
+		}
+		if router.link == nil && !router.machine.Policy.Decommissioned && m.recovered {
+			m.startLink(ctx, router)
+		}
+	}
+}
+
+func (m *member) isFrozen() bool { return m.freeze.Frozen || m.loaded.Freeze }
+
+func (m *member) startLink(ctx context.Context, router *managedRouter) {
+	link := &routerLink{settings: router.settings, orders: newMailbox[routerOrder]()}
+	ctx, link.cancel = context.WithCancel(ctx)
+	router.link = link
+	runLink := m.runRouterCalls
+	if link.settings.External {
+		runLink = m.runRouterCommands
+	}
+	m.links.Go(func() { runLink(ctx, router, link) })
+}
+
+const orphanNamePrefix = "(unknown router "
+
+// formatOrphanName names the machine of published keys that belong to no known router.
+func formatOrphanName(serialTag string) string { return orphanNamePrefix + serialTag + ")" }
+
+// takeOrphanState removes and returns the state of keys that were published for a router
+// before it was enrolled again.
+func (m *member) takeOrphanState(routerName string) rollover.State {
+	orphanName := formatOrphanName(formatSerialTag(routerName))
+	orphan := m.routers[orphanName]
+	if orphan == nil {
+		return rollover.State{}
+	}
+	delete(m.routers, orphanName)
+	return orphan.machine.State
+}
+
+// recoverRouters is the member's recoverFunc.
+func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack) error {
+	materials, revokedSerials := map[string][]rollover.Material{}, map[string]map[string]bool{}
+	for _, certificate := range readBack.Certificates {
+		if material, err := convertCertificate(certificate); err == nil {
+			tag := extractSerialTag(material.Serial)
+			materials[tag] = append(materials[tag], material)
+		}
+	}
+	for serial := range readBack.Revocations {
+		tag := extractSerialTag(serial)
+		if revokedSerials[tag] == nil {
+			revokedSerials[tag] = map[string]bool{}
+		}
+		revokedSerials[tag][serial] = true
+	}
+	record, err := decodeRecord(readBack.Record, m.settings.ASN, m.getEnrolmentSKI())
+	if err != nil {
+		// The disk, the publication point and the routers still suffice to revoke keys.
+		m.daemon.Logger.Error("the member record in the repository is unusable and will be replaced", "error", err)
+	}
+	manifestExpiresAt := m.publisher.GetStatus().ManifestExpiresAt
+	_ = m.submitInput(ctx, func(now time.Time) {
+		for name := range record.Routers {
+			if m.routers[name] == nil && !m.recovered {
+				m.addRouter(name, rollover.State{})
+			}
+		}
+		if !m.recovered && record.IssuerSKI == m.getEnrolmentSKI() && (record.ChangedAt.After(m.freeze.ChangedAt) || m.freeze.ChangedAt.IsZero()) {
+			m.freeze = record.freezeState
+		}
+		tags := m.assignSerialTags(slices.Collect(maps.Keys(materials)))
+		m.reconcileMachines(now)
+		for router, tag := range tags {
+			router.machine.Recover(rollover.ReadBack{
+				Published: materials[tag], RevokedSerials: revokedSerials[tag], Record: record.Routers[router.name],
+				IsTakeover: readBack.IsTakeover, IsExpired: !manifestExpiresAt.IsZero() && now.After(manifestExpiresAt),
+			}, now)
+		}
+		m.recovered = true
+	})
+	return ctx.Err()
+}
+
+// assignSerialTags returns the tag of every router, and adds a machine for each published tag that has none.
+func (m *member) assignSerialTags(publishedTags []string) map[*managedRouter]string {
+	tags, assigned := map[*managedRouter]string{}, map[string]bool{}
+	for name, router := range m.routers {
+		if tag, isOrphan := strings.CutPrefix(name, orphanNamePrefix); isOrphan {
+			publishedTags = append(publishedTags, strings.TrimSuffix(tag, ")"))
+		} else {
+			tags[router], assigned[formatSerialTag(name)] = formatSerialTag(name), true
+		}
+	}
+	for _, tag := range publishedTags {
+		switch name := formatOrphanName(tag); {
+		case assigned[tag]:
+			delete(m.routers, name) // The router has been enrolled again, and recovers its keys from the read-back.
+		case m.routers[name] == nil:
+			tags[m.addRouter(name, rollover.State{})] = tag
+		default:
+			tags[m.routers[name]] = tag
+		}
+	}
+	return tags
+}
