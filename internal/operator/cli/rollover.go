@@ -4,140 +4,23 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net/http"
 	"net/url"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/node/api"
-	"pathseal.example/pathseal/internal/node/config"
-	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/operator/fleet"
-	"pathseal.example/pathseal/internal/operator/progress"
-)
-
-const (
-	rolloverPollInterval   = 100 * time.Millisecond
-	rolloverNoticeInterval = 5 * time.Second
-	maxListedHoldouts      = 3
 )
 
 func newRolloverCommand() *cobra.Command {
 	return newGroupCommand("rollover", "Replace a router's signing key and follow the progress",
 		newRolloverStartCommand(),
 		newFleetCommand("status [ROUTER]", "Show keys, rollover phases and the routers that hold a gate", cobra.MaximumNArgs(1), showRolloverStatus),
-		newFleetCommand("history [ROUTER]", "Show who rolled or revoked which key", cobra.MaximumNArgs(1), showRolloverHistory))
-}
-
-func newRolloverStartCommand() *cobra.Command {
-	var request api.RolloverRequest
-	var wait bool
-	command := newFleetCommand("start ROUTER", "Start a rollover", cobra.ExactArgs(1), func(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
-		if (request.AllKeys || request.Quarantine) && !request.Emergency {
-			return config.InputErrorf("--all-keys and --quarantine require --emergency")
-		}
-		ctx := command.Context()
-		request.Router = arguments[0]
-		authority, err := daemons.FindRouterCA(ctx, request.Router)
-		if err != nil {
-			return err
-		}
-		var rollover api.Rollover
-		if err := authority.Post(ctx, api.PathRollovers, request, &rollover); err != nil {
-			return err
-		}
-		if !wait {
-			return printResult(command, rollover, func(output *textOutput) {
-				output.addLine("Started %s rollover %s of %s (phase %s).", getRolloverKind(rollover.Emergency), rollover.ID, rollover.Router, rollover.Phase)
-			})
-		}
-		if rollover, err = followRollover(ctx, authority, rollover, newProgress(command)); err != nil {
-			return err
-		}
-		return printFinishedRollover(command, rollover)
-	})
-	flags := command.Flags()
-	flags.BoolVar(&request.Emergency, "emergency", false, "switch at once and revoke the earlier keys on a deadline")
-	flags.BoolVar(&request.AllKeys, "all-keys", false, "also discard the standby key")
-	flags.BoolVar(&request.Quarantine, "quarantine", false, "revoke the router's keys and deliver no new one")
-	flags.BoolVar(&wait, "wait", false, "return when the rollover has finished")
-	return command
-}
-
-// followRollover polls until rollover ends. It continues across a restart of the CA.
-func followRollover(ctx context.Context, authority *fleet.Endpoint, rollover api.Rollover, reporter *progress.Reporter) (api.Rollover, error) {
-	reportedPhase, noticeTime := "", time.Now()
-	for !rollover.IsFinished() {
-		if rollover.Phase != reportedPhase {
-			reportedPhase, noticeTime = rollover.Phase, time.Now()
-			reporter.Printf("%s: %s", rollover.Router, rollover.Phase)
-		}
-		select {
-		case <-ctx.Done():
-			return rollover, fmt.Errorf("interrupted: rollover %s continues at the CA", rollover.ID)
-		case <-time.After(rolloverPollInterval):
-		}
-		var latest api.Rollover
-		err := authority.Get(ctx, api.PathRollovers+"/"+url.PathEscape(rollover.ID), &latest)
-		notice := fmt.Sprintf("retrying: %v", err)
-		if status := httpapi.GetStatus(err); status != 0 && status < http.StatusInternalServerError {
-			// The cause is not wrapped: a 404 here is a failure, not bad input.
-			return rollover, fmt.Errorf("cannot follow rollover %s (see 'rollover status'): %s", rollover.ID, err.Error())
-		} else if err == nil {
-			rollover, notice = latest, describeHoldouts(latest, maxListedHoldouts)
-		}
-		if notice != "" && time.Since(noticeTime) >= rolloverNoticeInterval {
-			noticeTime = time.Now()
-			reporter.Printf("%s: %s: %s", rollover.Router, rollover.Phase, escapeControls(notice, ""))
-		}
-	}
-	return rollover, nil
-}
-
-func printFinishedRollover(command *cobra.Command, rollover api.Rollover) error {
-	err := printResult(command, rollover, func(output *textOutput) {
-		output.addLine("%s: %s rollover %s after %.1f s", rollover.Router, getRolloverKind(rollover.Emergency), rollover.Phase, rollover.TotalSeconds)
-		if !rollover.OldSKI.IsZero() {
-			output.addRow("  old key", rollover.OldSKI)
-		}
-		if rollover.NewSKI.IsZero() {
-			output.addRow("  new key", "none delivered")
-		} else {
-			output.addRow("  new key", rollover.NewSKI)
-		}
-		output.addLine("  stage %.1f s, re-sign %.1f s, purge %.1f s", rollover.StageSeconds, rollover.ResignSeconds, rollover.PurgeSeconds)
-		if rollover.HoldoutCount > 0 {
-			output.addLine("  the purge ended at its deadline, %s", describeHoldouts(rollover, maxListedHoldouts))
-		}
-	})
-	if err == nil && rollover.Phase == api.PhasePreempted {
-		return fmt.Errorf("rollover %s was pre-empted by an emergency rollover", rollover.ID)
-	}
-	return err
-}
-
-func getRolloverKind(emergency bool) string {
-	if emergency {
-		return "emergency"
-	}
-	return "scheduled"
-}
-
-func describeHoldouts(rollover api.Rollover, maxCount int) string {
-	var descriptions []string
-	for _, holdout := range rollover.Holdouts[:min(maxCount, len(rollover.Holdouts))] {
-		descriptions = append(descriptions, fmt.Sprintf("%s of AS%d (%s)", holdout.Router, holdout.ASN, holdout.Reason))
-	}
-	if omittedCount := rollover.HoldoutCount - len(descriptions); omittedCount > 0 {
-		descriptions = append(descriptions, fmt.Sprintf("%d more", omittedCount))
-	}
-	if len(descriptions) == 0 {
-		return ""
-	}
-	return "held by " + strings.Join(descriptions, ", ")
+		newFleetCommand("history [ROUTER]", "Show who rolled or revoked which key", cobra.MaximumNArgs(1), showRolloverHistory),
+		newFleetCommand("list [ROUTER]", "List every rollover with its keys, times and result", cobra.MaximumNArgs(1), listRollovers),
+		newRolloverEnrolCommand(),
+		newFleetCommand("confirm ROUTER SKI", "Record that an external router has switched to a key", cobra.ExactArgs(2), confirmSwitch))
 }
 
 // queryRouterRows returns the rows at path of every member CA or, if arguments
@@ -169,22 +52,71 @@ func showRolloverStatus(command *cobra.Command, daemons *fleet.Fleet, arguments 
 			}
 			if status.Quarantined {
 				phase = "quarantined"
+			} else if status.ReplacementSuspended {
+				phase = "suspended"
 			}
 			if status.StandbyStaged {
 				standby += " (staged)"
 			}
 			if current := status.Current; current != nil {
-				phase = fmt.Sprintf("%s (%s, started %s)", current.Phase, getRolloverKind(current.Emergency), formatRelativeTime(current.StartedAt))
+				phase = fmt.Sprintf("%s (%s, started %s)", current.Phase, getRolloverKind(*current), formatRelativeTime(current.StartedAt))
 			}
 			output.addRow(status.Router, status.ASN, abbreviateSKI(status.ActiveSKI), formatRelativeTime(status.ActivatedAt), due, standby, phase)
 		}
 		for _, status := range statuses {
-			if status.RouterError != "" {
-				output.addLine("%s: unreachable from its CA: %s", status.Router, status.RouterError)
+			addStatusDetails(output, status)
+		}
+	})
+}
+
+func addStatusDetails(output *textOutput, status api.RolloverStatus) {
+	if status.RouterError != "" && status.External {
+		output.addLine("%s: its command failed: %s", status.Router, status.RouterError)
+	} else if status.RouterError != "" {
+		output.addLine("%s: unreachable from its CA: %s", status.Router, status.RouterError)
+	}
+	current := status.Current
+	if current == nil {
+		if status.External && status.StandbySKI.IsZero() && !status.Quarantined {
+			output.addLine("%s: has no next key; see 'pathseal rollover enrol --help'", status.Router)
+		}
+		return
+	}
+	if !current.Durable && current.WaitCause != "" {
+		output.addLine("%s: the request is not durable yet: the repository has not acknowledged it", status.Router)
+	}
+	output.addLine("%s: %s: %s", status.Router, current.Phase, joinClauses(describeWait(*current), describeDeadline(current.Deadline)))
+	for _, holdout := range current.Holdouts {
+		output.addLine("  held by %s", joinClauses(describeRouter(holdout), holdout.NextStep, describeDeadline(holdout.WaitEndsAt)))
+	}
+	for _, skipped := range current.Skipped {
+		output.addLine("  skipped %s", joinClauses(describeRouter(skipped), skipped.NextStep))
+	}
+	if current.HoldoutCount > len(current.Holdouts) || current.SkippedCount > len(current.Skipped) {
+		output.addLine("  in total, %d routers hold the gate and %d are skipped", current.HoldoutCount, current.SkippedCount)
+	}
+}
+
+func listRollovers(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
+	ctx, path := command.Context(), api.PathKeyHistory+"?"+url.Values{"router": arguments}.Encode()
+	rollovers, err := fleet.QueryActiveCAs(ctx, daemons, fleet.IsMemberCA, func(endpoint *fleet.Endpoint) ([]api.Rollover, error) {
+		var history api.KeyHistory
+		err := endpoint.Get(ctx, path, &history)
+		return history.Rollovers, err
+	})
+	slices.SortStableFunc(rollovers, func(left, right api.Rollover) int { return left.StartedAt.Compare(right.StartedAt) })
+	return printRows(command, rollovers, err, func(output *textOutput) {
+		output.addRow("STARTED", "ROUTER", "KIND", "OLD KEY", "NEW KEY", "REVOKED", "ACTOR", "RESULT")
+		for _, rollover := range rollovers {
+			revoked, result := emptyCell, rollover.Phase
+			if !rollover.RevocationAcknowledgedAt.IsZero() && (len(rollover.RevokedSKIs) > 0 || !rollover.OldSKI.IsZero()) {
+				revoked = describeRevocationDelay(rollover)
 			}
-			if current := status.Current; current != nil && len(current.Holdouts) > 0 {
-				output.addLine("%s: %s gate %s", status.Router, current.Phase, describeHoldouts(*current, len(current.Holdouts)))
+			if rollover.Phase == api.PhaseDone {
+				result = joinClauses(result, switchResultTexts[rollover.SwitchResult], describeDrainResult(rollover))
 			}
+			output.addRow(formatTimestamp(rollover.StartedAt), rollover.Router, getRolloverKind(rollover),
+				abbreviateSKI(rollover.OldSKI), abbreviateSKI(rollover.NewSKI), revoked, rollover.Actor, result)
 		}
 	})
 }
@@ -197,7 +129,7 @@ func showRolloverHistory(command *cobra.Command, daemons *fleet.Fleet, arguments
 	return printRows(command, events, err, func(output *textOutput) {
 		output.addRow("TIME", "ASN", "ROUTER", "EVENT", "KEY", "EMERGENCY", "ACTOR")
 		for _, event := range events {
-			output.addRow(event.Time.UTC().Format(time.RFC3339), event.ASN, event.Router, event.Type,
+			output.addRow(formatTimestamp(event.Time), event.ASN, event.Router, event.Type,
 				abbreviateSKI(event.SKI), formatYesNo(event.Emergency), cmp.Or(event.Actor, emptyCell))
 		}
 	})
