@@ -1,0 +1,101 @@
+package scenarios
+
+import (
+	"bufio"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
+)
+
+// runEmergencyUntilPurge returns the progress lines of an emergency up to its purge phase, and the rollover at that time.
+func (l *memberLab) runEmergencyUntilPurge(flags ...string) (progress string, rollover *api.Rollover) {
+	command := exec.Command(labtest.GetBinary(l.t), append([]string{"rollover", "start", "r4", "--emergency", "--wait", "--lab", l.Directory}, flags...)...)
+	lines := bufio.NewScanner(testutil.Must(command.StderrPipe()))
+	require.NoError(l.t, command.Start())
+	for !strings.Contains(progress, "r4: purge") && lines.Scan() {
+		progress += lines.Text() + "\n"
+	}
+	_, _ = command.Process.Kill(), command.Wait()
+	status := getRolloverStatus(l.t, l.Inventory, "r4")
+	if status.Current == nil {
+		return progress, status.Last
+	}
+	return progress, status.Current
+}
+
+func TestRouterOfAnotherMemberDoesNotDelayAnEmergency(t *testing.T) {
+	t.Parallel()
+	const cycle = 20 * time.Second
+	for name, prepareLab := range map[string]func(*memberLab){
+		"stopped": func(lab *memberLab) { lab.killNode(lab.FindNode("router:r8")) },
+		"standard_rtr": func(lab *memberLab) {
+			other := lab.FindNode("ca:64506")
+			editMemberConfig(lab, other, func(settings *ca.Config) { settings.Routers[0].StandardRTR = true })
+			require.NoError(lab.t, lab.Post(lab.t.Context(), other, daemon.ReloadPath, nil, nil))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lab := startMemberLab(t, cycle)
+			prepareLab(lab)
+			for _, flags := range [][]string{{"--all-keys"}, nil} {
+				progress, rollover := lab.runEmergencyUntilPurge(flags...)
+				require.WithinRange(t, rollover.RevocationAcknowledgedAt, rollover.StartedAt, rollover.StartedAt.Add(cycle*3/10))
+				assert.Contains(t, progress, "revoked key "+rollover.OldSKI.String())
+				if rollover.AllKeys && name == "stopped" {
+					assert.Regexp(t, "stage: .*held by r8 .*deadline ", progress)
+				}
+			}
+		})
+	}
+}
+
+func TestScheduledDrainWaitsWhileAllRoutersAreSilent(t *testing.T) {
+	lab := startMemberLab(t, 3*time.Second)
+	oldSKI := lab.waitUntilIdle().ActiveSKI
+	heal := lab.blockConnections(func(connection inventory.Connection) bool { return connection.Kind == inventory.KindRRDP })
+	lab.runJSON(nil, "rollover", "start", "r4")
+	lab.waitForStatus("all seven routers are skipped", func(status api.RolloverStatus) bool {
+		require.NotNil(t, status.Current, "the rollover finished without evidence")
+		return status.Current.Phase == api.PhaseDrain && status.Current.SkippedCount == 7
+	})
+	lab.waitForAlarm("gate_held", daemon.SeverityWarning)
+	assert.Regexp(t, "(?s)drain: 7 of 7 routers are silent; check the caches.*skipped r8", lab.runCommand("rollover", "status", "r4").Stdout)
+	heal()
+	lab.waitForRevocation(oldSKI)
+}
+
+func TestStatusExplainsAGateThatACutOffRouterHolds(t *testing.T) {
+	lab := startMemberLab(t, 3*time.Second)
+	lab.blockConnections(func(connection inventory.Connection) bool {
+		return connection.Source == "router:r8" && connection.Kind == inventory.KindRTR
+	})
+	lab.runJSON(nil, "rollover", "start", "r4")
+	holdout := lab.waitForStatus("r8 is named as silent", func(status api.RolloverStatus) bool {
+		require.NotNil(t, status.Current, "no holdout had the cause %q", api.CauseSilent)
+		return len(status.Current.Holdouts) == 1 && status.Current.Holdouts[0].Cause == api.CauseSilent
+	}).Current.Holdouts[0]
+	assert.Contains(t, holdout.NextStep, "cache")
+	assert.NotZero(t, holdout.WaitEndsAt)
+	assert.Equal(t, "r8", lab.waitUntilIdle().Last.Skipped[0].Router)
+}
+
+func TestEmergencyOnAStoppedRouterStaysInTheHistory(t *testing.T) {
+	lab := startMemberLab(t, 3*time.Second)
+	oldSKI := lab.waitUntilIdle().ActiveSKI
+	lab.killNode(lab.router)
+	require.Regexp(t, "(?s)none delivered; the router was unreachable.*no re-sign", lab.runCommand("rollover", "start", "r4", "--emergency", "--wait").Stdout)
+	lab.startNode(lab.router)
+	lab.waitUntilIdle()
+	assert.Regexp(t, "emergency +"+oldSKI.String()[:12]+" +- +after .*done; the router was unreachable; no re-sign", lab.runCommand("rollover", "list", "r4").Stdout)
+}
