@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -97,6 +98,8 @@ type harness struct {
 	roas                        []roa.Payload
 	originKey, upstreamKey, key *testKey
 	stop                        func()
+	// peerFeatures are offered by the peers that connect from now on.
+	peerFeatures bgp.Features
 
 	mutex  sync.Mutex
 	report api.RouterReport

@@ -12,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/fallback"
 )
 
 func makePrefix(number int) bgp.Prefix {
@@ -27,10 +28,11 @@ type receivedRoute struct {
 
 // testPeer is a scripted BGP speaker that keeps what the router sends it.
 type testPeer struct {
-	t       testing.TB
-	asn     uint32
-	bgpsec  bool
-	speaker *bgp.Speaker
+	t        testing.TB
+	asn      uint32
+	bgpsec   bool
+	features bgp.Features
+	speaker  *bgp.Speaker
 	// readMutex is held by a test to stop the peer from reading.
 	readMutex sync.Mutex
 
@@ -42,6 +44,8 @@ type testPeer struct {
 	updateNumbers map[bgp.Prefix]int
 	// endOfRIBRouteCounts holds the length of routes at each End-of-RIB.
 	endOfRIBRouteCounts []int
+	// unsignedKeys holds the keys under which the router has asked for unsigned routes.
+	unsignedKeys fallback.KeySet
 }
 
 func (h *harness) connect(asn uint32, bgpsec bool) *testPeer {
@@ -54,7 +58,8 @@ func (h *harness) connectWithRouterID(asn uint32, routerID netip.Addr, bgpsec bo
 	})
 	requireNoError(h.t, err)
 	h.t.Cleanup(speaker.Close)
-	p := &testPeer{t: h.t, asn: asn, bgpsec: bgpsec, speaker: speaker, routes: map[bgp.Prefix]receivedRoute{}, updateNumbers: map[bgp.Prefix]int{}}
+	p := &testPeer{t: h.t, asn: asn, bgpsec: bgpsec, features: h.peerFeatures, unsignedKeys: fallback.KeySet{},
+		speaker: speaker, routes: map[bgp.Prefix]receivedRoute{}, updateNumbers: map[bgp.Prefix]int{}}
 	_, err = speaker.AddPeer(bgp.PeerConfig{Address: h.config.Listen, ASN: h.config.ASN, HoldTime: 90 * time.Second, ConnectRetry: time.Second}, p)
 	requireNoError(h.t, err)
 	p.waitForSession(1)
@@ -64,7 +69,7 @@ func (h *harness) connectWithRouterID(asn uint32, routerID netip.Addr, bgpsec bo
 func (p *testPeer) LocalCapabilities() bgp.Capabilities {
 	all, bgpsec := selectFamilies(true), selectFamilies(p.bgpsec)
 	return bgp.Capabilities{
-		Families: all, BGPsecSend: bgpsec, BGPsecReceive: bgpsec, Markers: p.bgpsec,
+		Families: all, BGPsecSend: bgpsec, BGPsecReceive: bgpsec, Markers: p.bgpsec, Features: p.features,
 		GracefulRestart: true, RestartTime: time.Hour, RestartFamilies: all, ForwardingPreserved: all,
 	}
 }
@@ -93,6 +98,9 @@ func (p *testPeer) receive(message bgp.Message, encoding bgp.Encoding) error {
 	if message.Type == bgp.TypeRouteRefresh {
 		p.refreshCount++
 		return nil
+	}
+	if message.Type == bgp.TypeExtension {
+		return p.unsignedKeys.ApplyRequest(message.Body)
 	}
 	var update bgp.Update
 	if err := bgp.ParseUpdate(message.Body, encoding, &update); err != nil {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/rib"
@@ -38,8 +39,8 @@ func (r *router) isAdvertising() bool {
 }
 
 // deferAdvertising makes a restarted router learn its peers' routes before it sends any, since
-// its End-of-RIB makes them drop what it has not advertised again. Its first view can be older than
-// the one that it had, so it also waits for pending routes.
+// its End-of-RIB makes them drop what it has not advertised again. A standard cache can serve an
+// older view than the one that it had, so it also waits for pending routes.
 func (r *router) deferAdvertising(ctx context.Context) {
 	if r.restarted {
 		r.waitUntil(ctx, r.config.RestartTime.Duration()/2, func(tx *rib.ReadTx) bool {
@@ -50,4 +51,13 @@ func (r *router) deferAdvertising(ctx context.Context) {
 		})
 	}
 	close(r.advertising)
+}
+
+// computeViewWait returns how long the router waits for a view before it starts BGP. After a restart
+// its sessions must be back well before its peers stop retaining its routes.
+func (r *router) computeViewWait() time.Duration {
+	if r.restarted {
+		return min(r.config.ViewWait, r.config.RestartTime/3).Duration()
+	}
+	return r.config.ViewWait.Duration()
 }
