@@ -97,7 +97,7 @@ func (s *Speaker) AddPeer(config PeerConfig, handler Handler) (*Peer, error) {
 	}
 	s.goroutines.Go(func() {
 		defer close(p.stopped)
-		(&peerMachine{peer: p}).processEvents()
+		(&peerMachine{peer: p, bfd: bfdMonitor{peer: p}}).processEvents()
 		// Removing a TCP-MD5 key fails only if the listener is closed.
 		_ = s.setPeerAddresses(p, nil)
 	})

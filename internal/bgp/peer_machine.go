@@ -39,6 +39,8 @@ type peerEvent struct {
 type peerMachine struct {
 	peer    *Peer
 	workers sync.WaitGroup
+	// bfd is used by the worker of the current session, and after the last worker has ended.
+	bfd bfdMonitor
 
 	isDialing bool
 	// openSent is the outbound connection that awaits an OPEN. openConfirm is
@@ -83,6 +85,7 @@ func (m *peerMachine) processEvents() {
 		case <-m.peer.ctx.Done():
 			m.closeConnections(context.Cause(m.peer.ctx))
 			m.workers.Wait()
+			m.bfd.stopBFD()
 			m.peer.setState(StateIdle, false)
 			return
 		}
@@ -240,12 +243,8 @@ func (m *peerMachine) establishSession(h *handshake) error {
 	m.peer.setState(StateEstablished, false)
 	m.peer.logger.Info("BGP session established", "router_id", session.RemoteID)
 	m.workers.Go(func() {
-		var bfdRunner sync.WaitGroup
-		if m.peer.config.BFDInterval != 0 {
-			bfdRunner.Go(func() { m.peer.runBFD(session) })
-		}
+		m.bfd.watchSession(session)
 		session.Close(m.peer.handler.Serve(session))
-		bfdRunner.Wait()
 		m.peer.sendEvent(peerEvent{kind: eventServeReturned})
 		session.releaseConnection()
 	})
