@@ -151,6 +151,7 @@ func FuzzHandlePacket(f *testing.F) {
 		for ; len(stream) > 0; stream = stream[min(len(stream), packetLength):] {
 			if received, ok := parsePacket(stream); ok {
 				encoded := received.encode()
+				encoded[3] = stream[3] // A Length above packetLength is valid.
 				require.Equal(t, stream[:20], encoded[:20])
 				_ = m.handlePacket(received, now)
 			}

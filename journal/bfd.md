@@ -1,0 +1,50 @@
+# BFD: timers in a busy router
+
+## Problem
+
+BFD at 3 x 100 ms must stay up while a re-sign uses every core. A packet that is about 200 ms late
+makes the peer drop all routes of a healthy router. The Go scheduler has no priorities.
+
+## Options
+
+`BenchmarkBusyProcessors` runs 20 sessions for ten seconds with GOMAXPROCS=2, beside goroutines that
+hash and allocate. The table gives failed sessions in each of three runs, on a shared 32-core machine.
+The two designs ran one after the other, not alternately. The worker's runs were also pinned to two
+cores, so it had no idle core to use.
+
+| Busy goroutines per processor | 1 | 8 | 16 | 64 |
+|---|---|---|---|---|
+| In the router: woken only by a timer, polled socket, raw system calls, no lock or allocation (commit e613f76) | 0, 0, 0 | 2, 2, 2 | 10, 6, 16 | 20, 20, 20 |
+| In a worker process (chosen) | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+
+The wrong guess was that a goroutine woken by a timer always runs next. The likely cause, not traced:
+only the last of several timers that fire together gets that slot, and the others queue behind
+goroutines that each run for 10 ms. A first single run with 8 goroutines had no failure, which hid this.
+
+Not built: a goroutine blocked on the socket, which always joins a run queue; and a thread that keeps
+its processor while asleep, which would block garbage collection.
+
+The worker costs one process for a router that uses BFD. It also outlives a killed router for long
+enough to send AdminDown. In exchange BFD does not notice a router that is stopped with SIGSTOP, whose
+kernel routes still forward.
+
+Against BIRD 2.0, with three signing routers and BIRD all on two cores, BFD at 3 x 100 ms stayed up
+through the transfer and re-sign of 950,000 routes in three runs of three.
+
+## Sockets
+
+Each session binds the control port with SO_REUSEADDR and connects to port 0 of the peer. Linux then
+delivers by source address, so there is no demultiplexer, and one neighbour's flood fills only its own buffer.
+
+## Lifetime
+
+BFD first stopped with each BGP session, on the assumption that AdminDown is harmless (RFC 5882
+section 3.2). BIRD 2.0's log showed otherwise: it treats AdminDown as a failure, and with `bfd on` it
+ended a graceful restart a millisecond after it began. BFD now runs until the peer is removed. For a
+restart of the whole router, BIRD needs `bfd graceful`.
+
+## GTSM
+
+The listener also serves peers without GTSM, so it cannot have a minimum TTL. Setting one after
+`accept` is too late for messages that the kernel has already queued. The listener therefore saves
+each SYN (TCP_SAVE_SYN), and its TTL is checked before anything is read.
