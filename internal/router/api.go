@@ -25,6 +25,8 @@ func (r *router) registerAPI() {
 	mux.HandleFunc("GET "+api.PathTable, httpapi.AllowRead, r.handleTableDump)
 	mux.HandleFunc("GET "+api.PathTableMRT, httpapi.AllowRead, r.handleMRTExport)
 	mux.HandleFunc("POST "+api.PathTableMRT, operators, r.handleMRTImport)
+	mux.HandleFunc("GET "+api.PathPeerRoutes, httpapi.AllowRead, r.handlePeerRoutes)
+	httpapi.HandleJSON(mux, "POST "+api.PathPeerCommand, operators, r.handlePeerCommand)
 	httpapi.HandleJSON(mux, "POST "+api.PathOriginate, operators, r.handleOriginate)
 	httpapi.HandleQuery(mux, "POST "+api.PathRecordAll, operators, func(*http.Request) (struct{}, error) {
 		if r.config.Transitions.File == "" {

@@ -120,6 +120,9 @@ func (c *Config) validateTimers() error {
 	if holdTime != 0 && holdTime < 3*time.Second || holdTime > 65535*time.Second {
 		return fmt.Errorf("hold_time %s is invalid: expected 0s, or 3s to 65535s", holdTime)
 	}
+	if c.SendHoldTime <= *c.HoldTime {
+		return fmt.Errorf("send_hold_time %s must exceed hold_time %s (RFC 9687 section 4.4)", c.SendHoldTime, holdTime)
+	}
 	if restartTime < time.Second || restartTime > 4095*time.Second {
 		return fmt.Errorf("restart_time %s is invalid: expected 1s to 4095s", restartTime)
 	}

@@ -49,7 +49,7 @@ func (r *router) handleRouteQuery(request *http.Request) (api.RouteDetail, error
 	if !r.table.Read(func(tx *rib.ReadTx) {
 		for _, prefix := range prefixes {
 			if index, found := tx.FindPrefix(bgp.PrefixFrom(prefix), 0); found && (tx.GetBest(index).IsBest || len(prefixes) == 1) {
-				detail.Prefix, routes = prefix, copyRoutes(tx, index)
+				detail.Prefix, routes = prefix, r.copyRoutes(tx, index)
 				break
 			}
 		}
@@ -63,27 +63,39 @@ func (r *router) handleRouteQuery(request *http.Request) (api.RouteDetail, error
 	return detail, nil
 }
 
-func copyRoutes(tx *rib.ReadTx, index rib.Index) (routes []storedRoute) {
+func (r *router) copyRoutes(tx *rib.ReadTx, index rib.Index) (routes []storedRoute) {
 	for route := range tx.Routes(index) {
 		stored := storedRoute{
 			state: route.State, signatures: tx.AppendSignatures(nil, route),
 			result: api.Route{Peer: route.Source.Name(), Best: route.IsBest, Retained: route.IsRetained},
 		}
+		var sender *peer
+		if position := slices.IndexFunc(r.peers, func(p *peer) bool { return p.receiver.Source() == route.Source }); position >= 0 {
+			sender = r.peers[position]
+		}
+		stored.result.Reason = describeRejection(tx, route, sender)
 		tx.LoadAccepted(route.Path, &stored.Attributes)
 		routes = append(routes, stored)
 	}
 	return routes
 }
 
+// formatRouteState returns the name that the API gives to state.
+func (r *router) formatRouteState(state model.RouteState) string {
+	switch {
+	case state == model.RouteOriginInvalid:
+		return model.RouteInvalid.String()
+	case state == model.RouteValid && r.snapshot.Load().getFreshTime() <= 0:
+		return viewStale
+	}
+	return state.String()
+}
+
 func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *validationSnapshot) api.Route {
 	result := stored.result
-	result.State, result.OriginState = stored.state.String(), current.ValidateOrigin(prefix, stored.GetOriginASN(r.config.ASN)).String()
-	if stored.state == model.RouteOriginInvalid {
-		result.State = model.RouteInvalid.String()
-	} else if stored.state == model.RouteValid && current.getFreshTime() <= 0 {
-		result.State = viewStale
-	}
-	if stored.state != model.RouteLocal {
+	result.State, result.OriginState = r.formatRouteState(stored.state), current.ValidateOrigin(prefix, stored.GetOriginASN(r.config.ASN)).String()
+	result.CustomersOnly, result.Blackhole = stored.Flags&policy.FlagCustomersOnly != 0, stored.Flags&policy.FlagBlackhole != 0
+	if stored.state != model.RouteLocal && !result.Blackhole {
 		result.NextHop = netip.AddrFrom16(stored.NextHop.Address).Unmap()
 	}
 	result.LocalPref, result.Communities = stored.LocalPref, bgp.GetCommunities(stored.Transitive)

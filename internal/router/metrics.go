@@ -65,6 +65,12 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sink.emitGauge("attribute_sets", "Distinct sets of path attributes.", usage.AttributesCount)
 	sink.emitGauge("indexed_keys", "Keys in the index of routes by key.", usage.KeyCount)
 	sink.emitGauge("stored_signatures", "Signatures in Adj-RIB-In.", usage.SignatureCount)
+	if c.kernel.writer != nil {
+		writing := c.kernel.writer.GetStatus()
+		sink.emitCounter("kernel_writes", "Kernel routes replaced or removed.", writing.WriteCount)
+		sink.emitGauge("kernel_queued_prefixes", "Prefixes still to be written to the kernel.", writing.QueuedCount)
+		sink.emitGauge("unresolvable_next_hops", "Next hops whose routes are excluded from selection.", len(writing.UnresolvableNextHops))
+	}
 	for _, peer := range c.listPeers() {
 		sink.emitFlag("peer_established", "1 while the session is established.", !peer.EstablishedAt.IsZero(), "peer", peer.Name)
 		sink.emitGauge("peer_queued_prefixes", "Prefixes queued for the peer.", peer.QueuedCount, "peer", peer.Name)

@@ -2,9 +2,9 @@ package router
 
 import (
 	"cmp"
+	"iter"
 	"net/http"
 	"net/netip"
-	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
@@ -26,9 +26,9 @@ const importTimeout = time.Hour
 func (r *router) handleMRTImport(writer http.ResponseWriter, request *http.Request) {
 	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(importTimeout))
 	var counts api.ReceivedCounts
-	updates, err := mrt.ReadUpdates(request.Body)
+	dump, err := mrt.ReadDump(request.Body)
 	if err == nil {
-		counts, err = r.replaceImportedRoutes(updates)
+		counts, err = r.replaceImportedRoutes(dump.Updates())
 	}
 	if err != nil {
 		httpapi.WriteError(writer, httpapi.Errorf(http.StatusBadRequest, "%v", err))
@@ -37,8 +37,8 @@ func (r *router) handleMRTImport(writer http.ResponseWriter, request *http.Reque
 	httpapi.WriteJSON(writer, http.StatusOK, counts)
 }
 
-func (r *router) replaceImportedRoutes(updates [][]byte) (counts api.ReceivedCounts, err error) {
-	err = r.importer.ReplaceRoutes(mrt.UpdateEncoding, slices.Values(updates))
+func (r *router) replaceImportedRoutes(updates iter.Seq[[]byte]) (counts api.ReceivedCounts, err error) {
+	err = r.importer.ReplaceRoutes(mrt.UpdateEncoding, updates)
 	r.table.Read(func(tx *rib.ReadTx) { counts = summarizeReceived(tx.GetCounts(r.importer.Source()).States, false) })
 	return counts, err
 }

@@ -1,14 +1,12 @@
 package router
 
 import (
-	"bufio"
 	"cmp"
 	"fmt"
 	"net/http"
 	"net/netip"
 	"slices"
 	"strconv"
-	"strings"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
@@ -28,26 +26,12 @@ func loadOriginations(settings *Config) (originations []api.Origination, err err
 	if path == "" {
 		return originations, nil
 	}
-	file, err := config.OpenText(path)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = file.Close() }()
-	scanner := bufio.NewScanner(file)
-	for line := 1; scanner.Scan(); line++ {
-		text, _, _ := strings.Cut(scanner.Text(), "#")
-		if fields := strings.Fields(text); len(fields) > 0 {
-			origination, err := parseOrigination(fields)
-			if err != nil {
-				return nil, &config.InputError{File: path, Line: line, Err: err}
-			}
-			originations = append(originations, origination)
-		}
-	}
-	if err := scanner.Err(); err != nil {
-		return nil, config.NewFileError(path, err)
-	}
-	return originations, nil
+	err = config.ScanFields(path, func(fields []string) error {
+		origination, err := parseOrigination(fields)
+		originations = append(originations, origination)
+		return err
+	})
+	return originations, err
 }
 
 func parseOrigination(fields []string) (origination api.Origination, err error) {
@@ -117,6 +101,7 @@ func (r *router) originate(originations []api.Origination, cause transition.Caus
 }
 
 func (r *router) originateChunk(tx *rib.Tx, originations []api.Origination) error {
+	r.originationCount.Add(1)
 	for _, origination := range originations {
 		route := rib.Announcement{Prefix: bgp.PrefixFrom(origination.Prefix), State: model.RouteLocal}
 		if origination.Withdraw {

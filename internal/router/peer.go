@@ -180,11 +180,15 @@ func (p *peer) setSettings(settings *PeerConfig) {
 	p.receiver.SetImport(importPolicy, settings.MaxPrefixes)
 	if current := p.getLink(); current != nil {
 		current.sender.SetExport(exportPolicy)
+		if err := settings.checkBGPsecRequirement(current.session); err != nil {
+			current.session.Close(err)
+		}
 	}
 }
 
 // bindPolicy is called with policyMutex held.
 func (p *peer) bindPolicy() (*policy.Import, *policy.Export) {
+	p.description.IsDraining = p.router.peerStates.getState(p.config.Name).IsDraining
 	return p.router.config.GetPolicy(p.settings).Bind(p.description)
 }
 

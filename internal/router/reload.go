@@ -95,6 +95,9 @@ func (r *router) reloadConfig() error {
 func (r *router) applyConfig(next *loadedConfig) error {
 	previous := r.loaded
 	r.loaded = next
+	for _, warning := range next.ListWarnings() {
+		r.logger.Warn("setting adjusted", "reason", warning)
+	}
 	if next.KeyTableMiB > 0 {
 		p256.SetTableBudget(int(next.KeyTableMiB) << 20)
 	}

@@ -61,9 +61,12 @@ type router struct {
 	egress     *egress.Pipeline
 	recorder   recorder.Recorder
 	local      *rib.Source
-	// importer holds the routes of an MRT import. kernel is nil without kernel_table.
-	importer *ingress.Receiver
-	kernel   *kernelWriter
+	// importer holds the routes of an MRT import.
+	importer   *ingress.Receiver
+	kernel     kernel
+	peerStates peerStates
+	// originationCount rises with each change to the routes of local.
+	originationCount atomic.Uint64
 	// snapshot is replaced within a transaction and may be read outside one.
 	snapshot atomic.Pointer[validationSnapshot]
 	// appliedSnapshot follows snapshot once no route under a removed key is in use. The API shows its view.
@@ -109,12 +112,9 @@ func Run(ctx context.Context, configPath string) error {
 	r.registerAPI()
 	r.registerMetrics()
 	process.SetReloadHook(r.reloadConfig)
-	tasks := []func(context.Context) error{r.runSpeaker, r.followViews, r.monitorView}
+	tasks := []func(context.Context) error{r.runSpeaker, r.followViews, r.monitorView, r.followKernel, r.monitorRouting}
 	if loaded.BGPsec {
 		tasks = append(tasks, r.sendReports, r.answerProbes, r.runFallback)
-	}
-	if r.kernel != nil {
-		tasks = append(tasks, r.kernel.run, r.kernel.watchNetwork)
 	}
 	return process.Run(ctx, tasks...)
 }
@@ -151,9 +151,6 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 		tx.WatchDrainedKeys(r.drainSignal)
 		r.local = tx.AddSource("", false)
 		r.importer = r.ingress.AddReceiver(tx, importerName, false, r.logger.With("peer", importerName))
-		if config.KernelTable != 0 {
-			r.kernel = r.newKernelWriter(tx)
-		}
 	})
 	return r
 }
@@ -164,6 +161,12 @@ func (r *router) openFiles() (err error) {
 	}
 	r.signing.isMemberRevoked = r.isMemberRevoked()
 	r.restarted = detectRestart(r.config.DataDirectory.String())
+	if err := r.peerStates.loadFile(r.config.DataDirectory.String()); err != nil {
+		return err
+	}
+	if err := r.openKernel(); err != nil {
+		return err
+	}
 	return r.startRecording()
 }
 
@@ -174,4 +177,7 @@ func (r *router) close() {
 	})
 	r.table.Close()
 	r.recorder.Close()
+	if r.kernel.monitor != nil {
+		r.kernel.monitor.Close()
+	}
 }

@@ -17,7 +17,7 @@ var errRenegotiation = errors.New("renegotiating BGPsec")
 
 // runSpeaker starts BGP once the router can sign or has waited long enough, and stops it when ctx ends.
 func (r *router) runSpeaker(ctx context.Context) error {
-	r.waitUntil(ctx, r.config.ViewWait.Duration(), r.isReadyToValidate)
+	r.waitUntil(ctx, r.computeViewWait(), r.isReadyToValidate)
 	r.monitorSignal.notify()
 	defer r.stopSpeaker()
 	if err := r.startSpeaker(); err != nil {
@@ -59,7 +59,7 @@ func (r *router) connectPeers() error {
 		if r.speaker == nil || p.connector.Load() != nil {
 			continue
 		}
-		connector, err := r.speaker.AddPeer(p.config.getSpeakerConfig(r.config), p)
+		connector, err := r.speaker.AddPeer(p.getSpeakerConfig(), p)
 		if err != nil {
 			return fmt.Errorf("peer %q: %w", p.config.Name, err)
 		}

@@ -109,8 +109,10 @@ func (r *router) listPeers() []api.Peer {
 	for index, p := range configured {
 		if connector := p.connector.Load(); connector != nil {
 			status := connector.Status()
-			peers[index].State, peers[index].LastError = status.State, status.LastError
+			peers[index].State, peers[index].LastError, peers[index].BFDState = status.State, status.LastError, status.BFDState
 		}
+		state := r.peerStates.getState(p.config.Name)
+		peers[index].ShutDown, peers[index].Draining = state.IsShutDown, state.IsDraining
 	}
 	return peers
 }

@@ -96,6 +96,11 @@ type Route struct {
 	Best bool   `json:"best"`
 	// State is valid, stale, unsigned, pending, invalid, filtered or local.
 	State string `json:"state"`
+	// Reason says why the route takes no part in selection.
+	Reason string `json:"reason,omitempty"`
+	// CustomersOnly is the export class of a route that providers and peers do not get.
+	CustomersOnly bool `json:"customers_only,omitempty"`
+	Blackhole     bool `json:"blackhole,omitempty"`
 	// OriginState is valid, invalid or not-found (RFC 6811).
 	OriginState string     `json:"origin_state"`
 	Retained    bool       `json:"retained,omitempty"`
@@ -143,4 +148,9 @@ type Peer struct {
 	QueuedCount      int            `json:"queued_count"`
 	UpdatesReceived  uint64         `json:"updates_received"`
 	PrefixesSent     uint64         `json:"prefixes_sent"`
+	// ShutDown and Draining are set by a PeerCommand.
+	ShutDown bool `json:"shut_down,omitempty"`
+	Draining bool `json:"draining,omitempty"`
+	// BFDState is down, init, up or unavailable, or empty without BFD.
+	BFDState string `json:"bfd_state,omitempty"`
 }

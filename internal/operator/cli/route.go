@@ -2,16 +2,12 @@ package cli
 
 import (
 	"cmp"
-	"compress/bzip2"
-	"compress/gzip"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"pathseal.example/pathseal/internal/bgp/mrt"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
@@ -64,7 +60,7 @@ func showRoutes(command *cobra.Command, router *fleet.Endpoint, arguments []stri
 }
 
 func formatRouteDetail(output *textOutput, route api.Route) {
-	marker, source := " ", "originated here"
+	marker, source := " ", "originated here, origin "+route.OriginState
 	if route.Best {
 		marker = "*"
 	}
@@ -88,6 +84,17 @@ func formatRouteDetail(output *textOutput, route api.Route) {
 		}
 		output.addRow(network, key, hop.Result)
 	}
+	if route.Reason != "" {
+		output.addLine("  not used: %s", route.Reason)
+	}
+	if route.Blackhole {
+		output.addLine("  blackhole")
+	} else if route.NextHop.IsValid() {
+		output.addLine("  next hop %s", route.NextHop)
+	}
+	if route.CustomersOnly {
+		output.addLine("  not for providers and peers")
+	}
 }
 
 func showRouteSummary(command *cobra.Command, router *fleet.Endpoint, _ []string) error {
@@ -102,6 +109,7 @@ func showRouteSummary(command *cobra.Command, router *fleet.Endpoint, _ []string
 		output.addRow("unsigned", summary.Best.Unsigned, summary.Received.Unsigned)
 		output.addRow("pending", emptyCell, summary.Received.Pending)
 		output.addRow("invalid", emptyCell, summary.Received.Invalid)
+		output.addRow("filtered", emptyCell, summary.Received.Filtered)
 		output.addRow("local", summary.Best.Local, emptyCell)
 	})
 }
@@ -122,45 +130,21 @@ func exportRoutes(command *cobra.Command, router *fleet.Endpoint, arguments []st
 }
 
 func importRoutes(command *cobra.Command, router *fleet.Endpoint, arguments []string) error {
-	path := arguments[0]
-	file, err := os.Open(path)
+	dump, err := mrt.ReadFile(arguments[0])
 	if err != nil {
-		return config.NewFileError(path, err)
+		return config.NewFileError(arguments[0], err)
 	}
-	defer func() { _ = file.Close() }()
-	var dump io.Reader = file
-	switch filepath.Ext(path) {
-	case ".bz2":
-		dump = bzip2.NewReader(file)
-	case ".gz":
-		if dump, err = gzip.NewReader(file); err != nil {
-			return config.NewFileError(path, err)
-		}
-	}
-	var counts api.ReceivedCounts
-	if err := router.Upload(command.Context(), api.PathTableMRT, dump, &counts); err != nil {
+	result := struct {
+		api.ReceivedCounts
+		Skipped map[string]int `json:"skipped"`
+	}{Skipped: dump.SkippedCounts}
+	if err := router.Upload(command.Context(), api.PathTableMRT, dump.NewReader(), &result.ReceivedCounts); err != nil {
 		return err
 	}
-	return printResult(command, counts, func(output *textOutput) {
-		output.addLine("Imported %d routes at %s; %d more have an invalid origin.", counts.Unsigned, router, counts.Invalid)
-	})
-}
-
-func newPeerCommand() *cobra.Command {
-	return newGroupCommand("peer", "Inspect BGP sessions", newRouterQueryCommand("list ROUTER", "List a router's BGP sessions", 1, listPeers))
-}
-
-func listPeers(command *cobra.Command, router *fleet.Endpoint, _ []string) error {
-	peers := []api.Peer{}
-	if err := router.Get(command.Context(), api.PathPeers, &peers); err != nil {
-		return err
-	}
-	return printResult(command, peers, func(output *textOutput) {
-		output.addRow("PEER", "ASN", "ROLE", "STATE", "ESTABLISHED", "BGPSEC", "SIGNED", "UNSIGNED", "PENDING", "INVALID", "ADVERTISED", "LAST ERROR")
-		for _, peer := range peers {
-			received := peer.Received
-			output.addRow(peer.Name, peer.ASN, peer.Role, peer.State, formatRelativeTime(peer.EstablishedAt), formatYesNo(peer.BGPsec),
-				received.Valid+received.Stale, received.Unsigned, received.Pending, received.Invalid, peer.AdvertisedCount, cmp.Or(peer.LastError, emptyCell))
+	return printResult(command, result, func(output *textOutput) {
+		output.addLine("Imported %d routes at %s; %d more have an invalid origin.", result.Unsigned, router, result.Invalid)
+		if len(dump.SkippedCounts) > 0 {
+			output.addLine("Skipped entries: %s.", dump.FormatSkippedCounts())
 		}
 	})
 }
@@ -188,5 +172,6 @@ func showView(command *cobra.Command, router *fleet.Endpoint, _ []string) error 
 		for _, cache := range view.Caches {
 			output.addRow(cache.Address, formatYesNo(cache.Connected), formatYesNo(cache.Selected), cmp.Or(cache.LastError, emptyCell))
 		}
+		addViewSources(output, view)
 	})
 }

@@ -1,16 +1,17 @@
-// Package fib owns the routes that a router installs in the Linux kernel.
+// Package fib owns a router's use of the Linux kernel's routing: the state of links, the resolution
+// of BGP next hops, and the installed routes.
 package fib
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
-	"os"
-	"sync"
+	"slices"
 
-	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"pathseal.example/pathseal/internal/bgp"
 )
 
 const (
@@ -18,106 +19,139 @@ const (
 	Protocol = 201
 	// Metric is above those of connected and default static routes, which therefore win.
 	Metric = 2010
+
+	// requestsPerWrite is small enough for the errors of all requests to fit in a default socket buffer.
+	requestsPerWrite = 128
 )
+
+// Gateway is where the kernel sends the traffic of a route. The zero value means no route.
+type Gateway struct {
+	Address     netip.Addr
+	Interface   uint32
+	IsBlackhole bool
+	// isOnLink is true if Address is in no subnet of Interface.
+	isOnLink bool
+	// generation changes whenever the kernel may have flushed the routes through Interface.
+	generation uint32
+}
+
+// Route is a request to point Prefix at Gateway, or to remove its route.
+type Route struct {
+	Prefix  bgp.Prefix
+	Gateway Gateway
+}
 
 // Table is a kernel routing table. It is not safe for concurrent use.
 type Table struct {
-	handle *netlink.Handle
-	id     int
+	descriptor int
+	id         uint32
+	requests   []byte
 }
 
 // Open opens the table with the given number; 254 is the main one.
 func Open(id uint32) (*Table, error) {
-	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
-	return &Table{handle, int(id)}, err
+	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
+	return &Table{descriptor: descriptor, id: id}, err
 }
 
 // Close leaves the routes in the kernel, so that forwarding continues during a restart.
-func (t *Table) Close() { t.handle.Close() }
+func (t *Table) Close() { _ = unix.Close(t.descriptor) }
 
-func (t *Table) newRoute(prefix netip.Prefix) *netlink.Route {
-	destination := &net.IPNet{IP: prefix.Addr().AsSlice(), Mask: net.CIDRMask(prefix.Bits(), prefix.Addr().BitLen())}
-	return &netlink.Route{Dst: destination, Table: t.id, Protocol: Protocol, Priority: Metric}
-}
-
-// Replace atomically points prefix at nextHop. A next hop that is not on a connected
-// network, such as that of an iBGP peer, is resolved through the kernel's routes.
-func (t *Table) Replace(prefix netip.Prefix, nextHop netip.Addr) error {
-	if nextHop.Is4() != prefix.Addr().Is4() {
-		return fmt.Errorf("route %s has the next hop %s of another address family", prefix, nextHop)
-	}
-	route := t.newRoute(prefix)
-	route.Gw = nextHop.AsSlice()
-	err := t.handle.RouteReplace(route)
-	if errors.Is(err, unix.ENETUNREACH) || errors.Is(err, unix.EHOSTUNREACH) {
-		if resolved, lookupErr := t.handle.RouteGet(route.Gw); lookupErr == nil && len(resolved) > 0 && resolved[0].Gw != nil {
-			route.Gw, route.LinkIndex = resolved[0].Gw, resolved[0].LinkIndex
-			err = t.handle.RouteReplace(route)
+// Write replaces or removes each route atomically, and calls onRefused for those that the kernel refuses.
+func (t *Table) Write(routes []Route, onRefused func(index int, err error)) {
+	for start := 0; start < len(routes); start += requestsPerWrite {
+		end := min(start+requestsPerWrite, len(routes))
+		t.requests = t.requests[:0]
+		for index := start; index < end; index++ {
+			t.appendRequest(&routes[index], uint32(index))
+		}
+		_, err := unix.Write(t.descriptor, t.requests)
+		if err == nil {
+			err = t.readErrors(routes, onRefused)
+		}
+		for index := start; err != nil && index < end; index++ {
+			onRefused(index, err)
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("route %s via %s: %w", prefix, nextHop, err)
-	}
-	return nil
 }
 
-// Remove deletes the route to prefix, if there is one.
-func (t *Table) Remove(prefix netip.Prefix) error {
-	if err := t.handle.RouteDel(t.newRoute(prefix)); err != nil && !errors.Is(err, unix.ESRCH) {
-		return fmt.Errorf("removing route %s: %w", prefix, err)
+// readErrors does not wait: the kernel handles requests within the write, and answers only those that fail.
+func (t *Table) readErrors(routes []Route, onRefused func(index int, err error)) (overflowErr error) {
+	for reply := make([]byte, unix.NLMSG_HDRLEN+4); ; {
+		_, _, err := unix.Recvfrom(t.descriptor, reply, unix.MSG_DONTWAIT)
+		switch {
+		case errors.Is(err, unix.EAGAIN):
+			return overflowErr
+		case errors.Is(err, unix.ENOBUFS):
+			overflowErr = err
+			continue
+		case err != nil:
+			return err
+		}
+		index := int(binary.NativeEndian.Uint32(reply[8:]))
+		errno := unix.Errno(-binary.NativeEndian.Uint32(reply[unix.NLMSG_HDRLEN:]))
+		if index < len(routes) && (errno != unix.ESRCH || routes[index].Gateway != Gateway{}) {
+			onRefused(index, fmt.Errorf("route %s: %w", routes[index].Prefix, errno))
+		}
 	}
-	return nil
+}
+
+func getAddressFamily(address netip.Addr) byte {
+	if address.Is4() {
+		return unix.AF_INET
+	}
+	return unix.AF_INET6
+}
+
+func (t *Table) appendRequest(route *Route, sequence uint32) {
+	order, gateway, destination := binary.NativeEndian, &route.Gateway, route.Prefix.Netip().Addr()
+	messageType, flags := uint16(unix.RTM_NEWROUTE), uint16(unix.NLM_F_REQUEST|unix.NLM_F_CREATE|unix.NLM_F_REPLACE)
+	routeType, routeFlags := byte(unix.RTN_UNICAST), uint32(0)
+	switch {
+	case *gateway == Gateway{}:
+		messageType, flags, routeType = unix.RTM_DELROUTE, unix.NLM_F_REQUEST, unix.RTN_UNSPEC
+	case gateway.IsBlackhole:
+		routeType = unix.RTN_BLACKHOLE
+	case gateway.isOnLink:
+		routeFlags = unix.RTNH_F_ONLINK
+	}
+	start := len(t.requests)
+	dst := order.AppendUint16(order.AppendUint16(order.AppendUint32(t.requests, 0), messageType), flags) // struct nlmsghdr
+	dst = order.AppendUint32(order.AppendUint32(dst, sequence), 0)
+	dst = append(dst, getAddressFamily(destination), route.Prefix.Bits, 0, 0, unix.RT_TABLE_UNSPEC, Protocol, unix.RT_SCOPE_UNIVERSE, routeType) // struct rtmsg
+	dst = appendAddress(appendAttributeHeader(order.AppendUint32(dst, routeFlags), unix.RTA_DST, destination.BitLen()/8), destination)
+	dst = order.AppendUint32(appendAttributeHeader(dst, unix.RTA_TABLE, 4), t.id)
+	dst = order.AppendUint32(appendAttributeHeader(dst, unix.RTA_PRIORITY, 4), Metric)
+	if size := gateway.Address.BitLen() / 8; size > 0 {
+		dst = order.AppendUint32(appendAttributeHeader(dst, unix.RTA_OIF, 4), gateway.Interface)
+		if gateway.Address.Is4() == destination.Is4() {
+			dst = appendAddress(appendAttributeHeader(dst, unix.RTA_GATEWAY, size), gateway.Address)
+		} else {
+			dst = order.AppendUint16(appendAttributeHeader(dst, unix.RTA_VIA, 2+size), uint16(getAddressFamily(gateway.Address)))
+			dst = append(appendAddress(dst, gateway.Address), 0, 0)
+		}
+	}
+	order.PutUint32(dst[start:], uint32(len(dst)-start))
+	t.requests = dst
+}
+
+func appendAttributeHeader(dst []byte, attributeType uint16, size int) []byte {
+	return binary.NativeEndian.AppendUint16(binary.NativeEndian.AppendUint16(dst, uint16(unix.SizeofRtAttr+size)), attributeType)
+}
+
+func appendAddress(dst []byte, address netip.Addr) []byte {
+	octets := address.As16()
+	return append(dst, octets[16-address.BitLen()/8:]...)
 }
 
 // ListPrefixes returns the prefixes of the routes that this or an earlier process installed.
 func (t *Table) ListPrefixes() (prefixes []netip.Prefix, err error) {
-	filter := &netlink.Route{Table: t.id, Protocol: Protocol}
-	err = t.handle.RouteListFilteredIter(netlink.FAMILY_ALL, filter, netlink.RT_FILTER_TABLE|netlink.RT_FILTER_PROTOCOL, func(route netlink.Route) bool {
-		address, _ := netip.AddrFromSlice(route.Dst.IP)
-		if route.Family == netlink.FAMILY_V4 {
-			address = address.Unmap()
-		}
-		bits, _ := route.Dst.Mask.Size()
-		prefixes = append(prefixes, netip.PrefixFrom(address, bits))
-		return true
-	})
-	return prefixes, err
-}
-
-// WatchNetwork calls notify, until done is closed, whenever a link, an address or a route of another
-// protocol changes. Any of these can make the kernel drop routes silently, or change how a next hop resolves.
-func WatchNetwork(done <-chan struct{}, notify func()) error {
-	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
-	if err != nil {
-		return err
-	}
-	socket := os.NewFile(uintptr(descriptor), "netlink")
-	// The filter drops the echo of Pathseal's own routes, which would overflow the socket. It reads
-	// rtm_protocol only in route messages; the low octet of nlmsg_type comes first on amd64 and arm64.
-	filter := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 4},
-		{Code: unix.BPF_JMP | unix.BPF_JGE, K: unix.RTM_NEWROUTE, Jf: 3},
-		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: unix.NLMSG_HDRLEN + 5},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: Protocol, Jf: 1},
-		{Code: unix.BPF_RET, K: 0},
-		{Code: unix.BPF_RET, K: unix.NLMSG_HDRLEN},
-	}
-	groups := unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV6_IFADDR | unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV6_ROUTE
-	if err := errors.Join(
-		unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}),
-		unix.Bind(descriptor, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: uint32(groups)}),
-	); err != nil {
-		return errors.Join(err, socket.Close())
-	}
-	var reader sync.WaitGroup
-	defer reader.Wait()
-	reader.Go(func() {
-		for buffer := make([]byte, unix.NLMSG_HDRLEN); ; notify() {
-			if _, err := socket.Read(buffer); err != nil && !errors.Is(err, unix.ENOBUFS) {
-				return
+	err = dumpRoutes(func(body []byte) {
+		if body[protocolOffset] == Protocol {
+			if prefix, paths := parseRoute(body); slices.ContainsFunc(paths, func(p path) bool { return p.table == t.id }) {
+				prefixes = append(prefixes, prefix)
 			}
 		}
 	})
-	<-done
-	return socket.Close()
+	return prefixes, err
 }

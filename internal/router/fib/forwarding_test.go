@@ -116,6 +116,7 @@ func enableKernelTable(t *testing.T, path string, number int) {
 	settings.KernelTable = 254
 	for index := range settings.Peers {
 		peer := &settings.Peers[index]
+		peer.Multihop = true // The sessions run over the bridge.
 		addresses := formatLinkAddresses(number, int(peer.ASN-64500))
 		peer.NextHopIPv4, peer.NextHopIPv6 = netip.MustParsePrefix(addresses[0]).Addr(), netip.MustParsePrefix(addresses[1]).Addr()
 	}

@@ -24,12 +24,16 @@ const (
 	FlagLocalPref
 	// FlagSignedOrigin marks a route without hops that an iBGP peer with BGPsec originated.
 	FlagSignedOrigin
+	// flagFromPathsealV010 and flagFromPathseal record the sender's Implementation, which may be
+	// another by the time that a route retained by graceful restart is imported again.
+	flagFromPathsealV010
+	flagFromPathseal
 )
 
 // The flags that an import or an origination adds.
 const (
 	// FlagNoExport and FlagNoAdvertise mirror the well-known communities.
-	FlagNoExport Flags = 1 << (iota + 3)
+	FlagNoExport Flags = 1 << (iota + 5)
 	FlagNoAdvertise
 	// FlagCustomersOnly is the export class of a route that must not reach a provider or a peer.
 	FlagCustomersOnly

@@ -31,6 +31,14 @@ func (i *Import) UsesOriginState() bool { return i.settings.Chain.usesOriginStat
 // Describe returns the text of a reason that Decide has returned.
 func (i *Import) Describe(reason Reason) string { return i.settings.Chain.describe(reason) }
 
+// GetSenderFlags returns the flags that every route received on the session must have.
+func (i *Import) GetSenderFlags() Flags {
+	if i.Role != RoleInternal {
+		return 0
+	}
+	return [...]Flags{ImplementationPathsealV010: flagFromPathsealV010, ImplementationPathseal: flagFromPathseal}[i.session.Implementation]
+}
+
 // SelectNextHop returns the next hop of a received route. linkLocal is the second address of an
 // IPv6 next hop (RFC 2545), if there is one.
 func (i *Import) SelectNextHop(family bgp.Family, address, linkLocal netip.Addr) NextHop {

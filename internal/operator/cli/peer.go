@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/operator/fleet"
+)
+
+func newPeerCommand() *cobra.Command {
+	return newGroupCommand("peer", "Inspect and control BGP sessions",
+		newRouterQueryCommand("list ROUTER", "List a router's BGP sessions", 1, listPeers),
+		newPeerRoutesCommand(api.PeerRoutesReceived, "List a peer's routes as they were received"),
+		newPeerRoutesCommand(api.PeerRoutesRejected, "List a peer's unused routes, each with the reason"),
+		newPeerRoutesCommand(api.PeerRoutesAdvertised, "List the routes sent to a peer, after export policy"),
+		newPeerActionCommand(api.PeerActionDrain, "Move traffic off a session that stays up (RFC 8326), until 'peer enable'", "Draining"),
+		newPeerActionCommand(api.PeerActionShutdown, "Close a session and keep it closed, until 'peer enable'", "Shut down"),
+		newPeerActionCommand(api.PeerActionEnable, "End a drain, a shutdown or a refusal after max_prefixes", "Enabled"),
+		newPeerActionCommand(api.PeerActionReset, "Close a session, drop its routes and connect again", "Reset"))
+}
+
+func newPeerActionCommand(action, summary, verb string) *cobra.Command {
+	request := api.PeerCommand{Action: action}
+	command := newRouterQueryCommand(action+" ROUTER PEER", summary, 2, func(command *cobra.Command, router *fleet.Endpoint, arguments []string) error {
+		request.Peer = arguments[0]
+		if err := router.Post(command.Context(), api.PathPeerCommand, request, nil); err != nil {
+			return err
+		}
+		return printResult(command, request, func(output *textOutput) { output.addLine("%s peer %q at %s.", verb, request.Peer, router) })
+	})
+	if action == api.PeerActionShutdown || action == api.PeerActionReset {
+		command.Flags().StringVar(&request.Message, "message", "", "`TEXT` of at most 255 bytes for the peer's operator")
+	}
+	return command
+}
+
+func newPeerRoutesCommand(kind, summary string) *cobra.Command {
+	command := newRouterQueryCommand(kind+" ROUTER PEER [COVERING_PREFIX]", summary, 2, func(command *cobra.Command, router *fleet.Endpoint, arguments []string) error {
+		routes, err := fetchPeerRoutes(command, router, url.Values{"kind": {kind}, "peer": arguments[:1], "within": arguments[1:]})
+		if err != nil {
+			return err
+		}
+		return printResult(command, routes, func(output *textOutput) { formatPeerRoutes(output, routes) })
+	})
+	command.Args = cobra.RangeArgs(2, 3)
+	return command
+}
+
+func fetchPeerRoutes(command *cobra.Command, router *fleet.Endpoint, query url.Values) ([]api.PeerRoute, error) {
+	stream, err := router.OpenStream(command.Context(), api.PathPeerRoutes+"?"+query.Encode())
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = stream.Close() }()
+	for routes, decoder := []api.PeerRoute{}, json.NewDecoder(stream); ; {
+		var route api.PeerRoute
+		if err := decoder.Decode(&route); errors.Is(err, io.EOF) {
+			slices.SortFunc(routes, func(left, right api.PeerRoute) int { return left.Prefix.Compare(right.Prefix) })
+			return routes, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("reading the routes from %s: %w", router, err)
+		}
+		routes = append(routes, route)
+	}
+}
+
+func formatPeerRoutes(output *textOutput, routes []api.PeerRoute) {
+	output.addRow("PREFIX", "STATE", "BEST", "NEXT HOP", "MED", "AS PATH", "COMMUNITIES", "REASON")
+	for index := range routes {
+		route, med := &routes[index], emptyCell
+		if route.MED != nil {
+			med = strconv.FormatUint(uint64(*route.MED), 10)
+		}
+		output.addRow(route.Prefix, route.State, formatYesNo(route.Best), route.NextHop, med, cmp.Or(strings.Trim(fmt.Sprint(route.ASPath), "[]"), emptyCell),
+			cmp.Or(strings.Join(route.Communities, " "), emptyCell), cmp.Or(route.Reason, emptyCell))
+	}
+}
+
+func listPeers(command *cobra.Command, router *fleet.Endpoint, _ []string) error {
+	peers := []api.Peer{}
+	if err := router.Get(command.Context(), api.PathPeers, &peers); err != nil {
+		return err
+	}
+	return printResult(command, peers, func(output *textOutput) {
+		output.addRow("PEER", "ASN", "ROLE", "STATE", "ESTABLISHED", "BGPSEC", "SIGNED", "UNSIGNED", "PENDING", "INVALID", "FILTERED", "ADVERTISED", "LAST ERROR")
+		for _, peer := range peers {
+			received, state := peer.Received, peer.State
+			if peer.ShutDown {
+				state = "shutdown"
+			} else if peer.Draining {
+				state += ",draining"
+			}
+			output.addRow(peer.Name, peer.ASN, peer.Role, state, formatRelativeTime(peer.EstablishedAt), formatYesNo(peer.BGPsec), received.Valid+received.Stale,
+				received.Unsigned, received.Pending, received.Invalid, received.Filtered, peer.AdvertisedCount, cmp.Or(peer.LastError, emptyCell))
+		}
+	})
+}

@@ -1,0 +1,100 @@
+package fib
+
+import (
+	"encoding/binary"
+	"iter"
+	"net/netip"
+
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+)
+
+// protocolOffset is that of rtm_protocol in the body of a route message.
+const protocolOffset = 5
+
+// attributeNexthopID is RTA_NH_ID of linux/rtnetlink.h.
+const attributeNexthopID = 30
+
+// path is one next hop of a kernel route.
+type path struct {
+	// gateway is the zero Addr for a destination on the link.
+	gateway        netip.Addr
+	interfaceIndex uint32
+	table, metric  uint32
+	routeType      uint8
+	isOnLink       bool
+	// objectID is that of the nexthop object to which the route refers, or zero.
+	objectID uint32
+}
+
+// dumpRoutes calls visit with the body of each route message. It leaves the parsing to visit,
+// because most of a full table is skipped.
+func dumpRoutes(visit func(body []byte)) error {
+	request := nl.NewNetlinkRequest(unix.RTM_GETROUTE, unix.NLM_F_DUMP)
+	request.AddData(&nl.RtMsg{})
+	return request.ExecuteIter(unix.NETLINK_ROUTE, unix.RTM_NEWROUTE, func(body []byte) bool {
+		visit(body)
+		return true
+	})
+}
+
+// splitRecords yields the attributes or multipath next hops in data, each of which starts with its 16-bit length.
+func splitRecords(data []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for len(data) >= unix.SizeofRtAttr {
+			length := int(binary.NativeEndian.Uint16(data))
+			if length < unix.SizeofRtAttr || length > len(data) || !yield(data[:length]) {
+				return
+			}
+			data = data[min((length+3)&^3, len(data)):]
+		}
+	}
+}
+
+// parseRoute returns no paths for a route of another family, a cached route or a source-specific one.
+func parseRoute(body []byte) (prefix netip.Prefix, paths []path) {
+	header, destination := nl.DeserializeRtMsg(body), netip.IPv6Unspecified()
+	if header.Family != unix.AF_INET && header.Family != unix.AF_INET6 || header.Flags&unix.RTM_F_CLONED != 0 || header.Src_len > 0 {
+		return prefix, nil
+	}
+	if header.Family == unix.AF_INET {
+		destination = netip.IPv4Unspecified()
+	}
+	common := path{routeType: header.Type, isOnLink: header.Flags&unix.RTNH_F_ONLINK != 0}
+	multipath := common.parseAttributes(body[unix.SizeofRtMsg:], &destination)
+	for record := range splitRecords(multipath) {
+		member := common
+		member.isOnLink, member.interfaceIndex = record[2]&unix.RTNH_F_ONLINK != 0, binary.NativeEndian.Uint32(record[4:])
+		member.parseAttributes(record[unix.SizeofRtNexthop:], &destination)
+		paths = append(paths, member)
+	}
+	if paths == nil {
+		paths = []path{common}
+	}
+	return netip.PrefixFrom(destination, int(header.Dst_len)), paths
+}
+
+func (p *path) parseAttributes(data []byte, destination *netip.Addr) (multipath []byte) {
+	order := binary.NativeEndian
+	for record := range splitRecords(data) {
+		switch value := record[unix.SizeofRtAttr:]; order.Uint16(record[2:]) &^ unix.NLA_F_NESTED {
+		case unix.RTA_DST:
+			*destination, _ = netip.AddrFromSlice(value)
+		case unix.RTA_GATEWAY:
+			p.gateway, _ = netip.AddrFromSlice(value)
+		case unix.RTA_VIA:
+			p.gateway, _ = netip.AddrFromSlice(value[2:])
+		case unix.RTA_OIF:
+			p.interfaceIndex = order.Uint32(value)
+		case unix.RTA_TABLE:
+			p.table = order.Uint32(value)
+		case unix.RTA_PRIORITY:
+			p.metric = order.Uint32(value)
+		case attributeNexthopID:
+			p.objectID = order.Uint32(value)
+		case unix.RTA_MULTIPATH:
+			multipath = value
+		}
+	}
+	return multipath
+}

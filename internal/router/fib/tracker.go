@@ -1,0 +1,157 @@
+package fib
+
+import (
+	"context"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gaissmai/bart"
+
+	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/rib"
+)
+
+const (
+	nextHopsPerTransaction = 64
+	// pollInterval separates resolutions while a change to a BGP route would give no signal.
+	pollInterval = 250 * time.Millisecond
+)
+
+// tracker keeps the gateway of every next hop in the table. It implements rib.NextHopTracker.
+type tracker struct {
+	table   *rib.Table
+	monitor *Monitor
+	signal  chan struct{}
+
+	// mutex guards the remaining fields. It is taken within a transaction, and before that of monitor.
+	mutex    sync.Mutex
+	nextHops map[policy.NextHop]trackedNextHop
+	// indirect holds the addresses of the next hops whose resolution depends on BGP routes.
+	indirect *bart.Lite
+}
+
+type trackedNextHop struct {
+	resolution
+	// isNew is true until the table has been told the result of a recursive resolution.
+	isNew bool
+}
+
+// OnNextHopAdded answers from the kernel's routes alone, because the table cannot be read here.
+func (t *tracker) OnNextHopAdded(nextHop policy.NextHop) (isResolvable bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	added := trackedNextHop{t.monitor.resolve(nextHop, nil), true}
+	t.nextHops[nextHop] = added
+	notify.Send(t.signal)
+	return added.gateway != Gateway{}
+}
+
+// OnNextHopRemoved forgets a next hop.
+func (t *tracker) OnNextHopRemoved(nextHop policy.NextHop) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.nextHops, nextHop)
+}
+
+// run resolves all next hops again after each signal. onMoved gets those that stay resolvable through another gateway.
+func (t *tracker) run(ctx context.Context, isWriterStarted func() bool, onMoved func([]policy.NextHop)) {
+	for {
+		startedAt := time.Now()
+		resolvability, moved, needsPolling := t.resolveAll()
+		// A peer that keeps sending new next hops gets at most half of a core.
+		pause := time.After(time.Since(startedAt))
+		if len(resolvability) > 0 {
+			t.table.SetNextHopsResolvable(resolvability)
+		}
+		if len(moved) > 0 {
+			onMoved(moved)
+		}
+		var pollTimeout <-chan time.Time
+		if needsPolling || !isWriterStarted() {
+			pollTimeout = time.After(pollInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-t.signal:
+			<-pause
+		case <-pollTimeout:
+		}
+	}
+}
+
+func (t *tracker) resolveAll() (resolvability map[policy.NextHop]bool, moved []policy.NextHop, needsPolling bool) {
+	t.mutex.Lock()
+	nextHops := slices.Collect(maps.Keys(t.nextHops))
+	t.mutex.Unlock()
+	resolvability, indirect := map[policy.NextHop]bool{}, &bart.Lite{}
+	for chunk := range slices.Chunk(nextHops, nextHopsPerTransaction) {
+		t.table.Read(func(tx *rib.ReadTx) {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			for _, nextHop := range chunk {
+				previous, isTracked := t.nextHops[nextHop]
+				if !isTracked {
+					continue
+				}
+				current := t.monitor.resolve(nextHop, func(prefix bgp.Prefix) []policy.NextHop { return listUsableNextHops(tx, prefix) })
+				t.nextHops[nextHop], needsPolling = trackedNextHop{resolution: current}, needsPolling || current.usesAlternative
+				wasResolvable, isResolvable := previous.gateway != Gateway{}, current.gateway != Gateway{}
+				if previous.isNew || wasResolvable != isResolvable {
+					resolvability[nextHop] = isResolvable
+				}
+				if wasResolvable && isResolvable && previous.gateway != current.gateway {
+					moved = append(moved, nextHop)
+				}
+				if address := nextHop.GetAddress(); current.isIndirect {
+					indirect.Insert(netip.PrefixFrom(address, address.BitLen()))
+					// Until indirect is stored, the writer does not signal changes that cover the address.
+					needsPolling = needsPolling || !t.indirect.Contains(address)
+				}
+			}
+		})
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.indirect = indirect
+	return resolvability, moved, needsPolling
+}
+
+func listUsableNextHops(tx *rib.ReadTx, prefix bgp.Prefix) (nextHops []policy.NextHop) {
+	index, found := tx.FindPrefix(prefix, 0)
+	if !found {
+		return nil
+	}
+	for route := range tx.Routes(index) {
+		if route.IsBest {
+			nextHops = slices.Insert(nextHops, 0, tx.GetHeader(route.Path).NextHop)
+		} else if route.State.IsUsable() {
+			nextHops = append(nextHops, tx.GetHeader(route.Path).NextHop)
+		}
+	}
+	return nextHops
+}
+
+// appendRoutes appends the kernel routes that the selected routes to indexes require.
+func (t *tracker) appendRoutes(dst []Route, tx *rib.ReadTx, indexes []rib.Index) []Route {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, index := range indexes {
+		route := Route{Prefix: tx.GetPrefix(index)}
+		if best := tx.GetBest(index); best.IsBest {
+			header := tx.GetHeader(best.Path)
+			route.Gateway = t.nextHops[header.NextHop].gateway
+			route.Gateway.IsBlackhole = header.Flags&policy.FlagBlackhole != 0
+		}
+		if t.indirect.Size() > 0 && t.indirect.OverlapsPrefix(route.Prefix.Netip()) {
+			notify.Send(t.signal)
+		}
+		dst = append(dst, route)
+	}
+	return dst
+}

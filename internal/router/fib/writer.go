@@ -1,0 +1,215 @@
+package fib
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gaissmai/bart"
+
+	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/rib"
+)
+
+const (
+	batchSize = 1024
+	// retryDelay passes before refused routes are tried again.
+	retryDelay = 30 * time.Second
+)
+
+// Writer keeps a kernel routing table equal to the selected routes, and tells the table which next
+// hops are resolvable. A re-sign does not touch the kernel.
+type Writer struct {
+	tracker     tracker
+	table       *rib.Table
+	logger      *slog.Logger
+	signal      chan struct{}
+	retrySignal chan struct{}
+	isStarted   atomic.Bool
+	writeCount  atomic.Uint64
+	// indexes and routes are the buffers of writeBatch.
+	indexes []rib.Index
+	routes  []Route
+
+	// The remaining fields need either a rib.Tx, or a rib.ReadTx and then mutex.
+	mutex sync.Mutex
+	// As for a peer, ordinary changes pass bulk ones. writing keeps its indexes from being reused.
+	changed, bulk, writing, refused *rib.Set
+	lastErr                         error
+}
+
+// Status describes a Writer.
+type Status struct {
+	// QueuedCount counts the prefixes that are still to be written, and WriteCount the requests so far.
+	QueuedCount, RefusedCount int
+	WriteCount                uint64
+	LastErr                   error
+	// UnresolvableNextHops is sorted.
+	UnresolvableNextHops []netip.Addr
+}
+
+// NewWriter must be called before the table has routes.
+func NewWriter(table *rib.Table, tx *rib.Tx, monitor *Monitor, logger *slog.Logger) *Writer {
+	w := &Writer{
+		tracker: tracker{table: table, monitor: monitor, signal: make(chan struct{}, 1), nextHops: map[policy.NextHop]trackedNextHop{}, indirect: &bart.Lite{}},
+		table:   table, logger: logger, signal: make(chan struct{}, 1), retrySignal: make(chan struct{}, 1),
+		changed: tx.NewSet(), bulk: tx.NewSet(), writing: tx.NewSet(), refused: tx.NewSet(),
+	}
+	tx.SetNextHopTracker(&w.tracker)
+	tx.WatchBest(w.changed, w.bulk, w.signal)
+	return w
+}
+
+// OnNetworkChange must follow each change that the monitor reports.
+func (w *Writer) OnNetworkChange() {
+	notify.Send(w.tracker.signal)
+	notify.Send(w.retrySignal)
+}
+
+func (w *Writer) accessQueues(use func(*rib.ReadTx)) {
+	w.table.Read(func(tx *rib.ReadTx) {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		use(tx)
+	})
+}
+
+// GetStatus describes the writer.
+func (w *Writer) GetStatus() (status Status) {
+	w.accessQueues(func(*rib.ReadTx) {
+		status = Status{w.changed.Len() + w.bulk.Len() + w.writing.Len(), w.refused.Len(), w.writeCount.Load(), w.lastErr, nil}
+	})
+	w.tracker.mutex.Lock()
+	for nextHop, tracked := range w.tracker.nextHops {
+		if tracked.gateway == (Gateway{}) && !tracked.isNew {
+			status.UnresolvableNextHops = append(status.UnresolvableNextHops, nextHop.GetAddress())
+		}
+	}
+	w.tracker.mutex.Unlock()
+	slices.SortFunc(status.UnresolvableNextHops, netip.Addr.Compare)
+	return status
+}
+
+// Run writes to the kernel from when start is closed; until then, an earlier process's routes
+// forward the traffic. cleanupDelay later it removes those that have no selected route.
+func (w *Writer) Run(ctx context.Context, start <-chan struct{}, cleanupDelay time.Duration) error {
+	kernel, err := Open(w.tracker.monitor.table)
+	if err != nil {
+		return err
+	}
+	defer kernel.Close()
+	var tracking sync.WaitGroup
+	defer tracking.Wait()
+	tracking.Go(func() { w.tracker.run(ctx, w.isStarted.Load, w.queueDependents) })
+	select {
+	case <-start:
+		w.isStarted.Store(true)
+	case <-ctx.Done():
+		return nil
+	}
+	retryTicks, cleanupTimeout := time.Tick(retryDelay), time.After(cleanupDelay)
+	var retryTimeout <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-w.signal:
+			w.writeBatch(kernel)
+		case <-w.retrySignal:
+			if retryTimeout == nil {
+				retryTimeout = time.After(time.Second)
+			}
+		case <-retryTimeout:
+			retryTimeout = nil
+			w.queueRefused()
+		case <-retryTicks:
+			w.queueRefused()
+		case <-cleanupTimeout:
+			if err := w.removeUnknownRoutes(kernel); err != nil {
+				w.logger.Warn("kernel routes of an earlier process were not removed", "error", err)
+				cleanupTimeout = time.After(retryDelay)
+			}
+		}
+	}
+}
+
+func (w *Writer) queueRefused() {
+	w.accessQueues(func(*rib.ReadTx) { w.bulk.AddSet(w.refused) })
+	notify.Send(w.signal)
+}
+
+// queueDependents queues the prefixes whose selected route has one of the next hops.
+func (w *Writer) queueDependents(nextHops []policy.NextHop) {
+	var scope rib.Scope
+	w.table.Read(func(tx *rib.ReadTx) { scope = tx.GetNextHopScope(nextHops...) })
+	isMoved := map[policy.NextHop]bool{}
+	for _, nextHop := range nextHops {
+		isMoved[nextHop] = true
+	}
+	_ = w.table.Scan(scope, func(tx *rib.ReadTx, index rib.Index) { // It fails only once the router stops.
+		if best := tx.GetBest(index); best.IsBest && isMoved[tx.GetHeader(best.Path).NextHop] {
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			w.bulk.Add(index)
+		}
+	}, func() error {
+		notify.Send(w.signal)
+		return nil
+	})
+}
+
+func (w *Writer) removeUnknownRoutes(kernel *Table) error {
+	prefixes, err := kernel.ListPrefixes()
+	for chunk := range slices.Chunk(prefixes, batchSize) {
+		var removals []Route
+		w.table.Read(func(tx *rib.ReadTx) {
+			for _, prefix := range chunk {
+				if index, found := tx.FindPrefix(bgp.PrefixFrom(prefix), 0); !found || !tx.GetBest(index).IsBest {
+					removals = append(removals, Route{Prefix: bgp.PrefixFrom(prefix)})
+				}
+			}
+		})
+		kernel.Write(removals, func(_ int, removalErr error) { err = removalErr })
+	}
+	return err
+}
+
+func (w *Writer) writeBatch(kernel *Table) {
+	w.indexes, w.routes = w.indexes[:0], w.routes[:0]
+	w.accessQueues(func(tx *rib.ReadTx) {
+		w.indexes = w.bulk.Take(w.changed.Take(w.indexes, batchSize), batchSize)
+		for _, index := range w.indexes {
+			w.writing.Add(index)
+		}
+		w.routes = w.tracker.appendRoutes(w.routes, tx, w.indexes)
+	})
+	if len(w.routes) == 0 {
+		return
+	}
+	var refused []rib.Index
+	var removals []Route
+	var lastErr error
+	kernel.Write(w.routes, func(position int, err error) {
+		refused, removals, lastErr = append(refused, w.indexes[position]), append(removals, Route{Prefix: w.routes[position].Prefix}), err
+	})
+	// The route that a refused one should replace may depend on a revoked key.
+	kernel.Write(removals, func(int, error) {})
+	w.writeCount.Add(uint64(len(w.routes)))
+	w.accessQueues(func(*rib.ReadTx) {
+		for _, index := range w.indexes {
+			w.writing.Remove(index)
+			w.refused.Remove(index)
+		}
+		for _, index := range refused {
+			w.refused.Add(index)
+			w.lastErr = lastErr
+		}
+	})
+	notify.Send(w.signal)
+}
