@@ -55,7 +55,7 @@ func TestInteroperability(t *testing.T) {
 	t.Run("RPKIClientListsSameKeys", func(t *testing.T) { validator.checkCoverage(t, rollovers) })
 	t.Run("FORTAcceptsTree", f.checkFORT)
 	t.Run("RouterFollowsStayRTR", f.checkViewBehindStayRTR)
-	t.Run("FieldCase20RTRClientReadsAnnouncementsAndWithdrawals", func(t *testing.T) {
+	t.Run("RTRClientReadsAnnouncementsAndWithdrawals", func(t *testing.T) {
 		testutil.WaitForSuccess(t, testTimeout, func() error {
 			current, withdrawn := f.readRTRClientRecords(t)
 			if slices.ContainsFunc(rollovers, func(rollover api.Rollover) bool { return !withdrawn.hasKey(rollover.OldSKI) }) {

@@ -27,6 +27,7 @@ const (
 const (
 	programPathseal   = "../../bin/pathseal"
 	programBIRD       = "usr/sbin/bird"
+	programBIRDClient = "usr/sbin/birdcl"
 	programFRR        = "usr/lib/frr/bgpd"
 	programRPKIClient = "usr/sbin/rpki-client"
 	programFORT       = "usr/bin/fort"
@@ -40,11 +41,11 @@ const (
 
 // workspace runs programs in one temporary directory, until the end of the test that created it.
 type workspace struct {
-	t                         *testing.T
+	t                         testing.TB
 	directory, toolsDirectory string
 }
 
-func newWorkspace(t *testing.T) *workspace {
+func newWorkspace(t testing.TB) *workspace {
 	toolsDirectory, err := filepath.Abs("../.tools/interop")
 	require.NoError(t, err)
 	// The path of t.TempDir can be too long for a Unix socket, and is closed to other users.
@@ -71,7 +72,7 @@ func (w *workspace) writeFile(name, content string) string {
 	return path
 }
 
-func readFile(t *testing.T, path string) string {
+func readFile(t testing.TB, path string) string {
 	t.Helper()
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -85,7 +86,10 @@ func (w *workspace) createCommand(ctx context.Context, program string, arguments
 		matches, _ := filepath.Glob(filepath.Join(w.toolsDirectory, pattern))
 		libraryDirectories = append(libraryDirectories, matches...)
 	}
-	command := exec.CommandContext(ctx, filepath.Join(w.toolsDirectory, program), arguments...)
+	if !filepath.IsAbs(program) {
+		program = filepath.Join(w.toolsDirectory, program)
+	}
+	command := exec.CommandContext(ctx, program, arguments...)
 	command.Dir, command.SysProcAttr = w.directory, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	command.Env = []string{"HOME=" + w.directory, "LD_LIBRARY_PATH=" + strings.Join(libraryDirectories, ":")}
 	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, 10*time.Second
@@ -106,7 +110,7 @@ func (w *workspace) tryProgram(program string, arguments ...string) (string, err
 	return string(output), nil
 }
 
-func (w *workspace) runProgram(t *testing.T, program string, arguments ...string) string {
+func (w *workspace) runProgram(t testing.TB, program string, arguments ...string) string {
 	t.Helper()
 	output, err := w.tryProgram(program, arguments...)
 	require.NoError(t, err)

@@ -1,0 +1,87 @@
+//go:build interop
+
+package interop
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/vishvananda/netlink"
+
+	"pathseal.example/pathseal/internal/bgp"
+)
+
+// BenchmarkKernelTable times the installation of a provider's full table, and its move to a second
+// provider after the first one's link loses its carrier. Run it with -benchtime 1x.
+func BenchmarkKernelTable(b *testing.B) {
+	seed := rand.Uint64()
+	b.Log("seed", seed)
+	groups := generateTable(rand.New(rand.NewPCG(seed, 0)), fullTableSize, drawUsualPrefix)
+	b.Run("pathseal", func(b *testing.B) {
+		measureKernelTable(b, groups, func(router *host) (isLoaded func() bool) {
+			router.startRouter("10.0.0.1", kernelSettings+formatPeer("primary", "198.19.1.2", 64501, `role = "provider"`)+formatPeer("backup", "198.19.2.2", 64502, `role = "provider"`))
+			return func() bool { return router.fetchPeer("backup").Received.Unsigned == fullTableSize }
+		})
+	})
+	b.Run("bird", func(b *testing.B) {
+		measureKernelTable(b, groups, func(router *host) (isLoaded func() bool) {
+			channels := "passive;" + formatBIRDChannels("import all; export none;")
+			router.startBIRDWith("10.0.0.1", "protocol kernel { persist; scan time 3600; ipv4 { export all; }; }\nprotocol kernel { persist; scan time 3600; ipv6 { export all; }; }\n"+
+				formatBIRDPeer("as64501", 64500, "198.19.1.2", 64501, channels)+formatBIRDPeer("as64502", 64500, "198.19.2.2", 64502, channels))
+			return func() bool {
+				return strings.Contains(router.queryBIRD("show route count"), fmt.Sprint("Total: ", 2*fullTableSize))
+			}
+		})
+	})
+}
+
+func measureKernelTable(b *testing.B, groups []routeGroup, startRouter func(*host) (isLoaded func() bool)) {
+	router := newWorkspace(b).addHost("router")
+	primaryHost, backupHost := router.connectHost(router.addHost("primary"), 1), router.connectHost(router.addHost("backup"), 2)
+	isLoaded := startRouter(router)
+	primary, backup := primaryHost.dialRouter("198.19.1.1", 64501), backupHost.dialRouter("198.19.2.1", 64502)
+	messages := encodeTable(groups, []uint32{64501}, "198.19.1.2", "2001:db8:ff:1::2")
+	installTime := router.timeKernelChange(groups, "primary", func() { primary.sendMessages(messages) })
+	backup.sendMessages(encodeTable(groups, []uint32{64502, 64502}, "198.19.2.2", "2001:db8:ff:2::2"))
+	waitForValue(router.workspace, "whether the second table is loaded", true, isLoaded)
+	failoverTime := router.timeKernelChange(groups, "backup", func() { primaryHost.runIP("link set dev router down") })
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(installTime.Seconds(), "install-s")
+	b.ReportMetric(failoverTime.Seconds(), "failover-s")
+}
+
+// timeKernelChange returns the time from the start of change until the prefix of every 50th group is
+// routed through device. It then requires that of all prefixes, which is too slow to poll.
+func (h *host) timeKernelChange(groups []routeGroup, device string, change func()) time.Duration {
+	link, err := h.netlink.LinkByName(device)
+	require.NoError(h.t, err)
+	isMoved := func(prefix bgp.Prefix) bool {
+		routes, err := h.netlink.RouteGetWithOptions(prefix.Netip().Addr().AsSlice(), &netlink.RouteGetOptions{FIBMatch: true})
+		if err != nil {
+			return false
+		}
+		length, _ := routes[0].Dst.Mask.Size()
+		return length >= int(prefix.Bits) && routes[0].LinkIndex == link.Attrs().Index
+	}
+	startedAt := time.Now()
+	change()
+	for index := 0; index < len(groups); index += 50 {
+		for !isMoved(groups[index].prefixes[0]) {
+			require.Less(h.t, time.Since(startedAt), testTimeout)
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
+	elapsed := time.Since(startedAt)
+	waitForValue(h.workspace, "the number of kernel routes through "+device, fullTableSize, func() (count int) {
+		_ = h.netlink.RouteListFilteredIter(netlink.FAMILY_ALL, &netlink.Route{LinkIndex: link.Attrs().Index}, netlink.RT_FILTER_OIF, func(route netlink.Route) bool {
+			count += min(len(route.Gw), 1)
+			return true
+		})
+		return count
+	})
+	return elapsed
+}
