@@ -22,18 +22,19 @@ type configFormat struct {
 	// keys are top-level keys that no other role has.
 	keys []string
 	// check loads a configuration and the files that it names.
-	check func(path string) (*daemon.Common, error)
+	check func(path string, warnings *[]string) (*daemon.Common, error)
 }
 
 var configFormats = []configFormat{
-	{identity.RoleRouter, []string{"router_id", "bgpsec", "peer", "originate"}, func(path string) (*daemon.Common, error) {
+	{identity.RoleRouter, []string{"router_id", "bgpsec", "peer", "originate"}, func(path string, warnings *[]string) (*daemon.Common, error) {
 		settings, err := router.LoadConfig(path)
 		if err != nil {
 			return nil, err
 		}
+		*warnings = append(*warnings, settings.ListWarnings()...)
 		return &settings.Common, router.CheckConfig(path)
 	}},
-	{identity.RoleCache, []string{"tal_file", "tcp_listen", "push"}, func(path string) (*daemon.Common, error) {
+	{identity.RoleCache, []string{"tal_file", "tcp_listen", "push"}, func(path string, _ *[]string) (*daemon.Common, error) {
 		settings, err := cache.LoadConfig(path)
 		if err != nil {
 			return nil, err
@@ -41,14 +42,14 @@ var configFormats = []configFormat{
 		_, err = cache.LoadTAL(settings.TALFile.String())
 		return &settings.Common, err
 	}},
-	{identity.RoleCA, []string{"certificate_file", "trust_anchor", "router", "roa"}, func(path string) (*daemon.Common, error) {
+	{identity.RoleCA, []string{"certificate_file", "trust_anchor", "router", "roa"}, func(path string, _ *[]string) (*daemon.Common, error) {
 		settings, err := ca.LoadConfig(path)
 		if err != nil {
 			return nil, err
 		}
 		return &settings.Common, ca.CheckConfig(path)
 	}},
-	{identity.RoleRepo, []string{"replica"}, func(path string) (*daemon.Common, error) {
+	{identity.RoleRepo, []string{"replica"}, func(path string, _ *[]string) (*daemon.Common, error) {
 		settings, err := repo.LoadConfig(path)
 		if err != nil {
 			return nil, err
@@ -72,15 +73,19 @@ func checkConfig(command *cobra.Command, arguments []string) error {
 		if !slices.ContainsFunc(format.keys, func(key string) bool { return values[key] != nil }) {
 			continue
 		}
-		settings, err := format.check(path)
+		warnings := []string{}
+		settings, err := format.check(path, &warnings)
 		if err == nil && !settings.TLS.IsZero() {
 			_, err = daemon.LoadCredentials(format.role, settings.TLS)
 		}
 		if err != nil {
 			return err
 		}
-		return printResult(command, map[string]any{"file": path, "role": format.role, "valid": true}, func(output *textOutput) {
+		return printResult(command, map[string]any{"file": path, "role": format.role, "valid": true, "warnings": warnings}, func(output *textOutput) {
 			output.addLine("%s: valid %s configuration", path, format.role)
+			for _, warning := range warnings {
+				output.addLine("Warning: %s", warning)
+			}
 		})
 	}
 	return config.NewFileError(path, errors.New("a required key is missing: router_id (router), tal_file (cache), certificate_file (ca) or [[replica]] (repo)"))
