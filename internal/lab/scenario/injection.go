@@ -11,7 +11,7 @@ import (
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
-	"pathseal.example/pathseal/internal/router"
+	"pathseal.example/pathseal/internal/router/signer"
 )
 
 // injection is a forged or replayed UPDATE on the link from sender to receiver.
@@ -115,11 +115,11 @@ func (in *injection) forgeMessage(ctx context.Context) error {
 
 // readKey returns the signing key of node, or nil if it has none on this host.
 func (in *injection) readKey(node *inventory.Node) *forge.Key {
-	ski, privateKey, err := router.ReadStoredKey(in.lab.ResolvePath(node.DataDirectory))
+	key, err := signer.ReadStoredKey(in.lab.ResolvePath(node.DataDirectory))
 	if err != nil {
 		return nil
 	}
-	return &forge.Key{SKI: ski, PrivateKey: privateKey}
+	return &forge.Key{SKI: key.SKI, PrivateKey: key.PrivateKey}
 }
 
 // fetchAnnouncement returns what the sender advertises to the receiver for

@@ -125,6 +125,12 @@ func TestCutOffRouterExemptsOnlyADowngrade(t *testing.T) {
 			l.addPartition(110, 190, scopeCacheRouter, "router:r3")
 			l.addChange("r3", 150, downgrade)
 		}},
+		{"session restart at it", "router_cut_off", func(l *testLab) { cutOffReceiver(l); l.resetSession(300) }},
+		{"loss by that restart", "P2: exempts no loss", func(l *testLab) {
+			cutOffReceiver(l)
+			l.resetSession(300)
+			l.dropRoute(300, l.oldKey, model.RouteAbsent, transition.CauseSession)
+		}},
 		{"downgrade behind it", "router_cut_off", func(l *testLab) { downgradeUpstream(l); l.addChange("r3", 301, downgrade) }},
 		{"loss behind it", "P2: exempts no loss", func(l *testLab) { downgradeUpstream(l); l.withdrawRoute(301) }},
 		{"new prefix arrives unsigned in time", "route_restored", func(l *testLab) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 )
@@ -74,6 +75,9 @@ func JudgeCAs(history *History, end time.Time) *Findings {
 			history.checkEmergencyDeadlines(findings, r, Interval{startedAt, end})
 		}
 	}
+	for _, ca := range history.inventory.ListNodes(identity.RoleCA) {
+		history.checkListedRevocations(findings, ca)
+	}
 	return findings
 }
 
@@ -131,4 +135,25 @@ func (h *History) findCARecovery(asn uint32, start, end time.Time) time.Time {
 		}
 	}
 	return start
+}
+
+func (h *History) checkListedRevocations(findings *Findings, ca *inventory.Node) {
+	for _, status := range h.statuses[ca.ID] {
+		for _, id := range status.RevokedKeys {
+			k := h.keys[id]
+			// A key that never reached the repository needs no revocation.
+			if k == nil || !k.publication.wasAcknowledgedBy(status.Start) {
+				continue
+			}
+			findings.Counts[P3].Checked++
+			// A CA that stops between an acknowledgement and its record finds the revocation on the CRL.
+			mayHaveMissedRecord := k.revocation.wasRequestedBy(status.End) && h.hasFault(k.revocation.requestedAt, status.End, func(f *fault) bool {
+				return slices.ContainsFunc(h.cas[ca.ASN], func(other *inventory.Node) bool { return f.stopsNode(other.ID) })
+			}) && h.ReachedQuorum(ca.ID, k.revocation.requestedAt, k.revocation.requestedAt)
+			if !k.revocation.wasAcknowledgedBy(status.End.Add(h.processingTime)) && !mayHaveMissedRecord {
+				findings.addViolation(Violation{Promise: P3, Router: ca.ID, Time: status.End},
+					"key %s is listed as revoked, but the repository has not acknowledged its revocation", id.SKI)
+			}
+		}
+	}
 }

@@ -67,10 +67,19 @@ func TestStatusAPIClaimsNoMoreThanIsTrue(t *testing.T) {
 			l.addStatus(second, inventory.StatusRecord{Node: "router:r3", ViewState: state, ValidRouteCount: validRouteCount})
 		}
 	}
+	listRevokedKey := func(second int) func(*testLab) {
+		return func(l *testLab) {
+			l.addKeyEvent(110, api.EventRevocationRequested, l.oldKey)
+			l.revokeKey(150, l.oldKey)
+			l.addStatus(second, inventory.StatusRecord{Node: "ca:2", RevokedKeys: []model.KeyID{l.oldKey.KeyID}})
+		}
+	}
 	runLogCases(t, []logCase{
 		{"fresh view", "", showRouter(299, "fresh", 1)},
 		{"stale view", "", showRouter(310, "stale", 0)},
 		{"stale view shown as fresh", "P4: status API", showRouter(310, "fresh", 0)},
 		{"stale routes shown as valid", "P4: status API", showRouter(310, "stale", 1)},
+		{"revoked after the acknowledgement", "", listRevokedKey(151)},
+		{"revoked before the acknowledgement", "P3: listed as revoked", listRevokedKey(120)},
 	})
 }

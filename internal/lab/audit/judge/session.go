@@ -89,6 +89,8 @@ func (j *logJudge) judgeSession(event *transition.Event) {
 		peer.resetReason = ReasonFault
 	case peer.linkReason != ReasonNone:
 		peer.resetReason = peer.linkReason
+	case j.router.Signing && peer.node.Signing && (j.mayHaveStaleView(j.router) || j.mayHaveStaleView(peer.node)):
+		peer.resetReason = ReasonCutOff // The unsigned fallback towards a standard peer is a graceful restart.
 	case !previous.BGPsec && j.router.Signing && peer.node.Signing && j.isAudited:
 		peer.resetReason = ReasonUpgrade
 	default:
@@ -97,6 +99,11 @@ func (j *logJudge) judgeSession(event *transition.Event) {
 	if j.countTransition() && !j.countExemption(peer.resetReason) {
 		j.addUnexplained("session with %s ended without a fault or a command at either end: %s", event.Peer, event.Reason)
 	}
+}
+
+// mayHaveStaleView reports whether faults have recently cut router off for a cycle. Its view can be a cycle older.
+func (j *logJudge) mayHaveStaleView(router *inventory.Node) bool {
+	return j.cutOffPeriods[router].hasLongPeriod(j.cycle, j.now.Add(-j.processingTime), j.now)
 }
 
 // judgeSigningKey leaves in signingReason why the router stopped or resumed signing.
