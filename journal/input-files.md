@@ -50,3 +50,8 @@ The last row is the cost: a valid file is parsed twice.
 
 Only the topology reader ended a line at a lone CR. In the other lists a leading comment then
 extended over the whole file. That reader is now `config.ScanLines`, for every list.
+
+## Check against v0.1.0
+
+On real processes, v0.1.0 refuses a dump with a static route and CAIDA rows with AS 23456, and exits
+with 1 for a truncated archive. The same inputs now load, or exit with 2.
