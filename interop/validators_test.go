@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -97,43 +98,67 @@ func (f *fabric) getRootCertificatePath() string {
 	return identity.NewFiles(f.lab.GetOperatorDirectory(identity.FederationASN)).CAFile.String()
 }
 
-// rpkiClient runs rpki-client repeatedly on one cache directory. StayRTR serves its output file.
+// validatorSource says how a standard validator reaches a repository. proxyURL may be empty.
+type validatorSource struct{ talPath, rootPath, proxyURL string }
+
+// standardValidators runs rpki-client and FORT repeatedly, with their caches in the directory name.
+type standardValidators struct {
+	files          *workspace
+	name, proxyURL string
+	// diagnostics is the output of all runs of rpki-client.
+	diagnostics string
+}
+
+// rpkiClient compares rpki-client with a Pathseal cache. StayRTR serves its output file.
 type rpkiClient struct {
 	*fabric
-	// diagnostics is the output of all runs.
-	diagnostics string
+	*standardValidators
 	// confirmedSets lists the distinct results that were equal to those of the reference cache.
 	confirmedSets []recordSet
 }
 
 const rpkiClientOutputFile = "rpki-client/output/json"
 
-// newRPKIClient copies the program and its inputs, because it must run as a user other than root,
-// who may be unable to read the checkout.
-func newRPKIClient(f *fabric) *rpkiClient {
-	sources, _ := filepath.Glob(filepath.Join(f.toolsDirectory, "usr/lib/*/libtls.so.*"))
-	for _, source := range append(sources, filepath.Join(f.toolsDirectory, programRPKIClient), f.lab.ResolvePath(f.lab.TALFile), f.getRootCertificatePath()) {
-		require.NoError(f.t, os.Chmod(f.writeFile("rpki-client/"+filepath.Base(source), readFile(f.t, source)), 0o755))
-	}
-	for _, name := range []string{"rpki-client/cache", "rpki-client/output"} {
-		require.NoError(f.t, os.Mkdir(f.resolvePath(name), 0o755))
-		if os.Geteuid() == 0 {
-			require.NoError(f.t, os.Chown(f.resolvePath(name), unprivilegedID, unprivilegedID))
-		}
-	}
-	return &rpkiClient{fabric: f}
+func (f *fabric) getValidatorSource() validatorSource {
+	return validatorSource{talPath: f.lab.ResolvePath(f.lab.TALFile), rootPath: f.getRootCertificatePath()}
 }
 
-func (c *rpkiClient) validateRepository(t *testing.T) (records recordSet) {
-	command := c.createCommand(t.Context(), programRPKIClient,
-		"-v", "-j", "-s", "120", "-e", "/bin/false", "-t", filepath.Base(c.lab.TALFile), "-d", "cache", "output")
-	command.Dir, command.Path = c.resolvePath("rpki-client"), c.resolvePath("rpki-client/rpki-client")
-	command.Env = []string{"LD_LIBRARY_PATH=" + command.Dir, "SSL_CERT_FILE=" + c.resolvePath("rpki-client/ca.pem")}
+func newRPKIClient(f *fabric) *rpkiClient {
+	return &rpkiClient{fabric: f, standardValidators: newStandardValidators(f.workspace, "rpki-client", f.getValidatorSource())}
+}
+
+// newStandardValidators copies rpki-client and its inputs, because it must run as a user other than root,
+// who may be unable to read the checkout.
+func newStandardValidators(w *workspace, name string, source validatorSource) *standardValidators {
+	v := &standardValidators{files: w, name: name, proxyURL: source.proxyURL}
+	paths, _ := filepath.Glob(filepath.Join(w.toolsDirectory, "usr/lib/*/libtls.so.*"))
+	for _, path := range append(paths, filepath.Join(w.toolsDirectory, programRPKIClient), source.talPath, source.rootPath) {
+		require.NoError(w.t, os.Chmod(w.writeFile(name+"/"+filepath.Base(path), readFile(w.t, path)), 0o755))
+	}
+	for _, directory := range []string{v.joinPath("cache"), v.joinPath("output")} {
+		require.NoError(w.t, os.Mkdir(directory, 0o755))
+		if os.Geteuid() == 0 {
+			require.NoError(w.t, os.Chown(directory, unprivilegedID, unprivilegedID))
+		}
+	}
+	return v
+}
+
+func (v *standardValidators) joinPath(name string) string {
+	return v.files.resolvePath(filepath.Join(v.name, name))
+}
+
+// validateRepository runs rpki-client.
+func (v *standardValidators) validateRepository(t *testing.T) (records recordSet) {
+	command := v.files.createCommand(t.Context(), programRPKIClient,
+		"-v", "-j", "-s", "120", "-e", "/bin/false", "-t", ca.TALFileName, "-d", "cache", "output")
+	command.Dir, command.Path = v.joinPath(""), v.joinPath("rpki-client")
+	command.Env = []string{"LD_LIBRARY_PATH=" + command.Dir, "SSL_CERT_FILE=" + v.joinPath("ca.pem"), "http_proxy=" + v.proxyURL}
 	if os.Geteuid() == 0 {
 		command.SysProcAttr.Credential = &syscall.Credential{Uid: unprivilegedID, Gid: unprivilegedID}
 	}
 	diagnostics, err := command.CombinedOutput()
-	if c.diagnostics += string(diagnostics); err != nil {
+	if v.diagnostics += string(diagnostics); err != nil {
 		t.Fatalf("rpki-client: %v\n%s", err, diagnostics)
 	}
 	var output struct {
@@ -144,7 +169,7 @@ func (c *rpkiClient) validateRepository(t *testing.T) (records recordSet) {
 			KeyInfo []byte `json:"pubkey"`
 		} `json:"bgpsec_keys"`
 	}
-	require.NoError(t, json.Unmarshal([]byte(readFile(t, c.resolvePath(rpkiClientOutputFile))), &output))
+	require.NoError(t, json.Unmarshal([]byte(readFile(t, v.joinPath("output/json"))), &output))
 	for _, key := range output.Keys {
 		records = append(records, formatKey(key.ASN, key.SKI, key.KeyInfo[len(key.KeyInfo)-pointLength:]))
 	}
@@ -171,18 +196,24 @@ func (c *rpkiClient) compareWithCache(t *testing.T) {
 }
 
 func (f *fabric) checkFORT(t *testing.T) {
-	f.writeFile("fort/roots/ca.pem", readFile(t, f.getRootCertificatePath()))
+	records := newStandardValidators(f.workspace, "fort", f.getValidatorSource()).runFORT(t)
+	require.NoError(t, checkRecords(records, slices.DeleteFunc(fetchCacheRecords(t), isKeyRecord)))
+}
+
+// runFORT requires FORT to report no problem, and returns its ROA payloads.
+func (v *standardValidators) runFORT(t *testing.T) recordSet {
 	// The file may also hold a CRL, and rehash skips a file with several objects.
-	f.writeFile("fort/roots/ca.pem", f.runProgram(t, programOpenSSL, "x509", "-in", "fort/roots/ca.pem"))
-	f.runProgram(t, programOpenSSL, "rehash", "fort/roots")
+	v.files.writeFile(v.name+"/roots/ca.pem", v.files.runProgram(t, programOpenSSL, "x509", "-in", v.joinPath("ca.pem")))
+	v.files.runProgram(t, programOpenSSL, "rehash", v.joinPath("roots"))
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	diagnostics, err := f.createCommand(ctx, programFORT, "--mode=standalone", "--tal="+f.lab.ResolvePath(f.lab.TALFile),
-		"--local-repository="+f.resolvePath("fort/cache"), "--http.ca-path=fort/roots", "--rsync.enabled=false", "--output.roa=fort/roas.csv",
-		"--log.output=console", "--validation-log.enabled=true", "--validation-log.output=console", "--validation-log.level=warning").CombinedOutput()
+	command := v.files.createCommand(ctx, programFORT, "--mode=standalone", "--tal="+v.joinPath(ca.TALFileName),
+		"--local-repository="+v.joinPath("fort-cache"), "--http.ca-path="+v.joinPath("roots"), "--rsync.enabled=false", "--output.roa="+v.joinPath("roas.csv"),
+		"--log.output=console", "--validation-log.enabled=true", "--validation-log.output=console", "--validation-log.level=warning")
+	command.Env = append(command.Env, "https_proxy="+v.proxyURL)
+	diagnostics, err := command.CombinedOutput()
 	if err != nil || strings.Contains(string(diagnostics), "ERR") || strings.Contains(string(diagnostics), "[Validation]") {
-		t.Fatalf("FORT: %v\n%s", err, diagnostics)
+		t.Fatalf("FORT in %s: %v\n%s", v.name, err, diagnostics)
 	}
-	rows := strings.Split(strings.TrimSpace(readFile(t, f.resolvePath("fort/roas.csv"))), "\n")
-	require.NoError(t, checkRecords(rows[1:], slices.DeleteFunc(fetchCacheRecords(t), isKeyRecord)))
+	return strings.Split(strings.TrimSpace(readFile(t, v.joinPath("roas.csv"))), "\n")[1:]
 }

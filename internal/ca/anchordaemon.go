@@ -1,7 +1,6 @@
 package ca
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,76 +12,44 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
-	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
-// memberCertificates is a set of member certificates, the current ones keyed by ASN.
-type memberCertificates struct {
-	current map[uint32]*rpki.Certificate
-	revoked []*rpki.Certificate
-}
+const (
+	alarmMembersNotSaved = "members_not_saved"
+	// directoryPollInterval is how often the trust anchor looks for changes that commands have made.
+	directoryPollInterval = 200 * time.Millisecond
+)
 
-// getMemberASN returns the ASN that a member certificate holds, or 0 if it holds none.
-func getMemberASN(certificate *rpki.Certificate) uint32 {
-	return cmp.Or(certificate.Resources.ListASNs(1)...)
-}
-
-func isMemberFileName(name string) bool {
-	extension := filepath.Ext(name)
-	return name == filepath.Base(name) && (extension == memberExtension || extension == revokedExtension)
-}
-
-// readMembersDirectory returns every valid file even if others fail, so one bad file costs the other members nothing.
-func readMembersDirectory(directory string, anchor *rpki.Certificate) (memberCertificates, error) {
-	members := memberCertificates{current: map[uint32]*rpki.Certificate{}}
-	entries, joined := os.ReadDir(directory)
-	for _, entry := range entries {
-		if !isMemberFileName(entry.Name()) {
-			continue
-		}
-		path := filepath.Join(directory, entry.Name())
-		certificate, err := loadPEMFile(path, parseCertificatePEM)
-		switch {
-		case err != nil:
-			joined = errors.Join(joined, err)
-		case certificate.CheckIssuer(anchor) != nil || getMemberASN(certificate) == 0:
-			joined = errors.Join(joined, config.NewFileError(path, errors.New("not a member certificate of this trust anchor")))
-		case filepath.Ext(path) == revokedExtension:
-			members.revoked = append(members.revoked, certificate)
-		default:
-			members.current[getMemberASN(certificate)] = certificate
-		}
-	}
-	return members, joined
-}
-
-func (c memberCertificates) describeMembers() []api.Member {
-	members := []api.Member{}
-	for index, certificate := range slices.AppendSeq(slices.Clone(c.revoked), maps.Values(c.current)) {
-		members = append(members, api.Member{
-			ASN: getMemberASN(certificate), SKI: certificate.SKI, ExpiresAt: certificate.NotAfter, Revoked: index < len(c.revoked),
-		})
-	}
-	slices.SortStableFunc(members, func(x, y api.Member) int { return cmp.Compare(x.ASN, y.ASN) })
-	return members
-}
-
-// anchorDaemon publishes the trust anchor's members directory.
+// anchorDaemon publishes the trust anchor's members directory, and writes back to it what the
+// repository knows better: the results of CA key rollovers, and changes that a backup lacks.
 type anchorDaemon struct {
 	*node
+	directory membersDirectory
+	trust     trustWriter
 
 	mutex sync.Mutex
-	// retained holds the certificates that were last read back or ordered. They stay published
-	// until they are replaced or revoked, so a lost or outdated directory withdraws no member.
-	retained       map[uint32]*rpki.Certificate
-	revokedSerials publisher.RevocationSet
-	acknowledged   []api.Member
+	// members is nil before the first read-back.
+	members   *memberSet
+	rollovers []api.CARolloverRecord
+	// ordered is the publisher's latest input, and acknowledged the latest that the repository has.
+	ordered, acknowledged anchorPublication
+}
+
+type anchorPublication struct {
+	members  []api.Member
+	requests map[uint32]revocationRequest
+	// endorsedSKI is the trust anchor's next key, or zero.
+	endorsedSKI model.SKI
+	// isStored means that the members directory matches the publication.
+	isStored bool
 }
 
 func (n *node) runTrustAnchor(ctx context.Context) error {
@@ -92,101 +59,162 @@ func (n *node) runTrustAnchor(ctx context.Context) error {
 }
 
 func newAnchorDaemon(shared *node) *anchorDaemon {
-	a := &anchorDaemon{node: shared, acknowledged: []api.Member{}}
+	a := &anchorDaemon{node: shared, directory: membersDirectory(shared.settings.MembersDirectory), acknowledged: anchorPublication{members: []api.Member{}}}
+	a.keyRollover.anchor = a
 	httpapi.HandleQuery(shared.daemon.Mux, "GET "+api.PathMembers, httpapi.AllowRead, func(*http.Request) ([]api.Member, error) {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		return a.acknowledged, nil
+		_, acknowledged := a.getPublications()
+		return acknowledged.members, nil
 	})
 	return a
 }
 
-// recoverMembers is the trust anchor's recoverFunc.
-func (a *anchorDaemon) recoverMembers(_ context.Context, readBack publisher.ReadBack) error {
+func (a *anchorDaemon) getPublications() (ordered, acknowledged anchorPublication) {
 	a.mutex.Lock()
-	a.retained, a.revokedSerials = map[uint32]*rpki.Certificate{}, maps.Clone(readBack.Revocations)
-	for _, certificate := range readBack.Certificates {
-		a.retained[getMemberASN(certificate)] = certificate
-	}
+	defer a.mutex.Unlock()
+	return a.ordered, a.acknowledged
+}
+
+func (a *anchorDaemon) getAuthorityDirectory() string {
+	return filepath.Dir(a.settings.KeyFile.String())
+}
+
+// recoverMembers is the trust anchor's publisher.RecoverFunc.
+func (a *anchorDaemon) recoverMembers(ctx context.Context, readBack publisher.ReadBack) error {
+	_ = a.synchronizeTrust(ctx, trustHeadStart) // watchDirectory repeats it.
+	a.mutex.Lock()
+	a.members = newMemberSet(readBack)
 	a.mutex.Unlock()
 	_ = a.orderPublication() // It raises an alarm, and publishes the files that are valid.
 	return nil
+}
+
+// getEndorsement returns the certificate by which validators with the old locator reach the next key, or nil.
+func (a *anchorDaemon) getEndorsement() (*rpki.Certificate, model.SKI) {
+	state := a.keys.getState()
+	if phase := state.Rollover.Phase; state.succession == nil || phase == api.CAPhasePrepare || phase == api.CAPhaseRevoke {
+		return nil, model.SKI{}
+	}
+	return state.succession.Endorsement, state.Rollover.NewSKI
+}
+
+func (a *anchorDaemon) isEndorsed(ski model.SKI) bool {
+	_, acknowledged := a.getPublications()
+	return acknowledged.endorsedSKI == ski
 }
 
 // orderPublication reads the members directory and passes the result to the publisher.
 func (a *anchorDaemon) orderPublication() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	members, err := readMembersDirectory(a.settings.MembersDirectory.String(), a.getIssuer().Certificate)
-	setErrorAlarm(a.daemon.Alarms, alarmMembersUnreadable, daemon.SeverityWarning, err)
-	if a.retained == nil {
+	issuer := a.publisher.GetIssuer()
+	stored, err := a.directory.readMembers(issuer.Certificate)
+	defer func() { setErrorAlarm(a.daemon.Alarms, alarmMembersUnreadable, daemon.SeverityWarning, err) }()
+	if a.members == nil {
 		return err // The first read-back calls again.
 	}
-	a.mergeMembers(members)
-	members.current = a.retained
-	order := &publisher.Desired{Certificates: map[string][]byte{}, RevokedSerials: map[string]time.Time{}}
-	for _, certificate := range members.revoked {
-		order.RevokedSerials[publisher.FormatSerial(certificate.SerialNumber)] = certificate.NotAfter
+	merged, mergeErr := a.members.mergeInputs(stored, a.rollovers, issuer)
+	err = errors.Join(err, mergeErr)
+	ordered := anchorPublication{requests: stored.requests, isStored: true}
+	if len(merged.revoked) != len(stored.revoked) || !maps.EqualFunc(merged.current, stored.current, isSameSerial) {
+		ordered.isStored = a.changeDirectory(func() error { return a.directory.storeMembers(stored, merged) })
 	}
-	var expiring []string
-	for asn, certificate := range members.current {
-		order.Certificates[formatMemberFileName(asn)] = certificate.Raw
-		if time.Until(certificate.NotAfter) < certificateAlarmMargin {
-			expiring = append(expiring, fmt.Sprintf("AS%d", asn))
-		}
+	desired := &publisher.Desired{Certificates: a.members.listCertificates(), RevokedSerials: map[string]time.Time{}}
+	for _, certificate := range merged.revoked {
+		desired.RevokedSerials[publisher.FormatSerial(certificate.SerialNumber)] = certificate.NotAfter
 	}
-	slices.Sort(expiring)
-	a.setListAlarm(alarmMemberExpiring, "member certificates expire within 60 days", expiring)
-	described := members.describeMembers()
-	order.Acknowledge = func(context.Context, model.Position) {
+	if endorsement, ski := a.getEndorsement(); endorsement != nil {
+		desired.Certificates[formatCertificateName(endorsement)], ordered.endorsedSKI = endorsement.Raw, ski
+	}
+	merged.requests = nil
+	ordered.members = merged.describeMembers()
+	a.updateExpiryAlarm(ordered.members)
+	desired.Acknowledge = func(context.Context, model.Position) {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		a.acknowledged = described
+		a.acknowledged = ordered
 		a.daemon.SetReady(true)
 	}
-	a.publisher.SetDesired(order)
+	a.ordered = ordered
+	a.publisher.SetDesired(desired)
 	return err
 }
 
-func (a *anchorDaemon) mergeMembers(members memberCertificates) {
-	hasRevokedKey := func(certificate *rpki.Certificate) bool {
-		return slices.ContainsFunc(members.revoked, func(revoked *rpki.Certificate) bool { return revoked.SKI == certificate.SKI })
+// changeDirectory runs change under the lock that the federation's commands take, and reports whether it succeeded.
+func (a *anchorDaemon) changeDirectory(change func() error) bool {
+	lock, err := durable.LockDirectory(a.getAuthorityDirectory())
+	if errors.Is(err, durable.ErrLocked) {
+		return false
+	} else if err == nil {
+		err = errors.Join(change(), lock.Close())
 	}
-	previous := maps.Clone(a.retained)
-	maps.DeleteFunc(a.retained, func(_ uint32, certificate *rpki.Certificate) bool { return hasRevokedKey(certificate) })
-	for asn, certificate := range members.current {
-		if !a.revokedSerials.HasCertificate(certificate) && !hasRevokedKey(certificate) {
-			a.retained[asn] = certificate
+	setErrorAlarm(a.daemon.Alarms, alarmMembersNotSaved, daemon.SeverityWarning, err)
+	return err == nil
+}
+
+func (a *anchorDaemon) updateExpiryAlarm(members []api.Member) {
+	var expiring []string
+	for _, member := range members {
+		if !member.Revoked && time.Until(member.ExpiresAt) < certificateAlarmMargin {
+			expiring = append(expiring, fmt.Sprintf("AS%d", member.ASN))
 		}
 	}
-	for asn, certificate := range previous {
-		if current := a.retained[asn]; current == nil || !current.Equal(certificate.Certificate) {
-			a.revokedSerials.AddSerial(publisher.FormatSerial(certificate.SerialNumber), time.Now(), certificate.NotAfter)
+	a.setListAlarm(alarmMemberExpiring, "member certificates expire within 60 days", expiring)
+}
+
+// watchDirectory republishes when the members directory or a key rollover changes, and hourly for the expiry alarm.
+func (a *anchorDaemon) watchDirectory(ctx context.Context) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { a.watchRollovers(ctx) })
+	group.Go(func() { a.confirmRevocations(ctx) })
+	var modifiedAt, nextReadAt time.Time
+	for clock.Sleep(ctx, directoryPollInterval) {
+		info, err := os.Stat(string(a.directory))
+		ordered, _ := a.getPublications()
+		_, endorsedSKI := a.getEndorsement()
+		switch now := time.Now(); {
+		case err == nil && !info.ModTime().Equal(modifiedAt):
+			// Timestamps are coarse, so one more read follows for a change in the same tick.
+			modifiedAt, nextReadAt = info.ModTime(), now
+		case now.After(nextReadAt) || endorsedSKI != ordered.endorsedSKI:
+			nextReadAt = now.Add(time.Hour)
+		case !ordered.isStored:
+			nextReadAt = clock.SelectEarlier(nextReadAt, now.Add(time.Second))
+			continue
+		default:
+			continue
+		}
+		// The publication wakes the caches, which then find the TLS revocation that belongs to it.
+		_ = a.synchronizeTrust(ctx, trustHeadStart)
+		_ = a.orderPublication() // Both raise an alarm.
+	}
+	return nil
+}
+
+// watchRollovers republishes when a member's CA key rollover advances.
+func (a *anchorDaemon) watchRollovers(ctx context.Context) {
+	isSame := func(x, y api.CARolloverRecord) bool { return x.NewSKI == y.NewSKI && x.Phase == y.Phase }
+	for clock.Sleep(ctx, min(model.Cycle(a.settings.Cycle.Duration()).PollInterval(), time.Second)) {
+		rollovers, err := a.repository.ListMemberRollovers(ctx)
+		a.mutex.Lock()
+		isChanged := err == nil && !slices.EqualFunc(rollovers, a.rollovers, isSame) // The lease loop reports an unreachable repository.
+		if isChanged {
+			a.rollovers = rollovers
+		}
+		a.mutex.Unlock()
+		if isChanged {
+			_ = a.orderPublication() // It raises an alarm.
 		}
 	}
 }
 
-// watchDirectory republishes when the members directory changes, and hourly for the expiry alarm.
-func (a *anchorDaemon) watchDirectory(ctx context.Context) error {
-	const pollInterval = 500 * time.Millisecond
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
-	var modifiedAt, nextReadAt time.Time
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return nil
+// confirmRevocations publishes TLS revocations, and removes each revocationRequest once the repository
+// has both its RPKI and its TLS revocation. `federation revoke` waits for that.
+func (a *anchorDaemon) confirmRevocations(ctx context.Context) {
+	for clock.Sleep(ctx, directoryPollInterval) {
+		_, acknowledged := a.getPublications()
+		if a.synchronizeTrust(ctx, acknowledgementTimeout) == nil && acknowledged.isStored && len(acknowledged.requests) > 0 {
+			a.changeDirectory(func() error { return a.directory.removeRequests(acknowledged.requests) })
 		}
-		info, err := os.Stat(a.settings.MembersDirectory.String())
-		if changed := err == nil && !info.ModTime().Equal(modifiedAt); changed {
-			// Timestamps are coarse, so one more read follows for a change in the same tick.
-			modifiedAt, nextReadAt = info.ModTime(), time.Now()
-		} else if time.Now().After(nextReadAt) {
-			nextReadAt = time.Now().Add(time.Hour)
-		} else {
-			continue
-		}
-		_ = a.orderPublication() // It raises an alarm.
 	}
 }

@@ -73,7 +73,7 @@ func startFixture(t *testing.T, routerCount int, configure func(*Config)) *fixtu
 	f.startEpoch(1)
 
 	f.anchorSettings, f.memberSettings = f.createSettings(0, anchorDirectory), f.createSettings(testASN, t.TempDir())
-	f.anchorSettings.TrustAnchor, f.anchorSettings.MembersDirectory = true, config.Path(f.anchor.membersDirectory)
+	f.anchorSettings.TrustAnchor, f.anchorSettings.MembersDirectory = true, config.Path(f.anchor.directory)
 	f.enrolMember()
 	f.fabric = startMockFabric(f)
 	for range routerCount {

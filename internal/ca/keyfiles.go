@@ -42,7 +42,11 @@ func CreateMemberRequest(keyFile string, asn uint32) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	request, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{Subject: pkix.Name{CommonName: formatRequestName(asn)}}, key)
+	subject := pkix.Name{CommonName: formatRequestName(asn)}
+	if issuer, err := loadIssuer(keyFile, filepath.Join(filepath.Dir(keyFile), CertificateFileName), asn); err == nil {
+		key, subject.SerialNumber = issuer.Key, issuer.Certificate.GetKeyLabel()
+	}
+	request, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{Subject: subject}, key)
 	if err != nil {
 		return nil, err
 	}
@@ -166,11 +170,33 @@ func loadIssuer(keyFile, certificateFile string, asn uint32) (*rpki.Issuer, erro
 	if err != nil {
 		return nil, err
 	}
-	if err := checkCertifiedKey(certificate, key); err != nil {
+	if err = checkCertifiedKey(certificate, key); err != nil && certificate.GetKeyLabel() != "" {
+		// A key rollover has replaced certificateFile and not yet keyFile.
+		key, err = deriveKey(keyFile, certificate.GetKeyLabel(), certificate.GetCAKey())
+	}
+	if err != nil {
 		return nil, config.NewFileError(keyFile, err)
 	}
 	if err := checkCertificateOwner(certificate, asn); err != nil {
 		return nil, config.NewFileError(certificateFile, err)
 	}
-	return &rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: deriveCertificateURI(certificate, asn)}, nil
+	return newIssuer(key, certificate), nil
+}
+
+// formatCertificateName returns the name under which the trust anchor publishes a CA certificate.
+// It is the same for every renewal of one key (RFC 6487 section 4.8.7).
+func formatCertificateName(certificate *rpki.Certificate) string {
+	if certificate.GetKeyLabel() != "" {
+		return fmt.Sprintf("as%d-%s", getMemberASN(certificate), rpki.FormatFileName(certificate.SKI, rpki.CertificateExtension))
+	}
+	return fmt.Sprintf("as%d%s", getMemberASN(certificate), rpki.CertificateExtension)
+}
+
+func newIssuer(key *rsa.PrivateKey, certificate *rpki.Certificate) *rpki.Issuer {
+	host := extractRepositoryHost(certificate)
+	uri := publication.FormatPointURI(host, 0) + formatCertificateName(certificate)
+	if getMemberASN(certificate) == 0 && certificate.GetKeyLabel() == "" {
+		uri = publication.FormatTrustAnchorURI(host)
+	}
+	return &rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: uri}
 }

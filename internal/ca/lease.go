@@ -74,6 +74,7 @@ func (n *node) runLease(ctx context.Context) error {
 }
 
 func (n *node) observeLease(response api.LeaseResponse, err error) {
+	n.keyRollover.observeLease(response, err)
 	if isForbidden := httpapi.GetStatus(err) == http.StatusForbidden; isForbidden || err == nil {
 		n.isUncertified.Store(isForbidden)
 		n.daemon.Alarms.Set(isForbidden, alarmNotCertified, daemon.SeverityCritical, fmt.Sprintf("the repository refuses this CA: %v", err))
@@ -105,5 +106,5 @@ func (n *node) runStandby(ctx context.Context) error {
 		httpapi.WriteError(writer, httpapi.Errorf(http.StatusConflict, "%s", describeStandby()))
 	})
 	n.setReloadHook(func(*memberSettings) error { return nil })
-	return n.daemon.Run(ctx, n.runLease)
+	return n.daemon.Run(ctx, n.runLease, n.keyRollover.runSteps)
 }

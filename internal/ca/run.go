@@ -30,6 +30,7 @@ type process struct {
 	// files is the result of the last successful load.
 	files atomic.Pointer[loadedFiles]
 	lease *lease.Keeper
+	keys  *keyRing
 	// wasActive means that the process has held the lease.
 	wasActive atomic.Bool
 }
@@ -41,6 +42,7 @@ type node struct {
 	repository    *publication.Client
 	publisher     *publisher.Publisher
 	gates         *gateWatcher
+	keyRollover   *keyRollover
 	leaseFile     *stateFile[lease.State]
 	isUncertified atomic.Bool
 }
@@ -63,7 +65,7 @@ func Run(ctx context.Context, configPath string) error {
 	defer stop()
 	_, stopReloads := signal.NotifyContext(ctx, syscall.SIGHUP)
 	defer stopReloads()
-	p := &process{configPath: configPath, settings: files.Config}
+	p := &process{configPath: configPath, settings: files.Config, keys: newKeyRing(files.Config, files.issuer)}
 	p.files.Store(files)
 	for {
 		// A new node starts from the disk and the repository, so nothing survives from an earlier lease.
@@ -87,6 +89,7 @@ func (n *node) runRole(ctx context.Context) (err error) {
 	if err := errors.Join(n.openLease(), n.openPublisher()); err != nil {
 		return err
 	}
+	n.openKeyRollover()
 	if n.lease.GetStatus().State == api.LeaseStandby {
 		return n.runStandby(ctx)
 	}
@@ -95,6 +98,7 @@ func (n *node) runRole(ctx context.Context) (err error) {
 	n.gates = newGateWatcher(n, report.NewClient(client.HTTP, n.settings.Repository, cycle))
 	n.daemon.AddReadyCondition(func() bool { return !n.isUncertified.Load() && n.publisher.GetStatus().IsInitialized })
 	n.registerMetrics()
+	n.keyRollover.registerHandlers()
 	if n.settings.TrustAnchor {
 		return n.runTrustAnchor(ctx)
 	}
@@ -108,6 +112,7 @@ func (n *node) openPublisher() error {
 	n.publisher = publisher.New(publisher.Options{
 		Client: n.repository, Issuer: files.issuer, Cycle: cycle, ManifestLifetime: n.settings.ManifestLifetime.Duration(),
 		ReadBackInterval: max(rollover.ReadBackCycles*cycle, time.Minute), Alarms: n.daemon.Alarms, State: state, SaveState: file.saveState,
+		PrepareIssuers:      n.keys.refreshIssuers,
 		IsCertificateSerial: func(serial string) bool { return n.settings.TrustAnchor || extractSerialTag(serial) != "" },
 	})
 	n.setROAsAndRoster(files)
@@ -138,7 +143,7 @@ func (n *node) runTasks(ctx context.Context, runOwner func(context.Context) erro
 		}
 		return err
 	}
-	return n.daemon.Run(ctx, runOwner, n.watchExpiry, n.runLease,
+	return n.daemon.Run(ctx, runOwner, n.watchExpiry, n.runLease, n.keyRollover.runSteps,
 		func(ctx context.Context) error { return n.publisher.Run(ctx, n.lease.WaitForLease, recoverAndConfirm) },
 		func(ctx context.Context) error {
 			n.lease.WaitForLease(ctx) // A query replaces the probes of the lease's holder.
@@ -152,7 +157,7 @@ func CheckConfig(configPath string) error {
 	if err != nil {
 		return err
 	}
-	return files.checkROAs()
+	return files.checkResources()
 }
 
 // loadFiles accepts ROAs that cannot be published: they must not keep a CA from starting and revoking.
@@ -176,18 +181,19 @@ func (n *node) setReloadHook(apply func(*memberSettings) error) {
 		if err != nil {
 			return err
 		}
-		if !files.issuer.Key.Equal(n.getIssuer().Key) || !reflect.DeepEqual(files.selectFixedSettings(), n.settings.selectFixedSettings()) {
+		isSameEnrolment := files.issuer.Certificate.GetEnrolmentSKI() == n.getIssuer().Certificate.GetEnrolmentSKI()
+		if !isSameEnrolment || !reflect.DeepEqual(files.selectFixedSettings(), n.settings.selectFixedSettings()) {
 			return config.InputErrorf("%s: a reload can change only [[router]], [[roa]], roa_file, certificate_file, "+
 				"key_lifetime, freeze and silence_timeout; other changes need a restart", n.configPath)
 		}
-		if err := files.checkROAs(); err != nil {
+		if err := files.checkResources(); err != nil {
 			return err
 		}
 		if err := apply(files.memberSettings); err != nil {
 			return err
 		}
 		n.files.Store(files)
-		n.publisher.SetIssuers(files.issuer)
+		n.keys.setStored(files.issuer)
 		n.setROAsAndRoster(files)
 		return nil
 	})

@@ -11,7 +11,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
@@ -29,16 +30,15 @@ const (
 	trustAnchorLifetime = 20 * 365 * day
 	memberLifetime      = 548 * day
 
-	// A members directory holds asN.pem per member, and SKI.revoked per revoked member key.
-	memberExtension  = ".pem"
-	revokedExtension = ".revoked"
+	// MaxMemberASNCount limits the ASNs of one member.
+	MaxMemberASNCount = 64
 )
 
 // TrustAnchor certifies and revokes members by changing its members directory, which the
 // running daemon publishes. Calls for different members may run concurrently.
 type TrustAnchor struct {
-	issuer           *rpki.Issuer
-	membersDirectory string
+	issuer    *rpki.Issuer
+	directory membersDirectory
 }
 
 // CreateTrustAnchor founds a federation in directory: it writes KeyFileName, CertificateFileName
@@ -56,119 +56,158 @@ func CreateTrustAnchor(directory string, replicaURLs []string) (*TrustAnchor, er
 		return nil, err
 	}
 	certificate, err := rpki.IssueTrustAnchor(key, rpki.CATemplate{
-		Validity: computeValidity(time.Now(), trustAnchorLifetime), Resources: rpki.NewAllResources(),
+		Validity: publisher.ComputeValidity(time.Now(), trustAnchorLifetime), Resources: rpki.NewAllResources(),
 		RepositoryURI: locations.pointURI, NotificationURI: locations.notificationURI,
 	})
 	if err != nil {
 		return nil, err
 	}
-	anchor := &TrustAnchor{
-		issuer:           &rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: deriveCertificateURI(certificate, 0)},
-		membersDirectory: filepath.Join(directory, MembersDirectoryName),
-	}
+	anchor := &TrustAnchor{newIssuer(key, certificate), membersDirectory(filepath.Join(directory, MembersDirectoryName))}
 	return anchor, errors.Join(
 		writeCertificate(filepath.Join(directory, CertificateFileName), certificate),
 		durable.WriteFile(filepath.Join(directory, TALFileName), rpki.NewTAL(certificate, locations.certificateURIs...).Marshal(), 0o644),
-		durable.CreateDirectory(anchor.membersDirectory, 0o755))
+		durable.CreateDirectory(string(anchor.directory), 0o755))
 }
 
 // LoadTrustAnchor opens the trust anchor that a configuration's key_file, certificate_file and
 // members_directory name.
-func LoadTrustAnchor(keyFile, certificateFile, membersDirectory string) (*TrustAnchor, error) {
+func LoadTrustAnchor(keyFile, certificateFile, directory string) (*TrustAnchor, error) {
 	issuer, err := loadIssuer(keyFile, certificateFile, 0)
 	if err != nil {
 		return nil, err
 	}
-	return &TrustAnchor{issuer, membersDirectory}, nil
+	return &TrustAnchor{issuer, membersDirectory(directory)}, nil
 }
 
 // GetCertificate returns the trust anchor's own certificate.
 func (t *TrustAnchor) GetCertificate() *rpki.Certificate { return t.issuer.Certificate }
 
-// CertifyMember certifies the key in a result of CreateMemberRequest for asn and prefixes,
-// replacing that member's previous certificate. It returns the PEM for InstallCertificate.
-func (t *TrustAnchor) CertifyMember(requestPEM []byte, asn uint32, prefixes []netip.Prefix) ([]byte, error) {
-	publicKey, err := parseMemberRequest(requestPEM, asn)
+// CertifyMember certifies the key in a result of CreateMemberRequest for asn, additionalASNs and
+// prefixes, replacing that member's previous certificate. It returns the PEM for InstallCertificate.
+func (t *TrustAnchor) CertifyMember(requestPEM []byte, asn uint32, prefixes []netip.Prefix, additionalASNs ...uint32) ([]byte, error) {
+	request, err := parseMemberRequest(requestPEM, asn)
 	if err != nil {
 		return nil, config.InputErrorf("certificate request: %w", err)
 	}
-	return t.issueMember(publicKey, asn, rpki.NewResources([]uint32{asn}, prefixes))
+	if len(additionalASNs) >= MaxMemberASNCount {
+		return nil, config.InputErrorf("%d ASNs exceed the limit of %d per member", 1+len(additionalASNs), MaxMemberASNCount)
+	}
+	return t.issueMember(request, asn, rpki.NewResources(append([]uint32{asn}, additionalASNs...), prefixes))
 }
 
-func parseMemberRequest(requestPEM []byte, asn uint32) (*rsa.PublicKey, error) {
+// memberRequest is the content of a result of CreateMemberRequest.
+type memberRequest struct {
+	publicKey *rsa.PublicKey
+	keyLabel  string
+}
+
+func parseMemberRequest(requestPEM []byte, asn uint32) (memberRequest, error) {
 	der, err := decodePEM(pemRequest, requestPEM)
 	if err != nil {
-		return nil, err
+		return memberRequest{}, err
 	}
 	request, err := x509.ParseCertificateRequest(der)
 	if err != nil {
-		return nil, err
+		return memberRequest{}, err
 	}
 	if name := request.Subject.CommonName; asn == 0 || name != formatRequestName(asn) {
-		return nil, fmt.Errorf("subject is %.64q, expected %q with a non-zero ASN", name, formatRequestName(asn))
+		return memberRequest{}, fmt.Errorf("subject is %.64q, expected %q with a non-zero ASN", name, formatRequestName(asn))
 	}
 	publicKey, isRSA := request.PublicKey.(*rsa.PublicKey)
 	if !isRSA {
-		return nil, fmt.Errorf("key algorithm is %s, expected RSA", request.PublicKeyAlgorithm)
+		return memberRequest{}, fmt.Errorf("key algorithm is %s, expected RSA", request.PublicKeyAlgorithm)
 	}
-	return publicKey, request.CheckSignature()
+	if label := request.Subject.SerialNumber; label != "" && !rpki.IsKeyLabel(label) {
+		return memberRequest{}, fmt.Errorf("subject has the malformed key label %.80q", label)
+	}
+	return memberRequest{publicKey, request.Subject.SerialNumber}, request.CheckSignature()
 }
 
-// RenewMember reissues a member's certificate for the same key and resources, and returns its PEM.
-func (t *TrustAnchor) RenewMember(asn uint32) ([]byte, error) {
-	certificate, err := t.loadMember(asn)
+// RenewMember reissues a member's certificate for the same resources, and returns its PEM.
+// requestPEM must be for the key of that certificate.
+func (t *TrustAnchor) RenewMember(requestPEM []byte, asn uint32) ([]byte, error) {
+	request, err := parseMemberRequest(requestPEM, asn)
 	if err != nil {
+		return nil, config.InputErrorf("certificate request: %w", err)
+	}
+	certificate, err := t.directory.loadMember(asn)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, config.InputErrorf("AS%d has no certificate in %s", asn, t.directory)
+	case err != nil:
 		return nil, err
+	case !request.publicKey.Equal(certificate.PublicKey):
+		return nil, config.InputErrorf("the request is not for key %x, the current CA key of AS%d in %s: "+
+			"the member must create a new request, or a restored trust anchor must run first", certificate.SKI, asn, t.directory)
 	}
-	publicKey, _ := certificate.PublicKey.(*rsa.PublicKey) // The CA profile allows no other type.
-	return t.issueMember(publicKey, asn, certificate.Resources)
+	request.keyLabel = certificate.GetKeyLabel()
+	return t.issueMember(request, asn, certificate.Resources)
 }
 
-// RevokeMember revokes a member's CA key for good. The member can enrol again with a new key.
+// RevokeMember asks the daemon to revoke, for good, every CA key that has been certified for asn.
+// The member can enrol again with a new key.
 func (t *TrustAnchor) RevokeMember(asn uint32) error {
-	certificate, err := t.loadMember(asn)
-	if err != nil {
+	request := revocationRequest{ASN: asn, IssuedUntil: t.computeMemberValidity(asn).NotBefore}
+	if err := writeVersionedJSON(t.directory.formatMemberPath(asn, revokingExtension), request); err != nil {
 		return err
 	}
-	if err := os.Rename(t.formatMemberPath(asn), t.formatRevokedPath(certificate.SKI)); err != nil {
+	certificate, err := t.directory.loadMember(asn)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	return durable.SyncDirectory(t.membersDirectory)
+	if err := os.Rename(t.directory.formatMemberPath(asn, memberExtension), t.directory.formatRevokedPath(certificate.SKI)); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(string(t.directory))
+}
+
+// IsRevocationPending reports whether the repository has yet to acknowledge a call of RevokeMember.
+func (t *TrustAnchor) IsRevocationPending(asn uint32) bool {
+	_, err := t.directory.loadRequest(asn)
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // ListMembers returns the current and the revoked certificates in the members directory.
 func (t *TrustAnchor) ListMembers() ([]api.Member, error) {
-	members, err := readMembersDirectory(t.membersDirectory, t.issuer.Certificate)
+	members, err := t.directory.readMembers(t.issuer.Certificate)
 	return members.describeMembers(), err
 }
 
-func (t *TrustAnchor) formatMemberPath(asn uint32) string {
-	return filepath.Join(t.membersDirectory, fmt.Sprintf("as%d%s", asn, memberExtension))
-}
-
-func (t *TrustAnchor) formatRevokedPath(ski model.SKI) string {
-	return filepath.Join(t.membersDirectory, ski.String()+revokedExtension)
-}
-
-func (t *TrustAnchor) loadMember(asn uint32) (*rpki.Certificate, error) {
-	certificate, err := loadPEMFile(t.formatMemberPath(asn), parseCertificatePEM)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, config.InputErrorf("AS%d has no certificate in %s", asn, t.membersDirectory)
+// ListResources returns the resources of each current member, by its ASN.
+func (t *TrustAnchor) ListResources() (map[uint32]rpki.Resources, error) {
+	members, err := t.directory.readMembers(t.issuer.Certificate)
+	resources := map[uint32]rpki.Resources{}
+	for asn, certificate := range members.current {
+		resources[asn] = certificate.Resources
 	}
-	return certificate, err
+	return resources, err
 }
 
-func (t *TrustAnchor) issueMember(publicKey *rsa.PublicKey, asn uint32, resources rpki.Resources) ([]byte, error) {
-	certificate, err := t.issuer.IssueCACertificate(publicKey, rpki.CATemplate{
-		Validity: computeValidity(time.Now(), memberLifetime), Resources: resources,
+// computeMemberValidity keeps the notBefore of a member's certificates in order, whatever the clock does.
+func (t *TrustAnchor) computeMemberValidity(asn uint32) rpki.Validity {
+	validity := publisher.ComputeValidity(time.Now(), memberLifetime)
+	if certificate, err := t.directory.loadMember(asn); err == nil {
+		validity.NotBefore = clock.SelectLater(validity.NotBefore, certificate.NotBefore.Add(time.Second))
+	}
+	if request, err := t.directory.loadRequest(asn); err == nil {
+		validity.NotBefore = clock.SelectLater(validity.NotBefore, request.IssuedUntil.Add(time.Second))
+	}
+	return validity
+}
+
+func (t *TrustAnchor) issueMember(request memberRequest, asn uint32, resources rpki.Resources) ([]byte, error) {
+	certificate, err := t.issuer.IssueCACertificate(request.publicKey, rpki.CATemplate{
+		Validity: t.computeMemberValidity(asn), Resources: resources, KeyLabel: request.keyLabel,
 		RepositoryURI:   publication.FormatPointURI(extractRepositoryHost(t.issuer.Certificate), asn),
 		NotificationURI: t.issuer.Certificate.NotificationURI,
 	})
 	if err != nil {
 		return nil, config.InputErrorf("certify AS%d: %w", asn, err)
 	}
-	if _, err := os.Stat(t.formatRevokedPath(certificate.SKI)); err == nil {
+	if _, err := os.Stat(t.directory.formatRevokedPath(certificate.SKI)); err == nil {
 		return nil, config.InputErrorf("key %x has been revoked; AS%d must create a new one", certificate.SKI, asn)
 	}
-	return encodePEM(pemCertificate, certificate.Raw), writeCertificate(t.formatMemberPath(asn), certificate)
+	return encodePEM(pemCertificate, certificate.Raw), writeCertificate(t.directory.formatMemberPath(asn, memberExtension), certificate)
 }

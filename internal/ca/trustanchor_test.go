@@ -16,17 +16,17 @@ import (
 
 func (f *fixture) waitForMemberCertificate(certificatePEM []byte) {
 	f.t.Helper()
-	expected := string(testutil.Must(parseCertificatePEM(certificatePEM)).Raw)
+	expected := testutil.Must(parseCertificatePEM(certificatePEM))
 	f.waitUntil("the member's certificate is published", func() (published bool) {
-		uri := publication.FormatPointURI(f.host, 0) + formatMemberFileName(testASN)
-		f.fabric.runLocked(func() { published = string(f.fabric.objects[uri]) == expected })
+		uri := publication.FormatPointURI(f.host, 0) + formatCertificateName(expected)
+		f.fabric.runLocked(func() { published = string(f.fabric.objects[uri]) == string(expected.Raw) })
 		return published
 	})
 }
 
 func TestMemberRenewalRevocationAndReenrolment(t *testing.T) {
 	f := startFixture(t, 1, nil)
-	renewed := testutil.Must(f.anchor.RenewMember(testASN))
+	renewed := testutil.Must(f.anchor.RenewMember(testutil.Must(CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN)), testASN))
 	f.waitForMemberCertificate(renewed)
 	f.waitUntilIdle()
 	f.installCertificate(renewed)
@@ -54,7 +54,7 @@ func TestRestoreFromAnOutdatedBackup(t *testing.T) {
 	if err := RestoreBackup(&f.memberSettings, "backup", anchorBackup); err == nil {
 		t.Error("the trust anchor's backup was restored over a member")
 	}
-	renewed := testutil.Must(f.anchor.RenewMember(testASN))
+	renewed := testutil.Must(f.anchor.RenewMember(testutil.Must(CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN)), testASN))
 	f.waitForMemberCertificate(renewed)
 	f.fabric.requireSigningKeysValid()
 	for process, data := range map[*testProcess][]byte{f.anchorProcess: anchorBackup, f.member: memberBackup} {
@@ -104,4 +104,8 @@ func FuzzParseEnrolmentFiles(f *testing.F) {
 			t.Error("one input is both a request and a backup")
 		}
 	})
+}
+
+func (t *TrustAnchor) formatMemberPath(asn uint32) string {
+	return t.directory.formatMemberPath(asn, memberExtension)
 }

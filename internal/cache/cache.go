@@ -54,6 +54,7 @@ func Run(ctx context.Context, configPath string) error {
 		OnReport: forwarder.Submit, OnRefreshRequest: func() { reader.requestRead() }, Logger: node.Logger,
 	})
 	output := newPublisher(tal, server, node.Alarms, cycle)
+	output.trust = trustFollower{talPath: settings.TALFile.String(), node: node}
 	reader = newFetcher(mirror, output, cycle)
 	registerAPI(node, reader)
 	registerMetrics(node, reader)

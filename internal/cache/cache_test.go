@@ -152,7 +152,7 @@ func TestFieldCase12NoDataUntilTrustAnchorValidates(t *testing.T) {
 
 func TestTrustAnchorThatDoesNotMatchTALYieldsNoData(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *cacheFixture) {
-		f.publisher.tal = rpki.NewTAL(f.members[0].Certificate, "https://127.0.0.1/ta.cer")
+		f.publisher.validator.SetTAL(rpki.NewTAL(f.members[0].Certificate, "https://127.0.0.1/ta.cer"))
 		f.startCache(true)
 		if state := f.publisher.getState(); state != stateNoData {
 			t.Errorf("state is %s, expected %s", state, stateNoData)

@@ -2,7 +2,6 @@ package cache
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -14,14 +13,10 @@ import (
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
-// trustAnchorInterval is how often the trust anchor certificate is fetched again, for a renewal.
-const trustAnchorInterval = time.Hour
-
 // repository is the part of rrdp.Client that a cache uses.
 type repository interface {
 	Sync(context.Context) (*rrdp.Update, error)
 	WaitForChange(ctx context.Context, after model.Position) error
-	FetchTrustAnchor(context.Context) ([]byte, error)
 	RequestSnapshot()
 }
 
@@ -32,8 +27,7 @@ type fetcher struct {
 	cycle         time.Duration
 	readRequested chan struct{}
 
-	trustAnchorDueAt time.Time
-	refetch          refetchPolicy
+	refetch refetchPolicy
 
 	readCount, failureCount atomic.Uint64
 }
@@ -89,16 +83,6 @@ func (f *fetcher) readRepository(ctx context.Context) error {
 }
 
 func (f *fetcher) fetchAndPublish(ctx context.Context) error {
-	if now := time.Now(); now.After(f.trustAnchorDueAt) {
-		certificate, err := f.repository.FetchTrustAnchor(ctx)
-		if err == nil {
-			err = f.publisher.setTrustAnchor(certificate)
-		}
-		if err != nil && f.trustAnchorDueAt.IsZero() {
-			return fmt.Errorf("trust anchor certificate: %w", err)
-		}
-		f.trustAnchorDueAt = now.Add(trustAnchorInterval)
-	}
 	update, err := f.repository.Sync(ctx)
 	if err != nil {
 		return err

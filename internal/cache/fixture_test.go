@@ -21,6 +21,7 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
@@ -127,7 +128,7 @@ func (r *memoryRepository) Sync(ctx context.Context) (*rrdp.Update, error) {
 	delete(served, r.omittedURI)
 	changes := publication.DiffObjects(r.mirror, served)
 	r.mirror = served
-	return &rrdp.Update{Changes: changes, Attestation: model.Attestation{Position: r.position}, ReadAt: clock.Now()}, nil
+	return &rrdp.Update{Changes: changes, Attestation: model.Attestation{Position: r.position}, ReadAt: clock.Now(), Trust: &api.Trust{TrustAnchor: r.trustAnchor}}, nil
 }
 
 func (r *memoryRepository) setOmittedURI(uri string) {
@@ -149,10 +150,6 @@ func (r *memoryRepository) WaitForChange(ctx context.Context, after model.Positi
 		}
 	}
 	return ctx.Err()
-}
-
-func (r *memoryRepository) FetchTrustAnchor(context.Context) ([]byte, error) {
-	return r.trustAnchor, nil
 }
 
 // cacheFixture is a cache over a federation whose members, AS 1 and AS 2, have one key and one ROA each.

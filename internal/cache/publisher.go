@@ -36,35 +36,25 @@ var errTrustAnchorInvalid = errors.New("the trust anchor has no valid manifest a
 
 // publisher validates the mirrored objects and publishes the result to the RTR server.
 type publisher struct {
-	tal         *rpki.TAL
 	server      *rtr.Server
 	alarms      *daemon.Alarms
 	cycle       time.Duration
 	maxROACount int
 
 	mutex     sync.Mutex
-	validator *rpki.Validator // nil until the trust anchor certificate is known
+	validator *rpki.Validator
+	trust     trustFollower
 	result    *rpki.Result
 	// published is closed and replaced after each publication.
 	published chan struct{}
 }
 
 func newPublisher(tal *rpki.TAL, server *rtr.Server, alarms *daemon.Alarms, cycle time.Duration) *publisher {
-	return &publisher{tal: tal, server: server, alarms: alarms, cycle: cycle, maxROACount: rtr.MaxROACount,
+	return &publisher{validator: rpki.NewPendingValidator(tal), server: server, alarms: alarms, cycle: cycle, maxROACount: rtr.MaxROACount,
 		result: &rpki.Result{}, published: make(chan struct{})}
 }
 
-func (p *publisher) setTrustAnchor(certificate []byte) (err error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.validator != nil {
-		return p.validator.SetTrustAnchor(certificate)
-	}
-	p.validator, err = rpki.NewValidator(p.tal, certificate)
-	return err
-}
-
-// applyUpdate validates and publishes one quorum-confirmed read. setTrustAnchor must have succeeded.
+// applyUpdate validates and publishes one quorum-confirmed read.
 func (p *publisher) applyUpdate(update *rrdp.Update) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -75,8 +65,9 @@ func (p *publisher) applyUpdate(update *rrdp.Update) error {
 			p.validator.PutObject(change.URI, change.Content)
 		}
 	}
+	anchorErr := p.applyTrust(update.Trust)
 	if p.validateAndPublish(update); !p.result.TrustAnchorValid {
-		return errTrustAnchorInvalid
+		return cmp.Or(anchorErr, errTrustAnchorInvalid)
 	}
 	return nil
 }
@@ -96,7 +87,7 @@ func (p *publisher) validateAndPublish(update *rrdp.Update) {
 		data = *previous
 	}
 	if update != nil && p.result.TrustAnchorValid {
-		data.Attestation, data.ReadAt = update.Attestation, update.ReadAt
+		data.Attestation, data.ReadAt, data.TrustUpdate = update.Attestation, update.ReadAt, update.Trust.TLSUpdate
 	} else if data.ROAs == nil {
 		return // Nothing has been published, so the answer remains No Data Available.
 	}

@@ -91,7 +91,7 @@ func (c testCA) issuePoint(content pointContent) objectMap {
 func (c testCA) issueSuccessor(previous objectMap) objectMap {
 	number := int64(1)
 	if len(previous) > 0 {
-		number += testutil.Must(checkPoint(previous)).ManifestNumber.Int64()
+		number += testutil.Must(checkPoint(previous))[0].ManifestNumber.Int64()
 	}
 	return c.issuePoint(pointContent{manifestNumber: number, crlNumber: number, files: objectMap{rand.Text() + ".cer": []byte(rand.Text())}})
 }

@@ -81,7 +81,7 @@ func (s *writeServer) serveLease(request *http.Request, input api.LeaseRequest) 
 	result, err := s.replica.commitCommand(request.Context(), func(current *state) (*command, error) {
 		issuers, err := s.validator.getIssuers(current)
 		if err == nil {
-			err = checkLeaseProof(current, asn, issuers[asn], input)
+			err = checkLeaseProof(current, asn, current.addRolloverKeys(asn, issuers[asn]), input)
 		}
 		response.CertificatesHash = publication.HashCertificates(listRawCertificates(issuers[asn]))
 		stored := current.getPublisher(asn).Lease

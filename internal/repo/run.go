@@ -45,7 +45,7 @@ func (r *replica) serveRequests(ctx context.Context, configPath string, settings
 		}
 		return r.transport.setReplicas(reloaded.Replicas)
 	})
-	return errors.Join(process.Run(ctx, r.runLoop, r.transport.runSenders, r.monitorAlarms), r.storage.Close())
+	return errors.Join(process.Run(ctx, r.runLoop, r.transport.runSenders, r.monitorAlarms, r.followTrust), r.storage.Close())
 }
 
 func (r *replica) registerRoutes(mux *httpapi.Mux) {

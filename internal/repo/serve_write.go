@@ -63,6 +63,8 @@ func registerWriteRoutes(mux *httpapi.Mux, r *replica) {
 	httpapi.HandleQuery(mux, "GET "+api.PathRoster, anyCA, server.readRoster)
 	httpapi.HandleJSON(mux, "PUT "+api.PathRoster, anyCA, server.putRoster)
 	httpapi.HandleJSON(mux, "POST "+api.PathRepoReplace, httpapi.AllowFederation(identity.RoleOperator), server.replaceReplica)
+	server.registerTrustRoutes(mux)
+	r.reports.HoldsASN = server.holdsASN
 	r.process.AddCounter("pathseal_repo_queries_accepted_total", "Publication queries that succeeded.",
 		func() float64 { return float64(server.acceptedCount.Load()) })
 	r.process.AddCounter("pathseal_repo_queries_refused_total", "Publication queries that were refused.",

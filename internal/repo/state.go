@@ -31,6 +31,7 @@ type state struct {
 	// RosterVersion changes whenever the result of listRouters may have.
 	RosterVersion uint64
 	History       history
+	Trust         trustState
 }
 
 // publisher is what the repository holds for one CA.
@@ -71,6 +72,7 @@ type command struct {
 	LeaseChange *leaseCommand
 	Record      *api.MemberRecord
 	Upload      *api.Upload
+	Trust       *trustCommand
 }
 
 type publicationCommand struct {
@@ -115,6 +117,8 @@ func (s *state) applyCommand(command *command) *state {
 		}
 	case command.Record != nil && command.Record.Sequence > owner.Record.Sequence:
 		owner.Record = *command.Record
+	case command.Trust != nil && s.Trust.acceptsCommand(command.ASN, command.Trust):
+		next.Trust = s.Trust.applyCommand(command.ASN, command.Trust)
 	case command.Upload != nil:
 		owner.Upload, owner.UploadVersion = mergeUpload(owner.Upload, *command.Upload), owner.UploadVersion+1
 	case command.Roster != nil && command.Roster.Version == owner.Roster.Version+1:

@@ -45,7 +45,7 @@ type peer struct {
 
 func newTransport(owner *replica, replicas []ReplicaConfig) *transport {
 	client := httpapi.NewClient(owner.process.Credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo))
-	client.HTTP.Transport.(*http.Transport).MaxIdleConnsPerHost = maxIdleConnectionCount
+	client.GetTransport().MaxIdleConnsPerHost = maxIdleConnectionCount
 	t := &transport{replica: owner, client: client, peers: map[uint64]*peer{}}
 	t.replicas.Store(&replicas)
 	for index := range uint64(len(replicas)) {

@@ -27,28 +27,29 @@ type issuerIndex map[uint32][]*rpki.Certificate
 // validator decides whether a publication is acceptable. It is safe for concurrent use.
 type validator struct {
 	mutex sync.Mutex
-	// issuers was derived from the trust anchor's publication point as of position.
-	position model.Position
-	issuers  issuerIndex
+	// issuers was derived from the trust anchor's publication point as of position, and from its successionCount-th key.
+	successionCount int
+	position        model.Position
+	issuers         issuerIndex
 }
 
 func (v *validator) getIssuers(current *state) (issuerIndex, error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	anchor := current.getPublisher(0)
-	if position := (model.Position{Epoch: current.Position.Epoch, Serial: anchor.LastSerial}); position != v.position {
+	if position := (model.Position{Epoch: current.Position.Epoch, Serial: anchor.LastSerial}); position != v.position || len(current.Trust.Successions) != v.successionCount {
 		issuers, err := indexIssuers(current, anchor.Objects)
 		if err != nil {
 			return nil, err
 		}
-		v.position, v.issuers = position, issuers
+		v.position, v.successionCount, v.issuers = position, len(current.Trust.Successions), issuers
 	}
 	return v.issuers, nil
 }
 
-// indexIssuers returns the trust anchor and the unrevoked member certificates among anchorObjects.
+// indexIssuers returns the current trust anchor and the unrevoked member certificates among anchorObjects.
 func indexIssuers(current *state, anchorObjects map[string][]byte) (issuerIndex, error) {
-	anchor, err := rpki.ParseCertificate(current.TrustAnchor)
+	anchor, err := rpki.ParseCertificate(current.getCurrentAnchor())
 	if err != nil {
 		return nil, err
 	}
@@ -56,37 +57,45 @@ func indexIssuers(current *state, anchorObjects map[string][]byte) (issuerIndex,
 	if len(anchorObjects) == 0 {
 		return issuers, nil
 	}
-	point, err := checkPoint(anchorObjects)
+	instances, err := checkPoint(anchorObjects)
 	if err != nil {
 		return nil, err
 	}
-	for uri, content := range anchorObjects {
-		if !strings.HasSuffix(uri, rpki.CertificateExtension) {
-			continue
-		}
-		certificate, err := rpki.ParseCertificate(content)
-		if err != nil || certificate.CheckIssuer(anchor) != nil || point.CRL.IsRevoked(certificate.SerialNumber) {
-			continue
-		}
-		if host, asn, _ := publication.ParsePointURI(certificate.RepositoryURI); host == current.RsyncHost && asn != 0 {
-			issuers[asn] = append(issuers[asn], certificate)
+	for _, instance := range instances {
+		signer := findSigner(instance, current.addRolloverKeys(0, issuers[0]))
+		for name := range instance.Manifest.Hashes {
+			if signer == nil || !strings.HasSuffix(name, rpki.CertificateExtension) {
+				continue
+			}
+			certificate, err := rpki.ParseCertificate(anchorObjects[anchor.RepositoryURI+name])
+			if err != nil || certificate.CheckIssuer(signer) != nil || instance.CRL.IsRevoked(certificate.SerialNumber) {
+				continue
+			}
+			if host, asn, _ := publication.ParsePointURI(certificate.RepositoryURI); host == current.RsyncHost && asn != 0 {
+				issuers[asn] = append(issuers[asn], certificate)
+			}
 		}
 	}
 	return issuers, nil
 }
 
-func checkPoint(objects map[string][]byte) (*rpki.PublicationPoint, error) {
+// checkPoint returns what each of the CA's keys publishes. There are two during a CA key rollover.
+func checkPoint(objects map[string][]byte) ([]*rpki.PublicationPoint, error) {
 	files := make(map[string][]byte, len(objects))
 	for uri, content := range objects {
 		files[path.Base(uri)] = content
 	}
-	return rpki.CheckPublicationPoint(files)
+	return rpki.CheckSharedPublicationPoint(files)
 }
 
-func isSignedByAny(point *rpki.PublicationPoint, issuers []*rpki.Certificate) bool {
-	return slices.ContainsFunc(issuers, func(issuer *rpki.Certificate) bool {
-		return path.Base(issuer.ManifestURI) == point.ManifestName && point.CheckIssuer(issuer) == nil
-	})
+// findSigner returns the certificate among issuers that point belongs to, or nil.
+func findSigner(point *rpki.PublicationPoint, issuers []*rpki.Certificate) *rpki.Certificate {
+	for _, issuer := range issuers {
+		if path.Base(issuer.ManifestURI) == point.ManifestName && point.CheckIssuer(issuer) == nil {
+			return issuer
+		}
+	}
+	return nil
 }
 
 // buildCommand validates the changes of network asn against current. It returns nil if they are
@@ -113,7 +122,7 @@ func (v *validator) buildCommand(current *state, asn uint32, changes []publicati
 			return nil, err
 		}
 	}
-	if err := checkSuccessor(owner.Objects, objects, issuers[asn], now.Add(-publication.RevocationRetention)); err != nil {
+	if err := checkSuccessor(owner.Objects, objects, current.addRolloverKeys(asn, issuers[asn]), now); err != nil {
 		return nil, newRefusal(publication.CodeConsistencyProblem, "%v", err)
 	}
 	accepted := &publicationCommand{LastSerial: owner.LastSerial, Changes: publication.DiffObjects(owner.Objects, objects)}
@@ -142,20 +151,36 @@ func checkURIs(pointURI string, changes []publication.Change) error {
 }
 
 // checkSuccessor checks that nextObjects is a consistent publication point that may follow
-// previousObjects. Only revocations dated before droppableBefore may disappear.
-func checkSuccessor(previousObjects, nextObjects map[string][]byte, issuers []*rpki.Certificate, droppableBefore time.Time) error {
-	next, err := checkPoint(nextObjects)
+// previousObjects.
+func checkSuccessor(previousObjects, nextObjects map[string][]byte, issuers []*rpki.Certificate, now time.Time) error {
+	nextInstances, err := checkPoint(nextObjects)
 	if err != nil {
 		return err
 	}
-	if !isSignedByAny(next, issuers) {
-		return fmt.Errorf("manifest %s and its CRL do not belong to the publisher's CA certificate", next.ManifestName)
-	}
 	// Numbers and revocations start afresh only once the previous CA key is no longer certified.
-	previous, _ := checkPoint(previousObjects)
-	if previous == nil || !isSignedByAny(previous, issuers) {
-		return nil
+	previousInstances, _ := checkPoint(previousObjects)
+	previousInstances = slices.DeleteFunc(previousInstances, func(previous *rpki.PublicationPoint) bool { return findSigner(previous, issuers) == nil })
+	for _, next := range nextInstances {
+		if findSigner(next, issuers) == nil {
+			return fmt.Errorf("manifest %s and its CRL do not belong to the publisher's CA certificate", next.ManifestName)
+		}
+		for _, previous := range previousInstances {
+			if err := checkInstanceOrder(previous, next, now); err != nil {
+				return err
+			}
+		}
 	}
+	return nil
+}
+
+// checkInstanceOrder checks that next may follow previous. It also applies between the two keys of a
+// CA, because a reissued certificate keeps its serial number.
+func checkInstanceOrder(previous, next *rpki.PublicationPoint, now time.Time) error {
+	// A validator would keep its previous objects, unless it has refused those as premature.
+	if before, after := previous.Manifest.Validity.NotBefore, next.Manifest.Validity.NotBefore; next.ManifestName == previous.ManifestName && after.Before(before) && !before.After(now) {
+		return fmt.Errorf("manifest thisUpdate %s is before %s", after.Format(time.RFC3339), before.Format(time.RFC3339))
+	}
+	droppableBefore := now.Add(-publication.RevocationRetention)
 	if next.ManifestNumber.Cmp(previous.ManifestNumber) <= 0 {
 		return fmt.Errorf("manifest number %s is not above %s", next.ManifestNumber, previous.ManifestNumber)
 	}

@@ -97,6 +97,14 @@ func (a *authority) setCertificate(certificate *Certificate, issuerResources Res
 	}
 }
 
+// hasPublished reports whether the CA has, or has had, a manifest or a CRL. stored may still hold
+// the files of an earlier enrolment.
+func (a *authority) hasPublished(stored directory) bool {
+	_, manifestName := splitURI(a.certificate.ManifestURI)
+	_, hasManifest := stored.files[manifestName]
+	return a.accepted != nil || hasManifest || stored.files[FormatFileName(a.certificate.SKI, CRLExtension)].content != nil
+}
+
 // getLatestSet returns the set that stored holds, loading it only if stored changed.
 func (a *authority) getLatestSet(stored directory) (*objectSet, error) {
 	if a.latest == nil && a.latestErr == nil || a.latestVersion != stored.version {

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"math/big"
 
+	"filippo.io/keygen"
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
 )
@@ -48,6 +49,9 @@ const (
 func GenerateKey() (*rsa.PrivateKey, error) {
 	return rsa.GenerateKey(rand.Reader, rsaKeyBits)
 }
+
+// DeriveKey is GenerateKey as a function of the secret seed, as c2sp.org/det-keygen specifies it.
+func DeriveKey(seed []byte) (*rsa.PrivateKey, error) { return keygen.RSA(rsaKeyBits, seed) }
 
 // ComputeSKI returns the subject key identifier of publicKey.
 func ComputeSKI(publicKey crypto.PublicKey) ([20]byte, error) {

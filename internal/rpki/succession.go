@@ -24,9 +24,15 @@ func NewKeyLabel(current *Certificate) string {
 	return fmt.Sprintf("%X%X", current.GetEnrolmentSKI(), salt)
 }
 
+// IsKeyLabel reports whether label has the form of a result of NewKeyLabel.
+func IsKeyLabel(label string) bool {
+	decoded, err := hex.DecodeString(label)
+	return err == nil && len(decoded) == skiLength+keyLabelSaltLength
+}
+
 func parseKeyLabel(label string, ownSKI []byte) (enrolmentSKI [skiLength]byte) {
-	if decoded, err := hex.DecodeString(label); err == nil && len(decoded) == skiLength+keyLabelSaltLength {
-		ownSKI = decoded
+	if IsKeyLabel(label) {
+		ownSKI, _ = hex.DecodeString(label)
 	}
 	copy(enrolmentSKI[:], ownSKI)
 	return enrolmentSKI
@@ -71,7 +77,10 @@ func (i *Issuer) ReissueCertificate(certificate *Certificate) (*Certificate, err
 			fields.ExtraExtensions = append(fields.ExtraExtensions, extension)
 		}
 	}
-	return i.signCertificate(fields, certificate.Resources)
+	// A certificate for resources that the CA has lost stays invalid, and must not fail a publication.
+	unrestricted := *i.Certificate
+	unrestricted.Resources = NewAllResources()
+	return (&Issuer{i.Key, &unrestricted, i.CertificateURI}).signCertificate(fields, certificate.Resources)
 }
 
 // Succession is the statement of both keys of a CA that the second replaces the first. The fields are DER.
@@ -117,7 +126,7 @@ func (s Succession) Verify() (*VerifiedSuccession, error) {
 }
 
 func (c *Certificate) isSuccessorOf(previous *Certificate) bool {
-	return c.IsCA && c.SKI != previous.SKI && c.RepositoryURI == previous.RepositoryURI && c.GetKeyLabel() != "" &&
+	return c.IsCA && c.SKI != previous.SKI && c.RepositoryURI == previous.RepositoryURI && IsKeyLabel(c.GetKeyLabel()) &&
 		c.GetEnrolmentSKI() == previous.GetEnrolmentSKI() && c.NotificationURI == previous.NotificationURI &&
 		c.ManifestURI == c.RepositoryURI+FormatFileName(c.SKI, ManifestExtension)
 }

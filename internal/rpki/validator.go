@@ -108,11 +108,16 @@ type Validator struct {
 
 // NewValidator returns a Validator without objects. The other parameters are those of SetTrustAnchor.
 func NewValidator(tal *TAL, trustAnchor []byte, successions ...Succession) (*Validator, error) {
-	v := &Validator{tal: tal, directories: map[string]directory{}, root: &authority{}}
+	v := NewPendingValidator(tal)
 	if err := v.SetTrustAnchor(trustAnchor, successions...); err != nil {
 		return nil, err
 	}
 	return v, nil
+}
+
+// NewPendingValidator returns a Validator whose results are empty until SetTrustAnchor succeeds.
+func NewPendingValidator(tal *TAL) *Validator {
+	return &Validator{tal: tal, directories: map[string]directory{}, root: &authority{}}
 }
 
 // SetTAL replaces the locator that later calls of SetTrustAnchor use.
@@ -135,7 +140,7 @@ func (v *Validator) SetTrustAnchor(der []byte, successions ...Succession) error 
 
 // IsTALOutdated reports whether the trust anchor in use is a successor of the locator's key.
 func (v *Validator) IsTALOutdated() bool {
-	return !bytes.Equal(v.trustAnchor.RawSubjectPublicKeyInfo, v.tal.SPKI)
+	return v.trustAnchor != nil && !bytes.Equal(v.trustAnchor.RawSubjectPublicKeyInfo, v.tal.SPKI)
 }
 
 // PutObject adds or replaces the object at the rsync URI uri. The Validator retains content.
@@ -185,6 +190,9 @@ func (v *Validator) ReplaceObjects(objects map[string][]byte) {
 
 // Validate returns what the current objects yield at time now.
 func (v *Validator) Validate(now time.Time) *Result {
+	if v.trustAnchor == nil {
+		return &Result{}
+	}
 	now = now.Round(0) // A monotonic reading would hide a backward step of the wall clock.
 	next := v.previous.NextValidationAt
 	if v.version == v.previousVersion && !now.Before(v.previousTime) && (next.IsZero() || now.Before(next)) {

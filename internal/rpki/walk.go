@@ -85,8 +85,8 @@ func (w *treeWalk) selectSet(ca *authority) *objectSet {
 // visitAuthority collects the products of ca and its descendants. chain is the
 // period in which ca's certificate and everything above it is valid.
 func (w *treeWalk) visitAuthority(ca *authority, chain Validity, depth int) {
-	if depth > 0 && ca.accepted == nil && len(w.directories[ca.certificate.RepositoryURI].files) == 0 {
-		return // The CA is certified and has not started yet. The repository never empties a publication point.
+	if depth > 0 && !ca.hasPublished(w.directories[ca.certificate.RepositoryURI]) {
+		return // The CA is certified and has not started yet.
 	}
 	set := w.selectSet(ca)
 	if set == nil {

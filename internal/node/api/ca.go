@@ -14,7 +14,7 @@ const (
 	PathHistory    = "/v1/history"      // GET []KeyEvent
 	PathFreeze     = "/v1/freeze"       // GET Freeze; POST Freeze returns Freeze
 	PathKeyHistory = "/v1/keys/history" // GET KeyHistory; ?router=NAME selects a router, ?limit=N the latest N keys and rollovers
-	PathKeyEnrol   = "/v1/keys/enrol"   // POST KeyEnrolment returns Key once the repository has acknowledged
+	PathKeyEnrol   = "/v1/keys/enrol"   // POST KeyEnrolment returns EnrolledKey once the repository has acknowledged
 	PathKeyConfirm = "/v1/keys/confirm" // POST SwitchConfirmation returns Key
 	PathMembers    = "/v1/members"      // trust anchor: GET []Member, as acknowledged by the repository
 )
@@ -30,4 +30,8 @@ type Member struct {
 	SKI       model.SKI `json:"ski"`
 	ExpiresAt time.Time `json:"expires_at"`
 	Revoked   bool      `json:"revoked,omitempty"`
+	// ASNs lists every ASN that the member holds.
+	ASNs []uint32 `json:"asns"`
+	// RevocationPending means that the repository has not acknowledged the revocation yet.
+	RevocationPending bool `json:"revocation_pending,omitempty"`
 }

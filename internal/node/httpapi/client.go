@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/node/identity"
@@ -33,15 +34,48 @@ type Client struct {
 // NewClient returns a Client that talks to the servers that accept approves.
 func NewClient(credentials *identity.Credentials, accept func(identity.Identity) bool) *Client {
 	return &Client{HTTP: &http.Client{
-		Transport: &http.Transport{
+		Transport: &renewingTransport{credentials: credentials, current: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 			TLSClientConfig:     credentials.NewClientConfig(accept),
 			TLSHandshakeTimeout: connectTimeout,
 			IdleConnTimeout:     clientIdleTimeout,
 			MaxIdleConnsPerHost: 16,
-		},
+		}},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
+}
+
+// renewingTransport stops reusing connections when the certificate that they presented has been
+// replaced. A busy connection would otherwise keep it until peers refuse it.
+type renewingTransport struct {
+	credentials *identity.Credentials
+
+	mutex       sync.Mutex
+	certificate []byte
+	current     *http.Transport
+}
+
+func (t *renewingTransport) getCurrent() *http.Transport {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if certificate := t.credentials.GetCertificate(); !bytes.Equal(certificate, t.certificate) {
+		t.current.CloseIdleConnections()
+		t.certificate, t.current = certificate, t.current.Clone()
+	}
+	return t.current
+}
+
+// RoundTrip implements http.RoundTripper.
+func (t *renewingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	return t.getCurrent().RoundTrip(request)
+}
+
+// CloseIdleConnections is called by http.Client.CloseIdleConnections.
+func (t *renewingTransport) CloseIdleConnections() { t.getCurrent().CloseIdleConnections() }
+
+// GetTransport returns the transport, whose settings may be changed before the first request.
+func (c *Client) GetTransport() *http.Transport {
+	return c.HTTP.Transport.(*renewingTransport).getCurrent()
 }
 
 // Close closes the idle connections.

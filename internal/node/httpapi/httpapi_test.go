@@ -38,7 +38,7 @@ func TestRulesAuthorizeCallers(t *testing.T) {
 		return NewClient(federation.IssueCredentials(asn, role, "caller"), identity.AcceptAny)
 	}
 	anonymous := newClient(64500, identity.RoleOperator)
-	anonymous.HTTP.Transport.(*http.Transport).TLSClientConfig.GetClientCertificate = nil
+	anonymous.GetTransport().TLSClientConfig.GetClientCertificate = nil
 	clients := []*Client{anonymous, newClient(64500, identity.RoleOperator), newClient(64500, identity.RoleRouter),
 		newClient(64501, identity.RoleOperator), newClient(0, identity.RoleOperator), newClient(0, identity.RoleCache)}
 	for name, test := range map[string]struct {

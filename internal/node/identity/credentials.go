@@ -157,6 +157,9 @@ func (c *Credentials) IsRootReplaced() bool {
 // Identity returns the holder's identity.
 func (c *Credentials) Identity() Identity { return c.identity }
 
+// GetCertificate returns the holder's current certificate in DER. The caller must not modify it.
+func (c *Credentials) GetCertificate() []byte { return c.getMaterial().chain[0].Raw }
+
 // Expiry returns the earliest expiry along the holder's certificate chain.
 func (c *Credentials) Expiry() time.Time { return c.getMaterial().expiry }
 

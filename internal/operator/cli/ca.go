@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/ca"
@@ -16,16 +18,23 @@ func newCACommand() *cobra.Command {
 			return "Removed. After 'pathseal config reload ca', the CA drains and revokes the router's keys.",
 				enrolment.DecommissionRouter(configPath, arguments[0])
 		}),
-		newBackupKeyCommand(), newBackupCommand(), newRestoreCommand())
+		newBackupKeyCommand(), newBackupCommand(), newRestoreCommand(), newCARolloverCommand(), newCAStatusCommand(), newCATakeoverCommand())
 }
 
 func newEnrolRouterCommand() *cobra.Command {
 	var router ca.RouterConfig
-	command := newCAFileCommand("enrol-router NAME HOST:PORT", "Add a signing router, by TLS name and API address", 2,
+	command := newCAFileCommand("enrol-router NAME (HOST:PORT | --external)", "Add a signing router, by TLS name and API address", 2,
 		func(configPath string, arguments []string) (string, error) {
-			router.Name, router.Address = arguments[0], arguments[1]
-			return "Enrolled. After 'pathseal config reload ca', the CA delivers the router's first key.", enrolment.EnrolRouter(configPath, router)
+			router.Name, router.Address = arguments[0], strings.Join(arguments[1:], "")
+			nextStep := "the CA delivers the router's first key"
+			if router.External {
+				nextStep = "certify the router's key with 'pathseal key enrol'"
+			}
+			return "Enrolled. After 'pathseal config reload ca', " + nextStep + ".", enrolment.EnrolRouter(configPath, router)
 		})
+	command.Args = cobra.RangeArgs(1, 2)
+	command.Flags().BoolVar(&router.External, "external", false, "the router is another vendor's and generates its own keys")
+	command.Flags().Var((*asnFlag)(&router.ASN), "asn", "the router's AS number, if it is an additional one of the member")
 	command.Flags().BoolVar(&router.StandardRTR, "standard-rtr", false, "the router uses standard RTR caches and cannot report")
 	return command
 }
@@ -61,7 +70,7 @@ func newScheduleSubcommand(name, summary string, change *api.Freeze) *cobra.Comm
 	}
 	return newFleetCommand(name, summary, cobra.NoArgs, func(command *cobra.Command, daemons *fleet.Fleet, _ []string) error {
 		ctx := command.Context()
-		rows, err := fleet.Query(ctx, daemons, fleet.IsMemberCA, func(authority *fleet.Endpoint) (rows []scheduleRow, err error) {
+		rows, err := fleet.QueryActiveCAs(ctx, daemons, fleet.IsMemberCA, func(authority *fleet.Endpoint) (rows []scheduleRow, err error) {
 			row := scheduleRow{ASN: authority.GetIdentity().ASN}
 			if change == nil {
 				err = authority.Get(ctx, api.PathFreeze, &row.Freeze)

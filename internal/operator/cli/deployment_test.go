@@ -1,67 +1,167 @@
 package cli
 
 import (
-	"context"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
-	"strconv"
 	"strings"
-	"syscall"
 	"testing"
-	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab/labtest"
 )
 
+const manualDirectory = "../../../docs/"
+
+// guideFunctions are the assertions of the scripts in this file.
+const guideFunctions = `
+wait_until() { local deadline=$((SECONDS + 60)); until "$@"; do ((SECONDS < deadline)) || return 1; sleep 0.2; done; }
+has_output() { local text=$1; shift; "$@" >.last 2>&1 || true; cat .last; grep -qE -- "$text" .last; }
+lacks_output() { ! has_output "$@"; }
+has_exit_code() { local expected=$1 actual=0; shift; "$@" || actual=$?; ((actual == expected)); }
+stop_daemon() { kill "$(cat "$1.pid")" && wait "$(cat "$1.pid")"; }
+`
+
 func readManualPage(t *testing.T, name string) string {
-	text, err := os.ReadFile(filepath.Join("..", "..", "..", "docs", name))
-	if err != nil {
-		t.Fatal(err)
-	}
+	text, err := os.ReadFile(manualDirectory + name)
+	require.NoError(t, err)
 	return string(text)
 }
 
-// TestDeploymentGuide runs the sh blocks of the guide in one shell that stops at the first failure.
-func TestDeploymentGuide(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts 12 processes")
-	}
+// startGuideFederation runs the deployment guide until both members' routers exchange valid routes.
+func startGuideFederation(t *testing.T) *labtest.Shell {
 	t.Parallel()
-	script := "set -eux\n"
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readManualPage(t, "deployment.md"), -1) {
-		script += block[1]
-	}
-	// Concurrent test runs use different loopback addresses.
-	script = strings.ReplaceAll(script, "127.0.", "127."+strconv.Itoa(100+os.Getpid()%150)+".")
+	shell := labtest.StartShell(t, labtest.GetBinary(t))
+	shell.Run(guideFunctions + labtest.ExtractScript(t, manualDirectory+"deployment.md", "Freeze the schedule"))
+	return shell
+}
 
-	searchPath := filepath.Dir(labtest.GetBinary(t)) + ":" + os.Getenv("PATH")
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-	defer cancel()
-	shell := exec.CommandContext(ctx, "bash", "-c", script)
-	shell.Dir, shell.Env = t.TempDir(), []string{"PATH=" + searchPath}
-	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }
-	output, err := shell.CombinedOutput()
-	t.Logf("%s", output)
-	if err != nil && shell.Process != nil {
-		_ = shell.Cancel()
-		logPaths, _ := filepath.Glob(filepath.Join(shell.Dir, "*", "*.log"))
-		for _, path := range logPaths {
-			text, _ := os.ReadFile(path)
-			t.Logf("%s:\n%s", path, text[max(0, len(text)-1500):])
-		}
+func TestDeploymentGuide(t *testing.T) {
+	t.Parallel()
+	for name, script := range map[string]string{
+		"current": labtest.ExtractScript(t, manualDirectory+"deployment.md", ""),
+		"v0.1.0":  string(testutil.Must(os.ReadFile("testdata/deployment-v0.1.0.txt"))),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shell := labtest.StartShell(t, labtest.GetBinary(t))
+			require.Equal(t, 2, strings.Count(shell.Run(script), "umea: scheduled rollover done"))
+			for _, name := range []string{"as64500-request.json", "as64500-response.json", "as64500/ca.log", "as64500/umea.log"} {
+				require.NotContains(t, string(testutil.Must(os.ReadFile(filepath.Join(shell.Directory, name)))), "PRIVATE KEY", name)
+			}
+		})
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	if count := strings.Count(string(output), "umea: scheduled rollover done"); count != 2 {
-		t.Errorf("%d rollovers finished, expected 2", count)
-	}
-	for _, name := range []string{"as64500-request.json", "as64500-response.json", "as64500/ca.log", "as64500/umea.log"} {
-		if text, err := os.ReadFile(filepath.Join(shell.Dir, name)); err != nil || strings.Contains(string(text), "PRIVATE KEY") {
-			t.Errorf("%s is unreadable (%v) or holds a private key", name, err)
-		}
-	}
+}
+
+func TestKeyReplacementGuide(t *testing.T) {
+	shell := startGuideFederation(t)
+	shell.Run("cp -r as64500 old-member; cp -r federation/tls/operator old-operator; cp federation/rpki-key.pem old-anchor-key.pem")
+	shell.Run(labtest.ExtractScript(t, manualDirectory+"key-replacement.md", ""))
+	shell.Run(`
+has_exit_code 1 cmp old-member/rpki-key.pem as64500/rpki-key.pem
+has_exit_code 1 cmp old-anchor-key.pem federation/rpki-key.pem
+wait_until has_exit_code 1 pathseal health --server 127.0.1.1:8443 --credentials old-operator
+# A cache that has lost its disk and has only the first locator still finds the trust anchor.
+stop_daemon as64500/cache1; rm -r as64500/data/cache1; cp old-member/pathseal.tal as64500
+start_daemon cache as64500/cache1
+wait_until has_output trust_anchor_replaced pathseal health
+# A CA that is restored from before its key rollover derives the current key.
+stop_daemon as64500/ca; rm -r as64500/data/ca; cp as64500/rpki-key.pem new-key.pem; cp old-member/rpki-*.pem as64500
+start_daemon ca as64500/ca
+cp federation/pathseal.tal as64500
+pathseal cache refresh --server 127.0.2.20:8443
+pathseal health --wait 1m
+pathseal rollover start umea --wait
+wait_until cmp new-key.pem as64500/rpki-key.pem
+has_output '\* valid' pathseal route show kiruna 198.51.100.0/24 --server 127.0.3.1:8443 --credentials as64501/tls/operator
+`)
+}
+
+func TestRestoredAnchorRevokesAKeyThatItsBackupLacks(t *testing.T) {
+	startGuideFederation(t).Run(`
+pathseal ca backup federation-backup --config federation/ca.toml
+for node in ca cache1 kiruna; do stop_daemon as64501/$node; done
+rm -r as64501
+pathseal member request as64501 --asn 64501 --output as64501-request.json
+pathseal federation certify federation as64501-request.json --asn 64501 --prefix 203.0.113.0/24 --replace --output as64501-response.json
+pathseal member install as64501 as64501-response.json
+start_member 64501 127.0.3 203.0.113.0/24
+pathseal health --wait 1m --server 127.0.3.10:8443 --credentials federation/tls/operator
+start_router 64501 127.0.3 203.0.113.0/24 kiruna 64500 127.0.2.1
+wait_until has_output '\* valid' pathseal route show umea 203.0.113.0/24
+
+stop_daemon federation/ca
+rm -r federation/{members,tls-authority.json,data/ca}
+pathseal ca restore federation-backup --config federation/ca.toml
+pathseal federation revoke federation --asn 64501 & revoke_pid=$!
+wait_until has_exit_code 1 test -e federation/members/as64501.pem
+start_daemon ca federation/ca
+wait $revoke_pid
+wait_until lacks_output '\* valid' pathseal route show umea 203.0.113.0/24
+wait_until has_output 'is revoked' pathseal peer list kiruna --server 127.0.3.1:8443 --credentials as64501/tls/operator
+has_exit_code 2 pathseal federation certify federation as64501-request.json --asn 64501 --output as64501-response.json
+`)
+}
+
+func TestMemberRevocationIsNotReportedBeforeItsAcknowledgement(t *testing.T) {
+	startGuideFederation(t).Run(`
+stop_daemon federation/ca
+has_exit_code 1 pathseal federation revoke federation --asn 64501 --wait 1s
+has_output '64501 .* pending' pathseal federation members federation
+start_daemon ca federation/ca
+wait_until has_output '64501 .* yes' pathseal federation members federation
+wait_until lacks_output '\* valid' pathseal route show umea 203.0.113.0/24
+`)
+}
+
+func TestRevokedMemberLosesControlAndKeepsItsRoutesUnsigned(t *testing.T) {
+	startGuideFederation(t).Run(`
+announce_prefix() { pathseal route announce kiruna 192.0.2.0/24 --server 127.0.3.1:8443 --credentials as64501/tls/operator; }
+pathseal federation revoke federation --asn 64501
+wait_until has_output '\* unsigned' pathseal route show umea 203.0.113.0/24
+wait_until has_output 'is revoked' announce_prefix
+wait_until has_output ca_not_certified pathseal health --server 127.0.3.10:8443 --credentials federation/tls/operator
+wait_until has_output 'is revoked' pathseal schedule freeze --server 127.0.3.10:8443 --credentials as64501/tls/operator
+
+stop_daemon as64501/cache1; stop_daemon as64501/kiruna; start_daemon router as64501/kiruna
+wait_until has_output tls_credentials_revoked pathseal health --server 127.0.3.1:8443 --credentials federation/tls/operator
+has_output 'is revoked' announce_prefix
+`)
+}
+
+func TestCertifyWarnsAboutResourcesAndRaisesNoAlarm(t *testing.T) {
+	startGuideFederation(t).Run(`
+certify_member() { pathseal federation certify federation request.json --asn 64502 --replace --output response.json "$@"; }
+get_serial() { pathseal view show umea --json | grep '"serial"'; }
+pathseal member request as64502 --asn 64502 --output request.json
+serial=$(get_serial | head -1)
+lacks_output warning certify_member --prefix 192.0.2.0/24
+wait_until lacks_output "$serial" get_serial
+pathseal health
+has_output 'warning: 203.0.113.0/25 overlaps the addresses of AS64501' certify_member --prefix 203.0.113.0/25
+has_output 'warning: 0.0.0.0/0 is larger than any allocation' certify_member --prefix 0.0.0.0/0
+has_output 'warning: AS64500 is also held' certify_member --additional-asn 64500
+`)
+}
+
+func TestMemberSignsForAnAdditionalASN(t *testing.T) {
+	startGuideFederation(t).Run(`
+pathseal federation certify federation as64500-request.json --asn 64500 --additional-asn 64496 --prefix 198.51.100.0/24,192.0.2.0/24 --replace --output as64500-response.json
+has_exit_code 2 pathseal ca enrol-router lulea 127.0.2.2:8443 --asn 64496 --config as64500/ca.toml
+pathseal member install as64500 as64500-response.json
+pathseal tls issue as64500 router lulea --output as64500/tls/lulea
+sed -e 's/umea/lulea/g; s/^asn = 64500/asn = 64496/; s/127.0.2.1\b/127.0.2.2/; s/198.51.100/192.0.2/; s/"peer"/"provider"/' as64500/umea.toml >as64500/lulea.toml
+printf '[[peer]]\naddress = "127.0.2.2:1790"\nasn = 64496\nrole = "customer"\n' >>as64501/kiruna.toml
+kill -HUP "$(cat as64501/kiruna.pid)"
+start_daemon router as64500/lulea
+pathseal ca enrol-router lulea 127.0.2.2:8443 --asn 64496 --config as64500/ca.toml
+pathseal config reload ca
+wait_until has_output '\* valid' pathseal route show umea 192.0.2.0/24
+timeout 60 pathseal rollover start lulea --wait
+timeout 60 pathseal ca rollover --wait
+timeout 60 pathseal rollover start lulea --emergency --wait
+has_output 'AS64496 +key .* verified' pathseal route show umea 192.0.2.0/24
+pathseal health --wait 1m
+`)
 }

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -43,23 +46,26 @@ func addOutputFlag(command *cobra.Command, path *string, description string) {
 
 func newFederationCommand() *cobra.Command {
 	return newGroupCommand("federation", "Found a federation and manage its members",
-		newFederationInitCommand(), newFederationCertifyCommand(), newFederationRevokeCommand(),
+		newFederationInitCommand(), newFederationCertifyCommand(), newFederationRevokeCommand(), newReplaceTLSRootCommand(),
 		newFederationResponseCommand("renew", "Renew a member's certificates for the same resources", (*enrolment.Federation).RenewMember),
 		newFederationSubcommand("members DIR", "List the members' certificates", 1, listMembers))
 }
 
 func newFederationInitCommand() *cobra.Command {
 	var addresses []string
-	command := &cobra.Command{Use: "init DIR --repository HOST:PORT,...", Short: "Create the trust anchor and the TLS root", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "init DIR --repository HOST[:PORT],...", Short: "Create the trust anchor and the TLS root", Args: cobra.ExactArgs(1)}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		directory := arguments[0]
 		if err := enrolment.CreateFederation(directory, addresses); err != nil {
 			return err
 		}
+		if enrolment.IsDubiousAddress(addresses[0]) {
+			printWarnings(command, "Routinator by default refuses a repository address with an IP address or a port; use a DNS name and port 443 in production")
+		}
 		return printWrittenFiles(command, filepath.Join(directory, ca.KeyFileName), filepath.Join(directory, identity.AuthorityFileName),
 			filepath.Join(directory, ca.CertificateFileName), filepath.Join(directory, ca.TALFileName), enrolment.GetTrustFile(directory))
 	}
-	command.Flags().StringSliceVar(&addresses, "repository", nil, "public `HOST:PORT` of the repository; certificates name the first one permanently")
+	command.Flags().StringSliceVar(&addresses, "repository", nil, "public `HOST[:PORT]` of the repository; certificates name the first one permanently")
 	requireFlags(command, "repository")
 	return command
 }
@@ -95,10 +101,13 @@ func newFederationCertifyCommand() *cobra.Command {
 	var prefixTexts []string
 	var prefixPath string
 	var replace bool
-	command := newFederationResponseCommand("certify", "Admit a member with its AS number and prefixes",
+	var asnTexts []string
+	var command *cobra.Command
+	command = newFederationResponseCommand("certify", "Admit a member with its AS numbers and prefixes",
 		func(federation *enrolment.Federation, requestPath, responsePath string, asn uint32) error {
-			prefixes, err := collectPrefixes(prefixTexts, prefixPath)
-			if err != nil {
+			prefixes, prefixErr := collectPrefixes(prefixTexts, prefixPath)
+			additionalASNs, asnErr := parseAdditionalASNs(asnTexts)
+			if err := errors.Join(prefixErr, asnErr); err != nil {
 				return err
 			}
 			if isMember, err := federation.IsMember(asn); err != nil {
@@ -106,12 +115,34 @@ func newFederationCertifyCommand() *cobra.Command {
 			} else if isMember && !replace {
 				return config.InputErrorf("AS%d is already a member: use 'federation renew', or --replace to change its key or prefixes", asn)
 			}
-			return federation.CertifyMember(requestPath, responsePath, asn, prefixes)
+			warnings := federation.ReviewResources(asn, prefixes, additionalASNs)
+			if err := federation.CertifyMember(requestPath, responsePath, asn, prefixes, additionalASNs...); err != nil {
+				return err
+			}
+			printWarnings(command, warnings...)
+			return nil
 		})
+	command.Flags().StringSliceVar(&asnTexts, "additional-asn", nil, "a further `ASN` that the member holds; repeat it or separate by commas")
 	command.Flags().StringSliceVar(&prefixTexts, "prefix", nil, "a `PREFIX` that the member holds; repeat it or separate by commas")
 	command.Flags().StringVar(&prefixPath, "prefix-file", "", "`FILE` with one prefix per line")
-	command.Flags().BoolVar(&replace, "replace", false, "replace an existing member's key and complete prefix list")
+	command.Flags().BoolVar(&replace, "replace", false, "replace an existing member's key and complete lists of prefixes and additional ASNs")
 	return command
+}
+
+func printWarnings(command *cobra.Command, warnings ...string) {
+	for _, warning := range warnings {
+		command.PrintErrln("warning: " + warning)
+	}
+}
+
+func parseAdditionalASNs(texts []string) ([]uint32, error) {
+	asns := make([]uint32, len(texts))
+	for index, text := range texts {
+		if err := (*asnFlag)(&asns[index]).Set(text); err != nil {
+			return nil, config.InputErrorf("--additional-asn %q: %w", text, err)
+		}
+	}
+	return asns, nil
 }
 
 func collectPrefixes(prefixTexts []string, path string) (prefixes []netip.Prefix, err error) {
@@ -133,24 +164,60 @@ func collectPrefixes(prefixTexts []string, path string) (prefixes []netip.Prefix
 
 func newFederationRevokeCommand() *cobra.Command {
 	var asn uint32
+	var timeout time.Duration
 	command := newFederationSubcommand("revoke DIR --asn ASN", "Permanently revoke a member's CA, router keys and TLS credentials", 1,
 		func(command *cobra.Command, federation *enrolment.Federation, arguments []string) error {
 			if err := federation.RevokeMember(asn); err != nil {
 				return err
 			}
-			return printMessage(command, "Revoked AS%d; the running trust anchor publishes this. Nodes refuse its TLS credentials once their ca_file is a copy of %s.",
-				asn, enrolment.GetTrustFile(arguments[0]))
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
+			defer cancel()
+			if !federation.WaitForRevocation(ctx, asn) {
+				return fmt.Errorf("the revocation of AS%d is recorded but not confirmed after %s: "+
+					"it takes effect once the trust anchor runs on %s and reaches the repository", asn, timeout, arguments[0])
+			}
+			return printMessage(command, "Revoked AS%d. The repository has acknowledged the revocation of its certificates and TLS credentials.", asn)
 		})
 	addASNFlag(command, &asn)
+	command.Flags().DurationVar(&timeout, "wait", 30*time.Second, "time limit for the repository's acknowledgement")
+	return command
+}
+
+func newReplaceTLSRootCommand() *cobra.Command {
+	var isFinish bool
+	command := newFederationSubcommand("replace-tls-root DIR [--finish]", "Start, follow or finish the replacement of the TLS root", 1,
+		func(command *cobra.Command, federation *enrolment.Federation, _ []string) error {
+			if isFinish {
+				if err := federation.RetireTLSRoot(); err != nil {
+					return err
+				}
+				return printMessage(command, "Recorded the retirement of the old TLS root. The running trust anchor distributes it. Take a new backup.")
+			}
+			remaining, err := federation.ReplaceTLSRoot()
+			if err != nil {
+				return err
+			}
+			return printResult(command, map[string][]string{"remaining": append([]string{}, remaining...)}, func(output *textOutput) {
+				output.addLine("The new TLS root issues all certificates; take a new backup. %d holders must be renewed before --finish.", len(remaining))
+				for _, holder := range remaining {
+					output.addLine("  %s", holder)
+				}
+			})
+		})
+	command.Flags().BoolVar(&isFinish, "finish", false, "retire the old root, and with it all credentials that have not been issued again")
 	return command
 }
 
 func listMembers(command *cobra.Command, federation *enrolment.Federation, _ []string) error {
 	members, err := federation.ListMembers()
 	return printRows(command, members, err, func(output *textOutput) {
-		output.addRow("ASN", "CA KEY", "EXPIRES", "REVOKED")
+		output.addRow("ASN", "CA KEY", "EXPIRES", "REVOKED", "HELD ASNS")
 		for _, member := range members {
-			output.addRow(member.ASN, member.SKI, formatRelativeTime(member.ExpiresAt), formatYesNo(member.Revoked))
+			revoked := formatYesNo(member.Revoked)
+			if member.RevocationPending {
+				revoked = "pending"
+			}
+			output.addRow(member.ASN, member.SKI, formatRelativeTime(member.ExpiresAt), revoked, strings.Trim(fmt.Sprint(member.ASNs), "[]"))
 		}
 	})
 }

@@ -1,12 +1,21 @@
 package enrolment
 
 import (
+	"context"
+	"errors"
 	"os"
+	"time"
 
+	"github.com/cenkalti/backoff/v5"
+
+	"pathseal.example/pathseal/internal/base/retry"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/identity"
 )
+
+// lockTimeout limits the wait for another command, or for the trust anchor, to release an authority directory.
+const lockTimeout = 30 * time.Second
 
 // GetTrustFile returns the file in an authority directory that holds the
 // current content of its nodes' ca_file.
@@ -18,7 +27,13 @@ func updateAuthority(directory string, update func(*identity.Authority) error) e
 	if _, err := os.Stat(directory); err != nil {
 		return config.NewFileError(directory, err)
 	}
-	lock, err := durable.LockDirectory(directory)
+	lock, err := backoff.Retry(context.Background(), func() (*durable.Lock, error) {
+		lock, err := durable.LockDirectory(directory)
+		if !errors.Is(err, durable.ErrLocked) {
+			err = backoff.Permanent(err)
+		}
+		return lock, err
+	}, backoff.WithBackOff(retry.NewBackOff(lockTimeout/100)), backoff.WithMaxElapsedTime(lockTimeout))
 	if err != nil {
 		return err
 	}

@@ -53,7 +53,8 @@ func TestBadInputChangesNoFile(t *testing.T) {
 	expected := readTree(t, ".")
 	for name, err := range map[string]error{
 		"second init":            CreateFederation("federation", []string{"127.0.0.1:8443"}),
-		"address without port":   CreateFederation("new", []string{"repo.example"}),
+		"address with bad port":  CreateFederation("new", []string{"repo.example:https"}),
+		"address with a path":    CreateFederation("new", []string{"repo.example/rrdp"}),
 		"request in federation":  WriteRequest("federation", "new.json", 64500),
 		"request replaces a key": WriteRequest("member", "member/rpki-key.pem", 64500),
 		"mistyped ASN":           federation.CertifyMember("request.json", "new.json", 64501, nil),

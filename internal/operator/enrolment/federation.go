@@ -1,12 +1,17 @@
 package enrolment
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -15,15 +20,15 @@ import (
 )
 
 // CreateFederation creates the trust anchor and the TLS root in directory.
-// repositoryAddresses are the host:port at which validators reach the repository.
+// repositoryAddresses are the host or host:port at which validators reach the repository.
 func CreateFederation(directory string, repositoryAddresses []string) error {
 	if _, err := os.Stat(filepath.Join(directory, identity.AuthorityFileName)); err == nil {
 		return config.InputErrorf("%s already holds an authority", directory)
 	}
 	var urls []string
 	for _, address := range repositoryAddresses {
-		address = strings.TrimPrefix(address, "https://")
-		if err := daemon.ValidateAddress("repository address", address); err != nil {
+		address = normalizeRepositoryAddress(address)
+		if err := daemon.ValidateAddress("repository address", address); err != nil && strings.Contains(address, ":") {
 			return &config.InputError{Err: err}
 		}
 		urls = append(urls, "https://"+address)
@@ -36,6 +41,19 @@ func CreateFederation(directory string, repositoryAddresses []string) error {
 		return err
 	}
 	return saveAuthority(directory, root)
+}
+
+// normalizeRepositoryAddress omits the default port, which some validators refuse like any other.
+func normalizeRepositoryAddress(address string) string {
+	return strings.TrimSuffix(strings.TrimSuffix(strings.TrimPrefix(address, "https://"), "/"), ":443")
+}
+
+// IsDubiousAddress reports whether Routinator refuses a repository address by default: it has a
+// port other than 443, or its host is an IP address or localhost.
+func IsDubiousAddress(address string) bool {
+	address = normalizeRepositoryAddress(address)
+	_, err := netip.ParseAddr(address)
+	return err == nil || address == "localhost" || strings.Contains(address, ":")
 }
 
 // Federation is the authority directory of a federation.
@@ -57,26 +75,26 @@ func (f *Federation) ListMembers() ([]api.Member, error) { return f.anchor.ListM
 // IsMember reports whether asn has an unrevoked certificate.
 func (f *Federation) IsMember(asn uint32) (bool, error) {
 	members, err := f.ListMembers()
-	if slices.ContainsFunc(members, func(member api.Member) bool { return member.ASN == asn && !member.Revoked }) {
+	if slices.ContainsFunc(members, func(member api.Member) bool { return member.ASN == asn && !member.Revoked && !member.RevocationPending }) {
 		return true, nil
 	}
 	return false, err
 }
 
-// CertifyMember answers the request of network asn with certificates for asn and prefixes.
-func (f *Federation) CertifyMember(requestPath, responsePath string, asn uint32, prefixes []netip.Prefix) error {
+// CertifyMember answers the request of network asn with certificates for asn, prefixes and additionalASNs.
+func (f *Federation) CertifyMember(requestPath, responsePath string, asn uint32, prefixes []netip.Prefix, additionalASNs ...uint32) error {
 	return f.answerRequest(requestPath, responsePath, asn, func(requestPEM []byte, _ bool) ([]byte, error) {
-		return f.anchor.CertifyMember(requestPEM, asn, prefixes)
+		return f.anchor.CertifyMember(requestPEM, asn, prefixes, additionalASNs...)
 	})
 }
 
 // RenewMember is CertifyMember for the RPKI key and the prefixes that asn already has.
 func (f *Federation) RenewMember(requestPath, responsePath string, asn uint32) error {
-	return f.answerRequest(requestPath, responsePath, asn, func(_ []byte, isKnownTLSKey bool) ([]byte, error) {
+	return f.answerRequest(requestPath, responsePath, asn, func(requestPEM []byte, isKnownTLSKey bool) ([]byte, error) {
 		if !isKnownTLSKey {
 			return nil, config.InputErrorf("%s has other keys than AS%d enrolled with, so it is not a renewal", requestPath, asn)
 		}
-		return f.anchor.RenewMember(asn)
+		return f.anchor.RenewMember(requestPEM, asn)
 	})
 }
 
@@ -115,20 +133,57 @@ func (f *Federation) answerRequest(requestPath, responsePath string, asn uint32,
 	return writeDocument(responsePath, response)
 }
 
-// RevokeMember revokes the RPKI certificate and the TLS authority of network asn.
-// Repeating it completes an interrupted call.
+// RevokeMember records the revocation of every RPKI certificate and TLS authority of network asn,
+// which the running trust anchor publishes. Repeating it completes an interrupted call.
 func (f *Federation) RevokeMember(asn uint32) error {
 	return updateAuthority(f.directory, func(root *identity.Authority) error {
-		isMember, err := f.IsMember(asn)
-		if isMember {
-			err = f.anchor.RevokeMember(asn)
+		members, err := f.ListMembers()
+		if !root.HasMemberRecord(asn) && !slices.ContainsFunc(members, func(member api.Member) bool { return member.ASN == asn }) {
+			return errors.Join(config.InputErrorf("AS%d is not a member; a restored trust anchor learns of later members once it runs", asn), err)
 		}
-		if err != nil {
+		// The daemon confirms the TLS revocation that it finds together with the RPKI one, so that is saved first.
+		if err := root.RevokeMember(asn); err != nil {
 			return err
 		}
-		if !isMember && !root.HasMemberRecord(asn) {
-			return config.InputErrorf("AS%d is not a member", asn)
+		if err := saveAuthority(f.directory, root); err != nil {
+			return err
 		}
-		return root.RevokeMember(asn)
+		return f.anchor.RevokeMember(asn)
+	})
+}
+
+// WaitForRevocation reports whether the repository acknowledges a call of RevokeMember before ctx ends.
+func (f *Federation) WaitForRevocation(ctx context.Context, asn uint32) bool {
+	for f.anchor.IsRevocationPending(asn) {
+		if !clock.Sleep(ctx, 50*time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}
+
+// ReplaceTLSRoot makes a new TLS root issue all later certificates, unless a replacement is in progress.
+// It returns the holders that have no certificate from the new root yet.
+func (f *Federation) ReplaceTLSRoot() (remaining []string, err error) {
+	err = updateAuthority(f.directory, func(root *identity.Authority) (err error) {
+		if !root.IsReplacingRoot() {
+			err = root.ReplaceRoot()
+		}
+		remaining = root.ListPreviousRootHolders()
+		return err
+	})
+	return remaining, err
+}
+
+// RetireTLSRoot revokes the root that ReplaceTLSRoot has replaced, once no holder depends on it.
+func (f *Federation) RetireTLSRoot() error {
+	return updateAuthority(f.directory, func(root *identity.Authority) error {
+		if !root.IsReplacingRoot() {
+			return config.InputErrorf("no replacement of the TLS root is in progress")
+		}
+		if remaining := root.ListPreviousRootHolders(); len(remaining) > 0 {
+			return fmt.Errorf("these holders have certificates only from the old root; renew or revoke them first: %s", strings.Join(remaining, ", "))
+		}
+		return root.RetirePreviousRoot()
 	})
 }

@@ -19,6 +19,11 @@ func EnrolRouter(configPath string, router ca.RouterConfig) error {
 	if err := settings.Validate(); err != nil {
 		return config.InputErrorf("cannot enrol the router in %s: %w", configPath, err)
 	}
+	if router.ASN != 0 {
+		if err := ca.CheckRouterASNs(settings); err != nil {
+			return err
+		}
+	}
 	return config.AppendTable(configPath, routerTableName, router)
 }
 

@@ -52,7 +52,7 @@ func TestUnreachableDaemonDoesNotHideOthers(t *testing.T) {
 	defer daemons.Close()
 	// Without a handshake timeout, a search that waited for every daemon would not return.
 	client, _ := daemons.Endpoints[0].getClient()
-	client.HTTP.Transport.(*http.Transport).TLSHandshakeTimeout = 0
+	client.GetTransport().TLSHandshakeTimeout = 0
 
 	if actual, err := daemons.FindRouterCA(t.Context(), "r1"); err != nil || actual.Address != daemons.Endpoints[1].Address {
 		t.Errorf("CA = %v, %v; expected the responsive daemon", actual, err)

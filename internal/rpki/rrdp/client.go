@@ -15,7 +15,6 @@ import (
 	"pathseal.example/pathseal/internal/node/failover"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
-	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
@@ -36,6 +35,8 @@ type Update struct {
 	ReadAt time.Duration
 	// FromSnapshot reports whether the replica sent a snapshot instead of a delta.
 	FromSnapshot bool
+	// Trust belongs to the same repository state. It is not verified, and is the same pointer until it changes.
+	Trust *api.Trust
 
 	historyHash string
 }
@@ -52,6 +53,7 @@ type Client struct {
 	cursor    Cursor
 	sessionID string
 	objects   map[string][]byte
+	trust     *api.Trust
 }
 
 // NewClient returns an empty mirror of replicas, each "host:port" or "https://host:port".
@@ -62,6 +64,7 @@ func NewClient(credentials *identity.Credentials, replicas []string, cycle time.
 		replicas:    failover.NewGroup(replicas, cycle),
 		waitTimeout: min(cycle/2, MaxWait),
 		objects:     map[string][]byte{},
+		trust:       &api.Trust{},
 	}
 }
 
@@ -94,7 +97,7 @@ func (c *Client) Sync(ctx context.Context) (*Update, error) {
 		return nil, err
 	}
 	publication.ApplyChanges(c.objects, update.Changes)
-	c.cursor, c.sessionID = Cursor{update.Attestation.Position, update.historyHash}, update.SessionID
+	c.cursor, c.sessionID, c.trust = Cursor{update.Attestation.Position, update.historyHash}, update.SessionID, update.Trust
 	return update, nil
 }
 
@@ -113,16 +116,18 @@ func (c *Client) WaitForChange(ctx context.Context, after model.Position) error 
 	}
 }
 
-// FetchTrustAnchor returns the trust anchor certificate in DER. The caller checks it against its TAL.
-func (c *Client) FetchTrustAnchor(ctx context.Context) ([]byte, error) {
-	return failover.Call(ctx, c.replicas, 0, func(ctx context.Context, attempt failover.Attempt) ([]byte, error) {
-		body, err := c.http.Stream(ctx, http.MethodGet, attempt.BaseURL+api.PathTrustAnchor, nil)
-		if err != nil {
-			return nil, err
-		}
-		defer func() { _ = body.Close() }()
-		return io.ReadAll(http.MaxBytesReader(nil, body, rpki.MaxObjectSize))
-	})
+// fetchTrust returns the trust material with the given hash. A later one could name a trust anchor
+// key that has no objects in the read that it accompanies.
+func (c *Client) fetchTrust(ctx context.Context, attempt failover.Attempt, hash string) (*api.Trust, error) {
+	if hash == c.trust.Hash {
+		return c.trust, nil
+	}
+	var trust api.Trust
+	err := c.http.Get(ctx, attempt.BaseURL+api.PathTrust, &trust)
+	if err == nil && trust.Hash != hash {
+		err = errors.New("the trust anchor or the TLS revocations changed during the read")
+	}
+	return &trust, err
 }
 
 func (c *Client) fetchUpdate(ctx context.Context, attempt failover.Attempt, cursor Cursor) (*Update, error) {
@@ -151,6 +156,9 @@ func (c *Client) fetchUpdate(ctx context.Context, attempt failover.Attempt, curs
 	_, _ = io.Copy(io.Discard, trailer) // Reaching EOF makes the connection reusable.
 	if serial := update.Attestation.Position.Serial; document.Serial != serial {
 		return nil, fmt.Errorf("document has serial %d, its attestation %d", document.Serial, serial)
+	}
+	if update.Trust, err = c.fetchTrust(ctx, attempt, response.Header.Get(api.HeaderTrustHash)); err != nil {
+		return nil, err
 	}
 	update.SessionID, update.FromSnapshot = document.SessionID, document.IsSnapshot
 	update.historyHash, update.Changes = response.Header.Get(HeaderHistoryHash), document.Changes

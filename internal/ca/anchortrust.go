@@ -1,0 +1,130 @@
+package ca
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+const (
+	alarmTrustNotPublished = "tls_revocations_not_published"
+	// trustHeadStart is the longest that a member's revocation waits for the TLS revocation to go first.
+	trustHeadStart = time.Second
+)
+
+// trustWriter remembers what the repository has acknowledged of the anchor's trust material.
+type trustWriter struct {
+	// mutex also serializes the writes of successionsFileName and the locator.
+	mutex        sync.Mutex
+	acknowledged trustVersion
+}
+
+type trustVersion struct {
+	tlsUpdate       string
+	successionCount int
+	epoch           uint64
+}
+
+func (d membersDirectory) loadSuccessions() ([]api.Succession, error) {
+	successions, err := loadPEMFile(d.joinPath(successionsFileName), parseVersionedJSON[[]api.Succession])
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return *successions, nil
+}
+
+// synchronizeTrust gives the repository the TLS root's CRL and the key successions of the authority
+// directory, and the directory the successions that it lacks. It sends nothing if neither has changed.
+func (a *anchorDaemon) synchronizeTrust(ctx context.Context, timeout time.Duration) (err error) {
+	version := trustVersion{epoch: a.keys.getState().Position.Epoch}
+	if version.epoch == 0 {
+		return errors.New("the repository has not answered yet")
+	}
+	defer func() { setErrorAlarm(a.daemon.Alarms, alarmTrustNotPublished, daemon.SeverityWarning, err) }()
+	var local api.Trust
+	local.TLSUpdate, err = config.ReadText(identity.NewFiles(a.getAuthorityDirectory()).CAFile.String(), identity.MaxTrustUpdateBytes)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if local.Successions, err = a.directory.loadSuccessions(); err != nil {
+		return err
+	}
+	version.tlsUpdate, version.successionCount = string(local.TLSUpdate), len(local.Successions)
+	a.trust.mutex.Lock()
+	isAcknowledged := version == a.trust.acknowledged
+	a.trust.mutex.Unlock()
+	if isAcknowledged {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return a.exchangeTrust(ctx, local, version)
+}
+
+func (a *anchorDaemon) announceSuccessor(ctx context.Context, succession api.Succession) error {
+	return a.exchangeTrust(ctx, api.Trust{Successions: []api.Succession{succession}}, trustVersion{})
+}
+
+// exchangeTrust adds local, which version describes, to the repository, and stores the resulting successions.
+func (a *anchorDaemon) exchangeTrust(ctx context.Context, local api.Trust, version trustVersion) error {
+	if err := a.repository.AddTrust(ctx, local); err != nil {
+		return err
+	}
+	merged, err := a.repository.ReadTrust(ctx)
+	if err != nil {
+		return err
+	}
+	a.trust.mutex.Lock()
+	defer a.trust.mutex.Unlock()
+	if stored, err := a.directory.loadSuccessions(); err != nil {
+		return err
+	} else if count := len(merged.Successions); count > len(stored) {
+		if err := a.writeLocator(merged.Successions[count-1]); err != nil {
+			return err
+		}
+		if err := writeVersionedJSON(a.directory.joinPath(successionsFileName), merged.Successions); err != nil {
+			return err
+		}
+	}
+	a.trust.acknowledged = version
+	return nil
+}
+
+// writeLocator makes TALFileName locate the next key of succession at the same hosts.
+func (a *anchorDaemon) writeLocator(succession api.Succession) error {
+	path := filepath.Join(a.getAuthorityDirectory(), TALFileName)
+	tal, talErr := loadPEMFile(path, rpki.ParseTAL)
+	next, nextErr := rpki.ParseCertificate(succession.Next)
+	if err := errors.Join(talErr, nextErr); err != nil || bytes.Equal(tal.SPKI, next.RawSubjectPublicKeyInfo) {
+		return err
+	}
+	// The repository is not trusted to name the key: this anchor must be able to derive it.
+	if _, err := deriveKey(a.settings.KeyFile.String(), next.GetKeyLabel(), next.GetCAKey()); err != nil {
+		return err
+	}
+	uris := slices.Clone(tal.URIs)
+	for index, text := range uris {
+		uri, err := url.Parse(text)
+		if err != nil {
+			return config.NewFileError(path, err)
+		}
+		uri.Path = api.PathSuccessorAnchors + rpki.FormatFileName(next.SKI, rpki.CertificateExtension)
+		uris[index] = uri.String()
+	}
+	return durable.WriteFile(path, rpki.NewTAL(next, uris...).Marshal(), 0o644)
+}

@@ -1,0 +1,236 @@
+package ca
+
+import (
+	"context"
+	"crypto/hkdf"
+	"crypto/rsa"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+const (
+	alarmCAKeyUnavailable = "ca_key_unavailable"
+	alarmCAKeyNotSaved    = "ca_key_not_saved"
+)
+
+// deriveKey returns the CA key with the given key label, from a secret of the TLS authority beside
+// keyFile. A standby CA and a restored backup therefore have every later key, and none is ever
+// transferred. With expected nil it uses the current secret.
+func deriveKey(keyFile, label string, expected *rsa.PublicKey) (*rsa.PrivateKey, error) {
+	directory := filepath.Dir(keyFile)
+	authority, err := identity.LoadAuthority(directory)
+	if err != nil {
+		return nil, fmt.Errorf("derive a CA key: %w", err)
+	}
+	secrets, err := authority.ListDerivationSecrets()
+	if err != nil {
+		return nil, err
+	}
+	for _, secret := range secrets {
+		seed, err := hkdf.Expand(sha256.New, secret, "RPKI CA key "+label, sha256.Size)
+		if err != nil {
+			return nil, err
+		}
+		if key, err := rpki.DeriveKey(seed); err != nil || expected == nil || expected.Equal(key.Public()) {
+			return key, err
+		}
+	}
+	return nil, fmt.Errorf("the CA key was not derived from %s: copy that file from the CA that replaced the key",
+		filepath.Join(directory, identity.AuthorityFileName))
+}
+
+// keyRing selects the CA's issuers from what the repository knows about its keys. It keeps no
+// durable state of its own, so any process of the CA can continue a key rollover.
+type keyRing struct {
+	settings *Config
+	// alarms, repository and publisher are replaced between two nodes of the process.
+	alarms     *daemon.Alarms
+	repository *publication.Client
+	publisher  *publisher.Publisher
+
+	// mutex guards the fields below. It is never held during a request to the repository.
+	mutex sync.Mutex
+	// stored is the content of key_file and certificate_file.
+	stored *rpki.Issuer
+	keys   map[model.SKI]*rsa.PrivateKey
+	state  keyState
+}
+
+// keyState is an immutable, parsed api.CAKeys.
+type keyState struct {
+	api.CAKeys
+	certified []*rpki.Certificate
+	// succession is nil unless Rollover is in progress and concerns a certified key of this CA.
+	succession *rpki.VerifiedSuccession
+}
+
+func (s keyState) findCertified(ski model.SKI) *rpki.Certificate {
+	if index := slices.IndexFunc(s.certified, func(certificate *rpki.Certificate) bool { return certificate.SKI == ski }); index >= 0 {
+		return s.certified[index]
+	}
+	return nil
+}
+
+func newKeyRing(settings *Config, stored *rpki.Issuer) *keyRing {
+	return &keyRing{settings: settings, stored: stored, keys: map[model.SKI]*rsa.PrivateKey{}}
+}
+
+func (r *keyRing) getState() keyState {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.state
+}
+
+// refreshIssuers reads the repository and passes the resulting issuers to the publisher.
+func (r *keyRing) refreshIssuers(ctx context.Context) error {
+	read, err := r.repository.ReadCAKeys(ctx)
+	if err != nil {
+		return err
+	}
+	return r.updateState(func(known *api.CAKeys) {
+		// A concurrent read may be older, and a repository in a new epoch may have lost the record.
+		if read.Rollover.Version < known.Rollover.Version {
+			read.Rollover = known.Rollover
+		}
+		if known.Rollover = read.Rollover; read.Position.Compare(known.Position) >= 0 {
+			*known = read
+		}
+	})
+}
+
+// setStored applies a reload of certificate_file.
+func (r *keyRing) setStored(issuer *rpki.Issuer) {
+	_ = r.updateState(func(*api.CAKeys) { r.stored = issuer }) // It raises an alarm.
+}
+
+func (r *keyRing) updateState(update func(*api.CAKeys)) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state := keyState{CAKeys: r.state.CAKeys}
+	update(&state.CAKeys)
+	for _, der := range state.Certificates {
+		if certificate, err := rpki.ParseCertificate(der); err != nil {
+			return err
+		} else if certificate.GetEnrolmentSKI() == r.stored.Certificate.GetEnrolmentSKI() {
+			state.certified = append(state.certified, certificate)
+		}
+	}
+	if record := state.Rollover; record.IsInProgress() && (state.findCertified(record.OldSKI) != nil || state.findCertified(record.NewSKI) != nil) {
+		var err error
+		if state.succession, err = rpki.Succession(record.Succession).Verify(); err != nil {
+			return err
+		}
+	}
+	r.state = state
+	var issuers []*rpki.Issuer
+	var joined error
+	for index, certificate := range r.selectCertificates() {
+		issuer, err := r.getIssuer(certificate)
+		if joined = errors.Join(joined, err); err == nil && len(issuers) == index {
+			issuers = append(issuers, issuer)
+		}
+	}
+	setErrorAlarm(r.alarms, alarmCAKeyUnavailable, daemon.SeverityCritical, joined)
+	if len(issuers) == 0 {
+		return joined
+	}
+	// A missing second key must not keep the first from publishing a revocation.
+	r.publisher.SetIssuers(issuers[0], issuers[1:]...)
+	return nil
+}
+
+// selectCertificates returns the certificate of each key that needs a manifest, the issuing key first.
+func (r *keyRing) selectCertificates() []*rpki.Certificate {
+	state := r.state
+	if state.succession == nil {
+		if len(state.certified) == 0 || state.findCertified(r.stored.Certificate.SKI) != nil {
+			return []*rpki.Certificate{r.stored.Certificate}
+		}
+		return state.certified[:1]
+	}
+	previous, next := state.findCertified(state.Rollover.OldSKI), state.findCertified(state.Rollover.NewSKI)
+	if r.settings.TrustAnchor && (state.Rollover.Phase != api.CAPhaseRevoke || next == nil) {
+		previous, next = state.succession.Previous, state.succession.Next
+	}
+	switch {
+	case previous == nil:
+		return []*rpki.Certificate{next}
+	case next == nil:
+		return []*rpki.Certificate{previous, state.succession.Next}
+	case slices.Contains([]string{api.CAPhasePrepare, api.CAPhaseCertify, api.CAPhaseStage}, state.Rollover.Phase):
+		return []*rpki.Certificate{previous, next}
+	default:
+		return []*rpki.Certificate{next, previous}
+	}
+}
+
+func (r *keyRing) getIssuer(certificate *rpki.Certificate) (*rpki.Issuer, error) {
+	if certificate.SKI == r.stored.Certificate.SKI {
+		return r.stored, nil
+	}
+	if r.keys[certificate.SKI] == nil {
+		if certificate.GetKeyLabel() == "" {
+			return nil, fmt.Errorf("the repository expects CA key %X, which this CA has replaced", certificate.SKI)
+		}
+		key, err := deriveKey(r.settings.KeyFile.String(), certificate.GetKeyLabel(), certificate.GetCAKey())
+		if err != nil {
+			return nil, err
+		}
+		r.keys[certificate.SKI] = key
+	}
+	return newIssuer(r.keys[certificate.SKI], certificate), nil
+}
+
+// addKey spares a derivation, during which publications would wait.
+func (r *keyRing) addKey(ski model.SKI, key *rsa.PrivateKey) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.keys[ski] = key
+}
+
+// saveIssuer replaces certificate_file and key_file once the stored key has no manifest to sign,
+// which destroys that key. After a crash between the two, loadIssuer derives the certificate's key.
+func (r *keyRing) saveIssuer() (err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	defer func() { setErrorAlarm(r.alarms, alarmCAKeyNotSaved, daemon.SeverityWarning, err) }()
+	certificates := r.selectCertificates()
+	if len(certificates) > 1 || certificates[0].GetKeyLabel() == "" {
+		return nil
+	}
+	issuer, err := r.getIssuer(certificates[0])
+	if err != nil {
+		return err
+	}
+	if issuer != r.stored {
+		if err := writeCertificate(r.settings.CertificateFile.String(), issuer.Certificate); err != nil {
+			return err
+		}
+		r.stored = issuer
+	}
+	if key, err := loadKey(r.settings.KeyFile.String()); err != nil || key.Equal(issuer.Key) {
+		return err
+	}
+	// The operator may have installed the files of a new enrolment for the next start.
+	if certificate, err := loadPEMFile(r.settings.CertificateFile.String(), parseCertificatePEM); err != nil || certificate.SKI != issuer.Certificate.SKI {
+		return err
+	}
+	text, err := encodeKeyPEM(issuer.Key)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(r.settings.KeyFile.String(), text, 0o600)
+}

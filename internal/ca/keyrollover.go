@@ -1,0 +1,193 @@
+package ca
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/base/retry"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
+)
+
+const (
+	alarmCARolloverStalled = "ca_rollover_stalled"
+	maxStagingPeriod       = 30 * day
+)
+
+// successorPublisher is the trust anchor's part in the replacement of its own key.
+type successorPublisher interface {
+	// isEndorsed reports whether the repository has acknowledged the old key's certificate for key ski.
+	isEndorsed(ski model.SKI) bool
+	// announceSuccessor makes the repository serve the new key's certificate, and writes its locator.
+	announceSuccessor(context.Context, api.Succession) error
+}
+
+// keyRollover replaces the CA's own key (RFC 6489). Each phase is stored in the repository before
+// it takes effect, and ends on what the repository has acknowledged.
+type keyRollover struct {
+	*node
+	// anchor is nil at a member.
+	anchor  successorPublisher
+	changed chan struct{}
+	// writeMutex serializes the writes of the record.
+	writeMutex sync.Mutex
+	lastError  atomic.Pointer[error]
+	// trustHash and writtenEpoch belong to runSteps.
+	trustHash    string
+	writtenEpoch uint64
+	// certificatesHash belongs to observeLease.
+	certificatesHash string
+}
+
+func (n *node) openKeyRollover() {
+	n.keyRollover = &keyRollover{node: n, changed: make(chan struct{}, 1)}
+	_ = n.keys.updateState(func(*api.CAKeys) { // It raises an alarm.
+		n.keys.alarms, n.keys.repository, n.keys.publisher = n.daemon.Alarms, n.repository, n.publisher
+	})
+}
+
+// observeLease wakes runSteps when the trust anchor has changed or revoked the CA's certificates.
+func (k *keyRollover) observeLease(response api.LeaseResponse, err error) {
+	if (err == nil || httpapi.GetStatus(err) == http.StatusForbidden) && response.CertificatesHash != k.certificatesHash {
+		k.certificatesHash = response.CertificatesHash
+		notify.Send(k.changed)
+	}
+}
+
+// runSteps follows the CA's keys and the federation's TLS revocations until ctx ends. It advances
+// a rollover only while this process holds the lease.
+func (k *keyRollover) runSteps(ctx context.Context) error {
+	cycle := model.Cycle(k.settings.Cycle.Duration())
+	backOff := retry.NewBackOff(min(cycle.PollInterval(), 2*time.Second))
+	for ctx.Err() == nil {
+		version := k.keys.getState().Rollover.Version
+		err := k.runStep(ctx)
+		k.lastError.Store(&err)
+		state, status := k.keys.getState(), k.getStatus()
+		isWaitPlanned := status.Phase == api.CAPhaseStage || status.Phase == api.CAPhaseDistribute
+		k.daemon.Alarms.Set(state.succession != nil && !isWaitPlanned && time.Since(status.PhaseStartedAt) > cycle.GateAlarmDelay(),
+			alarmCARolloverStalled, daemon.SeverityWarning, "the replacement of the CA key is waiting for "+status.WaitingFor)
+		delay := backOff.NextBackOff()
+		if isIdle := err == nil && state.succession == nil; isIdle || state.Rollover.Version != version {
+			backOff.Reset()
+			if delay = 0; isIdle {
+				delay = cycle.MaxLeaseDuration()
+			}
+		}
+		select {
+		case <-k.changed:
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (k *keyRollover) runStep(ctx context.Context) error {
+	err := k.keys.refreshIssuers(ctx)
+	if httpapi.GetStatus(err) == http.StatusForbidden || err == nil && k.keys.getState().TrustHash != k.trustHash {
+		k.applyTrust(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	saveErr := k.keys.saveIssuer()
+	k.writeMutex.Lock()
+	defer k.writeMutex.Unlock()
+	state := k.keys.getState()
+	if state.succession == nil || k.lease.GetStatus().State != api.LeaseActive {
+		return nil
+	}
+	if k.writtenEpoch != state.Position.Epoch { // A new epoch may have lost the record.
+		if err := k.repository.WriteCARollover(ctx, state.Rollover); err != nil {
+			return err
+		}
+		k.writtenEpoch = state.Position.Epoch
+	}
+	phase, err := k.selectNextPhase(ctx, state)
+	if err := errors.Join(err, saveErr); err != nil || phase == "" {
+		return err
+	}
+	state.Rollover.Phase, state.Rollover.PhaseStartedAt = phase, time.Now().UTC()
+	return k.writeRecord(ctx, state.Rollover)
+}
+
+func (k *keyRollover) applyTrust(ctx context.Context) {
+	trust, err := k.repository.ReadTrust(ctx)
+	if err != nil || trust.Hash == k.trustHash {
+		return // The lease loop reports an unreachable repository.
+	}
+	if err := k.daemon.Credentials.ApplyTrustUpdate(trust.TLSUpdate); err != nil {
+		k.daemon.Logger.Warn("TLS trust update failed", "error", err)
+	}
+	k.trustHash = trust.Hash
+}
+
+// selectNextPhase returns "" while the current phase continues.
+func (k *keyRollover) selectNextPhase(ctx context.Context, state keyState) (string, error) {
+	record, counts := state.Rollover, k.publisher.GetStatus().ObjectCounts
+	_, hasNewManifest := counts[record.NewSKI]
+	oldCount, hasOldManifest := counts[record.OldSKI]
+	isCertified := state.findCertified(record.NewSKI) != nil || k.anchor != nil && k.anchor.isEndorsed(record.NewSKI)
+	switch phase := record.Phase; {
+	case !hasNewManifest:
+	case phase == api.CAPhasePrepare:
+		return api.CAPhaseCertify, nil
+	case !isCertified:
+	case phase == api.CAPhaseCertify:
+		return api.CAPhaseStage, nil
+	case phase == api.CAPhaseStage && !time.Now().Before(computeSwitchTime(record.CARollover)):
+		return api.CAPhaseSwitch, nil
+	case phase == api.CAPhaseSwitch && k.anchor == nil && (hasOldManifest || state.ManifestCount == 1) && oldCount == 0:
+		return api.CAPhaseRevoke, nil
+	case phase == api.CAPhaseSwitch && k.anchor != nil && oldCount == 1 && k.anchor.isEndorsed(record.NewSKI):
+		return api.CAPhaseDistribute, k.anchor.announceSuccessor(ctx, record.Succession)
+	case phase == api.CAPhaseRevoke && state.findCertified(record.OldSKI) == nil && state.ManifestCount == 1:
+		return api.CAPhaseDone, k.keys.saveIssuer()
+	}
+	return "", nil
+}
+
+func computeSwitchTime(rollover api.CARollover) time.Time {
+	return rollover.PhaseStartedAt.Add(time.Duration(rollover.StagingSeconds * float64(time.Second)))
+}
+
+// writeRecord stores the successor of record's version. It requires k.writeMutex.
+func (k *keyRollover) writeRecord(ctx context.Context, record api.CARolloverRecord) error {
+	record.Version++
+	if err := k.repository.WriteCARollover(ctx, record); err != nil {
+		return err
+	}
+	k.daemon.Logger.Info("CA key rollover", "phase", record.Phase, "old_ski", record.OldSKI, "new_ski", record.NewSKI, "actor", record.Actor)
+	return k.keys.updateState(func(known *api.CAKeys) { known.Rollover = record })
+}
+
+func (k *keyRollover) getStatus() api.CARollover {
+	state := k.keys.getState()
+	status := state.Rollover.CARollover
+	if status.ASN = k.settings.ASN; !status.IsInProgress() {
+		return status
+	} else if state.succession == nil {
+		return api.CARollover{ASN: status.ASN} // The record belongs to an earlier enrolment.
+	}
+	status.WaitingFor = map[string]string{
+		api.CAPhasePrepare:    "the repository to acknowledge the new key's manifest",
+		api.CAPhaseCertify:    "the trust anchor to publish a certificate for the new key",
+		api.CAPhaseStage:      "the staging period to end at " + computeSwitchTime(status).Format(time.RFC3339),
+		api.CAPhaseSwitch:     "the repository to acknowledge the reissued certificates and ROAs",
+		api.CAPhaseDistribute: "'ca rollover --finish', once the standard validators have the new " + TALFileName,
+		api.CAPhaseRevoke:     "the trust anchor to withdraw the old key",
+	}[status.Phase]
+	if err := k.lastError.Load(); err != nil && *err != nil {
+		status.WaitingFor += fmt.Sprintf(" (last error: %v)", *err)
+	}
+	return status
+}

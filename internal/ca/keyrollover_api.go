@@ -1,0 +1,98 @@
+package ca
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+func (k *keyRollover) registerHandlers() {
+	httpapi.HandleQuery(k.daemon.Mux, "GET "+api.PathCARollover, httpapi.AllowRead, func(*http.Request) (api.CARollover, error) {
+		if k.keys.getState().TrustHash == "" {
+			return api.CARollover{}, httpapi.Errorf(http.StatusServiceUnavailable, "this CA has not reached the repository since its start")
+		}
+		return k.getStatus(), nil
+	})
+	httpapi.HandleJSON(k.daemon.Mux, "POST "+api.PathCARollover, httpapi.AllowSameNetwork(identity.RoleOperator), k.handleRequest)
+}
+
+func (k *keyRollover) handleRequest(request *http.Request, input api.CARolloverRequest) (api.CARollover, error) {
+	if seconds := input.StagingSeconds; seconds != nil && (*seconds < 0 || *seconds > maxStagingPeriod.Seconds()) {
+		return api.CARollover{}, httpapi.Errorf(http.StatusBadRequest, "the staging period of %g s is not between 0 and %s", *seconds, maxStagingPeriod)
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), acknowledgementTimeout)
+	defer cancel()
+	defer notify.Send(k.changed)
+	if err := k.keys.refreshIssuers(ctx); err != nil {
+		return api.CARollover{}, httpapi.Errorf(http.StatusServiceUnavailable, "nothing was changed: %v", err)
+	}
+	k.writeMutex.Lock()
+	defer k.writeMutex.Unlock()
+	state := k.keys.getState()
+	record, err := k.applyRequest(state, input, httpapi.GetCaller(request))
+	if err != nil {
+		return api.CARollover{}, err
+	}
+	if record.CARollover != state.Rollover.CARollover {
+		if err := k.writeRecord(ctx, record); err != nil {
+			return api.CARollover{}, httpapi.Errorf(http.StatusServiceUnavailable, "the repository has not acknowledged the request: %v", err)
+		}
+	}
+	return k.getStatus(), nil
+}
+
+// applyRequest returns the record that follows from input.
+func (k *keyRollover) applyRequest(state keyState, input api.CARolloverRequest, actor identity.Identity) (record api.CARolloverRecord, err error) {
+	record = state.Rollover
+	switch {
+	case input.Finish && state.succession != nil && record.Phase == api.CAPhaseDistribute:
+		record.Phase, record.PhaseStartedAt = api.CAPhaseRevoke, time.Now().UTC()
+	case input.Finish && k.anchor != nil && (record.Phase == api.CAPhaseRevoke || record.Phase == api.CAPhaseDone):
+	case input.Finish:
+		err = httpapi.Errorf(http.StatusBadRequest, "only a trust anchor's key rollover in phase %s can be finished", api.CAPhaseDistribute)
+	case state.succession == nil:
+		record, err = k.createRecord(actor)
+		record.Version = state.Rollover.Version
+	}
+	if input.StagingSeconds != nil && !input.Finish {
+		record.StagingSeconds = *input.StagingSeconds
+	}
+	return record, err
+}
+
+// createRecord derives the next key and returns the first record of its rollover.
+func (k *keyRollover) createRecord(actor identity.Identity) (record api.CARolloverRecord, err error) {
+	issuer, now := *k.publisher.GetIssuer(), time.Now().UTC()
+	template := issuer.Certificate.GetCATemplate()
+	if k.anchor != nil {
+		template.Validity = publisher.ComputeValidity(now, trustAnchorLifetime)
+	} else {
+		// The trust anchor copies the resources, which can be megabytes, from its own certificate.
+		template.Resources = rpki.NewResources([]uint32{k.settings.ASN}, nil)
+		if issuer.Certificate, err = rpki.IssueTrustAnchor(issuer.Key, template); err != nil {
+			return record, err
+		}
+	}
+	template.KeyLabel = rpki.NewKeyLabel(issuer.Certificate)
+	key, err := deriveKey(k.settings.KeyFile.String(), template.KeyLabel, nil)
+	if err != nil {
+		return record, err
+	}
+	succession, err := issuer.IssueSuccession(key, template)
+	if err != nil {
+		return record, err
+	}
+	record.Succession, record.CARollover = api.Succession(succession), api.CARollover{
+		ASN: k.settings.ASN, Phase: api.CAPhasePrepare, OldSKI: issuer.Certificate.SKI, Actor: actor.String(), StartedAt: now, PhaseStartedAt: now,
+	}
+	record.NewSKI, err = rpki.ComputeSKI(key.Public())
+	k.keys.addKey(record.NewSKI, key)
+	return record, err
+}

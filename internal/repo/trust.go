@@ -1,0 +1,108 @@
+package repo
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+// maxSuccessionCount limits how often the trust anchor's key can be replaced.
+const maxSuccessionCount = 256
+
+// trustState is the part of the replicated state that concerns the keys of the CAs themselves.
+type trustState struct {
+	// Version increases with every change to TLSUpdate or Successions, whose digest is Hash.
+	Version     uint64
+	Hash        [sha256.Size]byte
+	TLSUpdate   []byte
+	Successions []api.Succession
+	// Rollovers holds the latest CA key rollover of each network.
+	Rollovers map[uint32]api.CARolloverRecord
+}
+
+// trustCommand stores Rollover if that is set. Otherwise it replaces the trust material of Version.
+type trustCommand struct {
+	Rollover *api.CARolloverRecord
+
+	Version     uint64
+	Hash        [sha256.Size]byte
+	TLSUpdate   []byte
+	Successions []api.Succession
+}
+
+// acceptsCommand reports whether the precondition of a command of network asn holds.
+func (t trustState) acceptsCommand(asn uint32, command *trustCommand) bool {
+	if command.Rollover != nil {
+		return command.Rollover.Version > t.Rollovers[asn].Version
+	}
+	return command.Version == t.Version
+}
+
+func (t trustState) applyCommand(asn uint32, command *trustCommand) trustState {
+	if command.Rollover != nil {
+		t.Rollovers = copyMap(t.Rollovers)
+		t.Rollovers[asn] = *command.Rollover
+	} else {
+		t.Version, t.Hash, t.TLSUpdate, t.Successions = t.Version+1, command.Hash, command.TLSUpdate, command.Successions
+	}
+	return t
+}
+
+func (t trustState) formatHash() string { return hex.EncodeToString(t.Hash[:]) }
+
+// getCurrentAnchor returns the DER certificate of the latest trust anchor key.
+func (s *state) getCurrentAnchor() []byte {
+	if count := len(s.Trust.Successions); count > 0 {
+		return s.Trust.Successions[count-1].Next
+	}
+	return s.TrustAnchor
+}
+
+// buildTrustCommand returns the command that stores tlsUpdate and adds successions, or nil if that changes nothing.
+func (s *state) buildTrustCommand(tlsUpdate []byte, successions []api.Succession) (*trustCommand, error) {
+	next := *s
+	for _, succession := range successions {
+		if slices.ContainsFunc(next.Trust.Successions, func(known api.Succession) bool { return bytes.Equal(known.Next, succession.Next) }) {
+			continue
+		}
+		if _, err := rpki.Succession(succession).Verify(); err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(succession.Previous, next.getCurrentAnchor()) || len(next.Trust.Successions) == maxSuccessionCount {
+			return nil, fmt.Errorf("key succession does not start at the current trust anchor, or exceeds the limit of %d", maxSuccessionCount)
+		}
+		next.Trust.Successions = append(slices.Clip(next.Trust.Successions), succession)
+	}
+	if bytes.Equal(tlsUpdate, s.Trust.TLSUpdate) && len(next.Trust.Successions) == len(s.Trust.Successions) {
+		return nil, nil
+	}
+	return &trustCommand{
+		Version: s.Trust.Version, Hash: sha256.Sum256(slices.Concat(next.getCurrentAnchor(), tlsUpdate)),
+		TLSUpdate: tlsUpdate, Successions: next.Trust.Successions,
+	}, nil
+}
+
+func hasKeyOf(certificates []*rpki.Certificate, certificate *rpki.Certificate) bool {
+	return slices.ContainsFunc(certificates, func(other *rpki.Certificate) bool {
+		return bytes.Equal(other.RawSubjectPublicKeyInfo, certificate.RawSubjectPublicKeyInfo)
+	})
+}
+
+// addRolloverKeys returns the certificates whose keys may act for network asn: those in certified
+// and, during a CA key rollover, the new key before its certification and the old key after its revocation.
+func (s *state) addRolloverKeys(asn uint32, certified []*rpki.Certificate) []*rpki.Certificate {
+	record := s.Trust.Rollovers[asn]
+	if !record.IsInProgress() {
+		return certified
+	}
+	succession, err := rpki.Succession(record.Succession).Verify()
+	if err != nil || !hasKeyOf(certified, succession.Previous) && !hasKeyOf(certified, succession.Next) {
+		return certified
+	}
+	return append(slices.Clip(certified), succession.Previous, succession.Next)
+}
