@@ -68,15 +68,6 @@ func readLimitedDump(source io.Reader, maxSize int) (*Dump, error) {
 	return nil, fmt.Errorf("the selected routes of the MRT dump exceed the limit of %d bytes", maxSize)
 }
 
-// ReadUpdates returns all the Updates of the dump in source.
-func ReadUpdates(source io.Reader) ([][]byte, error) {
-	dump, err := ReadDump(source)
-	if err != nil {
-		return nil, err
-	}
-	return slices.Collect(dump.Updates()), nil
-}
-
 type recordReader struct {
 	source   *bufio.Reader
 	record   []byte
