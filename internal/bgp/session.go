@@ -84,6 +84,7 @@ func startSession(h *handshake, sendHoldTime time.Duration) (*Session, error) {
 	s.setHoldDeadline()
 	s.output.controlRequested = make(chan struct{}, 1)
 	s.output.acknowledged = make(chan struct{}, 1)
+	s.output.window = newDeliveryWindow(s.GetRoundTripTime())
 	go s.runControlWriter()
 	return s, nil
 }
@@ -130,6 +131,9 @@ func (s *Session) Err() error {
 func (s *Session) releaseConnection() {
 	<-s.controlStopped
 	s.stopSendHoldTimer()
+	if buffer := s.input.buffer; buffer != nil && buffer != &s.input.small {
+		largeBufferCount.Add(-1)
+	}
 	drainAndClose(s.connection)
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -26,6 +27,11 @@ type readBuffer struct {
 // largeBuffers serves the sessions that have input waiting. A blocked session
 // holds only its small buffer.
 var largeBuffers pool.Pool[readBuffer]
+
+// largeBufferCount is the number in use. From maxLargeBufferCount on, a session gets one only for an extended message.
+var largeBufferCount atomic.Int32
+
+const maxLargeBufferCount = 32
 
 // sessionInput is the read side of a session. Fields without a comment about
 // concurrency belong to the goroutine that calls ReadMessages.
@@ -124,7 +130,7 @@ func (in *sessionInput) readSocket(descriptor uintptr) bool {
 		return false
 	}
 	in.isBusy = in.end >= len(in.small.data)
-	if in.isBusy && in.buffer == &in.small {
+	if in.isBusy && in.buffer == &in.small && largeBufferCount.Load() < maxLargeBufferCount {
 		in.selectBuffer(true)
 		// The next read reports a closed connection again.
 		_ = in.readOnce(descriptor)
@@ -152,18 +158,21 @@ func (in *sessionInput) readOnce(descriptor uintptr) error {
 
 // selectBuffer moves the unparsed bytes to the start of a large or small buffer.
 func (in *sessionInput) selectBuffer(isLarge bool) {
+	isLarge = isLarge && (in.buffer != &in.small || largeBufferCount.Load() < maxLargeBufferCount)
 	// An incomplete extended message may not fit in the small buffer.
 	isLarge = isLarge || in.end-in.start >= len(in.small.data)
 	previous := in.buffer
 	if !isLarge {
 		in.buffer = &in.small
 	} else if previous == &in.small {
+		largeBufferCount.Add(1)
 		if in.buffer = largeBuffers.Get(); in.buffer.data == nil {
 			in.buffer.data = make([]byte, largeBufferSize)
 		}
 	}
 	in.start, in.end = 0, copy(in.buffer.data, previous.data[in.start:in.end])
 	if !isLarge && previous != &in.small {
+		largeBufferCount.Add(-1)
 		largeBuffers.Put(previous)
 	}
 }

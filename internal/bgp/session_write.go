@@ -41,6 +41,7 @@ type sessionOutput struct {
 	sentMarkers, requestedMarkers uint64
 	acknowledgedMarkers           waitableCounter
 	pendingAcknowledgements       int
+	window                        deliveryWindow
 	sendHold                      sendHoldState
 
 	controlRequested, acknowledged chan struct{}
@@ -78,6 +79,7 @@ func (s *Session) writeLocked(data []byte, isMarked bool) error {
 		out.marker = appendMarkerMessage(out.marker, safiMarker)
 		out.startedBytes += uint64(len(out.marker))
 		out.sentMarkers++
+		out.window.recordWrite(time.Now())
 		out.hasUnmarkedData = false
 	}
 	s.startSendHoldTimer()
@@ -142,8 +144,10 @@ func (s *Session) acknowledgeMarkers(markerCount int) {
 func (out *sessionOutput) recordAcknowledgement() {
 	out.stateMutex.Lock()
 	defer out.stateMutex.Unlock()
-	out.acknowledgedMarkers.setValue(min(out.acknowledgedMarkers.getValue()+1, out.sentMarkers))
-	notify.Send(out.acknowledged)
+	if out.window.recordAcknowledgement(time.Now()) {
+		out.acknowledgedMarkers.setValue(out.acknowledgedMarkers.getValue() + 1)
+		notify.Send(out.acknowledged)
+	}
 }
 
 // runControlWriter sends keepalives, requested markers, deferred
@@ -187,6 +191,27 @@ func (s *Session) UnacknowledgedMarkers() int {
 	s.output.stateMutex.Lock()
 	defer s.output.stateMutex.Unlock()
 	return int(s.output.sentMarkers - s.output.acknowledgedMarkers.getValue())
+}
+
+// GetFreeWindow returns how many more marked writes keep the peer busy without delaying later
+// writes. It is negative if too many are unacknowledged.
+func (s *Session) GetFreeWindow() int {
+	if !s.hasMarkers {
+		return MaxWindow
+	}
+	s.output.stateMutex.Lock()
+	defer s.output.stateMutex.Unlock()
+	return s.output.window.getSize() - len(s.output.window.unacknowledged)
+}
+
+// RestartWindow declares that the caller has nothing more to send. If the peer has also processed
+// everything, the window returns to its initial size, because the measured rate will be outdated.
+func (s *Session) RestartWindow() {
+	s.output.stateMutex.Lock()
+	defer s.output.stateMutex.Unlock()
+	if window := &s.output.window; len(window.unacknowledged) == 0 {
+		window.size, window.hasQueued = window.initialSize, false
+	}
 }
 
 // Acknowledged returns a capacity-1 channel that is signalled for each

@@ -3,7 +3,6 @@ package router
 import (
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -82,7 +81,7 @@ func (p *peer) LocalCapabilities() (capabilities bgp.Capabilities) {
 		send, receive := p.getBGPsecOffer()
 		capabilities = bgp.Capabilities{
 			Families: families, BGPsecSend: send, BGPsecReceive: receive,
-			Markers: true, ExtendedMessage: true, Features: bgp.FeatureExportClass | bgp.FeatureUnsignedFallback,
+			Markers: true, ExtendedMessage: true, Features: bgp.FeatureExportClass | bgp.FeatureUnsignedFallback | bgp.FeatureCompactResign,
 			GracefulRestart: true, Restarting: r.restarted && !r.isAdvertising(), RestartTime: r.config.RestartTime.Duration(),
 			RestartFamilies: families, ForwardingPreserved: selectFamilies(r.restarted || p.establishedCount > 0),
 		}
@@ -121,26 +120,6 @@ func (p *peer) Serve(session *bgp.Session) error {
 	p.receiver.WaitForBatches()
 	p.endSession(current)
 	return session.Err()
-}
-
-func (l *link) readMessages() error {
-	for {
-		messages, err := l.session.ReadMessages()
-		for err == nil && len(messages) > 0 {
-			count := slices.IndexFunc(messages, func(message bgp.Message) bool { return message.Type != bgp.TypeUpdate })
-			switch count {
-			case -1:
-				messages, err = nil, l.peer.receiver.ProcessUpdates(messages)
-			case 0:
-				messages, err = messages[1:], l.handleMessage(messages[0])
-			default:
-				messages, err = messages[count:], l.peer.receiver.ProcessUpdates(messages[:count])
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
 }
 
 // handleMessage handles a message that carries no routes. An error ends the session.

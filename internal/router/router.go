@@ -101,6 +101,7 @@ func Run(ctx context.Context, configPath string) error {
 	}
 	defer process.Close()
 	background.ShortenTimeSlices()
+	background.LimitGarbage()
 	r := newRouter(process, loaded.Config, configPath)
 	defer r.close()
 	if err := r.openFiles(); err != nil {

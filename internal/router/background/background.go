@@ -1,4 +1,5 @@
-// Package background owns the low-priority threads on which a router signs and verifies in bulk.
+// Package background owns how a router's process uses the runtime: the low-priority threads on which it
+// signs and verifies in bulk, and the pace of the garbage collector.
 package background
 
 import (

@@ -21,20 +21,41 @@ type group struct {
 	prefixes []bgp.Prefix
 	// isSigned means that each prefix goes in its own BGPsec UPDATE. Over eBGP, Hops then starts with the router's.
 	isSigned bool
+	// canBeSigned means that the route is path-valid and that the peer takes signed routes.
+	canBeSigned bool
 }
+
+// Values of selectedRoute.changedCount.
+const (
+	changedAttributes = -1
+	changedAllHops    = bgpsec.MaxHops
+)
 
 // selectedRoute is the selected route to a dequeued prefix.
 type selectedRoute struct {
-	rib.Route
 	prefix bgp.Prefix
 	index  rib.Index
+	// next is the position of the next route of the same run, or 0.
+	next uint16
+	// changedCount is the number of received hops that have changed since the route was last sent.
+	changedCount int8
 }
 
-// signedRoute is one BGPsec UPDATE. Over eBGP its first signature is still to be made.
+// run is a list of routes that share their path, state and family.
+type run struct {
+	path        rib.PathID
+	state       model.RouteState
+	family      bgp.Family
+	first, last uint16
+}
+
+// signedRoute is one BGPsec UPDATE or compact re-sign. Over eBGP its first signature is still to be made.
 type signedRoute struct {
 	prefix          bgp.Prefix
-	group           int32
 	signatureOffset int32
+	group           uint16
+	// changedCount is the number of hops to send in a compact re-sign, or 0 for an UPDATE.
+	changedCount uint8
 }
 
 // batch is a copy of dequeued routes, which is encoded outside the transaction.
@@ -48,8 +69,9 @@ type batch struct {
 	signedCount int
 
 	routes []selectedRoute
-	// A sort key holds a route's path, state and family, and in its low 16 bits its position in routes.
-	sortKeys     []uint64
+	runs   []run
+	// runCache holds, by a hash of the path, a position in runs. A collision only splits a run.
+	runCache     [4096]uint16
 	withdrawn    []bgp.Prefix
 	groups       []group
 	signedRoutes []signedRoute
@@ -67,31 +89,60 @@ func newBatch(s *Sender) *batch {
 
 func (b *batch) free() {
 	b.sender, b.export, b.key, b.signatureCache, b.write, b.signedCount = nil, nil, nil, nil, nil, 0
-	b.routes, b.sortKeys, b.withdrawn = b.routes[:0], b.sortKeys[:0], b.withdrawn[:0]
+	b.routes, b.runs, b.withdrawn = b.routes[:0], b.runs[:0], b.withdrawn[:0]
 	b.groups, b.signedRoutes, b.signatures = b.groups[:0], b.signedRoutes[:0], b.signatures[:0]
 	batchPool.Put(b)
 }
 
-// addPrefixes finds the selected routes to dequeued prefixes. Those not in changed need only new signatures.
-func (b *batch) addPrefixes(tx *rib.ReadTx, word setWord, changed uint64) {
-	s := b.sender
-	b.write.words = append(b.write.words, word)
+// addPrefixes finds the selected routes to dequeued prefixes.
+func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
+	s, indexes := b.sender, make([]rib.Index, 0, 64)
+	b.write.words = append(b.write.words, word.setWord)
 	for mask := word.mask; mask != 0; mask &= mask - 1 {
-		index := rib.GetFirstIndex(word.index, mask)
-		route, prefix := tx.GetBest(index), tx.GetPrefix(index)
-		canBeSigned := route.State != model.RouteUnsigned && s.bgpsec[prefix.Family]
-		switch {
-		case changed&mask&-mask == 0 && !canBeSigned:
-		case !route.IsBest || route.Source == s.source || !s.families[prefix.Family]:
+		indexes = append(indexes, rib.GetFirstIndex(word.index, mask))
+	}
+	needsUpdate := word.changed | s.sentUnsigned.GetWord(word.index) | ^s.advertised.GetWord(word.index)
+	if s.SendsBGPsec() {
+		tx.PrefetchRoutes(nil, indexes)
+	}
+	for _, index := range indexes {
+		source, path, state := tx.GetBestPath(index)
+		prefix, bit := tx.GetPrefix(index), uint64(1)<<(index%64)
+		canBeSigned := state != model.RouteUnsigned && s.bgpsec[prefix.Family]
+		if word.changed&bit == 0 && !canBeSigned {
+			continue
+		}
+		if source == nil || source == s.source || !s.families[prefix.Family] {
 			b.addWithdrawal(index, prefix)
-		default:
-			b.sortKeys = append(b.sortKeys, uint64(route.Path)<<32|uint64(route.State)<<24|uint64(prefix.Family)<<16|uint64(len(b.routes)))
-			b.routes = append(b.routes, selectedRoute{route, prefix, index})
-			if canBeSigned {
-				b.signedCount++
-			}
+			continue
+		}
+		b.extendRun(path, state, prefix.Family)
+		route := pool.ExtendSlice(&b.routes)
+		route.prefix, route.index, route.next, route.changedCount = prefix, index, 0, 0
+		switch {
+		case needsUpdate&bit != 0:
+			route.changedCount = changedAttributes
+		case word.resignedRepeatedly&bit != 0:
+			route.changedCount = changedAllHops
+		case word.resignedOnce&bit != 0:
+			route.changedCount = int8(tx.GetChangedHopCount(index))
+		}
+		if canBeSigned {
+			b.signedCount++
 		}
 	}
+}
+
+// extendRun adds the next element of routes to a run.
+func (b *batch) extendRun(path rib.PathID, state model.RouteState, family bgp.Family) {
+	position, cached := uint16(len(b.routes)), &b.runCache[(uint32(path)*2+uint32(family))*0x9e3779b1>>20]
+	if int(*cached) < len(b.runs) {
+		if known := &b.runs[*cached]; known.path == path && known.state == state && known.family == family {
+			b.routes[known.last].next, known.last = position, position
+			return
+		}
+	}
+	*cached, b.runs = uint16(len(b.runs)), append(b.runs, run{path, state, family, position, position})
 }
 
 func (b *batch) addWithdrawal(index rib.Index, prefix bgp.Prefix) {
@@ -104,31 +155,25 @@ func (b *batch) addWithdrawal(index rib.Index, prefix bgp.Prefix) {
 
 // copyRoutes applies the export policy, copies the routes that pass it, and updates the Adj-RIB-Out.
 func (b *batch) copyRoutes(tx *rib.ReadTx) {
-	slices.Sort(b.sortKeys)
-	for keys := b.sortKeys; len(keys) > 0; {
-		length := 1
-		for length < len(keys) && keys[length]>>16 == keys[0]>>16 {
-			length++
-		}
-		b.copyRun(tx, keys[:length])
-		keys = keys[length:]
+	for position := range b.runs {
+		b.copyRun(tx, &b.runs[position])
 	}
 }
 
-// copyRun copies routes that share their path, state and family.
-func (b *batch) copyRun(tx *rib.ReadTx, sortKeys []uint64) {
+func (b *batch) copyRun(tx *rib.ReadTx, routes *run) {
 	s, firstGroup := b.sender, len(b.groups)
 	// The attributes are loaded into the element that addGroup adds first.
 	attributes := &pool.ExtendSlice(&b.groups).Attributes
 	b.groups = b.groups[:firstGroup]
-	tx.LoadAccepted(b.routes[uint16(sortKeys[0])].Path, attributes)
+	tx.LoadAccepted(routes.path, attributes)
 	match, originASN := b.export.Match(attributes), uint32(0)
 	usesOriginState := match.Reason == policy.ReasonAccepted && b.export.UsesOriginState()
 	if usesOriginState {
 		originASN = attributes.GetOriginASN(s.pipeline.options.ASN)
 	}
-	for _, key := range sortKeys {
-		route, originState := &b.routes[uint16(key)], roa.NotFound
+	for next, hasNext := routes.first, true; hasNext; {
+		route, originState := &b.routes[next], roa.NotFound
+		next, hasNext = route.next, route.next != 0
 		if usesOriginState {
 			originState = s.pipeline.options.ValidateOrigin(route.prefix, originASN)
 		}
@@ -142,21 +187,22 @@ func (b *batch) copyRun(tx *rib.ReadTx, sortKeys []uint64) {
 			position++
 		}
 		if position == len(b.groups) {
-			b.addGroup(tx, route, decision, position == firstGroup)
+			b.addGroup(tx, routes, decision, position == firstGroup)
 		}
 		b.addAnnouncement(tx, route, position)
 	}
 }
 
 // addGroup decides whether the group is sent signed, and extends a signed path for eBGP.
-func (b *batch) addGroup(tx *rib.ReadTx, route *selectedRoute, decision policy.Decision, isLoaded bool) {
+func (b *batch) addGroup(tx *rib.ReadTx, routes *run, decision policy.Decision, isLoaded bool) {
 	s, added := b.sender, pool.ExtendSlice(&b.groups)
 	if !isLoaded {
-		tx.LoadAccepted(route.Path, &added.Attributes)
+		tx.LoadAccepted(routes.path, &added.Attributes)
 	}
 	added.decision, added.prefixes = decision, added.prefixes[:0]
-	b.export.Apply(decision, &added.Attributes, route.prefix.Family, &added.outgoing)
-	added.isSigned = s.bgpsec[route.prefix.Family] && route.State != model.RouteUnsigned && !tx.DependsOn(route.Path, s.unsignedKeys)
+	b.export.Apply(decision, &added.Attributes, routes.family, &added.outgoing)
+	added.canBeSigned = s.bgpsec[routes.family] && routes.state != model.RouteUnsigned
+	added.isSigned = added.canBeSigned && !tx.DependsOn(routes.path, s.unsignedKeys)
 	if ownASN := s.pipeline.options.ASN; s.session.Encoding.Internal {
 		added.isSigned = added.isSigned && len(added.Hops) > 0
 	} else if added.isSigned && b.key != nil && len(added.Hops) < bgpsec.MaxHops && !s.unsignedKeys[model.KeyID{ASN: ownASN, SKI: b.key.SKI}] {
@@ -171,15 +217,25 @@ func (b *batch) addGroup(tx *rib.ReadTx, route *selectedRoute, decision policy.D
 }
 
 func (b *batch) addAnnouncement(tx *rib.ReadTx, route *selectedRoute, groupPosition int) {
-	b.sender.advertised.Add(route.index)
+	s, target := b.sender, &b.groups[groupPosition]
+	s.advertised.Add(route.index)
 	b.write.routeCount++
-	if target := &b.groups[groupPosition]; !target.isSigned {
+	if !target.isSigned {
 		target.prefixes = append(target.prefixes, route.prefix)
+		if target.canBeSigned {
+			s.sentUnsigned.Add(route.index)
+		}
 		return
 	}
-	b.signedRoutes = append(b.signedRoutes, signedRoute{route.prefix, int32(groupPosition), int32(len(b.signatures))})
-	if b.sender.isSigning() {
+	s.sentUnsigned.Remove(route.index)
+	added, changedCount := pool.ExtendSlice(&b.signedRoutes), int(route.changedCount)
+	added.prefix, added.group, added.signatureOffset, added.changedCount = route.prefix, uint16(groupPosition), int32(len(b.signatures)), 0
+	if s.isSigning() {
 		pool.ExtendSlice(&b.signatures)
+		changedCount++
 	}
-	b.signatures = tx.AppendSignatures(b.signatures, route.Route)
+	if route.changedCount != changedAttributes && s.session.Features.Has(bgp.FeatureCompactResign) {
+		added.changedCount = uint8(min(changedCount, len(target.Hops)))
+	}
+	b.signatures = tx.AppendBestSignatures(b.signatures, route.index)
 }

@@ -68,14 +68,31 @@ func (b *batch) encodeSigned(routes []signedRoute) {
 	if b.sender.isSigning() {
 		b.sign(routes)
 	}
+	b.encodeResigns(routes)
 	for index := range routes {
 		route := &routes[index]
+		if route.changedCount > 0 {
+			continue
+		}
 		group, prefixes := &b.groups[route.group], []bgp.Prefix{route.prefix}
 		b.path = bgpsec.AppendPath(b.path[:0], b.getSignedPath(route))
 		if !b.appendUpdates(group, nil, b.path, prefixes) {
 			b.encodeUnsigned(group, prefixes)
 		}
 	}
+}
+
+func (b *batch) encodeResigns(routes []signedRoute) {
+	var encoder bgpsec.ResignEncoder
+	messages, previous := b.write.messages, &signedRoute{}
+	for index := range routes {
+		if route := &routes[index]; route.changedCount > 0 {
+			continuesGroup := route.group == previous.group && route.changedCount == previous.changedCount
+			messages = encoder.AppendRoute(messages, b.sender.session.Encoding, route.prefix, b.getSignedPath(route), int(route.changedCount), continuesGroup)
+			previous = route
+		}
+	}
+	b.write.messages = encoder.Finish(messages)
 }
 
 func (b *batch) sign(routes []signedRoute) {

@@ -5,6 +5,7 @@
 package egress
 
 import (
+	"math/bits"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -12,9 +13,13 @@ import (
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
+
+// maxUrgentFanOut is the number of changes times senders above which a transaction's changes are not urgent.
+const maxUrgentFanOut = 1 << 14
 
 // SigningKey is a key with which the router signs.
 type SigningKey struct {
@@ -43,6 +48,8 @@ type Pipeline struct {
 	// The table's lock guards the remaining fields.
 	senders []*Sender
 	key     *SigningKey
+	// unrestricted holds the prefixes whose selected route is not for customers only.
+	unrestricted rib.Set
 	// emergencyASNs lists the networks whose emergency rollover is draining.
 	emergencyASNs []uint32
 }
@@ -63,6 +70,19 @@ func (p *Pipeline) listSenders() (senders []*Sender) {
 }
 
 func (p *Pipeline) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk bool) {
+	changeCount := 0
+	for _, change := range changes {
+		switch {
+		case change.IsResign:
+			continue
+		case change.Source != nil && change.Flags&policy.FlagCustomersOnly == 0:
+			p.unrestricted.AddWord(change.WordIndex, change.Mask)
+		default:
+			p.unrestricted.RemoveWord(change.WordIndex, change.Mask)
+		}
+		changeCount += bits.OnesCount64(change.Mask)
+	}
+	isBulk = isBulk || changeCount*len(p.senders) > maxUrgentFanOut
 	for _, sender := range p.senders {
 		if sender.isStarted && sender.queueChanges(changes, isBulk) {
 			tx.Notify(sender.signal)

@@ -14,6 +14,10 @@ const (
 	// A batch ends after batchSize prefixes or signedBatchSize signed routes.
 	batchSize       = 2048
 	signedBatchSize = 512
+	// urgentBatchSize is smaller, because every session can have an urgent batch at the same time.
+	urgentBatchSize = 128
+	// maxUrgentCount is the length of the urgent queue from which further changes are queued as bulk.
+	maxUrgentCount = 4096
 	// resignShare gives re-signs one in this many bulk batches while real changes are queued.
 	resignShare = 4
 )
@@ -29,6 +33,11 @@ type queues struct {
 	// emergency is the subset of resigns that is sent first, and underRetiredKey the one that an
 	// earlier key of the router may have signed.
 	emergency, underRetiredKey rib.Set
+	// resignedOnce is the subset of resigns whose received route was re-signed, and resignedRepeatedly the
+	// subset of that for which it happened again, so that the number of changed hops is unknown.
+	resignedOnce, resignedRepeatedly rib.Set
+	// sentUnsigned holds the advertised routes that the peer could take signed but did not get so.
+	sentUnsigned rib.Set
 	// firstTable is the subset of bulk that End-of-RIB must follow.
 	firstTable     rib.Set
 	bulkBatchCount int
@@ -58,7 +67,7 @@ func (q *queues) getBulkCount() int { return q.bulk.Len() + q.resigns.Len() }
 // queueChanges reports whether the writer has to be woken.
 func (s *Sender) queueChanges(changes []rib.BestChange, isBulk bool) bool {
 	export, queue := s.GetExport(), &s.urgent
-	if isBulk {
+	if isBulk || s.urgent.Len() > maxUrgentCount {
 		queue = &s.bulk
 	}
 	urgentCount, bulkCount := s.urgent.Len(), s.getBulkCount()
@@ -66,7 +75,11 @@ func (s *Sender) queueChanges(changes []rib.BestChange, isBulk bool) bool {
 		switch change := &changes[position]; {
 		case change.IsResign && !s.SendsBGPsec(): // A re-signing storm ends at the island's edge.
 		case change.IsResign:
-			s.resigns.AddWord(change.WordIndex, change.Mask&s.advertised.GetWord(change.WordIndex))
+			if mask := change.Mask & s.advertised.GetWord(change.WordIndex); mask != 0 {
+				s.resignedRepeatedly.AddWord(change.WordIndex, mask&s.resignedOnce.GetWord(change.WordIndex))
+				s.resignedOnce.AddWord(change.WordIndex, mask)
+				s.resigns.AddWord(change.WordIndex, mask)
+			}
 		case change.Source != nil && change.Source != s.source && export.PermitsHeader(&policy.Header{Flags: change.Flags}):
 			queue.AddWord(change.WordIndex, change.Mask)
 		default:
@@ -91,28 +104,30 @@ func (s *Sender) selectBulkQueue() *rib.Set {
 }
 
 // dequeue returns nil if the queue has no prefix that can be sent now.
-func (s *Sender) dequeue(tx *rib.ReadTx, queue *rib.Set) *batch {
+func (s *Sender) dequeue(tx *rib.ReadTx, queue *rib.Set, maxSize int) *batch {
 	if queue.Len() == 0 || s.isDefaultPending() {
 		return nil
 	}
 	b, blocked := newBatch(s), make([]setWord, 0, 16)
-	for takenCount := 0; queue.Len() > 0 && takenCount < batchSize && b.signedCount < signedBatchSize; {
-		limit := batchSize - takenCount
-		if s.SendsBGPsec() {
-			limit = min(limit, signedBatchSize-b.signedCount)
-		}
-		wordIndex, mask := queue.TakeWord(limit)
+	takesRestricted := b.export.PermitsHeader(&policy.Header{Flags: policy.FlagCustomersOnly})
+	for size := 0; queue.Len() > 0 && size < maxSize && b.signedCount < signedBatchSize; size++ {
+		wordIndex, mask := queue.TakeWord(signedBatchSize - b.signedCount)
 		if unwritten := mask & s.unwritten.GetWord(wordIndex); unwritten != 0 {
 			blocked, mask = append(blocked, setWord{wordIndex, unwritten}), mask&^unwritten
 		}
-		if mask != 0 {
-			takenCount += bits.OnesCount64(mask)
-			changed := s.removeFromQueues(setWord{wordIndex, mask})
-			if queue == &s.urgent || queue == &s.bulk {
-				changed = mask
-			}
-			b.addPrefixes(tx, setWord{wordIndex, mask}, changed)
+		if mask == 0 {
+			continue
 		}
+		word := s.removeFromQueues(setWord{wordIndex, mask})
+		if queue == &s.urgent || queue == &s.bulk {
+			word.changed = mask
+		}
+		if !takesRestricted {
+			word.mask &= s.pipeline.unrestricted.GetWord(wordIndex) | s.advertised.GetWord(wordIndex)
+		}
+		s.unwritten.AddWord(wordIndex, word.mask)
+		b.addPrefixes(tx, &word)
+		size += bits.OnesCount64(word.mask)
 	}
 	for _, word := range blocked {
 		queue.AddWord(word.index, word.mask)
@@ -131,13 +146,21 @@ func (s *Sender) dequeue(tx *rib.ReadTx, queue *rib.Set) *batch {
 	return b
 }
 
-// removeFromQueues moves prefixes to unwritten, and returns those that changed in more than signatures.
-func (q *queues) removeFromQueues(word setWord) (changed uint64) {
-	q.unwritten.AddWord(word.index, word.mask)
+// dequeuedWord is a setWord with the subsets that say how its routes changed.
+type dequeuedWord struct {
+	setWord
+	// changed holds the routes that changed in more than signatures.
+	changed, resignedOnce, resignedRepeatedly uint64
+}
+
+func (q *queues) removeFromQueues(word setWord) dequeuedWord {
 	for _, set := range [...]*rib.Set{&q.resigns, &q.emergency, &q.underRetiredKey, &q.firstTable} {
 		set.RemoveWord(word.index, word.mask)
 	}
-	return q.urgent.RemoveWord(word.index, word.mask) | q.bulk.RemoveWord(word.index, word.mask)
+	return dequeuedWord{
+		word, q.urgent.RemoveWord(word.index, word.mask) | q.bulk.RemoveWord(word.index, word.mask),
+		q.resignedOnce.RemoveWord(word.index, word.mask), q.resignedRepeatedly.RemoveWord(word.index, word.mask),
+	}
 }
 
 func (s *Sender) finishWrite(write *pendingWrite) {

@@ -28,6 +28,8 @@ type Sender struct {
 	families, bgpsec familySet
 	signal           chan struct{}
 	export           atomic.Pointer[policy.Export]
+	// bulkWriteMutex lets one bulk batch at a time wait for the socket, so an urgent one waits for at most one.
+	bulkWriteMutex sync.Mutex
 
 	// The remaining fields need either a rib.Tx, or a rib.ReadTx and then mutex.
 	mutex sync.Mutex
@@ -38,6 +40,8 @@ type Sender struct {
 	// unsignedKeys are the keys whose routes the peer gets without signatures.
 	unsignedKeys, sentKeys rib.KeySet
 	retiredSKIs            []model.SKI
+	// requested holds the prefixes of RequestUpdates that are yet to be sent.
+	requested []bgp.Prefix
 	// writes have been dequeued but not yet written.
 	writes []*pendingWrite
 	// workerCount counts the goroutines that each send one bulk batch; waitingWorkerCount of them have yet to dequeue.

@@ -2,7 +2,6 @@ package egress
 
 import (
 	"sync"
-	"time"
 
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
@@ -12,15 +11,11 @@ import (
 )
 
 const (
-	// A peer that acknowledges markers is sent at most this many batches that it has not processed.
-	// The small bulk window keeps re-signs in the sender's queue, where urgent updates pass them,
-	// and out of socket buffers, where nothing can.
-	bulkWindow   = 2
-	urgentWindow = 8
-	// Both windows grow by one batch for each roundTripPerBatch of a link's round-trip time, so that
-	// a long link still carries about 100,000 signed routes a second.
-	roundTripPerBatch      = 5 * time.Millisecond
-	maxInTransitBatchCount = 60
+	// The session's window keeps bulk batches in the sender's queue, where urgent updates pass them, and out
+	// of socket buffers, where nothing can. Urgent batches may exceed it by urgentAllowance.
+	urgentAllowance = 32
+	// urgentShare is the number of marked urgent batches after which a bulk batch is sent regardless of the window.
+	urgentShare = 16
 	// Urgent batches smaller than this are sent without a marker, to avoid one acknowledgement per update.
 	minMarkedBatchSize = 64
 )
@@ -29,7 +24,6 @@ const (
 // encoded and written at once. Bulk batches get their own goroutines, so an urgent update never
 // waits for their signatures.
 func (s *Sender) Run() {
-	inTransitCount := min(int(s.session.GetRoundTripTime()/roundTripPerBatch), maxInTransitBatchCount)
 	s.access(func(tx *rib.ReadTx) {
 		s.isStarted = true
 		s.bulk.AddBelow(tx.GetIndexLimit())
@@ -41,19 +35,22 @@ func (s *Sender) Run() {
 	for isOpen := true; isOpen; {
 		var work writerWork
 		isOpen = s.session.Err() == nil
-		unprocessedCount := max(s.session.UnacknowledgedMarkers()-inTransitCount, 0)
+		freeWindow := s.session.GetFreeWindow()
 		s.access(func(tx *rib.ReadTx) {
 			if written != nil {
 				s.finishWrite(written)
 			}
 			if isOpen {
-				work = s.planWork(tx, unprocessedCount)
+				work = s.planWork(tx, freeWindow)
+				work.requested, s.requested = s.requested, nil
 			}
 		})
 		for range work.workerCount {
 			workers.Go(s.sendBulkBatch)
 		}
-		switch written = nil; {
+		s.sendRequests(work.requested)
+		written = nil
+		switch {
 		case work.urgent != nil:
 			written = work.urgent.encode()
 			s.writeMessages(written.messages, written.routeCount >= minMarkedBatchSize)
@@ -73,24 +70,28 @@ func (s *Sender) Run() {
 
 // writerWork is what the writer does next.
 type writerWork struct {
+	requested                    []bgp.Prefix
 	urgent                       *batch
 	workerCount                  int
 	sendsDefaults, sendsEndOfRIB bool
 }
 
-func (s *Sender) planWork(tx *rib.ReadTx, unprocessedCount int) (work writerWork) {
+func (s *Sender) planWork(tx *rib.ReadTx, freeWindow int) (work writerWork) {
+	if s.workerCount == 0 && s.getBulkCount() == 0 {
+		s.session.RestartWindow()
+	}
 	// Default routes and End-of-RIB must follow the earlier batches, so no more are started meanwhile.
 	if len(s.writes) == 0 && (s.isDefaultPending() || s.isEndOfRIBPending()) {
 		return writerWork{sendsDefaults: s.isDefaultPending(), sendsEndOfRIB: s.isEndOfRIBPending()}
 	}
-	if s.workerCount+unprocessedCount < urgentWindow {
-		work.urgent = s.dequeue(tx, &s.urgent)
+	if freeWindow > -urgentAllowance || s.urgent.Len() < minMarkedBatchSize {
+		work.urgent = s.dequeue(tx, &s.urgent, urgentBatchSize)
 	}
 	// Marked urgent batches can fill the window for good, so bulk then gets a fixed share.
 	if work.urgent != nil && work.urgent.write.routeCount >= minMarkedBatchSize {
 		s.urgentRunLength++
 	}
-	for s.needsWorker() && (s.workerCount+unprocessedCount < bulkWindow || s.urgentRunLength >= urgentWindow/2) {
+	for s.needsWorker() && (s.workerCount < freeWindow || s.urgentRunLength >= urgentShare) {
 		s.urgentRunLength = 0
 		s.workerCount++
 		s.waitingWorkerCount++
@@ -115,7 +116,7 @@ func (s *Sender) sendBulkBatch() {
 	s.pipeline.encoderTokens <- struct{}{}
 	s.access(func(tx *rib.ReadTx) {
 		s.waitingWorkerCount--
-		dequeued = s.dequeue(tx, s.selectBulkQueue())
+		dequeued = s.dequeue(tx, s.selectBulkQueue(), batchSize)
 		s.isBulkBlocked = dequeued == nil && len(s.writes) > 0
 	})
 	if dequeued != nil {
@@ -123,7 +124,9 @@ func (s *Sender) sendBulkBatch() {
 	}
 	<-s.pipeline.encoderTokens
 	if write != nil {
+		s.bulkWriteMutex.Lock()
 		s.writeMessages(write.messages, true)
+		s.bulkWriteMutex.Unlock()
 	}
 	s.changeQueues(func(*rib.ReadTx) {
 		s.workerCount--

@@ -23,6 +23,8 @@ const (
 	maxBatchSize = 1024
 	// minTransferSize is the number of changed routes from which a batch counts as part of a table transfer.
 	minTransferSize = 256
+	// minBulkSize is the number of prefixes from which a batch yields to smaller ones.
+	minBulkSize = 128
 )
 
 // Values of entry.path that stand for no route.
@@ -35,6 +37,8 @@ const (
 type receivedPath struct {
 	policy.Attributes
 	match policy.Match
+	// acceptedTransitive is memory for the acceptedPath of a compact re-sign.
+	acceptedTransitive []byte
 	// keys has one element per hop, nil where the key is not in the view.
 	keys                           []*Key
 	hasUnknownKey, hasWithdrawnKey bool
@@ -76,6 +80,8 @@ type batch struct {
 	// firstSequence is the position of the first entry among all entries of the receiver.
 	firstSequence           uint64
 	hasPending, hasDeferred bool
+	// hasToken means that the batch holds one of Pipeline.parserTokens.
+	hasToken bool
 
 	entries       []entry
 	paths         []receivedPath
@@ -83,6 +89,11 @@ type batch struct {
 	signatures    []p256.Signature
 	update        bgp.Update
 	parsedPath    bgpsec.Path
+
+	// These are used only if the entries are compact re-signs.
+	resigns      []resignEntry
+	resignGroups []resignGroup
+	resignPaths  map[resignBase]int32
 }
 
 var batchPool pool.Pool[batch]
@@ -97,6 +108,7 @@ func (r *Receiver) newBatch(cause transition.Cause) *batch {
 func (b *batch) free() {
 	b.entries, b.paths, b.acceptedPaths, b.signatures = b.entries[:0], b.paths[:0], b.acceptedPaths[:0], b.signatures[:0]
 	b.receiver, b.session, b.importPolicy, b.messageCount, b.hasPending = nil, nil, nil, 0, false
+	b.resigns, b.resignGroups = b.resigns[:0], b.resignGroups[:0]
 	batchPool.Put(b)
 }
 
@@ -122,7 +134,10 @@ func (b *batch) addEntries(prefixes []bgp.Prefix, path int32, arrivalTime time.D
 		path = pathWithdrawn
 	}
 	for _, prefix := range prefixes {
-		b.entries = append(b.entries, entry{prefix: prefix, path: path, arrivalTime: arrivalTime, signatureOffset: int32(len(b.signatures))})
+		// Field stores avoid a stack temporary, whose copy stalls store forwarding.
+		b.entries = append(b.entries, entry{})
+		added := &b.entries[len(b.entries)-1]
+		added.prefix, added.path, added.arrivalTime, added.signatureOffset = prefix, path, arrivalTime, int32(len(b.signatures))
 	}
 }
 
@@ -156,27 +171,68 @@ func (b *batch) getSignedPath(entry *entry) bgpsec.Path {
 // The caller holds the receiver's mutex.
 func (b *batch) process() {
 	r := b.receiver
-	r.updateCount.Add(uint64(b.messageCount))
-	r.pipeline.updateCount.Add(uint64(b.messageCount))
-	b.firstSequence = r.deferred.allocateSequences(len(b.entries))
+	b.numberEntries()
 	b.classifyEntries()
 	if b.hasPending {
+		b.releaseToken()
 		r.deferred.wait() // A pending route needs its predecessor, so it must not overtake it.
 	}
 	deferredCount := b.compareWithTable()
 	b.hasDeferred = deferredCount > 0
 	if count := len(b.entries) - deferredCount; count > 0 {
 		b.verify(false)
-		b.commit(false, count >= minTransferSize)
+		b.commit(false, count >= minBulkSize)
 	}
+	b.releaseToken()
 	if deferredCount == 0 {
 		b.free()
 		return
 	}
+	r.deferred.updateTokens <- struct{}{}
 	r.deferred.add(b.session, func() { background.Run(deferredCount, func() { b.verify(true) }) }, func() {
 		b.commit(true, true)
 		b.free()
+		<-r.deferred.updateTokens
 	})
+}
+
+func (b *batch) numberEntries() {
+	r := b.receiver
+	r.updateCount.Add(uint64(b.messageCount))
+	r.pipeline.updateCount.Add(uint64(b.messageCount))
+	b.firstSequence = r.deferred.allocateSequences(len(b.entries))
+}
+
+// acquireToken blocks a batch that has grown to minBulkSize while too many others are in progress.
+func (b *batch) acquireToken() {
+	if !b.hasToken && len(b.entries) >= minBulkSize {
+		b.receiver.pipeline.parserTokens <- struct{}{}
+		b.hasToken = true
+	}
+}
+
+func (b *batch) releaseToken() {
+	if b.hasToken {
+		<-b.receiver.pipeline.parserTokens
+		b.hasToken = false
+	}
+}
+
+// findIndexes looks up the entries' prefixes, and prefetches the peer's routes to them.
+func (b *batch) findIndexes(tx *rib.ReadTx) {
+	lastIndex := rib.Index(b.receiver.lastIndex.Load())
+	for start := 0; start < len(b.entries); start += rib.PrefetchLength {
+		b.prefetchFrom(tx, start, lastIndex+1)
+		indexes := make([]rib.Index, 0, rib.PrefetchLength)
+		for position := start; position < min(start+rib.PrefetchLength, len(b.entries)); position++ {
+			entry := &b.entries[position]
+			if entry.index, entry.hasIndex = tx.FindPrefix(entry.prefix, lastIndex+1); entry.hasIndex {
+				lastIndex, indexes = entry.index, append(indexes, entry.index)
+			}
+		}
+		tx.PrefetchRoutes(b.receiver.source, indexes)
+	}
+	b.receiver.lastIndex.Store(uint32(lastIndex))
 }
 
 // compareWithTable skips the oldest hops that equal those of the peer's valid route to the same
@@ -187,13 +243,9 @@ func (b *batch) compareWithTable() (deferredCount int) {
 	}
 	r, changeCount := b.receiver, 0
 	r.table.Read(func(tx *rib.ReadTx) {
-		lastIndex := rib.Index(r.lastIndex.Load())
+		b.findIndexes(tx)
 		for position := range b.entries {
-			b.prefetchFrom(tx, position, lastIndex+1)
 			entry := &b.entries[position]
-			if entry.index, entry.hasIndex = tx.FindPrefix(entry.prefix, lastIndex+1); entry.hasIndex {
-				lastIndex = entry.index
-			}
 			if entry.needsVerification && entry.hasIndex && !r.pipeline.isReplacingKey.Load() {
 				verifiedCount, isResign := tx.CompareWithValid(r.source, entry.index, &b.paths[entry.path].Attributes, b.getSignedPath(entry).Signatures)
 				entry.unverifiedCount, entry.isDeferred = entry.unverifiedCount-uint8(verifiedCount), isResign
@@ -202,7 +254,6 @@ func (b *batch) compareWithTable() (deferredCount int) {
 				changeCount++
 			}
 		}
-		r.lastIndex.Store(uint32(lastIndex))
 	})
 	canDefer := !b.hasPending && b.cause == transition.CauseUpdate && b.session != nil && len(b.entries) >= background.MinBatchSize
 	for position := range b.entries {

@@ -3,6 +3,7 @@ package ingress
 import (
 	"slices"
 
+	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -14,10 +15,11 @@ type committer struct {
 	tx                              *rib.Tx
 	lastIndex                       rib.Index
 	resignCount, resignSegmentCount uint64
+	mismatched                      map[bgp.Prefix]bool
 	isTableFull                     bool
 }
 
-// commit stores either the deferred entries or the others.
+// commit stores either the deferred entries or the others. Only compact re-signs that match no stored route stay deferred.
 func (b *batch) commit(isDeferred, isBulk bool) {
 	r := b.receiver
 	update := r.table.Update
@@ -58,7 +60,10 @@ func (c *committer) commitEntries(isDeferred bool) {
 	}
 	for position := range c.entries {
 		entry, sequence := &c.entries[position], c.firstSequence+uint64(position)
-		if entry.isDeferred != isDeferred || isDeferred && deferred.isOvertaken(entry.prefix, sequence) {
+		if isDeferred && deferred.isOvertaken(entry.prefix, sequence) {
+			entry.isDeferred = false
+		}
+		if entry.isDeferred != isDeferred || len(c.resigns) > 0 && c.skipsResign(entry) {
 			continue
 		}
 		c.prefetchFrom(&c.tx.ReadTx, position, c.lastIndex+1)
@@ -97,14 +102,18 @@ func (c *committer) commitAnnouncement(entry *entry) bool {
 	}
 	route := rib.Announcement{
 		Prefix: entry.prefix, IndexHint: entry.index, Path: accepted.id, State: entry.state, Reason: accepted.decision.Reason,
-		IsRevalidation: c.cause != transition.CauseUpdate, Signatures: c.getSignedPath(entry).Signatures, ArrivalTime: entry.arrivalTime,
+		IsRevalidation: c.cause != transition.CauseUpdate, IsResign: len(c.resigns) > 0,
+		Signatures: c.getSignedPath(entry).Signatures, ArrivalTime: entry.arrivalTime,
 	}
 	if c.paths[entry.path].hasWithdrawnKey && (route.State == model.RouteValid || route.State == model.RoutePending) {
 		route.State = model.RouteInvalid
 	}
 	var outcome rib.Outcome
 	c.lastIndex, outcome = c.tx.Announce(c.receiver.source, &route)
-	if outcome == rib.OutcomePredecessorOutdated {
+	entry.isDeferred = false
+	if outcome == rib.OutcomeMismatch {
+		c.markMismatch(entry)
+	} else if outcome == rib.OutcomePredecessorOutdated {
 		c.receiver.scheduleExpiry(c.tx, entry.arrivalTime)
 	} else if outcome == rib.OutcomeResigned && !route.IsRevalidation {
 		c.resignCount++

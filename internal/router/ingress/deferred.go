@@ -3,8 +3,9 @@ package ingress
 import "pathseal.example/pathseal/internal/bgp"
 
 const (
-	// maxDeferredBatchCount bounds a peer's input that awaits verification.
-	maxDeferredBatchCount = 4
+	// maxDeferredBatchCount bounds the UPDATEs of a peer that await verification. Compact re-signs are
+	// smaller, and a whole window of them leaves the socket at once, so that later updates pass them.
+	maxDeferredBatchCount = 8
 	// maxOvertakenCount is the number of prefixes after which later updates wait for deferred batches.
 	maxOvertakenCount = 4096
 )
@@ -12,7 +13,8 @@ const (
 // deferredBatches tracks a peer's re-signs and table transfers. They are verified in parallel and
 // committed in order, while the session's reader goes on to later updates.
 type deferredBatches struct {
-	tokens chan struct{}
+	// tokens has one element for each batch, and updateTokens for each batch of UPDATEs.
+	tokens, updateTokens chan struct{}
 	// lastFinished is closed when the batch added last and all before it are committed.
 	lastFinished chan struct{}
 	nextSequence uint64

@@ -56,7 +56,7 @@ func (b *batch) logMalformed(reason error, prefixCount int) {
 func (b *batch) copyAttributes(path *policy.Attributes, family bgp.Family) error {
 	attributes := &b.update.Attributes
 	path.Header = policy.Header{
-		Origin: attributes.Origin, OnlyToCustomer: attributes.OnlyToCustomer, OriginatorID: attributes.OriginatorID,
+		Flags: b.importPolicy.GetSenderFlags(), Origin: attributes.Origin, OnlyToCustomer: attributes.OnlyToCustomer, OriginatorID: attributes.OriginatorID,
 		NextHop: b.importPolicy.SelectNextHop(family, b.update.NextHop[family], attributes.LinkLocalNextHop),
 	}
 	if attributes.HasLocalPref {

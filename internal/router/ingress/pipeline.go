@@ -7,6 +7,7 @@ package ingress
 
 import (
 	"maps"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,8 @@ type Options struct {
 // Pipeline holds the receivers of a router.
 type Pipeline struct {
 	options Options
+	// parserTokens bounds the large batches between parsing and commit, and with them memory and runnable goroutines.
+	parserTokens chan struct{}
 
 	updateCount, resignCount, resignSegmentCount, verificationCount atomic.Uint64
 
@@ -65,7 +68,7 @@ type Counters struct{ UpdateCount, ResignCount, ResignSegmentCount, Verification
 
 // NewPipeline returns a pipeline without receivers.
 func NewPipeline(options Options) *Pipeline {
-	return &Pipeline{options: options, receivers: map[*rib.Source]*Receiver{}}
+	return &Pipeline{options: options, parserTokens: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2)), receivers: map[*rib.Source]*Receiver{}}
 }
 
 // GetCounters returns the totals since the start.

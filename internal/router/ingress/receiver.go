@@ -55,7 +55,7 @@ func (p *Pipeline) AddReceiver(tx *rib.Tx, name string, isInternal bool, logger 
 	receiver := &Receiver{
 		pipeline: p, table: p.options.Table, source: tx.AddSource(name, isInternal), logger: logger,
 		malformedLog: rate.Sometimes{First: 3, Interval: time.Minute},
-		deferred:     deferredBatches{tokens: make(chan struct{}, maxDeferredBatchCount)},
+		deferred:     deferredBatches{tokens: make(chan struct{}, 2*bgp.MaxWindow), updateTokens: make(chan struct{}, maxDeferredBatchCount)},
 	}
 	p.receivers[receiver.source] = receiver
 	return receiver
@@ -117,6 +117,7 @@ func (r *Receiver) processBodies(encoding bgp.Encoding, bodies iter.Seq[[]byte])
 		if err = current.addMessage(body, encoding); err != nil {
 			break
 		}
+		current.acquireToken()
 		if isEndOfRIB, family := current.update.EndOfRIB, current.update.EndOfRIBFamily; isEndOfRIB || len(current.entries) >= maxBatchSize {
 			current.process()
 			if isEndOfRIB && r.session != nil {

@@ -84,6 +84,12 @@ func (t *Tx) addBestChange(index Index, source *Source, flags policy.Flags, isRe
 }
 
 func (t *Tx) publishChanges() (needsFlush bool) {
+	if t.hasChangedRoutes {
+		t.statistics.LastChangeAt, t.hasChangedRoutes = t.now, false
+	}
+	if t.hasResigned {
+		t.statistics.LastResignAt, t.hasResigned = t.now, false
+	}
 	if len(t.bestChanges) > 0 {
 		for _, subscriber := range t.subscribers {
 			subscriber(t, t.bestChanges, t.isBulk)

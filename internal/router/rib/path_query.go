@@ -51,6 +51,12 @@ func (t *ReadTx) loadPath(id PathID, attributes *policy.Attributes, isReceived b
 	}
 }
 
+// AppendAcceptedTransitive appends a path's transitive attributes after the import policy to dst.
+func (t *ReadTx) AppendAcceptedTransitive(dst []byte, id PathID) []byte {
+	stored := t.getRecord(id)
+	return append(dst, t.getTail(stored)[stored.asPathSize+t.getHeaderID(stored).clusterListSize:][:stored.transitiveSize]...)
+}
+
 func (t *ReadTx) getHopKey(hop storedHop) *model.KeyID {
 	return &t.sourceKeys.getEntry(hop.getSourceKey()).id.KeyID
 }
@@ -64,8 +70,8 @@ func (t *ReadTx) isSamePath(left, right PathID) bool {
 	return left == right || bytes.Equal(t.getContent(t.getRecord(left)), t.getContent(t.getRecord(right)))
 }
 
-// IsEqualExceptKeys reports whether two signed paths differ at most in the SKIs of their hops.
-func (t *ReadTx) IsEqualExceptKeys(leftID, rightID PathID) bool {
+// isEqualExceptKeys reports whether two signed paths differ at most in the SKIs of their hops.
+func (t *ReadTx) isEqualExceptKeys(leftID, rightID PathID) bool {
 	left, right := t.getRecord(leftID), t.getRecord(rightID)
 	return leftID == rightID || left.header == right.header && left.transitiveSize == right.transitiveSize &&
 		bytes.Equal(t.getTail(left), t.getTail(right)) &&

@@ -176,11 +176,8 @@ func (t *ReadTx) FindPrefix(prefix bgp.Prefix, hint Index) (Index, bool) {
 	return t.prefixes.find(prefix, hint)
 }
 
-// addPrefix is FindPrefix that adds an unknown prefix. It fails when the table holds MaxPrefixes.
-func (t *Tx) addPrefix(prefix bgp.Prefix, hint Index) (Index, bool) {
-	if index, found := t.prefixes.find(prefix, hint); found {
-		return index, true
-	}
+// addPrefix adds an unknown prefix. It fails when the table holds MaxPrefixes.
+func (t *Tx) addPrefix(prefix bgp.Prefix) (Index, bool) {
 	t.insertsSinceReclaim++
 	if t.vacant.Len() >= reclaimLength && t.prefixes.freeIndexes.Len() == 0 && t.insertsSinceReclaim >= reclaimLength {
 		t.reclaimIndexes()

@@ -64,11 +64,11 @@ func (t *Tx) replaceRoutes(source *Source, index Index, previous, next routePair
 	previousBest, isResign := t.getSelected(index), signaturesOnly && next.latest == next.usable
 	if isResign {
 		next.usable.flags |= previous.usable.flags & flagSelected
-		next.latest, t.statistics.LastResignAt = next.usable, t.now
+		next.latest, t.hasResigned = next.usable, true
 	}
 	t.storeCandidates(source, index, next.appendDistinct(make([]candidate, 0, 2)))
 	source.countPrefix(previous.latest, next.latest)
-	t.statistics.LastChangeAt = t.now
+	t.hasChangedRoutes = true
 	if t.observer != nil {
 		t.observer.OnRouteChange(t, Change{
 			Source: source, Index: index, Previous: t.describeRoute(previous.latest), Current: t.describeRoute(next.latest),

@@ -2,6 +2,7 @@ package rib
 
 import (
 	"iter"
+	"runtime"
 	"time"
 	"unsafe"
 
@@ -192,12 +193,62 @@ func (t *ReadTx) AppendSignatures(dst []p256.Signature, route Route) []p256.Sign
 	return append(dst, t.getBlock(route.block).getSignatures()...)
 }
 
-// GetChangedHopCount returns how many of a route's most recent hops its last re-sign changed, at most.
-func (t *ReadTx) GetChangedHopCount(route Route) int {
+// CopyOldestSignatures returns a route's hop count and, if that suffices, fills dst with its oldest signatures.
+func (t *ReadTx) CopyOldestSignatures(dst []p256.Signature, route Route) (hopCount int) {
 	if route.block == 0 {
 		return 0
 	}
-	return int(t.getBlock(route.block).changedHopCount)
+	signatures := t.getBlock(route.block).getSignatures()
+	copy(dst, signatures[max(len(signatures)-len(dst), 0):])
+	return len(signatures)
+}
+
+// PrefetchRoutes speeds up the next accesses to the signatures of source's routes to indexes, or of
+// the selected routes if source is nil. The loads are independent, so their cache misses overlap.
+func (t *ReadTx) PrefetchRoutes(source *Source, indexes []Index) {
+	var sum uint64
+	for _, index := range indexes {
+		sum += uint64(t.entries.items[index].flags)
+	}
+	if len(t.words.items) == 0 {
+		return
+	}
+	for _, index := range indexes {
+		sum += t.words.items[t.entries.items[index].reference]
+	}
+	for _, index := range indexes {
+		for _, stored := range t.getCandidates(index) {
+			if stored.isSigned() && (source == nil && stored.isSelected() || source != nil && stored.source == source.number) {
+				block := t.words.items[stored.reference:][:t.words.getBlockWords(stored.reference)]
+				for offset := 0; offset < len(block); offset += signatureWords {
+					sum += block[offset]
+				}
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// GetBestPath returns three fields of GetBest, for callers that read many routes.
+func (t *ReadTx) GetBestPath(index Index) (*Source, PathID, model.RouteState) {
+	best := t.getSelected(index)
+	return t.sources[best.source], t.getPath(best), best.getState()
+}
+
+// AppendBestSignatures is AppendSignatures for the selected route to a prefix.
+func (t *ReadTx) AppendBestSignatures(dst []p256.Signature, index Index) []p256.Signature {
+	if best := t.getSelected(index); best.isSigned() {
+		return append(dst, t.getBlock(best.reference).getSignatures()...)
+	}
+	return dst
+}
+
+// GetChangedHopCount returns how many of the selected route's most recent hops its last re-sign changed, at most.
+func (t *ReadTx) GetChangedHopCount(index Index) int {
+	if best := t.getSelected(index); best.isSigned() {
+		return int(t.getBlock(best.reference).changedHopCount)
+	}
+	return 0
 }
 
 // GetArrivalTime returns the time that was stored with a pending route.

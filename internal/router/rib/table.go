@@ -60,6 +60,8 @@ type Tx struct {
 	cause            transition.Cause
 	isBulk, isClosed bool
 
+	hasChangedRoutes, hasResigned bool
+
 	// vacant holds the prefixes that have lost their last route.
 	vacant              Set
 	pinningSets         []*Set

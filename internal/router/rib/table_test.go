@@ -176,7 +176,10 @@ func TestPrefixesOfEveryLengthHaveDistinctIndexes(t *testing.T) {
 		address := netip.MustParseAddr(text)
 		for length := range address.BitLen() + 1 {
 			prefix := bgp.PrefixFrom(netip.PrefixFrom(address, length).Masked())
-			index, _ := tx.addPrefix(prefix, 0)
+			index, found := tx.FindPrefix(prefix, 0)
+			if !found {
+				index, _ = tx.addPrefix(prefix)
+			}
 			require.Equal(t, prefix, tx.GetPrefix(index))
 		}
 	}

@@ -24,6 +24,8 @@ type Announcement struct {
 	Reason    policy.Reason
 	// IsRevalidation means that the source has not sent the route again, so a retained route stays retained.
 	IsRevalidation bool
+	// IsResign means that the route is stored only if the latest one differs from it just in keys and signatures.
+	IsResign bool
 	// Signatures has one element per hop.
 	Signatures []p256.Signature
 	// ArrivalTime is kept with a pending route.
@@ -41,17 +43,22 @@ const (
 	// OutcomePredecessorOutdated means that the route is pending, and that a predecessor which differs
 	// in more than signatures stays in use until ExpirePredecessor.
 	OutcomePredecessorOutdated
+	// OutcomeMismatch means that a route with IsResign was not stored.
+	OutcomeMismatch
 	OutcomeTableFull
 )
 
 // Announce stores a source's latest route to a prefix. The previous route is dropped, unless it is
 // usable and the new one is pending.
 func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
-	index, isAdded := t.addPrefix(route.Prefix, route.IndexHint)
-	if !isAdded {
-		return 0, OutcomeTableFull
+	index, found := t.prefixes.find(route.Prefix, route.IndexHint)
+	if !found {
+		return t.announceNewPrefix(source, route)
 	}
 	usable, latest := t.findCandidates(source, index)
+	if route.IsResign && (!latest.isSigned() || latest.reason != route.Reason || !t.isEqualExceptKeys(t.getPath(latest), route.Path)) {
+		return index, OutcomeMismatch
+	}
 	generation := source.generation
 	if latest.isPresent() {
 		if route.IsRevalidation {
@@ -70,7 +77,7 @@ func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 			t.replaceRoutes(source, index, routePair{usable, latest}, routePair{usable, usable}, false)
 			return index, outcome
 		}
-	} else if usable.isSigned() && t.IsEqualExceptKeys(t.getPath(usable), route.Path) {
+	} else if usable.isSigned() && (route.IsResign && usable == latest || t.isEqualExceptKeys(t.getPath(usable), route.Path)) {
 		outcome = OutcomeResigned
 		if usable == latest && route.State == model.RouteValid {
 			t.replaceSignatures(source, index, usable, route)
@@ -90,6 +97,26 @@ func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 	}
 	t.replaceRoutes(source, index, routePair{usable, latest}, next, outcome == OutcomeResigned)
 	return index, outcome
+}
+
+func (t *Tx) announceNewPrefix(source *Source, route *Announcement) (Index, Outcome) {
+	if route.IsResign {
+		return 0, OutcomeMismatch
+	}
+	index, isAdded := t.addPrefix(route.Prefix)
+	if !isAdded {
+		return 0, OutcomeTableFull
+	}
+	added := t.newCandidate(source, index, route, source.generation)
+	t.entries.items[index], t.hasChangedRoutes = added, true
+	source.counts.PrefixCount++
+	if t.observer != nil {
+		t.observer.OnRouteChange(t, Change{Source: source, Index: index, Current: t.describeRoute(added), Usable: route.State.IsUsable()})
+	}
+	if route.State.IsUsable() && t.IsResolvable(route.Path) {
+		t.setBest(index, added, candidate{})
+	}
+	return index, OutcomeStored
 }
 
 func (t *Tx) clearRetention(source *Source, index Index) {
@@ -128,7 +155,7 @@ func (t *Tx) replaceSignatures(source *Source, index Index, stored candidate, ro
 	t.getRecord(route.Path).referenceCount++
 	t.countKeys(index, route.Path, model.RouteValid, 1)
 	t.countKeys(index, previousPath, model.RouteValid, -1)
-	t.statistics.LastChangeAt, t.statistics.LastResignAt = t.now, t.now
+	t.hasChangedRoutes, t.hasResigned = true, true
 	if t.observer != nil {
 		t.observer.OnRouteChange(t, Change{
 			Source: source, Index: index, Previous: Route{Source: source, Path: previousPath, State: model.RouteValid},

@@ -1,0 +1,158 @@
+package bgpsec
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/crypto/p256"
+)
+
+// The extension messages of bgp.FeatureCompactResign.
+const (
+	// SubtypeResign carries routes that differ from the sender's previous ones only in the keys and
+	// signatures of their most recent hops. Its body is a sequence of groups:
+	//
+	//	family (1), hop count (1), changed hop count (1), route count (2), SKI (20) per changed hop
+	//	per route: NLRI, BaseTag (4), and r || s (64) per changed hop
+	SubtypeResign = bgp.SubtypeCompactResign
+	// SubtypeUpdateRequest asks for full UPDATEs in place of re-signs that matched no stored route.
+	// Its body is a sequence of family (1) and NLRI.
+	SubtypeUpdateRequest = bgp.SubtypeCompactResign + 1
+)
+
+const (
+	resignHeaderLength = 5
+	signatureLength    = len(p256.Signature{})
+	maxNLRILength      = 17
+)
+
+var errMalformedResign = &bgp.Notification{Code: bgp.CodeUpdate, Reason: "a compact re-sign message is truncated or has an invalid family, prefix or hop count"}
+
+// BaseTag identifies the unchanged hops of a re-signed route. It is the start of the most recent
+// unchanged signature, which covers all older hops, or zero if every hop changed.
+type BaseTag [4]byte
+
+// GetBaseTag returns the tag of the unchanged signatures, the most recent first.
+func GetBaseTag(unchanged []p256.Signature) BaseTag {
+	if len(unchanged) == 0 {
+		return BaseTag{}
+	}
+	return BaseTag(unchanged[0][:])
+}
+
+// ResignEncoder appends re-signs to a buffer of messages. The zero value has no message open.
+type ResignEncoder struct {
+	// messageStart and groupStart are offsets in the buffer. groupStart is zero while no message is open.
+	messageStart, groupStart int
+	routeCount               uint16
+}
+
+// AppendRoute appends a route whose changedCount most recent hops are new. continuesGroup means that
+// its family, hops and changedCount are those of the previous route. Until Finish, the caller
+// appends nothing else to dst.
+func (e *ResignEncoder) AppendRoute(dst []byte, encoding bgp.Encoding, prefix bgp.Prefix, path Path, changedCount int, continuesGroup bool) []byte {
+	maxLength := resignHeaderLength + maxNLRILength + len(BaseTag{}) + changedCount*(skiLength+signatureLength)
+	if len(dst)-e.messageStart+maxLength > encoding.GetMaxMessageLength() {
+		dst = e.Finish(dst)
+	}
+	if e.groupStart == 0 {
+		e.messageStart, continuesGroup = len(dst), false
+		dst = bgp.BeginExtension(dst, SubtypeResign)
+	}
+	if !continuesGroup {
+		e.groupStart, e.routeCount = len(dst), 0
+		dst = append(dst, byte(prefix.Family), byte(len(path.Hops)), byte(changedCount), 0, 0)
+		for index := range changedCount {
+			dst = append(dst, path.Hops[index].SKI[:]...)
+		}
+	}
+	e.routeCount++
+	binary.BigEndian.PutUint16(dst[e.groupStart+3:], e.routeCount)
+	tag := GetBaseTag(path.Signatures[changedCount:])
+	dst = append(prefix.AppendNLRI(dst), tag[:]...)
+	for index := range changedCount {
+		dst = append(dst, path.Signatures[index][:]...)
+	}
+	return dst
+}
+
+// Finish completes the open message, if there is one.
+func (e *ResignEncoder) Finish(dst []byte) []byte {
+	if e.groupStart == 0 {
+		return dst
+	}
+	e.groupStart = 0
+	return bgp.FinishExtension(dst, e.messageStart)
+}
+
+// Resign is one route of a SubtypeResign message. It aliases the message.
+type Resign struct {
+	Prefix bgp.Prefix
+	// StartsGroup is false if HopCount, ChangedCount and the SKIs are those of the previous route.
+	StartsGroup            bool
+	HopCount, ChangedCount int
+	BaseTag                BaseTag
+	skis, signatures       []byte
+}
+
+// GetSKI returns the SKI of a changed hop.
+func (r *Resign) GetSKI(hop int) [skiLength]byte { return [skiLength]byte(r.skis[hop*skiLength:]) }
+
+// GetSignature returns the signature of a changed hop.
+func (r *Resign) GetSignature(hop int) *p256.Signature {
+	return (*p256.Signature)(r.signatures[hop*signatureLength:])
+}
+
+// ParseResigns calls visit for each route in the body of a SubtypeResign message.
+// An error, which may follow some calls, is a *bgp.Notification.
+func ParseResigns(body []byte, visit func(*Resign)) error {
+	var route Resign
+	for len(body) > 0 {
+		if len(body) < resignHeaderLength {
+			return errMalformedResign
+		}
+		family, routeCount := bgp.Family(body[0]), binary.BigEndian.Uint16(body[3:])
+		route.HopCount, route.ChangedCount, route.StartsGroup, body = int(body[1]), int(body[2]), true, body[resignHeaderLength:]
+		if routeCount == 0 || route.ChangedCount == 0 || route.ChangedCount > route.HopCount || route.HopCount > MaxHops || len(body) < route.ChangedCount*skiLength {
+			return errMalformedResign
+		}
+		route.skis, body = body[:route.ChangedCount*skiLength], body[route.ChangedCount*skiLength:]
+		for length := len(BaseTag{}) + route.ChangedCount*signatureLength; routeCount > 0; routeCount-- {
+			var isValid bool
+			if body, isValid = bgp.ParsePrefix(body, family, &route.Prefix); !isValid || len(body) < length {
+				return errMalformedResign
+			}
+			route.BaseTag, route.signatures, body = BaseTag(body), body[len(BaseTag{}):length], body[length:]
+			visit(&route)
+			route.StartsGroup = false
+		}
+	}
+	return nil
+}
+
+// AppendUpdateRequests appends SubtypeUpdateRequest messages for prefixes.
+func AppendUpdateRequests(dst []byte, prefixes []bgp.Prefix) []byte {
+	for chunk := range slices.Chunk(prefixes, bgp.Encoding{}.GetMaxExtensionLength()/(1+maxNLRILength)) {
+		start := len(dst)
+		dst = bgp.BeginExtension(dst, SubtypeUpdateRequest)
+		for _, prefix := range chunk {
+			dst = prefix.AppendNLRI(append(dst, byte(prefix.Family)))
+		}
+		dst = bgp.FinishExtension(dst, start)
+	}
+	return dst
+}
+
+// ParseUpdateRequest returns the prefixes in the body of a SubtypeUpdateRequest message.
+func ParseUpdateRequest(body []byte) (prefixes []bgp.Prefix, err error) {
+	for len(body) > 0 {
+		var prefix bgp.Prefix
+		var isValid bool
+		if body, isValid = bgp.ParsePrefix(body[1:], bgp.Family(body[0]), &prefix); !isValid {
+			return nil, errMalformedResign
+		}
+		prefixes = append(prefixes, prefix)
+	}
+	return prefixes, nil
+}

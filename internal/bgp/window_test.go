@@ -1,0 +1,40 @@
+package bgp
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// simulateLink sends for three seconds to a peer that takes serviceTime for each write. It returns
+// the share of the time that the peer was busy, and the longest wait of a write in the last second.
+func simulateLink(roundTripTime, serviceTime time.Duration) (utilization float64, maxQueueDelay time.Duration) {
+	const duration = 3 * time.Second
+	window, start := newDeliveryWindow(0), time.Unix(0, 0)
+	var acknowledgementTimes []time.Duration
+	var now, idleTime, busyTime time.Duration
+	for now < duration {
+		for len(acknowledgementTimes) < window.getSize() {
+			window.recordWrite(start.Add(now))
+			if now > duration-time.Second {
+				maxQueueDelay = max(maxQueueDelay, idleTime-now)
+			}
+			idleTime = max(idleTime, now) + serviceTime
+			acknowledgementTimes = append(acknowledgementTimes, idleTime+roundTripTime)
+		}
+		now, acknowledgementTimes, busyTime = acknowledgementTimes[0], acknowledgementTimes[1:], busyTime+serviceTime
+		window.recordAcknowledgement(start.Add(now))
+	}
+	return float64(busyTime) / float64(duration), maxQueueDelay
+}
+
+func TestWindowFillsLinkWithoutQueue(t *testing.T) {
+	for _, roundTripTime := range []time.Duration{0, 2 * time.Millisecond, 20 * time.Millisecond, 40 * time.Millisecond} {
+		for _, serviceTime := range []time.Duration{400 * time.Microsecond, 2 * time.Millisecond, 10 * time.Millisecond} {
+			utilization, queueDelay := simulateLink(roundTripTime, serviceTime)
+			assert.Greater(t, utilization, 0.9, "round trip %v, service time %v", roundTripTime, serviceTime)
+			assert.LessOrEqual(t, queueDelay, targetQueueDelay+2*serviceTime, "round trip %v, service time %v", roundTripTime, serviceTime)
+		}
+	}
+}
