@@ -32,7 +32,7 @@ func newDashboardCommand() *cobra.Command {
 		if err := printResult(command, map[string]string{"url": url}, func(output *textOutput) { output.addLine("Dashboard at %s (Ctrl-C stops it)", url) }); err != nil {
 			return err
 		}
-		handler := dashboard.NewHandler(dashboard.FleetSource{Fleet: daemons}, isLoopback)
+		handler := dashboard.NewHandler(dashboard.NewFleetSource(daemons), isLoopback)
 		return httpapi.Serve(command.Context(), listener, handler, slog.Default())
 	})
 	command.Flags().StringVar(&listenAddress, "listen", "127.0.0.1:8179", "`HOST:PORT` of the web server")

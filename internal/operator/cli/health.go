@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,13 +19,16 @@ const healthPollInterval = 250 * time.Millisecond
 
 func newHealthCommand() *cobra.Command {
 	var waitTimeout time.Duration
-	command := newFleetCommand("health", "Show the readiness and alarms of daemons; fail unless all are ready", cobra.NoArgs,
+	command := newFleetCommand("health", "Show the readiness and alarms of daemons; fail unless all are ready and have no critical alarm", cobra.NoArgs,
 		func(command *cobra.Command, daemons *fleet.Fleet, _ []string) error {
 			ctx, deadline := command.Context(), time.Now().Add(waitTimeout)
 			nodes, err := queryHealth(ctx, daemons)
 			for err != nil && ctx.Err() == nil && time.Now().Before(deadline) {
 				time.Sleep(healthPollInterval)
 				nodes, err = queryHealth(ctx, daemons)
+			}
+			if waitTimeout == 0 {
+				err = errors.Join(err, checkCriticalAlarms(nodes))
 			}
 			return printRows(command, nodes, err, func(output *textOutput) {
 				output.addRow("ROLE", "NAME", "ASN", "READY", "STARTED", "VERSION", "ALARMS")
@@ -39,7 +43,7 @@ func newHealthCommand() *cobra.Command {
 				}
 			})
 		})
-	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait up to this long for all daemons to be ready")
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait up to this long for all daemons to be ready; alarms then do not fail the command")
 	return command
 }
 
@@ -57,4 +61,17 @@ func queryHealth(ctx context.Context, daemons *fleet.Fleet) ([]daemon.Health, er
 		}
 	}
 	return nodes, err
+}
+
+func checkCriticalAlarms(nodes []daemon.Health) error {
+	count := 0
+	for _, node := range nodes {
+		if slices.ContainsFunc(node.Alarms, func(alarm daemon.Alarm) bool { return alarm.Severity == daemon.SeverityCritical }) {
+			count++
+		}
+	}
+	if count > 0 {
+		return fmt.Errorf("%d of %d daemons have a critical alarm", count, len(nodes))
+	}
+	return nil
 }

@@ -1,19 +1,18 @@
 package cli
 
 import (
-	"strings"
-
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
-	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/operator/fleet"
 )
 
 func newKeyCommand() *cobra.Command {
-	return newGroupCommand("key", "List and revoke router keys",
+	return newGroupCommand("key", "Inspect and revoke router keys",
 		newFleetCommand("list [ROUTER]", "List router keys", cobra.MaximumNArgs(1), listKeys),
+		newFleetCommand("show SKI", "Show a key's owner, state, history and dependent routes", cobra.ExactArgs(1), showKey),
+		newKeyReportCommand(),
 		newFleetCommand("revoke SKI", "Revoke one key now; routes that still depend on it are withdrawn", cobra.ExactArgs(1), revokeKey))
 }
 
@@ -28,17 +27,16 @@ func listKeys(command *cobra.Command, daemons *fleet.Fleet, arguments []string) 
 }
 
 func revokeKey(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
-	var key model.KeyID
-	// OpenSSL and rpki-client print an SKI with colons.
-	if err := key.SKI.UnmarshalText([]byte(strings.ReplaceAll(arguments[0], ":", ""))); err != nil {
-		return &config.InputError{Err: err}
+	ski, err := parseSKI(arguments[0])
+	if err != nil {
+		return err
 	}
+	key := model.KeyID{SKI: ski}
 	authority, err := daemons.FindKeyCA(command.Context(), key.SKI)
 	if err != nil {
 		return err
 	}
-	key.ASN = authority.GetIdentity().ASN
-	if err := authority.Post(command.Context(), api.PathKeyRevoke, key, nil); err != nil {
+	if err := authority.Post(command.Context(), api.PathKeyRevoke, key, &key); err != nil {
 		return err
 	}
 	return printResult(command, key, func(output *textOutput) { output.addLine("Revoked key %s of AS%d.", key.SKI, key.ASN) })

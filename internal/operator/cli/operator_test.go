@@ -118,7 +118,7 @@ func TestOperatorCommandsOnRunningLab(t *testing.T) {
 	})
 	t.Run("dashboard source", func(t *testing.T) {
 		var peerCount, keyCount int
-		for _, node := range (dashboard.FleetSource{Fleet: daemons}).CollectNodes(t.Context()) {
+		for _, node := range dashboard.NewFleetSource(daemons).CollectNodes(t.Context()) {
 			peerCount, keyCount = peerCount+len(node.Peers), keyCount+len(node.Keys)
 		}
 		if peerCount != 4 || keyCount != 2 {

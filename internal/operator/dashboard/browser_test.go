@@ -67,15 +67,19 @@ func (p browserPage) expectCount(selector string, expected int) {
 }
 
 func TestBrowserShowsFullFederation(t *testing.T) {
-	server := httptest.NewServer(NewHandler(&staticSource{nodes: generateFederation()}, true))
+	nodes := generateFederation()
+	server := httptest.NewServer(NewHandler(&staticSource{nodes: nodes}, true))
 	defer server.Close()
 	page := startBrowser(t)
 	page.runActions(chromedp.EmulateViewport(1440, 1000), chromedp.Navigate(server.URL))
 
 	page.expectText("#totals", "1,699of 1,700 in 420 networks")
-	page.expectCount("#rollovers tr", 50)
-	page.expectText("#rollovers tr", "emergency")
+	page.expectCount("#rollovers .entry", 50)
+	page.expectText("#rollovers .entry", "emergency")
 	page.expectText("#rollovers .phases .active", "drain")
+	page.expectText("#rollovers .detail", "12,000 routes left, 9,000 a second; deadline in")
+	page.expectText("#verdict", "Critical 1 critical alarm, 1 overdue key, 1 stale view")
+	page.expectText("#total-overdue strong.error", "1")
 	page.expectText("#key-ages", "Oldest: r1, 32")
 	page.expectText("#view-ages", "Oldest: r1, 25")
 	page.expectCount("#island-graph circle", 420)
@@ -89,6 +93,7 @@ func TestBrowserShowsFullFederation(t *testing.T) {
 	page.runActions(chromedp.SendKeys(chromedp.CSS("#router-filter"), "stale"))
 	page.expectCount("#routers tr", 1)
 	page.expectText("#routers tr", "overdue")
+	page.expectText("#routers tr", nodes[len(nodes)-1].Keys[1].DueAt.UTC().Format(time.DateOnly))
 
 	page.runActions(chromedp.Click(chromedp.CSS("#routers button")), chromedp.SendKeys(chromedp.CSS("#route-prefix"), "198.51.100.0/2\r"))
 	page.expectText("#routes .error", "host bits")
@@ -102,6 +107,10 @@ func TestBrowserShowsFullFederation(t *testing.T) {
 	}
 	page.expectCount("main img", 0)
 
+	page.runActions(chromedp.EmulateViewport(375, 700))
+	page.waitUntil(`document.documentElement.scrollWidth <= 375 &&
+		[...document.querySelectorAll("#alarms span, #rollovers span")].every((text) => text.getBoundingClientRect().right <= 375)`)
+
 	server.Close()
-	page.expectText("#connection", "out of date")
+	page.expectText("#verdict", "out of date")
 }

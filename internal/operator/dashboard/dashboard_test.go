@@ -22,6 +22,7 @@ const markupName = `<img src=x onerror="document.title='changed'">`
 
 // staticSource serves fixed nodes and one route per prefix.
 type staticSource struct {
+	Source
 	nodes           []Node
 	collectionCount int
 }
@@ -52,7 +53,7 @@ func generateFederation() []Node {
 	for index := range 1699 {
 		network, name := index%networkCount, fmt.Sprintf("r%d", index)
 		status := &api.RouterStatus{BGPsec: network < signingNetworkCount, View: api.ViewStatus{State: "fresh", AgeSeconds: 600 * random.Float64()}}
-		node := Node{Identity: identity.Identity{ASN: uint32(firstASN + network), Role: identity.RoleRouter, Name: name}, CycleSeconds: 600, Router: status}
+		node := Node{Identity: identity.Identity{ASN: uint32(firstASN + network), Role: identity.RoleRouter, Name: name}, Ready: true, CycleSeconds: 600, Router: status}
 		if provider := random.IntN(network/3 + 1); index < 600 {
 			node.Peers = []api.Peer{{ASN: uint32(firstASN + provider), State: "established", BGPsec: status.BGPsec && network%10 != 5}}
 		}
@@ -68,9 +69,10 @@ func generateFederation() []Node {
 		if index == 1 {
 			key.Overdue, key.ActivatedAt = true, now.Add(-32*day)
 		}
-		key.OverdueAt = key.ActivatedAt.Add(30 * day)
+		key.DueAt, key.OverdueAt = key.ActivatedAt.Add(25*day), key.ActivatedAt.Add(30*day)
 		if index < 50 {
 			key.Current = &api.Rollover{ID: name, Phase: api.PhaseDrain, Emergency: index == 49, StartedAt: now,
+				Deadline: now.Add(time.Hour), Drain: &api.DrainProgress{RouteCount: 12_000, PeakRouteCount: 48_000, RoutesPerSecond: 9000},
 				HoldoutCount: 1, Holdouts: []api.Holdout{{ASN: firstASN, Router: markupName, Reason: "no report"}}}
 		}
 		authority.Keys = append(authority.Keys, key)
@@ -121,7 +123,7 @@ func TestViewersShareSnapshots(t *testing.T) {
 		handler := NewHandler(source, false)
 		for range 20 {
 			handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/api/snapshot", nil))
-			time.Sleep(minSnapshotLifetime / 10)
+			time.Sleep(snapshotLifetime / 10)
 		}
 		if source.collectionCount != 2 {
 			t.Errorf("%d collections in two snapshot lifetimes, expected 2", source.collectionCount)

@@ -1,5 +1,5 @@
 // Package dashboard owns the read-only web dashboard: its embedded page, the
-// snapshot of the fabric that the page polls, and the looking glass.
+// snapshot of the fabric that the page polls, and the queries for routes, keys and history.
 package dashboard
 
 import (
@@ -13,17 +13,14 @@ import (
 
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/operator/fleet"
 )
 
 //go:embed static
 var staticFiles embed.FS
 
-// A snapshot is reused for minSnapshotLifetime plus snapshotLifetimePerNode per
-// daemon, which bounds the load on the fabric whatever the number of viewers.
-const (
-	minSnapshotLifetime     = 500 * time.Millisecond
-	snapshotLifetimePerNode = 2 * time.Millisecond
-)
+// snapshotLifetime bounds the load on the fabric, whatever the number of viewers.
+const snapshotLifetime = 500 * time.Millisecond
 
 type server struct {
 	source Source
@@ -41,6 +38,13 @@ func NewHandler(source Source, loopbackOnly bool) http.Handler {
 	httpapi.HandleQuery(mux, "GET /api/routes", httpapi.AllowPublic, func(request *http.Request) (api.RouteDetail, error) {
 		query := request.URL.Query()
 		return source.FetchRoutes(request.Context(), query.Get("router"), query.Get("prefix"))
+	})
+	httpapi.HandleQuery(mux, "GET /api/key", httpapi.AllowPublic, func(request *http.Request) (*fleet.KeyDetail, error) {
+		return source.DescribeKey(request.Context(), request.URL.Query().Get("ski"))
+	})
+	httpapi.HandleQuery(mux, "GET /api/rollovers", httpapi.AllowPublic, func(request *http.Request) ([]api.Rollover, error) {
+		rollovers, err := source.FetchRollovers(request.Context(), request.URL.Query().Get("history"))
+		return sortFinishedRollovers(rollovers), err
 	})
 	mux.HandleFunc("GET /", httpapi.AllowPublic, func(writer http.ResponseWriter, request *http.Request) {
 		http.ServeFileFS(writer, request, staticFiles, path.Join("static", request.URL.Path))
@@ -73,7 +77,7 @@ func (s *server) getSnapshot(request *http.Request) (*snapshot, error) {
 	if err := request.Context().Err(); err != nil {
 		return nil, err // A cancelled collection would show other viewers false outages.
 	}
-	s.latest = &snapshot{Time: time.Now(), Nodes: nodes, Topology: buildTopology(nodes)}
-	s.expiry = s.latest.Time.Add(minSnapshotLifetime + time.Duration(len(nodes))*snapshotLifetimePerNode)
+	s.latest = buildSnapshot(nodes)
+	s.expiry = s.latest.Time.Add(snapshotLifetime)
 	return s.latest, nil
 }

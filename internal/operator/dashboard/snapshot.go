@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/node/api"
@@ -10,79 +11,58 @@ import (
 	"pathseal.example/pathseal/internal/operator/fleet"
 )
 
-// nodeTimeout limits how long one daemon can delay a snapshot.
-const nodeTimeout = 5 * time.Second
+// maxHistoryCount is the number of finished rollovers in a snapshot.
+const maxHistoryCount = 100
 
 // Node is what one daemon reported.
 type Node struct {
+	// Identity has only a Name, the address, for a daemon that has never answered.
 	identity.Identity
 	// Error is why the report is missing or incomplete.
 	Error        string         `json:"error,omitempty"`
+	Ready        bool           `json:"ready"`
 	CycleSeconds float64        `json:"cycle_seconds,omitempty"`
 	Alarms       []daemon.Alarm `json:"alarms,omitempty"`
-	// Router and Peers come from a router, and Keys from a member's CA.
-	Router *api.RouterStatus    `json:"router,omitempty"`
-	Peers  []api.Peer           `json:"-"`
-	Keys   []api.RolloverStatus `json:"keys,omitempty"`
+	// Router, Peers and EstablishedCount come from a router, and Keys and History from a member's active CA.
+	Router           *api.RouterStatus    `json:"router,omitempty"`
+	Peers            []api.Peer           `json:"-"`
+	EstablishedCount int                  `json:"established_count,omitempty"`
+	Keys             []api.RolloverStatus `json:"keys,omitzero"`
+	History          []api.Rollover       `json:"-"`
 }
 
 type snapshot struct {
 	Time     time.Time `json:"time"`
 	Nodes    []Node    `json:"nodes"`
 	Topology topology  `json:"topology"`
+	// History holds the latest finished rollovers of all networks, the latest first.
+	History []api.Rollover `json:"history"`
+}
+
+func buildSnapshot(nodes []Node) *snapshot {
+	var rollovers []api.Rollover
+	for _, node := range nodes {
+		rollovers = append(rollovers, node.History...)
+	}
+	rollovers = sortFinishedRollovers(rollovers)
+	return &snapshot{time.Now(), nodes, buildTopology(nodes), rollovers[:min(len(rollovers), maxHistoryCount)]}
+}
+
+// sortFinishedRollovers returns the finished ones among rollovers, the latest first.
+func sortFinishedRollovers(rollovers []api.Rollover) []api.Rollover {
+	finished := slices.DeleteFunc(append([]api.Rollover{}, rollovers...), func(r api.Rollover) bool { return !r.IsFinished() })
+	slices.SortStableFunc(finished, func(first, second api.Rollover) int { return second.StartedAt.Compare(first.StartedAt) })
+	return finished
 }
 
 // Source supplies the dashboard's data.
 type Source interface {
-	// CollectNodes returns one Node per daemon, reachable or not.
+	// CollectNodes returns one Node per daemon, reachable or not, within about a second.
 	CollectNodes(ctx context.Context) []Node
 	// FetchRoutes returns the routes of one router to a prefix or an address.
 	FetchRoutes(ctx context.Context, router, prefixOrAddress string) (api.RouteDetail, error)
-}
-
-// FleetSource is the Source that queries running daemons.
-type FleetSource struct{ Fleet *fleet.Fleet }
-
-// CollectNodes implements Source.
-func (s FleetSource) CollectNodes(ctx context.Context) []Node {
-	nodes := make([]Node, len(s.Fleet.Endpoints))
-	s.Fleet.VisitEndpoints(func(index int, endpoint *fleet.Endpoint) {
-		node := &nodes[index]
-		if err := fetchNode(ctx, endpoint, node); err != nil {
-			node.Error = err.Error()
-		}
-		if node.Identity = endpoint.GetIdentity(); node.Name == "" {
-			node.Name = endpoint.Address
-		}
-	})
-	return nodes
-}
-
-func fetchNode(ctx context.Context, endpoint *fleet.Endpoint, node *Node) error {
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
-	health, err := endpoint.FetchHealth(ctx)
-	if err != nil {
-		return err
-	}
-	node.Alarms, node.CycleSeconds = health.Alarms, health.CycleSeconds
-	if fleet.IsMemberCA(health.Identity) {
-		return endpoint.Get(ctx, api.PathRollovers, &node.Keys)
-	}
-	if health.Identity.Role != identity.RoleRouter {
-		return nil
-	}
-	if err := endpoint.Get(ctx, api.PathRouterStatus, &node.Router); err != nil {
-		return err
-	}
-	return endpoint.Get(ctx, api.PathPeers, &node.Peers)
-}
-
-// FetchRoutes implements Source.
-func (s FleetSource) FetchRoutes(ctx context.Context, router, prefixOrAddress string) (api.RouteDetail, error) {
-	endpoint, err := s.Fleet.FindRouter(ctx, router)
-	if err != nil {
-		return api.RouteDetail{}, err
-	}
-	return endpoint.FetchRoutes(ctx, prefixOrAddress)
+	// FetchRollovers returns every rollover of one router.
+	FetchRollovers(ctx context.Context, router string) ([]api.Rollover, error)
+	// DescribeKey finds a key by the first digits of its SKI.
+	DescribeKey(ctx context.Context, text string) (*fleet.KeyDetail, error)
 }

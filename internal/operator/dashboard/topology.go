@@ -5,10 +5,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"pathseal.example/pathseal/internal/node/api"
 )
 
-// topology is the graph of networks. iBGP is a full mesh, so the signing routers
-// of one network always belong to one island.
+// topology is the graph of networks. The signing routers of one network count as one island.
 type topology struct {
 	Networks []uint32 `json:"networks"`
 	Links    []link   `json:"links"`
@@ -22,6 +23,8 @@ type link struct {
 	Signed bool `json:"signed,omitempty"`
 }
 
+func isEstablished(peer api.Peer) bool { return strings.EqualFold(peer.State, "established") }
+
 func buildTopology(nodes []Node) topology {
 	signingNetworks, signedPairs := map[uint32]bool{}, map[[2]uint32]bool{}
 	for _, node := range nodes {
@@ -33,7 +36,7 @@ func buildTopology(nodes []Node) topology {
 			if peer.ASN == node.ASN {
 				continue
 			}
-			signed := peer.BGPsec && strings.EqualFold(peer.State, "established")
+			signed := peer.BGPsec && isEstablished(peer)
 			pair := [2]uint32{min(node.ASN, peer.ASN), max(node.ASN, peer.ASN)}
 			signedPairs[pair] = signedPairs[pair] || signed
 			signingNetworks[peer.ASN] = signingNetworks[peer.ASN] || signed

@@ -1,6 +1,7 @@
-// The looking glass. Its query is in the page's URL, so a result can be linked to.
+// The looking glass.
 
-import { createBadge, createElement, createNote, getElement, setContent } from "./dom.js";
+import { createBadge, createElement, createNote, createSKI, getElement, setContent } from "./dom.js";
+import { bindQueryForm } from "./poller.js";
 
 const hopExplanations = {
   "verified": "Signed with a published key of this AS",
@@ -18,56 +19,34 @@ const stateExplanations = {
 };
 
 const [routerInput, prefixInput] = [getElement("route-router"), getElement("route-prefix")];
-let latestQuery;
 
 function createHop({ asn, count, ski, result }) {
   return createElement("li", {}, createElement("b", {}, `AS${asn}${count === 1 ? "" : ` ×${count}`} `), createBadge(result),
-    ski && createElement("code", { title: ski }, `key ${ski.slice(0, 12)}`), createElement("small", {}, hopExplanations[result]));
+    createSKI(ski), createElement("small", {}, hopExplanations[result]));
 }
 
 function createRoute(route) {
   const facts = [`local preference ${route.local_pref}`, `origin ${route.origin_state}`,
     route.retained && "retained by graceful restart", route.communities && `communities ${route.communities.join(" ")}`];
-  return createElement("div", { class: "route" },
+  return createElement("div", { class: "route", "data-key": route.peer },
     createElement("b", {}, route.peer ? `From ${route.peer} ` : "Originated here "), createBadge(route.state), " ", route.best && createBadge("best"),
     route.peer && createElement("small", {}, ` ${stateExplanations[route.state] ?? ""} (${facts.filter(Boolean).join(", ")})`),
     createElement("ol", { class: "hops" }, (route.hops ?? []).map(createHop)));
 }
 
-async function showRoutes() {
-  const query = latestQuery = new URLSearchParams({ router: routerInput.value.trim(), prefix: prefixInput.value.trim() });
-  history.replaceState(null, "", `?${query}`);
-  setContent("routes", createNote("Loading…"));
-  let content;
-  try {
-    const response = await fetch(`api/routes?${query}`);
-    const detail = await response.json();
-    if (!response.ok) throw new Error(detail.error);
-    content = detail.routes?.length > 0
-      ? [createNote(`${detail.prefix} at ${query.get("router")}`), ...detail.routes.map(createRoute)]
-      : createNote(`${query.get("router")} has no route to ${query.get("prefix")}.`);
-  } catch (error) {
-    content = createNote(error.message, "error");
-  }
-  if (query === latestQuery) setContent("routes", content);
+function createRoutes(detail, query) {
+  if (!detail.routes?.length) return createNote(`${query.get("router")} has no route to ${query.get("prefix")}.`);
+  return [createNote(`${detail.prefix} at ${query.get("router")}`), ...detail.routes.map(createRoute)];
 }
 
 export function selectRouter(name) {
   routerInput.value = name;
   prefixInput.focus();
-  if (prefixInput.value) showRoutes();
+  if (prefixInput.value) getElement("route-form").requestSubmit();
 }
 
 export function renderRouterNames({ routers }) {
   setContent("router-names", routers.map((router) => createElement("option", { value: router.name })));
 }
 
-getElement("route-form").addEventListener("submit", (event) => {
-  event.preventDefault();
-  showRoutes();
-});
-
-const initialQuery = new URLSearchParams(location.search);
-routerInput.value = initialQuery.get("router") ?? "";
-prefixInput.value = initialQuery.get("prefix") ?? "";
-if (routerInput.value && prefixInput.value) showRoutes();
+bindQueryForm("route-form", "routes", "api/routes", createRoutes);

@@ -1,19 +1,17 @@
-// The rollover panel: phases and holdouts.
+// The rollovers in flight: phase, drain progress, and what each waits for.
 
-import { createBadge, createElement, createNote, createRow, formatCount, formatSeconds, setContent } from "./dom.js";
+import { createBadge, createElement, createNote, formatCount, formatNumber, formatSeconds, setContent } from "./dom.js";
 
 const phases = ["publish", "stage", "switch", "drain", "revoke", "purge"];
-const maxFinishedRows = 3;
-const expandedIDs = new Set();
+const maxRowCount = 100;
 
-function createHoldouts({ id, holdouts, holdout_count: holdoutCount }) {
-  if (!holdouts) return null;
-  const names = holdouts.slice(0, 2).map((holdout) => holdout.router).join(", ");
-  const details = createElement("details", { toggle: () => details.open ? expandedIDs.add(id) : expandedIDs.delete(id) },
-    createElement("summary", { class: "warning" }, `Held by ${formatCount(holdoutCount ?? holdouts.length, "router")}: ${names}${holdoutCount > 2 ? ", …" : ""}`),
-    holdouts.map(({ router, asn, reason }) => createElement("div", {}, `${router} (AS${asn}): ${reason}`)));
-  details.open = expandedIDs.has(id);
-  return details;
+function createRouterList(label, routers, count, getAge) {
+  if (!routers) return null;
+  const names = routers.slice(0, 2).map(({ router }) => router).join(", ");
+  return createElement("details", { "data-key": label },
+    createElement("summary", { class: "warning" }, `${label} ${formatCount(count, "router")}: ${names}${count > 2 ? ", …" : ""}`),
+    routers.map(({ router, asn, reason, next_step: nextStep, wait_ends_at: waitEndsAt }) => createElement("div", {},
+      `${router} (AS${asn}): ${reason}.`, nextStep && ` Next step: ${nextStep}.`, waitEndsAt && ` The wait ends in ${formatSeconds(-getAge(waitEndsAt))}.`)));
 }
 
 function createPhases({ phase }) {
@@ -23,22 +21,25 @@ function createPhases({ phase }) {
     createBadge(name, index === currentIndex ? "active" : index < currentIndex ? "ok" : "muted")));
 }
 
-function createRolloverRow(key, rollover, detail, seconds) {
-  return createRow(createElement("b", {}, key.router), `AS${key.asn}`, createBadge(rollover.emergency ? "emergency" : "scheduled"),
-    [createPhases(rollover), rollover.overridden && createBadge("overridden"), detail], formatSeconds(seconds));
+function createProgress({ phase, drain, deadline, wait_reason: waitReason, emergency, durable }, getAge) {
+  const isDraining = phase === "drain" && drain;
+  const facts = [
+    isDraining && `${formatCount(drain.route_count, "route")} left, ${formatNumber(Math.round(drain.routes_per_second))} a second`,
+    deadline && `deadline in ${formatSeconds(-getAge(deadline))}`, waitReason, emergency && !durable && "the repository does not have the request yet",
+  ];
+  return createElement("div", { class: "detail" },
+    isDraining && createElement("progress", { max: drain.peak_route_count || 1, value: drain.peak_route_count - drain.route_count, "aria-label": "Drained routes" }),
+    createElement("small", {}, facts.filter(Boolean).join("; ")));
 }
 
 export function renderRollovers({ keys, getAge }) {
   const inFlight = keys.filter((key) => key.current).sort(({ current: left }, { current: right }) =>
     right.emergency - left.emergency || getAge(right.started_at) - getAge(left.started_at));
-  // The delivery of a first key has an all-zero old_ski and is left out.
-  const finished = keys.filter((key) => /[^0]/.test(key.last?.old_ski ?? ""))
-    .sort(({ last: left }, { last: right }) => getAge(left.started_at) - getAge(right.started_at));
-  const rows = [
-    ...inFlight.map((key) => createRolloverRow(key, key.current, createHoldouts(key.current), getAge(key.current.started_at))),
-    ...finished.slice(0, maxFinishedRows).map((key) => createRolloverRow(key, key.last,
-      createElement("small", {}, ` started ${formatSeconds(getAge(key.last.started_at))} ago, re-signed in ${formatSeconds(key.last.resign_seconds)}`),
-      key.last.total_seconds)),
-  ];
-  setContent("rollovers", rows.length > 0 ? createElement("table", {}, rows) : createNote("No CA reports a rollover."));
+  const rows = inFlight.slice(0, maxRowCount).map(({ router, asn, current }) => createElement("div", { class: "entry", "data-key": `${asn}/${router}` },
+    createElement("b", {}, router), `AS${asn}`, createBadge(current.emergency ? "emergency" : "scheduled"), createPhases(current),
+    createElement("span", { class: "elapsed" }, formatSeconds(getAge(current.started_at))), createProgress(current, getAge),
+    createRouterList("Held by", current.holdouts, current.holdout_count, getAge),
+    createRouterList("Skipped", current.skipped, current.skipped_count, getAge), current.overridden && createBadge("overridden")));
+  setContent("rollovers", rows, inFlight.length > rows.length && createNote(`and ${inFlight.length - rows.length} more`),
+    rows.length === 0 && createNote("No CA reports a rollover in flight."));
 }

@@ -1,9 +1,10 @@
 // The router table. Only one page is in the document, whatever the number of routers.
 
-import { createBadge, createElement, createRow, formatNumber, formatSeconds, getElement, setContent } from "./dom.js";
+import { createBadge, createElement, createRow, createSKI, formatNumber, formatSeconds, formatTime, getElement, setContent } from "./dom.js";
 import { selectRouter } from "./looking-glass.js";
 
 const pageSize = 25;
+const minSKIDigits = 8;
 
 function getState({ status }) {
   if (!status) return "unreachable";
@@ -21,8 +22,9 @@ const columns = [
   ["Network", (router) => router.asn, (asn) => `AS${asn}`],
   ["State", getState, (state, router) => [state, ...getKeyFlags(router)].map((label) => createBadge(label))],
   ["Island", getIslandNumber, formatNumber],
-  ["Signing key", (router) => router.status?.signing_ski, (ski) => createElement("code", { title: ski }, ski.slice(0, 12))],
+  ["Signing key", (router) => router.status?.signing_ski, createSKI],
   ["Key age", ({ key }) => key?.activated_at && key.ageSeconds, formatSeconds],
+  ["Due (UTC)", ({ key }) => key?.due_at && Date.parse(key.due_at), (time) => formatTime(time).slice(0, 16)],
   ["View", (router) => getView(router)?.age_seconds, (age, router) => [createBadge(getView(router).state), ` ${formatSeconds(age)}`]],
   ["Sessions", (router) => router.status?.synchronized_peer_count, (count, { status }) => `${count} of ${status.peer_count}`],
   ["Signed", ({ status }) => status && status.routes.best.valid + status.routes.best.stale, formatNumber],
@@ -36,7 +38,9 @@ const collator = new Intl.Collator("en", { numeric: true });
 
 function matchesFilter(router, filter) {
   const labels = [`as${router.asn}`, `${router.asn}`, `island ${getIslandNumber(router)}`, getState(router), getView(router)?.state, ...getKeyFlags(router)];
-  return labels.includes(filter) || router.name.toLowerCase().includes(filter);
+  const digits = filter.replaceAll(":", "");
+  return labels.includes(filter) || router.name.toLowerCase().includes(filter)
+    || digits.length >= minSKIDigits && [router.status?.signing_ski, router.key?.active_ski, router.key?.standby_ski].some((ski) => ski?.startsWith(digits));
 }
 
 function compareRouters(leftRouter, rightRouter) {
@@ -56,7 +60,7 @@ function updateTable(changes) {
   setContent("router-columns", columns.map(([title], index) => createElement("th",
     { "aria-sort": index !== table.sortIndex ? "none" : table.sortDirection > 0 ? "ascending" : "descending" },
     createElement("button", { click: () => updateTable({ sortIndex: index, sortDirection: index === table.sortIndex ? -table.sortDirection : 1, pageIndex: 0 }) }, title))));
-  setContent("routers", page.map((router) => createRow(...columns.map(([, getValue, createCell]) => {
+  setContent("routers", page.map((router) => createRow(`${router.asn}/${router.name}`, ...columns.map(([, getValue, createCell]) => {
     const value = getValue(router);
     return value === undefined ? "" : createCell(value, router);
   }))));

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/operator/compliance"
+	"pathseal.example/pathseal/internal/operator/fleet"
+)
+
+func newKeyReportCommand() *cobra.Command {
+	var fromText, toText string
+	var isCSV bool
+	command := newFleetCommand("report", "Compare every key's time in use, and every emergency, with the policy", cobra.NoArgs,
+		func(command *cobra.Command, daemons *fleet.Fleet, _ []string) error {
+			if isCSV && isJSON(command) {
+				return config.InputErrorf("--csv and --json exclude each other")
+			}
+			from, to, err := parseReportPeriod(fromText, toText, time.Now().UTC())
+			if err != nil {
+				return err
+			}
+			histories, fetchErr := daemons.FetchKeyHistories(command.Context())
+			report := compliance.BuildReport(histories, fetchErr, from, to)
+			if isCSV {
+				err = report.WriteCSV(command.OutOrStdout())
+			} else {
+				err = printResult(command, report, func(output *textOutput) { formatKeyReport(output, report) })
+			}
+			if err != nil || report.Compliant {
+				return err
+			}
+			return fmt.Errorf("compliance is not established: %d limits exceeded, %d unknown durations, %d gaps in the data",
+				report.CountEntries(compliance.Exceeded), report.CountEntries(compliance.Unknown), len(report.Missing))
+		})
+	flags := command.Flags()
+	flags.StringVar(&fromText, "from", "", "first `DATE`, as YYYY-MM-DD in UTC or an RFC 3339 time (default: the first key)")
+	flags.StringVar(&toText, "to", "", "last `DATE`, inclusive (default: now)")
+	flags.BoolVar(&isCSV, "csv", false, "print the report as CSV")
+	return command
+}
+
+// parseReportPeriod returns a period that ends no later than now.
+func parseReportPeriod(fromText, toText string, now time.Time) (from, to time.Time, err error) {
+	parseBound := func(flag, text string, dateOffset time.Duration) (time.Time, error) {
+		if date, err := time.Parse(time.DateOnly, text); err == nil {
+			return date.Add(dateOffset), nil
+		}
+		instant, err := time.Parse(time.RFC3339, text)
+		if err != nil && text != "" {
+			return instant, config.InputErrorf("%s %q is invalid: expected YYYY-MM-DD or an RFC 3339 time", flag, text)
+		}
+		return instant, nil
+	}
+	from, fromErr := parseBound("--from", fromText, 0)
+	to, toErr := parseBound("--to", toText, 24*time.Hour-time.Nanosecond)
+	to = clock.SelectEarlier(cmp.Or(to, now), now)
+	if err = cmp.Or(fromErr, toErr); err == nil && from.After(to) {
+		err = config.InputErrorf("--from %s is after the end of the period, %s", fromText, to.Format(time.RFC3339))
+	}
+	return from, to, err
+}
+
+func formatKeyReport(output *textOutput, report *compliance.Report) {
+	for index, row := range report.ListRows() {
+		var cells []any
+		for _, cell := range row {
+			if index == 0 {
+				cell = strings.ToUpper(cell)
+			}
+			cells = append(cells, cmp.Or(cell, emptyCell))
+		}
+		output.addRow(cells...)
+	}
+}
