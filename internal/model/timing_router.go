@@ -7,8 +7,11 @@ import "time"
 func (c Cycle) RefreshTimeout() time.Duration { return min(time.Duration(c)/20, 3*time.Second) }
 
 // PredecessorTimeout is how long a route stays in use after a pending successor has changed more
-// than its signatures: RefreshTimeout, and as long again for the unsigned route to arrive.
-func (c Cycle) PredecessorTimeout() time.Duration { return 2 * c.RefreshTimeout() }
+// than its signatures: RefreshTimeout, and as long again for the unsigned route to arrive. The second
+// part has a minimum, because a round trip does not shrink with the cycle.
+func (c Cycle) PredecessorTimeout() time.Duration {
+	return c.RefreshTimeout() + max(c.RefreshTimeout(), 750*time.Millisecond)
+}
 
 // MaxHoldTime bounds the hold time of a signing router. Its legacy peers depend on it to withdraw
 // revoked routes, and keep its routes for the hold time plus 1.5 restart times after it fails.
