@@ -32,8 +32,14 @@ const (
 type requester struct {
 	asn            uint32
 	silenceTimeout time.Duration
+	// holdsFurtherASN is Server.HoldsASN, which may be nil.
+	holdsFurtherASN func(member, asn uint32) bool
 	// silentSince is what the requester knows from earlier leaders of routers that have not reported to this one.
 	silentSince map[*routerRecord]time.Time
+}
+
+func (q requester) holdsASN(asn uint32) bool {
+	return asn == q.asn || q.holdsFurtherASN != nil && q.holdsFurtherASN(q.asn, asn)
 }
 
 func (q requester) getSilenceStart(record *routerRecord) time.Time {
@@ -124,7 +130,7 @@ func (r *routerRecord) evaluateGate(caller requester, query api.GateQuery, silen
 	case r.report.Position.Epoch != query.Position.Epoch:
 		// A later epoch may have lost the publication.
 		return verdictNewerEpoch
-	case slices.Contains(r.report.DegradedASNs, caller.asn):
+	case slices.ContainsFunc(r.report.DegradedASNs, caller.holdsASN):
 		return verdictDegraded
 	}
 	return verdictPassed

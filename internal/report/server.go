@@ -222,11 +222,12 @@ func (s *Server) pollProbes(ctx context.Context, known probeVersion, wait time.D
 }
 
 func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateRequest) (GateResponse, error) {
-	if err := request.validateGates(asn, s.HoldsASN); err != nil {
+	caller := requester{asn: asn, silenceTimeout: request.SilenceTimeout, holdsFurtherASN: s.HoldsASN}
+	if err := request.validateGates(caller); err != nil {
 		return GateResponse{}, httpapi.Errorf(http.StatusForbidden, "%v", err)
 	}
 	wait := min(request.Wait, maxWait)
-	waiter := &gateWaiter{requester{asn: asn, silenceTimeout: request.SilenceTimeout}, request, make([]int, len(request.Gates)), make(chan struct{})}
+	waiter := &gateWaiter{caller, request, make([]int, len(request.Gates)), make(chan struct{})}
 	err := s.useAggregator(func(now time.Time) {
 		waiter.requester.silentSince = s.aggregator.resolveSilence(request.Silence, s.probes.Version.Generation)
 		s.registerProbes(asn, request, now.Add(wait+s.cycle))

@@ -83,7 +83,7 @@ type GateResponse struct {
 	Silence  silenceSummary     `json:"silence,omitzero"`
 }
 
-func (r *GateRequest) validateGates(asn uint32, holdsASN func(member, asn uint32) bool) error {
+func (r *GateRequest) validateGates(caller requester) error {
 	if len(r.Gates) > MaxGateCount {
 		return fmt.Errorf("request has %d gates; the limit is %d", len(r.Gates), MaxGateCount)
 	}
@@ -91,8 +91,8 @@ func (r *GateRequest) validateGates(asn uint32, holdsASN func(member, asn uint32
 		return fmt.Errorf("request lists %d silent routers; the limit is %d", count, maxSilentRouterCount)
 	}
 	for _, gate := range r.Gates {
-		if gate.Probe.Wave != 0 && gate.Probe.Key.ASN != asn && (holdsASN == nil || !holdsASN(asn, gate.Probe.Key.ASN)) {
-			return fmt.Errorf("AS%d may not probe a key of AS%d", asn, gate.Probe.Key.ASN)
+		if gate.Probe.Wave != 0 && !caller.holdsASN(gate.Probe.Key.ASN) {
+			return fmt.Errorf("AS%d may not probe a key of AS%d", caller.asn, gate.Probe.Key.ASN)
 		}
 	}
 	return nil
