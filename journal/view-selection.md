@@ -12,6 +12,24 @@ back. The selector is a state machine without clocks or sockets. These cases wer
 | Age behind a standard cache | Arrival of End of Data, or the query that it answers | The query, a small departure from the design. An End of Data that waited in the socket of a paused router would otherwise look new. |
 | The trust anchor stops validating | Serve the empty set as a new read; No Data Available; serve it without renewing | Without renewing. Standard routers still get the withdrawals, and any cache that does validate wins at its next read. |
 
+## A cache without keys, and the first view
+
+v0.1.0 let any standard cache replace a stale attested view. With a validator of the global RPKI as
+second cache, that gave a "fresh" view without keys, and every signed route became invalid. It also
+accepted any view after a restart, so a lagging cache made a revoked key valid again.
+
+| Case | Options | Choice and reason |
+|---|---|---|
+| First view | Persist the last position; require a read after the start | The read. A persisted position is lost with the disk and rolled back with a backup. It costs one refresh at each start. |
+| A standard cache with no keys | Always ROA-only; ROA-only unless it is the view | The second. Otherwise the revocation of the last key would never be applied. |
+| Union of ROAs | Merge into one table; look up in each | Look up in each. A merge copies both tables for a change in either. With 950,000 and 1,000,000 random payloads, lookups in random order take 1.2-1.4 µs against 0.5 µs in one table, on a busy machine; a merged table was not measured. Finding the prefixes of a 100-payload change takes 15-19 ms, and of a source's expiry 34-42 ms. |
+| ROA-only data without a view | Reject; never reject | Do not reject while a view is expected. A legacy router whose only caches are ordinary validators expects none, and rejects as it did in v0.1.0. |
+| Refresh Interval of a cache with keys | Obey; ignore; bound | Bound at half a cycle. The usual hour would leave the view stale for 40 minutes of each. |
+
+A wrong guess: requiring the later read looked sufficient. The scenario then lost all 100 routes at both
+peers, because the router waited `view_wait` for a view that could not come, and labs set that equal to
+`restart_time`. A restarted router now waits at most a third of its restart time.
+
 ## Caches that disagree at one position
 
 One cache may have a wrong clock, or hold a fallback set that a restarted one lacks. Under the design's
