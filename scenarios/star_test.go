@@ -177,8 +177,8 @@ func (s *starLab) watchRoutes(names ...string) (stop func()) {
 	return stop
 }
 
-// checkRecovery requires that every signing router has only valid routes again, and that the audit passes.
-func (s *starLab) checkRecovery() {
+// waitForSignedRoutes waits until every signing router has only valid routes again.
+func (s *starLab) waitForSignedRoutes() {
 	s.t.Helper()
 	for _, node := range s.ListNodes(identity.RoleRouter) {
 		if node.Signing && node.Name != "a" {
@@ -187,5 +187,10 @@ func (s *starLab) checkRecovery() {
 	}
 	_, err := s.supervisor.WaitForConvergence(s.t.Context())
 	require.NoError(s.t, err)
+}
+
+func (s *starLab) checkRecovery() {
+	s.t.Helper()
+	s.waitForSignedRoutes()
 	labtest.RunJSON(s.t, nil, "lab", "audit", s.Directory)
 }

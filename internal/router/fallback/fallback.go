@@ -117,11 +117,12 @@ func (p *Peer) Advance(observed Observation) (decision Decision) {
 	// A restart affects every route of the session, so it waits until no gate protects this router any more.
 	mayRequestMissing := observed.Method == MethodMessage || p.isDeclining || observed.View.ComputeFreshTime(p.cycle, observed.Now) <= 0
 	for id, key := range p.missing {
-		switch {
-		case key.phase == phaseWaiting:
+		switch key.phase {
+		case phaseDisproved:
+		case phaseWaiting:
 			decision.NeedsRefresh = true
 			decision.Delay = min(decision.Delay, key.since+p.cycle.RefreshTimeout()-observed.Now)
-		case key.phase == phaseRequested:
+		case phaseRequested:
 			// Further reads would be as degraded as the one that has followed the request.
 			decision.NeedsRefresh = decision.NeedsRefresh || observed.View == nil || observed.View.ReadAt <= key.since
 			if mayRequestMissing {

@@ -92,15 +92,6 @@ func yieldChanges[A addressWords](before, after []entry[A], yield func(Change) b
 	return true
 }
 
-// Diff returns the distinct prefixes of the payloads that are in exactly one of the tables.
-func Diff(before, after *Table) []netip.Prefix {
-	var prefixes []netip.Prefix
-	for change := range IterateChanges(before, after) {
-		prefixes = append(prefixes, change.Item.Prefix)
-	}
-	return slices.Compact(prefixes)
-}
-
 // Delta accumulates changes in compact form. The zero value is empty.
 type Delta struct {
 	ipv4 []sortedset.Change[entry[ipv4Words]]
