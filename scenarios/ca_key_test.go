@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/api"
@@ -141,4 +142,29 @@ func TestOverlappingCAKeyRolloversResumeAfterDiskLossAndTouchNoRoute(t *testing.
 	for _, arguments := range [][]string{{}, {"64999"}, {"64500", "--finish"}, {"64500", "--staging", "-1s"}} {
 		require.Equal(t, 2, labtest.RunCommand(t, append([]string{"ca", "rollover", "--lab", lab.Directory}, arguments...)...).ExitCode, arguments)
 	}
+}
+
+// The standby has its own copy of the authority directory, with only the CA's first key.
+func TestStandbyCAContinuesAKeyRollover(t *testing.T) {
+	t.Parallel()
+	lab := initLab(t, true, "--roas", "--standby-cas")
+	original, configPath := inventory.GetNetworkDirectory(64500), lab.ResolvePath(lab.FindNode("ca:64500-standby").ConfigFile)
+	require.NoError(t, os.CopyFS(lab.ResolvePath(original+"-standby"), os.DirFS(lab.ResolvePath(original))))
+	configText := strings.ReplaceAll(string(testutil.Must(os.ReadFile(configPath))), original+"/", original+"-standby/")
+	require.NoError(t, os.WriteFile(configPath, []byte(configText), 0o600))
+	labtest.UpLab(t, lab)
+
+	first := runCARollover(t, lab, "64500", "--wait")
+	second := runCARollover(t, lab, "64500", "--staging", "1h")
+	waitForCAPhase(t, lab, "64500", api.CAPhaseStage)
+	resume := pauseNode(t, lab, "ca:64500", os.Interrupt)
+	finished := runCARollover(t, lab, "64500", "--staging", "0s", "--wait")
+	require.Equal(t, [3]any{api.CAPhaseDone, first.NewSKI, second.NewSKI}, [3]any{finished.Phase, finished.OldSKI, finished.NewSKI})
+	labtest.RunJSON(t, nil, "rollover", "start", "r1", "--emergency", "--wait", "--lab", lab.Directory)
+	resume()
+	readKey := func(directory string) string {
+		return string(testutil.Must(os.ReadFile(lab.ResolvePath(filepath.Join(directory, ca.KeyFileName)))))
+	}
+	testutil.WaitUntil(t, testTimeout, "both CAs have stored the last key", func() bool { return readKey(original) == readKey(original+"-standby") })
+	labtest.RunJSON(t, nil, "lab", "audit", lab.Directory)
 }

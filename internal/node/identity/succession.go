@@ -108,9 +108,13 @@ func (a *Authority) ReplaceRoot() error {
 }
 
 // ListPreviousRootHolders returns, sorted, the members and the federation's own identities that have a
-// valid recorded certificate from an earlier root and none from the current one.
-func (a *Authority) ListPreviousRootHolders() []string {
+// valid recorded certificate from an earlier root and none from the current one. memberASNs count even
+// without a record, which a root that was restored from a backup may lack.
+func (a *Authority) ListPreviousRootHolders(memberASNs ...uint32) []string {
 	isRenewed := map[string]bool{}
+	for _, asn := range memberASNs {
+		isRenewed[formatHost(asn)] = false
+	}
 	for _, issued := range a.issued {
 		if issued.RevokedAt.IsZero() && (issued.NotAfter.IsZero() || issued.NotAfter.After(time.Now())) {
 			isRenewed[issued.Holder] = isRenewed[issued.Holder] || bytes.Equal(issued.IssuerKeyID, a.certificate.SubjectKeyId)

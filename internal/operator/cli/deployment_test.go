@@ -118,7 +118,14 @@ wait_until lacks_output '\* valid' pathseal route show umea 203.0.113.0/24
 func TestRevokedMemberLosesControlAndKeepsItsRoutesUnsigned(t *testing.T) {
 	startGuideFederation(t).Run(`
 announce_prefix() { pathseal route announce kiruna 192.0.2.0/24 --server 127.0.3.1:8443 --credentials as64501/tls/operator; }
-pathseal federation revoke federation --asn 64501
+# The replicas read the TLS revocation from ca.pem before the paused trust anchor publishes anything.
+kill -STOP "$(cat federation/ca.pid)"
+pathseal federation revoke federation --asn 64501 & revoke_pid=$!
+for index in 1 2 3 4 5; do
+  wait_until has_output 'is revoked|bad certificate' pathseal repo status --server 127.0.1.$index:8443 --credentials as64501/tls/operator
+done
+kill -CONT "$(cat federation/ca.pid)"
+wait $revoke_pid
 wait_until has_output '\* unsigned' pathseal route show umea 203.0.113.0/24
 wait_until has_output 'is revoked' announce_prefix
 wait_until has_output ca_not_certified pathseal health --server 127.0.3.10:8443 --credentials federation/tls/operator
@@ -133,12 +140,13 @@ has_output 'is revoked' announce_prefix
 func TestCertifyWarnsAboutResourcesAndRaisesNoAlarm(t *testing.T) {
 	startGuideFederation(t).Run(`
 certify_member() { pathseal federation certify federation request.json --asn 64502 --replace --output response.json "$@"; }
-get_serial() { pathseal view show umea --json | grep '"serial"'; }
 pathseal member request as64502 --asn 64502 --output request.json
-serial=$(get_serial | head -1)
+stop_daemon federation/ca
 lacks_output warning certify_member --prefix 192.0.2.0/24
-wait_until lacks_output "$serial" get_serial
-pathseal health
+start_daemon ca federation/ca # It is ready once the certificate is published.
+pathseal health --wait 1m --server 127.0.1.10:8443 --credentials federation/tls/operator
+pathseal cache refresh
+lacks_output validation_problems pathseal health
 has_output 'warning: 203.0.113.0/25 overlaps the addresses of AS64501' certify_member --prefix 203.0.113.0/25
 has_output 'warning: 0.0.0.0/0 is larger than any allocation' certify_member --prefix 0.0.0.0/0
 has_output 'warning: AS64500 is also held' certify_member --additional-asn 64500
@@ -163,5 +171,27 @@ timeout 60 pathseal ca rollover --wait
 timeout 60 pathseal rollover start lulea --emergency --wait
 has_output 'AS64496 +key .* verified' pathseal route show umea 192.0.2.0/24
 pathseal health --wait 1m
+`)
+}
+
+func TestKeyReplacementsSurviveARepositoryThatHasLostThem(t *testing.T) {
+	startGuideFederation(t).Run(`
+as_federation() { pathseal "$@" --server 127.0.1.10:8443 --credentials federation/tls/operator; }
+stop_replicas() { for index in 1 2 3 4 5; do stop_daemon federation/repo$index; done; }
+stop_daemon federation/repo1; cp -r federation/data/repo1 old-replica; start_daemon repo federation/repo1
+wait_until pathseal ca rollover --wait
+as_federation ca rollover trust-anchor --wait
+as_federation ca rollover trust-anchor --finish --wait
+pathseal ca rollover --staging 1h
+wait_until has_output 'Phase stage' pathseal ca rollover --status
+
+stop_replicas; rm -r federation/data/repo?; cp -r old-replica federation/data/repo1
+for index in 2 3 4 5; do start_daemon repo federation/repo$index; done
+wait_until pathseal repo recover --config federation/repo1.toml
+start_daemon repo federation/repo1
+wait_until timeout 90 pathseal ca rollover --staging 0s --wait
+timeout 90 pathseal rollover start umea --emergency --wait
+pathseal health --wait 1m
+wait_until has_output '\* valid' pathseal route show kiruna 198.51.100.0/24 --server 127.0.3.1:8443 --credentials as64501/tls/operator
 `)
 }

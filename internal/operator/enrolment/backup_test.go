@@ -51,3 +51,18 @@ func TestBackupsOfTheFirstReleaseRestore(t *testing.T) {
 	require.Len(t, members, 1)
 	require.EqualValues(t, 64500, members[0].ASN)
 }
+
+func TestRestoredFederationKeepsTheOldTLSRootForAMemberThatItsBackupLacks(t *testing.T) {
+	federation := enrolMember(t)
+	const authorityPath = "federation/" + identity.AuthorityFileName
+	backup := testutil.Must(os.ReadFile(authorityPath))
+	require.NoError(t, WriteRequest("later", "later.json", 64501))
+	require.NoError(t, federation.CertifyMember("later.json", "later-response.json", 64501, nil))
+	require.NoError(t, os.WriteFile(authorityPath, backup, 0o600))
+
+	require.Equal(t, []string{"as64500", "as64501"}, testutil.Must(federation.ReplaceTLSRoot()))
+	require.NoError(t, federation.RenewMember("request.json", "response.json", 64500))
+	require.ErrorContains(t, federation.RetireTLSRoot(), "first: as64501")
+	require.NoError(t, federation.RevokeMember(64501))
+	require.NoError(t, federation.RetireTLSRoot())
+}

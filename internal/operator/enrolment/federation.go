@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -169,7 +170,7 @@ func (f *Federation) ReplaceTLSRoot() (remaining []string, err error) {
 		if !root.IsReplacingRoot() {
 			err = root.ReplaceRoot()
 		}
-		remaining = root.ListPreviousRootHolders()
+		remaining = f.listPreviousRootHolders(root)
 		return err
 	})
 	return remaining, err
@@ -181,9 +182,14 @@ func (f *Federation) RetireTLSRoot() error {
 		if !root.IsReplacingRoot() {
 			return config.InputErrorf("no replacement of the TLS root is in progress")
 		}
-		if remaining := root.ListPreviousRootHolders(); len(remaining) > 0 {
+		if remaining := f.listPreviousRootHolders(root); len(remaining) > 0 {
 			return fmt.Errorf("these holders have certificates only from the old root; renew or revoke them first: %s", strings.Join(remaining, ", "))
 		}
 		return root.RetirePreviousRoot()
 	})
+}
+
+func (f *Federation) listPreviousRootHolders(root *identity.Authority) []string {
+	members, _ := f.anchor.ListResources() // The trust anchor raises an alarm for an unreadable file.
+	return root.ListPreviousRootHolders(slices.Collect(maps.Keys(members))...)
 }
