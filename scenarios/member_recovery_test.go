@@ -43,6 +43,8 @@ func TestUnpublishedRevocationIsNotReportedAsDone(t *testing.T) {
 	require.False(t, getRolloverStatus(t, lab.Inventory, "r4").Quarantined)
 	lab.waitForAlarm("revocation_unpublished", daemon.SeverityCritical)
 
+	// Only the router, which was told to stop signing, remembers the request.
+	lab.wipeCA()
 	heal()
 	lab.waitForRevocation(ski)
 	lab.waitForAlarm("router_quarantined", daemon.SeverityWarning)
