@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -97,11 +98,11 @@ func encodeRouterCertificate(material rollover.Material) []byte {
 func (m *member) runRouterCommands(ctx context.Context, router *managedRouter, link *routerLink) {
 	var stoppedSKIs []model.SKI
 	for settings := link.settings; ctx.Err() == nil; {
-		var err error
+		var err, stopErr error
 		apply := func(time.Time) error { return nil }
 		order := link.orders.consumeValue()
 		if len(order.stoppedSKIs) > 0 && settings.StopCommand != "" && !slices.Equal(order.stoppedSKIs, stoppedSKIs) {
-			if _, err = m.runCommand(ctx, router.name, settings.StopCommand, order.stoppedSKIs[0], nil); err == nil {
+			if _, stopErr = m.runCommand(ctx, router.name, settings.StopCommand, order.stoppedSKIs[0], nil); stopErr == nil {
 				stoppedSKIs = order.stoppedSKIs
 				continue
 			}
@@ -115,10 +116,10 @@ func (m *member) runRouterCommands(ctx context.Context, router *managedRouter, l
 			apply = func(now time.Time) error { return m.enrolCommandOutput(router, output, now) }
 		}
 		m.submitLinkResult(ctx, router, link, func(now time.Time) error {
-			if err != nil {
-				return err
+			if err == nil {
+				err = apply(now)
 			}
-			return apply(now)
+			return errors.Join(stopErr, err)
 		})
 		link.orders.waitForChange(ctx, model.Cycle(m.settings.Cycle).PollInterval())
 	}

@@ -16,14 +16,17 @@ import (
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 )
 
 const (
 	recordVersion = 1
 	// maxRecordJSONBytes bounds a record after decompression.
 	maxRecordJSONBytes = 64 << 20
-	// recordHistoryBudget is how many finished rollovers, and revoked keys, all routers share in the record.
-	recordHistoryBudget = 256
+	// historyBudget is how many finished rollovers, and revoked keys, all routers share in the state and
+	// in the record. Every step of a rollover rewrites both, so their size sets its latency.
+	historyBudget                    = 128
+	minHistoryLimit, maxHistoryLimit = 4, 16
 )
 
 // memberState is the content of routersFileName. With each router's record in place of its state,
@@ -63,6 +66,9 @@ func normalizeState(state *memberState, asn uint32, enrolmentSKI model.SKI) erro
 		}
 		for _, key := range router.Keys {
 			key.ASN = cmp.Or(key.ASN, state.ASN)
+			if key.State == api.KeyRevoked && key.IsAcknowledged() {
+				key.RevokedAt = cmp.Or(key.RevokedAt, key.AcknowledgedAt)
+			}
 		}
 	}
 	return nil
@@ -70,7 +76,7 @@ func normalizeState(state *memberState, asn uint32, enrolmentSKI model.SKI) erro
 
 func encodeRecord(state memberState) ([]byte, error) {
 	var content bytes.Buffer
-	writer := gzip.NewWriter(&content)
+	writer, _ := gzip.NewWriterLevel(&content, gzip.BestSpeed) // Only an invalid level fails.
 	err := errors.Join(json.NewEncoder(writer).Encode(stateEnvelope[memberState]{recordVersion, state}), writer.Close())
 	return content.Bytes(), err
 }
@@ -104,7 +110,7 @@ func (m *member) updateRecord() *memberState {
 	}
 	record, lease := m.createEmptyState(), m.lease.GetLease().LeaseID
 	for name, router := range m.routers {
-		record.Routers[name] = router.machine.UpdateRecord(lease, max(1, recordHistoryBudget/len(m.routers)))
+		record.Routers[name] = router.machine.UpdateRecord(lease, max(1, historyBudget/len(m.routers)))
 	}
 	if m.record != nil && m.record.freezeState == record.freezeState && maps.Equal(m.record.Routers, record.Routers) {
 		return nil

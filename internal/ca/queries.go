@@ -37,7 +37,7 @@ func (m *member) findRollover(id string) *api.Rollover {
 			return found
 		}
 	}
-	return nil
+	return m.history.FindFinishedRollover(id)
 }
 
 func (m *member) findKey(ski model.SKI) (*managedRouter, *rollover.Key) {

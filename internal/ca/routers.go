@@ -18,6 +18,7 @@ func (m *member) reconcileMachines(now time.Time) {
 	common := rollover.Policy{
 		ASN: m.loaded.ASN, Cycle: model.Cycle(m.loaded.Cycle), KeyLifetime: m.loaded.KeyLifetime.Duration(),
 		SilenceTimeout: m.loaded.SilenceTimeout.Duration(), Frozen: m.isFrozen(), Decommissioned: true,
+		HistoryLimit: min(max(historyBudget/max(len(m.routers), 1), minHistoryLimit), maxHistoryLimit),
 	}
 	for _, router := range m.routers {
 		router.machine.Policy, router.settings = common, RouterConfig{}

@@ -12,16 +12,10 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// rolloverID includes the request time, because a client can choose an ID that was used long ago.
-type rolloverID struct {
-	id          string
-	requestedAt int64
-}
-
 // Index accumulates key events. It is not safe for concurrent use.
 type Index struct {
 	keys      map[model.SKI]api.Key
-	rollovers map[rolloverID]api.Rollover
+	rollovers map[string]api.Rollover
 	// lastActivatedSKIs has the key of each router's latest switch event.
 	lastActivatedSKIs map[string]model.SKI
 	lastEventAt       time.Time
@@ -31,7 +25,7 @@ type Index struct {
 
 // NewIndex returns an empty Index.
 func NewIndex() *Index {
-	return &Index{keys: map[model.SKI]api.Key{}, rollovers: map[rolloverID]api.Rollover{}, lastActivatedSKIs: map[string]model.SKI{}}
+	return &Index{keys: map[model.SKI]api.Key{}, rollovers: map[string]api.Rollover{}, lastActivatedSKIs: map[string]model.SKI{}}
 }
 
 // Clone returns an independent copy.
@@ -43,6 +37,14 @@ func (x *Index) Clone() *Index {
 func (x *Index) HasKey(ski model.SKI) bool {
 	_, found := x.keys[ski]
 	return found
+}
+
+// FindFinishedRollover returns a finished rollover with the given ID, or nil.
+func (x *Index) FindFinishedRollover(id string) *api.Rollover {
+	if r := x.rollovers[id]; r.IsFinished() {
+		return &r
+	}
+	return nil
 }
 
 // AddUnreadableEvent records that the next event is lost.
@@ -101,9 +103,8 @@ func (x *Index) mergeKey(key api.Key) {
 // mergeRollover keeps the first result: a process that resumed an outdated copy finishes it again.
 func (x *Index) mergeRollover(r api.Rollover, actor string) {
 	r.Actor = cmp.Or(r.Actor, actor)
-	id := rolloverID{r.ID, r.RequestedAt.Unix()}
-	if known := x.rollovers[id]; !known.IsFinished() {
-		x.rollovers[id] = r
+	if known := x.rollovers[r.ID]; !known.IsFinished() {
+		x.rollovers[r.ID] = r
 	}
 }
 

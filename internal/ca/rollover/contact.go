@@ -92,5 +92,11 @@ func (m *Machine) reconcileHistory(status api.SigningKeyStatus) {
 	if active != nil && active.State == api.KeyActive {
 		active.markDraining()
 	}
+	if r := m.findRolloverInPhase(api.PhasePublish, api.PhaseStage); r != nil && r.NewSKI == delivered.SKI {
+		// That process had begun the switch of r, which therefore needs no second key.
+		m.retireKeys(r)
+		r.RetiringSKIs = slices.DeleteFunc(r.RetiringSKIs, func(ski model.SKI) bool { return ski == delivered.SKI })
+		r.enterPhase(api.PhaseSwitch, r.StartedAt)
+	}
 	delivered.State, delivered.historyKnown = api.KeyActive, true
 }

@@ -49,6 +49,8 @@ func TestScheduleAsksForEachStepOfAnExternalRouter(t *testing.T) {
 	status := h.GetStatus(h.now)
 	require.Equal(t, api.WaitConfirmation, status.Current.WaitCause)
 	require.True(t, status.Overdue)
+	require.Equal(t, api.KeyActive, h.DescribeKey(h.FindKey(oldSKI)).State)
+	require.Equal(t, api.KeySwitching, h.DescribeKey(h.FindKey(newSKI)).State)
 	h.checkPublished(oldSKI, true)
 	h.confirmKey(newSKI)
 	h.checkPhase(status.Current.ID, api.PhaseDone)

@@ -18,7 +18,7 @@ const (
 
 var (
 	testStart  = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-	testPolicy = Policy{ASN: testASN, Cycle: model.Cycle(testCycle), KeyLifetime: 30 * day}
+	testPolicy = Policy{ASN: testASN, Cycle: model.Cycle(testCycle), KeyLifetime: 30 * day, HistoryLimit: 16}
 )
 
 func createMaterial(id uint64, now time.Time) Material {
@@ -94,9 +94,11 @@ func (h *harness) runSteps() {
 		h.callRouter()
 		h.Advance(h.now)
 		if h.NeedsKey() && !h.Policy.External {
-			h.AddStandby(createMaterial(h.generateID(), h.now), h.now)
+			material := createMaterial(h.generateID(), h.now)
+			material.ASN = h.Policy.ASN
+			h.AddStandby(material, h.now)
 		}
-		if record := h.UpdateRecord(api.LeaseID{Counter: h.lastID}, HistoryLimit); !h.isCutOff {
+		if record := h.UpdateRecord(api.LeaseID{Counter: h.lastID}, testPolicy.HistoryLimit); !h.isCutOff {
 			h.repository.Record = record
 			h.AcknowledgeRecord(record)
 			h.publishKeys()

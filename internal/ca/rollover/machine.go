@@ -10,12 +10,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// Bounds on a State.
-const (
-	maxUnfinishedRollovers = 64
-	// HistoryLimit is how many finished rollovers, and how many revoked keys, a State keeps.
-	HistoryLimit = 16
-)
+const maxUnfinishedRollovers = 64
 
 // ErrQueueFull refuses a scheduled request. An emergency is never refused.
 var ErrQueueFull = fmt.Errorf("the router already has %d unfinished rollovers", maxUnfinishedRollovers)
@@ -31,6 +26,8 @@ type Policy struct {
 	KeyLifetime time.Duration
 	// SilenceTimeout is the federation's longest BGP hold time plus restart time.
 	SilenceTimeout time.Duration
+	// HistoryLimit is how many finished rollovers, and how many revoked keys, the State keeps.
+	HistoryLimit int
 	// External means that the router generates its keys, and that ConfirmSwitch replaces ObserveRouter.
 	External bool
 	// Frozen keeps the schedule from starting rollovers, except ahead of a certificate's expiry.
@@ -139,7 +136,7 @@ func (m *Machine) AcknowledgeKey(ski model.SKI, revoked bool, position model.Pos
 		return
 	}
 	key.RevokedAt = cmp.Or(key.RevokedAt, now)
-	key.endUse(now)
+	key.endUse(key.RevokedAt)
 	m.recordKeyEvent(api.EventRevocationAcknowledged, key, now)
 	for _, r := range m.Rollovers {
 		if r.Phase == api.PhasePurge && r.RevocationPosition.Epoch != position.Epoch {
@@ -167,7 +164,7 @@ func (m *Machine) Advance(now time.Time) {
 		}
 		changed = changed || m.startAutomaticRollover(now)
 	}
-	m.trimHistory(HistoryLimit)
+	m.trimHistory(m.Policy.HistoryLimit)
 }
 
 // IsRemovable reports whether a decommissioned router has no key or rollover left.

@@ -277,7 +277,7 @@ func TestScheduleRollsBetweenDay21AndDay28(t *testing.T) {
 	if slices.Min(countsByDay[:]) < 70 || slices.Max(countsByDay[:]) > 130 {
 		t.Errorf("rollovers per day are %v, expected about 100 each", countsByDay)
 	}
-	if len(h.Keys) != 2+HistoryLimit || len(h.Rollovers) != HistoryLimit {
+	if len(h.Keys) != 2+testPolicy.HistoryLimit || len(h.Rollovers) != testPolicy.HistoryLimit {
 		t.Errorf("the state has grown to %d keys and %d rollovers", len(h.Keys), len(h.Rollovers))
 	}
 }

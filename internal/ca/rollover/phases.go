@@ -202,7 +202,9 @@ func (m *Machine) recordActivation(key *Key, activatedAt, switchedAt time.Time) 
 		return
 	}
 	for _, other := range m.Keys {
-		other.endUse(switchedAt)
+		if !other.isRevocationAcknowledged() {
+			other.endUse(switchedAt)
+		}
 	}
 	key.ActivatedAt, key.PreviousSKI, key.First = activatedAt, m.LastActivatedSKI, m.IsNew
 	m.LastActivatedSKI, m.IsNew = key.SKI, false

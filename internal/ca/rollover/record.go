@@ -11,7 +11,7 @@ import (
 )
 
 // Revision orders the records of one router. A record is the copy of a State that the repository
-// keeps. It has no private key and no certificate.
+// keeps. It has no key material.
 type Revision struct {
 	Lease    api.LeaseID `json:"lease"`
 	Sequence uint64      `json:"sequence"`
@@ -56,14 +56,14 @@ func (m *Machine) UpdateRecord(lease api.LeaseID, historyLimit int) *State {
 	return m.record
 }
 
-// copyKeyForRecord returns the public part of key. Like copyRolloverForRecord, it reuses an entry
+// copyKeyForRecord returns key without its material. Like copyRolloverForRecord, it reuses an entry
 // of s that is final, which keeps the cost of UpdateRecord independent of the history.
 func (s *State) copyKeyForRecord(key *Key) *Key {
 	if recorded := s.FindKey(key.SKI); recorded != nil && recorded.isRevocationAcknowledged() {
 		return recorded
 	}
 	key = new(*key)
-	key.PrivateKey, key.Certificate = nil, nil
+	key.PrivateKey, key.PublicKey, key.Certificate = nil, nil, nil
 	key.historyKnown, key.drain, key.waitUntil = false, drainGate{}, time.Time{}
 	return key
 }

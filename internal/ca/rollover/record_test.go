@@ -69,6 +69,38 @@ func TestOutdatedCopyOfAnEmergencyHasNoEffect(t *testing.T) {
 	require.Len(t, h.router.History, 2)
 }
 
+func TestSuccessorContinuesASwitchThatTheRecordLacks(t *testing.T) {
+	h := newHarness(t)
+	id := h.holdInPhase(api.PhaseStage)
+	record := h.repository.Record
+	h.blockedPhase = api.PhaseDrain
+	h.runSteps()
+	h.repository.Record = record
+	h.restartFrom(emptyDisk)
+	h.unblockAll()
+	h.checkPhase(id, api.PhaseDone)
+	h.checkIdle()
+	require.Len(t, h.router.History, 2)
+}
+
+func TestStandbyIsStagedAgainAfterTheManifestExpired(t *testing.T) {
+	h := newHarness(t)
+	h.runFor(8*day, day)
+	h.blockedPhase, h.repository.IsExpired = api.PhaseStage, true
+	h.restartFrom(h.copyDisk())
+	h.checkPhaseDuration(h.startRequest(api.RolloverRequest{}), api.PhaseStage, 2*testCycle)
+}
+
+func TestChangedASNReplacesBothKeys(t *testing.T) {
+	h := newHarness(t)
+	h.Policy.ASN++
+	h.runSteps()
+	h.checkIdle()
+	for _, material := range h.repository.Published {
+		require.Equal(t, h.Policy.ASN, material.ASN)
+	}
+}
+
 func TestAgeSurvivesTheLossOfDiskAndRecord(t *testing.T) {
 	for _, source := range []string{"record", "router", "certificate"} {
 		h := newHarness(t)

@@ -66,7 +66,7 @@ func (m *Machine) recoverCertificates(readBack ReadBack, now time.Time) {
 			m.exposeUnknownKeys()
 			m.Keys = append(m.Keys, &Key{Material: material, State: api.KeyExposed})
 		} else if key.isUnrevoked() {
-			key.Certificate = material.Certificate
+			key.PublicKey, key.Certificate = material.PublicKey, material.Certificate
 		}
 	}
 	for _, key := range m.Keys {

@@ -57,7 +57,7 @@ func (s *simulation) startCA(host *simulatedHost, disk simulatedDisk) {
 // copyDisk returns what a host has persisted: its state after the last input.
 func (s *simulation) copyDisk(host *simulatedHost) simulatedDisk {
 	if process := host.process; process.machine.recovered {
-		process.machine.UpdateRecord(process.lease, HistoryLimit)
+		process.machine.UpdateRecord(process.lease, testPolicy.HistoryLimit)
 	}
 	return simulatedDisk{s.encodeState(&host.process.machine.State), host.process.lease}
 }
@@ -209,7 +209,7 @@ func (s *simulation) serveReadBack(process *simulatedCA) func(*Machine) {
 }
 
 func (s *simulation) writeRecord(process *simulatedCA) {
-	record := process.machine.UpdateRecord(process.lease, HistoryLimit)
+	record := process.machine.UpdateRecord(process.lease, testPolicy.HistoryLimit)
 	if record == process.acknowledgedRecord {
 		return
 	}

@@ -36,7 +36,7 @@ type Material struct {
 	SKI         model.SKI `json:"ski"`
 	ExpiresAt   time.Time `json:"expires_at"`
 	Serial      string    `json:"serial"`
-	PublicKey   []byte    `json:"public_key"`
+	PublicKey   []byte    `json:"public_key,omitempty"`
 	Certificate []byte    `json:"certificate,omitempty"`
 	PrivateKey  []byte    `json:"private_key,omitempty"`
 	// External means that the router generated the key, so the CA never has PrivateKey.

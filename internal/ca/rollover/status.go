@@ -11,10 +11,15 @@ import (
 // DescribeKey returns key as the API shows it, which claims only what the repository has acknowledged.
 func (m *Machine) DescribeKey(key *Key) api.Key {
 	state := key.State
-	if state == api.KeyRevoked && !key.IsAcknowledged() {
+	switch {
+	case state == api.KeyRevoked && !key.IsAcknowledged():
 		state = api.KeyRevoking
-	} else if state == api.KeyStandby && !key.IsAcknowledged() {
+	case state == api.KeyStandby && !key.IsAcknowledged():
 		state = api.KeyPublishing
+	case state == api.KeyActive && key.ActivatedAt.IsZero():
+		state = api.KeySwitching
+	case state == api.KeyDraining && m.HasPendingSwitch() && key == m.findSigningKey():
+		state = api.KeyActive
 	}
 	return api.Key{
 		KeyID: model.KeyID{ASN: key.ASN, SKI: key.SKI}, Router: m.routerName, State: state,

@@ -29,7 +29,7 @@ func (m *Machine) describeWait(r *Rollover, now time.Time) wait {
 		return wait{cause: api.WaitRepository, reason: "the repository has not acknowledged the revocation, so routers may still accept the key"}
 	case r.Phase == api.PhasePurge:
 		return m.describeGateWait(r, "applied the revocation", m.computePurgeDeadline(r), now)
-	case r.Phase == api.PhasePublish && !(m.Policy.External && m.NeedsKey()):
+	case r.Phase == api.PhasePublish && (!m.Policy.External || !m.NeedsKey()):
 		return wait{cause: api.WaitRepository, reason: "the repository has not acknowledged the new certificate"}
 	}
 	result := m.describeRouterWait(r)

@@ -10,6 +10,7 @@ import (
 const (
 	KeyPublishing = "publishing" // a standby whose certificate the repository has not acknowledged
 	KeyStandby    = "standby"
+	KeySwitching  = "switching" // the router has not confirmed its switch to the key
 	KeyActive     = "active"
 	KeyDraining   = "draining"
 	KeyExposed    = "exposed"
