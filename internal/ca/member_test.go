@@ -154,9 +154,8 @@ func TestNewEpochIsRepublished(t *testing.T) {
 	f.fabric.blockPhases()
 	f.waitUntilIdle()
 	f.checkPointSucceeds(before)
-	if f.fabric.hasKey(started.OldSKI) || len(f.fabric.validateMirror().ROAs) != 1 {
-		t.Error("the new epoch holds the revoked key or lacks the ROA")
-	}
+	require.False(t, f.fabric.hasKey(started.OldSKI), "the new epoch holds the revoked key")
+	f.waitUntil("the new epoch has the ROA, which is published separately", func() bool { return len(f.fabric.validateMirror().ROAs) == 1 })
 }
 
 func TestCompressedMonthLeavesNoKeyOverdue(t *testing.T) {
