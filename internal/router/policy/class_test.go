@@ -98,3 +98,13 @@ func TestReflectionRules(t *testing.T) {
 		}
 	}
 }
+
+func TestRetainedRouteKeepsItsClassWhenItsSenderIsUpgraded(t *testing.T) {
+	internal, retained, accepted := newTestSession(RoleInternal), newTestRoute([]uint32{64510}), &Attributes{}
+	internal.Implementation = ImplementationPathsealV010
+	require.False(t, isSentToProviders(internal.acceptRoute(t, retained)))
+	internal.Implementation = ImplementationPathseal
+	importer, _ := internal.Bind(internal.Session)
+	importer.Apply(Decision{}, retained, accepted)
+	assert.False(t, isSentToProviders(accepted))
+}

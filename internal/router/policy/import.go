@@ -206,18 +206,16 @@ func (i *Import) classifyInternal(route *Attributes) {
 	} else {
 		route.Flags |= FlagFromNonClient
 	}
-	isUnrestricted := true
-	switch i.session.Implementation {
-	case ImplementationPathsealV010:
+	isUnrestricted := route.Flags&flagFromPathseal != 0
+	if route.Flags&flagFromPathsealV010 != 0 {
 		isUnrestricted = route.LocalPref >= localPrefCustomer
-	case ImplementationOther:
+	} else if !isUnrestricted {
 		isUnrestricted = len(route.ASPath)+len(route.Hops) == 0 || i.CustomerCommunity.isIn(route.Transitive)
-	case ImplementationPathseal:
 	}
 	if !isUnrestricted || route.OnlyToCustomer != 0 {
 		route.Flags |= FlagCustomersOnly
 	}
-	if route.OnlyToCustomer == i.LocalASN && i.session.Implementation == ImplementationPathseal {
+	if route.OnlyToCustomer == i.LocalASN && route.Flags&flagFromPathseal != 0 {
 		route.OnlyToCustomer = 0
 	}
 }

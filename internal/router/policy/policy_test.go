@@ -67,6 +67,7 @@ func newTestRoute(path []uint32, communities ...string) *Attributes {
 func (s *testSession) importRoute(received *Attributes) (*Attributes, Reason) {
 	importer, _ := s.Bind(s.Session)
 	received.DerivePathFields(localASN)
+	received.Flags |= importer.GetSenderFlags()
 	accepted, decision := &Attributes{}, importer.Decide(importer.Match(received), parseTestPrefix(s.prefix), s.originState)
 	importer.Apply(decision, received, accepted)
 	return accepted, decision.Reason
