@@ -15,20 +15,20 @@ import (
 	"pathseal.example/pathseal/internal/bgp"
 )
 
-// BenchmarkKernelTable times the installation of a provider's full table, and its move to a second
-// provider after the first one's link loses its carrier. Run it with -benchtime 1x.
+// BenchmarkKernelTable times the installation of a provider's full table, its move to a second
+// provider after the first one's link loses its carrier, and its return. Run it with -benchtime 1x.
 func BenchmarkKernelTable(b *testing.B) {
 	seed := rand.Uint64()
 	b.Log("seed", seed)
 	groups := generateTable(rand.New(rand.NewPCG(seed, 0)), fullTableSize, drawUsualPrefix)
 	b.Run("pathseal", func(b *testing.B) {
-		measureKernelTable(b, groups, func(router *host) (isLoaded func() bool) {
+		measureKernelTable(b, groups, true, func(router *host) (isLoaded func() bool) {
 			router.startRouter("10.0.0.1", kernelSettings+formatPeer("primary", "198.19.1.2", 64501, `role = "provider"`)+formatPeer("backup", "198.19.2.2", 64502, `role = "provider"`))
 			return func() bool { return router.fetchPeer("backup").Received.Unsigned == fullTableSize }
 		})
 	})
 	b.Run("bird", func(b *testing.B) {
-		measureKernelTable(b, groups, func(router *host) (isLoaded func() bool) {
+		measureKernelTable(b, groups, false, func(router *host) (isLoaded func() bool) {
 			channels := "passive;" + formatBIRDChannels("import all; export none;")
 			router.startBIRDWith("10.0.0.1", "protocol kernel { persist; scan time 3600; ipv4 { export all; }; }\nprotocol kernel { persist; scan time 3600; ipv6 { export all; }; }\n"+
 				formatBIRDPeer("as64501", 64500, "198.19.1.2", 64501, channels)+formatBIRDPeer("as64502", 64500, "198.19.2.2", 64502, channels))
@@ -39,16 +39,25 @@ func BenchmarkKernelTable(b *testing.B) {
 	})
 }
 
-func measureKernelTable(b *testing.B, groups []routeGroup, startRouter func(*host) (isLoaded func() bool)) {
+func measureKernelTable(b *testing.B, groups []routeGroup, installsBackups bool, startRouter func(*host) (isLoaded func() bool)) {
 	router := newWorkspace(b).addHost("router")
 	primaryHost, backupHost := router.connectHost(router.addHost("primary"), 1), router.connectHost(router.addHost("backup"), 2)
 	isLoaded := startRouter(router)
 	primary, backup := primaryHost.dialRouter("198.19.1.1", 64501), backupHost.dialRouter("198.19.2.1", 64502)
 	messages := encodeTable(groups, []uint32{64501}, "198.19.1.2", "2001:db8:ff:1::2")
 	installTime := router.timeKernelChange(groups, "primary", func() { primary.sendMessages(messages) })
-	backup.sendMessages(encodeTable(groups, []uint32{64502, 64502}, "198.19.2.2", "2001:db8:ff:2::2"))
+	messages, startedAt := encodeTable(groups, []uint32{64502, 64502}, "198.19.2.2", "2001:db8:ff:2::2"), time.Now()
+	backup.sendMessages(messages)
 	waitForValue(router.workspace, "whether the second table is loaded", true, isLoaded)
+	if installsBackups {
+		waitForValue(router.workspace, "the kernel write count", 2*fullTableSize, router.fetchKernelWriteCount)
+		b.ReportMetric(time.Since(startedAt).Seconds(), "backups-s")
+	}
 	failoverTime := router.timeKernelChange(groups, "backup", func() { primaryHost.runIP("link set dev router down") })
+	primaryHost.runIP("link set dev router up")
+	primary, messages = primaryHost.dialRouter("198.19.1.1", 64501), encodeTable(groups, []uint32{64501}, "198.19.1.2", "2001:db8:ff:1::2")
+	returnTime := router.timeKernelChange(groups, "primary", func() { primary.sendMessages(messages) })
+	b.ReportMetric(returnTime.Seconds(), "return-s")
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(installTime.Seconds(), "install-s")
 	b.ReportMetric(failoverTime.Seconds(), "failover-s")

@@ -23,6 +23,7 @@ import (
 type borderRouter struct {
 	*host
 	primary, backup, customer, internal *mockPeer
+	settings                            string
 }
 
 const (
@@ -44,22 +45,23 @@ func startBorderRouter(t *testing.T, settings string) *borderRouter {
 	for index, name := range []string{"primary", "backup", "customer", "internal"} {
 		hosts = append(hosts, r.connectHost(r.addHost(name), index+1))
 	}
-	r.startRouter("10.0.0.1", settings+formatPeer("primary", "198.19.1.2", 64501, `role = "provider"`)+
-		formatPeer("backup", "198.19.2.2", 64502, `role = "provider"`)+formatPeer("customer", "198.19.3.2", 64503, `role = "customer"`)+
-		formatPeer("internal", "198.19.4.2", 64500))
+	r.settings = settings + formatPeer("primary", "198.19.1.2", 64501, `role = "provider"`) +
+		formatPeer("backup", "198.19.2.2", 64502, `role = "provider"`) + formatPeer("customer", "198.19.3.2", 64503, `role = "customer"`) +
+		formatPeer("internal", "198.19.4.2", 64500)
+	r.startRouter("10.0.0.1", r.settings)
 	r.primary, r.backup = hosts[0].dialRouter("198.19.1.1", 64501), hosts[1].dialRouter("198.19.2.1", 64502)
 	r.customer, r.internal = hosts[2].dialRouter("198.19.3.1", 64503), hosts[3].dialRouter("198.19.4.1", 64500)
 	return r
 }
 
-func (r *borderRouter) fetchKernelWriteCount() int {
-	defer r.enterNamespace()()
+func (h *host) fetchKernelWriteCount() int {
+	defer h.enterNamespace()()
 	connection := testutil.Must(net.Dial("tcp", "127.0.0.1:9100"))
 	defer func() { _ = connection.Close() }()
 	testutil.Must(io.WriteString(connection, "GET /metrics HTTP/1.0\r\n\r\n"))
-	match := regexp.MustCompile(`\npathseal_router_kernel_writes_total (\d+)`).FindSubmatch(testutil.Must(io.ReadAll(connection)))
-	require.NotNil(r.t, match)
-	return testutil.Must(strconv.Atoi(string(match[1])))
+	match := regexp.MustCompile(`\npathseal_router_kernel_writes_total (\S+)`).FindSubmatch(testutil.Must(io.ReadAll(connection)))
+	require.NotNil(h.t, match)
+	return int(testutil.Must(strconv.ParseFloat(string(match[1]), 64)))
 }
 
 func TestRouteWithUnusableNextHopIsNotSelected(t *testing.T) {

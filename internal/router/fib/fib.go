@@ -39,6 +39,8 @@ type Gateway struct {
 type Route struct {
 	Prefix  bgp.Prefix
 	Gateway Gateway
+	// objectID, unless zero, names a nexthop group that stands for Gateway.
+	objectID uint32
 }
 
 // Table is a kernel routing table. It is not safe for concurrent use.
@@ -112,7 +114,7 @@ func (t *Table) appendRequest(route *Route, sequence uint32) {
 		messageType, flags, routeType = unix.RTM_DELROUTE, unix.NLM_F_REQUEST, unix.RTN_UNSPEC
 	case gateway.IsBlackhole:
 		routeType = unix.RTN_BLACKHOLE
-	case gateway.isOnLink:
+	case gateway.isOnLink && route.objectID == 0:
 		routeFlags = unix.RTNH_F_ONLINK
 	}
 	start := len(t.requests)
@@ -122,7 +124,9 @@ func (t *Table) appendRequest(route *Route, sequence uint32) {
 	dst = appendAddress(appendAttributeHeader(order.AppendUint32(dst, routeFlags), unix.RTA_DST, destination.BitLen()/8), destination)
 	dst = order.AppendUint32(appendAttributeHeader(dst, unix.RTA_TABLE, 4), t.id)
 	dst = order.AppendUint32(appendAttributeHeader(dst, unix.RTA_PRIORITY, 4), Metric)
-	if size := gateway.Address.BitLen() / 8; size > 0 {
+	if route.objectID != 0 {
+		dst = order.AppendUint32(appendAttributeHeader(dst, attributeNexthopID, 4), route.objectID)
+	} else if size := gateway.Address.BitLen() / 8; size > 0 {
 		dst = order.AppendUint32(appendAttributeHeader(dst, unix.RTA_OIF, 4), gateway.Interface)
 		if gateway.Address.Is4() == destination.Is4() {
 			dst = appendAddress(appendAttributeHeader(dst, unix.RTA_GATEWAY, size), gateway.Address)

@@ -2,7 +2,6 @@ package fib
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -123,7 +122,8 @@ func (m *Monitor) readEvent(buffer []byte) (downInterfaces []uint32, err error) 
 		case unix.RTM_NEWROUTE, unix.RTM_DELROUTE:
 			m.applyRouteEvent(message)
 		case unix.RTM_DELNEXTHOP:
-			m.applyObjectRemoval(message)
+			id := parseObjectID(message.Data) // The kernel removes its IPv4 routes without events.
+			m.network.removeIPv4Paths(func(via path) bool { return via.objectID == id })
 		}
 	}
 	m.mutex.Unlock()
@@ -160,16 +160,6 @@ func (m *Monitor) applyLinkEvent(message syscall.NetlinkMessage) {
 // flushIPv4Paths repeats what the kernel does, without events, when a link is disabled or loses its last IPv4 address.
 func (m *Monitor) flushIPv4Paths(index uint32) {
 	m.network.removeIPv4Paths(func(via path) bool { return via.interfaceIndex == index && via.routeType != unix.RTN_LOCAL })
-}
-
-// applyObjectRemoval removes the IPv4 routes of a nexthop object, for which the kernel sends no events.
-func (m *Monitor) applyObjectRemoval(message syscall.NetlinkMessage) {
-	for record := range splitRecords(message.Data[unix.SizeofNhmsg:]) {
-		if binary.NativeEndian.Uint16(record[2:]) == unix.NHA_ID {
-			id := binary.NativeEndian.Uint32(record[unix.SizeofRtAttr:])
-			m.network.removeIPv4Paths(func(via path) bool { return via.objectID == id })
-		}
-	}
 }
 
 func (m *Monitor) applyRouteEvent(message syscall.NetlinkMessage) {
@@ -234,4 +224,12 @@ func (m *Monitor) resolve(nextHop policy.NextHop, listNextHops listNextHopsFunc)
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	return m.network.resolve(nextHop, listNextHops)
+}
+
+// isCurrent reports whether the link of a gateway has stayed up since the gateway was resolved.
+func (m *Monitor) isCurrent(gateway Gateway) bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	link := m.network.links[gateway.Interface]
+	return link.isUp && link.generation == gateway.generation
 }

@@ -3,6 +3,7 @@ package fib
 import (
 	"context"
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
 )
@@ -137,21 +139,37 @@ func listUsableNextHops(tx *rib.ReadTx, prefix bgp.Prefix) (nextHops []policy.Ne
 	return nextHops
 }
 
-// appendRoutes appends the kernel routes that the selected routes to indexes require.
-func (t *tracker) appendRoutes(dst []Route, tx *rib.ReadTx, indexes []rib.Index) []Route {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, index := range indexes {
-		route := Route{Prefix: tx.GetPrefix(index)}
-		if best := tx.GetBest(index); best.IsBest {
-			header := tx.GetHeader(best.Path)
-			route.Gateway = t.nextHops[header.NextHop].gateway
-			route.Gateway.IsBlackhole = header.Flags&policy.FlagBlackhole != 0
-		}
-		if t.indirect.Size() > 0 && t.indirect.OverlapsPrefix(route.Prefix.Netip()) {
-			notify.Send(t.signal)
-		}
-		dst = append(dst, route)
+// findGateways returns the gateways that the kernel route to a prefix requires. The caller holds mutex.
+func (t *tracker) findGateways(tx *rib.ReadTx, index rib.Index) (pair gatewayPair) {
+	best := tx.GetBest(index)
+	if !best.IsBest {
+		return pair
 	}
-	return dst
+	header := tx.GetHeader(best.Path)
+	pair[0] = t.nextHops[header.NextHop].gateway
+	pair[0].IsBlackhole = header.Flags&policy.FlagBlackhole != 0
+	// The backup carries traffic only until the prefix is selected and written again, so the first
+	// steps of the selection suffice.
+	backupRank := int64(math.MinInt64)
+	for route := range tx.Routes(index) {
+		if route.IsBest || !route.State.IsUsable() || pair[0].Interface == 0 {
+			continue
+		}
+		header = tx.GetHeader(route.Path)
+		rank := int64(header.LocalPref)<<17 - int64(header.PathLength)
+		if route.State == model.RouteValid {
+			rank += 1 << 16
+		}
+		if gateway := t.nextHops[header.NextHop].gateway; rank > backupRank && gateway.Interface != 0 && gateway.Interface != pair[0].Interface {
+			pair[1], backupRank = gateway, rank
+		}
+	}
+	return pair
+}
+
+// signalIfCovering starts a resolution if the changed prefix covers a next hop. The caller holds mutex.
+func (t *tracker) signalIfCovering(prefix bgp.Prefix) {
+	if t.indirect.Size() > 0 && t.indirect.OverlapsPrefix(prefix.Netip()) {
+		notify.Send(t.signal)
+	}
 }

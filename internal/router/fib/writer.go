@@ -2,6 +2,7 @@ package fib
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/netip"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gaissmai/bart"
+	"golang.org/x/time/rate"
 
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
@@ -21,6 +23,8 @@ const (
 	batchSize = 1024
 	// retryDelay passes before refused routes are tried again.
 	retryDelay = 30 * time.Second
+	// backupInterval separates the scans for changed backups, of which the table gives no notice.
+	backupInterval = 5 * time.Second
 )
 
 // Writer keeps a kernel routing table equal to the selected routes, and tells the table which next
@@ -33,6 +37,13 @@ type Writer struct {
 	retrySignal chan struct{}
 	isStarted   atomic.Bool
 	writeCount  atomic.Uint64
+	// hasNetworkChanged is cleared by a scan for backups.
+	hasNetworkChanged atomic.Bool
+
+	// These fields belong to the goroutine of Run. scannedChangeAt is the table's last change before the last scan.
+	groups          groups
+	scannedChangeAt time.Time
+	groupLog        rate.Sometimes
 	// indexes and routes are the buffers of writeBatch.
 	indexes []rib.Index
 	routes  []Route
@@ -59,7 +70,9 @@ func NewWriter(table *rib.Table, tx *rib.Tx, monitor *Monitor, logger *slog.Logg
 	w := &Writer{
 		tracker: tracker{table: table, monitor: monitor, signal: make(chan struct{}, 1), nextHops: map[policy.NextHop]trackedNextHop{}, indirect: &bart.Lite{}},
 		table:   table, logger: logger, signal: make(chan struct{}, 1), retrySignal: make(chan struct{}, 1),
-		changed: tx.NewSet(), bulk: tx.NewSet(), writing: tx.NewSet(), refused: tx.NewSet(),
+		groupLog: rate.Sometimes{Interval: time.Hour},
+		groups:   groups{monitor: monitor, numberByPair: map[gatewayPair]uint8{}, demand: map[gatewayPair]int{}},
+		changed:  tx.NewSet(), bulk: tx.NewSet(), writing: tx.NewSet(), refused: tx.NewSet(),
 	}
 	tx.SetNextHopTracker(&w.tracker)
 	tx.WatchBest(w.changed, w.bulk, w.signal)
@@ -68,6 +81,7 @@ func NewWriter(table *rib.Table, tx *rib.Tx, monitor *Monitor, logger *slog.Logg
 
 // OnNetworkChange must follow each change that the monitor reports.
 func (w *Writer) OnNetworkChange() {
+	w.hasNetworkChanged.Store(true)
 	notify.Send(w.tracker.signal)
 	notify.Send(w.retrySignal)
 }
@@ -113,7 +127,7 @@ func (w *Writer) Run(ctx context.Context, start <-chan struct{}, cleanupDelay ti
 	case <-ctx.Done():
 		return nil
 	}
-	retryTicks, cleanupTimeout := time.Tick(retryDelay), time.After(cleanupDelay)
+	retryTicks, backupTicks, cleanupTimeout := time.Tick(retryDelay), time.Tick(backupInterval), time.After(cleanupDelay)
 	var retryTimeout <-chan time.Time
 	for {
 		select {
@@ -130,8 +144,12 @@ func (w *Writer) Run(ctx context.Context, start <-chan struct{}, cleanupDelay ti
 			w.queueRefused()
 		case <-retryTicks:
 			w.queueRefused()
+		case <-backupTicks:
+			w.refreshBackups()
 		case <-cleanupTimeout:
-			if err := w.removeUnknownRoutes(kernel); err != nil {
+			if w.GetStatus().QueuedCount > 0 { // A queued prefix may still use an earlier process's group.
+				cleanupTimeout = time.After(time.Second)
+			} else if err := w.removeUnknownRoutes(kernel); err != nil {
 				w.logger.Warn("kernel routes of an earlier process were not removed", "error", err)
 				cleanupTimeout = time.After(retryDelay)
 			}
@@ -177,39 +195,5 @@ func (w *Writer) removeUnknownRoutes(kernel *Table) error {
 		})
 		kernel.Write(removals, func(_ int, removalErr error) { err = removalErr })
 	}
-	return err
-}
-
-func (w *Writer) writeBatch(kernel *Table) {
-	w.indexes, w.routes = w.indexes[:0], w.routes[:0]
-	w.accessQueues(func(tx *rib.ReadTx) {
-		w.indexes = w.bulk.Take(w.changed.Take(w.indexes, batchSize), batchSize)
-		for _, index := range w.indexes {
-			w.writing.Add(index)
-		}
-		w.routes = w.tracker.appendRoutes(w.routes, tx, w.indexes)
-	})
-	if len(w.routes) == 0 {
-		return
-	}
-	var refused []rib.Index
-	var removals []Route
-	var lastErr error
-	kernel.Write(w.routes, func(position int, err error) {
-		refused, removals, lastErr = append(refused, w.indexes[position]), append(removals, Route{Prefix: w.routes[position].Prefix}), err
-	})
-	// The route that a refused one should replace may depend on a revoked key.
-	kernel.Write(removals, func(int, error) {})
-	w.writeCount.Add(uint64(len(w.routes)))
-	w.accessQueues(func(*rib.ReadTx) {
-		for _, index := range w.indexes {
-			w.writing.Remove(index)
-			w.refused.Remove(index)
-		}
-		for _, index := range refused {
-			w.refused.Add(index)
-			w.lastErr = lastErr
-		}
-	})
-	notify.Send(w.signal)
+	return errors.Join(err, w.groups.removeEarlierObjects())
 }
