@@ -139,6 +139,7 @@ func TestMismatchedRolesAndMissingBGPsecRefuseTheSession(t *testing.T) {
 	router.reloadRouter("10.0.0.1", signing+formatBIRDAsProvider("skip_role_check = true", "require_bgpsec = true"))
 	router.waitForText("require_bgpsec", getLastError)
 	router.waitForAlarm("peer_down", "bird")
+	assert.Equal(t, 1, strings.Count(readFile(t, router.resolvePath("router.log")), "BGP session established"))
 }
 
 func TestDefaultRouteIsOriginatedOnlyInThePeersFamilies(t *testing.T) {

@@ -35,6 +35,11 @@ type Handler interface {
 	Serve(*Session) error
 }
 
+// CapabilityChecker is a Handler that can refuse an OPEN, with a *Notification, before a session is established.
+type CapabilityChecker interface {
+	CheckCapabilities(remote *Capabilities) error
+}
+
 // PeerStatus is a snapshot of a peer's connection state.
 type PeerStatus struct {
 	State, LastError string
@@ -139,6 +144,11 @@ func (p *Peer) checkOpen(open *openMessage) error {
 		return newNotification(CodeOpen, subcodeBadIdentifier, "peer router ID is %v, expected %v", open.routerID, p.config.RouterID)
 	case open.asn == local.ASN && open.routerID == local.RouterID:
 		return newNotification(CodeOpen, subcodeBadIdentifier, "internal peer uses the local router ID %v", open.routerID)
+	}
+	if checker, ok := p.handler.(CapabilityChecker); ok {
+		if err := checker.CheckCapabilities(&open.capabilities); err != nil {
+			return err
+		}
 	}
 	return p.config.checkRole(open.capabilities.Role)
 }

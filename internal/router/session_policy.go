@@ -25,6 +25,14 @@ func (p *PeerConfig) checkBGPsecRequirement(session *bgp.Session) error {
 	return nil
 }
 
+// CheckCapabilities implements bgp.CapabilityChecker, so that a peer without BGPsec is refused at its OPEN.
+func (p *peer) CheckCapabilities(remote *bgp.Capabilities) error {
+	if p.fallback.requiresBGPsec.Load() && !slices.Contains(remote.BGPsecSend[:], true) {
+		return errBGPsecRequired
+	}
+	return nil
+}
+
 // describeSession makes system calls, so it is called once per session and outside transactions.
 // If the kernel does not answer, the session counts as multihop and its local address is the next hop.
 func describeSession(session *bgp.Session, routerID netip.Addr) policy.Session {
@@ -43,6 +51,7 @@ func describeSession(session *bgp.Session, routerID netip.Addr) policy.Session {
 			localInterface = index
 		}
 	}
+	slices.SortFunc(described.OwnAddresses, netip.Addr.Compare)
 	if described.RemoteAddress.IsLoopback() || slices.Contains(described.OwnAddresses, described.RemoteAddress) {
 		described.OwnAddresses = nil
 	} else {
