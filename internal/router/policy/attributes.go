@@ -100,7 +100,9 @@ func NewLocalAttributes(prependCount uint8) Attributes {
 }
 
 // IsSigned reports whether the route is path-valid whenever it is usable.
-func (a *Attributes) IsSigned() bool { return len(a.Hops) > 0 || a.Flags&FlagSignedOrigin != 0 }
+func (a *Attributes) IsSigned() bool {
+	return len(a.Hops) > 0 || a.Flags&FlagSignedOrigin != 0 && !communityUnsignedOrigin.isIn(a.Transitive)
+}
 
 // DerivePathFields sets NeighborASN and PathLength from the path. NeighborASN is ownASN for an
 // empty path and 0 for one that starts with an AS_SET. A hop with pCount 0 does not count.

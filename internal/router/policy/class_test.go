@@ -108,3 +108,17 @@ func TestRetainedRouteKeepsItsClassWhenItsSenderIsUpgraded(t *testing.T) {
 	importer.Apply(Decision{}, retained, accepted)
 	assert.False(t, isSentToProviders(accepted))
 }
+
+func TestReflectedOwnPrefixIsSignedOnlyIfItsOriginatorSigns(t *testing.T) {
+	for _, flags := range []Flags{0, FlagSignedOrigin} {
+		source, target, originated := newTestSession(RoleInternal), newTargetSession(RoleInternal), newTestRoute(nil)
+		source.IsReflectorClient, target.Implementation, originated.Flags = true, ImplementationPathseal, flags
+		route := source.acceptRoute(t, originated)
+		received := receiveOutgoing(route, target.exportRoute(route))
+		received.Flags |= FlagSignedOrigin
+		received.ClusterList = nil
+		accepted := target.acceptRoute(t, received)
+		assert.Equal(t, []bool{flags != 0, flags != 0}, []bool{received.IsSigned(), accepted.IsSigned()})
+		assert.Empty(t, accepted.Transitive)
+	}
+}

@@ -25,6 +25,9 @@ const (
 	communityNoExport          Community = "\xff\xff\xff\x01"
 	communityNoAdvertise       Community = "\xff\xff\xff\x02"
 	communityNoExportSubconfed Community = "\xff\xff\xff\x03"
+	// communityUnsignedOrigin, 4294967295:0:1, passes only from a Pathseal reflector to a Pathseal peer. It
+	// marks an empty path that came from a legacy router, which on a BGPsec session would look signed.
+	communityUnsignedOrigin Community = "\xff\xff\xff\xff\x00\x00\x00\x00\x00\x00\x00\x01"
 )
 
 var communitiesByName = map[string]string{

@@ -126,7 +126,8 @@ func (e *Export) Apply(decision Decision, route *Attributes, family bgp.Family, 
 
 // getUnchangedNextHop returns the router's own address where the route's next hop means nothing to the peer.
 func (e *Export) getUnchangedNextHop(route *Attributes, family bgp.Family) netip.Addr {
-	if address := route.NextHop.GetAddress(); address.IsGlobalUnicast() && address.Unmap() != e.session.RemoteAddress {
+	address, remote := route.NextHop.GetAddress(), e.session.RemoteAddress
+	if (address.IsGlobalUnicast() || address.IsLoopback() && remote.IsLoopback()) && address.Unmap() != remote {
 		return address
 	}
 	return e.nextHops[family]
@@ -137,6 +138,9 @@ func (e *Export) addInternalAttributes(route *Attributes, localPref uint32, out 
 	if e.isReflected(route) {
 		out.OriginatorID = route.OriginatorID
 		out.ClusterList = append(binary.BigEndian.AppendUint32(out.ClusterList, convertID(e.ClusterID)), route.ClusterList...)
+		if e.session.Implementation == ImplementationPathseal && len(route.ASPath) == 0 && !route.IsSigned() {
+			out.Transitive = communityUnsignedOrigin.addTo(out.Transitive)
+		}
 	}
 	switch isRestricted := route.Flags&FlagCustomersOnly != 0; {
 	case e.session.Implementation == ImplementationPathsealV010 && isRestricted:

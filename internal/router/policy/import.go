@@ -152,6 +152,9 @@ func (i *Import) Decide(match Match, prefix bgp.Prefix, originState roa.State) D
 // that edited communities are in a new Transitive; it never writes to either's slices.
 func (i *Import) Apply(decision Decision, received, accepted *Attributes) {
 	*accepted = *received
+	if communityUnsignedOrigin.isIn(accepted.Transitive) {
+		accepted.Flags, accepted.Transitive = accepted.Flags&^FlagSignedOrigin, communityUnsignedOrigin.removeFrom(accepted.Transitive)
+	}
 	if i.Role != RoleInternal || accepted.Flags&FlagLocalPref == 0 {
 		accepted.LocalPref = localPrefByRole[i.Role]
 	}
