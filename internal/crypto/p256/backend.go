@@ -70,13 +70,15 @@ type backend[E any] struct {
 	workspaces       pool.Pool[workspace[E]]
 	signingTable     *table
 	signingTableOnce sync.Once
+	fillers          *fillers
+	fillersOnce      sync.Once
 }
 
 // An engine is a backend with its element type hidden.
 type engine interface {
 	getName() string
-	verifyBatch(cache *tableCache, items []VerifyItem)
-	signBatch(key *PrivateKey, digests [][32]byte, signatures []Signature)
+	verifyBatch(cache *tableCache, items []VerifyItem) (aggregateFailed bool)
+	signBatch(key *PrivateKey, digests [][32]byte, signatures []Signature, hints []Hint)
 	buildTable(point *entry, layout tableLayout) *table
 }
 

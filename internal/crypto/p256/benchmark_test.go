@@ -22,6 +22,9 @@ func benchmarkVerify(b *testing.B, e engine, generatorTier, keyTier, batchLength
 	random.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
 	for i := 0; b.Loop(); i++ {
 		batch := items[i%(len(items)/batchLength)*batchLength:][:batchLength]
+		for j := range batch {
+			batch[j].Hint = Hint{}
+		}
 		if e.verifyBatch(cache, batch); !batch[0].Valid {
 			b.Fatal("valid signature was rejected")
 		}
@@ -41,12 +44,29 @@ func BenchmarkVerify(b *testing.B) {
 	runOnBatchLengths(b, func(b *testing.B, e engine, batchLength int) { benchmarkVerify(b, e, 5, 4, batchLength) })
 }
 
+func BenchmarkVerifyHinted(b *testing.B) {
+	items := signWithKeys(newRandom(1), 6, 8*maxAggregateLength)
+	for _, e := range getEngines() {
+		cache := newTableCache(DefaultTableBudget)
+		for _, batchLength := range []int{minAggregateLength, 512, 1024, 2048, maxAggregateLength} {
+			b.Run(fmt.Sprintf("%s/batch=%d", e.getName(), batchLength), func(b *testing.B) {
+				for i := 0; b.Loop(); i++ {
+					if e.verifyBatch(cache, items[i%(len(items)/batchLength)*batchLength:][:batchLength]) {
+						b.Fatal("the aggregate equation failed for valid signatures")
+					}
+				}
+				reportPerItem(b, batchLength)
+			})
+		}
+	}
+}
+
 func BenchmarkSign(b *testing.B) {
 	runOnBatchLengths(b, func(b *testing.B, e engine, batchLength int) {
 		random := newRandom(1)
 		key, digests, signatures := newKeyPair(generateScalar(random)), generateDigests(random, batchLength), make([]Signature, batchLength)
 		for b.Loop() {
-			e.signBatch(key.private, digests, signatures)
+			e.signBatch(key.private, digests, signatures, nil)
 		}
 		reportPerItem(b, batchLength)
 	})

@@ -67,14 +67,25 @@ func newKeyPair(scalar *big.Int) keyPair {
 	return keyPair{requireValue(NewPrivateKey(standard)), requireValue(NewPublicKey(requireValue(standard.PublicKey.Bytes())))}
 }
 
-// signItems returns count valid items for random digests.
+// signItems returns count valid items with hints for random digests.
 func (k keyPair) signItems(e engine, random *rand.Rand, count int) []VerifyItem {
 	digests, signatures := generateDigests(random, count), make([]Signature, count)
-	e.signBatch(k.private, digests, signatures)
+	hints := make([]Hint, count)
+	e.signBatch(k.private, digests, signatures, hints)
 	items := make([]VerifyItem, count)
 	for i := range items {
-		items[i] = VerifyItem{Key: k.public, Digest: digests[i], Signature: signatures[i]}
+		items[i] = VerifyItem{Key: k.public, Digest: digests[i], Signature: signatures[i], Hint: hints[i]}
 	}
+	return items
+}
+
+// signWithKeys returns itemCount valid items of keyCount keys in random order.
+func signWithKeys(random *rand.Rand, keyCount, itemCount int) []VerifyItem {
+	var items []VerifyItem
+	for remaining := keyCount; remaining > 0; remaining-- {
+		items = append(items, newKeyPair(generateScalar(random)).signItems(getEngines()[0], random, (itemCount-len(items))/remaining)...)
+	}
+	random.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
 	return items
 }
 

@@ -64,23 +64,36 @@ func decodePoint(uncompressed []byte) entry {
 // by calls that are in progress.
 func (k *PublicKey) Release() { getProcessCache().releasePoint(&k.cached) }
 
-// VerifyItem is one signature to verify. VerifyBatch sets Valid.
+// A Hint is the y coordinate of the point R = u1*G + u2*Q of a signature, as 32
+// big-endian bytes, or zero if it is unknown. It is public: anyone can compute it
+// from the signature. Hints make verification faster and never change its result.
+type Hint [32]byte
+
+// VerifyItem is one signature to verify. VerifyBatch sets Valid, and replaces Hint,
+// which may hold any value, by the correct one. That is zero for an invalid
+// signature, and for one that was constructed to need complete formulas.
 type VerifyItem struct {
 	Key       *PublicKey
 	Digest    [32]byte
 	Signature Signature
+	Hint      Hint
 	Valid     bool
 }
 
-// VerifyBatch sets Valid in every item. An item with a nil Key is invalid.
+// VerifyBatch sets Valid and Hint in every item. An item with a nil Key is invalid.
 // It runs on the calling goroutine and is safe for concurrent use.
-func VerifyBatch(items []VerifyItem) {
-	getEngines()[0].verifyBatch(getProcessCache(), items)
+//
+// If enough items have hints, one aggregate equation checks them. aggregateFailed
+// reports that they then needed single verification as well, because of an invalid
+// signature, a negated hint or an exceptional addition.
+func VerifyBatch(items []VerifyItem) (aggregateFailed bool) {
+	return getEngines()[0].verifyBatch(getProcessCache(), items)
 }
 
 // verifyComplete decides the item with the complete formulas of crypto/ecdsa.
 func (item *VerifyItem) verifyComplete() {
 	digest := item.Digest
+	item.Hint = Hint{}
 	item.Valid = ecdsa.VerifyASN1(item.Key.standard, digest[:], item.Signature.AppendDER(make([]byte, 0, MaxDERLength)))
 }
 
@@ -114,5 +127,10 @@ func (PrivateKey) Format(state fmt.State, _ rune) {
 // SignBatch writes the signature of digests[i] to signatures[i].
 // It is safe for concurrent use.
 func (k *PrivateKey) SignBatch(digests [][32]byte, signatures []Signature) {
-	getEngines()[0].signBatch(k, digests, signatures)
+	getEngines()[0].signBatch(k, digests, signatures, nil)
+}
+
+// SignBatchWithHints is SignBatch that also writes the hint of signatures[i] to hints[i].
+func (k *PrivateKey) SignBatchWithHints(digests [][32]byte, signatures []Signature, hints []Hint) {
+	getEngines()[0].signBatch(k, digests, signatures, hints[:len(digests)])
 }

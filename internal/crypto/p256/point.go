@@ -55,10 +55,9 @@ func (w *workspace[E]) doublePoints(points *xyzzPoints[E]) {
 	w.mulSub(points.y, m, v, u)
 }
 
-// normalizePoints writes the affine form of the first len(output) lanes of
-// points, which it overwrites. It returns false and records the exceptional
-// lanes if there are any.
-func (w *workspace[E]) normalizePoints(output []entry, points *xyzzPoints[E]) bool {
+// convertToAffine replaces points.x and points.y by affine coordinates. It
+// returns false and records the exceptional lanes if there are any.
+func (w *workspace[E]) convertToAffine(points *xyzzPoints[E]) bool {
 	if !w.invertAll(&w.field, points.zzz, &fieldPrime.rSquared) {
 		w.recordZeroLanes(points.zzz, 0, len(points.zzz))
 		return false
@@ -67,8 +66,23 @@ func (w *workspace[E]) normalizePoints(output []entry, points *xyzzPoints[E]) bo
 	w.field.mul(points.zz, points.zz, points.zzz) // 1/z
 	w.square(points.zz, points.zz)
 	w.field.mul(points.x, points.x, points.zz)
+	return true
+}
+
+// normalizePoints is convertToAffine followed by storeEntries.
+func (w *workspace[E]) normalizePoints(output []entry, points *xyzzPoints[E]) bool {
+	if !w.convertToAffine(points) {
+		return false
+	}
 	w.storeEntries(output, points.x, points.y)
 	return true
+}
+
+// storeIntegers takes the coordinates x out of Montgomery form, in place, and returns their values.
+func (w *workspace[E]) storeIntegers(x []E) []words {
+	defer w.elements.releaseTo(w.elements.used)
+	w.field.mul(x, x, w.repeatValue(&w.field, &words{1}, len(x)))
+	return w.storeValues(&w.field, x)
 }
 
 // storeEntries writes the first len(output) lanes of the affine points (x, y).

@@ -8,27 +8,28 @@ import (
 	"unsafe"
 )
 
-func (b *backend[E]) signBatch(key *PrivateKey, digests [][32]byte, signatures []Signature) {
+func (b *backend[E]) signBatch(key *PrivateKey, digests [][32]byte, signatures []Signature, hints []Hint) {
 	if len(digests) == 0 {
 		return
 	}
 	if len(digests) == 1 && b.laneCount > 1 {
-		b.scalar.signBatch(key, digests, signatures)
+		b.scalar.signBatch(key, digests, signatures, hints)
 		return
 	}
 	w := b.acquireWorkspace()
 	defer w.release()
-	chunkLength := b.computeChunkLength(len(digests))
+	chunkLength := b.computeChunkLength(len(digests), maxChunkLength)
 	for len(digests) > 0 {
 		count := min(chunkLength, len(digests))
+		hintCount := min(count, len(hints))
 		var entropy [32]byte
 		_, _ = rand.Read(entropy[:]) // It never returns an error.
 		nonces := w.values.allocate(b.countElements(count) * b.laneCount)
 		key.deriveNonces(nonces, &entropy, digests[:count])
 		// A chunk fails with probability 2^-32 per nonce. The retry uses unrelated
 		// nonces, so it reveals nothing about the nonces of published signatures.
-		if w.signWithNonces(key, digests[:count], nonces, signatures[:count]) {
-			digests, signatures = digests[count:], signatures[count:]
+		if w.signWithNonces(key, digests[:count], nonces, signatures[:count], hints[:hintCount]) {
+			digests, signatures, hints = digests[count:], signatures[count:], hints[hintCount:]
 		}
 		w.eraseSecrets()
 	}
@@ -43,35 +44,41 @@ func (k *PrivateKey) deriveNonces(nonces []words, entropy *[32]byte, digests [][
 	hash.Write(k.encoded[:])
 	hash.Write(entropy[:])
 	hash.Write(unsafe.Slice(&digests[0][0], 32*len(digests)))
-	block, err := aes.NewCipher(hash.Sum(seed[:0]))
+	hash.Sum(seed[:0])
+	fillKeyStream(nonces, &seed)
+}
+
+// fillKeyStream overwrites values with the AES-256-CTR key stream under seed.
+func fillKeyStream[T words | coefficient](values []T, seed *[32]byte) {
+	block, err := aes.NewCipher(seed[:])
 	if err != nil {
 		panic("p256: AES rejected a 32-byte key: " + err.Error())
 	}
-	clear(nonces)
-	stream := unsafe.Slice((*byte)(unsafe.Pointer(&nonces[0])), 32*len(nonces))
+	clear(values)
+	stream := unsafe.Slice((*byte)(unsafe.Pointer(&values[0])), int(unsafe.Sizeof(values[0]))*len(values))
 	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(stream, stream)
 }
 
 // signWithNonces computes r = x(k*G) and s = (digest + r*d)/k in constant time,
 // with one nonce k per lane. It returns false and writes no signature if a nonce
 // is out of range, an addition is exceptional, or an r or s is zero.
-func (w *workspace[E]) signWithNonces(key *PrivateKey, digests [][32]byte, nonces []words, signatures []Signature) bool {
+func (w *workspace[E]) signWithNonces(key *PrivateKey, digests [][32]byte, nonces []words, signatures []Signature, hints []Hint) bool {
 	for i := range nonces {
 		if !isValidScalar(&nonces[i]) {
 			return false
 		}
 	}
-	r, ok := w.computeCommitments(nonces)
+	x, y, ok := w.multiplyGenerator(nonces)
 	if !ok {
 		return false
 	}
-	order := &w.order
-	inverses, numerators := w.loadValues(order, nonces), w.loadValues(order, r)
-	if !w.invertAll(order, inverses, &groupOrder.r) {
-		return false
+	order, r := &w.order, w.storeIntegers(x)
+	for i := range r {
+		groupOrder.reduce(&r[i])
 	}
-	scalar := w.broadcastValue(order, &key.scalar)
-	order.mul(numerators, numerators, fillSlice(w.elements.allocate(len(numerators)), &scalar))
+	inverses, numerators := w.loadValues(order, nonces), w.loadValues(order, r)
+	w.invertScalars(inverses, &groupOrder.r)
+	order.mul(numerators, numerators, w.repeatValue(order, &key.scalar, len(numerators)))
 	s := w.storeValues(order, numerators)
 	for i := range digests {
 		var digest words
@@ -91,27 +98,22 @@ func (w *workspace[E]) signWithNonces(key *PrivateKey, digests [][32]byte, nonce
 		encodeWords(signatures[i][:32], &r[i])
 		encodeWords(signatures[i][32:], &s[i])
 	}
+	if len(hints) > 0 {
+		yValues := w.storeIntegers(y)
+		for i := range hints {
+			encodeWords(hints[i][:], &yValues[i])
+		}
+	}
 	return true
 }
 
-// computeCommitments returns x(k*G) mod n for each nonce k.
-func (w *workspace[E]) computeCommitments(nonces []words) ([]words, bool) {
-	defer w.elements.releaseTo(w.elements.used)
+// multiplyGenerator returns k*G for each nonce k, in constant time.
+func (w *workspace[E]) multiplyGenerator(nonces []words) (x, y []E, ok bool) {
 	t := w.getSigningTable()
 	width, digits := len(nonces)/w.laneCount, w.computeDigits(nonces, t.tableLayout)
 	w.rowLengths = w.rowLengths[:0]
 	w.extendRows(t.countDigits(), width)
-	sum, ok := w.sumColumns(&pointMatrix{width: width, rowLengths: w.rowLengths, digits: digits, secretTable: t})
-	// The numerator R also takes x out of Montgomery form.
-	if !ok || !w.invertAll(&w.field, sum.zz, &fieldPrime.r) {
-		return nil, false
-	}
-	w.field.mul(sum.x, sum.x, sum.zz)
-	r := w.storeValues(&w.field, sum.x)
-	for i := range r {
-		groupOrder.reduce(&r[i])
-	}
-	return r, true
+	return w.sumColumns(&pointMatrix{width: width, rowLengths: w.rowLengths, digits: digits, secretTable: t})
 }
 
 // getSigningTable returns the generator table that only selectSecret reads.

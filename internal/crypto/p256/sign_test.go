@@ -22,7 +22,7 @@ func (b *backend[E]) newNonceSigner() nonceSigner {
 	w := b.acquireWorkspace()
 	return func(key *PrivateKey, digests [][32]byte, nonces []words, signatures []Signature) bool {
 		w.reset()
-		return w.signWithNonces(key, digests, nonces, signatures)
+		return w.signWithNonces(key, digests, nonces, signatures, nil)
 	}
 }
 

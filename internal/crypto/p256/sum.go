@@ -76,7 +76,7 @@ func (w *workspace[E]) appendStrips(run strip) {
 	}
 }
 
-// sumColumns returns the sum of each column of matrix.
+// sumColumns returns the sum of each column of matrix in affine coordinates.
 //
 // The first rows become accumulators. Each round adds further rows to them, or
 // adds them to each other once no rows remain, with affine formulas that share
@@ -84,9 +84,9 @@ func (w *workspace[E]) appendStrips(run strip) {
 // terms are added with XYZZ formulas. The schedule depends only on the matrix's
 // dimensions.
 //
-// An exceptional affine addition corrupts other lanes, so sumColumns then returns
-// false and records its lane. An exceptional XYZZ addition yields zz = 0.
-func (w *workspace[E]) sumColumns(matrix *pointMatrix) (xyzzPoints[E], bool) {
+// An exceptional addition corrupts other lanes in the next shared inversion, so
+// sumColumns then returns false and records its lane.
+func (w *workspace[E]) sumColumns(matrix *pointMatrix) (x, y []E, ok bool) {
 	width, rowCount := matrix.width, len(matrix.rowLengths)
 	fullRowCount := 1
 	for fullRowCount < rowCount && matrix.rowLengths[fullRowCount] == width {
@@ -94,7 +94,7 @@ func (w *workspace[E]) sumColumns(matrix *pointMatrix) (xyzzPoints[E], bool) {
 	}
 	accumulatorCount := max(1, min(fullRowCount, (rowCount+1)/2, maxRoundAdditions/(width*w.laneCount)))
 	staging := accumulatorCount * width
-	x, y := w.elements.allocate(2*staging), w.elements.allocate(2*staging)
+	x, y = w.elements.allocate(2*staging), w.elements.allocate(2*staging)
 	w.prefetchPoints(matrix, prefetchDistance)
 	w.fetchPoints(x[:staging], y[:staging], matrix, 0)
 	nextRow := accumulatorCount
@@ -118,11 +118,18 @@ func (w *workspace[E]) sumColumns(matrix *pointMatrix) (xyzzPoints[E], bool) {
 		nextRow += fetchCount
 		accumulatorCount -= mergeCount
 		if !w.addStrips(x, y, matrix) {
-			return xyzzPoints[E]{}, false
+			return nil, nil, false
 		}
 	}
 
-	sum := w.convertToXYZZ(x[:width], y[:width])
+	incompleteLength := width
+	if accumulatorCount == 1 {
+		if nextRow == rowCount {
+			return x[:width], y[:width], true
+		}
+		incompleteLength = matrix.rowLengths[nextRow]
+	}
+	sum := w.convertToXYZZ(x[:incompleteLength], y[:incompleteLength])
 	for i := 1; i < accumulatorCount; i++ {
 		w.addMixed(&sum, x[i*width:][:width], y[i*width:][:width])
 	}
@@ -131,7 +138,7 @@ func (w *workspace[E]) sumColumns(matrix *pointMatrix) (xyzzPoints[E], bool) {
 		w.fetchPoints(rowX, rowY, matrix, row*width)
 		w.addMixed(&sum, rowX, rowY)
 	}
-	return sum, true
+	return x[:width], y[:width], w.convertToAffine(&sum)
 }
 
 // addStrips performs the affine additions in w.strips on the points (x, y), at

@@ -124,6 +124,12 @@ func (c *tableCache) recordUses(p *cachedPoint, count int, builder engine) {
 	}
 }
 
+// getGeneratorTable records useCount uses of the generator and returns its widest table.
+func (c *tableCache) getGeneratorTable(useCount int, builder engine) *table {
+	c.recordUses(&c.generator, useCount, builder)
+	return c.generator.getTable(builder)
+}
+
 // reserveTier charges the widest table that p justifies to the budget.
 func (c *tableCache) reserveTier(p *cachedPoint) (tier int, ok bool) {
 	c.mutex.Lock()

@@ -26,66 +26,95 @@ type verifyJob struct {
 	termCount int
 }
 
-// computeChunkLength divides count > 0 signatures into chunks of equal length.
-func (b *backend[E]) computeChunkLength(count int) int {
-	chunkCount := (count + maxChunkLength - 1) / maxChunkLength
-	return b.countElements((count+chunkCount-1)/chunkCount) * b.laneCount
+// computeChunkLength divides count signatures into chunks of equal length.
+func (b *backend[E]) computeChunkLength(count, maxLength int) int {
+	chunkCount := max(1, (count+maxLength-1)/maxLength)
+	return b.countElements(max(1, (count+chunkCount-1)/chunkCount)) * b.laneCount
 }
 
-func (b *backend[E]) verifyBatch(cache *tableCache, items []VerifyItem) {
+func (b *backend[E]) verifyBatch(cache *tableCache, items []VerifyItem) (aggregateFailed bool) {
 	if len(items) == 0 {
-		return
+		return false
 	}
 	if len(items) == 1 && b.laneCount > 1 {
-		b.scalar.verifyChunks(cache, items, b)
-		return
+		return b.scalar.verifyItems(cache, items, b)
 	}
-	b.verifyChunks(cache, items, b)
+	return b.verifyItems(cache, items, b)
 }
 
-func (b *backend[E]) verifyChunks(cache *tableCache, items []VerifyItem, builder engine) {
+func (b *backend[E]) verifyItems(cache *tableCache, items []VerifyItem, builder engine) (aggregateFailed bool) {
 	w := b.acquireWorkspace()
 	defer w.release()
-	for chunk := range slices.Chunk(items, b.computeChunkLength(len(items))) {
+	cache.verificationCount.Add(int64(len(items)))
+	w.classifyItems(items)
+	for chunk := range slices.Chunk(w.hintedItems, b.computeChunkLength(len(w.hintedItems), maxAggregateLength)) {
+		if len(chunk) < minAggregateLength {
+			w.singleItems = append(w.singleItems, chunk...)
+		} else if !w.verifyHinted(cache, chunk) {
+			aggregateFailed = true
+		}
+	}
+	for chunk := range slices.Chunk(w.singleItems, b.computeChunkLength(len(w.singleItems), maxChunkLength)) {
 		jobs := w.collectJobs(cache, chunk, builder)
-		cache.verificationCount.Add(int64(len(jobs)))
-		cache.recordUses(&cache.generator, len(jobs), builder)
-		generator := cache.generator.getTable(builder)
+		generator := cache.getGeneratorTable(len(jobs), builder)
 		for len(jobs) > 0 && !w.verifyJobs(jobs, generator) {
 			jobs = w.removeExceptionalJobs(jobs)
 		}
 		runtime.KeepAlive(generator)
 		clear(w.jobs)
 	}
+	clear(w.hintedItems)
+	clear(w.singleItems)
+	return aggregateFailed
 }
 
-// collectJobs decides the items that need no batch arithmetic and returns the
-// others in order of decreasing termCount.
-func (w *workspace[E]) collectJobs(cache *tableCache, items []VerifyItem, builder engine) []verifyJob {
-	w.prefetchTableHeaders(items)
-	sampleOffset := rand.IntN(useSampleInterval)
+// classifyItems decides the items that need no batch arithmetic, and divides the
+// others between w.hintedItems and w.singleItems.
+func (w *workspace[E]) classifyItems(items []VerifyItem) {
+	w.hintedItems, w.singleItems = w.hintedItems[:0], w.singleItems[:0]
 	for i := range items {
 		item := &items[i]
 		item.Valid = false
-		var r, s words
+		var r, s, y words
 		decodeWords(&r, item.Signature[:32])
 		decodeWords(&s, item.Signature[32:])
-		if item.Key == nil || !isValidScalar(&r) || !isValidScalar(&s) {
-			continue
-		}
-		if isLess(&r, &primeMinusOrder) {
+		decodeWords(&y, item.Hint[:])
+		switch {
+		case item.Key == nil || !isValidScalar(&r) || !isValidScalar(&s):
+			item.Hint = Hint{}
+		case isLess(&r, &primeMinusOrder):
 			item.verifyComplete()
-			continue
+		case isZero(&y) || !isLess(&y, &fieldPrime.value):
+			w.singleItems = append(w.singleItems, item)
+		default:
+			w.hintedItems = append(w.hintedItems, item)
 		}
+	}
+}
+
+// collectJobs records the use of each item's key and returns the jobs of items.
+func (w *workspace[E]) collectJobs(cache *tableCache, items []*VerifyItem, builder engine) []verifyJob {
+	w.prefetchTableHeaders(items)
+	sampleOffset := rand.IntN(useSampleInterval)
+	for i, item := range items {
 		point := &item.Key.cached
 		if point.wideTable.Load() == nil {
 			cache.recordUses(point, 1, builder)
 		} else if i%useSampleInterval == sampleOffset {
 			cache.recordUses(point, useSampleInterval, builder)
 		}
-		t := point.getTable(builder)
-		w.jobsByTier[t.tier] = append(w.jobsByTier[t.tier], verifyJob{item: item, table: t})
+		w.addJob(item, builder)
 	}
+	return w.sortJobs()
+}
+
+func (w *workspace[E]) addJob(item *VerifyItem, builder engine) {
+	t := item.Key.cached.getTable(builder)
+	w.jobsByTier[t.tier] = append(w.jobsByTier[t.tier], verifyJob{item: item, table: t})
+}
+
+// sortJobs consumes the added jobs and returns them in order of decreasing termCount.
+func (w *workspace[E]) sortJobs() []verifyJob {
 	w.jobs = w.jobs[:0]
 	for tier := compactTier + 1; tier < tierCount; tier++ {
 		w.moveJobs(tier, tiers[tier].countDigits())
@@ -96,14 +125,11 @@ func (w *workspace[E]) collectJobs(cache *tableCache, items []VerifyItem, builde
 
 // prefetchTableHeaders overlaps the cache misses on the keys and their table
 // headers, which the previous batch has evicted.
-func (w *workspace[E]) prefetchTableHeaders(items []VerifyItem) {
+func (w *workspace[E]) prefetchTableHeaders(items []*VerifyItem) {
 	defer w.references.releaseTo(w.references.used)
 	addresses := w.references.allocate(len(items))
-	for i := range items {
-		addresses[i] = 0
-		if key := items[i].Key; key != nil {
-			addresses[i] = uintptr(unsafe.Pointer(key.cached.wideTable.Load()))
-		}
+	for i, item := range items {
+		addresses[i] = uintptr(unsafe.Pointer(item.Key.cached.wideTable.Load()))
 	}
 	prefetchEntries(addresses)
 }
@@ -137,36 +163,46 @@ func getLaneJob(jobs []verifyJob, lane int) *verifyJob {
 // records at least one exceptional lane and returns false.
 func (w *workspace[E]) verifyJobs(jobs []verifyJob, generator *table) bool {
 	w.reset()
-	r, u1, u2 := w.computeScalars(jobs)
-	matrix, ok := w.buildMatrix(jobs, generator, u1, u2)
-	if !ok {
-		return false
-	}
-	sum, ok := w.sumColumns(&matrix)
-	if !ok {
-		return false
-	}
-	difference := w.loadValues(&w.field, r)
-	w.field.mul(difference, difference, fillSlice(sum.y, &w.rSquared))
-	w.mulSub(difference, difference, sum.zz, sum.x)
-	differences, denominators := w.storeValues(&w.field, difference), w.storeValues(&w.field, sum.zz)
+	var items [maxChunkLength]*VerifyItem
 	for i, job := range jobs {
-		if isZero(&denominators[i]) {
-			job.item.verifyComplete()
+		items[i] = job.item
+	}
+	u1, u2 := w.computeScalars(items[:len(jobs)], nil)
+	x, y, ok := w.multiplyJobs(jobs, generator, u1, u2)
+	if !ok {
+		return false
+	}
+	xValues, yValues := w.storeIntegers(x), w.storeIntegers(y)
+	for i, item := range items[:len(jobs)] {
+		var r words
+		decodeWords(&r, item.Signature[:32])
+		if item.Valid = r == xValues[i]; item.Valid {
+			encodeWords(item.Hint[:], &yValues[i])
 		} else {
-			job.item.Valid = isZero(&differences[i])
+			item.Hint = Hint{}
 		}
 	}
 	return true
 }
 
-// computeScalars returns r, u1 = digest/s and u2 = r/s for every lane.
-func (w *workspace[E]) computeScalars(jobs []verifyJob) (r, u1, u2 []words) {
+// multiplyJobs returns u1*G + u2*Q for every lane and overwrites u1. It returns
+// false if it recorded exceptional lanes.
+func (w *workspace[E]) multiplyJobs(jobs []verifyJob, generator *table, u1, u2 []words) (x, y []E, ok bool) {
+	matrix, ok := w.buildMatrix(jobs, generator, u1, u2)
+	if !ok {
+		return nil, nil, false
+	}
+	return w.sumColumns(&matrix)
+}
+
+// computeScalars returns u1 = z*digest/s and u2 = z*r/s for every lane. z is the
+// item's coefficient, or 1 if coefficients is nil.
+func (w *workspace[E]) computeScalars(items []*VerifyItem, coefficients []coefficient) (u1, u2 []words) {
 	defer w.elements.releaseTo(w.elements.used)
-	laneCount := w.countElements(len(jobs)) * w.laneCount
+	laneCount := w.countElements(len(items)) * w.laneCount
 	r, s, digests := w.values.allocate(laneCount), w.values.allocate(laneCount), w.values.allocate(laneCount)
 	for lane := range laneCount {
-		item := getLaneJob(jobs, lane).item
+		item := items[min(lane, len(items)-1)]
 		decodeWords(&r[lane], item.Signature[:32])
 		decodeWords(&s[lane], item.Signature[32:])
 		decodeWords(&digests[lane], item.Digest[:])
@@ -174,15 +210,28 @@ func (w *workspace[E]) computeScalars(jobs []verifyJob) (r, u1, u2 []words) {
 			groupOrder.reduce(&digests[lane])
 		}
 	}
-	inverses := w.loadValues(&w.order, s)
-	if !w.invertAll(&w.order, inverses, &groupOrder.r) {
-		panic("p256: s is zero after its range check")
+	factors := w.loadValues(&w.order, s)
+	if coefficients == nil {
+		w.invertScalars(factors, &groupOrder.r)
+	} else {
+		w.invertScalars(factors, &groupOrder.rSquared)
+		z := s
+		for i := range items {
+			coefficients[i].convertToScalar(&z[i])
+		}
+		w.order.mul(factors, factors, w.loadValues(&w.order, z))
 	}
-	divideByS := func(quotients, numerators []words) []words {
-		elements := w.loadValues(&w.order, numerators)
-		w.order.mul(elements, elements, inverses)
-		w.order.store(quotients, elements)
-		return quotients
+	for _, values := range [][]words{digests, r} {
+		elements := w.loadValues(&w.order, values)
+		w.order.mul(elements, elements, factors)
+		w.order.store(values, elements)
 	}
-	return r, divideByS(digests, digests), divideByS(s, r)
+	return digests, r
+}
+
+// invertScalars is invertAll for scalars that passed isValidScalar.
+func (w *workspace[E]) invertScalars(x []E, numerator *words) {
+	if !w.invertAll(&w.order, x, numerator) {
+		panic("p256: a scalar is zero after its range check")
+	}
 }

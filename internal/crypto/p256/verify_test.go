@@ -147,7 +147,7 @@ func TestNISTSigVer(t *testing.T) {
 				for batch := range slices.Chunk(items, batchLength) {
 					e.verifyBatch(cache, batch)
 				}
-				if !slices.Equal(items, vectors) {
+				if !slices.EqualFunc(items, vectors, func(a, b VerifyItem) bool { return a.Valid == b.Valid }) {
 					t.Errorf("generator tier %d, batches of %d: results differ from the vectors", tier+1, batchLength)
 				}
 			}
@@ -181,7 +181,8 @@ func TestVerifyJobsDoesNotAllocate(t *testing.T) {
 		pinTier(b, &key.public.cached, tier)
 		items = append(items, key.signItems(b, random, 10)...)
 	}
-	verify := func() { w.verifyJobs(w.collectJobs(cache, items, b), cache.generator.getTable(b)) }
+	w.classifyItems(items)
+	verify := func() { w.verifyJobs(w.collectJobs(cache, w.hintedItems, b), cache.generator.getTable(b)) }
 	if allocations := testing.AllocsPerRun(10, verify); allocations != 0 || !items[0].Valid {
 		t.Errorf("%v allocations per batch and Valid = %t, expected 0 and true", allocations, items[0].Valid)
 	}

@@ -38,8 +38,7 @@ func (a *arena[T]) erase() {
 // A workspace is a backend with the scratch memory of one goroutine.
 type workspace[E any] struct {
 	*backend[E]
-	one      E // R mod p in every lane
-	rSquared E // R^2 mod p in every lane
+	one E // R mod p in every lane
 
 	elements   arena[E]
 	values     arena[words]
@@ -51,6 +50,9 @@ type workspace[E any] struct {
 	rowLengths   []int
 	jobsByTier   [tierCount][]verifyJob
 	jobs         []verifyJob
+	// hintedItems and singleItems await aggregate and single verification.
+	hintedItems, singleItems []*VerifyItem
+	aggregateScratch
 	// exceptionalLanes lists the lanes that made the last operation fail.
 	exceptionalLanes []int
 }
@@ -61,8 +63,7 @@ func (b *backend[E]) acquireWorkspace() *workspace[E] {
 		return w
 	}
 	w.backend, w.recodeInputs = b, make([]recodeInput, b.laneCount)
-	w.one = w.broadcastValue(&b.field, &fieldPrime.r)
-	w.rSquared = w.broadcastValue(&b.field, &fieldPrime.rSquared)
+	w.one = w.repeatValue(&b.field, &fieldPrime.r, 1)[0]
 	return w
 }
 
@@ -95,8 +96,13 @@ func fillSlice[T any](destination []T, value *T) []T {
 	return destination
 }
 
-func (w *workspace[E]) broadcastValue(r *ring[E], value *words) E {
-	return w.loadValues(r, fillSlice(w.values.allocate(w.laneCount), value))[0]
+// repeatValue returns length elements with value in every lane.
+func (w *workspace[E]) repeatValue(r *ring[E], value *words, length int) []E {
+	defer w.values.releaseTo(w.values.used)
+	elements := w.elements.allocate(length)
+	r.load(elements[:1], fillSlice(w.values.allocate(w.laneCount), value))
+	fillSlice(elements[1:], &elements[0])
+	return elements
 }
 
 // loadValues converts values, whose count is a multiple of laneCount.
