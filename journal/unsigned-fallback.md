@@ -26,7 +26,7 @@ c and the legacy l reach them through b. On v0.1.0:
 | Message | The whole set; changes | Changes. A whole set fits 169 keys in 4,096 bytes, and a router that is cut off for days can lack more. The state ends with the session, so the two sides cannot diverge. |
 | After a read that lacks the key | Forget the key; remember it | Remember it per peer while that peer has routes under it. Otherwise the routes that are signed again arrive after the read, and a router with lagging caches would ask again for ever. Remembering it per router would let one peer disable the fallback with the others. |
 | A key that left the view | Later routes are always invalid; always pending; by cause | Invalid if it was revoked; pending if it expired, was lost with a degraded publication point or an epoch, or the view emptied. "Always invalid" lost every route when a key returned. "Always pending" would let a cut-off peer bring revoked routes back unsigned. |
-| Predecessor after a real change | One refresh timeout; longer | Two, the second at least 0.75 s: a departure from the design. The request leaves only at the end of the first, so one timeout always drops the route for a round trip. |
+| Predecessor after a real change | One refresh timeout; longer | Two, the second at least 0.75 s, and a twelfth of a cycle more once the peer is asked: a departure from the design. The request leaves only at the end of the first, so one timeout always drops the route for a round trip. |
 | Stalled drain | One cycle; also hold time plus restart time | The longer of the two, a departure that matters only at short cycles. Otherwise a crashed router, whose routes BGP is about to remove, downgrades every router behind it. Progress under any draining key counts, since re-signs queue behind each other. |
 | Own key not in the view | Sign anyway; wait; go unsigned on the CA's order; go unsigned unasked | Unasked, after the refresh timeout. It also works under a v0.1.0 CA, which is upgraded last. A key from `signing_key_file` still waits, because no CA is about to revoke its predecessor. |
 | Long BGP timers | Refuse; cap | Cap. Labs of v0.1.0 have a hold time of two cycles, and must still start. |
@@ -46,5 +46,6 @@ cut from its caches, and a ran `--emergency --all-keys`, three times in one lab:
 | Fewest routes seen at c and l | 950,000 | 950,000 | 950,000 |
 
 The audit passed with no loss. Three seconds of the first row are the refresh timeout. All prefixes shared
-one path, so they packed into few unsigned UPDATEs. With varied paths or a slow link, a prefix that really
-changes just before the request can wait longer than its predecessor lasts; that was not measured.
+one path, so they packed into few unsigned UPDATEs. Even so the transfer took up to 2.1 s of the 3 s for which
+the predecessor of a changed route then outlasted the request. Varied paths or a slow link would have
+exceeded that, which led to the extension. The wait is no worse than that of any update in a peer's queue.

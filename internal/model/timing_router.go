@@ -13,6 +13,9 @@ func (c Cycle) PredecessorTimeout() time.Duration {
 	return c.RefreshTimeout() + max(c.RefreshTimeout(), 750*time.Millisecond)
 }
 
+// FallbackTransferTimeout extends PredecessorTimeout once the peer has been asked for unsigned routes.
+func (c Cycle) FallbackTransferTimeout() time.Duration { return time.Duration(c) / 12 }
+
 // MaxHoldTime bounds the hold time of a signing router. Its legacy peers depend on it to withdraw
 // revoked routes, and keep its routes for the hold time plus 1.5 restart times after it fails.
 // From a cycle of 135 s, MaxHoldTime and MaxRestartTime keep that sum within FreshnessLimit.

@@ -137,6 +137,12 @@ func (p *peer) readKeyUsages(tx *rib.ReadTx, ids []model.KeyID) map[model.KeyID]
 }
 
 func (p *peer) applyFallback(decision fallback.Decision) {
+	// The unsigned replacement of a changed route can be queued behind the peer's whole table.
+	var transferTime time.Duration
+	if len(decision.Requests) > 0 {
+		transferTime = p.router.cycle.FallbackTransferTimeout()
+	}
+	p.receiver.SetExtraPredecessorTime(transferTime)
 	p.router.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
 		p.recordFallback(tx, listRequestedKeys(p.fallback.requests), listRequestedKeys(decision.Requests), true)
 		p.fallback.requests, p.fallback.declinesBGPsec = decision.Requests, decision.DeclinesBGPsec

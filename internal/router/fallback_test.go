@@ -52,6 +52,19 @@ func TestFallbackForForgedKeyEndsWithInvalidRoutes(t *testing.T) {
 	signed.waitForRoutes(0, nil)
 }
 
+func TestOutdatedRouteOutlastsTheUnsignedTransferButNotAnIgnoredRequest(t *testing.T) {
+	const cycle = model.Cycle(20 * time.Second)
+	h := newHarness(t, time.Duration(cycle))
+	h.peerFeatures = bgp.FeatureUnsignedFallback
+	upstream, signed, _ := h.startFabric()
+	upstream.announce(0, 1, h.upstreamKey)
+	signed.waitForRoutes(1, h.key)
+	changedAt := time.Now()
+	upstream.announce(0, 1, newTestKey(t, originASN), h.upstreamKey)
+	signed.waitForRoutes(0, nil)
+	assert.GreaterOrEqual(t, time.Since(changedAt), cycle.PredecessorTimeout()+cycle.FallbackTransferTimeout())
+}
+
 func TestPeerGetsExactlyTheRequestedRoutesUnsignedUntilTheirRevocation(t *testing.T) {
 	h := newHarness(t, 10*time.Second)
 	h.peerFeatures = bgp.FeatureUnsignedFallback

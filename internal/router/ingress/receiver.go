@@ -22,6 +22,9 @@ var ErrPrefixLimit = &bgp.Notification{Code: bgp.CodeCease, Subcode: bgp.CeaseMa
 
 // Receiver maintains the routes of one peer. It outlives the peer's sessions.
 type Receiver struct {
+	// extraPredecessorTime is a time.Duration.
+	extraPredecessorTime atomic.Int64
+
 	pipeline     *Pipeline
 	table        *rib.Table
 	source       *rib.Source
@@ -173,6 +176,11 @@ func (r *Receiver) WaitForBatches() {
 	}
 }
 
+// SetExtraPredecessorTime adds to Options.PredecessorTimeout for this peer.
+func (r *Receiver) SetExtraPredecessorTime(extra time.Duration) {
+	r.extraPredecessorTime.Store(int64(extra))
+}
+
 // scheduleExpiry ends the use of outdated predecessors, the oldest of which was replaced at changeTime.
 func (r *Receiver) scheduleExpiry(_ *rib.Tx, changeTime time.Duration) {
 	if r.isExpiryScheduled {
@@ -183,9 +191,9 @@ func (r *Receiver) scheduleExpiry(_ *rib.Tx, changeTime time.Duration) {
 	r.isExpiryScheduled, r.unscheduledChangeTime = true, rib.NoChangeTime
 	// The minimum delay limits how often the peer's routes are visited.
 	time.AfterFunc(max(changeTime+timeout-clock.Now(), timeout/8), func() {
-		startTime, oldestTime := clock.Now(), rib.NoChangeTime
+		deadline, oldestTime := clock.Now()-timeout-time.Duration(r.extraPredecessorTime.Load()), rib.NoChangeTime
 		r.table.SweepSource(transition.CausePendingTimeout, r.source, func(tx *rib.Tx, index rib.Index) {
-			oldestTime = min(oldestTime, tx.ExpirePredecessor(r.source, index, startTime-timeout))
+			oldestTime = min(oldestTime, tx.ExpirePredecessor(r.source, index, deadline))
 		})
 		r.table.Update(transition.CausePendingTimeout, func(tx *rib.Tx) {
 			oldestTime = min(oldestTime, r.unscheduledChangeTime)
