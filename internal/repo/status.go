@@ -90,6 +90,7 @@ func (r *replica) monitorAlarms(ctx context.Context) error {
 	ticker := time.NewTicker(2 * r.electionTimeout)
 	defer ticker.Stop()
 	var wasLeaderless, hadFailures bool
+	manifests := expiryMonitor{}
 	for {
 		select {
 		case <-ticker.C:
@@ -97,6 +98,9 @@ func (r *replica) monitorAlarms(ctx context.Context) error {
 			return nil
 		}
 		view := r.view.Load()
+		if hasLeader(view) { // Otherwise the state may be old.
+			manifests.updateAlarm(r.process.Alarms, view.state, time.Now())
+		}
 		var failures []string
 		for _, id := range slices.Sorted(maps.Keys(r.transport.peers)) {
 			// Only the leader sends to every peer.

@@ -13,6 +13,7 @@ type roaSet struct {
 	payloads []ROAPayload
 	// duplicateCounts counts the occurrences beyond the first of each repeated payload.
 	duplicateCounts map[ROAPayload]int32
+	limit           roaLimit
 }
 
 type payloadChange struct {
@@ -37,6 +38,7 @@ func appendChanges(changes []payloadChange, objects, excluded map[[sha256.Size]b
 
 // replaceObjects makes objects the valid ROAs and reports whether the payloads changed.
 func (s *roaSet) replaceObjects(objects map[[sha256.Size]byte][]byte) bool {
+	s.limit.removeExcess(objects)
 	changes := appendChanges(appendChanges(nil, objects, s.objects, 1), s.objects, objects, -1)
 	s.objects = objects
 	slices.SortFunc(changes, func(a, b payloadChange) int { return a.payload.Compare(b.payload) })

@@ -11,6 +11,7 @@ import (
 	"hash/crc32"
 	"math"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -54,19 +55,36 @@ type Store struct {
 func Open(directory string) (*Store, consensus.DiskState, error) {
 	var disk consensus.DiskState
 	path := filepath.Join(directory, databaseName)
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType})
+	var database *bbolt.DB
+	err := recoverCorruption(func() (err error) {
+		database, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType})
+		return err
+	})
 	if err != nil {
 		return nil, disk, fmt.Errorf("open %s: %w", path, err)
 	}
 	store := &Store{directory: directory, database: database}
 	if store.fileID, err = getFileID(path); err == nil {
-		err = database.View(func(transaction *bbolt.Tx) error { return store.readDisk(transaction, &disk) })
+		err = recoverCorruption(func() error {
+			return database.View(func(transaction *bbolt.Tx) error { return store.readDisk(transaction, &disk) })
+		})
 	}
 	if err = errors.Join(err, durable.SyncDirectory(directory)); err != nil {
 		return nil, disk, errors.Join(fmt.Errorf("read %s: %w", path, err), database.Close())
 	}
 	store.removeUnusedSnapshots()
 	return store, disk, nil
+}
+
+// recoverCorruption returns as an error the panic or memory fault with which bbolt reacts to a damaged page.
+func recoverCorruption(access func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%s is corrupt (%v); move the data directory aside, and the replica copies the others", databaseName, cause)
+		}
+	}()
+	return access()
 }
 
 // Close closes the database.
@@ -127,14 +145,14 @@ func (s *Store) commitWrite(write *consensus.Write, fileID string) (err error) {
 	if err != nil {
 		return err
 	}
-	err = s.database.Update(func(transaction *bbolt.Tx) error {
+	writeBuckets := func(transaction *bbolt.Tx) error {
 		bucket, err := transaction.CreateBucketIfNotExists([]byte(metadataBucket))
 		if err != nil {
 			return err
 		}
 		return errors.Join(bucket.Put([]byte(metadataBucket), encoded), writeEntries(transaction, write))
-	})
-	if err != nil {
+	}
+	if err := recoverCorruption(func() error { return s.database.Update(writeBuckets) }); err != nil {
 		return err
 	}
 	if s.saved.SnapshotName != next.SnapshotName {

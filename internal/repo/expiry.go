@@ -1,0 +1,71 @@
+package repo
+
+import (
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+const (
+	alarmManifestExpiring = "member_manifest_expiring"
+	// manifestBackdating is how long before its issue a Pathseal CA starts a manifest's validity.
+	manifestBackdating  = time.Hour
+	maxNamedMemberCount = 8
+)
+
+// manifestExpiry describes the manifest of one publication point as of lastSerial.
+type manifestExpiry struct {
+	lastSerial uint64
+	expiresAt  time.Time
+	// reissueInterval is a seventh of the manifest's lifetime.
+	reissueInterval time.Duration
+}
+
+// expiryMonitor, keyed by ASN, finds CAs that have stopped reissuing their manifests. Such a CA is
+// usually down, so it cannot raise the alarm itself.
+type expiryMonitor map[uint32]manifestExpiry
+
+func readManifestExpiry(owner *publisher, now time.Time) manifestExpiry {
+	expiry := manifestExpiry{lastSerial: owner.LastSerial}
+	for uri, content := range owner.Objects {
+		if path.Ext(uri) != rpki.ManifestExtension {
+			continue
+		}
+		if manifest, err := rpki.ParseManifest(content); err == nil {
+			issuedAt := clock.SelectEarlier(now, manifest.Validity.NotBefore.Add(manifestBackdating))
+			expiry.expiresAt, expiry.reissueInterval = manifest.Validity.NotAfter, manifest.Validity.NotAfter.Sub(issuedAt)/7
+		}
+	}
+	return expiry
+}
+
+// updateAlarm warns once a CA has missed two reissues. The alarm is critical in the last interval.
+func (m expiryMonitor) updateAlarm(alarms *daemon.Alarms, current *state, now time.Time) {
+	var expiring []string
+	severity := daemon.SeverityWarning
+	for _, asn := range slices.Sorted(maps.Keys(current.Publishers)) {
+		owner := current.Publishers[asn]
+		if expiry, isKnown := m[asn]; !isKnown || expiry.lastSerial != owner.LastSerial {
+			m[asn] = readManifestExpiry(owner, now)
+		}
+		expiry := m[asn]
+		remaining := expiry.expiresAt.Sub(now)
+		if owner.Membership == membershipRevoked || expiry.expiresAt.IsZero() || remaining > max(0, 4*expiry.reissueInterval) {
+			continue
+		}
+		expiring = append(expiring, fmt.Sprintf("AS%d at %s", asn, expiry.expiresAt.UTC().Format(time.RFC3339)))
+		if remaining <= max(0, expiry.reissueInterval) {
+			severity = daemon.SeverityCritical
+		}
+	}
+	alarms.Set(len(expiring) > 0, alarmManifestExpiring, severity, fmt.Sprintf(
+		"the CAs of %d networks have stopped publishing, and their router keys and ROAs expire with their manifests: %s",
+		len(expiring), strings.Join(expiring[:min(len(expiring), maxNamedMemberCount)], ", ")))
+}
