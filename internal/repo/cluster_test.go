@@ -2,6 +2,7 @@ package repo
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -63,6 +64,8 @@ type cluster struct {
 type replicaProcess struct {
 	settings   Config
 	configPath string
+	// executable is a pathseal binary, or empty for the test binary.
+	executable string
 	command    *exec.Cmd
 	log        bytes.Buffer
 }
@@ -138,7 +141,7 @@ func (c *cluster) startReplicas(indexes ...int) {
 	for _, index := range indexes {
 		replica := c.replicas[index]
 		require.NoError(c.t, config.Write(replica.configPath, replica.settings))
-		replica.command = exec.Command(testutil.Must(os.Executable()))
+		replica.command = exec.Command(cmp.Or(replica.executable, testutil.Must(os.Executable())), "repo", "run", "--config", replica.configPath)
 		replica.command.Env = append(os.Environ(), replicaConfigVariable+"="+replica.configPath)
 		replica.command.Stderr, replica.command.SysProcAttr = &replica.log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		require.NoError(c.t, replica.command.Start())

@@ -125,7 +125,7 @@ func TestRetiredFollowerIsNotReady(t *testing.T) {
 	}
 }
 
-func TestFieldCase05BlankReplicasServeNothingUntilInit(t *testing.T) {
+func TestBlankReplicasServeNothingUntilInit(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, testCycle)
 	c.startReplicas(allReplicas...)
@@ -168,7 +168,7 @@ func (c *cluster) waitForAlarm(index int, code string) (health daemon.Health) {
 	return health
 }
 
-func TestFieldCase06FullDiskAcknowledgesNothingAndLosesNothing(t *testing.T) {
+func TestFullDiskAcknowledgesNothingAndLosesNothing(t *testing.T) {
 	c, members := startCluster(t, firstASN)
 	member, leader := members[0], c.waitForLeader(allReplicas...)
 	c.limitFileSize(0, leader)

@@ -37,7 +37,7 @@ func (c *cluster) fetchListedFiles(notifyingIndex, servingIndex int) objectMap {
 	return files
 }
 
-func TestFieldCase01LaggingReplicaNeverServesAnOlderSerial(t *testing.T) {
+func TestLaggingReplicaNeverServesAnOlderSerial(t *testing.T) {
 	c, members := startCluster(t, firstASN)
 	lagging := c.waitForLeader(allReplicas...)
 	current := listOtherReplicas(lagging)[0]
@@ -55,7 +55,7 @@ func TestFieldCase01LaggingReplicaNeverServesAnOlderSerial(t *testing.T) {
 	c.fetchListedFiles(current, lagging)
 }
 
-func TestFieldCase02OnlyRestoreOfWholeRepositoryChangesSession(t *testing.T) {
+func TestOnlyRestoreOfWholeRepositoryChangesSession(t *testing.T) {
 	c, members := startCluster(t, firstASN)
 	members[0].publishSuccessor(t)
 	mirror := c.newMirror(allReplicas...)
@@ -92,7 +92,7 @@ func TestFieldCase02OnlyRestoreOfWholeRepositoryChangesSession(t *testing.T) {
 	}
 }
 
-func TestFieldCase03FilesAreIdenticalAcrossReplicasRestartsAndCompaction(t *testing.T) {
+func TestFilesAreIdenticalAcrossReplicasRestartsAndCompaction(t *testing.T) {
 	c, members := startCluster(t, firstASN, secondASN)
 	const fileBytes = 1 << 20
 	for number := int64(1); number <= compactionBytes/fileBytes+1; number++ {
@@ -123,7 +123,7 @@ func TestCompactionOfLargeEntriesRetainsFewer(t *testing.T) {
 	}
 }
 
-func TestFieldCase04PublicationWithoutChangeKeepsSerial(t *testing.T) {
+func TestPublicationWithoutChangeKeepsSerial(t *testing.T) {
 	_, members := startCluster(t, firstASN)
 	member := members[0]
 	expected := member.publishSuccessor(t)

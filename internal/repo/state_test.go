@@ -39,7 +39,7 @@ func (s *validatedState) publishObjects(asn uint32, objects objectMap, now time.
 	return err
 }
 
-func TestFieldCase11InconsistentPublicationIsRefused(t *testing.T) {
+func TestInconsistentPublicationIsRefused(t *testing.T) {
 	anchor, now := newTestAnchor(), time.Now()
 	member, rekeyed := anchor.certifyMember(firstASN, getTestKeys().member), anchor.certifyMember(firstASN, getTestKeys().otherMember)
 	s := &validatedState{state: newEmptyState()}

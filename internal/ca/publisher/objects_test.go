@@ -4,8 +4,10 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -141,4 +143,15 @@ func BenchmarkObjectKeyGeneration(b *testing.B) {
 	for b.Loop() {
 		testutil.Must(rpki.GenerateKey())
 	}
+}
+
+func TestRevocationsSavedByTheFirstReleaseArePublished(t *testing.T) {
+	var file struct{ State State }
+	require.NoError(t, json.Unmarshal(testutil.Must(os.ReadFile("testdata/publication-v0.1.0.json")), &file))
+	p := createOffline()
+	p.state = file.State
+	point := p.publishOffline(t, &Desired{}, file.State.ManifestExpiresAt.Add(-8*day))
+	require.NotEmpty(t, file.State.Revocations)
+	require.Len(t, point.CRL.Revocations, len(file.State.Revocations))
+	require.Positive(t, point.ManifestNumber.Cmp(file.State.Number))
 }

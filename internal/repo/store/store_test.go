@@ -42,7 +42,7 @@ func readDirectory(t *testing.T, directory string) consensus.DiskState {
 }
 
 // The file size limit moves the failure through the snapshot file, the database's growth and its pages.
-func TestFieldCase06FailedWriteLeavesPreviousStateAndCanBeRepeated(t *testing.T) {
+func TestFailedWriteLeavesPreviousStateAndCanBeRepeated(t *testing.T) {
 	// The limit would also apply to the test framework's files, so a child process runs the steps.
 	const childVariable = "PATHSEAL_TEST_CHILD"
 	if os.Getenv(childVariable) == "" {
