@@ -3,6 +3,7 @@ package scenarios
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"slices"
@@ -12,10 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/lab/supervisor"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 // startReplacement runs a second CA of the member, with an empty data directory, outside the supervisor.
@@ -30,11 +34,9 @@ func (m publishingMember) startReplacement() publishingMember {
 	command := exec.CommandContext(m.t.Context(), labtest.GetBinary(m.t), "ca", "run", "--config", configPath+".replacement")
 	require.NoError(m.t, command.Start())
 	m.t.Cleanup(func() { _ = command.Wait() })
-	testutil.WaitForSuccess(m.t, publicationTimeout, func() error {
-		return errors.Join(m.lab.Get(m.t.Context(), &node, api.PathKeys, nil), m.lab.Get(m.t.Context(), &node, daemon.ReadyPath, nil),
-			m.lab.Get(m.t.Context(), &node, api.PathKeys, nil))
-	})
-	return publishingMember{m.t, m.lab, &node}
+	replacement := publishingMember{m.t, m.lab, &node}
+	testutil.WaitForSuccess(m.t, publicationTimeout, replacement.checkActive)
+	return replacement
 }
 
 func TestRepositoryRefusesASupersededCA(t *testing.T) {
@@ -76,7 +78,7 @@ func TestEmergencyFinishesOnTheStandbyWhileTheFirstCAIsDead(t *testing.T) {
 	require.Equal(t, api.PhaseDone, rollover.Phase)
 	var keys []api.Key
 	runAsOperator(&keys, "key", "list")
-	require.True(t, slices.ContainsFunc(keys, func(key api.Key) bool { return key.SKI == leakedSKI && key.State == api.KeyRevoked }), "%+v", keys)
+	requireKeyIsRevoked(t, keys, leakedSKI)
 
 	require.NoError(t, client.ResumeNodes(t.Context(), m.node))
 	m.waitForAlarm(m.node, "ca_superseded")
@@ -86,4 +88,83 @@ func TestEmergencyFinishesOnTheStandbyWhileTheFirstCAIsDead(t *testing.T) {
 	var leases []api.LeaseStatus
 	runAsOperator(&leases, "ca", "status")
 	require.Equal(t, []string{api.LeaseActive, api.LeaseStandby}, []string{leases[0].State, leases[1].State})
+}
+
+func TestTakeoverAtEachMilestoneOfARolloverKeepsThePromises(t *testing.T) {
+	runWithAndWithoutPush(t, func(t *testing.T, push bool) {
+		lab := startLab(t, push, "--standby-cas")
+		labtest.RunJSON(t, nil, "lab", "run", lab.Directory, "--events", "standby/takeovers.json")
+		for _, node := range lab.FilterNodes(func(node *inventory.Node) bool { return node.Standby && node.ASN != 0 }) {
+			var status api.LeaseStatus
+			require.NoError(t, lab.Get(t.Context(), node, api.PathLease, &status))
+			require.Greater(t, status.Counter, uint64(2), "the lease of AS%d did not move back and forth", node.ASN)
+		}
+	})
+}
+
+// No milestone marks these phases, so the test holds the rollover in them.
+func TestTakeoverDuringSwitchAndRevokeKeepsThePromises(t *testing.T) {
+	active := startPublishingMember(t, "--standby-cas", "--hold-time", "90s")
+	lab, client := active.lab, supervisor.NewClient(active.lab)
+	standby := publishingMember{t, lab, lab.FindNode("ca:64502-standby")}
+	for _, step := range []struct {
+		phase       string
+		pausedNodes []*inventory.Node
+		request     api.RolloverRequest
+	}{
+		{api.PhaseSwitch, []*inventory.Node{lab.FindNode("router:r4")}, api.RolloverRequest{ID: "scheduled", Router: "r4"}},
+		{api.PhaseRevoke, lab.ListNodes(identity.RoleRepo), api.RolloverRequest{ID: "emergency", Router: "r4", Emergency: true}},
+	} {
+		oldSKI := getRolloverStatus(t, lab, "r4").ActiveSKI
+		waitForPhase := func(authority publishingMember, phase string) {
+			// A request that the repository lacks is not answered, so its sender repeats it.
+			go func() { _ = lab.Post(t.Context(), authority.node, api.PathRollovers, step.request, nil) }()
+			testutil.WaitUntil(t, publicationTimeout, step.request.ID+" is in phase "+phase, func() bool {
+				var rollover api.Rollover
+				return lab.Get(t.Context(), authority.node, api.PathRollovers+"/"+step.request.ID, &rollover) == nil && rollover.Phase == phase
+			})
+		}
+		require.NoError(t, client.PauseNodes(t.Context(), step.pausedNodes...))
+		waitForPhase(active, step.phase)
+		require.NoError(t, client.KillNodes(t.Context(), active.node))
+		require.NoError(t, client.ResumeNodes(t.Context(), step.pausedNodes...))
+		testutil.WaitForSuccess(t, publicationTimeout, standby.checkActive)
+		waitForPhase(standby, api.PhaseDone)
+		var keys []api.Key
+		require.NoError(t, lab.Get(t.Context(), standby.node, api.PathKeys, &keys))
+		requireKeyIsRevoked(t, keys, oldSKI)
+		require.NoError(t, client.StartNodes(t.Context(), active.node))
+		testutil.Must(client.WaitForConvergence(t.Context()))
+		active, standby = standby, active
+	}
+	labtest.RunJSON(t, nil, "lab", "audit", lab.Directory)
+}
+
+// checkActive returns an error unless the CA holds the lease and has read its publication point back.
+func (m publishingMember) checkActive() (err error) {
+	// A standby is also ready, and a CA lists keys until it learns that it is a standby.
+	for _, path := range []string{api.PathKeys, daemon.ReadyPath, api.PathKeys} {
+		err = errors.Join(err, m.lab.Get(m.t.Context(), m.node, path, nil))
+	}
+	return err
+}
+
+func requireKeyIsRevoked(t *testing.T, keys []api.Key, ski model.SKI) {
+	t.Helper()
+	require.True(t, slices.ContainsFunc(keys, func(key api.Key) bool { return key.SKI == ski && key.State == api.KeyRevoked }), "%s in %+v", ski, keys)
+}
+
+func TestStandbyWithOutdatedROAsWarnsAndKeepsThePublishedOnes(t *testing.T) {
+	m := startPublishingMember(t, "--standby-cas")
+	initialCount, standby := m.getCacheStatus().ROACount, publishingMember{t, m.lab, m.lab.FindNode("ca:64502-standby")}
+	m.extendConfig("", "[[roa]]\nprefix = '10.2.0.128/25'")
+	require.NoError(t, m.reloadConfig())
+	m.waitForROACount(initialCount + 1)
+	m.waitForAlarm(standby.node, "config_differs")
+	require.NoError(t, supervisor.NewClient(m.lab).KillNodes(t.Context(), m.node))
+	testutil.WaitForSuccess(t, publicationTimeout, standby.checkActive)
+	require.Contains(t, m.waitForAlarm(standby.node, "config_differs").Text, "until a reload")
+	require.Equal(t, []uint32{64502}, listPublishedOrigins(m, netip.MustParsePrefix("10.2.0.128/25")))
+	require.NoError(t, standby.reloadConfig())
+	m.waitForROACount(initialCount)
 }

@@ -92,6 +92,9 @@ type Options struct {
 	// State is the last argument of SaveState, or zero.
 	State     State
 	SaveState func(State) error
+	// KeepsPublishedROAs makes the first SetROAs apply only to a point without ROAs, so that a standby
+	// with an outdated configuration makes no route invalid by taking over.
+	KeepsPublishedROAs bool
 	// PrepareIssuers, if set, runs before every read-back and may call SetIssuers.
 	PrepareIssuers func(context.Context) error
 	// IsCertificateSerial distinguishes the serials of Desired certificates from those of manifests and ROAs.

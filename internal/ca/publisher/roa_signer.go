@@ -36,6 +36,9 @@ type roaSigner struct {
 	*Publisher
 	// signed holds the objects of the last attempt, so that a retry does not sign them again.
 	signed objectSet
+	// keptPayloads, unless it is nil, is published in place of firstPayloads.
+	firstPayloads *[]Payload
+	keptPayloads  []Payload
 	// refusal names the quota that refusedPayloads exceed. They are not sent again before retryAt.
 	refusal         error
 	refusedPayloads *[]Payload
@@ -46,7 +49,7 @@ func (s *roaSigner) synchronizeROAs(ctx context.Context, payloads *[]Payload) er
 	if payloads == s.refusedPayloads && time.Now().Before(s.retryAt) {
 		return s.refusal
 	}
-	err := s.publishPayloads(ctx, *payloads)
+	err := s.publishPayloads(ctx, s.selectPayloads(payloads))
 	if refusal, isRefusal := errors.AsType[*publication.RefusalError](err); errors.Is(err, errQuotaExceeded) || isRefusal && refusal.Code == publication.CodeOtherError {
 		s.refusal, s.refusedPayloads, s.retryAt = err, payloads, time.Now().Add(model.Cycle(s.options.Cycle).FreshnessLimit())
 	}

@@ -105,6 +105,11 @@ func (c *Client) ReadPoint(ctx context.Context, knownObjects map[string][]byte) 
 	return point, err
 }
 
+// GetRoster returns the caller's enrolled routers.
+func (c *Client) GetRoster(ctx context.Context) (api.Roster, error) {
+	return callJSON[api.Roster](ctx, c, http.MethodGet, api.PathRoster, nil)
+}
+
 // PutRoster replaces the caller's enrolled routers.
 func (c *Client) PutRoster(ctx context.Context, routers []api.EnrolledRouter) error {
 	_, err := failover.Call(ctx, c.replicas, 0, func(ctx context.Context, attempt failover.Attempt) (api.Roster, error) {

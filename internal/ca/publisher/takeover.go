@@ -1,0 +1,72 @@
+package publisher
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"path"
+	"slices"
+
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+const alarmConfigDiffers = "config_differs"
+
+// CompareInputs raises an alarm if the repository holds other ROAs or routers than this Publisher would
+// write. It writes nothing, so a standby can call it instead of Run.
+func (p *Publisher) CompareInputs(ctx context.Context) error {
+	payloads, routers := p.roaPayloads.value.Load(), p.roster.value.Load()
+	if payloads == nil || routers == nil {
+		return nil
+	}
+	hashes, _, listErr := p.options.Client.List(ctx)
+	roster, err := p.options.Client.GetRoster(ctx)
+	if err := errors.Join(listErr, err); err != nil {
+		return err
+	}
+	published, configured := map[string]bool{}, map[string]bool{}
+	for uri := range hashes {
+		if publication.IsROA(uri) {
+			published[path.Base(uri)] = true
+		}
+	}
+	for _, content := range groupPayloads(*payloads) {
+		configured[content.name] = true
+	}
+	p.options.Alarms.Set(!maps.Equal(published, configured) || !slices.Equal(roster.Routers, *routers), alarmConfigDiffers, daemon.SeverityWarning,
+		"the routers or ROAs of this standby differ from those that the active CA has published")
+	return nil
+}
+
+// selectPayloads returns the published payloads in place of the first configured ones if the option
+// KeepsPublishedROAs is set.
+func (s *roaSigner) selectPayloads(configured *[]Payload) []Payload {
+	if s.firstPayloads == nil {
+		s.firstPayloads = configured
+		if s.options.KeepsPublishedROAs {
+			s.keptPayloads = listPayloads(s.point.Load().objects.selectROAs())
+		}
+	}
+	if configured != s.firstPayloads || slices.Equal(s.keptPayloads, *configured) {
+		s.keptPayloads = nil
+	}
+	s.options.Alarms.Set(s.keptPayloads != nil, alarmConfigDiffers, daemon.SeverityWarning,
+		"the configured ROAs differ from those of the previous CA, which stay published until a reload")
+	if s.keptPayloads != nil {
+		return s.keptPayloads
+	}
+	return *configured
+}
+
+func listPayloads(roas objectSet) (payloads []Payload) {
+	for _, file := range roas {
+		if roa, err := rpki.ParseROA(file.content); err == nil { // These bytes have parsed before.
+			for _, payload := range roa.Payloads {
+				payloads = append(payloads, Payload{rpki.ROAPrefix{Prefix: payload.GetPrefix(), MaxLength: payload.MaxLength}, payload.ASN})
+			}
+		}
+	}
+	return SortPayloads(payloads)
+}
