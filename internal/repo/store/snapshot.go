@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"weak"
 
 	"pathseal.example/pathseal/internal/node/durable"
 )
@@ -16,13 +17,30 @@ func formatSnapshotName(data []byte) string {
 	return fmt.Sprintf("%s%x", snapshotPrefix, sha256.Sum256(data))
 }
 
+// hashedSnapshot is the name of the snapshot whose bytes begin at firstByte.
+type hashedSnapshot struct {
+	firstByte weak.Pointer[byte]
+	length    int
+	name      string
+}
+
+// getSnapshotName does not hash the same slice twice, which would stop the Raft loop for 1 ms per MB.
+func (s *Store) getSnapshotName(data []byte) string {
+	last := s.lastHashed.Load()
+	if last == nil || last.firstByte.Value() != &data[0] || last.length != len(data) {
+		last = &hashedSnapshot{weak.Make(&data[0]), len(data), formatSnapshotName(data)}
+		s.lastHashed.Store(last)
+	}
+	return last.name
+}
+
 // WriteSnapshot stores data in a file named after its hash, unless that file exists. Calling it
 // in the background keeps the later SaveWrite of the same snapshot short.
 func (s *Store) WriteSnapshot(data []byte) (name string, err error) {
 	if len(data) == 0 {
 		return "", nil
 	}
-	name = formatSnapshotName(data)
+	name = s.getSnapshotName(data)
 	path := filepath.Join(s.directory, name)
 	if _, err := os.Stat(path); err == nil {
 		return name, durable.SyncDirectory(s.directory)

@@ -12,6 +12,7 @@ import (
 	"math"
 	"path/filepath"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -45,10 +46,11 @@ type metadata struct {
 
 // Store is an open data directory. Only WriteSnapshot is safe for concurrent use.
 type Store struct {
-	directory string
-	database  *bbolt.DB
-	fileID    string
-	saved     metadata
+	directory  string
+	database   *bbolt.DB
+	fileID     string
+	saved      metadata
+	lastHashed atomic.Pointer[hashedSnapshot]
 }
 
 // Open reads directory, which the caller has locked. A directory without a database is a blank disk.
