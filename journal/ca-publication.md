@@ -6,7 +6,7 @@ Figures are single runs on a shared 32-core machine at a load average of 200-480
 
 RFC 9286 asks for a new RSA key per manifest, and a rollover publishes twice.
 
-| `go test -bench . ./internal/ca` | Time | Published bytes |
+| `go test -bench . ./internal/ca/publisher` | Time | Published bytes |
 |---|---|---|
 | Generate an RSA-2048 key | 87 ms | |
 | Sign CRL and manifest, empty CRL | 4.9 ms | 2.2 kB |

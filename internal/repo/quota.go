@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"slices"
@@ -89,4 +90,16 @@ func (s *state) checkQuotas(asn uint32, nextObjects map[string][]byte, changes [
 		return err
 	}
 	return byteQuota.checkGrowth(previous.ByteCount, next.ByteCount, others.ByteCount)
+}
+
+// checkUploadQuota applies the byte quotas to uploads, which replicas hold beside the published ROAs.
+func (s *state) checkUploadQuota(asn uint32, uploaded map[string][]byte) error {
+	usage, otherBytes := measureROAFiles(uploaded), 0
+	for otherASN, other := range s.Publishers {
+		if otherASN != asn && other.Membership != membershipRevoked {
+			otherBytes += measureROAFiles(other.Upload.Objects).ByteCount
+		}
+	}
+	// A member can always replace what it has published.
+	return cmp.Or(usage.CheckQuota(), byteQuota.checkGrowth(measureROAFiles(s.getPublisher(asn).Objects).ByteCount, usage.ByteCount, otherBytes))
 }

@@ -37,7 +37,7 @@ func (s *writeServer) addUpload(request *http.Request, batch api.Upload) (struct
 		if merged.ID == owner.Upload.ID && len(merged.Objects) == len(owner.Upload.Objects) {
 			return nil, nil
 		}
-		if err := measureROAFiles(merged.Objects).CheckQuota(); err != nil {
+		if err := current.checkUploadQuota(asn, merged.Objects); err != nil {
 			return nil, httpapi.Errorf(http.StatusRequestEntityTooLarge, "%w", err)
 		}
 		return &command{Upload: &batch}, nil

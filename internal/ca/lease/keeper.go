@@ -159,7 +159,7 @@ func (k *Keeper) ConfirmRecovery() {
 }
 
 // Run requests the lease at intervals until ctx ends or it returns ErrRoleChanged.
-func (k *Keeper) Run(ctx context.Context, options Options) error {
+func (k *Keeper) Run(ctx context.Context, options Options) (err error) {
 	k.mutex.Lock()
 	k.options = options
 	k.mutex.Unlock()
@@ -168,7 +168,7 @@ func (k *Keeper) Run(ctx context.Context, options Options) error {
 	var provenKey crypto.Signer
 	var proof []byte
 	for {
-		request, err := k.buildRequest(), error(nil)
+		request := k.buildRequest()
 		if key := options.GetKey(); key != provenKey {
 			if proof, err = crypto.SignMessage(key, rand.Reader, request.EncodeProofInput(), crypto.SHA256); err != nil {
 				return err

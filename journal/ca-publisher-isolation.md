@@ -1,0 +1,61 @@
+# Keeping ROAs out of a revocation's way
+
+## Problem
+
+One goroutine signed ROAs, wrote the roster and published certificates, and all failed together. These are the
+results of the tests in `scenarios/` on the v0.1.0 binary:
+
+| Case | v0.1.0 |
+|---|---|
+| Certificate and ROA for one more prefix, then an emergency | No revocation within a minute |
+| 9,900 new ROAs, then a quarantine | Revoked only after the ROAs, in a test run of 50 s (3 s now) |
+| 34,000 origins | Accepted by `config check` |
+| `asn = 0` | Published for the CA's own AS |
+| One of seven prefixes leaves the certificate | All seven ROAs invalid, and not reissued |
+| A stopped CA's manifest expires | No alarm at the replicas |
+| 24 anonymous snapshot downloads that are never read | All accepted |
+| A command sent to another member's server | It received the requests |
+| A corrupt page in `replica.db` | A stack trace |
+
+## Publishing a large set
+
+A manifest lists ROAs and router certificates together, so some step is shared. The options:
+
+| Option | Verdict |
+|---|---|
+| Sign in the background, publish in one query | A query of 20 MB or more is ahead of the member's own revocation, and one log entry of that size is ahead of everyone's. |
+| Publish in small deltas | A partial set makes routes invalid: a covering ROA can precede a more specific one, and two origins of one prefix have no safe order. |
+| Upload batches that stay invisible, then publish them by reference | Chosen. The shared step carries only a manifest and a CRL. |
+
+The first two were rejected by reasoning, not built. The replica splits a standard client's large query in the same way.
+After a failed publication the read-back omits the ROAs if their hash is unchanged, so a refused set does not
+cost the next revocation a full download.
+
+RESULTS
+
+## One prefix per ROA
+
+RFC 9455 recommends it. For 950,000 prefixes it would mean about 1.7 GB in every cache (1.8 KB each), and
+manifests above the 4 MB that validators accept. So only sets of up to 256 payloads are split completely; larger ones
+keep about 256 objects, and their CA reissues the affected one when its next lease renewal shows a new certificate.
+That leaves a gap of seconds for a large member, which the manual states. Closing it needs the trust anchor to announce
+a removal to the member first.
+
+## Quotas
+
+A quota per member cannot protect the caches' limit of 4,194,304 payloads, because one member must be able to hold
+950,000. A single shared pool lets three members lock out the rest, hence the part reserved for small members.
+Two concurrent publications can each pass the check, and v0.1.0 accepted anything, so the cache also drops the
+largest members' ROAs, where it used to drop everyone's.
+
+Exempting every publication that revokes something from the rate limit was the first idea. A member could then swap one
+certificate for another without end. Only a net reduction is exempt; swaps have a limit of their own.
+
+The CRL filled up with the certificates of replaced ROAs, which last a year. They now get entries only below
+20,000, since a validator never reads an object that the manifest omits.
+
+## What failed
+
+Once the validator refused a falling thisUpdate, a test of a new epoch failed in at least 3 of 42 runs. A burst of publications
+had moved thisUpdate a second ahead, and the empty repository held no manifest to continue from. The value is now part of
+the publisher's state.
