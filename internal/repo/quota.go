@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"sync"
 
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -62,8 +64,32 @@ func isOtherObject(uri string) bool {
 	return !slices.Contains([]string{rpki.ROAExtension, rpki.ManifestExtension, rpki.CRLExtension}, path.Ext(uri))
 }
 
+// usageCache remembers each member's ROA usage, so that a publication does not count every other member's payloads.
+// It is safe for concurrent use.
+type usageCache struct {
+	// entries maps an ASN to a usageEntry.
+	entries sync.Map
+}
+
+type usageEntry struct {
+	position model.Position
+	usage    publication.ROAUsage
+}
+
+func (c *usageCache) getUsage(current *state, asn uint32) publication.ROAUsage {
+	owner := current.getPublisher(asn)
+	position := model.Position{Epoch: current.Position.Epoch, Serial: owner.LastSerial}
+	stored, _ := c.entries.Load(asn)
+	entry, _ := stored.(usageEntry)
+	if entry.position != position {
+		entry = usageEntry{position, measureROAs(owner.Objects)}
+		c.entries.Store(asn, entry)
+	}
+	return entry.usage
+}
+
 // checkQuotas refuses only growth, and never that of a manifest or CRL, so it cannot refuse a revocation.
-func (s *state) checkQuotas(asn uint32, nextObjects map[string][]byte, changes []publication.Change) error {
+func (c *usageCache) checkQuotas(s *state, asn uint32, nextObjects map[string][]byte, changes []publication.Change) error {
 	previousObjects := s.getPublisher(asn).Objects
 	previousCount, previousBytes := measureFiles(previousObjects, isOtherObject)
 	count, byteCount := measureFiles(nextObjects, isOtherObject)
@@ -74,14 +100,14 @@ func (s *state) checkQuotas(asn uint32, nextObjects map[string][]byte, changes [
 	if !slices.ContainsFunc(changes, publication.Change.PublishesROA) {
 		return nil
 	}
-	previous, next := measureROAs(previousObjects), measureROAs(nextObjects)
+	previous, next := c.getUsage(s, asn), measureROAs(nextObjects)
 	if err := next.CheckQuota(); err != nil {
 		return err
 	}
 	var others publication.ROAUsage
 	for otherASN, other := range s.Publishers {
 		if otherASN != asn && other.Membership != membershipRevoked {
-			usage := measureROAs(other.Objects)
+			usage := c.getUsage(s, otherASN)
 			others.PayloadCount += usage.PayloadCount
 			others.ByteCount += usage.ByteCount
 		}

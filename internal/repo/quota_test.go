@@ -55,7 +55,7 @@ func TestLargeMembersLeaveRoomForSmallOnesAndForRevocations(t *testing.T) {
 		current.Publishers[1+asn] = &publisher{Objects: listROAFiles(1_100_000)}
 	}
 	checkObjects := func(asn uint32, next objectMap) error {
-		return current.checkQuotas(asn, next, publication.DiffObjects(current.getPublisher(asn).Objects, next))
+		return new(usageCache).checkQuotas(current, asn, next, publication.DiffObjects(current.getPublisher(asn).Objects, next))
 	}
 	require.NoError(t, checkObjects(firstASN, listROAFiles(50_000)))
 	require.ErrorContains(t, checkObjects(firstASN, listROAFiles(60_000)), "the federation's quota")

@@ -48,6 +48,7 @@ type replica struct {
 	reports         *report.Server
 	events          chan func()
 	view            atomic.Pointer[replicaView]
+	usages          usageCache
 	rates           writeRates
 	isDiskFailing   atomic.Bool
 	// proposals maps a command's RequestID to the chan bool that receives whether it was applied.

@@ -121,7 +121,7 @@ func (s *writeServer) buildPublication(current *state, asn uint32, changes []pub
 	}
 	nextObjects := copyMap(owner.Objects)
 	publication.ApplyChanges(nextObjects, proposal.Publication.Changes)
-	if err := current.checkQuotas(asn, nextObjects, proposal.Publication.Changes); err != nil {
+	if err := s.replica.usages.checkQuotas(current, asn, nextObjects, proposal.Publication.Changes); err != nil {
 		return nil, newRefusal(publication.CodeOtherError, "%v", err)
 	}
 	if hasUpload && !proposal.Publication.referToUpload(owner, nextObjects) {
