@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca/lease"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/node/api"
@@ -106,5 +107,14 @@ func (n *node) runStandby(ctx context.Context) error {
 		httpapi.WriteError(writer, httpapi.Errorf(http.StatusConflict, "%s", describeStandby()))
 	})
 	n.setReloadHook(func(*memberSettings) error { return nil })
-	return n.daemon.Run(ctx, n.runLease, n.keyRollover.runSteps)
+	n.wasStandby = true
+	return n.daemon.Run(ctx, n.compareWithActive, n.runLease, n.keyRollover.runSteps)
+}
+
+// compareWithActive checks once per cycle that the standby has the configuration of the active CA.
+func (n *node) compareWithActive(ctx context.Context) error {
+	for clock.Sleep(ctx, n.settings.Cycle.Duration()) {
+		_ = n.publisher.CompareInputs(ctx) // runLease raises the alarm for an unreachable repository.
+	}
+	return nil
 }

@@ -33,6 +33,8 @@ type process struct {
 	keys  *keyRing
 	// wasActive means that the process has held the lease.
 	wasActive atomic.Bool
+	// wasStandby means that it has waited for another process's lease.
+	wasStandby bool
 }
 
 // node is what the trust anchor and a member share, for one period as active or as standby CA.
@@ -113,6 +115,7 @@ func (n *node) openPublisher() error {
 		Client: n.repository, Issuer: files.issuer, Cycle: cycle, ManifestLifetime: n.settings.ManifestLifetime.Duration(),
 		ReadBackInterval: max(rollover.ReadBackCycles*cycle, time.Minute), Alarms: n.daemon.Alarms, State: state, SaveState: file.saveState,
 		PrepareIssuers:      n.keys.refreshIssuers,
+		KeepsPublishedROAs:  n.wasStandby,
 		IsCertificateSerial: func(serial string) bool { return n.settings.TrustAnchor || extractSerialTag(serial) != "" },
 	})
 	n.setROAsAndRoster(files)

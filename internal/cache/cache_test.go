@@ -59,7 +59,7 @@ func TestRefreshRequestsAreRateLimitedAndNotLost(t *testing.T) {
 	})
 }
 
-func TestFieldCase10MalformedObjectIsRejectedAlone(t *testing.T) {
+func TestMalformedObjectIsRejectedAlone(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *cacheFixture) {
 		f.members[0].files["malformed.cer"] = []byte{0x30, 0x03, 0x02}
 		f.publishPoint(f.members[0].reissueManifest(testLifetime))
@@ -69,7 +69,7 @@ func TestFieldCase10MalformedObjectIsRejectedAlone(t *testing.T) {
 	})
 }
 
-func TestFieldCase11InconsistentPointDegradesOnlyItsNetwork(t *testing.T) {
+func TestInconsistentPointDegradesOnlyItsNetwork(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *cacheFixture) {
 		f.startCache(true)
 		before := f.expectKeysAfter(time.Second, f.keys[:]...)
@@ -88,7 +88,7 @@ func TestFieldCase11InconsistentPointDegradesOnlyItsNetwork(t *testing.T) {
 	})
 }
 
-func TestFieldCase11InconsistentFetchIsRetriedOnAnotherReplica(t *testing.T) {
+func TestInconsistentFetchIsRetriedOnAnotherReplica(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *cacheFixture) {
 		f.startCache(true)
 		member := f.members[0]
@@ -100,7 +100,7 @@ func TestFieldCase11InconsistentFetchIsRetriedOnAnotherReplica(t *testing.T) {
 	})
 }
 
-func TestFieldCase11ExcessROAsDoNotHoldBackRevocation(t *testing.T) {
+func TestExcessROAsDoNotHoldBackRevocation(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *cacheFixture) {
 		f.publisher.maxROACount = 1
 		object := f.members[0].files["a.roa"]
@@ -133,7 +133,7 @@ func TestEachProblemCausesOneRefetch(t *testing.T) {
 	}
 }
 
-func TestFieldCase12NoDataUntilTrustAnchorValidates(t *testing.T) {
+func TestNoDataUntilTrustAnchorValidates(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *cacheFixture) {
 		files := maps.Clone(f.anchor.files)
 		clear(f.anchor.files)
@@ -161,7 +161,7 @@ func TestTrustAnchorThatDoesNotMatchTALYieldsNoData(t *testing.T) {
 	})
 }
 
-func TestFieldCase15KeyLeavesAtManifestExpiryWhileReadIsBlocked(t *testing.T) {
+func TestKeyLeavesAtManifestExpiryWhileReadIsBlocked(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *cacheFixture) {
 		f.publishPoint(f.members[0].reissueManifest(15*time.Minute + 30*time.Second))
 		f.publishPoint(f.anchor.reissueManifest(20 * time.Minute))
@@ -173,7 +173,7 @@ func TestFieldCase15KeyLeavesAtManifestExpiryWhileReadIsBlocked(t *testing.T) {
 	})
 }
 
-func TestFieldCase16FailedReadRenewsNothingAndIsRetried(t *testing.T) {
+func TestFailedReadRenewsNothingAndIsRetried(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *cacheFixture) {
 		f.startCache(false)
 		before := f.expectKeysAfter(time.Second, f.keys[:]...)
@@ -190,7 +190,7 @@ func TestFieldCase16FailedReadRenewsNothingAndIsRetried(t *testing.T) {
 	})
 }
 
-func TestFieldCase17SlowReadsDoNotShiftSchedule(t *testing.T) {
+func TestSlowReadsDoNotShiftSchedule(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *cacheFixture) {
 		f.setSyncFault(testCycle*8/10, nil)
 		startedAt := time.Now()
@@ -203,7 +203,7 @@ func TestFieldCase17SlowReadsDoNotShiftSchedule(t *testing.T) {
 	})
 }
 
-func TestFieldCase18EachStartHasNewSessionID(t *testing.T) {
+func TestEachStartHasNewSessionID(t *testing.T) {
 	directory, logger, used := t.TempDir(), slog.New(slog.DiscardHandler), map[uint16]bool{}
 	for range 5 {
 		used[testutil.Must(allocateSessionID(directory, logger))] = true

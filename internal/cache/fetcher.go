@@ -7,6 +7,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/base/retry"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/rpki/rrdp"
@@ -57,11 +58,11 @@ func (f *fetcher) runReads(ctx context.Context) {
 
 // retryUntilSuccess reports false if ctx ends first. The delay between attempts is at most 0.1 cycle.
 func (f *fetcher) retryUntilSuccess(ctx context.Context, attempt func(context.Context) error) bool {
-	for delay := time.Duration(0); clock.Sleep(ctx, delay); {
+	backOff := retry.NewBackOff(min(model.Cycle(f.cycle).PollInterval(), 5*time.Second))
+	for delay := time.Duration(0); clock.Sleep(ctx, delay); delay = backOff.NextBackOff() {
 		if attempt(ctx) == nil {
 			return true
 		}
-		delay = min(delay+delay/4+25*time.Millisecond, f.cycle/10, 5*time.Second)
 	}
 	return false
 }

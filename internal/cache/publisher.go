@@ -75,7 +75,12 @@ func (p *publisher) applyUpdate(update *rrdp.Update) error {
 // validateAndPublish requires p.mutex. update is nil if only time has passed. A read without a valid
 // trust anchor renews neither position nor age, so that routers prefer any cache that does validate.
 func (p *publisher) validateAndPublish(update *rrdp.Update) {
+	// Routers refuse a response with too many payloads, and the revocations in it as well.
+	p.validator.LimitROAs(p.maxROACount)
 	p.result = p.validator.Validate(time.Now())
+	excluded := p.validator.ListExcludedCAs()
+	p.alarms.Set(len(excluded) > 0, alarmROALimit, daemon.SeverityCritical,
+		fmt.Sprintf("the repository has more than %d ROA payloads; those of the CAs with the SKIs %q are not served", p.maxROACount, excluded))
 	if problems := p.result.Problems; len(problems) > 0 {
 		p.alarms.Raise(alarmValidationProblems, daemon.SeverityWarning,
 			fmt.Sprintf("%d objects or CAs failed validation; the first is %s: %s", len(problems), problems[0].URI, problems[0].Reason))
@@ -95,24 +100,12 @@ func (p *publisher) validateAndPublish(update *rrdp.Update) {
 		data.Keys = convertKeys(p.result.RouterKeys)
 	}
 	if p.result.ROAsChanged || data.ROAs == nil {
-		data.ROAs = p.selectROAs(data.ROAs)
+		data.ROAs = convertROAs(p.result.ROAs)
 	}
 	data.DegradedASNs = p.result.DegradedASNs[:min(len(p.result.DegradedASNs), rtr.MaxListLength)]
 	p.server.Publish(data)
 	close(p.published)
 	p.published = make(chan struct{})
-}
-
-// selectROAs keeps the previous table while the result exceeds what routers accept. They would
-// refuse the whole response, so one member's ROAs could hold back every other member's revocations.
-func (p *publisher) selectROAs(previous *roa.Table) *roa.Table {
-	isOversize := len(p.result.ROAs) > p.maxROACount
-	p.alarms.Set(isOversize, alarmROALimit, daemon.SeverityCritical,
-		fmt.Sprintf("ROA changes are not served: the repository has %d payloads; the limit is %d", len(p.result.ROAs), p.maxROACount))
-	if isOversize {
-		return cmp.Or(previous, &roa.Table{})
-	}
-	return convertROAs(p.result.ROAs)
 }
 
 func convertKeys(validated []rpki.RouterKey) []rtr.Key {
@@ -160,10 +153,10 @@ func (p *publisher) waitForData(ctx context.Context, condition func(*rtr.Data) b
 // It wakes at least every 0.1 cycle, because timers do not follow steps of the wall clock.
 func (p *publisher) runTimer(ctx context.Context) {
 	for startedAt := clock.Now(); ctx.Err() == nil; {
-		p.alarms.Set(p.getState() != stateFresh && clock.Now()-startedAt >= 2*p.cycle, alarmViewStale, daemon.SeverityCritical,
+		p.alarms.Set(p.getState() != stateFresh && clock.Now()-startedAt >= model.Cycle(p.cycle).FreshnessLimit(), alarmViewStale, daemon.SeverityCritical,
 			"no quorum-confirmed repository read has been validated for two cycles")
 		result, published := p.getResult()
-		delay := p.cycle / 10
+		delay := model.Cycle(p.cycle).PollInterval()
 		if !result.NextValidationAt.IsZero() {
 			delay = min(delay, time.Until(result.NextValidationAt))
 		}

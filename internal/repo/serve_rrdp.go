@@ -56,10 +56,11 @@ func (c *responseCache) getLatest(r *replica, epoch uint64, build func(*state) (
 type rrdpServer struct {
 	replica                   *replica
 	notification, attestation responseCache
+	downloads                 *downloadLimiter
 }
 
 func registerRRDPRoutes(mux *httpapi.Mux, r *replica) {
-	server := &rrdpServer{replica: r}
+	server := &rrdpServer{replica: r, downloads: newDownloadLimiter()}
 	for path, handler := range map[string]errorHandler{
 		api.PathTrustAnchor:  server.serveTrustAnchor,
 		api.PathNotification: server.serveNotification,
@@ -115,16 +116,14 @@ func (s *rrdpServer) newFileHandler(build func(*state, uint64) *rrdp.Document) e
 		if err != nil {
 			return err
 		}
-		var document *rrdp.Document
-		if serial, err := strconv.ParseUint(request.PathValue("serial"), 10, 64); err == nil && request.PathValue("session") == view.state.SessionID {
-			document = build(view.state, serial)
-		}
-		if document == nil {
-			return httpapi.Errorf(http.StatusNotFound, "the history has no file %.200q", request.URL.Path)
-		}
 		writer.Header().Set("Cache-Control", "max-age=86400, immutable")
-		writeDocument(writer, document)
-		return nil
+		return s.downloads.serveDocument(writer, request, func() *rrdp.Document {
+			serial, err := strconv.ParseUint(request.PathValue("serial"), 10, 64)
+			if err != nil || request.PathValue("session") != view.state.SessionID {
+				return nil
+			}
+			return build(view.state, serial)
+		})
 	}
 }
 
@@ -143,8 +142,7 @@ func (s *rrdpServer) serveUpdate(writer http.ResponseWriter, request *http.Reque
 	writer.Header().Set(api.HeaderTrustHash, current.Trust.formatHash())
 	cursor := rrdp.ParseCursor(request.URL.Query())
 	s.detectRollback(request, cursor.Position, current.Position)
-	writeDocument(writer, current.buildUpdate(cursor))
-	return nil
+	return s.downloads.serveDocument(writer, request, func() *rrdp.Document { return current.buildUpdate(cursor) })
 }
 
 // detectRollback raises an alarm if one of the federation's own nodes has seen a position after the

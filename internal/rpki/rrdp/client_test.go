@@ -109,7 +109,7 @@ func (r *scriptedRepository) requireRejected(response scriptedResponse) {
 	}
 }
 
-func TestFieldCase01ClientRejectsOlderPosition(t *testing.T) {
+func TestClientRejectsOlderPosition(t *testing.T) {
 	r := startRepository(t, 1)
 	r.requireRejected(r.newResponse(identity.RoleRepo, 4, "", "older"))
 }
@@ -122,7 +122,7 @@ func TestClientRejectsInvalidAttestation(t *testing.T) {
 	r.requireRejected(response)
 }
 
-func TestFieldCase03MutatedDeltaLoadsSnapshot(t *testing.T) {
+func TestMutatedDeltaLoadsSnapshot(t *testing.T) {
 	for serial, oldCRL := range map[uint64]string{5: "initial", 6: "never mirrored"} {
 		r := startRepository(t, 1)
 		r.responses <- r.newResponse(identity.RoleRepo, serial, oldCRL, "mutated")
@@ -133,7 +133,7 @@ func TestFieldCase03MutatedDeltaLoadsSnapshot(t *testing.T) {
 	}
 }
 
-func TestFieldCase16TruncatedRevocationIsAppliedByNextSync(t *testing.T) {
+func TestTruncatedRevocationIsAppliedByNextSync(t *testing.T) {
 	r := startRepository(t, 1)
 	complete := r.newResponse(identity.RoleRepo, 6, "initial", "revocation")
 	truncated := complete
@@ -143,7 +143,7 @@ func TestFieldCase16TruncatedRevocationIsAppliedByNextSync(t *testing.T) {
 	r.requireCRL("revocation")
 }
 
-func TestFieldCase17TricklingReplicaDoesNotDelayRevocation(t *testing.T) {
+func TestTricklingReplicaDoesNotDelayRevocation(t *testing.T) {
 	r := startRepository(t, 2)
 	complete := r.newResponse(identity.RoleRepo, 6, "initial", "revocation")
 	trickled := complete
