@@ -15,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/lab/scenario"
 	"pathseal.example/pathseal/internal/lab/supervisor"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -102,6 +103,29 @@ func TestTakeoverAtEachMilestoneOfARolloverKeepsThePromises(t *testing.T) {
 	})
 }
 
+// holdNodeFault pauses or crashes nodes through "lab fault", so that the audit knows, until undo is called.
+func holdNodeFault(t *testing.T, lab *inventory.Inventory, faultType string, nodes ...*inventory.Node) (undo func()) {
+	var commands []*exec.Cmd
+	for _, node := range nodes {
+		command := exec.CommandContext(t.Context(), labtest.GetBinary(t), "lab", "fault", lab.Directory, faultType, "--node", node.ID, "--duration", "100")
+		require.NoError(t, command.Start())
+		commands = append(commands, command)
+		testutil.WaitUntil(t, publicationTimeout, node.ID+" has stopped", func() bool {
+			return slices.ContainsFunc(supervisor.NewClient(lab).GetStatus(t.Context()), func(status supervisor.NodeStatus) bool {
+				return status.ID == node.ID && status.State != supervisor.StateRunning
+			})
+		})
+	}
+	return func() {
+		for _, command := range commands {
+			require.NoError(t, command.Process.Signal(os.Interrupt))
+		}
+		for _, command := range commands {
+			_ = command.Wait() // The error is the interrupt.
+		}
+	}
+}
+
 // No milestone marks these phases, so the test holds the rollover in them.
 func TestTakeoverDuringSwitchAndRevokeKeepsThePromises(t *testing.T) {
 	active := startPublishingMember(t, "--standby-cas", "--hold-time", "90s")
@@ -124,16 +148,16 @@ func TestTakeoverDuringSwitchAndRevokeKeepsThePromises(t *testing.T) {
 				return lab.Get(t.Context(), authority.node, api.PathRollovers+"/"+step.request.ID, &rollover) == nil && rollover.Phase == phase
 			})
 		}
-		require.NoError(t, client.PauseNodes(t.Context(), step.pausedNodes...))
+		resumeNodes := holdNodeFault(t, lab, scenario.TypePause, step.pausedNodes...)
 		waitForPhase(active, step.phase)
-		require.NoError(t, client.KillNodes(t.Context(), active.node))
-		require.NoError(t, client.ResumeNodes(t.Context(), step.pausedNodes...))
+		restartCA := holdNodeFault(t, lab, scenario.TypeCrash, active.node)
+		resumeNodes()
 		testutil.WaitForSuccess(t, publicationTimeout, standby.checkActive)
 		waitForPhase(standby, api.PhaseDone)
 		var keys []api.Key
 		require.NoError(t, lab.Get(t.Context(), standby.node, api.PathKeys, &keys))
 		requireKeyIsRevoked(t, keys, oldSKI)
-		require.NoError(t, client.StartNodes(t.Context(), active.node))
+		restartCA()
 		testutil.Must(client.WaitForConvergence(t.Context()))
 		active, standby = standby, active
 	}

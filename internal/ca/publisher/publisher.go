@@ -120,8 +120,10 @@ type Publisher struct {
 	isReadBackNeeded atomic.Bool
 	publicationCount atomic.Uint64
 
-	// state belongs to the goroutine of synchronizePoint.
+	// The remaining fields belong to the goroutine of synchronizePoint.
 	state State
+	// lostROAs are the previous epoch's ROAs, if they are few enough to be restored with the certificates.
+	lostROAs objectSet
 }
 
 // New returns a Publisher that writes nothing before Run.

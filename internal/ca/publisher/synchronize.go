@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"math/big"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -36,7 +38,7 @@ func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFu
 		}
 	}
 	desired := p.GetDesired()
-	if err := p.publishObjects(ctx, desired, p.point.Load().objects.selectROAs(), 0); err != nil {
+	if err := p.publishCertificates(ctx, desired); err != nil {
 		return 0, fmt.Errorf("publish: %w", err)
 	}
 	desired.Acknowledge(ctx, p.point.Load().position)
@@ -47,6 +49,20 @@ func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFu
 		}
 	}
 	return min(time.Until(p.computeReissueTime()), time.Minute), nil
+}
+
+// publishCertificates publishes desired with the ROAs that are already published, or else with lostROAs.
+func (p *Publisher) publishCertificates(ctx context.Context, desired *Desired) error {
+	if p.lostROAs == nil {
+		return p.publishObjects(ctx, desired, p.point.Load().objects.selectROAs(), 0)
+	}
+	err := p.publishObjects(ctx, desired, p.lostROAs, 0)
+	// Status 409 means that the lease has not yet been granted in the new epoch.
+	if httpapi.GetStatus(err) != http.StatusConflict {
+		p.lostROAs = nil
+		p.roaPayloads.notifyConsumer()
+	}
+	return err
 }
 
 // computeReissueTime returns when the manifests and CRLs must be replaced.
@@ -94,6 +110,10 @@ func (p *Publisher) readBack(ctx context.Context) (ReadBack, error) {
 		if p.state.Revocations.HasCertificate(file.certificate) { // The repository has lost the publication that replaced it.
 			point.objects[name] = object{content: file.content}
 		}
+	}
+	if roas := previous.objects.selectROAs(); len(roas) > 0 && point.readEpoch != previous.readEpoch &&
+		len(publication.SplitUpload(roas.subtractObjects(point.objects).listContents(""))) == 1 {
+		p.lostROAs = roas
 	}
 	p.storePoint(point)
 	p.notifyWriters(previous, &point)
