@@ -46,4 +46,7 @@ machine would have kept every upgraded CA from publishing. `PATHSEAL_PREVIOUS_BI
 - Before routers checked the lease, the takeover scenario broke P2 in one of its first two runs. A partition
   delayed an acknowledgement to the old holder by 3.6 s. It then delivered that key, which the new holder had
   revoked as undelivered. Fencing at the repository alone is not enough.
+- With real 10-minute cycles, `rollover start --emergency --wait` a second after the active CA was killed finished
+  in 58 s. But just after `ca takeover` it failed: the old holder still called itself active for up to 10 s, and the
+  command took the first such answer. It now compares lease IDs, and a refused write makes a CA check its lease at once.
 - Against v0.1.0, `TestRepositoryRefusesASupersededCA` fails because the superseded writes succeed.

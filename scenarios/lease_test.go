@@ -84,8 +84,8 @@ func TestEmergencyFinishesOnTheStandbyWhileTheFirstCAIsDead(t *testing.T) {
 	require.NoError(t, client.ResumeNodes(t.Context(), m.node))
 	m.waitForAlarm(m.node, "ca_superseded")
 	runAsOperator(nil, "ca", "takeover")
-	m.waitForAlarm(standby, "ca_superseded")
 	runAsOperator(&rollover, "rollover", "start", "r4", "--wait")
+	m.waitForAlarm(standby, "ca_superseded")
 	var leases []api.LeaseStatus
 	runAsOperator(&leases, "ca", "status")
 	require.Equal(t, []string{api.LeaseActive, api.LeaseStandby}, []string{leases[0].State, leases[1].State})

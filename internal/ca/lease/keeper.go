@@ -43,6 +43,7 @@ type State struct {
 type Repository interface {
 	RequestLease(context.Context, api.LeaseRequest) (api.LeaseResponse, error)
 	SetLease(api.LeaseID)
+	WatchConflicts() <-chan struct{}
 }
 
 // Options configures one Run.
@@ -193,6 +194,7 @@ func (k *Keeper) Run(ctx context.Context, options Options) (err error) {
 		select {
 		case <-time.After(delay):
 		case <-k.requested:
+		case <-options.Repository.WatchConflicts():
 		case <-ctx.Done():
 		}
 	}

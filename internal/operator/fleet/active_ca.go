@@ -19,6 +19,8 @@ import (
 const (
 	// siblingTimeout is how long the other CAs of a network may take to answer after the first one.
 	siblingTimeout = 2 * time.Second
+	// successorTimeout replaces it after an active CA, which may not yet know that another has taken over.
+	successorTimeout = 500 * time.Millisecond
 	// takeoverTimeout outlasts the longest lease.
 	takeoverTimeout      = 2 * time.Minute
 	takeoverPollInterval = 100 * time.Millisecond
@@ -80,20 +82,20 @@ func isConfirmedActive(status api.LeaseStatus) bool {
 func (g *caGroup) selectActive(ctx context.Context) (*Endpoint, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	startTimeout := sync.OnceFunc(func() { time.AfterFunc(siblingTimeout, cancel) })
 	statuses, failures := make([]api.LeaseStatus, len(g.endpoints)), make([]error, len(g.endpoints))
 	visitConcurrently(g.endpoints, func(index int, endpoint *Endpoint) {
 		statuses[index], failures[index] = g.fetchLease(ctx, endpoint)
 		if isConfirmedActive(statuses[index]) {
-			cancel()
+			time.AfterFunc(successorTimeout, cancel)
 		} else if statuses[index].State != "" {
-			startTimeout()
+			time.AfterFunc(siblingTimeout, cancel)
 		}
 	})
 	var unconfirmed *Endpoint
+	latest := slices.MaxFunc(statuses, func(x, y api.LeaseStatus) int { return x.Compare(y.LeaseID) })
 	for index, status := range statuses {
 		switch endpoint := g.endpoints[index]; {
-		case isConfirmedActive(status):
+		case isConfirmedActive(status) && status.LeaseID == latest.LeaseID:
 			return endpoint, nil
 		case status.State == api.LeaseStandby && status.Error == "":
 			failures[index] = fmt.Errorf("%w: %s reports the holder %s", errTakeoverPending, endpoint, status.Holder)

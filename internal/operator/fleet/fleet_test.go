@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -76,12 +77,13 @@ func TestCertificateDeterminesTheIdentityOfADaemon(t *testing.T) {
 	require.ErrorContains(t, err, "no trust anchor")
 }
 
-func TestListsComeFromTheActiveCABesideADeadOneAndAStandby(t *testing.T) {
+func TestListsComeFromTheLatestHolderBesideADeadCAAndAStandby(t *testing.T) {
 	credentials := identitytest.NewFederation(t).IssueCredentials(64500, identity.RoleCA, "ca")
 	servers := []string{openListener(t).Addr().String()}
-	for _, state := range []string{api.LeaseStandby, api.LeaseActive} {
+	for index, state := range []string{api.LeaseStandby, api.LeaseActive, api.LeaseActive} {
 		servers = append(servers, serveResponses(t, credentials, map[string]any{
-			daemon.HealthPath: daemon.Health{}, api.PathLease: api.LeaseStatus{State: state}, api.PathRollovers: []api.RolloverStatus{{Router: state}},
+			daemon.HealthPath: daemon.Health{}, api.PathLease: api.LeaseStatus{State: state, LeaseID: api.LeaseID{Counter: uint64(index)}},
+			api.PathRollovers: []api.RolloverStatus{{Router: fmt.Sprint(index)}},
 		}).Addr().String())
 	}
 	daemons, err := OpenServers(servers, credentials, time.Hour)
@@ -89,5 +91,5 @@ func TestListsComeFromTheActiveCABesideADeadOneAndAStandby(t *testing.T) {
 	defer daemons.Close()
 	rows, err := QueryList[api.RolloverStatus](t.Context(), daemons, IsMemberCA, api.PathRollovers)
 	require.NoError(t, err)
-	require.Equal(t, []api.RolloverStatus{{Router: api.LeaseActive}}, rows)
+	require.Equal(t, []api.RolloverStatus{{Router: "2"}}, rows)
 }

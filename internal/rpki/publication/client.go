@@ -28,6 +28,7 @@ type Client struct {
 	replicas    *failover.Group
 	// lease is nil for a client that writes without one.
 	lease          atomic.Pointer[api.LeaseID]
+	conflicts      chan struct{}
 	recordSequence atomic.Uint64
 }
 
@@ -35,6 +36,7 @@ type Client struct {
 func NewClient(credentials *identity.Credentials, replicas []string, cycle time.Duration) *Client {
 	return &Client{
 		credentials: credentials,
+		conflicts:   make(chan struct{}, 1),
 		http:        httpapi.NewClient(credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo)),
 		replicas:    failover.NewGroup(replicas, cycle),
 	}

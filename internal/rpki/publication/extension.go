@@ -83,6 +83,9 @@ func (c *Client) UploadROAs(ctx context.Context, uploadID uint64, batch map[stri
 // SetLease makes every later write carry lease.
 func (c *Client) SetLease(lease api.LeaseID) { c.lease.Store(&lease) }
 
+// WatchConflicts returns a channel that is signalled when a write is refused, possibly for an outdated lease.
+func (c *Client) WatchConflicts() <-chan struct{} { return c.conflicts }
+
 // RequestLease acquires or renews the lease of the caller's network.
 func (c *Client) RequestLease(ctx context.Context, request api.LeaseRequest) (api.LeaseResponse, error) {
 	return callJSON[api.LeaseResponse](ctx, c, http.MethodPost, api.PathLease, request)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/failover"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -43,6 +44,9 @@ func (c *Client) sendRequest(ctx context.Context, attempt failover.Attempt, meth
 	}
 	defer func() { _ = response.Body.Close() }()
 	body, err := ReadMessage(attempt.TrackProgress(response.Body))
+	if response.StatusCode == http.StatusConflict {
+		notify.Send(c.conflicts)
+	}
 	if err == nil && response.StatusCode != http.StatusOK {
 		err = parseFailure(response.StatusCode, body)
 	}
