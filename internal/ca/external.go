@@ -26,7 +26,7 @@ import (
 const commandTimeout = 2 * time.Minute
 
 func (m *member) handleKeyEnrolment(request *http.Request, input api.KeyEnrolment) (result api.EnrolledKey, err error) {
-	publicKey, err := parseRouterRequest(input.Request)
+	publicKey, err := ParseRouterRequest(input.Request)
 	if err != nil {
 		return result, httpapi.Errorf(http.StatusBadRequest, "certification request: %v", err)
 	}
@@ -126,7 +126,7 @@ func (m *member) runRouterCommands(ctx context.Context, router *managedRouter, l
 }
 
 func (m *member) enrolCommandOutput(router *managedRouter, output []byte, now time.Time) error {
-	publicKey, err := parseRouterRequest(string(output))
+	publicKey, err := ParseRouterRequest(string(output))
 	if err == nil && router.machine.NeedsKey() {
 		_, err = m.enrolKey(router, publicKey, now)
 	}

@@ -70,15 +70,15 @@ func certifyRouterKey(issuer *rpki.Issuer, publicKey *ecdsa.PublicKey, asn uint3
 	return convertCertificate(certificate)
 }
 
-// parseRouterRequest returns the key of a PKCS #10 request that uses the algorithms of RFC 8608 and
+// ParseRouterRequest returns the key of a PKCS #10 request that uses the algorithms of RFC 8608 and
 // proves possession. The certificate takes neither the subject nor an extension from it (RFC 8209 3.2).
-func parseRouterRequest(text string) (*ecdsa.PublicKey, error) {
+func ParseRouterRequest(text string) (*ecdsa.PublicKey, error) {
 	if len(text) > api.MaxKeyRequestBytes {
 		return nil, fmt.Errorf("exceeds the limit of %d bytes", api.MaxKeyRequestBytes)
 	}
 	block, rest := pem.Decode([]byte(text))
 	if next, _ := pem.Decode(rest); block == nil || next != nil || !strings.HasSuffix(block.Type, "CERTIFICATE REQUEST") {
-		return nil, errors.New(`expected one PEM block "CERTIFICATE REQUEST"; "openssl req -inform DER" converts a binary request`)
+		return nil, errors.New(`expected one PEM block "CERTIFICATE REQUEST" with LF or CRLF line endings; "openssl req -inform DER" converts a binary request`)
 	}
 	request, err := x509.ParseCertificateRequest(block.Bytes)
 	if err != nil {

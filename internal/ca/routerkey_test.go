@@ -24,7 +24,7 @@ func TestRouterRequestMustProvePossessionOfAP256Key(t *testing.T) {
 	}
 	valid := createRequest(elliptic.P256(), x509.ECDSAWithSHA256, 0)
 	for _, text := range []string{valid, "router# show request\r\n" + strings.ReplaceAll(valid, "\n", "\r\n"), strings.ReplaceAll(valid, " CERT", " NEW CERT")} {
-		_, err := parseRouterRequest(text)
+		_, err := ParseRouterRequest(text)
 		assert.NoError(t, err, text)
 	}
 	for text, expected := range map[string]string{
@@ -35,7 +35,7 @@ func TestRouterRequestMustProvePossessionOfAP256Key(t *testing.T) {
 		"":            "one PEM block",
 		valid + strings.Repeat("\n", api.MaxKeyRequestBytes): "limit",
 	} {
-		_, err := parseRouterRequest(text)
+		_, err := ParseRouterRequest(text)
 		assert.ErrorContains(t, err, expected)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -19,6 +20,10 @@ func newRolloverEnrolCommand() *cobra.Command {
 		request, err := config.ReadText(arguments[1], api.MaxKeyRequestBytes)
 		if err != nil {
 			return err
+		}
+		// The check precedes the request, so a file that holds a private key is never sent.
+		if _, err := ca.ParseRouterRequest(string(request)); err != nil {
+			return config.NewFileError(arguments[1], err)
 		}
 		authority, err := daemons.FindRouterCA(command.Context(), arguments[0])
 		if err != nil {

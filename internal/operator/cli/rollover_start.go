@@ -126,8 +126,11 @@ func (f *rolloverFollower) reportProgress(rollover api.Rollover) {
 		f.phase, f.notice = rollover.Phase, ""
 		f.printLine(rollover, rollover.Phase)
 	}
-	if rollover.WaitReason != "" {
-		f.reportNotice(rollover, joinClauses(describeWait(rollover), describeRouters("held by", rollover.Holdouts, rollover.HoldoutCount)), describeDeadline(rollover.Deadline))
+	if notice := describeWait(rollover); notice != "" {
+		if rollover.HoldoutCount <= maxListedRouters {
+			notice = joinClauses(notice, describeRouters("held by", rollover.Holdouts, rollover.HoldoutCount))
+		}
+		f.reportNotice(rollover, notice, describeDeadline(rollover.Deadline))
 	}
 }
 
