@@ -57,6 +57,7 @@ func newLogJudge(history *History, router *inventory.Node, activities Activities
 	for index, peer := range history.peers[router.Name] {
 		j.peerStates[peer.Name] = &peerState{
 			inboundLink: history.newInboundLink(router, peer, activities), node: peer, index: int32(index), powerLosses: history.listPowerLosses(peer),
+			nextCommands: map[int32]int{},
 		}
 	}
 	return j
@@ -177,7 +178,10 @@ func (j *logJudge) findCause(route *transition.Route) cause {
 
 // findUpdateCause classifies a usable route that came, went or changed at the peer's instigation.
 func (j *logJudge) findUpdateCause(route *transition.Route, peer *peerState) cause {
-	c := cause{reason: peer.linkReason, peer: peer, needsReason: true}
+	c := cause{peer: peer, needsReason: true}
+	if peer.isLosingPower {
+		c.reason = ReasonFault
+	}
 	if route.Usable && peer.resetReason != ReasonNone && peer.earliestSendTime+j.settleTime.Milliseconds() <= peer.transferDeadline.UnixMilli() {
 		c.reason = selectReason(c.reason, peer.resetReason)
 	}

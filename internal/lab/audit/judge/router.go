@@ -132,6 +132,9 @@ func (j *RouterJudge) explainByPeer(c cause) Reason {
 		c.reason = selectReason(c.peer.signingChanges.findReason(start, end), c.reason)
 	}
 	if c.reason == ReasonNone && !c.peer.consumeChange(class, start, end) {
+		if c.peer.consumeCommand(j.prefixIndex) {
+			return ReasonPolicy
+		}
 		return ReasonNone
 	}
 	return selectReason(c.reason, c.peer.getChanges(class).findReason(start, end))

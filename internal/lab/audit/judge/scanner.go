@@ -121,6 +121,9 @@ func (s *Scanner) addChange(c cause) {
 	key := Burst{class: s.classes[s.prefixIndex], peerIndex: noPeer, reason: c.reason, changesSigning: c.changesSigning}
 	if c.peer != nil && !c.reason.exemptsLoss() {
 		key.peerIndex = c.peer.index
+		if c.reason == ReasonNone && c.peer.hasRecentCommand() {
+			key.reason = ReasonPolicy
+		}
 	}
 	exists := true
 	if key != s.lastKey {

@@ -25,8 +25,12 @@ type peerState struct {
 	// earliestSendTime is inboundLink.getEarliestSendTime of receivedAt, in Unix milliseconds.
 	receivedAt       time.Time
 	earliestSendTime int64
-	// linkReason exempts every UPDATE from the peer at receivedAt.
-	linkReason Reason
+	// isLosingPower means that receivedAt is in powerLosses.
+	isLosingPower bool
+	// firstCommand to commandEnd is the index range of the commands to the peer that can affect an UPDATE at receivedAt.
+	firstCommand, commandEnd int
+	// nextCommands holds, by prefix index, the index of the first command that has not yet exempted a change.
+	nextCommands map[int32]int
 }
 
 // findPeer returns nil for a local route and for a peer that is not one of the lab's routers.
@@ -37,14 +41,24 @@ func (j *logJudge) findPeer(name string) *peerState {
 	peer := j.lastPeer
 	if peer != nil && !peer.receivedAt.Equal(j.now) {
 		earliest := peer.getEarliestSendTime(j.now)
-		peer.receivedAt, peer.earliestSendTime, peer.linkReason = j.now, earliest.UnixMilli(), ReasonNone
-		if peer.powerLosses.overlapsPeriod(j.now.Add(-j.processingTime), j.now) {
-			peer.linkReason = ReasonFault
-		} else if j.hadCommand(peer.node, earliest) || j.hadCommand(j.router, earliest) {
-			peer.linkReason = ReasonPolicy
-		}
+		peer.receivedAt, peer.earliestSendTime = j.now, earliest.UnixMilli()
+		peer.isLosingPower = peer.powerLosses.overlapsPeriod(j.now.Add(-j.processingTime), j.now)
+		commands := j.commands[peer.node]
+		peer.firstCommand, peer.commandEnd = commands.findIndex(j.clampToAuditedPeriod(earliest)), commands.findIndex(j.now.Add(j.clockSkew))
 	}
 	return peer
+}
+
+func (p *peerState) hasRecentCommand() bool { return p.firstCommand < p.commandEnd }
+
+// consumeCommand reports whether a recent command to the peer has not yet exempted a change of the prefix.
+// A command changes each exported route at most once, so it cannot exempt a route that goes and returns.
+func (p *peerState) consumeCommand(prefixIndex int32) bool {
+	next := max(p.firstCommand, p.nextCommands[prefixIndex])
+	if next < p.commandEnd {
+		p.nextCommands[prefixIndex] = next + 1
+	}
+	return next < p.commandEnd
 }
 
 func (j *logJudge) hadCommand(router *inventory.Node, start time.Time) bool {
@@ -87,8 +101,8 @@ func (j *logJudge) judgeSession(event *transition.Event) {
 		return
 	case j.wasCut(j.router.ID, peer.node.ID, scopeAll, j.now.Add(-j.GetRecoveryTime()), j.now):
 		peer.resetReason = ReasonFault
-	case peer.linkReason != ReasonNone:
-		peer.resetReason = peer.linkReason
+	case peer.hasRecentCommand() || j.explainCommand() != ReasonNone:
+		peer.resetReason = ReasonPolicy
 	case j.router.Signing && peer.node.Signing && (j.mayHaveStaleView(j.router) || j.mayHaveStaleView(peer.node)):
 		peer.resetReason = ReasonCutOff // The unsigned fallback towards a standard peer is a graceful restart.
 	case !previous.BGPsec && j.router.Signing && peer.node.Signing && j.isAudited:

@@ -110,7 +110,12 @@ func (t *tracer) propagateReasons(isAccepted func(Reason) bool) {
 			if burst.peerIndex != noPeer {
 				link := &t.links[burst.routerIndex][burst.peerIndex]
 				start, end := link.getEarliestSendTime(time.UnixMilli(burst.start)).UnixMilli(), burst.end+t.clockSkew.Milliseconds()
-				burst.reason = selectReason(burst.reason, t.traced[link.peerRouterIndex].findReason(start, end))
+				// A command to the peer is the cause only of changes that nothing else explains.
+				if upstream := t.traced[link.peerRouterIndex].findReason(start, end); burst.reason == ReasonPolicy {
+					burst.reason = selectReason(upstream, ReasonPolicy)
+				} else {
+					burst.reason = selectReason(burst.reason, upstream)
+				}
 				if burst.changesSigning {
 					burst.reason = selectReason(burst.reason, link.signingChanges.findReason(start, end))
 				}
