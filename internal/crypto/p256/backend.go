@@ -61,8 +61,8 @@ type backend[E any] struct {
 	gather func(x, y []E, references []reference)
 	// selectSecret loads one point per lane from a window of the signing table.
 	selectSecret func(x, y []E, window []entry, digits []reference)
-	// arrangeSecret, if set, converts the signing table to selectSecret's layout.
-	arrangeSecret func(entries []entry)
+	// arrangeSecret, if set, converts a window of the signing table to selectSecret's layout.
+	arrangeSecret func(window []entry)
 
 	// scalar is the one-lane backend for serial work. It may be this backend.
 	scalar *backend[words]

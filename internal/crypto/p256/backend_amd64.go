@@ -2,7 +2,12 @@
 
 package p256
 
-import "golang.org/x/sys/cpu"
+import (
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
+)
 
 // newAssemblyEngines returns the supported assembly backends, fastest first.
 func newAssemblyEngines() []engine {
@@ -10,89 +15,100 @@ func newAssemblyEngines() []engine {
 		return nil
 	}
 	adx := newADXBackend()
+	engines := []engine{newAVX2Backend(adx), adx}
 	if !cpu.X86.HasAVX512F || !cpu.X86.HasAVX512DQ || !cpu.X86.HasAVX512IFMA {
-		return []engine{adx}
+		return engines
 	}
-	return []engine{newIFMABackend(adx), adx}
+	return slices.Insert(engines, 0, engine(newIFMABackend(adx)))
 }
 
+// newADXBackend returns the one-lane backend that the vector backends use for serial work.
 func newADXBackend() *backend[words] {
 	b := newPortableBackend()
 	b.name = "amd64-adx"
 	b.minAffineLength = 80
-	b.signingWindowBits = 6
 	b.field.mul, b.order.mul = mulADX, mulOrderADX
 	b.square, b.add, b.sub, b.mulSub, b.squareSub = squareADX, addADX, subADX, mulSubADX, squareSubADX
-	b.selectSecret = selectAVX2
 	return b
 }
 
-func selectAVX2(x, y []words, window []entry, digits []reference) {
-	var point entry
-	for i := range x {
-		scanWindowAVX2(&point, window, getEntryIndex(digits[i], window))
-		x[i] = point[0]
-		fieldPrime.negateIf(&y[i], &point[1], uint64(digits[i]&1))
+// A vector element holds one value per lane, limb by limb. asmgen/vector.go states its bounds.
+type (
+	avx2Element = [9][4]uint64 // 29-bit limbs
+	ifmaElement = [5][8]uint64 // 52-bit limbs
+)
+
+func newAVX2Backend(scalar *backend[words]) *backend[avx2Element] {
+	kernels := ringKernels[avx2Element]{laneCount: 4, limbBits: 29, mul: mulGenericAVX2, load: loadAVX2, store: storeAVX2}
+	b := &backend[avx2Element]{
+		name: "amd64-avx2", laneCount: kernels.laneCount, stripLength: 16, minAffineLength: 40, signingWindowBits: 7,
+		scalar: scalar, field: kernels.newVectorRing(&scalar.field), order: kernels.newVectorRing(&scalar.order),
+		square: squareAVX2, add: addAVX2, sub: subAVX2, mulSub: mulSubAVX2, squareSub: squareSubAVX2,
+		recode: recodeAVX2, gather: gatherAVX2, arrangeSecret: transposeWindow,
+		selectSecret: func(x, y []avx2Element, window []entry, digits []reference) {
+			selectAVX2(x, y, (*[64]entry)(window), digits)
+		},
 	}
+	b.field.mul = mulAVX2
+	return b
 }
 
-// An ifmaElement is eight values as five vectors of 52-bit limbs.
-// asmgen/ifma.go states its bounds.
-type ifmaElement = [5][8]uint64
-
 func newIFMABackend(scalar *backend[words]) *backend[ifmaElement] {
+	kernels := ringKernels[ifmaElement]{laneCount: 8, limbBits: 52, mul: mulGenericIFMA, load: loadIFMA, store: storeIFMA}
 	b := &backend[ifmaElement]{
-		name:              "avx512-ifma",
-		laneCount:         8,
-		stripLength:       16,
-		minAffineLength:   56,
-		signingWindowBits: 7,
-		field:             newIFMARing(&scalar.field),
-		order:             newIFMARing(&scalar.order),
-		square:            squareIFMA,
-		add:               addIFMA,
-		sub:               subIFMA,
-		mulSub:            mulSubIFMA,
-		squareSub:         squareSubIFMA,
-		recode:            recodeIFMA,
-		gather:            gatherIFMA,
-		selectSecret:      selectIFMA,
-		arrangeSecret:     transposeEntries,
-		scalar:            scalar,
+		name: "avx512-ifma", laneCount: kernels.laneCount, stripLength: 16, minAffineLength: 56, signingWindowBits: 8,
+		scalar: scalar, field: kernels.newVectorRing(&scalar.field), order: kernels.newVectorRing(&scalar.order),
+		square: squareIFMA, add: addIFMA, sub: subIFMA, mulSub: mulSubIFMA, squareSub: squareSubIFMA,
+		recode: recodeIFMA, gather: gatherIFMA, arrangeSecret: transposeWindow,
+		selectSecret: func(x, y []ifmaElement, window []entry, digits []reference) {
+			selectIFMA(x, y, (*[128]entry)(window), digits)
+		},
 	}
 	b.field.mul = mulIFMA
 	return b
 }
 
-func newIFMARing(scalar *ring[words]) ring[ifmaElement] {
-	// A product divides by 2^260 and an element holds 16 times its value, so
-	// loading multiplies by 2^264 and storing by 2^256.
-	m := scalar.modulus
-	var loadFactor words
-	m.mul(&loadFactor, &m.rSquared, &words{1 << 8})
-	constants := &[4][5]uint64{splitLimbs(&m.value), splitLimbs(&loadFactor), splitLimbs(&m.r), {m.negatedInverse}}
-	return ring[ifmaElement]{
+// ringKernels are the kernels of a vector backend that work for either modulus.
+type ringKernels[E any] struct {
+	laneCount, limbBits int
+	mul                 func(z, x, y []E, constants *[4]E)
+	load                func(z []E, x []words, constants *[4]E)
+	store               func(z []words, x []E, constants *[4]E)
+}
+
+// getLimbs returns the memory of a vector element.
+func getLimbs[E any](element *E) []uint64 {
+	return unsafe.Slice((*uint64)(unsafe.Pointer(element)), unsafe.Sizeof(*element)/8)
+}
+
+// newVectorRing computes the constants that asmgen/vector_convert.go lists.
+func (k ringKernels[E]) newVectorRing(scalar *ring[words]) ring[E] {
+	m, constants := scalar.modulus, new([4]E)
+	limbCount, scaledComplement := len(getLimbs(&constants[0]))/k.laneCount, m.r
+	for range limbCount*k.limbBits - 256 {
+		m.add(&scaledComplement, &scaledComplement, &scaledComplement)
+	}
+	for i, value := range []words{m.value, m.r, scaledComplement, {m.negatedInverse}} {
+		for bit := range 256 {
+			for lane := range k.laneCount {
+				getLimbs(&constants[i])[bit/k.limbBits*k.laneCount+lane] |= value[bit/64] >> (bit % 64) & 1 << (bit % k.limbBits)
+			}
+		}
+	}
+	return ring[E]{
 		modulus: m,
-		mul:     func(z, x, y []ifmaElement) { mulGenericIFMA(z, x, y, constants) },
-		load:    func(z []ifmaElement, x []words) { loadIFMA(z, x[:8*len(z)], constants) },
-		store:   func(z []words, x []ifmaElement) { storeIFMA(z[:8*len(x)], x, constants) },
+		mul:     func(z, x, y []E) { k.mul(z, x, y, constants) },
+		load:    func(z []E, x []words) { k.load(z, x[:k.laneCount*len(z)], constants) },
+		store:   func(z []words, x []E) { k.store(z[:k.laneCount*len(x)], x, constants) },
 		scalar:  scalar,
 	}
 }
 
-func splitLimbs(x *words) [5]uint64 {
-	const mask = 1<<52 - 1
-	return [5]uint64{x[0] & mask, (x[0]>>52 | x[1]<<12) & mask, (x[1]>>40 | x[2]<<24) & mask, (x[2]>>28 | x[3]<<36) & mask, x[3] >> 16}
-}
-
-// transposeEntries transposes each group of eight entries as an 8x8 word matrix.
-func transposeEntries(entries []entry) {
-	for ; len(entries) > 0; entries = entries[8:] {
-		for i := range 8 {
-			for j := range i {
-				upper, lower := &entries[j][i/4][i%4], &entries[i][j/4][j%4]
-				*upper, *lower = *lower, *upper
-			}
-		}
+// transposeWindow transposes window as a matrix of 32-bit values with one entry per row.
+func transposeWindow(window []entry) {
+	const columnCount = entryBytes / 4
+	values := unsafe.Slice((*uint32)(unsafe.Pointer(&window[0])), columnCount*len(window))
+	for i, value := range slices.Clone(values) {
+		values[i%columnCount*len(window)+i/columnCount] = value
 	}
 }

@@ -4,8 +4,12 @@ package p256
 
 import (
 	"math/big"
-	"slices"
+	"os"
+	"regexp"
+	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func findBackend[E any](t *testing.T, name string) *backend[E] {
@@ -26,76 +30,67 @@ func TestIFMAArithmetic(t *testing.T) {
 	checkBackendArithmetic(t, findBackend[ifmaElement](t, "avx512-ifma"))
 }
 
-func TestPartlyReducedZeroIsDetected(t *testing.T) {
-	w := findBackend[ifmaElement](t, "avx512-ifma").acquireWorkspace()
-	x := w.loadValues(&w.field, generateBoundaryValues(newRandom(1), bigPrime, 8))
+func TestAVX2Arithmetic(t *testing.T) {
+	checkBackendArithmetic(t, findBackend[avx2Element](t, "amd64-avx2"))
+}
+
+func checkPartlyReducedZero[E comparable](t *testing.T, b *backend[E]) {
+	w := b.acquireWorkspace()
+	x := w.loadValues(&w.field, generateBoundaryValues(newRandom(1), bigPrime, b.laneCount))
 	w.sub(x, x, x)
-	if x[0] == (ifmaElement{}) {
-		t.Fatal("x - x has zero limbs, expected a nonzero multiple of p")
-	}
-	if w.invertAll(&w.field, x, &fieldPrime.r) {
-		t.Error("invertAll accepted a multiple of p")
-	}
-	if w.recordZeroLanes(x, 0, 1); len(w.exceptionalLanes) != 8 {
-		t.Errorf("zero lanes = %v, expected all 8", w.exceptionalLanes)
-	}
+	require.NotZero(t, x[0], "x - x must be a nonzero multiple of p")
+	require.False(t, w.invertAll(&w.field, x, &fieldPrime.r))
+	w.recordZeroLanes(x, 0, 1)
+	require.Len(t, w.exceptionalLanes, b.laneCount)
 }
 
-func TestIFMALimbsFit52Bits(t *testing.T) {
-	w := findBackend[ifmaElement](t, "avx512-ifma").acquireWorkspace()
-	random := newRandom(2)
-	generateExtremeLimbs := func() []ifmaElement {
-		var x ifmaElement
-		for i := range 5 * 8 {
-			x[i/8][i%8] = (random.Uint64N(3) - 1) & (1<<52 - 1)
-		}
-		return []ifmaElement{x}
-	}
-	for range 5000 {
-		x, y, z := generateExtremeLimbs(), generateExtremeLimbs(), make([]ifmaElement, 5)
-		w.sub(z[:1], x, y)
-		w.add(z[1:2], x, y)
-		w.mulSub(z[2:3], x, z, y)
-		w.squareSub(z[3:4], z, x, y)
-		w.field.mul(z[4:], x, z)
-		for operation, result := range z {
-			for i := range 5 * 8 {
-				if limb := result[i/8][i%8]; limb>>52 != 0 || i/8 == 4 && limb>>50 != 0 {
-					t.Fatalf("operation %d on %x, %x: limb %d = %x exceeds its bound", operation, x, y, i/8, limb)
-				}
-			}
-		}
-	}
+func TestPartlyReducedZeroIsDetected(t *testing.T) {
+	checkPartlyReducedZero(t, findBackend[avx2Element](t, "amd64-avx2"))
+	checkPartlyReducedZero(t, findBackend[ifmaElement](t, "avx512-ifma"))
 }
 
-func TestIFMASigningErasesScratch(t *testing.T) {
+func TestVectorSigningErasesScratch(t *testing.T) {
+	checkScratchIsErased(t, newAVX2Backend(findBackend[avx2Element](t, "amd64-avx2").scalar))
 	checkScratchIsErased(t, newIFMABackend(findBackend[ifmaElement](t, "avx512-ifma").scalar))
 }
 
-// Limbs are set directly and read without store, so that every carry pattern occurs.
-func TestIFMAKernelsOnExtremeLimbs(t *testing.T) {
-	b, random := findBackend[ifmaElement](t, "avx512-ifma"), newRandom(3)
-	generateElement := func(topLimbBits int) []ifmaElement {
-		var x ifmaElement
-		for i := range 5 * 8 {
-			x[i/8][i%8] = []uint64{0, 1, 1<<52 - 1, 1 << 51, 1<<48 - 1, 1 << 48, 1<<44 - 1, 1 << 36}[random.IntN(8)]
+func TestVectorKernelsOnExtremeLimbs(t *testing.T) {
+	checkExtremeLimbs(t, findBackend[avx2Element](t, "amd64-avx2"), 29)
+	checkExtremeLimbs(t, findBackend[ifmaElement](t, "avx512-ifma"), 52)
+}
+
+// checkExtremeLimbs sets limbs directly and reads them without store, so that
+// every carry pattern occurs. It checks the values and bounds of the results.
+func checkExtremeLimbs[E any](t *testing.T, b *backend[E], limbBits uint) {
+	random, radixBits := newRandom(3), limbBits*uint(len(getLimbs(new(E)))/b.laneCount)
+	generateElement := func(bitCount uint) []E {
+		x := make([]E, 1)
+		limbs, isSaturated := getLimbs(&x[0]), random.IntN(4) == 0
+		for i := range limbs {
+			bit := []uint{0, 9, 18, 21, 24, 36, 44, 48, limbBits - 1, limbBits}[random.IntN(10)]
+			if limbs[i] = (1<<bit - random.Uint64N(2)) & (1<<limbBits - 1); isSaturated && random.IntN(8) != 0 {
+				limbs[i] = 1<<limbBits - 1
+			}
+			if i >= len(limbs)-b.laneCount {
+				limbs[i] &= 1<<(limbBits+bitCount-radixBits) - 1
+			}
 		}
-		for lane := range 8 {
-			x[4][lane] &= 1<<topLimbBits - 1
-		}
-		return []ifmaElement{x}
+		return x
 	}
-	getLane := func(x []ifmaElement, lane int) *big.Int {
-		value := new(big.Int)
-		for _, limb := range slices.Backward(x[0][:]) {
-			value.Lsh(value, 52).Add(value, new(big.Int).SetUint64(limb[lane]))
+	getLane := func(x []E, lane int) *big.Int {
+		value, limbs := new(big.Int), getLimbs(&x[0])
+		for i := len(limbs) - b.laneCount + lane; i >= 0; i -= b.laneCount {
+			if limbs[i]>>limbBits != 0 {
+				t.Fatalf("%s: limb %x exceeds %d bits", b.name, limbs[i], limbBits)
+			}
+			value.Lsh(value, limbBits).Add(value, new(big.Int).SetUint64(limbs[i]))
 		}
 		return value
 	}
 	shiftLeft := func(x *big.Int, bitCount uint) *big.Int { return new(big.Int).Lsh(x, bitCount) }
 	add := func(x, y *big.Int) *big.Int { return new(big.Int).Add(x, y) }
-	for range 2000 {
-		x, y, a, z, stored := generateElement(52), generateElement(50), generateElement(52), make([]ifmaElement, 7), make([]words, 8)
+	for range 3000 {
+		x, y, a, z, stored := generateElement(radixBits), generateElement(258), generateElement(radixBits), make([]E, 7), make([]words, b.laneCount)
 		b.add(z[:1], x, a)
 		b.sub(z[1:2], x, a)
 		b.field.mul(z[2:3], x, y)
@@ -104,26 +99,45 @@ func TestIFMAKernelsOnExtremeLimbs(t *testing.T) {
 		b.squareSub(z[5:6], y, a, x)
 		b.order.mul(z[6:], x, y)
 		b.field.store(stored, x)
-		for lane := range 8 {
+		for lane := range b.laneCount {
 			x, y, a := getLane(x, lane), getLane(y, lane), getLane(a, lane)
 			product, square := new(big.Int).Mul(x, y), new(big.Int).Mul(y, y)
 			for kernel, c := range map[string]struct{ left, right, modulus *big.Int }{
 				"add":       {getLane(z, lane), add(x, a), bigPrime},
 				"sub":       {add(getLane(z[1:], lane), a), x, bigPrime},
-				"mul":       {shiftLeft(getLane(z[2:], lane), 260), product, bigPrime},
-				"square":    {shiftLeft(getLane(z[3:], lane), 260), square, bigPrime},
-				"mulSub":    {shiftLeft(add(getLane(z[4:], lane), a), 260), product, bigPrime},
-				"squareSub": {shiftLeft(add(getLane(z[5:], lane), add(a, add(x, x))), 260), square, bigPrime},
-				"order.mul": {shiftLeft(getLane(z[6:], lane), 260), product, bigOrder},
-				"store":     {shiftLeft(convertToBig(stored[lane]), 4), x, bigPrime},
+				"mul":       {shiftLeft(getLane(z[2:], lane), radixBits), product, bigPrime},
+				"square":    {shiftLeft(getLane(z[3:], lane), radixBits), square, bigPrime},
+				"mulSub":    {shiftLeft(add(getLane(z[4:], lane), a), radixBits), product, bigPrime},
+				"squareSub": {shiftLeft(add(getLane(z[5:], lane), add(a, add(x, x))), radixBits), square, bigPrime},
+				"order.mul": {shiftLeft(getLane(z[6:], lane), radixBits), product, bigOrder},
+				"store":     {shiftLeft(convertToBig(stored[lane]), radixBits-256), x, bigPrime},
 			} {
 				if difference := new(big.Int).Sub(c.left, c.right); difference.Mod(difference, c.modulus).Sign() != 0 {
-					t.Fatalf("%s is wrong for x = %x, y = %x, a = %x", kernel, x, y, a)
+					t.Fatalf("%s: %s is wrong for x = %x, y = %x, a = %x", b.name, kernel, x, y, a)
+				}
+			}
+			for _, index := range []int{0, 1, 4, 5} {
+				if getLane(z[index:], lane).Cmp(add(bigPrime, add(bigPrime, bigPrime))) >= 0 {
+					t.Fatalf("%s: result %d is not below 3p for x = %x, y = %x, a = %x", b.name, index, x, y, a)
 				}
 			}
 			if !isLess(&stored[lane], &fieldPrime.value) {
-				t.Fatalf("store of %x is not fully reduced", x)
+				t.Fatalf("%s: store of %x is not fully reduced", b.name, x)
 			}
 		}
 	}
+}
+
+// avo may allocate registers 16 to 31, and the assembler then emits AVX-512 encodings.
+func TestAVX2KernelsUseNoAVX512Register(t *testing.T) {
+	source, err := os.ReadFile("kernels_amd64.s")
+	require.NoError(t, err)
+	pattern, kernelCount := regexp.MustCompile(`\b([XY](1[6-9]|[23]\d)|[ZK]\d+)\b`), 0
+	for kernel := range strings.SplitSeq(string(source), "\nTEXT ") {
+		if name, _, _ := strings.Cut(kernel, "("); strings.HasSuffix(name, "AVX2") {
+			require.Empty(t, pattern.FindString(kernel), name)
+			kernelCount++
+		}
+	}
+	require.NotZero(t, kernelCount)
 }

@@ -2,11 +2,22 @@ package p256
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
+
+	"pathseal.example/pathseal/internal/base/clock"
 )
 
-func reportPerItem(b *testing.B, itemCount int) {
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*itemCount), "ns/item")
+// measurePerItem reports thread CPU time, which excludes waiting for a busy core.
+func measurePerItem(b *testing.B, itemCount int, run func(iteration int)) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	run(0)
+	start := clock.ReadThreadCPUTime()
+	for i := 0; b.Loop(); i++ {
+		run(i)
+	}
+	b.ReportMetric(float64(clock.ReadThreadCPUTime()-start)/float64(b.N*itemCount), "cpu-ns/item")
 }
 
 // benchmarkVerify verifies signatures of eight keys with pinned tables.
@@ -20,7 +31,7 @@ func benchmarkVerify(b *testing.B, e engine, generatorTier, keyTier, batchLength
 		items = append(items, key.signItems(fastest, random, 8192)...)
 	}
 	random.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
-	for i := 0; b.Loop(); i++ {
+	measurePerItem(b, batchLength, func(i int) {
 		batch := items[i%(len(items)/batchLength)*batchLength:][:batchLength]
 		for j := range batch {
 			batch[j].Hint = Hint{}
@@ -28,13 +39,12 @@ func benchmarkVerify(b *testing.B, e engine, generatorTier, keyTier, batchLength
 		if e.verifyBatch(cache, batch); !batch[0].Valid {
 			b.Fatal("valid signature was rejected")
 		}
-	}
-	reportPerItem(b, batchLength)
+	})
 }
 
 func runOnBatchLengths(b *testing.B, benchmark func(b *testing.B, e engine, batchLength int)) {
 	for _, e := range getEngines() {
-		for _, batchLength := range []int{1, 2, 8, 64, 512} {
+		for _, batchLength := range []int{1, 2, 4, 6, 64, 512} {
 			b.Run(fmt.Sprintf("%s/batch=%d", e.getName(), batchLength), func(b *testing.B) { benchmark(b, e, batchLength) })
 		}
 	}
@@ -48,14 +58,16 @@ func BenchmarkVerifyHinted(b *testing.B) {
 	items := signWithKeys(newRandom(1), 6, 8*maxAggregateLength)
 	for _, e := range getEngines() {
 		cache := newTableCache(DefaultTableBudget)
-		for _, batchLength := range []int{minAggregateLength, 512, 1024, 2048, maxAggregateLength} {
+		for _, batchLength := range []int{256, 512, 1024, 2048, maxAggregateLength} {
 			b.Run(fmt.Sprintf("%s/batch=%d", e.getName(), batchLength), func(b *testing.B) {
-				for i := 0; b.Loop(); i++ {
+				for range 200 { // The tables grow as at the start of a storm.
+					getEngines()[0].verifyBatch(cache, items[:512])
+				}
+				measurePerItem(b, batchLength, func(i int) {
 					if e.verifyBatch(cache, items[i%(len(items)/batchLength)*batchLength:][:batchLength]) {
 						b.Fatal("the aggregate equation failed for valid signatures")
 					}
-				}
-				reportPerItem(b, batchLength)
+				})
 			})
 		}
 	}
@@ -65,10 +77,9 @@ func BenchmarkSign(b *testing.B) {
 	runOnBatchLengths(b, func(b *testing.B, e engine, batchLength int) {
 		random := newRandom(1)
 		key, digests, signatures := newKeyPair(generateScalar(random)), generateDigests(random, batchLength), make([]Signature, batchLength)
-		for b.Loop() {
+		measurePerItem(b, batchLength, func(int) {
 			e.signBatch(key.private, digests, signatures, nil)
-		}
-		reportPerItem(b, batchLength)
+		})
 	})
 }
 

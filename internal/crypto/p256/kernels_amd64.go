@@ -39,10 +39,70 @@ func squareSubADX(z [][4]uint64, x [][4]uint64, a [][4]uint64, b [][4]uint64)
 //go:noescape
 func mulOrderADX(z [][4]uint64, x [][4]uint64, y [][4]uint64)
 
-// scanWindowAVX2 sets result = window[index], reading every entry.
+// mulAVX2 sets z = x*y mod p.
 //
 //go:noescape
-func scanWindowAVX2(result *[2][4]uint64, window [][2][4]uint64, index uint64)
+func mulAVX2(z [][9][4]uint64, x [][9][4]uint64, y [][9][4]uint64)
+
+// squareAVX2 sets z = x*x mod p.
+//
+//go:noescape
+func squareAVX2(z [][9][4]uint64, x [][9][4]uint64)
+
+// addAVX2 sets z = x + y mod p.
+//
+//go:noescape
+func addAVX2(z [][9][4]uint64, x [][9][4]uint64, y [][9][4]uint64)
+
+// subAVX2 sets z = x - y mod p.
+//
+//go:noescape
+func subAVX2(z [][9][4]uint64, x [][9][4]uint64, y [][9][4]uint64)
+
+// mulSubAVX2 sets z = x*y - a mod p.
+//
+//go:noescape
+func mulSubAVX2(z [][9][4]uint64, x [][9][4]uint64, y [][9][4]uint64, a [][9][4]uint64)
+
+// squareSubAVX2 sets z = x*x - a - 2b mod p.
+//
+//go:noescape
+func squareSubAVX2(z [][9][4]uint64, x [][9][4]uint64, a [][9][4]uint64, b [][9][4]uint64)
+
+// mulGenericAVX2 sets z = x*y for any modulus.
+//
+//go:noescape
+func mulGenericAVX2(z [][9][4]uint64, x [][9][4]uint64, y [][9][4]uint64, constants *[4][9][4]uint64)
+
+// loadAVX2 converts one value of x to each lane of z.
+//
+//go:noescape
+func loadAVX2(z [][9][4]uint64, x [][4]uint64, constants *[4][9][4]uint64)
+
+// storeAVX2 converts each lane of x to a fully reduced value of z.
+//
+//go:noescape
+func storeAVX2(z [][4]uint64, x [][9][4]uint64, constants *[4][9][4]uint64)
+
+// recodeAVX2 converts one scalar per lane to references.
+//
+//go:noescape
+func recodeAVX2(output []uintptr, stride int, rowCount int, inputs []struct {
+	oddScalar  [4]uint64
+	base       uintptr
+	windowBits int
+	_          [2]uint64
+})
+
+// gatherAVX2 loads one referenced point into each lane of x and y.
+//
+//go:noescape
+func gatherAVX2(x [][9][4]uint64, y [][9][4]uint64, references []uintptr)
+
+// selectAVX2 looks up secret digits in a transposed window.
+//
+//go:noescape
+func selectAVX2(x [][9][4]uint64, y [][9][4]uint64, window *[64][2][4]uint64, digits []uintptr)
 
 // mulIFMA sets z = x*y mod p.
 //
@@ -77,19 +137,19 @@ func squareSubIFMA(z [][5][8]uint64, x [][5][8]uint64, a [][5][8]uint64, b [][5]
 // mulGenericIFMA sets z = x*y for any modulus.
 //
 //go:noescape
-func mulGenericIFMA(z [][5][8]uint64, x [][5][8]uint64, y [][5][8]uint64, constants *[4][5]uint64)
+func mulGenericIFMA(z [][5][8]uint64, x [][5][8]uint64, y [][5][8]uint64, constants *[4][5][8]uint64)
 
-// loadIFMA converts eight values of x to each element of z.
+// loadIFMA converts one value of x to each lane of z.
 //
 //go:noescape
-func loadIFMA(z [][5][8]uint64, x [][4]uint64, constants *[4][5]uint64)
+func loadIFMA(z [][5][8]uint64, x [][4]uint64, constants *[4][5][8]uint64)
 
-// storeIFMA converts each element of x to eight fully reduced values of z.
+// storeIFMA converts each lane of x to a fully reduced value of z.
 //
 //go:noescape
-func storeIFMA(z [][4]uint64, x [][5][8]uint64, constants *[4][5]uint64)
+func storeIFMA(z [][4]uint64, x [][5][8]uint64, constants *[4][5][8]uint64)
 
-// recodeIFMA converts eight scalars to references.
+// recodeIFMA converts one scalar per lane to references.
 //
 //go:noescape
 func recodeIFMA(output []uintptr, stride int, rowCount int, inputs []struct {
@@ -99,15 +159,15 @@ func recodeIFMA(output []uintptr, stride int, rowCount int, inputs []struct {
 	_          [2]uint64
 })
 
-// gatherIFMA loads eight referenced points into each element of x and y.
+// gatherIFMA loads one referenced point into each lane of x and y.
 //
 //go:noescape
 func gatherIFMA(x [][5][8]uint64, y [][5][8]uint64, references []uintptr)
 
-// selectIFMA looks up secret digits in a window whose groups of eight entries are transposed.
+// selectIFMA looks up secret digits in a transposed window.
 //
 //go:noescape
-func selectIFMA(x [][5][8]uint64, y [][5][8]uint64, window [][2][4]uint64, digits []uintptr)
+func selectIFMA(x [][5][8]uint64, y [][5][8]uint64, window *[128][2][4]uint64, digits []uintptr)
 
 // prefetchEntries starts loading the referenced table entries into the cache.
 //

@@ -32,7 +32,7 @@ func SetTableBudget(bytes int) { getProcessCache().setBudget(bytes) }
 // TableBytes returns the memory that is charged to the table budget.
 func TableBytes() int { return getProcessCache().getUsedBytes() }
 
-// BackendName returns "avx512-ifma", "amd64-adx" or "portable".
+// BackendName returns "avx512-ifma", "amd64-avx2" or "portable".
 func BackendName() string { return getEngines()[0].getName() }
 
 // PublicKey is a point on the curve, with a table that grows as the key is used.

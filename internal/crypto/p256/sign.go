@@ -121,7 +121,9 @@ func (b *backend[E]) getSigningTable() *table {
 	b.signingTableOnce.Do(func() {
 		b.signingTable = b.buildTable(&generatorPoint, tableLayout{windowBits: b.signingWindowBits, passCount: 1})
 		if b.arrangeSecret != nil {
-			b.arrangeSecret(b.signingTable.entries)
+			for i := range b.signingTable.countWindows() {
+				b.arrangeSecret(b.signingTable.getWindow(i))
+			}
 		}
 	})
 	return b.signingTable

@@ -22,7 +22,6 @@ func generateADX() {
 		g.generateFieldKernel(kernel)
 	}
 	generateOrderMulADX()
-	generateScanAVX2()
 }
 
 // emitWordLoop stores the result of compute in each element of z. Slice bases
@@ -181,34 +180,4 @@ func (g adxGenerator) subtractWords(t []reg.Register, subtrahend operand.Mem) {
 	x86.ADCQ(word1, t[1])
 	x86.ADCQ(operand.U8(0), t[2])
 	x86.ADCQ(word3, t[3])
-}
-
-func generateScanAVX2() {
-	declareFunction("scanWindowAVX2", "func(result *[2][4]uint64, window [][2][4]uint64, index uint64)",
-		"sets result = window[index], reading every entry.")
-	window := loadBase("window")
-	index, minusOne, counter := x86.YMM(), x86.YMM(), x86.YMM()
-	x86.VMOVQ(x86.Load(x86.Param("index"), x86.GP64()), index.AsX())
-	x86.VPBROADCASTD(index.AsX(), index)
-	x86.VPCMPEQD(index, index, minusOne)
-	coordinates := []reg.VecVirtual{x86.YMM(), x86.YMM()}
-	for _, register := range append(coordinates, counter) {
-		x86.VPXOR(index, index, register)
-	}
-	emitLoop("entry", loadLength("window"), 1, func() {
-		mask := x86.YMM()
-		x86.VPCMPEQD(index, counter, mask)
-		x86.VPSUBD(minusOne, counter, counter)
-		for i, coordinate := range coordinates {
-			masked := x86.YMM()
-			x86.VPAND(window.Offset(32*i), mask, masked)
-			x86.VPOR(masked, coordinate, coordinate)
-		}
-		advancePointer(window, 64)
-	})
-	result := loadPointer("result")
-	for i, coordinate := range coordinates {
-		x86.VMOVDQU(coordinate, result.Offset(32*i))
-	}
-	emitVectorReturn()
 }

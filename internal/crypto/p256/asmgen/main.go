@@ -34,6 +34,7 @@ var fieldKernels = []fieldKernel{
 func main() {
 	x86.ConstraintExpr("!purego")
 	generateADX()
+	generateAVX2()
 	generateIFMA()
 	generatePrefetch()
 	x86.Generate()
