@@ -5,13 +5,20 @@ package planner
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"maps"
 	"slices"
 
 	"pathseal.example/pathseal/internal/lab/topology"
 )
 
-const maxListedLossCount = 10
+const (
+	maxListedLossCount = 10
+	// Every candidate is evaluated once in fullSearchInterval steps. The steps in between evaluate
+	// new candidates, single routers, and the shortlistSize groups with the best previous result.
+	fullSearchInterval = 25
+	shortlistSize      = 300
+)
 
 // Result is an upgrade plan. Shares are fractions of the learned best routes of all routers.
 type Result struct {
@@ -48,8 +55,12 @@ func CreatePlan(ctx context.Context, shape *topology.Topology, isLengthFirst boo
 		SignedShare: m.computeShare(m.signedRouteCount), LearnedRouteCount: m.learnedRouteCount,
 		Routers: []string{}, Steps: []Step{}, Losses: m.listLosses(shape),
 	}
+	gainsPerRouter := map[string]int{}
 	for len(result.Routers) < routerCount && ctx.Err() == nil {
-		indexes, gain := m.selectUpgrade(routerCount - len(result.Routers))
+		if len(result.Steps)%fullSearchInterval == 0 {
+			clear(gainsPerRouter)
+		}
+		indexes, gain := m.selectUpgrade(routerCount-len(result.Routers), gainsPerRouter)
 		if gain == 0 {
 			break
 		}
@@ -77,15 +88,38 @@ func (m *fabricModel) listLosses(shape *topology.Topology) []Loss {
 }
 
 // selectUpgrade returns the candidate of at most maxRouterCount routers with the highest gain per router.
-func (m *fabricModel) selectUpgrade(maxRouterCount int) (best []int, bestGain int) {
+// gainsPerRouter holds the latest result of each group of routers.
+func (m *fabricModel) selectUpgrade(maxRouterCount int, gainsPerRouter map[string]int) (best []int, bestGain int) {
+	candidates := map[string][]int{}
+	var keys, evaluatedKeys []string
+	var key []byte
 	m.visitCandidates(func(indexes []int) {
-		if len(indexes) > maxRouterCount {
+		key = key[:0]
+		for _, index := range indexes {
+			key = binary.AppendUvarint(key, uint64(index))
+		}
+		if len(indexes) > maxRouterCount || candidates[string(key)] != nil {
 			return
 		}
-		if gain := m.evaluateUpgrade(indexes); gain*max(len(best), 1) > bestGain*len(indexes) {
-			best, bestGain = indexes, gain
+		candidates[string(key)] = indexes
+		if _, isEvaluated := gainsPerRouter[string(key)]; isEvaluated && len(indexes) > 1 {
+			evaluatedKeys = append(evaluatedKeys, string(key))
+		} else {
+			keys = append(keys, string(key))
 		}
 	})
+	slices.SortStableFunc(evaluatedKeys, func(first, second string) int { return cmp.Compare(gainsPerRouter[second], gainsPerRouter[first]) })
+	for index, key := range slices.Concat(keys, evaluatedKeys) {
+		if index >= len(keys)+shortlistSize && bestGain > 0 {
+			break
+		}
+		indexes := candidates[key]
+		gain := m.evaluateUpgrade(indexes)
+		gainsPerRouter[key] = gain / len(indexes)
+		if gain*max(len(best), 1) > bestGain*len(indexes) {
+			best, bestGain = indexes, gain
+		}
+	}
 	return best, bestGain
 }
 
