@@ -25,3 +25,20 @@ func TestDefaultPortsHoldMoreLinksThanOneAddress(t *testing.T) {
 	require.Len(t, addresses, len(p.inventory.Connections))
 	require.Greater(t, len(addresses), int(DefaultPorts.Last))
 }
+
+func TestProxiedSessionsBetweenHostsHaveGlobalNextHops(t *testing.T) {
+	shape, err := topology.Generate("small", 1, 100)
+	require.NoError(t, err)
+	p, err := newPlan(t.TempDir(), shape, InitOptions{Cycle: time.Minute, Hosts: []string{"a.invalid", "b.invalid"}})
+	require.NoError(t, err)
+	checkedCount := 0
+	for node, peers := range p.peers {
+		for _, peer := range peers {
+			if !peer.Passive && p.inventory.FindNode("router:"+peer.Name).Host != node.Host {
+				require.True(t, peer.NextHopIPv4.IsGlobalUnicast() && peer.NextHopIPv6.IsGlobalUnicast(), "%s to %s", node.Name, peer.Name)
+				checkedCount++
+			}
+		}
+	}
+	require.Positive(t, checkedCount)
+}

@@ -232,6 +232,11 @@ func (p *plan) addSessions() {
 	for _, link := range m.Links {
 		dialer, listener := m.FindNode("router:"+link.RouterA), m.FindNode("router:"+link.RouterB)
 		addPeer(dialer, listener, p.connectNodes(dialer, listener, inventory.KindBGP), false, false)
+		if !p.options.Direct && dialer.Host != listener.Host && getLoopbackIP(listener.Host) == "" {
+			// The dialer's end of a proxied session is a loopback address, which another host refuses as a next hop.
+			peer, id := &p.peers[dialer][len(p.peers[dialer])-1], netip.MustParseAddr(dialer.RouterID)
+			peer.NextHopIPv4, peer.NextHopIPv6 = id, netip.MustParseAddr("2001:db8::"+id.String())
+		}
 		addPeer(listener, dialer, GetDialAddress(listener.Host, dialer.ProtocolAddress), true, link.ReflectorClient)
 	}
 }
