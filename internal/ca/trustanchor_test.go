@@ -9,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
@@ -108,4 +110,21 @@ func FuzzParseEnrolmentFiles(f *testing.F) {
 
 func (t *TrustAnchor) formatMemberPath(asn uint32) string {
 	return t.directory.formatMemberPath(asn, memberExtension)
+}
+
+// A changed derivation would make every standby and backup lose its CA's key.
+func TestDerivedKeyIsStableAndSurvivesACrashBetweenItsFiles(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS("../operator/enrolment/testdata/v0.1.0/anchor")))
+	keyFile, certificateFile := filepath.Join(directory, KeyFileName), filepath.Join(directory, CertificateFileName)
+	template := testutil.Must(CreateTrustAnchor(directory, []string{"https://rpki.example.net"})).GetCertificate().GetCATemplate()
+	template.KeyLabel = strings.Repeat("5A", 32)
+	next := testutil.Must(rpki.IssueTrustAnchor(testutil.Must(deriveKey(keyFile, template.KeyLabel, nil)), template))
+	require.Equal(t, "3b6a7904a61423396f46226a5091fa32e6c637a2", model.SKI(next.SKI).String())
+
+	require.NoError(t, writeCertificate(certificateFile, next))
+	require.NoError(t, checkCertifiedKey(next, testutil.Must(loadIssuer(keyFile, certificateFile, 0)).Key))
+	require.NoError(t, testutil.Must(identity.NewRoot()).Save(directory))
+	_, err := loadIssuer(keyFile, certificateFile, 0)
+	require.ErrorContains(t, err, "was not derived from")
 }

@@ -90,6 +90,12 @@ func (r Resources) OverlapsPrefix(prefix netip.Prefix) bool {
 	return r.sets[kind].overlapsRange(addresses)
 }
 
+// OverlapsAddresses reports whether r and other list a common address. Its time is linear in the size of other.
+func (r Resources) OverlapsAddresses(other Resources) bool {
+	return slices.ContainsFunc(other.sets[kindIPv4].ranges, r.sets[kindIPv4].overlapsRange) ||
+		slices.ContainsFunc(other.sets[kindIPv6].ranges, r.sets[kindIPv6].overlapsRange)
+}
+
 // Equal reports whether r and other are the same set.
 func (r Resources) Equal(other Resources) bool {
 	return slices.EqualFunc(r.sets[:], other.sets[:], func(a, b rangeSet) bool {

@@ -30,7 +30,7 @@ var errArchiveTooLarge = fmt.Errorf("the backup exceeds the limit of %d bytes", 
 
 // CreateBackupKey writes a new age identity to path, mode 0600, and returns its public recipient.
 func CreateBackupKey(path string) (string, error) {
-	key, err := age.GenerateX25519Identity()
+	key, err := age.GenerateHybridIdentity()
 	if err != nil {
 		return "", err
 	}
@@ -40,15 +40,15 @@ func CreateBackupKey(path string) (string, error) {
 	return key.Recipient().String(), nil
 }
 
-// ParseRecipients parses public age keys.
+// ParseRecipients parses public post-quantum age keys.
 func ParseRecipients(texts []string) ([]age.Recipient, error) {
 	if len(texts) == 0 {
 		return nil, nil
 	}
-	recipients, err := age.ParseRecipients(strings.NewReader(strings.Join(texts, "\n")))
+	recipients, err := age.ParsePostQuantumRecipients(strings.NewReader(strings.Join(texts, "\n")))
 	if err != nil || len(recipients) < len(texts) {
 		// The text is not quoted, because a private key is a likely mistake.
-		return nil, config.InputErrorf("each recipient must be a public age key, which starts with \"age1\"")
+		return nil, config.InputErrorf("each recipient must be a public post-quantum age key (age1pq1...), as 'ca backup-key' prints it")
 	}
 	return recipients, nil
 }
@@ -58,11 +58,18 @@ func ReadIdentities(path string) ([]age.Identity, error) {
 	if path == "" {
 		return nil, nil
 	}
-	text, err := config.ReadText(path, maxSecretBytes)
+	var keys bytes.Buffer
+	err := config.ScanFields(path, func(fields []string) error {
+		keys.WriteString(strings.Join(fields, " ") + "\n")
+		if keys.Len() > maxSecretBytes {
+			return fmt.Errorf("the keys exceed the limit of %d bytes", maxSecretBytes)
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	identities, err := age.ParseIdentities(bytes.NewReader(text))
+	identities, err := age.ParseIdentities(&keys)
 	if err != nil {
 		return nil, config.NewFileError(path, err)
 	}

@@ -27,7 +27,7 @@ func TestEncryptedBackupRestoresOnlyWholeAndWithItsKey(t *testing.T) {
 
 	for name, err := range map[string]error{
 		"no key":          RestoreCA("restored/ca.toml", "backup"),
-		"another key":     RestoreCA("restored/ca.toml", "backup", testutil.Must(age.GenerateX25519Identity())),
+		"another key":     RestoreCA("restored/ca.toml", "backup", testutil.Must(age.GenerateHybridIdentity())),
 		"truncated":       RestoreCA("restored/ca.toml", "truncated", identities...),
 		"empty recipient": getError(ParseRecipients([]string{""})),
 		"existing key":    getError(CreateBackupKey("backup.key")),

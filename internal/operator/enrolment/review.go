@@ -5,6 +5,8 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+
+	"pathseal.example/pathseal/internal/rpki"
 )
 
 const (
@@ -32,8 +34,11 @@ func (f *Federation) ReviewResources(asn uint32, prefixes []netip.Prefix, additi
 	})
 	members, _ := f.anchor.ListResources() // The trust anchor raises an alarm for an unreadable file.
 	delete(members, asn)
+	requested := rpki.NewResources(nil, prefixes)
 	for _, holder := range slices.Sorted(maps.Keys(members)) {
-		addWarning(fmt.Sprintf("overlaps the addresses of AS%d: both can publish ROAs for them", holder), members[holder].OverlapsPrefix)
+		if requested.OverlapsAddresses(members[holder]) {
+			addWarning(fmt.Sprintf("overlaps the addresses of AS%d: both can publish ROAs for them", holder), members[holder].OverlapsPrefix)
+		}
 		for _, held := range append([]uint32{asn}, additionalASNs...) {
 			if members[holder].ContainsASN(held) {
 				warnings = append(warnings, fmt.Sprintf("AS%d is also held by the member AS%d: both can sign paths for it", held, holder))

@@ -1,0 +1,65 @@
+package repo
+
+import (
+	"maps"
+	"math/big"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+// startKeyRollover returns the next instance of c and the first record of its rollover.
+func (c testCA) startKeyRollover() (testCA, api.CARolloverRecord) {
+	key, template := testutil.Must(rpki.GenerateKey()), c.Certificate.GetCATemplate()
+	template.KeyLabel = rpki.NewKeyLabel(c.Certificate)
+	succession := testutil.Must(c.IssueSuccession(key, template))
+	return testCA{&rpki.Issuer{Key: key, Certificate: testutil.Must(succession.Verify()).Next, CertificateURI: c.CertificateURI}},
+		api.CARolloverRecord{CARollover: api.CARollover{Phase: api.CAPhasePrepare}, Version: 1, Succession: api.Succession(succession)}
+}
+
+func TestSecondCAKeyNeedsARolloverAndKeepsEveryRevocation(t *testing.T) {
+	anchor, now := newTestAnchor(), time.Now()
+	member, s := anchor.certifyMember(firstASN, getTestKeys().member), &validatedState{state: newEmptyState()}
+	next, record := member.startKeyRollover()
+	revocations := []rpki.Revocation{{SerialNumber: big.NewInt(7), RevokedAt: now}}
+	require.NoError(t, s.setTrustAnchor(anchor.Certificate.Raw))
+	require.NoError(t, s.publishObjects(0, anchor.issuePoint(pointContent{1, 1, nil, listCertificates(member)}), now))
+	require.NoError(t, s.publishObjects(firstASN, member.issuePoint(pointContent{1, 1, revocations, nil}), now))
+	publishBoth := func(nextRevocations []rpki.Revocation) error {
+		objects := member.issuePoint(pointContent{2, 2, revocations, nil})
+		maps.Copy(objects, next.issuePoint(pointContent{2, 2, nextRevocations, nil}))
+		return s.publishObjects(firstASN, objects, now)
+	}
+
+	require.ErrorContains(t, publishBoth(revocations), "do not belong")
+	s.state = s.applyCommand(&command{Epoch: s.Position.Epoch, ASN: firstASN, Trust: &trustCommand{Rollover: &record}})
+	require.ErrorContains(t, publishBoth(nil), "drops the revocation")
+	require.NoError(t, publishBoth(revocations))
+}
+
+func TestManifestThatValidatorsWouldIgnoreIsRefused(t *testing.T) {
+	anchor := newTestAnchor()
+	first := anchor.issueSuccessor(nil)
+	previous, next := testutil.Must(checkPoint(first))[0], testutil.Must(checkPoint(anchor.issueSuccessor(first)))[0]
+	previous.Manifest.Validity.NotBefore = time.Now().Add(-time.Minute)
+	require.ErrorContains(t, checkInstanceOrder(previous, next, time.Now()), "thisUpdate")
+	previous.Manifest.Validity.NotBefore = time.Now().Add(time.Hour)
+	require.NoError(t, checkInstanceOrder(previous, next, time.Now()), "no validator has accepted a premature manifest")
+}
+
+func TestOnlyItsOwnerReplacesACAKey(t *testing.T) {
+	c, members := startCluster(t, firstASN, secondASN)
+	_, record := members[0].startKeyRollover()
+	trust, otherCA := api.Trust{Successions: []api.Succession{record.Succession}}, c.newHTTPClient(secondASN, identity.RoleCA)
+	c.requireHTTPStatus(http.StatusForbidden, otherCA, http.MethodPut, api.PathCAKeys, record)
+	c.requireHTTPStatus(http.StatusForbidden, otherCA, http.MethodPut, api.PathTrust, trust)
+	c.requireHTTPStatus(http.StatusBadRequest, c.newHTTPClient(0, identity.RoleCA), http.MethodPut, api.PathTrust, trust)
+	c.requireHTTPStatus(http.StatusOK, c.newHTTPClient(firstASN, identity.RoleCA), http.MethodPut, api.PathCAKeys, record)
+}
