@@ -87,9 +87,10 @@ func (s *state) buildTrustCommand(tlsUpdate []byte, successions []api.Succession
 	}, nil
 }
 
+// hasKeyOf reports whether one of certificates has the key and the publication point of certificate.
 func hasKeyOf(certificates []*rpki.Certificate, certificate *rpki.Certificate) bool {
 	return slices.ContainsFunc(certificates, func(other *rpki.Certificate) bool {
-		return bytes.Equal(other.RawSubjectPublicKeyInfo, certificate.RawSubjectPublicKeyInfo)
+		return other.ManifestURI == certificate.ManifestURI && bytes.Equal(other.RawSubjectPublicKeyInfo, certificate.RawSubjectPublicKeyInfo)
 	})
 }
 
