@@ -4,7 +4,7 @@ FUZZ_TIME ?= 10s
 
 export CGO_ENABLED := 0
 
-.PHONY: build test blackbox interop race lint check-generated cross fuzz dist clean
+.PHONY: build test blackbox mutants interop race lint check-generated cross fuzz dist clean
 
 build: ## Build bin/pathseal
 	go build -trimpath -o bin/pathseal ./cmd/pathseal
@@ -18,6 +18,9 @@ test: ## Run the tests
 
 blackbox: build ## Check the promises from outside, on a new seed (about 5 minutes)
 	go test -tags blackbox -count 1 -timeout 60m -v ./blackbox
+
+mutants: ## Check that the audit fails on builds with known bugs (about 3 minutes)
+	go test -count 1 -timeout 60m -parallel 8 -v ./mutants -labs
 
 interop: build ## Test against BIRD, FRR, rpki-client and others (needs Debian 12)
 	interop/unpack-tools.sh

@@ -1,0 +1,101 @@
+// Package mutants shows that the audit can fail. It builds copies of the product with one bug each,
+// and runs the same scenario on each copy and on the unmodified build.
+package mutants
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/lab/audit"
+	"pathseal.example/pathseal/internal/lab/audit/judge"
+	"pathseal.example/pathseal/internal/lab/labtest"
+)
+
+var runsLabs = flag.Bool("labs", false, "build each mutant and audit a lab of it")
+
+func TestMain(m *testing.M) { labtest.Main(m) }
+
+// edit replaces the only occurrence of original in file, which is relative to internal/.
+type edit struct{ file, original, replacement string }
+
+// mutant is a bug, and a scenario in which the audit must report a violation of promise whose cause contains cause.
+type mutant struct {
+	name     string
+	edits    []edit
+	scenario string
+	promise  judge.Promise
+	cause    string
+}
+
+// writeOverlay writes the edited files, and returns a file for "go build -overlay".
+func (m *mutant) writeOverlay(t *testing.T) string {
+	directory, replacements := t.TempDir(), map[string]string{}
+	for index, e := range m.edits {
+		path, err := filepath.Abs(filepath.Join("../internal", e.file))
+		require.NoError(t, err)
+		source := path
+		if edited, exists := replacements[path]; exists {
+			source = edited
+		}
+		text, err := os.ReadFile(source)
+		require.NoError(t, err)
+		require.Equal(t, 1, strings.Count(string(text), e.original), "occurrences of %q in %s; update mutants/mutants_test.go", e.original, e.file)
+		replacements[path] = filepath.Join(directory, fmt.Sprint(index, ".go"))
+		require.NoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(text), e.original, e.replacement, 1)), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	require.NoError(t, err)
+	path := filepath.Join(directory, "overlay.json")
+	require.NoError(t, os.WriteFile(path, overlay, 0o600))
+	return path
+}
+
+// auditScenario runs the nodes from binary, and the scenario and the audit from the unmodified build.
+func (m *mutant) auditScenario(t *testing.T, binary string) (report audit.Report, result labtest.Result) {
+	lab := labtest.InitLab(t, "--topology", "../scenarios/topology", "--cycle", "3s")
+	labtest.UpLabWithBinary(t, lab, binary)
+	result = labtest.RunCommand(t, "lab", "run", lab.Directory, "--events", m.scenario, "--json")
+	require.NoError(t, json.Unmarshal([]byte(result.Stdout), &report), result.Stderr)
+	return report, result
+}
+
+func TestEachMutationStillApplies(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			m.writeOverlay(t)
+			require.FileExists(t, m.scenario)
+		})
+	}
+}
+
+func TestAuditFailsOnEachMutant(t *testing.T) {
+	if !*runsLabs {
+		t.Skip("run 'make mutants'")
+	}
+	for _, m := range mutants {
+		t.Run(m.name+"/unmodified", func(t *testing.T) {
+			t.Parallel()
+			_, result := m.auditScenario(t, labtest.GetBinary(t))
+			require.Zero(t, result.ExitCode, "%s%s", result.Stderr, result.Stdout)
+		})
+		t.Run(m.name+"/mutated", func(t *testing.T) {
+			t.Parallel()
+			binary := filepath.Join(t.TempDir(), "pathseal")
+			require.NoError(t, labtest.BuildBinary(binary, "-overlay", m.writeOverlay(t)))
+			report, result := m.auditScenario(t, binary)
+			require.True(t, slices.ContainsFunc(report.Violations, func(v judge.Violation) bool {
+				return v.Promise == m.promise && strings.Contains(v.Cause, m.cause)
+			}), "expected a violation of %s with %q: %v", m.promise, m.cause, report.Violations)
+			require.Equal(t, 1, result.ExitCode)
+			t.Logf("%d violations of %s", report.Promises[m.promise.String()].Violations, m.promise)
+		})
+	}
+}

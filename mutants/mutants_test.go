@@ -1,0 +1,103 @@
+package mutants
+
+import "pathseal.example/pathseal/internal/lab/audit/judge"
+
+var (
+	dropResignedRoutes = []edit{
+		{"router/egress/batch.go", "package egress\n", "package egress\nimport delay \"time\"\n"},
+		{"router/egress/batch.go", "if source == nil || source == s.source", `if word.changed&bit == 0 {
+			b.addWithdrawal(index, prefix)
+			delay.AfterFunc(delay.Second/2, s.QueueTable)
+			continue
+		}
+		if source == nil || source == s.source`},
+	}
+	disableFallback = edit{"router/fallback/fallback.go", "if mayRequestMissing {", "if false && mayRequestMissing {"}
+)
+
+// ignoreSignatures accepts a bad signature at each index hop for which condition is true.
+func ignoreSignatures(condition string) []edit {
+	return []edit{{"router/ingress/verify.go", "!item.Valid &&", "!item.Valid && !(" + condition + ") &&"}}
+}
+
+var mutants = []mutant{
+	{
+		name: "re-signed routes are dropped while a stub restarts", edits: dropResignedRoutes,
+		scenario: "testdata/stub-restart.json", promise: judge.P2, cause: "valid to absent",
+	},
+	{
+		name: "re-signed routes are dropped under churn and prepending", edits: dropResignedRoutes,
+		scenario: "../scenarios/path-rollovers.json", promise: judge.P2, cause: "valid to absent",
+	},
+	{
+		name: "middle hops are not verified", edits: ignoreSignatures("hop > 0 && hop < len(b.paths[entry.path].keys)-1"),
+		scenario: "testdata/middle-hop.json", promise: judge.P1, cause: "signature of AS64502 that does not verify",
+	},
+	{
+		name: "only the most recent hop is verified", edits: ignoreSignatures("hop > 0"),
+		scenario: "../scenarios/forgeries.json", promise: judge.P1, cause: "does not verify",
+	},
+	{
+		name: "a rollover is done without revoking",
+		edits: []edit{{"ca/rollover/phases.go", "m.advanceDrain(r, now)", `if r.Emergency { m.advanceDrain(r, now); break }
+			m.Keys = keys.DeleteFunc(m.Keys, (*Key).isRetired)
+			m.finishRollover(r, api.PhaseDone, now)`},
+			{"ca/rollover/phases.go", "package rollover\n", "package rollover\nimport keys \"slices\"\n"}},
+		scenario: "testdata/both-rollovers.json", promise: judge.P4, cause: "is not revoked",
+	},
+	{
+		name: "an emergency takes eight cycles",
+		edits: []edit{{"ca/rollover/phases.go", "m.advanceStage(r, now)",
+			"if !r.Emergency || now.Sub(r.StartedAt) > 8*time.Duration(m.Policy.Cycle) { m.advanceStage(r, now) }"}},
+		scenario: "testdata/both-rollovers.json", promise: judge.P4, cause: "had not revoked",
+	},
+	{
+		name:     "there is no drain gate",
+		edits:    []edit{{"ca/rollover/phases.go", "m.advanceDrain(r, now)", "m.revokeRetiringKeys(r, now)"}},
+		scenario: "testdata/paused-transit.json", promise: judge.P2, cause: "while it was in use",
+	},
+	{
+		name:     "a key is listed as revoked before the acknowledgement",
+		edits:    []edit{{"ca/rollover/status.go", "state = api.KeyRevoking", "state = api.KeyRevoked"}},
+		scenario: "testdata/ca-cut-off.json", promise: judge.P3, cause: "is listed as revoked",
+	},
+	{
+		name:     "the status API never shows stale",
+		edits:    []edit{{"router/status.go", "status.State = viewStale", "status.State = viewFresh"}},
+		scenario: "testdata/stale-view.json", promise: judge.P4, cause: "the status API shows a fresh view",
+	},
+	{
+		name:     "views stay fresh for three cycles",
+		edits:    []edit{{"router/view/view.go", "v.ReadAt + cycle.FreshnessLimit() - now", "v.ReadAt + cycle.FreshnessLimit()*3/2 - now"}},
+		scenario: "testdata/stale-view.json", promise: judge.P4, cause: "not flagged stale",
+	},
+	{
+		name: "a cut-off router drops a changed route", edits: []edit{disableFallback},
+		scenario: "testdata/cut-off-rollovers.json", promise: judge.P2, cause: "no unsigned route replaced it",
+	},
+	{
+		name: "a cut-off router withholds routes after all keys are replaced", edits: []edit{disableFallback},
+		scenario: "testdata/cut-off-all-keys.json", promise: judge.P2, cause: "no unsigned route replaced it",
+	},
+	{
+		name:     "a restarted router takes an old view and loses routes",
+		edits:    []edit{disableFallback, {"router/view/client.go", "startedAt: options.StartedAt", "startedAt: 0"}},
+		scenario: "testdata/restart-behind-lagging-cache.json", promise: judge.P2, cause: "no unsigned route replaced it",
+	},
+	{
+		name: "replicas answer reads without confirmation",
+		edits: []edit{{"repo/serve_rrdp.go", "serveUpdate(writer http.ResponseWriter, request *http.Request) error {\n\tview, err := s.replica.readConfirmed(request.Context())",
+			"serveUpdate(writer http.ResponseWriter, request *http.Request) error {\n\tview, err := s.replica.view.Load(), error(nil)"}},
+		scenario: "../scenarios/minority-replicas.json", promise: judge.P3, cause: "acknowledged before it was read",
+	},
+	{
+		name:     "routes are not revalidated when a key leaves",
+		edits:    []edit{{"router/ingress/pipeline.go", "tx.InvalidateDependents(index, keys)", "_ = keys"}},
+		scenario: "testdata/revoked-replay.json", promise: judge.P4, cause: "after its revocation",
+	},
+	{
+		name:     "unsigned iBGP routes count as valid",
+		edits:    []edit{{"router/ingress/parse.go", "len(path.ASPath) == 0 && ", ""}},
+		scenario: "testdata/both-rollovers.json", promise: judge.P5, cause: "shown as valid",
+	},
+}
