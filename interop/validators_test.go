@@ -78,10 +78,12 @@ func fetchCacheRecords(t *testing.T) (records recordSet) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	go client.Run(ctx)
-	select {
-	case <-client.Changed():
-	case <-ctx.Done():
-		t.Fatalf("no view from the cache: %+v", client.CacheStatuses())
+	for client.Current() == nil { // A standard cache gives no view until it has a router key.
+		select {
+		case <-client.Changed():
+		case <-ctx.Done():
+			t.Fatalf("no view from the cache: %+v", client.CacheStatuses())
+		}
 	}
 	current := client.Current()
 	for _, key := range current.Keys {
