@@ -5,6 +5,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"log/slog"
+	"math/big"
 	"math/rand/v2"
 	"net/netip"
 	"reflect"
@@ -17,6 +18,7 @@ import (
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -146,7 +148,7 @@ func appendResign(dst []byte, number int, path bgpsec.Path, keys ...*testKey) []
 
 func encodeResign(dst []byte, number int, path bgpsec.Path, changedCount int) []byte {
 	var encoder bgpsec.ResignEncoder
-	return encoder.Finish(encoder.AppendRoute(dst, bgp.Encoding{}, makePrefix(number), path, changedCount, false))
+	return encoder.Finish(encoder.AppendRoute(dst, bgp.Encoding{}, makePrefix(number), path, nil, changedCount, false))
 }
 
 func (p *compactPeer) resignAll(paths []bgpsec.Path, keys ...*testKey) {
@@ -249,4 +251,34 @@ func TestCompactResignsKeepOrderAmongUpdatesAndWithdrawals(t *testing.T) {
 		downstream.waitForPaths(paths, h.key)
 	}
 	assert.Empty(t, readField(&upstream.testPeer, &upstream.requested))
+}
+
+func TestWrongHintsAndUnfinishedBatchChangeNoVerdict(t *testing.T) {
+	const count = 2000
+	h := newHarness(t, time.Minute)
+	upstream, _ := h.startCompactFabric()
+	upstream.announce(0, count, h.upstreamKey)
+	prime := elliptic.P256().Params().P
+	for _, forgedCount := range []int{0, 1} {
+		var messages []byte
+		var digester bgpsec.Digester
+		encoder, hints := bgpsec.ResignEncoder{SendsHints: true}, make([]p256.Hint, 1)
+		for number, path := range signPaths(0, count, h.upstreamKey) {
+			digester.AddInputs(path, 1, routerASN, makePrefix(number))
+			h.upstreamKey.privateKey.SignBatchWithHints(digester.ComputeDigests(), path.Signatures, hints)
+			switch number {
+			case 0:
+				path.Signatures[0][40] ^= byte(forgedCount)
+			case 1:
+				hints[0][5] ^= 1
+			case count - 1:
+				new(big.Int).Sub(prime, new(big.Int).SetBytes(hints[0][:])).FillBytes(hints[0][:])
+			}
+			messages = encoder.AppendRoute(messages, bgp.Encoding{ExtendedMessages: true}, makePrefix(number), path, hints, 1, number > 0)
+		}
+		const flagContinued = 2
+		upstream.sendAndWait(bgp.AppendExtension(encoder.Finish(messages), bgpsec.SubtypeResign, []byte{flagContinued}))
+		require.Equal(t, api.ReceivedCounts{Valid: count - forgedCount, Invalid: forgedCount}, h.getStatus().Routes.Received)
+	}
+	require.EqualValues(t, 2*count, h.getStatus().Counters.ResignsReceived)
 }

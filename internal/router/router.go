@@ -20,6 +20,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -133,7 +134,8 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 	r.snapshot.Store(&validationSnapshot{cycle: r.cycle, origins: r.viewClient.GetOrigins()})
 	r.appliedSnapshot.Store(r.snapshot.Load())
 	r.ingress = ingress.NewPipeline(ingress.Options{
-		Table: r.table, Recorder: &r.recorder, ASN: config.ASN,
+		StoreHints: func(tx *rib.Tx, index rib.Index, hints []p256.Hint) { r.egress.StoreHints(tx, index, hints) },
+		Table:      r.table, Recorder: &r.recorder, ASN: config.ASN,
 		RestartTime: config.RestartTime.Duration(), PredecessorTimeout: r.cycle.PredecessorTimeout(),
 		GetValidator: func() ingress.Validator { return r.snapshot.Load() },
 		OnPending: func(*ingress.Receiver) {

@@ -17,6 +17,7 @@ type resignCase struct {
 	prefix bgp.Prefix
 	// path has only what a re-sign carries: the changed SKIs and signatures, and the BaseTag.
 	path         Path
+	hints        []p256.Hint
 	changedCount int
 	startsGroup  bool
 }
@@ -24,13 +25,17 @@ type resignCase struct {
 func collectResigns(body []byte) (routes []resignCase, err error) {
 	err = ParseResigns(body, func(route *Resign) {
 		path := Path{make([]Hop, route.HopCount), make([]p256.Signature, route.HopCount)}
+		var hints []p256.Hint
 		for hop := range route.ChangedCount {
+			if hint := route.GetHint(hop); hint != nil {
+				hints = append(hints, *hint)
+			}
 			path.Hops[hop].SKI, path.Signatures[hop] = route.GetSKI(hop), *route.GetSignature(hop)
 		}
 		if route.ChangedCount < route.HopCount {
 			copy(path.Signatures[route.ChangedCount][:], route.BaseTag[:])
 		}
-		routes = append(routes, resignCase{route.Prefix, path, route.ChangedCount, route.StartsGroup})
+		routes = append(routes, resignCase{route.Prefix, path, hints, route.ChangedCount, route.StartsGroup})
 	})
 	return routes, err
 }
@@ -47,10 +52,10 @@ func splitExtensions(t *testing.T, stream []byte, encoding bgp.Encoding) (bodies
 }
 
 func checkResignRoundTrip(t *testing.T, routes []resignCase, encoding bgp.Encoding) {
-	var encoder ResignEncoder
+	encoder := ResignEncoder{SendsHints: len(routes) > 0 && routes[0].hints != nil}
 	var stream []byte
 	for _, route := range routes {
-		stream = encoder.AppendRoute(stream, encoding, route.prefix, route.path, route.changedCount, !route.startsGroup)
+		stream = encoder.AppendRoute(stream, encoding, route.prefix, route.path, route.hints, route.changedCount, !route.startsGroup)
 	}
 	var decoded []resignCase
 	for _, body := range splitExtensions(t, encoder.Finish(stream), encoding) {
@@ -79,7 +84,7 @@ func drawResigns(random *rand.Rand, groupCount int) (routes []resignCase) {
 			}
 			address := []netip.Addr{netip.MustParseAddr("255.254.253.251"), netip.MustParseAddr("ffff:1:2:3:4:5:6:ffff")}[family]
 			prefix := bgp.PrefixFrom(netip.PrefixFrom(address, random.IntN(address.BitLen()+1)))
-			routes = append(routes, resignCase{prefix, Path{hops, signatures}, changedCount, position == 0})
+			routes = append(routes, resignCase{prefix, Path{hops, signatures}, nil, changedCount, position == 0})
 		}
 	}
 	return routes
@@ -88,28 +93,33 @@ func drawResigns(random *rand.Rand, groupCount int) (routes []resignCase) {
 func TestResignsSurviveEncodingAcrossMessageBoundaries(t *testing.T) {
 	routes := drawResigns(rand.New(rand.NewPCG(1, 0)), 500)
 	checkResignRoundTrip(t, routes, bgp.Encoding{})
+	for index := range routes {
+		routes[index].hints = slices.Repeat([]p256.Hint{{byte(index)}}, routes[index].changedCount)
+	}
 	checkResignRoundTrip(t, routes, bgp.Encoding{ExtendedMessages: true})
 }
 
 func buildResignBody(header []byte, nlri ...byte) []byte {
 	changedCount := int(header[2])
-	return slices.Concat(header, make([]byte, changedCount*skiLength), nlri, make([]byte, 4+changedCount*signatureLength))
+	return slices.Concat([]byte{0}, header, make([]byte, changedCount*skiLength), nlri, make([]byte, 4+changedCount*signatureLength))
 }
 
 func TestMalformedResignsAreRefused(t *testing.T) {
 	valid := buildResignBody([]byte{0, 2, 1, 0, 1}, 8, 10)
 	_, err := collectResigns(valid)
 	require.NoError(t, err)
-	for length := 1; length < len(valid); length++ {
+	for length := 2; length < len(valid); length++ {
 		_, err := collectResigns(valid[:length])
 		assert.Error(t, err, "truncated to %d bytes", length)
 	}
 	for name, body := range map[string][]byte{
+		"no flags":               nil,
+		"unknown flag":           {4},
 		"unknown family":         buildResignBody([]byte{2, 2, 1, 0, 1}, 8, 10),
 		"no changed hop":         buildResignBody([]byte{0, 2, 0, 0, 1}, 8, 10),
 		"more changes than hops": buildResignBody([]byte{0, 1, 2, 0, 1}, 8, 10),
 		"too many hops":          buildResignBody([]byte{0, MaxHops + 1, 1, 0, 1}, 8, 10),
-		"no routes":              buildResignBody([]byte{0, 2, 1, 0, 0})[:resignHeaderLength+skiLength],
+		"no routes":              buildResignBody([]byte{0, 2, 1, 0, 0})[:1+resignHeaderLength+skiLength],
 		"missing route":          buildResignBody([]byte{0, 2, 1, 0, 2}, 8, 10),
 		"prefix of 33 bits":      buildResignBody([]byte{0, 2, 1, 0, 1}, 33, 10, 0, 0, 0, 0),
 	} {
@@ -120,10 +130,10 @@ func TestMalformedResignsAreRefused(t *testing.T) {
 
 func FuzzParseResigns(f *testing.F) {
 	f.Add(buildResignBody([]byte{0, 2, 1, 0, 1}, 8, 10))
-	f.Add(slices.Repeat(buildResignBody([]byte{1, 2, 2, 0, 1}, 72, 1, 2, 3, 4, 5, 6, 7, 8, 9), 2))
+	f.Add(slices.Concat([]byte{flagHints}, buildResignBody([]byte{1, 2, 2, 0, 1}, 72, 1, 2, 3, 4, 5, 6, 7, 8, 9)[1:], make([]byte, 2*hintLength)))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if routes, err := collectResigns(body); err == nil {
-			checkResignRoundTrip(t, routes, bgp.Encoding{})
+			checkResignRoundTrip(t, routes, bgp.Encoding{ExtendedMessages: true})
 		}
 	})
 }

@@ -51,9 +51,9 @@ type run struct {
 
 // signedRoute is one BGPsec UPDATE or compact re-sign. Over eBGP its first signature is still to be made.
 type signedRoute struct {
-	prefix          bgp.Prefix
-	signatureOffset int32
-	group           uint16
+	prefix                      bgp.Prefix
+	signatureOffset, hintOffset int32
+	group                       uint16
 	// changedCount is the number of hops to send in a compact re-sign, or 0 for an UPDATE.
 	changedCount uint8
 }
@@ -65,8 +65,7 @@ type batch struct {
 	key            *SigningKey
 	signatureCache *signatureCache
 	write          *pendingWrite
-	// signedCount is the number of routes that may be sent signed.
-	signedCount int
+	weight         int
 
 	routes []selectedRoute
 	runs   []run
@@ -76,6 +75,7 @@ type batch struct {
 	groups       []group
 	signedRoutes []signedRoute
 	signatures   []p256.Signature
+	hints        []p256.Hint
 	encoder
 }
 
@@ -88,9 +88,10 @@ func newBatch(s *Sender) *batch {
 }
 
 func (b *batch) free() {
-	b.sender, b.export, b.key, b.signatureCache, b.write, b.signedCount = nil, nil, nil, nil, nil, 0
+	b.sender, b.export, b.key, b.signatureCache, b.write, b.weight = nil, nil, nil, nil, nil, 0
 	b.routes, b.runs, b.withdrawn = b.routes[:0], b.runs[:0], b.withdrawn[:0]
 	b.groups, b.signedRoutes, b.signatures = b.groups[:0], b.signedRoutes[:0], b.signatures[:0]
+	b.hints = b.hints[:0]
 	batchPool.Put(b)
 }
 
@@ -127,8 +128,10 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 		case word.resignedOnce&bit != 0:
 			route.changedCount = int8(tx.GetChangedHopCount(index))
 		}
-		if canBeSigned {
-			b.signedCount++
+		if canBeSigned && s.sendsHints && route.changedCount != changedAttributes {
+			b.weight += min(int(route.changedCount)+1, routeWeight/2)
+		} else if canBeSigned {
+			b.weight += routeWeight
 		}
 	}
 }
@@ -234,8 +237,13 @@ func (b *batch) addAnnouncement(tx *rib.ReadTx, route *selectedRoute, groupPosit
 		pool.ExtendSlice(&b.signatures)
 		changedCount++
 	}
-	if route.changedCount != changedAttributes && s.session.Features.Has(bgp.FeatureCompactResign) {
+	if route.changedCount != changedAttributes && s.sendsCompact {
 		added.changedCount = uint8(min(changedCount, len(target.Hops)))
+	}
+	added.hintOffset = int32(len(b.hints))
+	if s.sendsHints && added.changedCount > 0 {
+		b.hints = append(b.hints, make([]p256.Hint, added.changedCount)...)
+		copy(b.hints[int(added.hintOffset)+changedCount-int(route.changedCount):], s.pipeline.hints.getHints(route.index))
 	}
 	b.signatures = tx.AppendBestSignatures(b.signatures, route.index)
 }

@@ -14,6 +14,7 @@ type encoder struct {
 	path          []byte
 	prependedPath []byte
 	ownSignatures []p256.Signature
+	ownHints      []p256.Hint
 }
 
 // encode signs and encodes the batch, and frees it.
@@ -66,7 +67,9 @@ func (b *batch) getSignedPath(route *signedRoute) bgpsec.Path {
 // encodeSigned sends a route unsigned if its signatures do not fit in a message.
 func (b *batch) encodeSigned(routes []signedRoute) {
 	if b.sender.isSigning() {
-		b.sign(routes)
+		for chunk := range slices.Chunk(routes, signedBatchSize) {
+			b.sign(chunk)
+		}
 	}
 	b.encodeResigns(routes)
 	for index := range routes {
@@ -83,12 +86,13 @@ func (b *batch) encodeSigned(routes []signedRoute) {
 }
 
 func (b *batch) encodeResigns(routes []signedRoute) {
-	var encoder bgpsec.ResignEncoder
+	encoder := bgpsec.ResignEncoder{SendsHints: b.sender.sendsHints}
 	messages, previous := b.write.messages, &signedRoute{}
 	for index := range routes {
 		if route := &routes[index]; route.changedCount > 0 {
 			continuesGroup := route.group == previous.group && route.changedCount == previous.changedCount
-			messages = encoder.AppendRoute(messages, b.sender.session.Encoding, route.prefix, b.getSignedPath(route), int(route.changedCount), continuesGroup)
+			messages = encoder.AppendRoute(messages, b.sender.session.Encoding, route.prefix, b.getSignedPath(route),
+				b.hints[route.hintOffset:], int(route.changedCount), continuesGroup)
 			previous = route
 		}
 	}
@@ -99,9 +103,12 @@ func (b *batch) sign(routes []signedRoute) {
 	for index := range routes {
 		b.AddInputs(b.getSignedPath(&routes[index]), 1, b.sender.peerASN, routes[index].prefix)
 	}
-	b.ownSignatures = slices.Grow(b.ownSignatures[:0], len(routes))[:len(routes)]
-	b.sender.pipeline.signatureCount.Add(uint64(b.signatureCache.sign(b.key, b.ComputeDigests(), b.ownSignatures)))
+	b.ownSignatures, b.ownHints = slices.Grow(b.ownSignatures[:0], len(routes))[:len(routes)], slices.Grow(b.ownHints[:0], len(routes))[:len(routes)]
+	b.sender.pipeline.signatureCount.Add(uint64(b.signatureCache.sign(b.key, b.ComputeDigests(), b.ownSignatures, b.ownHints)))
 	for index := range routes {
 		b.signatures[routes[index].signatureOffset] = b.ownSignatures[index]
+		if b.sender.sendsHints && routes[index].changedCount > 0 {
+			b.hints[routes[index].hintOffset] = b.ownHints[index]
+		}
 	}
 }

@@ -46,8 +46,10 @@ type Pipeline struct {
 	signatureCount atomic.Uint64
 
 	// The table's lock guards the remaining fields.
-	senders []*Sender
-	key     *SigningKey
+	// hintSenders are the senders that add hints to their re-signs.
+	senders, hintSenders []*Sender
+	hints                *hintStore
+	key                  *SigningKey
 	// unrestricted holds the prefixes whose selected route is not for customers only.
 	unrestricted rib.Set
 	// emergencyASNs lists the networks whose emergency rollover is draining.

@@ -11,9 +11,13 @@ import (
 )
 
 const (
-	// A batch ends after batchSize prefixes or signedBatchSize signed routes.
-	batchSize       = 2048
-	signedBatchSize = 512
+	// A batch ends after batchSize prefixes, or when its signed routes reach maxBatchWeight.
+	batchSize      = 2048
+	maxBatchWeight = 4096
+	// A re-sign with hints weighs its number of new signatures, because the peer verifies them fastest
+	// in thousands. Any other signed route weighs routeWeight.
+	routeWeight     = 8
+	signedBatchSize = maxBatchWeight / routeWeight
 	// urgentBatchSize is smaller, because every session can have an urgent batch at the same time.
 	urgentBatchSize = 128
 	// maxUrgentCount is the length of the urgent queue from which further changes are queued as bulk.
@@ -110,8 +114,8 @@ func (s *Sender) dequeue(tx *rib.ReadTx, queue *rib.Set, maxSize int) *batch {
 	}
 	b, blocked := newBatch(s), make([]setWord, 0, 16)
 	takesRestricted := b.export.PermitsHeader(&policy.Header{Flags: policy.FlagCustomersOnly})
-	for size := 0; queue.Len() > 0 && size < maxSize && b.signedCount < signedBatchSize; size++ {
-		wordIndex, mask := queue.TakeWord(signedBatchSize - b.signedCount)
+	for size := 0; queue.Len() > 0 && size < maxSize && b.weight < maxBatchWeight; size++ {
+		wordIndex, mask := queue.TakeWord((maxBatchWeight - b.weight + routeWeight - 1) / routeWeight)
 		if unwritten := mask & s.unwritten.GetWord(wordIndex); unwritten != 0 {
 			blocked, mask = append(blocked, setWord{wordIndex, unwritten}), mask&^unwritten
 		}

@@ -25,9 +25,10 @@ type Sender struct {
 	source  *rib.Source
 	peerASN uint32
 	// families are those that the session negotiated, and bgpsec those in which the peer takes signed routes.
-	families, bgpsec familySet
-	signal           chan struct{}
-	export           atomic.Pointer[policy.Export]
+	families, bgpsec         familySet
+	sendsCompact, sendsHints bool
+	signal                   chan struct{}
+	export                   atomic.Pointer[policy.Export]
 	// bulkWriteMutex lets one bulk batch at a time wait for the socket, so an urgent one waits for at most one.
 	bulkWriteMutex sync.Mutex
 
@@ -63,6 +64,11 @@ func (p *Pipeline) AddSender(tx *rib.Tx, session *bgp.Session, source *rib.Sourc
 		s.families[family] = session.Local.Families[family] && session.Remote.Families[family]
 		s.bgpsec[family] = session.Local.BGPsecSend[family] && session.Remote.BGPsecReceive[family] && session.Encoding.FourByteASN
 	}
+	s.sendsCompact = s.SendsBGPsec() && session.Features.Has(bgp.FeatureCompactResign)
+	s.sendsHints = s.sendsCompact && session.Encoding.ExtendedMessages && session.GetRoundTripTime() < maxHintRoundTripTime
+	if s.sendsHints {
+		p.hintSenders = append(p.hintSenders, s)
+	}
 	p.senders = append(p.senders, s)
 	p.shareSignatures(s.peerASN)
 	return s
@@ -70,7 +76,8 @@ func (p *Pipeline) AddSender(tx *rib.Tx, session *bgp.Session, source *rib.Sourc
 
 // RemoveSender frees a sender whose Run has returned or was never called.
 func (p *Pipeline) RemoveSender(tx *rib.Tx, sender *Sender) {
-	p.senders = slices.DeleteFunc(p.senders, func(other *Sender) bool { return other == sender })
+	isRemoved := func(other *Sender) bool { return other == sender }
+	p.senders, p.hintSenders = slices.DeleteFunc(p.senders, isRemoved), slices.DeleteFunc(p.hintSenders, isRemoved)
 	tx.FreeSet(sender.advertised)
 	tx.FreeSet(sender.unwritten)
 }

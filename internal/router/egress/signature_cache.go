@@ -13,12 +13,14 @@ const signatureCacheSize = 1 << 14
 // signatureCache lets sessions to the same AS sign each route once, as long as they advance
 // together. It is direct-mapped by digest, so a slow session costs no memory and delays no other.
 type signatureCache struct {
-	mutex    sync.Mutex
-	computed [signedBatchSize]p256.Signature
-	entries  [signatureCacheSize]struct {
+	mutex         sync.Mutex
+	computed      [signedBatchSize]p256.Signature
+	computedHints [signedBatchSize]p256.Hint
+	entries       [signatureCacheSize]struct {
 		ski       model.SKI
 		digest    [32]byte
 		signature p256.Signature
+		hint      p256.Hint
 	}
 }
 
@@ -43,11 +45,11 @@ func getCacheSlot(digest *[32]byte) uint32 {
 	return binary.LittleEndian.Uint32(digest[:]) % signatureCacheSize
 }
 
-// sign fills signatures, and returns how many it had to compute. It overwrites digests, of which
+// sign fills signatures and hints, and returns how many it had to compute. It overwrites digests, of which
 // there are at most signedBatchSize. A nil cache computes them all.
-func (c *signatureCache) sign(key *SigningKey, digests [][32]byte, signatures []p256.Signature) int {
+func (c *signatureCache) sign(key *SigningKey, digests [][32]byte, signatures []p256.Signature, hints []p256.Hint) int {
 	if c == nil {
-		key.PrivateKey.SignBatch(digests, signatures)
+		key.PrivateKey.SignBatchWithHints(digests, signatures, hints)
 		return len(digests)
 	}
 	// The mutex is held while signing, or sessions that dequeue the same routes at once would both miss.
@@ -56,17 +58,17 @@ func (c *signatureCache) sign(key *SigningKey, digests [][32]byte, signatures []
 	missing := make([]int, 0, signedBatchSize)
 	for index := range digests {
 		if entry := &c.entries[getCacheSlot(&digests[index])]; entry.digest == digests[index] && entry.ski == key.SKI {
-			signatures[index] = entry.signature
+			signatures[index], hints[index] = entry.signature, entry.hint
 		} else {
 			digests[len(missing)] = digests[index]
 			missing = append(missing, index)
 		}
 	}
-	key.PrivateKey.SignBatch(digests[:len(missing)], c.computed[:len(missing)])
+	key.PrivateKey.SignBatchWithHints(digests[:len(missing)], c.computed[:len(missing)], c.computedHints[:len(missing)])
 	for position, index := range missing {
 		entry := &c.entries[getCacheSlot(&digests[position])]
-		entry.ski, entry.digest, entry.signature = key.SKI, digests[position], c.computed[position]
-		signatures[index] = entry.signature
+		entry.ski, entry.digest, entry.signature, entry.hint = key.SKI, digests[position], c.computed[position], c.computedHints[position]
+		signatures[index], hints[index] = entry.signature, entry.hint
 	}
 	return len(missing)
 }

@@ -39,6 +39,8 @@ type receivedPath struct {
 	match policy.Match
 	// acceptedTransitive is memory for the acceptedPath of a compact re-sign.
 	acceptedTransitive []byte
+	// rekeyedCount is the number of most recent hops that include all whose SKI a compact re-sign changed.
+	rekeyedCount uint8
 	// keys has one element per hop, nil where the key is not in the view.
 	keys                           []*Key
 	hasUnknownKey, hasWithdrawnKey bool
@@ -58,15 +60,15 @@ type entry struct {
 	prefix      bgp.Prefix
 	arrivalTime time.Duration
 	// path and accepted are positions in batch.paths and batch.acceptedPaths.
-	path, accepted  int32
-	signatureOffset int32
-	index           rib.Index
-	hasIndex        bool
-	isDeferred      bool
+	path, accepted              int32
+	signatureOffset, hintOffset int32
+	index                       rib.Index
+	hasIndex                    bool
+	isDeferred                  bool
 	// If needsVerification is set, the signatures of the unverifiedCount most recent hops decide the state.
-	needsVerification bool
-	unverifiedCount   uint8
-	state             model.RouteState
+	needsVerification          bool
+	unverifiedCount, hintCount uint8
+	state                      model.RouteState
 }
 
 // batch carries one peer's updates, in order, through parsing, validation and commit.
@@ -87,8 +89,10 @@ type batch struct {
 	paths         []receivedPath
 	acceptedPaths []acceptedPath
 	signatures    []p256.Signature
-	update        bgp.Update
-	parsedPath    bgpsec.Path
+	// hints has those of the verified hops of each entry.
+	hints      []p256.Hint
+	update     bgp.Update
+	parsedPath bgpsec.Path
 
 	// These are used only if the entries are compact re-signs.
 	resigns      []resignEntry
@@ -108,7 +112,7 @@ func (r *Receiver) newBatch(cause transition.Cause) *batch {
 func (b *batch) free() {
 	b.entries, b.paths, b.acceptedPaths, b.signatures = b.entries[:0], b.paths[:0], b.acceptedPaths[:0], b.signatures[:0]
 	b.receiver, b.session, b.importPolicy, b.messageCount, b.hasPending = nil, nil, nil, 0, false
-	b.resigns, b.resignGroups = b.resigns[:0], b.resignGroups[:0]
+	b.resigns, b.resignGroups, b.hints = b.resigns[:0], b.resignGroups[:0], b.hints[:0]
 	batchPool.Put(b)
 }
 
@@ -171,7 +175,8 @@ func (b *batch) getSignedPath(entry *entry) bgpsec.Path {
 // The caller holds the receiver's mutex.
 func (b *batch) process() {
 	r := b.receiver
-	b.numberEntries()
+	r.countUpdates(b.messageCount)
+	b.firstSequence = r.deferred.allocateSequences(len(b.entries))
 	b.classifyEntries()
 	if b.hasPending {
 		b.releaseToken()
@@ -196,11 +201,9 @@ func (b *batch) process() {
 	})
 }
 
-func (b *batch) numberEntries() {
-	r := b.receiver
-	r.updateCount.Add(uint64(b.messageCount))
-	r.pipeline.updateCount.Add(uint64(b.messageCount))
-	b.firstSequence = r.deferred.allocateSequences(len(b.entries))
+func (r *Receiver) countUpdates(count int) {
+	r.updateCount.Add(uint64(count))
+	r.pipeline.updateCount.Add(uint64(count))
 }
 
 // acquireToken blocks a batch that has grown to minBulkSize while too many others are in progress.

@@ -115,9 +115,12 @@ func (c *committer) commitAnnouncement(entry *entry) bool {
 		c.markMismatch(entry)
 	} else if outcome == rib.OutcomePredecessorOutdated {
 		c.receiver.scheduleExpiry(c.tx, entry.arrivalTime)
-	} else if outcome == rib.OutcomeResigned && !route.IsRevalidation {
+	} else if (outcome == rib.OutcomeResigned || outcome == rib.OutcomeBestResigned) && !route.IsRevalidation {
 		c.resignCount++
 		c.resignSegmentCount += uint64(len(route.Signatures))
+	}
+	if outcome == rib.OutcomeBestResigned {
+		c.receiver.pipeline.options.StoreHints(c.tx, c.lastIndex, c.hints[entry.hintOffset:][:entry.unverifiedCount])
 	}
 	return outcome != rib.OutcomeTableFull
 }

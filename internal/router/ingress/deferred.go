@@ -1,6 +1,11 @@
 package ingress
 
-import "pathseal.example/pathseal/internal/bgp"
+import (
+	"sync"
+	"sync/atomic"
+
+	"pathseal.example/pathseal/internal/bgp"
+)
 
 const (
 	// maxDeferredBatchCount bounds the UPDATEs of a peer that await verification. Compact re-signs are
@@ -18,6 +23,14 @@ type deferredBatches struct {
 	// lastFinished is closed when the batch added last and all before it are committed.
 	lastFinished chan struct{}
 	nextSequence uint64
+	// unhintedBatchCount is how many more batches ignore the peer's hints, after some have failed.
+	unhintedBatchCount atomic.Int32
+
+	// openMutex guards open, which is the batch of compact re-signs that still takes messages, and its content.
+	openMutex sync.Mutex
+	open      *batch
+	// openComplete is closed when the last message of open has arrived.
+	openComplete chan struct{}
 
 	// The table's lock guards the remaining fields.
 	// overtaken holds the sequence number of the last entry that was committed ahead of deferred batches.

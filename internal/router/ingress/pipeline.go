@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/recorder"
 	"pathseal.example/pathseal/internal/router/rib"
@@ -30,7 +31,7 @@ type Validator interface {
 	ValidateOrigin(prefix bgp.Prefix, originASN uint32) roa.State
 }
 
-// Options configures a Pipeline. Its callbacks are called outside transactions and must not block.
+// Options configures a Pipeline. Its callbacks must not block.
 type Options struct {
 	Table    *rib.Table
 	Recorder *recorder.Recorder
@@ -44,8 +45,10 @@ type Options struct {
 	OnPending func(*Receiver)
 	// OnEndOfRIB follows each End-of-RIB.
 	OnEndOfRIB func()
-	// BeforeCommit, unlike the others, starts each transaction that stores routes.
+	// BeforeCommit starts each transaction that stores routes.
 	BeforeCommit func(*rib.Tx)
+	// StoreHints gets, in that transaction, the hints of the changed hops of each re-signed selected route.
+	StoreHints func(*rib.Tx, rib.Index, []p256.Hint)
 }
 
 // Pipeline holds the receivers of a router.

@@ -2,10 +2,12 @@ package ingress
 
 import (
 	"slices"
+	"time"
 
 	"pathseal.example/pathseal/internal/base/pool"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/background"
 	"pathseal.example/pathseal/internal/router/policy"
@@ -41,26 +43,63 @@ type resignBase struct {
 func (r *Receiver) ProcessResigns(messages []bgp.Message, requestUpdates func([]bgp.Prefix)) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for len(messages) > 0 {
-		b := r.newBatch(transition.CauseUpdate)
-		for ; len(messages) > 0 && len(b.entries) < minResignBatchSize; messages = messages[1:] {
-			if err := bgpsec.ParseResigns(messages[0].Body, b.addResign); err != nil {
-				b.free()
-				return err
-			}
+	for _, message := range messages {
+		opened, complete, err := r.extendOpenBatch(message.Body)
+		if opened != nil {
+			r.deferred.add(r.session, func() {
+				r.deferred.closeBatch(opened, complete)
+				opened.verifyResigns()
+			}, func() {
+				opened.commitResigns(requestUpdates)
+				opened.free()
+			})
 		}
-		b.messageCount = len(b.entries)
-		b.numberEntries()
-		r.deferred.add(b.session, b.verifyResigns, func() {
-			b.commitResigns(requestUpdates)
-			b.free()
-		})
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// minResignBatchSize is the number of routes after which a batch takes no further re-sign message.
-const minResignBatchSize = 512
+const (
+	// maxResignSignatureCount is the number of signatures, changed or not, after which a batch takes no further message.
+	maxResignSignatureCount = 1 << 14
+	// continuationTimeout is how long a batch waits for the messages that its sender has announced.
+	continuationTimeout = 50 * time.Millisecond
+)
+
+// extendOpenBatch adds the routes of a message to the open batch. It returns that batch if it is new.
+func (r *Receiver) extendOpenBatch(body []byte) (opened *batch, complete chan struct{}, err error) {
+	d := &r.deferred
+	d.openMutex.Lock()
+	defer d.openMutex.Unlock()
+	if d.open == nil || d.open.firstSequence+uint64(len(d.open.entries)) != d.nextSequence {
+		opened = r.newBatch(transition.CauseUpdate)
+		d.open, d.openComplete, opened.firstSequence = opened, make(chan struct{}), d.nextSequence
+	}
+	b, previousCount := d.open, len(d.open.entries)
+	err = bgpsec.ParseResigns(body, b.addResign)
+	r.countUpdates(len(b.entries) - previousCount)
+	d.allocateSequences(len(b.entries) - previousCount)
+	if !bgpsec.IsContinued(body) || len(b.signatures) >= maxResignSignatureCount {
+		close(d.openComplete)
+		d.open = nil
+	}
+	return opened, d.openComplete, err
+}
+
+// closeBatch returns once b takes no more messages.
+func (d *deferredBatches) closeBatch(b *batch, complete <-chan struct{}) {
+	select {
+	case <-complete:
+	case <-time.After(continuationTimeout):
+		d.openMutex.Lock()
+		defer d.openMutex.Unlock()
+		if d.open == b {
+			d.open = nil
+		}
+	}
+}
 
 // addResign leaves room for the unchanged signatures.
 func (b *batch) addResign(route *bgpsec.Resign) {
@@ -73,11 +112,19 @@ func (b *batch) addResign(route *bgpsec.Resign) {
 	}
 	offset := len(b.signatures)
 	b.signatures = slices.Grow(b.signatures, route.HopCount)[:offset+route.HopCount]
+	hintOffset := len(b.hints)
+	b.hints = append(b.hints, make([]p256.Hint, route.ChangedCount)...)
 	for hop := range route.ChangedCount {
 		b.signatures[offset+hop] = *route.GetSignature(hop)
+		if hint := route.GetHint(hop); hint != nil {
+			b.hints[hintOffset+hop] = *hint
+		}
 	}
 	b.resigns = append(b.resigns, resignEntry{int32(len(b.resignGroups) - 1), route.BaseTag})
-	b.entries = append(b.entries, entry{prefix: route.Prefix, arrivalTime: b.startTime, signatureOffset: int32(offset), isDeferred: true})
+	b.entries = append(b.entries, entry{})
+	added := &b.entries[len(b.entries)-1]
+	added.prefix, added.arrivalTime, added.isDeferred = route.Prefix, b.startTime, true
+	added.signatureOffset, added.hintOffset, added.hintCount = int32(offset), int32(hintOffset), uint8(route.ChangedCount)
 }
 
 // verifyResigns completes the uncommitted entries from the peer's stored routes, and decides their state.
@@ -119,8 +166,10 @@ func (b *batch) copyUnchangedSignatures(tx *rib.ReadTx, position int) (base resi
 		return base, false
 	}
 	route, group := tx.GetLatest(b.receiver.source, entry.index), &b.resignGroups[resign.group]
-	unchanged := b.signatures[entry.signatureOffset:][len(group.skis):group.hopCount]
-	isFound = !route.IsRetained && tx.CopyOldestSignatures(unchanged, route) == group.hopCount && bgpsec.GetBaseTag(unchanged) == resign.baseTag
+	signatures := b.signatures[entry.signatureOffset:][:group.hopCount]
+	changedCount := tx.CompleteSignatures(signatures, len(group.skis), &route)
+	entry.unverifiedCount = uint8(changedCount)
+	isFound = changedCount >= 0 && !route.IsRetained && bgpsec.GetBaseTag(signatures[len(group.skis):]) == resign.baseTag
 	return resignBase{route.Path, uint16(resign.group), route.Reason, route.State}, isFound
 }
 
@@ -134,8 +183,11 @@ func (b *batch) addResignPath(tx *rib.ReadTx, base resignBase, validator Validat
 	b.resignPaths[base] = position
 	path := pool.ExtendSlice(&b.paths)
 	tx.LoadReceived(base.path, &path.Attributes)
+	path.rekeyedCount = 0
 	for hop, ski := range b.resignGroups[base.group].skis {
-		path.Hops[hop].SKI = ski
+		if path.Hops[hop].SKI != ski {
+			path.Hops[hop].SKI, path.rekeyedCount = ski, uint8(hop+1)
+		}
 	}
 	path.resolveKeys(validator)
 	path.acceptedTransitive = tx.AppendAcceptedTransitive(path.acceptedTransitive[:0], base.path)
@@ -151,9 +203,10 @@ func (b *batch) classifyResign(entry *entry, base resignBase, validator Validato
 		entry.state = base.state
 		return
 	}
+	changedCount := max(entry.unverifiedCount, b.paths[entry.path].rekeyedCount)
 	b.classifySigned(entry, validator)
 	if base.state == model.RouteValid && !b.receiver.pipeline.isReplacingKey.Load() {
-		entry.unverifiedCount = uint8(len(b.resignGroups[base.group].skis))
+		entry.unverifiedCount = changedCount
 	}
 }
 

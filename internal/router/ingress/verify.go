@@ -43,6 +43,9 @@ func (k *Key) Verify(digest [32]byte, signature *p256.Signature) bool {
 	})
 }
 
+// unhintedBatchesAfterFailure bounds the time that a peer can waste with hints that fail.
+const unhintedBatchesAfterFailure = 64
+
 // verifier checks the signatures of many hops at once.
 type verifier struct {
 	bgpsec.Digester
@@ -59,6 +62,11 @@ func (b *batch) verify(isDeferred bool) {
 	}
 	v := verifierPool.Get()
 	defer verifierPool.Put(v)
+	unhintedBatchCount := &b.receiver.deferred.unhintedBatchCount
+	if unhintedBatchCount.Load() > 0 {
+		unhintedBatchCount.Add(-1)
+		clear(b.hints)
+	}
 	v.entries, v.items = v.entries[:0], v.items[:0]
 	for position := range b.entries {
 		if entry := &b.entries[position]; entry.needsVerification && entry.isDeferred == isDeferred {
@@ -68,12 +76,15 @@ func (b *batch) verify(isDeferred bool) {
 	for index, digest := range v.ComputeDigests() {
 		v.items[index].Digest = digest
 	}
-	p256.VerifyBatch(v.items)
+	if aggregateFailed := p256.VerifyBatch(v.items); aggregateFailed {
+		unhintedBatchCount.Store(unhintedBatchesAfterFailure)
+	}
 	b.receiver.pipeline.verificationCount.Add(uint64(len(v.items)))
 	items := v.items
 	for _, entry := range v.entries {
 		entry.state = model.RouteValid
 		for hop, key := range b.paths[entry.path].keys[:entry.unverifiedCount] {
+			b.hints[int(entry.hintOffset)+hop] = items[hop].Hint
 			if item := &items[hop]; !item.Valid && (len(key.publicKeys) == 1 || !key.Verify(item.Digest, &item.Signature)) {
 				entry.state = model.RouteInvalid
 			}
@@ -85,9 +96,13 @@ func (b *batch) verify(isDeferred bool) {
 func (v *verifier) addEntry(b *batch, entry *entry) {
 	path := b.getSignedPath(entry)
 	v.entries = append(v.entries, entry)
+	if entry.hintCount < entry.unverifiedCount {
+		entry.hintCount = entry.unverifiedCount
+		entry.hintOffset, b.hints = int32(len(b.hints)), append(b.hints, make([]p256.Hint, entry.unverifiedCount)...)
+	}
 	v.AddInputs(path, int(entry.unverifiedCount), b.receiver.pipeline.options.ASN, entry.prefix)
 	for hop, key := range b.paths[entry.path].keys[:entry.unverifiedCount] {
 		item := pool.ExtendSlice(&v.items)
-		item.Key, item.Signature = key.publicKeys[0], path.Signatures[hop]
+		item.Key, item.Signature, item.Hint = key.publicKeys[0], path.Signatures[hop], b.hints[int(entry.hintOffset)+hop]
 	}
 }

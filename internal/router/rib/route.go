@@ -193,14 +193,18 @@ func (t *ReadTx) AppendSignatures(dst []p256.Signature, route Route) []p256.Sign
 	return append(dst, t.getBlock(route.block).getSignatures()...)
 }
 
-// CopyOldestSignatures returns a route's hop count and, if that suffices, fills dst with its oldest signatures.
-func (t *ReadTx) CopyOldestSignatures(dst []p256.Signature, route Route) (hopCount int) {
-	if route.block == 0 {
-		return 0
+// CompleteSignatures fills signatures after the first changedCount from a route with as many hops.
+// It returns how many of the most recent ones differ from the route's, or -1 for another hop count.
+func (t *ReadTx) CompleteSignatures(signatures []p256.Signature, changedCount int, route *Route) int {
+	if route.block == 0 || int(t.getBlock(route.block).hopCount) != len(signatures) {
+		return -1
 	}
-	signatures := t.getBlock(route.block).getSignatures()
-	copy(dst, signatures[max(len(signatures)-len(dst), 0):])
-	return len(signatures)
+	stored := t.getBlock(route.block).getSignatures()
+	copy(signatures[changedCount:], stored[changedCount:])
+	for changedCount > 0 && signatures[changedCount-1] == stored[changedCount-1] {
+		changedCount--
+	}
+	return changedCount
 }
 
 // PrefetchRoutes speeds up the next accesses to the signatures of source's routes to indexes, or of

@@ -40,6 +40,8 @@ const (
 	OutcomeStored Outcome = iota
 	// OutcomeResigned means that the route equals the source's usable one but for keys and signatures.
 	OutcomeResigned
+	// OutcomeBestResigned is OutcomeResigned for a route that was and stays selected.
+	OutcomeBestResigned
 	// OutcomePredecessorOutdated means that the route is pending, and that a predecessor which differs
 	// in more than signatures stays in use until ExpirePredecessor.
 	OutcomePredecessorOutdated
@@ -81,6 +83,9 @@ func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 		outcome = OutcomeResigned
 		if usable == latest && route.State == model.RouteValid {
 			t.replaceSignatures(source, index, usable, route)
+			if usable.isSelected() {
+				outcome = OutcomeBestResigned
+			}
 			return index, outcome
 		}
 	}
