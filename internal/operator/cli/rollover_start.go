@@ -126,19 +126,23 @@ func (f *rolloverFollower) reportProgress(rollover api.Rollover) {
 		f.phase, f.notice = rollover.Phase, ""
 		f.printLine(rollover, rollover.Phase)
 	}
-	if notice := describeWait(rollover); notice != "" {
-		if rollover.HoldoutCount <= maxListedRouters {
-			notice = joinClauses(notice, describeRouters("held by", rollover.Holdouts, rollover.HoldoutCount))
-		}
-		f.reportNotice(rollover, notice, describeDeadline(rollover.Deadline))
+	notice, details := describeWait(rollover), describeDeadline(rollover.Deadline)
+	if rollover.Phase == api.PhasePurge {
+		notice = joinClauses("the old key is revoked", notice)
+	}
+	if rollover.HoldoutCount <= maxListedRouters {
+		details = joinClauses(describeRouters("held by", rollover.Holdouts, rollover.HoldoutCount), details)
+	}
+	if notice != "" {
+		f.reportNotice(rollover, notice, details)
 	}
 }
 
-// reportNotice limits the rate of the lines about a wait. A change of deadline alone causes none.
-func (f *rolloverFollower) reportNotice(rollover api.Rollover, notice, deadline string) {
+// reportNotice limits the rate of the lines about a wait. details contains durations, so its change causes no line.
+func (f *rolloverFollower) reportNotice(rollover api.Rollover, notice, details string) {
 	if elapsed := time.Since(f.printedAt); elapsed >= maxNoticeInterval || notice != f.notice && elapsed >= minNoticeInterval {
 		f.notice = notice
-		f.printLine(rollover, cmp.Or(rollover.Phase, api.PhaseQueued)+": "+joinClauses(notice, deadline))
+		f.printLine(rollover, cmp.Or(rollover.Phase, api.PhaseQueued)+": "+joinClauses(notice, details))
 	}
 }
 
