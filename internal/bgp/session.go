@@ -84,7 +84,11 @@ func startSession(h *handshake, sendHoldTime time.Duration) (*Session, error) {
 	s.setHoldDeadline()
 	s.output.controlRequested = make(chan struct{}, 1)
 	s.output.acknowledged = make(chan struct{}, 1)
-	s.output.window = newDeliveryWindow(s.GetRoundTripTime())
+	targetDelay := targetQueueDelay
+	if s.Features.Has(FeatureCompactResign) {
+		targetDelay = targetPeerDelay
+	}
+	s.output.window = newDeliveryWindow(s.GetRoundTripTime(), targetDelay)
 	go s.runControlWriter()
 	return s, nil
 }

@@ -199,7 +199,7 @@ func (s *Session) splitBuffer() error {
 			case s.hasMarkers && safi == safiMarker:
 				input.markerCount++
 			case s.hasMarkers && safi == safiAcknowledgement:
-				s.output.recordAcknowledgement()
+				s.output.recordAcknowledgement(getRoundTripTimes(s.socket))
 			case s.Features != 0 && safi == safiExtension:
 				buffer.messages = append(buffer.messages, parseExtension(message.Body))
 			default:

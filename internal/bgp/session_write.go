@@ -141,10 +141,10 @@ func (s *Session) acknowledgeMarkers(markerCount int) {
 }
 
 // recordAcknowledgement ignores an acknowledgement for which no marker was sent.
-func (out *sessionOutput) recordAcknowledgement() {
+func (out *sessionOutput) recordAcknowledgement(network roundTripTimes) {
 	out.stateMutex.Lock()
 	defer out.stateMutex.Unlock()
-	if out.window.recordAcknowledgement(time.Now()) {
+	if out.window.recordAcknowledgement(time.Now(), network) {
 		out.acknowledgedMarkers.setValue(out.acknowledgedMarkers.getValue() + 1)
 		notify.Send(out.acknowledged)
 	}

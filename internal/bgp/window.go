@@ -4,15 +4,20 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
 	minWindow = 2
 	// MaxWindow is the largest number of marked writes that a session keeps unacknowledged.
 	MaxWindow = 128
-	// targetQueueDelay is how long marked writes may wait in the network and in the peer, ahead of an urgent update.
-	targetQueueDelay = 8 * time.Millisecond
+	// targetQueueDelay is how long marked writes may wait ahead of an urgent update.
+	targetQueueDelay = 10 * time.Millisecond
+	// targetPeerDelay is how long they may wait in a peer that lets urgent updates pass them.
+	targetPeerDelay = 60 * time.Millisecond
 	// The first window has one write for each roundTripPerWrite of the round-trip time.
 	roundTripPerWrite = 2 * time.Millisecond
 	// minRoundTripLifetime lets the window follow a path that has become longer.
@@ -20,10 +25,11 @@ const (
 )
 
 // deliveryWindow computes how many marked writes keep a peer busy without building a queue:
-// the delivery rate times the sum of the minimum round-trip time and targetQueueDelay.
+// the delivery rate times the sum of the minimum round-trip time and targetDelay.
 // Round trips run from a write to its acknowledgement, so they include the peer's processing.
 type deliveryWindow struct {
 	size, initialSize float64
+	targetDelay       time.Duration
 	// hasQueued ends the start, during which the window doubles with each round trip.
 	hasQueued bool
 	// unacknowledged has one element for each marker, the oldest first.
@@ -39,9 +45,9 @@ type markedWrite struct {
 	position int
 }
 
-func newDeliveryWindow(roundTripTime time.Duration) deliveryWindow {
+func newDeliveryWindow(roundTripTime, targetDelay time.Duration) deliveryWindow {
 	size := min(minWindow+float64(roundTripTime/roundTripPerWrite), MaxWindow/4)
-	return deliveryWindow{size: size, initialSize: size}
+	return deliveryWindow{size: size, initialSize: size, targetDelay: targetDelay}
 }
 
 func (w *deliveryWindow) getSize() int { return int(math.Ceil(w.size)) }
@@ -50,8 +56,8 @@ func (w *deliveryWindow) recordWrite(now time.Time) {
 	w.unacknowledged = append(w.unacknowledged, markedWrite{now, len(w.unacknowledged) + 1})
 }
 
-// recordAcknowledgement reports false if no marker is unacknowledged.
-func (w *deliveryWindow) recordAcknowledgement(now time.Time) bool {
+// recordAcknowledgement reports false if no marker is unacknowledged. network holds TCP's round-trip times.
+func (w *deliveryWindow) recordAcknowledgement(now time.Time, network roundTripTimes) bool {
 	if len(w.unacknowledged) == 0 {
 		return false
 	}
@@ -62,17 +68,29 @@ func (w *deliveryWindow) recordAcknowledgement(now time.Time) bool {
 		w.minRoundTrips, w.lifetimeStart = [2]time.Duration{roundTrip, cmp.Or(w.minRoundTrips[0], roundTrip)}, now
 	}
 	w.minRoundTrips[0] = min(w.minRoundTrips[0], roundTrip)
-	target := min(w.minRoundTrips[0], w.minRoundTrips[1]) + targetQueueDelay
+	target := min(w.minRoundTrips[0], w.minRoundTrips[1]) + w.targetDelay
 	// The delivery rate is position/roundTrip. Without a queue it is only a lower bound.
-	size := float64(write.position) * float64(target) / float64(roundTrip)
-	switch {
-	case roundTrip > target:
+	gain := min(float64(target)/float64(roundTrip), float64(network.minimum+targetQueueDelay)/float64(max(network.smoothed, 1)))
+	switch size := gain * float64(write.position); {
+	case gain < 1:
 		w.size, w.hasQueued = min(w.size, (3*w.size+size)/4), true
 	case w.hasQueued:
-		w.size = max(w.size, size)
+		w.size = max(w.size, min(size, 2*float64(write.position)))
 	default:
 		w.size = max(w.size, 2*float64(write.position))
 	}
 	w.size = min(max(w.size, minWindow), MaxWindow)
 	return true
+}
+
+type roundTripTimes struct{ minimum, smoothed time.Duration }
+
+// getRoundTripTimes returns zeros if TCP has no measurement.
+func getRoundTripTimes(socket syscall.RawConn) (times roundTripTimes) {
+	_ = socket.Control(func(descriptor uintptr) { // It fails only on a closed socket.
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Min_rtt != math.MaxUint32 {
+			times = roundTripTimes{time.Duration(info.Min_rtt) * time.Microsecond, time.Duration(info.Rtt) * time.Microsecond}
+		}
+	})
+	return times
 }

@@ -11,7 +11,7 @@ import (
 // the share of the time that the peer was busy, and the longest wait of a write in the last second.
 func simulateLink(roundTripTime, serviceTime time.Duration) (utilization float64, maxQueueDelay time.Duration) {
 	const duration = 3 * time.Second
-	window, start := newDeliveryWindow(0), time.Unix(0, 0)
+	window, start := newDeliveryWindow(0, targetQueueDelay), time.Unix(0, 0)
 	var acknowledgementTimes []time.Duration
 	var now, idleTime, busyTime time.Duration
 	for now < duration {
@@ -24,7 +24,7 @@ func simulateLink(roundTripTime, serviceTime time.Duration) (utilization float64
 			acknowledgementTimes = append(acknowledgementTimes, idleTime+roundTripTime)
 		}
 		now, acknowledgementTimes, busyTime = acknowledgementTimes[0], acknowledgementTimes[1:], busyTime+serviceTime
-		window.recordAcknowledgement(start.Add(now))
+		window.recordAcknowledgement(start.Add(now), roundTripTimes{})
 	}
 	return float64(busyTime) / float64(duration), maxQueueDelay
 }
@@ -37,4 +37,15 @@ func TestWindowFillsLinkWithoutQueue(t *testing.T) {
 			assert.LessOrEqual(t, queueDelay, targetQueueDelay+2*serviceTime, "round trip %v, service time %v", roundTripTime, serviceTime)
 		}
 	}
+}
+
+func TestWindowShrinksWhileNetworkQueues(t *testing.T) {
+	window, now := newDeliveryWindow(40*time.Millisecond, targetPeerDelay), time.Unix(0, 0)
+	for range 200 {
+		for len(window.unacknowledged) < window.getSize() {
+			window.recordWrite(now)
+		}
+		window.recordAcknowledgement(now, roundTripTimes{40 * time.Millisecond, 80 * time.Millisecond})
+	}
+	assert.Equal(t, minWindow, window.getSize())
 }

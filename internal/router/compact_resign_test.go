@@ -219,7 +219,7 @@ func TestMismatchedCompactResignChangesNothingAndRequestsUpdate(t *testing.T) {
 	assert.Equal(t, api.ReceivedCounts{Valid: 2, Unsigned: 1}, status.Routes.Received)
 	assert.Zero(t, status.Counters.ResignsReceived)
 
-	upstream.send(bgp.AppendExtension(nil, bgpsec.SubtypeResign, []byte{0}))
+	upstream.send(bgp.AppendExtension(nil, bgpsec.SubtypeResign, []byte{0, 0}))
 	upstream.waitForSession(2)
 }
 

@@ -193,11 +193,16 @@ func (b *batch) process() {
 		b.free()
 		return
 	}
-	r.deferred.updateTokens <- struct{}{}
+	isLimited := !b.session.Features.Has(bgp.FeatureCompactResign)
+	if isLimited {
+		r.deferred.updateTokens <- struct{}{}
+	}
 	r.deferred.add(b.session, func() { background.Run(deferredCount, func() { b.verify(true) }) }, func() {
 		b.commit(true, true)
 		b.free()
-		<-r.deferred.updateTokens
+		if isLimited {
+			<-r.deferred.updateTokens
+		}
 	})
 }
 

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxDeferredBatchCount bounds the UPDATEs of a peer that await verification. Compact re-signs are
-	// smaller, and a whole window of them leaves the socket at once, so that later updates pass them.
+	// maxDeferredBatchCount bounds the batches that await verification, for a peer that has no delivery
+	// window. A whole window leaves the socket at once, so that later updates pass it.
 	maxDeferredBatchCount = 8
 	// maxOvertakenCount is the number of prefixes after which later updates wait for deferred batches.
 	maxOvertakenCount = 4096
@@ -18,7 +18,7 @@ const (
 // deferredBatches tracks a peer's re-signs and table transfers. They are verified in parallel and
 // committed in order, while the session's reader goes on to later updates.
 type deferredBatches struct {
-	// tokens has one element for each batch, and updateTokens for each batch of UPDATEs.
+	// tokens has one element for each batch, and updateTokens for each that counts against maxDeferredBatchCount.
 	tokens, updateTokens chan struct{}
 	// lastFinished is closed when the batch added last and all before it are committed.
 	lastFinished chan struct{}

@@ -26,7 +26,7 @@ type builder struct {
 }
 
 func (b *builder) setTime(now time.Time) {
-	if now != b.time { //nolint:staticcheck // The records of a transaction share one value.
+	if now != b.time {
 		b.time = now
 		b.encoder.SetTime(now)
 	}
