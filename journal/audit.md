@@ -64,3 +64,5 @@ Single runs on a shared 32-core AMD EPYC.
 |---|---|---|---|
 | `small`, two rollovers, on 2 cores | 465,000, and 19,195 signatures | 0.8 s | |
 | `storm`, one rollover, load average above 300 | 89 million, and 147,729 signatures | 14 s; 35 CPU-seconds | 270 MB RSS |
+
+The time windows above were replaced in the next release; see [audit-attribution.md](audit-attribution.md).

@@ -1,0 +1,77 @@
+# Tracing each exemption to an input
+
+## Problem
+
+The audit of v0.1.0 exempted a change that arrived in an UPDATE if any root cause had occurred anywhere
+within the settle time. A session event or reload exempted every prefix at every router, and a cut-off
+router exempted lost routes. It passed a build that dropped every re-signed route for 0.5 s. Its causes
+came from the routers' own logs, so a power loss left 70,072 transitions without one.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One window per prefix, opened by any root cause on that prefix | Not built. A restarted stub learns every prefix again, so it would still exempt everything. |
+| Exempt (router, origin) where a valley-free path crosses the fault | Not built. A transit fault covers nearly all pairs, whether or not their routes changed. |
+| Exchange the time of each change per (router, prefix) | Not built. `norrland` has 1.6 billion pairs. |
+| Match each received change with a best-route change at its sender, per class of prefixes | Chosen. |
+
+Prefixes of one origin are routed alike, so they form a class; a prefix that an input names is a class of
+its own. The first pass reduces each log to bursts of (class, cause, period, count). The coordinator keeps
+the bursts that lead back to an input, so routers cannot exempt each other in a cycle. The second pass lets
+each counted change exempt one UPDATE at each peer. The count, not the settle time, ends most exemptions.
+
+Commands are recorded by the lab's HTTP transport, which covers scenarios, benchmarks and `--lab` at once.
+The line is written before the request and synced in the background. A sync in front was rejected, because
+`bench storm` would then measure the disk as update latency.
+
+After a power loss, the lost routers get synthetic bursts from their last surviving record to the fault.
+These have a cause only where a request or a surviving neighbour's change gives one.
+
+**Blind spots.** Within a class, a change of one prefix can exempt that of another. A change that policy
+did not export leaves its exemption unused for the settle time. Transitions in an erased log are not judged.
+An emergency that a command with `--server` started is known only from the CA's event log. The audit does not
+know manifest lifetimes, so it reports an expiry as a lost publication.
+
+## Cost
+
+134 routers and 100,000 prefixes on eight loopback hosts of one shared 32-core AMD EPYC, with 50 rollovers
+and churn. One host was killed and its logs were cut back by about two seconds, and two were partitioned. Single runs.
+
+| Measure | Result |
+|---|---|
+| Transitions | 74.9 million, 96.8% of them exempted, all by the two faults or churn |
+| CPU time | 7.6 s first pass, 0.4 s tracing, 10.6 s second pass: 0.24 µs per transition |
+| Bursts sent to the coordinator | 5.0 MB |
+| Whole audit | 6.2 s on 8 cores |
+
+The exempted share stays high in such a run, because the faults do change that many routes.
+
+## Can it fail?
+
+`make mutants` has 16 cases. Violations of the expected promise, in one run each:
+
+| Bug | Violations |
+|---|---|
+| Re-signed routes dropped for 0.5 s: beside a restarting stub; in `path-rollovers.json` | P2: 208; 1,024 |
+| Middle hops not verified; only the last hop verified | P1: 2; 12 |
+| Done without revoking; an emergency of eight cycles | P4: 1; 2 |
+| Status never stale; views fresh for three cycles | P4: 6; 1 |
+| No fallback: changed prefix; all keys replaced; restart with an old view | P2: 16; 7; 7 |
+| `revoked` before the acknowledgement; unconfirmed reads | P3: 1; 39 |
+| No drain gate | P2: 49 |
+| No revalidation when a key leaves | P4: 1 |
+| Unsigned iBGP routes valid | P5: 21 |
+
+Nodes of v0.1.0 fail the three fallback scenarios with 18, 7 and 7 violations of P2. Before the CA was fixed,
+two shipped scenarios failed on keys listed as revoked too early, and soaks on emergencies that took two cycles.
+
+## What went wrong
+
+- v0.1.0 first passed the restart with an old view. The crash overlapped the start of an 11.8 s wait for a key,
+  and exempted all of it. The wait now counts from the end of the fault.
+- The build without revalidation first passed, correctly: the paused origin's routes timed out within two
+  cycles. Its scenario now replays a route that nothing replaces.
+- A reload first exempted every UPDATE on that router's sessions, and took 207,416 transitions of churn in
+  `bench storm`. It now exempts one change per prefix, and only where nothing else does.
+- A recovering CA's rollover that retires only exposed keys was reported for leaving the active key.
