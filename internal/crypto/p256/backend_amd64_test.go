@@ -141,3 +141,23 @@ func TestAVX2KernelsUseNoAVX512Register(t *testing.T) {
 	}
 	require.NotZero(t, kernelCount)
 }
+
+func TestDivisionKernelsMatchPortable(t *testing.T) {
+	random := newRandom(4)
+	generateWord := func() int64 { // in [-2^60, 2^60]
+		return []int64{0, 1, 1 << 60, 1<<60 - 1, random.Int64N(1 << 60)}[min(random.IntN(8), 4)] * (1 - 2*random.Int64N(2))
+	}
+	for range 20_000 {
+		var x, y, m, actual, expected [5]int64
+		for i := range x {
+			x[i], y[i], m[i] = generateWord(), generateWord(), generateWord()
+		}
+		u, v, multiple, zeta := generateWord(), generateWord(), 2*generateWord(), random.Int64N(41)-20
+		combineLimbs(&actual, &x, &y, &m, u, v, multiple)
+		combineLimbsPortable(&expected, &x, &y, &m, u, v, multiple)
+		require.Equal(t, expected, actual)
+		actual[0], actual[1], actual[2] = stepPacked(zeta, u|1, v)
+		expected[0], expected[1], expected[2] = stepPackedPortable(zeta, u|1, v)
+		require.Equal(t, expected, actual)
+	}
+}

@@ -105,7 +105,5 @@ func BenchmarkBuildTable(b *testing.B) {
 
 func BenchmarkDivide(b *testing.B) {
 	x := generatorPoint[0]
-	for b.Loop() {
-		fieldPrime.divide(&x, &generatorPoint[1], &x)
-	}
+	measurePerItem(b, 1, func(int) { fieldPrime.divide(&x, &generatorPoint[1], &x) })
 }

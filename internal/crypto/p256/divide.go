@@ -29,7 +29,7 @@ func (m *modulus) divide(z, numerator, x *words) {
 	for range divisionRounds {
 		var t transition
 		zeta, t = computeTransition(zeta, f[0], g[0])
-		t.applyExact(&f, &g)
+		t.applyExact(&f, &g, &prime, 0, 0)
 		t.applyModular(&d, &e, &prime, int64(m.negatedInverse))
 	}
 	// Now g = 0 and f = 1 or -1, so the quotient is f*d.
@@ -90,18 +90,22 @@ func computeTransition(zeta, f, g int64) (int64, transition) {
 // updates all three. Rows start scaled by 2^20 and are halved along with g.
 func runPackedSteps(zeta, f, g int64) (int64, transition) {
 	const scale = 1 << stepsPerPack
-	f = f&(scale-1) + scale<<21
-	g = g&(scale-1) + scale<<42
+	zeta, f, g = stepPacked(zeta, f&(scale-1)+scale<<21, g&(scale-1)+scale<<42)
+	// The low field is in (-2^20, 2^20) and matrix entries are in (-2^20, 2^20].
+	const bias = scale + (scale-1)<<21
+	f, g = f+bias, g+bias
+	return zeta, transition{f>>21&(2*scale-1) - (scale - 1), f >> 42, g>>21&(2*scale-1) - (scale - 1), g >> 42}
+}
+
+// stepPackedPortable runs 20 division steps on whole words.
+func stepPackedPortable(zeta, f, g int64) (nextZeta, nextF, nextG int64) {
 	for range stepsPerPack {
 		positiveDelta, odd := zeta>>63, -(g & 1)
 		swap := positiveDelta & odd
 		f, g = f^(f^g)&swap, ((g-swap)+(f^positiveDelta)&odd)>>1
 		zeta = (zeta ^ swap) - 1
 	}
-	// The low field is in (-2^20, 2^20) and matrix entries are in (-2^20, 2^20].
-	const bias = scale + (scale-1)<<21
-	f, g = f+bias, g+bias
-	return zeta, transition{f>>21&(2*scale-1) - (scale - 1), f >> 42, g>>21&(2*scale-1) - (scale - 1), g >> 42}
+	return zeta, f, g
 }
 
 // int128 is a two's complement accumulator.
@@ -119,15 +123,20 @@ func (a int128) shiftLimb() (int128, int64) {
 	return int128{uint64(int64(a.high) >> stepsPerRound), a.high<<(64-stepsPerRound) | a.low>>stepsPerRound}, int64(a.low & signedLimbMask)
 }
 
-// applyExact applies t to f and g, for which the division by 2^60 is exact.
-func (t transition) applyExact(f, g *signedLimbs) {
-	var nextF, nextG int128
-	for i := range f {
-		fLimb, gLimb, output := f[i], g[i], max(i-1, 0)
-		nextF, f[output] = nextF.addProduct(t.u, fLimb).addProduct(t.v, gLimb).shiftLimb()
-		nextG, g[output] = nextG.addProduct(t.q, fLimb).addProduct(t.r, gLimb).shiftLimb()
+// combineLimbsPortable sets z = (x*xFactor + y*yFactor + m*mFactor) / 2^60. z may be x or y.
+func combineLimbsPortable(z, x, y, m *[5]int64, xFactor, yFactor, mFactor int64) {
+	var sum int128
+	for i := range z {
+		sum, z[max(i-1, 0)] = sum.addProduct(xFactor, x[i]).addProduct(yFactor, y[i]).addProduct(mFactor, m[i]).shiftLimb()
 	}
-	f[4], g[4] = int64(nextF.low), int64(nextG.low)
+	z[4] = int64(sum.low)
+}
+
+// applyExact applies t to x and y, and adds the multiples of prime that make the divisions by 2^60 exact.
+func (t transition) applyExact(x, y, prime *signedLimbs, xMultiple, yMultiple int64) {
+	previous, first, second := [5]int64(*x), (*[5]int64)(x), (*[5]int64)(y)
+	combineLimbs(first, first, second, (*[5]int64)(prime), t.u, t.v, xMultiple)
+	combineLimbs(second, &previous, second, (*[5]int64)(prime), t.q, t.r, yMultiple)
 }
 
 // applyModular applies t to d and e modulo prime. It adds prime to a negative
@@ -138,11 +147,5 @@ func (t transition) applyModular(d, e, prime *signedLimbs, negatedInverse int64)
 	dMultiple, eMultiple := t.u&dNegative+t.v&eNegative, t.q&dNegative+t.r&eNegative
 	dMultiple -= (dMultiple - negatedInverse*(t.u*d[0]+t.v*e[0])) & signedLimbMask
 	eMultiple -= (eMultiple - negatedInverse*(t.q*d[0]+t.r*e[0])) & signedLimbMask
-	var nextD, nextE int128
-	for i := range d {
-		dLimb, eLimb, output := d[i], e[i], max(i-1, 0)
-		nextD, d[output] = nextD.addProduct(t.u, dLimb).addProduct(t.v, eLimb).addProduct(dMultiple, prime[i]).shiftLimb()
-		nextE, e[output] = nextE.addProduct(t.q, dLimb).addProduct(t.r, eLimb).addProduct(eMultiple, prime[i]).shiftLimb()
-	}
-	d[4], e[4] = int64(nextD.low), int64(nextE.low)
+	t.applyExact(d, e, prime, dMultiple, eMultiple)
 }

@@ -169,6 +169,16 @@ func gatherIFMA(x [][5][8]uint64, y [][5][8]uint64, references []uintptr)
 //go:noescape
 func selectIFMA(x [][5][8]uint64, y [][5][8]uint64, window *[128][2][4]uint64, digits []uintptr)
 
+// stepPacked implements stepPackedPortable.
+//
+//go:noescape
+func stepPacked(zeta int64, packedF int64, packedG int64) (nextZeta int64, nextF int64, nextG int64)
+
+// combineLimbs implements combineLimbsPortable.
+//
+//go:noescape
+func combineLimbs(z *[5]int64, x *[5]int64, y *[5]int64, m *[5]int64, xFactor int64, yFactor int64, mFactor int64)
+
 // prefetchEntries starts loading the referenced table entries into the cache.
 //
 //go:noescape

@@ -8544,6 +8544,469 @@ GLOBL constant200000002<>(SB), RODATA|NOPTR, $8
 DATA constant300000003<>+0(SB)/8, $0x0000000300000003
 GLOBL constant300000003<>(SB), RODATA|NOPTR, $8
 
+// func stepPacked(zeta int64, packedF int64, packedG int64) (nextZeta int64, nextF int64, nextG int64)
+// Requires: CMOV
+TEXT ·stepPacked(SB), NOSPLIT, $0-48
+	MOVQ zeta+0(FP), AX
+	MOVQ packedF+8(FP), CX
+	MOVQ packedG+16(FP), DX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, BX
+	MOVQ    DX, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, BX
+	NOTQ    R8
+	LEAQ    (DX)(CX*1), SI
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, DX
+	CMOVQEQ DX, SI
+	TESTQ   BX, DX
+	CMOVQNE DX, CX
+	CMOVQNE DI, SI
+	CMOVQNE R8, AX
+	SARQ    $0x01, SI
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    SI, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (SI)(CX*1), BX
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, SI
+	CMOVQEQ SI, BX
+	TESTQ   DX, SI
+	CMOVQNE SI, CX
+	CMOVQNE DI, BX
+	CMOVQNE R8, AX
+	SARQ    $0x01, BX
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    BX, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (BX)(CX*1), SI
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, BX
+	CMOVQEQ BX, SI
+	TESTQ   DX, BX
+	CMOVQNE BX, CX
+	CMOVQNE DI, SI
+	CMOVQNE R8, AX
+	SARQ    $0x01, SI
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    SI, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (SI)(CX*1), BX
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, SI
+	CMOVQEQ SI, BX
+	TESTQ   DX, SI
+	CMOVQNE SI, CX
+	CMOVQNE DI, BX
+	CMOVQNE R8, AX
+	SARQ    $0x01, BX
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    BX, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (BX)(CX*1), SI
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, BX
+	CMOVQEQ BX, SI
+	TESTQ   DX, BX
+	CMOVQNE BX, CX
+	CMOVQNE DI, SI
+	CMOVQNE R8, AX
+	SARQ    $0x01, SI
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    SI, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (SI)(CX*1), BX
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, SI
+	CMOVQEQ SI, BX
+	TESTQ   DX, SI
+	CMOVQNE SI, CX
+	CMOVQNE DI, BX
+	CMOVQNE R8, AX
+	SARQ    $0x01, BX
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    BX, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (BX)(CX*1), SI
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, BX
+	CMOVQEQ BX, SI
+	TESTQ   DX, BX
+	CMOVQNE BX, CX
+	CMOVQNE DI, SI
+	CMOVQNE R8, AX
+	SARQ    $0x01, SI
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    SI, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (SI)(CX*1), BX
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, SI
+	CMOVQEQ SI, BX
+	TESTQ   DX, SI
+	CMOVQNE SI, CX
+	CMOVQNE DI, BX
+	CMOVQNE R8, AX
+	SARQ    $0x01, BX
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    BX, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (BX)(CX*1), SI
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, BX
+	CMOVQEQ BX, SI
+	TESTQ   DX, BX
+	CMOVQNE BX, CX
+	CMOVQNE DI, SI
+	CMOVQNE R8, AX
+	SARQ    $0x01, SI
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    SI, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (SI)(CX*1), BX
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, SI
+	CMOVQEQ SI, BX
+	TESTQ   DX, SI
+	CMOVQNE SI, CX
+	CMOVQNE DI, BX
+	CMOVQNE R8, AX
+	SARQ    $0x01, BX
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    BX, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (BX)(CX*1), SI
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, BX
+	CMOVQEQ BX, SI
+	TESTQ   DX, BX
+	CMOVQNE BX, CX
+	CMOVQNE DI, SI
+	CMOVQNE R8, AX
+	SARQ    $0x01, SI
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    SI, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (SI)(CX*1), BX
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, SI
+	CMOVQEQ SI, BX
+	TESTQ   DX, SI
+	CMOVQNE SI, CX
+	CMOVQNE DI, BX
+	CMOVQNE R8, AX
+	SARQ    $0x01, BX
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    BX, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (BX)(CX*1), SI
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, BX
+	CMOVQEQ BX, SI
+	TESTQ   DX, BX
+	CMOVQNE BX, CX
+	CMOVQNE DI, SI
+	CMOVQNE R8, AX
+	SARQ    $0x01, SI
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    SI, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (SI)(CX*1), BX
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, SI
+	CMOVQEQ SI, BX
+	TESTQ   DX, SI
+	CMOVQNE SI, CX
+	CMOVQNE DI, BX
+	CMOVQNE R8, AX
+	SARQ    $0x01, BX
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    BX, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (BX)(CX*1), SI
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, BX
+	CMOVQEQ BX, SI
+	TESTQ   DX, BX
+	CMOVQNE BX, CX
+	CMOVQNE DI, SI
+	CMOVQNE R8, AX
+	SARQ    $0x01, SI
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    SI, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (SI)(CX*1), BX
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, SI
+	CMOVQEQ SI, BX
+	TESTQ   DX, SI
+	CMOVQNE SI, CX
+	CMOVQNE DI, BX
+	CMOVQNE R8, AX
+	SARQ    $0x01, BX
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    BX, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (BX)(CX*1), SI
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, BX
+	CMOVQEQ BX, SI
+	TESTQ   DX, BX
+	CMOVQNE BX, CX
+	CMOVQNE DI, SI
+	CMOVQNE R8, AX
+	SARQ    $0x01, SI
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    SI, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (SI)(CX*1), BX
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, SI
+	CMOVQEQ SI, BX
+	TESTQ   DX, SI
+	CMOVQNE SI, CX
+	CMOVQNE DI, BX
+	CMOVQNE R8, AX
+	SARQ    $0x01, BX
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    BX, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (BX)(CX*1), SI
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, BX
+	CMOVQEQ BX, SI
+	TESTQ   DX, BX
+	CMOVQNE BX, CX
+	CMOVQNE DI, SI
+	CMOVQNE R8, AX
+	SARQ    $0x01, SI
+	DECQ    AX
+
+	// g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise
+	MOVQ    AX, DX
+	MOVQ    SI, DI
+	MOVQ    AX, R8
+	SHRQ    $0x3f, DX
+	NOTQ    R8
+	LEAQ    (SI)(CX*1), BX
+	SUBQ    CX, DI
+	TESTQ   $0x00000001, SI
+	CMOVQEQ SI, BX
+	TESTQ   DX, SI
+	CMOVQNE SI, CX
+	CMOVQNE DI, BX
+	CMOVQNE R8, AX
+	SARQ    $0x01, BX
+	DECQ    AX
+	MOVQ    AX, nextZeta+24(FP)
+	MOVQ    CX, nextF+32(FP)
+	MOVQ    BX, nextG+40(FP)
+	RET
+
+// func combineLimbs(z *[5]int64, x *[5]int64, y *[5]int64, m *[5]int64, xFactor int64, yFactor int64, mFactor int64)
+TEXT ·combineLimbs(SB), NOSPLIT, $0-56
+	MOVQ  x+8(FP), CX
+	MOVQ  xFactor+32(FP), BX
+	MOVQ  y+16(FP), SI
+	MOVQ  yFactor+40(FP), DI
+	MOVQ  m+24(FP), R8
+	MOVQ  mFactor+48(FP), R9
+	MOVQ  z+0(FP), R10
+	MOVQ  $0x0fffffffffffffff, R11
+	XORL  R12, R12
+	XORL  R13, R13
+	MOVQ  (CX), AX
+	IMULQ BX
+	ADDQ  AX, R12
+	ADCQ  DX, R13
+	MOVQ  (SI), AX
+	IMULQ DI
+	ADDQ  AX, R12
+	ADCQ  DX, R13
+	MOVQ  (R8), AX
+	IMULQ R9
+	ADDQ  AX, R12
+	ADCQ  DX, R13
+	MOVQ  R13, AX
+	SHLQ  $0x04, AX
+	SHRQ  $0x3c, R12
+	ORQ   AX, R12
+	SARQ  $0x3c, R13
+	MOVQ  8(CX), AX
+	IMULQ BX
+	ADDQ  AX, R12
+	ADCQ  DX, R13
+	MOVQ  8(SI), AX
+	IMULQ DI
+	ADDQ  AX, R12
+	ADCQ  DX, R13
+	MOVQ  8(R8), AX
+	IMULQ R9
+	ADDQ  AX, R12
+	ADCQ  DX, R13
+	MOVQ  R12, AX
+	ANDQ  R11, AX
+	MOVQ  AX, (R10)
+	MOVQ  R13, AX
+	SHLQ  $0x04, AX
+	SHRQ  $0x3c, R12
+	ORQ   AX, R12
+	SARQ  $0x3c, R13
+	MOVQ  16(CX), AX
+	IMULQ BX
+	ADDQ  AX, R12
+	ADCQ  DX, R13
+	MOVQ  16(SI), AX
+	IMULQ DI
+	ADDQ  AX, R12
+	ADCQ  DX, R13
+	MOVQ  16(R8), AX
+	IMULQ R9
+	ADDQ  AX, R12
+	ADCQ  DX, R13
+	MOVQ  R12, AX
+	ANDQ  R11, AX
+	MOVQ  AX, 8(R10)
+	MOVQ  R13, AX
+	SHLQ  $0x04, AX
+	SHRQ  $0x3c, R12
+	ORQ   AX, R12
+	SARQ  $0x3c, R13
+	MOVQ  24(CX), AX
+	IMULQ BX
+	ADDQ  AX, R12
+	ADCQ  DX, R13
+	MOVQ  24(SI), AX
+	IMULQ DI
+	ADDQ  AX, R12
+	ADCQ  DX, R13
+	MOVQ  24(R8), AX
+	IMULQ R9
+	ADDQ  AX, R12
+	ADCQ  DX, R13
+	MOVQ  R12, AX
+	ANDQ  R11, AX
+	MOVQ  AX, 16(R10)
+	MOVQ  R13, AX
+	SHLQ  $0x04, AX
+	SHRQ  $0x3c, R12
+	ORQ   AX, R12
+	SARQ  $0x3c, R13
+	MOVQ  32(CX), AX
+	IMULQ BX
+	ADDQ  AX, R12
+	ADCQ  DX, R13
+	MOVQ  32(SI), AX
+	IMULQ DI
+	ADDQ  AX, R12
+	ADCQ  DX, R13
+	MOVQ  32(R8), AX
+	IMULQ R9
+	ADDQ  AX, R12
+	ADCQ  DX, R13
+	MOVQ  R12, AX
+	ANDQ  R11, AX
+	MOVQ  AX, 24(R10)
+	MOVQ  R13, AX
+	SHLQ  $0x04, AX
+	SHRQ  $0x3c, R12
+	ORQ   AX, R12
+	SARQ  $0x3c, R13
+	MOVQ  R12, 32(R10)
+	RET
+
 // func prefetchEntries(references []uintptr)
 // Requires: MMX+
 TEXT ·prefetchEntries(SB), NOSPLIT, $0-24

@@ -36,6 +36,7 @@ func main() {
 	generateADX()
 	generateAVX2()
 	generateIFMA()
+	generateDivision()
 	generatePrefetch()
 	x86.Generate()
 }
