@@ -169,7 +169,7 @@ func (w *workspace[E]) sumScalarsByKey(items []*VerifyItem, coefficients []coeff
 func (w *workspace[E]) multiplyKeys(cache *tableCache) ([]entry, bool) {
 	for _, key := range w.keys {
 		cache.recordUses(&key.item.Key.cached, max(1, aggregateUseCount/len(w.keys)), w.backend)
-		w.addJob(key.item, w.backend)
+		w.addJob(key.item)
 	}
 	jobs, generator := w.sortJobs(), cache.getGeneratorTable(max(aggregateUseCount, len(w.keys)), w.backend)
 	defer clear(jobs)

@@ -43,7 +43,9 @@ type backend[E any] struct {
 	// minAffineLength is the number of element additions from which affine
 	// formulas with one shared inversion are faster than XYZZ formulas.
 	minAffineLength int
-	// signingWindowBits is the window width of the constant-time table.
+	// chainCount is the number of independent elements that hides the latency of a multiplication.
+	chainCount int
+	// signingWindowBits is the width of a window that fills one block of selectSecret.
 	signingWindowBits int
 
 	field, order ring[E]
@@ -59,19 +61,21 @@ type backend[E any] struct {
 	// gather loads one referenced point per lane. Its outputs, like those of
 	// selectSecret, must not be both factors of one product.
 	gather func(x, y []E, references []reference)
-	// selectSecret loads one point per lane from a window of the signing table.
+	// selectSecret loads one point per lane from a block of a signing table.
 	selectSecret func(x, y []E, window []entry, digits []reference)
-	// arrangeSecret, if set, converts a window of the signing table to selectSecret's layout.
+	// arrangeSecret, if set, converts a block of a signing table to selectSecret's layout.
 	arrangeSecret func(window []entry)
 
 	// scalar is the one-lane backend for serial work. It may be this backend.
 	scalar *backend[words]
 
-	workspaces       pool.Pool[workspace[E]]
-	signingTable     *table
-	signingTableOnce sync.Once
-	fillers          *fillers
-	fillersOnce      sync.Once
+	workspaces                       pool.Pool[workspace[E]]
+	signingTable, packedSigningTable struct {
+		once  sync.Once
+		table *table
+	}
+	fillers     *fillers
+	fillersOnce sync.Once
 }
 
 // An engine is a backend with its element type hidden.
@@ -92,4 +96,9 @@ var getEngines = sync.OnceValue(func() []engine {
 // countElements returns the number of elements that hold valueCount values.
 func (b *backend[E]) countElements(valueCount int) int {
 	return (valueCount + b.laneCount - 1) / b.laneCount
+}
+
+// getLimbs returns the memory of an element: each limb in turn, for every lane.
+func getLimbs[E any](element *E) []uint64 {
+	return unsafe.Slice((*uint64)(unsafe.Pointer(element)), unsafe.Sizeof(*element)/8)
 }

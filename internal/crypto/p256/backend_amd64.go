@@ -15,7 +15,7 @@ func newAssemblyEngines() []engine {
 		return nil
 	}
 	adx := newADXBackend()
-	engines := []engine{newAVX2Backend(adx), adx}
+	engines := []engine{newAVX2Backend(adx)}
 	if !cpu.X86.HasAVX512F || !cpu.X86.HasAVX512DQ || !cpu.X86.HasAVX512IFMA {
 		return engines
 	}
@@ -41,7 +41,7 @@ type (
 func newAVX2Backend(scalar *backend[words]) *backend[avx2Element] {
 	kernels := ringKernels[avx2Element]{laneCount: 4, limbBits: 29, mul: mulGenericAVX2, load: loadAVX2, store: storeAVX2}
 	b := &backend[avx2Element]{
-		name: "amd64-avx2", laneCount: kernels.laneCount, stripLength: 16, minAffineLength: 40, signingWindowBits: 7,
+		name: "amd64-avx2", laneCount: kernels.laneCount, stripLength: 16, minAffineLength: 40, chainCount: 2, signingWindowBits: 7,
 		scalar: scalar, field: kernels.newVectorRing(&scalar.field), order: kernels.newVectorRing(&scalar.order),
 		square: squareAVX2, add: addAVX2, sub: subAVX2, mulSub: mulSubAVX2, squareSub: squareSubAVX2,
 		recode: recodeAVX2, gather: gatherAVX2, arrangeSecret: transposeWindow,
@@ -56,7 +56,7 @@ func newAVX2Backend(scalar *backend[words]) *backend[avx2Element] {
 func newIFMABackend(scalar *backend[words]) *backend[ifmaElement] {
 	kernels := ringKernels[ifmaElement]{laneCount: 8, limbBits: 52, mul: mulGenericIFMA, load: loadIFMA, store: storeIFMA}
 	b := &backend[ifmaElement]{
-		name: "avx512-ifma", laneCount: kernels.laneCount, stripLength: 16, minAffineLength: 56, signingWindowBits: 8,
+		name: "avx512-ifma", laneCount: kernels.laneCount, stripLength: 16, minAffineLength: 56, chainCount: 4, signingWindowBits: 8,
 		scalar: scalar, field: kernels.newVectorRing(&scalar.field), order: kernels.newVectorRing(&scalar.order),
 		square: squareIFMA, add: addIFMA, sub: subIFMA, mulSub: mulSubIFMA, squareSub: squareSubIFMA,
 		recode: recodeIFMA, gather: gatherIFMA, arrangeSecret: transposeWindow,
@@ -74,11 +74,6 @@ type ringKernels[E any] struct {
 	mul                 func(z, x, y []E, constants *[4]E)
 	load                func(z []E, x []words, constants *[4]E)
 	store               func(z []words, x []E, constants *[4]E)
-}
-
-// getLimbs returns the memory of a vector element.
-func getLimbs[E any](element *E) []uint64 {
-	return unsafe.Slice((*uint64)(unsafe.Pointer(element)), unsafe.Sizeof(*element)/8)
 }
 
 // newVectorRing computes the constants that asmgen/vector_convert.go lists.

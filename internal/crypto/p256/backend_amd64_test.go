@@ -23,7 +23,7 @@ func findBackend[E any](t *testing.T, name string) *backend[E] {
 }
 
 func TestADXArithmetic(t *testing.T) {
-	checkBackendArithmetic(t, findBackend[words](t, "amd64-adx"))
+	checkBackendArithmetic(t, findBackend[avx2Element](t, "amd64-avx2").scalar)
 }
 
 func TestIFMAArithmetic(t *testing.T) {

@@ -10,6 +10,7 @@ func newPortableBackend() *backend[words] {
 		laneCount:         1,
 		stripLength:       32,
 		minAffineLength:   40,
+		chainCount:        1,
 		signingWindowBits: 5,
 		field:             newPortableRing(p),
 		order:             newPortableRing(&groupOrder),

@@ -31,7 +31,7 @@ func (b *backend[E]) getFillers() *fillers {
 		w, f := b.acquireWorkspace(), &fillers{}
 		defer w.release()
 		fillKeyStream(f.logarithms[:], new(sha256.Sum256([]byte("pathseal p256 bucket fillers"))))
-		x, y, ok := w.multiplyGenerator(f.logarithms[:])
+		x, y, ok := w.multiplyGenerator(f.logarithms[:], fillerCount)
 		if !ok {
 			panic("p256: the logarithm of a bucket filler is exceptional")
 		}

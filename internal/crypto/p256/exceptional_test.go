@@ -78,7 +78,7 @@ func (f *batchFixture) checkItem(name string, item VerifyItem, expected bool) {
 	item.Valid = !expected
 	for _, tier := range []int{compactTier, fixtureTier} {
 		pinTier(getEngines()[0], &item.Key.cached, tier)
-		for _, batch := range [][2]int{{1, 0}, {2, 1}, {9, 8}, {64, 0}, {64, 37}} {
+		for _, batch := range [][2]int{{1, 0}, {2, 1}, {3, 2}, {9, 8}, {64, 0}, {64, 37}} {
 			if f.verifyInBatch(item, batch[0], batch[1]) != expected {
 				f.t.Errorf("%s: tier %d, item %d of %d: expected Valid = %t", name, tier, batch[1], batch[0], expected)
 			}
@@ -109,12 +109,22 @@ func TestEqualAndOppositePointsInValidSignature(t *testing.T) {
 			name        string
 			left, right []int // the rows in each operand
 			batchLength int
+			backendName string // empty if every backend has this addition
 		}{
-			{"first affine round", []int{5}, []int{37}, 64},
-			{"second affine round", []int{5, 37}, []int{21, 53}, 64},
-			{"third affine round", listRows(5, 64, 16), listRows(13, 64, 16), 64},
-			{"XYZZ addition", listRows(0, 50, 1), []int{50}, 1},
+			{"first affine round", []int{5}, []int{37}, 64, ""},
+			{"second affine round", []int{5, 37}, []int{21, 53}, 64, ""},
+			{"third affine round", listRows(5, 64, 16), listRows(13, 64, 16), 64, ""},
+			{"XYZZ addition", listRows(0, 50, 1), []int{50}, 1, "portable"},
+			{"mixed addition of packed rows", listRows(5, 45, 8), []int{45}, 1, "amd64-avx2"},
+			{"addition of chains", listRows(1, 64, 8), listRows(5, 64, 8), 1, "amd64-avx2"},
+			{"addition of lanes", listRows(2, 64, 4), listRows(3, 64, 4), 1, "amd64-avx2"},
+			{"mixed addition of packed rows", []int{5}, []int{37}, 1, "avx512-ifma"},
+			{"addition of chains", []int{5, 37}, []int{21, 53}, 1, "avx512-ifma"},
+			{"addition of lanes", listRows(4, 64, 8), listRows(5, 64, 8), 1, "avx512-ifma"},
 		} {
+			if addition.backendName != "" && addition.backendName != f.engine.getName() {
+				continue
+			}
 			for _, sign := range []int64{1, -1} {
 				// Solve left + sign*right = coefficients[0] + coefficients[1]*d = 0.
 				coefficients := [2]*big.Int{new(big.Int), new(big.Int)}

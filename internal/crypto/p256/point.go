@@ -11,6 +11,11 @@ func (w *workspace[E]) convertToXYZZ(x, y []E) xyzzPoints[E] {
 	return xyzzPoints[E]{x, y, fillSlice(w.elements.allocate(len(x)), &w.one), fillSlice(w.elements.allocate(len(x)), &w.one)}
 }
 
+// sliceElements returns the elements of p from start to end.
+func (p *xyzzPoints[E]) sliceElements(start, end int) xyzzPoints[E] {
+	return xyzzPoints[E]{p.x[start:end], p.y[start:end], p.zz[start:end], p.zzz[start:end]}
+}
+
 // addMixed adds the affine points (x, y) to the first len(x) elements of sum and
 // overwrites x and y. It is madd-2008-s of the Explicit-Formulas Database.
 func (w *workspace[E]) addMixed(sum *xyzzPoints[E], x, y []E) {
@@ -30,6 +35,17 @@ func (w *workspace[E]) addMixed(sum *xyzzPoints[E], x, y []E) {
 	w.sub(q, q, x1)
 	mul(zzz, zzz, ppp)
 	w.mulSub(y1, r, q, y1)
+}
+
+// addPoints adds other to the first elements of sum and overwrites other. It is
+// add-2008-s: addMixed with the denominators of other moved into sum.
+func (w *workspace[E]) addPoints(sum, other *xyzzPoints[E]) {
+	target, mul := sum.sliceElements(0, len(other.x)), w.field.mul
+	mul(target.x, target.x, other.zz)
+	mul(target.y, target.y, other.zzz)
+	w.addMixed(sum, other.x, other.y)
+	mul(target.zz, target.zz, other.zz)
+	mul(target.zzz, target.zzz, other.zzz)
 }
 
 // doublePoints doubles every point. It is dbl-2008-s-1 with a = -3.

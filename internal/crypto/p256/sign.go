@@ -5,15 +5,12 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"crypto/sha256"
+	"slices"
 	"unsafe"
 )
 
 func (b *backend[E]) signBatch(key *PrivateKey, digests [][32]byte, signatures []Signature, hints []Hint) {
 	if len(digests) == 0 {
-		return
-	}
-	if len(digests) == 1 && b.laneCount > 1 {
-		b.scalar.signBatch(key, digests, signatures, hints)
 		return
 	}
 	w := b.acquireWorkspace()
@@ -68,7 +65,7 @@ func (w *workspace[E]) signWithNonces(key *PrivateKey, digests [][32]byte, nonce
 			return false
 		}
 	}
-	x, y, ok := w.multiplyGenerator(nonces)
+	x, y, ok := w.multiplyGenerator(nonces, len(digests))
 	if !ok {
 		return false
 	}
@@ -107,24 +104,37 @@ func (w *workspace[E]) signWithNonces(key *PrivateKey, digests [][32]byte, nonce
 	return true
 }
 
-// multiplyGenerator returns k*G for each nonce k, in constant time.
-func (w *workspace[E]) multiplyGenerator(nonces []words) (x, y []E, ok bool) {
-	t := w.getSigningTable()
-	width, digits := len(nonces)/w.laneCount, w.computeDigits(nonces, t.tableLayout)
+// multiplyGenerator returns k*G for the first count nonces k, in constant time.
+func (w *workspace[E]) multiplyGenerator(nonces []words, count int) (x, y []E, ok bool) {
+	packedRowCount := w.countPackedRows(count)
+	t := w.getSigningTable(packedRowCount > 1)
 	w.rowLengths = w.rowLengths[:0]
-	w.extendRows(t.countDigits(), width)
-	return w.sumColumns(&pointMatrix{width: width, rowLengths: w.rowLengths, digits: digits, secretTable: t})
+	w.extendRows(t.countDigits(), len(nonces)/w.laneCount)
+	matrix := pointMatrix{
+		width: w.rowLengths[0], rowLengths: w.rowLengths,
+		digits: w.computeDigits(nonces, t.tableLayout), secretTable: t, rowEntryCount: t.countWindowEntries(),
+	}
+	w.packRows(&matrix, matrix.digits, packedRowCount)
+	return w.sumColumns(&matrix)
 }
 
-// getSigningTable returns the generator table that only selectSecret reads.
-func (b *backend[E]) getSigningTable() *table {
-	b.signingTableOnce.Do(func() {
-		b.signingTable = b.buildTable(&generatorPoint, tableLayout{windowBits: b.signingWindowBits, passCount: 1})
+// countBlockEntries returns the number of entries that selectSecret reads.
+func (b *backend[E]) countBlockEntries() int { return 1 << (b.signingWindowBits - 1) }
+
+// getSigningTable returns a generator table that only selectSecret reads. The table
+// for packed rows has 64 narrow windows, so that a block holds those of a whole element.
+func (b *backend[E]) getSigningTable(isPacked bool) *table {
+	cached, layout := &b.signingTable, tableLayout{windowBits: b.signingWindowBits, passCount: 1}
+	if isPacked {
+		cached, layout.windowBits = &b.packedSigningTable, 4
+	}
+	cached.once.Do(func() {
+		cached.table = b.buildTable(&generatorPoint, layout)
 		if b.arrangeSecret != nil {
-			for i := range b.signingTable.countWindows() {
-				b.arrangeSecret(b.signingTable.getWindow(i))
+			for block := range slices.Chunk(cached.table.entries, b.countBlockEntries()) {
+				b.arrangeSecret(block)
 			}
 		}
 	})
-	return b.signingTable
+	return cached.table
 }

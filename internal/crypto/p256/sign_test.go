@@ -22,7 +22,7 @@ func (b *backend[E]) newNonceSigner() nonceSigner {
 	w := b.acquireWorkspace()
 	return func(key *PrivateKey, digests [][32]byte, nonces []words, signatures []Signature) bool {
 		w.reset()
-		return w.signWithNonces(key, digests, nonces, signatures, nil)
+		return w.signWithNonces(key, digests, nonces[:b.countElements(len(digests))*b.laneCount], signatures, nil)
 	}
 }
 
@@ -108,7 +108,7 @@ func TestRepeatedDigestGetsFreshNonces(t *testing.T) {
 
 func TestSigningUsesNoIndexedLookup(t *testing.T) {
 	b, random := newPortableBackend(), newRandom(3)
-	b.getSigningTable()
+	b.getSigningTable(false)
 	b.gather = func(_, _ []words, _ []reference) { t.Fatal("signing called gather") }
 	for _, count := range []int{1, 300} {
 		newKeyPair(generateScalar(random)).signItems(b, random, count)
@@ -200,7 +200,8 @@ func hasNonZeroValue[T comparable](values []T) bool {
 
 func checkScratchIsErased[E comparable](t *testing.T, b *backend[E]) {
 	key := newKeyPair(generateScalar(newRandom(1)))
-	b.getSigningTable()
+	b.getSigningTable(false)
+	b.getSigningTable(true)
 	b.acquireWorkspace() // Discards the workspace that holds the table's public values.
 	for _, count := range []int{2, 64, maxChunkLength + 1, 9} {
 		key.signItems(b, newRandom(2), count)

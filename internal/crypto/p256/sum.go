@@ -15,14 +15,19 @@ type pointMatrix struct {
 	// increases, and its first value is width.
 	rowLengths []int
 
+	// packedColumnCount is nonzero if lane i holds terms of column i mod packedColumnCount.
+	packedColumnCount int
+
 	// A public matrix has one reference per lane and row.
 	references []reference
 	// prefetchRow and prefetchLane locate the first entry not yet prefetched.
 	prefetchRow, prefetchLane int
 
-	// A secret matrix has one digit per lane and row, and one window per row.
-	digits      []reference
-	secretTable *table
+	// A secret matrix has one digit per lane and row. Each row selects from the
+	// next rowEntryCount entries of secretTable.
+	digits        []reference
+	secretTable   *table
+	rowEntryCount int
 }
 
 // prefetchPoints requests the next count entries of a public matrix from memory.
@@ -48,7 +53,8 @@ func (w *workspace[E]) fetchPoints(x, y []E, matrix *pointMatrix, position int) 
 		} else {
 			row := position / matrix.width
 			length = min(length, (row+1)*matrix.width-position)
-			w.selectSecret(x[:length], y[:length], matrix.secretTable.getWindow(row), matrix.digits[position*w.laneCount:][:length*w.laneCount])
+			block := matrix.secretTable.entries[row*matrix.rowEntryCount&-w.countBlockEntries():][:w.countBlockEntries()]
+			w.selectSecret(x[:length], y[:length], block, matrix.digits[position*w.laneCount:][:length*w.laneCount])
 		}
 		x, y, position = x[length:], y[length:], position+length
 	}
@@ -122,21 +128,43 @@ func (w *workspace[E]) sumColumns(matrix *pointMatrix) (x, y []E, ok bool) {
 		}
 	}
 
-	incompleteLength := width
-	if accumulatorCount == 1 {
-		if nextRow == rowCount {
-			return x[:width], y[:width], true
+	if accumulatorCount == 1 && nextRow == rowCount && matrix.packedColumnCount == 0 {
+		return x[:width], y[:width], true
+	}
+	return w.finishColumns(matrix, x[:accumulatorCount*width], y[:accumulatorCount*width], nextRow)
+}
+
+// finishColumns completes sumColumns with XYZZ formulas, from the accumulators
+// (x, y) and the rows from nextRow. A narrow matrix keeps several sums at first,
+// because the operations on one element depend on each other.
+func (w *workspace[E]) finishColumns(matrix *pointMatrix, x, y []E, nextRow int) (_, _ []E, ok bool) {
+	width, rowLengths := matrix.width, matrix.rowLengths
+	length := min(len(x), max(1, w.chainCount/width)*width)
+	if len(x) == width && nextRow < len(rowLengths) {
+		length = rowLengths[nextRow] // The other columns are complete.
+	}
+	sum := w.convertToXYZZ(x[:length], y[:length])
+	for first := max(length, width); first < len(x); first += length {
+		end := min(first+length, len(x))
+		w.addMixed(&sum, x[first:end], y[first:end])
+	}
+	rowX, rowY := w.elements.allocate(length), w.elements.allocate(length)
+	for row := nextRow; row < len(rowLengths); {
+		position, count := row*width, 0
+		for ; row < len(rowLengths) && count < length && count%width == 0; row++ {
+			count += rowLengths[row]
 		}
-		incompleteLength = matrix.rowLengths[nextRow]
+		w.fetchPoints(rowX[:count], rowY[:count], matrix, position)
+		w.addMixed(&sum, rowX[:count], rowY[:count])
 	}
-	sum := w.convertToXYZZ(x[:incompleteLength], y[:incompleteLength])
-	for i := 1; i < accumulatorCount; i++ {
-		w.addMixed(&sum, x[i*width:][:width], y[i*width:][:width])
+	for length > width {
+		kept := (length/width + 1) / 2 * width
+		other := sum.sliceElements(kept, length)
+		w.addPoints(&sum, &other)
+		sum, length = sum.sliceElements(0, kept), kept
 	}
-	for row := nextRow; row < rowCount; row++ {
-		rowX, rowY := x[staging:][:matrix.rowLengths[row]], y[staging:][:matrix.rowLengths[row]]
-		w.fetchPoints(rowX, rowY, matrix, row*width)
-		w.addMixed(&sum, rowX, rowY)
+	if matrix.packedColumnCount > 0 {
+		w.foldLanes(&sum, matrix.packedColumnCount)
 	}
 	return x[:width], y[:width], w.convertToAffine(&sum)
 }

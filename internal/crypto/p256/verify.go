@@ -33,16 +33,6 @@ func (b *backend[E]) computeChunkLength(count, maxLength int) int {
 }
 
 func (b *backend[E]) verifyBatch(cache *tableCache, items []VerifyItem) (aggregateFailed bool) {
-	if len(items) == 0 {
-		return false
-	}
-	if len(items) == 1 && b.laneCount > 1 {
-		return b.scalar.verifyItems(cache, items, b)
-	}
-	return b.verifyItems(cache, items, b)
-}
-
-func (b *backend[E]) verifyItems(cache *tableCache, items []VerifyItem, builder engine) (aggregateFailed bool) {
 	w := b.acquireWorkspace()
 	defer w.release()
 	cache.verificationCount.Add(int64(len(items)))
@@ -55,8 +45,8 @@ func (b *backend[E]) verifyItems(cache *tableCache, items []VerifyItem, builder 
 		}
 	}
 	for chunk := range slices.Chunk(w.singleItems, b.computeChunkLength(len(w.singleItems), maxChunkLength)) {
-		jobs := w.collectJobs(cache, chunk, builder)
-		generator := cache.getGeneratorTable(len(jobs), builder)
+		jobs := w.collectJobs(cache, chunk)
+		generator := cache.getGeneratorTable(len(jobs), w.backend)
 		for len(jobs) > 0 && !w.verifyJobs(jobs, generator) {
 			jobs = w.removeExceptionalJobs(jobs)
 		}
@@ -93,23 +83,23 @@ func (w *workspace[E]) classifyItems(items []VerifyItem) {
 }
 
 // collectJobs records the use of each item's key and returns the jobs of items.
-func (w *workspace[E]) collectJobs(cache *tableCache, items []*VerifyItem, builder engine) []verifyJob {
+func (w *workspace[E]) collectJobs(cache *tableCache, items []*VerifyItem) []verifyJob {
 	w.prefetchTableHeaders(items)
 	sampleOffset := rand.IntN(useSampleInterval)
 	for i, item := range items {
 		point := &item.Key.cached
 		if point.wideTable.Load() == nil {
-			cache.recordUses(point, 1, builder)
+			cache.recordUses(point, 1, w.backend)
 		} else if i%useSampleInterval == sampleOffset {
-			cache.recordUses(point, useSampleInterval, builder)
+			cache.recordUses(point, useSampleInterval, w.backend)
 		}
-		w.addJob(item, builder)
+		w.addJob(item)
 	}
 	return w.sortJobs()
 }
 
-func (w *workspace[E]) addJob(item *VerifyItem, builder engine) {
-	t := item.Key.cached.getTable(builder)
+func (w *workspace[E]) addJob(item *VerifyItem) {
+	t := item.Key.cached.getTable(w.backend)
 	w.jobsByTier[t.tier] = append(w.jobsByTier[t.tier], verifyJob{item: item, table: t})
 }
 
@@ -192,7 +182,12 @@ func (w *workspace[E]) multiplyJobs(jobs []verifyJob, generator *table, u1, u2 [
 	if !ok {
 		return nil, nil, false
 	}
-	return w.sumColumns(&matrix)
+	if x, y, ok = w.sumColumns(&matrix); matrix.packedColumnCount > 0 {
+		for i := range w.exceptionalLanes {
+			w.exceptionalLanes[i] %= matrix.packedColumnCount
+		}
+	}
+	return x, y, ok
 }
 
 // computeScalars returns u1 = z*digest/s and u2 = z*r/s for every lane. z is the

@@ -6,8 +6,8 @@ import (
 	"sync"
 )
 
-// maxTermCount is the digit count of the narrowest one-pass table.
-const maxTermCount = 64
+// maxTermCount is the digit count of the narrowest one-pass table, rounded up for packed rows.
+const maxTermCount = 64 + 7
 
 // padding lets keys with different tables share an element without masks. A lane
 // that lacks d terms adds points[:d] and subtracts their logarithm from u1.
@@ -49,9 +49,11 @@ func (w *workspace[E]) buildMatrix(jobs []verifyJob, generator *table, u1, u2 []
 	}
 
 	stride, generatorRowCount := len(u1), generator.countDigits()
-	references := w.references.allocate((generatorRowCount + jobs[0].termCount) * stride)
+	packedRowCount := w.countPackedRows(len(jobs))
+	extraRowCount := -(generatorRowCount + jobs[0].termCount) & (packedRowCount - 1)
+	references := w.references.allocate((generatorRowCount + jobs[0].termCount + extraRowCount) * stride)
 	for first := 0; first < stride; first += w.laneCount {
-		termCount, keyRows := jobs[first].termCount, references[generatorRowCount*stride+first:]
+		termCount, keyRows := jobs[first].termCount+extraRowCount, references[generatorRowCount*stride+first:]
 		for i := range w.recodeInputs {
 			t := getLaneJob(jobs, first+i).table
 			prepareRecoding(&w.recodeInputs[i], &u2[first+i], makeReference(&t.entries[0]), t.windowBits)
@@ -78,9 +80,11 @@ func (w *workspace[E]) buildMatrix(jobs []verifyJob, generator *table, u1, u2 []
 	width := stride / w.laneCount
 	w.rowLengths = w.rowLengths[:0]
 	for length := width; length > 0; length-- {
-		w.extendRows(generatorRowCount+jobs[(length-1)*w.laneCount].termCount, length)
+		w.extendRows(generatorRowCount+jobs[(length-1)*w.laneCount].termCount+extraRowCount, length)
 	}
-	return pointMatrix{width: width, rowLengths: w.rowLengths, references: references}, true
+	matrix := pointMatrix{width: width, rowLengths: w.rowLengths, references: references}
+	w.packRows(&matrix, references, packedRowCount)
+	return matrix, true
 }
 
 // extendRows appends length to w.rowLengths until there are rowCount rows.

@@ -182,7 +182,7 @@ func TestVerifyJobsDoesNotAllocate(t *testing.T) {
 		items = append(items, key.signItems(b, random, 10)...)
 	}
 	w.classifyItems(items)
-	verify := func() { w.verifyJobs(w.collectJobs(cache, w.hintedItems, b), cache.generator.getTable(b)) }
+	verify := func() { w.verifyJobs(w.collectJobs(cache, w.hintedItems), cache.generator.getTable(b)) }
 	if allocations := testing.AllocsPerRun(10, verify); allocations != 0 || !items[0].Valid {
 		t.Errorf("%v allocations per batch and Valid = %t, expected 0 and true", allocations, items[0].Valid)
 	}
