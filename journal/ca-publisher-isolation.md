@@ -31,7 +31,21 @@ The first two were rejected by reasoning, not built. The replica splits a standa
 After a failed publication the read-back omits the ROAs if their hash is unchanged, so a refused set does not
 cost the next revocation a full download.
 
-RESULTS
+`BenchmarkRevocationUnderPublicationLoad` runs the whole lab on 8 cores of a 32-core machine that other work kept
+at a load average of 40 to 210. Every run, from the quarantine to its acknowledged revocation:
+
+| Build | Revocations per run | Median, ms | Longest, ms |
+|---|---|---|---|
+| Uploads | 150 | 111 | 890 |
+| Snapshot hashed once, outside the Raft loop | 150, 80 | 162, 129 | 2,632, 729 |
+| Other members' payload counts cached | 100, 100, 100, 200 | 121, 130, 132, 151 | 727, 748, 1,888, 1,022 |
+| The same, with caches and routers at nice 19 | 100 each | 81, 81, 86 | 400, 312, 423 |
+
+Neither code change shows a gain above the noise. The guess behind the first, that compaction stalls the Raft loop,
+was wrong: in two traced runs the loop never stopped for more than 436 ms. But validating a point of a few megabytes took
+465 ms, while eight caches and the routers processed a million changed payloads on the same cores. They have their own
+hosts in production, so the benchmark now lowers their priority. The 1.9 and 2.6 s outliers were not traced.
+What remains in a revocation's way is one ROA commit of its own CA, and applying another member's (about 200 ms).
 
 ## One prefix per ROA
 
