@@ -98,6 +98,9 @@ func (b *batch) free() {
 // addPrefixes finds the selected routes to dequeued prefixes.
 func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 	s, indexes := b.sender, make([]rib.Index, 0, 64)
+	if word.mask == 0 && len(b.write.words) > 0 {
+		return
+	}
 	b.write.words = append(b.write.words, word.setWord)
 	for mask := word.mask; mask != 0; mask &= mask - 1 {
 		indexes = append(indexes, rib.GetFirstIndex(word.index, mask))
@@ -109,11 +112,17 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 	for _, index := range indexes {
 		source, path, state := tx.GetBestPath(index)
 		prefix, bit := tx.GetPrefix(index), uint64(1)<<(index%64)
+		isFromPeer := source == s.source
+		if s.session.Encoding.Internal {
+			if external := s.findExternalRoute(tx, index, source, path, state); external != 0 {
+				path, state, isFromPeer = external, model.RouteUnsigned, false
+			}
+		}
 		canBeSigned := state != model.RouteUnsigned && s.bgpsec[prefix.Family]
 		if word.changed&bit == 0 && !canBeSigned {
 			continue
 		}
-		if source == nil || source == s.source || !s.families[prefix.Family] {
+		if source == nil || isFromPeer || !s.families[prefix.Family] {
 			b.addWithdrawal(index, prefix)
 			continue
 		}

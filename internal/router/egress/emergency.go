@@ -43,7 +43,7 @@ func (p *Pipeline) queueEmergencies(tx *rib.Tx, changes []rib.BestChange) {
 	}
 	for _, change := range changes {
 		var affected uint64
-		for mask := change.Mask; change.IsResign && mask != 0; mask &= mask - 1 {
+		for mask := change.Mask; change.Kind == rib.ChangeSignatures && mask != 0; mask &= mask - 1 {
 			if route := tx.GetBest(rib.GetFirstIndex(change.WordIndex, mask)); route.IsBest && tx.IsSignedByAny(route.Path, p.emergencyASNs) {
 				affected |= mask & -mask
 			}

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/crypto/p256"
@@ -31,6 +32,8 @@ type SigningKey struct {
 type Options struct {
 	Table *rib.Table
 	ASN   uint32
+	// ExternalRouteTime is the least time for which a best external route stands in for a withdrawal over iBGP.
+	ExternalRouteTime time.Duration
 	// ValidateOrigin is called within transactions, for export policies that use the origin state.
 	ValidateOrigin func(prefix bgp.Prefix, originASN uint32) roa.State
 	// EndOfRIBSent is signalled when a sender has sent its first table, and KeyDrained when it has
@@ -52,6 +55,7 @@ type Pipeline struct {
 	key                  *SigningKey
 	// unrestricted holds the prefixes whose selected route is not for customers only.
 	unrestricted rib.Set
+	log          changeLog
 	// emergencyASNs lists the networks whose emergency rollover is draining.
 	emergencyASNs []uint32
 }
@@ -75,7 +79,7 @@ func (p *Pipeline) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk boo
 	changeCount := 0
 	for _, change := range changes {
 		switch {
-		case change.IsResign:
+		case change.Kind != rib.ChangeSelection:
 			continue
 		case change.Source != nil && change.Flags&policy.FlagCustomersOnly == 0:
 			p.unrestricted.AddWord(change.WordIndex, change.Mask)
@@ -85,12 +89,33 @@ func (p *Pipeline) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk boo
 		changeCount += bits.OnesCount64(change.Mask)
 	}
 	isBulk = isBulk || changeCount*len(p.senders) > maxUrgentFanOut
+	if isBulk && changeCount > 0 && len(p.senders) >= minLoggedSenderCount {
+		changes = p.logChanges(tx, changes)
+	}
 	for _, sender := range p.senders {
 		if sender.isStarted && sender.queueChanges(changes, isBulk) {
 			tx.Notify(sender.signal)
 		}
 	}
 	p.queueEmergencies(tx, changes)
+}
+
+// logChanges returns the changes that are left for the senders' own queues.
+func (p *Pipeline) logChanges(tx *rib.Tx, changes []rib.BestChange) (remaining []rib.BestChange) {
+	p.log.sequence++
+	for position := range changes {
+		if change := &changes[position]; change.Kind == rib.ChangeSelection {
+			p.log.add(change)
+		} else {
+			remaining = append(remaining, *change)
+		}
+	}
+	for _, sender := range p.senders {
+		if sender.isStarted && sender.needsWorker() {
+			tx.Notify(sender.signal)
+		}
+	}
+	return remaining
 }
 
 // SetSigningKey queues every advertised route that the router signs. With a nil key they are sent unsigned.

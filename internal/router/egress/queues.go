@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -44,6 +45,8 @@ type queues struct {
 	sentUnsigned rib.Set
 	// firstTable is the subset of bulk that End-of-RIB must follow.
 	firstTable     rib.Set
+	logReader      logReader
+	external       externalRoutes
 	bulkBatchCount int
 	// isBulkBlocked means that the last bulk dequeue found only unwritten prefixes.
 	isBulkBlocked bool
@@ -66,7 +69,22 @@ type pendingWrite struct {
 
 var pendingWritePool pool.Pool[pendingWrite]
 
-func (q *queues) getBulkCount() int { return q.bulk.Len() + q.resigns.Len() }
+// getBulkCount counts all uncopied changes in the log as one.
+func (s *Sender) getBulkCount() int {
+	count := s.bulk.Len() + s.resigns.Len()
+	if s.isStarted && s.logReader.isBehind(&s.pipeline.log) {
+		count++
+	}
+	return count
+}
+
+// getRelevantWord returns at least the prefixes of one word that the peer has or may be sent.
+func (s *Sender) getRelevantWord(wordIndex int) uint64 {
+	if s.GetExport().PermitsHeader(&policy.Header{Flags: policy.FlagCustomersOnly}) {
+		return math.MaxUint64
+	}
+	return s.pipeline.unrestricted.GetWord(wordIndex) | s.advertised.GetWord(wordIndex)
+}
 
 // queueChanges reports whether the writer has to be woken.
 func (s *Sender) queueChanges(changes []rib.BestChange, isBulk bool) bool {
@@ -77,8 +95,10 @@ func (s *Sender) queueChanges(changes []rib.BestChange, isBulk bool) bool {
 	urgentCount, bulkCount := s.urgent.Len(), s.getBulkCount()
 	for position := range changes {
 		switch change := &changes[position]; {
-		case change.IsResign && !s.SendsBGPsec(): // A re-signing storm ends at the island's edge.
-		case change.IsResign:
+		case change.Kind == rib.ChangeAlternative:
+			queue.AddWord(change.WordIndex, change.Mask&s.external.getWord(change.WordIndex))
+		case change.Kind == rib.ChangeSignatures && !s.SendsBGPsec(): // A re-signing storm ends at the island's edge.
+		case change.Kind == rib.ChangeSignatures:
 			if mask := change.Mask & s.advertised.GetWord(change.WordIndex); mask != 0 {
 				s.resignedRepeatedly.AddWord(change.WordIndex, mask&s.resignedOnce.GetWord(change.WordIndex))
 				s.resignedOnce.AddWord(change.WordIndex, mask)
@@ -95,6 +115,7 @@ func (s *Sender) queueChanges(changes []rib.BestChange, isBulk bool) bool {
 
 func (s *Sender) selectBulkQueue() *rib.Set {
 	s.bulkBatchCount++
+	s.copyLoggedChanges()
 	switch {
 	case s.bulk.Len() > 0 && (s.resigns.Len() == 0 || s.bulkBatchCount%resignShare != 0):
 		return &s.bulk
@@ -113,7 +134,6 @@ func (s *Sender) dequeue(tx *rib.ReadTx, queue *rib.Set, maxSize int) *batch {
 		return nil
 	}
 	b, blocked := newBatch(s), make([]setWord, 0, 16)
-	takesRestricted := b.export.PermitsHeader(&policy.Header{Flags: policy.FlagCustomersOnly})
 	for size := 0; queue.Len() > 0 && size < maxSize && b.weight < maxBatchWeight; size++ {
 		wordIndex, mask := queue.TakeWord((maxBatchWeight - b.weight + routeWeight - 1) / routeWeight)
 		if unwritten := mask & s.unwritten.GetWord(wordIndex); unwritten != 0 {
@@ -126,9 +146,8 @@ func (s *Sender) dequeue(tx *rib.ReadTx, queue *rib.Set, maxSize int) *batch {
 		if queue == &s.urgent || queue == &s.bulk {
 			word.changed = mask
 		}
-		if !takesRestricted {
-			word.mask &= s.pipeline.unrestricted.GetWord(wordIndex) | s.advertised.GetWord(wordIndex)
-		}
+		word.mask &= s.getRelevantWord(wordIndex)
+		word.changed |= s.logReader.findUncopied(&s.pipeline.log, wordIndex, word.mask&^word.changed)
 		s.unwritten.AddWord(wordIndex, word.mask)
 		b.addPrefixes(tx, &word)
 		size += bits.OnesCount64(word.mask)

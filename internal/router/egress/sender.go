@@ -156,7 +156,7 @@ func (s *Sender) IsAdvertised(_ *rib.ReadTx, index rib.Index) bool {
 
 // Status describes a Sender.
 type Status struct {
-	// QueuedCount includes the prefixes that are dequeued but not written.
+	// QueuedCount includes the prefixes that are dequeued but not written, and those that are due to be withdrawn.
 	AdvertisedCount, QueuedCount int
 	// SentCount counts the prefixes announced or withdrawn.
 	SentCount       uint64
@@ -167,7 +167,7 @@ type Status struct {
 func (s *Sender) GetStatus(*rib.ReadTx) Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return Status{s.advertised.Len(), s.urgent.Len() + s.getBulkCount() + s.unwritten.Len(), s.sentCount, s.hasSentEndOfRIB}
+	return Status{s.advertised.Len(), s.urgent.Len() + s.getBulkCount() + s.unwritten.Len() + s.external.getCount(), s.sentCount, s.hasSentEndOfRIB}
 }
 
 // WaitOutputConsumed returns when the peer has consumed every route dequeued so far, or the session has ended.

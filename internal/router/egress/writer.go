@@ -25,7 +25,7 @@ const (
 // waits for their signatures.
 func (s *Sender) Run() {
 	s.access(func(tx *rib.ReadTx) {
-		s.isStarted = true
+		s.isStarted, s.logReader.sequence = true, s.pipeline.log.sequence
 		s.bulk.AddBelow(tx.GetIndexLimit())
 		s.firstTable.AddBelow(tx.GetIndexLimit())
 	})

@@ -25,6 +25,8 @@ const (
 	minTransferSize = 256
 	// minBulkSize is the number of prefixes from which a batch yields to smaller ones.
 	minBulkSize = 128
+	// sessionStartDuration is how long all batches of a new session do so, because many sessions can start at once.
+	sessionStartDuration = time.Second
 )
 
 // Values of entry.path that stand for no route.
@@ -82,6 +84,8 @@ type batch struct {
 	// firstSequence is the position of the first entry among all entries of the receiver.
 	firstSequence           uint64
 	hasPending, hasDeferred bool
+	// isBulk marks a part of a table transfer, however small.
+	isBulk bool
 	// hasToken means that the batch holds one of Pipeline.parserTokens.
 	hasToken bool
 
@@ -111,7 +115,7 @@ func (r *Receiver) newBatch(cause transition.Cause) *batch {
 
 func (b *batch) free() {
 	b.entries, b.paths, b.acceptedPaths, b.signatures = b.entries[:0], b.paths[:0], b.acceptedPaths[:0], b.signatures[:0]
-	b.receiver, b.session, b.importPolicy, b.messageCount, b.hasPending = nil, nil, nil, 0, false
+	b.receiver, b.session, b.importPolicy, b.messageCount, b.hasPending, b.isBulk = nil, nil, nil, 0, false, false
 	b.resigns, b.resignGroups, b.hints = b.resigns[:0], b.resignGroups[:0], b.hints[:0]
 	batchPool.Put(b)
 }
@@ -186,7 +190,7 @@ func (b *batch) process() {
 	b.hasDeferred = deferredCount > 0
 	if count := len(b.entries) - deferredCount; count > 0 {
 		b.verify(false)
-		b.commit(false, count >= minBulkSize)
+		b.commit(false, b.isBulk || count >= minBulkSize)
 	}
 	b.releaseToken()
 	if deferredCount == 0 {

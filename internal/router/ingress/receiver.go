@@ -41,11 +41,12 @@ type Receiver struct {
 
 	// mutex is held from the start of a batch to its commit or deferral, so that the peer's routes
 	// change in order. It is taken before the table's lock, and guards the fields below.
-	mutex          sync.Mutex
-	isClosed       bool
-	session        *bgp.Session
-	retentionTimer *time.Timer
-	deferred       deferredBatches
+	mutex            sync.Mutex
+	isClosed         bool
+	session          *bgp.Session
+	sessionStartTime time.Duration
+	retentionTimer   *time.Timer
+	deferred         deferredBatches
 
 	// The table's lock guards the remaining fields.
 	isExpiryScheduled bool
@@ -116,6 +117,7 @@ func (r *Receiver) ProcessUpdates(messages []bgp.Message) error {
 
 func (r *Receiver) processBodies(encoding bgp.Encoding, bodies iter.Seq[[]byte]) (err error) {
 	current := r.newBatch(transition.CauseUpdate)
+	current.isBulk = current.startTime-r.sessionStartTime < sessionStartDuration
 	for body := range bodies {
 		if err = current.addMessage(body, encoding); err != nil {
 			break
@@ -130,6 +132,7 @@ func (r *Receiver) processBodies(encoding bgp.Encoding, bodies iter.Seq[[]byte])
 				return nil
 			}
 			current = r.newBatch(transition.CauseUpdate)
+			current.isBulk = true
 		}
 	}
 	current.process()

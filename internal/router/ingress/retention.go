@@ -3,6 +3,7 @@ package ingress
 import (
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -44,7 +45,7 @@ func (r *Receiver) ExpectTable(session *bgp.Session) {
 // StartSession precedes a session's first message. Retained routes stay until its End-of-RIB, if the peer still forwards them.
 func (r *Receiver) StartSession(session *bgp.Session) {
 	r.runPaused(func() {
-		r.session = session
+		r.session, r.sessionStartTime = session, clock.Now()
 		var dropped familySet
 		for family := range dropped {
 			dropped[family] = !r.awaitsEndOfRIB[family].Load() || !session.Remote.ForwardingPreserved[family]
@@ -61,7 +62,7 @@ func (r *Receiver) StartSession(session *bgp.Session) {
 func (r *Receiver) EndSession() {
 	r.runPaused(func() {
 		r.dropRetained(transition.CauseSession, allFamilies)
-		r.table.Update(transition.CauseSession, func(tx *rib.Tx) { tx.RetainRoutes(r.source) })
+		r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) { tx.RetainRoutes(r.source) })
 		if r.dropRetained(transition.CauseSession, selectDroppedFamilies(r.session)) {
 			r.setRetentionTimer(min(r.session.Remote.RestartTime, r.pipeline.options.RestartTime))
 		}

@@ -39,11 +39,22 @@ type BestChange struct {
 	Mask      uint64
 	// Source is nil if the prefixes have no selected route any more.
 	Source *Source
-	// Flags are those of the accepted attributes. They are zero for a re-sign.
+	// Flags are those of the accepted attributes. They are set only for ChangeSelection.
 	Flags policy.Flags
-	// IsResign means that the routes have new signatures and are otherwise the same.
-	IsResign bool
+	Kind  ChangeKind
 }
+
+// ChangeKind says what a BestChange changed.
+type ChangeKind uint8
+
+// The kinds of BestChange.
+const (
+	ChangeSelection ChangeKind = iota
+	// ChangeSignatures means that the selected routes have new signatures and are otherwise the same.
+	ChangeSignatures
+	// ChangeAlternative means that a path-valid iBGP route stays selected, and that an eBGP route changed.
+	ChangeAlternative
+)
 
 // Subscriber is called at the end of each transaction that changed selected routes. isBulk is true
 // for a chunk of a large change. It must not change the table or keep changes.
@@ -61,7 +72,7 @@ func (t *Tx) WatchBest(changed, bulkChanged *Set, signal chan<- struct{}) {
 			queue = bulkChanged
 		}
 		for _, change := range changes {
-			if !change.IsResign {
+			if change.Kind == ChangeSelection {
 				queue.AddWord(change.WordIndex, change.Mask)
 			}
 		}
@@ -71,16 +82,16 @@ func (t *Tx) WatchBest(changed, bulkChanged *Set, signal chan<- struct{}) {
 	})
 }
 
-func (t *Tx) addBestChange(index Index, source *Source, flags policy.Flags, isResign bool) {
+func (t *Tx) addBestChange(index Index, source *Source, flags policy.Flags, kind ChangeKind) {
 	wordIndex, bit := int(index/64), uint64(1)<<(index%64)
 	if count := len(t.bestChanges); count > 0 {
 		last := &t.bestChanges[count-1]
-		if last.WordIndex == wordIndex && last.Mask&bit == 0 && last.Source == source && last.Flags == flags && last.IsResign == isResign {
+		if last.WordIndex == wordIndex && last.Mask&bit == 0 && last.Source == source && last.Flags == flags && last.Kind == kind {
 			last.Mask |= bit
 			return
 		}
 	}
-	t.bestChanges = append(t.bestChanges, BestChange{wordIndex, bit, source, flags, isResign})
+	t.bestChanges = append(t.bestChanges, BestChange{wordIndex, bit, source, flags, kind})
 }
 
 func (t *Tx) publishChanges() (needsFlush bool) {

@@ -76,7 +76,7 @@ func (t *Tx) replaceRoutes(source *Source, index Index, previous, next routePair
 		})
 	}
 	if isResign && next.usable.isSelected() {
-		t.addBestChange(index, source, 0, true)
+		t.addBestChange(index, source, 0, ChangeSignatures)
 	} else if !isResign && next.usable != previous.usable {
 		t.selectAfterChange(source, index, previousBest, next.usable)
 	}

@@ -30,7 +30,7 @@ func (t *Table) SetPreferSignedAfterLength(isEnabled bool) {
 // changeSelection changes an input of selection, and selects again in the scope that change returns.
 func (t *Table) changeSelection(cause transition.Cause, change func(*Tx) Scope) {
 	var scope Scope
-	t.Update(cause, func(tx *Tx) { scope = change(tx) })
+	t.UpdateBulk(cause, func(tx *Tx) { scope = change(tx) })
 	t.Sweep(cause, scope, func(tx *Tx, index Index) {
 		if best, previous := tx.selectBest(tx.getCandidates(index)), tx.getSelected(index); best != previous {
 			tx.setBest(index, best, previous)
@@ -49,7 +49,15 @@ func (t *Tx) selectAfterChange(source *Source, index Index, previous, challenger
 	}
 	if best := t.selectBest(candidates); best != previous {
 		t.setBest(index, best, previous)
+	} else if best.getState() == model.RouteValid && !source.isInternal && t.sources[best.source].isInternal {
+		t.addBestChange(index, nil, 0, ChangeAlternative)
 	}
+}
+
+// GetBestExternal returns the route to a prefix that would be selected without those of iBGP peers.
+func (t *ReadTx) GetBestExternal(index Index) Route {
+	external := append(make([]candidate, 0, 16), t.getCandidates(index)...)
+	return t.describeRoute(t.selectBest(slices.DeleteFunc(external, func(stored candidate) bool { return t.sources[stored.source].isInternal })))
 }
 
 func (t *Tx) setBest(index Index, best, previous candidate) {
@@ -68,7 +76,7 @@ func (t *Tx) setBest(index Index, best, previous candidate) {
 	if t.observer != nil {
 		t.observer.OnBestChange(t, index, previous.getState())
 	}
-	t.addBestChange(index, t.sources[best.source], flags, false)
+	t.addBestChange(index, t.sources[best.source], flags, ChangeSelection)
 }
 
 // selectBest runs the decision process of RFC 4271 section 9.1.2.

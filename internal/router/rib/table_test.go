@@ -38,7 +38,7 @@ func newTestTable(t *testing.T) (*Table, *Tx, *countingObserver) {
 	table.tx.SetObserver(observer)
 	table.tx.Subscribe(func(_ *Tx, changes []BestChange, _ bool) {
 		for _, change := range changes {
-			if change.IsResign {
+			if change.Kind == ChangeSignatures {
 				observer.resignCount += bits.OnesCount64(change.Mask)
 			}
 		}

@@ -169,7 +169,7 @@ func (t *Tx) replaceSignatures(source *Source, index Index, stored candidate, ro
 	}
 	t.ReleasePath(previousPath)
 	if stored.isSelected() {
-		t.addBestChange(index, source, 0, true)
+		t.addBestChange(index, source, 0, ChangeSignatures)
 	}
 }
 

@@ -1,0 +1,98 @@
+package egress
+
+import (
+	"math/bits"
+
+	"pathseal.example/pathseal/internal/router/rib"
+)
+
+const (
+	// From minLoggedSenderCount senders on, one changeLog takes less memory and time than a bulk queue for each.
+	minLoggedSenderCount = 32
+	logBlockSize         = 4096
+)
+
+// changeLog holds the bulk changes for all senders. Each copies them to its own queue a block at a time.
+type changeLog struct {
+	// sequence is the number of transactions logged. blocks is indexed by rib.Index / logBlockSize.
+	sequence uint64
+	blocks   []*logBlock
+}
+
+// logBlock holds the sequence number of the last change to the block, to each word, and to each prefix.
+// The last keep 32 bits, so a wrapped number can cause a needless UPDATE.
+type logBlock struct {
+	sequence uint64
+	words    [logBlockSize / 64]uint64
+	prefixes [logBlockSize / 64][64]uint32
+}
+
+func (l *changeLog) add(change *rib.BestChange) {
+	number, word := change.WordIndex*64/logBlockSize, change.WordIndex%(logBlockSize/64)
+	for number >= len(l.blocks) {
+		l.blocks = append(l.blocks, &logBlock{})
+	}
+	block := l.blocks[number]
+	block.sequence, block.words[word] = l.sequence, l.sequence
+	for mask := change.Mask; mask != 0; mask &= mask - 1 {
+		block.prefixes[word][bits.TrailingZeros64(mask)] = uint32(l.sequence)
+	}
+}
+
+// logReader is one sender's position in a changeLog.
+type logReader struct {
+	// All changes up to sequence have been copied, and in each block those up to its element of blocks.
+	sequence uint64
+	blocks   []uint64
+	// The current pass over the blocks is at cursor, and started at passSequence.
+	cursor       int
+	passSequence uint64
+}
+
+func (r *logReader) isBehind(log *changeLog) bool { return r.sequence != log.sequence }
+
+func (r *logReader) getCopiedSequence(number int) uint64 {
+	if number < len(r.blocks) {
+		return max(r.blocks[number], r.sequence)
+	}
+	return r.sequence
+}
+
+// findUncopied returns the members of mask that have changes which are not yet copied.
+func (r *logReader) findUncopied(log *changeLog, wordIndex int, mask uint64) (changed uint64) {
+	number, word := wordIndex*64/logBlockSize, wordIndex%(logBlockSize/64)
+	copied := r.getCopiedSequence(number)
+	if number >= len(log.blocks) || log.blocks[number].words[word] <= copied {
+		return 0
+	}
+	for sequences := &log.blocks[number].prefixes[word]; mask != 0; mask &= mask - 1 {
+		if age := uint32(log.sequence) - sequences[bits.TrailingZeros64(mask)]; uint64(age) < log.sequence-copied {
+			changed |= mask & -mask
+		}
+	}
+	return changed
+}
+
+// copyLoggedChanges fills the bulk queue for one batch, visiting at most maxCopiedBlockCount changed blocks.
+func (s *Sender) copyLoggedChanges() {
+	const maxCopiedBlockCount = 16
+	log, reader := &s.pipeline.log, &s.logReader
+	for count := 0; reader.isBehind(log) && s.bulk.Len() < batchSize && count < maxCopiedBlockCount; {
+		number := reader.cursor
+		if number == 0 {
+			reader.passSequence = log.sequence
+		}
+		if log.blocks[number].sequence > reader.getCopiedSequence(number) {
+			for wordIndex := number * logBlockSize / 64; wordIndex < (number+1)*logBlockSize/64; wordIndex++ {
+				s.bulk.AddWord(wordIndex, reader.findUncopied(log, wordIndex, s.getRelevantWord(wordIndex)))
+			}
+			reader.blocks = append(reader.blocks, make([]uint64, len(log.blocks)-len(reader.blocks))...)
+			reader.blocks[number] = log.sequence
+			count++
+		}
+		reader.cursor++
+		if reader.cursor == len(log.blocks) {
+			reader.cursor, reader.sequence = 0, reader.passSequence
+		}
+	}
+}
