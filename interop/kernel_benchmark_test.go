@@ -69,12 +69,14 @@ func (h *host) timeKernelChange(groups []routeGroup, device string, change func(
 	link, err := h.netlink.LinkByName(device)
 	require.NoError(h.t, err)
 	isMoved := func(prefix bgp.Prefix) bool {
-		routes, err := h.netlink.RouteGetWithOptions(prefix.Netip().Addr().AsSlice(), &netlink.RouteGetOptions{FIBMatch: true})
+		address := prefix.Netip().Addr().AsSlice()
+		routes, err := h.netlink.RouteGetWithOptions(address, &netlink.RouteGetOptions{FIBMatch: true})
 		if err != nil {
 			return false
 		}
 		length, _ := routes[0].Dst.Mask.Size()
-		return length >= int(prefix.Bits) && routes[0].LinkIndex == link.Attrs().Index
+		routes, err = h.netlink.RouteGet(address) // The matching route lists all gateways of a group, and this the one in use.
+		return err == nil && length >= int(prefix.Bits) && routes[0].LinkIndex == link.Attrs().Index
 	}
 	startedAt := time.Now()
 	change()
@@ -86,8 +88,13 @@ func (h *host) timeKernelChange(groups []routeGroup, device string, change func(
 	}
 	elapsed := time.Since(startedAt)
 	waitForValue(h.workspace, "the number of kernel routes through "+device, fullTableSize, func() (count int) {
-		_ = h.netlink.RouteListFilteredIter(netlink.FAMILY_ALL, &netlink.Route{LinkIndex: link.Attrs().Index}, netlink.RT_FILTER_OIF, func(route netlink.Route) bool {
-			count += min(len(route.Gw), 1)
+		_ = h.netlink.RouteListFilteredIter(netlink.FAMILY_ALL, &netlink.Route{}, 0, func(route netlink.Route) bool {
+			if len(route.MultiPath) > 0 {
+				route.LinkIndex, route.Gw = route.MultiPath[0].LinkIndex, route.MultiPath[0].Gw
+			}
+			if route.Gw != nil && route.LinkIndex == link.Attrs().Index {
+				count++
+			}
 			return true
 		})
 		return count
