@@ -62,6 +62,17 @@ func TestLinkFailureMovesALargeTableWithoutWritingRoutes(t *testing.T) {
 	r.checkGateways(r.loadTablesWithBackups(), "198.19.1.2", "2001:db8:ff:1::2")
 }
 
+func TestLostSessionMovesALargeTableWithoutWritingRoutes(t *testing.T) {
+	r := startBorderRouter(t, kernelSettings)
+	groups := r.loadTablesWithBackups()
+	writeCount := r.fetchKernelWriteCount()
+	assert.NoError(t, r.primary.connection.Close())
+	r.customer.waitForRoute(groups[len(groups)-1].prefixes[0].String(), "64502")
+	r.waitForRouteCount("dev primary", 0)
+	r.checkGateways(groups, "198.19.2.2", "2001:db8:ff:2::2")
+	assert.Equal(t, writeCount, r.fetchKernelWriteCount())
+}
+
 func TestWithdrawnRouteIsNoLongerABackup(t *testing.T) {
 	r := startBorderRouter(t, kernelSettings)
 	for _, group := range r.loadTablesWithBackups() {

@@ -10,6 +10,7 @@ import (
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/router/fib"
+	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
 )
@@ -68,5 +69,12 @@ func (l *link) closeIfAttached(interfaces []uint32) {
 	defer l.peer.policyMutex.Unlock()
 	if !l.peer.config.Multihop && slices.Contains(interfaces, l.peer.description.Interface) {
 		l.session.Close(errLinkDown)
+	}
+}
+
+// moveTrafficToBackups is called when the session has ended, before its routes are withdrawn.
+func (l *link) moveTrafficToBackups() {
+	if writer := l.peer.router.kernel.writer; writer != nil && !ingress.AllowsRetention(l.session) {
+		writer.OnSourceLost(l.peer.receiver.Source())
 	}
 }

@@ -216,6 +216,7 @@ func (p *peer) endSession(ended *link) {
 	})
 	// A stopping router keeps its routes: withdrawing them would tell its other peers to drop theirs.
 	if !isStopping {
+		ended.moveTrafficToBackups()
 		p.receiver.EndSession()
 	}
 	close(ended.ended)

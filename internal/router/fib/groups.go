@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// minGroupRouteCount is the number of routes with the same pair from which they share a group.
+	// minGroupRouteCount is the number of routes with the same key from which they share a group.
 	// Fewer are rewritten in about 10 ms.
 	minGroupRouteCount = 1024
-	maxCountedPairs    = 1 << 14
+	maxCountedKeys     = 1 << 14
 	// An object's ID has the low octet of the table's number in its high octet, so that routers
 	// which share a namespace leave each other's objects alone.
 	tableIDShift = 24
@@ -23,11 +23,18 @@ const (
 // gatewayPair holds the gateway of a prefix's selected route and, unless it is zero, a backup on another link.
 type gatewayPair [2]Gateway
 
+// groupKey identifies the routes that can share a group.
+type groupKey struct {
+	pair gatewayPair
+	// source is that of the selected route, or nil if pair has no backup.
+	source *rib.Source
+}
+
 // group is a kernel nexthop group, through which a link failure moves all of its routes at once.
 type group struct {
 	id uint32
-	// pair loses each gateway that the group has lost.
-	pair       gatewayPair
+	// key loses each gateway that the group has lost.
+	key        groupKey
 	routeCount int
 }
 
@@ -35,12 +42,12 @@ type group struct {
 type groups struct {
 	monitor *Monitor
 	// Element 0 of byNumber stands for no group. Any other with a zero id is free.
-	byNumber     [math.MaxUint8 + 1]group
-	numberByPair map[gatewayPair]uint8
+	byNumber    [math.MaxUint8 + 1]group
+	numberByKey map[groupKey]uint8
 	// numberByIndex holds the group of each prefix's kernel route.
 	numberByIndex []uint8
-	// demand counts the routes of each pair that has no group.
-	demand map[gatewayPair]int
+	// demand counts the routes of each key that has no group.
+	demand map[groupKey]int
 }
 
 func (g *groups) getInstalled(index rib.Index) uint8 {
@@ -59,24 +66,24 @@ func (g *groups) setInstalled(index rib.Index, number uint8) {
 	}
 }
 
-// selectGroup returns the group that a prefix with pair should use, or 0. It prefers the installed one.
-func (g *groups) selectGroup(index rib.Index, pair *gatewayPair) uint8 {
-	if installed := g.getInstalled(index); installed != 0 && pair[0].Interface != 0 && g.byNumber[installed].pair == *pair {
+// selectGroup returns the group that a prefix with key should use, or 0. It prefers the installed one.
+func (g *groups) selectGroup(index rib.Index, key *groupKey) uint8 {
+	if installed := g.getInstalled(index); installed != 0 && key.pair[0].Interface != 0 && g.byNumber[installed].key == *key {
 		return installed
 	}
-	if pair[1].Interface == 0 {
+	if key.pair[1].Interface == 0 {
 		return 0
 	}
-	number := g.numberByPair[*pair]
-	if number == 0 && (len(g.demand) < maxCountedPairs || g.demand[*pair] > 0) {
-		g.demand[*pair]++
+	number := g.numberByKey[*key]
+	if number == 0 && (len(g.demand) < maxCountedKeys || g.demand[*key] > 0) {
+		g.demand[*key]++
 	}
 	return number
 }
 
-// createGroups gives a group to each pair with enough demand. Routes work without one, so an error only needs logging.
+// createGroups gives a group to each key with enough demand. Routes work without one, so an error only needs logging.
 func (g *groups) createGroups() (isCreated bool, err error) {
-	for pair, routeCount := range g.demand {
+	for key, routeCount := range g.demand {
 		if routeCount < minGroupRouteCount {
 			continue
 		}
@@ -85,11 +92,11 @@ func (g *groups) createGroups() (isCreated bool, err error) {
 		if number == 0 || g.ownsObject(id) {
 			continue
 		}
-		if creationErr := createGroupObjects(id, pair); creationErr != nil {
+		if creationErr := createGroupObjects(id, key.pair); creationErr != nil {
 			err = creationErr
 			continue
 		}
-		g.byNumber[number], g.numberByPair[pair], isCreated = group{id: id, pair: pair}, uint8(number), true
+		g.byNumber[number], g.numberByKey[key], isCreated = group{id: id, key: key}, uint8(number), true
 	}
 	clear(g.demand)
 	return isCreated, err
@@ -99,8 +106,9 @@ func (g *groups) ownsObject(id uint32) bool {
 	return slices.ContainsFunc(g.byNumber[:], func(candidate group) bool { return candidate.id == id&^(idsPerGroup-1) })
 }
 
-// dropFailedGateways repeats the kernel's removal of the gateways whose link has failed.
-func (g *groups) dropFailedGateways() {
+// dropFailedGateways removes from each group the gateways whose link has failed, and its first
+// gateway if its source is one of lostSources.
+func (g *groups) dropFailedGateways(lostSources []*rib.Source) {
 	for number := range g.byNumber {
 		current := &g.byNumber[number]
 		if current.id == 0 {
@@ -108,22 +116,22 @@ func (g *groups) dropFailedGateways() {
 		}
 		var remaining gatewayPair
 		failedPosition := 0
-		for position, gateway := range slices.Backward(current.pair[:]) {
-			if g.monitor.isCurrent(gateway) {
+		for position, gateway := range slices.Backward(current.key.pair[:]) {
+			if g.monitor.isCurrent(gateway) && (position > 0 || !slices.Contains(lostSources, current.key.source)) {
 				remaining = gatewayPair{gateway, remaining[0]}
 			} else {
 				failedPosition = position
 			}
 		}
-		if remaining == current.pair {
+		if remaining == current.key.pair {
 			continue
 		}
-		// The kernel keeps the gateway of a link that has lost only its addresses.
+		// The kernel has already removed the gateway of a link that is down.
 		if remaining != (gatewayPair{}) && removeObject(getMemberID(current.id, failedPosition)) != nil {
 			remaining = gatewayPair{}
 		}
-		delete(g.numberByPair, current.pair)
-		current.pair = remaining
+		delete(g.numberByKey, current.key)
+		current.key = groupKey{pair: remaining}
 	}
 }
 
@@ -132,7 +140,7 @@ func (g *groups) removeUnusedGroups() (err error) {
 		if current.id != 0 && current.routeCount == 0 {
 			// The kernel removes a group with its last member.
 			err = errors.Join(err, removeObject(getMemberID(current.id, 0)), removeObject(getMemberID(current.id, 1)))
-			delete(g.numberByPair, current.pair)
+			delete(g.numberByKey, current.key)
 			g.byNumber[number] = group{}
 		}
 	}

@@ -140,12 +140,12 @@ func listUsableNextHops(tx *rib.ReadTx, prefix bgp.Prefix) (nextHops []policy.Ne
 }
 
 // findGateways returns the gateways that the kernel route to a prefix requires. The caller holds mutex.
-func (t *tracker) findGateways(tx *rib.ReadTx, index rib.Index) (pair gatewayPair) {
+func (t *tracker) findGateways(tx *rib.ReadTx, index rib.Index) (key groupKey) {
 	best := tx.GetBest(index)
 	if !best.IsBest {
-		return pair
+		return key
 	}
-	header := tx.GetHeader(best.Path)
+	header, pair := tx.GetHeader(best.Path), &key.pair
 	pair[0] = t.nextHops[header.NextHop].gateway
 	pair[0].IsBlackhole = header.Flags&policy.FlagBlackhole != 0
 	// The backup carries traffic only until the prefix is selected and written again, so the first
@@ -161,10 +161,10 @@ func (t *tracker) findGateways(tx *rib.ReadTx, index rib.Index) (pair gatewayPai
 			rank += 1 << 16
 		}
 		if gateway := t.nextHops[header.NextHop].gateway; rank > backupRank && gateway.Interface != 0 && gateway.Interface != pair[0].Interface {
-			pair[1], backupRank = gateway, rank
+			pair[1], backupRank, key.source = gateway, rank, best.Source
 		}
 	}
-	return pair
+	return key
 }
 
 // signalIfCovering starts a resolution if the changed prefix covers a next hop. The caller holds mutex.

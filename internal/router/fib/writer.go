@@ -53,6 +53,7 @@ type Writer struct {
 	// As for a peer, ordinary changes pass bulk ones. writing keeps its indexes from being reused.
 	changed, bulk, writing, refused *rib.Set
 	lastErr                         error
+	lostSources                     []*rib.Source
 }
 
 // Status describes a Writer.
@@ -71,7 +72,7 @@ func NewWriter(table *rib.Table, tx *rib.Tx, monitor *Monitor, logger *slog.Logg
 		tracker: tracker{table: table, monitor: monitor, signal: make(chan struct{}, 1), nextHops: map[policy.NextHop]trackedNextHop{}, indirect: &bart.Lite{}},
 		table:   table, logger: logger, signal: make(chan struct{}, 1), retrySignal: make(chan struct{}, 1),
 		groupLog: rate.Sometimes{Interval: time.Hour},
-		groups:   groups{monitor: monitor, numberByPair: map[gatewayPair]uint8{}, demand: map[gatewayPair]int{}},
+		groups:   groups{monitor: monitor, numberByKey: map[groupKey]uint8{}, demand: map[groupKey]int{}},
 		changed:  tx.NewSet(), bulk: tx.NewSet(), writing: tx.NewSet(), refused: tx.NewSet(),
 	}
 	tx.SetNextHopTracker(&w.tracker)
@@ -84,6 +85,16 @@ func (w *Writer) OnNetworkChange() {
 	w.hasNetworkChanged.Store(true)
 	notify.Send(w.tracker.signal)
 	notify.Send(w.retrySignal)
+}
+
+// OnSourceLost moves the traffic of a source whose routes are about to be withdrawn to their backups.
+func (w *Writer) OnSourceLost(source *rib.Source) {
+	w.accessQueues(func(*rib.ReadTx) {
+		if !slices.Contains(w.lostSources, source) {
+			w.lostSources = append(w.lostSources, source)
+		}
+	})
+	notify.Send(w.signal)
 }
 
 func (w *Writer) accessQueues(use func(*rib.ReadTx)) {

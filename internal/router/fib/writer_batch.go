@@ -12,22 +12,27 @@ import (
 func (w *Writer) dequeueRoutes(tx *rib.ReadTx) bool {
 	w.tracker.mutex.Lock()
 	defer w.tracker.mutex.Unlock()
+	if len(w.lostSources) > 0 { // Its groups change first, in the next batch.
+		return false
+	}
 	dequeued := w.bulk.Take(w.changed.Take(w.indexes[:0], batchSize), batchSize)
 	w.indexes, w.routes = dequeued[:0], w.routes[:0]
 	for _, index := range dequeued {
-		prefix, pair := tx.GetPrefix(index), w.tracker.findGateways(tx, index)
+		prefix, key := tx.GetPrefix(index), w.tracker.findGateways(tx, index)
 		w.tracker.signalIfCovering(prefix)
-		if number := w.groups.selectGroup(index, &pair); number == 0 || number != w.groups.getInstalled(index) {
+		if number := w.groups.selectGroup(index, &key); number == 0 || number != w.groups.getInstalled(index) {
 			w.groups.setInstalled(index, number)
 			w.writing.Add(index)
-			w.indexes, w.routes = append(w.indexes, index), append(w.routes, Route{prefix, pair[0], w.groups.byNumber[number].id})
+			w.indexes, w.routes = append(w.indexes, index), append(w.routes, Route{prefix, key.pair[0], w.groups.byNumber[number].id})
 		}
 	}
 	return len(dequeued) > 0
 }
 
 func (w *Writer) writeBatch(kernel *Table) {
-	w.groups.dropFailedGateways()
+	var lostSources []*rib.Source
+	w.accessQueues(func(*rib.ReadTx) { lostSources, w.lostSources = w.lostSources, nil })
+	w.groups.dropFailedGateways(lostSources)
 	hasWork := false
 	w.accessQueues(func(tx *rib.ReadTx) { hasWork = w.dequeueRoutes(tx) })
 	if !hasWork {
@@ -83,7 +88,7 @@ func (w *Writer) refreshBackups() {
 }
 
 func (w *Writer) queueChangedGroups() {
-	w.groups.dropFailedGateways()
+	w.groups.dropFailedGateways(nil)
 	clear(w.groups.demand)
 	for start, limit := rib.Index(0), rib.Index(1); start < limit; start += batchSize {
 		w.accessQueues(func(tx *rib.ReadTx) {
@@ -91,7 +96,7 @@ func (w *Writer) queueChangedGroups() {
 			defer w.tracker.mutex.Unlock()
 			limit = tx.GetIndexLimit()
 			for index := start; index < min(start+batchSize, limit); index++ {
-				if pair := w.tracker.findGateways(tx, index); w.groups.selectGroup(index, &pair) != w.groups.getInstalled(index) {
+				if key := w.tracker.findGateways(tx, index); w.groups.selectGroup(index, &key) != w.groups.getInstalled(index) {
 					w.bulk.Add(index)
 				}
 			}
