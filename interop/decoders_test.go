@@ -80,10 +80,18 @@ func (w *workspace) listPackets(filter string) (string, error) {
 }
 
 func (w *workspace) checkCapture(t *testing.T) {
-	if packets, err := w.listPackets("_ws.malformed || _ws.expert.severity == error || _ws.expert.group == malformed"); packets != "" || err != nil {
-		t.Errorf("expected no malformed packet; error %v, packets:\n%s", err, packets)
+	// tshark reads the body of Pathseal's extension message as ORF entries, and refuses one above 4,096 bytes (RFC 8654).
+	const isExtension = "(bgp.route_refresh.safi == 243 || (bgp.type == 5 && bgp.length > 4096))"
+	for _, filter := range []string{
+		"(_ws.malformed || _ws.expert.severity == error || _ws.expert.group == malformed) && !" + isExtension,
+		fmt.Sprintf("(%s || bgp.route_refresh.safi >= 241) && ip.addr in {%s, %s}", isExtension, birdNetwork.getAddress(), frrNetwork.getAddress()),
+	} {
+		if packets, err := w.listPackets(filter); packets != "" || err != nil {
+			t.Errorf("expected no packet to match %q; error %v, packets:\n%s", filter, err, packets)
+		}
 	}
 	for _, filter := range []string{
+		isExtension,
 		"bgp.cap.type == 7",
 		"bgp.update.path_attribute.bgpsec.ss.sig && bgp.update.path_attribute.mp_reach_nlri.afi == 1",
 		"bgp.update.path_attribute.bgpsec.ss.sig && bgp.update.path_attribute.mp_reach_nlri.afi == 2",
