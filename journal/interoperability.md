@@ -21,3 +21,5 @@
 - BIRD treats an IPv6 route with an IPv4-mapped next hop as withdrawn. That was Pathseal's default on an
   IPv4 session. The default is now a global IPv6 address of the session's interface, if it has one.
 - rpki-client, FORT, StayRTR, rtrclient and tshark accepted the first version that they were given.
+- tshark 4.0 reads the body of an extension message as ORF entries, and refuses any message above 4,096
+  bytes. Frames with an extension message are left out of its check, which now also requires that BIRD and FRR get none.
