@@ -180,7 +180,7 @@ func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 	}
 	p.description = describeSession(session, r.config.RouterID)
 	importPolicy, exportPolicy := p.bindPolicy()
-	r.table.Update(transition.CauseSession, func(tx *rib.Tx) {
+	r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) {
 		if tx.Now().Before(p.refusedUntil) {
 			return
 		}
@@ -201,7 +201,7 @@ func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 
 func (p *peer) endSession(ended *link) {
 	r, isStopping := p.router, false
-	r.table.Update(transition.CauseSession, func(tx *rib.Tx) {
+	r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) {
 		p.sentCount += ended.sender.GetStatus(&tx.ReadTx).SentCount
 		r.egress.RemoveSender(tx, ended.sender)
 		p.link, isStopping = nil, r.stopping
