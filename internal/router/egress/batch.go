@@ -18,7 +18,9 @@ type group struct {
 	policy.Attributes
 	decision policy.Decision
 	outgoing policy.Outgoing
-	prefixes []bgp.Prefix
+	// routes lists the group's routes if it is unsigned and routeCount is not zero.
+	routes     routeList
+	routeCount int
 	// isSigned means that each prefix goes in its own BGPsec UPDATE. Over eBGP, Hops then starts with the router's.
 	isSigned bool
 	// canBeSigned means that the route is path-valid and that the peer takes signed routes.
@@ -43,11 +45,14 @@ type selectedRoute struct {
 
 // run is a list of routes that share their path, state and family.
 type run struct {
-	path        rib.PathID
-	state       model.RouteState
-	family      bgp.Family
-	first, last uint16
+	path   rib.PathID
+	state  model.RouteState
+	family bgp.Family
+	routeList
 }
+
+// routeList holds two positions in batch.routes, between which selectedRoute.next leads.
+type routeList struct{ first, last uint16 }
 
 // signedRoute is one BGPsec UPDATE or compact re-sign. Over eBGP its first signature is still to be made.
 type signedRoute struct {
@@ -70,7 +75,7 @@ type batch struct {
 	routes []selectedRoute
 	runs   []run
 	// runCache holds, by a hash of the path, a position in runs. A collision only splits a run.
-	runCache     [4096]uint16
+	runCache     [2048]uint16
 	withdrawn    []bgp.Prefix
 	groups       []group
 	signedRoutes []signedRoute
@@ -79,20 +84,29 @@ type batch struct {
 	encoder
 }
 
-var batchPool pool.Pool[batch]
+// batchPools holds the scratch memory of one kind of batch.
+type batchPools struct {
+	batches pool.Pool[batch]
+	writes  pool.Pool[pendingWrite]
+}
 
-func newBatch(s *Sender) *batch {
-	b := batchPool.Get()
-	b.sender, b.export, b.key, b.signatureCache, b.write = s, s.GetExport(), s.pipeline.key, s.signatureCache, pendingWritePool.Get()
+// Urgent batches are many and small. In a common pool, all would grow to the size of bulk batches.
+var urgentPools, bulkPools batchPools
+
+func newBatch(s *Sender, pools *batchPools) *batch {
+	b := pools.batches.Get()
+	b.sender, b.export, b.key, b.signatureCache, b.write = s, s.GetExport(), s.pipeline.key, s.signatureCache, pools.writes.Get()
+	b.write.pools = pools
 	return b
 }
 
 func (b *batch) free() {
+	pools := b.write.pools
 	b.sender, b.export, b.key, b.signatureCache, b.write, b.weight = nil, nil, nil, nil, nil, 0
 	b.routes, b.runs, b.withdrawn = b.routes[:0], b.runs[:0], b.withdrawn[:0]
 	b.groups, b.signedRoutes, b.signatures = b.groups[:0], b.signedRoutes[:0], b.signatures[:0]
 	b.hints = b.hints[:0]
-	batchPool.Put(b)
+	pools.batches.Put(b)
 }
 
 // addPrefixes finds the selected routes to dequeued prefixes.
@@ -147,14 +161,14 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 
 // extendRun adds the next element of routes to a run.
 func (b *batch) extendRun(path rib.PathID, state model.RouteState, family bgp.Family) {
-	position, cached := uint16(len(b.routes)), &b.runCache[(uint32(path)*2+uint32(family))*0x9e3779b1>>20]
+	position, cached := uint16(len(b.routes)), &b.runCache[(uint32(path)*2+uint32(family))*0x9e3779b1>>21]
 	if int(*cached) < len(b.runs) {
 		if known := &b.runs[*cached]; known.path == path && known.state == state && known.family == family {
 			b.routes[known.last].next, known.last = position, position
 			return
 		}
 	}
-	*cached, b.runs = uint16(len(b.runs)), append(b.runs, run{path, state, family, position, position})
+	*cached, b.runs = uint16(len(b.runs)), append(b.runs, run{path, state, family, routeList{position, position}})
 }
 
 func (b *batch) addWithdrawal(index rib.Index, prefix bgp.Prefix) {
@@ -184,7 +198,7 @@ func (b *batch) copyRun(tx *rib.ReadTx, routes *run) {
 		originASN = attributes.GetOriginASN(s.pipeline.options.ASN)
 	}
 	for next, hasNext := routes.first, true; hasNext; {
-		route, originState := &b.routes[next], roa.NotFound
+		current, route, originState := next, &b.routes[next], roa.NotFound
 		next, hasNext = route.next, route.next != 0
 		if usesOriginState {
 			originState = s.pipeline.options.ValidateOrigin(route.prefix, originASN)
@@ -201,7 +215,7 @@ func (b *batch) copyRun(tx *rib.ReadTx, routes *run) {
 		if position == len(b.groups) {
 			b.addGroup(tx, routes, decision, position == firstGroup)
 		}
-		b.addAnnouncement(tx, route, position)
+		b.addAnnouncement(tx, current, position)
 	}
 }
 
@@ -211,7 +225,7 @@ func (b *batch) addGroup(tx *rib.ReadTx, routes *run, decision policy.Decision, 
 	if !isLoaded {
 		tx.LoadAccepted(routes.path, &added.Attributes)
 	}
-	added.decision, added.prefixes = decision, added.prefixes[:0]
+	added.decision, added.routeCount = decision, 0
 	b.export.Apply(decision, &added.Attributes, routes.family, &added.outgoing)
 	added.canBeSigned = s.bgpsec[routes.family] && routes.state != model.RouteUnsigned
 	added.isSigned = added.canBeSigned && !tx.DependsOn(routes.path, s.unsignedKeys)
@@ -228,12 +242,18 @@ func (b *batch) addGroup(tx *rib.ReadTx, routes *run, decision policy.Decision, 
 	}
 }
 
-func (b *batch) addAnnouncement(tx *rib.ReadTx, route *selectedRoute, groupPosition int) {
-	s, target := b.sender, &b.groups[groupPosition]
+func (b *batch) addAnnouncement(tx *rib.ReadTx, routePosition uint16, groupPosition int) {
+	s, route, target := b.sender, &b.routes[routePosition], &b.groups[groupPosition]
 	s.advertised.Add(route.index)
 	b.write.routeCount++
 	if !target.isSigned {
-		target.prefixes = append(target.prefixes, route.prefix)
+		if target.routeCount == 0 {
+			target.routes.first = routePosition
+		} else {
+			b.routes[target.routes.last].next = routePosition
+		}
+		target.routes.last = routePosition
+		target.routeCount++
 		if target.canBeSigned {
 			s.sentUnsigned.Add(route.index)
 		}

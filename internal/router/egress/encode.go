@@ -11,6 +11,7 @@ import (
 // encoder holds the buffers in which a batch builds its messages.
 type encoder struct {
 	bgpsec.Digester
+	prefixes      []bgp.Prefix
 	path          []byte
 	prependedPath []byte
 	ownSignatures []p256.Signature
@@ -25,7 +26,11 @@ func (b *batch) encode() *pendingWrite {
 	}
 	for index := range b.groups {
 		if group := &b.groups[index]; !group.isSigned {
-			b.encodeUnsigned(group, group.prefixes)
+			b.prefixes = b.prefixes[:0]
+			for position := group.routes.first; len(b.prefixes) < group.routeCount; position = b.routes[position].next {
+				b.prefixes = append(b.prefixes, b.routes[position].prefix)
+			}
+			b.encodeUnsigned(group, b.prefixes)
 		}
 	}
 	if len(b.signedRoutes) > 0 {

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"pathseal.example/pathseal/internal/base/notify"
-	"pathseal.example/pathseal/internal/base/pool"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
 )
@@ -60,14 +59,13 @@ type setWord struct {
 
 // pendingWrite is a batch from its dequeue to the end of its write.
 type pendingWrite struct {
+	pools      *batchPools
 	words      []setWord
 	routeCount int
 	messages   []byte
 	// waiters each get a value, for which they have room, once the messages are written.
 	waiters []chan<- struct{}
 }
-
-var pendingWritePool pool.Pool[pendingWrite]
 
 // getBulkCount counts all uncopied changes in the log as one.
 func (s *Sender) getBulkCount() int {
@@ -129,11 +127,15 @@ func (s *Sender) selectBulkQueue() *rib.Set {
 }
 
 // dequeue returns nil if the queue has no prefix that can be sent now.
-func (s *Sender) dequeue(tx *rib.ReadTx, queue *rib.Set, maxSize int) *batch {
+func (s *Sender) dequeue(tx *rib.ReadTx, queue *rib.Set) *batch {
 	if queue.Len() == 0 || s.isDefaultPending() {
 		return nil
 	}
-	b, blocked := newBatch(s), make([]setWord, 0, 16)
+	pools, maxSize := &bulkPools, batchSize
+	if queue == &s.urgent {
+		pools, maxSize = &urgentPools, urgentBatchSize
+	}
+	b, blocked := newBatch(s, pools), make([]setWord, 0, 16)
 	for size := 0; queue.Len() > 0 && size < maxSize && b.weight < maxBatchWeight; size++ {
 		wordIndex, mask := queue.TakeWord((maxBatchWeight - b.weight + routeWeight - 1) / routeWeight)
 		if unwritten := mask & s.unwritten.GetWord(wordIndex); unwritten != 0 {
@@ -160,7 +162,7 @@ func (s *Sender) dequeue(tx *rib.ReadTx, queue *rib.Set, maxSize int) *batch {
 		notify.Send(s.pipeline.options.KeyDrained)
 	}
 	if len(b.write.words) == 0 {
-		pendingWritePool.Put(b.write)
+		defer pools.writes.Put(b.write)
 		b.free()
 		return nil
 	}
@@ -194,6 +196,6 @@ func (s *Sender) finishWrite(write *pendingWrite) {
 		waiter <- struct{}{}
 	}
 	s.writes, s.isBulkBlocked = slices.DeleteFunc(s.writes, func(other *pendingWrite) bool { return other == write }), false
-	*write = pendingWrite{words: write.words[:0], messages: write.messages[:0]}
-	pendingWritePool.Put(write)
+	*write = pendingWrite{pools: write.pools, words: write.words[:0], messages: write.messages[:0]}
+	write.pools.writes.Put(write)
 }

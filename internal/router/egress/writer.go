@@ -85,7 +85,7 @@ func (s *Sender) planWork(tx *rib.ReadTx, freeWindow int) (work writerWork) {
 		return writerWork{sendsDefaults: s.isDefaultPending(), sendsEndOfRIB: s.isEndOfRIBPending()}
 	}
 	if freeWindow > -urgentAllowance || s.urgent.Len() < minMarkedBatchSize {
-		work.urgent = s.dequeue(tx, &s.urgent, urgentBatchSize)
+		work.urgent = s.dequeue(tx, &s.urgent)
 	}
 	// Marked urgent batches can fill the window for good, so bulk then gets a fixed share.
 	if work.urgent != nil && work.urgent.write.routeCount >= minMarkedBatchSize {
@@ -116,7 +116,7 @@ func (s *Sender) sendBulkBatch() {
 	s.pipeline.encoderTokens <- struct{}{}
 	s.access(func(tx *rib.ReadTx) {
 		s.waitingWorkerCount--
-		dequeued = s.dequeue(tx, s.selectBulkQueue(), batchSize)
+		dequeued = s.dequeue(tx, s.selectBulkQueue())
 		s.isBulkBlocked = dequeued == nil && len(s.writes) > 0
 	})
 	if dequeued != nil {

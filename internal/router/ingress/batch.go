@@ -25,7 +25,9 @@ const (
 	minTransferSize = 256
 	// minBulkSize is the number of prefixes from which a batch yields to smaller ones.
 	minBulkSize = 128
-	// sessionStartDuration is how long all batches of a new session do so, because many sessions can start at once.
+	// minLargeInputSize is the number of bytes in one read from which its batches count as large.
+	minLargeInputSize = 2048
+	// sessionStartDuration is how long all batches of a new session yield to others, because many sessions can start at once.
 	sessionStartDuration = time.Second
 )
 
@@ -75,6 +77,7 @@ type entry struct {
 
 // batch carries one peer's updates, in order, through parsing, validation and commit.
 type batch struct {
+	pool         *pool.Pool[batch]
 	receiver     *Receiver
 	session      *bgp.Session
 	importPolicy *policy.Import
@@ -104,11 +107,13 @@ type batch struct {
 	resignPaths  map[resignBase]int32
 }
 
-var batchPool pool.Pool[batch]
+// Every session can have a small batch at the same time. In a common pool, all would grow large.
+var smallBatches, largeBatches pool.Pool[batch]
 
 // newBatch is called with r.mutex held.
-func (r *Receiver) newBatch(cause transition.Cause) *batch {
-	b := batchPool.Get()
+func (r *Receiver) newBatch(cause transition.Cause, batches *pool.Pool[batch]) *batch {
+	b := batches.Get()
+	b.pool = batches
 	b.receiver, b.session, b.importPolicy, b.cause, b.startTime = r, r.session, r.importPolicy.Load(), cause, clock.Now()
 	return b
 }
@@ -117,7 +122,7 @@ func (b *batch) free() {
 	b.entries, b.paths, b.acceptedPaths, b.signatures = b.entries[:0], b.paths[:0], b.acceptedPaths[:0], b.signatures[:0]
 	b.receiver, b.session, b.importPolicy, b.messageCount, b.hasPending, b.isBulk = nil, nil, nil, 0, false, false
 	b.resigns, b.resignGroups, b.hints = b.resigns[:0], b.resignGroups[:0], b.hints[:0]
-	batchPool.Put(b)
+	b.pool.Put(b)
 }
 
 // finishPath returns the position of the path added last, merging it with an equal one before it.
@@ -215,12 +220,15 @@ func (r *Receiver) countUpdates(count int) {
 	r.pipeline.updateCount.Add(uint64(count))
 }
 
-// acquireToken blocks a batch that has grown to minBulkSize while too many others are in progress.
-func (b *batch) acquireToken() {
-	if !b.hasToken && len(b.entries) >= minBulkSize {
-		b.receiver.pipeline.parserTokens <- struct{}{}
-		b.hasToken = true
+// newUpdateBatch blocks for a large batch while too many others are in progress.
+func (r *Receiver) newUpdateBatch(isLarge bool) *batch {
+	if !isLarge {
+		return r.newBatch(transition.CauseUpdate, &smallBatches)
 	}
+	r.pipeline.parserTokens <- struct{}{}
+	b := r.newBatch(transition.CauseUpdate, &largeBatches)
+	b.hasToken = true
+	return b
 }
 
 func (b *batch) releaseToken() {

@@ -106,7 +106,11 @@ func (r *Receiver) SetImport(importPolicy *policy.Import, maxPrefixCount uint32)
 func (r *Receiver) ProcessUpdates(messages []bgp.Message) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.processBodies(r.session.Encoding, func(yield func([]byte) bool) {
+	size := 0
+	for index := 0; index < len(messages) && size < minLargeInputSize; index++ {
+		size += len(messages[index].Body)
+	}
+	return r.processBodies(r.session.Encoding, size >= minLargeInputSize, func(yield func([]byte) bool) {
 		for index := range messages {
 			if !yield(messages[index].Body) {
 				return
@@ -115,14 +119,13 @@ func (r *Receiver) ProcessUpdates(messages []bgp.Message) error {
 	})
 }
 
-func (r *Receiver) processBodies(encoding bgp.Encoding, bodies iter.Seq[[]byte]) (err error) {
-	current := r.newBatch(transition.CauseUpdate)
+func (r *Receiver) processBodies(encoding bgp.Encoding, isLarge bool, bodies iter.Seq[[]byte]) (err error) {
+	current := r.newUpdateBatch(isLarge)
 	current.isBulk = current.startTime-r.sessionStartTime < sessionStartDuration
 	for body := range bodies {
 		if err = current.addMessage(body, encoding); err != nil {
 			break
 		}
-		current.acquireToken()
 		if isEndOfRIB, family := current.update.EndOfRIB, current.update.EndOfRIBFamily; isEndOfRIB || len(current.entries) >= maxBatchSize {
 			current.process()
 			if isEndOfRIB && r.session != nil {
@@ -131,7 +134,7 @@ func (r *Receiver) processBodies(encoding bgp.Encoding, bodies iter.Seq[[]byte])
 			if r.session != nil && r.session.Err() != nil {
 				return nil
 			}
-			current = r.newBatch(transition.CauseUpdate)
+			current = r.newUpdateBatch(isLarge)
 			current.isBulk = true
 		}
 	}
@@ -143,7 +146,7 @@ func (r *Receiver) processBodies(encoding bgp.Encoding, bodies iter.Seq[[]byte])
 func (r *Receiver) ReplaceRoutes(encoding bgp.Encoding, bodies iter.Seq[[]byte]) (err error) {
 	r.runPaused(func() {
 		r.table.Update(transition.CauseUpdate, func(tx *rib.Tx) { tx.RetainRoutes(r.source) })
-		err = r.processBodies(encoding, bodies)
+		err = r.processBodies(encoding, true, bodies)
 		r.dropRetained(transition.CauseUpdate, allFamilies)
 	})
 	return err
@@ -152,7 +155,7 @@ func (r *Receiver) ReplaceRoutes(encoding bgp.Encoding, bodies iter.Seq[[]byte])
 func (r *Receiver) revalidate(cause transition.Cause, indexes []rib.Index) {
 	for chunk := range slices.Chunk(slices.Compact(indexes), maxBatchSize) {
 		r.runPaused(func() {
-			stored := r.newBatch(cause)
+			stored := r.newBatch(cause, &largeBatches)
 			stored.addStoredRoutes(chunk)
 			stored.process()
 		})

@@ -74,7 +74,7 @@ func (r *Receiver) extendOpenBatch(body []byte) (opened *batch, complete chan st
 	d.openMutex.Lock()
 	defer d.openMutex.Unlock()
 	if d.open == nil || d.open.firstSequence+uint64(len(d.open.entries)) != d.nextSequence {
-		opened = r.newBatch(transition.CauseUpdate)
+		opened = r.newBatch(transition.CauseUpdate, &largeBatches)
 		d.open, d.openComplete, opened.firstSequence = opened, make(chan struct{}), d.nextSequence
 	}
 	b, previousCount := d.open, len(d.open.entries)
