@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -83,6 +84,25 @@ func TestCauseExemptsOnlyWhatItChanged(t *testing.T) {
 			l.addRequest(118, "router:r2", api.PathReload)
 			l.withdrawRoute(120)
 		}},
+	})
+}
+
+func TestBestExternalRouteFollowsAChangeAtTheInternalPeer(t *testing.T) {
+	withdrawAt := func(second int, previous model.RouteState) func(*testLab) {
+		return func(l *testLab) {
+			l.inventory.FindNode("router:r2").ASN = 3
+			l.withdrawAtOrigin(119, testPrefix)
+			l.withdrawRoute(119)
+			withdrawal := newWithdrawal(testPrefix, "r2", transition.CauseUpdate)
+			withdrawal.PreviousState = previous
+			l.logs["r3"] = slices.DeleteFunc(l.logs["r3"], func(r transition.Record) bool { return r.Route.State == model.RouteValid })
+			l.addChange("r3", second, withdrawal)
+		}
+	}
+	runLogCases(t, []logCase{
+		{"unsigned route", "route_churn", withdrawAt(122, model.RouteUnsigned)},
+		{"long afterwards", "P2: unsigned to absent", withdrawAt(140, model.RouteUnsigned)},
+		{"signed route", unexplainedWithdrawal, withdrawAt(122, model.RouteValid)},
 	})
 }
 

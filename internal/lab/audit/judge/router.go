@@ -107,7 +107,7 @@ func (j *RouterJudge) judgeRoute(route *transition.Route) {
 	reportCount := j.findings.Counts[P2].Violations + j.findings.WarningCount
 	c := j.findCause(route)
 	if c.peer != nil && !c.reason.exemptsLoss() {
-		c.reason = j.explainByPeer(c)
+		c.reason = j.explainByPeer(c, route)
 	}
 	if !j.countExemption(c.reason) && c.needsReason {
 		if route.Peer == "" {
@@ -126,10 +126,16 @@ func (j *RouterJudge) judgeRoute(route *transition.Route) {
 }
 
 // explainByPeer matches a received change with a change at the peer.
-func (j *RouterJudge) explainByPeer(c cause) Reason {
+func (j *RouterJudge) explainByPeer(c cause, route *transition.Route) Reason {
 	class, start, end := j.classes[j.prefixIndex], c.peer.earliestSendTime, j.now.UnixMilli()+j.clockSkew.Milliseconds()
+	peerReason := c.peer.getChanges(class).findReason(start, end)
 	if c.changesSigning {
 		c.reason = selectReason(c.peer.signingChanges.findReason(start, end), c.reason)
+	}
+	// After a change, a signing router briefly advertises its unsigned best external route over iBGP.
+	// That route's later UPDATEs have no best-route change of their own.
+	if route.PreviousState == model.RouteUnsigned && c.peer.node.Signing && c.peer.node.ASN == j.router.ASN {
+		c.reason = selectReason(c.reason, peerReason)
 	}
 	if c.reason == ReasonNone && !c.peer.consumeChange(class, start, end) {
 		if c.peer.consumeCommand(j.prefixIndex) {
@@ -137,7 +143,7 @@ func (j *RouterJudge) explainByPeer(c cause) Reason {
 		}
 		return ReasonNone
 	}
-	return selectReason(c.reason, c.peer.getChanges(class).findReason(start, end))
+	return selectReason(c.reason, peerReason)
 }
 
 func (j *RouterJudge) judgeBest(best *transition.Route) {
