@@ -5,12 +5,12 @@ import "pathseal.example/pathseal/internal/lab/audit/judge"
 var (
 	dropResignedRoutes = []edit{
 		{"router/egress/batch.go", "package egress\n", "package egress\nimport delay \"time\"\n"},
-		{"router/egress/batch.go", "if source == nil || source == s.source", `if word.changed&bit == 0 {
+		{"router/egress/batch.go", "canBeSigned :=", `if word.changed&bit == 0 {
 			b.addWithdrawal(index, prefix)
 			delay.AfterFunc(delay.Second/2, s.QueueTable)
 			continue
 		}
-		if source == nil || source == s.source`},
+		canBeSigned :=`},
 	}
 	disableFallback = edit{"router/fallback/fallback.go", "if mayRequestMissing {", "if false && mayRequestMissing {"}
 )
