@@ -13,7 +13,7 @@ package p256
 
 import (
 	"crypto/rand"
-	"math/bits"
+	"encoding/binary"
 	"runtime"
 	"slices"
 )
@@ -34,15 +34,14 @@ const (
 // curveB is the constant of y^2 = x^3 - 3x + b in Montgomery form.
 var curveB = words{0xd89cdf6229c4bddf, 0xacf005cd78843090, 0xe5a220abf7212ed6, 0xdc30061d04874834}
 
-// A coefficient is a uniform 128-bit integer m, least significant word first.
+// A coefficient is a uniform 128-bit integer m, least significant byte first.
 // It represents z = 2m + 1 - 2^128, whose signed odd digits are 2*byte - 255.
-type coefficient [2]uint64
+type coefficient [bucketWindowCount]byte
 
 // convertToScalar sets z to the represented value mod n.
 func (m *coefficient) convertToScalar(z *words) {
-	low, carry := bits.Add64(m[0], m[0], 1)
-	high, carry := bits.Add64(m[1], m[1], carry)
-	groupOrder.sub(z, &words{low, high, carry}, &words{2: 1})
+	low, high := binary.LittleEndian.Uint64(m[:8]), binary.LittleEndian.Uint64(m[8:])
+	groupOrder.sub(z, &words{low<<1 | 1, high<<1 | low>>63, high >> 63}, &words{2: 1})
 }
 
 // keyScalars holds the sums of z*u1 and z*u2 over the signatures of one key.
@@ -54,6 +53,7 @@ type keyScalars struct {
 // aggregateScratch is the part of a workspace that only the equation uses.
 type aggregateScratch struct {
 	coefficients []coefficient
+	buckets      *bucketLists
 	keyIndexes   map[*PublicKey]int
 	keys         []keyScalars
 }
@@ -95,7 +95,7 @@ func (w *workspace[E]) decodeCommitments(items []*VerifyItem) ([]*VerifyItem, []
 	rSquared, minusA, b := w.repeatValue(&w.field, &fieldPrime.rSquared, width), w.repeatValue(&w.field, &three, width), w.repeatValue(&w.field, &curveB, width)
 	xValues, yValues, residues := w.values.allocate(conversionLength), w.values.allocate(conversionLength), w.values.allocate(conversionLength)
 	x, y, t := w.elements.allocate(width), w.elements.allocate(width), w.elements.allocate(width)
-	accepted, points := items[:0], w.entries.allocate(len(items))
+	accepted, points := items[:0], w.entries.allocate(len(items)+fillerCount)
 	for chunk := range slices.Chunk(items, conversionLength) {
 		width = w.countElements(len(chunk))
 		x, y, t = x[:width], y[:width], t[:width]
@@ -147,22 +147,33 @@ func (w *workspace[E]) sumScalarsByKey(items []*VerifyItem, coefficients []coeff
 	if w.keys = w.keys[:0]; w.keyIndexes == nil {
 		w.keyIndexes = map[*PublicKey]int{}
 	}
+	var cachedIndexes [256]int
 	for chunk := range slices.Chunk(items, w.computeChunkLength(len(items), maxChunkLength)) {
 		usedValueCount := w.values.used
 		u1, u2 := w.computeScalars(chunk, coefficients)
 		for i, item := range chunk {
-			index, found := w.keyIndexes[item.Key]
-			if !found {
-				index, w.keyIndexes[item.Key] = len(w.keys), len(w.keys)
-				w.keys = append(w.keys, keyScalars{item: item})
+			// Most items find their key without the map, by a byte of its x coordinate.
+			cached := &cachedIndexes[uint8(item.Key.cached.point[0][0])]
+			if *cached >= len(w.keys) || w.keys[*cached].item.Key != item.Key {
+				*cached = w.internKey(item)
 			}
-			key := &w.keys[index]
+			key := &w.keys[*cached]
 			groupOrder.add(&key.u1, &key.u1, &u1[i])
 			groupOrder.add(&key.u2, &key.u2, &u2[i])
 		}
 		coefficients = coefficients[len(chunk):]
 		w.values.releaseTo(usedValueCount)
 	}
+}
+
+// internKey returns the index of item's key in w.keys, which it extends if necessary.
+func (w *workspace[E]) internKey(item *VerifyItem) int {
+	index, found := w.keyIndexes[item.Key]
+	if !found {
+		index, w.keyIndexes[item.Key] = len(w.keys), len(w.keys)
+		w.keys = append(w.keys, keyScalars{item: item})
+	}
+	return index
 }
 
 // multiplyKeys returns u1*G + u2*Q for each element of w.keys, in any order.

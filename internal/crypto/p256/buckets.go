@@ -15,6 +15,9 @@ const (
 	bucketsPerWindow  = 1 << (bucketWindowBits - 1)
 	bucketCount       = bucketWindowCount * bucketsPerWindow
 
+	// maxBucketLength is three times the mean for maxAggregateLength points. Some
+	// bucket exceeds it with a probability below 2^-50, whatever the points are.
+	maxBucketLength = 3 * maxAggregateLength / bucketsPerWindow
 	// fillerCount is about twice the number that minAggregateLength points need.
 	fillerCount = 1024
 )
@@ -44,115 +47,133 @@ func (b *backend[E]) getFillers() *fillers {
 	return b.fillers
 }
 
-// locateBucket returns the bucket of the digit 2*value - 255, and 1 if that digit is
-// negative. Buckets are numbered by magnitude first and by window second.
-func locateBucket(value uint8, window int) (bucket int, negative reference) {
-	mask := ^uint8(int8(value) >> 7)
-	return (int(value^mask)*bucketWindowCount + window) & (bucketCount - 1), reference(mask & 1)
+// bucketLists holds the points of every bucket. Bucket i of a window has the
+// number window*bucketsPerWindow + i.
+type bucketLists struct {
+	// points holds the commitments and then the fillers in use.
+	points  []entry
+	lengths [bucketCount]uint16
+	// A member is twice an index in points, plus 1 if the point is negated. Members are
+	// ordered by window, row and bucket, so that a window fits the L1 cache.
+	members [maxBucketLength * bucketCount]uint16
+	// laneBuckets lists the buckets by decreasing length, and laneOffsets the index of their first members.
+	laneBuckets [bucketCount]uint16
+	laneOffsets [bucketCount]uint32
+}
+
+// distributePoints adds point i to the bucket of each digit of coefficients[i]. It
+// returns false if a bucket overflows.
+func (l *bucketLists) distributePoints(coefficients []coefficient) bool {
+	clear(l.lengths[:])
+	for window := range bucketWindowCount {
+		lengths := (*[bucketsPerWindow]uint16)(l.lengths[window*bucketsPerWindow:])
+		members := (*[maxBucketLength * bucketsPerWindow]uint16)(l.members[window*maxBucketLength*bucketsPerWindow:])
+		for i := range coefficients {
+			value := coefficients[i][window]
+			negativeMask := ^uint8(int8(value) >> 7)
+			bucket := (value ^ negativeMask) % bucketsPerWindow
+			index := uint(lengths[bucket])*bucketsPerWindow + uint(bucket)
+			if index >= uint(len(members)) {
+				return false
+			}
+			members[index] = uint16(2*i) + uint16(negativeMask&1)
+			lengths[bucket]++
+		}
+	}
+	return true
+}
+
+// loadReferences fills references from the members in row of the buckets from firstLane.
+func (l *bucketLists) loadReferences(references []reference, row, firstLane int) {
+	base, members := makeReference(&l.points[0]), l.members[row*bucketsPerWindow:]
+	for i, offset := range l.laneOffsets[firstLane:][:len(references)] {
+		member := reference(members[offset])
+		references[i] = base + member/2*entryBytes + member%2
+	}
 }
 
 // sumWindows returns points S[i] such that the sum of 256^i * S[i] is the sum of
 // z*point plus h*G, and adds h, which comes from fillers, to logarithm. It returns
-// false if an addition is exceptional.
+// false if an addition is exceptional or the coefficients are far from uniform.
 func (w *workspace[E]) sumWindows(points []entry, coefficients []coefficient, logarithm *words) ([]entry, bool) {
-	var lanes [bucketCount]uint16
-	matrix, ok := w.buildBucketMatrix(points, coefficients, &lanes, logarithm)
-	if !ok {
+	if w.buckets == nil {
+		w.buckets = &bucketLists{}
+	}
+	w.buckets.points = points
+	if !w.buckets.distributePoints(coefficients) || !w.assignBucketLanes(logarithm) {
 		return nil, false
 	}
 	usedElementCount := w.elements.used
-	x, y, ok := w.sumColumns(&matrix)
-	if runtime.KeepAlive(points); !ok {
+	sums, references := w.entries.allocate(bucketCount), w.references.allocate(bucketCount)
+	defer runtime.KeepAlive(sums)
+	x, y, ok := w.sumColumns(&pointMatrix{width: bucketCount / w.laneCount, rowLengths: w.rowLengths, buckets: w.buckets})
+	if !ok {
 		return nil, false
 	}
-	buckets, references := w.entries.allocate(bucketCount), matrix.references[:bucketCount]
-	defer runtime.KeepAlive(buckets)
-	w.storeEntries(buckets, x, y)
+	w.storeEntries(sums, x, y)
 	w.elements.releaseTo(usedElementCount)
-	for bucket, lane := range lanes {
-		references[bucket] = makeReference(&buckets[lane])
+	for lane, bucket := range &w.buckets.laneBuckets {
+		references[bucket%bucketsPerWindow*bucketWindowCount+bucket/bucketsPerWindow] = makeReference(&sums[lane])
 	}
 	return w.sumWeightedBuckets(references)
 }
 
-// buildBucketMatrix returns a matrix with one column per bucket, the longest first,
-// and sets lanes to the column of each bucket. It returns false if fillers run out.
-func (w *workspace[E]) buildBucketMatrix(points []entry, coefficients []coefficient, lanes *[bucketCount]uint16, logarithm *words) (pointMatrix, bool) {
-	var lengths, sortedBuckets [bucketCount]uint16
-	for _, m := range coefficients {
-		for window := range bucketWindowCount / 2 {
-			low, _ := locateBucket(uint8(m[0]>>(8*window&63)), window)
-			high, _ := locateBucket(uint8(m[1]>>(8*window&63)), bucketWindowCount/2+window)
-			lengths[low]++
-			lengths[high]++
-		}
-	}
-	sortBuckets(&sortedBuckets, &lengths)
-
-	width := bucketCount / w.laneCount
-	w.rowLengths = w.rowLengths[:0]
-	references := w.references.allocate(max(1, int(lengths[sortedBuckets[0]])) * bucketCount)
-	f, usedFillerCount := w.getFillers(), 0
+// assignBucketLanes makes each bucket a column, sets w.rowLengths, adds fillers and
+// adds their weighted logarithms to logarithm. It returns false if fillers run out.
+func (w *workspace[E]) assignBucketLanes(logarithm *words) bool {
 	defer w.values.releaseTo(w.values.used)
-	weights := w.values.allocate(fillerCount)
-	var positions [bucketCount]uint32
-	for element := width - 1; element >= 0; element-- {
-		w.extendRows(max(1, int(lengths[sortedBuckets[element*w.laneCount]])), element+1)
-		for lane := element * w.laneCount; lane < (element+1)*w.laneCount; lane++ {
-			bucket := int(sortedBuckets[lane])
-			lanes[bucket], positions[bucket] = uint16(lane), uint32(lane)
-			for row := int(lengths[bucket]); row < len(w.rowLengths); row++ {
-				if usedFillerCount == fillerCount {
-					return pointMatrix{}, false
+	l, f, weights := w.buckets, w.getFillers(), w.values.allocate(fillerCount)[:0]
+	l.sortBuckets()
+	w.rowLengths = w.rowLengths[:0]
+	for length := bucketCount / w.laneCount; length > 0; length-- {
+		firstLane := (length - 1) * w.laneCount
+		w.extendRows(max(1, int(l.lengths[l.laneBuckets[firstLane]])), length)
+		for lane := firstLane; lane < firstLane+w.laneCount; lane++ {
+			bucket := uint32(l.laneBuckets[lane])
+			l.laneOffsets[lane] = bucket/bucketsPerWindow*maxBucketLength*bucketsPerWindow + bucket%bucketsPerWindow
+			for row := int(l.lengths[bucket]); row < len(w.rowLengths); row++ {
+				if len(weights) == fillerCount {
+					return false
 				}
-				references[row*bucketCount+lane], weights[usedFillerCount] = makeReference(&f.points[usedFillerCount]), computeBucketWeight(bucket)
-				usedFillerCount++
+				l.members[int(l.laneOffsets[lane])+row*bucketsPerWindow] = uint16(2 * (len(l.points) + len(weights)))
+				weights = append(weights, computeBucketWeight(bucket))
 			}
 		}
 	}
-	w.scalar.order.mul(weights[:usedFillerCount], weights, f.logarithms[:])
-	for i := range usedFillerCount {
+	l.points = append(l.points, f.points[:len(weights)]...)
+	w.scalar.order.mul(weights, weights, f.logarithms[:])
+	for i := range weights {
 		groupOrder.add(logarithm, logarithm, &weights[i])
 	}
-
-	for i, m := range coefficients {
-		point := makeReference(&points[i])
-		for window := range bucketWindowCount / 2 {
-			low, lowNegative := locateBucket(uint8(m[0]>>(8*window&63)), window)
-			high, highNegative := locateBucket(uint8(m[1]>>(8*window&63)), bucketWindowCount/2+window)
-			references[positions[low]], references[positions[high]] = point+lowNegative, point+highNegative
-			positions[low] += bucketCount
-			positions[high] += bucketCount
-		}
-	}
-	// The points were just written, so no row needs prefetching.
-	return pointMatrix{width: width, rowLengths: w.rowLengths, references: references, prefetchRow: len(w.rowLengths)}, true
+	return true
 }
 
-// sortBuckets lists the buckets by decreasing length, with a counting sort.
-func sortBuckets(sortedBuckets, lengths *[bucketCount]uint16) {
-	var offsets [maxAggregateLength + 1]uint16
-	for _, length := range lengths {
+// sortBuckets fills laneBuckets with a counting sort.
+func (l *bucketLists) sortBuckets() {
+	var offsets [maxBucketLength + 1]uint16
+	for _, length := range &l.lengths {
 		offsets[length]++
 	}
-	for length, end := 0, uint16(bucketCount); end > 0; length++ {
+	end := uint16(bucketCount)
+	for length := range offsets {
 		end -= offsets[length]
 		offsets[length] = end
 	}
-	for bucket, length := range lengths {
-		sortedBuckets[offsets[length]] = uint16(bucket)
+	for bucket, length := range &l.lengths {
+		l.laneBuckets[offsets[length]] = uint16(bucket)
 		offsets[length]++
 	}
 }
 
 // computeBucketWeight returns the bucket's digit times 256^window.
-func computeBucketWeight(bucket int) (weight words) {
-	digit, shift := uint64(bucket/bucketWindowCount*2+1), bucket%bucketWindowCount*bucketWindowBits
+func computeBucketWeight(bucket uint32) (weight words) {
+	digit, shift := uint64(bucket%bucketsPerWindow*2+1), bucket/bucketsPerWindow*bucketWindowBits
 	weight[shift/64], weight[shift/64+1] = digit<<(shift%64), digit>>(64-shift%64)
 	return weight
 }
 
 // sumWeightedBuckets returns the sum of (2i + 1) * bucket i for each window.
+// references is ordered by i first and by window second.
 //
 // That is T + the sum of 2^(b+1) * U[b], where T sums all buckets and U[b] those
 // whose index has bit b set. Each round copies the upper half of T's terms as those

@@ -44,9 +44,10 @@ func decodeWords(z *words, bigEndian []byte) {
 
 // encodeWords writes x to the first 32 bytes of bigEndian.
 func encodeWords(bigEndian []byte, x *words) {
-	for i, word := range x {
-		binary.BigEndian.PutUint64(bigEndian[24-8*i:], word)
-	}
+	binary.BigEndian.PutUint64(bigEndian[24:32], x[0])
+	binary.BigEndian.PutUint64(bigEndian[16:24], x[1])
+	binary.BigEndian.PutUint64(bigEndian[8:16], x[2])
+	binary.BigEndian.PutUint64(bigEndian[0:8], x[3])
 }
 
 func isZero(x *words) bool {

@@ -23,6 +23,9 @@ type pointMatrix struct {
 	// prefetchRow and prefetchLane locate the first entry not yet prefetched.
 	prefetchRow, prefetchLane int
 
+	// A bucket matrix has one bucket per lane.
+	buckets *bucketLists
+
 	// A secret matrix has one digit per lane and row. Each row selects from the
 	// next rowEntryCount entries of secretTable.
 	digits        []reference
@@ -47,12 +50,19 @@ func (w *workspace[E]) prefetchPoints(matrix *pointMatrix, count int) {
 func (w *workspace[E]) fetchPoints(x, y []E, matrix *pointMatrix, position int) {
 	for len(x) > 0 {
 		length := min(len(x), w.stripLength)
-		if matrix.secretTable == nil {
+		row := position / matrix.width
+		if matrix.references == nil {
+			length = min(length, (row+1)*matrix.width-position)
+		}
+		switch {
+		case matrix.buckets != nil:
+			references := w.stripReferences[:length*w.laneCount]
+			matrix.buckets.loadReferences(references, row, (position-row*matrix.width)*w.laneCount)
+			w.gather(x[:length], y[:length], references)
+		case matrix.secretTable == nil:
 			w.gather(x[:length], y[:length], matrix.references[position*w.laneCount:][:length*w.laneCount])
 			w.prefetchPoints(matrix, length*w.laneCount)
-		} else {
-			row := position / matrix.width
-			length = min(length, (row+1)*matrix.width-position)
+		default:
 			block := matrix.secretTable.entries[row*matrix.rowEntryCount&-w.countBlockEntries():][:w.countBlockEntries()]
 			w.selectSecret(x[:length], y[:length], block, matrix.digits[position*w.laneCount:][:length*w.laneCount])
 		}

@@ -45,11 +45,12 @@ type workspace[E any] struct {
 	entries    arena[entry]
 	references arena[reference]
 
-	recodeInputs []recodeInput // one per lane
-	strips       []strip
-	rowLengths   []int
-	jobsByTier   [tierCount][]verifyJob
-	jobs         []verifyJob
+	recodeInputs    []recodeInput // one per lane
+	stripReferences []reference   // one per lane of a strip
+	strips          []strip
+	rowLengths      []int
+	jobsByTier      [tierCount][]verifyJob
+	jobs            []verifyJob
 	// hintedItems and singleItems await aggregate and single verification.
 	hintedItems, singleItems []*VerifyItem
 	aggregateScratch
@@ -63,6 +64,7 @@ func (b *backend[E]) acquireWorkspace() *workspace[E] {
 		return w
 	}
 	w.backend, w.recodeInputs = b, make([]recodeInput, b.laneCount)
+	w.stripReferences = make([]reference, b.stripLength*b.laneCount)
 	w.one = w.repeatValue(&b.field, &fieldPrime.r, 1)[0]
 	return w
 }
