@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// minAggregateLength is the number of hinted signatures from which the
-	// equation is faster than single verification.
+	// minAggregateLength is the number of hinted signatures, beyond one for each
+	// key, from which the equation is faster than single verification.
 	minAggregateLength = 192
 	// maxAggregateLength bounds the scratch memory, and the work that one wrong hint can waste.
 	maxAggregateLength = 4096
@@ -54,8 +54,9 @@ type keyScalars struct {
 type aggregateScratch struct {
 	coefficients []coefficient
 	buckets      *bucketLists
-	keyIndexes   map[*PublicKey]int
+	keyIndexes   map[*PublicKey]uint16
 	keys         []keyScalars
+	itemKeys     []uint16 // the index in keys for each item
 }
 
 // verifyHinted sets Valid in the items that the equation proves valid and appends
@@ -64,7 +65,10 @@ type aggregateScratch struct {
 func (w *workspace[E]) verifyHinted(cache *tableCache, items []*VerifyItem) bool {
 	w.reset()
 	items, points := w.decodeCommitments(items)
-	isEvaluated := len(items) >= minAggregateLength
+	w.collectKeys(items)
+	defer clear(w.keyIndexes)
+	defer clear(w.keys)
+	isEvaluated := len(items)-len(w.keys) >= minAggregateLength
 	if !isEvaluated || !w.checkEquation(cache, items, points, w.generateCoefficients(len(items))) {
 		w.singleItems = append(w.singleItems, items...)
 		return !isEvaluated
@@ -127,12 +131,9 @@ func (w *workspace[E]) decodeCommitments(items []*VerifyItem) ([]*VerifyItem, []
 	return accepted, points[:len(accepted)]
 }
 
-// checkEquation returns false if the equation is false or an addition is exceptional.
+// checkEquation returns false if the equation is false or an addition is
+// exceptional. collectKeys must have run on items.
 func (w *workspace[E]) checkEquation(cache *tableCache, items []*VerifyItem, points []entry, coefficients []coefficient) bool {
-	defer func() {
-		clear(w.keyIndexes)
-		clear(w.keys)
-	}()
 	w.sumScalarsByKey(items, coefficients)
 	windowSums, ok := w.sumWindows(points, coefficients, &w.keys[0].u1)
 	if !ok {
@@ -142,38 +143,41 @@ func (w *workspace[E]) checkEquation(cache *tableCache, items []*VerifyItem, poi
 	return ok && compareSums(w.scalar, windowSums, keyPoints)
 }
 
-// sumScalarsByKey fills w.keys and w.keyIndexes.
-func (w *workspace[E]) sumScalarsByKey(items []*VerifyItem, coefficients []coefficient) {
-	if w.keys = w.keys[:0]; w.keyIndexes == nil {
-		w.keyIndexes = map[*PublicKey]int{}
+// collectKeys fills w.keys with zero sums, w.keyIndexes and w.itemKeys.
+func (w *workspace[E]) collectKeys(items []*VerifyItem) {
+	if w.keyIndexes == nil {
+		w.keyIndexes = map[*PublicKey]uint16{}
 	}
-	var cachedIndexes [256]int
-	for chunk := range slices.Chunk(items, w.computeChunkLength(len(items), maxChunkLength)) {
-		usedValueCount := w.values.used
-		u1, u2 := w.computeScalars(chunk, coefficients)
-		for i, item := range chunk {
-			// Most items find their key without the map, by a byte of its x coordinate.
-			cached := &cachedIndexes[uint8(item.Key.cached.point[0][0])]
-			if *cached >= len(w.keys) || w.keys[*cached].item.Key != item.Key {
-				*cached = w.internKey(item)
+	clear(w.keyIndexes)
+	w.keys, w.itemKeys = w.keys[:0], w.itemKeys[:0]
+	// Most items find their key without the map, by one byte of its x coordinate.
+	var cachedIndexes [256]uint16
+	for _, item := range items {
+		index := &cachedIndexes[uint8(item.Key.cached.point[0][0])]
+		if int(*index) >= len(w.keys) || w.keys[*index].item.Key != item.Key {
+			var found bool
+			if *index, found = w.keyIndexes[item.Key]; !found {
+				*index = uint16(len(w.keys))
+				w.keys, w.keyIndexes[item.Key] = append(w.keys, keyScalars{item: item}), *index
 			}
-			key := &w.keys[*cached]
-			groupOrder.add(&key.u1, &key.u1, &u1[i])
-			groupOrder.add(&key.u2, &key.u2, &u2[i])
 		}
-		coefficients = coefficients[len(chunk):]
-		w.values.releaseTo(usedValueCount)
+		w.itemKeys = append(w.itemKeys, *index)
 	}
 }
 
-// internKey returns the index of item's key in w.keys, which it extends if necessary.
-func (w *workspace[E]) internKey(item *VerifyItem) int {
-	index, found := w.keyIndexes[item.Key]
-	if !found {
-		index, w.keyIndexes[item.Key] = len(w.keys), len(w.keys)
-		w.keys = append(w.keys, keyScalars{item: item})
+// sumScalarsByKey adds z*u1 and z*u2 of each item to the sums of its key.
+func (w *workspace[E]) sumScalarsByKey(items []*VerifyItem, coefficients []coefficient) {
+	first, usedValueCount := 0, w.values.used
+	for chunk := range slices.Chunk(items, w.computeChunkLength(len(items), maxChunkLength)) {
+		u1, u2 := w.computeScalars(chunk, coefficients[first:])
+		for i, index := range w.itemKeys[first:][:len(chunk)] {
+			key := &w.keys[index]
+			groupOrder.add(&key.u1, &key.u1, &u1[i])
+			groupOrder.add(&key.u2, &key.u2, &u2[i])
+		}
+		first += len(chunk)
+		w.values.releaseTo(usedValueCount)
 	}
-	return index
 }
 
 // multiplyKeys returns u1*G + u2*Q for each element of w.keys, in any order.

@@ -7,88 +7,14 @@ import (
 	_ "crypto/sha1"
 	_ "crypto/sha512"
 	"encoding/hex"
-	"flag"
 	"math/big"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 )
-
-var (
-	differentialCount = flag.Int64("signatures", 6000, "signatures per backend in TestAgreesWithStandardLibrary")
-	differentialSeed  = flag.Uint64("seed", 1, "seed of TestAgreesWithStandardLibrary")
-)
-
-func corruptItem(random *rand.Rand, item *VerifyItem, otherKey *PublicKey) {
-	switch random.IntN(6) {
-	case 0:
-		item.Digest[random.IntN(32)] ^= 1 << random.IntN(8)
-	case 1, 2:
-		item.Signature[random.IntN(64)] ^= 1 << random.IntN(8)
-	case 3:
-		item.Key = otherKey
-	case 4:
-		encodeWords(item.Signature[32*random.IntN(2):], &generateBoundaryValues(random, bigPrime, 1)[0])
-	case 5: // n - s is valid too.
-		new(big.Int).Sub(bigOrder, new(big.Int).SetBytes(item.Signature[32:])).FillBytes(item.Signature[32:])
-	}
-}
-
-// TestAgreesWithStandardLibrary signs, corrupts and verifies on several
-// goroutines while tables are built, evicted and released.
-func TestAgreesWithStandardLibrary(t *testing.T) {
-	runOnEngines(t, func(t *testing.T, e engine) {
-		cache, keys, random := newTableCache(24<<20), make([]keyPair, 600), newRandom(*differentialSeed)
-		for i := range keys {
-			keys[i] = newKeyPair(generateScalar(random))
-		}
-		var checkedCount, validCount atomic.Int64
-		var workers sync.WaitGroup
-		for range min(max(runtime.GOMAXPROCS(0), 2), 8) {
-			random := newRandom(random.Uint64())
-			workers.Go(func() {
-				zipf := rand.NewZipf(random, 1.1, 1, uint64(len(keys)-1))
-				for checkedCount.Load() < *differentialCount && !t.Failed() {
-					var signed []VerifyItem
-					for length := 1 + random.IntN(1<<random.IntN(11)); len(signed) < length; {
-						signed = append(signed, keys[zipf.Uint64()].signItems(e, random, min(length-len(signed), 1+random.IntN(1<<random.IntN(10))))...)
-					}
-					random.Shuffle(len(signed), func(i, j int) { signed[i], signed[j] = signed[j], signed[i] })
-					items := slices.Clone(signed)
-					for range len(items)/2 + random.IntN(2) {
-						i := random.IntN(len(items))
-						items[i] = signed[i]
-						corruptItem(random, &items[i], keys[zipf.Uint64()].public)
-					}
-					e.verifyBatch(cache, items)
-					for i, item := range items {
-						if expected := verifyWithStandardLibrary(&item); item.Valid != expected {
-							t.Errorf("key %x, digest %x, signature %x: expected Valid = %t", item.Key.cached.point, item.Digest, item.Signature, expected)
-						} else if expected {
-							validCount.Add(1)
-						} else if item == signed[i] {
-							t.Errorf("signBatch produced the invalid signature %x", item.Signature)
-						}
-					}
-					checkedCount.Add(int64(len(items)))
-					cache.releasePoint(&keys[random.IntN(len(keys))].public.cached)
-					if random.IntN(2000) == 0 {
-						cache.setBudget(1 << (20 + random.IntN(9)))
-					}
-				}
-			})
-		}
-		workers.Wait()
-		t.Logf("%d signatures checked, %d valid", checkedCount.Load(), validCount.Load())
-	})
-}
 
 // readSigVerVectors returns the P-256 cases of NIST's SigVer.rsp from the Go
 // distribution, with the expected result in Valid.

@@ -36,6 +36,7 @@ func newBenchCryptoCommand() *cobra.Command {
 				}
 				addTimes("verify", result.VerifyNS, result.StdlibVerifyNS)
 				addTimes("verify, cold tables", result.ColdVerifyNS, result.StdlibVerifyNS)
+				addTimes(fmt.Sprintf("verify, %d with hints", cryptobench.HintedBatchLength), result.HintedVerifyNS, result.StdlibVerifyNS)
 				addTimes("sign", result.SignNS, result.StdlibSignNS)
 			})
 		},

@@ -22,6 +22,8 @@ const (
 	roundLength = 1 << 15
 	// sampleLength is the number of signatures per round that crypto/ecdsa handles.
 	sampleLength = 256
+	// HintedBatchLength is the number of hinted signatures per call, as in a router's batch of re-signs.
+	HintedBatchLength = 4096
 )
 
 // Options selects the workload. Counts and lengths must be positive.
@@ -42,7 +44,9 @@ type Result struct {
 	StdlibSignNS   float64 `json:"stdlib_sign_ns"`
 	// ColdVerifyNS is VerifyNS for the first pass, which starts without tables.
 	ColdVerifyNS float64 `json:"cold_verify_ns"`
-	TableBytes   int     `json:"table_bytes"`
+	// HintedVerifyNS is for valid signatures with hints. It includes SHA-256; they have no DER encoding.
+	HintedVerifyNS float64 `json:"hinted_verify_ns"`
+	TableBytes     int     `json:"table_bytes"`
 }
 
 // A timer accumulates the CPU time of operations, so that waiting for a busy core does not count.
@@ -62,8 +66,8 @@ func (t *timer) computeMean() float64 {
 
 type pass struct {
 	*workload
-	signatureCount, batchLength            int
-	verify, sign, stdlibVerify, stdlibSign timer
+	signatureCount, batchLength                          int
+	verify, hintedVerify, sign, stdlibVerify, stdlibSign timer
 }
 
 // Run makes two passes over different signatures of the same keys and reports
@@ -88,6 +92,9 @@ func Run(ctx context.Context, options Options, reporter *progress.Reporter) (Res
 			if err := p.measureVerification(r); err != nil {
 				return Result{}, err
 			}
+			if err := p.measureHintedVerification(r); err != nil {
+				return Result{}, err
+			}
 			if err := p.measureSigning(r.digests); err != nil {
 				return Result{}, err
 			}
@@ -102,6 +109,7 @@ func Run(ctx context.Context, options Options, reporter *progress.Reporter) (Res
 		StdlibVerifyNS: warm.stdlibVerify.computeMean(),
 		StdlibSignNS:   warm.stdlibSign.computeMean(),
 		ColdVerifyNS:   cold.verify.computeMean(),
+		HintedVerifyNS: warm.hintedVerify.computeMean(),
 		TableBytes:     p256.TableBytes(),
 	}, nil
 }
@@ -115,7 +123,7 @@ func (p *pass) measureVerification(r *round) error {
 		batch := items[:min(batchLength, count-first)]
 		shabatch.Sum(r.messages[first:][:len(batch)], digests)
 		for i := range batch {
-			batch[i].Key, batch[i].Digest = r.keys[first+i].public, digests[i]
+			batch[i].Key, batch[i].Digest, batch[i].Hint = r.keys[first+i].public, digests[i], p256.Hint{}
 			p256.ParseDER(r.signatures[first+i], &batch[i].Signature)
 		}
 		p256.VerifyBatch(batch)
@@ -140,6 +148,35 @@ func (p *pass) measureVerification(r *round) error {
 		}
 	}
 	return nil
+}
+
+// measureHintedVerification restores the corrupted messages. The first batch runs once
+// more beforehand, untimed, to check that hints do not make them valid.
+func (p *pass) measureHintedVerification(r *round) error {
+	items, digests := make([]p256.VerifyItem, HintedBatchLength), make([][32]byte, HintedBatchLength)
+	verifyBatch := func(first int, isRestored bool) error {
+		batch := items[:min(len(items), len(r.messages)-first)]
+		shabatch.Sum(r.messages[first:][:len(batch)], digests)
+		for i := range batch {
+			batch[i].Key, batch[i].Digest = r.keys[first+i].public, digests[i]
+			batch[i].Signature, batch[i].Hint = r.rawSignatures[first+i], r.hints[first+i]
+		}
+		p256.VerifyBatch(batch)
+		for i := range batch {
+			if expected := isRestored || !isCorrupted(first+i); batch[i].Valid != expected {
+				return fmt.Errorf("%s returned %t for hinted signature %x, expected %t", p256.BackendName(), !expected, batch[i].Signature, expected)
+			}
+		}
+		return nil
+	}
+	err := verifyBatch(0, false)
+	r.toggleCorruption()
+	start := clock.ReadThreadCPUTime()
+	for first := 0; first < len(r.messages) && err == nil; first += len(items) {
+		err = verifyBatch(first, true)
+	}
+	p.hintedVerify.recordSince(start, len(r.messages))
+	return err
 }
 
 func (p *pass) measureSigning(digests [][32]byte) error {

@@ -38,10 +38,12 @@ type workload struct {
 
 // A round is a set of signed messages, as parallel slices.
 type round struct {
-	keys       []*keyPair
-	messages   [][]byte
-	digests    [][32]byte
-	signatures [][]byte // DER
+	keys          []*keyPair
+	messages      [][]byte
+	digests       [][32]byte
+	signatures    [][]byte // DER
+	rawSignatures []p256.Signature
+	hints         []p256.Hint
 }
 
 // isCorrupted reports whether the message at index is altered after signing.
@@ -90,7 +92,10 @@ func newKeyPair(scalar []byte) (*keyPair, error) {
 }
 
 func (w *workload) generateRound(count int) *round {
-	r := &round{make([]*keyPair, count), make([][]byte, count), make([][32]byte, count), make([][]byte, count)}
+	r := &round{
+		make([]*keyPair, count), make([][]byte, count), make([][32]byte, count), make([][]byte, count),
+		make([]p256.Signature, count), make([]p256.Hint, count),
+	}
 	zipf, unused := rand.NewZipf(w.random, zipfExponent, 1, KeyCount-1), w.messageBuffer
 	indexesByKey := map[*keyPair][]int{}
 	for i := range count {
@@ -99,18 +104,26 @@ func (w *workload) generateRound(count int) *round {
 		indexesByKey[r.keys[i]] = append(indexesByKey[r.keys[i]], i)
 	}
 	shabatch.Sum(r.messages, r.digests)
-	digests, signatures := make([][32]byte, count), make([]p256.Signature, count)
+	digests, signatures, hints := make([][32]byte, count), make([]p256.Signature, count), make([]p256.Hint, count)
 	for key, indexes := range indexesByKey {
 		for j, i := range indexes {
 			digests[j] = r.digests[i]
 		}
-		key.private.SignBatch(digests[:len(indexes)], signatures)
+		key.private.SignBatchWithHints(digests[:len(indexes)], signatures, hints)
 		for j, i := range indexes {
 			r.signatures[i] = signatures[j].AppendDER(w.signatureBuffer[i*p256.MaxDERLength:][:0])
-			if isCorrupted(i) {
-				r.messages[i][0] ^= 1
-			}
+			r.rawSignatures[i], r.hints[i] = signatures[j], hints[j]
 		}
 	}
+	r.toggleCorruption()
 	return r
+}
+
+// toggleCorruption corrupts the messages that isCorrupted selects, or restores them.
+func (r *round) toggleCorruption() {
+	for i, message := range r.messages {
+		if isCorrupted(i) {
+			message[0] ^= 1
+		}
+	}
 }
