@@ -58,7 +58,7 @@ func (r *router) answerProbes(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-r.viewClient.ProbesChanged():
-			r.prioritizeEmergencies(r.viewClient.Probes())
+			r.orderResigns(r.viewClient.Probes())
 		case <-r.drainSignal:
 		case <-progressTimer:
 			isProgressDue, progressTimer = true, nil
@@ -78,13 +78,16 @@ func (r *router) answerProbes(ctx context.Context) error {
 	}
 }
 
-func (r *router) prioritizeEmergencies(probes []api.Probe) {
+func (r *router) orderResigns(probes []api.Probe) {
 	var asns []uint32
+	var keys []model.KeyID
 	for _, probe := range probes {
+		keys = append(keys, probe.Key)
 		if probe.Emergency {
 			asns = append(asns, probe.Key.ASN)
 		}
 	}
+	r.egress.SetRetiringKeys(keys)
 	r.egress.PrioritizeASNs(asns)
 }
 

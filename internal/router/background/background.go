@@ -39,7 +39,9 @@ func Run(routeCount int, work func()) {
 	}
 	finished := make(chan struct{})
 	task := func() {
+		startTime, startCPUTime := time.Now(), getThreadCPUTime()
 		work()
+		slots.recordWork(time.Since(startTime), getThreadCPUTime()-startCPUTime)
 		close(finished)
 	}
 	select {

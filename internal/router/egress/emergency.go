@@ -2,6 +2,7 @@ package egress
 
 import (
 	"slices"
+	"time"
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/rib"
@@ -15,6 +16,7 @@ const maxEmergencyASNCount = 8
 // It matches by ASN, because a queued route no longer has the retiring key.
 func (p *Pipeline) PrioritizeASNs(asns []uint32) {
 	asns = slices.Compact(slices.Sorted(slices.Values(asns)))
+	hasAll := len(asns) <= maxEmergencyASNCount
 	asns = asns[:min(len(asns), maxEmergencyASNCount)]
 	var previous []uint32
 	p.options.Table.Read(func(*rib.ReadTx) { previous = p.emergencyASNs })
@@ -22,8 +24,16 @@ func (p *Pipeline) PrioritizeASNs(asns []uint32) {
 		return
 	}
 	needsScan := slices.ContainsFunc(asns, func(asn uint32) bool { return !slices.Contains(previous, asn) })
-	p.options.Table.Update(transition.CausePolicy, func(*rib.Tx) {
+	p.options.Table.Update(transition.CausePolicy, func(tx *rib.Tx) {
 		p.emergencyASNs = asns
+		if len(asns) == 0 || !hasAll {
+			p.pauseTimer = nil
+		} else if len(previous) == 0 {
+			p.pauseResigns()
+		}
+		for _, sender := range p.senders {
+			sender.releasePostponed(tx)
+		}
 		needsScan = needsScan && slices.ContainsFunc(p.senders, func(sender *Sender) bool { return sender.resigns.Len() > 0 })
 	})
 	if !needsScan {
@@ -33,8 +43,35 @@ func (p *Pipeline) PrioritizeASNs(asns []uint32) {
 		return route.State == model.RouteValid && tx.IsSignedByAny(route.Path, asns)
 	})
 	for _, sender := range p.listSenders() {
-		sender.changeQueues(func(*rib.ReadTx) { sender.emergency.AddIntersection(affected, &sender.resigns) })
+		sender.changeQueues(func(*rib.ReadTx) {
+			sender.emergency.AddIntersection(affected, &sender.resigns)
+			sender.emergency.AddIntersection(affected, &sender.postponed)
+		})
 	}
+}
+
+// pauseResigns leaves links and processors, which other routers may share, to the emergencies.
+func (p *Pipeline) pauseResigns() {
+	var timer *time.Timer
+	timer = time.AfterFunc(p.options.MaxResignDelay, func() {
+		p.options.Table.Update(transition.CausePolicy, func(tx *rib.Tx) {
+			if p.pauseTimer == timer {
+				p.pauseTimer = nil
+			}
+			for _, sender := range p.senders {
+				tx.Notify(sender.signal)
+			}
+		})
+	})
+	p.pauseTimer = timer
+}
+
+// getEmergencyQueue returns the re-signs that are sent ahead of the others.
+func (s *Sender) getEmergencyQueue() *rib.Set {
+	if s.emergency.Len() == 0 && slices.Contains(s.pipeline.emergencyASNs, s.pipeline.options.ASN) {
+		return &s.underRetiredKey
+	}
+	return &s.emergency
 }
 
 func (p *Pipeline) queueEmergencies(tx *rib.Tx, changes []rib.BestChange) {
@@ -51,6 +88,11 @@ func (p *Pipeline) queueEmergencies(tx *rib.Tx, changes []rib.BestChange) {
 		for position := 0; affected != 0 && position < len(p.senders); position++ {
 			sender := p.senders[position]
 			sender.emergency.AddWord(change.WordIndex, affected&sender.resigns.GetWord(change.WordIndex))
+		}
+	}
+	for _, sender := range p.senders {
+		if sender.emergency.Len() > 0 {
+			tx.Notify(sender.signal)
 		}
 	}
 }

@@ -34,6 +34,8 @@ type Options struct {
 	ASN   uint32
 	// ExternalRouteTime is the least time for which a best external route stands in for a withdrawal over iBGP.
 	ExternalRouteTime time.Duration
+	// MaxResignDelay is the longest time for which re-signs yield to an emergency, or wait for other rollovers on their path.
+	MaxResignDelay time.Duration
 	// ValidateOrigin is called within transactions, for export policies that use the origin state.
 	ValidateOrigin func(prefix bgp.Prefix, originASN uint32) roa.State
 	// EndOfRIBSent is signalled when a sender has sent its first table, and KeyDrained when it has
@@ -44,7 +46,7 @@ type Options struct {
 // Pipeline holds the senders of a router.
 type Pipeline struct {
 	options Options
-	// encoderTokens bounds the bulk batches between dequeue and encoding, and with them memory and lock contention.
+	// encoderTokens bounds the unsigned bulk batches between dequeue and encoding, and with them memory and lock contention.
 	encoderTokens  chan struct{}
 	signatureCount atomic.Uint64
 
@@ -58,6 +60,9 @@ type Pipeline struct {
 	log          changeLog
 	// emergencyASNs lists the networks whose emergency rollover is draining.
 	emergencyASNs []uint32
+	// pauseTimer is set while only the re-signs of emergencies are sent.
+	pauseTimer   *time.Timer
+	postponement postponement
 }
 
 // NewPipeline returns a pipeline without senders.
@@ -79,7 +84,10 @@ func (p *Pipeline) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk boo
 	changeCount := 0
 	for _, change := range changes {
 		switch {
-		case change.Kind != rib.ChangeSelection:
+		case change.Kind == rib.ChangeSignatures:
+			p.postponement.lastResignTime = tx.Now()
+			continue
+		case change.Kind == rib.ChangeAlternative:
 			continue
 		case change.Source != nil && change.Flags&policy.FlagCustomersOnly == 0:
 			p.unrestricted.AddWord(change.WordIndex, change.Mask)
@@ -126,12 +134,16 @@ func (p *Pipeline) SetSigningKey(tx *rib.Tx, key *SigningKey) {
 		if !sender.isSigning() {
 			continue
 		}
+		if key == nil {
+			// Going unsigned can precede a revocation, so it is neither paused nor postponed.
+			sender.emergency.AddSet(sender.advertised)
+		}
+		sender.releasePostponed(tx)
 		sender.resigns.AddSet(sender.advertised)
 		if previous != nil && sender.sentKeys[model.KeyID{ASN: p.options.ASN, SKI: previous.SKI}] {
 			sender.underRetiredKey.AddSet(sender.advertised)
 			sender.retiredSKIs = append(sender.retiredSKIs, previous.SKI)
 		}
-		tx.Notify(sender.signal)
 	}
 }
 

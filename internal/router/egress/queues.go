@@ -40,6 +40,8 @@ type queues struct {
 	// resignedOnce is the subset of resigns whose received route was re-signed, and resignedRepeatedly the
 	// subset of that for which it happened again, so that the number of changed hops is unknown.
 	resignedOnce, resignedRepeatedly rib.Set
+	// postponed holds re-signs that have left resigns, but not its subsets, to wait for another rollover.
+	postponed rib.Set
 	// sentUnsigned holds the advertised routes that the peer could take signed but did not get so.
 	sentUnsigned rib.Set
 	// firstTable is the subset of bulk that End-of-RIB must follow.
@@ -69,11 +71,23 @@ type pendingWrite struct {
 
 // getBulkCount counts all uncopied changes in the log as one.
 func (s *Sender) getBulkCount() int {
-	count := s.bulk.Len() + s.resigns.Len()
+	count := s.bulk.Len() + s.resigns.Len() + s.postponed.Len()
 	if s.isStarted && s.logReader.isBehind(&s.pipeline.log) {
 		count++
 	}
 	return count
+}
+
+// getSendableCount is getBulkCount without the re-signs that are postponed or paused.
+func (s *Sender) getSendableCount() int {
+	return s.getBulkCount() - s.postponed.Len() - s.resigns.Len() + s.getResignQueue().Len()
+}
+
+func (s *Sender) getResignQueue() *rib.Set {
+	if queue := s.getEmergencyQueue(); queue.Len() > 0 || s.pipeline.pauseTimer != nil {
+		return queue
+	}
+	return &s.resigns
 }
 
 // getRelevantWord returns at least the prefixes of one word that the peer has or may be sent.
@@ -90,7 +104,7 @@ func (s *Sender) queueChanges(changes []rib.BestChange, isBulk bool) bool {
 	if isBulk || s.urgent.Len() > maxUrgentCount {
 		queue = &s.bulk
 	}
-	urgentCount, bulkCount := s.urgent.Len(), s.getBulkCount()
+	urgentCount, bulkCount := s.urgent.Len(), s.bulk.Len()+s.resigns.Len()
 	for position := range changes {
 		switch change := &changes[position]; {
 		case change.Kind == rib.ChangeAlternative:
@@ -101,6 +115,7 @@ func (s *Sender) queueChanges(changes []rib.BestChange, isBulk bool) bool {
 				s.resignedRepeatedly.AddWord(change.WordIndex, mask&s.resignedOnce.GetWord(change.WordIndex))
 				s.resignedOnce.AddWord(change.WordIndex, mask)
 				s.resigns.AddWord(change.WordIndex, mask)
+				s.postponed.RemoveWord(change.WordIndex, mask)
 			}
 		case change.Source != nil && change.Source != s.source && export.PermitsHeader(&policy.Header{Flags: change.Flags}):
 			queue.AddWord(change.WordIndex, change.Mask)
@@ -108,22 +123,16 @@ func (s *Sender) queueChanges(changes []rib.BestChange, isBulk bool) bool {
 			queue.AddWord(change.WordIndex, change.Mask&s.advertised.GetWord(change.WordIndex))
 		}
 	}
-	return s.urgent.Len() > urgentCount || s.getBulkCount() > bulkCount && s.needsWorker()
+	return s.urgent.Len() > urgentCount || s.bulk.Len()+s.resigns.Len() > bulkCount && s.needsWorker()
 }
 
 func (s *Sender) selectBulkQueue() *rib.Set {
 	s.bulkBatchCount++
 	s.copyLoggedChanges()
-	switch {
-	case s.bulk.Len() > 0 && (s.resigns.Len() == 0 || s.bulkBatchCount%resignShare != 0):
-		return &s.bulk
-	case s.emergency.Len() > 0:
-		return &s.emergency
-	case s.underRetiredKey.Len() > 0 && slices.Contains(s.pipeline.emergencyASNs, s.pipeline.options.ASN):
-		return &s.underRetiredKey
-	default:
-		return &s.resigns
+	if resigns := s.getResignQueue(); s.bulk.Len() == 0 || resigns.Len() > 0 && s.bulkBatchCount%resignShare == 0 {
+		return resigns
 	}
+	return &s.bulk
 }
 
 // dequeue returns nil if the queue has no prefix that can be sent now.
@@ -141,7 +150,10 @@ func (s *Sender) dequeue(tx *rib.ReadTx, queue *rib.Set) *batch {
 		if unwritten := mask & s.unwritten.GetWord(wordIndex); unwritten != 0 {
 			blocked, mask = append(blocked, setWord{wordIndex, unwritten}), mask&^unwritten
 		}
-		if mask == 0 {
+		if queue == &s.resigns && mask != 0 {
+			kept := s.postponeRoutes(tx, wordIndex, mask)
+			size, mask = size+bits.OnesCount64(mask&^kept)/4, kept
+		} else if mask == 0 {
 			continue
 		}
 		word := s.removeFromQueues(setWord{wordIndex, mask})
@@ -179,7 +191,7 @@ type dequeuedWord struct {
 }
 
 func (q *queues) removeFromQueues(word setWord) dequeuedWord {
-	for _, set := range [...]*rib.Set{&q.resigns, &q.emergency, &q.underRetiredKey, &q.firstTable} {
+	for _, set := range [...]*rib.Set{&q.resigns, &q.postponed, &q.emergency, &q.underRetiredKey, &q.firstTable} {
 		set.RemoveWord(word.index, word.mask)
 	}
 	return dequeuedWord{

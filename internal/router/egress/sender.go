@@ -135,6 +135,7 @@ func (s *Sender) SetUnsignedKeys(ids []model.KeyID) {
 		s.unsignedKeys = next
 		if key := s.pipeline.key; key != nil && s.isSigning() && changed[model.KeyID{ASN: s.pipeline.options.ASN, SKI: key.SKI}] {
 			s.resigns.AddSet(s.advertised)
+			s.emergency.AddSet(s.advertised)
 		}
 	})
 	affected := s.pipeline.findPrefixes(scope, func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool { return tx.DependsOn(route.Path, changed) })

@@ -106,14 +106,14 @@ func (s *Sender) needsWorker() bool {
 	if s.SendsBGPsec() {
 		maxWorkerCount = cap(s.pipeline.encoderTokens)
 	}
-	return s.workerCount < maxWorkerCount && s.getBulkCount() > s.waitingWorkerCount*signedBatchSize &&
+	return s.workerCount < maxWorkerCount && s.getSendableCount() > s.waitingWorkerCount*signedBatchSize &&
 		!s.isBulkBlocked && !s.isDefaultPending() && !s.isEndOfRIBPending()
 }
 
 func (s *Sender) sendBulkBatch() {
 	var dequeued *batch
 	var write *pendingWrite
-	s.pipeline.encoderTokens <- struct{}{}
+	s.acquireEncoder()
 	s.access(func(tx *rib.ReadTx) {
 		s.waitingWorkerCount--
 		dequeued = s.dequeue(tx, s.selectBulkQueue())
@@ -122,7 +122,7 @@ func (s *Sender) sendBulkBatch() {
 	if dequeued != nil {
 		background.Run(len(dequeued.signedRoutes), func() { write = dequeued.encode() })
 	}
-	<-s.pipeline.encoderTokens
+	s.releaseEncoder()
 	if write != nil {
 		s.bulkWriteMutex.Lock()
 		s.writeMessages(write.messages, true)
@@ -134,6 +134,22 @@ func (s *Sender) sendBulkBatch() {
 			s.finishWrite(write)
 		}
 	})
+}
+
+func (s *Sender) acquireEncoder() {
+	if s.SendsBGPsec() {
+		background.AcquireSlot(background.PriorityOutput)
+	} else {
+		s.pipeline.encoderTokens <- struct{}{}
+	}
+}
+
+func (s *Sender) releaseEncoder() {
+	if s.SendsBGPsec() {
+		background.ReleaseSlot()
+	} else {
+		<-s.pipeline.encoderTokens
+	}
 }
 
 func (s *Sender) writeMessages(messages []byte, isMarked bool) {

@@ -206,7 +206,11 @@ func (b *batch) process() {
 	if isLimited {
 		r.deferred.updateTokens <- struct{}{}
 	}
-	r.deferred.add(b.session, func() { background.Run(deferredCount, func() { b.verify(true) }) }, func() {
+	r.deferred.add(b.session, func() {
+		background.AcquireSlot(background.PriorityInput)
+		defer background.ReleaseSlot()
+		background.Run(deferredCount, func() { b.verify(true) })
+	}, func() {
 		b.commit(true, true)
 		b.free()
 		if isLimited {

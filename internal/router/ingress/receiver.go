@@ -59,7 +59,7 @@ func (p *Pipeline) AddReceiver(tx *rib.Tx, name string, isInternal bool, logger 
 	receiver := &Receiver{
 		pipeline: p, table: p.options.Table, source: tx.AddSource(name, isInternal), logger: logger,
 		malformedLog: rate.Sometimes{First: 3, Interval: time.Minute},
-		deferred:     deferredBatches{tokens: make(chan struct{}, 2*bgp.MaxWindow), updateTokens: make(chan struct{}, maxDeferredBatchCount)},
+		deferred:     deferredBatches{tokens: make(chan struct{}, bgp.MaxWindow), updateTokens: make(chan struct{}, maxDeferredBatchCount)},
 	}
 	p.receivers[receiver.source] = receiver
 	return receiver

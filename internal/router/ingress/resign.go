@@ -129,6 +129,8 @@ func (b *batch) addResign(route *bgpsec.Resign) {
 
 // verifyResigns completes the uncommitted entries from the peer's stored routes, and decides their state.
 func (b *batch) verifyResigns() {
+	background.AcquireSlot(background.PriorityInput)
+	defer background.ReleaseSlot()
 	r := b.receiver
 	validator, count := r.pipeline.options.GetValidator(), 0
 	b.paths, b.acceptedPaths = b.paths[:0], b.acceptedPaths[:0]

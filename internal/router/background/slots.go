@@ -1,0 +1,97 @@
+package background
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	minSlotCount = 2
+	// The slot count is adjusted after each reviewInterval of CPU time in background work.
+	reviewInterval = 10 * time.Millisecond
+)
+
+// Priority orders the callers that wait for a slot.
+type Priority int
+
+// Output goes first, because other routers wait for it and its batches hold back urgent updates to their prefixes.
+const (
+	PriorityOutput Priority = iota
+	PriorityInput
+	priorityCount
+)
+
+// slotPool bounds the batches that are being signed or verified. The bound falls while their threads
+// wait for processors: more would add no throughput, only memory and delay for ordinary updates.
+type slotPool struct {
+	mutex                      sync.Mutex
+	count, maxCount, usedCount int
+	waiters                    [priorityCount][]chan struct{}
+	grantCount                 int
+	elapsedTime, cpuTime       time.Duration
+}
+
+var slots = slotPool{count: runtime.GOMAXPROCS(0), maxCount: runtime.GOMAXPROCS(0)}
+
+// AcquireSlot precedes the preparation of a batch for Run.
+func AcquireSlot(priority Priority) { slots.acquire(priority) }
+
+// ReleaseSlot follows Run.
+func ReleaseSlot() { slots.release() }
+
+func (p *slotPool) acquire(priority Priority) {
+	granted := make(chan struct{})
+	p.mutex.Lock()
+	p.waiters[priority] = append(p.waiters[priority], granted)
+	p.grantSlots()
+	p.mutex.Unlock()
+	<-granted
+}
+
+func (p *slotPool) release() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.usedCount--
+	p.grantSlots()
+}
+
+func (p *slotPool) grantSlots() {
+	const inputShare = 3
+	for ; p.usedCount < p.count; p.usedCount++ {
+		queue := &p.waiters[PriorityOutput]
+		if len(*queue) == 0 || p.grantCount%inputShare == 0 && len(p.waiters[PriorityInput]) > 0 {
+			queue = &p.waiters[PriorityInput]
+		}
+		if len(*queue) == 0 {
+			return
+		}
+		close((*queue)[0])
+		*queue = (*queue)[1:]
+		p.grantCount++
+	}
+}
+
+// recordWork adjusts the slot count by how much longer work took than its CPU time.
+func (p *slotPool) recordWork(elapsedTime, cpuTime time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.elapsedTime, p.cpuTime = p.elapsedTime+elapsedTime, p.cpuTime+cpuTime
+	if p.cpuTime < reviewInterval {
+		return
+	}
+	if p.elapsedTime > 2*p.cpuTime {
+		p.count = max(min(p.count, p.usedCount)*3/4, minSlotCount)
+	} else if 2*p.elapsedTime < 3*p.cpuTime {
+		p.count++
+	}
+	p.count, p.elapsedTime, p.cpuTime = min(p.count, p.maxCount), 0, 0
+}
+
+func getThreadCPUTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now) // Without the clock, the slot count stays as it is.
+	return time.Duration(now.Nano())
+}

@@ -1,0 +1,85 @@
+package egress
+
+import (
+	"maps"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
+)
+
+// postponementTimeout is how long re-signs stay postponed after the last re-sign was received.
+const postponementTimeout = time.Second
+
+// postponement holds back the re-signs of routes that still depend on a retiring key of another
+// router. Each will arrive with new signatures, and is then signed once for all rollovers on its path.
+type postponement struct {
+	// keys is nil while nothing is postponed. knownKeys are all retiring keys.
+	keys, knownKeys          rib.KeySet
+	lastResignTime, deadline time.Time
+}
+
+// SetRetiringKeys names the keys whose rollovers are draining.
+func (p *Pipeline) SetRetiringKeys(ids []model.KeyID) {
+	state, keys, isChanged := &p.postponement, rib.NewKeySet(ids), false
+	p.options.Table.Read(func(*rib.ReadTx) { isChanged = !maps.Equal(keys, state.knownKeys) })
+	if !isChanged {
+		return
+	}
+	p.options.Table.Update(transition.CausePolicy, func(tx *rib.Tx) {
+		for id := range keys {
+			if state.knownKeys[id] || tx.GetKeyUsage(id).UsableCount == 0 {
+				continue
+			}
+			if state.keys == nil {
+				state.keys, state.deadline = rib.KeySet{}, tx.Now().Add(p.options.MaxResignDelay)
+				time.AfterFunc(min(postponementTimeout, p.options.MaxResignDelay), p.reviewPostponement)
+			}
+			state.keys[id] = true
+		}
+		state.knownKeys = keys
+	})
+}
+
+// reviewPostponement ends the postponement once no more re-signs arrive, or at its deadline.
+func (p *Pipeline) reviewPostponement() {
+	p.options.Table.Update(transition.CausePolicy, func(tx *rib.Tx) {
+		state := &p.postponement
+		if delay := min(state.lastResignTime.Add(postponementTimeout).Sub(tx.Now()), state.deadline.Sub(tx.Now())); delay > 0 {
+			time.AfterFunc(delay, p.reviewPostponement)
+			return
+		}
+		state.keys = nil
+		for _, sender := range p.senders {
+			sender.releasePostponed(tx)
+		}
+	})
+}
+
+func (s *Sender) releasePostponed(tx *rib.Tx) {
+	s.resigns.AddSet(&s.postponed)
+	s.postponed = rib.Set{}
+	tx.Notify(s.signal)
+}
+
+// postponeRoutes returns the members of mask, taken from resigns, that it has not moved to postponed.
+func (s *Sender) postponeRoutes(tx *rib.ReadTx, wordIndex int, mask uint64) uint64 {
+	keys := s.pipeline.postponement.keys
+	if keys == nil {
+		return mask
+	}
+	var postponed uint64
+	var previous rib.PathID
+	var isDependent bool
+	for remaining := mask; remaining != 0; remaining &= remaining - 1 {
+		if _, path, _ := tx.GetBestPath(rib.GetFirstIndex(wordIndex, remaining)); path != previous {
+			previous, isDependent = path, path != 0 && tx.DependsOn(path, keys)
+		}
+		if isDependent {
+			postponed |= remaining & -remaining
+		}
+	}
+	s.postponed.AddWord(wordIndex, postponed)
+	return mask &^ postponed
+}
