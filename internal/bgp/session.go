@@ -135,9 +135,7 @@ func (s *Session) Err() error {
 func (s *Session) releaseConnection() {
 	<-s.controlStopped
 	s.stopSendHoldTimer()
-	if buffer := s.input.buffer; buffer != nil && buffer != &s.input.small {
-		largeBufferCount.Add(-1)
-	}
+	s.input.uncountBuffer()
 	drainAndClose(s.connection)
 }
 

@@ -40,6 +40,8 @@ type sessionInput struct {
 	// buffer is &small or from largeBuffers; buffer.data[start:end] is unparsed.
 	buffer     *readBuffer
 	start, end int
+	// isCounted is true while largeBufferCount includes the session. Any goroutine may use it.
+	isCounted atomic.Bool
 	// isBusy is true if the last read did not fit in the small buffer.
 	isBusy bool
 	// readCallback is readSocket, bound once; readErr is its result.
@@ -166,14 +168,21 @@ func (in *sessionInput) selectBuffer(isLarge bool) {
 		in.buffer = &in.small
 	} else if previous == &in.small {
 		largeBufferCount.Add(1)
+		in.isCounted.Store(true)
 		if in.buffer = largeBuffers.Get(); in.buffer.data == nil {
 			in.buffer.data = make([]byte, largeBufferSize)
 		}
 	}
 	in.start, in.end = 0, copy(in.buffer.data, previous.data[in.start:in.end])
 	if !isLarge && previous != &in.small {
-		largeBufferCount.Add(-1)
+		in.uncountBuffer()
 		largeBuffers.Put(previous)
+	}
+}
+
+func (in *sessionInput) uncountBuffer() {
+	if in.isCounted.Swap(false) {
+		largeBufferCount.Add(-1)
 	}
 }
 

@@ -64,6 +64,9 @@ func (r *Receiver) ProcessResigns(messages []bgp.Message, requestUpdates func([]
 const (
 	// maxResignSignatureCount is the number of signatures, changed or not, after which a batch takes no further message.
 	maxResignSignatureCount = 1 << 14
+	// maxResignAttributeSize bounds the bytes of stored attributes that one attempt copies. Further
+	// entries count as mismatched: a route of 100 bytes can refer to 64 KiB.
+	maxResignAttributeSize = 2 << 20
 	// continuationTimeout is how long a batch waits for the messages that its sender has announced.
 	continuationTimeout = 50 * time.Millisecond
 )
@@ -142,15 +145,17 @@ func (b *batch) verifyResigns() {
 		b.findIndexes(tx)
 		var previous resignBase
 		var path int32
+		copiedSize := 0
 		for position := range b.entries {
 			entry := &b.entries[position]
 			if !entry.isDeferred {
 				continue
 			}
 			entry.path, entry.needsVerification = pathWithdrawn, false
-			if base, isFound := b.copyUnchangedSignatures(tx, position); isFound {
+			if base, isFound := b.copyUnchangedSignatures(tx, position); isFound && copiedSize < maxResignAttributeSize {
 				if base != previous {
 					previous, path = base, b.addResignPath(tx, base, validator)
+					copiedSize += len(b.paths[path].Transitive) + len(b.paths[path].acceptedTransitive) + len(b.paths[path].ClusterList)
 				}
 				entry.path, entry.accepted = path, path
 				b.classifyResign(entry, base, validator)
@@ -212,32 +217,19 @@ func (b *batch) classifyResign(entry *entry, base resignBase, validator Validato
 	}
 }
 
-// commitResigns runs after all earlier batches are committed. Those, or earlier entries of this batch,
-// may have stored the routes that some entries replace, so these entries get a second attempt.
+// commitResigns runs after all earlier batches are committed. Those may have stored the routes that
+// some entries replace, so these entries get a second attempt.
 func (b *batch) commitResigns(requestUpdates func([]bgp.Prefix)) {
 	b.commit(true, true)
-	var remaining []*entry
+	if !slices.ContainsFunc(b.entries, func(entry entry) bool { return entry.isDeferred }) {
+		return
+	}
+	b.verifyResigns()
+	b.commit(true, true)
+	var mismatched []bgp.Prefix
 	for position := range b.entries {
 		if entry := &b.entries[position]; entry.isDeferred {
-			entry.isDeferred, remaining = false, append(remaining, entry)
-		}
-	}
-	var mismatched []bgp.Prefix
-	for len(remaining) > 0 {
-		// Each round takes the first remaining entry of each prefix.
-		round := map[bgp.Prefix]*entry{}
-		remaining = slices.DeleteFunc(remaining, func(entry *entry) bool {
-			if round[entry.prefix] == nil {
-				round[entry.prefix], entry.isDeferred = entry, true
-			}
-			return entry.isDeferred
-		})
-		b.verifyResigns()
-		b.commit(true, true)
-		for prefix, entry := range round {
-			if entry.isDeferred {
-				entry.isDeferred, mismatched = false, append(mismatched, prefix)
-			}
+			mismatched = append(mismatched, entry.prefix)
 		}
 	}
 	if len(mismatched) > 0 {
