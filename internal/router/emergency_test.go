@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -38,6 +41,37 @@ func TestEmergencyResignsOvertakeScheduledOnes(t *testing.T) {
 			if limit := emergencyNumber / 2; actual > limit {
 				t.Errorf("the emergency's route was re-sign %d, expected at most %d", actual, limit)
 			}
+		})
+	}
+}
+
+func (h *harness) probeKey(key *testKey, isEmergency bool) {
+	h.cache.SetProbes([]api.Probe{{Key: key.getID(), Wave: 1, Emergency: isEmergency}})
+	waitForValue(h.t, "answered wave", 1, func() uint64 { return h.getAnswer().Wave })
+}
+
+// Each case has one route that is re-signed at once, and one that is held back for a limited time.
+func TestHeldBackResignIsSentWithoutFurtherInput(t *testing.T) {
+	for name, isEmergency := range map[string]bool{"paused for an emergency": true, "postponed for a rollover on its path": false} {
+		t.Run(name, func(t *testing.T) {
+			h, newKey := newHarness(t, time.Minute), newTestKey(t, routerASN)
+			upstream, signed, _ := h.startFabric()
+			h.publish(h.originKey, h.upstreamKey, h.key, newKey)
+			probedNumber, heldNumber := 0, 0
+			if isEmergency {
+				probedNumber = 1
+			}
+			upstream.announce(0, 2, h.upstreamKey)
+			upstream.announce(probedNumber, probedNumber+1, h.originKey, h.upstreamKey)
+			waitForValue(t, "path length", 3, func() int { return len(signed.getRoute(probedNumber).asPath) })
+			signed.waitForRoutes(2, h.key)
+
+			startTime := time.Now()
+			h.probeKey(h.originKey, isEmergency)
+			h.deliver(newKey)
+			waitForValue(t, "key of the held route", newKey.ski, func() model.SKI { return signed.getRoute(heldNumber).ski })
+			assert.GreaterOrEqual(t, time.Since(startTime), time.Second)
+			signed.waitForRoutes(2, newKey)
 		})
 	}
 }
