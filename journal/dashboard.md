@@ -16,3 +16,8 @@ proof, and above it the verdict is `unknown`, not `exceeded`.
 **Wrong guess.** The first version of the report's test wiped a CA after 8 rollovers and expected a gap. The report was
 compliant and complete, because the repository's record still had every key. The test now requires the complete history in that
 case, and a gap after 20 further rollovers.
+
+**On a running `norrland` lab** (1,994 daemons, 20,000 prefixes, one loaded machine, one run): first page after 1.6 s, all 1,700
+routers after 2.9 s, looking glass 0.2 s, search by SKI 0.2 s; a snapshot is 1.9 MB and took 0.2 s. It showed four drains live.
+That use found one fault: the delivery of a first key was listed with a revocation time. On 16 hosts with 950,000 prefixes,
+`key show` took 1.7 s and `key report` 0.4 s.

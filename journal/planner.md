@@ -17,4 +17,9 @@ ancestors; the best gain per router wins.
 of v0.1.0 had measured 4.5%. A test compares both shares with running labs for exact equality, in both selection orders
 and with multi-origin prefixes.
 
+**An input that it was not tuned for.** CAIDA's published files (AS relationships of 2016-11-01, Routeviews prefix-to-AS of
+2017-03-29), with one router in each of the 420 best-connected networks, have 21,890 sessions. The plan did not finish
+in 60 s. Removing duplicate candidates, and re-evaluating only the 300 best groups between full searches, gave 29 CPU
+seconds on a loaded machine. On `norrland` the same change gave 28.39%.
+
 **Not tried.** Local search after the greedy pass.

@@ -60,8 +60,10 @@ function updateNode(existing, model) {
 }
 
 export const createRow = (key, ...cells) => createElement("tr", { "data-key": key }, cells.map((cell) => createElement("td", {}, cell)));
-// createSKI shows the first digits of ski, unless it is all zeros. A click selects all 40.
-export const createSKI = (ski) => /[^0]/.test(ski ?? "") && createElement("code", { class: "ski", title: ski }, ski);
+// An absent SKI is omitted or all zeros.
+export const isSKI = (ski) => /[^0]/.test(ski ?? "");
+// createSKI shows the first digits of ski. A click selects all 40.
+export const createSKI = (ski) => isSKI(ski) && createElement("code", { class: "ski", title: ski }, ski);
 export const createNote = (text, style = "muted") => createElement("p", { class: style }, text);
 
 const stateStyles = new Map(Object.entries({

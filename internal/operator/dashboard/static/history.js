@@ -1,6 +1,6 @@
 // Finished rollovers: the latest of all networks, or all of one router.
 
-import { createBadge, createElement, createNote, createRow, createSKI, formatCount, formatSeconds, formatTime, setContent } from "./dom.js";
+import { createBadge, createElement, createNote, createRow, createSKI, formatCount, formatSeconds, formatTime, isSKI, setContent } from "./dom.js";
 import { bindQueryForm } from "./poller.js";
 
 const pollIntervalMs = 3000;
@@ -32,7 +32,8 @@ export function createHistoryTable(rollovers) {
   return createElement("table", {}, createElement("tr", {}, titles.map((title) => createElement("th", {}, title))),
     rollovers.map((rollover) => createRow(`${rollover.router}/${rollover.id}`, formatTime(rollover.started_at), createElement("b", {}, rollover.router),
       [createBadge(rollover.emergency ? "emergency" : "scheduled"), createElement("small", {}, ` ${rollover.actor}`)],
-      createSKI(rollover.old_ski), createSKI(rollover.new_ski), formatTime(rollover.revocation_acknowledged_at),
+      createSKI(rollover.old_ski), createSKI(rollover.new_ski),
+      (rollover.revoked_skis || isSKI(rollover.old_ski)) && formatTime(rollover.revocation_acknowledged_at),
       formatSeconds(rollover.total_seconds), [createBadge(rollover.phase), ` ${describeResult(rollover)}`])));
 }
 
