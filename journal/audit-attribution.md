@@ -45,6 +45,8 @@ and churn. One host was killed and its logs were cut back by about two seconds, 
 | Bursts sent to the coordinator | 5.0 MB |
 | Whole audit | 6.2 s on 8 cores |
 
+`norrland` at full size on 16 hosts, with the same faults, has 10.6 billion transitions. Its audit took 92 s.
+
 The exempted share stays high in such a run, because the faults do change that many routes.
 
 ## Can it fail?
@@ -66,6 +68,15 @@ The exempted share stays high in such a run, because the faults do change that m
 Nodes of v0.1.0 fail the three fallback scenarios with 18, 7 and 7 violations of P2. Before the CA was fixed,
 two shipped scenarios failed on keys listed as revoked too early, and soaks on emergencies that took two cycles.
 
+## A fault that it found
+
+With a third of the signing routers of a 134-router lab cut from their caches, and 16 keys rolled twice,
+351 routes were lost for 14 ms on average. Two border routers of a network were downgraded within one iBGP
+delay. Each selected the other's still signed route and withdrew its own from the third router.
+Routers now advertise their best external route meanwhile, and the same run lost none, with a full mesh and
+with reflectors. That route's later UPDATEs have no best-route change of their own, so changes of an unsigned
+iBGP route from a signing router are matched by class and time, but not counted.
+
 ## What went wrong
 
 - v0.1.0 first passed the restart with an old view. The crash overlapped the start of an 11.8 s wait for a key,
@@ -75,3 +86,9 @@ two shipped scenarios failed on keys listed as revoked too early, and soaks on e
 - A reload first exempted every UPDATE on that router's sessions, and took 207,416 transitions of churn in
   `bench storm`. It now exempts one change per prefix, and only where nothing else does.
 - A recovering CA's rollover that retires only exposed keys was reported for leaving the active key.
+- The first run of `norrland` failed with 51,954 violations of P2. The rehearsal had cut logs back by seconds,
+  but the real power loss erased 29 logs whole, and the audit looked for an erased period only after a log's record
+  of convergence. It now takes that time from the fault log. The same records then passed with no violation or
+  warning: 98.5% exempted, and at most 11,011 router-seconds of logs erased.
+- Six soak labs on one machine all reported late emergencies within the same 40 s, shortly after its load average
+  had passed 300. The allowance was left as it is.

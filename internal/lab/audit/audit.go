@@ -65,6 +65,7 @@ func Run(ctx context.Context, m *inventory.Inventory, options Options) (*Report,
 	parts = append(parts, findings, judge.JudgeCAs(trace.history, trace.getCutoffTime()))
 	report := newReport(mergeFindings(parts), trace.history, m.SampleOneIn)
 	report.SkippedTableCount = len(m.ListNodes(identity.RoleRouter)) - tableCount
+	report.ErasedLogSeconds = trace.Activities.SumErasedPeriods().Seconds()
 	report.AuditSeconds = time.Since(startedAt).Seconds()
 	return report, nil
 }

@@ -4,12 +4,15 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"os/exec"
 	"regexp"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/lab/audit"
 	"pathseal.example/pathseal/internal/lab/audit/judge"
@@ -88,4 +91,28 @@ func TestAuditDetectsLostRevocationBesideRecordedFault(t *testing.T) {
 	if report.Passed || report.Promises["P3"].Violations != 5 || len(report.Violations) != 5 || report.SkippedTableCount != 1 {
 		t.Errorf("expected one P3 violation per replica, no other, and one skipped table: %+v", report)
 	}
+}
+
+func TestWithdrawalKeepsItsCauseWhenTheOriginsLogIsErased(t *testing.T) {
+	m := labtest.Start(t, "--topology", "../../../scenarios/topology", "--cycle", "10s")
+	origin, client, prefix := m.FindNode("router:r5"), supervisor.NewClient(m), netip.MustParsePrefix("10.3.0.0/24")
+	labtest.RunJSON(t, nil, "route", "withdraw", origin.Name, prefix.String(), "--lab", m.Directory)
+	require.Eventually(t, func() bool {
+		detail, err := m.FetchRoutes(t.Context(), m.FindNode("router:r4"), prefix)
+		return err == nil && len(detail.Routes) == 0
+	}, 30*time.Second, 20*time.Millisecond)
+
+	labtest.RunJSON(t, nil, "lab", "record-fault", m.Directory, "start", "crash", origin.ID)
+	require.NoError(t, client.KillNodes(t.Context(), origin))
+	require.NoError(t, os.Truncate(m.ResolvePath(origin.TransitionLog), 0))
+	require.NoError(t, client.StartNodes(t.Context(), origin))
+	labtest.RunJSON(t, nil, "lab", "record-fault", m.Directory, "end", "crash", origin.ID)
+	_, err := client.WaitForConvergence(t.Context())
+	require.NoError(t, err)
+
+	var report audit.Report
+	labtest.RunJSON(t, &report, "lab", "audit", m.Directory)
+	require.Empty(t, report.Warnings)
+	require.Positive(t, report.RouteLossSeconds[judge.ReasonChurn])
+	require.Positive(t, report.ErasedLogSeconds)
 }

@@ -31,8 +31,10 @@ type Report struct {
 	CutOffRouteCount        int `json:"cut_off_route_count"`
 	LegacyExposedRouteCount int `json:"legacy_exposed_route_count"`
 	// SkippedTableCount counts the routers whose tables were not read, because a fault was in effect.
-	SkippedTableCount int     `json:"skipped_table_count"`
-	AuditSeconds      float64 `json:"audit_seconds"`
+	SkippedTableCount int `json:"skipped_table_count"`
+	// ErasedLogSeconds bounds the router-seconds whose records power losses have erased.
+	ErasedLogSeconds float64 `json:"erased_log_seconds"`
+	AuditSeconds     float64 `json:"audit_seconds"`
 }
 
 // SignatureSample says which signatures the audit verified again.

@@ -84,6 +84,9 @@ func formatAuditReport(output *textOutput, report *audit.Report) {
 	if report.SkippedTableCount > 0 {
 		output.addLine("Tables not read because a fault is in effect: %d", report.SkippedTableCount)
 	}
+	if report.ErasedLogSeconds > 0 {
+		output.addLine("Logs erased by power losses: at most %.0f router-seconds", report.ErasedLogSeconds)
+	}
 	formatViolations(output, "Warning", report.Warnings)
 	if omittedCount := report.WarningCount - len(report.Warnings); omittedCount > 0 {
 		output.addLine("Further warnings: %d", omittedCount)

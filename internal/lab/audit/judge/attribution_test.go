@@ -126,6 +126,11 @@ func TestPowerLossCannotEraseACause(t *testing.T) {
 			l.crashRouter("r1", true)
 			l.crashRouter("r2", true)
 		}},
+		{"the whole log of the origin", "route_churn", func(l *testLab) {
+			l.addFault(0, 2, inventory.FaultRecord{Type: inventory.FaultTypeDown})
+			l.logs["r1"] = nil
+			withdrawThenCrash(true, true)(l)
+		}},
 		{"without a request", unexplainedWithdrawal, withdrawThenCrash(true, false)},
 		{"at the peer, without a request", unexplainedWithdrawal, func(l *testLab) { l.crashRouter("r2", true); l.withdrawRoute(120) }},
 		{"a process crash erases no record", unexplainedWithdrawal, withdrawThenCrash(false, true)},

@@ -72,7 +72,7 @@ func (j *RouterJudge) judgeEvent(record *transition.Record) {
 	j.applyRecord(record)
 	switch event := &record.Event; record.Kind {
 	case transition.KindStart:
-		if j.isAudited {
+		if j.isAudited || j.restartReason != ReasonNone {
 			j.losses.startOutage(j.findCrashTime(previousTime), j.restartReason)
 		} else {
 			j.losses.endAllLosses(previousTime)

@@ -49,6 +49,16 @@ func (a Activities) SelectChanges(fabric *Fabric, routers []*inventory.Node) Act
 	return selected
 }
 
+// SumErasedPeriods returns the total length of the routers' ErasedPeriods.
+func (a Activities) SumErasedPeriods() (total time.Duration) {
+	for _, activity := range a {
+		for _, period := range activity.ErasedPeriods {
+			total += period.End.Sub(period.Start)
+		}
+	}
+	return total
+}
+
 // Scanner reduces a router's log to its Activity.
 type Scanner struct {
 	logJudge
@@ -144,8 +154,9 @@ func (s *Scanner) addChange(c cause) {
 // findErasedPeriod looks for a power loss between the latest record and the time end.
 func (s *Scanner) findErasedPeriod(end time.Time) {
 	for _, powerLoss := range s.listPowerLosses(s.router) {
-		if s.recordsAll && powerLoss.Start.After(s.now) && !powerLoss.Start.After(end) {
-			s.activity.ErasedPeriods.addPeriod(s.now, powerLoss.Start)
+		// The whole log can be gone, with the record of convergence.
+		if start := s.clampToAuditedPeriod(s.now, powerLoss.Start); powerLoss.Start.After(start) && !powerLoss.Start.After(end) {
+			s.activity.ErasedPeriods.addPeriod(start, powerLoss.Start)
 		}
 	}
 }

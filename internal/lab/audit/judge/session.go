@@ -44,7 +44,7 @@ func (j *logJudge) findPeer(name string) *peerState {
 		peer.receivedAt, peer.earliestSendTime = j.now, earliest.UnixMilli()
 		peer.isLosingPower = peer.powerLosses.overlapsPeriod(j.now.Add(-j.processingTime), j.now)
 		commands := j.commands[peer.node]
-		peer.firstCommand, peer.commandEnd = commands.findIndex(j.clampToAuditedPeriod(earliest)), commands.findIndex(j.now.Add(j.clockSkew))
+		peer.firstCommand, peer.commandEnd = commands.findIndex(j.clampToAuditedPeriod(earliest, j.now)), commands.findIndex(j.now.Add(j.clockSkew))
 	}
 	return peer
 }
@@ -62,13 +62,13 @@ func (p *peerState) consumeCommand(prefixIndex int32) bool {
 }
 
 func (j *logJudge) hadCommand(router *inventory.Node, start time.Time) bool {
-	return j.commands[router].overlapsPeriod(j.clampToAuditedPeriod(start), j.now.Add(j.clockSkew))
+	return j.commands[router].overlapsPeriod(j.clampToAuditedPeriod(start, j.now), j.now.Add(j.clockSkew))
 }
 
-// clampToAuditedPeriod returns the later of start and the last convergence, which ends the effects of earlier inputs.
-func (j *logJudge) clampToAuditedPeriod(start time.Time) time.Time {
-	if index := j.unaudited.findIndex(j.now); index > 0 && j.unaudited[index-1].End.After(start) {
-		return j.unaudited[index-1].End
+// clampToAuditedPeriod returns the later of start and the last convergence before end, which ends the effects of earlier inputs.
+func (h *History) clampToAuditedPeriod(start, end time.Time) time.Time {
+	if index := h.unaudited.findIndex(end); index > 0 && h.unaudited[index-1].End.After(start) {
+		return h.unaudited[index-1].End
 	}
 	return start
 }
