@@ -92,3 +92,6 @@ iBGP route from a signing router are matched by class and time, but not counted.
   warning: 98.5% exempted, and at most 11,011 router-seconds of logs erased.
 - Six soak labs on one machine all reported late emergencies within the same 40 s, shortly after its load average
   had passed 300. The allowance was left as it is.
+  With the same seeds and less load, all six passed (900 rollovers, 300 faults).
+- The audit passed a build that reflected a legacy client's own prefix as valid. Neighbours' tables are compared only
+  on configured prefixes, and such a route has no hop to check. A valid route now needs a signing origin.

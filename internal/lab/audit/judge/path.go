@@ -96,6 +96,23 @@ func (j *pathJudge) checkAcceptedRoute(route *transition.Route, getPublicKey fun
 	}
 }
 
+// hasSigningOrigin reports whether a signing router of the route's origin network was configured
+// with its prefix, or had been sent a request that can announce it.
+func (j *logJudge) hasSigningOrigin(route *transition.Route) bool {
+	asn, index := j.router.ASN, j.prefixIndex
+	if len(route.Hops) > 0 {
+		asn = route.Hops[len(route.Hops)-1].ASN
+	}
+	// A forgery is judged by its signatures.
+	if int(index) < len(j.origins.entries) && slices.Contains(j.origins.entries[index].asns, asn) || j.forgeries[route.Prefix] != nil {
+		return true
+	}
+	end := j.now.Add(j.clockSkew)
+	return slices.ContainsFunc(j.signers[asn], func(signer *inventory.Node) bool {
+		return j.originations[originationKey{signer, j.classes[index]}].overlapsPeriod(time.Time{}, end) || j.commands[signer].overlapsPeriod(time.Time{}, end)
+	})
+}
+
 // isExported reports whether valley-free policy, route reflection and loop detection let peer hold the router's selected route.
 func (j *pathJudge) isExported(route *transition.Route, peer *inventory.Node) bool {
 	if peer.ASN == j.router.ASN {

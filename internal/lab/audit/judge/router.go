@@ -51,6 +51,9 @@ func (j *RouterJudge) AddRecord(record *transition.Record) {
 		j.applyRecord(record)
 		j.checkStaleFlag(record.Time)
 		j.checkAcceptedRoute(&record.Route, func(id model.KeyID) []byte { return j.viewKeys[id] })
+		if route := &record.Route; route.State == model.RouteValid && !j.hasSigningOrigin(route) {
+			j.addViolation(P5, "route from %s is shown as valid, but no signing router originates it", route.Peer)
+		}
 		j.judgeRoute(&record.Route)
 		j.trackPendingRoute(&record.Route)
 	case transition.KindBest:

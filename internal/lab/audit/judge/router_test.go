@@ -2,6 +2,7 @@ package judge
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"pathseal.example/pathseal/internal/lab/inventory"
@@ -227,7 +228,18 @@ func TestCutOffRoutesAreCountedSeparately(t *testing.T) {
 }
 
 func TestP5InTransitions(t *testing.T) {
+	// r2, r3 and the legacy r4 are one network, and r2 reflects a prefix that only the router origin announces.
+	reflectOwnPrefix := func(origin string) func(*testLab) {
+		return func(l *testLab) {
+			l.inventory.FindNode("router:r2").ASN, l.inventory.FindNode("router:r4").ASN = 3, 3
+			l.logs["r3"] = slices.DeleteFunc(l.logs["r3"], func(r transition.Record) bool { return r.Kind == transition.KindRoute })
+			l.addRequest(59, origin, api.PathOriginate).Originations = []api.Origination{{Prefix: otherPrefix}}
+			l.addRoute(60, transition.Route{Prefix: otherPrefix, Peer: "r2", State: model.RouteValid, Usable: true})
+		}
+	}
 	runLogCases(t, []logCase{
+		{"own prefix of a signing router", "", reflectOwnPrefix("router:r2")},
+		{"reflected own prefix of a legacy router", "P5: no signing router originates", reflectOwnPrefix("router:r4")},
 		{"valid from a legacy peer", "P5: does not sign", acceptAlteredRoute(func(r *transition.Route) { r.Peer = "r4" })},
 		{"valid across a legacy hop", "P5: no signing routers connect", func(l *testLab) { l.inventory.Nodes[0].Signing = false }},
 		{"stripped route dropped", "P5: expected unsigned", func(l *testLab) {
