@@ -165,18 +165,18 @@ func TestSigningTime(t *testing.T) {
 	}
 	const threshold = 4.5
 	runOnEngines(t, func(t *testing.T, e engine) {
-		for _, batchLength := range []int{8, 32} {
+		for _, batchLength := range []int{2, 8, 32} {
 			random, sign, key := newRandom(5), newNonceSigner(e), &PrivateKey{}
-			digests, secrets, signatures := generateDigests(random, batchLength), make([]words, batchLength+1), make([]Signature, batchLength)
+			digests, secrets, signatures := generateDigests(random, batchLength), make([]words, max(8, batchLength)+1), make([]Signature, batchLength)
 			prepare := func(class int) {
 				mask := -uint64(class)
 				for i := range secrets {
 					secrets[i] = words{random.Uint64()&mask ^ 1, random.Uint64() & mask, random.Uint64() & mask, random.Uint64() & mask}
 				}
-				key.scalar = secrets[batchLength]
+				key.scalar = secrets[len(secrets)-1]
 			}
 			run := func() {
-				if !sign(key, digests, secrets[:batchLength], signatures) {
+				if !sign(key, digests, secrets, signatures) {
 					t.Fatal("signing failed")
 				}
 			}
