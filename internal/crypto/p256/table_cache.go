@@ -39,7 +39,7 @@ var tiers = [...]struct {
 	{tableLayout{6, 1}, 400},      // 86 KiB
 	{tableLayout{8, 1}, 2500},     // 256 KiB
 	{tableLayout{10, 1}, 15_000},  // 832 KiB
-	{tableLayout{13, 1}, 100_000}, // 5 MiB
+	{tableLayout{13, 1}, 25_000},  // 5 MiB
 	{tableLayout{16, 1}, 800_000}, // 32 MiB
 }
 
