@@ -39,6 +39,9 @@ var slots = slotPool{count: runtime.GOMAXPROCS(0), maxCount: runtime.GOMAXPROCS(
 // AcquireSlot precedes the preparation of a batch for Run.
 func AcquireSlot(priority Priority) { slots.acquire(priority) }
 
+// GetMaxSlotCount returns the number of slots while the processors are free.
+func GetMaxSlotCount() int { return slots.maxCount }
+
 // ReleaseSlot follows Run.
 func ReleaseSlot() { slots.release() }
 

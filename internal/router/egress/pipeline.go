@@ -22,6 +22,9 @@ import (
 // maxUrgentFanOut is the number of changes times senders above which a transaction's changes are not urgent.
 const maxUrgentFanOut = 1 << 14
 
+// maxEncoderCount is low because more encoders mostly make smaller batches, and each can delay a change to the table.
+const maxEncoderCount = 4
+
 // SigningKey is a key with which the router signs.
 type SigningKey struct {
 	SKI        model.SKI
@@ -67,7 +70,7 @@ type Pipeline struct {
 
 // NewPipeline returns a pipeline without senders.
 func NewPipeline(tx *rib.Tx, options Options) *Pipeline {
-	p := &Pipeline{options: options, encoderTokens: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	p := &Pipeline{options: options, encoderTokens: make(chan struct{}, min((runtime.GOMAXPROCS(0)+1)/2, maxEncoderCount))}
 	tx.Subscribe(p.queueChanges)
 	return p
 }

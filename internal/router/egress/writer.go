@@ -104,7 +104,7 @@ func (s *Sender) planWork(tx *rib.ReadTx, freeWindow int) (work writerWork) {
 func (s *Sender) needsWorker() bool {
 	maxWorkerCount := 1
 	if s.SendsBGPsec() {
-		maxWorkerCount = cap(s.pipeline.encoderTokens)
+		maxWorkerCount = background.GetMaxSlotCount()
 	}
 	return s.workerCount < maxWorkerCount && s.getSendableCount() > s.waitingWorkerCount*signedBatchSize &&
 		!s.isBulkBlocked && !s.isDefaultPending() && !s.isEndOfRIBPending()

@@ -71,7 +71,7 @@ type Counters struct{ UpdateCount, ResignCount, ResignSegmentCount, Verification
 
 // NewPipeline returns a pipeline without receivers.
 func NewPipeline(options Options) *Pipeline {
-	return &Pipeline{options: options, parserTokens: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2)), receivers: map[*rib.Source]*Receiver{}}
+	return &Pipeline{options: options, parserTokens: make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/2, 2), 8)), receivers: map[*rib.Source]*Receiver{}}
 }
 
 // GetCounters returns the totals since the start.
