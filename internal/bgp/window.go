@@ -15,10 +15,11 @@ const (
 	// MaxWindow is the largest number of marked writes that a session keeps unacknowledged.
 	MaxWindow = 128
 	// targetQueueDelay is how long marked writes may wait ahead of an urgent update.
-	targetQueueDelay = 10 * time.Millisecond
+	targetQueueDelay = 12 * time.Millisecond
 	// targetPeerDelay is how long they may wait in a peer that lets urgent updates pass them.
-	targetPeerDelay = 60 * time.Millisecond
-	// The first window has one write for each roundTripPerWrite of the round-trip time.
+	targetPeerDelay = 80 * time.Millisecond
+	// The first window has one write for each roundTripPerWrite of the round-trip time. Half of it is
+	// the least, so that jitter cannot starve a long link.
 	roundTripPerWrite = 2 * time.Millisecond
 	// minRoundTripLifetime lets the window follow a path that has become longer.
 	minRoundTripLifetime = 10 * time.Second
@@ -68,9 +69,11 @@ func (w *deliveryWindow) recordAcknowledgement(now time.Time, network roundTripT
 		w.minRoundTrips, w.lifetimeStart = [2]time.Duration{roundTrip, cmp.Or(w.minRoundTrips[0], roundTrip)}, now
 	}
 	w.minRoundTrips[0] = min(w.minRoundTrips[0], roundTrip)
-	target := min(w.minRoundTrips[0], w.minRoundTrips[1]) + w.targetDelay
+	minRoundTrip := min(w.minRoundTrips[0], w.minRoundTrips[1])
+	// A queue in the network lengthens both round trips. Delayed ACKs lengthen only TCP's, and a busy peer only the marker's.
+	networkGain := max(float64(network.minimum+targetQueueDelay)/float64(max(network.smoothed, 1)), float64(minRoundTrip+targetQueueDelay)/float64(roundTrip))
 	// The delivery rate is position/roundTrip. Without a queue it is only a lower bound.
-	gain := min(float64(target)/float64(roundTrip), float64(network.minimum+targetQueueDelay)/float64(max(network.smoothed, 1)))
+	gain := min(networkGain, float64(minRoundTrip+w.targetDelay)/float64(roundTrip))
 	switch size := gain * float64(write.position); {
 	case gain < 1:
 		w.size, w.hasQueued = min(w.size, (3*w.size+size)/4), true
@@ -79,7 +82,7 @@ func (w *deliveryWindow) recordAcknowledgement(now time.Time, network roundTripT
 	default:
 		w.size = max(w.size, 2*float64(write.position))
 	}
-	w.size = min(max(w.size, minWindow), MaxWindow)
+	w.size = min(max(w.size, minWindow, w.initialSize/2), MaxWindow)
 	return true
 }
 

@@ -40,12 +40,13 @@ func TestWindowFillsLinkWithoutQueue(t *testing.T) {
 }
 
 func TestWindowShrinksWhileNetworkQueues(t *testing.T) {
-	window, now := newDeliveryWindow(40*time.Millisecond, targetPeerDelay), time.Unix(0, 0)
+	window, now := newDeliveryWindow(40*time.Millisecond, time.Hour), time.Unix(0, 0)
 	for range 200 {
 		for len(window.unacknowledged) < window.getSize() {
 			window.recordWrite(now)
 		}
+		now = now.Add(40 * time.Millisecond)
 		window.recordAcknowledgement(now, roundTripTimes{40 * time.Millisecond, 80 * time.Millisecond})
 	}
-	assert.Equal(t, minWindow, window.getSize())
+	assert.Equal(t, window.initialSize/2, window.size)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	minSlotCount = 2
+	minSlotCount = 3
 	// The slot count is adjusted after each reviewInterval of CPU time in background work.
 	reviewInterval = 10 * time.Millisecond
 )
