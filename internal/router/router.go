@@ -146,8 +146,8 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 	})
 	r.table.Update(transition.CauseLocal, func(tx *rib.Tx) {
 		r.egress = egress.NewPipeline(tx, egress.Options{
-			Table: r.table, ASN: config.ASN, MaxResignDelay: model.Cycle(r.cycle).EmergencyStallTimeout() / 2,
-			ExternalRouteTime: model.Cycle(r.cycle).RefreshTimeout(),
+			Table: r.table, ASN: config.ASN, MaxResignDelay: r.cycle.EmergencyStallTimeout() / 2,
+			ExternalRouteTime: r.cycle.RefreshTimeout(),
 			EndOfRIBSent:      r.sessionSignal, KeyDrained: r.drainSignal,
 			ValidateOrigin: func(prefix bgp.Prefix, originASN uint32) roa.State {
 				return r.snapshot.Load().ValidateOrigin(prefix, originASN)
