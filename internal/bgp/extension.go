@@ -11,6 +11,8 @@ const (
 	FeatureUnsignedFallback
 	// FeatureCompactResign lets a router send only the changed signatures of a route.
 	FeatureCompactResign
+	// FeatureBGPsecConfigured means that the router offers BGPsec whenever it has a view.
+	FeatureBGPsecConfigured
 )
 
 // Has reports whether f contains all of features.

@@ -85,6 +85,9 @@ func (p *peer) LocalCapabilities() (capabilities bgp.Capabilities) {
 			GracefulRestart: true, Restarting: r.restarted && !r.isAdvertising(), RestartTime: r.config.RestartTime.Duration(),
 			RestartFamilies: families, ForwardingPreserved: selectFamilies(r.restarted || p.establishedCount > 0),
 		}
+		if r.config.BGPsec {
+			capabilities.Features |= bgp.FeatureBGPsecConfigured
+		}
 	})
 	return capabilities
 }

@@ -89,6 +89,7 @@ func (r *router) waitUntil(ctx context.Context, timeout time.Duration, condition
 
 // needsRenegotiation reports whether the session was opened with another BGPsec offer than today's.
 // A peer that offered no BGPsec has nothing to gain, and restarts the session itself when it does.
+// If both lacked a view, neither has seen an offer, and only FeatureBGPsecConfigured tells them from legacy routers.
 func (p *peer) needsRenegotiation() bool {
 	if p.link == nil {
 		return false
@@ -96,7 +97,8 @@ func (p *peer) needsRenegotiation() bool {
 	session := p.link.session
 	peerOffersBGPsec := session.Remote.BGPsecSend != familySet{} || session.Remote.BGPsecReceive != familySet{}
 	send, receive := p.getBGPsecOffer()
-	return peerOffersBGPsec && (session.Local.BGPsecSend != send || session.Local.BGPsecReceive != receive)
+	mayPeerAwaitOffer := session.Local.BGPsecSend == familySet{} && session.Features.Has(bgp.FeatureBGPsecConfigured)
+	return (peerOffersBGPsec || mayPeerAwaitOffer) && (session.Local.BGPsecSend != send || session.Local.BGPsecReceive != receive)
 }
 
 func (p *peer) isSynchronized(tx *rib.ReadTx) bool {
