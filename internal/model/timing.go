@@ -38,5 +38,8 @@ func (c Cycle) EmergencyStallTimeout() time.Duration { return time.Duration(c) /
 // EmergencyDrainTimeout is the longest duration of an emergency's drain.
 func (c Cycle) EmergencyDrainTimeout() time.Duration { return time.Duration(c) / 2 }
 
+// RepublicationPeriod is how long a recovered repository accepts writes before it serves RRDP.
+func (c Cycle) RepublicationPeriod() time.Duration { return min(time.Duration(c), 30*time.Second) }
+
 // MaxLeaseDuration is the longest duration for which the repository grants a CA its lease.
 func (c Cycle) MaxLeaseDuration() time.Duration { return time.Duration(c) / 2 }

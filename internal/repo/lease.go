@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"cmp"
 	"crypto/x509"
 	"encoding/json"
 	"net/http"
@@ -25,6 +26,8 @@ type leaseState struct {
 	Version         uint64
 	// IsContested means that another process has asked since the last renewal. Only such a renewal is logged.
 	IsContested bool
+	// FirstUnmerged is the lowest lease of an earlier epoch whose writes `repo recover` may have lost, or zero.
+	FirstUnmerged api.LeaseID
 }
 
 // leaseCommand is a compare-and-swap.
@@ -32,15 +35,24 @@ type leaseCommand struct{ Expected, Next leaseState }
 
 // computeSuccessor returns the lease that follows request.
 func (l leaseState) computeSuccessor(request api.LeaseRequest, epoch uint64) leaseState {
+	firstUnmerged := l.FirstUnmerged
+	if l.ID.Epoch < epoch {
+		firstUnmerged = cmp.Or(firstUnmerged, l.ID)
+	}
+	// Only the last holder of an earlier epoch has the revocations that a recovery lost, so it takes the lease when it returns.
+	hasLostWrites := firstUnmerged != api.LeaseID{} && request.Previous.Epoch < epoch && request.Previous.Compare(firstUnmerged) >= 0
 	switch isHolder := request.Token == l.Token; {
 	case isHolder && l.ID.Epoch == epoch:
 		if l.IsContested {
 			l.IsContested, l.Version = false, l.Version+1
 		}
-	case isHolder || request.Previous.Compare(l.ID) >= 0 || request.ReplacedVersion == l.Version:
+	case isHolder || request.Previous.Compare(l.ID) >= 0 || request.ReplacedVersion == l.Version || hasLostWrites:
+		if hasLostWrites {
+			firstUnmerged = api.LeaseID{Epoch: request.Previous.Epoch, Counter: request.Previous.Counter + 1}
+		}
 		return leaseState{
 			ID: api.LeaseID{Epoch: epoch, Counter: l.ID.Counter + 1}, Predecessor: l.ID,
-			Token: request.Token, Holder: request.Holder, Version: l.Version + 1,
+			Token: request.Token, Holder: request.Holder, Version: l.Version + 1, FirstUnmerged: firstUnmerged,
 		}
 	default:
 		l.IsContested = true

@@ -162,6 +162,7 @@ func Recover(settings *Config, absentNames []string) error {
 			return config.InputErrorf("the configuration lists one of the retired replicas %q", content.RetiredNames)
 		}
 		content.ReplicaNames = names
+		content.IsRepublishing = content.getFormatVersion() > initialFormatVersion // The initial format lacks the field.
 		genesis, err := beginEpoch(content, consensus.Lineage{
 			RepositoryID: disk.Lineage.RepositoryID,
 			Epoch:        max(disk.Lineage.Epoch+1, NewEpoch()),

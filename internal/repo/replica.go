@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/repo/consensus"
 	"pathseal.example/pathseal/internal/repo/store"
@@ -34,6 +35,8 @@ type replicaView struct {
 	blocker consensus.Blocker
 	// leaderID is 0 unless the replica is serving and follows a leader.
 	leaderID uint64
+	// epochServedAt is when the replica first had a leader in the epoch of state.
+	epochServedAt time.Time
 	// replaced closes when a later view is published; leadership ends when the leader or term changes.
 	replaced   chan struct{}
 	leadership context.Context
@@ -43,6 +46,7 @@ type replicaView struct {
 type replica struct {
 	process         *daemon.Daemon
 	id              uint64
+	cycle           model.Cycle
 	electionTimeout time.Duration
 	transport       *transport
 	reports         *report.Server
@@ -74,6 +78,7 @@ func openReplica(process *daemon.Daemon, settings *Config) (*replica, error) {
 	r := &replica{
 		process:         process,
 		id:              uint64(slices.Index(settings.ListReplicaNames(), name) + 1),
+		cycle:           model.Cycle(cycle),
 		electionTimeout: min(max(cycle/8, minElectionTimeout), maxElectionTimeout),
 		reports:         report.NewServer(cycle),
 		events:          make(chan func(), eventQueueLength),
@@ -199,6 +204,12 @@ func (r *replica) publishView() {
 	next.state, next.status, next.blocker, next.leaderID = r.state, r.node.GetStatus(), r.node.GetBlocker(), r.node.GetLeader()
 	if r.state.isRetired(r.transport.getReplica(r.id).Name) {
 		next.leaderID = 0 // Heartbeats still arrive, but the leader refuses every request.
+	}
+	if next.state.Position.Epoch != previous.state.Position.Epoch {
+		next.epochServedAt = time.Time{}
+	}
+	if next.epochServedAt.IsZero() && hasLeader(&next) {
+		next.epochServedAt = time.Now()
 	}
 	if next != *previous {
 		r.replaceView(&next)

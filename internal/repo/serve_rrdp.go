@@ -95,7 +95,7 @@ func (s *rrdpServer) serveTrustAnchor(writer http.ResponseWriter, request *http.
 }
 
 func (s *rrdpServer) serveNotification(writer http.ResponseWriter, request *http.Request) error {
-	view, err := s.replica.readConfirmed(request.Context())
+	view, err := s.replica.readServable(request.Context())
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func (s *rrdpServer) newFileHandler(build func(*state, uint64) *rrdp.Document) e
 }
 
 func (s *rrdpServer) serveUpdate(writer http.ResponseWriter, request *http.Request) error {
-	view, err := s.replica.readConfirmed(request.Context())
+	view, err := s.replica.readServable(request.Context())
 	if err != nil {
 		return err
 	}

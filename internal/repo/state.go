@@ -32,6 +32,8 @@ type state struct {
 	RosterVersion uint64
 	History       history
 	Trust         trustState
+	// IsRepublishing withholds RRDP after `repo recover`; see readServable.
+	IsRepublishing bool
 }
 
 // publisher is what the repository holds for one CA.
@@ -73,6 +75,8 @@ type command struct {
 	Record      *api.MemberRecord
 	Upload      *api.Upload
 	Trust       *trustCommand
+	// EndsRepublication clears state.IsRepublishing.
+	EndsRepublication bool
 }
 
 type publicationCommand struct {
@@ -101,6 +105,9 @@ func (s *state) applyCommand(command *command) *state {
 		next.FormatVersion = version
 	}
 	switch {
+	case command.EndsRepublication:
+		next.IsRepublishing = false
+		return &next
 	case command.Replacement != nil:
 		if s.checkReplacement(*command.Replacement) != nil {
 			return s

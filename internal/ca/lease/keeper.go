@@ -204,6 +204,9 @@ func (k *Keeper) buildRequest() api.LeaseRequest {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	request := k.request
+	if k.state.IsStandby {
+		request.Previous = api.LeaseID{} // A recovered repository may not know that this lease was replaced.
+	}
 	if !k.response.Granted && (!k.state.IsStandby || k.takeoverCount > 0 || k.unrenewedTime >= k.options.Duration) {
 		request.ReplacedVersion = k.response.Version
 	}
@@ -226,9 +229,11 @@ func (k *Keeper) applyResult(response api.LeaseResponse, err error, now time.Tim
 		k.unrenewedTime = 0
 	}
 	k.response, k.answeredAt = response, now
+	// After a recovery of the repository, a holder can regain the lease before it learns that it had lost it.
+	wasInterrupted := previous.Granted && response.Granted && response.Predecessor.Compare(previous.Lease.LeaseID) > 0
 	switch {
 	case response.Granted:
-		if !previous.Granted {
+		if !previous.Granted || wasInterrupted {
 			k.isTakeover = wasStandby || response.Predecessor.Compare(k.state.Lease.LeaseID) > 0
 		}
 		k.request.Previous, k.state.IsStandby = response.Lease.LeaseID, false
@@ -239,5 +244,5 @@ func (k *Keeper) applyResult(response api.LeaseResponse, err error, now time.Tim
 		k.request.Token, k.state.IsStandby = generateToken(), true
 		_ = k.options.SaveState(k.state) // Without the file, the next start asks the repository first.
 	}
-	return wasStandby != k.state.IsStandby
+	return wasStandby != k.state.IsStandby || wasInterrupted
 }

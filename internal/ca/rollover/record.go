@@ -109,7 +109,25 @@ func (m *Machine) adoptRecord(record *State, now time.Time) {
 			m.recordRolloverEvent(api.EventRolloverRecovered, r, r.NewSKI, now)
 		}
 	}
+	if disk.Revision.Lease.Epoch < record.Revision.Lease.Epoch {
+		m.repeatLostQuarantine(&disk, now)
+	}
 	m.requeueRequests(disk.Rollovers, now)
+}
+
+// repeatLostQuarantine queues the quarantine of disk if a recovery of the repository lost it: the adopted
+// record has neither that request nor a later one of an operator, which would have ended it.
+func (m *Machine) repeatLostQuarantine(disk *State, now time.Time) {
+	for _, request := range disk.Rollovers {
+		isAccountedFor := slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool {
+			isAutomatic := slices.Contains([]string{ActorSchedule, ActorRecovery, ActorDecommission}, r.Actor)
+			return r.ID == request.ID || !isAutomatic && r.RequestedAt.After(request.RequestedAt)
+		})
+		if disk.Quarantined && !m.Quarantined && request.Quarantine && !isAccountedFor {
+			r := m.queueRollover(request.Actor, now)
+			r.Emergency, r.Quarantine = true, true
+		}
+	}
 }
 
 // requeueRequests queues the requests that this process accepted before it read the record, and the

@@ -35,6 +35,8 @@ type Signer struct {
 	awaitedSKI, lastPreferredSKI model.SKI
 	awaitedSince                 time.Duration
 	isRefreshOverdue             bool
+	// currentEpoch is the epoch of the latest view in which the router's network was not degraded.
+	currentEpoch uint64
 }
 
 // Open loads the key store in dataDirectory, if there is one.
@@ -91,12 +93,13 @@ func (s *Signer) SelectKey(current *view.View, now view.Instant) (selection Sele
 	} else if s.configured == nil {
 		s.truncateCandidates(1)
 	}
+	isPublicationLost := s.detectLostPublication(current)
 	for index, candidate := range s.getCandidates() {
 		published := current.FindKeys(model.KeyID{ASN: s.asn, SKI: candidate.SKI})
 		if len(published) > 0 && index == 0 {
 			s.awaitedSKI = model.SKI{}
 		}
-		if slices.ContainsFunc(published, func(key view.Key) bool {
+		if !isPublicationLost && slices.ContainsFunc(published, func(key view.Key) bool {
 			return key.PublicKey == candidate.Point && !current.IsExpiring(&key, s.cycle, now)
 		}) {
 			selection.Key = candidate
@@ -109,6 +112,18 @@ func (s *Signer) SelectKey(current *view.View, now view.Instant) (selection Sele
 	}
 	selection.NeedsRefresh = len(candidates) > 0 && candidates[0].SKI == s.awaitedSKI
 	return selection
+}
+
+// detectLostPublication reports whether current may have the network's keys only from before `repo recover`.
+// A cache that has restarted since then lacks them, and its routers would reject the signatures.
+func (s *Signer) detectLostPublication(current *view.View) bool {
+	if current == nil {
+		return false
+	}
+	if !slices.Contains(current.DegradedASNs, s.asn) {
+		s.currentEpoch = current.Position.Epoch
+	}
+	return current.Position.Epoch > s.currentEpoch
 }
 
 // SetConfiguredKey prefers the key of a signing_key_file. The key in use stays until the view holds it.

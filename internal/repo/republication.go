@@ -1,0 +1,29 @@
+package repo
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/httpapi"
+)
+
+// readServable is readConfirmed for validators. A recovered disk may lack keys that are in use and hold
+// revoked ones, so its content is withheld until the running CAs have had time to publish again.
+func (r *replica) readServable(ctx context.Context) (*replicaView, error) {
+	view, err := r.readConfirmed(ctx)
+	if err != nil || !view.state.IsRepublishing {
+		return view, err
+	}
+	if remaining := r.cycle.RepublicationPeriod() - time.Since(view.epochServedAt); remaining > 0 {
+		return nil, httpapi.Errorf(http.StatusServiceUnavailable,
+			"the CAs are publishing again after `repo recover`; RRDP resumes in %s", remaining.Round(time.Second))
+	}
+	_, err = r.commitCommand(ctx, func(current *state) (*command, error) {
+		if !current.IsRepublishing || current.Position.Epoch != view.state.Position.Epoch {
+			return nil, nil
+		}
+		return &command{EndsRepublication: true}, nil
+	})
+	return view, err
+}
