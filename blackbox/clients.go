@@ -103,7 +103,7 @@ type rrdpElement struct {
 
 // startRRDPClient polls one replica. It fetches every delta, and the snapshot after each failure and every 16 serials.
 func (l *lab) startRRDPClient(ctx context.Context, replica node) {
-	hasDelta, nextSnapshotSerial := map[int]bool{}, 0
+	hasDelta, nextSnapshotSerial, session, firstDeltaSerial := map[int]bool{}, 0, "", 2
 	l.startLoop(ctx, pollInterval, func() {
 		var notification rrdpElement
 		start := time.Now()
@@ -112,8 +112,12 @@ func (l *lab) startRRDPClient(ctx context.Context, replica node) {
 			return
 		}
 		appendEntry(&l.recorder, &l.Reads, repositoryRead{span{start, time.Now()}, replica.ID, notification.Session, notification.Serial})
+		if session != "" && session != notification.Session { // "repo recover" discards the deltas.
+			hasDelta, nextSnapshotSerial, firstDeltaSerial = map[int]bool{}, 0, notification.Serial+1
+		}
+		session = notification.Session
 		// A notification file lists only as many deltas as fit in the size of the snapshot.
-		for serial := 2; serial <= notification.Serial; serial++ {
+		for serial := firstDeltaSerial; serial <= notification.Serial; serial++ {
 			if !hasDelta[serial] {
 				notification.Children = append(notification.Children, rrdpElement{Serial: serial, URI: fmt.Sprintf("/rrdp/%s/%d/delta.xml", notification.Session, serial)})
 			}

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 )
 
 // editEntries replaces *list with a copy in which edit has changed each entry.
@@ -74,6 +75,32 @@ func checkCorruptions(t *testing.T, passing record) {
 		corrupted := passing
 		corruptRecord(&corrupted)
 		if result := judgeRecord(corrupted)[name]; result == nil || result.violationCount == 0 {
+			t.Errorf("check %q passed a corrupted record, expected a violation", name)
+		}
+	}
+}
+
+// corruptedSeamName is a seam whose record has a quarantine and revocations.
+const corruptedSeamName = "backup_predates_two_ca_keys_and_quarantine"
+
+func backdateClaims(r *record) {
+	editEntries(&r.Claims, func(c *claim) { c.Start = time.Time{} })
+}
+
+var seamCorruptions = map[string]func(*record){
+	"P3 no cache serves a key that was reported as revoked": backdateClaims,
+	"P4 no route is valid two cycles after a revocation":    backdateClaims,
+	"a quarantined router gets no key":                      backdateClaims,
+	"P2 no route is lost": func(r *record) {
+		r.Updates = append(slices.Clone(r.Updates), update{Time: r.Episodes[0].End, Observer: observer{"d", signedObserverASN}, Prefix: netip.MustParsePrefix("10.0.0.0/24")})
+	},
+}
+
+func checkSeamCorruptions(t *testing.T, passing record) {
+	for name, corruptRecord := range seamCorruptions {
+		corrupted := passing
+		corruptRecord(&corrupted)
+		if tallies, _ := judgeSeam(corrupted); tallies[name] == nil || tallies[name].violationCount == 0 {
 			t.Errorf("check %q passed a corrupted record, expected a violation", name)
 		}
 	}

@@ -33,8 +33,7 @@ type judge struct {
 	verifiedSignatures [shardCount]map[string]bool
 }
 
-// judgeRecord returns the tally of each check.
-func judgeRecord(r record) map[string]*tally {
+func newJudge(r record) *judge {
 	j := &judge{
 		record: r, tallies: map[string]*tally{}, keys: map[string]*routerKey{}, keySets: map[int]string{},
 		firstReadAt: map[int]time.Time{}, injected: map[netip.Prefix]injection{},
@@ -42,6 +41,12 @@ func judgeRecord(r record) map[string]*tally {
 	for _, route := range r.Injections {
 		j.injected[route.Prefix] = route
 	}
+	return j
+}
+
+// judgeRecord returns the tally of each check of a round.
+func judgeRecord(r record) map[string]*tally {
+	j := newJudge(r)
 	j.checkReads()
 	j.checkDocuments()
 	j.checkTransfers()

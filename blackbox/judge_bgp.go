@@ -158,8 +158,10 @@ func (m *tableModel) checkTables(instant time.Time) {
 	for m.isSuperseded(serial, instant) {
 		serial++
 	}
-	keyCount, expectedCount := strings.Count(m.keySets[serial], "\n")+1, 2*(len(m.Topology.listSigners())+2)
-	m.checkThat("an idle router has two published keys", keyCount == expectedCount, instant, "%d keys, expected %d", keyCount, expectedCount)
+	if len(m.keySets) > 0 { // The judge of a seam has no serials.
+		keyCount, expectedCount := strings.Count(m.keySets[serial], "\n")+1, 2*(len(m.Topology.listSigners())+2)
+		m.checkThat("an idle router has two published keys", keyCount == expectedCount, instant, "%d keys, expected %d", keyCount, expectedCount)
+	}
 	for self, table := range m.tables {
 		checkThat := func(name string, holds bool, prefix netip.Prefix) {
 			m.checkThat(name, holds, instant, "%v has path %v and %d signatures for %s", self, table[prefix].ASPath, len(table[prefix].Hops), prefix)

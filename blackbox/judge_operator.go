@@ -15,12 +15,7 @@ func (j *judge) isVisibleFrom(serial int, instant time.Time) bool {
 }
 
 func (j *judge) checkRollovers() {
-	firstUses := map[string]update{}
-	for _, u := range slices.Backward(j.Updates) {
-		if len(u.Hops) > 0 {
-			firstUses[u.Hops[0].SKI] = u
-		}
-	}
+	firstUses := j.findKeyUses()
 	for _, r := range j.Rollovers {
 		j.checkThat("rollovers end without an override", !r.TimedOut && !r.GateOverridden, r.Start, "%+v", r)
 		if r.Phase != "done" {
@@ -47,7 +42,8 @@ func (j *judge) checkRollovers() {
 			}
 		}
 		if j.findEpisode(r.Start).Name == "emergencies" {
-			j.checkThat("an emergency takes at most 4.1 cycles", r.TotalSeconds <= (j.Cycle*41/10+deliveryAllowance).Seconds(), r.Start, "%+v", r)
+			j.checkThat("an emergency revokes within 0.6 cycle", r.RevokedAt.Sub(r.RequestedAt) <= j.Cycle*6/10+deliveryAllowance, r.Start, "%+v", r)
+			j.checkThat("an emergency takes at most 2.6 cycles", r.TotalSeconds <= (j.Cycle*26/10+deliveryAllowance).Seconds(), r.Start, "%+v", r)
 		}
 	}
 }

@@ -4,6 +4,7 @@ package blackbox
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -14,7 +15,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -29,6 +29,7 @@ const commandTimeout = 2 * time.Minute
 // node is an entry of lab.json.
 type node struct {
 	ID, Role, Name  string
+	ASN             uint32
 	APIAddress      string     `json:"api_address"`
 	ProtocolAddress string     `json:"protocol_address"`
 	RouterID        netip.Addr `json:"router_id"`
@@ -53,8 +54,7 @@ type lab struct {
 // requireSuccess fails the round and ends the calling goroutine if err is not nil.
 func (l *lab) requireSuccess(err error) {
 	if l.test.Helper(); err != nil {
-		l.test.Error(err)
-		runtime.Goexit()
+		l.test.Fatal(err)
 	}
 }
 
@@ -69,25 +69,38 @@ func (l *lab) runCommand(result any, format string, values ...any) error {
 	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
 	defer cancel()
 	arguments := fmt.Sprintf(format, values...)
-	command := exec.CommandContext(ctx, l.binary, strings.Fields(arguments+" --json")...)
-	var diagnostics bytes.Buffer
-	command.Dir, command.Env, command.Stderr = l.directory, append(os.Environ(), "PATHSEAL_LAB=lab", "GOMAXPROCS=2"), &diagnostics
+	command := l.buildCommand(ctx, arguments)
 	output, err := command.Output()
+	if result != nil { // A command that exits with 1 can still print a result.
+		err = cmp.Or(err, json.Unmarshal(output, result))
+	}
 	if err != nil {
-		return fmt.Errorf("pathseal %s: %w: %s", arguments, err, &diagnostics)
+		return fmt.Errorf("pathseal %s: %w: %s", arguments, err, command.Stderr)
 	}
-	if result == nil {
-		return nil
-	}
-	return json.Unmarshal(output, result)
+	return nil
 }
 
-// startLab creates a lab in l.directory, adds the checker to its configuration files and starts it.
-func (l *lab) startLab(ctx context.Context, push bool) {
+func (l *lab) buildCommand(ctx context.Context, arguments string) *exec.Cmd {
+	command := exec.CommandContext(ctx, l.binary, strings.Fields(arguments+" --json")...)
+	command.Dir, command.Env, command.Stderr = l.directory, append(os.Environ(), "PATHSEAL_LAB=lab", "GOMAXPROCS=2"), &bytes.Buffer{}
+	return command
+}
+
+func (l *lab) writeFile(name, content string) {
+	l.requireSuccess(os.WriteFile(filepath.Join(l.directory, "lab", name), []byte(content), 0o600))
+}
+
+// createLab runs "lab init" with initFlags in a new directory, and adds the checker to the configuration files.
+func (l *lab) createLab(ctx context.Context, binary, initFlags string) {
+	var err error
+	l.binary, err = filepath.Abs(binary)
+	l.requireSuccess(err)
+	l.directory, err = os.MkdirTemp("", "pathseal-blackbox-")
+	l.requireSuccess(err)
 	for name, content := range l.Topology.files {
 		l.requireSuccess(os.WriteFile(filepath.Join(l.directory, name), []byte(content), 0o600))
 	}
-	l.requireSuccess(l.runCommand(nil, "lab init lab --topology . --cycle %s --push=%t", l.Cycle, push))
+	l.requireSuccess(l.runCommand(nil, "lab init lab --topology . --cycle %s %s", l.Cycle, initFlags))
 	l.requireSuccess(json.Unmarshal(l.readFile("lab.json"), &struct{ Nodes *[]node }{&l.nodes}))
 	l.host, _, _ = net.SplitHostPort(l.nodes[0].APIAddress)
 	credentials, err := tls.X509KeyPair(l.readFile("federation/operator/cert.pem"), l.readFile("federation/operator/key.pem"))
@@ -103,19 +116,45 @@ func (l *lab) startLab(ctx context.Context, push bool) {
 		case n.Role == "repo":
 			l.startRRDPClient(ctx, n)
 		case n.Role == "cache":
-			address := net.JoinHostPort(l.host, fmt.Sprint(17000+index)) // Above the lab's port range.
+			address := l.getStandardRTRAddress(index)
 			settings = fmt.Sprintf("tcp_listen = %q\n%s", address, settings)
 			l.startDialer(ctx, address, func(_ context.Context, connection net.Conn) { l.runRTRSession(connection, n.ID) })
 		case n.Role == "router" && n.Name != originRouter && n.Name != senderRouter:
 			settings = l.delayLinks(ctx, settings) + l.attachPeers(ctx, n)
 			l.startSampler(ctx, n)
 		}
-		l.requireSuccess(os.WriteFile(filepath.Join(l.directory, "lab", n.ConfigFile), []byte(settings), 0o600))
+		l.writeFile(n.ConfigFile, settings)
 	}
 	if l.linkCount == 0 {
 		l.test.Fatal("peerAddressPattern matches no router configuration")
 	}
-	l.requireSuccess(l.runCommand(nil, "lab up lab"))
+}
+
+func (l *lab) findNodeIndex(nodeID string) int {
+	return slices.IndexFunc(l.nodes, func(n node) bool { return n.ID == nodeID })
+}
+
+func (l *lab) getStandardRTRAddress(nodeIndex int) string {
+	return net.JoinHostPort(l.host, fmt.Sprint(17000+nodeIndex)) // Above the lab's port range.
+}
+
+// stopLab ends the checker's clients with cancel, and the lab's processes.
+func (l *lab) stopLab(cancel context.CancelFunc) {
+	cancel()
+	l.requireSuccess(l.runCommand(nil, "lab down lab"))
+	l.clients.Wait()
+}
+
+// removeLab deletes a stopped lab, or keeps it with its record if the test has failed.
+func (l *lab) removeLab() {
+	if !l.test.Failed() {
+		l.requireSuccess(os.RemoveAll(l.directory))
+		return
+	}
+	encoded, err := json.Marshal(l.copyRecord())
+	l.requireSuccess(err)
+	l.writeFile("record.json", string(encoded))
+	l.test.Logf("the lab and record.json are in %s/lab", l.directory)
 }
 
 // attachPeers starts the checker's sessions with a router, and returns their [[peer]] tables.

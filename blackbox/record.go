@@ -33,6 +33,9 @@ type record struct {
 	Samples     []sample
 	Rollovers   []rollover
 	Checkpoints []checkpoint
+	// Only seams have the remaining lists.
+	Claims   []claim
+	Outcomes []outcome
 }
 
 // recorder collects a record from many goroutines.
@@ -170,6 +173,8 @@ type rollover struct {
 	TimedOut       bool
 	OldSKI         string    `json:"old_ski"`
 	NewSKI         string    `json:"new_ski"`
+	RevokedSKIs    []string  `json:"revoked_skis"`
+	RequestedAt    time.Time `json:"requested_at"`
 	PublishedAt    time.Time `json:"publication_acknowledged_at"`
 	RevokedAt      time.Time `json:"revocation_acknowledged_at"`
 	TotalSeconds   float64   `json:"total_seconds"`

@@ -5,13 +5,10 @@ package blackbox
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -37,40 +34,22 @@ func TestRound(t *testing.T) {
 			tallies := judgeRecord(r)
 			t.Logf("%d routers, %d prefixes, %d rollover commands, %d updates, %d injections",
 				len(r.Topology.Routers), len(r.Topology.Origins), len(r.Rollovers), len(r.Updates), len(r.Injections))
-			for _, name := range slices.Sorted(maps.Keys(tallies)) {
-				result := tallies[name]
-				if t.Logf("%8d checked: %s", result.checkedCount, name); result.violationCount > 0 {
-					t.Errorf("%d VIOLATIONS: %s\n%s", result.violationCount, name, strings.Join(result.examples, "\n"))
-				}
-			}
+			reportViolations(t, tallies)
+			logCounts(t, tallies)
 			if !t.Failed() && *episodesFlag == strings.Join(episodeNames, ",") {
 				checkCorruptions(t, r)
 			}
-			if !t.Failed() {
-				l.requireSuccess(os.RemoveAll(l.directory))
-				return
-			}
-			encoded, err := json.Marshal(r)
-			l.requireSuccess(cmp.Or(err, os.WriteFile(filepath.Join(l.directory, "record.json"), encoded, 0o600)))
-			t.Logf("the lab and record.json are in %s", l.directory)
+			l.removeLab()
 		})
 	}
 }
 
 func recordRound(l *lab, random *rand.Rand, push bool) record {
-	var err error
-	l.binary, err = filepath.Abs(*binaryFlag)
-	l.requireSuccess(err)
-	l.directory, err = os.MkdirTemp("", "pathseal-blackbox-")
-	l.requireSuccess(err)
 	l.Cycle, l.Topology = *cycleFlag, generateTopology(random)
 	ctx, cancel := context.WithCancel(context.Background())
-	defer func() {
-		cancel()
-		l.requireSuccess(l.runCommand(nil, "lab down lab"))
-		l.clients.Wait()
-	}()
-	l.startLab(ctx, push)
+	defer l.stopLab(cancel)
+	l.createLab(ctx, *binaryFlag, fmt.Sprintf("--push=%t", push))
+	l.requireSuccess(l.runCommand(nil, "lab up lab"))
 	l.injectRoute(l.Topology.listSigners(), l.readSigningKey(originRouter), "", false)
 	converged := l.recordCheckpoint()
 	for _, name := range shuffleCopy(random, strings.Split(*episodesFlag, ",")) {
@@ -80,4 +59,18 @@ func recordRound(l *lab, random *rand.Rand, push bool) record {
 		converged = converged && l.runEpisode(l.planEpisode(name, random))
 	}
 	return l.copyRecord()
+}
+
+func reportViolations(t *testing.T, tallies map[string]*tally) {
+	for name, result := range tallies {
+		if result.violationCount > 0 {
+			t.Errorf("%d VIOLATIONS: %s\n%s", result.violationCount, name, strings.Join(result.examples, "\n"))
+		}
+	}
+}
+
+func logCounts(t *testing.T, tallies map[string]*tally) {
+	for _, name := range slices.Sorted(maps.Keys(tallies)) {
+		t.Logf("%8d checked: %s", tallies[name].checkedCount, name)
+	}
 }

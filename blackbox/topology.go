@@ -57,13 +57,54 @@ func shuffleCopy[T any](random *rand.Rand, items []T) []T {
 	return items
 }
 
+func newTopology() *topology {
+	return &topology{Origins: map[netip.Prefix]uint32{}, files: map[string]string{"links.csv": "router_a,router_b\n", "routers.csv": "name,asn,signing\n"}}
+}
+
+func (t *topology) addRow(file, format string, values ...any) {
+	t.files[file] += fmt.Sprintf(format+"\n", values...)
+}
+
+// addCheckerNetworks adds the two members whose keys sign injected routes.
+func (t *topology) addCheckerNetworks() {
+	t.addRow("routers.csv", "%s,%d,true\n%s,%d,true", originRouter, originASN, senderRouter, senderASN)
+	t.addRow("pfx2as.txt", "10.200.0.0\t16\t%d\n10.200.0.0\t16\t%d", originASN, senderASN)
+}
+
+func (t *topology) addRouter(name string, asn uint32, signing bool) *router {
+	r := &router{Name: name, ASN: asn, Signing: signing, Neighbours: map[string]int{}}
+	t.Routers = append(t.Routers, r)
+	t.addRow("routers.csv", "%s,%d,%t", name, asn, signing)
+	return r
+}
+
+// addLink makes lower a customer of upper, or its peer.
+func (t *topology) addLink(upper, lower *router, isPeering bool) {
+	relationship := -1
+	upper.Neighbours[lower.Name], lower.Neighbours[upper.Name] = fromCustomer, fromProvider
+	if isPeering {
+		relationship, upper.Neighbours[lower.Name], lower.Neighbours[upper.Name] = 0, fromPeer, fromPeer
+	}
+	t.addRow("as-rel.txt", "%d|%d|%d", upper.ASN, lower.ASN, relationship)
+	t.addRow("links.csv", "%s,%s", upper.Name, lower.Name)
+}
+
+func (t *topology) addPrefixes(asn uint32, prefixCount int) {
+	index := int(asn - firstASN)
+	for number := range prefixCount {
+		prefix := netip.MustParsePrefix(fmt.Sprintf("10.%d.%d.0/24", index<<4|number>>8, number&0xff))
+		if number%5 == 4 {
+			prefix = netip.MustParsePrefix(fmt.Sprintf("2001:db8:%x::/48", index<<12|number))
+		}
+		t.Origins[prefix] = asn
+		t.addRow("pfx2as.txt", "%s\t%d\t%d", prefix.Addr(), prefix.Bits(), asn)
+	}
+}
+
 // generateTopology returns a provider hierarchy with peerings, one legacy network and one mixed network.
 func generateTopology(random *rand.Rand) *topology {
-	t := &topology{Origins: map[netip.Prefix]uint32{}, files: map[string]string{}}
-	addRow := func(file, format string, values ...any) { t.files[file] += fmt.Sprintf(format+"\n", values...) }
-	addRow("links.csv", "router_a,router_b")
-	addRow("routers.csv", "name,asn,signing\n%s,%d,true\n%s,%d,true", originRouter, originASN, senderRouter, senderASN)
-	addRow("pfx2as.txt", "10.200.0.0\t16\t%d\n10.200.0.0\t16\t%d", originASN, senderASN)
+	t := newTopology()
+	t.addCheckerNetworks()
 	order := random.Perm(networkCount - 1)
 	legacyIndex, mixedIndex, largestIndex := order[0]+1, order[1]+1, random.IntN(networkCount)
 	var networks [networkCount][]*router
@@ -71,10 +112,8 @@ func generateTopology(random *rand.Rand) *topology {
 		asn := uint32(firstASN + index)
 		for position := range 2 {
 			if position == 0 || index == mixedIndex || random.IntN(3) == 0 {
-				r := &router{Name: fmt.Sprint("r", len(t.Routers)+1), ASN: asn, Neighbours: map[string]int{}}
-				r.Signing = index != legacyIndex && (index != mixedIndex || position == 0)
-				networks[index], t.Routers = append(networks[index], r), append(t.Routers, r)
-				addRow("routers.csv", "%s,%d,%t", r.Name, asn, r.Signing)
+				signing := index != legacyIndex && (index != mixedIndex || position == 0)
+				networks[index] = append(networks[index], t.addRouter(fmt.Sprint("r", len(t.Routers)+1), asn, signing))
 			}
 		}
 		for rank, distance := range random.Perm(min(index, 3)) {
@@ -82,26 +121,13 @@ func generateTopology(random *rand.Rand) *topology {
 				continue
 			}
 			upper, lower := selectRandom(random, networks[index-1-distance]...), selectRandom(random, networks[index]...)
-			relationship := -1
-			upper.Neighbours[lower.Name], lower.Neighbours[upper.Name] = fromCustomer, fromProvider
-			if rank > 0 && random.IntN(2) == 0 {
-				relationship, upper.Neighbours[lower.Name], lower.Neighbours[upper.Name] = 0, fromPeer, fromPeer
-			}
-			addRow("as-rel.txt", "%d|%d|%d", upper.ASN, asn, relationship)
-			addRow("links.csv", "%s,%s", upper.Name, lower.Name)
+			t.addLink(upper, lower, rank > 0 && random.IntN(2) == 0)
 		}
 		prefixCount := 8 << random.IntN(5)
 		if index == largestIndex {
 			prefixCount = largestPrefixCount
 		}
-		for number := range prefixCount {
-			prefix := netip.MustParsePrefix(fmt.Sprintf("10.%d.%d.0/24", index<<4|number>>8, number&0xff))
-			if number%5 == 4 {
-				prefix = netip.MustParsePrefix(fmt.Sprintf("2001:db8:%x::/48", index<<12|number))
-			}
-			t.Origins[prefix] = asn
-			addRow("pfx2as.txt", "%s\t%d\t%d", prefix.Addr(), prefix.Bits(), asn)
-		}
+		t.addPrefixes(asn, prefixCount)
 	}
 	return t
 }

@@ -1,0 +1,38 @@
+//go:build blackbox
+
+package blackbox
+
+import (
+	"slices"
+	"sync"
+	"testing"
+)
+
+// TestSeams runs each constructed ordering on a lab of its own.
+func TestSeams(t *testing.T) {
+	var mutex sync.Mutex
+	totals := map[string]*tally{}
+	t.Cleanup(func() { logCounts(t, totals) })
+	for _, s := range slices.Concat(recoverySeams, fallbackSeams, authoritySeams, lifetimeSeams) {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			l := &seamLab{lab: lab{test: t}}
+			defer l.removeLab()
+			l.Cycle = *cycleFlag
+			l.recordSeam(s, *binaryFlag)
+			tallies, loss := judgeSeam(l.copyRecord())
+			t.Logf("%s lost %d routes for %.0f router-prefix-seconds, each for at most %.2f s", s.name, loss.withdrawalCount, loss.total.Seconds(), loss.longest.Seconds())
+			if reportViolations(t, tallies); !t.Failed() && s.name == corruptedSeamName {
+				checkSeamCorruptions(t, l.copyRecord())
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for name, result := range tallies {
+				if totals[name] != nil {
+					result.checkedCount += totals[name].checkedCount
+				}
+				totals[name] = result
+			}
+		})
+	}
+}

@@ -1,0 +1,132 @@
+//go:build blackbox
+
+package blackbox
+
+import "regexp"
+
+var cacheTablePattern = regexp.MustCompile(`\[\[cache]]\naddress = '[^']+'\n`)
+
+// rollPastView gives each router a key that is in no view from before the call.
+func (l *seamLab) rollPastView(routerNames ...string) {
+	for _, name := range routerNames {
+		l.requireCommand("rollover start %s", name)
+	}
+	for _, name := range routerNames {
+		l.requireRollover(name, "")
+	}
+}
+
+// fallbackSeams check P2 at and behind routers that cannot get a key.
+var fallbackSeams = []seam{
+	{name: "cut_off_chain_heals_from_the_far_end", initFlags: "--push=false", run: func(l *seamLab) {
+		healB, healC := l.cutOffRouters("b"), l.cutOffRouters("c")
+		l.rollPastView("a", "d")
+		l.expectAlarm("unsigned_fallback")
+		l.probeReachability("a")
+		healC()
+		l.sleepCycles(1)
+		l.probeReachability("d")
+		l.cutOffRouters("c")
+		healB()
+		l.probeReachability("a")
+	}},
+	{name: "both_ends_restart_during_fallback", run: func(l *seamLab) {
+		l.cutOffRouters("b")
+		l.rollPastView("a")
+		for _, id := range []string{"router:a", "router:b", "router:c"} {
+			l.crashNodes(id)()
+			l.sleepCycles(2)
+			l.probeReachability("a")
+		}
+	}},
+	{name: "neighbours_restart_without_a_view", run: func(l *seamLab) {
+		l.cutOffRouters("a", "b", "c")
+		for _, id := range []string{"router:a", "router:b", "router:c"} {
+			l.crashNodes(id)()
+			l.sleepCycles(1.5)
+		}
+		l.probeReachability("d")
+	}},
+	{name: "standard_rtr_cache_is_cut_off", run: func(l *seamLab) {
+		index, original := l.findNodeIndex("cache:64501"), string(l.readFile("nodes/router-b/config.toml"))
+		l.writeFile("nodes/router-b/config.toml", cacheTablePattern.ReplaceAllString(original, "")+
+			"\n[[cache]]\ntransport = 'tcp'\naddress = '"+l.getStandardRTRAddress(index)+"'\n")
+		l.writeFile("nodes/ca-64501/config.toml", string(l.readFile("nodes/ca-64501/config.toml"))+"standard_rtr = true\n")
+		l.requireCommand("config reload ca ca-64501")
+		l.crashNodes("router:b")()
+		l.sleepCycles(1)
+		heal := l.startFaults("partition --scope repository --isolated %s", "cache:64501")
+		l.rollPastView("a", "b")
+		l.probeReachability("a")
+		heal()
+		l.sleepCycles(3)
+		l.writeFile("nodes/router-b/config.toml", original) // "lab status" needs every view's position.
+		l.requireCommand("config reload router b")
+	}},
+	{name: "cut_off_routers_roll_their_own_keys", initFlags: "--standby-cas", run: func(l *seamLab) {
+		healA := l.cutOffRouters("a")
+		l.cutOffRouters("b")
+		l.rollPastView("a", "b")
+		l.crashNodes("ca:64501")
+		l.probeReachability("a")
+		healA()
+		l.requireRollover("b", "")
+		l.probeReachability("a")
+	}},
+	{name: "emergencies_around_cut_off_router", run: func(l *seamLab) {
+		l.cutOffRouters("b")
+		l.requireEmergency("a", "--all-keys")
+		l.probeReachability("a")
+		release := l.quarantineRouter("b")
+		l.probeReachability("d")
+		release()
+		l.probeReachability("d")
+	}},
+	{name: "cut_off_reflector_outlives_the_other", initFlags: "--route-reflectors", run: func(l *seamLab) {
+		l.cutOffRouters("b2")
+		l.rollPastView("a")
+		l.requireCommand("rollover start a")
+		restart := l.crashNodes("router:b")
+		restart()
+		l.requireRollover("b3", "")
+		l.probeReachability("a")
+		l.requireCommand("rollover start a")
+		l.crashNodes("router:b2")
+		l.requireRollover("a", "")
+	}},
+	{name: "paused_router_wakes_stale_during_drain", initFlags: "--hold-time 60s", run: func(l *seamLab) {
+		resume := l.startFaults("pause --node %s", "router:c")
+		l.requireCommand("rollover start a")
+		l.requireCommand("rollover start b")
+		l.requireCommand("rollover start a")
+		l.sleepCycles(4)
+		l.cutOffRouters("c")
+		resume()
+		l.probeReachability("a")
+	}},
+	{name: "old_router_disk_while_ca_is_down", run: func(l *seamLab) {
+		l.copyFiles("nodes/router-a/data", "old-disk")
+		l.rollPastView("a")
+		restartCA := l.crashNodes("ca:64500")
+		l.cutOffRouters("b")
+		restart := l.crashNodes("router:a")
+		l.copyFiles("old-disk", "nodes/router-a/data")
+		restart()
+		l.sleepCycles(2)
+		l.probeReachability("a")
+		l.removeFiles("nodes/ca-64500/data")
+		restartCA()
+		l.sleepCycles(4)
+		l.probeReachability("a")
+	}},
+	{name: "sessions_restart_during_concurrent_resigns", run: func(l *seamLab) {
+		for _, id := range []string{"router:b", "router:c", "router:a"} {
+			for _, r := range l.Topology.listSigners() {
+				l.requireCommand("rollover start %s", r.Name)
+			}
+			l.crashNodes(id)()
+			l.requireRollover("a", "")
+			l.probeReachability("a")
+		}
+	}},
+}
