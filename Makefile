@@ -1,10 +1,13 @@
 GOLANGCI_LINT_VERSION := v2.16.0
 GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 FUZZ_TIME ?= 10s
+# The commit of release v0.1.0.
+PREVIOUS_RELEASE := 4906545
+PREVIOUS_BINARY := .tools/$(PREVIOUS_RELEASE)/pathseal
 
 export CGO_ENABLED := 0
 
-.PHONY: build test blackbox mutants interop race lint check-generated cross fuzz dist clean
+.PHONY: build test blackbox mutants interop upgrade race lint check-generated cross fuzz dist clean
 
 build: ## Build bin/pathseal
 	go build -trimpath -o bin/pathseal ./cmd/pathseal
@@ -25,6 +28,15 @@ mutants: ## Check that the audit fails on builds with known bugs (about 3 minute
 interop: build ## Test against BIRD, FRR, rpki-client and others (needs Debian 12)
 	interop/unpack-tools.sh
 	go test -tags interop -count 1 -timeout 30m -v ./interop
+
+upgrade: export PATHSEAL_PREVIOUS_BINARY := $(CURDIR)/$(PREVIOUS_BINARY)
+upgrade: build $(PREVIOUS_BINARY) ## Upgrade running nodes from the previous release (needs the git history and Debian 12)
+	interop/unpack-tools.sh
+	go test -tags interop -count 1 -timeout 30m -v -run 'RollingUpgrade|TwoReleases' ./scenarios/upgrade ./internal/repo ./interop
+
+$(PREVIOUS_BINARY):
+	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $(PREVIOUS_RELEASE) | tar -x -C "$$source" && \
+		go build -C "$$source" -trimpath -o "$(CURDIR)/$@" ./cmd/pathseal
 
 race: ## Run the short tests under the race detector (needs a C compiler)
 	CGO_ENABLED=1 go test -race -short -timeout 60m ./...

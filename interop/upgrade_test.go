@@ -3,22 +3,19 @@
 package interop
 
 import (
-	"os"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
 // TestRollingUpgradeNeitherLeaksNorLosesARoute upgrades the two routers of one AS in turn. Each has
 // a provider and a customer, and on its upgrade gets local preferences that v0.1.0 would misread.
 func TestRollingUpgradeNeitherLeaksNorLosesARoute(t *testing.T) {
-	previousBinary := os.Getenv("PATHSEAL_PREVIOUS_BINARY")
-	if previousBinary == "" {
-		t.Skip("PATHSEAL_PREVIOUS_BINARY must name the v0.1.0 executable")
-	}
+	previousBinary := testutil.GetPreviousBinary(t)
 	t.Parallel()
 	w := newWorkspace(t)
 	routers := []*host{w.addHost("first"), w.addHost("second")}

@@ -19,9 +19,6 @@ import (
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
-// previousBinaryVariable names the executable of release v0.1.0.
-const previousBinaryVariable = "PATHSEAL_PREVIOUS_BINARY"
-
 func TestDataDirectoryOfTheFirstReleaseOpensWhole(t *testing.T) {
 	archive, settings := testutil.Must(zip.OpenReader("testdata/replica-v0.1.0.zip")), &Config{}
 	settings.DataDirectory = config.Path(t.TempDir())
@@ -54,10 +51,7 @@ func TestNewFormatWaitsForEveryRunningReplica(t *testing.T) {
 }
 
 func TestReplicasOfTwoReleasesServeTheSameBytes(t *testing.T) {
-	previousBinary := os.Getenv(previousBinaryVariable)
-	if previousBinary == "" {
-		t.Skipf("%s is not set", previousBinaryVariable)
-	}
+	previousBinary := testutil.GetPreviousBinary(t)
 	c := newCluster(t, testCycle)
 	c.initRepository(allReplicas...)
 	for _, replica := range c.replicas {

@@ -71,8 +71,13 @@ type Result struct {
 // RunCommand runs pathseal with arguments.
 func RunCommand(t testing.TB, arguments ...string) Result {
 	t.Helper()
+	return runBinary(t, GetBinary(t), arguments...)
+}
+
+func runBinary(t testing.TB, binary string, arguments ...string) Result {
+	t.Helper()
 	var stdout, stderr bytes.Buffer
-	command := exec.Command(GetBinary(t), arguments...)
+	command := exec.Command(binary, arguments...)
 	command.Stdout, command.Stderr = &stdout, &stderr
 	if err := command.Run(); command.ProcessState == nil {
 		t.Fatal(err)
@@ -98,6 +103,12 @@ func RunJSON(t testing.TB, output any, arguments ...string) {
 // InitLab runs "lab init" with initArguments in a new directory, which is kept if the test fails.
 func InitLab(t testing.TB, initArguments ...string) *inventory.Inventory {
 	t.Helper()
+	return InitLabWithBinary(t, GetBinary(t), initArguments...)
+}
+
+// InitLabWithBinary is InitLab with another executable for "lab init".
+func InitLabWithBinary(t testing.TB, binary string, initArguments ...string) *inventory.Inventory {
+	t.Helper()
 	directory, err := os.MkdirTemp("", "pathseal-lab-")
 	if err != nil {
 		t.Fatal(err)
@@ -110,7 +121,9 @@ func InitLab(t testing.TB, initArguments ...string) *inventory.Inventory {
 			t.Error(err)
 		}
 	})
-	RunJSON(t, nil, append([]string{"lab", "init", directory}, initArguments...)...)
+	if result := runBinary(t, binary, append([]string{"lab", "init", directory}, initArguments...)...); result.ExitCode != 0 {
+		t.Fatalf("lab init %q: exit code %d\n%s", initArguments, result.ExitCode, result.Stderr)
+	}
 	m, err := inventory.Load(directory)
 	if err != nil {
 		t.Fatal(err)
