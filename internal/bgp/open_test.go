@@ -91,8 +91,10 @@ func FuzzSplitMessage(f *testing.F) {
 			extension := parseExtension(message.Body)
 			require.Equal(t, extension, parseExtension(AppendExtension(nil, extension.Subtype, extension.Body)[HeaderLength:]))
 		}
-		if message.Type == TypeNotification && length <= MaxMessageLength {
-			if notification := parseNotification(message.Body); notification.Error() == "" || !bytes.Equal(notification.appendMessage(nil), stream[:length]) {
+		if message.Type == TypeNotification {
+			// The encoder truncates the data of an extended message.
+			expected := AppendMessage(nil, TypeNotification, message.Body[:min(len(message.Body), maxBodyLength)])
+			if notification := parseNotification(message.Body); notification.Error() == "" || !bytes.Equal(notification.appendMessage(nil), expected) {
 				t.Fatalf("%v does not encode to its input", notification)
 			}
 		}

@@ -325,6 +325,7 @@ func FuzzParseUpdate(f *testing.F) {
 					actual.Attributes.ASPath = expected.Attributes.ASPath
 				}
 				if Family(family) == IPv4 { // The IPv6 next hop is not sent with IPv4 prefixes.
+					require.Zero(t, actual.Attributes.LinkLocalNextHop)
 					actual.Attributes.LinkLocalNextHop = expected.Attributes.LinkLocalNextHop
 				}
 				if !reflect.DeepEqual(actual.Attributes, expected.Attributes) || !slices.Equal(actual.Announced[family], prefixes[:1]) {
