@@ -86,15 +86,31 @@ func TestCertificateCRLAndManifestChangeTogether(t *testing.T) {
 }
 
 func TestNothingExpiresWhileARolloverWaits(t *testing.T) {
+	t.Parallel()
+	// The stage and purge gates open after two cycles, which is before the alarm.
+	t.Run("in every phase", func(t *testing.T) { holdPhasesOverManifestLifetimes(t, 30*time.Second, gatedPhases) })
+	t.Run("until the alarms", func(t *testing.T) {
+		f := holdPhasesOverManifestLifetimes(t, testCycle, []string{api.PhaseSwitch, api.PhaseDrain})
+		f.waitForAlarm(alarmGateHeld)
+		f.replica.stopDaemon()
+		raisedAt := f.waitForAlarm(alarmManifestExpiring).Since
+		if expiresAt := f.readMemberPoint().Manifest.Validity.NotAfter; !raisedAt.Before(expiresAt) {
+			t.Errorf("the alarm was raised at %s, after the expiry at %s", raisedAt, expiresAt)
+		}
+		f.waitUntil("the keys have expired", func() bool { return len(f.fabric.validateMirror().RouterKeys) == 0 })
+	})
+}
+
+func holdPhasesOverManifestLifetimes(t *testing.T, cycle time.Duration, phases []string) *fixture {
 	const lifetime = 7 * time.Second
-	// The other gates open after two cycles.
-	phases := []string{api.PhaseSwitch, api.PhaseDrain}
-	f := startFixture(t, len(phases), func(settings *Config) { settings.ManifestLifetime = config.Duration(lifetime) })
+	f := startFixture(t, len(phases), func(settings *Config) {
+		settings.Cycle, settings.ManifestLifetime = config.Duration(cycle), config.Duration(lifetime)
+	})
 	// Later phases are blocked first, so that each router reaches its own.
 	phasesByID := map[string]string{}
 	for index, phase := range slices.Backward(phases) {
 		f.fabric.blockPhases(phases[index:]...)
-		request := api.RolloverRequest{Router: f.memberSettings.Routers[index].Name}
+		request := api.RolloverRequest{Router: f.memberSettings.Routers[index].Name, AllKeys: phase == api.PhaseStage}
 		phasesByID[f.runRollover(request, phase).ID] = phase
 	}
 	signingSKI := f.fabric.getStatus("r1").SigningSKI
@@ -106,13 +122,7 @@ func TestNothingExpiresWhileARolloverWaits(t *testing.T) {
 	for id, phase := range phasesByID {
 		f.waitForPhase(id, phase)
 	}
-	f.waitForAlarm(alarmGateHeld)
-	f.replica.stopDaemon()
-	raisedAt := f.waitForAlarm(alarmManifestExpiring).Since
-	if expiresAt := f.readMemberPoint().Manifest.Validity.NotAfter; !raisedAt.Before(expiresAt) {
-		t.Errorf("the alarm was raised at %s, after the expiry at %s", raisedAt, expiresAt)
-	}
-	f.waitUntil("the keys have expired", func() bool { return len(f.fabric.validateMirror().RouterKeys) == 0 })
+	return f
 }
 
 func TestRecoveryFromEachDiskInEachPhase(t *testing.T) {
@@ -155,7 +165,7 @@ func TestNewEpochIsRepublished(t *testing.T) {
 	f.waitUntilIdle()
 	f.checkPointSucceeds(before)
 	require.False(t, f.fabric.hasKey(started.OldSKI), "the new epoch holds the revoked key")
-	f.waitUntil("the new epoch has the ROA, which is published separately", func() bool { return len(f.fabric.validateMirror().ROAs) == 1 })
+	require.Len(t, f.fabric.validateMirror().ROAs, 1)
 }
 
 func TestCompressedMonthLeavesNoKeyOverdue(t *testing.T) {

@@ -239,6 +239,9 @@ func (s *simulation) callRouter(process *simulatedCA) {
 			return nil
 		}
 		status.Lease = process.lease
+		if process.lease.Compare(s.highestOwnerLease) > 0 {
+			s.highestOwnerLease = process.lease
+		}
 		for _, stopped := range stoppedSKIs {
 			if !slices.Contains(status.StoppedSKIs, stopped) {
 				status.StoppedSKIs = append(slices.Clone(status.StoppedSKIs), stopped)

@@ -38,10 +38,10 @@ type simulatedRouter struct {
 	inputs, outputs []*simulatedLink
 	probes          []api.Probe
 	// seenCounts counts the updates received per key; seenAtZero holds that count at each wave's first zero answer.
-	seenCounts              map[model.SKI]int
-	seenAtZero              map[uint64]int
-	incarnation, sequence   uint64
-	cutOffUntil, viewReadAt time.Time
+	seenCounts            map[model.SKI]int
+	seenAtZero            map[uint64]int
+	incarnation, sequence uint64
+	cutOffUntil           time.Time
 }
 
 func (s *simulation) createFabric() {
@@ -74,9 +74,8 @@ func (s *simulation) resetAggregator() {
 }
 
 func (s *simulation) fetchView(router *simulatedRouter) {
-	if view, readAt := s.repository, s.now; !s.now.Before(router.cutOffUntil) {
+	if view := s.repository; !s.now.Before(router.cutOffUntil) {
 		s.sendMessage(func() {
-			router.viewReadAt = clock.SelectLater(router.viewReadAt, readAt)
 			if view.position.Compare(router.view.position) > 0 {
 				router.view = view
 				s.updateSigningKey()

@@ -1,6 +1,7 @@
 package rollover
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -71,11 +72,13 @@ func (s *simulation) checkRecord(record *State) {
 func (s *simulation) checkPublication(key *Key) {
 	s.checkInvariant(!s.repository.revoked[key.Serial], "a revoked key was published again")
 	s.checkInvariant(key.Certificate != nil, "a key without a certificate was published")
+	s.publicationTimes[key.SKI] = cmp.Or(s.publicationTimes[key.SKI], s.now)
 	issuedAt := key.ExpiresAt.Add(-CertificateLifetime)
 	s.checkInvariant(s.quarantinedAt.IsZero() || !issuedAt.After(s.quarantinedAt), "a key was issued and published during a quarantine")
 }
 
-// checkSwitch checks the stage gate: outside emergencies, every fresh view holds a key before its delivery.
+// checkSwitch checks the stage gate: outside emergencies, every view holds a key before its delivery,
+// unless the key was published two cycles ago, so that any view without it is stale.
 func (s *simulation) checkSwitch(machine *Machine) {
 	r := machine.findRolloverInPhase(api.PhaseSwitch)
 	if r == nil || s.switchedSKIs[r.NewSKI] {
@@ -86,17 +89,17 @@ func (s *simulation) checkSwitch(machine *Machine) {
 		return
 	}
 	s.counts[countSwitches]++
+	hasTimedOut := s.now.Sub(s.publicationTimes[r.NewSKI]) >= 2*testCycle
 	for _, router := range s.routers {
-		isStale := s.now.Sub(router.viewReadAt) >= 2*testCycle
 		// A successor may have revoked the key of a superseded process.
-		s.checkInvariant(router.view.hasKey(r.NewSKI) || isStale || !s.repository.hasKey(r.NewSKI), "switch to a key that a fresh view lacks")
+		s.checkInvariant(router.view.hasKey(r.NewSKI) || hasTimedOut || !s.repository.hasKey(r.NewSKI), "switch to a key that a view lacks")
 	}
 }
 
 // checkDelivery checks the recovery rule: a key that a router has held and replaced is never activated again.
 func (s *simulation) checkDelivery(process *simulatedCA, ski model.SKI) {
-	if process != s.holder && s.routerFaults {
-		return // A router that has lost its disk cannot recognise a superseded process.
+	if process.lease.Compare(s.highestOwnerLease) < 0 {
+		return // The router has lost the newer lease with its disk, so it cannot recognise a superseded process.
 	}
 	if index := slices.Index(s.deliveredSKIs, ski); index < 0 {
 		s.deliveredSKIs = append(s.deliveredSKIs, ski)
@@ -110,7 +113,7 @@ func (s *simulation) checkEvent(process *simulatedCA, event api.KeyEvent) {
 	switch {
 	case event.Type == api.EventGateOverridden:
 		s.checkInvariant(false, "a gate was overridden")
-	case event.Type == api.EventRevocationRequested && !event.Emergency && !s.routerFaults && process == s.holder:
+	case event.Type == api.EventRevocationRequested && !event.Emergency && !s.routerFaults:
 		s.counts[countRevocations]++
 		for _, router := range s.routers {
 			s.checkInvariant(s.countDependentRoutes(router, event.SKI) == 0, "revocation of a key that a route depends on")

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"pathseal.example/pathseal/internal/model"
@@ -69,6 +70,21 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
+// A crashed process's publication is committed after the first read-back of a successor that has
+// nothing to publish. The test commits it without the lease, which would otherwise refuse it.
+func TestSimulationWithLatePublication(t *testing.T) {
+	s := newSimulation(1074517)
+	s.runUntilConverged()
+	crashed, base, disk := s.holder, s.repository, s.copyDisk(s.holder.host)
+	s.submitRequest(crashed, api.RolloverRequest{Emergency: true, AllKeys: true})
+	s.startCA(crashed.host, disk)
+	s.runUntilConverged()
+	require.True(t, s.commitPublication(base, crashed.machine.Keys))
+	require.False(t, s.isConverged())
+	s.runUntilConverged()
+	require.Empty(t, s.violation)
+}
+
 type scheduledAction struct {
 	time time.Time
 	run  func()
@@ -93,6 +109,7 @@ type simulation struct {
 	ownerStatus           api.SigningKeyStatus
 	ownerBackup           api.SigningKeyStatus
 	ownerUnreachableUntil time.Time
+	highestOwnerLease     api.LeaseID
 	hosts                 [2]simulatedHost
 	// The repository has granted lease to holder, and stores record.
 	lease          api.LeaseID
@@ -101,10 +118,11 @@ type simulation struct {
 	record         *State
 	roaFaultUntil  time.Time
 
-	deliveredSKIs   []model.SKI
-	switchedSKIs    map[model.SKI]bool
-	activationTimes map[model.SKI]time.Time
-	emergencies     map[string]*simulatedEmergency
+	deliveredSKIs    []model.SKI
+	switchedSKIs     map[model.SKI]bool
+	publicationTimes map[model.SKI]time.Time
+	activationTimes  map[model.SKI]time.Time
+	emergencies      map[string]*simulatedEmergency
 	// quarantinedAt is when a quarantine was acknowledged, or zero if a later request may lift it.
 	quarantinedAt, liftRequestedAt time.Time
 
@@ -112,11 +130,12 @@ type simulation struct {
 	counts    [counterCount]int64
 }
 
-func runSchedule(seed uint64) *simulation {
+func newSimulation(seed uint64) *simulation {
 	s := &simulation{
 		random: rand.New(rand.NewPCG(seed, 0)), now: testStart,
 		repository:   &simulatedView{position: model.Position{Epoch: 1, Serial: 1}, revoked: map[string]bool{}},
 		switchedSKIs: map[model.SKI]bool{}, activationTimes: map[model.SKI]time.Time{}, emergencies: map[string]*simulatedEmergency{},
+		publicationTimes: map[model.SKI]time.Time{},
 	}
 	s.maxMessageDelay, s.maxUpdateDelay = s.drawDuration(testCycle/5), s.drawDuration(3*testCycle)
 	s.lossProbability, s.routerFaults = s.random.Float64()/10, s.random.IntN(4) == 0
@@ -125,6 +144,11 @@ func runSchedule(seed uint64) *simulation {
 		s.startCA(&s.hosts[index], simulatedDisk{})
 		s.repeatAction(testCycle/10, func() { s.pollCA(&s.hosts[index]) })
 	}
+	return s
+}
+
+func runSchedule(seed uint64) *simulation {
+	s := newSimulation(seed)
 	for range 2 + s.random.IntN(8) {
 		s.scheduleAction(s.drawDuration(faultPeriod), s.requestRollover)
 	}
@@ -132,6 +156,11 @@ func runSchedule(seed uint64) *simulation {
 		s.scheduleAction(s.drawDuration(faultPeriod), s.injectFault)
 	}
 	s.runUntil(testStart.Add(faultPeriod))
+	s.runUntilConverged()
+	return s
+}
+
+func (s *simulation) runUntilConverged() {
 	s.lossProbability = 0
 	for s.violation == "" && !s.isConverged() {
 		if s.now.Sub(testStart) >= faultPeriod+recoveryPeriod {
@@ -140,7 +169,6 @@ func runSchedule(seed uint64) *simulation {
 		s.runUntil(s.now.Add(testCycle))
 	}
 	s.checkFinalState()
-	return s
 }
 
 func (s *simulation) generateID() uint64 {
