@@ -111,7 +111,8 @@ func (h *History) checkEmergencyDeadlines(findings *Findings, r *rollover, perio
 	}{{"revoked", revokedAt, emergencyRevocationCycles}, {"finished", period.End, emergencyTotalCycles}} {
 		findings.Counts[P4].Checked++
 		limit := time.Duration(step.cycleCount * float64(h.cycle))
-		if elapsed := step.end.Sub(h.findCARecovery(r.asn, period.Start, step.end)); elapsed > limit+2*h.processingTime {
+		allowed := limit + 2*h.processingTime
+		if elapsed := step.end.Sub(h.findCARecovery(r.asn, period.Start, step.end, allowed)); elapsed > allowed {
 			findings.addViolation(Violation{Promise: P4, Router: r.Router, Time: step.end},
 				"emergency %s had not %s after %s with a running CA and a repository quorum; the deadline is %s", r.ID, step.name, elapsed.Round(time.Millisecond), limit)
 		}
@@ -120,18 +121,34 @@ func (h *History) checkEmergencyDeadlines(findings *Findings, r *rollover, perio
 
 // findCARecovery returns start, or a cycle after the last fault until end that involved a replica or
 // a CA of network asn. That cycle covers an election, the expiry of a lease and a retry.
-func (h *History) findCARecovery(asn uint32, start, end time.Time) time.Time {
+// Of a fault that leaves a quorum only the start and end count, and only before allowed has elapsed.
+func (h *History) findCARecovery(asn uint32, start, end time.Time, allowed time.Duration) time.Time {
+	var electionTimes []time.Time
 	for _, f := range h.faults {
-		if !f.Start.After(end) && f.Scope != scopeCacheRouter && slices.ContainsFunc(f.Nodes, func(id string) bool {
+		if f.Start.After(end) || f.Scope == scopeCacheRouter || !slices.ContainsFunc(f.Nodes, func(id string) bool {
 			node := h.inventory.FindNode(id)
 			return node != nil && (node.Role == identity.RoleRepo || node.Role == identity.RoleCA && node.ASN == asn)
 		}) {
+			continue
+		}
+		// A quorum that was lost just before f may need every replica to return.
+		if slices.ContainsFunc(h.cas[asn], func(ca *inventory.Node) bool {
+			return !h.ReachedQuorum(ca.ID, f.Start.Add(-h.cycle), clock.SelectEarlier(f.End, end))
+		}) {
 			start = clock.SelectLater(start, f.End.Add(h.cycle))
+		} else {
+			electionTimes = append(electionTimes, f.Start, f.End)
 		}
 	}
 	for _, period := range h.labDown {
 		if !period.Start.After(end) {
 			start = clock.SelectLater(start, period.End)
+		}
+	}
+	slices.SortFunc(electionTimes, time.Time.Compare)
+	for _, electionTime := range electionTimes {
+		if electionTime.Sub(start) <= allowed {
+			start = clock.SelectLater(start, electionTime.Add(h.cycle))
 		}
 	}
 	return start

@@ -6,6 +6,7 @@ import (
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 func (l *testLab) finishRollover(second int) *api.Rollover {
@@ -47,6 +48,11 @@ func TestFinishedRolloverRevokedItsKeys(t *testing.T) {
 }
 
 func TestEmergencyMeetsItsDeadlines(t *testing.T) {
+	stopReplicas := func(l *testLab, count int) {
+		for _, replica := range l.inventory.ListNodes(identity.RoleRepo)[:count] {
+			l.addFault(105, 400, inventory.FaultRecord{ID: replica.ID, Type: faultCrash, Nodes: []string{replica.ID}})
+		}
+	}
 	runLogCases(t, []logCase{
 		{"on time", "", func(l *testLab) { l.finishEmergency(160, 360) }},
 		{"late revocation", "P4: had not revoked", func(l *testLab) { l.finishEmergency(163, 170) }},
@@ -55,6 +61,9 @@ func TestEmergencyMeetsItsDeadlines(t *testing.T) {
 			l.addKeyEvent(100, api.EventRolloverStarted, l.ownKey).Rollover = &api.Rollover{ID: "b", Router: "r3", Emergency: true, StartedAt: makeTime(100)}
 		}},
 		{"CA cut off", "", func(l *testLab) { l.addPartition(90, 400, scopeRepository, "ca:2"); l.finishEmergency(450, 460) }},
+		{"election after a replica stops", "", func(l *testLab) { stopReplicas(l, 1); l.finishEmergency(250, 260) }},
+		{"a minority of replicas stopped", "P4: had not revoked", func(l *testLab) { stopReplicas(l, 1); l.finishEmergency(450, 460) }},
+		{"a majority of replicas stopped", "", func(l *testLab) { stopReplicas(l, 2); l.finishEmergency(450, 460) }},
 		{"another member's router stopped", "P4: had not revoked", func(l *testLab) { l.crashRouter("r1", false); l.finishEmergency(170, 180) }},
 	})
 }
