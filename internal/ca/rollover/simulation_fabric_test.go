@@ -181,6 +181,9 @@ func (s *simulation) commitPublication(base *simulatedView, keys []*Key) bool {
 	for _, key := range keys {
 		if key.State == api.KeyRevoked {
 			view.revoked[key.Serial] = true
+			if base.hasKey(key.SKI) && !key.RevokedBy.Emergency && !s.routerFaults {
+				s.checkDrained(key.SKI)
+			}
 		} else {
 			s.checkPublication(key)
 			view.published = append(view.published, extractPublicMaterial(key))

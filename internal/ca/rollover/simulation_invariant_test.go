@@ -108,16 +108,22 @@ func (s *simulation) checkDelivery(process *simulatedCA, ski model.SKI) {
 	}
 }
 
+// checkDrained checks a scheduled revocation when the lease holder decides on it, and when any process
+// publishes it. A superseded process can decide wrongly, and must not publish that after a later takeover.
+func (s *simulation) checkDrained(ski model.SKI) {
+	for _, router := range s.routers {
+		s.checkInvariant(s.countDependentRoutes(router, ski) == 0, "revocation of a key that a route depends on")
+	}
+}
+
 // checkEvent checks the drain gate and the result of emergencies.
 func (s *simulation) checkEvent(process *simulatedCA, event api.KeyEvent) {
 	switch {
 	case event.Type == api.EventGateOverridden:
 		s.checkInvariant(false, "a gate was overridden")
-	case event.Type == api.EventRevocationRequested && !event.Emergency && !s.routerFaults:
+	case event.Type == api.EventRevocationRequested && !event.Emergency && !s.routerFaults && process == s.holder:
 		s.counts[countRevocations]++
-		for _, router := range s.routers {
-			s.checkInvariant(s.countDependentRoutes(router, event.SKI) == 0, "revocation of a key that a route depends on")
-		}
+		s.checkDrained(event.SKI)
 	case event.Type == api.EventRolloverFinished && event.Rollover.Phase == api.PhaseDone && s.emergencies[event.Rollover.ID] != nil:
 		isPublished := slices.ContainsFunc(s.emergencies[event.Rollover.ID].compromisedSKIs, s.repository.hasKey)
 		s.checkInvariant(!isPublished, "an emergency finished and left an earlier key published")
