@@ -1,7 +1,7 @@
 // Package drain owns a router's answers to the probes of drain gates.
 //
 // A router answers zero only when no usable route depends on the key, it has processed the input
-// that it had received, and every peer that was sent the key has consumed that output. The answer
+// that it had received, and every peer that was sent the key has consumed the re-signs. The answer
 // is local to the router's sessions, so it holds for any topology, route reflectors included.
 package drain
 
@@ -24,6 +24,8 @@ type Usage struct {
 	RouteCount int
 	// StoreCount rises whenever a usable route with the key is stored.
 	StoreCount uint64
+	// HasQueuedResigns means that a peer may still have routes with the key whose replacements are not dequeued.
+	HasQueuedResigns bool
 }
 
 // Router is the part of a router that a Tracker observes.
@@ -109,6 +111,10 @@ func (t *Tracker) answerProbe(ctx context.Context, probe api.Probe, usage Usage)
 	}
 	if state.zeroRound == 0 || state.storeCount != usage.StoreCount {
 		state.zeroRound, state.storeCount, state.isFlushed = t.barriers.round, usage.StoreCount, false
+	}
+	if usage.HasQueuedResigns && !state.isFlushed {
+		state.zeroRound = 0 // The barriers must start after the dequeue.
+		return answer, false
 	}
 	state.isFlushed = state.isFlushed || t.barriers.checkPassed(ctx, probe.Key, state.zeroRound)
 	if !state.isFlushed {

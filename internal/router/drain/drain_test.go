@@ -41,7 +41,7 @@ func (r *fakeRouter) WaitOutputConsumed(context.Context) error {
 
 func TestAnswersFollowBarriersAndLateArrivals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		router := &fakeRouter{usages: map[model.KeyID]Usage{otherKey: {3, 3}}, consumed: make(chan struct{})}
+		router := &fakeRouter{usages: map[model.KeyID]Usage{otherKey: {RouteCount: 3, StoreCount: 3}}, consumed: make(chan struct{})}
 		tracker := NewTracker(router, model.Cycle(time.Minute), make(chan struct{}, 1))
 		answerProbes := func(probes ...api.Probe) []api.ProbeAnswer {
 			tracker.AnswerProbes(t.Context(), probes, time.Now())
@@ -50,12 +50,12 @@ func TestAnswersFollowBarriersAndLateArrivals(t *testing.T) {
 		}
 		probes := []api.Probe{{Key: sentKey, Wave: 1}, {Key: otherKey, Wave: 1}}
 		assert.Equal(t, []api.ProbeAnswer{{Key: otherKey, Wave: 1, RouteCount: 3}}, answerProbes(probes...))
-		router.usages[otherKey] = Usage{0, 3}
+		router.usages[otherKey] = Usage{RouteCount: 0, StoreCount: 3}
 		assert.Equal(t, []api.ProbeAnswer{{Key: otherKey, Wave: 1}}, answerProbes(probes...), "the stalled peer was never sent this key")
 		close(router.consumed)
 		assert.Len(t, answerProbes(probes...), 2)
 
-		router.usages[otherKey] = Usage{0, 4}
+		router.usages[otherKey] = Usage{RouteCount: 0, StoreCount: 4}
 		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 2, Quiescent: true}, {Key: otherKey, Wave: 2}},
 			answerProbes(api.Probe{Key: sentKey, Wave: 2, PreviousWave: 1}, api.Probe{Key: otherKey, Wave: 2, PreviousWave: 1}))
 

@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
 )
@@ -42,6 +41,8 @@ type queues struct {
 	resignedOnce, resignedRepeatedly rib.Set
 	// postponed holds re-signs that have left resigns, but not its subsets, to wait for another rollover.
 	postponed rib.Set
+	// awaitedQueues are those of the sets above for which a drain gate waits.
+	awaitedQueues []*rib.Set
 	// sentUnsigned holds the advertised routes that the peer could take signed but did not get so.
 	sentUnsigned rib.Set
 	// firstTable is the subset of bulk that End-of-RIB must follow.
@@ -169,10 +170,7 @@ func (s *Sender) dequeue(tx *rib.ReadTx, queue *rib.Set) *batch {
 	for _, word := range blocked {
 		queue.AddWord(word.index, word.mask)
 	}
-	if len(s.retiredSKIs) > 0 && s.underRetiredKey.Len() == 0 {
-		s.retiredSKIs = nil
-		notify.Send(s.pipeline.options.KeyDrained)
-	}
+	s.signalDrainedQueues()
 	if len(b.write.words) == 0 {
 		defer pools.writes.Put(b.write)
 		b.free()

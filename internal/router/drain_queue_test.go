@@ -1,0 +1,29 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// A peer that sends no reports cannot hold the gate itself.
+func TestScheduledDrainWaitsForQueuedResigns(t *testing.T) {
+	const routeCount = 10
+	h, newKey := newHarness(t, time.Minute), newTestKey(t, upstreamASN)
+	upstream, signed, _ := h.startFabric()
+	h.publish(h.upstreamKey, h.key, newKey)
+	upstream.announce(0, routeCount, h.upstreamKey)
+	signed.waitForRoutes(routeCount, h.key)
+
+	// The emergency of an unrelated network keeps the re-signs in the queue.
+	id := h.upstreamKey.getID()
+	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1}, {Key: model.KeyID{ASN: legacyASN}, Wave: 2, Emergency: true}})
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1, RouteCount: routeCount}, h.getAnswer)
+	upstream.announce(0, routeCount, newKey)
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1}, h.getAnswer)
+	assert.Equal(t, 2*routeCount, readField(signed, &signed.updateCount))
+}
