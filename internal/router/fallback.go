@@ -116,22 +116,14 @@ func selectFallbackMethod(session *bgp.Session) fallback.Method {
 	}
 }
 
-// readKeyUsages returns the usage of ids and of every key of the peer's pending routes.
+// readKeyUsages returns the usage of ids and of the keys of the peer's pending routes. A peer can name
+// millions of those, so it reads only as many as a fallback can track, and as many again for known keys.
 func (p *peer) readKeyUsages(tx *rib.ReadTx, ids []model.KeyID) map[model.KeyID]fallback.KeyUsage {
 	source, usages := p.receiver.Source(), map[model.KeyID]fallback.KeyUsage{}
-	addUsage := func(id model.KeyID, usage rib.KeyUsage) {
-		if usage.RouteCount > 0 {
+	for _, id := range append(tx.ListPendingKeys(source, 2*fallback.MaxKeyCount), ids...) {
+		if usage := tx.GetSourceKeyUsage(source, id); usage.RouteCount > 0 {
 			usages[id] = fallback.KeyUsage{RouteCount: int(usage.RouteCount), UsableCount: int(usage.UsableCount), PendingCount: int(usage.PendingCount)}
 		}
-	}
-	if tx.GetCounts(source).States[model.RoutePending] > 0 {
-		for id, usage := range tx.ListSourceKeys(source) {
-			addUsage(id, usage)
-		}
-		return usages
-	}
-	for _, id := range ids {
-		addUsage(id, tx.GetSourceKeyUsage(source, id))
 	}
 	return usages
 }

@@ -62,6 +62,9 @@ func (t *Tx) countKeys(index Index, path PathID, state model.RouteState, delta i
 	for _, hop := range t.getRecord(path).getHops() {
 		sourceKey := &t.sourceKeys.getEntry(hop.getSourceKey()).value
 		sourceKey.addRoute(state, delta)
+		if state == model.RoutePending {
+			t.updatePendingKeys(hop.getSourceKey())
+		}
 		entry := t.keys.getEntry(sourceKey.key)
 		key := &entry.value
 		key.addRoute(state, delta)
@@ -107,15 +110,29 @@ func (t *ReadTx) GetSourceKeyUsage(source *Source, id model.KeyID) KeyUsage {
 	return KeyUsage{}
 }
 
-// ListSourceKeys returns the usage of every key on which a route of source depends.
-func (t *ReadTx) ListSourceKeys(source *Source) map[model.KeyID]KeyUsage {
-	usages := map[model.KeyID]KeyUsage{}
-	for entry := range t.sourceKeys.all() {
-		if entry.id.source == uint32(source.number) {
-			usages[entry.id.KeyID] = entry.value.KeyUsage
+// ListPendingKeys returns up to limit of the keys on which a pending route of source depends.
+func (t *ReadTx) ListPendingKeys(source *Source, limit int) (ids []model.KeyID) {
+	for offset := range source.pendingKeys {
+		if len(ids) == limit {
+			break
 		}
+		ids = append(ids, t.sourceKeys.getEntry(offset).id.KeyID)
 	}
-	return usages
+	return ids
+}
+
+func (t *Tx) updatePendingKeys(offset uint32) {
+	entry := t.sourceKeys.getEntry(offset)
+	switch source := t.sources[entry.id.source]; {
+	case entry.value.PendingCount == 0 && len(source.pendingKeys) == 1:
+		source.pendingKeys = nil // An emptied map would keep its memory.
+	case entry.value.PendingCount == 0:
+		delete(source.pendingKeys, offset)
+	case source.pendingKeys == nil:
+		source.pendingKeys = map[uint32]struct{}{offset: {}}
+	case entry.value.PendingCount == 1:
+		source.pendingKeys[offset] = struct{}{}
+	}
 }
 
 // ListKeysInUse returns the keys on which a usable route depends.
