@@ -3,13 +3,10 @@ package scenarios
 import (
 	"fmt"
 	"maps"
-	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -17,11 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
-	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
-	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
@@ -40,25 +35,12 @@ func (m publishingMember) replaceROAsUntil(isDone *atomic.Bool, firstOctet, payl
 	return setCount
 }
 
-// lowerConsumerPriority keeps caches and routers, which have hosts of their own in production, from taking
-// the CPU from CAs and replicas while they process each new set of ROAs.
-func lowerConsumerPriority(b *testing.B, lab *inventory.Inventory) {
-	for _, node := range slices.Concat(lab.ListNodes(identity.RoleCache), lab.ListNodes(identity.RoleRouter)) {
-		var health daemon.Health
-		require.NoError(b, lab.Get(b.Context(), node, daemon.HealthPath, &health))
-		for _, thread := range testutil.Must(os.ReadDir(fmt.Sprintf("/proc/%d/task", health.PID))) {
-			_ = syscall.Setpriority(syscall.PRIO_PROCESS, testutil.Must(strconv.Atoi(thread.Name())), 19) // The thread may have ended.
-		}
-	}
-}
-
 // BenchmarkRevocationUnderPublicationLoad measures the time from a quarantine, whose revocation is due at
 // once, to the repository's acknowledgement. One member holds 950,000 ROA payloads, a second keeps replacing
 // its whole quota, and the revoking member's own CA keeps replacing 200,000.
 func BenchmarkRevocationUnderPublicationLoad(b *testing.B) {
 	lab := labtest.Start(b, "--topology", "topology", "--cycle", "10m")
 	holder, flooder, revoker := newPublishingMember(b, lab, 64500), newPublishingMember(b, lab, 64501), newPublishingMember(b, lab, 64502)
-	lowerConsumerPriority(b, lab)
 	initialCount := holder.getCacheStatus().ROACount
 	for index, member := range []publishingMember{holder, flooder, revoker} {
 		member.addPrefix(fmt.Sprintf("%d.0.0.0/8", 11+index))
