@@ -51,6 +51,8 @@ type Config struct {
 	ROAFile config.Path    `toml:"roa_file,omitempty"`
 	ROAs    []ROAConfig    `toml:"roa,omitempty"`
 	Routers []RouterConfig `toml:"router,omitempty"`
+	// RemovedRouters is written by `ca decommission-router`.
+	RemovedRouters []RouterRemoval `toml:"removed_router,omitempty"`
 }
 
 // LoadConfig reads and validates a configuration file.

@@ -106,7 +106,10 @@ func (n *node) runStandby(ctx context.Context) error {
 	n.daemon.Mux.HandleFunc("/v1/", httpapi.AllowRead, func(writer http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteError(writer, httpapi.Errorf(http.StatusConflict, "%s", describeStandby()))
 	})
-	n.setReloadHook(func(*memberSettings) error { return nil })
+	n.setReloadHook(func(reloaded *memberSettings) error {
+		n.setRoster(reloaded.Routers)
+		return nil
+	})
 	n.wasStandby = true
 	return n.daemon.Run(ctx, n.compareWithActive, n.runLease, n.keyRollover.runSteps)
 }

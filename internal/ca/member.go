@@ -55,6 +55,8 @@ type member struct {
 // memberSettings is everything that a reload replaces. It is immutable.
 type memberSettings struct {
 	*Config
+	// reloadRemovals holds, by router name, when a reload of this process removed its table.
+	reloadRemovals map[string]time.Time
 }
 
 // managedRouter is an enrolled router, or a decommissioned one that still has keys.

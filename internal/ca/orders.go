@@ -31,6 +31,7 @@ func (m *member) issueOrders(now time.Time) {
 			router.link.orders.storeValue(order)
 		}
 	}
+	m.issueRosterOrder()
 	m.issueGateOrder(routers, now)
 	m.issuePublicationOrder(routers)
 }

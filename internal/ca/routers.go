@@ -23,7 +23,7 @@ func (m *member) reconcileMachines(now time.Time) {
 	for _, router := range m.routers {
 		router.machine.Policy, router.settings = common, RouterConfig{}
 	}
-	for _, settings := range m.loaded.Routers {
+	for _, settings := range m.listEnrolledRouters() {
 		router, exists := m.routers[settings.Name]
 		if !exists {
 			router = m.addRouter(settings.Name, m.takeOrphanState(settings.Name))
@@ -35,6 +35,9 @@ func (m *member) reconcileMachines(now time.Time) {
 		if !exists && m.recovered {
 			router.machine.Recover(rollover.ReadBack{}, now)
 		}
+	}
+	for _, router := range m.routers {
+		router.updateEnrolment(now)
 	}
 }
 

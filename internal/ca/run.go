@@ -118,20 +118,15 @@ func (n *node) openPublisher() error {
 		KeepsPublishedROAs:  n.wasStandby,
 		IsCertificateSerial: func(serial string) bool { return n.settings.TrustAnchor || extractSerialTag(serial) != "" },
 	})
-	n.setROAsAndRoster(files)
+	n.setRoster(files.Routers)
+	n.setROAs(files)
 	return err
 }
 
-func (n *node) setROAsAndRoster(files *loadedFiles) {
-	if files.TrustAnchor {
-		return
+func (n *node) setROAs(files *loadedFiles) {
+	if !files.TrustAnchor {
+		n.publisher.SetROAs(files.payloads)
 	}
-	var roster []api.EnrolledRouter
-	for _, router := range files.Routers {
-		roster = append(roster, api.EnrolledRouter{ASN: files.ASN, Name: router.Name, Reporting: router.IsReporting()})
-	}
-	n.publisher.SetRoster(roster)
-	n.publisher.SetROAs(files.payloads)
 }
 
 // getIssuer returns the CA's current key and certificate.
@@ -192,12 +187,13 @@ func (n *node) setReloadHook(apply func(*memberSettings) error) {
 		if err := files.checkResources(); err != nil {
 			return err
 		}
+		files.inheritRemovals(n.files.Load().memberSettings, time.Now())
 		if err := apply(files.memberSettings); err != nil {
 			return err
 		}
 		n.files.Store(files)
 		n.keys.setStored(files.issuer)
-		n.setROAsAndRoster(files)
+		n.setROAs(files)
 		return nil
 	})
 }

@@ -149,7 +149,11 @@ func (p *Publisher) GetDesired() *Desired { return p.desired.value.Load() }
 func (p *Publisher) SetRecord(record *Record) { p.record.storeValue(record) }
 
 // SetRoster replaces the enrolled routers.
-func (p *Publisher) SetRoster(routers []api.EnrolledRouter) { p.roster.storeValue(&routers) }
+func (p *Publisher) SetRoster(routers []api.EnrolledRouter) {
+	if previous := p.roster.value.Load(); previous == nil || !slices.Equal(*previous, routers) {
+		p.roster.storeValue(&routers)
+	}
+}
 
 // SetROAs replaces the ROA payloads, which must be sorted by SortPayloads. Until the first call,
 // published ROAs stay as they are.

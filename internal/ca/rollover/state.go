@@ -26,8 +26,19 @@ type State struct {
 	LastActivatedSKI model.SKI    `json:"last_activated_ski,omitzero"`
 	IsNew            bool         `json:"is_new,omitempty"`
 	Replacements     Replacements `json:"replacements,omitzero"`
+	// Enrolment belongs to the driver. It is zero for a decommissioned router.
+	Enrolment Enrolment `json:"enrolment,omitzero"`
 	// Revision is that of the latest record of this state.
 	Revision Revision `json:"revision,omitzero"`
+}
+
+// Enrolment is what a driver needs to manage a router that its configuration does not list.
+type Enrolment struct {
+	StartedAt   time.Time `json:"started_at"`
+	Address     string    `json:"address,omitempty"`
+	ASN         uint32    `json:"asn,omitempty"`
+	StandardRTR bool      `json:"standard_rtr,omitempty"`
+	External    bool      `json:"external,omitempty"`
 }
 
 // Material is a certified key. The machine erases PrivateKey once the key can no longer be delivered.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -96,6 +97,11 @@ func TestRouterEditsKeepOtherText(t *testing.T) {
 	require.NoError(t, errors.Join(os.WriteFile(path, []byte(caConfigText+routerText+roaText), 0o600),
 		EnrolRouter(path, added), EnrolRouter(path, added), DecommissionRouter(path, "r1")))
 	expected := caConfigText + roaText + "\n[[router]]\nname = 'r\"2'\naddress = '127.0.0.1:2'\n"
+	settings, err := ca.LoadConfig(path)
+	require.NoError(t, err)
+	removedAt := settings.RemovedRouters[0].Time
+	require.WithinDuration(t, time.Now(), removedAt, time.Minute)
+	expected += "\n[[removed_router]]\nname = 'r1'\ntime = " + removedAt.Format(time.RFC3339Nano) + "\n"
 	if actual, _ := os.ReadFile(path); string(actual) != expected {
 		t.Errorf("file:\n%s\nexpected:\n%s", actual, expected)
 	}

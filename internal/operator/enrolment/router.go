@@ -2,12 +2,16 @@ package enrolment
 
 import (
 	"slices"
+	"time"
 
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/node/config"
 )
 
-const routerTableName = "router"
+const (
+	routerTableName  = "router"
+	removalTableName = "removed_router"
+)
 
 // EnrolRouter adds a [[router]] table to a CA's configuration file.
 func EnrolRouter(configPath string, router ca.RouterConfig) error {
@@ -24,10 +28,17 @@ func EnrolRouter(configPath string, router ca.RouterConfig) error {
 			return err
 		}
 	}
+	for index, removal := range slices.Backward(settings.RemovedRouters) {
+		if removal.Name == router.Name {
+			if err := config.RemoveTable(configPath, removalTableName, index); err != nil {
+				return err
+			}
+		}
+	}
 	return config.AppendTable(configPath, routerTableName, router)
 }
 
-// DecommissionRouter removes a [[router]] table from a CA's configuration file.
+// DecommissionRouter replaces a [[router]] table of a CA's configuration file with a [[removed_router]] table.
 func DecommissionRouter(configPath, name string) error {
 	settings, err := ca.LoadConfig(configPath)
 	if err != nil {
@@ -36,6 +47,10 @@ func DecommissionRouter(configPath, name string) error {
 	index := slices.IndexFunc(settings.Routers, func(router ca.RouterConfig) bool { return router.Name == name })
 	if index < 0 {
 		return config.InputErrorf("%s has no router named %q", configPath, name)
+	}
+	// The removal has no effect while the [[router]] table exists, so a crash between the two writes is harmless.
+	if err := config.AppendTable(configPath, removalTableName, ca.RouterRemoval{Name: name, Time: time.Now().UTC()}); err != nil {
+		return err
 	}
 	return config.RemoveTable(configPath, routerTableName, index)
 }
