@@ -39,6 +39,8 @@ type anchorDaemon struct {
 	// members is nil before the first read-back.
 	members   *memberSet
 	rollovers []api.CARolloverRecord
+	// record is the latest encoded api.AnchorRecord, or empty.
+	record []byte
 	// ordered is the publisher's latest input, and acknowledged the latest that the repository has.
 	ordered, acknowledged anchorPublication
 }
@@ -46,6 +48,7 @@ type anchorDaemon struct {
 type anchorPublication struct {
 	members  []api.Member
 	requests map[uint32]revocationRequest
+	removals map[uint32]api.PrefixRemoval
 	// endorsedSKI is the trust anchor's next key, or zero.
 	endorsedSKI model.SKI
 	// isStored means that the members directory matches the publication.
@@ -83,6 +86,10 @@ func (a *anchorDaemon) recoverMembers(ctx context.Context, readBack publisher.Re
 	_ = a.synchronizeTrust(ctx, trustHeadStart) // watchDirectory repeats it.
 	a.mutex.Lock()
 	a.members = newMemberSet(readBack)
+	a.members.removals.timeout = a.settings.ManifestLifetime.Duration()
+	if a.record == nil {
+		a.record = readBack.Record
+	}
 	a.mutex.Unlock()
 	_ = a.orderPublication() // It raises an alarm, and publishes the files that are valid.
 	return nil
@@ -114,7 +121,7 @@ func (a *anchorDaemon) orderPublication() error {
 	}
 	merged, mergeErr := a.members.mergeInputs(stored, a.rollovers, issuer)
 	err = errors.Join(err, mergeErr)
-	ordered := anchorPublication{requests: stored.requests, isStored: true}
+	ordered := anchorPublication{requests: stored.requests, removals: a.members.removals.pending, isStored: true}
 	if len(merged.revoked) != len(stored.revoked) || !maps.EqualFunc(merged.current, stored.current, isSameSerial) {
 		ordered.isStored = a.changeDirectory(func() error { return a.directory.storeMembers(stored, merged) })
 	}
@@ -128,10 +135,12 @@ func (a *anchorDaemon) orderPublication() error {
 	merged.requests = nil
 	ordered.members = merged.describeMembers()
 	a.updateExpiryAlarm(ordered.members)
+	a.updateRemovalAlarm(stored)
 	desired.Acknowledge = func(context.Context, model.Position) {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		a.acknowledged = ordered
+		a.announceRemovals(ordered.removals)
 		a.daemon.SetReady(true)
 	}
 	a.ordered = ordered
@@ -166,6 +175,7 @@ func (a *anchorDaemon) watchDirectory(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { a.watchRollovers(ctx) })
+	group.Go(func() { a.watchRemovals(ctx) })
 	group.Go(func() { a.confirmRevocations(ctx) })
 	var modifiedAt, nextReadAt time.Time
 	for clock.Sleep(ctx, directoryPollInterval) {

@@ -20,6 +20,7 @@ type memberSet struct {
 	// successors holds the second certificate of each member that is replacing its CA key (RFC 6489).
 	successors     map[uint32]*rpki.Certificate
 	revokedSerials publisher.RevocationSet
+	removals       removalGate
 }
 
 // computeSuccessorSerial makes a successor's certificate a function of the current one, so that
@@ -35,7 +36,7 @@ func isSuccessorCertificate(current, successor *rpki.Certificate) bool {
 }
 
 func newMemberSet(readBack publisher.ReadBack) *memberSet {
-	s := &memberSet{map[uint32]*rpki.Certificate{}, map[uint32]*rpki.Certificate{}, maps.Clone(readBack.Revocations)}
+	s := &memberSet{map[uint32]*rpki.Certificate{}, map[uint32]*rpki.Certificate{}, maps.Clone(readBack.Revocations), removalGate{}}
 	for _, certificate := range readBack.Certificates {
 		switch asn := getMemberASN(certificate); {
 		case asn == 0: // The endorsement of the trust anchor's next key.
@@ -53,12 +54,15 @@ func newMemberSet(readBack publisher.ReadBack) *memberSet {
 // mergeInputs applies a members directory and the members' CA key rollovers, and returns what the directory should hold.
 func (s *memberSet) mergeInputs(stored memberCertificates, rollovers []api.CARolloverRecord, issuer *rpki.Issuer) (merged memberCertificates, err error) {
 	merged = memberCertificates{current: stored.current, revoked: slices.Clone(stored.revoked), requests: stored.requests}
+	s.removals.pending = map[uint32]api.PrefixRemoval{}
 	for asn, certificate := range stored.current {
 		current := s.current[asn]
 		if !s.revokedSerials.HasCertificate(certificate) && !merged.hasRevokedKey(certificate) && !merged.isRevocationRequested(certificate) {
 			if current == nil || !certificate.NotBefore.Before(current.NotBefore) && !isSameSerial(certificate, current) {
 				s.revokeRequested(&merged, asn)
-				s.replaceCurrent(asn, certificate)
+				if !s.removals.delayReplacement(asn, s.current[asn], certificate) {
+					s.replaceCurrent(asn, certificate)
+				}
 			}
 		} else if current == nil || current.SKI != certificate.SKI {
 			merged.addRevoked(certificate) // The directory predates the key's revocation, and must not renew it.
@@ -74,6 +78,9 @@ func (s *memberSet) mergeInputs(stored memberCertificates, rollovers []api.CARol
 		err = errors.Join(err, s.applyRollover(&merged, record, issuer))
 	}
 	merged.current = maps.Clone(s.current)
+	for asn := range s.removals.pending {
+		merged.current[asn] = stored.current[asn]
+	}
 	return merged, err
 }
 
@@ -137,7 +144,9 @@ func (s *memberSet) applyRollover(members *memberCertificates, record api.CARoll
 	if err := s.issueSuccessor(members, record.ASN, succession.Next, issuer); err != nil {
 		return err
 	}
-	if successor := s.successors[record.ASN]; successor != nil && record.Phase == api.CAPhaseRevoke {
+	// The successor has the resources of the current certificate, so it would cancel a pending removal.
+	_, isRemovalPending := s.removals.pending[record.ASN]
+	if successor := s.successors[record.ASN]; successor != nil && record.Phase == api.CAPhaseRevoke && !isRemovalPending {
 		members.addRevoked(current)
 		s.replaceCurrent(record.ASN, successor)
 		delete(s.successors, record.ASN)

@@ -149,6 +149,7 @@ func (s *writeServer) readPoint(request *http.Request) (api.PublicationPoint, er
 	owner := view.state.getPublisher(asn)
 	point := api.PublicationPoint{
 		Position: view.state.Position, Objects: copyMap(owner.Objects), Certificates: listRawCertificates(issuers[asn]), Record: owner.Record.Content,
+		Removal: view.state.listRemovals(issuers)[asn],
 	}
 	point.OmitsROAs = request.URL.Query().Get(api.ParameterKnownROAs) == publication.HashObjects(publication.SelectROAs(owner.Objects))
 	maps.DeleteFunc(point.Objects, func(uri string, _ []byte) bool { return point.OmitsROAs && publication.IsROA(uri) })

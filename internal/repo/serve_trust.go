@@ -24,6 +24,7 @@ func (s *writeServer) registerTrustRoutes(mux *httpapi.Mux) {
 	mux.Handle("GET "+api.PathSuccessorAnchors+"{name}", httpapi.AllowPublic, errorHandler(s.serveSuccessorAnchor))
 	httpapi.HandleQuery(mux, "GET "+api.PathCAKeys, anyCA, s.readCAKeys)
 	httpapi.HandleQuery(mux, "PUT "+api.PathCAKeys, anyCA, s.putRollover)
+	httpapi.HandleQuery(mux, "GET "+api.PathPrefixRemovals, anchorOnly, s.listPreparedRemovals)
 	httpapi.HandleQuery(mux, "GET "+api.PathMemberRollovers, anchorOnly, s.listMemberRollovers)
 }
 

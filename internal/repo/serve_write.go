@@ -48,7 +48,9 @@ type writeServer struct {
 	replica   *replica
 	validator validator
 	// activeQueryCounts maps a queryKind to an *atomic.Int32.
-	activeQueryCounts           sync.Map
+	activeQueryCounts sync.Map
+	// unpreparedRemovals maps an ASN to the last removalCheck that found a shared ROA.
+	unpreparedRemovals          sync.Map
 	largeQueryMutex             sync.Mutex
 	acceptedCount, refusedCount atomic.Uint64
 }

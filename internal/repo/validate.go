@@ -126,6 +126,9 @@ func (v *validator) buildCommand(current *state, asn uint32, changes []publicati
 		return nil, newRefusal(publication.CodeConsistencyProblem, "%v", err)
 	}
 	accepted := &publicationCommand{LastSerial: owner.LastSerial, Changes: publication.DiffObjects(owner.Objects, objects)}
+	if err := current.checkRemoval(asn, issuers, accepted.Changes); err != nil {
+		return nil, err
+	}
 	if asn == 0 {
 		if issuers, err = indexIssuers(current, objects); err != nil {
 			return nil, err

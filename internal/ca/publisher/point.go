@@ -99,6 +99,8 @@ type publishedPoint struct {
 	// certificates are those that the trust anchor publishes for this CA.
 	certificates     []*rpki.Certificate
 	certificatesHash string
+	// removedResources are those that the trust anchor is about to remove from the certificates.
+	removedResources rpki.Resources
 	// revocationCount is the length of the shortest CRL, or -1 if one of the CA's keys has none.
 	revocationCount int
 

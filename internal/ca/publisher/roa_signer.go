@@ -64,7 +64,7 @@ func (s *roaSigner) publishPayloads(ctx context.Context, payloads []Payload) err
 		return errors.New("the trust anchor publishes no certificate for the key of this CA")
 	}
 	published := point.objects.selectROAs()
-	contents := groupPayloads(s.selectCovered(payloads, issuer.Certificate.Resources, point.certificates[index].Resources))
+	contents := groupPayloads(s.selectCovered(payloads, issuer.Certificate.Resources, point.certificates[index].Resources, point.removedResources))
 	if err := estimateUsage(contents).CheckQuota(); err != nil {
 		return fmt.Errorf("%w: %w", errQuotaExceeded, err)
 	}
@@ -94,11 +94,11 @@ func (s *roaSigner) publishPayloads(ctx context.Context, payloads []Payload) err
 	}
 }
 
-// selectCovered returns the payloads that both the installed and the published certificate cover,
-// and raises an alarm for the others.
-func (s *roaSigner) selectCovered(payloads []Payload, installed, published rpki.Resources) []Payload {
+// selectCovered returns the payloads that both the installed and the published certificate cover
+// and that do not overlap removed. It raises an alarm for the others.
+func (s *roaSigner) selectCovered(payloads []Payload, installed, published, removed rpki.Resources) []Payload {
 	isUncovered := func(payload Payload) bool {
-		return !installed.ContainsPrefix(payload.Prefix) || !published.ContainsPrefix(payload.Prefix)
+		return !installed.ContainsPrefix(payload.Prefix) || !published.ContainsPrefix(payload.Prefix) || removed.OverlapsPrefix(payload.Prefix)
 	}
 	index := slices.IndexFunc(payloads, isUncovered)
 	if index < 0 {
@@ -107,7 +107,7 @@ func (s *roaSigner) selectCovered(payloads []Payload, installed, published rpki.
 	}
 	covered := slices.DeleteFunc(slices.Clone(payloads), isUncovered)
 	s.options.Alarms.Raise(alarmROAsNotCovered, daemon.SeverityWarning, fmt.Sprintf(
-		"%d of %d ROA payloads are not published, because the certificate that the trust anchor publishes does not cover them; the first is %s",
+		"%d of %d ROA payloads are not published, because the certificate that the trust anchor publishes or has announced does not cover them; the first is %s",
 		len(payloads)-len(covered), len(payloads), payloads[index].Prefix))
 	return covered
 }

@@ -90,7 +90,8 @@ func (p *Publisher) readBack(ctx context.Context) (ReadBack, error) {
 	}
 	point := publishedPoint{
 		objects: objectSet{}, position: stored.Position, readAt: time.Now(), readEpoch: stored.Position.Epoch,
-		issuers: issuers, certificatesHash: publication.HashCertificates(stored.Certificates),
+		issuers: issuers, certificatesHash: publication.HashCertificates(stored.Certificates, stored.Removal),
+		removedResources: rpki.NewResources(nil, stored.Removal.Prefixes),
 	}
 	for _, der := range stored.Certificates {
 		certificate, err := rpki.ParseCertificate(der)

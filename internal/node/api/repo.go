@@ -32,6 +32,8 @@ type PublicationPoint struct {
 	Certificates [][]byte `json:"certificates,omitempty"`
 	// Record is the content of the CA's MemberRecord.
 	Record []byte `json:"record,omitempty"`
+	// Removal is what the trust anchor has announced for the CA.
+	Removal PrefixRemoval `json:"removal,omitzero"`
 }
 
 // Upload holds ROAs, keyed by rsync URI, that are replicated but not yet published.

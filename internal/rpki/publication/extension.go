@@ -44,10 +44,10 @@ func HashObjects(objects map[string][]byte) string {
 	return hex.EncodeToString(hash.Sum(nil))
 }
 
-// HashCertificates returns api.LeaseResponse.CertificatesHash for api.PublicationPoint.Certificates.
+// HashCertificates returns api.LeaseResponse.CertificatesHash for the fields of an api.PublicationPoint.
 // A certificate can have megabytes of resources, so only its end, which is its signature, is hashed.
-func HashCertificates(certificates [][]byte) string {
-	var signatures []byte
+func HashCertificates(certificates [][]byte, removal api.PrefixRemoval) string {
+	signatures := []byte(removal.NextSerial)
 	for _, der := range certificates {
 		signatures = append(signatures, der[max(0, len(der)-sha256.Size):]...)
 	}
