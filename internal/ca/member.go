@@ -135,17 +135,21 @@ func (m *member) listRouters() []*managedRouter {
 	return routers
 }
 
-// submitInput runs apply on the event loop and returns once its effect has been committed.
-// If ctx ends first, apply may still run.
-func (m *member) submitInput(ctx context.Context, apply func(now time.Time)) error {
+// queueInput passes apply to the event loop without waiting for the disk, and returns memberInput.saved.
+func (m *member) queueInput(ctx context.Context, apply func(now time.Time)) <-chan error {
 	input := memberInput{apply, make(chan error, 1)}
 	select {
 	case m.inputs <- input:
 	case <-ctx.Done():
-		return ctx.Err()
 	}
+	return input.saved
+}
+
+// submitInput runs apply on the event loop and returns once its effect has been committed.
+// If ctx ends first, apply may still run.
+func (m *member) submitInput(ctx context.Context, apply func(now time.Time)) error {
 	select {
-	case err := <-input.saved:
+	case err := <-m.queueInput(ctx, apply):
 		return err
 	case <-ctx.Done():
 		return ctx.Err()
@@ -206,9 +210,14 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 		}
 	}
 	setErrorAlarm(m.daemon.Alarms, alarmKeyNotIssued, daemon.SeverityCritical, issueErr)
-	m.logEvents(events)
 	record := m.updateRecord()
+	var logging sync.WaitGroup
+	logging.Go(func() { m.logEvents(events) })
+	if m.hasDurableEmergencyRevocation(events) {
+		m.issuePublicationOrder(m.listRouters())
+	}
 	err := m.file.saveState(state)
+	logging.Wait()
 	m.issueOrders(now)
 	if record != nil {
 		err = errors.Join(err, m.writeRecord(record))
@@ -217,6 +226,21 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	close(m.committed)
 	m.committed = make(chan struct{})
 	return deadline, err
+}
+
+// hasDurableEmergencyRevocation reports whether events revoke keys in emergencies that the repository has all
+// recorded. Such revocations need not wait for the disk, because a restarted CA would make the same.
+func (m *member) hasDurableEmergencyRevocation(events []api.KeyEvent) (isFound bool) {
+	for _, event := range events {
+		if event.Type != api.EventRevocationRequested || !event.Emergency {
+			continue
+		}
+		if slices.ContainsFunc(m.routers[event.Router].machine.Rollovers, func(r *rollover.Rollover) bool { return !r.Durable && !r.IsFinished() }) {
+			return false
+		}
+		isFound = m.recovered
+	}
+	return isFound
 }
 
 func (m *member) advanceRouter(router *managedRouter, now time.Time) error {

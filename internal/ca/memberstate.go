@@ -127,7 +127,7 @@ func (m *member) writeRecord(record *memberState) error {
 	}
 	recordCount := m.recordCount
 	m.publisher.SetRecord(&publisher.Record{Content: content, Acknowledge: func(ctx context.Context) {
-		_ = m.submitInput(ctx, func(time.Time) {
+		m.queueInput(ctx, func(time.Time) {
 			m.acknowledgedRecordCount = recordCount
 			for name, state := range record.Routers {
 				if router := m.routers[name]; router != nil {

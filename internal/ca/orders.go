@@ -80,8 +80,10 @@ func (m *member) issuePublicationOrder(routers []*managedRouter) {
 		return
 	}
 	order.Acknowledge = func(ctx context.Context, position model.Position) {
-		_ = m.submitInput(ctx, func(now time.Time) { m.acknowledgeKeys(revokedBySKI, position, now) })
-		m.daemon.SetReady(true)
+		m.queueInput(ctx, func(now time.Time) {
+			m.acknowledgeKeys(revokedBySKI, position, now)
+			m.daemon.SetReady(true)
+		})
 	}
 	m.publisher.SetDesired(order)
 }

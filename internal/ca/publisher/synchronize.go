@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
@@ -198,11 +199,14 @@ func (p *Publisher) publishObjects(ctx context.Context, desired *Desired, roas o
 	if err != nil || objects == nil {
 		return err
 	}
-	// A read-back restores everything in the state, so a full disk must not delay a revocation.
-	_ = p.options.SaveState(p.state)
+	// A read-back restores everything in the state, so a full or slow disk must not delay a revocation.
+	var saving sync.WaitGroup
+	saving.Go(func() { _ = p.options.SaveState(p.state) })
 	point := *p.point.Load()
 	changes := publication.DiffObjects(point.objects.listContents(p.getPointURI()), objects.listContents(p.getPointURI()))
-	if point.position, err = p.options.Client.PublishUpload(ctx, changes, uploadID); err != nil {
+	point.position, err = p.options.Client.PublishUpload(ctx, changes, uploadID)
+	saving.Wait()
+	if err != nil {
 		return err
 	}
 	p.publicationCount.Add(1)

@@ -92,6 +92,7 @@ func (g *caGroup) selectActive(ctx context.Context) (*Endpoint, error) {
 		}
 	})
 	var unconfirmed *Endpoint
+	isHolderRunning := slices.ContainsFunc(statuses, func(status api.LeaseStatus) bool { return status.State != "" && status.State != api.LeaseStandby })
 	latest := slices.MaxFunc(statuses, func(x, y api.LeaseStatus) int { return x.Compare(y.LeaseID) })
 	for index, status := range statuses {
 		switch endpoint := g.endpoints[index]; {
@@ -99,6 +100,9 @@ func (g *caGroup) selectActive(ctx context.Context) (*Endpoint, error) {
 			return endpoint, nil
 		case status.State == api.LeaseStandby && status.Error == "":
 			failures[index] = fmt.Errorf("%w: %s reports the holder %s", errTakeoverPending, endpoint, status.Holder)
+		case status.State == api.LeaseStandby && !isHolderRunning:
+			// The repository may only be slow or electing a leader.
+			failures[index] = fmt.Errorf("%w: %s is a standby and cannot reach the repository: %s", errTakeoverPending, endpoint, status.Error)
 		case status.State == api.LeaseStandby:
 			failures[index] = fmt.Errorf("%s is a standby and cannot reach the repository: %s", endpoint, status.Error)
 		case status.State != "":
