@@ -110,6 +110,9 @@ func (m *member) handleRolloverRequest(request *http.Request, input api.Rollover
 		if existing := m.findRollover(input.ID); existing != nil && existing.Router != input.Router {
 			return httpapi.Errorf(http.StatusConflict, "id %q belongs to a rollover of router %q", input.ID, existing.Router)
 		}
+		if !input.Emergency && m.findRollover(input.ID) == nil && m.countUnfinishedRollovers() >= maxNetworkRolloverCount {
+			return httpapi.Errorf(http.StatusConflict, "the network already has %d unfinished rollovers", maxNetworkRolloverCount)
+		}
 		if id, err = router.machine.RequestRollover(input, actor, now); err != nil {
 			return httpapi.Errorf(http.StatusConflict, "router %q: %v", input.Router, err)
 		}

@@ -23,6 +23,9 @@ const (
 	recordVersion = 1
 	// maxRecordJSONBytes bounds a record after decompression.
 	maxRecordJSONBytes = 64 << 20
+	// maxNetworkRolloverCount is the number of unfinished rollovers from which scheduled requests are refused.
+	// It reserves room in the record for an emergency of every router.
+	maxNetworkRolloverCount = 2048
 	// historyBudget is how many finished rollovers, and revoked keys, all routers share in the state and
 	// in the record. Every step of a rollover rewrites both, so their size sets its latency.
 	historyBudget                    = 128
@@ -101,6 +104,17 @@ func decodeRecord(content []byte, asn uint32, enrolmentSKI model.SKI) (memberSta
 		return memberState{}, err
 	}
 	return envelope.State, nil
+}
+
+func (m *member) countUnfinishedRollovers() (count int) {
+	for _, router := range m.routers {
+		for _, r := range router.machine.Rollovers {
+			if !r.IsFinished() {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // updateRecord returns the record to write, or nil if it has not changed.

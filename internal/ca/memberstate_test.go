@@ -1,8 +1,11 @@
 package ca
 
 import (
+	"encoding/base64"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"testing"
 	"time"
@@ -11,8 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/report"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 // The files of release 0.1.0 record a first key, a rollover, a quarantine, its lifting, and a rollover in its stage phase.
@@ -86,4 +92,36 @@ func TestMalformedRecordIsRefused(t *testing.T) {
 		_, err := decodeRecord(content, state.ASN, state.IssuerSKI)
 		assert.Error(t, err)
 	}
+}
+
+func TestRecordHasRoomForAnEmergencyOfEveryRouter(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	drawBytes := func(count int) []byte {
+		content := make([]byte, count)
+		testutil.Must(random.Read(content))
+		return content
+	}
+	drawTime := func() time.Time { return time.Unix(1_800_000_000, int64(random.Uint64()%uint64(30*day))) }
+	record := memberState{Routers: map[string]*rollover.State{}}
+	for range report.MaxRoutersPerNetwork {
+		name := hex.EncodeToString(drawBytes(16))
+		state := &rollover.State{Enrolment: rollover.Enrolment{StartedAt: drawTime(), Address: name + ":8443"}}
+		for range 4 { // One revoked, one draining, one active and one standby.
+			state.Keys = append(state.Keys, &rollover.Key{
+				Material:       rollover.Material{SKI: model.SKI(drawBytes(20)), Serial: hex.EncodeToString(drawBytes(20)), ExpiresAt: drawTime()},
+				AcknowledgedAt: drawTime(), StagedAt: drawTime(), RevocationRequestedAt: drawTime(),
+				KeyTimeline: api.KeyTimeline{PublishedAt: drawTime(), ActivatedAt: drawTime(), RetiredAt: drawTime(), RevokedAt: drawTime()},
+			})
+		}
+		for range 2 + maxNetworkRolloverCount/report.MaxRoutersPerNetwork { // The queue, a finished rollover and the emergency.
+			state.Rollovers = append(state.Rollovers, &rollover.Rollover{PhaseStartedAt: drawTime(), Rollover: api.Rollover{
+				ID: base64.URLEncoding.EncodeToString(drawBytes(maxRolloverIDLength * 3 / 4)), Router: name,
+				OldSKI: state.Keys[1].SKI, NewSKI: state.Keys[2].SKI, RequestedAt: drawTime(), StartedAt: drawTime(), RevocationAcknowledgedAt: drawTime(),
+			}})
+		}
+		record.Routers[name] = state
+	}
+	byteCount := len(testutil.Must(encodeRecord(record)))
+	t.Logf("the record has %d bytes", byteCount)
+	assert.Less(t, byteCount, publication.MaxRecordBytes)
 }

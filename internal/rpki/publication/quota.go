@@ -11,7 +11,7 @@ const (
 	// eight certificates for each of 1,024 routers.
 	MaxOtherObjectCount = 8192
 	MaxOtherBytes       = 12 << 20
-	MaxRecordBytes      = 1 << 20
+	MaxRecordBytes      = 2 << 20
 	// MaxRevocationCount is the length from which a CRL's successor may drop entries, so that a CRL
 	// never reaches the size limit of an object.
 	MaxRevocationCount = 50_000
