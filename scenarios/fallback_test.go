@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"encoding/json"
 	"net/netip"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
-	"pathseal.example/pathseal/internal/lab/audit"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/api"
@@ -153,12 +151,7 @@ func TestKeyThatReturnsAfterManifestExpiryLosesNoRouteBehindLaggingCaches(t *tes
 	star.waitForRouter("a", "a signing key", func(status api.RouterStatus) bool { return !status.SigningSKI.IsZero() })
 	star.prependPrefix("b", "c", "l")
 	heal()
-	star.waitForSignedRoutes()
-	// The audit does not know the manifest's lifetime and reports the expiry, so only its count of losses applies.
-	var report audit.Report
-	require.NoError(t, json.Unmarshal([]byte(labtest.RunCommand(t, "lab", "audit", star.Directory, "--json").Stdout), &report))
-	assert.Positive(t, report.Promises["P2"].Checked)
-	assert.Empty(t, report.RouteLossSeconds)
+	star.checkRecovery()
 }
 
 func TestCutOffRouterRollsItsOwnKeyByGoingUnsigned(t *testing.T) {

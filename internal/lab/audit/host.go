@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/lab/audit/judge"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/api"
@@ -107,7 +108,7 @@ func (h *localHost) collectEvidence(ctx context.Context) (*judge.Evidence, error
 	if err != nil {
 		return nil, err
 	}
-	evidence := &judge.Evidence{Time: time.Now()}
+	evidence := &judge.Evidence{Time: time.Now(), ManifestLifetimes: map[uint32]time.Duration{}}
 	time.Sleep(flushDelay)
 	for _, node := range h.nodes {
 		if node.EventLog == "" {
@@ -118,6 +119,9 @@ func (h *localHost) collectEvidence(ctx context.Context) (*judge.Evidence, error
 			return nil, err
 		}
 		evidence.KeyEvents = append(evidence.KeyEvents, events...)
+		if settings, err := ca.LoadConfig(h.inventory.ResolvePath(node.ConfigFile)); err == nil { // Otherwise no expiry is exempt.
+			evidence.ManifestLifetimes[node.ASN] = settings.ManifestLifetime.Duration()
+		}
 	}
 	var errs [3]error
 	evidence.Faults, errs[0] = h.inventory.ReadFaults()

@@ -143,18 +143,28 @@ func (h *History) listPowerLosses(router *inventory.Node) (periods Intervals) {
 	return periods
 }
 
-// findCutOffPeriods evaluates reachability between each two consecutive starts or ends of faults.
-func (h *History) findCutOffPeriods() map[*inventory.Node]Intervals {
+// iterateFaultSegments yields the period between each two consecutive starts or ends of faults, with a History of only its faults.
+func (h *History) iterateFaultSegments(yield func(Interval, *History) bool) {
 	var bounds []time.Time
 	for _, f := range h.faults {
 		bounds = append(bounds, f.Start, f.End)
 	}
 	slices.SortFunc(bounds, time.Time.Compare)
 	bounds = slices.CompactFunc(bounds, time.Time.Equal)
-	periodsByRouter := map[*inventory.Node]Intervals{}
 	for index := 1; index < len(bounds); index++ {
 		start, end := bounds[index-1], bounds[index]
 		segment := History{Fabric: h.Fabric, faults: slices.DeleteFunc(slices.Clone(h.faults), func(f *fault) bool { return f.Start.After(start) || f.End.Before(end) })}
+		if !yield(Interval{start, end}, &segment) {
+			return
+		}
+	}
+}
+
+// findCutOffPeriods evaluates reachability in each segment of the faults.
+func (h *History) findCutOffPeriods() map[*inventory.Node]Intervals {
+	periodsByRouter := map[*inventory.Node]Intervals{}
+	for period, segment := range h.iterateFaultSegments {
+		start, end := period.Start, period.End
 		for _, router := range h.routerList {
 			if periods := periodsByRouter[router]; router.Signing && !segment.wasReachable(router, start, end) {
 				// A router stays behind until its cache has read the repository, and silent until its next report.

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ type Evidence struct {
 	Requests  []inventory.RequestRecord
 	Statuses  []inventory.StatusRecord
 	KeyEvents []api.KeyEvent
+	// ManifestLifetimes holds the setting of each CA, by ASN.
+	ManifestLifetimes map[uint32]time.Duration
 }
 
 // History is the inputs of a lab and the life of its keys. Nothing in it comes from a
@@ -40,6 +43,9 @@ type History struct {
 	forgeries map[netip.Prefix][]*fault
 	// cutOffPeriods holds when faults kept each signing router from a repository quorum, with the time to recover.
 	cutOffPeriods map[*inventory.Node]Intervals
+	// caOutages and manifestLifetimes are keyed by ASN.
+	caOutages         map[uint32]Intervals
+	manifestLifetimes map[uint32]time.Duration
 	// labDown holds the periods in which the lab was stopped or converging. unaudited adds those of its setup.
 	labDown, unaudited Intervals
 	// statuses is keyed by node ID and sorted by time.
@@ -55,11 +61,12 @@ func NewHistory(fabric *Fabric, origins *Origins, evidence []*Evidence) *History
 			rolloverRequests: map[string][]*inventory.RequestRecord{},
 		},
 		keys: map[model.KeyID]*key{}, keysByASN: map[uint32][]*key{}, rolloversByRouter: map[string][]*rollover{},
-		forgeries: map[netip.Prefix][]*fault{}, statuses: map[string][]inventory.StatusRecord{},
+		forgeries: map[netip.Prefix][]*fault{}, statuses: map[string][]inventory.StatusRecord{}, manifestLifetimes: map[uint32]time.Duration{},
 	}
 	var events []api.KeyEvent
 	for _, host := range evidence {
 		events = append(events, host.KeyEvents...)
+		maps.Copy(h.manifestLifetimes, host.ManifestLifetimes)
 		for _, f := range pairFaults(host.Faults) {
 			h.addFault(f)
 		}
@@ -73,7 +80,7 @@ func NewHistory(fabric *Fabric, origins *Origins, evidence []*Evidence) *History
 	for _, statuses := range h.statuses {
 		slices.SortFunc(statuses, func(a, b inventory.StatusRecord) int { return a.End.Compare(b.End) })
 	}
-	h.cutOffPeriods = h.findCutOffPeriods()
+	h.cutOffPeriods, h.caOutages = h.findCutOffPeriods(), h.findCAOutages()
 	h.indexKeyEvents(events)
 	return h
 }

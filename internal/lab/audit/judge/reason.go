@@ -20,6 +20,7 @@ const (
 	ReasonExternalPeer
 	// The reasons from here on exempt no loss of a route.
 	ReasonCutOff
+	ReasonExpiry
 	ReasonUpgrade
 	ReasonRestored
 	ReasonPredecessor
@@ -29,7 +30,7 @@ const (
 
 var reasonNames = [ReasonCount]string{
 	"unexplained", "route_churn", "injected_update", "emergency", "gate_overridden", "router_fault", "policy_change",
-	"external_peer", "router_cut_off", "bgpsec_upgrade", "route_restored", "predecessor_in_use", "still_converging",
+	"external_peer", "router_cut_off", "manifest_expiry", "bgpsec_upgrade", "route_restored", "predecessor_in_use", "still_converging",
 }
 
 func (r Reason) String() string { return reasonNames[r] }

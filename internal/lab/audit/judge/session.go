@@ -146,5 +146,9 @@ func (j *logJudge) explainSigningStop(k *key) Reason {
 	if j.hadEmergency(j.router.Name, cmp.Or(k.activatedAt, k.publication.requestedAt).Add(-j.processingTime), j.now) {
 		return ReasonEmergency
 	}
-	return cmp.Or(j.explainRevocation(k, nil), j.explainUnknownKeys(j.router.ASN))
+	reason := cmp.Or(j.explainRevocation(k, nil), j.explainUnknownKeys(j.router.ASN))
+	if reason == ReasonNone && j.mayHaveExpired(k.ASN, j.now, expiryLeadCycles*j.cycle) {
+		return ReasonExpiry
+	}
+	return reason
 }

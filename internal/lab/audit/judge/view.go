@@ -67,7 +67,7 @@ func (j *RouterJudge) checkViewContent(view *transition.Event) {
 				j.addViolation(P4, "the view at position %v holds key %s of AS%d, revoked at position %v", view.Position, k.SKI, k.ASN, k.revocation.position)
 			}
 		case k.publication.isInEffectAt(view.Position) && !k.revocation.wasRequestedBy(j.now.Add(j.clockSkew)):
-			if j.findings.Counts[P3].Checked++; !isPresent {
+			if j.findings.Counts[P3].Checked++; !isPresent && !j.mayHaveExpired(k.ASN, j.now, 0) {
 				j.addViolation(P3, "the view at position %v lacks key %s of AS%d, published at position %v", view.Position, k.SKI, k.ASN, k.publication.position)
 			}
 		}
