@@ -30,6 +30,9 @@ type simulatedCA struct {
 	// lease is the one from the disk until hasLease.
 	lease                api.LeaseID
 	hasLease, isTakeover bool
+	// createdSKIs holds the keys that this process generated. hasSeenRouterKey means that the router has shown it a key.
+	createdSKIs      []model.SKI
+	hasSeenRouterKey bool
 	// base is the publication point as last read or written, or nil if it must be read back.
 	base               *simulatedView
 	readBackAt         time.Time
@@ -75,7 +78,9 @@ func (s *simulation) applyInput(process *simulatedCA, input func(*Machine)) {
 	input(machine)
 	machine.Advance(s.now)
 	if machine.NeedsKey() {
-		machine.AddStandby(createMaterial(s.generateID(), s.now), s.now)
+		material := createMaterial(s.generateID(), s.now)
+		process.createdSKIs = append(process.createdSKIs, material.SKI)
+		machine.AddStandby(material, s.now)
 	}
 	s.checkProcess(process)
 }
@@ -253,7 +258,10 @@ func (s *simulation) callRouter(process *simulatedCA) {
 		}
 		s.updateSigningKey()
 		response := *status
-		return func(machine *Machine) { machine.ObserveRouter(response, s.now) }
+		return func(machine *Machine) {
+			process.hasSeenRouterKey = process.hasSeenRouterKey || !response.DeliveredSKI.IsZero()
+			machine.ObserveRouter(response, s.now)
+		}
 	}, func(machine *Machine) { machine.ObserveFailure(s.now) })
 }
 

@@ -96,8 +96,14 @@ func (s *simulation) checkSwitch(machine *Machine) {
 	}
 }
 
+// knowsHistory reports whether the process can know that no other process has delivered the key ski.
+func (c *simulatedCA) knowsHistory(ski model.SKI) bool {
+	return slices.Contains(c.createdSKIs, ski) || c.hasSeenRouterKey && !c.isTakeover
+}
+
 // checkDelivery checks the recovery rule: a key that a router has held and replaced is never activated again.
 func (s *simulation) checkDelivery(process *simulatedCA, ski model.SKI) {
+	s.checkInvariant(process.knowsHistory(ski), "a key of unknown history was delivered from a disk")
 	if process.lease.Compare(s.highestOwnerLease) < 0 {
 		return // The router has lost the newer lease with its disk, so it cannot recognise a superseded process.
 	}
@@ -121,6 +127,9 @@ func (s *simulation) checkEvent(process *simulatedCA, event api.KeyEvent) {
 	switch {
 	case event.Type == api.EventGateOverridden:
 		s.checkInvariant(false, "a gate was overridden")
+	case event.Type == api.EventRolloverStarted && event.Emergency:
+		standby := process.machine.findKeyInState(api.KeyStandby)
+		s.checkInvariant(standby == nil || process.knowsHistory(standby.SKI), "an emergency kept a standby of unknown history")
 	case event.Type == api.EventRevocationRequested && !event.Emergency && !s.routerFaults && process == s.holder:
 		s.counts[countRevocations]++
 		s.checkDrained(event.SKI)
