@@ -142,6 +142,8 @@ func (p *Peer) checkOpen(open *openMessage) error {
 		return newNotification(CodeOpen, subcodeBadPeerAS, "peer ASN is %d, expected %d", open.asn, p.config.ASN)
 	case p.config.RouterID.IsValid() && open.routerID != p.config.RouterID:
 		return newNotification(CodeOpen, subcodeBadIdentifier, "peer router ID is %v, expected %v", open.routerID, p.config.RouterID)
+	case open.holdTime == 0 && p.config.RequiresKeepalives:
+		return newNotification(CodeOpen, subcodeUnacceptableHoldTime, "peer offers hold time 0, expected at least %v: it would keep revoked routes after a failure of this router", minHoldTime)
 	case open.asn == local.ASN && open.routerID == local.RouterID:
 		return newNotification(CodeOpen, subcodeBadIdentifier, "internal peer uses the local router ID %v", open.routerID)
 	}

@@ -31,6 +31,8 @@ type PeerConfig struct {
 	Passive bool
 	// HoldTime is at least 3 s, or zero to disable keepalives.
 	HoldTime time.Duration
+	// RequiresKeepalives refuses a peer that offers a hold time of zero (RFC 4271 section 4.2).
+	RequiresKeepalives bool
 	// SendHoldTime defaults to the larger of 8 minutes and twice HoldTime.
 	SendHoldTime time.Duration
 	// ConnectRetry limits the backoff between attempts. The default is 30 s.

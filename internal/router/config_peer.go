@@ -161,6 +161,7 @@ func (s *SessionConfig) getSpeakerConfig(router *Config) bgp.PeerConfig {
 		Name: s.Name, Address: s.Address, ASN: s.ASN, RouterID: s.RouterID, Passive: s.Passive, MD5Password: s.MD5Password,
 		HoldTime: router.HoldTime.Duration(), SendHoldTime: router.SendHoldTime.Duration(), ConnectRetry: router.ConnectRetry.Duration(),
 		Role: s.getLocalRole(), GTSMHops: s.GTSMHops, BFDInterval: s.BFDInterval.Duration(), BFDMultiplier: s.BFDMultiplier,
+		RequiresKeepalives: router.BGPsec,
 	}
 }
 

@@ -26,9 +26,10 @@ const fallbackPassesPerTimeout = 16
 type peerFallback struct {
 	// requiresBGPsec mirrors the peer's require_bgpsec, under which an unsigned route would be rejected.
 	requiresBGPsec atomic.Bool
-	// machine and method, which is that of the latest session, belong to runFallback.
-	machine *fallback.Peer
-	method  fallback.Method
+	// machine, and the properties of the latest session that follow it, belong to runFallback.
+	machine            *fallback.Peer
+	method             fallback.Method
+	hasGracefulRestart bool
 	// runFallback changes requests and declinesBGPsec within a transaction.
 	requests       []fallback.Request
 	declinesBGPsec bool
@@ -85,7 +86,7 @@ func (p *peer) advanceFallback(observed fallback.Observation) fallback.Decision 
 	}
 	r.table.Read(func(tx *rib.ReadTx) {
 		if p.link != nil {
-			state.method = selectFallbackMethod(p.link.session)
+			state.method, state.hasGracefulRestart = selectFallbackMethod(p.link.session), p.link.session.Remote.GracefulRestart
 		}
 		if slices.Contains(r.peers, p) {
 			observed.Usages = p.readKeyUsages(tx, append(state.machine.ListKeys(), observed.RetiringKeys...))
@@ -93,7 +94,7 @@ func (p *peer) advanceFallback(observed fallback.Observation) fallback.Decision 
 	})
 	observed.Now = clock.Now()
 	if !state.requiresBGPsec.Load() {
-		observed.Method = state.method
+		observed.Method, observed.HasGracefulRestart = state.method, state.hasGracefulRestart
 	}
 	decision := state.machine.Advance(observed)
 	if !slices.Equal(decision.Requests, state.requests) || decision.DeclinesBGPsec != state.declinesBGPsec {

@@ -37,6 +37,8 @@ type Observation struct {
 	// RetiringKeys are those that a scheduled rollover is draining.
 	RetiringKeys []model.KeyID
 	Method       Method
+	// HasGracefulRestart means that MethodRestart is available if the peer ignores MethodMessage.
+	HasGracefulRestart bool
 	// Usages covers at least RetiringKeys, Peer.ListKeys and the keys of pending routes.
 	Usages map[model.KeyID]KeyUsage
 }
@@ -80,6 +82,8 @@ type retiringKey struct {
 	lowestCount              int
 	progressAt, lastProbedAt time.Duration
 	isRequested              bool
+	// isIgnored means that the request has made no progress for stallTimeout.
+	isIgnored bool
 }
 
 // Peer is the state machine for one peer. It outlives the peer's sessions.
@@ -130,13 +134,15 @@ func (p *Peer) Advance(observed Observation) (decision Decision) {
 			}
 		}
 	}
+	needsRestart := observed.Method == MethodRestart
 	for id, key := range p.retiring {
+		needsRestart = needsRestart || key.isIgnored && observed.Method == MethodMessage && observed.HasGracefulRestart
 		if key.isRequested {
 			decision.Requests = append(decision.Requests, Request{id, api.FallbackDrainStalled})
 		}
 	}
 	slices.SortFunc(decision.Requests, func(x, y Request) int { return x.Key.Compare(y.Key) })
-	p.updateDeclining(observed.Method == MethodRestart && len(decision.Requests) > 0, observed.Now)
+	p.updateDeclining(needsRestart && len(decision.Requests) > 0, observed.Now)
 	decision.DeclinesBGPsec = p.isDeclining
 	if observed.Method != MethodMessage && !p.isDeclining {
 		decision.Requests = nil
@@ -193,17 +199,19 @@ func (p *Peer) advanceRetiringKeys(observed Observation) {
 	// A peer that is re-signing under other keys has this one queued behind them.
 	hasProgressed := false
 	for id, key := range p.retiring {
-		if count := observed.Usages[id].UsableCount; count < key.lowestCount && !key.isRequested {
-			key.lowestCount, hasProgressed = count, true
+		if count := observed.Usages[id].UsableCount; count < key.lowestCount {
+			key.lowestCount, key.progressAt, hasProgressed = count, now, hasProgressed || !key.isRequested
 		}
 	}
 	maps.DeleteFunc(p.retiring, func(id model.KeyID, key *retiringKey) bool {
-		return key.lowestCount == 0 || len(observed.View.FindKeys(id)) == 0 || now-key.lastProbedAt > p.cycle.FreshnessLimit()
+		return key.lowestCount == 0 && !key.isRequested || len(observed.View.FindKeys(id)) == 0 || now-key.lastProbedAt > p.cycle.FreshnessLimit()
 	})
-	for _, key := range p.retiring {
-		if hasProgressed {
+	for id, key := range p.retiring {
+		if hasProgressed || key.isRequested && observed.Usages[id].UsableCount == 0 {
 			key.progressAt = now
 		}
-		key.isRequested = key.isRequested || key.lastProbedAt == now && now-key.progressAt >= p.stallTimeout
+		if key.lastProbedAt == now && now-key.progressAt >= p.stallTimeout {
+			key.isRequested, key.isIgnored, key.progressAt = true, key.isRequested, now
+		}
 	}
 }

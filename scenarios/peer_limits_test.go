@@ -1,0 +1,68 @@
+package scenarios
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/lab/labtest"
+)
+
+func TestSigningRouterRefusesAPeerWithoutHoldTimer(t *testing.T) {
+	star := startStar(t, false)
+	restart := star.crashNode("router:l")
+	star.editConfig("router:l", "\nhold_time = ", "\nhold_time = '0s' # ")
+	restart()
+	logPath := filepath.Join(filepath.Dir(star.ResolvePath(star.FindNode("router:b").ConfigFile)), "daemon.log")
+	testutil.WaitUntil(t, starTimeout, "b names the cause", func() bool {
+		status, _ := star.fetchStatus("l")
+		require.Zero(t, status.Routes.Best.Sum())
+		return bytes.Contains(testutil.Must(os.ReadFile(logPath)), []byte("peer offers hold time 0"))
+	})
+}
+
+// relayMessages copies the BGP messages for which isRelayed is true.
+func relayMessages(output, input net.Conn, isRelayed func(messageType bgp.MessageType, body []byte) bool) {
+	defer func() { _ = output.Close() }()
+	for header := make([]byte, bgp.HeaderLength); ; {
+		if _, err := io.ReadFull(input, header); err != nil {
+			return
+		}
+		body := make([]byte, binary.BigEndian.Uint16(header[16:])-bgp.HeaderLength)
+		if _, err := io.ReadFull(input, body); err != nil {
+			return
+		}
+		if isRelayed(bgp.MessageType(header[18]), body) {
+			_, _ = output.Write(slices.Concat(header, body)) // The other direction notices a closed connection.
+		}
+	}
+}
+
+func TestPeerThatIgnoresTheFallbackHoldsNoDrain(t *testing.T) {
+	star := initStar(t, false)
+	var isFaulty atomic.Bool
+	// Once isFaulty is set, the existing connection loses its UPDATEs and the messages of negotiated features.
+	star.relaySession("router:a", "router:b", func(output, input net.Conn) {
+		isLaterConnection := isFaulty.Load()
+		relayMessages(output, input, func(messageType bgp.MessageType, body []byte) bool {
+			isFeature := messageType == bgp.TypeRouteRefresh && bgp.ExtensionSubtype(body[2]) >= bgp.SubtypeUnsignedFallback
+			return isLaterConnection || !isFaulty.Load() || messageType != bgp.TypeUpdate && !isFeature
+		})
+	})
+	labtest.UpLab(t, star.Inventory)
+	star.watchRoutes("b", "c", "l")
+	isFaulty.Store(true)
+	assert.False(t, star.rollKey("a").Overridden)
+	star.waitForSignedRoutes()
+}
