@@ -14,6 +14,11 @@ import (
 
 // hideExtensions routes a BGP session through a relay that makes each router see the other as a standard BGPsec peer.
 func (s *starLab) hideExtensions(source, destination string) {
+	s.relaySession(source, destination, relayWithoutExtensions)
+}
+
+// relaySession runs relay for each direction of each connection of a BGP session.
+func (s *starLab) relaySession(source, destination string, relay func(output, input net.Conn)) {
 	index := slices.IndexFunc(s.Connections, func(connection inventory.Connection) bool {
 		return connection.Source == source && connection.Destination == destination
 	})
@@ -33,8 +38,8 @@ func (s *starLab) hideExtensions(source, destination string) {
 				_ = inbound.Close()
 				continue
 			}
-			go relayWithoutExtensions(outbound, inbound)
-			go relayWithoutExtensions(inbound, outbound)
+			go relay(outbound, inbound)
+			go relay(inbound, outbound)
 		}
 	}()
 }

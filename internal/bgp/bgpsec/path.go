@@ -1,8 +1,6 @@
 // Package bgpsec owns the BGPsec_PATH attribute (RFC 8205) for the ECDSA P-256
 // algorithm suite (RFC 8608), and the octets that each hop signs. It holds no
 // keys and does not allocate once the caller's slices have grown.
-//
-// ParsePath accepts at most bgp.MaxMessageLength bytes and MaxHops hops.
 package bgpsec
 
 import (
@@ -15,8 +13,8 @@ import (
 )
 
 const (
-	// MaxHops limits a path. A hop takes about 100 bytes, so no correctly
-	// signed path of this length fits in an UPDATE.
+	// MaxHops limits a signed path. A hop takes about 100 bytes, so only an
+	// extended message can carry a longer one.
 	MaxHops = 42
 	// FlagConfederation is the Confed_Segment bit of Hop.Flags.
 	FlagConfederation = 0x80
@@ -30,9 +28,8 @@ const (
 )
 
 var (
-	errAttributeLength  = errors.New("BGPsec_PATH is shorter than 2 or longer than 4096 bytes")
+	errAttributeLength  = errors.New("BGPsec_PATH is shorter than 2 bytes")
 	errSecurePathLength = errors.New("BGPsec_PATH has an invalid Secure_Path length")
-	errHopCount         = errors.New("BGPsec_PATH has more than 42 hops")
 	errBlockCount       = errors.New("BGPsec_PATH must have one or two Signature_Blocks")
 	errBlockLength      = errors.New("BGPsec_PATH has an invalid Signature_Block length")
 	errDuplicateSuite   = errors.New("BGPsec_PATH has two Signature_Blocks of one algorithm suite")
@@ -57,22 +54,20 @@ type Path struct {
 // ParsePath decodes the attribute value into path and reuses its slices. An
 // error means treat-as-withdraw. A signature that is not strict DER becomes
 // the zero Signature, which never verifies. Blocks of unsupported suites are
-// dropped; without a supported block, Signatures is empty and the SKIs are zero.
+// dropped, like those of a path above MaxHops; without a remaining block,
+// Signatures is empty and the SKIs are zero.
 //
 // The checks that depend on the session (neighbour ASN, PCount 0, Flags and
 // loops; RFC 8205 section 5.2) are left to the caller.
 func ParsePath(attribute []byte, path *Path) error {
 	path.Hops, path.Signatures = path.Hops[:0], path.Signatures[:0]
-	if len(attribute) < 2 || len(attribute) > bgp.MaxMessageLength {
+	if len(attribute) < 2 {
 		return errAttributeLength
 	}
 	length := int(binary.BigEndian.Uint16(attribute))
 	hopCount := length / secureSegmentLength
 	if hopCount == 0 || length != 2+hopCount*secureSegmentLength || length > len(attribute) {
 		return errSecurePathLength
-	}
-	if hopCount > MaxHops {
-		return errHopCount
 	}
 	path.Hops = slices.Grow(path.Hops, hopCount)[:hopCount]
 	for index := range path.Hops {
@@ -104,7 +99,7 @@ func (p *Path) parseBlocks(blocks []byte) error {
 		case suite == previousSuite:
 			return errDuplicateSuite
 		}
-		if err := p.parseSignatureSegments(blocks[blockHeaderLength:length], suite == suiteP256); err != nil {
+		if err := p.parseSignatureSegments(blocks[blockHeaderLength:length], suite == suiteP256 && len(p.Hops) <= MaxHops); err != nil {
 			return err
 		}
 		previousSuite, blocks = suite, blocks[length:]

@@ -42,10 +42,10 @@ func TestFieldCase29MalformedPathIsAnError(t *testing.T) {
 		attribute []byte
 		expected  error
 	}{
-		{make([]byte, bgp.MaxMessageLength+1), errAttributeLength},
+		{make([]byte, 1), errAttributeLength},
 		{AppendPath(nil, Path{}), errSecurePathLength},
 		{replaceByte(valid, 1, twoHopBlockOffset+1), errSecurePathLength},
-		{AppendPath(nil, Path{Hops: make([]Hop, MaxHops+1)}), errHopCount},
+		{AppendPath(nil, Path{Hops: make([]Hop, MaxHops+1)}), errSignatureCount},
 		{slices.Concat(valid, replaceByte(block, 2, 2), replaceByte(block, 2, 3)), errBlockCount},
 		{slices.Concat(valid, []byte{0}), errBlockLength},
 		{slices.Concat(valid, block), errDuplicateSuite},
