@@ -175,7 +175,7 @@ func (m *tableModel) checkTables(instant time.Time) {
 			checkThat("no withdrawn prefix remains", m.Topology.Origins[prefix] != 0 || m.injected[prefix].Prefix.IsValid(), prefix)
 		}
 		for prefix, route := range m.injected {
-			if key := m.keys[route.OriginSKI]; key != nil && route.Mutation == "" && route.Time.Before(instant) {
+			if key := m.keys[route.OriginSKI]; key != nil && len(m.keySets) > 0 && route.Mutation == "" && route.Time.Before(instant) {
 				checkThat("P4 an injected route is present exactly while its key is", (table[prefix].ASPath != nil) == (key.revokedSerial > serial), prefix)
 			}
 		}

@@ -22,7 +22,7 @@ var (
 	episodesFlag = flag.String("episodes", strings.Join(episodeNames, ","), "the episodes, which run in random order")
 )
 
-// TestRound runs every episode on two random labs, one with push and one without.
+// TestRound runs every episode on two random labs, one with push and standby CAs and one without.
 func TestRound(t *testing.T) {
 	seed := cmp.Or(*seedFlag, uint64(rand.Uint32()))
 	for stream, push := range []bool{true, false} {
@@ -48,7 +48,7 @@ func recordRound(l *lab, random *rand.Rand, push bool) record {
 	l.Cycle, l.Topology = *cycleFlag, generateTopology(random)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer l.stopLab(cancel)
-	l.createLab(ctx, *binaryFlag, fmt.Sprintf("--push=%t", push))
+	l.createLab(ctx, *binaryFlag, fmt.Sprintf("--push=%t --standby-cas=%[1]t", push))
 	l.requireSuccess(l.runCommand(nil, "lab up lab"))
 	l.injectRoute(l.Topology.listSigners(), l.readSigningKey(originRouter), "", false)
 	converged := l.recordCheckpoint()

@@ -37,6 +37,12 @@ type outcome struct {
 	Holds        bool
 }
 
+// reportRow is a row of "key report".
+type reportRow struct {
+	SKI, Verdict string
+	Seconds      float64
+}
+
 func (l *seamLab) recordOutcome(name string, holds bool, format string, values ...any) {
 	appendEntry(&l.recorder, &l.Outcomes, outcome{time.Now(), name, fmt.Sprintf(format, values...), holds})
 }
@@ -69,6 +75,11 @@ func (l *seamLab) requireEmergency(routerName, flags string) {
 	result := l.requireRollover(routerName, "--emergency "+flags)
 	l.recordOutcome("an emergency revokes within 0.6 cycle", !result.RevokedAt.IsZero() && result.RevokedAt.Sub(result.RequestedAt) <= l.convertCycles(0.6)+deliveryAllowance,
 		"%v revoked at %s", result, formatTime(result.RevokedAt))
+	var report struct{ Emergencies []reportRow }
+	_ = l.runCommand(&report, "key report --request-timeout 2s") // It exits with 1 while a CA is down.
+	l.recordOutcome("the key report has each emergency with its duration", slices.ContainsFunc(report.Emergencies, func(row reportRow) bool {
+		return row.SKI == result.OldSKI && row.Seconds >= result.RevokedAt.Sub(result.RequestedAt).Seconds()
+	}), "%v, the report has %+v", result, report)
 	time.Sleep(2 * deliveryAllowance)
 }
 
@@ -105,17 +116,22 @@ func (l *seamLab) probeReachability(routerName string) {
 	prefix := netip.MustParsePrefix(fmt.Sprintf("10.%d.1.%d/28", (l.Topology.findRouter(routerName).ASN-firstASN)<<4, l.probeCount<<4))
 	for _, action := range []string{"announce", "withdraw"} {
 		l.requireCommand("route %s %s %s", action, routerName, prefix)
-		hasRoute := map[string]bool{}
-		holds := waitUntil(l.Cycle+deliveryAllowance, func() bool {
-			for _, u := range l.copyRecord().Updates {
-				if u.Observer.ASN == signedObserverASN && (u.Prefix == prefix || !u.Prefix.IsValid()) {
-					hasRoute[u.Observer.Router] = u.ASPath != nil
-				}
-			}
-			return !slices.ContainsFunc(l.Topology.Routers, func(r *router) bool { return hasRoute[r.Name] != (action == "announce") })
-		})
-		l.recordOutcome("P2 a route change reaches every router during a fault", holds, "after %s of %s, routers have it: %v", action, prefix, hasRoute)
+		l.expectRouteEverywhere("P2 a route change reaches every router during a fault", prefix, action == "announce")
 	}
+}
+
+// expectRouteEverywhere checks that within a cycle all routers advertise prefix or, unless isExpected, none does.
+func (l *seamLab) expectRouteEverywhere(checkName string, prefix netip.Prefix, isExpected bool) {
+	hasRoute := map[string]bool{}
+	holds := waitUntil(l.Cycle+deliveryAllowance, func() bool {
+		for _, u := range l.copyRecord().Updates {
+			if u.Observer.ASN == signedObserverASN && (u.Prefix == prefix || !u.Prefix.IsValid()) {
+				hasRoute[u.Observer.Router] = u.ASPath != nil
+			}
+		}
+		return !slices.ContainsFunc(l.Topology.Routers, func(r *router) bool { return hasRoute[r.Name] != isExpected })
+	})
+	l.recordOutcome(checkName, holds, "routers have %s: %v, expected %t", prefix, hasRoute, isExpected)
 }
 
 // expectAlarm checks that some node raises the alarm code within three cycles.

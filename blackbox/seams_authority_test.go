@@ -53,6 +53,11 @@ func (l *seamLab) enrolMemberAAgain() {
 	restart()
 }
 
+func (l *seamLab) expectNotDurable(arguments string) {
+	err := l.runCommand(nil, "%s", arguments)
+	l.recordOutcome("a request that is not durable fails", err != nil && strings.Contains(err.Error(), "not durable yet"), "error %v", err)
+}
+
 // replaceTLSRoot follows "Replace the TLS root". A lab records no enrolment requests, so it certifies in place of renewing.
 func (l *seamLab) replaceTLSRoot() {
 	l.requireCommand("federation replace-tls-root lab/federation")
@@ -178,10 +183,32 @@ var authoritySeams = []seam{
 		restart := l.crashNodes("ca:64500")
 		l.copyFiles("old-disk", "nodes/ca-64500/data")
 		restart()
-		err := l.runCommand(nil, "rollover start a")
-		l.recordOutcome("a request that is not durable fails", err != nil && strings.Contains(err.Error(), "not durable yet"), "error %v", err)
+		l.expectNotDurable("rollover start a")
 		heal()
 		l.requireRollover("a", "")
+	}},
+	{name: "quarantine_outlives_decommission_and_second_enrolment", run: func(l *seamLab) {
+		release, original := l.quarantineRouter("a"), string(l.readFile("nodes/ca-64500/config.toml"))
+		l.requireCommand("ca decommission-router a --config lab/nodes/ca-64500/config.toml")
+		l.requireCommand("config reload ca ca-64500")
+		l.sleepCycles(1)
+		l.requireCommand("federation revoke lab/federation --asn 64500")
+		l.writeFile("nodes/ca-64500/config.toml", original)
+		l.enrolMemberAAgain()
+		l.sleepCycles(4)
+		release()
+	}},
+	{name: "emergency_without_quorum_meets_takeover", initFlags: "--standby-cas", run: func(l *seamLab) {
+		skis, restart := l.listKeys("a", "active"), l.crashNodes("replica:0", "replica:1", "replica:2")
+		l.expectNotDurable("rollover start a --emergency")
+		l.crashNodes("ca:64500")
+		restart()
+		isRevoked := waitUntil(republicationTimeout, func() bool {
+			return l.runCommand(nil, "key list a") == nil && slices.Contains(l.listKeys("a", "revoked"), skis[0])
+		})
+		l.recordOutcome("a standby revokes the key that the router has left", isRevoked, "key %s", skis[0])
+		l.claimRevocations(skis...)
+		l.sleepCycles(2.5)
 	}},
 	{name: "standby_and_caches_miss_every_key_replacement", initFlags: "--standby-cas --push=false", run: func(l *seamLab) {
 		restartStandby := l.crashNodes("ca:64500-standby")

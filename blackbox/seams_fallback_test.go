@@ -104,6 +104,28 @@ var fallbackSeams = []seam{
 		resume()
 		l.probeReachability("a")
 	}},
+	{name: "forgeries_and_revoked_replay_meet_fallback", hasCheckerNetworks: true, run: func(l *seamLab) {
+		a, b := []*router{l.Topology.findRouter("a")}, []*router{l.Topology.findRouter("b")}
+		l.cutOffRouters("b")
+		l.rollPastView(originRouter)
+		l.injectRoute(a, l.readSigningKey(originRouter), "", false)
+		prefix := l.copyRecord().Injections[0].Prefix
+		l.expectRouteEverywhere("P2 a route change reaches every router during a fault", prefix, true)
+		for _, mutation := range mutations {
+			l.injectRoute(append(a, b...), l.readSigningKey(originRouter), mutation, false)
+		}
+		l.requireRollover(originRouter, "--emergency")
+		l.expectRouteEverywhere("P4 a revoked route does not outlive its key through the fallback", prefix, false)
+	}},
+	{name: "attributes_change_during_resigns", run: func(l *seamLab) {
+		for index := range 8 {
+			for _, r := range l.Topology.listSigners() {
+				l.requireCommand("rollover start %s", r.Name)
+			}
+			l.requireCommand("peer %s b a", []string{"drain", "enable"}[index%2])
+			l.requireRollover("a", "")
+		}
+	}},
 	{name: "old_router_disk_while_ca_is_down", run: func(l *seamLab) {
 		l.copyFiles("nodes/router-a/data", "old-disk")
 		l.rollPastView("a")

@@ -26,13 +26,9 @@ var (
 
 // checkKeyReport compares "key report" with the time for which each key signed on the wire.
 func (l *seamLab) checkKeyReport(expectsCompliance bool) {
-	type row struct {
-		SKI, Verdict string
-		Seconds      float64
-	}
 	var report struct {
 		Compliant bool
-		Keys      []row
+		Keys      []reportRow
 		Missing   []any
 	}
 	r, now := l.copyRecord(), time.Now()
@@ -49,7 +45,7 @@ func (l *seamLab) checkKeyReport(expectsCompliance bool) {
 		if expectsCompliance {
 			l.recordOutcome("the schedule replaces a key within its lifetime", age <= keyLifetime, "key %s signed for %s", ski, age)
 		}
-		l.recordOutcome("the key report understates no key's use", slices.ContainsFunc(report.Keys, func(key row) bool {
+		l.recordOutcome("the key report understates no key's use", slices.ContainsFunc(report.Keys, func(key reportRow) bool {
 			return key.SKI == ski && key.Seconds >= (age-deliveryAllowance).Seconds() && (key.Verdict != "compliant" || age <= keyLifetime+deliveryAllowance)
 		}), "key %s signed for %s, the report has %+v", ski, age, report.Keys)
 	}
@@ -89,6 +85,15 @@ var lifetimeSeams = []seam{
 		l.expectAlarm("member_manifest_expiring")
 		time.Sleep(manifestLifetime/2 + l.Cycle)
 		l.expectAlarm("not_signing")
+		l.probeReachability("a")
+	}},
+	{name: "manifest_expires_behind_cut_off_signer", caSettings: manifestLifetimeSetting, run: func(l *seamLab) {
+		restart := l.crashNodes("ca:64500")
+		l.cutOffRouters("a")
+		time.Sleep(manifestLifetime + l.Cycle)
+		l.cutOffRouters("c")
+		restart()
+		l.requireEmergency("a", "")
 		l.probeReachability("a")
 	}},
 	{name: "anchor_manifest_expires", initFlags: "--push=false", caSettings: manifestLifetimeSetting, run: func(l *seamLab) {

@@ -2,13 +2,13 @@
 
 package blackbox
 
-// waitForNewEpoch returns once a recovered repository has granted the trust anchor its lease.
+// waitForNewEpoch returns once a recovered repository has granted the CA of router c its lease.
 func (l *seamLab) waitForNewEpoch() {
 	var lease struct{ Epoch uint64 }
 	if !waitUntil(commandTimeout, func() bool {
-		return l.fetchJSON(l.nodes[l.findNodeIndex("ca:ta")], "/v1/lease", &lease) && lease.Epoch > 1
+		return l.fetchJSON(l.nodes[l.findNodeIndex("ca:64502")], "/v1/lease", &lease) && lease.Epoch > 1
 	}) {
-		l.test.Fatalf("the trust anchor's lease has epoch %d, expected a later one", lease.Epoch)
+		l.test.Fatalf("the lease of ca:64502 has epoch %d, expected a later one", lease.Epoch)
 	}
 }
 
@@ -81,7 +81,7 @@ var recoverySeams = []seam{
 		l.loseWrites(func() {
 			l.requireCommand("ca rollover 64500 --wait")
 			l.requireEmergency("a", "")
-		}, nil)
+		}, l.restartCachesOfB)
 		l.waitForRepublication()
 		l.requireRollover("a", "")
 		l.requireCommand("ca rollover 64500 --wait")
@@ -102,10 +102,27 @@ var recoverySeams = []seam{
 			l.requireCommand("ca rollover ta --wait")
 			l.requireCommand("ca rollover ta --finish --wait")
 			l.requireEmergency("a", "")
-		}, nil)
+		}, l.restartCachesOfB)
 		l.waitForRepublication()
 		l.requireRollover("a", "")
 		l.requireCommand("ca rollover 64500 --wait")
+	}},
+	{name: "recover_loses_key_replacements_and_anchor_is_down", run: func(l *seamLab) {
+		var restart func()
+		l.loseWrites(func() {
+			l.requireCommand("ca rollover 64500 --wait")
+			l.rollPastView("a")
+		}, func() {
+			restart = l.crashNodes("ca:ta")
+			l.restartCachesOfB()
+		})
+		endLoss := l.startClaim(claimLossPermitted, "a")
+		l.waitForNewEpoch()
+		l.sleepCycles(3)
+		endLoss()
+		l.probeReachability("a")
+		restart()
+		l.requireRollover("a", "")
 	}},
 	{name: "recover_loses_second_enrolment", run: func(l *seamLab) {
 		l.loseWrites(func() {
