@@ -19,7 +19,7 @@ test: ## Run the tests
 	go test -timeout 60m $$($(LIST_TEST_IMPORTS) | awk '!/ .*\/labtest/ { print $$1 }')
 	go test -timeout 60m -p 1 $$($(LIST_TEST_IMPORTS) | awk '/ .*\/labtest/ { print $$1 }')
 
-blackbox: build ## Check the promises from outside, on a new seed (about 5 minutes)
+blackbox: build ## Check the promises from outside, on a new seed (about 10 minutes)
 	go test -tags blackbox -count 1 -timeout 60m -v ./blackbox
 
 mutants: ## Check that the audit fails on builds with known bugs (about 3 minutes)

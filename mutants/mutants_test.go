@@ -86,7 +86,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "replicas answer reads without confirmation",
-		edits: []edit{{"repo/serve_rrdp.go", "serveUpdate(writer http.ResponseWriter, request *http.Request) error {\n\tview, err := s.replica.readConfirmed(request.Context())",
+		edits: []edit{{"repo/serve_rrdp.go", "serveUpdate(writer http.ResponseWriter, request *http.Request) error {\n\tview, err := s.replica.readServable(request.Context())",
 			"serveUpdate(writer http.ResponseWriter, request *http.Request) error {\n\tview, err := s.replica.view.Load(), error(nil)"}},
 		scenario: "../scenarios/minority-replicas.json", promise: judge.P3, cause: "acknowledged before it was read",
 	},
