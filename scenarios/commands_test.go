@@ -21,7 +21,7 @@ import (
 
 const testTimeout = 2 * time.Minute
 
-func getRouteSummary(t *testing.T, lab *inventory.Inventory, router string) (summary api.RouteSummary) {
+func getRouteSummary(t testing.TB, lab *inventory.Inventory, router string) (summary api.RouteSummary) {
 	t.Helper()
 	labtest.RunJSON(t, &summary, "route", "summary", router, "--lab", lab.Directory)
 	return summary

@@ -46,7 +46,7 @@ func (r *externalRouter) createRequest() string {
 }
 
 func (r *externalRouter) reloadCA(settings ca.RouterConfig) {
-	editMemberConfig(r.memberLab, r.ca, func(member *ca.Config) { member.Routers = []ca.RouterConfig{settings} })
+	editSettings(r.testLab, r.ca, func(member *ca.Config) { member.Routers = []ca.RouterConfig{settings} })
 	require.NoError(r.t, r.Post(r.t.Context(), r.ca, daemon.ReloadPath, nil, nil))
 }
 
@@ -67,21 +67,21 @@ func startExternalRouter(t *testing.T) *externalRouter {
 	cacheNode, address := r.FindNode("cache:64502"), r.allocateAddress()
 	r.killNode(r.router)
 	r.killNode(cacheNode)
-	editMemberConfig(r.memberLab, cacheNode, func(settings *cache.Config) { settings.TCPListen = address })
-	editMemberConfig(r.memberLab, r.router, func(settings *router.Config) {
+	editSettings(r.testLab, cacheNode, func(settings *cache.Config) { settings.TCPListen = address })
+	editSettings(r.testLab, r.router, func(settings *router.Config) {
 		settings.SigningKeyFile, settings.Caches = config.Path(keyPath), []view.CacheConfig{{Address: address, Transport: "tcp"}}
 	})
 	r.reloadCA(ca.RouterConfig{Name: "r4", External: true})
 	r.startNode(cacheNode)
 	r.startNode(r.router)
 
-	r.waitForAlarm("operator_action_needed", daemon.SeverityWarning)
+	require.Equal(t, daemon.SeverityWarning, r.waitForAlarm(r.ca, "operator_action_needed").Severity)
 	assert.Equal(t, 2, r.runCommand("rollover", "enrol", "r4", r.settings.StopCommand.String()).ExitCode)
 	var key api.EnrolledKey
 	r.runJSON(&key, "rollover", "enrol", "r4", requestPath)
 	assert.Contains(t, r.waitForCause(api.WaitConfirmation).WaitReason, "pathseal rollover confirm r4 "+key.SKI.String())
 	r.runJSON(nil, "rollover", "confirm", "r4", key.SKI.String())
-	testutil.WaitUntil(t, memberTimeout, "r5 has its signed routes again", func() bool { return getRouteSummary(t, r.Inventory, "r5") == expectedRoutes })
+	testutil.WaitUntil(t, labTimeout, "r5 has its signed routes again", func() bool { return getRouteSummary(t, r.Inventory, "r5") == expectedRoutes })
 	r.reloadCA(r.settings)
 	return r
 }
@@ -137,5 +137,5 @@ func TestEmergencyOnAnExternalRouterReplacesBothKeys(t *testing.T) {
 
 	activeSKI := r.waitForStatus("r4 has a key", func(status api.RolloverStatus) bool { return !status.ActiveSKI.IsZero() }).ActiveSKI
 	r.runJSON(nil, "rollover", "start", "r4", "--emergency", "--quarantine", "--wait")
-	testutil.WaitForSuccess(t, memberTimeout, func() error { return os.Remove(filepath.Join(r.directory, "stopped-"+activeSKI.String())) })
+	testutil.WaitForSuccess(t, labTimeout, func() error { return os.Remove(filepath.Join(r.directory, "stopped-"+activeSKI.String())) })
 }

@@ -50,13 +50,13 @@ func hasAlarm(t *testing.T, lab *inventory.Inventory, id, code string) bool {
 	return slices.ContainsFunc(health.Alarms, func(alarm daemon.Alarm) bool { return alarm.Code == code })
 }
 
-func getRolloverStatus(t *testing.T, lab *inventory.Inventory, router string) api.RolloverStatus {
+func getRolloverStatus(t testing.TB, lab *inventory.Inventory, router string) api.RolloverStatus {
 	var statuses []api.RolloverStatus
 	labtest.RunJSON(t, &statuses, "rollover", "status", router, "--lab", lab.Directory)
 	return statuses[0]
 }
 
-func TestFieldCase06FullFileSystemOfEachRole(t *testing.T) {
+func TestFullFileSystemOfEachRole(t *testing.T) {
 	runWithAndWithoutPush(t, func(t *testing.T, push bool) {
 		lab := initLab(t, push)
 		replica, cache := mountSmallDisk(t, lab, "replica:0"), mountSmallDisk(t, lab, "cache:64502")

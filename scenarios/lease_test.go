@@ -26,7 +26,7 @@ import (
 // startReplacement runs a second CA of the member, with an empty data directory, outside the supervisor.
 func (m publishingMember) startReplacement() publishingMember {
 	listener := testutil.Must(net.Listen("tcp", net.JoinHostPort(m.node.Host, "0")))
-	node, configPath := *m.node, m.lab.ResolvePath(m.node.ConfigFile)
+	node, configPath := *m.node, m.ResolvePath(m.node.ConfigFile)
 	node.APIAddress = listener.Addr().String()
 	require.NoError(m.t, listener.Close())
 	settings := strings.NewReplacer(m.node.APIAddress, node.APIAddress, "'data'", "'replacement'", "events.jsonl", "replacement.jsonl").
@@ -35,14 +35,14 @@ func (m publishingMember) startReplacement() publishingMember {
 	command := exec.CommandContext(m.t.Context(), labtest.GetBinary(m.t), "ca", "run", "--config", configPath+".replacement")
 	require.NoError(m.t, command.Start())
 	m.t.Cleanup(func() { _ = command.Wait() })
-	replacement := publishingMember{m.t, m.lab, &node}
-	testutil.WaitForSuccess(m.t, publicationTimeout, replacement.checkActive)
+	replacement := publishingMember{m.testLab, &node}
+	testutil.WaitForSuccess(m.t, labTimeout, replacement.checkActive)
 	return replacement
 }
 
 func TestRepositoryRefusesASupersededCA(t *testing.T) {
 	first := startPublishingMember(t)
-	client := supervisor.NewClient(first.lab)
+	client := first.supervisor
 	require.NoError(t, client.PauseNodes(t.Context(), first.node))
 	replacement := first.startReplacement()
 	replacement.revokeRouterKey(api.RolloverRequest{Quarantine: true})
@@ -59,20 +59,20 @@ func TestRepositoryRefusesASupersededCA(t *testing.T) {
 
 	require.NoError(t, client.ResumeNodes(t.Context(), first.node))
 	require.Contains(t, first.waitForAlarm(first.node, "ca_superseded").Text, replacement.node.APIAddress)
-	result := labtest.RunCommand(t, "rollover", "start", "r4", "--lab", first.lab.Directory)
+	result := labtest.RunCommand(t, "rollover", "start", "r4", "--lab", first.Directory)
 	require.Equal(t, 1, result.ExitCode)
 	require.Contains(t, result.Stderr, replacement.node.APIAddress)
 }
 
 func TestEmergencyFinishesOnTheStandbyWhileTheFirstCAIsDead(t *testing.T) {
 	m := startPublishingMember(t, "--standby-cas")
-	standby, leakedSKI := m.lab.FindNode("ca:64502-standby"), getRolloverStatus(t, m.lab, "r4").ActiveSKI
+	standby, leakedSKI := m.FindNode("ca:64502-standby"), getRolloverStatus(t, m.Inventory, "r4").ActiveSKI
 	runAsOperator := func(output any, arguments ...string) {
 		labtest.RunJSON(t, output, append(arguments,
-			"--server", m.node.APIAddress+","+standby.APIAddress, "--credentials", m.lab.GetOperatorDirectory(64502))...)
+			"--server", m.node.APIAddress+","+standby.APIAddress, "--credentials", m.GetOperatorDirectory(64502))...)
 	}
 	// A paused process, like a dead host, refuses no connection.
-	client := supervisor.NewClient(m.lab)
+	client := m.supervisor
 	require.NoError(t, client.PauseNodes(t.Context(), m.node))
 	var rollover api.Rollover
 	runAsOperator(&rollover, "rollover", "start", "r4", "--emergency", "--wait")
@@ -110,7 +110,7 @@ func holdNodeFault(t *testing.T, lab *inventory.Inventory, faultType string, nod
 		command := exec.CommandContext(t.Context(), labtest.GetBinary(t), "lab", "fault", lab.Directory, faultType, "--node", node.ID, "--duration", "100")
 		require.NoError(t, command.Start())
 		commands = append(commands, command)
-		testutil.WaitUntil(t, publicationTimeout, node.ID+" has stopped", func() bool {
+		testutil.WaitUntil(t, labTimeout, node.ID+" has stopped", func() bool {
 			return slices.ContainsFunc(supervisor.NewClient(lab).GetStatus(t.Context()), func(status supervisor.NodeStatus) bool {
 				return status.ID == node.ID && status.State != supervisor.StateRunning
 			})
@@ -129,8 +129,8 @@ func holdNodeFault(t *testing.T, lab *inventory.Inventory, faultType string, nod
 // No milestone marks these phases, so the test holds the rollover in them.
 func TestTakeoverDuringSwitchAndRevokeKeepsThePromises(t *testing.T) {
 	active := startPublishingMember(t, "--standby-cas", "--hold-time", "90s")
-	lab, client := active.lab, supervisor.NewClient(active.lab)
-	standby := publishingMember{t, lab, lab.FindNode("ca:64502-standby")}
+	lab, client := active.Inventory, active.supervisor
+	standby := publishingMember{newTestLab(t, lab), lab.FindNode("ca:64502-standby")}
 	for _, step := range []struct {
 		phase       string
 		pausedNodes []*inventory.Node
@@ -143,7 +143,7 @@ func TestTakeoverDuringSwitchAndRevokeKeepsThePromises(t *testing.T) {
 		waitForPhase := func(authority publishingMember, phase string) {
 			// A request that the repository lacks is not answered, so its sender repeats it.
 			go func() { _ = lab.Post(t.Context(), authority.node, api.PathRollovers, step.request, nil) }()
-			testutil.WaitUntil(t, publicationTimeout, step.request.ID+" is in phase "+phase, func() bool {
+			testutil.WaitUntil(t, labTimeout, step.request.ID+" is in phase "+phase, func() bool {
 				var rollover api.Rollover
 				return lab.Get(t.Context(), authority.node, api.PathRollovers+"/"+step.request.ID, &rollover) == nil && rollover.Phase == phase
 			})
@@ -152,7 +152,7 @@ func TestTakeoverDuringSwitchAndRevokeKeepsThePromises(t *testing.T) {
 		waitForPhase(active, step.phase)
 		restartCA := holdNodeFault(t, lab, scenario.TypeCrash, active.node)
 		resumeNodes()
-		testutil.WaitForSuccess(t, publicationTimeout, standby.checkActive)
+		testutil.WaitForSuccess(t, labTimeout, standby.checkActive)
 		waitForPhase(standby, api.PhaseDone)
 		var keys []api.Key
 		require.NoError(t, lab.Get(t.Context(), standby.node, api.PathKeys, &keys))
@@ -168,7 +168,7 @@ func TestTakeoverDuringSwitchAndRevokeKeepsThePromises(t *testing.T) {
 func (m publishingMember) checkActive() (err error) {
 	// A standby is also ready, and a CA lists keys until it learns that it is a standby.
 	for _, path := range []string{api.PathKeys, daemon.ReadyPath, api.PathKeys} {
-		err = errors.Join(err, m.lab.Get(m.t.Context(), m.node, path, nil))
+		err = errors.Join(err, m.Get(m.t.Context(), m.node, path, nil))
 	}
 	return err
 }
@@ -180,13 +180,13 @@ func requireKeyIsRevoked(t *testing.T, keys []api.Key, ski model.SKI) {
 
 func TestStandbyWithOutdatedROAsWarnsAndKeepsThePublishedOnes(t *testing.T) {
 	m := startPublishingMember(t, "--standby-cas")
-	initialCount, standby := m.getCacheStatus().ROACount, publishingMember{t, m.lab, m.lab.FindNode("ca:64502-standby")}
+	initialCount, standby := m.getCacheStatus().ROACount, publishingMember{m.testLab, m.FindNode("ca:64502-standby")}
 	m.extendConfig("", "[[roa]]\nprefix = '10.2.0.128/25'")
 	require.NoError(t, m.reloadConfig())
 	m.waitForROACount(initialCount + 1)
 	m.waitForAlarm(standby.node, "config_differs")
-	require.NoError(t, supervisor.NewClient(m.lab).KillNodes(t.Context(), m.node))
-	testutil.WaitForSuccess(t, publicationTimeout, standby.checkActive)
+	require.NoError(t, m.supervisor.KillNodes(t.Context(), m.node))
+	testutil.WaitForSuccess(t, labTimeout, standby.checkActive)
 	require.Contains(t, m.waitForAlarm(standby.node, "config_differs").Text, "until a reload")
 	require.Equal(t, []uint32{64502}, listPublishedOrigins(m, netip.MustParsePrefix("10.2.0.128/25")))
 	require.NoError(t, standby.reloadConfig())

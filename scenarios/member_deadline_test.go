@@ -41,7 +41,7 @@ func TestRouterOfAnotherMemberDoesNotDelayAnEmergency(t *testing.T) {
 		"stopped": func(lab *memberLab) { lab.killNode(lab.FindNode("router:r8")) },
 		"standard_rtr": func(lab *memberLab) {
 			other := lab.FindNode("ca:64506")
-			editMemberConfig(lab, other, func(settings *ca.Config) { settings.Routers[0].StandardRTR = true })
+			editSettings(lab.testLab, other, func(settings *ca.Config) { settings.Routers[0].StandardRTR = true })
 			require.NoError(lab.t, lab.Post(lab.t.Context(), other, daemon.ReloadPath, nil, nil))
 		},
 	} {
@@ -69,7 +69,7 @@ func TestScheduledDrainWaitsWhileAllRoutersAreSilent(t *testing.T) {
 		require.NotNil(t, status.Current, "the rollover finished without evidence")
 		return status.Current.Phase == api.PhaseDrain && status.Current.SkippedCount == 7
 	})
-	lab.waitForAlarm("gate_held", daemon.SeverityWarning)
+	require.Equal(t, daemon.SeverityWarning, lab.waitForAlarm(lab.ca, "gate_held").Severity)
 	assert.Regexp(t, "(?s)drain: 7 of 7 routers are silent; check the caches.*skipped r8", lab.runCommand("rollover", "status", "r4").Stdout)
 	heal()
 	lab.waitForRevocation(oldSKI)

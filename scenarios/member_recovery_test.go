@@ -41,13 +41,13 @@ func TestUnpublishedRevocationIsNotReportedAsDone(t *testing.T) {
 	assert.Contains(t, result.Stderr, "not durable")
 	require.NotContains(t, lab.runCommand("key", "list", "r4").Stdout, api.KeyRevoked)
 	require.False(t, getRolloverStatus(t, lab.Inventory, "r4").Quarantined)
-	lab.waitForAlarm("revocation_unpublished", daemon.SeverityCritical)
+	require.Equal(t, daemon.SeverityCritical, lab.waitForAlarm(lab.ca, "revocation_unpublished").Severity)
 
 	// Only the router, which was told to stop signing, remembers the request.
 	lab.wipeCA()
 	heal()
 	lab.waitForRevocation(ski)
-	lab.waitForAlarm("router_quarantined", daemon.SeverityWarning)
+	require.Equal(t, daemon.SeverityWarning, lab.waitForAlarm(lab.ca, "router_quarantined").Severity)
 }
 
 func TestAcceptedEmergencyAndHistorySurviveTheLossOfTheCA(t *testing.T) {
@@ -92,12 +92,12 @@ func TestSupersededCACannotUndoAQuarantine(t *testing.T) {
 	lab := startMemberLab(t, 3*time.Second)
 	require.NoError(t, lab.supervisor.PauseNodes(t.Context(), lab.ca))
 	quarantine := append([]string{"rollover", "start", "r4", "--emergency", "--quarantine", "--wait"}, lab.startSecondCA()...)
-	testutil.WaitUntil(t, memberTimeout, "the second CA has quarantined r4", func() bool { return labtest.RunCommand(t, quarantine...).ExitCode == 0 })
+	testutil.WaitUntil(t, labTimeout, "the second CA has quarantined r4", func() bool { return labtest.RunCommand(t, quarantine...).ExitCode == 0 })
 	deliveredSKI := lab.fetchSigningStatus().DeliveredSKI
 
 	require.NoError(t, lab.supervisor.ResumeNodes(t.Context(), lab.ca))
 	var err error
-	testutil.WaitUntil(t, memberTimeout, "the first CA refuses requests", func() bool {
+	testutil.WaitUntil(t, labTimeout, "the first CA refuses requests", func() bool {
 		err = lab.Post(t.Context(), lab.ca, api.PathRollovers, api.RolloverRequest{Router: "r4", Emergency: true}, nil)
 		require.Error(t, err, "the superseded CA accepted a request")
 		return httpapi.GetStatus(err) == http.StatusConflict
@@ -134,7 +134,7 @@ func TestRouterThatKeepsReportingNoKeyGetsOnlyAFew(t *testing.T) {
 		require.LessOrEqual(t, int(deliveryCount.Load()), rollover.MaxReplacements)
 		return status.ReplacementSuspended
 	})
-	lab.waitForAlarm("key_replacement_suspended", daemon.SeverityCritical)
+	require.Equal(t, daemon.SeverityCritical, lab.waitForAlarm(lab.ca, "key_replacement_suspended").Severity)
 }
 
 func TestKeyAgeSurvivesRouterRestartAndCADiskLoss(t *testing.T) {
@@ -142,7 +142,7 @@ func TestKeyAgeSurvivesRouterRestartAndCADiskLoss(t *testing.T) {
 	before := lab.waitUntilIdle()
 	lab.killNode(lab.router)
 	lab.startNode(lab.router)
-	testutil.WaitUntil(t, memberTimeout, "r4 signs again", func() bool { return lab.fetchSigningStatus().SigningSKI == before.ActiveSKI })
+	testutil.WaitUntil(t, labTimeout, "r4 signs again", func() bool { return lab.fetchSigningStatus().SigningSKI == before.ActiveSKI })
 	lab.wipeCA()
 	after := lab.waitUntilIdle()
 	assert.Equal(t, before.ActiveSKI, after.ActiveSKI)

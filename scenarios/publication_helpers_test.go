@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
-	"pathseal.example/pathseal/internal/lab/supervisor"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -25,13 +23,12 @@ const publicationTimeout = time.Minute
 
 // publishingMember operates the CA of one network in a running lab.
 type publishingMember struct {
-	t    testing.TB
-	lab  *inventory.Inventory
+	*testLab
 	node *inventory.Node
 }
 
 func newPublishingMember(t testing.TB, lab *inventory.Inventory, asn uint32) publishingMember {
-	return publishingMember{t, lab, testutil.Must(lab.GetCA(asn))}
+	return publishingMember{newTestLab(t, lab), testutil.Must(lab.GetCA(asn))}
 }
 
 // startPublishingMember starts a lab and returns AS64502, whose router is r4.
@@ -41,14 +38,14 @@ func startPublishingMember(t *testing.T, initArguments ...string) publishingMemb
 }
 
 func (m publishingMember) getPath(name string) string {
-	return m.lab.ResolvePath(filepath.Join(inventory.GetNetworkDirectory(m.node.ASN), name))
+	return m.ResolvePath(filepath.Join(inventory.GetNetworkDirectory(m.node.ASN), name))
 }
 
 // certifyPrefixes runs "federation certify --replace" with prefixArguments and returns the response file.
 func (m publishingMember) certifyPrefixes(prefixArguments ...string) string {
 	asn, request, response := fmt.Sprint(m.node.ASN), filepath.Join(m.t.TempDir(), "request"), filepath.Join(m.t.TempDir(), "response")
 	labtest.RunJSON(m.t, nil, "member", "request", m.getPath(""), "--asn", asn, "--output", request)
-	labtest.RunJSON(m.t, nil, append([]string{"federation", "certify", m.lab.ResolvePath("federation"), request,
+	labtest.RunJSON(m.t, nil, append([]string{"federation", "certify", m.ResolvePath("federation"), request,
 		"--asn", asn, "--output", response, "--replace"}, prefixArguments...)...)
 	return response
 }
@@ -73,29 +70,28 @@ func formatHostPrefix(firstOctet, index int) string {
 }
 
 func (m publishingMember) extendConfig(settings, tables string) {
-	path := m.lab.ResolvePath(m.node.ConfigFile)
+	path := m.ResolvePath(m.node.ConfigFile)
 	require.NoError(m.t, os.WriteFile(path, fmt.Appendf(nil, "%s\n%s\n%s\n", settings, testutil.Must(os.ReadFile(path)), tables), 0o600))
 }
 
 func (m publishingMember) reloadConfig() error {
-	return m.lab.Post(m.t.Context(), m.node, daemon.ReloadPath, nil, nil)
+	return m.Post(m.t.Context(), m.node, daemon.ReloadPath, nil, nil)
 }
 
 func (m publishingMember) restartCA() {
-	client := supervisor.NewClient(m.lab)
-	require.NoError(m.t, client.KillNodes(m.t.Context(), m.node))
-	require.NoError(m.t, client.StartNodes(m.t.Context(), m.node))
-	testutil.WaitForSuccess(m.t, publicationTimeout, func() error { return m.lab.Get(m.t.Context(), m.node, daemon.ReadyPath, nil) })
+	m.killNode(m.node)
+	m.startNode(m.node)
+	testutil.WaitForSuccess(m.t, labTimeout, func() error { return m.Get(m.t.Context(), m.node, daemon.ReadyPath, nil) })
 }
 
 func (m publishingMember) getCacheStatus() (status api.ValidationStatus) {
-	require.NoError(m.t, m.lab.Get(m.t.Context(), m.lab.FindNode("cache:64500"), api.PathCacheStatus, &status))
+	require.NoError(m.t, m.Get(m.t.Context(), m.FindNode("cache:64500"), api.PathCacheStatus, &status))
 	return status
 }
 
 func (m publishingMember) waitForROACount(expected int) {
 	m.t.Helper()
-	testutil.WaitForSuccess(m.t, publicationTimeout, func() error {
+	testutil.WaitForSuccess(m.t, labTimeout, func() error {
 		if status := m.getCacheStatus(); status.ROACount != expected || len(status.Problems) > 0 {
 			return fmt.Errorf("the cache has %d payloads and the problems %v, expected %d and none", status.ROACount, status.Problems, expected)
 		}
@@ -103,35 +99,25 @@ func (m publishingMember) waitForROACount(expected int) {
 	})
 }
 
-func (m publishingMember) waitForAlarm(node *inventory.Node, code string) (found daemon.Alarm) {
-	m.t.Helper()
-	testutil.WaitUntil(m.t, publicationTimeout, node.ID+" raises "+code, func() bool {
-		var health daemon.Health
-		return m.lab.Get(m.t.Context(), node, daemon.HealthPath, &health) == nil &&
-			slices.ContainsFunc(health.Alarms, func(alarm daemon.Alarm) bool { found = alarm; return alarm.Code == code })
-	})
-	return found
-}
-
 // revokeRouterKey starts an emergency and waits until the repository has acknowledged its revocation.
 func (m publishingMember) revokeRouterKey(request api.RolloverRequest) (rollover api.Rollover) {
 	m.t.Helper()
 	request.Router, request.Emergency = "r4", true
-	require.NoError(m.t, m.lab.Post(m.t.Context(), m.node, api.PathRollovers, request, &rollover))
-	testutil.WaitUntil(m.t, publicationTimeout, "the revocation is acknowledged", func() bool {
-		require.NoError(m.t, m.lab.Get(m.t.Context(), m.node, api.PathRollovers+"/"+rollover.ID, &rollover))
+	require.NoError(m.t, m.Post(m.t.Context(), m.node, api.PathRollovers, request, &rollover))
+	testutil.WaitUntil(m.t, labTimeout, "the revocation is acknowledged", func() bool {
+		require.NoError(m.t, m.Get(m.t.Context(), m.node, api.PathRollovers+"/"+rollover.ID, &rollover))
 		return !rollover.RevocationAcknowledgedAt.IsZero()
 	})
 	return rollover
 }
 
 func (m publishingMember) loadCACredentials() *identity.Credentials {
-	return testutil.Must(identity.Load(identity.NewFiles(filepath.Join(filepath.Dir(m.lab.ResolvePath(m.node.ConfigFile)), "tls"))))
+	return testutil.Must(identity.Load(identity.NewFiles(filepath.Join(filepath.Dir(m.ResolvePath(m.node.ConfigFile)), "tls"))))
 }
 
 // newPublicationClient returns a client with the CA's TLS credentials, but without its lease.
 func (m publishingMember) newPublicationClient() *publication.Client {
-	client := publication.NewClient(m.loadCACredentials(), []string{m.lab.FindNode("replica:0").APIAddress}, publicationTimeout)
+	client := publication.NewClient(m.loadCACredentials(), []string{m.FindNode("replica:0").APIAddress}, publicationTimeout)
 	m.t.Cleanup(client.Close)
 	return client
 }

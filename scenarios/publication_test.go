@@ -10,7 +10,6 @@ import (
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab/labtest"
-	"pathseal.example/pathseal/internal/lab/supervisor"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
@@ -34,7 +33,7 @@ func TestRevocationOvertakesROASigning(t *testing.T) {
 	m.writeROAFile(9900, formatDistinctOrigin)
 	require.NoError(t, m.reloadConfig())
 	m.revokeRouterKey(api.RolloverRequest{Quarantine: true})
-	testutil.WaitUntil(t, publicationTimeout, "the cache has the revocation", func() bool { return m.getCacheStatus().KeyCount < initial.KeyCount })
+	testutil.WaitUntil(t, labTimeout, "the cache has the revocation", func() bool { return m.getCacheStatus().KeyCount < initial.KeyCount })
 	require.Equal(t, initial.ROACount, m.getCacheStatus().ROACount, "the revocation waited for the ROAs")
 }
 
@@ -46,7 +45,7 @@ func TestROAsAboveTheQuotaAreRefusedAndBlockNoRevocation(t *testing.T) {
 		34_000: formatDistinctOrigin, 1_000_000: func(index int) string { return formatHostPrefix(11, index) },
 	} {
 		m.writeROAFile(lineCount, formatLine)
-		result := labtest.RunCommand(t, "config", "check", m.lab.ResolvePath(m.node.ConfigFile))
+		result := labtest.RunCommand(t, "config", "check", m.ResolvePath(m.node.ConfigFile))
 		require.Equal(t, 2, result.ExitCode, "config check of %d lines", lineCount)
 		require.Contains(t, result.Stderr, "quota")
 		require.ErrorContains(t, m.reloadConfig(), "quota")
@@ -69,11 +68,11 @@ func TestROAForAS0AuthorizesNoOrigin(t *testing.T) {
 
 func TestRemovingAPrefixCostsOnlyItsOwnROA(t *testing.T) {
 	m := startPublishingMember(t)
-	initialCount, client := m.getCacheStatus().ROACount, supervisor.NewClient(m.lab)
+	initialCount, client := m.getCacheStatus().ROACount, m.supervisor
 	// The other ROAs must not depend on the member's CA reissuing them.
 	require.NoError(t, client.PauseNodes(t.Context(), m.node))
 	m.certifyPrefixes("--prefix", "10.2.0.0/22,10.2.4.0/23")
-	testutil.WaitUntil(t, publicationTimeout, "the cache has the new certificate", func() bool { return m.getCacheStatus().ROACount != initialCount })
+	testutil.WaitUntil(t, labTimeout, "the cache has the new certificate", func() bool { return m.getCacheStatus().ROACount != initialCount })
 	require.Equal(t, initialCount-1, m.getCacheStatus().ROACount)
 	require.NoError(t, client.ResumeNodes(t.Context(), m.node))
 	require.Contains(t, m.waitForAlarm(m.node, "roas_not_covered").Text, "2001:db8:3::/48")
@@ -95,9 +94,9 @@ func TestFederationIsAlarmedBeforeAStoppedCAsManifestExpires(t *testing.T) {
 	m.extendConfig(`manifest_lifetime = "28s"`, "")
 	m.restartCA()
 	m.revokeRouterKey(api.RolloverRequest{})
-	require.False(t, hasAlarm(t, m.lab, "replica:0", "member_manifest_expiring"))
-	require.NoError(t, supervisor.NewClient(m.lab).KillNodes(t.Context(), m.node))
-	require.Contains(t, m.waitForAlarm(m.lab.FindNode("replica:0"), "member_manifest_expiring").Text, "AS64502")
+	require.False(t, hasAlarm(t, m.Inventory, "replica:0", "member_manifest_expiring"))
+	require.NoError(t, m.supervisor.KillNodes(t.Context(), m.node))
+	require.Contains(t, m.waitForAlarm(m.FindNode("replica:0"), "member_manifest_expiring").Text, "AS64502")
 	require.Empty(t, m.getCacheStatus().Problems, "the manifest has already expired")
 }
 
@@ -106,10 +105,10 @@ func TestMemberWhoseCAHasNotYetRunRaisesNoAlarm(t *testing.T) {
 	directory, initial := t.TempDir(), m.getCacheStatus()
 	request := filepath.Join(directory, "request")
 	labtest.RunJSON(t, nil, "member", "request", filepath.Join(directory, "member"), "--asn", "64510", "--output", request)
-	labtest.RunJSON(t, nil, "federation", "certify", m.lab.ResolvePath("federation"), request,
+	labtest.RunJSON(t, nil, "federation", "certify", m.ResolvePath("federation"), request,
 		"--asn", "64510", "--prefix", "192.0.2.0/24", "--output", filepath.Join(directory, "response"))
-	testutil.WaitUntil(t, publicationTimeout, "the cache has the certificate", func() bool { return m.getCacheStatus().Serial > initial.Serial })
-	require.False(t, hasAlarm(t, m.lab, "cache:64500", "validation_problems"))
+	testutil.WaitUntil(t, labTimeout, "the cache has the certificate", func() bool { return m.getCacheStatus().Serial > initial.Serial })
+	require.False(t, hasAlarm(t, m.Inventory, "cache:64500", "validation_problems"))
 }
 
 // listPublishedOrigins returns the origins that the member's published ROAs authorize for prefix.

@@ -49,8 +49,8 @@ func TestAnonymousSnapshotDownloadsAreLimited(t *testing.T) {
 	m.restartCA()
 	m.waitForROACount(initialCount + 400_000)
 	var status api.RepoStatus
-	replica := m.lab.FindNode("replica:0")
-	require.NoError(t, m.lab.Get(t.Context(), replica, api.PathRepoStatus, &status))
+	replica := m.FindNode("replica:0")
+	require.NoError(t, m.Get(t.Context(), replica, api.PathRepoStatus, &status))
 	snapshotPath := fmt.Sprintf("/rrdp/%s/%d/snapshot.xml", status.SessionID, m.getCacheStatus().Serial)
 
 	roots := x509.NewCertPool()
@@ -64,7 +64,7 @@ func TestAnonymousSnapshotDownloadsAreLimited(t *testing.T) {
 		countsByStatus[response.StatusCode]++
 	}
 	require.Equal(t, map[int]int{http.StatusOK: 16, http.StatusTooManyRequests: 8}, countsByStatus)
-	require.NoError(t, m.lab.Get(t.Context(), replica, snapshotPath, nil), "a client with a certificate is not limited")
+	require.NoError(t, m.Get(t.Context(), replica, snapshotPath, nil), "a client with a certificate is not limited")
 }
 
 func TestCorruptReplicaDatabaseIsNamedWithoutAStackTrace(t *testing.T) {

@@ -18,7 +18,6 @@ import (
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/lab/scenario"
-	"pathseal.example/pathseal/internal/lab/supervisor"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 )
@@ -34,9 +33,7 @@ const (
 // signing router b, and a originates every prefix. Extended, it adds c's customer e, b's iBGP peer
 // b2, and b2's customer d.
 type starLab struct {
-	*inventory.Inventory
-	t          *testing.T
-	supervisor *supervisor.Client
+	*testLab
 }
 
 func initStar(t *testing.T, isExtended bool, initArguments ...string) *starLab {
@@ -64,7 +61,7 @@ func initStar(t *testing.T, isExtended bool, initArguments ...string) *starLab {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
 	lab := labtest.InitLab(t, append(initArguments, "--topology", directory, "--cycle", starCycle.String())...)
-	return &starLab{lab, t, supervisor.NewClient(lab)}
+	return &starLab{newTestLab(t, lab)}
 }
 
 func startStar(t *testing.T, isExtended bool, initArguments ...string) *starLab {
@@ -74,34 +71,15 @@ func startStar(t *testing.T, isExtended bool, initArguments ...string) *starLab 
 	return star
 }
 
-// editConfig replaces the first occurrence of text in a node's configuration.
-func (s *starLab) editConfig(id, text, replacement string) {
-	s.t.Helper()
-	path := s.ResolvePath(s.FindNode(id).ConfigFile)
-	content, err := os.ReadFile(path)
-	require.NoError(s.t, err)
-	require.Contains(s.t, string(content), text)
-	require.NoError(s.t, os.WriteFile(path, []byte(strings.Replace(string(content), text, replacement, 1)), 0o600))
-}
-
-// recordFault records the start of a fault, and returns the function that records its end.
-func (s *starLab) recordFault(record inventory.FaultRecord) (end func()) {
-	record.ID, record.Phase = fmt.Sprint(record.Type, "-", time.Now().UnixNano()), inventory.FaultStart
-	require.NoError(s.t, s.AppendFault(record))
-	record.Phase = inventory.FaultEnd
-	return func() { require.NoError(s.t, s.AppendFault(record)) }
-}
-
 // cutConnections cuts routers from their caches (inventory.KindRTR) or caches from the repository (inventory.KindRRDP).
 func (s *starLab) cutConnections(kind inventory.ConnectionKind, ids ...string) (heal func()) {
 	scope := map[inventory.ConnectionKind]string{inventory.KindRTR: scenario.ScopeCacheRouter, inventory.KindRRDP: scenario.ScopeRepository}[kind]
-	connections := slices.DeleteFunc(slices.Clone(s.Connections), func(connection inventory.Connection) bool {
-		return connection.Kind != kind || !slices.Contains(ids, connection.Source)
-	})
 	endFault := s.recordFault(inventory.FaultRecord{Type: scenario.TypePartition, Scope: scope, Nodes: ids})
-	require.NoError(s.t, s.supervisor.BlockConnections(s.t.Context(), ids[0], connections))
+	unblock := s.blockConnections(func(connection inventory.Connection) bool {
+		return connection.Kind == kind && slices.Contains(ids, connection.Source)
+	})
 	return func() {
-		require.NoError(s.t, s.supervisor.UnblockConnections(s.t.Context(), ids[0], connections))
+		unblock()
 		endFault()
 	}
 }
