@@ -82,7 +82,8 @@ func (f *fabric) rollAllKeys(t *testing.T, poll func()) []api.Rollover {
 		}()
 	}
 	testutil.WaitForSuccess(t, testTimeout, func() error {
-		if poll(); len(results) < len(networks) {
+		poll()
+		if len(results) < len(networks) {
 			return fmt.Errorf("%d of %d rollovers are done", len(results), len(networks))
 		}
 		return nil

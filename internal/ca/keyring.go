@@ -194,7 +194,7 @@ func (r *keyRing) getIssuer(certificate *rpki.Certificate) (*rpki.Issuer, error)
 	return newIssuer(r.keys[certificate.SKI], certificate), nil
 }
 
-// addKey spares a derivation, during which publications would wait.
+// addKey avoids a derivation, during which publications would wait.
 func (r *keyRing) addKey(ski model.SKI, key *rsa.PrivateKey) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

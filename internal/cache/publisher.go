@@ -66,7 +66,8 @@ func (p *publisher) applyUpdate(update *rrdp.Update) error {
 		}
 	}
 	anchorErr := p.applyTrust(update.Trust)
-	if p.validateAndPublish(update); !p.result.TrustAnchorValid {
+	p.validateAndPublish(update)
+	if !p.result.TrustAnchorValid {
 		return cmp.Or(anchorErr, errTrustAnchorInvalid)
 	}
 	return nil

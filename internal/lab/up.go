@@ -209,7 +209,7 @@ func (i *Instance) waitForConvergence(ctx context.Context) error {
 	})
 }
 
-// refreshCacheRepeatedly spares a lab without push the cycles that its first keys would take to arrive.
+// refreshCacheRepeatedly polls for a cache without push, whose first keys would otherwise take several cycles.
 func refreshCacheRepeatedly(ctx context.Context, m *inventory.Inventory, cache *inventory.Node) {
 	for {
 		select {

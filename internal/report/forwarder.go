@@ -128,7 +128,7 @@ func (f *Forwarder) sendReports(ctx context.Context) error {
 	return nil
 }
 
-// collectBatch marks unsent reports as sent and returns them. It forgets routers that are silent.
+// collectBatch marks unsent reports as sent and returns them. It removes routers that are silent.
 func (f *Forwarder) collectBatch() []packedReport {
 	f.reportsMutex.Lock()
 	defer f.reportsMutex.Unlock()

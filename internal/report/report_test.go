@@ -90,7 +90,8 @@ func TestProbesAreBoundedAndExpire(t *testing.T) {
 	aggregator.SetProbes(testASN, make([]api.Probe, MaxProbeCount), testStart)
 	aggregator.SetProbes(64501, make([]api.Probe, 1), testStart.Add(time.Hour))
 	before := len(aggregator.ListProbes())
-	if aggregator.ExpireProbes(testStart.Add(time.Second)); before != maxProbesPerNetwork+1 || len(aggregator.ListProbes()) != 1 {
+	aggregator.ExpireProbes(testStart.Add(time.Second))
+	if before != maxProbesPerNetwork+1 || len(aggregator.ListProbes()) != 1 {
 		t.Errorf("%d probes were active, then %d, expected %d and 1", before, len(aggregator.ListProbes()), maxProbesPerNetwork+1)
 	}
 }

@@ -43,7 +43,7 @@ type gateWaiter struct {
 }
 
 // serviceClock measures the time during which reports could reach the server. An interval without
-// any request counts as at most one cycle: a leader that was paused or cut off has heard nothing,
+// any request counts as at most one cycle: a leader that was paused or cut off has no reports,
 // and must not conclude that every router is silent.
 type serviceClock struct {
 	lastCall time.Time

@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/vishvananda/netlink"
-
 	"pathseal.example/pathseal/internal/bgp"
 )
 
@@ -38,18 +36,4 @@ func selectDefaultNextHops(localAddress, routerID netip.Addr, interfaceAddresses
 	}
 	defaults[bgp.IPv6] = cmp.Or(global, uniqueLocal, defaults[bgp.IPv6])
 	return defaults
-}
-
-// listInterfaceAddresses returns the addresses of the interface that has localAddress, or nil if none has.
-func listInterfaceAddresses(localAddress netip.Addr) ([]netip.Addr, error) {
-	assigned, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
-	addressesByInterface, localInterface := map[int][]netip.Addr{}, 0
-	for _, entry := range assigned {
-		address, _ := netip.AddrFromSlice(entry.IP)
-		addressesByInterface[entry.LinkIndex] = append(addressesByInterface[entry.LinkIndex], address.Unmap())
-		if address.Unmap() == localAddress.WithZone("") {
-			localInterface = entry.LinkIndex
-		}
-	}
-	return addressesByInterface[localInterface], err
 }

@@ -3,7 +3,6 @@ package router
 import (
 	"fmt"
 	"net/netip"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -24,12 +23,5 @@ func TestDefaultNextHops(t *testing.T) {
 		if fmt.Sprint(actual) != c.expected {
 			t.Errorf("%+v: next hops = %v", c, actual)
 		}
-	}
-}
-
-func TestListInterfaceAddressesFindsLoopback(t *testing.T) {
-	loopback := netip.MustParseAddr("127.0.0.1")
-	if addresses, err := listInterfaceAddresses(loopback); !slices.Contains(addresses, loopback) {
-		t.Errorf("addresses = %v, error = %v", addresses, err)
 	}
 }

@@ -86,7 +86,8 @@ func TestProbeAnswersCountRoutesAndNoticeLateArrivals(t *testing.T) {
 
 	upstream.announce(0, 3, newKey)
 	waitForValue(t, "re-signs", 3, func() uint64 { return h.getStatus().Counters.ResignsReceived })
-	if h.publish(h.upstreamKey, newKey, h.key); h.getAnswer() == (api.ProbeAnswer{Key: id, Wave: 1}) {
+	h.publish(h.upstreamKey, newKey, h.key)
+	if h.getAnswer() == (api.ProbeAnswer{Key: id, Wave: 1}) {
 		t.Fatal("the router answered zero while a peer had not consumed the old key")
 	}
 	resume()

@@ -68,7 +68,8 @@ func TestIncrementalROAsMatchModel(t *testing.T) {
 		for range random.IntN(4) {
 			model[name] = append(model[name], netip.MustParsePrefix(fmt.Sprintf("10.0.%d.0/24", random.IntN(5))))
 		}
-		if delete(member.files, name); model[name] != nil {
+		delete(member.files, name)
+		if model[name] != nil {
 			member.addROA(name, day, model[name]...)
 		}
 		tree.publishFiles(member)

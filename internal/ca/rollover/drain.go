@@ -105,7 +105,7 @@ func (m *Machine) evaluateDrainGate(r *Rollover, gate *drainGate, now time.Time)
 	if evidence.HoldoutCount == 0 && gate.probe.PreviousWave != 0 && evidence.Quiescent {
 		gate.drainedAt = cmp.Or(gate.drainedAt, gate.previousWaveAt)
 		if end := m.computeFixedWaitEnd(r); evidence.NonReportingCount > 0 && !r.Emergency && now.Before(end) {
-			// Routers forget a wave that is no longer asked for, so the gate resumes with a new pair.
+			// Routers discard a wave that is no longer queried, so the gate resumes with a new pair.
 			gate.waitUntil, gate.probe = end, api.Probe{}
 			return ""
 		}

@@ -301,7 +301,8 @@ func TestRouterClockSkewDoesNotDistortARollover(t *testing.T) {
 		h := newHarness(t)
 		h.routerClockSkew = skew
 		result := h.GetRollover(h.startRequest(api.RolloverRequest{}), h.now)
-		if h.checkIdle(); result.ResignSeconds <= 0 || result.ResignSeconds > result.TotalSeconds {
+		h.checkIdle()
+		if result.ResignSeconds <= 0 || result.ResignSeconds > result.TotalSeconds {
 			t.Errorf("with a skew of %s the result is %+v, expected a re-sign time within the total", skew, result)
 		}
 	}
@@ -313,7 +314,8 @@ func TestRestartWithAnEarlierClockDelaysNothing(t *testing.T) {
 		h.blockedPhase = map[bool]string{false: api.PhaseStage, true: api.PhaseDrain}[request.Emergency]
 		id := h.startRequest(request)
 		h.now = h.now.Add(-5 * time.Minute)
-		if h.restartFrom(h.copyDisk()); request.Emergency {
+		h.restartFrom(h.copyDisk())
+		if request.Emergency {
 			h.runFor(testCycle/10, day)
 		} else {
 			h.unblockAll()

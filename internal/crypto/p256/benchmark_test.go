@@ -36,7 +36,8 @@ func benchmarkVerify(b *testing.B, e engine, generatorTier, keyTier, batchLength
 		for j := range batch {
 			batch[j].Hint = Hint{}
 		}
-		if e.verifyBatch(cache, batch); !batch[0].Valid {
+		e.verifyBatch(cache, batch)
+		if !batch[0].Valid {
 			b.Fatal("valid signature was rejected")
 		}
 	})

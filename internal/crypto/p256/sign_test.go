@@ -96,7 +96,8 @@ func TestRepeatedDigestGetsFreshNonces(t *testing.T) {
 			seen[[32]byte(signature[:32])] = true
 			items[i] = VerifyItem{Key: key.public, Signature: signature}
 		}
-		if VerifyBatch(items); slices.ContainsFunc(items, func(item VerifyItem) bool { return !item.Valid }) {
+		VerifyBatch(items)
+		if slices.ContainsFunc(items, func(item VerifyItem) bool { return !item.Valid }) {
 			t.Errorf("batch of %d has an invalid signature", count)
 		}
 		signatureCount += count
@@ -219,7 +220,8 @@ func TestArenaErasesReplacedBuffers(t *testing.T) {
 	var a arena[int]
 	first, second := fillSlice(a.allocate(4), new(1)), fillSlice(a.allocate(100), new(1))
 	a.releaseTo(0)
-	if a.erase(); hasNonZeroValue(first) || hasNonZeroValue(second) {
+	a.erase()
+	if hasNonZeroValue(first) || hasNonZeroValue(second) {
 		t.Errorf("allocations after erase = %v and %v", first, second)
 	}
 }

@@ -32,7 +32,8 @@ func TestTableGrowsWithUse(t *testing.T) {
 			t.Fatalf("tier %d with %d bytes, expected tier %d", tier, cache.getUsedBytes(), expected)
 		}
 	}
-	if cache.releasePoint(p); cache.getUsedBytes() != 0 || usePoint(cache, p, 1, layoutBuilder{}) != compactTier {
+	cache.releasePoint(p)
+	if cache.getUsedBytes() != 0 || usePoint(cache, p, 1, layoutBuilder{}) != compactTier {
 		t.Errorf("%d bytes in use after release, expected 0 and the compact tier", cache.getUsedBytes())
 	}
 }
@@ -42,7 +43,8 @@ func TestBudgetFollowsChangingLoadWithoutThrashing(t *testing.T) {
 	cache, points, buildCount := newTableCache(budget), make([]cachedPoint, 600), 0
 	builder := layoutBuilder{onBuild: func() { buildCount++ }}
 	for i := range 1000 * len(points) {
-		if usePoint(cache, &points[i%len(points)], 16, builder); cache.getUsedBytes() > budget {
+		usePoint(cache, &points[i%len(points)], 16, builder)
+		if cache.getUsedBytes() > budget {
 			t.Fatalf("%d bytes in use, budget is %d", cache.getUsedBytes(), budget)
 		}
 	}
@@ -56,7 +58,8 @@ func TestBudgetFollowsChangingLoadWithoutThrashing(t *testing.T) {
 	if actual := hot.getTable(builder).windowBits; actual != 10 {
 		t.Errorf("the only key in use has %d-bit windows, expected 10", actual)
 	}
-	if cache.setBudget(1 << 20); cache.getUsedBytes() > 1<<20 || hot.wideTable.Load() == nil {
+	cache.setBudget(1 << 20)
+	if cache.getUsedBytes() > 1<<20 || hot.wideTable.Load() == nil {
 		t.Errorf("%d bytes in use with a budget of 1 MiB, or the most used table was evicted", cache.getUsedBytes())
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"path/filepath"
 	"time"
+
+	"pathseal.example/pathseal/internal/model"
 )
 
 const (
@@ -29,7 +31,7 @@ func (d *Daemon) watchTrust() <-chan struct{} {
 
 // getCredentialCheckInterval bounds how long an idle node takes to notice changed TLS files.
 func (d *Daemon) getCredentialCheckInterval() time.Duration {
-	return min(max(d.settings.Cycle.Duration()/10, time.Second), time.Minute)
+	return min(max(model.Cycle(d.settings.Cycle).PollInterval(), time.Second), time.Minute)
 }
 
 // checkCredentialExpiry sets the alarms for credentials that peers refuse or will soon refuse.

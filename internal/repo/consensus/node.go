@@ -50,9 +50,9 @@ type Node struct {
 	restartedPeers   ReplicaSet
 
 	tickCount     int
-	contactTick   int // when a leader or an accepted candidate was last heard
+	contactTick   int // tick of the last message from a leader or an accepted candidate
 	campaignTick  int // when to campaign
-	campaignCount int // campaigns since a leader was last heard
+	campaignCount int // campaigns since the last message from a leader
 
 	outbox     []Message
 	needsWrite bool
@@ -194,7 +194,7 @@ func (n *Node) ReceiveMessage(message Message) {
 	}
 }
 
-// recordIncarnation makes a leader forget what a restarted peer has acknowledged. Raft never
+// recordIncarnation makes a leader discard what a restarted peer has acknowledged. Raft never
 // lowers a follower's match index, so the peer is removed from the leader's in-memory
 // configuration and added again. The replica count is odd, so the quorum size does not change.
 func (n *Node) recordIncarnation(peerID, incarnation uint64) {

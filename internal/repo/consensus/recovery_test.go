@@ -83,7 +83,8 @@ func TestColdStartNeedsTwoRoundsWithSameIncarnations(t *testing.T) {
 		for _, id := range []uint64{2, 3} {
 			node.recordPollReply(Header{From: id, FromIncarnation: incarnation, Round: node.recovery.round, Status: node.GetStatus()})
 		}
-		if node.evaluateRound(); (node.phase == PhaseColdStart) != (round == 3) {
+		node.evaluateRound()
+		if (node.phase == PhaseColdStart) != (round == 3) {
 			t.Fatalf("phase after round %d is %s", round, node.phase)
 		}
 	}

@@ -97,7 +97,8 @@ func (s *simulator) advanceTicks(count int) {
 		for _, replica := range s.replicas {
 			if s.isRunning(replica) {
 				previousPhase := replica.node.phase
-				if replica.node.Tick(); replica.node.phase != previousPhase {
+				replica.node.Tick()
+				if replica.node.phase != previousPhase {
 					s.counts.coldStarts++
 				}
 				s.completeWork(replica)

@@ -40,7 +40,8 @@ func runOnThread(t *testing.T, work func()) {
 		runtime.LockOSThread()
 		work()
 	})
-	if thread.Wait(); t.Failed() {
+	thread.Wait()
+	if t.Failed() {
 		t.FailNow()
 	}
 }
@@ -54,7 +55,8 @@ func runInNamespace(t *testing.T, namespace netns.NsHandle, work func()) {
 
 func createNamespace(t *testing.T) (namespace netns.NsHandle) {
 	var err error
-	if runOnThread(t, func() { namespace, err = netns.New() }); err != nil {
+	runOnThread(t, func() { namespace, err = netns.New() })
+	if err != nil {
 		t.Skipf("creating a network namespace requires root: %v", err)
 	}
 	t.Cleanup(func() { require.NoError(t, namespace.Close()) })

@@ -53,7 +53,7 @@ func (t *tracker) OnNextHopAdded(nextHop policy.NextHop) (isResolvable bool) {
 	return added.gateway != Gateway{}
 }
 
-// OnNextHopRemoved forgets a next hop.
+// OnNextHopRemoved stops tracking a next hop.
 func (t *tracker) OnNextHopRemoved(nextHop policy.NextHop) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

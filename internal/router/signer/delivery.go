@@ -63,7 +63,7 @@ func (s *Signer) ActivateKey(lease api.Lease, key *Key, now time.Time) error {
 	return nil
 }
 
-// StopKeys gives up keys and refuses their later delivery. It changes only memory, so that a full
+// StopKeys discards keys and refuses their later delivery. It changes only memory, so that a full
 // disk cannot keep a router signing; SaveChanges makes it durable.
 func (s *Signer) StopKeys(lease api.Lease, skis []model.SKI) error {
 	s.storeMutex.Lock()

@@ -157,7 +157,8 @@ func TestStandardCachesAreUsedInConfiguredOrder(t *testing.T) {
 	f.expectView(time.Hour, 2)
 	f.setUpdate(0, nil)
 	f.advanceTime(time.Hour)
-	if f.expectView(2 * time.Hour); !f.view.Expired {
+	f.expectView(2 * time.Hour)
+	if !f.view.Expired {
 		t.Error("view is not expired after the Expire Interval")
 	}
 }

@@ -150,7 +150,8 @@ func TestTricklingReplicaDoesNotDelayRevocation(t *testing.T) {
 	trickled.isTrickled = true
 	r.responses <- trickled
 	r.responses <- complete
-	if r.requireCRL("revocation"); r.trickleFinished.Load() || len(r.responses) > 0 {
+	r.requireCRL("revocation")
+	if r.trickleFinished.Load() || len(r.responses) > 0 {
 		t.Error("the client has waited for the trickling replica")
 	}
 }

@@ -66,7 +66,7 @@ func (s *serverSession) handleRequests() error {
 		}
 		s.readTimeout = expireSeconds * time.Second
 		if s.extended {
-			s.readTimeout = max(2*s.server.options.Cycle, time.Minute)
+			s.readTimeout = max(model.Cycle(s.server.options.Cycle).FreshnessLimit(), time.Minute)
 		}
 		switch message.getType() {
 		case typeSerialQuery, typeResetQuery:

@@ -154,7 +154,8 @@ func TestUnexplainedChangeOutsideRolloverIsWarning(t *testing.T) {
 	lab := newTestLab()
 	lab.withdrawRoute(60)
 	findings := lab.judgeLog()
-	if expectVerdict(t, findings, ""); findings.WarningCount != 1 || findings.Warnings[0].Prefix != testPrefix {
+	expectVerdict(t, findings, "")
+	if findings.WarningCount != 1 || findings.Warnings[0].Prefix != testPrefix {
 		t.Errorf("warnings are %v; expected one for %s", findings.Warnings, testPrefix)
 	}
 }
