@@ -8,7 +8,6 @@ import (
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/lab/labtest"
-	"pathseal.example/pathseal/internal/lab/supervisor"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -16,7 +15,7 @@ import (
 
 // deleteRouterTable deletes the table of r4 from the CA's configuration file.
 func (m publishingMember) deleteRouterTable() {
-	path := m.lab.ResolvePath(m.node.ConfigFile)
+	path := m.ResolvePath(m.node.ConfigFile)
 	router := testutil.Must(ca.LoadConfig(path)).Routers[0]
 	require.Equal(m.t, "r4", router.Name)
 	require.NoError(m.t, config.RemoveTable(path, "router", 0))
@@ -24,9 +23,9 @@ func (m publishingMember) deleteRouterTable() {
 
 func (m publishingMember) waitForKeyState(ski model.SKI, expected string) {
 	m.t.Helper()
-	testutil.WaitUntil(m.t, publicationTimeout, "the key is "+expected, func() bool {
+	testutil.WaitUntil(m.t, labTimeout, "the key is "+expected, func() bool {
 		var keys []api.Key
-		require.NoError(m.t, m.lab.Get(m.t.Context(), m.node, api.PathKeys, &keys))
+		require.NoError(m.t, m.Get(m.t.Context(), m.node, api.PathKeys, &keys))
 		for _, key := range keys {
 			if key.SKI == ski {
 				return key.State == expected
@@ -41,14 +40,14 @@ func TestOutdatedConfigurationKeepsARouterEnrolled(t *testing.T) {
 	for name, nodeID := range map[string]string{"takeover": "ca:64502-standby", "restart": "ca:64502"} {
 		t.Run(name, func(t *testing.T) {
 			first := startPublishingMember(t, "--standby-cas")
-			outdated, ski := publishingMember{t, first.lab, first.lab.FindNode(nodeID)}, getRolloverStatus(t, first.lab, "r4").ActiveSKI
+			outdated, ski := publishingMember{first.testLab, first.FindNode(nodeID)}, getRolloverStatus(t, first.Inventory, "r4").ActiveSKI
 			outdated.deleteRouterTable()
 			outdated.restartCA()
 			if outdated.node != first.node {
-				require.NoError(t, supervisor.NewClient(first.lab).KillNodes(t.Context(), first.node))
+				require.NoError(t, first.supervisor.KillNodes(t.Context(), first.node))
 			}
-			testutil.WaitForSuccess(t, publicationTimeout, func() error { return first.lab.Post(t.Context(), outdated.node, api.PathLease, nil, nil) })
-			testutil.WaitForSuccess(t, publicationTimeout, outdated.checkActive)
+			testutil.WaitForSuccess(t, labTimeout, func() error { return first.Post(t.Context(), outdated.node, api.PathLease, nil, nil) })
+			testutil.WaitForSuccess(t, labTimeout, outdated.checkActive)
 			require.NoError(t, outdated.reloadConfig())
 			roster := testutil.Must(first.newPublicationClient().GetRoster(t.Context()))
 			require.Contains(t, roster.Routers, api.EnrolledRouter{ASN: 64502, Name: "r4", Reporting: true})
@@ -57,9 +56,9 @@ func TestOutdatedConfigurationKeepsARouterEnrolled(t *testing.T) {
 
 			var rollover api.Rollover
 			labtest.RunJSON(t, &rollover, "rollover", "start", "r4", "--wait",
-				"--server", outdated.node.APIAddress, "--credentials", first.lab.GetOperatorDirectory(64502))
+				"--server", outdated.node.APIAddress, "--credentials", first.GetOperatorDirectory(64502))
 			outdated.waitForKeyState(rollover.NewSKI, api.KeyActive)
-			labtest.RunJSON(t, nil, "lab", "audit", first.lab.Directory)
+			labtest.RunJSON(t, nil, "lab", "audit", first.Directory)
 		})
 	}
 }
@@ -72,17 +71,17 @@ func TestIntendedRemovalRevokesARoutersKeys(t *testing.T) {
 			require.NoError(m.t, m.reloadConfig())
 		},
 		"command and restart": func(m publishingMember) {
-			labtest.RunJSON(m.t, nil, "ca", "decommission-router", "r4", "--config", m.lab.ResolvePath(m.node.ConfigFile))
+			labtest.RunJSON(m.t, nil, "ca", "decommission-router", "r4", "--config", m.ResolvePath(m.node.ConfigFile))
 			m.restartCA()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := startPublishingMember(t)
-			ski, initialCount := getRolloverStatus(t, m.lab, "r4").ActiveSKI, m.getCacheStatus().KeyCount
+			ski, initialCount := getRolloverStatus(t, m.Inventory, "r4").ActiveSKI, m.getCacheStatus().KeyCount
 			removeRouter(m)
-			require.NoError(t, supervisor.NewClient(m.lab).KillNodes(t.Context(), m.lab.FindNode("router:r4")))
+			require.NoError(t, m.supervisor.KillNodes(t.Context(), m.FindNode("router:r4")))
 			m.waitForKeyState(ski, api.KeyRevoked)
-			testutil.WaitUntil(t, publicationTimeout, "the cache has both revocations", func() bool { return m.getCacheStatus().KeyCount == initialCount-2 })
+			testutil.WaitUntil(t, labTimeout, "the cache has both revocations", func() bool { return m.getCacheStatus().KeyCount == initialCount-2 })
 		})
 	}
 }

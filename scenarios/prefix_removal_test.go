@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
-	"pathseal.example/pathseal/internal/lab/supervisor"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -21,7 +20,7 @@ func (m publishingMember) startPrefixRemoval() int {
 	m.writeROAFile(512, func(index int) string { return fmt.Sprintf("10.2.%d.%d/32", index>>8, byte(index)) })
 	require.NoError(m.t, m.reloadConfig())
 	m.waitForROACount(payloadCount)
-	require.NoError(m.t, supervisor.NewClient(m.lab).KillNodes(m.t.Context(), m.node))
+	require.NoError(m.t, m.supervisor.KillNodes(m.t.Context(), m.node))
 	m.certifyPrefixes("--prefix", "10.2.0.0/22,10.2.4.0/23")
 	return payloadCount
 }
@@ -38,28 +37,28 @@ func checkPrefixRemoval(t *testing.T, client *publication.Client) bool {
 
 func TestPrefixRemovalWaitsUntilNoOtherPrefixSharesItsROA(t *testing.T) {
 	m := startPublishingMember(t)
-	anchor, client := publishingMember{t, m.lab, m.lab.FindNode("ca:ta")}, m.newPublicationClient()
+	anchor, client := publishingMember{m.testLab, m.FindNode("ca:ta")}, m.newPublicationClient()
 	payloadCount := m.startPrefixRemoval()
-	testutil.WaitUntil(t, publicationTimeout, "the removal is pending", func() bool {
-		return !checkPrefixRemoval(t, client) && hasAlarm(t, m.lab, anchor.node.ID, "prefix_removal_pending")
+	testutil.WaitUntil(t, labTimeout, "the removal is pending", func() bool {
+		return !checkPrefixRemoval(t, client) && hasAlarm(t, m.Inventory, anchor.node.ID, "prefix_removal_pending")
 	})
 	anchor.restartCA()
 	time.Sleep(time.Second) // The trust anchor polls five times.
 	require.False(t, checkPrefixRemoval(t, client))
 
-	require.NoError(t, supervisor.NewClient(m.lab).StartNodes(t.Context(), m.node))
-	testutil.WaitUntil(t, publicationTimeout, "the prefix is removed", func() bool { return checkPrefixRemoval(t, client) })
+	require.NoError(t, m.supervisor.StartNodes(t.Context(), m.node))
+	testutil.WaitUntil(t, labTimeout, "the prefix is removed", func() bool { return checkPrefixRemoval(t, client) })
 	m.waitForROACount(payloadCount - 1)
-	require.False(t, hasAlarm(t, m.lab, anchor.node.ID, "prefix_removal_pending"))
+	require.False(t, hasAlarm(t, m.Inventory, anchor.node.ID, "prefix_removal_pending"))
 }
 
 func TestMemberCannotDelayAPrefixRemovalBeyondTheManifestLifetime(t *testing.T) {
 	m := startPublishingMember(t)
-	anchor := publishingMember{t, m.lab, m.lab.FindNode("ca:ta")}
+	anchor := publishingMember{m.testLab, m.FindNode("ca:ta")}
 	anchor.extendConfig(`manifest_lifetime = "14s"`, "")
 	anchor.restartCA()
 	payloadCount := m.startPrefixRemoval()
 	require.Contains(t, m.waitForAlarm(anchor.node, "prefix_removal_pending").Text, "AS64502")
-	testutil.WaitUntil(t, publicationTimeout, "the prefix is removed", func() bool { return m.getCacheStatus().ROACount < payloadCount })
-	require.False(t, hasAlarm(t, m.lab, anchor.node.ID, "prefix_removal_pending"))
+	testutil.WaitUntil(t, labTimeout, "the prefix is removed", func() bool { return m.getCacheStatus().ROACount < payloadCount })
+	require.False(t, hasAlarm(t, m.Inventory, anchor.node.ID, "prefix_removal_pending"))
 }

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,8 +17,6 @@ import (
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
-
-const publicationTimeout = time.Minute
 
 // publishingMember operates the CA of one network in a running lab.
 type publishingMember struct {
@@ -117,7 +114,7 @@ func (m publishingMember) loadCACredentials() *identity.Credentials {
 
 // newPublicationClient returns a client with the CA's TLS credentials, but without its lease.
 func (m publishingMember) newPublicationClient() *publication.Client {
-	client := publication.NewClient(m.loadCACredentials(), []string{m.FindNode("replica:0").APIAddress}, publicationTimeout)
+	client := publication.NewClient(m.loadCACredentials(), []string{m.FindNode("replica:0").APIAddress}, labTimeout)
 	m.t.Cleanup(client.Close)
 	return client
 }

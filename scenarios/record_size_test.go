@@ -38,7 +38,7 @@ func TestEmergencyIsDurableWhileRequestQueuesAreFull(t *testing.T) {
 		testutil.Must(random.Read(id))
 		request := api.RolloverRequest{ID: base64.URLEncoding.EncodeToString(id), Router: fmt.Sprint("external", index%routerCount)}
 		requests.Go(func() error {
-			err := m.lab.Post(t.Context(), m.node, api.PathRollovers, request, nil)
+			err := m.Post(t.Context(), m.node, api.PathRollovers, request, nil)
 			isRefused.CompareAndSwap(false, err != nil)
 			if httpapi.GetStatus(err) == http.StatusConflict {
 				return nil

@@ -64,7 +64,7 @@ func BenchmarkRevocationUnderPublicationLoad(b *testing.B) {
 		delays = append(delays, rollover.RevocationAcknowledgedAt.Sub(rollover.StartedAt))
 		// This lifts the quarantine and publishes the key that the next iteration revokes.
 		require.NoError(b, lab.Post(b.Context(), revoker.node, api.PathRollovers, api.RolloverRequest{Router: "r4"}, &rollover))
-		testutil.WaitUntil(b, publicationTimeout, "a key is published", func() bool {
+		testutil.WaitUntil(b, labTimeout, "a key is published", func() bool {
 			var current api.Rollover
 			require.NoError(b, lab.Get(b.Context(), revoker.node, api.PathRollovers+"/"+rollover.ID, &current))
 			return !current.PublicationAcknowledgedAt.IsZero()
