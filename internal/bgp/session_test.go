@@ -280,7 +280,7 @@ func TestHoldTimerIgnoresBusyReader(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestFieldCase28PeerThatNeverReadsIsClosed(t *testing.T) {
+func TestPeerThatNeverReadsIsClosed(t *testing.T) {
 	t.Parallel()
 	const sendHoldTime = time.Second
 	stream := AppendWithdrawals(nil, makePrefixes(IPv4, 10_000))
@@ -316,7 +316,7 @@ func TestFieldCase28PeerThatNeverReadsIsClosed(t *testing.T) {
 	}
 }
 
-func TestFieldCase28IdleSessionWithHoldTimeZeroStaysOpen(t *testing.T) {
+func TestIdleSessionWithHoldTimeZeroStaysOpen(t *testing.T) {
 	t.Parallel()
 	sender, receiver := connectSessions(t, PeerConfig{SendHoldTime: time.Second})
 	discardMessages(sender)

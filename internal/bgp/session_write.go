@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/base/retry"
 )
 
 const (
@@ -235,9 +236,9 @@ func (s *Session) WaitOutputConsumed(ctx context.Context) error {
 	if s.hasMarkers {
 		return out.acknowledgedMarkers.waitForValue(ctx, targetMarker, s.done)
 	}
-	for interval := time.Millisecond; !s.isDelivered(targetOffset); interval = min(2*interval, maxOutputPollInterval) {
+	for backOff := retry.NewBackOff(maxOutputPollInterval); !s.isDelivered(targetOffset); {
 		select {
-		case <-time.After(interval):
+		case <-time.After(backOff.NextBackOff()):
 		case <-s.done:
 			return nil
 		case <-ctx.Done():

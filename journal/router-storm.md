@@ -1,0 +1,84 @@
+# The storm: compact re-signs, the window and scheduling
+
+## Problem
+
+Across 16 hosts v0.1.0 took 12 to 14 s for the worst key with 85% of the cores idle. On one machine CPU time was the limit.
+
+## One machine: each change by itself
+
+An idle 32-core Zen 3 without IFMA, three runs each. Rows are comparable only within a table. Every audit passed.
+
+With the cryptography of v0.1.0, at 300,000 prefixes, the redesign gained nothing, because P-256 was almost all of the time:
+
+| Build | Re-sign s | CPU s |
+|---|---|---|
+| v0.1.0 | 9.45, 9.14, 8.52 | 225, 223, 210 |
+| New table, window and parallel batches | 8.97, 8.81, 8.85 | 217, 214, 216 |
+| The same with compact re-signs | 9.68, 9.59, 8.71 | 220, 227, 209 |
+
+With hints, the AVX2 backend and the scheduling below, on another seed:
+
+| Build | Re-sign s | CPU s | p99 ms (idle: 5 to 6) |
+|---|---|---|---|
+| v0.1.0 | 10.11, 9.07, 8.79 | 228, 215, 212 | 20, 15, 15 |
+| New | 4.01, 3.68, 3.47 | 90, 85, 83 | 35, 26, 33 |
+
+One mechanism turned off at a time, at 200,000 prefixes:
+
+| Build | Re-sign s | CPU s | p99 ms | RSS GB |
+|---|---|---|---|---|
+| Complete | 2.17, 2.20, 2.15 | 52, 53, 52 | 32, 33, 30 | 4.8 |
+| No hints, and batches of 512 | 3.27, 3.59, 3.50 | 80, 88, 86 | 21, 22, 19 | 4.4 |
+| A fixed number of batches in progress | 2.12, 2.19, 2.06 | 53, 55, 51 | 153, 128, 240 | 5.7 |
+
+Hints need batches of thousands of signatures, which cost about 10 ms of p99. That leaves it 21 to 30 ms above idle.
+
+All keys at once, at 100,000 prefixes:
+
+| Build | Re-sign s | CPU s | Re-signs, millions | p99 ms |
+|---|---|---|---|---|
+| v0.1.0 | 11.10, 8.92, 9.60 | 248, 217, 238 | 4.1, 3.8, 4.3 | 156, 122, 90 |
+| No postponement | 4.29, 4.14, 4.33 | 98, 95, 100 | 5.3, 5.2, 5.5 | 93, 63, 64 |
+| Complete | 3.22, 2.86, 2.71 | 67, 64, 61 | 2.8, 2.9, 2.9 | 129, 93, 76 |
+
+A faster pipeline coalesces less by accident, so it has to coalesce on purpose.
+
+With IFMA only a heavily loaded machine was available: 55, 50, 50 CPU s against 74, 75, 85 at 300,000 prefixes.
+
+## 16 hosts: the window
+
+Eight IFMA cores each, 20 to 40 ms between four sites, 950,000 prefixes, seed 11, single runs. Traffic crosses user-space
+tunnels on the same cores. The benchmark ran on the host with three routers, except in the last row.
+
+| The window shrinks when | Re-sign s | p99 above idle, ms | `lab up` s |
+|---|---|---|---|
+| v0.1.0: never; fixed size | 12.4 | 8 | 17 |
+| the marker's round trip is 8 ms above its minimum (3551792) | 7.5 | 6 | 28 |
+| TCP's round trip is 10 ms above its minimum, or the marker's 60 ms (736fc65) | 11.5 | 7 | 38 |
+| the same at 25 and 100 ms, and no fewer than 8 batches in progress | 6.7 | 59 | |
+| the marker's is 60 ms above | 8.2 | 112 | 27 |
+| both are 12 ms above, or the marker's 80 ms; a floor by round-trip time (kept) | 5.1 | 10 | 22 |
+
+The marker's round trip alone takes a busy peer for a full link. TCP's alone seemed the exact signal and was the worst,
+probably because delayed ACKs lengthen it most when the window is small. Later runs, while the cluster was slower for both
+versions, took 12.6 s against 20.3 s, and with a router killed 15.7 s against 21.7 s (not the same router).
+
+Hints are limited to round trips below 1 ms by calculation: they take a re-sign from about 140 to 210 bytes. They were not timed between sites.
+
+## Distance to the rooflines
+
+Bandwidth: 17.3 million re-signs of about 135 bytes are 2.3 GB, of which 94% is signatures. The slowest session carried
+about 120 MB over a tunnel that delivered 20 to 37 MB/s with retransmissions, so this cluster allows no less than 3 to 4 s.
+
+CPU, from a profile with IFMA on the loaded machine:
+
+| Part | Share |
+|---|---|
+| P-256 and SHA-256 | 38% |
+| Kernel, mostly wake-ups | 24% |
+| Table, ingress, egress and codecs | 20% |
+| Go runtime | 13% |
+
+So the storm takes about 2.6 times its cryptography. The benchmark's ordinary updates alone keep about six cores busy,
+which is a third of a short storm's CPU time; their profile is flat. Not tried: sending an ordinary update from the goroutine that
+committed it, and verifying first the routes that will be sent on.
