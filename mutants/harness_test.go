@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/lab/audit"
-	"pathseal.example/pathseal/internal/lab/audit/judge"
+	"pathseal.example/pathseal/internal/lab/audit/checker"
 	"pathseal.example/pathseal/internal/lab/labtest"
 )
 
@@ -31,7 +31,7 @@ type mutant struct {
 	name     string
 	edits    []edit
 	scenario string
-	promise  judge.Promise
+	promise  checker.Promise
 	cause    string
 }
 
@@ -91,7 +91,7 @@ func TestAuditFailsOnEachMutant(t *testing.T) {
 			binary := filepath.Join(t.TempDir(), "pathseal")
 			require.NoError(t, labtest.BuildBinary(binary, "-overlay", m.writeOverlay(t)))
 			report, result := m.auditScenario(t, binary)
-			require.True(t, slices.ContainsFunc(report.Violations, func(v judge.Violation) bool {
+			require.True(t, slices.ContainsFunc(report.Violations, func(v checker.Violation) bool {
 				return v.Promise == m.promise && strings.Contains(v.Cause, m.cause)
 			}), "expected a violation of %s with %q: %v", m.promise, m.cause, report.Violations)
 			require.Equal(t, 1, result.ExitCode)

@@ -1,6 +1,6 @@
 package mutants
 
-import "pathseal.example/pathseal/internal/lab/audit/judge"
+import "pathseal.example/pathseal/internal/lab/audit/checker"
 
 var (
 	dropResignedRoutes = []edit{
@@ -23,19 +23,19 @@ func ignoreSignatures(condition string) []edit {
 var mutants = []mutant{
 	{
 		name: "re-signed routes are dropped while a stub restarts", edits: dropResignedRoutes,
-		scenario: "testdata/stub-restart.json", promise: judge.P2, cause: "valid to absent",
+		scenario: "testdata/stub-restart.json", promise: checker.P2, cause: "valid to absent",
 	},
 	{
 		name: "re-signed routes are dropped under churn and prepending", edits: dropResignedRoutes,
-		scenario: "../scenarios/path-rollovers.json", promise: judge.P2, cause: "valid to absent",
+		scenario: "../scenarios/path-rollovers.json", promise: checker.P2, cause: "valid to absent",
 	},
 	{
 		name: "middle hops are not verified", edits: ignoreSignatures("hop > 0 && hop < len(b.paths[entry.path].keys)-1"),
-		scenario: "testdata/middle-hop.json", promise: judge.P1, cause: "signature of AS64502 that does not verify",
+		scenario: "testdata/middle-hop.json", promise: checker.P1, cause: "signature of AS64502 that does not verify",
 	},
 	{
 		name: "only the most recent hop is verified", edits: ignoreSignatures("hop > 0"),
-		scenario: "../scenarios/forgeries.json", promise: judge.P1, cause: "does not verify",
+		scenario: "../scenarios/forgeries.json", promise: checker.P1, cause: "does not verify",
 	},
 	{
 		name: "a rollover is done without revoking",
@@ -43,61 +43,61 @@ var mutants = []mutant{
 			m.Keys = keys.DeleteFunc(m.Keys, (*Key).isRetired)
 			m.finishRollover(r, api.PhaseDone, now)`},
 			{"ca/rollover/phases.go", "package rollover\n", "package rollover\nimport keys \"slices\"\n"}},
-		scenario: "testdata/both-rollovers.json", promise: judge.P4, cause: "is not revoked",
+		scenario: "testdata/both-rollovers.json", promise: checker.P4, cause: "is not revoked",
 	},
 	{
 		name: "an emergency takes eight cycles",
 		edits: []edit{{"ca/rollover/phases.go", "m.advanceStage(r, now)",
 			"if !r.Emergency || now.Sub(r.StartedAt) > 8*time.Duration(m.Policy.Cycle) { m.advanceStage(r, now) }"}},
-		scenario: "testdata/both-rollovers.json", promise: judge.P4, cause: "had not revoked",
+		scenario: "testdata/both-rollovers.json", promise: checker.P4, cause: "had not revoked",
 	},
 	{
 		name:     "there is no drain gate",
 		edits:    []edit{{"ca/rollover/phases.go", "m.advanceDrain(r, now)", "m.revokeRetiringKeys(r, now)"}},
-		scenario: "testdata/paused-transit.json", promise: judge.P2, cause: "while it was in use",
+		scenario: "testdata/paused-transit.json", promise: checker.P2, cause: "while it was in use",
 	},
 	{
 		name:     "a key is listed as revoked before the acknowledgement",
 		edits:    []edit{{"ca/rollover/status.go", "state = api.KeyRevoking", "state = api.KeyRevoked"}},
-		scenario: "testdata/ca-cut-off.json", promise: judge.P3, cause: "is listed as revoked",
+		scenario: "testdata/ca-cut-off.json", promise: checker.P3, cause: "is listed as revoked",
 	},
 	{
 		name:     "the status API never shows stale",
 		edits:    []edit{{"router/status.go", "status.State = viewStale", "status.State = viewFresh"}},
-		scenario: "testdata/stale-view.json", promise: judge.P4, cause: "the status API shows a fresh view",
+		scenario: "testdata/stale-view.json", promise: checker.P4, cause: "the status API shows a fresh view",
 	},
 	{
 		name:     "views stay fresh for three cycles",
 		edits:    []edit{{"router/view/view.go", "v.ReadAt + cycle.FreshnessLimit() - now", "v.ReadAt + cycle.FreshnessLimit()*3/2 - now"}},
-		scenario: "testdata/stale-view.json", promise: judge.P4, cause: "not flagged stale",
+		scenario: "testdata/stale-view.json", promise: checker.P4, cause: "not flagged stale",
 	},
 	{
 		name: "a cut-off router drops a changed route", edits: []edit{disableFallback},
-		scenario: "testdata/cut-off-rollovers.json", promise: judge.P2, cause: "no unsigned route replaced it",
+		scenario: "testdata/cut-off-rollovers.json", promise: checker.P2, cause: "no unsigned route replaced it",
 	},
 	{
 		name: "a cut-off router withholds routes after all keys are replaced", edits: []edit{disableFallback},
-		scenario: "testdata/cut-off-all-keys.json", promise: judge.P2, cause: "no unsigned route replaced it",
+		scenario: "testdata/cut-off-all-keys.json", promise: checker.P2, cause: "no unsigned route replaced it",
 	},
 	{
 		name:     "a restarted router takes an old view and loses routes",
 		edits:    []edit{disableFallback, {"router/view/client.go", "startedAt: options.StartedAt", "startedAt: 0"}},
-		scenario: "testdata/restart-behind-lagging-cache.json", promise: judge.P2, cause: "no unsigned route replaced it",
+		scenario: "testdata/restart-behind-lagging-cache.json", promise: checker.P2, cause: "no unsigned route replaced it",
 	},
 	{
 		name: "replicas answer reads without confirmation",
 		edits: []edit{{"repo/serve_rrdp.go", "serveUpdate(writer http.ResponseWriter, request *http.Request) error {\n\tview, err := s.replica.readServable(request.Context())",
 			"serveUpdate(writer http.ResponseWriter, request *http.Request) error {\n\tview, err := s.replica.view.Load(), error(nil)"}},
-		scenario: "../scenarios/minority-replicas.json", promise: judge.P3, cause: "acknowledged before it was read",
+		scenario: "../scenarios/minority-replicas.json", promise: checker.P3, cause: "acknowledged before it was read",
 	},
 	{
 		name:     "routes are not revalidated when a key leaves",
 		edits:    []edit{{"router/ingress/pipeline.go", "tx.InvalidateDependents(index, keys)", "_ = keys"}},
-		scenario: "testdata/revoked-replay.json", promise: judge.P4, cause: "after its revocation",
+		scenario: "testdata/revoked-replay.json", promise: checker.P4, cause: "after its revocation",
 	},
 	{
 		name:     "unsigned iBGP routes count as valid",
 		edits:    []edit{{"router/ingress/parse.go", "len(path.ASPath) == 0 && ", ""}},
-		scenario: "testdata/both-rollovers.json", promise: judge.P5, cause: "shown as valid",
+		scenario: "testdata/both-rollovers.json", promise: checker.P5, cause: "shown as valid",
 	},
 }

@@ -1,6 +1,6 @@
 // Package audit owns the audit of a running lab: it reads transition logs, CA
 // event logs, the lab's inputs, table dumps and the replicas' content, and passes
-// them to package judge. Each log is read on the host that holds it.
+// them to package checker. Each log is read on the host that holds it.
 package audit
 
 import (
@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pathseal.example/pathseal/internal/lab/audit/judge"
+	"pathseal.example/pathseal/internal/lab/audit/checker"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/progress"
@@ -50,19 +50,19 @@ func Run(ctx context.Context, m *inventory.Inventory, options Options) (*Report,
 		return nil, err
 	}
 	step.Add(1)
-	parts, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*judge.Findings, error) {
-		return h.judgeLogs(ctx, trace.newRequest(h.listRouters()))
+	parts, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*checker.Findings, error) {
+		return h.evaluateLogs(ctx, trace.newRequest(h.listRouters()))
 	})
 	if err != nil {
 		return nil, err
 	}
 	step.Add(1)
-	findings, tableCount, err := a.judgeCurrentState(ctx, trace)
+	findings, tableCount, err := a.evaluateCurrentState(ctx, trace)
 	if err != nil {
 		return nil, err
 	}
 	step.Done()
-	parts = append(parts, findings, judge.JudgeCAs(trace.history, trace.getCutoffTime()))
+	parts = append(parts, findings, checker.EvaluateCAs(trace.history, trace.getCutoffTime()))
 	report := newReport(mergeFindings(parts), trace.history, m.SampleOneIn)
 	report.SkippedTableCount = len(m.ListNodes(identity.RoleRouter)) - tableCount
 	report.ErasedLogSeconds = trace.Activities.SumErasedPeriods().Seconds()
@@ -72,62 +72,62 @@ func Run(ctx context.Context, m *inventory.Inventory, options Options) (*Report,
 
 // causeTrace is the lab's history, and the route changes that it explains.
 type causeTrace struct {
-	judgeRequest
-	history *judge.History
+	checkRequest
+	history *checker.History
 }
 
-// newRequest returns the request for judging the logs of routers, or only tables if there are none.
-func (t *causeTrace) newRequest(routers []*inventory.Node) *judgeRequest {
-	request := t.judgeRequest
+// newRequest returns the request for evaluating the logs of routers, or only tables if there are none.
+func (t *causeTrace) newRequest(routers []*inventory.Node) *checkRequest {
+	request := t.checkRequest
 	request.Activities = t.Activities.SelectChanges(t.history.Fabric, routers)
 	return &request
 }
 
 func (a *auditor) traceCauses(ctx context.Context) (*causeTrace, error) {
-	evidence, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*judge.Evidence, error) {
+	evidence, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*checker.Evidence, error) {
 		return h.collectEvidence(ctx)
 	})
 	if err != nil {
 		return nil, err
 	}
-	trace := &causeTrace{judgeRequest: judgeRequest{Evidence: evidence, AllSignatures: a.options.AllSignatures}}
-	if trace.history, err = a.local.newHistory(&trace.judgeRequest); err != nil {
+	trace := &causeTrace{checkRequest: checkRequest{Evidence: evidence, AllSignatures: a.options.AllSignatures}}
+	if trace.history, err = a.local.newHistory(&trace.checkRequest); err != nil {
 		return nil, err
 	}
 	if trace.history.IsLabDown(time.Now()) {
 		return nil, errors.New("the lab is stopped or has not converged: run 'pathseal lab up' first")
 	}
-	parts, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*judge.Activities, error) {
-		return h.scanLogs(ctx, &trace.judgeRequest)
+	parts, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*checker.Activities, error) {
+		return h.scanLogs(ctx, &trace.checkRequest)
 	})
 	if err != nil {
 		return nil, err
 	}
-	activities := judge.Activities{}
+	activities := checker.Activities{}
 	for _, part := range parts {
 		maps.Copy(activities, *part)
 	}
-	trace.Activities = judge.TraceCauses(trace.history, activities)
+	trace.Activities = checker.TraceCauses(trace.history, activities)
 	return trace, nil
 }
 
 // labState is the table dumps and replica contents that were read during period.
 type labState struct {
-	period   judge.Interval
-	parts    []*judge.Findings
-	tables   []*judge.Table
-	replicas []*judge.ReplicaContent
+	period   checker.Interval
+	parts    []*checker.Findings
+	tables   []*checker.Table
+	replicas []*checker.ReplicaContent
 }
 
-// judgeCurrentState judges the tables and the replicas. It reads them again while
+// evaluateCurrentState evaluates the tables and the replicas. It reads them again while
 // a difference can be due to changes in progress, for at most twice the recovery time.
-func (a *auditor) judgeCurrentState(ctx context.Context, trace *causeTrace) (findings *judge.Findings, tableCount int, err error) {
+func (a *auditor) evaluateCurrentState(ctx context.Context, trace *causeTrace) (findings *checker.Findings, tableCount int, err error) {
 	for deadline := time.Now().Add(2 * trace.history.GetRecoveryTime()); ; {
 		state, err := a.readState(ctx, trace)
 		if err != nil {
 			return nil, 0, err
 		}
-		if findings = state.judgeAgainst(trace); isClean(findings) {
+		if findings = state.evaluateAgainst(trace); isClean(findings) {
 			return findings, len(state.tables), nil
 		}
 		// Only a later history knows the churn and the keys that came during the reads.
@@ -135,9 +135,9 @@ func (a *auditor) judgeCurrentState(ctx context.Context, trace *causeTrace) (fin
 		if trace, err = a.traceCauses(ctx); err != nil {
 			return nil, 0, err
 		}
-		findings = state.judgeAgainst(trace)
-		hasNewKeys := findings.Counts[judge.P1].Violations > 0 && trace.history.CountKeys() > previousKeyCount
-		differenceCount := findings.Exemptions[judge.ReasonConverging].Count
+		findings = state.evaluateAgainst(trace)
+		hasNewKeys := findings.Counts[checker.P1].Violations > 0 && trace.history.CountKeys() > previousKeyCount
+		differenceCount := findings.Exemptions[checker.ReasonConverging].Count
 		if differenceCount == 0 && !hasNewKeys || time.Now().After(deadline) {
 			return findings, len(state.tables), nil
 		}
@@ -151,9 +151,9 @@ func (a *auditor) judgeCurrentState(ctx context.Context, trace *causeTrace) (fin
 }
 
 func (a *auditor) readState(ctx context.Context, trace *causeTrace) (*labState, error) {
-	state, request := &labState{period: judge.Interval{Start: trace.getCutoffTime()}}, trace.newRequest(nil)
+	state, request := &labState{period: checker.Interval{Start: trace.getCutoffTime()}}, trace.newRequest(nil)
 	results, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*tableResult, error) {
-		return h.judgeTables(ctx, request)
+		return h.evaluateTables(ctx, request)
 	})
 	if err != nil {
 		return nil, err
@@ -166,22 +166,22 @@ func (a *auditor) readState(ctx context.Context, trace *causeTrace) (*labState, 
 	return state, err
 }
 
-func (s *labState) judgeAgainst(trace *causeTrace) *judge.Findings {
+func (s *labState) evaluateAgainst(trace *causeTrace) *checker.Findings {
 	findings := mergeFindings(s.parts)
-	findings.Merge(judge.JudgeTables(trace.history, trace.Activities, s.tables, s.period))
+	findings.Merge(checker.EvaluateTables(trace.history, trace.Activities, s.tables, s.period))
 	for _, content := range s.replicas {
-		findings.Merge(judge.JudgeReplica(trace.history, content))
+		findings.Merge(checker.EvaluateReplica(trace.history, content))
 	}
 	return findings
 }
 
-func isClean(findings *judge.Findings) bool {
-	return findings.Exemptions[judge.ReasonConverging].Count == 0 &&
-		!slices.ContainsFunc(findings.Counts[:], func(counts judge.CheckCounts) bool { return counts.Violations > 0 })
+func isClean(findings *checker.Findings) bool {
+	return findings.Exemptions[checker.ReasonConverging].Count == 0 &&
+		!slices.ContainsFunc(findings.Counts[:], func(counts checker.CheckCounts) bool { return counts.Violations > 0 })
 }
 
-func mergeFindings(parts []*judge.Findings) *judge.Findings {
-	merged := &judge.Findings{}
+func mergeFindings(parts []*checker.Findings) *checker.Findings {
+	merged := &checker.Findings{}
 	for _, part := range parts {
 		merged.Merge(part)
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/lab/audit"
-	"pathseal.example/pathseal/internal/lab/audit/judge"
+	"pathseal.example/pathseal/internal/lab/audit/checker"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/lab/supervisor"
 	"pathseal.example/pathseal/internal/model"
@@ -63,7 +63,7 @@ func TestAuditOfLabOnTwoHosts(t *testing.T) {
 	if err := supervisor.NewClient(m).KillNodes(t.Context(), m.FindNode("router:r24")); err != nil {
 		t.Fatal(err)
 	}
-	if report = runAudit(1); !slices.ContainsFunc(report.Violations, func(v judge.Violation) bool { return v.Router == "r24" }) {
+	if report = runAudit(1); !slices.ContainsFunc(report.Violations, func(v checker.Violation) bool { return v.Router == "r24" }) {
 		t.Errorf("expected a violation for the stopped router r24: %+v", report)
 	}
 }
@@ -113,6 +113,6 @@ func TestWithdrawalKeepsItsCauseWhenTheOriginsLogIsErased(t *testing.T) {
 	var report audit.Report
 	labtest.RunJSON(t, &report, "lab", "audit", m.Directory)
 	require.Empty(t, report.Warnings)
-	require.Positive(t, report.RouteLossSeconds[judge.ReasonChurn])
+	require.Positive(t, report.RouteLossSeconds[checker.ReasonChurn])
 	require.Positive(t, report.ErasedLogSeconds)
 }

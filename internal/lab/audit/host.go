@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/ca"
-	"pathseal.example/pathseal/internal/lab/audit/judge"
+	"pathseal.example/pathseal/internal/lab/audit/checker"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -25,48 +25,48 @@ const signaturesPerCore = 30_000
 
 // host is the part of an audit that runs where the logs are.
 type host interface {
-	collectEvidence(context.Context) (*judge.Evidence, error)
+	collectEvidence(context.Context) (*checker.Evidence, error)
 	listRouters() []*inventory.Node
-	scanLogs(context.Context, *judgeRequest) (*judge.Activities, error)
-	judgeLogs(context.Context, *judgeRequest) (*judge.Findings, error)
-	judgeTables(context.Context, *judgeRequest) (*tableResult, error)
+	scanLogs(context.Context, *checkRequest) (*checker.Activities, error)
+	evaluateLogs(context.Context, *checkRequest) (*checker.Findings, error)
+	evaluateTables(context.Context, *checkRequest) (*tableResult, error)
 }
 
-type judgeRequest struct {
-	Evidence []*judge.Evidence
-	// Activities is the result of judge.TraceCauses. It is nil in a request to scan.
-	Activities    judge.Activities
+type checkRequest struct {
+	Evidence []*checker.Evidence
+	// Activities is the result of checker.TraceCauses. It is nil in a request to scan.
+	Activities    checker.Activities
 	AllSignatures bool
 }
 
 // getCutoffTime returns the time up to which the evidence of every host is complete.
-func (r *judgeRequest) getCutoffTime() time.Time {
-	return slices.MinFunc(r.Evidence, func(a, b *judge.Evidence) int { return a.Time.Compare(b.Time) }).Time
+func (r *checkRequest) getCutoffTime() time.Time {
+	return slices.MinFunc(r.Evidence, func(a, b *checker.Evidence) int { return a.Time.Compare(b.Time) }).Time
 }
 
 type tableResult struct {
-	Findings *judge.Findings
-	Tables   []*judge.Table
+	Findings *checker.Findings
+	Tables   []*checker.Table
 }
 
 // localHost audits the nodes whose files are on this machine. It serves one audit.
 type localHost struct {
 	inventory   *inventory.Inventory
-	fabric      *judge.Fabric
+	fabric      *checker.Fabric
 	nodes       []*inventory.Node
 	routers     []*inventory.Node
-	loadOrigins func() (*judge.Origins, error)
-	verifier    *judge.Verifier
+	loadOrigins func() (*checker.Origins, error)
+	verifier    *checker.Verifier
 }
 
 func newLocalHost(m *inventory.Inventory, nodes []*inventory.Node) *localHost {
-	h := &localHost{inventory: m, fabric: judge.NewFabric(m), nodes: nodes}
+	h := &localHost{inventory: m, fabric: checker.NewFabric(m), nodes: nodes}
 	h.routers = slices.DeleteFunc(slices.Clone(nodes), func(node *inventory.Node) bool { return node.Role != identity.RoleRouter })
 	h.loadOrigins = sync.OnceValues(h.readOrigins)
 	return h
 }
 
-func (h *localHost) readOrigins() (*judge.Origins, error) {
+func (h *localHost) readOrigins() (*checker.Origins, error) {
 	prefixesByASN := map[uint32][]netip.Prefix{}
 	for _, network := range h.inventory.Networks {
 		originations, err := h.inventory.ReadPrefixes(network)
@@ -77,10 +77,10 @@ func (h *localHost) readOrigins() (*judge.Origins, error) {
 			prefixesByASN[network.ASN] = append(prefixesByASN[network.ASN], origination.Prefix)
 		}
 	}
-	return judge.NewOrigins(h.fabric, prefixesByASN), nil
+	return checker.NewOrigins(h.fabric, prefixesByASN), nil
 }
 
-func (h *localHost) getVerifier(request *judgeRequest) *judge.Verifier {
+func (h *localHost) getVerifier(request *checkRequest) *checker.Verifier {
 	if h.verifier == nil {
 		signatureCount := 0
 		for _, router := range h.routers {
@@ -88,27 +88,27 @@ func (h *localHost) getVerifier(request *judgeRequest) *judge.Verifier {
 				signatureCount += request.Activities[router.Name].SignatureCount
 			}
 		}
-		h.verifier = judge.NewVerifier(1 + signatureCount/(signaturesPerCore*runtime.GOMAXPROCS(0)))
+		h.verifier = checker.NewVerifier(1 + signatureCount/(signaturesPerCore*runtime.GOMAXPROCS(0)))
 	}
 	return h.verifier
 }
 
 func (h *localHost) listRouters() []*inventory.Node { return h.routers }
 
-func (h *localHost) newHistory(request *judgeRequest) (*judge.History, error) {
+func (h *localHost) newHistory(request *checkRequest) (*checker.History, error) {
 	origins, err := h.loadOrigins()
 	if err != nil {
 		return nil, err
 	}
-	return judge.NewHistory(h.fabric, origins, request.Evidence), nil
+	return checker.NewHistory(h.fabric, origins, request.Evidence), nil
 }
 
-func (h *localHost) collectEvidence(ctx context.Context) (*judge.Evidence, error) {
+func (h *localHost) collectEvidence(ctx context.Context) (*checker.Evidence, error) {
 	statuses, err := fetchStatuses(ctx, h.inventory, h.nodes)
 	if err != nil {
 		return nil, err
 	}
-	evidence := &judge.Evidence{Time: time.Now(), ManifestLifetimes: map[uint32]time.Duration{}}
+	evidence := &checker.Evidence{Time: time.Now(), ManifestLifetimes: map[uint32]time.Duration{}}
 	time.Sleep(flushDelay)
 	for _, node := range h.nodes {
 		if node.EventLog == "" {
@@ -141,52 +141,52 @@ func readLogs[Result any](ctx context.Context, h *localHost, cutoff time.Time,
 	})
 }
 
-func (h *localHost) scanLogs(ctx context.Context, request *judgeRequest) (*judge.Activities, error) {
+func (h *localHost) scanLogs(ctx context.Context, request *checkRequest) (*checker.Activities, error) {
 	history, err := h.newHistory(request)
 	if err != nil {
 		return nil, err
 	}
 	// With clock skew, a change at a peer can have a later time than its effect.
-	scanned, err := readLogs(ctx, h, request.getCutoffTime().Add(flushDelay), func(router *inventory.Node) (func(*transition.Record), func(time.Time) judge.Activity) {
-		scanner := judge.NewScanner(history, router)
+	scanned, err := readLogs(ctx, h, request.getCutoffTime().Add(flushDelay), func(router *inventory.Node) (func(*transition.Record), func(time.Time) checker.Activity) {
+		scanner := checker.NewScanner(history, router)
 		return scanner.AddRecord, scanner.FinishScan
 	})
-	activities := judge.Activities{}
+	activities := checker.Activities{}
 	for index, activity := range scanned {
 		activities[h.routers[index].Name] = activity
 	}
 	return &activities, err
 }
 
-func (h *localHost) judgeLogs(ctx context.Context, request *judgeRequest) (*judge.Findings, error) {
+func (h *localHost) evaluateLogs(ctx context.Context, request *checkRequest) (*checker.Findings, error) {
 	history, err := h.newHistory(request)
 	if err != nil {
 		return nil, err
 	}
 	verifier := h.getVerifier(request)
-	parts, err := readLogs(ctx, h, request.getCutoffTime(), func(router *inventory.Node) (func(*transition.Record), func(time.Time) *judge.Findings) {
-		routerJudge := judge.NewRouterJudge(history, request.Activities, router, verifier)
-		return routerJudge.AddRecord, routerJudge.FinishLog
+	parts, err := readLogs(ctx, h, request.getCutoffTime(), func(router *inventory.Node) (func(*transition.Record), func(time.Time) *checker.Findings) {
+		routerChecker := checker.NewRouterChecker(history, request.Activities, router, verifier)
+		return routerChecker.AddRecord, routerChecker.FinishLog
 	})
 	return mergeFindings(parts), err
 }
 
-func (h *localHost) judgeTables(ctx context.Context, request *judgeRequest) (*tableResult, error) {
+func (h *localHost) evaluateTables(ctx context.Context, request *checkRequest) (*tableResult, error) {
 	history, err := h.newHistory(request)
 	if err != nil {
 		return nil, err
 	}
 	verifier, cutoff := h.getVerifier(request), request.getCutoffTime()
-	expectation := judge.NewExpectation(history, request.Activities, cutoff)
+	expectation := checker.NewExpectation(history, request.Activities, cutoff)
 	routers := slices.DeleteFunc(slices.Clone(h.routers), func(router *inventory.Node) bool { return history.IsImpaired(router, cutoff) })
 	parts, err := mapConcurrently(ctx, routers, runtime.GOMAXPROCS(0), func(ctx context.Context, router *inventory.Node) (tableResult, error) {
 		ctx, cancel := context.WithTimeout(ctx, history.GetRecoveryTime())
 		defer cancel()
-		tableJudge := judge.NewTableJudge(history, expectation, router, verifier)
-		findings, table := tableJudge.FinishDump(h.readTable(ctx, router, tableJudge))
-		return tableResult{findings, []*judge.Table{table}}, nil
+		tableChecker := checker.NewTableChecker(history, expectation, router, verifier)
+		findings, table := tableChecker.FinishDump(h.readTable(ctx, router, tableChecker))
+		return tableResult{findings, []*checker.Table{table}}, nil
 	})
-	result := &tableResult{Findings: &judge.Findings{}}
+	result := &tableResult{Findings: &checker.Findings{}}
 	for _, part := range parts {
 		result.Findings.Merge(part.Findings)
 		result.Tables = append(result.Tables, part.Tables...)
@@ -194,7 +194,7 @@ func (h *localHost) judgeTables(ctx context.Context, request *judgeRequest) (*ta
 	return result, err
 }
 
-func (h *localHost) readTable(ctx context.Context, router *inventory.Node, tableJudge *judge.TableJudge) error {
+func (h *localHost) readTable(ctx context.Context, router *inventory.Node, tableChecker *checker.TableChecker) error {
 	client, err := h.inventory.GetOperatorClient(identity.FederationASN)
 	if err != nil {
 		return err
@@ -204,5 +204,5 @@ func (h *localHost) readTable(ctx context.Context, router *inventory.Node, table
 		return fmt.Errorf("%s: %w", router.ID, err)
 	}
 	defer func() { _ = body.Close() }()
-	return readRecords(body, time.Time{}, tableJudge.AddRecord)
+	return readRecords(body, time.Time{}, tableChecker.AddRecord)
 }

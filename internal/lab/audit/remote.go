@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"slices"
 
-	"pathseal.example/pathseal/internal/lab/audit/judge"
+	"pathseal.example/pathseal/internal/lab/audit/checker"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -28,17 +28,17 @@ func RegisterRoutes(mux *httpapi.Mux, m *inventory.Inventory, localNodes []*inve
 		return newLocalHost(m, m.FilterNodes(func(node *inventory.Node) bool { return len(localNodes) > 0 && node.Host == localNodes[0].Host }))
 	}
 	rule := httpapi.AllowFederation(identity.RoleOperator)
-	httpapi.HandleQuery(mux, "POST "+pathEvidence, rule, func(request *http.Request) (*judge.Evidence, error) {
+	httpapi.HandleQuery(mux, "POST "+pathEvidence, rule, func(request *http.Request) (*checker.Evidence, error) {
 		return newHost().collectEvidence(request.Context())
 	})
-	httpapi.HandleQuery(mux, "POST "+pathScan, rule, newJudgeHandler(newHost, (*localHost).scanLogs))
-	httpapi.HandleQuery(mux, "POST "+pathLogs, rule, newJudgeHandler(newHost, (*localHost).judgeLogs))
-	httpapi.HandleQuery(mux, "POST "+pathTables, rule, newJudgeHandler(newHost, (*localHost).judgeTables))
+	httpapi.HandleQuery(mux, "POST "+pathScan, rule, newCheckHandler(newHost, (*localHost).scanLogs))
+	httpapi.HandleQuery(mux, "POST "+pathLogs, rule, newCheckHandler(newHost, (*localHost).evaluateLogs))
+	httpapi.HandleQuery(mux, "POST "+pathTables, rule, newCheckHandler(newHost, (*localHost).evaluateTables))
 }
 
-func newJudgeHandler[Output any](newHost func() *localHost, method func(*localHost, context.Context, *judgeRequest) (*Output, error)) func(*http.Request) (*Output, error) {
+func newCheckHandler[Output any](newHost func() *localHost, method func(*localHost, context.Context, *checkRequest) (*Output, error)) func(*http.Request) (*Output, error) {
 	return func(request *http.Request) (*Output, error) {
-		var input judgeRequest
+		var input checkRequest
 		if err := httpapi.ReadJSON(request, maxRequestBytes, &input); err != nil {
 			return nil, err
 		}
@@ -66,8 +66,8 @@ func listRemoteHosts(m *inventory.Inventory) (hosts []host) {
 	return hosts
 }
 
-func (h remoteHost) collectEvidence(ctx context.Context) (*judge.Evidence, error) {
-	return callHost[judge.Evidence](ctx, h, pathEvidence, nil)
+func (h remoteHost) collectEvidence(ctx context.Context) (*checker.Evidence, error) {
+	return callHost[checker.Evidence](ctx, h, pathEvidence, nil)
 }
 
 func (h remoteHost) listRouters() []*inventory.Node {
@@ -76,15 +76,15 @@ func (h remoteHost) listRouters() []*inventory.Node {
 	})
 }
 
-func (h remoteHost) scanLogs(ctx context.Context, request *judgeRequest) (*judge.Activities, error) {
-	return callHost[judge.Activities](ctx, h, pathScan, request)
+func (h remoteHost) scanLogs(ctx context.Context, request *checkRequest) (*checker.Activities, error) {
+	return callHost[checker.Activities](ctx, h, pathScan, request)
 }
 
-func (h remoteHost) judgeLogs(ctx context.Context, request *judgeRequest) (*judge.Findings, error) {
-	return callHost[judge.Findings](ctx, h, pathLogs, request)
+func (h remoteHost) evaluateLogs(ctx context.Context, request *checkRequest) (*checker.Findings, error) {
+	return callHost[checker.Findings](ctx, h, pathLogs, request)
 }
 
-func (h remoteHost) judgeTables(ctx context.Context, request *judgeRequest) (*tableResult, error) {
+func (h remoteHost) evaluateTables(ctx context.Context, request *checkRequest) (*tableResult, error) {
 	return callHost[tableResult](ctx, h, pathTables, request)
 }
 

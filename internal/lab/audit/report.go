@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"pathseal.example/pathseal/internal/lab/audit/judge"
+	"pathseal.example/pathseal/internal/lab/audit/checker"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -12,20 +12,20 @@ import (
 type Report struct {
 	Passed bool `json:"passed"`
 	// Promises is keyed by "P1" to "P5".
-	Promises  map[string]judge.CheckCounts `json:"promises"`
-	Rollovers []api.Rollover               `json:"rollovers"`
+	Promises  map[string]checker.CheckCounts `json:"promises"`
+	Rollovers []api.Rollover                 `json:"rollovers"`
 	// Violations holds the earliest violations of each promise.
-	Violations []judge.Violation `json:"violations,omitempty"`
+	Violations []checker.Violation `json:"violations,omitempty"`
 	// Warnings holds the earliest of WarningCount anomalies that violate no promise.
-	Warnings     []judge.Violation                `json:"warnings,omitempty"`
-	WarningCount int                              `json:"warning_count"`
-	Exemptions   map[judge.Reason]judge.Exemption `json:"excused,omitempty"`
+	Warnings     []checker.Violation                  `json:"warnings,omitempty"`
+	WarningCount int                                  `json:"warning_count"`
+	Exemptions   map[checker.Reason]checker.Exemption `json:"excused,omitempty"`
 	// ExemptedShare is the fraction of the transitions checked for P2 that were exempted.
 	ExemptedShare float64 `json:"exempted_share"`
 	// RouteLossSeconds holds, by cause, the router-prefix-seconds without a route.
-	RouteLossSeconds map[judge.Reason]float64 `json:"route_loss_seconds"`
-	Forgeries        []judge.ForgeryResult    `json:"forgeries,omitempty"`
-	Signatures       SignatureSample          `json:"signatures"`
+	RouteLossSeconds map[checker.Reason]float64 `json:"route_loss_seconds"`
+	Forgeries        []checker.ForgeryResult    `json:"forgeries,omitempty"`
+	Signatures       SignatureSample            `json:"signatures"`
 	// CutOffRouteCount counts selected routes that stale routers kept on a revoked
 	// key beyond two cycles; LegacyExposedRouteCount counts their exports to legacy peers.
 	CutOffRouteCount        int `json:"cut_off_route_count"`
@@ -45,21 +45,21 @@ type SignatureSample struct {
 	VerifiedCount int `json:"verified_count"`
 }
 
-func newReport(findings *judge.Findings, history *judge.History, prefixOneIn int) *Report {
-	slices.SortFunc(findings.Forgeries, func(a, b judge.ForgeryResult) int { return cmp.Compare(a.ID, b.ID) })
+func newReport(findings *checker.Findings, history *checker.History, prefixOneIn int) *Report {
+	slices.SortFunc(findings.Forgeries, func(a, b checker.ForgeryResult) int { return cmp.Compare(a.ID, b.ID) })
 	report := &Report{
-		Passed: true, Promises: map[string]judge.CheckCounts{}, Rollovers: history.ListRollovers(),
+		Passed: true, Promises: map[string]checker.CheckCounts{}, Rollovers: history.ListRollovers(),
 		Violations: findings.Violations, Warnings: findings.Warnings, WarningCount: findings.WarningCount,
-		Exemptions: map[judge.Reason]judge.Exemption{}, RouteLossSeconds: map[judge.Reason]float64{}, Forgeries: findings.Forgeries,
-		ExemptedShare:    float64(findings.ExemptedTransitionCount) / float64(max(findings.Counts[judge.P2].Checked, 1)),
+		Exemptions: map[checker.Reason]checker.Exemption{}, RouteLossSeconds: map[checker.Reason]float64{}, Forgeries: findings.Forgeries,
+		ExemptedShare:    float64(findings.ExemptedTransitionCount) / float64(max(findings.Counts[checker.P2].Checked, 1)),
 		Signatures:       SignatureSample{max(prefixOneIn, 1), findings.RecordedSignatureCount, findings.VerifiedSignatureCount},
 		CutOffRouteCount: findings.CutOffRouteCount, LegacyExposedRouteCount: findings.LegacyExposedRouteCount,
 	}
-	for promise := range judge.PromiseCount {
+	for promise := range checker.PromiseCount {
 		report.Promises[promise.String()] = findings.Counts[promise]
 		report.Passed = report.Passed && findings.Counts[promise].Violations == 0
 	}
-	for reason := range judge.ReasonCount {
+	for reason := range checker.ReasonCount {
 		if exemption := findings.Exemptions[reason]; exemption.Count > 0 {
 			report.Exemptions[reason] = exemption
 		}

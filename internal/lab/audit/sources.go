@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/lab/audit/judge"
+	"pathseal.example/pathseal/internal/lab/audit/checker"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -70,19 +70,19 @@ func fetchStatuses(ctx context.Context, m *inventory.Inventory, nodes []*invento
 }
 
 // readReplicas mirrors each replica that no fault separates from a quorum.
-func readReplicas(ctx context.Context, m *inventory.Inventory, history *judge.History) ([]*judge.ReplicaContent, error) {
+func readReplicas(ctx context.Context, m *inventory.Inventory, history *checker.History) ([]*checker.ReplicaContent, error) {
 	credentials, err := m.LoadOperatorCredentials(identity.FederationASN)
 	if err != nil {
 		return nil, err
 	}
 	now := time.Now()
 	replicas := slices.DeleteFunc(m.ListNodes(identity.RoleRepo), func(replica *inventory.Node) bool { return !history.ReachedQuorum(replica.ID, now, now) })
-	return mapConcurrently(ctx, replicas, len(replicas), func(ctx context.Context, replica *inventory.Node) (*judge.ReplicaContent, error) {
+	return mapConcurrently(ctx, replicas, len(replicas), func(ctx context.Context, replica *inventory.Node) (*checker.ReplicaContent, error) {
 		client := rrdp.NewClient(credentials, []string{replica.APIAddress}, replicaTimeout)
 		defer client.Close()
 		start := time.Now()
 		update, err := client.Sync(ctx)
-		content := &judge.ReplicaContent{NodeID: replica.ID, Period: judge.Interval{Start: start, End: time.Now()}, Err: err}
+		content := &checker.ReplicaContent{NodeID: replica.ID, Period: checker.Interval{Start: start, End: time.Now()}, Err: err}
 		if err == nil {
 			content.Position, content.Objects = update.Attestation.Position, client.GetObjects()
 		}

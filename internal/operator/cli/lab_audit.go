@@ -7,11 +7,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/lab/audit"
-	"pathseal.example/pathseal/internal/lab/audit/judge"
+	"pathseal.example/pathseal/internal/lab/audit/checker"
 	"pathseal.example/pathseal/internal/lab/inventory"
 )
 
-var promiseSummaries = [judge.PromiseCount]string{
+var promiseSummaries = [checker.PromiseCount]string{
 	"only correctly signed paths are valid",
 	"a scheduled rollover changes no route",
 	"acknowledged publications survive",
@@ -54,14 +54,14 @@ func printAuditReport(command *cobra.Command, report *audit.Report) error {
 
 func formatAuditReport(output *textOutput, report *audit.Report) {
 	output.addRow("PROMISE", "CHECKED", "VIOLATIONS")
-	for promise := range judge.PromiseCount {
+	for promise := range checker.PromiseCount {
 		counts := report.Promises[promise.String()]
 		output.addRow(fmt.Sprintf("%s %s", promise, promiseSummaries[promise]), counts.Checked, counts.Violations)
 	}
 	if len(report.Exemptions)+len(report.RouteLossSeconds) > 0 {
 		output.addLine("")
 		output.addRow("CAUSE", "TRANSITIONS EXEMPTED", "PREFIXES LOST", "ROUTER-PREFIX-SECONDS LOST")
-		for reason := range judge.ReasonCount {
+		for reason := range checker.ReasonCount {
 			if exemption, seconds := report.Exemptions[reason], report.RouteLossSeconds[reason]; exemption.Count > 0 || seconds > 0 {
 				output.addRow(reason, exemption.Count, exemption.LostPrefixCount, fmt.Sprintf("%.3f", seconds))
 			}
@@ -99,7 +99,7 @@ func formatAuditReport(output *textOutput, report *audit.Report) {
 	}
 }
 
-func formatViolations(output *textOutput, label string, violations []judge.Violation) {
+func formatViolations(output *textOutput, label string, violations []checker.Violation) {
 	for _, violation := range violations {
 		location := violation.Router
 		if violation.Prefix.IsValid() {

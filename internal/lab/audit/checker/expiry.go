@@ -1,0 +1,36 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+// expiryLeadCycles is how long before the expiry of its key a router may stop signing.
+const expiryLeadCycles = 3
+
+// findCAOutages returns, by ASN, the periods in which faults kept all of a network's CAs from publishing.
+func (h *History) findCAOutages() map[uint32]Intervals {
+	outages := map[uint32]Intervals{}
+	for period, segment := range h.iterateFaultSegments {
+		for asn, cas := range h.cas {
+			if periods := outages[asn]; !slices.ContainsFunc(cas, func(ca *inventory.Node) bool { return segment.ReachedQuorum(ca.ID, period.Start, period.End) }) {
+				periods.addPeriod(period.Start, period.End)
+				outages[asn] = periods
+			}
+		}
+	}
+	return outages
+}
+
+// mayHaveExpired reports whether, in a view of the given time, an outage of the CAs can have left the
+// manifest of network asn or of the trust anchor with less than margin of its validity.
+func (h *History) mayHaveExpired(asn uint32, at time.Time, margin time.Duration) bool {
+	return slices.ContainsFunc([]uint32{asn, identity.FederationASN}, func(issuer uint32) bool {
+		// A running CA reissues its manifest after a seventh of the lifetime, and a cache needs a cycle to fetch it.
+		lifetime, isKnown := h.manifestLifetimes[issuer]
+		return isKnown && h.caOutages[issuer].hasLongPeriod(max(0, lifetime/7*6-margin-h.processingTime), at.Add(-h.cycle-h.processingTime), at)
+	})
+}

@@ -1,0 +1,205 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+// Values of inventory.FaultRecord's Type and Scope.
+const (
+	faultCrash     = "crash"
+	faultPause     = "pause"
+	faultPartition = "partition"
+	faultStaleness = "cache_staleness"
+	faultForgery   = "forged_update"
+	faultReplay    = "replayed_update"
+
+	scopeRepository  = "repository"
+	scopeCacheRouter = "cache_router"
+	scopeAll         = "all"
+)
+
+// fault is an injected fault with the period in which it was in effect.
+type fault struct {
+	inventory.FaultRecord
+	Interval
+	// includes is the set of Nodes.
+	includes map[string]bool
+}
+
+// pairFaults joins the start and end records of one host's fault log.
+func pairFaults(records []inventory.FaultRecord) []*fault {
+	var faults []*fault
+	active := map[string]*fault{}
+	for _, record := range records {
+		key := record.Type + "/" + record.ID
+		if record.Type == inventory.FaultTypeDown {
+			key = record.Type
+		}
+		switch current := active[key]; {
+		case record.Phase == inventory.FaultStart && current == nil:
+			active[key] = &fault{record, Interval{record.Time, endOfTime}, map[string]bool{}}
+			for _, id := range record.Nodes {
+				active[key].includes[id] = true
+			}
+			faults = append(faults, active[key])
+		case record.Phase == inventory.FaultEnd && record.Type == inventory.FaultTypeDown:
+			for _, interrupted := range active { // Restarting the lab undoes every fault.
+				interrupted.End = record.Time
+			}
+			clear(active)
+		case record.Phase == inventory.FaultEnd && current != nil:
+			current.End = record.Time
+			delete(active, key)
+		}
+	}
+	return faults
+}
+
+func (f *fault) stopsNode(id string) bool {
+	return (f.Type == faultCrash || f.Type == faultPause) && f.includes[id]
+}
+
+// cutsConnection reports whether f keeps the nodes a and b from communicating.
+// scope is the narrowest partition scope that includes their protocol.
+func (f *fault) cutsConnection(a, b, scope string) bool {
+	switch f.Type {
+	case faultPartition:
+		return (f.Scope == scope || f.Scope == scopeAll) && f.includes[a] != f.includes[b]
+	case faultStaleness:
+		return scope == scopeRepository && f.includes[a]
+	}
+	return f.stopsNode(a) || f.stopsNode(b)
+}
+
+// affectsBGP reports whether f can interrupt a BGP session.
+func (h *History) affectsBGP(f *fault) bool {
+	return (f.Type != faultPartition || f.Scope == scopeAll) && slices.ContainsFunc(f.Nodes, func(id string) bool {
+		node := h.inventory.FindNode(id)
+		return node != nil && node.Role == identity.RoleRouter
+	})
+}
+
+// hasFault reports whether a fault for which matches is true was in effect at any time from start to end.
+func (h *History) hasFault(start, end time.Time, matches func(*fault) bool) bool {
+	start, end = start.Add(-h.clockSkew), end.Add(h.clockSkew)
+	return slices.ContainsFunc(h.faults, func(f *fault) bool { return f.overlapsPeriod(start, end) && matches(f) })
+}
+
+func (h *History) wasStopped(id string, start, end time.Time) bool {
+	return h.hasFault(start, end, func(f *fault) bool { return f.stopsNode(id) })
+}
+
+func (h *History) wasCut(a, b, scope string, start, end time.Time) bool {
+	return h.hasFault(start, end, func(f *fault) bool { return f.cutsConnection(a, b, scope) })
+}
+
+// ReachedQuorum reports whether the node id could reach one majority of replicas from start to end.
+func (h *History) ReachedQuorum(id string, start, end time.Time) bool {
+	replicaCount := 0
+	for _, replica := range h.replicas {
+		if !h.wasCut(id, replica.ID, scopeRepository, start, end) {
+			replicaCount++
+		}
+	}
+	return replicaCount > len(h.replicas)/2
+}
+
+// wasReachable reports whether one of the router's caches connected it to a repository quorum from start to end.
+func (h *History) wasReachable(router *inventory.Node, start, end time.Time) bool {
+	return !h.labDown.overlapsPeriod(start, end) && slices.ContainsFunc(router.Caches, func(cache string) bool {
+		return !h.wasCut(router.ID, cache, scopeCacheRouter, start, end) && h.ReachedQuorum(cache, start, end)
+	})
+}
+
+// IsImpaired reports whether a fault stops or isolates router, or all its route reflectors, at the given time.
+func (h *History) IsImpaired(router *inventory.Node, at time.Time) bool {
+	reflectors := h.reflectors[router]
+	if len(reflectors) > 0 && !slices.ContainsFunc(reflectors, func(reflector *inventory.Node) bool { return !h.IsImpaired(reflector, at) }) {
+		return true
+	}
+	return slices.ContainsFunc(h.faults, func(f *fault) bool {
+		return f.overlapsPeriod(at, at) && f.includes[router.ID] && h.affectsBGP(f)
+	})
+}
+
+// hadBGPFault reports whether a fault kept router from one of its peers at any time from start to end.
+func (h *History) hadBGPFault(router *inventory.Node, start, end time.Time) bool {
+	return slices.ContainsFunc(h.peers[router.Name], func(peer *inventory.Node) bool {
+		return h.wasCut(router.ID, peer.ID, scopeAll, start.Add(-h.inventory.HoldTime.Duration()), end)
+	})
+}
+
+// listPowerLosses returns the periods of the crashes that can erase the end of router's transition log.
+func (h *History) listPowerLosses(router *inventory.Node) (periods Intervals) {
+	for _, f := range h.faults {
+		if f.External && f.Type == faultCrash && f.includes[router.ID] {
+			periods.addPeriod(f.Start, f.End)
+		}
+	}
+	return periods
+}
+
+// iterateFaultSegments yields the period between each two consecutive starts or ends of faults, with a History of only its faults.
+func (h *History) iterateFaultSegments(yield func(Interval, *History) bool) {
+	var bounds []time.Time
+	for _, f := range h.faults {
+		bounds = append(bounds, f.Start, f.End)
+	}
+	slices.SortFunc(bounds, time.Time.Compare)
+	bounds = slices.CompactFunc(bounds, time.Time.Equal)
+	for index := 1; index < len(bounds); index++ {
+		start, end := bounds[index-1], bounds[index]
+		segment := History{Fabric: h.Fabric, faults: slices.DeleteFunc(slices.Clone(h.faults), func(f *fault) bool { return f.Start.After(start) || f.End.Before(end) })}
+		if !yield(Interval{start, end}, &segment) {
+			return
+		}
+	}
+}
+
+// findCutOffPeriods evaluates reachability in each segment of the faults.
+func (h *History) findCutOffPeriods() map[*inventory.Node]Intervals {
+	periodsByRouter := map[*inventory.Node]Intervals{}
+	for period, segment := range h.iterateFaultSegments {
+		start, end := period.Start, period.End
+		for _, router := range h.routerList {
+			if periods := periodsByRouter[router]; router.Signing && !segment.wasReachable(router, start, end) {
+				// A router stays behind until its cache has read the repository, and silent until its next report.
+				periods.addPeriod(start, end.Add(h.cycle/2+h.processingTime))
+				periodsByRouter[router] = periods
+			}
+		}
+	}
+	return periodsByRouter
+}
+
+// delivery bounds the delay of the messages on one connection.
+type delivery struct {
+	maxDelay time.Duration
+	// outages holds the periods in which faults held the messages back, with the time to reconnect.
+	outages Intervals
+}
+
+func (h *History) newDelivery(cutsConnection func(*fault) bool) delivery {
+	d := delivery{maxDelay: h.settleTime}
+	for _, f := range h.faults {
+		if cutsConnection(f) {
+			d.outages.addPeriod(f.Start, f.End.Add(h.inventory.HoldTime.Duration()))
+		}
+	}
+	return d
+}
+
+// getEarliestSendTime returns the earliest time at which a message that arrives at receivedAt can have been queued.
+func (d *delivery) getEarliestSendTime(receivedAt time.Time) time.Time {
+	earliest := receivedAt.Add(-d.maxDelay)
+	for _, outage := range slices.Backward(d.outages) {
+		if outage.overlapsPeriod(earliest, receivedAt) {
+			earliest = outage.Start.Add(-d.maxDelay)
+		}
+	}
+	return earliest
+}

@@ -1,0 +1,145 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/transition"
+)
+
+// This file evaluates what a router does about a key that its view lacks. A revocation can justify the
+// rejection of a route. A key that has not yet arrived justifies only a downgrade to unsigned.
+
+// evaluateRejection finds the key that made a route unusable, and returns why that is exempt.
+func (c *logChecker) evaluateRejection(route *transition.Route, peer *peerState) Reason {
+	missing := c.listMissingKeys(route.Hops)
+	if route.Cause == transition.CauseKeyRemoved && route.PreviousState == model.RoutePending && route.WasUsable {
+		// The record shows the pending route, but the removed key was its predecessor's.
+		missing = slices.Concat(c.removedKeys, missing)
+	}
+	for _, id := range missing {
+		if reason := c.explainRevocation(c.keys[id], route.Hops); reason != ReasonNone {
+			return reason
+		}
+	}
+	switch {
+	case len(missing) == 0:
+		c.addViolation(P2, "route from %s is %s although it was not forged and all its keys are in the view", route.Peer, route.State)
+	case route.State == model.RoutePending && c.wasCut(c.router.ID, peer.node.ID, scopeAll, c.now.Add(-c.getPendingTimeout()), c.now):
+		return ReasonFault // The peer could not send the route unsigned.
+	default:
+		c.addViolation(P2, "route from %s is %s: key %s of AS%d %s", route.Peer, route.State, missing[0].SKI, missing[0].ASN, c.describeMissingKey(missing[0]))
+	}
+	return ReasonNone
+}
+
+func (c *logChecker) listMissingKeys(hops []transition.Hop) (missing []model.KeyID) {
+	for _, hop := range hops {
+		if id := getKeyID(hop); c.viewKeys[id] == nil {
+			missing = append(missing, id)
+		}
+	}
+	return missing
+}
+
+func (c *logChecker) describeMissingKey(id model.KeyID) string {
+	switch k := c.keys[id]; {
+	case k == nil:
+		return "was never certified"
+	case k.revocation.wasRequestedBy(c.now.Add(c.clockSkew)):
+		return "was revoked by a scheduled rollover while it was in use"
+	}
+	return "was used before it reached this router's view, and no unsigned route replaced it"
+}
+
+// explainRevocation returns why k, which may be nil, can have been revoked while a route with the given hops needed it.
+func (c *logChecker) explainRevocation(k *key, hops []transition.Hop) Reason {
+	if k == nil || !k.revocation.wasRequestedBy(c.now.Add(c.clockSkew)) {
+		return ReasonNone
+	}
+	revokedAt := k.revocation.requestedAt
+	// A gate may skip a silent router. Its routes are replaced anyway, unless its sessions were cut too.
+	wasSkipped := func(router *inventory.Node) bool {
+		return c.cutOffPeriods[router].hasLongPeriod(c.getSkipAge(), k.retiringAt, revokedAt.Add(c.clockSkew)) && c.hadBGPFault(router, k.retiringAt, c.now)
+	}
+	switch {
+	case k.revocationExemption != ReasonNone:
+		return k.revocationExemption
+	case c.wasInjectedSince(revokedAt):
+		return ReasonForgery // A replayed or restored UPDATE brought back the drained key.
+	case c.hasSignerOnPath(hops, wasSkipped):
+		return ReasonFault
+	}
+	return ReasonNone
+}
+
+// hasSignerOnPath reports whether matches is true for a signing router of the router's own network or of one in hops.
+func (c *logChecker) hasSignerOnPath(hops []transition.Hop, matches func(*inventory.Node) bool) bool {
+	return slices.ContainsFunc(c.signers[c.router.ASN], matches) ||
+		slices.ContainsFunc(hops, func(hop transition.Hop) bool { return slices.ContainsFunc(c.signers[hop.ASN], matches) })
+}
+
+func (c *logChecker) wasInjectedSince(start time.Time) bool {
+	return slices.ContainsFunc(c.forgeries[c.prefix], func(f *fault) bool { return f.overlapsPeriod(start.Add(-c.settleTime), c.now) })
+}
+
+// explainDowngrade returns why the router may have asked its peer to send route unsigned.
+func (c *logChecker) explainDowngrade(route *transition.Route) (reason Reason) {
+	for _, hop := range route.Hops {
+		reason = selectReason(reason, c.explainUnknownKeys(hop.ASN))
+	}
+	for _, hop := range route.Hops {
+		for _, k := range c.keysByASN[hop.ASN] {
+			if !reason.exemptsLoss() && c.mayHaveStalledDrain(k) {
+				reason = selectReason(reason, c.explainStalledDrain(k, route.Hops))
+			}
+		}
+	}
+	return reason
+}
+
+// explainUnknownKeys returns why the view lacks, or lacked until UPDATEs that are still in transit, a live key of network asn.
+func (c *logChecker) explainUnknownKeys(asn uint32) Reason {
+	reason, isKnown := c.unknownKeyReasons[asn]
+	if isKnown {
+		return reason
+	}
+	earliest := c.requests.getEarliestSendTime(c.now)
+	for _, k := range c.keysByASN[asn] {
+		lackedUntil, wasAdded := c.keyAddedAt[k.KeyID]
+		if !wasAdded {
+			lackedUntil = c.now
+		}
+		switch {
+		case lackedUntil.Before(earliest) || !k.publication.wasRequestedBy(c.now) || k.revocation.isInEffectAt(c.view.Position) && k.revocation.wasAcknowledgedBy(earliest) &&
+			!c.cutOffPeriods[c.router].overlapsPeriod(earliest, c.now):
+		case c.cutOffPeriods[c.router].overlapsPeriod(k.publication.requestedAt, lackedUntil):
+			reason = selectReason(reason, ReasonCutOff)
+		case k.isEmergencyKey && !lackedUntil.Before(k.activatedAt.Add(-c.processingTime)):
+			reason = ReasonEmergency
+		}
+	}
+	c.unknownKeyReasons[asn] = reason
+	return reason
+}
+
+// mayHaveStalledDrain reports whether k has been retiring for a cycle and was still in the view recently.
+func (c *logChecker) mayHaveStalledDrain(k *key) bool {
+	return !k.retiringAt.IsZero() && c.now.Sub(k.retiringAt) >= c.cycle-c.clockSkew &&
+		(c.viewKeys[k.KeyID] != nil || !k.revocation.wasAcknowledgedBy(c.now.Add(-c.settleTime)))
+}
+
+// explainStalledDrain returns what kept a route with the given hops from being re-signed.
+func (c *logChecker) explainStalledDrain(k *key, hops []transition.Hop) Reason {
+	switch {
+	case c.wasInjectedSince(k.retiringAt):
+		return ReasonForgery
+	case c.hasSignerOnPath(hops, func(router *inventory.Node) bool { return c.hadBGPFault(router, k.retiringAt, c.now) }):
+		return ReasonFault
+	case c.hasSignerOnPath(hops, func(router *inventory.Node) bool { return c.cutOffPeriods[router].overlapsPeriod(k.retiringAt, c.now) }):
+		return ReasonCutOff
+	}
+	return ReasonNone
+}

@@ -1,0 +1,76 @@
+package checker
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+type originationKey struct {
+	router *inventory.Node
+	class  int32
+}
+
+// requestIndex indexes the lab's request logs. Each interval is the instant of a request.
+type requestIndex struct {
+	originations map[originationKey]Intervals
+	// commands holds the other requests to each router, such as reloads.
+	commands map[*inventory.Node]Intervals
+	// caReloads can change ROAs.
+	caReloads Intervals
+	// rolloverRequests is keyed by router name.
+	rolloverRequests map[string][]*inventory.RequestRecord
+}
+
+func addInstant[Key comparable](index map[Key]Intervals, key Key, at time.Time) {
+	instants := index[key]
+	instants.addPeriod(at, at)
+	index[key] = instants
+}
+
+// listNamedPrefixes returns the prefixes of the announcements, withdrawals and injected UPDATEs.
+func listNamedPrefixes(evidence []*Evidence) (prefixes []netip.Prefix) {
+	for _, host := range evidence {
+		for _, request := range host.Requests {
+			for _, origination := range request.Originations {
+				prefixes = append(prefixes, origination.Prefix)
+			}
+		}
+		for _, record := range host.Faults {
+			if record.Prefix.IsValid() {
+				prefixes = append(prefixes, record.Prefix)
+			}
+		}
+	}
+	return prefixes
+}
+
+func (h *History) addRequest(request *inventory.RequestRecord) {
+	switch node := h.inventory.FindNode(request.Node); {
+	case node == nil:
+	case request.Path == api.PathOriginate:
+		for _, origination := range request.Originations {
+			addInstant(h.originations, originationKey{node, h.getClass(origination.Prefix)}, request.Time)
+		}
+	case node.Role == identity.RoleRouter:
+		addInstant(h.commands, node, request.Time)
+	case request.Rollover != nil:
+		h.rolloverRequests[request.Rollover.Router] = append(h.rolloverRequests[request.Rollover.Router], request)
+	case node.Role == identity.RoleCA && request.Path == api.PathReload:
+		h.caReloads.addPeriod(request.Time, request.Time)
+	}
+}
+
+// hadEmergency reports whether an emergency rollover of router was requested or started from start to end.
+func (h *History) hadEmergency(router string, start, end time.Time) bool {
+	period := Interval{start, end.Add(h.clockSkew)}
+	return slices.ContainsFunc(h.rolloverRequests[router], func(request *inventory.RequestRecord) bool {
+		return request.Rollover.Emergency && period.overlapsPeriod(request.Time, request.Time)
+	}) || slices.ContainsFunc(h.rolloversByRouter[router], func(r *rollover) bool {
+		return r.Emergency && period.overlapsPeriod(r.StartedAt, r.StartedAt)
+	})
+}

@@ -1,0 +1,154 @@
+package checker
+
+import (
+	"cmp"
+	"time"
+
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/transition"
+)
+
+// peerState is what the checker knows about a router's session with one of the lab's routers.
+type peerState struct {
+	inboundLink
+	node  *inventory.Node
+	index int32
+	// resetReason is why the session last ended. It exempts the routes that the session takes with it,
+	// and the announcements of the next table transfer, until transferDeadline.
+	resetReason      Reason
+	transferDeadline time.Time
+	// impairmentReason is why a route from the peer was last rejected or downgraded. It exempts the route's return.
+	impairmentReason Reason
+	// powerLosses holds the periods in which the peer's records can be missing because its host was about to lose power.
+	powerLosses Intervals
+	// earliestSendTime is inboundLink.getEarliestSendTime of receivedAt, in Unix milliseconds.
+	receivedAt       time.Time
+	earliestSendTime int64
+	// isLosingPower means that receivedAt is in powerLosses.
+	isLosingPower bool
+	// firstCommand to commandEnd is the index range of the commands to the peer that can affect an UPDATE at receivedAt.
+	firstCommand, commandEnd int
+	// nextCommands holds, by prefix index, the index of the first command that has not yet exempted a change.
+	nextCommands map[int32]int
+}
+
+// findPeer returns nil for a local route and for a peer that is not one of the lab's routers.
+func (c *logChecker) findPeer(name string) *peerState {
+	if name != c.lastPeerName {
+		c.lastPeerName, c.lastPeer = name, c.peerStates[name]
+	}
+	peer := c.lastPeer
+	if peer != nil && !peer.receivedAt.Equal(c.now) {
+		earliest := peer.getEarliestSendTime(c.now)
+		peer.receivedAt, peer.earliestSendTime = c.now, earliest.UnixMilli()
+		peer.isLosingPower = peer.powerLosses.overlapsPeriod(c.now.Add(-c.processingTime), c.now)
+		commands := c.commands[peer.node]
+		peer.firstCommand, peer.commandEnd = commands.findIndex(c.clampToAuditedPeriod(earliest, c.now)), commands.findIndex(c.now.Add(c.clockSkew))
+	}
+	return peer
+}
+
+func (p *peerState) hasRecentCommand() bool { return p.firstCommand < p.commandEnd }
+
+// consumeCommand reports whether a recent command to the peer has not yet exempted a change of the prefix.
+// A command changes each exported route at most once, so it cannot exempt a route that goes and returns.
+func (p *peerState) consumeCommand(prefixIndex int32) bool {
+	next := max(p.firstCommand, p.nextCommands[prefixIndex])
+	if next < p.commandEnd {
+		p.nextCommands[prefixIndex] = next + 1
+	}
+	return next < p.commandEnd
+}
+
+func (c *logChecker) hadCommand(router *inventory.Node, start time.Time) bool {
+	return c.commands[router].overlapsPeriod(c.clampToAuditedPeriod(start, c.now), c.now.Add(c.clockSkew))
+}
+
+// clampToAuditedPeriod returns the later of start and the last convergence before end, which ends the effects of earlier inputs.
+func (h *History) clampToAuditedPeriod(start, end time.Time) time.Time {
+	if index := h.unaudited.findIndex(end); index > 0 && h.unaudited[index-1].End.After(start) {
+		return h.unaudited[index-1].End
+	}
+	return start
+}
+
+func (c *logChecker) evaluateRestart() {
+	c.startedAt, c.restartReason = c.now, ReasonNone
+	if c.hasFault(c.now.Add(-c.settleTime), c.now, func(f *fault) bool { return f.Type == faultCrash && f.stopsNode(c.router.ID) }) {
+		c.restartReason = ReasonFault
+	}
+	c.signingReason = c.restartReason
+	for _, peer := range c.peerStates {
+		peer.resetReason = c.restartReason
+	}
+	if c.countTransition() && !c.countExemption(c.restartReason) {
+		c.addUnexplained("the router restarted without an injected crash")
+	}
+}
+
+func (c *logChecker) evaluateSession(event *transition.Event) {
+	previous, peer := c.sessions[event.Peer], c.findPeer(event.Peer)
+	c.sessions[event.Peer] = new(*event)
+	switch {
+	case peer == nil:
+		return
+	case event.Established:
+		// A restarting peer defers its table until it has those of its own peers.
+		peer.transferDeadline = c.now.Add(c.inventory.RestartTime.Duration() + c.settleTime)
+		return
+	case previous == nil || !previous.Established:
+		return
+	case c.wasCut(c.router.ID, peer.node.ID, scopeAll, c.now.Add(-c.GetRecoveryTime()), c.now):
+		peer.resetReason = ReasonFault
+	case peer.hasRecentCommand() || c.explainCommand() != ReasonNone:
+		peer.resetReason = ReasonPolicy
+	case c.router.Signing && peer.node.Signing && (c.mayHaveStaleView(c.router) || c.mayHaveStaleView(peer.node)):
+		peer.resetReason = ReasonCutOff // The unsigned fallback towards a standard peer is a graceful restart.
+	case !previous.BGPsec && c.router.Signing && peer.node.Signing && c.isAudited:
+		peer.resetReason = ReasonUpgrade
+	default:
+		peer.resetReason = ReasonNone
+	}
+	if c.countTransition() && !c.countExemption(peer.resetReason) {
+		c.addUnexplained("session with %s ended without a fault or a command at either end: %s", event.Peer, event.Reason)
+	}
+}
+
+// mayHaveStaleView reports whether faults have recently cut router off for a cycle. Its view can be a cycle older.
+func (c *logChecker) mayHaveStaleView(router *inventory.Node) bool {
+	return c.cutOffPeriods[router].hasLongPeriod(c.cycle, c.now.Add(-c.processingTime), c.now)
+}
+
+// evaluateSigningKey leaves in signingReason why the router stopped or resumed signing.
+func (c *logChecker) evaluateSigningKey(id model.KeyID) {
+	previous := c.signingKey
+	c.signingKey = id
+	switch {
+	case !c.countTransition():
+	case !id.SKI.IsZero():
+		c.signingReason = cmp.Or(c.signingReason, ReasonRestored)
+		if c.viewKeys[id] == nil {
+			c.addViolation(P2, "the router signs with key %s, which is not in its own view", id.SKI)
+		}
+	case !previous.SKI.IsZero():
+		c.signingReason = c.explainSigningStop(c.keys[previous])
+		if !c.countExemption(c.signingReason) {
+			c.addViolation(P2, "the router stopped signing with key %s and has no other, so its routes are downgraded to unsigned", previous.SKI)
+		}
+	}
+}
+
+func (c *logChecker) explainSigningStop(k *key) Reason {
+	if k == nil {
+		return ReasonNone
+	}
+	if c.hadEmergency(c.router.Name, cmp.Or(k.activatedAt, k.publication.requestedAt).Add(-c.processingTime), c.now) {
+		return ReasonEmergency
+	}
+	reason := cmp.Or(c.explainRevocation(k, nil), c.explainUnknownKeys(c.router.ASN))
+	if reason == ReasonNone && c.mayHaveExpired(k.ASN, c.now, expiryLeadCycles*c.cycle) {
+		return ReasonExpiry
+	}
+	return reason
+}
