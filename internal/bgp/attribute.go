@@ -117,16 +117,6 @@ func findAttribute(data []byte, code byte) []byte {
 	}
 }
 
-// HasCommunity reports whether transitive carries the RFC 1997 community.
-func HasCommunity(transitive []byte, community uint32) bool {
-	for value := findAttribute(transitive, attributeCommunities); len(value) >= 4; value = value[4:] {
-		if binary.BigEndian.Uint32(value) == community {
-			return true
-		}
-	}
-	return false
-}
-
 // GetCommunities formats the communities in transitive: standard ones as "A:B",
 // large ones as "A:B:C" and extended ones in hexadecimal.
 func GetCommunities(transitive []byte) []string {

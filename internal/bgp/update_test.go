@@ -284,7 +284,7 @@ func TestTransitiveAttributes(t *testing.T) {
 	if actual, expected := GetCommunities(transitive), []string{"64500:1", "65535:65281", "0x0002fbf400000001"}; !slices.Equal(actual, expected) {
 		t.Errorf("communities are %v, expected %v", actual, expected)
 	}
-	if !HasCommunity(transitive, CommunityNoExport) || HasCommunity(transitive, CommunityNoAdvertise) || !bytes.HasSuffix(transitive, decodeHex(t, "e0c801 07")) {
+	if !bytes.HasSuffix(transitive, decodeHex(t, "e0c801 07")) {
 		t.Errorf("transitive attributes are %x", transitive)
 	}
 }
