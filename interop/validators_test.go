@@ -5,6 +5,7 @@ package interop
 import (
 	"context"
 	"encoding/json"
+	"encoding/pem"
 	"fmt"
 	"net/netip"
 	"os"
@@ -204,8 +205,12 @@ func (f *fabric) checkFORT(t *testing.T) {
 
 // runFORT requires FORT to report no problem, and returns its ROA payloads.
 func (v *standardValidators) runFORT(t *testing.T) recordSet {
-	// The file may also hold a CRL, and rehash skips a file with several objects.
-	v.files.writeFile(v.name+"/roots/ca.pem", v.files.runProgram(t, programOpenSSL, "x509", "-in", v.joinPath("ca.pem")))
+	// rehash skips a file with several objects. This one can hold two roots and a CRL.
+	for block, rest := pem.Decode([]byte(readFile(t, v.joinPath("ca.pem")))); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == "CERTIFICATE" {
+			v.files.writeFile(fmt.Sprintf("%s/roots/%d.pem", v.name, len(rest)), string(pem.EncodeToMemory(block)))
+		}
+	}
 	v.files.runProgram(t, programOpenSSL, "rehash", v.joinPath("roots"))
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
