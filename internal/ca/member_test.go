@@ -136,7 +136,8 @@ func TestRecoveryFromEachDiskInEachPhase(t *testing.T) {
 	for _, phase := range gatedPhases {
 		for _, disk := range []string{"intact", "", backupDirectory} {
 			started, before := f.holdInPhase(phase), f.readMemberPoint()
-			if f.member.stopDaemon(); disk != "intact" {
+			f.member.stopDaemon()
+			if disk != "intact" {
 				f.member.replaceDisk(disk)
 			}
 			f.member.startDaemon()
@@ -268,7 +269,8 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 			t.Errorf("POST %s %+v returned %v, expected status %d", test.path, test.input, err, test.expectedStatus)
 		}
 	}
-	if f.waitUntilIdle(); f.fabric.getStatus("r1").SigningSKI != ski {
+	f.waitUntilIdle()
+	if f.fabric.getStatus("r1").SigningSKI != ski {
 		t.Error("a refused request changed the key")
 	}
 }
