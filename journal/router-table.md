@@ -22,6 +22,12 @@ The price is 4 more bytes a route. Unsigned ingest, three runs in turn on an idl
 and 55 bytes a route before; 0.55, 0.52, 0.52 s and 60 bytes after, now with policy. The first version took 0.83 s against
 0.57. A path for new prefixes, and grouping output by a hash in place of a sort, recovered that; they were not timed apart.
 
+Signed ingest rose from 490 to 513 bytes a route, over its target of 500. Four batches in progress for a standard peer
+in place of eight gave 509, and 8 MiB of garbage in place of 24 then 499. Its CPU time was 20.4 s against 18.3 s
+(single runs on a heavily loaded machine). The other figures here and in [router-storm.md](router-storm.md) precede these two changes.
+
+`TestMemoryFollowsLiveRoutesWhileAttributeSizesVary` fails on v0.1.0, whose RSS grows by 260 MB.
+
 ## 500 peers, step by step
 
 `bench peers`, seed 5. Single runs on 8 cores of a heavily loaded machine, so the pauses are upper bounds.

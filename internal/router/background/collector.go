@@ -10,7 +10,7 @@ import (
 
 const (
 	// garbageAllowance is how much garbage the heap may hold, unless that exceeds the live heap.
-	garbageAllowance = 24 << 20
+	garbageAllowance = 8 << 20
 	minGCPercent     = 20
 )
 

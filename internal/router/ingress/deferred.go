@@ -10,7 +10,7 @@ import (
 const (
 	// maxDeferredBatchCount bounds the batches that await verification, for a peer that has no delivery
 	// window. A whole window leaves the socket at once, so that later updates pass it.
-	maxDeferredBatchCount = 8
+	maxDeferredBatchCount = 4
 	// maxOvertakenCount is the number of prefixes after which later updates wait for deferred batches.
 	maxOvertakenCount = 4096
 )
