@@ -34,7 +34,7 @@ func replaceByte(data []byte, offset int, value byte) []byte {
 // twoHopBlockOffset is where the Signature_Block of a two-hop path starts.
 const twoHopBlockOffset = 2 + 2*secureSegmentLength
 
-func TestFieldCase29MalformedPathIsAnError(t *testing.T) {
+func TestMalformedPathIsAnError(t *testing.T) {
 	path := generatePath(2)
 	valid := AppendPath(nil, path)
 	block := valid[twoHopBlockOffset:]
