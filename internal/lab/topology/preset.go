@@ -71,7 +71,8 @@ func Generate(name string, seed uint64, prefixCount int) (*Topology, error) {
 			continue
 		}
 		for range islandAttemptCount {
-			if g.drawRouterCounts(); g.drawIslands() {
+			g.drawRouterCounts()
+			if g.drawIslands() {
 				g.drawRoutersAndLinks()
 				assignPrefixes(random, g.topology.Networks, shares, cmp.Or(prefixCount, parameters.prefixCount))
 				return &g.topology, nil

@@ -69,6 +69,9 @@ func newRolloverStartCommand() *cobra.Command {
 
 // rolloverFollower reports the progress of one rollover.
 type rolloverFollower struct {
+	// holdoutPhase is the latest phase whose holdouts have been printed.
+	holdoutPhase string
+
 	daemons *fleet.Fleet
 	// authority is nil after a failed request, because a standby CA may have taken over.
 	authority *fleet.Endpoint
@@ -140,7 +143,12 @@ func (f *rolloverFollower) reportProgress(rollover api.Rollover) {
 
 // reportNotice limits the rate of the lines about a wait. details contains durations, so its change causes no line.
 func (f *rolloverFollower) reportNotice(rollover api.Rollover, notice, details string) {
-	if elapsed := time.Since(f.printedAt); elapsed >= maxNoticeInterval || notice != f.notice && elapsed >= minNoticeInterval {
+	// A short phase could otherwise end without ever naming the routers that held it.
+	isFirstWithHoldouts := rollover.HoldoutCount > 0 && f.holdoutPhase != rollover.Phase
+	if isFirstWithHoldouts {
+		f.holdoutPhase = rollover.Phase
+	}
+	if elapsed := time.Since(f.printedAt); isFirstWithHoldouts || elapsed >= maxNoticeInterval || notice != f.notice && elapsed >= minNoticeInterval {
 		f.notice = notice
 		f.printLine(rollover, cmp.Or(rollover.Phase, api.PhaseQueued)+": "+joinClauses(notice, details))
 	}
