@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -62,7 +64,7 @@ func TestRouteRefreshRequestsCoalesce(t *testing.T) {
 	request, startTime := bgp.AppendMessage(nil, bgp.TypeRouteRefresh, []byte{0, 1, 0, 1}), time.Now()
 	for range 200 {
 		signed.send(bytes.Repeat(request, 100))
-		requireNoError(t, readField(signed, &signed.session).WaitOutputConsumed(t.Context()))
+		require.NoError(t, readField(signed, &signed.session).WaitOutputConsumed(t.Context()))
 	}
 	updateCount := readField(signed, &signed.updateCount)
 	if limit := 2 + int(time.Since(startTime)/minRefreshInterval); updateCount > limit {

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/crypto/p256"
@@ -40,13 +42,6 @@ const (
 	signedASN
 	legacyASN
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // waitForValue polls until getValue returns expected.
 func waitForValue[T comparable](t testing.TB, name string, expected T, getValue func() T) {
@@ -75,11 +70,11 @@ type testKey struct {
 
 func newTestKey(t testing.TB, asn uint32) *testKey {
 	generated, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	der, err := x509.MarshalPKCS8PrivateKey(generated)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	key, err := signer.ParseKey(der)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return &testKey{signingKey: &signingKey{key.SKI, key.Point, key.PrivateKey, der}, asn: asn}
 }
 
@@ -124,7 +119,7 @@ func newHarness(t *testing.T, cycle time.Duration) *harness {
 			h.report = report
 		},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(h.cache.Close)
 	host := fmt.Sprintf("127.%d.%d.%d", 1+mathrand.IntN(254), mathrand.IntN(256), 1+mathrand.IntN(254))
 	h.config = Config{
@@ -143,13 +138,13 @@ func newHarness(t *testing.T, cycle time.Duration) *harness {
 }
 
 func (h *harness) startRouter() {
-	requireNoError(h.t, config.Write(h.configPath, h.config))
+	require.NoError(h.t, config.Write(h.configPath, h.config))
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() { result <- Run(ctx, h.configPath) }()
 	h.stop = sync.OnceFunc(func() {
 		cancel()
-		requireNoError(h.t, <-result)
+		require.NoError(h.t, <-result)
 	})
 	h.t.Cleanup(h.stop)
 	waitForValue(h.t, "API error", nil, func() error { return h.operator.Get(ctx, h.config.APIListen+api.PathView, nil) })
@@ -168,7 +163,7 @@ func (h *harness) publish(keys ...*testKey) {
 	h.t.Helper()
 	h.serial++
 	attestation, err := rtrtest.SignPosition(h.replica, model.Position{Epoch: 1, Serial: h.serial})
-	requireNoError(h.t, err)
+	require.NoError(h.t, err)
 	data := rtr.Data{Attestation: attestation, ReadAt: clock.Now(), ROAs: roa.NewTable(slices.Values(h.roas))}
 	for _, key := range keys {
 		data.Keys = append(data.Keys, rtr.Key{KeyID: key.getID(), PublicKey: key.point, ExpiresAt: key.expiresAt})
@@ -188,17 +183,17 @@ func (h *harness) post(client *httpapi.Client, path string, input any) error {
 }
 
 func (h *harness) deliver(key *testKey) {
-	requireNoError(h.t, h.post(h.ca, api.PathSigningKey, api.KeyActivation{PrivateKey: key.der}))
+	require.NoError(h.t, h.post(h.ca, api.PathSigningKey, api.KeyActivation{PrivateKey: key.der}))
 }
 
 func (h *harness) reload() error {
-	requireNoError(h.t, config.Write(h.configPath, h.config))
+	require.NoError(h.t, config.Write(h.configPath, h.config))
 	return h.post(h.operator, api.PathReload, nil)
 }
 
 func getJSON[T any](h *harness, path string) (result T) {
 	h.t.Helper()
-	requireNoError(h.t, h.operator.Get(h.t.Context(), h.config.APIListen+path, &result))
+	require.NoError(h.t, h.operator.Get(h.t.Context(), h.config.APIListen+path, &result))
 	return result
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/node/api"
@@ -42,8 +44,8 @@ func TestLoadDropsNoSession(t *testing.T) {
 	upstream.announce(0, *loadRouteCount, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(*loadRouteCount, key)
 	unreadDump, err := h.operator.Stream(t.Context(), http.MethodGet, h.config.APIListen+api.PathTable, nil)
-	requireNoError(t, err)
-	defer func() { requireNoError(t, unreadDump.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unreadDump.Close()) }()
 	for ; key == h.key || time.Since(startTime) < 12*time.Second; time.Sleep(time.Second) {
 		previous := key
 		key = newTestKey(t, routerASN)
@@ -129,9 +131,9 @@ func TestOvertakingKeepsOrderPerPrefix(t *testing.T) {
 			}
 		}
 		upstream.send(messages)
-		requireNoError(t, readField(upstream, &upstream.session).WaitOutputConsumed(t.Context()))
+		require.NoError(t, readField(upstream, &upstream.session).WaitOutputConsumed(t.Context()))
 		waitForValue(t, "queued output", 0, func() int { return h.getStatus().QueuedCount })
-		requireNoError(t, readField(signed, &signed.session).WaitInputConsumed(t.Context()))
+		require.NoError(t, readField(signed, &signed.session).WaitInputConsumed(t.Context()))
 		for number, expected := range expectedLengths {
 			if actual := len(signed.getRoute(number).asPath); actual != expected {
 				t.Fatalf("round %d: prefix %d has a path of %d networks, expected %d", round, number, actual, expected)

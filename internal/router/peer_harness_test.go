@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/crypto/p256"
@@ -56,12 +58,12 @@ func (h *harness) connectWithRouterID(asn uint32, routerID netip.Addr, bgpsec bo
 	speaker, err := bgp.NewSpeaker(bgp.SpeakerConfig{
 		ASN: asn, RouterID: routerID, Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
 	})
-	requireNoError(h.t, err)
+	require.NoError(h.t, err)
 	h.t.Cleanup(speaker.Close)
 	p := &testPeer{t: h.t, asn: asn, bgpsec: bgpsec, features: h.peerFeatures, unsignedKeys: fallback.KeySet{},
 		speaker: speaker, routes: map[bgp.Prefix]receivedRoute{}, updateNumbers: map[bgp.Prefix]int{}}
 	_, err = speaker.AddPeer(bgp.PeerConfig{Address: h.config.Listen, ASN: h.config.ASN, HoldTime: 90 * time.Second, ConnectRetry: time.Second}, p)
-	requireNoError(h.t, err)
+	require.NoError(h.t, err)
 	p.waitForSession(1)
 	return p
 }
@@ -168,7 +170,7 @@ func (p *testPeer) waitForRoutes(count int, key *testKey) {
 
 func (p *testPeer) send(messages []byte) {
 	p.t.Helper()
-	requireNoError(p.t, readField(p, &p.session).Write(messages))
+	require.NoError(p.t, readField(p, &p.session).Write(messages))
 }
 
 func (p *testPeer) encode(dst []byte, attributes bgp.Attributes, prefixes ...bgp.Prefix) []byte {

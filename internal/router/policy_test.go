@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -24,7 +26,7 @@ func TestExportIsValleyFreeAndPassesCommunities(t *testing.T) {
 	if route := customer.getRoute(1); !slices.Equal(route.communities, []string{"1:2"}) || !slices.Equal(route.asPath, []uint32{routerASN, routerASN, upstreamASN}) {
 		t.Errorf("route at the customer = %+v", route)
 	}
-	requireNoError(t, h.post(h.operator, api.PathOriginate, []api.Origination{{Prefix: makePrefix(9).Netip(), PrependCount: 2}}))
+	require.NoError(t, h.post(h.operator, api.PathOriginate, []api.Origination{{Prefix: makePrefix(9).Netip(), PrependCount: 2}}))
 	peer.waitForRoutes(1, h.key)
 	if route := peer.getRoute(9); len(route.asPath) != 4 {
 		t.Errorf("originated route at the peer = %+v", route)
@@ -44,13 +46,13 @@ func TestReloadAppliesAllOrNothingAndKeepsSessions(t *testing.T) {
 		t.Fatalf("reload of a bad filter: error %v, routes %+v", err, h.getStatus().Routes)
 	}
 	h.config.Peers[2].ExportAllow = []string{"10.0.0.0/23 le 24"}
-	requireNoError(t, h.reload())
+	require.NoError(t, h.reload())
 	h.waitForReceived(api.ReceivedCounts{Valid: 3, Filtered: 3})
 	signed.waitForRoutes(4, h.key)
 	legacy.waitForRoutes(1, nil)
 
 	h.config.Peers, h.config.Originate = []PeerConfig{{SessionConfig: h.config.Peers[0].SessionConfig}, {SessionConfig: h.config.Peers[2].SessionConfig}}, nil
-	requireNoError(t, h.reload())
+	require.NoError(t, h.reload())
 	legacy.waitForRoutes(6, nil)
 	if peers := getJSON[[]api.Peer](h, api.PathPeers); len(peers) != 2 || peers[0].EstablishedCount != 1 || peers[1].EstablishedCount != 1 {
 		t.Errorf("peers = %+v", peers)
@@ -74,7 +76,7 @@ func TestPrefixLimitClosesSessionUntilReload(t *testing.T) {
 	if count := getSessionCount(); count != 1 {
 		t.Fatalf("the router accepted %d sessions, expected 1", count)
 	}
-	requireNoError(t, h.reload())
+	require.NoError(t, h.reload())
 	waitForValue(t, "accepted sessions", 2, getSessionCount)
 }
 
@@ -93,11 +95,11 @@ func TestMRTImportReplacesEarlierImportAndRanksLast(t *testing.T) {
 	upstream.announce(0, 5, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(5, h.key)
 	body, err := h.operator.Stream(t.Context(), http.MethodGet, h.config.APIListen+api.PathTableMRT, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	dump, err := io.ReadAll(body)
-	requireNoError(t, errors.Join(err, body.Close()))
+	require.NoError(t, errors.Join(err, body.Close()))
 
-	requireNoError(t, h.post(h.operator, api.PathTableMRT, bytes.NewReader(dump)))
+	require.NoError(t, h.post(h.operator, api.PathTableMRT, bytes.NewReader(dump)))
 	if routes := h.getRoutes(0); len(routes) != 2 || routes[1].Peer != importerName || !slices.Equal(routes[1].ASPath, routes[0].ASPath) {
 		t.Errorf("routes = %+v", routes)
 	}
@@ -105,6 +107,6 @@ func TestMRTImportReplacesEarlierImportAndRanksLast(t *testing.T) {
 		t.Error("a truncated dump was accepted")
 	}
 	h.waitForReceived(api.ReceivedCounts{Valid: 5, Unsigned: 5})
-	requireNoError(t, h.post(h.operator, api.PathTableMRT, nil))
+	require.NoError(t, h.post(h.operator, api.PathTableMRT, nil))
 	h.waitForReceived(api.ReceivedCounts{Valid: 5})
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -35,7 +37,7 @@ func TestRestartedRouterSendsWholeTableBeforeEndOfRIB(t *testing.T) {
 			if isViewBehind {
 				h.waitForReceived(api.ReceivedCounts{Pending: routeCount})
 				for _, peer := range []*testPeer{legacy, signed, upstream} {
-					requireNoError(t, readField(peer, &peer.session).WaitOutputConsumed(t.Context()))
+					require.NoError(t, readField(peer, &peer.session).WaitOutputConsumed(t.Context()))
 				}
 				h.publish(h.originKey, h.upstreamKey, h.key)
 			}

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/rpki/roa"
@@ -86,7 +88,7 @@ func TestTwoSessionsToOneASShareSignatures(t *testing.T) {
 	for number := range routeCount {
 		h.config.Originate = append(h.config.Originate, makePrefix(number).Netip())
 	}
-	requireNoError(t, h.reload())
+	require.NoError(t, h.reload())
 	var previousCount uint64
 	for _, key := range []*testKey{h.key, newKey} {
 		h.deliver(key)
@@ -112,5 +114,5 @@ func TestInputBarrierOutlastsClosedSession(t *testing.T) {
 		t.Error("the barrier ended before the session's input was committed")
 	}
 	close(o.ended)
-	requireNoError(t, o.waitInputConsumed(t.Context()))
+	require.NoError(t, o.waitInputConsumed(t.Context()))
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/crypto/p256"
@@ -141,10 +143,10 @@ func TestRolloversLeaveNothingBehind(t *testing.T) {
 	h.publish(key, h.key)
 	h.waitForReceived(api.ReceivedCounts{Valid: 3})
 	body, err := h.operator.Stream(t.Context(), http.MethodGet, h.config.APIListen+"/metrics", nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	metrics, err := io.ReadAll(body)
-	requireNoError(t, err)
-	requireNoError(t, body.Close())
+	require.NoError(t, err)
+	require.NoError(t, body.Close())
 	for _, expected := range []string{"view_keys 2\n", "indexed_keys 1\n", "attribute_sets 1\n", "stored_signatures 3\n"} {
 		if !strings.Contains(string(metrics), "\npathseal_router_"+expected) {
 			t.Errorf("the metrics lack %q", expected)
@@ -236,7 +238,7 @@ func TestSecurePathThatYieldsInvalidASPathIsWithdrawn(t *testing.T) {
 			attribute := bgpsec.AppendPath(nil, bgpsec.Path{Hops: hops, Signatures: make([]p256.Signature, len(hops))})
 			attribute[2+6*len(hops)+2] = 2 // The algorithm suite.
 			upstream.send(upstream.encode(nil, bgp.Attributes{BGPsecPath: attribute}, makePrefix(0)))
-			requireNoError(t, readField(upstream, &upstream.session).WaitOutputConsumed(t.Context()))
+			require.NoError(t, readField(upstream, &upstream.session).WaitOutputConsumed(t.Context()))
 			if actual, expected := h.getStatus().Routes.Received, (api.ReceivedCounts{Unsigned: 1 - step}); actual != expected {
 				t.Errorf("%s, step %d: received routes = %+v, expected %+v", name, step, actual, expected)
 			}
