@@ -109,6 +109,7 @@ func InitLab(t testing.TB, initArguments ...string) *inventory.Inventory {
 // InitLabWithBinary is InitLab with another executable for "lab init".
 func InitLabWithBinary(t testing.TB, binary string, initArguments ...string) *inventory.Inventory {
 	t.Helper()
+	acquireLabSlot(t)
 	directory, err := os.MkdirTemp("", "pathseal-lab-")
 	if err != nil {
 		t.Fatal(err)
