@@ -44,16 +44,28 @@ at a load average of 40 to 210. Every run, from the quarantine to its acknowledg
 Neither code change shows a gain above the noise. The guess behind the first, that compaction stalls the Raft loop,
 was wrong: in two traced runs the loop never stopped for more than 436 ms. But validating a point of a few megabytes took
 465 ms, while eight caches and the routers processed a million changed payloads on the same cores. They have their own
-hosts in production, so the benchmark now lowers their priority. The 1.9 and 2.6 s outliers were not traced.
+hosts in production, so the last row lowered their priority. That changed the workload after a miss, and was undone.
+The 1.9 and 2.6 s outliers were not traced.
 What remains in a revocation's way is one ROA commit of its own CA, and applying another member's (about 200 ms).
+
+Every later run has equal priorities and 100 revocations. "After" has [fewer sequential flushes](slow-disks.md).
+
+| Machine | Build | Median, ms | Longest, ms |
+|---|---|---|---|
+| 32 idle cores, in turn | Before | 57, 55, 56 | 421, 273, 486 |
+| | After | 54, 50, 55 | 413, 354, 481 |
+| 8 shared cores, load average about 30 | Before | 117 | 681 |
+| 8 shared cores, load average above 200; stopped by a timeout after 32 revocations | After, with tracing | | 1,253 |
+
+That outlier spent 17 ms signing, none on the CA's disk, and 1,223 ms in the repository. It arrived during another member's
+ROA commit, which took 1,072 ms. Applying such a commit encodes and hashes its whole RRDP delta, and the history hash of the next
+entry depends on the result. That dependency remains.
 
 ## One prefix per ROA
 
 RFC 9455 recommends it. For 950,000 prefixes it would mean about 1.7 GB in every cache (1.8 KB each), and
 manifests above the 4 MB that validators accept. So only sets of up to 256 payloads are split completely; larger ones
-keep about 256 objects, and their CA reissues the affected one when its next lease renewal shows a new certificate.
-That leaves a gap of seconds for a large member, which the manual states. Closing it needs the trust anchor to announce
-a removal to the member first.
+keep about 256 objects, and the trust anchor [announces a removal](prefix-removal.md) first.
 
 ## Quotas
 

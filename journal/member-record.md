@@ -70,7 +70,17 @@ Safeguards removed one at a time, over at most 5,000 schedules:
 | The record's lease check (model) | 105 | an acknowledged quarantine was undone |
 | Stage gate | 3 | switch to a key that a fresh view lacks |
 | Second wave; quiescence; two quiet cycles before a drain's timeout | 76; 563; 11 | revocation of a key that a route depends on |
-| Exposure of a standby whose private half is on the disk | none | An old disk is now replaced by the record, which has no private keys. Unit tests cover the rest. |
+| Exposure of a standby whose private half is on the disk: altogether; at a takeover | 11; 11 | a key of unknown history was delivered from a disk |
+| The same at the start of an emergency; on adopting a record | 17; 205 | an emergency kept a standby of unknown history |
+
+The last two rows were undetected until the model tracked which process generated each key. Removing only the exposure
+at an aborted switch, or only that for an unknown published key, still passes 1,000 schedules.
+
+## Size
+
+Each router could queue 64 requests, so a large network could exceed the record's quota, after which no emergency became durable.
+Dropping queued requests from the record would lose acknowledged ones, so scheduled requests are refused from 2,048 unfinished rollovers.
+That alone was not enough: a model of 1,024 routers with that queue, an emergency each and the longest IDs has 1.6 MB, so the quota rose from 1 to 2 MiB.
 
 ## Cost
 

@@ -49,3 +49,11 @@ The audit passed with no loss. Three seconds of the first row are the refresh ti
 one path, so they packed into few unsigned UPDATEs. Even so the transfer took up to 2.1 s of the 3 s for which
 the predecessor of a changed route then outlasted the request. Varied paths or a slow link would have
 exceeded that, which led to the extension. The wait is no worse than that of any update in a peer's queue.
+
+## Peers that do not cooperate
+
+- A peer that negotiated the fallback message and ignored it held a scheduled drain until the override. It now gets
+  the session restart that a standard peer gets. Not counting its routes was rejected: the revocation would drop them.
+- The negotiated hold time is the smaller offer, so 0 cannot be capped. A signing router refuses it, as RFC 4271 allows.
+- A BGPsec_PATH above 4,096 bytes was treated as a withdrawal, and the route was lost. Raising the hop limit would only move
+  that loss, so a path above 42 hops is treated like one of an unsupported algorithm suite: as unsigned.
