@@ -4,11 +4,12 @@
 check, written by a model that had written none of the product. It imports only the standard library.
 
     make blackbox                                             # a new seed
-    go test -tags blackbox -v ./blackbox -seed N -episodes router_restart,mixed
+    go test -tags blackbox -v ./blackbox -run Round -seed N -episodes router_restart,mixed
+    go test -tags blackbox -v ./blackbox -run Seams/recover
 
 ## Method
 
-A round builds two random labs, with push on and off: eight networks (one legacy, one mixed), 9 to 16
+A round builds two random labs, one with push and standby CAs and one without: eight networks (one legacy, one mixed), 9 to 16
 routers, about 1,400 prefixes and a 4 s cycle. The checker adds itself to the ordinary configuration files:
 
 | Attached to | The checker is | It records |
@@ -24,67 +25,129 @@ repeated emergencies on the injected routes' key, and churn. Between them they c
 restored disks), pause and partition every role. The judge rebuilds the repository's history from the RRDP
 deltas and checks everything else against it. The seed fixes topology and faults, not process timing.
 
+Random faults found one product fault in 16 rounds, so the check also has 42 **seams**: scripts that construct
+the worst ordering at a caveat of the manual, or between two recovery procedures. Each runs under churn on its own
+lab, a tree of five networks and 700 prefixes, with the same clients and relays. It records what commands reported
+(a revocation, a quarantine), and the judge checks the wire against that. Every withdrawal of a stable prefix is a
+violation, unless the script has declared that router and period as one in which the manual permits a loss.
+
 ## Promises and counts
 
-Counts are from rounds 12 and 13, which had no violation.
+Counts are from the last run, at commit `45f4090`, after every fix below. It had no violation. The round (seed
+2522411616) had 306 rollover commands, 354 injected routes and 970,628 recorded updates.
 
 | Promise | Source | Check | Count |
 |---|---|---|---|
-| P1: valid means signed by published keys | design, promises | Signed UPDATEs verify under `crypto/ecdsa` with the key of each hop's AS | 1,141,998 |
-| | | So do routes shown as `valid` or `stale` | 23,819 |
-| | | No hop of a usable route is revoked at its view's serial | 43,542 |
-| P1: no forgery is accepted | design, promises | UPDATEs for injected prefixes | 50,198 |
-| | | Shown routes to forged prefixes | 2,832 |
-| P2: a scheduled rollover changes no route, also under replica, cache and CA faults, with all of them down, and across a graceful restart | design, README, promises, router, cache | Each UPDATE has the modelled path and state | 442,454 |
-| | | No route is invalid | 171,015 |
-| | | No session is reset | 143,708 |
-| Re-signs reach no legacy peer | design, architecture | No unsigned UPDATE in those episodes | 442,454 |
-| P3: acknowledged writes survive | design, promises | A publication is in every later read of every replica | 512 |
-| | | So is a revocation | 513 |
-| | | At each serial, each certificate is either published or on the CRL | 15,810 |
-| Reads are quorum-confirmed; an old or empty replica serves nothing; restarts keep the session | design, repository | Notification files are linearizable | 20,392 |
-| RRDP bytes are identical on all replicas | design, repository | Files compared | 6,191 |
-| | | Snapshots equal the applied deltas | 220 |
-| A publication is atomic | repository | Each serial has a matching manifest, and a correctly signed CRL and router certificates | 1,166 |
-| A CA never lowers a number, drops a revocation or reuses a serial | design, ca | Manifest and CRL numbers | 1,122 |
-| | | CRL entries | 1,122 |
-| | | Certificate serials | 679 |
-| P4: a revoked key goes within two cycles | design, promises | Advertisements that outlived a revocation end in time, or the router is stale | 57,784 |
-| | | Hops shown as `valid` | 43,542 |
-| | | Injected routes are present exactly while their key is, at legacy routers too | 31,754 |
-| P4: cut-off routers flag their view | design, promises, cache | Views that are provably two cycles old | 3,063 |
-| | | Reachable routers stay fresh | 10,703 |
-| Age counts from the confirmed read | design, cache | A view holds all that was readable at its claimed age | 46,137 |
-| A view never moves back | design, cache | Within one process | 46,261 |
-| A cache serves one validated state, never an empty or old one | design, cache | Keys equal those of one serial, in order | 5,386 |
-| | | No duplicate announcement or unknown withdrawal | 16,390 |
-| | | Responses are under two cycles old | 51,281 |
-| `done` means that fresh routers have dropped the key | rollover, emergency | Rollovers with every router reachable | 175 |
-| An emergency revokes every earlier key, within 4.1 cycles | design, rollover | Keys seen on the wire | 269 |
-| | | Durations, with a CA and a quorum | 43 |
-| A rollover resumes after any crash; a partition does not block it | design, rollover, ca | Commands end, with no gate overridden | 554 |
-| Lost keys are replaced and exposed ones revoked | design, ca | After each episode, two keys per signing router | 48 |
-| Every failure recovers by itself | all failure tables | The lab converges | 48 |
-| | | No withdrawn prefix remains | 1,491,410 |
-| P5: unsigned routes are never shown as signed | design, promises | Signed paths follow signing routers back to the origin | 1,165,817 |
-| P5: they stay reachable; selection and export follow the stated order | design, router | Converged routes equal an independent model | 1,484,544 |
-| A router without a key or view keeps traffic flowing | design, router | Routes during a quarantine and a start without caches | 123,712 |
+| P1: valid means signed by published keys | design, promises | Signed UPDATEs verify under `crypto/ecdsa` with the key of each hop's AS | 566,447 |
+| | | So do routes shown as `valid` or `stale` | 9,950 |
+| | | No hop of a usable route is revoked at its view's serial | 17,294 |
+| P1: no forgery is accepted | design, promises | UPDATEs for injected prefixes | 29,025 |
+| | | Shown routes to forged prefixes | 1,374 |
+| P2: a scheduled rollover changes no route, also under replica, cache and CA faults, with all of them down, and across a graceful restart | design, README, promises, router, cache | Each UPDATE has the modelled path and state | 233,664 |
+| | | No route is invalid | 86,644 |
+| | | No session is reset | 71,341 |
+| Re-signs reach no legacy peer | design, architecture | No unsigned UPDATE in those episodes | 233,664 |
+| P3: acknowledged writes survive | design, promises | A publication is in every later read of every replica | 278 |
+| | | So is a revocation | 278 |
+| | | At each serial, each certificate is either published or on the CRL | 10,373 |
+| Reads are quorum-confirmed; an old or empty replica serves nothing; restarts keep the session | design, repository | Notification files are linearizable | 9,877 |
+| RRDP bytes are identical on all replicas | design, repository | Files compared | 3,641 |
+| | | Snapshots equal the applied deltas | 136 |
+| A publication is atomic | repository | Each serial has a matching manifest, and a correctly signed CRL and router certificates | 687 |
+| A CA never lowers a number, drops a revocation or reuses a serial | design, ca | Manifest and CRL numbers | 665 |
+| | | CRL entries | 665 |
+| | | Certificate serials | 379 |
+| P4: a revoked key goes within two cycles | design, promises | Advertisements that outlived a revocation end in time, or the router is stale | 3,702 |
+| | | Hops shown as `valid` | 17,294 |
+| | | Injected routes are present exactly while their key is, at legacy routers too | 13,718 |
+| P4: cut-off routers flag their view | design, promises, cache | Views that are provably two cycles old | 1,253 |
+| | | Reachable routers stay fresh | 5,571 |
+| Age counts from the confirmed read | design, cache | A view holds all that was readable at its claimed age | 24,041 |
+| A view never moves back | design, cache | Within one process | 24,170 |
+| A cache serves one validated state, never an empty or old one | design, cache | Keys equal those of one serial, in order | 2,830 |
+| | | No duplicate announcement or unknown withdrawal | 9,022 |
+| | | Responses are under two cycles old | 25,260 |
+| `done` means that fresh routers have dropped the key | rollover, emergency | Rollovers with every router reachable | 102 |
+| An emergency revokes every earlier key within 0.6 cycle, and ends within 2.6 | design, rollover | Keys seen on the wire | 157 |
+| | | Durations, with a CA and a quorum | 16 |
+| A rollover resumes after any crash; a partition does not block it | design, rollover, ca | Commands end, with no gate overridden | 306 |
+| Lost keys are replaced and exposed ones revoked | design, ca | After each episode, two keys per signing router | 24 |
+| Every failure recovers by itself | all failure tables | The lab converges | 24 |
+| | | No withdrawn prefix remains | 812,552 |
+| P5: unsigned routes are never shown as signed | design, promises | Signed paths follow signing routers back to the origin | 576,397 |
+| P5: they stay reachable; selection and export follow the stated order | design, router | Converged routes equal an independent model | 809,328 |
+| A router without a key or view keeps traffic flowing | design, router | Routes during a quarantine and a start without caches | 67,444 |
+
+The seams of the same run:
+
+| Promise | Source | Check | Count |
+|---|---|---|---|
+| P2 at and behind cut-off routers: chains, reflectors, own keys, restarts, a standard cache; and no loss in a CA, anchor or TLS root replacement, a restore or an expiry | promises, fallback, key-replacement, ca | UPDATEs of stable prefixes | 551,506 |
+| | | A new prefix and its withdrawal reach every router during the fault | 63 |
+| P1 and P5 with compact re-signs, reflection and the fallback | promises, policy | Signed UPDATEs verify, and cross no legacy router | 436,130 |
+| The fallback admits no forgery and keeps no revoked route | fallback | UPDATEs of injected prefixes; a replay | 47; 1 |
+| Routes are signed again without a command | fallback, views | Converged routes equal the model | 537,600 |
+| A reported revocation stays, across takeover, disk loss, restore, `repo recover` and `federation revoke` | rollover, repository, deployment | Keys in RTR responses | 24,622 |
+| | | Routes shown as `valid` | 21,463 |
+| So does a quarantine, also against a superseded CA and a new enrolment | rollover, ca | Keys on the wire; status | 13; 6 |
+| A request that is not durable fails, and a standby revokes the key that the router left | rollover | Commands | 2; 1 |
+| Gates end without an override; an emergency revokes within 0.6 cycle | rollover | Commands | 57; 13 |
+| An external router rolls without loss, across a takeover | external-routers | UPDATEs of a route that the checker signs; revoked keys | 13; 1 |
+| The schedule keeps the lifetime across takeovers, and a freeze stops it | rollover | Keys on the wire; `key list` | 8; 1 |
+| `key report` understates nothing | keys | Keys against the wire; emergencies; verdicts | 16; 13; 2 |
+| Documented alarms are raised | ca, router, repository | `health` | 7 |
+
+### Routes lost
+
+Thirty seams lost no route. The other twelve lost routes only in declared periods. Links delay by up to 0.3 s.
+
+| Cause | Seams | Router-prefix-seconds per seam | Longest |
+|---|---|---|---|
+| A quarantine or member revocation, which revokes before the unsigned routes have spread | 10 | 232 to 1,097 | 0.77 s |
+| `repo recover` loses a key while its CA is down and a cache restarts | 1 | 412 | 0.62 s |
+| A member is revoked while its router reaches no cache | 1 | 20,766 | Until the router restarted, 9 s |
+
+The last is a new documented limit, not fixed: the router cannot learn of the revocation and keeps signing.
 
 ### Not checked this way
 
 | Promises | Why not |
 |---|---|
-| Schedule (days 21 to 28), freeze, overdue alarm, certificate and manifest expiry, override after 144 cycles | They take far longer than a round. |
+| Certificate expiry, the override after 144 cycles, real 30-day lifetimes | They take too long. Key and manifest lifetimes are compressed to 60 and 28 s. |
 | P3 under power loss; full disks; clock steps and suspension | SIGKILL keeps the page cache, and the lab has one disk and one clock. |
-| `repo recover`, `repo replace`, member revocation, `key revoke`, decommissioning, backup, TLS renewal, reload | No episode runs these commands. |
-| Routers behind standard caches; other vendors' software; kernel routes; TCP-MD5; ROAs, filters, limits, communities; MRT; `after-path-length` | The labs use the default settings, and no injected route has an invalid origin alone. |
-| Authorization, key secrecy and file modes; the threat model's compromised caches, CAs and replicas; size limits; format versions | The checker is an ordinary client, apart from its forged UPDATEs. |
-| Alarms, metrics, dashboard, exit codes; speed, memory, work avoided, constant-time signing | They are not in the record. |
-| P2 while a router is cut off or loses its disk, or an emergency runs on a fabric key | Those faults may change routes themselves. Only the state after them is compared. |
+| `repo replace`, `replace-tls-root --finish`, `tls revoke`, encrypted backups, a standby trust anchor, several ASNs, quotas, lost-key back-off | No seam runs these. |
+| The fallback by session restart; external routers' commands and emergencies; other vendors' software | The checker's speaker has no graceful restart. |
+| Kernel routes, TCP-MD5, BFD, policy, ROA sources, MRT, `after-path-length` | The labs use the default settings. |
+| The bytes of the compact re-sign and fallback messages | Only the standard UPDATEs that result are decoded. |
+| Authorization, key secrecy and file modes; compromised caches, CAs and replicas; size limits; format versions | The checker is an ordinary client, apart from its forged UPDATEs. |
+| Most alarms, metrics, dashboard; speed, memory; races that need a full table | They are not in the record, and a lab has at most 1,600 prefixes. |
 
 Manifests' CMS signatures are not verified. Deadlines on BGP messages and emergencies have an allowance of 1.5 s.
 
 ## Faults found
+
+### In this release
+
+Each seam failed before its fix. The unit tests were added with the fixes.
+
+| Fault | Seam | Fix and unit test |
+|---|---|---|
+| Two neighbours that had both lacked a view never upgraded their session: neither offered BGPsec, so each took the other for a legacy router. No alarm remained. | `neighbours_restart_without_a_view`, `repository_outage_outlasts_every_manifest` | A feature bit says that BGPsec is configured. `TestSessionThatBothSidesOpenedWithoutAViewIsUpgraded` |
+| After `repo recover`, a standby got the lease while the holder was down. The holder returned as a standby, so its acknowledged quarantine stayed undone and the revoked key valid. | `recover_loses_quarantine_and_standby_is_first` | The last holder of the lost epoch takes the lease once and repeats the quarantine. `TestLastHolderOfTheLostEpochTakesTheLeaseOnce`, `TestReturningHolderRepeatsAQuarantineThatARecoveryLost` |
+| A restarted cache read a recovered repository before a running CA had published again: 4,378 router-prefix-seconds. | `recover_loses_rollovers_and_ca_is_late` | RRDP resumes 30 s after writes. `TestRecoveredRepositoryAcceptsWritesBeforeItServesRRDP` |
+| With that CA down, the loss had no end: the signer's own cache retained the lost key, so it kept signing. | `recover_loses_rollovers_and_ca_is_down` | A router whose network is degraded in a new epoch sends unsigned. `TestKeyThatOnlyARunningCacheRetainsAfterARecoveryDoesNotSign` |
+
+A wrong guess: the last two were expected with running caches too, and their first seams passed on the unfixed
+build. A running cache refuses a lower manifest number, so the ordering also needs a cache restart.
+
+Found and not fixed:
+
+- By reading, not reproduced: when a missing key arrives, a changed route's predecessor can reach its timeout
+  while the successor still waits for revalidation. The route is then absent until the sweep reaches it.
+- `lab init` does not record members' TLS keys, so `federation renew` is refused in a lab.
+- `health` cannot show a revoked member's `ca_not_certified`, because it refuses that CA's TLS certificate.
+
+### In v0.1.0
 
 Each test failed before its fix.
 
@@ -95,12 +158,22 @@ Each test failed before its fix.
 | One router that reported an old view as fresh, such as the compromised one, held an emergency in `purge` for 144 cycles. The manual promises 41 minutes. | Reading | The phase ends after two cycles, and the result names the holdouts. `TestHoldoutDelaysAnEmergencyPurgeByAtMostTwoCycles` |
 | A BGPsec_PATH with an unsupported suite and a last hop of pCount 0 passed origin validation as that hop's AS, which was not in its AS_PATH. | Reading | The origin is the last AS of the reconstructed path. `TestHopWithZeroPCountIsNotTheOrigin` |
 
-Left as designed: views are not persisted, so a restarted router can start from a lower position than it
-had. It can then accept a key whose revocation it had applied, within P4's two cycles.
+## Model review of the derived CA key
+
+A replacement CA key is derived from the TLS authority's key and a public label. Verdict: acceptable, as a
+trade of secrecy for availability.
+
+- HKDF with separate labels keeps a leaked CA key from revealing the secret or another key.
+- Whoever has the secret can already issue CA and operator credentials, so the member must be revoked anyway.
+- The gain is real: a backup from before two replacements, and a standby that was down throughout, both revoked
+  keys afterwards.
+- The cost: the secret is never rotated at a member, and lies beside the CA key and in every backup. A rollover
+  therefore helps only if that one file leaked, and does not devalue an old backup. Replaced derived keys can be
+  computed again. The manual now says both.
 
 ## The check can fail
 
-Every passing round also judges nine corrupted copies of its own record, and fails unless each is caught.
+Every passing round also judges nine corrupted copies of its own record, and one seam four. The check fails unless each is caught.
 These builds were broken on purpose, and each ran one or two episodes:
 
 | Change to the product | Violations |
@@ -134,7 +207,12 @@ The checker's own mistakes:
 | 7, repeated lossless episodes | 1476829106 | Three samples counted a retained injected route; the record passes the corrected judge |
 | 8, 9, repeated episodes (8 with a 3 s cycle) | 3539940654, 3083037549 | No violation |
 | 10, 11 | 359967869, 2144885163 | No violation |
-| **12, 13** | 3705138193, 3688684084 | No violation at commit `bffb839`: four labs, 554 rollover commands, 800 injected routes, 1,993,839 recorded route updates |
+| 12, 13 | 3705138193, 3688684084 | No violation at commit `bffb839`: four labs, 554 rollover commands, 800 injected routes, 1,993,839 recorded route updates |
+| 14, this release before the seams | not kept | No violation |
+| 15, with standby CAs | 3142494642 | Two emergencies took 4.4 and 4.5 s against 3.9. In the one traced, the CA asked on time and the replicas stalled for 3 s on a shared, overloaded machine. No limit was changed. |
+| **16** | 2522411616 | No violation |
+
+While the seams were written, one lost a session to its hold timer with 16 labs on 8 cores. Run one lab per core.
 
 ## Model review of `countRevokedInjections`, by a non-author
 
