@@ -69,6 +69,10 @@ func (r *router) waitForReceivedInput(ctx context.Context) {
 // switchSnapshot revalidates the routes that the switch affects. From the switch on no route is
 // accepted under a removed key; the stored ones are invalidated in the transactions that follow.
 func (r *router) switchSnapshot(current *validationSnapshot, added, removed []model.KeyID) {
+	if len(added) > 0 {
+		resumeExpiry := r.ingress.SuspendPredecessorExpiry()
+		defer resumeExpiry()
+	}
 	previous := r.snapshot.Load()
 	r.ingress.WithdrawKeys(removed, func(tx *rib.Tx) {
 		r.updateFreshness(tx)

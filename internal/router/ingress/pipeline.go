@@ -60,7 +60,8 @@ type Pipeline struct {
 	updateCount, resignCount, resignSegmentCount, verificationCount atomic.Uint64
 
 	// isReplacingKey means that valid routes may have been verified under another public key with the same SKI.
-	isReplacingKey atomic.Bool
+	isReplacingKey    atomic.Bool
+	isExpirySuspended atomic.Bool
 
 	// The table's lock guards receivers.
 	receivers map[*rib.Source]*Receiver
@@ -72,6 +73,13 @@ type Counters struct{ UpdateCount, ResignCount, ResignSegmentCount, Verification
 // NewPipeline returns a pipeline without receivers.
 func NewPipeline(options Options) *Pipeline {
 	return &Pipeline{options: options, parserTokens: make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/2, 2), 8)), receivers: map[*rib.Source]*Receiver{}}
+}
+
+// SuspendPredecessorExpiry keeps outdated predecessors in use until resume is called. It covers the
+// time between the arrival of a key and the revalidation of the routes that were pending on it.
+func (p *Pipeline) SuspendPredecessorExpiry() (resume func()) {
+	p.isExpirySuspended.Store(true)
+	return func() { p.isExpirySuspended.Store(false) }
 }
 
 // GetCounters returns the totals since the start.

@@ -199,7 +199,11 @@ func (r *Receiver) scheduleExpiry(_ *rib.Tx, changeTime time.Duration) {
 	time.AfterFunc(max(changeTime+timeout-clock.Now(), timeout/8), func() {
 		deadline, oldestTime := clock.Now()-timeout-time.Duration(r.extraPredecessorTime.Load()), rib.NoChangeTime
 		r.table.SweepSource(transition.CausePendingTimeout, r.source, func(tx *rib.Tx, index rib.Index) {
-			oldestTime = min(oldestTime, tx.ExpirePredecessor(r.source, index, deadline))
+			if r.pipeline.isExpirySuspended.Load() {
+				oldestTime = min(oldestTime, changeTime)
+			} else {
+				oldestTime = min(oldestTime, tx.ExpirePredecessor(r.source, index, deadline))
+			}
 		})
 		r.table.Update(transition.CausePendingTimeout, func(tx *rib.Tx) {
 			oldestTime = min(oldestTime, r.unscheduledChangeTime)
