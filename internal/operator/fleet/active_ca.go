@@ -201,7 +201,8 @@ func (e *Endpoint) sendToActive(ctx context.Context, method, path string, input,
 	}
 	if active, _ := e.group.waitForActive(ctx); active != nil && active != previous {
 		e.active.Store(active)
-		if method == http.MethodGet || status == http.StatusConflict {
+		rollover, _ := input.(api.RolloverRequest)
+		if method == http.MethodGet || status == http.StatusConflict || rollover.ID != "" {
 			return active.sendRequest(ctx, method, path, input, output)
 		}
 	}
