@@ -121,7 +121,7 @@ func (m *member) handleRolloverRequest(request *http.Request, input api.Rollover
 	if err != nil {
 		return nil, err
 	}
-	return m.waitForRollover(request.Context(), id, "", 0)
+	return m.waitForRollover(request.Context(), id, "", 0, 0)
 }
 
 func (m *member) handleKeyRevocation(request *http.Request, input model.KeyID) (api.Key, error) {

@@ -69,8 +69,9 @@ func newRolloverStartCommand() *cobra.Command {
 
 // rolloverFollower reports the progress of one rollover.
 type rolloverFollower struct {
-	// holdoutPhase is the latest phase whose holdouts have been printed.
-	holdoutPhase string
+	// namedCount holdouts of namedPhase were the last to be printed.
+	namedPhase string
+	namedCount int
 
 	daemons *fleet.Fleet
 	// authority is nil after a failed request, because a standby CA may have taken over.
@@ -112,7 +113,8 @@ func (f *rolloverFollower) pollRollover(ctx context.Context, known api.Rollover)
 			return latest, err
 		}
 	}
-	if err = f.authority.Get(ctx, api.PathRollovers+"/"+url.PathEscape(known.ID)+"?phase="+known.Phase, &latest); err != nil {
+	path := fmt.Sprintf("%s/%s?phase=%s&holdout_count=%d", api.PathRollovers, url.PathEscape(known.ID), known.Phase, known.HoldoutCount)
+	if err = f.authority.Get(ctx, path, &latest); err != nil {
 		f.authority = nil
 	}
 	return latest, err
@@ -144,11 +146,12 @@ func (f *rolloverFollower) reportProgress(rollover api.Rollover) {
 // reportNotice limits the rate of the lines about a wait. details contains durations, so its change causes no line.
 func (f *rolloverFollower) reportNotice(rollover api.Rollover, notice, details string) {
 	// A short phase could otherwise end without ever naming the routers that held it.
-	isFirstWithHoldouts := rollover.HoldoutCount > 0 && f.holdoutPhase != rollover.Phase
-	if isFirstWithHoldouts {
-		f.holdoutPhase = rollover.Phase
+	count := rollover.HoldoutCount
+	hasNewHoldouts := count > 0 && count <= maxListedRouters && (f.namedPhase != rollover.Phase || count < f.namedCount)
+	if hasNewHoldouts {
+		f.namedPhase, f.namedCount = rollover.Phase, count
 	}
-	if elapsed := time.Since(f.printedAt); isFirstWithHoldouts || elapsed >= maxNoticeInterval || notice != f.notice && elapsed >= minNoticeInterval {
+	if elapsed := time.Since(f.printedAt); hasNewHoldouts || elapsed >= maxNoticeInterval || notice != f.notice && elapsed >= minNoticeInterval {
 		f.notice = notice
 		f.printLine(rollover, cmp.Or(rollover.Phase, api.PhaseQueued)+": "+joinClauses(notice, details))
 	}
