@@ -97,3 +97,18 @@ violated, and both passed once that lab had stopped. The election timeout of 0.4
 `bench storm` at 1,000 updates a second on one busy core delayed updates by 30 s at p99. That exceeds
 the audit's settle time, so it reported the churn under P2. The allowance stays; the benchmark's test
 uses 100 updates a second per core.
+
+## Soak under the audit that traces causes
+
+Commit 774f31a, seeds 8100 to 8115, the same 48 labs on 16 machines, 900 rollovers and 90 faults requested on each.
+Fifteen machines passed with 13,629 rollovers, no violation and no warning. **The sixteenth failed** with 80 violations, all
+emergencies later than their deadline (1.8 s at this cycle); the twelve that were read took 4 to 6 s. That machine's steal time was 45% of its busy
+time, against 3 to 13% on the others, and it ran the soak at half their speed. It was not repeated.
+
+## Two cores after that change
+
+Commit 3246b88, with the tests of `scenarios` divided among ten machines of two cores: all passed but
+`TestTakeoverAtEachMilestoneOfARolloverKeepsThePromises`, whose two labs shared the cores and revoked up to 7.6 s after a request. Before
+the limit on concurrent labs, `emergency-interrupts` had failed in the same way, and a request that reached a CA just after its
+lease had moved failed. The CLI now repeats that request. The other packages passed on two cores a few commits earlier,
+apart from an outdated mutation. No whole `make test` has passed on two cores; it would take about 45 minutes.

@@ -91,3 +91,21 @@ scenario's own list of churn would close the gap.
 
 The excuse was therefore removed. The runs above that passed with it do not establish P2: the last has 70,072
 transitions without a recorded cause. The power loss was not repeated after the removal.
+
+## The power loss under the audit that traces causes
+
+| Build | Result |
+|---|---|
+| c98fdcc, first start | Only 3 of 1,700 routers had every prefix, and `lab up` called that converged. A router that dials through the lab's proxy has 127.0.0.1 as its next hop, which the new next-hop check refuses on another host. No loopback rehearsal could show it. The lab now sets next hops. |
+| 7dfc0af | **Failed** with 51,954 violations of P2. All were one attribution error: the power loss erased 29 logs whole. After that fix the same records passed. |
+| 774f31a | Passed at once; the figures are in the manual. The host's logs were flushed before the scenario, so less was erased. |
+
+The emergency during the partition revoked on a stalled drain after 182 s in the second run and 77 s in the third. It was the
+cause of 26 and of 86 million lost router-prefixes. The likely reason for the difference is that the third revoked before the hold
+timers had removed the routes across the partition anyway; that was not checked.
+
+The worst key's emergency took 15.2 s before hints (7dfc0af). One of the three final runs took 18.1 s against 9.6 and 10.3 s, for
+no known reason. The minor key's 6.7 s during the 594 rollovers were only 2.5 s of drain, so publication and reports are the
+larger part, not re-signing. Requesting the 594 took 6 s.
+
+Not repeated since v0.1.0: the emergency without push, stale caches, and the compressed schedule.

@@ -32,3 +32,8 @@ repository, report, BGP and dashboard packages pass under the race detector.
 - Withdrawals and real changes that are still queued do not hold a drain gate.
 - A peer with compact re-signs can have 128 batches of a few megabytes each in progress.
 - When a key arrives, the extra time of outdated predecessors ends before their successors are revalidated.
+
+## Afterwards
+
+The expiry of predecessors is now suspended from the arrival of a key until its pending routes are revalidated. The loss was found
+by reading and never reproduced; a unit test covers the suspension.

@@ -82,3 +82,23 @@ CPU, from a profile with IFMA on the loaded machine:
 So the storm takes about 2.6 times its cryptography. The benchmark's ordinary updates alone keep about six cores busy,
 which is a third of a short storm's CPU time; their profile is flat. Not tried: sending an ordinary update from the goroutine that
 committed it, and verifying first the routes that will be sent on.
+
+## Full size, new seeds
+
+The manual has the figures. The first set on 16 hosts (774f31a, seeds 901 to 903) was worse:
+
+| Build | Re-sign s | CPU s | p99 above idle, ms |
+|---|---|---|---|
+| v0.1.0 | 15.2, 16.2, 16.7 | 343, 369, 331 | 49, 57, 43 |
+| 774f31a | 6.3, 15.3, 14.0 | 181, 279, 248 | 29, 29, 25 |
+
+In all three runs the router with the most CPU time was on one host, whose steal time was 45% of its busy time. In the two slow
+runs that host stayed at 2.5 busy cores while the others were idle after about 4 s. It was replaced and all six runs were repeated; the manual
+has that second set. One slow host therefore sets the time of the whole fabric.
+
+**With IFMA on one idle machine the redesign gains only a quarter, and the p99 of ordinary updates is three to four times that of v0.1.0.**
+Tuning was done on a machine without IFMA, where the p99 doubles. The cause was not profiled. The large batches for hints are the first suspect:
+without them the p99 was 10 ms lower in the table above. This, the table transfer (`lab up` takes 23 to 27 s against 17 to 24 s on
+16 hosts) and hints between sites are the next things to try.
+
+A third run of `bench peers` (seed 7201) was ended by a 60-second limit on the command and gave no figures; the other two took 44 and 56 s.
