@@ -112,3 +112,9 @@ Commit 3246b88, with the tests of `scenarios` divided among ten machines of two 
 the limit on concurrent labs, `emergency-interrupts` had failed in the same way, and a request that reached a CA just after its
 lease had moved failed. The CLI now repeats that request. The other packages passed on two cores a few commits earlier,
 apart from an outdated mutation. No whole `make test` has passed on two cores; it would take about 45 minutes.
+
+## A read during a trust anchor's replacement
+
+`TestCAKeysAreReplacedWhileEachRoleFails` once reported under P3 that a healthy replica served nothing. The trust material had changed
+between the two requests of the audit's read, and the RRDP client took that for a failure of the replica. It now repeats the read.
+No test forces that ordering.

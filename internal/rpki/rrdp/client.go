@@ -116,6 +116,11 @@ func (c *Client) WaitForChange(ctx context.Context, after model.Position) error 
 	}
 }
 
+// maxReadRepeats bounds the repeats of a read that overlapped a change of the trust material.
+const maxReadRepeats = 4
+
+var errTrustChanged = errors.New("the trust anchor or the TLS revocations changed during the read")
+
 // fetchTrust returns the trust material with the given hash. A later one could name a trust anchor
 // key that has no objects in the read that it accompanies.
 func (c *Client) fetchTrust(ctx context.Context, attempt failover.Attempt, hash string) (*api.Trust, error) {
@@ -125,12 +130,22 @@ func (c *Client) fetchTrust(ctx context.Context, attempt failover.Attempt, hash 
 	var trust api.Trust
 	err := c.http.Get(ctx, attempt.BaseURL+api.PathTrust, &trust)
 	if err == nil && trust.Hash != hash {
-		err = errors.New("the trust anchor or the TLS revocations changed during the read")
+		err = errTrustChanged
 	}
 	return &trust, err
 }
 
+// fetchUpdate repeats a read after errTrustChanged, which is no failure of the replica.
 func (c *Client) fetchUpdate(ctx context.Context, attempt failover.Attempt, cursor Cursor) (*Update, error) {
+	for repeatCount := 0; ; repeatCount++ {
+		update, err := c.requestUpdate(ctx, attempt, cursor)
+		if !errors.Is(err, errTrustChanged) || repeatCount == maxReadRepeats {
+			return update, err
+		}
+	}
+}
+
+func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cursor Cursor) (*Update, error) {
 	update := &Update{ReadAt: clock.Now()}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, attempt.BaseURL+PathUpdate+"?"+cursor.EncodeQuery(), nil)
 	if err != nil {
