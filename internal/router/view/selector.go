@@ -152,8 +152,16 @@ func (s *selector) allowsAttested(candidate *source, now time.Duration) bool {
 func (s *selector) allowsOtherCache(update *rtr.Update, now time.Duration) bool {
 	isEmpty := len(s.view.Keys) == 0 && s.view.ROAs.Len() == 0
 	isNearlyStale := now-s.view.ReadAt >= s.cycle.FreshnessLimit()*7/8
-	return s.selected.update == nil || isEmpty || isNearlyStale || len(update.DegradedASNs) < len(s.view.DegradedASNs) ||
-		slices.Equal(update.DegradedASNs, s.view.DegradedASNs) && slices.Equal(update.Keys, s.adopted.Keys) && update.ROAs.Equal(s.view.ROAs)
+	if s.selected.update == nil || isEmpty || isNearlyStale || len(update.DegradedASNs) < len(s.view.DegradedASNs) {
+		return true
+	}
+	if !slices.Equal(update.DegradedASNs, s.view.DegradedASNs) {
+		return false
+	}
+	if update.HasRetiredKeys != s.adopted.HasRetiredKeys {
+		return update.HasRetiredKeys // The other cache does not read the ledger.
+	}
+	return slices.Equal(update.Keys, s.adopted.Keys) && slices.Equal(update.RetiredKeys, s.view.RetiredKeys) && update.ROAs.Equal(s.view.ROAs)
 }
 
 // allowsStandard reports whether a standard candidate may be used. A standard cache is assumed to
@@ -173,7 +181,7 @@ func (s *selector) allowsStandard(candidate *source, now time.Duration) bool {
 func (s *selector) adoptSource(candidate *source, now Instant) {
 	update, previous := candidate.update, s.view
 	next := View{Position: update.Attestation.Position, Attested: update.Extended, ReadAt: update.ReadAt,
-		Keys: update.Keys, ROAs: update.ROAs, DegradedASNs: update.DegradedASNs}
+		Keys: update.Keys, RetiredKeys: update.RetiredKeys, ROAs: update.ROAs, DegradedASNs: update.DegradedASNs}
 	if !next.Attested {
 		next.ExpiresAt = update.ReadAt + update.ExpireInterval
 	}
@@ -201,7 +209,10 @@ func (s *selector) setView(next View, now Instant) {
 	}
 	next.KeysVersion = previous.KeysVersion + 1
 	if s.view != nil && (sortedset.IsSame(next.Keys, previous.Keys) || slices.Equal(next.Keys, previous.Keys)) {
-		next.Keys, next.KeysVersion = previous.Keys, previous.KeysVersion
+		next.Keys = previous.Keys
+		if slices.Equal(next.RetiredKeys, previous.RetiredKeys) {
+			next.KeysVersion = previous.KeysVersion
+		}
 	}
 	if s.view != nil && next.ROAs.Equal(previous.ROAs) {
 		next.ROAs = previous.ROAs

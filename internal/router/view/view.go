@@ -51,8 +51,11 @@ type View struct {
 	ExpiresAt time.Duration
 	// Expired means that the view has been emptied, at ExpiresAt or after its cache was removed.
 	Expired bool
-	// Keys is sorted by ASN and SKI and holds no expired key. KeysVersion changes when Keys does.
-	Keys        []Key
+	// Keys is sorted by ASN and SKI and holds no expired key.
+	Keys []Key
+	// RetiredKeys lists, sorted, the keys whose revocation was scheduled. It is empty behind a cache that cannot tell.
+	RetiredKeys []model.KeyID
+	// KeysVersion changes when Keys or RetiredKeys does.
 	KeysVersion uint64
 	// ROAs is never nil, and is the same pointer while its content is unchanged.
 	ROAs *roa.Table
@@ -93,9 +96,22 @@ func (v *View) FindKeys(id model.KeyID) []Key {
 	return v.Keys[start:end]
 }
 
+// IsRetired reports whether the key's revocation was scheduled, and no emergency on its router has followed.
+// Any other revocation counts as an emergency. It is false for a nil view.
+func (v *View) IsRetired(id model.KeyID) bool {
+	if v == nil {
+		return false
+	}
+	_, isRetired := slices.BinarySearchFunc(v.RetiredKeys, id, model.KeyID.Compare)
+	return isRetired
+}
+
 // IsRevokedIn reports whether a key of v that next lacks was revoked. A key that has expired, or was lost
 // with its publication point or in a repository recovery, can return.
 func (v *View) IsRevokedIn(next *View, id model.KeyID, cycle model.Cycle, now Instant) bool {
+	if next.IsRetired(id) {
+		return true
+	}
 	if len(next.Keys) == 0 || next.Position.Epoch != v.Position.Epoch || slices.Contains(next.DegradedASNs, id.ASN) {
 		return false
 	}

@@ -136,7 +136,7 @@ func (c *Client) runSession(ctx context.Context, version uint8) error {
 		tlsConfig := credentials.NewClientConfig(func(server identity.Identity) bool {
 			return server.Role == identity.RoleCache && (server.IsFederation() || server.ASN == credentials.Identity().ASN)
 		})
-		tlsConfig.NextProtos = []string{trustUpdateProtocol, ExtensionProtocol}
+		tlsConfig.NextProtos = []string{ExtensionProtocol, previousProtocol}
 		connection = tls.Client(socket, tlsConfig)
 	}
 	transport, err := openStream(ctx, connection, credentials, timeout)

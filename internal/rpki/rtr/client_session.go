@@ -51,10 +51,10 @@ func (s *clientSession) pollCache() error {
 }
 
 func (s *clientSession) queryCache() (*Update, error) {
-	result := Update{Data: Data{ROAs: &roa.Table{}}, Extended: s.extended}
+	result := Update{Data: Data{ROAs: &roa.Table{}}, Extended: s.extended, HasRetiredKeys: s.hasLatestExtensions()}
 	output := encoder{version: s.version}
 	base := s.client.base
-	isIncremental := base != nil && base.Version == s.version && base.Extended == s.extended
+	isIncremental := base != nil && base.Version == s.version && base.Extended == s.extended && base.HasRetiredKeys == result.HasRetiredKeys
 	if isIncremental {
 		result = *base
 		output.addPDU(typeSerialQuery, base.sessionID, base.serial)

@@ -30,6 +30,7 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 	data := createData(1, 2)
 	data.Attestation = model.Attestation{Position: model.Position{Epoch: 1, Serial: 2}, Signature: []byte{3}, Chain: [][]byte{{4}, {5, 6}}}
 	data.DegradedASNs, data.ReadAt = []uint32{7}, data.ReadAt-time.Hour
+	data.RetiredKeys = []model.KeyID{createKey(3).KeyID}
 	server.Publish(data)
 	client, events := startClient(t, address, federation.IssueCredentials(64500, identity.RoleRouter, "r1"))
 	expectData := func() {
@@ -48,6 +49,15 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 	expectData()
 
 	data.Keys[0].ExpiresAt = time.Unix(2_000_000_000, 0).UTC()
+	server.Publish(data)
+	expectData()
+
+	data.RetiredKeys = []model.KeyID{data.Keys[1].KeyID, createKey(3).KeyID}
+	data.Keys = data.Keys[:1]
+	server.Publish(data)
+	expectData()
+
+	data.RetiredKeys = data.RetiredKeys[1:]
 	server.Publish(data)
 	expectData()
 
@@ -77,6 +87,25 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 		if actual := testutil.ReceiveValue(t, testTimeout, reports); fmt.Sprint(actual) != fmt.Sprint(expected) {
 			t.Errorf("received report with %d answers differs from the one sent with %d", len(actual.Answers), count)
 		}
+	}
+}
+
+func TestRetiredKeysReachOnlyClientsThatNegotiateThem(t *testing.T) {
+	federation := identitytest.NewFederation(t)
+	server, address := startServer(t, ServerOptions{Credentials: federation.IssueCredentials(0, identity.RoleCache, "backup")})
+	data := createData()
+	data.RetiredKeys = []model.KeyID{createKey(1).KeyID}
+	server.Publish(data)
+	for protocol, expected := range map[string][]pduType{
+		ExtensionProtocol: {typeCacheResponse, typeAttestation, typeViewStatus, typeRetiredKey, typeEndOfData},
+		previousProtocol:  {typeCacheResponse, typeAttestation, typeViewStatus, typeEndOfData},
+		"":                {typeCacheResponse, typeEndOfData},
+	} {
+		tlsConfig := federation.IssueCredentials(1, identity.RoleRouter, "r1").NewClientConfig(identity.AcceptAny)
+		tlsConfig.NextProtos = strings.Fields(protocol)
+		router := dialServer(t, address, 1, tlsConfig)
+		router.addPDU(typeResetQuery, 0)
+		router.expectPDUs(expected...)
 	}
 }
 

@@ -65,6 +65,17 @@ func (d *decoder) readKeyID() model.KeyID {
 	return key
 }
 
+func (e *encoder) addRetiredKey(change retiredKeyChange) {
+	defer e.endPDU(e.beginPDU(typeRetiredKey, 0))
+	e.addBytes(encodeFlag(!change.Withdraw))
+	e.addKeyID(change.Item)
+}
+
+func parseRetiredKey(message pdu) retiredKeyChange {
+	body := newDecoder(message)
+	return retiredKeyChange{Withdraw: !body.readFlag(), Item: body.readKeyID()}
+}
+
 func (e *encoder) addASNs(asns []uint32) {
 	e.addUint32(uint32(len(asns)))
 	for _, asn := range asns {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -15,11 +16,12 @@ const (
 
 // delta leads from one serial to a later one.
 type delta struct {
-	keys []keyChange
-	roas []roa.Change
+	keys        []keyChange
+	roas        []roa.Change
+	retiredKeys []retiredKeyChange
 }
 
-func (d delta) countChanges() int { return len(d.keys) + len(d.roas) }
+func (d delta) countChanges() int { return len(d.keys) + len(d.roas) + len(d.retiredKeys) }
 
 // snapshot is the immutable state of a server at one serial.
 type snapshot struct {
@@ -32,6 +34,7 @@ type snapshot struct {
 // createSuccessor returns the snapshot that holds data. The serial advances only if a payload differs.
 func (s *snapshot) createSuccessor(data Data) *snapshot {
 	latest := delta{keys: slices.Collect(sortedset.Diff(s.Keys, data.Keys, compareKeys))}
+	latest.retiredKeys = slices.Collect(sortedset.Diff(s.RetiredKeys, data.RetiredKeys, model.KeyID.Compare))
 	for change := range roa.IterateChanges(s.ROAs, data.ROAs) {
 		if latest.roas = append(latest.roas, change); len(latest.roas) > maxHistoryChangeCount {
 			break // The incomplete delta exceeds the limit, so it is discarded below.
@@ -59,11 +62,17 @@ func (s *snapshot) computeDelta(serial uint32, withExpiry bool) (delta, bool) {
 	}
 	var merged delta
 	for _, step := range s.history[len(s.history)-int(distance):] {
-		merged.keys, merged.roas = append(merged.keys, step.keys...), append(merged.roas, step.roas...)
+		merged.keys = append(merged.keys, step.keys...)
+		merged.roas = append(merged.roas, step.roas...)
+		merged.retiredKeys = append(merged.retiredKeys, step.retiredKeys...)
 	}
 	compare := compareKeyContent
 	if withExpiry {
 		compare = compareKeys
 	}
-	return delta{sortedset.Minimize(merged.keys, compare), sortedset.Minimize(merged.roas, comparePayloads)}, true
+	return delta{
+		keys:        sortedset.Minimize(merged.keys, compare),
+		roas:        sortedset.Minimize(merged.roas, comparePayloads),
+		retiredKeys: sortedset.Minimize(merged.retiredKeys, model.KeyID.Compare),
+	}, true
 }

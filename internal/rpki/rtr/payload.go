@@ -33,6 +33,8 @@ type Data struct {
 	ReadAt time.Duration
 	// DegradedASNs lists networks whose keys are older than the attested position.
 	DegradedASNs []uint32
+	// RetiredKeys lists the keys whose revocation was scheduled. Any other revocation counts as an emergency.
+	RetiredKeys []model.KeyID
 	// TrustUpdate is the federation's signed TLS roots and revocations, for Credentials.ApplyTrustUpdate.
 	TrustUpdate []byte
 }
@@ -42,7 +44,10 @@ func (d *Data) IsStale(now, cycle time.Duration) bool {
 	return now-d.ReadAt >= model.Cycle(cycle).FreshnessLimit()
 }
 
-type keyChange = sortedset.Change[Key]
+type (
+	keyChange        = sortedset.Change[Key]
+	retiredKeyChange = sortedset.Change[model.KeyID]
+)
 
 // compareKeyContent orders keys as a standard session distinguishes them: without their expiry.
 func compareKeyContent(x, y Key) int {

@@ -15,14 +15,14 @@ import (
 )
 
 // ExtensionProtocol is the ALPN name of RTR version 1 with the Pathseal extensions.
-const ExtensionProtocol = "pathseal-rtr/1"
+const ExtensionProtocol = "pathseal-rtr/3"
 
-// trustUpdateProtocol is ExtensionProtocol with the Trust Update PDU.
-const trustUpdateProtocol = "pathseal-rtr/2"
+// previousProtocol is the version of the extensions that release 0.2.0 implements.
+const previousProtocol = "pathseal-rtr/2"
 
 // Size limits of the decoders.
 const (
-	MaxKeyCount   = 1 << 19 // router keys in a data set
+	MaxKeyCount   = 1 << 19 // router keys, or retired keys, in a data set
 	MaxROACount   = 1 << 22 // ROA payloads in a data set
 	MaxListLength = 4096    // probes, answers in a report, degraded ASNs
 
@@ -58,6 +58,7 @@ const (
 	typeReport         pduType = 196
 	typeRefreshRequest pduType = 197
 	typeTrustUpdate    pduType = 198
+	typeRetiredKey     pduType = 199
 )
 
 // ErrorCode is the code of an Error Report PDU.
@@ -137,6 +138,8 @@ func getLengthLimits(version uint8, kind pduType, extended bool) (minimum, maxim
 		return 16, maxErrorLength
 	case typeKeyExpiry:
 		return 16, 16
+	case typeRetiredKey:
+		return 33, 33
 	case typeAttestation:
 		return 8, maxAttestationLength
 	case typeViewStatus, typeProbes, typeReport:

@@ -18,6 +18,7 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/roa"
@@ -59,13 +60,14 @@ func NewServer(options ServerOptions) *Server {
 	return server
 }
 
-// Publish replaces the data and notifies the routers. Keys may be unsorted and contain duplicates,
-// and ROAs may be nil. Keys or ROAs that come from GetData cost nothing.
+// Publish replaces the data and notifies the routers. Keys and RetiredKeys may be unsorted and contain
+// duplicates, and ROAs may be nil. Keys or ROAs that come from GetData cost nothing.
 func (s *Server) Publish(data Data) {
 	data.ROAs = cmp.Or(data.ROAs, &roa.Table{})
 	if previous := s.GetData(); previous == nil || !sortedset.IsSame(previous.Keys, data.Keys) {
 		data.Keys = normalizeKeys(data.Keys)
 	}
+	data.RetiredKeys = sortedset.New(data.RetiredKeys, model.KeyID.Compare)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	next, changed := &snapshot{Data: data, serial: s.options.FirstSerial}, true
@@ -122,7 +124,7 @@ func (s *Server) ServeTCP(ctx context.Context, listener net.Listener) error {
 // ServeTLS is ServeTCP with mutual TLS, and with the extensions for clients that negotiate them.
 func (s *Server) ServeTLS(ctx context.Context, listener net.Listener) error {
 	tlsConfig := s.options.Credentials.NewServerConfig(true)
-	tlsConfig.NextProtos = []string{trustUpdateProtocol, ExtensionProtocol}
+	tlsConfig.NextProtos = []string{ExtensionProtocol, previousProtocol}
 	return s.acceptConnections(ctx, listener, tlsConfig)
 }
 

@@ -131,11 +131,17 @@ func (s *serverSession) answerQuery(query pdu) error {
 		return s.sendErrorReport(s.version, newError(CodeNoDataAvailable, "the cache has no fresh validated repository read"))
 	}
 	if query.getType() == typeResetQuery {
-		return s.sendResponse(current, sortedset.Diff(nil, current.Keys, compareKeys), roa.IterateChanges(&roa.Table{}, current.ROAs))
+		return s.sendResponse(current, responseChanges{
+			keys:        sortedset.Diff(nil, current.Keys, compareKeys),
+			roas:        roa.IterateChanges(&roa.Table{}, current.ROAs),
+			retiredKeys: sortedset.Diff(nil, current.RetiredKeys, model.KeyID.Compare),
+		})
 	}
 	if query.getField() == s.getSessionID() {
 		if changes, ok := current.computeDelta(query.getSerial(), s.extended); ok {
-			return s.sendResponse(current, slices.Values(changes.keys), slices.Values(changes.roas))
+			return s.sendResponse(current, responseChanges{
+				keys: slices.Values(changes.keys), roas: slices.Values(changes.roas), retiredKeys: slices.Values(changes.retiredKeys),
+			})
 		}
 	} else if s.announcedID {
 		return newError(CodeCorruptData, "query has session ID %d, expected %d", query.getField(), s.getSessionID())
@@ -146,7 +152,14 @@ func (s *serverSession) answerQuery(query pdu) error {
 	return s.flushOutput(&output)
 }
 
-func (s *serverSession) sendResponse(current *snapshot, keys iter.Seq[keyChange], roas iter.Seq[roa.Change]) error {
+// responseChanges leads from the router's data to the current snapshot.
+type responseChanges struct {
+	keys        iter.Seq[keyChange]
+	roas        iter.Seq[roa.Change]
+	retiredKeys iter.Seq[retiredKeyChange]
+}
+
+func (s *serverSession) sendResponse(current *snapshot, changes responseChanges) error {
 	output := &encoder{version: s.version, buffer: make([]byte, 0, 256)}
 	output.addPDU(typeCacheResponse, s.getSessionID())
 	if s.extended {
@@ -155,10 +168,14 @@ func (s *serverSession) sendResponse(current *snapshot, keys iter.Seq[keyChange]
 		}
 		output.addViewStatus(clock.Now()-current.ReadAt, current.DegradedASNs)
 	}
-	if s.carriesTrustUpdates() && len(current.TrustUpdate) > 0 && (s.sentSnapshot == nil || !bytes.Equal(s.sentSnapshot.TrustUpdate, current.TrustUpdate)) {
+	hasTrustUpdate := s.sentSnapshot != nil && bytes.Equal(s.sentSnapshot.TrustUpdate, current.TrustUpdate)
+	if s.extended && len(current.TrustUpdate) > 0 && !hasTrustUpdate {
 		output.addTrustUpdate(current.TrustUpdate)
 	}
-	for change := range roas {
+	if err := s.sendRetiredKeys(output, changes.retiredKeys); err != nil {
+		return err
+	}
+	for change := range changes.roas {
 		output.addPrefix(change)
 		if err := s.flushFullOutput(output); err != nil {
 			return err
@@ -167,7 +184,7 @@ func (s *serverSession) sendResponse(current *snapshot, keys iter.Seq[keyChange]
 	if s.version == 0 {
 		output.addPDU(typeEndOfData, s.getSessionID(), current.serial)
 	} else {
-		if err := s.sendKeys(output, keys); err != nil {
+		if err := s.sendKeys(output, changes.keys); err != nil {
 			return err
 		}
 		pollSeconds := uint32(min(max(model.Cycle(s.server.options.Cycle).PollInterval(), time.Second), 2*time.Hour) / time.Second)
@@ -185,6 +202,19 @@ func (s *serverSession) sendKeys(output *encoder, keys iter.Seq[keyChange]) erro
 			output.addKeyExpiry(expiry)
 		}
 		output.addRouterKey(change)
+		if err := s.flushFullOutput(output); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *serverSession) sendRetiredKeys(output *encoder, changes iter.Seq[retiredKeyChange]) error {
+	if !s.hasLatestExtensions() {
+		return nil
+	}
+	for change := range changes {
+		output.addRetiredKey(change)
 		if err := s.flushFullOutput(output); err != nil {
 			return err
 		}

@@ -38,13 +38,14 @@ func openStream(ctx context.Context, connection net.Conn, credentials *identity.
 			return nil, err
 		}
 		result.credentials, result.tlsState = credentials, secured.ConnectionState()
-		result.extended = result.tlsState.NegotiatedProtocol == ExtensionProtocol || result.carriesTrustUpdates()
+		result.extended = result.hasLatestExtensions() || result.tlsState.NegotiatedProtocol == previousProtocol
 	}
 	return result, nil
 }
 
-func (s *stream) carriesTrustUpdates() bool {
-	return s.tlsState.NegotiatedProtocol == trustUpdateProtocol
+// hasLatestExtensions reports whether the peer accepts the PDUs that previousProtocol lacks.
+func (s *stream) hasLatestExtensions() bool {
+	return s.tlsState.NegotiatedProtocol == ExtensionProtocol
 }
 
 // Read implements io.Reader for the buffered input.

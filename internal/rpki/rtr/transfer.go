@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -14,6 +15,8 @@ type Update struct {
 	Data
 	// Extended means that the attestation is verified and that the age and the key expiries are known.
 	Extended bool
+	// HasRetiredKeys means that the cache can state RetiredKeys. Otherwise the list is empty for lack of data.
+	HasRetiredKeys bool
 	// Version is the protocol version. Version 0 carries no keys.
 	Version uint8
 	// ExpireInterval is how long after ReadAt the data of a standard session may be used.
@@ -29,11 +32,12 @@ type Update struct {
 // the previous Update is unaffected by it.
 type transfer struct {
 	// result starts as the base to which the changes apply, with ReadAt set to the time of the query.
-	result    Update
-	keys      []keyChange
-	roas      roa.Delta
-	keyExpiry time.Time
-	hasStatus bool
+	result      Update
+	keys        []keyChange
+	roas        roa.Delta
+	retiredKeys []retiredKeyChange
+	keyExpiry   time.Time
+	hasStatus   bool
 }
 
 // addPDU consumes one PDU and reports whether it completed the result.
@@ -50,6 +54,8 @@ func (t *transfer) addPDU(message pdu) (complete bool, err error) {
 			change.Item.ExpiresAt = t.keyExpiry
 			t.keys = append(t.keys, change)
 		}
+	case typeRetiredKey:
+		t.retiredKeys = append(t.retiredKeys, parseRetiredKey(message))
 	case typeKeyExpiry:
 		t.keyExpiry = decodeExpiry(newDecoder(message).readUint64())
 	case typeAttestation:
@@ -70,7 +76,8 @@ func (t *transfer) addPDU(message pdu) (complete bool, err error) {
 	default:
 		return false, newError(CodeCorruptData, "PDU type %d is not allowed in a response", message.getType())
 	}
-	return false, checkCounts(len(t.keys)-len(t.result.Keys), t.roas.Len()-t.result.ROAs.Len())
+	keyCount := max(len(t.keys)-len(t.result.Keys), len(t.retiredKeys)-len(t.result.RetiredKeys))
+	return false, checkCounts(keyCount, t.roas.Len()-t.result.ROAs.Len())
 }
 
 func (t *transfer) applyChanges(endOfData pdu) (err error) {
@@ -96,8 +103,12 @@ func (t *transfer) applyChanges(endOfData pdu) (err error) {
 	if result.ROAs, err = result.ROAs.Apply(t.roas); err != nil {
 		return convertApplyError(err)
 	}
-	t.keys, t.roas = nil, roa.Delta{}
-	return checkCounts(len(result.Keys), result.ROAs.Len())
+	result.RetiredKeys, err = sortedset.Apply(result.RetiredKeys, t.retiredKeys, model.KeyID.Compare)
+	if err != nil {
+		return convertApplyError(err)
+	}
+	t.keys, t.roas, t.retiredKeys = nil, roa.Delta{}, nil
+	return checkCounts(max(len(result.Keys), len(result.RetiredKeys)), result.ROAs.Len())
 }
 
 func checkCounts(keyCount, roaCount int) error {
