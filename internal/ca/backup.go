@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
@@ -27,11 +28,11 @@ type backup struct {
 // EncodeBackup returns the CA's key, its certificate and, for a trust anchor, its members directory.
 // The CA may be running.
 func EncodeBackup(settings *Config) ([]byte, error) {
-	issuer, err := loadIssuer(settings.KeyFile.String(), settings.CertificateFile.String(), settings.ASN)
+	issuer, err := LoadIssuer(settings.KeyFile.String(), settings.CertificateFile.String(), settings.ASN)
 	if err != nil {
 		return nil, err
 	}
-	content := backup{Version: backupVersion, Certificate: encodePEM(pemCertificate, issuer.Certificate.Raw), Members: map[string][]byte{}}
+	content := backup{Version: backupVersion, Certificate: EncodePEM(PEMCertificate, issuer.Certificate.Raw), Members: map[string][]byte{}}
 	content.Key, err = encodeKeyPEM(issuer.Key)
 	readFile := func(path string) []byte {
 		data, readErr := config.ReadText(path, MaxPEMBytes)
@@ -87,9 +88,15 @@ func parseBackup(data []byte, asn uint32) (*backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := parseCertificatePEM(content.Certificate)
+	certificate, err := ParseCertificatePEM(content.Certificate)
 	if err != nil {
 		return nil, err
 	}
-	return &content, errors.Join(checkCertifiedKey(certificate, key), checkCertificateOwner(certificate, asn))
+	return &content, errors.Join(CheckCertifiedKey(certificate, key), checkCertificateOwner(certificate, asn))
+}
+
+// isMemberFileName reports whether a backup holds the file. A restored revocationRequest could revoke a later enrolment.
+func isMemberFileName(name string) bool {
+	return name == SuccessionsFileName ||
+		name == filepath.Base(name) && slices.Contains([]string{MemberExtension, RevokedExtension}, filepath.Ext(name))
 }

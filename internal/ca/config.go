@@ -1,5 +1,5 @@
-// Package ca owns the certificate authority daemon: the federation's trust anchor, which certifies
-// members, and a member's CA, which publishes its router keys and ROAs and drives its rollovers.
+// Package ca owns what the trust anchor (package anchor) and a member's CA (package member) share: the
+// configuration, the CA's own key and its replacement, the lease, and the publisher's lifecycle.
 package ca
 
 import (

@@ -1,4 +1,4 @@
-package ca
+package ca_test
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -115,10 +116,10 @@ func (m *mockFabric) submitReports(context.Context) {
 }
 
 // startRouter starts the key API of the next router: r1, r2 and so on.
-func (m *mockFabric) startRouter() (settings RouterConfig) {
+func (m *mockFabric) startRouter() (settings ca.RouterConfig) {
 	f := m.fixture
 	m.runLocked(func() {
-		settings = RouterConfig{Name: fmt.Sprint("r", len(m.routers)+1), Address: f.allocateAddress()}
+		settings = ca.RouterConfig{Name: fmt.Sprint("r", len(m.routers)+1), Address: f.allocateAddress()}
 		m.routers[settings.Name] = &api.SigningKeyStatus{}
 	})
 	credentials := f.federation.IssueCredentials(testASN, identity.RoleRouter, settings.Name)

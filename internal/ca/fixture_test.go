@@ -1,4 +1,4 @@
-package ca
+package ca_test
 
 import (
 	"cmp"
@@ -16,6 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/anchor"
+	"pathseal.example/pathseal/internal/ca/member"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -30,6 +33,8 @@ const (
 	testCycle = 3 * time.Second
 )
 
+var roles = ca.Roles{TrustAnchor: anchor.Role, Member: member.Role}
+
 var testPrefix = netip.MustParsePrefix("198.51.100.0/22")
 
 // fixture runs a repository replica, the trust anchor and one member CA in this process, on real
@@ -39,9 +44,9 @@ type fixture struct {
 	federation     *identitytest.Federation
 	host           string
 	lastPort       int
-	anchor         *TrustAnchor
-	anchorSettings Config
-	memberSettings Config
+	anchor         *anchor.TrustAnchor
+	anchorSettings ca.Config
+	memberSettings ca.Config
 	replica        *testProcess
 	anchorProcess  *testProcess
 	member         *testProcess
@@ -60,7 +65,7 @@ type testProcess struct {
 }
 
 // startFixture returns once each of routerCount routers has a key and a staged standby.
-func startFixture(t *testing.T, routerCount int, configure func(*Config)) *fixture {
+func startFixture(t *testing.T, routerCount int, configure func(*ca.Config)) *fixture {
 	t.Parallel()
 	// A loopback address of its own keeps the ports of a stopped daemon free.
 	f := &fixture{t: t, federation: identitytest.NewFederation(t), host: fmt.Sprintf("127.%d.%d.%d", 150+rand.N(50), rand.N(256), 1+rand.N(254))}
@@ -68,12 +73,12 @@ func startFixture(t *testing.T, routerCount int, configure func(*Config)) *fixtu
 	replicaSettings := &repo.Config{Common: f.createCommon(0, identity.RoleRepo)}
 	replicaSettings.Replicas = []repo.ReplicaConfig{{Name: "repo", Address: replicaSettings.APIListen}}
 	anchorDirectory := t.TempDir()
-	f.anchor = testutil.Must(CreateTrustAnchor(anchorDirectory, []string{"https://" + replicaSettings.APIListen}))
+	f.anchor = testutil.Must(anchor.CreateTrustAnchor(anchorDirectory, []string{"https://" + replicaSettings.APIListen}))
 	f.replica = f.createProcess(repo.Run, replicaSettings, &replicaSettings.Common)
 	f.startEpoch(1)
 
 	f.anchorSettings, f.memberSettings = f.createSettings(0, anchorDirectory), f.createSettings(testASN, t.TempDir())
-	f.anchorSettings.TrustAnchor, f.anchorSettings.MembersDirectory = true, config.Path(f.anchor.directory)
+	f.anchorSettings.TrustAnchor, f.anchorSettings.MembersDirectory = true, config.Path(filepath.Join(anchorDirectory, ca.MembersDirectoryName))
 	f.enrolMember()
 	f.fabric = startMockFabric(f)
 	for range routerCount {
@@ -82,8 +87,8 @@ func startFixture(t *testing.T, routerCount int, configure func(*Config)) *fixtu
 	if configure != nil {
 		configure(&f.memberSettings)
 	}
-	f.anchorProcess = f.createProcess(Run, &f.anchorSettings, &f.anchorSettings.Common)
-	f.member = f.createProcess(Run, &f.memberSettings, &f.memberSettings.Common)
+	f.anchorProcess = f.createProcess(roles.Run, &f.anchorSettings, &f.anchorSettings.Common)
+	f.member = f.createProcess(roles.Run, &f.memberSettings, &f.memberSettings.Common)
 	f.anchorProcess.startDaemon()
 	f.member.startDaemon()
 	f.waitUntilIdle()
@@ -102,21 +107,21 @@ func (f *fixture) createCommon(asn uint32, role identity.Role) daemon.Common {
 	}
 }
 
-func (f *fixture) createSettings(asn uint32, keyDirectory string) Config {
-	return Config{
+func (f *fixture) createSettings(asn uint32, keyDirectory string) ca.Config {
+	return ca.Config{
 		Common: f.createCommon(asn, identity.RoleCA), ASN: asn, SilenceTimeout: config.Duration(time.Minute),
 		Repository: []string{f.replica.formatURL("")},
-		KeyFile:    config.Path(filepath.Join(keyDirectory, KeyFileName)), CertificateFile: config.Path(filepath.Join(keyDirectory, CertificateFileName)),
+		KeyFile:    config.Path(filepath.Join(keyDirectory, ca.KeyFileName)), CertificateFile: config.Path(filepath.Join(keyDirectory, ca.CertificateFileName)),
 	}
 }
 
 func (f *fixture) enrolMember() {
-	request := testutil.Must(CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN))
+	request := testutil.Must(ca.CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN))
 	f.installCertificate(testutil.Must(f.anchor.CertifyMember(request, testASN, []netip.Prefix{testPrefix})))
 }
 
 func (f *fixture) installCertificate(certificatePEM []byte) {
-	require.NoError(f.t, InstallCertificate(f.memberSettings.KeyFile.String(), f.memberSettings.CertificateFile.String(), certificatePEM))
+	require.NoError(f.t, ca.InstallCertificate(f.memberSettings.KeyFile.String(), f.memberSettings.CertificateFile.String(), certificatePEM))
 }
 
 // startEpoch replaces the repository with an empty one.

@@ -23,13 +23,26 @@ const (
 	CertificateFileName = "rpki-cert.pem"
 )
 
+// Names of the trust anchor's further files.
+const (
+	TALFileName          = "pathseal.tal"
+	MembersDirectoryName = "members"
+
+	MemberExtension     = ".pem"     // asN.pem: a member's certificate
+	RevokedExtension    = ".revoked" // SKI.revoked: the certificate of a revoked key
+	SuccessionsFileName = "anchor-successions.json"
+)
+
+// TrustAnchorLifetime is the validity of the trust anchor's own certificate.
+const TrustAnchorLifetime = 20 * 365 * day
+
 const (
 	// MaxPEMBytes is the size limit of a key, request or certificate file.
 	MaxPEMBytes = 2 * rpki.MaxObjectSize
 
 	pemPrivateKey  = "PRIVATE KEY"
-	pemCertificate = "CERTIFICATE"
-	pemRequest     = "CERTIFICATE REQUEST"
+	PEMCertificate = "CERTIFICATE"
+	PEMRequest     = "CERTIFICATE REQUEST"
 )
 
 // CreateMemberRequest returns a PEM certificate request for a member CA, to be sent to the trust
@@ -37,23 +50,24 @@ const (
 func CreateMemberRequest(keyFile string, asn uint32) ([]byte, error) {
 	key, err := loadKey(keyFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		key, err = createKeyFile(keyFile)
+		key, err = CreateKeyFile(keyFile)
 	}
 	if err != nil {
 		return nil, err
 	}
-	subject := pkix.Name{CommonName: formatRequestName(asn)}
-	if issuer, err := loadIssuer(keyFile, filepath.Join(filepath.Dir(keyFile), CertificateFileName), asn); err == nil {
+	subject := pkix.Name{CommonName: FormatRequestName(asn)}
+	if issuer, err := LoadIssuer(keyFile, filepath.Join(filepath.Dir(keyFile), CertificateFileName), asn); err == nil {
 		key, subject.SerialNumber = issuer.Key, issuer.Certificate.GetKeyLabel()
 	}
 	request, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{Subject: subject}, key)
 	if err != nil {
 		return nil, err
 	}
-	return encodePEM(pemRequest, request), nil
+	return EncodePEM(PEMRequest, request), nil
 }
 
-func formatRequestName(asn uint32) string { return fmt.Sprintf("AS%d", asn) }
+// FormatRequestName returns the subject of a member's certificate request.
+func FormatRequestName(asn uint32) string { return fmt.Sprintf("AS%d", asn) }
 
 // InstallCertificate checks that certificatePEM certifies the key in keyFile and writes it to
 // certificateFile. A running CA uses it after a reload.
@@ -62,17 +76,18 @@ func InstallCertificate(keyFile, certificateFile string, certificatePEM []byte) 
 	if err != nil {
 		return err
 	}
-	certificate, err := parseCertificatePEM(certificatePEM)
+	certificate, err := ParseCertificatePEM(certificatePEM)
 	if err != nil {
 		return config.InputErrorf("certificate: %w", err)
 	}
-	if err := checkCertifiedKey(certificate, key); err != nil {
+	if err := CheckCertifiedKey(certificate, key); err != nil {
 		return config.NewFileError(keyFile, err)
 	}
-	return writeCertificate(certificateFile, certificate)
+	return WriteCertificate(certificateFile, certificate)
 }
 
-func createKeyFile(path string) (*rsa.PrivateKey, error) {
+// CreateKeyFile generates a CA key, and fails if path exists.
+func CreateKeyFile(path string) (*rsa.PrivateKey, error) {
 	key, err := rpki.GenerateKey()
 	if err != nil {
 		return nil, err
@@ -89,18 +104,21 @@ func createKeyFile(path string) (*rsa.PrivateKey, error) {
 
 func encodeKeyPEM(key *rsa.PrivateKey) ([]byte, error) {
 	der, err := x509.MarshalPKCS8PrivateKey(key)
-	return encodePEM(pemPrivateKey, der), err
+	return EncodePEM(pemPrivateKey, der), err
 }
 
-func writeCertificate(path string, certificate *rpki.Certificate) error {
-	return durable.WriteFile(path, encodePEM(pemCertificate, certificate.Raw), 0o644)
+// WriteCertificate replaces the file at path.
+func WriteCertificate(path string, certificate *rpki.Certificate) error {
+	return durable.WriteFile(path, EncodePEM(PEMCertificate, certificate.Raw), 0o644)
 }
 
-func encodePEM(blockType string, der []byte) []byte {
+// EncodePEM returns one PEM block.
+func EncodePEM(blockType string, der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der})
 }
 
-func decodePEM(blockType string, text []byte) ([]byte, error) {
+// DecodePEM returns the first PEM block, which must have blockType.
+func DecodePEM(blockType string, text []byte) ([]byte, error) {
 	if block, _ := pem.Decode(text); block != nil && block.Type == blockType {
 		return block.Bytes, nil
 	}
@@ -108,7 +126,7 @@ func decodePEM(blockType string, text []byte) ([]byte, error) {
 }
 
 func parseKeyPEM(text []byte) (*rsa.PrivateKey, error) {
-	der, err := decodePEM(pemPrivateKey, text)
+	der, err := DecodePEM(pemPrivateKey, text)
 	if err != nil {
 		return nil, err
 	}
@@ -119,8 +137,9 @@ func parseKeyPEM(text []byte) (*rsa.PrivateKey, error) {
 	return nil, fmt.Errorf("key has type %T, expected RSA", key)
 }
 
-func parseCertificatePEM(text []byte) (*rpki.Certificate, error) {
-	der, err := decodePEM(pemCertificate, text)
+// ParseCertificatePEM accepts only a CA certificate.
+func ParseCertificatePEM(text []byte) (*rpki.Certificate, error) {
+	der, err := DecodePEM(PEMCertificate, text)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +150,8 @@ func parseCertificatePEM(text []byte) (*rpki.Certificate, error) {
 	return certificate, err
 }
 
-func loadPEMFile[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
+// LoadPEMFile returns the result of parse for the file at path.
+func LoadPEMFile[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
 	text, err := config.ReadText(path, MaxPEMBytes)
 	if err != nil {
 		return nil, err
@@ -143,9 +163,10 @@ func loadPEMFile[T any](path string, parse func([]byte) (*T, error)) (*T, error)
 	return value, nil
 }
 
-func loadKey(path string) (*rsa.PrivateKey, error) { return loadPEMFile(path, parseKeyPEM) }
+func loadKey(path string) (*rsa.PrivateKey, error) { return LoadPEMFile(path, parseKeyPEM) }
 
-func checkCertifiedKey(certificate *rpki.Certificate, key *rsa.PrivateKey) error {
+// CheckCertifiedKey returns an error unless certificate is for key.
+func CheckCertifiedKey(certificate *rpki.Certificate, key *rsa.PrivateKey) error {
 	if !key.PublicKey.Equal(certificate.PublicKey) {
 		return fmt.Errorf("the certificate is for another key, with SKI %x", certificate.SKI)
 	}
@@ -154,25 +175,25 @@ func checkCertifiedKey(certificate *rpki.Certificate, key *rsa.PrivateKey) error
 
 // checkCertificateOwner checks that certificate is that of member asn, or of the trust anchor for 0.
 func checkCertificateOwner(certificate *rpki.Certificate, asn uint32) error {
-	if expected := publication.FormatPointURI(extractRepositoryHost(certificate), asn); certificate.RepositoryURI != expected {
+	if expected := publication.FormatPointURI(ExtractRepositoryHost(certificate), asn); certificate.RepositoryURI != expected {
 		return fmt.Errorf("the certificate is for the publication point %s, expected %s", certificate.RepositoryURI, expected)
 	}
 	return nil
 }
 
-// loadIssuer reads the key and certificate of member asn, or of the trust anchor for 0.
-func loadIssuer(keyFile, certificateFile string, asn uint32) (*rpki.Issuer, error) {
+// LoadIssuer reads the key and certificate of member asn, or of the trust anchor for 0.
+func LoadIssuer(keyFile, certificateFile string, asn uint32) (*rpki.Issuer, error) {
 	key, err := loadKey(keyFile)
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := loadPEMFile(certificateFile, parseCertificatePEM)
+	certificate, err := LoadPEMFile(certificateFile, ParseCertificatePEM)
 	if err != nil {
 		return nil, err
 	}
-	if err = checkCertifiedKey(certificate, key); err != nil && certificate.GetKeyLabel() != "" {
+	if err = CheckCertifiedKey(certificate, key); err != nil && certificate.GetKeyLabel() != "" {
 		// A key rollover has replaced certificateFile and not yet keyFile.
-		key, err = deriveKey(keyFile, certificate.GetKeyLabel(), certificate.GetCAKey())
+		key, err = DeriveKey(keyFile, certificate.GetKeyLabel(), certificate.GetCAKey())
 	}
 	if err != nil {
 		return nil, config.NewFileError(keyFile, err)
@@ -180,23 +201,36 @@ func loadIssuer(keyFile, certificateFile string, asn uint32) (*rpki.Issuer, erro
 	if err := checkCertificateOwner(certificate, asn); err != nil {
 		return nil, config.NewFileError(certificateFile, err)
 	}
-	return newIssuer(key, certificate), nil
+	return NewIssuer(key, certificate), nil
 }
 
-// formatCertificateName returns the name under which the trust anchor publishes a CA certificate.
+// FormatCertificateName returns the name under which the trust anchor publishes a CA certificate.
 // It is the same for every renewal of one key (RFC 6487 section 4.8.7).
-func formatCertificateName(certificate *rpki.Certificate) string {
+func FormatCertificateName(certificate *rpki.Certificate) string {
 	if certificate.GetKeyLabel() != "" {
-		return fmt.Sprintf("as%d-%s", getMemberASN(certificate), rpki.FormatFileName(certificate.SKI, rpki.CertificateExtension))
+		return fmt.Sprintf("as%d-%s", GetMemberASN(certificate), rpki.FormatFileName(certificate.SKI, rpki.CertificateExtension))
 	}
-	return fmt.Sprintf("as%d%s", getMemberASN(certificate), rpki.CertificateExtension)
+	return fmt.Sprintf("as%d%s", GetMemberASN(certificate), rpki.CertificateExtension)
 }
 
-func newIssuer(key *rsa.PrivateKey, certificate *rpki.Certificate) *rpki.Issuer {
-	host := extractRepositoryHost(certificate)
-	uri := publication.FormatPointURI(host, 0) + formatCertificateName(certificate)
-	if getMemberASN(certificate) == 0 && certificate.GetKeyLabel() == "" {
+// NewIssuer derives the URI at which certificate is published.
+func NewIssuer(key *rsa.PrivateKey, certificate *rpki.Certificate) *rpki.Issuer {
+	host := ExtractRepositoryHost(certificate)
+	uri := publication.FormatPointURI(host, 0) + FormatCertificateName(certificate)
+	if GetMemberASN(certificate) == 0 && certificate.GetKeyLabel() == "" {
 		uri = publication.FormatTrustAnchorURI(host)
 	}
 	return &rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: uri}
+}
+
+// GetMemberASN returns the ASN that names a member certificate's publication point, or 0.
+func GetMemberASN(certificate *rpki.Certificate) uint32 {
+	_, asn, _ := publication.ParsePointURI(certificate.RepositoryURI)
+	return asn
+}
+
+// ExtractRepositoryHost returns the host of a CA certificate's rsync URIs, or "" if they follow another layout.
+func ExtractRepositoryHost(certificate *rpki.Certificate) string {
+	host, _, _ := publication.ParsePointURI(certificate.RepositoryURI)
+	return host
 }

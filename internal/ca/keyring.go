@@ -26,10 +26,10 @@ const (
 	alarmCAKeyNotSaved    = "ca_key_not_saved"
 )
 
-// deriveKey returns the CA key with the given key label, from a secret of the TLS authority beside
+// DeriveKey returns the CA key with the given key label, from a secret of the TLS authority beside
 // keyFile. A standby CA and a restored backup therefore have every later key, and none is ever
 // transferred. With expected nil it uses the current secret.
-func deriveKey(keyFile, label string, expected *rsa.PublicKey) (*rsa.PrivateKey, error) {
+func DeriveKey(keyFile, label string, expected *rsa.PublicKey) (*rsa.PrivateKey, error) {
 	directory := filepath.Dir(keyFile)
 	authority, err := identity.LoadAuthority(directory)
 	if err != nil {
@@ -143,7 +143,7 @@ func (r *keyRing) updateState(update func(*api.CAKeys)) error {
 			issuers = append(issuers, issuer)
 		}
 	}
-	setErrorAlarm(r.alarms, alarmCAKeyUnavailable, daemon.SeverityCritical, joined)
+	SetErrorAlarm(r.alarms, alarmCAKeyUnavailable, daemon.SeverityCritical, joined)
 	if len(issuers) == 0 {
 		return joined
 	}
@@ -185,13 +185,13 @@ func (r *keyRing) getIssuer(certificate *rpki.Certificate) (*rpki.Issuer, error)
 		if certificate.GetKeyLabel() == "" {
 			return nil, fmt.Errorf("the repository expects CA key %X, which this CA has replaced", certificate.SKI)
 		}
-		key, err := deriveKey(r.settings.KeyFile.String(), certificate.GetKeyLabel(), certificate.GetCAKey())
+		key, err := DeriveKey(r.settings.KeyFile.String(), certificate.GetKeyLabel(), certificate.GetCAKey())
 		if err != nil {
 			return nil, err
 		}
 		r.keys[certificate.SKI] = key
 	}
-	return newIssuer(r.keys[certificate.SKI], certificate), nil
+	return NewIssuer(r.keys[certificate.SKI], certificate), nil
 }
 
 // addKey avoids a derivation, during which publications would wait.
@@ -202,11 +202,11 @@ func (r *keyRing) addKey(ski model.SKI, key *rsa.PrivateKey) {
 }
 
 // saveIssuer replaces certificate_file and key_file once the stored key has no manifest to sign,
-// which destroys that key. After a crash between the two, loadIssuer derives the certificate's key.
+// which destroys that key. After a crash between the two, LoadIssuer derives the certificate's key.
 func (r *keyRing) saveIssuer() (err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	defer func() { setErrorAlarm(r.alarms, alarmCAKeyNotSaved, daemon.SeverityWarning, err) }()
+	defer func() { SetErrorAlarm(r.alarms, alarmCAKeyNotSaved, daemon.SeverityWarning, err) }()
 	certificates := r.selectCertificates()
 	if len(certificates) > 1 || certificates[0].GetKeyLabel() == "" {
 		return nil
@@ -216,7 +216,7 @@ func (r *keyRing) saveIssuer() (err error) {
 		return err
 	}
 	if issuer != r.stored {
-		if err := writeCertificate(r.settings.CertificateFile.String(), issuer.Certificate); err != nil {
+		if err := WriteCertificate(r.settings.CertificateFile.String(), issuer.Certificate); err != nil {
 			return err
 		}
 		r.stored = issuer
@@ -225,7 +225,7 @@ func (r *keyRing) saveIssuer() (err error) {
 		return err
 	}
 	// The operator may have installed the files of a new enrolment for the next start.
-	if certificate, err := loadPEMFile(r.settings.CertificateFile.String(), parseCertificatePEM); err != nil || certificate.SKI != issuer.Certificate.SKI {
+	if certificate, err := LoadPEMFile(r.settings.CertificateFile.String(), ParseCertificatePEM); err != nil || certificate.SKI != issuer.Certificate.SKI {
 		return err
 	}
 	text, err := encodeKeyPEM(issuer.Key)

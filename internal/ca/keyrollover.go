@@ -15,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/rpki"
 )
 
 const (
@@ -22,20 +23,20 @@ const (
 	maxStagingPeriod       = 30 * day
 )
 
-// successorPublisher is the trust anchor's part in the replacement of its own key.
-type successorPublisher interface {
-	// isEndorsed reports whether the repository has acknowledged the old key's certificate for key ski.
-	isEndorsed(ski model.SKI) bool
-	// announceSuccessor makes the repository serve the new key's certificate, and writes its locator.
-	announceSuccessor(context.Context, api.Succession) error
+// SuccessorPublisher is the trust anchor's part in the replacement of its own key.
+type SuccessorPublisher interface {
+	// IsEndorsed reports whether the repository has acknowledged the old key's certificate for key ski.
+	IsEndorsed(ski model.SKI) bool
+	// AnnounceSuccessor makes the repository serve the new key's certificate, and writes its locator.
+	AnnounceSuccessor(context.Context, api.Succession) error
 }
 
 // keyRollover replaces the CA's own key (RFC 6489). Each phase is stored in the repository before
 // it takes effect, and ends on what the repository has acknowledged.
 type keyRollover struct {
-	*node
+	*Node
 	// anchor is nil at a member.
-	anchor  successorPublisher
+	anchor  SuccessorPublisher
 	changed chan struct{}
 	// writeMutex serializes the writes of the record.
 	writeMutex sync.Mutex
@@ -47,10 +48,10 @@ type keyRollover struct {
 	certificatesHash string
 }
 
-func (n *node) openKeyRollover() {
-	n.keyRollover = &keyRollover{node: n, changed: make(chan struct{}, 1)}
+func (n *Node) openKeyRollover() {
+	n.keyRollover = &keyRollover{Node: n, changed: make(chan struct{}, 1)}
 	_ = n.keys.updateState(func(*api.CAKeys) { // It raises an alarm.
-		n.keys.alarms, n.keys.repository, n.keys.publisher = n.daemon.Alarms, n.repository, n.publisher
+		n.keys.alarms, n.keys.repository, n.keys.publisher = n.Daemon.Alarms, n.Repository, n.Publisher
 	})
 }
 
@@ -65,7 +66,7 @@ func (k *keyRollover) observeLease(response api.LeaseResponse, err error) {
 // runSteps follows the CA's keys and the federation's TLS revocations until ctx ends. It advances
 // a rollover only while this process holds the lease.
 func (k *keyRollover) runSteps(ctx context.Context) error {
-	cycle := model.Cycle(k.settings.Cycle.Duration())
+	cycle := model.Cycle(k.Settings.Cycle.Duration())
 	backOff := retry.NewBackOff(min(cycle.PollInterval(), 2*time.Second))
 	for ctx.Err() == nil {
 		version := k.keys.getState().Rollover.Version
@@ -73,7 +74,7 @@ func (k *keyRollover) runSteps(ctx context.Context) error {
 		k.lastError.Store(&err)
 		state, status := k.keys.getState(), k.getStatus()
 		isWaitPlanned := status.Phase == api.CAPhaseStage || status.Phase == api.CAPhaseDistribute
-		k.daemon.Alarms.Set(state.succession != nil && !isWaitPlanned && time.Since(status.PhaseStartedAt) > cycle.GateAlarmDelay(),
+		k.Daemon.Alarms.Set(state.succession != nil && !isWaitPlanned && time.Since(status.PhaseStartedAt) > cycle.GateAlarmDelay(),
 			alarmCARolloverStalled, daemon.SeverityWarning, "the replacement of the CA key is waiting for "+status.WaitingFor)
 		delay := backOff.NextBackOff()
 		if isIdle := err == nil && state.succession == nil; isIdle || state.Rollover.Version != version {
@@ -103,11 +104,11 @@ func (k *keyRollover) runStep(ctx context.Context) error {
 	k.writeMutex.Lock()
 	defer k.writeMutex.Unlock()
 	state := k.keys.getState()
-	if state.succession == nil || k.lease.GetStatus().State != api.LeaseActive {
+	if state.succession == nil || k.Lease.GetStatus().State != api.LeaseActive {
 		return nil
 	}
 	if k.writtenEpoch != state.Position.Epoch { // A new epoch may have lost the record.
-		if err := k.repository.WriteCARollover(ctx, state.Rollover); err != nil {
+		if err := k.Repository.WriteCARollover(ctx, state.Rollover); err != nil {
 			return err
 		}
 		k.writtenEpoch = state.Position.Epoch
@@ -121,22 +122,22 @@ func (k *keyRollover) runStep(ctx context.Context) error {
 }
 
 func (k *keyRollover) applyTrust(ctx context.Context) {
-	trust, err := k.repository.ReadTrust(ctx)
+	trust, err := k.Repository.ReadTrust(ctx)
 	if err != nil || trust.Hash == k.trustHash {
 		return // The lease loop reports an unreachable repository.
 	}
-	if err := k.daemon.Credentials.ApplyTrustUpdate(trust.TLSUpdate); err != nil {
-		k.daemon.Logger.Warn("TLS trust update failed", "error", err)
+	if err := k.Daemon.Credentials.ApplyTrustUpdate(trust.TLSUpdate); err != nil {
+		k.Daemon.Logger.Warn("TLS trust update failed", "error", err)
 	}
 	k.trustHash = trust.Hash
 }
 
 // selectNextPhase returns "" while the current phase continues.
 func (k *keyRollover) selectNextPhase(ctx context.Context, state keyState) (string, error) {
-	record, counts := state.Rollover, k.publisher.GetStatus().ObjectCounts
+	record, counts := state.Rollover, k.Publisher.GetStatus().ObjectCounts
 	_, hasNewManifest := counts[record.NewSKI]
 	oldCount, hasOldManifest := counts[record.OldSKI]
-	isCertified := state.findCertified(record.NewSKI) != nil || k.anchor != nil && k.anchor.isEndorsed(record.NewSKI)
+	isCertified := state.findCertified(record.NewSKI) != nil || k.anchor != nil && k.anchor.IsEndorsed(record.NewSKI)
 	switch phase := record.Phase; {
 	case !hasNewManifest:
 	case phase == api.CAPhasePrepare:
@@ -148,8 +149,8 @@ func (k *keyRollover) selectNextPhase(ctx context.Context, state keyState) (stri
 		return api.CAPhaseSwitch, nil
 	case phase == api.CAPhaseSwitch && k.anchor == nil && (hasOldManifest || state.ManifestCount == 1) && oldCount == 0:
 		return api.CAPhaseRevoke, nil
-	case phase == api.CAPhaseSwitch && k.anchor != nil && oldCount == 1 && k.anchor.isEndorsed(record.NewSKI):
-		return api.CAPhaseDistribute, k.anchor.announceSuccessor(ctx, record.Succession)
+	case phase == api.CAPhaseSwitch && k.anchor != nil && oldCount == 1 && k.anchor.IsEndorsed(record.NewSKI):
+		return api.CAPhaseDistribute, k.anchor.AnnounceSuccessor(ctx, record.Succession)
 	case phase == api.CAPhaseRevoke && state.findCertified(record.OldSKI) == nil && state.ManifestCount == 1:
 		return api.CAPhaseDone, k.keys.saveIssuer()
 	}
@@ -163,17 +164,17 @@ func computeSwitchTime(rollover api.CARollover) time.Time {
 // writeRecord stores the successor of record's version. It requires k.writeMutex.
 func (k *keyRollover) writeRecord(ctx context.Context, record api.CARolloverRecord) error {
 	record.Version++
-	if err := k.repository.WriteCARollover(ctx, record); err != nil {
+	if err := k.Repository.WriteCARollover(ctx, record); err != nil {
 		return err
 	}
-	k.daemon.Logger.Info("CA key rollover", "phase", record.Phase, "old_ski", record.OldSKI, "new_ski", record.NewSKI, "actor", record.Actor)
+	k.Daemon.Logger.Info("CA key rollover", "phase", record.Phase, "old_ski", record.OldSKI, "new_ski", record.NewSKI, "actor", record.Actor)
 	return k.keys.updateState(func(known *api.CAKeys) { known.Rollover = record })
 }
 
 func (k *keyRollover) getStatus() api.CARollover {
 	state := k.keys.getState()
 	status := state.Rollover.CARollover
-	if status.ASN = k.settings.ASN; !status.IsInProgress() {
+	if status.ASN = k.Settings.ASN; !status.IsInProgress() {
 		return status
 	} else if state.succession == nil {
 		return api.CARollover{ASN: status.ASN} // The record belongs to an earlier enrolment.
@@ -191,3 +192,18 @@ func (k *keyRollover) getStatus() api.CARollover {
 	}
 	return status
 }
+
+// SetSuccessorPublisher enables the phases of a trust anchor's key rollover.
+func (n *Node) SetSuccessorPublisher(anchor SuccessorPublisher) { n.keyRollover.anchor = anchor }
+
+// GetEndorsement returns the certificate by which validators with the old locator reach the next key, or nil.
+func (n *Node) GetEndorsement() (*rpki.Certificate, model.SKI) {
+	state := n.keys.getState()
+	if phase := state.Rollover.Phase; state.succession == nil || phase == api.CAPhasePrepare || phase == api.CAPhaseRevoke {
+		return nil, model.SKI{}
+	}
+	return state.succession.Endorsement, state.Rollover.NewSKI
+}
+
+// GetEpoch returns the repository's epoch, or 0 before its first answer.
+func (n *Node) GetEpoch() uint64 { return n.keys.getState().Position.Epoch }

@@ -14,20 +14,20 @@ import (
 )
 
 func (k *keyRollover) registerHandlers() {
-	httpapi.HandleQuery(k.daemon.Mux, "GET "+api.PathCARollover, httpapi.AllowRead, func(*http.Request) (api.CARollover, error) {
+	httpapi.HandleQuery(k.Daemon.Mux, "GET "+api.PathCARollover, httpapi.AllowRead, func(*http.Request) (api.CARollover, error) {
 		if k.keys.getState().TrustHash == "" {
 			return api.CARollover{}, httpapi.Errorf(http.StatusServiceUnavailable, "this CA has not reached the repository since its start")
 		}
 		return k.getStatus(), nil
 	})
-	httpapi.HandleJSON(k.daemon.Mux, "POST "+api.PathCARollover, httpapi.AllowSameNetwork(identity.RoleOperator), k.handleRequest)
+	httpapi.HandleJSON(k.Daemon.Mux, "POST "+api.PathCARollover, httpapi.AllowSameNetwork(identity.RoleOperator), k.handleRequest)
 }
 
 func (k *keyRollover) handleRequest(request *http.Request, input api.CARolloverRequest) (api.CARollover, error) {
 	if seconds := input.StagingSeconds; seconds != nil && (*seconds < 0 || *seconds > maxStagingPeriod.Seconds()) {
 		return api.CARollover{}, httpapi.Errorf(http.StatusBadRequest, "the staging period of %g s is not between 0 and %s", *seconds, maxStagingPeriod)
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), acknowledgementTimeout)
+	ctx, cancel := context.WithTimeout(request.Context(), AcknowledgementTimeout)
 	defer cancel()
 	defer notify.Send(k.changed)
 	if err := k.keys.refreshIssuers(ctx); err != nil {
@@ -69,19 +69,19 @@ func (k *keyRollover) applyRequest(state keyState, input api.CARolloverRequest, 
 
 // createRecord derives the next key and returns the first record of its rollover.
 func (k *keyRollover) createRecord(actor identity.Identity) (record api.CARolloverRecord, err error) {
-	issuer, now := *k.publisher.GetIssuer(), time.Now().UTC()
+	issuer, now := *k.Publisher.GetIssuer(), time.Now().UTC()
 	template := issuer.Certificate.GetCATemplate()
 	if k.anchor != nil {
-		template.Validity = publisher.ComputeValidity(now, trustAnchorLifetime)
+		template.Validity = publisher.ComputeValidity(now, TrustAnchorLifetime)
 	} else {
 		// The trust anchor copies the resources, which can be megabytes, from its own certificate.
-		template.Resources = rpki.NewResources([]uint32{k.settings.ASN}, nil)
+		template.Resources = rpki.NewResources([]uint32{k.Settings.ASN}, nil)
 		if issuer.Certificate, err = rpki.IssueTrustAnchor(issuer.Key, template); err != nil {
 			return record, err
 		}
 	}
 	template.KeyLabel = rpki.NewKeyLabel(issuer.Certificate)
-	key, err := deriveKey(k.settings.KeyFile.String(), template.KeyLabel, nil)
+	key, err := DeriveKey(k.Settings.KeyFile.String(), template.KeyLabel, nil)
 	if err != nil {
 		return record, err
 	}
@@ -90,7 +90,7 @@ func (k *keyRollover) createRecord(actor identity.Identity) (record api.CARollov
 		return record, err
 	}
 	record.Succession, record.CARollover = api.Succession(succession), api.CARollover{
-		ASN: k.settings.ASN, Phase: api.CAPhasePrepare, OldSKI: issuer.Certificate.SKI, Actor: actor.String(), StartedAt: now, PhaseStartedAt: now,
+		ASN: k.Settings.ASN, Phase: api.CAPhasePrepare, OldSKI: issuer.Certificate.SKI, Actor: actor.String(), StartedAt: now, PhaseStartedAt: now,
 	}
 	record.NewSKI, err = rpki.ComputeSKI(key.Public())
 	k.keys.addKey(record.NewSKI, key)

@@ -25,40 +25,40 @@ const (
 )
 
 // describeHolder names this process by its API address, which no other process on the host can have.
-func (n *node) describeHolder() string {
+func (n *Node) describeHolder() string {
 	host, _ := os.Hostname() // An empty name only makes the description less specific.
-	if n.settings.APIListen == "" {
-		return fmt.Sprintf("%s (process %d on host %s)", n.daemon.Name, os.Getpid(), host)
+	if n.Settings.APIListen == "" {
+		return fmt.Sprintf("%s (process %d on host %s)", n.Daemon.Name, os.Getpid(), host)
 	}
-	return fmt.Sprintf("%s (%s on host %s)", n.daemon.Name, n.settings.APIListen, host)
+	return fmt.Sprintf("%s (%s on host %s)", n.Daemon.Name, n.Settings.APIListen, host)
 }
 
 // openLease creates the process's Keeper unless it has one, and serves the lease's status.
-func (n *node) openLease() error {
-	n.leaseFile = newStateFile[lease.State](n.settings, leaseFileName, n.daemon.Alarms, alarmLeaseNotSaved)
-	if n.lease == nil {
-		state, err := n.leaseFile.loadState()
+func (n *Node) openLease() error {
+	n.leaseFile = NewStateFile[lease.State](n.Settings, leaseFileName, n.Daemon.Alarms, alarmLeaseNotSaved)
+	if n.Lease == nil {
+		state, err := n.leaseFile.LoadState()
 		if err != nil {
 			return err
 		}
-		n.lease = lease.NewKeeper(n.describeHolder(), state)
+		n.Lease = lease.NewKeeper(n.describeHolder(), state)
 	}
-	n.repository.SetLease(n.lease.GetLease().LeaseID)
-	httpapi.HandleQuery(n.daemon.Mux, "GET "+api.PathLease, httpapi.AllowRead, func(*http.Request) (api.LeaseStatus, error) {
-		return n.lease.GetStatus(), nil
+	n.Repository.SetLease(n.Lease.GetLease().LeaseID)
+	httpapi.HandleQuery(n.Daemon.Mux, "GET "+api.PathLease, httpapi.AllowRead, func(*http.Request) (api.LeaseStatus, error) {
+		return n.Lease.GetStatus(), nil
 	})
-	httpapi.HandleQuery(n.daemon.Mux, "POST "+api.PathLease, httpapi.AllowSameNetwork(identity.RoleOperator), n.handleTakeover)
-	n.daemon.AddGauge("pathseal_ca_lease_held", "1 if this process holds its network's lease.",
-		func() float64 { return convertBool(n.lease.GetStatus().State == api.LeaseActive) })
+	httpapi.HandleQuery(n.Daemon.Mux, "POST "+api.PathLease, httpapi.AllowSameNetwork(identity.RoleOperator), n.handleTakeover)
+	n.Daemon.AddGauge("pathseal_ca_lease_held", "1 if this process holds its network's lease.",
+		func() float64 { return ConvertBool(n.Lease.GetStatus().State == api.LeaseActive) })
 	return nil
 }
 
-func (n *node) handleTakeover(request *http.Request) (api.LeaseStatus, error) {
-	n.daemon.Logger.Info("lease takeover requested", "actor", httpapi.GetCaller(request).String())
-	ctx, cancel := context.WithTimeout(request.Context(), acknowledgementTimeout)
+func (n *Node) handleTakeover(request *http.Request) (api.LeaseStatus, error) {
+	n.Daemon.Logger.Info("lease takeover requested", "actor", httpapi.GetCaller(request).String())
+	ctx, cancel := context.WithTimeout(request.Context(), AcknowledgementTimeout)
 	defer cancel()
-	n.lease.TakeOver(ctx)
-	status := n.lease.GetStatus()
+	n.Lease.TakeOver(ctx)
+	status := n.Lease.GetStatus()
 	if status.State != api.LeaseActive || status.Error != "" {
 		return status, httpapi.Errorf(http.StatusServiceUnavailable, "the repository has not confirmed the lease: %s", status.Error)
 	}
@@ -66,58 +66,58 @@ func (n *node) handleTakeover(request *http.Request) (api.LeaseStatus, error) {
 }
 
 // runLease returns lease.ErrRoleChanged when this process gains or loses the lease.
-func (n *node) runLease(ctx context.Context) error {
-	return n.lease.Run(ctx, lease.Options{
-		Repository: n.repository, Duration: lease.ComputeDuration(n.settings.Cycle.Duration()),
-		GetKey:    func() crypto.Signer { return n.getIssuer().Key },
-		SaveState: n.leaseFile.saveState, ObserveResult: n.observeLease,
+func (n *Node) runLease(ctx context.Context) error {
+	return n.Lease.Run(ctx, lease.Options{
+		Repository: n.Repository, Duration: lease.ComputeDuration(n.Settings.Cycle.Duration()),
+		GetKey:    func() crypto.Signer { return n.GetIssuer().Key },
+		SaveState: n.leaseFile.SaveState, ObserveResult: n.observeLease,
 	})
 }
 
-func (n *node) observeLease(response api.LeaseResponse, err error) {
+func (n *Node) observeLease(response api.LeaseResponse, err error) {
 	n.keyRollover.observeLease(response, err)
 	if isForbidden := httpapi.GetStatus(err) == http.StatusForbidden; isForbidden || err == nil {
 		n.isUncertified.Store(isForbidden)
-		n.daemon.Alarms.Set(isForbidden, alarmNotCertified, daemon.SeverityCritical, fmt.Sprintf("the repository refuses this CA: %v", err))
+		n.Daemon.Alarms.Set(isForbidden, alarmNotCertified, daemon.SeverityCritical, fmt.Sprintf("the repository refuses this CA: %v", err))
 	}
-	switch n.lease.GetStatus().State {
+	switch n.Lease.GetStatus().State {
 	case api.LeaseAcquiring:
-		setErrorAlarm(n.daemon.Alarms, publisher.AlarmPublicationFailed, daemon.SeverityWarning, err)
+		SetErrorAlarm(n.Daemon.Alarms, publisher.AlarmPublicationFailed, daemon.SeverityWarning, err)
 	case api.LeaseStandby:
-		setErrorAlarm(n.daemon.Alarms, alarmRepositoryUnreachable, daemon.SeverityWarning, err)
-		n.daemon.SetReady(err == nil)
+		SetErrorAlarm(n.Daemon.Alarms, AlarmRepositoryUnreachable, daemon.SeverityWarning, err)
+		n.Daemon.SetReady(err == nil)
 	case api.LeaseActive:
 		if err == nil {
-			n.publisher.ObserveLease(response)
+			n.Publisher.ObserveLease(response)
 		}
 	}
 }
 
 // runStandby waits for the lease. Meanwhile the process refuses every request that needs it.
-func (n *node) runStandby(ctx context.Context) error {
+func (n *Node) runStandby(ctx context.Context) error {
 	describeStandby := func() string {
-		if holder := n.lease.GetStatus().Holder; holder != "" {
+		if holder := n.Lease.GetStatus().Holder; holder != "" {
 			return "this CA is a standby and can change nothing: " + holder + " holds the lease"
 		}
 		return "this CA is a standby and can change nothing: it has not reached the repository"
 	}
-	n.daemon.Logger.Info("standing by", "reason", describeStandby())
-	n.daemon.Alarms.Set(n.wasActive.Load(), alarmSuperseded, daemon.SeverityWarning, "superseded while running; "+describeStandby())
-	n.daemon.Mux.HandleFunc("/v1/", httpapi.AllowRead, func(writer http.ResponseWriter, _ *http.Request) {
+	n.Daemon.Logger.Info("standing by", "reason", describeStandby())
+	n.Daemon.Alarms.Set(n.wasActive.Load(), alarmSuperseded, daemon.SeverityWarning, "superseded while running; "+describeStandby())
+	n.Daemon.Mux.HandleFunc("/v1/", httpapi.AllowRead, func(writer http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteError(writer, httpapi.Errorf(http.StatusConflict, "%s", describeStandby()))
 	})
-	n.setReloadHook(func(reloaded *memberSettings) error {
-		n.setRoster(reloaded.Routers)
+	n.SetReloadHook(func(reloaded *LoadedConfig) error {
+		n.SetRouterList(reloaded.Routers)
 		return nil
 	})
 	n.wasStandby = true
-	return n.daemon.Run(ctx, n.compareWithActive, n.runLease, n.keyRollover.runSteps)
+	return n.Daemon.Run(ctx, n.compareWithActive, n.runLease, n.keyRollover.runSteps)
 }
 
 // compareWithActive checks once per cycle that the standby has the configuration of the active CA.
-func (n *node) compareWithActive(ctx context.Context) error {
-	for clock.Sleep(ctx, n.settings.Cycle.Duration()) {
-		_ = n.publisher.CompareInputs(ctx) // runLease raises the alarm for an unreachable repository.
+func (n *Node) compareWithActive(ctx context.Context) error {
+	for clock.Sleep(ctx, n.Settings.Cycle.Duration()) {
+		_ = n.Publisher.CompareInputs(ctx) // runLease raises the alarm for an unreachable repository.
 	}
 	return nil
 }

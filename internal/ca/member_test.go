@@ -1,4 +1,4 @@
-package ca
+package ca_test
 
 import (
 	"net/http"
@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -71,7 +72,7 @@ func TestCertificateCRLAndManifestChangeTogether(t *testing.T) {
 		}
 	})
 	// A corrupt member file must not disturb the trust anchor's other members.
-	require.NoError(t, os.WriteFile(f.anchor.formatMemberPath(64501), []byte("corrupt"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(f.anchorSettings.MembersDirectory.String(), "as64501.pem"), []byte("corrupt"), 0o600))
 	for range 5 {
 		for _, router := range f.memberSettings.Routers {
 			require.NoError(t, f.postRequest(api.PathRollovers, api.RolloverRequest{Router: router.Name}, nil))
@@ -91,9 +92,9 @@ func TestNothingExpiresWhileARolloverWaits(t *testing.T) {
 	t.Run("in every phase", func(t *testing.T) { holdPhasesOverManifestLifetimes(t, 30*time.Second, gatedPhases) })
 	t.Run("until the alarms", func(t *testing.T) {
 		f := holdPhasesOverManifestLifetimes(t, testCycle, []string{api.PhaseSwitch, api.PhaseDrain})
-		f.waitForAlarm(alarmGateHeld)
+		f.waitForAlarm("gate_held")
 		f.replica.stopDaemon()
-		raisedAt := f.waitForAlarm(alarmManifestExpiring).Since
+		raisedAt := f.waitForAlarm("manifest_expiring").Since
 		if expiresAt := f.readMemberPoint().Manifest.Validity.NotAfter; !raisedAt.Before(expiresAt) {
 			t.Errorf("the alarm was raised at %s, after the expiry at %s", raisedAt, expiresAt)
 		}
@@ -103,7 +104,7 @@ func TestNothingExpiresWhileARolloverWaits(t *testing.T) {
 
 func holdPhasesOverManifestLifetimes(t *testing.T, cycle time.Duration, phases []string) *fixture {
 	const lifetime = 7 * time.Second
-	f := startFixture(t, len(phases), func(settings *Config) {
+	f := startFixture(t, len(phases), func(settings *ca.Config) {
 		settings.Cycle, settings.ManifestLifetime = config.Duration(cycle), config.Duration(lifetime)
 	})
 	// Later phases are blocked first, so that each router reaches its own.
@@ -155,7 +156,7 @@ func TestRecoveryFromEachDiskInEachPhase(t *testing.T) {
 }
 
 func TestNewEpochIsRepublished(t *testing.T) {
-	f := startFixture(t, 1, func(settings *Config) { settings.ROAs = []ROAConfig{{Prefix: testPrefix}} })
+	f := startFixture(t, 1, func(settings *ca.Config) { settings.ROAs = []ca.ROAConfig{{Prefix: testPrefix}} })
 	started, before := f.holdInPhase(api.PhasePurge), f.readMemberPoint()
 	f.startEpoch(2)
 	f.waitUntil("the mirror has epoch 2", func() (reached bool) {
@@ -170,7 +171,7 @@ func TestNewEpochIsRepublished(t *testing.T) {
 }
 
 func TestCompressedMonthLeavesNoKeyOverdue(t *testing.T) {
-	f := startFixture(t, 8, func(settings *Config) { settings.KeyLifetime = config.Duration(30 * time.Second) })
+	f := startFixture(t, 8, func(settings *ca.Config) { settings.KeyLifetime = config.Duration(30 * time.Second) })
 	f.fabric.requireSigningKeysValid()
 	for _, first := range queryMember[[]api.RolloverStatus](f, api.PathRollovers) {
 		f.waitUntil("the first key is revoked", func() bool { return !f.fabric.hasKey(first.ActiveSKI) })
@@ -190,7 +191,7 @@ func TestFreezeHoldsTheScheduleAcrossRestarts(t *testing.T) {
 	f.member.stopDaemon()
 	f.memberSettings.KeyLifetime = config.Duration(time.Second)
 	f.member.startDaemon()
-	f.waitForAlarm(alarmKeyOverdue)
+	f.waitForAlarm("key_overdue")
 	if count := len(f.fabric.getStatus("r1").History); count != 1 {
 		t.Fatalf("the router received %d keys under a freeze, expected 1", count)
 	}
@@ -218,7 +219,7 @@ func TestLostOrRevokedKeyIsReplaced(t *testing.T) {
 
 func TestEmergencyProceedsWhenStateCannotBeSaved(t *testing.T) {
 	f := startFixture(t, 1, nil)
-	statePath, compromisedSKI := filepath.Join(f.member.getDataDirectory(), routersFileName), f.fabric.getStatus("r1").SigningSKI
+	statePath, compromisedSKI := filepath.Join(f.member.getDataDirectory(), "routers.json"), f.fabric.getStatus("r1").SigningSKI
 	if mode := testutil.Must(os.Stat(statePath)).Mode().Perm(); mode != 0o600 {
 		t.Errorf("%s has mode %o, expected 600", statePath, mode)
 	}
@@ -228,18 +229,18 @@ func TestEmergencyProceedsWhenStateCannotBeSaved(t *testing.T) {
 	if httpapi.GetStatus(err) != http.StatusInsufficientStorage {
 		t.Errorf("error is %v, expected status 507", err)
 	}
-	f.waitForAlarm(alarmRouterStateNotSaved)
+	f.waitForAlarm("router_state_not_saved")
 	f.waitUntil("the key is revoked", func() bool { return !f.fabric.hasKey(compromisedSKI) })
 }
 
 func TestReloadIsAllOrNothing(t *testing.T) {
-	f := startFixture(t, 1, func(settings *Config) { settings.ROAs = []ROAConfig{{Prefix: testPrefix}} })
-	f.memberSettings.Routers = []RouterConfig{f.fabric.startRouter()}
-	f.memberSettings.ROAs = []ROAConfig{{Prefix: netip.MustParsePrefix("203.0.113.0/24")}}
+	f := startFixture(t, 1, func(settings *ca.Config) { settings.ROAs = []ca.ROAConfig{{Prefix: testPrefix}} })
+	f.memberSettings.Routers = []ca.RouterConfig{f.fabric.startRouter()}
+	f.memberSettings.ROAs = []ca.ROAConfig{{Prefix: netip.MustParsePrefix("203.0.113.0/24")}}
 	if err := f.reloadMember(); err == nil || len(queryMember[[]api.RolloverStatus](f, api.PathRollovers)) != 1 {
 		t.Fatalf("a reload with another network's prefix returned %v or changed the routers", err)
 	}
-	f.memberSettings.ROAs = []ROAConfig{{Prefix: testPrefix, MaxLength: 24}}
+	f.memberSettings.ROAs = []ca.ROAConfig{{Prefix: testPrefix, MaxLength: 24}}
 	require.NoError(t, f.reloadMember())
 	f.fabric.wipeRouter("r1")
 	f.waitUntilIdle()

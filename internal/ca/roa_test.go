@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const testASN = 64500
+
 func TestROAFileErrorsNameTheLine(t *testing.T) {
 	for _, line := range []string{"10.0.0.1/8", "10.0.0.0/8 7", "10.0.0.0/8 33", "10.0.0.0/8 0", "10.0.0.0/8 8 -1", "10.0.0.0/8 8 1 1", "text"} {
 		path := filepath.Join(t.TempDir(), "roas.txt")

@@ -9,7 +9,7 @@ import (
 
 // CheckRouterASNs checks that the certificate_file of settings holds the asn of each router.
 func CheckRouterASNs(settings *Config) error {
-	certificate, err := loadPEMFile(settings.CertificateFile.String(), parseCertificatePEM)
+	certificate, err := LoadPEMFile(settings.CertificateFile.String(), ParseCertificatePEM)
 	if err != nil {
 		return err
 	}

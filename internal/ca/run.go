@@ -12,24 +12,24 @@ import (
 	"pathseal.example/pathseal/internal/ca/lease"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
-	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
-	"pathseal.example/pathseal/internal/report"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 // process is what a CA keeps when it changes between active and standby.
 type process struct {
-	configPath string
-	// settings is the configuration at start. Use it only for settings that a reload cannot change.
-	settings *Config
+	role       Role
+	ConfigPath string
+	// Settings is the configuration at start. Use it only for settings that a reload cannot change.
+	Settings *Config
 	// files is the result of the last successful load.
 	files atomic.Pointer[loadedFiles]
-	lease *lease.Keeper
+	Lease *lease.Keeper
 	keys  *keyRing
 	// wasActive means that the process has held the lease.
 	wasActive atomic.Bool
@@ -37,27 +37,37 @@ type process struct {
 	wasStandby bool
 }
 
-// node is what the trust anchor and a member share, for one period as active or as standby CA.
-type node struct {
+// Node is what the trust anchor and a member share, for one period as active or as standby CA.
+type Node struct {
 	*process
-	daemon        *daemon.Daemon
-	repository    *publication.Client
-	publisher     *publisher.Publisher
-	gates         *gateWatcher
+	Daemon        *daemon.Daemon
+	Repository    *publication.Client
+	Publisher     *publisher.Publisher
 	keyRollover   *keyRollover
-	leaseFile     *stateFile[lease.State]
+	leaseFile     *StateFile[lease.State]
 	isUncertified atomic.Bool
 }
 
 // loadedFiles is the configuration file with the files that it names. It is immutable.
 type loadedFiles struct {
-	*memberSettings
+	*LoadedConfig
 	issuer   *rpki.Issuer
 	payloads []publisher.Payload
 }
 
+// Role is the part of a daemon that differs between the trust anchor and a member's CA.
+type Role struct {
+	// Run calls Node.RunTasks, and returns its result.
+	Run func(context.Context, *Node) error
+	// IsCertificateSerial is publisher.Options.IsCertificateSerial.
+	IsCertificateSerial func(serial string) bool
+}
+
+// Roles holds the role for each value of Config.TrustAnchor.
+type Roles struct{ TrustAnchor, Member Role }
+
 // Run runs the CA that configPath describes until ctx ends or the process is signalled.
-func Run(ctx context.Context, configPath string) error {
+func (r Roles) Run(ctx context.Context, configPath string) error {
 	files, err := loadFiles(configPath)
 	if err != nil {
 		return err
@@ -67,87 +77,85 @@ func Run(ctx context.Context, configPath string) error {
 	defer stop()
 	_, stopReloads := signal.NotifyContext(ctx, syscall.SIGHUP)
 	defer stopReloads()
-	p := &process{configPath: configPath, settings: files.Config, keys: newKeyRing(files.Config, files.issuer)}
+	p := &process{ConfigPath: configPath, Settings: files.Config, keys: newKeyRing(files.Config, files.issuer)}
+	p.role = r.Member
+	if files.TrustAnchor {
+		p.role = r.TrustAnchor
+	}
 	p.files.Store(files)
 	for {
 		// A new node starts from the disk and the repository, so nothing survives from an earlier lease.
-		if err := (&node{process: p}).runRole(ctx); !errors.Is(err, lease.ErrRoleChanged) {
+		if err := (&Node{process: p}).runRole(ctx); !errors.Is(err, lease.ErrRoleChanged) {
 			return err
 		}
 	}
 }
 
-func (n *node) runRole(ctx context.Context) (err error) {
-	if n.daemon, err = daemon.New(identity.RoleCA, n.settings.Common); err != nil {
+func (n *Node) runRole(ctx context.Context) (err error) {
+	if n.Daemon, err = daemon.New(identity.RoleCA, n.Settings.Common); err != nil {
 		return err
 	}
-	defer n.daemon.Close()
-	credentials, cycle := n.daemon.Credentials, n.settings.Cycle.Duration()
-	if holder := credentials.Identity(); holder.ASN != n.settings.ASN {
-		return config.InputErrorf("%s: the TLS certificate is for %s, which is another network", n.configPath, holder)
+	defer n.Daemon.Close()
+	credentials, cycle := n.Daemon.Credentials, n.Settings.Cycle.Duration()
+	if holder := credentials.Identity(); holder.ASN != n.Settings.ASN {
+		return config.InputErrorf("%s: the TLS certificate is for %s, which is another network", n.ConfigPath, holder)
 	}
-	n.repository = publication.NewClient(credentials, n.settings.Repository, cycle)
-	defer n.repository.Close()
+	n.Repository = publication.NewClient(credentials, n.Settings.Repository, cycle)
+	defer n.Repository.Close()
 	if err := errors.Join(n.openLease(), n.openPublisher()); err != nil {
 		return err
 	}
 	n.openKeyRollover()
-	if n.lease.GetStatus().State == api.LeaseStandby {
+	if n.Lease.GetStatus().State == api.LeaseStandby {
 		return n.runStandby(ctx)
 	}
-	client := httpapi.NewClient(credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo))
-	defer client.Close()
-	n.gates = newGateWatcher(n, report.NewClient(client.HTTP, n.settings.Repository, cycle))
-	n.daemon.AddReadyCondition(func() bool { return !n.isUncertified.Load() && n.publisher.GetStatus().IsInitialized })
+	n.Daemon.AddReadyCondition(func() bool { return !n.isUncertified.Load() && n.Publisher.GetStatus().IsInitialized })
 	n.registerMetrics()
 	n.keyRollover.registerHandlers()
-	if n.settings.TrustAnchor {
-		return n.runTrustAnchor(ctx)
-	}
-	return n.runMember(ctx, n.files.Load().memberSettings)
+	return n.role.Run(ctx, n)
 }
 
-func (n *node) openPublisher() error {
-	file := newStateFile[publisher.State](n.settings, publicationFileName, n.daemon.Alarms, alarmPublicationStateNotSaved)
-	state, err := file.loadState()
-	files, cycle := n.files.Load(), n.settings.Cycle.Duration()
-	n.publisher = publisher.New(publisher.Options{
-		Client: n.repository, Issuer: files.issuer, Cycle: cycle, ManifestLifetime: n.settings.ManifestLifetime.Duration(),
-		ReadBackInterval: max(rollover.ReadBackCycles*cycle, time.Minute), Alarms: n.daemon.Alarms, State: state, SaveState: file.saveState,
+func (n *Node) openPublisher() error {
+	file := NewStateFile[publisher.State](n.Settings, publicationFileName, n.Daemon.Alarms, alarmPublicationStateNotSaved)
+	state, err := file.LoadState()
+	files, cycle := n.files.Load(), n.Settings.Cycle.Duration()
+	n.Publisher = publisher.New(publisher.Options{
+		Client: n.Repository, Issuer: files.issuer, Cycle: cycle, ManifestLifetime: n.Settings.ManifestLifetime.Duration(),
+		ReadBackInterval: max(rollover.ReadBackCycles*cycle, time.Minute), Alarms: n.Daemon.Alarms, State: state, SaveState: file.SaveState,
 		PrepareIssuers:      n.keys.refreshIssuers,
 		KeepsPublishedROAs:  n.wasStandby,
-		IsCertificateSerial: func(serial string) bool { return n.settings.TrustAnchor || extractSerialTag(serial) != "" },
+		IsCertificateSerial: n.role.IsCertificateSerial,
 	})
-	n.setRoster(files.Routers)
+	n.SetRouterList(files.Routers)
 	n.setROAs(files)
 	return err
 }
 
-func (n *node) setROAs(files *loadedFiles) {
+func (n *Node) setROAs(files *loadedFiles) {
 	if !files.TrustAnchor {
-		n.publisher.SetROAs(files.payloads)
+		n.Publisher.SetROAs(files.payloads)
 	}
 }
 
-// getIssuer returns the CA's current key and certificate.
-func (n *node) getIssuer() *rpki.Issuer { return n.publisher.GetIssuer() }
+// GetIssuer returns the CA's current key and certificate.
+func (n *Node) GetIssuer() *rpki.Issuer { return n.Publisher.GetIssuer() }
 
-func (n *node) runTasks(ctx context.Context, runOwner func(context.Context) error, recoverOwner publisher.RecoverFunc, applyEvidence evidenceFunc) error {
+// RunTasks runs the daemon with the role's tasks until ctx ends or the lease changes its holder.
+func (n *Node) RunTasks(ctx context.Context, recoverOwner publisher.RecoverFunc, tasks ...func(context.Context) error) error {
 	recoverAndConfirm := func(ctx context.Context, readBack publisher.ReadBack) error {
 		n.wasActive.Store(true)
 		err := recoverOwner(ctx, readBack)
 		if err == nil {
-			n.lease.ConfirmRecovery()
+			n.Lease.ConfirmRecovery()
 		}
 		return err
 	}
-	return n.daemon.Run(ctx, runOwner, n.watchExpiry, n.runLease, n.keyRollover.runSteps,
-		func(ctx context.Context) error { return n.publisher.Run(ctx, n.lease.WaitForLease, recoverAndConfirm) },
-		func(ctx context.Context) error {
-			n.lease.WaitForLease(ctx) // A query replaces the probes of the lease's holder.
-			return n.gates.runQueries(ctx, applyEvidence)
-		})
+	runPublisher := func(ctx context.Context) error { return n.Publisher.Run(ctx, n.Lease.WaitForLease, recoverAndConfirm) }
+	return n.Daemon.Run(ctx, append(tasks, n.watchExpiry, n.runLease, n.keyRollover.runSteps, runPublisher)...)
 }
+
+// GetLoadedConfig returns the result of the last successful load.
+func (n *Node) GetLoadedConfig() *LoadedConfig { return n.files.Load().LoadedConfig }
 
 // CheckConfig checks a configuration file and the key, certificate and ROA files that it names.
 func CheckConfig(configPath string) error {
@@ -164,31 +172,31 @@ func loadFiles(configPath string) (*loadedFiles, error) {
 	if err != nil {
 		return nil, err
 	}
-	issuer, err := loadIssuer(settings.KeyFile.String(), settings.CertificateFile.String(), settings.ASN)
+	issuer, err := LoadIssuer(settings.KeyFile.String(), settings.CertificateFile.String(), settings.ASN)
 	if err != nil {
 		return nil, err
 	}
 	payloads, err := loadPayloads(settings)
-	return &loadedFiles{&memberSettings{Config: settings}, issuer, payloads}, err
+	return &loadedFiles{&LoadedConfig{Config: settings}, issuer, payloads}, err
 }
 
-// setReloadHook makes a reload call apply once every file has been read and checked.
-func (n *node) setReloadHook(apply func(*memberSettings) error) {
-	n.daemon.SetReloadHook(func() error {
-		files, err := loadFiles(n.configPath)
+// SetReloadHook makes a reload call apply once every file has been read and checked.
+func (n *Node) SetReloadHook(apply func(*LoadedConfig) error) {
+	n.Daemon.SetReloadHook(func() error {
+		files, err := loadFiles(n.ConfigPath)
 		if err != nil {
 			return err
 		}
-		isSameEnrolment := files.issuer.Certificate.GetEnrolmentSKI() == n.getIssuer().Certificate.GetEnrolmentSKI()
-		if !isSameEnrolment || !reflect.DeepEqual(files.selectFixedSettings(), n.settings.selectFixedSettings()) {
+		isSameEnrolment := files.issuer.Certificate.GetEnrolmentSKI() == n.GetIssuer().Certificate.GetEnrolmentSKI()
+		if !isSameEnrolment || !reflect.DeepEqual(files.selectFixedSettings(), n.Settings.selectFixedSettings()) {
 			return config.InputErrorf("%s: a reload can change only [[router]], [[roa]], roa_file, certificate_file, "+
-				"key_lifetime, freeze and silence_timeout; other changes need a restart", n.configPath)
+				"key_lifetime, freeze and silence_timeout; other changes need a restart", n.ConfigPath)
 		}
 		if err := files.checkResources(); err != nil {
 			return err
 		}
-		files.inheritRemovals(n.files.Load().memberSettings, time.Now())
-		if err := apply(files.memberSettings); err != nil {
+		files.inheritRemovals(n.files.Load().LoadedConfig, time.Now())
+		if err := apply(files.LoadedConfig); err != nil {
 			return err
 		}
 		n.files.Store(files)
@@ -205,3 +213,21 @@ func (c *Config) selectFixedSettings() Config {
 		EventLogFile: c.EventLogFile, ManifestLifetime: c.ManifestLifetime, MembersDirectory: c.MembersDirectory,
 	}
 }
+
+// SetRouterList publishes the routers whose reports the gates wait for.
+func (n *Node) SetRouterList(routers []RouterConfig) {
+	if n.Settings.TrustAnchor {
+		return
+	}
+	var roster []api.EnrolledRouter
+	for _, router := range routers {
+		roster = append(roster, api.EnrolledRouter{ASN: n.Settings.ASN, Name: router.Name, Reporting: router.IsReporting()})
+	}
+	n.Publisher.SetRoster(roster)
+}
+
+// GetEnrolmentSKI identifies the CA's enrolment. If it changes, the earlier certificates are void.
+func (n *Node) GetEnrolmentSKI() model.SKI { return n.GetIssuer().Certificate.GetEnrolmentSKI() }
+
+// AcknowledgementTimeout bounds a request's wait for the repository, and the wait of a long-poll.
+const AcknowledgementTimeout = 25 * time.Second

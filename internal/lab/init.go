@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/anchor"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/topology"
 	"pathseal.example/pathseal/internal/node/config"
@@ -73,7 +74,7 @@ func (p *plan) writeFiles(ctx context.Context, reporter *progress.Reporter) erro
 	if err != nil {
 		return err
 	}
-	anchor, err := p.createRepository()
+	trustAnchor, err := p.createRepository()
 	if err != nil {
 		return err
 	}
@@ -87,7 +88,7 @@ func (p *plan) writeFiles(ctx context.Context, reporter *progress.Reporter) erro
 				return context.Cause(ctx)
 			}
 			defer step.Add(1)
-			return p.writeNetwork(root, anchor, network, roas[network.ASN])
+			return p.writeNetwork(root, trustAnchor, network, roas[network.ASN])
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -98,7 +99,7 @@ func (p *plan) writeFiles(ctx context.Context, reporter *progress.Reporter) erro
 }
 
 // createRepository creates the trust anchor and the data directories of the replicas.
-func (p *plan) createRepository() (*ca.TrustAnchor, error) {
+func (p *plan) createRepository() (*anchor.TrustAnchor, error) {
 	var urls, names, dataDirectories []string
 	for _, replica := range p.replicas {
 		urls, names = append(urls, "https://"+replica.APIAddress), append(names, replica.Name)
@@ -109,18 +110,18 @@ func (p *plan) createRepository() (*ca.TrustAnchor, error) {
 			return nil, err
 		}
 	}
-	anchor, err := ca.CreateTrustAnchor(p.resolveNetworkFile(identity.FederationASN, ""), urls)
+	trustAnchor, err := anchor.CreateTrustAnchor(p.resolveNetworkFile(identity.FederationASN, ""), urls)
 	if err != nil {
 		return nil, err
 	}
-	return anchor, repo.Init(repo.InitOptions{ReplicaNames: names, TrustAnchor: anchor.GetCertificate().Raw}, dataDirectories...)
+	return trustAnchor, repo.Init(repo.InitOptions{ReplicaNames: names, TrustAnchor: trustAnchor.GetCertificate().Raw}, dataDirectories...)
 }
 
 func (p *plan) resolveNetworkFile(asn uint32, name string) string {
 	return p.inventory.ResolvePath(getNetworkFile(asn, name))
 }
 
-func (p *plan) writeNetwork(root *identity.Authority, anchor *ca.TrustAnchor, network topology.Network, roas []byte) error {
+func (p *plan) writeNetwork(root *identity.Authority, trustAnchor *anchor.TrustAnchor, network topology.Network, roas []byte) error {
 	asn := network.ASN
 	member, err := root.CreateMember(asn)
 	if err != nil {
@@ -141,7 +142,7 @@ func (p *plan) writeNetwork(root *identity.Authority, anchor *ca.TrustAnchor, ne
 	if err != nil {
 		return err
 	}
-	certificate, err := anchor.CertifyMember(request, asn, listPrefixes(network))
+	certificate, err := trustAnchor.CertifyMember(request, asn, listPrefixes(network))
 	if err != nil {
 		return err
 	}

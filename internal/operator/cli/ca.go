@@ -6,6 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/anchor"
+	"pathseal.example/pathseal/internal/ca/member"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/operator/enrolment"
@@ -13,7 +15,8 @@ import (
 )
 
 func newCACommand() *cobra.Command {
-	return newGroupCommand("ca", "Run and maintain a certificate authority", newRunCommand(ca.Run), newEnrolRouterCommand(),
+	roles := ca.Roles{TrustAnchor: anchor.Role, Member: member.Role}
+	return newGroupCommand("ca", "Run and maintain a certificate authority", newRunCommand(roles.Run), newEnrolRouterCommand(),
 		newCAFileCommand("decommission-router NAME", "Remove a signing router", 1, func(configPath string, arguments []string) (string, error) {
 			return "Removed. After 'pathseal config reload ca', the CA drains and revokes the router's keys.",
 				enrolment.DecommissionRouter(configPath, arguments[0])

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/member"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -22,7 +22,7 @@ func newRolloverEnrolCommand() *cobra.Command {
 			return err
 		}
 		// The check precedes the request, so a file that holds a private key is never sent.
-		if _, err := ca.ParseRouterRequest(string(request)); err != nil {
+		if _, err := member.ParseRouterRequest(string(request)); err != nil {
 			return config.NewFileError(arguments[1], err)
 		}
 		authority, err := daemons.FindRouterCA(command.Context(), arguments[0])

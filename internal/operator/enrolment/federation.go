@@ -14,6 +14,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/anchor"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -38,7 +39,7 @@ func CreateFederation(directory string, repositoryAddresses []string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := ca.CreateTrustAnchor(directory, urls); err != nil {
+	if _, err := anchor.CreateTrustAnchor(directory, urls); err != nil {
 		return err
 	}
 	return saveAuthority(directory, root)
@@ -60,14 +61,14 @@ func IsDubiousAddress(address string) bool {
 // Federation is the authority directory of a federation.
 type Federation struct {
 	directory string
-	anchor    *ca.TrustAnchor
+	anchor    *anchor.TrustAnchor
 }
 
 // OpenFederation opens a directory that CreateFederation made.
 func OpenFederation(directory string) (*Federation, error) {
-	anchor, err := ca.LoadTrustAnchor(filepath.Join(directory, ca.KeyFileName),
+	trustAnchor, err := anchor.LoadTrustAnchor(filepath.Join(directory, ca.KeyFileName),
 		filepath.Join(directory, ca.CertificateFileName), filepath.Join(directory, ca.MembersDirectoryName))
-	return &Federation{directory: directory, anchor: anchor}, err
+	return &Federation{directory: directory, anchor: trustAnchor}, err
 }
 
 // ListMembers returns the current and the revoked member certificates.

@@ -1,11 +1,11 @@
-package ca
+package member
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -13,6 +13,9 @@ import (
 
 // Codes of the alarms about routers. docs/ca.md explains each.
 const (
+	alarmKeyNotIssued          = "key_not_issued"
+	alarmRouterStateNotSaved   = "router_state_not_saved"
+	alarmEventLogFailed        = "event_log_failed"
 	alarmKeyOverdue            = "key_overdue"
 	alarmGateHeld              = "gate_held"
 	alarmGateOverridden        = "gate_overridden"
@@ -74,15 +77,15 @@ func (m *member) updateRouterAlarms(now, limit time.Time) time.Time {
 		}
 	}
 	for _, alarm := range routerAlarms {
-		m.daemon.Alarms.Set(len(subjects[alarm.code]) > 0, alarm.code, alarm.severity, formatAlarmText(alarm.text, subjects[alarm.code]))
+		m.Daemon.Alarms.Set(len(subjects[alarm.code]) > 0, alarm.code, alarm.severity, ca.FormatAlarmText(alarm.text, subjects[alarm.code]))
 	}
-	m.daemon.Alarms.Set(now.Sub(m.lastOverride.Time) < day, alarmGateOverridden, daemon.SeverityCritical,
+	m.Daemon.Alarms.Set(now.Sub(m.lastOverride.Time) < day, alarmGateOverridden, daemon.SeverityCritical,
 		fmt.Sprintf("a gate of router %s was opened in spite of holdouts, which the history names", m.lastOverride.Router))
 	return limit
 }
 
 // describeOperatorAction returns the step that an external router needs and no configured command performs, or "".
-func describeOperatorAction(settings RouterConfig, status api.RolloverStatus) string {
+func describeOperatorAction(settings ca.RouterConfig, status api.RolloverStatus) string {
 	var cause string
 	if status.Current != nil {
 		cause = status.Current.WaitCause
@@ -96,17 +99,4 @@ func describeOperatorAction(settings RouterConfig, status api.RolloverStatus) st
 		return status.Current.WaitReason
 	}
 	return ""
-}
-
-// setListAlarm raises a warning that names the first few subjects, or clears it if there are none.
-func (n *node) setListAlarm(code, text string, subjects []string) {
-	n.daemon.Alarms.Set(len(subjects) > 0, code, daemon.SeverityWarning, formatAlarmText(text, subjects))
-}
-
-func formatAlarmText(text string, subjects []string) string {
-	const maxNamedCount = 8
-	if count := len(subjects); count > maxNamedCount {
-		subjects = append(subjects[:maxNamedCount], fmt.Sprintf("and %d more", count-maxNamedCount))
-	}
-	return text + ": " + strings.Join(subjects, ", ")
 }

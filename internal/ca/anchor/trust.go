@@ -1,4 +1,4 @@
-package ca
+package anchor
 
 import (
 	"bytes"
@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -27,7 +28,7 @@ const (
 
 // trustWriter remembers what the repository has acknowledged of the anchor's trust material.
 type trustWriter struct {
-	// mutex also serializes the writes of successionsFileName and the locator.
+	// mutex also serializes the writes of SuccessionsFileName and the locator.
 	mutex        sync.Mutex
 	acknowledged trustVersion
 }
@@ -39,7 +40,7 @@ type trustVersion struct {
 }
 
 func (d membersDirectory) loadSuccessions() ([]api.Succession, error) {
-	successions, err := loadPEMFile(d.joinPath(successionsFileName), parseVersionedJSON[[]api.Succession])
+	successions, err := ca.LoadPEMFile(d.joinPath(ca.SuccessionsFileName), parseVersionedJSON[[]api.Succession])
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -51,11 +52,11 @@ func (d membersDirectory) loadSuccessions() ([]api.Succession, error) {
 // synchronizeTrust gives the repository the TLS root's CRL and the key successions of the authority
 // directory, and the directory the successions that it lacks. It sends nothing if neither has changed.
 func (a *anchorDaemon) synchronizeTrust(ctx context.Context, timeout time.Duration) (err error) {
-	version := trustVersion{epoch: a.keys.getState().Position.Epoch}
+	version := trustVersion{epoch: a.GetEpoch()}
 	if version.epoch == 0 {
 		return errors.New("the repository has not answered yet")
 	}
-	defer func() { setErrorAlarm(a.daemon.Alarms, alarmTrustNotPublished, daemon.SeverityWarning, err) }()
+	defer func() { ca.SetErrorAlarm(a.Daemon.Alarms, alarmTrustNotPublished, daemon.SeverityWarning, err) }()
 	var local api.Trust
 	local.TLSUpdate, err = config.ReadText(identity.NewFiles(a.getAuthorityDirectory()).CAFile.String(), identity.MaxTrustUpdateBytes)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -76,16 +77,16 @@ func (a *anchorDaemon) synchronizeTrust(ctx context.Context, timeout time.Durati
 	return a.exchangeTrust(ctx, local, version)
 }
 
-func (a *anchorDaemon) announceSuccessor(ctx context.Context, succession api.Succession) error {
+func (a *anchorDaemon) AnnounceSuccessor(ctx context.Context, succession api.Succession) error {
 	return a.exchangeTrust(ctx, api.Trust{Successions: []api.Succession{succession}}, trustVersion{})
 }
 
 // exchangeTrust adds local, which version describes, to the repository, and stores the resulting successions.
 func (a *anchorDaemon) exchangeTrust(ctx context.Context, local api.Trust, version trustVersion) error {
-	if err := a.repository.AddTrust(ctx, local); err != nil {
+	if err := a.Repository.AddTrust(ctx, local); err != nil {
 		return err
 	}
-	merged, err := a.repository.ReadTrust(ctx)
+	merged, err := a.Repository.ReadTrust(ctx)
 	if err != nil {
 		return err
 	}
@@ -97,7 +98,7 @@ func (a *anchorDaemon) exchangeTrust(ctx context.Context, local api.Trust, versi
 		if err := a.writeLocator(merged.Successions[count-1]); err != nil {
 			return err
 		}
-		if err := writeVersionedJSON(a.directory.joinPath(successionsFileName), merged.Successions); err != nil {
+		if err := writeVersionedJSON(a.directory.joinPath(ca.SuccessionsFileName), merged.Successions); err != nil {
 			return err
 		}
 	}
@@ -107,14 +108,14 @@ func (a *anchorDaemon) exchangeTrust(ctx context.Context, local api.Trust, versi
 
 // writeLocator makes TALFileName locate the next key of succession at the same hosts.
 func (a *anchorDaemon) writeLocator(succession api.Succession) error {
-	path := filepath.Join(a.getAuthorityDirectory(), TALFileName)
-	tal, talErr := loadPEMFile(path, rpki.ParseTAL)
+	path := filepath.Join(a.getAuthorityDirectory(), ca.TALFileName)
+	tal, talErr := ca.LoadPEMFile(path, rpki.ParseTAL)
 	next, nextErr := rpki.ParseCertificate(succession.Next)
 	if err := errors.Join(talErr, nextErr); err != nil || bytes.Equal(tal.SPKI, next.RawSubjectPublicKeyInfo) {
 		return err
 	}
 	// The repository is not trusted to name the key: this anchor must be able to derive it.
-	if _, err := deriveKey(a.settings.KeyFile.String(), next.GetKeyLabel(), next.GetCAKey()); err != nil {
+	if _, err := ca.DeriveKey(a.Settings.KeyFile.String(), next.GetKeyLabel(), next.GetCAKey()); err != nil {
 		return err
 	}
 	uris := slices.Clone(tal.URIs)

@@ -1,4 +1,4 @@
-package ca
+package anchor
 
 import (
 	"bytes"
@@ -13,20 +13,17 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/rpki"
-	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 // The files of a members directory.
 const (
-	memberExtension     = ".pem"      // asN.pem: a member's certificate
-	revokedExtension    = ".revoked"  // SKI.revoked: the certificate of a revoked key
-	revokingExtension   = ".revoking" // asN.revoking: a revocationRequest that is not yet published
-	successionsFileName = "anchor-successions.json"
+	revokingExtension = ".revoking" // asN.revoking: a revocationRequest that is not yet published
 
 	membersFormatVersion = 1
 )
@@ -49,18 +46,6 @@ type memberCertificates struct {
 	requests map[uint32]revocationRequest
 }
 
-// getMemberASN returns the ASN that names a member certificate's publication point, or 0.
-func getMemberASN(certificate *rpki.Certificate) uint32 {
-	_, asn, _ := publication.ParsePointURI(certificate.RepositoryURI)
-	return asn
-}
-
-// isMemberFileName reports whether a backup holds the file. A restored revocationRequest could revoke a later enrolment.
-func isMemberFileName(name string) bool {
-	return name == successionsFileName ||
-		name == filepath.Base(name) && slices.Contains([]string{memberExtension, revokedExtension}, filepath.Ext(name))
-}
-
 func (d membersDirectory) joinPath(name string) string { return filepath.Join(string(d), name) }
 
 func (d membersDirectory) formatMemberPath(asn uint32, extension string) string {
@@ -68,15 +53,15 @@ func (d membersDirectory) formatMemberPath(asn uint32, extension string) string 
 }
 
 func (d membersDirectory) formatRevokedPath(ski model.SKI) string {
-	return d.joinPath(ski.String() + revokedExtension)
+	return d.joinPath(ski.String() + ca.RevokedExtension)
 }
 
 func (d membersDirectory) loadMember(asn uint32) (*rpki.Certificate, error) {
-	return loadPEMFile(d.formatMemberPath(asn, memberExtension), parseCertificatePEM)
+	return ca.LoadPEMFile(d.formatMemberPath(asn, ca.MemberExtension), ca.ParseCertificatePEM)
 }
 
 func (d membersDirectory) loadRequest(asn uint32) (*revocationRequest, error) {
-	return loadPEMFile(d.formatMemberPath(asn, revokingExtension), parseVersionedJSON[revocationRequest])
+	return ca.LoadPEMFile(d.formatMemberPath(asn, revokingExtension), parseVersionedJSON[revocationRequest])
 }
 
 type versionedJSON[T any] struct {
@@ -116,22 +101,22 @@ func (d membersDirectory) readMembers(anchor *rpki.Certificate) (memberCertifica
 func (c *memberCertificates) addFile(path string, anchor *rpki.Certificate) error {
 	switch extension := filepath.Ext(path); extension {
 	case revokingExtension:
-		request, err := loadPEMFile(path, parseVersionedJSON[revocationRequest])
+		request, err := ca.LoadPEMFile(path, parseVersionedJSON[revocationRequest])
 		if err != nil {
 			return err
 		}
 		c.requests[request.ASN] = *request
-	case memberExtension, revokedExtension:
-		certificate, err := loadPEMFile(path, parseCertificatePEM)
+	case ca.MemberExtension, ca.RevokedExtension:
+		certificate, err := ca.LoadPEMFile(path, ca.ParseCertificatePEM)
 		switch {
 		case err != nil:
 			return err
 		case !isMemberCertificate(certificate, anchor):
 			return config.NewFileError(path, errors.New("not a member certificate of this trust anchor"))
-		case extension == revokedExtension:
+		case extension == ca.RevokedExtension:
 			c.revoked = append(c.revoked, certificate)
 		default:
-			c.current[getMemberASN(certificate)] = certificate
+			c.current[ca.GetMemberASN(certificate)] = certificate
 		}
 	}
 	return nil
@@ -140,7 +125,7 @@ func (c *memberCertificates) addFile(path string, anchor *rpki.Certificate) erro
 // isMemberCertificate checks the signature unless another key of the same trust anchor made it.
 // The publisher reissues such a certificate.
 func isMemberCertificate(certificate, anchor *rpki.Certificate) bool {
-	return getMemberASN(certificate) != 0 && certificate.GetIssuerEnrolmentSKI() == anchor.GetEnrolmentSKI() &&
+	return ca.GetMemberASN(certificate) != 0 && certificate.GetIssuerEnrolmentSKI() == anchor.GetEnrolmentSKI() &&
 		(!bytes.Equal(certificate.AuthorityKeyId, anchor.SKI[:]) || certificate.CheckIssuer(anchor) == nil)
 }
 
@@ -150,7 +135,7 @@ func (c *memberCertificates) hasRevokedKey(certificate *rpki.Certificate) bool {
 
 // isRevocationRequested reports whether a revocationRequest covers certificate.
 func (c *memberCertificates) isRevocationRequested(certificate *rpki.Certificate) bool {
-	asn := getMemberASN(certificate)
+	asn := ca.GetMemberASN(certificate)
 	issuedUntil := c.requests[asn].IssuedUntil
 	if known := c.current[asn]; known == nil || known.GetEnrolmentSKI() != certificate.GetEnrolmentSKI() {
 		issuedUntil = issuedUntil.Add(day) // Another host, with another clock, may have issued it.
@@ -163,7 +148,7 @@ func (c *memberCertificates) describeMembers() []api.Member {
 	for index, certificate := range slices.AppendSeq(slices.Clone(c.revoked), maps.Values(c.current)) {
 		isPending := c.isRevocationRequested(certificate)
 		members = append(members, api.Member{
-			ASN: getMemberASN(certificate), ASNs: certificate.Resources.ListASNs(MaxMemberASNCount), SKI: certificate.SKI,
+			ASN: ca.GetMemberASN(certificate), ASNs: certificate.Resources.ListASNs(MaxMemberASNCount), SKI: certificate.SKI,
 			ExpiresAt: certificate.NotAfter, Revoked: index < len(c.revoked) && !isPending, RevocationPending: isPending,
 		})
 	}
@@ -179,7 +164,7 @@ func isSameSerial(x, y *rpki.Certificate) bool {
 // storeMembers changes the directory from stored to merged. It skips a member whose file a command has changed since.
 func (d membersDirectory) storeMembers(stored, merged memberCertificates) (err error) {
 	for _, certificate := range merged.revoked[len(stored.revoked):] {
-		if err := writeCertificate(d.formatRevokedPath(certificate.SKI), certificate); err != nil {
+		if err := ca.WriteCertificate(d.formatRevokedPath(certificate.SKI), certificate); err != nil {
 			return err
 		}
 	}
@@ -189,13 +174,13 @@ func (d membersDirectory) storeMembers(stored, merged memberCertificates) (err e
 		if isSameSerial(stored.current[asn], merged.current[asn]) {
 			continue
 		}
-		path := d.formatMemberPath(asn, memberExtension)
+		path := d.formatMemberPath(asn, ca.MemberExtension)
 		switch latest, loadErr := d.loadMember(asn); {
 		case loadErr != nil && !errors.Is(loadErr, fs.ErrNotExist), !isSameSerial(latest, stored.current[asn]):
 		case merged.current[asn] == nil:
 			err = errors.Join(err, os.Remove(path))
 		default:
-			err = errors.Join(err, writeCertificate(path, merged.current[asn]))
+			err = errors.Join(err, ca.WriteCertificate(path, merged.current[asn]))
 		}
 	}
 	return errors.Join(err, durable.SyncDirectory(string(d)))

@@ -1,4 +1,4 @@
-package ca
+package member
 
 import (
 	"encoding/base64"
@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -14,9 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/report"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -25,7 +28,7 @@ import (
 const releasedMemberDirectory = "testdata/v0.1.0-member/"
 
 func loadReleasedState(t *testing.T) memberState {
-	state, err := (&stateFile[memberState]{path: releasedMemberDirectory + routersFileName}).loadState()
+	state, err := ca.NewStateFile[memberState](&ca.Config{Common: daemon.Common{DataDirectory: releasedMemberDirectory}}, routersFileName, nil, "").LoadState()
 	require.NoError(t, err)
 	require.NoError(t, normalizeState(&state, 64502, state.IssuerSKI))
 	return state
@@ -52,7 +55,7 @@ func TestReleasedRouterStateOpensWhole(t *testing.T) {
 	state := loadReleasedState(t)
 	var released, saved any
 	require.NoError(t, json.Unmarshal(testutil.Must(os.ReadFile(releasedMemberDirectory+routersFileName)), &released))
-	require.NoError(t, json.Unmarshal(testutil.Must(json.Marshal(stateEnvelope[memberState]{stateVersion, state})), &saved))
+	require.NoError(t, json.Unmarshal(testutil.Must(json.Marshal(ca.StateEnvelope[memberState]{Version: 1, State: state})), &saved))
 	assert.Subset(t, listJSONLeaves("", saved), listJSONLeaves("", released))
 	assert.EqualValues(t, 64502, state.Routers["r4"].Keys[0].ASN)
 }
@@ -124,4 +127,15 @@ func TestRecordHasRoomForAnEmergencyOfEveryRouter(t *testing.T) {
 	byteCount := len(testutil.Must(encodeRecord(record)))
 	t.Logf("the record has %d bytes", byteCount)
 	assert.Less(t, byteCount, publication.MaxRecordBytes)
+}
+
+func TestEventLogDropsAPartialLine(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "events.jsonl")
+	require.NoError(t, os.WriteFile(path, []byte("{\"version\":1}\n{\"vers"), 0o600))
+	log := testutil.Must(openEventLog(path))
+	require.NoError(t, log.appendEvents([]api.KeyEvent{{Version: api.KeyEventVersion, Router: "r1"}}))
+	if events := testutil.Must(log.readEvents()); len(events) != 2 || events[1].Router != "r1" {
+		t.Errorf("events are %+v, expected the complete one and the new one", events)
+	}
+	require.NoError(t, log.file.Close())
 }

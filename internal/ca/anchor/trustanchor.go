@@ -1,4 +1,5 @@
-package ca
+// Package anchor owns the federation's trust anchor, which certifies and revokes members.
+package anchor
 
 import (
 	"crypto/rsa"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -20,15 +22,9 @@ import (
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
-// Names that CreateTrustAnchor uses beside KeyFileName and CertificateFileName.
 const (
-	TALFileName          = "pathseal.tal"
-	MembersDirectoryName = "members"
-)
-
-const (
-	trustAnchorLifetime = 20 * 365 * day
-	memberLifetime      = 548 * day
+	day            = 24 * time.Hour
+	memberLifetime = 548 * day
 
 	// MaxMemberASNCount limits the ASNs of one member.
 	MaxMemberASNCount = 64
@@ -49,30 +45,30 @@ func CreateTrustAnchor(directory string, replicaURLs []string) (*TrustAnchor, er
 	if err != nil {
 		return nil, err
 	}
-	key, err := createKeyFile(filepath.Join(directory, KeyFileName))
+	key, err := ca.CreateKeyFile(filepath.Join(directory, ca.KeyFileName))
 	if errors.Is(err, fs.ErrExist) {
 		return nil, config.InputErrorf("%s already holds a CA key", directory)
 	} else if err != nil {
 		return nil, err
 	}
 	certificate, err := rpki.IssueTrustAnchor(key, rpki.CATemplate{
-		Validity: publisher.ComputeValidity(time.Now(), trustAnchorLifetime), Resources: rpki.NewAllResources(),
+		Validity: publisher.ComputeValidity(time.Now(), ca.TrustAnchorLifetime), Resources: rpki.NewAllResources(),
 		RepositoryURI: locations.pointURI, NotificationURI: locations.notificationURI,
 	})
 	if err != nil {
 		return nil, err
 	}
-	anchor := &TrustAnchor{newIssuer(key, certificate), membersDirectory(filepath.Join(directory, MembersDirectoryName))}
+	anchor := &TrustAnchor{ca.NewIssuer(key, certificate), membersDirectory(filepath.Join(directory, ca.MembersDirectoryName))}
 	return anchor, errors.Join(
-		writeCertificate(filepath.Join(directory, CertificateFileName), certificate),
-		durable.WriteFile(filepath.Join(directory, TALFileName), rpki.NewTAL(certificate, locations.certificateURIs...).Marshal(), 0o644),
+		ca.WriteCertificate(filepath.Join(directory, ca.CertificateFileName), certificate),
+		durable.WriteFile(filepath.Join(directory, ca.TALFileName), rpki.NewTAL(certificate, locations.certificateURIs...).Marshal(), 0o644),
 		durable.CreateDirectory(string(anchor.directory), 0o755))
 }
 
 // LoadTrustAnchor opens the trust anchor that a configuration's key_file, certificate_file and
 // members_directory name.
 func LoadTrustAnchor(keyFile, certificateFile, directory string) (*TrustAnchor, error) {
-	issuer, err := loadIssuer(keyFile, certificateFile, 0)
+	issuer, err := ca.LoadIssuer(keyFile, certificateFile, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +98,7 @@ type memberRequest struct {
 }
 
 func parseMemberRequest(requestPEM []byte, asn uint32) (memberRequest, error) {
-	der, err := decodePEM(pemRequest, requestPEM)
+	der, err := ca.DecodePEM(ca.PEMRequest, requestPEM)
 	if err != nil {
 		return memberRequest{}, err
 	}
@@ -110,8 +106,8 @@ func parseMemberRequest(requestPEM []byte, asn uint32) (memberRequest, error) {
 	if err != nil {
 		return memberRequest{}, err
 	}
-	if name := request.Subject.CommonName; asn == 0 || name != formatRequestName(asn) {
-		return memberRequest{}, fmt.Errorf("subject is %.64q, expected %q with a non-zero ASN", name, formatRequestName(asn))
+	if name := request.Subject.CommonName; asn == 0 || name != ca.FormatRequestName(asn) {
+		return memberRequest{}, fmt.Errorf("subject is %.64q, expected %q with a non-zero ASN", name, ca.FormatRequestName(asn))
 	}
 	publicKey, isRSA := request.PublicKey.(*rsa.PublicKey)
 	if !isRSA {
@@ -157,7 +153,7 @@ func (t *TrustAnchor) RevokeMember(asn uint32) error {
 	} else if err != nil {
 		return err
 	}
-	if err := os.Rename(t.directory.formatMemberPath(asn, memberExtension), t.directory.formatRevokedPath(certificate.SKI)); err != nil {
+	if err := os.Rename(t.directory.formatMemberPath(asn, ca.MemberExtension), t.directory.formatRevokedPath(certificate.SKI)); err != nil {
 		return err
 	}
 	return durable.SyncDirectory(string(t.directory))
@@ -200,7 +196,7 @@ func (t *TrustAnchor) computeMemberValidity(asn uint32) rpki.Validity {
 func (t *TrustAnchor) issueMember(request memberRequest, asn uint32, resources rpki.Resources) ([]byte, error) {
 	certificate, err := t.issuer.IssueCACertificate(request.publicKey, rpki.CATemplate{
 		Validity: t.computeMemberValidity(asn), Resources: resources, KeyLabel: request.keyLabel,
-		RepositoryURI:   publication.FormatPointURI(extractRepositoryHost(t.issuer.Certificate), asn),
+		RepositoryURI:   publication.FormatPointURI(ca.ExtractRepositoryHost(t.issuer.Certificate), asn),
 		NotificationURI: t.issuer.Certificate.NotificationURI,
 	})
 	if err != nil {
@@ -209,5 +205,5 @@ func (t *TrustAnchor) issueMember(request memberRequest, asn uint32, resources r
 	if _, err := os.Stat(t.directory.formatRevokedPath(certificate.SKI)); err == nil {
 		return nil, config.InputErrorf("key %x has been revoked; AS%d must create a new one", certificate.SKI, asn)
 	}
-	return encodePEM(pemCertificate, certificate.Raw), writeCertificate(t.directory.formatMemberPath(asn, memberExtension), certificate)
+	return ca.EncodePEM(ca.PEMCertificate, certificate.Raw), ca.WriteCertificate(t.directory.formatMemberPath(asn, ca.MemberExtension), certificate)
 }

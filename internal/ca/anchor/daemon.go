@@ -1,4 +1,4 @@
-package ca
+package anchor
 
 import (
 	"context"
@@ -13,17 +13,19 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/httpapi"
-	"pathseal.example/pathseal/internal/rpki"
 )
 
 const (
-	alarmMembersNotSaved = "members_not_saved"
+	alarmMemberExpiring    = "member_certificate_expiring"
+	alarmMembersUnreadable = "members_unreadable"
+	alarmMembersNotSaved   = "members_not_saved"
 	// directoryPollInterval is how often the trust anchor looks for changes that commands have made.
 	directoryPollInterval = 200 * time.Millisecond
 )
@@ -31,7 +33,7 @@ const (
 // anchorDaemon publishes the trust anchor's members directory, and writes back to it what the
 // repository knows better: the results of CA key rollovers, and changes that a backup lacks.
 type anchorDaemon struct {
-	*node
+	*ca.Node
 	directory membersDirectory
 	trust     trustWriter
 
@@ -55,16 +57,19 @@ type anchorPublication struct {
 	isStored bool
 }
 
-func (n *node) runTrustAnchor(ctx context.Context) error {
+// Role runs the trust anchor.
+var Role = ca.Role{Run: runAnchor, IsCertificateSerial: func(string) bool { return true }}
+
+func runAnchor(ctx context.Context, n *ca.Node) error {
 	anchor := newAnchorDaemon(n)
-	n.setReloadHook(func(*memberSettings) error { return anchor.orderPublication() })
-	return n.runTasks(ctx, anchor.watchDirectory, anchor.recoverMembers, nil)
+	n.SetReloadHook(func(*ca.LoadedConfig) error { return anchor.orderPublication() })
+	return n.RunTasks(ctx, anchor.recoverMembers, anchor.watchDirectory)
 }
 
-func newAnchorDaemon(shared *node) *anchorDaemon {
-	a := &anchorDaemon{node: shared, directory: membersDirectory(shared.settings.MembersDirectory), acknowledged: anchorPublication{members: []api.Member{}}}
-	a.keyRollover.anchor = a
-	httpapi.HandleQuery(shared.daemon.Mux, "GET "+api.PathMembers, httpapi.AllowRead, func(*http.Request) ([]api.Member, error) {
+func newAnchorDaemon(shared *ca.Node) *anchorDaemon {
+	a := &anchorDaemon{Node: shared, directory: membersDirectory(shared.Settings.MembersDirectory), acknowledged: anchorPublication{members: []api.Member{}}}
+	a.SetSuccessorPublisher(a)
+	httpapi.HandleQuery(shared.Daemon.Mux, "GET "+api.PathMembers, httpapi.AllowRead, func(*http.Request) ([]api.Member, error) {
 		_, acknowledged := a.getPublications()
 		return acknowledged.members, nil
 	})
@@ -78,7 +83,7 @@ func (a *anchorDaemon) getPublications() (ordered, acknowledged anchorPublicatio
 }
 
 func (a *anchorDaemon) getAuthorityDirectory() string {
-	return filepath.Dir(a.settings.KeyFile.String())
+	return filepath.Dir(a.Settings.KeyFile.String())
 }
 
 // recoverMembers is the trust anchor's publisher.RecoverFunc.
@@ -86,7 +91,7 @@ func (a *anchorDaemon) recoverMembers(ctx context.Context, readBack publisher.Re
 	_ = a.synchronizeTrust(ctx, trustHeadStart) // watchDirectory repeats it.
 	a.mutex.Lock()
 	a.members = newMemberSet(readBack)
-	a.members.removals.timeout = a.settings.ManifestLifetime.Duration()
+	a.members.removals.timeout = a.Settings.ManifestLifetime.Duration()
 	if a.record == nil {
 		a.record = readBack.Record
 	}
@@ -95,16 +100,7 @@ func (a *anchorDaemon) recoverMembers(ctx context.Context, readBack publisher.Re
 	return nil
 }
 
-// getEndorsement returns the certificate by which validators with the old locator reach the next key, or nil.
-func (a *anchorDaemon) getEndorsement() (*rpki.Certificate, model.SKI) {
-	state := a.keys.getState()
-	if phase := state.Rollover.Phase; state.succession == nil || phase == api.CAPhasePrepare || phase == api.CAPhaseRevoke {
-		return nil, model.SKI{}
-	}
-	return state.succession.Endorsement, state.Rollover.NewSKI
-}
-
-func (a *anchorDaemon) isEndorsed(ski model.SKI) bool {
+func (a *anchorDaemon) IsEndorsed(ski model.SKI) bool {
 	_, acknowledged := a.getPublications()
 	return acknowledged.endorsedSKI == ski
 }
@@ -113,9 +109,9 @@ func (a *anchorDaemon) isEndorsed(ski model.SKI) bool {
 func (a *anchorDaemon) orderPublication() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	issuer := a.publisher.GetIssuer()
+	issuer := a.Publisher.GetIssuer()
 	stored, err := a.directory.readMembers(issuer.Certificate)
-	defer func() { setErrorAlarm(a.daemon.Alarms, alarmMembersUnreadable, daemon.SeverityWarning, err) }()
+	defer func() { ca.SetErrorAlarm(a.Daemon.Alarms, alarmMembersUnreadable, daemon.SeverityWarning, err) }()
 	if a.members == nil {
 		return err // The first read-back calls again.
 	}
@@ -129,8 +125,8 @@ func (a *anchorDaemon) orderPublication() error {
 	for _, certificate := range merged.revoked {
 		desired.RevokedSerials[publisher.FormatSerial(certificate.SerialNumber)] = certificate.NotAfter
 	}
-	if endorsement, ski := a.getEndorsement(); endorsement != nil {
-		desired.Certificates[formatCertificateName(endorsement)], ordered.endorsedSKI = endorsement.Raw, ski
+	if endorsement, ski := a.GetEndorsement(); endorsement != nil {
+		desired.Certificates[ca.FormatCertificateName(endorsement)], ordered.endorsedSKI = endorsement.Raw, ski
 	}
 	merged.requests = nil
 	ordered.members = merged.describeMembers()
@@ -141,10 +137,10 @@ func (a *anchorDaemon) orderPublication() error {
 		defer a.mutex.Unlock()
 		a.acknowledged = ordered
 		a.announceRemovals(ordered.removals)
-		a.daemon.SetReady(true)
+		a.Daemon.SetReady(true)
 	}
 	a.ordered = ordered
-	a.publisher.SetDesired(desired)
+	a.Publisher.SetDesired(desired)
 	return err
 }
 
@@ -156,18 +152,18 @@ func (a *anchorDaemon) changeDirectory(change func() error) bool {
 	} else if err == nil {
 		err = errors.Join(change(), lock.Close())
 	}
-	setErrorAlarm(a.daemon.Alarms, alarmMembersNotSaved, daemon.SeverityWarning, err)
+	ca.SetErrorAlarm(a.Daemon.Alarms, alarmMembersNotSaved, daemon.SeverityWarning, err)
 	return err == nil
 }
 
 func (a *anchorDaemon) updateExpiryAlarm(members []api.Member) {
 	var expiring []string
 	for _, member := range members {
-		if !member.Revoked && time.Until(member.ExpiresAt) < certificateAlarmMargin {
+		if !member.Revoked && time.Until(member.ExpiresAt) < ca.CertificateAlarmMargin {
 			expiring = append(expiring, fmt.Sprintf("AS%d", member.ASN))
 		}
 	}
-	a.setListAlarm(alarmMemberExpiring, "member certificates expire within 60 days", expiring)
+	a.SetListAlarm(alarmMemberExpiring, "member certificates expire within 60 days", expiring)
 }
 
 // watchDirectory republishes when the members directory or a key rollover changes, and hourly for the expiry alarm.
@@ -181,7 +177,7 @@ func (a *anchorDaemon) watchDirectory(ctx context.Context) error {
 	for clock.Sleep(ctx, directoryPollInterval) {
 		info, err := os.Stat(string(a.directory))
 		ordered, _ := a.getPublications()
-		_, endorsedSKI := a.getEndorsement()
+		_, endorsedSKI := a.GetEndorsement()
 		switch now := time.Now(); {
 		case err == nil && !info.ModTime().Equal(modifiedAt):
 			// Timestamps are coarse, so one more read follows for a change in the same tick.
@@ -204,10 +200,17 @@ func (a *anchorDaemon) watchDirectory(ctx context.Context) error {
 // watchRollovers republishes when a member's CA key rollover advances.
 func (a *anchorDaemon) watchRollovers(ctx context.Context) {
 	isSame := func(x, y api.CARolloverRecord) bool { return x.NewSKI == y.NewSKI && x.Phase == y.Phase }
-	for clock.Sleep(ctx, min(model.Cycle(a.settings.Cycle.Duration()).PollInterval(), time.Second)) {
-		rollovers, err := a.repository.ListMemberRollovers(ctx)
+	succeededAt := time.Now()
+	for clock.Sleep(ctx, min(model.Cycle(a.Settings.Cycle.Duration()).PollInterval(), time.Second)) {
+		rollovers, err := a.Repository.ListMemberRollovers(ctx)
+		if err == nil {
+			succeededAt = time.Now()
+		}
+		if err == nil || time.Since(succeededAt) > a.Settings.Cycle.Duration() {
+			ca.SetErrorAlarm(a.Daemon.Alarms, ca.AlarmRepositoryUnreachable, daemon.SeverityWarning, err)
+		}
 		a.mutex.Lock()
-		isChanged := err == nil && !slices.EqualFunc(rollovers, a.rollovers, isSame) // The lease loop reports an unreachable repository.
+		isChanged := err == nil && !slices.EqualFunc(rollovers, a.rollovers, isSame)
 		if isChanged {
 			a.rollovers = rollovers
 		}
@@ -223,7 +226,7 @@ func (a *anchorDaemon) watchRollovers(ctx context.Context) {
 func (a *anchorDaemon) confirmRevocations(ctx context.Context) {
 	for clock.Sleep(ctx, directoryPollInterval) {
 		_, acknowledged := a.getPublications()
-		if a.synchronizeTrust(ctx, acknowledgementTimeout) == nil && acknowledged.isStored && len(acknowledged.requests) > 0 {
+		if a.synchronizeTrust(ctx, ca.AcknowledgementTimeout) == nil && acknowledged.isStored && len(acknowledged.requests) > 0 {
 			a.changeDirectory(func() error { return a.directory.removeRequests(acknowledged.requests) })
 		}
 	}

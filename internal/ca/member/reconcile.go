@@ -1,4 +1,4 @@
-package ca
+package member
 
 import (
 	"bytes"
@@ -75,17 +75,17 @@ func (m *member) issuePublicationOrder(routers []*managedRouter) {
 			}
 		}
 	}
-	if previous := m.publisher.GetDesired(); previous != nil &&
+	if previous := m.Publisher.GetDesired(); previous != nil &&
 		maps.EqualFunc(previous.Certificates, order.Certificates, bytes.Equal) && maps.Equal(previous.RevokedSerials, order.RevokedSerials) {
 		return
 	}
 	order.Acknowledge = func(ctx context.Context, position model.Position) {
 		m.queueInput(ctx, func(now time.Time) {
 			m.acknowledgeKeys(revokedBySKI, position, now)
-			m.daemon.SetReady(true)
+			m.Daemon.SetReady(true)
 		})
 	}
-	m.publisher.SetDesired(order)
+	m.Publisher.SetDesired(order)
 }
 
 func (m *member) acknowledgeKeys(revokedBySKI map[model.SKI]bool, position model.Position, now time.Time) {

@@ -1,4 +1,4 @@
-package ca
+package anchor
 
 import (
 	"crypto/sha256"
@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/rpki"
@@ -38,7 +39,7 @@ func isSuccessorCertificate(current, successor *rpki.Certificate) bool {
 func newMemberSet(readBack publisher.ReadBack) *memberSet {
 	s := &memberSet{map[uint32]*rpki.Certificate{}, map[uint32]*rpki.Certificate{}, maps.Clone(readBack.Revocations), removalGate{}}
 	for _, certificate := range readBack.Certificates {
-		switch asn := getMemberASN(certificate); {
+		switch asn := ca.GetMemberASN(certificate); {
 		case asn == 0: // The endorsement of the trust anchor's next key.
 		case s.current[asn] == nil:
 			s.current[asn] = certificate
@@ -158,7 +159,7 @@ func (s *memberSet) applyRollover(members *memberCertificates, record api.CARoll
 func (s *memberSet) listCertificates() map[string][]byte {
 	certificates := map[string][]byte{}
 	for _, certificate := range slices.AppendSeq(slices.Collect(maps.Values(s.current)), maps.Values(s.successors)) {
-		certificates[formatCertificateName(certificate)] = certificate.Raw
+		certificates[ca.FormatCertificateName(certificate)] = certificate.Raw
 	}
 	return certificates
 }

@@ -1,4 +1,4 @@
-package ca
+package member
 
 import (
 	"bytes"
@@ -70,7 +70,7 @@ func (m *member) changeExternalKey(request *http.Request, routerName string, cha
 
 // enrolKey makes publicKey the standby of an external router. Repeating an enrolment changes nothing.
 func (m *member) enrolKey(router *managedRouter, publicKey *ecdsa.PublicKey, now time.Time) (*rollover.Key, error) {
-	material, err := certifyRouterKey(m.getIssuer(), publicKey, router.machine.Policy.ASN, router.name, now)
+	material, err := certifyRouterKey(m.GetIssuer(), publicKey, router.machine.Policy.ASN, router.name, now)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +121,7 @@ func (m *member) runRouterCommands(ctx context.Context, router *managedRouter, l
 			}
 			return errors.Join(stopErr, err)
 		})
-		link.orders.waitForChange(ctx, model.Cycle(m.settings.Cycle).PollInterval())
+		link.orders.waitForChange(ctx, model.Cycle(m.Settings.Cycle).PollInterval())
 	}
 }
 
@@ -143,7 +143,7 @@ func (m *member) runCommand(ctx context.Context, routerName string, program conf
 	command := exec.CommandContext(ctx, program.String())
 	var stdout, stderr truncatingBuffer
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(input), &stdout, &stderr
-	command.Dir, command.Env = filepath.Dir(m.configPath), append(os.Environ(), "PATHSEAL_ROUTER="+routerName)
+	command.Dir, command.Env = filepath.Dir(m.ConfigPath), append(os.Environ(), "PATHSEAL_ROUTER="+routerName)
 	if !ski.IsZero() {
 		command.Env = append(command.Env, "PATHSEAL_SKI="+ski.String())
 	}

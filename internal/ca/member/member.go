@@ -1,4 +1,5 @@
-package ca
+// Package member owns a member's CA, which publishes its routers' keys and drives their rollovers.
+package member
 
 import (
 	"context"
@@ -12,14 +13,20 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/history"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/report"
 )
 
 // maxQueuedInputs bounds the inputs that wait for the event loop, and so those of one commit.
 const maxQueuedInputs = 256
+
+const day = 24 * time.Hour
 
 // removedRouterRetention is how long the state of a removed router, and so its quarantine, is kept.
 const removedRouterRetention = 400 * day
@@ -28,8 +35,9 @@ const removedRouterRetention = 400 * day
 // inputs, persists the result, and only then passes the machines' outputs to the goroutines
 // that do network I/O: the publisher, the gate watcher and one link per router.
 type member struct {
-	*node
-	file         *stateFile[memberState]
+	*ca.Node
+	file         *ca.StateFile[memberState]
+	gates        *gateWatcher
 	events       *eventLog
 	inputs       chan memberInput
 	links        sync.WaitGroup
@@ -37,7 +45,7 @@ type member struct {
 
 	// mutex lets API handlers read the remaining fields, which only the event loop writes.
 	mutex   sync.Mutex
-	loaded  *memberSettings
+	loaded  *ca.LoadedConfig
 	freeze  freezeState
 	history *history.Index
 	routers map[string]*managedRouter
@@ -52,17 +60,10 @@ type member struct {
 	lastOverride api.KeyEvent
 }
 
-// memberSettings is everything that a reload replaces. It is immutable.
-type memberSettings struct {
-	*Config
-	// reloadRemovals holds, by router name, when a reload of this process removed its table.
-	reloadRemovals map[string]time.Time
-}
-
 // managedRouter is an enrolled router, or a decommissioned one that still has keys.
 type managedRouter struct {
 	name      string
-	settings  RouterConfig // zero while decommissioned
+	settings  ca.RouterConfig // zero while decommissioned
 	machine   *rollover.Machine
 	link      *routerLink // nil before the first read-back and while decommissioned
 	lastError string
@@ -74,36 +75,45 @@ type memberInput struct {
 	saved chan error
 }
 
-func (n *node) runMember(ctx context.Context, loaded *memberSettings) error {
-	m, err := newMember(n, loaded)
+// Role runs a member's CA.
+var Role = ca.Role{Run: runMember, IsCertificateSerial: func(serial string) bool { return extractSerialTag(serial) != "" }}
+
+func runMember(ctx context.Context, n *ca.Node) error {
+	m, err := newMember(n, n.GetLoadedConfig())
 	if err != nil {
 		return err
 	}
+	client := httpapi.NewClient(n.Daemon.Credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo))
+	defer client.Close()
+	m.gates = newGateWatcher(n, report.NewClient(client.HTTP, n.Settings.Repository, n.Settings.Cycle.Duration()))
 	m.registerHandlers()
 	m.registerRouterMetrics()
-	n.setReloadHook(func(reloaded *memberSettings) error {
-		ctx, cancel := context.WithTimeout(ctx, acknowledgementTimeout)
+	n.SetReloadHook(func(reloaded *ca.LoadedConfig) error {
+		ctx, cancel := context.WithTimeout(ctx, ca.AcknowledgementTimeout)
 		defer cancel()
 		_ = m.submitInput(ctx, func(time.Time) { m.loaded = reloaded }) // The settings are not part of the saved state.
 		return ctx.Err()
 	})
-	err = n.runTasks(ctx, m.runEventLoop, m.recoverRouters, m.applyEvidence)
+	err = n.RunTasks(ctx, m.recoverRouters, m.runEventLoop, func(ctx context.Context) error {
+		n.Lease.WaitForLease(ctx) // A query replaces the probes of the lease's holder.
+		return m.gates.runQueries(ctx, m.applyEvidence)
+	})
 	return errors.Join(err, m.events.file.Close())
 }
 
-func newMember(shared *node, loaded *memberSettings) (*member, error) {
+func newMember(shared *ca.Node, loaded *ca.LoadedConfig) (*member, error) {
 	m := &member{
-		node: shared, loaded: loaded,
-		file:    newStateFile[memberState](loaded.Config, routersFileName, shared.daemon.Alarms, alarmRouterStateNotSaved),
+		Node: shared, loaded: loaded,
+		file:    ca.NewStateFile[memberState](loaded.Config, routersFileName, shared.Daemon.Alarms, alarmRouterStateNotSaved),
 		inputs:  make(chan memberInput, maxQueuedInputs),
 		routers: map[string]*managedRouter{}, committed: make(chan struct{}),
 	}
-	state, err := m.file.loadState()
+	state, err := m.file.LoadState()
 	if err != nil {
 		return nil, err
 	}
-	if err := normalizeState(&state, loaded.ASN, m.getEnrolmentSKI()); err != nil {
-		return nil, fmt.Errorf("%s %w", m.file.path, err)
+	if err := normalizeState(&state, loaded.ASN, m.GetEnrolmentSKI()); err != nil {
+		return nil, fmt.Errorf("%s %w", m.file.Path, err)
 	}
 	m.freeze = state.freezeState
 	for name, routerState := range state.Routers {
@@ -209,14 +219,14 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 			state.Routers[router.name] = &router.machine.State
 		}
 	}
-	setErrorAlarm(m.daemon.Alarms, alarmKeyNotIssued, daemon.SeverityCritical, issueErr)
+	ca.SetErrorAlarm(m.Daemon.Alarms, alarmKeyNotIssued, daemon.SeverityCritical, issueErr)
 	record := m.updateRecord()
 	var logging sync.WaitGroup
 	logging.Go(func() { m.logEvents(events) })
 	if m.hasDurableEmergencyRevocation(events) {
 		m.issuePublicationOrder(m.listRouters())
 	}
-	err := m.file.saveState(state)
+	err := m.file.SaveState(state)
 	logging.Wait()
 	m.issueOrders(now)
 	if record != nil {
@@ -248,7 +258,7 @@ func (m *member) advanceRouter(router *managedRouter, now time.Time) error {
 	if !router.machine.NeedsKey() || router.machine.Policy.External {
 		return nil
 	}
-	material, err := createRouterKey(m.getIssuer(), router.machine.Policy.ASN, router.name, now)
+	material, err := createRouterKey(m.GetIssuer(), router.machine.Policy.ASN, router.name, now)
 	if err != nil {
 		router.machine.ObserveIssueFailure()
 		return err
@@ -267,11 +277,11 @@ func (m *member) logEvents(events []api.KeyEvent) {
 	if len(events) == 0 {
 		return
 	}
-	setErrorAlarm(m.daemon.Alarms, alarmEventLogFailed, daemon.SeverityWarning, m.events.appendEvents(events))
+	ca.SetErrorAlarm(m.Daemon.Alarms, alarmEventLogFailed, daemon.SeverityWarning, m.events.appendEvents(events))
 	for _, event := range events {
 		m.history.AddEvent(event)
 		m.eventCounter.WithLabelValues(event.Type).Inc()
-		m.daemon.Logger.Info("key event", "type", event.Type, "router", event.Router, "ski", event.SKI, "actor", event.Actor, "emergency", event.Emergency)
+		m.Daemon.Logger.Info("key event", "type", event.Type, "router", event.Router, "ski", event.SKI, "actor", event.Actor, "emergency", event.Emergency)
 		if event.Type == api.EventGateOverridden {
 			m.lastOverride = event
 		}

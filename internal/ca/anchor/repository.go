@@ -1,4 +1,4 @@
-package ca
+package anchor
 
 import (
 	"net/url"
@@ -6,7 +6,6 @@ import (
 
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
-	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
@@ -34,10 +33,4 @@ func derivePublicLocations(replicaURLs []string) (locations publicLocations, err
 		locations.certificateURIs = append(locations.certificateURIs, base+api.PathTrustAnchor)
 	}
 	return locations, nil
-}
-
-// extractRepositoryHost returns the host of a CA certificate's rsync URIs, or "" if they follow another layout.
-func extractRepositoryHost(certificate *rpki.Certificate) string {
-	host, _, _ := publication.ParsePointURI(certificate.RepositoryURI)
-	return host
 }

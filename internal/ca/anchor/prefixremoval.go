@@ -1,4 +1,4 @@
-package ca
+package anchor
 
 import (
 	"bytes"
@@ -52,7 +52,7 @@ func (a *anchorDaemon) announceRemovals(removals map[uint32]api.PrefixRemoval) {
 	content, _ := json.Marshal(api.AnchorRecord{Version: api.AnchorRecordVersion, Removals: removals}) // These types always encode.
 	if !bytes.Equal(content, a.record) && len(removals)+len(a.record) > 0 {
 		a.record = content
-		a.publisher.SetRecord(&publisher.Record{Content: content, Acknowledge: func(context.Context) {}})
+		a.Publisher.SetRecord(&publisher.Record{Content: content, Acknowledge: func(context.Context) {}})
 	}
 }
 
@@ -61,7 +61,7 @@ func (a *anchorDaemon) updateRemovalAlarm(stored memberCertificates) {
 	for _, asn := range slices.Sorted(maps.Keys(a.members.removals.pending)) {
 		subjects = append(subjects, fmt.Sprintf("AS%d (until %s)", asn, a.members.removals.computeDeadline(stored.current[asn]).Format(time.RFC3339)))
 	}
-	a.setListAlarm(alarmPrefixRemovalPending, "new certificates are not published until the members' CAs have taken the removed prefixes out of shared ROAs", subjects)
+	a.SetListAlarm(alarmPrefixRemovalPending, "new certificates are not published until the members' CAs have taken the removed prefixes out of shared ROAs", subjects)
 }
 
 // watchRemovals republishes when a member has prepared for a prefix removal, or its deadline has passed.
@@ -70,9 +70,9 @@ func (a *anchorDaemon) watchRemovals(ctx context.Context) {
 		if ordered, _ := a.getPublications(); len(ordered.removals) == 0 {
 			continue
 		}
-		serials, err := a.repository.ListPreparedRemovals(ctx)
+		serials, err := a.Repository.ListPreparedRemovals(ctx)
 		// The lease loop reports an unreachable repository.
-		if err != nil || len(serials) == 0 && time.Since(orderedAt) < a.settings.Cycle.Duration() {
+		if err != nil || len(serials) == 0 && time.Since(orderedAt) < a.Settings.Cycle.Duration() {
 			continue
 		}
 		a.mutex.Lock()

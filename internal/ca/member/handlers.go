@@ -1,10 +1,11 @@
-package ca
+package member
 
 import (
 	"context"
 	"net/http"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -13,15 +14,13 @@ import (
 )
 
 const (
-	// acknowledgementTimeout bounds a request's wait for the repository, and the wait of a long-poll.
-	acknowledgementTimeout = 25 * time.Second
 	// recordTimeout bounds the wait until the repository has stored a request.
 	recordTimeout       = 10 * time.Second
 	maxRolloverIDLength = 128
 )
 
 func (m *member) registerHandlers() {
-	mux, allowWrite := m.daemon.Mux, httpapi.AllowSameNetwork(identity.RoleOperator)
+	mux, allowWrite := m.Daemon.Mux, httpapi.AllowSameNetwork(identity.RoleOperator)
 	httpapi.HandleJSON(mux, "POST "+api.PathRollovers, allowWrite, m.handleRolloverRequest)
 	httpapi.HandleJSON(mux, "POST "+api.PathKeyRevoke, allowWrite, m.handleKeyRevocation)
 	httpapi.HandleJSON(mux, "POST "+api.PathFreeze, allowWrite, m.handleFreeze)
@@ -128,7 +127,7 @@ func (m *member) handleKeyRevocation(request *http.Request, input model.KeyID) (
 	var router *managedRouter
 	var key *rollover.Key
 	err := m.submitRequest(request, func(actor string, now time.Time) error {
-		if input.ASN != 0 && !m.getIssuer().Certificate.Resources.ContainsASN(input.ASN) {
+		if input.ASN != 0 && !m.GetIssuer().Certificate.Resources.ContainsASN(input.ASN) {
 			return httpapi.Errorf(http.StatusForbidden, "the CA of AS%d cannot revoke a key of AS%d", m.loaded.ASN, input.ASN)
 		}
 		if router, key = m.findKey(input.SKI); key == nil && !m.recovered {
@@ -147,7 +146,7 @@ func (m *member) handleKeyRevocation(request *http.Request, input model.KeyID) (
 
 // waitForKey returns key once the repository has acknowledged its certificate or its revocation.
 func (m *member) waitForKey(ctx context.Context, router *managedRouter, key *rollover.Key) (api.Key, error) {
-	isAcknowledged := m.waitUntil(ctx, acknowledgementTimeout, key.IsAcknowledged)
+	isAcknowledged := m.waitUntil(ctx, ca.AcknowledgementTimeout, key.IsAcknowledged)
 	result := readLocked(m, func() api.Key { return router.machine.DescribeKey(key) })
 	if !isAcknowledged {
 		return result, httpapi.Errorf(http.StatusGatewayTimeout, "key %s is still %s: the repository has not acknowledged that yet; the CA keeps retrying", result.SKI, result.State)
@@ -161,7 +160,7 @@ func (m *member) handleFreeze(request *http.Request, input api.Freeze) (api.Free
 			return httpapi.Errorf(http.StatusConflict, "the configuration file sets freeze = true; change it and reload")
 		}
 		m.freeze = freezeState{input.Frozen, now}
-		m.daemon.Logger.Info("schedule freeze changed", "frozen", input.Frozen, "actor", actor)
+		m.Daemon.Logger.Info("schedule freeze changed", "frozen", input.Frozen, "actor", actor)
 		return nil
 	})
 }

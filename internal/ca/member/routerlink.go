@@ -1,4 +1,4 @@
-package ca
+package member
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/retry"
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -30,7 +31,7 @@ type routerOrder struct {
 
 // routerLink is the goroutine that carries out the orders for one router, one call at a time.
 type routerLink struct {
-	settings RouterConfig
+	settings ca.RouterConfig
 	orders   *mailbox[routerOrder]
 	cancel   context.CancelFunc
 }
@@ -45,18 +46,18 @@ type routerClient struct {
 
 // runRouterCalls polls a Pathseal router, and delivers and stops its keys, until ctx ends.
 func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link *routerLink) {
-	expected := identity.Identity{ASN: m.settings.ASN, Role: identity.RoleRouter, Name: router.name}
+	expected := identity.Identity{ASN: m.Settings.ASN, Role: identity.RoleRouter, Name: router.name}
 	client := routerClient{
-		Client:  httpapi.NewClient(m.daemon.Credentials, func(server identity.Identity) bool { return server == expected }),
+		Client:  httpapi.NewClient(m.Daemon.Credentials, func(server identity.Identity) bool { return server == expected }),
 		address: link.settings.Address,
 	}
 	defer client.Close()
-	cycle := m.settings.Cycle.Duration()
+	cycle := m.Settings.Cycle.Duration()
 	backOff := retry.NewBackOff(computeMaxRetryDelay(cycle))
 	for {
 		order, previous := link.orders.loadValue(), client.status
 		callContext, cancel := context.WithTimeout(ctx, min(max(cycle/2, 2*time.Second), 10*time.Second))
-		status, err := client.applyOrder(callContext, order, m.lease.GetLease())
+		status, err := client.applyOrder(callContext, order, m.Lease.GetLease())
 		cancel()
 		if ctx.Err() != nil {
 			return

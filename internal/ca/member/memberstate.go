@@ -1,4 +1,4 @@
-package ca
+package member
 
 import (
 	"bytes"
@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/model"
@@ -20,7 +21,8 @@ import (
 )
 
 const (
-	recordVersion = 1
+	routersFileName = "routers.json"
+	recordVersion   = 1
 	// maxRecordJSONBytes bounds a record after decompression.
 	maxRecordJSONBytes = 64 << 20
 	// maxNetworkRolloverCount is the number of unfinished rollovers from which scheduled requests are refused.
@@ -48,11 +50,8 @@ type freezeState struct {
 	ChangedAt time.Time `json:"frozen_changed_at,omitzero"`
 }
 
-// getEnrolmentSKI identifies the CA's enrolment. If it changes, the earlier certificates are void.
-func (n *node) getEnrolmentSKI() model.SKI { return n.getIssuer().Certificate.GetEnrolmentSKI() }
-
 func (m *member) createEmptyState() memberState {
-	return memberState{ASN: m.loaded.ASN, IssuerSKI: m.getEnrolmentSKI(), freezeState: m.freeze, Routers: map[string]*rollover.State{}}
+	return memberState{ASN: m.loaded.ASN, IssuerSKI: m.GetEnrolmentSKI(), freezeState: m.freeze, Routers: map[string]*rollover.State{}}
 }
 
 // normalizeState checks a decoded state, fills in defaults, and discards what an earlier enrolment certified.
@@ -80,7 +79,7 @@ func normalizeState(state *memberState, asn uint32, enrolmentSKI model.SKI) erro
 func encodeRecord(state memberState) ([]byte, error) {
 	var content bytes.Buffer
 	writer, _ := gzip.NewWriterLevel(&content, gzip.BestSpeed) // Only an invalid level fails.
-	err := errors.Join(json.NewEncoder(writer).Encode(stateEnvelope[memberState]{recordVersion, state}), writer.Close())
+	err := errors.Join(json.NewEncoder(writer).Encode(ca.StateEnvelope[memberState]{Version: recordVersion, State: state}), writer.Close())
 	return content.Bytes(), err
 }
 
@@ -93,7 +92,7 @@ func decodeRecord(content []byte, asn uint32, enrolmentSKI model.SKI) (memberSta
 	if err != nil {
 		return memberState{}, err
 	}
-	var envelope stateEnvelope[memberState]
+	var envelope ca.StateEnvelope[memberState]
 	if err := json.NewDecoder(io.LimitReader(reader, maxRecordJSONBytes)).Decode(&envelope); err != nil {
 		return memberState{}, err
 	}
@@ -122,7 +121,7 @@ func (m *member) updateRecord() *memberState {
 	if !m.recovered {
 		return nil
 	}
-	record, lease := m.createEmptyState(), m.lease.GetLease().LeaseID
+	record, lease := m.createEmptyState(), m.Lease.GetLease().LeaseID
 	for name, router := range m.routers {
 		record.Routers[name] = router.machine.UpdateRecord(lease, max(1, historyBudget/len(m.routers)))
 	}
@@ -140,7 +139,7 @@ func (m *member) writeRecord(record *memberState) error {
 		return fmt.Errorf("encode the member record: %w", err)
 	}
 	recordCount := m.recordCount
-	m.publisher.SetRecord(&publisher.Record{Content: content, Acknowledge: func(ctx context.Context) {
+	m.Publisher.SetRecord(&publisher.Record{Content: content, Acknowledge: func(ctx context.Context) {
 		m.queueInput(ctx, func(time.Time) {
 			m.acknowledgedRecordCount = recordCount
 			for name, state := range record.Routers {

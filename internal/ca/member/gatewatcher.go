@@ -1,4 +1,4 @@
-package ca
+package member
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/retry"
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -43,14 +44,14 @@ type gateWatcher struct {
 	orders    *mailbox[gateOrder]
 }
 
-func newGateWatcher(n *node, client *report.Client) *gateWatcher {
-	return &gateWatcher{client: client, cycle: n.settings.Cycle.Duration(), alarms: n.daemon.Alarms, publisher: n.publisher, orders: newMailbox[gateOrder]()}
+func newGateWatcher(n *ca.Node, client *report.Client) *gateWatcher {
+	return &gateWatcher{client: client, cycle: n.Settings.Cycle.Duration(), alarms: n.Daemon.Alarms, publisher: n.Publisher, orders: newMailbox[gateOrder]()}
 }
 
 // evidenceFunc receives the evidence for each gate, and returns once the orders account for it.
 type evidenceFunc func(context.Context, []api.GateQuery, []api.GateEvidence)
 
-// runQueries queries until ctx ends. apply may be nil for a CA that never has gates.
+// runQueries queries until ctx ends.
 func (w *gateWatcher) runQueries(ctx context.Context, apply evidenceFunc) error {
 	request := report.GateRequest{Incarnation: rand.Uint64()}
 	backOff := retry.NewBackOff(computeMaxRetryDelay(w.cycle))
@@ -64,7 +65,7 @@ func (w *gateWatcher) runQueries(ctx context.Context, apply evidenceFunc) error 
 		case err == nil:
 			backOff.Reset()
 			succeededAt, request.Epoch = time.Now(), response.Epoch
-			w.alarms.Clear(alarmRepositoryUnreachable)
+			w.alarms.Clear(ca.AlarmRepositoryUnreachable)
 			w.publisher.ObserveEpoch(response.Epoch)
 			if len(request.Gates) > 0 {
 				apply(ctx, request.Gates, response.Evidence)
@@ -73,7 +74,7 @@ func (w *gateWatcher) runQueries(ctx context.Context, apply evidenceFunc) error 
 			}
 		case !superseded:
 			if time.Since(succeededAt) > w.cycle {
-				w.alarms.Raise(alarmRepositoryUnreachable, daemon.SeverityWarning, err.Error())
+				w.alarms.Raise(ca.AlarmRepositoryUnreachable, daemon.SeverityWarning, err.Error())
 			}
 			w.orders.waitForChange(ctx, backOff.NextBackOff())
 		}

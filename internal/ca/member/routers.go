@@ -1,4 +1,4 @@
-package ca
+package member
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/model"
@@ -21,7 +22,7 @@ func (m *member) reconcileMachines(now time.Time) {
 		HistoryLimit: min(max(historyBudget/max(len(m.routers), 1), minHistoryLimit), maxHistoryLimit),
 	}
 	for _, router := range m.routers {
-		router.machine.Policy, router.settings = common, RouterConfig{}
+		router.machine.Policy, router.settings = common, ca.RouterConfig{}
 	}
 	for _, settings := range m.listEnrolledRouters() {
 		router, exists := m.routers[settings.Name]
@@ -100,19 +101,19 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 		}
 		revokedSerials[tag][serial] = true
 	}
-	record, err := decodeRecord(readBack.Record, m.settings.ASN, m.getEnrolmentSKI())
+	record, err := decodeRecord(readBack.Record, m.Settings.ASN, m.GetEnrolmentSKI())
 	if err != nil {
 		// The disk, the publication point and the routers still suffice to revoke keys.
-		m.daemon.Logger.Error("the member record in the repository is unusable and will be replaced", "error", err)
+		m.Daemon.Logger.Error("the member record in the repository is unusable and will be replaced", "error", err)
 	}
-	manifestExpiresAt := m.publisher.GetStatus().ManifestExpiresAt
+	manifestExpiresAt := m.Publisher.GetStatus().ManifestExpiresAt
 	_ = m.submitInput(ctx, func(now time.Time) {
 		for name := range record.Routers {
 			if m.routers[name] == nil && !m.recovered {
 				m.addRouter(name, rollover.State{})
 			}
 		}
-		if !m.recovered && record.IssuerSKI == m.getEnrolmentSKI() && (record.ChangedAt.After(m.freeze.ChangedAt) || m.freeze.ChangedAt.IsZero()) {
+		if !m.recovered && record.IssuerSKI == m.GetEnrolmentSKI() && (record.ChangedAt.After(m.freeze.ChangedAt) || m.freeze.ChangedAt.IsZero()) {
 			m.freeze = record.freezeState
 		}
 		tags := m.assignSerialTags(slices.Collect(maps.Keys(materials)))
