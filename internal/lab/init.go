@@ -131,10 +131,10 @@ func (p *plan) writeNetwork(root *identity.Authority, trustAnchor *anchor.TrustA
 		return err
 	}
 	prefixPath := p.inventory.ResolvePath(p.inventory.FindNetwork(asn).PrefixFile)
-	if err := os.WriteFile(prefixPath, formatOriginations(network), 0o644); err != nil || !p.hasCA(asn) {
+	if err := writeListFile(prefixPath, formatOriginations(network)); err != nil || !p.hasCA(asn) {
 		return err
 	}
-	if err := os.WriteFile(p.resolveNetworkFile(asn, roaFileName), roas, 0o644); err != nil {
+	if err := writeListFile(p.resolveNetworkFile(asn, roaFileName), roas); err != nil {
 		return err
 	}
 	keyFile := p.resolveNetworkFile(asn, ca.KeyFileName)

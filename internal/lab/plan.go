@@ -224,19 +224,22 @@ func (p *plan) addSessions() {
 		roles[[2]uint32{relationship.A, relationship.B}], roles[[2]uint32{relationship.B, relationship.A}] = forward, reverse
 	}
 	addPeer := func(local, remote *inventory.Node, address string, isPassive, isClient bool) {
-		p.peers[local] = append(p.peers[local], router.PeerConfig{SessionConfig: router.SessionConfig{
+		peer := router.PeerConfig{SessionConfig: router.SessionConfig{
 			Name: remote.Name, Address: address, ASN: remote.ASN, RouterID: netip.MustParseAddr(remote.RouterID),
 			Role: roles[[2]uint32{local.ASN, remote.ASN}], Passive: isPassive,
-		}, RouteReflectorClient: isClient})
+		}, RouteReflectorClient: isClient}
+		// A peer refuses a next hop that is its own address, as it may be behind a proxy on another loopback address.
+		// It also refuses one that is a loopback address of another host, as the dialer's end of a proxied session is.
+		isLoopbackPair := getLoopbackIP(local.Host) != "" && getLoopbackIP(remote.Host) != ""
+		if !p.options.Direct && (isLoopbackPair || !isPassive && local.Host != remote.Host) {
+			peer.NextHopIPv4 = netip.MustParseAddr(local.RouterID)
+			peer.NextHopIPv6 = netip.MustParseAddr("2001:db8::" + local.RouterID)
+		}
+		p.peers[local] = append(p.peers[local], peer)
 	}
 	for _, link := range m.Links {
 		dialer, listener := m.FindNode("router:"+link.RouterA), m.FindNode("router:"+link.RouterB)
 		addPeer(dialer, listener, p.connectNodes(dialer, listener, inventory.KindBGP), false, false)
-		if !p.options.Direct && dialer.Host != listener.Host && getLoopbackIP(listener.Host) == "" {
-			// The dialer's end of a proxied session is a loopback address, which another host refuses as a next hop.
-			peer, id := &p.peers[dialer][len(p.peers[dialer])-1], netip.MustParseAddr(dialer.RouterID)
-			peer.NextHopIPv4, peer.NextHopIPv6 = id, netip.MustParseAddr("2001:db8::"+id.String())
-		}
 		addPeer(listener, dialer, GetDialAddress(listener.Host, dialer.ProtocolAddress), true, link.ReflectorClient)
 	}
 }

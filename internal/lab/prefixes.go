@@ -3,12 +3,23 @@ package lab
 import (
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 
 	"pathseal.example/pathseal/internal/lab/topology"
 )
 
 const roaFileName = "roas.txt"
+
+// emptyListText is the content of a list without entries, because a zero-byte list is refused.
+const emptyListText = "# No entries\n"
+
+func writeListFile(path string, text []byte) error {
+	if len(text) == 0 {
+		text = []byte(emptyListText)
+	}
+	return os.WriteFile(path, text, 0o644)
+}
 
 func listPrefixes(network topology.Network) []netip.Prefix {
 	prefixes := make([]netip.Prefix, len(network.Prefixes))

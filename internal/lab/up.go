@@ -203,10 +203,16 @@ func (i *Instance) waitForConvergence(ctx context.Context) error {
 		}
 	}
 	listConditions := supervisor.NewConvergenceCheck()
-	return i.waitUntil(ctx, step, func(status supervisor.Status) []string {
+	var lastStatus supervisor.Status
+	err := i.waitUntil(ctx, step, func(status supervisor.Status) []string {
+		lastStatus = status
 		step.Set(summarizeStatus(m, status).Best.Sum())
 		return listConditions(status)
 	})
+	if err != nil {
+		return err
+	}
+	return checkReachability(m, lastStatus)
 }
 
 // refreshCacheRepeatedly polls for a cache without push, whose first keys would otherwise take several cycles.

@@ -1,6 +1,11 @@
 package topology
 
-import "slices"
+import (
+	"maps"
+	"slices"
+
+	"pathseal.example/pathseal/internal/lab/inventory"
+)
 
 // unreachable is the path length of a network that has no route.
 const unreachable = -1
@@ -65,4 +70,27 @@ func propagateRoutes(lengths []int, edges [][]int, isTransitive bool) {
 			}
 		}
 	}
+}
+
+// SumReachablePrefixes returns, for each ASN in prefixCounts, the sum of the counts of the networks to
+// which it has a valley-free path. It ignores the relationships of other ASNs.
+func SumReachablePrefixes(prefixCounts map[uint32]int, relationships []inventory.Relationship) map[uint32]int {
+	asns := slices.Sorted(maps.Keys(prefixCounts))
+	g := newGraph(len(asns))
+	for _, relationship := range relationships {
+		first, hasFirst := slices.BinarySearch(asns, relationship.A)
+		second, hasSecond := slices.BinarySearch(asns, relationship.B)
+		if hasFirst && hasSecond {
+			g.addRelationship(first, second, relationship.Peering)
+		}
+	}
+	sums := map[uint32]int{}
+	for origin, asn := range asns {
+		for index, length := range g.computePathLengths(origin) {
+			if length != unreachable {
+				sums[asns[index]] += prefixCounts[asn]
+			}
+		}
+	}
+	return sums
 }
