@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -44,6 +45,7 @@ func Run(ctx context.Context, configPath string) error {
 	forwarder := report.NewForwarder(report.ForwarderOptions{
 		Client: report.NewClient(reportTransport.HTTP, settings.Repository, cycle), Cycle: cycle, Push: settings.Push,
 		OnProbes: func(probes []api.Probe) { server.SetProbes(probes) }, Logger: node.Logger,
+		ListStandardClients: func() []netip.Addr { return server.ListStandardClients() },
 	})
 	sessionID, err := allocateSessionID(settings.DataDirectory.String(), node.Logger)
 	if err != nil {

@@ -3,6 +3,7 @@ package report
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -22,7 +23,9 @@ type ForwarderOptions struct {
 	Push bool
 	// OnProbes receives the complete list after each change. Calls do not overlap.
 	OnProbes func([]api.Probe)
-	Logger   *slog.Logger
+	// ListStandardClients, which may be nil, returns the source addresses of the cache's standard RTR sessions.
+	ListStandardClients func() []netip.Addr
+	Logger              *slog.Logger
 }
 
 // Forwarder is a cache's side of reporting: it sends its routers' reports to the repository,

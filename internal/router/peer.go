@@ -166,6 +166,7 @@ func (p *peer) setSettings(settings *PeerConfig) {
 			current.session.Close(err)
 		}
 	}
+	p.router.reportSignal.notify()
 }
 
 // bindPolicy is called with policyMutex held.
@@ -199,6 +200,7 @@ func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 	}
 	p.receiver.StartSession(session)
 	p.receiver.SetImport(importPolicy, p.settings.MaxPrefixes)
+	r.reportSignal.notify()
 	return started, nil
 }
 

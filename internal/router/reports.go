@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -31,11 +32,18 @@ func (r *router) updateReport(update func(*api.RouterReport)) {
 // sendReports sends the router's soft state when it changes, and every 0.1 cycle as a heartbeat.
 func (r *router) sendReports(ctx context.Context) error {
 	incarnation := rand.Uint64() //nolint:gosec // It tells process starts apart and is no secret.
+	var details *api.RouterDetails
 	for sequence := uint64(1); ; sequence++ {
 		r.report.mutex.Lock()
 		report := r.report.latest
 		r.report.mutex.Unlock()
-		report.Incarnation, report.Sequence, report.Fresh = incarnation, sequence, r.snapshot.Load().getFreshTime() > 0
+		// The details are read after the answers, so they show any fallback that an answer of zero is due to.
+		if current := r.completeDetails(report.Details); !reflect.DeepEqual(current, details) {
+			details = current
+		}
+		report.Incarnation, report.Sequence = incarnation, sequence
+		report.Fresh = r.snapshot.Load().getFreshTime() > 0
+		report.Details = details
 		r.viewClient.Report(report)
 		select {
 		case <-ctx.Done():
@@ -46,10 +54,11 @@ func (r *router) sendReports(ctx context.Context) error {
 	}
 }
 
-// answerProbes reports a changed verdict at once, and a changed count at the progress interval.
+// answerProbes reports a changed verdict at once, and changed counts at the progress interval.
 func (r *router) answerProbes(ctx context.Context) error {
 	tracker := drain.NewTracker(probedRouter{r}, r.cycle, r.drainSignal)
 	defer tracker.WaitForBarriers()
+	var progress drain.Progress
 	var reported []api.ProbeAnswer
 	var progressTimer <-chan time.Time
 	for {
@@ -63,19 +72,40 @@ func (r *router) answerProbes(ctx context.Context) error {
 		case <-progressTimer:
 			isProgressDue, progressTimer = true, nil
 		}
-		probes := r.viewClient.Probes()
-		if len(probes) == 0 && tracker.IsIdle() {
+		probes, countProbes := r.viewClient.Probes(), r.viewClient.ListCountProbes()
+		if len(probes)+len(countProbes)+len(reported) == 0 && tracker.IsIdle() {
 			continue
 		}
 		answers := tracker.AnswerProbes(ctx, probes, time.Now())
-		if !drain.HaveSameVerdicts(answers, reported) || isProgressDue && !slices.Equal(answers, reported) {
+		progress.SampleAnswers(probes, answers, time.Now())
+		answers = append(answers, r.countRoutes(countProbes)...)
+		previous := describeProgress(&progress)
+		if isProgressDue {
+			progress.SampleOutput(r.listOutputs(), probes)
+		}
+		details := describeProgress(&progress)
+		hasProgressed := !slices.Equal(answers, reported) || !reflect.DeepEqual(details, previous)
+		if !drain.HaveSameVerdicts(answers, reported) || isProgressDue && hasProgressed {
 			reported = answers
-			r.updateReport(func(report *api.RouterReport) { report.Answers = answers })
+			r.updateReport(func(report *api.RouterReport) { report.Answers, report.Details = answers, details })
 		}
 		if progressTimer == nil {
 			progressTimer = time.After(r.cycle.DrainProgressInterval())
 		}
 	}
+}
+
+// countRoutes answers probes with CountOnly.
+func (r *router) countRoutes(probes []api.Probe) (answers []api.ProbeAnswer) {
+	if len(probes) == 0 {
+		return nil
+	}
+	r.table.Read(func(tx *rib.ReadTx) {
+		for _, probe := range probes {
+			answers = append(answers, api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: int(tx.GetKeyUsage(probe.Key).UsableCount)})
+		}
+	})
+	return answers
 }
 
 func (r *router) orderResigns(probes []api.Probe) {

@@ -15,6 +15,8 @@ type Probe struct {
 	PreviousWave uint64 `json:"previous_wave,omitempty"`
 	// Emergency asks routers to send the re-signs that replace Key before other re-signs.
 	Emergency bool `json:"emergency,omitempty"`
+	// CountOnly asks only for the number of usable received routes under Key. It starts no drain.
+	CountOnly bool `json:"count_only,omitempty"`
 }
 
 // ProbeAnswer is a router's latest answer to a Probe. Before each zero answer the router processes
@@ -42,11 +44,13 @@ type RouterReport struct {
 	// DegradedASNs lists networks whose keys in that view are older than Position.
 	DegradedASNs []uint32      `json:"degraded_asns,omitempty"`
 	Answers      []ProbeAnswer `json:"answers,omitempty"`
+	// Details is nil if a node on the report's path is of release 0.2. It is immutable.
+	Details *RouterDetails `json:"details,omitempty"`
 }
 
 // Values of Holdout.Cause.
 const (
-	CauseSilent     = "silent"      // no report arrives: the router is down, or cut off with or from its caches
+	CauseSilent     = "silent"      // no report arrives: the router is down, paused or cut off from its caches
 	CauseNoView     = "no_view"     // the router reports that it has no view
 	CauseOlderView  = "older_view"  // its view is fresh but precedes the publication
 	CauseStaleView  = "stale_view"  // its view is stale
@@ -54,6 +58,14 @@ const (
 	CauseDegraded   = "degraded"    // its cache could not validate the publication point
 	CauseNoAnswer   = "no_answer"   // it reports, but has not completed the BGP barriers of this wave
 	CauseDependent  = "dependent"   // it reports usable routes under the key
+
+	CauseCachesSilent        = "caches_silent"         // no report arrives, and none of the router's caches reaches the repository
+	CauseSlowSession         = "slow_session"          // it has re-signs queued for a peer
+	CauseStalledPeer         = "stalled_peer"          // a peer did not re-sign, so the router takes those routes unsigned
+	CauseRejectsUnsigned     = "rejects_unsigned"      // it has require_bgpsec, or a policy that rejects unsigned routes
+	CausePeerWithoutFallback = "peer_without_fallback" // it has a BGPsec peer that cannot be asked for unsigned routes
+	CauseNoDetails           = "no_details"            // its RouterDetails are unknown
+	CauseNoRTRSession        = "no_rtr_session"        // it is an external router without a session at a cache
 )
 
 // Holdout is a router that keeps a gate closed, or that a gate has skipped.
@@ -67,11 +79,11 @@ type Holdout struct {
 	// RouteCount is set for CauseDependent.
 	RouteCount int `json:"route_count,omitempty"`
 	// WaitEndsAt is when the gate stops waiting for the router. The repository sets it for
-	// CauseSilent; the CA owns the deadlines of the other causes.
+	// CauseSilent and CauseCachesSilent; the CA owns the deadlines of the other causes.
 	WaitEndsAt time.Time `json:"wait_ends_at,omitzero"`
 }
 
-// EnrolledRouter is one entry of a member's roster of signing routers.
+// EnrolledRouter is one entry of a member's list of signing routers.
 type EnrolledRouter struct {
 	ASN  uint32 `json:"asn"`
 	Name string `json:"name"`
@@ -109,6 +121,33 @@ type GateEvidence struct {
 	EnrolledCount     int `json:"enrolled_count,omitempty"`
 	ReportedCount     int `json:"reported_count,omitempty"`
 	NonReportingCount int `json:"non_reporting_count,omitempty"`
+
+	// A replica of release 0.2 sends none of the remaining fields, so their zero values assert nothing.
+
+	// ConfirmedCount counts the routers, skipped or not, whose latest report satisfies a Position query.
+	ConfirmedCount int `json:"confirmed_count,omitempty"`
+	// DetailedCount counts the routers whose RouterDetails are known, and ProtectedCount those of them
+	// whose routes the unsigned fallback keeps. Unprotected names the first few others.
+	DetailedCount  int       `json:"detailed_count,omitempty"`
+	ProtectedCount int       `json:"protected_count,omitempty"`
+	Unprotected    []Holdout `json:"unprotected,omitempty"`
+	// SentCount sums, and HoldTime is the longest of, those fields of the holdouts of a probe.
+	SentCount uint64        `json:"sent_count,omitempty"`
+	HoldTime  time.Duration `json:"hold_time_ns,omitempty"`
+	// StalledCount counts the routers with CauseStalledPeer for the probe's key; Stalled names the first few.
+	StalledCount int       `json:"stalled_count,omitempty"`
+	Stalled      []Holdout `json:"stalled,omitempty"`
+	// DisconnectedCount counts the external routers with CauseNoRTRSession; Disconnected names the first few.
+	DisconnectedCount int       `json:"disconnected_count,omitempty"`
+	Disconnected      []Holdout `json:"disconnected,omitempty"`
+}
+
+// CountUnprotected counts the reporting routers that are not known to keep their routes in an unsigned fallback.
+func (e GateEvidence) CountUnprotected() int { return e.EnrolledCount - e.ProtectedCount }
+
+// IsConfirmedByAll reports whether the view of every reporting router satisfies a Position query.
+func (e GateEvidence) IsConfirmedByAll() bool {
+	return e.HoldoutCount+e.SkippedCount == 0 || e.ConfirmedCount > 0 && e.ConfirmedCount == e.EnrolledCount
 }
 
 // IsMajoritySilent reports whether most routers are silent, which points to the reporting path.

@@ -36,6 +36,7 @@ const (
 	WaitRouter          = "router"     // the router does not answer, or has not switched
 	WaitHoldouts        = "holdouts"
 	WaitNonReporting    = "non_reporting" // the fixed wait for routers that cannot report
+	WaitNoFallback      = "no_fallback"   // cut-off routers are awaited, because the fallback would not keep every route
 	WaitMajoritySilent  = "majority_silent"
 	WaitKeyRequest      = "key_request"  // an external router's next key must be enrolled
 	WaitConfirmation    = "confirmation" // an external router must be switched to NewSKI
@@ -52,7 +53,9 @@ const (
 
 // Values of Rollover.DrainResult.
 const (
-	DrainComplete    = "complete"    // every required router confirmed that no route depends on the old keys
+	DrainComplete    = "complete"    // every reporting router confirmed that no route depends on the old keys
+	DrainUnconfirmed = "unconfirmed" // the others confirmed that, but a router was skipped or its evidence is incomplete
+	DrainUnsigned    = "unsigned"    // a peer did not re-sign, so its routes are carried unsigned
 	DrainStalled     = "stalled"     // an emergency's drain stopped making progress
 	DrainTimeout     = "timeout"     // the gate reached its deadline
 	DrainOverridden  = "overridden"  // a scheduled gate was opened in spite of dependent routes
@@ -104,11 +107,16 @@ type Rollover struct {
 	// Drain is live in the drain phase, and afterwards its last value. It is nil before the first report.
 	Drain *DrainProgress `json:"drain,omitempty"`
 	// Holdouts and Skipped name the first few routers of the current gate. In a finished rollover,
-	// Holdouts had not confirmed the revocation, and Skipped had not confirmed the drain.
+	// Holdouts had not confirmed the revocation and may still use the old keys, and Skipped had not confirmed the re-sign.
 	Holdouts     []Holdout `json:"holdouts,omitempty"`
 	HoldoutCount int       `json:"holdout_count,omitempty"`
 	Skipped      []Holdout `json:"skipped,omitempty"`
 	SkippedCount int       `json:"skipped_count,omitempty"`
+	// Unprotected names the first few routers that cause WaitNoFallback.
+	Unprotected      []Holdout `json:"unprotected,omitempty"`
+	UnprotectedCount int       `json:"unprotected_count,omitempty"`
+	// SignerNotStopped means that an emergency has revoked the router's key and could not tell the router, which may still sign with it.
+	SignerNotStopped bool `json:"signer_not_stopped,omitempty"`
 	// NonReportingCount counts the federation's routers that cannot report.
 	NonReportingCount int `json:"non_reporting_count,omitempty"`
 	// Overridden means that a gate was opened in spite of holdouts.
@@ -147,6 +155,8 @@ type RolloverStatus struct {
 	ReplacementSuspended bool `json:"replacement_suspended,omitempty"`
 	// External marks a router that generates its own keys.
 	External bool `json:"external,omitempty"`
+	// RevokedSigningSKI is a revoked key with which the router may still sign, because it has not confirmed a stop or a switch.
+	RevokedSigningSKI model.SKI `json:"revoked_signing_ski,omitzero"`
 	// RouterError is why the CA's last call to the router failed.
 	RouterError string    `json:"router_error,omitempty"`
 	Current     *Rollover `json:"current,omitempty"`

@@ -42,11 +42,12 @@ type Client struct {
 	cachesChanged chan struct{}
 	timer         *time.Timer
 
-	mutex    sync.Mutex
-	sessions []*cacheSession // in configured order
-	selector selector
-	probes   []api.Probe
-	report   *api.RouterReport
+	mutex       sync.Mutex
+	sessions    []*cacheSession // in configured order
+	selector    selector
+	probes      []api.Probe
+	countProbes []api.Probe
+	report      *api.RouterReport
 }
 
 // NewClient returns a client that connects when Run is called.
@@ -108,14 +109,21 @@ func (c *Client) GetState() (*View, *Origins) {
 // Changed returns a channel of capacity 1 that signals new origins and each new view, even if only ReadAt has advanced.
 func (c *Client) Changed() <-chan struct{} { return c.changed }
 
-// Probes returns the union of the connected caches' probes. The caller must not modify it.
+// Probes returns the union of the connected caches' drain probes. The caller must not modify it.
 func (c *Client) Probes() []api.Probe {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.probes
 }
 
-// ProbesChanged returns a channel of capacity 1 that signals each change of Probes.
+// ListCountProbes is Probes for those with CountOnly.
+func (c *Client) ListCountProbes() []api.Probe {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.countProbes
+}
+
+// ProbesChanged returns a channel of capacity 1 that signals each change of Probes or ListCountProbes.
 func (c *Client) ProbesChanged() <-chan struct{} { return c.probesChanged }
 
 // Report sends a copy of report to every cache without blocking. It replaces an unsent report.
@@ -220,8 +228,16 @@ func (c *Client) updateProbes() {
 	for _, session := range c.sessions {
 		union = sortedset.Union(union, session.probes, rtr.CompareProbes)
 	}
-	if !slices.Equal(union, c.probes) {
-		c.probes = union
+	var probes, countProbes []api.Probe
+	for _, probe := range union {
+		if probe.CountOnly {
+			countProbes = append(countProbes, probe)
+		} else {
+			probes = append(probes, probe)
+		}
+	}
+	if !slices.Equal(probes, c.probes) || !slices.Equal(countProbes, c.countProbes) {
+		c.probes, c.countProbes = probes, countProbes
 		notify.Send(c.probesChanged)
 	}
 }

@@ -165,6 +165,11 @@ func (s *clientSession) sendReports(ctx context.Context) error {
 		if latest := s.client.report.Load(); latest != sent {
 			report, output := *latest, encoder{version: latestVersion}
 			report.Answers = sortedset.New(report.Answers[:min(len(report.Answers), MaxListLength)], compareAnswers)
+			if s.hasLatestExtensions() && (sent == nil || sent.Details != report.Details) {
+				if err := output.addReportDetails(report.Details); err != nil {
+					return err
+				}
+			}
 			output.addReport(&report, sentAnswers)
 			if err := s.flushOutput(&output); err != nil {
 				return err

@@ -2,6 +2,7 @@ package rtr
 
 import (
 	"fmt"
+	"net/netip"
 	"reflect"
 	"slices"
 	"strings"
@@ -73,10 +74,10 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 
 	for _, count := range []int{2, MaxListLength, MaxListLength, 1, 0} {
 		expected := api.RouterReport{ASN: 64500, Router: "r1", Incarnation: 8, Sequence: uint64(clock.Now()),
-			Position: data.Attestation.Position, Fresh: true, DegradedASNs: []uint32{7}}
+			Position: data.Attestation.Position, Fresh: true, DegradedASNs: []uint32{7}, Details: &api.RouterDetails{QueuedCount: count}}
 		var probes []api.Probe
 		for number := range count {
-			probes = append(probes, api.Probe{Key: createKey(number).KeyID, Wave: expected.Sequence, PreviousWave: 1, Emergency: number%2 == 0})
+			probes = append(probes, api.Probe{Key: createKey(number).KeyID, Wave: expected.Sequence, PreviousWave: 1, Emergency: number%2 == 0, CountOnly: number == 1})
 			expected.Answers = append(expected.Answers, api.ProbeAnswer{Key: createKey(number).KeyID, Wave: expected.Sequence, RouteCount: number, Quiescent: number == 0})
 		}
 		server.SetProbes(probes)
@@ -84,7 +85,10 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 			t.Errorf("received %d probes that differ from the %d sent", len(actual), count)
 		}
 		client.SetReport(&expected)
-		if actual := testutil.ReceiveValue(t, testTimeout, reports); fmt.Sprint(actual) != fmt.Sprint(expected) {
+		actual := testutil.ReceiveValue(t, testTimeout, reports)
+		require.Equal(t, expected.Details, actual.Details)
+		actual.Details = expected.Details
+		if fmt.Sprint(actual) != fmt.Sprint(expected) {
 			t.Errorf("received report with %d answers differs from the one sent with %d", len(actual.Answers), count)
 		}
 	}
@@ -107,6 +111,36 @@ func TestRetiredKeysReachOnlyClientsThatNegotiateThem(t *testing.T) {
 		router.addPDU(typeResetQuery, 0)
 		router.expectPDUs(expected...)
 	}
+}
+
+func TestCountProbesReachOnlyRoutersThatKnowThem(t *testing.T) {
+	federation := identitytest.NewFederation(t)
+	server, address := startServer(t, ServerOptions{Credentials: federation.IssueCredentials(1, identity.RoleCache, "cache")})
+	server.Publish(createData())
+	probes := []api.Probe{{Wave: 1}, {Wave: 2, CountOnly: true}}
+	server.SetProbes(probes)
+	for protocol, expected := range map[string][]api.Probe{ExtensionProtocol: probes, previousProtocol: probes[:1]} {
+		tlsConfig := federation.IssueCredentials(1, identity.RoleRouter, "r1").NewClientConfig(identity.AcceptAny)
+		tlsConfig.NextProtos = []string{protocol}
+		router := dialServer(t, address, 1, tlsConfig)
+		router.addPDU(typeResetQuery, 0)
+		messages := router.expectPDUs(typeCacheResponse, typeAttestation, typeViewStatus, typeEndOfData, typeProbes)
+		require.Equal(t, expected, testutil.Must(parseProbes(messages[4], nil)), protocol)
+	}
+}
+
+func TestStandardClientIsListedWhileItFollowsTheKeys(t *testing.T) {
+	server, address := startServer(t, ServerOptions{Cycle: time.Second})
+	server.Publish(createData())
+	router := dialServer(t, address, 1, nil)
+	require.Empty(t, server.ListStandardClients())
+	router.addPDU(typeResetQuery, 0)
+	router.expectPDUs(typeCacheResponse, typeEndOfData)
+	require.Equal(t, []netip.Addr{netip.MustParseAddr("127.0.0.1")}, server.ListStandardClients())
+	server.Publish(createData(1))
+	testutil.WaitUntil(t, testTimeout, "a client that ignores Serial Notify is omitted", func() bool {
+		return len(server.ListStandardClients()) == 0
+	})
 }
 
 func TestReportForAnotherMemberIsRefused(t *testing.T) {

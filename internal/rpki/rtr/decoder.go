@@ -25,10 +25,11 @@ func (d *decoder) checkEnd() error {
 	return nil
 }
 
-func (d *decoder) readFlag() bool {
-	var value uint8
+func (d *decoder) readFlag() bool { return d.readUint8()&1 != 0 }
+
+func (d *decoder) readUint8() (value uint8) {
 	d.valid = d.valid && d.remaining.ReadUint8(&value)
-	return value&1 != 0
+	return value
 }
 
 func (d *decoder) readUint32() (value uint32) {

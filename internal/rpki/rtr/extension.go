@@ -3,6 +3,7 @@ package rtr
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"math"
 	"time"
@@ -18,7 +19,17 @@ const maxAge = 100 * 365 * 24 * time.Hour
 // CompareProbes is the order of the probe lists that a Client delivers.
 func CompareProbes(x, y api.Probe) int {
 	return cmp.Or(x.Key.Compare(y.Key), cmp.Compare(x.Wave, y.Wave), cmp.Compare(x.PreviousWave, y.PreviousWave),
-		cmp.Compare(encodeFlag(x.Emergency), encodeFlag(y.Emergency)))
+		cmp.Compare(encodeProbeKind(x), encodeProbeKind(y)))
+}
+
+// Bits of a probe's kind.
+const (
+	emergencyBit = 1 << iota
+	countOnlyBit
+)
+
+func encodeProbeKind(probe api.Probe) byte {
+	return emergencyBit*encodeFlag(probe.Emergency) | countOnlyBit*encodeFlag(probe.CountOnly)
 }
 
 func compareAnswers(x, y api.ProbeAnswer) int {
@@ -133,14 +144,18 @@ func (e *encoder) addProbes(before, after []api.Probe) {
 		e.addKeyID(change.Item.Key)
 		e.addUint64(change.Item.Wave)
 		e.addUint64(change.Item.PreviousWave)
-		e.addBytes(encodeFlag(change.Item.Emergency))
+		e.addBytes(encodeProbeKind(change.Item))
 	}
 }
 
 func parseProbes(message pdu, before []api.Probe) ([]api.Probe, error) {
 	body := newDecoder(message)
 	return readListChanges(body, before, CompareProbes, func() api.Probe {
-		return api.Probe{Key: body.readKeyID(), Wave: body.readUint64(), PreviousWave: body.readUint64(), Emergency: body.readFlag()}
+		probe := api.Probe{Key: body.readKeyID(), Wave: body.readUint64(), PreviousWave: body.readUint64()}
+		kind := body.readUint8()
+		probe.Emergency = kind&emergencyBit != 0
+		probe.CountOnly = kind&countOnlyBit != 0
+		return probe
 	})
 }
 
@@ -172,6 +187,21 @@ func parseReport(message pdu, previousAnswers []api.ProbeAnswer) (report api.Rou
 		return api.ProbeAnswer{Key: body.readKeyID(), Wave: body.readUint64(), RouteCount: int(body.readUint32()), Quiescent: body.readFlag()}
 	})
 	return report, err
+}
+
+// addReportDetails encodes the details of the reports that follow.
+func (e *encoder) addReportDetails(details *api.RouterDetails) error {
+	defer e.endPDU(e.beginPDU(typeReportDetails, 0))
+	encoded, err := json.Marshal(details)
+	e.addBytes(encoded...)
+	return err
+}
+
+func parseReportDetails(message pdu) (details *api.RouterDetails, err error) {
+	if json.Unmarshal(message[headerLength:], &details) != nil {
+		return nil, message.newMalformedError()
+	}
+	return details, nil
 }
 
 // readListChanges applies the (flags, item) records in the rest of body to the sorted list before.

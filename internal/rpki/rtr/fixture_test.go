@@ -1,6 +1,7 @@
 package rtr
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -59,9 +60,9 @@ func openListener(t testing.TB) net.Listener {
 	return listener
 }
 
-// startServer uses a cycle so long that no periodic query occurs during a test.
+// startServer defaults to a cycle so long that no periodic query occurs during a test.
 func startServer(t testing.TB, options ServerOptions) (*Server, string) {
-	options.Cycle = time.Hour
+	options.Cycle = cmp.Or(options.Cycle, time.Hour)
 	server, listener := NewServer(options), openListener(t)
 	serve := server.ServeTCP
 	if options.Credentials != nil {

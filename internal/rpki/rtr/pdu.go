@@ -26,10 +26,11 @@ const (
 	MaxROACount   = 1 << 22 // ROA payloads in a data set
 	MaxListLength = 4096    // probes, answers in a report, degraded ASNs
 
-	maxErrorLength       = 64 << 10
-	maxRouterKeyLength   = 4 << 10
-	maxAttestationLength = 32 << 10
-	maxListPDULength     = 384 << 10
+	maxErrorLength         = 64 << 10
+	maxRouterKeyLength     = 4 << 10
+	maxAttestationLength   = 32 << 10
+	maxReportDetailsLength = 64 << 10
+	maxListPDULength       = 384 << 10
 )
 
 const (
@@ -59,6 +60,7 @@ const (
 	typeRefreshRequest pduType = 197
 	typeTrustUpdate    pduType = 198
 	typeRetiredKey     pduType = 199
+	typeReportDetails  pduType = 200
 )
 
 // ErrorCode is the code of an Error Report PDU.
@@ -144,6 +146,8 @@ func getLengthLimits(version uint8, kind pduType, extended bool) (minimum, maxim
 		return 8, maxAttestationLength
 	case typeViewStatus, typeProbes, typeReport:
 		return 8, maxListPDULength
+	case typeReportDetails:
+		return 8, maxReportDetailsLength
 	case typeTrustUpdate:
 		return 8, 8 + identity.MaxTrustUpdateBytes
 	}

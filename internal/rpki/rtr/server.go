@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -114,6 +115,19 @@ func (s *Server) CountSessions() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return len(s.sessions)
+}
+
+// ListStandardClients returns the source address of each standard session that follows the router keys.
+func (s *Server) ListStandardClients() (addresses []netip.Addr) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for session := range s.sessions {
+		remote, isTCP := session.connection.RemoteAddr().(*net.TCPAddr)
+		if isTCP && !session.extended && session.isFollowingKeys() {
+			addresses = append(addresses, remote.AddrPort().Addr().Unmap().WithZone(""))
+		}
+	}
+	return addresses
 }
 
 // ServeTCP serves standard RTR until ctx ends. It closes listener and waits for its sessions.

@@ -34,6 +34,10 @@ type serverSession struct {
 	// refreshRequestedAt is the clock.Now of the latest refresh request that no read has followed, or 0.
 	refreshRequestedAt atomic.Int64
 	answers            []api.ProbeAnswer
+	details            *api.RouterDetails
+	// notifiedAt is the clock.Now of the Serial Notify that no query has followed, or 0.
+	notifiedAt    atomic.Int64
+	hasServedKeys atomic.Bool
 
 	mutex        sync.Mutex // held while writing; protects the fields below
 	version      uint8
@@ -73,6 +77,8 @@ func (s *serverSession) handleRequests() error {
 			err = s.answerQuery(message)
 		case typeReport:
 			err = s.handleReport(message)
+		case typeReportDetails:
+			s.details, err = parseReportDetails(message)
 		case typeRefreshRequest:
 			s.refreshRequestedAt.Store(int64(clock.Now()))
 			if callback := s.server.options.OnRefreshRequest; callback != nil {
@@ -104,7 +110,9 @@ func (s *serverSession) handleReport(message pdu) error {
 	if err != nil {
 		return err
 	}
-	report.ASN, report.Router, s.answers = peer.ASN, peer.Name, report.Answers
+	report.ASN, report.Router = peer.ASN, peer.Name
+	report.Details = s.details
+	s.answers = report.Answers
 	if callback := s.server.options.OnReport; callback != nil {
 		callback(report)
 	}
@@ -125,6 +133,7 @@ func (s *serverSession) answerQuery(query pdu) error {
 		return newError(CodeUnexpectedVersion, "query has version %d in a session of version %d", query.getVersion(), s.version)
 	}
 	s.notified = false
+	s.notifiedAt.Store(0)
 	current := s.getSnapshot()
 	if current == nil {
 		s.sentSnapshot = nil
@@ -189,6 +198,7 @@ func (s *serverSession) sendResponse(current *snapshot, changes responseChanges)
 		}
 		pollSeconds := uint32(min(max(model.Cycle(s.server.options.Cycle).PollInterval(), time.Second), 2*time.Hour) / time.Second)
 		output.addPDU(typeEndOfData, s.getSessionID(), current.serial, pollSeconds, pollSeconds, expireSeconds)
+		s.hasServedKeys.Store(true)
 	}
 	s.sentSnapshot, s.announcedID = current, true
 	return s.flushOutput(output)
@@ -255,12 +265,30 @@ func (s *serverSession) sendNotifications() error {
 		refreshed := requestedAt != 0 && int64(current.ReadAt) >= requestedAt && s.refreshRequestedAt.CompareAndSwap(requestedAt, 0)
 		if !s.notified && (refreshed || s.sentSnapshot == nil || !s.server.isEquivalent(s.sentSnapshot, current, s.extended)) {
 			s.notified = true
+			s.notifiedAt.Store(int64(clock.Now()))
 			output.addPDU(typeSerialNotify, s.getSessionID(), current.serial)
 		}
 	}
-	if probes := *s.server.probes.Load(); s.extended && !slices.Equal(probes, s.sentProbes) {
+	if probes := s.listProbes(); !slices.Equal(probes, s.sentProbes) {
 		output.addProbes(s.sentProbes, probes)
 		s.sentProbes = probes
 	}
 	return s.flushOutput(&output)
+}
+
+// listProbes returns the probes that the router understands. An older one would take a count for a drain.
+func (s *serverSession) listProbes() []api.Probe {
+	switch probes := *s.server.probes.Load(); {
+	case s.hasLatestExtensions():
+		return probes
+	case s.extended:
+		return slices.DeleteFunc(slices.Clone(probes), func(probe api.Probe) bool { return probe.CountOnly })
+	}
+	return nil
+}
+
+// isFollowingKeys reports whether the router has received the keys, and has ignored no Serial Notify for a cycle.
+func (s *serverSession) isFollowingKeys() bool {
+	notifiedAt := time.Duration(s.notifiedAt.Load())
+	return s.hasServedKeys.Load() && (notifiedAt == 0 || clock.Now()-notifiedAt < s.server.options.Cycle)
 }

@@ -1,0 +1,87 @@
+package router
+
+import (
+	"slices"
+	"strings"
+
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/router/drain"
+	"pathseal.example/pathseal/internal/router/fallback"
+	"pathseal.example/pathseal/internal/router/rib"
+)
+
+func describeProgress(progress *drain.Progress) *api.RouterDetails {
+	return &api.RouterDetails{
+		SentCount: progress.SentCount, RoutesPerSecond: progress.RoutesPerSecond,
+		SlowestPeer: shortenPeerName(progress.Slowest.Peer), QueuedCount: progress.Slowest.QueuedCount,
+	}
+}
+
+func shortenPeerName(name string) string {
+	return strings.ToValidUTF8(name[:min(len(name), api.MaxReportedPeerNameLength)], "")
+}
+
+func (r *router) listOutputs() (outputs []drain.Output) {
+	links := r.listBGPsecLinks()
+	r.table.Read(func(tx *rib.ReadTx) {
+		for _, current := range links {
+			if current.peer.link != current {
+				continue // Its sender has been freed.
+			}
+			status := current.sender.GetStatus(tx)
+			outputs = append(outputs, drain.Output{
+				Session: probedSession{current.sender, current}, Peer: current.peer.config.Name,
+				QueuedCount: status.QueuedCount, SentCount: status.SentCount,
+			})
+		}
+	})
+	return outputs
+}
+
+// completeDetails returns a copy of progress, which may be nil, with the current state of the peers.
+func (r *router) completeDetails(progress *api.RouterDetails) *api.RouterDetails {
+	var details api.RouterDetails
+	if progress != nil {
+		details = *progress
+	}
+	r.table.Read(func(*rib.ReadTx) {
+		for _, p := range r.peers {
+			if p.receivesBGPsec() || p.link != nil && p.link.sender.SendsBGPsec() {
+				details.HoldTime = max(details.HoldTime, p.link.session.HoldTime)
+			}
+			if cause := p.explainNoFallback(); cause != "" && details.NoFallback == "" {
+				details.NoFallback, details.NoFallbackPeer = cause, shortenPeerName(p.config.Name)
+			}
+		}
+	})
+	details.StalledPeers = r.listStalledPeers()
+	return &details
+}
+
+// explainNoFallback returns the api.RouterDetails.NoFallback that is due to the peer. It is called within a transaction.
+func (p *peer) explainNoFallback() string {
+	switch importPolicy := p.receiver.GetImport(); {
+	case p.fallback.requiresBGPsec.Load(),
+		importPolicy != nil && importPolicy.MayRejectUnsigned(),
+		p.link != nil && p.link.sender.GetExport().MayRejectUnsigned():
+		return api.CauseRejectsUnsigned
+	case p.receivesBGPsec() && selectFallbackMethod(p.link.session) == fallback.MethodNone:
+		return api.CausePeerWithoutFallback
+	}
+	return ""
+}
+
+func (r *router) listStalledPeers() (stalled []api.StalledPeer) {
+	probes := r.viewClient.Probes()
+	if len(probes) == 0 {
+		return nil
+	}
+	for _, request := range r.listFallbacks() {
+		isProbed := slices.ContainsFunc(probes, func(probe api.Probe) bool { return probe.Key == request.Key })
+		isListed := slices.ContainsFunc(stalled, func(entry api.StalledPeer) bool { return entry.Key == request.Key })
+		if request.Reason == api.FallbackDrainStalled && isProbed && !isListed && len(stalled) < api.MaxStalledPeerCount {
+			stalled = append(stalled, api.StalledPeer{Key: request.Key, Peer: shortenPeerName(request.Peer)})
+		}
+	}
+	return stalled
+}
