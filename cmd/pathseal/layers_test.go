@@ -13,7 +13,9 @@ import (
 const internalPrefix = "pathseal.example/pathseal/internal/"
 
 // layers lists the directories of internal/. A package may import its own layer and later ones.
-var layers = []string{"lab", "operator", "router", "ca", "cache", "repo", "report", "bgp", "rpki", "node", "crypto", "model", "base"}
+var layers = []string{
+	"lab", "operator", "router", "ca", "cache", "repo", "report", "bgp", "rpki", "node", "ledger", "crypto", "model", "base",
+}
 
 func TestImportsPointDownTheLayers(t *testing.T) {
 	getLayerIndex := func(path string) int {

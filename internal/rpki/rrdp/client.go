@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/failover"
@@ -20,6 +22,9 @@ import (
 
 // maxTrailerBytes limits what the client reads of an error response or after a document.
 const maxTrailerBytes = 512
+
+// maxNoticesBytes leaves room for 30,000 revocations by the federation.
+const maxNoticesBytes = 16 << 20
 
 var errDeltaMismatch = errors.New("delta does not apply to the mirror")
 
@@ -37,6 +42,9 @@ type Update struct {
 	FromSnapshot bool
 	// Trust belongs to the same repository state. It is not verified, and is the same pointer until it changes.
 	Trust *api.Trust
+	// Notices belongs to the same repository state too. It is never nil, is not verified, and is the same pointer
+	// until it changes or a snapshot arrives.
+	Notices *ledger.Notices
 
 	historyHash string
 }
@@ -54,6 +62,7 @@ type Client struct {
 	sessionID string
 	objects   map[string][]byte
 	trust     *api.Trust
+	notices   *ledger.Notices
 }
 
 // NewClient returns an empty mirror of replicas, each "host:port" or "https://host:port".
@@ -65,6 +74,7 @@ func NewClient(credentials *identity.Credentials, replicas []string, cycle time.
 		waitTimeout: min(cycle/2, MaxWait),
 		objects:     map[string][]byte{},
 		trust:       &api.Trust{},
+		notices:     &ledger.Notices{},
 	}
 }
 
@@ -97,7 +107,10 @@ func (c *Client) Sync(ctx context.Context) (*Update, error) {
 		return nil, err
 	}
 	publication.ApplyChanges(c.objects, update.Changes)
-	c.cursor, c.sessionID, c.trust = Cursor{update.Attestation.Position, update.historyHash}, update.SessionID, update.Trust
+	c.cursor = Cursor{update.Attestation.Position, update.historyHash}
+	c.sessionID = update.SessionID
+	c.trust = update.Trust
+	c.notices = update.Notices
 	return update, nil
 }
 
@@ -147,7 +160,8 @@ func (c *Client) fetchUpdate(ctx context.Context, attempt failover.Attempt, curs
 
 func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cursor Cursor) (*Update, error) {
 	update := &Update{ReadAt: clock.Now()}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, attempt.BaseURL+PathUpdate+"?"+cursor.EncodeQuery(), nil)
+	url := fmt.Sprintf("%s%s?%s&%s=%d", attempt.BaseURL, PathUpdate, cursor.EncodeQuery(), ParameterNotices, c.notices.Version)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -162,6 +176,9 @@ func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cu
 		return nil, httpapi.Errorf(response.StatusCode, "HTTP %d: %s", response.StatusCode, text)
 	}
 	if update.Attestation, err = c.verifyAttestation(response.Header.Get(HeaderAttestation)); err != nil {
+		return nil, err
+	}
+	if update.Notices, err = c.readNotices(response); err != nil {
 		return nil, err
 	}
 	document, err := DecodeDocument(attempt.TrackProgress(response.Body))
@@ -184,6 +201,24 @@ func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cu
 	publication.ApplyChanges(objects, document.Changes)
 	update.Changes = publication.DiffObjects(c.objects, objects)
 	return update, nil
+}
+
+// readNotices returns the notices at the start of the response's body, or the client's if it has none.
+func (c *Client) readNotices(response *http.Response) (*ledger.Notices, error) {
+	header := response.Header.Get(HeaderNoticesLength)
+	if header == "" {
+		return c.notices, nil
+	}
+	length, err := strconv.ParseUint(header, 10, 64)
+	if err != nil || length > maxNoticesBytes {
+		return nil, fmt.Errorf("header %s is %.32q; expected at most %d", HeaderNoticesLength, header, maxNoticesBytes)
+	}
+	content := make([]byte, length)
+	if _, err := io.ReadFull(response.Body, content); err != nil {
+		return nil, err
+	}
+	var notices ledger.Notices
+	return &notices, json.Unmarshal(content, &notices)
 }
 
 func (c *Client) verifyAttestation(header string) (attestation model.Attestation, err error) {

@@ -24,7 +24,13 @@ const (
 	HeaderAttestation = "Pathseal-Attestation"
 	// HeaderHistoryHash holds the Cursor.HistoryHash of the attested position.
 	HeaderHistoryHash = "Pathseal-History-Hash"
+	// HeaderNoticesLength, if present, is the length of the ledger.Notices in JSON that precede the document.
+	HeaderNoticesLength = "Pathseal-Notices-Length"
 )
+
+// ParameterNotices, in a query of PathUpdate, is the Version of the client's ledger.Notices. The response
+// has the notices if theirs is another, or if it is a snapshot. Without the parameter it never has them.
+const ParameterNotices = "notices"
 
 // MaxWait is the longest duration of a long-poll.
 const MaxWait = 20 * time.Second

@@ -1,0 +1,191 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Values of Refusal.Code.
+const (
+	CodeInvalid    = "invalid"    // a field is missing or too long
+	CodeForbidden  = "forbidden"  // the writer may not write this entry
+	CodeUnknown    = "unknown"    // the ledger has no such key or emergency
+	CodeRevoked    = "revoked"    // the key or enrolment is revoked or replaced
+	CodeWithheld   = "withheld"   // the router is quarantined or decommissioned
+	CodeSuperseded = "superseded" // a later entry than Basis has decided otherwise
+	CodeQuota      = "quota"      // the only refusal that time alone ends
+)
+
+// Refusal says why an entry was not recorded.
+type Refusal struct {
+	Code string `json:"code"`
+	Text string `json:"text"`
+}
+
+// Error returns the text.
+func (r *Refusal) Error() string { return r.Text }
+
+func newRefusal(code, format string, arguments ...any) *Refusal {
+	return &Refusal{code, fmt.Sprintf(format, arguments...)}
+}
+
+// Writer is who appends entries.
+type Writer struct {
+	// Identity is the URI of its TLS identity.
+	Identity string
+	// Member is its network, or 0 for the federation.
+	Member uint32
+	// IsCA is false for an operator, who is always the Actor and cannot state what a CA or a router has done.
+	IsCA bool
+}
+
+// AppendEntries admits each of entries that the rules allow, at the time now. One entry's refusal does not affect the others.
+// refusals has one element per entry, which is nil if the entry is recorded or was already in effect.
+func (s *State) AppendEntries(writer Writer, now time.Time, entries ...Entry) (next *State, refusals []*Refusal) {
+	edited := s.newEditor()
+	refusals = make([]*Refusal, len(entries))
+	for index, entry := range entries {
+		refusals[index] = edited.appendEntry(writer, now, &entry)
+	}
+	return &edited.State, refusals
+}
+
+func (e *editor) appendEntry(writer Writer, now time.Time, entry *Entry) *Refusal {
+	e.completeEntry(writer, now, entry)
+	if refusal := cmp.Or(validateEntry(entry), authorizeEntry(writer, entry)); refusal != nil {
+		return refusal
+	}
+	if entry.ID != "" && e.FindRequest(entry.Member, entry.Kind, entry.ID) != 0 {
+		return nil
+	}
+	hasEffect, refusal := e.checkEntry(entry)
+	if refusal != nil || !hasEffect {
+		return refusal
+	}
+	if writer.Member != 0 {
+		refusal = e.checkEntryQuota(entry)
+	}
+	if refusal == nil {
+		e.applyEntry(entry)
+	}
+	return refusal
+}
+
+// completeEntry sets the fields that the repository assigns or that have a default.
+func (s *State) completeEntry(writer Writer, now time.Time, entry *Entry) {
+	entry.Position, entry.Time, entry.Writer = 0, now, writer.Identity
+	if entry.Actor == "" || !writer.IsCA {
+		entry.Actor = writer.Identity
+	}
+	if entry.Kind == KindTLSRevoked {
+		entry.IssuedUntil = cmp.Or(entry.IssuedUntil, now)
+	}
+	if key, found := s.FindKey(entry.SKI); found && entry.Kind == KindKeyRevokedByFederation {
+		entry.Member, entry.ASN, entry.Router = key.Member, key.ASN, key.Router
+	}
+}
+
+// checkEntry applies the rules of the entry's kind. hasEffect is false for an entry that is already in effect.
+func (s *State) checkEntry(entry *Entry) (hasEffect bool, refusal *Refusal) {
+	router, member := s.GetRouter(entry.Member, entry.Router), s.GetMember(entry.Member)
+	switch entry.Kind {
+	case KindKeyCertified:
+		return s.checkCertification(entry, router)
+	case KindKeyActivated:
+		return s.checkActivation(entry, router)
+	case KindKeyRevoked:
+		key, _ := s.GetKey(entry.Member, entry.SKI)
+		return entry.Cause.canReplace(key.Cause), nil
+	case KindKeyRevokedByFederation:
+		key, found := s.FindKey(entry.SKI)
+		if !found && !entry.Imported {
+			return false, newRefusal(CodeUnknown, "no member has certified key %s", entry.SKI)
+		}
+		return key.Cause != CauseFederation, nil
+	case KindEmergencyFinished:
+		if _, found := s.GetEmergency(entry.Member, entry.ID); !found {
+			return false, newRefusal(CodeUnknown, "AS%d has not requested emergency %s", entry.Member, entry.ID)
+		}
+	case KindQuarantined:
+		return entry.ID != "" || !router.Quarantine.IsSet(), nil
+	case KindQuarantineLifted:
+		return router.Quarantine.IsSet(), checkBasis(entry, router.Quarantine.Position, "the quarantine of router "+entry.Router)
+	case KindDecommissioned:
+		return entry.ID != "" || !router.Decommission.IsSet(), nil
+	case KindRecommissioned:
+		return router.Decommission.IsSet(), checkBasis(entry, router.Decommission.Position, "the decommissioning of router "+entry.Router)
+	case KindFrozen:
+		return !member.Freeze.IsSet(), checkBasis(entry, member.unfreezePosition, "the end of the freeze")
+	case KindUnfrozen:
+		return member.Freeze.IsSet(), checkBasis(entry, member.Freeze.Position, "the freeze")
+	case KindTLSRevoked:
+		return !s.IsTLSRevoked(entry.Subject, entry.IssuedUntil), nil
+	case KindRootRetired:
+		return !s.IsRootRetired(entry.SKI), nil
+	case KindMemberCertified:
+		return checkEnrolment(entry, member)
+	case KindMemberRevoked:
+		if !entry.EnrolmentSKI.IsZero() {
+			return !slices.Contains(member.RevokedEnrolments, entry.EnrolmentSKI), nil
+		}
+		return !member.IsRevoked(), checkBasis(entry, member.Certification.Position, "the member's latest enrolment")
+	case KindCAKeyReplaced:
+		return !slices.Contains(member.EndedCAKeys, entry.SKI), nil
+	case KindHistoryImported:
+		return !member.HistoryImport.IsSet(), nil
+	case KindOriginsEnded:
+		return !member.OriginsEnd.IsSet(), checkBasis(entry, member.Certification.Position, "the member's latest enrolment")
+	}
+	return true, nil
+}
+
+// checkBasis refuses entry if its request was made before the decision at position.
+func checkBasis(entry *Entry, position uint64, decision string) *Refusal {
+	if entry.Basis >= position {
+		return nil
+	}
+	return newRefusal(CodeSuperseded, "the request was made at ledger position %d, before %s at position %d", entry.Basis, decision, position)
+}
+
+// precedesDecision reports whether entry is a late record of an event before decision, or whether there is no decision.
+func (e *Entry) precedesDecision(decision Decision) bool {
+	return !decision.IsSet() || e.Imported || !e.OccurredAt.IsZero() && e.OccurredAt.Before(decision.At)
+}
+
+func (s *State) checkCertification(entry *Entry, router Router) (hasEffect bool, refusal *Refusal) {
+	key, _ := s.GetKey(entry.Member, entry.SKI)
+	switch {
+	case s.IsKeyRevoked(entry.Member, entry.SKI) && !(key.IsRevoked() && entry.precedesDecision(key.Revocation)):
+		return false, newRefusal(CodeRevoked, "key %s is revoked", entry.SKI)
+	case key.Router != "" && !key.CertifiedAt.IsZero():
+		return false, nil
+	case !entry.precedesDecision(router.Decommission):
+		return false, newRefusal(CodeWithheld, "router %s is decommissioned", entry.Router)
+	}
+	return true, nil
+}
+
+func (s *State) checkActivation(entry *Entry, router Router) (hasEffect bool, refusal *Refusal) {
+	key, _ := s.GetKey(entry.Member, entry.SKI)
+	switch {
+	case !entry.precedesDecision(key.Revocation):
+		return false, newRefusal(CodeRevoked, "key %s is revoked", entry.SKI)
+	case !entry.precedesDecision(router.Quarantine) || !entry.precedesDecision(router.Decommission):
+		return false, newRefusal(CodeWithheld, "router %s is quarantined or decommissioned", entry.Router)
+	}
+	return key.ActivatedAt.IsZero(), nil
+}
+
+func checkEnrolment(entry *Entry, member Member) (hasEffect bool, refusal *Refusal) {
+	switch {
+	case member.IsCAKeyEnded(entry.SKI, entry.EnrolmentSKI):
+		return false, newRefusal(CodeRevoked, "CA key %s of AS%d is revoked or replaced", entry.SKI, entry.Member)
+	case entry.EnrolmentSKI == member.EnrolmentSKI:
+		return !slices.Contains(member.CAKeys, entry.SKI), nil
+	case member.IsRevoked():
+		return true, checkBasis(entry, member.Revocations[len(member.Revocations)-1].Position, "the member's revocation")
+	}
+	return true, checkBasis(entry, member.Certification.Position, "the member's latest enrolment")
+}

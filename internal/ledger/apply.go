@@ -1,0 +1,269 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+)
+
+// positionsPerEpoch spaces the epochs, which are times in milliseconds. Positions stay below 2^53, so JSON keeps them exact.
+const positionsPerEpoch = 1000
+
+// editor is a State under construction.
+type editor struct {
+	State
+	token *editToken
+}
+
+func (s *State) newEditor() *editor { return &editor{*s, new(editToken)} }
+
+// ApplyEntries returns the state after entries, which the repository has admitted, so it checks nothing.
+// An entry without a position gets the next one, and one that s already covers is skipped.
+func (s *State) ApplyEntries(entries ...Entry) *State {
+	next := s.newEditor()
+	for _, entry := range entries {
+		if entry.Position == 0 || entry.Position > next.position {
+			next.applyEntry(&entry)
+		}
+	}
+	return &next.State
+}
+
+// BeginEpoch returns a state whose next position exceeds that of any entry which a recovery has lost.
+func (s *State) BeginEpoch(epoch uint64) *State {
+	next := *s
+	next.position = max(s.position, (epoch-1)*positionsPerEpoch)
+	return &next
+}
+
+func (e *editor) applyEntry(entry *Entry) {
+	entry.Position = cmp.Or(entry.Position, e.position+1)
+	e.position = entry.Position
+	e.log.appendEntry(e.token, entry)
+	if entry.ID != "" {
+		e.requests.setValue(e.token, requestID{memberName{entry.Member, entry.ID}, entry.Kind}, entry.Position)
+	}
+	member := e.GetMember(entry.Member)
+	member.LastPosition = entry.Position
+	member.EntryCount++
+	member.FirstEntryAt = cmp.Or(member.FirstEntryAt, entry.Time)
+	switch entry.Kind {
+	case KindKeyCertified, KindKeyPublished, KindKeyActivated, KindKeyRevoked, KindKeyWithdrawn:
+		e.applyKeyEntry(entry)
+	case KindKeyRevokedByFederation:
+		e.applyFederationRevocation(entry)
+	case KindEmergencyRequested, KindEmergencyFinished:
+		e.applyEmergencyEntry(entry)
+	case KindQuarantined, KindQuarantineLifted, KindDecommissioned, KindRecommissioned:
+		e.applyRouterEntry(entry)
+	case KindTLSRevoked, KindRootRetired:
+		e.applyTrustEntry(entry)
+	default:
+		e.applyMemberEntry(&member, entry)
+	}
+	e.members.setValue(e.token, member.ASN, member)
+}
+
+func (e *editor) storeKey(key Key) {
+	holders := slices.Clone(e.keys.getValue(key.SKI))
+	if index := slices.IndexFunc(holders, func(holder Key) bool { return holder.Member == key.Member }); index >= 0 {
+		holders[index] = key
+	} else {
+		holders = append(holders, key)
+	}
+	e.keys.setValue(e.token, key.SKI, holders)
+}
+
+// loadKey returns the key that entry names, with the fields that entry is the first to state.
+func (e *editor) loadKey(entry *Entry) Key {
+	key, _ := e.GetKey(entry.Member, entry.SKI)
+	key.Member, key.SKI = entry.Member, entry.SKI
+	key.Position = cmp.Or(key.Position, entry.Position)
+	key.ASN = cmp.Or(key.ASN, entry.ASN)
+	key.Router = cmp.Or(key.Router, entry.Router)
+	key.ExpiresAt = cmp.Or(key.ExpiresAt, entry.ExpiresAt)
+	key.Imported = key.Imported || entry.Imported
+	return key
+}
+
+func (e *editor) applyKeyEntry(entry *Entry) {
+	key := e.loadKey(entry)
+	switch entry.Kind {
+	case KindKeyCertified:
+		key.CertifiedAt = cmp.Or(key.CertifiedAt, entry.GetEventTime())
+	case KindKeyPublished:
+		key.CertifiedAt = cmp.Or(key.CertifiedAt, entry.GetEventTime())
+		key.PublishedAt = cmp.Or(key.PublishedAt, entry.GetEventTime())
+		key.ASN, key.ExpiresAt = entry.ASN, entry.ExpiresAt
+		key.WithdrawnAt = time.Time{}
+	case KindKeyActivated:
+		key.ActivatedAt, key.ActivationEstimated = entry.GetEventTime(), entry.Estimated
+		e.updateRouter(key.Member, key.Router, func(router *Router) { e.insertActivation(router, &key) })
+	case KindKeyRevoked:
+		key.applyRevocation(entry, entry.Cause)
+		if entry.Cause == CauseEmergency && !entry.Imported {
+			e.markCompromised(key.Member, key.Router, entry)
+		}
+		if entry.Cause == CauseEmergency {
+			e.dropRetiredKeys(entry, func(retired retirement) bool { return retired.router.member == key.Member && retired.SKI == key.SKI })
+		}
+		e.retireKey(key, entry)
+	case KindKeyWithdrawn:
+		key.WithdrawnAt = entry.GetEventTime()
+		e.retireKey(key, entry)
+	}
+	e.storeKey(key)
+}
+
+// insertActivation links key to the router's previous and next key. Imported activations arrive out of order.
+func (e *editor) insertActivation(router *Router, key *Key) {
+	index := sort.Search(len(router.activations), func(index int) bool { return router.activations[index].at.After(key.ActivatedAt) })
+	if index > 0 {
+		previous, _ := e.GetKey(key.Member, router.activations[index-1].ski)
+		previous.ReplacedAt = key.ActivatedAt
+		e.storeKey(previous)
+	}
+	if index < len(router.activations) {
+		key.ReplacedAt = router.activations[index].at
+	} else {
+		router.ActiveSKI = key.SKI
+	}
+	router.activations = slices.Concat(router.activations[:index], []activation{{key.SKI, key.ActivatedAt}}, router.activations[index:])
+}
+
+func (k *Key) applyRevocation(entry *Entry, cause Cause) {
+	if !cause.canReplace(k.Cause) {
+		return
+	}
+	revocation := newDecision(entry)
+	// The federation's revocation takes effect at once, so that of a published key has its own time.
+	if k.IsRevoked() && (cause != CauseFederation || !k.IsPublished()) {
+		revocation.At = k.Revocation.At
+	}
+	k.Revocation, k.Cause = revocation, cause
+}
+
+func (e *editor) applyFederationRevocation(entry *Entry) {
+	e.storeKey(e.loadKey(entry))
+	for _, key := range e.keys.getValue(entry.SKI) {
+		key.applyRevocation(entry, CauseFederation)
+		e.storeKey(key)
+		e.markCompromised(key.Member, key.Router, entry)
+	}
+	e.notices.Revoked = append(slices.Clip(e.notices.Revoked), KeyRevocation{model.KeyID{ASN: entry.ASN, SKI: entry.SKI}, entry.Proof})
+	e.notices.Version = entry.Position
+}
+
+func (e *editor) applyEmergencyEntry(entry *Entry) {
+	emergency, isRequested := e.GetEmergency(entry.Member, entry.ID)
+	switch {
+	case entry.Kind == KindEmergencyRequested:
+		emergency = Emergency{
+			ID: entry.ID, Member: entry.Member, Router: entry.Router, KeyID: model.KeyID{ASN: entry.ASN, SKI: entry.SKI},
+			Request: newDecision(entry), Imported: entry.Imported,
+		}
+		if !entry.Imported {
+			e.markCompromised(entry.Member, entry.Router, entry)
+		}
+	case isRequested:
+		emergency.Finish = newDecision(entry)
+	default:
+		return
+	}
+	e.emergencies.setValue(e.token, memberName{entry.Member, entry.ID}, emergency)
+}
+
+func (e *editor) updateRouter(member uint32, name string, update func(*Router)) {
+	router := e.GetRouter(member, name)
+	update(&router)
+	e.routers.setValue(e.token, memberName{member, name}, router)
+}
+
+func (e *editor) applyRouterEntry(entry *Entry) {
+	if entry.Kind == KindQuarantined {
+		e.markCompromised(entry.Member, entry.Router, entry)
+	}
+	e.updateRouter(entry.Member, entry.Router, func(router *Router) {
+		switch entry.Kind {
+		case KindQuarantined:
+			router.Quarantine = newDecision(entry)
+		case KindQuarantineLifted:
+			router.Quarantine = Decision{}
+		case KindDecommissioned:
+			router.Decommission = newDecision(entry)
+		case KindRecommissioned:
+			router.Decommission = Decision{}
+		}
+	})
+}
+
+func (e *editor) applyTrustEntry(entry *Entry) {
+	e.trustPosition = entry.Position
+	if entry.Kind == KindRootRetired {
+		e.retiredRoots = append(slices.Clip(e.retiredRoots), RetiredRoot{entry.SKI, entry.Proof})
+		return
+	}
+	others := slices.DeleteFunc(slices.Clone(e.tlsRevocations), func(other TLSRevocation) bool { return other.Subject == entry.Subject })
+	e.tlsRevocations = append(others, TLSRevocation{entry.Subject, entry.IssuedUntil, entry.Proof})
+}
+
+func (e *editor) applyMemberEntry(member *Member, entry *Entry) {
+	switch entry.Kind {
+	case KindFrozen:
+		member.Freeze = newDecision(entry)
+	case KindUnfrozen:
+		member.Freeze = Decision{}
+		member.unfreezePosition = entry.Position
+	case KindHistoryImported:
+		member.HistoryImport = newDecision(entry)
+	case KindHistoryGap:
+		member.Gaps = append(slices.Clip(member.Gaps), Gap{entry.Router, entry.OccurredAt, cmp.Or(entry.ExpiresAt, entry.Time), entry.Reason})
+	case KindOriginsEnded:
+		member.OriginsEnd = newDecision(entry)
+	case KindMemberCertified:
+		if entry.EnrolmentSKI != member.EnrolmentSKI {
+			e.endEnrolment(member, entry)
+			member.EnrolmentSKI = entry.EnrolmentSKI
+			member.Certification = newDecision(entry)
+			member.OriginsEnd = Decision{}
+		}
+		member.CAKeys = addSKIs(member.CAKeys, entry.SKI)
+	case KindCAKeyReplaced:
+		member.CAKeys = slices.DeleteFunc(slices.Clone(member.CAKeys), func(ski model.SKI) bool { return ski == entry.SKI })
+		member.EndedCAKeys = addSKIs(member.EndedCAKeys, entry.SKI)
+	case KindMemberRevoked:
+		if entry.EnrolmentSKI.IsZero() || entry.EnrolmentSKI == member.EnrolmentSKI || !member.Certification.IsSet() {
+			e.endEnrolment(member, entry)
+			member.Revocations = append(slices.Clip(member.Revocations), newDecision(entry))
+		}
+		member.RevokedEnrolments = addSKIs(member.RevokedEnrolments, entry.EnrolmentSKI)
+	}
+}
+
+// endEnrolment revokes the member's current enrolment, if it has one, with its CA keys and its router keys.
+func (e *editor) endEnrolment(member *Member, entry *Entry) {
+	if member.EnrolmentSKI.IsZero() || slices.Contains(member.RevokedEnrolments, member.EnrolmentSKI) {
+		return
+	}
+	member.RevokedEnrolments = addSKIs(member.RevokedEnrolments, member.EnrolmentSKI)
+	member.EndedCAKeys = addSKIs(member.EndedCAKeys, member.CAKeys...)
+	member.CAKeys = nil
+	for _, key := range e.ListKeys(func(key *Key) bool { return key.Member == member.ASN && (!key.IsRevoked() || key.IsPublished()) }) {
+		key.applyRevocation(entry, CauseMember)
+		e.storeKey(key)
+	}
+	e.dropRetiredKeys(entry, func(retired retirement) bool { return retired.router.member == member.ASN })
+}
+
+// addSKIs returns the union of set and the nonzero elements of added. It does not modify set.
+func addSKIs(set []model.SKI, added ...model.SKI) []model.SKI {
+	for _, ski := range added {
+		if !ski.IsZero() && !slices.Contains(set, ski) {
+			set = append(slices.Clip(set), ski)
+		}
+	}
+	return set
+}

@@ -1,0 +1,123 @@
+package ledger
+
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"fmt"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+)
+
+const (
+	// RetiredKeyRetention outlasts a manifest, and so any view that still holds the key.
+	RetiredKeyRetention = 8 * 24 * time.Hour
+	// MaxRetiredKeyCount limits Notices.Retired. No member has more than maxRetiredPerMember of them.
+	MaxRetiredKeyCount  = 8192
+	maxRetiredPerMember = 1024
+)
+
+// Notices is what a view says about revocations beyond the RPKI's objects.
+type Notices struct {
+	// Version is the position of the last change.
+	Version uint64 `json:"version"`
+	// Revoked lists the keys that the federation has revoked. A cache drops them, under any ASN.
+	Revoked []KeyRevocation `json:"revoked,omitempty"`
+	// Retired lists, the oldest first, the recently withdrawn keys whose revocation was scheduled and whose
+	// router has had no emergency since.
+	Retired []RetiredKey `json:"retired,omitempty"`
+}
+
+// KeyRevocation is the trust anchor's statement that a router key is revoked. Signature covers only the SKI.
+type KeyRevocation struct {
+	model.KeyID
+	Signature []byte `json:"signature"`
+}
+
+// RetiredKey is a key that left the views in a scheduled rollover.
+type RetiredKey struct {
+	model.KeyID
+	WithdrawnAt time.Time `json:"withdrawn_at"`
+}
+
+type retirement struct {
+	RetiredKey
+	router memberName
+}
+
+func encodeRevocationInput(ski model.SKI) []byte {
+	return append([]byte("pathseal key revocation v1"), ski[:]...)
+}
+
+// SignKeyRevocation returns the Proof of a KindKeyRevokedByFederation. anchorKey is the trust anchor's RSA key.
+func SignKeyRevocation(anchorKey crypto.Signer, ski model.SKI) ([]byte, error) {
+	digest := sha256.Sum256(encodeRevocationInput(ski))
+	return anchorKey.Sign(rand.Reader, digest[:], crypto.SHA256)
+}
+
+// Verify checks that one of anchors, the trust anchor's current and earlier certificates, signed r.
+func (r KeyRevocation) Verify(anchors ...*x509.Certificate) error {
+	for _, anchor := range anchors {
+		if anchor.CheckSignature(x509.SHA256WithRSA, encodeRevocationInput(r.SKI), r.Signature) == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("the revocation of key %s is not signed by the trust anchor", r.SKI)
+}
+
+// GetNoticesVersion returns Notices.Version.
+func (s *State) GetNoticesVersion() uint64 { return s.notices.Version }
+
+// GetNotices returns the notices for the current view.
+func (s *State) GetNotices() Notices {
+	notices := s.notices
+	for _, retired := range s.retired {
+		notices.Retired = append(notices.Retired, retired.RetiredKey)
+	}
+	return notices
+}
+
+// retireKey lists key as retired if it has become so, and drops the elements that no longer matter.
+func (e *editor) retireKey(key Key, entry *Entry) {
+	router := e.GetRouter(key.Member, key.Router)
+	if key.Cause != CauseScheduled || key.WithdrawnAt.IsZero() || router.emergencyPosition > key.Position {
+		return
+	}
+	oldest := entry.Time.Add(-RetiredKeyRetention)
+	retained := make([]retirement, 0, len(e.retired)+1)
+	retained = append(retained, retirement{RetiredKey{key.KeyID, key.WithdrawnAt}, memberName{key.Member, key.Router}})
+	memberCount := 1
+	for _, retired := range slices.Backward(e.retired) {
+		if retired.router.member == key.Member {
+			memberCount++
+		}
+		isOverLimit := len(retained) == MaxRetiredKeyCount || retired.router.member == key.Member && memberCount > maxRetiredPerMember
+		if !isOverLimit && !retired.WithdrawnAt.Before(oldest) {
+			retained = append(retained, retired)
+		}
+	}
+	slices.Reverse(retained)
+	e.retired = retained
+	e.notices.Version = entry.Position
+}
+
+// dropRetiredKeys makes the keys that isStolen accepts stolen ones.
+func (e *editor) dropRetiredKeys(entry *Entry, isStolen func(retirement) bool) {
+	if slices.ContainsFunc(e.retired, isStolen) {
+		e.retired = slices.DeleteFunc(slices.Clone(e.retired), isStolen)
+		e.notices.Version = entry.Position
+	}
+}
+
+// markCompromised records that a router's keys, the retired ones too, may be stolen. A key whose router has no name may be this router's.
+func (e *editor) markCompromised(member uint32, name string, entry *Entry) {
+	if name != "" {
+		e.updateRouter(member, name, func(router *Router) { router.emergencyPosition = entry.Position })
+	}
+	e.dropRetiredKeys(entry, func(retired retirement) bool {
+		return retired.router.member == member && (name == "" || retired.router.name == "" || retired.router.name == name)
+	})
+}

@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+)
+
+// A member may have InitialEntryQuota entries, and DailyEntryQuota more for each day since its first one.
+// The scheduled rollovers of 1,024 routers take about 210 a day.
+const (
+	InitialEntryQuota = 100_000
+	DailyEntryQuota   = 1_000
+)
+
+// restrictingKinds may use a reserve of the size of the quota, which no other entry can exhaust.
+var restrictingKinds = []Kind{
+	KindKeyRevoked, KindEmergencyRequested, KindEmergencyFinished, KindQuarantined, KindDecommissioned, KindTLSRevoked,
+}
+
+// CheckQuota returns a refusal if member has exhausted its quota, including the reserve if usesReserve is set.
+func (s *State) CheckQuota(member uint32, usesReserve bool, now time.Time) *Refusal {
+	state, limit := s.GetMember(member), InitialEntryQuota
+	if !state.FirstEntryAt.IsZero() {
+		limit += DailyEntryQuota * max(0, int(now.Sub(state.FirstEntryAt)/(24*time.Hour)))
+	}
+	if usesReserve {
+		limit *= 2
+	}
+	if state.EntryCount < limit {
+		return nil
+	}
+	return newRefusal(CodeQuota, "AS%d has reached its quota of %d ledger entries, which grows by %d a day", member, limit, DailyEntryQuota)
+}
+
+// checkEntryQuota never refuses the revocation of a known key: the quota has already bounded the number of keys.
+func (s *State) checkEntryQuota(entry *Entry) *Refusal {
+	if _, isKnown := s.GetKey(entry.Member, entry.SKI); isKnown && entry.Kind == KindKeyRevoked {
+		return nil
+	}
+	return s.CheckQuota(entry.Member, slices.Contains(restrictingKinds, entry.Kind), entry.Time)
+}

@@ -1,0 +1,180 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+)
+
+// The federation's limits.
+const (
+	// MaxKeyLifetime runs from a key's activation until its replacement.
+	MaxKeyLifetime = 30 * 24 * time.Hour
+	// KeyWarningAge is the age at which a CA's schedule should have replaced a key.
+	KeyWarningAge = 28 * 24 * time.Hour
+	// MaxEmergencyDuration runs from Emergency.GetStart until the routers have dropped the key.
+	MaxEmergencyDuration = time.Hour
+)
+
+// Decision is the entry that put a condition into effect. Its zero value means that there is none.
+type Decision struct {
+	Position    uint64    `json:"position"`
+	At          time.Time `json:"at"`
+	Actor       string    `json:"actor,omitempty"`
+	Reason      string    `json:"reason,omitempty"`
+	SuspectedAt time.Time `json:"suspected_at,omitzero"`
+}
+
+// IsSet reports whether there is a decision.
+func (d Decision) IsSet() bool { return d.Position != 0 }
+
+func newDecision(entry *Entry) Decision {
+	return Decision{entry.Position, entry.GetEventTime(), entry.Actor, entry.Reason, entry.SuspectedAt}
+}
+
+// Key is the history of one router key of one member. A time is zero if the ledger does not have it.
+type Key struct {
+	model.KeyID
+	Member uint32 `json:"member"`
+	// Router is empty if no CA has named it.
+	Router string `json:"router,omitempty"`
+	// Position is that of the first entry about the key.
+	Position    uint64    `json:"position"`
+	CertifiedAt time.Time `json:"certified_at,omitzero"`
+	ExpiresAt   time.Time `json:"expires_at,omitzero"`
+	// PublishedAt and WithdrawnAt are the repository's own observations of the certificate.
+	PublishedAt time.Time `json:"published_at,omitzero"`
+	WithdrawnAt time.Time `json:"withdrawn_at,omitzero"`
+	ActivatedAt time.Time `json:"activated_at,omitzero"`
+	// ActivationEstimated means that ActivatedAt is the earliest possible time.
+	ActivationEstimated bool `json:"activation_estimated,omitempty"`
+	// ReplacedAt is the activation of the router's next key.
+	ReplacedAt time.Time `json:"replaced_at,omitzero"`
+	// Revocation has the time of the first revocation, and the other fields of the one that set Cause.
+	Revocation Decision `json:"revocation,omitzero"`
+	Cause      Cause    `json:"cause,omitempty"`
+	// Imported means that part of the history is only the member's word.
+	Imported bool `json:"imported,omitempty"`
+}
+
+// IsRevoked reports whether the key can never be certified again.
+func (k *Key) IsRevoked() bool { return k.Revocation.IsSet() }
+
+// IsPublished reports whether the repository holds a certificate for the key under a current enrolment.
+func (k *Key) IsPublished() bool { return !k.PublishedAt.IsZero() && k.WithdrawnAt.IsZero() }
+
+// IsInViews reports whether Pathseal caches serve the key, unless its certificate has expired.
+func (k *Key) IsInViews() bool { return k.IsPublished() && k.Cause != CauseFederation }
+
+// GetEndOfValidity returns when the key left the views, or zero if it has not, or if the ledger does not say.
+// A revocation that its CA has decided but not published ends nothing.
+func (k *Key) GetEndOfValidity() time.Time {
+	switch {
+	case k.PublishedAt.IsZero(), k.Cause == CauseFederation && (k.WithdrawnAt.IsZero() || k.Revocation.At.Before(k.WithdrawnAt)):
+		return k.Revocation.At
+	default:
+		return k.WithdrawnAt
+	}
+}
+
+// Router is the state of one router of one member.
+type Router struct {
+	Member uint32 `json:"member"`
+	Name   string `json:"name"`
+	// ActiveSKI is the key that was activated last. It may be revoked.
+	ActiveSKI    model.SKI `json:"active_ski,omitzero"`
+	Quarantine   Decision  `json:"quarantine,omitzero"`
+	Decommission Decision  `json:"decommission,omitzero"`
+
+	// activations is sorted by time.
+	activations []activation
+	// emergencyPosition is that of the latest entry which says that the router is compromised.
+	emergencyPosition uint64
+}
+
+type activation struct {
+	ski model.SKI
+	at  time.Time
+}
+
+// Emergency is one requested emergency rollover.
+type Emergency struct {
+	ID     string `json:"id"`
+	Member uint32 `json:"member"`
+	Router string `json:"router"`
+	// KeyID is the key that was active at the request.
+	model.KeyID
+	Request Decision `json:"request"`
+	// Finish is not set while the emergency is in progress. Its Reason is a note about the result.
+	Finish   Decision `json:"finish,omitzero"`
+	Imported bool     `json:"imported,omitempty"`
+}
+
+// GetStart returns when the emergency's hour began.
+func (e *Emergency) GetStart() time.Time {
+	if suspectedAt := e.Request.SuspectedAt; !suspectedAt.IsZero() && suspectedAt.Before(e.Request.At) {
+		return suspectedAt
+	}
+	return e.Request.At
+}
+
+// Member is the state of one member, or of the trust anchor for ASN 0.
+type Member struct {
+	ASN uint32 `json:"asn"`
+	// EnrolmentSKI and Certification describe the latest enrolment. CAKeys lists its keys, and is empty once it is revoked.
+	EnrolmentSKI  model.SKI   `json:"enrolment_ski,omitzero"`
+	Certification Decision    `json:"certification,omitzero"`
+	CAKeys        []model.SKI `json:"ca_keys,omitempty"`
+	// Revocations lists the revocations of the member, the oldest first. It may have enrolled again since.
+	Revocations []Decision `json:"revocations,omitempty"`
+	// RevokedEnrolments and EndedCAKeys, the replaced and the revoked keys, can never be certified again.
+	RevokedEnrolments []model.SKI `json:"revoked_enrolments,omitempty"`
+	EndedCAKeys       []model.SKI `json:"ended_ca_keys,omitempty"`
+	Freeze            Decision    `json:"freeze,omitzero"`
+	// OriginsEnd is cleared by a new enrolment.
+	OriginsEnd Decision `json:"origins_end,omitzero"`
+	// HistoryImport is set once a CA has imported its event log, which lacks Gaps.
+	HistoryImport Decision `json:"history_import,omitzero"`
+	Gaps          []Gap    `json:"gaps,omitempty"`
+	// LastPosition is that of the latest entry about the member.
+	LastPosition uint64    `json:"last_position"`
+	EntryCount   int       `json:"entry_count"`
+	FirstEntryAt time.Time `json:"first_entry_at,omitzero"`
+
+	unfreezePosition uint64
+}
+
+// Gap is a period in which a member's imported history may lack keys or emergencies.
+type Gap struct {
+	// Router is empty if the gap concerns every router.
+	Router string `json:"router,omitempty"`
+	// From is zero if the period has no known start.
+	From   time.Time `json:"from,omitzero"`
+	To     time.Time `json:"to"`
+	Reason string    `json:"reason"`
+}
+
+// IsCertified reports whether the member has a current enrolment.
+func (m Member) IsCertified() bool { return len(m.CAKeys) > 0 }
+
+// IsRevoked reports whether the member was revoked and has not enrolled again.
+func (m Member) IsRevoked() bool { return !m.IsCertified() && len(m.Revocations) > 0 }
+
+// IsCAKeyEnded reports whether the CA key ski, of the enrolment enrolmentSKI, can never be certified again.
+func (m Member) IsCAKeyEnded(ski, enrolmentSKI model.SKI) bool {
+	return slices.Contains(m.EndedCAKeys, ski) || slices.Contains(m.RevokedEnrolments, enrolmentSKI)
+}
+
+// TLSRevocation revokes every TLS certificate of Subject whose notBefore is not after IssuedUntil.
+type TLSRevocation struct {
+	Subject     string    `json:"subject"`
+	IssuedUntil time.Time `json:"issued_until"`
+	Proof       []byte    `json:"proof,omitempty"`
+}
+
+// RetiredRoot is a TLS root that no node may trust again.
+type RetiredRoot struct {
+	SKI   model.SKI `json:"ski"`
+	Proof []byte    `json:"proof,omitempty"`
+}

@@ -1,0 +1,192 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+)
+
+// State is a sequence of entries and what follows from them. It is immutable, so it is safe for concurrent use,
+// and callers must not modify the slices that it returns. A State of the entries that one Query selects answers
+// correctly about them. The zero State is empty.
+type State struct {
+	// position is that of the last entry, or the start of a later epoch.
+	position uint64
+	log      entryLog
+	// keys has one element per member that has certified the SKI, in order of position.
+	keys        table[model.SKI, []Key]
+	routers     table[memberName, Router]
+	emergencies table[memberName, Emergency]
+	members     table[uint32, Member]
+	// requests holds the position of each entry with an ID.
+	requests table[requestID, uint64]
+
+	notices        Notices
+	retired        []retirement
+	tlsRevocations []TLSRevocation
+	retiredRoots   []RetiredRoot
+	trustPosition  uint64
+}
+
+type memberName struct {
+	member uint32
+	name   string
+}
+
+type requestID struct {
+	memberName
+	kind Kind
+}
+
+// GetPosition returns the Basis for a request that is made now.
+func (s *State) GetPosition() uint64 { return s.position }
+
+// CountEntries returns the number of entries.
+func (s *State) CountEntries() int { return s.log.countEntries() }
+
+// GetStartTime returns when a repository of an earlier release started its ledger, or zero if it has always had one.
+func (s *State) GetStartTime() time.Time {
+	if s.CountEntries() > 0 && s.log.getEntry(0).Kind == KindStarted {
+		return s.log.getEntry(0).Time
+	}
+	return time.Time{}
+}
+
+// ListEntries returns the first limit entries that query selects, and the Query.After that continues the list.
+func (s *State) ListEntries(query Query, limit int) (entries []Entry, next uint64) {
+	for index := s.log.findIndexAfter(query.After); index < s.log.countEntries(); index++ {
+		entry := s.log.getEntry(index)
+		if !query.matchesEntry(entry) {
+			continue
+		}
+		if len(entries) == limit {
+			return entries, entry.Position - 1
+		}
+		entries = append(entries, *entry)
+	}
+	return entries, s.position
+}
+
+// FindRequest returns the position of the entry with the given ID, or 0.
+func (s *State) FindRequest(member uint32, kind Kind, id string) uint64 {
+	return s.requests.getValue(requestID{memberName{member, id}, kind})
+}
+
+// FindKey returns the key ski of whichever member published it first, or else named it first.
+func (s *State) FindKey(ski model.SKI) (key Key, found bool) {
+	for _, holder := range s.keys.getValue(ski) {
+		if !found || !holder.PublishedAt.IsZero() && (key.PublishedAt.IsZero() || holder.PublishedAt.Before(key.PublishedAt)) {
+			key, found = holder, true
+		}
+	}
+	return key, found
+}
+
+// GetKey returns the key ski of member. Anyone can certify a public key, so no member's entries affect another's key.
+func (s *State) GetKey(member uint32, ski model.SKI) (key Key, found bool) {
+	for _, holder := range s.keys.getValue(ski) {
+		if holder.Member == member {
+			return holder, true
+		}
+	}
+	return Key{}, false
+}
+
+// IsKeyRevoked reports whether member may never certify the router key ski again.
+func (s *State) IsKeyRevoked(member uint32, ski model.SKI) bool {
+	return slices.ContainsFunc(s.keys.getValue(ski), func(key Key) bool {
+		return key.Cause == CauseFederation || key.Member == member && key.IsRevoked()
+	})
+}
+
+// ListKeys returns, in order of position, the keys that isSelected accepts.
+func (s *State) ListKeys(isSelected func(*Key) bool) []Key {
+	var selected []*Key
+	for holders := range s.keys.iterateValues() {
+		for index := range holders {
+			if isSelected(&holders[index]) {
+				selected = append(selected, &holders[index])
+			}
+		}
+	}
+	slices.SortFunc(selected, func(left, right *Key) int { return cmp.Compare(left.Position, right.Position) })
+	keys := make([]Key, len(selected))
+	for index, key := range selected {
+		keys[index] = *key
+	}
+	return keys
+}
+
+// GetRouter returns the state of a router, which is empty if no entry names it.
+func (s *State) GetRouter(member uint32, name string) Router {
+	router := s.routers.getValue(memberName{member, name})
+	router.Member, router.Name = member, name
+	return router
+}
+
+// ListRouters returns the routers of member, or of every member for 0, sorted by member and name.
+func (s *State) ListRouters(member uint32) []Router {
+	return selectSorted(s.routers, func(router Router) bool { return member == 0 || router.Member == member },
+		func(left, right Router) int {
+			return cmp.Or(cmp.Compare(left.Member, right.Member), cmp.Compare(left.Name, right.Name))
+		})
+}
+
+// GetEmergency returns the emergency that member requested under id.
+func (s *State) GetEmergency(member uint32, id string) (emergency Emergency, found bool) {
+	emergency = s.emergencies.getValue(memberName{member, id})
+	return emergency, emergency.Request.IsSet()
+}
+
+// ListEmergencies returns, in order of position, the emergencies that isSelected accepts.
+func (s *State) ListEmergencies(isSelected func(Emergency) bool) []Emergency {
+	return selectSorted(s.emergencies, isSelected,
+		func(left, right Emergency) int { return cmp.Compare(left.Request.Position, right.Request.Position) })
+}
+
+// GetMember returns the state of a member, which is empty if no entry concerns it.
+func (s *State) GetMember(asn uint32) Member {
+	member := s.members.getValue(asn)
+	member.ASN = asn
+	return member
+}
+
+// ListMembers returns, sorted by ASN, every member that an entry concerns.
+func (s *State) ListMembers() []Member {
+	return selectSorted(s.members, func(member Member) bool { return member.ASN != 0 },
+		func(left, right Member) int { return cmp.Compare(left.ASN, right.ASN) })
+}
+
+// ListTLSRevocations returns the latest revocation of each subject.
+func (s *State) ListTLSRevocations() []TLSRevocation { return s.tlsRevocations }
+
+// IsTLSRevoked reports whether a TLS certificate of subject with the given notBefore is revoked.
+func (s *State) IsTLSRevoked(subject string, notBefore time.Time) bool {
+	return slices.ContainsFunc(s.tlsRevocations, func(revocation TLSRevocation) bool {
+		return revocation.Subject == subject && !notBefore.After(revocation.IssuedUntil)
+	})
+}
+
+// ListRetiredRoots returns the retired TLS roots.
+func (s *State) ListRetiredRoots() []RetiredRoot { return s.retiredRoots }
+
+// IsRootRetired reports whether the TLS root with the subject key identifier ski is retired.
+func (s *State) IsRootRetired(ski model.SKI) bool {
+	return slices.ContainsFunc(s.retiredRoots, func(root RetiredRoot) bool { return root.SKI == ski })
+}
+
+// GetTrustPosition returns the position of the last change to the TLS revocations or the retired roots, or 0.
+func (s *State) GetTrustPosition() uint64 { return s.trustPosition }
+
+func selectSorted[K comparable, V any](source table[K, V], isSelected func(V) bool, compare func(V, V) int) []V {
+	selected := []V{}
+	for value := range source.iterateValues() {
+		if isSelected(value) {
+			selected = append(selected, value)
+		}
+	}
+	slices.SortFunc(selected, compare)
+	return selected
+}

@@ -1,0 +1,123 @@
+package publication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/failover"
+	"pathseal.example/pathseal/internal/node/httpapi"
+)
+
+// ErrNoLedger reports a repository that has no ledger yet, because a replica runs an earlier release.
+var ErrNoLedger = errors.New("the repository has no ledger until every replica is upgraded")
+
+// callLedger is callJSON for a request that a replica may hold for expectedDelay.
+func callLedger[Output any](ctx context.Context, c *Client, expectedDelay time.Duration, method, path string, input any) (Output, error) {
+	return failover.Call(ctx, c.replicas, expectedDelay, func(ctx context.Context, attempt failover.Attempt) (Output, error) {
+		output, err := exchangeJSON[Output](ctx, c, attempt, method, path, input)
+		switch httpapi.GetStatus(err) {
+		case http.StatusNotFound, http.StatusNotImplemented:
+			err = fmt.Errorf("%w: %w", ErrNoLedger, err)
+		case http.StatusBadRequest, http.StatusForbidden:
+			err = failover.MarkFinal(err)
+		}
+		return output, err
+	})
+}
+
+// AppendEntries appends entries in order; see ledger.State.AppendEntries. A CA needs its lease. After an error
+// any of them may be recorded, and repeating the call is safe.
+func (c *Client) AppendEntries(ctx context.Context, entries ...ledger.Entry) (result api.LedgerResult, err error) {
+	for batch := range slices.Chunk(entries, api.MaxLedgerAppendCount) {
+		answer, err := callLedger[api.LedgerResult](ctx, c, 0, http.MethodPost, api.PathLedgerAppend, api.LedgerAppend{Entries: batch})
+		if err != nil {
+			return api.LedgerResult{}, err
+		}
+		if len(answer.Refusals) != len(batch) {
+			return api.LedgerResult{}, fmt.Errorf("the replica answered for %d of %d entries", len(answer.Refusals), len(batch))
+		}
+		result.Position = answer.Position
+		result.Refusals = append(result.Refusals, answer.Refusals...)
+	}
+	return result, nil
+}
+
+// AppendEntry is AppendEntries for one entry. The error is a *ledger.Refusal if the entry is refused.
+func (c *Client) AppendEntry(ctx context.Context, entry ledger.Entry) (position uint64, err error) {
+	result, err := c.AppendEntries(ctx, entry)
+	if err == nil && result.Refusals[0] != nil {
+		err = result.Refusals[0]
+	}
+	return result.Position, err
+}
+
+// ReadLedgerPage returns one page of entries.
+func (c *Client) ReadLedgerPage(ctx context.Context, read api.LedgerRead) (api.LedgerPage, error) {
+	wait := time.Duration(read.WaitSeconds * float64(time.Second))
+	return callLedger[api.LedgerPage](ctx, c, wait, http.MethodPost, api.PathLedgerEntries, read)
+}
+
+// ReadLedgerPosition returns the ledger.Entry.Basis for a request that is made now.
+func (c *Client) ReadLedgerPosition(ctx context.Context) (uint64, error) {
+	page, err := c.ReadLedgerPage(ctx, api.LedgerRead{})
+	return page.Position, err
+}
+
+// ReadLedgerSummary returns the members, routers, keys and emergencies that query selects.
+func (c *Client) ReadLedgerSummary(ctx context.Context, query ledger.SummaryQuery) (ledger.Summary, error) {
+	return callLedger[ledger.Summary](ctx, c, 0, http.MethodPost, api.PathLedgerSummary, query)
+}
+
+// FindLedgerKeys returns the first api.MaxLedgerMatchCount keys, of any member, whose SKI starts with the hexadecimal
+// digits skiPrefix. Only the federation and the key's member see who revoked a key, and why.
+func (c *Client) FindLedgerKeys(ctx context.Context, skiPrefix string) ([]ledger.Key, error) {
+	return callLedger[[]ledger.Key](ctx, c, 0, http.MethodGet, api.PathLedgerKeys+url.PathEscape(skiPrefix), nil)
+}
+
+// LedgerCopy holds the entries that Query selects, as of one quorum-confirmed read. It is immutable.
+// To start one, set only Query.
+type LedgerCopy struct {
+	Query ledger.Query
+	Epoch uint64
+	// Position is the ledger's at the read, and so the Basis of a request that is made then.
+	Position uint64
+	// Time is the repository's clock at the read.
+	Time time.Time
+	// State is nil before the first read.
+	State *ledger.State
+}
+
+// UpdateLedgerCopy returns previous brought up to date. With wait above 0 it long-polls that long, at most
+// 20 seconds, for a new entry. If the result has another Epoch, the repository was recovered, and the caller
+// should append previous.State.ListLostEntries(result.State).
+func (c *Client) UpdateLedgerCopy(ctx context.Context, previous LedgerCopy, wait time.Duration) (LedgerCopy, error) {
+	next := previous
+	if next.State == nil {
+		next, wait = LedgerCopy{Query: previous.Query, State: &ledger.State{}}, 0
+	}
+	for {
+		read := api.LedgerRead{Query: next.Query, Limit: api.MaxLedgerPageLength, WaitSeconds: wait.Seconds(), Epoch: next.Epoch}
+		read.After, wait = next.Position, 0
+		page, err := c.ReadLedgerPage(ctx, read)
+		switch {
+		case err != nil:
+			return previous, err
+		case next.Position != 0 && page.Epoch != next.Epoch:
+			next = LedgerCopy{Query: previous.Query, State: &ledger.State{}}
+		case page.Position < next.Position:
+			return previous, fmt.Errorf("the ledger is at position %d, but has been at %d; run `pathseal repo recover`", page.Position, next.Position)
+		default:
+			next = LedgerCopy{previous.Query, page.Epoch, page.Next, page.Time, next.State.ApplyEntries(page.Entries...)}
+			if page.Next >= page.Position {
+				return next, nil
+			}
+		}
+	}
+}
