@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/ca/succession"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -82,6 +83,16 @@ func (s keyState) findCertified(ski model.SKI) *rpki.Certificate {
 		return s.certified[index]
 	}
 	return nil
+}
+
+// newMachine returns the CA's latest key rollover. It ignores an unfinished one of an earlier enrolment.
+func (s keyState) newMachine(settings *Config) *succession.Machine {
+	machine := &succession.Machine{IsTrustAnchor: settings.TrustAnchor}
+	if s.succession != nil || !s.Rollover.IsInProgress() {
+		machine.CARollover = s.Rollover.CARollover
+	}
+	machine.ASN = settings.ASN
+	return machine
 }
 
 func newKeyRing(settings *Config, stored *rpki.Issuer) *keyRing {
@@ -170,7 +181,7 @@ func (r *keyRing) selectCertificates() []*rpki.Certificate {
 		return []*rpki.Certificate{next}
 	case next == nil:
 		return []*rpki.Certificate{previous, state.succession.Next}
-	case slices.Contains([]string{api.CAPhasePrepare, api.CAPhaseCertify, api.CAPhaseStage}, state.Rollover.Phase):
+	case state.newMachine(r.settings).IsOldKeyIssuing():
 		return []*rpki.Certificate{previous, next}
 	default:
 		return []*rpki.Certificate{next, previous}

@@ -11,6 +11,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/retry"
+	"pathseal.example/pathseal/internal/ca/succession"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -72,16 +73,18 @@ func (k *keyRollover) runSteps(ctx context.Context) error {
 		version := k.keys.getState().Rollover.Version
 		err := k.runStep(ctx)
 		k.lastError.Store(&err)
-		state, status := k.keys.getState(), k.getStatus()
-		isWaitPlanned := status.Phase == api.CAPhaseStage || status.Phase == api.CAPhaseDistribute
-		k.Daemon.Alarms.Set(state.succession != nil && !isWaitPlanned && time.Since(status.PhaseStartedAt) > cycle.GateAlarmDelay(),
-			alarmCARolloverStalled, daemon.SeverityWarning, "the replacement of the CA key is waiting for "+status.WaitingFor)
-		delay := backOff.NextBackOff()
-		if isIdle := err == nil && state.succession == nil; isIdle || state.Rollover.Version != version {
+		state := k.keys.getState()
+		k.Daemon.Alarms.Set(state.newMachine(k.Settings).IsStalled(time.Now(), cycle.GateAlarmDelay()),
+			alarmCARolloverStalled, daemon.SeverityWarning, "the replacement of the CA key is waiting for "+k.getStatus().WaitingFor)
+		var delay time.Duration
+		switch {
+		case err == nil && state.succession == nil:
 			backOff.Reset()
-			if delay = 0; isIdle {
-				delay = cycle.MaxLeaseDuration()
-			}
+			delay = cycle.MaxLeaseDuration()
+		case state.Rollover.Version != version:
+			backOff.Reset()
+		default:
+			delay = backOff.NextBackOff()
 		}
 		select {
 		case <-k.changed:
@@ -113,11 +116,17 @@ func (k *keyRollover) runStep(ctx context.Context) error {
 		}
 		k.writtenEpoch = state.Position.Epoch
 	}
-	phase, err := k.selectNextPhase(ctx, state)
-	if err := errors.Join(err, saveErr); err != nil || phase == "" {
+	machine := state.newMachine(k.Settings)
+	switch machine.Advance(k.buildObservation(state), time.Now().UTC()) {
+	case succession.AnnounceSuccessor:
+		err = k.anchor.AnnounceSuccessor(ctx, state.Rollover.Succession)
+	case succession.DestroyOldKey:
+		err = k.keys.saveIssuer()
+	}
+	if err := errors.Join(err, saveErr); err != nil || machine.Phase == state.Rollover.Phase {
 		return err
 	}
-	state.Rollover.Phase, state.Rollover.PhaseStartedAt = phase, time.Now().UTC()
+	state.Rollover.CARollover = machine.CARollover
 	return k.writeRecord(ctx, state.Rollover)
 }
 
@@ -132,33 +141,16 @@ func (k *keyRollover) applyTrust(ctx context.Context) {
 	k.trustHash = trust.Hash
 }
 
-// selectNextPhase returns "" while the current phase continues.
-func (k *keyRollover) selectNextPhase(ctx context.Context, state keyState) (string, error) {
-	record, counts := state.Rollover, k.Publisher.GetStatus().ObjectCounts
-	_, hasNewManifest := counts[record.NewSKI]
-	oldCount, hasOldManifest := counts[record.OldSKI]
-	isCertified := state.findCertified(record.NewSKI) != nil || k.anchor != nil && k.anchor.IsEndorsed(record.NewSKI)
-	switch phase := record.Phase; {
-	case !hasNewManifest:
-	case phase == api.CAPhasePrepare:
-		return api.CAPhaseCertify, nil
-	case !isCertified:
-	case phase == api.CAPhaseCertify:
-		return api.CAPhaseStage, nil
-	case phase == api.CAPhaseStage && !time.Now().Before(computeSwitchTime(record.CARollover)):
-		return api.CAPhaseSwitch, nil
-	case phase == api.CAPhaseSwitch && k.anchor == nil && (hasOldManifest || state.ManifestCount == 1) && oldCount == 0:
-		return api.CAPhaseRevoke, nil
-	case phase == api.CAPhaseSwitch && k.anchor != nil && oldCount == 1 && k.anchor.IsEndorsed(record.NewSKI):
-		return api.CAPhaseDistribute, k.anchor.AnnounceSuccessor(ctx, record.Succession)
-	case phase == api.CAPhaseRevoke && state.findCertified(record.OldSKI) == nil && state.ManifestCount == 1:
-		return api.CAPhaseDone, k.keys.saveIssuer()
+func (k *keyRollover) buildObservation(state keyState) succession.Observation {
+	objectCounts := k.Publisher.GetStatus().ObjectCounts
+	observeKey := func(ski model.SKI) succession.Key {
+		objectCount, hasManifest := objectCounts[ski]
+		return succession.Key{HasManifest: hasManifest, ObjectCount: objectCount, IsCertified: state.findCertified(ski) != nil}
 	}
-	return "", nil
-}
-
-func computeSwitchTime(rollover api.CARollover) time.Time {
-	return rollover.PhaseStartedAt.Add(time.Duration(rollover.StagingSeconds * float64(time.Second)))
+	return succession.Observation{
+		Old: observeKey(state.Rollover.OldSKI), New: observeKey(state.Rollover.NewSKI),
+		ManifestCount: state.ManifestCount, IsEndorsed: k.anchor != nil && k.anchor.IsEndorsed(state.Rollover.NewSKI),
+	}
 }
 
 // writeRecord stores the successor of record's version. It requires k.writeMutex.
@@ -172,22 +164,10 @@ func (k *keyRollover) writeRecord(ctx context.Context, record api.CARolloverReco
 }
 
 func (k *keyRollover) getStatus() api.CARollover {
-	state := k.keys.getState()
-	status := state.Rollover.CARollover
-	if status.ASN = k.Settings.ASN; !status.IsInProgress() {
-		return status
-	} else if state.succession == nil {
-		return api.CARollover{ASN: status.ASN} // The record belongs to an earlier enrolment.
-	}
-	status.WaitingFor = map[string]string{
-		api.CAPhasePrepare:    "the repository to acknowledge the new key's manifest",
-		api.CAPhaseCertify:    "the trust anchor to publish a certificate for the new key",
-		api.CAPhaseStage:      "the staging period to end at " + computeSwitchTime(status).Format(time.RFC3339),
-		api.CAPhaseSwitch:     "the repository to acknowledge the reissued certificates and ROAs",
-		api.CAPhaseDistribute: "'ca rollover --finish', once the standard validators have the new " + TALFileName,
-		api.CAPhaseRevoke:     "the trust anchor to withdraw the old key",
-	}[status.Phase]
-	if err := k.lastError.Load(); err != nil && *err != nil {
+	machine := k.keys.getState().newMachine(k.Settings)
+	status := machine.CARollover
+	status.WaitingFor = machine.DescribeWait(TALFileName)
+	if err := k.lastError.Load(); status.IsInProgress() && err != nil && *err != nil {
 		status.WaitingFor += fmt.Sprintf(" (last error: %v)", *err)
 	}
 	return status

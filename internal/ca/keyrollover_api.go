@@ -7,6 +7,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/ca/succession"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -49,19 +50,22 @@ func (k *keyRollover) handleRequest(request *http.Request, input api.CARolloverR
 }
 
 // applyRequest returns the record that follows from input.
-func (k *keyRollover) applyRequest(state keyState, input api.CARolloverRequest, actor identity.Identity) (record api.CARolloverRecord, err error) {
-	record = state.Rollover
-	switch {
-	case input.Finish && state.succession != nil && record.Phase == api.CAPhaseDistribute:
-		record.Phase, record.PhaseStartedAt = api.CAPhaseRevoke, time.Now().UTC()
-	case input.Finish && k.anchor != nil && (record.Phase == api.CAPhaseRevoke || record.Phase == api.CAPhaseDone):
-	case input.Finish:
-		err = httpapi.Errorf(http.StatusBadRequest, "only a trust anchor's key rollover in phase %s can be finished", api.CAPhaseDistribute)
-	case state.succession == nil:
+func (k *keyRollover) applyRequest(state keyState, input api.CARolloverRequest, actor identity.Identity) (api.CARolloverRecord, error) {
+	record := state.Rollover
+	if input.Finish {
+		machine := state.newMachine(k.Settings)
+		if err := machine.Finish(time.Now().UTC()); err != nil {
+			return record, httpapi.Errorf(http.StatusBadRequest, "%w", err)
+		}
+		record.CARollover = machine.CARollover
+		return record, nil
+	}
+	var err error
+	if state.succession == nil {
 		record, err = k.createRecord(actor)
 		record.Version = state.Rollover.Version
 	}
-	if input.StagingSeconds != nil && !input.Finish {
+	if input.StagingSeconds != nil {
 		record.StagingSeconds = *input.StagingSeconds
 	}
 	return record, err
@@ -69,7 +73,8 @@ func (k *keyRollover) applyRequest(state keyState, input api.CARolloverRequest, 
 
 // createRecord derives the next key and returns the first record of its rollover.
 func (k *keyRollover) createRecord(actor identity.Identity) (record api.CARolloverRecord, err error) {
-	issuer, now := *k.Publisher.GetIssuer(), time.Now().UTC()
+	issuer := *k.Publisher.GetIssuer()
+	now := time.Now().UTC()
 	template := issuer.Certificate.GetCATemplate()
 	if k.anchor != nil {
 		template.Validity = publisher.ComputeValidity(now, TrustAnchorLifetime)
@@ -85,14 +90,13 @@ func (k *keyRollover) createRecord(actor identity.Identity) (record api.CARollov
 	if err != nil {
 		return record, err
 	}
-	succession, err := issuer.IssueSuccession(key, template)
+	statement, err := issuer.IssueSuccession(key, template)
 	if err != nil {
 		return record, err
 	}
-	record.Succession, record.CARollover = api.Succession(succession), api.CARollover{
-		ASN: k.Settings.ASN, Phase: api.CAPhasePrepare, OldSKI: issuer.Certificate.SKI, Actor: actor.String(), StartedAt: now, PhaseStartedAt: now,
-	}
-	record.NewSKI, err = rpki.ComputeSKI(key.Public())
-	k.keys.addKey(record.NewSKI, key)
+	newSKI, err := rpki.ComputeSKI(key.Public())
+	record.Succession = api.Succession(statement)
+	record.CARollover = succession.Start(k.Settings.ASN, issuer.Certificate.SKI, newSKI, actor.String(), now)
+	k.keys.addKey(newSKI, key)
 	return record, err
 }

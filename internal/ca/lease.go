@@ -5,7 +5,6 @@ import (
 	"crypto"
 	"fmt"
 	"net/http"
-	"os"
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca/lease"
@@ -24,15 +23,6 @@ const (
 	alarmNotCertified  = "ca_not_certified"
 )
 
-// describeHolder names this process by its API address, which no other process on the host can have.
-func (n *Node) describeHolder() string {
-	host, _ := os.Hostname() // An empty name only makes the description less specific.
-	if n.Settings.APIListen == "" {
-		return fmt.Sprintf("%s (process %d on host %s)", n.Daemon.Name, os.Getpid(), host)
-	}
-	return fmt.Sprintf("%s (%s on host %s)", n.Daemon.Name, n.Settings.APIListen, host)
-}
-
 // openLease creates the process's Keeper unless it has one, and serves the lease's status.
 func (n *Node) openLease() error {
 	n.leaseFile = NewStateFile[lease.State](n.Settings, leaseFileName, n.Daemon.Alarms, alarmLeaseNotSaved)
@@ -41,7 +31,7 @@ func (n *Node) openLease() error {
 		if err != nil {
 			return err
 		}
-		n.Lease = lease.NewKeeper(n.describeHolder(), state)
+		n.Lease = lease.NewKeeper(lease.DescribeHolder(n.Daemon.Name, n.Settings.APIListen), state)
 	}
 	n.Repository.SetLease(n.Lease.GetLease().LeaseID)
 	httpapi.HandleQuery(n.Daemon.Mux, "GET "+api.PathLease, httpapi.AllowRead, func(*http.Request) (api.LeaseStatus, error) {

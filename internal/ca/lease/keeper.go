@@ -7,6 +7,7 @@ import (
 	"crypto"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	mathrand "math/rand/v2"
 	"sync"
 	"time"
@@ -20,6 +21,8 @@ import (
 const (
 	// maxDuration bounds how long an emergency waits for a standby CA.
 	maxDuration = time.Minute
+	// maxConfirmationTime bounds the wait of Confirm.
+	maxConfirmationTime = 5 * time.Second
 	// requestsPerDuration is how often holder and standby ask the repository within one lease duration.
 	requestsPerDuration = 6
 )
@@ -57,6 +60,18 @@ type Options struct {
 	ObserveResult func(api.LeaseResponse, error)
 }
 
+// role is what a process knows of its own part in the lease.
+type role int
+
+const (
+	roleAcquiring role = iota // the repository has neither granted the lease nor named another holder
+	roleStandby               // another process holds the lease
+	roleResumed               // this process holds it, and its data directory held the previous one
+	roleTookOver              // this process holds it, and another data directory held the previous one
+)
+
+func (r role) isHolder() bool { return r == roleResumed || r == roleTookOver }
+
 // Keeper is the lease of one CA process, across its changes between active and standby.
 // It is safe for concurrent use.
 type Keeper struct {
@@ -64,12 +79,16 @@ type Keeper struct {
 
 	mutex   sync.Mutex
 	options Options
-	state   State
-	request api.LeaseRequest
+	role    role
+	// recovered is State.Lease.
+	recovered api.Lease
+	saveError error
+	request   api.LeaseRequest
+	// startedCount and finishedCount count the requests to the repository.
+	startedCount, finishedCount int
 	// response is the latest answer. Its Version is 0 before the first.
-	response   api.LeaseResponse
-	lastError  error
-	isTakeover bool
+	response  api.LeaseResponse
+	lastError error
 	// unrenewedTime is how long another holder's Version has been the same while the repository answered.
 	unrenewedTime time.Duration
 	answeredAt    time.Time
@@ -82,10 +101,14 @@ type Keeper struct {
 // NewKeeper returns the Keeper of a process that holder describes. Two running processes must not
 // have the same holder: a lease with its own description is taken over at once.
 func NewKeeper(holder string, state State) *Keeper {
-	return &Keeper{
-		state: state, request: api.LeaseRequest{Token: generateToken(), Holder: holder, Previous: state.Lease.LeaseID},
+	k := &Keeper{
+		recovered: state.Lease, request: api.LeaseRequest{Token: generateToken(), Holder: holder, Previous: state.Lease.LeaseID},
 		requested: make(chan struct{}, 1), updated: make(chan struct{}),
 	}
+	if state.IsStandby {
+		k.role = roleStandby
+	}
+	return k
 }
 
 func generateToken() uint64 { return mathrand.Uint64() | 1 }
@@ -94,10 +117,10 @@ func generateToken() uint64 { return mathrand.Uint64() | 1 }
 func (k *Keeper) GetLease() api.Lease {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.response.Granted {
+	if k.role.isHolder() {
 		return k.response.Lease
 	}
-	return k.state.Lease
+	return k.recovered
 }
 
 // GetStatus returns the result of the last request.
@@ -105,9 +128,9 @@ func (k *Keeper) GetStatus() api.LeaseStatus {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	status := api.LeaseStatus{State: api.LeaseAcquiring, LeaseID: k.response.Lease.LeaseID, Holder: k.response.Lease.Holder}
-	if k.response.Granted {
+	if k.role.isHolder() {
 		status.State = api.LeaseActive
-	} else if k.state.IsStandby {
+	} else if k.role == roleStandby {
 		status.State = api.LeaseStandby
 	}
 	if k.lastError != nil {
@@ -118,21 +141,64 @@ func (k *Keeper) GetStatus() api.LeaseStatus {
 	return status
 }
 
-// WaitForLease returns once this process holds the lease or ctx has ended. It reports whether the
-// previous lease was held from another data directory.
-func (k *Keeper) WaitForLease(ctx context.Context) (isTakeover bool) {
+// waitUntil evaluates condition under the mutex after each request, until it holds or ctx has ended.
+func (k *Keeper) waitUntil(ctx context.Context, condition func() bool) {
 	for {
 		k.mutex.Lock()
-		isGranted, isTakeover, updated := k.response.Granted, k.isTakeover, k.updated
+		holds := condition()
+		updated := k.updated
 		k.mutex.Unlock()
-		if isGranted || ctx.Err() != nil {
-			return isTakeover
+		if holds || ctx.Err() != nil {
+			return
 		}
 		select {
 		case <-updated:
 		case <-ctx.Done():
 		}
 	}
+}
+
+// WaitForLease returns once this process holds the lease or ctx has ended. It reports whether the
+// previous lease was held from another data directory.
+func (k *Keeper) WaitForLease(ctx context.Context) (isTakeover bool) {
+	k.waitUntil(ctx, func() bool {
+		isTakeover = k.role == roleTookOver
+		return k.role.isHolder()
+	})
+	return isTakeover
+}
+
+// Confirm returns nil if the repository grants the lease to a request that is sent after this call.
+// An action that the repository and the routers cannot fence must call it first.
+func (k *Keeper) Confirm(ctx context.Context) error {
+	k.mutex.Lock()
+	startedCount := k.startedCount
+	heldID := k.response.Lease.LeaseID
+	ctx, cancel := context.WithTimeout(ctx, min(max(k.options.Duration/2, time.Second), maxConfirmationTime))
+	k.mutex.Unlock()
+	defer cancel()
+	notify.Send(k.requested)
+	var err error
+	k.waitUntil(ctx, func() bool {
+		switch {
+		case k.finishedCount <= startedCount:
+			err = errors.New("the repository does not answer")
+			return false
+		case k.lastError != nil:
+			err = k.lastError
+		case !k.role.isHolder():
+			err = fmt.Errorf("%s holds it", k.response.Lease.Holder)
+		case heldID != api.LeaseID{} && k.response.Predecessor.Compare(heldID) > 0:
+			err = ErrRoleChanged
+		default:
+			err = nil
+		}
+		return true
+	})
+	if err != nil {
+		return fmt.Errorf("this CA cannot confirm that it holds the lease: %w", err)
+	}
+	return nil
 }
 
 // TakeOver takes the lease without waiting for its expiry. It returns once it has, or ctx has ended.
@@ -153,10 +219,16 @@ func (k *Keeper) TakeOver(ctx context.Context) {
 func (k *Keeper) ConfirmRecovery() {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.response.Granted && k.state.Lease.LeaseID != k.response.Lease.LeaseID {
-		k.state.Lease = k.response.Lease
-		_ = k.options.SaveState(k.state) // Without the file, the next start is a takeover.
+	if k.role.isHolder() && k.recovered.LeaseID != k.response.Lease.LeaseID {
+		k.recovered = k.response.Lease
+		k.saveState()
 	}
+}
+
+// saveState requires the mutex. After a failure, each later answer of the repository repeats it. Without
+// the file, the next start is a takeover, or asks the repository before it becomes a standby.
+func (k *Keeper) saveState() {
+	k.saveError = k.options.SaveState(State{Lease: k.recovered, IsStandby: k.role == roleStandby})
 }
 
 // Run requests the lease at intervals until ctx ends or it returns ErrRoleChanged.
@@ -169,9 +241,13 @@ func (k *Keeper) Run(ctx context.Context, options Options) (err error) {
 	var provenKey crypto.Signer
 	var proof []byte
 	for {
+		k.mutex.Lock()
+		k.startedCount++
+		k.mutex.Unlock()
 		request := k.buildRequest()
 		if key := options.GetKey(); key != provenKey {
-			if proof, err = crypto.SignMessage(key, rand.Reader, request.EncodeProofInput(), crypto.SHA256); err != nil {
+			proof, err = crypto.SignMessage(key, rand.Reader, request.EncodeProofInput(), crypto.SHA256)
+			if err != nil {
 				return err
 			}
 			provenKey = key
@@ -204,10 +280,10 @@ func (k *Keeper) buildRequest() api.LeaseRequest {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	request := k.request
-	if k.state.IsStandby {
+	if k.role == roleStandby {
 		request.Previous = api.LeaseID{} // A recovered repository may not know that this lease was replaced.
 	}
-	if !k.response.Granted && (!k.state.IsStandby || k.takeoverCount > 0 || k.unrenewedTime >= k.options.Duration) {
+	if k.role == roleAcquiring || k.role == roleStandby && (k.takeoverCount > 0 || k.unrenewedTime >= k.options.Duration) {
 		request.ReplacedVersion = k.response.Version
 	}
 	return request
@@ -218,31 +294,47 @@ func (k *Keeper) applyResult(response api.LeaseResponse, err error, now time.Tim
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	defer close(k.updated)
-	k.updated, k.lastError = make(chan struct{}), err
+	k.updated = make(chan struct{})
+	k.finishedCount = k.startedCount
+	k.lastError = err
 	if err != nil {
 		return false
 	}
-	previous, wasStandby := k.response, k.state.IsStandby
 	// The holder cannot renew while the repository is down, so a gap between answers counts little.
 	k.unrenewedTime += min(now.Sub(k.answeredAt), 2*k.options.Duration/requestsPerDuration)
-	if response.Version != previous.Version {
+	if response.Version != k.response.Version {
 		k.unrenewedTime = 0
 	}
-	k.response, k.answeredAt = response, now
 	// After a recovery of the repository, a holder can regain the lease before it learns that it had lost it.
-	wasInterrupted := previous.Granted && response.Granted && response.Predecessor.Compare(previous.Lease.LeaseID) > 0
-	switch {
-	case response.Granted:
-		if !previous.Granted || wasInterrupted {
-			k.isTakeover = wasStandby || response.Predecessor.Compare(k.state.Lease.LeaseID) > 0
-		}
-		k.request.Previous, k.state.IsStandby = response.Lease.LeaseID, false
+	wasInterrupted := k.role.isHolder() && response.Granted && response.Predecessor.Compare(k.response.Lease.LeaseID) > 0
+	wasStandby := k.role == roleStandby
+	k.role = k.selectRole(response, wasInterrupted)
+	k.response = response
+	k.answeredAt = now
+	if response.Granted {
+		k.request.Previous = response.Lease.LeaseID
 		k.options.Repository.SetLease(response.Lease.LeaseID)
-	case wasStandby || previous.Version == 0 && response.Lease.Holder == k.request.Holder:
-		// In the second case an earlier process at this address held the lease, and its data directory is lost.
-	default:
-		k.request.Token, k.state.IsStandby = generateToken(), true
-		_ = k.options.SaveState(k.state) // Without the file, the next start asks the repository first.
 	}
-	return wasStandby != k.state.IsStandby || wasInterrupted
+	if k.role == roleStandby && !wasStandby {
+		k.request.Token = generateToken()
+		k.saveState()
+	} else if k.saveError != nil {
+		k.saveState()
+	}
+	return wasStandby != (k.role == roleStandby) || wasInterrupted
+}
+
+// selectRole returns the role that follows from response.
+func (k *Keeper) selectRole(response api.LeaseResponse, wasInterrupted bool) role {
+	switch {
+	case response.Granted && k.role.isHolder() && !wasInterrupted:
+		return k.role
+	case response.Granted && (k.role == roleStandby || response.Predecessor.Compare(k.recovered.LeaseID) > 0):
+		return roleTookOver
+	case response.Granted:
+		return roleResumed
+	case k.role == roleAcquiring && k.response.Version == 0 && response.Lease.Holder == k.request.Holder:
+		return roleAcquiring // An earlier process at this address held the lease, and its data directory is lost.
+	}
+	return roleStandby
 }
