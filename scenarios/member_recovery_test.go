@@ -39,7 +39,11 @@ func TestUnpublishedRevocationIsNotReportedAsDone(t *testing.T) {
 	result := lab.runCommand("rollover", "start", "r4", "--emergency", "--quarantine")
 	assert.Equal(t, 1, result.ExitCode)
 	assert.Contains(t, result.Stderr, "not durable")
-	require.NotContains(t, lab.runCommand("key", "list", "r4").Stdout, api.KeyRevoked)
+	var keys []api.Key
+	require.NoError(t, lab.Get(t.Context(), lab.ca, api.PathKeys+"?"+api.QueryUnconfirmed, &keys))
+	for _, key := range keys {
+		require.NotEqual(t, api.KeyRevoked, key.State)
+	}
 	require.False(t, getRolloverStatus(t, lab.Inventory, "r4").Quarantined)
 	require.Equal(t, daemon.SeverityCritical, lab.waitForAlarm(lab.ca, "revocation_unpublished").Severity)
 

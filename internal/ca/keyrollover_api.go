@@ -34,6 +34,9 @@ func (k *keyRollover) handleRequest(request *http.Request, input api.CARolloverR
 	if err := k.keys.refreshIssuers(ctx); err != nil {
 		return api.CARollover{}, httpapi.Errorf(http.StatusServiceUnavailable, "nothing was changed: %v", err)
 	}
+	if err := k.Publisher.CheckClock(); err != nil {
+		return api.CARollover{}, httpapi.Errorf(http.StatusPreconditionFailed, "nothing was changed: %v", err)
+	}
 	k.writeMutex.Lock()
 	defer k.writeMutex.Unlock()
 	state := k.keys.getState()

@@ -35,7 +35,9 @@ func (n *Node) openLease() error {
 	}
 	n.Repository.SetLease(n.Lease.GetLease().LeaseID)
 	httpapi.HandleQuery(n.Daemon.Mux, "GET "+api.PathLease, httpapi.AllowRead, func(*http.Request) (api.LeaseStatus, error) {
-		return n.Lease.GetStatus(), nil
+		status := n.Lease.GetStatus()
+		status.Repository = n.Settings.Repository
+		return status, nil
 	})
 	httpapi.HandleQuery(n.Daemon.Mux, "POST "+api.PathLease, httpapi.AllowSameNetwork(identity.RoleOperator), n.handleTakeover)
 	n.Daemon.AddGauge("pathseal_ca_lease_held", "1 if this process holds its network's lease.",

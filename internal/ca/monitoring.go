@@ -10,6 +10,7 @@ import (
 
 // Alarm codes. docs/ca.md explains each.
 const (
+	alarmClockAhead               = "ca_clock_ahead"
 	alarmManifestExpiring         = "manifest_expiring"
 	alarmCertificateExpiring      = "ca_certificate_expiring"
 	AlarmRepositoryUnreachable    = "repository_unreachable"
@@ -36,9 +37,10 @@ func (n *Node) getManifestExpiry() int64 {
 // watchExpiry raises the expiry alarms. The manifest's is raised once two reissues have been missed.
 func (n *Node) watchExpiry(ctx context.Context) error {
 	reissueInterval := n.Settings.ManifestLifetime.Duration() / 7
-	ticker := time.NewTicker(min(reissueInterval/2, time.Minute))
+	ticker := time.NewTicker(min(reissueInterval/2, n.Settings.Cycle.Duration()/2, 10*time.Second))
 	defer ticker.Stop()
 	for {
+		SetErrorAlarm(n.Daemon.Alarms, alarmClockAhead, daemon.SeverityCritical, n.Publisher.CheckClock())
 		n.setExpiryAlarm(alarmManifestExpiring, "the published manifest", n.getManifestExpiry(), 4*reissueInterval)
 		n.setExpiryAlarm(alarmCertificateExpiring, "the CA certificate", n.GetIssuer().Certificate.NotAfter.Unix(), CertificateAlarmMargin)
 		select {

@@ -2,6 +2,8 @@ package ca
 
 import (
 	"cmp"
+	"errors"
+	"os/exec"
 
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/rpki"
@@ -25,7 +27,22 @@ func checkRouterASNs(settings *Config, certificate *rpki.Certificate) error {
 	return nil
 }
 
-// checkResources checks the configuration against the CA's certificate.
+// checkResources checks the configuration against the CA's certificate and the files of its host.
 func (f *loadedFiles) checkResources() error {
-	return cmp.Or(checkRouterASNs(f.Config, f.issuer.Certificate), f.checkROAs())
+	return cmp.Or(checkRouterASNs(f.Config, f.issuer.Certificate), f.checkROAs(), CheckCommands(f.Config))
+}
+
+// CheckCommands returns an error that names each command of an external router that cannot be run.
+func CheckCommands(settings *Config) (joined error) {
+	for _, router := range settings.Routers {
+		for _, program := range []config.Path{router.RequestCommand, router.SwitchCommand, router.StopCommand} {
+			if program == "" {
+				continue
+			}
+			if _, err := exec.LookPath(program.String()); err != nil {
+				joined = errors.Join(joined, config.InputErrorf("router %q: command %s cannot be run: %w", router.Name, program, errors.Unwrap(err)))
+			}
+		}
+	}
+	return joined
 }

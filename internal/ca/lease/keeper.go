@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/retry"
 	"pathseal.example/pathseal/internal/model"
@@ -199,6 +200,26 @@ func (k *Keeper) Confirm(ctx context.Context) error {
 		return fmt.Errorf("this CA cannot confirm that it holds the lease: %w", err)
 	}
 	return nil
+}
+
+// Hold confirms the lease, and returns a context that ends as soon as a further confirmation fails.
+// That precedes a takeover on expiry.
+func (k *Keeper) Hold(ctx context.Context) (_ context.Context, release func(), _ error) {
+	if err := k.Confirm(ctx); err != nil {
+		return nil, nil, err
+	}
+	k.mutex.Lock()
+	interval := k.options.Duration / requestsPerDuration
+	k.mutex.Unlock()
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for clock.Sleep(ctx, interval) {
+			if err := k.Confirm(ctx); err != nil {
+				cancel(err)
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }, nil
 }
 
 // TakeOver takes the lease without waiting for its expiry. It returns once it has, or ctx has ended.

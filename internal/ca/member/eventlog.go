@@ -22,6 +22,8 @@ const maxHistoryBytes = 16 << 20
 // eventLog is the append-only history of api.KeyEvent lines.
 type eventLog struct {
 	file *os.File
+	// unwritten holds the lines of failed writes, at most maxHistoryBytes.
+	unwritten bytes.Buffer
 }
 
 func openEventLog(path string) (*eventLog, error) {
@@ -32,7 +34,7 @@ func openEventLog(path string) (*eventLog, error) {
 	if err != nil {
 		return nil, err
 	}
-	log := &eventLog{file}
+	log := &eventLog{file: file}
 	if err := log.truncatePartialLine(); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -59,15 +61,22 @@ func (l *eventLog) truncatePartialLine() error {
 	return err
 }
 
-// appendEvents writes events, and flushes the file, so that the history survives a power loss.
+// appendEvents writes events after those of failed calls, and flushes the file, so that they survive a power loss.
 func (l *eventLog) appendEvents(events []api.KeyEvent) error {
-	var lines bytes.Buffer
 	for _, event := range events {
-		if err := json.NewEncoder(&lines).Encode(event); err != nil {
+		if l.unwritten.Len() > maxHistoryBytes {
+			break
+		}
+		if err := json.NewEncoder(&l.unwritten).Encode(event); err != nil {
 			return err
 		}
 	}
-	if _, err := l.file.Write(lines.Bytes()); err != nil {
+	if l.unwritten.Len() == 0 {
+		return nil
+	}
+	writtenCount, err := l.file.Write(l.unwritten.Bytes())
+	l.unwritten.Next(bytes.LastIndexByte(l.unwritten.Bytes()[:writtenCount], '\n') + 1)
+	if err != nil {
 		return errors.Join(err, l.truncatePartialLine())
 	}
 	return l.file.Sync()

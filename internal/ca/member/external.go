@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"encoding/pem"
@@ -71,7 +72,7 @@ func (m *member) changeExternalKey(request *http.Request, routerName string, cha
 // enrolKey makes publicKey the standby of an external router. Repeating an enrolment changes nothing.
 func (m *member) enrolKey(router *managedRouter, publicKey *ecdsa.PublicKey, now time.Time) (*rollover.Key, error) {
 	material, err := certifyRouterKey(m.GetIssuer(), publicKey, router.machine.Policy.ASN, router.name, now)
-	if err != nil {
+	if err := cmp.Or(err, m.clockError); err != nil {
 		return nil, err
 	}
 	known := router.machine.FindKey(material.SKI)
@@ -102,7 +103,8 @@ func (m *member) runRouterCommands(ctx context.Context, router *managedRouter, l
 		apply := func(time.Time) error { return nil }
 		order := link.orders.consumeValue()
 		if len(order.stoppedSKIs) > 0 && settings.StopCommand != "" && !slices.Equal(order.stoppedSKIs, stoppedSKIs) {
-			if _, stopErr = m.runCommand(ctx, router.name, settings.StopCommand, order.stoppedSKIs[0], nil); stopErr == nil {
+			_, stopErr = m.runCommand(ctx, router.name, settings.StopCommand, order.stoppedSKIs[0], nil)
+			if stopErr == nil {
 				stoppedSKIs = order.stoppedSKIs
 				continue
 			}
@@ -138,6 +140,12 @@ func (m *member) enrolCommandOutput(router *managedRouter, output []byte, now ti
 
 // runCommand runs a program, without a shell, in the directory of the configuration file, and returns its standard output.
 func (m *member) runCommand(ctx context.Context, routerName string, program config.Path, ski model.SKI, input []byte) ([]byte, error) {
+	// Nothing fences an external router, so the command runs only while this process holds the lease.
+	ctx, release, err := m.Lease.Hold(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%s was not run: %w", program, err)
+	}
+	defer release()
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, program.String())
@@ -151,7 +159,7 @@ func (m *member) runCommand(ctx context.Context, routerName string, program conf
 	command.SysProcAttr, command.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	if err := command.Run(); err != nil {
-		return nil, fmt.Errorf("%s: %w: %.256q", program, err, bytes.TrimSpace(stderr))
+		return nil, fmt.Errorf("%s: %w: %.256q", program, cmp.Or(context.Cause(ctx), err), bytes.TrimSpace(stderr))
 	}
 	return stdout, nil
 }

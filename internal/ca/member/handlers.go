@@ -26,20 +26,36 @@ func (m *member) registerHandlers() {
 	httpapi.HandleJSON(mux, "POST "+api.PathFreeze, allowWrite, m.handleFreeze)
 	httpapi.HandleJSON(mux, "POST "+api.PathKeyEnrol, allowWrite, m.handleKeyEnrolment)
 	httpapi.HandleJSON(mux, "POST "+api.PathKeyConfirm, allowWrite, m.handleSwitchConfirmation)
-	httpapi.HandleQuery(mux, "GET "+api.PathKeyHistory, httpapi.AllowRead, m.handleHistoryQuery)
+	httpapi.HandleQuery(mux, "GET "+api.PathKeyHistory, httpapi.AllowRead, requireLease(m, m.handleHistoryQuery))
 	httpapi.HandleQuery(mux, "GET "+api.PathRollovers+"/{id}", httpapi.AllowRead, m.handleRolloverQuery)
 	httpapi.HandleQuery(mux, "GET "+api.PathRollovers, httpapi.AllowRead, func(*http.Request) ([]api.RolloverStatus, error) {
 		return readLocked(m, m.listStatuses), nil
 	})
-	httpapi.HandleQuery(mux, "GET "+api.PathKeys, httpapi.AllowRead, func(*http.Request) ([]api.Key, error) {
+	httpapi.HandleQuery(mux, "GET "+api.PathKeys, httpapi.AllowRead, requireLease(m, func(*http.Request) ([]api.Key, error) {
 		return readLocked(m, m.listKeys), nil
-	})
+	}))
 	httpapi.HandleQuery(mux, "GET "+api.PathFreeze, httpapi.AllowRead, func(*http.Request) (api.Freeze, error) {
 		return api.Freeze{Frozen: readLocked(m, m.isFrozen)}, nil
 	})
 	httpapi.HandleQuery(mux, "GET "+api.PathHistory, httpapi.AllowRead, func(*http.Request) ([]api.KeyEvent, error) {
 		return m.events.readEvents()
 	})
+}
+
+// requireLease refuses a query unless this process holds the lease, since a successor may have revoked any key.
+func requireLease[T any](m *member, handle func(*http.Request) (T, error)) func(*http.Request) (T, error) {
+	return func(request *http.Request) (result T, err error) {
+		if request.URL.Query().Has(api.QueryUnconfirmed) {
+			return handle(request)
+		}
+		if err := m.Lease.Confirm(request.Context()); err != nil {
+			return result, httpapi.Errorf(http.StatusServiceUnavailable, "%v", err)
+		}
+		if !m.waitUntil(request.Context(), recordTimeout/2, func() bool { return m.recovered }) {
+			return result, httpapi.Errorf(http.StatusServiceUnavailable, "this CA has not read its keys back from the repository yet")
+		}
+		return handle(request)
+	}
 }
 
 func readLocked[T any](m *member, read func() T) T {
@@ -79,9 +95,11 @@ func (m *member) submitRequest(request *http.Request, apply func(actor string, n
 		}
 	})
 	recordCount := readLocked(m, func() int { return m.recordCount })
-	switch {
+	switch clockError := m.Publisher.CheckClock(); {
 	case refusal != nil:
 		return refusal
+	case clockError != nil:
+		return httpapi.Errorf(http.StatusPreconditionFailed, "no key is published or revoked until the clock is right; the request then takes effect: %v", clockError)
 	case ctx.Err() == nil && err != nil:
 		return httpapi.Errorf(http.StatusInsufficientStorage, "the request is being carried out, but a restart may lose it: %v", err)
 	case ctx.Err() == nil && m.waitUntil(ctx, time.Until(deadline), func() bool { return m.acknowledgedRecordCount >= max(recordCount, 1) }):

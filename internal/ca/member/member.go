@@ -2,6 +2,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,6 +59,8 @@ type member struct {
 	// recovered means that the publication point has been read back.
 	recovered    bool
 	lastOverride api.KeyEvent
+	// clockError is set while the clock is ahead of the repository's.
+	clockError error
 }
 
 // managedRouter is an enrolled router, or a decommissioned one that still has keys.
@@ -208,6 +211,7 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	state := m.createEmptyState()
 	var events []api.KeyEvent
 	var issueErr error
+	m.clockError = m.Publisher.CheckClock()
 	for _, name := range slices.Sorted(maps.Keys(m.routers)) {
 		router := m.routers[name]
 		issueErr = errors.Join(issueErr, m.advanceRouter(router, now))
@@ -254,11 +258,15 @@ func (m *member) hasDurableEmergencyRevocation(events []api.KeyEvent) (isFound b
 }
 
 func (m *member) advanceRouter(router *managedRouter, now time.Time) error {
+	if m.clockError != nil && !router.machine.HasEmergency() {
+		return nil // The schedule and the expiry of keys would act on the wrong time.
+	}
 	router.machine.Advance(now)
 	if !router.machine.NeedsKey() || router.machine.Policy.External {
 		return nil
 	}
 	material, err := createRouterKey(m.GetIssuer(), router.machine.Policy.ASN, router.name, now)
+	err = cmp.Or(err, m.clockError)
 	if err != nil {
 		router.machine.ObserveIssueFailure()
 		return err
@@ -274,9 +282,6 @@ func (r *managedRouter) isObsolete(now time.Time) bool {
 }
 
 func (m *member) logEvents(events []api.KeyEvent) {
-	if len(events) == 0 {
-		return
-	}
 	ca.SetErrorAlarm(m.Daemon.Alarms, alarmEventLogFailed, daemon.SeverityWarning, m.events.appendEvents(events))
 	for _, event := range events {
 		m.history.AddEvent(event)

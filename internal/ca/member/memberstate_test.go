@@ -61,7 +61,7 @@ func TestReleasedRouterStateOpensWhole(t *testing.T) {
 }
 
 func TestReleasedEventLogGivesTheKeyHistory(t *testing.T) {
-	log := eventLog{testutil.Must(os.Open(releasedMemberDirectory + "events.jsonl"))}
+	log := eventLog{file: testutil.Must(os.Open(releasedMemberDirectory + "events.jsonl"))}
 	history := log.buildIndex().BuildHistory(nil, nil, true, time.Now())
 	require.NoError(t, log.file.Close())
 	require.Len(t, history.Rollovers, 4)

@@ -24,6 +24,7 @@ const (
 	alarmRevocationUnpublished = "revocation_unpublished"
 	alarmRouterLosingKeys      = "router_losing_keys"
 	alarmReplacementSuspended  = "key_replacement_suspended"
+	alarmCommandMissing        = "router_command_missing"
 	alarmOperatorNeeded        = "operator_action_needed"
 	alarmCommandFailed         = "router_command_failed"
 )
@@ -79,6 +80,7 @@ func (m *member) updateRouterAlarms(now, limit time.Time) time.Time {
 	for _, alarm := range routerAlarms {
 		m.Daemon.Alarms.Set(len(subjects[alarm.code]) > 0, alarm.code, alarm.severity, ca.FormatAlarmText(alarm.text, subjects[alarm.code]))
 	}
+	ca.SetErrorAlarm(m.Daemon.Alarms, alarmCommandMissing, daemon.SeverityWarning, ca.CheckCommands(m.loaded.Config))
 	m.Daemon.Alarms.Set(now.Sub(m.lastOverride.Time) < day, alarmGateOverridden, daemon.SeverityCritical,
 		fmt.Sprintf("a gate of router %s was opened in spite of holdouts, which the history names", m.lastOverride.Router))
 	return limit

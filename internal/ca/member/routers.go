@@ -12,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki"
 )
 
 // reconcileMachines makes the machines and their policies match the settings.
@@ -123,10 +124,20 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 				Published: materials[tag], RevokedSerials: revokedSerials[tag], Record: record.Routers[router.name],
 				IsTakeover: readBack.IsTakeover, IsExpired: !manifestExpiresAt.IsZero() && now.After(manifestExpiresAt),
 			}, now)
+			m.revokePrematureKeys(router, now)
 		}
 		m.recovered = true
 	})
 	return ctx.Err()
+}
+
+// revokePrematureKeys revokes the keys that a wrong clock has certified. No validator accepts them.
+func (m *member) revokePrematureKeys(router *managedRouter, now time.Time) {
+	for _, key := range router.machine.Keys {
+		if certificate, err := rpki.ParseCertificate(key.Certificate); err == nil && m.Publisher.IsPremature(certificate) {
+			router.machine.RevokeKey(key, rollover.Cause{Actor: rollover.ActorRecovery}, now)
+		}
+	}
 }
 
 // assignSerialTags returns the tag of every router, and adds a machine for each published tag that has none.

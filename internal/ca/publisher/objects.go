@@ -9,31 +9,25 @@ import (
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 const (
 	day = 24 * time.Hour
-	// clockSkewAllowance is how far the start of every validity period is backdated.
-	clockSkewAllowance = time.Hour
 	// filesPerIssuer counts the manifest and the CRL.
 	filesPerIssuer = 2
 )
-
-// ComputeValidity returns the validity period of an object that is issued at now.
-func ComputeValidity(now time.Time, lifetime time.Duration) rpki.Validity {
-	return rpki.Validity{NotBefore: now.Add(-clockSkewAllowance), NotAfter: now.Add(lifetime)}
-}
 
 // buildObjects returns the complete publication point and the content of its CRLs, or nil if the
 // published point is still right.
 func (p *Publisher) buildObjects(desired *Desired, roas objectSet, now time.Time) (objects objectSet, _ RevocationSet, err error) {
 	point := p.point.Load()
-	issuers, objects := point.issuers, maps.Clone(roas)
+	issuers := point.issuers
+	objects = maps.Clone(roas)
 	for name, content := range desired.Certificates {
-		if objects[name], err = prepareCertificate(content, point.objects[name], issuers[0]); err != nil {
+		objects[name], err = prepareCertificate(content, point.objects[name], issuers[0])
+		if err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", name, err)
 		}
 	}
@@ -55,7 +49,8 @@ func (p *Publisher) buildObjects(desired *Desired, roas objectSet, now time.Time
 	}
 	// The clock keeps numbers increasing even if the disk and the repository both lose their state.
 	p.state.Number = selectLargest(new(big.Int).Add(p.state.Number, big.NewInt(1)), big.NewInt(now.UnixMilli()))
-	p.state.ThisUpdate = computeThisUpdate(p.state.ThisUpdate, now.Truncate(time.Second))
+	p.state.ThisUpdate = computeThisUpdate(p.state.ThisUpdate, now)
+	p.issuedAt = now
 	for _, issuer := range issuers {
 		if err := p.addCRLAndManifest(objects, issuer, revocations, now); err != nil {
 			return nil, nil, err
@@ -98,17 +93,6 @@ func (p *Publisher) revokeObjects(published, next objectSet, revokedAt time.Time
 		}
 	}
 	return revocations
-}
-
-// computeThisUpdate returns the start of a manifest's validity. RFC 9286 requires it to increase, but
-// its resolution is one second, so a long burst of publications repeats it instead of reaching the present.
-func computeThisUpdate(previous, now time.Time) time.Time {
-	earliest := now.Add(-clockSkewAllowance)
-	if previous.After(now.Add(clockSkewAllowance)) {
-		return earliest // A wrong clock issued the previous manifest, and no validator has accepted it.
-	}
-	increased := clock.SelectEarlier(previous.Add(time.Second), now.Add(-clockSkewAllowance/4))
-	return clock.SelectLater(clock.SelectLater(earliest, previous), increased)
 }
 
 func (p *Publisher) addCRLAndManifest(objects objectSet, issuer *rpki.Issuer, revocations RevocationSet, now time.Time) error {

@@ -48,7 +48,10 @@ func createPayloads(count int) []Payload {
 
 // createOffline returns a Publisher of an empty point, without a repository.
 func createOffline() *Publisher {
-	p := New(Options{Issuer: createIssuer(), ManifestLifetime: 7 * day, IsCertificateSerial: func(serial string) bool { return len(serial) > 30 }})
+	p := New(Options{
+		Client: &publication.Client{}, Issuer: createIssuer(), ManifestLifetime: 7 * day,
+		IsCertificateSerial: func(serial string) bool { return len(serial) > 30 },
+	})
 	p.storePoint(publishedPoint{issuers: *p.issuers.Load()})
 	return p
 }
@@ -68,13 +71,31 @@ func (p *Publisher) publishOffline(t *testing.T, desired *Desired, now time.Time
 	return testutil.Must(rpki.CheckPublicationPoint(objects.listContents("")))
 }
 
-func TestThisUpdateNeverFallsInABurst(t *testing.T) {
-	now := time.Now()
-	thisUpdate := now.Add(-2 * clockSkewAllowance)
-	for index := range 10_000 {
-		next := computeThisUpdate(thisUpdate, now.Add(-time.Duration(index%2)*5*time.Minute))
-		require.False(t, next.Before(thisUpdate) || next.After(now))
+func TestThisUpdateIncreasesAndStaysInThePastInABurst(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	var thisUpdate, issuedAt time.Time
+	for index := range 20_000 {
+		now = now.Add(10 * time.Millisecond)
+		delay := computeBurstDelay(thisUpdate, issuedAt, now)
+		require.LessOrEqual(t, delay, time.Second)
+		require.True(t, delay == 0 || index > 2000, "publication %d was delayed", index)
+		now = now.Add(delay)
+		next := computeThisUpdate(thisUpdate, now)
+		require.Greater(t, next.Unix(), thisUpdate.Unix())
+		require.GreaterOrEqual(t, now.Sub(next), minBackdating-2*time.Second)
 		thisUpdate = next
+		issuedAt = now
+	}
+}
+
+func TestManifestsOfALongBurstNeverShareAThisUpdate(t *testing.T) {
+	p := createOffline()
+	now := time.Now()
+	p.state.ThisUpdate = now.Add(-minBackdating).Truncate(time.Second)
+	for range 3 {
+		previous := p.state.ThisUpdate
+		desired, _ := createDesired(p.GetIssuer(), now)
+		require.Greater(t, p.publishOffline(t, desired, now).Manifest.Validity.NotBefore.Unix(), previous.Unix())
 	}
 }
 

@@ -101,7 +101,7 @@ type publishedPoint struct {
 	certificatesHash string
 	// removedResources are those that the trust anchor is about to remove from the certificates.
 	removedResources rpki.Resources
-	// revocationCount is the length of the shortest CRL, or -1 if one of the CA's keys has none.
+	// revocationCount is the length of the shortest CRL, or -1 if one of the CA's keys has no valid one.
 	revocationCount int
 
 	// storePoint derives the remaining fields.

@@ -121,7 +121,10 @@ type Publisher struct {
 	publicationCount atomic.Uint64
 
 	// The remaining fields belong to the goroutine of synchronizePoint.
-	state State
+	state     State
+	saveError error
+	// issuedAt is when the latest manifest was built.
+	issuedAt time.Time
 	// lostROAs are the previous epoch's ROAs, if they are few enough to be restored with the certificates.
 	lostROAs objectSet
 }

@@ -49,6 +49,9 @@ func (s *roaSigner) synchronizeROAs(ctx context.Context, payloads *[]Payload) er
 	if payloads == s.refusedPayloads && time.Now().Before(s.retryAt) {
 		return s.refusal
 	}
+	if err := s.CheckClock(); err != nil {
+		return err
+	}
 	err := s.publishPayloads(ctx, s.selectPayloads(payloads))
 	if refusal, isRefusal := errors.AsType[*publication.RefusalError](err); errors.Is(err, errQuotaExceeded) || isRefusal && refusal.Code == publication.CodeOtherError {
 		s.refusal, s.refusedPayloads, s.retryAt = err, payloads, time.Now().Add(model.Cycle(s.options.Cycle).FreshnessLimit())
@@ -117,7 +120,7 @@ func (s *roaSigner) signObjects(ctx context.Context, issuer *rpki.Issuer, conten
 	now, reusable := time.Now(), objectSet{}
 	for _, candidates := range []objectSet{maps.Clone(s.signed), maps.Clone(published)} {
 		maps.DeleteFunc(candidates, func(_ string, file object) bool {
-			return !file.isIssuedBy(issuer) || file.certificate.NotAfter.Sub(now) <= roaRenewalMargin
+			return !file.isIssuedBy(issuer) || file.certificate.NotAfter.Sub(now) <= roaRenewalMargin || s.IsPremature(file.certificate)
 		})
 		maps.Copy(reusable, candidates)
 	}

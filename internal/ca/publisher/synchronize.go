@@ -38,19 +38,30 @@ func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFu
 			return 0, err
 		}
 	}
+	if err := p.CheckClock(); err != nil {
+		return 0, fmt.Errorf("nothing is published: %w", err)
+	}
+	p.waitForNextManifest(ctx)
 	desired := p.GetDesired()
 	if err := p.publishCertificates(ctx, desired); err != nil {
 		return 0, fmt.Errorf("publish: %w", err)
 	}
 	desired.Acknowledge(ctx, p.point.Load().position)
 	if update := p.roaUpdate.Swap(nil); update != nil {
+		p.waitForNextManifest(ctx)
 		err := p.publishObjects(ctx, desired, update.objects, update.uploadID)
-		if update.result <- err; err != nil {
+		update.result <- err
+		if err != nil {
 			p.requestReadBack()
 		}
 	}
-	return min(time.Until(p.computeReissueTime()), time.Minute), nil
+	if p.saveError != nil {
+		p.saveState()
+	}
+	return min(time.Until(p.computeReissueTime()), p.options.Cycle, time.Minute), nil
 }
+
+func (p *Publisher) saveState() { p.saveError = p.options.SaveState(p.state) }
 
 // publishCertificates publishes desired with the ROAs that are already published, or else with lostROAs.
 func (p *Publisher) publishCertificates(ctx context.Context, desired *Desired) error {
@@ -105,11 +116,13 @@ func (p *Publisher) readBack(ctx context.Context) (ReadBack, error) {
 		name := strings.TrimPrefix(uri, p.getPointURI())
 		point.objects[name] = verifyObject(name, content, previous.objects[name], issuers)
 	}
-	if point.revocationCount, err = p.mergeCRLs(point.objects, issuers); err != nil {
+	point.revocationCount, err = p.mergeCRLs(point.objects, issuers)
+	if err != nil {
 		return ReadBack{}, err
 	}
 	for name, file := range point.objects.selectROAs() {
-		if p.state.Revocations.HasCertificate(file.certificate) { // The repository has lost the publication that replaced it.
+		// In the first case the repository has lost the publication that replaced the ROA.
+		if p.state.Revocations.HasCertificate(file.certificate) || p.IsPremature(file.certificate) {
 			point.objects[name] = object{content: file.content}
 		}
 	}
@@ -155,6 +168,9 @@ func (p *Publisher) notifyWriters(previous, point *publishedPoint) {
 
 // mergeCRLs adds each issuer's numbers and revocations to the state, and returns publishedPoint.revocationCount.
 func (p *Publisher) mergeCRLs(objects objectSet, issuers []*rpki.Issuer) (int, error) {
+	if p.isFuture(p.state.ThisUpdate) {
+		p.state.ThisUpdate = time.Time{} // No validator has accepted that manifest.
+	}
 	counts := make([]int, len(issuers))
 	for index, issuer := range issuers {
 		if objects[issuer.GetManifestName()].certificate == nil {
@@ -169,11 +185,19 @@ func (p *Publisher) mergeCRLs(objects objectSet, issuers []*rpki.Issuer) (int, e
 			return 0, err
 		}
 		p.state.Number = selectLargest(p.state.Number, summary.ManifestNumber, summary.CRLNumber)
-		p.state.ThisUpdate = clock.SelectLater(p.state.ThisUpdate, summary.Manifest.Validity.NotBefore)
 		for _, entry := range summary.CRL.Revocations {
 			p.state.Revocations.AddSerial(FormatSerial(entry.SerialNumber), entry.RevokedAt, entry.RevokedAt.Add(maxCertificateLifetime))
 		}
-		counts[index] = len(summary.CRL.Revocations)
+		counts[index] = -1
+		if thisUpdate := summary.Manifest.Validity.NotBefore; !p.isFuture(thisUpdate) {
+			p.state.ThisUpdate = clock.SelectLater(p.state.ThisUpdate, thisUpdate)
+			counts[index] = len(summary.CRL.Revocations)
+		}
+	}
+	for serial, entry := range p.state.Revocations {
+		if p.isFuture(entry.RevokedAt) {
+			p.state.Revocations[serial] = Revocation{time.Now().Add(-clockSkewAllowance).Truncate(time.Second), entry.ExpiresAt}
+		}
 	}
 	return slices.Min(counts), nil
 }
@@ -201,7 +225,7 @@ func (p *Publisher) publishObjects(ctx context.Context, desired *Desired, roas o
 	}
 	// A read-back restores everything in the state, so a full or slow disk must not delay a revocation.
 	var saving sync.WaitGroup
-	saving.Go(func() { _ = p.options.SaveState(p.state) })
+	saving.Go(p.saveState)
 	point := *p.point.Load()
 	changes := publication.DiffObjects(point.objects.listContents(p.getPointURI()), objects.listContents(p.getPointURI()))
 	point.position, err = p.options.Client.PublishUpload(ctx, changes, uploadID)
@@ -210,7 +234,9 @@ func (p *Publisher) publishObjects(ctx context.Context, desired *Desired, roas o
 		return err
 	}
 	p.publicationCount.Add(1)
-	p.state.Revocations, point.objects, point.revocationCount = revocations, objects, len(revocations)
+	p.state.Revocations = revocations
+	point.objects = objects
+	point.revocationCount = len(revocations)
 	p.storePoint(point)
 	return nil
 }

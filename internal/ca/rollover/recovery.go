@@ -12,6 +12,9 @@ import (
 // ReadBackCycles is the interval of read-backs while nothing fails.
 const ReadBackCycles = 6
 
+// maxClockLead is how far ahead of the clock a saved time may be before it counts as wrong.
+const maxClockLead = time.Hour
+
 // ReadBack is what the repository says about one router.
 type ReadBack struct {
 	// Published lists the router's unrevoked certificates.
@@ -101,6 +104,11 @@ func (m *Machine) clampTimes(now time.Time) {
 	m.Replacements.LastAt = clock.SelectEarlier(m.Replacements.LastAt, now)
 	for _, key := range m.Keys {
 		key.AcknowledgedAt, key.StagedAt = clock.SelectEarlier(key.AcknowledgedAt, now), clock.SelectEarlier(key.StagedAt, now)
+		if key.ActivatedAt.Sub(now) > maxClockLead {
+			// The true time is unknown, so the schedule counts from the certificate's issue.
+			key.ActivatedAt = clock.SelectEarlier(key.ExpiresAt.Add(-CertificateLifetime), now)
+			key.ActivationEstimated = true
+		}
 	}
 	for _, r := range m.Rollovers {
 		if !r.IsFinished() {

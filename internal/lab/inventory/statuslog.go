@@ -39,7 +39,7 @@ func (m *Inventory) FetchStatus(ctx context.Context, node *Node) (record StatusR
 		record.ViewState, record.ValidRouteCount = status.View.State, status.Routes.Best.Valid+status.Routes.Received.Valid
 	} else {
 		var keys []api.Key
-		err = m.Get(ctx, node, api.PathKeys, &keys)
+		err = m.Get(ctx, node, api.PathKeys+"?"+api.QueryUnconfirmed, &keys)
 		for _, key := range keys {
 			if key.State == api.KeyRevoked {
 				record.RevokedKeys = append(record.RevokedKeys, key.KeyID)

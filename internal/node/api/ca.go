@@ -10,7 +10,7 @@ import (
 const (
 	PathRollovers  = "/v1/rollovers"    // GET []RolloverStatus; POST RolloverRequest returns Rollover; GET /ID returns Rollover
 	PathKeys       = "/v1/keys"         // GET []Key
-	PathKeyRevoke  = "/v1/keys/revoke"  // POST KeyID returns Key once the repository has acknowledged
+	PathKeyRevoke  = "/v1/keys/revoke"  // POST KeyRevocation returns Key once the repository has acknowledged; the trust anchor revokes any member's key
 	PathHistory    = "/v1/history"      // GET []KeyEvent
 	PathFreeze     = "/v1/freeze"       // GET Freeze; POST Freeze returns Freeze
 	PathKeyHistory = "/v1/keys/history" // GET KeyHistory; ?router=NAME selects a router, ?limit=N the latest N keys and rollovers
@@ -19,9 +19,21 @@ const (
 	PathMembers    = "/v1/members"      // trust anchor: GET []Member, as acknowledged by the repository
 )
 
+// QueryUnconfirmed makes PathKeys and PathKeyHistory answer although the CA cannot confirm its lease, so the result may be outdated.
+const QueryUnconfirmed = "unconfirmed"
+
+// KeyRevocation revokes one router key at once. Its ASN may be 0.
+type KeyRevocation struct {
+	model.KeyID
+	Justification
+}
+
 // Freeze says whether the schedule is kept from starting rollovers.
 type Freeze struct {
 	Frozen bool `json:"frozen"`
+	// Position, in a request, is as in RolloverRequest.
+	Position *uint64 `json:"position,omitempty"`
+	Reason   string  `json:"reason,omitempty"`
 }
 
 // Member is a member CA's certificate.

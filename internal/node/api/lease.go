@@ -116,6 +116,10 @@ type LeaseStatus struct {
 	Holder string `json:"holder,omitempty"`
 	// Error is why the last request to the repository failed. State may then be out of date.
 	Error string `json:"error,omitempty"`
+	// LedgerPosition is the latest position of the ledger that the process has read, or 0.
+	LedgerPosition uint64 `json:"ledger_position"`
+	// Repository lists the API address of each replica.
+	Repository []string `json:"repository,omitempty"`
 }
 
 // MemberRecord is state that a CA keeps in the repository, and that only this CA can read.

@@ -6,6 +6,14 @@ import (
 	"pathseal.example/pathseal/internal/model"
 )
 
+// Justification is what the ledger records about a request besides its actor.
+type Justification struct {
+	// Reason has at most ledger.MaxReasonBytes.
+	Reason string `json:"reason,omitempty"`
+	// SuspectedAt, only for a revocation or an emergency, is when the compromise was first suspected.
+	SuspectedAt time.Time `json:"suspected_at,omitzero"`
+}
+
 // RolloverRequest starts a rollover. A scheduled request queues behind a rollover in progress.
 type RolloverRequest struct {
 	// ID is optional. Repeating a request with the same ID returns the rollover that it started.
@@ -14,6 +22,10 @@ type RolloverRequest struct {
 	Emergency  bool   `json:"emergency,omitempty"`
 	AllKeys    bool   `json:"all_keys,omitempty"`
 	Quarantine bool   `json:"quarantine,omitempty"`
+	// Position is LeaseStatus.LedgerPosition from before the request was first sent, and the same in each repetition.
+	// The request does not lift a later quarantine. Without it, the request counts as made on its arrival.
+	Position *uint64 `json:"position,omitempty"`
+	Justification
 }
 
 // Values of Rollover.Phase.
@@ -79,6 +91,7 @@ type Rollover struct {
 	Quarantine bool   `json:"quarantine,omitempty"`
 	// Actor is the requesting identity, or "schedule", "recovery" or "decommission".
 	Actor string `json:"actor"`
+	Justification
 	// Durable means that the repository has the request, so it survives the loss of the CA.
 	Durable bool `json:"durable"`
 	// Phase is queued, publish, stage, switch, drain, revoke, purge, done or preempted.

@@ -3,6 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/operator/enrolment"
 )
 
@@ -44,8 +45,14 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return "", err
 			}
-			return "Restored. Before starting the CA, repeat any enrolment or revocation made after the backup.",
-				enrolment.RestoreCA(configPath, arguments[0], identities...)
+			if err := enrolment.RestoreCA(configPath, arguments[0], identities...); err != nil {
+				return "", err
+			}
+			message := "Restored. The CA learns of later revocations from the ledger; repeat any later change of the configuration."
+			if err := ca.CheckConfig(configPath); err != nil {
+				message += "\nCorrect this before starting it: " + err.Error()
+			}
+			return message, nil
 		})
 	command.Flags().StringVar(&identityPath, "identity", "", "`FILE` with the private age key of an encrypted backup")
 	return command

@@ -30,6 +30,7 @@ type Client struct {
 	lease          atomic.Pointer[api.LeaseID]
 	conflicts      chan struct{}
 	recordSequence atomic.Uint64
+	clock          atomic.Pointer[clockSample]
 }
 
 // NewClient returns a client of replicas, each "host:port" or "https://host:port".

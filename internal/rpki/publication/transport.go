@@ -43,6 +43,7 @@ func (c *Client) sendRequest(ctx context.Context, attempt failover.Attempt, meth
 		return replicaResponse{}, err
 	}
 	defer func() { _ = response.Body.Close() }()
+	c.sampleClock(response.Header)
 	body, err := ReadMessage(attempt.TrackProgress(response.Body))
 	if response.StatusCode == http.StatusConflict {
 		notify.Send(c.conflicts)
