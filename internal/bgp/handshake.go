@@ -16,12 +16,16 @@ type handshake struct {
 	connection    *net.TCPConn
 	isInbound     bool
 	local, remote openMessage
+	// offer is what local was created from.
+	offer offer
+	// interfaceIndex is 0 unless the peer's address is IPv6 link-local.
+	interfaceIndex uint32
 }
 
 func newHandshake(connection *net.TCPConn, isInbound bool) *handshake {
 	// This fails only on a closed connection, which the next operation reports.
 	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
-	return &handshake{connection: connection, isInbound: isInbound}
+	return &handshake{connection: connection, isInbound: isInbound, interfaceIndex: getInterfaceIndex(connection)}
 }
 
 // ReadMessage reads exactly one message from reader into a new buffer.

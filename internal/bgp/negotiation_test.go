@@ -3,6 +3,7 @@ package bgp
 import (
 	"bytes"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -167,6 +168,6 @@ func TestGTSMRefusesAPeerThatSendsWithTheDefaultTTL(t *testing.T) {
 
 func TestLinkLocalPeerConnectsOnlyThroughItsInterface(t *testing.T) {
 	for host, expected := range map[string]bool{"fe80::1%lo": true, "fe80::1%1": true, "fe80::1": true, "fe80::1%eth7": false, "fe80::1%2": false} {
-		require.Equal(t, expected, (&Peer{host: host}).acceptsZone("lo"), host)
+		require.Equal(t, expected, (&Peer{host: host, speaker: &Speaker{}}).checkEndpoint(netip.Addr{}, 1) == nil, host)
 	}
 }

@@ -7,11 +7,10 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"strconv"
-	"strings"
 	"sync"
-	"syscall"
+	"time"
 
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp/bfd"
 )
 
@@ -40,6 +39,13 @@ type CapabilityChecker interface {
 	CheckCapabilities(remote *Capabilities) error
 }
 
+// RouteRetainer is a Handler that keeps routes after a session has ended (RFC 4724).
+type RouteRetainer interface {
+	// DropRetainedRoutes is called after a path failure, Peer.Shutdown or Peer.Reset, once Serve has
+	// returned for the session that was open then. A later session may have started.
+	DropRetainedRoutes()
+}
+
 // PeerStatus is a snapshot of a peer's connection state.
 type PeerStatus struct {
 	State, LastError string
@@ -62,11 +68,16 @@ type Peer struct {
 	cancel  context.CancelCauseFunc
 	events  chan peerEvent
 	stopped chan struct{}
+	// pathFailures signals ReportPathFailure to the state machine.
+	pathFailures chan struct{}
 
 	mutex           sync.Mutex
 	status          PeerStatus
 	lastRemoteID    netip.Addr
 	lastLoggedError string
+	// session is nil once its handler has returned. previousEndedAt is when the last such session was closed.
+	session         *Session
+	previousEndedAt time.Time
 }
 
 // AddPeer starts connecting to a neighbour and accepting its connections.
@@ -80,6 +91,7 @@ func (s *Speaker) AddPeer(config PeerConfig, handler Handler) (*Peer, error) {
 		logger:  s.config.Logger.With("peer", cmp.Or(config.Name, config.Address), "asn", config.ASN),
 		speaker: s, config: config, handler: handler, host: host,
 		events: make(chan peerEvent), stopped: make(chan struct{}), status: PeerStatus{State: StateActive},
+		pathFailures: make(chan struct{}, 1),
 	}
 	if config.IsShutDown {
 		p.status = PeerStatus{State: StateIdle, IsShutDown: true}
@@ -129,10 +141,40 @@ func (p *Peer) setState(state string, isShutDown bool) {
 	p.status.State, p.status.IsShutDown = state, isShutDown
 }
 
-func (p *Peer) setRemoteID(routerID netip.Addr) {
+// ReportPathFailure closes the session, if there is one, with reason, and ends a graceful restart. It does not block.
+func (p *Peer) ReportPathFailure(reason *Notification) {
+	p.mutex.Lock()
+	session := p.session
+	p.mutex.Unlock()
+	if session != nil {
+		session.Close(reason)
+	}
+	notify.Send(p.pathFailures)
+}
+
+// setSession records a new session or, with nil, that the handler of the current one has returned.
+func (p *Peer) setSession(session *Session) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.lastRemoteID = routerID
+	if session == nil {
+		p.previousEndedAt = p.session.closedAt
+	} else {
+		p.lastRemoteID = session.RemoteID
+	}
+	p.session = session
+}
+
+// getSessionTimes returns when the open session started, if there is one, and when a session last ended.
+func (p *Peer) getSessionTimes() (startedAt, endedAt time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case p.session == nil:
+		return time.Time{}, p.previousEndedAt
+	case p.session.Err() != nil:
+		return time.Time{}, p.session.closedAt
+	}
+	return p.session.startedAt, p.previousEndedAt
 }
 
 // checkOpen returns a *Notification unless open identifies this peer.
@@ -172,60 +214,4 @@ func (p *Peer) rankOpen(open *openMessage) int {
 	default:
 		return 1
 	}
-}
-
-// acceptsZone reports whether the peer may connect through the interface named zone. Several links
-// can have the same link-local address.
-func (p *Peer) acceptsZone(zone string) bool {
-	_, configured, hasZone := strings.Cut(p.host, "%")
-	if !hasZone || zone == "" || configured == zone {
-		return true
-	}
-	link, err := net.InterfaceByName(zone)
-	return err == nil && configured == strconv.Itoa(link.Index)
-}
-
-// resolveHost updates the addresses from which the peer may connect.
-func (p *Peer) resolveHost() error {
-	addresses, err := net.DefaultResolver.LookupNetIP(p.ctx, "ip", p.host)
-	if err != nil {
-		return err
-	}
-	for index, address := range addresses {
-		addresses[index] = canonicalizeAddress(address)
-	}
-	return p.speaker.setPeerAddresses(p, addresses)
-}
-
-// openConnection resolves the host and, unless the peer is passive, dials it.
-func (p *Peer) openConnection() (*handshake, error) {
-	if err := p.resolveHost(); err != nil || p.config.Passive {
-		return nil, err
-	}
-	dialer := net.Dialer{Timeout: max(p.config.ConnectRetry, minHoldTime), KeepAlive: -1, Control: p.configureSocket}
-	dialer.SetMultipathTCP(false)
-	if local, _ := p.speaker.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
-		dialer.LocalAddr = &net.TCPAddr{IP: local.IP, Zone: local.Zone}
-	}
-	connection, err := dialer.DialContext(p.ctx, "tcp", p.config.Address)
-	if err != nil {
-		return nil, err
-	}
-	return newHandshake(connection.(*net.TCPConn), false), nil
-}
-
-func (p *Peer) configureSocket(_, address string, socket syscall.RawConn) error {
-	deferPortSelection(socket)
-	endpoint, err := netip.ParseAddrPort(address)
-	if err != nil {
-		return err
-	}
-	remote := canonicalizeAddress(endpoint.Addr())
-	if p.config.GTSMHops != 0 {
-		err = setTTLOptions(socket, remote, getMinTTL(p.config.GTSMHops))
-	}
-	if err != nil || p.config.MD5Password == "" {
-		return err
-	}
-	return setMD5Password(socket, remote, p.config.MD5Password)
 }

@@ -1,7 +1,8 @@
 package bgp
 
 import (
-	"sync/atomic"
+	"sync"
+	"time"
 
 	"pathseal.example/pathseal/internal/bgp/bfd"
 )
@@ -9,35 +10,45 @@ import (
 // BFDUnavailable is the PeerStatus.BFDState of a peer for which BFD could not run locally.
 const BFDUnavailable = "unavailable"
 
-// bfdMonitor closes a peer's BGP session when BFD fails after it was up, so a peer that does not
-// run BFD keeps its session. BFD outlives each BGP session: BIRD 2.0 takes AdminDown for a failure,
-// which would end a graceful restart or overtake a NOTIFICATION.
+// sharedFateWindow is how long a peer's BFD may outlast its BGP session when one restart ends both.
+const sharedFateWindow = 500 * time.Millisecond
+
+// bfdMonitor reports a path failure when BFD fails after it was up, so a peer that does not run BFD
+// keeps its session. BFD outlives each BGP session: BIRD 2.0 takes AdminDown for a failure, which
+// would end a graceful restart or overtake a NOTIFICATION.
 type bfdMonitor struct {
-	peer    *Peer
-	session atomic.Pointer[Session]
-	config  bfd.Config
-	stop    func()
+	peer *Peer
+	stop func()
+
+	// mutex guards config.
+	mutex  sync.Mutex
+	config bfd.Config
 }
 
 // watchSession starts BFD unless it already runs between the addresses of session.
 func (m *bfdMonitor) watchSession(session *Session) {
 	config := bfd.Config{
-		Local: session.LocalAddress.WithZone(session.Zone), Remote: session.RemoteAddress.WithZone(session.Zone),
+		Local:    withInterface(session.LocalAddress, session.InterfaceIndex),
+		Remote:   withInterface(session.RemoteAddress, session.InterfaceIndex),
 		Interval: m.peer.config.BFDInterval, Multiplier: m.peer.config.BFDMultiplier,
 	}
 	if config.Interval == 0 {
 		return
 	}
-	m.session.Store(session)
-	if config == m.config && m.peer.Status().BFDState != BFDUnavailable {
+	m.mutex.Lock()
+	isRunning := config == m.config && m.peer.Status().BFDState != BFDUnavailable
+	m.config = config
+	m.mutex.Unlock()
+	if isRunning {
 		return
 	}
 	m.stopBFD()
-	m.config = config
-	m.handleChange(bfd.Change{State: bfd.StateDown})
+	handleChange := func(change bfd.Change) { m.handleChange(config, change) }
+	handleChange(bfd.Change{State: bfd.StateDown})
 	var err error
-	if m.stop, err = m.peer.speaker.bfdService.StartSession(config, m.handleChange); err != nil {
-		m.handleChange(bfd.Change{LocalError: err})
+	m.stop, err = m.peer.speaker.bfdService.StartSession(config, handleChange)
+	if err != nil {
+		handleChange(bfd.Change{LocalError: err})
 	}
 }
 
@@ -47,16 +58,31 @@ func (m *bfdMonitor) stopBFD() {
 	}
 }
 
-func (m *bfdMonitor) handleChange(change bfd.Change) {
+// handleChange ignores a late change of a BFD session whose config has been replaced.
+func (m *bfdMonitor) handleChange(config bfd.Config, change bfd.Change) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if config != m.config {
+		return
+	}
 	state := change.State.String()
 	if change.LocalError != nil {
 		state = BFDUnavailable
 		m.peer.logger.Error("BFD is not running; only the hold timer detects a failure of this peer", "error", change.LocalError)
 	}
-	if change.Failure != nil {
-		m.session.Load().Close(newNotification(CodeCease, CeaseBFDDown, "%v", change.Failure))
+	if change.Failure != nil && !m.isCausedByRestart(change) {
+		m.peer.ReportPathFailure(newNotification(CodeCease, CeaseBFDDown, "%v", change.Failure))
 	}
 	m.peer.mutex.Lock()
 	defer m.peer.mutex.Unlock()
 	m.peer.status.BFDState = state
+}
+
+// isCausedByRestart reports whether the peer's BFD shares fate with its control plane and stopped
+// together with an earlier BGP session. That says nothing about forwarding (RFC 5882 section 4.3.2).
+func (m *bfdMonitor) isCausedByRestart(change bfd.Change) bool {
+	lastUpAt := time.Now().Add(-change.SinceLastUp)
+	startedAt, endedAt := m.peer.getSessionTimes()
+	wasUpInOpenSession := !startedAt.IsZero() && lastUpAt.After(startedAt)
+	return !change.IsControlPlaneIndependent && !wasUpInOpenSession && lastUpAt.Before(endedAt.Add(sharedFateWindow))
 }

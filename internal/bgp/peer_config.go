@@ -24,6 +24,8 @@ type PeerConfig struct {
 	// Address is host:port. A host name is resolved again at each retry.
 	Address string
 	ASN     uint32
+	// LocalAddress, if set, is the source of outbound connections and the required destination of inbound ones.
+	LocalAddress netip.Addr
 	// RouterID, if set, must match the peer's OPEN. It distinguishes peers that
 	// share an IP address and ASN.
 	RouterID netip.Addr
@@ -67,10 +69,23 @@ func (c *PeerConfig) Check() error {
 	case len(c.MD5Password) > unix.TCP_MD5SIG_MAXKEYLEN:
 		return fmt.Errorf("TCP-MD5 password is longer than %d bytes", unix.TCP_MD5SIG_MAXKEYLEN)
 	}
-	if err := bfd.CheckInterval(cmp.Or(c.BFDInterval, bfd.MinInterval)); err != nil {
-		return err
+	return cmp.Or(c.checkLocalAddress(), bfd.CheckInterval(cmp.Or(c.BFDInterval, bfd.MinInterval)), CheckShutdownText(c.ShutdownText))
+}
+
+func (c *PeerConfig) checkLocalAddress() error {
+	local := c.LocalAddress.Unmap()
+	endpoint, _ := netip.ParseAddrPort(c.Address) // It is zero for a host name.
+	remote := endpoint.Addr().Unmap()
+	switch {
+	case !local.IsValid():
+	case !local.IsGlobalUnicast() && !local.IsLinkLocalUnicast() && !local.IsLoopback():
+		return fmt.Errorf("local address %v is not a unicast address", local)
+	case remote.IsValid() && remote.Is4() != local.Is4():
+		return fmt.Errorf("local address %v and peer address %v have different address families", local, remote)
+	case local.Zone() != "" && local.Zone() != remote.Zone(), local.Is6() && local.IsLinkLocalUnicast() && remote.Zone() == "":
+		return fmt.Errorf("local address %v requires a link-local peer address with the zone of its interface", local)
 	}
-	return CheckShutdownText(c.ShutdownText)
+	return nil
 }
 
 func (c *PeerConfig) applyDefaults(localASN uint32) {

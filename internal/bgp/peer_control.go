@@ -65,6 +65,7 @@ func (m *peerMachine) handleCommand(event peerEvent) {
 	}
 	if event.kind != eventEnable {
 		m.closeConnections(event.err)
+		m.dropRetainedRoutes()
 	}
 	m.backOff.Reset()
 	m.retryTimer.Reset(0)

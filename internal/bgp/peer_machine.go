@@ -48,7 +48,12 @@ type peerMachine struct {
 	// connection that waits for the handler of the previous session to return.
 	openSent, openConfirm, successor *handshake
 	session                          *Session
-	establishedAt                    time.Time
+	// isDropPending is true if retained routes are to be dropped when the handler of session returns.
+	isDropPending bool
+
+	offerLevel offerLevel
+	// remoteOpen is the peer's latest OPEN.
+	remoteOpen openMessage
 
 	retryTimer *time.Timer
 	// backOff is reset by a session that lasts for ConnectRetry, so it also damps a flapping peer.
@@ -82,6 +87,8 @@ func (m *peerMachine) processEvents() {
 			m.startDial()
 		case event := <-m.peer.events:
 			m.handleEvent(event)
+		case <-m.peer.pathFailures:
+			m.dropRetainedRoutes()
 		case <-m.peer.ctx.Done():
 			m.closeConnections(context.Cause(m.peer.ctx))
 			m.workers.Wait()
@@ -166,18 +173,31 @@ func (m *peerMachine) handleEvent(event peerEvent) {
 	}
 	if err != nil && h != nil {
 		h.closeConnection(err)
+		m.adjustOffer(h, err)
 	}
 	if err != nil && m.session == nil && !isCollision(err) {
 		m.peer.recordError(err)
 	}
 }
 
-func (m *peerMachine) createOpen() openMessage {
-	local, capabilities := m.peer.speaker.config, m.peer.handler.LocalCapabilities()
+// prepareOpen sets the local OPEN of h.
+func (m *peerMachine) prepareOpen(h *handshake) {
+	local := m.peer.speaker.config
+	capabilities := m.peer.handler.LocalCapabilities()
 	capabilities.Role = m.peer.config.Role
-	return openMessage{
+	h.offer = offer{level: m.offerLevel, complete: openMessage{
 		asn: local.ASN, routerID: local.RouterID, holdTime: m.peer.config.HoldTime,
 		fourByteASN: true, capabilities: capabilities,
+	}}
+	h.local = h.offer.createOpen(&m.remoteOpen)
+}
+
+// adjustOffer changes the capabilities of later attempts if the peer has refused those of h.
+func (m *peerMachine) adjustOffer(h *handshake, err error) {
+	if level, isChanged := h.offer.selectNextLevel(err); isChanged {
+		m.offerLevel = level
+		// Otherwise the next attempt would repeat the refused one, if the peer's software was replaced.
+		m.remoteOpen = h.remote
 	}
 }
 
@@ -192,7 +212,8 @@ func (m *peerMachine) sendOpen(h *handshake) error {
 	if m.session != nil {
 		return newCollisionError()
 	}
-	h.local, m.openSent = m.createOpen(), h
+	m.prepareOpen(h)
+	m.openSent = h
 	m.workers.Go(func() { m.peer.sendEvent(peerEvent{eventOpenReceived, h, h.exchangeOpens()}) })
 	return nil
 }
@@ -206,6 +227,10 @@ func (m *peerMachine) acceptOpen(h *handshake) error {
 	if m.session != nil && m.session.Err() == nil && (!h.isInbound || !m.session.Remote.GracefulRestart) {
 		return newCollisionError()
 	}
+	m.remoteOpen = h.remote
+	if !h.isInbound && h.offer.createOpen(&h.remote) != h.local {
+		return errOfferChanged
+	}
 	if other := m.openConfirm; other != nil {
 		if other.isInbound != h.isInbound && !h.winsCollision(m.peer.speaker.config) {
 			return newCollisionError()
@@ -213,7 +238,7 @@ func (m *peerMachine) acceptOpen(h *handshake) error {
 		other.closeConnection(newCollisionError())
 	}
 	if h.isInbound {
-		h.local = m.createOpen()
+		m.prepareOpen(h)
 	}
 	m.openConfirm = h
 	m.workers.Go(func() { m.peer.sendEvent(peerEvent{eventKeepaliveReceived, h, h.exchangeKeepalives()}) })
@@ -238,8 +263,8 @@ func (m *peerMachine) establishSession(h *handshake) error {
 	if err != nil {
 		return err
 	}
-	m.session, m.establishedAt = session, time.Now()
-	m.peer.setRemoteID(session.RemoteID)
+	m.session = session
+	m.peer.setSession(session)
 	m.peer.setState(StateEstablished, false)
 	m.peer.logger.Info("BGP session established", "router_id", session.RemoteID)
 	m.workers.Go(func() {
@@ -252,10 +277,23 @@ func (m *peerMachine) establishSession(h *handshake) error {
 }
 
 func (m *peerMachine) finishSession() {
-	m.peer.recordSessionEnd(m.session.Err(), time.Since(m.establishedAt))
+	duration := time.Since(m.session.startedAt)
+	m.peer.recordSessionEnd(m.session.Err(), duration)
 	m.session = nil
-	if time.Since(m.establishedAt) >= m.peer.config.ConnectRetry {
+	m.peer.setSession(nil)
+	if duration >= m.peer.config.ConnectRetry {
 		m.backOff.Reset()
+	}
+	if m.isDropPending {
+		m.dropRetainedRoutes()
+	}
+}
+
+// dropRetainedRoutes waits for the handler of a closed session, which may be about to retain its routes.
+func (m *peerMachine) dropRetainedRoutes() {
+	m.isDropPending = m.session != nil && m.session.Err() != nil
+	if retainer, ok := m.peer.handler.(RouteRetainer); ok && !m.isDropPending {
+		m.workers.Go(retainer.DropRetainedRoutes)
 	}
 }
 

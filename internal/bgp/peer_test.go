@@ -124,7 +124,7 @@ func TestPendingConnectionsAreBounded(t *testing.T) {
 func TestMD5PasswordMustMatch(t *testing.T) {
 	t.Parallel()
 	first, second := startSpeaker(t, 64500, 1), startSpeaker(t, 64501, 2)
-	if err := first.setListenerPassword(getHostAddress(first.Addr()), "probe"); errors.Is(err, syscall.ENOPROTOOPT) {
+	if err := setListenerPassword(first.listener, getHostAddress(first.Addr()), "probe"); errors.Is(err, syscall.ENOPROTOOPT) {
 		t.Skip("the kernel does not support TCP-MD5")
 	}
 	_, sessions := addTestPeer(t, first, second, PeerConfig{Passive: true, MD5Password: "correct"})

@@ -23,9 +23,9 @@ type Session struct {
 	Encoding               Encoding
 	RemoteID, LocalAddress netip.Addr
 	RemoteAddress          netip.Addr
-	// Zone is the interface name of a session on IPv6 link-local addresses, and otherwise empty.
+	// InterfaceIndex is the interface of a session on IPv6 link-local addresses, and otherwise 0.
 	// The addresses above have no zone.
-	Zone string
+	InterfaceIndex uint32
 	// Features holds the features that both sides offered.
 	Features Features
 	// HoldTime is the negotiated value. Zero disables keepalives.
@@ -35,12 +35,14 @@ type Session struct {
 	socket       syscall.RawConn
 	sendHoldTime time.Duration
 	hasMarkers   bool
+	startedAt    time.Time
 
 	input  sessionInput
 	output sessionOutput
 
 	closeOnce      sync.Once
 	err            error
+	closedAt       time.Time
 	done           chan struct{}
 	controlStopped chan struct{}
 }
@@ -61,13 +63,14 @@ func startSession(h *handshake, sendHoldTime time.Duration) (*Session, error) {
 		RemoteID:       h.remote.routerID,
 		LocalAddress:   getHostAddress(h.connection.LocalAddr()),
 		RemoteAddress:  getHostAddress(h.connection.RemoteAddr()),
-		Zone:           h.connection.RemoteAddr().(*net.TCPAddr).Zone,
+		InterfaceIndex: h.interfaceIndex,
 		Features:       h.local.capabilities.Features & h.remote.capabilities.Features,
 		HoldTime:       min(h.local.holdTime, h.remote.holdTime),
 		connection:     h.connection,
 		socket:         socket,
 		sendHoldTime:   sendHoldTime,
 		hasMarkers:     h.local.capabilities.Markers && h.remote.capabilities.Markers,
+		startedAt:      time.Now(),
 		done:           make(chan struct{}),
 		controlStopped: make(chan struct{}),
 	}
@@ -101,6 +104,7 @@ func (s *Session) Close(reason error) {
 			reason = errSessionClosed
 		}
 		s.err = reason
+		s.closedAt = time.Now()
 		close(s.done)
 		if findOutgoingNotification(reason) == nil {
 			_ = s.connection.Close()

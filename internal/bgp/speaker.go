@@ -9,17 +9,12 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"time"
 
 	"pathseal.example/pathseal/internal/bgp/bfd"
 )
 
-const (
-	// pendingConnectionsPerPeer bounds the accepted connections of one source
-	// address that have not yet sent an OPEN.
-	pendingConnectionsPerPeer = 4
-	acceptRetryDelay          = 100 * time.Millisecond
-)
+// pendingConnectionsPerPeer bounds the accepted connections of one source address that have not yet sent an OPEN.
+const pendingConnectionsPerPeer = 4
 
 // ErrSpeakerClosed is the close reason of sessions ended by Speaker.Close.
 var ErrSpeakerClosed = errors.New("BGP speaker closed")
@@ -28,8 +23,7 @@ var ErrSpeakerClosed = errors.New("BGP speaker closed")
 type SpeakerConfig struct {
 	ASN      uint32
 	RouterID netip.Addr
-	// Listen is host:port. A specific host is also the source of outbound
-	// connections.
+	// Listen is host:port. A specific host is also the default source of outbound connections.
 	Listen string
 	// Logger is optional.
 	Logger *slog.Logger
@@ -37,15 +31,17 @@ type SpeakerConfig struct {
 
 // Speaker owns a listening socket and the peers that share it.
 type Speaker struct {
-	config     SpeakerConfig
-	listener   *net.TCPListener
-	ctx        context.Context
-	cancel     context.CancelCauseFunc
-	goroutines sync.WaitGroup
-	bfdService bfd.Service
+	config SpeakerConfig
+	// listenAddress has the zone of config.Listen.
+	listenAddress netip.Addr
+	ctx           context.Context
+	cancel        context.CancelCauseFunc
+	goroutines    sync.WaitGroup
+	bfdService    bfd.Service
 
-	mutex   sync.Mutex
-	sources map[netip.Addr]*source
+	mutex    sync.Mutex
+	listener *net.TCPListener
+	sources  map[netip.Addr]*source
 }
 
 // source is the set of peers at one IP address.
@@ -65,50 +61,30 @@ func NewSpeaker(config SpeakerConfig) (*Speaker, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	listenConfig := net.ListenConfig{KeepAlive: -1}
-	// Multipath TCP, the default for listeners, does not support TCP-MD5.
-	listenConfig.SetMultipathTCP(false)
-	listener, err := listenConfig.Listen(context.Background(), "tcp", config.Listen)
+	listener, err := openListener(config.Listen)
 	if err != nil {
-		return nil, fmt.Errorf("open BGP listener: %w", err)
+		return nil, err
 	}
-	s := &Speaker{config: config, listener: listener.(*net.TCPListener), sources: map[netip.Addr]*source{}}
+	s := &Speaker{config: config, listener: listener, listenAddress: getHostAddress(listener.Addr()), sources: map[netip.Addr]*source{}}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	s.goroutines.Go(s.acceptConnections)
+	if endpoint, _ := netip.ParseAddrPort(config.Listen); endpoint.Addr().Zone() != "" {
+		s.listenAddress = endpoint.Addr()
+		boundIndex, _ := resolveZone(s.listenAddress.Zone()) // After an error, the next interface with that name is new.
+		s.goroutines.Go(func() { s.followListenerZone(boundIndex) })
+	}
+	s.goroutines.Go(func() { s.acceptConnections(listener) })
 	return s, nil
 }
-
-// Addr returns the listening address.
-func (s *Speaker) Addr() net.Addr { return s.listener.Addr() }
 
 // Close closes every connection without a NOTIFICATION, so that peers retain
 // routes under graceful restart, and waits for every Handler.Serve to return.
 func (s *Speaker) Close() {
 	s.mutex.Lock()
 	s.cancel(ErrSpeakerClosed)
-	s.mutex.Unlock()
 	_ = s.listener.Close()
+	s.mutex.Unlock()
 	s.goroutines.Wait()
 	s.bfdService.Close()
-}
-
-func (s *Speaker) acceptConnections() {
-	for s.ctx.Err() == nil {
-		connection, err := s.listener.AcceptTCP()
-		if err != nil {
-			if !errors.Is(err, net.ErrClosed) {
-				s.config.Logger.Warn("cannot accept a BGP connection", "error", err)
-				time.Sleep(acceptRetryDelay)
-			}
-			continue
-		}
-		if origin := s.admitConnection(getHostAddress(connection.RemoteAddr())); origin != nil {
-			s.goroutines.Go(func() { s.identifyConnection(newHandshake(connection, true), origin) })
-			continue
-		}
-		s.config.Logger.Debug("refused a BGP connection: unknown source or too many pending connections", "source", connection.RemoteAddr())
-		_ = connection.Close()
-	}
 }
 
 // admitConnection counts a pending connection from address, or returns nil.
@@ -132,18 +108,7 @@ func (s *Speaker) identifyConnection(h *handshake, origin *source) {
 	}()
 	stop := context.AfterFunc(s.ctx, func() { h.closeConnection(nil) })
 	defer stop()
-	var peer *Peer
-	err := acceptWithGTSM(h.connection, origin.gtsmHops)
-	if err == nil {
-		err = h.readOpen()
-	} else {
-		for _, candidate := range s.listCandidates(origin, h) {
-			candidate.recordError(err)
-		}
-	}
-	if err == nil {
-		peer, err = findPeer(s.listCandidates(origin, h), &h.remote)
-	}
+	peer, err := s.identifyPeer(h, origin)
 	if err != nil {
 		s.config.Logger.Debug("refused a BGP connection", "source", h.connection.RemoteAddr(), "error", err)
 		h.closeConnection(err)
@@ -152,13 +117,36 @@ func (s *Speaker) identifyConnection(h *handshake, origin *source) {
 	peer.sendEvent(peerEvent{kind: eventOpenReceived, handshake: h})
 }
 
-// listCandidates returns the peers at origin that may connect through the interface of h.
-func (s *Speaker) listCandidates(origin *source, h *handshake) []*Peer {
+// identifyPeer reads the OPEN of h and returns its peer. A fault that precedes the OPEN is recorded
+// at the peers that it may concern.
+func (s *Speaker) identifyPeer(h *handshake, origin *source) (*Peer, error) {
 	s.mutex.Lock()
 	peers := slices.Clone(origin.peers)
 	s.mutex.Unlock()
-	zone := h.connection.RemoteAddr().(*net.TCPAddr).Zone
-	return slices.DeleteFunc(peers, func(peer *Peer) bool { return !peer.acceptsZone(zone) })
+	var candidates []*Peer
+	var endpointErr error
+	for _, peer := range peers {
+		endpointErr = peer.checkEndpoint(getHostAddress(h.connection.LocalAddr()), h.interfaceIndex)
+		if endpointErr == nil {
+			candidates = append(candidates, peer)
+		}
+	}
+	if len(peers) == 1 && endpointErr != nil {
+		peers[0].recordError(endpointErr)
+		return nil, endpointErr
+	}
+	err := acceptWithGTSM(h.connection, origin.gtsmHops)
+	if err != nil {
+		for _, candidate := range candidates {
+			candidate.recordError(err)
+		}
+		return nil, err
+	}
+	err = h.readOpen()
+	if err != nil {
+		return nil, err
+	}
+	return findPeer(candidates, &h.remote)
 }
 
 // findPeer selects the candidate that sent open. Among peers with the
@@ -195,7 +183,7 @@ func (s *Speaker) setPeerAddresses(peer *Peer, addresses []netip.Addr) error {
 		if len(origin.peers) == 0 {
 			delete(s.sources, address)
 			if peer.config.MD5Password != "" {
-				errs = append(errs, s.setListenerPassword(address, ""))
+				errs = append(errs, setListenerPassword(s.listener, address, ""))
 			}
 		}
 	}
@@ -209,15 +197,9 @@ func (s *Speaker) addPeerAddress(peer *Peer, address netip.Addr) error {
 	password := peer.config.MD5Password
 	switch origin := s.sources[address]; {
 	case origin == nil:
-		if peer.config.GTSMHops != 0 {
-			if err := prepareListenerForGTSM(s.listener, address); err != nil {
-				return err
-			}
-		}
-		if password != "" {
-			if err := s.setListenerPassword(address, password); err != nil {
-				return err
-			}
+		err := protectListener(s.listener, address, &peer.config)
+		if err != nil {
+			return err
 		}
 		s.sources[address] = &source{peers: []*Peer{peer}, gtsmHops: peer.config.GTSMHops}
 	case origin.peers[0].config.MD5Password != password:
@@ -228,12 +210,4 @@ func (s *Speaker) addPeerAddress(peer *Peer, address netip.Addr) error {
 		origin.peers = append(origin.peers, peer)
 	}
 	return nil
-}
-
-func (s *Speaker) setListenerPassword(address netip.Addr, password string) error {
-	socket, err := s.listener.SyscallConn()
-	if err != nil {
-		return err
-	}
-	return setMD5Password(socket, address, password)
 }

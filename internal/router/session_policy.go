@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"errors"
 	"net/netip"
 	"slices"
@@ -44,26 +43,33 @@ func describeSession(session *bgp.Session, routerID netip.Addr) policy.Session {
 	} else if session.Remote.Markers {
 		described.Implementation = policy.ImplementationPathsealV010
 	}
-	addressesByInterface, localInterface := listHostAddresses(), uint32(0)
+	described.Interface = session.InterfaceIndex
+	if described.Interface == 0 {
+		described.Interface, described.UsesDefaultRoute = findPathToPeer(session.RemoteAddress)
+	}
+	addressesByInterface := listHostAddresses()
+	var localInterface uint32
 	for index, addresses := range addressesByInterface {
-		described.OwnAddresses = append(described.OwnAddresses, addresses...)
-		if slices.Contains(addresses, described.LocalAddress) {
-			localInterface = index
+		for _, address := range addresses {
+			// A link-local address is the router's own only on its link.
+			if address.IsLinkLocalUnicast() && described.Interface != 0 && index != described.Interface && address != session.LocalAddress {
+				continue
+			}
+			described.OwnAddresses = append(described.OwnAddresses, address)
+			if address == session.LocalAddress && (localInterface == 0 || index == described.Interface) {
+				localInterface = index
+			}
 		}
 	}
 	slices.SortFunc(described.OwnAddresses, netip.Addr.Compare)
 	if described.RemoteAddress.IsLoopback() || slices.Contains(described.OwnAddresses, described.RemoteAddress) {
 		described.OwnAddresses = nil
-	} else {
-		described.Interface, described.UsesDefaultRoute = findPathToPeer(session.RemoteAddress, session.Zone)
+		described.Interface = 0
 	}
 	for _, address := range addressesByInterface[described.Interface] {
 		if address.Is6() && address.IsLinkLocalUnicast() && described.LinkLocalAddress != described.LocalAddress {
 			described.LinkLocalAddress = address
 		}
-	}
-	if described.LocalAddress.IsLinkLocalUnicast() { // Several interfaces may have the same one.
-		localInterface = cmp.Or(described.Interface, localInterface)
 	}
 	described.DefaultNextHops = selectDefaultNextHops(described.LocalAddress, routerID, addressesByInterface[localInterface])
 	return described
@@ -84,12 +90,7 @@ func listHostAddresses() map[uint32][]netip.Addr {
 }
 
 // findPathToPeer returns the interface on whose link the peer is, or zero if a router is between.
-func findPathToPeer(address netip.Addr, zone string) (interfaceIndex uint32, usesDefaultRoute bool) {
-	if zone != "" {
-		if link, err := netlink.LinkByName(zone); err == nil {
-			return uint32(link.Attrs().Index), false
-		}
-	}
+func findPathToPeer(address netip.Addr) (interfaceIndex uint32, usesDefaultRoute bool) {
 	routes, err := netlink.RouteGetWithOptions(address.AsSlice(), &netlink.RouteGetOptions{FIBMatch: true})
 	if err != nil || len(routes) == 0 {
 		return 0, false

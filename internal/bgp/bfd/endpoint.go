@@ -29,16 +29,23 @@ func openEndpoint(config Config) (*endpoint, error) {
 		receiver.close()
 		return nil, err
 	}
-	return &endpoint{newMachine(config.Interval, cmp.Or(config.Multiplier, defaultMultiplier), 1+rand.Uint32N(math.MaxUint32)), sender, receiver}, nil
+	discriminator := 1 + rand.Uint32N(math.MaxUint32)
+	return &endpoint{newMachine(config.Interval, cmp.Or(config.Multiplier, defaultMultiplier), discriminator), sender, receiver}, nil
 }
 
 // exchangePackets calls reportChange for each new state and failure, until the receiver is closed.
 // It then sends AdminDown, so that the peer sees no failure.
-func (e *endpoint) exchangePackets(reportChange func(state State, failure error)) {
+func (e *endpoint) exchangePackets(reportChange func(event)) {
 	for isOpen := true; isOpen; isOpen = e.receiver.waitUntilReadable(e.machine.getNextDeadline(time.Now().Add(MaxInterval))) {
 		previous := e.machine.state
-		if failure := e.runStep(); failure != nil || e.machine.state != previous {
-			reportChange(e.machine.state, failure)
+		failure := e.runStep()
+		if failure != nil {
+			reportChange(event{
+				State: e.machine.state, Failure: failure.Error(),
+				SinceLastUp: time.Since(e.machine.lastUpAt), IsControlPlaneIndependent: e.machine.isRemoteIndependent,
+			})
+		} else if e.machine.state != previous {
+			reportChange(event{State: e.machine.state})
 		}
 	}
 	e.machine.setState(StateAdminDown, diagnosticAdminDown)

@@ -14,6 +14,9 @@ var (
 	errPeerSignaledDown     = errors.New("the peer reported the BFD session down")
 )
 
+// unknownRemote holds the initial values of section 6.8.1.
+var unknownRemote = packet{state: StateDown, receiveInterval: time.Microsecond}
+
 // machine is the state machine of RFC 5880 section 6.8, in the active role.
 type machine struct {
 	interval      time.Duration
@@ -22,10 +25,13 @@ type machine struct {
 
 	state      State
 	diagnostic uint8
-	// remote is the last accepted packet. Its myDiscriminator is zero after the detection time.
+	// remote is the last accepted packet. It is unknownRemote after the detection time.
 	remote packet
 
 	lastReceivedAt, lastSentAt time.Time
+	// lastUpAt is when a packet last left the session up, and isRemoteIndependent is that packet's C bit.
+	lastUpAt            time.Time
+	isRemoteIndependent bool
 	// intervalFraction is the jitter of the current transmit interval.
 	intervalFraction                     float64
 	isPolling, isFinalDue, isStateUnsent bool
@@ -34,7 +40,7 @@ type machine struct {
 func newMachine(interval time.Duration, multiplier uint8, discriminator uint32) *machine {
 	return &machine{
 		interval: interval, multiplier: multiplier, discriminator: discriminator,
-		state: StateDown, isStateUnsent: true, remote: packet{state: StateDown, receiveInterval: time.Microsecond},
+		state: StateDown, isStateUnsent: true, remote: unknownRemote,
 	}
 }
 
@@ -63,6 +69,10 @@ func (m *machine) handlePacket(received packet, now time.Time) (failure error) {
 		m.setState(StateDown, diagnosticNeighborDown)
 		return errPeerSignaledDown
 	}
+	if m.state == StateUp {
+		m.lastUpAt = now
+		m.isRemoteIndependent = received.flags&flagIndependent != 0
+	}
 	return nil
 }
 
@@ -75,7 +85,7 @@ func (m *machine) checkDetectionTime(now time.Time) (failure error) {
 	if m.remote.myDiscriminator == 0 || now.Before(m.getDetectionDeadline()) {
 		return nil
 	}
-	m.remote.myDiscriminator = 0
+	m.remote = unknownRemote // Section 6.8.18: a silent peer's receive interval no longer applies.
 	if m.state == StateUp {
 		failure = errDetectionTimeExpired
 	}

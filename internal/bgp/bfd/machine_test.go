@@ -166,3 +166,17 @@ func FuzzHandlePacket(f *testing.F) {
 		}
 	})
 }
+
+func TestSendingResumesWhenAPeerThatAskedForNoPacketsFallsSilent(t *testing.T) {
+	subject, now := newMachine(testInterval, 3, 1), time.Unix(1, 0)
+	require.NoError(t, subject.handlePacket(packet{state: StateDown, multiplier: 3, myDiscriminator: 2}, now))
+	var sentCount int
+	for range 10 {
+		now = now.Add(slowInterval)
+		require.NoError(t, subject.checkDetectionTime(now))
+		if _, isDue := subject.takePacket(now, 0); isDue {
+			sentCount++
+		}
+	}
+	require.Equal(t, 10, sentCount)
+}

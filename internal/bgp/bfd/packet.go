@@ -28,6 +28,7 @@ const (
 
 	flagPoll           = 0x20
 	flagFinal          = 0x10
+	flagIndependent    = 0x08
 	flagAuthentication = 0x04
 	flagDemand         = 0x02
 	flagMultipoint     = 0x01

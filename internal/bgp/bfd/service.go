@@ -23,7 +23,7 @@ const workerTimeout = 5 * time.Second
 
 // Config describes one session.
 type Config struct {
-	// Local and Remote are on one link. A link-local address has its zone.
+	// Local and Remote are on one link. A link-local address has its interface index as its zone.
 	Local, Remote netip.Addr
 	// Interval is the lowest interval at which packets are sent and may be received.
 	Interval time.Duration
@@ -44,6 +44,10 @@ type Change struct {
 	State State
 	// Failure is the cause if the session was up and the path has failed.
 	Failure error
+	// With a Failure, SinceLastUp is the age of the last packet that kept the session up, and
+	// IsControlPlaneIndependent is that packet's C bit.
+	SinceLastUp               time.Duration
+	IsControlPlaneIndependent bool
 	// LocalError is set if the session could not start or has stopped running. It says nothing
 	// about the path.
 	LocalError error
@@ -155,7 +159,10 @@ func (w *workerProcess) dispatchEvents(events io.Reader) {
 	var next event
 	for decoder := json.NewDecoder(events); decoder.Decode(&next) == nil; {
 		if value, isRunning := w.sessions.Load(next.ID); isRunning {
-			value.(*session).handleChange(Change{next.State, parseError(next.Failure), parseError(next.StartError)})
+			value.(*session).handleChange(Change{
+				State: next.State, Failure: parseError(next.Failure), LocalError: parseError(next.StartError),
+				SinceLastUp: next.SinceLastUp, IsControlPlaneIndependent: next.IsControlPlaneIndependent,
+			})
 		}
 	}
 	_ = w.requests.Close()

@@ -57,7 +57,8 @@ func openReceiver(local, remote netip.Addr) (*socket, error) {
 	if local.Is6() {
 		receiveTTL = socketOption{unix.IPPROTO_IPV6, unix.IPV6_RECVHOPLIMIT, 1}
 	}
-	return openSocket(netip.AddrPortFrom(local, controlPort), netip.AddrPortFrom(remote, 0), receiveTTL, socketOption{unix.SOL_SOCKET, unix.SO_REUSEADDR, 1})
+	reuseAddress := socketOption{unix.SOL_SOCKET, unix.SO_REUSEADDR, 1}
+	return openSocket(netip.AddrPortFrom(local, controlPort), netip.AddrPortFrom(remote, 0), receiveTTL, reuseAddress)
 }
 
 func openSender(local, remote netip.Addr, ttl int) (sender *socket, err error) {

@@ -7,6 +7,7 @@ import (
 	"os/signal"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // workerName is the argument 0 that makes this executable run as the worker process.
@@ -23,6 +24,9 @@ type event struct {
 	ID                  uint64
 	State               State
 	StartError, Failure string
+	// These fields accompany Failure, as in Change.
+	SinceLastUp               time.Duration
+	IsControlPlaneIndependent bool
 }
 
 // The check is here, not in main, so that every executable that can start a worker can also be one.
@@ -59,11 +63,8 @@ func serveRequests(input io.Reader, output io.Writer) {
 		}
 		endpoints[id] = opened
 		goroutines.Go(func() {
-			opened.exchangePackets(func(state State, failure error) {
-				change := event{ID: id, State: state}
-				if failure != nil {
-					change.Failure = failure.Error()
-				}
+			opened.exchangePackets(func(change event) {
+				change.ID = id
 				sendEvent(change)
 			})
 		})
