@@ -86,19 +86,26 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("manifest_lifetime %s is below 7s", c.ManifestLifetime)
 	case c.TrustAnchor && (c.ASN != 0 || len(c.Routers)+len(c.ROAs) > 0 || c.ROAFile != ""):
 		return errors.New("trust_anchor excludes asn, [[router]], [[roa]] and roa_file")
+	case c.TrustAnchor && (c.Freeze || len(c.RemovedRouters) > 0):
+		return errors.New("trust_anchor excludes freeze and [[removed_router]]")
 	case c.TrustAnchor != (c.MembersDirectory != ""):
 		return errors.New("trust_anchor and members_directory must be set together")
 	case !c.TrustAnchor && c.ASN == 0:
 		return errors.New("asn is required unless trust_anchor is true")
 	}
-	for _, address := range c.Repository {
+	for index, address := range c.Repository {
 		if err := daemon.ValidateAddress("repository", strings.TrimPrefix(address, "https://")); err != nil {
-			return err
+			return config.AtIndex(err, "repository", index)
 		}
 	}
 	for index := range c.ROAs {
 		if _, err := c.ROAs[index].buildPayload(c.ASN); err != nil {
-			return fmt.Errorf("[[roa]] %d: %w", index+1, err)
+			return fmt.Errorf("[[roa]] %d: %w", index+1, config.AtIndex(err, "roa", index))
+		}
+	}
+	for index, removal := range c.RemovedRouters {
+		if removal.Name == "" || removal.Time.IsZero() {
+			return config.AtIndex(errors.New("[[removed_router]] requires name and time"), "removed_router", index)
 		}
 	}
 	return validateRouters(c.Routers)

@@ -2,6 +2,7 @@ package ca
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/netip"
 	"strconv"
@@ -31,30 +32,39 @@ func (r ROAConfig) buildPayload(defaultASN uint32) (publisher.Payload, error) {
 	}
 	maxLength := cmp.Or(r.MaxLength, r.Prefix.Bits())
 	if maxLength < r.Prefix.Bits() || maxLength > r.Prefix.Addr().BitLen() {
-		return publisher.Payload{}, fmt.Errorf("max_length %d of %s is not between %d and %d", maxLength, r.Prefix, r.Prefix.Bits(), r.Prefix.Addr().BitLen())
+		return publisher.Payload{}, fmt.Errorf("max_length %d of %s is not between %d and %d",
+			maxLength, r.Prefix, r.Prefix.Bits(), r.Prefix.Addr().BitLen())
 	}
 	return publisher.Payload{ROAPrefix: rpki.ROAPrefix{Prefix: r.Prefix, MaxLength: uint8(maxLength)}, ASN: *cmp.Or(r.ASN, &defaultASN)}, nil
 }
 
-// loadPayloads returns the sorted payloads of roa_file and the [[roa]] tables.
-func loadPayloads(settings *Config) (payloads []publisher.Payload, err error) {
-	if path := settings.ROAFile.String(); path != "" {
-		if payloads, err = readROAFile(path, settings.ASN); err != nil {
-			return nil, err
-		}
+// loadPayloads sets the sorted payloads of roa_file and the [[roa]] tables.
+func (f *loadedFiles) loadPayloads() (err error) {
+	var payloads []publisher.Payload
+	if f.ROAFile != "" {
+		payloads, err = readROAFile(f.ROAFile.String(), f.ASN)
 	}
-	for _, table := range settings.ROAs {
-		payload, err := table.buildPayload(settings.ASN)
+	if errors.Is(err, config.ErrBlankList) {
+		f.blankROAFileError = err
+	} else if err != nil {
+		return err
+	}
+	for _, table := range f.ROAs {
+		payload, err := table.buildPayload(f.ASN)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		payloads = append(payloads, payload)
 	}
-	return publisher.SortPayloads(payloads), nil
+	f.payloads = publisher.SortPayloads(payloads)
+	return nil
 }
 
-// checkROAs returns an error unless every payload can be published.
+// checkROAs returns an error unless roa_file has content and every payload can be published.
 func (f *loadedFiles) checkROAs() error {
+	if f.blankROAFileError != nil {
+		return f.blankROAFileError
+	}
 	for _, payload := range f.payloads {
 		if !f.issuer.Certificate.Resources.ContainsPrefix(payload.Prefix) {
 			return config.InputErrorf("ROA prefix %s is outside the resources of %s", payload.Prefix, f.CertificateFile)

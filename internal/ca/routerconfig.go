@@ -50,12 +50,12 @@ func validateRouters(routers []RouterConfig) error {
 		return fmt.Errorf("%d routers exceed the limit of %d", len(routers), report.MaxRoutersPerNetwork)
 	}
 	names := map[string]bool{}
-	for _, router := range routers {
+	for index, router := range routers {
 		if err := cmp.Or(identity.ValidateName(router.Name), router.validateAccess()); err != nil {
-			return fmt.Errorf("router %q: %w", router.Name, err)
+			return fmt.Errorf("router %q: %w", router.Name, config.AtIndex(err, "router", index))
 		}
 		if names[router.Name] {
-			return fmt.Errorf("router %q is listed twice", router.Name)
+			return config.AtIndex(fmt.Errorf("router %q is listed twice", router.Name), "router", index)
 		}
 		names[router.Name] = true
 	}

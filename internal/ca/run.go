@@ -53,6 +53,8 @@ type loadedFiles struct {
 	*LoadedConfig
 	issuer   *rpki.Issuer
 	payloads []publisher.Payload
+	// blankROAFileError refuses a reload. A CA that starts with it keeps its published ROAs.
+	blankROAFileError error
 }
 
 // Role is the part of a daemon that differs between the trust anchor and a member's CA.
@@ -123,7 +125,7 @@ func (n *Node) openPublisher() error {
 		Client: n.Repository, Issuer: files.issuer, Cycle: cycle, ManifestLifetime: n.Settings.ManifestLifetime.Duration(),
 		ReadBackInterval: max(rollover.ReadBackCycles*cycle, time.Minute), Alarms: n.Daemon.Alarms, State: state, SaveState: file.SaveState,
 		PrepareIssuers:      n.keys.refreshIssuers,
-		KeepsPublishedROAs:  n.wasStandby,
+		KeepsPublishedROAs:  n.wasStandby || files.blankROAFileError != nil,
 		IsCertificateSerial: n.role.IsCertificateSerial,
 	})
 	n.SetRouterList(files.Routers)
@@ -176,8 +178,8 @@ func loadFiles(configPath string) (*loadedFiles, error) {
 	if err != nil {
 		return nil, err
 	}
-	payloads, err := loadPayloads(settings)
-	return &loadedFiles{&LoadedConfig{Config: settings}, issuer, payloads}, err
+	files := &loadedFiles{LoadedConfig: &LoadedConfig{Config: settings}, issuer: issuer}
+	return files, files.loadPayloads()
 }
 
 // SetReloadHook makes a reload call apply once every file has been read and checked.

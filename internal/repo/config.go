@@ -48,9 +48,9 @@ func (c *Config) Validate() error {
 	if c.APIListen == "" {
 		return errors.New("api_listen is required")
 	}
-	for _, replica := range c.Replicas {
+	for index, replica := range c.Replicas {
 		if err := daemon.ValidateAddress("address", replica.Address); err != nil {
-			return fmt.Errorf("replica %q: %w", replica.Name, err)
+			return fmt.Errorf("replica %q: %w", replica.Name, config.AtIndex(err, "replica", index))
 		}
 	}
 	return validateReplicaNames(c.ListReplicaNames())
@@ -71,9 +71,9 @@ func validateReplicaNames(names []string) (err error) {
 	}
 	for index, name := range names {
 		if slices.Contains(names[:index], name) {
-			return fmt.Errorf("replica %q is listed twice", name)
+			return config.AtIndex(fmt.Errorf("replica %q is listed twice", name), "replica", index)
 		}
-		err = cmp.Or(err, identity.ValidateName(name))
+		err = cmp.Or(err, config.AtIndex(identity.ValidateName(name), "replica", index))
 	}
 	return err
 }

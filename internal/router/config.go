@@ -34,7 +34,7 @@ type Config struct {
 	Originate     []netip.Prefix `toml:"originate,omitempty"`
 	OriginateFile config.Path    `toml:"originate_file,omitempty"`
 	// PrependCount is the number of extra copies of ASN on every route sent over eBGP.
-	PrependCount uint8 `toml:"prepend_count,omitempty"`
+	PrependCount uint8 `toml:"prepend_count,omitempty" config:"zero"`
 	// SigningKeyFile is a PKCS #8 key, for a router that no Pathseal CA manages.
 	SigningKeyFile config.Path `toml:"signing_key_file,omitempty"`
 	PreferSigned   string      `toml:"prefer_signed,omitempty"`
@@ -52,7 +52,7 @@ type Config struct {
 	// ViewWait is how long the router waits for a fresh view and its signing key before it starts BGP.
 	ViewWait config.Duration `toml:"view_wait,omitempty"`
 	// KernelTable is the number of the kernel routing table that gets the selected routes. Zero means none.
-	KernelTable uint32 `toml:"kernel_table,omitempty"`
+	KernelTable uint32 `toml:"kernel_table,omitempty" config:"zero"`
 	// KeyTableMiB is the memory budget of the verifier's precomputed tables.
 	KeyTableMiB uint16                    `toml:"key_table_mib,omitempty"`
 	Transitions TransitionsConfig         `toml:"transitions,omitempty"`
@@ -100,9 +100,9 @@ func (c *Config) Validate() error {
 	case !c.BGPsec && c.SigningKeyFile != "":
 		return errors.New("signing_key_file requires bgpsec = true")
 	}
-	for _, prefix := range c.Originate {
+	for index, prefix := range c.Originate {
 		if err := policy.ValidatePrefix(prefix); err != nil {
-			return fmt.Errorf("originate: %w", err)
+			return fmt.Errorf("originate: %w", config.AtIndex(err, "originate", index))
 		}
 	}
 	return cmp.Or(c.Common.Validate(), daemon.ValidateAddress("listen", c.Listen),
@@ -146,17 +146,18 @@ func (c *Config) capTimer(name string, value *config.Duration, limit time.Durati
 func (c *Config) ListWarnings() []string { return c.warnings }
 
 func (c *Config) validateCaches() error {
-	for _, source := range c.ROASources {
+	for index, source := range c.ROASources {
 		if err := source.Validate(); err != nil {
-			return err
+			return config.AtIndex(err, "roa_source", index)
 		}
 	}
-	for _, cache := range c.Caches {
-		if err := cache.Validate(); err != nil {
-			return err
+	for index, cache := range c.Caches {
+		err := cache.Validate()
+		if err == nil && cache.Transport != view.TransportTCP && c.TLS.IsZero() {
+			err = fmt.Errorf("cache %s: transport tls requires a [tls] table", cache.Address)
 		}
-		if cache.Transport != "tcp" && c.TLS.IsZero() {
-			return fmt.Errorf("cache %s: transport tls requires a [tls] table", cache.Address)
+		if err != nil {
+			return config.AtIndex(err, "cache", index)
 		}
 	}
 	return nil

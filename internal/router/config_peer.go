@@ -104,17 +104,18 @@ func (c *Config) validatePeers() error {
 		peer := &c.Peers[index]
 		peer.Name = cmp.Or(peer.Name, peer.Address)
 		if err := cmp.Or(peer.validate(c), peer.parseFamilies(), peer.compilePolicy(c, local, library)); err != nil {
-			return fmt.Errorf("peer %d (%q): %w", index+1, peer.Name, err)
+			return fmt.Errorf("peer %d (%q): %w", index+1, peer.Name, config.AtIndex(err, "peer", index))
 		}
 		if names[peer.Name] {
-			return fmt.Errorf("peer %q is listed twice", peer.Name)
+			return config.AtIndex(fmt.Errorf("peer %q is listed twice", peer.Name), "peer", index)
 		}
 		names[peer.Name] = true
 		host, _, _ := net.SplitHostPort(peer.Address)
 		key := inboundKey{host, peer.ASN}
 		for _, other := range earlierPeers[key] {
 			if other.RouterID == peer.RouterID || !other.RouterID.IsValid() || !peer.RouterID.IsValid() {
-				return fmt.Errorf("peers %q and %q have the same host and asn, so each needs its own router_id", other.Name, peer.Name)
+				err := fmt.Errorf("peers %q and %q have the same host and asn, so each needs its own router_id", other.Name, peer.Name)
+				return config.AtIndex(err, "peer", index)
 			}
 		}
 		earlierPeers[key] = append(earlierPeers[key], peer)
@@ -140,6 +141,10 @@ func (p *PeerConfig) validate(router *Config) error {
 		return fmt.Errorf("role %q is invalid: expected customer, peer or provider", p.Role)
 	case p.RouterID.Is6(), p.NextHopIPv4.Is6(), p.NextHopIPv6.Is4():
 		return errors.New("router_id and next_hop_ipv4 must be IPv4 addresses, and next_hop_ipv6 an IPv6 address")
+	case p.RouterID.IsUnspecified(), isUnusableNextHop(p.NextHopIPv4), isUnusableNextHop(p.NextHopIPv6):
+		return errors.New("router_id must not be zero, and next_hop_ipv4 and next_hop_ipv6 must be unicast addresses without a zone")
+	case p.SkipRoleCheck && p.Role == RoleInternal:
+		return errors.New("skip_role_check requires a peer in another AS")
 	case p.RequireBGPsec && !router.BGPsec:
 		return errors.New("require_bgpsec requires bgpsec = true")
 	case len(p.MD5Password) > 80:
@@ -153,6 +158,10 @@ func (p *PeerConfig) validate(router *Config) error {
 	}
 	speakerConfig := p.getSpeakerConfig(router)
 	return cmp.Or(daemon.ValidateAddress("address", p.Address), speakerConfig.Check())
+}
+
+func isUnusableNextHop(address netip.Addr) bool {
+	return address.IsUnspecified() || address.IsMulticast() || address.Zone() != ""
 }
 
 // getSpeakerConfig returns the settings for bgp.Speaker.AddPeer.
@@ -199,10 +208,10 @@ func (p *PeerConfig) parseFamilies() error {
 func (p *PeerConfig) compilePolicy(router *Config, neighbor policy.Neighbor, library *policy.Library) error {
 	neighbor.ASN, neighbor.Role, neighbor.SkipsRoleCheck = p.ASN, policyRoles[p.Role], p.SkipRoleCheck
 	neighbor.IsRouteServer, neighbor.IsReflectorClient = p.RouteServer, p.RouteReflectorClient
-	importFilter, importFilterErr := library.NewFilter(p.ImportPrefixList, p.ImportAllow, p.ImportDeny)
-	exportFilter, exportFilterErr := library.NewFilter(p.ExportPrefixList, p.ExportAllow, p.ExportDeny)
-	importChain, importChainErr := library.NewChain(p.ImportPolicies, true)
-	exportChain, exportChainErr := library.NewChain(p.ExportPolicies, false)
+	importFilter, importFilterErr := library.NewFilter("import", p.ImportPrefixList, p.ImportAllow, p.ImportDeny)
+	exportFilter, exportFilterErr := library.NewFilter("export", p.ExportPrefixList, p.ExportAllow, p.ExportDeny)
+	importChain, importChainErr := library.NewChain(p.ImportPolicies)
+	exportChain, exportChainErr := library.NewChain(p.ExportPolicies)
 	p.compiledPolicy = &policy.Peer{
 		Neighbor: neighbor,
 		Import: policy.ImportSettings{
@@ -214,7 +223,9 @@ func (p *PeerConfig) compilePolicy(router *Config, neighbor policy.Neighbor, lib
 			NextHops: [...]netip.Addr{p.NextHopIPv4, p.NextHopIPv6}, OriginatesDefault: p.DefaultOriginate,
 		},
 	}
-	return cmp.Or(importFilterErr, exportFilterErr, importChainErr, exportChainErr)
+	return cmp.Or(importFilterErr, exportFilterErr,
+		config.AtKey(cmp.Or(importChainErr, p.compiledPolicy.CheckImportRules()), "import_policies"),
+		config.AtKey(cmp.Or(exportChainErr, p.compiledPolicy.CheckExportRules()), "export_policies"))
 }
 
 // GetPolicy returns the policy that Validate compiled for one of c.Peers.

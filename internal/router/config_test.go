@@ -1,13 +1,17 @@
 package router
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/node/config"
 )
 
 func loadTestConfig(t *testing.T, settings string) (*Config, error) {
@@ -48,4 +52,41 @@ func TestSigningRouterCapsTimersThatWouldDelayARevocation(t *testing.T) {
 
 func TestTransitExampleIsValid(t *testing.T) {
 	require.NoError(t, CheckConfig("../../examples/transit/router.toml"))
+}
+
+func TestEmptyAndIgnoredSettingsAreRefusedWithTheirLine(t *testing.T) {
+	const (
+		customer = "[[peer]]\naddress = '127.0.0.2:1790'\nasn = 64501\nrole = 'customer'\n"
+		internal = "[[peer]]\naddress = '127.0.0.3:1790'\nasn = 64500\n"
+		rule     = "[[policy]]\nname = 'p'\n[[policy.rule]]\n"
+		reject   = rule + "action = 'reject'\n"
+	)
+	// The last line of each text is at fault.
+	for _, settings := range []string{
+		"originate_file = ''", "cluster_id = ''", "cycle = '0s'", "view_wait = '0s'", "restart_time = '0s'", "hold_time = '1s'",
+		"originate = ['192.0.2.0/24',\n'192.0.2.1/24']",
+		"[[prefix_list]]\nname = 'a'\nfiles = []", "prefix_list = [{ name = 'a' }]", "policy = [{ name = 'a' }]",
+		customer + "import_prefix_list = ''", customer + "md5_password = ''", customer + "max_prefixes = 0", customer + "gtsm_hops = 0",
+		customer + "import_prefix_list = 'missing'", customer + "import_deny = ['10.0.0.0/8',\n'10.0.0.1/8']",
+		customer + internal + "skip_role_check = true",
+		reject + "prefix_list = ''", reject + "as_path = ''", reject + "origin_state = ''", reject + "path_state = ''",
+		reject + "communities = []", reject + "as_path_contains = []", reject + "min_as_path_length = 0", reject + "as_path = '('",
+		rule + "set_med = 1\naction = 'reject'",
+		rule + "set_local_pref = 1\n" + customer + "export_policies = ['p']",
+		rule + "prepend_count = 1\n" + internal + "export_policies = ['p']",
+		reject + "path_state = 'local'\n" + customer + "import_policies = ['p']",
+		rule + "origin_state = 'invalid'\naction = 'accept'\n" + customer + "import_policies = ['p']",
+	} {
+		_, err := loadTestConfig(t, settings)
+		assert.ErrorContains(t, err, fmt.Sprintf("router.toml:%d: ", 5+strings.Count(settings, "\n")), settings)
+	}
+	_, err := loadTestConfig(t, "kernel_table = 0\nprepend_count = 0\noriginate = []\n"+customer+"import_deny = []")
+	require.NoError(t, err)
+}
+
+func TestPrefixWithTwoPrependCountsIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "prefixes.txt")
+	require.NoError(t, os.WriteFile(path, []byte("192.0.2.0/24 1\n192.0.2.0/24 1\n192.0.2.0/24\n"), 0o600))
+	_, err := loadOriginations(&Config{OriginateFile: config.Path(path)})
+	require.ErrorContains(t, err, "prefixes.txt:3: prefix 192.0.2.0/24 is already listed")
 }

@@ -18,24 +18,33 @@ import (
 	"pathseal.example/pathseal/internal/router/transition"
 )
 
+// loadOriginations returns the prefixes of originate, also with an error, and those of originate_file.
 func loadOriginations(settings *Config) (originations []api.Origination, err error) {
 	for _, prefix := range settings.Originate {
 		originations = append(originations, api.Origination{Prefix: prefix})
 	}
-	path := settings.OriginateFile.String()
-	if path == "" {
+	if settings.OriginateFile == "" {
 		return originations, nil
 	}
-	err = config.ScanFields(path, func(fields []string) error {
+	prependCounts := indexPrependCounts(originations)
+	err = config.ScanFields(settings.OriginateFile.String(), func(fields []string) error {
 		origination, err := parseOrigination(fields)
+		if err != nil {
+			return err
+		}
+		if count, isListed := prependCounts[origination.Prefix]; isListed && count != origination.PrependCount {
+			return fmt.Errorf("prefix %s is already listed with the prepend count %d", origination.Prefix, count)
+		}
+		prependCounts[origination.Prefix] = origination.PrependCount
 		originations = append(originations, origination)
-		return err
+		return nil
 	})
 	return originations, err
 }
 
 func parseOrigination(fields []string) (origination api.Origination, err error) {
-	if origination.Prefix, err = policy.ParsePrefix(fields[0]); err != nil || len(fields) == 1 {
+	origination.Prefix, err = policy.ParsePrefix(fields[0])
+	if err != nil || len(fields) == 1 {
 		return origination, err
 	}
 	count, err := strconv.ParseUint(fields[1], 10, 8)
@@ -93,7 +102,8 @@ func (r *router) originate(originations []api.Origination, cause transition.Caus
 		update = r.table.UpdateBulk
 	}
 	for chunk := range slices.Chunk(originations, originationChunkSize) {
-		if !update(cause, func(tx *rib.Tx) { err = r.originateChunk(tx, chunk) }) || err != nil {
+		isOpen := update(cause, func(tx *rib.Tx) { err = r.originateChunk(tx, chunk) })
+		if !isOpen || err != nil {
 			return cmp.Or(err, errStopping)
 		}
 	}
@@ -111,7 +121,8 @@ func (r *router) originateChunk(tx *rib.Tx, originations []api.Origination) erro
 			continue
 		}
 		attributes, outcome := policy.NewLocalAttributes(origination.PrependCount), rib.OutcomeTableFull
-		if route.Path = tx.InternPath(r.local, &attributes, &attributes); route.Path != 0 {
+		route.Path = tx.InternPath(r.local, &attributes, &attributes)
+		if route.Path != 0 {
 			_, outcome = tx.Announce(r.local, &route)
 			tx.ReleasePath(route.Path)
 		}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -18,12 +19,22 @@ type loadedConfig struct {
 	*Config
 	originations []api.Origination
 	signingKey   *signer.Key
+	// blankFileError refuses a reload. It does not refuse a start, which would stop the transit routes too.
+	blankFileError error
 }
 
 // CheckConfig validates a configuration file and the files that it names.
 func CheckConfig(path string) error {
-	_, err := loadConfigFiles(path)
+	_, err := loadCompleteConfig(path)
 	return err
+}
+
+func loadCompleteConfig(path string) (*loadedConfig, error) {
+	loaded, err := loadConfigFiles(path)
+	if err != nil {
+		return nil, err
+	}
+	return loaded, loaded.blankFileError
 }
 
 func loadConfigFiles(path string) (*loadedConfig, error) {
@@ -32,12 +43,16 @@ func loadConfigFiles(path string) (*loadedConfig, error) {
 		return nil, err
 	}
 	loaded := &loadedConfig{Config: settings}
-	if loaded.originations, err = loadOriginations(settings); err != nil {
+	loaded.originations, err = loadOriginations(settings)
+	if errors.Is(err, config.ErrBlankList) {
+		loaded.blankFileError = err
+	} else if err != nil {
 		return nil, err
 	}
-	if settings.SigningKeyFile != "" {
-		loaded.signingKey, err = signer.LoadKeyFile(settings.SigningKeyFile.String())
+	if settings.SigningKeyFile == "" {
+		return loaded, nil
 	}
+	loaded.signingKey, err = signer.LoadKeyFile(settings.SigningKeyFile.String())
 	return loaded, err
 }
 
@@ -71,7 +86,7 @@ func (c *Config) findRestartSetting(next *Config) string {
 // reloadConfig applies the whole configuration file or none of it.
 // It restarts only the sessions whose SessionConfig changed.
 func (r *router) reloadConfig() error {
-	next, err := loadConfigFiles(r.configPath)
+	next, err := loadCompleteConfig(r.configPath)
 	if err != nil {
 		return err
 	}
@@ -98,9 +113,10 @@ func (r *router) applyConfig(next *loadedConfig) error {
 	for _, warning := range next.ListWarnings() {
 		r.logger.Warn("setting adjusted", "reason", warning)
 	}
-	if next.KeyTableMiB > 0 {
-		p256.SetTableBudget(int(next.KeyTableMiB) << 20)
+	if next.blankFileError != nil {
+		r.logger.Error("originate_file gives no prefix", "error", next.blankFileError)
 	}
+	p256.SetTableBudget(cmp.Or(int(next.KeyTableMiB)<<20, p256.DefaultTableBudget))
 	r.viewClient.SetCaches(next.Caches, next.ROASources...)
 	if next.signingKey != nil {
 		r.signer.SetConfiguredKey(next.signingKey)

@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"errors"
 	"net/netip"
 	"strconv"
 
@@ -38,5 +39,8 @@ func (m *Inventory) ReadPrefixes(network Network) ([]api.Origination, error) {
 		originations = append(originations, api.Origination{Prefix: prefix, PrependCount: uint8(prependCount)})
 		return err
 	})
+	if errors.Is(err, config.ErrBlankList) && network.PrefixCount == 0 {
+		return nil, nil
+	}
 	return originations, err
 }

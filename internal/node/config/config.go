@@ -20,8 +20,8 @@ const MaxFileBytes = 64 << 20
 
 // Load decodes the TOML file at path into target, a pointer to a struct. Fields
 // that the file omits keep their values, so callers may preset defaults. Load
-// refuses unknown keys, resolves every Path, and then calls target's
-// Validate() error method if it has one. Every error is an InputError.
+// refuses unknown keys and the values that checkValue names, resolves every Path, and then
+// calls target's Validate() error method if it has one; see AtKey. Every error is an InputError.
 func Load(path string, target any) error {
 	text, err := ReadText(path, MaxFileBytes)
 	if err != nil {
@@ -40,7 +40,7 @@ func Load(path string, target any) error {
 	resolvePaths(reflect.ValueOf(target), directory)
 	if validator, ok := target.(interface{ Validate() error }); ok {
 		if err := validator.Validate(); err != nil {
-			return NewFileError(path, err)
+			return &InputError{File: path, Line: findErrorLine(text, err), Err: err}
 		}
 	}
 	return nil

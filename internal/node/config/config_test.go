@@ -17,7 +17,7 @@ import (
 
 type testPeer struct {
 	Name string `toml:"name,omitempty"`
-	File Path   `toml:"file"`
+	File Path   `toml:"file,omitempty"`
 }
 
 type testConfig struct {

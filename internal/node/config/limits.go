@@ -20,17 +20,17 @@ const (
 	maxKeyDepth = 16
 )
 
-// checkStructure refuses a document past the limits, or with a key that target lacks, in linear
-// time. It leaves syntax errors to the decoder.
+// checkStructure refuses a document past the limits, with a key that target lacks, or with a value
+// that checkValue refuses, in linear time. It leaves syntax errors to the decoder.
 func checkStructure(path string, text []byte, target reflect.Type) error {
 	// The parser cannot stop within an array or a dotted key, so their separators are counted.
 	countByte := func(separator byte) int { return bytes.Count(text, []byte{separator}) }
 	if countByte(',')+countByte('[')+countByte('=') > maxValueCount || countByte('.') > maxDotCount {
 		return NewFileError(path, fmt.Errorf("the file exceeds the limit of %d values", maxValueCount))
 	}
-	checker := keyChecker{path: path, keyIDs: map[childKey]int{}, fields: map[reflect.Type]map[string]reflect.Type{}}
+	checker := keyChecker{path: path, keys: map[childKey]seenKey{}, fields: map[reflect.Type]map[string]reflect.StructField{}}
 	checker.parser.Reset(text)
-	root := tableScope{target: target}
+	root := tableScope{field: reflect.StructField{Type: target}}
 	for table := root; checker.parser.NextExpression(); {
 		var err error
 		if expression := checker.parser.Expression(); expression.Kind == unstable.KeyValue {
@@ -48,28 +48,49 @@ func checkStructure(path string, text []byte, target reflect.Type) error {
 type keyChecker struct {
 	path   string
 	parser unstable.Parser
-	// keyIDs numbers the distinct keys from 1.
-	keyIDs map[childKey]int
-	// fields maps each struct type to the types of its fields by lower-case key.
-	fields map[reflect.Type]map[string]reflect.Type
+	keys   map[childKey]seenKey
+	// fields maps each struct type to its fields by lower-case key.
+	fields map[reflect.Type]map[string]reflect.StructField
 }
 
-// tableScope is a position in the document and the type that it decodes into.
+// tableScope is a position in the document and the field that it decodes into.
 type tableScope struct {
-	keys   []string
-	target reflect.Type
-	id     int
+	keys  []string
+	field reflect.StructField
+	id    int
+	// position is that of the last key.
+	position unstable.Range
 }
 
+// childKey has a lower-case name, because the decoder ignores case.
 type childKey struct {
 	parentID int
 	name     string
 }
 
+type seenKey struct {
+	// id numbers the distinct keys from 1.
+	id       int
+	spelling string
+}
+
+func (c *keyChecker) newError(scope tableScope, err error) error {
+	return &InputError{File: c.path, Line: c.parser.Shape(scope.position).Start.Line, Err: err}
+}
+
 func (c *keyChecker) checkNode(scope tableScope, node *unstable.Node) (err error) {
 	if node.Kind == unstable.KeyValue {
 		scope, err = c.enterKey(scope, node)
+		if err != nil {
+			return err
+		}
 		node = node.Value()
+	}
+	if node.Kind == unstable.String {
+		scope.position = node.Raw
+	}
+	if err := checkValue(scope.field, node); err != nil {
+		return c.newError(scope, fmt.Errorf("%.200s %w", strings.Join(scope.keys, "."), err))
 	}
 	for children := node.Children(); err == nil && children.Next(); {
 		err = c.checkNode(scope, children.Node())
@@ -81,58 +102,56 @@ func (c *keyChecker) checkNode(scope tableScope, node *unstable.Node) (err error
 func (c *keyChecker) enterKey(scope tableScope, node *unstable.Node) (tableScope, error) {
 	for parts := node.Key(); parts.Next(); {
 		key := string(parts.Node().Data)
-		scope.keys, scope.target = append(scope.keys, key), c.findKeyType(scope.target, key)
-		child := childKey{scope.id, key}
-		scope.id = cmp.Or(c.keyIDs[child], len(c.keyIDs)+1)
-		c.keyIDs[child] = scope.id
-		var err error
+		child := childKey{scope.id, strings.ToLower(key)}
+		seen := cmp.Or(c.keys[child], seenKey{len(c.keys) + 1, key})
+		c.keys[child] = seen
+		scope = tableScope{append(scope.keys, key), c.findField(scope.field.Type, child.name), seen.id, parts.Node().Raw}
 		switch {
-		case scope.target == nil:
-			err = fmt.Errorf("unknown key %.200q", strings.Join(scope.keys, "."))
+		case scope.field.Type == nil:
+			return scope, c.newError(scope, fmt.Errorf("unknown key %.200q", strings.Join(scope.keys, ".")))
+		case seen.spelling != key:
+			return scope, c.newError(scope, fmt.Errorf("key %.200q is also spelled %.200q: one would replace the other", key, seen.spelling))
 		case len(scope.keys) > maxKeyDepth:
-			err = fmt.Errorf("keys are nested deeper than the limit of %d", maxKeyDepth)
-		case len(c.keyIDs) > maxKeyCount:
-			err = fmt.Errorf("the file exceeds the limit of %d distinct keys", maxKeyCount)
-		default:
-			continue
+			return scope, c.newError(scope, fmt.Errorf("keys are nested deeper than the limit of %d", maxKeyDepth))
+		case len(c.keys) > maxKeyCount:
+			return scope, c.newError(scope, fmt.Errorf("the file exceeds the limit of %d distinct keys", maxKeyCount))
 		}
-		return scope, &InputError{File: c.path, Line: c.parser.Shape(parts.Node().Raw).Start.Line, Err: err}
 	}
 	return scope, nil
 }
 
-// findKeyType returns the type into which key of a table decodes, or nil if table is a struct
-// without that key. The decoder reports a type that is no table.
-func (c *keyChecker) findKeyType(table reflect.Type, key string) reflect.Type {
+// findField returns the field into which the lower-case key of a table decodes. Its Type is nil if
+// table is a struct without that key. The decoder reports a type that is no table.
+func (c *keyChecker) findField(table reflect.Type, key string) reflect.StructField {
 	for table.Kind() == reflect.Pointer || table.Kind() == reflect.Slice {
 		table = table.Elem()
 	}
 	if table.Kind() == reflect.Map {
-		return table.Elem()
+		return reflect.StructField{Type: table.Elem()}
 	}
 	if table.Kind() != reflect.Struct {
-		return table
+		return reflect.StructField{Type: table}
 	}
 	if c.fields[table] == nil {
-		c.fields[table] = map[string]reflect.Type{}
-		addFieldTypes(c.fields[table], table)
+		c.fields[table] = map[string]reflect.StructField{}
+		addFields(c.fields[table], table)
 	}
-	return c.fields[table][strings.ToLower(key)]
+	return c.fields[table][key]
 }
 
-// addFieldTypes adds the keys of structType and of its embedded structs. An outer field wins.
-func addFieldTypes(types map[string]reflect.Type, structType reflect.Type) {
+// addFields adds the keys of structType and of its embedded structs. An outer field wins.
+func addFields(fields map[string]reflect.StructField, structType reflect.Type) {
 	for field := range structType.Fields() {
 		if field.Type.Kind() == reflect.Pointer {
 			field.Type = field.Type.Elem()
 		}
 		if field.Anonymous && field.Type.Kind() == reflect.Struct && getTagName(field) == "" {
-			addFieldTypes(types, field.Type)
+			addFields(fields, field.Type)
 		}
 	}
 	for field := range structType.Fields() {
 		if field.IsExported() {
-			types[strings.ToLower(cmp.Or(getTagName(field), field.Name))] = field.Type
+			fields[strings.ToLower(cmp.Or(getTagName(field), field.Name))] = field
 		}
 	}
 }

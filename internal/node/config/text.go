@@ -50,16 +50,25 @@ func ReadText(path string, maxBytes int64) ([]byte, error) {
 	return text, nil
 }
 
+// ErrBlankList is the cause with which ScanFields refuses a file that is blank, as a failed generator leaves it.
+var ErrBlankList = errors.New("the file is blank; a list that is meant to have no entries needs a # comment")
+
 // ScanFields calls visit with the whitespace-separated fields of each line of a
 // text file, as ScanLines does. It skips empty lines and "#" comments.
 func ScanFields(path string, visit func(fields []string) error) error {
-	return ScanLines(path, func(_ int, line string) error {
+	isBlank := true
+	err := ScanLines(path, func(_ int, line string) error {
+		isBlank = isBlank && strings.TrimSpace(line) == ""
 		text, _, _ := strings.Cut(line, "#")
 		if fields := strings.Fields(text); len(fields) > 0 {
 			return visit(fields)
 		}
 		return nil
 	})
+	if err == nil && isBlank {
+		return NewFileError(path, ErrBlankList)
+	}
+	return err
 }
 
 // ScanLines calls visit with each line of a text file, which may end in LF, CRLF

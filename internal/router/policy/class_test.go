@@ -26,7 +26,7 @@ func TestExportClassCrossesIBGPWhateverTheLocalPreference(t *testing.T) {
 			for _, skipsRoleCheck := range []bool{false, true} {
 				source := newTestSession(role)
 				source.CustomerCommunity, source.SkipsRoleCheck = "\xfb\xf4\x00\x01", skipsRoleCheck
-				source.Import.Chain = newTestChain(t, fmt.Sprintf("{set_local_pref = %d}", localPref), true)
+				source.Import.Chain = newTestChain(t, fmt.Sprintf("{set_local_pref = %d}", localPref))
 				route := source.acceptRoute(t, newTestRoute([]uint32{remoteASN}, "64500:1"))
 				for implementation := range ImplementationPathseal + 1 {
 					internal := newTestSession(RoleInternal)

@@ -126,9 +126,13 @@ func parseCommunityPattern(text string) (communityPattern, error) {
 	if len(fields) != 2 && len(fields) != 3 {
 		return nil, fmt.Errorf("community %.80q is invalid: expected A:B, A:B:C, no-export, no-advertise, graceful-shutdown or blackhole", text)
 	}
-	pattern, err := parseEach(fields, func(field string) (numberRange, error) { return parseNumberRange(field, 16*(len(fields)-1)) })
-	if err != nil {
-		return nil, fmt.Errorf("community %.80q: %w", text, err)
+	var pattern communityPattern
+	for _, field := range fields {
+		values, err := parseNumberRange(field, 16*(len(fields)-1))
+		if err != nil {
+			return nil, fmt.Errorf("community %.80q: %w", text, err)
+		}
+		pattern = append(pattern, values)
 	}
 	return pattern, nil
 }
@@ -155,15 +159,4 @@ func (p communityPattern) isIn(transitive []byte) bool {
 		}
 	}
 	return false
-}
-
-func parseEach[T any](texts []string, parse func(string) (T, error)) ([]T, error) {
-	values := make([]T, len(texts))
-	for index, text := range texts {
-		var err error
-		if values[index], err = parse(text); err != nil {
-			return nil, err
-		}
-	}
-	return values, nil
 }

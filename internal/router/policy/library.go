@@ -1,8 +1,10 @@
 package policy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"pathseal.example/pathseal/internal/node/config"
@@ -12,8 +14,8 @@ import (
 type PrefixListConfig struct {
 	Name string `toml:"name"`
 	// Prefixes holds entries of the form "PREFIX [ge LENGTH] [le LENGTH]".
-	Prefixes []string      `toml:"prefixes,omitempty"`
-	Files    []config.Path `toml:"files,omitempty"`
+	Prefixes []string      `toml:"prefixes,omitzero"`
+	Files    []config.Path `toml:"files,omitempty" config:"nonempty"`
 }
 
 // Config is one [[policy]] table.
@@ -33,12 +35,12 @@ func NewLibrary(prefixLists []PrefixListConfig, policies []Config) (*Library, er
 	library := &Library{map[string]*PrefixList{}, map[string][]*rule{}}
 	for index := range prefixLists {
 		if err := library.addPrefixList(&prefixLists[index]); err != nil {
-			return nil, fmt.Errorf("prefix_list %.80q: %w", prefixLists[index].Name, err)
+			return nil, fmt.Errorf("prefix_list %.80q: %w", prefixLists[index].Name, config.AtIndex(err, "prefix_list", index))
 		}
 	}
 	for index := range policies {
 		if err := library.addPolicy(&policies[index]); err != nil {
-			return nil, err
+			return nil, config.AtIndex(err, "policy", index)
 		}
 	}
 	return library, nil
@@ -50,13 +52,17 @@ func (l *Library) addPrefixList(settings *PrefixListConfig) error {
 	if settings.Name == "" || l.prefixLists[settings.Name] != nil {
 		return errName
 	}
-	entries, err := parseEach(settings.Prefixes, parsePrefixEntry)
+	if settings.Prefixes == nil && settings.Files == nil {
+		return errors.New("prefixes or files is required; prefixes = [] is an empty list")
+	}
+	entries, err := parseSetting("prefixes", settings.Prefixes, parsePrefixEntry)
 	if err != nil {
 		return err
 	}
-	for _, path := range settings.Files {
-		if entries, err = appendFileEntries(entries, path.String()); err != nil {
-			return err
+	for index, path := range settings.Files {
+		entries, err = appendFileEntries(entries, path.String())
+		if err != nil {
+			return config.AtIndex(err, "files", index)
 		}
 	}
 	l.prefixLists[settings.Name] = newPrefixList(entries)
@@ -67,14 +73,19 @@ func (l *Library) addPolicy(settings *Config) (err error) {
 	if settings.Name == "" || l.policies[settings.Name] != nil {
 		return fmt.Errorf("policy %.80q: %w", settings.Name, errName)
 	}
+	if len(settings.Rules) == 0 {
+		return fmt.Errorf("policy %.80q has no [[policy.rule]], so it would accept every route", settings.Name)
+	}
 	rules := make([]*rule, len(settings.Rules))
 	for index := range rules {
 		ruleName := strconv.Itoa(index + 1)
 		if name := settings.Rules[index].Name; name != "" {
 			ruleName = strconv.Quote(name)
 		}
-		if rules[index], err = compileRule(fmt.Sprintf("policy %q rule %s", settings.Name, ruleName), &settings.Rules[index], l); err != nil {
-			return err
+		label := fmt.Sprintf("policy %q rule %s", settings.Name, ruleName)
+		rules[index], err = compileRule(label, &settings.Rules[index], l)
+		if err != nil {
+			return fmt.Errorf("%s: %w", label, config.AtIndex(err, "rule", index))
 		}
 	}
 	l.policies[settings.Name] = rules
@@ -89,39 +100,45 @@ func (l *Library) getPrefixList(name string) (*PrefixList, error) {
 }
 
 // NewChain joins the named policies for one direction.
-func (l *Library) NewChain(names []string, isImport bool) (chain Chain, err error) {
+func (l *Library) NewChain(names []string) (chain Chain, err error) {
 	for _, name := range names {
 		if l.policies[name] == nil {
-			return chain, fmt.Errorf("no [[policy]] is named %.80q", name)
+			return Chain{}, fmt.Errorf("no [[policy]] is named %.80q", name)
 		}
-		if chain.rules = append(chain.rules, l.policies[name]...); len(chain.rules) > maxRuleCount {
-			return chain, fmt.Errorf("the policies of one direction exceed the limit of %d rules", maxRuleCount)
+		chain.rules = append(chain.rules, l.policies[name]...)
+		if len(chain.rules) > maxRuleCount {
+			return Chain{}, fmt.Errorf("the policies of one direction exceed the limit of %d rules", maxRuleCount)
 		}
 	}
-	for _, rule := range chain.rules {
-		if err := rule.checkDirection(isImport); err != nil {
-			return chain, err
-		}
-		chain.usesOriginState = chain.usesOriginState || rule.hasOriginState
-	}
+	chain.usesOriginState = slices.ContainsFunc(chain.rules, func(r *rule) bool { return r.hasOriginState })
 	return chain, nil
 }
 
 // NewFilter returns a filter that permits a prefix if deny does not match it, and allow or the list
 // named listName does. If allow is nil and listName is empty, only deny applies.
-func (l *Library) NewFilter(listName string, allow, deny []string) (filter Filter, err error) {
+// direction, "import" or "export", starts the keys that errors refer to.
+func (l *Library) NewFilter(direction, listName string, allow, deny []string) (filter Filter, err error) {
+	var namedErr, allowErr, denyErr error
 	if listName != "" {
-		if filter.named, err = l.getPrefixList(listName); err != nil {
-			return filter, err
-		}
+		filter.named, namedErr = l.getPrefixList(listName)
 	}
 	if allow != nil {
-		if filter.allow, err = parsePrefixList(allow); err != nil {
-			return filter, err
-		}
+		filter.allow, allowErr = parsePrefixList(direction+"_allow", allow)
 	}
 	if len(deny) > 0 {
-		filter.deny, err = parsePrefixList(deny)
+		filter.deny, denyErr = parsePrefixList(direction+"_deny", deny)
 	}
-	return filter, err
+	return filter, cmp.Or(config.AtKey(namedErr, direction+"_prefix_list"), allowErr, denyErr)
+}
+
+// parseSetting parses the elements of the array named key. The result is nil if texts is empty.
+func parseSetting[T any](key string, texts []string, parse func(string) (T, error)) (values []T, err error) {
+	for index, text := range texts {
+		value, err := parse(text)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", key, config.AtIndex(err, key, index))
+		}
+		values = append(values, value)
+	}
+	return values, nil
 }

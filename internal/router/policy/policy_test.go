@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"net/netip"
 	"testing"
 
@@ -97,7 +98,7 @@ func (s *testSession) exportRoute(route *Attributes) *Outgoing {
 	return out
 }
 
-func compileTestChain(rules string, isImport bool) (Chain, error) {
+func compileTestChain(rules string) (Chain, error) {
 	settings := Config{Name: "test"}
 	if err := toml.Unmarshal([]byte("rule = ["+rules+"]"), &settings); err != nil {
 		return Chain{}, err
@@ -106,11 +107,11 @@ func compileTestChain(rules string, isImport bool) (Chain, error) {
 	if err != nil {
 		return Chain{}, err
 	}
-	return library.NewChain([]string{"test"}, isImport)
+	return library.NewChain([]string{"test"})
 }
 
-func newTestChain(t *testing.T, rules string, isImport bool) Chain {
-	chain, err := compileTestChain(rules, isImport)
+func newTestChain(t *testing.T, rules string) Chain {
+	chain, err := compileTestChain(rules)
 	require.NoError(t, err)
 	return chain
 }
@@ -118,16 +119,16 @@ func newTestChain(t *testing.T, rules string, isImport bool) Chain {
 func TestRuleConditions(t *testing.T) {
 	for condition, expected := range map[string]bool{
 		`as_path = "^64501_"`: true, `as_path = "_6451_"`: false, `as_path = "_64510_64511$"`: true,
-		`as_path_contains = ["1", "64505-64510"]`: true, `as_path_contains = ["64512-65534"]`: false, `as_path_contains = []`: false,
+		`as_path_contains = ["1", "64505-64510"]`: true, `as_path_contains = ["64512-65534"]`: false,
 		`min_as_path_length = 3`: true, `min_as_path_length = 4`: false,
-		`communities = ["64501:*"]`: true, `communities = ["64501:8-9"]`: false, `communities = []`: false,
+		`communities = ["64501:*"]`: true, `communities = ["64501:8-9"]`: false,
 		`communities = ["4200000000:*:1-2"]`: true, `communities = ["4200000000:1:3"]`: false,
 		`origin_state = "not-found"`: true, `origin_state = "valid"`: false,
 		`path_state = "unsigned"`: true, `path_state = "valid"`: false,
 		`prefix_list = "long"`: false, `min_as_path_length = 3, path_state = "valid"`: false,
 	} {
 		session := newTestSession(RoleProvider)
-		session.Import.Chain = newTestChain(t, "{"+condition+`, action = "reject"}`, true)
+		session.Import.Chain = newTestChain(t, "{"+condition+`, action = "reject"}`)
 		reason := session.getReason(newTestRoute([]uint32{remoteASN, 64510, 64511}, "64501:7", "4200000000:1:2"))
 		assert.Equal(t, expected, reason != ReasonAccepted, condition)
 	}
@@ -139,7 +140,7 @@ func TestRulesApplyInOrderUntilAnAction(t *testing.T) {
 		{name = "too long", prefix_list = "long", action = "reject"},
 		{remove_communities = ["64500:*", "64500:*:*"], add_communities = ["64500:1"], set_local_pref = 10},
 		{communities = ["64500:9"], set_local_pref = 20, set_med = 5, set_next_hop = "192.0.2.9", action = "accept"},
-		{action = "reject"}`, true)
+		{action = "reject"}`)
 	received := newTestRoute([]uint32{remoteASN}, "64500:9", "64501:1", "64500:1:1")
 	accepted := session.acceptRoute(t, received)
 	assert.Equal(t, []string{"64501:1", "64500:1"}, bgp.GetCommunities(accepted.Transitive))
@@ -154,7 +155,7 @@ func TestRulesApplyInOrderUntilAnAction(t *testing.T) {
 func TestExportRulesChangeAttributesButNotTheExportClass(t *testing.T) {
 	target := newTargetSession(RoleProvider)
 	target.Export.PrependCount = 1
-	target.Export.Chain = newTestChain(t, `{prepend_count = 2, set_med = 7, set_next_hop = "unchanged", action = "accept"}`, false)
+	target.Export.Chain = newTestChain(t, `{prepend_count = 2, set_med = 7, set_next_hop = "unchanged", action = "accept"}`)
 	out := target.exportRoute(newTestSession(RoleCustomer).acceptRoute(t, newTestRoute([]uint32{remoteASN})))
 	assert.Equal(t, &Outgoing{Attributes: bgp.Attributes{HasMED: true, MED: 7}, NextHop: parseAddress("192.0.2.2"), PCount: 4}, out)
 	assert.Nil(t, target.exportRoute(newTestSession(RolePeer).acceptRoute(t, newTestRoute([]uint32{remoteASN}))))
@@ -167,15 +168,16 @@ func TestInvalidRulesAreRefused(t *testing.T) {
 		`{add_communities = ["1:*"]}`: "single value", `{add_communities = ["65536:1"]}`: "16-bit", `{set_next_hop = "self"}`: "direction",
 		`{set_next_hop = "224.0.0.1"}`: "unicast", `{origin_state = "unknown", action = "reject"}`: "not-found",
 	} {
-		_, err := compileTestChain(rule, true)
-		assert.ErrorContains(t, err, expected, rule)
+		chain, err := compileTestChain(rule)
+		peer := Peer{Import: ImportSettings{Chain: chain}}
+		assert.ErrorContains(t, cmp.Or(err, peer.CheckImportRules()), expected, rule)
 	}
 }
 
 func TestEqualDetectsChangedRules(t *testing.T) {
 	bindRule := func(rule string) *Import {
 		session := newTestSession(RolePeer)
-		session.Import.Chain = newTestChain(t, rule, true)
+		session.Import.Chain = newTestChain(t, rule)
 		importer, _ := session.Bind(session.Session)
 		return importer
 	}
@@ -219,7 +221,7 @@ func TestOnlyARouteServerMayOmitItsASN(t *testing.T) {
 
 func TestGracefulShutdownLowersLocalPreference(t *testing.T) {
 	session := newTestSession(RoleCustomer)
-	session.Import.Chain = newTestChain(t, `{set_local_pref = 500}`, true)
+	session.Import.Chain = newTestChain(t, `{set_local_pref = 500}`)
 	assert.Zero(t, session.acceptRoute(t, newTestRoute([]uint32{remoteASN}, "graceful-shutdown")).LocalPref)
 	session.IsDraining = true
 	assert.Zero(t, session.acceptRoute(t, newTestRoute([]uint32{remoteASN})).LocalPref)
@@ -228,7 +230,7 @@ func TestGracefulShutdownLowersLocalPreference(t *testing.T) {
 
 func TestBlackholeNeedsTheSettingAndAnAuthorisedPrefix(t *testing.T) {
 	session, route := newTestSession(RoleCustomer), newTestRoute([]uint32{remoteASN}, "blackhole")
-	session.Import.Filter, _ = new(Library).NewFilter("", []string{"203.0.113.0/24"}, nil)
+	session.Import.Filter, _ = new(Library).NewFilter("import", "", []string{"203.0.113.0/24"}, nil)
 	ignored := session.acceptRoute(t, route)
 	assert.Zero(t, ignored.Flags&FlagBlackhole)
 	assert.Empty(t, ignored.Transitive)

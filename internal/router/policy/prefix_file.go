@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -10,10 +9,7 @@ import (
 	"pathseal.example/pathseal/internal/node/config"
 )
 
-const (
-	maxPrefixListEntries = 4_000_000
-	maxJSONListBytes     = 256 << 20
-)
+const maxPrefixListEntries = 4_000_000
 
 var (
 	// errNoList is the result of a generator that failed. Reading it as an empty list would reject every route of a peer.
@@ -21,92 +17,91 @@ var (
 	errListTooLarge = fmt.Errorf("the list exceeds the limit of %d entries", maxPrefixListEntries)
 )
 
-// appendFileEntries reads the output of "bgpq4 -j" from a file named *.json, and otherwise lines
-// that are entries or statements of bgpq4's default format.
+// listName identifies a list within a file by its protocol keyword, "ip" or "ipv6", and its name.
+type listName struct{ protocol, name string }
+
+// listState is what the statements of one list have said so far.
+type listState struct{ hasEntries, permitsDefault, deniesDefault bool }
+
+// listReader reads lines that are entries, or statements of bgpq4's default format. The result is their union.
+type listReader struct {
+	entries  []prefixEntry
+	lists    map[listName]listState
+	hasEntry bool
+}
+
+// appendFileEntries reads the output of "bgpq4 -j" from a file named *.json, and any other file with a listReader.
 func appendFileEntries(entries []prefixEntry, path string) ([]prefixEntry, error) {
 	if strings.EqualFold(filepath.Ext(path), ".json") {
 		return appendJSONEntries(entries, path)
 	}
-	hasStatement := false
-	err := config.ScanFields(path, func(fields []string) error {
-		if strings.HasPrefix(fields[0], "!") {
-			return nil
-		}
-		hasStatement = true
-		if fields = trimStatement(fields); fields == nil {
-			return nil
-		}
-		entry, err := parsePrefixFields(fields)
-		if err != nil {
-			return fmt.Errorf("%w; the supported formats are one entry per line, bgpq4's default, and bgpq4 -j in a *.json file", err)
-		}
-		if entries = append(entries, entry); len(entries) > maxPrefixListEntries {
-			return errListTooLarge
-		}
-		return nil
-	})
-	if err == nil && !hasStatement {
-		err = config.NewFileError(path, errNoList)
-	}
-	return entries, err
-}
-
-// trimStatement returns the entry of "ip prefix-list NAME [seq N] permit ENTRY", nil for the
-// statements with which bgpq4 starts a list and writes an empty one, and any other line unchanged.
-func trimStatement(fields []string) []string {
-	if len(fields) == 4 && fields[0] == "no" && fields[2] == "prefix-list" {
-		return nil
-	}
-	if len(fields) < 5 || fields[1] != "prefix-list" {
-		return fields
-	}
-	rest := fields[3:]
-	if rest[0] == "seq" && len(rest) > 3 {
-		rest = rest[2:]
-	}
-	switch {
-	case rest[0] == "permit":
-		return rest[1:]
-	case rest[0] == "deny" && len(rest) == 2 && strings.HasSuffix(rest[1], "/0"):
-		return nil
-	}
-	return fields
-}
-
-func appendJSONEntries(entries []prefixEntry, path string) ([]prefixEntry, error) {
-	text, err := config.ReadText(path, maxJSONListBytes)
-	if err != nil {
+	reader := listReader{entries: entries, lists: map[listName]listState{}}
+	if err := config.ScanFields(path, reader.readLine); err != nil {
 		return nil, err
 	}
-	var lists map[string][]struct {
-		Prefix       string      `json:"prefix"`
-		GreaterEqual json.Number `json:"greater-equal"`
-		LessEqual    json.Number `json:"less-equal"`
+	if !reader.hasEntry {
+		return nil, config.NewFileError(path, errNoList)
 	}
-	if err := json.Unmarshal(text, &lists); err != nil {
-		return nil, config.NewFileError(path, fmt.Errorf("expected the output of bgpq4 -j: %w", err))
-	}
-	if len(lists) != 1 {
-		return nil, config.NewFileError(path, fmt.Errorf("the file holds %d prefix lists: expected 1", len(lists)))
-	}
-	for _, list := range lists {
-		if len(entries)+len(list) > maxPrefixListEntries {
-			return nil, config.NewFileError(path, errListTooLarge)
+	return reader.entries, nil
+}
+
+func (r *listReader) readLine(fields []string) error {
+	switch {
+	case strings.HasPrefix(fields[0], "!"):
+		return nil
+	case len(fields) == 4 && fields[0] == "no" && fields[2] == "prefix-list":
+		if r.lists[listName{fields[1], fields[3]}].hasEntries {
+			return fmt.Errorf("the statement deletes the earlier entries of list %.80q: give each list its own name or file", fields[3])
 		}
-		for index, item := range list {
-			fields := []string{item.Prefix}
-			if item.GreaterEqual != "" {
-				fields = append(fields, "ge", item.GreaterEqual.String())
-			}
-			if item.LessEqual != "" {
-				fields = append(fields, "le", item.LessEqual.String())
-			}
-			entry, err := parsePrefixFields(fields)
-			if err != nil {
-				return nil, config.NewFileError(path, fmt.Errorf("entry %d: %w", index+1, err))
-			}
-			entries = append(entries, entry)
-		}
+		return nil
+	case len(fields) >= 5 && (fields[0] == "ip" || fields[0] == "ipv6") && fields[1] == "prefix-list":
+		return r.readStatement(listName{fields[0], fields[2]}, fields[3:])
 	}
-	return entries, nil
+	entry, err := parsePrefixFields(fields)
+	if err != nil {
+		return fmt.Errorf("%w; the supported formats are one entry per line, bgpq4's default, and bgpq4 -j in a *.json file", err)
+	}
+	return r.addEntry(entry)
+}
+
+func (r *listReader) addEntry(entry prefixEntry) error {
+	r.hasEntry = true
+	r.entries = append(r.entries, entry)
+	if len(r.entries) > maxPrefixListEntries {
+		return errListTooLarge
+	}
+	return nil
+}
+
+// readStatement reads "[seq N] permit ENTRY". The only deny that it accepts is one without effect:
+// that of the default route, with which bgpq4 writes an empty list.
+func (r *listReader) readStatement(name listName, fields []string) error {
+	if fields[0] == "seq" && len(fields) > 3 {
+		fields = fields[2:]
+	}
+	isDeny := fields[0] == "deny"
+	if !isDeny && fields[0] != "permit" {
+		return fmt.Errorf("action %.20q is invalid: expected permit", fields[0])
+	}
+	entry, err := parsePrefixFields(fields[1:])
+	if err != nil {
+		return err
+	}
+	list := r.lists[name]
+	list.hasEntries = list.hasEntries || !isDeny
+	list.permitsDefault = list.permitsDefault || !isDeny && entry.minLength == 0
+	list.deniesDefault = list.deniesDefault || isDeny
+	r.lists[name] = list
+	switch {
+	case entry.prefix.Addr().Is4() != (name.protocol == "ip"):
+		return fmt.Errorf("prefix %s is of the other address family than %q", entry.prefix, name.protocol+" prefix-list")
+	case isDeny && entry.maxLength > 0:
+		return errors.New("a list only permits: put denied entries in import_deny, export_deny or the list of a rule that rejects")
+	case list.permitsDefault && list.deniesDefault:
+		return errors.New(`the list both denies and permits the default route: remove the deny, and add "ge 1" to the permit`)
+	case isDeny:
+		r.hasEntry = true
+		return nil
+	}
+	return r.addEntry(entry)
 }

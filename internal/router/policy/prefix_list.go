@@ -47,8 +47,8 @@ func newPrefixList(entries []prefixEntry) *PrefixList {
 	return list
 }
 
-func parsePrefixList(texts []string) (*PrefixList, error) {
-	entries, err := parseEach(texts, parsePrefixEntry)
+func parsePrefixList(key string, texts []string) (*PrefixList, error) {
+	entries, err := parseSetting(key, texts, parsePrefixEntry)
 	return newPrefixList(entries), err
 }
 

@@ -17,7 +17,8 @@ import (
 func parseTestPrefix(text string) bgp.Prefix { return bgp.PrefixFrom(netip.MustParsePrefix(text)) }
 
 func TestFilterAppliesDenyBeforeAllow(t *testing.T) {
-	filter, err := new(Library).NewFilter("", []string{"10.0.0.0/8 le 24", "2001:db8::/32 ge 48", "192.0.2.0/24"}, []string{"10.1.0.0/16 ge 20 le 22"})
+	filter, err := new(Library).NewFilter("import", "",
+		[]string{"10.0.0.0/8 le 24", "2001:db8::/32 ge 48", "192.0.2.0/24"}, []string{"10.1.0.0/16 ge 20 le 22"})
 	require.NoError(t, err)
 	for prefix, expected := range map[string]bool{
 		"10.0.0.0/8": true, "10.1.1.0/24": true, "10.1.1.0/25": false, "10.1.0.0/21": false, "11.0.0.0/8": false,
@@ -29,7 +30,7 @@ func TestFilterAppliesDenyBeforeAllow(t *testing.T) {
 
 func TestFilterRefusesMalformedRules(t *testing.T) {
 	for _, rule := range []string{"", "10.0.0.1/8", "10.0.0.0", "10.0.0.0/8 le", "10.0.0.0/8 le 7", "10.0.0.0/8 le 33", "10.0.0.0/8 eq 9", "10.0.0.0/8 ge 20 le 10"} {
-		_, err := new(Library).NewFilter("", nil, []string{rule})
+		_, err := new(Library).NewFilter("import", "", nil, []string{rule})
 		assert.Error(t, err, rule)
 	}
 }
@@ -64,7 +65,7 @@ func readTestFile(t *testing.T, name, text string) ([]prefixEntry, error) {
 }
 
 func TestPrefixFileFormatsGiveTheSameEntries(t *testing.T) {
-	expected, err := parseEach([]string{"192.0.2.0/24", "198.18.0.0/15 ge 16 le 24", "2001:db8::/32 le 48"}, parsePrefixEntry)
+	expected, err := parseSetting("prefixes", []string{"192.0.2.0/24", "198.18.0.0/15 ge 16 le 24", "2001:db8::/32 le 48"}, parsePrefixEntry)
 	require.NoError(t, err)
 	for name, text := range map[string]string{
 		"plain.txt": "\ufeff# comment\r\n192.0.2.0/24\r\n198.18.0.0/15 ge 16 le 24\r\n2001:db8::/32 le 48",
@@ -83,11 +84,24 @@ func TestPrefixFileFormatsGiveTheSameEntries(t *testing.T) {
 
 func TestFaultyPrefixFileIsRefused(t *testing.T) {
 	for _, file := range []struct{ name, text, expectedError string }{
-		{"empty.txt", "", "holds no prefix list"},
+		{"empty.txt", "", "is blank"},
+		{"comment.txt", "# AS-EXAMPLE\n", "holds no prefix list"},
+		{"truncated.txt", "no ip prefix-list NN\n", "holds no prefix list"},
+		{"default.txt", "ip prefix-list NN seq 10 deny 0.0.0.0/0\nip prefix-list NN seq 20 permit 0.0.0.0/0 le 24\n", ":2: the list both"},
+		{"reversed.txt", "ipv6 prefix-list NN seq 20 permit ::/0 le 48\nipv6 prefix-list NN seq 10 deny ::/0\n", ":2: the list both"},
+		{"garbage.txt", "ip prefix-list NN deny any/0\n", ":1: invalid prefix"},
+		{"family.txt", "ip prefix-list NN permit 2001:db8::/32\n", ":1: prefix 2001:db8::/32 is of the other"},
+		{"deleted.txt", "ip prefix-list NN permit 192.0.2.0/24\nno ip prefix-list NN\n", ":2: the statement deletes"},
+		{"action.json", "{\"NN\": [\n{\"prefix\": \"192.0.2.0/24\", \"action\": \"deny\"}]}", `:2: expected the output of bgpq4 -j`},
+		{"exact.json", `{"NN": [{"prefix": "192.0.2.0/24", "exact": true, "less-equal": 32}]}`, ":1: exact contradicts"},
+		{"inexact.json", `{"NN": [{"prefix": "192.0.2.0/24", "exact": false}]}`, ":1: exact contradicts"},
+		{"null.json", `{"NN": null}`, "bgpq4 -j"},
+		{"repeated.json", `{"NN": [{"prefix": "192.0.2.0/24"}], "NN": []}`, "bgpq4 -j"},
+		{"concatenated.json", `{"A": []} {"B": []}`, "bgpq4 -j"},
 		{"empty.json", "", "bgpq4 -j"},
 		{"truncated.json", `{ "NN": [ { "prefix": "192.0.2.0\/24"`, "bgpq4 -j"},
 		{"bird.conf", "NN = [\n    192.0.2.0/24\n];\n", "supported formats"},
-		{"deny.txt", "ip prefix-list NN deny 192.0.2.0/24\n", "supported formats"},
+		{"deny.txt", "ip prefix-list NN deny 192.0.2.0/24\n", ":1: a list only permits"},
 	} {
 		_, err := readTestFile(t, file.name, file.text)
 		assert.ErrorContains(t, err, file.expectedError, file.name)

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -36,16 +37,16 @@ type RuleConfig struct {
 	// ASPath is a regular expression over the path's decimal ASNs, separated by spaces.
 	ASPath string `toml:"as_path,omitempty"`
 	// ASPathContains and Communities hold if any element matches.
-	ASPathContains  []string `toml:"as_path_contains,omitempty"`
+	ASPathContains  []string `toml:"as_path_contains,omitempty" config:"nonempty"`
 	MinASPathLength uint16   `toml:"min_as_path_length,omitempty"`
-	Communities     []string `toml:"communities,omitempty"`
+	Communities     []string `toml:"communities,omitempty" config:"nonempty"`
 	OriginState     string   `toml:"origin_state,omitempty"`
 	PathState       string   `toml:"path_state,omitempty"`
 
 	SetLocalPref      *uint32  `toml:"set_local_pref,omitempty"`
 	SetMED            *uint32  `toml:"set_med,omitempty"`
 	SetNextHop        string   `toml:"set_next_hop,omitempty"`
-	PrependCount      uint8    `toml:"prepend_count,omitempty"`
+	PrependCount      uint8    `toml:"prepend_count,omitempty" config:"zero"`
 	RemoveCommunities []string `toml:"remove_communities,omitempty"`
 	AddCommunities    []string `toml:"add_communities,omitempty"`
 	// Action ends the evaluation. Without one, the next rule follows.
@@ -78,80 +79,76 @@ type rule struct {
 	}
 }
 
-func compileRule(label string, config *RuleConfig, library *Library) (*rule, error) {
-	definition, err := json.Marshal(config)
+func compileRule(label string, settings *RuleConfig, library *Library) (*rule, error) {
+	definition, err := json.Marshal(settings)
 	r := &rule{label: label, definition: label + string(definition)}
-	if err := cmp.Or(err, r.compileConditions(config, library), r.compileActions(config)); err != nil {
-		return nil, fmt.Errorf("%s: %w", label, err)
-	}
-	return r, nil
+	return r, cmp.Or(err, r.compilePathConditions(settings), r.compileConditions(settings, library), r.compileActions(settings))
 }
 
-func (r *rule) compileConditions(config *RuleConfig, library *Library) (err error) {
-	r.minASPathLength, r.pathState = config.MinASPathLength, config.PathState
+func (r *rule) compilePathConditions(settings *RuleConfig) (err error) {
+	r.minASPathLength = settings.MinASPathLength
+	if settings.ASPath != "" {
+		r.asPath, err = regexp.Compile(strings.ReplaceAll(settings.ASPath, "_", "(?:^| |$)"))
+		if err != nil {
+			return fmt.Errorf("as_path %.80q: %w", settings.ASPath, err)
+		}
+	}
+	r.asnRanges, err = parseSetting("as_path_contains", settings.ASPathContains, func(text string) (numberRange, error) {
+		return parseNumberRange(text, 32)
+	})
+	return err
+}
+
+func (r *rule) compileConditions(settings *RuleConfig, library *Library) (err error) {
+	r.pathState = settings.PathState
 	if !slices.Contains([]string{"", pathStateValid, pathStateUnsigned, pathStateLocal}, r.pathState) {
 		return fmt.Errorf("path_state %.80q is invalid: expected valid, unsigned or local", r.pathState)
 	}
 	for _, state := range []roa.State{roa.NotFound, roa.Valid, roa.Invalid} {
-		if state.String() == config.OriginState {
-			r.originState, r.hasOriginState = state, true
+		if state.String() == settings.OriginState {
+			r.originState = state
+			r.hasOriginState = true
 		}
 	}
-	if config.OriginState != "" && !r.hasOriginState {
-		return fmt.Errorf("origin_state %.80q is invalid: expected valid, invalid or not-found", config.OriginState)
+	if settings.OriginState != "" && !r.hasOriginState {
+		return fmt.Errorf("origin_state %.80q is invalid: expected valid, invalid or not-found", settings.OriginState)
 	}
-	if config.ASPath != "" {
-		if r.asPath, err = regexp.Compile(strings.ReplaceAll(config.ASPath, "_", "(?:^| |$)")); err != nil {
-			return fmt.Errorf("as_path %.80q: %w", config.ASPath, err)
-		}
+	r.communities, err = parseSetting("communities", settings.Communities, parseCommunityPattern)
+	if err != nil || settings.PrefixList == "" {
+		return err
 	}
-	if config.ASPathContains != nil {
-		r.asnRanges, err = parseEach(config.ASPathContains, func(text string) (numberRange, error) { return parseNumberRange(text, 32) })
-		if err != nil {
-			return fmt.Errorf("as_path_contains: %w", err)
-		}
-	}
-	if config.Communities != nil {
-		r.communities, err = parseEach(config.Communities, parseCommunityPattern)
-	}
-	if err == nil && config.PrefixList != "" {
-		r.prefixList, err = library.getPrefixList(config.PrefixList)
-	}
-	return err
+	r.prefixList, err = library.getPrefixList(settings.PrefixList)
+	return config.AtKey(err, "prefix_list")
 }
 
-func (r *rule) compileActions(config *RuleConfig) (err error) {
-	r.action, r.localPref, r.med, r.prependCount = config.Action, config.SetLocalPref, config.SetMED, config.PrependCount
-	r.changesAttributes = r.localPref != nil || r.med != nil || r.prependCount > 0 || config.SetNextHop != "" ||
-		config.RemoveCommunities != nil || config.AddCommunities != nil
+func (r *rule) compileActions(settings *RuleConfig) (err error) {
+	r.action = settings.Action
+	r.localPref = settings.SetLocalPref
+	r.med = settings.SetMED
+	r.prependCount = settings.PrependCount
+	r.changesAttributes = r.localPref != nil || r.med != nil || r.prependCount > 0 || settings.SetNextHop != "" ||
+		len(settings.RemoveCommunities)+len(settings.AddCommunities) > 0
 	switch {
 	case r.action != "" && r.action != actionAccept && r.action != actionReject:
 		return fmt.Errorf("action %.80q is invalid: expected accept or reject", r.action)
 	case r.action == "" && !r.changesAttributes:
 		return errors.New("the rule has no action and changes no attribute")
-	case slices.Contains([]string{"", nextHopSelf, nextHopUnchanged, nextHopDiscard}, config.SetNextHop):
-		r.nextHop.keyword = config.SetNextHop
+	case r.action == actionReject && r.changesAttributes:
+		return errors.New(`action "reject" excludes changes to the attributes`)
+	case slices.Contains([]string{"", nextHopSelf, nextHopUnchanged, nextHopDiscard}, settings.SetNextHop):
+		r.nextHop.keyword = settings.SetNextHop
 	default:
-		if r.nextHop.address, err = netip.ParseAddr(config.SetNextHop); err != nil || !r.nextHop.address.IsGlobalUnicast() {
-			return fmt.Errorf("set_next_hop %.80q is invalid: expected self, unchanged, discard or a unicast address", config.SetNextHop)
+		r.nextHop.address, err = netip.ParseAddr(settings.SetNextHop)
+		if err != nil || !r.nextHop.address.IsGlobalUnicast() || r.nextHop.address.Zone() != "" {
+			return fmt.Errorf("set_next_hop %.80q is invalid: expected self, unchanged, discard or a unicast address", settings.SetNextHop)
 		}
 	}
-	if r.removedCommunities, err = parseEach(config.RemoveCommunities, parseCommunityPattern); err != nil {
+	r.removedCommunities, err = parseSetting("remove_communities", settings.RemoveCommunities, parseCommunityPattern)
+	if err != nil {
 		return err
 	}
-	r.addedCommunities, err = parseEach(config.AddCommunities, ParseCommunity)
+	r.addedCommunities, err = parseSetting("add_communities", settings.AddCommunities, ParseCommunity)
 	return err
-}
-
-// checkDirection refuses an action that has no meaning for an import, or for an export.
-func (r *rule) checkDirection(isImport bool) error {
-	switch {
-	case isImport && r.prependCount > 0:
-		return fmt.Errorf("%s: prepend_count applies only to exports, because a received path may be signed", r.label)
-	case r.nextHop.keyword != "" && isImport != (r.nextHop.keyword == nextHopDiscard):
-		return fmt.Errorf("%s: set_next_hop %q does not apply in this direction", r.label, r.nextHop.keyword)
-	}
-	return nil
 }
 
 func getPathState(route *Attributes) string {
@@ -200,7 +197,8 @@ func (r *rule) apply(header *Header, transitive *[]byte) {
 		header.LocalPref = *r.localPref
 	}
 	if r.med != nil {
-		header.MED, header.Flags = *r.med, header.Flags|FlagMED
+		header.MED = *r.med
+		header.Flags |= FlagMED
 	}
 	for _, pattern := range r.removedCommunities {
 		*transitive = removeCommunities(*transitive, pattern.getSize(), pattern.matchesValue)

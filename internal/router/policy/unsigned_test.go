@@ -13,7 +13,7 @@ func TestChainKnowsWhetherItMayRejectUnsignedRoutes(t *testing.T) {
 		`{path_state = "unsigned", set_local_pref = 1}, {min_as_path_length = 9, action = "reject"}`: false,
 		`{min_as_path_length = 9, action = "reject"}, {path_state = "valid", action = "accept"}`:     false,
 	} {
-		chain := newTestChain(t, rules, true)
+		chain := newTestChain(t, rules)
 		assert.Equal(t, expected, chain.mayRejectUnsigned(), rules)
 	}
 }
