@@ -14,6 +14,7 @@ import (
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/recorder"
 	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/view"
 )
 
 // storedRoute is a copy of a route, taken within a transaction and explained outside it.
@@ -123,7 +124,7 @@ func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *v
 
 // explainSignature verifies one hop again and names the result.
 func (s *validationSnapshot) explainSignature(id model.KeyID, digest [32]byte, signature *p256.Signature) string {
-	if _, withdrawn := s.withdrawals[id]; withdrawn {
+	if s.view.GetWithdrawalCause(id) != view.NotWithdrawn {
 		return "withdrawn-key"
 	}
 	if s.keys[id] == nil {

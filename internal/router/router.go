@@ -129,7 +129,7 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 	}
 	r.viewClient = view.NewClient(view.Options{
 		Caches: config.Caches, ROASources: config.ROASources, NeedsKeys: config.BGPsec, StartedAt: clock.Now(),
-		Cycle: config.Cycle.Duration(), Credentials: process.Credentials, Logger: r.logger,
+		Cycle: config.Cycle.Duration(), Credentials: process.Credentials, DataDirectory: config.DataDirectory.String(), Logger: r.logger,
 	})
 	r.snapshot.Store(&validationSnapshot{cycle: r.cycle, origins: r.viewClient.GetOrigins()})
 	r.appliedSnapshot.Store(r.snapshot.Load())

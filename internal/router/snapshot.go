@@ -22,23 +22,15 @@ type validationSnapshot struct {
 	view    *view.View
 	origins *view.Origins
 	keys    map[model.KeyID]*ingress.Key
-	// withdrawals lists the keys that left the view recently.
-	withdrawals map[model.KeyID]keyWithdrawal
-}
-
-type keyWithdrawal struct {
-	appliedAt time.Duration
-	// isFinal means that the key cannot return, so later routes under it are invalid, not pending.
-	isFinal bool
 }
 
 // deriveNext returns the snapshot of the next view, and the keys that differ. A key whose points changed is in both lists.
 func (s *validationSnapshot) deriveNext(next *view.View, origins *view.Origins, logger *slog.Logger) (derived *validationSnapshot, added, removed []model.KeyID) {
-	derived = &validationSnapshot{s.cycle, next, origins, s.keys, s.withdrawals}
+	derived = &validationSnapshot{s.cycle, next, origins, s.keys}
 	if next == nil || s.view != nil && s.view.KeysVersion == next.KeysVersion {
 		return derived, nil, nil
 	}
-	derived.keys, derived.withdrawals = make(map[model.KeyID]*ingress.Key, len(next.Keys)), map[model.KeyID]keyWithdrawal{}
+	derived.keys = make(map[model.KeyID]*ingress.Key, len(next.Keys))
 	points := make(map[model.KeyID][][65]byte, len(next.Keys))
 	for _, key := range next.Keys {
 		points[key.KeyID] = append(points[key.KeyID], key.PublicKey)
@@ -52,17 +44,11 @@ func (s *validationSnapshot) deriveNext(next *view.View, origins *view.Origins, 
 			logger.Warn("router key is not a P-256 point", "asn", id.ASN, "ski", id.SKI)
 		}
 	}
-	now := view.ReadClocks()
-	maps.Copy(derived.withdrawals, s.withdrawals)
 	for id, key := range s.keys {
 		if derived.keys[id] != key {
-			derived.withdrawals[id] = keyWithdrawal{now.Boot, s.view.IsRevokedIn(next, id, s.cycle, now)}
 			removed = append(removed, id)
 		}
 	}
-	maps.DeleteFunc(derived.withdrawals, func(id model.KeyID, withdrawal keyWithdrawal) bool {
-		return derived.keys[id] != nil || now.Boot-withdrawal.appliedAt > s.cycle.FreshnessLimit()
-	})
 	return derived, added, removed
 }
 
@@ -80,7 +66,7 @@ func (s *validationSnapshot) addKeys(next *validationSnapshot, added []model.Key
 // FindKey implements ingress.Validator.
 func (s *validationSnapshot) FindKey(id model.KeyID) (key *ingress.Key, isWithdrawn bool) {
 	key = s.keys[id]
-	return key, key == nil && s.withdrawals[id].isFinal
+	return key, key == nil && s.view.GetWithdrawalCause(id) == view.Revoked
 }
 
 // ProvesKeyMissing implements ingress.Validator.

@@ -29,7 +29,9 @@ type Options struct {
 	Cycle     time.Duration
 	// Credentials may be nil if every cache has the transport "tcp".
 	Credentials *identity.Credentials
-	Logger      *slog.Logger
+	// DataDirectory, if set, holds the withdrawn keys across restarts.
+	DataDirectory string
+	Logger        *slog.Logger
 }
 
 // Client maintains a router's view. It is safe for concurrent use.
@@ -40,6 +42,7 @@ type Client struct {
 	changed       chan struct{}
 	probesChanged chan struct{}
 	cachesChanged chan struct{}
+	saveRequested chan struct{}
 	timer         *time.Timer
 
 	mutex       sync.Mutex
@@ -59,9 +62,11 @@ func NewClient(options Options) *Client {
 		changed:       make(chan struct{}, 1),
 		probesChanged: make(chan struct{}, 1),
 		cachesChanged: make(chan struct{}, 1),
+		saveRequested: make(chan struct{}, 1),
 		timer:         time.NewTimer(options.Cycle),
 		selector:      selector{cycle: model.Cycle(options.Cycle), startedAt: options.StartedAt, needsKeys: options.NeedsKeys},
 	}
+	client.loadWithdrawals()
 	client.SetCaches(options.Caches, options.ROASources...)
 	return client
 }
@@ -70,6 +75,7 @@ func NewClient(options Options) *Client {
 func (c *Client) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
+	group.Go(func() { c.saveWithdrawals(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -219,6 +225,7 @@ func (c *Client) updateView() {
 	previousView := c.current.Swap(c.selector.view)
 	if previousOrigins != c.selector.origins || previousView != c.selector.view {
 		notify.Send(c.changed)
+		notify.Send(c.saveRequested)
 	}
 }
 

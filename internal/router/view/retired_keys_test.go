@@ -11,7 +11,11 @@ import (
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
-func (f *selectorFixture) deliverRetired(index int, serial uint64, keys []Key, retired ...model.KeyID) {
+func (f *selectorFixture) deliverRetired(index int, serial uint64, keys []Key, retiredIDs ...model.KeyID) {
+	var retired []rtr.RetiredKey
+	for _, id := range retiredIDs {
+		retired = append(retired, rtr.RetiredKey{KeyID: id, RevokedAt: f.now.Wall})
+	}
 	f.setUpdate(index, &rtr.Update{Extended: true, HasRetiredKeys: true, Version: 1, Data: rtr.Data{Keys: keys, RetiredKeys: retired,
 		ROAs: &roa.Table{}, ReadAt: f.now.Boot, Attestation: model.Attestation{Position: model.Position{Epoch: 1, Serial: serial}}}})
 }
@@ -21,7 +25,9 @@ func TestChangeOfRetiredKeysAloneChangesTheView(t *testing.T) {
 	f.deliverRetired(0, 5, createKeys(2), retired)
 	before := f.view
 	f.deliverRetired(0, 6, createKeys(2))
-	assert.True(t, before.IsRetired(retired))
+	revokedAt, isRetired := before.FindRetiredKey(retired)
+	assert.True(t, isRetired)
+	assert.Equal(t, f.now.Wall, revokedAt)
 	assert.False(t, f.view.IsRetired(retired))
 	assert.NotEqual(t, before.KeysVersion, f.view.KeysVersion)
 }

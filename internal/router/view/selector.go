@@ -39,6 +39,9 @@ type selector struct {
 	contentChangedAt time.Duration
 	// nextKeyExpiry is the earliest expiry in view.Keys, or zero if there is none.
 	nextKeyExpiry time.Time
+	withdrawals   withdrawalSet
+	// savedKeys identifies the keys of an earlier process's last view, until this one has a view.
+	savedKeys []Key
 }
 
 // updateView reevaluates the view and the origins after a change of the sources or of the time.
@@ -214,6 +217,11 @@ func (s *selector) setView(next View, now Instant) {
 			next.KeysVersion = previous.KeysVersion
 		}
 	}
+	if next.KeysVersion != previous.KeysVersion {
+		s.withdrawals = s.withdrawals.deriveNext(cmp.Or(s.view, &View{Keys: s.savedKeys}), &next, s.cycle, now)
+		s.savedKeys = nil
+	}
+	next.withdrawals = s.withdrawals
 	if s.view != nil && next.ROAs.Equal(previous.ROAs) {
 		next.ROAs = previous.ROAs
 	}

@@ -54,13 +54,15 @@ type View struct {
 	// Keys is sorted by ASN and SKI and holds no expired key.
 	Keys []Key
 	// RetiredKeys lists, sorted, the keys whose revocation was scheduled. It is empty behind a cache that cannot tell.
-	RetiredKeys []model.KeyID
+	RetiredKeys []rtr.RetiredKey
 	// KeysVersion changes when Keys or RetiredKeys does.
 	KeysVersion uint64
 	// ROAs is never nil, and is the same pointer while its content is unchanged.
 	ROAs *roa.Table
 	// DegradedASNs lists networks whose keys are older than Position.
 	DegradedASNs []uint32
+
+	withdrawals withdrawalSet
 }
 
 // ComputeFreshTime returns how long after now the view is still fresh. It is not positive for a stale or nil view.
@@ -96,29 +98,23 @@ func (v *View) FindKeys(id model.KeyID) []Key {
 	return v.Keys[start:end]
 }
 
-// IsRetired reports whether the key's revocation was scheduled, and no emergency on its router has followed.
-// Any other revocation counts as an emergency. It is false for a nil view.
-func (v *View) IsRetired(id model.KeyID) bool {
+// FindRetiredKey returns the time of a scheduled revocation that no emergency on the key's router has followed.
+// Any other revocation counts as an emergency. A nil view has no retired keys.
+func (v *View) FindRetiredKey(id model.KeyID) (revokedAt time.Time, isRetired bool) {
 	if v == nil {
-		return false
+		return time.Time{}, false
 	}
-	_, isRetired := slices.BinarySearchFunc(v.RetiredKeys, id, model.KeyID.Compare)
-	return isRetired
+	index, isRetired := slices.BinarySearchFunc(v.RetiredKeys, id, rtr.RetiredKey.Compare)
+	if !isRetired {
+		return time.Time{}, false
+	}
+	return v.RetiredKeys[index].RevokedAt, true
 }
 
-// IsRevokedIn reports whether a key of v that next lacks was revoked. A key that has expired, or was lost
-// with its publication point or in a repository recovery, can return.
-func (v *View) IsRevokedIn(next *View, id model.KeyID, cycle model.Cycle, now Instant) bool {
-	if next.IsRetired(id) {
-		return true
-	}
-	if len(next.Keys) == 0 || next.Position.Epoch != v.Position.Epoch || slices.Contains(next.DegradedASNs, id.ASN) {
-		return false
-	}
-	if !v.Attested {
-		return next.hasKeysOf(id.ASN) // A standard cache gives no expiry, which removes all keys of a network.
-	}
-	return !slices.ContainsFunc(v.FindKeys(id), func(key Key) bool { return v.IsExpiring(&key, cycle, now) })
+// IsRetired reports whether FindRetiredKey finds the key.
+func (v *View) IsRetired(id model.KeyID) bool {
+	_, isRetired := v.FindRetiredKey(id)
+	return isRetired
 }
 
 func (v *View) hasKeysOf(asn uint32) bool {

@@ -31,7 +31,7 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 	data := createData(1, 2)
 	data.Attestation = model.Attestation{Position: model.Position{Epoch: 1, Serial: 2}, Signature: []byte{3}, Chain: [][]byte{{4}, {5, 6}}}
 	data.DegradedASNs, data.ReadAt = []uint32{7}, data.ReadAt-time.Hour
-	data.RetiredKeys = []model.KeyID{createKey(3).KeyID}
+	data.RetiredKeys = []RetiredKey{createRetiredKey(3)}
 	server.Publish(data)
 	client, events := startClient(t, address, federation.IssueCredentials(64500, identity.RoleRouter, "r1"))
 	expectData := func() {
@@ -53,7 +53,7 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 	server.Publish(data)
 	expectData()
 
-	data.RetiredKeys = []model.KeyID{data.Keys[1].KeyID, createKey(3).KeyID}
+	data.RetiredKeys = []RetiredKey{createRetiredKey(2), createRetiredKey(3)}
 	data.Keys = data.Keys[:1]
 	server.Publish(data)
 	expectData()
@@ -94,11 +94,15 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 	}
 }
 
+func createRetiredKey(number int) RetiredKey {
+	return RetiredKey{KeyID: createKey(number).KeyID, RevokedAt: time.UnixMilli(2e12 + int64(number)).UTC()}
+}
+
 func TestRetiredKeysReachOnlyClientsThatNegotiateThem(t *testing.T) {
 	federation := identitytest.NewFederation(t)
 	server, address := startServer(t, ServerOptions{Credentials: federation.IssueCredentials(0, identity.RoleCache, "backup")})
 	data := createData()
-	data.RetiredKeys = []model.KeyID{createKey(1).KeyID}
+	data.RetiredKeys = []RetiredKey{createRetiredKey(1)}
 	server.Publish(data)
 	for protocol, expected := range map[string][]pduType{
 		ExtensionProtocol: {typeCacheResponse, typeAttestation, typeViewStatus, typeRetiredKey, typeEndOfData},

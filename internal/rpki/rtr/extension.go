@@ -79,12 +79,16 @@ func (d *decoder) readKeyID() model.KeyID {
 func (e *encoder) addRetiredKey(change retiredKeyChange) {
 	defer e.endPDU(e.beginPDU(typeRetiredKey, 0))
 	e.addBytes(encodeFlag(!change.Withdraw))
-	e.addKeyID(change.Item)
+	e.addKeyID(change.Item.KeyID)
+	e.addUint64(uint64(change.Item.RevokedAt.UnixMilli()))
 }
 
 func parseRetiredKey(message pdu) retiredKeyChange {
 	body := newDecoder(message)
-	return retiredKeyChange{Withdraw: !body.readFlag(), Item: body.readKeyID()}
+	change := retiredKeyChange{Withdraw: !body.readFlag()}
+	change.Item.KeyID = body.readKeyID()
+	change.Item.RevokedAt = time.UnixMilli(int64(body.readUint64())).UTC()
+	return change
 }
 
 func (e *encoder) addASNs(asns []uint32) {

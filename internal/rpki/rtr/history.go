@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"pathseal.example/pathseal/internal/base/sortedset"
-	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -34,7 +33,7 @@ type snapshot struct {
 // createSuccessor returns the snapshot that holds data. The serial advances only if a payload differs.
 func (s *snapshot) createSuccessor(data Data) *snapshot {
 	latest := delta{keys: slices.Collect(sortedset.Diff(s.Keys, data.Keys, compareKeys))}
-	latest.retiredKeys = slices.Collect(sortedset.Diff(s.RetiredKeys, data.RetiredKeys, model.KeyID.Compare))
+	latest.retiredKeys = slices.Collect(sortedset.Diff(s.RetiredKeys, data.RetiredKeys, compareRetiredKeys))
 	for change := range roa.IterateChanges(s.ROAs, data.ROAs) {
 		if latest.roas = append(latest.roas, change); len(latest.roas) > maxHistoryChangeCount {
 			break // The incomplete delta exceeds the limit, so it is discarded below.
@@ -73,6 +72,6 @@ func (s *snapshot) computeDelta(serial uint32, withExpiry bool) (delta, bool) {
 	return delta{
 		keys:        sortedset.Minimize(merged.keys, compare),
 		roas:        sortedset.Minimize(merged.roas, comparePayloads),
-		retiredKeys: sortedset.Minimize(merged.retiredKeys, model.KeyID.Compare),
+		retiredKeys: sortedset.Minimize(merged.retiredKeys, compareRetiredKeys),
 	}, true
 }

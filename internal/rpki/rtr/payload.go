@@ -24,6 +24,13 @@ type Key struct {
 	ExpiresAt time.Time
 }
 
+// RetiredKey is a key whose revocation was scheduled.
+type RetiredKey struct {
+	model.KeyID
+	// RevokedAt is when the key left the repository, on the repository's clock, in whole milliseconds.
+	RevokedAt time.Time
+}
+
 // Data is the immutable content of a cache. A standard session carries only Keys and ROAs.
 type Data struct {
 	Keys        []Key
@@ -33,8 +40,8 @@ type Data struct {
 	ReadAt time.Duration
 	// DegradedASNs lists networks whose keys are older than the attested position.
 	DegradedASNs []uint32
-	// RetiredKeys lists the keys whose revocation was scheduled. Any other revocation counts as an emergency.
-	RetiredKeys []model.KeyID
+	// RetiredKeys omits any key whose revocation counts as an emergency.
+	RetiredKeys []RetiredKey
 	// TrustUpdate is the federation's signed TLS roots and revocations, for Credentials.ApplyTrustUpdate.
 	TrustUpdate []byte
 }
@@ -46,7 +53,7 @@ func (d *Data) IsStale(now, cycle time.Duration) bool {
 
 type (
 	keyChange        = sortedset.Change[Key]
-	retiredKeyChange = sortedset.Change[model.KeyID]
+	retiredKeyChange = sortedset.Change[RetiredKey]
 )
 
 // compareKeyContent orders keys as a standard session distinguishes them: without their expiry.
@@ -63,6 +70,10 @@ func compareKeys(x, y Key) int {
 		return order
 	}
 	return y.ExpiresAt.Compare(x.ExpiresAt)
+}
+
+func compareRetiredKeys(x, y RetiredKey) int {
+	return cmp.Or(x.Compare(y.KeyID), cmp.Compare(x.RevokedAt.UnixMilli(), y.RevokedAt.UnixMilli()))
 }
 
 func comparePayloads(x, y roa.Payload) int {

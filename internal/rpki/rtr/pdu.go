@@ -141,7 +141,7 @@ func getLengthLimits(version uint8, kind pduType, extended bool) (minimum, maxim
 	case typeKeyExpiry:
 		return 16, 16
 	case typeRetiredKey:
-		return 33, 33
+		return 41, 41
 	case typeAttestation:
 		return 8, maxAttestationLength
 	case typeViewStatus, typeProbes, typeReport:

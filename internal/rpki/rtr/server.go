@@ -19,7 +19,6 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/sortedset"
-	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/roa"
@@ -68,7 +67,7 @@ func (s *Server) Publish(data Data) {
 	if previous := s.GetData(); previous == nil || !sortedset.IsSame(previous.Keys, data.Keys) {
 		data.Keys = normalizeKeys(data.Keys)
 	}
-	data.RetiredKeys = sortedset.New(data.RetiredKeys, model.KeyID.Compare)
+	data.RetiredKeys = sortedset.New(data.RetiredKeys, compareRetiredKeys)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	next, changed := &snapshot{Data: data, serial: s.options.FirstSerial}, true

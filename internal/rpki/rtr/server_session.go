@@ -143,7 +143,7 @@ func (s *serverSession) answerQuery(query pdu) error {
 		return s.sendResponse(current, responseChanges{
 			keys:        sortedset.Diff(nil, current.Keys, compareKeys),
 			roas:        roa.IterateChanges(&roa.Table{}, current.ROAs),
-			retiredKeys: sortedset.Diff(nil, current.RetiredKeys, model.KeyID.Compare),
+			retiredKeys: sortedset.Diff(nil, current.RetiredKeys, compareRetiredKeys),
 		})
 	}
 	if query.getField() == s.getSessionID() {

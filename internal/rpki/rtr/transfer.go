@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/sortedset"
-	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -103,7 +102,7 @@ func (t *transfer) applyChanges(endOfData pdu) (err error) {
 	if result.ROAs, err = result.ROAs.Apply(t.roas); err != nil {
 		return convertApplyError(err)
 	}
-	result.RetiredKeys, err = sortedset.Apply(result.RetiredKeys, t.retiredKeys, model.KeyID.Compare)
+	result.RetiredKeys, err = sortedset.Apply(result.RetiredKeys, t.retiredKeys, compareRetiredKeys)
 	if err != nil {
 		return convertApplyError(err)
 	}

@@ -1,0 +1,35 @@
+package view
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestWithdrawalIsRememberedUntilTheKeyReturnsOrItsCertificateExpires(t *testing.T) {
+	f, keys := newSelectorFixture(t), createKeys(1, 2)
+	f.deliverAttested(0, 1, 0, createKeys(1, 2, 3))
+	f.deliverAttested(0, 2, 0, createKeys(3))
+	f.advanceTime(withdrawalLifetime)
+	f.deliverAttested(0, 3, 0, createKeys(2, 3))
+	assert.Equal(t, Revoked, f.view.GetWithdrawalCause(keys[0].KeyID))
+	assert.Equal(t, NotWithdrawn, f.view.GetWithdrawalCause(keys[1].KeyID))
+	f.advanceTime(time.Second)
+	f.deliverAttested(0, 4, 0, createKeys(2, 3, 4))
+	assert.Equal(t, NotWithdrawn, f.view.GetWithdrawalCause(keys[0].KeyID))
+}
+
+func TestWithdrawalCauses(t *testing.T) {
+	id := createKeys(1)[0].KeyID
+	for expected, withdrawKey := range map[WithdrawalCause]func(*selectorFixture){
+		Revoked:         func(f *selectorFixture) { f.deliverStandard(0, 1, createKeys(2)) },
+		PossiblyRevoked: func(f *selectorFixture) { f.deliverStandard(0, 1, nil) },
+		Unavailable:     func(f *selectorFixture) { f.advanceTime(f.view.ExpiresAt - f.now.Boot) },
+	} {
+		f := newSelectorFixture(t)
+		f.deliverStandard(0, 1, createKeys(1, 2))
+		withdrawKey(f)
+		assert.Equal(t, expected, f.view.GetWithdrawalCause(id))
+	}
+}
