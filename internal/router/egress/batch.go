@@ -70,7 +70,8 @@ type batch struct {
 	key            *SigningKey
 	signatureCache *signatureCache
 	write          *pendingWrite
-	weight         int
+	// size counts the prefixes and words visited, and weight the work for signatures.
+	size, weight int
 
 	routes []selectedRoute
 	runs   []run
@@ -102,7 +103,8 @@ func newBatch(s *Sender, pools *batchPools) *batch {
 
 func (b *batch) free() {
 	pools := b.write.pools
-	b.sender, b.export, b.key, b.signatureCache, b.write, b.weight = nil, nil, nil, nil, nil, 0
+	b.sender, b.export, b.key, b.signatureCache, b.write = nil, nil, nil, nil, nil
+	b.size, b.weight = 0, 0
 	b.routes, b.runs, b.withdrawn = b.routes[:0], b.runs[:0], b.withdrawn[:0]
 	b.groups, b.signedRoutes, b.signatures = b.groups[:0], b.signedRoutes[:0], b.signatures[:0]
 	b.hints = b.hints[:0]
@@ -119,7 +121,7 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 	for mask := word.mask; mask != 0; mask &= mask - 1 {
 		indexes = append(indexes, rib.GetFirstIndex(word.index, mask))
 	}
-	needsUpdate := word.changed | s.sentUnsigned.GetWord(word.index) | ^s.advertised.GetWord(word.index)
+	needsUpdate := word.changed | s.sentUnsigned.GetWord(word.index) | ^s.queue.advertised.GetWord(word.index)
 	if s.SendsBGPsec() {
 		tx.PrefetchRoutes(nil, indexes)
 	}
@@ -148,7 +150,7 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 			route.changedCount = changedAttributes
 		case word.resignedRepeatedly&bit != 0:
 			route.changedCount = changedAllHops
-		case word.resignedOnce&bit != 0:
+		case word.resigned&bit != 0:
 			route.changedCount = int8(tx.GetChangedHopCount(index))
 		}
 		if canBeSigned && s.sendsHints && route.changedCount != changedAttributes {
@@ -173,7 +175,7 @@ func (b *batch) extendRun(path rib.PathID, state model.RouteState, family bgp.Fa
 
 func (b *batch) addWithdrawal(index rib.Index, prefix bgp.Prefix) {
 	// The router's own default route has replaced the table's.
-	if b.sender.advertised.Remove(index) && (prefix.Bits > 0 || !b.export.OriginatesDefault()) {
+	if b.sender.queue.advertised.Remove(index) && (prefix.Bits > 0 || !b.export.OriginatesDefault()) {
 		b.withdrawn = append(b.withdrawn, prefix)
 		b.write.routeCount++
 	}
@@ -228,10 +230,10 @@ func (b *batch) addGroup(tx *rib.ReadTx, routes *run, decision policy.Decision, 
 	added.decision, added.routeCount = decision, 0
 	b.export.Apply(decision, &added.Attributes, routes.family, &added.outgoing)
 	added.canBeSigned = s.bgpsec[routes.family] && routes.state != model.RouteUnsigned
-	added.isSigned = added.canBeSigned && !tx.DependsOn(routes.path, s.unsignedKeys)
+	added.isSigned = added.canBeSigned && !s.isInFallback(tx, routes.path, b.key)
 	if ownASN := s.pipeline.options.ASN; s.session.Encoding.Internal {
 		added.isSigned = added.isSigned && len(added.Hops) > 0
-	} else if added.isSigned && b.key != nil && len(added.Hops) < bgpsec.MaxHops && !s.unsignedKeys[model.KeyID{ASN: ownASN, SKI: b.key.SKI}] {
+	} else if added.isSigned && b.key != nil && len(added.Hops) < bgpsec.MaxHops {
 		added.Hops = slices.Insert(added.Hops, 0, bgpsec.Hop{ASN: ownASN, PCount: added.outgoing.PCount, SKI: b.key.SKI})
 		added.outgoing.PCount = 0
 	} else {
@@ -244,7 +246,7 @@ func (b *batch) addGroup(tx *rib.ReadTx, routes *run, decision policy.Decision, 
 
 func (b *batch) addAnnouncement(tx *rib.ReadTx, routePosition uint16, groupPosition int) {
 	s, route, target := b.sender, &b.routes[routePosition], &b.groups[groupPosition]
-	s.advertised.Add(route.index)
+	s.queue.advertised.Add(route.index)
 	b.write.routeCount++
 	if !target.isSigned {
 		if target.routeCount == 0 {

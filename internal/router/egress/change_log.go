@@ -73,18 +73,17 @@ func (r *logReader) findUncopied(log *changeLog, wordIndex int, mask uint64) (ch
 	return changed
 }
 
-// copyLoggedChanges fills the bulk queue for one batch, visiting at most maxCopiedBlockCount changed blocks.
-func (s *Sender) copyLoggedChanges() {
-	const maxCopiedBlockCount = 16
+// copyLoggedChanges fills laneBulk up to maxLength, visiting at most maxBlockCount changed blocks.
+func (s *Sender) copyLoggedChanges(maxLength, maxBlockCount int) {
 	log, reader := &s.pipeline.log, &s.logReader
-	for count := 0; reader.isBehind(log) && s.bulk.Len() < batchSize && count < maxCopiedBlockCount; {
+	for count := 0; reader.isBehind(log) && s.queue.countLane(laneBulk) < maxLength && count < maxBlockCount; {
 		number := reader.cursor
 		if number == 0 {
 			reader.passSequence = log.sequence
 		}
 		if log.blocks[number].sequence > reader.getCopiedSequence(number) {
 			for wordIndex := number * logBlockSize / 64; wordIndex < (number+1)*logBlockSize/64; wordIndex++ {
-				s.bulk.AddWord(wordIndex, reader.findUncopied(log, wordIndex, s.getRelevantWord(wordIndex)))
+				s.queue.addChanges(laneBulk, setWord{wordIndex, reader.findUncopied(log, wordIndex, s.getRelevantWord(wordIndex))})
 			}
 			reader.blocks = append(reader.blocks, make([]uint64, len(log.blocks)-len(reader.blocks))...)
 			reader.blocks[number] = log.sequence

@@ -15,13 +15,13 @@ func (p *Pipeline) HasQueuedResigns(_ *rib.ReadTx, id model.KeyID, isEmergency b
 	return slices.ContainsFunc(p.senders, func(s *Sender) bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		queue := &s.resignedOnce
+		queue := &s.queue.resigned
 		if isEmergency {
-			queue = &s.emergency
+			queue = &s.queue.lanes[laneEmergency]
 		}
 		isQueued := queue.Len() > 0 && s.sentKeys[id]
-		if isQueued && !slices.Contains(s.awaitedQueues, queue) {
-			s.awaitedQueues = append(s.awaitedQueues, queue)
+		if isQueued && !slices.Contains(s.awaitedSets, queue) {
+			s.awaitedSets = append(s.awaitedSets, queue)
 		}
 		return isQueued
 	})
@@ -29,12 +29,12 @@ func (p *Pipeline) HasQueuedResigns(_ *rib.ReadTx, id model.KeyID, isEmergency b
 
 // signalDrainedQueues follows each dequeue.
 func (s *Sender) signalDrainedQueues() {
-	awaitedCount := len(s.awaitedQueues) + len(s.retiredSKIs)
-	s.awaitedQueues = slices.DeleteFunc(s.awaitedQueues, func(queue *rib.Set) bool { return queue.Len() == 0 })
-	if s.underRetiredKey.Len() == 0 {
+	awaitedCount := len(s.awaitedSets) + len(s.retiredSKIs)
+	s.awaitedSets = slices.DeleteFunc(s.awaitedSets, func(queue *rib.Set) bool { return queue.Len() == 0 })
+	if s.queue.countLane(laneRetiredKey) == 0 {
 		s.retiredSKIs = nil
 	}
-	if len(s.awaitedQueues)+len(s.retiredSKIs) < awaitedCount {
+	if len(s.awaitedSets)+len(s.retiredSKIs) < awaitedCount {
 		notify.Send(s.pipeline.options.KeyDrained)
 	}
 }

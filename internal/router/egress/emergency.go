@@ -34,7 +34,7 @@ func (p *Pipeline) PrioritizeASNs(asns []uint32) {
 		for _, sender := range p.senders {
 			sender.releasePostponed(tx)
 		}
-		needsScan = needsScan && slices.ContainsFunc(p.senders, func(sender *Sender) bool { return sender.resigns.Len() > 0 })
+		needsScan = needsScan && slices.ContainsFunc(p.senders, func(sender *Sender) bool { return sender.queue.countLane(laneResigns) > 0 })
 	})
 	if !needsScan {
 		return
@@ -43,10 +43,7 @@ func (p *Pipeline) PrioritizeASNs(asns []uint32) {
 		return route.State == model.RouteValid && tx.IsSignedByAny(route.Path, asns)
 	})
 	for _, sender := range p.listSenders() {
-		sender.changeQueues(func(*rib.ReadTx) {
-			sender.emergency.AddIntersection(affected, &sender.resigns)
-			sender.emergency.AddIntersection(affected, &sender.postponed)
-		})
+		sender.changeQueues(func(*rib.ReadTx) { sender.queue.prioritizeSet(affected) })
 	}
 }
 
@@ -66,12 +63,8 @@ func (p *Pipeline) pauseResigns() {
 	p.pauseTimer = timer
 }
 
-// getEmergencyQueue returns the re-signs that are sent ahead of the others.
-func (s *Sender) getEmergencyQueue() *rib.Set {
-	if s.emergency.Len() == 0 && slices.Contains(s.pipeline.emergencyASNs, s.pipeline.options.ASN) {
-		return &s.underRetiredKey
-	}
-	return &s.emergency
+func (p *Pipeline) getResignOrder() resignOrder {
+	return resignOrder{isOwnEmergency: slices.Contains(p.emergencyASNs, p.options.ASN), isPaused: p.pauseTimer != nil}
 }
 
 func (p *Pipeline) queueEmergencies(tx *rib.Tx, changes []rib.BestChange) {
@@ -79,19 +72,18 @@ func (p *Pipeline) queueEmergencies(tx *rib.Tx, changes []rib.BestChange) {
 		return
 	}
 	for _, change := range changes {
-		var affected uint64
-		for mask := change.Mask; change.Kind == rib.ChangeSignatures && mask != 0; mask &= mask - 1 {
-			if route := tx.GetBest(rib.GetFirstIndex(change.WordIndex, mask)); route.IsBest && tx.IsSignedByAny(route.Path, p.emergencyASNs) {
-				affected |= mask & -mask
-			}
+		if change.Kind != rib.ChangeSignatures {
+			continue
 		}
+		affected := filterByPath(&tx.ReadTx, setWord{change.WordIndex, change.Mask}, func(path rib.PathID) bool {
+			return tx.IsSignedByAny(path, p.emergencyASNs)
+		})
 		for position := 0; affected != 0 && position < len(p.senders); position++ {
-			sender := p.senders[position]
-			sender.emergency.AddWord(change.WordIndex, affected&sender.resigns.GetWord(change.WordIndex))
+			p.senders[position].queue.prioritizeWord(setWord{change.WordIndex, affected})
 		}
 	}
 	for _, sender := range p.senders {
-		if sender.emergency.Len() > 0 {
+		if sender.queue.countLane(laneEmergency) > 0 {
 			tx.Notify(sender.signal)
 		}
 	}

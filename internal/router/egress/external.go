@@ -29,7 +29,7 @@ func (e *externalRoutes) getWord(wordIndex int) uint64 {
 func (s *Sender) findExternalRoute(tx *rib.ReadTx, index rib.Index, source *rib.Source, path rib.PathID, state model.RouteState) rib.PathID {
 	external := &s.external
 	isExpired := external.expired.Remove(index)
-	if !isExpired && state == model.RouteValid && source.IsInternal() && s.advertised.Contains(index) &&
+	if !isExpired && state == model.RouteValid && source.IsInternal() && s.queue.advertised.Contains(index) &&
 		(source == s.source || !s.GetExport().PermitsHeader(new(tx.GetHeader(path)))) {
 		if route := tx.GetBestExternal(index); route.State == model.RouteUnsigned {
 			if !external.old.Contains(index) {
@@ -52,7 +52,7 @@ func (s *Sender) scheduleAging() {
 	external.isAging = true
 	time.AfterFunc(s.pipeline.options.ExternalRouteTime, func() {
 		s.changeQueues(func(*rib.ReadTx) {
-			s.bulk.AddSet(&external.old)
+			s.queue.addBulkChanges(&external.old)
 			external.expired.AddSet(&external.old)
 			external.recent, external.old, external.isAging = rib.Set{}, external.recent, false
 			if external.old.Len() > 0 {

@@ -36,7 +36,7 @@ type hintStore struct {
 
 // StoreHints keeps the hints of the most recent hops of the selected route to a prefix, if a sender needs them.
 func (p *Pipeline) StoreHints(_ *rib.Tx, index rib.Index, hints []p256.Hint) {
-	if !slices.ContainsFunc(p.hintSenders, func(sender *Sender) bool { return sender.advertised.Contains(index) }) {
+	if !slices.ContainsFunc(p.hintSenders, func(sender *Sender) bool { return sender.queue.advertised.Contains(index) }) {
 		return
 	}
 	if p.hints == nil && !p.mapHintStore() {
@@ -59,7 +59,7 @@ func (p *Pipeline) mapHintStore() bool {
 			time.Sleep(hintLifetime)
 			isUsed = false
 			p.options.Table.Update(transition.CauseLocal, func(*rib.Tx) {
-				isUsed = p.hints.isUsed || slices.ContainsFunc(p.hintSenders, func(sender *Sender) bool { return sender.resignedOnce.Len() > 0 })
+				isUsed = p.hints.isUsed || slices.ContainsFunc(p.hintSenders, func(sender *Sender) bool { return sender.queue.resigned.Len() > 0 })
 				p.hints.isUsed = false
 				if !isUsed {
 					p.hints = nil

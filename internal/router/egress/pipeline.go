@@ -44,6 +44,8 @@ type Options struct {
 	// EndOfRIBSent is signalled when a sender has sent its first table, and KeyDrained when it has
 	// replaced its last advertisement under an earlier signing key.
 	EndOfRIBSent, KeyDrained chan<- struct{}
+	// TableComplete, unless it is nil, holds End-of-RIB back until it is closed. Routes are advertised meanwhile.
+	TableComplete <-chan struct{}
 }
 
 // Pipeline holds the senders of a router.
@@ -139,15 +141,20 @@ func (p *Pipeline) SetSigningKey(tx *rib.Tx, key *SigningKey) {
 		}
 		if key == nil {
 			// Going unsigned can precede a revocation, so it is neither paused nor postponed.
-			sender.emergency.AddSet(sender.advertised)
+			sender.queue.resignAdvertised(laneEmergency)
+		} else {
+			sender.queue.resignAdvertised(laneResigns)
 		}
-		sender.releasePostponed(tx)
-		sender.resigns.AddSet(sender.advertised)
-		if previous != nil && sender.sentKeys[model.KeyID{ASN: p.options.ASN, SKI: previous.SKI}] {
-			sender.underRetiredKey.AddSet(sender.advertised)
+		if previous != nil && sender.sentKeys[p.getKeyID(previous)] {
+			sender.queue.resignAdvertised(laneRetiredKey)
 			sender.retiredSKIs = append(sender.retiredSKIs, previous.SKI)
 		}
+		tx.Notify(sender.signal)
 	}
+}
+
+func (p *Pipeline) getKeyID(key *SigningKey) model.KeyID {
+	return model.KeyID{ASN: p.options.ASN, SKI: key.SKI}
 }
 
 // CountQueuedUnder returns at least the number of advertisements that an earlier signing key
@@ -156,7 +163,7 @@ func (p *Pipeline) CountQueuedUnder(_ *rib.ReadTx, ski model.SKI) (count int) {
 	for _, sender := range p.senders {
 		sender.mutex.Lock()
 		if slices.Contains(sender.retiredSKIs, ski) {
-			count += sender.underRetiredKey.Len()
+			count += sender.queue.countLane(laneRetiredKey)
 		}
 		sender.mutex.Unlock()
 	}
@@ -178,9 +185,11 @@ func (p *Pipeline) QueueOriginChanges(isChanged func(bgp.Prefix) bool) {
 	if len(senders) == 0 {
 		return
 	}
-	changed := p.findPrefixes(rib.WholeTable(), func(tx *rib.ReadTx, index rib.Index, _ rib.Route) bool { return isChanged(tx.GetPrefix(index)) })
+	changed := p.findPrefixes(rib.WholeTable(), func(tx *rib.ReadTx, index rib.Index, _ rib.Route) bool {
+		return isChanged(tx.GetPrefix(index))
+	})
 	for _, sender := range senders {
-		sender.changeQueues(func(*rib.ReadTx) { sender.bulk.AddSet(changed) })
+		sender.changeQueues(func(*rib.ReadTx) { sender.queue.addBulkChanges(changed) })
 	}
 }
 
@@ -193,4 +202,24 @@ func (p *Pipeline) findPrefixes(scope rib.Scope, matches func(*rib.ReadTx, rib.I
 		}
 	}, nil)
 	return found
+}
+
+// filterByPath returns the prefixes of word whose selected route has a path that matches.
+func filterByPath(tx *rib.ReadTx, word setWord, matches func(rib.PathID) bool) (matched uint64) {
+	// results holds recent answers by a hash of the path. Path 0 stands for no route, and never matches.
+	var results [8]struct {
+		path    rib.PathID
+		isMatch bool
+	}
+	for mask := word.mask; mask != 0; mask &= mask - 1 {
+		_, path, _ := tx.GetBestPath(rib.GetFirstIndex(word.index, mask))
+		result := &results[uint32(path)*0x9e3779b1>>29]
+		if result.path != path {
+			result.path, result.isMatch = path, path != 0 && matches(path)
+		}
+		if result.isMatch {
+			matched |= mask & -mask
+		}
+	}
+	return matched
 }

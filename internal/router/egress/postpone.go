@@ -58,28 +58,15 @@ func (p *Pipeline) reviewPostponement() {
 }
 
 func (s *Sender) releasePostponed(tx *rib.Tx) {
-	s.resigns.AddSet(&s.postponed)
-	s.postponed = rib.Set{}
+	s.queue.releasePostponed()
 	tx.Notify(s.signal)
 }
 
-// postponeRoutes returns the members of mask, taken from resigns, that it has not moved to postponed.
-func (s *Sender) postponeRoutes(tx *rib.ReadTx, wordIndex int, mask uint64) uint64 {
-	keys := s.pipeline.postponement.keys
+// findPostponed returns the prefixes of word whose re-signs wait for another rollover.
+func (p *Pipeline) findPostponed(tx *rib.ReadTx, word setWord) uint64 {
+	keys := p.postponement.keys
 	if keys == nil {
-		return mask
+		return 0
 	}
-	var postponed uint64
-	var previous rib.PathID
-	var isDependent bool
-	for remaining := mask; remaining != 0; remaining &= remaining - 1 {
-		if _, path, _ := tx.GetBestPath(rib.GetFirstIndex(wordIndex, remaining)); path != previous {
-			previous, isDependent = path, path != 0 && tx.DependsOn(path, keys)
-		}
-		if isDependent {
-			postponed |= remaining & -remaining
-		}
-	}
-	s.postponed.AddWord(wordIndex, postponed)
-	return mask &^ postponed
+	return filterByPath(tx, word, func(path rib.PathID) bool { return tx.DependsOn(path, keys) })
 }

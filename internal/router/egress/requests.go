@@ -37,7 +37,7 @@ func (s *Sender) QueueUpdates(prefixes []bgp.Prefix) {
 		s.changeQueues(func(tx *rib.ReadTx) {
 			for _, prefix := range chunk {
 				if index, found := tx.FindPrefix(prefix, 0); found {
-					s.bulk.Add(index)
+					s.queue.addChanges(laneBulk, getIndexWord(index))
 				}
 			}
 		})

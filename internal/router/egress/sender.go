@@ -2,7 +2,6 @@ package egress
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,13 +33,20 @@ type Sender struct {
 
 	// The remaining fields need either a rib.Tx, or a rib.ReadTx and then mutex.
 	mutex sync.Mutex
-	queues
-	isStarted, hasSentEndOfRIB bool
-	// defaultExport is the policy under which the router's own default routes were last sent or withdrawn.
-	defaultExport *policy.Export
-	// unsignedKeys are the keys whose routes the peer gets without signatures.
-	unsignedKeys, sentKeys rib.KeySet
-	retiredSKIs            []model.SKI
+	queue outputQueue
+	// sentUnsigned holds the advertised routes that the peer could take signed but did not get so.
+	sentUnsigned rib.Set
+	logReader    logReader
+	external     externalRoutes
+	defaults     defaultRoutes
+	// awaitedSets are the sets of queue for which a drain gate waits.
+	awaitedSets                                 []*rib.Set
+	isStarted, isTableComplete, hasSentEndOfRIB bool
+	// isBulkBlocked means that the last bulk dequeue found only unwritten prefixes.
+	isBulkBlocked bool
+	// unsignedKeys and signedKeys are those of SetUnsignedKeys and SetSignedKeys.
+	unsignedKeys, signedKeys, sentKeys rib.KeySet
+	retiredSKIs                        []model.SKI
 	// requested holds the prefixes of RequestUpdates that are yet to be sent.
 	requested []bgp.Prefix
 	// writes have been dequeued but not yet written.
@@ -57,7 +63,8 @@ type Sender struct {
 func (p *Pipeline) AddSender(tx *rib.Tx, session *bgp.Session, source *rib.Source, export *policy.Export) *Sender {
 	s := &Sender{
 		pipeline: p, table: p.options.Table, session: session, source: source, peerASN: export.ASN, signal: make(chan struct{}, 1),
-		queues: queues{advertised: tx.NewSet(), unwritten: tx.NewSet()}, sentKeys: rib.KeySet{},
+		queue: outputQueue{advertised: tx.NewSet(), unwritten: tx.NewSet()}, sentKeys: rib.KeySet{},
+		defaults: defaultRoutes{isPending: export.OriginatesDefault()},
 	}
 	s.export.Store(export)
 	for family := range s.bgpsec {
@@ -78,8 +85,8 @@ func (p *Pipeline) AddSender(tx *rib.Tx, session *bgp.Session, source *rib.Sourc
 func (p *Pipeline) RemoveSender(tx *rib.Tx, sender *Sender) {
 	isRemoved := func(other *Sender) bool { return other == sender }
 	p.senders, p.hintSenders = slices.DeleteFunc(p.senders, isRemoved), slices.DeleteFunc(p.hintSenders, isRemoved)
-	tx.FreeSet(sender.advertised)
-	tx.FreeSet(sender.unwritten)
+	tx.FreeSet(sender.queue.advertised)
+	tx.FreeSet(sender.queue.unwritten)
 }
 
 // SendsBGPsec reports whether the peer takes signed routes.
@@ -104,42 +111,10 @@ func (s *Sender) changeQueues(change func(*rib.ReadTx)) {
 
 // QueueTable advertises all routes again.
 func (s *Sender) QueueTable() {
-	s.changeQueues(func(tx *rib.ReadTx) { s.bulk.AddBelow(tx.GetIndexLimit()) })
-}
-
-// GetExport returns the export policy.
-func (s *Sender) GetExport() *policy.Export { return s.export.Load() }
-
-// SetExport applies a policy to the advertised and future routes.
-func (s *Sender) SetExport(export *policy.Export) {
-	if !s.GetExport().Equal(export) {
-		s.changeQueues(func(tx *rib.ReadTx) {
-			s.export.Store(export)
-			s.bulk.AddBelow(tx.GetIndexLimit())
-		})
-	}
-}
-
-// SetUnsignedKeys names all keys, which may include the router's own, whose routes the peer gets
-// without signatures. It returns once the advertised routes that this changes are queued.
-func (s *Sender) SetUnsignedKeys(ids []model.KeyID) {
-	next, changed := rib.NewKeySet(ids), rib.KeySet{}
-	var scope rib.Scope
 	s.changeQueues(func(tx *rib.ReadTx) {
-		for _, id := range slices.AppendSeq(slices.Clone(ids), maps.Keys(s.unsignedKeys)) {
-			if next[id] != s.unsignedKeys[id] {
-				changed[id] = true
-				scope.Merge(tx.GetKeyScope(id))
-			}
-		}
-		s.unsignedKeys = next
-		if key := s.pipeline.key; key != nil && s.isSigning() && changed[model.KeyID{ASN: s.pipeline.options.ASN, SKI: key.SKI}] {
-			s.resigns.AddSet(s.advertised)
-			s.emergency.AddSet(s.advertised)
-		}
+		s.queue.addTable(tx.GetIndexLimit())
+		s.defaults.isPending = s.defaults.isPending || s.GetExport().OriginatesDefault()
 	})
-	affected := s.pipeline.findPrefixes(scope, func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool { return tx.DependsOn(route.Path, changed) })
-	s.changeQueues(func(*rib.ReadTx) { s.bulk.AddIntersection(affected, s.advertised) })
 }
 
 // HasSentKey reports whether the session has carried a route signed with a key that is still in the view.
@@ -152,7 +127,7 @@ func (s *Sender) HasSentKey(id model.KeyID) (hasSent bool) {
 func (s *Sender) IsAdvertised(_ *rib.ReadTx, index rib.Index) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.advertised.Contains(index)
+	return s.queue.advertised.Contains(index)
 }
 
 // Status describes a Sender.
@@ -168,7 +143,10 @@ type Status struct {
 func (s *Sender) GetStatus(*rib.ReadTx) Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return Status{s.advertised.Len(), s.urgent.Len() + s.getBulkCount() + s.unwritten.Len() + s.external.getCount(), s.sentCount, s.hasSentEndOfRIB}
+	return Status{
+		AdvertisedCount: s.queue.advertised.Len(), SentCount: s.sentCount, HasSentEndOfRIB: s.hasSentEndOfRIB,
+		QueuedCount: s.queue.countLane(laneUrgent) + s.countBulk() + s.queue.unwritten.Len() + s.external.getCount(),
+	}
 }
 
 // WaitOutputConsumed returns when the peer has consumed every route dequeued so far, or the session has ended.

@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"math"
 	"sync"
 
 	"pathseal.example/pathseal/internal/base/notify"
@@ -26,13 +27,22 @@ const (
 func (s *Sender) Run() {
 	s.access(func(tx *rib.ReadTx) {
 		s.isStarted, s.logReader.sequence = true, s.pipeline.log.sequence
-		s.bulk.AddBelow(tx.GetIndexLimit())
-		s.firstTable.AddBelow(tx.GetIndexLimit())
+		s.queue.addTable(tx.GetIndexLimit())
 	})
+	tableComplete := s.pipeline.options.TableComplete
+	if tableComplete == nil {
+		s.completeTable()
+	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	var written *pendingWrite
 	for isOpen := true; isOpen; {
+		select {
+		case <-tableComplete:
+			tableComplete = nil
+			s.completeTable()
+		default:
+		}
 		var work writerWork
 		isOpen = s.session.Err() == nil
 		freeWindow := s.session.GetFreeWindow()
@@ -54,13 +64,15 @@ func (s *Sender) Run() {
 		case work.urgent != nil:
 			written = work.urgent.encode()
 			s.writeMessages(written.messages, written.routeCount >= minMarkedBatchSize)
-		case work.sendsDefaults:
-			s.sendDefaultRoutes()
+		case work.defaultExport != nil:
+			s.sendDefaultRoutes(work.defaultExport)
+			s.access(func(*rib.ReadTx) { s.defaults.isSending = false })
 		case work.sendsEndOfRIB:
 			s.sendEndOfRIB()
 		default:
 			select {
 			case <-s.signal:
+			case <-tableComplete:
 			case <-s.session.Acknowledged():
 			case <-s.session.Done():
 			}
@@ -70,22 +82,28 @@ func (s *Sender) Run() {
 
 // writerWork is what the writer does next.
 type writerWork struct {
-	requested                    []bgp.Prefix
-	urgent                       *batch
-	workerCount                  int
-	sendsDefaults, sendsEndOfRIB bool
+	requested     []bgp.Prefix
+	urgent        *batch
+	workerCount   int
+	sendsEndOfRIB bool
+	// defaultExport is set if the router's own default routes are to be sent under it.
+	defaultExport *policy.Export
 }
 
 func (s *Sender) planWork(tx *rib.ReadTx, freeWindow int) (work writerWork) {
-	if s.workerCount == 0 && s.getBulkCount() == 0 {
+	if s.workerCount == 0 && s.countBulk() == 0 {
 		s.session.RestartWindow()
 	}
 	// Default routes and End-of-RIB must follow the earlier batches, so no more are started meanwhile.
-	if len(s.writes) == 0 && (s.isDefaultPending() || s.isEndOfRIBPending()) {
-		return writerWork{sendsDefaults: s.isDefaultPending(), sendsEndOfRIB: s.isEndOfRIBPending()}
+	if len(s.writes) == 0 && s.defaults.isPending {
+		s.defaults = defaultRoutes{isSending: true}
+		return writerWork{defaultExport: s.GetExport()}
 	}
-	if freeWindow > -urgentAllowance || s.urgent.Len() < minMarkedBatchSize {
-		work.urgent = s.dequeue(tx, &s.urgent)
+	if len(s.writes) == 0 && s.isEndOfRIBPending() {
+		return writerWork{sendsEndOfRIB: true}
+	}
+	if freeWindow > -urgentAllowance || s.queue.countLane(laneUrgent) < minMarkedBatchSize {
+		work.urgent = s.dequeue(tx, laneUrgent)
 	}
 	// Marked urgent batches can fill the window for good, so bulk then gets a fixed share.
 	if work.urgent != nil && work.urgent.write.routeCount >= minMarkedBatchSize {
@@ -106,7 +124,7 @@ func (s *Sender) needsWorker() bool {
 	if s.SendsBGPsec() {
 		maxWorkerCount = background.GetMaxSlotCount()
 	}
-	return s.workerCount < maxWorkerCount && s.getSendableCount() > s.waitingWorkerCount*signedBatchSize &&
+	return s.workerCount < maxWorkerCount && s.countSendable() > s.waitingWorkerCount*signedBatchSize &&
 		!s.isBulkBlocked && !s.isDefaultPending() && !s.isEndOfRIBPending()
 }
 
@@ -116,7 +134,7 @@ func (s *Sender) sendBulkBatch() {
 	s.acquireEncoder()
 	s.access(func(tx *rib.ReadTx) {
 		s.waitingWorkerCount--
-		dequeued = s.dequeue(tx, s.selectBulkQueue())
+		dequeued = s.dequeueBulk(tx)
 		s.isBulkBlocked = dequeued == nil && len(s.writes) > 0
 	})
 	if dequeued != nil {
@@ -161,7 +179,18 @@ func (s *Sender) writeMessages(messages []byte, isMarked bool) {
 	}
 }
 
-func (s *Sender) isEndOfRIBPending() bool { return !s.hasSentEndOfRIB && s.firstTable.Len() == 0 }
+// completeTable makes End-of-RIB follow the changes so far.
+func (s *Sender) completeTable() {
+	s.access(func(*rib.ReadTx) {
+		s.copyLoggedChanges(math.MaxInt, math.MaxInt)
+		s.queue.markFirstTable()
+		s.isTableComplete = true
+	})
+}
+
+func (s *Sender) isEndOfRIBPending() bool {
+	return s.isTableComplete && !s.hasSentEndOfRIB && s.queue.firstTable.Len() == 0
+}
 
 func (s *Sender) sendEndOfRIB() {
 	var messages []byte
@@ -173,26 +202,4 @@ func (s *Sender) sendEndOfRIB() {
 	s.writeMessages(messages, false)
 	s.access(func(*rib.ReadTx) { s.hasSentEndOfRIB = true })
 	notify.Send(s.pipeline.options.EndOfRIBSent)
-}
-
-func (s *Sender) isDefaultPending() bool {
-	export := s.GetExport()
-	return export != s.defaultExport && (export.OriginatesDefault() || s.defaultExport != nil && s.defaultExport.OriginatesDefault())
-}
-
-// sendDefaultRoutes announces or withdraws the router's own default routes, which are unsigned.
-func (s *Sender) sendDefaultRoutes() {
-	b := &batch{sender: s, export: s.GetExport(), write: &pendingWrite{}}
-	for family, isNegotiated := range s.families {
-		prefixes := []bgp.Prefix{{Family: bgp.Family(family)}}
-		if isNegotiated && b.export.OriginatesDefault() {
-			route := group{Attributes: policy.NewLocalAttributes(0)}
-			b.export.Apply(policy.Decision{}, &route.Attributes, bgp.Family(family), &route.outgoing)
-			b.encodeUnsigned(&route, prefixes)
-		} else if isNegotiated {
-			b.write.messages = bgp.AppendWithdrawals(b.write.messages, prefixes)
-		}
-	}
-	s.writeMessages(b.write.messages, false)
-	s.access(func(*rib.ReadTx) { s.defaultExport = b.export })
 }

@@ -27,7 +27,7 @@ type Set struct {
 	blocks      []*setBlock
 	blockCounts []uint16
 	count       int
-	// cursor is the word at which Take continues.
+	// cursor is the word at which FindNextWord continues.
 	cursor int
 }
 
@@ -157,9 +157,9 @@ func (s *Set) mergeBlock(number int, added *setBlock) {
 	s.blockCounts[number] = uint16(count)
 }
 
-// TakeWord removes between one and limit members of one word from a set that is not empty. Successive
-// calls continue in index order and wrap around, so no member waits for more than one pass.
-func (s *Set) TakeWord(limit int) (wordIndex int, mask uint64) {
+// FindNextWord returns between one and limit members of one word of a set that is not empty. If the caller
+// removes them, successive calls continue in index order and wrap around, so no member waits for more than one pass.
+func (s *Set) FindNextWord(limit int) (wordIndex int, mask uint64) {
 	for ; ; s.cursor++ {
 		if number := s.cursor / setBlockWords; number >= len(s.blocks) {
 			s.cursor = -1
@@ -177,13 +177,14 @@ func (s *Set) TakeWord(limit int) (wordIndex int, mask uint64) {
 	for ; excessCount > 0; excessCount-- {
 		mask &^= 1 << (bits.Len64(mask) - 1)
 	}
-	return wordIndex, s.RemoveWord(wordIndex, mask)
+	return wordIndex, mask
 }
 
-// Take removes up to limit members, in the order of TakeWord, and appends them to dst.
+// Take removes up to limit members, in the order of FindNextWord, and appends them to dst.
 func (s *Set) Take(dst []Index, limit int) []Index {
 	for end := len(dst) + limit; len(dst) < end && s.count > 0; {
-		for wordIndex, mask := s.TakeWord(end - len(dst)); mask != 0; mask &= mask - 1 {
+		wordIndex, mask := s.FindNextWord(end - len(dst))
+		for s.RemoveWord(wordIndex, mask); mask != 0; mask &= mask - 1 {
 			dst = append(dst, GetFirstIndex(wordIndex, mask))
 		}
 	}

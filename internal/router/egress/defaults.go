@@ -1,0 +1,38 @@
+package egress
+
+import (
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/router/policy"
+)
+
+// defaultRoutes is the state of the router's own default routes on one session. They are unsigned.
+type defaultRoutes struct {
+	// isPending means that they must be announced or withdrawn, and isSending that the writer is doing so.
+	isPending, isSending bool
+}
+
+// isDefaultPending reports whether other routes must wait, because one of them may be the table's default route.
+func (s *Sender) isDefaultPending() bool { return s.defaults.isPending || s.defaults.isSending }
+
+func (d *defaultRoutes) setExport(previous, current *policy.Export) {
+	d.isPending = d.isPending || previous.OriginatesDefault() != current.OriginatesDefault()
+	for family := bgp.Family(0); family < bgp.FamilyCount && current.OriginatesDefault() && !d.isPending; family++ {
+		d.isPending = !haveEqualResults([2]*policy.Export{previous, current}, [2]policy.Decision{}, new(policy.NewLocalAttributes(0)), family)
+	}
+}
+
+// sendDefaultRoutes announces or withdraws them, as export says.
+func (s *Sender) sendDefaultRoutes(export *policy.Export) {
+	b := &batch{sender: s, export: export, write: &pendingWrite{}}
+	for family, isNegotiated := range s.families {
+		prefixes := []bgp.Prefix{{Family: bgp.Family(family)}}
+		if isNegotiated && export.OriginatesDefault() {
+			route := group{Attributes: policy.NewLocalAttributes(0)}
+			export.Apply(policy.Decision{}, &route.Attributes, bgp.Family(family), &route.outgoing)
+			b.encodeUnsigned(&route, prefixes)
+		} else if isNegotiated {
+			b.write.messages = bgp.AppendWithdrawals(b.write.messages, prefixes)
+		}
+	}
+	s.writeMessages(b.write.messages, false)
+}

@@ -1,0 +1,142 @@
+package egress
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/rib"
+)
+
+const (
+	// A batch ends after batchSize prefixes, or when its signed routes reach maxBatchWeight.
+	batchSize      = 2048
+	maxBatchWeight = 4096
+	// A re-sign with hints weighs its number of new signatures, because the peer verifies them fastest
+	// in thousands. Any other signed route weighs routeWeight.
+	routeWeight     = 8
+	signedBatchSize = maxBatchWeight / routeWeight
+	// urgentBatchSize is smaller, because every session can have an urgent batch at the same time.
+	urgentBatchSize = 128
+)
+
+// pendingWrite is a batch from its dequeue to the end of its write.
+type pendingWrite struct {
+	pools      *batchPools
+	words      []setWord
+	routeCount int
+	messages   []byte
+	// waiters each get a value, for which they have capacity, once the messages are written.
+	waiters []chan<- struct{}
+}
+
+// countLogged counts all uncopied changes in the log as one.
+func (s *Sender) countLogged() int {
+	if s.isStarted && s.logReader.isBehind(&s.pipeline.log) {
+		return 1
+	}
+	return 0
+}
+
+func (s *Sender) countBulk() int { return s.queue.countBulk() + s.countLogged() }
+
+func (s *Sender) countSendable() int {
+	return s.queue.countSendable(s.pipeline.getResignOrder()) + s.countLogged()
+}
+
+// getRelevantWord returns at least the prefixes of one word that the peer has or may be sent.
+func (s *Sender) getRelevantWord(wordIndex int) uint64 {
+	if s.GetExport().PermitsHeader(&policy.Header{Flags: policy.FlagCustomersOnly}) {
+		return math.MaxUint64
+	}
+	return s.pipeline.unrestricted.GetWord(wordIndex) | s.queue.advertised.GetWord(wordIndex)
+}
+
+// queueChanges reports whether the writer has to be woken.
+func (s *Sender) queueChanges(changes []rib.BestChange, isBulk bool) bool {
+	export, queue := s.GetExport(), &s.queue
+	selected := queue.selectChangeLane(isBulk)
+	urgentCount, bulkCount := queue.countLane(laneUrgent), queue.countLane(laneBulk)+queue.countLane(laneResigns)
+	for position := range changes {
+		change := &changes[position]
+		word := setWord{change.WordIndex, change.Mask}
+		switch {
+		case change.Kind == rib.ChangeSignatures:
+			if s.SendsBGPsec() { // A re-signing storm ends at the island's edge.
+				queue.addReceivedResigns(word)
+			}
+			continue
+		case change.Kind == rib.ChangeAlternative:
+			word.mask &= s.external.getWord(word.index)
+		case change.Source == nil || change.Source == s.source || !export.PermitsHeader(&policy.Header{Flags: change.Flags}):
+			word.mask &= queue.advertised.GetWord(word.index)
+		}
+		queue.addChanges(selected, word)
+	}
+	return queue.countLane(laneUrgent) > urgentCount || queue.countLane(laneBulk)+queue.countLane(laneResigns) > bulkCount && s.needsWorker()
+}
+
+// dequeueBulk returns nil if no prefix outside laneUrgent can be sent now.
+func (s *Sender) dequeueBulk(tx *rib.ReadTx) *batch {
+	const maxCopiedBlockCount = 16
+	s.copyLoggedChanges(batchSize, maxCopiedBlockCount)
+	return s.dequeue(tx, s.queue.selectBulkLane(s.pipeline.getResignOrder()))
+}
+
+// dequeue returns nil if the lane has no prefix that can be sent now.
+func (s *Sender) dequeue(tx *rib.ReadTx, selected lane) *batch {
+	if s.queue.countLane(selected) == 0 || s.isDefaultPending() {
+		return nil
+	}
+	pools, maxSize := &bulkPools, batchSize
+	if selected == laneUrgent {
+		pools, maxSize = &urgentPools, urgentBatchSize
+	}
+	b := newBatch(s, pools)
+	for b.size < maxSize && b.weight < maxBatchWeight {
+		word := s.queue.findNext(selected, (maxBatchWeight-b.weight+routeWeight-1)/routeWeight)
+		if word.mask == 0 {
+			break
+		}
+		b.dequeueWord(tx, selected, word)
+	}
+	s.queue.restoreBlocked(selected)
+	s.signalDrainedQueues()
+	if len(b.write.words) == 0 {
+		defer pools.writes.Put(b.write)
+		b.free()
+		return nil
+	}
+	b.copyRoutes(tx)
+	s.writes = append(s.writes, b.write)
+	s.sentCount += uint64(b.write.routeCount)
+	return b
+}
+
+// dequeueWord adds the prefixes of word to the batch, or postpones them.
+func (b *batch) dequeueWord(tx *rib.ReadTx, selected lane, word setWord) {
+	s := b.sender
+	b.size++
+	if selected == laneResigns {
+		postponed := s.pipeline.findPostponed(tx, word)
+		s.queue.postpone(setWord{word.index, postponed})
+		word.mask &^= postponed
+		b.size += bits.OnesCount64(postponed) / 4
+	}
+	dequeued := s.queue.dequeue(word, s.getRelevantWord(word.index))
+	dequeued.changed |= s.logReader.findUncopied(&s.pipeline.log, word.index, dequeued.mask&^dequeued.changed)
+	b.addPrefixes(tx, &dequeued)
+	b.size += bits.OnesCount64(dequeued.mask)
+}
+
+func (s *Sender) finishWrite(write *pendingWrite) {
+	s.queue.finishWrite(write.words)
+	for _, waiter := range write.waiters {
+		waiter <- struct{}{}
+	}
+	s.writes = slices.DeleteFunc(s.writes, func(other *pendingWrite) bool { return other == write })
+	s.isBulkBlocked = false
+	*write = pendingWrite{pools: write.pools, words: write.words[:0], messages: write.messages[:0]}
+	write.pools.writes.Put(write)
+}

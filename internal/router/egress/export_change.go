@@ -1,0 +1,105 @@
+package egress
+
+import (
+	"math"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/rpki/roa"
+)
+
+// GetExport returns the export policy.
+func (s *Sender) GetExport() *policy.Export { return s.export.Load() }
+
+// SetExport applies a policy to the advertised and future routes. It returns once the routes for which the result
+// differs are queued. Calls must not overlap.
+func (s *Sender) SetExport(export *policy.Export) {
+	comparison := exportComparison{pipeline: s.pipeline, exports: [2]*policy.Export{s.GetExport(), export}}
+	if comparison.exports[0].Equal(export) {
+		return
+	}
+	var limit rib.Index
+	s.changeQueues(func(tx *rib.ReadTx) {
+		s.export.Store(export)
+		s.defaults.setExport(comparison.exports[0], export)
+		limit = tx.GetIndexLimit()
+		s.queue.beginComparison(limit)
+	})
+	for start := rib.Index(0); start < limit; start += batchSize {
+		s.changeQueues(func(tx *rib.ReadTx) {
+			comparison.path = 0 // A PathID is valid for one transaction.
+			for first := start; first < min(start+batchSize, limit); first += 64 {
+				word := setWord{int(first / 64), math.MaxUint64 >> (64 - min(limit-first, 64))}
+				s.queue.finishComparison(word, comparison.findDiffering(tx, word)|s.external.getWord(word.index))
+			}
+		})
+	}
+}
+
+// exportComparison evaluates the previous and the current export policy.
+type exportComparison struct {
+	pipeline *Pipeline
+	exports  [2]*policy.Export
+
+	// The remaining fields describe the route that was compared last.
+	path       rib.PathID
+	attributes policy.Attributes
+	matches    [2]policy.Match
+	// isEqual is the result for decisions and family, if hasResult.
+	decisions          [2]policy.Decision
+	family             bgp.Family
+	isEqual, hasResult bool
+}
+
+// findDiffering returns the prefixes of word whose selected routes the two policies export differently.
+func (c *exportComparison) findDiffering(tx *rib.ReadTx, word setWord) (differing uint64) {
+	for mask := word.mask; mask != 0; mask &= mask - 1 {
+		index := rib.GetFirstIndex(word.index, mask)
+		_, path, state := tx.GetBestPath(index)
+		if state != model.RouteAbsent && !c.compareRoute(tx, path, tx.GetPrefix(index)) {
+			differing |= mask & -mask
+		}
+	}
+	return differing
+}
+
+func (c *exportComparison) compareRoute(tx *rib.ReadTx, path rib.PathID, prefix bgp.Prefix) (isEqual bool) {
+	if path != c.path {
+		tx.LoadAccepted(path, &c.attributes)
+		c.path, c.hasResult = path, false
+		for side, export := range c.exports {
+			c.matches[side] = export.Match(&c.attributes)
+		}
+	}
+	originState := roa.NotFound
+	if c.exports[0].UsesOriginState() || c.exports[1].UsesOriginState() {
+		originState = c.pipeline.options.ValidateOrigin(prefix, c.attributes.GetOriginASN(c.pipeline.options.ASN))
+	}
+	var decisions [2]policy.Decision
+	for side, export := range c.exports {
+		decisions[side] = export.Decide(c.matches[side], prefix, originState)
+	}
+	if !c.hasResult || decisions != c.decisions || prefix.Family != c.family {
+		c.decisions, c.family, c.hasResult = decisions, prefix.Family, true
+		c.isEqual = haveEqualResults(c.exports, decisions, &c.attributes, prefix.Family)
+	}
+	return c.isEqual
+}
+
+// haveEqualResults reports whether two policies both refuse a route, or advertise it with the same attributes.
+func haveEqualResults(exports [2]*policy.Export, decisions [2]policy.Decision, route *policy.Attributes, family bgp.Family) bool {
+	var encoded [2]string
+	var outgoing [2]policy.Outgoing
+	for side, export := range exports {
+		if decisions[side].Reason == policy.ReasonAccepted {
+			result := &outgoing[side]
+			export.Apply(decisions[side], route, family, result)
+			encoded[side] = string(bgp.AppendAttributes(nil, bgp.Encoding{FourByteASN: true, Internal: true}, &result.Attributes, result.NextHop))
+		}
+	}
+	left, right := &outgoing[0], &outgoing[1]
+	return encoded[0] == encoded[1] && left.PCount == right.PCount &&
+		left.NextHop == right.NextHop && left.LinkLocalNextHop == right.LinkLocalNextHop
+}

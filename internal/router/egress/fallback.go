@@ -1,0 +1,45 @@
+package egress
+
+import (
+	"maps"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/rib"
+)
+
+// SetUnsignedKeys names all keys, which may include the router's own, whose routes the peer gets
+// without signatures. It returns once the advertised routes that this changes are queued.
+func (s *Sender) SetUnsignedKeys(ids []model.KeyID) { s.replaceKeys(&s.unsignedKeys, ids) }
+
+// SetSignedKeys names all keys whose routes keep their signatures despite SetUnsignedKeys, so that
+// the peer can reject them. It returns once the advertised routes that this changes are queued.
+func (s *Sender) SetSignedKeys(ids []model.KeyID) { s.replaceKeys(&s.signedKeys, ids) }
+
+func (s *Sender) replaceKeys(keys *rib.KeySet, ids []model.KeyID) {
+	next, changed := rib.NewKeySet(ids), rib.NewKeySet(ids)
+	var scope rib.Scope
+	s.changeQueues(func(tx *rib.ReadTx) {
+		maps.Copy(changed, *keys)
+		maps.DeleteFunc(changed, func(id model.KeyID, _ bool) bool { return next[id] == (*keys)[id] })
+		*keys = next
+		if keys == &s.signedKeys && len(s.unsignedKeys) == 0 {
+			return
+		}
+		for id := range changed {
+			scope.Merge(tx.GetKeyScope(id))
+		}
+		if key := s.pipeline.key; key != nil && s.isSigning() && changed[s.pipeline.getKeyID(key)] {
+			s.queue.resignAdvertised(laneEmergency)
+		}
+	})
+	affected := s.pipeline.findPrefixes(scope, func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
+		return tx.DependsOn(route.Path, changed)
+	})
+	s.changeQueues(func(*rib.ReadTx) { s.queue.addAdvertisedChanges(affected) })
+}
+
+// isInFallback reports whether the peer has asked for the routes with a path unsigned. key is the router's, or nil.
+func (s *Sender) isInFallback(tx *rib.ReadTx, path rib.PathID, key *SigningKey) bool {
+	isRequested := tx.DependsOn(path, s.unsignedKeys) || key != nil && s.isSigning() && s.unsignedKeys[s.pipeline.getKeyID(key)]
+	return isRequested && !tx.DependsOn(path, s.signedKeys)
+}

@@ -1,0 +1,229 @@
+package egress
+
+import "pathseal.example/pathseal/internal/router/rib"
+
+// lane is one of the queues of a session.
+type lane uint8
+
+const (
+	// laneUrgent holds ordinary changes, and laneBulk table transfers and changes to many routes.
+	laneUrgent lane = iota
+	laneBulk
+	// laneResigns holds the routes that changed only in signatures.
+	laneResigns
+	// laneEmergency holds the re-signs that are sent first, and laneRetiredKey those that an earlier
+	// key of the router may have signed. Each member of either is also in laneResigns or postponed.
+	laneEmergency
+	laneRetiredKey
+	laneCount
+)
+
+const (
+	// maxUrgentCount is the length of laneUrgent from which further changes are queued as bulk.
+	maxUrgentCount = 4096
+	// resignShare gives re-signs one in this many bulk batches while real changes are queued.
+	resignShare = 4
+)
+
+// setWord is one word of a rib.Set.
+type setWord struct {
+	index int
+	mask  uint64
+}
+
+func getIndexWord(index rib.Index) setWord { return setWord{int(index / 64), 1 << (index % 64)} }
+
+// dequeuedWord is a setWord with the subsets that say how its routes changed since they were last dequeued.
+type dequeuedWord struct {
+	setWord
+	// changed holds the routes that may have changed in more than signatures.
+	changed uint64
+	// resigned holds those whose received route was re-signed, and resignedRepeatedly the subset for
+	// which that happened again, so that the number of changed hops is unknown.
+	resigned, resignedRepeatedly uint64
+}
+
+// outputQueue is a session's Adj-RIB-Out and the work on it, as sets of prefixes. It reads no table,
+// socket or clock. A prefix is dequeued from all lanes at once, and not again before finishWrite,
+// which keeps the order per prefix.
+type outputQueue struct {
+	// advertised holds the prefixes whose last dequeued message announced a route.
+	// unwritten holds those that are dequeued but not written.
+	advertised, unwritten *rib.Set
+	lanes                 [laneCount]rib.Set
+	// postponed holds the re-signs that have left laneResigns to wait for another rollover.
+	postponed rib.Set
+	// These qualify the next dequeue of a prefix; see dequeuedWord.
+	resigned, resignedRepeatedly rib.Set
+	// uncompared holds the prefixes for which a new export policy may give another result.
+	uncompared rib.Set
+	// firstTable holds the queued prefixes that End-of-RIB must follow.
+	firstTable rib.Set
+	// blocked holds the unwritten prefixes that findNext has taken out of a lane.
+	blocked        []setWord
+	bulkBatchCount int
+}
+
+func (q *outputQueue) countLane(selected lane) int { return q.lanes[selected].Len() }
+
+// countBulk returns at least the number of queued prefixes that are not urgent.
+func (q *outputQueue) countBulk() int {
+	return q.countLane(laneBulk) + q.countLane(laneResigns) + q.postponed.Len()
+}
+
+// selectChangeLane returns the lane for the next changes.
+func (q *outputQueue) selectChangeLane(isBulk bool) lane {
+	if isBulk || q.countLane(laneUrgent) > maxUrgentCount {
+		return laneBulk
+	}
+	return laneUrgent
+}
+
+// addChanges queues prefixes in laneUrgent or laneBulk.
+func (q *outputQueue) addChanges(selected lane, word setWord) {
+	q.lanes[selected].AddWord(word.index, word.mask)
+}
+
+// addBulkChanges is addChanges for laneBulk and a whole set.
+func (q *outputQueue) addBulkChanges(prefixes *rib.Set) { q.lanes[laneBulk].AddSet(prefixes) }
+
+// addAdvertisedChanges is addBulkChanges for the advertised members of prefixes.
+func (q *outputQueue) addAdvertisedChanges(prefixes *rib.Set) {
+	q.lanes[laneBulk].AddIntersection(prefixes, q.advertised)
+}
+
+// addTable queues every prefix below limit as changed.
+func (q *outputQueue) addTable(limit rib.Index) { q.lanes[laneBulk].AddBelow(limit) }
+
+// markFirstTable makes End-of-RIB wait for the changes that are queued now.
+func (q *outputQueue) markFirstTable() {
+	q.firstTable.AddSet(&q.lanes[laneUrgent])
+	q.firstTable.AddSet(&q.lanes[laneBulk])
+}
+
+// addReceivedResigns queues the advertised prefixes of word, whose selected routes have new signatures.
+func (q *outputQueue) addReceivedResigns(word setWord) {
+	mask := word.mask & q.advertised.GetWord(word.index)
+	if mask == 0 {
+		return
+	}
+	q.resignedRepeatedly.AddWord(word.index, mask&q.resigned.GetWord(word.index))
+	q.resigned.AddWord(word.index, mask)
+	q.lanes[laneResigns].AddWord(word.index, mask)
+	q.postponed.RemoveWord(word.index, mask)
+}
+
+// resignAdvertised queues every advertised route in laneResigns and in selected, which is a lane of re-signs.
+func (q *outputQueue) resignAdvertised(selected lane) {
+	q.releasePostponed()
+	q.lanes[laneResigns].AddSet(q.advertised)
+	q.lanes[selected].AddSet(q.advertised)
+}
+
+// prioritizeWord adds the queued re-signs of word to laneEmergency.
+func (q *outputQueue) prioritizeWord(word setWord) {
+	queued := q.lanes[laneResigns].GetWord(word.index) | q.postponed.GetWord(word.index)
+	q.lanes[laneEmergency].AddWord(word.index, word.mask&queued)
+}
+
+// prioritizeSet is prioritizeWord for a whole set.
+func (q *outputQueue) prioritizeSet(prefixes *rib.Set) {
+	q.lanes[laneEmergency].AddIntersection(prefixes, &q.lanes[laneResigns])
+	q.lanes[laneEmergency].AddIntersection(prefixes, &q.postponed)
+}
+
+// postpone holds members of laneResigns back until releasePostponed or their next received re-sign.
+func (q *outputQueue) postpone(word setWord) {
+	q.postponed.AddWord(word.index, q.lanes[laneResigns].RemoveWord(word.index, word.mask))
+}
+
+func (q *outputQueue) releasePostponed() {
+	q.lanes[laneResigns].AddSet(&q.postponed)
+	q.postponed = rib.Set{}
+}
+
+// beginComparison follows a change of the export policy. Until finishComparison has named a prefix below limit,
+// it counts as changed when it is dequeued.
+func (q *outputQueue) beginComparison(limit rib.Index) { q.uncompared.AddBelow(limit) }
+
+// finishComparison queues those prefixes of word that differ and have not been dequeued since beginComparison.
+func (q *outputQueue) finishComparison(word setWord, differing uint64) {
+	q.lanes[laneBulk].AddWord(word.index, differing&q.uncompared.RemoveWord(word.index, word.mask))
+}
+
+// resignOrder is the router's state that decides which re-signs are sent.
+type resignOrder struct {
+	// isOwnEmergency means that the router's network has an emergency rollover.
+	isOwnEmergency bool
+	// isPaused means that only the re-signs of emergencies are sent.
+	isPaused bool
+}
+
+func (q *outputQueue) selectResignLane(order resignOrder) lane {
+	switch {
+	case q.countLane(laneEmergency) > 0:
+		return laneEmergency
+	case order.isOwnEmergency && q.countLane(laneRetiredKey) > 0:
+		return laneRetiredKey
+	case order.isPaused:
+		return laneEmergency
+	default:
+		return laneResigns
+	}
+}
+
+// countSendable is countBulk without the re-signs that are postponed or paused.
+func (q *outputQueue) countSendable(order resignOrder) int {
+	return q.countLane(laneBulk) + q.countLane(q.selectResignLane(order))
+}
+
+// selectBulkLane returns the lane of the next batch that is not urgent.
+func (q *outputQueue) selectBulkLane(order resignOrder) lane {
+	q.bulkBatchCount++
+	resigns := q.selectResignLane(order)
+	if q.countLane(laneBulk) == 0 || q.countLane(resigns) > 0 && q.bulkBatchCount%resignShare == 0 {
+		return resigns
+	}
+	return laneBulk
+}
+
+// findNext returns at most limit prefixes of a lane that may be dequeued, or an empty word if there are none.
+// The caller dequeues or postpones all of them, and calls restoreBlocked at the end of the batch.
+func (q *outputQueue) findNext(selected lane, limit int) (word setWord) {
+	for queue := &q.lanes[selected]; word.mask == 0 && queue.Len() > 0; {
+		word.index, word.mask = queue.FindNextWord(limit)
+		if unwritten := word.mask & q.unwritten.GetWord(word.index); unwritten != 0 {
+			q.blocked = append(q.blocked, setWord{word.index, queue.RemoveWord(word.index, unwritten)})
+			word.mask &^= unwritten
+		}
+	}
+	return word
+}
+
+func (q *outputQueue) restoreBlocked(selected lane) {
+	for _, word := range q.blocked {
+		q.lanes[selected].AddWord(word.index, word.mask)
+	}
+	q.blocked = q.blocked[:0]
+}
+
+// dequeue removes prefixes that are not unwritten from all lanes. Those in relevant become unwritten, and are returned.
+func (q *outputQueue) dequeue(word setWord, relevant uint64) dequeuedWord {
+	remove := func(set *rib.Set) uint64 { return set.RemoveWord(word.index, word.mask) }
+	for _, set := range [...]*rib.Set{&q.lanes[laneResigns], &q.lanes[laneEmergency], &q.lanes[laneRetiredKey], &q.postponed, &q.firstTable} {
+		remove(set)
+	}
+	q.unwritten.AddWord(word.index, word.mask&relevant)
+	return dequeuedWord{
+		setWord:  setWord{word.index, word.mask & relevant},
+		changed:  remove(&q.lanes[laneUrgent]) | remove(&q.lanes[laneBulk]) | remove(&q.uncompared),
+		resigned: remove(&q.resigned), resignedRepeatedly: remove(&q.resignedRepeatedly),
+	}
+}
+
+// finishWrite lets the prefixes of a written batch be dequeued again.
+func (q *outputQueue) finishWrite(words []setWord) {
+	for _, word := range words {
+		q.unwritten.RemoveWord(word.index, word.mask)
+	}
+}
