@@ -27,6 +27,14 @@ type routerID struct {
 	name string
 }
 
+func compareRouterIDs(x, y routerID) int {
+	return cmp.Or(cmp.Compare(x.asn, y.asn), cmp.Compare(x.name, y.name))
+}
+
+func compareProbes(x, y api.Probe) int {
+	return cmp.Or(cmp.Compare(x.Wave, y.Wave), x.Key.Compare(y.Key))
+}
+
 // routerRecord is the latest report of one router. Its answers are sorted by wave.
 type routerRecord struct {
 	id       routerID
@@ -36,6 +44,13 @@ type routerRecord struct {
 	lastReportAt time.Time
 	report       api.RouterReport
 	sequences    sequenceFilter
+	// caches are the last few that have forwarded its reports.
+	caches []*cacheRecord
+}
+
+// getDetails returns the zero value for unknown details.
+func (r *routerRecord) getDetails() *api.RouterDetails {
+	return cmp.Or(r.report.Details, &api.RouterDetails{})
 }
 
 type probeSet struct {
@@ -46,23 +61,30 @@ type probeSet struct {
 // Aggregator holds the latest report of every router and the active probes, and evaluates gates.
 // It does no I/O, reads no clock and is not safe for concurrent use.
 type Aggregator struct {
-	cycle             model.Cycle
-	routers           map[routerID]*routerRecord
-	routerCounts      map[uint32]int
-	required          []*routerRecord
-	nonReportingCount int
-	probeSets         map[uint32]probeSet
-	probeCount        int
-	probeVersion      uint64
+	cycle        model.Cycle
+	routers      map[routerID]*routerRecord
+	routerCounts map[uint32]int
+	required     []*routerRecord
+	nonReporting []routerID
+	// externalRouters has an entry for each network whose CA has listed them.
+	externalRouters map[uint32][]ExternalRouter
+	caches          map[uint32]map[string]*cacheRecord
+	countProbes     map[api.Probe]countProbe
+	probeSets       map[uint32]probeSet
+	probeCount      int
+	probeVersion    uint64
 }
 
 // NewAggregator returns an aggregator with no roster, reports or probes.
 func NewAggregator(cycle time.Duration) *Aggregator {
 	return &Aggregator{
-		cycle:        model.Cycle(cycle),
-		routers:      map[routerID]*routerRecord{},
-		routerCounts: map[uint32]int{},
-		probeSets:    map[uint32]probeSet{},
+		cycle:           model.Cycle(cycle),
+		routers:         map[routerID]*routerRecord{},
+		routerCounts:    map[uint32]int{},
+		probeSets:       map[uint32]probeSet{},
+		externalRouters: map[uint32][]ExternalRouter{},
+		caches:          map[uint32]map[string]*cacheRecord{},
+		countProbes:     map[api.Probe]countProbe{},
 	}
 }
 
@@ -72,18 +94,17 @@ func (a *Aggregator) SetRoster(roster []api.EnrolledRouter, now time.Time) {
 	for _, record := range a.required {
 		record.enrolled = false
 	}
-	a.required, a.nonReportingCount = nil, 0
+	a.required, a.nonReporting = nil, nil
 	for _, router := range roster {
 		if !router.Reporting {
-			a.nonReportingCount++
+			a.nonReporting = append(a.nonReporting, routerID{router.ASN, router.Name})
 		} else if record := a.ensureRecord(routerID{router.ASN, router.Name}, now); !record.enrolled {
 			record.enrolled = true
 			a.required = append(a.required, record)
 		}
 	}
-	slices.SortFunc(a.required, func(x, y *routerRecord) int {
-		return cmp.Or(cmp.Compare(x.id.asn, y.id.asn), cmp.Compare(x.id.name, y.id.name))
-	})
+	slices.SortFunc(a.required, func(x, y *routerRecord) int { return compareRouterIDs(x.id, y.id) })
+	slices.SortFunc(a.nonReporting, compareRouterIDs)
 	for id, record := range a.routers {
 		if !record.enrolled && now.Sub(record.lastReportAt) > a.cycle.FreshnessLimit() {
 			delete(a.routers, id)
@@ -114,6 +135,10 @@ func (a *Aggregator) AddReport(report api.RouterReport, receivedAt time.Time) {
 	// A cache sends a new leader its last report of a process that may have been replaced long ago.
 	isSuperseded := record.reported && report.Incarnation != record.report.Incarnation &&
 		record.lastReportAt.Sub(receivedAt) > a.cycle.PollInterval()
+	// A cache of release 0.2 may have delivered the same report first, without its details.
+	if report.Incarnation == record.report.Incarnation && report.Sequence == record.report.Sequence && record.reported {
+		record.report.Details = cmp.Or(record.report.Details, report.Details)
+	}
 	if isSuperseded || !record.sequences.acceptMessage(report.Incarnation, report.Sequence) {
 		return
 	}
@@ -148,17 +173,16 @@ func (a *Aggregator) ExpireProbes(now time.Time) {
 			a.SetProbes(asn, nil, now)
 		}
 	}
+	a.removeCountProbes(func(_ api.Probe, registered countProbe) bool { return now.After(registered.expiresAt) })
 }
 
-// ListProbes returns the active probes, sorted by wave.
+// ListProbes returns the active drain probes, sorted by wave.
 func (a *Aggregator) ListProbes() []api.Probe {
 	probes := make([]api.Probe, 0, a.probeCount)
 	for _, set := range a.probeSets {
 		probes = append(probes, set.probes...)
 	}
-	slices.SortFunc(probes, func(x, y api.Probe) int {
-		return cmp.Or(cmp.Compare(x.Wave, y.Wave), cmp.Compare(x.Key.ASN, y.Key.ASN))
-	})
+	slices.SortFunc(probes, compareProbes)
 	return probes
 }
 

@@ -19,7 +19,9 @@ type Client struct {
 
 // NewClient returns a client of the replicas, each "host:port" or "https://host:port".
 func NewClient(httpClient *http.Client, replicas []string, cycle time.Duration) *Client {
-	return &Client{http: &httpapi.Client{HTTP: httpClient}, replicas: failover.NewGroup(replicas, cycle), silence: silenceMemory{maxAge: cycle}}
+	return &Client{
+		http: &httpapi.Client{HTTP: httpClient}, replicas: failover.NewGroup(replicas, cycle), silence: silenceMemory{maxAge: cycle},
+	}
 }
 
 // QueryGates registers the request's probes and returns the evidence for each of its gates.

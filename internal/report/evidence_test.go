@@ -96,7 +96,7 @@ func TestSilenceAccumulatesAcrossElections(t *testing.T) {
 
 		// A report ends the silence, and counts from its arrival at the cache.
 		report := packedReport{RouterReport: api.RouterReport{ASN: 64501, Router: "r1"}, Age: testCycle}
-		require.NoError(t, server.addReports(identity.Identity{ASN: 64501}, []packedReport{report}))
+		require.NoError(t, server.addReports(identity.Identity{ASN: 64501}, &cacheRequest{Reports: []packedReport{report}}))
 		response, err = client.QueryGates(t.Context(), request)
 		require.NoError(t, err)
 		require.Len(t, response.Evidence[0].Holdouts, 1)

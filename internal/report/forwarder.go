@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/netip"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -54,7 +55,9 @@ func NewForwarder(options ForwarderOptions) *Forwarder {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	return &Forwarder{options: options, cycle: model.Cycle(options.Cycle), changed: make(chan struct{}, 1), reports: map[routerID]*forwardedReport{}}
+	return &Forwarder{
+		options: options, cycle: model.Cycle(options.Cycle), changed: make(chan struct{}, 1), reports: map[routerID]*forwardedReport{},
+	}
 }
 
 // Submit queues the report of an authenticated router, replacing its previous one. It does not
@@ -75,7 +78,7 @@ func (f *Forwarder) Submit(report api.RouterReport) {
 
 func hasSameContent(x, y api.RouterReport) bool {
 	return x.Incarnation == y.Incarnation && x.Position == y.Position && x.Fresh == y.Fresh &&
-		slices.Equal(x.DegradedASNs, y.DegradedASNs) && slices.Equal(x.Answers, y.Answers)
+		slices.Equal(x.DegradedASNs, y.DegradedASNs) && slices.Equal(x.Answers, y.Answers) && reflect.DeepEqual(x.Details, y.Details)
 }
 
 // Run forwards until ctx ends.
@@ -119,13 +122,16 @@ func (f *Forwarder) pollProbes(ctx context.Context) error {
 	return f.postRequest(ctx, pathProbes, cacheRequest{Wait: min(f.options.Cycle, maxWait)})
 }
 
-// sendReports sends one batch and then waits until the next is due.
+// sendReports sends one batch, even an empty one, and then waits until the next is due.
 func (f *Forwarder) sendReports(ctx context.Context) error {
-	if batch := f.collectBatch(); len(batch) > 0 || !f.options.Push {
-		if err := f.postRequest(ctx, pathSubmit, cacheRequest{Reports: batch}); err != nil {
-			f.markAllUnsent()
-			return err
-		}
+	request := cacheRequest{Reports: f.collectBatch(), HasPush: f.options.Push}
+	if f.options.ListStandardClients != nil {
+		clients := f.options.ListStandardClients()
+		request.StandardClients = clients[:min(len(clients), maxStandardClientCount)]
+	}
+	if err := f.postRequest(ctx, pathSubmit, request); err != nil {
+		f.markAllUnsent()
+		return err
 	}
 	waitForSignal(ctx, f.changed, f.cycle.PollInterval()-f.computeDebounce())
 	return nil
@@ -177,7 +183,7 @@ func (f *Forwarder) postRequest(ctx context.Context, path string, request cacheR
 	if err != nil || response.Version == request.Known {
 		return err
 	}
-	probes, err := unpackProbes(response.PackedProbes)
+	probes, err := response.unpackAllProbes()
 	if err != nil {
 		return err
 	}

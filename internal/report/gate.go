@@ -9,9 +9,6 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// maxNamedHoldouts bounds api.GateEvidence.Holdouts and Skipped.
-const maxNamedHoldouts = 16
-
 // verdict is what one router's report means for one gate. Values from verdictNoReport on hold it.
 type verdict int
 
@@ -67,42 +64,74 @@ func (a *Aggregator) EvaluateGate(asn uint32, query api.GateQuery, silenceTimeou
 }
 
 func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, now time.Time) api.GateEvidence {
-	evidence := api.GateEvidence{Quiescent: query.Probe.PreviousWave != 0, EnrolledCount: len(a.required), NonReportingCount: a.nonReportingCount}
-	skipDelay := caller.computeSkipDelay(query, a.cycle)
+	evidence := api.GateEvidence{
+		Quiescent: query.Probe.PreviousWave != 0, EnrolledCount: len(a.required), NonReportingCount: len(a.nonReporting),
+	}
+	silentBefore := now.Add(-caller.computeSkipDelay(query, a.cycle))
 	for _, record := range a.required {
-		result := record.evaluateGate(caller, query, now.Add(-skipDelay))
-		appendNamed := func(named []api.Holdout) []api.Holdout {
-			if len(named) == maxNamedHoldouts {
-				return named
-			}
-			return append(named, a.describeRouter(record, result, caller, query, now))
-		}
-		if record.reported && result != verdictSkippedSilent {
-			evidence.ReportedCount++
-			if answer := record.findAnswer(query.Probe); query.Probe.Wave != 0 && answer != nil {
-				evidence.AnsweredCount++
-				evidence.DependentCount += min(answer.RouteCount, 1)
-				evidence.RouteCount += answer.RouteCount
-			}
-		}
+		result := record.evaluateGate(caller, query, silentBefore)
+		describe := func() api.Holdout { return a.describeRouter(record, result, caller, query, now) }
 		switch result {
 		case verdictPassed:
 		case verdictSkippedSilent, verdictSkippedStale:
-			evidence.SkippedCount++
-			evidence.Skipped = appendNamed(evidence.Skipped)
+			addNamed(&evidence.Skipped, &evidence.SkippedCount, describe)
 		case verdictNotQuiescent:
 			evidence.Quiescent = false
 		default:
 			evidence.Quiescent = false
-			evidence.HoldoutCount++
-			evidence.Holdouts = appendNamed(evidence.Holdouts)
+			addNamed(&evidence.Holdouts, &evidence.HoldoutCount, describe)
 		}
+		if record.reported && result != verdictSkippedSilent {
+			evidence.ReportedCount++
+		}
+		record.addProtection(&evidence, query)
+		switch {
+		case query.Probe.Wave == 0 && record.reported && record.evaluateView(caller, query.Position) == verdictPassed:
+			evidence.ConfirmedCount++
+		case query.Probe.Wave != 0 && result != verdictSkippedSilent:
+			record.addDrainState(&evidence, caller, query.Probe, result)
+		}
+	}
+	for _, router := range a.listAllDisconnected(now) {
+		addNamed(&evidence.Disconnected, &evidence.DisconnectedCount, func() api.Holdout { return router })
 	}
 	return evidence
 }
 
+// addProtection uses the last report of a silent router too, since that router is the one that may need the fallback.
+func (r *routerRecord) addProtection(evidence *api.GateEvidence, query api.GateQuery) {
+	details := r.report.Details
+	if details != nil {
+		evidence.DetailedCount++
+	}
+	if details != nil && details.NoFallback == "" {
+		evidence.ProtectedCount++
+	} else if isStage := query.Probe.Wave == 0 && !query.FreshOnly; isStage && len(evidence.Unprotected) < maxNamedHoldouts {
+		evidence.Unprotected = append(evidence.Unprotected, r.describeUnprotected())
+	}
+}
+
+func (r *routerRecord) addDrainState(evidence *api.GateEvidence, caller requester, probe api.Probe, result verdict) {
+	if answer := r.findAnswer(probe); answer != nil {
+		evidence.AnsweredCount++
+		evidence.DependentCount += min(answer.RouteCount, 1)
+		evidence.RouteCount += answer.RouteCount
+	}
+	if holdout, isStalled := r.describeStalledPeer(probe.Key); isStalled {
+		addNamed(&evidence.Stalled, &evidence.StalledCount, func() api.Holdout { return holdout })
+	}
+	switch details := r.report.Details; {
+	case result < verdictNoReport:
+	case details == nil:
+		evidence.HoldTime = max(evidence.HoldTime, caller.silenceTimeout)
+	default:
+		evidence.HoldTime = max(evidence.HoldTime, details.HoldTime)
+		evidence.SentCount += details.SentCount
+	}
+}
+
 // isGateOpen reports whether a CA can act on the gate's evidence. The search starts at *cursor and leaves
-// it at the holdout, so checking a gate after every report costs one pass over the roster in total.
+// it at the holdout, so checking a gate after every report costs one pass over the routers in total.
 func (a *Aggregator) isGateOpen(caller requester, query api.GateQuery, now time.Time, cursor *int) bool {
 	silentBefore := now.Add(-caller.computeSkipDelay(query, a.cycle))
 	for range a.required {
@@ -125,9 +154,15 @@ func (r *routerRecord) evaluateGate(caller requester, query api.GateQuery, silen
 		return evaluateAnswer(r.findAnswer(query.Probe))
 	case query.FreshOnly && !r.report.Fresh:
 		return verdictSkippedStale
-	case r.report.Position.Compare(query.Position) < 0:
+	}
+	return r.evaluateView(caller, query.Position)
+}
+
+func (r *routerRecord) evaluateView(caller requester, position model.Position) verdict {
+	switch {
+	case r.report.Position.Compare(position) < 0:
 		return verdictOlderView
-	case r.report.Position.Epoch != query.Position.Epoch:
+	case r.report.Position.Epoch != position.Epoch:
 		// A later epoch may have lost the publication.
 		return verdictNewerEpoch
 	case slices.ContainsFunc(r.report.DegradedASNs, caller.holdsASN):

@@ -129,13 +129,21 @@ func (s *Server) dispatchRequest(request *http.Request, caller identity.Identity
 			return nil, err
 		}
 		return s.queryGates(request.Context(), caller.ASN, &input)
+	case path == pathSurvey && caller.Role == identity.RoleCA:
+		var input SurveyRequest
+		if err := httpapi.ReadJSON(request, maxMessageBytes, &input); err != nil {
+			return nil, err
+		}
+		return s.surveyRouters(request.Context(), caller.ASN, &input)
 	case (path == pathSubmit || path == pathProbes) && caller.Role == identity.RoleCache:
 		var input cacheRequest
 		if err := httpapi.ReadJSON(request, maxMessageBytes, &input); err != nil {
 			return nil, err
 		}
-		if err := s.addReports(caller, input.Reports); err != nil {
-			return nil, err
+		if path == pathSubmit {
+			if err := s.addReports(caller, &input); err != nil {
+				return nil, err
+			}
 		}
 		return s.pollProbes(request.Context(), input.Known, input.Wait)
 	default:
@@ -143,10 +151,11 @@ func (s *Server) dispatchRequest(request *http.Request, caller identity.Identity
 	}
 }
 
-func (s *Server) addReports(caller identity.Identity, batch []packedReport) error {
-	if len(batch) == 0 {
-		return nil
+func (s *Server) addReports(caller identity.Identity, request *cacheRequest) error {
+	if count := len(request.StandardClients); count > maxStandardClientCount {
+		return httpapi.Errorf(http.StatusBadRequest, "request lists %d standard clients; the limit is %d", count, maxStandardClientCount)
 	}
+	batch := request.Reports
 	reports := make([]api.RouterReport, len(batch))
 	for index, packed := range batch {
 		if packed.ASN != caller.ASN && !caller.IsFederation() {
@@ -158,9 +167,13 @@ func (s *Server) addReports(caller identity.Identity, batch []packedReport) erro
 		}
 	}
 	return s.useAggregator(func(now time.Time) {
+		cache := s.aggregator.recordHeartbeat(caller, request, now)
 		for index, report := range reports {
 			age := min(max(batch[index].Age, 0), model.Cycle(s.cycle).FreshnessLimit())
 			s.aggregator.AddReport(report, now.Add(-age))
+			if record := s.aggregator.routers[routerID{report.ASN, report.Router}]; record != nil {
+				record.addCache(cache)
+			}
 		}
 		s.notifyGateWaiters(now)
 	})
@@ -199,7 +212,9 @@ func (s *Server) hasOpenGate(waiter *gateWaiter, now time.Time) bool {
 func (s *Server) refreshProbes(now time.Time) {
 	s.aggregator.ExpireProbes(now)
 	if number := s.aggregator.probeVersion; number != s.probes.Version.Number {
-		s.probes.Version.Number, s.probes.PackedProbes = number, packProbes(s.aggregator.ListProbes())
+		s.probes.Version.Number = number
+		s.probes.PackedProbes = packProbes(s.aggregator.ListProbes())
+		s.probes.PackedCountProbes = packProbes(s.aggregator.listCountProbes())
 		s.notifyProbeWaiters()
 	}
 }
@@ -230,7 +245,7 @@ func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateReques
 	waiter := &gateWaiter{caller, request, make([]int, len(request.Gates)), make(chan struct{})}
 	err := s.useAggregator(func(now time.Time) {
 		waiter.requester.silentSince = s.aggregator.resolveSilence(request.Silence, s.probes.Version.Generation)
-		s.registerProbes(asn, request, now.Add(wait+s.cycle))
+		s.registerRequest(asn, request, now.Add(wait+s.cycle))
 		s.refreshProbes(now)
 		if request.Epoch != s.epoch || s.hasOpenGate(waiter, now) {
 			close(waiter.done)
@@ -246,6 +261,7 @@ func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateReques
 	err = s.useAggregator(func(now time.Time) {
 		delete(s.waiters, waiter)
 		response.Epoch = s.epoch
+		response.Disconnected = s.aggregator.listDisconnected(asn, now)
 		if len(request.Gates) == 0 {
 			return
 		}
@@ -260,12 +276,15 @@ func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateReques
 	return response, err
 }
 
-func (s *Server) registerProbes(asn uint32, request *GateRequest, expiresAt time.Time) {
+func (s *Server) registerRequest(asn uint32, request *GateRequest, expiresAt time.Time) {
 	if s.requests[asn] == nil {
 		s.requests[asn] = &sequenceFilter{}
 	}
 	if !s.requests[asn].acceptMessage(request.Incarnation, request.Sequence) {
 		return // A cancelled request arrived after its successor.
+	}
+	if request.ExternalRouters != nil {
+		s.aggregator.externalRouters[asn] = request.ExternalRouters
 	}
 	var probes []api.Probe
 	for _, gate := range request.Gates {

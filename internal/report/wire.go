@@ -2,8 +2,11 @@ package report
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
+	"net/netip"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/model"
@@ -14,10 +17,11 @@ const (
 	pathSubmit = "/v1/reports/submit"
 	pathProbes = "/v1/reports/probes"
 	pathGates  = "/v1/reports/gates"
+	pathSurvey = "/v1/reports/survey"
 )
 
 // Paths lists the paths that Server.Serve answers. All take POST.
-var Paths = []string{pathSubmit, pathProbes, pathGates}
+var Paths = []string{pathSubmit, pathProbes, pathGates, pathSurvey}
 
 const (
 	// maxMessageBytes bounds every request and response body.
@@ -46,12 +50,27 @@ type cacheRequest struct {
 	Known   probeVersion   `json:"known"`
 	Reports []packedReport `json:"reports,omitempty"`
 	Wait    time.Duration  `json:"wait_ns,omitempty"`
+	// HasPush and StandardClients belong to pathSubmit, which is also the cache's heartbeat. See ForwarderOptions.
+	HasPush         bool         `json:"push,omitempty"`
+	StandardClients []netip.Addr `json:"standard_clients,omitempty"`
 }
 
 // probeResponse answers a cacheRequest. PackedProbes is omitted if Version is the known one.
 type probeResponse struct {
 	Version      probeVersion `json:"version"`
 	PackedProbes []byte       `json:"packed_probes,omitempty"`
+	// PackedCountProbes is separate, because a cache of release 0.2 would take these for drain probes.
+	PackedCountProbes []byte `json:"packed_count_probes,omitempty"`
+}
+
+func (r probeResponse) unpackAllProbes() ([]api.Probe, error) {
+	probes, err := unpackProbes(r.PackedProbes)
+	countProbes, countErr := unpackProbes(r.PackedCountProbes)
+	for _, probe := range countProbes {
+		probe.CountOnly = true
+		probes = append(probes, probe)
+	}
+	return probes, errors.Join(err, countErr)
 }
 
 type packedReport struct {
@@ -72,6 +91,8 @@ type GateRequest struct {
 	SilenceTimeout time.Duration   `json:"silence_timeout_ns"`
 	// Wait is how long the server may delay its response while every gate has a holdout.
 	Wait time.Duration `json:"wait_ns,omitempty"`
+	// ExternalRouters lists those of the CA's network. It is nil from a CA of release 0.2.
+	ExternalRouters []ExternalRouter `json:"external_routers,omitzero"`
 	// Silence repeats that of the previous response. Client sets it.
 	Silence silenceSummary `json:"silence,omitzero"`
 }
@@ -81,6 +102,8 @@ type GateResponse struct {
 	Epoch    uint64             `json:"epoch"`
 	Evidence []api.GateEvidence `json:"evidence,omitempty"`
 	Silence  silenceSummary     `json:"silence,omitzero"`
+	// Disconnected names those of the request's ExternalRouters that have no RTR session.
+	Disconnected []api.Holdout `json:"disconnected,omitempty"`
 }
 
 func (r *GateRequest) validateGates(caller requester) error {
@@ -89,6 +112,12 @@ func (r *GateRequest) validateGates(caller requester) error {
 	}
 	if count := len(r.Silence.Routers); count > maxSilentRouterCount {
 		return fmt.Errorf("request lists %d silent routers; the limit is %d", count, maxSilentRouterCount)
+	}
+	if count := len(r.ExternalRouters); count > MaxRoutersPerNetwork {
+		return fmt.Errorf("request lists %d external routers; the limit is %d", count, MaxRoutersPerNetwork)
+	}
+	if slices.ContainsFunc(r.ExternalRouters, func(router ExternalRouter) bool { return len(router.Name) > maxRouterNameLength }) {
+		return fmt.Errorf("an external router's name exceeds the limit of %d bytes", maxRouterNameLength)
 	}
 	for _, gate := range r.Gates {
 		if gate.Probe.Wave != 0 && !caller.holdsASN(gate.Probe.Key.ASN) {
@@ -141,7 +170,20 @@ func checkReportSize(report api.RouterReport) error {
 	if count := max(len(report.Answers), len(report.DegradedASNs)); count > MaxProbeCount {
 		return fmt.Errorf("report of router %q has a list of %d entries; the limit is %d", report.Router, count, MaxProbeCount)
 	}
+	if report.Details != nil && !areDetailsWithinLimits(report.Details) {
+		return fmt.Errorf("report of router %q has details with a negative value, more than %d stalled peers or a name above %d bytes",
+			report.Router, api.MaxStalledPeerCount, api.MaxReportedPeerNameLength)
+	}
 	return nil
+}
+
+func areDetailsWithinLimits(details *api.RouterDetails) bool {
+	longestName := max(len(details.NoFallback), len(details.NoFallbackPeer), len(details.SlowestPeer))
+	for _, stalled := range details.StalledPeers {
+		longestName = max(longestName, len(stalled.Peer))
+	}
+	return longestName <= api.MaxReportedPeerNameLength && len(details.StalledPeers) <= api.MaxStalledPeerCount &&
+		min(details.RoutesPerSecond, details.QueuedCount) >= 0 && details.HoldTime >= 0
 }
 
 func packProbes(probes []api.Probe) []byte {
@@ -188,5 +230,9 @@ func countRecords(field string, data []byte, recordSize int) (int, error) {
 
 // computeSizeBound returns an upper bound of the report's size in JSON.
 func (r packedReport) computeSizeBound() int {
-	return 320 + 6*len(r.Router) + 11*len(r.DegradedASNs) + 2*len(r.PackedAnswers)
+	size := 320 + 6*len(r.Router) + 11*len(r.DegradedASNs) + 2*len(r.PackedAnswers)
+	if r.Details != nil {
+		size += (3 + len(r.Details.StalledPeers)) * (100 + 6*api.MaxReportedPeerNameLength)
+	}
+	return size
 }

@@ -73,9 +73,10 @@ func (m *Machine) applyDrainEvidence(key *Key, evidence api.GateEvidence, now ti
 	m.RevokeKey(key, r.getCause(), now)
 }
 
-// storeEvidence reports whether evidence shows progress: fewer routes, or more routers that have answered.
+// storeEvidence reports whether evidence shows progress: fewer routes, more routers that have answered, or sent output.
 func (g *drainGate) storeEvidence(evidence api.GateEvidence, maxInterruption time.Duration, now time.Time) bool {
-	hasProgressed := evidence.AnsweredCount > g.maxAnsweredCount || evidence.RouteCount < g.evidence.RouteCount
+	hasProgressed := evidence.AnsweredCount > g.maxAnsweredCount || evidence.RouteCount < g.evidence.RouteCount ||
+		evidence.SentCount > g.evidence.SentCount
 	g.evidence, g.maxAnsweredCount = evidence, max(g.maxAnsweredCount, evidence.AnsweredCount)
 	if evidence.DependentCount > 0 {
 		g.dependentAt = now
@@ -104,12 +105,12 @@ func (m *Machine) evaluateDrainGate(r *Rollover, gate *drainGate, now time.Time)
 	}
 	if evidence.HoldoutCount == 0 && gate.probe.PreviousWave != 0 && evidence.Quiescent {
 		gate.drainedAt = cmp.Or(gate.drainedAt, gate.previousWaveAt)
-		if end := m.computeFixedWaitEnd(r); evidence.NonReportingCount > 0 && !r.Emergency && now.Before(end) {
+		if end := m.computeFixedWaitEnd(r); needsFixedWait(evidence) && !r.Emergency && now.Before(end) {
 			// Routers discard a wave that is no longer queried, so the gate resumes with a new pair.
 			gate.waitUntil, gate.probe = end, api.Probe{}
 			return ""
 		}
-		return api.DrainComplete
+		return m.classifyDrain(r, evidence, now)
 	}
 	if deadline, result := m.computeDrainDeadline(r, gate); hasMajorityAnswered(evidence) && !now.Before(deadline) {
 		return result
@@ -119,6 +120,25 @@ func (m *Machine) evaluateDrainGate(r *Rollover, gate *drainGate, now time.Time)
 		gate.probe.PreviousWave, gate.probe.Wave, gate.previousWaveAt = gate.probe.Wave, m.generateID(), now
 	}
 	return ""
+}
+
+// needsFixedWait reports whether a router that gives no evidence may drop routes whose re-signs are in
+// transit at the revocation. A skipped router keeps those under a retired key, unless it is of release 0.2.
+func needsFixedWait(evidence api.GateEvidence) bool {
+	return evidence.NonReportingCount > 0 || evidence.SkippedCount > 0 && evidence.DetailedCount < evidence.EnrolledCount
+}
+
+// classifyDrain returns the api.Rollover.DrainResult of a gate without holdouts.
+func (m *Machine) classifyDrain(r *Rollover, evidence api.GateEvidence, now time.Time) string {
+	// A router without details may have answered zero because it has asked a stalled peer for unsigned routes.
+	mayHideStall := evidence.DetailedCount < evidence.EnrolledCount && now.Sub(r.PhaseStartedAt) >= m.Policy.Cycle.DrainStallTimeout()
+	switch {
+	case evidence.StalledCount > 0:
+		return api.DrainUnsigned
+	case evidence.SkippedCount+evidence.DisconnectedCount > 0 || mayHideStall:
+		return api.DrainUnconfirmed
+	}
+	return api.DrainComplete
 }
 
 // computeFixedWaitEnd returns until when a scheduled drain waits for routers that cannot report.
@@ -174,8 +194,9 @@ func (r *Rollover) recordDrainEnd(result string, evidence api.GateEvidence, end 
 	if r.DrainResult == "" || r.DrainResult == api.DrainComplete {
 		r.DrainResult = result
 	}
-	if count := evidence.HoldoutCount + evidence.SkippedCount; count > r.SkippedCount {
-		r.Skipped, r.SkippedCount = selectStoredRouters(slices.Concat(evidence.Holdouts, evidence.Skipped)), count
+	if count := evidence.HoldoutCount + evidence.StalledCount + evidence.DisconnectedCount + evidence.SkippedCount; count > r.SkippedCount {
+		r.Skipped = selectStoredRouters(slices.Concat(evidence.Holdouts, evidence.Stalled, evidence.Disconnected, evidence.Skipped))
+		r.SkippedCount = count
 	}
 	if !r.SigningSwitchedAt.IsZero() {
 		r.ResignSeconds = max(r.ResignSeconds, end.Sub(r.SigningSwitchedAt).Seconds())

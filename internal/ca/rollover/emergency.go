@@ -57,17 +57,6 @@ func (m *Machine) HasEmergency() bool {
 	return findFirst(m.Rollovers, func(r *Rollover) bool { return r.Emergency && !r.IsFinished() }) != nil
 }
 
-// ListStoppedKeys returns the revoked keys that the router holds. The driver tells the router to
-// stop signing with them, because its view may be too old to show the revocation.
-func (m *Machine) ListStoppedKeys() (skis []model.SKI) {
-	for _, key := range m.Keys {
-		if key.State == api.KeyRevoked && (key.SKI == m.DeliveredSKI || key.SKI == m.contact.status.SigningSKI) {
-			skis = append(skis, key.SKI)
-		}
-	}
-	return skis
-}
-
 // computeContactDeadline returns when an emergency stops retrying a router that does not answer.
 func (m *Machine) computeContactDeadline(r *Rollover) time.Time {
 	return r.StartedAt.Add(min(m.Policy.Cycle.EmergencyStallTimeout(), maxContactTimeout))
@@ -93,12 +82,14 @@ func (m *Machine) computeSwitchDeadline(r *Rollover) time.Time {
 // computeEmergencyDrainDeadline returns when an emergency revokes keys that have not drained, and the api.Rollover.DrainResult.
 func (m *Machine) computeEmergencyDrainDeadline(r *Rollover) (time.Time, string) {
 	cycle := m.Policy.Cycle
-	switchStartedAt := r.StartedAt.Add(time.Duration(r.StageSeconds * float64(time.Second)))
+	switchStartedAt := r.StartedAt.Add(convertSeconds(r.StageSeconds))
 	if m.Policy.External {
 		switchStartedAt = r.StartedAt.Add(cycle.EmergencyStageTimeout())
 	}
 	deadline := clock.SelectEarlier(switchStartedAt, r.PhaseStartedAt).Add(cycle.EmergencyDrainTimeout())
-	if stalledAt := r.progressAt.Add(cycle.EmergencyStallTimeout()); !r.progressAt.IsZero() && stalledAt.Before(deadline) {
+	// Until the hold time has passed, a partitioned session can still recover or end. SilenceTimeout bounds an unknown one.
+	stallTimeout := max(cycle.EmergencyStallTimeout(), cmp.Or(r.evidence.HoldTime, m.Policy.SilenceTimeout))
+	if stalledAt := r.progressAt.Add(stallTimeout); !r.progressAt.IsZero() && stalledAt.Before(deadline) {
 		return stalledAt, api.DrainStalled
 	}
 	return deadline, api.DrainTimeout

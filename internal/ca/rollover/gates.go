@@ -1,6 +1,7 @@
 package rollover
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -74,15 +75,28 @@ func (m *Machine) isStaged(key *Key, now time.Time) bool {
 }
 
 func (m *Machine) isStageGateOpen(r *Rollover, standby *Key, now time.Time) bool {
-	switch {
-	case r.Emergency:
-		return m.isStaged(standby, now) || !now.Before(r.StageDeadline)
-	case r.Actor == ActorRecovery:
-		return m.isStaged(standby, now)
-	default:
-		// A scheduled rollover confirms recent evidence: a router that was skipped may be back.
-		return !standby.StagedAt.Before(r.StartedAt) || !now.Before(m.computeStageDeadline(standby))
+	// A scheduled rollover confirms recent evidence: a router that was skipped may be back.
+	isUrgent := r.Actor == ActorRecovery || !r.StageDeadline.IsZero()
+	return isUrgent && m.isStaged(standby, now) || r.stagedPosition == standby.Position || !now.Before(m.computeStageGateDeadline(r, standby))
+}
+
+// computeStageGateDeadline returns when r's stage gate opens without evidence.
+func (m *Machine) computeStageGateDeadline(r *Rollover, standby *Key) time.Time {
+	if needsFallbackEvidence(r, standby) {
+		return standby.AcknowledgedAt.Add(m.Policy.Cycle.GateOverrideDelay())
 	}
+	return cmp.Or(r.StageDeadline, m.computeStageDeadline(standby))
+}
+
+// needsFallbackEvidence reports whether r may switch to standby only if the fallback protects every router.
+// A rollover that gives the router a usable key does not wait, because its routes are unsigned meanwhile.
+func needsFallbackEvidence(r *Rollover, standby *Key) bool {
+	return !standby.IsInAllViews && !r.OldSKI.IsZero() && r.Actor != ActorRecovery && r.StageDeadline.IsZero()
+}
+
+// awaitsFallback reports whether r's latest evidence has routers that lack standby, and routers that the fallback does not protect.
+func awaitsFallback(r *Rollover, standby *Key) bool {
+	return needsFallbackEvidence(r, standby) && r.evidence.CountUnprotected() > 0
 }
 
 func (m *Machine) needsStageEvidence(key *Key, now time.Time) bool {
@@ -94,19 +108,34 @@ func (m *Machine) needsStageEvidence(key *Key, now time.Time) bool {
 }
 
 func (m *Machine) applyStageEvidence(key *Key, evidence api.GateEvidence, now time.Time) {
-	r := m.findRolloverInPhase(api.PhaseStage)
-	if r != nil {
-		r.storeEvidence(evidence, now)
-	}
-	if m.evaluateViewGate(evidence, false, &key.waitUntil, now) {
+	key.IsInAllViews = key.IsInAllViews || evidence.IsConfirmedByAll()
+	isOpen := m.evaluateViewGate(evidence, false, &key.waitUntil, now)
+	if isOpen && key.StagedAt.IsZero() {
 		key.StagedAt = now
+	}
+	r := m.findRolloverInPhase(api.PhaseStage)
+	if r == nil {
+		return
+	}
+	r.storeEvidence(evidence, now)
+	switch {
+	case awaitsFallback(r, key):
+		if evidence.HoldoutCount == 0 {
+			key.waitUntil = now.Add(m.Policy.Cycle.PollInterval()) // See evaluateViewGate.
+		}
+	case isOpen || !now.Before(m.computeStageDeadline(key)):
+		r.stagedPosition = key.Position
 	}
 }
 
 func (m *Machine) applyPurgeEvidence(r *Rollover, evidence api.GateEvidence, now time.Time) {
 	r.storeEvidence(evidence, now)
-	if m.evaluateViewGate(evidence, r.Emergency, &r.waitUntil, now) {
-		m.finishRollover(r, api.PhaseDone, now)
+	switch {
+	case !m.evaluateViewGate(evidence, r.Emergency, &r.waitUntil, now):
+	case r.Emergency && m.awaitsStopCommand():
+		r.waitUntil = now.Add(m.Policy.Cycle.PollInterval())
+	default:
+		m.finishPurge(r, now)
 	}
 }
 

@@ -11,7 +11,10 @@ import (
 
 // createHoldoutEvidence returns the evidence of nine reporting routers, one of which has not answered.
 func createHoldoutEvidence() *api.GateEvidence {
-	return &api.GateEvidence{HoldoutCount: 1, Holdouts: []api.Holdout{{Router: "r9"}}, EnrolledCount: 9, ReportedCount: 9, AnsweredCount: 8}
+	evidence := createOpenEvidence()
+	evidence.Quiescent, evidence.AnsweredCount = false, 8
+	evidence.HoldoutCount, evidence.Holdouts = 1, []api.Holdout{{Router: "r9"}}
+	return &evidence
 }
 
 // checkPhaseDuration checks that a rollover announces the end of its phase after duration, and leaves it then.

@@ -152,6 +152,11 @@ func (h *harness) publishKeys() {
 	}
 }
 
+// createOpenEvidence returns the evidence of nine reporting routers that pass a gate and can use the fallback.
+func createOpenEvidence() api.GateEvidence {
+	return api.GateEvidence{Quiescent: true, EnrolledCount: 9, ReportedCount: 9, AnsweredCount: 9, DetailedCount: 9, ProtectedCount: 9}
+}
+
 func (h *harness) answerGates() {
 	h.now = h.now.Add(time.Nanosecond)
 	for _, gate := range h.ListGates(h.now) {
@@ -161,7 +166,8 @@ func (h *harness) answerGates() {
 		} else if gate.Probe.Wave != 0 {
 			phase = api.PhaseDrain
 		}
-		evidence := api.GateEvidence{Quiescent: gate.Probe.PreviousWave != 0, NonReportingCount: h.nonReportingCount, EnrolledCount: 9, ReportedCount: 9, AnsweredCount: 9}
+		evidence := createOpenEvidence()
+		evidence.Quiescent, evidence.NonReportingCount = gate.Probe.PreviousWave != 0, h.nonReportingCount
 		if phase == h.blockedPhase && h.blockedEvidence != nil {
 			evidence = *h.blockedEvidence
 		} else if phase == h.blockedPhase || phase == api.PhaseDrain && gate.Probe.Key.SKI == h.router.SigningSKI {

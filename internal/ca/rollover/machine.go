@@ -30,6 +30,8 @@ type Policy struct {
 	HistoryLimit int
 	// External means that the router generates its keys, and that ConfirmSwitch replaces ObserveRouter.
 	External bool
+	// HasStopCommand means that the driver calls ObserveStopCommand for the result of ListStoppedKeys.
+	HasStopCommand bool
 	// Frozen keeps the schedule from starting rollovers, except ahead of a certificate's expiry.
 	Frozen bool
 	// Decommissioned drains and revokes every key, and issues none.
@@ -47,7 +49,8 @@ type Machine struct {
 	recovered  bool
 	contact    routerContact
 	// hasIssueFailed means that the last attempt to create a standby failed.
-	hasIssueFailed bool
+	hasIssueFailed   bool
+	stopAttemptedSKI model.SKI
 	// record is the result of the last UpdateRecord.
 	record *State
 }
@@ -130,6 +133,7 @@ func (m *Machine) AcknowledgeKey(ski model.SKI, revoked bool, position model.Pos
 		return
 	}
 	key.Position, key.AcknowledgedAt, key.StagedAt = position, now, time.Time{}
+	key.IsInAllViews = false
 	if !revoked {
 		key.PublishedAt = cmp.Or(key.PublishedAt, now)
 		m.recordKeyEvent(api.EventPublicationAcknowledged, key, now)

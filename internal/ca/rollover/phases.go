@@ -2,6 +2,7 @@ package rollover
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
@@ -62,10 +63,15 @@ func (m *Machine) startRollover(r *Rollover, now time.Time) {
 	m.Quarantined, r.StartedAt = r.Quarantine, now
 	r.enterPhase(api.PhasePublish, now)
 	m.recordRolloverEvent(api.EventRolloverStarted, r, r.OldSKI, now)
-	// An external router holds its own standby, so that key is as compromised as the active one.
-	if standby := m.findKeyInState(api.KeyStandby); standby != nil && (r.AllKeys || r.Quarantine || r.Emergency && standby.External) {
+	request := api.RolloverRequest{Emergency: r.Emergency, AllKeys: r.AllKeys, Quarantine: r.Quarantine}
+	if standby := m.findKeyInState(api.KeyStandby); standby != nil && discardsStandby(request, standby) {
 		m.RevokeKey(standby, r.getCause(), now)
 	}
+}
+
+// discardsStandby is also true for an emergency on an external router, which holds its own standby.
+func discardsStandby(request api.RolloverRequest, standby *Key) bool {
+	return request.AllKeys || request.Quarantine || request.Emergency && standby.External
 }
 
 func (m *Machine) advanceStage(r *Rollover, now time.Time) {
@@ -80,12 +86,16 @@ func (m *Machine) advanceStage(r *Rollover, now time.Time) {
 		return
 	}
 	r.NewSKI, r.PublicationAcknowledgedAt = standby.SKI, clock.SelectLater(r.StartedAt, standby.AcknowledgedAt)
-	if r.Emergency {
+	if r.Emergency || m.needsUrgentKey() {
 		r.StageDeadline = cmp.Or(r.StageDeadline, standby.AcknowledgedAt.Add(m.Policy.Cycle.EmergencyStageTimeout()))
 	}
 	if r.Phase == api.PhasePublish {
 		r.enterPhase(api.PhaseStage, now)
 	} else if (standby.historyKnown || standby.External) && m.contact.reachable && m.isStageGateOpen(r, standby, now) && r.maySwitch() {
+		if awaitsFallback(r, standby) {
+			r.Overridden = true
+			m.recordRolloverEvent(api.EventGateOverridden, r, standby.SKI, now)
+		}
 		m.retireKeys(r)
 		standby.State = api.KeyActive
 		r.StageSeconds = now.Sub(r.StartedAt).Seconds()
@@ -258,9 +268,16 @@ func (m *Machine) advanceRevoke(r *Rollover, now time.Time) {
 // advancePurge ends the purge once every view is either current or stale. Evidence can end it earlier.
 func (m *Machine) advancePurge(r *Rollover, now time.Time) {
 	if !now.Before(m.computePurgeDeadline(r)) {
-		r.Holdouts, r.HoldoutCount = selectStoredRouters(r.evidence.Holdouts), r.evidence.HoldoutCount
-		m.finishRollover(r, api.PhaseDone, now)
+		m.finishPurge(r, now)
 	}
+}
+
+// finishPurge records who may still use the revoked keys, which includes the routers that the gate has skipped.
+func (m *Machine) finishPurge(r *Rollover, now time.Time) {
+	r.Holdouts = selectStoredRouters(slices.Concat(r.evidence.Holdouts, r.evidence.Skipped))
+	r.HoldoutCount = r.evidence.HoldoutCount + r.evidence.SkippedCount
+	r.SignerNotStopped = m.isSignerNotStopped(r)
+	m.finishRollover(r, api.PhaseDone, now)
 }
 
 func (m *Machine) finishRollover(r *Rollover, phase string, now time.Time) {

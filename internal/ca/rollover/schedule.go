@@ -127,6 +127,9 @@ func (m *Machine) ComputeDeadline(now, limit time.Time) time.Time {
 			considerTime(m.computeDueTime(key))
 		case api.KeyStandby:
 			considerTime(m.computeStageDeadline(key))
+			if r := m.findRolloverInPhase(api.PhaseStage); r != nil {
+				considerTime(m.computeStageGateDeadline(r, key))
+			}
 			considerTime(key.ExpiresAt.Add(-standbyExpiryMargin))
 		}
 	}
@@ -139,7 +142,6 @@ func (m *Machine) ComputeDeadline(now, limit time.Time) time.Time {
 			deadline, _ := m.computeEmergencyDrainDeadline(r)
 			considerTime(deadline)
 		case r.Emergency && !r.IsFinished():
-			considerTime(r.StageDeadline)
 			considerTime(m.computeSwitchDeadline(r))
 		}
 	}

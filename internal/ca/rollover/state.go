@@ -22,6 +22,8 @@ type State struct {
 	// DeliveredSKI is the key that the router last reported as its own.
 	DeliveredSKI model.SKI `json:"delivered_ski,omitzero"`
 	Quarantined  bool      `json:"quarantined,omitempty"`
+	// StoppedSKI is the last key for which an external router's stop command has succeeded.
+	StoppedSKI model.SKI `json:"stopped_ski,omitzero"`
 	// LastActivatedSKI links each key to its predecessor. IsNew means that the router has never had a key.
 	LastActivatedSKI model.SKI    `json:"last_activated_ski,omitzero"`
 	IsNew            bool         `json:"is_new,omitempty"`
@@ -64,7 +66,9 @@ type Key struct {
 	// the revocation. It is zero while that acknowledgement is outstanding.
 	Position       model.Position `json:"position,omitzero"`
 	AcknowledgedAt time.Time      `json:"acknowledged_at,omitzero"`
-	// StagedAt is when the stage gate was last seen open.
+	// IsInAllViews means that every reporting router has confirmed the certificate, so none needs the fallback for it.
+	IsInAllViews bool `json:"in_all_views,omitempty"`
+	// StagedAt is when the stage gate was first seen open.
 	StagedAt              time.Time `json:"staged_at,omitzero"`
 	RevokedBy             Cause     `json:"revoked_by,omitzero"`
 	RevocationRequestedAt time.Time `json:"revocation_requested_at,omitzero"`
@@ -105,7 +109,7 @@ type Rollover struct {
 	// CompromisedSKIs lists the keys that an emergency was requested for. Once they are revoked,
 	// an outdated copy of the request has no effect.
 	CompromisedSKIs []model.SKI `json:"compromised_skis,omitempty"`
-	// StageDeadline ends an emergency's staging. A later emergency that pre-empts it inherits the value.
+	// StageDeadline ends the staging of an urgent key. A later emergency that pre-empts it inherits the value.
 	StageDeadline time.Time `json:"stage_deadline,omitzero"`
 	// RetiringSKIs lists the keys that this rollover drains and revokes.
 	RetiringSKIs   []model.SKI `json:"retiring_skis,omitempty"`
@@ -122,6 +126,8 @@ type observations struct {
 	// evidence is the latest for the current phase's gate, and arrived at evidenceAt.
 	evidence   api.GateEvidence
 	evidenceAt time.Time
+	// stagedPosition is that of the key for which evidence since the rollover's start has opened the stage gate.
+	stagedPosition model.Position
 	// progressAt is when the drain last made progress, and peakAt when it had the most routes left.
 	progressAt, peakAt time.Time
 	// waitUntil suspends the queries for the purge gate.

@@ -52,11 +52,15 @@ func (m *Machine) describeRollover(r *Rollover, now time.Time) *api.Rollover {
 	wait := m.describeWait(r, now)
 	status.WaitCause, status.WaitReason, status.Deadline = wait.cause, wait.reason, wait.deadline
 	status.TotalSeconds, status.HoldoutCount = now.Sub(r.StartedAt).Seconds(), r.evidence.HoldoutCount
+	status.SignerNotStopped = m.isSignerNotStopped(r)
+	if wait.cause == api.WaitNoFallback {
+		status.Unprotected, status.UnprotectedCount = r.evidence.Unprotected, r.evidence.CountUnprotected()
+	}
 	if r.evidence.SkippedCount > 0 {
 		status.Skipped, status.SkippedCount = r.evidence.Skipped, r.evidence.SkippedCount
 	}
 	for _, holdout := range r.evidence.Holdouts {
-		if holdout.WaitEndsAt.IsZero() || holdout.WaitEndsAt.After(wait.deadline) {
+		if holdout.WaitEndsAt.IsZero() || wait.cause == api.WaitNoFallback || holdout.WaitEndsAt.After(wait.deadline) {
 			holdout.WaitEndsAt = wait.deadline
 		}
 		status.Holdouts = append(status.Holdouts, holdout)
@@ -68,7 +72,7 @@ func (m *Machine) describeRollover(r *Rollover, now time.Time) *api.Rollover {
 func (m *Machine) GetStatus(now time.Time) api.RolloverStatus {
 	status := api.RolloverStatus{
 		ASN: m.Policy.ASN, Router: m.routerName, Frozen: m.Policy.Frozen, External: m.Policy.External,
-		ReplacementSuspended: m.Replacements.IsSuspended,
+		ReplacementSuspended: m.Replacements.IsSuspended, RevokedSigningSKI: m.findRevokedSigningSKI(),
 	}
 	if key := m.findSigningKey(); key != nil {
 		status.ActiveSKI, status.ActivatedAt, status.DueAt = key.SKI, key.ActivatedAt, m.computeDueTime(key)

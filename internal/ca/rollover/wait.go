@@ -1,7 +1,6 @@
 package rollover
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -27,6 +26,8 @@ func (m *Machine) describeWait(r *Rollover, now time.Time) wait {
 		return m.describeDrainWait(r, now)
 	case r.Phase == api.PhaseRevoke:
 		return wait{cause: api.WaitRepository, reason: "the repository has not acknowledged the revocation, so routers may still accept the key"}
+	case r.Phase == api.PhasePurge && r.Emergency && m.awaitsStopCommand():
+		return wait{api.WaitRouter, "the router's stop_command has not returned", m.computePurgeDeadline(r)}
 	case r.Phase == api.PhasePurge:
 		return m.describeGateWait(r, "applied the revocation", m.computePurgeDeadline(r), now)
 	case r.Phase == api.PhasePublish && (!m.Policy.External || !m.NeedsKey()):
@@ -59,7 +60,8 @@ func (m *Machine) describeRouterWait(r *Rollover) wait {
 	case r.Phase == api.PhasePublish:
 		return wait{cause: api.WaitKeyRequest, reason: DescribeEnrolment(m.routerName)}
 	case m.Policy.External:
-		reason := fmt.Sprintf("switch the router to key %s, then run 'pathseal rollover confirm %s %[1]s'", r.NewSKI, m.routerName)
+		reason := fmt.Sprintf("switch the router to key %s and re-advertise its routes, then run 'pathseal rollover confirm %s %[1]s'",
+			r.NewSKI, m.routerName)
 		return wait{cause: api.WaitConfirmation, reason: reason}
 	case !m.contact.reachable:
 		return contactWait
@@ -74,7 +76,7 @@ func DescribeEnrolment(routerName string) string {
 
 func (m *Machine) describeStageWait(r *Rollover, now time.Time) wait {
 	if standby := m.findKeyInState(api.KeyStandby); standby != nil && !m.isStageGateOpen(r, standby, now) {
-		return m.describeGateWait(r, "confirmed the new key", cmp.Or(r.StageDeadline, m.computeStageDeadline(standby)), now)
+		return m.describeStageGateWait(r, standby, now)
 	}
 	if !r.maySwitch() {
 		return requestWait
@@ -86,7 +88,26 @@ func (m *Machine) describeStageWait(r *Rollover, now time.Time) wait {
 	return result
 }
 
+func (m *Machine) describeStageGateWait(r *Rollover, standby *Key, now time.Time) wait {
+	result := m.describeGateWait(r, "confirmed the new key", m.computeStageGateDeadline(r, standby), now)
+	switch evidence := r.evidence; {
+	case result.cause == api.WaitRepository:
+	case awaitsFallback(r, standby):
+		result.cause = api.WaitNoFallback
+		result.reason = fmt.Sprintf("%d of %d routers have not confirmed the new key, and %d may lose routes that become unsigned",
+			evidence.EnrolledCount-evidence.ConfirmedCount, evidence.EnrolledCount, evidence.CountUnprotected())
+	case r.StageDeadline.IsZero():
+		result.deadline = m.computeStageDeadline(standby)
+	}
+	return result
+}
+
 func (m *Machine) describeDrainWait(r *Rollover, now time.Time) wait {
+	// The gate is not queried during its fixed wait, so the age of the evidence means nothing.
+	isSuspended := func(key *Key) bool { return !key.drain.drainedAt.IsZero() && key.drain.probe.Wave == 0 }
+	if !r.Emergency && findFirst(m.listRetiringKeys(r), func(key *Key) bool { return key.isRetired() && !isSuspended(key) }) == nil {
+		return describeFixedWait(r.evidence, m.computeFixedWaitEnd(r))
+	}
 	result := m.describeGateWait(r, "confirmed that no route depends on the old key", time.Time{}, now)
 	switch {
 	case r.Emergency:
@@ -114,7 +135,12 @@ func (m *Machine) describeGateWait(r *Rollover, condition string, deadline, now 
 	case evidence.HoldoutCount > 0:
 		return wait{api.WaitHoldouts, fmt.Sprintf("%d of %d routers have not %s", evidence.HoldoutCount, evidence.EnrolledCount, condition), deadline}
 	case evidence.NonReportingCount > 0:
-		return wait{api.WaitNonReporting, fmt.Sprintf("fixed wait for routers that cannot report (%d)", evidence.NonReportingCount), deadline}
+		return describeFixedWait(evidence, deadline)
 	}
 	return wait{api.WaitHoldouts, "the routers have not answered the confirming wave", deadline}
+}
+
+func describeFixedWait(evidence api.GateEvidence, deadline time.Time) wait {
+	count := evidence.NonReportingCount + evidence.SkippedCount
+	return wait{api.WaitNonReporting, fmt.Sprintf("fixed wait for routers that cannot report (%d)", count), deadline}
 }

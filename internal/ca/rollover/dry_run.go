@@ -1,0 +1,187 @@
+package rollover
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// DryRunInput is what the driver has found out for a dry run.
+type DryRunInput struct {
+	Request api.RolloverRequest
+	Survey  api.Survey
+	// WaveTime is how long the routers took to answer the survey.
+	WaveTime time.Duration
+	// SignerError is why a call to the router has just failed, or nil.
+	SignerError error
+	// NeedsOperator means that a person must enrol or switch the key of an external router.
+	NeedsOperator bool
+}
+
+// ListSurveyedKeys returns the keys that a rollover would revoke, and the position of its stage gate.
+func (m *Machine) ListSurveyedKeys() (keys []model.KeyID, position model.Position) {
+	for _, ski := range m.listCompromisedKeys() {
+		keys = append(keys, model.KeyID{ASN: m.FindKey(ski).ASN, SKI: ski})
+	}
+	if standby := m.findKeyInState(api.KeyStandby); standby != nil {
+		position = standby.Position
+	}
+	return keys, position
+}
+
+// prediction is a rollover that has not started.
+type prediction struct {
+	DryRunInput
+	machine *Machine
+	cycle   model.Cycle
+	// standby is nil if the rollover needs a new key.
+	standby *Key
+	oldSKI  model.SKI
+	// isKeyLacking means that some router lacks the new key and may not get it.
+	isKeyLacking bool
+}
+
+// PredictRollover returns the effects of a request without changing the machine.
+func (m *Machine) PredictRollover(input DryRunInput, now time.Time) api.DryRun {
+	survey, request := input.Survey, input.Request
+	p := prediction{DryRunInput: input, machine: m, cycle: m.Policy.Cycle, isKeyLacking: survey.CutOffCount > 0}
+	standby := m.findKeyInState(api.KeyStandby)
+	if standby != nil && standby.IsAcknowledged() && !discardsStandby(request, standby) {
+		p.standby = standby
+		p.isKeyLacking = !standby.IsInAllViews && !survey.Evidence.IsConfirmedByAll()
+	}
+	if key := m.findSigningKey(); key != nil {
+		p.oldSKI = key.SKI
+	}
+	stage, drain, purge := p.estimateStage(now), p.estimateDrain(), p.estimatePurge()
+	return api.DryRun{
+		Router: m.routerName, Emergency: request.Emergency, OldSKI: p.oldSKI,
+		DependentRouteCount: survey.RouteCount, DependentRouterCount: survey.DependentCount,
+		UncountedRouterCount: survey.UncountedCount + survey.Evidence.NonReportingCount,
+		EstimatedSeconds:     (stage + drain + purge).Seconds(),
+		StageSeconds:         stage.Seconds(), DrainSeconds: drain.Seconds(), PurgeSeconds: purge.Seconds(),
+		IsRateMeasured: survey.IsRateMeasured, Risks: p.listRisks(now),
+	}
+}
+
+// estimateViewDelay returns how long a publication takes to reach every router: the shortest earlier purge, or else a wave.
+func (p prediction) estimateViewDelay() time.Duration {
+	var shortest float64
+	for _, r := range p.machine.Rollovers {
+		if len(r.RevokedSKIs) > 0 && r.IsFinished() && r.HoldoutCount+r.NonReportingCount == 0 {
+			shortest = min(cmp.Or(shortest, r.PurgeSeconds), r.PurgeSeconds)
+		}
+	}
+	return cmp.Or(convertSeconds(shortest), p.WaveTime)
+}
+
+func (p prediction) estimateStage(now time.Time) time.Duration {
+	evidence, delay := p.Survey.Evidence, p.WaveTime
+	var age time.Duration
+	if p.standby != nil {
+		age = now.Sub(p.standby.AcknowledgedAt)
+	} else {
+		delay += p.estimateViewDelay()
+	}
+	switch {
+	case p.Request.Quarantine, !p.isKeyLacking && evidence.NonReportingCount == 0:
+		return delay
+	case p.Request.Emergency && p.isStaged(now):
+		return delay
+	case p.Request.Emergency:
+		return max(delay, p.cycle.EmergencyStageTimeout()-age)
+	case p.isKeyLacking && evidence.CountUnprotected() > 0 && !p.oldSKI.IsZero():
+		return max(delay, p.cycle.GateOverrideDelay()-age)
+	}
+	return max(delay, p.cycle.FreshnessLimit()-age)
+}
+
+func (p prediction) isStaged(now time.Time) bool {
+	return p.standby != nil && p.machine.isStaged(p.standby, now)
+}
+
+func (p prediction) skipsDrain() bool {
+	return p.Request.Quarantine || p.Request.Emergency && p.SignerError != nil
+}
+
+// hasSilentHoldout reports whether a router is cut off, but has not been so for long enough to be skipped.
+func (p prediction) hasSilentHoldout() bool {
+	return p.Survey.CutOffCount > p.Survey.Evidence.SkippedCount
+}
+
+func (p prediction) estimateDrain() time.Duration {
+	duration := convertSeconds(p.Survey.ResignSeconds) + 2*p.WaveTime
+	silenceTimeout := p.machine.Policy.SilenceTimeout
+	switch {
+	case p.skipsDrain():
+		return 0
+	case p.Request.Emergency && p.hasSilentHoldout():
+		return min(duration+max(p.cycle.EmergencyStallTimeout(), silenceTimeout), p.cycle.EmergencyDrainTimeout())
+	case p.Request.Emergency:
+		return min(duration, p.cycle.EmergencyDrainTimeout())
+	case p.hasSilentHoldout():
+		return max(duration, p.cycle.FreshnessLimit(), silenceTimeout)
+	case needsFixedWait(p.Survey.Evidence):
+		return max(duration, p.cycle.FreshnessLimit())
+	}
+	return duration
+}
+
+func (p prediction) estimatePurge() time.Duration {
+	if p.Request.Emergency && p.hasSilentHoldout() || !p.Request.Emergency && p.Survey.Evidence.NonReportingCount > 0 {
+		return p.cycle.FreshnessLimit()
+	}
+	return p.estimateViewDelay()
+}
+
+func (p prediction) listRisks(now time.Time) []api.Risk {
+	survey, evidence, isEmergency := p.Survey, p.Survey.Evidence, p.Request.Emergency
+	risks := []api.Risk{}
+	addRisk := func(applies bool, code, reason string, routers []api.Holdout, routerCount int) {
+		if applies {
+			risks = append(risks, api.Risk{Code: code, Reason: reason, Routers: routers, RouterCount: routerCount})
+		}
+	}
+	signerEffect, cutOffEffect := "the rollover would wait for it", "they cannot confirm the drain, and carry routes unsigned if they lack the new key"
+	if isEmergency {
+		signerEffect, cutOffEffect = "it would get no new key and may keep signing with the revoked one", "they would keep using the revoked key"
+	}
+	addRisk(p.SignerError != nil, api.RiskUnreachableSigner, fmt.Sprintf("the CA cannot reach the router, so %s: %v", signerEffect, p.SignerError), nil, 0)
+	addRisk(survey.CutOffCount > 0, api.RiskCutOffRouters, "routers are cut off: "+cutOffEffect, survey.CutOff, survey.CutOffCount)
+	addRisk(evidence.IsMajoritySilent(), api.RiskMajoritySilent, "most routers are silent, which holds a scheduled drain without a limit", nil, 0)
+	addRisk(evidence.DisconnectedCount > 0, api.RiskNoRTRSession, "external routers without an RTR session drop routes under a key that they lack",
+		evidence.Disconnected, evidence.DisconnectedCount)
+
+	isUnstaged := isEmergency && !p.Request.Quarantine && !p.isStaged(now) && (p.isKeyLacking || evidence.NonReportingCount > 0)
+	addRisk(isUnstaged, api.RiskUnstagedKey,
+		fmt.Sprintf("the new key would be used after at most %s, when some routers may lack it", p.cycle.EmergencyStageTimeout()), nil, 0)
+	earlyRevocation := p.describeEarlyRevocation()
+	addRisk(earlyRevocation != "", api.RiskNoDrain, earlyRevocation, nil, 0)
+
+	mayBecomeUnsigned := p.isKeyLacking || isUnstaged || earlyRevocation != "" || survey.CutOffCount > 0
+	addRisk(mayBecomeUnsigned && evidence.CountUnprotected() > 0, api.RiskNoFallback,
+		"routes may become unsigned, and routers reject unsigned routes, cannot ask for them, or have not said",
+		evidence.Unprotected, evidence.CountUnprotected())
+	return risks
+}
+
+// describeEarlyRevocation returns why an emergency would revoke a key that routes still depend on, or "".
+func (p prediction) describeEarlyRevocation() string {
+	switch limit := p.cycle.EmergencyDrainTimeout(); {
+	case !p.Request.Emergency || p.oldSKI.IsZero():
+	case p.skipsDrain():
+		return "the key would be revoked without a drain, so its routes would be lost until they arrive unsigned"
+	case p.NeedsOperator:
+		return fmt.Sprintf("the key would be revoked after %s unless an operator has switched the router to a new one", limit)
+	case convertSeconds(p.Survey.ResignSeconds) > limit:
+		return fmt.Sprintf("the re-sign needs about %.0f s, but the key would be revoked after %s", p.Survey.ResignSeconds, limit)
+	}
+	return ""
+}
+
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
+}

@@ -1,0 +1,60 @@
+package rollover
+
+import (
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// ListStoppedKeys returns the revoked keys that the router holds. The driver tells the router to
+// stop signing with them, because its view may be too old to show the revocation.
+func (m *Machine) ListStoppedKeys() (skis []model.SKI) {
+	for _, key := range m.Keys {
+		if key.State == api.KeyRevoked && (key.SKI == m.DeliveredSKI || key.SKI == m.contact.status.SigningSKI) {
+			skis = append(skis, key.SKI)
+		}
+	}
+	return skis
+}
+
+// ObserveStopCommand records the result of an external router's command to stop signing with the key ski.
+func (m *Machine) ObserveStopCommand(ski model.SKI, hasSucceeded bool) {
+	m.stopAttemptedSKI = ski
+	if hasSucceeded {
+		m.StoppedSKI = ski
+	}
+	for _, r := range m.Rollovers {
+		r.waitUntil = time.Time{}
+	}
+}
+
+// findRevokedSigningSKI returns a revoked key that the router holds and could not be told to stop signing with, or zero.
+func (m *Machine) findRevokedSigningSKI() model.SKI {
+	isBeingTold := !m.Policy.External && (m.contact.reachable || !m.contact.attempted)
+	if !isBeingTold && !m.Policy.Decommissioned {
+		for _, ski := range m.ListStoppedKeys() {
+			if ski != m.StoppedSKI && !slices.Contains(m.contact.status.StoppedSKIs, ski) {
+				return ski
+			}
+		}
+	}
+	return model.SKI{}
+}
+
+// awaitsStopCommand reports whether the first result of a command to stop signing is outstanding.
+func (m *Machine) awaitsStopCommand() bool {
+	ski := m.findRevokedSigningSKI()
+	return m.Policy.HasStopCommand && !ski.IsZero() && ski != m.stopAttemptedSKI
+}
+
+// isSignerNotStopped returns api.Rollover.SignerNotStopped. The router's own view also stops it.
+func (m *Machine) isSignerNotStopped(r *Rollover) bool {
+	hasRevocationInView := !r.evidenceAt.IsZero() && r.evidence.IsConfirmedByAll() && r.evidence.NonReportingCount == 0
+	return r.Emergency && r.Phase == api.PhasePurge && !m.findRevokedSigningSKI().IsZero() && (m.Policy.External || !hasRevocationInView)
+}
+
+// needsUrgentKey reports whether an external router was last switched to a key that is now revoked.
+// Its routes are invalid or unsigned until the next switch, so that key is staged as in an emergency.
+func (m *Machine) needsUrgentKey() bool { return m.Policy.External && len(m.ListStoppedKeys()) > 0 }

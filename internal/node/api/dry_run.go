@@ -1,0 +1,64 @@
+package api
+
+import "pathseal.example/pathseal/internal/model"
+
+// PathRolloverDryRun takes a RolloverRequest by POST and returns a DryRun. It changes nothing.
+const PathRolloverDryRun = "/v1/rollovers/dry-run"
+
+// Values of Risk.Code.
+const (
+	RiskUnreachableSigner = "unreachable_signer" // the CA cannot call the router
+	RiskCutOffRouters     = "cut_off_routers"    // routers do not report, or lack a fresh view
+	RiskNoFallback        = "no_fallback"        // routes may become unsigned, and some routers would then lose them
+	RiskNoRTRSession      = "no_rtr_session"     // external routers cannot learn the new key
+	RiskMajoritySilent    = "majority_silent"    // most routers do not report
+	RiskNoDrain           = "no_drain"           // the keys are revoked while routes depend on them
+	RiskUnstagedKey       = "unstaged_key"       // an emergency switches to a key that some routers may lack
+)
+
+// Risk is one reason for which a rollover may cost routes or their signatures.
+type Risk struct {
+	Code   string `json:"code"`
+	Reason string `json:"reason"`
+	// Routers names the first few of RouterCount routers.
+	Routers     []Holdout `json:"routers,omitempty"`
+	RouterCount int       `json:"router_count,omitempty"`
+}
+
+// DryRun predicts a rollover from the current reports of the federation's routers.
+type DryRun struct {
+	Router    string    `json:"router"`
+	Emergency bool      `json:"emergency"`
+	OldSKI    model.SKI `json:"old_ski,omitzero"`
+	// DependentRouteCount sums the usable routes under the keys that would be revoked, over DependentRouterCount routers.
+	// It lacks the routes of UncountedRouterCount routers that did not answer or cannot report.
+	DependentRouteCount  int `json:"dependent_route_count"`
+	DependentRouterCount int `json:"dependent_router_count"`
+	UncountedRouterCount int `json:"uncounted_router_count"`
+	// EstimatedSeconds is the sum of the three phases. It excludes a wait for an operator or for an unreachable signer.
+	EstimatedSeconds float64 `json:"estimated_seconds"`
+	StageSeconds     float64 `json:"stage_seconds"`
+	DrainSeconds     float64 `json:"drain_seconds"`
+	PurgeSeconds     float64 `json:"purge_seconds"`
+	// IsRateMeasured is false until some router has seen a drain that is large enough to measure.
+	IsRateMeasured bool   `json:"rate_measured"`
+	Risks          []Risk `json:"risks"`
+}
+
+// Survey is what the routers' reports say about a rollover that has not started.
+type Survey struct {
+	// Evidence is that of the stage gate of the standby.
+	Evidence GateEvidence `json:"evidence"`
+	// These have the meanings of the fields of DryRun. UncountedCount excludes the routers that cannot report.
+	RouteCount     int  `json:"route_count,omitempty"`
+	DependentCount int  `json:"dependent_count,omitempty"`
+	UncountedCount int  `json:"uncounted_count,omitempty"`
+	IsRateMeasured bool `json:"rate_measured,omitempty"`
+	// ResignSeconds is the longest time that one router needs to replace its routes.
+	ResignSeconds float64 `json:"resign_seconds,omitempty"`
+	// CutOffCount counts the routers that are silent or lack a fresh view; CutOff names the first few.
+	CutOffCount int       `json:"cut_off_count,omitempty"`
+	CutOff      []Holdout `json:"cut_off,omitempty"`
+	// IsPending means that further answers are due.
+	IsPending bool `json:"pending,omitempty"`
+}

@@ -1,0 +1,131 @@
+package report
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+const (
+	maxCachesPerNetwork = 64
+	maxCachesPerRouter  = 4
+	// maxStandardClientCount bounds the standard RTR sessions that one cache lists.
+	maxStandardClientCount = 8192
+)
+
+// cacheRecord is the latest heartbeat of one cache.
+type cacheRecord struct {
+	lastContactAt time.Time
+	// hasPush means that the cache receives probes at once.
+	hasPush         bool
+	standardClients []netip.Addr
+}
+
+// ExternalRouter is a router that its CA expects to have a standard RTR session at a cache.
+type ExternalRouter struct {
+	Name string `json:"name"`
+	// Address, if valid, is the source address of that session.
+	Address netip.Addr `json:"address,omitzero"`
+}
+
+// recordHeartbeat returns the record of the cache that has sent request. A further cache replaces
+// the network's least recent one.
+func (a *Aggregator) recordHeartbeat(cache identity.Identity, request *cacheRequest, now time.Time) *cacheRecord {
+	if a.caches[cache.ASN] == nil {
+		a.caches[cache.ASN] = map[string]*cacheRecord{}
+	}
+	caches := a.caches[cache.ASN]
+	if caches[cache.Name] == nil {
+		if len(caches) == maxCachesPerNetwork {
+			delete(caches, slices.MinFunc(slices.Collect(maps.Keys(caches)), func(x, y string) int {
+				return caches[x].lastContactAt.Compare(caches[y].lastContactAt)
+			}))
+		}
+		caches[cache.Name] = &cacheRecord{}
+	}
+	record := caches[cache.Name]
+	*record = cacheRecord{now, request.HasPush, request.StandardClients}
+	return record
+}
+
+func (r *routerRecord) addCache(cache *cacheRecord) {
+	if !slices.Contains(r.caches, cache) {
+		r.caches = append(r.caches[max(len(r.caches)-maxCachesPerRouter+1, 0):], cache)
+	}
+}
+
+// countLiveCaches counts the caches that have forwarded reports of the router and still send heartbeats.
+// Its timeout is shorter than that of a router, whose last report may precede its cache's last heartbeat.
+func (a *Aggregator) countLiveCaches(record *routerRecord, now time.Time) (count int) {
+	for _, cache := range record.caches {
+		if now.Sub(cache.lastContactAt) <= (missedHeartbeatCount-1)*a.cycle.PollInterval() {
+			count++
+		}
+	}
+	return count
+}
+
+// listDisconnected returns the external routers of network asn for which no cache lists a session.
+// Those without an address cannot be told apart, so all of them are returned if there are too few sessions.
+func (a *Aggregator) listDisconnected(asn uint32, now time.Time) (disconnected []api.Holdout) {
+	routers := a.externalRouters[asn]
+	if len(routers) == 0 {
+		return nil
+	}
+	ownSessions, backupSessions := a.countSessions(asn, now), a.countSessions(identity.FederationASN, now)
+	var unaddressed []string
+	for _, router := range routers {
+		if !router.Address.IsValid() {
+			unaddressed = append(unaddressed, router.Name)
+		} else if ownSessions[router.Address]+backupSessions[router.Address] == 0 {
+			reason := "no cache reports an RTR session from " + router.Address.String()
+			disconnected = append(disconnected, newHoldout(routerID{asn, router.Name}, api.CauseNoRTRSession, reason))
+		} else {
+			ownSessions[router.Address]--
+		}
+	}
+	spareCount := 0
+	for _, count := range ownSessions {
+		spareCount += max(count, 0)
+	}
+	if spareCount < len(unaddressed) {
+		for _, name := range unaddressed {
+			reason := "the network's caches report fewer RTR sessions than it has external routers"
+			disconnected = append(disconnected, newHoldout(routerID{asn, name}, api.CauseNoRTRSession, reason))
+		}
+	}
+	return disconnected
+}
+
+// countSessions returns, for each source address, the most standard sessions at one live cache of network asn.
+func (a *Aggregator) countSessions(asn uint32, now time.Time) map[netip.Addr]int {
+	highest := map[netip.Addr]int{}
+	for _, cache := range a.caches[asn] {
+		if a.isHeartbeatOverdue(now.Sub(cache.lastContactAt)) {
+			continue
+		}
+		counts := map[netip.Addr]int{}
+		for _, address := range cache.standardClients {
+			counts[address]++
+			highest[address] = max(highest[address], counts[address])
+		}
+	}
+	return highest
+}
+
+// listAllDisconnected is listDisconnected for the federation. It includes the routers that cannot
+// report and whose CA has not said whether they are external.
+func (a *Aggregator) listAllDisconnected(now time.Time) (disconnected []api.Holdout) {
+	for index, id := range a.nonReporting {
+		if _, isDeclared := a.externalRouters[id.asn]; !isDeclared {
+			disconnected = append(disconnected, newHoldout(id, api.CauseNoRTRSession, "its RTR session is unknown: its CA is down or of release 0.2"))
+		} else if index == 0 || a.nonReporting[index-1].asn != id.asn {
+			disconnected = append(disconnected, a.listDisconnected(id.asn, now)...)
+		}
+	}
+	return disconnected
+}
