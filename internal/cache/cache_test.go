@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/rpki"
 )
@@ -170,6 +172,18 @@ func TestKeyLeavesAtManifestExpiryWhileReadIsBlocked(t *testing.T) {
 		f.expectKeysAfter(15*time.Minute+29*time.Second, f.keys[:]...)
 		f.expectKeysAfter(2*time.Second, f.keys[1])
 		f.expectKeysAfter(5 * time.Minute)
+	})
+}
+
+func TestStaleDataStaysWholeUntilTheNextRead(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *cacheFixture) {
+		f.publishPoint(f.members[0].reissueManifest(time.Hour))
+		f.readAge = 2 * time.Hour
+		f.startCache(true)
+		f.setSyncFault(0, os.ErrDeadlineExceeded)
+		require.Equal(t, 2, f.expectKeysAfter(2*time.Hour, f.keys[:]...).ROAs.Len())
+		f.setSyncFault(0, nil)
+		require.Equal(t, 1, f.expectKeysAfter(testCycle/10, f.keys[1]).ROAs.Len())
 	})
 }
 

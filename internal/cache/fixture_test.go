@@ -20,6 +20,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -82,10 +83,13 @@ type memoryRepository struct {
 	mutex           sync.Mutex
 	objects, mirror map[string][]byte
 	position        model.Position
+	notices         *ledger.Notices
 	changed         chan struct{}
 	syncDelay       time.Duration
 	syncError       error
 	syncTimes       []time.Time
+	// readAge makes reads old, because clock.Now does not follow simulated time.
+	readAge time.Duration
 	// omittedURI is an object that the current replica fails to serve.
 	omittedURI string
 }
@@ -98,6 +102,10 @@ func (r *memoryRepository) publishPoint(authority *testCA) {
 	for name, content := range authority.files {
 		r.objects[pointURI+name] = content
 	}
+	r.advanceSerial()
+}
+
+func (r *memoryRepository) advanceSerial() {
 	r.position.Serial++
 	close(r.changed)
 	r.changed = make(chan struct{})
@@ -128,7 +136,15 @@ func (r *memoryRepository) Sync(ctx context.Context) (*rrdp.Update, error) {
 	delete(served, r.omittedURI)
 	changes := publication.DiffObjects(r.mirror, served)
 	r.mirror = served
-	return &rrdp.Update{Changes: changes, Attestation: model.Attestation{Position: r.position}, ReadAt: clock.Now(), Trust: &api.Trust{TrustAnchor: r.trustAnchor}}, nil
+	return &rrdp.Update{Changes: changes, Attestation: model.Attestation{Position: r.position}, ReadAt: clock.Now() - r.readAge,
+		Trust: &api.Trust{TrustAnchor: r.trustAnchor}, Notices: r.notices}, nil
+}
+
+func (r *memoryRepository) setNotices(notices ledger.Notices) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.notices = &notices
+	r.advanceSerial()
 }
 
 func (r *memoryRepository) setOmittedURI(uri string) {
@@ -172,6 +188,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *cacheFixture)) {
 			memoryRepository: &memoryRepository{trustAnchor: certificate.Raw, objects: map[string][]byte{}, changed: make(chan struct{})},
 			anchor:           &testCA{Issuer: rpki.Issuer{Key: keys[1], Certificate: certificate, CertificateURI: testBaseURI + "ta.cer"}, files: map[string][]byte{}},
 		}
+		f.setNotices(ledger.Notices{})
 		for index := range f.members {
 			f.members[index] = f.addMember(uint32(index+1), keys[index+2])
 			f.keys[index] = f.members[index].addRouterKey()

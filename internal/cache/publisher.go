@@ -44,6 +44,7 @@ type publisher struct {
 	mutex     sync.Mutex
 	validator *rpki.Validator
 	trust     trustFollower
+	notices   noticeFilter
 	result    *rpki.Result
 	// published is closed and replaced after each publication.
 	published chan struct{}
@@ -66,7 +67,7 @@ func (p *publisher) applyUpdate(update *rrdp.Update) error {
 		}
 	}
 	anchorErr := p.applyTrust(update.Trust)
-	p.validateAndPublish(update)
+	p.validateAndPublish(update, time.Now())
 	if !p.result.TrustAnchorValid {
 		return cmp.Or(anchorErr, errTrustAnchorInvalid)
 	}
@@ -75,10 +76,10 @@ func (p *publisher) applyUpdate(update *rrdp.Update) error {
 
 // validateAndPublish requires p.mutex. update is nil if only time has passed. A read without a valid
 // trust anchor renews neither position nor age, so that routers prefer any cache that does validate.
-func (p *publisher) validateAndPublish(update *rrdp.Update) {
+func (p *publisher) validateAndPublish(update *rrdp.Update, now time.Time) {
 	// Routers refuse a response with too many payloads, and the revocations in it as well.
 	p.validator.LimitROAs(p.maxROACount)
-	p.result = p.validator.Validate(time.Now())
+	p.result = p.validator.Validate(now)
 	excluded := p.validator.ListExcludedCAs()
 	p.alarms.Set(len(excluded) > 0, alarmROALimit, daemon.SeverityCritical,
 		fmt.Sprintf("the repository has more than %d ROA payloads; those of the CAs with the SKIs %q are not served", p.maxROACount, excluded))
@@ -88,6 +89,7 @@ func (p *publisher) validateAndPublish(update *rrdp.Update) {
 	} else {
 		p.alarms.Clear(alarmValidationProblems)
 	}
+	hasNewNotices := update != nil && p.notices.addNotices(update.Notices, p.trust.anchors, p.alarms)
 	var data rtr.Data
 	if previous := p.server.GetData(); previous != nil {
 		data = *previous
@@ -97,8 +99,8 @@ func (p *publisher) validateAndPublish(update *rrdp.Update) {
 	} else if data.ROAs == nil {
 		return // Nothing has been published, so the answer remains No Data Available.
 	}
-	if p.result.KeysChanged || data.ROAs == nil {
-		data.Keys = convertKeys(p.result.RouterKeys)
+	if p.result.KeysChanged || hasNewNotices || data.ROAs == nil {
+		data.Keys, data.RetiredKeys = p.notices.filterKeys(convertKeys(p.result.RouterKeys))
 	}
 	if p.result.ROAsChanged || data.ROAs == nil {
 		data.ROAs = convertROAs(p.result.ROAs)
@@ -150,29 +152,41 @@ func (p *publisher) waitForData(ctx context.Context, condition func(*rtr.Data) b
 	return nil
 }
 
-// runTimer applies expiries, even while a read is blocked, and maintains the staleness alarm.
+// runTimer applies the expiries of fresh data, even while a read is blocked, and maintains the staleness alarm.
 // It wakes at least every 0.1 cycle, because timers do not follow steps of the wall clock.
 func (p *publisher) runTimer(ctx context.Context) {
 	for startedAt := clock.Now(); ctx.Err() == nil; {
-		p.alarms.Set(p.getState() != stateFresh && clock.Now()-startedAt >= model.Cycle(p.cycle).FreshnessLimit(), alarmViewStale, daemon.SeverityCritical,
-			"no quorum-confirmed repository read has been validated for two cycles")
-		result, published := p.getResult()
-		delay := model.Cycle(p.cycle).PollInterval()
-		if !result.NextValidationAt.IsZero() {
-			delay = min(delay, time.Until(result.NextValidationAt))
-		}
-		if delay <= 0 {
-			p.mutex.Lock()
-			p.validateAndPublish(nil)
-			p.mutex.Unlock()
-			continue
-		}
+		isStale := p.getState() != stateFresh && clock.Now()-startedAt >= model.Cycle(p.cycle).FreshnessLimit()
+		p.alarms.Set(isStale, alarmViewStale, daemon.SeverityCritical, "no quorum-confirmed repository read has been validated for two cycles")
+		_, published := p.getResult()
+		delay := p.applyExpiries()
 		select {
 		case <-ctx.Done():
 		case <-published:
 		case <-time.After(delay):
 		}
 	}
+}
+
+// applyExpiries validates again if that is due, and returns the delay until its next call. Time stands still for stale
+// data: manifests that the cache merely cannot fetch would expire one by one, and a provider's remaining ROA would
+// make a customer's routes invalid. Routers still drop each key at its expiry.
+func (p *publisher) applyExpiries() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delay := model.Cycle(p.cycle).PollInterval()
+	data, dueAt := p.server.GetData(), p.result.NextValidationAt
+	if data == nil || dueAt.IsZero() {
+		return delay
+	}
+	if data.IsStale(clock.Now()+time.Until(dueAt), p.cycle) {
+		return delay
+	}
+	if remaining := time.Until(dueAt); remaining > 0 {
+		return min(delay, remaining)
+	}
+	p.validateAndPublish(nil, dueAt)
+	return 0
 }
 
 func (p *publisher) getState() string {
