@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/netip"
 
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -23,6 +24,8 @@ type RouterConfig struct {
 	StandardRTR bool `toml:"standard_rtr,omitempty"`
 	// External marks a router that generates its own keys and has no Pathseal API.
 	External bool `toml:"external,omitempty"`
+	// RTRAddress is the source address of an external router's RTR session. Without it, sessions are only counted.
+	RTRAddress netip.Addr `toml:"rtr_address,omitempty"`
 	// The optional commands of an external router are executable files. They print a
 	// certification request for a new key, switch to a key, and stop signing with a revoked key.
 	RequestCommand config.Path `toml:"request_command,omitempty"`
@@ -39,6 +42,8 @@ func (r RouterConfig) validateAccess() error {
 		return errors.New("external = true excludes address")
 	case r.External:
 		return nil
+	case r.RTRAddress.IsValid():
+		return errors.New("rtr_address requires external = true")
 	case cmp.Or(r.RequestCommand, r.SwitchCommand, r.StopCommand) != "":
 		return errors.New("request_command, switch_command and stop_command require external = true")
 	}

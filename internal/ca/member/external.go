@@ -104,7 +104,9 @@ func (m *member) runRouterCommands(ctx context.Context, router *managedRouter, l
 		order := link.orders.consumeValue()
 		if len(order.stoppedSKIs) > 0 && settings.StopCommand != "" && !slices.Equal(order.stoppedSKIs, stoppedSKIs) {
 			_, stopErr = m.runCommand(ctx, router.name, settings.StopCommand, order.stoppedSKIs[0], nil)
-			if stopErr == nil {
+			hasStopped := stopErr == nil
+			_ = m.submitInput(ctx, func(time.Time) { router.machine.ObserveStopCommand(order.stoppedSKIs[0], hasStopped) })
+			if hasStopped {
 				stoppedSKIs = order.stoppedSKIs
 				continue
 			}

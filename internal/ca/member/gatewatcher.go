@@ -15,20 +15,22 @@ import (
 	"pathseal.example/pathseal/internal/report"
 )
 
-// gateOrder lists the gates of all of a CA's routers.
-type gateOrder struct {
+// gateRequest lists the gates of all of a CA's routers.
+type gateRequest struct {
 	gates          []api.GateQuery
 	silenceTimeout time.Duration
 	hasEmergency   bool
+	// externalRouters is never nil, so that the repository learns of an empty list too.
+	externalRouters []report.ExternalRouter
 }
 
 // computeWait returns the duration of a long-poll, which also bounds the age of the evidence that
 // `rollover status` shows. An emergency samples its drain several times per stall timeout.
-func (o gateOrder) computeWait(cycle time.Duration) time.Duration {
+func (r gateRequest) computeWait(cycle time.Duration) time.Duration {
 	switch {
-	case len(o.gates) == 0:
+	case len(r.gates) == 0:
 		return 0
-	case o.hasEmergency:
+	case r.hasEmergency:
 		return min(model.Cycle(cycle).EmergencyStallTimeout()/4, 250*time.Millisecond)
 	}
 	return min(cycle/6, 500*time.Millisecond)
@@ -41,14 +43,19 @@ type gateWatcher struct {
 	cycle     time.Duration
 	alarms    *daemon.Alarms
 	publisher *publisher.Publisher
-	orders    *mailbox[gateOrder]
+	requests  *mailbox[gateRequest]
+	// connectedAt is when every external router was last reported to have an RTR session, or the time of the first report.
+	connectedAt time.Time
 }
 
 func newGateWatcher(n *ca.Node, client *report.Client) *gateWatcher {
-	return &gateWatcher{client: client, cycle: n.Settings.Cycle.Duration(), alarms: n.Daemon.Alarms, publisher: n.Publisher, orders: newMailbox[gateOrder]()}
+	return &gateWatcher{
+		client: client, cycle: n.Settings.Cycle.Duration(), alarms: n.Daemon.Alarms, publisher: n.Publisher,
+		requests: newMailbox[gateRequest](),
+	}
 }
 
-// evidenceFunc receives the evidence for each gate, and returns once the orders account for it.
+// evidenceFunc receives the evidence for each gate, and returns once the next request accounts for it.
 type evidenceFunc func(context.Context, []api.GateQuery, []api.GateEvidence)
 
 // runQueries queries until ctx ends.
@@ -57,8 +64,11 @@ func (w *gateWatcher) runQueries(ctx context.Context, apply evidenceFunc) error 
 	backOff := retry.NewBackOff(computeMaxRetryDelay(w.cycle))
 	succeededAt := time.Now()
 	for ctx.Err() == nil {
-		order := w.orders.consumeValue()
-		request.Gates, request.SilenceTimeout, request.Wait = order.gates, order.silenceTimeout, order.computeWait(w.cycle)
+		desired := w.requests.consumeValue()
+		request.Gates = desired.gates
+		request.ExternalRouters = desired.externalRouters
+		request.SilenceTimeout = desired.silenceTimeout
+		request.Wait = desired.computeWait(w.cycle)
 		request.Sequence++
 		response, superseded, err := w.queryGates(ctx, request)
 		switch {
@@ -67,27 +77,41 @@ func (w *gateWatcher) runQueries(ctx context.Context, apply evidenceFunc) error 
 			succeededAt, request.Epoch = time.Now(), response.Epoch
 			w.alarms.Clear(ca.AlarmRepositoryUnreachable)
 			w.publisher.ObserveEpoch(response.Epoch)
+			w.updateSessionAlarm(response.Disconnected)
 			if len(request.Gates) > 0 {
 				apply(ctx, request.Gates, response.Evidence)
 			} else if !superseded {
-				w.orders.waitForChange(ctx, min(w.cycle/2, 30*time.Second))
+				w.requests.waitForChange(ctx, min(w.cycle/2, 30*time.Second))
 			}
 		case !superseded:
 			if time.Since(succeededAt) > w.cycle {
 				w.alarms.Raise(ca.AlarmRepositoryUnreachable, daemon.SeverityWarning, err.Error())
 			}
-			w.orders.waitForChange(ctx, backOff.NextBackOff())
+			w.requests.waitForChange(ctx, backOff.NextBackOff())
 		}
 	}
 	return nil
 }
 
-// queryGates sends request, and cancels it if a new order supersedes it.
+// updateSessionAlarm waits half a cycle, in which a restarted cache or a new leader gets the sessions back.
+func (w *gateWatcher) updateSessionAlarm(disconnected []api.Holdout) {
+	if len(disconnected) == 0 || w.connectedAt.IsZero() {
+		w.connectedAt = time.Now()
+	}
+	var subjects []string
+	for _, router := range disconnected {
+		subjects = append(subjects, router.Router+" ("+router.Reason+")")
+	}
+	w.alarms.Set(time.Since(w.connectedAt) >= w.cycle/2, alarmNoRTRSession, daemon.SeverityCritical,
+		ca.FormatAlarmText("external routers get no new keys, so another router's rollover can make them drop routes", subjects))
+}
+
+// queryGates sends request, and cancels it if a new one supersedes it.
 func (w *gateWatcher) queryGates(ctx context.Context, request report.GateRequest) (response report.GateResponse, superseded bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() {
-		superseded = w.orders.waitForChange(ctx, time.Hour)
+		superseded = w.requests.waitForChange(ctx, time.Hour)
 		cancel()
 	})
 	response, err = w.client.QueryGates(ctx, request)

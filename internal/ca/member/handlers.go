@@ -19,9 +19,12 @@ const (
 	maxRolloverIDLength = 128
 )
 
+var errQuarantineWithoutEmergency = httpapi.Errorf(http.StatusBadRequest, "quarantine requires emergency")
+
 func (m *member) registerHandlers() {
 	mux, allowWrite := m.Daemon.Mux, httpapi.AllowSameNetwork(identity.RoleOperator)
 	httpapi.HandleJSON(mux, "POST "+api.PathRollovers, allowWrite, m.handleRolloverRequest)
+	httpapi.HandleJSON(mux, "POST "+api.PathRolloverDryRun, allowWrite, m.handleDryRun)
 	httpapi.HandleJSON(mux, "POST "+api.PathKeyRevoke, allowWrite, m.handleKeyRevocation)
 	httpapi.HandleJSON(mux, "POST "+api.PathFreeze, allowWrite, m.handleFreeze)
 	httpapi.HandleJSON(mux, "POST "+api.PathKeyEnrol, allowWrite, m.handleKeyEnrolment)
@@ -113,7 +116,7 @@ func (m *member) submitRequest(request *http.Request, apply func(actor string, n
 
 func (m *member) handleRolloverRequest(request *http.Request, input api.RolloverRequest) (*api.Rollover, error) {
 	if !input.Emergency && input.Quarantine {
-		return nil, httpapi.Errorf(http.StatusBadRequest, "quarantine requires emergency")
+		return nil, errQuarantineWithoutEmergency
 	}
 	if len(input.ID) > maxRolloverIDLength {
 		return nil, httpapi.Errorf(http.StatusBadRequest, "id has %d bytes; the limit is %d", len(input.ID), maxRolloverIDLength)

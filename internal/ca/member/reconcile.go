@@ -32,11 +32,11 @@ func (m *member) issueOrders(now time.Time) {
 		}
 	}
 	m.issueRosterOrder()
-	m.issueGateOrder(routers, now)
+	m.reconcileGates(routers, now)
 	m.issuePublicationOrder(routers)
 }
 
-func (m *member) issueGateOrder(routers []*managedRouter, now time.Time) {
+func (m *member) reconcileGates(routers []*managedRouter, now time.Time) {
 	var emergencyGates, otherGates []api.GateQuery
 	for _, router := range routers {
 		if gates := router.machine.ListGates(now); router.machine.HasEmergency() {
@@ -47,9 +47,18 @@ func (m *member) issueGateOrder(routers []*managedRouter, now time.Time) {
 	}
 	// Emergencies come first, because the repository admits a limited number of probes in order.
 	gates := slices.Compact(slices.Concat(emergencyGates, otherGates))
-	order := gateOrder{gates[:min(len(gates), report.MaxGateCount)], m.loaded.SilenceTimeout.Duration(), len(emergencyGates) > 0}
-	if !reflect.DeepEqual(m.gates.orders.loadValue(), order) {
-		m.gates.orders.storeValue(order)
+	request := gateRequest{
+		gates: gates[:min(len(gates), report.MaxGateCount)], hasEmergency: len(emergencyGates) > 0,
+		silenceTimeout: m.loaded.SilenceTimeout.Duration(), externalRouters: []report.ExternalRouter{},
+	}
+	for _, router := range routers {
+		if router.settings.External {
+			address := router.settings.RTRAddress.Unmap().WithZone("")
+			request.externalRouters = append(request.externalRouters, report.ExternalRouter{Name: router.name, Address: address})
+		}
+	}
+	if !reflect.DeepEqual(m.gates.requests.loadValue(), request) {
+		m.gates.requests.storeValue(request)
 	}
 }
 

@@ -27,6 +27,8 @@ const (
 	alarmCommandMissing        = "router_command_missing"
 	alarmOperatorNeeded        = "operator_action_needed"
 	alarmCommandFailed         = "router_command_failed"
+	alarmNoRTRSession          = "router_without_rtr_session"
+	alarmRevokedKeyInUse       = "revoked_key_in_use"
 )
 
 // revocationAlarmDelay keeps the normal duration of a publication from raising alarmRevocationUnpublished.
@@ -44,6 +46,7 @@ var routerAlarms = []struct {
 	{alarmRevocationUnpublished, daemon.SeverityCritical, "the repository has not acknowledged a revocation or emergency, so the keys of these routers are still valid"},
 	{alarmRouterLosingKeys, daemon.SeverityWarning, "routers have repeatedly reported the loss of their key"},
 	{alarmReplacementSuspended, daemon.SeverityCritical, "routers have lost too many keys, may be compromised, and get no key until a rollover is started"},
+	{alarmRevokedKeyInUse, daemon.SeverityCritical, "routers may still sign with a revoked key; stop their signing"},
 	{alarmOperatorNeeded, daemon.SeverityWarning, "external routers wait for an operator"},
 	{alarmCommandFailed, daemon.SeverityWarning, "commands of external routers have failed"},
 }
@@ -59,6 +62,7 @@ func (m *member) updateRouterAlarms(now, limit time.Time) time.Time {
 		}
 		status := router.machine.GetStatus(now)
 		addSubject(status.Overdue, alarmKeyOverdue, "")
+		addSubject(!status.RevokedSigningSKI.IsZero(), alarmRevokedKeyInUse, " ("+status.RevokedSigningSKI.String()+")")
 		addSubject(status.Quarantined, alarmRouterQuarantined, "")
 		addSubject(router.lastError != "" && !status.External, alarmRouterUnreachable, "")
 		addSubject(router.lastError != "" && status.External, alarmCommandFailed, " ("+router.lastError+")")

@@ -44,13 +44,17 @@ type routerClient struct {
 	status *api.SigningKeyStatus
 }
 
+func (m *member) newRouterClient(settings ca.RouterConfig) *routerClient {
+	expected := identity.Identity{ASN: m.Settings.ASN, Role: identity.RoleRouter, Name: settings.Name}
+	return &routerClient{
+		Client:  httpapi.NewClient(m.Daemon.Credentials, func(server identity.Identity) bool { return server == expected }),
+		address: settings.Address,
+	}
+}
+
 // runRouterCalls polls a Pathseal router, and delivers and stops its keys, until ctx ends.
 func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link *routerLink) {
-	expected := identity.Identity{ASN: m.Settings.ASN, Role: identity.RoleRouter, Name: router.name}
-	client := routerClient{
-		Client:  httpapi.NewClient(m.Daemon.Credentials, func(server identity.Identity) bool { return server == expected }),
-		address: link.settings.Address,
-	}
+	client := m.newRouterClient(link.settings)
 	defer client.Close()
 	cycle := m.Settings.Cycle.Duration()
 	backOff := retry.NewBackOff(computeMaxRetryDelay(cycle))

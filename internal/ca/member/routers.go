@@ -33,6 +33,7 @@ func (m *member) reconcileMachines(now time.Time) {
 		router.settings = settings
 		policy := common
 		policy.ASN, policy.External, policy.Decommissioned = cmp.Or(settings.ASN, m.loaded.ASN), settings.External, false
+		policy.HasStopCommand = settings.StopCommand != ""
 		router.machine.Policy = policy
 		if !exists && m.recovered {
 			router.machine.Recover(rollover.ReadBack{}, now)

@@ -54,6 +54,8 @@ func showRolloverStatus(command *cobra.Command, daemons *fleet.Fleet, arguments 
 				phase = "quarantined"
 			} else if status.ReplacementSuspended {
 				phase = "suspended"
+			} else if !status.RevokedSigningSKI.IsZero() {
+				phase = "key revoked"
 			}
 			if status.StandbyStaged {
 				standby += " (staged)"
@@ -75,6 +77,10 @@ func addStatusDetails(output *textOutput, status api.RolloverStatus) {
 	} else if status.RouterError != "" {
 		output.addLine("%s: unreachable from its CA: %s", status.Router, status.RouterError)
 	}
+	if !status.RevokedSigningSKI.IsZero() {
+		output.addLine("%s: may still sign with the revoked key %s; make it stop signing and re-advertise its routes",
+			status.Router, status.RevokedSigningSKI)
+	}
 	current := status.Current
 	if current == nil {
 		if status.External && status.StandbySKI.IsZero() && !status.Quarantined {
@@ -91,6 +97,9 @@ func addStatusDetails(output *textOutput, status api.RolloverStatus) {
 	}
 	for _, skipped := range current.Skipped {
 		output.addLine("  skipped %s", joinClauses(describeRouter(skipped), skipped.NextStep))
+	}
+	if current.UnprotectedCount > 0 {
+		output.addLine("  %s", describeRouters("routes are at risk at", current.Unprotected, current.UnprotectedCount))
 	}
 	if current.HoldoutCount > len(current.Holdouts) || current.SkippedCount > len(current.Skipped) {
 		output.addLine("  in total, %d routers hold the gate and %d are skipped", current.HoldoutCount, current.SkippedCount)
@@ -113,7 +122,7 @@ func listRollovers(command *cobra.Command, daemons *fleet.Fleet, arguments []str
 				revoked = describeRevocationDelay(rollover)
 			}
 			if rollover.Phase == api.PhaseDone {
-				result = joinClauses(result, switchResultTexts[rollover.SwitchResult], describeDrainResult(rollover))
+				result = joinClauses(result, switchResultTexts[rollover.SwitchResult], describeDrainResult(rollover), describeSigner(rollover))
 			}
 			output.addRow(formatTimestamp(rollover.StartedAt), rollover.Router, getRolloverKind(rollover),
 				abbreviateSKI(rollover.OldSKI), abbreviateSKI(rollover.NewSKI), revoked, rollover.Actor, result)

@@ -84,6 +84,14 @@ func describeNewKey(rollover api.Rollover) string {
 	return joinClauses(description, switchResultTexts[rollover.SwitchResult])
 }
 
+// describeSigner returns a warning about a router that may not know of its revocation, or "".
+func describeSigner(rollover api.Rollover) string {
+	if rollover.SignerNotStopped {
+		return "the router could not be told to stop, and may still sign with the revoked key"
+	}
+	return ""
+}
+
 // describeDrainResult gives a re-sign time only if the routers confirmed the end of the re-sign.
 func describeDrainResult(rollover api.Rollover) string {
 	switch rollover.DrainResult {
@@ -91,7 +99,9 @@ func describeDrainResult(rollover api.Rollover) string {
 		return fmt.Sprintf("drain stalled and ended after %.1f s", rollover.ResignSeconds)
 	case api.DrainTimeout:
 		return "drain ended at its deadline"
-	case api.DrainOverridden, api.DrainInterrupted:
+	case api.DrainUnsigned:
+		return "drain ended with routes that were not re-signed"
+	case api.DrainUnconfirmed, api.DrainOverridden, api.DrainInterrupted:
 		return "drain " + rollover.DrainResult
 	}
 	if rollover.ResignSeconds == 0 {
