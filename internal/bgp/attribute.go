@@ -1,8 +1,6 @@
 package bgp
 
 import (
-	"encoding/binary"
-	"fmt"
 	"math"
 	"net/netip"
 )
@@ -60,6 +58,8 @@ type Attributes struct {
 	MED, LocalPref       uint32
 	// OnlyToCustomer is the OTC attribute of RFC 9234, or zero if it is absent.
 	OnlyToCustomer uint32
+	// IsOnlyToCustomerPartial is its Partial bit, which must be passed on (RFC 4271 section 5).
+	IsOnlyToCustomerPartial bool
 	// OriginatorID (zero if absent) and ClusterList (4 bytes per cluster) are the attributes of
 	// RFC 4456. They are parsed and encoded only for internal peers.
 	OriginatorID uint32
@@ -115,26 +115,6 @@ func findAttribute(data []byte, code byte) []byte {
 		}
 		data = rest
 	}
-}
-
-// GetCommunities formats the communities in transitive: standard ones as "A:B",
-// large ones as "A:B:C" and extended ones in hexadecimal.
-func GetCommunities(transitive []byte) []string {
-	var communities []string
-	order := binary.BigEndian
-	for value := findAttribute(transitive, attributeCommunities); len(value) >= 4; value = value[4:] {
-		communities = append(communities, fmt.Sprintf("%d:%d", order.Uint16(value), order.Uint16(value[2:])))
-	}
-	for value := findAttribute(transitive, attributeLargeCommunities); len(value) >= 12; value = value[12:] {
-		communities = append(communities, fmt.Sprintf("%d:%d:%d", order.Uint32(value), order.Uint32(value[4:]), order.Uint32(value[8:])))
-	}
-	for _, code := range [...]byte{attributeExtendedCommunities, attributeIPv6ExtendedCommunities} {
-		size := getCommunitySize(code)
-		for value := findAttribute(transitive, code); len(value) >= size; value = value[size:] {
-			communities = append(communities, fmt.Sprintf("%#x", value[:size]))
-		}
-	}
-	return communities
 }
 
 // getCommunitySize returns the element size of the community attribute code.

@@ -94,6 +94,7 @@ func (p *updateParser) parseAttribute(update *Update, flags, code byte, value []
 		}
 		// OTC with AS 0 still restricts the route, so it becomes another reserved ASN (RFC 7300).
 		attributes.OnlyToCustomer = cmp.Or(binary.BigEndian.Uint32(value), math.MaxUint32)
+		attributes.IsOnlyToCustomerPartial = flags&flagPartial != 0
 	case attributeBGPsecPath:
 		if len(value) == 0 {
 			return attributeError("BGPsec_PATH is empty")

@@ -137,7 +137,11 @@ func AppendAttributes(dst []byte, encoding Encoding, attributes *Attributes, nex
 		dst = appendAttribute(dst, flagsOptionalTransitive, attributeAS4Path, attributes.ASPath)
 	}
 	if attributes.OnlyToCustomer != 0 {
-		dst = binary.BigEndian.AppendUint32(append(dst, flagsOptionalTransitive, attributeOnlyToCustomer, 4), attributes.OnlyToCustomer)
+		flags := byte(flagsOptionalTransitive)
+		if attributes.IsOnlyToCustomerPartial {
+			flags |= flagPartial
+		}
+		dst = binary.BigEndian.AppendUint32(append(dst, flags, attributeOnlyToCustomer, 4), attributes.OnlyToCustomer)
 	}
 	if path := attributes.BGPsecPath; path != nil {
 		// Extended Length is always set, because another implementation crashes without it.

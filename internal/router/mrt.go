@@ -84,6 +84,7 @@ func (r *router) handleMRTExport(writer http.ResponseWriter, _ *http.Request) {
 			encoder.AppendRoute(peerIndex, &bgp.Attributes{
 				Origin: stored.Origin, HasLocalPref: true, LocalPref: stored.LocalPref, HasMED: stored.Flags&policy.FlagMED != 0, MED: stored.MED,
 				ASPath: bgpsec.AppendASPath(stored.ASPath, stored.Hops), Transitive: stored.Transitive, OnlyToCustomer: stored.OnlyToCustomer,
+				IsOnlyToCustomerPartial: stored.Flags&policy.FlagPartialOnlyToCustomer != 0,
 			}, stored.NextHop.Address)
 		}
 	}, func() error {

@@ -26,6 +26,8 @@ type receivedRoute struct {
 	ski         model.SKI
 	asPath      []uint32
 	communities []string
+	// message is the body of the UPDATE.
+	message string
 }
 
 // testPeer is a scripted BGP speaker that keeps what the router sends it.
@@ -118,6 +120,7 @@ func (p *testPeer) receive(message bgp.Message, encoding bgp.Encoding) error {
 		route.ski, asPath = path.Hops[0].SKI, bgpsec.AppendASPath(nil, path.Hops)
 	}
 	route.asPath = bgp.AppendASNs(nil, asPath)
+	route.message = string(message.Body)
 	for _, prefix := range update.Withdrawn {
 		delete(p.routes, prefix)
 	}

@@ -40,8 +40,6 @@ func describeSession(session *bgp.Session, routerID netip.Addr) policy.Session {
 	}
 	if session.Remote.Features.Has(bgp.FeatureExportClass) {
 		described.Implementation = policy.ImplementationPathseal
-	} else if session.Remote.Markers {
-		described.Implementation = policy.ImplementationPathsealV010
 	}
 	described.Interface = session.InterfaceIndex
 	if described.Interface == 0 {

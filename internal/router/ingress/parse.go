@@ -56,8 +56,12 @@ func (b *batch) logMalformed(reason error, prefixCount int) {
 func (b *batch) copyAttributes(path *policy.Attributes, family bgp.Family) error {
 	attributes := &b.update.Attributes
 	path.Header = policy.Header{
-		Flags: b.importPolicy.GetSenderFlags(), Origin: attributes.Origin, OnlyToCustomer: attributes.OnlyToCustomer, OriginatorID: attributes.OriginatorID,
+		Flags: b.importPolicy.GetSenderFlags(), Origin: attributes.Origin,
+		OnlyToCustomer: attributes.OnlyToCustomer, OriginatorID: attributes.OriginatorID,
 		NextHop: b.importPolicy.SelectNextHop(family, b.update.NextHop[family], attributes.LinkLocalNextHop),
+	}
+	if attributes.IsOnlyToCustomerPartial {
+		path.Flags |= policy.FlagPartialOnlyToCustomer
 	}
 	if attributes.HasLocalPref {
 		path.LocalPref, path.Flags = attributes.LocalPref, path.Flags|policy.FlagLocalPref

@@ -24,9 +24,10 @@ const (
 	FlagLocalPref
 	// FlagSignedOrigin marks a route without hops that an iBGP peer with BGPsec originated.
 	FlagSignedOrigin
-	// flagFromPathsealV010 and flagFromPathseal record the sender's Implementation, which may be
-	// another by the time that a route retained by graceful restart is imported again.
-	flagFromPathsealV010
+	// FlagPartialOnlyToCustomer is the Partial bit of the received OTC attribute.
+	FlagPartialOnlyToCustomer
+	// flagFromPathseal records the sender's Implementation, which may be another by the time
+	// that a route retained by graceful restart is imported again.
 	flagFromPathseal
 )
 
@@ -107,7 +108,8 @@ func (a *Attributes) IsSigned() bool {
 // DerivePathFields sets NeighborASN and PathLength from the path. NeighborASN is ownASN for an
 // empty path and 0 for one that starts with an AS_SET. A hop with pCount 0 does not count.
 func (a *Attributes) DerivePathFields(ownASN uint32) {
-	a.NeighborASN, a.PathLength = ownASN, 0
+	a.NeighborASN = ownASN
+	a.PathLength = 0
 	if len(a.ASPath) > 0 {
 		a.NeighborASN, _ = bgp.GetFirstASN(a.ASPath)
 		a.PathLength = uint16(bgp.ASPathLength(a.ASPath))

@@ -34,11 +34,7 @@ func TestExportClassCrossesIBGPWhateverTheLocalPreference(t *testing.T) {
 					out := internal.exportRoute(route)
 					name := fmt.Sprint(role, localPref, skipsRoleCheck, implementation)
 					assert.Equal(t, role == RoleCustomer, isSentToProviders(internal.acceptRoute(t, receiveOutgoing(route, out))), name)
-					if implementation == ImplementationPathsealV010 {
-						assert.Equal(t, role == RoleCustomer, out.LocalPref >= 300, name)
-					} else {
-						assert.Equal(t, localPref, out.LocalPref, name)
-					}
+					assert.Equal(t, localPref, out.LocalPref, name)
 				}
 			}
 		}
@@ -99,9 +95,9 @@ func TestReflectionRules(t *testing.T) {
 	}
 }
 
-func TestRetainedRouteKeepsItsClassWhenItsSenderIsUpgraded(t *testing.T) {
+func TestRetainedRouteKeepsItsClassWhenItsSenderIsReplaced(t *testing.T) {
 	internal, retained, accepted := newTestSession(RoleInternal), newTestRoute([]uint32{64510}), &Attributes{}
-	internal.Implementation = ImplementationPathsealV010
+	internal.Implementation = ImplementationOther
 	require.False(t, isSentToProviders(internal.acceptRoute(t, retained)))
 	internal.Implementation = ImplementationPathseal
 	importer, _ := internal.Bind(internal.Session)

@@ -12,6 +12,7 @@ import (
 
 const (
 	standardCommunitySize = 4
+	extendedCommunitySize = 8
 	largeCommunitySize    = 12
 )
 
@@ -81,7 +82,11 @@ func (c Community) removeFrom(transitive []byte) []byte {
 
 // removeCommunities returns transitive itself if no community of the given size matches, and otherwise an edited copy.
 func removeCommunities(transitive []byte, size int, matches func(value []byte) bool) []byte {
-	values, kept := bgp.GetCommunityValues(transitive, size), make([]byte, 0, 256)
+	values := bgp.GetCommunityValues(transitive, size)
+	if len(values) == 0 {
+		return transitive
+	}
+	kept := make([]byte, 0, 256)
 	for value := range slices.Chunk(values, size) {
 		if !matches(value) {
 			kept = append(kept, value...)
@@ -92,6 +97,9 @@ func removeCommunities(transitive []byte, size int, matches func(value []byte) b
 	}
 	return bgp.ReplaceCommunityValues(transitive, size, kept)
 }
+
+// isOriginStateCommunity recognizes the extended community that an eBGP peer must not set (RFC 8097 section 2).
+func isOriginStateCommunity(value []byte) bool { return value[0] == 0x43 && value[1] == 0x00 }
 
 // numberRange is an inclusive range.
 type numberRange struct{ first, last uint32 }

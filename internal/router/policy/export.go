@@ -81,7 +81,8 @@ func (e *Export) Decide(match Match, prefix bgp.Prefix, originState roa.State) D
 // Apply sets out to the attributes with which route is advertised. out.Transitive aliases that of
 // route unless communities are edited; the memory of out.ClusterList is reused.
 func (e *Export) Apply(decision Decision, route *Attributes, family bgp.Family, out *Outgoing) {
-	header, transitive, pCount := route.Header, route.Transitive, 1+int(e.settings.PrependCount)
+	header, transitive := route.Header, route.Transitive
+	pCount := 1 + int(e.settings.PrependCount)
 	if e.Role != RoleInternal {
 		header.Flags &^= FlagMED
 	}
@@ -105,11 +106,13 @@ func (e *Export) Apply(decision Decision, route *Attributes, family bgp.Family, 
 		}
 	}
 	if e.session.IsDraining {
-		transitive, header.LocalPref = communityGracefulShutdown.addTo(transitive), 0
+		transitive = communityGracefulShutdown.addTo(transitive)
+		header.LocalPref = 0
 	}
 	*out = Outgoing{NextHop: nextHop, Attributes: bgp.Attributes{
 		Origin: header.Origin, HasMED: header.Flags&FlagMED != 0, MED: header.MED, Transitive: transitive,
 		OnlyToCustomer: header.OnlyToCustomer, ClusterList: out.ClusterList[:0],
+		IsOnlyToCustomerPartial: header.OnlyToCustomer != 0 && header.Flags&FlagPartialOnlyToCustomer != 0,
 	}}
 	if family == bgp.IPv6 && nextHop == e.session.DefaultNextHops[family] && !nextHop.Is4In6() {
 		out.LinkLocalNextHop = e.session.LinkLocalAddress
@@ -134,7 +137,8 @@ func (e *Export) getUnchangedNextHop(route *Attributes, family bgp.Family) netip
 }
 
 func (e *Export) addInternalAttributes(route *Attributes, localPref uint32, out *Outgoing) {
-	out.HasLocalPref, out.LocalPref = true, localPref
+	out.HasLocalPref = true
+	out.LocalPref = localPref
 	if e.isReflected(route) {
 		out.OriginatorID = route.OriginatorID
 		out.ClusterList = append(binary.BigEndian.AppendUint32(out.ClusterList, convertID(e.ClusterID)), route.ClusterList...)
@@ -142,12 +146,7 @@ func (e *Export) addInternalAttributes(route *Attributes, localPref uint32, out 
 			out.Transitive = communityUnsignedOrigin.addTo(out.Transitive)
 		}
 	}
-	switch isRestricted := route.Flags&FlagCustomersOnly != 0; {
-	case e.session.Implementation == ImplementationPathsealV010 && isRestricted:
-		out.LocalPref = min(localPref, localPrefCustomer-1)
-	case e.session.Implementation == ImplementationPathsealV010:
-		out.LocalPref = max(localPref, localPrefCustomer)
-	case e.session.Implementation == ImplementationPathseal && isRestricted && out.OnlyToCustomer == 0:
+	if e.session.Implementation == ImplementationPathseal && route.Flags&FlagCustomersOnly != 0 && out.OnlyToCustomer == 0 {
 		out.OnlyToCustomer = e.LocalASN
 	}
 }

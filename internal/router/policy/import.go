@@ -22,7 +22,8 @@ type Import struct {
 func (i *Import) Equal(other *Import) bool {
 	left, right := *i, *other
 	left.settings.Filter, left.settings.Chain = right.settings.Filter, right.settings.Chain
-	return i.settings.Filter.equal(other.settings.Filter) && i.settings.Chain.equal(other.settings.Chain) && reflect.DeepEqual(left, right)
+	return i.settings.Filter.equal(other.settings.Filter) && i.settings.Chain.equal(other.settings.Chain) &&
+		reflect.DeepEqual(left, right)
 }
 
 // UsesOriginState reports whether a rule has a condition on the origin state.
@@ -33,10 +34,10 @@ func (i *Import) Describe(reason Reason) string { return i.settings.Chain.descri
 
 // GetSenderFlags returns the flags that every route received on the session must have.
 func (i *Import) GetSenderFlags() Flags {
-	if i.Role != RoleInternal {
-		return 0
+	if i.Role == RoleInternal && i.session.Implementation == ImplementationPathseal {
+		return flagFromPathseal
 	}
-	return [...]Flags{ImplementationPathsealV010: flagFromPathsealV010, ImplementationPathseal: flagFromPathseal}[i.session.Implementation]
+	return 0
 }
 
 // SelectNextHop returns the next hop of a received route. linkLocal is the second address of an
@@ -153,7 +154,8 @@ func (i *Import) Decide(match Match, prefix bgp.Prefix, originState roa.State) D
 func (i *Import) Apply(decision Decision, received, accepted *Attributes) {
 	*accepted = *received
 	if communityUnsignedOrigin.isIn(accepted.Transitive) {
-		accepted.Flags, accepted.Transitive = accepted.Flags&^FlagSignedOrigin, communityUnsignedOrigin.removeFrom(accepted.Transitive)
+		accepted.Flags &^= FlagSignedOrigin
+		accepted.Transitive = communityUnsignedOrigin.removeFrom(accepted.Transitive)
 	}
 	if i.Role != RoleInternal || accepted.Flags&FlagLocalPref == 0 {
 		accepted.LocalPref = localPrefByRole[i.Role]
@@ -175,19 +177,24 @@ func (i *Import) Apply(decision Decision, received, accepted *Attributes) {
 		decision.isBlackhole = decision.isBlackhole || rule.nextHop.keyword == nextHopDiscard
 	}
 	if decision.isBlackhole {
-		accepted.NextHop, accepted.Flags = NextHop{}, accepted.Flags|FlagBlackhole
+		accepted.NextHop = NextHop{}
+		accepted.Flags |= FlagBlackhole
 		accepted.Transitive = communityNoExport.addTo(accepted.Transitive)
 	}
 	if i.session.IsDraining {
 		accepted.Transitive = communityGracefulShutdown.addTo(accepted.Transitive)
 	}
 	if len(accepted.Transitive) > 0 {
-		obeyWellKnownCommunities(accepted)
+		applyWellKnownCommunities(accepted)
 	}
 }
 
 func (i *Import) classifyExternal(route *Attributes) {
-	route.OriginatorID, route.ClusterList = 0, nil
+	route.OriginatorID = 0
+	route.ClusterList = nil
+	if len(route.Transitive) > 0 {
+		route.Transitive = removeCommunities(route.Transitive, extendedCommunitySize, isOriginStateCommunity)
+	}
 	if i.SkipsRoleCheck {
 		route.OnlyToCustomer = 0
 	}
@@ -209,12 +216,7 @@ func (i *Import) classifyInternal(route *Attributes) {
 	} else {
 		route.Flags |= FlagFromNonClient
 	}
-	isUnrestricted := route.Flags&flagFromPathseal != 0
-	if route.Flags&flagFromPathsealV010 != 0 {
-		isUnrestricted = route.LocalPref >= localPrefCustomer
-	} else if !isUnrestricted {
-		isUnrestricted = len(route.ASPath)+len(route.Hops) == 0 || i.CustomerCommunity.isIn(route.Transitive)
-	}
+	isUnrestricted := route.Flags&flagFromPathseal != 0 || len(route.ASPath)+len(route.Hops) == 0 || i.CustomerCommunity.isIn(route.Transitive)
 	if !isUnrestricted || route.OnlyToCustomer != 0 {
 		route.Flags |= FlagCustomersOnly
 	}
@@ -223,7 +225,7 @@ func (i *Import) classifyInternal(route *Attributes) {
 	}
 }
 
-func obeyWellKnownCommunities(route *Attributes) {
+func applyWellKnownCommunities(route *Attributes) {
 	for values := bgp.GetCommunityValues(route.Transitive, standardCommunitySize); len(values) >= 4; values = values[4:] {
 		switch Community(values[:4]) {
 		case communityNoExport, communityNoExportSubconfed:

@@ -37,8 +37,6 @@ type Implementation uint8
 const (
 	// ImplementationOther marks its customers' routes with Neighbor.CustomerCommunity, if at all.
 	ImplementationOther Implementation = iota
-	// ImplementationPathsealV010 sends exactly the routes with a LOCAL_PREF of 300 or more to providers and peers.
-	ImplementationPathsealV010
 	// ImplementationPathseal sets OTC on exactly the routes that are for customers only. Where
 	// RFC 9234 gives such a route no OTC, the value is the local ASN, and other peers do not get it.
 	ImplementationPathseal

@@ -1,0 +1,34 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOriginStateCommunityFromAnotherASDoesNotReachInternalPeers(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.config.Peers = append(h.config.Peers, PeerConfig{SessionConfig: SessionConfig{Address: "127.0.0.1:1", ASN: routerASN, Passive: true}})
+	upstream, _, _ := h.startFabric()
+	internal := h.connect(routerASN, false)
+	const routeTarget, originState = "\x00\x02\xfb\xf6\x00\x00\x00\x07", "\x43\x00\x00\x00\x00\x00\x00\x00"
+	upstream.announceUnsigned(0, 1, []byte("\xc0\x10\x10"+routeTarget+originState)...)
+	upstream.announceUnsigned(1, 2, []byte("\xc0\x10\x08"+originState)...)
+	internal.waitForRoutes(2, nil)
+	require.Equal(t, []string{"0x0002fbf600000007"}, internal.getRoute(0).communities)
+	require.Empty(t, internal.getRoute(1).communities)
+}
+
+func TestOnlyToCustomerKeepsItsPartialBit(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.config.Peers[0].Role = RoleProvider
+	upstream, signed, legacy := h.startFabric()
+	upstream.announceUnsigned(0, 1, 0xe0, 35, 4, 0, 0, 0, 7)
+	upstream.announceUnsigned(1, 2, 0xc0, 35, 4, 0, 0, 0, 7)
+	for _, customer := range []*testPeer{signed, legacy} {
+		customer.waitForRoutes(2, nil)
+		require.Contains(t, customer.getRoute(0).message, "\xe0\x23\x04\x00\x00\x00\x07")
+		require.Contains(t, customer.getRoute(1).message, "\xc0\x23\x04\x00\x00\x00\x07")
+	}
+}
