@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"time"
+	"unique"
 
 	"pathseal.example/pathseal/internal/model"
 )
@@ -42,6 +43,10 @@ func (s *State) BeginEpoch(epoch uint64) *State {
 func (e *editor) applyEntry(entry *Entry) {
 	entry.Position = cmp.Or(entry.Position, e.position+1)
 	e.position = entry.Position
+	// Most texts repeat in many entries.
+	for _, text := range []*string{(*string)(&entry.Kind), (*string)(&entry.Cause), &entry.Writer, &entry.Actor, &entry.Router} {
+		*text = unique.Make(*text).Value()
+	}
 	e.log.appendEntry(e.token, entry)
 	if entry.ID != "" {
 		e.requests.setValue(e.token, requestID{memberName{entry.Member, entry.ID}, entry.Kind}, entry.Position)

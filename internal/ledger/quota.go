@@ -12,9 +12,11 @@ const (
 	DailyEntryQuota   = 1_000
 )
 
-// restrictingKinds may use a reserve of the size of the quota, which no other entry can exhaust.
-var restrictingKinds = []Kind{
-	KindKeyRevoked, KindEmergencyRequested, KindEmergencyFinished, KindQuarantined, KindDecommissioned, KindTLSRevoked,
+// IsRestricting reports whether k belongs to a revocation. Such entries may use a reserve of the size of the quota.
+func (k Kind) IsRestricting() bool {
+	return slices.Contains([]Kind{
+		KindKeyRevoked, KindEmergencyRequested, KindEmergencyFinished, KindQuarantined, KindDecommissioned, KindTLSRevoked,
+	}, k)
 }
 
 // CheckQuota returns a refusal if member has exhausted its quota, including the reserve if usesReserve is set.
@@ -37,5 +39,5 @@ func (s *State) checkEntryQuota(entry *Entry) *Refusal {
 	if _, isKnown := s.GetKey(entry.Member, entry.SKI); isKnown && entry.Kind == KindKeyRevoked {
 		return nil
 	}
-	return s.CheckQuota(entry.Member, slices.Contains(restrictingKinds, entry.Kind), entry.Time)
+	return s.CheckQuota(entry.Member, entry.Kind.IsRestricting(), entry.Time)
 }

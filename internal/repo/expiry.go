@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/rpki"
 )
@@ -39,7 +38,7 @@ func readManifestExpiry(owner *publisher, now time.Time) manifestExpiry {
 			continue
 		}
 		if manifest, err := rpki.ParseManifest(content); err == nil {
-			issuedAt := clock.SelectEarlier(now, manifest.Validity.NotBefore.Add(manifestBackdating))
+			issuedAt := estimateIssueTime(manifest.Validity.NotBefore, now)
 			expiry.expiresAt, expiry.reissueInterval = manifest.Validity.NotAfter, manifest.Validity.NotAfter.Sub(issuedAt)/7
 		}
 	}

@@ -1,8 +1,6 @@
 package repo
 
 import (
-	"fmt"
-	"slices"
 	"syscall"
 	"testing"
 
@@ -12,7 +10,6 @@ import (
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
-	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -154,18 +151,6 @@ func (c *cluster) limitFileSize(byteCount uint64, indexes ...int) {
 		limit := unix.Rlimit{Cur: byteCount, Max: unix.RLIM_INFINITY}
 		require.NoError(c.t, unix.Prlimit(c.replicas[index].command.Process.Pid, unix.RLIMIT_FSIZE, &limit, nil))
 	}
-}
-
-func (c *cluster) waitForAlarm(index int, code string) (health daemon.Health) {
-	c.t.Helper()
-	testutil.WaitForSuccess(c.t, testTimeout, func() error {
-		err := c.operator.Get(c.t.Context(), c.getAddress(index)+daemon.HealthPath, &health)
-		if !slices.ContainsFunc(health.Alarms, func(alarm daemon.Alarm) bool { return alarm.Code == code }) {
-			return fmt.Errorf("health is %+v with error %v, expected alarm %s", health, err, code)
-		}
-		return nil
-	})
-	return health
 }
 
 func TestFullDiskAcknowledgesNothingAndLosesNothing(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"encoding/gob"
 	"fmt"
 	"net/http"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,18 +17,23 @@ import (
 // a record that uses a newer field has a newer version: an older replica stops at it rather than diverge.
 const (
 	initialFormatVersion byte = 1
-	// maxFormatVersion adds leases, member records and uploads.
-	maxFormatVersion byte = 2
+	// leaseFormatVersion adds leases, member records and uploads.
+	leaseFormatVersion  byte = 2
+	ledgerFormatVersion byte = 3
+	maxFormatVersion         = ledgerFormatVersion
 )
 
 func (s *state) getFormatVersion() byte { return max(initialFormatVersion, s.FormatVersion) }
 
 func (c *command) getFormatVersion() byte {
+	if c.Ledger != nil {
+		return ledgerFormatVersion
+	}
 	isInitialKind := c.Roster != nil || c.Replacement != nil || c.Publication != nil && c.Publication.UploadVersion == 0
 	if isInitialKind && c.Lease == (api.LeaseID{}) {
 		return initialFormatVersion
 	}
-	return maxFormatVersion
+	return leaseFormatVersion
 }
 
 func encodeRecord(value interface{ getFormatVersion() byte }) ([]byte, error) {
@@ -50,27 +54,24 @@ func decodeRecord[Record any](data []byte) (*Record, error) {
 	return record, gob.NewDecoder(bytes.NewReader(data[1:])).Decode(record)
 }
 
-// checkPeerFormats returns an error unless a majority of the replicas, and every one that answers, reads version.
+// checkPeerFormats returns an error unless every other replica answers and reads version. One that is only down
+// or cut off would otherwise return with an earlier release, and stop at the first record that it cannot read.
 func (r *replica) checkPeerFormats(ctx context.Context, version byte) error {
 	ctx, cancel := context.WithTimeout(ctx, r.electionTimeout)
 	defer cancel()
 	var requests errgroup.Group
-	var answerCount atomic.Int32
 	for id := range r.transport.peers {
 		requests.Go(func() error {
 			var status api.RepoStatus
-			if r.transport.client.Get(ctx, r.transport.getReplica(id).Address+api.PathRepoStatus, &status) == nil {
-				answerCount.Add(1)
-				if status.MaxFormatVersion < version {
-					return httpapi.Errorf(http.StatusServiceUnavailable, "replica %s cannot read format version %d; upgrade every replica first", status.Name, version)
-				}
+			peer := r.transport.getReplica(id)
+			if err := r.transport.client.Get(ctx, peer.Address+api.PathRepoStatus, &status); err != nil {
+				return httpapi.Errorf(http.StatusServiceUnavailable, "replica %s does not answer; start it with this release, or replace it", peer.Name)
+			}
+			if status.MaxFormatVersion < version {
+				return httpapi.Errorf(http.StatusServiceUnavailable, "replica %s cannot read format version %d; upgrade it", peer.Name, version)
 			}
 			return nil
 		})
 	}
-	err := requests.Wait()
-	if err == nil && int(answerCount.Load()) < len(r.transport.peers)/2 {
-		return r.explainUnavailability()
-	}
-	return err
+	return requests.Wait()
 }

@@ -73,7 +73,7 @@ func (s *state) recordDelta(objects map[string][]byte, changes []publication.Cha
 		added.ByteCount += len(change.URI) + len(change.Content) + len(objects[change.URI])
 	}
 	s.Position.Serial++
-	added.File = digestDocument(s.mergeDeltas(s.Position.Serial, []*delta{added}))
+	added.File = digestDocument(s.buildDeltaFile(s.Position.Serial, added))
 	s.History.Hash = publication.HashObject([]byte(s.History.Hash + added.File.Hash))
 	s.History.ByteCount += added.ByteCount
 	retained := s.History.Deltas
@@ -83,6 +83,22 @@ func (s *state) recordDelta(objects map[string][]byte, changes []publication.Cha
 		retained = retained[1:]
 	}
 	s.History.Deltas = slices.Concat(retained, []*delta{added})
+}
+
+// recordRepetition advances the serial of a state under construction by publishing an object again, unchanged.
+func (s *state) recordRepetition(uri string, content []byte) {
+	s.recordDelta(map[string][]byte{uri: content}, []publication.Change{{URI: uri, Content: content}})
+}
+
+// buildDeltaFile returns the file of the delta that ends at serial.
+func (s *state) buildDeltaFile(serial uint64, source *delta) *rrdp.Document {
+	document := s.mergeDeltas(serial, []*delta{source})
+	if len(document.Changes) == 0 { // A repetition, which has one object.
+		for uri, content := range source.After {
+			document.Changes = append(document.Changes, publication.Change{URI: uri, OldHash: publication.HashObject(content), Content: content})
+		}
+	}
+	return document
 }
 
 // listDeltasAfter returns the deltas from serial to the current one, if all are retained.
@@ -120,7 +136,7 @@ func replaceObjects(objects, removed, added map[string][]byte) {
 // buildDelta returns the delta file of serial, or nil if it is not retained.
 func (s *state) buildDelta(serial uint64) *rrdp.Document {
 	if deltas, _ := s.listDeltasAfter(serial - 1); len(deltas) > 0 {
-		return s.mergeDeltas(serial, deltas[:1])
+		return s.buildDeltaFile(serial, deltas[0])
 	}
 	return nil
 }

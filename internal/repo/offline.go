@@ -36,11 +36,15 @@ func NewEpoch() uint64 { return uint64(time.Now().UnixMilli()) }
 // Init creates one empty repository in each of dataDirectories, none of which may hold a
 // repository. One directory is enough: blank replicas copy it at the first start.
 func Init(options InitOptions, dataDirectories ...string) error {
-	initial := &state{ReplicaNames: options.ReplicaNames}
+	initial := &state{FormatVersion: maxFormatVersion, ReplicaNames: options.ReplicaNames}
 	if err := cmp.Or(validateReplicaNames(options.ReplicaNames), initial.setTrustAnchor(options.TrustAnchor)); err != nil {
 		return &config.InputError{Err: err}
 	}
-	genesis, err := beginEpoch(initial, consensus.Lineage{RepositoryID: generateUUID(), Epoch: cmp.Or(options.Epoch, 1)})
+	return createRepository(initial, cmp.Or(options.Epoch, 1), dataDirectories...)
+}
+
+func createRepository(initial *state, epoch uint64, dataDirectories ...string) error {
+	genesis, err := beginEpoch(initial, consensus.Lineage{RepositoryID: generateUUID(), Epoch: epoch})
 	for _, directory := range dataDirectories {
 		if err != nil {
 			break
@@ -83,6 +87,7 @@ func beginEpoch(content *state, lineage consensus.Lineage) (consensus.DiskState,
 	lineage.SessionID = id
 	content.SessionID = fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:])
 	content.Position = model.Position{Epoch: lineage.Epoch, Serial: 1}
+	content.Ledger = *content.Ledger.BeginEpoch(lineage.Epoch)
 	content.History = history{Hash: publication.HashObject(id[:])}
 	for _, publisher := range content.Publishers {
 		publisher.LastSerial = 0

@@ -3,11 +3,13 @@ package repo
 import (
 	"net/http"
 	"path"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/rpki"
 )
@@ -30,6 +32,7 @@ const (
 	// classReplacement revokes certificates but publishes as many new ones, so it can be repeated without end.
 	classReplacement writeClass = "certificate replacement"
 	classLease       writeClass = "lease"
+	classLedger      writeClass = "ledger"
 	classState       writeClass = "roster and record"
 )
 
@@ -41,6 +44,12 @@ func (c *command) classifyWrite() writeClass {
 		return classLease
 	case c.Upload != nil || c.Publication != nil && c.Publication.UploadVersion != 0:
 		return classROA
+	case c.Publication == nil && c.Ledger != nil:
+		// The ledger's quota bounds the revocations.
+		if slices.ContainsFunc(c.Ledger.Entries, func(entry ledger.Entry) bool { return entry.Kind.IsRestricting() }) {
+			return classUnlimited
+		}
+		return classLedger
 	case c.Publication == nil:
 		return classState
 	}

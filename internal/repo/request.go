@@ -73,7 +73,7 @@ func (r *replica) commitCommand(ctx context.Context, buildCommand func(*state) (
 		}
 		proposal, err := buildCommand(view.state)
 		if proposal != nil && err == nil {
-			err = r.admitCommand(ctx, view.state, proposal)
+			err = r.rates.checkRate(proposal.ASN, proposal.classifyWrite(), time.Now())
 		}
 		if err != nil && mayBeApplied { // A refusal would claim that nothing was applied.
 			return nil, httpapi.Errorf(http.StatusServiceUnavailable, "outcome of the write is unknown: %v", err)
@@ -89,15 +89,6 @@ func (r *replica) commitCommand(ctx context.Context, buildCommand func(*state) (
 			return r.getStateInEpoch(proposal.Epoch)
 		}
 	}
-}
-
-// admitCommand checks the proposer's write rate, and that the other replicas can read proposal.
-func (r *replica) admitCommand(ctx context.Context, current *state, proposal *command) error {
-	err := r.rates.checkRate(proposal.ASN, proposal.classifyWrite(), time.Now())
-	if version := proposal.getFormatVersion(); err == nil && version > current.getFormatVersion() {
-		return r.checkPeerFormats(ctx, version)
-	}
-	return err
 }
 
 // getStateInEpoch returns the current state, unless the replica has left epoch.

@@ -45,12 +45,14 @@ func (r *replica) serveRequests(ctx context.Context, configPath string, settings
 		}
 		return r.transport.setReplicas(reloaded.Replicas)
 	})
-	return errors.Join(process.Run(ctx, r.runLoop, r.transport.runSenders, r.monitorAlarms, r.followTrust), r.storage.Close())
+	err := process.Run(ctx, r.runLoop, r.transport.runSenders, r.monitorAlarms, r.followTrust, r.startLedger)
+	return errors.Join(err, r.storage.Close())
 }
 
 func (r *replica) registerRoutes(mux *httpapi.Mux) {
 	registerRRDPRoutes(mux, r)
 	registerWriteRoutes(mux, r)
+	registerLedgerRoutes(mux, r)
 	httpapi.HandleQuery(mux, "GET "+api.PathRepoStatus, httpapi.AllowAnyNetwork(), r.serveStatus)
 	mux.Handle("POST "+pathMessages, httpapi.AllowFederation(identity.RoleRepo), errorHandler(r.transport.receiveBatch))
 	for _, path := range report.Paths {

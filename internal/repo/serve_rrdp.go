@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -142,7 +143,22 @@ func (s *rrdpServer) serveUpdate(writer http.ResponseWriter, request *http.Reque
 	writer.Header().Set(api.HeaderTrustHash, current.Trust.formatHash())
 	cursor := rrdp.ParseCursor(request.URL.Query())
 	s.detectRollback(request, cursor.Position, current.Position)
-	return s.downloads.serveDocument(writer, request, func() *rrdp.Document { return current.buildUpdate(cursor) })
+	return s.downloads.serveDocument(writer, request, func() *rrdp.Document {
+		document := current.buildUpdate(cursor)
+		known := request.URL.Query().Get(rrdp.ParameterNotices)
+		if known != "" && (document.IsSnapshot || known != strconv.FormatUint(current.Ledger.GetNoticesVersion(), 10)) {
+			writeNotices(writer, current.Ledger.GetNotices())
+		}
+		return document
+	})
+}
+
+// writeNotices begins a response that writeDocument continues.
+func writeNotices(writer http.ResponseWriter, notices ledger.Notices) {
+	content, _ := json.Marshal(notices) // Only a time beyond the year 9999 fails, and the client then refuses the response.
+	writer.Header().Set(rrdp.HeaderNoticesLength, strconv.Itoa(len(content)))
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))
+	_, _ = writer.Write(content) // A failure means that the client disconnected.
 }
 
 // detectRollback raises an alarm if one of the federation's own nodes has seen a position after the

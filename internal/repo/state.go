@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/rpki/publication"
@@ -32,6 +33,7 @@ type state struct {
 	RosterVersion uint64
 	History       history
 	Trust         trustState
+	Ledger        ledger.State
 	// IsRepublishing withholds RRDP after `repo recover`; see readServable.
 	IsRepublishing bool
 }
@@ -67,7 +69,9 @@ type command struct {
 	ASN       uint32
 	// Lease must be the current lease of ASN, except in a Replacement.
 	Lease api.LeaseID
-	// Exactly one of the following is set.
+	// Ledger is applied together with the rest of the command.
+	Ledger *ledgerCommand
+	// At most one of the following is set.
 	Publication *publicationCommand
 	Roster      *api.Roster
 	Replacement *api.ReplicaReplacement
@@ -97,9 +101,20 @@ func (s *state) getPublisher(asn uint32) publisher {
 
 // applyCommand returns the next state, or s itself if the command's precondition does not hold.
 func (s *state) applyCommand(command *command) *state {
-	if command.Epoch != s.Position.Epoch {
+	// A publication that was validated before the ledger started would be missing from it.
+	isUnobserved := command.Publication != nil && command.Ledger == nil && s.hasLedger()
+	if command.Epoch != s.Position.Epoch || isUnobserved || !s.acceptsLedgerCommand(command.Ledger) {
 		return s
 	}
+	next := s.applyChange(command)
+	if next != s && command.Ledger != nil {
+		next.applyLedgerCommand(command.Ledger, s.Position.Serial)
+	}
+	return next
+}
+
+// applyChange is applyCommand without command.Ledger.
+func (s *state) applyChange(command *command) *state {
 	next, owner := *s, s.getPublisher(command.ASN)
 	if version := command.getFormatVersion(); version > s.getFormatVersion() {
 		next.FormatVersion = version
@@ -141,6 +156,8 @@ func (s *state) applyCommand(command *command) *state {
 		next.recordDelta(owner.Objects, changes)
 		owner.Objects, owner.LastSerial = copyMap(owner.Objects), next.Position.Serial
 		publication.ApplyChanges(owner.Objects, changes)
+	case command.Ledger != nil && command.Publication == nil && command.Trust == nil:
+		return &next
 	default:
 		return s
 	}

@@ -45,7 +45,8 @@ func TestInconsistentPublicationIsRefused(t *testing.T) {
 	s := &validatedState{state: newEmptyState()}
 	require.NoError(t, s.setTrustAnchor(anchor.Certificate.Raw))
 	require.NoError(t, s.publishObjects(0, anchor.issuePoint(pointContent{1, 1, nil, listCertificates(member)}), now))
-	revocations, files := []rpki.Revocation{{SerialNumber: big.NewInt(7), RevokedAt: now}}, objectMap{"router.cer": []byte("certificate")}
+	revokedAt := now.Add(time.Hour - publication.RevocationRetention)
+	revocations, files := []rpki.Revocation{{SerialNumber: big.NewInt(7), RevokedAt: revokedAt}}, objectMap{"router.cer": []byte("certificate")}
 	require.NoError(t, s.publishObjects(firstASN, member.issuePoint(pointContent{5, 5, revocations, files}), now))
 
 	replaceFile := func(name, content string) objectMap {
@@ -74,7 +75,7 @@ func TestInconsistentPublicationIsRefused(t *testing.T) {
 		require.NoError(t, checkRefusal(s.publishObjects(firstASN, replaceFile(name, "other"), now), publication.CodePermissionFailure))
 	}
 
-	afterExpiry := now.Add(publication.RevocationRetention + time.Second)
+	afterExpiry := revokedAt.Add(publication.RevocationRetention + time.Second)
 	require.NoError(t, s.publishObjects(firstASN, member.issuePoint(pointContent{6, 6, nil, files}), afterExpiry))
 	require.NoError(t, s.publishObjects(0, anchor.issuePoint(pointContent{2, 2, nil, listCertificates(rekeyed)}), now))
 	require.NoError(t, s.publishObjects(firstASN, rekeyed.issueSuccessor(nil), now))

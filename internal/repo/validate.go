@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math/big"
 	"path"
 	"slices"
 	"strings"
@@ -31,6 +32,7 @@ type validator struct {
 	successionCount int
 	position        model.Position
 	issuers         issuerIndex
+	certificates    certificateCache
 }
 
 func (v *validator) getIssuers(current *state) (issuerIndex, error) {
@@ -122,20 +124,42 @@ func (v *validator) buildCommand(current *state, asn uint32, changes []publicati
 			return nil, err
 		}
 	}
-	if err := checkSuccessor(owner.Objects, objects, current.addRolloverKeys(asn, issuers[asn]), now); err != nil {
+	signers := current.addRolloverKeys(asn, issuers[asn])
+	previous := current.loadPoint(asn, signers)
+	next, err := checkSuccessor(previous, objects, signers, now)
+	if err != nil {
 		return nil, newRefusal(publication.CodeConsistencyProblem, "%v", err)
 	}
 	accepted := &publicationCommand{LastSerial: owner.LastSerial, Changes: publication.DiffObjects(owner.Objects, objects)}
 	if err := current.checkRemoval(asn, issuers, accepted.Changes); err != nil {
 		return nil, err
 	}
+	if err := checkDates(previous, next, accepted.Changes, now); err != nil {
+		return nil, err
+	}
+	nextIssuers := issuers
 	if asn == 0 {
-		if issuers, err = indexIssuers(current, objects); err != nil {
+		if nextIssuers, err = indexIssuers(current, objects); err != nil {
 			return nil, err
 		}
-		accepted.MemberASNs = slices.Sorted(maps.Keys(issuers))[1:]
+		accepted.MemberASNs = slices.Sorted(maps.Keys(nextIssuers))[1:]
 	}
-	return &command{ASN: asn, Publication: accepted}, nil
+	proposal := &command{ASN: asn, Publication: accepted}
+	if !current.hasLedger() {
+		return proposal, nil
+	}
+	o, members := &observer{current: current, now: now}, []uint32{asn}
+	if asn == 0 {
+		members, err = o.observeAnchorPoint(issuers, nextIssuers, next)
+	} else {
+		previousCertificates := v.certificates.listRouterCertificates(asn, previous)
+		err = o.observeMemberPoint(asn, previousCertificates, v.certificates.listRouterCertificates(asn, next), next)
+	}
+	if err != nil {
+		return nil, err
+	}
+	proposal.Ledger = current.newLedgerCommand(o.entries, members...)
+	return proposal, nil
 }
 
 func checkURIs(pointURI string, changes []publication.Change) error {
@@ -153,27 +177,43 @@ func checkURIs(pointURI string, changes []publication.Change) error {
 	return nil
 }
 
-// checkSuccessor checks that nextObjects is a consistent publication point that may follow
-// previousObjects.
-func checkSuccessor(previousObjects, nextObjects map[string][]byte, issuers []*rpki.Certificate, now time.Time) error {
-	nextInstances, err := checkPoint(nextObjects)
+// pointVersion is one version of a publication point.
+type pointVersion struct {
+	uri       string
+	objects   map[string][]byte
+	instances []*rpki.PublicationPoint
+}
+
+func (p pointVersion) isRevoked(serial *big.Int) bool {
+	return slices.ContainsFunc(p.instances, func(instance *rpki.PublicationPoint) bool { return instance.CRL.IsRevoked(serial) })
+}
+
+// loadPoint returns the point of network asn, with only the instances that one of issuers has signed.
+// Numbers and revocations therefore start afresh only once the previous CA key is no longer certified.
+func (s *state) loadPoint(asn uint32, issuers []*rpki.Certificate) pointVersion {
+	objects := s.getPublisher(asn).Objects
+	instances, _ := checkPoint(objects) // Only an empty point fails.
+	instances = slices.DeleteFunc(instances, func(instance *rpki.PublicationPoint) bool { return findSigner(instance, issuers) == nil })
+	return pointVersion{publication.FormatPointURI(s.RsyncHost, asn), objects, instances}
+}
+
+// checkSuccessor checks that nextObjects is a consistent publication point that may follow previous.
+func checkSuccessor(previous pointVersion, nextObjects map[string][]byte, issuers []*rpki.Certificate, now time.Time) (pointVersion, error) {
+	instances, err := checkPoint(nextObjects)
 	if err != nil {
-		return err
+		return pointVersion{}, err
 	}
-	// Numbers and revocations start afresh only once the previous CA key is no longer certified.
-	previousInstances, _ := checkPoint(previousObjects)
-	previousInstances = slices.DeleteFunc(previousInstances, func(previous *rpki.PublicationPoint) bool { return findSigner(previous, issuers) == nil })
-	for _, next := range nextInstances {
+	for _, next := range instances {
 		if findSigner(next, issuers) == nil {
-			return fmt.Errorf("manifest %s and its CRL do not belong to the publisher's CA certificate", next.ManifestName)
+			return pointVersion{}, fmt.Errorf("manifest %s and its CRL do not belong to the publisher's CA certificate", next.ManifestName)
 		}
-		for _, previous := range previousInstances {
-			if err := checkInstanceOrder(previous, next, now); err != nil {
-				return err
+		for _, previousInstance := range previous.instances {
+			if err := checkInstanceOrder(previousInstance, next, now); err != nil {
+				return pointVersion{}, err
 			}
 		}
 	}
-	return nil
+	return pointVersion{previous.uri, nextObjects, instances}, nil
 }
 
 // checkInstanceOrder checks that next may follow previous. It also applies between the two keys of a

@@ -8,10 +8,9 @@ import (
 // CountROAPayloads returns the number of payloads that ParseROA returns for der if it accepts it.
 // It verifies nothing and allocates nothing, so it can count a whole repository in milliseconds.
 func CountROAPayloads(der []byte) (count int) {
-	input := cryptobyte.String(der)
+	input, ok := enterSignedData(der)
 	enterElement := func(tag asn1.Tag) bool { return input.ReadASN1(&input, tag) }
-	ok := enterElement(asn1.SEQUENCE) && input.SkipASN1(asn1.OBJECT_IDENTIFIER) && enterElement(tagConstructed0) && // ContentInfo
-		enterElement(asn1.SEQUENCE) && input.SkipASN1(asn1.INTEGER) && input.SkipASN1(asn1.SET) && // SignedData
+	ok = ok &&
 		enterElement(asn1.SEQUENCE) && input.SkipASN1(asn1.OBJECT_IDENTIFIER) && enterElement(tagConstructed0) && enterElement(asn1.OCTET_STRING) &&
 		enterElement(asn1.SEQUENCE) && input.SkipASN1(asn1.INTEGER) && enterElement(asn1.SEQUENCE) // RouteOriginAttestation
 	var family, entries cryptobyte.String

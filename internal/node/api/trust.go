@@ -3,7 +3,6 @@ package api
 import (
 	"time"
 
-	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 )
 
@@ -40,9 +39,6 @@ type Trust struct {
 	Successions []Succession `json:"successions,omitempty"`
 	// TLSUpdate is the argument of identity.Credentials.ApplyTrustUpdate.
 	TLSUpdate []byte `json:"tls_update,omitempty"`
-	// TLSRevocations and RetiredRoots come from the ledger. A PUT ignores them.
-	TLSRevocations []ledger.TLSRevocation `json:"tls_revocations,omitempty"`
-	RetiredRoots   []ledger.RetiredRoot   `json:"retired_roots,omitempty"`
 }
 
 // The phases of a CARollover, in order.

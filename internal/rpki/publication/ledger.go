@@ -1,7 +1,10 @@
 package publication
 
 import (
+	"bytes"
 	"context"
+	"encoding/gob"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -15,20 +18,28 @@ import (
 	"pathseal.example/pathseal/internal/node/httpapi"
 )
 
+// summaryBuildTime extends the hedge delay by what a replica takes to summarize ten years.
+const summaryBuildTime = 500 * time.Millisecond
+
 // ErrNoLedger reports a repository that has no ledger yet, because a replica runs an earlier release.
 var ErrNoLedger = errors.New("the repository has no ledger until every replica is upgraded")
+
+// classifyLedgerError marks the errors of a ledger request that mean the same at every replica.
+func classifyLedgerError(err error) error {
+	switch httpapi.GetStatus(err) {
+	case http.StatusNotFound, http.StatusNotImplemented:
+		return fmt.Errorf("%w: %w", ErrNoLedger, err)
+	case http.StatusBadRequest, http.StatusForbidden:
+		return failover.MarkFinal(err)
+	}
+	return err
+}
 
 // callLedger is callJSON for a request that a replica may hold for expectedDelay.
 func callLedger[Output any](ctx context.Context, c *Client, expectedDelay time.Duration, method, path string, input any) (Output, error) {
 	return failover.Call(ctx, c.replicas, expectedDelay, func(ctx context.Context, attempt failover.Attempt) (Output, error) {
 		output, err := exchangeJSON[Output](ctx, c, attempt, method, path, input)
-		switch httpapi.GetStatus(err) {
-		case http.StatusNotFound, http.StatusNotImplemented:
-			err = fmt.Errorf("%w: %w", ErrNoLedger, err)
-		case http.StatusBadRequest, http.StatusForbidden:
-			err = failover.MarkFinal(err)
-		}
-		return output, err
+		return output, classifyLedgerError(err)
 	})
 }
 
@@ -72,7 +83,18 @@ func (c *Client) ReadLedgerPosition(ctx context.Context) (uint64, error) {
 
 // ReadLedgerSummary returns the members, routers, keys and emergencies that query selects.
 func (c *Client) ReadLedgerSummary(ctx context.Context, query ledger.SummaryQuery) (ledger.Summary, error) {
-	return callLedger[ledger.Summary](ctx, c, 0, http.MethodPost, api.PathLedgerSummary, query)
+	content, err := json.Marshal(query)
+	if err != nil {
+		return ledger.Summary{}, err
+	}
+	return failover.Call(ctx, c.replicas, summaryBuildTime, func(ctx context.Context, attempt failover.Attempt) (summary ledger.Summary, err error) {
+		response, err := c.sendRequest(ctx, attempt, http.MethodPost, api.PathLedgerSummary, "application/json", content)
+		if err != nil {
+			return summary, classifyLedgerError(err)
+		}
+		err = gob.NewDecoder(bytes.NewReader(response.body)).Decode(&summary)
+		return summary, err
+	})
 }
 
 // FindLedgerKeys returns the first api.MaxLedgerMatchCount keys, of any member, whose SKI starts with the hexadecimal

@@ -15,6 +15,9 @@ import (
 	"pathseal.example/pathseal/internal/node/httpapi"
 )
 
+// StatusWrongClock is the HTTP status with which a replica refuses objects that are premature or expired by its clock.
+const StatusWrongClock = http.StatusUnprocessableEntity
+
 // ReadMessage reads a body of at most MaxMessageBytes.
 func ReadMessage(body io.Reader) ([]byte, error) {
 	return io.ReadAll(http.MaxBytesReader(nil, io.NopCloser(body), MaxMessageBytes))

@@ -1,0 +1,147 @@
+package repo
+
+import (
+	"maps"
+	"math/big"
+	"net/http"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+// observer checks a publication against the ledger, and derives the entries that record what it changes.
+// The ledger is therefore complete whatever a CA omits.
+type observer struct {
+	current *state
+	now     time.Time
+	entries []ledger.Entry
+}
+
+func (o *observer) addEntry(entry ledger.Entry) {
+	entry.Time, entry.Writer, entry.Actor = o.now.Round(0).UTC(), ledger.WriterRepository, ledger.WriterRepository
+	o.entries = append(o.entries, entry)
+}
+
+// findRouterName returns the router of the member's roster whose tag is in serial, or "".
+func (o *observer) findRouterName(member uint32, serial *big.Int) string {
+	for _, router := range o.current.getPublisher(member).Roster.Routers {
+		if publication.HasSerialTag(serial, router.Name) {
+			return router.Name
+		}
+	}
+	return ""
+}
+
+func (o *observer) addPublishedKey(member uint32, certificate *routerCertificate) {
+	o.addEntry(ledger.Entry{
+		Kind: ledger.KindKeyPublished, Member: member, Router: o.findRouterName(member, certificate.serial),
+		ASN: certificate.ASN, SKI: certificate.SKI, ExpiresAt: certificate.validity.NotAfter,
+	})
+}
+
+// observeMemberPoint compares the router certificates of a member before and after it publishes nextPoint.
+// A revoked key's certificate may stay, so that no revocation depends on another, but it cannot return or be renewed.
+func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCertificate, nextPoint pointVersion) error {
+	previousSerials, isListed := map[string]model.SKI{}, map[model.SKI]bool{}
+	for _, certificate := range previous {
+		previousSerials[certificate.serial.String()] = certificate.SKI
+	}
+	for _, certificate := range next {
+		key, _ := o.current.Ledger.GetKey(member, certificate.SKI)
+		isRetained := key.IsPublished() && previousSerials[certificate.serial.String()] == certificate.SKI
+		if !isRetained && o.current.Ledger.IsKeyRevoked(member, certificate.SKI) {
+			return newRefusal(publication.CodePermissionFailure, "the ledger has revoked router key %s", certificate.SKI)
+		}
+		isRenewed := !isRetained && certificate.validity.NotAfter.After(key.ExpiresAt)
+		if !isListed[certificate.SKI] && (!key.IsPublished() || isRenewed) {
+			o.addPublishedKey(member, certificate)
+		}
+		isListed[certificate.SKI] = true
+	}
+	publishedCount := len(o.entries)
+	for _, certificate := range previous {
+		key, _ := o.current.Ledger.GetKey(member, certificate.SKI)
+		if isListed[certificate.SKI] || !key.IsPublished() {
+			continue
+		}
+		isListed[certificate.SKI] = true
+		if !key.IsRevoked() && nextPoint.isRevoked(certificate.serial) {
+			o.addEntry(ledger.Entry{Kind: ledger.KindKeyRevoked, Member: member, SKI: key.SKI, Cause: ledger.CauseUnknown})
+		}
+		o.addEntry(ledger.Entry{Kind: ledger.KindKeyWithdrawn, Member: member, SKI: key.SKI})
+	}
+	if refusal := o.current.Ledger.CheckQuota(member, len(o.entries) > publishedCount, o.now); refusal != nil && publishedCount > 0 {
+		return httpapi.Errorf(http.StatusTooManyRequests, "%w; it can still revoke keys", refusal)
+	}
+	return nil
+}
+
+// observeAnchorPoint compares the member certificates before and after the trust anchor publishes nextPoint.
+// It returns the members whose certificates differ.
+func (o *observer) observeAnchorPoint(previous, next issuerIndex, nextPoint pointVersion) (members []uint32, err error) {
+	all := maps.Clone(previous)
+	maps.Copy(all, next)
+	for _, asn := range slices.Sorted(maps.Keys(all))[1:] {
+		if slices.EqualFunc(listRawCertificates(previous[asn]), listRawCertificates(next[asn]), slices.Equal) {
+			continue
+		}
+		members = append(members, asn)
+		o.observeEndedCAKeys(asn, previous[asn], next[asn], nextPoint)
+		if err := o.observeNewCAKeys(asn, previous[asn], next[asn]); err != nil {
+			return nil, err
+		}
+	}
+	return members, nil
+}
+
+func sortBySKI(certificates []*rpki.Certificate) []*rpki.Certificate {
+	return slices.SortedFunc(slices.Values(certificates), func(left, right *rpki.Certificate) int {
+		return slices.Compare(left.SKI[:], right.SKI[:])
+	})
+}
+
+func (o *observer) observeNewCAKeys(asn uint32, previous, next []*rpki.Certificate) error {
+	member := o.current.Ledger.GetMember(asn)
+	for _, certificate := range sortBySKI(next) {
+		isRetained := slices.ContainsFunc(previous, func(other *rpki.Certificate) bool {
+			return other.SKI == certificate.SKI && other.SerialNumber.Cmp(certificate.SerialNumber) == 0
+		})
+		switch isEnded := member.IsCAKeyEnded(certificate.SKI, certificate.GetEnrolmentSKI()); {
+		case isEnded && !isRetained:
+			return newRefusal(publication.CodePermissionFailure, "the ledger has revoked or replaced CA key %x of AS%d", certificate.SKI, asn)
+		case !isEnded && !slices.Contains(member.CAKeys, certificate.SKI):
+			o.addEntry(ledger.Entry{Kind: ledger.KindMemberCertified, Member: asn, SKI: certificate.SKI, EnrolmentSKI: certificate.GetEnrolmentSKI()})
+		}
+	}
+	return nil
+}
+
+func (o *observer) observeEndedCAKeys(asn uint32, previous, next []*rpki.Certificate, nextPoint pointVersion) {
+	member, endedEnrolments := o.current.Ledger.GetMember(asn), map[model.SKI]bool{}
+	for _, certificate := range sortBySKI(previous) {
+		ski, enrolmentSKI := certificate.SKI, certificate.GetEnrolmentSKI()
+		isNewlyRevoked := nextPoint.isRevoked(certificate.SerialNumber) && !member.IsCAKeyEnded(ski, enrolmentSKI)
+		switch {
+		case endedEnrolments[enrolmentSKI] || slices.ContainsFunc(next, func(other *rpki.Certificate) bool { return other.SKI == ski }):
+		case slices.ContainsFunc(next, func(other *rpki.Certificate) bool { return other.GetEnrolmentSKI() == enrolmentSKI }):
+			if isNewlyRevoked {
+				o.addEntry(ledger.Entry{Kind: ledger.KindCAKeyReplaced, Member: asn, SKI: ski})
+			}
+		default:
+			endedEnrolments[enrolmentSKI] = true
+			if isNewlyRevoked && len(next) == 0 { // Otherwise the new enrolment's entry ends this one.
+				o.addEntry(ledger.Entry{Kind: ledger.KindMemberRevoked, Member: asn, EnrolmentSKI: enrolmentSKI})
+			}
+		}
+	}
+	if len(endedEnrolments) > 0 {
+		for _, key := range o.current.Ledger.ListKeys(func(key *ledger.Key) bool { return key.Member == asn && key.IsPublished() }) {
+			o.addEntry(ledger.Entry{Kind: ledger.KindKeyWithdrawn, Member: asn, SKI: key.SKI})
+		}
+	}
+}

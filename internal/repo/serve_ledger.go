@@ -1,0 +1,211 @@
+package repo
+
+import (
+	"bytes"
+	"context"
+	"crypto/x509"
+	"encoding/gob"
+	"encoding/hex"
+	"net/http"
+	"strings"
+	"time"
+
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki/rrdp"
+)
+
+// maxLedgerQueryBytes limits the JSON of a ledger.SummaryQuery.
+const maxLedgerQueryBytes = 4 << 10
+
+func registerLedgerRoutes(mux *httpapi.Mux, r *replica) {
+	rule := httpapi.AllowAnyNetwork(identity.RoleCA, identity.RoleOperator)
+	httpapi.HandleJSON(mux, "POST "+api.PathLedgerAppend, rule, r.appendEntries)
+	httpapi.HandleJSON(mux, "POST "+api.PathLedgerEntries, rule, r.readLedgerPage)
+	mux.Handle("POST "+api.PathLedgerSummary, rule, errorHandler(r.serveLedgerSummary))
+	httpapi.HandleQuery(mux, "GET "+api.PathLedgerKeys+"{prefix...}", rule, r.findLedgerKeys)
+}
+
+func getLedgerWriter(request *http.Request) ledger.Writer {
+	caller := httpapi.GetCaller(request)
+	return ledger.Writer{Identity: caller.String(), Member: caller.ASN, IsCA: caller.Role == identity.RoleCA}
+}
+
+// appendEntries fences a CA by its lease. An operator needs none, so a request does not depend on a CA.
+func (r *replica) appendEntries(request *http.Request, input api.LedgerAppend) (result api.LedgerResult, err error) {
+	if len(input.Entries) > api.MaxLedgerAppendCount {
+		return result, httpapi.Errorf(http.StatusBadRequest, "%d entries exceed the limit of %d", len(input.Entries), api.MaxLedgerAppendCount)
+	}
+	writer := getLedgerWriter(request)
+	buildCommand := func(current *state) (*command, error) {
+		if !current.hasLedger() {
+			return nil, errNoLedger
+		}
+		if err := current.checkMayAppend(writer.Member); err != nil {
+			return nil, err
+		}
+		var admitted *ledgerCommand
+		admitted, result.Refusals = current.admitSignedEntries(writer, input.Entries)
+		if admitted == nil {
+			return nil, nil
+		}
+		return &command{ASN: writer.Member, Lease: current.getPublisher(writer.Member).Lease.ID, Ledger: admitted}, nil
+	}
+	var committed *state
+	if writer.IsCA {
+		committed, err = r.commitLeased(request, buildCommand)
+	} else {
+		committed, err = r.commitCommand(request.Context(), buildCommand)
+	}
+	if err == nil {
+		result.Position = committed.Ledger.GetPosition()
+	}
+	return result, err
+}
+
+func (s *state) checkMayAppend(asn uint32) error {
+	if asn != 0 && s.getPublisher(asn).Membership == membershipUnknown {
+		return httpapi.Errorf(http.StatusTooEarly, "the trust anchor has not published a certificate for AS%d", asn)
+	}
+	return s.checkNotRevoked(asn)
+}
+
+// admitSignedEntries is admitEntries, but refuses a revocation by the federation that caches would not accept.
+func (s *state) admitSignedEntries(writer ledger.Writer, entries []ledger.Entry) (*ledgerCommand, []*ledger.Refusal) {
+	refusals := make([]*ledger.Refusal, len(entries))
+	var verified []ledger.Entry
+	for index, entry := range entries {
+		if entry.Kind == ledger.KindKeyRevokedByFederation && writer.Member == 0 {
+			revocation := ledger.KeyRevocation{KeyID: model.KeyID{SKI: entry.SKI}, Signature: entry.Proof}
+			if err := revocation.Verify(s.listAnchorCertificates()...); err != nil {
+				refusals[index] = &ledger.Refusal{Code: ledger.CodeForbidden, Text: err.Error()}
+				continue
+			}
+		}
+		verified = append(verified, entry)
+	}
+	admitted, verifiedRefusals := s.admitEntries(writer, time.Now(), verified...)
+	for index := range refusals {
+		if refusals[index] == nil {
+			refusals[index], verifiedRefusals = verifiedRefusals[0], verifiedRefusals[1:]
+		}
+	}
+	return admitted, refusals
+}
+
+// listAnchorCertificates returns the certificate of every key that the trust anchor has had.
+func (s *state) listAnchorCertificates() (certificates []*x509.Certificate) {
+	encoded := [][]byte{s.TrustAnchor}
+	for _, succession := range s.Trust.Successions {
+		encoded = append(encoded, succession.Next)
+	}
+	for _, der := range encoded {
+		if certificate, err := x509.ParseCertificate(der); err == nil {
+			certificates = append(certificates, certificate)
+		}
+	}
+	return certificates
+}
+
+// readLedger is readConfirmed for a repository that has a ledger.
+func (r *replica) readLedger(ctx context.Context) (*state, error) {
+	view, err := r.readConfirmed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !view.state.hasLedger() {
+		return nil, errNoLedger
+	}
+	return view.state, nil
+}
+
+// selectMember returns the member filter of a read: the federation may choose any, and a member reads about itself.
+func selectMember(request *http.Request, requested uint32) (uint32, error) {
+	caller := httpapi.GetCaller(request)
+	if caller.IsFederation() {
+		return requested, nil
+	}
+	if requested != 0 && requested != caller.ASN {
+		return 0, httpapi.Errorf(http.StatusForbidden, "AS%d may not read the ledger entries of AS%d", caller.ASN, requested)
+	}
+	return caller.ASN, nil
+}
+
+func (r *replica) readLedgerPage(request *http.Request, read api.LedgerRead) (page api.LedgerPage, err error) {
+	read.Member, err = selectMember(request, read.Member)
+	if err != nil {
+		return page, err
+	}
+	if read.WaitSeconds > 0 {
+		r.waitForEntry(request.Context(), read)
+	}
+	current, err := r.readLedger(request.Context())
+	if err != nil {
+		return page, err
+	}
+	page = api.LedgerPage{Epoch: current.Position.Epoch, Position: current.Ledger.GetPosition(), Time: time.Now()}
+	page.Entries, page.Next = current.Ledger.ListEntries(read.Query, min(max(read.Limit, 0), api.MaxLedgerPageLength))
+	return page, nil
+}
+
+// waitForEntry returns early on a replica that has lost its quorum, so that the client moves to another.
+func (r *replica) waitForEntry(ctx context.Context, read api.LedgerRead) {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(min(read.WaitSeconds, rrdp.MaxWait.Seconds())*float64(time.Second)))
+	defer cancel()
+	_, _ = r.waitForView(ctx, func(view *replicaView) bool { // A timeout is a normal result.
+		entries, next := view.state.Ledger.ListEntries(read.Query, 1)
+		read.After = max(read.After, next)
+		return len(entries) > 0 || !hasLeader(view) || !view.state.hasLedger() || view.state.Position.Epoch != read.Epoch
+	})
+}
+
+// serveLedgerSummary answers with gob, because JSON would take most of a report's time.
+func (r *replica) serveLedgerSummary(writer http.ResponseWriter, request *http.Request) error {
+	var query ledger.SummaryQuery
+	err := httpapi.ReadJSON(request, maxLedgerQueryBytes, &query)
+	if err != nil {
+		return err
+	}
+	query.Member, err = selectMember(request, query.Member)
+	if err != nil {
+		return err
+	}
+	current, err := r.readLedger(request.Context())
+	if err != nil {
+		return err
+	}
+	var content bytes.Buffer
+	err = gob.NewEncoder(&content).Encode(current.Ledger.BuildSummary(query, time.Now()))
+	if err == nil {
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))
+		writeContent(writer, "application/octet-stream", content.Bytes())
+	}
+	return err
+}
+
+func (r *replica) findLedgerKeys(request *http.Request) ([]ledger.Key, error) {
+	prefix := []byte(strings.ToLower(request.PathValue("prefix")))
+	if len(prefix) == 0 || len(prefix) > 2*len(model.SKI{}) || len(bytes.Trim(prefix, "0123456789abcdef")) > 0 {
+		return nil, httpapi.Errorf(http.StatusBadRequest, "%.64q is not 1 to %d hexadecimal digits of an SKI", prefix, 2*len(model.SKI{}))
+	}
+	current, err := r.readLedger(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	var digits []byte
+	keys := current.Ledger.ListKeys(func(key *ledger.Key) bool {
+		digits = hex.AppendEncode(digits[:0], key.SKI[:])
+		return bytes.HasPrefix(digits, prefix)
+	})
+	keys = keys[:min(len(keys), api.MaxLedgerMatchCount)]
+	caller := httpapi.GetCaller(request)
+	for index, key := range keys {
+		if !caller.IsFederation() && caller.ASN != key.Member {
+			keys[index].Revocation = ledger.Decision{Position: key.Revocation.Position, At: key.Revocation.At}
+		}
+	}
+	return keys, nil
+}
