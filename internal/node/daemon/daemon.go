@@ -45,6 +45,8 @@ type Daemon struct {
 	settings        Common
 	startTime       time.Time
 	lock            *durable.Lock
+	logQueue        *logQueue
+	closeOnce       sync.Once
 	ready           atomic.Pointer[func() bool]
 	readyConditions []func() bool
 
@@ -53,7 +55,7 @@ type Daemon struct {
 }
 
 // New loads the credentials, and creates and locks the data directory. Logs go
-// to standard error as JSON lines.
+// to standard error as JSON lines, through a queue that never blocks.
 func New(role identity.Role, settings Common) (*Daemon, error) {
 	if err := settings.Validate(); err != nil {
 		return nil, &config.InputError{Err: err}
@@ -73,16 +75,26 @@ func New(role identity.Role, settings Common) (*Daemon, error) {
 		return nil, err
 	}
 	if err := d.loadTrustUpdates(); err != nil {
-		d.Close()
+		_ = d.lock.Close()
 		return nil, err
 	}
-	d.Logger = slog.New(slog.NewJSONHandler(escape.JSONWriter{Output: os.Stderr}, &slog.HandlerOptions{Level: level})).With("role", role, "node", d.Name)
+	d.startLogging(level)
 	d.Alarms = NewAlarms(d.Logger)
 	d.Mux = httpapi.NewMux(d.Credentials)
 	d.SetReady(false)
 	d.registerMetrics()
 	d.registerRoutes()
 	return d, nil
+}
+
+func (d *Daemon) startLogging(level slog.Level) {
+	// Without a handler for SIGPIPE, the process would end with the reader of its log.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	d.logQueue = newLogQueue(escape.JSONWriter{Output: os.Stderr})
+	d.Logger = slog.New(slog.NewJSONHandler(d.logQueue, &slog.HandlerOptions{Level: level})).With("role", d.role, "node", d.Name)
+	go d.logQueue.run(func(lineCount uint64) {
+		d.Logger.Error("log lines dropped, because standard error blocked or failed", "line_count", lineCount)
+	})
 }
 
 // LoadCredentials loads files and checks that they were issued for role.
@@ -97,8 +109,13 @@ func LoadCredentials(role identity.Role, files identity.Files) (*identity.Creden
 	return credentials, nil
 }
 
-// Close releases the data directory.
-func (d *Daemon) Close() { _ = d.lock.Close() }
+// Close releases the data directory and writes the queued log lines. Further calls do nothing.
+func (d *Daemon) Close() {
+	d.closeOnce.Do(func() {
+		_ = d.lock.Close()
+		d.logQueue.close(logFlushTimeout)
+	})
+}
 
 // SetReady sets the result of /readyz. A daemon starts not ready.
 func (d *Daemon) SetReady(ready bool) { d.SetReadyFunc(func() bool { return ready }) }

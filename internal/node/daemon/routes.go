@@ -45,6 +45,9 @@ func (d *Daemon) registerMetrics() {
 		}
 		return 0
 	})
+	d.Registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "pathseal_log_dropped_lines_total", Help: "Log lines dropped because standard error blocked or failed.",
+	}, func() float64 { return float64(d.logQueue.droppedCount.Load()) }))
 	d.AddGauge("pathseal_cycle_seconds", "Configured cycle.", d.settings.Cycle.Duration().Seconds)
 	if d.Credentials != nil {
 		d.AddGauge("pathseal_tls_expiry_timestamp_seconds", "Earliest expiry along the node's TLS certificate chain.",
