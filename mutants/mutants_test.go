@@ -12,7 +12,7 @@ var (
 		}
 		canBeSigned :=`},
 	}
-	disableFallback = edit{"router/fallback/fallback.go", "if mayRequestMissing {", "if false && mayRequestMissing {"}
+	disableFallback = edit{"router/fallback/fallback.go", "if mayRequest {", "if false && mayRequest {"}
 )
 
 // ignoreSignatures accepts a bad signature at each index hop for which condition is true.
@@ -92,7 +92,7 @@ var mutants = []mutant{
 	},
 	{
 		name:     "routes are not revalidated when a key leaves",
-		edits:    []edit{{"router/ingress/pipeline.go", "tx.InvalidateDependents(index, keys)", "_ = keys"}},
+		edits:    []edit{{"router/ingress/pipeline.go", "tx.InvalidateDependents(index, invalidated)", ""}},
 		scenario: "testdata/revoked-replay.json", promise: checker.P4, cause: "after its revocation",
 	},
 	{

@@ -15,6 +15,9 @@ const (
 	FeatureBGPsecConfigured
 )
 
+// FeatureSignedKeys lets a router name the keys whose routes stay signed during an unsigned fallback.
+const FeatureSignedKeys Features = 0x20
+
 // Has reports whether f contains all of features.
 func (f Features) Has(features Features) bool { return f&features == features }
 
@@ -24,6 +27,7 @@ type ExtensionSubtype uint8
 // Each feature has 16 subtypes, which start at these values.
 const (
 	SubtypeUnsignedFallback ExtensionSubtype = 0x10
+	SubtypeSignedKeys       ExtensionSubtype = 0x11
 	SubtypeCompactResign    ExtensionSubtype = 0x20
 )
 

@@ -33,3 +33,7 @@ func (c Cycle) MaxRestartTime() time.Duration {
 func (c Cycle) DrainProgressInterval() time.Duration {
 	return min(c.EmergencyStallTimeout()/4, time.Second)
 }
+
+// RetiredKeyTimeout is how long after a scheduled revocation routes under the key may stay in use, as unsigned
+// ones. The rest of FreshnessLimit is for the withdrawals to propagate, and for clocks that differ.
+func (c Cycle) RetiredKeyTimeout() time.Duration { return c.FreshnessLimit() * 3 / 4 }

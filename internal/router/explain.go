@@ -124,7 +124,7 @@ func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *v
 
 // explainSignature verifies one hop again and names the result.
 func (s *validationSnapshot) explainSignature(id model.KeyID, digest [32]byte, signature *p256.Signature) string {
-	if s.view.GetWithdrawalCause(id) != view.NotWithdrawn {
+	if s.view.GetWithdrawalCause(id) != view.NotWithdrawn || s.keys[id] == nil && s.view.IsRetired(id) {
 		return "withdrawn-key"
 	}
 	if s.keys[id] == nil {

@@ -27,18 +27,26 @@ type peerFallback struct {
 	// requiresBGPsec mirrors the peer's require_bgpsec, under which an unsigned route would be rejected.
 	requiresBGPsec atomic.Bool
 	// machine, and the properties of the latest session that follow it, belong to runFallback.
-	machine            *fallback.Peer
-	method             fallback.Method
-	hasGracefulRestart bool
-	// runFallback changes requests and declinesBGPsec within a transaction.
+	machine                               *fallback.Peer
+	method                                fallback.Method
+	hasGracefulRestart, acceptsSignedKeys bool
+	// runFallback changes the remaining fields within a transaction.
 	requests       []fallback.Request
+	signedKeys     []model.KeyID
 	declinesBGPsec bool
 }
 
 // runFallback feeds each peer's state machine and carries out its decisions.
 func (r *router) runFallback(ctx context.Context) error {
+	var observed fallback.Observation
 	for {
-		delay, nextPassAt := r.advanceFallbacks(), time.Now().Add(r.cycle.RefreshTimeout()/fallbackPassesPerTimeout)
+		current := r.appliedSnapshot.Load().view
+		if current != nil && (observed.View == nil || observed.View.KeysVersion != current.KeysVersion) {
+			observed.RevokedKeys = current.ListRevokedKeys(fallback.MaxRevokedKeyCount)
+		}
+		observed.View = current
+		delay := r.advanceFallbacks(observed)
+		nextPassAt := time.Now().Add(r.cycle.RefreshTimeout() / fallbackPassesPerTimeout)
 		select {
 		case <-ctx.Done():
 			return nil
@@ -50,8 +58,8 @@ func (r *router) runFallback(ctx context.Context) error {
 }
 
 // advanceFallbacks returns the delay until it is due again.
-func (r *router) advanceFallbacks() time.Duration {
-	observed := fallback.Observation{View: r.snapshot.Load().view}
+func (r *router) advanceFallbacks(observed fallback.Observation) time.Duration {
+	retained := r.retainedKeys.listKeys()
 	for _, probe := range r.viewClient.Probes() {
 		if !probe.Emergency {
 			observed.RetiringKeys = append(observed.RetiringKeys, probe.Key)
@@ -61,14 +69,15 @@ func (r *router) advanceFallbacks() time.Duration {
 	r.table.Read(func(tx *rib.ReadTx) {
 		for _, p := range r.peers {
 			counts := tx.GetCounts(p.receiver.Source()).States
-			if p.fallback.machine != nil || counts[model.RoutePending] > 0 || counts[model.RouteValid] > 0 && len(observed.RetiringKeys) > 0 {
+			if p.fallback.machine != nil || counts[model.RoutePending]+counts[model.RouteInvalid] > 0 ||
+				counts[model.RouteValid] > 0 && len(observed.RetiringKeys) > 0 || counts[model.RouteUnsigned] > 0 && len(retained) > 0 {
 				peers = append(peers, p)
 			}
 		}
 	})
 	delay, askedPeerCount := r.cycle.PollInterval(), 0
 	for _, p := range peers {
-		decision := p.advanceFallback(observed)
+		decision := p.advanceFallback(observed, retained)
 		delay, askedPeerCount = min(delay, cmp.Or(decision.Delay, delay)), askedPeerCount+min(len(decision.Requests), 1)
 		if decision.NeedsRefresh {
 			r.viewClient.RequestRefresh()
@@ -79,25 +88,34 @@ func (r *router) advanceFallbacks() time.Duration {
 	return delay
 }
 
-func (p *peer) advanceFallback(observed fallback.Observation) fallback.Decision {
+func (p *peer) advanceFallback(observed fallback.Observation, retained []model.KeyID) fallback.Decision {
 	r, state := p.router, &p.fallback
 	if state.machine == nil {
 		state.machine = fallback.NewPeer(r.cycle, r.config.HoldTime.Duration()+r.config.RestartTime.Duration())
 	}
 	r.table.Read(func(tx *rib.ReadTx) {
 		if p.link != nil {
-			state.method, state.hasGracefulRestart = selectFallbackMethod(p.link.session), p.link.session.Remote.GracefulRestart
+			state.method = selectFallbackMethod(p.link.session)
+			state.hasGracefulRestart = p.link.session.Remote.GracefulRestart
+			state.acceptsSignedKeys = p.link.session.Features.Has(bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys)
 		}
 		if slices.Contains(r.peers, p) {
-			observed.Usages = p.readKeyUsages(tx, append(state.machine.ListKeys(), observed.RetiringKeys...))
+			observed.Usages = p.readKeyUsages(tx, slices.Concat(state.machine.ListKeys(), observed.RetiringKeys, retained))
+			counts := tx.GetCounts(p.receiver.Source()).States
+			observed.ValidCount, observed.UnsignedCount = counts[model.RouteValid], counts[model.RouteUnsigned]
 		}
 	})
 	observed.Now = clock.Now()
+	observed.AcceptsSignedKeys = state.acceptsSignedKeys
+	if p.config.Role != RoleInternal {
+		observed.SignerASN = p.config.ASN
+	}
 	if !state.requiresBGPsec.Load() {
 		observed.Method, observed.HasGracefulRestart = state.method, state.hasGracefulRestart
 	}
 	decision := state.machine.Advance(observed)
-	if !slices.Equal(decision.Requests, state.requests) || decision.DeclinesBGPsec != state.declinesBGPsec {
+	if !slices.Equal(decision.Requests, state.requests) || !slices.Equal(decision.SignedKeys, state.signedKeys) ||
+		decision.DeclinesBGPsec != state.declinesBGPsec {
 		p.applyFallback(decision)
 	}
 	if decision.Delay == 0 {
@@ -117,13 +135,16 @@ func selectFallbackMethod(session *bgp.Session) fallback.Method {
 	}
 }
 
-// readKeyUsages returns the usage of ids and of the keys of the peer's pending routes. A peer can name
+// readKeyUsages returns the usage of ids and of the keys of the peer's pending and invalid routes. A peer can name
 // millions of those, so it reads only as many as a fallback can track, and as many again for known keys.
 func (p *peer) readKeyUsages(tx *rib.ReadTx, ids []model.KeyID) map[model.KeyID]fallback.KeyUsage {
 	source, usages := p.receiver.Source(), map[model.KeyID]fallback.KeyUsage{}
-	for _, id := range append(tx.ListPendingKeys(source, 2*fallback.MaxKeyCount), ids...) {
+	for _, id := range append(tx.ListRejectedKeys(source, 2*fallback.MaxKeyCount), ids...) {
 		if usage := tx.GetSourceKeyUsage(source, id); usage.RouteCount > 0 {
-			usages[id] = fallback.KeyUsage{RouteCount: int(usage.RouteCount), UsableCount: int(usage.UsableCount), PendingCount: int(usage.PendingCount)}
+			usages[id] = fallback.KeyUsage{
+				RouteCount: int(usage.RouteCount), UsableCount: int(usage.UsableCount),
+				PendingCount: int(usage.PendingCount), InvalidCount: int(usage.InvalidCount),
+			}
 		}
 	}
 	return usages
@@ -138,7 +159,8 @@ func (p *peer) applyFallback(decision fallback.Decision) {
 	p.receiver.SetExtraPredecessorTime(transferTime)
 	p.router.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
 		p.recordFallback(tx, listRequestedKeys(p.fallback.requests), listRequestedKeys(decision.Requests), true)
-		p.fallback.requests, p.fallback.declinesBGPsec = decision.Requests, decision.DeclinesBGPsec
+		p.fallback.requests, p.fallback.signedKeys = decision.Requests, decision.SignedKeys
+		p.fallback.declinesBGPsec = decision.DeclinesBGPsec
 		tx.Notify(p.router.sessionSignal)
 		if p.link != nil {
 			tx.Notify(p.link.fallback.changed)

@@ -20,18 +20,33 @@ type linkFallback struct {
 	// changed follows a change of the requests in either direction.
 	changed signal
 	mutex   sync.Mutex
-	// received holds the keys under which the peer wants routes unsigned.
-	received fallback.KeySet
+	// received holds, by message subtype, the keys under which the peer needs routes unsigned, and signed.
+	received map[bgp.ExtensionSubtype]fallback.KeySet
+}
+
+// fallbackKeys is the state of one direction's requests. A key in signed overrides those in unsigned. Both are sorted.
+type fallbackKeys struct{ unsigned, signed []model.KeyID }
+
+func (k fallbackKeys) isEqual(other fallbackKeys) bool {
+	return slices.Equal(k.unsigned, other.unsigned) && slices.Equal(k.signed, other.signed)
 }
 
 func newLinkFallback() *linkFallback {
-	return &linkFallback{changed: newSignal(), received: fallback.KeySet{}}
+	return &linkFallback{changed: newSignal(), received: map[bgp.ExtensionSubtype]fallback.KeySet{
+		bgp.SubtypeUnsignedFallback: {}, bgp.SubtypeSignedKeys: {},
+	}}
 }
 
-func (l *link) receiveFallbackRequest(body []byte) error {
+func (f *linkFallback) getReceivedKeys() fallbackKeys {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return fallbackKeys{f.received[bgp.SubtypeUnsignedFallback].ListKeys(), f.received[bgp.SubtypeSignedKeys].ListKeys()}
+}
+
+func (l *link) receiveFallbackRequest(message bgp.Message) error {
 	l.fallback.mutex.Lock()
 	defer l.fallback.mutex.Unlock()
-	if err := l.fallback.received.ApplyRequest(body); err != nil {
+	if err := l.fallback.received[message.Subtype].ApplyRequest(message.Body); err != nil {
 		return &bgp.Notification{Code: bgp.CodeCease, Reason: err.Error()}
 	}
 	l.fallback.changed.notify()
@@ -41,25 +56,26 @@ func (l *link) receiveFallbackRequest(body []byte) error {
 // exchangeFallbackRequests sends the router's requests and applies the peer's, until the session ends.
 func (l *link) exchangeFallbackRequests() {
 	r := l.peer.router
-	var sent, applied []model.KeyID
+	var sent, applied fallbackKeys
 	for l.session.Features.Has(bgp.FeatureUnsignedFallback) {
-		var needed []model.KeyID
-		r.table.Read(func(*rib.ReadTx) { needed = listRequestedKeys(l.peer.fallback.requests) })
-		if !slices.Equal(needed, sent) {
-			if err := l.session.Write(fallback.AppendRequests(nil, sent, needed)); err != nil {
-				l.session.Close(err)
-			}
+		var needed fallbackKeys
+		r.table.Read(func(*rib.ReadTx) {
+			needed = fallbackKeys{listRequestedKeys(l.peer.fallback.requests), l.peer.fallback.signedKeys}
+		})
+		if !l.session.Features.Has(bgp.FeatureSignedKeys) {
+			needed.signed = nil
+		}
+		if !needed.isEqual(sent) {
+			l.sendFallbackRequests(sent, needed)
 			sent = needed
 		}
-		l.fallback.mutex.Lock()
-		received := l.fallback.received.ListKeys()
-		l.fallback.mutex.Unlock()
 		changed := l.fallback.changed
 		var rateLimit <-chan time.Time
-		if !slices.Equal(received, applied) {
-			r.table.Update(transition.CausePolicy, func(tx *rib.Tx) { l.peer.recordFallback(tx, applied, received, false) })
-			l.sender.SetUnsignedKeys(received)
-			applied, changed, rateLimit = received, nil, time.After(r.cycle.RefreshTimeout()/fallbackChangesPerTimeout)
+		if received := l.fallback.getReceivedKeys(); !received.isEqual(applied) {
+			l.applyFallbackRequests(applied, received)
+			applied = received
+			changed = nil
+			rateLimit = time.After(r.cycle.RefreshTimeout() / fallbackChangesPerTimeout)
 		}
 		select {
 		case <-l.session.Done():
@@ -68,4 +84,25 @@ func (l *link) exchangeFallbackRequests() {
 		case <-rateLimit:
 		}
 	}
+}
+
+// sendFallbackRequests adds signed keys first and removes them last, so that no intermediate state strips a route under one.
+func (l *link) sendFallbackRequests(sent, needed fallbackKeys) {
+	merged := fallback.MergeKeys(sent.signed, needed.signed)
+	messages := fallback.AppendSignedKeys(nil, sent.signed, merged)
+	messages = fallback.AppendRequests(messages, sent.unsigned, needed.unsigned)
+	messages = fallback.AppendSignedKeys(messages, merged, needed.signed)
+	if err := l.session.Write(messages); err != nil {
+		l.session.Close(err)
+	}
+}
+
+// applyFallbackRequests keeps the order of sendFallbackRequests.
+func (l *link) applyFallbackRequests(applied, received fallbackKeys) {
+	l.peer.router.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
+		l.peer.recordFallback(tx, applied.unsigned, received.unsigned, false)
+	})
+	l.sender.SetSignedKeys(fallback.MergeKeys(applied.signed, received.signed))
+	l.sender.SetUnsignedKeys(received.unsigned)
+	l.sender.SetSignedKeys(received.signed)
 }

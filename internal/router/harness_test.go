@@ -91,6 +91,7 @@ type harness struct {
 	operator, ca                *httpapi.Client
 	serial                      uint64
 	roas                        []roa.Payload
+	retiredKeys                 []rtr.RetiredKey
 	originKey, upstreamKey, key *testKey
 	stop                        func()
 	// peerFeatures are offered by the peers that connect from now on.
@@ -165,6 +166,7 @@ func (h *harness) publish(keys ...*testKey) {
 	attestation, err := rtrtest.SignPosition(h.replica, model.Position{Epoch: 1, Serial: h.serial})
 	require.NoError(h.t, err)
 	data := rtr.Data{Attestation: attestation, ReadAt: clock.Now(), ROAs: roa.NewTable(slices.Values(h.roas))}
+	data.RetiredKeys = h.retiredKeys
 	for _, key := range keys {
 		data.Keys = append(data.Keys, rtr.Key{KeyID: key.getID(), PublicKey: key.point, ExpiresAt: key.expiresAt})
 	}

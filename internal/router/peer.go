@@ -81,7 +81,8 @@ func (p *peer) LocalCapabilities() (capabilities bgp.Capabilities) {
 		send, receive := p.getBGPsecOffer()
 		capabilities = bgp.Capabilities{
 			Families: families, BGPsecSend: send, BGPsecReceive: receive,
-			Markers: true, ExtendedMessage: true, Features: bgp.FeatureExportClass | bgp.FeatureUnsignedFallback | bgp.FeatureCompactResign,
+			Markers: true, ExtendedMessage: true,
+			Features:        bgp.FeatureExportClass | bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys | bgp.FeatureCompactResign,
 			GracefulRestart: true, Restarting: r.restarted && !r.isAdvertising(), RestartTime: r.config.RestartTime.Duration(),
 			RestartFamilies: families, ForwardingPreserved: selectFamilies(r.restarted || p.establishedCount > 0),
 		}
@@ -125,10 +126,13 @@ func (p *peer) Serve(session *bgp.Session) error {
 	return session.Err()
 }
 
+// DropRetainedRoutes implements bgp.RouteRetainer.
+func (p *peer) DropRetainedRoutes() { p.receiver.DropRetainedRoutes() }
+
 // handleMessage handles a message that carries no routes. An error ends the session.
 func (l *link) handleMessage(message bgp.Message) error {
-	if message.Type == bgp.TypeExtension && message.Subtype == bgp.SubtypeUnsignedFallback {
-		return l.receiveFallbackRequest(message.Body)
+	if message.Type == bgp.TypeExtension && (message.Subtype == bgp.SubtypeUnsignedFallback || message.Subtype == bgp.SubtypeSignedKeys) {
+		return l.receiveFallbackRequest(message)
 	}
 	if message.Type == bgp.TypeRouteRefresh {
 		if _, isKnown := bgp.ParseRouteRefresh(message.Body); isKnown {

@@ -5,6 +5,7 @@ import (
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
 )
@@ -12,8 +13,13 @@ import (
 // revalidateForView re-evaluates the stored routes whose state the switch to current can change,
 // other than the usable ones that lost a key.
 func (r *router) revalidateForView(previous, current *validationSnapshot, added, removed []model.KeyID) {
-	r.revalidateDependents(transition.CauseKeyRemoved, removed, model.RoutePending)
-	r.revalidateDependents(transition.CauseKeyAdded, added, model.RoutePending, model.RouteInvalid)
+	revoked := slices.Concat(removed, listNoLongerRetired(previous.view, current.view))
+	r.revalidateDependents(transition.CauseKeyRemoved, revoked, func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
+		return route.State == model.RoutePending || route.State == model.RouteInvalid && tx.HasPredecessor(route.Source, index)
+	})
+	r.revalidateDependents(transition.CauseKeyAdded, added, func(_ *rib.ReadTx, _ rib.Index, route rib.Route) bool {
+		return route.State == model.RoutePending || route.State == model.RouteInvalid || route.State == model.RouteUnsigned
+	})
 	r.ingress.Revalidate(transition.CauseKeyMissing, r.getPendingScope, func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
 		return route.State == model.RoutePending && current.ProvesKeyMissing(model.KeyID{}, tx.GetArrivalTime(route))
 	})
@@ -25,21 +31,15 @@ func (r *router) revalidateForView(previous, current *validationSnapshot, added,
 	}
 }
 
-// revalidateDependents re-evaluates the unusable routes in one of states that depend on one of ids.
-func (r *router) revalidateDependents(cause transition.Cause, ids []model.KeyID, states ...model.RouteState) {
+// revalidateDependents re-evaluates the routes that match and depend on one of ids.
+func (r *router) revalidateDependents(cause transition.Cause, ids []model.KeyID, matches ingress.RouteFilter) {
 	if len(ids) == 0 {
 		return
 	}
 	keys := rib.NewKeySet(ids)
-	r.ingress.Revalidate(cause, func(tx *rib.ReadTx) (scope rib.Scope) {
-		for _, id := range ids {
-			if usage := tx.GetKeyUsage(id); usage.RouteCount > usage.UsableCount {
-				scope.Merge(tx.GetKeyScope(id))
-			}
-		}
-		return scope
-	}, func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
-		return slices.Contains(states, route.State) && tx.DependsOn(route.Path, keys)
+	getScope := func(tx *rib.ReadTx) rib.Scope { return tx.GetKeyScope(ids...) }
+	r.ingress.Revalidate(cause, getScope, func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
+		return matches(tx, index, route) && tx.DependsOn(route.Path, keys)
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/bgp"
@@ -72,6 +73,7 @@ type router struct {
 	snapshot atomic.Pointer[validationSnapshot]
 	// appliedSnapshot follows snapshot once no route under a removed key is in use. The API shows its view.
 	appliedSnapshot atomic.Pointer[validationSnapshot]
+	retainedKeys    retainedKeys
 	report          reportState
 	// advertising is closed when the router may send routes (RFC 4724 section 4.1).
 	advertising chan struct{}
@@ -127,6 +129,7 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 		table: rib.NewTable(), advertising: make(chan struct{}), loaded: &loadedConfig{Config: &Config{}},
 		sessionSignal: newSignal(), monitorSignal: newSignal(), reportSignal: newSignal(), drainSignal: newSignal(), fallbackSignal: newSignal(),
 	}
+	r.retainedKeys = retainedKeys{cycle: r.cycle, deadlines: map[model.KeyID]time.Duration{}}
 	r.viewClient = view.NewClient(view.Options{
 		Caches: config.Caches, ROASources: config.ROASources, NeedsKeys: config.BGPsec, StartedAt: clock.Now(),
 		Cycle: config.Cycle.Duration(), Credentials: process.Credentials, DataDirectory: config.DataDirectory.String(), Logger: r.logger,
@@ -137,12 +140,13 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 		StoreHints: func(tx *rib.Tx, index rib.Index, hints []p256.Hint) { r.egress.StoreHints(tx, index, hints) },
 		Table:      r.table, Recorder: &r.recorder, ASN: config.ASN,
 		RestartTime: config.RestartTime.Duration(), PredecessorTimeout: r.cycle.PredecessorTimeout(),
-		GetValidator: func() ingress.Validator { return r.snapshot.Load() },
+		RetentionLimit: r.cycle.FreshnessLimit(),
+		GetValidator:   func() ingress.Validator { return r.snapshot.Load() },
 		OnPending: func(*ingress.Receiver) {
 			r.viewClient.RequestRefresh()
 			r.fallbackSignal.notify()
 		},
-		OnEndOfRIB: r.sessionSignal.notify, BeforeCommit: r.updateFreshness,
+		OnAwaitingUnsigned: r.fallbackSignal.notify, OnEndOfRIB: r.sessionSignal.notify, BeforeCommit: r.updateFreshness,
 	})
 	r.table.Update(transition.CauseLocal, func(tx *rib.Tx) {
 		r.egress = egress.NewPipeline(tx, egress.Options{

@@ -2,18 +2,15 @@ package router
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
 )
-
-// errRenegotiation closes a session without a NOTIFICATION, so that both sides retain their routes.
-var errRenegotiation = errors.New("renegotiating BGPsec")
 
 // runSpeaker starts BGP once the router can sign or has waited long enough, and stops it when ctx ends.
 func (r *router) runSpeaker(ctx context.Context) error {
@@ -120,7 +117,7 @@ func (r *router) renegotiateOneSession(ctx context.Context) {
 		barrierContext, cancel := context.WithTimeout(ctx, r.cycle.RefreshTimeout())
 		_ = selected.sender.WaitOutputConsumed(barrierContext) // The session is restarted after a timeout too.
 		cancel()
-		selected.session.Close(errRenegotiation)
+		selected.session.Close(ingress.ErrRenegotiation)
 		r.waitUntil(ctx, r.config.RestartTime.Duration(), func(tx *rib.ReadTx) bool {
 			return selected.peer.link != selected && selected.peer.isSynchronized(tx)
 		})

@@ -66,7 +66,7 @@ func (s *validationSnapshot) addKeys(next *validationSnapshot, added []model.Key
 // FindKey implements ingress.Validator.
 func (s *validationSnapshot) FindKey(id model.KeyID) (key *ingress.Key, isWithdrawn bool) {
 	key = s.keys[id]
-	return key, key == nil && s.view.GetWithdrawalCause(id) == view.Revoked
+	return key, key == nil && (s.view.GetWithdrawalCause(id) == view.Revoked || s.view.IsRetired(id))
 }
 
 // ProvesKeyMissing implements ingress.Validator.

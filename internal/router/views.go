@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/rib"
@@ -21,7 +23,9 @@ func (r *router) followViews(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-r.viewClient.Changed():
+		case <-time.After(r.retainedKeys.computeDelay(clock.Now())):
 		}
+		r.expireRetainedKeys()
 		next, origins := r.viewClient.GetState()
 		if current := r.snapshot.Load(); next != current.view || origins != current.origins {
 			r.applyView(ctx, next, origins)
@@ -74,7 +78,9 @@ func (r *router) switchSnapshot(current *validationSnapshot, added, removed []mo
 		defer resumeExpiry()
 	}
 	previous := r.snapshot.Load()
-	r.ingress.WithdrawKeys(removed, func(tx *rib.Tx) {
+	expired := r.retainedKeys.takeExpiredKeys(current.view, clock.Now())
+	retained := r.retainedKeys.addKeys(previous.view, current.view, removed, view.ReadClocks())
+	r.ingress.WithdrawKeys(slices.Concat(removed, expired), retained, func(tx *rib.Tx) {
 		r.updateFreshness(tx)
 		r.snapshot.Store(current)
 		r.fresh = current.getFreshTime() > 0
@@ -92,6 +98,13 @@ func (r *router) switchSnapshot(current *validationSnapshot, added, removed []mo
 	}
 	r.revalidateForView(previous, current, added, removed)
 	r.sessionSignal.notify()
+}
+
+// expireRetainedKeys ends the use of the routes under retired keys for which P4 leaves no more time.
+func (r *router) expireRetainedKeys() {
+	if expired := r.retainedKeys.takeExpiredKeys(r.snapshot.Load().view, clock.Now()); len(expired) > 0 {
+		r.ingress.WithdrawKeys(expired, nil, func(*rib.Tx) {})
+	}
 }
 
 func (r *router) usesAnyKey(keys []model.KeyID) (isUsed bool) {

@@ -31,8 +31,10 @@ type CacheStatus struct {
 
 // Values of Fallback.Reason.
 const (
-	FallbackKeyUnavailable = "key_unavailable" // the router cannot get a view that decides on the key
-	FallbackDrainStalled   = "drain_stalled"   // the peer does not replace its routes under a retiring key
+	FallbackKeyUnavailable = "key_unavailable"  // the router cannot get a view that decides on the key
+	FallbackDrainStalled   = "drain_stalled"    // the peer does not replace its routes under a retiring key
+	FallbackKeyRetired     = "key_retired"      // the peer still supplies routes under a key that a scheduled rollover revoked
+	FallbackPeerKeyRevoked = "peer_key_revoked" // the peer signs with a key of its own that the view does not hold
 )
 
 // Fallback says that a router needs a peer's routes under Key without signatures.

@@ -27,7 +27,7 @@ const (
 )
 
 // KeyUsage counts one peer's routes that have a hop under a key. RouteCount includes unusable ones.
-type KeyUsage struct{ RouteCount, UsableCount, PendingCount int }
+type KeyUsage struct{ RouteCount, UsableCount, PendingCount, InvalidCount int }
 
 // Observation is the input of Peer.Advance.
 type Observation struct {
@@ -36,10 +36,18 @@ type Observation struct {
 	View *view.View
 	// RetiringKeys are those that a scheduled rollover is draining.
 	RetiringKeys []model.KeyID
-	Method       Method
+	// RevokedKeys holds up to MaxRevokedKeyCount keys that have left the view by a revocation that was not scheduled.
+	RevokedKeys []model.KeyID
+	// SignerASN is the ASN of an eBGP peer, and 0 for an iBGP peer, which adds no signature.
+	SignerASN uint32
+	// ValidCount and UnsignedCount count the peer's routes in those states.
+	ValidCount, UnsignedCount int
+	Method                    Method
+	// AcceptsSignedKeys means that the peer applies Decision.SignedKeys.
+	AcceptsSignedKeys bool
 	// HasGracefulRestart means that MethodRestart is available if the peer ignores MethodMessage.
 	HasGracefulRestart bool
-	// Usages covers at least RetiringKeys, Peer.ListKeys and the keys of pending routes.
+	// Usages covers at least RetiringKeys, Peer.ListKeys, the keys of pending and invalid routes, and retired keys in use.
 	Usages map[model.KeyID]KeyUsage
 }
 
@@ -53,6 +61,8 @@ type Request struct {
 type Decision struct {
 	// Requests is sorted by key.
 	Requests []Request
+	// SignedKeys, which is sorted, lists the keys whose routes must stay signed despite Requests, so that they are rejected.
+	SignedKeys []model.KeyID
 	// DeclinesBGPsec means that the session must run without the receive capability.
 	DeclinesBGPsec bool
 	// NeedsRefresh means that a later view would decide on a key.
@@ -92,7 +102,10 @@ type Peer struct {
 	stallTimeout time.Duration
 	missing      map[model.KeyID]*missingKey
 	retiring     map[model.KeyID]*retiringKey
-	isDeclining  bool
+	removed      map[model.KeyID]*removedKey
+	// forbidden holds the keys whose routes no request may readmit. The value is true if a revocation was seen.
+	forbidden   map[model.KeyID]bool
+	isDeclining bool
 	// nextDeclineAt limits the rate of session restarts.
 	nextDeclineAt time.Duration
 }
@@ -101,25 +114,61 @@ type Peer struct {
 // router, which ends such a stall without a downgrade.
 func NewPeer(cycle model.Cycle, recoveryTime time.Duration) *Peer {
 	return &Peer{cycle: cycle, stallTimeout: max(cycle.DrainStallTimeout(), recoveryTime),
-		missing: map[model.KeyID]*missingKey{}, retiring: map[model.KeyID]*retiringKey{}}
+		missing: map[model.KeyID]*missingKey{}, retiring: map[model.KeyID]*retiringKey{},
+		removed: map[model.KeyID]*removedKey{}, forbidden: map[model.KeyID]bool{}}
 }
 
 // ListKeys returns the keys that the machine tracks.
 func (p *Peer) ListKeys() []model.KeyID {
-	return slices.AppendSeq(slices.Collect(maps.Keys(p.missing)), maps.Keys(p.retiring))
+	ids := slices.Collect(maps.Keys(p.missing))
+	ids = slices.AppendSeq(ids, maps.Keys(p.retiring))
+	return slices.AppendSeq(ids, maps.Keys(p.removed))
 }
 
-func (p *Peer) hasRoom() bool { return len(p.missing)+len(p.retiring) < MaxKeyCount }
+func (p *Peer) countKeys() int { return len(p.missing) + len(p.retiring) + len(p.removed) }
+
+func (p *Peer) hasCapacity() bool { return p.countKeys() < MaxKeyCount }
 
 // Advance returns what the router needs from the peer now.
 func (p *Peer) Advance(observed Observation) (decision Decision) {
+	p.adoptRequests(observed)
 	p.advanceMissingKeys(observed)
 	p.advanceRetiringKeys(observed)
-	if len(p.missing)+len(p.retiring) > 0 || observed.Now < p.nextDeclineAt {
+	p.advanceRemovedKeys(observed)
+	if p.countKeys() > 0 || observed.Now < p.nextDeclineAt {
 		decision.Delay = min(p.cycle.PollInterval(), time.Second)
 	}
+	p.requestMissingKeys(observed, &decision)
+	isIgnored := false
+	for id, key := range p.retiring {
+		if key.isRequested {
+			isIgnored = isIgnored || key.isIgnored
+			decision.Requests = append(decision.Requests, Request{id, api.FallbackDrainStalled})
+		}
+	}
+	for id, key := range p.removed {
+		if key.isRequested {
+			isIgnored = isIgnored || key.isIgnored
+			decision.Requests = append(decision.Requests, Request{id, observed.getRemovalReason(id)})
+		}
+	}
+	slices.SortStableFunc(decision.Requests, func(x, y Request) int { return x.Key.Compare(y.Key) })
+	decision.Requests = slices.CompactFunc(decision.Requests, func(x, y Request) bool { return x.Key == y.Key })
+	needsRestart := observed.Method == MethodRestart || isIgnored && observed.Method == MethodMessage && observed.HasGracefulRestart
+	p.updateDeclining(needsRestart && len(decision.Requests) > 0, observed.Now)
+	decision.DeclinesBGPsec = p.isDeclining
+	if observed.Method != MethodMessage && !p.isDeclining {
+		decision.Requests = nil
+	}
+	if len(decision.Requests) > 0 && observed.AcceptsSignedKeys {
+		decision.SignedKeys = slices.SortedFunc(maps.Keys(p.forbidden), model.KeyID.Compare)
+	}
+	return decision
+}
+
+func (p *Peer) requestMissingKeys(observed Observation, decision *Decision) {
 	// A restart affects every route of the session, so it waits until no gate protects this router any more.
-	mayRequestMissing := observed.Method == MethodMessage || p.isDeclining || observed.View.ComputeFreshTime(p.cycle, observed.Now) <= 0
+	mayRequest := observed.Method == MethodMessage || p.isDeclining || observed.View.ComputeFreshTime(p.cycle, observed.Now) <= 0
 	for id, key := range p.missing {
 		switch key.phase {
 		case phaseDisproved:
@@ -129,25 +178,11 @@ func (p *Peer) Advance(observed Observation) (decision Decision) {
 		case phaseRequested:
 			// Further reads would be as degraded as the one that has followed the request.
 			decision.NeedsRefresh = decision.NeedsRefresh || observed.View == nil || observed.View.ReadAt <= key.since
-			if mayRequestMissing {
+			if mayRequest {
 				decision.Requests = append(decision.Requests, Request{id, api.FallbackKeyUnavailable})
 			}
 		}
 	}
-	needsRestart := observed.Method == MethodRestart
-	for id, key := range p.retiring {
-		needsRestart = needsRestart || key.isIgnored && observed.Method == MethodMessage && observed.HasGracefulRestart
-		if key.isRequested {
-			decision.Requests = append(decision.Requests, Request{id, api.FallbackDrainStalled})
-		}
-	}
-	slices.SortFunc(decision.Requests, func(x, y Request) int { return x.Key.Compare(y.Key) })
-	p.updateDeclining(needsRestart && len(decision.Requests) > 0, observed.Now)
-	decision.DeclinesBGPsec = p.isDeclining
-	if observed.Method != MethodMessage && !p.isDeclining {
-		decision.Requests = nil
-	}
-	return decision
 }
 
 func (p *Peer) updateDeclining(isNeeded bool, now time.Duration) {
@@ -161,7 +196,8 @@ func (p *Peer) updateDeclining(isNeeded bool, now time.Duration) {
 func (p *Peer) advanceMissingKeys(observed Observation) {
 	now, current := observed.Now, observed.View
 	for id, usage := range observed.Usages {
-		if usage.PendingCount > 0 && p.missing[id] == nil && len(current.FindKeys(id)) == 0 && p.hasRoom() {
+		mayArrive := !observed.isInView(id) && !current.IsRetired(id) && current.GetWithdrawalCause(id) != view.PossiblyRevoked
+		if usage.PendingCount > 0 && p.missing[id] == nil && mayArrive && p.hasCapacity() {
 			p.missing[id] = &missingKey{phaseWaiting, now}
 		}
 	}
@@ -189,7 +225,7 @@ func (p *Peer) advanceMissingKeys(observed Observation) {
 func (p *Peer) advanceRetiringKeys(observed Observation) {
 	now := observed.Now
 	for _, id := range observed.RetiringKeys {
-		if count := observed.Usages[id].UsableCount; p.retiring[id] == nil && count > 0 && p.hasRoom() {
+		if count := observed.Usages[id].UsableCount; p.retiring[id] == nil && count > 0 && p.hasCapacity() {
 			p.retiring[id] = &retiringKey{lowestCount: count, progressAt: now}
 		}
 		if key := p.retiring[id]; key != nil {

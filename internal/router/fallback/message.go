@@ -26,6 +26,20 @@ const (
 // AppendRequests appends the BGP messages that change a peer's set of unsigned keys from before to
 // after. Both are sorted.
 func AppendRequests(dst []byte, before, after []model.KeyID) []byte {
+	return appendChanges(dst, bgp.SubtypeUnsignedFallback, before, after)
+}
+
+// AppendSignedKeys is AppendRequests for the set of keys whose routes stay signed.
+func AppendSignedKeys(dst []byte, before, after []model.KeyID) []byte {
+	return appendChanges(dst, bgp.SubtypeSignedKeys, before, after)
+}
+
+// MergeKeys returns the sorted union of two lists.
+func MergeKeys(left, right []model.KeyID) []model.KeyID {
+	return slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(left, right)), model.KeyID.Compare))
+}
+
+func appendChanges(dst []byte, subtype bgp.ExtensionSubtype, before, after []model.KeyID) []byte {
 	var records [2][]byte
 	for change := range sortedset.Diff(before, after, model.KeyID.Compare) {
 		action := byte(actionStart)
@@ -37,12 +51,12 @@ func AppendRequests(dst []byte, before, after []model.KeyID) []byte {
 	}
 	// Ends come first, so that the set never exceeds MaxKeyCount in between.
 	for body := range slices.Chunk(slices.Concat(records[actionEnd], records[actionStart]), maxRecordCount*recordLength) {
-		dst = bgp.AppendExtension(dst, bgp.SubtypeUnsignedFallback, body)
+		dst = bgp.AppendExtension(dst, subtype, body)
 	}
 	return dst
 }
 
-// KeySet holds the keys under which a peer wants routes unsigned. It starts empty with each session.
+// KeySet holds the keys under which a peer needs routes unsigned, or signed. It starts empty with each session.
 type KeySet map[model.KeyID]struct{}
 
 // ApplyRequest applies the body of one message. An error must end the session.

@@ -48,6 +48,8 @@ type receivedPath struct {
 	// keys has one element per hop, nil where the key is not in the view.
 	keys                           []*Key
 	hasUnknownKey, hasWithdrawnKey bool
+	// awaitsUnsigned is set at the commit. See rib.Announcement.
+	awaitsUnsigned bool
 }
 
 // acceptedPath is a receivedPath after one decision of the import policy.

@@ -12,11 +12,11 @@ import (
 // committer stores the entries of a batch in one transaction.
 type committer struct {
 	*batch
-	tx                              *rib.Tx
-	lastIndex                       rib.Index
-	resignCount, resignSegmentCount uint64
-	mismatched                      map[bgp.Prefix]bool
-	isTableFull                     bool
+	tx                               *rib.Tx
+	lastIndex                        rib.Index
+	resignCount, resignSegmentCount  uint64
+	mismatched                       map[bgp.Prefix]bool
+	isTableFull, hasAwaitingUnsigned bool
 }
 
 // commit stores either the deferred entries or the others. Only compact re-signs that match no stored route stay deferred.
@@ -26,7 +26,7 @@ func (b *batch) commit(isDeferred, isBulk bool) {
 	if isBulk {
 		update = r.table.UpdateBulk
 	}
-	var exceedsLimit, mustWait bool
+	var exceedsLimit, mustWait, hasAwaitingUnsigned bool
 	update(b.cause, func(tx *rib.Tx) {
 		r.pipeline.options.BeforeCommit(tx)
 		c := committer{batch: b, tx: tx, lastIndex: rib.Index(r.lastIndex.Load())}
@@ -37,6 +37,7 @@ func (b *batch) commit(isDeferred, isBulk bool) {
 		counts, limit := tx.GetCounts(r.source), int(r.maxPrefixCount.Load())
 		exceedsLimit = c.isTableFull || limit > 0 && counts.PrefixCount-counts.RetainedCount > limit
 		mustWait = !isDeferred && len(r.deferred.overtaken) > maxOvertakenCount
+		hasAwaitingUnsigned = c.hasAwaitingUnsigned
 	})
 	if exceedsLimit && b.session != nil {
 		b.session.Close(ErrPrefixLimit)
@@ -46,6 +47,9 @@ func (b *batch) commit(isDeferred, isBulk bool) {
 	}
 	if b.hasPending {
 		r.pipeline.options.OnPending(r)
+	}
+	if hasAwaitingUnsigned {
+		r.pipeline.options.OnAwaitingUnsigned()
 	}
 }
 
@@ -91,6 +95,7 @@ func (c *committer) internPaths() {
 		received := &c.paths[accepted.received]
 		accepted.id = c.tx.InternPath(c.receiver.source, &received.Attributes, accepted.getAttributes())
 		received.hasWithdrawnKey = slices.ContainsFunc(received.keys, func(key *Key) bool { return key != nil && key.isWithdrawn })
+		received.awaitsUnsigned = (received.hasUnknownKey || received.hasWithdrawnKey) && c.mayRequestUnsigned(received)
 	}
 }
 
@@ -108,6 +113,11 @@ func (c *committer) commitAnnouncement(entry *entry) bool {
 	if c.paths[entry.path].hasWithdrawnKey && (route.State == model.RouteValid || route.State == model.RoutePending) {
 		route.State = model.RouteInvalid
 	}
+	if route.State == model.RouteInvalid && c.paths[entry.path].awaitsUnsigned {
+		route.AwaitsUnsigned = true
+		c.hasAwaitingUnsigned = true
+		c.downgradePredecessor(entry)
+	}
 	var outcome rib.Outcome
 	c.lastIndex, outcome = c.tx.Announce(c.receiver.source, &route)
 	entry.isDeferred = false
@@ -123,6 +133,33 @@ func (c *committer) commitAnnouncement(entry *entry) bool {
 		c.receiver.pipeline.options.StoreHints(c.tx, c.lastIndex, c.hints[entry.hintOffset:][:entry.unverifiedCount])
 	}
 	return outcome != rib.OutcomeTableFull
+}
+
+// mayRequestUnsigned reports whether every key of the path that is not in the view is a retired one or the peer's own.
+func (c *committer) mayRequestUnsigned(path *receivedPath) bool {
+	validator := c.receiver.pipeline.options.GetValidator()
+	for index := range path.Hops {
+		id := getKeyID(&path.Hops[index])
+		key, _ := validator.FindKey(id)
+		isPeerKey := index == 0 && !c.receiver.source.IsInternal()
+		if key == nil && !isPeerKey && !validator.IsRetired(id) {
+			return false
+		}
+	}
+	return true
+}
+
+// downgradePredecessor visits the entry's prefix ahead of WithdrawKeys, since only an unsigned predecessor stays in use.
+func (c *committer) downgradePredecessor(entry *entry) {
+	keys := c.receiver.pipeline.downgradingKeys
+	if len(keys) == 0 {
+		return
+	}
+	if index, found := c.tx.FindPrefix(entry.prefix, entry.index); found {
+		c.tx.SetCause(transition.CauseKeyRemoved)
+		c.tx.DowngradeDependents(index, keys)
+		c.tx.SetCause(c.cause)
+	}
 }
 
 func (c *committer) commitWithdrawal(entry *entry) {

@@ -25,6 +25,8 @@ import (
 type Validator interface {
 	// FindKey returns nil for a key that is not in the view. isWithdrawn means that it was recently.
 	FindKey(id model.KeyID) (key *Key, isWithdrawn bool)
+	// IsRetired reports whether the key's revocation was scheduled.
+	IsRetired(id model.KeyID) bool
 	// ProvesKeyMissing reports whether an unknown key makes a route that arrived at arrivalTime
 	// invalid, and not pending.
 	ProvesKeyMissing(id model.KeyID, arrivalTime time.Duration) bool
@@ -38,11 +40,15 @@ type Options struct {
 	ASN      uint32
 	// RestartTime limits retention while a peer is down, and again while it sends its table.
 	RestartTime time.Duration
+	// RetentionLimit is how long after a peer's failure progress of its table can extend the retention.
+	RetentionLimit time.Duration
 	// PredecessorTimeout is how long a route stays in use after a pending successor has changed more than its signatures.
 	PredecessorTimeout time.Duration
 	GetValidator       func() Validator
 	// OnPending follows each batch that stored pending routes.
 	OnPending func(*Receiver)
+	// OnAwaitingUnsigned follows each batch that stored invalid routes which the peer may be asked to send unsigned.
+	OnAwaitingUnsigned func()
 	// OnEndOfRIB follows each End-of-RIB.
 	OnEndOfRIB func()
 	// BeforeCommit starts each transaction that stores routes.
@@ -63,8 +69,10 @@ type Pipeline struct {
 	isReplacingKey    atomic.Bool
 	isExpirySuspended atomic.Bool
 
-	// The table's lock guards receivers.
+	// The table's lock guards the remaining fields.
 	receivers map[*rib.Source]*Receiver
+	// downgradingKeys holds the retired keys whose routes WithdrawKeys is visiting.
+	downgradingKeys rib.KeySet
 }
 
 // Counters counts the work of a Pipeline.
@@ -88,8 +96,9 @@ func (p *Pipeline) GetCounters() Counters {
 }
 
 // WithdrawKeys calls switchValidator, which must make GetValidator return a Validator in which ids
-// are absent or replaced. It returns once no route that was verified under those keys is in use.
-func (p *Pipeline) WithdrawKeys(ids []model.KeyID, switchValidator func(*rib.Tx)) {
+// are absent or replaced. It returns once no route that was verified under those keys is valid.
+// Routes stay in use as unsigned ones if all of their withdrawn keys are in retained, until a later call lists one only in ids.
+func (p *Pipeline) WithdrawKeys(ids []model.KeyID, retained rib.KeySet, switchValidator func(*rib.Tx)) {
 	var scope rib.Scope
 	var withdrawn []*Key
 	p.options.Table.Update(transition.CauseKeyRemoved, func(tx *rib.Tx) {
@@ -97,16 +106,25 @@ func (p *Pipeline) WithdrawKeys(ids []model.KeyID, switchValidator func(*rib.Tx)
 		switchValidator(tx)
 		for _, id := range ids {
 			if key, _ := previous.FindKey(id); key != nil {
-				key.isWithdrawn, withdrawn = true, append(withdrawn, key)
+				key.isWithdrawn = true
+				withdrawn = append(withdrawn, key)
 			}
 			if replacement, _ := p.options.GetValidator().FindKey(id); replacement != nil {
 				p.isReplacingKey.Store(true)
 			}
 		}
 		scope = tx.GetKeyScope(ids...)
+		p.downgradingKeys = retained
 	})
-	keys := rib.NewKeySet(ids)
-	p.options.Table.Sweep(transition.CauseKeyRemoved, scope, func(tx *rib.Tx, index rib.Index) { tx.InvalidateDependents(index, keys) })
+	invalidated := rib.NewKeySet(ids)
+	maps.DeleteFunc(invalidated, func(id model.KeyID, _ bool) bool { return retained[id] })
+	p.options.Table.Sweep(transition.CauseKeyRemoved, scope, func(tx *rib.Tx, index rib.Index) {
+		tx.InvalidateDependents(index, invalidated)
+		tx.DowngradeDependents(index, retained)
+	})
+	if len(retained) > 0 {
+		p.options.Table.Update(transition.CauseKeyRemoved, func(*rib.Tx) { p.downgradingKeys = nil })
+	}
 	p.isReplacingKey.Store(false)
 	for _, key := range withdrawn {
 		for _, publicKey := range key.publicKeys {

@@ -45,7 +45,7 @@ type Receiver struct {
 	isClosed         bool
 	session          *bgp.Session
 	sessionStartTime time.Duration
-	retentionTimer   *time.Timer
+	retention        retention
 	deferred         deferredBatches
 
 	// The table's lock guards the remaining fields.

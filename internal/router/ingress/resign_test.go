@@ -60,6 +60,7 @@ func (*fixture) FindKey(id model.KeyID) (*Key, bool) {
 	return nil, id.SKI[0] > unknownKeyNumber
 }
 
+func (*fixture) IsRetired(model.KeyID) bool                       { return false }
 func (*fixture) ProvesKeyMissing(model.KeyID, time.Duration) bool { return false }
 func (*fixture) ValidateOrigin(bgp.Prefix, uint32) roa.State      { return roa.NotFound }
 
@@ -68,7 +69,7 @@ func newFixture(t *testing.T) *fixture {
 	t.Cleanup(table.Close)
 	pipeline := NewPipeline(Options{
 		Table: table, ASN: localASN, GetValidator: func() Validator { return f }, OnPending: func(*Receiver) {},
-		BeforeCommit: func(*rib.Tx) { f.commitCount++ }, StoreHints: func(*rib.Tx, rib.Index, []p256.Hint) {},
+		OnAwaitingUnsigned: func() {}, BeforeCommit: func(*rib.Tx) { f.commitCount++ }, StoreHints: func(*rib.Tx, rib.Index, []p256.Hint) {},
 	})
 	table.Update(0, func(tx *rib.Tx) { f.Receiver = pipeline.AddReceiver(tx, "peer", false, slog.New(slog.DiscardHandler)) })
 	peer := policy.Peer{Neighbor: policy.Neighbor{LocalASN: localASN, ASN: peerASN, Role: policy.RoleCustomer}}

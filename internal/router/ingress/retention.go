@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"errors"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
@@ -15,8 +16,24 @@ type familySet = [bgp.FamilyCount]bool
 
 var allFamilies = familySet{true, true}
 
+// ErrRenegotiation closes a session without a NOTIFICATION, so that the peer retains the router's routes.
+// The peer has not restarted, so its routes are retained whatever its graceful restart capability says.
+var ErrRenegotiation = errors.New("renegotiating BGPsec")
+
+// retention describes the retained routes of a Receiver.
+type retention struct {
+	timer *time.Timer
+	// isRenegotiation means that the last session ended with ErrRenegotiation.
+	isRenegotiation bool
+	// deadline, on clock.Now, is the limit of extensions.
+	deadline time.Duration
+}
+
 // selectDroppedFamilies returns the families whose routes do not outlast a session that has ended.
 func selectDroppedFamilies(session *bgp.Session) (dropped familySet) {
+	if errors.Is(session.Err(), ErrRenegotiation) {
+		return dropped
+	}
 	isGraceful := session.Remote.GracefulRestart && bgp.AllowsGracefulRestart(session.Err())
 	for family := range dropped {
 		dropped[family] = !isGraceful || !session.Remote.RestartFamilies[family]
@@ -42,13 +59,15 @@ func (r *Receiver) ExpectTable(session *bgp.Session) {
 	}
 }
 
-// StartSession precedes a session's first message. Retained routes stay until its End-of-RIB, if the peer still forwards them.
+// StartSession precedes a session's first message. If the peer still forwards them, retained routes
+// stay until its End-of-RIB, or until its table has made no progress for Options.RestartTime.
 func (r *Receiver) StartSession(session *bgp.Session) {
 	r.runPaused(func() {
 		r.session, r.sessionStartTime = session, clock.Now()
 		var dropped familySet
 		for family := range dropped {
-			dropped[family] = !r.awaitsEndOfRIB[family].Load() || !session.Remote.ForwardingPreserved[family]
+			isPreserved := r.awaitsEndOfRIB[family].Load() && session.Remote.ForwardingPreserved[family]
+			dropped[family] = !isPreserved && (!r.retention.isRenegotiation || !session.Remote.Families[family])
 		}
 		if r.dropRetained(transition.CauseSession, dropped) {
 			r.setRetentionTimer(r.pipeline.options.RestartTime)
@@ -63,11 +82,23 @@ func (r *Receiver) EndSession() {
 	r.runPaused(func() {
 		r.dropRetained(transition.CauseSession, allFamilies)
 		r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) { tx.RetainRoutes(r.source) })
+		r.retention.isRenegotiation = errors.Is(r.session.Err(), ErrRenegotiation)
+		// The peer may have failed a hold time ago.
+		r.retention.deadline = clock.Now() - r.session.HoldTime + r.pipeline.options.RetentionLimit
+		timeout := r.pipeline.options.RestartTime
+		if !r.retention.isRenegotiation {
+			timeout = min(timeout, r.session.Remote.RestartTime)
+		}
 		if r.dropRetained(transition.CauseSession, selectDroppedFamilies(r.session)) {
-			r.setRetentionTimer(min(r.session.Remote.RestartTime, r.pipeline.options.RestartTime))
+			r.setRetentionTimer(timeout)
 		}
 		r.session = nil
 	})
+}
+
+// DropRetainedRoutes withdraws the retained routes at once.
+func (r *Receiver) DropRetainedRoutes() {
+	r.runPaused(func() { r.dropRetained(transition.CauseSession, allFamilies) })
 }
 
 func (r *Receiver) receiveEndOfRIB(family bgp.Family) {
@@ -79,44 +110,55 @@ func (r *Receiver) receiveEndOfRIB(family bgp.Family) {
 	r.pipeline.options.OnEndOfRIB()
 }
 
-func (r *Receiver) hasRetainedRoutes() (hasRoutes bool) {
-	r.table.Read(func(tx *rib.ReadTx) { hasRoutes = tx.GetCounts(r.source).RetainedCount > 0 })
-	return hasRoutes
+func (r *Receiver) countRetainedRoutes() (count int) {
+	r.table.Read(func(tx *rib.ReadTx) { count = tx.GetCounts(r.source).RetainedCount })
+	return count
 }
 
 // dropRetained withdraws the retained routes of families, and reports whether others remain.
 func (r *Receiver) dropRetained(cause transition.Cause, families familySet) (hasRemainder bool) {
-	if families != (familySet{}) && r.hasRetainedRoutes() {
+	if families != (familySet{}) && r.countRetainedRoutes() > 0 {
 		r.table.SweepSource(cause, r.source, func(tx *rib.Tx, index rib.Index) {
 			if tx.GetLatest(r.source, index).IsRetained && families[tx.GetPrefix(index).Family] {
 				tx.Withdraw(r.source, index)
 			}
 		})
 	}
-	if hasRemainder = r.hasRetainedRoutes(); !hasRemainder {
+	hasRemainder = r.countRetainedRoutes() > 0
+	if !hasRemainder {
 		r.stopRetentionTimer()
 	}
 	return hasRemainder
 }
 
 func (r *Receiver) stopRetentionTimer() {
-	if r.retentionTimer != nil {
-		r.retentionTimer.Stop()
-		r.retentionTimer = nil
+	if r.retention.timer != nil {
+		r.retention.timer.Stop()
+		r.retention.timer = nil
 	}
 	r.isRetaining.Store(false)
 }
 
+// setRetentionTimer withdraws the retained routes after timeout, unless the peer has replaced some of them meanwhile.
 func (r *Receiver) setRetentionTimer(timeout time.Duration) {
-	r.stopRetentionTimer()
+	if r.retention.timer != nil {
+		r.retention.timer.Stop()
+	}
+	previousCount := r.countRetainedRoutes()
 	var timer *time.Timer
 	timer = time.AfterFunc(timeout, func() {
 		r.runPaused(func() {
-			if r.retentionTimer == timer {
+			if r.retention.timer != timer {
+				return
+			}
+			extension := min(r.pipeline.options.RestartTime, r.retention.deadline-clock.Now())
+			if count := r.countRetainedRoutes(); count > 0 && count < previousCount && extension > 0 {
+				r.setRetentionTimer(extension)
+			} else {
 				r.dropRetained(transition.CauseSession, allFamilies)
 			}
 		})
 	})
-	r.retentionTimer = timer
+	r.retention.timer = timer
 	r.isRetaining.Store(true)
 }

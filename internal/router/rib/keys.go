@@ -9,16 +9,19 @@ import (
 // KeyUsage counts the stored routes that have a hop signed with a key.
 type KeyUsage struct {
 	// RouteCount includes the routes in every state.
-	RouteCount, UsableCount, PendingCount int32
+	RouteCount, UsableCount, PendingCount, InvalidCount int32
 	// StoreCount rises whenever such a route is stored as usable. It is monotonic while the key is pinned.
 	StoreCount uint64
 }
 
 func (u *KeyUsage) addRoute(state model.RouteState, delta int32) {
 	u.RouteCount += delta
-	if state == model.RoutePending {
+	switch {
+	case state == model.RoutePending:
 		u.PendingCount += delta
-	} else if state.IsUsable() {
+	case state == model.RouteInvalid:
+		u.InvalidCount += delta
+	case state.IsUsable():
 		u.UsableCount += delta
 		u.StoreCount += uint64(max(delta, 0))
 	}
@@ -62,8 +65,8 @@ func (t *Tx) countKeys(index Index, path PathID, state model.RouteState, delta i
 	for _, hop := range t.getRecord(path).getHops() {
 		sourceKey := &t.sourceKeys.getEntry(hop.getSourceKey()).value
 		sourceKey.addRoute(state, delta)
-		if state == model.RoutePending {
-			t.updatePendingKeys(hop.getSourceKey())
+		if state == model.RoutePending || state == model.RouteInvalid {
+			t.updateRejectedKeys(hop.getSourceKey())
 		}
 		entry := t.keys.getEntry(sourceKey.key)
 		key := &entry.value
@@ -110,9 +113,9 @@ func (t *ReadTx) GetSourceKeyUsage(source *Source, id model.KeyID) KeyUsage {
 	return KeyUsage{}
 }
 
-// ListPendingKeys returns up to limit of the keys on which a pending route of source depends.
-func (t *ReadTx) ListPendingKeys(source *Source, limit int) (ids []model.KeyID) {
-	for offset := range source.pendingKeys {
+// ListRejectedKeys returns up to limit of the keys on which a pending or invalid route of source depends.
+func (t *ReadTx) ListRejectedKeys(source *Source, limit int) (ids []model.KeyID) {
+	for offset := range source.rejectedKeys {
 		if len(ids) == limit {
 			break
 		}
@@ -121,17 +124,18 @@ func (t *ReadTx) ListPendingKeys(source *Source, limit int) (ids []model.KeyID) 
 	return ids
 }
 
-func (t *Tx) updatePendingKeys(offset uint32) {
+func (t *Tx) updateRejectedKeys(offset uint32) {
 	entry := t.sourceKeys.getEntry(offset)
+	count := entry.value.PendingCount + entry.value.InvalidCount
 	switch source := t.sources[entry.id.source]; {
-	case entry.value.PendingCount == 0 && len(source.pendingKeys) == 1:
-		source.pendingKeys = nil // An emptied map would keep its memory.
-	case entry.value.PendingCount == 0:
-		delete(source.pendingKeys, offset)
-	case source.pendingKeys == nil:
-		source.pendingKeys = map[uint32]struct{}{offset: {}}
-	case entry.value.PendingCount == 1:
-		source.pendingKeys[offset] = struct{}{}
+	case count == 0 && len(source.rejectedKeys) == 1:
+		source.rejectedKeys = nil // An emptied map would keep its memory.
+	case count == 0:
+		delete(source.rejectedKeys, offset)
+	case source.rejectedKeys == nil:
+		source.rejectedKeys = map[uint32]struct{}{offset: {}}
+	case count == 1:
+		source.rejectedKeys[offset] = struct{}{}
 	}
 }
 

@@ -87,6 +87,14 @@ func (p *modelPrefix) invalidateModelKey() {
 	}
 }
 
+func (p *modelPrefix) downgradeModelKey() {
+	for _, route := range p.usable {
+		if route.hasModelKey() {
+			route.state = model.RouteUnsigned
+		}
+	}
+}
+
 func TestTableAgreesWithModel(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
@@ -117,8 +125,20 @@ func checkAgainstModel(t *testing.T, random *rand.Rand, afterLength, usesMED boo
 			require.Equal(t, expected.latest[sourceNumber], loadRoute(tx, tx.GetLatest(source, index)))
 		}
 	}
+	sweepModelKey := func(change func(*Tx, Index, KeySet)) {
+		table.Sweep(transition.CauseKeyRemoved, tx.GetKeyScope(modelKey), func(tx *Tx, index Index) {
+			change(tx, index, KeySet{modelKey: true})
+		})
+	}
 	for range 10 {
-		for range 15000 {
+		for step := range 15000 {
+			if step == 7500 {
+				sweepModelKey((*Tx).DowngradeDependents)
+				for number := range reference {
+					reference[number].downgradeModelKey()
+					checkPrefix(number)
+				}
+			}
 			prefixNumber, sourceNumber := random.IntN(1+random.IntN(len(reference))), random.IntN(len(sources))
 			var route *modelRoute
 			if random.IntN(4) > 0 {
@@ -141,7 +161,7 @@ func checkAgainstModel(t *testing.T, random *rand.Rand, afterLength, usesMED boo
 			reference[number].invalidateModelKey()
 		}
 		require.Equal(t, usableCount, tx.GetSourceKeyUsage(sources[0], modelKey).UsableCount)
-		table.Sweep(transition.CauseKeyRemoved, tx.GetKeyScope(modelKey), func(tx *Tx, index Index) { tx.InvalidateDependents(index, KeySet{modelKey: true}) })
+		sweepModelKey((*Tx).InvalidateDependents)
 		require.False(t, observer.keysInUse[modelKey])
 		tx.words.startEvacuation()
 		table.Sweep(transition.CauseLocal, WholeTable(), (*Tx).evacuateRoutes)

@@ -23,8 +23,8 @@ type Source struct {
 	counts       SourceCounts
 	rejectCounts map[policy.Reason]int
 	scope        Scope
-	// pendingKeys holds the offsets in ReadTx.sourceKeys that have pending routes.
-	pendingKeys map[uint32]struct{}
+	// rejectedKeys holds the offsets in ReadTx.sourceKeys that have pending or invalid routes.
+	rejectedKeys map[uint32]struct{}
 }
 
 // SourceCounts counts the routes of a source.

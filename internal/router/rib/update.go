@@ -26,6 +26,9 @@ type Announcement struct {
 	IsRevalidation bool
 	// IsResign means that the route is stored only if the latest one differs from it just in keys and signatures.
 	IsResign bool
+	// AwaitsUnsigned marks an invalid route that the source may be asked to send unsigned.
+	// If the source's usable route is the unsigned form of it, that stays in use.
+	AwaitsUnsigned bool
 	// Signatures has one element per hop.
 	Signatures []p256.Signature
 	// ArrivalTime is kept with a pending route.
@@ -51,7 +54,7 @@ const (
 )
 
 // Announce stores a source's latest route to a prefix. The previous route is dropped, unless it is
-// usable and the new one is pending.
+// usable and the new one is pending or AwaitsUnsigned.
 func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 	index, found := t.prefixes.find(route.Prefix, route.IndexHint)
 	if !found {
@@ -69,9 +72,12 @@ func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 			t.clearRetention(source, index)
 			usable, latest = t.findCandidates(source, index)
 		}
-		if latest.getState() == route.State && latest.reason == route.Reason && t.isSameRoute(latest, route) {
-			return index, OutcomeStored
-		}
+	}
+	if route.State == model.RouteInvalid && usable.isPresent() {
+		return index, t.storeInvalidSuccessor(source, index, routePair{usable, latest}, route, generation)
+	}
+	if latest.getState() == route.State && latest.reason == route.Reason && t.isSameRoute(latest, route) {
+		return index, OutcomeStored
 	}
 	outcome := OutcomeStored
 	if usable.isPresent() && t.isSameRoute(usable, route) {
@@ -79,7 +85,8 @@ func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 			t.replaceRoutes(source, index, routePair{usable, latest}, routePair{usable, usable}, false)
 			return index, outcome
 		}
-	} else if usable.isSigned() && (route.IsResign && usable == latest || t.isEqualExceptKeys(t.getPath(usable), route.Path)) {
+	} else if usable.isSigned() && (usable.getState() == route.State || !route.State.IsUsable()) &&
+		(route.IsResign && usable == latest || t.isEqualExceptKeys(t.getPath(usable), route.Path)) {
 		outcome = OutcomeResigned
 		if usable == latest && route.State == model.RouteValid {
 			t.replaceSignatures(source, index, usable, route)
@@ -102,6 +109,27 @@ func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 	}
 	t.replaceRoutes(source, index, routePair{usable, latest}, next, outcome == OutcomeResigned)
 	return index, outcome
+}
+
+// storeInvalidSuccessor stores an invalid route of a source that has a usable one.
+func (t *Tx) storeInvalidSuccessor(source *Source, index Index, previous routePair, route *Announcement, generation uint8) Outcome {
+	usablePath := t.getPath(previous.usable)
+	differsInKeysOnly := previous.usable.isSigned() && t.isEqualExceptKeys(usablePath, route.Path)
+	var next routePair
+	if route.AwaitsUnsigned && previous.usable.getState() == model.RouteUnsigned &&
+		(differsInKeysOnly || t.isUnsignedFormOf(usablePath, route.Path)) {
+		if previous.latest.getState() != model.RoutePending && t.isSameRoute(previous.latest, route) {
+			return OutcomeStored
+		}
+		next.usable = previous.usable
+	}
+	signaturesOnly := differsInKeysOnly && !t.isSameRoute(previous.usable, route)
+	next.latest = t.newCandidate(source, index, route, generation)
+	t.replaceRoutes(source, index, previous, next, signaturesOnly)
+	if signaturesOnly {
+		return OutcomeResigned
+	}
+	return OutcomeStored
 }
 
 func (t *Tx) announceNewPrefix(source *Source, route *Announcement) (Index, Outcome) {
@@ -185,23 +213,48 @@ func (t *Tx) Withdraw(source *Source, index Index) bool {
 // InvalidateDependents stops the use of the routes to a prefix that depend on one of keys. Each is
 // kept as invalid, unless a pending successor has superseded it.
 func (t *Tx) InvalidateDependents(index Index, keys KeySet) {
-	sources := make([]*Source, 0, 8)
-	for _, stored := range t.getCandidates(index) {
+	for _, source := range t.appendDependentSources(make([]*Source, 0, 8), index, keys) {
+		usable, latest := t.findCandidates(source, index)
+		next := routePair{latest: latest}
+		if latest == usable {
+			next.latest = t.copyCandidate(source, index, usable, model.RouteInvalid)
+		}
+		t.replaceRoutes(source, index, routePair{usable, latest}, next, false)
+	}
+}
+
+// DowngradeDependents makes the valid routes to a prefix that depend on one of keys unsigned ones.
+// They still count as usable routes of their keys, so InvalidateDependents finds them.
+func (t *Tx) DowngradeDependents(index Index, keys KeySet) {
+	for _, source := range t.appendDependentSources(make([]*Source, 0, 8), index, keys) {
+		usable, latest := t.findCandidates(source, index)
+		if usable.getState() != model.RouteValid {
+			continue
+		}
+		next := routePair{t.copyCandidate(source, index, usable, model.RouteUnsigned), latest}
+		if latest == usable {
+			next.latest = next.usable
+		}
+		t.replaceRoutes(source, index, routePair{usable, latest}, next, false)
+	}
+}
+
+// appendDependentSources appends the sources whose usable route to a prefix depends on one of keys.
+// That of the selected route is last, so that no other dependent route replaces it.
+func (t *ReadTx) appendDependentSources(sources []*Source, index Index, keys KeySet) []*Source {
+	for _, stored := range slices.Backward(t.getCandidates(index)) {
 		if stored.isSigned() && stored.getState().IsUsable() && t.DependsOn(t.getPath(stored), keys) {
 			sources = append(sources, t.sources[stored.source])
 		}
 	}
-	// The selected route goes last, so that no other dependent route replaces it.
-	for _, source := range slices.Backward(sources) {
-		usable, latest := t.findCandidates(source, index)
-		next := routePair{latest: latest}
-		if latest == usable {
-			signatures := t.AppendSignatures(make([]p256.Signature, 0, 8), t.describeRoute(usable))
-			invalid := Announcement{Path: t.getPath(usable), State: model.RouteInvalid, Signatures: signatures}
-			next.latest = t.newCandidate(source, index, &invalid, usable.flags&flagGeneration)
-		}
-		t.replaceRoutes(source, index, routePair{usable, latest}, next, false)
-	}
+	return sources
+}
+
+// copyCandidate is newCandidate for a stored route in another state.
+func (t *Tx) copyCandidate(source *Source, index Index, stored candidate, state model.RouteState) candidate {
+	signatures := t.AppendSignatures(make([]p256.Signature, 0, 8), t.describeRoute(stored))
+	route := Announcement{Path: t.getPath(stored), State: state, Signatures: signatures}
+	return t.newCandidate(source, index, &route, stored.flags&flagGeneration)
 }
 
 // ExpirePredecessor drops the predecessor of a source's pending route if it has been outdated since

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"pathseal.example/pathseal/internal/model"
 )
 
 // consistencyChecker compares the table dumps of all routers.
@@ -89,6 +91,12 @@ func (c *consistencyChecker) mayUseFallback(router string) bool {
 		slices.ContainsFunc(c.rollovers, func(r *rollover) bool { return r.endedAt.After(c.period.Start) && end.Sub(r.StartedAt) > c.cycle })
 }
 
+// isRevoked reports whether a router that signs with the key is asked for unsigned routes.
+func (c *consistencyChecker) isRevoked(id model.KeyID) bool {
+	k := c.keys[id]
+	return k != nil && k.revocation.wasRequestedBy(c.period.End)
+}
+
 func (c *consistencyChecker) addMissingDump(table *Table, recoveryStart time.Time) {
 	if c.wasStopped(c.routers[table.Router].ID, recoveryStart, c.period.End) {
 		c.findings.Exemptions[ReasonConverging].Count++
@@ -133,7 +141,7 @@ func (c *consistencyChecker) compareNeighbours(sender, receiver *Table, prefixes
 			c.addDifference(P4, receiver.Router, prefix, "the route from %s is still usable, although that peer no longer selects or exports it", sender.Router)
 		case actual&fingerprintSigned != 0:
 			c.addDifference(P5, receiver.Router, prefix, "the route from %s is shown as valid, although that peer holds it unsigned", sender.Router)
-		case sender.IsSigning && c.mayUseFallback(receiver.Router):
+		case sender.IsSigning && (c.mayUseFallback(receiver.Router) || c.isRevoked(sender.SigningKey)):
 			c.findings.Exemptions[ReasonCutOff].Count++
 		case sender.IsSigning:
 			c.addDifference(P2, receiver.Router, prefix, "the route from %s is unsigned, although that peer signs and holds it signed", sender.Router)

@@ -43,6 +43,8 @@ type logChecker struct {
 	// removedKeys is what the latest view with removals removed.
 	removedKeys []model.KeyID
 	keyAddedAt  map[model.KeyID]time.Time
+	// retiredRoutes holds the routes that stay in use under a retired key, and that no UPDATE has replaced yet.
+	retiredRoutes map[pendingKey]bool
 	// unknownKeyReasons memoizes explainUnknownKeys for the current time and view.
 	unknownKeyReasons map[uint32]Reason
 	injections        []*injection
@@ -53,6 +55,7 @@ func newLogChecker(history *History, router *inventory.Node, activities Activiti
 		pathChecker: newPathChecker(history, router, verifier), peerStates: map[string]*peerState{},
 		requests:   history.newDelivery(func(f *fault) bool { return f.stopsNode(router.ID) }),
 		keyAddedAt: map[model.KeyID]time.Time{}, unknownKeyReasons: map[uint32]Reason{}, injections: history.listInjections(router),
+		retiredRoutes: map[pendingKey]bool{},
 	}
 	for index, peer := range history.peers[router.Name] {
 		c.peerStates[peer.Name] = &peerState{
@@ -92,6 +95,7 @@ func (c *logChecker) resetProcess() {
 	clear(c.viewKeys)
 	clear(c.keyAddedAt)
 	clear(c.sessions)
+	clear(c.retiredRoutes)
 	c.prefix, c.view, c.signingKey = netip.Prefix{}, transition.Event{}, model.KeyID{}
 }
 
@@ -166,7 +170,11 @@ func (c *logChecker) findCause(route *transition.Route) cause {
 	case route.Cause == transition.CauseMalformed:
 		c.addViolation(P2, "UPDATE from %s was treated as malformed", route.Peer)
 		return cause{}
+	case isRetirement(route):
+		return cause{reason: peer.noteImpairment(c.evaluateRetirement(route, peer))}
 	case route.State == model.RoutePending && route.Usable:
+		return cause{reason: ReasonPredecessor}
+	case route.State == model.RouteInvalid && route.Usable && len(c.listMissingKeys(route.Hops)) > 0:
 		return cause{reason: ReasonPredecessor}
 	case route.State == model.RouteInvalid || route.State == model.RoutePending && route.WasUsable:
 		return cause{reason: peer.noteImpairment(c.evaluateRejection(route, peer))}
@@ -186,7 +194,13 @@ func (c *logChecker) findUpdateCause(route *transition.Route, peer *peerState) c
 		input.reason = selectReason(input.reason, peer.resetReason)
 	}
 	input.changesSigning = route.WasUsable && route.Usable && route.State != route.PreviousState
+	id := pendingKey{peer, route.Prefix}
+	replacesRetired := c.retiredRoutes[id]
+	delete(c.retiredRoutes, id)
 	switch {
+	case route.Usable && (replacesRetired || route.WasUsable && route.PreviousState == model.RouteInvalid):
+		// The route was unsigned already, and that downgrade has been evaluated.
+		input.reason = selectReason(input.reason, cmp.Or(peer.impairmentReason, ReasonRestored))
 	case input.changesSigning && route.State == model.RouteUnsigned:
 		input.reason = selectReason(input.reason, peer.noteImpairment(c.explainDowngrade(route)))
 	case input.changesSigning || route.Usable && lacksKey(route.PreviousState):

@@ -62,7 +62,7 @@ func (c *logChecker) explainRevocation(k *key, hops []transition.Hop) Reason {
 	revokedAt := k.revocation.requestedAt
 	// A gate may skip a silent router. Its routes are replaced anyway, unless its sessions were cut too.
 	wasSkipped := func(router *inventory.Node) bool {
-		return c.cutOffPeriods[router].hasLongPeriod(c.getSkipAge(), k.retiringAt, revokedAt.Add(c.clockSkew)) && c.hadBGPFault(router, k.retiringAt, c.now)
+		return c.wasSilentDuringDrain(router, k) && c.hadBGPFault(router, k.retiringAt, c.now)
 	}
 	switch {
 	case k.revocationExemption != ReasonNone:

@@ -54,6 +54,7 @@ func (c *RouterChecker) AddRecord(record *transition.Record) {
 		if route := &record.Route; route.State == model.RouteValid && !c.hasSigningOrigin(route) {
 			c.addViolation(P5, "route from %s is shown as valid, but no signing router originates it", route.Peer)
 		}
+		c.checkRetiredRoute(&record.Route)
 		c.evaluateRoute(&record.Route)
 		c.trackPendingRoute(&record.Route)
 	case transition.KindBest:
@@ -121,7 +122,7 @@ func (c *RouterChecker) evaluateRoute(route *transition.Route) {
 	}
 	last := &c.lastRoute
 	last.prefix, last.reason, last.overdue = route.Prefix, input.reason, nil
-	last.isResign = route.WasUsable && route.Usable && (route.SignaturesOnly || route.State == model.RoutePending)
+	last.isResign = route.WasUsable && route.Usable && (route.SignaturesOnly || route.State == model.RoutePending) && !isRetirement(route)
 	last.isReported = c.findings.Counts[P2].Violations+c.findings.WarningCount > reportCount
 	if route.Cause == transition.CauseKeyRemoved && c.findOverdueHop(route, c.now) >= 0 {
 		last.overdue = new(*route)

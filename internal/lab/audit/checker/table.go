@@ -35,6 +35,7 @@ type Table struct {
 	// the route that the peer should hold. Received holds those of Adj-RIB-In.
 	Exported, Received map[string][]byte
 	IsSigning          bool
+	SigningKey         model.KeyID
 	Position           model.Position
 }
 
@@ -89,6 +90,7 @@ func (c *TableChecker) AddRecord(record *transition.Record) {
 		c.sessions[event.Peer] = new(*event)
 	case transition.KindSigningKey:
 		c.table.IsSigning = !event.Key.SKI.IsZero()
+		c.table.SigningKey = event.Key
 	case transition.KindRoute, transition.KindBest:
 		c.evaluateRow(&record.Route, record.Kind == transition.KindBest)
 	case transition.KindEnd:
@@ -109,7 +111,7 @@ func (c *TableChecker) getPublicKey(id model.KeyID) []byte {
 
 func (c *TableChecker) evaluateRow(route *transition.Route, isBest bool) {
 	c.checkAcceptedRoute(route, c.getPublicKey)
-	if route.State == model.RouteValid {
+	if route.State == model.RouteValid || isUnderRetiredKey(route) {
 		c.checkRevocations(route, isBest)
 	}
 	index, isConfigured := c.expectation.indexes[route.Prefix]

@@ -1,0 +1,64 @@
+package checker
+
+import (
+	"slices"
+
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/transition"
+)
+
+// This file evaluates the routes that stay in use after a scheduled revocation. They are unsigned, but keep their SKIs.
+
+func isUnderRetiredKey(route *transition.Route) bool {
+	return route.State == model.RouteUnsigned && len(route.Hops) > 0 && !route.Hops[0].SKI.IsZero()
+}
+
+// isRetirement reports whether a key's removal has made the peer's usable route such a route.
+// If that is the predecessor of a pending route, the record shows the pending one.
+func isRetirement(route *transition.Route) bool {
+	return route.Cause == transition.CauseKeyRemoved && route.Usable &&
+		(isUnderRetiredKey(route) || route.State == model.RoutePending && route.PreviousState == model.RoutePending)
+}
+
+// checkRetiredRoute applies P1 and P4 to a KindRoute record: only a valid route can become one under a
+// retired key, and only by scheduled revocations. endKeyUsage limits how long it stays.
+func (c *RouterChecker) checkRetiredRoute(route *transition.Route) {
+	if !isUnderRetiredKey(route) {
+		return
+	}
+	c.findings.Counts[P4].Checked++
+	if route.Cause != transition.CauseKeyRemoved || route.PreviousState != model.RouteValid {
+		c.addViolation(P1, "signed route from %s was accepted as unsigned, but it was not valid before", route.Peer)
+	}
+	for _, id := range c.listMissingKeys(route.Hops) {
+		if k := c.keys[id]; k == nil || !k.revocation.wasRequestedBy(c.now.Add(c.clockSkew)) || k.revocationExemption == ReasonEmergency {
+			c.addViolation(P4, "route from %s stays in use, but no scheduled rollover revoked key %s of AS%d", route.Peer, id.SKI, id.ASN)
+		}
+	}
+}
+
+// evaluateRetirement returns why the route was still under the key at its revocation.
+func (c *logChecker) evaluateRetirement(route *transition.Route, peer *peerState) Reason {
+	c.retiredRoutes[pendingKey{peer, route.Prefix}] = true
+	missing := c.listMissingKeys(route.Hops)
+	if route.State == model.RoutePending {
+		missing = slices.Concat(c.removedKeys, missing)
+	}
+	for _, id := range missing {
+		k := c.keys[id]
+		if reason := c.explainRevocation(k, route.Hops); reason != ReasonNone {
+			return reason
+		}
+		if k != nil && c.hasSignerOnPath(route.Hops, func(router *inventory.Node) bool { return c.wasSilentDuringDrain(router, k) }) {
+			return ReasonCutOff
+		}
+	}
+	c.addViolation(P2, "route from %s lost its signatures: a scheduled rollover revoked a key while it was in use", route.Peer)
+	return ReasonNone
+}
+
+// wasSilentDuringDrain reports whether router was cut off long enough for the drain of k to skip it.
+func (c *logChecker) wasSilentDuringDrain(router *inventory.Node, k *key) bool {
+	return c.cutOffPeriods[router].hasLongPeriod(c.getSkipAge(), k.retiringAt, k.revocation.requestedAt.Add(c.clockSkew))
+}

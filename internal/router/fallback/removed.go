@@ -1,0 +1,174 @@
+package fallback
+
+import (
+	"maps"
+	"time"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/router/view"
+)
+
+// This file handles keys that the view is known to lack, but whose routes a peer may send unsigned:
+// retired keys, and the peer's own, since it may be unable to learn of the revocation.
+
+const (
+	// maxForbiddenKeyCount leaves room for a peer to hold the old and the new set during a change.
+	maxForbiddenKeyCount = MaxKeyCount / 2
+	// MaxRevokedKeyCount bounds Observation.RevokedKeys.
+	MaxRevokedKeyCount = maxForbiddenKeyCount / 2
+	// maxRecheckCycles bounds removedKey.recheckDelay.
+	maxRecheckCycles = 24
+)
+
+// removedKey is a retired key or a key of the peer, under which the peer has supplied routes.
+//
+// Unsigned routes do not show whether the peer still uses the key, so a request ends after recheckDelay.
+// If signed routes under the key return, their unsigned predecessors stay in use and the request is repeated.
+type removedKey struct {
+	isRequested bool
+	// isIgnored is inherited from a retiringKey.
+	isIgnored bool
+	// since is the start of the request, or without one the last change of routeCount.
+	since      time.Duration
+	routeCount int
+	// recheckDelay is zero before the first request.
+	recheckDelay time.Duration
+}
+
+func (o *Observation) isInView(id model.KeyID) bool { return len(o.View.FindKeys(id)) > 0 }
+
+func (o *Observation) isRequestable(id model.KeyID) bool {
+	return !o.isInView(id) && (id.ASN == o.SignerASN || o.View.IsRetired(id))
+}
+
+// hasRoutesUnder leaves out the pending routes under a key that a refresh can still bring.
+func (o *Observation) hasRoutesUnder(id model.KeyID) bool {
+	usage := o.Usages[id]
+	return usage.UsableCount+usage.InvalidCount > 0 || usage.PendingCount > 0 && o.View.GetWithdrawalCause(id) == view.PossiblyRevoked
+}
+
+func (o *Observation) getRemovalReason(id model.KeyID) string {
+	if o.View.IsRetired(id) {
+		return api.FallbackKeyRetired
+	}
+	return api.FallbackPeerKeyRevoked
+}
+
+// adoptRequests continues the requests for keys that have been revoked meanwhile.
+func (p *Peer) adoptRequests(observed Observation) {
+	for id, key := range p.retiring {
+		if key.isRequested && observed.isRequestable(id) {
+			p.removed[id] = &removedKey{isIgnored: key.isIgnored}
+			p.startRequest(p.removed[id], observed)
+		}
+	}
+	for id, key := range p.missing {
+		if !observed.View.IsRetired(id) {
+			continue
+		}
+		delete(p.missing, id)
+		if key.phase == phaseRequested && (observed.Method == MethodMessage || p.isDeclining) {
+			p.removed[id] = &removedKey{}
+			p.startRequest(p.removed[id], observed)
+		}
+	}
+}
+
+func (p *Peer) startRequest(key *removedKey, observed Observation) {
+	cycle := time.Duration(p.cycle)
+	firstDelay := cycle / 2
+	if observed.Method != MethodMessage || key.isIgnored {
+		firstDelay = 2 * cycle // Each recheck restarts the session twice.
+	}
+	key.isRequested = true
+	key.since = observed.Now
+	key.recheckDelay = min(max(2*key.recheckDelay, firstDelay), maxRecheckCycles*cycle)
+}
+
+func (p *Peer) advanceRemovedKeys(observed Observation) {
+	for id := range observed.Usages {
+		if observed.hasRoutesUnder(id) && p.removed[id] == nil && observed.isRequestable(id) && p.hasCapacity() {
+			p.removed[id] = &removedKey{since: observed.Now}
+		}
+	}
+	hasNewRevocation := p.updateForbiddenKeys(observed)
+	// Only the signed routes tell which ones a peer that cannot keep them signed would readmit.
+	keepsSigned := observed.AcceptsSignedKeys && !p.isDeclining && len(p.forbidden) < maxForbiddenKeyCount
+	mayRequest := keepsSigned || !p.hasForbiddenRoutes(observed)
+	for id, key := range p.removed {
+		usage, age := observed.Usages[id], observed.Now-key.since
+		// A peer signs with one key, so a valid route shows that it has replaced its own.
+		isReplaced := id.ASN == observed.SignerASN && observed.ValidCount > 0 && usage.UsableCount == 0
+		switch {
+		case !observed.isRequestable(id):
+			delete(p.removed, id)
+		case key.isRequested:
+			isRecheckDue := usage.RouteCount == 0 && (age >= key.recheckDelay || observed.UnsignedCount == 0 && !p.isDeclining)
+			if isReplaced && !p.isDeclining || isRecheckDue || hasNewRevocation && !keepsSigned {
+				key.isRequested = false
+				key.since = observed.Now
+			}
+		case !observed.hasRoutesUnder(id):
+			if age >= time.Duration(p.cycle) {
+				delete(p.removed, id)
+			}
+		case isReplaced || !mayRequest:
+		case !keepsSigned && usage.RouteCount != key.routeCount:
+			key.routeCount = usage.RouteCount
+			key.since = observed.Now
+		case keepsSigned || age >= p.cycle.RefreshTimeout() && key.isWorthRequest(id, usage, observed):
+			key.routeCount = 0
+			p.startRequest(key, observed)
+		}
+	}
+}
+
+// isWorthRequest is false if a restart of the session would only add routes that the peer is about to withdraw.
+func (k *removedKey) isWorthRequest(id model.KeyID, usage KeyUsage, observed Observation) bool {
+	return observed.Method == MethodMessage || id.ASN == observed.SignerASN || usage.UsableCount > 0 || k.recheckDelay > 0
+}
+
+// updateForbiddenKeys reports whether it has added a key whose revocation was seen.
+func (p *Peer) updateForbiddenKeys(observed Observation) (hasNewRevocation bool) {
+	if p.countKeys() == 0 {
+		clear(p.forbidden)
+		return false
+	}
+	// A key that the router merely has not got yet must stay requestable.
+	isForbidden := func(id model.KeyID, isRevoked bool) bool {
+		missing := p.missing[id]
+		return !observed.isInView(id) && !observed.isRequestable(id) && (isRevoked || missing == nil || missing.phase == phaseDisproved)
+	}
+	revoked := make(map[model.KeyID]bool, len(observed.RevokedKeys))
+	for _, id := range observed.RevokedKeys {
+		revoked[id] = true
+	}
+	maps.DeleteFunc(p.forbidden, func(id model.KeyID, isRevoked bool) bool {
+		return !isForbidden(id, isRevoked) || isRevoked && !revoked[id] && observed.Usages[id].RouteCount == 0
+	})
+	for _, id := range observed.RevokedKeys {
+		if !p.forbidden[id] && isForbidden(id, true) && len(p.forbidden) < maxForbiddenKeyCount {
+			p.forbidden[id] = true
+			hasNewRevocation = true
+		}
+	}
+	if observed.View.ComputeFreshTime(p.cycle, observed.Now) <= 0 {
+		return hasNewRevocation
+	}
+	for id, usage := range observed.Usages {
+		if usage.InvalidCount > 0 && !p.forbidden[id] && isForbidden(id, false) && len(p.forbidden) < maxForbiddenKeyCount {
+			p.forbidden[id] = false
+		}
+	}
+	return hasNewRevocation
+}
+
+func (p *Peer) hasForbiddenRoutes(observed Observation) bool {
+	for id := range p.forbidden {
+		if observed.Usages[id].RouteCount > 0 {
+			return true
+		}
+	}
+	return len(p.forbidden) == maxForbiddenKeyCount
+}

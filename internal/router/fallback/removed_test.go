@@ -1,0 +1,104 @@
+package fallback
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/rpki/rtr"
+)
+
+const cycleTime = time.Duration(testCycle)
+
+var (
+	peerKey, stolenKey = model.KeyID{ASN: 7}, model.KeyID{ASN: 8}
+	invalidRoute       = KeyUsage{RouteCount: 1, InvalidCount: 1}
+	peerKeyRequest     = []Request{{peerKey, api.FallbackPeerKeyRevoked}}
+)
+
+func newRevokedPeerFixture(method Method) *fixture {
+	f := newFixture(method, map[model.KeyID]KeyUsage{peerKey: invalidRoute})
+	f.SignerASN, f.RevokedKeys = peerKey.ASN, []model.KeyID{peerKey}
+	return f
+}
+
+// awaitStall advances until a peer that cannot keep routes signed has sent all of them.
+func (f *fixture) awaitStall() Decision {
+	f.advanceTime(0)
+	return f.advanceTime(testCycle.RefreshTimeout())
+}
+
+func (f *fixture) receiveUnsigned() {
+	f.Usages = map[model.KeyID]KeyUsage{}
+	f.UnsignedCount = 1
+}
+
+func TestScheduledRevocationEndsNoFallback(t *testing.T) {
+	for _, method := range []Method{MethodRestart, MethodMessage} {
+		f := newFixture(method, map[model.KeyID]KeyUsage{knownKey: {RouteCount: 1, UsableCount: 1}})
+		f.RetiringKeys = []model.KeyID{knownKey}
+		f.advanceTime(0)
+		assert.Equal(t, []Request{{knownKey, api.FallbackDrainStalled}}, f.advanceTime(cycleTime).Requests)
+		f.receiveUnsigned()
+		f.View.Keys, f.View.RetiredKeys = nil, []rtr.RetiredKey{{KeyID: knownKey}}
+		decision := f.readView()
+		assert.Equal(t, []Request{{knownKey, api.FallbackKeyRetired}}, decision.Requests)
+		assert.Equal(t, method == MethodRestart, decision.DeclinesBGPsec)
+
+		f.View.RetiredKeys = nil
+		assert.Empty(t, f.readView().Requests, "an emergency has made it a stolen key")
+	}
+}
+
+func TestRequestForRevokedPeerKeyIsRecheckedAtDoublingIntervals(t *testing.T) {
+	f := newRevokedPeerFixture(MethodRestart)
+	for _, cycleCount := range []time.Duration{2, 4, 8, 16, 24, 24} {
+		f.Usages[peerKey] = invalidRoute
+		assert.Equal(t, peerKeyRequest, f.awaitStall().Requests)
+		f.receiveUnsigned()
+		assert.True(t, f.advanceTime(cycleCount*cycleTime-1).DeclinesBGPsec)
+		assert.False(t, f.advanceTime(1).DeclinesBGPsec)
+	}
+	assert.Zero(t, f.advanceTime(cycleTime))
+}
+
+func TestPeerThatSignsWithAValidKeyIsNotAsked(t *testing.T) {
+	for _, method := range []Method{MethodRestart, MethodMessage} {
+		f := newRevokedPeerFixture(method)
+		f.ValidCount = 1
+		assert.Empty(t, f.awaitStall().Requests)
+	}
+}
+
+func TestRoutesWithARevokedEarlierHopStaySigned(t *testing.T) {
+	f := newRevokedPeerFixture(MethodMessage)
+	f.AcceptsSignedKeys, f.Usages[unknownKey] = true, invalidRoute
+	decision := f.advanceTime(0)
+	assert.Equal(t, peerKeyRequest, decision.Requests)
+	assert.Equal(t, []model.KeyID{unknownKey}, decision.SignedKeys)
+
+	f.receiveUnsigned()
+	f.RevokedKeys = append(f.RevokedKeys, stolenKey)
+	decision = f.readView()
+	assert.Equal(t, peerKeyRequest, decision.Requests)
+	assert.Equal(t, []model.KeyID{unknownKey, stolenKey}, decision.SignedKeys)
+}
+
+func TestPeerThatCannotKeepRoutesSignedIsNotAskedWhileItHasARevokedEarlierHop(t *testing.T) {
+	for _, method := range []Method{MethodRestart, MethodMessage} {
+		f := newRevokedPeerFixture(method)
+		assert.Equal(t, peerKeyRequest, f.awaitStall().Requests)
+		f.receiveUnsigned()
+		f.RevokedKeys = append(f.RevokedKeys, stolenKey)
+		assert.Empty(t, f.readView().Requests)
+
+		f.Usages = map[model.KeyID]KeyUsage{peerKey: invalidRoute, stolenKey: invalidRoute}
+		f.advanceTime(cycleTime)
+		assert.Empty(t, f.awaitStall().Requests)
+		delete(f.Usages, stolenKey)
+		assert.Equal(t, peerKeyRequest, f.awaitStall().Requests)
+	}
+}

@@ -1,0 +1,102 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/rpki/rtr"
+)
+
+// retireOriginKey publishes a view in which a scheduled rollover revoked originKey at revokedAt.
+func (h *harness) retireOriginKey(revokedAt time.Time, newKeys ...*testKey) {
+	h.retiredKeys = []rtr.RetiredKey{{KeyID: h.originKey.getID(), RevokedAt: revokedAt}}
+	h.publish(append(newKeys, h.upstreamKey, h.key)...)
+}
+
+// announceStripped sends the unsigned form of the routes that announce signs with keys.
+func (p *testPeer) announceStripped(start, end int, keys ...*testKey) {
+	var asPath []byte
+	for _, key := range keys {
+		asPath = bgp.AppendPrepended(nil, asPath, key.asn, 1)
+	}
+	for number := start; number < end; number++ {
+		p.send(p.encode(nil, bgp.Attributes{ASPath: asPath}, makePrefix(number)))
+	}
+}
+
+func TestRoutesUnderRetiredKeyStayUnsignedUntilTheirReplacementsArrive(t *testing.T) {
+	h, newKey := newHarness(t, time.Minute), newTestKey(t, originASN)
+	h.peerFeatures = bgp.FeatureUnsignedFallback
+	upstream, signed, legacy := h.startFabric()
+	upstream.announce(0, 6, h.originKey, h.upstreamKey)
+	signed.waitForRoutes(6, h.key)
+
+	h.retireOriginKey(time.Now(), newKey)
+	assert.Equal(t, api.BestCounts{Unsigned: 6}, h.getStatus().Routes.Best)
+	signed.waitForRoutes(6, nil)
+	upstream.waitForUnsignedKeys(h.originKey.getID())
+
+	// A repeated or re-signed route keeps its predecessor, and a new one is not accepted.
+	upstream.announce(4, 7, h.originKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Unsigned: 6, Invalid: 3})
+	assert.Equal(t, api.BestCounts{Unsigned: 6}, h.getStatus().Routes.Best)
+
+	upstream.announce(0, 7, newKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Valid: 7})
+	signed.waitForRoutes(7, h.key)
+	legacy.waitForRoutes(7, nil)
+	upstream.waitForUnsignedKeys()
+}
+
+func TestRoutesUnderRetiredKeyGoWithinTwoCyclesOfTheRevocation(t *testing.T) {
+	const cycle = model.Cycle(4 * time.Second)
+	h := newHarness(t, time.Duration(cycle))
+	h.peerFeatures = bgp.FeatureUnsignedFallback
+	upstream, signed, _ := h.startFabric()
+	upstream.announce(0, 5, h.originKey, h.upstreamKey)
+	signed.waitForRoutes(5, h.key)
+	revokedAt := time.Now()
+	h.retireOriginKey(revokedAt)
+	upstream.announceStripped(0, 2, h.originKey, h.upstreamKey)
+	signed.waitForRoutes(2, nil)
+	assert.Greater(t, time.Since(revokedAt), time.Duration(cycle))
+	assert.Less(t, time.Since(revokedAt), cycle.FreshnessLimit())
+	h.waitForReceived(api.ReceivedCounts{Unsigned: 2, Invalid: 3})
+}
+
+func TestRouterThatLearnsOfARetirementTooLateKeepsNoRoute(t *testing.T) {
+	const cycle = model.Cycle(time.Second)
+	h := newHarness(t, time.Duration(cycle))
+	upstream, signed, _ := h.startFabric()
+	upstream.announce(0, 5, h.originKey, h.upstreamKey)
+	signed.waitForRoutes(5, h.key)
+	revokedAt := time.Now()
+	time.Sleep(cycle.FreshnessLimit())
+	h.retireOriginKey(revokedAt)
+	assert.Zero(t, h.getStatus().Routes.Best)
+}
+
+func TestEmergencyMakesARetiredKeyAStolenOne(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.peerFeatures = bgp.FeatureUnsignedFallback
+	upstream, signed, _ := h.startFabric()
+	upstream.announce(0, 5, h.originKey, h.upstreamKey)
+	signed.waitForRoutes(5, h.key)
+	h.retireOriginKey(time.Now())
+	upstream.waitForUnsignedKeys(h.originKey.getID())
+	upstream.announceStripped(0, 2, h.originKey, h.upstreamKey)
+	upstream.announce(0, 1, h.originKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Unsigned: 5, Invalid: 1})
+
+	h.retiredKeys = nil
+	h.publish(h.upstreamKey, h.key)
+	assert.Equal(t, api.BestCounts{Unsigned: 1}, h.getStatus().Routes.Best)
+	upstream.waitForUnsignedKeys()
+	upstream.announce(1, 2, h.originKey, h.upstreamKey)
+	signed.waitForRoutes(0, nil)
+}
