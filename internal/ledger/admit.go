@@ -136,7 +136,7 @@ func (s *State) checkEntry(entry *Entry) (hasEffect bool, refusal *Refusal) {
 	case KindHistoryImported:
 		return !member.HistoryImport.IsSet(), nil
 	case KindOriginsEnded:
-		return !member.OriginsEnd.IsSet(), checkBasis(entry, member.Certification.Position, "the member's latest enrolment")
+		return entry.ID != "" || !member.OriginsEnd.IsSet(), checkBasis(entry, member.Certification.Position, "the member's latest enrolment")
 	}
 	return true, nil
 }

@@ -14,9 +14,7 @@ import (
 
 const (
 	alarmManifestExpiring = "member_manifest_expiring"
-	// manifestBackdating is how long before its issue a Pathseal CA starts a manifest's validity.
-	manifestBackdating  = time.Hour
-	maxNamedMemberCount = 8
+	maxNamedMemberCount   = 8
 )
 
 // manifestExpiry describes the manifest of one publication point as of lastSerial.
@@ -38,8 +36,8 @@ func readManifestExpiry(owner *publisher, now time.Time) manifestExpiry {
 			continue
 		}
 		if manifest, err := rpki.ParseManifest(content); err == nil {
-			issuedAt := estimateIssueTime(manifest.Validity.NotBefore, now)
-			expiry.expiresAt, expiry.reissueInterval = manifest.Validity.NotAfter, manifest.Validity.NotAfter.Sub(issuedAt)/7
+			expiry.expiresAt = manifest.Validity.NotAfter
+			expiry.reissueInterval = manifest.EstimateReissueInterval(now)
 		}
 	}
 	return expiry
@@ -65,6 +63,6 @@ func (m expiryMonitor) updateAlarm(alarms *daemon.Alarms, current *state, now ti
 		}
 	}
 	alarms.Set(len(expiring) > 0, alarmManifestExpiring, severity, fmt.Sprintf(
-		"the CAs of %d networks have stopped publishing, and their router keys and ROAs expire with their manifests: %s",
+		"the CAs of %d networks have stopped publishing, and their router keys expire with their manifests: %s",
 		len(expiring), strings.Join(expiring[:min(len(expiring), maxNamedMemberCount)], ", ")))
 }

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/rpki"
 )
 
 const alarmLedgerNotStarted = "ledger_not_started"
@@ -57,21 +57,16 @@ func (v *validator) buildLedgerStart(current *state, now time.Time) (*command, e
 		for _, certificate := range sortBySKI(issuers[asn]) {
 			o.addEntry(ledger.Entry{
 				Kind: ledger.KindMemberCertified, Member: asn, SKI: certificate.SKI, EnrolmentSKI: certificate.GetEnrolmentSKI(),
-				OccurredAt: estimateIssueTime(certificate.NotBefore, now), Estimated: true,
+				OccurredAt: rpki.EstimateIssueTime(certificate.NotBefore, now), Estimated: true,
 			})
 		}
 		point := current.loadPoint(asn, current.addRolloverKeys(asn, issuers[asn]))
 		for _, certificate := range v.certificates.listRouterCertificates(asn, point) {
 			o.addPublishedKey(asn, certificate)
 			added := &o.entries[len(o.entries)-1]
-			added.OccurredAt, added.Estimated = estimateIssueTime(certificate.validity.NotBefore, now), true
+			added.OccurredAt, added.Estimated = rpki.EstimateIssueTime(certificate.validity.NotBefore, now), true
 		}
 	}
 	start := &ledgerCommand{Entries: o.entries, StartSerial: current.Position.Serial}
 	return &command{Lease: current.getPublisher(0).Lease.ID, Ledger: start}, nil
-}
-
-// estimateIssueTime returns when a Pathseal CA issued an object that is valid from notBefore.
-func estimateIssueTime(notBefore, now time.Time) time.Time {
-	return clock.SelectEarlier(now, notBefore.Add(manifestBackdating))
 }

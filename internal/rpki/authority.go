@@ -116,22 +116,11 @@ func (a *authority) getLatestSet(stored directory) (*objectSet, error) {
 
 // loadSet applies RFC 9286 section 6, except for the time checks.
 func (a *authority) loadSet(files map[string]storedObject) (*objectSet, error) {
-	_, manifestName := splitURI(a.certificate.ManifestURI)
-	stored, exists := files[manifestName]
-	if !exists {
-		return nil, errors.New("manifest is missing")
-	}
-	manifest, err := ParseManifest(stored.content)
-	if err != nil {
-		return nil, fmt.Errorf("manifest: %w", err)
-	}
-	point, err := newPublicationPoint(manifestName, manifest, files)
+	point, err := loadPublicationPoint(a.certificate, files)
 	if err != nil {
 		return nil, err
 	}
-	if err := point.CheckIssuer(a.certificate); err != nil {
-		return nil, err
-	}
+	manifest, stored := point.Manifest, files[point.ManifestName]
 	if !a.resources.Contains(manifest.Certificate.Resources) {
 		return nil, fmt.Errorf("manifest: %w", errOverclaim)
 	}
@@ -148,7 +137,7 @@ func (a *authority) loadSet(files map[string]storedObject) (*objectSet, error) {
 	set := &objectSet{
 		thisUpdate: manifest.Validity.NotBefore, crlURI: a.certificate.RepositoryURI + manifest.CRLName,
 		manifestHash: stored.hash, manifestNumber: manifest.Number, crl: point.CRL,
-		validity: manifest.Validity.intersectWith(manifest.Certificate.getValidity()).intersectWith(point.CRL.Validity),
+		validity: point.getValidity(),
 	}
 	for _, name := range slices.Sorted(maps.Keys(manifest.Hashes)) {
 		if name == manifest.CRLName {

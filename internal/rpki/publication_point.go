@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"math/big"
@@ -47,13 +48,11 @@ func CheckSharedPublicationPoint(files map[string][]byte) ([]*PublicationPoint, 
 
 func checkInstances(files map[string][]byte, maxInstanceCount int) (instances []*PublicationPoint, err error) {
 	names := slices.Sorted(maps.Keys(files))
-	stored := make(map[string]storedObject, len(files))
 	var manifestNames []string
 	for _, name := range names {
 		if err := checkSize(strconv.Quote(name), files[name], MaxObjectSize); err != nil {
 			return nil, err
 		}
-		stored[name] = storedObject{files[name], sha256.Sum256(files[name])}
 		if strings.HasSuffix(name, ManifestExtension) {
 			manifestNames = append(manifestNames, name)
 		}
@@ -61,6 +60,7 @@ func checkInstances(files map[string][]byte, maxInstanceCount int) (instances []
 	if len(manifestNames) == 0 || len(manifestNames) > maxInstanceCount {
 		return nil, fmt.Errorf("publication point has %d manifests; expected at least 1 and at most %d", len(manifestNames), maxInstanceCount)
 	}
+	stored := storeFiles(files)
 	listingCounts := make(map[string]int, len(files))
 	for _, manifestName := range manifestNames {
 		manifest, err := ParseManifest(files[manifestName])
@@ -83,6 +83,37 @@ func checkInstances(files map[string][]byte, maxInstanceCount int) (instances []
 		}
 	}
 	return instances, nil
+}
+
+func storeFiles(files map[string][]byte) map[string]storedObject {
+	stored := make(map[string]storedObject, len(files))
+	for name, content := range files {
+		stored[name] = storedObject{content, sha256.Sum256(content)}
+	}
+	return stored
+}
+
+// loadPublicationPoint returns the consistent objects of issuer among files.
+func loadPublicationPoint(issuer *Certificate, files map[string]storedObject) (*PublicationPoint, error) {
+	_, manifestName := splitURI(issuer.ManifestURI)
+	stored, exists := files[manifestName]
+	if !exists {
+		return nil, errors.New("manifest is missing")
+	}
+	manifest, err := ParseManifest(stored.content)
+	if err != nil {
+		return nil, fmt.Errorf("manifest: %w", err)
+	}
+	point, err := newPublicationPoint(manifestName, manifest, files)
+	if err != nil {
+		return nil, err
+	}
+	return point, point.CheckIssuer(issuer)
+}
+
+// getValidity returns the period in which the manifest, its certificate and the CRL are all valid.
+func (p *PublicationPoint) getValidity() Validity {
+	return p.Manifest.Validity.intersectWith(p.Manifest.Certificate.getValidity()).intersectWith(p.CRL.Validity)
 }
 
 // newPublicationPoint checks the files that manifest lists and ignores any others.

@@ -127,6 +127,8 @@ type Publisher struct {
 	issuedAt time.Time
 	// lostROAs are the previous epoch's ROAs, if they are few enough to be restored with the certificates.
 	lostROAs objectSet
+	// retention is nil except at the trust anchor.
+	retention *retention
 }
 
 // New returns a Publisher that writes nothing before Run.

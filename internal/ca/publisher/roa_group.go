@@ -16,6 +16,8 @@ const (
 	targetROACount = 256
 	// maxROASize is the largest number of payloads in one object.
 	maxROASize = 16384
+	// largestGroupSize is the largest average number of payloads per object.
+	largestGroupSize = maxROASize / 4
 	// roaBaseBytes exceeds the size of a ROA without prefixes together with its URI, for host names up to 100 bytes.
 	roaBaseBytes = 2200
 )
@@ -31,6 +33,15 @@ type roaContent struct {
 	name     string
 	asn      uint32
 	prefixes []rpki.ROAPrefix
+}
+
+// ConvertPayloads returns the payloads of parsed ROAs in a slice that is not nil.
+func ConvertPayloads(parsed []rpki.ROAPayload) []Payload {
+	payloads := make([]Payload, len(parsed))
+	for index, payload := range parsed {
+		payloads[index] = Payload{rpki.ROAPrefix{Prefix: payload.GetPrefix(), MaxLength: payload.MaxLength}, payload.ASN}
+	}
+	return payloads
 }
 
 // SortPayloads sorts payloads in place and removes duplicates.
@@ -67,13 +78,16 @@ func selectGroupSize(payloadCount int) uint32 {
 			return uint32(size)
 		}
 	}
-	return maxROASize / 4
+	return largestGroupSize
 }
 
 // groupPayloads splits sorted payloads into objects at boundaries that depend only on the payload
 // there, so adding or removing one payload reissues one or two objects.
 func groupPayloads(payloads []Payload) []roaContent {
-	groupSize := selectGroupSize(len(payloads))
+	return groupPayloadsBySize(payloads, selectGroupSize(len(payloads)))
+}
+
+func groupPayloadsBySize(payloads []Payload, groupSize uint32) []roaContent {
 	var objects []roaContent
 	var prefixes []rpki.ROAPrefix
 	var content []byte

@@ -66,26 +66,10 @@ func (s *roaSigner) publishPayloads(ctx context.Context, payloads []Payload) err
 	if index < 0 {
 		return errors.New("the trust anchor publishes no certificate for the key of this CA")
 	}
-	published := point.objects.selectROAs()
 	contents := groupPayloads(s.selectCovered(payloads, issuer.Certificate.Resources, point.certificates[index].Resources, point.removedResources))
-	if err := estimateUsage(contents).CheckQuota(); err != nil {
-		return fmt.Errorf("%w: %w", errQuotaExceeded, err)
-	}
-	if err := s.signObjects(ctx, issuer, contents, published); err != nil {
+	update, err := s.prepareUpdate(ctx, point, contents)
+	if err != nil || update == nil {
 		return err
-	}
-	added := s.signed.subtractObjects(published)
-	if len(added) == 0 && len(s.signed) == len(published) {
-		return nil
-	}
-	update := &roaUpdate{objects: s.signed, result: make(chan error, 1)}
-	if batches := publication.SplitUpload(added.listContents(s.getPointURI())); len(batches) > 1 {
-		update.uploadID = rand.Uint64() | 1
-		for _, batch := range batches {
-			if err := s.options.Client.UploadROAs(ctx, update.uploadID, batch); err != nil {
-				return fmt.Errorf("upload ROAs: %w", err)
-			}
-		}
 	}
 	s.roaUpdate.Store(update)
 	s.desired.notifyConsumer()
@@ -95,6 +79,31 @@ func (s *roaSigner) publishPayloads(ctx context.Context, payloads []Payload) err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// prepareUpdate signs and uploads the ROAs of contents. It returns nil if point has exactly those.
+func (s *roaSigner) prepareUpdate(ctx context.Context, point *publishedPoint, contents []roaContent) (*roaUpdate, error) {
+	published := point.objects.selectROAs()
+	if err := estimateUsage(contents).CheckQuota(); err != nil {
+		return nil, fmt.Errorf("%w: %w", errQuotaExceeded, err)
+	}
+	if err := s.signObjects(ctx, point.issuers[0], contents, published); err != nil {
+		return nil, err
+	}
+	added := s.signed.subtractObjects(published)
+	if len(added) == 0 && len(s.signed) == len(published) {
+		return nil, nil
+	}
+	update := &roaUpdate{objects: s.signed, result: make(chan error, 1)}
+	if batches := publication.SplitUpload(added.listContents(s.getPointURI())); len(batches) > 1 {
+		update.uploadID = rand.Uint64() | 1
+		for _, batch := range batches {
+			if err := s.options.Client.UploadROAs(ctx, update.uploadID, batch); err != nil {
+				return nil, fmt.Errorf("upload ROAs: %w", err)
+			}
+		}
+	}
+	return update, nil
 }
 
 // selectCovered returns the payloads that both the installed and the published certificate cover

@@ -43,6 +43,9 @@ func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFu
 	}
 	p.waitForNextManifest(ctx)
 	desired := p.GetDesired()
+	if err := p.publishWithRetainedROAs(ctx, desired); err != nil {
+		return 0, fmt.Errorf("retain the ROAs of a removed member: %w", err)
+	}
 	if err := p.publishCertificates(ctx, desired); err != nil {
 		return 0, fmt.Errorf("publish: %w", err)
 	}

@@ -63,9 +63,7 @@ func (s *roaSigner) selectPayloads(configured *[]Payload) []Payload {
 func listPayloads(roas objectSet) (payloads []Payload) {
 	for _, file := range roas {
 		if roa, err := rpki.ParseROA(file.content); err == nil { // These bytes have parsed before.
-			for _, payload := range roa.Payloads {
-				payloads = append(payloads, Payload{rpki.ROAPrefix{Prefix: payload.GetPrefix(), MaxLength: payload.MaxLength}, payload.ASN})
-			}
+			payloads = append(payloads, ConvertPayloads(roa.Payloads)...)
 		}
 	}
 	return SortPayloads(payloads)

@@ -1,0 +1,199 @@
+package anchor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki/publication"
+	"pathseal.example/pathseal/internal/rpki/rrdp"
+)
+
+const (
+	alarmOriginsRetained = "origins_retained"
+	maxMirrorInterval    = 10 * time.Second
+	// keeperPollInterval is how often a request checks whether the keeper has done what it waits for.
+	keeperPollInterval = 10 * time.Millisecond
+)
+
+// originKeeper feeds an originSelector from the repository. It is the trust anchor's publisher.RetentionSource.
+type originKeeper struct {
+	node          *ca.Node
+	readRequested chan struct{}
+
+	mutex    sync.Mutex
+	selector *originSelector
+	// readAt, on clock.Now, is the start of the latest successful read, and readError the result of the latest read.
+	readAt    time.Duration
+	readError error
+	// published is nil until the publisher has read its point.
+	published []api.RetainedOrigins
+}
+
+func newOriginKeeper(node *ca.Node) *originKeeper {
+	keeper := &originKeeper{node: node, readRequested: make(chan struct{}, 1), selector: newOriginSelector(model.Cycle(node.Settings.Cycle))}
+	node.Publisher.SetRetentionSource(keeper)
+	httpapi.HandleQuery(node.Daemon.Mux, "GET "+api.PathOrigins, httpapi.AllowRead, func(*http.Request) ([]api.RetainedOrigins, error) {
+		return keeper.listPublished()
+	})
+	httpapi.HandleJSON(node.Daemon.Mux, "POST "+api.PathOriginsEnd, httpapi.AllowFederation(identity.RoleOperator), keeper.endOrigins)
+	return keeper
+}
+
+// mirrorRepository reads the members' objects and the ends of their origins until ctx ends.
+func (k *originKeeper) mirrorRepository(ctx context.Context) error {
+	mirror := rrdp.NewClient(k.node.Daemon.Credentials, k.node.Settings.Repository, k.node.Settings.Cycle.Duration())
+	defer mirror.Close()
+	ends := publication.LedgerCopy{Query: ledger.Query{Kinds: []ledger.Kind{ledger.KindOriginsEnded}}}
+	for ctx.Err() == nil {
+		startedAt := clock.Now()
+		var update *rrdp.Update
+		var err error
+		ends, err = k.node.Repository.UpdateLedgerCopy(ctx, ends, 0)
+		if err == nil || errors.Is(err, publication.ErrNoLedger) {
+			update, err = mirror.Sync(ctx)
+		}
+		k.mutex.Lock()
+		k.readError = err
+		if err == nil {
+			k.selector.applyChanges(update.Changes)
+			k.selector.ends = cmp.Or(ends.State, k.selector.ends)
+			k.readAt = startedAt
+			k.node.Publisher.ReviewRetention()
+		}
+		k.mutex.Unlock()
+		delay := min(k.selector.cycle.PollInterval(), maxMirrorInterval)
+		if err != nil {
+			delay = min(delay, time.Second)
+		}
+		select {
+		case <-ctx.Done():
+		case <-k.readRequested:
+		case <-time.After(delay):
+		}
+	}
+	return nil
+}
+
+// waitUntil returns false if ctx ends before condition, which runs under the mutex, holds.
+func (k *originKeeper) waitUntil(ctx context.Context, condition func() bool) bool {
+	for {
+		k.mutex.Lock()
+		isMet := condition()
+		k.mutex.Unlock()
+		if isMet || !clock.Sleep(ctx, keeperPollInterval) {
+			return isMet
+		}
+	}
+}
+
+// refreshMirror returns once a read that started after the call has been applied.
+func (k *originKeeper) refreshMirror(ctx context.Context) error {
+	requestedAt := clock.Now()
+	notify.Send(k.readRequested)
+	var readError error
+	isRead := k.waitUntil(ctx, func() bool {
+		readError = k.readError
+		return k.readAt >= requestedAt
+	})
+	if !isRead {
+		return fmt.Errorf("read the members' ROAs: %w", cmp.Or(readError, ctx.Err()))
+	}
+	return nil
+}
+
+// SelectROAs implements publisher.RetentionSource.
+func (k *originKeeper) SelectROAs(ctx context.Context, input publisher.RetentionInput) (publisher.RetainedROAs, error) {
+	k.mutex.Lock()
+	hasDeparture := k.selector.recordDepartures(input)
+	k.mutex.Unlock()
+	if hasDeparture {
+		if err := k.refreshMirror(ctx); err != nil {
+			return nil, err
+		}
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.readAt == 0 {
+		return input.Published, nil
+	}
+	return k.selector.selectROAs(input, time.Now()), nil
+}
+
+// ConfirmROAs implements publisher.RetentionSource.
+func (k *originKeeper) ConfirmROAs(retained publisher.RetainedROAs) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.selector.causes == nil {
+		return
+	}
+	k.published = []api.RetainedOrigins{}
+	var subjects []string
+	for _, asn := range slices.Sorted(maps.Keys(retained)) {
+		cause := cmp.Or(k.selector.causes[asn], api.OriginsMemberRevoked)
+		k.published = append(k.published, api.RetainedOrigins{ASN: asn, Cause: cause, PayloadCount: len(retained[asn])})
+		subjects = append(subjects, fmt.Sprintf("AS%d (%s)", asn, cause))
+	}
+	k.node.SetListAlarm(alarmOriginsRetained,
+		"the trust anchor publishes these members' last ROAs until they return, or until 'pathseal federation end-origins'", subjects)
+}
+
+func (k *originKeeper) listPublished() ([]api.RetainedOrigins, error) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.published == nil {
+		return nil, httpapi.Errorf(http.StatusServiceUnavailable, "the trust anchor has not read the repository since its start")
+	}
+	return k.published, nil
+}
+
+func (k *originKeeper) endOrigins(request *http.Request, input api.OriginsEnd) (ended api.RetainedOrigins, err error) {
+	if err := ledger.ValidateReason(input.Reason); err != nil {
+		return ended, httpapi.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), ca.AcknowledgementTimeout)
+	defer cancel()
+	basis, err := k.node.Repository.ReadLedgerPosition(ctx)
+	if err == nil {
+		err = k.refreshMirror(ctx)
+	}
+	if err != nil {
+		return ended, httpapi.Errorf(http.StatusServiceUnavailable, "nothing was changed: %v", err)
+	}
+	published, err := k.listPublished()
+	if err != nil {
+		return ended, err
+	}
+	isMember := func(origins api.RetainedOrigins) bool { return origins.ASN == input.ASN }
+	index := slices.IndexFunc(published, isMember)
+	if index < 0 {
+		return ended, httpapi.Errorf(http.StatusNotFound, "the trust anchor publishes no ROA for AS%d", input.ASN)
+	}
+	k.mutex.Lock()
+	entry := ledger.Entry{Kind: ledger.KindOriginsEnded, Member: input.ASN, ID: k.selector.getPublicationID(input.ASN), Basis: basis,
+		Actor: httpapi.GetCaller(request).String(), Reason: input.Reason}
+	k.mutex.Unlock()
+	if _, err := k.node.Repository.AppendEntry(ctx, entry); err != nil {
+		return ended, httpapi.Errorf(http.StatusServiceUnavailable, "record the end of the origins of AS%d: %v", input.ASN, err)
+	}
+	notify.Send(k.readRequested)
+	if !k.waitUntil(ctx, func() bool { return !slices.ContainsFunc(k.published, isMember) }) {
+		return ended, httpapi.Errorf(http.StatusServiceUnavailable, "the end of the origins of AS%d is recorded, but not published yet", input.ASN)
+	}
+	return published[index], nil
+}

@@ -1,0 +1,181 @@
+package anchor
+
+import (
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+// originSelector decides whose ROA payloads the trust anchor publishes. Without its ROAs, a member's prefixes
+// inside its provider's would be origin-invalid. It performs no I/O and reads no clock.
+type originSelector struct {
+	cycle model.Cycle
+	// directories mirrors the members' publication points, by ASN.
+	directories map[uint32]*memberDirectory
+	// ends holds the entries of ledger.KindOriginsEnded.
+	ends *ledger.State
+	// departed holds, by ASN, the certificates of an ended enrolment until its payloads are published.
+	departed map[uint32][]*rpki.Certificate
+	// causes holds api.RetainedOrigins.Cause for the result of selectROAs.
+	causes map[uint32]string
+}
+
+func newOriginSelector(cycle model.Cycle) *originSelector {
+	return &originSelector{cycle: cycle, directories: map[uint32]*memberDirectory{}, ends: &ledger.State{},
+		departed: map[uint32][]*rpki.Certificate{}}
+}
+
+// memberDirectory is one member's publication point.
+type memberDirectory struct {
+	files map[string][]byte
+	// points holds what has been read from files, by the signature of the CA's certificate.
+	points map[string]*memberPoint
+}
+
+// memberPoint is what one CA key publishes. CAPoint is nil if that is nothing or inconsistent.
+type memberPoint struct {
+	*rpki.CAPoint
+	// retainFrom is when the point is about to expire.
+	retainFrom time.Time
+	// payloads is nil until it is needed.
+	payloads []publisher.Payload
+}
+
+func (s *originSelector) applyChanges(changes []publication.Change) {
+	for _, change := range changes {
+		pointURI, name := path.Split(change.URI)
+		_, asn, err := publication.ParsePointURI(pointURI)
+		if err != nil || asn == 0 {
+			continue
+		}
+		directory := s.getDirectory(asn)
+		clear(directory.points)
+		directory.files[name] = change.Content
+		if len(change.Content) == 0 {
+			delete(directory.files, name)
+		}
+	}
+}
+
+func (s *originSelector) getDirectory(asn uint32) *memberDirectory {
+	if s.directories[asn] == nil {
+		s.directories[asn] = &memberDirectory{files: map[string][]byte{}, points: map[string]*memberPoint{}}
+	}
+	return s.directories[asn]
+}
+
+// getPublicationID identifies a member's latest publication. An end of its origins applies to that one alone.
+func (s *originSelector) getPublicationID(asn uint32) string {
+	manifests := maps.Clone(s.getDirectory(asn).files)
+	maps.DeleteFunc(manifests, func(name string, _ []byte) bool { return path.Ext(name) != rpki.ManifestExtension })
+	return publication.HashObjects(manifests)
+}
+
+func groupByMember(certificates []*rpki.Certificate) map[uint32][]*rpki.Certificate {
+	groups := map[uint32][]*rpki.Certificate{}
+	for _, certificate := range certificates {
+		if asn := ca.GetMemberASN(certificate); asn != 0 {
+			groups[asn] = append(groups[asn], certificate)
+		}
+	}
+	return groups
+}
+
+// recordDepartures reports whether input ends an enrolment.
+func (s *originSelector) recordDepartures(input publisher.RetentionInput) (hasDeparture bool) {
+	next := groupByMember(input.Next)
+	for asn, current := range groupByMember(input.Current) {
+		if len(next[asn]) == 0 || next[asn][0].GetEnrolmentSKI() != current[0].GetEnrolmentSKI() {
+			s.departed[asn] = current
+			hasDeparture = true
+		}
+	}
+	return hasDeparture
+}
+
+// selectROAs returns what the trust anchor should publish with input.Next.
+func (s *originSelector) selectROAs(input publisher.RetentionInput, now time.Time) publisher.RetainedROAs {
+	certified, retained := groupByMember(input.Next), publisher.RetainedROAs{}
+	maps.Copy(retained, input.Published)
+	for asn, certificates := range s.departed {
+		if payloads := s.listPayloads(asn, certificates, now); len(payloads) > 0 {
+			retained[asn] = payloads
+		}
+	}
+	s.causes = map[uint32]string{}
+	for asn, certificates := range certified {
+		isExpiring := s.isExpiring(asn, certificates, now)
+		if !isExpiring && retained[asn] == nil {
+			continue
+		}
+		switch own := s.listPayloads(asn, certificates, now); {
+		case len(own) == 0: // A CA publishes its first manifest before its ROAs.
+			retained[asn] = selectCovered(retained[asn], certificates[0].Resources)
+			s.causes[asn] = api.OriginsNotPublished
+		case isExpiring:
+			retained[asn] = own
+			s.causes[asn] = api.OriginsExpiring
+		default:
+			delete(retained, asn)
+		}
+	}
+	maps.DeleteFunc(retained, func(asn uint32, payloads []publisher.Payload) bool {
+		return len(payloads) == 0 || s.ends.FindRequest(asn, ledger.KindOriginsEnded, s.getPublicationID(asn)) != 0
+	})
+	maps.DeleteFunc(s.departed, func(asn uint32, _ []*rpki.Certificate) bool { return slices.Equal(retained[asn], input.Published[asn]) })
+	return retained
+}
+
+func selectCovered(payloads []publisher.Payload, resources rpki.Resources) []publisher.Payload {
+	return slices.DeleteFunc(slices.Clone(payloads), func(payload publisher.Payload) bool { return !resources.ContainsPrefix(payload.Prefix) })
+}
+
+// listPoints returns the consistent points of a member's CA keys, of which there are two during a key rollover.
+func (s *originSelector) listPoints(asn uint32, certificates []*rpki.Certificate, now time.Time) (points []*memberPoint) {
+	directory := s.getDirectory(asn)
+	for _, certificate := range certificates {
+		point := directory.points[string(certificate.Signature)]
+		if point == nil {
+			point = &memberPoint{}
+			if loaded, err := rpki.LoadCAPoint(certificate, directory.files); err == nil {
+				// Every fresh view has the copies before the originals expire, even if the trust anchor is down for a while.
+				margin := max(loaded.Manifest.EstimateReissueInterval(now), s.cycle.ExpiryMargin())
+				point = &memberPoint{CAPoint: loaded, retainFrom: loaded.ExpiresAt.Add(-margin)}
+			}
+			directory.points[string(certificate.Signature)] = point
+		}
+		if point.CAPoint != nil {
+			points = append(points, point)
+		}
+	}
+	return points
+}
+
+func (s *originSelector) isExpiring(asn uint32, certificates []*rpki.Certificate, now time.Time) bool {
+	return slices.ContainsFunc(s.listPoints(asn, certificates, now), func(point *memberPoint) bool { return !now.Before(point.retainFrom) })
+}
+
+// listPayloads returns a sorted slice that the caller must not modify.
+func (s *originSelector) listPayloads(asn uint32, certificates []*rpki.Certificate, now time.Time) []publisher.Payload {
+	var union []publisher.Payload
+	for _, point := range s.listPoints(asn, certificates, now) {
+		if point.payloads == nil {
+			point.payloads = publisher.SortPayloads(publisher.ConvertPayloads(point.ListPayloads(now)))
+		}
+		if union == nil {
+			union = point.payloads
+		} else {
+			union = publisher.SortPayloads(slices.Concat(union, point.payloads))
+		}
+	}
+	return union
+}

@@ -1,0 +1,158 @@
+package publisher
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+const (
+	alarmOriginsNotPublished = "origins_not_published"
+	// retentionTimeout is the longest that one attempt to retain ROAs takes, and that failed ones delay a member's revocation.
+	retentionTimeout = 10 * time.Second
+	// retainedPrefixFormat starts the file name of a retained ROA, so the repository remembers whose it is.
+	retainedPrefixFormat = "member%d-"
+)
+
+// RetainedROAs holds, by a member's ASN, the sorted payloads that the trust anchor publishes for it. It is immutable.
+type RetainedROAs map[uint32][]Payload
+
+// RetentionInput describes a trust anchor's next publication.
+type RetentionInput struct {
+	// Current are the published certificates, and Next those that replace them.
+	Current, Next []*rpki.Certificate
+	Published     RetainedROAs
+}
+
+// RetentionSource decides which ROAs a trust anchor publishes for its members. Calls do not overlap.
+type RetentionSource interface {
+	SelectROAs(context.Context, RetentionInput) (RetainedROAs, error)
+	// ConfirmROAs receives the ROAs that the repository has.
+	ConfirmROAs(RetainedROAs)
+}
+
+// retention belongs to the goroutine of synchronizePoint.
+type retention struct {
+	source RetentionSource
+	signer *roaSigner
+	// published is the content of objects.
+	objects   objectSet
+	published RetainedROAs
+	// delayedSince is the start of the first failed attempt that delays the removal of a certificate, or zero.
+	delayedSince time.Time
+}
+
+// SetRetentionSource makes the point hold the ROAs that source selects. It must be called before Run.
+func (p *Publisher) SetRetentionSource(source RetentionSource) {
+	p.retention = &retention{source: source, signer: &roaSigner{Publisher: p}}
+}
+
+// ReviewRetention makes the Publisher consult its RetentionSource again.
+func (p *Publisher) ReviewRetention() { p.desired.notifyConsumer() }
+
+// publishWithRetainedROAs publishes desired in one delta with the retained ROAs, so that no view lacks both a member's ROAs and
+// their copies. It returns an error if desired should not be published without them yet.
+func (p *Publisher) publishWithRetainedROAs(ctx context.Context, desired *Desired) error {
+	r := p.retention
+	if r == nil || p.lostROAs != nil {
+		return nil
+	}
+	input, err := p.describePublication(desired)
+	if err != nil {
+		return err
+	}
+	startedAt := time.Now()
+	err = p.publishSelectedROAs(ctx, desired, input)
+	p.options.Alarms.Set(err != nil, alarmOriginsNotPublished, daemon.SeverityCritical, fmt.Sprint(err))
+	r.source.ConfirmROAs(r.listPublished(p.point.Load()))
+	if err != nil {
+		p.isReadBackNeeded.Store(true)
+	}
+	if err == nil || !input.removesKey() {
+		r.delayedSince = time.Time{}
+		return nil
+	}
+	if r.delayedSince.IsZero() {
+		r.delayedSince = startedAt
+	}
+	if time.Since(r.delayedSince) >= retentionTimeout {
+		return nil
+	}
+	return err
+}
+
+func (i RetentionInput) removesKey() bool {
+	return slices.ContainsFunc(i.Current, func(current *rpki.Certificate) bool {
+		return !slices.ContainsFunc(i.Next, func(next *rpki.Certificate) bool { return next.SKI == current.SKI })
+	})
+}
+
+func (p *Publisher) describePublication(desired *Desired) (RetentionInput, error) {
+	point := p.point.Load()
+	input := RetentionInput{Published: p.retention.listPublished(point)}
+	for _, file := range point.objects {
+		if file.certificate != nil && file.certificate.IsCA {
+			input.Current = append(input.Current, file.certificate)
+		}
+	}
+	for name, content := range desired.Certificates {
+		file, err := prepareCertificate(content, point.objects[name], point.issuers[0])
+		if err != nil {
+			return input, fmt.Errorf("%s: %w", name, err)
+		}
+		input.Next = append(input.Next, file.certificate)
+	}
+	return input, nil
+}
+
+func (p *Publisher) publishSelectedROAs(ctx context.Context, desired *Desired, input RetentionInput) error {
+	preparation, cancel := context.WithTimeout(ctx, retentionTimeout)
+	defer cancel()
+	selected, err := p.retention.source.SelectROAs(preparation, input)
+	if err != nil {
+		return err
+	}
+	var contents []roaContent
+	for asn, payloads := range selected {
+		// The trust anchor loses no prefix, so nothing is gained by small ROAs.
+		for _, content := range groupPayloadsBySize(payloads, largestGroupSize) {
+			content.name = fmt.Sprintf(retainedPrefixFormat, asn) + content.name
+			contents = append(contents, content)
+		}
+	}
+	update, err := p.retention.signer.prepareUpdate(preparation, p.point.Load(), contents)
+	if err != nil || update == nil {
+		return err
+	}
+	return p.publishObjects(ctx, desired, update.objects, update.uploadID)
+}
+
+// listPublished parses the ROAs of point only if they have changed.
+func (r *retention) listPublished(point *publishedPoint) RetainedROAs {
+	objects := point.objects.selectROAs()
+	if r.published != nil && maps.EqualFunc(objects, r.objects, func(x, y object) bool { return x.certificate == y.certificate }) {
+		return r.published
+	}
+	objectsByMember := map[uint32]objectSet{}
+	for name, file := range objects {
+		var asn uint32
+		if _, err := fmt.Sscanf(name, retainedPrefixFormat, &asn); err != nil {
+			continue
+		}
+		if objectsByMember[asn] == nil {
+			objectsByMember[asn] = objectSet{}
+		}
+		objectsByMember[asn][name] = file
+	}
+	r.objects = objects
+	r.published = RetainedROAs{}
+	for asn, roas := range objectsByMember {
+		r.published[asn] = listPayloads(roas)
+	}
+	return r.published
+}
