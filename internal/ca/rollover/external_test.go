@@ -81,3 +81,18 @@ func TestExternalKeysOfUnknownHistoryStayPublishedUntilOneIsConfirmed(t *testing
 	h.checkPublished(standby, false)
 	h.checkPublished(h.router.SigningSKI, true)
 }
+
+func TestQuarantineOfAnExternalRouterReportsTheResultOfItsStopCommand(t *testing.T) {
+	for _, hasSucceeded := range []bool{true, false} {
+		h := newExternalHarness(t)
+		h.Policy.HasStopCommand = true
+		id := h.startRequest(api.RolloverRequest{Emergency: true, Quarantine: true})
+		h.checkPhase(id, api.PhasePurge)
+		h.ObserveStopCommand(h.router.SigningSKI, hasSucceeded)
+		h.runSteps()
+		h.checkPhase(id, api.PhaseDone)
+		require.Equal(t, !hasSucceeded, h.GetRollover(id, h.now).SignerNotStopped)
+		h.restartFrom(h.copyDisk())
+		require.Equal(t, hasSucceeded, h.GetStatus(h.now).RevokedSigningSKI.IsZero())
+	}
+}

@@ -112,3 +112,62 @@ func TestRouterWithoutTheKeyInItsViewCompletesTheSwitch(t *testing.T) {
 	h.checkPhase(id, api.PhaseDone)
 	require.Equal(t, api.SwitchUnsigned, h.GetRollover(id, h.now).SwitchResult)
 }
+
+// createCutOffEvidence returns the evidence of a stage gate that has skipped one of nine routers.
+func createCutOffEvidence(protectedCount int) *api.GateEvidence {
+	evidence := createOpenEvidence()
+	evidence.SkippedCount, evidence.ReportedCount, evidence.ConfirmedCount = 1, 8, 8
+	evidence.ProtectedCount = protectedCount
+	return &evidence
+}
+
+func TestStageGateWaitsForACutOffRouterUntilTheOverrideIfAnyIsUnprotected(t *testing.T) {
+	for _, protectedCount := range []int{8, 0} { // A replica of release 0.2 counts none.
+		h := newHarness(t)
+		h.blockedEvidence = createCutOffEvidence(protectedCount)
+		id := h.holdInPhase(api.PhaseStage)
+		require.Equal(t, api.WaitNoFallback, h.GetRollover(id, h.now).WaitCause)
+		h.restartFrom(h.copyDisk())
+		h.checkPhaseDuration(id, api.PhaseStage, 144*testCycle)
+		require.Equal(t, 1, h.countEvents(api.EventGateOverridden))
+	}
+}
+
+func TestUnprotectedRouterDelaysNeitherAConfirmedStandbyNorAnEmergency(t *testing.T) {
+	h := newHarness(t)
+	h.runFor(2*testCycle, testCycle)
+	h.blockedPhase, h.blockedEvidence = api.PhaseStage, createCutOffEvidence(8)
+	h.checkPhase(h.startRequest(api.RolloverRequest{}), api.PhaseDone)
+	h.checkPhase(h.startRequest(api.RolloverRequest{}), api.PhaseStage)
+	h.checkPhase(h.startRequest(api.RolloverRequest{Emergency: true}), api.PhaseDone)
+	require.Zero(t, h.countEvents(api.EventGateOverridden))
+}
+
+func TestSkippedRouterOfUnknownReleaseGetsTheFixedWait(t *testing.T) {
+	h := newHarness(t)
+	h.blockedEvidence = createCutOffEvidence(8)
+	h.blockedEvidence.DetailedCount = 8
+	id := h.holdInPhase(api.PhaseDrain)
+	h.runFor(testCycle, testCycle)
+	require.Equal(t, api.WaitNonReporting, h.GetRollover(id, h.now).WaitCause)
+	h.checkPhaseDuration(id, api.PhaseDrain, testCycle)
+	require.Equal(t, api.DrainUnconfirmed, h.GetRollover(id, h.now).DrainResult)
+}
+
+func TestEmergencyStallLastsTheHoldTimeFromTheLastSentOutput(t *testing.T) {
+	for holdTime, expected := range map[time.Duration]time.Duration{
+		3 * time.Second: testCycle / 10, 90 * time.Second: 90 * time.Second, 0: 150 * time.Second,
+	} {
+		h := newHarness(t)
+		h.Policy.SilenceTimeout = 150 * time.Second
+		h.blockedPhase, h.blockedEvidence = api.PhaseDrain, createHoldoutEvidence()
+		h.blockedEvidence.HoldTime = holdTime
+		id := h.startRequest(api.RolloverRequest{Emergency: true})
+		for range 100 {
+			h.blockedEvidence.SentCount++
+			h.runFor(time.Second, time.Second)
+		}
+		h.checkPhaseDuration(id, api.PhaseDrain, expected)
+		require.Equal(t, api.DrainStalled, h.GetRollover(id, h.now).DrainResult)
+	}
+}

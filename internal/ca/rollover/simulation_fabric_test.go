@@ -42,13 +42,15 @@ type simulatedRouter struct {
 	seenAtZero            map[uint64]int
 	incarnation, sequence uint64
 	cutOffUntil           time.Time
+	// details is nil for a router of release 0.2.
+	details *api.RouterDetails
 }
 
 func (s *simulation) createFabric() {
 	for index := range 3 + s.random.IntN(4) {
 		router := &simulatedRouter{
 			name: string(rune('a' + index)), view: s.repository,
-			seenCounts: map[model.SKI]int{}, seenAtZero: map[uint64]int{},
+			seenCounts: map[model.SKI]int{}, seenAtZero: map[uint64]int{}, details: &api.RouterDetails{},
 		}
 		for senderIndex, sender := range s.routers {
 			if senderIndex == index-1 || s.random.IntN(3) == 0 {
@@ -151,7 +153,7 @@ func (s *simulation) exchangeReport(router *simulatedRouter) {
 	router.sequence++
 	message := api.RouterReport{
 		ASN: testASN, Router: router.name, Incarnation: router.incarnation, Sequence: router.sequence,
-		Position: router.view.position, Fresh: true,
+		Position: router.view.position, Fresh: true, Details: router.details,
 	}
 	for _, probe := range router.probes {
 		answer := api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: s.countDependentRoutes(router, probe.Key.SKI)}

@@ -78,13 +78,20 @@ func (s *simulation) checkPublication(key *Key) {
 }
 
 // checkSwitch checks the stage gate: outside emergencies, every view holds a key before its delivery,
-// unless the key was published two cycles ago, so that any view without it is stale.
+// unless the key was published two cycles ago, so that any view without it is stale. With an unprotected
+// router, that exception does not apply to a scheduled rollover, whatever the faults.
 func (s *simulation) checkSwitch(machine *Machine) {
 	r := machine.findRolloverInPhase(api.PhaseSwitch)
 	if r == nil || s.switchedSKIs[r.NewSKI] {
 		return
 	}
 	s.switchedSKIs[r.NewSKI] = true
+	if s.hasUnprotectedRouter && !r.Emergency && r.Actor != ActorRecovery && !r.OldSKI.IsZero() && s.repository.hasKey(r.NewSKI) {
+		s.counts[countStrictSwitches]++
+		for _, router := range s.routers {
+			s.checkInvariant(router.view.hasKey(r.NewSKI), "switch to a key that a view lacks, although the fallback cannot help")
+		}
+	}
 	if r.Emergency || s.routerFaults {
 		return
 	}
@@ -124,6 +131,13 @@ func (s *simulation) checkDrained(ski model.SKI) {
 
 // checkEvent checks the drain gate and the result of emergencies.
 func (s *simulation) checkEvent(process *simulatedCA, event api.KeyEvent) {
+	if key := process.machine.FindKey(event.SKI); event.Type == api.EventRevocationRequested && process == s.holder && !s.hasOwnerLostDisk {
+		r := process.machine.findRetiringRollover(key, api.PhaseRevoke)
+		if r != nil && r.DrainResult == api.DrainComplete {
+			s.counts[countCompleteDrains]++
+			s.checkDrained(event.SKI)
+		}
+	}
 	switch {
 	case event.Type == api.EventGateOverridden:
 		s.checkInvariant(false, "a gate was overridden")

@@ -37,6 +37,8 @@ const (
 	countRevocations
 	countEmergencies
 	countQuarantines
+	countStrictSwitches
+	countCompleteDrains
 	counterCount
 )
 
@@ -65,8 +67,31 @@ func TestSimulation(t *testing.T) {
 	t.Logf("%d schedules, %d faults, %d takeovers; checked %d gated switches, %d gated revocations, %d acknowledged emergencies and %d quarantines",
 		*scheduleCount, totals[countFaults].Load(), totals[countTakeovers].Load(), totals[countSwitches].Load(),
 		totals[countRevocations].Load(), totals[countEmergencies].Load(), totals[countQuarantines].Load())
+	t.Logf("checked %d switches with an unprotected router and %d complete drains",
+		totals[countStrictSwitches].Load(), totals[countCompleteDrains].Load())
+	if *scheduleCount >= 100 && min(totals[countStrictSwitches].Load(), totals[countCompleteDrains].Load()) < int64(*scheduleCount)/10 {
+		t.Error("fewer than a tenth of the schedules checked a switch with an unprotected router, or a complete drain")
+	}
 	if *scheduleCount >= 100 && min(totals[countSwitches].Load(), totals[countRevocations].Load(), totals[countTakeovers].Load()) < int64(*scheduleCount) {
 		t.Error("the schedules checked each gate, or a takeover, less than once on average")
+	}
+}
+
+// One router stays cut off for long enough to be skipped, through rollovers, elections and takeovers.
+func TestSimulationWithLongPartition(t *testing.T) {
+	for seed := range uint64(120) {
+		s := newSimulation(seed)
+		s.runUntilConverged()
+		s.routerFaults = true
+		s.routers[s.random.IntN(len(s.routers))].cutOffUntil = s.now.Add(40 * testCycle)
+		for range 3 {
+			s.submitRequest(s.holder, api.RolloverRequest{})
+			s.scheduleAction(s.drawDuration(30*testCycle), s.resetAggregator)
+		}
+		s.scheduleAction(s.drawDuration(30*testCycle), func() { s.requestLease(s.drawHost().process, true) })
+		s.runUntil(s.now.Add(40 * testCycle))
+		s.runUntilConverged()
+		require.Empty(t, s.violation, "seed %d", seed)
 	}
 }
 
@@ -102,6 +127,9 @@ type simulation struct {
 	// routerFaults allows the faults under which the gates promise nothing: a silence long
 	// enough to be skipped, and a router that returns with an old key.
 	routerFaults bool
+	// hasUnprotectedRouter means that one router rejects unsigned routes or does not say.
+	hasUnprotectedRouter bool
+	hasOwnerLostDisk     bool
 
 	repository            *simulatedView
 	aggregator            *report.Aggregator
@@ -140,6 +168,10 @@ func newSimulation(seed uint64) *simulation {
 	s.maxMessageDelay, s.maxUpdateDelay = s.drawDuration(testCycle/5), s.drawDuration(3*testCycle)
 	s.lossProbability, s.routerFaults = s.random.Float64()/10, s.random.IntN(4) == 0
 	s.createFabric()
+	if router := s.routers[seed/3%uint64(len(s.routers))]; seed%3 == 0 {
+		s.hasUnprotectedRouter = true
+		router.details = []*api.RouterDetails{nil, {NoFallback: api.CauseRejectsUnsigned}}[seed/3%2]
+	}
 	for index := range s.hosts {
 		s.startCA(&s.hosts[index], simulatedDisk{})
 		s.repeatAction(testCycle/10, func() { s.pollCA(&s.hosts[index]) })
@@ -263,9 +295,11 @@ func (s *simulation) injectFault() {
 		clear(router.seenAtZero)
 	case choice == 9 && s.routerFaults:
 		s.ownerStatus = api.SigningKeyStatus{}
+		s.hasOwnerLostDisk = true
 		s.updateSigningKey()
 	case choice == 10 && s.routerFaults:
 		s.ownerStatus = s.ownerBackup
+		s.hasOwnerLostDisk = true
 		s.updateSigningKey()
 	case choice == 11 && s.routerFaults:
 		router.cutOffUntil = s.now.Add(s.drawDuration(6 * testCycle))

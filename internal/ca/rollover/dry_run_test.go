@@ -1,0 +1,50 @@
+package rollover
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+func TestPredictionGivesTheWaitsAndRisksOfEachCase(t *testing.T) {
+	scheduled, emergency := api.RolloverRequest{}, api.RolloverRequest{Emergency: true}
+	healthy := api.Survey{Evidence: createOpenEvidence(), ResignSeconds: 20}
+	strict, external, slow := healthy, healthy, healthy
+	strict.Evidence.ProtectedCount = 8
+	external.Evidence.NonReportingCount, external.Evidence.DisconnectedCount = 1, 1
+	slow.ResignSeconds = 400
+	cutOff := api.Survey{Evidence: *createCutOffEvidence(8), CutOffCount: 1}
+	for name, test := range map[string]struct {
+		input    DryRunInput
+		duration time.Duration
+		risks    []string
+	}{
+		"healthy":                 {DryRunInput{Request: scheduled, Survey: healthy}, 20 * time.Second, nil},
+		"strict but all have key": {DryRunInput{Request: scheduled, Survey: strict}, 20 * time.Second, nil},
+		"external router":         {DryRunInput{Request: scheduled, Survey: external}, 6 * testCycle, []string{api.RiskNoRTRSession}},
+		"slow emergency":          {DryRunInput{Request: emergency, Survey: slow}, testCycle / 2, []string{api.RiskNoDrain}},
+		"new key, cut off and strict": {
+			DryRunInput{Request: api.RolloverRequest{AllKeys: true}, Survey: cutOff},
+			144 * testCycle, []string{api.RiskCutOffRouters, api.RiskNoFallback},
+		},
+		"unreachable signer": {
+			DryRunInput{Request: emergency, Survey: strict, SignerError: errors.New("timeout")},
+			0, []string{api.RiskUnreachableSigner, api.RiskNoDrain, api.RiskNoFallback},
+		},
+	} {
+		h := newHarness(t)
+		before := h.copyDisk()
+		result := h.PredictRollover(test.input, h.now)
+		var risks []string
+		for _, risk := range result.Risks {
+			risks = append(risks, risk.Code)
+		}
+		assert.Equal(t, test.risks, risks, name)
+		assert.InDelta(t, test.duration.Seconds(), result.EstimatedSeconds, 0.1, name)
+		assert.Equal(t, before, h.copyDisk(), name)
+	}
+}

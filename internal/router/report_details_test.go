@@ -1,0 +1,53 @@
+package router
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/router/policy"
+)
+
+// peerWithoutRestart offers BGPsec, but neither graceful restart nor the fallback message.
+type peerWithoutRestart struct{ *testPeer }
+
+func (p peerWithoutRestart) LocalCapabilities() bgp.Capabilities {
+	all := selectFamilies(true)
+	return bgp.Capabilities{Families: all, BGPsecSend: all, BGPsecReceive: all}
+}
+
+func (h *harness) waitForNoFallback(cause, peer string) {
+	h.t.Helper()
+	waitForValue(h.t, "cause and peer", [2]string{cause, peer}, func() [2]string {
+		if details := h.getReport().Details; details != nil && details.HoldTime > 0 {
+			return [2]string{details.NoFallback, details.NoFallbackPeer}
+		}
+		return [2]string{"unknown"}
+	})
+}
+
+func TestReportSaysAtOnceWhereTheFallbackCannotHelp(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.config.Policies = []policy.Config{{Name: "signed only", Rules: []policy.RuleConfig{{PathState: "unsigned", Action: "reject"}}}}
+	upstream, _, _ := h.startFabric()
+	h.waitForNoFallback("", "")
+
+	h.config.Peers[1].ImportPolicies = []string{"signed only"}
+	require.NoError(t, h.reload())
+	h.waitForNoFallback(api.CauseRejectsUnsigned, "signed")
+
+	upstream.speaker.Close()
+	logger := slog.New(slog.DiscardHandler)
+	speaker := testutil.Must(bgp.NewSpeaker(bgp.SpeakerConfig{ASN: upstreamASN, RouterID: h.config.RouterID.Next(), Logger: logger}))
+	t.Cleanup(speaker.Close)
+	settings := bgp.PeerConfig{Address: h.config.Listen, ASN: routerASN, HoldTime: 90 * time.Second, ConnectRetry: time.Second}
+	testutil.Must(speaker.AddPeer(settings, peerWithoutRestart{upstream}))
+	h.waitForNoFallback(api.CausePeerWithoutFallback, "upstream")
+	assert.Equal(t, 90*time.Second, h.getReport().Details.HoldTime)
+}
