@@ -68,9 +68,27 @@ func (m *Machine) applyDrainEvidence(key *Key, evidence api.GateEvidence, now ti
 		m.recordRolloverEvent(api.EventGateOverridden, r, key.SKI, now)
 	}
 	for _, draining := range m.listDrainingRollovers(key) {
-		draining.recordDrainEnd(result, evidence, cmp.Or(gate.drainedAt, now))
+		draining.recordDrainEnd(m.combineDrainResult(draining, key, result), evidence, cmp.Or(gate.drainedAt, now))
 	}
 	m.RevokeKey(key, r.getCause(), now)
+}
+
+// combineDrainResult returns what the result of one key means for r, or "" for nothing yet.
+// r is complete only when its last key is, and no emergency has revoked another that was not drained.
+func (m *Machine) combineDrainResult(r *Rollover, key *Key, result string) string {
+	wasInterrupted := func(other *Key) bool {
+		mayHaveSigned := !other.ActivatedAt.IsZero() || !other.RevocationRequestedAt.Before(r.PhaseStartedAt)
+		return other.RevokedBy.Emergency && other.drain.drainedAt.IsZero() && mayHaveSigned
+	}
+	switch keys := m.listRetiringKeys(r); {
+	case result != api.DrainComplete:
+		return result
+	case slices.ContainsFunc(keys, func(other *Key) bool { return other != key && other.isRetired() }):
+		return ""
+	case slices.ContainsFunc(keys, wasInterrupted):
+		return api.DrainInterrupted
+	}
+	return result
 }
 
 // storeEvidence reports whether evidence shows progress: fewer routes, more routers that have answered, or sent output.
@@ -189,10 +207,10 @@ func (m *Machine) updateDrainProgress(r *Rollover, hasProgressed bool, now time.
 	r.Drain = &progress
 }
 
-// recordDrainEnd records how the drain of one of r's keys ended. Any other result replaces api.DrainComplete.
+// recordDrainEnd records how the drain of one of r's keys ended. A result replaces only a milder one.
 func (r *Rollover) recordDrainEnd(result string, evidence api.GateEvidence, end time.Time) {
-	if r.DrainResult == "" || r.DrainResult == api.DrainComplete {
-		r.DrainResult = result
+	if r.DrainResult == "" || r.DrainResult == api.DrainComplete || r.DrainResult == api.DrainUnconfirmed && result != api.DrainComplete {
+		r.DrainResult = cmp.Or(result, r.DrainResult)
 	}
 	if count := evidence.HoldoutCount + evidence.StalledCount + evidence.DisconnectedCount + evidence.SkippedCount; count > r.SkippedCount {
 		r.Skipped = selectStoredRouters(slices.Concat(evidence.Holdouts, evidence.Stalled, evidence.Disconnected, evidence.Skipped))
