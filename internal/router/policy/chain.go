@@ -12,9 +12,17 @@ import (
 // maxRuleCount limits the rules of a Chain, so that a set of them fits in a word.
 const maxRuleCount = 64
 
+// namedPolicy is a compiled Config. paths is nil if no rule has a condition on the path's ASNs.
+type namedPolicy struct {
+	rules []*rule
+	paths *pathMatcher
+}
+
 // Chain is the rules of a peer's policies for one direction, in order. The zero value accepts every route.
 type Chain struct {
+	// rules is the concatenation of the rules of policies.
 	rules           []*rule
+	policies        []*namedPolicy
 	usesOriginState bool
 }
 
@@ -52,9 +60,17 @@ func (c *Chain) describe(reason Reason) string {
 }
 
 func (c *Chain) match(route *Attributes) (matched uint64) {
-	for index, rule := range c.rules {
-		if rule.matchesAttributes(route) {
-			matched |= 1 << index
+	matched = 1<<len(c.rules) - 1
+	firstIndex := 0
+	for _, named := range c.policies {
+		if named.paths != nil {
+			matched &^= named.paths.findExcludedRules(route) << firstIndex
+		}
+		firstIndex += len(named.rules)
+	}
+	for remaining := matched; remaining != 0; remaining &= remaining - 1 {
+		if index := bits.TrailingZeros64(remaining); !c.rules[index].matchesAttributes(route) {
+			matched &^= 1 << index
 		}
 	}
 	return matched

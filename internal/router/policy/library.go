@@ -27,12 +27,12 @@ type Config struct {
 // Library holds the compiled prefix lists and policies of a configuration, which peers share.
 type Library struct {
 	prefixLists map[string]*PrefixList
-	policies    map[string][]*rule
+	policies    map[string]*namedPolicy
 }
 
 // NewLibrary compiles prefix lists and policies. It reads the files that the lists name.
 func NewLibrary(prefixLists []PrefixListConfig, policies []Config) (*Library, error) {
-	library := &Library{map[string]*PrefixList{}, map[string][]*rule{}}
+	library := &Library{map[string]*PrefixList{}, map[string]*namedPolicy{}}
 	for index := range prefixLists {
 		if err := library.addPrefixList(&prefixLists[index]); err != nil {
 			return nil, fmt.Errorf("prefix_list %.80q: %w", prefixLists[index].Name, config.AtIndex(err, "prefix_list", index))
@@ -88,7 +88,7 @@ func (l *Library) addPolicy(settings *Config) (err error) {
 			return fmt.Errorf("%s: %w", label, config.AtIndex(err, "rule", index))
 		}
 	}
-	l.policies[settings.Name] = rules
+	l.policies[settings.Name] = &namedPolicy{rules, newPathMatcher(rules)}
 	return nil
 }
 
@@ -105,7 +105,8 @@ func (l *Library) NewChain(names []string) (chain Chain, err error) {
 		if l.policies[name] == nil {
 			return Chain{}, fmt.Errorf("no [[policy]] is named %.80q", name)
 		}
-		chain.rules = append(chain.rules, l.policies[name]...)
+		chain.policies = append(chain.policies, l.policies[name])
+		chain.rules = append(chain.rules, l.policies[name].rules...)
 		if len(chain.rules) > maxRuleCount {
 			return Chain{}, fmt.Errorf("the policies of one direction exceed the limit of %d rules", maxRuleCount)
 		}

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"regexp"
+	"regexp/syntax"
 	"slices"
-	"strconv"
-	"strings"
 
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/rpki/roa"
@@ -59,7 +57,7 @@ type rule struct {
 	label, definition string
 
 	prefixList      *PrefixList
-	asPath          *regexp.Regexp
+	asPath          *syntax.Prog
 	asnRanges       []numberRange
 	minASPathLength uint16
 	communities     []communityPattern
@@ -88,7 +86,7 @@ func compileRule(label string, settings *RuleConfig, library *Library) (*rule, e
 func (r *rule) compilePathConditions(settings *RuleConfig) (err error) {
 	r.minASPathLength = settings.MinASPathLength
 	if settings.ASPath != "" {
-		r.asPath, err = regexp.Compile(strings.ReplaceAll(settings.ASPath, "_", "(?:^| |$)"))
+		r.asPath, err = compilePathExpression(settings.ASPath)
 		if err != nil {
 			return fmt.Errorf("as_path %.80q: %w", settings.ASPath, err)
 		}
@@ -161,16 +159,15 @@ func getPathState(route *Attributes) string {
 	return pathStateUnsigned
 }
 
+// matchesAttributes checks the conditions that depend on neither the prefix nor the path's ASNs.
 func (r *rule) matchesAttributes(route *Attributes) bool {
 	return (r.minASPathLength == 0 || route.PathLength >= r.minASPathLength && route.Flags&FlagLocal == 0) &&
 		(r.pathState == "" || r.pathState == getPathState(route)) &&
-		(r.communities == nil || slices.ContainsFunc(r.communities, func(p communityPattern) bool { return p.isIn(route.Transitive) })) &&
-		(r.asnRanges == nil || r.matchesASNRanges(route)) &&
-		(r.asPath == nil || r.matchesExpression(route))
+		(r.communities == nil || slices.ContainsFunc(r.communities, func(p communityPattern) bool { return p.isIn(route.Transitive) }))
 }
 
-func (r *rule) matchesASNRanges(route *Attributes) bool {
-	for _, asn := range route.AppendASNs(make([]uint32, 0, 32)) {
+func (r *rule) containsAnyASN(asns []uint32) bool {
+	for _, asn := range asns {
 		for _, asnRange := range r.asnRanges {
 			if asnRange.contains(asn) {
 				return true
@@ -178,17 +175,6 @@ func (r *rule) matchesASNRanges(route *Attributes) bool {
 		}
 	}
 	return false
-}
-
-func (r *rule) matchesExpression(route *Attributes) bool {
-	text := make([]byte, 0, 64)
-	for index, asn := range route.AppendASNs(make([]uint32, 0, 32)) {
-		if index > 0 {
-			text = append(text, ' ')
-		}
-		text = strconv.AppendUint(text, uint64(asn), 10)
-	}
-	return r.asPath.Match(text)
 }
 
 // apply makes the changes that are the same in both directions. It does not write to the memory of *transitive.
