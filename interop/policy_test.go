@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
@@ -100,13 +99,16 @@ func runTransitRouter(t testing.TB, tables [][]routeGroup, startRouter func(*hos
 	for index, asn := range transitASNs {
 		peers = append(peers, hosts[index+1].dialRouter("192.0.2.1", asn))
 	}
-	readCPUSeconds := func() float64 {
-		return testutil.Must(testutil.Must(procfs.NewProc(router.process.Process.Pid)).Stat()).CPUTime()
-	}
-	startSeconds := readCPUSeconds()
+	startSeconds := router.readCPUSeconds()
 	for index, senderPath := range [][]uint32{{1501}, {1502}, nil} {
 		peers[index].sendMessages(encodeTable(tables[index], senderPath, fmt.Sprint("192.0.2.", index+2), fmt.Sprint("2001:db8:ff:1::", index+2)))
 	}
+	routes = waitForStableRoutes(t, peers)
+	return routes, router.readCPUSeconds() - startSeconds
+}
+
+// waitForStableRoutes returns the routes of each peer once no more arrive.
+func waitForStableRoutes(t testing.TB, peers []*mockPeer) (routes []map[bgp.Prefix]string) {
 	// BIRD can leave queued updates for 3 s, until its event loop next wakes.
 	testutil.WaitUntil(t, testTimeout, "every peer has routes and no more arrive", func() bool {
 		return !slices.ContainsFunc(peers, func(peer *mockPeer) bool {
@@ -118,5 +120,5 @@ func runTransitRouter(t testing.TB, tables [][]routeGroup, startRouter func(*hos
 	for _, peer := range peers {
 		routes = append(routes, peer.copyRoutes())
 	}
-	return routes, readCPUSeconds() - startSeconds
+	return routes
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/bgp"
 )
 
 func TestOriginStateCommunityFromAnotherASDoesNotReachInternalPeers(t *testing.T) {
@@ -31,4 +33,20 @@ func TestOnlyToCustomerKeepsItsPartialBit(t *testing.T) {
 		require.Contains(t, customer.getRoute(0).message, "\xe0\x23\x04\x00\x00\x00\x07")
 		require.Contains(t, customer.getRoute(1).message, "\xc0\x23\x04\x00\x00\x00\x07")
 	}
+}
+
+func TestRouteRefreshResendsTheDefaultRoute(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.config.Peers[2].DefaultOriginate = true
+	_, _, legacy := h.startFabric()
+	legacy.waitForRoutes(2, nil)
+	legacy.mutex.Lock()
+	clear(legacy.routes)
+	legacy.mutex.Unlock()
+	legacy.send(bgp.AppendMessage(nil, bgp.TypeRouteRefresh, []byte{0, 1, 0, 1}))
+	waitForValue(t, "whether the default route was resent", true, func() bool {
+		legacy.mutex.Lock()
+		defer legacy.mutex.Unlock()
+		return legacy.routes[bgp.Prefix{}].asPath != nil
+	})
 }

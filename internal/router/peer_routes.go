@@ -1,9 +1,7 @@
 package router
 
 import (
-	"bufio"
 	"cmp"
-	"encoding/json"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -12,8 +10,10 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/router/egress"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
 // peerRouteQuery is a request for one peer's routes, and the buffers that answer it.
@@ -21,20 +21,26 @@ type peerRouteQuery struct {
 	peer *peer
 	kind string
 	// within, if it is valid, limits the answer to the prefixes that it covers.
-	within     netip.Prefix
+	within netip.Prefix
+	// sender is set for the advertised routes of an established session. defaultFamilies lists its default routes not yet encoded.
+	sender          *egress.Sender
+	defaultFamilies []bgp.Family
+
 	attributes policy.Attributes
 	outgoing   policy.Outgoing
-	rows       []api.PeerRoute
+	row        peerRouteRow
+	encoder    peerRouteEncoder
 }
 
 func (r *router) parsePeerRouteQuery(request *http.Request) (query *peerRouteQuery, err error) {
 	values := request.URL.Query()
-	query = &peerRouteQuery{kind: values.Get("kind")}
+	query = &peerRouteQuery{kind: values.Get("kind"), encoder: peerRouteEncoder{quotedReasons: map[string][]byte{}}}
 	if !slices.Contains([]string{api.PeerRoutesReceived, api.PeerRoutesRejected, api.PeerRoutesAdvertised}, query.kind) {
 		return nil, httpapi.Errorf(http.StatusBadRequest, "kind %.80q is invalid: expected received, rejected or advertised", query.kind)
 	}
 	if values.Has("within") {
-		if query.within, err = policy.ParsePrefix(values.Get("within")); err != nil {
+		query.within, err = policy.ParsePrefix(values.Get("within"))
+		if err != nil {
 			return nil, httpapi.Errorf(http.StatusBadRequest, "%v", err)
 		}
 	}
@@ -49,92 +55,108 @@ func (r *router) handlePeerRoutes(writer http.ResponseWriter, request *http.Requ
 		httpapi.WriteError(writer, err)
 		return
 	}
-	query.addDefaultRoutes()
+	query.findSender()
 	writer.Header().Set("Content-Type", "application/jsonl")
-	buffered := bufio.NewWriterSize(writer, 64<<10)
-	encoder := json.NewEncoder(buffered)
-	err = r.table.Scan(rib.WholeTable(), query.visitPrefix, func() error {
-		for index := range query.rows {
-			if err := encoder.Encode(&query.rows[index]); err != nil {
-				return err
-			}
-		}
-		query.rows = query.rows[:0]
-		return request.Context().Err()
-	})
-	if err != nil || buffered.Flush() != nil {
+	writeRows := func() error {
+		_, err := writer.Write(query.encoder.buffer)
+		query.encoder.buffer = query.encoder.buffer[:0]
+		return err
+	}
+	err = r.table.ScanSorted(query.isListed, query.addRoute, writeRows)
+	query.addDefaultRoutes(bgp.IPv6)
+	if err != nil || writeRows() != nil {
 		panic(http.ErrAbortHandler) // A truncated list must not look complete.
 	}
 }
 
-func (q *peerRouteQuery) visitPrefix(tx *rib.ReadTx, index rib.Index) {
-	route, current := tx.GetLatest(q.peer.receiver.Source(), index), q.peer.link
-	if q.kind == api.PeerRoutesAdvertised {
-		if current == nil || !current.sender.IsAdvertised(tx, index) {
-			return
+func (q *peerRouteQuery) isListed(tx *rib.ReadTx, index rib.Index) bool {
+	if q.within.IsValid() {
+		prefix := tx.GetPrefix(index)
+		if int(prefix.Bits) < q.within.Bits() || !q.within.Contains(prefix.Netip().Addr()) {
+			return false
 		}
-		route = tx.GetBest(index)
 	}
-	if route.Source == nil {
-		return
-	}
-	prefix := tx.GetPrefix(index)
-	if q.within.IsValid() && (int(prefix.Bits) < q.within.Bits() || !q.within.Contains(prefix.Netip().Addr())) {
-		return
-	}
-	row := api.PeerRoute{Prefix: prefix.Netip(), State: q.peer.router.formatRouteState(route.State), Best: route.IsBest}
 	if q.kind == api.PeerRoutesAdvertised {
-		tx.LoadAccepted(route.Path, &q.attributes)
-		r, export := q.peer.router, current.sender.GetExport()
-		originState := r.snapshot.Load().ValidateOrigin(prefix, q.attributes.GetOriginASN(r.config.ASN))
-		// Otherwise the route's withdrawal is queued.
-		if decision := export.Decide(export.Match(&q.attributes), prefix, originState); decision.Reason == policy.ReasonAccepted {
-			export.Apply(decision, &q.attributes, prefix.Family, &q.outgoing)
-			q.addAdvertised(row)
-		}
-		return
+		return q.sender != nil && q.sender.IsAdvertised(tx, index) && tx.GetBest(index).Source != nil
 	}
-	if row.Reason = describeRejection(tx, route, q.peer); row.Reason == "" && q.kind == api.PeerRoutesRejected {
-		return
-	}
-	received := &q.attributes
-	tx.LoadReceived(route.Path, received)
-	row.NextHop, row.ASPath, row.Communities = received.NextHop.GetAddress(), received.AppendASNs([]uint32{}), bgp.GetCommunities(received.Transitive)
-	row.MED, row.LocalPref = getOptional(received.MED, received.Flags&policy.FlagMED != 0), getOptional(received.LocalPref, received.Flags&policy.FlagLocalPref != 0)
-	row.OnlyToCustomer = received.OnlyToCustomer
-	q.rows = append(q.rows, row)
+	route := tx.GetLatest(q.peer.receiver.Source(), index)
+	return route.Source != nil && (q.kind == api.PeerRoutesReceived || describeRejection(tx, route, q.peer) != "")
 }
 
-// addDefaultRoutes adds the routes of default_originate, which are not in the table.
-func (q *peerRouteQuery) addDefaultRoutes() {
-	current := q.peer.getLink()
-	if q.kind != api.PeerRoutesAdvertised || current == nil || !current.sender.GetExport().OriginatesDefault() {
+// addRoute encodes the route to a prefix that isListed accepts.
+func (q *peerRouteQuery) addRoute(tx *rib.ReadTx, index rib.Index) {
+	if q.kind == api.PeerRoutesAdvertised {
+		q.addAdvertised(tx, index)
 		return
 	}
+	route, received := tx.GetLatest(q.peer.receiver.Source(), index), &q.attributes
+	tx.LoadReceived(route.Path, received)
+	q.row = peerRouteRow{
+		prefix: tx.GetPrefix(index).Netip(), state: q.peer.router.formatRouteState(route.State), isBest: route.IsBest,
+		reason: describeRejection(tx, route, q.peer), nextHop: received.NextHop.GetAddress(), asns: received.AppendASNs(q.row.asns[:0]),
+		Attributes: bgp.Attributes{
+			HasMED: received.Flags&policy.FlagMED != 0, MED: received.MED,
+			HasLocalPref: received.Flags&policy.FlagLocalPref != 0, LocalPref: received.LocalPref,
+			OnlyToCustomer: received.OnlyToCustomer, Transitive: received.Transitive,
+		},
+	}
+	q.encoder.appendRow(&q.row)
+}
+
+func (q *peerRouteQuery) addAdvertised(tx *rib.ReadTx, index rib.Index) {
+	r, export := q.peer.router, q.sender.GetExport()
+	prefix, route := tx.GetPrefix(index), tx.GetBest(index)
+	q.addDefaultRoutes(prefix.Family)
+	tx.LoadAccepted(route.Path, &q.attributes)
+	originState := roa.NotFound
+	if export.UsesOriginState() {
+		originState = r.snapshot.Load().ValidateOrigin(prefix, q.attributes.GetOriginASN(r.config.ASN))
+	}
+	// Otherwise the route's withdrawal is queued.
+	if decision := export.Decide(export.Match(&q.attributes), prefix, originState); decision.Reason == policy.ReasonAccepted {
+		export.Apply(decision, &q.attributes, prefix.Family, &q.outgoing)
+		q.addOutgoing(prefix, r.formatRouteState(route.State), route.IsBest)
+	}
+}
+
+// findSender finds the session's sender and its routes of default_originate, which are not in the table.
+func (q *peerRouteQuery) findSender() {
+	current := q.peer.getLink()
+	if q.kind != api.PeerRoutesAdvertised || current == nil {
+		return
+	}
+	q.sender = current.sender
 	for family := range bgp.Family(bgp.FamilyCount) {
 		prefix := bgp.Prefix{Family: family}.Netip()
-		if current.session.Local.Families[family] && current.session.Remote.Families[family] && cmp.Or(q.within, prefix) == prefix {
-			q.attributes = policy.NewLocalAttributes(0)
-			current.sender.GetExport().Apply(policy.Decision{}, &q.attributes, family, &q.outgoing)
-			q.addAdvertised(api.PeerRoute{Prefix: prefix, State: model.RouteLocal.String()})
+		isNegotiated := current.session.Local.Families[family] && current.session.Remote.Families[family]
+		if isNegotiated && q.sender.GetExport().OriginatesDefault() && cmp.Or(q.within, prefix) == prefix {
+			q.defaultFamilies = append(q.defaultFamilies, family)
 		}
 	}
 }
 
-// addAdvertised completes row from q.attributes and q.outgoing.
-func (q *peerRouteQuery) addAdvertised(row api.PeerRoute) {
-	r, sent := q.peer.router, &q.outgoing
-	row.ASPath = q.attributes.AppendASNs(slices.Repeat([]uint32{r.config.ASN}, int(sent.PCount)))
-	row.NextHop, row.Communities, row.OnlyToCustomer = sent.NextHop, bgp.GetCommunities(sent.Transitive), sent.OnlyToCustomer
-	row.MED, row.LocalPref = getOptional(sent.MED, sent.HasMED), getOptional(sent.LocalPref, sent.HasLocalPref)
-	q.rows = append(q.rows, row)
+// addDefaultRoutes encodes the remaining default routes up to lastFamily.
+func (q *peerRouteQuery) addDefaultRoutes(lastFamily bgp.Family) {
+	for len(q.defaultFamilies) > 0 && q.defaultFamilies[0] <= lastFamily {
+		family := q.defaultFamilies[0]
+		q.defaultFamilies = q.defaultFamilies[1:]
+		q.attributes = policy.NewLocalAttributes(0)
+		q.sender.GetExport().Apply(policy.Decision{}, &q.attributes, family, &q.outgoing)
+		q.addOutgoing(bgp.Prefix{Family: family}, model.RouteLocal.String(), false)
+	}
 }
 
-func getOptional(value uint32, isPresent bool) *uint32 {
-	if isPresent {
-		return new(value)
+// addOutgoing encodes q.outgoing with the path of q.attributes.
+func (q *peerRouteQuery) addOutgoing(prefix bgp.Prefix, state string, isBest bool) {
+	asns := q.row.asns[:0]
+	for range q.outgoing.PCount {
+		asns = append(asns, q.peer.router.config.ASN)
 	}
-	return nil
+	q.row = peerRouteRow{
+		Attributes: q.outgoing.Attributes, prefix: prefix.Netip(), state: state, isBest: isBest,
+		nextHop: q.outgoing.NextHop, asns: q.attributes.AppendASNs(asns),
+	}
+	q.encoder.appendRow(&q.row)
 }
 
 // describeRejection says why a route from sender takes no part in selection, or returns "". sender

@@ -4,8 +4,10 @@ package escape
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -25,6 +27,18 @@ func FormatText(text, allowed string) string {
 	return escaped.String()
 }
 
+// IsPrintableASCII is a fast test for text that needs no escapes.
+func IsPrintableASCII(text []byte) bool {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	for ; len(text) >= 8; text = text[8:] {
+		// A byte below 0x20 gets its high bit from the subtraction, and 0x7f from the addition.
+		if word := binary.LittleEndian.Uint64(text); (word|(word-0x20*ones)|(word+ones))&highBits != 0 {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(text, func(character byte) bool { return character < ' ' || character > '~' })
+}
+
 // JSONWriter escapes the non-graphic characters that JSON encoders leave in strings. The decoded
 // values do not change. Each Write must hold whole characters.
 type JSONWriter struct{ Output io.Writer }
@@ -34,7 +48,7 @@ func needsJSONEscape(character rune) bool {
 }
 
 func (w JSONWriter) Write(data []byte) (int, error) {
-	if !bytes.ContainsFunc(data, needsJSONEscape) {
+	if IsPrintableASCII(data) || !bytes.ContainsFunc(data, needsJSONEscape) {
 		return w.Output.Write(data)
 	}
 	var escaped bytes.Buffer

@@ -5,7 +5,7 @@ import "net/netip"
 // Paths of the router's management API for one peer.
 const (
 	PathPeerCommand = "/v1/peers/command" // POST PeerCommand
-	PathPeerRoutes  = "/v1/peers/routes"  // GET ?peer=NAME&kind=KIND[&within=PREFIX]: one PeerRoute per line
+	PathPeerRoutes  = "/v1/peers/routes"  // GET ?peer=NAME&kind=KIND[&within=PREFIX]: one PeerRoute per line, sorted by prefix
 )
 
 // Values of PeerCommand.Action.

@@ -2,14 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
-	"net/url"
-	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -42,48 +34,6 @@ func newPeerActionCommand(action, summary, verb string) *cobra.Command {
 		command.Flags().StringVar(&request.Message, "message", "", "`TEXT` of at most 255 bytes for the peer's operator")
 	}
 	return command
-}
-
-func newPeerRoutesCommand(kind, summary string) *cobra.Command {
-	command := newRouterQueryCommand(kind+" ROUTER PEER [COVERING_PREFIX]", summary, 2, func(command *cobra.Command, router *fleet.Endpoint, arguments []string) error {
-		routes, err := fetchPeerRoutes(command, router, url.Values{"kind": {kind}, "peer": arguments[:1], "within": arguments[1:]})
-		if err != nil {
-			return err
-		}
-		return printResult(command, routes, func(output *textOutput) { formatPeerRoutes(output, routes) })
-	})
-	command.Args = cobra.RangeArgs(2, 3)
-	return command
-}
-
-func fetchPeerRoutes(command *cobra.Command, router *fleet.Endpoint, query url.Values) ([]api.PeerRoute, error) {
-	stream, err := router.OpenStream(command.Context(), api.PathPeerRoutes+"?"+query.Encode())
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = stream.Close() }()
-	for routes, decoder := []api.PeerRoute{}, json.NewDecoder(stream); ; {
-		var route api.PeerRoute
-		if err := decoder.Decode(&route); errors.Is(err, io.EOF) {
-			slices.SortFunc(routes, func(left, right api.PeerRoute) int { return left.Prefix.Compare(right.Prefix) })
-			return routes, nil
-		} else if err != nil {
-			return nil, fmt.Errorf("reading the routes from %s: %w", router, err)
-		}
-		routes = append(routes, route)
-	}
-}
-
-func formatPeerRoutes(output *textOutput, routes []api.PeerRoute) {
-	output.addRow("PREFIX", "STATE", "BEST", "NEXT HOP", "MED", "AS PATH", "COMMUNITIES", "REASON")
-	for index := range routes {
-		route, med := &routes[index], emptyCell
-		if route.MED != nil {
-			med = strconv.FormatUint(uint64(*route.MED), 10)
-		}
-		output.addRow(route.Prefix, route.State, formatYesNo(route.Best), route.NextHop, med, cmp.Or(strings.Trim(fmt.Sprint(route.ASPath), "[]"), emptyCell),
-			cmp.Or(strings.Join(route.Communities, " "), emptyCell), cmp.Or(route.Reason, emptyCell))
-	}
 }
 
 func listPeers(command *cobra.Command, router *fleet.Endpoint, _ []string) error {

@@ -1,0 +1,68 @@
+package router
+
+import (
+	"encoding/json"
+	"net/netip"
+	"strconv"
+
+	"pathseal.example/pathseal/internal/bgp"
+)
+
+// peerRouteRow is an api.PeerRoute whose attributes are in wire form.
+type peerRouteRow struct {
+	bgp.Attributes
+	prefix        netip.Prefix
+	state, reason string
+	isBest        bool
+	nextHop       netip.Addr
+	asns          []uint32
+}
+
+// peerRouteEncoder writes rows as lines of JSON. Unlike encoding/json, it allocates nothing for a row.
+type peerRouteEncoder struct {
+	buffer []byte
+	// quotedReasons holds the JSON string of each reason so far.
+	quotedReasons map[string][]byte
+}
+
+func (e *peerRouteEncoder) appendRow(row *peerRouteRow) {
+	line := row.prefix.AppendTo(append(e.buffer, `{"prefix":"`...))
+	line = append(append(line, `","state":"`...), row.state...)
+	line = append(line, '"')
+	if row.reason != "" {
+		line = append(append(line, `,"reason":`...), e.quoteReason(row.reason)...)
+	}
+	line = strconv.AppendBool(append(line, `,"best":`...), row.isBest)
+	line = row.nextHop.WithZone("").AppendTo(append(line, `,"next_hop":"`...))
+	line = append(line, `","as_path":[`...)
+	for index, asn := range row.asns {
+		if index > 0 {
+			line = append(line, ',')
+		}
+		line = strconv.AppendUint(line, uint64(asn), 10)
+	}
+	line = append(line, ']')
+	line = appendOptionalNumber(line, `,"med":`, row.MED, row.HasMED)
+	line = appendOptionalNumber(line, `,"local_pref":`, row.LocalPref, row.HasLocalPref)
+	line = appendOptionalNumber(line, `,"only_to_customer":`, row.OnlyToCustomer, row.OnlyToCustomer != 0)
+	const communitiesKey = `,"communities":["`
+	extended := bgp.AppendCommunities(append(line, communitiesKey...), row.Transitive, `","`)
+	if len(extended) > len(line)+len(communitiesKey) {
+		line = append(extended, `"]`...)
+	}
+	e.buffer = append(line, "}\n"...)
+}
+
+func appendOptionalNumber(line []byte, key string, value uint32, isPresent bool) []byte {
+	if !isPresent {
+		return line
+	}
+	return strconv.AppendUint(append(line, key...), uint64(value), 10)
+}
+
+func (e *peerRouteEncoder) quoteReason(reason string) []byte {
+	if e.quotedReasons[reason] == nil {
+		e.quotedReasons[reason], _ = json.Marshal(reason) // Every string can be encoded.
+	}
+	return e.quotedReasons[reason]
+}
