@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -17,7 +16,8 @@ import (
 const (
 	// Protocol marks Pathseal's routes. Routes with another protocol are never removed.
 	Protocol = 201
-	// Metric is above those of connected and default static routes, which therefore win.
+	// Metric is above those of connected and default static routes, which therefore win. In the
+	// router's table, a route with this metric is replaced whatever its protocol, and resolves no next hop.
 	Metric = 2010
 
 	// requestsPerWrite is small enough for the errors of all requests to fit in a default socket buffer.
@@ -35,32 +35,49 @@ type Gateway struct {
 	generation uint32
 }
 
-// Route is a request to point Prefix at Gateway, or to remove its route.
-type Route struct {
-	Prefix  bgp.Prefix
-	Gateway Gateway
-	// objectID, unless zero, names a nexthop group that stands for Gateway.
+func (g *Gateway) matches(via path) bool {
+	return g.Address == via.gateway && g.Interface == via.interfaceIndex
+}
+
+// routeRequest is a request to point prefix at gateway, or to remove its route.
+type routeRequest struct {
+	prefix  bgp.Prefix
+	gateway Gateway
+	// objectID, unless zero, names a nexthop group that stands for gateway.
 	objectID uint32
 }
 
-// Table is a kernel routing table. It is not safe for concurrent use.
-type Table struct {
+// kernelTable is a kernel routing table. It is not safe for concurrent use.
+type kernelTable struct {
 	descriptor int
 	id         uint32
-	requests   []byte
+	// portID is in the events that the requests cause.
+	portID   uint32
+	requests []byte
 }
 
-// Open opens the table with the given number; 254 is the main one.
-func Open(id uint32) (*Table, error) {
+// openKernelTable opens the table with the given number; 254 is the main one.
+func openKernelTable(id uint32) (*kernelTable, error) {
 	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
-	return &Table{descriptor: descriptor, id: id}, err
+	if err != nil {
+		return nil, err
+	}
+	var address unix.Sockaddr
+	err = unix.Bind(descriptor, &unix.SockaddrNetlink{Family: unix.AF_NETLINK})
+	if err == nil {
+		address, err = unix.Getsockname(descriptor)
+	}
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
+	}
+	return &kernelTable{descriptor: descriptor, id: id, portID: address.(*unix.SockaddrNetlink).Pid}, nil
 }
 
-// Close leaves the routes in the kernel, so that forwarding continues during a restart.
-func (t *Table) Close() { _ = unix.Close(t.descriptor) }
+// close leaves the routes in the kernel, so that forwarding continues during a restart.
+func (t *kernelTable) close() { _ = unix.Close(t.descriptor) }
 
-// Write replaces or removes each route atomically, and calls onRefused for those that the kernel refuses.
-func (t *Table) Write(routes []Route, onRefused func(index int, err error)) {
+// write replaces or removes each route atomically, and calls onRefused for those that the kernel refuses.
+func (t *kernelTable) write(routes []routeRequest, onRefused func(index int, err error)) {
 	for start := 0; start < len(routes); start += requestsPerWrite {
 		end := min(start+requestsPerWrite, len(routes))
 		t.requests = t.requests[:0]
@@ -78,7 +95,7 @@ func (t *Table) Write(routes []Route, onRefused func(index int, err error)) {
 }
 
 // readErrors does not wait: the kernel handles requests within the write, and answers only those that fail.
-func (t *Table) readErrors(routes []Route, onRefused func(index int, err error)) (overflowErr error) {
+func (t *kernelTable) readErrors(routes []routeRequest, onRefused func(index int, err error)) (overflowErr error) {
 	for reply := make([]byte, unix.NLMSG_HDRLEN+4); ; {
 		_, _, err := unix.Recvfrom(t.descriptor, reply, unix.MSG_DONTWAIT)
 		switch {
@@ -92,8 +109,8 @@ func (t *Table) readErrors(routes []Route, onRefused func(index int, err error))
 		}
 		index := int(binary.NativeEndian.Uint32(reply[8:]))
 		errno := unix.Errno(-binary.NativeEndian.Uint32(reply[unix.NLMSG_HDRLEN:]))
-		if index < len(routes) && (errno != unix.ESRCH || routes[index].Gateway != Gateway{}) {
-			onRefused(index, fmt.Errorf("route %s: %w", routes[index].Prefix, errno))
+		if index < len(routes) && (errno != unix.ESRCH || routes[index].gateway != Gateway{}) {
+			onRefused(index, fmt.Errorf("route %s: %w", routes[index].prefix, errno))
 		}
 	}
 }
@@ -105,8 +122,8 @@ func getAddressFamily(address netip.Addr) byte {
 	return unix.AF_INET6
 }
 
-func (t *Table) appendRequest(route *Route, sequence uint32) {
-	order, gateway, destination := binary.NativeEndian, &route.Gateway, route.Prefix.Netip().Addr()
+func (t *kernelTable) appendRequest(route *routeRequest, sequence uint32) {
+	order, gateway, destination := binary.NativeEndian, &route.gateway, route.prefix.Netip().Addr()
 	messageType, flags := uint16(unix.RTM_NEWROUTE), uint16(unix.NLM_F_REQUEST|unix.NLM_F_CREATE|unix.NLM_F_REPLACE)
 	routeType, routeFlags := byte(unix.RTN_UNICAST), uint32(0)
 	switch {
@@ -120,7 +137,8 @@ func (t *Table) appendRequest(route *Route, sequence uint32) {
 	start := len(t.requests)
 	dst := order.AppendUint16(order.AppendUint16(order.AppendUint32(t.requests, 0), messageType), flags) // struct nlmsghdr
 	dst = order.AppendUint32(order.AppendUint32(dst, sequence), 0)
-	dst = append(dst, getAddressFamily(destination), route.Prefix.Bits, 0, 0, unix.RT_TABLE_UNSPEC, Protocol, unix.RT_SCOPE_UNIVERSE, routeType) // struct rtmsg
+	dst = append(dst, getAddressFamily(destination), route.prefix.Bits, 0, 0) // struct rtmsg
+	dst = append(dst, unix.RT_TABLE_UNSPEC, Protocol, unix.RT_SCOPE_UNIVERSE, routeType)
 	dst = appendAddress(appendAttributeHeader(order.AppendUint32(dst, routeFlags), unix.RTA_DST, destination.BitLen()/8), destination)
 	dst = order.AppendUint32(appendAttributeHeader(dst, unix.RTA_TABLE, 4), t.id)
 	dst = order.AppendUint32(appendAttributeHeader(dst, unix.RTA_PRIORITY, 4), Metric)
@@ -146,16 +164,4 @@ func appendAttributeHeader(dst []byte, attributeType uint16, size int) []byte {
 func appendAddress(dst []byte, address netip.Addr) []byte {
 	octets := address.As16()
 	return append(dst, octets[16-address.BitLen()/8:]...)
-}
-
-// ListPrefixes returns the prefixes of the routes that this or an earlier process installed.
-func (t *Table) ListPrefixes() (prefixes []netip.Prefix, err error) {
-	err = dumpRoutes(func(body []byte) {
-		if body[protocolOffset] == Protocol {
-			if prefix, paths := parseRoute(body); slices.ContainsFunc(paths, func(p path) bool { return p.table == t.id }) {
-				prefixes = append(prefixes, prefix)
-			}
-		}
-	})
-	return prefixes, err
 }

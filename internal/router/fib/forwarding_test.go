@@ -161,12 +161,9 @@ func startChain(t *testing.T, lab *inventory.Inventory) []netns.NsHandle {
 
 func waitForKernelRoutes(t *testing.T, namespace netns.NsHandle, expected int) {
 	runInNamespace(t, namespace, func() {
-		table, err := fib.Open(254)
-		require.NoError(t, err)
-		defer table.Close()
 		testutil.WaitUntil(t, testTimeout, fmt.Sprintf("the kernel has %d routes", expected), func() bool {
-			prefixes, err := table.ListPrefixes()
-			return err == nil && len(prefixes) == expected
+			routes, err := netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{Protocol: fib.Protocol}, netlink.RT_FILTER_PROTOCOL)
+			return err == nil && len(routes) == expected
 		})
 	})
 }

@@ -92,11 +92,14 @@ func (g *groups) createGroups() (isCreated bool, err error) {
 		if number == 0 || g.ownsObject(id) {
 			continue
 		}
-		if creationErr := createGroupObjects(id, key.pair); creationErr != nil {
+		creationErr := createGroupObjects(id, key.pair)
+		if creationErr != nil {
 			err = creationErr
 			continue
 		}
-		g.byNumber[number], g.numberByKey[key], isCreated = group{id: id, key: key}, uint8(number), true
+		g.byNumber[number] = group{id: id, key: key}
+		g.numberByKey[key] = uint8(number)
+		isCreated = true
 	}
 	clear(g.demand)
 	return isCreated, err
@@ -147,7 +150,43 @@ func (g *groups) removeUnusedGroups() (err error) {
 	return err
 }
 
+// abandonChangedGroups stops using each group whose kernel objects differ from its key, and returns
+// the number of routes that therefore need another.
+func (g *groups) abandonChangedGroups(objects map[uint32]object) (routeCount int) {
+	for number := range g.byNumber {
+		current := &g.byNumber[number]
+		// A gateway whose link has just failed is left to dropFailedGateways.
+		primary, backup := current.key.pair[0], current.key.pair[1]
+		if g.monitor.isCurrent(primary) && (backup.Interface == 0 || g.monitor.isCurrent(backup)) && !current.matches(objects) {
+			delete(g.numberByKey, current.key)
+			current.key = groupKey{}
+			routeCount += current.routeCount
+		}
+	}
+	return routeCount
+}
+
+func (g *group) matches(objects map[uint32]object) bool {
+	gateways := g.key.pair[:]
+	if gateways[1].Interface == 0 {
+		gateways = gateways[:1]
+	}
+	return slices.EqualFunc(objects[g.id].members, gateways, func(actual member, expected Gateway) bool {
+		position := actual.id - getMemberID(g.id, 0)
+		return position < uint32(len(memberWeights)) && actual.weight == memberWeights[position] && expected.matches(objects[actual.id].via)
+	})
+}
+
+// isInTableRange reports whether id is among those of the objects of the router that writes to table.
+func isInTableRange(id, table uint32) bool { return uint8(id>>tableIDShift) == uint8(table) }
+
 // removeEarlierObjects must wait until no selected route uses the objects of an earlier process.
 func (g *groups) removeEarlierObjects() error {
-	return removeObjectsExcept(func(id uint32) bool { return uint8(id>>tableIDShift) != uint8(g.monitor.table) || g.ownsObject(id) })
+	objects, err := listObjects()
+	for id, listed := range objects {
+		if listed.protocol == Protocol && isInTableRange(id, g.monitor.table) && !g.ownsObject(id) {
+			err = errors.Join(err, removeObject(id))
+		}
+	}
+	return err
 }

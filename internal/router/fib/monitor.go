@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"net/netip"
 	"slices"
 	"sync"
 	"syscall"
@@ -13,20 +13,18 @@ import (
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/router/policy"
 )
 
-const (
-	eventBufferBytes = 4 << 20
-	maxEventBytes    = 32 << 10
-)
-
-// Monitor follows the kernel's links and, if it has a table, the routes of other protocols.
+// Monitor follows the kernel's links and, if it has a table, its nexthop objects and the routes of other protocols.
 type Monitor struct {
-	socket *os.File
+	socket subscription
 	// table is that of Pathseal's routes. Next hops resolve through it and the main and local tables.
 	table          uint32
 	lastGeneration uint32
+	// These signal that the router's own routes or nexthop objects may differ from what it wrote.
+	ownRoutesChanged, ownObjectsChanged chan struct{}
 
 	// mutex guards network, which only Run's goroutine changes. No other lock is taken under it.
 	mutex   sync.RWMutex
@@ -35,14 +33,15 @@ type Monitor struct {
 
 // OpenMonitor subscribes to the kernel's events and reads its state. With table 0 it follows only links.
 func OpenMonitor(table uint32) (*Monitor, error) {
-	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
+	socket, err := subscribeToNetwork(table != 0)
 	if err != nil {
-		return nil, fmt.Errorf("opening a netlink socket: %w", err)
+		return nil, err
 	}
-	m := &Monitor{socket: os.NewFile(uintptr(descriptor), "netlink"), table: table}
-	if err = subscribeToEvents(descriptor, table != 0); err == nil {
-		err = m.reloadNetwork(nil)
+	m := &Monitor{
+		socket: socket, table: table, network: &network{},
+		ownRoutesChanged: make(chan struct{}, 1), ownObjectsChanged: make(chan struct{}, 1),
 	}
+	err = m.reloadNetwork(nil)
 	if err != nil {
 		m.Close()
 		return nil, fmt.Errorf("reading the kernel's links and routes: %w", err)
@@ -52,28 +51,6 @@ func OpenMonitor(table uint32) (*Monitor, error) {
 
 // Close ends the subscription.
 func (m *Monitor) Close() { _ = m.socket.Close() }
-
-func subscribeToEvents(descriptor int, includesRoutes bool) error {
-	// The filter drops the echo of Pathseal's own routes, which would overflow the socket. It reads
-	// rtm_protocol only in route messages; the low octet of nlmsg_type comes first on amd64 and arm64.
-	filter := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 4},
-		{Code: unix.BPF_JMP | unix.BPF_JGE, K: unix.RTM_NEWROUTE, Jf: 3},
-		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: unix.NLMSG_HDRLEN + protocolOffset},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: Protocol, Jf: 1},
-		{Code: unix.BPF_RET, K: 0},
-		{Code: unix.BPF_RET, K: maxEventBytes},
-	}
-	groups := uint32(unix.RTMGRP_LINK)
-	if includesRoutes {
-		groups |= unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV6_ROUTE | 1<<(unix.RTNLGRP_NEXTHOP-1)
-		// This needs CAP_NET_ADMIN in the initial namespace. Without it, overflows are only more frequent.
-		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, eventBufferBytes)
-	}
-	return errors.Join(
-		unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}),
-		unix.Bind(descriptor, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: groups}))
-}
 
 // Run calls onChange after each change until ctx ends. downInterfaces lists the links that have gone down.
 func (m *Monitor) Run(ctx context.Context, onChange func(downInterfaces []uint32)) error {
@@ -93,15 +70,7 @@ func (m *Monitor) Run(ctx context.Context, onChange func(downInterfaces []uint32
 func (m *Monitor) readEvent(buffer []byte) (downInterfaces []uint32, err error) {
 	length, err := m.socket.Read(buffer)
 	if errors.Is(err, unix.ENOBUFS) || length == len(buffer) {
-		// The lost events may include a link's flap, so every link gets a new generation.
-		previous := m.network.links
-		err = m.reloadNetwork(nil)
-		for index, link := range previous {
-			if link.isUp && !m.network.links[index].isUp {
-				downInterfaces = append(downInterfaces, index)
-			}
-		}
-		return downInterfaces, err
+		return m.recoverLostEvents()
 	}
 	if err != nil {
 		return nil, err
@@ -121,9 +90,8 @@ func (m *Monitor) readEvent(buffer []byte) (downInterfaces []uint32, err error) 
 			needsReload = needsReload || !wasUp && m.network.links[index].isUp && m.network.hasSilentRoutes
 		case unix.RTM_NEWROUTE, unix.RTM_DELROUTE:
 			m.applyRouteEvent(message)
-		case unix.RTM_DELNEXTHOP:
-			id := parseObjectID(message.Data) // The kernel removes its IPv4 routes without events.
-			m.network.removeIPv4Paths(func(via path) bool { return via.objectID == id })
+		case unix.RTM_NEWNEXTHOP, unix.RTM_DELNEXTHOP:
+			m.applyObjectEvent(message)
 		}
 	}
 	m.mutex.Unlock()
@@ -159,65 +127,135 @@ func (m *Monitor) applyLinkEvent(message syscall.NetlinkMessage) {
 
 // flushIPv4Paths repeats what the kernel does, without events, when a link is disabled or loses its last IPv4 address.
 func (m *Monitor) flushIPv4Paths(index uint32) {
-	m.network.removeIPv4Paths(func(via path) bool { return via.interfaceIndex == index && via.routeType != unix.RTN_LOCAL })
+	isFlushed := func(via path) bool { return via.interfaceIndex == index && via.routeType != unix.RTN_LOCAL }
+	m.network.removePaths(m.network.routes.All4(), isFlushed)
+}
+
+func (m *Monitor) applyObjectEvent(message syscall.NetlinkMessage) {
+	id, changed := parseObject(message.Data)
+	if isInTableRange(id, m.table) {
+		notify.Send(m.ownObjectsChanged)
+	}
+	if message.Header.Type == unix.RTM_NEWNEXTHOP {
+		m.network.objects[id] = changed
+		return
+	}
+	delete(m.network.objects, id)
+	// The kernel removes the object's routes, mostly without events.
+	m.network.removePaths(m.network.routes.All(), func(via path) bool { return via.objectID == id })
 }
 
 func (m *Monitor) applyRouteEvent(message syscall.NetlinkMessage) {
-	if message.Header.Type == unix.RTM_NEWROUTE {
-		m.addRoute(m.network, message.Data, message.Header.Flags&unix.NLM_F_REPLACE != 0)
-		return
+	prefix, paths := m.network.parseRoute(message.Data)
+	switch {
+	case len(paths) == 0:
+	case m.hasOwnMetric(paths[0]):
+		notify.Send(m.ownRoutesChanged)
+	case message.Header.Type == unix.RTM_NEWROUTE:
+		m.addRoute(m.network, prefix, paths, message.Header.Flags&unix.NLM_F_REPLACE != 0)
+	default:
+		m.removeRoute(prefix, paths)
 	}
-	prefix, paths := parseRoute(message.Data)
-	if len(paths) == 0 {
-		return
-	}
+}
+
+func (m *Monitor) hasOwnMetric(via path) bool { return via.table == m.table && via.metric == Metric }
+
+func (m *Monitor) removeRoute(prefix netip.Prefix, paths []path) {
 	m.network.editPaths(prefix, func(via path) bool { return slices.Contains(paths, via) }, nil)
 	index := paths[0].interfaceIndex
 	isAddress := func(via path) bool { return via.interfaceIndex == index && via.routeType == unix.RTN_LOCAL }
-	if link, found := m.network.links[index]; found && prefix.Addr().Is4() && isAddress(paths[0]) && m.network.listIPv4Prefixes(isAddress) == nil {
+	link, found := m.network.links[index]
+	if found && prefix.Addr().Is4() && isAddress(paths[0]) && listPrefixes(m.network.routes.All4(), isAddress) == nil {
 		link.generation = m.newLink(0).generation
 		m.network.links[index] = link
 		m.flushIPv4Paths(index)
 	}
 }
 
-func (m *Monitor) addRoute(target *network, body []byte, isReplacement bool) {
-	if body[protocolOffset] == Protocol {
+func (m *Monitor) addRoute(target *network, prefix netip.Prefix, paths []path, isReplacement bool) {
+	if !slices.Contains([]uint32{m.table, unix.RT_TABLE_MAIN, unix.RT_TABLE_LOCAL}, paths[0].table) {
 		return
 	}
-	prefix, paths := parseRoute(body)
-	if len(paths) == 0 || !slices.Contains([]uint32{m.table, unix.RT_TABLE_MAIN, unix.RT_TABLE_LOCAL}, paths[0].table) {
-		return
-	}
-	target.hasSilentRoutes = target.hasSilentRoutes || prefix.Addr().Is4() && (len(paths) > 1 || paths[0].objectID != 0)
+	target.hasSilentRoutes = target.hasSilentRoutes || prefix.Addr().Is4() && len(paths) > 1 || paths[0].objectID != 0
 	target.editPaths(prefix, func(via path) bool {
 		return slices.Contains(paths, via) || isReplacement && via.table == paths[0].table && via.metric == paths[0].metric
 	}, paths)
 }
 
-// reloadNetwork reads the routes again, and the links too if links is nil. Events that arrive
-// meanwhile stay queued and correct the result, so an interrupted dump is not an error.
-func (m *Monitor) reloadNetwork(links map[uint32]link) error {
-	loaded := &network{links: links}
-	if links == nil {
-		listed, err := netlink.LinkList()
-		if err != nil && !errors.Is(err, nl.ErrDumpInterrupted) {
-			return err
-		}
-		loaded.links = map[uint32]link{}
-		for _, item := range listed {
-			loaded.links[uint32(item.Attrs().Index)] = m.newLink(item.Attrs().RawFlags)
+// recoverLostEvents reads the kernel's state again. The lost events may include a link's flap or any
+// change to the router's own routes and objects, so those are compared too.
+func (m *Monitor) recoverLostEvents() (downInterfaces []uint32, err error) {
+	// The queued events precede the lost ones, and would undo them.
+	err = m.socket.discardEvents()
+	if err != nil {
+		return nil, err
+	}
+	previous := m.network.links
+	err = m.reloadNetwork(nil)
+	for index, link := range previous {
+		if link.isUp && !m.network.links[index].isUp {
+			downInterfaces = append(downInterfaces, index)
 		}
 	}
-	if m.table != 0 {
-		if err := dumpRoutes(func(body []byte) { m.addRoute(loaded, body, false) }); err != nil && !errors.Is(err, nl.ErrDumpInterrupted) {
-			return err
+	notify.Send(m.ownObjectsChanged)
+	notify.Send(m.ownRoutesChanged)
+	return downInterfaces, err
+}
+
+// listLinks keeps the generation of each link that was up and still is.
+func (m *Monitor) listLinks() (map[uint32]link, error) {
+	listed, err := netlink.LinkList()
+	for errors.Is(err, nl.ErrDumpInterrupted) { // A link that the dump has skipped would count as down.
+		listed, err = netlink.LinkList()
+	}
+	links := map[uint32]link{}
+	for _, item := range listed {
+		index := uint32(item.Attrs().Index)
+		links[index] = m.newLink(item.Attrs().RawFlags)
+		if previous := m.network.links[index]; previous.isUp && links[index].isUp {
+			links[index] = previous
 		}
+	}
+	return links, err
+}
+
+// reloadNetwork reads the objects and routes again, and the links too if links is nil. Events that
+// arrive meanwhile stay queued and correct the result, so an interrupted dump is not an error.
+func (m *Monitor) reloadNetwork(links map[uint32]link) (err error) {
+	loaded := &network{links: links}
+	if links == nil {
+		loaded.links, err = m.listLinks()
+	}
+	if err == nil && m.table != 0 {
+		err = m.loadRoutes(loaded)
+	}
+	if err != nil {
+		return err
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.network = loaded
 	return nil
+}
+
+func (m *Monitor) loadRoutes(target *network) (err error) {
+	target.objects, err = listObjects()
+	if err != nil {
+		return err
+	}
+	err = dumpRoutes(func(body []byte) bool {
+		if body[protocolOffset] == Protocol {
+			return true
+		}
+		if prefix, paths := target.parseRoute(body); len(paths) > 0 && !m.hasOwnMetric(paths[0]) {
+			m.addRoute(target, prefix, paths, false)
+		}
+		return true
+	})
+	if errors.Is(err, nl.ErrDumpInterrupted) {
+		return nil
+	}
+	return err
 }
 
 func (m *Monitor) resolve(nextHop policy.NextHop, listNextHops listNextHopsFunc) resolution {

@@ -2,6 +2,7 @@ package fib
 
 import (
 	"cmp"
+	"iter"
 	"net/netip"
 	"slices"
 
@@ -20,19 +21,22 @@ type link struct {
 	generation      uint32
 }
 
-// network is a copy of the kernel's links and of the routes that are not Pathseal's. It does no I/O.
+// network is a copy of the kernel's links and nexthop objects, and of the routes that are not Pathseal's.
+// It does no I/O.
 type network struct {
 	links map[uint32]link
 	// Each value of routes is sorted by metric.
-	routes bart.Table[[]path]
-	// hasSilentRoutes is true once there has been an IPv4 route with several paths or a nexthop
-	// object. A link's flap changes such a route without an event.
+	routes  bart.Table[[]path]
+	objects map[uint32]object
+	// hasSilentRoutes is true once there has been an IPv4 route with several paths, or any route
+	// with a nexthop object. A link's flap changes such a route without an event.
 	hasSilentRoutes bool
 }
 
 func (n *network) editPaths(prefix netip.Prefix, isRemoved func(path) bool, added []path) {
 	paths, _ := n.routes.Get(prefix)
-	if paths = append(slices.DeleteFunc(paths, isRemoved), added...); len(paths) == 0 {
+	paths = append(slices.DeleteFunc(paths, isRemoved), added...)
+	if len(paths) == 0 {
 		n.routes.Delete(prefix)
 		return
 	}
@@ -40,9 +44,9 @@ func (n *network) editPaths(prefix netip.Prefix, isRemoved func(path) bool, adde
 	n.routes.Insert(prefix, paths)
 }
 
-// listIPv4Prefixes returns the IPv4 prefixes that have a matching path.
-func (n *network) listIPv4Prefixes(matches func(path) bool) (prefixes []netip.Prefix) {
-	for prefix, paths := range n.routes.All4() {
+// listPrefixes returns the prefixes among routes that have a matching path.
+func listPrefixes(routes iter.Seq2[netip.Prefix, []path], matches func(path) bool) (prefixes []netip.Prefix) {
+	for prefix, paths := range routes {
 		if slices.ContainsFunc(paths, matches) {
 			prefixes = append(prefixes, prefix)
 		}
@@ -50,10 +54,56 @@ func (n *network) listIPv4Prefixes(matches func(path) bool) (prefixes []netip.Pr
 	return prefixes
 }
 
-func (n *network) removeIPv4Paths(isRemoved func(path) bool) {
-	for _, prefix := range n.listIPv4Prefixes(isRemoved) {
+// removePaths edits the prefixes among routes, which is a part of n.routes.
+func (n *network) removePaths(routes iter.Seq2[netip.Prefix, []path], isRemoved func(path) bool) {
+	for _, prefix := range listPrefixes(routes, isRemoved) {
 		n.editPaths(prefix, isRemoved, nil)
 	}
+}
+
+// expandObjects replaces each path that refers to a nexthop object with one path per gateway of that object.
+func (n *network) expandObjects(paths []path) (expanded []path) {
+	if !slices.ContainsFunc(paths, func(via path) bool { return via.objectID != 0 }) {
+		return paths
+	}
+	for _, route := range paths {
+		if route.objectID == 0 {
+			expanded = append(expanded, route)
+		}
+		for _, single := range n.listSingleObjects(route.objectID) {
+			via := single.via
+			via.metric = route.metric
+			via.routeType = route.routeType
+			if single.isBlackhole {
+				via.routeType = unix.RTN_BLACKHOLE
+			}
+			expanded = append(expanded, via)
+		}
+	}
+	return expanded
+}
+
+// listSingleObjects returns the members of the group with id, or else the object with id if there is one.
+func (n *network) listSingleObjects(id uint32) (objects []object) {
+	found, exists := n.objects[id]
+	if exists && found.members == nil {
+		return []object{found}
+	}
+	for _, entry := range found.members {
+		if single, exists := n.objects[entry.id]; exists {
+			objects = append(objects, single)
+		}
+	}
+	return objects
+}
+
+// parseRoute gives a route the type that it has of itself, where the kernel reports that of its blackhole object.
+func (n *network) parseRoute(body []byte) (netip.Prefix, []path) {
+	prefix, paths := parseRoute(body)
+	if len(paths) > 0 && slices.ContainsFunc(n.listSingleObjects(paths[0].objectID), func(single object) bool { return single.isBlackhole }) {
+		paths[0].routeType = unix.RTN_UNICAST
+	}
+	return prefix, paths
 }
 
 // listNextHopsFunc returns the next hops of the usable BGP routes to exactly prefix, the selected one first.
@@ -123,7 +173,7 @@ func (n *network) lookUpKernelRoute(nextHop policy.NextHop) (result resolution, 
 		minLength = 1
 	}
 	for prefix, paths := range n.routes.Supernets(netip.PrefixFrom(address, address.BitLen())) {
-		for _, via := range paths {
+		for _, via := range n.expandObjects(paths) {
 			gateway := n.newGateway(address, via)
 			switch {
 			case via.routeType == unix.RTN_LOCAL, via.routeType == unix.RTN_BROADCAST, via.routeType == unix.RTN_ANYCAST:

@@ -3,6 +3,8 @@ package fib
 import (
 	"encoding/binary"
 	"errors"
+	"net/netip"
+	"slices"
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -14,7 +16,11 @@ const (
 	attributeBucketCount    = 1  // NHA_RES_GROUP_BUCKETS
 	groupTypeResilient      = 1  // NEXTHOP_GRP_TYPE_RES
 	objectProtocolOffset    = 2  // of nh_protocol in struct nhmsg
+	objectFlagsOffset       = 4  // of nh_flags
 )
+
+// memberWeights gives the bucket of a group to its first gateway.
+var memberWeights = [...]uint8{254, 0}
 
 // objectHeader is a struct nhmsg.
 type objectHeader [unix.SizeofNhmsg]byte
@@ -43,10 +49,11 @@ func createGroupObjects(groupID uint32, pair gatewayPair) (err error) {
 	for position, gateway := range pair {
 		id, header := getMemberID(groupID, position), objectHeader{getAddressFamily(gateway.Address), 0, Protocol}
 		if gateway.isOnLink {
-			binary.NativeEndian.PutUint32(header[4:], unix.RTNH_F_ONLINK)
+			binary.NativeEndian.PutUint32(header[objectFlagsOffset:], unix.RTNH_F_ONLINK)
 		}
-		if err := sendObjectRequest(unix.RTM_NEWNEXTHOP, flags, header, id,
-			nl.NewRtAttr(unix.NHA_OIF, nl.Uint32Attr(gateway.Interface)), nl.NewRtAttr(unix.NHA_GATEWAY, gateway.Address.AsSlice())); err != nil {
+		err = sendObjectRequest(unix.RTM_NEWNEXTHOP, flags, header, id,
+			nl.NewRtAttr(unix.NHA_OIF, nl.Uint32Attr(gateway.Interface)), nl.NewRtAttr(unix.NHA_GATEWAY, gateway.Address.AsSlice()))
+		if err != nil {
 			return err
 		}
 		defer func() {
@@ -54,7 +61,7 @@ func createGroupObjects(groupID uint32, pair gatewayPair) (err error) {
 				err = errors.Join(err, removeObject(id))
 			}
 		}()
-		members = append(binary.NativeEndian.AppendUint32(members, id), [...]byte{254, 0}[position], 0, 0, 0) // struct nexthop_grp
+		members = append(binary.NativeEndian.AppendUint32(members, id), memberWeights[position], 0, 0, 0) // struct nexthop_grp
 	}
 	resilience := nl.NewRtAttr(attributeResilientGroup|unix.NLA_F_NESTED, nil)
 	resilience.AddRtAttr(attributeBucketCount, nl.Uint16Attr(1))
@@ -64,33 +71,63 @@ func createGroupObjects(groupID uint32, pair gatewayPair) (err error) {
 
 // removeObject also removes the routes that are left without a gateway.
 func removeObject(id uint32) error {
-	if err := sendObjectRequest(unix.RTM_DELNEXTHOP, 0, objectHeader{}, id); !errors.Is(err, unix.ENOENT) {
+	err := sendObjectRequest(unix.RTM_DELNEXTHOP, 0, objectHeader{}, id)
+	if !errors.Is(err, unix.ENOENT) {
 		return err
 	}
 	return nil
 }
 
-func parseObjectID(body []byte) uint32 {
-	for record := range splitRecords(body[unix.SizeofNhmsg:]) {
-		if binary.NativeEndian.Uint16(record[2:]) == unix.NHA_ID {
-			return binary.NativeEndian.Uint32(record[unix.SizeofRtAttr:])
-		}
-	}
-	return 0
+// object is a kernel nexthop object.
+type object struct {
+	protocol uint8
+	// via has only the fields that describe a gateway, and is zero for a group.
+	via         path
+	isBlackhole bool
+	members     []member
 }
 
-// removeObjectsExcept removes the nexthop objects with Pathseal's protocol for which isKept is false.
-func removeObjectsExcept(isKept func(id uint32) bool) error {
+// member is a struct nexthop_grp, whose weight is one less than the effective one.
+type member struct {
+	id     uint32
+	weight uint8
+}
+
+func parseObject(body []byte) (id uint32, parsed object) {
+	order := binary.NativeEndian
+	parsed.protocol = body[objectProtocolOffset]
+	parsed.via.isOnLink = order.Uint32(body[objectFlagsOffset:])&unix.RTNH_F_ONLINK != 0
+	for record := range splitRecords(body[unix.SizeofNhmsg:]) {
+		switch value := record[unix.SizeofRtAttr:]; order.Uint16(record[2:]) {
+		case unix.NHA_ID:
+			id = order.Uint32(value)
+		case unix.NHA_OIF:
+			parsed.via.interfaceIndex = order.Uint32(value)
+		case unix.NHA_GATEWAY:
+			parsed.via.gateway, _ = netip.AddrFromSlice(value)
+		case unix.NHA_BLACKHOLE:
+			parsed.isBlackhole = true
+		case unix.NHA_GROUP:
+			for entry := range slices.Chunk(value, unix.SizeofNexthopGrp) {
+				parsed.members = append(parsed.members, member{order.Uint32(entry), entry[4]})
+			}
+		}
+	}
+	return id, parsed
+}
+
+// listObjects returns the kernel's nexthop objects by ID. A kernel that does not support them has none.
+func listObjects() (map[uint32]object, error) {
 	request := nl.NewNetlinkRequest(unix.RTM_GETNEXTHOP, unix.NLM_F_DUMP)
 	request.AddData(objectHeader{})
 	bodies, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWNEXTHOP)
-	if errors.Is(err, unix.EOPNOTSUPP) {
-		return nil
+	if err != nil && !errors.Is(err, unix.EOPNOTSUPP) && !errors.Is(err, nl.ErrDumpInterrupted) {
+		return nil, err
 	}
+	objects := map[uint32]object{}
 	for _, body := range bodies {
-		if id := parseObjectID(body); body[objectProtocolOffset] == Protocol && !isKept(id) {
-			err = errors.Join(err, removeObject(id))
-		}
+		id, parsed := parseObject(body)
+		objects[id] = parsed
 	}
-	return err
+	return objects, nil
 }

@@ -9,8 +9,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// protocolOffset is that of rtm_protocol in the body of a route message.
-const protocolOffset = 5
+// Offsets of rtm_table and rtm_protocol in the body of a route message.
+const (
+	tableOffset    = 4
+	protocolOffset = 5
+)
 
 // attributeNexthopID is RTA_NH_ID of linux/rtnetlink.h.
 const attributeNexthopID = 30
@@ -23,19 +26,17 @@ type path struct {
 	table, metric  uint32
 	routeType      uint8
 	isOnLink       bool
-	// objectID is that of the nexthop object to which the route refers, or zero.
+	// objectID is that of the nexthop object to which the route refers, or zero. With an
+	// object, the fields that describe a gateway are zero.
 	objectID uint32
 }
 
-// dumpRoutes calls visit with the body of each route message. It leaves the parsing to visit,
-// because most of a full table is skipped.
-func dumpRoutes(visit func(body []byte)) error {
+// dumpRoutes calls visit with the body of each route message, until it returns false. It leaves the
+// parsing to visit, because most of a full table is skipped.
+func dumpRoutes(visit func(body []byte) bool) error {
 	request := nl.NewNetlinkRequest(unix.RTM_GETROUTE, unix.NLM_F_DUMP)
 	request.AddData(&nl.RtMsg{})
-	return request.ExecuteIter(unix.NETLINK_ROUTE, unix.RTM_NEWROUTE, func(body []byte) bool {
-		visit(body)
-		return true
-	})
+	return request.ExecuteIter(unix.NETLINK_ROUTE, unix.RTM_NEWROUTE, visit)
 }
 
 // splitRecords yields the attributes or multipath next hops in data, each of which starts with its 16-bit length.
@@ -62,11 +63,17 @@ func parseRoute(body []byte) (prefix netip.Prefix, paths []path) {
 	}
 	common := path{routeType: header.Type, isOnLink: header.Flags&unix.RTNH_F_ONLINK != 0}
 	multipath := common.parseAttributes(body[unix.SizeofRtMsg:], &destination)
+	if common.objectID != 0 {
+		// The kernel may add a copy of the object's gateways, but sends no event for most changes to them.
+		common = path{table: common.table, metric: common.metric, routeType: common.routeType, objectID: common.objectID}
+		multipath = nil
+	}
 	for record := range splitRecords(multipath) {
-		member := common
-		member.isOnLink, member.interfaceIndex = record[2]&unix.RTNH_F_ONLINK != 0, binary.NativeEndian.Uint32(record[4:])
-		member.parseAttributes(record[unix.SizeofRtNexthop:], &destination)
-		paths = append(paths, member)
+		hop := common
+		hop.isOnLink = record[2]&unix.RTNH_F_ONLINK != 0
+		hop.interfaceIndex = binary.NativeEndian.Uint32(record[4:])
+		hop.parseAttributes(record[unix.SizeofRtNexthop:], &destination)
+		paths = append(paths, hop)
 	}
 	if paths == nil {
 		paths = []path{common}

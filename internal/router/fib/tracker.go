@@ -102,7 +102,8 @@ func (t *tracker) resolveAll() (resolvability map[policy.NextHop]bool, moved []p
 					continue
 				}
 				current := t.monitor.resolve(nextHop, func(prefix bgp.Prefix) []policy.NextHop { return listUsableNextHops(tx, prefix) })
-				t.nextHops[nextHop], needsPolling = trackedNextHop{resolution: current}, needsPolling || current.usesAlternative
+				t.nextHops[nextHop] = trackedNextHop{resolution: current}
+				needsPolling = needsPolling || current.usesAlternative
 				wasResolvable, isResolvable := previous.gateway != Gateway{}, current.gateway != Gateway{}
 				if previous.isNew || wasResolvable != isResolvable {
 					resolvability[nextHop] = isResolvable
@@ -139,15 +140,24 @@ func listUsableNextHops(tx *rib.ReadTx, prefix bgp.Prefix) (nextHops []policy.Ne
 	return nextHops
 }
 
+// findGateway returns the gateway of best, a prefix's selected route. The caller holds mutex.
+func (t *tracker) findGateway(tx *rib.ReadTx, best *rib.Route) (gateway Gateway) {
+	if best.IsBest {
+		header := tx.GetHeader(best.Path)
+		gateway = t.nextHops[header.NextHop].gateway
+		gateway.IsBlackhole = header.Flags&policy.FlagBlackhole != 0
+	}
+	return gateway
+}
+
 // findGateways returns the gateways that the kernel route to a prefix requires. The caller holds mutex.
 func (t *tracker) findGateways(tx *rib.ReadTx, index rib.Index) (key groupKey) {
 	best := tx.GetBest(index)
 	if !best.IsBest {
 		return key
 	}
-	header, pair := tx.GetHeader(best.Path), &key.pair
-	pair[0] = t.nextHops[header.NextHop].gateway
-	pair[0].IsBlackhole = header.Flags&policy.FlagBlackhole != 0
+	pair := &key.pair
+	pair[0] = t.findGateway(tx, &best)
 	// The backup carries traffic only until the prefix is selected and written again, so the first
 	// steps of the selection suffice.
 	backupRank := int64(math.MinInt64)
@@ -155,13 +165,15 @@ func (t *tracker) findGateways(tx *rib.ReadTx, index rib.Index) (key groupKey) {
 		if route.IsBest || !route.State.IsUsable() || pair[0].Interface == 0 {
 			continue
 		}
-		header = tx.GetHeader(route.Path)
+		header := tx.GetHeader(route.Path)
 		rank := int64(header.LocalPref)<<17 - int64(header.PathLength)
 		if route.State == model.RouteValid {
 			rank += 1 << 16
 		}
 		if gateway := t.nextHops[header.NextHop].gateway; rank > backupRank && gateway.Interface != 0 && gateway.Interface != pair[0].Interface {
-			pair[1], backupRank, key.source = gateway, rank, best.Source
+			pair[1] = gateway
+			backupRank = rank
+			key.source = best.Source
 		}
 	}
 	return key

@@ -2,7 +2,6 @@ package fib
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net/netip"
 	"slices"
@@ -11,10 +10,10 @@ import (
 	"time"
 
 	"github.com/gaissmai/bart"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"pathseal.example/pathseal/internal/base/notify"
-	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
 )
@@ -37,16 +36,20 @@ type Writer struct {
 	retrySignal chan struct{}
 	isStarted   atomic.Bool
 	writeCount  atomic.Uint64
-	// hasNetworkChanged is cleared by a scan for backups.
-	hasNetworkChanged atomic.Bool
+	// needsBackupScan is set by a change that the table does not show.
+	needsBackupScan atomic.Bool
 
 	// These fields belong to the goroutine of Run. scannedChangeAt is the table's last change before the last scan.
-	groups          groups
-	scannedChangeAt time.Time
-	groupLog        rate.Sometimes
+	groups              groups
+	scannedChangeAt     time.Time
+	groupLog, repairLog rate.Sometimes
+	// comparison is nil unless a dump is in progress.
+	comparison *comparison
+	// isCleanupDue is true once the routes of an earlier process are no longer needed.
+	isCleanupDue bool
 	// indexes and routes are the buffers of writeBatch.
 	indexes []rib.Index
-	routes  []Route
+	routes  []routeRequest
 
 	// The remaining fields need either a rib.Tx, or a rib.ReadTx and then mutex.
 	mutex sync.Mutex
@@ -54,6 +57,7 @@ type Writer struct {
 	changed, bulk, writing, refused *rib.Set
 	lastErr                         error
 	lostSources                     []*rib.Source
+	repairs                         repairHistory
 }
 
 // Status describes a Writer.
@@ -62,6 +66,10 @@ type Status struct {
 	QueuedCount, RefusedCount int
 	WriteCount                uint64
 	LastErr                   error
+	// RepairCount counts the routes that were written again because the kernel's differed.
+	RepairCount uint64
+	// LastingDifference is nil unless the kernel's routes keep changing or cannot be read.
+	LastingDifference error
 	// UnresolvableNextHops is sorted.
 	UnresolvableNextHops []netip.Addr
 }
@@ -69,11 +77,13 @@ type Status struct {
 // NewWriter must be called before the table has routes.
 func NewWriter(table *rib.Table, tx *rib.Tx, monitor *Monitor, logger *slog.Logger) *Writer {
 	w := &Writer{
-		tracker: tracker{table: table, monitor: monitor, signal: make(chan struct{}, 1), nextHops: map[policy.NextHop]trackedNextHop{}, indirect: &bart.Lite{}},
-		table:   table, logger: logger, signal: make(chan struct{}, 1), retrySignal: make(chan struct{}, 1),
-		groupLog: rate.Sometimes{Interval: time.Hour},
-		groups:   groups{monitor: monitor, numberByKey: map[groupKey]uint8{}, demand: map[groupKey]int{}},
-		changed:  tx.NewSet(), bulk: tx.NewSet(), writing: tx.NewSet(), refused: tx.NewSet(),
+		tracker: tracker{
+			table: table, monitor: monitor, signal: make(chan struct{}, 1), nextHops: map[policy.NextHop]trackedNextHop{}, indirect: &bart.Lite{},
+		},
+		table: table, logger: logger, signal: make(chan struct{}, 1), retrySignal: make(chan struct{}, 1),
+		groupLog: rate.Sometimes{Interval: time.Hour}, repairLog: rate.Sometimes{Interval: time.Minute},
+		groups:  groups{monitor: monitor, numberByKey: map[groupKey]uint8{}, demand: map[groupKey]int{}},
+		changed: tx.NewSet(), bulk: tx.NewSet(), writing: tx.NewSet(), refused: tx.NewSet(),
 	}
 	tx.SetNextHopTracker(&w.tracker)
 	tx.WatchBest(w.changed, w.bulk, w.signal)
@@ -82,7 +92,7 @@ func NewWriter(table *rib.Table, tx *rib.Tx, monitor *Monitor, logger *slog.Logg
 
 // OnNetworkChange must follow each change that the monitor reports.
 func (w *Writer) OnNetworkChange() {
-	w.hasNetworkChanged.Store(true)
+	w.needsBackupScan.Store(true)
 	notify.Send(w.tracker.signal)
 	notify.Send(w.retrySignal)
 }
@@ -105,10 +115,41 @@ func (w *Writer) accessQueues(use func(*rib.ReadTx)) {
 	})
 }
 
+// accessGateways also holds the tracker's mutex.
+func (w *Writer) accessGateways(use func(*rib.ReadTx)) {
+	w.accessQueues(func(tx *rib.ReadTx) {
+		w.tracker.mutex.Lock()
+		defer w.tracker.mutex.Unlock()
+		use(tx)
+	})
+}
+
+// scanIndexes calls visit for every index, within accessGateways.
+func (w *Writer) scanIndexes(visit func(*rib.ReadTx, rib.Index)) {
+	for start, limit := rib.Index(0), rib.Index(1); start < limit; start += batchSize {
+		w.accessGateways(func(tx *rib.ReadTx) {
+			limit = tx.GetIndexLimit()
+			for index := start; index < min(start+batchSize, limit); index++ {
+				visit(tx, index)
+			}
+		})
+	}
+}
+
+// isBusy reports whether more than one batch is queued.
+func (w *Writer) isBusy() (isBusy bool) {
+	w.accessQueues(func(*rib.ReadTx) { isBusy = w.bulk.Len()+w.changed.Len() > batchSize })
+	return isBusy
+}
+
 // GetStatus describes the writer.
 func (w *Writer) GetStatus() (status Status) {
 	w.accessQueues(func(*rib.ReadTx) {
-		status = Status{w.changed.Len() + w.bulk.Len() + w.writing.Len(), w.refused.Len(), w.writeCount.Load(), w.lastErr, nil}
+		status = Status{
+			QueuedCount: w.changed.Len() + w.bulk.Len() + w.writing.Len(), RefusedCount: w.refused.Len(),
+			WriteCount: w.writeCount.Load(), LastErr: w.lastErr,
+			RepairCount: w.repairs.totalRouteCount, LastingDifference: w.repairs.getLastingDifference(time.Now()),
+		}
 	})
 	w.tracker.mutex.Lock()
 	for nextHop, tracked := range w.tracker.nextHops {
@@ -124,28 +165,46 @@ func (w *Writer) GetStatus() (status Status) {
 // Run writes to the kernel from when start is closed; until then, an earlier process's routes
 // forward the traffic. cleanupDelay later it removes those that have no selected route.
 func (w *Writer) Run(ctx context.Context, start <-chan struct{}, cleanupDelay time.Duration) error {
-	kernel, err := Open(w.tracker.monitor.table)
+	kernel, err := openKernelTable(w.tracker.monitor.table)
 	if err != nil {
 		return err
 	}
-	defer kernel.Close()
-	var tracking sync.WaitGroup
-	defer tracking.Wait()
-	tracking.Go(func() { w.tracker.run(ctx, w.isStarted.Load, w.queueDependents) })
+	defer kernel.close()
+	foreignWrites, err := subscribeToForeignWrites(kernel)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return foreignWrites.reportEvents(ctx, func() { notify.Send(w.tracker.monitor.ownRoutesChanged) })
+	})
+	var workers sync.WaitGroup
+	workers.Go(func() { w.tracker.run(ctx, w.isStarted.Load, w.queueDependents) })
 	select {
 	case <-start:
 		w.isStarted.Store(true)
+		chunks := make(chan dumpChunk)
+		workers.Go(func() { w.dumpOnDemand(ctx, chunks) })
+		w.processEvents(ctx, kernel, chunks, cleanupDelay)
 	case <-ctx.Done():
-		return nil
 	}
+	workers.Wait()
+	return group.Wait()
+}
+
+func (w *Writer) processEvents(ctx context.Context, kernel *kernelTable, chunks <-chan dumpChunk, cleanupDelay time.Duration) {
 	retryTicks, backupTicks, cleanupTimeout := time.Tick(retryDelay), time.Tick(backupInterval), time.After(cleanupDelay)
 	var retryTimeout <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case <-w.signal:
 			w.writeBatch(kernel)
+		case chunk := <-chunks:
+			w.handleDumpChunk(kernel, chunk)
+		case <-w.tracker.monitor.ownObjectsChanged:
+			w.reconcileGroups()
 		case <-w.retrySignal:
 			if retryTimeout == nil {
 				retryTimeout = time.After(time.Second)
@@ -160,9 +219,9 @@ func (w *Writer) Run(ctx context.Context, start <-chan struct{}, cleanupDelay ti
 		case <-cleanupTimeout:
 			if w.GetStatus().QueuedCount > 0 { // A queued prefix may still use an earlier process's group.
 				cleanupTimeout = time.After(time.Second)
-			} else if err := w.removeUnknownRoutes(kernel); err != nil {
-				w.logger.Warn("kernel routes of an earlier process were not removed", "error", err)
-				cleanupTimeout = time.After(retryDelay)
+			} else {
+				w.isCleanupDue = true
+				notify.Send(w.tracker.monitor.ownRoutesChanged)
 			}
 		}
 	}
@@ -191,20 +250,4 @@ func (w *Writer) queueDependents(nextHops []policy.NextHop) {
 		notify.Send(w.signal)
 		return nil
 	})
-}
-
-func (w *Writer) removeUnknownRoutes(kernel *Table) error {
-	prefixes, err := kernel.ListPrefixes()
-	for chunk := range slices.Chunk(prefixes, batchSize) {
-		var removals []Route
-		w.table.Read(func(tx *rib.ReadTx) {
-			for _, prefix := range chunk {
-				if index, found := tx.FindPrefix(bgp.PrefixFrom(prefix), 0); !found || !tx.GetBest(index).IsBest {
-					removals = append(removals, Route{Prefix: bgp.PrefixFrom(prefix)})
-				}
-			}
-		})
-		kernel.Write(removals, func(_ int, removalErr error) { err = removalErr })
-	}
-	return errors.Join(err, w.groups.removeEarlierObjects())
 }
