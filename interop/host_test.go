@@ -36,6 +36,8 @@ type host struct {
 	// binary is the host's pathseal, and clientArguments lead its commands to the host's router.
 	binary          string
 	clientArguments []string
+	// listenHost, unless empty, replaces [::] in the router's listen setting.
+	listenHost string
 	// process and stopProcess belong to the daemon started last.
 	process     *exec.Cmd
 	stopProcess func()
@@ -54,10 +56,16 @@ func (w *workspace) addHost(name string) *host {
 		"ipv4/ip_forward": "1", "ipv6/conf/all/forwarding": "1", "ipv6/conf/default/accept_dad": "0",
 		"ipv4/conf/all/rp_filter": "0", "ipv4/conf/default/rp_filter": "0",
 	} {
-		require.NoError(w.t, os.WriteFile("/proc/sys/net/"+setting, []byte(value), 0o600))
+		h.setSysctl(setting, value)
 	}
 	h.runIP("link set lo up")
 	return h
+}
+
+// setSysctl sets a value below /proc/sys/net in the host's namespace.
+func (h *host) setSysctl(setting, value string) {
+	defer h.enterNamespace()()
+	require.NoError(h.t, os.WriteFile("/proc/sys/net/"+setting, []byte(value), 0o600))
 }
 
 // lockThread returns a function that restores the thread's namespace and unlocks it.
@@ -199,12 +207,12 @@ func (w *workspace) issueCredentials(binary string) {
 func (h *host) writeRouterConfig(routerID, settings string) string {
 	return h.writeFile(h.name+".toml", fmt.Sprintf(`asn = 64500
 router_id = %q
-listen = "[::]:179"
+listen = "%s:179"
 data_directory = %q
 connect_retry = "250ms"
 api_listen = "127.0.0.1:8443"
 tls = { ca_file = "tls/ca.pem", cert_file = "tls/cert.pem", key_file = "tls/key.pem" }
-%s`, routerID, h.name+"-data", settings))
+%s`, routerID, cmp.Or(h.listenHost, "[::]"), h.name+"-data", settings))
 }
 
 // startRouter runs a legacy Pathseal router of AS64500, which commands call "router".

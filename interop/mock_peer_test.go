@@ -33,12 +33,13 @@ type mockPeer struct {
 	lastUpdateAt time.Time
 }
 
-// dialRouter opens a session from h to the router of AS64500 at address.
-func (h *host) dialRouter(address string, asn uint32) *mockPeer {
+// dialRouter opens a session from h to the router of AS64500 at address. capabilities encodes further ones to offer.
+func (h *host) dialRouter(address string, asn uint32, capabilities ...byte) *mockPeer {
 	defer h.enterNamespace()()
 	p := &mockPeer{host: h, asn: asn, encoding: bgp.Encoding{FourByteASN: true, Internal: asn == 64500}, routes: map[bgp.Prefix]string{}}
 	high, low := byte(asn>>8), byte(asn)
-	open := []byte{4, high, low, 0, 0, 10, 1, high, low, 20, 2, 18, 1, 4, 0, 1, 0, 1, 1, 4, 0, 2, 0, 1, 65, 4, 0, 0, high, low}
+	capabilities = append(capabilities, 1, 4, 0, 1, 0, 1, 1, 4, 0, 2, 0, 1, 65, 4, 0, 0, high, low)
+	open := append([]byte{4, high, low, 0, 0, 10, 1, high, low, byte(2 + len(capabilities)), 2, byte(len(capabilities))}, capabilities...)
 	var reader *bufio.Reader
 	testutil.WaitForSuccess(h.t, convergenceTimeout, func() (err error) {
 		if p.connection, err = net.Dial("tcp", net.JoinHostPort(address, "179")); err != nil {

@@ -53,6 +53,8 @@ type PeerStatus struct {
 	LastSessionError string
 	// BFDState is empty without BFD, and otherwise "down", "init", "up" or BFDUnavailable.
 	BFDState string
+	// IsBFDOverdue is true if BFD has not been up for too long, although the session is established.
+	IsBFDOverdue bool
 	// IsShutDown is true between Peer.Shutdown and Peer.Enable.
 	IsShutDown bool
 }
@@ -78,6 +80,8 @@ type Peer struct {
 	// session is nil once its handler has returned. previousEndedAt is when the last such session was closed.
 	session         *Session
 	previousEndedAt time.Time
+	// bfdLastUpAt is when BFD last left the state "up".
+	bfdLastUpAt time.Time
 }
 
 // AddPeer starts connecting to a neighbour and accepting its connections.
@@ -132,7 +136,9 @@ func (p *Peer) Close() {
 func (p *Peer) Status() PeerStatus {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.status
+	status := p.status
+	status.IsBFDOverdue = p.isBFDOverdue()
+	return status
 }
 
 func (p *Peer) setState(state string, isShutDown bool) {

@@ -10,6 +10,9 @@ import (
 // BFDUnavailable is the PeerStatus.BFDState of a peer for which BFD could not run locally.
 const BFDUnavailable = "unavailable"
 
+// bfdStartDelay is how long a peer may take to start BFD after the BGP session.
+const bfdStartDelay = 5 * time.Second
+
 // sharedFateWindow is how long a peer's BFD may outlast its BGP session when one restart ends both.
 const sharedFateWindow = 500 * time.Millisecond
 
@@ -75,7 +78,20 @@ func (m *bfdMonitor) handleChange(config bfd.Config, change bfd.Change) {
 	}
 	m.peer.mutex.Lock()
 	defer m.peer.mutex.Unlock()
+	if m.peer.status.BFDState == bfd.StateUp.String() {
+		m.peer.bfdLastUpAt = time.Now()
+	}
 	m.peer.status.BFDState = state
+}
+
+// isBFDOverdue is called with the peer's mutex held.
+func (p *Peer) isBFDOverdue() bool {
+	if p.config.BFDInterval == 0 || p.status.BFDState == bfd.StateUp.String() || p.session == nil {
+		return false
+	}
+	// The handshake takes three packets.
+	timeout := bfdStartDelay + 3*p.config.BFDInterval
+	return min(time.Since(p.session.startedAt), time.Since(p.bfdLastUpAt)) > timeout
 }
 
 // isCausedByRestart reports whether the peer's BFD shares fate with its control plane and stopped

@@ -79,11 +79,11 @@ func (c *PeerConfig) checkLocalAddress() error {
 	switch {
 	case !local.IsValid():
 	case !local.IsGlobalUnicast() && !local.IsLinkLocalUnicast() && !local.IsLoopback():
-		return fmt.Errorf("local address %v is not a unicast address", local)
+		return fmt.Errorf("local_address %v is not a unicast address", local)
 	case remote.IsValid() && remote.Is4() != local.Is4():
-		return fmt.Errorf("local address %v and peer address %v have different address families", local, remote)
+		return fmt.Errorf("local_address %v and peer address %v have different address families", local, remote)
 	case local.Zone() != "" && local.Zone() != remote.Zone(), local.Is6() && local.IsLinkLocalUnicast() && remote.Zone() == "":
-		return fmt.Errorf("local address %v requires a link-local peer address with the zone of its interface", local)
+		return fmt.Errorf("local_address %v requires a link-local peer address with the zone of its interface", local)
 	}
 	return nil
 }

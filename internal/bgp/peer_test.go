@@ -2,6 +2,7 @@ package bgp
 
 import (
 	"errors"
+	"net/netip"
 	"strings"
 	"syscall"
 	"testing"
@@ -139,4 +140,17 @@ func TestMD5PasswordMustMatch(t *testing.T) {
 	if _, err := first.AddPeer(PeerConfig{Address: "127.0.0.1:0", ASN: 64502, Passive: true}, sessions); err == nil {
 		t.Fatal("AddPeer accepted a second password for one address")
 	}
+}
+
+func TestLocalAddressIsTheSourceAndTheRequiredDestination(t *testing.T) {
+	t.Parallel()
+	first, second := startSpeaker(t, 64500, 1), startSpeaker(t, 64501, 2)
+	source := netip.MustParseAddr("127.0.0.9")
+	_, sessions := addTestPeer(t, second, first, PeerConfig{Address: "127.0.0.9:1", Passive: true})
+	addTestPeer(t, first, second, PeerConfig{LocalAddress: source})
+	require.Equal(t, source, testutil.ReceiveValue(t, testTimeout, sessions).RemoteAddress)
+
+	raw := newRawPeer(t, PeerConfig{LocalAddress: source}, Capabilities{})
+	require.Error(t, raw.dialSpeaker(t).exchangeOpens())
+	waitForLastError(t, raw.peer, "connected to 127.0.0.1, expected the local address 127.0.0.9")
 }

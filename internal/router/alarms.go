@@ -38,6 +38,7 @@ func (r *router) monitorRouting(ctx context.Context) error {
 			return nil
 		case now := <-ticks:
 			alarms.checkSessions(now)
+			alarms.checkBFD()
 			alarms.checkRejections()
 			alarms.checkOwnOrigins()
 			alarms.checkKernel()
@@ -94,6 +95,16 @@ func (a *routingAlarms) checkSessions(now time.Time) {
 	a.setAlarm("peer_down", daemon.SeverityCritical, "BGP sessions are down", items)
 }
 
+func (a *routingAlarms) checkBFD() {
+	var items []string
+	for _, p := range a.router.listConfiguredPeers() {
+		if connector := p.connector.Load(); connector != nil && connector.Status().IsBFDOverdue {
+			items = append(items, fmt.Sprintf("%q (%s)", p.config.Name, connector.Status().BFDState))
+		}
+	}
+	a.setAlarm("bfd_down", daemon.SeverityWarning, "BFD is not up, so only hold_time detects a failure of these peers", items)
+}
+
 // checkRejections reports a peer that sends mostly paths which only a route server may send. Single
 // forged paths raise no alarm.
 func (a *routingAlarms) checkRejections() {
@@ -137,6 +148,8 @@ func (a *routingAlarms) checkKernel() {
 	status := a.router.kernel.writer.GetStatus()
 	a.router.daemon.Alarms.Set(status.RefusedCount > 0, "kernel_routes_refused", daemon.SeverityCritical,
 		fmt.Sprintf("%d routes are not in the kernel: %v", status.RefusedCount, status.LastErr))
+	a.router.daemon.Alarms.Set(status.LastingDifference != nil, "kernel_routes_differ", daemon.SeverityCritical,
+		fmt.Sprint(status.LastingDifference))
 	var items []string
 	for _, address := range status.UnresolvableNextHops {
 		items = append(items, address.String())

@@ -33,6 +33,8 @@ type SessionConfig struct {
 	Name    string `toml:"name,omitempty"`
 	Address string `toml:"address"`
 	ASN     uint32 `toml:"asn"`
+	// LocalAddress is the source of outbound connections and the required destination of inbound ones.
+	LocalAddress netip.Addr `toml:"local_address,omitempty"`
 	// RouterID tells apart peers with the same host and ASN.
 	RouterID    netip.Addr `toml:"router_id,omitempty"`
 	Role        string     `toml:"role,omitempty"`
@@ -113,14 +115,25 @@ func (c *Config) validatePeers() error {
 		host, _, _ := net.SplitHostPort(peer.Address)
 		key := inboundKey{host, peer.ASN}
 		for _, other := range earlierPeers[key] {
-			if other.RouterID == peer.RouterID || !other.RouterID.IsValid() || !peer.RouterID.IsValid() {
-				err := fmt.Errorf("peers %q and %q have the same host and asn, so each needs its own router_id", other.Name, peer.Name)
+			if !areDistinct(other.RouterID, peer.RouterID) && !areDistinct(other.LocalAddress, peer.LocalAddress) {
+				err := fmt.Errorf("peers %q and %q have the same host and asn, so each needs its own router_id or local_address", other.Name, peer.Name)
 				return config.AtIndex(err, "peer", index)
 			}
 		}
 		earlierPeers[key] = append(earlierPeers[key], peer)
 	}
 	return nil
+}
+
+// areDistinct reports whether both addresses are set, and differ.
+func areDistinct(left, right netip.Addr) bool {
+	return left.IsValid() && right.IsValid() && left != right
+}
+
+// isListeningOn reports whether the router may accept connections to address.
+func (c *Config) isListeningOn(address netip.Addr) bool {
+	endpoint, err := netip.ParseAddrPort(c.Listen)
+	return err != nil || endpoint.Addr().IsUnspecified() || endpoint.Addr().WithZone("") == address.WithZone("")
 }
 
 func (p *PeerConfig) validate(router *Config) error {
@@ -133,6 +146,10 @@ func (p *PeerConfig) validate(router *Config) error {
 	switch {
 	case !p.BFD && (p.BFDInterval != 0 || p.BFDMultiplier != 0):
 		return errors.New("bfd_interval and bfd_multiplier require bfd = true")
+	case p.BFD && p.Multihop:
+		return errors.New("bfd runs only over a single hop, so it cannot be combined with multihop")
+	case p.Passive && p.LocalAddress.IsValid() && !router.isListeningOn(p.LocalAddress):
+		return fmt.Errorf("local_address %v of a passive peer is not covered by listen = %q", p.LocalAddress, router.Listen)
 	case p.ASN == 0:
 		return errors.New("asn is required and must not be 0")
 	case p.ASN == router.ASN && p.Role != RoleInternal:
@@ -170,7 +187,7 @@ func (s *SessionConfig) getSpeakerConfig(router *Config) bgp.PeerConfig {
 		Name: s.Name, Address: s.Address, ASN: s.ASN, RouterID: s.RouterID, Passive: s.Passive, MD5Password: s.MD5Password,
 		HoldTime: router.HoldTime.Duration(), SendHoldTime: router.SendHoldTime.Duration(), ConnectRetry: router.ConnectRetry.Duration(),
 		Role: s.getLocalRole(), GTSMHops: s.GTSMHops, BFDInterval: s.BFDInterval.Duration(), BFDMultiplier: s.BFDMultiplier,
-		RequiresKeepalives: router.BGPsec,
+		LocalAddress: s.LocalAddress, RequiresKeepalives: router.BGPsec,
 	}
 }
 

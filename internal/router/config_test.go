@@ -69,6 +69,8 @@ func TestEmptyAndIgnoredSettingsAreRefusedWithTheirLine(t *testing.T) {
 		customer + "import_prefix_list = ''", customer + "md5_password = ''", customer + "max_prefixes = 0", customer + "gtsm_hops = 0",
 		customer + "import_prefix_list = 'missing'", customer + "import_deny = ['10.0.0.0/8',\n'10.0.0.1/8']",
 		customer + internal + "skip_role_check = true",
+		customer + "multihop = true\nbfd = true", customer + "passive = true\nlocal_address = '127.0.0.9'",
+		customer + "local_address = '::1'", customer + "local_address = '0.0.0.0'", customer + "local_address = '224.0.0.5'",
 		reject + "prefix_list = ''", reject + "as_path = ''", reject + "origin_state = ''", reject + "path_state = ''",
 		reject + "communities = []", reject + "as_path_contains = []", reject + "min_as_path_length = 0", reject + "as_path = '('",
 		rule + "set_med = 1\naction = 'reject'",

@@ -51,8 +51,8 @@ func (r *router) followKernel(ctx context.Context) error {
 			r.kernel.writer.OnNetworkChange()
 		}
 		if len(downInterfaces) > 0 {
-			for _, current := range r.listLinks() {
-				closing.Go(func() { current.closeIfAttached(downInterfaces) })
+			for _, p := range r.listConfiguredPeers() {
+				closing.Go(func() { p.failIfAttached(downInterfaces) })
 			}
 		}
 	}
@@ -63,12 +63,13 @@ func (r *router) followKernel(ctx context.Context) error {
 	return group.Wait()
 }
 
-// closeIfAttached ends a session with a peer on the link of one of the interfaces.
-func (l *link) closeIfAttached(interfaces []uint32) {
-	l.peer.policyMutex.Lock()
-	defer l.peer.policyMutex.Unlock()
-	if !l.peer.config.Multihop && slices.Contains(interfaces, l.peer.description.Interface) {
-		l.session.Close(errLinkDown)
+// failIfAttached ends the session, or its graceful restart, if the peer is on the link of one of the interfaces.
+func (p *peer) failIfAttached(interfaces []uint32) {
+	p.policyMutex.Lock()
+	defer p.policyMutex.Unlock()
+	connector := p.connector.Load()
+	if connector != nil && !p.config.Multihop && slices.Contains(interfaces, p.description.Interface) {
+		connector.ReportPathFailure(errLinkDown)
 	}
 }
 

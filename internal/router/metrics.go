@@ -68,6 +68,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	if c.kernel.writer != nil {
 		writing := c.kernel.writer.GetStatus()
 		sink.emitCounter("kernel_writes", "Kernel routes replaced or removed.", writing.WriteCount)
+		sink.emitCounter("kernel_repairs", "Kernel routes written again after a change from outside the router.", writing.RepairCount)
 		sink.emitGauge("kernel_queued_prefixes", "Prefixes still to be written to the kernel.", writing.QueuedCount)
 		sink.emitGauge("unresolvable_next_hops", "Next hops whose routes are excluded from selection.", len(writing.UnresolvableNextHops))
 	}
