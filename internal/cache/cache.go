@@ -58,6 +58,7 @@ func Run(ctx context.Context, configPath string) error {
 	output := newPublisher(tal, server, node.Alarms, cycle)
 	output.trust = trustFollower{talPath: settings.TALFile.String(), node: node}
 	reader = newFetcher(mirror, output, cycle)
+	reader.replicaCount = len(settings.Repository)
 	registerAPI(node, reader)
 	registerMetrics(node, reader)
 

@@ -27,6 +27,8 @@ type fetcher struct {
 	publisher     *publisher
 	cycle         time.Duration
 	readRequested chan struct{}
+	// replicaCount is the number of configured replicas.
+	replicaCount int
 
 	refetch refetchPolicy
 
@@ -88,6 +90,7 @@ func (f *fetcher) fetchAndPublish(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	f.publisher.alarms.CheckReplicaList(f.replicaCount, update.ReplicaCount)
 	err = f.publisher.applyUpdate(update)
 	if result, _ := f.publisher.getResult(); f.refetch.shouldRefetch(result.Problems, time.Now(), f.cycle) {
 		f.repository.RequestSnapshot()

@@ -109,11 +109,8 @@ func (e *editor) applyKeyEntry(entry *Entry) {
 		e.updateRouter(key.Member, key.Router, func(router *Router) { e.insertActivation(router, &key) })
 	case KindKeyRevoked:
 		key.applyRevocation(entry, entry.Cause)
-		if entry.Cause == CauseEmergency && !entry.Imported {
-			e.markCompromised(key.Member, key.Router, entry)
-		}
 		if entry.Cause == CauseEmergency {
-			e.dropRetiredKeys(entry, func(retired retirement) bool { return retired.router.member == key.Member && retired.SKI == key.SKI })
+			e.markCompromised(key.Member, key.Router, entry)
 		}
 		e.retireKey(key, entry)
 	case KindKeyWithdrawn:
@@ -170,9 +167,7 @@ func (e *editor) applyEmergencyEntry(entry *Entry) {
 			ID: entry.ID, Member: entry.Member, Router: entry.Router, KeyID: model.KeyID{ASN: entry.ASN, SKI: entry.SKI},
 			Request: newDecision(entry), Imported: entry.Imported,
 		}
-		if !entry.Imported {
-			e.markCompromised(entry.Member, entry.Router, entry)
-		}
+		e.markCompromised(entry.Member, entry.Router, entry)
 	case isRequested:
 		emergency.Finish = newDecision(entry)
 	default:
@@ -230,6 +225,7 @@ func (e *editor) applyMemberEntry(member *Member, entry *Entry) {
 		member.OriginsEnd = newDecision(entry)
 	case KindMemberCertified:
 		if entry.EnrolmentSKI != member.EnrolmentSKI {
+			member.CAKeys = removeSKI(member.CAKeys, entry.SKI)
 			e.endEnrolment(member, entry)
 			member.EnrolmentSKI = entry.EnrolmentSKI
 			member.Certification = newDecision(entry)
@@ -237,7 +233,7 @@ func (e *editor) applyMemberEntry(member *Member, entry *Entry) {
 		}
 		member.CAKeys = addSKIs(member.CAKeys, entry.SKI)
 	case KindCAKeyReplaced:
-		member.CAKeys = slices.DeleteFunc(slices.Clone(member.CAKeys), func(ski model.SKI) bool { return ski == entry.SKI })
+		member.CAKeys = removeSKI(member.CAKeys, entry.SKI)
 		member.EndedCAKeys = addSKIs(member.EndedCAKeys, entry.SKI)
 	case KindMemberRevoked:
 		if entry.EnrolmentSKI.IsZero() || entry.EnrolmentSKI == member.EnrolmentSKI || !member.Certification.IsSet() {
@@ -271,4 +267,8 @@ func addSKIs(set []model.SKI, added ...model.SKI) []model.SKI {
 		}
 	}
 	return set
+}
+
+func removeSKI(set []model.SKI, removed model.SKI) []model.SKI {
+	return slices.DeleteFunc(slices.Clone(set), func(ski model.SKI) bool { return ski == removed })
 }

@@ -83,7 +83,9 @@ func (s *State) GetNotices() Notices {
 // retireKey lists key as retired if it has become so, and drops the elements that no longer matter.
 func (e *editor) retireKey(key Key, entry *Entry) {
 	router := e.GetRouter(key.Member, key.Router)
-	if key.Cause != CauseScheduled || key.WithdrawnAt.IsZero() || router.emergencyPosition > key.Position {
+	// The entry that says that a revocation was scheduled can arrive after the revocation and after an emergency.
+	isExposed := router.compromise.Position > key.Revocation.Position || router.compromise.At.After(key.Revocation.At)
+	if key.Cause != CauseScheduled || key.WithdrawnAt.IsZero() || isExposed {
 		return
 	}
 	oldest := entry.Time.Add(-RetiredKeyRetention)
@@ -115,7 +117,7 @@ func (e *editor) dropRetiredKeys(entry *Entry, isStolen func(retirement) bool) {
 // markCompromised records that a router's keys, the retired ones too, may be stolen. A key whose router has no name may be this router's.
 func (e *editor) markCompromised(member uint32, name string, entry *Entry) {
 	if name != "" {
-		e.updateRouter(member, name, func(router *Router) { router.emergencyPosition = entry.Position })
+		e.updateRouter(member, name, func(router *Router) { router.compromise = newDecision(entry) })
 	}
 	e.dropRetiredKeys(entry, func(retired retirement) bool {
 		return retired.router.member == member && (name == "" || retired.router.name == "" || retired.router.name == name)

@@ -19,12 +19,18 @@ func (k Kind) IsRestricting() bool {
 	}, k)
 }
 
+// ComputeQuota returns how many entries the member may have at the time now, without the reserve.
+func (m Member) ComputeQuota(now time.Time) int {
+	if m.FirstEntryAt.IsZero() {
+		return InitialEntryQuota
+	}
+	return InitialEntryQuota + DailyEntryQuota*max(0, int(now.Sub(m.FirstEntryAt)/(24*time.Hour)))
+}
+
 // CheckQuota returns a refusal if member has exhausted its quota, including the reserve if usesReserve is set.
 func (s *State) CheckQuota(member uint32, usesReserve bool, now time.Time) *Refusal {
-	state, limit := s.GetMember(member), InitialEntryQuota
-	if !state.FirstEntryAt.IsZero() {
-		limit += DailyEntryQuota * max(0, int(now.Sub(state.FirstEntryAt)/(24*time.Hour)))
-	}
+	state := s.GetMember(member)
+	limit := state.ComputeQuota(now)
 	if usesReserve {
 		limit *= 2
 	}

@@ -89,8 +89,8 @@ type Router struct {
 
 	// activations is sorted by time.
 	activations []activation
-	// emergencyPosition is that of the latest entry which says that the router is compromised.
-	emergencyPosition uint64
+	// compromise is the latest entry which says that the router's keys may be stolen.
+	compromise Decision
 }
 
 type activation struct {

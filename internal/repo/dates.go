@@ -55,7 +55,6 @@ func parseObjectCertificate(uri string, content []byte) *rpki.Certificate {
 // checkValidity does not return a publication.RefusalError, which is definite: the wrong clock may be this replica's,
 // so the client has to try the others.
 func checkValidity(name string, validity rpki.Validity, now time.Time) error {
-	formatTime := func(value time.Time) string { return value.UTC().Format(time.RFC3339) }
 	switch {
 	case now.Before(validity.NotBefore):
 		return httpapi.Errorf(publication.StatusWrongClock, "%s is not valid before %s, but the repository's clock is at %s: the CA's clock is or was ahead",

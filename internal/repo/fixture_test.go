@@ -76,9 +76,13 @@ func listCertificates(members ...testCA) objectMap {
 }
 
 func (c testCA) issuePoint(content pointContent) objectMap {
-	files := objectMap{c.GetCRLName(): testutil.Must(c.IssueCRL(big.NewInt(content.crlNumber), newValidity(), content.revocations))}
+	return c.issuePointAt(content, newValidity())
+}
+
+func (c testCA) issuePointAt(content pointContent, validity rpki.Validity) objectMap {
+	files := objectMap{c.GetCRLName(): testutil.Must(c.IssueCRL(big.NewInt(content.crlNumber), validity, content.revocations))}
 	maps.Copy(files, content.files)
-	template := rpki.ObjectTemplate{Key: getTestKeys().endEntity, Validity: newValidity()}
+	template := rpki.ObjectTemplate{Key: getTestKeys().endEntity, Validity: validity}
 	files[c.GetManifestName()] = testutil.Must(c.IssueManifest(big.NewInt(content.manifestNumber), files, template))
 	objects := objectMap{}
 	for name, data := range files {

@@ -107,6 +107,7 @@ func (s *writeServer) serveLease(request *http.Request, input api.LeaseRequest) 
 	}
 	stored := result.getPublisher(asn).Lease
 	response.Granted, response.Predecessor, response.Version = stored.Token == input.Token, stored.Predecessor, stored.Version
+	response.ReplicaCount = len(result.ReplicaNames)
 	response.Lease = api.Lease{ASN: asn, LeaseID: stored.ID, Holder: stored.Holder}
 	if response.Granted {
 		err = response.Lease.Sign(s.replica.process.Credentials)

@@ -4,6 +4,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
@@ -61,10 +63,10 @@ func (p *testPublisher) attemptPublication(t testing.TB, objects objectMap) erro
 	var err error
 	testutil.WaitForSuccess(t, testTimeout, func() error {
 		_, err = p.client.Publish(t.Context(), changes)
-		if err != nil && !strings.Contains(err.Error(), "ledger") && !strings.Contains(err.Error(), "clock") {
-			return err
+		if errors.As(err, new(*publication.RefusalError)) || httpapi.GetStatus(err) == publication.StatusWrongClock {
+			return nil
 		}
-		return nil
+		return err
 	})
 	if err == nil {
 		p.objects = objects

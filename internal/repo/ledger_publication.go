@@ -46,7 +46,7 @@ func (o *observer) addPublishedKey(member uint32, certificate *routerCertificate
 
 // observeMemberPoint compares the router certificates of a member before and after it publishes nextPoint.
 // A revoked key's certificate may stay, so that no revocation depends on another, but it cannot return or be renewed.
-func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCertificate, nextPoint pointVersion) error {
+func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCertificate, nextPoint pointVersion) (*ledgerCommand, error) {
 	previousSerials, isListed := map[string]model.SKI{}, map[model.SKI]bool{}
 	for _, certificate := range previous {
 		previousSerials[certificate.serial.String()] = certificate.SKI
@@ -55,7 +55,7 @@ func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCer
 		key, _ := o.current.Ledger.GetKey(member, certificate.SKI)
 		isRetained := key.IsPublished() && previousSerials[certificate.serial.String()] == certificate.SKI
 		if !isRetained && o.current.Ledger.IsKeyRevoked(member, certificate.SKI) {
-			return newRefusal(publication.CodePermissionFailure, "the ledger has revoked router key %s", certificate.SKI)
+			return nil, newRefusal(publication.CodePermissionFailure, "the ledger has revoked router key %s", certificate.SKI)
 		}
 		isRenewed := !isRetained && certificate.validity.NotAfter.After(key.ExpiresAt)
 		if !isListed[certificate.SKI] && (!key.IsPublished() || isRenewed) {
@@ -76,14 +76,14 @@ func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCer
 		o.addEntry(ledger.Entry{Kind: ledger.KindKeyWithdrawn, Member: member, SKI: key.SKI})
 	}
 	if refusal := o.current.Ledger.CheckQuota(member, len(o.entries) > publishedCount, o.now); refusal != nil && publishedCount > 0 {
-		return httpapi.Errorf(http.StatusTooManyRequests, "%w; it can still revoke keys", refusal)
+		return nil, httpapi.Errorf(http.StatusTooManyRequests, "%w; it can still revoke keys", refusal)
 	}
-	return nil
+	return o.current.newLedgerCommand(o.entries, member), nil
 }
 
 // observeAnchorPoint compares the member certificates before and after the trust anchor publishes nextPoint.
-// It returns the members whose certificates differ.
-func (o *observer) observeAnchorPoint(previous, next issuerIndex, nextPoint pointVersion) (members []uint32, err error) {
+func (o *observer) observeAnchorPoint(previous, next issuerIndex, nextPoint pointVersion) (*ledgerCommand, error) {
+	var members []uint32
 	all := maps.Clone(previous)
 	maps.Copy(all, next)
 	for _, asn := range slices.Sorted(maps.Keys(all))[1:] {
@@ -96,7 +96,7 @@ func (o *observer) observeAnchorPoint(previous, next issuerIndex, nextPoint poin
 			return nil, err
 		}
 	}
-	return members, nil
+	return o.current.newLedgerCommand(o.entries, members...), nil
 }
 
 func sortBySKI(certificates []*rpki.Certificate) []*rpki.Certificate {

@@ -92,9 +92,6 @@ func openReplica(process *daemon.Daemon, settings *Config) (*replica, error) {
 		return nil, err
 	}
 	r.state, err = decodeRecord[state](disk.Snapshot.Data)
-	if count := len(disk.Snapshot.Metadata.ConfState.Voters); count != 0 && count != len(settings.Replicas) {
-		err = fmt.Errorf("the repository has %d replicas, but the configuration lists %d", count, len(settings.Replicas))
-	}
 	if err != nil {
 		_ = storage.Close()
 		return nil, err

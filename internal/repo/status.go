@@ -66,6 +66,9 @@ func (r *replica) explainView(view *replicaView) string {
 		return "this replica has been replaced"
 	case view.status.Phase == consensus.PhaseServing:
 		return "no answer from a quorum"
+	case reason == consensus.ReasonResized:
+		return fmt.Sprintf("the data directory is that of %d replicas, but the configuration lists %d; "+
+			"waiting for the epoch that `pathseal repo recover` begins on one of them", len(view.state.ReplicaNames), len(r.transport.peers)+1)
 	case reason == consensus.ReasonNoReply:
 		return "waiting for a leader, or for " + replicas + " to answer so that a cold start can begin"
 	case reason == consensus.ReasonNotInitialized:
@@ -100,6 +103,7 @@ func (r *replica) monitorAlarms(ctx context.Context) error {
 		view := r.view.Load()
 		if hasLeader(view) { // Otherwise the state may be old.
 			manifests.updateAlarm(r.process.Alarms, view.state, time.Now())
+			updateLedgerAlarms(r.process.Alarms, &view.state.Ledger, r.cycle, time.Now())
 		}
 		var failures []string
 		for _, id := range slices.Sorted(maps.Keys(r.transport.peers)) {
@@ -115,6 +119,7 @@ func (r *replica) monitorAlarms(ctx context.Context) error {
 }
 
 func (r *replica) registerMetrics() {
+	r.process.Registry.MustRegister(ledgerCollector{r})
 	addGauge := func(name, help string, getValue func(api.RepoStatus) uint64) {
 		r.process.AddGauge("pathseal_repo_"+name, help, func() float64 { return float64(getValue(r.getStatus())) })
 	}

@@ -126,39 +126,42 @@ func (v *validator) buildCommand(current *state, asn uint32, changes []publicati
 	}
 	signers := current.addRolloverKeys(asn, issuers[asn])
 	previous := current.loadPoint(asn, signers)
-	next, err := checkSuccessor(previous, objects, signers, now)
+	next := pointVersion{uri: previous.uri, objects: objects}
+	next.instances, err = checkSignedPoint(objects, signers)
 	if err != nil {
 		return nil, newRefusal(publication.CodeConsistencyProblem, "%v", err)
 	}
 	accepted := &publicationCommand{LastSerial: owner.LastSerial, Changes: publication.DiffObjects(owner.Objects, objects)}
-	if err := current.checkRemoval(asn, issuers, accepted.Changes); err != nil {
-		return nil, err
-	}
 	if err := checkDates(previous, next, accepted.Changes, now); err != nil {
 		return nil, err
 	}
+	if err := checkSuccessor(previous, next, now); err != nil {
+		return nil, newRefusal(publication.CodeConsistencyProblem, "%v", err)
+	}
+	if err := current.checkRemoval(asn, issuers, accepted.Changes); err != nil {
+		return nil, err
+	}
+	proposal := &command{ASN: asn, Publication: accepted}
 	nextIssuers := issuers
 	if asn == 0 {
-		if nextIssuers, err = indexIssuers(current, objects); err != nil {
+		nextIssuers, err = indexIssuers(current, objects)
+		if err != nil {
 			return nil, err
 		}
 		accepted.MemberASNs = slices.Sorted(maps.Keys(nextIssuers))[1:]
 	}
-	proposal := &command{ASN: asn, Publication: accepted}
-	if !current.hasLedger() {
-		return proposal, nil
-	}
-	o, members := &observer{current: current, now: now}, []uint32{asn}
-	if asn == 0 {
-		members, err = o.observeAnchorPoint(issuers, nextIssuers, next)
-	} else {
+	o := &observer{current: current, now: now}
+	switch {
+	case !current.hasLedger():
+	case asn == 0:
+		proposal.Ledger, err = o.observeAnchorPoint(issuers, nextIssuers, next)
+	default:
 		previousCertificates := v.certificates.listRouterCertificates(asn, previous)
-		err = o.observeMemberPoint(asn, previousCertificates, v.certificates.listRouterCertificates(asn, next), next)
+		proposal.Ledger, err = o.observeMemberPoint(asn, previousCertificates, v.certificates.listRouterCertificates(asn, next), next)
 	}
 	if err != nil {
 		return nil, err
 	}
-	proposal.Ledger = current.newLedgerCommand(o.entries, members...)
 	return proposal, nil
 }
 
@@ -197,23 +200,27 @@ func (s *state) loadPoint(asn uint32, issuers []*rpki.Certificate) pointVersion 
 	return pointVersion{publication.FormatPointURI(s.RsyncHost, asn), objects, instances}
 }
 
-// checkSuccessor checks that nextObjects is a consistent publication point that may follow previous.
-func checkSuccessor(previous pointVersion, nextObjects map[string][]byte, issuers []*rpki.Certificate, now time.Time) (pointVersion, error) {
-	instances, err := checkPoint(nextObjects)
-	if err != nil {
-		return pointVersion{}, err
-	}
-	for _, next := range instances {
-		if findSigner(next, issuers) == nil {
-			return pointVersion{}, fmt.Errorf("manifest %s and its CRL do not belong to the publisher's CA certificate", next.ManifestName)
+// checkSignedPoint is checkPoint for a point that issuers must have signed.
+func checkSignedPoint(objects map[string][]byte, issuers []*rpki.Certificate) ([]*rpki.PublicationPoint, error) {
+	instances, err := checkPoint(objects)
+	for _, instance := range instances {
+		if findSigner(instance, issuers) == nil {
+			return nil, fmt.Errorf("manifest %s and its CRL do not belong to the publisher's CA certificate", instance.ManifestName)
 		}
+	}
+	return instances, err
+}
+
+// checkSuccessor checks that next may follow previous.
+func checkSuccessor(previous, next pointVersion, now time.Time) error {
+	for _, nextInstance := range next.instances {
 		for _, previousInstance := range previous.instances {
-			if err := checkInstanceOrder(previousInstance, next, now); err != nil {
-				return pointVersion{}, err
+			if err := checkInstanceOrder(previousInstance, nextInstance, now); err != nil {
+				return err
 			}
 		}
 	}
-	return pointVersion{previous.uri, nextObjects, instances}, nil
+	return nil
 }
 
 // checkInstanceOrder checks that next may follow previous. It also applies between the two keys of a

@@ -99,6 +99,8 @@ type LeaseResponse struct {
 	Version uint64 `json:"version"`
 	// CertificatesHash changes with PublicationPoint.Certificates.
 	CertificatesHash string `json:"certificates_hash"`
+	// ReplicaCount is the number of the repository's replicas.
+	ReplicaCount int `json:"replica_count,omitempty"`
 }
 
 // Values of LeaseStatus.State.

@@ -14,6 +14,7 @@ const (
 	ReasonMajorityLost             // their disks are blank or copied
 	ReasonLongerLog                // they hold entries that the recovered epoch lacks
 	ReasonAbsent                   // this replica is excluded from the epoch's first start
+	ReasonResized                  // this replica's disk is that of another number of replicas
 )
 
 // Blocker is a Reason and the replicas that it concerns.

@@ -44,6 +44,9 @@ type Node struct {
 	applied     LogPosition
 	recovery    recoveryState
 	reads       readState
+	// isResized means that the disk's epoch has another number of replicas, and hence other quorums.
+	// The replica states its log position, but takes part only in a later epoch.
+	isResized bool
 
 	// peerIncarnations is indexed by replica ID. restartedPeers changed theirs since the last Work.
 	peerIncarnations []uint64
@@ -72,6 +75,8 @@ func NewNode(options Options, disk DiskState) *Node {
 
 func (n *Node) loadDisk(disk DiskState) {
 	n.lineage, n.intact, n.phase, n.raft = disk.Lineage, disk.Intact, PhaseWaiting, nil
+	voterCount := len(disk.Snapshot.Metadata.ConfState.Voters)
+	n.isResized = voterCount != 0 && voterCount != n.options.ReplicaCount
 	n.log = newMemoryLog(disk, n.options.ReplicaCount)
 	n.applied = LogPosition{disk.Lineage.Epoch, disk.Snapshot.Metadata.Term, disk.Snapshot.Metadata.Index}
 	n.recovery = recoveryState{round: n.recovery.round + 1, replies: make([]pollReply, n.options.ReplicaCount)}
@@ -114,7 +119,7 @@ func computeHeartbeatTicks(electionTicks int) int {
 func (n *Node) GetStatus() Status {
 	lastIndex := requireValue(n.log.LastIndex())
 	lastLog := LogPosition{n.lineage.Epoch, requireValue(n.log.Term(lastIndex)), lastIndex}
-	return Status{n.lineage, n.phase, n.intact, n.log.hardState.Term, lastLog}
+	return Status{n.lineage, n.phase, n.intact && !n.isResized, n.log.hardState.Term, lastLog}
 }
 
 // GetLeader returns the leader's ID. It returns 0 unless this replica is serving and has applied

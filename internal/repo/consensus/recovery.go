@@ -33,7 +33,12 @@ type pollReply struct {
 }
 
 // GetBlocker explains why a replica that is not serving has not begun a cold start.
-func (n *Node) GetBlocker() Blocker { return n.recovery.blocker }
+func (n *Node) GetBlocker() Blocker {
+	if n.isResized && n.recovery.blocker.Reason != ReasonLongerLog {
+		return Blocker{Reason: ReasonResized}
+	}
+	return n.recovery.blocker
+}
 
 func (n *Node) maySupportCandidate(candidateLog LogPosition) bool {
 	return n.phase == PhaseServing || n.phase == PhaseColdStart && candidateLog.Compare(n.recovery.minCandidateLog) >= 0
@@ -42,7 +47,7 @@ func (n *Node) maySupportCandidate(candidateLog LogPosition) bool {
 // pollPeers pursues both ways to recover at once: a barrier from a leader, and a cold start.
 func (n *Node) pollPeers() {
 	n.evaluateRound()
-	needsBarrier := n.recovery.barrierIndex == 0
+	needsBarrier := n.recovery.barrierIndex == 0 && !n.isResized
 	for id := uint64(1); id <= uint64(n.options.ReplicaCount); id++ {
 		if id != n.options.ID {
 			n.sendMessage(Header{Kind: KindPoll, To: id, Round: n.recovery.round, NeedsBarrier: needsBarrier})
@@ -133,6 +138,9 @@ func (n *Node) evaluateRound() {
 		return
 	}
 	n.adoptLineage(plan.lineage)
+	if n.isResized {
+		return
+	}
 	if n.phase == PhaseWaiting {
 		n.startRaft(plan.term)
 		n.campaignTick = n.tickCount + n.options.Random.IntN(2*pollIntervalTicks)

@@ -45,6 +45,8 @@ type Update struct {
 	// Notices belongs to the same repository state too. It is never nil, is not verified, and is the same pointer
 	// until it changes or a snapshot arrives.
 	Notices *ledger.Notices
+	// ReplicaCount is the number of the repository's replicas, or 0 if the replica has not stated it.
+	ReplicaCount int
 
 	historyHash string
 }
@@ -192,6 +194,7 @@ func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cu
 	if update.Trust, err = c.fetchTrust(ctx, attempt, response.Header.Get(api.HeaderTrustHash)); err != nil {
 		return nil, err
 	}
+	update.ReplicaCount, _ = strconv.Atoi(response.Header.Get(HeaderReplicaCount))
 	update.SessionID, update.FromSnapshot = document.SessionID, document.IsSnapshot
 	update.historyHash, update.Changes = response.Header.Get(HeaderHistoryHash), document.Changes
 	if !document.IsSnapshot {

@@ -24,6 +24,8 @@ const (
 	HeaderAttestation = "Pathseal-Attestation"
 	// HeaderHistoryHash holds the Cursor.HistoryHash of the attested position.
 	HeaderHistoryHash = "Pathseal-History-Hash"
+	// HeaderReplicaCount holds the number of the repository's replicas.
+	HeaderReplicaCount = "Pathseal-Replica-Count"
 	// HeaderNoticesLength, if present, is the length of the ledger.Notices in JSON that precede the document.
 	HeaderNoticesLength = "Pathseal-Notices-Length"
 )
