@@ -149,6 +149,13 @@ func (a *Aggregator) AddReport(report api.RouterReport, receivedAt time.Time) {
 	record.report, record.reported, record.lastReportAt = report, true, receivedAt
 }
 
+// allAcceptUnsigned reports whether every enrolled router has said that it accepts unsigned routes.
+func (a *Aggregator) allAcceptUnsigned() bool {
+	return !slices.ContainsFunc(a.required, func(record *routerRecord) bool {
+		return record.report.Details == nil || record.report.Details.NoFallback == api.CauseRejectsUnsigned
+	})
+}
+
 // SetProbes replaces the probes of one network, in order of priority, until expiresAt.
 // Probes beyond the limits are left out, so their gates stay closed until a later call has room.
 func (a *Aggregator) SetProbes(asn uint32, probes []api.Probe, expiresAt time.Time) {

@@ -49,6 +49,26 @@ func TestOnlyRoutersThatSaySoCountAsProtected(t *testing.T) {
 	assert.False(t, evidence.IsConfirmedByAll())
 }
 
+func TestProbesKeepSignaturesUnlessEveryRouterAcceptsUnsignedRoutes(t *testing.T) {
+	server := startServer(enrolRouters("r1"))
+	_, err := connectClient(server, testASN, identity.RoleCA).QueryGates(t.Context(), GateRequest{Gates: []api.GateQuery{{Probe: testProbe}}})
+	require.NoError(t, err)
+	var known probeVersion
+	for sequence, details := range []*api.RouterDetails{
+		nil, {}, {NoFallback: api.CauseRejectsUnsigned}, {NoFallback: api.CausePeerWithoutFallback},
+	} {
+		report := packReport(api.RouterReport{ASN: 64501, Router: "r1", Sequence: uint64(sequence), Details: details})
+		require.NoError(t, server.addReports(identity.Identity{ASN: 64501}, &cacheRequest{Reports: []packedReport{report}}))
+		response, err := server.pollProbes(t.Context(), known, 0)
+		require.NoError(t, err)
+		known = response.Version
+		probes, err := response.unpackAllProbes()
+		require.NoError(t, err)
+		require.Len(t, probes, 1)
+		assert.Equal(t, sequence%2 == 0, probes[0].KeepsSignatures, "details %+v", details)
+	}
+}
+
 func TestExternalRoutersAreMatchedWithStandardSessions(t *testing.T) {
 	first, second := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
 	for name, test := range map[string]struct {

@@ -211,6 +211,10 @@ func (s *Server) hasOpenGate(waiter *gateWaiter, now time.Time) bool {
 // refreshProbes expires probes and encodes the list if it has changed.
 func (s *Server) refreshProbes(now time.Time) {
 	s.aggregator.ExpireProbes(now)
+	if allAccept := s.aggregator.probeCount > 0 && s.aggregator.allAcceptUnsigned(); allAccept != s.probes.AllAcceptUnsigned {
+		s.probes.AllAcceptUnsigned = allAccept
+		s.aggregator.probeVersion++
+	}
 	if number := s.aggregator.probeVersion; number != s.probes.Version.Number {
 		s.probes.Version.Number = number
 		s.probes.PackedProbes = packProbes(s.aggregator.ListProbes())

@@ -61,10 +61,15 @@ type probeResponse struct {
 	PackedProbes []byte       `json:"packed_probes,omitempty"`
 	// PackedCountProbes is separate, because a cache of release 0.2 would take these for drain probes.
 	PackedCountProbes []byte `json:"packed_count_probes,omitempty"`
+	// AllAcceptUnsigned is the inverse of api.Probe.KeepsSignatures, so a leader of release 0.2 asserts nothing.
+	AllAcceptUnsigned bool `json:"all_accept_unsigned,omitempty"`
 }
 
 func (r probeResponse) unpackAllProbes() ([]api.Probe, error) {
 	probes, err := unpackProbes(r.PackedProbes)
+	for index := range probes {
+		probes[index].KeepsSignatures = !r.AllAcceptUnsigned
+	}
 	countProbes, countErr := unpackProbes(r.PackedCountProbes)
 	for _, probe := range countProbes {
 		probe.CountOnly = true

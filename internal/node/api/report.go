@@ -15,6 +15,9 @@ type Probe struct {
 	PreviousWave uint64 `json:"previous_wave,omitempty"`
 	// Emergency asks routers to send the re-signs that replace Key before other re-signs.
 	Emergency bool `json:"emergency,omitempty"`
+	// KeepsSignatures forbids routers to end a stalled drain with the unsigned fallback, because
+	// some router may reject unsigned routes. Caches set it as the repository says.
+	KeepsSignatures bool `json:"keeps_signatures,omitempty"`
 	// CountOnly asks only for the number of usable received routes under Key. It starts no drain.
 	CountOnly bool `json:"count_only,omitempty"`
 }

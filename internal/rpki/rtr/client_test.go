@@ -77,7 +77,10 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 			Position: data.Attestation.Position, Fresh: true, DegradedASNs: []uint32{7}, Details: &api.RouterDetails{QueuedCount: count}}
 		var probes []api.Probe
 		for number := range count {
-			probes = append(probes, api.Probe{Key: createKey(number).KeyID, Wave: expected.Sequence, PreviousWave: 1, Emergency: number%2 == 0, CountOnly: number == 1})
+			probes = append(probes, api.Probe{
+				Key: createKey(number).KeyID, Wave: expected.Sequence, PreviousWave: 1,
+				Emergency: number%2 == 0, CountOnly: number == 1, KeepsSignatures: number%3 == 0,
+			})
 			expected.Answers = append(expected.Answers, api.ProbeAnswer{Key: createKey(number).KeyID, Wave: expected.Sequence, RouteCount: number, Quiescent: number == 0})
 		}
 		server.SetProbes(probes)

@@ -26,10 +26,12 @@ func CompareProbes(x, y api.Probe) int {
 const (
 	emergencyBit = 1 << iota
 	countOnlyBit
+	keepsSignaturesBit
 )
 
 func encodeProbeKind(probe api.Probe) byte {
-	return emergencyBit*encodeFlag(probe.Emergency) | countOnlyBit*encodeFlag(probe.CountOnly)
+	return emergencyBit*encodeFlag(probe.Emergency) | countOnlyBit*encodeFlag(probe.CountOnly) |
+		keepsSignaturesBit*encodeFlag(probe.KeepsSignatures)
 }
 
 func compareAnswers(x, y api.ProbeAnswer) int {
@@ -159,6 +161,7 @@ func parseProbes(message pdu, before []api.Probe) ([]api.Probe, error) {
 		kind := body.readUint8()
 		probe.Emergency = kind&emergencyBit != 0
 		probe.CountOnly = kind&countOnlyBit != 0
+		probe.KeepsSignatures = kind&keepsSignaturesBit != 0
 		return probe
 	})
 }
