@@ -36,7 +36,8 @@ func appendFileEntries(entries []prefixEntry, path string) ([]prefixEntry, error
 		return appendJSONEntries(entries, path)
 	}
 	reader := listReader{entries: entries, lists: map[listName]listState{}}
-	if err := config.ScanFields(path, reader.readLine); err != nil {
+	err := config.ScanFields(path, reader.readLine)
+	if err != nil && !errors.Is(err, config.ErrBlankList) {
 		return nil, err
 	}
 	if !reader.hasEntry {

@@ -14,11 +14,12 @@ const maxJSONListBytes = 256 << 20
 
 var errJSONFormat = errors.New("expected the output of bgpq4 -j, which is one object with one array")
 
+// jsonEntry has raw lengths, so that null does not count as absent.
 type jsonEntry struct {
-	Prefix       string      `json:"prefix"`
-	Exact        *bool       `json:"exact"`
-	GreaterEqual json.Number `json:"greater-equal"`
-	LessEqual    json.Number `json:"less-equal"`
+	Prefix       string          `json:"prefix"`
+	Exact        *bool           `json:"exact"`
+	GreaterEqual json.RawMessage `json:"greater-equal"`
+	LessEqual    json.RawMessage `json:"less-equal"`
 }
 
 func appendJSONEntries(entries []prefixEntry, path string) ([]prefixEntry, error) {
@@ -68,11 +69,11 @@ func decodeJSONList(entries []prefixEntry, decoder *json.Decoder) ([]prefixEntry
 
 func (e *jsonEntry) parseEntry() (prefixEntry, error) {
 	fields := []string{e.Prefix}
-	if e.GreaterEqual != "" {
-		fields = append(fields, "ge", e.GreaterEqual.String())
+	if e.GreaterEqual != nil {
+		fields = append(fields, "ge", string(e.GreaterEqual))
 	}
-	if e.LessEqual != "" {
-		fields = append(fields, "le", e.LessEqual.String())
+	if e.LessEqual != nil {
+		fields = append(fields, "le", string(e.LessEqual))
 	}
 	if e.Exact != nil && *e.Exact != (len(fields) == 1) {
 		return prefixEntry{}, fmt.Errorf("exact contradicts greater-equal and less-equal for %.80q", e.Prefix)

@@ -28,6 +28,13 @@ func TestFilterAppliesDenyBeforeAllow(t *testing.T) {
 	}
 }
 
+func TestIPv4MappedEntryAppliesOnlyToIPv6Routes(t *testing.T) {
+	filter, err := new(Library).NewFilter("import", "", nil, []string{"::ffff:0:0/96 le 128"})
+	require.NoError(t, err)
+	assert.False(t, filter.permits(parseTestPrefix("::ffff:192.0.2.0/120")))
+	assert.True(t, filter.permits(parseTestPrefix("192.0.2.0/24")))
+}
+
 func TestFilterRefusesMalformedRules(t *testing.T) {
 	for _, rule := range []string{"", "10.0.0.1/8", "10.0.0.0", "10.0.0.0/8 le", "10.0.0.0/8 le 7", "10.0.0.0/8 le 33", "10.0.0.0/8 eq 9", "10.0.0.0/8 ge 20 le 10"} {
 		_, err := new(Library).NewFilter("import", "", nil, []string{rule})
@@ -84,7 +91,7 @@ func TestPrefixFileFormatsGiveTheSameEntries(t *testing.T) {
 
 func TestFaultyPrefixFileIsRefused(t *testing.T) {
 	for _, file := range []struct{ name, text, expectedError string }{
-		{"empty.txt", "", "is blank"},
+		{"empty.txt", "", "holds no prefix list"},
 		{"comment.txt", "# AS-EXAMPLE\n", "holds no prefix list"},
 		{"truncated.txt", "no ip prefix-list NN\n", "holds no prefix list"},
 		{"default.txt", "ip prefix-list NN seq 10 deny 0.0.0.0/0\nip prefix-list NN seq 20 permit 0.0.0.0/0 le 24\n", ":2: the list both"},
@@ -95,6 +102,7 @@ func TestFaultyPrefixFileIsRefused(t *testing.T) {
 		{"action.json", "{\"NN\": [\n{\"prefix\": \"192.0.2.0/24\", \"action\": \"deny\"}]}", `:2: expected the output of bgpq4 -j`},
 		{"exact.json", `{"NN": [{"prefix": "192.0.2.0/24", "exact": true, "less-equal": 32}]}`, ":1: exact contradicts"},
 		{"inexact.json", `{"NN": [{"prefix": "192.0.2.0/24", "exact": false}]}`, ":1: exact contradicts"},
+		{"length.json", `{"NN": [{"prefix": "192.0.2.0/24", "greater-equal": null, "less-equal": 32}]}`, `:1: length "null"`},
 		{"null.json", `{"NN": null}`, "bgpq4 -j"},
 		{"repeated.json", `{"NN": [{"prefix": "192.0.2.0/24"}], "NN": []}`, "bgpq4 -j"},
 		{"concatenated.json", `{"A": []} {"B": []}`, "bgpq4 -j"},
