@@ -52,7 +52,9 @@ func BenchmarkRouteListing(b *testing.B) {
 		router := loadTable(b, func(router *host) {
 			router.startRouter("10.0.0.1", formatPeer("provider", "198.19.1.2", 64501, `role = "provider"`))
 		})
-		waitForValue(router.workspace, "the route count", fullTableSize, func() int { return router.fetchPeer("provider").Received.Unsigned })
+		waitForValue(router.workspace, "the route count", fullTableSize, func() int {
+			return router.fetchPeer("provider").Received.Unsigned
+		})
 		arguments := append([]string{"peer", "received", "router", "provider"}, router.clientArguments...)
 		router.measureListing(b, "text", router.binary, arguments...)
 		router.measureListing(b, "json", router.binary, append(arguments, "--json")...)
@@ -148,19 +150,22 @@ func comparePathRules(t testing.TB, seed uint64, routeCount int) (pathseal, bird
 	exportPolicy, exportFilter := drawPathRules(random, groups, "outbound")
 	// No rule matches the last route, which marks the end of the table.
 	groups = append(groups, routeGroup{prefixes: []bgp.Prefix{parsePrefix("198.18.0.0/24")}})
-	settings := importPolicy + exportPolicy + formatPeer("provider", "198.19.1.2", 64501, "role = 'provider'", "import_policies = ['inbound']")
+	settings := importPolicy + exportPolicy +
+		formatPeer("provider", "198.19.1.2", 64501, "role = 'provider'", "import_policies = ['inbound']")
 	birdSettings := importFilter + exportFilter +
 		formatBIRDPeer("provider", 64500, "198.19.1.2", 64501, "passive;"+formatBIRDChannels("import filter inbound; export none;"))
 	for index := range pathCustomerCount {
 		name, address := fmt.Sprint("customer", index), fmt.Sprintf("198.19.%d.2", index+2)
 		settings += formatPeer(name, address, 64502+index, "role = 'customer'", "export_policies = ['outbound']")
-		birdSettings += formatBIRDPeer(name, 64500, address, 64502+index, "passive;"+formatBIRDChannels("import none; export filter outbound;"))
+		channels := "passive;" + formatBIRDChannels("import none; export filter outbound;")
+		birdSettings += formatBIRDPeer(name, 64500, address, 64502+index, channels)
 	}
 	actual, pathseal := runPathRules(t, groups, func(router *host) { router.startRouter("10.0.0.1", settings) }, func(router *host) bool {
 		var detail struct{ Routes []struct{} }
 		return router.tryCommand(&detail, "route show router 198.18.0.0/24") == nil && len(detail.Routes) > 0
 	})
-	expected, bird := runPathRules(t, groups, func(router *host) { router.startBIRDWith("10.0.0.1", birdSettings) }, func(router *host) bool {
+	startBIRD := func(router *host) { router.startBIRDWith("10.0.0.1", birdSettings) }
+	expected, bird := runPathRules(t, groups, startBIRD, func(router *host) bool {
 		return strings.Contains(router.queryBIRD("show route 198.18.0.0/24"), "provider")
 	})
 	for index, routes := range expected {
@@ -184,7 +189,8 @@ func runPathRules(t testing.TB, groups []routeGroup, startRouter func(*host), ha
 	}
 	startRouter(router)
 	defer router.stopProcess()
-	provider, messages := providerHost.dialRouter("198.19.1.1", 64501), encodeTable(groups, []uint32{64501}, "198.19.1.2", "2001:db8:ff:1::2")
+	provider := providerHost.dialRouter("198.19.1.1", 64501)
+	messages := encodeTable(groups, []uint32{64501}, "198.19.1.2", "2001:db8:ff:1::2")
 	startedAt, startSeconds := time.Now(), router.readCPUSeconds()
 	provider.sendMessages(messages)
 	testutil.WaitUntil(t, testTimeout, "the last route has arrived", func() bool { return hasLastRoute(router) })

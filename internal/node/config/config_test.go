@@ -47,9 +47,11 @@ func TestLoadAcceptsCommonEncodings(t *testing.T) {
 	utf16Text, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(validText)
 	for _, text := range []string{validText, "\ufeff" + validText, strings.ReplaceAll(validText, "\n", "\r\n"), utf16Text} {
 		path := writeTestFile(t, text)
-		expected := testConfig{64500, Duration(10 * time.Minute), []testPeer{{File: Path(filepath.Join(filepath.Dir(path), "å.pem"))}, {File: "/b.pem"}, {}}}
+		peers := []testPeer{{File: Path(filepath.Join(filepath.Dir(path), "å.pem"))}, {File: "/b.pem"}, {}}
+		expected := testConfig{64500, Duration(10 * time.Minute), peers}
 		var loaded, reloaded testConfig
-		if err := errors.Join(Load(path, &loaded), Write(path, &loaded), Load(path, &reloaded)); err != nil || !reflect.DeepEqual(reloaded, expected) {
+		err := errors.Join(Load(path, &loaded), Write(path, &loaded), Load(path, &reloaded))
+		if err != nil || !reflect.DeepEqual(reloaded, expected) {
 			t.Errorf("%q: %+v, %v; expected %+v", text, reloaded, err, expected)
 		}
 	}
@@ -99,7 +101,8 @@ func TestScanFieldsSkipsCommentsAndNamesOversizeLine(t *testing.T) {
 func TestCommentEndsAtEveryKindOfLineEnding(t *testing.T) {
 	for _, ending := range []string{"\n", "\r\n", "\r", "\r\r\n"} {
 		var actual [][]string
-		require.NoError(t, ScanFields(writeTestFile(t, strings.ReplaceAll("# list\na 1\nb # c\nd\n", "\n", ending)), func(fields []string) error {
+		path := writeTestFile(t, strings.ReplaceAll("# list\na 1\nb # c\nd\n", "\n", ending))
+		require.NoError(t, ScanFields(path, func(fields []string) error {
 			actual = append(actual, fields)
 			return nil
 		}))

@@ -52,7 +52,8 @@ func findTableRanges(text []byte, name string) (ranges [][2]uint32) {
 		}
 		keys := expression.Key()
 		keys.Next()
-		if inTable = expression.Kind == unstable.ArrayTable && string(keys.Node().Data) == name; inTable {
+		inTable = expression.Kind == unstable.ArrayTable && string(keys.Node().Data) == name
+		if inTable {
 			ranges = append(ranges, [2]uint32{keys.Node().Raw.Offset, keys.Node().Raw.Offset})
 		}
 	}
@@ -69,13 +70,15 @@ func editFile(path, tableName string, edit func([]byte) ([]byte, error)) error {
 	if err := checkStructure(path, text, reflect.TypeFor[any]()); err != nil {
 		return err
 	}
-	if text, err = edit(text); err == nil {
+	text, err = edit(text)
+	if err == nil {
 		err = toml.Unmarshal(text, new(map[string]any))
 	}
 	if err != nil {
 		return NewFileError(path, fmt.Errorf("only a list written as [[%s]] tables can be edited: %w", tableName, err))
 	}
-	if path, err = filepath.EvalSymlinks(path); err != nil {
+	path, err = filepath.EvalSymlinks(path)
+	if err != nil {
 		return err
 	}
 	info, err := os.Stat(path)

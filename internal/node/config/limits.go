@@ -110,7 +110,7 @@ func (c *keyChecker) enterKey(scope tableScope, node *unstable.Node) (tableScope
 		case scope.field.Type == nil:
 			return scope, c.newError(scope, fmt.Errorf("unknown key %.200q", strings.Join(scope.keys, ".")))
 		case seen.spelling != key:
-			return scope, c.newError(scope, fmt.Errorf("key %.200q is also spelled %.200q: one would replace the other", key, seen.spelling))
+			return scope, c.newError(scope, fmt.Errorf("key %.200q is also spelled %.200q: use one spelling", key, seen.spelling))
 		case len(scope.keys) > maxKeyDepth:
 			return scope, c.newError(scope, fmt.Errorf("keys are nested deeper than the limit of %d", maxKeyDepth))
 		case len(c.keys) > maxKeyCount:

@@ -20,7 +20,10 @@ var testPeerRoutes = []api.PeerRoute{
 		Prefix: netip.MustParsePrefix("192.0.2.0/24"), State: "valid", Best: true, NextHop: netip.MustParseAddr("198.51.100.1"),
 		ASPath: []uint32{64501, 64502}, MED: new(uint32(5)), Communities: []string{"1:2", "3:4:5"},
 	},
-	{Prefix: netip.MustParsePrefix("2001:db8::/32"), State: "filtered", ASPath: []uint32{}, Reason: "rule \"med\":7,\"best\":true \x1b\u202e"},
+	{
+		Prefix: netip.MustParsePrefix("2001:db8::/32"), State: "filtered", ASPath: []uint32{},
+		Reason: "rule \"med\":7,\"best\":true \x1b\u202e",
+	},
 }
 
 func encodeTestPeerRoutes(t *testing.T) string {

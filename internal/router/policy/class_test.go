@@ -15,7 +15,8 @@ func isSentToProviders(route *Attributes) bool {
 // receiveOutgoing returns route as an iBGP peer reads it from the UPDATE that out describes.
 func receiveOutgoing(route *Attributes, out *Outgoing) *Attributes {
 	received := newTestRoute(nil)
-	received.LocalPref, received.Flags, received.OnlyToCustomer, received.OriginatorID = out.LocalPref, FlagLocalPref, out.OnlyToCustomer, out.OriginatorID
+	received.LocalPref, received.Flags = out.LocalPref, FlagLocalPref
+	received.OnlyToCustomer, received.OriginatorID = out.OnlyToCustomer, out.OriginatorID
 	received.ASPath, received.Transitive, received.ClusterList = route.ASPath, out.Transitive, out.ClusterList
 	return received
 }

@@ -132,7 +132,8 @@ func parseCommunityPattern(text string) (communityPattern, error) {
 	}
 	fields := strings.Split(text, ":")
 	if len(fields) != 2 && len(fields) != 3 {
-		return nil, fmt.Errorf("community %.80q is invalid: expected A:B, A:B:C, no-export, no-advertise, graceful-shutdown or blackhole", text)
+		return nil, fmt.Errorf(
+			"community %.80q is invalid: expected A:B, A:B:C, no-export, no-advertise, graceful-shutdown or blackhole", text)
 	}
 	var pattern communityPattern
 	for _, field := range fields {

@@ -216,7 +216,8 @@ func (i *Import) classifyInternal(route *Attributes) {
 	} else {
 		route.Flags |= FlagFromNonClient
 	}
-	isUnrestricted := route.Flags&flagFromPathseal != 0 || len(route.ASPath)+len(route.Hops) == 0 || i.CustomerCommunity.isIn(route.Transitive)
+	isUnrestricted := route.Flags&flagFromPathseal != 0 || len(route.ASPath)+len(route.Hops) == 0 ||
+		i.CustomerCommunity.isIn(route.Transitive)
 	if !isUnrestricted || route.OnlyToCustomer != 0 {
 		route.Flags |= FlagCustomersOnly
 	}

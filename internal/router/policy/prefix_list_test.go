@@ -36,7 +36,9 @@ func TestIPv4MappedEntryAppliesOnlyToIPv6Routes(t *testing.T) {
 }
 
 func TestFilterRefusesMalformedRules(t *testing.T) {
-	for _, rule := range []string{"", "10.0.0.1/8", "10.0.0.0", "10.0.0.0/8 le", "10.0.0.0/8 le 7", "10.0.0.0/8 le 33", "10.0.0.0/8 eq 9", "10.0.0.0/8 ge 20 le 10"} {
+	for _, rule := range []string{
+		"", "10.0.0.1/8", "10.0.0.0", "10.0.0.0/8 le", "10.0.0.0/8 le 7", "10.0.0.0/8 le 33", "10.0.0.0/8 eq 9", "10.0.0.0/8 ge 20 le 10",
+	} {
 		_, err := new(Library).NewFilter("import", "", nil, []string{rule})
 		assert.Error(t, err, rule)
 	}
@@ -72,11 +74,13 @@ func readTestFile(t *testing.T, name, text string) ([]prefixEntry, error) {
 }
 
 func TestPrefixFileFormatsGiveTheSameEntries(t *testing.T) {
-	expected, err := parseSetting("prefixes", []string{"192.0.2.0/24", "198.18.0.0/15 ge 16 le 24", "2001:db8::/32 le 48"}, parsePrefixEntry)
+	expected, err := parseSetting("prefixes",
+		[]string{"192.0.2.0/24", "198.18.0.0/15 ge 16 le 24", "2001:db8::/32 le 48"}, parsePrefixEntry)
 	require.NoError(t, err)
 	for name, text := range map[string]string{
 		"plain.txt": "\ufeff# comment\r\n192.0.2.0/24\r\n198.18.0.0/15 ge 16 le 24\r\n2001:db8::/32 le 48",
-		"default.txt": "no ip prefix-list NN\nip prefix-list NN permit 192.0.2.0/24\nip prefix-list NN seq 2 permit 198.18.0.0/15 ge 16 le 24\n" +
+		"default.txt": "no ip prefix-list NN\nip prefix-list NN permit 192.0.2.0/24\n" +
+			"ip prefix-list NN seq 2 permit 198.18.0.0/15 ge 16 le 24\n" +
 			"no ipv6 prefix-list NN\nipv6 prefix-list NN permit 2001:db8::/32 le 48\n" +
 			"no ip prefix-list E\n! generated prefix-list E is empty\nip prefix-list E deny 0.0.0.0/0\n",
 		"list.json": `{ "NN": [ { "prefix": "192.0.2.0\/24", "exact": true },
