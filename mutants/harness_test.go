@@ -1,5 +1,5 @@
-// Package mutants shows that the audit can fail. It builds copies of the product with one bug each,
-// and runs the same scenario on each copy and on the unmodified build.
+// Package mutants shows that the audit and the tests can fail. It builds copies of the product with one bug each,
+// and runs the same scenario or test on each copy and on the unmodified build.
 package mutants
 
 import (
@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -35,10 +36,17 @@ type mutant struct {
 	cause    string
 }
 
+// testMutant is a bug that no scenario reveals, and the test in directory, which is relative to internal/, that must fail on it.
+type testMutant struct {
+	name            string
+	edits           []edit
+	directory, test string
+}
+
 // writeOverlay writes the edited files, and returns a file for "go build -overlay".
-func (m *mutant) writeOverlay(t *testing.T) string {
+func writeOverlay(t *testing.T, edits []edit) string {
 	directory, replacements := t.TempDir(), map[string]string{}
-	for index, e := range m.edits {
+	for index, e := range edits {
 		path, err := filepath.Abs(filepath.Join("../internal", e.file))
 		require.NoError(t, err)
 		source := path
@@ -70,9 +78,12 @@ func (m *mutant) auditScenario(t *testing.T, binary string) (report audit.Report
 func TestEachMutationStillApplies(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
-			m.writeOverlay(t)
+			writeOverlay(t, m.edits)
 			require.FileExists(t, m.scenario)
 		})
+	}
+	for _, m := range testMutants {
+		t.Run(m.name, func(t *testing.T) { writeOverlay(t, m.edits) })
 	}
 }
 
@@ -89,13 +100,32 @@ func TestAuditFailsOnEachMutant(t *testing.T) {
 		t.Run(m.name+"/mutated", func(t *testing.T) {
 			t.Parallel()
 			binary := filepath.Join(t.TempDir(), "pathseal")
-			require.NoError(t, labtest.BuildBinary(binary, "-overlay", m.writeOverlay(t)))
+			require.NoError(t, labtest.BuildBinary(binary, "-overlay", writeOverlay(t, m.edits)))
 			report, result := m.auditScenario(t, binary)
 			require.True(t, slices.ContainsFunc(report.Violations, func(v checker.Violation) bool {
 				return v.Promise == m.promise && strings.Contains(v.Cause, m.cause)
 			}), "expected a violation of %s with %q: %v", m.promise, m.cause, report.Violations)
 			require.Equal(t, 1, result.ExitCode)
 			t.Logf("%d violations of %s", report.Promises[m.promise.String()].Violations, m.promise)
+		})
+	}
+}
+
+func (m *testMutant) runTest(t *testing.T, flags ...string) string {
+	arguments := append([]string{"test", "-count", "1", "-v", "-run", "^" + m.test + "$"}, flags...)
+	output, _ := exec.CommandContext(t.Context(), "go", append(arguments, filepath.Join("../internal", m.directory))...).CombinedOutput()
+	return string(output)
+}
+
+func TestNamedTestFailsOnEachMutant(t *testing.T) {
+	if !*runsLabs {
+		t.Skip("run 'make mutants'")
+	}
+	for _, m := range testMutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			require.Contains(t, m.runTest(t), "--- PASS: "+m.test)
+			require.Contains(t, m.runTest(t, "-overlay", writeOverlay(t, m.edits)), "--- FAIL: "+m.test)
 		})
 	}
 }

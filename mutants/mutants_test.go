@@ -101,3 +101,21 @@ var mutants = []mutant{
 		scenario: "testdata/both-rollovers.json", promise: checker.P5, cause: "shown as valid",
 	},
 }
+
+var testMutants = []testMutant{
+	{
+		name:      "a drain report omits queued re-signs under the router's own key",
+		edits:     []edit{{"router/reports.go", "+= r.egress.CountQueuedUnder(tx, probe.Key.SKI)", "+= 0"}},
+		directory: "router", test: "TestDrainOfOwnKeyCountsQueuedResigns",
+	},
+	{
+		name:      "a lease comparison ignores the epoch",
+		edits:     []edit{{"router/signer/delivery.go", "lease.Compare(s.Lease) < 0", "lease.Counter < s.Lease.Counter"}},
+		directory: "router/signer", test: "TestLeasesAreOrderedByEpochBeforeCounter",
+	},
+	{
+		name:      "a compact re-sign changes an SKI unverified",
+		edits:     []edit{{"router/ingress/resign.go", "max(entry.unverifiedCount, b.paths[entry.path].rekeyedCount)", "entry.unverifiedCount"}},
+		directory: "router/ingress", test: "TestCompactResignThatChangesOnlyAnSKIIsInvalid",
+	},
+}

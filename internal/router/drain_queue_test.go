@@ -27,3 +27,25 @@ func TestScheduledDrainWaitsForQueuedResigns(t *testing.T) {
 	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1}, h.getAnswer)
 	assert.Equal(t, 2*routeCount, readField(signed, &signed.updateCount))
 }
+
+func TestDrainOfOwnKeyCountsQueuedResigns(t *testing.T) {
+	const routeCount = 10
+	h, newKey := newHarness(t, time.Hour), newTestKey(t, routerASN)
+	upstream, signed, _ := h.startFabric()
+	h.publish(h.upstreamKey, h.key, newKey)
+	upstream.announce(0, routeCount, h.upstreamKey)
+	signed.waitForRoutes(routeCount, h.key)
+
+	// The emergency of an unrelated network keeps the re-signs in the queue.
+	id := h.key.getID()
+	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1}, {Key: model.KeyID{ASN: legacyASN}, Wave: 2, Emergency: true}})
+	signingAnswer := api.ProbeAnswer{Key: id, Wave: 1, RouteCount: 1}
+	waitForValue(t, "answer", signingAnswer, h.getAnswer)
+	h.deliver(newKey)
+	waitForValue(t, "answer has changed", true, func() bool { return h.getAnswer() != signingAnswer })
+	assert.Equal(t, api.ProbeAnswer{Key: id, Wave: 1, RouteCount: routeCount}, h.getAnswer())
+
+	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1}})
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1}, h.getAnswer)
+	assert.Equal(t, newKey.ski, signed.getRoute(routeCount-1).ski)
+}

@@ -1,0 +1,22 @@
+package signer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// A repository recovery starts a new epoch, whose counters can be lower.
+func TestLeasesAreOrderedByEpochBeforeCounter(t *testing.T) {
+	directory := t.TempDir()
+	signer, recovered := openSigner(t, directory), api.Lease{LeaseID: api.LeaseID{Epoch: 2, Counter: 1}}
+	require.NoError(t, signer.ActivateKey(createLease(5), generateKey(t), testTime))
+	require.NoError(t, signer.ActivateKey(recovered, generateKey(t), testTime))
+	for _, signer := range []*Signer{signer, openSigner(t, directory)} {
+		assert.ErrorIs(t, signer.ActivateKey(createLease(6), generateKey(t), testTime), ErrSuperseded)
+		assert.ErrorIs(t, signer.StopKeys(createLease(6), nil), ErrSuperseded)
+	}
+}
