@@ -62,26 +62,26 @@ func (a *routingAlarms) setAlarm(code string, severity daemon.Severity, subject 
 func (a *routingAlarms) checkSessions(now time.Time) {
 	r, downSince := a.router, map[*peer]time.Time{}
 	var downPeers []*peer
-	r.table.Read(func(*rib.ReadTx) {
-		for _, p := range r.peers {
-			if p.link != nil || r.peerStates.getState(p.config.Name).IsShutDown {
-				continue
-			}
-			since, wasDown := a.downSince[p]
-			if !wasDown {
-				since = now
-			}
-			var delay time.Duration
-			if p.establishedCount == 0 {
-				delay = firstSessionTimeout
-			} else if p.receiver.IsRetaining() { // No route is lost yet, and the session may only be renegotiating.
-				delay = 2 * r.config.ConnectRetry.Duration()
-			}
-			if downSince[p] = since; now.Sub(since) >= delay {
-				downPeers = append(downPeers, p)
-			}
+	for _, p := range r.peers.listPeers() {
+		history := p.sessions.Load()
+		if history.link != nil || r.peerStates.getState(p.config.Name).IsShutDown {
+			continue
 		}
-	})
+		since, wasDown := a.downSince[p]
+		if !wasDown {
+			since = now
+		}
+		downSince[p] = since
+		var delay time.Duration
+		if history.establishedCount == 0 {
+			delay = firstSessionTimeout
+		} else if p.receiver.IsRetaining() { // No route is lost yet, and the session may only be renegotiating.
+			delay = 2 * r.config.ConnectRetry.Duration()
+		}
+		if now.Sub(since) >= delay {
+			downPeers = append(downPeers, p)
+		}
+	}
 	var items []string
 	for _, p := range downPeers {
 		item := fmt.Sprintf("%q (AS%d)", p.config.Name, p.config.ASN)
@@ -97,7 +97,7 @@ func (a *routingAlarms) checkSessions(now time.Time) {
 
 func (a *routingAlarms) checkBFD() {
 	var items []string
-	for _, p := range a.router.listConfiguredPeers() {
+	for _, p := range a.router.peers.listPeers() {
 		if connector := p.connector.Load(); connector != nil && connector.Status().IsBFDOverdue {
 			items = append(items, fmt.Sprintf("%q (%s)", p.config.Name, connector.Status().BFDState))
 		}
@@ -110,7 +110,7 @@ func (a *routingAlarms) checkBFD() {
 func (a *routingAlarms) checkRejections() {
 	var items []string
 	a.router.table.Read(func(tx *rib.ReadTx) {
-		for _, p := range a.router.peers {
+		for _, p := range a.router.peers.listPeers() {
 			counts := tx.GetRejectCounts(p.receiver.Source())
 			if count := counts[policy.ReasonFirstASN] + counts[policy.ReasonZeroPCount]; 2*count > tx.GetCounts(p.receiver.Source()).PrefixCount {
 				items = append(items, fmt.Sprintf("%d from %q", count, p.config.Name))
@@ -123,7 +123,7 @@ func (a *routingAlarms) checkRejections() {
 
 // checkOwnOrigins validates the router's own prefixes (RFC 8481 section 4). They stay advertised (section 5).
 func (a *routingAlarms) checkOwnOrigins() {
-	r, validator := a.router, a.router.snapshot.Load()
+	r, validator := a.router, a.router.views.getSnapshot()
 	previous, originationCount := a.checkedOrigins, r.originationCount.Load()
 	hasChanged := originationCount != a.checkedOriginationCount || previous != validator.origins && previous.NewChangeMatcher(validator.origins) != nil
 	a.checkedOrigins, a.checkedOriginationCount = validator.origins, originationCount

@@ -54,7 +54,7 @@ func (r *router) handleRouteQuery(request *http.Request) (api.RouteDetail, error
 				break
 			}
 		}
-		current = r.snapshot.Load()
+		current = r.views.getSnapshot()
 	}) {
 		return detail, errStopping
 	}
@@ -70,10 +70,7 @@ func (r *router) copyRoutes(tx *rib.ReadTx, index rib.Index) (routes []storedRou
 			state: route.State, signatures: tx.AppendSignatures(nil, route),
 			result: api.Route{Peer: route.Source.Name(), Best: route.IsBest, Retained: route.IsRetained},
 		}
-		var sender *peer
-		if position := slices.IndexFunc(r.peers, func(p *peer) bool { return p.receiver.Source() == route.Source }); position >= 0 {
-			sender = r.peers[position]
-		}
+		sender := r.peers.findPeer(func(p *peer) bool { return p.receiver.Source() == route.Source })
 		stored.result.Reason = describeRejection(tx, route, sender)
 		tx.LoadAccepted(route.Path, &stored.Attributes)
 		routes = append(routes, stored)
@@ -86,7 +83,7 @@ func (r *router) formatRouteState(state model.RouteState) string {
 	switch {
 	case state == model.RouteOriginInvalid:
 		return model.RouteInvalid.String()
-	case state == model.RouteValid && r.snapshot.Load().getFreshTime() <= 0:
+	case state == model.RouteValid && r.views.getSnapshot().getFreshTime() <= 0:
 		return viewStale
 	}
 	return state.String()

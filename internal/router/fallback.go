@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
@@ -30,17 +31,22 @@ type peerFallback struct {
 	machine                               *fallback.Peer
 	method                                fallback.Method
 	hasGracefulRestart, acceptsSignedKeys bool
-	// runFallback changes the remaining fields within a transaction.
-	requests       []fallback.Request
-	signedKeys     []model.KeyID
-	declinesBGPsec bool
+	// decision is the immutable one in effect, or nil before the first.
+	decision atomic.Pointer[fallback.Decision]
+}
+
+func (f *peerFallback) getDecision() fallback.Decision {
+	if decision := f.decision.Load(); decision != nil {
+		return *decision
+	}
+	return fallback.Decision{}
 }
 
 // runFallback feeds each peer's state machine and carries out its decisions.
 func (r *router) runFallback(ctx context.Context) error {
 	var observed fallback.Observation
 	for {
-		current := r.appliedSnapshot.Load().view
+		current := r.views.getAppliedSnapshot().view
 		if current != nil && (observed.View == nil || observed.View.KeysVersion != current.KeysVersion) {
 			observed.RevokedKeys = current.ListRevokedKeys(fallback.MaxRevokedKeyCount)
 		}
@@ -50,7 +56,7 @@ func (r *router) runFallback(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-r.fallbackSignal:
+		case <-r.signals.fallback:
 			clock.Sleep(ctx, time.Until(nextPassAt))
 		case <-time.After(delay):
 		}
@@ -59,15 +65,15 @@ func (r *router) runFallback(ctx context.Context) error {
 
 // advanceFallbacks returns the delay until it is due again.
 func (r *router) advanceFallbacks(observed fallback.Observation) time.Duration {
-	retained := r.retainedKeys.listKeys()
+	retained := r.views.retainedKeys.listKeys()
 	for _, probe := range r.viewClient.Probes() {
-		if !probe.Emergency {
+		if !probe.Emergency && !probe.KeepsSignatures {
 			observed.RetiringKeys = append(observed.RetiringKeys, probe.Key)
 		}
 	}
 	var peers []*peer
 	r.table.Read(func(tx *rib.ReadTx) {
-		for _, p := range r.peers {
+		for _, p := range r.peers.listPeers() {
 			counts := tx.GetCounts(p.receiver.Source()).States
 			if p.fallback.machine != nil || counts[model.RoutePending]+counts[model.RouteInvalid] > 0 ||
 				counts[model.RouteValid] > 0 && len(observed.RetiringKeys) > 0 || counts[model.RouteUnsigned] > 0 && len(retained) > 0 {
@@ -93,17 +99,15 @@ func (p *peer) advanceFallback(observed fallback.Observation, retained []model.K
 	if state.machine == nil {
 		state.machine = fallback.NewPeer(r.cycle, r.config.HoldTime.Duration()+r.config.RestartTime.Duration())
 	}
+	if current := p.getLink(); current != nil {
+		state.method = selectFallbackMethod(current.session)
+		state.hasGracefulRestart = current.session.Remote.GracefulRestart
+		state.acceptsSignedKeys = current.session.Features.Has(bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys)
+	}
 	r.table.Read(func(tx *rib.ReadTx) {
-		if p.link != nil {
-			state.method = selectFallbackMethod(p.link.session)
-			state.hasGracefulRestart = p.link.session.Remote.GracefulRestart
-			state.acceptsSignedKeys = p.link.session.Features.Has(bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys)
-		}
-		if slices.Contains(r.peers, p) {
-			observed.Usages = p.readKeyUsages(tx, slices.Concat(state.machine.ListKeys(), observed.RetiringKeys, retained))
-			counts := tx.GetCounts(p.receiver.Source()).States
-			observed.ValidCount, observed.UnsignedCount = counts[model.RouteValid], counts[model.RouteUnsigned]
-		}
+		observed.Usages = p.readKeyUsages(tx, slices.Concat(state.machine.ListKeys(), observed.RetiringKeys, retained))
+		counts := tx.GetCounts(p.receiver.Source()).States
+		observed.ValidCount, observed.UnsignedCount = counts[model.RouteValid], counts[model.RouteUnsigned]
 	})
 	observed.Now = clock.Now()
 	observed.AcceptsSignedKeys = state.acceptsSignedKeys
@@ -114,9 +118,10 @@ func (p *peer) advanceFallback(observed fallback.Observation, retained []model.K
 		observed.Method, observed.HasGracefulRestart = state.method, state.hasGracefulRestart
 	}
 	decision := state.machine.Advance(observed)
-	if !slices.Equal(decision.Requests, state.requests) || !slices.Equal(decision.SignedKeys, state.signedKeys) ||
-		decision.DeclinesBGPsec != state.declinesBGPsec {
-		p.applyFallback(decision)
+	previous := state.getDecision()
+	if !slices.Equal(decision.Requests, previous.Requests) || !slices.Equal(decision.SignedKeys, previous.SignedKeys) ||
+		decision.DeclinesBGPsec != previous.DeclinesBGPsec {
+		p.applyFallback(previous, decision)
 	}
 	if decision.Delay == 0 {
 		state.machine = nil
@@ -150,22 +155,19 @@ func (p *peer) readKeyUsages(tx *rib.ReadTx, ids []model.KeyID) map[model.KeyID]
 	return usages
 }
 
-func (p *peer) applyFallback(decision fallback.Decision) {
+func (p *peer) applyFallback(previous, decision fallback.Decision) {
 	// The unsigned replacement of a changed route can be queued behind the peer's whole table.
 	var transferTime time.Duration
 	if len(decision.Requests) > 0 {
 		transferTime = p.router.cycle.FallbackTransferTimeout()
 	}
 	p.receiver.SetExtraPredecessorTime(transferTime)
-	p.router.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
-		p.recordFallback(tx, listRequestedKeys(p.fallback.requests), listRequestedKeys(decision.Requests), true)
-		p.fallback.requests, p.fallback.signedKeys = decision.Requests, decision.SignedKeys
-		p.fallback.declinesBGPsec = decision.DeclinesBGPsec
-		tx.Notify(p.router.sessionSignal)
-		if p.link != nil {
-			tx.Notify(p.link.fallback.changed)
-		}
-	})
+	p.recordFallback(listRequestedKeys(previous.Requests), listRequestedKeys(decision.Requests), true)
+	p.fallback.decision.Store(&decision)
+	notify.Send(p.router.signals.session)
+	if current := p.getLink(); current != nil {
+		notify.Send(current.fallback.changed)
+	}
 	p.logger.Info("unsigned fallback changed", "key_count", len(decision.Requests), "whole_session", decision.DeclinesBGPsec)
 }
 
@@ -176,20 +178,22 @@ func listRequestedKeys(requests []fallback.Request) (ids []model.KeyID) {
 	return ids
 }
 
-func (p *peer) recordFallback(tx *rib.Tx, before, after []model.KeyID, isRequester bool) {
-	for change := range sortedset.Diff(before, after, model.KeyID.Compare) {
-		p.router.recorder.RecordEvent(tx, transition.KindFallback,
-			transition.Event{Peer: p.config.Name, Key: change.Item, InUse: !change.Withdraw, Requested: isRequester})
-	}
+func (p *peer) recordFallback(before, after []model.KeyID, isRequester bool) {
+	p.router.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
+		for change := range sortedset.Diff(before, after, model.KeyID.Compare) {
+			p.router.recorder.RecordEvent(tx, transition.KindFallback,
+				transition.Event{Peer: p.config.Name, Key: change.Item, InUse: !change.Withdraw, Requested: isRequester})
+		}
+	})
 }
 
 func (r *router) listFallbacks() (fallbacks []api.Fallback) {
-	r.table.Read(func(*rib.ReadTx) {
-		for _, p := range r.peers {
-			for _, request := range p.fallback.requests {
-				fallbacks = append(fallbacks, api.Fallback{Peer: p.config.Name, Key: request.Key, Reason: request.Reason, WholeSession: p.fallback.declinesBGPsec})
-			}
+	for _, p := range r.peers.listPeers() {
+		decision := p.fallback.getDecision()
+		for _, request := range decision.Requests {
+			fallbacks = append(fallbacks,
+				api.Fallback{Peer: p.config.Name, Key: request.Key, Reason: request.Reason, WholeSession: decision.DeclinesBGPsec})
 		}
-	})
+	}
 	return fallbacks
 }

@@ -5,11 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/fallback"
-	"pathseal.example/pathseal/internal/router/rib"
-	"pathseal.example/pathseal/internal/router/transition"
 )
 
 // fallbackChangesPerTimeout bounds how often a peer's requests cause a search of the table within one refresh timeout.
@@ -18,7 +17,7 @@ const fallbackChangesPerTimeout = 8
 // linkFallback is the exchange of fallback requests on one session.
 type linkFallback struct {
 	// changed follows a change of the requests in either direction.
-	changed signal
+	changed chan struct{}
 	mutex   sync.Mutex
 	// received holds, by message subtype, the keys under which the peer needs routes unsigned, and signed.
 	received map[bgp.ExtensionSubtype]fallback.KeySet
@@ -32,7 +31,7 @@ func (k fallbackKeys) isEqual(other fallbackKeys) bool {
 }
 
 func newLinkFallback() *linkFallback {
-	return &linkFallback{changed: newSignal(), received: map[bgp.ExtensionSubtype]fallback.KeySet{
+	return &linkFallback{changed: make(chan struct{}, 1), received: map[bgp.ExtensionSubtype]fallback.KeySet{
 		bgp.SubtypeUnsignedFallback: {}, bgp.SubtypeSignedKeys: {},
 	}}
 }
@@ -49,7 +48,7 @@ func (l *link) receiveFallbackRequest(message bgp.Message) error {
 	if err := l.fallback.received[message.Subtype].ApplyRequest(message.Body); err != nil {
 		return &bgp.Notification{Code: bgp.CodeCease, Reason: err.Error()}
 	}
-	l.fallback.changed.notify()
+	notify.Send(l.fallback.changed)
 	return nil
 }
 
@@ -58,10 +57,8 @@ func (l *link) exchangeFallbackRequests() {
 	r := l.peer.router
 	var sent, applied fallbackKeys
 	for l.session.Features.Has(bgp.FeatureUnsignedFallback) {
-		var needed fallbackKeys
-		r.table.Read(func(*rib.ReadTx) {
-			needed = fallbackKeys{listRequestedKeys(l.peer.fallback.requests), l.peer.fallback.signedKeys}
-		})
+		decision := l.peer.fallback.getDecision()
+		needed := fallbackKeys{listRequestedKeys(decision.Requests), decision.SignedKeys}
 		if !l.session.Features.Has(bgp.FeatureSignedKeys) {
 			needed.signed = nil
 		}
@@ -99,9 +96,7 @@ func (l *link) sendFallbackRequests(sent, needed fallbackKeys) {
 
 // applyFallbackRequests keeps the order of sendFallbackRequests.
 func (l *link) applyFallbackRequests(applied, received fallbackKeys) {
-	l.peer.router.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
-		l.peer.recordFallback(tx, applied.unsigned, received.unsigned, false)
-	})
+	l.peer.recordFallback(applied.unsigned, received.unsigned, false)
 	l.sender.SetSignedKeys(fallback.MergeKeys(applied.signed, received.signed))
 	l.sender.SetUnsignedKeys(received.unsigned)
 	l.sender.SetSignedKeys(received.signed)

@@ -51,7 +51,7 @@ func (r *router) followKernel(ctx context.Context) error {
 			r.kernel.writer.OnNetworkChange()
 		}
 		if len(downInterfaces) > 0 {
-			for _, p := range r.listConfiguredPeers() {
+			for _, p := range r.peers.listPeers() {
 				closing.Go(func() { p.failIfAttached(downInterfaces) })
 			}
 		}

@@ -16,7 +16,7 @@ import (
 
 func (r *router) registerKeyAPI() {
 	mux, authorities := r.daemon.Mux, httpapi.AllowSameNetwork(identity.RoleCA)
-	handleGet(r, api.PathSigningKey, r.signer.GetStatus)
+	handleGet(r, api.PathSigningKey, r.signing.signer.GetStatus)
 	httpapi.HandleJSON(mux, "POST "+api.PathSigningKey, authorities, r.activateKey)
 	httpapi.HandleJSON(mux, "POST "+api.PathSigningKeyStop, authorities, r.stopKeys)
 	httpapi.HandleQuery(mux, "GET "+api.PathKeyUsage, httpapi.AllowRead, r.getKeyUsage)
@@ -50,12 +50,12 @@ func (r *router) activateKey(request *http.Request, activation api.KeyActivation
 	if err != nil {
 		return status, httpapi.Errorf(http.StatusBadRequest, "private_key: %v", err)
 	}
-	if err := r.signer.ActivateKey(activation.Lease, key, time.Now()); err != nil {
+	if err := r.signing.signer.ActivateKey(activation.Lease, key, time.Now()); err != nil {
 		return status, convertSignerError(err)
 	}
 	r.applyKeyChange()
 	r.logger.Info("signing key delivered", "ski", key.SKI, "by", httpapi.GetCaller(request))
-	return r.signer.GetStatus(), nil
+	return r.signing.signer.GetStatus(), nil
 }
 
 func (r *router) stopKeys(request *http.Request, stop api.SigningKeyStop) (status api.SigningKeyStatus, err error) {
@@ -65,14 +65,14 @@ func (r *router) stopKeys(request *http.Request, stop api.SigningKeyStop) (statu
 	if len(stop.SKIs) > api.MaxStoppedKeyCount {
 		return status, httpapi.Errorf(http.StatusBadRequest, "skis has %d entries; the limit is %d", len(stop.SKIs), api.MaxStoppedKeyCount)
 	}
-	if err := r.signer.StopKeys(stop.Lease, stop.SKIs); err != nil {
+	if err := r.signing.signer.StopKeys(stop.Lease, stop.SKIs); err != nil {
 		return status, convertSignerError(err)
 	}
 	if len(stop.SKIs) > 0 {
 		r.applyKeyChange()
 		r.logger.Info("signing keys stopped", "skis", stop.SKIs, "by", httpapi.GetCaller(request))
 	}
-	return r.signer.GetStatus(), r.signer.SaveChanges()
+	return r.signing.signer.GetStatus(), r.signing.signer.SaveChanges()
 }
 
 func (r *router) getKeyUsage(request *http.Request) (api.KeyUsage, error) {
@@ -80,14 +80,15 @@ func (r *router) getKeyUsage(request *http.Request) (api.KeyUsage, error) {
 	if err := usage.SKI.UnmarshalText([]byte(request.URL.Query().Get("ski"))); err != nil {
 		return usage, httpapi.Errorf(http.StatusBadRequest, "ski: %w", err)
 	}
-	for id := range r.snapshot.Load().keys {
+	for id := range r.views.getSnapshot().keys {
 		if id.SKI == usage.SKI {
 			usage.ASNs = append(usage.ASNs, id.ASN)
 		}
 	}
 	slices.Sort(usage.ASNs)
+	signingKey := r.signing.getState().Key
+	usage.Signing = signingKey != nil && signingKey.SKI == usage.SKI
 	r.table.Read(func(tx *rib.ReadTx) {
-		usage.Signing = r.signing.Key != nil && r.signing.Key.SKI == usage.SKI
 		for _, asn := range usage.ASNs {
 			usage.DependentRouteCount += int(tx.GetKeyUsage(model.KeyID{ASN: asn, SKI: usage.SKI}).UsableCount)
 		}

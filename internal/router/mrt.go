@@ -49,7 +49,7 @@ func (r *router) listMRTPeers() ([]mrt.Peer, map[*rib.Source]int) {
 	peers := []mrt.Peer{{RouterID: r.config.RouterID, Address: unknown, ASN: r.config.ASN}, {RouterID: unknown, Address: unknown}}
 	indexes := map[*rib.Source]int{r.local: 0, r.importer.Source(): 1}
 	r.table.Read(func(tx *rib.ReadTx) {
-		for _, p := range r.peers {
+		for _, p := range r.peers.listPeers() {
 			address, _ := netip.ParseAddrPort(p.config.Address)
 			source := p.receiver.Source()
 			indexes[source] = len(peers)

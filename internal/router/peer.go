@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/router/egress"
 	"pathseal.example/pathseal/internal/router/ingress"
@@ -42,10 +44,16 @@ type peer struct {
 	// description is that of the latest session.
 	description policy.Session
 
-	// The table's lock guards the remaining fields.
+	// sessions is replaced in the transaction that adds or removes a sender, so a transaction sees no freed one.
+	sessions atomic.Pointer[sessionHistory]
+	// refusedUntil is a value of clock.Now.
+	refusedUntil atomic.Int64
+}
+
+// sessionHistory is an immutable description of a peer's sessions.
+type sessionHistory struct {
 	// link is nil while no session is established.
 	link             *link
-	refusedUntil     time.Time
 	establishedAt    time.Time
 	establishedCount int
 	// sentCount counts the prefixes sent in earlier sessions.
@@ -65,40 +73,36 @@ type link struct {
 func (r *router) newPeer(tx *rib.Tx, settings *PeerConfig) *peer {
 	p := &peer{router: r, logger: r.logger.With("peer", settings.Name), config: settings.SessionConfig, settings: settings}
 	p.fallback.requiresBGPsec.Store(settings.RequireBGPsec)
+	p.sessions.Store(&sessionHistory{})
 	p.receiver = r.ingress.AddReceiver(tx, settings.Name, settings.Role == RoleInternal, p.logger)
 	return p
 }
 
-func (p *peer) getLink() (current *link) {
-	p.router.table.Read(func(*rib.ReadTx) { current = p.link })
-	return current
-}
+// getLink returns nil while no session is established.
+func (p *peer) getLink() *link { return p.sessions.Load().link }
 
 // LocalCapabilities implements bgp.Handler.
-func (p *peer) LocalCapabilities() (capabilities bgp.Capabilities) {
+func (p *peer) LocalCapabilities() bgp.Capabilities {
 	r, families := p.router, p.config.getFamilies()
-	r.table.Read(func(*rib.ReadTx) {
-		send, receive := p.getBGPsecOffer()
-		capabilities = bgp.Capabilities{
-			Families: families, BGPsecSend: send, BGPsecReceive: receive,
-			Markers: true, ExtendedMessage: true,
-			Features:        bgp.FeatureExportClass | bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys | bgp.FeatureCompactResign,
-			GracefulRestart: true, Restarting: r.restarted && !r.isAdvertising(), RestartTime: r.config.RestartTime.Duration(),
-			RestartFamilies: families, ForwardingPreserved: selectFamilies(r.restarted || p.establishedCount > 0),
-		}
-		if r.config.BGPsec {
-			capabilities.Features |= bgp.FeatureBGPsecConfigured
-		}
-	})
+	send, receive := p.getBGPsecOffer()
+	capabilities := bgp.Capabilities{
+		Families: families, BGPsecSend: send, BGPsecReceive: receive,
+		Markers: true, ExtendedMessage: true,
+		Features:        bgp.FeatureExportClass | bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys | bgp.FeatureCompactResign,
+		GracefulRestart: true, Restarting: r.restarted && !isClosed(r.tableComplete), RestartTime: r.config.RestartTime.Duration(),
+		RestartFamilies: families, ForwardingPreserved: selectFamilies(r.restarted || p.sessions.Load().establishedCount > 0),
+	}
+	if r.config.BGPsec {
+		capabilities.Features |= bgp.FeatureBGPsecConfigured
+	}
 	return capabilities
 }
 
-// getBGPsecOffer is called within a transaction.
 func (p *peer) getBGPsecOffer() (send, receive familySet) {
-	if p.router.signing.offersBGPsec {
+	if p.router.signing.getState().offersBGPsec {
 		send = p.config.getFamilies()
 	}
-	if !p.fallback.declinesBGPsec {
+	if !p.fallback.getDecision().DeclinesBGPsec {
 		receive = send
 	}
 	return send, receive
@@ -161,7 +165,7 @@ func (p *peer) setSettings(settings *PeerConfig) {
 	defer p.policyMutex.Unlock()
 	p.settings = settings
 	p.fallback.requiresBGPsec.Store(settings.RequireBGPsec)
-	p.router.table.Update(transition.CausePolicy, func(*rib.Tx) { p.refusedUntil = time.Time{} })
+	p.refusedUntil.Store(0)
 	importPolicy, exportPolicy := p.bindPolicy()
 	p.receiver.SetImport(importPolicy, settings.MaxPrefixes)
 	if current := p.getLink(); current != nil {
@@ -170,7 +174,7 @@ func (p *peer) setSettings(settings *PeerConfig) {
 			current.session.Close(err)
 		}
 	}
-	p.router.reportSignal.notify()
+	notify.Send(p.router.signals.report)
 }
 
 // bindPolicy is called with policyMutex held.
@@ -186,37 +190,42 @@ func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 	if err := p.settings.checkBGPsecRequirement(session); err != nil {
 		return nil, err
 	}
+	if clock.Now() < time.Duration(p.refusedUntil.Load()) {
+		return nil, ingress.ErrPrefixLimit
+	}
 	p.description = describeSession(session, r.config.RouterID)
 	importPolicy, exportPolicy := p.bindPolicy()
 	r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) {
-		if tx.Now().Before(p.refusedUntil) {
-			return
-		}
 		started = &link{p, session, r.egress.AddSender(tx, session, p.receiver.Source(), exportPolicy), make(chan struct{}), newLinkFallback()}
-		p.link, p.establishedAt = started, tx.Now()
-		p.establishedCount++
 		p.receiver.ExpectTable(session)
+		history := *p.sessions.Load()
+		history.link, history.establishedAt = started, tx.Now()
+		history.establishedCount++
+		p.sessions.Store(&history)
 		r.recorder.RecordEvent(tx, transition.KindSession, p.getSessionEvent())
-		tx.Notify(r.sessionSignal)
+		tx.Notify(r.signals.session)
 	})
 	if started == nil {
-		return nil, ingress.ErrPrefixLimit
+		return nil, errStopping
 	}
 	p.receiver.StartSession(session)
 	p.receiver.SetImport(importPolicy, p.settings.MaxPrefixes)
-	r.reportSignal.notify()
+	notify.Send(r.signals.report)
 	return started, nil
 }
 
 func (p *peer) endSession(ended *link) {
-	r, isStopping := p.router, false
+	r := p.router
+	isStopping := r.peers.isStopping()
+	if errors.Is(ended.session.Err(), ingress.ErrPrefixLimit) {
+		p.refusedUntil.Store(int64(clock.Now() + limitRetryFactor*r.config.ConnectRetry.Duration()))
+	}
 	r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) {
-		p.sentCount += ended.sender.GetStatus(&tx.ReadTx).SentCount
+		history := *p.sessions.Load()
+		history.link = nil
+		history.sentCount += ended.sender.GetStatus(&tx.ReadTx).SentCount
+		p.sessions.Store(&history)
 		r.egress.RemoveSender(tx, ended.sender)
-		p.link, isStopping = nil, r.stopping
-		if errors.Is(ended.session.Err(), ingress.ErrPrefixLimit) {
-			p.refusedUntil = tx.Now().Add(limitRetryFactor * r.config.ConnectRetry.Duration())
-		}
 		if !isStopping {
 			event := p.getSessionEvent()
 			event.Reason, event.Retained = ended.session.Err().Error(), ingress.AllowsRetention(ended.session)
@@ -229,17 +238,16 @@ func (p *peer) endSession(ended *link) {
 		p.receiver.EndSession()
 	}
 	close(ended.ended)
-	r.sessionSignal.notify()
-	r.drainSignal.notify()
+	notify.Send(r.signals.session)
+	notify.Send(r.signals.drain)
 }
 
-// getSessionEvent and receivesBGPsec are called within a transaction.
 func (p *peer) getSessionEvent() transition.Event {
+	current := p.getLink()
 	return transition.Event{
-		Peer: p.config.Name, ASN: p.config.ASN, Established: p.link != nil, Retained: p.receiver.IsRetaining(), BGPsec: p.receivesBGPsec(),
+		Peer: p.config.Name, ASN: p.config.ASN, Established: current != nil, Retained: p.receiver.IsRetaining(), BGPsec: current.receivesBGPsec(),
 	}
 }
 
-func (p *peer) receivesBGPsec() bool {
-	return p.link != nil && p.link.session.Encoding.BGPsec != familySet{}
-}
+// receivesBGPsec is false for a nil link.
+func (l *link) receivesBGPsec() bool { return l != nil && l.session.Encoding.BGPsec != familySet{} }

@@ -9,14 +9,12 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/httpapi"
-	"pathseal.example/pathseal/internal/router/rib"
 )
 
 const (
@@ -88,15 +86,9 @@ func (p *peer) getSpeakerConfig() bgp.PeerConfig {
 	return settings
 }
 
-func (r *router) listConfiguredPeers() (peers []*peer) {
-	r.table.Read(func(*rib.ReadTx) { peers = r.peers })
-	return peers
-}
-
 func (r *router) findPeer(name string) (*peer, error) {
-	peers := r.listConfiguredPeers()
-	if index := slices.IndexFunc(peers, func(p *peer) bool { return p.config.Name == name }); index >= 0 {
-		return peers[index], nil
+	if found := r.peers.findPeer(func(p *peer) bool { return p.config.Name == name }); found != nil {
+		return found, nil
 	}
 	return nil, httpapi.Errorf(http.StatusBadRequest, "no peer is named %.80q; 'pathseal peer list' shows the names", name)
 }
@@ -122,7 +114,7 @@ func (p *peer) applyCommand(command api.PeerCommand) error {
 	previous := r.peerStates.getState(p.config.Name)
 	state := previous
 	switch {
-	case connector == nil || r.stopping:
+	case connector == nil || r.peers.isStopping():
 		return httpapi.Errorf(http.StatusServiceUnavailable, "the router is starting or stopping")
 	case command.Action == api.PeerActionReset && previous.IsShutDown:
 		return httpapi.Errorf(http.StatusConflict, "peer %q is shut down; use 'pathseal peer enable'", p.config.Name)

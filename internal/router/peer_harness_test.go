@@ -40,10 +40,10 @@ type testPeer struct {
 	// readMutex is held by a test to stop the peer from reading.
 	readMutex sync.Mutex
 
-	mutex                                   sync.Mutex
-	session                                 *bgp.Session
-	routes                                  map[bgp.Prefix]receivedRoute
-	sessionCount, updateCount, refreshCount int
+	mutex                                                    sync.Mutex
+	session                                                  *bgp.Session
+	routes                                                   map[bgp.Prefix]receivedRoute
+	sessionCount, updateCount, refreshCount, withdrawalCount int
 	// updateNumbers holds updateCount at the last announcement of each prefix.
 	updateNumbers map[bgp.Prefix]int
 	// endOfRIBRouteCounts holds the length of routes at each End-of-RIB.
@@ -121,6 +121,7 @@ func (p *testPeer) receive(message bgp.Message, encoding bgp.Encoding) error {
 	}
 	route.asPath = bgp.AppendASNs(nil, asPath)
 	route.message = string(message.Body)
+	p.withdrawalCount += len(update.Withdrawn)
 	for _, prefix := range update.Withdrawn {
 		delete(p.routes, prefix)
 	}

@@ -110,7 +110,7 @@ func (q *peerRouteQuery) addAdvertised(tx *rib.ReadTx, index rib.Index) {
 	tx.LoadAccepted(route.Path, &q.attributes)
 	originState := roa.NotFound
 	if export.UsesOriginState() {
-		originState = r.snapshot.Load().ValidateOrigin(prefix, q.attributes.GetOriginASN(r.config.ASN))
+		originState = r.views.getSnapshot().ValidateOrigin(prefix, q.attributes.GetOriginASN(r.config.ASN))
 	}
 	// Otherwise the route's withdrawal is queued.
 	if decision := export.Decide(export.Match(&q.attributes), prefix, originState); decision.Reason == policy.ReasonAccepted {

@@ -64,11 +64,11 @@ func (r *router) dumpState(_ *rib.ReadTx, addEvent func(transition.Kind, transit
 	start := r.getStartEvent()
 	start.Reason = r.recorder.GetFailure()
 	addEvent(transition.KindStart, start)
-	if current := r.snapshot.Load(); current.view != nil {
+	if current := r.views.getSnapshot(); current.view != nil {
 		addEvent(transition.KindView, current.getViewEvent(current.getFreshTime() > 0, slices.Collect(maps.Keys(current.keys)), nil))
 	}
-	addEvent(transition.KindSigningKey, r.getSigningKeyEvent())
-	for _, p := range r.peers {
+	addEvent(transition.KindSigningKey, newSigningKeyEvent(r.config.ASN, r.signing.getState().getSKI()))
+	for _, p := range r.peers.listPeers() {
 		addEvent(transition.KindSession, p.getSessionEvent())
 	}
 }

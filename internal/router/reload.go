@@ -3,7 +3,6 @@ package router
 import (
 	"cmp"
 	"errors"
-	"slices"
 
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/node/api"
@@ -95,7 +94,7 @@ func (r *router) reloadConfig() error {
 	}
 	r.configMutex.Lock()
 	defer r.configMutex.Unlock()
-	if r.stopping {
+	if r.peers.isStopping() {
 		return errStopping
 	}
 	r.table.Update(transition.CausePolicy, func(tx *rib.Tx) { r.recorder.RecordEvent(tx, transition.KindReload, transition.Event{}) })
@@ -119,14 +118,14 @@ func (r *router) applyConfig(next *loadedConfig) error {
 	p256.SetTableBudget(cmp.Or(int(next.KeyTableMiB)<<20, p256.DefaultTableBudget))
 	r.viewClient.SetCaches(next.Caches, next.ROASources...)
 	if next.signingKey != nil {
-		r.signer.SetConfiguredKey(next.signingKey)
+		r.signing.signer.SetConfiguredKey(next.signingKey)
 		r.applyKeyChange()
 	}
 	r.table.SetPreferSignedAfterLength(next.PreferSigned == PreferSignedAfterPathLength)
 	r.applyPeers(next.Peers)
 	importerPolicy, _ := next.GetImporterPolicy().Bind(policy.Session{})
 	r.importer.SetImport(importerPolicy, 0)
-	return errors.Join(r.originate(diffOriginations(previous.originations, next.originations), transition.CausePolicy), r.connectPeers())
+	return errors.Join(r.originate(diffOriginations(previous.originations, next.originations), transition.CausePolicy), r.peers.connectPeers())
 }
 
 func (r *router) applyPeers(configured []PeerConfig) {
@@ -134,29 +133,21 @@ func (r *router) applyPeers(configured []PeerConfig) {
 	for index := range configured {
 		added[configured[index].SessionConfig] = &configured[index]
 	}
-	for _, p := range r.peers {
+	for _, p := range r.peers.listPeers() {
 		if settings := added[p.config]; settings != nil {
 			p.setSettings(settings)
 			delete(added, p.config)
 		} else {
-			r.removePeer(p)
+			r.peers.removePeer(p)
 		}
 	}
+	var created []*peer
 	r.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
 		for index := range configured {
 			if settings := added[configured[index].SessionConfig]; settings != nil {
-				r.peers = append(r.peers, r.newPeer(tx, settings))
+				created = append(created, r.newPeer(tx, settings))
 			}
 		}
 	})
-}
-
-func (r *router) removePeer(p *peer) {
-	if connector := p.connector.Load(); connector != nil {
-		connector.Close()
-	}
-	p.receiver.Remove()
-	r.table.Update(transition.CauseSession, func(*rib.Tx) {
-		r.peers = slices.DeleteFunc(slices.Clone(r.peers), func(other *peer) bool { return other == p })
-	})
+	r.peers.addPeers(created)
 }

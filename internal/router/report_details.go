@@ -22,12 +22,8 @@ func shortenPeerName(name string) string {
 }
 
 func (r *router) listOutputs() (outputs []drain.Output) {
-	links := r.listBGPsecLinks()
 	r.table.Read(func(tx *rib.ReadTx) {
-		for _, current := range links {
-			if current.peer.link != current {
-				continue // Its sender has been freed.
-			}
+		for _, current := range r.peers.listBGPsecLinks() {
 			status := current.sender.GetStatus(tx)
 			outputs = append(outputs, drain.Output{
 				Session: probedSession{current.sender, current}, Peer: current.peer.config.Name,
@@ -44,28 +40,28 @@ func (r *router) completeDetails(progress *api.RouterDetails) *api.RouterDetails
 	if progress != nil {
 		details = *progress
 	}
-	r.table.Read(func(*rib.ReadTx) {
-		for _, p := range r.peers {
-			if p.receivesBGPsec() || p.link != nil && p.link.sender.SendsBGPsec() {
-				details.HoldTime = max(details.HoldTime, p.link.session.HoldTime)
-			}
-			if cause := p.explainNoFallback(); cause != "" && details.NoFallback == "" {
-				details.NoFallback, details.NoFallbackPeer = cause, shortenPeerName(p.config.Name)
-			}
+	for _, current := range r.peers.listBGPsecLinks() {
+		details.HoldTime = max(details.HoldTime, current.session.HoldTime)
+	}
+	for _, p := range r.peers.listPeers() {
+		cause := p.explainNoFallback()
+		if cause != "" && details.NoFallback != api.CauseRejectsUnsigned && cause != details.NoFallback {
+			details.NoFallback, details.NoFallbackPeer = cause, shortenPeerName(p.config.Name)
 		}
-	})
+	}
 	details.StalledPeers = r.listStalledPeers()
 	return &details
 }
 
-// explainNoFallback returns the api.RouterDetails.NoFallback that is due to the peer. It is called within a transaction.
+// explainNoFallback returns the api.RouterDetails.NoFallback that is due to the peer.
 func (p *peer) explainNoFallback() string {
+	current := p.getLink()
 	switch importPolicy := p.receiver.GetImport(); {
 	case p.fallback.requiresBGPsec.Load(),
 		importPolicy != nil && importPolicy.MayRejectUnsigned(),
-		p.link != nil && p.link.sender.GetExport().MayRejectUnsigned():
+		current != nil && current.sender.GetExport().MayRejectUnsigned():
 		return api.CauseRejectsUnsigned
-	case p.receivesBGPsec() && selectFallbackMethod(p.link.session) == fallback.MethodNone:
+	case current.receivesBGPsec() && selectFallbackMethod(current.session) == fallback.MethodNone:
 		return api.CausePeerWithoutFallback
 	}
 	return ""

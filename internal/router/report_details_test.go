@@ -42,6 +42,8 @@ func TestReportSaysAtOnceWhereTheFallbackCannotHelp(t *testing.T) {
 	require.NoError(t, h.reload())
 	h.waitForNoFallback(api.CauseRejectsUnsigned, "signed")
 
+	h.config.Peers[1].ImportPolicies = nil
+	require.NoError(t, h.reload())
 	upstream.speaker.Close()
 	logger := slog.New(slog.DiscardHandler)
 	speaker := testutil.Must(bgp.NewSpeaker(bgp.SpeakerConfig{ASN: upstreamASN, RouterID: h.config.RouterID.Next(), Logger: logger}))

@@ -8,12 +8,14 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/drain"
 	"pathseal.example/pathseal/internal/router/egress"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
+	"pathseal.example/pathseal/internal/router/view"
 )
 
 // reportState is the router's soft state for the gates.
@@ -26,7 +28,13 @@ func (r *router) updateReport(update func(*api.RouterReport)) {
 	r.report.mutex.Lock()
 	defer r.report.mutex.Unlock()
 	update(&r.report.latest)
-	r.reportSignal.notify()
+	notify.Send(r.signals.report)
+}
+
+func (r *router) reportView(applied *view.View) {
+	r.updateReport(func(report *api.RouterReport) {
+		report.Position, report.DegradedASNs = applied.Position, applied.DegradedASNs
+	})
 }
 
 // sendReports sends the router's soft state when it changes, and every 0.1 cycle as a heartbeat.
@@ -42,13 +50,13 @@ func (r *router) sendReports(ctx context.Context) error {
 			details = current
 		}
 		report.Incarnation, report.Sequence = incarnation, sequence
-		report.Fresh = r.snapshot.Load().getFreshTime() > 0
+		report.Fresh = r.views.getSnapshot().getFreshTime() > 0
 		report.Details = details
 		r.viewClient.Report(report)
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-r.reportSignal:
+		case <-r.signals.report:
 		case <-time.After(r.cycle.PollInterval()):
 		}
 	}
@@ -56,7 +64,7 @@ func (r *router) sendReports(ctx context.Context) error {
 
 // answerProbes reports a changed verdict at once, and changed counts at the progress interval.
 func (r *router) answerProbes(ctx context.Context) error {
-	tracker := drain.NewTracker(probedRouter{r}, r.cycle, r.drainSignal)
+	tracker := drain.NewTracker(probedRouter{r}, r.cycle, r.signals.drain)
 	defer tracker.WaitForBarriers()
 	var progress drain.Progress
 	var reported []api.ProbeAnswer
@@ -68,7 +76,7 @@ func (r *router) answerProbes(ctx context.Context) error {
 			return nil
 		case <-r.viewClient.ProbesChanged():
 			r.orderResigns(r.viewClient.Probes())
-		case <-r.drainSignal:
+		case <-r.signals.drain:
 		case <-progressTimer:
 			isProgressDue, progressTimer = true, nil
 		}
@@ -141,7 +149,7 @@ func (r probedRouter) GetUsages(probes []api.Probe) []drain.Usage {
 			usages[index] = drain.Usage{RouteCount: int(stored.UsableCount), StoreCount: stored.StoreCount}
 			switch {
 			case probe.Key.ASN != r.config.ASN:
-			case r.signer.HoldsKey(probe.Key.SKI):
+			case r.signing.signer.HoldsKey(probe.Key.SKI):
 				usages[index].RouteCount++
 			default:
 				usages[index].RouteCount += r.egress.CountQueuedUnder(tx, probe.Key.SKI)
@@ -153,7 +161,7 @@ func (r probedRouter) GetUsages(probes []api.Probe) []drain.Usage {
 }
 
 func (r probedRouter) ListSessions() (sessions []drain.Session) {
-	for _, current := range r.listBGPsecLinks() {
+	for _, current := range r.peers.listBGPsecLinks() {
 		sessions = append(sessions, probedSession{current.sender, current})
 	}
 	return sessions

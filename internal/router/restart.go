@@ -2,17 +2,10 @@ package router
 
 import (
 	"bytes"
-	"context"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
-
-	"pathseal.example/pathseal/internal/model"
-	"pathseal.example/pathseal/internal/router/rib"
 )
-
-// This file implements the restarting side of graceful restart (RFC 4724 section 4.1).
 
 // detectRestart reports whether a router has used dataDirectory since the machine booted, in which
 // case its forwarding state has survived. Without that knowledge the start counts as a first one.
@@ -27,30 +20,6 @@ func detectRestart(dataDirectory string) bool {
 	}
 	_ = os.WriteFile(path, bootID, 0o600) // A full disk must not keep the router from routing.
 	return false
-}
-
-func (r *router) isAdvertising() bool {
-	select {
-	case <-r.advertising:
-		return true
-	default:
-		return false
-	}
-}
-
-// deferAdvertising makes a restarted router learn its peers' routes before it sends any, since
-// its End-of-RIB makes them drop what it has not advertised again. A standard cache can serve an
-// older view than the one that it had, so it also waits for pending routes.
-func (r *router) deferAdvertising(ctx context.Context) {
-	if r.restarted {
-		r.waitUntil(ctx, r.config.RestartTime.Duration()/2, func(tx *rib.ReadTx) bool {
-			return !slices.ContainsFunc(r.peers, func(p *peer) bool {
-				return p.link == nil || p.receiver.AwaitsEndOfRIB() && !p.link.session.Remote.Restarting ||
-					tx.GetCounts(p.receiver.Source()).States[model.RoutePending] > 0
-			})
-		})
-	}
-	close(r.advertising)
 }
 
 // computeViewWait returns how long the router waits for a view before it starts BGP. After a restart

@@ -51,6 +51,7 @@ func TestRoutesUnderRetiredKeyStayUnsignedUntilTheirReplacementsArrive(t *testin
 	signed.waitForRoutes(7, h.key)
 	legacy.waitForRoutes(7, nil)
 	upstream.waitForUnsignedKeys()
+	assert.Zero(t, readField(signed, &signed.withdrawalCount)+readField(legacy, &legacy.withdrawalCount))
 }
 
 func TestRoutesUnderRetiredKeyGoWithinTwoCyclesOfTheRevocation(t *testing.T) {

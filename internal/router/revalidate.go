@@ -12,39 +12,39 @@ import (
 
 // revalidateForView re-evaluates the stored routes whose state the switch to current can change,
 // other than the usable ones that lost a key.
-func (r *router) revalidateForView(previous, current *validationSnapshot, added, removed []model.KeyID) {
+func (a *viewApplier) revalidateForView(previous, current *validationSnapshot, added, removed []model.KeyID) {
 	revoked := slices.Concat(removed, listNoLongerRetired(previous.view, current.view))
-	r.revalidateDependents(transition.CauseKeyRemoved, revoked, func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
+	a.revalidateDependents(transition.CauseKeyRemoved, revoked, func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
 		return route.State == model.RoutePending || route.State == model.RouteInvalid && tx.HasPredecessor(route.Source, index)
 	})
-	r.revalidateDependents(transition.CauseKeyAdded, added, func(_ *rib.ReadTx, _ rib.Index, route rib.Route) bool {
+	a.revalidateDependents(transition.CauseKeyAdded, added, func(_ *rib.ReadTx, _ rib.Index, route rib.Route) bool {
 		return route.State == model.RoutePending || route.State == model.RouteInvalid || route.State == model.RouteUnsigned
 	})
-	r.ingress.Revalidate(transition.CauseKeyMissing, r.getPendingScope, func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
+	a.ingress.Revalidate(transition.CauseKeyMissing, a.getPendingScope, func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
 		return route.State == model.RoutePending && current.ProvesKeyMissing(model.KeyID{}, tx.GetArrivalTime(route))
 	})
 	if matches := previous.origins.NewChangeMatcher(current.origins); matches != nil {
 		isAffected := func(prefix bgp.Prefix) bool { return matches(prefix.Netip()) }
-		r.ingress.Revalidate(transition.CauseOrigin, func(*rib.ReadTx) rib.Scope { return rib.WholeTable() },
+		a.ingress.Revalidate(transition.CauseOrigin, func(*rib.ReadTx) rib.Scope { return rib.WholeTable() },
 			func(tx *rib.ReadTx, index rib.Index, _ rib.Route) bool { return isAffected(tx.GetPrefix(index)) })
-		r.egress.QueueOriginChanges(isAffected)
+		a.egress.QueueOriginChanges(isAffected)
 	}
 }
 
 // revalidateDependents re-evaluates the routes that match and depend on one of ids.
-func (r *router) revalidateDependents(cause transition.Cause, ids []model.KeyID, matches ingress.RouteFilter) {
+func (a *viewApplier) revalidateDependents(cause transition.Cause, ids []model.KeyID, matches ingress.RouteFilter) {
 	if len(ids) == 0 {
 		return
 	}
 	keys := rib.NewKeySet(ids)
 	getScope := func(tx *rib.ReadTx) rib.Scope { return tx.GetKeyScope(ids...) }
-	r.ingress.Revalidate(cause, getScope, func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
+	a.ingress.Revalidate(cause, getScope, func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
 		return matches(tx, index, route) && tx.DependsOn(route.Path, keys)
 	})
 }
 
-func (r *router) getPendingScope(tx *rib.ReadTx) (scope rib.Scope) {
-	for _, p := range r.peers {
+func (a *viewApplier) getPendingScope(tx *rib.ReadTx) (scope rib.Scope) {
+	for _, p := range a.peers.listPeers() {
 		if source := p.receiver.Source(); tx.GetCounts(source).States[model.RoutePending] > 0 {
 			scope.Merge(tx.GetSourceScope(source))
 		}

@@ -7,9 +7,12 @@
 //  2. peer.policyMutex
 //  3. the mutex of an ingress.Receiver
 //  4. the table's lock, through a transaction
-//  5. the mutex of an egress.Sender, of the signer's state, or of the recorder's queue
+//  5. the mutex of the signingController
+//  6. the mutex of an egress.Sender, of the signer's state, or of the recorder's queue
 //
-// Parsing, cryptography and system calls happen outside transactions.
+// The table's lock guards only the table and what follows its changes: output queues and the transition log.
+// A peerSet, a signingController and a viewApplier own the other state, which is read without a transaction.
+// Parsing, cryptography, logging and system calls happen outside transactions.
 package router
 
 import (
@@ -17,9 +20,9 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
@@ -36,16 +39,12 @@ import (
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
-// signal wakes one goroutine. Notifications that it has not yet received coalesce.
-type signal chan struct{}
+// signals wake the router's goroutines through notify.Send.
+type signals struct{ session, monitor, report, drain, fallback chan struct{} }
 
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
+func newSignals() signals {
+	create := func() chan struct{} { return make(chan struct{}, 1) }
+	return signals{session: create(), monitor: create(), report: create(), drain: create(), fallback: create()}
 }
 
 type router struct {
@@ -57,7 +56,9 @@ type router struct {
 	cycle      model.Cycle
 	restarted  bool
 	viewClient *view.Client
-	signer     *signer.Signer
+	views      *viewApplier
+	signing    *signingController
+	peers      peerSet
 	table      *rib.Table
 	ingress    *ingress.Pipeline
 	egress     *egress.Pipeline
@@ -69,27 +70,14 @@ type router struct {
 	peerStates peerStates
 	// originationCount rises with each change to the routes of local.
 	originationCount atomic.Uint64
-	// snapshot is replaced within a transaction and may be read outside one.
-	snapshot atomic.Pointer[validationSnapshot]
-	// appliedSnapshot follows snapshot once no route under a removed key is in use. The API shows its view.
-	appliedSnapshot atomic.Pointer[validationSnapshot]
-	retainedKeys    retainedKeys
-	report          reportState
-	// advertising is closed when the router may send routes (RFC 4724 section 4.1).
-	advertising chan struct{}
+	report           reportState
+	// advertising is closed when the router may send routes, and tableComplete when it may send End-of-RIB.
+	advertising, tableComplete chan struct{}
+	signals                    signals
 
-	sessionSignal, monitorSignal, reportSignal, drainSignal, fallbackSignal signal
-
-	// configMutex serializes changes to the set of peers.
+	// configMutex serializes reloads and peer commands, and guards loaded.
 	configMutex sync.Mutex
-	speaker     *bgp.Speaker
 	loaded      *loadedConfig
-
-	// The table's lock guards the remaining fields. peers also changes only under configMutex, so either suffices for reading it.
-	peers    []*peer
-	stopping bool
-	signing  signingState
-	fresh    bool
 }
 
 // Run runs a router until ctx ends or the process is asked to stop.
@@ -116,7 +104,7 @@ func Run(ctx context.Context, configPath string) error {
 	r.registerAPI()
 	r.registerMetrics()
 	process.SetReloadHook(r.reloadConfig)
-	tasks := []func(context.Context) error{r.runSpeaker, r.followViews, r.monitorView, r.followKernel, r.monitorRouting}
+	tasks := []func(context.Context) error{r.runSpeaker, r.views.followViews, r.monitorView, r.followKernel, r.monitorRouting}
 	if loaded.BGPsec {
 		tasks = append(tasks, r.sendReports, r.answerProbes, r.runFallback)
 	}
@@ -126,49 +114,58 @@ func Run(ctx context.Context, configPath string) error {
 func newRouter(process *daemon.Daemon, config *Config, configPath string) *router {
 	r := &router{
 		daemon: process, logger: process.Logger, config: config, configPath: configPath, cycle: model.Cycle(config.Cycle),
-		table: rib.NewTable(), advertising: make(chan struct{}), loaded: &loadedConfig{Config: &Config{}},
-		sessionSignal: newSignal(), monitorSignal: newSignal(), reportSignal: newSignal(), drainSignal: newSignal(), fallbackSignal: newSignal(),
+		table: rib.NewTable(), loaded: &loadedConfig{Config: &Config{}},
+		advertising: make(chan struct{}), tableComplete: make(chan struct{}), signals: newSignals(),
 	}
-	r.retainedKeys = retainedKeys{cycle: r.cycle, deadlines: map[model.KeyID]time.Duration{}}
 	r.viewClient = view.NewClient(view.Options{
 		Caches: config.Caches, ROASources: config.ROASources, NeedsKeys: config.BGPsec, StartedAt: clock.Now(),
 		Cycle: config.Cycle.Duration(), Credentials: process.Credentials, DataDirectory: config.DataDirectory.String(), Logger: r.logger,
 	})
-	r.snapshot.Store(&validationSnapshot{cycle: r.cycle, origins: r.viewClient.GetOrigins()})
-	r.appliedSnapshot.Store(r.snapshot.Load())
 	r.ingress = ingress.NewPipeline(ingress.Options{
 		StoreHints: func(tx *rib.Tx, index rib.Index, hints []p256.Hint) { r.egress.StoreHints(tx, index, hints) },
 		Table:      r.table, Recorder: &r.recorder, ASN: config.ASN,
 		RestartTime: config.RestartTime.Duration(), PredecessorTimeout: r.cycle.PredecessorTimeout(),
 		RetentionLimit: r.cycle.FreshnessLimit(),
-		GetValidator:   func() ingress.Validator { return r.snapshot.Load() },
+		GetValidator:   func() ingress.Validator { return r.views.getSnapshot() },
 		OnPending: func(*ingress.Receiver) {
 			r.viewClient.RequestRefresh()
-			r.fallbackSignal.notify()
+			notify.Send(r.signals.fallback)
 		},
-		OnAwaitingUnsigned: r.fallbackSignal.notify, OnEndOfRIB: r.sessionSignal.notify, BeforeCommit: r.updateFreshness,
+		OnAwaitingUnsigned: func() { notify.Send(r.signals.fallback) },
+		OnEndOfRIB:         func() { notify.Send(r.signals.session) },
+		BeforeCommit:       func(tx *rib.Tx) { r.views.recordStaleness(tx) },
 	})
 	r.table.Update(transition.CauseLocal, func(tx *rib.Tx) {
 		r.egress = egress.NewPipeline(tx, egress.Options{
 			Table: r.table, ASN: config.ASN, MaxResignDelay: r.cycle.EmergencyStallTimeout() / 2,
 			ExternalRouteTime: r.cycle.RefreshTimeout(),
-			EndOfRIBSent:      r.sessionSignal, KeyDrained: r.drainSignal,
+			EndOfRIBSent:      r.signals.session, KeyDrained: r.signals.drain, TableComplete: r.tableComplete,
 			ValidateOrigin: func(prefix bgp.Prefix, originASN uint32) roa.State {
-				return r.snapshot.Load().ValidateOrigin(prefix, originASN)
+				return r.views.getSnapshot().ValidateOrigin(prefix, originASN)
 			},
 		})
-		tx.WatchDrainedKeys(r.drainSignal)
+		tx.WatchDrainedKeys(r.signals.drain)
 		r.local = tx.AddSource("", false)
 		r.importer = r.ingress.AddReceiver(tx, importerName, false, r.logger.With("peer", importerName))
 	})
+	r.signing = &signingController{
+		asn: config.ASN, isEnabled: config.BGPsec, cycle: r.cycle, credentials: process.Credentials,
+		egress: r.egress, recorder: &r.recorder, logger: r.logger, signals: r.signals,
+	}
+	r.views = &viewApplier{
+		cycle: r.cycle, client: r.viewClient, table: r.table, ingress: r.ingress, egress: r.egress, recorder: &r.recorder,
+		peers: &r.peers, signing: r.signing, logger: r.logger, signals: r.signals, onApplied: r.reportView,
+	}
+	r.views.initialize()
 	return r
 }
 
 func (r *router) openFiles() (err error) {
-	if r.signer, err = signer.Open(r.config.DataDirectory.String(), r.config.ASN, r.cycle); err != nil {
+	r.signing.signer, err = signer.Open(r.config.DataDirectory.String(), r.config.ASN, r.cycle)
+	if err != nil {
 		return err
 	}
-	r.signing.isMemberRevoked = r.isMemberRevoked()
+	r.signing.updateMembership()
 	r.restarted = detectRestart(r.config.DataDirectory.String())
 	if err := r.peerStates.loadFile(r.config.DataDirectory.String()); err != nil {
 		return err

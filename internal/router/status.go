@@ -14,7 +14,7 @@ const (
 )
 
 func (r *router) getViewStatus() api.ViewStatus {
-	current := r.appliedSnapshot.Load()
+	current := r.views.getAppliedSnapshot()
 	if current.view == nil || current.view.Expired {
 		return api.ViewStatus{State: viewExpired}
 	}
@@ -49,6 +49,14 @@ func summarizeReceived(counts rib.StateCounts, fresh bool) api.ReceivedCounts {
 	return summary
 }
 
+func (r *router) describeView() api.ViewStatus {
+	status := r.getViewStatus()
+	status.Caches = r.viewClient.CacheStatuses()
+	status.ROASources = r.viewClient.ROASourceStatuses()
+	status.Fallbacks = r.listFallbacks()
+	return status
+}
+
 func (r *router) getStatus() (status api.RouterStatus) {
 	r.table.Read(func(tx *rib.ReadTx) { status = r.readStatus(tx) })
 	return status
@@ -57,7 +65,8 @@ func (r *router) getStatus() (status api.RouterStatus) {
 func (r *router) readStatus(tx *rib.ReadTx) api.RouterStatus {
 	statistics, counters := tx.GetStatistics(), r.ingress.GetCounters()
 	status := api.RouterStatus{
-		Name: r.daemon.Name, ASN: r.config.ASN, BGPsec: r.config.BGPsec, SigningSKI: r.signing.getSKI(), PeerCount: len(r.peers),
+		Name: r.daemon.Name, ASN: r.config.ASN, BGPsec: r.config.BGPsec,
+		SigningSKI: r.signing.getState().getSKI(), PeerCount: len(r.peers.listPeers()),
 		LastChangeAt: statistics.LastChangeAt, LastResignAt: statistics.LastResignAt, View: r.getViewStatus(),
 		Counters: api.RouterCounters{
 			UpdatesReceived: counters.UpdateCount, ResignsReceived: counters.ResignCount, ResignSegments: counters.ResignSegmentCount,
@@ -65,15 +74,15 @@ func (r *router) readStatus(tx *rib.ReadTx) api.RouterStatus {
 		},
 	}
 	received := tx.GetCounts(r.importer.Source()).States
-	for _, p := range r.peers {
+	for _, p := range r.peers.listPeers() {
 		for state, count := range tx.GetCounts(p.receiver.Source()).States {
 			received[state] += count
 		}
 		if p.isSynchronized(tx) {
 			status.SynchronizedPeerCount++
 		}
-		if p.link != nil {
-			status.QueuedCount += p.link.sender.GetStatus(tx).QueuedCount + p.link.session.UnacknowledgedMarkers()
+		if current := p.getLink(); current != nil {
+			status.QueuedCount += current.sender.GetStatus(tx).QueuedCount + current.session.UnacknowledgedMarkers()
 		}
 	}
 	best, fresh := statistics.BestCounts, status.View.State == viewFresh
@@ -84,14 +93,16 @@ func (r *router) readStatus(tx *rib.ReadTx) api.RouterStatus {
 }
 
 func (p *peer) readStatus(tx *rib.ReadTx, fresh bool) api.Peer {
+	history := p.sessions.Load()
 	status := api.Peer{
 		Name: p.config.Name, Address: p.config.Address, ASN: p.config.ASN, Role: p.config.Role, State: "idle",
-		BGPsec: p.receivesBGPsec(), EstablishedCount: p.establishedCount, UpdatesReceived: p.receiver.GetUpdateCount(), PrefixesSent: p.sentCount,
+		BGPsec: history.link.receivesBGPsec(), EstablishedCount: history.establishedCount,
+		UpdatesReceived: p.receiver.GetUpdateCount(), PrefixesSent: history.sentCount,
 		Received: summarizeReceived(tx.GetCounts(p.receiver.Source()).States, fresh),
 	}
-	if p.link != nil {
-		sending := p.link.sender.GetStatus(tx)
-		status.EstablishedAt, status.AdvertisedCount, status.QueuedCount = p.establishedAt, sending.AdvertisedCount, sending.QueuedCount
+	if history.link != nil {
+		sending := history.link.sender.GetStatus(tx)
+		status.EstablishedAt, status.AdvertisedCount, status.QueuedCount = history.establishedAt, sending.AdvertisedCount, sending.QueuedCount
 		status.PrefixesSent += sending.SentCount
 	}
 	return status
@@ -101,7 +112,7 @@ func (r *router) listPeers() []api.Peer {
 	var configured []*peer
 	peers, fresh := []api.Peer{}, r.getViewStatus().State == viewFresh
 	r.table.Read(func(tx *rib.ReadTx) {
-		configured = r.peers
+		configured = r.peers.listPeers()
 		for _, p := range configured {
 			peers = append(peers, p.readStatus(tx, fresh))
 		}

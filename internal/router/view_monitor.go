@@ -22,25 +22,26 @@ func (r *router) monitorView(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-r.monitorSignal:
+		case <-r.signals.monitor:
 		case <-trustChanged:
 		case <-time.After(interval):
 		}
-		var signing signingState
-		isMemberRevoked := r.isMemberRevoked()
+		r.signing.updateMembership()
+		logKeyChange := func() {}
 		r.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
-			r.signing.isMemberRevoked = isMemberRevoked
-			r.updateFreshness(tx)
-			r.selectSigningKey(tx)
-			r.updateBGPsecOffer(tx)
-			signing = r.signing
+			current := r.views.getSnapshot().view
+			r.views.recordStaleness(tx)
+			logKeyChange = r.signing.selectKey(tx, current)
+			r.signing.updateOffer(&tx.ReadTx, current)
 		})
-		if signing.NeedsRefresh && r.config.BGPsec && !isMemberRevoked {
+		logKeyChange()
+		signing := r.signing.getState()
+		if signing.NeedsRefresh && r.config.BGPsec && !signing.isMemberRevoked {
 			r.viewClient.RequestRefresh()
 		}
-		err := r.signer.SaveChanges()
+		err := r.signing.signer.SaveChanges()
 		r.daemon.Alarms.Set(err != nil, "key_store_failed", daemon.SeverityWarning, fmt.Sprint("the previous signing key is still on disk: ", err))
-		freshTime := r.snapshot.Load().getFreshTime()
+		freshTime := r.views.getSnapshot().getFreshTime()
 		r.updateViewAlarms(freshTime > 0, signing)
 		interval = r.cycle.PollInterval()
 		if freshTime > 0 {
@@ -53,7 +54,7 @@ func (r *router) monitorView(ctx context.Context) error {
 }
 
 func (r *router) updateViewAlarms(isFresh bool, signing signingState) {
-	alarms, origins := r.daemon.Alarms, r.snapshot.Load().origins
+	alarms, origins := r.daemon.Alarms, r.views.getSnapshot().origins
 	alarms.Set(!isFresh && (origins.ExpectsView || r.config.BGPsec), "view_stale", daemon.SeverityCritical,
 		"no cache has provided a view younger than two cycles and than the router's start")
 	alarms.Set(origins.FailedSourceCount > 0, "roa_source_failed", daemon.SeverityWarning,

@@ -1,0 +1,108 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/rib"
+)
+
+// This file decides when a restarted router advertises, and when it sends End-of-RIB (RFC 4724 section 4.1).
+// End-of-RIB makes its peers drop what it has not advertised again, so only that needs all tables.
+
+// deferralPollInterval is how often the progress of the peers' tables is read.
+const deferralPollInterval = 100 * time.Millisecond
+
+// awaitedTables describes the peers whose routes a restarted router lacks.
+type awaitedTables struct {
+	// dialledCount and passiveCount count peers without a session, and sendingCount those that have not finished their table.
+	dialledCount, passiveCount, sendingCount int
+	// routeCount counts the prefixes received from all peers.
+	routeCount int
+}
+
+// restartDeferral is the state of the wait. Its times are relative to the start of BGP.
+type restartDeferral struct {
+	// connectTimeout covers two attempts to connect.
+	connectTimeout time.Duration
+	// stallTimeout is half of the time for which peers retain routes without progress.
+	stallTimeout time.Duration
+	limit        time.Duration
+
+	routeCount int
+	progressAt time.Duration
+}
+
+func (d *restartDeferral) advance(awaited awaitedTables, elapsed time.Duration) (mayAdvertise, isComplete bool) {
+	if awaited.routeCount > d.routeCount {
+		d.routeCount = awaited.routeCount
+		d.progressAt = elapsed
+	}
+	mayConnect := elapsed < min(d.connectTimeout, d.stallTimeout)
+	// A passive peer retries at its own interval.
+	awaitsSession := mayConnect && awaited.dialledCount > 0 || elapsed < d.stallTimeout && awaited.passiveCount > 0
+	awaitsRoutes := awaited.sendingCount > 0 && elapsed-d.progressAt < d.stallTimeout && elapsed < max(d.limit, d.stallTimeout)
+	isComplete = !awaitsSession && !awaitsRoutes
+	return isComplete || !mayConnect && awaited.sendingCount == 0 || elapsed >= d.stallTimeout, isComplete
+}
+
+// readAwaitedTables counts pending routes too, because a standard cache can serve an older view than the one that the router had.
+func (r *router) readAwaitedTables() (awaited awaitedTables) {
+	r.table.Read(func(tx *rib.ReadTx) {
+		for _, p := range r.peers.listPeers() {
+			current, counts := p.getLink(), tx.GetCounts(p.receiver.Source())
+			awaited.routeCount += counts.PrefixCount
+			switch {
+			case r.peerStates.getState(p.config.Name).IsShutDown:
+			case current == nil && p.config.Passive:
+				awaited.passiveCount++
+			case current == nil:
+				awaited.dialledCount++
+			case p.receiver.AwaitsEndOfRIB() && !current.session.Remote.Restarting || counts.States[model.RoutePending] > 0:
+				awaited.sendingCount++
+			}
+		}
+	})
+	return awaited
+}
+
+// deferAdvertising closes r.advertising and then r.tableComplete. At a first start it does so at once.
+func (r *router) deferAdvertising(ctx context.Context) {
+	deferral := restartDeferral{
+		connectTimeout: 2 * r.config.ConnectRetry.Duration(), stallTimeout: r.config.RestartTime.Duration() / 2,
+		limit: time.Duration(r.cycle),
+	}
+	for start := clock.Now(); ; {
+		mayAdvertise, isComplete := true, true
+		if r.restarted {
+			mayAdvertise, isComplete = deferral.advance(r.readAwaitedTables(), clock.Now()-start)
+		}
+		if isComplete {
+			close(r.tableComplete)
+		}
+		if mayAdvertise && !isClosed(r.advertising) {
+			close(r.advertising)
+			r.daemon.SetReady(true)
+		}
+		if isComplete {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.signals.session:
+		case <-time.After(deferralPollInterval):
+		}
+	}
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}

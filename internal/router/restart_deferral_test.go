@@ -1,0 +1,83 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+)
+
+// restartWithoutLegacyPeer returns once signed has upstream's routes from a restarted router, which legacy does not connect to.
+func restartWithoutLegacyPeer(h *harness, beforeStop func()) (signed *testPeer) {
+	h.config.RestartTime, h.config.ConnectRetry = config.Duration(time.Hour), config.Duration(200*time.Millisecond)
+	h.startRouter()
+	h.publish(h.upstreamKey, h.key)
+	h.deliver(h.key)
+	beforeStop()
+	h.stop()
+	h.startRouter()
+	h.publish(h.upstreamKey, h.key)
+	upstream, signed := h.connect(upstreamASN, true), h.connect(signedASN, true)
+	upstream.announce(0, 5, h.upstreamKey)
+	upstream.sendEndOfRIB()
+	signed.sendEndOfRIB()
+	signed.waitForRoutes(5, h.key)
+	return signed
+}
+
+func (p *testPeer) waitForEndOfRIB() {
+	p.t.Helper()
+	waitForValue(p.t, "End-of-RIB count", 2, func() int { return len(readField(p, &p.endOfRIBRouteCounts)) })
+}
+
+func TestRestartedRouterDoesNotWaitForAShutDownPeer(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	restartWithoutLegacyPeer(h, func() {
+		h.connect(legacyASN, false).speaker.Close()
+		require.NoError(t, h.post(h.operator, api.PathPeerCommand, api.PeerCommand{Peer: "legacy", Action: api.PeerActionShutdown}))
+	}).waitForEndOfRIB()
+}
+
+func TestRestartedRouterAdvertisesWithoutAnAbsentPeerAndHoldsOnlyEndOfRIB(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	signed := restartWithoutLegacyPeer(h, func() {})
+	assert.Empty(t, readField(signed, &signed.endOfRIBRouteCounts))
+	legacy := h.connect(legacyASN, false)
+	legacy.announceUnsigned(5, 8)
+	legacy.sendEndOfRIB()
+	signed.waitForEndOfRIB()
+	assert.Equal(t, 8, readField(signed, &signed.endOfRIBRouteCounts)[0])
+}
+
+func TestRestartDeferralFollowsProgress(t *testing.T) {
+	type step struct {
+		second                   time.Duration
+		awaited                  awaitedTables
+		mayAdvertise, isComplete bool
+	}
+	for name, steps := range map[string][]step{
+		"dialled peer is dead": {{9, awaitedTables{dialledCount: 1}, false, false}, {10, awaitedTables{dialledCount: 1}, true, true}},
+		"passive peer is dead": {{10, awaitedTables{passiveCount: 1}, true, false}, {60, awaitedTables{passiveCount: 1}, true, true}},
+		"table stalls": {
+			{59, awaitedTables{sendingCount: 1, routeCount: 1}, false, false},
+			{100, awaitedTables{sendingCount: 1, routeCount: 2}, true, false},
+			{159, awaitedTables{sendingCount: 1, routeCount: 2}, true, false},
+			{160, awaitedTables{sendingCount: 1, routeCount: 2}, true, true},
+		},
+		"table never ends": {
+			{599, awaitedTables{sendingCount: 1, routeCount: 1}, true, false},
+			{600, awaitedTables{sendingCount: 1, routeCount: 2}, true, true},
+		},
+	} {
+		deferral := restartDeferral{connectTimeout: 10 * time.Second, stallTimeout: time.Minute, limit: 10 * time.Minute}
+		for _, expected := range steps {
+			actual := expected
+			actual.mayAdvertise, actual.isComplete = deferral.advance(expected.awaited, expected.second*time.Second)
+			assert.Equal(t, expected, actual, name)
+		}
+	}
+}

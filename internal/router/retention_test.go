@@ -1,0 +1,55 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/config"
+)
+
+const retainedRouteCount = 100
+
+// startSlowTransfer restarts upstream under a restart_time of 1 s. announceNext sends its next route, five per second.
+func startSlowTransfer(h *harness) (announceNext func()) {
+	h.config.RestartTime, h.config.HoldTime = config.Duration(time.Second), new(config.Duration(3*time.Second))
+	upstream, _, legacy := h.startFabric()
+	upstream.announceUnsigned(0, retainedRouteCount)
+	legacy.waitForRoutes(retainedRouteCount, nil)
+	upstream.speaker.Close()
+	upstream = h.connect(upstreamASN, true)
+	number := 0
+	return func() {
+		upstream.announceUnsigned(number, number+1)
+		number++
+		time.Sleep(200 * time.Millisecond)
+	}
+}
+
+func TestRetentionLastsWhileTheTableMakesProgress(t *testing.T) {
+	const sentCount = 20
+	h := newHarness(t, time.Minute)
+	announceNext := startSlowTransfer(h)
+	for range sentCount {
+		announceNext()
+	}
+	assert.Equal(t, retainedRouteCount, h.getStatus().Routes.Best.Unsigned)
+	waitForValue(t, "routes after a stall", sentCount, func() int { return h.getStatus().Routes.Best.Unsigned })
+}
+
+func TestProgressExtendsNoRetentionBeyondTwoCycles(t *testing.T) {
+	const cycle = model.Cycle(3 * time.Second)
+	h := newHarness(t, time.Duration(cycle))
+	announceNext := startSlowTransfer(h)
+	for start := time.Now(); time.Since(start) < cycle.FreshnessLimit(); {
+		announceNext()
+	}
+	assert.Less(t, h.getStatus().Routes.Best.Unsigned, retainedRouteCount)
+}
+
+func (p *testPeer) sendEndOfRIB() {
+	p.send(bgp.AppendEndOfRIB(bgp.AppendEndOfRIB(nil, bgp.IPv4), bgp.IPv6))
+}

@@ -1,0 +1,168 @@
+package router
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/egress"
+	"pathseal.example/pathseal/internal/router/ingress"
+	"pathseal.example/pathseal/internal/router/recorder"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
+	"pathseal.example/pathseal/internal/router/view"
+)
+
+// viewApplier owns the view against which routes are validated, and applies each change of it to the table.
+type viewApplier struct {
+	cycle    model.Cycle
+	client   *view.Client
+	table    *rib.Table
+	ingress  *ingress.Pipeline
+	egress   *egress.Pipeline
+	recorder *recorder.Recorder
+	peers    *peerSet
+	signing  *signingController
+	logger   *slog.Logger
+	signals  signals
+	// onApplied gets each new view once the table reflects it.
+	onApplied func(*view.View)
+
+	snapshot, appliedSnapshot atomic.Pointer[validationSnapshot]
+	retainedKeys              retainedKeys
+	// isRecordedFresh is what the transition log last said of the view.
+	isRecordedFresh atomic.Bool
+}
+
+func (a *viewApplier) initialize() {
+	a.retainedKeys = retainedKeys{cycle: a.cycle, deadlines: map[model.KeyID]time.Duration{}}
+	a.snapshot.Store(&validationSnapshot{cycle: a.cycle, origins: a.client.GetOrigins()})
+	a.appliedSnapshot.Store(a.getSnapshot())
+}
+
+// getSnapshot returns what new routes are validated against. That does not change during a transaction of the caller.
+func (a *viewApplier) getSnapshot() *validationSnapshot { return a.snapshot.Load() }
+
+// getAppliedSnapshot follows getSnapshot once no route under a removed key is valid. The API shows its view.
+func (a *viewApplier) getAppliedSnapshot() *validationSnapshot { return a.appliedSnapshot.Load() }
+
+func (a *viewApplier) followViews(ctx context.Context) error {
+	var client sync.WaitGroup
+	defer client.Wait()
+	client.Go(func() { a.client.Run(ctx) })
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-a.client.Changed():
+		case <-time.After(a.retainedKeys.computeDelay(clock.Now())):
+		}
+		a.expireRetainedKeys()
+		next, origins := a.client.GetState()
+		if current := a.getSnapshot(); next != current.view || origins != current.origins {
+			a.applyView(ctx, next, origins)
+		}
+	}
+}
+
+// applyView switches to the next view and reports it. A revocation must not overtake replacement
+// routes that have already been received, so those are first processed, under the view's new keys.
+// The view's age is not renewed until the revocation has been applied.
+func (a *viewApplier) applyView(ctx context.Context, next *view.View, origins *view.Origins) {
+	previous := a.getSnapshot()
+	current, added, removed := previous.deriveNext(next, origins, a.logger)
+	if a.usesAnyKey(removed) {
+		if extended := previous.addKeys(current, added); extended != nil {
+			a.switchSnapshot(extended, added, nil)
+			added = nil
+		}
+		a.waitForReceivedInput(ctx)
+	}
+	a.switchSnapshot(current, added, removed)
+	if next == previous.view {
+		return
+	}
+	a.onApplied(next)
+	// Routes can stay pending through any number of degraded reads.
+	if len(next.DegradedASNs) == 0 && a.hasPendingRoutes() {
+		a.client.RequestRefresh()
+	}
+}
+
+// waitForReceivedInput returns when the signed routes received so far are in the table, or after a timeout.
+func (a *viewApplier) waitForReceivedInput(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, a.cycle.InputBarrierTimeout())
+	defer cancel()
+	var group sync.WaitGroup
+	for _, current := range a.peers.listBGPsecLinks() {
+		group.Go(func() { _ = current.waitInputConsumed(ctx) })
+	}
+	group.Wait()
+}
+
+// switchSnapshot revalidates the routes that the switch affects. From the switch on no route is
+// accepted under a removed key; the stored ones are invalidated in the transactions that follow.
+func (a *viewApplier) switchSnapshot(current *validationSnapshot, added, removed []model.KeyID) {
+	if len(added) > 0 {
+		resumeExpiry := a.ingress.SuspendPredecessorExpiry()
+		defer resumeExpiry()
+	}
+	previous := a.getSnapshot()
+	expired := a.retainedKeys.takeExpiredKeys(current.view, clock.Now())
+	retained := a.retainedKeys.addKeys(previous.view, current.view, removed, view.ReadClocks())
+	logKeyChange := func() {}
+	a.ingress.WithdrawKeys(slices.Concat(removed, expired), retained, func(tx *rib.Tx) {
+		a.recordStaleness(tx)
+		a.snapshot.Store(current)
+		isFresh := current.getFreshTime() > 0
+		a.isRecordedFresh.Store(isFresh)
+		if current.view != previous.view || len(added) > 0 {
+			a.recorder.RecordEvent(tx, transition.KindView, current.getViewEvent(isFresh, added, removed))
+		}
+		logKeyChange = a.signing.selectKey(tx, current.view)
+	})
+	logKeyChange()
+	a.appliedSnapshot.Store(current)
+	notify.Send(a.signals.monitor)
+	notify.Send(a.signals.fallback)
+
+	if len(removed) > 0 {
+		a.table.Update(transition.CauseKeyRemoved, func(tx *rib.Tx) { a.egress.ForgetKeys(tx, removed) })
+	}
+	a.revalidateForView(previous, current, added, removed)
+	notify.Send(a.signals.session)
+}
+
+// expireRetainedKeys ends the use of the routes under retired keys for which P4 leaves no more time.
+func (a *viewApplier) expireRetainedKeys() {
+	if expired := a.retainedKeys.takeExpiredKeys(a.getSnapshot().view, clock.Now()); len(expired) > 0 {
+		a.ingress.WithdrawKeys(expired, nil, func(*rib.Tx) {})
+	}
+}
+
+func (a *viewApplier) usesAnyKey(keys []model.KeyID) (isUsed bool) {
+	a.table.Read(func(tx *rib.ReadTx) {
+		isUsed = slices.ContainsFunc(keys, func(id model.KeyID) bool { return tx.GetKeyUsage(id).UsableCount > 0 })
+	})
+	return isUsed
+}
+
+// recordStaleness records that the view has become stale, if it has.
+func (a *viewApplier) recordStaleness(tx *rib.Tx) {
+	if current := a.getSnapshot(); a.isRecordedFresh.Load() && current.getFreshTime() <= 0 {
+		a.isRecordedFresh.Store(false)
+		a.recorder.RecordEvent(tx, transition.KindView, current.getViewEvent(false, nil, nil))
+		notify.Send(a.signals.report)
+	}
+}
+
+func (a *viewApplier) hasPendingRoutes() (hasRoutes bool) {
+	a.table.Read(func(tx *rib.ReadTx) { hasRoutes = a.getPendingScope(tx) != rib.Scope{} })
+	return hasRoutes
+}
