@@ -1,6 +1,7 @@
 package router
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -15,8 +16,14 @@ func TestOriginStateCommunityFromAnotherASDoesNotReachInternalPeers(t *testing.T
 	upstream, _, _ := h.startFabric()
 	internal := h.connect(routerASN, false)
 	const routeTarget, originState = "\x00\x02\xfb\xf6\x00\x00\x00\x07", "\x43\x00\x00\x00\x00\x00\x00\x00"
-	upstream.announceUnsigned(0, 1, []byte("\xc0\x10\x10"+routeTarget+originState)...)
-	upstream.announceUnsigned(1, 2, []byte("\xc0\x10\x08"+originState)...)
+	for number, transitive := range []string{"\xc0\x10\x10" + routeTarget + originState, "\xc0\x10\x08" + originState} {
+		attributes := bgp.Attributes{ASPath: bgp.AppendPrepended(nil, nil, upstreamASN, 1), Transitive: []byte(transitive)}
+		// The encoding for an external peer would omit the community.
+		encoding := bgp.Encoding{FourByteASN: true, Internal: true}
+		message, _ := bgp.AppendAnnouncements(nil, encoding, &attributes, netip.MustParseAddr("192.0.2.9"), []bgp.Prefix{makePrefix(number)})
+		require.Contains(t, string(message), originState)
+		upstream.send(message)
+	}
 	internal.waitForRoutes(2, nil)
 	require.Equal(t, []string{"0x0002fbf600000007"}, internal.getRoute(0).communities)
 	require.Empty(t, internal.getRoute(1).communities)
