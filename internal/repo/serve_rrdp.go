@@ -2,6 +2,7 @@ package repo
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"encoding/xml"
 	"fmt"
@@ -65,6 +66,8 @@ func registerRRDPRoutes(mux *httpapi.Mux, r *replica) {
 	for path, handler := range map[string]errorHandler{
 		api.PathTrustAnchor:  server.serveTrustAnchor,
 		api.PathNotification: server.serveNotification,
+		api.PathSLURM:        server.newSLURMHandler(base64.RawURLEncoding),
+		api.PathPaddedSLURM:  server.newSLURMHandler(base64.StdEncoding),
 		rrdp.PathUpdate:      server.serveUpdate,
 		"/rrdp/{session}/{serial}/" + snapshotFileName: server.newFileHandler((*state).buildSnapshot),
 		"/rrdp/{session}/{serial}/" + deltaFileName:    server.newFileHandler((*state).buildDelta),

@@ -6,6 +6,8 @@ import "pathseal.example/pathseal/internal/model"
 const (
 	PathNotification = "/rrdp/notification.xml" // GET the RRDP notification file; public
 	PathTrustAnchor  = "/ta.cer"                // GET the trust anchor certificate in DER; public
+	PathSLURM        = "/slurm.json"            // GET the federation's key revocations as a SLURM file (RFC 8416); public
+	PathPaddedSLURM  = "/slurm-padded.json"     // the same with SKIs in padded standard Base64, which StayRTR 0.5 requires
 	PathPublication  = "/v1/publication"        // POST an RFC 8181 query; GET the caller's PublicationPoint
 	PathUpload       = "/v1/publication/upload" // POST one batch of an Upload
 	PathRoster       = "/v1/roster"             // GET or PUT the caller's Roster
