@@ -71,14 +71,16 @@ func newScheduleSubcommand(name, summary string, change *api.Freeze) *cobra.Comm
 		ASN uint32 `json:"asn"`
 		api.Freeze
 	}
-	return newFleetCommand(name, summary, cobra.NoArgs, func(command *cobra.Command, daemons *fleet.Fleet, _ []string) error {
+	command := newFleetCommand(name, summary, cobra.NoArgs, func(command *cobra.Command, daemons *fleet.Fleet, _ []string) error {
 		ctx := command.Context()
 		rows, err := fleet.QueryActiveCAs(ctx, daemons, fleet.IsMemberCA, func(authority *fleet.Endpoint) (rows []scheduleRow, err error) {
 			row := scheduleRow{ASN: authority.GetIdentity().ASN}
 			if change == nil {
 				err = authority.Get(ctx, api.PathFreeze, &row.Freeze)
 			} else {
-				err = authority.Post(ctx, api.PathFreeze, change, &row.Freeze)
+				request := *change
+				request.Position = authority.RequestPosition
+				err = authority.Post(ctx, api.PathFreeze, request, &row.Freeze)
 			}
 			if err != nil {
 				return nil, err
@@ -95,4 +97,8 @@ func newScheduleSubcommand(name, summary string, change *api.Freeze) *cobra.Comm
 			}
 		})
 	})
+	if change != nil {
+		addReasonFlag(command, &change.Reason)
+	}
+	return command
 }

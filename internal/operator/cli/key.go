@@ -3,7 +3,6 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/operator/fleet"
 )
@@ -12,8 +11,7 @@ func newKeyCommand() *cobra.Command {
 	return newGroupCommand("key", "Inspect and revoke router keys",
 		newFleetCommand("list [ROUTER]", "List router keys", cobra.MaximumNArgs(1), listKeys),
 		newFleetCommand("show SKI", "Show a key's owner, state, history and dependent routes", cobra.ExactArgs(1), showKey),
-		newKeyReportCommand(),
-		newFleetCommand("revoke SKI", "Revoke one key now; routes that still depend on it are withdrawn", cobra.ExactArgs(1), revokeKey))
+		newKeyReportCommand(), newKeyRevokeCommand())
 }
 
 func listKeys(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
@@ -24,20 +22,4 @@ func listKeys(command *cobra.Command, daemons *fleet.Fleet, arguments []string) 
 			output.addRow(key.SKI, key.ASN, key.Router, key.State, formatRelativeTime(key.ActivatedAt), formatRelativeTime(key.ExpiresAt))
 		}
 	})
-}
-
-func revokeKey(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
-	ski, err := parseSKI(arguments[0])
-	if err != nil {
-		return err
-	}
-	key := model.KeyID{SKI: ski}
-	authority, err := daemons.FindKeyCA(command.Context(), key.SKI)
-	if err != nil {
-		return err
-	}
-	if err := authority.Post(command.Context(), api.PathKeyRevoke, key, &key); err != nil {
-		return err
-	}
-	return printResult(command, key, func(output *textOutput) { output.addLine("Revoked key %s of AS%d.", key.SKI, key.ASN) })
 }

@@ -35,15 +35,20 @@ func newRolloverStartCommand() *cobra.Command {
 		if (request.AllKeys || request.Quarantine) && !request.Emergency {
 			return config.InputErrorf("--all-keys and --quarantine require --emergency")
 		}
+		if !request.SuspectedAt.IsZero() && !request.Emergency {
+			return config.InputErrorf("--suspected-at requires --emergency")
+		}
 		ctx := command.Context()
-		request.Router, request.ID = arguments[0], fmt.Sprintf("%016x", rand.Uint64())
+		request.Router = arguments[0]
+		request.ID = fmt.Sprintf("%016x", rand.Uint64())
 		authority, err := daemons.FindRouterCA(ctx, request.Router)
 		if err != nil {
 			return err
 		}
+		request.Position = authority.RequestPosition
 		rollover := api.Rollover{ID: request.ID, Router: request.Router}
 		err = authority.Post(ctx, api.PathRollovers, request, &rollover)
-		follower := rolloverFollower{daemons: daemons, authority: authority, reporter: newProgress(command)}
+		follower := rolloverFollower{request: request, authority: authority, reporter: newProgress(command)}
 		switch {
 		case wait && httpapi.GetStatus(err) == http.StatusGatewayTimeout:
 			follower.printLine(rollover, err.Error())
@@ -63,6 +68,7 @@ func newRolloverStartCommand() *cobra.Command {
 	flags.BoolVar(&request.Emergency, "emergency", false, "switch at once and revoke the earlier keys on a deadline")
 	flags.BoolVar(&request.AllKeys, "all-keys", false, "also discard the standby key")
 	flags.BoolVar(&request.Quarantine, "quarantine", false, "revoke the router's keys and deliver no new one")
+	addJustificationFlags(command, &request.Justification)
 	flags.BoolVar(&wait, "wait", false, "show the progress, and return when the rollover has finished")
 	return command
 }
@@ -73,8 +79,8 @@ type rolloverFollower struct {
 	namedPhase string
 	namedCount int
 
-	daemons *fleet.Fleet
-	// authority is nil after a failed request, because a standby CA may have taken over.
+	// request is repeated, unchanged, at a CA that has taken over without it.
+	request   api.RolloverRequest
 	authority *fleet.Endpoint
 	reporter  *progress.Reporter
 
@@ -93,7 +99,7 @@ func (f *rolloverFollower) followRollover(ctx context.Context, rollover api.Roll
 			f.reportProgress(rollover)
 		case status != 0 && status < http.StatusInternalServerError && status != http.StatusConflict:
 			// The cause is not wrapped: a 404 here is a failure, not bad input.
-			return rollover, fmt.Errorf("cannot follow rollover %s (see 'rollover list', and repeat the request if it is missing): %s", rollover.ID, err.Error())
+			return rollover, fmt.Errorf("rollover %s (see 'rollover list'): %s", rollover.ID, err.Error())
 		case clock.Sleep(ctx, rolloverRetryDelay):
 			f.reportNotice(rollover, fmt.Sprintf("retrying: %v", err), "")
 		case rollover.Durable:
@@ -106,16 +112,15 @@ func (f *rolloverFollower) followRollover(ctx context.Context, rollover api.Roll
 }
 
 func (f *rolloverFollower) pollRollover(ctx context.Context, known api.Rollover) (latest api.Rollover, err error) {
-	ctx, cancel := context.WithTimeout(ctx, rolloverPollTimeout)
+	pollContext, cancel := context.WithTimeout(ctx, rolloverPollTimeout)
 	defer cancel()
-	if f.authority == nil {
-		if f.authority, err = f.daemons.FindRouterCA(ctx, known.Router); err != nil {
-			return latest, err
-		}
-	}
 	path := fmt.Sprintf("%s/%s?phase=%s&holdout_count=%d", api.PathRollovers, url.PathEscape(known.ID), known.Phase, known.HoldoutCount)
-	if err = f.authority.Get(ctx, path, &latest); err != nil {
-		f.authority = nil
+	err = f.authority.Get(pollContext, path, &latest)
+	if httpapi.GetStatus(err) == http.StatusNotFound {
+		err = f.authority.Post(ctx, api.PathRollovers, f.request, &latest)
+	}
+	if err != nil || latest.Phase == known.Phase {
+		f.authority.RefreshActive(ctx)
 	}
 	return latest, err
 }

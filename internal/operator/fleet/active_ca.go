@@ -1,12 +1,14 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
@@ -33,6 +35,8 @@ type caGroup struct {
 	endpoints []*Endpoint
 	include   func(identity.Identity) bool
 	notify    func(string)
+	// firstPosition is the ledger's position at the group's first query. It is nil before that.
+	firstPosition atomic.Pointer[uint64]
 }
 
 // groupCAs groups the daemons that are, or may be, CAs which include selects.
@@ -66,9 +70,7 @@ func (g *caGroup) fetchLease(ctx context.Context, endpoint *Endpoint) (status ap
 	if err != nil || !g.include(node) {
 		return status, err
 	}
-	if err = endpoint.Get(ctx, api.PathLease, &status); httpapi.GetStatus(err) == http.StatusNotFound {
-		return api.LeaseStatus{State: api.LeaseAcquiring}, nil // A CA of v0.1.0 works without a lease.
-	}
+	err = endpoint.Get(ctx, api.PathLease, &status)
 	return status, err
 }
 
@@ -91,6 +93,8 @@ func (g *caGroup) selectActive(ctx context.Context) (*Endpoint, error) {
 			time.AfterFunc(siblingTimeout, cancel)
 		}
 	})
+	position := slices.MaxFunc(statuses, func(x, y api.LeaseStatus) int { return cmp.Compare(x.LedgerPosition, y.LedgerPosition) }).LedgerPosition
+	g.firstPosition.CompareAndSwap(nil, &position)
 	var unconfirmed *Endpoint
 	isHolderRunning := slices.ContainsFunc(statuses, func(status api.LeaseStatus) bool { return status.State != "" && status.State != api.LeaseStandby })
 	latest := slices.MaxFunc(statuses, func(x, y api.LeaseStatus) int { return x.Compare(y.LeaseID) })
@@ -142,7 +146,7 @@ func QueryActiveCAs[T any](ctx context.Context, f *Fleet, include func(identity.
 		active, err := group.selectActive(ctx)
 		if active != nil {
 			activeASNs.Store(active.GetIdentity().ASN, true)
-			results[index], failures[index] = fetch(active)
+			results[index], failures[index] = fetch(active.copyForGroup(group))
 		}
 		failures[index] = errors.Join(failures[index], err)
 	})
@@ -180,15 +184,32 @@ func (f *Fleet) FindActiveCA(ctx context.Context, asn uint32) (*Endpoint, error)
 	return f.findActiveCA(ctx, config.InputErrorf("no CA of AS%d in %s", asn, f.source), identity.AcceptRole(asn, identity.RoleCA), nil)
 }
 
+// copyForGroup returns a copy of e, the active CA of group, with the group's RequestPosition.
+func (e *Endpoint) copyForGroup(group *caGroup) *Endpoint {
+	selected := &Endpoint{Address: e.Address, RequestPosition: group.firstPosition.Load(), timeout: e.timeout, getClient: e.getClient}
+	selected.identity.Store(e.identity.Load())
+	return selected
+}
+
 // followTakeovers returns a copy of e whose requests move to another CA of group when that takes over.
 func (e *Endpoint) followTakeovers(group *caGroup) *Endpoint {
-	if group.countPossibleCAs() == 1 {
-		return e
+	follower := e.copyForGroup(group)
+	if group.countPossibleCAs() > 1 {
+		follower.group = group
+		follower.active.Store(e)
 	}
-	follower := &Endpoint{Address: e.Address, timeout: e.timeout, getClient: e.getClient, group: group}
-	follower.identity.Store(e.identity.Load())
-	follower.active.Store(e)
 	return follower
+}
+
+// RefreshActive moves later requests to another CA of the network if that has taken over. A CA that is
+// cut off from the repository keeps answering, so no failed request would show that it has been superseded.
+func (e *Endpoint) RefreshActive(ctx context.Context) {
+	if e.group == nil {
+		return
+	}
+	if active, _ := e.group.selectActive(ctx); active != nil {
+		e.active.Store(active)
+	}
 }
 
 // sendToActive repeats a request at the successor only if that cannot carry it out twice.
@@ -196,17 +217,27 @@ func (e *Endpoint) sendToActive(ctx context.Context, method, path string, input,
 	previous := e.active.Load()
 	err := previous.sendRequest(ctx, method, path, input, output)
 	status := httpapi.GetStatus(err)
-	if err == nil || !slices.Contains([]int{0, http.StatusConflict, http.StatusServiceUnavailable}, status) {
+	if err == nil || !slices.Contains([]int{0, http.StatusConflict, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, status) {
 		return err
 	}
 	if active, _ := e.group.waitForActive(ctx); active != nil && active != previous {
 		e.active.Store(active)
-		rollover, _ := input.(api.RolloverRequest)
-		if method == http.MethodGet || status == http.StatusConflict || rollover.ID != "" {
+		if method == http.MethodGet || status == http.StatusConflict || isRepeatable(input) {
 			return active.sendRequest(ctx, method, path, input, output)
 		}
 	}
 	return err
+}
+
+// isRepeatable reports whether a repetition of request can neither act twice nor undo a later decision.
+func isRepeatable(request any) bool {
+	switch request := request.(type) {
+	case api.RolloverRequest:
+		return request.ID != "" && request.Position != nil
+	case api.KeyRevocation:
+		return true
+	}
+	return false
 }
 
 // FindStandbyCA returns the standby CA with the given name or address, or the only standby if name is empty.

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"sync/atomic"
@@ -18,7 +19,7 @@ import (
 	"pathseal.example/pathseal/internal/node/identity/identitytest"
 )
 
-func TestOnlyARolloverWithAnIDIsRepeatedAtTheSuccessor(t *testing.T) {
+func TestOnlyARolloverWithAnIDIsRepeatedAtTheSuccessorWithItsFirstPosition(t *testing.T) {
 	federation := identitytest.NewFederation(t)
 	var hasLostLease atomic.Bool
 	startCA := func(name string, isSuccessor bool) string {
@@ -28,14 +29,18 @@ func TestOnlyARolloverWithAnIDIsRepeatedAtTheSuccessor(t *testing.T) {
 			return daemon.Health{Identity: credentials.Identity()}, nil
 		})
 		httpapi.HandleQuery(mux, "GET "+api.PathLease, httpapi.AllowPublic, func(*http.Request) (api.LeaseStatus, error) {
+			status := api.LeaseStatus{State: api.LeaseStandby, LedgerPosition: 7}
 			if hasLostLease.Load() == isSuccessor {
-				return api.LeaseStatus{State: api.LeaseActive}, nil
+				status.State = api.LeaseActive
 			}
-			return api.LeaseStatus{State: api.LeaseStandby}, nil
+			if hasLostLease.Load() {
+				status.LedgerPosition++
+			}
+			return status, nil
 		})
-		httpapi.HandleJSON(mux, "POST "+api.PathRollovers, httpapi.AllowPublic, func(*http.Request, api.RolloverRequest) (string, error) {
+		httpapi.HandleJSON(mux, "POST "+api.PathRollovers, httpapi.AllowPublic, func(_ *http.Request, request api.RolloverRequest) (string, error) {
 			if isSuccessor {
-				return name, nil
+				return fmt.Sprintf("%s at %d", name, *request.Position), nil
 			}
 			hasLostLease.Store(true)
 			return "", httpapi.Errorf(http.StatusServiceUnavailable, "the CA has lost its lease")
@@ -47,10 +52,11 @@ func TestOnlyARolloverWithAnIDIsRepeatedAtTheSuccessor(t *testing.T) {
 	}
 	daemons := testutil.Must(OpenServers([]string{startCA("first", false), startCA("second", true)}, federation.IssueCredentials(64500, identity.RoleOperator, "anna"), time.Minute))
 	defer daemons.Close()
-	for id, expectedName := range map[string]string{"": "", "a": "second"} {
+	for id, expectedName := range map[string]string{"": "", "a": "second at 7"} {
 		hasLostLease.Store(false)
 		var name string
-		err := testutil.Must(daemons.FindActiveCA(t.Context(), 64500)).Post(t.Context(), api.PathRollovers, api.RolloverRequest{ID: id}, &name)
+		authority := testutil.Must(daemons.FindActiveCA(t.Context(), 64500))
+		err := authority.Post(t.Context(), api.PathRollovers, api.RolloverRequest{ID: id, Position: authority.RequestPosition}, &name)
 		require.Equal(t, expectedName, name, err)
 	}
 }

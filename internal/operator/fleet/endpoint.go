@@ -22,6 +22,9 @@ import (
 type Endpoint struct {
 	// Address is host:port.
 	Address string
+	// RequestPosition is set for an active CA. It is the ledger's position when the search for that CA began,
+	// so a request that carries it undoes no decision that was made while the search waited.
+	RequestPosition *uint64
 
 	identity  atomic.Pointer[identity.Identity] // nil until known
 	timeout   time.Duration
