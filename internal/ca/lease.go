@@ -103,7 +103,7 @@ func (n *Node) runStandby(ctx context.Context) error {
 		return nil
 	})
 	n.wasStandby = true
-	return n.Daemon.Run(ctx, n.compareWithActive, n.runLease, n.keyRollover.runSteps)
+	return n.Daemon.Run(ctx, n.compareWithActive, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations)
 }
 
 // compareWithActive checks once per cycle that the standby has the configuration of the active CA.

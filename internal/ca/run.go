@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os/signal"
+	"path/filepath"
 	"reflect"
 	"sync/atomic"
 	"syscall"
@@ -12,6 +13,7 @@ import (
 	"pathseal.example/pathseal/internal/ca/lease"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/ca/tlsrevocation"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -153,7 +155,11 @@ func (n *Node) RunTasks(ctx context.Context, recoverOwner publisher.RecoverFunc,
 		return err
 	}
 	runPublisher := func(ctx context.Context) error { return n.Publisher.Run(ctx, n.Lease.WaitForLease, recoverAndConfirm) }
-	return n.Daemon.Run(ctx, append(tasks, n.watchExpiry, n.runLease, n.keyRollover.runSteps, runPublisher)...)
+	return n.Daemon.Run(ctx, append(tasks, n.watchExpiry, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations, runPublisher)...)
+}
+
+func (n *Node) publishTLSRevocations(ctx context.Context) error {
+	return tlsrevocation.Run(ctx, n.Daemon, n.Repository, filepath.Dir(n.Settings.KeyFile.String()))
 }
 
 // GetLoadedConfig returns the result of the last successful load.

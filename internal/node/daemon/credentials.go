@@ -34,10 +34,13 @@ func (d *Daemon) getCredentialCheckInterval() time.Duration {
 	return min(max(model.Cycle(d.settings.Cycle).PollInterval(), time.Second), time.Minute)
 }
 
-// checkCredentialExpiry sets the alarms for credentials that peers refuse or will soon refuse.
+// checkCredentialExpiry stores new revocations, and sets the alarms for credentials that peers refuse or will soon refuse.
 func (d *Daemon) checkCredentialExpiry() {
 	if d.Credentials == nil {
 		return
+	}
+	if err := d.Credentials.RetainFileRevocations(); err != nil {
+		d.Logger.Warn("the revocations of ca_file are not stored", "error", err)
 	}
 	expiry, revocation := d.Credentials.Expiry(), d.Credentials.CheckOwnRevocation()
 	d.Alarms.Set(time.Until(expiry) < expiryWarningPeriod, "tls_certificate_expiring", SeverityWarning,

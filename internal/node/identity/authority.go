@@ -96,9 +96,7 @@ func (a *Authority) SignMember(requestPEM []byte, asn uint32) ([]byte, error) {
 		return nil, fmt.Errorf("certificate request is for %q, expected %q", request.Subject.CommonName, host)
 	}
 	template := newAuthorityTemplate(fmt.Sprintf("Pathseal AS%d TLS authority", asn), memberLifetime)
-	if revocation := a.findMemberRevocation(asn); revocation != nil && revocation.RevokedAt.Add(time.Second).After(template.NotBefore) {
-		template.NotBefore = revocation.RevokedAt.Add(time.Second)
-	}
+	a.startAfterRevocation(template, host)
 	template.MaxPathLenZero = true
 	template.PermittedDNSDomainsCritical = true
 	template.PermittedURIDomains = []string{host}
@@ -135,8 +133,9 @@ func (a *Authority) InstallCertificate(certificatePEM, rootPEM []byte) error {
 	if err != nil {
 		return err
 	}
+	previousPEM := a.rootPEM
 	*a = candidate
-	return nil
+	return a.ImportRevocations(previousPEM)
 }
 
 // CreateMember runs the whole enrolment in one process, for labs and tests.
@@ -165,6 +164,7 @@ func (a *Authority) IssueLeaf(role Role, name string, hosts ...string) (Leaf, er
 		return Leaf{}, err
 	}
 	template := newTemplate(fmt.Sprintf("Pathseal %s %s", formatHost(a.asn), role), leafLifetime)
+	a.startAfterRevocation(template, holder.String())
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	template.URIs = []*url.URL{holder.buildURI()}
@@ -215,13 +215,26 @@ func (a *Authority) IssueCredentials(role Role, name string, hosts ...string) (*
 
 func (a *Authority) signCertificate(template *x509.Certificate, publicKey any) ([]byte, error) {
 	if a.certificate == nil {
-		return nil, fmt.Errorf("the TLS authority of AS%d has no certificate from the federation yet", a.asn)
+		return nil, a.newUncertifiedError()
 	}
 	if template.NotAfter.After(a.certificate.NotAfter) {
 		template.NotAfter = a.certificate.NotAfter
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, a.certificate, publicKey, a.key)
 	return encodePEM(certificateBlock, der), err
+}
+
+func (a *Authority) newUncertifiedError() error {
+	return fmt.Errorf("the TLS authority of AS%d has no certificate from the federation yet", a.asn)
+}
+
+// listHosts returns the hosts that IssueLeaf has certified.
+func listHosts(leaf *x509.Certificate) []string {
+	hosts := slices.Clone(leaf.DNSNames)
+	for _, address := range leaf.IPAddresses {
+		hosts = append(hosts, address.String())
+	}
+	return hosts
 }
 
 // newTemplate leaves the serial number unset, so crypto/x509 draws a random one.

@@ -43,6 +43,8 @@ type Credentials struct {
 	updatePath  string
 	// appliedUpdate is the last argument that ApplyTrustUpdate applied, and savedUpdate the content of updatePath.
 	appliedUpdate, savedUpdate []byte
+	// retainedRootPEM is the last ca_file whose revocations RetainFileRevocations has stored.
+	retainedRootPEM []byte
 }
 
 type keyMaterial struct {
@@ -85,20 +87,19 @@ func NewCredentials(leaf Leaf) (*Credentials, error) {
 
 func parseKeyMaterial(leaf Leaf, update []byte) (material *keyMaterial, err error) {
 	material = &keyMaterial{leaf: leaf, update: update}
-	if material.trustStore, err = parseTrustStore(leaf.RootPEM, update); err != nil {
+	material.certificate, material.key, err = parseKeyPair(leaf.CertificatePEM, leaf.KeyPEM)
+	if err != nil {
+		return nil, err
+	}
+	material.chain, err = parseChain(material.certificate.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	material.trustStore, err = parseTrustStore(leaf.RootPEM, update, material.chain...)
+	if err != nil {
 		return nil, fmt.Errorf("ca_file: %w", err)
 	}
-	if material.certificate, material.key, err = parseKeyPair(leaf.CertificatePEM, leaf.KeyPEM); err != nil {
-		return nil, err
-	}
-	if material.chain, err = parseChain(material.certificate.Certificate); err != nil {
-		return nil, err
-	}
-	for _, certificate := range material.chain {
-		if material.expiry.IsZero() || certificate.NotAfter.Before(material.expiry) && !isSuccession(certificate) {
-			material.expiry = certificate.NotAfter
-		}
-	}
+	material.expiry = findExpiry(material.chain)
 	// Expired and revoked credentials still load: peers refuse them, but a restarted router must keep routing.
 	material.identity, err = verifySignatures(material.chain, material.roots, material.expiry)
 	return material, err

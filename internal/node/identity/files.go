@@ -72,15 +72,16 @@ func (l Leaf) Save(directory string) (Files, error) {
 	return files, durable.WriteFile(files.CertFile.String(), l.CertificatePEM, 0o644)
 }
 
-// ReadHolder returns the identity that CertFile claims, even if it has expired.
-func (f Files) ReadHolder() (Identity, error) {
+// ReadHolder returns the identity and the hosts that CertFile claims, even if it has expired.
+func (f Files) ReadHolder() (holder Identity, hosts []string, err error) {
 	text, err := readPEM(f.CertFile.String())
 	if err != nil {
-		return Identity{}, err
+		return holder, nil, err
 	}
 	certificate, err := parseFirstBlock(text, certificateBlock, x509.ParseCertificate)
 	if err != nil {
-		return Identity{}, err
+		return holder, nil, err
 	}
-	return FromCertificate(certificate)
+	holder, err = FromCertificate(certificate)
+	return holder, listHosts(certificate), err
 }

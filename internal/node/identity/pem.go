@@ -20,6 +20,9 @@ const (
 	requestBlock     = "CERTIFICATE REQUEST"
 	revocationBlock  = "X509 CRL"
 	keyBlock         = "PRIVATE KEY"
+
+	memberAuthorityBlock  = "PATHSEAL MEMBER AUTHORITY"
+	memberRevocationBlock = "PATHSEAL MEMBER CRL"
 )
 
 func encodePEM(blockType string, der []byte) []byte {

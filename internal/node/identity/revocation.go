@@ -5,11 +5,14 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
-	"fmt"
+	"crypto/x509/pkix"
+	"encoding/hex"
 	"math/big"
 	"slices"
 	"strings"
 	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
 )
 
 // issuedCertificate is what an authority retains in order to revoke a certificate.
@@ -24,6 +27,8 @@ type issuedCertificate struct {
 	NotBefore   time.Time `json:"not_before,omitzero"`
 	NotAfter    time.Time `json:"not_after,omitzero"`
 	IssuerKeyID []byte    `json:"issuer_key_id,omitempty"`
+	// Hosts holds a leaf's DNS names and IP addresses.
+	Hosts []string `json:"hosts,omitempty"`
 }
 
 // RecordCertificate retains a result of IssueLeaf or SignMember, so that it can be revoked.
@@ -32,15 +37,12 @@ func (a *Authority) RecordCertificate(certificatePEM []byte) error {
 	if err != nil {
 		return err
 	}
-	holders := certificate.PermittedURIDomains
-	for _, uri := range certificate.URIs {
-		holders = append(holders, uri.String())
-	}
 	keyDigest := sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
-	for _, holder := range holders {
+	for _, holder := range listHolders(certificate) {
 		a.issued = append(a.issued, issuedCertificate{
 			Holder: holder, Serial: certificate.SerialNumber.Bytes(), KeyDigest: keyDigest[:],
 			NotBefore: certificate.NotBefore, NotAfter: certificate.NotAfter, IssuerKeyID: certificate.AuthorityKeyId,
+			Hosts: listHosts(certificate),
 		})
 	}
 	return nil
@@ -58,10 +60,23 @@ func (a *Authority) LookUpRequestKey(requestPEM []byte) (recorded, revoked bool)
 	return index >= 0, index >= 0 && !a.issued[index].RevokedAt.IsZero()
 }
 
-// RevokeLeaves revokes every recorded certificate of one identity. A node
-// refuses them once it has the new RootPEM.
+// FindLeafRecord reports whether a certificate of holder has been recorded, and returns the hosts of the latest one.
+func (a *Authority) FindLeafRecord(holder Identity) (hosts []string, isRecorded bool) {
+	for _, issued := range slices.Backward(a.issued) {
+		if issued.Holder == holder.String() && issued.KeyDigest != nil {
+			return issued.Hosts, true
+		}
+	}
+	return nil, false
+}
+
+// RevokeLeaves revokes every certificate that any copy of the authority has issued for one identity until now.
 func (a *Authority) RevokeLeaves(role Role, name string) error {
-	return a.revokeHolder(Identity{ASN: a.asn, Role: role, Name: name}.String())
+	holder := Identity{ASN: a.asn, Role: role, Name: name}
+	if err := holder.Validate(); err != nil {
+		return err
+	}
+	return a.revokeSubject(holder.String())
 }
 
 // HasMemberRecord reports whether an authority of network asn has been recorded or revoked.
@@ -69,46 +84,50 @@ func (a *Authority) HasMemberRecord(asn uint32) bool {
 	return slices.ContainsFunc(a.issued, func(issued issuedCertificate) bool { return issued.Holder == formatHost(asn) })
 }
 
-// RevokeMember revokes every authority that has been certified for network asn until now, and all
-// that they issued. A root that was restored from a backup lacks some serial numbers, so the CRL
-// also gets an entry whose serial number is asn; see revocationTimes.hasMemberAuthority.
-func (a *Authority) RevokeMember(asn uint32) error {
-	if a.findMemberRevocation(asn) == nil {
-		a.issued = append(a.issued, issuedCertificate{Holder: formatHost(asn), Serial: big.NewInt(int64(asn)).Bytes()})
+// RevokeMember revokes every authority that has been certified for network asn until now, and all that they issued.
+func (a *Authority) RevokeMember(asn uint32) error { return a.revokeSubject(formatHost(asn)) }
+
+// revokeSubject is revokeHolder with a subject entry.
+func (a *Authority) revokeSubject(holder string) error {
+	if !slices.ContainsFunc(a.issued, func(issued issuedCertificate) bool { return issued.Holder == holder && issued.isSubjectEntry() }) {
+		a.issued = append(a.issued, issuedCertificate{Holder: holder, Serial: computeSubjectSerial(holder).Bytes()})
 	}
-	return a.revokeHolder(formatHost(asn))
+	return a.revokeHolder(holder)
 }
 
-func (a *Authority) findMemberRevocation(asn uint32) *issuedCertificate {
-	serial := big.NewInt(int64(asn)).Bytes()
-	if index := slices.IndexFunc(a.issued, func(issued issuedCertificate) bool { return bytes.Equal(issued.Serial, serial) }); index >= 0 {
-		return &a.issued[index]
-	}
-	return nil
-}
-
+// revokeHolder marks the records of holder as revoked, and signs a new CRL.
 func (a *Authority) revokeHolder(holder string) error {
-	list, found := &x509.RevocationList{ThisUpdate: time.Now().Add(-clockSkewMargin)}, false
-	revokedAt := list.ThisUpdate
+	revokedAt := time.Now().Add(-clockSkewMargin)
 	for _, issued := range a.issued {
 		if issued.Holder == holder && issued.NotBefore.After(revokedAt) {
 			revokedAt = issued.NotBefore
 		}
 	}
 	for index := range a.issued {
-		issued := &a.issued[index]
-		if issued.Holder == holder {
-			found, issued.RevokedAt = true, revokedAt
-		}
-		if !issued.RevokedAt.IsZero() {
-			list.RevokedCertificateEntries = append(list.RevokedCertificateEntries,
-				x509.RevocationListEntry{SerialNumber: new(big.Int).SetBytes(issued.Serial), RevocationTime: issued.RevokedAt})
+		if issued := &a.issued[index]; issued.Holder == holder && (issued.RevokedAt.IsZero() || issued.isSubjectEntry()) {
+			issued.RevokedAt = clock.SelectLater(issued.RevokedAt, revokedAt)
 		}
 	}
-	if !found || a.certificate == nil {
-		return fmt.Errorf("this authority has no record of a TLS certificate for %s", holder)
+	return a.signRevocationList()
+}
+
+func (a *Authority) signRevocationList() error {
+	if a.certificate == nil {
+		return a.newUncertifiedError()
 	}
-	list.Number, list.NextUpdate = big.NewInt(int64(len(list.RevokedCertificateEntries))), a.certificate.NotAfter
+	list := &x509.RevocationList{
+		Number: big.NewInt(time.Now().UnixNano()), ThisUpdate: time.Now().Add(-clockSkewMargin), NextUpdate: a.certificate.NotAfter,
+	}
+	for _, issued := range a.issued {
+		if issued.RevokedAt.IsZero() || a.asn != FederationASN && coversOnlyExpiredLeaves(issued.RevokedAt) {
+			continue
+		}
+		entry, err := issued.buildListEntry()
+		if err != nil {
+			return err
+		}
+		list.RevokedCertificateEntries = append(list.RevokedCertificateEntries, entry)
+	}
 	der, err := x509.CreateRevocationList(rand.Reader, list, a.certificate, a.key)
 	if err == nil {
 		a.revocationPEM = encodePEM(revocationBlock, der)
@@ -116,29 +135,19 @@ func (a *Authority) revokeHolder(holder string) error {
 	return err
 }
 
-// revocationTimes holds CRL entries by decimal serial number. The serial numbers of certificates
-// are 159 random bits, so they identify a certificate without its issuer.
-type revocationTimes map[string]time.Time
+func (i issuedCertificate) isSubjectEntry() bool {
+	return bytes.Equal(i.Serial, computeSubjectSerial(i.Holder).Bytes())
+}
 
-// addList reports whether list revokes anything more.
-func (r revocationTimes) addList(list *x509.RevocationList) (isChanged bool) {
-	for _, entry := range list.RevokedCertificateEntries {
-		if serial := entry.SerialNumber.String(); entry.RevocationTime.After(r[serial]) {
-			r[serial], isChanged = entry.RevocationTime, true
-		}
+func (i issuedCertificate) buildListEntry() (x509.RevocationListEntry, error) {
+	entry := x509.RevocationListEntry{SerialNumber: new(big.Int).SetBytes(i.Serial), RevocationTime: i.RevokedAt}
+	subject := uriScheme + "://" + strings.TrimPrefix(i.Holder, uriScheme+"://")
+	if i.Holder == retiredRootHolder && i.IssuerKeyID != nil {
+		subject = rootSubjectPrefix + hex.EncodeToString(i.IssuerKeyID)
+	} else if !i.isSubjectEntry() {
+		return entry, nil
 	}
-	return isChanged
-}
-
-func (r revocationTimes) hasCertificate(certificate *x509.Certificate) bool {
-	_, found := r[certificate.SerialNumber.String()]
-	return found
-}
-
-// hasMemberAuthority reports whether certificate is a member's authority that is revoked: by its
-// serial number, or by an entry for its ASN that is not older than the certificate.
-func (r revocationTimes) hasMemberAuthority(certificate *x509.Certificate) bool {
-	return slices.ContainsFunc(certificate.PermittedURIDomains, func(host string) bool {
-		return r.hasCertificate(certificate) || !r[strings.TrimPrefix(host, "as")].Before(certificate.NotBefore)
-	})
+	extension, err := encodeSubject(subject)
+	entry.ExtraExtensions = []pkix.Extension{extension}
+	return entry, err
 }

@@ -17,8 +17,12 @@ import (
 // number of that root's own certificate, so that one CRL entry retires both. A chain under the new
 // root includes it, so the chain is also valid at a node that has only the old root.
 
-// retiredRootHolder is the issuedCertificate.Holder of the roots that have been retired.
-const retiredRootHolder = "retired root"
+const (
+	// retiredRootHolder is the issuedCertificate.Holder of the roots that have been retired.
+	retiredRootHolder = "retired root"
+	// rootSubjectPrefix, followed by a hexadecimal key identifier, is the Revocation.Subject of a root.
+	rootSubjectPrefix = uriScheme + "://" + federationHost + "/root/"
+)
 
 func hasRootProfile(certificate *x509.Certificate) bool {
 	return certificate.IsCA && certificate.MaxPathLen == 1 && len(certificate.PermittedURIDomains) == 0
@@ -43,6 +47,39 @@ func appendSuccessors(roots, candidates []*x509.Certificate) []*x509.Certificate
 		}
 	}
 	return roots
+}
+
+// selectRoots returns the roots of a ca_file and their successors among received. A leaked root can name a second
+// successor. Of such siblings it keeps those that the node's own files confirm, through the ca_file or the node's
+// chain; failing that, those that have retired the predecessor in one of lists; failing that, all.
+func selectRoots(fileRoots, received, ownChain []*x509.Certificate, lists []*x509.RevocationList) []*x509.Certificate {
+	roots := appendSuccessors(fileRoots, received)
+	rankSuccessor := func(successor, predecessor *x509.Certificate) int {
+		lineage := appendSuccessors([]*x509.Certificate{successor}, roots)
+		isInFile := slices.ContainsFunc(lineage, func(root *x509.Certificate) bool { return containsKey(fileRoots, root) })
+		if isInFile || slices.ContainsFunc(ownChain, func(own *x509.Certificate) bool { return isSignedByAny(own, lineage) }) {
+			return 2
+		}
+		if hasRetired(lineage, predecessor, lists) {
+			return 1
+		}
+		return 0
+	}
+	isOutranked := func(successor *x509.Certificate) bool {
+		predecessor := findSigner(successor, roots)
+		return predecessor != nil && slices.ContainsFunc(roots, func(sibling *x509.Certificate) bool {
+			isSibling := isSuccession(sibling) && !sibling.Equal(successor) && sibling.CheckSignatureFrom(predecessor) == nil
+			return isSibling && rankSuccessor(sibling, predecessor) > rankSuccessor(successor, predecessor)
+		})
+	}
+	return appendSuccessors(fileRoots, slices.DeleteFunc(slices.Clone(received), isOutranked))
+}
+
+// hasRetired reports whether one of signers has signed one of lists that revokes root.
+func hasRetired(signers []*x509.Certificate, root *x509.Certificate, lists []*x509.RevocationList) bool {
+	return slices.ContainsFunc(lists, func(list *x509.RevocationList) bool {
+		return collectRevocationTimes(list).hasCertificate(root) && isSignedByAny(list, signers)
+	})
 }
 
 // checkSameRoot refuses a renewal that would move a member to another federation.
@@ -131,7 +168,8 @@ func (a *Authority) RetirePreviousRoot() error {
 		return errors.New("no replacement of the TLS root is in progress")
 	}
 	a.rootPEM = bytes.Replace(a.rootPEM, encodePEM(certificateBlock, previous.Raw), nil, 1)
-	a.issued = append(a.issued, issuedCertificate{Holder: retiredRootHolder, Serial: previous.SerialNumber.Bytes()})
+	record := issuedCertificate{Holder: retiredRootHolder, Serial: previous.SerialNumber.Bytes(), IssuerKeyID: previous.SubjectKeyId}
+	a.issued = append(a.issued, record)
 	return a.revokeHolder(retiredRootHolder)
 }
 

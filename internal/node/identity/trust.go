@@ -2,16 +2,20 @@ package identity
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	maxChainLength      = 3 // the leaf, a member's authority and a succession certificate
-	maxCertificateBytes = 8 << 10
+	maxChainLength       = 3 // the leaf, a member's authority and a succession certificate
+	maxCertificateBytes  = 8 << 10
+	maxAnchoredLeafCount = 16384
 )
 
 // trustStore is the parsed content of Files.CAFile and of the trust updates that a node has received.
@@ -20,12 +24,22 @@ type trustStore struct {
 	roots []*x509.Certificate
 	// revocations holds the entries of the CRLs that a root has signed.
 	revocations revocationTimes
-	// memberLists holds every other CRL of the file, under each serial number that it lists.
-	memberLists map[string][]*x509.RevocationList
+	// memberLists holds every other CRL, under the key identifier that it claims. Signatures are checked on use.
+	memberLists map[string][]memberList
+	// file is the content of Files.CAFile.
+	file bundle
+	// anchoredLeaves holds the digests of up to maxAnchoredLeafCount leaves that are known to descend from an active root.
+	anchoredLeaves    sync.Map
+	anchoredLeafCount atomic.Int32
 }
 
-// parseTrustStore ignores the parts of update that do not descend from a root in rootPEM.
-func parseTrustStore(rootPEM, update []byte) (*trustStore, error) {
+type memberList struct {
+	list  *x509.RevocationList
+	times revocationTimes
+}
+
+// parseTrustStore ignores the parts of update that do not descend from a root in rootPEM. ownChain is the node's own.
+func parseTrustStore(rootPEM, update []byte, ownChain ...*x509.Certificate) (*trustStore, error) {
 	file, fileErr := parseBundle(rootPEM)
 	received, updateErr := parseBundle(update)
 	if err := errors.Join(fileErr, updateErr); err != nil {
@@ -34,19 +48,23 @@ func parseTrustStore(rootPEM, update []byte) (*trustStore, error) {
 	if len(file.certificates) == 0 {
 		return nil, errors.New("no root certificate")
 	}
+	lists := slices.Concat(file.lists, received.lists)
 	store := &trustStore{
-		roots:       appendSuccessors(file.certificates, received.certificates),
-		revocations: revocationTimes{}, memberLists: map[string][]*x509.RevocationList{},
+		file: file, roots: selectRoots(file.certificates, received.certificates, ownChain, lists), memberLists: map[string][]memberList{},
 	}
-	for index, list := range slices.Concat(file.lists, received.lists) {
+	var rootLists []*x509.RevocationList
+	memberLists := received.memberLists
+	for _, list := range lists {
 		if isSignedByAny(list, store.roots) {
-			store.revocations.addList(list)
-		} else if index < len(file.lists) {
-			for _, entry := range list.RevokedCertificateEntries {
-				serial := entry.SerialNumber.String()
-				store.memberLists[serial] = append(store.memberLists[serial], list)
-			}
+			rootLists = append(rootLists, list)
+		} else {
+			memberLists = append(memberLists, list)
 		}
+	}
+	store.revocations = collectRevocationTimes(rootLists...)
+	for _, list := range memberLists {
+		keyID := string(list.AuthorityKeyId)
+		store.memberLists[keyID] = append(store.memberLists[keyID], memberList{list, collectRevocationTimes(list)})
 	}
 	return store, nil
 }
@@ -66,23 +84,63 @@ func (s *trustStore) listActiveRoots() []*x509.Certificate {
 
 // checkLeafRevocation fails if the leaf of chain is revoked or its root is retired.
 func (s *trustStore) checkLeafRevocation(chain []*x509.Certificate) error {
-	if len(chain) == 0 || len(s.revocations)+len(s.memberLists) == 0 {
+	if len(chain) == 0 {
 		return nil
 	}
-	isSignedByIssuer := func(list *x509.RevocationList) bool { return isSignedByAny(list, chain[1:]) }
-	if s.revocations.hasCertificate(chain[0]) || slices.ContainsFunc(s.memberLists[chain[0].SerialNumber.String()], isSignedByIssuer) {
+	if s.revocations.hasCertificate(chain[0]) || s.isRevokedByMember(chain) {
 		return fmt.Errorf("certificate %q is revoked", chain[0].Subject.CommonName)
 	}
-	if root := s.findRoot(chain); root != nil && s.revocations.hasCertificate(root) {
-		return fmt.Errorf("certificate %q descends from a retired TLS root", chain[0].Subject.CommonName)
+	if len(s.roots) > 1 && !s.isAnchored(chain) {
+		return fmt.Errorf("certificate %q descends from a retired TLS root or from none", chain[0].Subject.CommonName)
 	}
 	return nil
+}
+
+func (s *trustStore) isRevokedByMember(chain []*x509.Certificate) bool {
+	for _, authority := range chain[1:] {
+		for _, candidate := range s.memberLists[string(authority.SubjectKeyId)] {
+			if candidate.times.hasCertificate(chain[0]) && isListOf(candidate.list, authority) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isAnchored reports whether chain descends from an active root, whether or not it has expired.
+// Names cannot tell, since a second successor of a leaked root has the name of the true one.
+func (s *trustStore) isAnchored(chain []*x509.Certificate) bool {
+	hash := sha256.New()
+	for _, certificate := range chain {
+		hash.Write(certificate.Raw)
+	}
+	digest := string(hash.Sum(nil))
+	if _, isKnown := s.anchoredLeaves.Load(digest); isKnown {
+		return true
+	}
+	_, err := verifySignatures(chain, s.listActiveRoots(), findExpiry(chain))
+	if err == nil && s.anchoredLeafCount.Load() < maxAnchoredLeafCount {
+		s.anchoredLeafCount.Add(1)
+		s.anchoredLeaves.Store(digest, true)
+	}
+	return err == nil
+}
+
+// findExpiry returns the earliest expiry along chain.
+func findExpiry(chain []*x509.Certificate) time.Time {
+	expiry := chain[0].NotAfter
+	for _, certificate := range chain[1:] {
+		if certificate.NotAfter.Before(expiry) && !isSuccession(certificate) {
+			expiry = certificate.NotAfter
+		}
+	}
+	return expiry
 }
 
 // checkAuthorityRevocation fails if the federation has revoked a member's authority in chain.
 func (s *trustStore) checkAuthorityRevocation(chain []*x509.Certificate) error {
 	for _, certificate := range chain {
-		if len(s.revocations) > 0 && s.revocations.hasMemberAuthority(certificate) {
+		if isMemberAuthority(certificate) && s.revocations.hasCertificate(certificate) {
 			return fmt.Errorf("certificate %q is revoked by the federation", certificate.Subject.CommonName)
 		}
 	}

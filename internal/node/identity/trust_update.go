@@ -12,82 +12,40 @@ import (
 	"pathseal.example/pathseal/internal/node/durable"
 )
 
-// MaxTrustUpdateBytes is the size limit of a trust update: the PEM encoding of the root's CRLs and
-// succession certificates. Each block carries a root's signature, so any node may relay an update.
-// Updates only accumulate, so an old or incomplete one undoes nothing.
-const MaxTrustUpdateBytes = MaxPEMBytes
-
-// bundle is the parsed content of a ca_file or a trust update.
-type bundle struct {
-	certificates []*x509.Certificate
-	lists        []*x509.RevocationList
-}
-
-func parseBundle(text []byte) (parsed bundle, err error) {
-	if len(text) > MaxTrustUpdateBytes {
-		return parsed, fmt.Errorf("roots and CRLs have %d bytes: the limit is %d", len(text), MaxTrustUpdateBytes)
-	}
-	if parsed.certificates, err = parseBlocks(text, certificateBlock, x509.ParseCertificate); err == nil {
-		parsed.lists, err = parseBlocks(text, revocationBlock, x509.ParseRevocationList)
-	}
-	return parsed, err
-}
-
-func (b bundle) encodeBlocks() (text []byte) {
-	for _, certificate := range b.certificates {
-		text = append(text, encodePEM(certificateBlock, certificate.Raw)...)
-	}
-	for _, list := range b.lists {
-		text = append(text, encodePEM(revocationBlock, list.Raw)...)
-	}
-	return text
-}
-
-// signedObject is a certificate or a CRL.
-type signedObject interface {
-	CheckSignatureFrom(*x509.Certificate) error
-}
-
-func isSignedByAny(object signedObject, issuers []*x509.Certificate) bool {
-	return slices.ContainsFunc(issuers, func(issuer *x509.Certificate) bool { return object.CheckSignatureFrom(issuer) == nil })
-}
-
-// hasNewEntry reports whether list revokes something that none of others does.
-func hasNewEntry(list *x509.RevocationList, others ...*x509.RevocationList) bool {
-	known := revocationTimes{}
-	for _, other := range others {
-		known.addList(other)
-	}
-	return known.addList(list)
-}
-
 // MergeTrustUpdates returns the union of accepted, which is empty or an earlier result, and update.
-// It fails if update has a new revocation that no active root has signed.
+// It fails if update has a new revocation in place of a root's that no active root has signed. It skips
+// the CRLs of a member that is not certified or exceeds the size limit.
 func (c *Credentials) MergeTrustUpdates(accepted, update []byte) ([]byte, error) {
 	merged, acceptedErr := parseBundle(accepted)
 	received, updateErr := parseBundle(update)
 	if err := errors.Join(acceptedErr, updateErr); err != nil {
 		return nil, fmt.Errorf("trust update: %w", err)
 	}
-	roots := appendSuccessors(c.getMaterial().listActiveRoots(), received.certificates)
+	store := c.getMaterial().trustStore
+	roots := appendSuccessors(store.listActiveRoots(), received.certificates)
 	for _, certificate := range received.certificates {
 		// A root whose predecessor is retired is no longer vouched for by its succession certificate.
-		if isSuccession(certificate) && isSignedByAny(certificate, roots) && !containsKey(merged.certificates, certificate) {
+		isTrusted := isSuccession(certificate) && slices.ContainsFunc(roots, certificate.Equal)
+		if isTrusted && !containsKey(merged.certificates, certificate) {
 			merged.certificates = append(merged.certificates, certificate)
 		}
 	}
-	var unverified []*x509.RevocationList
+	var hasVerifiedList, hasUnknownList bool
 	for _, list := range received.lists {
-		if !isSignedByAny(list, roots) {
-			unverified = append(unverified, list)
-		} else if hasNewEntry(list, merged.lists...) {
-			merged.lists = append(slices.DeleteFunc(merged.lists, func(older *x509.RevocationList) bool { return !hasNewEntry(older, list) }), list)
+		if signer := findSigner(list, roots); signer != nil {
+			merged.lists = addList(merged.lists, list, signer)
+			hasVerifiedList = true
+		} else if !containsList(merged.lists, list) && !isSignedByAny(list, store.roots) {
+			hasUnknownList = true
 		}
 	}
 	// The CRL of a retired root may remain beside its successor's.
-	if len(unverified) == len(received.lists) && slices.ContainsFunc(unverified, func(list *x509.RevocationList) bool { return hasNewEntry(list, merged.lists...) }) {
+	if hasUnknownList && !hasVerifiedList {
 		return nil, errors.New("trust update: no active TLS root has signed its CRL")
 	}
+	merged.addMemberLists(received, func(authority *x509.Certificate) bool {
+		return isMemberAuthority(authority) && !store.revocations.hasCertificate(authority) && isSignedByAny(authority, roots)
+	})
 	text := merged.encodeBlocks()
 	_, err := parseBundle(text)
 	return text, err
@@ -119,6 +77,32 @@ func (c *Credentials) ApplyTrustUpdate(update []byte) error {
 	if len(update) == 0 || bytes.Equal(update, c.appliedUpdate) {
 		return nil
 	}
+	err := c.mergeAndSave(update)
+	if err == nil {
+		c.appliedUpdate = bytes.Clone(update)
+	}
+	return err
+}
+
+// RetainFileRevocations stores the revocations of the current ca_file like a trust update,
+// so that no later content of that file undoes them.
+func (c *Credentials) RetainFileRevocations() error {
+	c.updateMutex.Lock()
+	defer c.updateMutex.Unlock()
+	material := c.getMaterial()
+	if bytes.Equal(material.leaf.RootPEM, c.retainedRootPEM) {
+		return nil
+	}
+	issuer := material.chain[min(1, len(material.chain)-1)]
+	err := c.mergeAndSave(material.file.convertToUpdate(issuer).encodeBlocks())
+	if err == nil {
+		c.retainedRootPEM = material.leaf.RootPEM
+	}
+	return err
+}
+
+// mergeAndSave requires c.updateMutex.
+func (c *Credentials) mergeAndSave(update []byte) error {
 	merged, err := c.MergeTrustUpdates(c.getMaterial().update, update)
 	if err == nil {
 		err = c.setUpdate(merged)
@@ -127,7 +111,7 @@ func (c *Credentials) ApplyTrustUpdate(update []byte) error {
 		err = durable.WriteFile(c.updatePath, merged, 0o644)
 	}
 	if err == nil {
-		c.appliedUpdate, c.savedUpdate = bytes.Clone(update), merged
+		c.savedUpdate = merged
 	}
 	return err
 }

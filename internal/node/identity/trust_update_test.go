@@ -1,9 +1,13 @@
 package identity
 
 import (
+	"crypto/tls"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,7 +59,7 @@ func TestMemberCannotRevokeAnotherNetwork(t *testing.T) {
 	leaf := testutil.Must(testutil.Must(root.CreateMember(64501)).IssueLeaf(RoleRouter, "r1"))
 	peer := testutil.Must(NewCredentials(leaf))
 	require.NoError(t, member.RecordCertificate(leaf.CertificatePEM))
-	require.NoError(t, member.revokeHolder(peer.Identity().String()))
+	require.NoError(t, member.revokeSubject(peer.Identity().String()))
 	require.NoError(t, member.RevokeMember(64501))
 
 	replica := testutil.Must(root.IssueLeaf(RoleRepo, "0"))
@@ -110,4 +114,141 @@ func FuzzMergeTrustUpdates(f *testing.F) {
 			require.Equal(t, merged, testutil.Must(node.MergeTrustUpdates(merged, update)))
 		}
 	})
+}
+
+// copyAuthority returns the authority as a standby host or a backup has it.
+func copyAuthority(t *testing.T, authority *Authority) *Authority {
+	directory := t.TempDir()
+	require.NoError(t, authority.Save(directory))
+	return testutil.Must(LoadAuthority(directory))
+}
+
+// replaceCAFile has the effect of a reload after rootPEM was copied over the node's ca_file.
+func replaceCAFile(node *Credentials, rootPEM []byte) {
+	leaf := node.current.leaf
+	leaf.RootPEM = rootPEM
+	node.setMaterial(testutil.Must(parseKeyMaterial(leaf, node.current.update)))
+}
+
+func TestRevocationCoversEveryHostsCertificatesUntilItsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		root, member := createAuthorities()
+		for _, authority := range []*Authority{root, member} {
+			standby := copyAuthority(t, authority)
+			leaked := testutil.Must(authority.IssueCredentials(RoleOperator, "anna"))
+			require.NoError(t, standby.RevokeLeaves(RoleOperator, "anna"))
+			node := issueRouter(testutil.Must(root.CreateMember(64501)))
+			update := testutil.Must(node.MergeTrustUpdates(nil, standby.ExportTrustUpdate()))
+			require.NoError(t, node.ApplyTrustUpdate(update))
+			require.ErrorContains(t, checkPeer(node, leaked), "revoked")
+			require.True(t, standby.IsPublishedIn(update))
+			require.False(t, standby.IsPublishedIn(nil))
+			revocation := Revocation{authority.asn, leaked.Identity().String(), time.Now().Add(-clockSkewMargin).UTC()}
+			require.Equal(t, []Revocation{revocation}, testutil.Must(ListRevocations(update)))
+
+			require.NoError(t, authority.ImportRevocations(update))
+			for _, issuer := range []*Authority{authority, standby} {
+				require.NoError(t, checkPeer(node, testutil.Must(issuer.IssueCredentials(RoleOperator, "anna"))), "issued in the same second")
+			}
+			require.NoError(t, checkPeer(node, testutil.Must(authority.IssueCredentials(RoleOperator, "bertil"))))
+		}
+	})
+}
+
+func TestMemberUpdateRevokesOnlyItsOwnIdentities(t *testing.T) {
+	root, member := createAuthorities()
+	node := issueRouter(root)
+	peers := []*Credentials{issueRouter(root), issueRouter(testutil.Must(root.CreateMember(64501)))}
+	for _, peer := range peers {
+		require.NoError(t, member.revokeSubject(peer.Identity().String()))
+	}
+	require.NoError(t, member.RevokeMember(64501))
+	require.NoError(t, node.ApplyTrustUpdate(member.ExportTrustUpdate()))
+	require.NotEmpty(t, node.current.update)
+	require.Empty(t, testutil.Must(ListRevocations(node.current.update)))
+	for _, peer := range peers {
+		require.NoError(t, checkPeer(node, peer))
+	}
+
+	_, foreign := createAuthorities()
+	require.NoError(t, foreign.RevokeLeaves(RoleRouter, "r1"))
+	require.Empty(t, testutil.Must(node.MergeTrustUpdates(nil, foreign.ExportTrustUpdate())))
+}
+
+func TestMemberRevocationsAreBoundedAndExpireWithTheirCertificates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		root, member := createAuthorities()
+		node := issueRouter(root)
+		for index := range maxMemberListBytes / 200 {
+			holder := Identity{ASN: 64500, Role: RoleRouter, Name: fmt.Sprintf("%0128d", index)}.String()
+			member.issued = append(member.issued, issuedCertificate{Holder: holder, Serial: computeSubjectSerial(holder).Bytes(), RevokedAt: time.Now()})
+		}
+		require.NoError(t, member.RevokeLeaves(RoleRouter, "r1"))
+		require.Empty(t, testutil.Must(node.MergeTrustUpdates(nil, member.ExportTrustUpdate())))
+
+		time.Sleep(leafLifetime + 3*clockSkewMargin)
+		require.NoError(t, member.RevokeLeaves(RoleRouter, "r2"))
+		update := testutil.Must(node.MergeTrustUpdates(nil, member.ExportTrustUpdate()))
+		require.Len(t, testutil.Must(ListRevocations(update)), 1)
+		time.Sleep(leafLifetime - time.Minute)
+		require.Equal(t, update, testutil.Must(node.MergeTrustUpdates(update, nil)))
+		time.Sleep(3 * clockSkewMargin)
+		require.Empty(t, testutil.Must(node.MergeTrustUpdates(update, nil)))
+	})
+}
+
+func TestRevocationInCAFileOutlivesThatFile(t *testing.T) {
+	root, member := createAuthorities()
+	leaked := testutil.Must(member.IssueCredentials(RoleOperator, "anna"))
+	restarted := issueRouter(member)
+	require.NoError(t, member.RevokeLeaves(RoleOperator, "anna"))
+	node, path := issueRouter(member), filepath.Join(t.TempDir(), "updates.pem")
+	require.NoError(t, node.PersistTrustUpdates(path))
+	require.NoError(t, node.RetainFileRevocations())
+	replaceCAFile(node, root.RootPEM())
+	require.ErrorContains(t, checkPeer(node, leaked), "revoked")
+	require.NoError(t, restarted.PersistTrustUpdates(path))
+	require.ErrorContains(t, checkPeer(restarted, leaked), "revoked")
+}
+
+func TestSecondSuccessorOfALeakedRootIsNeverTrustedAgain(t *testing.T) {
+	for _, hasCopyRetired := range []bool{false, true} {
+		root, member := createAuthorities()
+		leaked, firstPEM := copyAuthority(t, root), root.RootPEM()
+		unrenewed := issueRouter(member)
+		require.NoError(t, leaked.ReplaceRoot())
+		if hasCopyRetired {
+			require.NoError(t, leaked.RetirePreviousRoot())
+		}
+		intruder := issueRouter(testutil.Must(leaked.CreateMember(64500)))
+		require.NoError(t, root.ReplaceRoot())
+		require.NoError(t, member.InstallCertificate(testutil.Must(root.SignMember(testutil.Must(member.CreateRequest()), 64500)), root.RootPEM()))
+		node, transitionPEM := issueRouter(member), member.RootPEM()
+		require.NoError(t, root.RetirePreviousRoot())
+		update := testutil.Must(node.MergeTrustUpdates(testutil.Must(node.MergeTrustUpdates(nil, leaked.RootPEM())), root.RootPEM()))
+		require.NoError(t, node.ApplyTrustUpdate(update))
+		for _, rootPEM := range [][]byte{root.RootPEM(), transitionPEM, firstPEM} {
+			replaceCAFile(node, rootPEM)
+			require.Error(t, checkPeer(node, intruder))
+			require.Error(t, node.CheckRevocation(tls.ConnectionState{PeerCertificates: intruder.current.chain}), "an open connection")
+			require.Error(t, checkPeer(node, unrenewed))
+			require.NoError(t, checkPeer(node, issueRouter(member)))
+		}
+		require.NoError(t, unrenewed.ApplyTrustUpdate(update))
+		require.Equal(t, hasCopyRetired, checkPeer(unrenewed, intruder) == nil, "only a new ca_file tells two retirements apart")
+
+		require.NoError(t, member.ImportRevocations(update))
+		require.NotContains(t, string(member.RootPEM()), string(firstPEM))
+		require.Error(t, checkPeer(issueRouter(member), unrenewed))
+	}
+}
+
+func TestRestoredRootLearnsWhichRequestKeysAreRevoked(t *testing.T) {
+	root, member := createAuthorities()
+	require.NoError(t, root.RecordCertificate(encodePEM(certificateBlock, member.certificate.Raw)))
+	restored := copyAuthority(t, root)
+	require.NoError(t, root.RevokeMember(64500))
+	require.NoError(t, restored.ImportRevocations(root.ExportTrustUpdate()))
+	_, isRevoked := restored.LookUpRequestKey(testutil.Must(member.CreateRequest()))
+	require.True(t, isRevoked)
 }

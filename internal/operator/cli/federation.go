@@ -179,7 +179,7 @@ func newFederationRevokeCommand() *cobra.Command {
 			return printMessage(command, "Revoked AS%d. The repository has acknowledged the revocation of its certificates and TLS credentials.", asn)
 		})
 	addASNFlag(command, &asn)
-	command.Flags().DurationVar(&timeout, "wait", 30*time.Second, "time limit for the repository's acknowledgement")
+	addAcknowledgementFlag(command, &timeout)
 	return command
 }
 

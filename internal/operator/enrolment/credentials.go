@@ -3,19 +3,25 @@ package enrolment
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/retry"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
-// lockTimeout limits the wait for another command, or for the trust anchor, to release an authority directory.
-const lockTimeout = 30 * time.Second
+const (
+	// lockTimeout limits the wait for another command, or for the trust anchor, to release an authority directory.
+	lockTimeout              = 30 * time.Second
+	confirmationPollInterval = 50 * time.Millisecond
+)
 
 // GetTrustFile returns the file in an authority directory that holds the
 // current content of its nodes' ca_file.
@@ -42,6 +48,9 @@ func updateAuthority(directory string, update func(*identity.Authority) error) e
 	if err != nil {
 		return err
 	}
+	if err := importRevocations(directory, authority); err != nil {
+		return err
+	}
 	if err := update(authority); err != nil {
 		return err
 	}
@@ -55,22 +64,45 @@ func saveAuthority(directory string, authority *identity.Authority) error {
 	return durable.WriteFile(GetTrustFile(directory), authority.RootPEM(), 0o644)
 }
 
-// IssueCredentials writes a new TLS key and certificate to outputDirectory. It
-// replaces earlier credentials of the same identity and refuses to replace others.
+// importRevocations gives authority the revocations that the running CA or an operator has put into directory.
+func importRevocations(directory string, authority *identity.Authority) error {
+	for _, path := range []string{GetTrustFile(directory), filepath.Join(directory, identity.PublishedFileName)} {
+		text, err := config.ReadText(path, identity.MaxTrustUpdateBytes)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if err := authority.ImportRevocations(text); err != nil {
+			return config.NewFileError(path, err)
+		}
+	}
+	return nil
+}
+
+// IssueCredentials writes a new TLS key and certificate to outputDirectory. It replaces earlier credentials of the
+// same identity and refuses to replace others. Without hosts, it keeps those of the identity's previous certificate.
 func IssueCredentials(directory, outputDirectory string, role identity.Role, name string, hosts []string) (identity.Files, error) {
 	var leaf identity.Leaf
 	files := identity.NewFiles(outputDirectory)
-	err := updateAuthority(directory, func(authority *identity.Authority) (err error) {
+	err := updateAuthority(directory, func(authority *identity.Authority) error {
 		holder := identity.Identity{ASN: authority.ASN(), Role: role, Name: name}
 		if len(hosts) > 0 && !holder.IsFederation() {
 			return config.InputErrorf("only the federation can certify host names and addresses")
 		}
-		if _, err := os.Stat(files.KeyFile.String()); err == nil {
-			if existing, _ := files.ReadHolder(); existing != holder {
-				return config.InputErrorf("%s exists and is not the key of %s", files.KeyFile, holder)
-			}
+		existing, replacedHosts, _ := files.ReadHolder()
+		if _, err := os.Stat(files.KeyFile.String()); err == nil && existing != holder {
+			return config.InputErrorf("%s exists and is not the key of %s", files.KeyFile, holder)
 		}
-		if leaf, err = authority.IssueLeaf(role, name, hosts...); err != nil {
+		if len(hosts) == 0 && existing == holder {
+			hosts = replacedHosts
+		}
+		if len(hosts) == 0 {
+			hosts, _ = authority.FindLeafRecord(holder)
+		}
+		var err error
+		leaf, err = authority.IssueLeaf(role, name, hosts...)
+		if err != nil {
 			return &config.InputError{Err: err}
 		}
 		return authority.RecordCertificate(leaf.CertificatePEM)
@@ -81,12 +113,32 @@ func IssueCredentials(directory, outputDirectory string, role identity.Role, nam
 	return leaf.Save(outputDirectory)
 }
 
-// RevokeCredentials adds every TLS certificate issued so far for one identity to the trust file's CRL.
-func RevokeCredentials(directory string, role identity.Role, name string) error {
-	return updateAuthority(directory, func(authority *identity.Authority) error {
+// RevokeCredentials revokes every TLS certificate that any host has issued so far for one identity.
+// It reports whether directory has a record of one.
+func RevokeCredentials(directory string, role identity.Role, name string) (isRecorded bool, err error) {
+	err = updateAuthority(directory, func(authority *identity.Authority) error {
+		_, isRecorded = authority.FindLeafRecord(identity.Identity{ASN: authority.ASN(), Role: role, Name: name})
 		if err := authority.RevokeLeaves(role, name); err != nil {
 			return config.NewFileError(directory, err)
 		}
 		return nil
 	})
+	return isRecorded, err
+}
+
+// WaitForPublication returns once the CA that runs on directory has read its TLS revocations back from the repository.
+func WaitForPublication(ctx context.Context, directory string) error {
+	authority, err := identity.LoadAuthority(directory)
+	if err != nil {
+		return err
+	}
+	for {
+		published, _ := os.ReadFile(filepath.Join(directory, identity.PublishedFileName)) // A missing file confirms nothing.
+		if authority.IsPublishedIn(published) {
+			return nil
+		}
+		if !clock.Sleep(ctx, confirmationPollInterval) {
+			return ctx.Err()
+		}
+	}
 }

@@ -64,7 +64,7 @@ func TestBadInputChangesNoFile(t *testing.T) {
 		"renewal of another key": federation.RenewMember("other.json", "new.json", 64500),
 		"unknown member":         federation.RevokeMember(64501),
 		"response of other keys": InstallResponse("other", "response.json"),
-		"unknown credentials":    RevokeCredentials("member", identity.RoleRouter, "r1"),
+		"unknown role":           getError(RevokeCredentials("member", "ruoter", "r1")),
 		"replaces other holder":  getError(IssueCredentials("member", "member/tls", identity.RoleRouter, "r1", nil)),
 		"member issues replica":  getError(IssueCredentials("member", "new", identity.RoleRepo, "r1", nil)),
 		"issue before install":   getError(IssueCredentials("other", "new", identity.RoleRouter, "r1", nil)),
@@ -114,4 +114,22 @@ func FuzzParseDocument(f *testing.F) {
 			t.Errorf("accepted %+v", content)
 		}
 	})
+}
+
+func TestRenewalKeepsTheHostsOfAReplica(t *testing.T) {
+	enrolMember(t)
+	renewReplica := func(directory, outputDirectory string, hosts ...string) []string {
+		files, err := IssueCredentials(directory, outputDirectory, identity.RoleRepo, "repo1", hosts)
+		require.NoError(t, err)
+		_, certifiedHosts, err := files.ReadHolder()
+		require.NoError(t, err)
+		return certifiedHosts
+	}
+	require.NoError(t, os.CopyFS("standby", os.DirFS("federation")))
+	expected := []string{"rpki.example.net", "192.0.2.1"}
+	renewReplica("federation", "repo1", expected...)
+	require.Equal(t, expected, renewReplica("federation", "repo1"))
+	require.Equal(t, expected, renewReplica("federation", "new-directory"))
+	require.Equal(t, expected, renewReplica("standby", "repo1"))
+	require.Equal(t, []string{"other.example.net"}, renewReplica("federation", "repo1", "other.example.net"))
 }

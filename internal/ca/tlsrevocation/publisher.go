@@ -1,0 +1,98 @@
+// Package tlsrevocation owns the exchange between a CA's authority directory and the repository: it publishes
+// the directory's TLS revocations, and stores those of other hosts and of the federation there. Each
+// revocation carries its own signature, so a standby CA does this too.
+package tlsrevocation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+const (
+	alarmPending = "tls_revocation_pending"
+	// pollInterval bounds the delay until a change of the authority file is noticed, or a pending revocation is sent again.
+	pollInterval = 500 * time.Millisecond
+	// checkInterval bounds the delay until revocations that a recovery of the repository has lost are sent again.
+	checkInterval = time.Minute
+)
+
+// Repository is the part of publication.Client that Run uses.
+type Repository interface {
+	ReadTrust(context.Context) (api.Trust, error)
+	AddTrust(context.Context, api.Trust) error
+}
+
+// Run keeps the authority in directory and repository in agreement until ctx ends.
+func Run(ctx context.Context, process *daemon.Daemon, repository Repository, directory string) error {
+	var synchronizedFile fs.FileInfo
+	var synchronizedAt time.Time
+	var trustChanged <-chan struct{}
+	for ctx.Err() == nil {
+		file, err := os.Stat(filepath.Join(directory, identity.AuthorityFileName))
+		if err == nil && (!isSameVersion(file, synchronizedFile) || time.Since(synchronizedAt) > checkInterval) {
+			trustChanged = process.Credentials.WatchTrust()
+			err = synchronizeDirectory(ctx, repository, directory)
+			process.Alarms.Set(err != nil && ctx.Err() == nil, alarmPending, daemon.SeverityWarning, fmt.Sprint(err))
+			if err == nil {
+				synchronizedFile = file
+				synchronizedAt = time.Now()
+			}
+		}
+		select {
+		case <-trustChanged:
+			synchronizedFile, trustChanged = nil, nil
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func isSameVersion(file, previous fs.FileInfo) bool {
+	return previous != nil && os.SameFile(file, previous) && file.ModTime().Equal(previous.ModTime())
+}
+
+func synchronizeDirectory(ctx context.Context, repository Repository, directory string) error {
+	authority, err := identity.LoadAuthority(directory)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(directory, identity.PublishedFileName)
+	stored, _ := os.ReadFile(path) // A missing or unreadable file is written again.
+	trust, err := repository.ReadTrust(ctx)
+	if err != nil && authority.IsPublishedIn(stored) {
+		return nil // Nothing is pending, and the lease loop reports an unreachable repository.
+	}
+	if err == nil && !authority.IsPublishedIn(trust.TLSUpdate) {
+		trust, err = publishRevocations(ctx, repository, authority)
+	}
+	if err != nil {
+		return fmt.Errorf("the repository lacks TLS revocations of %s: %w", directory, err)
+	}
+	if bytes.Equal(stored, trust.TLSUpdate) {
+		return nil
+	}
+	return durable.WriteFile(path, trust.TLSUpdate, 0o644)
+}
+
+func publishRevocations(ctx context.Context, repository Repository, authority *identity.Authority) (api.Trust, error) {
+	if err := repository.AddTrust(ctx, api.Trust{TLSUpdate: authority.ExportTrustUpdate()}); err != nil {
+		return api.Trust{}, err
+	}
+	trust, err := repository.ReadTrust(ctx)
+	if err == nil && !authority.IsPublishedIn(trust.TLSUpdate) {
+		err = errors.New("it has not accepted them: the directory's TLS authority is outdated or revoked, or its CRL exceeds the size limit")
+	}
+	return trust, err
+}

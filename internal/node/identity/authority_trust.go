@@ -1,0 +1,94 @@
+package identity
+
+import (
+	"bytes"
+	"crypto/x509"
+	"errors"
+	"math/big"
+	"slices"
+	"time"
+)
+
+// PublishedFileName is the file in an authority directory in which the running CA
+// keeps the trust update that it last read from the repository.
+const PublishedFileName = "tls-published.pem"
+
+// parseOwnBundle returns the content of RootPEM, whose parts were parsed when they were set.
+func (a *Authority) parseOwnBundle() bundle {
+	parsed, _ := parseBundle(a.RootPEM())
+	return parsed
+}
+
+// startAfterRevocation keeps an earlier revocation of holder from covering a new certificate.
+func (a *Authority) startAfterRevocation(template *x509.Certificate, holder string) {
+	earliestStart := collectRevocationTimes(a.parseOwnBundle().lists...).getSubjectTime(holder).Add(time.Second)
+	if earliestStart.After(template.NotBefore) {
+		template.NotBefore = earliestStart
+	}
+}
+
+// ExportTrustUpdate returns the authority's own successions and revocations, for Credentials.MergeTrustUpdates.
+func (a *Authority) ExportTrustUpdate() []byte {
+	if a.certificate == nil {
+		return nil
+	}
+	update := a.parseOwnBundle().convertToUpdate(a.certificate)
+	if a.asn != FederationASN {
+		update.certificates, update.lists = nil, nil
+	}
+	return update.encodeBlocks()
+}
+
+// IsPublishedIn reports whether update, a result of MergeTrustUpdates, has every revocation that this authority has signed.
+func (a *Authority) IsPublishedIn(update []byte) bool {
+	if a.certificate == nil {
+		return true
+	}
+	published, err := parseBundle(update)
+	isForeign := func(list *x509.RevocationList) bool { return !isListOf(list, a.certificate) }
+	publishedLists := slices.DeleteFunc(slices.Concat(published.lists, published.memberLists), isForeign)
+	return err == nil && !slices.ContainsFunc(a.parseOwnBundle().lists, func(list *x509.RevocationList) bool {
+		return !isForeign(list) && hasNewEntry(list, a.certificate, publishedLists...)
+	})
+}
+
+// ImportRevocations adds the CRLs of text, a ca_file or a trust update, that the current root or another copy of
+// this authority has signed. It drops a root that they retire, so that RootPEM never has that root again.
+func (a *Authority) ImportRevocations(text []byte) error {
+	own, ownErr := parseBundle(a.rootPEM)
+	received, receivedErr := parseBundle(text)
+	if err := errors.Join(ownErr, receivedErr); err != nil || a.certificate == nil {
+		return err
+	}
+	signers := []*x509.Certificate{a.certificate}
+	if root := findSigner(a.certificate, own.certificates); root != nil {
+		signers = append(signers, root)
+	}
+	for _, list := range slices.Concat(received.lists, received.memberLists) {
+		for _, signer := range signers {
+			if !bytes.Equal(encodePEM(revocationBlock, list.Raw), a.revocationPEM) && isListOf(list, signer) {
+				own.lists = addList(own.lists, list, signer)
+			}
+		}
+	}
+	previous, succession := a.findReplacement()
+	if previous != nil && hasRetired([]*x509.Certificate{succession}, previous, own.lists) {
+		own.certificates = slices.DeleteFunc(own.certificates, previous.Equal)
+	}
+	a.rootPEM = own.encodeBlocks()
+	a.markRevokedRecords(collectRevocationTimes(own.lists...))
+	return nil
+}
+
+func (a *Authority) markRevokedRecords(times revocationTimes) {
+	for index := range a.issued {
+		issued := &a.issued[index]
+		revokedAt, isListed := times[new(big.Int).SetBytes(issued.Serial).String()]
+		if !isListed {
+			revokedAt = times.getSubjectTime(issued.Holder)
+		}
+		if issued.RevokedAt.IsZero() && (isListed || !revokedAt.Before(issued.NotBefore)) {
+			issued.RevokedAt = revokedAt
+		}
+	}
+}
