@@ -20,7 +20,7 @@ const maxRolloverRecordBytes = 16 << 10
 func (s *writeServer) registerTrustRoutes(mux *httpapi.Mux) {
 	anyCA, anchorOnly := httpapi.AllowAnyNetwork(identity.RoleCA), httpapi.AllowFederation(identity.RoleCA)
 	httpapi.HandleQuery(mux, "GET "+api.PathTrust, httpapi.AllowPublic, s.readTrust)
-	httpapi.HandleJSON(mux, "PUT "+api.PathTrust, anchorOnly, s.addTrust)
+	httpapi.HandleJSON(mux, "PUT "+api.PathTrust, anyCA, s.addTrust)
 	mux.Handle("GET "+api.PathSuccessorAnchors+"{name}", httpapi.AllowPublic, errorHandler(s.serveSuccessorAnchor))
 	httpapi.HandleQuery(mux, "GET "+api.PathCAKeys, anyCA, s.readCAKeys)
 	httpapi.HandleQuery(mux, "PUT "+api.PathCAKeys, anyCA, s.putRollover)
@@ -40,18 +40,31 @@ func (s *writeServer) readTrust(request *http.Request) (api.Trust, error) {
 // addTrust needs no lease: the input carries its own signatures and only accumulates. A trust
 // anchor whose succession the repository has lost could not acquire the lease before this call.
 func (s *writeServer) addTrust(request *http.Request, input api.Trust) (struct{}, error) {
+	writer := getLedgerWriter(request)
+	if writer.Member != 0 && len(input.Successions) > 0 {
+		return struct{}{}, httpapi.Errorf(http.StatusForbidden, "only the trust anchor may add a key succession")
+	}
 	_, err := s.replica.commitCommand(request.Context(), func(current *state) (*command, error) {
-		var change *trustCommand
+		if writer.Member != 0 && !current.hasLedger() {
+			return nil, errNoLedger // A replica of an earlier release would drop the member's CRL.
+		}
+		if err := current.checkMayAppend(writer.Member); err != nil {
+			return nil, err
+		}
+		change := &command{ASN: writer.Member, Lease: current.getPublisher(writer.Member).Lease.ID}
 		tlsUpdate, err := s.replica.process.Credentials.MergeTrustUpdates(current.Trust.TLSUpdate, input.TLSUpdate)
 		if err == nil {
-			change, err = current.buildTrustCommand(tlsUpdate, input.Successions)
+			change.Trust, err = current.buildTrustCommand(tlsUpdate, input.Successions)
+		}
+		if err == nil {
+			change.Ledger, err = current.admitTLSRevocations(writer, tlsUpdate)
 		}
 		if err != nil {
 			return nil, httpapi.Errorf(http.StatusBadRequest, "%w", err)
-		} else if change == nil {
+		} else if change.Trust == nil && change.Ledger == nil {
 			return nil, nil
 		}
-		return &command{Lease: current.getPublisher(0).Lease.ID, Trust: change}, nil
+		return change, nil
 	})
 	return struct{}{}, err
 }

@@ -8,7 +8,7 @@ import (
 
 // Paths for the federation's trust material and for the replacement of CA keys.
 const (
-	// PathTrust is served by the repository: GET Trust, which is public; the trust anchor PUTs additions.
+	// PathTrust is served by the repository: GET Trust, which is public; a CA PUTs additions.
 	PathTrust = "/v1/trust"
 	// PathSuccessorAnchors, followed by SKI.cer, is the public certificate of a later trust anchor key.
 	PathSuccessorAnchors = "/ta/"
