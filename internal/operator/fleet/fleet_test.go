@@ -44,7 +44,7 @@ func TestUnreachableDaemonDoesNotHideOthers(t *testing.T) {
 	credentials := identitytest.NewFederation(t).IssueCredentials(64500, identity.RoleCA, "ca")
 	unresponsive, responsive := openListener(t), serveResponses(t, credentials, map[string]any{
 		daemon.HealthPath: daemon.Health{Identity: credentials.Identity()},
-		api.PathLease:     api.LeaseStatus{State: api.LeaseActive},
+		api.PathLease:     api.LeaseStatus{State: api.LeaseAcquiring},
 		api.PathRollovers: []api.RolloverStatus{{Router: "r1"}},
 	})
 	daemons, err := OpenServers([]string{unresponsive.Addr().String(), "https://" + responsive.Addr().String() + "/"}, credentials, time.Hour)
