@@ -100,24 +100,6 @@ func TestChainOfCutOffRoutersKeepsRoutesAndRejectsForgeries(t *testing.T) {
 	star.checkRecovery()
 }
 
-func TestStaleRouterRestartsSessionWithStandardPeerUnsigned(t *testing.T) {
-	star := initStar(t, false)
-	star.hideExtensions("router:a", "router:b")
-	labtest.UpLab(t, star.Inventory)
-	star.watchRoutes("b", "c", "l")
-	heal := star.cutConnections(inventory.KindRTR, "router:b")
-	star.rollKey("a")
-	star.rollKey("a")
-	star.prependPrefix("b", "c", "l")
-	star.waitForBest(starUnsigned, "b", "c")
-	var view api.ViewStatus
-	labtest.RunJSON(t, &view, "view", "show", "b", "--lab", star.Directory)
-	require.Len(t, view.Fallbacks, 1)
-	assert.True(t, view.Fallbacks[0].WholeSession)
-	heal()
-	star.checkRecovery()
-}
-
 func TestRestartedRouterIgnoresViewReadBeforeItsStart(t *testing.T) {
 	star := startStar(t, false)
 	star.watchRoutes("c", "l")

@@ -2,8 +2,6 @@ package scenarios
 
 import (
 	"bytes"
-	"encoding/binary"
-	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,6 +14,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
 )
 
@@ -32,19 +31,43 @@ func TestSigningRouterRefusesAPeerWithoutHoldTimer(t *testing.T) {
 	})
 }
 
+// relaySession runs relay for each direction of each connection of a BGP session.
+func (s *starLab) relaySession(source, destination string, relay func(output, input net.Conn)) {
+	index := slices.IndexFunc(s.Connections, func(connection inventory.Connection) bool {
+		return connection.Source == source && connection.Destination == destination
+	})
+	require.GreaterOrEqual(s.t, index, 0)
+	listener, err := new(net.ListenConfig).Listen(s.t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { _ = listener.Close() })
+	s.editConfig(source, s.Connections[index].Listen, listener.Addr().String())
+	go func() {
+		for {
+			inbound, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			outbound, err := new(net.Dialer).DialContext(s.t.Context(), "tcp", s.Connections[index].Listen)
+			if err != nil {
+				_ = inbound.Close()
+				continue
+			}
+			go relay(outbound, inbound)
+			go relay(inbound, outbound)
+		}
+	}()
+}
+
 // relayMessages copies the BGP messages for which isRelayed is true.
 func relayMessages(output, input net.Conn, isRelayed func(messageType bgp.MessageType, body []byte) bool) {
 	defer func() { _ = output.Close() }()
-	for header := make([]byte, bgp.HeaderLength); ; {
-		if _, err := io.ReadFull(input, header); err != nil {
+	for {
+		messageType, body, err := readBGPMessage(input)
+		if err != nil {
 			return
 		}
-		body := make([]byte, binary.BigEndian.Uint16(header[16:])-bgp.HeaderLength)
-		if _, err := io.ReadFull(input, body); err != nil {
-			return
-		}
-		if isRelayed(bgp.MessageType(header[18]), body) {
-			_, _ = output.Write(slices.Concat(header, body)) // The other direction notices a closed connection.
+		if isRelayed(messageType, body) {
+			_, _ = output.Write(encodeBGPMessage(messageType, body)) // The other direction notices a closed connection.
 		}
 	}
 }

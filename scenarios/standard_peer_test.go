@@ -1,69 +1,131 @@
 package scenarios
 
 import (
-	"encoding/binary"
-	"io"
-	"net"
+	"net/netip"
 	"slices"
+	"sync"
+	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/lab/forge"
 	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/router"
+	"pathseal.example/pathseal/internal/router/signer"
 )
 
-// hideExtensions routes a BGP session through a relay that makes each router see the other as a standard BGPsec peer.
-func (s *starLab) hideExtensions(source, destination string) {
-	s.relaySession(source, destination, relayWithoutExtensions)
+// standardPeerLab is a star in which b has only two peers, both standard speakers. transit sends it a's
+// prefixes, signed with the keys of a and c, which have no sessions. observer is a customer that only listens.
+type standardPeerLab struct {
+	*starLab
+	transit, observer *standardSpeaker
 }
 
-// relaySession runs relay for each direction of each connection of a BGP session.
-func (s *starLab) relaySession(source, destination string, relay func(output, input net.Conn)) {
-	index := slices.IndexFunc(s.Connections, func(connection inventory.Connection) bool {
-		return connection.Source == source && connection.Destination == destination
+func startStandardPeerLab(t *testing.T, gracefulRestart []byte) *standardPeerLab {
+	l := &standardPeerLab{starLab: startStar(t, false)}
+	for _, name := range []string{"a", "c", "l"} {
+		l.runJSON(nil, "peer", "shutdown", name, "b")
+	}
+	node := l.FindNode("router:b")
+	createSpeaker := func(asn uint32) *standardSpeaker {
+		return &standardSpeaker{asn: asn, address: node.ProtocolAddress, gracefulRestart: gracefulRestart, received: map[bgp.Prefix]bool{}}
+	}
+	l.transit, l.observer = createSpeaker(l.FindNode("router:c").ASN), createSpeaker(l.FindNode("router:l").ASN)
+	editSettings(l.testLab, node, func(settings *router.Config) {
+		settings.Peers = nil
+		for name, speaker := range map[string]*standardSpeaker{"transit": l.transit, "observer": l.observer} {
+			settings.Peers = append(settings.Peers, router.PeerConfig{SessionConfig: router.SessionConfig{
+				Name: name, Address: "127.0.0.1:1", ASN: speaker.asn, Role: router.RoleCustomer, Passive: true,
+			}})
+		}
 	})
-	require.GreaterOrEqual(s.t, index, 0)
-	listener, err := new(net.ListenConfig).Listen(s.t.Context(), "tcp", "127.0.0.1:0")
-	require.NoError(s.t, err)
-	s.t.Cleanup(func() { _ = listener.Close() })
-	s.editConfig(source, s.Connections[index].Listen, listener.Addr().String())
-	go func() {
-		for {
-			inbound, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			outbound, err := new(net.Dialer).DialContext(s.t.Context(), "tcp", s.Connections[index].Listen)
-			if err != nil {
-				_ = inbound.Close()
-				continue
-			}
-			go relay(outbound, inbound)
-			go relay(inbound, outbound)
-		}
-	}()
+	l.runJSON(nil, "config", "reload", "router", "b")
+	l.signRoutes()
+	var speakers sync.WaitGroup
+	t.Cleanup(speakers.Wait)
+	speakers.Go(func() { l.transit.run(t.Context()) })
+	speakers.Go(func() { l.observer.run(t.Context()) })
+	l.waitForBest(starValid, "b")
+	testutil.WaitUntil(t, starTimeout, "the observer has all routes", func() bool { return l.observer.countReceived() == starPrefixCount })
+	return l
 }
 
-// relayWithoutExtensions gives every experimental capability of the OPEN a code that no router knows.
-func relayWithoutExtensions(output, input net.Conn) {
-	const firstExperimentalCode, unusedCode, parametersOffset = 239, 254, 10
-	defer func() { _ = output.Close() }()
-	header := make([]byte, bgp.HeaderLength)
-	if _, err := io.ReadFull(input, header); err != nil || bgp.MessageType(header[18]) != bgp.TypeOpen {
-		return
+func (l *standardPeerLab) readKey(name string) *forge.Key {
+	key, err := signer.ReadStoredKey(l.ResolvePath(l.FindNode("router:" + name).DataDirectory))
+	require.NoError(l.t, err)
+	return &forge.Key{SKI: key.SKI, PrivateKey: key.PrivateKey}
+}
+
+// signRoutes makes transit advertise under the current keys.
+func (l *standardPeerLab) signRoutes() {
+	originKey, transitKey := l.readKey("a"), l.readKey("c")
+	var routes []*forge.Announcement
+	for index := range byte(starPrefixCount) {
+		prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, index, 0}), 24)
+		route := forge.NewAnnouncement(prefix, api.Route{}, l.FindNode("router:a").ASN)
+		route.AddHop(originKey, l.transit.asn)
+		route.AddHop(transitKey, l.FindNode("router:b").ASN)
+		routes = append(routes, route)
 	}
-	body := make([]byte, binary.BigEndian.Uint16(header[16:])-bgp.HeaderLength)
-	if _, err := io.ReadFull(input, body); err != nil {
-		return
-	}
-	for parameters := body[parametersOffset:]; len(parameters) > 0; parameters = parameters[2+parameters[1]:] {
-		for capabilities := parameters[2 : 2+parameters[1]]; len(capabilities) > 0; capabilities = capabilities[2+capabilities[1]:] {
-			if capabilities[0] >= firstExperimentalCode {
-				capabilities[0] = unusedCode
-			}
+	l.transit.setRoutes(routes)
+}
+
+// rollOriginKey is rollKey for a, with a transit that re-signs.
+func (l *standardPeerLab) rollOriginKey() {
+	previous := l.readKey("a").SKI
+	var resigner sync.WaitGroup
+	defer resigner.Wait()
+	resigner.Go(func() {
+		isSwitched := func() bool { return l.readKey("a").SKI != previous }
+		if assert.Eventually(l.t, isSwitched, starTimeout, 20*time.Millisecond) {
+			l.signRoutes()
 		}
+	})
+	l.rollKey("a")
+}
+
+func (l *standardPeerLab) waitForSessionFallback(reason string) {
+	testutil.WaitUntil(l.t, starTimeout, "b restarts the session for "+reason, func() bool {
+		var view api.ViewStatus
+		l.runJSON(&view, "view", "show", "b")
+		return slices.ContainsFunc(view.Fallbacks, func(fallback api.Fallback) bool { return fallback.Reason == reason && fallback.WholeSession })
+	})
+}
+
+func TestFallbackKeepsTheRoutesOfAStandardPeerThatPreservesNoForwardingState(t *testing.T) {
+	t.Parallel()
+	for name, capability := range map[string][]byte{
+		"BIRD": birdGracefulRestart, "FRR": frrGracefulRestart, "no forwarding bit": noForwardingGracefulRestart,
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := startStandardPeerLab(t, capability)
+			heal := l.cutConnections(inventory.KindRTR, "router:b")
+			l.rollOriginKey()
+			l.rollOriginKey()
+			l.waitForSessionFallback(api.FallbackKeyUnavailable)
+			l.waitForBest(starUnsigned, "b")
+			heal()
+			l.waitForBest(starValid, "b")
+			assert.EqualValues(t, 3, l.transit.sessionCount.Load())
+			assert.Zero(t, l.observer.withdrawalCount.Load())
+		})
 	}
-	if _, err := output.Write(append(header, body...)); err == nil {
-		_, _ = io.Copy(output, input)
-	}
+}
+
+func TestStandardPeerWithARevokedKeyIsReachableUnsigned(t *testing.T) {
+	l := startStandardPeerLab(t, frrGracefulRestart)
+	l.rollKey("c", "--emergency")
+	l.waitForSessionFallback(api.FallbackPeerKeyRevoked)
+	l.waitForBest(starUnsigned, "b")
+
+	// The peer learns of no revocation, so b must find the routes that have a revoked earlier hop.
+	l.rollKey("a", "--emergency")
+	l.waitForBest(api.BestCounts{}, "b")
+	time.Sleep(2 * starCycle)
+	assert.Zero(t, l.observer.countReceived())
 }
