@@ -111,6 +111,9 @@ func (p *peer) advanceFallback(observed fallback.Observation, retained []model.K
 	})
 	observed.Now = clock.Now()
 	observed.AcceptsSignedKeys = state.acceptsSignedKeys
+	if importPolicy := p.receiver.GetImport(); importPolicy != nil {
+		observed.MayRejectUnsigned = importPolicy.MayRejectUnsigned()
+	}
 	if p.config.Role != RoleInternal {
 		observed.SignerASN = p.config.ASN
 	}

@@ -43,6 +43,8 @@ type Observation struct {
 	// ValidCount and UnsignedCount count the peer's routes in those states.
 	ValidCount, UnsignedCount int
 	Method                    Method
+	// MayRejectUnsigned means that the import policy can reject a route for being unsigned.
+	MayRejectUnsigned bool
 	// AcceptsSignedKeys means that the peer applies Decision.SignedKeys.
 	AcceptsSignedKeys bool
 	// HasGracefulRestart means that MethodRestart is available if the peer ignores MethodMessage.

@@ -30,9 +30,9 @@ type removedKey struct {
 	// isIgnored is inherited from a retiringKey.
 	isIgnored bool
 	// since is the start of the request, or without one the last change of routeCount.
-	since      time.Duration
-	routeCount int
-	// recheckDelay is zero before the first request.
+	since        time.Duration
+	routeCount   int
+	requestCount int
 	recheckDelay time.Duration
 }
 
@@ -82,6 +82,7 @@ func (p *Peer) startRequest(key *removedKey, observed Observation) {
 		firstDelay = 2 * cycle // Each recheck restarts the session twice.
 	}
 	key.isRequested = true
+	key.requestCount++
 	key.since = observed.Now
 	key.recheckDelay = min(max(2*key.recheckDelay, firstDelay), maxRecheckCycles*cycle)
 }
@@ -104,7 +105,9 @@ func (p *Peer) advanceRemovedKeys(observed Observation) {
 		case !observed.isRequestable(id):
 			delete(p.removed, id)
 		case key.isRequested:
-			isRecheckDue := usage.RouteCount == 0 && (age >= key.recheckDelay || observed.UnsignedCount == 0 && !p.isDeclining)
+			// Without unsigned routes the request has no effect, unless the import policy has rejected them.
+			isUnused := observed.UnsignedCount == 0 && !p.isDeclining && key.requestCount == 1
+			isRecheckDue := usage.RouteCount == 0 && (age >= key.recheckDelay || isUnused)
 			if isReplaced && !p.isDeclining || isRecheckDue || hasNewRevocation && !keepsSigned {
 				key.isRequested = false
 				key.since = observed.Now
@@ -114,6 +117,7 @@ func (p *Peer) advanceRemovedKeys(observed Observation) {
 				delete(p.removed, id)
 			}
 		case isReplaced || !mayRequest:
+		case usage.UsableCount > 0 && observed.MayRejectUnsigned: // The unsigned routes could displace those in use.
 		case !keepsSigned && usage.RouteCount != key.routeCount:
 			key.routeCount = usage.RouteCount
 			key.since = observed.Now
@@ -126,7 +130,7 @@ func (p *Peer) advanceRemovedKeys(observed Observation) {
 
 // isWorthRequest is false if a restart of the session would only add routes that the peer is about to withdraw.
 func (k *removedKey) isWorthRequest(id model.KeyID, usage KeyUsage, observed Observation) bool {
-	return observed.Method == MethodMessage || id.ASN == observed.SignerASN || usage.UsableCount > 0 || k.recheckDelay > 0
+	return observed.Method == MethodMessage || id.ASN == observed.SignerASN || usage.UsableCount > 0 || k.requestCount > 0
 }
 
 // updateForbiddenKeys reports whether it has added a key whose revocation was seen.

@@ -102,3 +102,16 @@ func TestPeerThatCannotKeepRoutesSignedIsNotAskedWhileItHasARevokedEarlierHop(t 
 		assert.Equal(t, peerKeyRequest, f.awaitStall().Requests)
 	}
 }
+
+func TestRouterThatRejectsUnsignedRoutesKeepsRetainedOnesAndDoesNotFlap(t *testing.T) {
+	f := newFixture(MethodMessage, map[model.KeyID]KeyUsage{unknownKey: {RouteCount: 1, UsableCount: 1}})
+	f.AcceptsSignedKeys, f.MayRejectUnsigned = true, true
+	f.View.RetiredKeys = []rtr.RetiredKey{{KeyID: unknownKey}}
+	assert.Empty(t, f.awaitStall().Requests)
+	for _, expectedCount := range []int{0, 1} {
+		f.Usages[unknownKey] = invalidRoute
+		assert.Len(t, f.advanceTime(0).Requests, 1)
+		delete(f.Usages, unknownKey)
+		assert.Len(t, f.advanceTime(time.Second).Requests, expectedCount)
+	}
+}
