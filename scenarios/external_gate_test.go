@@ -64,3 +64,22 @@ func TestSwitchWithoutReadvertisementIsNotReportedAsComplete(t *testing.T) {
 	assert.Equal(t, api.DrainUnsigned, result.DrainResult)
 	assert.Equal(t, api.CauseStalledPeer, mapCauses(result.Skipped)["r5"])
 }
+
+// r1 is behind r3, which would otherwise ask r4 for unsigned routes.
+func TestStalledDrainWaitsWhileARouterRejectsUnsignedRoutes(t *testing.T) {
+	r := startExternalRouter(t)
+	r.editConfig("router:r1", "[[peer]]", "[[peer]]\nrequire_bgpsec = true")
+	r.runJSON(nil, "config", "reload", "router", "r1")
+	expected := getRouteSummary(t, r.Inventory, "r1").Best.Valid
+	r.settings.SwitchCommand = r.writeScript("confirm-only", "true")
+	r.reloadCA(r.settings)
+	r.runJSON(nil, "rollover", "start", "r4")
+	stallTimeout := r.HoldTime.Duration() + r.RestartTime.Duration()
+	held := r.waitForStatus("the drain has outlasted the routers' stall timeout", func(status api.RolloverStatus) bool {
+		require.Equal(t, expected, getRouteSummary(t, r.Inventory, "r1").Best.Valid)
+		switchedAt := status.Current.SigningSwitchedAt
+		return !switchedAt.IsZero() && time.Since(switchedAt) > stallTimeout+r.Cycle.Duration()
+	}).Current
+	assert.Equal(t, api.PhaseDrain, held.Phase)
+	assert.Equal(t, api.CauseDependent, mapCauses(held.Holdouts)["r3"])
+}

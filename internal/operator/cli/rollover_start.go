@@ -30,7 +30,7 @@ const (
 
 func newRolloverStartCommand() *cobra.Command {
 	var request api.RolloverRequest
-	var wait bool
+	var wait, isDryRun bool
 	command := newFleetCommand("start ROUTER", "Start a rollover", cobra.ExactArgs(1), func(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
 		if (request.AllKeys || request.Quarantine) && !request.Emergency {
 			return config.InputErrorf("--all-keys and --quarantine require --emergency")
@@ -44,6 +44,9 @@ func newRolloverStartCommand() *cobra.Command {
 		authority, err := daemons.FindRouterCA(ctx, request.Router)
 		if err != nil {
 			return err
+		}
+		if isDryRun {
+			return runDryRun(command, authority, request)
 		}
 		request.Position = authority.RequestPosition
 		rollover := api.Rollover{ID: request.ID, Router: request.Router}
@@ -70,6 +73,7 @@ func newRolloverStartCommand() *cobra.Command {
 	flags.BoolVar(&request.Quarantine, "quarantine", false, "revoke the router's keys and deliver no new one")
 	addJustificationFlags(command, &request.Justification)
 	flags.BoolVar(&wait, "wait", false, "show the progress, and return when the rollover has finished")
+	flags.BoolVar(&isDryRun, "dry-run", false, "change nothing; show the dependent routes, the time and the risks, and fail if there are risks")
 	return command
 }
 
@@ -178,6 +182,9 @@ func printFinishedRollover(command *cobra.Command, rollover api.Rollover) error 
 		}
 		output.addRow("  new key", describeNewKey(rollover))
 		output.addLine("  stage %.1f s, %s, purge %.1f s", rollover.StageSeconds, describeDrainResult(rollover), rollover.PurgeSeconds)
+		if rollover.SignerNotStopped {
+			output.addLine("  warning: %s", describeSigner(rollover))
+		}
 		if rollover.SkippedCount > 0 {
 			output.addLine("  %s", describeRouters("the drain was not confirmed by", rollover.Skipped, rollover.SkippedCount))
 		}
