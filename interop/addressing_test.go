@@ -35,7 +35,8 @@ func TestInternalSessionRunsBetweenLoopbacksBesideAnExternalOneOnALink(t *testin
 	core.runIP("address add "+internalLoopbackIP+"/32 dev lo", "route add 198.18.200.2 via 198.19.1.1")
 	core.startBIRDWith("10.0.0.2", "protocol static { ipv4; route "+remotePrefix+" blackhole; }\n"+formatBIRDPeer("pathseal", 64500,
 		"198.18.200.2", 64500, "passive; source address "+internalLoopbackIP+"; ipv4 { import all; export all; };"))
-	provider.startBIRDWith("10.0.0.3", formatBIRDPeer("pathseal", 64501, "198.19.2.1", 64500, "passive; ipv4 { import all; export none; };"))
+	provider.startBIRDWith("10.0.0.3",
+		formatBIRDPeer("pathseal", 64501, "198.19.2.1", 64500, "passive; ipv4 { import all; export none; };"))
 	router.startRouter("10.0.0.1", kernelSettings+"originate = ['198.18.0.0/24']\n"+
 		formatPeer("core", internalLoopbackIP, 64500, "local_address = '198.18.200.2'")+
 		formatPeer("provider", "198.19.2.2", 64501, "role = 'provider'"))

@@ -94,6 +94,14 @@ func TestPathFailureEndsGracefulRestart(t *testing.T) {
 	})
 }
 
+func TestPeerShutdownEndsGracefulRestart(t *testing.T) {
+	router, peer, observer := startRestartablePeer(t)
+	require.NoError(t, peer.connection.Close())
+	observer.requireRouteStays(remotePrefix)
+	router.runCommand(nil, "peer shutdown router peer")
+	observer.waitForRoute(remotePrefix, "")
+}
+
 func TestBFDThatStopsWithThePeersControlPlaneKeepsGracefulRestart(t *testing.T) {
 	router, peer, observer := startRestartablePeer(t)
 	stopBFD := peer.startBFDResponder(0)

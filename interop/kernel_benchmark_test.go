@@ -39,6 +39,24 @@ func BenchmarkKernelTable(b *testing.B) {
 	})
 }
 
+// BenchmarkKernelRepair times the return of one route of a full table, and of all of them, after
+// another program has deleted them. Run it with -benchtime 1x.
+func BenchmarkKernelRepair(b *testing.B) {
+	groups := generateTable(rand.New(rand.NewPCG(1, 0)), fullTableSize, drawUsualPrefix)
+	router := newWorkspace(b).addHost("router")
+	primaryHost := router.connectHost(router.addHost("primary"), 1)
+	router.startRouter("10.0.0.1", kernelSettings+formatPeer("primary", "198.19.1.2", 64501, `role = "provider"`))
+	primary := primaryHost.dialRouter("198.19.1.1", 64501)
+	messages := encodeTable(groups, []uint32{64501}, "198.19.1.2", "2001:db8:ff:1::2")
+	router.timeKernelChange(groups, "primary", func() { primary.sendMessages(messages) })
+	for unit, command := range map[string]string{
+		"one-route-s": "route delete " + groups[0].prefixes[0].String(), "ipv4-table-s": "route flush proto 201",
+	} {
+		b.ReportMetric(router.timeKernelChange(groups, "primary", func() { router.runIP(command) }).Seconds(), unit)
+	}
+	b.ReportMetric(0, "ns/op")
+}
+
 func measureKernelTable(b *testing.B, groups []routeGroup, installsBackups bool, startRouter func(*host) (isLoaded func() bool)) {
 	router := newWorkspace(b).addHost("router")
 	primaryHost, backupHost := router.connectHost(router.addHost("primary"), 1), router.connectHost(router.addHost("backup"), 2)

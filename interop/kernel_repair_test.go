@@ -149,7 +149,8 @@ func TestDocumentedCommandsRemoveAllKernelRoutes(t *testing.T) {
 	r.customer.announceRoute(remotePrefixIPv6, "2001:db8:ff:3::2", bgp.Attributes{})
 	r.waitForRouteCount("dev customer", 2)
 	r.stopProcess()
-	for _, match := range regexp.MustCompile("\\bip ([-\\w ]* flush [\\w ]*)").FindAllStringSubmatch(readFile(t, "../docs/router.md"), -1) {
+	commandPattern := regexp.MustCompile(`\bip ([-\w ]* flush [\w ]*)`)
+	for _, match := range commandPattern.FindAllStringSubmatch(readFile(t, "../docs/router.md"), -1) {
 		r.runIP(match[1])
 	}
 	assert.Empty(t, r.readIP("route show table all proto 201")+r.readIP("nexthop"))

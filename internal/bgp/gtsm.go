@@ -24,8 +24,9 @@ func setTTLOptions(socket syscall.RawConn, remote netip.Addr, minTTL int) error 
 		level, sendOption, receiveOption = unix.IPPROTO_IPV6, unix.IPV6_UNICAST_HOPS, unix.IPV6_MINHOPCOUNT
 	}
 	return controlSocket(socket, func(descriptor int) error {
-		return os.NewSyscallError("setsockopt for GTSM",
-			cmp.Or(unix.SetsockoptInt(descriptor, level, sendOption, gtsmTTL), unix.SetsockoptInt(descriptor, level, receiveOption, minTTL)))
+		sendErr := unix.SetsockoptInt(descriptor, level, sendOption, gtsmTTL)
+		receiveErr := unix.SetsockoptInt(descriptor, level, receiveOption, minTTL)
+		return os.NewSyscallError("setsockopt for GTSM", cmp.Or(sendErr, receiveErr))
 	})
 }
 

@@ -31,14 +31,15 @@ func newHandshake(connection *net.TCPConn, isInbound bool) *handshake {
 // ReadMessage reads exactly one message from reader into a new buffer.
 func ReadMessage(reader io.Reader) (Message, error) {
 	data := make([]byte, HeaderLength)
-	if _, err := io.ReadFull(reader, data); err != nil {
+	_, err := io.ReadFull(reader, data)
+	if err != nil {
 		return Message{}, err
 	}
 	if _, _, err := SplitMessage(data); err != nil {
 		return Message{}, err
 	}
 	body := make([]byte, binary.BigEndian.Uint16(data[lengthOffset:])-HeaderLength)
-	_, err := io.ReadFull(reader, body)
+	_, err = io.ReadFull(reader, body)
 	return Message{Type: MessageType(data[HeaderLength-1]), Body: body}, err
 }
 
@@ -67,7 +68,8 @@ func (h *handshake) readOpen() error {
 
 // exchangeOpens is the first step on an outbound connection.
 func (h *handshake) exchangeOpens() error {
-	if _, err := h.connection.Write(h.local.appendMessage(nil)); err != nil {
+	_, err := h.connection.Write(h.local.appendMessage(nil))
+	if err != nil {
 		return err
 	}
 	return h.readOpen()
@@ -80,10 +82,11 @@ func (h *handshake) exchangeKeepalives() error {
 	if h.isInbound {
 		messages = h.local.appendMessage(nil)
 	}
-	if _, err := h.connection.Write(AppendMessage(messages, TypeKeepalive, nil)); err != nil {
+	_, err := h.connection.Write(AppendMessage(messages, TypeKeepalive, nil))
+	if err != nil {
 		return err
 	}
-	_, err := h.readBody(TypeKeepalive, subcodeUnexpectedInOpenConfirm)
+	_, err = h.readBody(TypeKeepalive, subcodeUnexpectedInOpenConfirm)
 	return err
 }
 

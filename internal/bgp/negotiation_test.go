@@ -29,7 +29,8 @@ func connectWithCapabilities(t *testing.T, capabilities [2]Capabilities) (first,
 	for index, speaker := range speakers {
 		handlers[index] = make(testHandler, 64)
 		remote := speakers[1-index]
-		_, err := speaker.AddPeer(PeerConfig{Address: remote.Addr().String(), ASN: remote.config.ASN, Passive: index == 0}, offeringHandler{handlers[index], capabilities[index]})
+		config := PeerConfig{Address: remote.Addr().String(), ASN: remote.config.ASN, Passive: index == 0}
+		_, err := speaker.AddPeer(config, offeringHandler{handlers[index], capabilities[index]})
 		require.NoError(t, err)
 	}
 	return testutil.ReceiveValue(t, testTimeout, handlers[0]), testutil.ReceiveValue(t, testTimeout, handlers[1])
@@ -47,7 +48,8 @@ func waitForLastError(t *testing.T, peer *Peer, expected string) {
 
 func TestExtendedAndExtensionMessagesArriveInOrder(t *testing.T) {
 	sender, receiver := connectWithCapabilities(t, [2]Capabilities{
-		{ExtendedMessage: true, Features: FeatureCompactResign | FeatureUnsignedFallback}, {ExtendedMessage: true, Features: FeatureCompactResign | 1<<31},
+		{ExtendedMessage: true, Features: FeatureCompactResign | FeatureUnsignedFallback},
+		{ExtendedMessage: true, Features: FeatureCompactResign | 1<<31},
 	})
 	require.Equal(t, FeatureCompactResign, sender.Features)
 	var stream []byte
@@ -55,7 +57,8 @@ func TestExtendedAndExtensionMessagesArriveInOrder(t *testing.T) {
 	for _, length := range []int{4, maxBodyLength, maxBodyLength + 1, sender.Encoding.GetMaxExtensionLength()} {
 		body := bytes.Repeat([]byte{byte(length)}, length)
 		stream = AppendExtension(AppendMessage(stream, TypeUpdate, body), SubtypeCompactResign+1, body)
-		expected = append(expected, Message{Type: TypeUpdate, Body: body}, Message{Type: TypeExtension, Subtype: SubtypeCompactResign + 1, Body: body})
+		expected = append(expected, Message{Type: TypeUpdate, Body: body},
+			Message{Type: TypeExtension, Subtype: SubtypeCompactResign + 1, Body: body})
 	}
 	go func() {
 		// The pauses make the receiver block in the middle of long messages.
@@ -117,7 +120,8 @@ func TestOnlyMatchingRolesAreAccepted(t *testing.T) {
 
 func TestShutdownLastsUntilEnableAndItsTextIsLogged(t *testing.T) {
 	var log bytes.Buffer
-	second, err := NewSpeaker(SpeakerConfig{ASN: 64501, RouterID: makeRouterID(2), Listen: "127.0.0.1:0", Logger: slog.New(slog.NewTextHandler(&log, nil))})
+	logger := slog.New(slog.NewTextHandler(&log, nil))
+	second, err := NewSpeaker(SpeakerConfig{ASN: 64501, RouterID: makeRouterID(2), Listen: "127.0.0.1:0", Logger: logger})
 	require.NoError(t, err)
 	t.Cleanup(second.Close)
 	first := startSpeaker(t, 64500, 1)
@@ -167,7 +171,9 @@ func TestGTSMRefusesAPeerThatSendsWithTheDefaultTTL(t *testing.T) {
 }
 
 func TestLinkLocalPeerConnectsOnlyThroughItsInterface(t *testing.T) {
-	for host, expected := range map[string]bool{"fe80::1%lo": true, "fe80::1%1": true, "fe80::1": true, "fe80::1%eth7": false, "fe80::1%2": false} {
+	for host, expected := range map[string]bool{
+		"fe80::1%lo": true, "fe80::1%1": true, "fe80::1": true, "fe80::1%eth7": false, "fe80::1%2": false,
+	} {
 		require.Equal(t, expected, (&Peer{host: host, speaker: &Speaker{}}).checkEndpoint(netip.Addr{}, 1) == nil, host)
 	}
 }

@@ -87,7 +87,8 @@ type Peer struct {
 // AddPeer starts connecting to a neighbour and accepting its connections.
 func (s *Speaker) AddPeer(config PeerConfig, handler Handler) (*Peer, error) {
 	host, _, err := net.SplitHostPort(config.Address)
-	if err = cmp.Or(err, config.Check()); err != nil {
+	err = cmp.Or(err, config.Check())
+	if err != nil {
 		return nil, fmt.Errorf("peer %s: %w", config.Address, err)
 	}
 	config.applyDefaults(s.config.ASN)
@@ -106,7 +107,8 @@ func (s *Speaker) AddPeer(config PeerConfig, handler Handler) (*Peer, error) {
 	// An incoming connection can use p as soon as it has an address.
 	p.ctx, p.cancel = context.WithCancelCause(s.ctx)
 	if address, err := netip.ParseAddr(host); err == nil {
-		if err := s.setPeerAddresses(p, []netip.Addr{canonicalizeAddress(address)}); err != nil {
+		err := s.setPeerAddresses(p, []netip.Addr{canonicalizeAddress(address)})
+		if err != nil {
 			p.cancel(err)
 			return nil, fmt.Errorf("peer %s: %w", config.Address, err)
 		}
@@ -144,7 +146,8 @@ func (p *Peer) Status() PeerStatus {
 func (p *Peer) setState(state string, isShutDown bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.status.State, p.status.IsShutDown = state, isShutDown
+	p.status.State = state
+	p.status.IsShutDown = isShutDown
 }
 
 // ReportPathFailure closes the session, if there is one, with reason, and ends a graceful restart. It does not block.
@@ -191,7 +194,8 @@ func (p *Peer) checkOpen(open *openMessage) error {
 	case p.config.RouterID.IsValid() && open.routerID != p.config.RouterID:
 		return newNotification(CodeOpen, subcodeBadIdentifier, "peer router ID is %v, expected %v", open.routerID, p.config.RouterID)
 	case open.holdTime == 0 && p.config.RequiresKeepalives:
-		return newNotification(CodeOpen, subcodeUnacceptableHoldTime, "peer offers hold time 0, expected at least %v: it would keep revoked routes after a failure of this router", minHoldTime)
+		return newNotification(CodeOpen, subcodeUnacceptableHoldTime,
+			"peer offers hold time 0, expected at least %v: it would keep revoked routes after a failure of this router", minHoldTime)
 	case open.asn == local.ASN && open.routerID == local.RouterID:
 		return newNotification(CodeOpen, subcodeBadIdentifier, "internal peer uses the local router ID %v", open.routerID)
 	}

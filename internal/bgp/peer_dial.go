@@ -45,7 +45,8 @@ func (p *Peer) resolveHost() error {
 
 // openConnection resolves the host and, unless the peer is passive, dials it.
 func (p *Peer) openConnection() (*handshake, error) {
-	if err := p.resolveHost(); err != nil || p.config.Passive {
+	err := p.resolveHost()
+	if err != nil || p.config.Passive {
 		return nil, err
 	}
 	interfaceIndex, err := resolveZone(p.getZone())

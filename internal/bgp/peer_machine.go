@@ -78,7 +78,8 @@ func (m *peerMachine) processEvents() {
 	if config.IsShutDown {
 		m.shutdownReason = newAdministrativeCease(CeaseAdministrativeShutdown, config.ShutdownText)
 	}
-	m.retryTimer, m.backOff = time.NewTimer(0), retry.NewBackOff(config.ConnectRetry)
+	m.retryTimer = time.NewTimer(0)
+	m.backOff = retry.NewBackOff(config.ConnectRetry)
 	isRetryScheduled := true
 	for {
 		select {
@@ -167,7 +168,9 @@ func (m *peerMachine) handleEvent(event peerEvent) {
 		}
 	case eventServeReturned:
 		m.finishSession()
-		if h, m.successor = m.successor, nil; h != nil {
+		h = m.successor
+		m.successor = nil
+		if h != nil {
 			err = m.establishSession(h)
 		}
 	}

@@ -3,7 +3,6 @@ package bgp
 import (
 	"errors"
 	"net/netip"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -51,7 +50,7 @@ func TestPeersAtOneAddressAreMatchedByOpen(t *testing.T) {
 		}
 	}
 	unknown, _ := addTestPeer(t, startSpeaker(t, 64999, 9), hub, PeerConfig{})
-	testutil.WaitUntil(t, testTimeout, "the unknown peer is refused", func() bool { return strings.Contains(unknown.Status().LastError, "NOTIFICATION 2/2") })
+	waitForLastError(t, unknown, "NOTIFICATION 2/2")
 }
 
 func TestPassivePeerResolvesHostName(t *testing.T) {
@@ -67,7 +66,7 @@ func TestWrongASNAppearsInStatus(t *testing.T) {
 	raw := newRawPeer(t, PeerConfig{}, Capabilities{})
 	raw.open.asn = 64999
 	requireNotification(t, raw.dialSpeaker(t).exchangeOpens(), CodeOpen, subcodeBadPeerAS)
-	testutil.WaitUntil(t, testTimeout, "the status names both ASNs", func() bool { return strings.Contains(raw.peer.Status().LastError, "64999, expected 64501") })
+	waitForLastError(t, raw.peer, "64999, expected 64501")
 }
 
 func TestNewConnectionReplacesSessionOnlyWithGracefulRestart(t *testing.T) {
@@ -130,7 +129,7 @@ func TestMD5PasswordMustMatch(t *testing.T) {
 	}
 	_, sessions := addTestPeer(t, first, second, PeerConfig{Passive: true, MD5Password: "correct"})
 	peer, _ := addTestPeer(t, second, first, PeerConfig{MD5Password: "incorrect"})
-	testutil.WaitUntil(t, testTimeout, "the connection attempt times out", func() bool { return strings.Contains(peer.Status().LastError, "timeout") })
+	waitForLastError(t, peer, "timeout")
 	peer.Close()
 	if len(sessions) > 0 {
 		t.Fatal("a session was established with an incorrect password")

@@ -75,7 +75,8 @@ func (s *Session) ReadMessages() ([]Message, error) {
 	}
 	for s.Err() == nil && input.closeReason == nil {
 		s.finishBatch()
-		if input.closeReason = s.fillBuffer(); input.closeReason != nil {
+		input.closeReason = s.fillBuffer()
+		if input.closeReason != nil {
 			break
 		}
 		input.closeReason = s.splitBuffer()
@@ -169,7 +170,8 @@ func (in *sessionInput) selectBuffer(isLarge bool) {
 	} else if previous == &in.small {
 		largeBufferCount.Add(1)
 		in.isCounted.Store(true)
-		if in.buffer = largeBuffers.Get(); in.buffer.data == nil {
+		in.buffer = largeBuffers.Get()
+		if in.buffer.data == nil {
 			in.buffer.data = make([]byte, largeBufferSize)
 		}
 	}

@@ -129,7 +129,8 @@ func (s *Session) acknowledgeMarkers(markerCount int) {
 		out.collectAcknowledgements()
 		// The control writer retries after any error, and reports it.
 		_ = s.socket.Control(func(descriptor uintptr) {
-			if count, _ := syscall.Write(int(descriptor), out.control); count > 0 {
+			count, _ := syscall.Write(int(descriptor), out.control)
+			if count > 0 {
 				out.control = out.control[:copy(out.control, out.control[count:])]
 				out.startedBytes += uint64(count)
 				out.writtenBytes += uint64(count)

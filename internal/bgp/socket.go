@@ -105,7 +105,8 @@ func canonicalizeAddress(address netip.Addr) netip.Addr { return address.Unmap()
 // GetRoundTripTime returns the lowest round-trip time that TCP has measured, or 0 if it is unknown.
 func (s *Session) GetRoundTripTime() (roundTripTime time.Duration) {
 	_ = s.socket.Control(func(descriptor uintptr) { // It fails only on a closed socket.
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Min_rtt != math.MaxUint32 {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && info.Min_rtt != math.MaxUint32 {
 			roundTripTime = time.Duration(info.Min_rtt) * time.Microsecond
 		}
 	})

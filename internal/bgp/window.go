@@ -71,7 +71,8 @@ func (w *deliveryWindow) recordAcknowledgement(now time.Time, network roundTripT
 	w.minRoundTrips[0] = min(w.minRoundTrips[0], roundTrip)
 	minRoundTrip := min(w.minRoundTrips[0], w.minRoundTrips[1])
 	// A queue in the network lengthens both round trips. Delayed ACKs lengthen only TCP's, and a busy peer only the marker's.
-	networkGain := max(float64(network.minimum+targetQueueDelay)/float64(max(network.smoothed, 1)), float64(minRoundTrip+targetQueueDelay)/float64(roundTrip))
+	networkGain := max(float64(network.minimum+targetQueueDelay)/float64(max(network.smoothed, 1)),
+		float64(minRoundTrip+targetQueueDelay)/float64(roundTrip))
 	// The delivery rate is position/roundTrip. Without a queue it is only a lower bound.
 	gain := min(networkGain, float64(minRoundTrip+w.targetDelay)/float64(roundTrip))
 	switch size := gain * float64(write.position); {
@@ -91,7 +92,8 @@ type roundTripTimes struct{ minimum, smoothed time.Duration }
 // getRoundTripTimes returns zeros if TCP has no measurement.
 func getRoundTripTimes(socket syscall.RawConn) (times roundTripTimes) {
 	_ = socket.Control(func(descriptor uintptr) { // It fails only on a closed socket.
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Min_rtt != math.MaxUint32 {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && info.Min_rtt != math.MaxUint32 {
 			times = roundTripTimes{time.Duration(info.Min_rtt) * time.Microsecond, time.Duration(info.Rtt) * time.Microsecond}
 		}
 	})

@@ -116,7 +116,8 @@ func (c *Config) validatePeers() error {
 		key := inboundKey{host, peer.ASN}
 		for _, other := range earlierPeers[key] {
 			if !areDistinct(other.RouterID, peer.RouterID) && !areDistinct(other.LocalAddress, peer.LocalAddress) {
-				err := fmt.Errorf("peers %q and %q have the same host and asn, so each needs its own router_id or local_address", other.Name, peer.Name)
+				err := fmt.Errorf("peers %q and %q have the same host and asn, so each needs its own router_id or local_address",
+					other.Name, peer.Name)
 				return config.AtIndex(err, "peer", index)
 			}
 		}

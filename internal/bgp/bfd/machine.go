@@ -46,7 +46,8 @@ func newMachine(interval time.Duration, multiplier uint8, discriminator uint32) 
 
 // setState starts a Poll Sequence on entering StateUp, where the transmit interval falls.
 func (m *machine) setState(state State, diagnostic uint8) {
-	m.state, m.diagnostic, m.isStateUnsent = state, diagnostic, true
+	m.state, m.diagnostic = state, diagnostic
+	m.isStateUnsent = true
 	m.isPolling = state == StateUp && m.interval < slowInterval
 }
 
@@ -117,7 +118,8 @@ func (m *machine) takePacket(now time.Time, random float64) (packet, bool) {
 		transmitInterval: m.getDesiredInterval(), receiveInterval: m.interval,
 	}
 	if m.isFinalDue {
-		m.isFinalDue, next.flags = false, flagFinal
+		m.isFinalDue = false
+		next.flags = flagFinal
 		return next, true
 	}
 	if deadline, isPeriodic := m.getPeriodicDeadline(); !m.isStateUnsent && (!isPeriodic || now.Before(deadline)) {
@@ -127,7 +129,9 @@ func (m *machine) takePacket(now time.Time, random float64) (packet, bool) {
 		next.flags = flagPoll
 	}
 	// 75% to 90% of the interval is valid for every multiplier.
-	m.isStateUnsent, m.lastSentAt, m.intervalFraction = false, now, 0.75+0.15*random
+	m.intervalFraction = 0.75 + 0.15*random
+	m.isStateUnsent = false
+	m.lastSentAt = now
 	return next, true
 }
 

@@ -85,7 +85,8 @@ func (s *Service) StartSession(config Config, handleChange func(Change)) (stop f
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.worker == nil || s.worker.hasExited() {
-		if s.worker, err = startWorker(); err != nil {
+		s.worker, err = startWorker()
+		if err != nil {
 			return nil, fmt.Errorf("start %s: %w", workerName, err)
 		}
 	}
@@ -97,7 +98,8 @@ func (s *Service) StartSession(config Config, handleChange func(Change)) (stop f
 		}
 	}
 	worker.sessions.Store(id, &session{config, handleChange})
-	if err := worker.sendRequest(request{id, &config}); err != nil {
+	err = worker.sendRequest(request{id, &config})
+	if err != nil {
 		worker.sessions.Delete(id)
 		return nil, err
 	}

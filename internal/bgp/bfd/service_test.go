@@ -47,7 +47,9 @@ func (s *testSession) receiveChange(t testing.TB) Change {
 	return testutil.ReceiveValue(t, testTimeout, s.changes)
 }
 
-func connectSessions(t testing.TB, localService, remoteService *Service, address netip.Addr, multiplier uint8) (local, remote *testSession) {
+func connectSessions(
+	t testing.TB, localService, remoteService *Service, address netip.Addr, multiplier uint8,
+) (local, remote *testSession) {
 	local = startTestSession(t, localService, Config{address, pickLoopbackAddress(), testInterval, multiplier})
 	remote = startTestSession(t, remoteService, Config{local.config.Remote, address, testInterval, multiplier})
 	for _, side := range []*testSession{local, remote} {

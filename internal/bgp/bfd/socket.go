@@ -65,11 +65,14 @@ func openSender(local, remote netip.Addr, ttl int) (sender *socket, err error) {
 	const networkControlClass = 0xc0 // DSCP CS6
 	options := []socketOption{{unix.IPPROTO_IP, unix.IP_TTL, ttl}, {unix.IPPROTO_IP, unix.IP_TOS, networkControlClass}}
 	if local.Is6() {
-		options = []socketOption{{unix.IPPROTO_IPV6, unix.IPV6_UNICAST_HOPS, ttl}, {unix.IPPROTO_IPV6, unix.IPV6_TCLASS, networkControlClass}}
+		options = []socketOption{
+			{unix.IPPROTO_IPV6, unix.IPV6_UNICAST_HOPS, ttl}, {unix.IPPROTO_IPV6, unix.IPV6_TCLASS, networkControlClass},
+		}
 	}
 	for range maxBindAttempts {
 		source := netip.AddrPortFrom(local, firstSourcePort+rand.N[uint16](sourcePortCount))
-		if sender, err = openSocket(source, netip.AddrPortFrom(remote, controlPort), options...); !errors.Is(err, unix.EADDRINUSE) {
+		sender, err = openSocket(source, netip.AddrPortFrom(remote, controlPort), options...)
+		if !errors.Is(err, unix.EADDRINUSE) {
 			break
 		}
 	}
@@ -82,7 +85,8 @@ func (s *socket) close() { _ = s.connection.Close() }
 func (s *socket) sendPacket(p packet) {
 	data := p.encode()
 	// A write that reports the ICMP error of an earlier packet sends nothing.
-	if _, err := s.connection.Write(data[:]); err != nil {
+	_, err := s.connection.Write(data[:])
+	if err != nil {
 		_, _ = s.connection.Write(data[:])
 	}
 }
@@ -101,7 +105,8 @@ func (s *socket) waitUntilReadable(deadline time.Time) bool {
 func (s *socket) receiveDatagram() (data []byte, ttl uint32, ok bool) {
 	data, control := make([]byte, math.MaxUint8), make([]byte, unix.CmsgSpace(4))
 	_ = s.raw.Control(func(descriptor uintptr) { // It fails only on a closed socket.
-		if length, _, _, _, err := unix.Recvmsg(int(descriptor), data, control, 0); err == nil {
+		length, _, _, _, err := unix.Recvmsg(int(descriptor), data, control, 0)
+		if err == nil {
 			data, ok = data[:length], true
 		}
 	})

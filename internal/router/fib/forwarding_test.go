@@ -61,7 +61,9 @@ func createNamespace(t *testing.T) (namespace netns.NsHandle) {
 	}
 	t.Cleanup(func() { require.NoError(t, namespace.Close()) })
 	runInNamespace(t, namespace, func() {
-		for name, value := range map[string]string{"ipv4/ip_forward": "1", "ipv6/conf/all/forwarding": "1", "ipv6/conf/default/accept_dad": "0"} {
+		for name, value := range map[string]string{
+			"ipv4/ip_forward": "1", "ipv6/conf/all/forwarding": "1", "ipv6/conf/default/accept_dad": "0",
+		} {
 			require.NoError(t, os.WriteFile("/proc/sys/net/"+name, []byte(value), 0o600))
 		}
 		configureLink(t, "lo")
@@ -198,7 +200,9 @@ func startFlow(t *testing.T, source, destination netns.NsHandle, sourceIP, desti
 	return func() {
 		stopped.Store(true)
 		sending.Wait()
-		testutil.WaitUntil(t, testTimeout, "every datagram has reached "+destinationIP, func() bool { return receivedCount.Load() == sentCount.Load() })
+		testutil.WaitUntil(t, testTimeout, "every datagram has reached "+destinationIP, func() bool {
+			return receivedCount.Load() == sentCount.Load()
+		})
 		t.Logf("%s received %d of %d datagrams", destinationIP, receivedCount.Load(), sentCount.Load())
 		require.NoError(t, sender.Close())
 		require.NoError(t, receiver.Close())

@@ -100,7 +100,8 @@ func (n *network) listSingleObjects(id uint32) (objects []object) {
 // parseRoute gives a route the type that it has of itself, where the kernel reports that of its blackhole object.
 func (n *network) parseRoute(body []byte) (netip.Prefix, []path) {
 	prefix, paths := parseRoute(body)
-	if len(paths) > 0 && slices.ContainsFunc(n.listSingleObjects(paths[0].objectID), func(single object) bool { return single.isBlackhole }) {
+	isBlackhole := func(single object) bool { return single.isBlackhole }
+	if len(paths) > 0 && slices.ContainsFunc(n.listSingleObjects(paths[0].objectID), isBlackhole) {
 		paths[0].routeType = unix.RTN_UNICAST
 	}
 	return prefix, paths
@@ -133,7 +134,9 @@ func (n *network) resolve(nextHop policy.NextHop, listNextHops listNextHopsFunc)
 
 func (n *network) newGateway(address netip.Addr, via path) Gateway {
 	if link := n.links[via.interfaceIndex]; link.isUp {
-		return Gateway{Address: cmp.Or(via.gateway, address), Interface: via.interfaceIndex, isOnLink: via.isOnLink, generation: link.generation}
+		return Gateway{
+			Address: cmp.Or(via.gateway, address), Interface: via.interfaceIndex, isOnLink: via.isOnLink, generation: link.generation,
+		}
 	}
 	return Gateway{}
 }

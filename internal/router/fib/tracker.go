@@ -170,7 +170,8 @@ func (t *tracker) findGateways(tx *rib.ReadTx, index rib.Index) (key groupKey) {
 		if route.State == model.RouteValid {
 			rank += 1 << 16
 		}
-		if gateway := t.nextHops[header.NextHop].gateway; rank > backupRank && gateway.Interface != 0 && gateway.Interface != pair[0].Interface {
+		gateway := t.nextHops[header.NextHop].gateway
+		if rank > backupRank && gateway.Interface != 0 && gateway.Interface != pair[0].Interface {
 			pair[1] = gateway
 			backupRank = rank
 			key.source = best.Source

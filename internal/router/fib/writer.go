@@ -78,7 +78,8 @@ type Status struct {
 func NewWriter(table *rib.Table, tx *rib.Tx, monitor *Monitor, logger *slog.Logger) *Writer {
 	w := &Writer{
 		tracker: tracker{
-			table: table, monitor: monitor, signal: make(chan struct{}, 1), nextHops: map[policy.NextHop]trackedNextHop{}, indirect: &bart.Lite{},
+			table: table, monitor: monitor, signal: make(chan struct{}, 1),
+			nextHops: map[policy.NextHop]trackedNextHop{}, indirect: &bart.Lite{},
 		},
 		table: table, logger: logger, signal: make(chan struct{}, 1), retrySignal: make(chan struct{}, 1),
 		groupLog: rate.Sometimes{Interval: time.Hour}, repairLog: rate.Sometimes{Interval: time.Minute},
