@@ -67,10 +67,15 @@ func (e *editor) appendEntry(writer Writer, now time.Time, entry *Entry) *Refusa
 	if writer.Member != 0 {
 		refusal = e.checkEntryQuota(entry)
 	}
-	if refusal == nil {
-		e.applyEntry(entry)
+	if refusal != nil {
+		return refusal
 	}
-	return refusal
+	if entry.Kind == KindMemberRevoked || entry.Kind == KindOriginsEnded {
+		// The recorded entry names its enrolment, so that it has the same effect if it is restored at another position.
+		entry.EnrolmentSKI = cmp.Or(entry.EnrolmentSKI, e.GetMember(entry.Member).EnrolmentSKI)
+	}
+	e.applyEntry(entry)
+	return nil
 }
 
 // completeEntry sets the fields that the repository assigns or that have a default.
@@ -136,6 +141,9 @@ func (s *State) checkEntry(entry *Entry) (hasEffect bool, refusal *Refusal) {
 	case KindHistoryImported:
 		return !member.HistoryImport.IsSet(), nil
 	case KindOriginsEnded:
+		if !entry.EnrolmentSKI.IsZero() {
+			return !member.OriginsEnd.IsSet() && entry.EnrolmentSKI == member.EnrolmentSKI, nil
+		}
 		return entry.ID != "" || !member.OriginsEnd.IsSet(), checkBasis(entry, member.Certification.Position, "the member's latest enrolment")
 	}
 	return true, nil

@@ -43,7 +43,7 @@ const (
 	// KindMemberRevoked revokes EnrolmentSKI or, without it, the enrolment that was current at Basis.
 	KindMemberRevoked Kind = "member_revoked"  // EnrolmentSKI or Basis, [SuspectedAt]
 	KindCAKeyReplaced Kind = "ca_key_replaced" // SKI of the old key; Member 0 is the trust anchor
-	KindOriginsEnded  Kind = "origins_ended"   // Basis, [ID of the publication whose payloads end]
+	KindOriginsEnded  Kind = "origins_ended"   // EnrolmentSKI or Basis, [ID of the publication whose payloads end]
 	KindRootRetired   Kind = "root_retired"    // SKI, the subject key identifier of the TLS root, [Proof]
 )
 

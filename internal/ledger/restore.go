@@ -6,7 +6,9 @@ import (
 )
 
 // reversals maps a kind to the kind that undoes it.
-var reversals = map[Kind]Kind{KindQuarantined: KindQuarantineLifted, KindDecommissioned: KindRecommissioned, KindFrozen: KindUnfrozen}
+var reversals = map[Kind]Kind{
+	KindQuarantined: KindQuarantineLifted, KindDecommissioned: KindRecommissioned, KindFrozen: KindUnfrozen, KindUnfrozen: KindFrozen,
+}
 
 // ListLostEntries returns the entries of s, a copy from before a recovery of the repository, that recovered lacks,
 // in the form in which to append them again. It omits a decision that a later lost entry undid.
@@ -15,13 +17,16 @@ func (s *State) ListLostEntries(recovered *State) []Entry {
 	entries = slices.DeleteFunc(entries, recovered.hasEntry)
 	var lost []Entry
 	for index, entry := range entries {
-		isUndone := slices.ContainsFunc(entries[index+1:], func(later Entry) bool {
-			return later.Kind == reversals[entry.Kind] && later.Member == entry.Member && later.Router == entry.Router
+		reversal, isReversible := reversals[entry.Kind]
+		isUndone := isReversible && slices.ContainsFunc(entries[index+1:], func(later Entry) bool {
+			return later.Kind == reversal && later.Member == entry.Member && later.Router == entry.Router
 		})
 		if _, canAppend := rulesByKind[entry.Kind]; !canAppend || isUndone {
 			continue
 		}
-		if entry.Cause == CauseUnknown {
+		if key, _ := s.GetKey(entry.Member, entry.SKI); entry.Cause == CauseUnknown && key.Cause == CauseScheduled {
+			entry.Cause = CauseScheduled
+		} else if entry.Cause == CauseUnknown {
 			entry.Cause = CauseEmergency
 		}
 		entry.OccurredAt = entry.GetEventTime()

@@ -83,7 +83,9 @@ func (l *testLedger) getKey(ski model.SKI) *Key {
 }
 
 func TestEarlierRequestCannotUndoALaterDecision(t *testing.T) {
-	for decision, reversal := range reversals {
+	for decision, reversal := range map[Kind]Kind{
+		KindQuarantined: KindQuarantineLifted, KindDecommissioned: KindRecommissioned, KindFrozen: KindUnfrozen,
+	} {
 		t.Run(string(decision), func(t *testing.T) {
 			l := newTestLedger(t)
 			isInEffect := func() bool {
@@ -306,6 +308,18 @@ func TestLostEntriesRestoreTheDecisionsInEffect(t *testing.T) {
 		assert.Equal(t, expected, l.GetRouter(memberASN, name).Quarantine.IsSet(), name)
 	}
 	assert.Equal(t, revokedAt, l.getKey(model.SKI{1}).Revocation.At)
+}
+
+func TestLostRevocationOfALostEnrolmentIsRestored(t *testing.T) {
+	l, recovered := newTestLedger(t), new(State).BeginEpoch(1_800_000_000_000)
+	for _, kind := range []Kind{KindFrozen, KindUnfrozen, KindFrozen, KindMemberRevoked, KindOriginsEnded} {
+		l.requireCode("", anchorCA, Entry{Kind: kind, Basis: l.GetPosition()})
+	}
+	restored, _ := recovered.AppendEntries(anchorCA, l.now, l.ListLostEntries(recovered)...)
+	member := restored.GetMember(memberASN)
+	assert.True(t, member.IsRevoked())
+	assert.True(t, member.OriginsEnd.IsSet())
+	assert.True(t, member.Freeze.IsSet())
 }
 
 func TestPagesListEachSelectedEntryOnce(t *testing.T) {

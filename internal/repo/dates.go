@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"crypto/x509"
 	"path"
 	"time"
 
@@ -13,7 +14,8 @@ import (
 // previous manifest, and with it every key that the publication revokes.
 func checkDates(previous, next pointVersion, changes []publication.Change, now time.Time) error {
 	for _, instance := range next.instances {
-		for _, validity := range []rpki.Validity{instance.Manifest.Validity, instance.CRL.Validity, getValidity(instance.Manifest.Certificate)} {
+		manifest := instance.Manifest
+		for _, validity := range []rpki.Validity{manifest.Validity, instance.CRL.Validity, getValidity(manifest.Certificate.Certificate)} {
 			if err := checkValidity("manifest "+instance.ManifestName+" or its CRL", validity, now); err != nil {
 				return err
 			}
@@ -37,18 +39,18 @@ func checkDates(previous, next pointVersion, changes []publication.Change, now t
 	return nil
 }
 
-func getValidity(certificate *rpki.Certificate) rpki.Validity {
+func getValidity(certificate *x509.Certificate) rpki.Validity {
 	return rpki.Validity{NotBefore: certificate.NotBefore, NotAfter: certificate.NotAfter}
 }
 
 // parseObjectCertificate returns the certificate that a .cer file is or that a ROA embeds, or nil.
-func parseObjectCertificate(uri string, content []byte) *rpki.Certificate {
+func parseObjectCertificate(uri string, content []byte) *x509.Certificate {
 	if publication.IsROA(uri) {
 		content = rpki.ExtractObjectCertificate(content)
 	} else if path.Ext(uri) != rpki.CertificateExtension {
 		return nil
 	}
-	certificate, _ := rpki.ParseCertificate(content) // Validators ignore a malformed object.
+	certificate, _ := x509.ParseCertificate(content) // Validators ignore a malformed object.
 	return certificate
 }
 
