@@ -169,6 +169,7 @@ func (p *peer) setSettings(settings *PeerConfig) {
 	importPolicy, exportPolicy := p.bindPolicy()
 	p.receiver.SetImport(importPolicy, settings.MaxPrefixes)
 	if current := p.getLink(); current != nil {
+		p.receiver.EnforcePrefixLimit(current.session)
 		current.sender.SetExport(exportPolicy)
 		if err := settings.checkBGPsecRequirement(current.session); err != nil {
 			current.session.Close(err)

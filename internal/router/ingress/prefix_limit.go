@@ -1,0 +1,21 @@
+package ingress
+
+import (
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/router/rib"
+)
+
+// exceedsPrefixLimit does not count the routes that only graceful restart keeps.
+func (r *Receiver) exceedsPrefixLimit(tx *rib.ReadTx) bool {
+	counts, limit := tx.GetCounts(r.source), int(r.maxPrefixCount.Load())
+	return limit > 0 && counts.PrefixCount-counts.RetainedCount > limit
+}
+
+// EnforcePrefixLimit closes session if the peer has already sent more prefixes than the last SetImport permits.
+func (r *Receiver) EnforcePrefixLimit(session *bgp.Session) {
+	exceedsLimit := false
+	r.table.Read(func(tx *rib.ReadTx) { exceedsLimit = r.exceedsPrefixLimit(tx) })
+	if exceedsLimit {
+		session.Close(ErrPrefixLimit)
+	}
+}
