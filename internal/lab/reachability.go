@@ -73,6 +73,9 @@ func readUnfilteredRelationships(m *inventory.Inventory) (relationships []invent
 		}
 		for _, peer := range settings.Peers {
 			isFiltering[node.ASN] = isFiltering[node.ASN] || filtersRoutes(&peer)
+			if m.FindNode("router:"+peer.Name) == nil {
+				continue // A peer outside the lab need not send the prefixes of its network.
+			}
 			if isPeering := peer.Role == router.RolePeer; isPeering || peer.Role == router.RoleCustomer {
 				relationships = append(relationships, inventory.Relationship{A: node.ASN, B: peer.ASN, Peering: isPeering})
 			}
