@@ -135,7 +135,8 @@ func (s *State) checkEntry(entry *Entry) (hasEffect bool, refusal *Refusal) {
 		if !entry.EnrolmentSKI.IsZero() {
 			return !slices.Contains(member.RevokedEnrolments, entry.EnrolmentSKI), nil
 		}
-		return !member.IsRevoked(), checkBasis(entry, member.Certification.Position, "the member's latest enrolment")
+		// A further request also covers an enrolment that a trust anchor has issued and not yet recorded.
+		return entry.ID != "" || !member.IsRevoked(), checkBasis(entry, member.Certification.Position, "the member's latest enrolment")
 	case KindCAKeyReplaced:
 		return !slices.Contains(member.EndedCAKeys, entry.SKI), nil
 	case KindHistoryImported:

@@ -174,6 +174,9 @@ func TestMemberRevocationIsFinalAndSparesALaterEnrolment(t *testing.T) {
 	l.requireCode(CodeRevoked, anchorCA, Entry{Kind: KindMemberCertified, SKI: second, EnrolmentSKI: first, Basis: l.GetPosition()})
 	l.requireCode(CodeRevoked, anchorCA, Entry{Kind: KindMemberCertified, SKI: first, EnrolmentSKI: second, Basis: l.GetPosition()})
 	l.requireCode(CodeSuperseded, anchorCA, Entry{Kind: KindMemberCertified, SKI: second, EnrolmentSKI: second, Basis: revocation.Basis})
+	pending := Entry{Kind: KindMemberCertified, SKI: second, EnrolmentSKI: second, Basis: l.GetPosition()}
+	l.requireCode("", anchorCA, Entry{Kind: KindMemberRevoked, ID: "again", Basis: l.GetPosition()})
+	l.requireCode(CodeSuperseded, anchorCA, pending)
 
 	l.requireCode("", anchorCA, Entry{Kind: KindMemberCertified, SKI: second, EnrolmentSKI: second, Basis: l.GetPosition()})
 	l.requireCode(CodeSuperseded, anchorCA, revocation)
