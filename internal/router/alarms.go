@@ -112,7 +112,8 @@ func (a *routingAlarms) checkRejections() {
 	a.router.table.Read(func(tx *rib.ReadTx) {
 		for _, p := range a.router.peers.listPeers() {
 			counts := tx.GetRejectCounts(p.receiver.Source())
-			if count := counts[policy.ReasonFirstASN] + counts[policy.ReasonZeroPCount]; 2*count > tx.GetCounts(p.receiver.Source()).PrefixCount {
+			count := counts[policy.ReasonFirstASN] + counts[policy.ReasonZeroPCount]
+			if 2*count > tx.GetCounts(p.receiver.Source()).PrefixCount {
 				items = append(items, fmt.Sprintf("%d from %q", count, p.config.Name))
 			}
 		}
@@ -125,7 +126,8 @@ func (a *routingAlarms) checkRejections() {
 func (a *routingAlarms) checkOwnOrigins() {
 	r, validator := a.router, a.router.views.getSnapshot()
 	previous, originationCount := a.checkedOrigins, r.originationCount.Load()
-	hasChanged := originationCount != a.checkedOriginationCount || previous != validator.origins && previous.NewChangeMatcher(validator.origins) != nil
+	hasChanged := originationCount != a.checkedOriginationCount ||
+		previous != validator.origins && previous.NewChangeMatcher(validator.origins) != nil
 	a.checkedOrigins, a.checkedOriginationCount = validator.origins, originationCount
 	if !hasChanged || previous.IsEmpty() && validator.origins.IsEmpty() {
 		return
@@ -138,7 +140,8 @@ func (a *routingAlarms) checkOwnOrigins() {
 			items = append(items, tx.GetPrefix(index).String())
 		}
 	}, nil)
-	a.setAlarm("own_origin_invalid", daemon.SeverityWarning, "other networks reject these originated prefixes, because a ROA contradicts them", items)
+	a.setAlarm("own_origin_invalid", daemon.SeverityWarning,
+		"other networks reject these originated prefixes, because a ROA contradicts them", items)
 }
 
 func (a *routingAlarms) checkKernel() {
@@ -154,5 +157,6 @@ func (a *routingAlarms) checkKernel() {
 	for _, address := range status.UnresolvableNextHops {
 		items = append(items, address.String())
 	}
-	a.setAlarm("next_hop_unresolvable", daemon.SeverityWarning, "routes are excluded from selection, because no route leads to their next hops", items)
+	a.setAlarm("next_hop_unresolvable", daemon.SeverityWarning,
+		"routes are excluded from selection, because no route leads to their next hops", items)
 }

@@ -20,7 +20,8 @@ func TestOriginStateCommunityFromAnotherASDoesNotReachInternalPeers(t *testing.T
 		attributes := bgp.Attributes{ASPath: bgp.AppendPrepended(nil, nil, upstreamASN, 1), Transitive: []byte(transitive)}
 		// The encoding for an external peer would omit the community.
 		encoding := bgp.Encoding{FourByteASN: true, Internal: true}
-		message, _ := bgp.AppendAnnouncements(nil, encoding, &attributes, netip.MustParseAddr("192.0.2.9"), []bgp.Prefix{makePrefix(number)})
+		nextHop := netip.MustParseAddr("192.0.2.9")
+		message, _ := bgp.AppendAnnouncements(nil, encoding, &attributes, nextHop, []bgp.Prefix{makePrefix(number)})
 		require.Contains(t, string(message), originState)
 		upstream.send(message)
 	}

@@ -40,7 +40,8 @@ func (h *harness) connectCompact(asn uint32) *compactPeer {
 		testPeer: testPeer{t: h.t, asn: asn, bgpsec: true, features: bgp.FeatureCompactResign, speaker: speaker},
 		paths:    map[bgp.Prefix]bgpsec.Path{},
 	}
-	_, err = speaker.AddPeer(bgp.PeerConfig{Address: h.config.Listen, ASN: h.config.ASN, HoldTime: 90 * time.Second, ConnectRetry: time.Second}, p)
+	_, err = speaker.AddPeer(bgp.PeerConfig{Address: h.config.Listen, ASN: h.config.ASN, HoldTime: 90 * time.Second,
+		ConnectRetry: time.Second}, p)
 	require.NoError(h.t, err)
 	p.waitForSession(1)
 	return p
@@ -126,7 +127,8 @@ func (p *compactPeer) waitForPaths(expected []bgpsec.Path, key *testKey) {
 				return number
 			}
 			digester.AddInputs(path, 1, p.asn, makePrefix(number))
-			if path.Hops[0].SKI != key.ski || !ecdsa.VerifyASN1(publicKey, digester.ComputeDigests()[0][:], path.Signatures[0].AppendDER(nil)) {
+			if path.Hops[0].SKI != key.ski ||
+				!ecdsa.VerifyASN1(publicKey, digester.ComputeDigests()[0][:], path.Signatures[0].AppendDER(nil)) {
 				return number
 			}
 		}

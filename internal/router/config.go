@@ -137,7 +137,8 @@ func (c *Config) validateTimers() error {
 // Zero means that the timer never expires.
 func (c *Config) capTimer(name string, value *config.Duration, limit time.Duration) {
 	if *value == 0 || value.Duration() > limit {
-		c.warnings = append(c.warnings, fmt.Sprintf("%s %s is capped at %s, so that a revocation reaches legacy peers in time", name, value, limit))
+		c.warnings = append(c.warnings,
+			fmt.Sprintf("%s %s is capped at %s, so that a revocation reaches legacy peers in time", name, value, limit))
 		*value = config.Duration(limit)
 	}
 }

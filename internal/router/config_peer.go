@@ -97,7 +97,8 @@ func (c *Config) validatePeers() error {
 	}
 	local := policy.Neighbor{LocalASN: c.ASN, RouterID: c.RouterID, ClusterID: cmp.Or(c.ClusterID, c.RouterID)}
 	if c.CustomerCommunity != "" {
-		if local.CustomerCommunity, err = policy.ParseCommunity(c.CustomerCommunity); err != nil {
+		local.CustomerCommunity, err = policy.ParseCommunity(c.CustomerCommunity)
+		if err != nil {
 			return fmt.Errorf("customer_community: %w", err)
 		}
 	}

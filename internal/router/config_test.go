@@ -16,7 +16,8 @@ import (
 
 func loadTestConfig(t *testing.T, settings string) (*Config, error) {
 	path := filepath.Join(t.TempDir(), "router.toml")
-	require.NoError(t, os.WriteFile(path, []byte("asn = 64500\nrouter_id = '192.0.2.1'\nlisten = '127.0.0.1:1790'\ndata_directory = 'data'\n"+settings), 0o600))
+	require.NoError(t, os.WriteFile(path,
+		[]byte("asn = 64500\nrouter_id = '192.0.2.1'\nlisten = '127.0.0.1:1790'\ndata_directory = 'data'\n"+settings), 0o600))
 	return LoadConfig(path)
 }
 
@@ -43,7 +44,8 @@ func TestSigningRouterCapsTimersThatWouldDelayARevocation(t *testing.T) {
 	const timers = "hold_time = '0s'\nrestart_time = '1h'\n"
 	signing, err := loadTestConfig(t, timers+"bgpsec = true\ncache = [{ address = '127.0.0.1:1', transport = 'tcp' }]")
 	require.NoError(t, err)
-	assert.Equal(t, []time.Duration{10 * time.Minute, 5 * time.Minute}, []time.Duration{signing.HoldTime.Duration(), signing.RestartTime.Duration()})
+	assert.Equal(t, []time.Duration{10 * time.Minute, 5 * time.Minute},
+		[]time.Duration{signing.HoldTime.Duration(), signing.RestartTime.Duration()})
 	assert.Len(t, signing.ListWarnings(), 2)
 	legacy, err := loadTestConfig(t, timers)
 	require.NoError(t, err)

@@ -91,7 +91,8 @@ func (r *router) formatRouteState(state model.RouteState) string {
 
 func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *validationSnapshot) api.Route {
 	result := stored.result
-	result.State, result.OriginState = r.formatRouteState(stored.state), current.ValidateOrigin(prefix, stored.GetOriginASN(r.config.ASN)).String()
+	result.State = r.formatRouteState(stored.state)
+	result.OriginState = current.ValidateOrigin(prefix, stored.GetOriginASN(r.config.ASN)).String()
 	result.CustomersOnly, result.Blackhole = stored.Flags&policy.FlagCustomersOnly != 0, stored.Flags&policy.FlagBlackhole != 0
 	if stored.state != model.RouteLocal && !result.Blackhole {
 		result.NextHop = netip.AddrFrom16(stored.NextHop.Address).Unmap()

@@ -76,7 +76,8 @@ func TestPeerGetsExactlyTheRequestedRoutesUnsignedUntilTheirRevocation(t *testin
 	signed.send(fallback.AppendRequests(nil, nil, own))
 	signed.waitForRoutes(2, nil)
 	signed.send(fallback.AppendRequests(nil, own, origin))
-	waitForValue(t, "SKIs", [2]model.SKI{1: h.key.ski}, func() [2]model.SKI { return [2]model.SKI{signed.getRoute(0).ski, signed.getRoute(1).ski} })
+	waitForValue(t, "SKIs", [2]model.SKI{1: h.key.ski},
+		func() [2]model.SKI { return [2]model.SKI{signed.getRoute(0).ski, signed.getRoute(1).ski} })
 	h.publish(h.upstreamKey, h.key)
 	signed.waitForRoutes(1, h.key)
 

@@ -131,7 +131,8 @@ func newHarness(t *testing.T, cycle time.Duration) *harness {
 		ASN: routerASN, RouterID: netip.MustParseAddr("192.0.2.1"), Listen: host + ":11790", BGPsec: true,
 		Caches: []view.CacheConfig{{Address: h.cache.Address}}, ViewWait: config.Duration(time.Hour),
 	}
-	for _, peer := range []SessionConfig{{Name: "upstream", ASN: upstreamASN}, {Name: "signed", ASN: signedASN}, {Name: "legacy", ASN: legacyASN}} {
+	for _, peer := range []SessionConfig{{Name: "upstream", ASN: upstreamASN}, {Name: "signed", ASN: signedASN},
+		{Name: "legacy", ASN: legacyASN}} {
 		peer.Address, peer.Role, peer.Passive = "127.0.0.1:1", RoleCustomer, true
 		h.config.Peers = append(h.config.Peers, PeerConfig{SessionConfig: peer})
 	}

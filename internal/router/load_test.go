@@ -72,7 +72,8 @@ func TestPeerThatNeverReadsIsClosed(t *testing.T) {
 			upstream.send(bgp.AppendWithdrawals(nil, []bgp.Prefix{makePrefix(0)}))
 			legacy.waitForRoutes(9999, nil)
 			waitForValue(t, "session closed", true, func() bool { return getJSON[[]api.Peer](h, api.PathPeers)[1].EstablishedAt.IsZero() })
-			if peers := getJSON[[]api.Peer](h, api.PathPeers); peers[1].PrefixesSent >= 10000 || peers[0].EstablishedAt.IsZero() || peers[2].EstablishedCount != 1 {
+			peers := getJSON[[]api.Peer](h, api.PathPeers)
+			if peers[1].PrefixesSent >= 10000 || peers[0].EstablishedAt.IsZero() || peers[2].EstablishedCount != 1 {
 				t.Errorf("peers = %+v", peers)
 			}
 		})
@@ -82,7 +83,8 @@ func TestPeerThatNeverReadsIsClosed(t *testing.T) {
 func TestFloodOfBadRoutesBlocksNoOtherPeer(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, signed, legacy := h.startFabric()
-	flood := upstream.encodePaths(1000, append(signPaths(0, 1000, h.originKey, h.upstreamKey), signPaths(0, 1000, newTestKey(t, upstreamASN))...))
+	flood := upstream.encodePaths(1000,
+		append(signPaths(0, 1000, h.originKey, h.upstreamKey), signPaths(0, 1000, newTestKey(t, upstreamASN))...))
 	upstream.startFlood(flood)
 	for number := range 50 {
 		signed.announceUnsigned(number, number+1)

@@ -17,7 +17,8 @@ func TestBulkChangesReachEachOfManyPeers(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	for number := range uint32(peerCount) {
 		h.config.Peers = append(h.config.Peers, PeerConfig{SessionConfig: SessionConfig{
-			Name: fmt.Sprint(number), Address: "127.0.0.1:1", ASN: firstASN + number, Role: []string{RoleCustomer, RolePeer}[number%2], Passive: true,
+			Name: fmt.Sprint(number), Address: "127.0.0.1:1", ASN: firstASN + number, Role: []string{RoleCustomer, RolePeer}[number%2],
+			Passive: true,
 		}})
 	}
 	h.config.Peers[2].Role = RoleProvider

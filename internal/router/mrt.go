@@ -53,7 +53,8 @@ func (r *router) listMRTPeers() ([]mrt.Peer, map[*rib.Source]int) {
 			address, _ := netip.ParseAddrPort(p.config.Address)
 			source := p.receiver.Source()
 			indexes[source] = len(peers)
-			peers = append(peers, mrt.Peer{RouterID: cmp.Or(tx.GetRouterID(source), unknown), Address: cmp.Or(address.Addr(), unknown), ASN: p.config.ASN})
+			peers = append(peers,
+				mrt.Peer{RouterID: cmp.Or(tx.GetRouterID(source), unknown), Address: cmp.Or(address.Addr(), unknown), ASN: p.config.ASN})
 		}
 	})
 	return peers, indexes
@@ -82,9 +83,9 @@ func (r *router) handleMRTExport(writer http.ResponseWriter, _ *http.Request) {
 				stored.NextHop.Address = r.config.RouterID.As16()
 			}
 			encoder.AppendRoute(peerIndex, &bgp.Attributes{
-				Origin: stored.Origin, HasLocalPref: true, LocalPref: stored.LocalPref, HasMED: stored.Flags&policy.FlagMED != 0, MED: stored.MED,
-				ASPath: bgpsec.AppendASPath(stored.ASPath, stored.Hops), Transitive: stored.Transitive, OnlyToCustomer: stored.OnlyToCustomer,
-				IsOnlyToCustomerPartial: stored.Flags&policy.FlagPartialOnlyToCustomer != 0,
+				Origin: stored.Origin, HasLocalPref: true, LocalPref: stored.LocalPref,
+				HasMED: stored.Flags&policy.FlagMED != 0, MED: stored.MED, OnlyToCustomer: stored.OnlyToCustomer,
+				ASPath: bgpsec.AppendASPath(stored.ASPath, stored.Hops), Transitive: stored.Transitive,
 			}, stored.NextHop.Address)
 		}
 	}, func() error {

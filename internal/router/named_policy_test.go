@@ -18,7 +18,8 @@ import (
 
 func (h *harness) waitForRoutingAlarm(code string, isExpected bool) {
 	waitForValue(h.t, "alarm "+code, isExpected, func() bool {
-		return slices.ContainsFunc(getJSON[daemon.Health](h, daemon.HealthPath).Alarms, func(alarm daemon.Alarm) bool { return alarm.Code == code })
+		return slices.ContainsFunc(getJSON[daemon.Health](h, daemon.HealthPath).Alarms,
+			func(alarm daemon.Alarm) bool { return alarm.Code == code })
 	})
 }
 
@@ -63,7 +64,8 @@ func TestOwnPrefixThatAROAContradictsRaisesAnAlarm(t *testing.T) {
 func TestPoliciesKeepRoutesSignedAndFollowTheOriginState(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	h.config.Policies = []policy.Config{
-		{Name: "in", Rules: []policy.RuleConfig{{PathState: "valid", AddCommunities: []string{"1:1"}}, {OriginState: "valid", AddCommunities: []string{"1:2"}}}},
+		{Name: "in", Rules: []policy.RuleConfig{{PathState: "valid", AddCommunities: []string{"1:1"}},
+			{OriginState: "valid", AddCommunities: []string{"1:2"}}}},
 		{Name: "out", Rules: []policy.RuleConfig{{ASPath: "_64500$", PrependCount: 2}}},
 		{Name: "valid origins", Rules: []policy.RuleConfig{{OriginState: "not-found", Action: "reject"}}},
 	}

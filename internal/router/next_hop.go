@@ -16,7 +16,8 @@ type nextHops [bgp.FamilyCount]netip.Addr
 // address, which some peers reject.
 func selectDefaultNextHops(localAddress, routerID netip.Addr, interfaceAddresses []netip.Addr) nextHops {
 	defaults := nextHops{routerID, netip.AddrFrom16(localAddress.As16())}
-	if index := slices.IndexFunc(interfaceAddresses, func(address netip.Addr) bool { return address.Is4() && !address.IsLoopback() }); index >= 0 {
+	index := slices.IndexFunc(interfaceAddresses, func(address netip.Addr) bool { return address.Is4() && !address.IsLoopback() })
+	if index >= 0 {
 		defaults[bgp.IPv4] = interfaceAddresses[index]
 	}
 	if localAddress.Is4() {

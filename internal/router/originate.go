@@ -87,7 +87,8 @@ func (r *router) handleOriginate(_ *http.Request, originations []api.Origination
 			return struct{}{}, httpapi.Errorf(http.StatusBadRequest, "%v", err)
 		}
 		if origination.PrependCount > MaxPrependCount {
-			return struct{}{}, httpapi.Errorf(http.StatusBadRequest, "prepend_count %d exceeds %d", origination.PrependCount, MaxPrependCount)
+			return struct{}{}, httpapi.Errorf(http.StatusBadRequest,
+				"prepend_count %d exceeds %d", origination.PrependCount, MaxPrependCount)
 		}
 	}
 	return struct{}{}, r.originate(originations, transition.CauseLocal)

@@ -197,7 +197,8 @@ func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 	p.description = describeSession(session, r.config.RouterID)
 	importPolicy, exportPolicy := p.bindPolicy()
 	r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) {
-		started = &link{p, session, r.egress.AddSender(tx, session, p.receiver.Source(), exportPolicy), make(chan struct{}), newLinkFallback()}
+		sender := r.egress.AddSender(tx, session, p.receiver.Source(), exportPolicy)
+		started = &link{p, session, sender, make(chan struct{}), newLinkFallback()}
 		p.receiver.ExpectTable(session)
 		history := *p.sessions.Load()
 		history.link, history.establishedAt = started, tx.Now()
@@ -246,7 +247,8 @@ func (p *peer) endSession(ended *link) {
 func (p *peer) getSessionEvent() transition.Event {
 	current := p.getLink()
 	return transition.Event{
-		Peer: p.config.Name, ASN: p.config.ASN, Established: current != nil, Retained: p.receiver.IsRetaining(), BGPsec: current.receivesBGPsec(),
+		Peer: p.config.Name, ASN: p.config.ASN, Established: current != nil, Retained: p.receiver.IsRetaining(),
+		BGPsec: current.receivesBGPsec(),
 	}
 }
 

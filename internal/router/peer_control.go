@@ -101,7 +101,8 @@ func (r *router) handlePeerCommand(request *http.Request, command api.PeerComman
 		err = p.applyCommand(command)
 	}
 	if err == nil {
-		p.logger.Info("peer command applied", "action", command.Action, "message", command.Message, "operator", httpapi.GetCaller(request).Name)
+		p.logger.Info("peer command applied", "action", command.Action, "message", command.Message,
+			"operator", httpapi.GetCaller(request).Name)
 	}
 	return struct{}{}, err
 }

@@ -64,7 +64,8 @@ func (h *harness) connectWithRouterID(asn uint32, routerID netip.Addr, bgpsec bo
 	h.t.Cleanup(speaker.Close)
 	p := &testPeer{t: h.t, asn: asn, bgpsec: bgpsec, features: h.peerFeatures, unsignedKeys: fallback.KeySet{},
 		speaker: speaker, routes: map[bgp.Prefix]receivedRoute{}, updateNumbers: map[bgp.Prefix]int{}}
-	_, err = speaker.AddPeer(bgp.PeerConfig{Address: h.config.Listen, ASN: h.config.ASN, HoldTime: 90 * time.Second, ConnectRetry: time.Second}, p)
+	_, err = speaker.AddPeer(bgp.PeerConfig{Address: h.config.Listen, ASN: h.config.ASN, HoldTime: 90 * time.Second,
+		ConnectRetry: time.Second}, p)
 	require.NoError(h.t, err)
 	p.waitForSession(1)
 	return p

@@ -23,7 +23,8 @@ func TestExportIsValleyFreeAndPassesCommunities(t *testing.T) {
 	provider.announceUnsigned(0, 1, 0xc0, 8, 4, 0xff, 0xff, 0xff, 0x01)
 	provider.announceUnsigned(1, 2, 0xc0, 8, 4, 0, 1, 0, 2)
 	customer.waitForRoutes(1, nil)
-	if route := customer.getRoute(1); !slices.Equal(route.communities, []string{"1:2"}) || !slices.Equal(route.asPath, []uint32{routerASN, routerASN, upstreamASN}) {
+	route := customer.getRoute(1)
+	if !slices.Equal(route.communities, []string{"1:2"}) || !slices.Equal(route.asPath, []uint32{routerASN, routerASN, upstreamASN}) {
 		t.Errorf("route at the customer = %+v", route)
 	}
 	require.NoError(t, h.post(h.operator, api.PathOriginate, []api.Origination{{Prefix: makePrefix(9).Netip(), PrependCount: 2}}))
@@ -51,7 +52,8 @@ func TestReloadAppliesAllOrNothingAndKeepsSessions(t *testing.T) {
 	signed.waitForRoutes(4, h.key)
 	legacy.waitForRoutes(1, nil)
 
-	h.config.Peers, h.config.Originate = []PeerConfig{{SessionConfig: h.config.Peers[0].SessionConfig}, {SessionConfig: h.config.Peers[2].SessionConfig}}, nil
+	h.config.Peers = []PeerConfig{{SessionConfig: h.config.Peers[0].SessionConfig}, {SessionConfig: h.config.Peers[2].SessionConfig}}
+	h.config.Originate = nil
 	require.NoError(t, h.reload())
 	legacy.waitForRoutes(6, nil)
 	if peers := getJSON[[]api.Peer](h, api.PathPeers); len(peers) != 2 || peers[0].EstablishedCount != 1 || peers[1].EstablishedCount != 1 {
@@ -83,7 +85,8 @@ func TestPrefixLimitClosesSessionUntilReload(t *testing.T) {
 func FuzzOrigination(f *testing.F) {
 	f.Add("10.0.0.0/8", "3")
 	f.Fuzz(func(t *testing.T, prefix, count string) {
-		if parsed, err := parseOrigination([]string{prefix, count}); err == nil && (!parsed.Prefix.IsValid() || parsed.PrependCount > MaxPrependCount) {
+		parsed, err := parseOrigination([]string{prefix, count})
+		if err == nil && (!parsed.Prefix.IsValid() || parsed.PrependCount > MaxPrependCount) {
 			t.Fatalf("accepted %+v", parsed)
 		}
 	})

@@ -125,7 +125,8 @@ func (r *router) applyConfig(next *loadedConfig) error {
 	r.applyPeers(next.Peers)
 	importerPolicy, _ := next.GetImporterPolicy().Bind(policy.Session{})
 	r.importer.SetImport(importerPolicy, 0)
-	return errors.Join(r.originate(diffOriginations(previous.originations, next.originations), transition.CausePolicy), r.peers.connectPeers())
+	err := r.originate(diffOriginations(previous.originations, next.originations), transition.CausePolicy)
+	return errors.Join(err, r.peers.connectPeers())
 }
 
 func (r *router) applyPeers(configured []PeerConfig) {

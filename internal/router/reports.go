@@ -110,7 +110,8 @@ func (r *router) countRoutes(probes []api.Probe) (answers []api.ProbeAnswer) {
 	}
 	r.table.Read(func(tx *rib.ReadTx) {
 		for _, probe := range probes {
-			answers = append(answers, api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: int(tx.GetKeyUsage(probe.Key).UsableCount)})
+			answers = append(answers,
+				api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: int(tx.GetKeyUsage(probe.Key).UsableCount)})
 		}
 	})
 	return answers

@@ -35,7 +35,8 @@ func (r *router) isReadyToValidate() bool {
 func (r *router) startSpeaker() error {
 	r.configMutex.Lock()
 	defer r.configMutex.Unlock()
-	return r.peers.startSpeaker(bgp.SpeakerConfig{ASN: r.config.ASN, RouterID: r.config.RouterID, Listen: r.config.Listen, Logger: r.logger})
+	config := bgp.SpeakerConfig{ASN: r.config.ASN, RouterID: r.config.RouterID, Listen: r.config.Listen, Logger: r.logger}
+	return r.peers.startSpeaker(config)
 }
 
 func (r *router) stopSpeaker() {

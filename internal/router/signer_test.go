@@ -48,20 +48,23 @@ func TestDeliveredKeyIsPrivateDurableAndNeverRolledBack(t *testing.T) {
 	h.startFabric()
 	newKey := newTestKey(t, routerASN)
 	otherCA := httpapi.NewClient(h.federation.IssueCredentials(upstreamASN, identity.RoleCA, "ca"), identity.AcceptAny)
-	if err := h.post(otherCA, api.PathSigningKey, api.KeyActivation{PrivateKey: newKey.der}); httpapi.GetStatus(err) != http.StatusForbidden {
+	err := h.post(otherCA, api.PathSigningKey, api.KeyActivation{PrivateKey: newKey.der})
+	if httpapi.GetStatus(err) != http.StatusForbidden {
 		t.Errorf("delivery by another network: %v", err)
 	}
 	h.deliver(newKey)
 	h.stop()
 	h.startRouter()
 	h.publish(h.key)
-	if status := getJSON[api.SigningKeyStatus](h, api.PathSigningKey); status.DeliveredSKI != newKey.ski || status.SigningSKI != h.key.ski || len(status.History) != 2 {
+	status := getJSON[api.SigningKeyStatus](h, api.PathSigningKey)
+	if status.DeliveredSKI != newKey.ski || status.SigningSKI != h.key.ski || len(status.History) != 2 {
 		t.Errorf("status after a restart = %+v", status)
 	}
 	if err := h.post(h.ca, api.PathSigningKey, api.KeyActivation{PrivateKey: h.key.der}); httpapi.GetStatus(err) != http.StatusConflict {
 		t.Errorf("delivery of a superseded key: %v", err)
 	}
-	if info, err := os.Stat(filepath.Join(h.config.DataDirectory.String(), signer.StoreFileName)); err != nil || info.Mode().Perm() != 0o600 {
+	info, err := os.Stat(filepath.Join(h.config.DataDirectory.String(), signer.StoreFileName))
+	if err != nil || info.Mode().Perm() != 0o600 {
 		t.Errorf("key file = %v, %v", info, err)
 	}
 }

@@ -25,7 +25,9 @@ type validationSnapshot struct {
 }
 
 // deriveNext returns the snapshot of the next view, and the keys that differ. A key whose points changed is in both lists.
-func (s *validationSnapshot) deriveNext(next *view.View, origins *view.Origins, logger *slog.Logger) (derived *validationSnapshot, added, removed []model.KeyID) {
+func (s *validationSnapshot) deriveNext(next *view.View, origins *view.Origins, logger *slog.Logger) (
+	derived *validationSnapshot, added, removed []model.KeyID,
+) {
 	derived = &validationSnapshot{s.cycle, next, origins, s.keys}
 	if next == nil || s.view != nil && s.view.KeysVersion == next.KeysVersion {
 		return derived, nil, nil

@@ -102,7 +102,8 @@ func (p *peer) readStatus(tx *rib.ReadTx, fresh bool) api.Peer {
 	}
 	if history.link != nil {
 		sending := history.link.sender.GetStatus(tx)
-		status.EstablishedAt, status.AdvertisedCount, status.QueuedCount = history.establishedAt, sending.AdvertisedCount, sending.QueuedCount
+		status.EstablishedAt = history.establishedAt
+		status.AdvertisedCount, status.QueuedCount = sending.AdvertisedCount, sending.QueuedCount
 		status.PrefixesSent += sending.SentCount
 	}
 	return status

@@ -173,10 +173,12 @@ func TestOriginValidationFollowsROAs(t *testing.T) {
 	upstream.send(upstream.encodePaths(0, paths))
 	h.waitForReceived(api.ReceivedCounts{Valid: 2, Invalid: 1})
 
-	h.roas = []roa.Payload{{Prefix: makePrefix(0).Netip(), MaxLength: 24, ASN: upstreamASN}, {Prefix: bgp.Prefix{High: 10 << 56, Bits: 8}.Netip(), MaxLength: 23, ASN: upstreamASN}}
+	h.roas = []roa.Payload{{Prefix: makePrefix(0).Netip(), MaxLength: 24, ASN: upstreamASN},
+		{Prefix: bgp.Prefix{High: 10 << 56, Bits: 8}.Netip(), MaxLength: 23, ASN: upstreamASN}}
 	h.publish(h.upstreamKey, h.key)
 	signed.waitForRoutes(1, h.key)
-	if first, second := h.getRoutes(0)[0], h.getRoutes(1)[0]; !first.Best || first.OriginState != "valid" || second.Best || second.OriginState != "invalid" {
+	first, second := h.getRoutes(0)[0], h.getRoutes(1)[0]
+	if !first.Best || first.OriginState != "valid" || second.Best || second.OriginState != "invalid" {
 		t.Errorf("routes = %+v and %+v", first, second)
 	}
 }

@@ -40,7 +40,8 @@ func (r *router) monitorView(ctx context.Context) error {
 			r.viewClient.RequestRefresh()
 		}
 		err := r.signing.signer.SaveChanges()
-		r.daemon.Alarms.Set(err != nil, "key_store_failed", daemon.SeverityWarning, fmt.Sprint("the previous signing key is still on disk: ", err))
+		r.daemon.Alarms.Set(err != nil, "key_store_failed", daemon.SeverityWarning,
+			fmt.Sprint("the previous signing key is still on disk: ", err))
 		freshTime := r.views.getSnapshot().getFreshTime()
 		r.updateViewAlarms(freshTime > 0, signing)
 		interval = r.cycle.PollInterval()
@@ -58,7 +59,8 @@ func (r *router) updateViewAlarms(isFresh bool, signing signingState) {
 	alarms.Set(!isFresh && (origins.ExpectsView || r.config.BGPsec), "view_stale", daemon.SeverityCritical,
 		"no cache has provided a view younger than two cycles and than the router's start")
 	alarms.Set(origins.FailedSourceCount > 0, "roa_source_failed", daemon.SeverityWarning,
-		fmt.Sprintf(`%d ROA-only sources do not answer; their payloads are used until they expire; "view show" gives the errors`, origins.FailedSourceCount))
+		fmt.Sprintf(`%d ROA-only sources do not answer; their payloads are used until they expire; "view show" gives the errors`,
+			origins.FailedSourceCount))
 	alarms.Set(r.config.BGPsec && signing.Key == nil, "not_signing", daemon.SeverityCritical,
 		"no signing key of this router is in its view and far from expiry: routes are advertised unsigned")
 	alarms.Set(r.config.BGPsec && !signing.offersBGPsec, "bgpsec_disabled", daemon.SeverityCritical,

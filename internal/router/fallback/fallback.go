@@ -242,7 +242,8 @@ func (p *Peer) advanceRetiringKeys(observed Observation) {
 		}
 	}
 	maps.DeleteFunc(p.retiring, func(id model.KeyID, key *retiringKey) bool {
-		return key.lowestCount == 0 && !key.isRequested || len(observed.View.FindKeys(id)) == 0 || now-key.lastProbedAt > p.cycle.FreshnessLimit()
+		return key.lowestCount == 0 && !key.isRequested || len(observed.View.FindKeys(id)) == 0 ||
+			now-key.lastProbedAt > p.cycle.FreshnessLimit()
 	})
 	for id, key := range p.retiring {
 		if hasProgressed || key.isRequested && observed.Usages[id].UsableCount == 0 {

@@ -56,7 +56,8 @@ func (s *Signer) ActivateKey(lease api.Lease, key *Key, now time.Time) error {
 	defer s.mutex.Unlock()
 	// A view may have changed the keys during the write.
 	writtenKeys := next.keys
-	if next.keys = s.state.keys; !isRepeated {
+	next.keys = s.state.keys
+	if !isRepeated {
 		next.keys = s.prependToKeyInUse(key)
 	}
 	s.state, s.isUnsaved = next, !slices.Equal(writtenKeys, next.keys)

@@ -49,7 +49,8 @@ func LoadKeyFile(path string) (*Key, error) {
 	}
 	block, _ := pem.Decode(text)
 	if block == nil || block.Type != "PRIVATE KEY" {
-		return nil, config.NewFileError(path, errors.New(`expected a PEM block "PRIVATE KEY" (PKCS #8); "openssl pkey" converts other forms`))
+		return nil, config.NewFileError(path,
+			errors.New(`expected a PEM block "PRIVATE KEY" (PKCS #8); "openssl pkey" converts other forms`))
 	}
 	key, err := ParseKey(block.Bytes)
 	if err != nil {
