@@ -25,4 +25,5 @@ under 1% of a full table's paths, which are then evaluated again. Results of a r
 Not built: a result in each interned path of the table, which would cost every router 8 bytes per path and policy,
 and would not help an import, which runs before the path is interned.
 
-The comparison with BIRD is in [docs/interoperability.md](../docs/interoperability.md#speed-beside-bird).
+The comparison with BIRD is in [docs/interoperability.md](../docs/interoperability.md#listings-and-as-path-rules).
+In one run of the same benchmark, v0.2.0 took 23.2 s of CPU time on import and 110.8 s on export; now 0.8-0.9 s and 1.4-1.5 s.
