@@ -3,6 +3,7 @@ package repo
 import (
 	"bytes"
 	"crypto/sha256"
+	"crypto/x509"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -70,8 +71,14 @@ func (s *state) buildTrustCommand(tlsUpdate []byte, successions []api.Succession
 		if slices.ContainsFunc(next.Trust.Successions, func(known api.Succession) bool { return bytes.Equal(known.Next, succession.Next) }) {
 			continue
 		}
-		if _, err := rpki.Succession(succession).Verify(); err != nil {
+		verified, err := rpki.Succession(succession).Verify()
+		if err != nil {
 			return nil, err
+		}
+		if slices.ContainsFunc(next.listAnchorCertificates(), func(earlier *x509.Certificate) bool {
+			return bytes.Equal(earlier.RawSubjectPublicKeyInfo, verified.Next.RawSubjectPublicKeyInfo)
+		}) {
+			return nil, fmt.Errorf("key succession returns to the trust anchor's earlier key %X", verified.Next.SKI)
 		}
 		if !bytes.Equal(succession.Previous, next.getCurrentAnchor()) || len(next.Trust.Successions) == maxSuccessionCount {
 			return nil, fmt.Errorf("key succession does not start at the current trust anchor, or exceeds the limit of %d", maxSuccessionCount)

@@ -63,3 +63,14 @@ func TestOnlyItsOwnerReplacesACAKey(t *testing.T) {
 	c.requireHTTPStatus(http.StatusBadRequest, c.newHTTPClient(0, identity.RoleCA), http.MethodPut, api.PathTrust, trust)
 	c.requireHTTPStatus(http.StatusOK, c.newHTTPClient(firstASN, identity.RoleCA), http.MethodPut, api.PathCAKeys, record)
 }
+
+func TestReplacedTrustAnchorKeyNeverReturns(t *testing.T) {
+	anchor, current := newTestAnchor(), newEmptyState()
+	require.NoError(t, current.setTrustAnchor(anchor.Certificate.Raw))
+	next, record := anchor.startKeyRollover()
+	current = current.applyCommand(&command{Epoch: 1, Trust: testutil.Must(current.buildTrustCommand(nil, []api.Succession{record.Succession}))})
+	template := next.Certificate.GetCATemplate()
+	template.KeyLabel = rpki.NewKeyLabel(next.Certificate)
+	_, err := current.buildTrustCommand(nil, []api.Succession{api.Succession(testutil.Must(next.IssueSuccession(anchor.Key, template)))})
+	require.ErrorContains(t, err, "earlier key")
+}
