@@ -80,7 +80,9 @@ func (e *editor) appendEntry(writer Writer, now time.Time, entry *Entry) *Refusa
 
 // completeEntry sets the fields that the repository assigns or that have a default.
 func (s *State) completeEntry(writer Writer, now time.Time, entry *Entry) {
-	entry.Position, entry.Time, entry.Writer = 0, now, writer.Identity
+	entry.Position = 0
+	entry.Time = now
+	entry.Writer = writer.Identity
 	if entry.Actor == "" || !writer.IsCA {
 		entry.Actor = writer.Identity
 	}
@@ -88,13 +90,16 @@ func (s *State) completeEntry(writer Writer, now time.Time, entry *Entry) {
 		entry.IssuedUntil = cmp.Or(entry.IssuedUntil, now)
 	}
 	if key, found := s.FindKey(entry.SKI); found && entry.Kind == KindKeyRevokedByFederation {
-		entry.Member, entry.ASN, entry.Router = key.Member, key.ASN, key.Router
+		entry.Member = key.Member
+		entry.ASN = key.ASN
+		entry.Router = key.Router
 	}
 }
 
 // checkEntry applies the rules of the entry's kind. hasEffect is false for an entry that is already in effect.
 func (s *State) checkEntry(entry *Entry) (hasEffect bool, refusal *Refusal) {
-	router, member := s.GetRouter(entry.Member, entry.Router), s.GetMember(entry.Member)
+	router := s.GetRouter(entry.Member, entry.Router)
+	member := s.GetMember(entry.Member)
 	switch entry.Kind {
 	case KindKeyCertified:
 		return s.checkCertification(entry, router)
@@ -145,7 +150,8 @@ func (s *State) checkEntry(entry *Entry) (hasEffect bool, refusal *Refusal) {
 		if !entry.EnrolmentSKI.IsZero() {
 			return !member.OriginsEnd.IsSet() && entry.EnrolmentSKI == member.EnrolmentSKI, nil
 		}
-		return entry.ID != "" || !member.OriginsEnd.IsSet(), checkBasis(entry, member.Certification.Position, "the member's latest enrolment")
+		hasEffect = entry.ID != "" || !member.OriginsEnd.IsSet()
+		return hasEffect, checkBasis(entry, member.Certification.Position, "the member's latest enrolment")
 	}
 	return true, nil
 }
@@ -155,7 +161,8 @@ func checkBasis(entry *Entry, position uint64, decision string) *Refusal {
 	if entry.Basis >= position {
 		return nil
 	}
-	return newRefusal(CodeSuperseded, "the request was made at ledger position %d, before %s at position %d", entry.Basis, decision, position)
+	return newRefusal(CodeSuperseded, "the request was made at ledger position %d, before %s at position %d",
+		entry.Basis, decision, position)
 }
 
 // precedesDecision reports whether entry is a late record of an event before decision, or whether there is no decision.
@@ -165,8 +172,9 @@ func (e *Entry) precedesDecision(decision Decision) bool {
 
 func (s *State) checkCertification(entry *Entry, router Router) (hasEffect bool, refusal *Refusal) {
 	key, _ := s.GetKey(entry.Member, entry.SKI)
+	isLateRecord := key.IsRevoked() && entry.precedesDecision(key.Revocation)
 	switch {
-	case s.IsKeyRevoked(entry.Member, entry.SKI) && !(key.IsRevoked() && entry.precedesDecision(key.Revocation)):
+	case s.IsKeyRevoked(entry.Member, entry.SKI) && !isLateRecord:
 		return false, newRefusal(CodeRevoked, "key %s is revoked", entry.SKI)
 	case key.Router != "" && !key.CertifiedAt.IsZero():
 		return false, nil

@@ -105,7 +105,8 @@ func (e *editor) applyKeyEntry(entry *Entry) {
 		key.ASN, key.ExpiresAt = entry.ASN, entry.ExpiresAt
 		key.WithdrawnAt = time.Time{}
 	case KindKeyActivated:
-		key.ActivatedAt, key.ActivationEstimated = entry.GetEventTime(), entry.Estimated
+		key.ActivatedAt = entry.GetEventTime()
+		key.ActivationEstimated = entry.Estimated
 		e.updateRouter(key.Member, key.Router, func(router *Router) { e.insertActivation(router, &key) })
 	case KindKeyRevoked:
 		key.applyRevocation(entry, entry.Cause)
@@ -220,7 +221,8 @@ func (e *editor) applyMemberEntry(member *Member, entry *Entry) {
 	case KindHistoryImported:
 		member.HistoryImport = newDecision(entry)
 	case KindHistoryGap:
-		member.Gaps = append(slices.Clip(member.Gaps), Gap{entry.Router, entry.OccurredAt, cmp.Or(entry.ExpiresAt, entry.Time), entry.Reason})
+		member.Gaps = append(slices.Clip(member.Gaps),
+			Gap{entry.Router, entry.OccurredAt, cmp.Or(entry.ExpiresAt, entry.Time), entry.Reason})
 	case KindOriginsEnded:
 		member.OriginsEnd = newDecision(entry)
 	case KindMemberCertified:

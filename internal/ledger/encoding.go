@@ -24,7 +24,8 @@ func (s *State) GobEncode() ([]byte, error) {
 
 // GobDecode implements gob.GobDecoder.
 func (s *State) GobDecode(content []byte) error {
-	decoder, edited := gob.NewDecoder(flate.NewReader(bytes.NewReader(content))), new(State).newEditor()
+	decoder := gob.NewDecoder(flate.NewReader(bytes.NewReader(content)))
+	edited := new(State).newEditor()
 	var position uint64
 	if err := decoder.Decode(&position); err != nil {
 		return err

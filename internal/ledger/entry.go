@@ -57,7 +57,8 @@ const (
 
 // FederationKinds are the kinds that a trust anchor has to follow.
 var FederationKinds = []Kind{
-	KindKeyRevokedByFederation, KindMemberCertified, KindMemberRevoked, KindCAKeyReplaced, KindOriginsEnded, KindRootRetired, KindTLSRevoked,
+	KindKeyRevokedByFederation, KindMemberCertified, KindMemberRevoked, KindCAKeyReplaced, KindOriginsEnded, KindRootRetired,
+	KindTLSRevoked,
 }
 
 // Cause says why a router key was revoked.

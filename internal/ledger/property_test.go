@@ -38,7 +38,8 @@ func drawEntry(random *rand.Rand, position uint64) Entry {
 		Kind: kinds[random.IntN(len(kinds))], Member: memberASN + random.Uint32N(2), Router: fmt.Sprint("r", random.IntN(3)),
 		ID: fmt.Sprint(random.IntN(16)), Basis: position - random.Uint64N(min(position, 20)+1), Imported: random.IntN(8) == 0,
 		SKI: drawSKI(), EnrolmentSKI: drawSKI(), Cause: []Cause{CauseScheduled, CauseEmergency}[random.IntN(2)],
-		Subject: fmt.Sprint("subject", random.IntN(3)), IssuedUntil: startTime.Add(time.Duration(random.IntN(600)) * time.Second), Proof: []byte{1},
+		Subject: fmt.Sprint("subject", random.IntN(3)), IssuedUntil: startTime.Add(time.Duration(random.IntN(600)) * time.Second),
+		Proof: []byte{1},
 	}
 }
 

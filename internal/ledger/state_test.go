@@ -59,7 +59,8 @@ func (l *testLedger) requireCode(expectedCode string, writer Writer, entry Entry
 
 func (l *testLedger) observeKey(kind Kind, router string, ski model.SKI) {
 	l.now = l.now.Add(time.Second)
-	l.State = l.ApplyEntries(Entry{Time: l.now, Kind: kind, Member: memberASN, ASN: memberASN, Router: router, SKI: ski, ExpiresAt: l.now.Add(90 * day)})
+	l.State = l.ApplyEntries(Entry{Time: l.now, Kind: kind, Member: memberASN, ASN: memberASN, Router: router, SKI: ski,
+		ExpiresAt: l.now.Add(90 * day)})
 }
 
 // retireKey takes a key through a scheduled rollover.

@@ -101,7 +101,8 @@ func validateEntry(entry *Entry) *Refusal {
 	names := []string{entry.Actor, entry.ID, entry.Router, entry.Subject, string(entry.Cause)}
 	switch {
 	case slices.ContainsFunc(names, func(name string) bool { return !isPrintable(name, maxNameBytes) }):
-		return newRefusal(CodeInvalid, "actor, id, router and subject must be at most %d bytes of UTF-8 without control characters", maxNameBytes)
+		return newRefusal(CodeInvalid, "actor, id, router and subject must be at most %d bytes of UTF-8 without control characters",
+			maxNameBytes)
 	case len(entry.Proof) > MaxProofBytes:
 		return newRefusal(CodeInvalid, "proof has %d bytes; the limit is %d", len(entry.Proof), MaxProofBytes)
 	case entry.Kind == KindKeyRevoked && entry.Cause != CauseScheduled && entry.Cause != CauseEmergency:

@@ -36,7 +36,8 @@ type downloadLimiter struct {
 
 func newDownloadLimiter() *downloadLimiter {
 	return &downloadLimiter{
-		builds: semaphore.NewWeighted(1), bytes: rate.NewLimiter(anonymousBytesPerSecond, anonymousBurstBytes), countsByAddress: map[string]int{},
+		builds: semaphore.NewWeighted(1), bytes: rate.NewLimiter(anonymousBytesPerSecond, anonymousBurstBytes),
+		countsByAddress: map[string]int{},
 	}
 }
 
@@ -66,10 +67,12 @@ func (l *downloadLimiter) serveDocument(writer http.ResponseWriter, request *htt
 		address, _, _ := net.SplitHostPort(request.RemoteAddr)
 		defer l.addDownloads(address, -1)
 		if !l.addDownloads(address, 1) {
-			return httpapi.Errorf(http.StatusTooManyRequests, "clients without a certificate may run %d downloads per address and %d in total",
+			return httpapi.Errorf(http.StatusTooManyRequests,
+				"clients without a certificate may run %d downloads per address and %d in total",
 				maxDownloadsPerAddress, maxAnonymousDownloads)
 		}
-		if document, err = l.buildAtRate(request, build); err != nil {
+		document, err = l.buildAtRate(request, build)
+		if err != nil {
 			return err
 		}
 	}

@@ -64,7 +64,8 @@ func TestMemberCannotActForAnotherMember(t *testing.T) {
 	c.requireHTTPStatus(http.StatusOK, otherCache, http.MethodPost, report.Paths[0], newReportRequest(secondASN))
 	c.requireHTTPStatus(http.StatusForbidden, otherCache, http.MethodPost, report.Paths[0], newReportRequest(firstASN))
 	c.requireHTTPStatus(http.StatusForbidden, otherCache, http.MethodPost, api.PathPublication, nil)
-	c.requireHTTPStatus(http.StatusForbidden, otherCA, http.MethodPut, api.PathRoster, api.Roster{Routers: []api.EnrolledRouter{{ASN: firstASN, Name: "r1"}}})
+	c.requireHTTPStatus(http.StatusForbidden, otherCA, http.MethodPut, api.PathRoster,
+		api.Roster{Routers: []api.EnrolledRouter{{ASN: firstASN, Name: "r1"}}})
 	c.requireHTTPStatus(http.StatusForbidden, otherCA, http.MethodPost, pathMessages, nil)
 	c.requireHTTPStatus(http.StatusForbidden, c.newHTTPClient(secondASN, identity.RoleOperator), http.MethodPost, api.PathRepoReplace, nil)
 }
@@ -76,7 +77,9 @@ func TestRevokedMemberIsRefusedAndLeavesRoster(t *testing.T) {
 		testutil.WaitForSuccess(t, testTimeout, func() error { return member.client.PutRoster(t.Context(), roster) })
 	}
 	c.waitForStatus(0, func(status api.RepoStatus) bool { return status.RouterCount == 2 })
-	c.requireHTTPStatus(http.StatusConflict, c.newHTTPClient(firstASN, identity.RoleCA), http.MethodPut, api.PathRoster, api.Roster{Version: 0})
+	c.requireHTTPStatus(http.StatusConflict, c.newHTTPClient(firstASN, identity.RoleCA), http.MethodPut, api.PathRoster, api.Roster{
+		Version: 0,
+	})
 
 	revoked, anchor := members[0], &testPublisher{testCA: c.anchor, client: c.newPublicationClient(0, allReplicas...)}
 	testutil.WaitForSuccess(t, testTimeout, func() (err error) { anchor.objects, _, err = anchor.client.ReadBack(t.Context()); return err })
@@ -91,6 +94,7 @@ func TestRevokedMemberIsRefusedAndLeavesRoster(t *testing.T) {
 		_, err := revoked.client.Publish(t.Context(), publication.DiffObjects(nil, revoked.issueSuccessor(nil)))
 		return checkRefusal(err, publication.CodePermissionFailure)
 	})
-	c.requireHTTPStatus(http.StatusForbidden, c.newHTTPClient(firstASN, identity.RoleCache), http.MethodPost, report.Paths[0], newReportRequest(firstASN))
+	c.requireHTTPStatus(http.StatusForbidden, c.newHTTPClient(firstASN, identity.RoleCache), http.MethodPost, report.Paths[0],
+		newReportRequest(firstASN))
 	members[1].publishSuccessor(t)
 }

@@ -82,12 +82,16 @@ func newCluster(t testing.TB, cycle time.Duration) *cluster {
 		directory := t.TempDir()
 		replica := &replicaProcess{configPath: filepath.Join(directory, "repo.toml")}
 		settings := &replica.settings
-		settings.Name, settings.APIListen, settings.Cycle = fmt.Sprint("replica", index), formatAddress(index, index), config.Duration(cycle)
-		settings.DataDirectory, settings.TLS = config.Path(filepath.Join(directory, "data")), c.federation.IssueFiles(0, identity.RoleRepo, settings.Name)
+		settings.Name, settings.APIListen, settings.Cycle = fmt.Sprint("replica",
+			index), formatAddress(index, index), config.Duration(cycle)
+		settings.DataDirectory, settings.TLS = config.Path(filepath.Join(directory, "data")), c.federation.IssueFiles(0, identity.RoleRepo,
+			settings.Name)
 		for _, peer := range allReplicas {
 			settings.Replicas = append(settings.Replicas, ReplicaConfig{fmt.Sprint("replica", peer), formatAddress(index, peer)})
 			if peer != index {
-				connections = append(connections, inventory.Connection{Listen: formatAddress(index, peer), Target: formatAddress(peer, peer)})
+				connections = append(connections, inventory.Connection{
+					Listen: formatAddress(index, peer), Target: formatAddress(peer, peer),
+				})
 			}
 		}
 		c.replicas = append(c.replicas, replica)
@@ -141,7 +145,8 @@ func (c *cluster) startReplicas(indexes ...int) {
 	for _, index := range indexes {
 		replica := c.replicas[index]
 		require.NoError(c.t, config.Write(replica.configPath, replica.settings))
-		replica.command = exec.Command(cmp.Or(replica.executable, testutil.Must(os.Executable())), "repo", "run", "--config", replica.configPath)
+		replica.command = exec.Command(cmp.Or(replica.executable, testutil.Must(os.Executable())), "repo", "run", "--config",
+			replica.configPath)
 		replica.command.Env = append(os.Environ(), replicaConfigVariable+"="+replica.configPath)
 		replica.command.Stderr, replica.command.SysProcAttr = &replica.log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		require.NoError(c.t, replica.command.Start())
@@ -245,13 +250,15 @@ func (c *cluster) newHTTPClient(asn uint32, role identity.Role) *httpapi.Client 
 }
 
 func (c *cluster) newPublicationClient(asn uint32, indexes ...int) *publication.Client {
-	client := publication.NewClient(c.federation.IssueCredentials(asn, identity.RoleCA, "ca"), mapIndexes(indexes, c.getAddress), c.replicas[0].settings.Cycle.Duration())
+	client := publication.NewClient(c.federation.IssueCredentials(asn, identity.RoleCA, "ca"), mapIndexes(indexes, c.getAddress),
+		c.replicas[0].settings.Cycle.Duration())
 	c.t.Cleanup(client.Close)
 	return client
 }
 
 func (c *cluster) newMirror(indexes ...int) *rrdp.Client {
-	client := rrdp.NewClient(c.federation.IssueCredentials(0, identity.RoleCache, "cache"), mapIndexes(indexes, c.getAddress), c.replicas[0].settings.Cycle.Duration())
+	client := rrdp.NewClient(c.federation.IssueCredentials(0, identity.RoleCache, "cache"), mapIndexes(indexes, c.getAddress),
+		c.replicas[0].settings.Cycle.Duration())
 	c.t.Cleanup(client.Close)
 	return client
 }
@@ -283,7 +290,8 @@ func (c *cluster) enrolMembers(asns ...uint32) (members []*testPublisher) {
 	var certified []testCA
 	for index, asn := range asns {
 		certified = append(certified, c.anchor.certifyMember(asn, getTestKeys().member))
-		members = append(members, &testPublisher{testCA: certified[index], client: c.newPublicationClient(asn, rand.Perm(len(allReplicas))...)})
+		members = append(members, &testPublisher{testCA: certified[index],
+			client: c.newPublicationClient(asn, rand.Perm(len(allReplicas))...)})
 	}
 	anchor := &testPublisher{testCA: c.anchor, client: c.newPublicationClient(0, allReplicas...)}
 	anchor.publishObjects(c.t, c.anchor.issuePoint(pointContent{manifestNumber: 1, crlNumber: 1, files: listCertificates(certified...)}))

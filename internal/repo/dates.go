@@ -59,10 +59,12 @@ func parseObjectCertificate(uri string, content []byte) *x509.Certificate {
 func checkValidity(name string, validity rpki.Validity, now time.Time) error {
 	switch {
 	case now.Before(validity.NotBefore):
-		return httpapi.Errorf(publication.StatusWrongClock, "%s is not valid before %s, but the repository's clock is at %s: the CA's clock is or was ahead",
+		return httpapi.Errorf(publication.StatusWrongClock,
+			"%s is not valid before %s, but the repository's clock is at %s: the CA's clock is or was ahead",
 			name, formatTime(validity.NotBefore), formatTime(now))
 	case !now.Before(validity.NotAfter):
-		return httpapi.Errorf(publication.StatusWrongClock, "%s expired at %s, and the repository's clock is at %s: the CA's clock is or was behind",
+		return httpapi.Errorf(publication.StatusWrongClock,
+			"%s expired at %s, and the repository's clock is at %s: the CA's clock is or was behind",
 			name, formatTime(validity.NotAfter), formatTime(now))
 	}
 	return nil

@@ -76,7 +76,8 @@ func TestRecoverStartsNewEpochAfterLossOfMajority(t *testing.T) {
 	c.wipeDisks(1, 2, 3)
 	require.NoError(t, Recover(&c.replicas[0].settings, []string{"replica3", "replica4"}))
 	c.startReplicas(0, 1, 2)
-	if after := c.requireMirrored(mirror, members[0]); after.Attestation.Position.Epoch <= before.Attestation.Position.Epoch || len(after.Changes) != 0 {
+	after := c.requireMirrored(mirror, members[0])
+	if after.Attestation.Position.Epoch <= before.Attestation.Position.Epoch || len(after.Changes) != 0 {
 		t.Errorf("update has position %+v and %d changes, expected a later epoch and none", after.Attestation.Position, len(after.Changes))
 	}
 	members[0].publishSuccessor(t)

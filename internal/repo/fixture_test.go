@@ -97,5 +97,6 @@ func (c testCA) issueSuccessor(previous objectMap) objectMap {
 	if len(previous) > 0 {
 		number += testutil.Must(checkPoint(previous))[0].ManifestNumber.Int64()
 	}
-	return c.issuePoint(pointContent{manifestNumber: number, crlNumber: number, files: objectMap{rand.Text() + ".cer": []byte(rand.Text())}})
+	return c.issuePoint(pointContent{manifestNumber: number, crlNumber: number,
+		files: objectMap{rand.Text() + ".cer": []byte(rand.Text())}})
 }

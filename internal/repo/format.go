@@ -65,10 +65,12 @@ func (r *replica) checkPeerFormats(ctx context.Context, version byte) error {
 			var status api.RepoStatus
 			peer := r.transport.getReplica(id)
 			if err := r.transport.client.Get(ctx, peer.Address+api.PathRepoStatus, &status); err != nil {
-				return httpapi.Errorf(http.StatusServiceUnavailable, "replica %s does not answer; start it with this release, or replace it", peer.Name)
+				return httpapi.Errorf(http.StatusServiceUnavailable,
+					"replica %s does not answer; start it with this release, or replace it", peer.Name)
 			}
 			if status.MaxFormatVersion < version {
-				return httpapi.Errorf(http.StatusServiceUnavailable, "replica %s cannot read format version %d; upgrade it", peer.Name, version)
+				return httpapi.Errorf(http.StatusServiceUnavailable, "replica %s cannot read format version %d; upgrade it",
+					peer.Name, version)
 			}
 			return nil
 		})

@@ -95,7 +95,9 @@ func (s *state) buildDeltaFile(serial uint64, source *delta) *rrdp.Document {
 	document := s.mergeDeltas(serial, []*delta{source})
 	if len(document.Changes) == 0 { // A repetition, which has one object.
 		for uri, content := range source.After {
-			document.Changes = append(document.Changes, publication.Change{URI: uri, OldHash: publication.HashObject(content), Content: content})
+			document.Changes = append(document.Changes, publication.Change{
+				URI: uri, OldHash: publication.HashObject(content), Content: content,
+			})
 		}
 	}
 	return document
@@ -182,10 +184,13 @@ func (s *state) buildNotification() rrdp.Notification {
 	var fileBytes, historyBytes int
 	for _, delta := range slices.Backward(s.History.Deltas) {
 		// RFC 8182 section 3.3.2: the listed deltas must not be larger than the snapshot.
-		if fileBytes += delta.File.Size; fileBytes > snapshot.Size || historyBytes > maxListedDeltaBytes || len(notification.Deltas) == maxListedDeltaCount {
+		fileBytes += delta.File.Size
+		if fileBytes > snapshot.Size || historyBytes > maxListedDeltaBytes || len(notification.Deltas) == maxListedDeltaCount {
 			break
 		}
-		notification.Deltas = append(notification.Deltas, rrdp.FileReference{Serial: serial, URI: formatURI(serial, deltaFileName), Hash: delta.File.Hash})
+		notification.Deltas = append(notification.Deltas, rrdp.FileReference{
+			Serial: serial, URI: formatURI(serial, deltaFileName), Hash: delta.File.Hash,
+		})
 		historyBytes += delta.ByteCount
 		serial--
 	}

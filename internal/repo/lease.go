@@ -86,7 +86,8 @@ func listRawCertificates(certificates []*rpki.Certificate) (raw [][]byte) {
 
 func (s *writeServer) serveLease(request *http.Request, input api.LeaseRequest) (response api.LeaseResponse, err error) {
 	if input.Token == 0 || len(input.Holder) > maxHolderBytes || strings.ContainsFunc(input.Holder, unicode.IsControl) {
-		return response, httpapi.Errorf(http.StatusBadRequest, "token must not be 0, and holder must be at most %d bytes without control characters", maxHolderBytes)
+		return response, httpapi.Errorf(http.StatusBadRequest,
+			"token must not be 0, and holder must be at most %d bytes without control characters", maxHolderBytes)
 	}
 	asn := httpapi.GetCaller(request).ASN
 	s.waitForFirstCertificate(request.Context(), asn)
@@ -106,7 +107,9 @@ func (s *writeServer) serveLease(request *http.Request, input api.LeaseRequest) 
 		return response, err
 	}
 	stored := result.getPublisher(asn).Lease
-	response.Granted, response.Predecessor, response.Version = stored.Token == input.Token, stored.Predecessor, stored.Version
+	response.Granted = stored.Token == input.Token
+	response.Predecessor = stored.Predecessor
+	response.Version = stored.Version
 	response.ReplicaCount = len(result.ReplicaNames)
 	response.Lease = api.Lease{ASN: asn, LeaseID: stored.ID, Holder: stored.Holder}
 	if response.Granted {
@@ -139,7 +142,8 @@ func (r *replica) commitLeased(request *http.Request, buildCommand func(*state) 
 
 func (s *writeServer) putRecord(request *http.Request, record api.MemberRecord) (struct{}, error) {
 	if len(record.Content) > publication.MaxRecordBytes {
-		return struct{}{}, httpapi.Errorf(http.StatusRequestEntityTooLarge, "record has %d bytes; the limit is %d", len(record.Content), publication.MaxRecordBytes)
+		return struct{}{}, httpapi.Errorf(http.StatusRequestEntityTooLarge, "record has %d bytes; the limit is %d",
+			len(record.Content), publication.MaxRecordBytes)
 	}
 	asn := httpapi.GetCaller(request).ASN
 	_, err := s.replica.commitLeased(request, func(current *state) (*command, error) {

@@ -88,7 +88,8 @@ func BenchmarkLedgerSnapshot(b *testing.B) {
 // startClusterWithLedger returns five running replicas with yearCount years of entries, and one more member.
 func startClusterWithLedger(b testing.TB, yearCount int) (*cluster, *testPublisher) {
 	c := newCluster(b, 10*time.Minute)
-	initial := &state{FormatVersion: maxFormatVersion, ReplicaNames: c.replicas[0].settings.ListReplicaNames(), Ledger: *buildLedger(yearCount)}
+	initial := &state{FormatVersion: maxFormatVersion, ReplicaNames: c.replicas[0].settings.ListReplicaNames(),
+		Ledger: *buildLedger(yearCount)}
 	require.NoError(b, initial.setTrustAnchor(c.anchor.Certificate.Raw))
 	require.NoError(b, createRepository(initial, 1, c.getDirectory(0)))
 	c.startReplicas(allReplicas...)
@@ -116,7 +117,9 @@ func BenchmarkLedgerRequests(b *testing.B) {
 				}},
 				{"position", func(b *testing.B) { testutil.Must(operator.ReadLedgerPage(b.Context(), api.LedgerRead{})) }},
 				{"append", func(b *testing.B) {
-					requireAppended(b, member.client, ledger.Entry{Kind: ledger.KindQuarantined, Member: firstASN, Router: "r2", ID: fmt.Sprint(rand.Int())})
+					requireAppended(b, member.client, ledger.Entry{
+						Kind: ledger.KindQuarantined, Member: firstASN, Router: "r2", ID: fmt.Sprint(rand.Int()),
+					})
 				}},
 				{"replace_key", func(b *testing.B) {
 					next := member.certifyRouter("r1")

@@ -35,7 +35,9 @@ func (c testCA) certifyRouter(name string) routerKey {
 
 func (c testCA) certifyPublicKey(name string, key any, validity rpki.Validity) routerKey {
 	serial := append(publication.ComputeSerialTag(name), rand.Text()[:publication.SerialRandomSize]...)
-	template := rpki.RouterTemplate{SerialNumber: new(big.Int).SetBytes(serial), Validity: validity, ASN: c.Certificate.Resources.ListASNs(1)[0]}
+	template := rpki.RouterTemplate{
+		SerialNumber: new(big.Int).SetBytes(serial), Validity: validity, ASN: c.Certificate.Resources.ListASNs(1)[0],
+	}
 	return routerKey{testutil.Must(c.IssueRouterCertificate(key.(*ecdsa.PublicKey), template))}
 }
 
@@ -85,7 +87,8 @@ func (p *testPublisher) publishKeys(t testing.TB, keys []routerKey, revoked ...r
 }
 
 func (c *cluster) newOperatorClient(asn uint32, indexes ...int) *publication.Client {
-	client := publication.NewClient(c.federation.IssueCredentials(asn, identity.RoleOperator, "ann"), mapIndexes(indexes, c.getAddress), testCycle)
+	client := publication.NewClient(c.federation.IssueCredentials(asn, identity.RoleOperator, "ann"), mapIndexes(indexes, c.getAddress),
+		testCycle)
 	c.t.Cleanup(client.Close)
 	return client
 }

@@ -115,7 +115,8 @@ func newLedgerMetric(name, help string, labels ...string) *prometheus.Desc {
 // Describe implements prometheus.Collector.
 func (c ledgerCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
-		positionMetric, entriesMetric, emergenciesMetric, revocationsMetric, keyAgeMetric, emergencyAgeMetric, frozenMetric, quarantinedMetric,
+		positionMetric, entriesMetric, emergenciesMetric, revocationsMetric, keyAgeMetric, emergencyAgeMetric, frozenMetric,
+		quarantinedMetric,
 	} {
 		descriptions <- description
 	}
@@ -123,7 +124,8 @@ func (c ledgerCollector) Describe(descriptions chan<- *prometheus.Desc) {
 
 // Collect implements prometheus.Collector.
 func (c ledgerCollector) Collect(metrics chan<- prometheus.Metric) {
-	state, now := &c.replica.view.Load().state.Ledger, time.Now()
+	state := &c.replica.view.Load().state.Ledger
+	now := time.Now()
 	emergencyCount := len(state.ListEmergencies(func(emergency ledger.Emergency) bool { return !emergency.Imported }))
 	metrics <- prometheus.MustNewConstMetric(positionMetric, prometheus.GaugeValue, float64(state.GetPosition()))
 	metrics <- prometheus.MustNewConstMetric(entriesMetric, prometheus.GaugeValue, float64(state.CountEntries()))
@@ -153,7 +155,8 @@ func (c ledgerCollector) Collect(metrics chan<- prometheus.Metric) {
 			values[frozenMetric][member.ASN] = 1
 		}
 		for description, byMember := range values {
-			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, byMember[member.ASN], strconv.FormatUint(uint64(member.ASN), 10))
+			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, byMember[member.ASN],
+				strconv.FormatUint(uint64(member.ASN), 10))
 		}
 	}
 }

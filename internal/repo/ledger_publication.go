@@ -23,7 +23,9 @@ type observer struct {
 }
 
 func (o *observer) addEntry(entry ledger.Entry) {
-	entry.Time, entry.Writer, entry.Actor = o.now.Round(0).UTC(), ledger.WriterRepository, ledger.WriterRepository
+	entry.Time = o.now.Round(0).UTC()
+	entry.Writer = ledger.WriterRepository
+	entry.Actor = ledger.WriterRepository
 	o.entries = append(o.entries, entry)
 }
 
@@ -47,7 +49,8 @@ func (o *observer) addPublishedKey(member uint32, certificate *routerCertificate
 // observeMemberPoint compares the router certificates of a member before and after it publishes nextPoint.
 // A revoked key's certificate may stay, so that no revocation depends on another, but it cannot return or be renewed.
 func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCertificate, nextPoint pointVersion) (*ledgerCommand, error) {
-	previousSerials, isListed := map[string]model.SKI{}, map[model.SKI]bool{}
+	previousSerials := map[string]model.SKI{}
+	isListed := map[model.SKI]bool{}
 	for _, certificate := range previous {
 		previousSerials[certificate.serial.String()] = certificate.SKI
 	}
@@ -113,18 +116,23 @@ func (o *observer) observeNewCAKeys(asn uint32, previous, next []*rpki.Certifica
 		})
 		switch isEnded := member.IsCAKeyEnded(certificate.SKI, certificate.GetEnrolmentSKI()); {
 		case isEnded && !isRetained:
-			return newRefusal(publication.CodePermissionFailure, "the ledger has revoked or replaced CA key %x of AS%d", certificate.SKI, asn)
+			return newRefusal(publication.CodePermissionFailure, "the ledger has revoked or replaced CA key %x of AS%d",
+				certificate.SKI, asn)
 		case !isEnded && !slices.Contains(member.CAKeys, certificate.SKI):
-			o.addEntry(ledger.Entry{Kind: ledger.KindMemberCertified, Member: asn, SKI: certificate.SKI, EnrolmentSKI: certificate.GetEnrolmentSKI()})
+			o.addEntry(ledger.Entry{
+				Kind: ledger.KindMemberCertified, Member: asn, SKI: certificate.SKI, EnrolmentSKI: certificate.GetEnrolmentSKI(),
+			})
 		}
 	}
 	return nil
 }
 
 func (o *observer) observeEndedCAKeys(asn uint32, previous, next []*rpki.Certificate, nextPoint pointVersion) {
-	member, endedEnrolments := o.current.Ledger.GetMember(asn), map[model.SKI]bool{}
+	member := o.current.Ledger.GetMember(asn)
+	endedEnrolments := map[model.SKI]bool{}
 	for _, certificate := range sortBySKI(previous) {
-		ski, enrolmentSKI := certificate.SKI, certificate.GetEnrolmentSKI()
+		ski := certificate.SKI
+		enrolmentSKI := certificate.GetEnrolmentSKI()
 		isNewlyRevoked := nextPoint.isRevoked(certificate.SerialNumber) && !member.IsCAKeyEnded(ski, enrolmentSKI)
 		switch {
 		case endedEnrolments[enrolmentSKI] || slices.ContainsFunc(next, func(other *rpki.Certificate) bool { return other.SKI == ski }):

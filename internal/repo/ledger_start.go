@@ -27,7 +27,9 @@ func (r *replica) startLedger(ctx context.Context) error {
 		}
 		err := r.checkPeerFormats(ctx, ledgerFormatVersion)
 		if err == nil {
-			_, err = r.commitCommand(ctx, func(current *state) (*command, error) { return new(validator).buildLedgerStart(current, time.Now()) })
+			_, err = r.commitCommand(ctx, func(current *state) (*command, error) {
+				return new(validator).buildLedgerStart(current, time.Now())
+			})
 		}
 		if err == nil {
 			return nil
@@ -50,7 +52,9 @@ func (v *validator) buildLedgerStart(current *state, now time.Time) (*command, e
 	o.addEntry(ledger.Entry{Kind: ledger.KindStarted})
 	for _, asn := range slices.Sorted(maps.Keys(current.Publishers)) {
 		if current.Publishers[asn].Membership == membershipRevoked {
-			o.addEntry(ledger.Entry{Kind: ledger.KindMemberRevoked, Member: asn, Imported: true, Reason: "revoked before the ledger started"})
+			o.addEntry(ledger.Entry{
+				Kind: ledger.KindMemberRevoked, Member: asn, Imported: true, Reason: "revoked before the ledger started",
+			})
 		}
 	}
 	for _, asn := range slices.Sorted(maps.Keys(issuers))[1:] {
@@ -64,7 +68,8 @@ func (v *validator) buildLedgerStart(current *state, now time.Time) (*command, e
 		for _, certificate := range v.certificates.listRouterCertificates(asn, point) {
 			o.addPublishedKey(asn, certificate)
 			added := &o.entries[len(o.entries)-1]
-			added.OccurredAt, added.Estimated = rpki.EstimateIssueTime(certificate.validity.NotBefore, now), true
+			added.OccurredAt = rpki.EstimateIssueTime(certificate.validity.NotBefore, now)
+			added.Estimated = true
 		}
 	}
 	start := &ledgerCommand{Entries: o.entries, StartSerial: current.Position.Serial}

@@ -72,7 +72,8 @@ func TestMemberAboveItsQuotaCanOnlyRevoke(t *testing.T) {
 	publish := func(certificates []*rpki.Certificate, revoked ...*rpki.Certificate) error {
 		return s.publishObjects(firstASN, member.issueCertificates(s.getPublisher(firstASN).Objects, certificates, revoked...), time.Now())
 	}
-	first, second, third := member.certifyRouter("r1").Certificate, member.certifyRouter("r1").Certificate, member.certifyRouter("r1").Certificate
+	certify := func() *rpki.Certificate { return member.certifyRouter("r1").Certificate }
+	first, second, third := certify(), certify(), certify()
 	require.NoError(t, publish([]*rpki.Certificate{first}))
 	useQuota()
 	require.Equal(t, http.StatusTooManyRequests, httpapi.GetStatus(publish([]*rpki.Certificate{first, second})))

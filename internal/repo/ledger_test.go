@@ -89,9 +89,12 @@ func TestRevokedRouterKeyIsNeverPublishedAgain(t *testing.T) {
 	c.startReplicas(allReplicas...)
 
 	recertify := func(key routerKey) routerKey { return member.certifyPublicKey("r1", key.PublicKey, newValidity()) }
-	require.ErrorContains(t, member.publishKeys(t, []routerKey{recertify(leaked), decided, other}), "revoked router key "+leaked.getSKI().String())
+	require.ErrorContains(t, member.publishKeys(t, []routerKey{recertify(leaked), decided, other}),
+		"revoked router key "+leaked.getSKI().String())
 	// A revoked key cannot be renewed, but its certificate does not hold up another revocation.
-	requireAppended(t, member.client, ledger.Entry{Kind: ledger.KindKeyRevoked, Member: firstASN, SKI: decided.SKI, Cause: ledger.CauseEmergency})
+	requireAppended(t, member.client, ledger.Entry{
+		Kind: ledger.KindKeyRevoked, Member: firstASN, SKI: decided.SKI, Cause: ledger.CauseEmergency,
+	})
 	require.ErrorContains(t, member.publishKeys(t, []routerKey{recertify(decided), other}), "revoked router key")
 	require.NoError(t, member.publishKeys(t, []routerKey{decided}, other))
 
@@ -140,7 +143,8 @@ func TestObjectsFromAWrongClockAreRefused(t *testing.T) {
 	for text, offset := range map[string]time.Duration{"clock is or was ahead": 2 * time.Hour, "clock is or was behind": -48 * time.Hour} {
 		validity := rpki.Validity{NotBefore: now.Add(offset - time.Hour), NotAfter: now.Add(offset + 24*time.Hour)}
 		template := rpki.ObjectTemplate{Key: getTestKeys().endEntity, Validity: validity}
-		roa := testutil.Must(c.anchor.IssueROA("origin.roa", firstASN, []rpki.ROAPrefix{{Prefix: netip.MustParsePrefix("192.0.2.0/24")}}, template))
+		roa := testutil.Must(c.anchor.IssueROA("origin.roa",
+			firstASN, []rpki.ROAPrefix{{Prefix: netip.MustParsePrefix("192.0.2.0/24")}}, template))
 		certificate := member.certifyPublicKey("r1", member.certifyRouter("r1").PublicKey, validity)
 		for _, objects := range []objectMap{
 			member.issuePointAt(pointContent{manifestNumber: 2, crlNumber: 2}, validity),
@@ -161,7 +165,9 @@ func TestNoticesArriveWithALaterViewAndLeaveStandardRRDPValid(t *testing.T) {
 	retired, leaked := member.certifyRouter("r1"), member.certifyRouter("r1")
 	require.NoError(t, member.publishKeys(t, []routerKey{retired, leaked}))
 	before := c.requireMirrored(mirror, member)
-	requireAppended(t, member.client, ledger.Entry{Kind: ledger.KindKeyRevoked, Member: firstASN, SKI: retired.SKI, Cause: ledger.CauseScheduled})
+	requireAppended(t, member.client, ledger.Entry{
+		Kind: ledger.KindKeyRevoked, Member: firstASN, SKI: retired.SKI, Cause: ledger.CauseScheduled,
+	})
 	require.NoError(t, member.publishKeys(t, []routerKey{leaked}, retired))
 	after := c.requireMirrored(mirror, member)
 	require.Equal(t, before.Attestation.Position.Serial+1, after.Attestation.Position.Serial)
@@ -197,7 +203,8 @@ func TestNoticesArriveWithALaterViewAndLeaveStandardRRDPValid(t *testing.T) {
 
 func TestLedgerIsFencedAndPrivateToEachMember(t *testing.T) {
 	c, members := startCluster(t, firstASN, secondASN)
-	member, superseded, other := members[0], c.newPublicationClient(firstASN, allReplicas...), c.newOperatorClient(secondASN, allReplicas...)
+	member, superseded, other := members[0], c.newPublicationClient(firstASN, allReplicas...), c.newOperatorClient(secondASN,
+		allReplicas...)
 	key := member.certifyRouter("r1")
 	require.NoError(t, member.publishKeys(t, []routerKey{key}))
 	member.requestLease(t, createLeaseRequest(member.Key, 1))

@@ -99,7 +99,8 @@ func (h *clientHistory) runWriter(ctx context.Context, client *publication.Clien
 		next := h.member.issueSuccessor(objects)
 		operation := registerOperation{outcome: outcomeUnknown, oldValue: h.hashManifest(objects), newValue: h.hashManifest(next)}
 		startedAt = clock.Now()
-		if operation.position, err = client.Publish(ctx, publication.DiffObjects(objects, next)); err == nil {
+		operation.position, err = client.Publish(ctx, publication.DiffObjects(objects, next))
+		if err == nil {
 			operation.outcome = outcomeAcknowledged
 		} else if errors.As(err, new(*publication.RefusalError)) {
 			operation.outcome = outcomeRefused
@@ -111,7 +112,8 @@ func (h *clientHistory) runWriter(ctx context.Context, client *publication.Clien
 func (h *clientHistory) runReader(ctx context.Context, mirror *rrdp.Client) {
 	for ; ctx.Err() == nil; time.Sleep(rand.N(30 * time.Millisecond)) {
 		if update, err := mirror.Sync(ctx); err == nil {
-			h.recordOperation(update.ReadAt, registerOperation{outcome: outcomeRead, newValue: h.hashManifest(mirror.GetObjects()), position: update.Attestation.Position})
+			h.recordOperation(update.ReadAt, registerOperation{outcome: outcomeRead, newValue: h.hashManifest(mirror.GetObjects()),
+				position: update.Attestation.Position})
 		}
 	}
 }

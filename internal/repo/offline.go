@@ -70,7 +70,9 @@ func (s *state) setTrustAnchor(der []byte) error {
 		return fmt.Errorf("trust anchor must be self-signed and name %s and https://HOST%s; it names %q and %q",
 			publication.FormatPointURI("HOST", 0), api.PathNotification, anchor.RepositoryURI, anchor.NotificationURI)
 	}
-	s.TrustAnchor, s.RsyncHost, s.RRDPBaseURL = der, host, baseURL
+	s.TrustAnchor = der
+	s.RsyncHost = host
+	s.RRDPBaseURL = baseURL
 	return nil
 }
 
@@ -153,7 +155,8 @@ func Recover(settings *Config, absentNames []string) error {
 		absent |= 1 << (slices.Index(names, name) + 1)
 	}
 	if len(absentNames) > len(names)/2 {
-		return config.InputErrorf("at most %d of %d replicas may be absent; start the others with empty data directories", len(names)/2, len(names))
+		return config.InputErrorf("at most %d of %d replicas may be absent; start the others with empty data directories",
+			len(names)/2, len(names))
 	}
 	return useDirectory(settings.DataDirectory.String(), func(storage *store.Store, disk consensus.DiskState) error {
 		if len(disk.Snapshot.Data) == 0 {

@@ -54,7 +54,8 @@ func (s *state) checkRemoval(asn uint32, issuers issuerIndex, changes []publicat
 	removed := rpki.NewResources(nil, removal.Prefixes)
 	for _, change := range changes {
 		if isSharedROA(change.URI, change.Content, removed) {
-			return newRefusal(publication.CodeConsistencyProblem, "%q combines a prefix that the trust anchor is removing with other prefixes", change.URI)
+			return newRefusal(publication.CodeConsistencyProblem,
+				"%q combines a prefix that the trust anchor is removing with other prefixes", change.URI)
 		}
 	}
 	return nil

@@ -93,14 +93,16 @@ func (c *usageCache) checkQuotas(s *state, asn uint32, nextObjects map[string][]
 	previousObjects := s.getPublisher(asn).Objects
 	previousCount, previousBytes := measureFiles(previousObjects, isOtherObject)
 	count, byteCount := measureFiles(nextObjects, isOtherObject)
-	if asn != 0 && (count > max(previousCount, publication.MaxOtherObjectCount) || byteCount > max(previousBytes, publication.MaxOtherBytes)) {
+	if asn != 0 && (count > max(previousCount, publication.MaxOtherObjectCount) ||
+		byteCount > max(previousBytes, publication.MaxOtherBytes)) {
 		return fmt.Errorf("%d certificates of %d bytes exceed a member's quota of %d and %d bytes",
 			count, byteCount, publication.MaxOtherObjectCount, publication.MaxOtherBytes)
 	}
 	if !slices.ContainsFunc(changes, publication.Change.PublishesROA) {
 		return nil
 	}
-	previous, next := c.getUsage(s, asn), measureROAs(nextObjects)
+	previous := c.getUsage(s, asn)
+	next := measureROAs(nextObjects)
 	if err := next.CheckQuota(); err != nil {
 		return err
 	}
@@ -127,5 +129,6 @@ func (s *state) checkUploadQuota(asn uint32, uploaded map[string][]byte) error {
 		}
 	}
 	// A member can always replace what it has published.
-	return cmp.Or(usage.CheckQuota(), byteQuota.checkGrowth(measureROAFiles(s.getPublisher(asn).Objects).ByteCount, usage.ByteCount, otherBytes))
+	return cmp.Or(usage.CheckQuota(),
+		byteQuota.checkGrowth(measureROAFiles(s.getPublisher(asn).Objects).ByteCount, usage.ByteCount, otherBytes))
 }

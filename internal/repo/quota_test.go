@@ -23,7 +23,9 @@ var getTestROA = sync.OnceValue(func() []byte {
 	for index := range prefixes {
 		prefixes[index].Prefix = netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(index >> 8), byte(index)}), 24)
 	}
-	return testutil.Must(newTestAnchor().IssueROA("a.roa", firstASN, prefixes, rpki.ObjectTemplate{Key: getTestKeys().endEntity, Validity: newValidity()}))
+	return testutil.Must(newTestAnchor().IssueROA("a.roa", firstASN, prefixes, rpki.ObjectTemplate{
+		Key: getTestKeys().endEntity, Validity: newValidity(),
+	}))
 })
 
 func listROAFiles(payloadCount int) objectMap {

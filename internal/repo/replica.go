@@ -74,7 +74,8 @@ type replica struct {
 }
 
 func openReplica(process *daemon.Daemon, settings *Config) (*replica, error) {
-	name, cycle := process.Credentials.Identity().Name, settings.Cycle.Duration()
+	name := process.Credentials.Identity().Name
+	cycle := settings.Cycle.Duration()
 	r := &replica{
 		process:         process,
 		id:              uint64(slices.Index(settings.ListReplicaNames(), name) + 1),
@@ -96,7 +97,8 @@ func openReplica(process *daemon.Daemon, settings *Config) (*replica, error) {
 		_ = storage.Close()
 		return nil, err
 	}
-	r.storage, r.transport = storage, newTransport(r, settings.Replicas)
+	r.storage = storage
+	r.transport = newTransport(r, settings.Replicas)
 	r.node = consensus.NewNode(consensus.Options{
 		ID:            r.id,
 		ReplicaCount:  len(settings.Replicas),
@@ -155,10 +157,12 @@ func (r *replica) completeWork(ctx context.Context, work *consensus.Work) (err e
 			return err
 		}
 		if work.Write.ClearLog {
-			if r.state, err = decodeRecord[state](work.Write.Snapshot.Data); err != nil {
+			r.state, err = decodeRecord[state](work.Write.Snapshot.Data)
+			if err != nil {
 				return err
 			}
-			r.compactedPosition, r.uncompactedLogBytes = r.node.GetApplied(), 0
+			r.compactedPosition = r.node.GetApplied()
+			r.uncompactedLogBytes = 0
 		}
 	}
 	isAppliedByRequest := map[uint64]bool{}
@@ -198,7 +202,10 @@ func (r *replica) completeWork(ctx context.Context, work *consensus.Work) (err e
 func (r *replica) publishView() {
 	previous := r.view.Load()
 	next := *previous
-	next.state, next.status, next.blocker, next.leaderID = r.state, r.node.GetStatus(), r.node.GetBlocker(), r.node.GetLeader()
+	next.state = r.state
+	next.status = r.node.GetStatus()
+	next.blocker = r.node.GetBlocker()
+	next.leaderID = r.node.GetLeader()
 	if r.state.isRetired(r.transport.getReplica(r.id).Name) {
 		next.leaderID = 0 // Heartbeats still arrive, but the leader refuses every request.
 	}
@@ -250,7 +257,9 @@ func (r *replica) startCompaction(ctx context.Context) {
 		return
 	}
 	retainedCount := computeRetainedCount(r.compactedPosition, position)
-	r.isCompacting, r.compactedPosition, r.uncompactedLogBytes = true, position, 0
+	r.isCompacting = true
+	r.compactedPosition = position
+	r.uncompactedLogBytes = 0
 	r.compactions.Go(func() {
 		data, err := encodeRecord(content)
 		if err == nil {
@@ -258,7 +267,8 @@ func (r *replica) startCompaction(ctx context.Context) {
 		}
 		r.process.Alarms.Set(err != nil, alarmCompactionFailed, daemon.SeverityWarning, fmt.Sprint(err))
 		_ = r.submitEvent(ctx, func() { // It fails only at shutdown.
-			if r.isCompacting = false; err == nil {
+			r.isCompacting = false
+			if err == nil {
 				r.node.CompactLog(position, data, retainedCount)
 			}
 		})

@@ -16,7 +16,8 @@ func TestLastHolderOfTheLostEpochTakesTheLeaseOnce(t *testing.T) {
 		return stored.Token == request.Token
 	}
 	require.True(t, isGranted(api.LeaseRequest{Token: 2, ReplacedVersion: stored.Version}))
-	require.False(t, isGranted(api.LeaseRequest{Token: 3, Previous: api.LeaseID{Epoch: 1, Counter: 1}}), "a superseded process took the lease")
+	require.False(t, isGranted(api.LeaseRequest{Token: 3, Previous: api.LeaseID{Epoch: 1, Counter: 1}}),
+		"a superseded process took the lease")
 	lastHolder := api.LeaseRequest{Token: 4, Previous: api.LeaseID{Epoch: 1, Counter: 3}}
 	require.True(t, isGranted(lastHolder))
 	require.False(t, isGranted(api.LeaseRequest{Token: 1, Previous: api.LeaseID{Epoch: 1, Counter: 2}}))

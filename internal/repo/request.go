@@ -101,7 +101,8 @@ func (r *replica) getStateInEpoch(epoch uint64) (*state, error) {
 
 // proposeCommand returns false if proposal has committed without effect.
 func (r *replica) proposeCommand(ctx context.Context, view *replicaView, proposal *command) (isApplied bool, err error) {
-	proposal.RequestID, proposal.Epoch = rand.Uint64(), view.state.Position.Epoch
+	proposal.RequestID = rand.Uint64()
+	proposal.Epoch = view.state.Position.Epoch
 	data, err := encodeRecord(proposal)
 	if err != nil {
 		return false, err

@@ -61,8 +61,10 @@ func TestOnlyRestoreOfWholeRepositoryChangesSession(t *testing.T) {
 	mirror := c.newMirror(allReplicas...)
 	initial := c.requireMirrored(mirror, members[0])
 	requireSameSession := func() {
-		if actual := c.requireMirrored(mirror, members[0]); actual.FromSnapshot || actual.Attestation.Position != initial.Attestation.Position {
-			t.Fatalf("session %s at %+v follows %s at %+v", actual.SessionID, actual.Attestation.Position, initial.SessionID, initial.Attestation.Position)
+		actual := c.requireMirrored(mirror, members[0])
+		if actual.FromSnapshot || actual.Attestation.Position != initial.Attestation.Position {
+			t.Fatalf("session %s at %+v follows %s at %+v",
+				actual.SessionID, actual.Attestation.Position, initial.SessionID, initial.Attestation.Position)
 		}
 	}
 	c.killReplicas(c.waitForLeader(allReplicas...))
@@ -87,8 +89,10 @@ func TestOnlyRestoreOfWholeRepositoryChangesSession(t *testing.T) {
 	}
 	require.NoError(t, Recover(longest, nil))
 	c.startReplicas(allReplicas...)
-	if actual := c.requireMirrored(mirror, &backedUp); actual.SessionID == initial.SessionID || actual.Attestation.Position.Compare(latest) <= 0 {
-		t.Errorf("restored repository has session %s at %+v, expected a new session after %+v", actual.SessionID, actual.Attestation.Position, latest)
+	actual := c.requireMirrored(mirror, &backedUp)
+	if actual.SessionID == initial.SessionID || actual.Attestation.Position.Compare(latest) <= 0 {
+		t.Errorf("restored repository has session %s at %+v, expected a new session after %+v",
+			actual.SessionID, actual.Attestation.Position, latest)
 	}
 }
 
@@ -134,7 +138,10 @@ func TestPublicationWithoutChangeKeepsSerial(t *testing.T) {
 		"identical object": {{URI: member.Certificate.ManifestURI, OldHash: publication.HashObject(manifest), Content: manifest}},
 	} {
 		var actual model.Position
-		testutil.WaitForSuccess(t, testTimeout, func() (err error) { actual, err = member.client.Publish(t.Context(), changes); return err })
+		testutil.WaitForSuccess(t, testTimeout, func() (err error) {
+			actual, err = member.client.Publish(t.Context(), changes)
+			return err
+		})
 		if actual != expected {
 			t.Errorf("%s: position is %+v, expected %+v", name, actual, expected)
 		}

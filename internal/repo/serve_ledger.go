@@ -37,7 +37,8 @@ func getLedgerWriter(request *http.Request) ledger.Writer {
 // appendEntries fences a CA by its lease. An operator needs none, so a request does not depend on a CA.
 func (r *replica) appendEntries(request *http.Request, input api.LedgerAppend) (result api.LedgerResult, err error) {
 	if len(input.Entries) > api.MaxLedgerAppendCount {
-		return result, httpapi.Errorf(http.StatusBadRequest, "%d entries exceed the limit of %d", len(input.Entries), api.MaxLedgerAppendCount)
+		return result, httpapi.Errorf(http.StatusBadRequest, "%d entries exceed the limit of %d",
+			len(input.Entries), api.MaxLedgerAppendCount)
 	}
 	writer := getLedgerWriter(request)
 	buildCommand := func(current *state) (*command, error) {
@@ -90,7 +91,8 @@ func (s *state) admitSignedEntries(writer ledger.Writer, entries []ledger.Entry)
 	admitted, verifiedRefusals := s.admitEntries(writer, time.Now(), verified...)
 	for index := range refusals {
 		if refusals[index] == nil {
-			refusals[index], verifiedRefusals = verifiedRefusals[0], verifiedRefusals[1:]
+			refusals[index] = verifiedRefusals[0]
+			verifiedRefusals = verifiedRefusals[1:]
 		}
 	}
 	return admitted, refusals

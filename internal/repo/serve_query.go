@@ -31,7 +31,8 @@ type queryKind struct {
 
 func (s *writeServer) serveQuery(writer http.ResponseWriter, request *http.Request) error {
 	caller := httpapi.GetCaller(request)
-	kind, maxCount := queryKind{caller.ASN, request.ContentLength < 0 || request.ContentLength > maxSmallQueryBytes}, int32(maxQueriesPerNetwork)
+	kind := queryKind{caller.ASN, request.ContentLength < 0 || request.ContentLength > maxSmallQueryBytes}
+	maxCount := int32(maxQueriesPerNetwork)
 	if kind.isLarge {
 		maxCount = 1
 	}
@@ -55,7 +56,8 @@ func (s *writeServer) serveQuery(writer http.ResponseWriter, request *http.Reque
 	switch {
 	case errors.As(err, &reply.Refusal):
 		s.refusedCount.Add(1)
-		s.replica.process.Logger.Warn("publication refused", "caller", caller.String(), "code", reply.Refusal.Code, "reason", reply.Refusal.Text)
+		s.replica.process.Logger.Warn("publication refused",
+			"caller", caller.String(), "code", reply.Refusal.Code, "reason", reply.Refusal.Text)
 	case err != nil:
 		return err
 	default:
@@ -74,7 +76,9 @@ func (s *writeServer) serveQuery(writer http.ResponseWriter, request *http.Reque
 	return nil
 }
 
-func (s *writeServer) executeQuery(request *http.Request, asn uint32, message []byte) (reply publication.Reply, position model.Position, err error) {
+func (s *writeServer) executeQuery(
+	request *http.Request, asn uint32, message []byte,
+) (reply publication.Reply, position model.Position, err error) {
 	document, err := publication.VerifyDocument(message, request.TLS)
 	if err != nil {
 		return reply, position, newRefusal(publication.CodeBadCMSSignature, "%v", err)
@@ -94,7 +98,8 @@ func (s *writeServer) executeQuery(request *http.Request, asn uint32, message []
 	s.waitForFirstCertificate(request.Context(), asn)
 	uploadID, _ := strconv.ParseUint(request.URL.Query().Get(api.ParameterUpload), 10, 64)
 	if uploadID == 0 {
-		if uploadID, err = s.uploadLargeQuery(request, document, query.Changes); err != nil {
+		uploadID, err = s.uploadLargeQuery(request, document, query.Changes)
+		if err != nil {
 			return reply, position, err
 		}
 	}
@@ -148,7 +153,8 @@ func (s *writeServer) readPoint(request *http.Request) (api.PublicationPoint, er
 	issuers, err := s.validator.getIssuers(view.state)
 	owner := view.state.getPublisher(asn)
 	point := api.PublicationPoint{
-		Position: view.state.Position, Objects: copyMap(owner.Objects), Certificates: listRawCertificates(issuers[asn]), Record: owner.Record.Content,
+		Position: view.state.Position, Objects: copyMap(owner.Objects), Certificates: listRawCertificates(issuers[asn]),
+		Record:  owner.Record.Content,
 		Removal: view.state.listRemovals(issuers)[asn],
 	}
 	point.OmitsROAs = request.URL.Query().Get(api.ParameterKnownROAs) == publication.HashObjects(publication.SelectROAs(owner.Objects))

@@ -22,7 +22,8 @@ func (r *replica) serveReport(writer http.ResponseWriter, request *http.Request)
 	caller := httpapi.GetCaller(request)
 	isForwarded := caller.Role == identity.RoleRepo && !r.view.Load().state.isRetired(caller.Name)
 	if isForwarded {
-		if caller, err = identity.Parse(request.Header.Get(headerCaller)); err != nil {
+		caller, err = identity.Parse(request.Header.Get(headerCaller))
+		if err != nil {
 			return httpapi.Errorf(http.StatusBadRequest, "header %s: %w", headerCaller, err)
 		}
 	}
@@ -49,7 +50,8 @@ func (r *replica) serveReport(writer http.ResponseWriter, request *http.Request)
 			r.reports.Serve(writer, request, caller)
 			return nil
 		}
-		if err = r.forwardReport(writer, request, view, body); err == nil {
+		err = r.forwardReport(writer, request, view, body)
+		if err == nil {
 			return nil
 		}
 		// If the leader has failed, its successor gets the request.

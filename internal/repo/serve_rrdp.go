@@ -49,7 +49,9 @@ func (c *responseCache) getLatest(r *replica, epoch uint64, build func(*state) (
 		if err != nil {
 			return nil, nil, err
 		}
-		c.position, c.createdAt, c.content = current.Position, time.Now(), content
+		c.position = current.Position
+		c.createdAt = time.Now()
+		c.content = content
 	}
 	return current, c.content, nil
 }
@@ -199,7 +201,8 @@ func (s *rrdpServer) waitForChange(request *http.Request) (model.Position, error
 		return !hasLeader(view) || view.state.Position.Compare(after) > 0
 	})
 	if !hasLeader(view) {
-		if view, err = s.replica.readConfirmed(request.Context()); err != nil {
+		view, err = s.replica.readConfirmed(request.Context())
+		if err != nil {
 			return model.Position{}, err
 		}
 	}

@@ -18,7 +18,8 @@ import (
 const maxRolloverRecordBytes = 16 << 10
 
 func (s *writeServer) registerTrustRoutes(mux *httpapi.Mux) {
-	anyCA, anchorOnly := httpapi.AllowAnyNetwork(identity.RoleCA), httpapi.AllowFederation(identity.RoleCA)
+	anyCA := httpapi.AllowAnyNetwork(identity.RoleCA)
+	anchorOnly := httpapi.AllowFederation(identity.RoleCA)
 	httpapi.HandleQuery(mux, "GET "+api.PathTrust, httpapi.AllowPublic, s.readTrust)
 	httpapi.HandleJSON(mux, "PUT "+api.PathTrust, anyCA, s.addTrust)
 	mux.Handle("GET "+api.PathSuccessorAnchors+"{name}", httpapi.AllowPublic, errorHandler(s.serveSuccessorAnchor))
@@ -34,7 +35,9 @@ func (s *writeServer) readTrust(request *http.Request) (api.Trust, error) {
 		return api.Trust{}, err
 	}
 	trust := view.state.Trust
-	return api.Trust{Hash: trust.formatHash(), TrustAnchor: view.state.TrustAnchor, Successions: trust.Successions, TLSUpdate: trust.TLSUpdate}, nil
+	return api.Trust{
+		Hash: trust.formatHash(), TrustAnchor: view.state.TrustAnchor, Successions: trust.Successions, TLSUpdate: trust.TLSUpdate,
+	}, nil
 }
 
 // addTrust needs no lease: the input carries its own signatures and only accumulates. A trust
@@ -112,7 +115,9 @@ func (s *writeServer) putRollover(request *http.Request) (struct{}, error) {
 	if err != nil {
 		return struct{}{}, httpapi.Errorf(http.StatusBadRequest, "%w", err)
 	}
-	record.ASN, record.OldSKI, record.NewSKI = httpapi.GetCaller(request).ASN, succession.Previous.SKI, succession.Next.SKI
+	record.ASN = httpapi.GetCaller(request).ASN
+	record.OldSKI = succession.Previous.SKI
+	record.NewSKI = succession.Next.SKI
 	_, err = s.replica.commitLeased(request, func(current *state) (*command, error) {
 		issuers, err := s.validator.getIssuers(current)
 		switch stored, certified := current.Trust.Rollovers[record.ASN], issuers[record.ASN]; {
@@ -125,7 +130,8 @@ func (s *writeServer) putRollover(request *http.Request) (struct{}, error) {
 		case isSameRecord(record, stored):
 			return nil, nil
 		default:
-			return nil, httpapi.Errorf(http.StatusPreconditionFailed, "the CA key rollover of AS%d is already at version %d", record.ASN, stored.Version)
+			return nil, httpapi.Errorf(http.StatusPreconditionFailed, "the CA key rollover of AS%d is already at version %d",
+				record.ASN, stored.Version)
 		}
 	})
 	return struct{}{}, err
@@ -142,7 +148,8 @@ func (s *writeServer) listMemberRollovers(request *http.Request) ([]api.CARollov
 	if err != nil {
 		return nil, err
 	}
-	records, rollovers := []api.CARolloverRecord{}, view.state.Trust.Rollovers
+	records := []api.CARolloverRecord{}
+	rollovers := view.state.Trust.Rollovers
 	for _, asn := range slices.Sorted(maps.Keys(rollovers)) {
 		if asn != 0 && rollovers[asn].IsInProgress() && view.state.checkNotRevoked(asn) == nil {
 			records = append(records, rollovers[asn])

@@ -56,7 +56,8 @@ type writeServer struct {
 }
 
 func registerWriteRoutes(mux *httpapi.Mux, r *replica) {
-	server, anyCA := &writeServer{replica: r}, httpapi.AllowAnyNetwork(identity.RoleCA)
+	server := &writeServer{replica: r}
+	anyCA := httpapi.AllowAnyNetwork(identity.RoleCA)
 	mux.Handle("POST "+api.PathPublication, anyCA, errorHandler(server.serveQuery))
 	httpapi.HandleQuery(mux, "GET "+api.PathPublication, anyCA, server.readPoint)
 	httpapi.HandleJSON(mux, "POST "+api.PathUpload, anyCA, server.addUpload)

@@ -134,7 +134,8 @@ func (s *state) applyChange(command *command) *state {
 	case owner.Membership == membershipRevoked || command.Lease != owner.Lease.ID:
 		return s
 	case command.LeaseChange != nil && command.LeaseChange.Expected == owner.Lease:
-		if owner.Lease = command.LeaseChange.Next; owner.Lease.ID != command.Lease {
+		owner.Lease = command.LeaseChange.Next
+		if owner.Lease.ID != command.Lease {
 			owner.Record.Sequence, owner.Upload = 0, api.Upload{}
 		}
 	case command.Record != nil && command.Record.Sequence > owner.Record.Sequence:
@@ -142,7 +143,8 @@ func (s *state) applyChange(command *command) *state {
 	case command.Trust != nil && s.Trust.acceptsCommand(command.ASN, command.Trust):
 		next.Trust = s.Trust.applyCommand(command.ASN, command.Trust)
 	case command.Upload != nil:
-		owner.Upload, owner.UploadVersion = mergeUpload(owner.Upload, *command.Upload), owner.UploadVersion+1
+		owner.Upload = mergeUpload(owner.Upload, *command.Upload)
+		owner.UploadVersion = owner.UploadVersion + 1
 	case command.Roster != nil && command.Roster.Version == owner.Roster.Version+1:
 		owner.Roster = *command.Roster
 		next.RosterVersion++
@@ -151,10 +153,12 @@ func (s *state) applyChange(command *command) *state {
 		if version := command.Publication.UploadVersion; version != 0 && version != owner.UploadVersion {
 			return s
 		} else if version != 0 {
-			changes, owner.Upload = owner.addUploadedChanges(changes), api.Upload{}
+			changes = owner.addUploadedChanges(changes)
+			owner.Upload = api.Upload{}
 		}
 		next.recordDelta(owner.Objects, changes)
-		owner.Objects, owner.LastSerial = copyMap(owner.Objects), next.Position.Serial
+		owner.Objects = copyMap(owner.Objects)
+		owner.LastSerial = next.Position.Serial
 		publication.ApplyChanges(owner.Objects, changes)
 	case command.Ledger != nil && command.Publication == nil && command.Trust == nil:
 		return &next

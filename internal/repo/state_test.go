@@ -46,7 +46,8 @@ func TestInconsistentPublicationIsRefused(t *testing.T) {
 	require.NoError(t, s.setTrustAnchor(anchor.Certificate.Raw))
 	require.NoError(t, s.publishObjects(0, anchor.issuePoint(pointContent{1, 1, nil, listCertificates(member)}), now))
 	revokedAt := now.Add(time.Hour - publication.RevocationRetention)
-	revocations, files := []rpki.Revocation{{SerialNumber: big.NewInt(7), RevokedAt: revokedAt}}, objectMap{"router.cer": []byte("certificate")}
+	revocations, files := []rpki.Revocation{{SerialNumber: big.NewInt(7),
+		RevokedAt: revokedAt}}, objectMap{"router.cer": []byte("certificate")}
 	require.NoError(t, s.publishObjects(firstASN, member.issuePoint(pointContent{5, 5, revocations, files}), now))
 
 	replaceFile := func(name, content string) objectMap {
@@ -55,12 +56,13 @@ func TestInconsistentPublicationIsRefused(t *testing.T) {
 		return objects
 	}
 	for name, objects := range map[string]objectMap{
-		"missing file":          replaceFile("router.cer", ""),
-		"missing manifest":      replaceFile(member.GetManifestName(), ""),
-		"wrong hash":            replaceFile("router.cer", "other"),
-		"unlisted file":         replaceFile("extra.cer", "other"),
-		"empty point":           nil,
-		"oversize object":       member.issuePoint(pointContent{6, 6, revocations, objectMap{"large.roa": make([]byte, rpki.MaxObjectSize+1)}}),
+		"missing file":     replaceFile("router.cer", ""),
+		"missing manifest": replaceFile(member.GetManifestName(), ""),
+		"wrong hash":       replaceFile("router.cer", "other"),
+		"unlisted file":    replaceFile("extra.cer", "other"),
+		"empty point":      nil,
+		"oversize object": member.issuePoint(pointContent{6, 6, revocations,
+			objectMap{"large.roa": make([]byte, rpki.MaxObjectSize+1)}}),
 		"lower manifest number": member.issuePoint(pointContent{4, 6, revocations, files}),
 		"equal manifest number": member.issuePoint(pointContent{5, 6, revocations, files}),
 		"lower CRL number":      member.issuePoint(pointContent{6, 4, revocations, files}),
@@ -83,7 +85,8 @@ func TestInconsistentPublicationIsRefused(t *testing.T) {
 
 func newPublicationCommand(current *state, asn uint32, objects objectMap) *command {
 	owner := current.getPublisher(asn)
-	return &command{Epoch: 1, ASN: asn, Publication: &publicationCommand{LastSerial: owner.LastSerial, Changes: publication.DiffObjects(owner.Objects, objects)}}
+	return &command{Epoch: 1, ASN: asn,
+		Publication: &publicationCommand{LastSerial: owner.LastSerial, Changes: publication.DiffObjects(owner.Objects, objects)}}
 }
 
 func TestCommandValidatedAgainstAnOlderStateHasNoEffect(t *testing.T) {
@@ -115,10 +118,12 @@ func TestHistoryRebuildsEveryRetainedSerial(t *testing.T) {
 		if !reflect.DeepEqual(current.buildSnapshot(cursor.Position.Serial).Changes, publication.DiffObjects(nil, earlier)) {
 			t.Fatalf("snapshot of %+v differs from the objects at that time", cursor)
 		}
-		if update := current.buildUpdate(cursor); update.IsSnapshot || !reflect.DeepEqual(update.Changes, publication.DiffObjects(earlier, objects)) {
+		update := current.buildUpdate(cursor)
+		if update.IsSnapshot || !reflect.DeepEqual(update.Changes, publication.DiffObjects(earlier, objects)) {
 			t.Fatalf("update from %+v is not the difference to the current objects", cursor)
 		}
-		if cursor.HistoryHash = "mutated"; !current.buildUpdate(cursor).IsSnapshot {
+		cursor.HistoryHash = "mutated"
+		if !current.buildUpdate(cursor).IsSnapshot {
 			t.Fatalf("update from %+v is not a snapshot", cursor)
 		}
 	}
@@ -129,7 +134,8 @@ func TestHistoryIsBoundedAndOutlastsNotification(t *testing.T) {
 		current := newEmptyState()
 		current = current.applyCommand(newPublicationCommand(current, secondASN, objectMap{"constant": make([]byte, 16<<20)}))
 		for index := range publicationCount {
-			current = current.applyCommand(newPublicationCommand(current, firstASN, objectMap{"object": bytes.Repeat([]byte{byte(index)}, objectBytes)}))
+			current = current.applyCommand(newPublicationCommand(current, firstASN,
+				objectMap{"object": bytes.Repeat([]byte{byte(index)}, objectBytes)}))
 		}
 		retainedCount, listedCount := len(current.History.Deltas), len(current.buildNotification().Deltas)
 		if retainedCount > maxDeltaCount || current.History.ByteCount > maxHistoryBytes || current.buildDelta(2) != nil {

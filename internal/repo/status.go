@@ -41,7 +41,8 @@ func describeReplica(content *state, status consensus.Status) api.RepoStatus {
 func (r *replica) getStatus() api.RepoStatus {
 	view := r.view.Load()
 	status := describeReplica(view.state, view.status)
-	status.Name, status.Leader = r.transport.getReplica(r.id).Name, r.transport.getReplica(view.leaderID).Name
+	status.Name = r.transport.getReplica(r.id).Name
+	status.Leader = r.transport.getReplica(view.leaderID).Name
 	if !hasLeader(view) {
 		status.Reason = r.explainView(view)
 		status.NeedsRecovery = view.blocker.Reason == consensus.ReasonMajorityLost
@@ -68,13 +69,15 @@ func (r *replica) explainView(view *replicaView) string {
 		return "no answer from a quorum"
 	case reason == consensus.ReasonResized:
 		return fmt.Sprintf("the data directory is that of %d replicas, but the configuration lists %d; "+
-			"waiting for the epoch that `pathseal repo recover` begins on one of them", len(view.state.ReplicaNames), len(r.transport.peers)+1)
+			"waiting for the epoch that `pathseal repo recover` begins on one of them",
+			len(view.state.ReplicaNames), len(r.transport.peers)+1)
 	case reason == consensus.ReasonNoReply:
 		return "waiting for a leader, or for " + replicas + " to answer so that a cold start can begin"
 	case reason == consensus.ReasonNotInitialized:
 		return "every data directory is empty; `pathseal repo init` creates a repository"
 	case reason == consensus.ReasonForeignRepository:
-		return "`pathseal repo init` was run more than once; the older repository is on " + replicas + "; empty the data directories that hold the unneeded one"
+		return "`pathseal repo init` was run more than once; the older repository is on " + replicas +
+			"; empty the data directories that hold the unneeded one"
 	case reason == consensus.ReasonMajorityLost:
 		return "the data of " + replicas + " is lost or restored; run `pathseal repo recover` on the replica with the longest log"
 	case reason == consensus.ReasonLongerLog:
@@ -113,8 +116,10 @@ func (r *replica) monitorAlarms(ctx context.Context) error {
 			}
 		}
 		r.process.Alarms.Set(wasLeaderless && !hasLeader(view), alarmNoQuorum, daemon.SeverityCritical, r.explainView(view))
-		r.process.Alarms.Set(hadFailures && len(failures) > 0, alarmReplicaUnreachable, daemon.SeverityWarning, strings.Join(failures, "; "))
-		wasLeaderless, hadFailures = !hasLeader(view), len(failures) > 0
+		r.process.Alarms.Set(hadFailures && len(failures) > 0, alarmReplicaUnreachable, daemon.SeverityWarning,
+			strings.Join(failures, "; "))
+		wasLeaderless = !hasLeader(view)
+		hadFailures = len(failures) > 0
 	}
 }
 
@@ -127,7 +132,9 @@ func (r *replica) registerMetrics() {
 	addGauge("serial", "RRDP serial of the applied state.", func(status api.RepoStatus) uint64 { return status.Serial })
 	addGauge("term", "Raft term.", func(status api.RepoStatus) uint64 { return status.Term })
 	addGauge("objects", "Published objects.", func(status api.RepoStatus) uint64 { return uint64(status.ObjectCount) })
-	addGauge("members", "Networks that the trust anchor certifies.", func(status api.RepoStatus) uint64 { return uint64(status.MemberCount) })
+	addGauge("members", "Networks that the trust anchor certifies.", func(status api.RepoStatus) uint64 {
+		return uint64(status.MemberCount)
+	})
 	addGauge("routers", "Enrolled signing routers.", func(status api.RepoStatus) uint64 { return uint64(status.RouterCount) })
 	addGauge("leader", "1 on the leader.", func(status api.RepoStatus) uint64 {
 		if status.Leader == status.Name {

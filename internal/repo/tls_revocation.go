@@ -19,7 +19,9 @@ func (s *state) admitTLSRevocations(writer ledger.Writer, tlsUpdate []byte) (*le
 		if revocation.ASN != writer.Member {
 			continue
 		}
-		entry := ledger.Entry{Kind: ledger.KindTLSRevoked, Member: writer.Member, Subject: revocation.Subject, IssuedUntil: revocation.IssuedUntil}
+		entry := ledger.Entry{
+			Kind: ledger.KindTLSRevoked, Member: writer.Member, Subject: revocation.Subject, IssuedUntil: revocation.IssuedUntil,
+		}
 		if keyID, isRoot := revocation.GetRootKeyID(); isRoot {
 			entry = ledger.Entry{Kind: ledger.KindRootRetired}
 			if err := entry.SKI.UnmarshalText([]byte(keyID)); err != nil {

@@ -49,7 +49,10 @@ func (t trustState) applyCommand(asn uint32, command *trustCommand) trustState {
 		t.Rollovers = copyMap(t.Rollovers)
 		t.Rollovers[asn] = *command.Rollover
 	} else {
-		t.Version, t.Hash, t.TLSUpdate, t.Successions = t.Version+1, command.Hash, command.TLSUpdate, command.Successions
+		t.Version = t.Version + 1
+		t.Hash = command.Hash
+		t.TLSUpdate = command.TLSUpdate
+		t.Successions = command.Successions
 	}
 	return t
 }
@@ -68,7 +71,9 @@ func (s *state) getCurrentAnchor() []byte {
 func (s *state) buildTrustCommand(tlsUpdate []byte, successions []api.Succession) (*trustCommand, error) {
 	next := *s
 	for _, succession := range successions {
-		if slices.ContainsFunc(next.Trust.Successions, func(known api.Succession) bool { return bytes.Equal(known.Next, succession.Next) }) {
+		if slices.ContainsFunc(next.Trust.Successions, func(known api.Succession) bool {
+			return bytes.Equal(known.Next, succession.Next)
+		}) {
 			continue
 		}
 		verified, err := rpki.Succession(succession).Verify()
@@ -81,7 +86,8 @@ func (s *state) buildTrustCommand(tlsUpdate []byte, successions []api.Succession
 			return nil, fmt.Errorf("key succession returns to the trust anchor's earlier key %X", verified.Next.SKI)
 		}
 		if !bytes.Equal(succession.Previous, next.getCurrentAnchor()) || len(next.Trust.Successions) == maxSuccessionCount {
-			return nil, fmt.Errorf("key succession does not start at the current trust anchor, or exceeds the limit of %d", maxSuccessionCount)
+			return nil, fmt.Errorf("key succession does not start at the current trust anchor, or exceeds the limit of %d",
+				maxSuccessionCount)
 		}
 		next.Trust.Successions = append(slices.Clip(next.Trust.Successions), succession)
 	}
@@ -97,7 +103,8 @@ func (s *state) buildTrustCommand(tlsUpdate []byte, successions []api.Succession
 // hasKeyOf reports whether one of certificates has the key and the publication point of certificate.
 func hasKeyOf(certificates []*rpki.Certificate, certificate *rpki.Certificate) bool {
 	return slices.ContainsFunc(certificates, func(other *rpki.Certificate) bool {
-		return other.ManifestURI == certificate.ManifestURI && bytes.Equal(other.RawSubjectPublicKeyInfo, certificate.RawSubjectPublicKeyInfo)
+		return other.ManifestURI == certificate.ManifestURI &&
+			bytes.Equal(other.RawSubjectPublicKeyInfo, certificate.RawSubjectPublicKeyInfo)
 	})
 }
 

@@ -68,7 +68,8 @@ func TestReplacedTrustAnchorKeyNeverReturns(t *testing.T) {
 	anchor, current := newTestAnchor(), newEmptyState()
 	require.NoError(t, current.setTrustAnchor(anchor.Certificate.Raw))
 	next, record := anchor.startKeyRollover()
-	current = current.applyCommand(&command{Epoch: 1, Trust: testutil.Must(current.buildTrustCommand(nil, []api.Succession{record.Succession}))})
+	current = current.applyCommand(&command{Epoch: 1,
+		Trust: testutil.Must(current.buildTrustCommand(nil, []api.Succession{record.Succession}))})
 	template := next.Certificate.GetCATemplate()
 	template.KeyLabel = rpki.NewKeyLabel(next.Certificate)
 	_, err := current.buildTrustCommand(nil, []api.Succession{api.Succession(testutil.Must(next.IssueSuccession(anchor.Key, template)))})

@@ -25,7 +25,8 @@ func mergeUpload(stored, batch api.Upload) api.Upload {
 func (s *writeServer) addUpload(request *http.Request, batch api.Upload) (struct{}, error) {
 	asn := httpapi.GetCaller(request).ASN
 	_, err := s.replica.commitLeased(request, func(current *state) (*command, error) {
-		owner, changes := current.getPublisher(asn), publication.DiffObjects(nil, batch.Objects)
+		owner := current.getPublisher(asn)
+		changes := publication.DiffObjects(nil, batch.Objects)
 		if asn != 0 && owner.Membership != membershipCertified {
 			return nil, httpapi.Errorf(http.StatusForbidden, "the trust anchor publishes no unrevoked certificate for AS%d", asn)
 		}

@@ -39,12 +39,15 @@ func (v *validator) getIssuers(current *state) (issuerIndex, error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	anchor := current.getPublisher(0)
-	if position := (model.Position{Epoch: current.Position.Epoch, Serial: anchor.LastSerial}); position != v.position || len(current.Trust.Successions) != v.successionCount {
+	position := model.Position{Epoch: current.Position.Epoch, Serial: anchor.LastSerial}
+	if position != v.position || len(current.Trust.Successions) != v.successionCount {
 		issuers, err := indexIssuers(current, anchor.Objects)
 		if err != nil {
 			return nil, err
 		}
-		v.position, v.successionCount, v.issuers = position, len(current.Trust.Successions), issuers
+		v.position = position
+		v.successionCount = len(current.Trust.Successions)
+		v.issuers = issuers
 	}
 	return v.issuers, nil
 }
@@ -227,7 +230,9 @@ func checkSuccessor(previous, next pointVersion, now time.Time) error {
 // CA, because a reissued certificate keeps its serial number.
 func checkInstanceOrder(previous, next *rpki.PublicationPoint, now time.Time) error {
 	// A validator would keep its previous objects, unless it has refused those as premature.
-	if before, after := previous.Manifest.Validity.NotBefore, next.Manifest.Validity.NotBefore; next.ManifestName == previous.ManifestName && after.Before(before) && !before.After(now) {
+	before := previous.Manifest.Validity.NotBefore
+	after := next.Manifest.Validity.NotBefore
+	if next.ManifestName == previous.ManifestName && after.Before(before) && !before.After(now) {
 		return fmt.Errorf("manifest thisUpdate %s is before %s", after.Format(time.RFC3339), before.Format(time.RFC3339))
 	}
 	droppableBefore := now.Add(-publication.RevocationRetention)

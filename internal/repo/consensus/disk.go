@@ -42,7 +42,8 @@ func NewGenesis(lineage Lineage, replicaCount int, snapshotData []byte) DiskStat
 func (d *DiskState) GetStatus() Status {
 	lastLog := LogPosition{d.Lineage.Epoch, d.Snapshot.Metadata.Term, d.Snapshot.Metadata.Index}
 	if count := len(d.Entries); count > 0 {
-		lastLog.Term, lastLog.Index = d.Entries[count-1].Term, d.Entries[count-1].Index
+		lastLog.Term = d.Entries[count-1].Term
+		lastLog.Index = d.Entries[count-1].Index
 	}
 	return Status{Lineage: d.Lineage, Intact: d.Intact, Term: d.HardState.Term, LastLog: lastLog}
 }

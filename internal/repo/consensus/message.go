@@ -136,14 +136,16 @@ func DecodeMessages(batch []byte) ([]Message, error) {
 		}
 		var decoded frame
 		length, err := binary.Decode(batch, binary.BigEndian, &decoded)
-		if batch = batch[length:]; err != nil || int(decoded.RaftLength) > len(batch) {
+		batch = batch[length:]
+		if err != nil || int(decoded.RaftLength) > len(batch) {
 			return nil, errors.New("replica message is truncated")
 		}
 		message := Message{Header: decoded.Header}
 		if err := message.Raft.Unmarshal(batch[:decoded.RaftLength]); err != nil {
 			return nil, err
 		}
-		messages, batch = append(messages, message), batch[decoded.RaftLength:]
+		messages = append(messages, message)
+		batch = batch[decoded.RaftLength:]
 	}
 	return messages, nil
 }

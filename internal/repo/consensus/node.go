@@ -74,7 +74,10 @@ func NewNode(options Options, disk DiskState) *Node {
 }
 
 func (n *Node) loadDisk(disk DiskState) {
-	n.lineage, n.intact, n.phase, n.raft = disk.Lineage, disk.Intact, PhaseWaiting, nil
+	n.lineage = disk.Lineage
+	n.intact = disk.Intact
+	n.phase = PhaseWaiting
+	n.raft = nil
 	voterCount := len(disk.Snapshot.Metadata.ConfState.Voters)
 	n.isResized = voterCount != 0 && voterCount != n.options.ReplicaCount
 	n.log = newMemoryLog(disk, n.options.ReplicaCount)
@@ -87,7 +90,9 @@ func (n *Node) loadDisk(disk DiskState) {
 // so it records a vote for itself.
 func (n *Node) startRaft(term uint64) {
 	if state := &n.log.hardState; state.Term < term || state.Vote == raft.None {
-		state.Term, state.Vote, n.needsWrite = max(state.Term, term), n.options.ID, true
+		state.Term = max(state.Term, term)
+		state.Vote = n.options.ID
+		n.needsWrite = true
 	}
 	n.raft = requireValue(raft.NewRawNode(&raft.Config{
 		ID:                        n.options.ID,
@@ -221,7 +226,8 @@ func (n *Node) stepRaft(message raftpb.Message) {
 	}
 	_ = n.raft.Step(message) // A refused message counts as lost.
 	status := n.raft.BasicStatus()
-	isFromLeader := message.From == status.Lead && (message.Type == raftpb.MsgHeartbeat || message.Type == raftpb.MsgApp || message.Type == raftpb.MsgSnap)
+	isFromLeader := message.From == status.Lead &&
+		(message.Type == raftpb.MsgHeartbeat || message.Type == raftpb.MsgApp || message.Type == raftpb.MsgSnap)
 	isVoteGranted := message.From == status.Vote && message.Type == raftpb.MsgVote
 	if message.Term == status.Term && (isFromLeader || isVoteGranted) {
 		n.postponeCampaign()

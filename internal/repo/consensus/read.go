@@ -33,7 +33,8 @@ func (n *Node) issueRead() {
 		return
 	}
 	reads.issued++
-	reads.issuedAtTick, reads.issuedToLeader = n.tickCount, leader
+	reads.issuedAtTick = n.tickCount
+	reads.issuedToLeader = leader
 	n.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.incarnation), reads.issued))
 }
 

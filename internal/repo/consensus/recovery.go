@@ -72,7 +72,8 @@ func (n *Node) proposeBarrier(id, incarnation uint64) {
 }
 
 func (n *Node) applyBarrier(data []byte, index uint64) {
-	id, incarnation := binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])
+	id := binary.BigEndian.Uint64(data)
+	incarnation := binary.BigEndian.Uint64(data[8:])
 	if id == n.options.ID && incarnation == n.incarnation {
 		n.recovery.barrierIndex = index
 	} else if incarnation == n.peerIncarnations[id] && n.isLeader() {
@@ -128,12 +129,14 @@ func (n *Node) evaluateRound() {
 		}
 		return
 	}
-	recovery.blocker, recovery.roundStartTick = blocker, n.tickCount
+	recovery.blocker = blocker
+	recovery.roundStartTick = n.tickCount
 	isStable := slices.EqualFunc(recovery.replies, recovery.previousReplies, func(current, previous pollReply) bool {
 		return current.incarnation == previous.incarnation
 	})
 	recovery.round++
-	recovery.previousReplies, recovery.replies = recovery.replies, make([]pollReply, n.options.ReplicaCount)
+	recovery.previousReplies = recovery.replies
+	recovery.replies = make([]pollReply, n.options.ReplicaCount)
 	if !isStable || blocker.Reason != ReasonNone {
 		return
 	}
@@ -145,5 +148,6 @@ func (n *Node) evaluateRound() {
 		n.startRaft(plan.term)
 		n.campaignTick = n.tickCount + n.options.Random.IntN(2*pollIntervalTicks)
 	}
-	n.phase, recovery.minCandidateLog = PhaseColdStart, plan.longestLog
+	n.phase = PhaseColdStart
+	recovery.minCandidateLog = plan.longestLog
 }

@@ -60,7 +60,8 @@ func TestCatchingUpReplicaNeitherVotesNorCampaigns(t *testing.T) {
 	s := newSimulator(1, 5)
 	s.startReplicas(s.replicas[0])
 	node := s.replicas[0].node
-	header := Header{Kind: KindBarrier, From: 2, To: 1, ToIncarnation: node.incarnation, BarrierIndex: 50, Status: Status{Lineage: node.lineage, Term: 7}}
+	header := Header{Kind: KindBarrier, From: 2, To: 1, ToIncarnation: node.incarnation, BarrierIndex: 50,
+		Status: Status{Lineage: node.lineage, Term: 7}}
 	node.ReceiveMessage(Message{Header: header})
 	if work, _ := node.TakeWork(); work.Write == nil || work.Write.HardState.Term != 7 {
 		t.Fatalf("write is %+v, expected term 7", work.Write)
@@ -168,7 +169,8 @@ func TestInitOrRecoverOnOneReplicaLeavesRunningQuorumIntact(t *testing.T) {
 }
 
 func FuzzDecodeMessages(f *testing.F) {
-	message := Message{Header{From: 1, To: 2, Status: Status{Term: 3}}, raftpb.Message{Entries: []raftpb.Entry{{Index: 4, Data: []byte("data")}}}}
+	message := Message{Header{From: 1, To: 2, Status: Status{Term: 3}},
+		raftpb.Message{Entries: []raftpb.Entry{{Index: 4, Data: []byte("data")}}}}
 	f.Add(requireValue(AppendMessage(nil, &message)))
 	f.Fuzz(func(t *testing.T, batch []byte) {
 		messages, _ := DecodeMessages(batch)

@@ -82,7 +82,8 @@ func (s *simulator) injectFault() {
 		s.partitionNetwork(0)
 	default:
 		for _, replica := range s.replicas {
-			if replica.backups = append(replica.backups, replica.disk); s.isRunning(replica) && s.drawEvent(0.5) {
+			replica.backups = append(replica.backups, replica.disk)
+			if s.isRunning(replica) && s.drawEvent(0.5) {
 				replica.node.CompactLog(replica.node.GetApplied(), bytes.Clone(replica.state), s.random.Uint64N(3))
 			}
 		}

@@ -80,7 +80,8 @@ func (s *simulator) crashReplicas(replicas ...*simulatedReplica) {
 
 func (s *simulator) partitionNetwork(side ReplicaSet) {
 	for _, replica := range s.replicas {
-		if replica.blockedSenders = side; side.Contains(replica.id) {
+		replica.blockedSenders = side
+		if side.Contains(replica.id) {
 			replica.blockedSenders = ^side
 		}
 	}
@@ -170,7 +171,8 @@ func (s *simulator) sendMessage(message Message) {
 func applyWrite(disk DiskState, write *Write) DiskState {
 	next := write.DiskState
 	next.Entries = append(slices.DeleteFunc(slices.Clone(disk.Entries), func(entry raftpb.Entry) bool {
-		return write.ClearLog || entry.Index <= write.Snapshot.Metadata.Index || len(write.Entries) > 0 && entry.Index >= write.Entries[0].Index
+		return write.ClearLog || entry.Index <= write.Snapshot.Metadata.Index || len(write.Entries) > 0 &&
+			entry.Index >= write.Entries[0].Index
 	}), write.Entries...)
 	return next
 }

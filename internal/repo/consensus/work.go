@@ -30,7 +30,8 @@ func (n *Node) TakeWork() (Work, bool) {
 		n.storeReady(&ready)
 		n.raft.Advance(ready) // Its effects appear only in the next Work.
 		n.queueRaftMessages(ready.Messages)
-		entries, work.Commands = ready.Entries, n.applyEntries(ready.CommittedEntries)
+		entries = ready.Entries
+		work.Commands = n.applyEntries(ready.CommittedEntries)
 		n.reads.answers = append(n.reads.answers, ready.ReadStates...)
 	}
 	n.restartedPeers = 0
@@ -42,7 +43,8 @@ func (n *Node) TakeWork() (Work, bool) {
 		work.Write = &Write{DiskState{n.lineage, n.intact, n.log.hardState, requireValue(n.log.Snapshot()), entries}, n.clearLog}
 		work.Keepalives = n.setSender(n.buildKeepalives())
 	}
-	work.Messages, work.ConfirmedRead = n.setSender(n.outbox), n.reads.confirmed
+	work.Messages = n.setSender(n.outbox)
+	work.ConfirmedRead = n.reads.confirmed
 	n.outbox, n.needsWrite, n.clearLog = nil, false, false
 	return work, true
 }
@@ -51,7 +53,9 @@ func (n *Node) setSender(messages []Message) []Message {
 	status := n.GetStatus()
 	for index := range messages {
 		header := &messages[index].Header
-		header.From, header.FromIncarnation, header.Status = n.options.ID, n.incarnation, status
+		header.From = n.options.ID
+		header.FromIncarnation = n.incarnation
+		header.Status = status
 	}
 	return messages
 }
@@ -83,7 +87,8 @@ func (n *Node) buildKeepalives() (messages []Message) {
 func (n *Node) storeReady(ready *raft.Ready) {
 	if !raft.IsEmptySnap(ready.Snapshot) {
 		requireSuccess(n.log.ApplySnapshot(ready.Snapshot))
-		n.applied.Term, n.applied.Index = ready.Snapshot.Metadata.Term, ready.Snapshot.Metadata.Index
+		n.applied.Term = ready.Snapshot.Metadata.Term
+		n.applied.Index = ready.Snapshot.Metadata.Index
 		n.needsWrite, n.clearLog = true, true
 	}
 	if !raft.IsEmptyHardState(ready.HardState) {

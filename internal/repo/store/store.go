@@ -66,12 +66,14 @@ func Open(directory string) (*Store, consensus.DiskState, error) {
 		return nil, disk, fmt.Errorf("open %s: %w", path, err)
 	}
 	store := &Store{directory: directory, database: database}
-	if store.fileID, err = getFileID(path); err == nil {
+	store.fileID, err = getFileID(path)
+	if err == nil {
 		err = recoverCorruption(func() error {
 			return database.View(func(transaction *bbolt.Tx) error { return store.readDisk(transaction, &disk) })
 		})
 	}
-	if err = errors.Join(err, durable.SyncDirectory(directory)); err != nil {
+	err = errors.Join(err, durable.SyncDirectory(directory))
+	if err != nil {
 		return nil, disk, errors.Join(fmt.Errorf("read %s: %w", path, err), database.Close())
 	}
 	store.removeUnusedSnapshots()
@@ -110,9 +112,12 @@ func (s *Store) readDisk(transaction *bbolt.Tx, disk *consensus.DiskState) (err 
 	} else if err != nil {
 		return err
 	}
-	disk.Lineage, disk.HardState, disk.Snapshot.Metadata = s.saved.Lineage, s.saved.HardState, s.saved.Snapshot
+	disk.Lineage = s.saved.Lineage
+	disk.HardState = s.saved.HardState
+	disk.Snapshot.Metadata = s.saved.Snapshot
 	disk.Intact = s.saved.Intact && (s.saved.FileID == "" || s.saved.FileID == s.fileID)
-	if disk.Snapshot.Data, err = s.readSnapshot(s.saved.SnapshotName); err != nil {
+	disk.Snapshot.Data, err = s.readSnapshot(s.saved.SnapshotName)
+	if err != nil {
 		return err
 	}
 	return transaction.Bucket([]byte(entryBucket)).ForEach(func(_, value []byte) error {
@@ -139,7 +144,8 @@ func (s *Store) SaveGenesis(disk consensus.DiskState) error {
 func (s *Store) commitWrite(write *consensus.Write, fileID string) (err error) {
 	next := metadata{formatVersion, write.Lineage, write.Intact, write.HardState, write.Snapshot.Metadata, s.saved.SnapshotName, fileID}
 	if next.Lineage != s.saved.Lineage || next.Snapshot.Index != s.saved.Snapshot.Index {
-		if next.SnapshotName, err = s.WriteSnapshot(write.Snapshot.Data); err != nil {
+		next.SnapshotName, err = s.WriteSnapshot(write.Snapshot.Data)
+		if err != nil {
 			return err
 		}
 	}
@@ -177,7 +183,8 @@ func writeEntries(transaction *bbolt.Tx, write *consensus.Write) error {
 	} else if len(write.Entries) > 0 {
 		firstReplacedIndex = write.Entries[0].Index
 	}
-	if err := errors.Join(deleteEntries(bucket, 0, write.Snapshot.Metadata.Index), deleteEntries(bucket, firstReplacedIndex, math.MaxUint64)); err != nil {
+	err = errors.Join(deleteEntries(bucket, 0, write.Snapshot.Metadata.Index), deleteEntries(bucket, firstReplacedIndex, math.MaxUint64))
+	if err != nil {
 		return err
 	}
 	for _, entry := range write.Entries {

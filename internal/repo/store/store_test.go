@@ -83,7 +83,8 @@ func TestCopiedDirectoryIsNotIntact(t *testing.T) {
 	require.NoError(t, store.Close())
 	copyDirectory := t.TempDir()
 	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(store.directory)))
-	if expected.Intact = false; !reflect.DeepEqual(readDirectory(t, copyDirectory), expected) {
+	expected.Intact = false
+	if !reflect.DeepEqual(readDirectory(t, copyDirectory), expected) {
 		t.Error("the copy is intact or has other content")
 	}
 }

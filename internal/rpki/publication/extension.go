@@ -93,7 +93,9 @@ func (c *Client) RequestLease(ctx context.Context, request api.LeaseRequest) (ap
 
 // WriteRecord replaces the caller's member record. It requires the lease.
 func (c *Client) WriteRecord(ctx context.Context, content []byte) error {
-	_, err := callJSON[struct{}](ctx, c, http.MethodPut, api.PathRecord, api.MemberRecord{Sequence: c.recordSequence.Add(1), Content: content})
+	_, err := callJSON[struct{}](ctx, c, http.MethodPut, api.PathRecord, api.MemberRecord{
+		Sequence: c.recordSequence.Add(1), Content: content,
+	})
 	return err
 }
 
@@ -101,7 +103,8 @@ func (c *Client) WriteRecord(ctx context.Context, content []byte) error {
 // ROAs are those in knownObjects, which is keyed by URI, they are not transferred again.
 func (c *Client) ReadPoint(ctx context.Context, knownObjects map[string][]byte) (api.PublicationPoint, error) {
 	roas := SelectROAs(knownObjects)
-	point, err := callJSON[api.PublicationPoint](ctx, c, http.MethodGet, api.PathPublication+"?"+api.ParameterKnownROAs+"="+HashObjects(roas), nil)
+	point, err := callJSON[api.PublicationPoint](ctx, c, http.MethodGet,
+		api.PathPublication+"?"+api.ParameterKnownROAs+"="+HashObjects(roas), nil)
 	if point.OmitsROAs && point.Objects != nil {
 		maps.Copy(point.Objects, roas)
 	}

@@ -87,14 +87,15 @@ func (c *Client) ReadLedgerSummary(ctx context.Context, query ledger.SummaryQuer
 	if err != nil {
 		return ledger.Summary{}, err
 	}
-	return failover.Call(ctx, c.replicas, summaryBuildTime, func(ctx context.Context, attempt failover.Attempt) (summary ledger.Summary, err error) {
-		response, err := c.sendRequest(ctx, attempt, http.MethodPost, api.PathLedgerSummary, "application/json", content)
-		if err != nil {
-			return summary, classifyLedgerError(err)
-		}
-		err = gob.NewDecoder(bytes.NewReader(response.body)).Decode(&summary)
-		return summary, err
-	})
+	return failover.Call(ctx, c.replicas, summaryBuildTime,
+		func(ctx context.Context, attempt failover.Attempt) (summary ledger.Summary, err error) {
+			response, err := c.sendRequest(ctx, attempt, http.MethodPost, api.PathLedgerSummary, "application/json", content)
+			if err != nil {
+				return summary, classifyLedgerError(err)
+			}
+			err = gob.NewDecoder(bytes.NewReader(response.body)).Decode(&summary)
+			return summary, err
+		})
 }
 
 // FindLedgerKeys returns the first api.MaxLedgerMatchCount keys, of any member, whose SKI starts with the hexadecimal
@@ -134,7 +135,8 @@ func (c *Client) UpdateLedgerCopy(ctx context.Context, previous LedgerCopy, wait
 		case next.Position != 0 && page.Epoch != next.Epoch:
 			next = LedgerCopy{Query: previous.Query, State: &ledger.State{}}
 		case page.Position < next.Position:
-			return previous, fmt.Errorf("the ledger is at position %d, but has been at %d; run `pathseal repo recover`", page.Position, next.Position)
+			return previous, fmt.Errorf("the ledger is at position %d, but has been at %d; run `pathseal repo recover`",
+				page.Position, next.Position)
 		default:
 			next = LedgerCopy{previous.Query, page.Epoch, page.Next, page.Time, next.State.ApplyEntries(page.Entries...)}
 			if page.Next >= page.Position {

@@ -31,7 +31,9 @@ type replicaResponse struct {
 }
 
 // sendRequest sends one request, with the lease, to one replica.
-func (c *Client) sendRequest(ctx context.Context, attempt failover.Attempt, method, path, contentType string, content []byte) (replicaResponse, error) {
+func (c *Client) sendRequest(
+	ctx context.Context, attempt failover.Attempt, method, path, contentType string, content []byte,
+) (replicaResponse, error) {
 	request, err := http.NewRequestWithContext(ctx, method, attempt.BaseURL+path, bytes.NewReader(content))
 	if err != nil {
 		return replicaResponse{}, err
@@ -69,10 +71,13 @@ func parseFailure(status int, body []byte) error {
 }
 
 // exchangeJSON sends input, unless it is nil, to one replica and decodes the response.
-func exchangeJSON[Output any](ctx context.Context, c *Client, attempt failover.Attempt, method, path string, input any) (output Output, err error) {
+func exchangeJSON[Output any](
+	ctx context.Context, c *Client, attempt failover.Attempt, method, path string, input any,
+) (output Output, err error) {
 	var content []byte
 	if input != nil {
-		if content, err = json.Marshal(input); err != nil {
+		content, err = json.Marshal(input)
+		if err != nil {
 			return output, err
 		}
 	}
