@@ -205,6 +205,16 @@ func (r *keyRing) getIssuer(certificate *rpki.Certificate) (*rpki.Issuer, error)
 	return NewIssuer(r.keys[certificate.SKI], certificate), nil
 }
 
+// GetCertifiedIssuer returns the key that validators know. During a key rollover, GetIssuer may be ahead of it.
+func (n *Node) GetCertifiedIssuer() (*rpki.Issuer, error) {
+	n.keys.mutex.Lock()
+	defer n.keys.mutex.Unlock()
+	if certified := n.keys.state.certified; len(certified) > 0 {
+		return n.keys.getIssuer(certified[0])
+	}
+	return n.keys.stored, nil
+}
+
 // addKey avoids a derivation, during which publications would wait.
 func (r *keyRing) addKey(ski model.SKI, key *rsa.PrivateKey) {
 	r.mutex.Lock()

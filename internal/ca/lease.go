@@ -36,6 +36,7 @@ func (n *Node) openLease() error {
 	n.Repository.SetLease(n.Lease.GetLease().LeaseID)
 	httpapi.HandleQuery(n.Daemon.Mux, "GET "+api.PathLease, httpapi.AllowRead, func(*http.Request) (api.LeaseStatus, error) {
 		status := n.Lease.GetStatus()
+		status.LedgerPosition = n.Ledger.GetView().Position
 		status.Repository = n.Settings.Repository
 		return status, nil
 	})
@@ -68,6 +69,9 @@ func (n *Node) runLease(ctx context.Context) error {
 
 func (n *Node) observeLease(response api.LeaseResponse, err error) {
 	n.keyRollover.observeLease(response, err)
+	if err == nil {
+		n.Daemon.Alarms.CheckReplicaList(len(n.Settings.Repository), response.ReplicaCount)
+	}
 	if isForbidden := httpapi.GetStatus(err) == http.StatusForbidden; isForbidden || err == nil {
 		n.isUncertified.Store(isForbidden)
 		n.Daemon.Alarms.Set(isForbidden, alarmNotCertified, daemon.SeverityCritical, fmt.Sprintf("the repository refuses this CA: %v", err))
@@ -103,7 +107,7 @@ func (n *Node) runStandby(ctx context.Context) error {
 		return nil
 	})
 	n.wasStandby = true
-	return n.Daemon.Run(ctx, n.compareWithActive, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations)
+	return n.Daemon.Run(ctx, n.compareWithActive, n.followLedger, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations)
 }
 
 // compareWithActive checks once per cycle that the standby has the configuration of the active CA.

@@ -11,6 +11,8 @@ type LoadedConfig struct {
 	*Config
 	// reloadRemovals holds, by router name, when a reload of this process removed its table.
 	reloadRemovals map[string]time.Time
+	// ReloadAdditions holds, by router name, the ledger's position when a reload of this process added its table.
+	ReloadAdditions map[string]uint64
 }
 
 // RouterRemoval ends an enrolment that began before Time. The absence of a [[router]] table does not,
@@ -20,15 +22,22 @@ type RouterRemoval struct {
 	Time time.Time `toml:"time"`
 }
 
-// inheritRemovals records the routers that a reload from previous removes, and those that earlier reloads removed.
-func (s *LoadedConfig) inheritRemovals(previous *LoadedConfig, now time.Time) {
+// recordReload records the routers that a reload from previous adds and removes, with those of earlier reloads.
+func (s *LoadedConfig) recordReload(previous *LoadedConfig, ledgerPosition uint64, now time.Time) {
 	s.reloadRemovals = map[string]time.Time{}
+	s.ReloadAdditions = map[string]uint64{}
 	maps.Copy(s.reloadRemovals, previous.reloadRemovals)
+	maps.Copy(s.ReloadAdditions, previous.ReloadAdditions)
+	wasListed := map[string]bool{}
 	for _, router := range previous.Routers {
 		s.reloadRemovals[router.Name] = now
+		wasListed[router.Name] = true
 	}
 	for _, router := range s.Routers {
 		delete(s.reloadRemovals, router.Name)
+		if !wasListed[router.Name] {
+			s.ReloadAdditions[router.Name] = ledgerPosition
+		}
 	}
 }
 

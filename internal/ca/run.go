@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca/follower"
 	"pathseal.example/pathseal/internal/ca/lease"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ca/rollover"
@@ -32,7 +33,9 @@ type process struct {
 	// files is the result of the last successful load.
 	files atomic.Pointer[loadedFiles]
 	Lease *lease.Keeper
-	keys  *keyRing
+	// Ledger is read by the standby too, which can therefore order the requests that it gets after a takeover.
+	Ledger *follower.Follower
+	keys   *keyRing
 	// wasActive means that the process has held the lease.
 	wasActive atomic.Bool
 	// wasStandby means that it has waited for another process's lease.
@@ -82,6 +85,7 @@ func (r Roles) Run(ctx context.Context, configPath string) error {
 	_, stopReloads := signal.NotifyContext(ctx, syscall.SIGHUP)
 	defer stopReloads()
 	p := &process{ConfigPath: configPath, Settings: files.Config, keys: newKeyRing(files.Config, files.issuer)}
+	p.Ledger = follower.New(filepath.Join(files.DataDirectory.String(), ledgerFileName), files.ASN)
 	p.role = r.Member
 	if files.TrustAnchor {
 		p.role = r.TrustAnchor
@@ -96,7 +100,8 @@ func (r Roles) Run(ctx context.Context, configPath string) error {
 }
 
 func (n *Node) runRole(ctx context.Context) (err error) {
-	if n.Daemon, err = daemon.New(identity.RoleCA, n.Settings.Common); err != nil {
+	n.Daemon, err = daemon.New(identity.RoleCA, n.Settings.Common)
+	if err != nil {
 		return err
 	}
 	defer n.Daemon.Close()
@@ -106,6 +111,7 @@ func (n *Node) runRole(ctx context.Context) (err error) {
 	}
 	n.Repository = publication.NewClient(credentials, n.Settings.Repository, cycle)
 	defer n.Repository.Close()
+	n.Ledger.SetRepository(n.Repository)
 	if err := errors.Join(n.openLease(), n.openPublisher()); err != nil {
 		return err
 	}
@@ -148,6 +154,9 @@ func (n *Node) GetIssuer() *rpki.Issuer { return n.Publisher.GetIssuer() }
 func (n *Node) RunTasks(ctx context.Context, recoverOwner publisher.RecoverFunc, tasks ...func(context.Context) error) error {
 	recoverAndConfirm := func(ctx context.Context, readBack publisher.ReadBack) error {
 		n.wasActive.Store(true)
+		if err := n.Ledger.Synchronize(ctx); err != nil {
+			return err
+		}
 		err := recoverOwner(ctx, readBack)
 		if err == nil {
 			n.Lease.ConfirmRecovery()
@@ -155,7 +164,8 @@ func (n *Node) RunTasks(ctx context.Context, recoverOwner publisher.RecoverFunc,
 		return err
 	}
 	runPublisher := func(ctx context.Context) error { return n.Publisher.Run(ctx, n.Lease.WaitForLease, recoverAndConfirm) }
-	return n.Daemon.Run(ctx, append(tasks, n.watchExpiry, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations, runPublisher)...)
+	tasks = append(tasks, n.followLedger, n.watchExpiry)
+	return n.Daemon.Run(ctx, append(tasks, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations, runPublisher)...)
 }
 
 func (n *Node) publishTLSRevocations(ctx context.Context) error {
@@ -203,7 +213,7 @@ func (n *Node) SetReloadHook(apply func(*LoadedConfig) error) {
 		if err := files.checkResources(); err != nil {
 			return err
 		}
-		files.inheritRemovals(n.files.Load().LoadedConfig, time.Now())
+		files.recordReload(n.files.Load().LoadedConfig, n.Ledger.GetView().Position, time.Now())
 		if err := apply(files.LoadedConfig); err != nil {
 			return err
 		}

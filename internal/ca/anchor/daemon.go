@@ -14,33 +14,42 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/follower"
 	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki"
 )
 
 const (
-	alarmMemberExpiring    = "member_certificate_expiring"
-	alarmMembersUnreadable = "members_unreadable"
-	alarmMembersNotSaved   = "members_not_saved"
+	alarmMemberExpiring     = "member_certificate_expiring"
+	alarmMembersUnreadable  = "members_unreadable"
+	alarmCertificateMissing = "member_certificate_missing"
+	alarmCertificateIgnored = "member_certificate_ignored"
+	alarmMembersNotSaved    = "members_not_saved"
 	// directoryPollInterval is how often the trust anchor looks for changes that commands have made.
 	directoryPollInterval = 200 * time.Millisecond
 )
 
-// anchorDaemon publishes the trust anchor's members directory, and writes back to it what the
-// repository knows better: the results of CA key rollovers, and changes that a backup lacks.
+// anchorDaemon records in the ledger what commands have written to the members directory, publishes
+// the members that the ledger certifies, and writes the result back to the directory.
 type anchorDaemon struct {
 	*ca.Node
 	directory membersDirectory
 	trust     trustWriter
 
-	mutex sync.Mutex
+	// orderMutex serializes orderPublication, which calls the repository, and guards members and rollovers.
+	orderMutex sync.Mutex
 	// members is nil before the first read-back.
 	members   *memberSet
 	rollovers []api.CARolloverRecord
+
+	mutex sync.Mutex
 	// record is the latest encoded api.AnchorRecord, or empty.
 	record []byte
 	// ordered is the publisher's latest input, and acknowledged the latest that the repository has.
@@ -62,12 +71,14 @@ var Role = ca.Role{Run: runAnchor, IsCertificateSerial: func(string) bool { retu
 
 func runAnchor(ctx context.Context, n *ca.Node) error {
 	anchor := newAnchorDaemon(n)
-	n.SetReloadHook(func(*ca.LoadedConfig) error { return anchor.orderPublication() })
-	return n.RunTasks(ctx, anchor.recoverMembers, anchor.watchDirectory)
+	n.SetReloadHook(func(*ca.LoadedConfig) error { return anchor.orderPublication(ctx) })
+	return n.RunTasks(ctx, anchor.recoverMembers, anchor.watchDirectory, newOriginKeeper(n).mirrorRepository)
 }
 
 func newAnchorDaemon(shared *ca.Node) *anchorDaemon {
-	a := &anchorDaemon{Node: shared, directory: membersDirectory(shared.Settings.MembersDirectory), acknowledged: anchorPublication{members: []api.Member{}}}
+	a := &anchorDaemon{Node: shared, directory: membersDirectory(shared.Settings.MembersDirectory)}
+	a.acknowledged.members = []api.Member{}
+	httpapi.HandleJSON(a.Daemon.Mux, "POST "+api.PathKeyRevoke, httpapi.AllowFederation(identity.RoleOperator), a.handleKeyRevocation)
 	a.SetSuccessorPublisher(a)
 	httpapi.HandleQuery(shared.Daemon.Mux, "GET "+api.PathMembers, httpapi.AllowRead, func(*http.Request) ([]api.Member, error) {
 		_, acknowledged := a.getPublications()
@@ -89,14 +100,18 @@ func (a *anchorDaemon) getAuthorityDirectory() string {
 // recoverMembers is the trust anchor's publisher.RecoverFunc.
 func (a *anchorDaemon) recoverMembers(ctx context.Context, readBack publisher.ReadBack) error {
 	_ = a.synchronizeTrust(ctx, trustHeadStart) // watchDirectory repeats it.
+	a.orderMutex.Lock()
+	a.members = newMemberSet(readBack, a.Settings.ManifestLifetime.Duration())
+	a.orderMutex.Unlock()
 	a.mutex.Lock()
-	a.members = newMemberSet(readBack)
-	a.members.removals.timeout = a.Settings.ManifestLifetime.Duration()
 	if a.record == nil {
 		a.record = readBack.Record
 	}
 	a.mutex.Unlock()
-	_ = a.orderPublication() // It raises an alarm, and publishes the files that are valid.
+	// After any other error the valid files are published, and an alarm names the others.
+	if err := a.orderPublication(ctx); errors.Is(err, errNotRecorded) {
+		return err
+	}
 	return nil
 }
 
@@ -105,33 +120,77 @@ func (a *anchorDaemon) IsEndorsed(ski model.SKI) bool {
 	return acknowledged.endorsedSKI == ski
 }
 
-// orderPublication reads the members directory and passes the result to the publisher.
-func (a *anchorDaemon) orderPublication() error {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	issuer := a.Publisher.GetIssuer()
-	stored, err := a.directory.readMembers(issuer.Certificate)
-	defer func() { ca.SetErrorAlarm(a.Daemon.Alarms, alarmMembersUnreadable, daemon.SeverityWarning, err) }()
-	if a.members == nil {
-		return err // The first read-back calls again.
+// orderPublication reconciles the members directory with the ledger, and passes the result to the publisher.
+func (a *anchorDaemon) orderPublication(ctx context.Context) error {
+	a.orderMutex.Lock()
+	defer a.orderMutex.Unlock()
+	in, inputErr := a.readInputs()
+	if a.members == nil { // The first read-back calls again.
+		ca.SetErrorAlarm(a.Daemon.Alarms, alarmMembersUnreadable, daemon.SeverityWarning, inputErr)
+		return inputErr
 	}
-	merged, mergeErr := a.members.mergeInputs(stored, a.rollovers, issuer)
-	err = errors.Join(err, mergeErr)
-	ordered := anchorPublication{requests: stored.requests, removals: a.members.removals.pending, isStored: true}
-	if len(merged.revoked) != len(stored.revoked) || !maps.EqualFunc(merged.current, stored.current, isSameSerial) {
-		ordered.isStored = a.changeDirectory(func() error { return a.directory.storeMembers(stored, merged) })
+	next, err := a.members.reconcile(in, func(entries []ledger.Entry) (follower.View, error) { return a.appendEntries(ctx, entries) })
+	if errors.Is(err, errNotRecorded) {
+		ca.SetErrorAlarm(a.Daemon.Alarms, ca.AlarmLedgerNotWritten, daemon.SeverityCritical, err)
+		a.mutex.Lock()
+		a.ordered.isStored = false // watchDirectory repeats the call.
+		a.mutex.Unlock()
+		return err
 	}
+	err = errors.Join(inputErr, err)
+	a.Daemon.Alarms.Clear(ca.AlarmLedgerNotWritten)
+	ca.SetErrorAlarm(a.Daemon.Alarms, alarmMembersUnreadable, daemon.SeverityWarning, err)
+
+	published := memberCertificates{current: a.members.current, revoked: next.revoked}
+	ordered := anchorPublication{members: published.describeMembers(), requests: in.stored.requests, removals: a.members.removals.pending}
+	isChanged := len(next.revoked) != len(in.stored.revoked) || !maps.EqualFunc(next.current, in.stored.current, isSameSerial)
+	ordered.isStored = !isChanged || a.changeDirectory(func() error { return a.directory.storeMembers(in.stored, next) })
+	a.updateExpiryAlarm(ordered.members)
+	a.updateRemovalAlarm(in.stored)
+	a.updateCertificateAlarms(next)
+	a.setDesired(ordered, next.revoked)
+	return err
+}
+
+// readInputs returns every valid input even if others fail. It requires orderMutex.
+func (a *anchorDaemon) readInputs() (in memberInputs, err error) {
+	issuer := a.GetIssuer()
+	in = memberInputs{ledger: a.Ledger.GetView(), now: time.Now()}
+	in.issueCertificate = func(subject *rpki.Certificate, template rpki.CATemplate) (*rpki.Certificate, error) {
+		return issuer.IssueCACertificate(subject.GetCAKey(), template)
+	}
+	in.stored, err = a.directory.readMembers(issuer.Certificate)
+	for _, record := range a.rollovers {
+		succession, verifyErr := rpki.Succession(record.Succession).Verify()
+		err = errors.Join(err, verifyErr)
+		if verifyErr == nil && record.Phase != api.CAPhasePrepare {
+			in.rollovers = append(in.rollovers, keyRollover{record.ASN, succession.Previous.SKI, succession.Next, record.Phase == api.CAPhaseRevoke})
+		}
+	}
+	return in, err
+}
+
+// appendEntries returns the ledger after entries. It ignores a refusal, which means that the view was outdated.
+func (a *anchorDaemon) appendEntries(ctx context.Context, entries []ledger.Entry) (follower.View, error) {
+	ctx, cancel := context.WithTimeout(ctx, ca.RecordTimeout)
+	defer cancel()
+	_, err := a.Ledger.Append(ctx, entries...)
+	if err == nil {
+		err = a.Ledger.Synchronize(ctx)
+	}
+	return a.Ledger.GetView(), err
+}
+
+// setDesired requires orderMutex.
+func (a *anchorDaemon) setDesired(ordered anchorPublication, revoked []*rpki.Certificate) {
 	desired := &publisher.Desired{Certificates: a.members.listCertificates(), RevokedSerials: map[string]time.Time{}}
-	for _, certificate := range merged.revoked {
+	for _, certificate := range revoked {
 		desired.RevokedSerials[publisher.FormatSerial(certificate.SerialNumber)] = certificate.NotAfter
 	}
 	if endorsement, ski := a.GetEndorsement(); endorsement != nil {
-		desired.Certificates[ca.FormatCertificateName(endorsement)], ordered.endorsedSKI = endorsement.Raw, ski
+		desired.Certificates[ca.FormatCertificateName(endorsement)] = endorsement.Raw
+		ordered.endorsedSKI = ski
 	}
-	merged.requests = nil
-	ordered.members = merged.describeMembers()
-	a.updateExpiryAlarm(ordered.members)
-	a.updateRemovalAlarm(stored)
 	desired.Acknowledge = func(context.Context, model.Position) {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -139,9 +198,25 @@ func (a *anchorDaemon) orderPublication() error {
 		a.announceRemovals(ordered.removals)
 		a.Daemon.SetReady(true)
 	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	a.ordered = ordered
 	a.Publisher.SetDesired(desired)
-	return err
+}
+
+func (a *anchorDaemon) updateCertificateAlarms(next memberCertificates) {
+	var names, paths []string
+	for _, member := range a.Ledger.GetView().ListMembers() {
+		if member.IsCertified() && a.members.current[member.ASN] == nil {
+			names = append(names, fmt.Sprintf("AS%d", member.ASN))
+		}
+	}
+	a.SetListAlarm(alarmCertificateMissing, "another host has certified members and not published them; certify them again here", names)
+	for _, asn := range a.members.listIgnored(next) {
+		paths = append(paths, a.directory.formatMemberPath(asn, ca.MemberExtension))
+	}
+	a.SetListAlarm(alarmCertificateIgnored, "certificates were issued with a wrong clock, or before the member's latest enrolment "+
+		"or revocation, and are not published; remove the files, or certify the members again", paths)
 }
 
 // changeDirectory runs change under the lock that the federation's commands take, and reports whether it succeeded.
@@ -166,7 +241,7 @@ func (a *anchorDaemon) updateExpiryAlarm(members []api.Member) {
 	a.SetListAlarm(alarmMemberExpiring, "member certificates expire within 60 days", expiring)
 }
 
-// watchDirectory republishes when the members directory or a key rollover changes, and hourly for the expiry alarm.
+// watchDirectory republishes when the members directory, the ledger or a key rollover changes, and hourly for the expiry alarm.
 func (a *anchorDaemon) watchDirectory(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -174,6 +249,7 @@ func (a *anchorDaemon) watchDirectory(ctx context.Context) error {
 	group.Go(func() { a.watchRemovals(ctx) })
 	group.Go(func() { a.confirmRevocations(ctx) })
 	var modifiedAt, nextReadAt time.Time
+	var ledgerPosition uint64
 	for clock.Sleep(ctx, directoryPollInterval) {
 		info, err := os.Stat(string(a.directory))
 		ordered, _ := a.getPublications()
@@ -181,8 +257,10 @@ func (a *anchorDaemon) watchDirectory(ctx context.Context) error {
 		switch now := time.Now(); {
 		case err == nil && !info.ModTime().Equal(modifiedAt):
 			// Timestamps are coarse, so one more read follows for a change in the same tick.
-			modifiedAt, nextReadAt = info.ModTime(), now
-		case now.After(nextReadAt) || endorsedSKI != ordered.endorsedSKI:
+			modifiedAt = info.ModTime()
+			nextReadAt = now
+		case now.After(nextReadAt) || endorsedSKI != ordered.endorsedSKI || a.Ledger.GetView().GetPosition() != ledgerPosition:
+			ledgerPosition = a.Ledger.GetView().GetPosition()
 			nextReadAt = now.Add(time.Hour)
 		case !ordered.isStored:
 			nextReadAt = clock.SelectEarlier(nextReadAt, now.Add(time.Second))
@@ -192,7 +270,7 @@ func (a *anchorDaemon) watchDirectory(ctx context.Context) error {
 		}
 		// The publication wakes the caches, which then find the TLS revocation that belongs to it.
 		_ = a.synchronizeTrust(ctx, trustHeadStart)
-		_ = a.orderPublication() // Both raise an alarm.
+		_ = a.orderPublication(ctx) // Both raise an alarm.
 	}
 	return nil
 }
@@ -209,14 +287,14 @@ func (a *anchorDaemon) watchRollovers(ctx context.Context) {
 		if err == nil || time.Since(succeededAt) > a.Settings.Cycle.Duration() {
 			ca.SetErrorAlarm(a.Daemon.Alarms, ca.AlarmRepositoryUnreachable, daemon.SeverityWarning, err)
 		}
-		a.mutex.Lock()
+		a.orderMutex.Lock()
 		isChanged := err == nil && !slices.EqualFunc(rollovers, a.rollovers, isSame)
 		if isChanged {
 			a.rollovers = rollovers
 		}
-		a.mutex.Unlock()
+		a.orderMutex.Unlock()
 		if isChanged {
-			_ = a.orderPublication() // It raises an alarm.
+			_ = a.orderPublication(ctx) // It raises an alarm.
 		}
 	}
 }

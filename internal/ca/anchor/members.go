@@ -37,6 +37,10 @@ type revocationRequest struct {
 	ASN uint32 `json:"asn"`
 	// IssuedUntil is the latest notBefore of the revoked certificates. A later enrolment is unaffected.
 	IssuedUntil time.Time `json:"issued_until"`
+	// RequestedAt is the time of the command, and EnrolmentSKI the enrolment that its directory had, if any.
+	// Release 0.2 wrote neither.
+	RequestedAt  time.Time `json:"requested_at,omitzero"`
+	EnrolmentSKI model.SKI `json:"enrolment_ski,omitzero"`
 }
 
 // memberCertificates is the content of a members directory. The maps are keyed by ASN.
@@ -133,14 +137,19 @@ func (c *memberCertificates) hasRevokedKey(certificate *rpki.Certificate) bool {
 	return slices.ContainsFunc(c.revoked, func(revoked *rpki.Certificate) bool { return revoked.SKI == certificate.SKI })
 }
 
-// isRevocationRequested reports whether a revocationRequest covers certificate.
-func (c *memberCertificates) isRevocationRequested(certificate *rpki.Certificate) bool {
-	asn := ca.GetMemberASN(certificate)
-	issuedUntil := c.requests[asn].IssuedUntil
-	if known := c.current[asn]; known == nil || known.GetEnrolmentSKI() != certificate.GetEnrolmentSKI() {
-		issuedUntil = issuedUntil.Add(day) // Another host, with another clock, may have issued it.
+func (c *memberCertificates) addRevoked(certificate *rpki.Certificate) {
+	if !c.hasRevokedKey(certificate) {
+		c.revoked = append(c.revoked, certificate)
 	}
-	return !certificate.NotBefore.After(issuedUntil)
+}
+
+// isRevocationRequested reports whether a revocationRequest covers a certificate that this directory holds.
+func (c *memberCertificates) isRevocationRequested(certificate *rpki.Certificate) bool {
+	request, found := c.requests[ca.GetMemberASN(certificate)]
+	if request.RequestedAt.IsZero() {
+		return found && !certificate.NotBefore.After(request.IssuedUntil)
+	}
+	return certificate.GetEnrolmentSKI() == request.EnrolmentSKI
 }
 
 func (c *memberCertificates) describeMembers() []api.Member {
@@ -161,26 +170,26 @@ func isSameSerial(x, y *rpki.Certificate) bool {
 	return x == y || x != nil && y != nil && x.SerialNumber.Cmp(y.SerialNumber) == 0
 }
 
-// storeMembers changes the directory from stored to merged. It skips a member whose file a command has changed since.
-func (d membersDirectory) storeMembers(stored, merged memberCertificates) (err error) {
-	for _, certificate := range merged.revoked[len(stored.revoked):] {
+// storeMembers changes the directory from stored to next. It skips a member whose file a command has changed since.
+func (d membersDirectory) storeMembers(stored, next memberCertificates) (err error) {
+	for _, certificate := range next.revoked[len(stored.revoked):] {
 		if err := ca.WriteCertificate(d.formatRevokedPath(certificate.SKI), certificate); err != nil {
 			return err
 		}
 	}
 	changed := maps.Clone(stored.current)
-	maps.Copy(changed, merged.current)
+	maps.Copy(changed, next.current)
 	for asn := range changed {
-		if isSameSerial(stored.current[asn], merged.current[asn]) {
+		if isSameSerial(stored.current[asn], next.current[asn]) {
 			continue
 		}
 		path := d.formatMemberPath(asn, ca.MemberExtension)
 		switch latest, loadErr := d.loadMember(asn); {
 		case loadErr != nil && !errors.Is(loadErr, fs.ErrNotExist), !isSameSerial(latest, stored.current[asn]):
-		case merged.current[asn] == nil:
+		case next.current[asn] == nil:
 			err = errors.Join(err, os.Remove(path))
 		default:
-			err = errors.Join(err, ca.WriteCertificate(path, merged.current[asn]))
+			err = errors.Join(err, ca.WriteCertificate(path, next.current[asn]))
 		}
 	}
 	return errors.Join(err, durable.SyncDirectory(string(d)))

@@ -34,9 +34,9 @@ func (g *removalGate) computeDeadline(next *rpki.Certificate) time.Time {
 }
 
 // delayReplacement reports whether next must not replace current yet, and adds it to pending if so.
-func (g *removalGate) delayReplacement(asn uint32, current, next *rpki.Certificate) bool {
+func (g *removalGate) delayReplacement(asn uint32, current, next *rpki.Certificate, now time.Time) bool {
 	nextSerial := next.SerialNumber.String()
-	if current == nil || current.SKI != next.SKI || slices.Contains(g.preparedSerials, nextSerial) || time.Now().After(g.computeDeadline(next)) {
+	if current == nil || current.SKI != next.SKI || slices.Contains(g.preparedSerials, nextSerial) || now.After(g.computeDeadline(next)) {
 		return false
 	}
 	prefixes := current.Resources.SubtractAddresses(next.Resources)
@@ -75,10 +75,10 @@ func (a *anchorDaemon) watchRemovals(ctx context.Context) {
 		if err != nil || len(serials) == 0 && time.Since(orderedAt) < a.Settings.Cycle.Duration() {
 			continue
 		}
-		a.mutex.Lock()
+		a.orderMutex.Lock()
 		a.members.removals.preparedSerials = serials
-		a.mutex.Unlock()
+		a.orderMutex.Unlock()
 		orderedAt = time.Now()
-		_ = a.orderPublication() // It raises an alarm.
+		_ = a.orderPublication(ctx) // It raises an alarm.
 	}
 }

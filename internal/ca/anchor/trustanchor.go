@@ -143,15 +143,18 @@ func (t *TrustAnchor) RenewMember(requestPEM []byte, asn uint32) ([]byte, error)
 // RevokeMember asks the daemon to revoke, for good, every CA key that has been certified for asn.
 // The member can enrol again with a new key.
 func (t *TrustAnchor) RevokeMember(asn uint32) error {
-	request := revocationRequest{ASN: asn, IssuedUntil: t.computeMemberValidity(asn).NotBefore}
-	if err := writeVersionedJSON(t.directory.formatMemberPath(asn, revokingExtension), request); err != nil {
-		return err
+	certificate, loadErr := t.directory.loadMember(asn)
+	if errors.Is(loadErr, fs.ErrNotExist) {
+		loadErr = nil
 	}
-	certificate, err := t.directory.loadMember(asn)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+	request := revocationRequest{ASN: asn, IssuedUntil: t.computeMemberValidity(asn).NotBefore, RequestedAt: time.Now().UTC()}
+	if certificate != nil {
+		request.EnrolmentSKI = certificate.GetEnrolmentSKI()
+	} else if pending, err := t.directory.loadRequest(asn); err == nil {
+		request.EnrolmentSKI = pending.EnrolmentSKI
+	}
+	if err := writeVersionedJSON(t.directory.formatMemberPath(asn, revokingExtension), request); err != nil || certificate == nil {
+		return errors.Join(err, loadErr)
 	}
 	if err := os.Rename(t.directory.formatMemberPath(asn, ca.MemberExtension), t.directory.formatRevokedPath(certificate.SKI)); err != nil {
 		return err
@@ -181,14 +184,20 @@ func (t *TrustAnchor) ListResources() (map[uint32]rpki.Resources, error) {
 	return resources, err
 }
 
-// computeMemberValidity keeps the notBefore of a member's certificates in order, whatever the clock does.
+// computeMemberValidity keeps the notBefore of a member's certificates in order, unless the previous one is in the future.
 func (t *TrustAnchor) computeMemberValidity(asn uint32) rpki.Validity {
-	validity := publisher.ComputeValidity(time.Now(), memberLifetime)
+	now := time.Now()
+	validity := publisher.ComputeValidity(now, memberLifetime)
+	startAfter := func(previous time.Time) {
+		if next := previous.Add(time.Second); next.Before(now) {
+			validity.NotBefore = clock.SelectLater(validity.NotBefore, next)
+		}
+	}
 	if certificate, err := t.directory.loadMember(asn); err == nil {
-		validity.NotBefore = clock.SelectLater(validity.NotBefore, certificate.NotBefore.Add(time.Second))
+		startAfter(certificate.NotBefore)
 	}
 	if request, err := t.directory.loadRequest(asn); err == nil {
-		validity.NotBefore = clock.SelectLater(validity.NotBefore, request.IssuedUntil.Add(time.Second))
+		startAfter(request.IssuedUntil)
 	}
 	return validity
 }

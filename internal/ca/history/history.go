@@ -1,5 +1,5 @@
-// Package history owns the lasting record of a CA's keys and rollovers, which it derives from key
-// events, and finds the periods that this record does not cover. It contains no I/O.
+// Package history owns the index of one CA host's event log, which holds the timings of its rollovers and is imported into
+// the ledger once. It derives keys and rollovers from the events, and finds the periods that this record does not cover. It contains no I/O.
 package history
 
 import (
@@ -18,20 +18,31 @@ type Index struct {
 	rollovers map[string]api.Rollover
 	// lastActivatedSKIs has the key of each router's latest switch event.
 	lastActivatedSKIs map[string]model.SKI
-	lastEventAt       time.Time
+	// emergencySKIs holds the keys that an emergency or an operator has revoked.
+	emergencySKIs map[model.SKI]bool
+	lastEventAt   time.Time
 	// unreadable has one entry per series of unreadable events. To is zero until an event follows.
 	unreadable []api.HistoryGap
 }
 
 // NewIndex returns an empty Index.
 func NewIndex() *Index {
-	return &Index{keys: map[model.SKI]api.Key{}, rollovers: map[string]api.Rollover{}, lastActivatedSKIs: map[string]model.SKI{}}
+	return &Index{
+		keys: map[model.SKI]api.Key{}, rollovers: map[string]api.Rollover{},
+		lastActivatedSKIs: map[string]model.SKI{}, emergencySKIs: map[model.SKI]bool{},
+	}
 }
 
 // Clone returns an independent copy.
 func (x *Index) Clone() *Index {
-	return &Index{maps.Clone(x.keys), maps.Clone(x.rollovers), maps.Clone(x.lastActivatedSKIs), x.lastEventAt, slices.Clone(x.unreadable)}
+	return &Index{
+		maps.Clone(x.keys), maps.Clone(x.rollovers), maps.Clone(x.lastActivatedSKIs), x.ListEmergencyKeys(),
+		x.lastEventAt, slices.Clone(x.unreadable),
+	}
 }
+
+// ListEmergencyKeys returns the keys that an emergency or an operator has revoked.
+func (x *Index) ListEmergencyKeys() map[model.SKI]bool { return maps.Clone(x.emergencySKIs) }
 
 // HasKey reports whether an event has named the key ski.
 func (x *Index) HasKey(ski model.SKI) bool {
@@ -59,6 +70,10 @@ func (x *Index) AddEvent(event api.KeyEvent) {
 	x.lastEventAt = event.Time
 	if count := len(x.unreadable); count > 0 && x.unreadable[count-1].To.IsZero() {
 		x.unreadable[count-1].To = event.Time
+	}
+	// Only the event of a key has the cause of its revocation.
+	if event.Emergency && event.Rollover == nil {
+		x.emergencySKIs[event.SKI] = true
 	}
 	if event.Rollover != nil {
 		x.mergeRollover(*event.Rollover, event.Actor)

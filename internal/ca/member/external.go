@@ -55,14 +55,16 @@ func (m *member) changeExternalKey(request *http.Request, routerName string, cha
 		if !m.recovered {
 			return httpapi.Errorf(http.StatusServiceUnavailable, "the repository is unreachable; nothing was changed")
 		}
-		if router, err = m.findRouter(routerName); err != nil {
+		router, err = m.findRouter(routerName)
+		if err != nil {
 			return err
 		}
-		if key, err = change(router, now); err != nil {
+		key, err = change(router, now)
+		if err != nil {
 			return httpapi.Errorf(http.StatusConflict, "router %q: %v", routerName, err)
 		}
 		return nil
-	})
+	}, nil)
 	if err != nil {
 		return api.Key{}, err
 	}
@@ -82,12 +84,19 @@ func (m *member) enrolKey(router *managedRouter, publicKey *ecdsa.PublicKey, now
 	if err := router.machine.CheckEnrolment(); err != nil {
 		return nil, err
 	}
-	if _, other := m.findKey(material.SKI); other != nil || m.history.HasKey(material.SKI) {
+	if m.wasCertified(material.SKI) {
 		return nil, fmt.Errorf("key %s has been certified before; generate a new key", material.SKI)
 	}
 	material.External = true
 	router.machine.AddStandby(material, now)
 	return router.machine.FindKey(material.SKI), nil
+}
+
+// wasCertified also asks the event log, which may not have been imported yet.
+func (m *member) wasCertified(ski model.SKI) bool {
+	_, key := m.findKey(ski)
+	_, isRecorded := m.ledger.GetKey(m.ledger.Member, ski)
+	return key != nil || isRecorded || m.history.HasKey(ski)
 }
 
 func encodeRouterCertificate(material rollover.Material) []byte {
@@ -101,20 +110,20 @@ func (m *member) runRouterCommands(ctx context.Context, router *managedRouter, l
 	for settings := link.settings; ctx.Err() == nil; {
 		var err, stopErr error
 		apply := func(time.Time) error { return nil }
-		order := link.orders.consumeValue()
-		if len(order.stoppedSKIs) > 0 && settings.StopCommand != "" && !slices.Equal(order.stoppedSKIs, stoppedSKIs) {
-			_, stopErr = m.runCommand(ctx, router.name, settings.StopCommand, order.stoppedSKIs[0], nil)
+		request := link.requests.consumeValue()
+		if len(request.stoppedSKIs) > 0 && settings.StopCommand != "" && !slices.Equal(request.stoppedSKIs, stoppedSKIs) {
+			_, stopErr = m.runCommand(ctx, router.name, settings.StopCommand, request.stoppedSKIs[0], nil)
 			hasStopped := stopErr == nil
-			_ = m.submitInput(ctx, func(time.Time) { router.machine.ObserveStopCommand(order.stoppedSKIs[0], hasStopped) })
+			_ = m.submitInput(ctx, func(time.Time) { router.machine.ObserveStopCommand(request.stoppedSKIs[0], hasStopped) })
 			if hasStopped {
-				stoppedSKIs = order.stoppedSKIs
+				stoppedSKIs = request.stoppedSKIs
 				continue
 			}
 		}
-		if ski := order.delivery.SKI; !ski.IsZero() && settings.SwitchCommand != "" {
-			_, err = m.runCommand(ctx, router.name, settings.SwitchCommand, ski, encodeRouterCertificate(order.delivery))
+		if ski := request.delivery.SKI; !ski.IsZero() && settings.SwitchCommand != "" {
+			_, err = m.runCommand(ctx, router.name, settings.SwitchCommand, ski, encodeRouterCertificate(request.delivery))
 			apply = func(now time.Time) error { return router.machine.ConfirmSwitch(ski, now) }
-		} else if ski.IsZero() && order.needsRequest && settings.RequestCommand != "" {
+		} else if ski.IsZero() && request.needsRequest && settings.RequestCommand != "" {
 			var output []byte
 			output, err = m.runCommand(ctx, router.name, settings.RequestCommand, model.SKI{}, nil)
 			apply = func(now time.Time) error { return m.enrolCommandOutput(router, output, now) }
@@ -125,7 +134,7 @@ func (m *member) runRouterCommands(ctx context.Context, router *managedRouter, l
 			}
 			return errors.Join(stopErr, err)
 		})
-		link.orders.waitForChange(ctx, model.Cycle(m.Settings.Cycle).PollInterval())
+		link.requests.waitForChange(ctx, model.Cycle(m.Settings.Cycle).PollInterval())
 	}
 }
 

@@ -7,15 +7,13 @@ import (
 
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/rollover"
-	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
 const (
-	// recordTimeout bounds the wait until the repository has stored a request.
-	recordTimeout       = 10 * time.Second
 	maxRolloverIDLength = 128
 )
 
@@ -54,7 +52,7 @@ func requireLease[T any](m *member, handle func(*http.Request) (T, error)) func(
 		if err := m.Lease.Confirm(request.Context()); err != nil {
 			return result, httpapi.Errorf(http.StatusServiceUnavailable, "%v", err)
 		}
-		if !m.waitUntil(request.Context(), recordTimeout/2, func() bool { return m.recovered }) {
+		if !m.waitForRecovery(request.Context()) {
 			return result, httpapi.Errorf(http.StatusServiceUnavailable, "this CA has not read its keys back from the repository yet")
 		}
 		return handle(request)
@@ -85,82 +83,150 @@ func (m *member) waitUntil(ctx context.Context, timeout time.Duration, condition
 	}
 }
 
-// submitRequest runs an operator's request on the event loop. It succeeds only once the disk and the
-// repository have its effect. apply does not run after submitRequest has returned.
-func (m *member) submitRequest(request *http.Request, apply func(actor string, now time.Time) error) error {
-	ctx, actor, deadline := request.Context(), httpapi.GetCaller(request).String(), time.Now().Add(recordTimeout)
-	// A request that precedes the read-back cannot lift a quarantine, or name a key that the disk lacks.
-	m.waitUntil(ctx, recordTimeout/2, func() bool { return m.recovered })
+// submitRequest runs an operator's request on the event loop. It succeeds only once the disk and the repository
+// have its effect, and isRecorded, unless it is nil, holds for m.ledger. apply does not run after submitRequest has returned.
+func (m *member) submitRequest(request *http.Request, apply func(actor string, now time.Time) error, isRecorded func() bool) error {
+	ctx := request.Context()
+	deadline := time.Now().Add(ca.RecordTimeout)
+	m.waitForRecovery(ctx)
 	var refusal error
 	err := m.submitInput(ctx, func(now time.Time) {
 		if ctx.Err() == nil {
-			refusal = apply(actor, now)
+			refusal = apply(httpapi.GetCaller(request).String(), now)
 		}
 	})
 	recordCount := readLocked(m, func() int { return m.recordCount })
+	isDurable := func() bool {
+		return m.acknowledgedRecordCount >= max(recordCount, 1) && (isRecorded == nil || isRecorded())
+	}
 	switch clockError := m.Publisher.CheckClock(); {
 	case refusal != nil:
 		return refusal
 	case clockError != nil:
-		return httpapi.Errorf(http.StatusPreconditionFailed, "no key is published or revoked until the clock is right; the request then takes effect: %v", clockError)
+		return httpapi.Errorf(http.StatusPreconditionFailed,
+			"no key is published or revoked until the clock is right; the request then takes effect: %v", clockError)
 	case ctx.Err() == nil && err != nil:
 		return httpapi.Errorf(http.StatusInsufficientStorage, "the request is being carried out, but a restart may lose it: %v", err)
-	case ctx.Err() == nil && m.waitUntil(ctx, time.Until(deadline), func() bool { return m.acknowledgedRecordCount >= max(recordCount, 1) }):
+	case ctx.Err() == nil && m.waitUntil(ctx, time.Until(deadline), isDurable):
 		return nil
 	case ctx.Err() != nil:
 		return httpapi.Errorf(http.StatusServiceUnavailable, "the CA is stopping or has lost its lease, so the request may have no effect")
 	}
-	return httpapi.Errorf(http.StatusGatewayTimeout,
-		"the request is not durable yet: the repository has not acknowledged it; the CA keeps retrying, but would lose it with its disk or its lease")
+	return httpapi.Errorf(http.StatusGatewayTimeout, "the request is not durable yet: the repository has not acknowledged it; "+
+		"the CA keeps retrying, but would lose it with its disk or its lease")
+}
+
+// waitForRecovery waits a little for the first read-back. A request that precedes it cannot lift a quarantine,
+// or name a key that the disk lacks.
+func (m *member) waitForRecovery(ctx context.Context) bool {
+	return m.waitUntil(ctx, ca.RecordTimeout/2, func() bool { return m.recovered })
+}
+
+func checkRolloverRequest(input api.RolloverRequest) error {
+	switch {
+	case !input.Emergency && input.Quarantine:
+		return errQuarantineWithoutEmergency
+	case !input.Emergency && !input.SuspectedAt.IsZero():
+		return httpapi.Errorf(http.StatusBadRequest, "suspected_at requires emergency")
+	case len(input.ID) > maxRolloverIDLength || ledger.ValidateReason(input.ID) != nil:
+		return httpapi.Errorf(http.StatusBadRequest, "id must be at most %d bytes of UTF-8 without control characters", maxRolloverIDLength)
+	}
+	return ca.CheckJustification(input.Justification)
 }
 
 func (m *member) handleRolloverRequest(request *http.Request, input api.RolloverRequest) (*api.Rollover, error) {
-	if !input.Emergency && input.Quarantine {
-		return nil, errQuarantineWithoutEmergency
+	if err := checkRolloverRequest(input); err != nil {
+		return nil, err
 	}
-	if len(input.ID) > maxRolloverIDLength {
-		return nil, httpapi.Errorf(http.StatusBadRequest, "id has %d bytes; the limit is %d", len(input.ID), maxRolloverIDLength)
+	if !input.Emergency {
+		m.waitForRecovery(request.Context())
+	}
+	input.Position = new(m.resolveBasis(input.Position))
+	if err := m.recommissionRouter(request, input); err != nil {
+		return nil, err
 	}
 	var id string
 	err := m.submitRequest(request, func(actor string, now time.Time) (err error) {
-		router, err := m.findRouter(input.Router)
-		if err != nil {
-			return err
-		}
-		if existing := m.findRollover(input.ID); existing != nil && existing.Router != input.Router {
-			return httpapi.Errorf(http.StatusConflict, "id %q belongs to a rollover of router %q", input.ID, existing.Router)
-		}
-		if !input.Emergency && m.findRollover(input.ID) == nil && m.countUnfinishedRollovers() >= maxNetworkRolloverCount {
-			return httpapi.Errorf(http.StatusConflict, "the network already has %d unfinished rollovers", maxNetworkRolloverCount)
-		}
-		if id, err = router.machine.RequestRollover(input, actor, now); err != nil {
-			return httpapi.Errorf(http.StatusConflict, "router %q: %v", input.Router, err)
-		}
-		return nil
-	})
+		id, err = m.queueRollover(input, actor, now)
+		return err
+	}, func() bool { return m.isRolloverRecorded(id) })
 	if err != nil {
 		return nil, err
 	}
 	return m.waitForRollover(request.Context(), id, "", 0, 0)
 }
 
-func (m *member) handleKeyRevocation(request *http.Request, input model.KeyID) (api.Key, error) {
+// queueRollover returns the ID of the rollover that input has started, now or before.
+func (m *member) queueRollover(input api.RolloverRequest, actor string, now time.Time) (string, error) {
+	existing := m.findRollover(input.ID)
+	if existing != nil && existing.Router != input.Router {
+		return "", httpapi.Errorf(http.StatusConflict, "id %q belongs to a rollover of router %q", input.ID, existing.Router)
+	} else if existing != nil {
+		return existing.ID, nil
+	}
+	router, err := m.findRouter(input.Router)
+	if err != nil {
+		return "", err
+	}
+	if err := router.machine.CheckBasis(m.ledger, *input.Position); err != nil && !input.Quarantine {
+		return "", httpapi.Errorf(http.StatusPreconditionFailed, "%w", err)
+	}
+	if !input.Emergency && m.countUnfinishedRollovers() >= maxNetworkRolloverCount {
+		return "", httpapi.Errorf(http.StatusConflict, "the network already has %d unfinished rollovers", maxNetworkRolloverCount)
+	}
+	id, err := router.machine.RequestRollover(input, actor, now)
+	if err != nil {
+		return "", httpapi.Errorf(http.StatusConflict, "router %q: %v", input.Router, err)
+	}
+	return id, nil
+}
+
+// isRolloverRecorded reports whether the ledger has the emergency, or the end of the quarantine, that a rollover stands for.
+// The request for an emergency and its quarantine are appended together.
+func (m *member) isRolloverRecorded(id string) bool {
+	r := m.findRollover(id)
+	if r == nil || r.Emergency && !m.ledger.HasRequest(ledger.KindEmergencyRequested, id) {
+		return r == nil
+	}
+	return r.Quarantine || r.Phase != api.PhaseQueued || !m.ledger.GetRouter(m.ledger.Member, r.Router).Quarantine.IsSet()
+}
+
+func (m *member) handleKeyRevocation(request *http.Request, input api.KeyRevocation) (api.Key, error) {
+	if err := ca.CheckJustification(input.Justification); err != nil {
+		return api.Key{}, err
+	}
+	if input.ASN != 0 && !m.GetIssuer().Certificate.Resources.ContainsASN(input.ASN) {
+		return api.Key{}, httpapi.Errorf(http.StatusForbidden, "the CA of AS%d cannot revoke a key of AS%d", m.Settings.ASN, input.ASN)
+	}
 	var router *managedRouter
 	var key *rollover.Key
 	err := m.submitRequest(request, func(actor string, now time.Time) error {
-		if input.ASN != 0 && !m.GetIssuer().Certificate.Resources.ContainsASN(input.ASN) {
-			return httpapi.Errorf(http.StatusForbidden, "the CA of AS%d cannot revoke a key of AS%d", m.loaded.ASN, input.ASN)
-		}
-		if router, key = m.findKey(input.SKI); key == nil && !m.recovered {
+		router, key = m.findKey(input.SKI)
+		_, isRecorded := m.ledger.GetKey(m.ledger.Member, input.SKI)
+		switch {
+		case key != nil:
+			router.machine.RevokeKey(key, rollover.Cause{Actor: actor, Emergency: true, Justification: input.Justification}, now)
+		case !m.recovered:
 			return httpapi.Errorf(http.StatusServiceUnavailable, "key %s is unknown and the repository is unreachable; nothing was revoked", input.SKI)
-		} else if key == nil {
-			return httpapi.Errorf(http.StatusNotFound, "AS%d has no key %s", m.loaded.ASN, input.SKI)
+		case !isRecorded:
+			return httpapi.Errorf(http.StatusNotFound, "AS%d has no key %s", m.Settings.ASN, input.SKI)
 		}
-		router.machine.RevokeKey(key, rollover.Cause{Actor: actor, Emergency: true}, now)
 		return nil
-	})
+	}, nil)
 	if err != nil {
 		return api.Key{}, err
+	}
+	// This also makes a key that a scheduled rollover has revoked a stolen one.
+	entry := ledger.Entry{
+		Kind: ledger.KindKeyRevoked, Cause: ledger.CauseEmergency, Member: m.Settings.ASN, SKI: input.SKI,
+		Actor: httpapi.GetCaller(request).String(), Reason: input.Reason, SuspectedAt: input.SuspectedAt,
+	}
+	if recorded, _ := m.Ledger.GetView().GetKey(entry.Member, entry.SKI); recorded.Cause != ledger.CauseEmergency {
+		err = m.CommitRequest(request.Context(), entry)
+	}
+	if err != nil || key == nil {
+		recorded, _ := m.Ledger.GetView().GetKey(entry.Member, entry.SKI)
+		return ca.DescribeRevokedKey(recorded), err
 	}
 	return m.waitForKey(request.Context(), router, key)
 }
@@ -170,18 +236,8 @@ func (m *member) waitForKey(ctx context.Context, router *managedRouter, key *rol
 	isAcknowledged := m.waitUntil(ctx, ca.AcknowledgementTimeout, key.IsAcknowledged)
 	result := readLocked(m, func() api.Key { return router.machine.DescribeKey(key) })
 	if !isAcknowledged {
-		return result, httpapi.Errorf(http.StatusGatewayTimeout, "key %s is still %s: the repository has not acknowledged that yet; the CA keeps retrying", result.SKI, result.State)
+		return result, httpapi.Errorf(http.StatusGatewayTimeout,
+			"key %s is still %s: the repository has not acknowledged that yet; the CA keeps retrying", result.SKI, result.State)
 	}
 	return result, nil
-}
-
-func (m *member) handleFreeze(request *http.Request, input api.Freeze) (api.Freeze, error) {
-	return input, m.submitRequest(request, func(actor string, now time.Time) error {
-		if m.loaded.Freeze && !input.Frozen {
-			return httpapi.Errorf(http.StatusConflict, "the configuration file sets freeze = true; change it and reload")
-		}
-		m.freeze = freezeState{input.Frozen, now}
-		m.Daemon.Logger.Info("schedule freeze changed", "frozen", input.Frozen, "actor", actor)
-		return nil
-	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/follower"
 	"pathseal.example/pathseal/internal/ca/history"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/node/api"
@@ -27,17 +28,23 @@ import (
 // maxQueuedInputs bounds the inputs that wait for the event loop, and so those of one commit.
 const maxQueuedInputs = 256
 
+// reloadRecordTimeout is how long a reload waits until the ledger has the routers that it adds and removes.
+const reloadRecordTimeout = 3 * time.Second
+
 const day = 24 * time.Hour
 
-// removedRouterRetention is how long the state of a removed router, and so its quarantine, is kept.
-const removedRouterRetention = 400 * day
+// removedRouterRetention is how long the state of a removed router is kept. The ledger keeps its keys and its quarantine.
+const removedRouterRetention = 30 * day
 
 // member drives the state machines of one network's routers. Its event loop applies a batch of
 // inputs, persists the result, and only then passes the machines' outputs to the goroutines
-// that do network I/O: the publisher, the gate watcher and one link per router.
+// that do network I/O: the publisher, the gate watcher and one link per router. Ledger entries do not wait
+// for the disk, because every process obeys them.
 type member struct {
 	*ca.Node
 	file         *ca.StateFile[memberState]
+	entries      *entryWriter
+	startedAt    time.Time
 	gates        *gateWatcher
 	events       *eventLog
 	inputs       chan memberInput
@@ -45,8 +52,11 @@ type member struct {
 	eventCounter *prometheus.CounterVec
 
 	// mutex lets API handlers read the remaining fields, which only the event loop writes.
-	mutex   sync.Mutex
-	loaded  *ca.LoadedConfig
+	mutex  sync.Mutex
+	loaded *ca.LoadedConfig
+	// view is the ledger as of the current commit, and ledger its part about this member.
+	view    follower.View
+	ledger  *rollover.Ledger
 	freeze  freezeState
 	history *history.Index
 	routers map[string]*managedRouter
@@ -70,6 +80,8 @@ type managedRouter struct {
 	machine   *rollover.Machine
 	link      *routerLink // nil before the first read-back and while decommissioned
 	lastError string
+	// isConfigured means that the configuration lists the router, which the ledger may have decommissioned.
+	isConfigured bool
 }
 
 type memberInput struct {
@@ -95,9 +107,12 @@ func runMember(ctx context.Context, n *ca.Node) error {
 		ctx, cancel := context.WithTimeout(ctx, ca.AcknowledgementTimeout)
 		defer cancel()
 		_ = m.submitInput(ctx, func(time.Time) { m.loaded = reloaded }) // The settings are not part of the saved state.
-		return ctx.Err()
+		err := ctx.Err()
+		// A reload also succeeds without the repository.
+		m.waitUntil(ctx, reloadRecordTimeout, func() bool { return len(m.listEnrolmentEntries()) == 0 })
+		return err
 	})
-	err = n.RunTasks(ctx, m.recoverRouters, m.runEventLoop, func(ctx context.Context) error {
+	err = n.RunTasks(ctx, m.recoverRouters, m.runEventLoop, m.watchLedger, m.entries.runAppends, m.importHistory, func(ctx context.Context) error {
 		n.Lease.WaitForLease(ctx) // A query replaces the probes of the lease's holder.
 		return m.gates.runQueries(ctx, m.applyEvidence)
 	})
@@ -106,7 +121,7 @@ func runMember(ctx context.Context, n *ca.Node) error {
 
 func newMember(shared *ca.Node, loaded *ca.LoadedConfig) (*member, error) {
 	m := &member{
-		Node: shared, loaded: loaded,
+		Node: shared, loaded: loaded, entries: newEntryWriter(shared), startedAt: time.Now(),
 		file:    ca.NewStateFile[memberState](loaded.Config, routersFileName, shared.Daemon.Alarms, alarmRouterStateNotSaved),
 		inputs:  make(chan memberInput, maxQueuedInputs),
 		routers: map[string]*managedRouter{}, committed: make(chan struct{}),
@@ -122,8 +137,10 @@ func newMember(shared *ca.Node, loaded *ca.LoadedConfig) (*member, error) {
 	for name, routerState := range state.Routers {
 		m.addRouter(name, *routerState)
 	}
+	m.readLedger()
 	m.reconcileMachines(time.Now())
-	if m.events, err = openEventLog(loaded.EventLogFile.String()); err != nil {
+	m.events, err = openEventLog(loaded.EventLogFile.String())
+	if err != nil {
 		return nil, err
 	}
 	m.history = m.events.buildIndex()
@@ -141,7 +158,7 @@ func (m *member) addRouter(name string, state rollover.State) *managedRouter {
 func (m *member) listRouters() []*managedRouter {
 	routers := make([]*managedRouter, 0, len(m.routers))
 	for _, name := range slices.Sorted(maps.Keys(m.routers)) {
-		if router := m.routers[name]; !router.machine.IsRemovable() {
+		if router := m.routers[name]; !router.isRemoved() {
 			routers = append(routers, router)
 		}
 	}
@@ -193,15 +210,16 @@ func (m *member) runEventLoop(ctx context.Context) error {
 	}
 }
 
-// commitBatch applies inputs, advances and persists every machine, and issues the orders that
-// follow. It returns when the loop must run again without input.
+// commitBatch applies inputs, advances and persists every machine, and passes on their
+// outputs. It returns when the loop must run again without input.
 //
-// If the state cannot be saved, the orders are issued regardless: a full disk must not delay an
+// If the state cannot be saved, the outputs take effect regardless: a full disk must not delay an
 // emergency, and after a crash the outdated file is recovered like any restored disk.
 func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Time, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
+	m.readLedger()
 	for _, input := range batch {
 		input.apply(now)
 	}
@@ -224,15 +242,16 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 		}
 	}
 	ca.SetErrorAlarm(m.Daemon.Alarms, alarmKeyNotIssued, daemon.SeverityCritical, issueErr)
+	m.reconcileLedger()
 	record := m.updateRecord()
 	var logging sync.WaitGroup
 	logging.Go(func() { m.logEvents(events) })
 	if m.hasDurableEmergencyRevocation(events) {
-		m.issuePublicationOrder(m.listRouters())
+		m.reconcilePublication(m.listRouters())
 	}
 	err := m.file.SaveState(state)
 	logging.Wait()
-	m.issueOrders(now)
+	m.reconcileOutputs(now)
 	if record != nil {
 		err = errors.Join(err, m.writeRecord(record))
 	}
@@ -258,6 +277,7 @@ func (m *member) hasDurableEmergencyRevocation(events []api.KeyEvent) (isFound b
 }
 
 func (m *member) advanceRouter(router *managedRouter, now time.Time) error {
+	router.machine.ApplyLedger(m.ledger, now)
 	if m.clockError != nil && !router.machine.HasEmergency() {
 		return nil // The schedule and the expiry of keys would act on the wrong time.
 	}
@@ -275,9 +295,11 @@ func (m *member) advanceRouter(router *managedRouter, now time.Time) error {
 	return nil
 }
 
+func (r *managedRouter) isRemoved() bool { return !r.isConfigured && r.machine.IsRemovable() }
+
 // isObsolete reports whether a removed router's state has been kept for removedRouterRetention.
 func (r *managedRouter) isObsolete(now time.Time) bool {
-	return r.machine.IsRemovable() &&
+	return r.isRemoved() &&
 		!slices.ContainsFunc(r.machine.Keys, func(key *rollover.Key) bool { return now.Sub(key.AcknowledgedAt) < removedRouterRetention })
 }
 

@@ -44,12 +44,6 @@ type memberState struct {
 	Routers map[string]*rollover.State `json:"routers"`
 }
 
-// freezeState is the result of the latest `schedule freeze` or its reversal.
-type freezeState struct {
-	Frozen    bool      `json:"frozen,omitempty"`
-	ChangedAt time.Time `json:"frozen_changed_at,omitzero"`
-}
-
 func (m *member) createEmptyState() memberState {
 	return memberState{ASN: m.loaded.ASN, IssuerSKI: m.GetEnrolmentSKI(), freezeState: m.freeze, Routers: map[string]*rollover.State{}}
 }

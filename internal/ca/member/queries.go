@@ -36,10 +36,22 @@ func (m *member) findRollover(id string) *api.Rollover {
 	now := time.Now()
 	for _, router := range m.routers {
 		if found := router.machine.GetRollover(id, now); found != nil {
-			return found
+			return m.explainWait(found)
 		}
 	}
-	return m.history.FindFinishedRollover(id)
+	if found := m.history.FindFinishedRollover(id); found != nil {
+		return found
+	}
+	return m.findRecordedEmergency(id)
+}
+
+// explainWait names the clock if that holds r, which may be nil.
+func (m *member) explainWait(r *api.Rollover) *api.Rollover {
+	if r != nil && m.clockError != nil && !r.IsFinished() && (!r.Emergency || r.WaitCause == api.WaitRepository) {
+		r.WaitCause = api.WaitRepository
+		r.WaitReason = m.clockError.Error()
+	}
+	return r
 }
 
 func (m *member) findKey(ski model.SKI) (*managedRouter, *rollover.Key) {
@@ -55,6 +67,7 @@ func (m *member) listStatuses() []api.RolloverStatus {
 	statuses, now := []api.RolloverStatus{}, time.Now()
 	for _, router := range m.listRouters() {
 		status := router.machine.GetStatus(now)
+		status.Current = m.explainWait(status.Current)
 		status.RouterError = router.lastError
 		statuses = append(statuses, status)
 	}
@@ -72,7 +85,7 @@ func (m *member) listKeys() []api.Key {
 }
 
 func (m *member) findRouter(name string) (*managedRouter, error) {
-	if router := m.routers[name]; router != nil && !router.machine.IsRemovable() {
+	if router := m.routers[name]; router != nil && !router.isRemoved() {
 		return router, nil
 	}
 	return nil, httpapi.Errorf(http.StatusNotFound, "AS%d has no signing router %.128q", m.loaded.ASN, name)

@@ -15,25 +15,25 @@ import (
 	"pathseal.example/pathseal/internal/rpki"
 )
 
-// issueOrders passes the machines' outputs to the I/O goroutines, waking only those whose order changed.
-func (m *member) issueOrders(now time.Time) {
+// reconcileOutputs passes the machines' outputs to the I/O goroutines, waking only those whose input has changed.
+func (m *member) reconcileOutputs(now time.Time) {
 	if !m.recovered {
 		return
 	}
 	routers := m.listRouters()
 	for _, router := range routers {
 		machine := router.machine
-		order := routerOrder{switchPending: machine.HasPendingSwitch(), stoppedSKIs: machine.ListStoppedKeys(), needsRequest: machine.NeedsKey()}
+		request := routerRequest{switchPending: machine.HasPendingSwitch(), stoppedSKIs: machine.ListStoppedKeys(), needsRequest: machine.NeedsKey()}
 		if key := machine.GetDelivery(); key != nil {
-			order.delivery = key.Material
+			request.delivery = key.Material
 		}
-		if router.link != nil && !reflect.DeepEqual(router.link.orders.loadValue(), order) {
-			router.link.orders.storeValue(order)
+		if router.link != nil && !reflect.DeepEqual(router.link.requests.loadValue(), request) {
+			router.link.requests.storeValue(request)
 		}
 	}
-	m.issueRosterOrder()
+	m.reconcileRouterList()
 	m.reconcileGates(routers, now)
-	m.issuePublicationOrder(routers)
+	m.reconcilePublication(routers)
 }
 
 func (m *member) reconcileGates(routers []*managedRouter, now time.Time) {
@@ -45,7 +45,7 @@ func (m *member) reconcileGates(routers []*managedRouter, now time.Time) {
 			otherGates = append(otherGates, gates...)
 		}
 	}
-	// Emergencies come first, because the repository admits a limited number of probes in order.
+	// Emergencies come first, because the repository admits a limited number of probes in request.
 	gates := slices.Compact(slices.Concat(emergencyGates, otherGates))
 	request := gateRequest{
 		gates: gates[:min(len(gates), report.MaxGateCount)], hasEmergency: len(emergencyGates) > 0,
@@ -72,29 +72,31 @@ func (m *member) applyEvidence(ctx context.Context, gates []api.GateQuery, evide
 	})
 }
 
-func (m *member) issuePublicationOrder(routers []*managedRouter) {
-	order := &publisher.Desired{Certificates: map[string][]byte{}, RevokedSerials: map[string]time.Time{}}
+func (m *member) reconcilePublication(routers []*managedRouter) {
+	desired := &publisher.Desired{Certificates: map[string][]byte{}, RevokedSerials: map[string]time.Time{}}
 	revokedBySKI := map[model.SKI]bool{}
 	for _, router := range routers {
 		for _, key := range router.machine.Keys {
-			if revokedBySKI[key.SKI] = key.State == api.KeyRevoked; revokedBySKI[key.SKI] {
-				order.RevokedSerials[key.Serial] = key.ExpiresAt
+			revokedBySKI[key.SKI] = key.State == api.KeyRevoked
+			if revokedBySKI[key.SKI] {
+				desired.RevokedSerials[key.Serial] = key.ExpiresAt
 			} else {
-				order.Certificates[rpki.FormatFileName(key.SKI, rpki.CertificateExtension)] = key.Certificate
+				desired.Certificates[rpki.FormatFileName(key.SKI, rpki.CertificateExtension)] = key.Certificate
 			}
 		}
 	}
 	if previous := m.Publisher.GetDesired(); previous != nil &&
-		maps.EqualFunc(previous.Certificates, order.Certificates, bytes.Equal) && maps.Equal(previous.RevokedSerials, order.RevokedSerials) {
+		maps.EqualFunc(previous.Certificates, desired.Certificates, bytes.Equal) && maps.Equal(previous.RevokedSerials, desired.RevokedSerials) {
 		return
 	}
-	order.Acknowledge = func(ctx context.Context, position model.Position) {
+	desired.Prerequisite = m.getPublicationPrerequisite(routers)
+	desired.Acknowledge = func(ctx context.Context, position model.Position) {
 		m.queueInput(ctx, func(now time.Time) {
 			m.acknowledgeKeys(revokedBySKI, position, now)
 			m.Daemon.SetReady(true)
 		})
 	}
-	m.Publisher.SetDesired(order)
+	m.Publisher.SetDesired(desired)
 }
 
 func (m *member) acknowledgeKeys(revokedBySKI map[model.SKI]bool, position model.Position, now time.Time) {

@@ -3,29 +3,81 @@ package member
 import (
 	"cmp"
 	"maps"
+	"net/http"
 	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
 )
 
-const alarmRouterNotConfigured = "router_not_configured"
+const (
+	alarmRouterNotConfigured  = "router_not_configured"
+	alarmRouterDecommissioned = "router_decommissioned"
+)
 
-// listEnrolledRouters returns the configured routers, and then the enrolled ones that are neither configured nor removed.
+// listEnrolledRouters returns the configured routers, and then the unlisted ones, unless the ledger has decommissioned them.
 func (m *member) listEnrolledRouters() []ca.RouterConfig {
+	return slices.DeleteFunc(slices.Concat(m.loaded.Routers, m.listUnlistedRouters()), m.isDecommissioned)
+}
+
+func (m *member) isDecommissioned(router ca.RouterConfig) bool {
+	return m.ledger.GetRouter(m.ledger.Member, router.Name).Decommission.IsSet()
+}
+
+// listUnlistedRouters returns the enrolled routers that the configuration neither lists nor has removed.
+func (m *member) listUnlistedRouters() (routers []ca.RouterConfig) {
 	unlisted := maps.Clone(m.routers)
 	for _, settings := range m.loaded.Routers {
 		delete(unlisted, settings.Name)
 	}
-	routers := slices.Clip(m.loaded.Routers)
 	for _, name := range slices.Sorted(maps.Keys(unlisted)) {
 		if stored := unlisted[name].machine.Enrolment; !stored.StartedAt.IsZero() && !m.loaded.IsRemovedSince(name, stored.StartedAt) {
-			routers = append(routers, ca.RouterConfig{Name: name, Address: stored.Address, ASN: stored.ASN, StandardRTR: stored.StandardRTR, External: stored.External})
+			routers = append(routers, ca.RouterConfig{
+				Name: name, Address: stored.Address, ASN: stored.ASN, StandardRTR: stored.StandardRTR, External: stored.External,
+			})
 		}
 	}
 	return routers
+}
+
+// listEnrolmentEntries returns the ledger entries for the routers that were removed, and for those that a reload has added again.
+func (m *member) listEnrolmentEntries() (entries []ledger.Entry) {
+	if !m.recovered {
+		return nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.routers)) {
+		if router := m.routers[name]; router.machine.Policy.Decommissioned && !router.isOrphan() && !m.isDecommissioned(ca.RouterConfig{Name: name}) {
+			entries = append(entries, ledger.Entry{Kind: ledger.KindDecommissioned, Member: m.ledger.Member, Router: name, Actor: actorConfiguration})
+		}
+	}
+	for _, router := range m.loaded.Routers {
+		basis := m.loaded.ReloadAdditions[router.Name]
+		if decision := m.ledger.GetRouter(m.ledger.Member, router.Name).Decommission; decision.IsSet() && basis >= decision.Position {
+			entries = append(entries, ledger.Entry{
+				Kind: ledger.KindRecommissioned, Member: m.ledger.Member, Router: router.Name, Actor: actorConfiguration, Basis: basis,
+			})
+		}
+	}
+	return entries
+}
+
+// recommissionRouter enrols a decommissioned router again if the configuration lists it and the request is later than its removal.
+func (m *member) recommissionRouter(request *http.Request, input api.RolloverRequest) error {
+	isWithheld := readLocked(m, func() bool {
+		return slices.ContainsFunc(m.loaded.Routers, func(router ca.RouterConfig) bool { return router.Name == input.Router && m.isDecommissioned(router) })
+	})
+	if !isWithheld || input.Emergency {
+		return nil
+	}
+	return m.CommitRequest(request.Context(), ledger.Entry{
+		Kind: ledger.KindRecommissioned, Member: m.Settings.ASN, Router: input.Router,
+		Actor: httpapi.GetCaller(request).String(), Reason: input.Reason, Basis: *input.Position,
+	})
 }
 
 // updateEnrolment stores the router's settings in its state. It omits the commands of an external
@@ -41,12 +93,18 @@ func (r *managedRouter) updateEnrolment(now time.Time) {
 	}
 }
 
-// issueRosterOrder publishes the enrolled routers, and raises an alarm for those that the configuration lacks.
-func (m *member) issueRosterOrder() {
-	routers := m.listEnrolledRouters()
-	m.SetRouterList(routers)
-	var unlisted []string
-	for _, router := range routers[len(m.loaded.Routers):] {
+// reconcileRouterList publishes the enrolled routers, and raises an alarm for each difference from the configuration.
+func (m *member) reconcileRouterList() {
+	m.SetRouterList(m.listEnrolledRouters())
+	var withheld, unlisted []string
+	for _, router := range m.loaded.Routers {
+		if m.isDecommissioned(router) {
+			withheld = append(withheld, router.Name)
+		}
+	}
+	m.SetListAlarm(alarmRouterDecommissioned, "the configuration lists decommissioned routers, which get no key; "+
+		"remove each with 'pathseal ca decommission-router', or enrol it again with 'pathseal rollover start'", withheld)
+	for _, router := range m.listUnlistedRouters() {
 		unlisted = append(unlisted, router.Name+" ("+cmp.Or(router.Address, "external")+")")
 	}
 	m.SetListAlarm(alarmRouterNotConfigured, "the configuration lacks enrolled routers, which keep their keys; "+

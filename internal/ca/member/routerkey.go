@@ -4,7 +4,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
 	"encoding/pem"
@@ -18,31 +17,20 @@ import (
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
-// A router certificate's serial is a tag derived from the router's name, then random bytes.
-// The tag lets a CA that has lost its disk assign certificates and CRL entries to their routers.
-const (
-	serialTagSize    = 7
-	serialRandomSize = 9
-)
-
-func computeSerialTag(routerName string) []byte {
-	digest := sha256.Sum256([]byte(routerName))
-	digest[0] = digest[0]&0x3f | 0x40 // The serial is positive and has a fixed length.
-	return digest[:serialTagSize]
-}
-
+// formatSerialTag returns the part of a serial by which a CA that has lost its disk assigns certificates and CRL entries to routers.
 func formatSerialTag(routerName string) string {
-	return hex.EncodeToString(computeSerialTag(routerName))
+	return hex.EncodeToString(publication.ComputeSerialTag(routerName))
 }
 
 // extractSerialTag returns the tag of a hexadecimal serial, or "" if it has none.
 func extractSerialTag(serial string) string {
-	if len(serial) != 2*(serialTagSize+serialRandomSize) {
+	if len(serial) != 2*(publication.SerialTagSize+publication.SerialRandomSize) {
 		return ""
 	}
-	return serial[:2*serialTagSize]
+	return serial[:2*publication.SerialTagSize]
 }
 
 // createRouterKey generates and certifies a key for one router.
@@ -59,8 +47,8 @@ func createRouterKey(issuer *rpki.Issuer, asn uint32, routerName string, now tim
 }
 
 func certifyRouterKey(issuer *rpki.Issuer, publicKey *ecdsa.PublicKey, asn uint32, routerName string, now time.Time) (rollover.Material, error) {
-	serial := append(computeSerialTag(routerName), make([]byte, serialRandomSize)...)
-	_, _ = rand.Read(serial[serialTagSize:]) // It never fails.
+	serial := append(publication.ComputeSerialTag(routerName), make([]byte, publication.SerialRandomSize)...)
+	_, _ = rand.Read(serial[publication.SerialTagSize:]) // It never fails.
 	certificate, err := issuer.IssueRouterCertificate(publicKey, rpki.RouterTemplate{
 		SerialNumber: new(big.Int).SetBytes(serial), Validity: publisher.ComputeValidity(now, rollover.CertificateLifetime), ASN: asn,
 	})

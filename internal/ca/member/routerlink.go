@@ -17,8 +17,8 @@ import (
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
-// routerOrder is what a state machine asks of its router's link.
-type routerOrder struct {
+// routerRequest is what a state machine asks of its router's link.
+type routerRequest struct {
 	// delivery is the key to which the router must switch, or zero.
 	delivery rollover.Material
 	// stoppedSKIs lists revoked keys with which the router must stop signing.
@@ -29,10 +29,10 @@ type routerOrder struct {
 	needsRequest bool
 }
 
-// routerLink is the goroutine that carries out the orders for one router, one call at a time.
+// routerLink is the goroutine that carries out the requests for one router, one call at a time.
 type routerLink struct {
 	settings ca.RouterConfig
-	orders   *mailbox[routerOrder]
+	requests *mailbox[routerRequest]
 	cancel   context.CancelFunc
 }
 
@@ -59,9 +59,9 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 	cycle := m.Settings.Cycle.Duration()
 	backOff := retry.NewBackOff(computeMaxRetryDelay(cycle))
 	for {
-		order, previous := link.orders.loadValue(), client.status
+		request, previous := link.requests.loadValue(), client.status
 		callContext, cancel := context.WithTimeout(ctx, min(max(cycle/2, 2*time.Second), 10*time.Second))
-		status, err := client.applyOrder(callContext, order, m.Lease.GetLease())
+		status, err := client.applyRequest(callContext, request, m.Lease.GetLease())
 		cancel()
 		if ctx.Err() != nil {
 			return
@@ -69,7 +69,7 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 		if client.status = nil; err == nil {
 			client.status = &status
 		}
-		if err != nil || order.switchPending || !reflect.DeepEqual(previous, client.status) {
+		if err != nil || request.switchPending || !reflect.DeepEqual(previous, client.status) {
 			m.submitLinkResult(ctx, router, link, func(now time.Time) error {
 				if err != nil {
 					router.machine.ObserveFailure(now)
@@ -80,10 +80,10 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 			})
 		}
 		delay := min(cycle/4, 10*time.Second)
-		if err != nil || !order.delivery.SKI.IsZero() {
+		if err != nil || !request.delivery.SKI.IsZero() {
 			delay = backOff.NextBackOff()
 		}
-		if link.orders.waitForChange(ctx, delay) {
+		if link.requests.waitForChange(ctx, delay) {
 			backOff.Reset()
 		}
 	}
@@ -102,20 +102,20 @@ func (m *member) submitLinkResult(ctx context.Context, router *managedRouter, li
 	})
 }
 
-// applyOrder returns the router's status after it has carried out order.
-func (c *routerClient) applyOrder(ctx context.Context, order routerOrder, lease api.Lease) (status api.SigningKeyStatus, err error) {
+// applyRequest returns the router's status after it has carried out request.
+func (c *routerClient) applyRequest(ctx context.Context, request routerRequest, lease api.Lease) (status api.SigningKeyStatus, err error) {
 	// The router learns the lease before it is asked for its keys, so no superseded CA can deliver one after the answer.
 	if c.status == nil || c.status.Lease != lease.LeaseID ||
-		slices.ContainsFunc(order.stoppedSKIs, func(ski model.SKI) bool { return !slices.Contains(c.status.StoppedSKIs, ski) }) {
-		err := c.Post(ctx, c.address+api.PathSigningKeyStop, api.SigningKeyStop{Lease: lease, SKIs: order.stoppedSKIs}, nil)
+		slices.ContainsFunc(request.stoppedSKIs, func(ski model.SKI) bool { return !slices.Contains(c.status.StoppedSKIs, ski) }) {
+		err := c.Post(ctx, c.address+api.PathSigningKeyStop, api.SigningKeyStop{Lease: lease, SKIs: request.stoppedSKIs}, nil)
 		if err != nil && httpapi.GetStatus(err) != http.StatusNotFound { // A router of release 0.1 lacks the path.
 			return status, err
 		}
 	}
-	if ski := order.delivery.SKI; ski.IsZero() || c.status != nil && c.status.DeliveredSKI == ski {
+	if ski := request.delivery.SKI; ski.IsZero() || c.status != nil && c.status.DeliveredSKI == ski {
 		err = c.Get(ctx, c.address+api.PathSigningKey, &status)
 	} else {
-		err = c.Post(ctx, c.address+api.PathSigningKey, api.KeyActivation{PrivateKey: order.delivery.PrivateKey, Lease: lease}, &status)
+		err = c.Post(ctx, c.address+api.PathSigningKey, api.KeyActivation{PrivateKey: request.delivery.PrivateKey, Lease: lease}, &status)
 	}
 	if err == nil && status.Lease.Compare(lease.LeaseID) > 0 {
 		err = fmt.Errorf("this CA is superseded: the router has seen lease %d.%d", status.Lease.Epoch, status.Lease.Counter)

@@ -23,21 +23,28 @@ func (m *member) reconcileMachines(now time.Time) {
 		HistoryLimit: min(max(historyBudget/max(len(m.routers), 1), minHistoryLimit), maxHistoryLimit),
 	}
 	for _, router := range m.routers {
-		router.machine.Policy, router.settings = common, ca.RouterConfig{}
+		router.machine.Policy = common
+		router.settings = ca.RouterConfig{}
+		router.isConfigured = false
+	}
+	for _, settings := range m.loaded.Routers {
+		if m.routers[settings.Name] == nil {
+			router := m.addRouter(settings.Name, m.takeOrphanState(settings.Name))
+			router.machine.Policy = common
+			if m.recovered {
+				router.machine.Recover(rollover.ReadBack{}, now)
+			}
+		}
+		m.routers[settings.Name].isConfigured = true
 	}
 	for _, settings := range m.listEnrolledRouters() {
-		router, exists := m.routers[settings.Name]
-		if !exists {
-			router = m.addRouter(settings.Name, m.takeOrphanState(settings.Name))
-		}
+		router := m.routers[settings.Name]
 		router.settings = settings
-		policy := common
-		policy.ASN, policy.External, policy.Decommissioned = cmp.Or(settings.ASN, m.loaded.ASN), settings.External, false
+		policy := &router.machine.Policy
+		policy.ASN = cmp.Or(settings.ASN, m.loaded.ASN)
+		policy.External = settings.External
 		policy.HasStopCommand = settings.StopCommand != ""
-		router.machine.Policy = policy
-		if !exists && m.recovered {
-			router.machine.Recover(rollover.ReadBack{}, now)
-		}
+		policy.Decommissioned = false
 	}
 	for _, router := range m.routers {
 		router.updateEnrolment(now)
@@ -49,7 +56,8 @@ func (m *member) reconcileLinks(ctx context.Context) {
 	for _, router := range m.routers {
 		if router.link != nil && router.link.settings != router.settings {
 			router.link.cancel()
-			router.link, router.lastError = nil, ""
+			router.link = nil
+			router.lastError = ""
 		}
 		if router.link == nil && !router.machine.Policy.Decommissioned && m.recovered {
 			m.startLink(ctx, router)
@@ -57,10 +65,8 @@ func (m *member) reconcileLinks(ctx context.Context) {
 	}
 }
 
-func (m *member) isFrozen() bool { return m.freeze.Frozen || m.loaded.Freeze }
-
 func (m *member) startLink(ctx context.Context, router *managedRouter) {
-	link := &routerLink{settings: router.settings, orders: newMailbox[routerOrder]()}
+	link := &routerLink{settings: router.settings, requests: newMailbox[routerRequest]()}
 	ctx, link.cancel = context.WithCancel(ctx)
 	router.link = link
 	runLink := m.runRouterCalls
@@ -71,6 +77,8 @@ func (m *member) startLink(ctx context.Context, router *managedRouter) {
 }
 
 const orphanNamePrefix = "(unknown router "
+
+func (r *managedRouter) isOrphan() bool { return strings.HasPrefix(r.name, orphanNamePrefix) }
 
 // formatOrphanName names the machine of published keys that belong to no known router.
 func formatOrphanName(serialTag string) string { return orphanNamePrefix + serialTag + ")" }
@@ -109,12 +117,14 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 		m.Daemon.Logger.Error("the member record in the repository is unusable and will be replaced", "error", err)
 	}
 	manifestExpiresAt := m.Publisher.GetStatus().ManifestExpiresAt
+	isExpired := !manifestExpiresAt.IsZero() && m.Repository.EstimateTime().After(manifestExpiresAt)
 	_ = m.submitInput(ctx, func(now time.Time) {
 		for name := range record.Routers {
 			if m.routers[name] == nil && !m.recovered {
 				m.addRouter(name, rollover.State{})
 			}
 		}
+		m.readLedger()
 		if !m.recovered && record.IssuerSKI == m.GetEnrolmentSKI() && (record.ChangedAt.After(m.freeze.ChangedAt) || m.freeze.ChangedAt.IsZero()) {
 			m.freeze = record.freezeState
 		}
@@ -123,7 +133,7 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 		for router, tag := range tags {
 			router.machine.Recover(rollover.ReadBack{
 				Published: materials[tag], RevokedSerials: revokedSerials[tag], Record: record.Routers[router.name],
-				IsTakeover: readBack.IsTakeover, IsExpired: !manifestExpiresAt.IsZero() && now.After(manifestExpiresAt),
+				IsTakeover: readBack.IsTakeover, IsExpired: isExpired,
 			}, now)
 			m.revokePrematureKeys(router, now)
 		}

@@ -33,6 +33,8 @@ type Desired struct {
 	Certificates map[string][]byte
 	// RevokedSerials maps serials that the CRL must list to the expiry of their certificates.
 	RevokedSerials map[string]time.Time
+	// Prerequisite, unless it is nil, delays the publication until it closes, for at most prerequisiteTimeout.
+	Prerequisite <-chan struct{}
 	// Acknowledge is called, possibly repeatedly, with a position at which all of this is in effect.
 	Acknowledge func(context.Context, model.Position)
 }

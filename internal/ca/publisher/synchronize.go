@@ -21,6 +21,8 @@ import (
 // when a certificate expires.
 const maxCertificateLifetime = 548 * day
 
+const prerequisiteTimeout = 2 * time.Second
+
 // synchronizePoint publishes the desired certificates, and then any ROAs that are ready. It returns
 // the delay until it must run again.
 func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFunc) (delay time.Duration, err error) {
@@ -42,7 +44,7 @@ func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFu
 		return 0, fmt.Errorf("nothing is published: %w", err)
 	}
 	p.waitForNextManifest(ctx)
-	desired := p.GetDesired()
+	desired := p.waitForDesired(ctx)
 	if err := p.publishWithRetainedROAs(ctx, desired); err != nil {
 		return 0, fmt.Errorf("retain the ROAs of a removed member: %w", err)
 	}
@@ -65,6 +67,26 @@ func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFu
 }
 
 func (p *Publisher) saveState() { p.saveError = p.options.SaveState(p.state) }
+
+// waitForDesired returns the latest Desired once its prerequisite is met.
+func (p *Publisher) waitForDesired(ctx context.Context) *Desired {
+	timeout := time.After(prerequisiteTimeout)
+	for {
+		desired := p.GetDesired()
+		if desired.Prerequisite == nil {
+			return desired
+		}
+		select {
+		case <-p.desired.changed:
+			defer p.desired.notifyConsumer() // The notification may be for another input.
+			continue
+		case <-desired.Prerequisite:
+		case <-timeout:
+		case <-ctx.Done():
+		}
+		return desired
+	}
+}
 
 // publishCertificates publishes desired with the ROAs that are already published, or else with lostROAs.
 func (p *Publisher) publishCertificates(ctx context.Context, desired *Desired) error {

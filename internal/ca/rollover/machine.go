@@ -51,6 +51,8 @@ type Machine struct {
 	// hasIssueFailed means that the last attempt to create a standby failed.
 	hasIssueFailed   bool
 	stopAttemptedSKI model.SKI
+	// isQuarantineBinding means that the ledger has not lifted the router's quarantine.
+	isQuarantineBinding bool
 	// record is the result of the last UpdateRecord.
 	record *State
 }
@@ -78,6 +80,10 @@ func (m *Machine) RequestRollover(request api.RolloverRequest, actor string, now
 	r := m.queueRollover(actor, now)
 	r.ID = cmp.Or(request.ID, r.ID)
 	r.Emergency, r.AllKeys, r.Quarantine = request.Emergency, request.AllKeys, request.Quarantine
+	r.Justification = request.Justification
+	if request.Position != nil {
+		r.Basis = *request.Position
+	}
 	if r.Emergency {
 		r.CompromisedSKIs = m.listCompromisedKeys()
 	}

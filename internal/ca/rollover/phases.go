@@ -39,7 +39,7 @@ func (m *Machine) advanceQueued(r *Rollover, now time.Time) {
 		m.startEmergency(r, now)
 	case m.Policy.Decommissioned:
 		m.finishRollover(r, api.PhasePreempted, now)
-	case m.Quarantined && !r.Durable:
+	case m.isQuarantineBinding, m.Quarantined && !r.Durable:
 		// A successor that found the quarantine in the record, but not this request, would revoke the new key.
 	case r.Emergency && m.contact.attempted:
 		m.startEmergency(r, now)

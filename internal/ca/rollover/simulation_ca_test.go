@@ -37,6 +37,9 @@ type simulatedCA struct {
 	base               *simulatedView
 	readBackAt         time.Time
 	acknowledgedRecord *State
+	// ledger is the process's copy, or nil before its first read-back.
+	ledger                     *Ledger
+	appendBusy, ledgerReadBusy bool
 	// roaRetryAt is the earliest time of the next publication of ROAs.
 	roaRetryAt                                       time.Time
 	leaseBusy, publisherBusy, recordBusy, routerBusy bool
@@ -76,6 +79,9 @@ func (s *simulation) applyInput(process *simulatedCA, input func(*Machine)) {
 	}
 	machine := process.machine
 	input(machine)
+	if process.ledger != nil {
+		machine.ApplyLedger(process.ledger, s.now)
+	}
 	machine.Advance(s.now)
 	if machine.NeedsKey() {
 		material := createMaterial(s.generateID(), s.now)
@@ -97,6 +103,7 @@ func (s *simulation) pollCA(host *simulatedHost) {
 	}
 	if process.machine.recovered {
 		s.writeRecord(process)
+		s.exchangeEntries(process)
 		s.callRouter(process)
 		s.queryGates(process)
 	}
@@ -197,6 +204,7 @@ func (s *simulation) stallROAPublication(base *simulatedView, lease api.LeaseID)
 
 func (s *simulation) serveReadBack(process *simulatedCA) func(*Machine) {
 	view := s.repository
+	deliverLedger := s.serveLedger(process)
 	readBack := ReadBack{Published: view.published, RevokedSerials: view.revoked}
 	if !process.machine.recovered {
 		readBack.IsTakeover = process.isTakeover
@@ -209,6 +217,7 @@ func (s *simulation) serveReadBack(process *simulatedCA) func(*Machine) {
 			s.counts[countTakeovers]++
 		}
 		process.base, process.readBackAt = view, s.now
+		deliverLedger(machine)
 		machine.Recover(readBack, s.now)
 	}
 }

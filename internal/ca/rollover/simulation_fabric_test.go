@@ -176,7 +176,7 @@ func (s *simulation) exchangeReport(router *simulatedRouter) {
 // commitPublication replaces the publication point if it is still the one that the CA last read,
 // as the hash preconditions of RFC 8181 require.
 func (s *simulation) commitPublication(base *simulatedView, keys []*Key) bool {
-	if base != s.repository {
+	if base != s.repository || s.isRefusedByLedger(keys) {
 		return false
 	}
 	view := &simulatedView{position: model.Position{Epoch: 1, Serial: base.position.Serial + 1}, revoked: maps.Clone(base.revoked)}
@@ -194,6 +194,7 @@ func (s *simulation) commitPublication(base *simulatedView, keys []*Key) bool {
 	for _, material := range base.published {
 		s.checkInvariant(view.hasKey(material.SKI) || view.revoked[material.Serial], "a key was withdrawn without a revocation")
 	}
+	s.observePublication(base, view)
 	s.repository = view
 	return true
 }

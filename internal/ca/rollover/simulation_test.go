@@ -145,6 +145,8 @@ type simulation struct {
 	leaseExpiresAt time.Time
 	record         *State
 	roaFaultUntil  time.Time
+	// ledger is nil in a schedule that tests the recovery from the record alone.
+	ledger *simulatedLedger
 
 	deliveredSKIs    []model.SKI
 	switchedSKIs     map[model.SKI]bool
@@ -180,7 +182,10 @@ func newSimulation(seed uint64) *simulation {
 }
 
 func runSchedule(seed uint64) *simulation {
-	s := newSimulation(seed)
+	return newSimulation(seed).runFaults()
+}
+
+func (s *simulation) runFaults() *simulation {
 	for range 2 + s.random.IntN(8) {
 		s.scheduleAction(s.drawDuration(faultPeriod), s.requestRollover)
 	}
@@ -254,6 +259,10 @@ func (s *simulation) requestRollover() {
 }
 
 func (s *simulation) submitRequest(process *simulatedCA, request api.RolloverRequest) {
+	if s.ledger != nil {
+		s.submitOrderedRequest(process, request)
+		return
+	}
 	s.applyInput(process, func(machine *Machine) {
 		id, err := machine.RequestRollover(request, "operator", s.now)
 		s.checkInvariant(err == nil, "a request was refused")

@@ -94,6 +94,7 @@ func (k *Key) isRetired() bool { return k.State == api.KeyDraining || k.State ==
 type Cause struct {
 	Actor     string `json:"actor"`
 	Emergency bool   `json:"emergency,omitempty"`
+	api.Justification
 }
 
 // Actors of the changes that no operator requested.
@@ -106,6 +107,9 @@ const (
 // Rollover is one run through the phases.
 type Rollover struct {
 	api.Rollover
+	// Basis is the ledger's position when the request was made. LiftsQuarantine means that a quarantine preceded that.
+	Basis           uint64 `json:"basis,omitempty"`
+	LiftsQuarantine bool   `json:"lifts_quarantine,omitempty"`
 	// CompromisedSKIs lists the keys that an emergency was requested for. Once they are revoked,
 	// an outdated copy of the request has no effect.
 	CompromisedSKIs []model.SKI `json:"compromised_skis,omitempty"`
@@ -134,7 +138,7 @@ type observations struct {
 	waitUntil time.Time
 }
 
-func (r *Rollover) getCause() Cause { return Cause{r.Actor, r.Emergency} }
+func (r *Rollover) getCause() Cause { return Cause{r.Actor, r.Emergency, r.Justification} }
 
 func (r *Rollover) isInPhase(phases ...string) bool { return slices.Contains(phases, r.Phase) }
 

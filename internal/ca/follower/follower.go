@@ -1,0 +1,242 @@
+// Package follower owns a CA process's copy of the ledger: it keeps the copy current, appends to the
+// ledger, and appends again what a recovery of the repository has lost.
+package follower
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/retry"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+const maxPollWait = 20 * time.Second
+
+// Repository is the part of publication.Client that a Follower uses.
+type Repository interface {
+	UpdateLedgerCopy(context.Context, publication.LedgerCopy, time.Duration) (publication.LedgerCopy, error)
+	AppendEntries(context.Context, ...ledger.Entry) (api.LedgerResult, error)
+}
+
+// View is the ledger as a CA must obey it. It is immutable.
+type View struct {
+	// State is empty until IsRead.
+	*ledger.State
+	// Position is the ledger.Entry.Basis of a request that is made now.
+	Position uint64
+	// ClockOffset is the repository's time minus the local time.
+	ClockOffset time.Duration
+	// IsRead means that the repository has answered this process.
+	IsRead bool
+	// IsProvisional means that a replica runs a release without a ledger. State then holds only this
+	// process's entries, which are appended to the ledger once it exists.
+	IsProvisional bool
+}
+
+// Follower is safe for concurrent use.
+type Follower struct {
+	writer ledger.Writer
+	// restoreMutex serializes restoreEntries.
+	restoreMutex sync.Mutex
+
+	mutex      sync.Mutex
+	repository Repository
+	latest     publication.LedgerCopy
+	view       View
+	// unrestored holds the copies from earlier epochs whose lost entries have not been appended again.
+	// Until they are, the view stays at the first of them.
+	unrestored []*ledger.State
+	// changed closes when the view's state changes.
+	changed chan struct{}
+
+	// file belongs to Run.
+	file *cacheFile
+}
+
+// New returns the Follower of a CA of network asn, which is 0 for the trust anchor. It caches the entries at path.
+func New(path string, asn uint32) *Follower {
+	query := ledger.Query{Member: asn}
+	if asn == 0 {
+		query.Kinds = ledger.FederationKinds
+	}
+	f := &Follower{
+		writer: ledger.Writer{Identity: fmt.Sprintf("pathseal://as%d", asn), Member: asn, IsCA: true},
+		view:   View{State: &ledger.State{}}, changed: make(chan struct{}), file: &cacheFile{path: path, asn: asn},
+	}
+	f.latest = f.file.loadCopy(query)
+	return f
+}
+
+// SetRepository must precede every other call.
+func (f *Follower) SetRepository(repository Repository) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.repository = repository
+}
+
+// GetView returns the current view.
+func (f *Follower) GetView() View {
+	view, _ := f.WatchView()
+	return view
+}
+
+// WatchView returns the current view, and a channel that closes when its state changes.
+func (f *Follower) WatchView() (View, <-chan struct{}) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.view, f.changed
+}
+
+// updateCopy reads the new entries, and waits up to wait for one.
+func (f *Follower) updateCopy(ctx context.Context, wait time.Duration) error {
+	f.mutex.Lock()
+	repository := f.repository
+	base := f.latest
+	f.mutex.Unlock()
+	if base.Epoch == 0 {
+		base = publication.LedgerCopy{Query: base.Query}
+	}
+	read, err := repository.UpdateLedgerCopy(ctx, base, wait)
+
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch {
+	case errors.Is(err, publication.ErrNoLedger) && f.latest.Epoch == 0:
+		f.latest.State = f.view.State
+	case err != nil:
+		return err
+	case read.Epoch == f.latest.Epoch && read.Position >= f.latest.Position:
+		f.latest = read
+	case read.Epoch != f.latest.Epoch && base.Epoch == f.latest.Epoch:
+		if f.latest.State != nil {
+			f.unrestored = append(f.unrestored, f.latest.State)
+		}
+		f.latest = read
+	default:
+		return nil // A concurrent read has returned more.
+	}
+	if err == nil {
+		f.view.ClockOffset = time.Until(read.Time)
+	}
+	f.updateView()
+	return nil
+}
+
+// updateView requires the mutex.
+func (f *Follower) updateView() {
+	previous := f.view
+	f.view.State = f.latest.State
+	if len(f.unrestored) > 0 {
+		f.view.State = f.unrestored[0]
+	}
+	f.view.Position = f.latest.Position
+	f.view.IsRead = true
+	f.view.IsProvisional = f.latest.Epoch == 0
+	if !previous.IsRead || f.view.GetPosition() != previous.GetPosition() || f.view.CountEntries() != previous.CountEntries() {
+		close(f.changed)
+		f.changed = make(chan struct{})
+	}
+}
+
+// restoreEntries appends what the latest epoch lacks. It requires the lease.
+func (f *Follower) restoreEntries(ctx context.Context) error {
+	f.restoreMutex.Lock()
+	defer f.restoreMutex.Unlock()
+	for {
+		f.mutex.Lock()
+		repository := f.repository
+		latest := f.latest
+		unrestored := f.unrestored
+		f.mutex.Unlock()
+		if len(unrestored) == 0 {
+			return nil
+		}
+		// A refused entry is one that a later decision has overtaken.
+		if _, err := repository.AppendEntries(ctx, unrestored[0].ListLostEntries(latest.State)...); err != nil {
+			return fmt.Errorf("append the ledger entries that the repository has lost: %w", err)
+		}
+		if err := f.updateCopy(ctx, 0); err != nil {
+			return err
+		}
+		f.mutex.Lock()
+		if f.latest.Epoch == latest.Epoch {
+			f.unrestored = f.unrestored[1:]
+			f.updateView()
+		}
+		f.mutex.Unlock()
+	}
+}
+
+// Synchronize returns once the view has every entry that precedes the call. It requires the lease.
+func (f *Follower) Synchronize(ctx context.Context) error {
+	if err := f.updateCopy(ctx, 0); err != nil {
+		return fmt.Errorf("read the ledger: %w", err)
+	}
+	return f.restoreEntries(ctx)
+}
+
+// Append appends entries, and returns a refusal or nil for each. It requires the lease. The view may not have them yet.
+func (f *Follower) Append(ctx context.Context, entries ...ledger.Entry) ([]*ledger.Refusal, error) {
+	f.mutex.Lock()
+	repository := f.repository
+	if f.view.IsProvisional {
+		defer f.mutex.Unlock()
+		var refusals []*ledger.Refusal
+		f.latest.State, refusals = f.latest.State.AppendEntries(f.writer, time.Now(), entries...)
+		f.latest.Position = f.latest.State.GetPosition()
+		f.updateView()
+		return refusals, nil
+	}
+	f.mutex.Unlock()
+	if err := f.restoreEntries(ctx); err != nil {
+		return nil, err
+	}
+	result, err := repository.AppendEntries(ctx, entries...)
+	return result.Refusals, err
+}
+
+// Commit is Append for one entry, followed by Synchronize. The error is a *ledger.Refusal if the entry is refused.
+func (f *Follower) Commit(ctx context.Context, entry ledger.Entry) error {
+	refusals, err := f.Append(ctx, entry)
+	switch {
+	case err != nil:
+		return err
+	case refusals[0] != nil:
+		return refusals[0]
+	}
+	return f.Synchronize(ctx)
+}
+
+// Run keeps the view and the cache file current until ctx ends. observeSave receives the result of each write of that file.
+func (f *Follower) Run(ctx context.Context, cycle model.Cycle, hasLease func() bool, observeSave func(error)) {
+	backOff := retry.NewBackOff(min(cycle.PollInterval(), time.Second))
+	for wait := time.Duration(0); ctx.Err() == nil; {
+		err := f.updateCopy(ctx, wait)
+		if err == nil && hasLease() {
+			err = f.restoreEntries(ctx)
+		}
+		f.mutex.Lock()
+		latest := f.latest
+		isRestored := len(f.unrestored) == 0
+		f.mutex.Unlock()
+		switch {
+		case err != nil: // The lease loop reports an unreachable repository.
+			wait = 0
+			clock.Sleep(ctx, backOff.NextBackOff())
+			continue
+		case latest.Epoch == 0:
+			clock.Sleep(ctx, min(cycle.PollInterval(), 5*time.Second))
+		case isRestored:
+			observeSave(f.file.saveCopy(latest))
+		}
+		backOff.Reset()
+		wait = min(time.Duration(cycle)/2, maxPollWait)
+	}
+}

@@ -1,0 +1,74 @@
+package member
+
+import (
+	"net/http"
+	"time"
+
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+)
+
+// freezeState is the result of the latest `schedule freeze` or its reversal. Once the CA has imported its history,
+// it only caches the ledger.
+type freezeState struct {
+	Frozen    bool      `json:"frozen,omitempty"`
+	ChangedAt time.Time `json:"frozen_changed_at,omitzero"`
+}
+
+func (m *member) getRecordedFreeze() ledger.Decision {
+	return m.ledger.GetMember(m.ledger.Member).Freeze
+}
+
+func (m *member) isFrozen() bool { return m.freeze.Frozen || m.loaded.Freeze }
+
+// applyRecordedFreeze makes m.freeze obey the ledger. A freeze by the configuration file says nothing about it.
+func (m *member) applyRecordedFreeze() {
+	recorded := m.getRecordedFreeze()
+	if m.isHistoryImported() && recorded.Actor != actorConfiguration && recorded.IsSet() != m.freeze.Frozen {
+		m.freeze = freezeState{recorded.IsSet(), time.Now()}
+	}
+}
+
+// listFreezeEntries returns the entry that shows the federation the configuration's freeze setting.
+func (m *member) listFreezeEntries() []ledger.Entry {
+	entry := ledger.Entry{Member: m.ledger.Member, Actor: actorConfiguration, Basis: m.ledger.GetPosition()}
+	switch recorded := m.getRecordedFreeze(); {
+	case m.loaded.Freeze && !recorded.IsSet():
+		entry.Kind = ledger.KindFrozen
+	case !m.isFrozen() && recorded.Actor == actorConfiguration:
+		entry.Kind = ledger.KindUnfrozen
+	default:
+		return nil
+	}
+	return []ledger.Entry{entry}
+}
+
+func (m *member) handleFreeze(request *http.Request, input api.Freeze) (api.Freeze, error) {
+	if err := ca.CheckJustification(api.Justification{Reason: input.Reason}); err != nil {
+		return api.Freeze{}, err
+	}
+	if !input.Frozen && m.GetLoadedConfig().Freeze {
+		return api.Freeze{}, httpapi.Errorf(http.StatusConflict, "the configuration file sets freeze = true; change it and reload")
+	}
+	// The import would otherwise repeat a freeze of an earlier release after its end.
+	if !m.waitUntil(request.Context(), ca.RecordTimeout, func() bool { return m.recovered && m.isHistoryImported() }) {
+		return api.Freeze{}, httpapi.Errorf(http.StatusServiceUnavailable, "the repository is unreachable; nothing was changed")
+	}
+	entry := ledger.Entry{
+		Kind: ledger.KindUnfrozen, Member: m.Settings.ASN,
+		Actor: httpapi.GetCaller(request).String(), Reason: input.Reason, Basis: m.resolveBasis(input.Position),
+	}
+	if input.Frozen {
+		entry.Kind = ledger.KindFrozen
+	}
+	if err := m.CommitRequest(request.Context(), entry); err != nil {
+		return api.Freeze{}, err
+	}
+	return api.Freeze{Frozen: input.Frozen}, m.submitRequest(request, func(actor string, now time.Time) error {
+		m.freeze = freezeState{input.Frozen, now}
+		m.Daemon.Logger.Info("schedule freeze changed", "frozen", input.Frozen, "actor", actor)
+		return nil
+	}, nil)
+}

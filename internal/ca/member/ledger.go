@@ -1,0 +1,122 @@
+package member
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// actorConfiguration is the actor of a decision that the configuration file makes.
+const actorConfiguration = "configuration"
+
+// readLedger takes the view that the rest of a commit obeys. It requires the mutex.
+func (m *member) readLedger() {
+	view := m.Ledger.GetView()
+	if view.State != m.view.State {
+		m.ledger = rollover.NewLedger(view.State, m.Settings.ASN)
+	}
+	m.view = view
+	m.applyRecordedFreeze()
+}
+
+// watchLedger runs the event loop after each change of the ledger.
+func (m *member) watchLedger(ctx context.Context) error {
+	for {
+		_, changed := m.Ledger.WatchView()
+		m.queueInput(ctx, func(time.Time) {})
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// resolveBasis returns the ledger position at which a request was made. One that does not say was made now.
+func (m *member) resolveBasis(stated *uint64) uint64 {
+	if stated != nil {
+		return *stated
+	}
+	return m.Ledger.GetView().Position
+}
+
+func (m *member) isHistoryImported() bool {
+	return m.ledger.GetMember(m.ledger.Member).HistoryImport.IsSet()
+}
+
+// reconcileLedger passes each decision that the ledger lacks to the entry writer.
+func (m *member) reconcileLedger() {
+	if !m.recovered {
+		return
+	}
+	var entries []ledger.Entry
+	for _, name := range slices.Sorted(maps.Keys(m.routers)) {
+		for _, entry := range m.routers[name].machine.ListEntries(m.ledger) {
+			entry.Imported = !m.isHistoryImported() && !entry.OccurredAt.IsZero() && entry.OccurredAt.Before(m.startedAt)
+			if !m.routers[name].isOrphan() {
+				entries = append(entries, entry)
+			} else if entry.Kind == ledger.KindKeyRevoked {
+				entry.Router = ""
+				entries = append(entries, entry)
+			}
+		}
+	}
+	m.entries.setEntries(slices.Concat(entries, m.listEnrolmentEntries(), m.listFreezeEntries(), m.listAbandonedEmergencies()))
+}
+
+// listAbandonedEmergencies returns the end of each emergency whose router is unknown to this CA and has no published key.
+func (m *member) listAbandonedEmergencies() (entries []ledger.Entry) {
+	for _, emergency := range m.ledger.ListOpenEmergencies() {
+		key, _ := m.ledger.GetKey(m.ledger.Member, emergency.SKI)
+		if m.routers[emergency.Router] == nil && !key.IsPublished() {
+			entries = append(entries, ledger.Entry{
+				Kind: ledger.KindEmergencyFinished, Member: emergency.Member, ID: emergency.ID, Actor: rollover.ActorRecovery,
+			})
+		}
+	}
+	return entries
+}
+
+// getPublicationPrerequisite makes a scheduled revocation follow its ledger entry, so that no view takes it for an
+// emergency. It returns nil if there is none, or if the publication is urgent.
+func (m *member) getPublicationPrerequisite(routers []*managedRouter) (recorded <-chan struct{}) {
+	for _, router := range routers {
+		for _, key := range router.machine.Keys {
+			switch {
+			case key.IsAcknowledged():
+			case key.RevokedBy.Emergency || router.machine.HasEmergency():
+				return nil
+			case key.State == api.KeyRevoked && !m.ledger.IsKeyRevoked(m.ledger.Member, key.SKI):
+				recorded = m.entries.watchAttempt()
+			}
+		}
+	}
+	return recorded
+}
+
+// findRecordedEmergency returns what the ledger knows of an emergency that another process has carried out, or nil.
+func (m *member) findRecordedEmergency(id string) *api.Rollover {
+	emergency, found := m.ledger.GetEmergency(m.ledger.Member, id)
+	if !found {
+		return nil
+	}
+	r := &api.Rollover{
+		ID: id, Router: emergency.Router, Emergency: true, Quarantine: m.ledger.HasRequest(ledger.KindQuarantined, id),
+		Actor: emergency.Request.Actor, Justification: api.Justification{Reason: emergency.Request.Reason, SuspectedAt: emergency.Request.SuspectedAt},
+		Durable: true, OldSKI: emergency.SKI, RequestedAt: emergency.Request.At, StartedAt: emergency.Request.At,
+		Phase: api.PhaseQueued, WaitCause: api.WaitEarlierRollover, WaitReason: "another emergency has not revoked the key",
+	}
+	if emergency.Finish.IsSet() {
+		r.Phase = api.PhaseDone
+		r.WaitCause = ""
+		r.WaitReason = ""
+		r.FinishedAt = emergency.Finish.At
+		r.TotalSeconds = r.FinishedAt.Sub(r.StartedAt).Seconds()
+	}
+	return r
+}

@@ -1,0 +1,249 @@
+package rollover
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+// Ledger is the federation's ledger as far as it concerns one member.
+type Ledger struct {
+	*ledger.State
+	Member uint32
+	// openEmergencies holds the emergencies without a recorded end, by router name.
+	openEmergencies map[string][]ledger.Emergency
+}
+
+// NewLedger returns the part of state that concerns member.
+func NewLedger(state *ledger.State, member uint32) *Ledger {
+	l := &Ledger{state, member, map[string][]ledger.Emergency{}}
+	for _, emergency := range state.ListEmergencies(func(e ledger.Emergency) bool { return e.Member == member && !e.Finish.IsSet() }) {
+		l.openEmergencies[emergency.Router] = append(l.openEmergencies[emergency.Router], emergency)
+	}
+	return l
+}
+
+// ListOpenEmergencies returns the emergencies without a recorded end, sorted by router name.
+func (l *Ledger) ListOpenEmergencies() (emergencies []ledger.Emergency) {
+	for _, name := range slices.Sorted(maps.Keys(l.openEmergencies)) {
+		emergencies = append(emergencies, l.openEmergencies[name]...)
+	}
+	return emergencies
+}
+
+// HasRequest reports whether the ledger has an entry of kind with the given ID.
+func (l *Ledger) HasRequest(kind ledger.Kind, id string) bool {
+	return l.FindRequest(l.Member, kind, id) != 0
+}
+
+// ApplyLedger makes the machine obey the decisions in l, whatever its own state says. The driver calls it before
+// each Advance. After Recover, l must be at least as recent as the grant of the driver's lease.
+func (m *Machine) ApplyLedger(l *Ledger, now time.Time) {
+	if !m.recovered {
+		return
+	}
+	for _, key := range m.Keys {
+		recorded, _ := l.GetKey(l.Member, key.SKI)
+		if recorded.IsRevoked() {
+			m.RevokeKey(key, Cause{
+				Actor: recorded.Revocation.Actor, Emergency: recorded.Cause != ledger.CauseScheduled,
+				Justification: api.Justification{Reason: recorded.Revocation.Reason, SuspectedAt: recorded.Revocation.SuspectedAt},
+			}, now)
+		}
+		if key.ActivationEstimated && !recorded.ActivatedAt.IsZero() && !recorded.ActivationEstimated {
+			key.ActivatedAt = recorded.ActivatedAt
+			key.ActivationEstimated = false
+		}
+	}
+	m.resumeEmergencies(l)
+	m.applyQuarantine(l, now)
+}
+
+// resumeEmergencies queues an emergency that only the ledger has, unless its key is revoked or another emergency will revoke it.
+func (m *Machine) resumeEmergencies(l *Ledger) {
+	for _, emergency := range l.openEmergencies[m.routerName] {
+		if m.findRollover(emergency.ID) != nil || m.HasEmergency() || !m.isEmergencyNeeded(emergency) {
+			continue
+		}
+		r := m.queueRollover(emergency.Request.Actor, emergency.Request.At)
+		r.ID = emergency.ID
+		r.Emergency = true
+		r.AllKeys = true // The ledger does not say, and the standby may have been delivered since.
+		r.Justification = api.Justification{Reason: emergency.Request.Reason, SuspectedAt: emergency.Request.SuspectedAt}
+		r.CompromisedSKIs = m.listCompromisedKeys()
+		position := l.FindRequest(l.Member, ledger.KindQuarantined, r.ID)
+		r.Quarantine = position != 0 && position == l.GetRouter(l.Member, m.routerName).Quarantine.Position
+	}
+}
+
+func (m *Machine) isEmergencyNeeded(emergency ledger.Emergency) bool {
+	return emergency.SKI.IsZero() || m.hasUnrevokedKey([]model.SKI{emergency.SKI})
+}
+
+// applyQuarantine holds every queued rollover of a quarantined router until the ledger has recorded
+// a lifting. It pre-empts the rollovers that were requested before the quarantine.
+func (m *Machine) applyQuarantine(l *Ledger, now time.Time) {
+	recorded := l.GetRouter(l.Member, m.routerName).Quarantine
+	m.Quarantined = m.Quarantined || recorded.IsSet() && !m.hasQueuedQuarantine()
+	if recorded.IsSet() {
+		for _, r := range m.Rollovers {
+			switch {
+			case r.Phase != api.PhaseQueued || r.Quarantine:
+			case m.CheckBasis(l, r.Basis) == nil:
+				r.LiftsQuarantine = true
+			default:
+				m.finishRollover(r, api.PhasePreempted, now)
+			}
+		}
+	}
+	m.isQuarantineBinding = recorded.IsSet() || m.hasUnrecordedQuarantine(l)
+}
+
+// CheckBasis returns an error if a request from ledger position basis precedes the router's quarantine.
+func (m *Machine) CheckBasis(l *Ledger, basis uint64) error {
+	if m.hasUnrecordedQuarantine(l) {
+		return fmt.Errorf("the repository has not acknowledged the quarantine of router %q, so no request can lift it yet", m.routerName)
+	}
+	if recorded := l.GetRouter(l.Member, m.routerName).Quarantine; recorded.Position > basis {
+		return fmt.Errorf("%s quarantined router %q after this request was made; only a new request lifts that", recorded.Actor, m.routerName)
+	}
+	return nil
+}
+
+// listUnrecordedQuarantines returns the requests for the router's quarantine that l lacks.
+func (m *Machine) listUnrecordedQuarantines(l *Ledger) (requests []*Rollover) {
+	for _, r := range m.Rollovers {
+		if r.Quarantine && (m.Quarantined || r.Phase == api.PhaseQueued) && !l.HasRequest(ledger.KindQuarantined, r.ID) {
+			requests = append(requests, r)
+		}
+	}
+	return requests
+}
+
+// hasUnrecordedQuarantine reports whether the machine has a quarantine that l neither holds nor has lifted on a queued request.
+func (m *Machine) hasUnrecordedQuarantine(l *Ledger) bool {
+	isQuarantined := m.Quarantined || m.hasQueuedQuarantine()
+	return len(m.listUnrecordedQuarantines(l)) > 0 ||
+		isQuarantined && !l.GetRouter(l.Member, m.routerName).Quarantine.IsSet() && m.findLiftingRequest() == nil
+}
+
+func (m *Machine) findLiftingRequest() *Rollover {
+	return findFirst(m.Rollovers, func(r *Rollover) bool { return r.Phase == api.PhaseQueued && r.LiftsQuarantine })
+}
+
+// ListEntries returns the machine's decisions that l lacks, in the order in which the driver must append them.
+func (m *Machine) ListEntries(l *Ledger) []ledger.Entry {
+	if !m.recovered {
+		return nil
+	}
+	// An emergency goes first, so that no key of its router passes as retired.
+	entries := slices.Concat(m.listEmergencyEntries(l), m.listKeyEntries(l), m.listQuarantineEntries(l))
+	for index := range entries {
+		entries[index].Member = l.Member
+		entries[index].Router = m.routerName
+	}
+	return entries
+}
+
+// DescribeEmergency returns the entries for the request of r and, if it has finished, for its end. Their Member is not set.
+func DescribeEmergency(r api.Rollover, asn uint32) (request, finish ledger.Entry) {
+	request = ledger.Entry{
+		Kind: ledger.KindEmergencyRequested, ID: r.ID, Router: r.Router, ASN: asn, SKI: r.OldSKI,
+		Actor: r.Actor, Reason: r.Reason, SuspectedAt: r.SuspectedAt, OccurredAt: cmp.Or(r.RequestedAt, r.StartedAt),
+	}
+	finish = ledger.Entry{Kind: ledger.KindEmergencyFinished, ID: r.ID, Router: r.Router, Actor: r.Actor, OccurredAt: r.FinishedAt}
+	if r.SignerNotStopped {
+		finish.Reason = "the router could not be told to stop signing"
+	}
+	return request, finish
+}
+
+func (m *Machine) listEmergencyEntries(l *Ledger) (entries []ledger.Entry) {
+	for _, r := range m.Rollovers {
+		if !r.Emergency || l.HasRequest(ledger.KindEmergencyFinished, r.ID) {
+			continue
+		}
+		request, finish := DescribeEmergency(r.Rollover, m.Policy.ASN)
+		if key := m.findSigningKey(); key != nil && r.Phase == api.PhaseQueued {
+			request.SKI = key.SKI
+		}
+		if !l.HasRequest(request.Kind, r.ID) {
+			entries = append(entries, request)
+		}
+		if r.Phase == api.PhaseDone {
+			entries = append(entries, finish)
+		}
+	}
+	// An emergency that was pre-empted, or that only the ledger has, ends when the others have revoked its key.
+	for _, emergency := range l.openEmergencies[m.routerName] {
+		r := m.findRollover(emergency.ID)
+		isTakenOver := r == nil && !m.isEmergencyNeeded(emergency) || r != nil && r.Phase == api.PhasePreempted
+		if isTakenOver && !m.HasEmergency() && !m.hasUnpublishedRevocation() {
+			entries = append(entries, ledger.Entry{Kind: ledger.KindEmergencyFinished, ID: emergency.ID, Actor: ActorRecovery})
+		}
+	}
+	return entries
+}
+
+func (m *Machine) hasUnpublishedRevocation() bool {
+	return findFirst(m.Keys, func(key *Key) bool { return key.State == api.KeyRevoked && !key.IsAcknowledged() }) != nil
+}
+
+func (m *Machine) listKeyEntries(l *Ledger) (entries []ledger.Entry) {
+	for _, key := range m.Keys {
+		recorded, _ := l.GetKey(l.Member, key.SKI)
+		addEntry := func(entry ledger.Entry) {
+			entry.ASN = key.ASN
+			entry.SKI = key.SKI
+			entries = append(entries, entry)
+		}
+		if !key.PublishedAt.IsZero() && (recorded.Router == "" || recorded.CertifiedAt.IsZero()) {
+			addEntry(ledger.Entry{Kind: ledger.KindKeyCertified, ExpiresAt: key.ExpiresAt, OccurredAt: key.ExpiresAt.Add(-CertificateLifetime)})
+		}
+		if !key.ActivatedAt.IsZero() && recorded.ActivatedAt.IsZero() {
+			addEntry(ledger.Entry{Kind: ledger.KindKeyActivated, OccurredAt: key.ActivatedAt, Estimated: key.ActivationEstimated})
+		}
+		if cause := key.selectUnrecordedCause(recorded.Cause); cause != "" {
+			addEntry(ledger.Entry{
+				Kind: ledger.KindKeyRevoked, Cause: cause, Actor: key.RevokedBy.Actor, OccurredAt: cmp.Or(key.RevocationRequestedAt, key.RevokedAt),
+				Reason: key.RevokedBy.Reason, SuspectedAt: key.RevokedBy.SuspectedAt,
+			})
+		}
+	}
+	return entries
+}
+
+// selectUnrecordedCause returns the cause of the key's revocation if it says more than recorded, or else "".
+func (k *Key) selectUnrecordedCause(recorded ledger.Cause) ledger.Cause {
+	switch {
+	case k.isUnrevoked():
+	case k.RevokedBy.Emergency && k.RevokedBy.Actor != ledger.WriterRepository:
+		if recorded == "" || recorded == ledger.CauseUnknown || recorded == ledger.CauseScheduled {
+			return ledger.CauseEmergency
+		}
+	case k.RevokedBy.Emergency:
+	case recorded == "" || recorded == ledger.CauseUnknown && k.RevokedBy.Actor != ActorRecovery: // A recovery does not know why.
+		return ledger.CauseScheduled
+	}
+	return ""
+}
+
+func (m *Machine) listQuarantineEntries(l *Ledger) (entries []ledger.Entry) {
+	for _, r := range m.listUnrecordedQuarantines(l) {
+		entries = append(entries, ledger.Entry{Kind: ledger.KindQuarantined, ID: r.ID, Actor: r.Actor, Reason: r.Reason, OccurredAt: r.RequestedAt})
+	}
+	switch r := m.findLiftingRequest(); {
+	case len(entries) > 0:
+	case m.hasUnrecordedQuarantine(l):
+		entries = append(entries, ledger.Entry{Kind: ledger.KindQuarantined, Actor: ActorRecovery})
+	case r != nil && l.GetRouter(l.Member, m.routerName).Quarantine.IsSet():
+		entries = append(entries, ledger.Entry{Kind: ledger.KindQuarantineLifted, Basis: r.Basis, Actor: r.Actor, Reason: r.Reason})
+	}
+	return entries
+}

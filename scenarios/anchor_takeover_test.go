@@ -1,0 +1,122 @@
+package scenarios
+
+import (
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
+)
+
+// secondAnchor is another host of the trust anchor, with its own copy of the federation's directory.
+type secondAnchor struct {
+	publishingMember
+	directory string
+}
+
+func (m publishingMember) copyAnchor() secondAnchor {
+	directory := filepath.Join(m.t.TempDir(), "federation")
+	require.NoError(m.t, exec.Command("cp", "-a", m.ResolvePath("federation"), directory).Run())
+	return secondAnchor{m, directory}
+}
+
+// certifyMember has the trust anchor in federation certify the key in memberDirectory for AS64502.
+func (m publishingMember) certifyMember(federation, memberDirectory string) {
+	request, response := filepath.Join(m.t.TempDir(), "request"), filepath.Join(m.t.TempDir(), "response")
+	labtest.RunJSON(m.t, nil, "member", "request", memberDirectory, "--asn", "64502", "--output", request)
+	labtest.RunJSON(m.t, nil, "federation", "certify", federation, request,
+		"--asn", "64502", "--output", response, "--replace", "--prefix-file", m.getPath("prefixes.txt"))
+}
+
+// renewMember gives this host a certificate for the member's key that the first host never sees.
+func (a secondAnchor) renewMember() { a.certifyMember(a.directory, a.getPath("")) }
+
+// takeOver stops the lab's trust anchor, starts this one, and returns the certified CA keys of AS64502 once it has published.
+func (a secondAnchor) takeOver() (certified []model.SKI) {
+	node := *a.FindNode(inventory.TrustAnchorID)
+	a.killNode(&node)
+	listener := testutil.Must(net.Listen("tcp", net.JoinHostPort(node.Host, "0")))
+	node.APIAddress = listener.Addr().String()
+	require.NoError(a.t, listener.Close())
+	var settings ca.Config
+	require.NoError(a.t, config.Load(a.ResolvePath(node.ConfigFile), &settings))
+	settings.APIListen = node.APIAddress
+	settings.DataDirectory = "standby-data"
+	settings.EventLogFile = ""
+	settings.KeyFile = ca.KeyFileName
+	settings.CertificateFile = ca.CertificateFileName
+	settings.MembersDirectory = ca.MembersDirectoryName
+	configPath := filepath.Join(a.directory, "standby.toml")
+	require.NoError(a.t, config.Write(configPath, &settings))
+	process := exec.CommandContext(a.t.Context(), labtest.GetBinary(a.t), "ca", "run", "--config", configPath)
+	require.NoError(a.t, process.Start())
+	a.t.Cleanup(func() { _ = process.Wait() })
+
+	var members []api.Member
+	testutil.WaitUntil(a.t, labTimeout, "the second trust anchor has published", func() bool {
+		return a.Get(a.t.Context(), &node, api.PathMembers, &members) == nil && len(members) > 0 &&
+			a.Get(a.t.Context(), &node, daemon.ReadyPath, nil) == nil
+	})
+	return selectCertified(members)
+}
+
+func selectCertified(members []api.Member) (skis []model.SKI) {
+	for _, member := range slices.DeleteFunc(members, func(member api.Member) bool { return member.ASN != 64502 || member.Revoked }) {
+		skis = append(skis, member.SKI)
+	}
+	return skis
+}
+
+func (m publishingMember) waitForCertification() (certified []model.SKI) {
+	testutil.WaitUntil(m.t, labTimeout, "AS64502 is certified", func() bool {
+		var members []api.Member
+		require.NoError(m.t, m.Get(m.t.Context(), m.FindNode(inventory.TrustAnchorID), api.PathMembers, &members))
+		certified = selectCertified(members)
+		return len(certified) > 0
+	})
+	return certified
+}
+
+func TestRevokedMemberStaysRevokedAfterAnAnchorTakeover(t *testing.T) {
+	m := startPublishingMember(t)
+	standby := m.copyAnchor()
+	standby.renewMember()
+	labtest.RunJSON(t, nil, "federation", "revoke", m.ResolvePath("federation"), "--asn", "64502")
+	require.Empty(t, standby.takeOver())
+	require.NoFileExists(t, filepath.Join(standby.directory, ca.MembersDirectoryName, "as64502.pem"))
+}
+
+func TestReplacedCAKeyStaysReplacedAfterAnAnchorTakeover(t *testing.T) {
+	m := startPublishingMember(t)
+	standby := m.copyAnchor()
+	standby.renewMember()
+	var rollover api.CARollover
+	labtest.RunJSON(t, &rollover, "ca", "rollover", "--wait", "--server", m.node.APIAddress, "--credentials", m.GetOperatorDirectory(64502))
+	require.Equal(t, []model.SKI{rollover.NewSKI}, standby.takeOver())
+	m.revokeRouterKey(api.RolloverRequest{})
+}
+
+func TestRevocationLeftOnTheStandbyAnchorSparesALaterEnrolment(t *testing.T) {
+	m := startPublishingMember(t)
+	standby := m.copyAnchor()
+	require.Equal(t, 1, labtest.RunCommand(t, "federation", "revoke", standby.directory, "--asn", "64502", "--wait", "1ms").ExitCode)
+	labtest.RunJSON(t, nil, "federation", "revoke", m.ResolvePath("federation"), "--asn", "64502")
+	m.certifyMember(m.ResolvePath("federation"), filepath.Join(t.TempDir(), "member"))
+	require.Equal(t, m.waitForCertification(), standby.takeOver())
+	testutil.WaitUntil(t, labTimeout, "the request has ended", func() bool {
+		_, err := os.Stat(filepath.Join(standby.directory, ca.MembersDirectoryName, "as64502.revoking"))
+		return err != nil
+	})
+}

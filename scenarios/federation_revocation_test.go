@@ -1,0 +1,44 @@
+package scenarios
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+)
+
+func TestFederationRevokesOneKeyWhileItsMembersCAIsDown(t *testing.T) {
+	m := startPublishingMember(t)
+	before, keyCount, routes := m.getRouterStatus("r4"), m.getCacheStatus().KeyCount, getRouteSummary(t, m.Inventory, "r5")
+	anchor := m.FindNode(inventory.TrustAnchorID)
+	err := m.Post(t.Context(), anchor, api.PathKeyRevoke, api.KeyRevocation{KeyID: model.KeyID{SKI: model.SKI{1}}}, nil)
+	require.Equal(t, http.StatusNotFound, httpapi.GetStatus(err))
+	m.killNode(m.node)
+	revokeAs := func(asn uint32) labtest.Result {
+		return labtest.RunCommand(t, "key", "revoke", before.ActiveSKI.String(), "--as-federation", "--reason", "found in a public archive",
+			"--server", anchor.APIAddress, "--credentials", m.GetOperatorDirectory(asn))
+	}
+	require.NotZero(t, revokeAs(64500).ExitCode, "another member revoked the key")
+	result := revokeAs(0)
+	require.Zero(t, result.ExitCode, result.Stderr)
+	require.Contains(t, result.Stdout, "AS64502")
+
+	// The router continues unsigned.
+	testutil.WaitUntil(t, labTimeout, "r5 has all its routes, and fewer valid ones", func() bool {
+		best := getRouteSummary(t, m.Inventory, "r5").Best
+		return best.Valid < routes.Best.Valid && best.Valid+best.Unsigned == routes.Best.Valid+routes.Best.Unsigned
+	})
+	require.Equal(t, keyCount-1, m.getCacheStatus().KeyCount)
+
+	m.startNode(m.node)
+	testutil.WaitUntil(t, labTimeout, "r5 has its signed routes again", func() bool { return getRouteSummary(t, m.Inventory, "r5").Best == routes.Best })
+	m.waitForKeyState(before.ActiveSKI, api.KeyRevoked)
+	m.waitForKeyState(before.StandbySKI, api.KeyActive)
+}

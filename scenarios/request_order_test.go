@@ -1,0 +1,104 @@
+package scenarios
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+)
+
+// caPair is the active CA of AS64502 and its standby.
+type caPair struct{ first, standby publishingMember }
+
+func startCAPair(t *testing.T) caPair {
+	first := startPublishingMember(t, "--standby-cas")
+	return caPair{first, publishingMember{first.testLab, first.FindNode("ca:64502-standby")}}
+}
+
+// runAtBoth runs a command of the member's operator, who lists both CAs.
+func (p caPair) runAtBoth(arguments ...string) labtest.Result {
+	servers := p.first.node.APIAddress + "," + p.standby.node.APIAddress
+	return labtest.RunCommand(p.first.t, append(arguments, "--json", "--server", servers, "--credentials", p.first.GetOperatorDirectory(64502))...)
+}
+
+// startAtBoth is runAtBoth in the background. It returns once the first CA has a rollover in progress.
+func (p caPair) startAtBoth(arguments ...string) <-chan labtest.Result {
+	result := make(chan labtest.Result, 1)
+	go func() { result <- p.runAtBoth(arguments...) }()
+	testutil.WaitUntil(p.first.t, labTimeout, "the first CA has the request", func() bool { return p.first.getRouterStatus("r4").Current != nil })
+	return result
+}
+
+func (m publishingMember) cutFromRepository() (heal func()) {
+	return m.blockConnections(func(connection inventory.Connection) bool {
+		return connection.Source == m.node.ID && connection.Kind == inventory.KindPublication
+	})
+}
+
+func (m publishingMember) takeOver() {
+	testutil.WaitForSuccess(m.t, labTimeout, func() error { return m.Post(m.t.Context(), m.node, api.PathLease, nil, nil) })
+	testutil.WaitForSuccess(m.t, labTimeout, m.checkActive)
+}
+
+// getRouterStatus returns the zero status if the CA does not answer or does not list the router.
+func (m publishingMember) getRouterStatus(name string) api.RolloverStatus {
+	var statuses []api.RolloverStatus
+	_ = m.Get(m.t.Context(), m.node, api.PathRollovers, &statuses)
+	if index := slices.IndexFunc(statuses, func(status api.RolloverStatus) bool { return status.Router == name }); index >= 0 {
+		return statuses[index]
+	}
+	return api.RolloverStatus{}
+}
+
+func TestOnlyARequestMadeAfterAQuarantineLiftsIt(t *testing.T) {
+	p := startCAPair(t)
+	p.first.cutFromRepository()
+	earlier := p.startAtBoth("rollover", "start", "r4")
+	require.NoError(t, p.first.supervisor.PauseNodes(t.Context(), p.first.node))
+	quarantine := p.runAtBoth("rollover", "start", "r4", "--emergency", "--quarantine", "--wait")
+	require.Zero(t, quarantine.ExitCode, quarantine.Stderr)
+
+	// The broken connection makes the earlier command repeat its request at the standby.
+	p.first.killNode(p.first.node)
+	result := testutil.ReceiveValue(t, labTimeout, earlier)
+	require.Equal(t, 1, result.ExitCode, result.Stdout)
+	require.Contains(t, result.Stderr, "after this request was made")
+	require.True(t, p.standby.getRouterStatus("r4").Quarantined)
+
+	later := p.runAtBoth("rollover", "start", "r4", "--wait")
+	require.Zero(t, later.ExitCode, later.Stderr)
+	require.NotZero(t, p.standby.getRouterStatus("r4").ActiveSKI)
+}
+
+func TestEmergencyAtACutOffCAMovesToItsSuccessor(t *testing.T) {
+	p := startCAPair(t)
+	leakedSKI := p.first.getRouterStatus("r4").ActiveSKI
+	p.first.cutFromRepository()
+	result := testutil.ReceiveValue(t, labTimeout, p.startAtBoth("rollover", "start", "r4", "--emergency", "--wait"))
+	require.Zero(t, result.ExitCode, result.Stderr)
+	var emergency api.Rollover
+	require.NoError(t, json.Unmarshal([]byte(result.Stdout), &emergency))
+	require.Equal(t, api.PhaseDone, emergency.Phase)
+	require.NotZero(t, emergency.RevocationAcknowledgedAt)
+	p.standby.waitForKeyState(leakedSKI, api.KeyRevoked)
+}
+
+func TestEarlierRequestDoesNotEndALaterFreeze(t *testing.T) {
+	m := startPublishingMember(t)
+	var before api.LeaseStatus
+	require.NoError(t, m.Get(t.Context(), m.node, api.PathLease, &before))
+	require.NoError(t, m.Post(t.Context(), m.node, api.PathFreeze, api.Freeze{Frozen: true}, nil))
+	err := m.Post(t.Context(), m.node, api.PathFreeze, api.Freeze{Position: &before.LedgerPosition}, nil)
+	require.Equal(t, http.StatusPreconditionFailed, httpapi.GetStatus(err))
+	require.True(t, m.getRouterStatus("r4").Frozen)
+	require.NoError(t, m.Post(t.Context(), m.node, api.PathFreeze, api.Freeze{}, nil))
+	require.False(t, m.getRouterStatus("r4").Frozen)
+}
