@@ -55,7 +55,7 @@ func TestRestartedRouterAdvertisesWithoutAnAbsentPeerAndHoldsOnlyEndOfRIB(t *tes
 
 func TestRestartDeferralFollowsProgress(t *testing.T) {
 	type step struct {
-		second                   time.Duration
+		second                   int
 		awaited                  awaitedTables
 		mayAdvertise, isComplete bool
 	}
@@ -76,7 +76,7 @@ func TestRestartDeferralFollowsProgress(t *testing.T) {
 		deferral := restartDeferral{connectTimeout: 10 * time.Second, stallTimeout: time.Minute, limit: 10 * time.Minute}
 		for _, expected := range steps {
 			actual := expected
-			actual.mayAdvertise, actual.isComplete = deferral.advance(expected.awaited, expected.second*time.Second)
+			actual.mayAdvertise, actual.isComplete = deferral.advance(expected.awaited, time.Duration(expected.second)*time.Second)
 			assert.Equal(t, expected, actual, name)
 		}
 	}

@@ -55,11 +55,11 @@ func TestScheduledRevocationEndsNoFallback(t *testing.T) {
 
 func TestRequestForRevokedPeerKeyIsRecheckedAtDoublingIntervals(t *testing.T) {
 	f := newRevokedPeerFixture(MethodRestart)
-	for _, cycleCount := range []time.Duration{2, 4, 8, 16, 24, 24} {
+	for _, cycleCount := range []int{2, 4, 8, 16, 24, 24} {
 		f.Usages[peerKey] = invalidRoute
 		assert.Equal(t, peerKeyRequest, f.awaitStall().Requests)
 		f.receiveUnsigned()
-		assert.True(t, f.advanceTime(cycleCount*cycleTime-1).DeclinesBGPsec)
+		assert.True(t, f.advanceTime(time.Duration(cycleCount)*cycleTime-1).DeclinesBGPsec)
 		assert.False(t, f.advanceTime(1).DeclinesBGPsec)
 	}
 	assert.Zero(t, f.advanceTime(cycleTime))
