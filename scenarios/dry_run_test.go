@@ -49,7 +49,7 @@ func TestDryRunCountsRoutesAndNamesRisksWithoutChangingAnything(t *testing.T) {
 	assert.Greater(t, result.EstimatedSeconds, (2 * starCycle).Seconds())
 	heal()
 
-	heal = star.isolateSigner()
+	heal = star.isolateExceptBGP("router:a")
 	_, risks = star.runDryRun("a", "--emergency")
 	assert.Contains(t, risks, api.RiskUnreachableSigner)
 	heal()

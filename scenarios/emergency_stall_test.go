@@ -67,7 +67,8 @@ func TestEmergencyContinuesWhileResignsAreSentToASlowPeer(t *testing.T) {
 	}))
 	t.Cleanup(speaker.Close)
 	var peer slowPeer
-	settings := bgp.PeerConfig{Address: lab.FindNode("router:b").ProtocolAddress, ASN: 64501, HoldTime: 3 * time.Second, ConnectRetry: time.Second}
+	settings := bgp.PeerConfig{Address: lab.FindNode("router:b").ProtocolAddress, ASN: 64501, HoldTime: 3 * time.Second,
+		ConnectRetry: time.Second}
 	testutil.Must(speaker.AddPeer(settings, &peer))
 	labtest.UpLab(t, lab.Inventory)
 	testutil.WaitUntil(t, labTimeout, "the peer has the table", func() bool { return peer.messageCount.Load() >= prefixCount })

@@ -2,7 +2,6 @@ package scenarios
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -110,16 +109,9 @@ func TestResultNamesTheRouterThatConfirmedNeitherDrainNorRevocation(t *testing.T
 	assert.Equal(t, map[string]string{"c": api.CauseSilent}, mapCauses(result.Holdouts))
 }
 
-// isolateSigner leaves router a only its BGP sessions.
-func (s *starLab) isolateSigner() (heal func()) {
-	return s.blockConnections(func(connection inventory.Connection) bool {
-		return connection.Kind != inventory.KindBGP && slices.Contains([]string{connection.Source, connection.Destination}, "router:a")
-	})
-}
-
 func TestEmergencyOnASignerThatCannotBeToldIsNotShownAsClean(t *testing.T) {
 	star := startStar(t, false)
-	heal := star.isolateSigner()
+	heal := star.isolateExceptBGP("router:a")
 	result := star.waitForResult(star.startRollover("--emergency"))
 	require.True(t, result.SignerNotStopped)
 	assert.Contains(t, star.runCommand("rollover", "list", "a").Stdout, "could not be told to stop")

@@ -50,7 +50,11 @@ func TestRouterOfAnotherMemberDoesNotDelayAnEmergency(t *testing.T) {
 			prepareLab(lab)
 			for _, flags := range [][]string{{"--all-keys"}, nil} {
 				progress, rollover := lab.runEmergencyUntilPurge(flags...)
-				require.WithinRange(t, rollover.RevocationAcknowledgedAt, rollover.StartedAt, rollover.StartedAt.Add(cycle*3/10))
+				limit := cycle * 3 / 10
+				if name == "stopped" {
+					limit += lab.HoldTime.Duration() - cycle/10 // The stall lasts the hold time, which exceeds 0.1 cycle.
+				}
+				require.WithinRange(t, rollover.RevocationAcknowledgedAt, rollover.StartedAt, rollover.StartedAt.Add(limit))
 				assert.Contains(t, progress, "revoked key "+rollover.OldSKI.String())
 				if rollover.AllKeys && name == "stopped" {
 					assert.Regexp(t, "stage: .*held by r8 .*deadline ", progress)

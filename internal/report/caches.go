@@ -122,7 +122,8 @@ func (a *Aggregator) countSessions(asn uint32, now time.Time) map[netip.Addr]int
 func (a *Aggregator) listAllDisconnected(now time.Time) (disconnected []api.Holdout) {
 	for index, id := range a.nonReporting {
 		if _, isDeclared := a.externalRouters[id.asn]; !isDeclared {
-			disconnected = append(disconnected, newHoldout(id, api.CauseNoRTRSession, "its RTR session is unknown: its CA is down or of release 0.2"))
+			reason := "its RTR session is unknown: its CA is down or of release 0.2"
+			disconnected = append(disconnected, newHoldout(id, api.CauseNoRTRSession, reason))
 		} else if index == 0 || a.nonReporting[index-1].asn != id.asn {
 			disconnected = append(disconnected, a.listDisconnected(id.asn, now)...)
 		}

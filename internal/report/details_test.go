@@ -51,7 +51,8 @@ func TestOnlyRoutersThatSaySoCountAsProtected(t *testing.T) {
 
 func TestProbesKeepSignaturesUnlessEveryRouterAcceptsUnsignedRoutes(t *testing.T) {
 	server := startServer(enrolRouters("r1"))
-	_, err := connectClient(server, testASN, identity.RoleCA).QueryGates(t.Context(), GateRequest{Gates: []api.GateQuery{{Probe: testProbe}}})
+	_, err := connectClient(server, testASN, identity.RoleCA).QueryGates(t.Context(),
+		GateRequest{Gates: []api.GateQuery{{Probe: testProbe}}})
 	require.NoError(t, err)
 	var known probeVersion
 	for sequence, details := range []*api.RouterDetails{

@@ -47,7 +47,9 @@ func (a *Aggregator) isHeartbeatOverdue(silence time.Duration) bool {
 }
 
 // describeRouter explains why a router holds a gate or is skipped by it.
-func (a *Aggregator) describeRouter(record *routerRecord, result verdict, caller requester, query api.GateQuery, now time.Time) api.Holdout {
+func (a *Aggregator) describeRouter(record *routerRecord, result verdict, caller requester, query api.GateQuery,
+	now time.Time,
+) api.Holdout {
 	var holdout api.Holdout
 	if silentSince := caller.getSilenceStart(record); !record.reported || a.isHeartbeatOverdue(now.Sub(silentSince)) {
 		holdout = a.describeSilence(record, now.Sub(silentSince), now)
@@ -121,7 +123,8 @@ func (r *routerRecord) describeStalledPeer(key model.KeyID) (holdout api.Holdout
 	stalledPeers := r.getDetails().StalledPeers
 	for _, stalled := range stalledPeers {
 		if stalled.Key == key {
-			return newHoldout(r.id, api.CauseStalledPeer, "peer "+stalled.Peer+" has not re-signed, so its routes are carried unsigned"), true
+			reason := "peer " + stalled.Peer + " has not re-signed, so its routes are carried unsigned"
+			return newHoldout(r.id, api.CauseStalledPeer, reason), true
 		}
 	}
 	if len(stalledPeers) == api.MaxStalledPeerCount {

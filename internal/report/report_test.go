@@ -31,9 +31,11 @@ var (
 )
 
 func TestGateVerdicts(t *testing.T) {
-	stage, purge, drain := api.GateQuery{Position: testPosition}, api.GateQuery{Position: testPosition, FreshOnly: true}, api.GateQuery{Probe: testProbe}
+	stage, purge, drain := api.GateQuery{Position: testPosition}, api.GateQuery{Position: testPosition, FreshOnly: true},
+		api.GateQuery{Probe: testProbe}
 	buildAnswer := func(asn uint32, wave uint64, routeCount int, quiescent bool) api.RouterReport {
-		return api.RouterReport{Answers: []api.ProbeAnswer{{Wave: 9}, {Key: model.KeyID{ASN: asn}, Wave: wave, RouteCount: routeCount, Quiescent: quiescent}}}
+		return api.RouterReport{Answers: []api.ProbeAnswer{{Wave: 9},
+			{Key: model.KeyID{ASN: asn}, Wave: wave, RouteCount: routeCount, Quiescent: quiescent}}}
 	}
 	for name, test := range map[string]struct {
 		query           api.GateQuery
@@ -57,7 +59,8 @@ func TestGateVerdicts(t *testing.T) {
 		test.report.ASN, test.report.Router = 64501, "r1"
 		aggregator.AddReport(test.report, testStart)
 		actual := aggregator.EvaluateGate(testASN, test.query, 0, testStart)
-		if (actual.HoldoutCount == 0) != test.open || len(actual.Holdouts) != actual.HoldoutCount || actual.Quiescent != test.quiescent || actual.NonReportingCount != 1 {
+		if (actual.HoldoutCount == 0) != test.open || len(actual.Holdouts) != actual.HoldoutCount || actual.Quiescent != test.quiescent ||
+			actual.NonReportingCount != 1 {
 			t.Errorf("%s: evidence is %+v, expected open=%t and quiescent=%t", name, actual, test.open, test.quiescent)
 		}
 	}
@@ -70,7 +73,8 @@ func TestSilentRouterIsSkippedAfterBothTimeouts(t *testing.T) {
 		for _, elapsed := range []time.Duration{0, expected, expected + time.Second} {
 			now := testStart.Add(elapsed)
 			aggregator.AddReport(api.RouterReport{ASN: 64501, Router: "r1", Sequence: 1}, now) // A repeated report does not end a silence.
-			if actual := aggregator.EvaluateGate(testASN, api.GateQuery{Probe: testProbe}, silenceTimeout, now); (actual.SkippedCount == 1) != (elapsed > expected) {
+			if actual := aggregator.EvaluateGate(testASN, api.GateQuery{Probe: testProbe}, silenceTimeout,
+				now); (actual.SkippedCount == 1) != (elapsed > expected) {
 				t.Errorf("after %s with a timeout of %s the evidence is %+v", elapsed, silenceTimeout, actual)
 			}
 		}
@@ -79,7 +83,8 @@ func TestSilentRouterIsSkippedAfterBothTimeouts(t *testing.T) {
 
 func TestDelayedReportDoesNotLockOutTheLiveIncarnation(t *testing.T) {
 	var filter sequenceFilter
-	actual := []bool{filter.acceptMessage(2, 5), filter.acceptMessage(1, 900), filter.acceptMessage(2, 4), filter.acceptMessage(2, 6), filter.acceptMessage(1, 900)}
+	actual := []bool{filter.acceptMessage(2, 5), filter.acceptMessage(1, 900), filter.acceptMessage(2, 4), filter.acceptMessage(2, 6),
+		filter.acceptMessage(1, 900)}
 	if expected := []bool{true, true, false, true, false}; !slices.Equal(actual, expected) {
 		t.Errorf("accepted %v, expected %v", actual, expected)
 	}
@@ -109,7 +114,8 @@ func (s serverTransport) RoundTrip(request *http.Request) (*http.Response, error
 }
 
 func connectClient(server *Server, asn uint32, role identity.Role) *Client {
-	return NewClient(&http.Client{Transport: serverTransport{server, identity.Identity{ASN: asn, Role: role}}}, []string{"replica"}, testCycle)
+	return NewClient(&http.Client{Transport: serverTransport{server, identity.Identity{ASN: asn, Role: role}}}, []string{"replica"},
+		testCycle)
 }
 
 func startServer(roster []api.EnrolledRouter) *Server {
@@ -147,7 +153,8 @@ func TestWaveAndLeaderChangeLatency(t *testing.T) {
 					for _, probe := range probes {
 						sequence++
 						answers := []api.ProbeAnswer{{Key: probe.Key, Wave: probe.Wave}}
-						forwarder.Submit(api.RouterReport{ASN: 64501, Router: "r1", Sequence: sequence, Position: testPosition, Answers: answers})
+						forwarder.Submit(api.RouterReport{ASN: 64501, Router: "r1", Sequence: sequence, Position: testPosition,
+							Answers: answers})
 					}
 				},
 			})
@@ -179,7 +186,8 @@ func TestPausedLeaderDoesNotSkipEveryRouter(t *testing.T) {
 
 func TestMemberCannotActForAnother(t *testing.T) {
 	server := startServer(testRoster)
-	reports, gates := cacheRequest{Reports: []packedReport{packReport(api.RouterReport{ASN: 64501, Router: "r1"})}}, GateRequest{Gates: []api.GateQuery{{Probe: testProbe}}}
+	reports, gates := cacheRequest{Reports: []packedReport{packReport(api.RouterReport{ASN: 64501, Router: "r1"})}},
+		GateRequest{Gates: []api.GateQuery{{Probe: testProbe}}}
 	for _, test := range []struct {
 		asn            uint32
 		role           identity.Role
@@ -208,7 +216,8 @@ func FuzzPackedRecords(f *testing.F) {
 		if probes, err := unpackProbes(data); err == nil && !bytes.Equal(packProbes(probes), data) {
 			t.Error("probes changed in a round trip")
 		}
-		if report, err := unpackReport(packedReport{PackedAnswers: data}); err == nil && !bytes.Equal(packReport(report).PackedAnswers, data) {
+		if report, err := unpackReport(packedReport{PackedAnswers: data}); err == nil &&
+			!bytes.Equal(packReport(report).PackedAnswers, data) {
 			t.Error("answers changed in a round trip")
 		}
 	})
@@ -227,7 +236,8 @@ func BenchmarkReportRound(b *testing.B) {
 			for index := range 595 {
 				message.Router = fmt.Sprint("r", index)
 				body, _ := json.Marshal(cacheRequest{Reports: []packedReport{packReport(message)}})
-				roster, bodies = append(roster, api.EnrolledRouter{ASN: testASN, Name: message.Router, Reporting: true}), append(bodies, body)
+				roster, bodies = append(roster, api.EnrolledRouter{ASN: testASN, Name: message.Router, Reporting: true}),
+					append(bodies, body)
 			}
 			for b.Loop() {
 				server := startServer(roster)

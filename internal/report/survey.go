@@ -79,7 +79,8 @@ func (s *Server) surveyRouters(ctx context.Context, asn uint32, request *SurveyR
 			s.refreshProbes(now)
 		})
 		if err == nil && !hasCapacity {
-			err = httpapi.Errorf(http.StatusTooManyRequests, "AS%d may count the routes of %d keys at a time", asn, maxCountProbesPerNetwork)
+			err = httpapi.Errorf(http.StatusTooManyRequests, "AS%d may count the routes of %d keys at a time", asn,
+				maxCountProbesPerNetwork)
 		}
 		if err != nil || !survey.IsPending || time.Now().After(deadline) || !clock.Sleep(ctx, surveyPollInterval) {
 			return survey, err

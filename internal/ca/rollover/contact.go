@@ -47,7 +47,8 @@ func (m *Machine) ObserveRouter(status api.SigningKeyStatus, now time.Time) {
 	}
 	m.contact = routerContact{attempted: true, observed: true, reachable: true, observedAt: now, status: status}
 	m.DeliveredSKI = status.DeliveredSKI
-	if slices.Contains(status.StoppedSKIs, status.DeliveredSKI) && m.hasUnrevokedKey([]model.SKI{status.DeliveredSKI}) && !m.hasQueuedQuarantine() {
+	if slices.Contains(status.StoppedSKIs, status.DeliveredSKI) && m.hasUnrevokedKey([]model.SKI{status.DeliveredSKI}) &&
+		!m.hasQueuedQuarantine() {
 		// An earlier process stopped the key for a request that never reached the repository. It may have been a quarantine.
 		r := m.queueRollover(ActorRecovery, now)
 		r.Emergency, r.Quarantine = true, true

@@ -171,7 +171,8 @@ func (m *Machine) computeDrainDeadline(r *Rollover, gate *drainGate) (time.Time,
 	cycle := m.Policy.Cycle
 	silenceTimeout := max(cycle.FreshnessLimit(), m.Policy.SilenceTimeout)
 	if gate.evidence.DependentCount > 0 {
-		return clock.SelectLater(r.PhaseStartedAt.Add(cycle.GateOverrideDelay()), gate.observedSince.Add(silenceTimeout)), api.DrainOverridden
+		overrideAt := r.PhaseStartedAt.Add(cycle.GateOverrideDelay())
+		return clock.SelectLater(overrideAt, gate.observedSince.Add(silenceTimeout)), api.DrainOverridden
 	}
 	unusedSince := clock.SelectLater(gate.observedSince, gate.dependentAt)
 	return clock.SelectLater(r.PhaseStartedAt.Add(cycle.GateAlarmDelay()), unusedSince.Add(silenceTimeout)), api.DrainTimeout

@@ -145,14 +145,19 @@ func (p prediction) listRisks(now time.Time) []api.Risk {
 			risks = append(risks, api.Risk{Code: code, Reason: reason, Routers: routers, RouterCount: routerCount})
 		}
 	}
-	signerEffect, cutOffEffect := "the rollover would wait for it", "they cannot confirm the drain, and carry routes unsigned if they lack the new key"
+	signerEffect := "the rollover would wait for it"
+	cutOffEffect := "they cannot confirm the drain, and carry routes unsigned if they lack the new key"
 	if isEmergency {
-		signerEffect, cutOffEffect = "it would get no new key and may keep signing with the revoked one", "they would keep using the revoked key"
+		signerEffect = "it would get no new key and may keep signing with the revoked one"
+		cutOffEffect = "they would keep using the revoked key"
 	}
-	addRisk(p.SignerError != nil, api.RiskUnreachableSigner, fmt.Sprintf("the CA cannot reach the router, so %s: %v", signerEffect, p.SignerError), nil, 0)
+	addRisk(p.SignerError != nil, api.RiskUnreachableSigner,
+		fmt.Sprintf("the CA cannot reach the router, so %s: %v", signerEffect, p.SignerError), nil, 0)
 	addRisk(survey.CutOffCount > 0, api.RiskCutOffRouters, "routers are cut off: "+cutOffEffect, survey.CutOff, survey.CutOffCount)
-	addRisk(evidence.IsMajoritySilent(), api.RiskMajoritySilent, "most routers are silent, which holds a scheduled drain without a limit", nil, 0)
-	addRisk(evidence.DisconnectedCount > 0, api.RiskNoRTRSession, "external routers without an RTR session drop routes under a key that they lack",
+	addRisk(evidence.IsMajoritySilent(), api.RiskMajoritySilent,
+		"most routers are silent, which holds a scheduled drain without a limit", nil, 0)
+	addRisk(evidence.DisconnectedCount > 0, api.RiskNoRTRSession,
+		"external routers without an RTR session drop routes under a key that they lack",
 		evidence.Disconnected, evidence.DisconnectedCount)
 
 	isUnstaged := isEmergency && !p.Request.Quarantine && !p.isStaged(now) && (p.isKeyLacking || evidence.NonReportingCount > 0)

@@ -77,7 +77,8 @@ func (m *Machine) isStaged(key *Key, now time.Time) bool {
 func (m *Machine) isStageGateOpen(r *Rollover, standby *Key, now time.Time) bool {
 	// A scheduled rollover confirms recent evidence: a router that was skipped may be back.
 	isUrgent := r.Actor == ActorRecovery || !r.StageDeadline.IsZero()
-	return isUrgent && m.isStaged(standby, now) || r.stagedPosition == standby.Position || !now.Before(m.computeStageGateDeadline(r, standby))
+	return isUrgent && m.isStaged(standby, now) || r.stagedPosition == standby.Position ||
+		!now.Before(m.computeStageGateDeadline(r, standby))
 }
 
 // computeStageGateDeadline returns when r's stage gate opens without evidence.

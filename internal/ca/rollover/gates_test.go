@@ -28,7 +28,8 @@ func (h *harness) checkPhaseDuration(id, phase string, duration time.Duration) {
 }
 
 func TestHoldoutWithoutRoutesDelaysAScheduledGateBoundedly(t *testing.T) {
-	for phase, duration := range map[string]time.Duration{api.PhaseStage: 2 * testCycle, api.PhaseDrain: 3 * testCycle, api.PhasePurge: 2 * testCycle} {
+	for phase, duration := range map[string]time.Duration{api.PhaseStage: 2 * testCycle, api.PhaseDrain: 3 * testCycle,
+		api.PhasePurge: 2 * testCycle} {
 		h := newHarness(t)
 		h.blockedEvidence = createHoldoutEvidence()
 		id := h.holdInPhase(phase)

@@ -59,7 +59,8 @@ type harness struct {
 func newHarness(t *testing.T) *harness { return newHarnessWithPolicy(t, testPolicy) }
 
 func newHarnessWithPolicy(t *testing.T, policy Policy) *harness {
-	h := &harness{Machine: &Machine{Policy: policy}, t: t, now: testStart, position: model.Position{Epoch: 1}, repository: ReadBack{RevokedSerials: map[string]bool{}}}
+	h := &harness{Machine: &Machine{Policy: policy}, t: t, now: testStart, position: model.Position{Epoch: 1},
+		repository: ReadBack{RevokedSerials: map[string]bool{}}}
 	h.restartFrom([]byte("{}"))
 	return h
 }

@@ -27,7 +27,10 @@ func TestScheduledRolloverEvents(t *testing.T) {
 		api.EventRolloverStarted, api.EventPublicationRequested, api.EventPublicationAcknowledged, api.EventSigningSwitched,
 		api.EventRevocationRequested, api.EventRevocationAcknowledged, api.EventRolloverFinished,
 	}
-	if !slices.EqualFunc(h.events, expected, func(event api.KeyEvent, eventType string) bool { return event.Type == eventType && !event.Emergency }) {
+	if !slices.EqualFunc(h.events, expected, func(event api.KeyEvent, eventType string) bool {
+		return event.Type == eventType &&
+			!event.Emergency
+	}) {
 		t.Errorf("events are %+v, expected %v", h.events, expected)
 	}
 }
@@ -190,7 +193,8 @@ func TestQuarantineSurvivesEveryDiskFault(t *testing.T) {
 		h.restartFrom(disk)
 		h.runFor(10*day, day)
 		if len(h.router.History) != 1 || len(h.repository.Published) != 0 {
-			t.Fatalf("the quarantined router has received %d keys and %d are published, expected 1 and 0", len(h.router.History), len(h.repository.Published))
+			t.Fatalf("the quarantined router has received %d keys and %d are published, expected 1 and 0", len(h.router.History),
+				len(h.repository.Published))
 		}
 	}
 	h.startRequest(api.RolloverRequest{})

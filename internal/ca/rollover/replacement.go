@@ -21,7 +21,8 @@ func (m *Machine) computeReplacementTime() time.Time {
 
 // countRecentReplacements returns the length of the current series, which ends once the router has kept a key for three cycles.
 func (m *Machine) countRecentReplacements(now time.Time) int {
-	if key := m.findSigningKey(); key != nil && now.Sub(key.ActivatedAt) >= m.Policy.Cycle.GateAlarmDelay() && !key.ActivatedAt.Before(m.Replacements.LastAt) {
+	if key := m.findSigningKey(); key != nil && now.Sub(key.ActivatedAt) >= m.Policy.Cycle.GateAlarmDelay() &&
+		!key.ActivatedAt.Before(m.Replacements.LastAt) {
 		return 0
 	}
 	return m.Replacements.Count

@@ -31,7 +31,8 @@ func (s *simulation) checkProcess(process *simulatedCA) {
 		s.checkEvent(process, event)
 	}
 	for _, key := range machine.Keys {
-		s.checkInvariant(machine.DescribeKey(key).State != api.KeyRevoked || s.repository.revoked[key.Serial], "a key is shown as revoked and is not on the CRL")
+		s.checkInvariant(machine.DescribeKey(key).State != api.KeyRevoked || s.repository.revoked[key.Serial],
+			"a key is shown as revoked and is not on the CRL")
 	}
 	for _, r := range machine.Rollovers {
 		if emergency := s.emergencies[r.ID]; r.Durable && emergency != nil && !emergency.isAcknowledged {
@@ -65,7 +66,8 @@ func (s *simulation) checkAges(state *State, isBinding bool) {
 func (s *simulation) checkRecord(record *State) {
 	s.checkAges(record, true)
 	s.checkInvariant(findFirst(record.Keys, func(key *Key) bool { return key.PrivateKey != nil }) == nil, "a private key left the network")
-	s.checkInvariant(s.quarantinedAt.IsZero() || record.Quarantined || record.hasQueuedQuarantine(), "an acknowledged quarantine was undone")
+	s.checkInvariant(s.quarantinedAt.IsZero() || record.Quarantined || record.hasQueuedQuarantine(),
+		"an acknowledged quarantine was undone")
 }
 
 // checkPublication checks a key that a publication adds or keeps.

@@ -123,7 +123,8 @@ func (m *Machine) FindHeldRollover(now time.Time) *api.Rollover {
 			continue
 		}
 		status := m.describeRollover(r, now)
-		if !status.NeedsOperator() && (status.Deadline.IsZero() || status.Deadline.Sub(now) > m.Policy.Cycle.PollInterval() || r.evidence.DependentCount > 0) {
+		if !status.NeedsOperator() && (status.Deadline.IsZero() || status.Deadline.Sub(now) > m.Policy.Cycle.PollInterval() ||
+			r.evidence.DependentCount > 0) {
 			return status
 		}
 	}

@@ -25,7 +25,8 @@ func (m *Machine) describeWait(r *Rollover, now time.Time) wait {
 	case r.Phase == api.PhaseDrain:
 		return m.describeDrainWait(r, now)
 	case r.Phase == api.PhaseRevoke:
-		return wait{cause: api.WaitRepository, reason: "the repository has not acknowledged the revocation, so routers may still accept the key"}
+		reason := "the repository has not acknowledged the revocation, so routers may still accept the key"
+		return wait{cause: api.WaitRepository, reason: reason}
 	case r.Phase == api.PhasePurge && r.Emergency && m.awaitsStopCommand():
 		return wait{api.WaitRouter, "the router's stop_command has not returned", m.computePurgeDeadline(r)}
 	case r.Phase == api.PhasePurge:
@@ -130,10 +131,12 @@ func (m *Machine) describeGateWait(r *Rollover, condition string, deadline, now 
 	case now.Sub(r.evidenceAt) > time.Duration(m.Policy.Cycle)/2:
 		return wait{api.WaitRepository, "the repository has not sent the routers' reports", deadline}
 	case evidence.IsMajoritySilent():
-		return wait{api.WaitMajoritySilent, fmt.Sprintf("%d of %d routers are silent; check the caches and their connections to the repository",
-			evidence.EnrolledCount-evidence.ReportedCount, evidence.EnrolledCount), deadline}
+		reason := fmt.Sprintf("%d of %d routers are silent; check the caches and their connections to the repository",
+			evidence.EnrolledCount-evidence.ReportedCount, evidence.EnrolledCount)
+		return wait{api.WaitMajoritySilent, reason, deadline}
 	case evidence.HoldoutCount > 0:
-		return wait{api.WaitHoldouts, fmt.Sprintf("%d of %d routers have not %s", evidence.HoldoutCount, evidence.EnrolledCount, condition), deadline}
+		reason := fmt.Sprintf("%d of %d routers have not %s", evidence.HoldoutCount, evidence.EnrolledCount, condition)
+		return wait{api.WaitHoldouts, reason, deadline}
 	case evidence.NonReportingCount > 0:
 		return describeFixedWait(evidence, deadline)
 	}

@@ -24,7 +24,8 @@ func runDryRun(command *cobra.Command, authority *fleet.Endpoint, request api.Ro
 }
 
 func addDryRun(output *textOutput, result api.DryRun) {
-	output.addLine("%s: dry run of a rollover (%s); nothing was changed", result.Router, getRolloverKind(api.Rollover{Emergency: result.Emergency}))
+	output.addLine("%s: dry run of a rollover (%s); nothing was changed", result.Router,
+		getRolloverKind(api.Rollover{Emergency: result.Emergency}))
 	routes := fmt.Sprintf("%d at %d routers", result.DependentRouteCount, result.DependentRouterCount)
 	if result.UncountedRouterCount > 0 {
 		routes += fmt.Sprintf(", without %d routers that did not answer or cannot report", result.UncountedRouterCount)
