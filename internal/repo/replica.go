@@ -224,7 +224,7 @@ func (r *replica) replaceView(next *replicaView) {
 	previous := r.view.Load()
 	isLeaderChanged := next.leaderID != previous.leaderID || next.status.Term != previous.status.Term
 	if next.leaderID == r.id && (isLeaderChanged || next.state.RosterVersion != previous.state.RosterVersion) {
-		r.reports.SetRoster(next.state.listRouters())
+		r.reports.SetRouterList(next.state.listRouters())
 	}
 	if isLeaderChanged {
 		if next.leaderID == r.id {

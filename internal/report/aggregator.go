@@ -75,7 +75,7 @@ type Aggregator struct {
 	probeVersion    uint64
 }
 
-// NewAggregator returns an aggregator with no roster, reports or probes.
+// NewAggregator returns an aggregator with no router list, reports or probes.
 func NewAggregator(cycle time.Duration) *Aggregator {
 	return &Aggregator{
 		cycle:           model.Cycle(cycle),
@@ -88,14 +88,14 @@ func NewAggregator(cycle time.Duration) *Aggregator {
 	}
 }
 
-// SetRoster replaces the enrolled routers. The silence of a router that has not reported counts
+// SetRouterList replaces the enrolled routers. The silence of a router that has not reported counts
 // from now, so a new aggregator never skips a router earlier than its predecessor would have.
-func (a *Aggregator) SetRoster(roster []api.EnrolledRouter, now time.Time) {
+func (a *Aggregator) SetRouterList(routerList []api.EnrolledRouter, now time.Time) {
 	for _, record := range a.required {
 		record.enrolled = false
 	}
 	a.required, a.nonReporting = nil, nil
-	for _, router := range roster {
+	for _, router := range routerList {
 		if !router.Reporting {
 			a.nonReporting = append(a.nonReporting, routerID{router.ASN, router.Name})
 		} else if record := a.ensureRecord(routerID{router.ASN, router.Name}, now); !record.enrolled {
@@ -124,7 +124,7 @@ func (a *Aggregator) ensureRecord(id routerID, now time.Time) *routerRecord {
 }
 
 // AddReport stores a report unless it repeats or precedes a known one, and takes ownership of
-// its answers. It keeps reports of routers that are not enrolled yet, since a roster may follow.
+// its answers. It keeps reports of routers that are not enrolled yet, since a router list may follow.
 // receivedAt is when a cache received the report.
 func (a *Aggregator) AddReport(report api.RouterReport, receivedAt time.Time) {
 	id := routerID{report.ASN, report.Router}

@@ -32,7 +32,7 @@ func enrolRouters(names ...string) (routers []api.EnrolledRouter) {
 
 func TestOnlyRoutersThatSaySoCountAsProtected(t *testing.T) {
 	aggregator := NewAggregator(testCycle)
-	aggregator.SetRoster(enrolRouters("mixed caches", "never reported", "old", "strict"), testStart)
+	aggregator.SetRouterList(enrolRouters("mixed caches", "never reported", "old", "strict"), testStart)
 	for _, report := range []api.RouterReport{
 		{Router: "mixed caches"},
 		{Router: "mixed caches", Details: &api.RouterDetails{}},
@@ -87,7 +87,7 @@ func TestExternalRoutersAreMatchedWithStandardSessions(t *testing.T) {
 		"cache without heartbeat": {64501, []netip.Addr{first, second}, testCycle, []string{"addressed", "counted"}},
 	} {
 		aggregator := NewAggregator(testCycle)
-		aggregator.SetRoster([]api.EnrolledRouter{{ASN: 64501, Name: "addressed"}, {ASN: 64501, Name: "counted"}}, testStart)
+		aggregator.SetRouterList([]api.EnrolledRouter{{ASN: 64501, Name: "addressed"}, {ASN: 64501, Name: "counted"}}, testStart)
 		aggregator.recordHeartbeat(identity.Identity{ASN: test.cacheASN}, &cacheRequest{StandardClients: test.clients}, testStart)
 		assert.Len(t, aggregator.listAllDisconnected(testStart), 2, "unknown until the CA has listed them")
 		aggregator.externalRouters[64501] = []ExternalRouter{{"addressed", first}, {Name: "counted"}}

@@ -32,7 +32,7 @@ func TestHoldoutNamesCauseAndNextStep(t *testing.T) {
 		api.CauseSilent:     {drain, api.RouterReport{Position: testPosition, Fresh: true}, testCycle / 2},
 	} {
 		aggregator := NewAggregator(testCycle)
-		aggregator.SetRoster(testRoster, testStart)
+		aggregator.SetRouterList(testRouterList, testStart)
 		test.report.ASN, test.report.Router = 64501, "r1"
 		aggregator.AddReport(test.report, testStart)
 		holdouts := aggregator.EvaluateGate(testASN, test.query, 0, testStart.Add(test.silence)).Holdouts
@@ -45,11 +45,11 @@ func TestHoldoutNamesCauseAndNextStep(t *testing.T) {
 
 func TestEvidenceTotalsRoutesAndNamesSkippedRouters(t *testing.T) {
 	aggregator, now := NewAggregator(testCycle), testStart.Add(3*testCycle)
-	var roster []api.EnrolledRouter
+	var routerList []api.EnrolledRouter
 	for _, name := range []string{"a", "b", "c", "dead"} {
-		roster = append(roster, api.EnrolledRouter{ASN: 64501, Name: name, Reporting: true})
+		routerList = append(routerList, api.EnrolledRouter{ASN: 64501, Name: name, Reporting: true})
 	}
-	aggregator.SetRoster(roster, testStart)
+	aggregator.SetRouterList(routerList, testStart)
 	query := api.GateQuery{Probe: api.Probe{Key: testProbe.Key, Wave: 1}}
 	evidence := aggregator.EvaluateGate(testASN, query, 0, now)
 	assert.True(t, evidence.IsMajoritySilent())
@@ -71,7 +71,7 @@ func TestEvidenceTotalsRoutesAndNamesSkippedRouters(t *testing.T) {
 
 func TestSilenceAccumulatesAcrossElections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		server, start := startServer(testRoster), time.Now()
+		server, start := startServer(testRouterList), time.Now()
 		client := connectClient(server, testASN, identity.RoleCA)
 		request := GateRequest{Epoch: testPosition.Epoch, Gates: []api.GateQuery{{Probe: testProbe}}, Wait: maxWait}
 		for isOpen := false; !isOpen; {

@@ -110,7 +110,7 @@ func (r *routerRecord) describeUnprotected() api.Holdout {
 	case !r.reported:
 		return newHoldout(r.id, api.CauseNoDetails, "has not reported whether it accepts unsigned routes")
 	case details == nil:
-		return newHoldout(r.id, api.CauseNoDetails, "it or its cache is of release 0.2, which does not report whether it accepts unsigned routes")
+		return newHoldout(r.id, api.CauseNoDetails, "has not said whether it accepts unsigned routes: it or its cache is of release 0.2")
 	case details.NoFallback == api.CausePeerWithoutFallback:
 		return newHoldout(r.id, details.NoFallback, "peer "+details.NoFallbackPeer+" offers neither the fallback nor graceful restart")
 	default:

@@ -24,10 +24,10 @@ const (
 )
 
 var (
-	testStart    = time.Unix(1_800_000_000, 0)
-	testPosition = model.Position{Epoch: 2, Serial: 10}
-	testProbe    = api.Probe{Key: model.KeyID{ASN: testASN, SKI: model.SKI{1}}, Wave: 8, PreviousWave: 7, Emergency: true}
-	testRoster   = []api.EnrolledRouter{{ASN: 64501, Name: "r1", Reporting: true}, {ASN: 64501, Name: "standard"}}
+	testStart      = time.Unix(1_800_000_000, 0)
+	testPosition   = model.Position{Epoch: 2, Serial: 10}
+	testProbe      = api.Probe{Key: model.KeyID{ASN: testASN, SKI: model.SKI{1}}, Wave: 8, PreviousWave: 7, Emergency: true}
+	testRouterList = []api.EnrolledRouter{{ASN: 64501, Name: "r1", Reporting: true}, {ASN: 64501, Name: "standard"}}
 )
 
 func TestGateVerdicts(t *testing.T) {
@@ -55,7 +55,7 @@ func TestGateVerdicts(t *testing.T) {
 		"quiescent":                   {drain, buildAnswer(testASN, 8, 0, true), true, true},
 	} {
 		aggregator := NewAggregator(testCycle)
-		aggregator.SetRoster(testRoster, testStart)
+		aggregator.SetRouterList(testRouterList, testStart)
 		test.report.ASN, test.report.Router = 64501, "r1"
 		aggregator.AddReport(test.report, testStart)
 		actual := aggregator.EvaluateGate(testASN, test.query, 0, testStart)
@@ -69,7 +69,7 @@ func TestGateVerdicts(t *testing.T) {
 func TestSilentRouterIsSkippedAfterBothTimeouts(t *testing.T) {
 	for silenceTimeout, expected := range map[time.Duration]time.Duration{time.Minute: 2 * testCycle, time.Hour: time.Hour} {
 		aggregator := NewAggregator(testCycle)
-		aggregator.SetRoster(testRoster, testStart)
+		aggregator.SetRouterList(testRouterList, testStart)
 		for _, elapsed := range []time.Duration{0, expected, expected + time.Second} {
 			now := testStart.Add(elapsed)
 			aggregator.AddReport(api.RouterReport{ASN: 64501, Router: "r1", Sequence: 1}, now) // A repeated report does not end a silence.
@@ -118,9 +118,9 @@ func connectClient(server *Server, asn uint32, role identity.Role) *Client {
 		testCycle)
 }
 
-func startServer(roster []api.EnrolledRouter) *Server {
+func startServer(routerList []api.EnrolledRouter) *Server {
 	server := NewServer(testCycle)
-	server.SetRoster(roster)
+	server.SetRouterList(routerList)
 	server.Reset(testPosition.Epoch)
 	return server
 }
@@ -144,7 +144,7 @@ func waitForOpenGate(t *testing.T, server *Server, gate api.GateQuery) time.Dura
 func TestWaveAndLeaderChangeLatency(t *testing.T) {
 	for push, limit := range map[bool]time.Duration{true: 100 * time.Millisecond, false: testCycle/10 + time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			server := startServer(testRoster)
+			server := startServer(testRouterList)
 			var forwarder *Forwarder
 			var sequence uint64
 			forwarder = NewForwarder(ForwarderOptions{
@@ -176,7 +176,7 @@ func TestWaveAndLeaderChangeLatency(t *testing.T) {
 
 func TestPausedLeaderDoesNotSkipEveryRouter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		server := startServer(testRoster)
+		server := startServer(testRouterList)
 		time.Sleep(10 * testCycle)
 		if elapsed := waitForOpenGate(t, server, api.GateQuery{Probe: testProbe}); elapsed < testCycle {
 			t.Errorf("the gate opened %s after the pause, expected at least a cycle", elapsed)
@@ -185,7 +185,7 @@ func TestPausedLeaderDoesNotSkipEveryRouter(t *testing.T) {
 }
 
 func TestMemberCannotActForAnother(t *testing.T) {
-	server := startServer(testRoster)
+	server := startServer(testRouterList)
 	reports, gates := cacheRequest{Reports: []packedReport{packReport(api.RouterReport{ASN: 64501, Router: "r1"})}},
 		GateRequest{Gates: []api.GateQuery{{Probe: testProbe}}}
 	for _, test := range []struct {
@@ -227,7 +227,7 @@ func FuzzPackedRecords(f *testing.F) {
 func BenchmarkReportRound(b *testing.B) {
 	for _, probeCount := range []int{0, 50, 595} {
 		b.Run(fmt.Sprint("probes=", probeCount), func(b *testing.B) {
-			var roster []api.EnrolledRouter
+			var routerList []api.EnrolledRouter
 			var bodies [][]byte
 			message := api.RouterReport{ASN: testASN, Position: testPosition}
 			for wave := range probeCount {
@@ -236,11 +236,11 @@ func BenchmarkReportRound(b *testing.B) {
 			for index := range 595 {
 				message.Router = fmt.Sprint("r", index)
 				body, _ := json.Marshal(cacheRequest{Reports: []packedReport{packReport(message)}})
-				roster, bodies = append(roster, api.EnrolledRouter{ASN: testASN, Name: message.Router, Reporting: true}),
+				routerList, bodies = append(routerList, api.EnrolledRouter{ASN: testASN, Name: message.Router, Reporting: true}),
 					append(bodies, body)
 			}
 			for b.Loop() {
-				server := startServer(roster)
+				server := startServer(routerList)
 				for _, body := range bodies {
 					request := httptest.NewRequestWithContext(b.Context(), http.MethodPost, pathSubmit, bytes.NewReader(body))
 					server.Serve(httptest.NewRecorder(), request, identity.Identity{Role: identity.RoleCache})

@@ -26,7 +26,7 @@ type Server struct {
 	aggregator *Aggregator // nil while suspended
 	clock      serviceClock
 	epoch      uint64
-	roster     []api.EnrolledRouter
+	routerList []api.EnrolledRouter
 	requests   map[uint32]*sequenceFilter
 	waiters    map[*gateWaiter]struct{}
 	// probes is the current list, encoded once for all caches. probesChanged closes when it is replaced.
@@ -67,13 +67,13 @@ func NewServer(cycle time.Duration) *Server {
 	}
 }
 
-// Reset discards all reports and probes, keeps the roster, and starts serving the given epoch.
+// Reset discards all reports and probes, keeps the router list, and starts serving the given epoch.
 func (s *Server) Reset(epoch uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.releaseWaiters()
 	s.aggregator, s.epoch = NewAggregator(s.cycle), epoch
-	s.aggregator.SetRoster(s.roster, s.clock.advanceTime(s.cycle))
+	s.aggregator.SetRouterList(s.routerList, s.clock.advanceTime(s.cycle))
 	s.probes = probeResponse{Version: probeVersion{Generation: rand.Uint64()}}
 }
 
@@ -98,15 +98,15 @@ func (s *Server) notifyProbeWaiters() {
 	s.probesChanged = make(chan struct{})
 }
 
-// SetRoster replaces the enrolled routers of all members. Call it before Reset on a new leader:
-// a gate that is evaluated against an empty roster is open.
-func (s *Server) SetRoster(roster []api.EnrolledRouter) {
+// SetRouterList replaces the enrolled routers of all members. Call it before Reset on a new leader:
+// a gate that is evaluated against an empty router list is open.
+func (s *Server) SetRouterList(routerList []api.EnrolledRouter) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.roster = roster
+	s.routerList = routerList
 	if s.aggregator != nil {
 		now := s.clock.advanceTime(s.cycle)
-		s.aggregator.SetRoster(roster, now)
+		s.aggregator.SetRouterList(routerList, now)
 		s.notifyGateWaiters(now)
 	}
 }

@@ -26,7 +26,8 @@ func (m *member) handleDryRun(request *http.Request, input api.RolloverRequest) 
 	if err != nil {
 		return api.DryRun{}, err
 	}
-	facts := rollover.DryRunInput{Request: input, NeedsOperator: settings.External && (settings.RequestCommand == "" || settings.SwitchCommand == "")}
+	facts := rollover.DryRunInput{Request: input, NeedsOperator: settings.External &&
+		(settings.RequestCommand == "" || settings.SwitchCommand == "")}
 	var group sync.WaitGroup
 	if !settings.External {
 		group.Go(func() { facts.SignerError = m.checkSigner(request.Context(), settings) })
@@ -36,12 +37,14 @@ func (m *member) handleDryRun(request *http.Request, input api.RolloverRequest) 
 	facts.WaveTime = time.Since(startedAt)
 	group.Wait()
 	if err != nil {
-		return api.DryRun{}, httpapi.Errorf(http.StatusBadGateway, "the repository has not surveyed the routers (replicas of release 0.2 cannot): %v", err)
+		return api.DryRun{}, httpapi.Errorf(http.StatusBadGateway,
+			"the repository has not surveyed the routers (replicas of release 0.2 cannot): %v", err)
 	}
 	return readLocked(m, func() api.DryRun { return router.machine.PredictRollover(facts, time.Now()) }), nil
 }
 
-func (m *member) prepareDryRun(routerName string) (router *managedRouter, settings ca.RouterConfig, survey report.SurveyRequest, err error) {
+func (m *member) prepareDryRun(routerName string) (router *managedRouter, settings ca.RouterConfig, survey report.SurveyRequest,
+	err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	router, err = m.findRouter(routerName)

@@ -107,7 +107,8 @@ func (w *gateWatcher) updateSessionAlarm(disconnected []api.Holdout) {
 }
 
 // queryGates sends request, and cancels it if a new one supersedes it.
-func (w *gateWatcher) queryGates(ctx context.Context, request report.GateRequest) (response report.GateResponse, superseded bool, err error) {
+func (w *gateWatcher) queryGates(ctx context.Context, request report.GateRequest) (response report.GateResponse, superseded bool,
+	err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() {

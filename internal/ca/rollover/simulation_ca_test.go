@@ -57,7 +57,8 @@ func (s *simulation) encodeState(state *State) []byte {
 }
 
 func (s *simulation) startCA(host *simulatedHost, disk simulatedDisk) {
-	host.process = &simulatedCA{host: host, lease: disk.lease, machine: NewMachine("a", s.decodeState(disk.state), testPolicy, s.generateID)}
+	host.process = &simulatedCA{host: host, lease: disk.lease,
+		machine: NewMachine("a", s.decodeState(disk.state), testPolicy, s.generateID)}
 }
 
 // copyDisk returns what a host has persisted: its state after the last input.

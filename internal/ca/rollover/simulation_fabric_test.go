@@ -67,12 +67,12 @@ func (s *simulation) createFabric() {
 }
 
 func (s *simulation) resetAggregator() {
-	var roster []api.EnrolledRouter
+	var routerList []api.EnrolledRouter
 	for _, router := range s.routers {
-		roster = append(roster, api.EnrolledRouter{ASN: testASN, Name: router.name, Reporting: true})
+		routerList = append(routerList, api.EnrolledRouter{ASN: testASN, Name: router.name, Reporting: true})
 	}
 	s.aggregator = report.NewAggregator(testCycle)
-	s.aggregator.SetRoster(roster, s.now)
+	s.aggregator.SetRouterList(routerList, s.now)
 }
 
 func (s *simulation) fetchView(router *simulatedRouter) {

@@ -72,7 +72,8 @@ func TestSimulation(t *testing.T) {
 	if *scheduleCount >= 100 && min(totals[countStrictSwitches].Load(), totals[countCompleteDrains].Load()) < int64(*scheduleCount)/10 {
 		t.Error("fewer than a tenth of the schedules checked a switch with an unprotected router, or a complete drain")
 	}
-	if *scheduleCount >= 100 && min(totals[countSwitches].Load(), totals[countRevocations].Load(), totals[countTakeovers].Load()) < int64(*scheduleCount) {
+	if *scheduleCount >= 100 && min(totals[countSwitches].Load(), totals[countRevocations].Load(),
+		totals[countTakeovers].Load()) < int64(*scheduleCount) {
 		t.Error("the schedules checked each gate, or a takeover, less than once on average")
 	}
 }
@@ -201,7 +202,8 @@ func (s *simulation) runUntilConverged() {
 	s.lossProbability = 0
 	for s.violation == "" && !s.isConverged() {
 		if s.now.Sub(testStart) >= faultPeriod+recoveryPeriod {
-			s.checkInvariant(false, fmt.Sprintf("the keys did not converge after the last fault: CA %s, router %+v", s.copyDisk(s.holder.host).state, s.ownerStatus))
+			s.checkInvariant(false, fmt.Sprintf("the keys did not converge after the last fault: CA %s, router %+v",
+				s.copyDisk(s.holder.host).state, s.ownerStatus))
 		}
 		s.runUntil(s.now.Add(testCycle))
 	}
@@ -251,7 +253,8 @@ func (s *simulation) sendMessage(deliver, onTimeout func()) {
 
 func (s *simulation) requestRollover() {
 	emergency := s.random.IntN(4) == 0
-	request := api.RolloverRequest{Emergency: emergency, AllKeys: emergency && s.random.IntN(3) == 0, Quarantine: emergency && s.random.IntN(3) == 0}
+	request := api.RolloverRequest{Emergency: emergency, AllKeys: emergency && s.random.IntN(3) == 0, Quarantine: emergency &&
+		s.random.IntN(3) == 0}
 	// A process that has learnt of another holder refuses requests.
 	if host := s.drawHost(); host.process.hasLease || host.process.lease == s.lease || s.now.Before(host.cutOffUntil) {
 		s.submitRequest(host.process, request)
