@@ -20,7 +20,9 @@ func (c *logChecker) evaluateRejection(route *transition.Route, peer *peerState)
 		missing = slices.Concat(c.removedKeys, missing)
 	}
 	for _, id := range missing {
-		if reason := c.explainRevocation(c.keys[id], route.Hops); reason != ReasonNone {
+		reason := c.explainRevocation(c.keys[id], route.Hops)
+		isScheduled := reason == ReasonOverride || reason == ReasonFault
+		if reason != ReasonNone && (!isScheduled || !c.mustKeepRoute(route, c.keys[id])) {
 			return reason
 		}
 	}
@@ -33,6 +35,17 @@ func (c *logChecker) evaluateRejection(route *transition.Route, peer *peerState)
 		c.addViolation(P2, "route from %s is %s: key %s of AS%d %s", route.Peer, route.State, missing[0].SKI, missing[0].ASN, c.describeMissingKey(missing[0]))
 	}
 	return ReasonNone
+}
+
+// mustKeepRoute reports whether route had to stay in use after the scheduled revocation of k, however the drain
+// ended. That applies for a cycle, unless a standard cache hides the kind of revocation or an emergency has followed.
+func (c *logChecker) mustKeepRoute(route *transition.Route, k *key) bool {
+	isStolen := slices.ContainsFunc(c.keysByASN[k.ASN], func(other *key) bool {
+		return other.router == k.router && other.revocationExemption == ReasonEmergency &&
+			other.revocation.requestedAt.After(k.retiringAt) && other.revocation.wasRequestedBy(c.now.Add(c.clockSkew))
+	})
+	return route.Cause == transition.CauseKeyRemoved && c.now.Sub(k.revocation.requestedAt) < c.cycle-c.clockSkew &&
+		c.view.Position != model.Position{} && !isStolen
 }
 
 func (c *logChecker) listMissingKeys(hops []transition.Hop) (missing []model.KeyID) {

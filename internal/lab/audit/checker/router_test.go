@@ -60,10 +60,14 @@ func TestP1(t *testing.T) {
 
 // revokeUsedKey revokes r2's old key while r3 still depends on it.
 func (l *testLab) revokeUsedKey(second int) *api.KeyEvent {
+	return l.revokeUsedKeyAndDropAfter(second, 1)
+}
+
+func (l *testLab) revokeUsedKeyAndDropAfter(second, delay int) *api.KeyEvent {
 	l.stageNewKey()
 	event := l.revokeKey(second, l.oldKey)
 	l.addView(second+1, nil, l.oldKey)
-	l.dropRoute(second+1, l.oldKey, model.RouteInvalid, transition.CauseKeyRemoved)
+	l.dropRoute(second+delay, l.oldKey, model.RouteInvalid, transition.CauseKeyRemoved)
 	return event
 }
 
@@ -106,20 +110,34 @@ func TestP2(t *testing.T) {
 			l.revokeKey(100, l.publishKey(100, 1)).Emergency = true
 			l.revokeUsedKey(102)
 		}},
-		{"drain overridden", "gate_overridden", func(l *testLab) {
+		{"drain overridden", "P2: while it was in use", func(l *testLab) {
 			l.addKeyEvent(109, api.EventGateOverridden, l.oldKey)
 			l.revokeUsedKey(110)
+		}},
+		{"drain overridden, and the retired key has timed out", "gate_overridden", func(l *testLab) {
+			l.addKeyEvent(109, api.EventGateOverridden, l.oldKey)
+			l.revokeUsedKeyAndDropAfter(110, 150)
 		}},
 		{"drain skipped a router without caches", "P2: while it was in use", func(l *testLab) {
 			l.addPartition(100, 400, scopeCacheRouter, "router:r2")
 			l.revokeUsedKey(310)
 		}},
-		{"drain skipped an isolated router", "router_fault", func(l *testLab) { l.addPartition(100, 400, scopeAll, "router:r2"); l.revokeUsedKey(310) }},
-		{"drain skipped a router too early", "P2: while it was in use", func(l *testLab) { l.addPartition(100, 400, scopeAll, "router:r2"); l.revokeUsedKey(260) }},
-		{"drain skipped a router before its BGP timers", "P2: while it was in use", func(l *testLab) {
-			l.inventory.RestartTime = 4 * l.inventory.Cycle
+		{"drain skipped an isolated router", "P2: while it was in use", func(l *testLab) {
 			l.addPartition(100, 400, scopeAll, "router:r2")
 			l.revokeUsedKey(310)
+		}},
+		{"drain skipped an isolated router, and the retired key has timed out", "router_fault", func(l *testLab) {
+			l.addPartition(100, 500, scopeAll, "router:r2")
+			l.revokeUsedKeyAndDropAfter(310, 150)
+		}},
+		{"drain skipped a router too early", "P2: while it was in use", func(l *testLab) {
+			l.addPartition(100, 500, scopeAll, "router:r2")
+			l.revokeUsedKeyAndDropAfter(260, 150)
+		}},
+		{"drain skipped a router before its BGP timers", "P2: while it was in use", func(l *testLab) {
+			l.inventory.RestartTime = 4 * l.inventory.Cycle
+			l.addPartition(100, 500, scopeAll, "router:r2")
+			l.revokeUsedKeyAndDropAfter(310, 150)
 		}},
 		{"correct route invalid", "P2: was not forged", func(l *testLab) { l.dropRoute(60, l.oldKey, model.RouteInvalid, transition.CauseUpdate) }},
 		{"malformed", "P2: malformed", func(l *testLab) { l.dropRoute(60, l.oldKey, model.RouteAbsent, transition.CauseMalformed) }},
