@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -22,12 +23,19 @@ func newKeyReportCommand() *cobra.Command {
 			if isCSV && isJSON(command) {
 				return config.InputErrorf("--csv and --json exclude each other")
 			}
-			from, to, err := parseReportPeriod(fromText, toText, time.Now().UTC())
+			now := time.Now().UTC()
+			from, to, err := parseReportPeriod(fromText, toText, now)
 			if err != nil {
 				return err
 			}
-			histories, fetchErr := daemons.FetchKeyHistories(command.Context())
-			report := compliance.BuildReport(histories, fetchErr, from, to)
+			summary, err := daemons.FetchLedgerSummary(command.Context(), from)
+			if errors.As(err, new(*config.InputError)) {
+				return err
+			}
+			report := compliance.BuildReport(summary, from, to)
+			if err != nil {
+				report = compliance.BuildFailedReport(err, from, cmp.Or(to, now))
+			}
 			if isCSV {
 				err = report.WriteCSV(command.OutOrStdout())
 			} else {
@@ -46,7 +54,7 @@ func newKeyReportCommand() *cobra.Command {
 	return command
 }
 
-// parseReportPeriod returns a period that ends no later than now.
+// parseReportPeriod returns a zero time for an empty text. The repository's clock then ends the period.
 func parseReportPeriod(fromText, toText string, now time.Time) (from, to time.Time, err error) {
 	parseBound := func(flag, text string, dateOffset time.Duration) (time.Time, error) {
 		if date, err := time.Parse(time.DateOnly, text); err == nil {
@@ -60,9 +68,10 @@ func parseReportPeriod(fromText, toText string, now time.Time) (from, to time.Ti
 	}
 	from, fromErr := parseBound("--from", fromText, 0)
 	to, toErr := parseBound("--to", toText, 24*time.Hour-time.Nanosecond)
-	to = clock.SelectEarlier(cmp.Or(to, now), now)
-	if err = cmp.Or(fromErr, toErr); err == nil && from.After(to) {
-		err = config.InputErrorf("--from %s is after the end of the period, %s", fromText, to.Format(time.RFC3339))
+	end := clock.SelectEarlier(cmp.Or(to, now), now)
+	err = cmp.Or(fromErr, toErr)
+	if err == nil && from.After(end) {
+		err = config.InputErrorf("--from %s is after the end of the period, %s", fromText, end.Format(time.RFC3339))
 	}
 	return from, to, err
 }

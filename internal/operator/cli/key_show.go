@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -17,7 +18,10 @@ func showKey(command *cobra.Command, daemons *fleet.Fleet, arguments []string) e
 		return err
 	}
 	return printResult(command, key, func(output *textOutput) {
-		output.addLine("Key %s of %s in AS%d is %s.", key.SKI, key.Router, key.ASN, key.State)
+		output.addLine("Key %s of %s in AS%d is %s.", key.SKI, cmp.Or(key.Router, "an unnamed router"), key.ASN, key.State)
+		if key.Member != key.ASN {
+			output.addLine("The CA of AS%d certified it.", key.Member)
+		}
 		addTime := func(label string, instant time.Time, remark string) {
 			if !instant.IsZero() {
 				output.addRow(label, formatTimestamp(instant), formatRelativeTime(instant), remark)
@@ -26,7 +30,8 @@ func showKey(command *cobra.Command, daemons *fleet.Fleet, arguments []string) e
 		addTime("Published", key.PublishedAt, "")
 		addTime("Activated", key.ActivatedAt, map[bool]string{true: "at the earliest"}[key.ActivationEstimated])
 		addTime("Retired", key.RetiredAt, "")
-		addTime("Revoked", key.RevokedAt, key.RevokedBy)
+		addTime("Suspected", key.SuspectedAt, "")
+		addTime("Revoked", key.RevokedAt, joinClauses(string(key.Cause), key.RevokedBy, key.Reason))
 		addTime("Expires", key.ExpiresAt, "")
 		if len(key.Rollovers) > 0 {
 			output.addLine("")
@@ -34,6 +39,9 @@ func showKey(command *cobra.Command, daemons *fleet.Fleet, arguments []string) e
 		}
 		for _, r := range key.Rollovers {
 			output.addRow(formatRelativeTime(r.StartedAt), formatYesNo(r.Emergency), r.Phase, abbreviateSKI(r.OldSKI), abbreviateSKI(r.NewSKI), r.Actor)
+		}
+		if key.RolloverError != "" {
+			output.addLine("\nIts rollovers are not shown: %s", multiline(key.RolloverError))
 		}
 		output.addLine("\n%d routes at %d of %d routers depend on it.", key.DependentRouteCount, len(key.Dependents), key.RouterCount)
 		for _, dependent := range key.Dependents[:min(len(key.Dependents), maxListedDependents)] {

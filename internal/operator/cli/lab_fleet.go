@@ -23,5 +23,7 @@ func openLabFleet(directory string, timeout time.Duration) (*fleet.Fleet, error)
 			GetClient: func() (*httpapi.Client, error) { return lab.GetClient(node) },
 		})
 	}
-	return fleet.OpenNodes("lab "+lab.Directory, nodes, lab.CloseClients, timeout), nil
+	daemons := fleet.OpenNodes("lab "+lab.Directory, nodes, lab.CloseClients, timeout)
+	daemons.GetCredentials = func() (*identity.Credentials, error) { return lab.LoadOperatorCredentials(identity.FederationASN) }
+	return daemons, nil
 }

@@ -1,25 +1,15 @@
-// Package compliance owns the key report: it compares the CAs' histories with the key policy.
+// Package compliance owns the key report: it compares the ledger with the federation's limits.
 // Only complete data can be compliant.
 package compliance
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
-	"pathseal.example/pathseal/internal/node/api"
-)
-
-const (
-	// maxKeyLifetime applies even if a CA's key_lifetime is longer.
-	maxKeyLifetime = 30 * 24 * time.Hour
-	// maxEmergencyDuration runs from the request until the routers have dropped the key.
-	maxEmergencyDuration = time.Hour
 )
 
 // Verdicts.
@@ -31,18 +21,22 @@ const (
 
 // Report covers the keys in use, and the emergencies in progress, at any time between From and To.
 type Report struct {
-	Compliant   bool       `json:"compliant"`
-	From        time.Time  `json:"from,omitzero"`
-	To          time.Time  `json:"to"`
+	Compliant bool      `json:"compliant"`
+	From      time.Time `json:"from,omitzero"`
+	To        time.Time `json:"to"`
+	// Position is the ledger's at the read, and ASNs lists the members that the report covers.
+	Position    uint64     `json:"position"`
 	ASNs        []uint32   `json:"asns"`
 	Keys        []Entry    `json:"keys"`
 	Emergencies []Entry    `json:"emergencies"`
 	Missing     []Omission `json:"missing"`
 }
 
-// Entry is a key's time in use, or the duration of an emergency that replaced the key.
+// Entry is a key's time in use, or the duration of an emergency.
 type Entry struct {
 	model.KeyID
+	// Member holds the ASN of the key.
+	Member    uint32    `json:"member"`
 	Router    string    `json:"router"`
 	StartedAt time.Time `json:"started_at,omitzero"`
 	// EndedAt is zero if no end is recorded. Seconds counts no further than the end of the report.
@@ -51,6 +45,12 @@ type Entry struct {
 	LimitSeconds float64   `json:"limit_seconds"`
 	Verdict      string    `json:"verdict"`
 	Note         string    `json:"note,omitempty"`
+	// Cause, Actor and Reason describe the revocation or the request.
+	Cause  ledger.Cause `json:"cause,omitempty"`
+	Actor  string       `json:"actor,omitempty"`
+	Reason string       `json:"reason,omitempty"`
+	// Imported means that the entry rests on a member's event log, which the repository has not witnessed.
+	Imported bool `json:"imported,omitempty"`
 	// isUpperBound means that the true duration may be shorter than Seconds.
 	isUpperBound bool
 }
@@ -58,46 +58,78 @@ type Entry struct {
 // Omission is data that the report lacks. ASN is 0 if the network is not known.
 type Omission struct {
 	ASN uint32 `json:"asn,omitempty"`
-	api.HistoryGap
+	ledger.Gap
 }
 
-// BuildReport evaluates histories. fetchErr is the failure of the CAs that provided none.
-func BuildReport(histories []api.KeyHistory, fetchErr error, from, to time.Time) *Report {
-	r := &Report{From: from, To: to, ASNs: []uint32{}, Keys: []Entry{}, Emergencies: []Entry{}, Missing: []Omission{}}
-	for _, history := range histories {
-		r.ASNs = append(r.ASNs, history.ASN)
-		limit := min(time.Duration(history.KeyLifetimeSeconds*float64(time.Second)), maxKeyLifetime)
-		for _, key := range history.Keys {
-			r.Keys = r.appendEntry(r.Keys, describeKey(key), limit)
-		}
-		for index, rollover := range history.Rollovers {
-			if rollover.Emergency {
-				r.Emergencies = r.appendEntry(r.Emergencies, describeEmergency(history.ASN, history.Rollovers[index:]), maxEmergencyDuration)
-			}
-		}
-		for _, gap := range history.Gaps {
+// BuildReport evaluates summary, which covers the time since from. A zero to, or a later one, is the time of the summary.
+func BuildReport(summary ledger.Summary, from, to time.Time) *Report {
+	r := newReport(from, clock.SelectEarlier(cmp.Or(to, summary.Time), summary.Time))
+	r.Position = summary.Position
+	r.Keys = make([]Entry, 0, len(summary.Keys))
+	// validUntil holds, per member, the last time at which it had a valid key.
+	validUntil := map[uint32]time.Time{}
+	for index := range summary.Keys {
+		key := &summary.Keys[index]
+		r.Keys = r.appendEntry(r.Keys, describeKey(key, &summary), ledger.MaxKeyLifetime)
+		validUntil[key.Member] = clock.SelectLater(validUntil[key.Member], cmp.Or(findEndOfValidity(key, summary.Time), summary.Time))
+	}
+	for _, entry := range listEmergencies(&summary, from) {
+		r.Emergencies = r.appendEntry(r.Emergencies, entry, ledger.MaxEmergencyDuration)
+	}
+	for _, member := range summary.Members {
+		r.ASNs = append(r.ASNs, member.ASN)
+		for _, gap := range listGaps(member, summary.StartedAt, validUntil[member.ASN]) {
 			if r.overlapsPeriod(gap.From, gap.To) {
-				r.Missing = append(r.Missing, Omission{history.ASN, gap})
+				r.Missing = append(r.Missing, Omission{member.ASN, gap})
 			}
 		}
 	}
-	if fetchErr == nil && len(r.Keys) == 0 {
-		fetchErr = errors.New("no CA has a record of a key in use in this period")
-	}
-	if fetchErr != nil {
-		for reason := range strings.SplitSeq(fetchErr.Error(), "\n") {
-			r.Missing = append(r.Missing, Omission{HistoryGap: api.HistoryGap{From: from, To: to, Reason: reason}})
-		}
+	if len(r.Keys) == 0 {
+		r.addOmission("the ledger has no key in use in this period")
 	}
 	r.Compliant = len(r.Missing) == 0 && r.CountEntries(Compliant) == len(r.Keys)+len(r.Emergencies)
 	return r
 }
 
+// BuildFailedReport returns the report for a ledger that could not be read.
+func BuildFailedReport(readErr error, from, to time.Time) *Report {
+	r := newReport(from, to)
+	for reason := range strings.SplitSeq(readErr.Error(), "\n") {
+		r.addOmission(reason)
+	}
+	return r
+}
+
+func newReport(from, to time.Time) *Report {
+	return &Report{From: from, To: to, ASNs: []uint32{}, Keys: []Entry{}, Emergencies: []Entry{}, Missing: []Omission{}}
+}
+
+func (r *Report) addOmission(reason string) {
+	r.Missing = append(r.Missing, Omission{Gap: ledger.Gap{From: r.From, To: r.To, Reason: reason}})
+}
+
+// listGaps returns the periods for which the ledger may lack decisions of member. Until its CA has imported its
+// history, those are the time before ledgerStart and the time until validUntil, when it last had a valid key.
+func listGaps(member ledger.Member, ledgerStart, validUntil time.Time) []ledger.Gap {
+	if member.HistoryImport.IsSet() {
+		return member.Gaps
+	}
+	if !member.FirstEntryAt.After(ledgerStart) {
+		validUntil = clock.SelectLater(validUntil, ledgerStart)
+	}
+	if validUntil.IsZero() {
+		return nil
+	}
+	return []ledger.Gap{{To: validUntil, Reason: "the member's CA has not imported its history into the ledger: it must run this release"}}
+}
+
 // CountEntries counts the keys and emergencies with verdict.
 func (r *Report) CountEntries(verdict string) (count int) {
-	for _, entry := range slices.Concat(r.Keys, r.Emergencies) {
-		if entry.Verdict == verdict {
-			count++
+	for _, entries := range [][]Entry{r.Keys, r.Emergencies} {
+		for index := range entries {
+			if entries[index].Verdict == verdict {
+				count++
+			}
 		}
 	}
 	return count
@@ -128,39 +160,4 @@ func (r *Report) appendEntry(entries []Entry, entry *Entry, limit time.Duration)
 		entry.Verdict = Compliant
 	}
 	return append(entries, *entry)
-}
-
-// describeKey returns nil for a key that has never been in use.
-func describeKey(key api.Key) *Entry {
-	if key.ActivatedAt.IsZero() && key.RetiredAt.IsZero() && !key.ActivationEstimated &&
-		slices.Contains([]string{api.KeyPublishing, api.KeyStandby, api.KeyRevoking, api.KeyRevoked}, key.State) {
-		return nil
-	}
-	entry := &Entry{KeyID: key.KeyID, Router: key.Router, StartedAt: key.ActivatedAt, EndedAt: cmp.Or(key.RetiredAt, key.RevokedAt)}
-	if key.ActivationEstimated {
-		entry.isUpperBound, entry.Note = true, "the activation time was lost: the start is the earliest possible one"
-	}
-	if entry.EndedAt.IsZero() && (key.State == api.KeyUnknown || key.State == api.KeyRevoked) {
-		entry.isUpperBound, entry.Verdict, entry.Note = true, Unknown, "the end is not recorded"
-	}
-	return entry
-}
-
-// describeEmergency describes rollovers[0]. A pre-empted emergency ends with the next finished one of its router.
-func describeEmergency(asn uint32, rollovers []api.Rollover) *Entry {
-	first := rollovers[0]
-	entry := &Entry{KeyID: model.KeyID{ASN: asn, SKI: first.OldSKI}, Router: first.Router, StartedAt: cmp.Or(first.RequestedAt, first.StartedAt)}
-	index := slices.IndexFunc(rollovers, func(rollover api.Rollover) bool {
-		return rollover.Router == first.Router && rollover.Emergency && rollover.Phase == api.PhaseDone
-	})
-	if index < 0 {
-		entry.Verdict, entry.Note = Unknown, "the emergency has not finished"
-		return entry
-	}
-	last := rollovers[index]
-	entry.EndedAt = cmp.Or(last.FinishedAt, last.StartedAt.Add(time.Duration(last.TotalSeconds*float64(time.Second))))
-	if last.HoldoutCount > 0 {
-		entry.Note = fmt.Sprintf("%d routers had not confirmed the revocation, and flag their view as stale until they have it", last.HoldoutCount)
-	}
-	return entry
 }

@@ -4,74 +4,136 @@ import (
 	"bytes"
 	"encoding/csv"
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
-	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 )
+
+const memberASN = 64500
 
 func getDay(day float64) time.Time {
 	return time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(day * float64(24*time.Hour)))
 }
 
-// newHistory has a key in use from day 0 to 25, and its successor from an emergency.
-func newHistory() api.KeyHistory {
-	return api.KeyHistory{
-		ASN: 64500, KeyLifetimeSeconds: maxKeyLifetime.Seconds(),
-		Keys: []api.Key{
-			{Router: "a", State: api.KeyRevoked, KeyTimeline: api.KeyTimeline{ActivatedAt: getDay(0), RetiredAt: getDay(25)}},
-			{Router: "a", State: api.KeyActive, KeyTimeline: api.KeyTimeline{ActivatedAt: getDay(25)}},
-			{Router: "a", State: api.KeyStandby},
-		},
-		Rollovers: []api.Rollover{{Router: "a", Emergency: true, Phase: api.PhaseDone, RequestedAt: getDay(25), FinishedAt: getDay(25.03)}},
+func newDecision(day float64) ledger.Decision {
+	return ledger.Decision{Position: uint64(day*1000) + 1, At: getDay(day)}
+}
+
+func newKey(index byte, publicationDay float64) ledger.Key {
+	return ledger.Key{
+		KeyID: model.KeyID{ASN: memberASN, SKI: model.SKI{index}}, Member: memberASN, Router: "a",
+		PublishedAt: getDay(publicationDay), ExpiresAt: getDay(publicationDay + 90),
 	}
 }
 
+// newSummary has, on day 40, a key in use from day 0 to 25, its successor from an emergency, and a standby.
+func newSummary() ledger.Summary {
+	old, active := newKey(1, 0), newKey(2, 0)
+	old.ActivatedAt, old.ReplacedAt = getDay(0), getDay(25)
+	old.Revocation, old.Cause = newDecision(25.01), ledger.CauseEmergency
+	old.WithdrawnAt = getDay(25.01)
+	active.ActivatedAt = getDay(25)
+	return ledger.Summary{
+		Time: getDay(40), Keys: []ledger.Key{old, active, newKey(3, 25)},
+		Members:     []ledger.Member{{ASN: memberASN, FirstEntryAt: getDay(0), Certification: newDecision(0), HistoryImport: newDecision(0)}},
+		Emergencies: []ledger.Emergency{{Member: memberASN, Router: "a", KeyID: old.KeyID, Request: newDecision(25), Finish: newDecision(25.03)}},
+	}
+}
+
+// revokeActiveKey revokes the active key on day 39.
+func revokeActiveKey(s *ledger.Summary, cause ledger.Cause, suspicionDay float64) {
+	s.Keys[1].Revocation, s.Keys[1].Cause = newDecision(39), cause
+	s.Keys[1].Revocation.SuspectedAt = getDay(suspicionDay)
+}
+
 func TestOnlyCompleteDataWithinTheLimitsIsCompliant(t *testing.T) {
+	type summary = ledger.Summary
 	for name, test := range map[string]struct {
-		change   func(*api.KeyHistory)
+		change   func(*summary)
 		expected string
 	}{
-		"unchanged":         {func(*api.KeyHistory) {}, Compliant},
-		"retired key":       {func(h *api.KeyHistory) { h.Keys[0].RetiredAt = getDay(30.01) }, Exceeded},
-		"active key":        {func(h *api.KeyHistory) { h.Keys[1].ActivatedAt = getDay(9) }, Exceeded},
-		"shorter lifetime":  {func(h *api.KeyHistory) { h.KeyLifetimeSeconds /= 2 }, Exceeded},
-		"longer lifetime":   {func(h *api.KeyHistory) { h.KeyLifetimeSeconds *= 2; h.Keys[0].RetiredAt = getDay(31) }, Exceeded},
-		"no activation":     {func(h *api.KeyHistory) { h.Keys[1].ActivatedAt = time.Time{} }, Unknown},
-		"no retirement":     {func(h *api.KeyHistory) { h.Keys[1].State = api.KeyUnknown }, Unknown},
-		"exposed key":       {func(h *api.KeyHistory) { h.Keys[2].State = api.KeyExposed }, Unknown},
-		"bound above limit": {func(h *api.KeyHistory) { h.Keys[1].ActivatedAt, h.Keys[1].ActivationEstimated = getDay(0), true }, Unknown},
-		"gap":               {func(h *api.KeyHistory) { h.Gaps = []api.HistoryGap{{To: getDay(11)}} }, Unknown},
-		"earlier gap":       {func(h *api.KeyHistory) { h.Gaps = []api.HistoryGap{{To: getDay(9)}} }, Compliant},
-		"no keys":           {func(h *api.KeyHistory) { h.Keys = nil }, Unknown},
-		"slow emergency":    {func(h *api.KeyHistory) { h.Rollovers[0].FinishedAt = getDay(25.05) }, Exceeded},
-		"stalled emergency": {func(h *api.KeyHistory) { h.Rollovers[0].Phase = api.PhaseRevoke }, Exceeded},
-		"running emergency": {func(h *api.KeyHistory) {
-			h.Rollovers[0].Phase, h.Rollovers[0].RequestedAt = api.PhaseDrain, getDay(39.99)
+		"unchanged":           {func(*summary) {}, Compliant},
+		"retired key":         {func(s *summary) { s.Keys[0].ActivatedAt = getDay(-5.01) }, Exceeded},
+		"active key":          {func(s *summary) { s.Keys[1].ActivatedAt = getDay(9) }, Exceeded},
+		"expired key":         {func(s *summary) { s.Keys[1].ActivatedAt, s.Keys[1].ExpiresAt = getDay(9), getDay(38) }, Compliant},
+		"no activation":       {func(s *summary) { s.Keys[1].ActivatedAt = time.Time{} }, Unknown},
+		"no end":              {func(s *summary) { s.Keys[1].PublishedAt = time.Time{} }, Unknown},
+		"key before a ledger": {func(s *summary) { s.Keys[2].Router, s.StartedAt = "", getDay(25) }, Unknown},
+		"bound above limit":   {func(s *summary) { s.Keys[1].ActivatedAt, s.Keys[1].ActivationEstimated = getDay(0), true }, Unknown},
+		"gap":                 {func(s *summary) { s.Members[0].Gaps = []ledger.Gap{{To: getDay(11)}} }, Unknown},
+		"earlier gap":         {func(s *summary) { s.Members[0].Gaps = []ledger.Gap{{To: getDay(9)}} }, Compliant},
+		"no keys":             {func(s *summary) { s.Keys = nil }, Unknown},
+		"no import":           {func(s *summary) { s.Members[0].HistoryImport = ledger.Decision{} }, Unknown},
+		"new member":          {func(s *summary) { s.Members = append(s.Members, ledger.Member{ASN: 1, FirstEntryAt: getDay(20)}) }, Compliant},
+		"member before the ledger": {func(s *summary) {
+			s.StartedAt = getDay(20)
+			s.Members = append(s.Members, ledger.Member{ASN: 1, FirstEntryAt: getDay(20)})
 		}, Unknown},
-		"pre-empted emergency": {func(h *api.KeyHistory) {
-			h.Rollovers = slices.Insert(h.Rollovers, 0, api.Rollover{Router: "a", Emergency: true, Phase: api.PhasePreempted, RequestedAt: getDay(24.98)})
+		"slow emergency":                 {func(s *summary) { s.Emergencies[0].Finish = newDecision(25.05) }, Exceeded},
+		"late request":                   {func(s *summary) { s.Emergencies[0].Request.SuspectedAt = getDay(24.98) }, Exceeded},
+		"finish before the publication":  {func(s *summary) { s.Keys[0].WithdrawnAt = getDay(25.05) }, Exceeded},
+		"finish without the publication": {func(s *summary) { s.Keys[0].WithdrawnAt = time.Time{} }, Exceeded},
+		"unconfirmed emergency":          {func(s *summary) { s.Emergencies[0].Finish = ledger.Decision{} }, Unknown},
+		"unconfirmed earlier emergency": {func(s *summary) {
+			s.Emergencies = append(s.Emergencies, ledger.Emergency{Member: memberASN, KeyID: newKey(9, 0).KeyID, Request: newDecision(5)})
+		}, Compliant},
+		"running emergency": {func(s *summary) {
+			s.Emergencies = append(s.Emergencies, ledger.Emergency{Member: memberASN, KeyID: s.Keys[1].KeyID, Request: newDecision(39.99)})
+		}, Unknown},
+		"stalled emergency": {func(s *summary) {
+			s.Emergencies = append(s.Emergencies, ledger.Emergency{Member: memberASN, KeyID: s.Keys[1].KeyID, Request: newDecision(39.9)})
+		}, Exceeded},
+		"emergency that the federation ends": {func(s *summary) {
+			s.Emergencies = append(s.Emergencies, ledger.Emergency{Member: memberASN, KeyID: s.Keys[1].KeyID, Request: newDecision(38.99)})
+			revokeActiveKey(s, ledger.CauseFederation, 39)
+		}, Compliant},
+		"emergency that a new enrolment ends": {func(s *summary) {
+			s.Emergencies[0].Finish = ledger.Decision{}
+			s.Members[0].Certification = newDecision(25.02)
+		}, Compliant},
+		"late revocation by the federation": {func(s *summary) { revokeActiveKey(s, ledger.CauseFederation, 38.9) }, Exceeded},
+		"unpublished revocation":            {func(s *summary) { revokeActiveKey(s, ledger.CauseEmergency, 39) }, Exceeded},
+		"late revocation of the member": {func(s *summary) {
+			s.Members[0].Revocations = []ledger.Decision{{Position: 1, At: getDay(39), SuspectedAt: getDay(38.9)}}
 		}, Exceeded},
 	} {
-		history := newHistory()
-		test.change(&history)
-		report := BuildReport([]api.KeyHistory{history}, nil, getDay(10), getDay(40))
+		summary := newSummary()
+		test.change(&summary)
+		report := BuildReport(summary, getDay(10), time.Time{})
 		require.Equal(t, test.expected, report.ListRows()[1][1], name)
 		require.Equal(t, test.expected == Compliant, report.Compliant, name)
 	}
-	require.False(t, BuildReport([]api.KeyHistory{newHistory()}, errors.New("ca b: refused"), getDay(10), getDay(40)).Compliant)
+	require.False(t, BuildFailedReport(errors.New("repo b: refused"), getDay(10), getDay(40)).Compliant)
+}
+
+func TestEachCompromiseHasOneEmergencyRow(t *testing.T) {
+	summary := newSummary()
+	revokeActiveKey(&summary, ledger.CauseEmergency, 38.99)
+	summary.Keys[1].WithdrawnAt = getDay(39)
+	summary.Keys[2].Revocation, summary.Keys[2].Cause = newDecision(39.5), ledger.CauseMember
+	summary.Members[0].Revocations = []ledger.Decision{newDecision(39.5)}
+	var actual [][]any
+	for _, entry := range BuildReport(summary, time.Time{}, time.Time{}).Emergencies {
+		actual = append(actual, []any{entry.SKI[0], entry.Cause, entry.StartedAt, entry.EndedAt})
+	}
+	require.Equal(t, [][]any{
+		{byte(1), ledger.CauseEmergency, getDay(25), getDay(25.03)},
+		{byte(2), ledger.CauseEmergency, getDay(38.99), getDay(39)},
+		{byte(0), ledger.CauseMember, getDay(39.5), getDay(39.5)},
+	}, actual)
 }
 
 func TestCSVHoldsNoFormula(t *testing.T) {
 	for name, expected := range map[string]string{"=1+1": "'=1+1", " @x": "' @x", "a;-2": "a;'-2", "umeå-1": "umeå-1", "a\n+1": `a\n+1`} {
-		history := newHistory()
-		history.Keys[0].Router = name
+		summary := newSummary()
+		summary.Keys[0].Router = name
 		var text bytes.Buffer
-		require.NoError(t, BuildReport([]api.KeyHistory{history}, nil, time.Time{}, getDay(40)).WriteCSV(&text))
+		require.NoError(t, BuildReport(summary, time.Time{}, getDay(40)).WriteCSV(&text))
 		require.Equal(t, expected, testutil.Must(csv.NewReader(&text).ReadAll())[2][3])
 	}
 }

@@ -1,11 +1,13 @@
 package compliance
 
 import (
+	"cmp"
 	"encoding/csv"
 	"fmt"
 	"io"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/escape"
@@ -24,23 +26,39 @@ func (r *Report) ListRows() [][]string {
 		verdict = Exceeded
 	}
 	rows := [][]string{
-		{"kind", "verdict", "asn", "router", "ski", "start", "end", "hours", "limit_hours", "note"},
+		{"kind", "verdict", "asn", "router", "ski", "start", "end", "hours", "limit_hours", "note", "cause", "actor", "reason"},
 		{"report", verdict, "", "", "", formatTime(r.From), formatTime(r.To), "", "",
-			fmt.Sprintf("%d keys and %d emergencies of %d CAs", len(r.Keys), len(r.Emergencies), len(r.ASNs))},
+			fmt.Sprintf("%d keys and %d emergencies of %d members", len(r.Keys), len(r.Emergencies), len(r.ASNs)), "", "", ""},
 	}
-	addEntries := func(kind string, entries []Entry) {
-		for _, e := range entries {
-			rows = append(rows, []string{kind, e.Verdict, formatASN(e.ASN), e.Router, e.SKI.String(), formatTime(e.StartedAt), formatTime(e.EndedAt),
-				fmt.Sprintf("%.4f", e.Seconds/3600), fmt.Sprintf("%.4f", e.LimitSeconds/3600), e.Note})
-		}
+	for index := range r.Keys {
+		rows = append(rows, r.Keys[index].formatRow("key"))
 	}
-	addEntries("key", r.Keys)
-	addEntries("emergency", r.Emergencies)
+	for index := range r.Emergencies {
+		rows = append(rows, r.Emergencies[index].formatRow("emergency"))
+	}
 	for _, o := range r.Missing {
-		rows = append(rows, []string{"missing", Unknown, formatASN(o.ASN), o.Router, "", formatTime(o.From), formatTime(o.To), "", "", o.Reason})
+		rows = append(rows, []string{
+			"missing", Unknown, formatASN(o.ASN), o.Router, "", formatTime(o.From), formatTime(o.To), "", "", o.Reason, "", "", "",
+		})
 	}
 	return rows
 }
+
+func (e *Entry) formatRow(kind string) []string {
+	note, ski := e.Note, ""
+	if e.Imported {
+		note = strings.TrimSuffix("imported from the member's log; "+note, "; ")
+	}
+	if !e.SKI.IsZero() {
+		ski = e.SKI.String()
+	}
+	return []string{
+		kind, e.Verdict, formatASN(cmp.Or(e.ASN, e.Member)), e.Router, ski, formatTime(e.StartedAt), formatTime(e.EndedAt),
+		formatHours(e.Seconds), formatHours(e.LimitSeconds), note, string(e.Cause), e.Actor, e.Reason,
+	}
+}
+
+func formatHours(seconds float64) string { return strconv.FormatFloat(seconds/3600, 'f', 4, 64) }
 
 // WriteCSV writes ListRows so that a spreadsheet takes no cell for a formula.
 func (r *Report) WriteCSV(output io.Writer) error {

@@ -32,6 +32,10 @@ func (s *staticSource) CollectNodes(context.Context) []Node {
 	return s.nodes
 }
 
+func (s *staticSource) CollectLedger(context.Context) LedgerReport {
+	return LedgerReport{Keys: []api.RolloverStatus{}}
+}
+
 func (s *staticSource) FetchRoutes(_ context.Context, _, text string) (api.RouteDetail, error) {
 	prefix, err := fleet.ParsePrefix(text)
 	return api.RouteDetail{Prefix: prefix, Routes: []api.Route{{Peer: markupName, State: "invalid", OriginState: "valid", Hops: []api.RouteHop{

@@ -33,6 +33,7 @@ type FleetSource struct {
 	queries *semaphore.Weighted
 	mutex   sync.Mutex
 	reports []nodeReport // by endpoint index
+	ledger  ledgerReader
 }
 
 type nodeReport struct {
@@ -71,6 +72,11 @@ func (s *FleetSource) CollectNodes(ctx context.Context) []Node {
 		nodes[index] = node
 	}
 	return nodes
+}
+
+// CollectLedger implements Source.
+func (s *FleetSource) CollectLedger(ctx context.Context) LedgerReport {
+	return s.ledger.collectReport(ctx, s.Fleet)
 }
 
 // startQueries returns a channel for each query that it starts.

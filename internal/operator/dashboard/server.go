@@ -73,11 +73,13 @@ func (s *server) getSnapshot(request *http.Request) (*snapshot, error) {
 	if time.Now().Before(s.expiry) {
 		return s.latest, nil
 	}
+	ledgerReport := make(chan LedgerReport, 1)
+	go func() { ledgerReport <- s.source.CollectLedger(request.Context()) }()
 	nodes := s.source.CollectNodes(request.Context())
 	if err := request.Context().Err(); err != nil {
 		return nil, err // A cancelled collection would show other viewers false outages.
 	}
-	s.latest = buildSnapshot(nodes)
+	s.latest = buildSnapshot(nodes, <-ledgerReport)
 	s.expiry = s.latest.Time.Add(snapshotLifetime)
 	return s.latest, nil
 }

@@ -37,15 +37,16 @@ type snapshot struct {
 	Topology topology  `json:"topology"`
 	// History holds the latest finished rollovers of all networks, the latest first.
 	History []api.Rollover `json:"history"`
+	Ledger  LedgerReport   `json:"ledger"`
 }
 
-func buildSnapshot(nodes []Node) *snapshot {
+func buildSnapshot(nodes []Node, ledgerReport LedgerReport) *snapshot {
 	var rollovers []api.Rollover
 	for _, node := range nodes {
 		rollovers = append(rollovers, node.History...)
 	}
 	rollovers = sortFinishedRollovers(rollovers)
-	return &snapshot{time.Now(), nodes, buildTopology(nodes), rollovers[:min(len(rollovers), maxHistoryCount)]}
+	return &snapshot{time.Now(), nodes, buildTopology(nodes), rollovers[:min(len(rollovers), maxHistoryCount)], ledgerReport}
 }
 
 // sortFinishedRollovers returns the finished ones among rollovers, the latest first.
@@ -59,6 +60,8 @@ func sortFinishedRollovers(rollovers []api.Rollover) []api.Rollover {
 type Source interface {
 	// CollectNodes returns one Node per daemon, reachable or not, within about a second.
 	CollectNodes(ctx context.Context) []Node
+	// CollectLedger returns the ledger's report within about a second.
+	CollectLedger(ctx context.Context) LedgerReport
 	// FetchRoutes returns the routes of one router to a prefix or an address.
 	FetchRoutes(ctx context.Context, router, prefixOrAddress string) (api.RouteDetail, error)
 	// FetchRollovers returns every rollover of one router.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,7 @@ import (
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 const maxConcurrentRequests = 128
@@ -28,6 +30,8 @@ type Fleet struct {
 	Endpoints []*Endpoint
 	// Notify receives a line for the operator when a search has to wait.
 	Notify func(string)
+	// GetCredentials returns the credentials that read the ledger.
+	GetCredentials func() (*identity.Credentials, error)
 
 	// source names where the list of daemons came from, for error messages.
 	source string
@@ -36,6 +40,8 @@ type Fleet struct {
 	closeClient func()
 	// operatorASN is the network of the credentials, if one set of them reaches every daemon.
 	operatorASN uint32
+	// repository reaches the replicas that answered last. It is nil before the first read of the ledger.
+	repository atomic.Pointer[publication.Client]
 }
 
 // Node is a daemon whose identity is known in advance.
@@ -66,6 +72,7 @@ func OpenServers(servers []string, credentials *identity.Credentials, timeout ti
 			client.Close()
 		}
 	}, timeout)
+	fleet.GetCredentials = func() (*identity.Credentials, error) { return credentials, nil }
 	fleet.operatorASN = credentials.Identity().ASN
 	listed := map[string]bool{}
 	for _, server := range servers {
@@ -85,7 +92,12 @@ func OpenServers(servers []string, credentials *identity.Credentials, timeout ti
 }
 
 // Close closes the idle connections.
-func (f *Fleet) Close() { f.closeClient() }
+func (f *Fleet) Close() {
+	f.closeClient()
+	if client := f.repository.Load(); client != nil {
+		client.Close()
+	}
+}
 
 // IsMemberCA reports whether node is a CA that manages routers.
 func IsMemberCA(node identity.Identity) bool {

@@ -3,26 +3,42 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
-// usageTimeout limits how long a router that does not answer delays DescribeKey.
-const usageTimeout = 3 * time.Second
+const (
+	// usageTimeout limits how long a router that does not answer delays DescribeKey.
+	usageTimeout = 3 * time.Second
+	// rolloverListTimeout does the same for the key's CA.
+	rolloverListTimeout = 2 * time.Second
+)
 
 var skiPrefixPattern = regexp.MustCompile(`^[0-9a-f]{8,40}$`)
 
 // KeyDetail is what the fleet knows about one key.
 type KeyDetail struct {
 	api.Key
-	// Rollovers lists those that activated, replaced or revoked the key.
-	Rollovers []api.Rollover `json:"rollovers"`
+	// Member is the network whose CA certified the key.
+	Member uint32 `json:"member"`
+	// Cause and Justification describe the revocation. Another member's operator gets no Justification.
+	Cause ledger.Cause `json:"cause,omitempty"`
+	api.Justification
+	// Rollovers lists those that activated, replaced or revoked the key. They come from its CA; RolloverError says why not.
+	Rollovers     []api.Rollover `json:"rollovers"`
+	RolloverError string         `json:"rollover_error,omitempty"`
 	// DependentRouteCount sums the usable routes with the key over RouterCount routers.
 	// Dependents lists the routers that have any, the one with the most first.
 	DependentRouteCount int            `json:"dependent_route_count"`
@@ -39,43 +55,96 @@ type KeyDependent struct {
 	RouteCount int    `json:"route_count"`
 }
 
-// FetchKeyHistories returns the history of each member CA that answers, and the failures of the others.
-func (f *Fleet) FetchKeyHistories(ctx context.Context) ([]api.KeyHistory, error) {
-	return QueryActiveCAs(ctx, f, IsMemberCA, func(endpoint *Endpoint) ([]api.KeyHistory, error) {
-		var history api.KeyHistory
-		if err := endpoint.Get(ctx, api.PathKeyHistory, &history); err != nil {
-			return nil, err
-		}
-		return []api.KeyHistory{history}, nil
-	})
-}
-
-// DescribeKey finds the key whose SKI starts with the hexadecimal digits of text.
+// DescribeKey finds, in the ledger, the key whose SKI starts with the hexadecimal digits of text.
 func (f *Fleet) DescribeKey(ctx context.Context, text string) (*KeyDetail, error) {
 	digits := NormalizeSKI(text)
 	if !skiPrefixPattern.MatchString(digits) {
 		return nil, config.InputErrorf("SKI %.80q is invalid: expected 40 hexadecimal digits, or at least the first 8", text)
 	}
-	histories, err := f.FetchKeyHistories(ctx)
-	var detail *KeyDetail
-	for _, history := range histories {
-		for _, key := range history.Keys {
-			if !strings.HasPrefix(key.SKI.String(), digits) {
-				continue
-			}
-			if detail != nil {
-				return nil, config.InputErrorf("SKI %s is ambiguous: it matches %s of AS%d and %s of AS%d", digits, detail.SKI, detail.ASN, key.SKI, key.ASN)
-			}
-			detail = &KeyDetail{Key: key, Rollovers: slices.DeleteFunc(append([]api.Rollover{}, history.Rollovers...), func(r api.Rollover) bool {
-				return r.OldSKI != key.SKI && r.NewSKI != key.SKI && !slices.Contains(r.RevokedSKIs, key.SKI)
-			})}
+	keys, err := callRepository(ctx, f, func(client *publication.Client) ([]ledger.Key, error) { return client.FindLedgerKeys(ctx, digits) })
+	if err != nil {
+		return nil, err
+	}
+	if len(keys) == 0 {
+		return nil, config.InputErrorf("the ledger has no key with SKI %s", digits)
+	}
+	// Anyone can certify a public key, so the owner is the member that published it first.
+	key := slices.MinFunc(keys, func(left, right ledger.Key) int {
+		return cmp.Or(left.PublishedAt, time.Now()).Compare(cmp.Or(right.PublishedAt, time.Now()))
+	})
+	for _, other := range keys {
+		if other.SKI != key.SKI {
+			return nil, config.InputErrorf("SKI %s is ambiguous: it matches %s of AS%d and %s of AS%d", digits, key.SKI, key.ASN, other.SKI, other.ASN)
 		}
 	}
-	if detail == nil {
-		return nil, cmp.Or(err, config.InputErrorf("no CA in %s has a key with SKI %s", f.source, digits))
-	}
-	f.countDependents(ctx, detail)
+	detail := newKeyDetail(key)
+	var queries sync.WaitGroup
+	queries.Go(func() { f.countDependents(ctx, detail) })
+	queries.Go(func() { f.listKeyRollovers(ctx, detail) })
+	queries.Wait()
 	return detail, nil
+}
+
+func newKeyDetail(key ledger.Key) *KeyDetail {
+	timeline := api.KeyTimeline{
+		PublishedAt: key.PublishedAt, ActivatedAt: key.ActivatedAt, ActivationEstimated: key.ActivationEstimated, RetiredAt: key.ReplacedAt,
+	}
+	if key.IsRevoked() {
+		timeline.RevokedAt = key.GetEndOfValidity()
+	}
+	if !key.ActivatedAt.IsZero() && !timeline.RevokedAt.IsZero() {
+		timeline.RetiredAt = clock.SelectEarlier(cmp.Or(key.ReplacedAt, timeline.RevokedAt), timeline.RevokedAt)
+	}
+	return &KeyDetail{
+		Key: api.Key{
+			KeyID: key.KeyID, Router: key.Router, State: getKeyState(key), ExpiresAt: key.ExpiresAt,
+			RevokedBy: key.Revocation.Actor, KeyTimeline: timeline,
+		},
+		Member: key.Member, Cause: key.Cause,
+		Justification: api.Justification{Reason: key.Revocation.Reason, SuspectedAt: key.Revocation.SuspectedAt},
+	}
+}
+
+func getKeyState(key ledger.Key) string {
+	switch {
+	case key.IsRevoked() && key.IsInViews():
+		return api.KeyRevoking
+	case key.IsRevoked():
+		return api.KeyRevoked
+	case key.PublishedAt.IsZero() && !key.Imported:
+		return api.KeyPublishing
+	case !key.IsInViews() || key.Router == "" || key.ExpiresAt.Before(time.Now()):
+		return api.KeyUnknown
+	case !key.ReplacedAt.IsZero():
+		return api.KeyDraining
+	case !key.ActivatedAt.IsZero():
+		return api.KeyActive
+	}
+	return api.KeyStandby
+}
+
+func (f *Fleet) listKeyRollovers(ctx context.Context, detail *KeyDetail) {
+	ctx, cancel := context.WithTimeout(ctx, rolloverListTimeout)
+	defer cancel()
+	include := identity.AcceptRole(detail.Member, identity.RoleCA)
+	histories, err := QueryActiveCAs(ctx, f, include, func(endpoint *Endpoint) ([]api.KeyHistory, error) {
+		var history api.KeyHistory
+		if err := endpoint.Get(ctx, api.PathKeyHistory+"?router="+url.QueryEscape(detail.Router), &history); err != nil {
+			return nil, err
+		}
+		cancel()
+		return []api.KeyHistory{history}, nil
+	})
+	detail.Rollovers = []api.Rollover{}
+	if len(histories) == 0 {
+		detail.RolloverError = cmp.Or(err, fmt.Errorf("no CA of AS%d is in %s", detail.Member, f.source)).Error()
+		return
+	}
+	for _, rollover := range histories[0].Rollovers {
+		if rollover.OldSKI == detail.SKI || rollover.NewSKI == detail.SKI || slices.Contains(rollover.RevokedSKIs, detail.SKI) {
+			detail.Rollovers = append(detail.Rollovers, rollover)
+		}
+	}
 }
 
 // NormalizeSKI accepts the form in which OpenSSL and rpki-client print an SKI.

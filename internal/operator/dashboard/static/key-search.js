@@ -14,6 +14,7 @@ function createKeyDetail(key) {
       milestones.map((name) => createElement("small", {}, `${name} ${formatTime(key[`${name}_at`])}`))),
     createNote(`${formatCount(key.dependent_route_count, "dependent route")} at ${formatNumber(key.dependents.length)} of ${formatCount(key.router_count, "router")}.`),
     key.rollovers.length > 0 && createElement("div", { class: "table-scroll" }, createHistoryTable(key.rollovers)),
+    key.rollover_error && createNote(`Its rollovers are not shown: ${key.rollover_error.split("\n")[0]}`, "warning"),
     key.count_error && createNote(`That count is incomplete: ${key.count_error.split("\n")[0]}`, "warning"),
   ];
 }

@@ -17,9 +17,16 @@ function listAlarms(node) {
   return node.ready || alarms.length > 0 ? alarms : [{ severity: "warning", code: "not_ready", text: "The daemon is not ready." }];
 }
 
-function buildModel({ time, nodes, topology, history }) {
+// listKeys covers every router in the ledger. A CA's report adds the details, but cannot clear the federation's "overdue".
+function listKeys(ledger, nodes) {
+  const overdueSKIs = new Set(ledger.keys.filter((key) => key.overdue).map((key) => key.active_ski));
+  return [...ledger.keys, ...nodes.flatMap((node) => node.keys ?? [])]
+    .map((key) => ({ ...key, overdue: key.overdue || overdueSKIs.has(key.active_ski) }));
+}
+
+function buildModel({ time, nodes, topology, history, ledger }) {
   const getAge = (timestamp) => (Date.parse(time) - Date.parse(timestamp)) / 1000;
-  const keysByRouter = new Map(nodes.flatMap((node) => node.keys ?? []).map((key) => [`${key.asn}/${key.router}`, {
+  const keysByRouter = new Map(listKeys(ledger, nodes).map((key) => [`${key.asn}/${key.router}`, {
     ...key,
     ageSeconds: getAge(key.activated_at),
     lifetimeSeconds: getAge(key.activated_at) - getAge(key.overdue_at),
@@ -32,6 +39,7 @@ function buildModel({ time, nodes, topology, history }) {
     islandIndex: node.router?.bgpsec ? islandIndexes.get(node.asn) : undefined,
   }));
   const alarms = nodes.flatMap((node) => listAlarms(node).map((alarm) => ({ ...alarm, node })));
+  if (ledger.error) alarms.push({ severity: "warning", code: "ledger_unavailable", text: ledger.error, node: { role: "repo", name: "ledger" } });
   const signers = routers.filter((router) => router.status?.bgpsec);
   return { getAge, nodes, keys: [...keysByRouter.values()], routers, signers, alarms, topology, history, islandIndexes };
 }

@@ -1,0 +1,133 @@
+package compliance
+
+import (
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+)
+
+type memberKey struct {
+	member uint32
+	ski    model.SKI
+}
+
+type memberRouter struct {
+	member uint32
+	name   string
+}
+
+// listEmergencies returns the emergency rollovers, the revocations of single keys outside them,
+// and the revocations of members, in order of their start. summary covers the time since from.
+func listEmergencies(summary *ledger.Summary, from time.Time) []*Entry {
+	keys := map[memberKey]*ledger.Key{}
+	rollovers := map[memberRouter][]*ledger.Emergency{}
+	for index := range summary.Emergencies {
+		emergency := &summary.Emergencies[index]
+		router := memberRouter{emergency.Member, emergency.Router}
+		rollovers[router] = append(rollovers[router], emergency)
+		keys[memberKey{emergency.Member, emergency.SKI}] = nil
+	}
+	var entries []*Entry
+	for index := range summary.Keys {
+		key := &summary.Keys[index]
+		if _, isNamed := keys[memberKey{key.Member, key.SKI}]; isNamed {
+			keys[memberKey{key.Member, key.SKI}] = key
+		}
+		if isSeparateEmergency(key, rollovers[memberRouter{key.Member, key.Router}]) {
+			entries = append(entries, describeKeyRevocation(key, summary.Time))
+		}
+	}
+	members := map[uint32]ledger.Member{}
+	for _, member := range summary.Members {
+		members[member.ASN] = member
+		for _, revocation := range member.Revocations {
+			entry := newEmergencyEntry(member.ASN, revocation)
+			entry.ASN, entry.Cause = member.ASN, ledger.CauseMember
+			entry.EndedAt = revocation.At
+			entry.Note = "the federation revoked the member, with all its keys"
+			entries = append(entries, entry)
+		}
+	}
+	for index := range summary.Emergencies {
+		emergency := &summary.Emergencies[index]
+		key := keys[memberKey{emergency.Member, emergency.SKI}]
+		hasKeyEndedEarlier := key == nil && !emergency.SKI.IsZero() && !from.IsZero()
+		if hasKeyEndedEarlier && !emergency.Finish.IsSet() {
+			continue
+		}
+		entries = append(entries, describeRollover(emergency, key, members[emergency.Member], summary.Time))
+	}
+	slices.SortStableFunc(entries, func(left, right *Entry) int { return left.StartedAt.Compare(right.StartedAt) })
+	return entries
+}
+
+func newEmergencyEntry(member uint32, request ledger.Decision) *Entry {
+	return &Entry{Member: member, Actor: request.Actor, Reason: request.Reason, StartedAt: selectEarliest(request.SuspectedAt, request.At)}
+}
+
+// isSeparateEmergency reports whether key was revoked as compromised, other than by one of its router's rollovers.
+func isSeparateEmergency(key *ledger.Key, rollovers []*ledger.Emergency) bool {
+	if key.Cause != ledger.CauseEmergency {
+		return key.Cause == ledger.CauseFederation
+	}
+	start := selectEarliest(key.Revocation.SuspectedAt, key.Revocation.At)
+	return !slices.ContainsFunc(rollovers, func(rollover *ledger.Emergency) bool {
+		return !start.Before(rollover.GetStart()) && (!rollover.Finish.IsSet() || !rollover.Finish.At.Before(key.Revocation.At))
+	})
+}
+
+func describeKeyRevocation(key *ledger.Key, now time.Time) *Entry {
+	entry := newEmergencyEntry(key.Member, key.Revocation)
+	entry.KeyID, entry.Router = key.KeyID, key.Router
+	entry.Cause, entry.Imported = key.Cause, key.Imported
+	if endedAt := findEndOfValidity(key, now); endedAt.IsZero() {
+		entry.Verdict, entry.Note = Unknown, "the CA has not published the revocation"
+	} else {
+		entry.EndedAt = clock.SelectLater(endedAt, entry.StartedAt)
+	}
+	return entry
+}
+
+// describeRollover checks the CA's word for the end of emergency against the repository's record of key, which may be nil.
+func describeRollover(emergency *ledger.Emergency, key *ledger.Key, member ledger.Member, now time.Time) *Entry {
+	entry := newEmergencyEntry(emergency.Member, emergency.Request)
+	entry.KeyID, entry.Router = emergency.KeyID, emergency.Router
+	entry.Cause, entry.Imported = ledger.CauseEmergency, emergency.Imported
+	var keyEndedAt time.Time
+	if key != nil {
+		keyEndedAt = findEndOfValidity(key, now)
+	}
+	enrolmentEndedAt := findEndOfEnrolment(member, emergency.Request.Position)
+	switch {
+	case key != nil && key.IsPublished() && keyEndedAt.IsZero():
+		entry.Verdict, entry.Note = Unknown, "the key is still valid"
+	case key != nil && key.Cause == ledger.CauseFederation && (!emergency.Finish.IsSet() || keyEndedAt.Before(emergency.Finish.At)):
+		entry.EndedAt = clock.SelectLater(keyEndedAt, emergency.Request.At)
+		entry.Note = "the federation revoked the key"
+	case emergency.Finish.IsSet():
+		entry.EndedAt = clock.SelectLater(keyEndedAt, emergency.Finish.At)
+		entry.Note = emergency.Finish.Reason
+	case !enrolmentEndedAt.IsZero():
+		entry.EndedAt = enrolmentEndedAt
+		entry.Note = "the federation ended the member's enrolment"
+	default:
+		if !keyEndedAt.IsZero() { // The routers may not have dropped the key then, so the duration is a lower bound.
+			entry.EndedAt = clock.SelectLater(keyEndedAt, emergency.Request.At)
+		}
+		entry.Verdict, entry.Note = Unknown, "the emergency has not finished"
+	}
+	return entry
+}
+
+// findEndOfEnrolment returns the time of the first revocation or new enrolment of member after position, or zero.
+func findEndOfEnrolment(member ledger.Member, position uint64) time.Time {
+	for _, decision := range append(slices.Clip(member.Revocations), member.Certification) {
+		if decision.Position > position {
+			return decision.At
+		}
+	}
+	return time.Time{}
+}

@@ -1,0 +1,98 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+// repositoryCycle scales a repository client's timers: it tries another replica after 2 s and gives up after 15 s.
+const repositoryCycle = 30 * time.Second
+
+// FetchLedgerSummary returns what the ledger says about the time since from: about every
+// member to a federation operator, and about its own network to a member's.
+func (f *Fleet) FetchLedgerSummary(ctx context.Context, from time.Time) (ledger.Summary, error) {
+	return callRepository(ctx, f, func(client *publication.Client) (ledger.Summary, error) {
+		return client.ReadLedgerSummary(ctx, ledger.SummaryQuery{From: from})
+	})
+}
+
+// callRepository runs call on the replicas that answered last and, if that fails, on any that answer now.
+func callRepository[T any](ctx context.Context, f *Fleet, call func(*publication.Client) (T, error)) (result T, err error) {
+	if client := f.repository.Load(); client != nil {
+		result, err = call(client)
+		if err == nil {
+			return result, nil
+		}
+	}
+	client, err := f.findRepository(ctx)
+	if err != nil {
+		return result, err
+	}
+	if previous := f.repository.Swap(client); previous != nil {
+		previous.Close()
+	}
+	return call(client)
+}
+
+// findRepository returns a client of the first listed replica that has a quorum, or of the replicas that a listed CA names.
+func (f *Fleet) findRepository(ctx context.Context) (*publication.Client, error) {
+	credentials, err := f.GetCredentials()
+	if err != nil {
+		return nil, err
+	}
+	isReplicaKnown := slices.ContainsFunc(f.nodes, func(node Node) bool { return node.Role == identity.RoleRepo })
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	found, failures := make(chan *publication.Client, 1), make([]error, len(f.Endpoints))
+	f.VisitEndpoints(func(index int, endpoint *Endpoint) {
+		if isReplicaKnown && endpoint.GetIdentity().Role != identity.RoleRepo {
+			return
+		}
+		replicas, err := endpoint.listReplicas(ctx)
+		if len(replicas) == 0 {
+			failures[index] = err
+			return
+		}
+		client := publication.NewClient(credentials, replicas, repositoryCycle)
+		_, failures[index] = client.ReadLedgerPosition(ctx)
+		if failures[index] == nil {
+			select {
+			case found <- client:
+				cancel()
+				return
+			default:
+			}
+		}
+		client.Close()
+	})
+	if len(found) > 0 {
+		return <-found, nil
+	}
+	notListed := config.InputErrorf("%s has no replica of the repository, and no CA that names one", f.source)
+	return nil, fmt.Errorf("cannot read the ledger: %w", cmp.Or(errors.Join(failures...), notListed))
+}
+
+// listReplicas returns the daemon's own address if it is a replica, and its repository if it is a CA.
+func (e *Endpoint) listReplicas(ctx context.Context) ([]string, error) {
+	// A replica refuses its health to a member's operator, but the handshake has then identified it.
+	_, err := e.resolveIdentity(ctx)
+	switch e.GetIdentity().Role {
+	case identity.RoleRepo:
+		return []string{e.Address}, nil
+	case identity.RoleCA:
+		var status api.LeaseStatus
+		err = e.Get(ctx, api.PathLease, &status)
+		return status.Repository, err
+	}
+	return nil, err
+}
