@@ -53,8 +53,42 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} holds {{ $value }} invalid routes"
+      # The next five rules read the replicas, so they cover every member, whether or not its CA runs.
+      - alert: PathsealMemberKeyDue
+        expr: max by (member) (pathseal_ledger_key_age_seconds) > 28 * 86400 <= 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A key of AS{{ $labels.member }} has been in use for {{ $value | humanizeDuration }}; the limit is 30 days"
+      - alert: PathsealMemberKeyOverdue
+        expr: max by (member) (pathseal_ledger_key_age_seconds) > 30 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "A key of AS{{ $labels.member }} has exceeded 30 days; 'pathseal key report' names it"
+      - alert: PathsealMemberScheduleFrozen
+        expr: max by (member) (pathseal_ledger_schedule_frozen) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "AS{{ $labels.member }} has frozen its rollover schedule"
+      - alert: PathsealEmergency
+        # Most emergencies end between two scrapes. The offset counts them across restarts of a replica.
+        expr: >-
+          max(pathseal_ledger_emergencies_total) > max(max_over_time(pathseal_ledger_emergencies_total[1h] offset 30m))
+          or max(pathseal_ledger_federation_revocations_total) > max(max_over_time(pathseal_ledger_federation_revocations_total[1h] offset 30m))
+        labels: {severity: warning}
+        annotations:
+          summary: "A key was reported as compromised in the last 30 minutes; 'pathseal key report' names it"
+      - alert: PathsealEmergencyUnfinished
+        expr: max by (member) (pathseal_ledger_emergency_age_seconds) > 30 * 60
+        labels: {severity: critical}
+        annotations:
+          summary: "An emergency of AS{{ $labels.member }} has lasted {{ $value | humanizeDuration }} of its hour; see emergency.md"
       - alert: PathsealAlarm
-        expr: pathseal_alarm{code!~"view_stale|not_signing|key_overdue|gate_held|manifest_expiring|(tls|ca)_certificate_expiring"} == 1
+        # The alarm keeps its own severity. The excluded codes have a rule above.
+        expr: >-
+          pathseal_alarm{
+            code!~"view_stale|not_signing|key_overdue|gate_held|manifest_expiring|(tls|ca)_certificate_expiring",
+            code!~"ledger_(key_due|key_overdue|schedule_frozen|emergency)"
+          } == 1
         for: 5m
         annotations:
           summary: "{{ $labels.instance }} has the alarm {{ $labels.code }}; 'pathseal health' gives its text"
