@@ -45,8 +45,8 @@ type keyRollover struct {
 	// trustHash and writtenEpoch belong to runSteps.
 	trustHash    string
 	writtenEpoch uint64
-	// certificatesHash belongs to observeLease.
-	certificatesHash string
+	// observedHashes belongs to observeLease.
+	observedHashes string
 }
 
 func (n *Node) openKeyRollover() {
@@ -56,10 +56,11 @@ func (n *Node) openKeyRollover() {
 	})
 }
 
-// observeLease wakes runSteps when the trust anchor has changed or revoked the CA's certificates.
+// observeLease wakes runSteps when the CA's certificates or the TLS revocations have changed.
 func (k *keyRollover) observeLease(response api.LeaseResponse, err error) {
-	if (err == nil || httpapi.GetStatus(err) == http.StatusForbidden) && response.CertificatesHash != k.certificatesHash {
-		k.certificatesHash = response.CertificatesHash
+	hashes := response.CertificatesHash + response.TrustHash
+	if (err == nil || httpapi.GetStatus(err) == http.StatusForbidden) && hashes != k.observedHashes {
+		k.observedHashes = hashes
 		notify.Send(k.changed)
 	}
 }

@@ -19,7 +19,7 @@ type Summary struct {
 	StartedAt   time.Time   `json:"started_at,omitzero"`
 	Members     []Member    `json:"members"`
 	Routers     []Router    `json:"routers"`
-	Keys        []Key       `json:"keys"`
+	Keys        KeyList     `json:"keys"`
 	Emergencies []Emergency `json:"emergencies"`
 }
 

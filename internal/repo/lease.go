@@ -97,6 +97,7 @@ func (s *writeServer) serveLease(request *http.Request, input api.LeaseRequest) 
 			err = checkLeaseProof(current, asn, current.addRolloverKeys(asn, issuers[asn]), input)
 		}
 		response.CertificatesHash = publication.HashCertificates(listRawCertificates(issuers[asn]), current.listRemovals(issuers)[asn])
+		response.TrustHash = current.Trust.formatHash()
 		stored := current.getPublisher(asn).Lease
 		if next := stored.computeSuccessor(input, current.Position.Epoch); next != stored {
 			return &command{ASN: asn, Lease: stored.ID, LeaseChange: &leaseCommand{stored, next}}, err

@@ -16,6 +16,9 @@ import (
 
 // FormatText writes the non-graphic characters of text that are not in allowed as Go escapes.
 func FormatText(text, allowed string) string {
+	if IsPrintableASCII([]byte(text)) {
+		return text
+	}
 	var escaped strings.Builder
 	for _, character := range text {
 		if unicode.IsGraphic(character) || strings.ContainsRune(allowed, character) {

@@ -99,6 +99,8 @@ type LeaseResponse struct {
 	Version uint64 `json:"version"`
 	// CertificatesHash changes with PublicationPoint.Certificates.
 	CertificatesHash string `json:"certificates_hash"`
+	// TrustHash is the current Trust.Hash.
+	TrustHash string `json:"trust_hash,omitempty"`
 	// ReplicaCount is the number of the repository's replicas.
 	ReplicaCount int `json:"replica_count,omitempty"`
 }

@@ -77,14 +77,13 @@ func parseReportPeriod(fromText, toText string, now time.Time) (from, to time.Ti
 }
 
 func formatKeyReport(output *textOutput, report *compliance.Report) {
-	for index, row := range report.ListRows() {
-		var cells []any
-		for _, cell := range row {
-			if index == 0 {
+	for rowIndex, row := range report.ListRows() {
+		for index, cell := range row {
+			if rowIndex == 0 {
 				cell = strings.ToUpper(cell)
 			}
-			cells = append(cells, cmp.Or(cell, emptyCell))
+			row[index] = cmp.Or(cell, emptyCell)
 		}
-		output.addRow(cells...)
+		output.addTextRow(row)
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
-	"text/tabwriter"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -33,7 +33,6 @@ func printResult(command *cobra.Command, result any, formatText func(*textOutput
 		return encoder.Encode(result)
 	}
 	output := &textOutput{}
-	output.table = tabwriter.NewWriter(&output.buffer, 0, 0, 2, ' ', 0)
 	formatText(output)
 	output.endTable()
 	_, err := output.buffer.WriteTo(command.OutOrStdout())
@@ -43,7 +42,8 @@ func printResult(command *cobra.Command, result any, formatText func(*textOutput
 // textOutput collects lines and tables in memory, so its methods cannot fail.
 type textOutput struct {
 	buffer bytes.Buffer
-	table  *tabwriter.Writer
+	// rows is the current table.
+	rows [][]string
 }
 
 // addLine ends the current table and adds one line. Only format and multiline arguments can add
@@ -74,12 +74,42 @@ func (s singleLine) Format(state fmt.State, verb rune) {
 func (o *textOutput) addRow(cells ...any) {
 	texts := make([]string, len(cells))
 	for index, cell := range cells {
-		texts[index] = escapeControls(fmt.Sprint(cell), "")
+		texts[index] = fmt.Sprint(cell)
 	}
-	_, _ = fmt.Fprintln(o.table, strings.Join(texts, "\t"))
+	o.addTextRow(texts)
 }
 
-func (o *textOutput) endTable() { _ = o.table.Flush() }
+// addTextRow is addRow for formatted cells, which it takes over.
+func (o *textOutput) addTextRow(cells []string) {
+	for index, cell := range cells {
+		cells[index] = escapeControls(cell, "")
+	}
+	o.rows = append(o.rows, cells)
+}
+
+// endTable writes the current table. text/tabwriter would take half a second for a key report of ten years.
+func (o *textOutput) endTable() {
+	const columnGap = 2
+	var widths []int
+	for _, row := range o.rows {
+		for index := range len(row) - 1 {
+			if index == len(widths) {
+				widths = append(widths, 0)
+			}
+			widths[index] = max(widths[index], utf8.RuneCountInString(row[index])+columnGap)
+		}
+	}
+	for _, row := range o.rows {
+		for index, cell := range row {
+			o.buffer.WriteString(cell)
+			if index < len(row)-1 {
+				o.buffer.WriteString(strings.Repeat(" ", widths[index]-utf8.RuneCountInString(cell)))
+			}
+		}
+		o.buffer.WriteByte('\n')
+	}
+	o.rows = nil
+}
 
 // escapeControls keeps text from another network from driving the terminal.
 func escapeControls(text, allowed string) string { return escape.FormatText(text, allowed) }

@@ -65,10 +65,20 @@ func (r *Report) WriteCSV(output io.Writer) error {
 	rows := r.ListRows()
 	for _, row := range rows {
 		for index, cell := range row {
-			row[index] = formulaStart.ReplaceAllString(escape.FormatText(cell, ""), "$1'$2")
+			row[index] = escapeCell(cell)
 		}
 	}
 	return csv.NewWriter(output).WriteAll(rows)
+}
+
+func escapeCell(cell string) string {
+	cell = escape.FormatText(cell, "")
+	// The expression would take a third of the time of a large report, in which almost every cell starts with one of these.
+	isPlainStart := cell == "" || cell[0] >= 'a' && cell[0] <= 'z' || cell[0] >= '0' && cell[0] <= '9'
+	if isPlainStart && !strings.Contains(cell, ";") {
+		return cell
+	}
+	return formulaStart.ReplaceAllString(cell, "$1'$2")
 }
 
 func formatTime(instant time.Time) string {
