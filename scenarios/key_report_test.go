@@ -12,11 +12,12 @@ import (
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/lab/supervisor"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/compliance"
 	"pathseal.example/pathseal/internal/operator/fleet"
 )
 
-func TestKeyReportIsCompliantOnlyWithCompleteHistories(t *testing.T) {
+func TestKeyReportCoversEveryMemberWithTheirCAsDownOrWiped(t *testing.T) {
 	t.Parallel()
 	m := labtest.Start(t, "--topology", "../examples/topology", "--cycle", "3s")
 	var rollover api.Rollover
@@ -35,28 +36,34 @@ func TestKeyReportIsCompliantOnlyWithCompleteHistories(t *testing.T) {
 	require.Equal(t, api.KeyActive, newKey.State)
 	require.Positive(t, newKey.DependentRouteCount)
 
-	requireMissingData := func() {
-		result := labtest.RunCommand(t, "key", "report", "--csv", "--lab", m.Directory)
-		require.Equal(t, 1, result.ExitCode, result.Stdout)
-		require.Contains(t, result.Stdout, "\nreport,unknown,")
-		require.Contains(t, result.Stdout, "\nmissing,unknown,")
-	}
-	client, authority := supervisor.NewClient(m), testutil.Must(m.GetCA(newKey.ASN))
-	restartWithoutHistory := func() {
-		require.NoError(t, client.KillNodes(t.Context(), authority))
-		requireMissingData()
-		require.NoError(t, errors.Join(client.WipeData(t.Context(), authority), os.Remove(m.ResolvePath(authority.EventLog)), client.StartNodes(t.Context(), authority)))
-		testutil.Must(client.WaitForConvergence(t.Context()))
-	}
-	// The repository has the latest part of the history, which is all of it so far.
-	restartWithoutHistory()
-	var recovered compliance.Report
-	labtest.RunJSON(t, &recovered, "key", "report", "--lab", m.Directory)
-	require.Len(t, recovered.Keys, len(report.Keys))
-	require.Len(t, recovered.Emergencies, 1)
+	// The member loses its CA's disk and log, after more rollovers than its record in the repository holds.
 	for range 20 {
 		labtest.RunJSON(t, nil, "rollover", "start", "umea-1", "--wait", "--lab", m.Directory)
 	}
-	restartWithoutHistory()
-	requireMissingData()
+	client, authority := supervisor.NewClient(m), testutil.Must(m.GetCA(newKey.ASN))
+	require.NoError(t, client.KillNodes(t.Context(), authority))
+	require.NoError(t, errors.Join(client.WipeData(t.Context(), authority), os.Remove(m.ResolvePath(authority.EventLog))))
+	require.NoError(t, client.StartNodes(t.Context(), authority))
+	testutil.Must(client.WaitForConvergence(t.Context()))
+
+	// A member's operator lists only its CA, and gets its own network.
+	var own compliance.Report
+	labtest.RunJSON(t, &own, "key", "report", "--server", authority.APIAddress, "--credentials", m.GetOperatorDirectory(authority.ASN))
+	require.Equal(t, []uint32{authority.ASN}, own.ASNs)
+
+	authorities, replicas := m.ListNodes(identity.RoleCA), m.ListNodes(identity.RoleRepo)
+	require.NoError(t, client.KillNodes(t.Context(), authorities...))
+	for _, replica := range replicas {
+		var actual compliance.Report
+		labtest.RunJSON(t, &actual, "key", "report", "--server", replica.APIAddress, "--credentials", m.GetOperatorDirectory(0))
+		require.Len(t, actual.ASNs, len(authorities)-1)
+		require.Len(t, actual.Keys, len(report.Keys)+20)
+		require.Equal(t, report.Emergencies, actual.Emergencies)
+	}
+
+	require.NoError(t, client.KillNodes(t.Context(), replicas...))
+	result := labtest.RunCommand(t, "key", "report", "--csv", "--lab", m.Directory)
+	require.Equal(t, 1, result.ExitCode, result.Stdout)
+	require.Contains(t, result.Stdout, "\nreport,unknown,")
+	require.Contains(t, result.Stdout, "\nmissing,unknown,")
 }

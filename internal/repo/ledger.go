@@ -68,7 +68,8 @@ func (s *state) acceptsLedgerCommand(command *ledgerCommand) bool {
 func (s *state) applyLedgerCommand(command *ledgerCommand, previousSerial uint64) {
 	previousVersion := s.Ledger.GetNoticesVersion()
 	s.Ledger = *s.Ledger.ApplyEntries(command.Entries...)
-	if s.Ledger.GetNoticesVersion() == previousVersion || s.Position.Serial != previousSerial {
+	concernsCaches := s.Ledger.GetNoticesVersion() != previousVersion || slices.ContainsFunc(command.Entries, isTLSRevocation)
+	if !concernsCaches || s.Position.Serial != previousSerial {
 		return
 	}
 	objects := s.getPublisher(0).Objects

@@ -33,3 +33,7 @@ func (s *state) admitTLSRevocations(writer ledger.Writer, tlsUpdate []byte) (*le
 	admitted, _ := s.admitEntries(writer, time.Now(), entries...)
 	return admitted, nil
 }
+
+func isTLSRevocation(entry ledger.Entry) bool {
+	return entry.Kind == ledger.KindTLSRevoked || entry.Kind == ledger.KindRootRetired
+}

@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"fmt"
 	"maps"
 	"math/big"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki"
@@ -74,4 +76,23 @@ func TestReplacedTrustAnchorKeyNeverReturns(t *testing.T) {
 	template.KeyLabel = rpki.NewKeyLabel(next.Certificate)
 	_, err := current.buildTrustCommand(nil, []api.Succession{api.Succession(testutil.Must(next.IssueSuccession(anchor.Key, template)))})
 	require.ErrorContains(t, err, "earlier key")
+}
+
+func TestTLSRevocationsOfEachNetworkEnterTheLedgerOnce(t *testing.T) {
+	c, _ := startCluster(t, firstASN, secondASN)
+	root, member := c.federation.GetAuthority(0), c.federation.GetAuthority(firstASN)
+	operator, anchorClient := c.newOperatorClient(0, allReplicas...), c.newHTTPClient(0, identity.RoleCA)
+	memberClient := c.newHTTPClient(firstASN, identity.RoleCA)
+	require.NoError(t, member.RevokeLeaves(identity.RoleOperator, "bertil"))
+	require.NoError(t, root.RevokeLeaves(identity.RoleCache, "backup"))
+	for range 2 {
+		c.requireHTTPStatus(http.StatusOK, memberClient, http.MethodPut, api.PathTrust, api.Trust{TLSUpdate: member.ExportTrustUpdate()})
+		c.requireHTTPStatus(http.StatusOK, anchorClient, http.MethodPut, api.PathTrust, api.Trust{TLSUpdate: root.ExportTrustUpdate()})
+	}
+	read := api.LedgerRead{Query: ledger.Query{Kinds: []ledger.Kind{ledger.KindTLSRevoked}}, Limit: 10}
+	var subjects []string
+	for _, entry := range testutil.Must(operator.ReadLedgerPage(t.Context(), read)).Entries {
+		subjects = append(subjects, entry.Subject)
+	}
+	require.Equal(t, []string{fmt.Sprintf("pathseal://as%d/operator/bertil", firstASN), "pathseal://federation/cache/backup"}, subjects)
 }

@@ -28,14 +28,27 @@ func newProgress(command *cobra.Command) *progress.Reporter {
 // through formatText otherwise.
 func printResult(command *cobra.Command, result any, formatText func(*textOutput)) error {
 	if isJSON(command) {
-		encoder := json.NewEncoder(escape.JSONWriter{Output: command.OutOrStdout()})
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(result)
+		return printJSON(command, result)
 	}
 	output := &textOutput{}
 	formatText(output)
 	output.endTable()
 	_, err := output.buffer.WriteTo(command.OutOrStdout())
+	return err
+}
+
+func printJSON(command *cobra.Command, result any) error {
+	const maxIndentedBytes = 4 << 20 // Only a program reads more, and indenting would double the time.
+	text, err := json.Marshal(result)
+	if err != nil {
+		return err
+	}
+	if len(text) <= maxIndentedBytes {
+		var indented bytes.Buffer
+		_ = json.Indent(&indented, text, "", "  ") // text is valid.
+		text = indented.Bytes()
+	}
+	_, err = escape.JSONWriter{Output: command.OutOrStdout()}.Write(append(text, '\n'))
 	return err
 }
 

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,7 @@ import (
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/lab/supervisor"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/fleet"
 )
 
@@ -93,4 +95,24 @@ func TestBrowserMarksTotalsAsIncompleteInServerMode(t *testing.T) {
 
 	require.NoError(t, client.KillNodes(t.Context(), testutil.Must(m.GetCA(router.ASN))))
 	page.expectText("#total-overdue", "incomplete: 1 CA did not answer")
+}
+
+func TestLedgerReportCoversMembersWhoseCAsAreDown(t *testing.T) {
+	m := startExampleLab(t)
+	labtest.RunJSON(t, nil, "schedule", "freeze", "--lab", m.Directory)
+	require.NoError(t, supervisor.NewClient(m).KillNodes(t.Context(), m.ListNodes(identity.RoleCA)...))
+	servers := []string{m.ListNodes(identity.RoleRepo)[0].APIAddress}
+	daemons := testutil.Must(fleet.OpenServers(servers, testutil.Must(m.LoadOperatorCredentials(identity.FederationASN)), time.Minute))
+	defer daemons.Close()
+	source := NewFleetSource(daemons)
+	var report LedgerReport
+	testutil.WaitUntil(t, time.Minute, "the ledger has answered", func() bool {
+		report = source.CollectLedger(t.Context())
+		return report.Error == ""
+	})
+	require.Len(t, report.Keys, len(m.FilterNodes(func(node *inventory.Node) bool { return node.Signing })))
+	for _, key := range report.Keys {
+		require.Equal(t, getSigningSKI(t, m, key.Router), key.ActiveSKI.String())
+		require.True(t, key.Frozen)
+	}
 }
