@@ -13,7 +13,7 @@ import (
 )
 
 // TestRollingUpgradeNeitherLeaksNorLosesARoute upgrades the two routers of one AS in turn. Each has
-// a provider and a customer, and on its upgrade gets local preferences that v0.1.0 would misread.
+// a provider and a customer, and on its upgrade gets local preferences that rank the provider above the customer.
 func TestRollingUpgradeNeitherLeaksNorLosesARoute(t *testing.T) {
 	previousBinary := testutil.GetPreviousBinary(t)
 	t.Parallel()
@@ -25,9 +25,11 @@ func TestRollingUpgradeNeitherLeaksNorLosesARoute(t *testing.T) {
 	var neighbors []*host
 	for index, digit := range []string{"1", "2", "3", "4"} {
 		neighbor := routers[index/2].connectHost(w.addHost(roles[index%2]+digit), index+1)
-		neighbor.startBIRDWith("10.9.0."+digit, formatBIRDOrigin("198.18."+digit+".0/24")+formatBIRDPeer("pathseal", 64501+index, "198.19."+digit+".1", 64500,
-			"graceful restart on; debug { routes }; ipv4 { import all; export where source = RTS_STATIC; };"))
-		settings[index/2] += formatPeer(neighbor.name, "198.19."+digit+".2", 64501+index, "role = '"+roles[index%2]+"'", "#import_policies = ['"+roles[index%2]+"']")
+		neighbor.startBIRDWith("10.9.0."+digit,
+			formatBIRDOrigin("198.18."+digit+".0/24")+formatBIRDPeer("pathseal", 64501+index, "198.19."+digit+".1", 64500,
+				"graceful restart on; debug { routes }; ipv4 { import all; export where source = RTS_STATIC; };"))
+		settings[index/2] += formatPeer(neighbor.name, "198.19."+digit+".2", 64501+index, "role = '"+roles[index%2]+"'",
+			"#import_policies = ['"+roles[index%2]+"']")
 		neighbors = append(neighbors, neighbor)
 	}
 	checkNeighbors := func() {
@@ -47,7 +49,9 @@ func TestRollingUpgradeNeitherLeaksNorLosesARoute(t *testing.T) {
 			for _, digit := range digits {
 				expected = append(expected, "198.18."+string(digit)+".0/24")
 			}
-			waitForValue(w, "the table of "+neighbors[index].name, expected, func() []string { return neighbors[index].listBIRDPrefixes("pathseal") })
+			waitForValue(w, "the table of "+neighbors[index].name, expected, func() []string {
+				return neighbors[index].listBIRDPrefixes("pathseal")
+			})
 		}
 	}
 	currentBinary := routers[0].binary
@@ -60,7 +64,8 @@ func TestRollingUpgradeNeitherLeaksNorLosesARoute(t *testing.T) {
 		router.stopProcess()
 		router.binary = currentBinary
 		router.startRouter(routerIDs[index], strings.ReplaceAll(settings[index], "#", "")+
-			"[[policy]]\nname = 'provider'\nrule = [{ set_local_pref = 500 }]\n[[policy]]\nname = 'customer'\nrule = [{ set_local_pref = 50 }]\n")
+			"[[policy]]\nname = 'provider'\nrule = [{ set_local_pref = 500 }]\n"+
+			"[[policy]]\nname = 'customer'\nrule = [{ set_local_pref = 50 }]\n")
 		checkNeighbors()
 	}
 	// A route that was lost, or leaked for any time, has been removed.

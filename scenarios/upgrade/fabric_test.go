@@ -52,8 +52,10 @@ type interruption struct {
 }
 
 func startPreviousRelease(t *testing.T) *fabric {
-	f := &fabric{t: t, previousBinary: testutil.GetPreviousBinary(t), workingDirectory: t.TempDir(), interruptedCounts: map[interruption]int{}}
-	f.Inventory = labtest.InitLabWithBinary(t, f.previousBinary, "--topology", "../topology", "--cycle", cycle.String(), "--hold-time", "30s")
+	f := &fabric{t: t, previousBinary: testutil.GetPreviousBinary(t), workingDirectory: t.TempDir(),
+		interruptedCounts: map[interruption]int{}}
+	f.Inventory = labtest.InitLabWithBinary(t, f.previousBinary, "--topology", "../topology", "--cycle", cycle.String(), "--hold-time",
+		"30s")
 	f.supervisor = supervisor.NewClient(f.Inventory)
 	link := f.ResolvePath(executableLink)
 	require.NoError(t, os.Symlink(f.previousBinary, link))
@@ -92,7 +94,8 @@ func (f *fabric) requireExecutable(node *inventory.Node, expected string) {
 func (f *fabric) stopNode(node *inventory.Node) (start func()) {
 	pid := f.getPID(node)
 	require.Positive(f.t, pid, node.ID)
-	record := inventory.FaultRecord{ID: fmt.Sprint("restart-", pid), Phase: inventory.FaultStart, Type: scenario.TypeCrash, Nodes: []string{node.ID}}
+	record := inventory.FaultRecord{ID: fmt.Sprint("restart-", pid), Phase: inventory.FaultStart, Type: scenario.TypeCrash,
+		Nodes: []string{node.ID}}
 	require.NoError(f.t, f.AppendFault(record))
 	require.NoError(f.t, syscall.Kill(pid, syscall.SIGTERM))
 	f.stoppedAt, f.stoppedRole = time.Now(), node.Role
@@ -109,9 +112,10 @@ func (f *fabric) stopNode(node *inventory.Node) (start func()) {
 // waitUntilIdle waits for convergence, apart from expectedConditions, and returns the key state by router.
 func (f *fabric) waitUntilIdle() map[string]api.RolloverStatus {
 	f.t.Helper()
-	nodes, err := f.supervisor.WaitUntil(f.t.Context(), supervisor.WaitOptions{StallTimeout: 2 * cycle, ListUnmetConditions: func(status supervisor.Status) []string {
-		return slices.DeleteFunc(status.ListUnmetConditions(), expectedConditions.MatchString)
-	}})
+	nodes, err := f.supervisor.WaitUntil(f.t.Context(),
+		supervisor.WaitOptions{StallTimeout: 2 * cycle, ListUnmetConditions: func(status supervisor.Status) []string {
+			return slices.DeleteFunc(status.ListUnmetConditions(), expectedConditions.MatchString)
+		}})
 	require.NoError(f.t, err)
 	statuses := map[string]api.RolloverStatus{}
 	for _, node := range nodes {
@@ -146,7 +150,8 @@ func (f *fabric) runStep(step func()) {
 		if f.stoppedAt.After(rollover.StartedAt) && f.stoppedAt.Before(after.Last.RevocationAcknowledgedAt) {
 			f.interruptedCounts[interruption{f.stoppedRole, rollover.Emergency}]++
 		}
-		require.Equal(f.t, []any{rollover.ID, api.PhaseDone, before.ActiveSKI, after.ActiveSKI}, []any{after.Last.ID, after.Last.Phase, after.Last.OldSKI, after.Last.NewSKI})
+		require.Equal(f.t, []any{rollover.ID, api.PhaseDone, before.ActiveSKI, after.ActiveSKI},
+			[]any{after.Last.ID, after.Last.Phase, after.Last.OldSKI, after.Last.NewSKI})
 		require.Equal(f.t, !rollover.AllKeys, before.StandbySKI == after.ActiveSKI, "%s switched to its standby key", name)
 		require.True(f.t, rollover.Emergency || !after.Last.Overridden, "a gate of %s was overridden", name)
 		f.replacedKeys = append(f.replacedKeys, before)

@@ -41,7 +41,8 @@ func (f *fabric) startChurn() (stop func()) {
 	for prefix := range churnOrigins {
 		group.Go(func() {
 			for index := uint8(0); clock.Sleep(ctx, 100*time.Millisecond); index = (index + 1) % 3 {
-				_ = postOrigination(api.Origination{Prefix: prefix, PrependCount: index % 2, Withdraw: index == 2}) // The router may be restarting.
+				_ = postOrigination(api.Origination{Prefix: prefix, PrependCount: index % 2,
+					Withdraw: index == 2}) // The router may be restarting.
 			}
 		})
 	}

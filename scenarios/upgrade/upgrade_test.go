@@ -99,7 +99,8 @@ func (f *fabric) createHistory() {
 	asn := strconv.Itoa(revokedMemberASN)
 	federation := f.ResolvePath(inventory.GetNetworkDirectory(identity.FederationASN))
 	f.runPrevious("member", "request", "member", "--asn", asn, "--output", "request.json")
-	f.runPrevious("federation", "certify", federation, "request.json", "--asn", asn, "--prefix", "192.0.2.0/24", "--output", "response.json")
+	f.runPrevious("federation", "certify", federation, "request.json", "--asn", asn, "--prefix", "192.0.2.0/24", "--output",
+		"response.json")
 	f.runPrevious("federation", "revoke", federation, "--asn", asn)
 	f.waitUntilIdle()
 }
