@@ -193,7 +193,7 @@ func (f *fabric) checkHistory() {
 	}
 }
 
-// checkDurableState requires the effects of createHistory, and no alarm but the quarantine's.
+// checkDurableState requires the effects of createHistory, and no alarm but those of the quarantine and the freeze.
 func (f *fabric) checkDurableState() {
 	for name, status := range f.waitUntilIdle() {
 		assert.True(f.t, status.Frozen, name)
@@ -207,6 +207,10 @@ func (f *fabric) checkDurableState() {
 	members = slices.DeleteFunc(members, func(member api.Member) bool { return !member.Revoked })
 	require.Len(f.t, members, 1)
 	assert.EqualValues(f.t, revokedMemberASN, members[0].ASN)
+	expectedAlarms := []string{"ca:64500 router_quarantined", "router:r2 not_signing"}
+	for _, replica := range f.ListNodes(identity.RoleRepo) {
+		expectedAlarms = append(expectedAlarms, replica.ID+" ledger_schedule_frozen")
+	}
 	require.EventuallyWithT(f.t, func(t *assert.CollectT) {
 		var alarms []string
 		for _, node := range f.Nodes {
@@ -216,6 +220,6 @@ func (f *fabric) checkDurableState() {
 				alarms = append(alarms, node.ID+" "+alarm.Code)
 			}
 		}
-		assert.ElementsMatch(t, []string{"ca:64500 router_quarantined", "router:r2 not_signing"}, alarms)
+		assert.ElementsMatch(t, expectedAlarms, alarms)
 	}, cycle, 100*time.Millisecond)
 }
