@@ -63,34 +63,58 @@ func checkAuthorities(t *testing.T, directory string) {
 	require.Positive(t, uriCount)
 }
 
-// TestValidatorsAcceptEveryStepOfKeyReplacement holds the federation of the deployment guide in each
-// state that a CA key rollover, a trust anchor rollover and a new TLS root leave in the repository.
-func TestValidatorsAcceptEveryStepOfKeyReplacement(t *testing.T) {
-	w := newWorkspace(t)
-	w.runProgram(t, programIP, "link", "set", "lo", "up")
-	shell := labtest.StartShell(t, filepath.Join(w.toolsDirectory, programPathseal))
-	shell.Run(labtest.ExtractScript(t, "../docs/deployment.md", "Freeze the schedule") + `
+// guideFederation is the running federation of the deployment guide.
+type guideFederation struct {
+	*workspace
+	*labtest.Shell
+	source validatorSource
+	// records is what first has validated at the start.
+	first   *standardValidators
+	records recordSet
+}
+
+const endorseAnchorScript = `as_federation ca rollover trust-anchor --staging 1h
+wait_for_output 'Phase stage' as_federation ca rollover trust-anchor --status`
+
+func startGuideFederation(t *testing.T) *guideFederation {
+	g := &guideFederation{workspace: newWorkspace(t)}
+	g.runProgram(t, programIP, "link", "set", "lo", "up")
+	g.Shell = labtest.StartShell(t, filepath.Join(g.toolsDirectory, programPathseal))
+	g.Run(labtest.ExtractScript(t, "../docs/deployment.md", "Freeze the schedule") + `
 as_federation() { pathseal "$@" --server 127.0.1.10:8443 --credentials federation/tls/operator; }
 signal_anchor() { kill "-$1" "$(cat federation/ca.pid)"; }
 wait_for_output standby pathseal key list
 `)
-	source := validatorSource{
-		talPath: filepath.Join(shell.Directory, "federation/pathseal.tal"), rootPath: filepath.Join(shell.Directory, "federation/ca.pem"),
-		proxyURL: startRepositoryProxy(t, shell.AddressPrefix+"1.1:8443"),
+	g.source = validatorSource{
+		talPath: filepath.Join(g.Directory, "federation/pathseal.tal"), rootPath: filepath.Join(g.Directory, "federation/ca.pem"),
+		proxyURL: startRepositoryProxy(t, g.AddressPrefix+"1.1:8443"),
 	}
-	validators := []*standardValidators{newStandardValidators(w, "first", source)}
-	expected := recordSet(slices.Sorted(slices.Values(validators[0].validateRepository(t))))
-	require.Len(t, expected, 6, "two routers with two keys each, and two ROAs")
+	g.first = newStandardValidators(g.workspace, "first", g.source)
+	g.records = slices.Sorted(slices.Values(g.first.validateRepository(t)))
+	require.Len(t, g.records, 6, "two routers with two keys each, and two ROAs")
+	return g
+}
+
+// checkValidators requires that rpki-client and FORT report no problem and yield the expected records.
+func (g *guideFederation) checkValidators(t *testing.T, v *standardValidators, expected recordSet) {
+	v.diagnostics = ""
+	require.NoError(t, checkRecords(v.validateRepository(t), expected), "%s: %s", v.name, v.diagnostics)
+	require.NotRegexp(t, `[1-9]\d* (invalid|failed|stale)|RFC|no valid mft`, v.diagnostics, v.name)
+	require.NoError(t, checkRecords(v.runFORT(t), slices.DeleteFunc(slices.Clone(expected), isKeyRecord)), v.name)
+	checkAuthorities(t, g.resolvePath(v.name))
+}
+
+// TestValidatorsAcceptEveryStepOfKeyReplacement holds the federation of the deployment guide in each
+// state that a CA key rollover, a trust anchor rollover and a new TLS root leave in the repository.
+func TestValidatorsAcceptEveryStepOfKeyReplacement(t *testing.T) {
+	g := startGuideFederation(t)
+	validators := []*standardValidators{g.first}
 	runStep := func(name, script string) {
-		shell.Run(script)
+		g.Run(script)
 		t.Run(name, func(t *testing.T) {
 			// The last one starts with an empty cache and the federation's current files.
-			for _, v := range append(slices.Clip(validators), newStandardValidators(w, name, source)) {
-				v.diagnostics = ""
-				require.NoError(t, checkRecords(v.validateRepository(t), expected), "%s: %s", v.name, v.diagnostics)
-				require.NotRegexp(t, `[1-9]\d* (invalid|failed|stale)|RFC|no valid mft`, v.diagnostics, v.name)
-				require.NoError(t, checkRecords(v.runFORT(t), slices.DeleteFunc(slices.Clone(expected), isKeyRecord)), v.name)
-				checkAuthorities(t, w.resolvePath(v.name))
+			for _, v := range append(slices.Clip(validators), newStandardValidators(g.workspace, name, g.source)) {
+				g.checkValidators(t, v, g.records)
 			}
 		})
 	}
@@ -99,9 +123,9 @@ wait_for_output standby pathseal key list
 	runStep("MemberSwitched", "signal_anchor STOP; pathseal ca rollover --staging 0s; wait_for_output 'Phase revoke' pathseal ca rollover --status")
 	runStep("MemberKeyRevoked", `kill -STOP "$(cat as64500/ca.pid)"; signal_anchor CONT; wait_for_output yes pathseal federation members federation`)
 	runStep("MemberDone", `kill -CONT "$(cat as64500/ca.pid)"; pathseal ca rollover --status --wait`)
-	runStep("AnchorEndorsed", "as_federation ca rollover trust-anchor --staging 1h; wait_for_output 'Phase stage' as_federation ca rollover trust-anchor --status")
+	runStep("AnchorEndorsed", endorseAnchorScript)
 	runStep("AnchorSwitched", "as_federation ca rollover trust-anchor --staging 0s --wait")
-	validators = append(validators, newStandardValidators(w, "second", source))
+	validators = append(validators, newStandardValidators(g.workspace, "second", g.source))
 	runStep("MemberDoneUnderBothLocators", "pathseal ca rollover --wait")
 	validators = validators[1:]
 	runStep("AnchorDone", "as_federation ca rollover trust-anchor --finish --wait")

@@ -74,8 +74,12 @@ func (f *fabric) refreshCache(t *testing.T) model.Position {
 }
 
 // fetchCacheRecords returns what the reference cache serves over RTR.
-func fetchCacheRecords(t *testing.T) (records recordSet) {
-	client := view.NewClient(view.Options{Cycle: time.Minute, Caches: []view.CacheConfig{{Address: "127.0.0.1:" + cachePort, Transport: view.TransportTCP}}})
+func fetchCacheRecords(t *testing.T) recordSet { return fetchRecords(t, cachePort) }
+
+// fetchRecords returns what the cache at a loopback port serves over standard RTR.
+func fetchRecords(t *testing.T, port string) (records recordSet) {
+	caches := []view.CacheConfig{{Address: "127.0.0.1:" + port, Transport: view.TransportTCP}}
+	client := view.NewClient(view.Options{Cycle: time.Minute, Caches: caches})
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	go client.Run(ctx)
@@ -204,7 +208,7 @@ func (f *fabric) checkFORT(t *testing.T) {
 }
 
 // runFORT requires FORT to report no problem, and returns its ROA payloads.
-func (v *standardValidators) runFORT(t *testing.T) recordSet {
+func (v *standardValidators) runFORT(t *testing.T, arguments ...string) recordSet {
 	// rehash skips a file with several objects. This one can hold two roots and a CRL.
 	for block, rest := pem.Decode([]byte(readFile(t, v.joinPath("ca.pem")))); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type == "CERTIFICATE" {
@@ -217,6 +221,7 @@ func (v *standardValidators) runFORT(t *testing.T) recordSet {
 	command := v.files.createCommand(ctx, programFORT, "--mode=standalone", "--tal="+v.joinPath(ca.TALFileName),
 		"--local-repository="+v.joinPath("fort-cache"), "--http.ca-path="+v.joinPath("roots"), "--rsync.enabled=false", "--output.roa="+v.joinPath("roas.csv"),
 		"--log.output=console", "--validation-log.enabled=true", "--validation-log.output=console", "--validation-log.level=warning")
+	command.Args = append(command.Args, arguments...)
 	command.Env = append(command.Env, "https_proxy="+v.proxyURL)
 	diagnostics, err := command.CombinedOutput()
 	if err != nil || strings.Contains(string(diagnostics), "ERR") || strings.Contains(string(diagnostics), "[Validation]") {
