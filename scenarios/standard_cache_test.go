@@ -51,6 +51,7 @@ func TestRevokedRoutesAreNotReadmittedBehindStandardCache(t *testing.T) {
 		"one key": func(star *starLab) {
 			star.runJSON(nil, "key", "revoke", testutil.Must(star.fetchStatus("a")).SigningSKI.String())
 		},
+		"every key of the network": func(star *starLab) { star.rollKey("a", "--emergency", "--quarantine") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			star := initStar(t, false)
