@@ -57,6 +57,9 @@ func newOriginKeeper(node *ca.Node) *originKeeper {
 
 // mirrorRepository reads the members' objects and the ends of their origins until ctx ends.
 func (k *originKeeper) mirrorRepository(ctx context.Context) error {
+	if err := membersDirectory(k.node.Settings.MembersDirectory).storeReplicas(k.node.Settings.Repository); err != nil {
+		k.node.Daemon.Logger.Warn("saving the replica addresses failed", "error", err)
+	}
 	mirror := rrdp.NewClient(k.node.Daemon.Credentials, k.node.Settings.Repository, k.node.Settings.Cycle.Duration())
 	defer mirror.Close()
 	ends := publication.LedgerCopy{Query: ledger.Query{Kinds: []ledger.Kind{ledger.KindOriginsEnded}}}

@@ -48,6 +48,7 @@ func newFederationCommand() *cobra.Command {
 	return newGroupCommand("federation", "Found a federation and manage its members",
 		newFederationInitCommand(), newFederationCertifyCommand(), newFederationRevokeCommand(), newReplaceTLSRootCommand(),
 		newFederationResponseCommand("renew", "Renew a member's certificates for the same resources", (*enrolment.Federation).RenewMember),
+		newFederationOriginsCommand(), newFederationEndOriginsCommand(),
 		newFederationSubcommand("members DIR", "List the members' certificates", 1, listMembers))
 }
 
@@ -165,8 +166,12 @@ func collectPrefixes(prefixTexts []string, path string) (prefixes []netip.Prefix
 func newFederationRevokeCommand() *cobra.Command {
 	var asn uint32
 	var timeout time.Duration
+	var isDryRun bool
 	command := newFederationSubcommand("revoke DIR --asn ASN", "Permanently revoke a member's CA, router keys and TLS credentials", 1,
 		func(command *cobra.Command, federation *enrolment.Federation, arguments []string) error {
+			if err := printRevocationImpact(command, federation, asn, isDryRun); err != nil || isDryRun {
+				return err
+			}
 			if err := federation.RevokeMember(asn); err != nil {
 				return err
 			}
@@ -180,6 +185,7 @@ func newFederationRevokeCommand() *cobra.Command {
 		})
 	addASNFlag(command, &asn)
 	addAcknowledgementFlag(command, &timeout)
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the routers, keys and prefixes that the revocation affects")
 	return command
 }
 

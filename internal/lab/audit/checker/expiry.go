@@ -34,3 +34,11 @@ func (h *History) mayHaveExpired(asn uint32, at time.Time, margin time.Duration)
 		return isKnown && h.caOutages[issuer].hasLongPeriod(max(0, lifetime/7*6-margin-h.processingTime), at.Add(-h.cycle-h.processingTime), at)
 	})
 }
+
+// outlastsManifest reports whether a manifest of network asn or of the trust anchor can expire within viewAge of its read.
+func (h *History) outlastsManifest(asn uint32, viewAge time.Duration) bool {
+	return slices.ContainsFunc([]uint32{asn, identity.FederationASN}, func(issuer uint32) bool {
+		lifetime, isKnown := h.manifestLifetimes[issuer]
+		return isKnown && viewAge >= lifetime/7*6-h.processingTime
+	})
+}

@@ -67,7 +67,8 @@ func (c *RouterChecker) checkViewContent(view *transition.Event) {
 				c.addViolation(P4, "the view at position %v holds key %s of AS%d, revoked at position %v", view.Position, k.SKI, k.ASN, k.revocation.position)
 			}
 		case k.publication.isInEffectAt(view.Position) && !k.revocation.wasRequestedBy(c.now.Add(c.clockSkew)):
-			if c.findings.Counts[P3].Checked++; !isPresent && !c.mayHaveExpired(k.ASN, c.now, 0) {
+			c.findings.Counts[P3].Checked++
+			if !isPresent && !c.mayHaveExpired(k.ASN, c.now, 0) && (view.Fresh || !c.outlastsManifest(k.ASN, c.now.Sub(view.ReadAt))) {
 				c.addViolation(P3, "the view at position %v lacks key %s of AS%d, published at position %v", view.Position, k.SKI, k.ASN, k.publication.position)
 			}
 		}

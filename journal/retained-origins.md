@@ -1,0 +1,34 @@
+# Origins that outlive a member's keys
+
+## Problem
+
+With a provider's ROA for 11.0.0.0/18, revoking its customer dropped the 64 customer prefixes inside it, although the
+runbook said "unsigned". So did a CA that stayed down for a manifest's lifetime. A cut-off cache lost them too: its
+members' manifests expired one by one, and the provider's could outlast the customer's.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Caches keep an expired or revoked member's payloads | Rejected without building. A restarted cache and every standard validator would lack them. |
+| The trust anchor always publishes copies of all ROAs | Rejected without building. It doubles the repository, and a member's withdrawal would wait for the trust anchor. |
+| Publish the copies first, then revoke | Rejected after a sketch. The background ROA writer starts only after the first publication, which at a start can already be the revocation, and an update in flight could remove the copies again. |
+| The publisher adds the copies to the delta that removes the certificate | Chosen. No serial lacks both. |
+
+## Details
+
+- **No state on the host.** A copy's file name starts with the member's ASN, so a takeover reads the set back from the repository.
+- **An end names a publication.** The ledger entry's ID is the hash of the member's manifests. A flag per member would also have
+  ended the origins of a member that returns and lapses again years later, and a manifest's times are too inexact to compare with the entry's.
+- **A return needs a ROA.** A CA publishes its first manifest before its ROAs, so releasing the copies at the manifest would leave a gap.
+- **Large objects.** The trust anchor never loses a prefix, so the copies use the largest group size. At one object per payload,
+  forty small members could have used up the quota of 10,000 objects.
+- **Members revoked earlier are not revived.** Their objects are still in the repository, but their prefixes may have moved on.
+- **A stale cache validates at the time when it turned stale.** Routers still expire keys themselves and turn BGPsec off ahead of that.
+- The audit's `manifest_expiry` stays: it never exempted a loss, only the absence of keys and the downgrade to unsigned.
+
+## Checking a state that lasts milliseconds
+
+The interoperability suite replays the repository serial by serial: a proxy replaces only the notification file, and the
+replicas rebuild each old snapshot. That shows rpki-client and FORT every serial of a revocation, and the trust anchor's
+`prepare` state, which no signal or partition could hold deterministically.
