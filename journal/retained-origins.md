@@ -25,6 +25,8 @@ members' manifests expired one by one, and the provider's could outlast the cust
   forty small members could have used up the quota of 10,000 objects.
 - **Members revoked earlier are not revived.** Their objects are still in the repository, but their prefixes may have moved on.
 - **A stale cache validates at the time when it turned stale.** Routers still expire keys themselves and turn BGPsec off ahead of that.
+- **Cost.** `federation revoke` of a member with 150,007 payloads took 1.15, 1.05 and 1.25 s, signing and uploading the copies
+  included (small lab, shared 32-core machine).
 - The audit's `manifest_expiry` stays: it never exempted a loss, only the absence of keys and the downgrade to unsigned.
 
 ## Checking a state that lasts milliseconds

@@ -1,0 +1,153 @@
+package anchor
+
+import (
+	"crypto/rsa"
+	"fmt"
+	"math/big"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca/publisher"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+const (
+	originsASN   = 64500
+	originsDay   = 24 * time.Hour
+	firstPrefix  = "10.1.0.0/16"
+	secondPrefix = "10.2.0.0/16"
+	originsHost  = "rpki.example.net"
+)
+
+// originsFixture drives an originSelector for one member on a simulated clock.
+type originsFixture struct {
+	*originSelector
+	t      *testing.T
+	now    time.Time
+	anchor *rpki.Issuer
+	// member is nil while the member has no certificate.
+	member  *rpki.Issuer
+	objects map[string][]byte
+	input   publisher.RetentionInput
+}
+
+func newOriginsFixture(t *testing.T) *originsFixture {
+	t.Parallel()
+	f := &originsFixture{originSelector: newOriginSelector(model.Cycle(10 * time.Minute)), t: t, now: time.Unix(1_800_000_000, 0)}
+	key := testutil.Must(rpki.GenerateKey())
+	certificate := testutil.Must(rpki.IssueTrustAnchor(key, f.createTemplate(0, rpki.NewAllResources())))
+	f.anchor = &rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: publication.FormatTrustAnchorURI(originsHost)}
+	f.certifyMember(testutil.Must(rpki.GenerateKey()), firstPrefix, secondPrefix)
+	f.publishROA(firstPrefix, secondPrefix)
+	f.expectRetained()
+	return f
+}
+
+func (f *originsFixture) createTemplate(asn uint32, resources rpki.Resources) rpki.CATemplate {
+	return rpki.CATemplate{Validity: publisher.ComputeValidity(f.now, memberLifetime), Resources: resources,
+		RepositoryURI: publication.FormatPointURI(originsHost, asn), NotificationURI: "https://" + originsHost + "/n.xml"}
+}
+
+func (f *originsFixture) certifyMember(key *rsa.PrivateKey, prefixTexts ...string) {
+	var prefixes []netip.Prefix
+	for _, text := range prefixTexts {
+		prefixes = append(prefixes, netip.MustParsePrefix(text))
+	}
+	template := f.createTemplate(originsASN, rpki.NewResources([]uint32{originsASN}, prefixes))
+	certificate := testutil.Must(f.anchor.IssueCACertificate(&key.PublicKey, template))
+	f.member = &rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: f.anchor.Certificate.RepositoryURI + "member.cer"}
+}
+
+// publishROA replaces the member's objects by a manifest of seven days and at most one ROA.
+func (f *originsFixture) publishROA(prefixTexts ...string) {
+	var prefixes []rpki.ROAPrefix
+	for _, text := range prefixTexts {
+		prefixes = append(prefixes, rpki.ROAPrefix{Prefix: netip.MustParsePrefix(text)})
+	}
+	number := big.NewInt(f.now.Unix())
+	template := rpki.ObjectTemplate{Key: f.anchor.Key, Validity: publisher.ComputeValidity(f.now, 7*originsDay)}
+	files := map[string][]byte{f.member.GetCRLName(): testutil.Must(f.member.IssueCRL(number, template.Validity, nil))}
+	if len(prefixes) > 0 {
+		files["a.roa"] = testutil.Must(f.member.IssueROA("a.roa", originsASN, prefixes, template))
+	}
+	files[f.member.GetManifestName()] = testutil.Must(f.member.IssueManifest(number, files, template))
+	objects := map[string][]byte{}
+	for name, content := range files {
+		objects[f.member.Certificate.RepositoryURI+name] = content
+	}
+	f.applyChanges(publication.DiffObjects(f.objects, objects))
+	f.objects = objects
+}
+
+// expectRetained makes one publication of the trust anchor and checks its payloads.
+func (f *originsFixture) expectRetained(expected ...string) {
+	f.t.Helper()
+	f.input.Current, f.input.Next = f.input.Next, nil
+	if f.member != nil {
+		f.input.Next = []*rpki.Certificate{f.member.Certificate}
+	}
+	f.recordDepartures(f.input)
+	f.input.Published = f.selectROAs(f.input, f.now)
+	var actual []string
+	for _, payload := range f.input.Published[originsASN] {
+		actual = append(actual, fmt.Sprint(payload.Prefix))
+	}
+	require.Equal(f.t, expected, actual)
+}
+
+func (f *originsFixture) endOrigins() {
+	f.ends = f.ends.ApplyEntries(ledger.Entry{Position: f.ends.GetPosition() + 1, Kind: ledger.KindOriginsEnded, Member: originsASN,
+		ID: f.getPublicationID(originsASN)})
+}
+
+func TestOriginsStayUntilTheNextEnrolmentHasPublishedROAs(t *testing.T) {
+	f := newOriginsFixture(t)
+	f.member = nil
+	f.expectRetained(firstPrefix, secondPrefix)
+	f.expectRetained(firstPrefix, secondPrefix)
+	f.certifyMember(testutil.Must(rpki.GenerateKey()), firstPrefix, secondPrefix)
+	f.expectRetained(firstPrefix, secondPrefix)
+	f.publishROA()
+	f.expectRetained(firstPrefix, secondPrefix)
+	f.publishROA(firstPrefix)
+	f.expectRetained()
+}
+
+func TestOriginsOutliveTheReplacementOfAnEnrolment(t *testing.T) {
+	f := newOriginsFixture(t)
+	f.certifyMember(testutil.Must(rpki.GenerateKey()), secondPrefix)
+	f.expectRetained(secondPrefix)
+}
+
+func TestOriginsAreRetainedFromTheLastDayWithinTheCertificate(t *testing.T) {
+	f := newOriginsFixture(t)
+	f.now = f.now.Add(6*originsDay - time.Minute)
+	f.expectRetained()
+	f.now = f.now.Add(time.Minute)
+	f.expectRetained(firstPrefix, secondPrefix)
+	f.now = f.now.Add(400 * originsDay)
+	f.certifyMember(f.member.Key, firstPrefix)
+	f.expectRetained(firstPrefix)
+}
+
+func TestEndOfOriginsCoversOnlyThePublicationThatItNames(t *testing.T) {
+	f := newOriginsFixture(t)
+	f.now = f.now.Add(8 * originsDay)
+	f.expectRetained(firstPrefix, secondPrefix)
+	f.endOrigins()
+	f.expectRetained()
+	f.expectRetained()
+	f.publishROA(firstPrefix)
+	f.expectRetained()
+	f.member = nil
+	f.expectRetained(firstPrefix)
+	f.endOrigins()
+	f.expectRetained()
+}
