@@ -85,7 +85,7 @@ func TestStandardCachesDropAKeyThatTheFederationRevoked(t *testing.T) {
 		checkCache(t, stayRTRPort)
 	})
 	t.Run("FORT", func(t *testing.T) {
-		// FORT 1.5 outputs no validated router key, so the check is that it accepts the file and reads the SKI.
+		// This checks that FORT accepts the file, which it parses strictly. Only its ROA payloads are compared.
 		content := string(startRepositoryReplay(t, g.Shell).fetchFile(t, api.PathSLURM))
 		var ski model.SKI
 		require.NoError(t, ski.UnmarshalText([]byte(revokedSKI)))
