@@ -92,7 +92,7 @@ func publishRevocations(ctx context.Context, repository Repository, authority *i
 	}
 	trust, err := repository.ReadTrust(ctx)
 	if err == nil && !authority.IsPublishedIn(trust.TLSUpdate) {
-		err = errors.New("it has not accepted them: the directory's TLS authority is outdated or revoked, or its CRL exceeds the size limit")
+		err = errors.New("it has skipped them: the TLS authority is outdated or revoked, or its CRL exceeds the size limit")
 	}
 	return trust, err
 }

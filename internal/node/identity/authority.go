@@ -48,7 +48,8 @@ func newNamedRoot(commonName string) (*Authority, error) {
 	template := newAuthorityTemplate(commonName, rootLifetime)
 	template.MaxPathLen = 1
 	root := &Authority{key: key, certificate: template}
-	if root.rootPEM, err = root.signCertificate(template, key.Public()); err != nil {
+	root.rootPEM, err = root.signCertificate(template, key.Public())
+	if err != nil {
 		return nil, err
 	}
 	root.certificate, err = parseFirstBlock(root.rootPEM, certificateBlock, x509.ParseCertificate)
@@ -182,7 +183,8 @@ func (a *Authority) IssueLeaf(role Role, name string, hosts ...string) (Leaf, er
 		return Leaf{}, err
 	}
 	leaf := Leaf{RootPEM: a.RootPEM()}
-	if leaf.CertificatePEM, err = a.signCertificate(template, key.Public()); err != nil {
+	leaf.CertificatePEM, err = a.signCertificate(template, key.Public())
+	if err != nil {
 		return Leaf{}, err
 	}
 	if !holder.IsFederation() {

@@ -75,8 +75,10 @@ func parseAuthority(text []byte) (authority *Authority, err error) {
 	if file.Version != authorityFileVersion {
 		return nil, fmt.Errorf("unsupported format version %d: expected %d", file.Version, authorityFileVersion)
 	}
-	authority = &Authority{asn: file.ASN, rootPEM: []byte(file.Root), revocationPEM: []byte(file.CRL), issued: file.Issued, previousSecrets: file.PreviousSecrets}
-	if authority.key, err = parseFirstBlock([]byte(file.Key), keyBlock, parseKey); err != nil {
+	authority = &Authority{asn: file.ASN, rootPEM: []byte(file.Root), revocationPEM: []byte(file.CRL), issued: file.Issued,
+		previousSecrets: file.PreviousSecrets}
+	authority.key, err = parseFirstBlock([]byte(file.Key), keyBlock, parseKey)
+	if err != nil {
 		return nil, err
 	}
 	if file.Certificate != "" {

@@ -40,10 +40,12 @@ func (f Files) Validate() error {
 }
 
 func (f Files) readLeaf() (leaf Leaf, err error) {
-	if leaf.RootPEM, err = readPEM(f.CAFile.String()); err != nil {
+	leaf.RootPEM, err = readPEM(f.CAFile.String())
+	if err != nil {
 		return leaf, err
 	}
-	if leaf.CertificatePEM, err = readPEM(f.CertFile.String()); err != nil {
+	leaf.CertificatePEM, err = readPEM(f.CertFile.String())
+	if err != nil {
 		return leaf, err
 	}
 	leaf.KeyPEM, err = readPEM(f.KeyFile.String())

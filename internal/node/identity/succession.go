@@ -94,7 +94,8 @@ func checkSameRoot(installedPEM, candidatePEM []byte) error {
 	}
 	trusted := appendSuccessors(installed.certificates, candidate.certificates)
 	if slices.ContainsFunc(candidate.certificates, func(root *x509.Certificate) bool { return !containsKey(trusted, root) }) {
-		return errors.New("the TLS root is neither the installed one nor its successor: the certificate is outdated or from another federation")
+		return errors.New("the TLS root is neither the installed one nor its successor: " +
+			"the certificate is outdated or from another federation")
 	}
 	return nil
 }

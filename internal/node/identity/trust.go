@@ -190,7 +190,8 @@ func verifySignatures(chain, roots []*x509.Certificate, verificationTime time.Ti
 	if err := checkChainLength(len(chain)); err != nil {
 		return Identity{}, err
 	}
-	options := x509.VerifyOptions{Roots: newPool(appendSuccessors(roots, chain[1:])), Intermediates: newPool(chain[1:]), CurrentTime: verificationTime}
+	options := x509.VerifyOptions{Roots: newPool(appendSuccessors(roots, chain[1:])), Intermediates: newPool(chain[1:]),
+		CurrentTime: verificationTime}
 	if _, err := chain[0].Verify(options); err != nil {
 		return Identity{}, err
 	}
@@ -214,7 +215,8 @@ func parseChain(encoded [][]byte) ([]*x509.Certificate, error) {
 			return nil, fmt.Errorf("certificate has %d bytes: the limit is %d", len(der), maxCertificateBytes)
 		}
 		var err error
-		if chain[index], err = x509.ParseCertificate(der); err != nil {
+		chain[index], err = x509.ParseCertificate(der)
+		if err != nil {
 			return nil, err
 		}
 	}

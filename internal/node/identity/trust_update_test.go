@@ -148,7 +148,8 @@ func TestRevocationCoversEveryHostsCertificatesUntilItsTime(t *testing.T) {
 
 			require.NoError(t, authority.ImportRevocations(update))
 			for _, issuer := range []*Authority{authority, standby} {
-				require.NoError(t, checkPeer(node, testutil.Must(issuer.IssueCredentials(RoleOperator, "anna"))), "issued in the same second")
+				require.NoError(t, checkPeer(node, testutil.Must(issuer.IssueCredentials(RoleOperator, "anna"))),
+					"issued in the same second")
 			}
 			require.NoError(t, checkPeer(node, testutil.Must(authority.IssueCredentials(RoleOperator, "bertil"))))
 		}
@@ -181,7 +182,8 @@ func TestMemberRevocationsAreBoundedAndExpireWithTheirCertificates(t *testing.T)
 		node := issueRouter(root)
 		for index := range maxMemberListBytes / 200 {
 			holder := Identity{ASN: 64500, Role: RoleRouter, Name: fmt.Sprintf("%0128d", index)}.String()
-			member.issued = append(member.issued, issuedCertificate{Holder: holder, Serial: computeSubjectSerial(holder).Bytes(), RevokedAt: time.Now()})
+			member.issued = append(member.issued,
+				issuedCertificate{Holder: holder, Serial: computeSubjectSerial(holder).Bytes(), RevokedAt: time.Now()})
 		}
 		require.NoError(t, member.RevokeLeaves(RoleRouter, "r1"))
 		require.Empty(t, testutil.Must(node.MergeTrustUpdates(nil, member.ExportTrustUpdate())))
@@ -222,7 +224,8 @@ func TestSecondSuccessorOfALeakedRootIsNeverTrustedAgain(t *testing.T) {
 		}
 		intruder := issueRouter(testutil.Must(leaked.CreateMember(64500)))
 		require.NoError(t, root.ReplaceRoot())
-		require.NoError(t, member.InstallCertificate(testutil.Must(root.SignMember(testutil.Must(member.CreateRequest()), 64500)), root.RootPEM()))
+		require.NoError(t,
+			member.InstallCertificate(testutil.Must(root.SignMember(testutil.Must(member.CreateRequest()), 64500)), root.RootPEM()))
 		node, transitionPEM := issueRouter(member), member.RootPEM()
 		require.NoError(t, root.RetirePreviousRoot())
 		update := testutil.Must(node.MergeTrustUpdates(testutil.Must(node.MergeTrustUpdates(nil, leaked.RootPEM())), root.RootPEM()))

@@ -32,7 +32,8 @@ func newBenchCryptoCommand() *cobra.Command {
 					result.Backend, cryptobench.KeyCount, options.BatchLength, result.TableBytes>>20)
 				output.addRow("OPERATION", "PATHSEAL", "CRYPTO/ECDSA", "SPEEDUP")
 				addTimes := func(operation string, batched, standard float64) {
-					output.addRow(operation, fmt.Sprintf("%.0f ns", batched), fmt.Sprintf("%.0f ns", standard), fmt.Sprintf("%.1fx", standard/batched))
+					output.addRow(operation, fmt.Sprintf("%.0f ns", batched), fmt.Sprintf("%.0f ns", standard),
+						fmt.Sprintf("%.1fx", standard/batched))
 				}
 				addTimes("verify", result.VerifyNS, result.StdlibVerifyNS)
 				addTimes("verify, cold tables", result.ColdVerifyNS, result.StdlibVerifyNS)

@@ -17,11 +17,13 @@ import (
 func newCACommand() *cobra.Command {
 	roles := ca.Roles{TrustAnchor: anchor.Role, Member: member.Role}
 	return newGroupCommand("ca", "Run and maintain a certificate authority", newRunCommand(roles.Run), newEnrolRouterCommand(),
-		newCAFileCommand("decommission-router NAME", "Remove a signing router", 1, func(configPath string, arguments []string) (string, error) {
-			return "Removed. After 'pathseal config reload ca', the CA drains and revokes the router's keys.",
-				enrolment.DecommissionRouter(configPath, arguments[0])
-		}),
-		newBackupKeyCommand(), newBackupCommand(), newRestoreCommand(), newCARolloverCommand(), newCAStatusCommand(), newCATakeoverCommand())
+		newCAFileCommand("decommission-router NAME", "Remove a signing router", 1,
+			func(configPath string, arguments []string) (string, error) {
+				return "Removed. After 'pathseal config reload ca', the CA drains and revokes the router's keys.",
+					enrolment.DecommissionRouter(configPath, arguments[0])
+			}),
+		newBackupKeyCommand(), newBackupCommand(), newRestoreCommand(), newCARolloverCommand(),
+		newCAStatusCommand(), newCATakeoverCommand())
 }
 
 func newEnrolRouterCommand() *cobra.Command {
@@ -43,7 +45,9 @@ func newEnrolRouterCommand() *cobra.Command {
 }
 
 // newCAFileCommand returns a command that works on a CA's files and, on success, prints the message that run returns.
-func newCAFileCommand(usage, summary string, argumentCount int, run func(configPath string, arguments []string) (string, error)) *cobra.Command {
+func newCAFileCommand(
+	usage, summary string, argumentCount int, run func(configPath string, arguments []string) (string, error),
+) *cobra.Command {
 	var configPath string
 	command := &cobra.Command{Use: usage + " --config FILE", Short: summary, Args: cobra.ExactArgs(argumentCount)}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -60,7 +64,8 @@ func newCAFileCommand(usage, summary string, argumentCount int, run func(configP
 
 func newScheduleCommand() *cobra.Command {
 	return newGroupCommand("schedule", "Freeze and resume automatic rollovers",
-		newScheduleSubcommand("freeze", "Start no automatic rollover; running, manual and emergency ones continue", &api.Freeze{Frozen: true}),
+		newScheduleSubcommand("freeze", "Start no automatic rollover; running, manual and emergency ones continue",
+			&api.Freeze{Frozen: true}),
 		newScheduleSubcommand("resume", "Resume automatic rollovers", &api.Freeze{}),
 		newScheduleSubcommand("status", "Show whether each CA's schedule is frozen", nil))
 }

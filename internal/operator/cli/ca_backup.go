@@ -8,7 +8,9 @@ import (
 )
 
 func newBackupKeyCommand() *cobra.Command {
-	command := &cobra.Command{Use: "backup-key FILE", Short: "Create a key for encrypted backups and print its recipient", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "backup-key FILE", Short: "Create a key for encrypted backups and print its recipient", Args: cobra.ExactArgs(1),
+	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		recipient, err := enrolment.CreateBackupKey(arguments[0])
 		if err != nil {

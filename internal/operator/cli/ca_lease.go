@@ -47,7 +47,8 @@ func newCAStatusCommand() *cobra.Command {
 }
 
 func newCATakeoverCommand() *cobra.Command {
-	return newFleetCommand("takeover [NAME]", "Make a standby CA the active one without waiting for the lease to expire", cobra.MaximumNArgs(1),
+	return newFleetCommand("takeover [NAME]", "Make a standby CA the active one without waiting for the lease to expire",
+		cobra.MaximumNArgs(1),
 		func(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
 			standby, err := daemons.FindStandbyCA(command.Context(), cmp.Or(arguments...))
 			if err != nil {

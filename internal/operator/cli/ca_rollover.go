@@ -75,7 +75,8 @@ func selectCANetwork(ctx context.Context, daemons *fleet.Fleet, name string) (ui
 		return []uint32{authority.GetIdentity().ASN}, nil
 	})
 	slices.Sort(asns)
-	switch asns = slices.Compact(asns); {
+	asns = slices.Compact(asns)
+	switch {
 	case len(asns) == 1:
 		return asns[0], nil
 	case len(asns) > 1:
@@ -107,7 +108,8 @@ func waitForCARollover(command *cobra.Command, daemons *fleet.Fleet, status api.
 		}
 		var authority *fleet.Endpoint
 		var latest api.CARollover
-		if authority, err = daemons.FindActiveCA(ctx, status.ASN); err == nil {
+		authority, err = daemons.FindActiveCA(ctx, status.ASN)
+		if err == nil {
 			err = authority.Get(ctx, api.PathCARollover, &latest)
 		}
 		switch {
@@ -131,7 +133,8 @@ func describeCARollover(output *textOutput, status api.CARollover) {
 	case "":
 		output.addLine("%s: no CA key rollover has been started", subject)
 	case api.CAPhaseDone:
-		output.addLine("%s: CA key rollover done %s: key %s replaced %s", subject, formatRelativeTime(status.PhaseStartedAt), status.NewSKI, status.OldSKI)
+		output.addLine("%s: CA key rollover done %s: key %s replaced %s", subject, formatRelativeTime(status.PhaseStartedAt), status.NewSKI,
+			status.OldSKI)
 	default:
 		output.addLine("%s: CA key %s is replacing %s", subject, status.NewSKI, status.OldSKI)
 		output.addLine("Phase %s: waiting for %s", status.Phase, status.WaitingFor)

@@ -32,7 +32,9 @@ func newCacheCommand() *cobra.Command {
 			}))
 }
 
-func newCacheQueryCommand(name, summary string, fetchStatus func(context.Context, *fleet.Endpoint, *api.ValidationStatus) error) *cobra.Command {
+func newCacheQueryCommand(
+	name, summary string, fetchStatus func(context.Context, *fleet.Endpoint, *api.ValidationStatus) error,
+) *cobra.Command {
 	return newFleetCommand(name, summary, cobra.NoArgs, func(command *cobra.Command, daemons *fleet.Fleet, _ []string) error {
 		isCache := func(node identity.Identity) bool { return node.Role == identity.RoleCache }
 		rows, err := fleet.Query(command.Context(), daemons, isCache, func(endpoint *fleet.Endpoint) ([]cacheRow, error) {

@@ -26,14 +26,15 @@ type configFormat struct {
 }
 
 var configFormats = []configFormat{
-	{identity.RoleRouter, []string{"router_id", "bgpsec", "peer", "originate"}, func(path string, warnings *[]string) (*daemon.Common, error) {
-		settings, err := router.LoadConfig(path)
-		if err != nil {
-			return nil, err
-		}
-		*warnings = append(*warnings, settings.ListWarnings()...)
-		return &settings.Common, router.CheckConfig(path)
-	}},
+	{identity.RoleRouter, []string{"router_id", "bgpsec", "peer", "originate"},
+		func(path string, warnings *[]string) (*daemon.Common, error) {
+			settings, err := router.LoadConfig(path)
+			if err != nil {
+				return nil, err
+			}
+			*warnings = append(*warnings, settings.ListWarnings()...)
+			return &settings.Common, router.CheckConfig(path)
+		}},
 	{identity.RoleCache, []string{"tal_file", "tcp_listen", "push"}, func(path string, _ *[]string) (*daemon.Common, error) {
 		settings, err := cache.LoadConfig(path)
 		if err != nil {
@@ -42,13 +43,14 @@ var configFormats = []configFormat{
 		_, err = cache.LoadTAL(settings.TALFile.String())
 		return &settings.Common, err
 	}},
-	{identity.RoleCA, []string{"certificate_file", "trust_anchor", "router", "roa"}, func(path string, _ *[]string) (*daemon.Common, error) {
-		settings, err := ca.LoadConfig(path)
-		if err != nil {
-			return nil, err
-		}
-		return &settings.Common, ca.CheckConfig(path)
-	}},
+	{identity.RoleCA, []string{"certificate_file", "trust_anchor", "router", "roa"},
+		func(path string, _ *[]string) (*daemon.Common, error) {
+			settings, err := ca.LoadConfig(path)
+			if err != nil {
+				return nil, err
+			}
+			return &settings.Common, ca.CheckConfig(path)
+		}},
 	{identity.RoleRepo, []string{"replica"}, func(path string, _ *[]string) (*daemon.Common, error) {
 		settings, err := repo.LoadConfig(path)
 		if err != nil {
@@ -60,8 +62,10 @@ var configFormats = []configFormat{
 
 func newConfigCommand() *cobra.Command {
 	return newGroupCommand("config", "Check and reload configuration files",
-		&cobra.Command{Use: "check FILE", Short: "Check a configuration of any role and the files that it names", Args: cobra.ExactArgs(1), RunE: checkConfig},
-		newFleetCommand("reload ROLE [NAME]", "Make running daemons of one role apply their configuration files", cobra.RangeArgs(1, 2), reloadConfigs))
+		&cobra.Command{Use: "check FILE", Short: "Check a configuration of any role and the files that it names", Args: cobra.ExactArgs(1),
+			RunE: checkConfig},
+		newFleetCommand("reload ROLE [NAME]", "Make running daemons of one role apply their configuration files", cobra.RangeArgs(1, 2),
+			reloadConfigs))
 }
 
 func checkConfig(command *cobra.Command, arguments []string) error {
@@ -81,14 +85,16 @@ func checkConfig(command *cobra.Command, arguments []string) error {
 		if err != nil {
 			return err
 		}
-		return printResult(command, map[string]any{"file": path, "role": format.role, "valid": true, "warnings": warnings}, func(output *textOutput) {
-			output.addLine("%s: valid %s configuration", path, format.role)
-			for _, warning := range warnings {
-				output.addLine("Warning: %s", warning)
-			}
-		})
+		return printResult(command, map[string]any{"file": path, "role": format.role, "valid": true, "warnings": warnings},
+			func(output *textOutput) {
+				output.addLine("%s: valid %s configuration", path, format.role)
+				for _, warning := range warnings {
+					output.addLine("Warning: %s", warning)
+				}
+			})
 	}
-	return config.NewFileError(path, errors.New("a required key is missing: router_id (router), tal_file (cache), certificate_file (ca) or [[replica]] (repo)"))
+	return config.NewFileError(path,
+		errors.New("a required key is missing: router_id (router), tal_file (cache), certificate_file (ca) or [[replica]] (repo)"))
 }
 
 func reloadConfigs(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {

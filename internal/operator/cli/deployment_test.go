@@ -155,11 +155,13 @@ has_output 'warning: AS64500 is also held' certify_member --additional-asn 64500
 
 func TestMemberSignsForAnAdditionalASN(t *testing.T) {
 	startGuideFederation(t).Run(`
-pathseal federation certify federation as64500-request.json --asn 64500 --additional-asn 64496 --prefix 198.51.100.0/24,192.0.2.0/24 --replace --output as64500-response.json
+pathseal federation certify federation as64500-request.json --asn 64500 --additional-asn 64496 \
+  --prefix 198.51.100.0/24,192.0.2.0/24 --replace --output as64500-response.json
 has_exit_code 2 pathseal ca enrol-router lulea 127.0.2.2:8443 --asn 64496 --config as64500/ca.toml
 pathseal member install as64500 as64500-response.json
 pathseal tls issue as64500 router lulea --output as64500/tls/lulea
-sed -e 's/umea/lulea/g; s/^asn = 64500/asn = 64496/; s/127.0.2.1\b/127.0.2.2/; s/198.51.100/192.0.2/; s/"peer"/"provider"/' as64500/umea.toml >as64500/lulea.toml
+sed -e 's/umea/lulea/g; s/^asn = 64500/asn = 64496/; s/127.0.2.1\b/127.0.2.2/; s/198.51.100/192.0.2/; s/"peer"/"provider"/' \
+  as64500/umea.toml >as64500/lulea.toml
 printf '[[peer]]\naddress = "127.0.2.2:1790"\nasn = 64496\nrole = "customer"\n' >>as64501/kiruna.toml
 kill -HUP "$(cat as64501/kiruna.pid)"
 start_daemon router as64500/lulea

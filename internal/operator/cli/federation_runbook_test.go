@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -58,11 +59,13 @@ func TestFederationRunbookTakesOneKeyOutOfUseWhileItsCAsAreDown(t *testing.T) {
 	for _, state := range []string{api.KeyActive, api.KeyRevoked} {
 		require.Contains(t, output, fmt.Sprintf("Key %s of umea-1 in AS%d is %s.", ski, signer.ASN, state))
 	}
-	require.Regexp(t, `(?m)^emergency +compliant .* umea-1 +`+ski.String()+` .* federation +pathseal://federation/operator/\S+ +found in`, output)
+	require.Regexp(t, `(?m)^emergency +compliant .* umea-1 +`+ski.String()+` .* federation +pathseal://federation/operator/\S+ +found in`,
+		output)
 
 	testutil.WaitUntil(t, time.Minute, "no router uses the key, and each has all its routes", func() bool {
 		key := showKey()
-		return key.RouterCount == len(routers) && key.DependentRouteCount == 0 && fmt.Sprint(countLearnedRoutes()) == fmt.Sprint(expectedCounts)
+		return key.RouterCount == len(routers) && key.DependentRouteCount == 0 &&
+			slices.Equal(countLearnedRoutes(), expectedCounts)
 	})
 	t.Logf("%d routers had replaced the key's routes after %s", len(routers), time.Since(startedAt))
 	require.Zero(t, getStatus(signer).SigningSKI)

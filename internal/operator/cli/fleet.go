@@ -24,7 +24,9 @@ type fleetOptions struct {
 }
 
 // newFleetCommand returns an operator command that takes fleetOptions.
-func newFleetCommand(usage, summary string, checkArguments cobra.PositionalArgs, run func(*cobra.Command, *fleet.Fleet, []string) error) *cobra.Command {
+func newFleetCommand(
+	usage, summary string, checkArguments cobra.PositionalArgs, run func(*cobra.Command, *fleet.Fleet, []string) error,
+) *cobra.Command {
 	var options fleetOptions
 	command := &cobra.Command{Use: usage, Short: summary, Args: checkArguments}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -38,21 +40,26 @@ func newFleetCommand(usage, summary string, checkArguments cobra.PositionalArgs,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.labDirectory, "lab", "", "lab `DIR` (default $PATHSEAL_LAB)")
-	flags.StringSliceVar(&options.servers, "server", nil, "API `URL` of a daemon; repeat it or separate by commas (default $PATHSEAL_SERVER)")
-	flags.StringVar(&options.credentialsDirectory, "credentials", "", "`DIR` with an operator's ca.pem, cert.pem and key.pem (default $PATHSEAL_CREDENTIALS)")
+	flags.StringSliceVar(&options.servers, "server", nil,
+		"API `URL` of a daemon; repeat it or separate by commas (default $PATHSEAL_SERVER)")
+	flags.StringVar(&options.credentialsDirectory, "credentials", "",
+		"`DIR` with an operator's ca.pem, cert.pem and key.pem (default $PATHSEAL_CREDENTIALS)")
 	flags.DurationVar(&options.timeout, "request-timeout", time.Minute, "time limit of each request")
 	return command
 }
 
 // newRouterQueryCommand returns an operator command whose first argument names a router.
-func newRouterQueryCommand(usage, summary string, argumentCount int, run func(*cobra.Command, *fleet.Endpoint, []string) error) *cobra.Command {
-	return newFleetCommand(usage, summary, cobra.ExactArgs(argumentCount), func(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
-		router, err := daemons.FindRouter(command.Context(), arguments[0])
-		if err != nil {
-			return err
-		}
-		return run(command, router, arguments[1:])
-	})
+func newRouterQueryCommand(
+	usage, summary string, argumentCount int, run func(*cobra.Command, *fleet.Endpoint, []string) error,
+) *cobra.Command {
+	return newFleetCommand(usage, summary, cobra.ExactArgs(argumentCount),
+		func(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
+			router, err := daemons.FindRouter(command.Context(), arguments[0])
+			if err != nil {
+				return err
+			}
+			return run(command, router, arguments[1:])
+		})
 }
 
 func (o fleetOptions) openFleet() (*fleet.Fleet, error) {
@@ -76,7 +83,8 @@ func (o fleetOptions) openFleet() (*fleet.Fleet, error) {
 		return nil, err
 	}
 	if expiry := credentials.Expiry(); time.Now().After(expiry) {
-		return nil, config.InputErrorf("the credentials in %s expired at %s: renew them with 'tls issue'", credentialsDirectory, expiry.Format(time.RFC3339))
+		return nil, config.InputErrorf("the credentials in %s expired at %s: renew them with 'tls issue'", credentialsDirectory,
+			expiry.Format(time.RFC3339))
 	}
 	return fleet.OpenServers(o.servers, credentials, o.timeout)
 }

@@ -19,7 +19,8 @@ const healthPollInterval = 250 * time.Millisecond
 
 func newHealthCommand() *cobra.Command {
 	var waitTimeout time.Duration
-	command := newFleetCommand("health", "Show the readiness and alarms of daemons; fail unless all are ready and have no critical alarm", cobra.NoArgs,
+	command := newFleetCommand("health", "Show the readiness and alarms of daemons; fail unless all are ready and have no critical alarm",
+		cobra.NoArgs,
 		func(command *cobra.Command, daemons *fleet.Fleet, _ []string) error {
 			ctx, deadline := command.Context(), time.Now().Add(waitTimeout)
 			nodes, err := queryHealth(ctx, daemons)
@@ -43,7 +44,8 @@ func newHealthCommand() *cobra.Command {
 				}
 			})
 		})
-	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait up to this long for all daemons to be ready; alarms then do not fail the command")
+	command.Flags().DurationVar(&waitTimeout, "wait", 0,
+		"wait up to this long for all daemons to be ready; alarms then do not fail the command")
 	return command
 }
 

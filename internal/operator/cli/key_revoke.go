@@ -35,7 +35,8 @@ func newKeyRevokeCommand() *cobra.Command {
 				}
 			})
 		})
-	command.Flags().BoolVar(&isAsFederation, "as-federation", false, "revoke any member's key at the trust anchor, without that member's CA")
+	command.Flags().BoolVar(&isAsFederation, "as-federation", false,
+		"revoke any member's key at the trust anchor, without that member's CA")
 	addJustificationFlags(command, &request.Justification)
 	return command
 }

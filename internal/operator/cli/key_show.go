@@ -38,7 +38,8 @@ func showKey(command *cobra.Command, daemons *fleet.Fleet, arguments []string) e
 			output.addRow("ROLLOVER STARTED", "EMERGENCY", "PHASE", "OLD KEY", "NEW KEY", "ACTOR")
 		}
 		for _, r := range key.Rollovers {
-			output.addRow(formatRelativeTime(r.StartedAt), formatYesNo(r.Emergency), r.Phase, abbreviateSKI(r.OldSKI), abbreviateSKI(r.NewSKI), r.Actor)
+			output.addRow(formatRelativeTime(r.StartedAt), formatYesNo(r.Emergency), r.Phase, abbreviateSKI(r.OldSKI),
+				abbreviateSKI(r.NewSKI), r.Actor)
 		}
 		if key.RolloverError != "" {
 			output.addLine("\nIts rollovers are not shown: %s", multiline(key.RolloverError))

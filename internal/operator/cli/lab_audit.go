@@ -79,7 +79,8 @@ func formatAuditReport(output *textOutput, report *audit.Report) {
 	output.addLine("Signatures verified again: %d of %d recorded, on 1 in %d prefixes",
 		report.Signatures.VerifiedCount, report.Signatures.RecordedCount, report.Signatures.PrefixOneIn)
 	if report.CutOffRouteCount > 0 {
-		output.addLine("Routes kept on a revoked key: %d at cut-off routers, %d at their legacy peers", report.CutOffRouteCount, report.LegacyExposedRouteCount)
+		output.addLine("Routes kept on a revoked key: %d at cut-off routers, %d at their legacy peers", report.CutOffRouteCount,
+			report.LegacyExposedRouteCount)
 	}
 	if report.SkippedTableCount > 0 {
 		output.addLine("Tables not read because a fault is in effect: %d", report.SkippedTableCount)
@@ -105,6 +106,7 @@ func formatViolations(output *textOutput, label string, violations []checker.Vio
 		if violation.Prefix.IsValid() {
 			location += " " + violation.Prefix.String()
 		}
-		output.addLine("%s %s at %s, %s: %s", label, violation.Promise, violation.Time.Local().Format("15:04:05.000"), location, violation.Cause)
+		output.addLine("%s %s at %s, %s: %s", label, violation.Promise, violation.Time.Local().Format("15:04:05.000"), location,
+			violation.Cause)
 	}
 }

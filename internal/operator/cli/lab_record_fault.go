@@ -37,7 +37,8 @@ func newLabRecordFaultCommand() *cobra.Command {
 			for _, selector := range selectors {
 				nodes := m.FilterNodes(func(node *inventory.Node) bool { return "host:"+node.Host == selector })
 				if len(nodes) == 0 {
-					if nodes, err = m.SelectNodes(selector); err != nil {
+					nodes, err = m.SelectNodes(selector)
+					if err != nil {
 						return err
 					}
 				}

@@ -48,34 +48,36 @@ func handleHangup(command *cobra.Command) *cobra.Command {
 
 func newLabRunCommand() *cobra.Command {
 	var eventsPath string
-	command := newManifestCommand("run DIR --events FILE", "Run a scenario on a started lab, then audit", func(command *cobra.Command, m *inventory.Inventory) error {
-		ctx, reporter := command.Context(), newProgress(command)
-		s, warnings, err := scenario.Load(eventsPath)
-		for _, warning := range warnings {
-			reporter.Printf("warning: %s", warning)
-		}
-		if err != nil {
-			return err
-		}
-		runErr := scenario.Run(ctx, m, s, reporter)
-		if _, isInputError := errors.AsType[*config.InputError](runErr); isInputError {
-			return runErr
-		}
-		if ctx.Err() != nil {
-			return errors.Join(errors.New("the scenario was interrupted"), runErr)
-		}
-		report, err := audit.Run(ctx, m, audit.Options{Progress: reporter})
-		if err != nil {
-			return errors.Join(runErr, err)
-		}
-		if runErr == nil {
-			return printAuditReport(command, report)
-		}
-		return errors.Join(runErr, printResult(command, scenarioResult{Report: report, Error: runErr.Error()}, func(output *textOutput) {
-			formatAuditReport(output, report)
-			output.addLine("Scenario FAILED.")
-		}))
-	})
+	command := newManifestCommand("run DIR --events FILE", "Run a scenario on a started lab, then audit",
+		func(command *cobra.Command, m *inventory.Inventory) error {
+			ctx, reporter := command.Context(), newProgress(command)
+			s, warnings, err := scenario.Load(eventsPath)
+			for _, warning := range warnings {
+				reporter.Printf("warning: %s", warning)
+			}
+			if err != nil {
+				return err
+			}
+			runErr := scenario.Run(ctx, m, s, reporter)
+			if _, isInputError := errors.AsType[*config.InputError](runErr); isInputError {
+				return runErr
+			}
+			if ctx.Err() != nil {
+				return errors.Join(errors.New("the scenario was interrupted"), runErr)
+			}
+			report, err := audit.Run(ctx, m, audit.Options{Progress: reporter})
+			if err != nil {
+				return errors.Join(runErr, err)
+			}
+			if runErr == nil {
+				return printAuditReport(command, report)
+			}
+			result := scenarioResult{Report: report, Error: runErr.Error()}
+			return errors.Join(runErr, printResult(command, result, func(output *textOutput) {
+				formatAuditReport(output, report)
+				output.addLine("Scenario FAILED.")
+			}))
+		})
 	command.Flags().StringVar(&eventsPath, "events", "", "scenario `FILE`")
 	requireFlags(command, "events")
 	return handleHangup(command)
@@ -85,19 +87,20 @@ func newLabFaultCommand() *cobra.Command {
 	event := scenario.Event{ID: "fault"}
 	var caches []string
 	var updates string
-	command := newManifestCommand("fault DIR TYPE", "Apply one scenario event, wait for its duration and undo it", func(command *cobra.Command, m *inventory.Inventory) error {
-		event.Type = strings.ReplaceAll(command.Flags().Arg(1), "-", "_")
-		for _, name := range caches {
-			event.Caches = append(event.Caches, scenario.CacheName(name))
-		}
-		if err := json.Unmarshal([]byte(updates), &event.Updates); updates != "" && err != nil {
-			return config.InputErrorf("--updates: %w", err)
-		}
-		if err := scenario.RunEvent(command.Context(), m, event, newProgress(command)); err != nil {
-			return err
-		}
-		return printResult(command, event, func(output *textOutput) { output.addLine("The %s is over.", event.Type) })
-	})
+	command := newManifestCommand("fault DIR TYPE", "Apply one scenario event, wait for its duration and undo it",
+		func(command *cobra.Command, m *inventory.Inventory) error {
+			event.Type = strings.ReplaceAll(command.Flags().Arg(1), "-", "_")
+			for _, name := range caches {
+				event.Caches = append(event.Caches, scenario.CacheName(name))
+			}
+			if err := json.Unmarshal([]byte(updates), &event.Updates); updates != "" && err != nil {
+				return config.InputErrorf("--updates: %w", err)
+			}
+			if err := scenario.RunEvent(command.Context(), m, event, newProgress(command)); err != nil {
+				return err
+			}
+			return printResult(command, event, func(output *textOutput) { output.addLine("The %s is over.", event.Type) })
+		})
 	command.Args = cobra.ExactArgs(2)
 	command.Long = command.Short + ". An interrupt undoes it early.\n\nTYPE is one of " + strings.Join(scenario.EventTypes, ", ") + "."
 	command.Example = `  pathseal lab fault lab crash --node replica:0 --disk wiped --duration 2

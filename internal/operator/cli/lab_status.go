@@ -19,9 +19,10 @@ const traceRequestTimeout = 10 * time.Second
 
 func newLabStatusCommand() *cobra.Command {
 	var includeNodes bool
-	command := newManifestCommand("status DIR", "Show whether the lab has converged, and its resource usage", func(command *cobra.Command, m *inventory.Inventory) error {
-		return printLabStatus(command, lab.GetStatus(command.Context(), m, includeNodes))
-	})
+	command := newManifestCommand("status DIR", "Show whether the lab has converged, and its resource usage",
+		func(command *cobra.Command, m *inventory.Inventory) error {
+			return printLabStatus(command, lab.GetStatus(command.Context(), m, includeNodes))
+		})
 	command.Flags().BoolVar(&includeNodes, "nodes", false, "also list every node")
 	return command
 }
@@ -41,7 +42,8 @@ func printLabStatus(command *cobra.Command, status lab.Status) error {
 		best := status.Best
 		output.addLine("Best routes: %d valid, %d stale, %d unsigned, %d local.\n", best.Valid, best.Stale, best.Unsigned, best.Local)
 		addUsageRow := func(name string, usage lab.Usage) {
-			output.addRow(name, usage.ProcessCount, usage.ThreadCount, lab.FormatBytes(usage.RSSBytes), fmt.Sprintf("%.1f s", usage.CPUSeconds))
+			output.addRow(name, usage.ProcessCount, usage.ThreadCount, lab.FormatBytes(usage.RSSBytes),
+				fmt.Sprintf("%.1f s", usage.CPUSeconds))
 		}
 		output.addRow("ROLE", "PROCESSES", "THREADS", "RSS", "CPU")
 		for _, role := range slices.Sorted(maps.Keys(status.Roles)) {
@@ -77,7 +79,8 @@ func newLabTraceCommand() *cobra.Command {
 			err = printResult(command, trace, func(output *textOutput) {
 				output.addRow("HOP", "ROUTER", "ASN", "PREFIX", "STATE", "AS PATH")
 				for index, hop := range trace.Hops {
-					output.addRow(index+1, hop.Router, hop.ASN, hop.Prefix, hop.State, cmp.Or(strings.Trim(fmt.Sprint(hop.ASPath), "[]"), emptyCell))
+					output.addRow(index+1, hop.Router, hop.ASN, hop.Prefix, hop.State,
+						cmp.Or(strings.Trim(fmt.Sprint(hop.ASPath), "[]"), emptyCell))
 				}
 			})
 			if err == nil && !trace.Reached {
@@ -92,19 +95,20 @@ func newLabTraceCommand() *cobra.Command {
 }
 
 func newLabKeysCommand() *cobra.Command {
-	return newManifestCommand("keys DIR", "Rank the signing routers by the routes that depend on their keys", func(command *cobra.Command, m *inventory.Inventory) error {
-		if err := supervisor.NewClient(m).CheckRunning(command.Context()); err != nil {
-			return err
-		}
-		ranks, err := lab.RankKeys(command.Context(), m)
-		if err != nil {
-			return err
-		}
-		return printResult(command, ranks, func(output *textOutput) {
-			output.addRow("ROUTER", "ASN", "KEY", "ROUTES (ESTIMATE)")
-			for _, rank := range ranks {
-				output.addRow(rank.Router, rank.ASN, abbreviateSKI(rank.SKI), rank.RouteCount)
+	return newManifestCommand("keys DIR", "Rank the signing routers by the routes that depend on their keys",
+		func(command *cobra.Command, m *inventory.Inventory) error {
+			if err := supervisor.NewClient(m).CheckRunning(command.Context()); err != nil {
+				return err
 			}
+			ranks, err := lab.RankKeys(command.Context(), m)
+			if err != nil {
+				return err
+			}
+			return printResult(command, ranks, func(output *textOutput) {
+				output.addRow("ROUTER", "ASN", "KEY", "ROUTES (ESTIMATE)")
+				for _, rank := range ranks {
+					output.addRow(rank.Router, rank.ASN, abbreviateSKI(rank.SKI), rank.RouteCount)
+				}
+			})
 		})
-	})
 }

@@ -12,7 +12,10 @@ import (
 func newMemberCommand() *cobra.Command {
 	var asn uint32
 	var requestPath string
-	request := &cobra.Command{Use: "request DIR --asn ASN --output FILE", Short: "Create the member's keys if needed, and a request for the federation", Args: cobra.ExactArgs(1)}
+	request := &cobra.Command{
+		Use:   "request DIR --asn ASN --output FILE",
+		Short: "Create the member's keys if needed, and a request for the federation", Args: cobra.ExactArgs(1),
+	}
 	request.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := enrolment.WriteRequest(arguments[0], requestPath, asn); err != nil {
 			return err
@@ -28,7 +31,8 @@ func newMemberCommand() *cobra.Command {
 		if err := enrolment.InstallResponse(directory, arguments[1]); err != nil {
 			return err
 		}
-		return printWrittenFiles(command, filepath.Join(directory, ca.CertificateFileName), filepath.Join(directory, ca.TALFileName), enrolment.GetTrustFile(directory))
+		return printWrittenFiles(command, filepath.Join(directory, ca.CertificateFileName), filepath.Join(directory, ca.TALFileName),
+			enrolment.GetTrustFile(directory))
 	}
 	return newGroupCommand("member", "Join a federation and renew the membership", request, install)
 }

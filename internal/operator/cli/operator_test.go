@@ -44,7 +44,8 @@ func (l operatorLab) expectOutput(t *testing.T, commandLine string, expectedCode
 func (l operatorLab) waitForOutput(t *testing.T, commandLine, expectedPattern string) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		if stdout, _, _ := executeCommand(t, append(strings.Fields(commandLine), "--lab", l.directory)); regexp.MustCompile(expectedPattern).MatchString(stdout) {
+		stdout, _, _ := executeCommand(t, append(strings.Fields(commandLine), "--lab", l.directory))
+		if regexp.MustCompile(expectedPattern).MatchString(stdout) {
 			return
 		}
 	}
@@ -82,7 +83,8 @@ func TestOperatorCommandsOnRunningLab(t *testing.T) {
 	})
 	t.Run("key revocation", func(t *testing.T) {
 		var rollover api.Rollover
-		if err := json.Unmarshal([]byte(lab.expectOutput(t, "rollover start r1 --wait --json", exitSuccess, `"phase": "done"`)), &rollover); err != nil {
+		output := lab.expectOutput(t, "rollover start r1 --wait --json", exitSuccess, `"phase": "done"`)
+		if err := json.Unmarshal([]byte(output), &rollover); err != nil {
 			t.Fatal(err)
 		}
 		ski := rollover.NewSKI.String()
@@ -92,8 +94,10 @@ func TestOperatorCommandsOnRunningLab(t *testing.T) {
 		lab.expectOutput(t, "rollover history r1", exitSuccess, "revocation_acknowledged +"+ski[:12]+" +yes +pathseal://as64501/operator/")
 	})
 	t.Run("emergency runbook", func(t *testing.T) {
-		for _, match := range regexp.MustCompile("`pathseal ([^`]*ROUTER[^`]*)`").FindAllStringSubmatch(readManualPage(t, "emergency.md"), -1) {
-			lab.expectOutput(t, strings.ReplaceAll(match[1], "ROUTER", "r2"), exitSuccess, "rollover done|revoked|quarantined|signing_switched")
+		runbook := readManualPage(t, "emergency.md")
+		for _, match := range regexp.MustCompile("`pathseal ([^`]*ROUTER[^`]*)`").FindAllStringSubmatch(runbook, -1) {
+			lab.expectOutput(t, strings.ReplaceAll(match[1], "ROUTER", "r2"), exitSuccess,
+				"rollover done|revoked|quarantined|signing_switched")
 		}
 		lab.waitForOutput(t, "route show r1 198.51.100.0/24", `\* valid`)
 	})
@@ -109,7 +113,8 @@ func TestOperatorCommandsOnRunningLab(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, name := range regexp.MustCompile(`pathseal_\w+`).FindAllString(readManualPage(t, "alerts.yml")+readManualPage(t, "monitoring.md"), -1) {
+		pages := readManualPage(t, "alerts.yml") + readManualPage(t, "monitoring.md")
+		for _, name := range regexp.MustCompile(`pathseal_\w+`).FindAllString(pages, -1) {
 			// A healthy fabric has no sample of pathseal_alarm; the daemon package tests it.
 			if name != "pathseal_alarm" && !strings.Contains(string(exposition), "# TYPE "+name+" ") {
 				t.Errorf("no daemon exports %s", name)

@@ -139,5 +139,6 @@ func printWrittenFiles(command *cobra.Command, paths ...string) error {
 // printMessage reports the success of a command that has no other result.
 func printMessage(command *cobra.Command, format string, arguments ...any) error {
 	message := fmt.Sprintf(format, arguments...)
-	return printResult(command, map[string]string{"message": message}, func(output *textOutput) { output.addLine("%s", multiline(message)) })
+	return printResult(command, map[string]string{"message": message},
+		func(output *textOutput) { output.addLine("%s", multiline(message)) })
 }

@@ -30,7 +30,8 @@ func newPlanCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			plan, err := planner.CreatePlan(command.Context(), shape, options.PreferSigned == router.PreferSignedAfterPathLength, routerCount)
+			plan, err := planner.CreatePlan(command.Context(), shape, options.PreferSigned == router.PreferSignedAfterPathLength,
+				routerCount)
 			if err != nil {
 				return err
 			}

@@ -110,9 +110,11 @@ func newRepoReplaceCommand() *cobra.Command {
 					continue
 				}
 				var status api.RepoStatus
-				if err = replica.Post(command.Context(), api.PathRepoReplace, replacement, &status); err == nil {
+				err = replica.Post(command.Context(), api.PathRepoReplace, replacement, &status)
+				if err == nil {
 					return printResult(command, status, func(output *textOutput) {
-						output.addLine("%s is retired. Change its [[replica]] table to %s on every replica and reload them; then start %[2]s with an empty data directory.",
+						output.addLine("%s is retired. Change its [[replica]] table to %s on every replica and reload them; "+
+							"then start %[2]s with an empty data directory.",
 							replacement.OldName, replacement.NewName)
 					})
 				} else if httpapi.GetStatus(err)/100 == 4 {

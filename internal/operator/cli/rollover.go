@@ -16,7 +16,8 @@ import (
 func newRolloverCommand() *cobra.Command {
 	return newGroupCommand("rollover", "Replace a router's signing key and follow the progress",
 		newRolloverStartCommand(),
-		newFleetCommand("status [ROUTER]", "Show keys, rollover phases and the routers that hold a gate", cobra.MaximumNArgs(1), showRolloverStatus),
+		newFleetCommand("status [ROUTER]", "Show keys, rollover phases and the routers that hold a gate", cobra.MaximumNArgs(1),
+			showRolloverStatus),
 		newFleetCommand("history [ROUTER]", "Show who rolled or revoked which key", cobra.MaximumNArgs(1), showRolloverHistory),
 		newFleetCommand("list [ROUTER]", "List every rollover with its keys, times and result", cobra.MaximumNArgs(1), listRollovers),
 		newRolloverEnrolCommand(),
@@ -25,7 +26,9 @@ func newRolloverCommand() *cobra.Command {
 
 // queryRouterRows returns the rows at path of every member CA or, if arguments
 // names a router, only that router's rows.
-func queryRouterRows[T any](ctx context.Context, daemons *fleet.Fleet, arguments []string, path string, getRouter func(T) string) ([]T, error) {
+func queryRouterRows[T any](
+	ctx context.Context, daemons *fleet.Fleet, arguments []string, path string, getRouter func(T) string,
+) ([]T, error) {
 	if len(arguments) == 0 {
 		return fleet.QueryList[T](ctx, daemons, fleet.IsMemberCA, path)
 	}
@@ -39,7 +42,8 @@ func queryRouterRows[T any](ctx context.Context, daemons *fleet.Fleet, arguments
 }
 
 func showRolloverStatus(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
-	statuses, err := queryRouterRows(command.Context(), daemons, arguments, api.PathRollovers, func(status api.RolloverStatus) string { return status.Router })
+	statuses, err := queryRouterRows(command.Context(), daemons, arguments, api.PathRollovers,
+		func(status api.RolloverStatus) string { return status.Router })
 	return printRows(command, statuses, err, func(output *textOutput) {
 		output.addRow("ROUTER", "ASN", "ACTIVE KEY", "ACTIVATED", "DUE", "STANDBY", "PHASE")
 		for _, status := range statuses {
@@ -63,7 +67,8 @@ func showRolloverStatus(command *cobra.Command, daemons *fleet.Fleet, arguments 
 			if current := status.Current; current != nil {
 				phase = fmt.Sprintf("%s (%s, started %s)", current.Phase, getRolloverKind(*current), formatRelativeTime(current.StartedAt))
 			}
-			output.addRow(status.Router, status.ASN, abbreviateSKI(status.ActiveSKI), formatRelativeTime(status.ActivatedAt), due, standby, phase)
+			output.addRow(status.Router, status.ASN, abbreviateSKI(status.ActiveSKI), formatRelativeTime(status.ActivatedAt), due, standby,
+				phase)
 		}
 		for _, status := range statuses {
 			addStatusDetails(output, status)
@@ -122,7 +127,8 @@ func listRollovers(command *cobra.Command, daemons *fleet.Fleet, arguments []str
 				revoked = describeRevocationDelay(rollover)
 			}
 			if rollover.Phase == api.PhaseDone {
-				result = joinClauses(result, switchResultTexts[rollover.SwitchResult], describeDrainResult(rollover), describeSigner(rollover))
+				result = joinClauses(result, switchResultTexts[rollover.SwitchResult], describeDrainResult(rollover),
+					describeSigner(rollover))
 			}
 			output.addRow(formatTimestamp(rollover.StartedAt), rollover.Router, getRolloverKind(rollover),
 				abbreviateSKI(rollover.OldSKI), abbreviateSKI(rollover.NewSKI), revoked, rollover.Actor, result)

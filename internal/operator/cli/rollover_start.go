@@ -31,49 +31,53 @@ const (
 func newRolloverStartCommand() *cobra.Command {
 	var request api.RolloverRequest
 	var wait, isDryRun bool
-	command := newFleetCommand("start ROUTER", "Start a rollover", cobra.ExactArgs(1), func(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
-		if (request.AllKeys || request.Quarantine) && !request.Emergency {
-			return config.InputErrorf("--all-keys and --quarantine require --emergency")
-		}
-		if !request.SuspectedAt.IsZero() && !request.Emergency {
-			return config.InputErrorf("--suspected-at requires --emergency")
-		}
-		ctx := command.Context()
-		request.Router = arguments[0]
-		request.ID = fmt.Sprintf("%016x", rand.Uint64())
-		authority, err := daemons.FindRouterCA(ctx, request.Router)
-		if err != nil {
-			return err
-		}
-		if isDryRun {
-			return runDryRun(command, authority, request)
-		}
-		request.Position = authority.RequestPosition
-		rollover := api.Rollover{ID: request.ID, Router: request.Router}
-		err = authority.Post(ctx, api.PathRollovers, request, &rollover)
-		follower := rolloverFollower{request: request, authority: authority, reporter: newProgress(command)}
-		switch {
-		case wait && httpapi.GetStatus(err) == http.StatusGatewayTimeout:
-			follower.printLine(rollover, err.Error())
-		case err != nil:
-			return err
-		case !wait && rollover.Phase != api.PhasePreempted:
-			return printResult(command, rollover, func(output *textOutput) {
-				output.addLine("Started %s rollover %s of %s (phase %s).", getRolloverKind(rollover), rollover.ID, rollover.Router, rollover.Phase)
-			})
-		}
-		if rollover, err = follower.followRollover(ctx, rollover); err != nil {
-			return err
-		}
-		return printFinishedRollover(command, rollover)
-	})
+	command := newFleetCommand("start ROUTER", "Start a rollover", cobra.ExactArgs(1),
+		func(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
+			if (request.AllKeys || request.Quarantine) && !request.Emergency {
+				return config.InputErrorf("--all-keys and --quarantine require --emergency")
+			}
+			if !request.SuspectedAt.IsZero() && !request.Emergency {
+				return config.InputErrorf("--suspected-at requires --emergency")
+			}
+			ctx := command.Context()
+			request.Router = arguments[0]
+			request.ID = fmt.Sprintf("%016x", rand.Uint64())
+			authority, err := daemons.FindRouterCA(ctx, request.Router)
+			if err != nil {
+				return err
+			}
+			if isDryRun {
+				return runDryRun(command, authority, request)
+			}
+			request.Position = authority.RequestPosition
+			rollover := api.Rollover{ID: request.ID, Router: request.Router}
+			err = authority.Post(ctx, api.PathRollovers, request, &rollover)
+			follower := rolloverFollower{request: request, authority: authority, reporter: newProgress(command)}
+			switch {
+			case wait && httpapi.GetStatus(err) == http.StatusGatewayTimeout:
+				follower.printLine(rollover, err.Error())
+			case err != nil:
+				return err
+			case !wait && rollover.Phase != api.PhasePreempted:
+				return printResult(command, rollover, func(output *textOutput) {
+					output.addLine("Started %s rollover %s of %s (phase %s).", getRolloverKind(rollover), rollover.ID, rollover.Router,
+						rollover.Phase)
+				})
+			}
+			rollover, err = follower.followRollover(ctx, rollover)
+			if err != nil {
+				return err
+			}
+			return printFinishedRollover(command, rollover)
+		})
 	flags := command.Flags()
 	flags.BoolVar(&request.Emergency, "emergency", false, "switch at once and revoke the earlier keys on a deadline")
 	flags.BoolVar(&request.AllKeys, "all-keys", false, "also discard the standby key")
 	flags.BoolVar(&request.Quarantine, "quarantine", false, "revoke the router's keys and deliver no new one")
 	addJustificationFlags(command, &request.Justification)
 	flags.BoolVar(&wait, "wait", false, "show the progress, and return when the rollover has finished")
-	flags.BoolVar(&isDryRun, "dry-run", false, "change nothing; show the dependent routes, the time and the risks, and fail if there are risks")
+	flags.BoolVar(&isDryRun, "dry-run", false,
+		"change nothing; show the dependent routes, the time and the risks, and fail if there are risks")
 	return command
 }
 
@@ -133,7 +137,8 @@ func (f *rolloverFollower) reportProgress(rollover api.Rollover) {
 	if !f.wasRevocationReported {
 		for _, ski := range rollover.RevokedSKIs {
 			f.wasRevocationReported = true
-			f.printLine(rollover, fmt.Sprintf("revoked key %s: the repository acknowledged it at %s, %s", ski, formatTimestamp(rollover.RevocationAcknowledgedAt), describeRevocationDelay(rollover)))
+			f.printLine(rollover, fmt.Sprintf("revoked key %s: the repository acknowledged it at %s, %s", ski,
+				formatTimestamp(rollover.RevocationAcknowledgedAt), describeRevocationDelay(rollover)))
 		}
 	}
 	if rollover.Phase != f.phase && !rollover.IsFinished() {
@@ -160,7 +165,8 @@ func (f *rolloverFollower) reportNotice(rollover api.Rollover, notice, details s
 	if hasNewHoldouts {
 		f.namedPhase, f.namedCount = rollover.Phase, count
 	}
-	if elapsed := time.Since(f.printedAt); hasNewHoldouts || elapsed >= maxNoticeInterval || notice != f.notice && elapsed >= minNoticeInterval {
+	if elapsed := time.Since(f.printedAt); hasNewHoldouts || elapsed >= maxNoticeInterval || notice != f.notice &&
+		elapsed >= minNoticeInterval {
 		f.notice = notice
 		f.printLine(rollover, cmp.Or(rollover.Phase, api.PhaseQueued)+": "+joinClauses(notice, details))
 	}

@@ -52,7 +52,8 @@ func describeRouter(router api.Holdout) string {
 }
 
 func describeWait(rollover api.Rollover) string {
-	if drain := rollover.Drain; rollover.Phase == api.PhaseDrain && rollover.WaitCause == api.WaitHoldouts && drain != nil && drain.RouteCount > 0 {
+	if drain := rollover.Drain; rollover.Phase == api.PhaseDrain && rollover.WaitCause == api.WaitHoldouts && drain != nil &&
+		drain.RouteCount > 0 {
 		return fmt.Sprintf("%d of %d routes left, %.0f routes/s", drain.RouteCount, drain.PeakRouteCount, drain.RoutesPerSecond)
 	}
 	return rollover.WaitReason

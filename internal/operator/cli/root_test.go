@@ -23,7 +23,8 @@ func expectCommand(t *testing.T, arguments []string, expectedCode int, expectedP
 		actual = stderr
 	}
 	if exitCode != expectedCode || !regexp.MustCompile(expectedPattern).MatchString(actual) {
-		t.Errorf("%q: exit code %d, expected %d and output matching %q:\n%s%s", arguments, exitCode, expectedCode, expectedPattern, stdout, stderr)
+		t.Errorf("%q: exit code %d, expected %d and output matching %q:\n%s%s", arguments, exitCode, expectedCode, expectedPattern, stdout,
+			stderr)
 	}
 	return actual
 }

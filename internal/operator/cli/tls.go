@@ -12,7 +12,8 @@ import (
 )
 
 func newTLSCommand() *cobra.Command {
-	return newGroupCommand("tls", "Issue and revoke the TLS credentials of nodes and operators", newTLSIssueCommand(), newTLSRevokeCommand())
+	return newGroupCommand("tls", "Issue and revoke the TLS credentials of nodes and operators", newTLSIssueCommand(),
+		newTLSRevokeCommand())
 }
 
 func newTLSIssueCommand() *cobra.Command {
@@ -40,7 +41,9 @@ func newTLSIssueCommand() *cobra.Command {
 
 func newTLSRevokeCommand() *cobra.Command {
 	var timeout time.Duration
-	command := &cobra.Command{Use: "revoke DIR ROLE NAME", Short: "Revoke all credentials issued so far for one identity", Args: cobra.ExactArgs(3)}
+	command := &cobra.Command{
+		Use: "revoke DIR ROLE NAME", Short: "Revoke all credentials issued so far for one identity", Args: cobra.ExactArgs(3),
+	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		directory, role, name := arguments[0], identity.Role(arguments[1]), arguments[2]
 		isRecorded, err := enrolment.RevokeCredentials(directory, role, name)

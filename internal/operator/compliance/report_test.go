@@ -40,8 +40,10 @@ func newSummary() ledger.Summary {
 	active.ActivatedAt = getDay(25)
 	return ledger.Summary{
 		Time: getDay(40), Keys: []ledger.Key{old, active, newKey(3, 25)},
-		Members:     []ledger.Member{{ASN: memberASN, FirstEntryAt: getDay(0), Certification: newDecision(0), HistoryImport: newDecision(0)}},
-		Emergencies: []ledger.Emergency{{Member: memberASN, Router: "a", KeyID: old.KeyID, Request: newDecision(25), Finish: newDecision(25.03)}},
+		Members: []ledger.Member{{ASN: memberASN, FirstEntryAt: getDay(0), Certification: newDecision(0),
+			HistoryImport: newDecision(0)}},
+		Emergencies: []ledger.Emergency{{Member: memberASN, Router: "a", KeyID: old.KeyID, Request: newDecision(25),
+			Finish: newDecision(25.03)}},
 	}
 }
 
@@ -69,7 +71,8 @@ func TestOnlyCompleteDataWithinTheLimitsIsCompliant(t *testing.T) {
 		"earlier gap":         {func(s *summary) { s.Members[0].Gaps = []ledger.Gap{{To: getDay(9)}} }, Compliant},
 		"no keys":             {func(s *summary) { s.Keys = nil }, Unknown},
 		"no import":           {func(s *summary) { s.Members[0].HistoryImport = ledger.Decision{} }, Unknown},
-		"new member":          {func(s *summary) { s.Members = append(s.Members, ledger.Member{ASN: 1, FirstEntryAt: getDay(20)}) }, Compliant},
+		"new member": {func(s *summary) { s.Members = append(s.Members, ledger.Member{ASN: 1, FirstEntryAt: getDay(20)}) },
+			Compliant},
 		"member before the ledger": {func(s *summary) {
 			s.StartedAt = getDay(20)
 			s.Members = append(s.Members, ledger.Member{ASN: 1, FirstEntryAt: getDay(20)})

@@ -52,7 +52,8 @@ func readDocument(path, expectedType string, expectedASN uint32) (document, erro
 }
 
 func parseDocument(text []byte, expectedType string, expectedASN uint32) (content document, err error) {
-	switch err = json.Unmarshal(text, &content); {
+	err = json.Unmarshal(text, &content)
+	switch {
 	case err != nil:
 		err = fmt.Errorf("expected a %s: %w", expectedType, err)
 	case content.Type != expectedType:

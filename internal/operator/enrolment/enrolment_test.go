@@ -30,11 +30,14 @@ func getError[T any](_ T, err error) error { return err }
 // enrolMember creates "federation" and its member "member" in a new working directory.
 func enrolMember(t *testing.T) *Federation {
 	t.Chdir(t.TempDir())
-	require.NoError(t, errors.Join(CreateFederation("federation", []string{"127.0.0.1:8443"}), WriteRequest("member", "request.json", 64500)))
+	require.NoError(t,
+		errors.Join(CreateFederation("federation", []string{"127.0.0.1:8443"}), WriteRequest("member", "request.json", 64500)))
 	federation, err := OpenFederation("federation")
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(federation.CertifyMember("request.json", "response.json", 64500, nil), InstallResponse("member", "response.json"),
-		getError(IssueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)), os.WriteFile("member/ca.toml", []byte(caConfigText), 0o600)))
+	require.NoError(t,
+		errors.Join(federation.CertifyMember("request.json", "response.json", 64500, nil), InstallResponse("member", "response.json"),
+			getError(IssueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)),
+			os.WriteFile("member/ca.toml", []byte(caConfigText), 0o600)))
 	return federation
 }
 
@@ -84,7 +87,8 @@ func TestBadInputChangesNoFile(t *testing.T) {
 
 func TestRestoreRecreatesEveryFileOnNewHost(t *testing.T) {
 	enrolMember(t)
-	require.NoError(t, errors.Join(BackUpCA("member/ca.toml", "backup"), RestoreCA("restored/ca.toml", "backup"), ca.CheckConfig("restored/ca.toml")))
+	require.NoError(t,
+		errors.Join(BackUpCA("member/ca.toml", "backup"), RestoreCA("restored/ca.toml", "backup"), ca.CheckConfig("restored/ca.toml")))
 	if !maps.Equal(readTree(t, "restored"), readTree(t, "member")) {
 		t.Error("the restored directory differs from the original")
 	}
@@ -92,7 +96,8 @@ func TestRestoreRecreatesEveryFileOnNewHost(t *testing.T) {
 
 func TestRouterEditsKeepOtherText(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "ca.toml")
-	const routerText, roaText = "[[router]] # r1\nname = 'r1'\naddress = \"\"\"\n127.0.0.1:1\"\"\" # API\n\n", "# Our prefix.\n[[roa]]\nprefix = '192.0.2.0/24'\n"
+	const routerText = "[[router]] # r1\nname = 'r1'\naddress = \"\"\"\n127.0.0.1:1\"\"\" # API\n\n"
+	const roaText = "# Our prefix.\n[[roa]]\nprefix = '192.0.2.0/24'\n"
 	added := ca.RouterConfig{Name: `r"2`, Address: "127.0.0.1:2"}
 	require.NoError(t, errors.Join(os.WriteFile(path, []byte(caConfigText+routerText+roaText), 0o600),
 		EnrolRouter(path, added), EnrolRouter(path, added), DecommissionRouter(path, "r1")))
@@ -110,7 +115,8 @@ func TestRouterEditsKeepOtherText(t *testing.T) {
 func FuzzParseDocument(f *testing.F) {
 	f.Add([]byte(`{"type": "pathseal member request", "version": 1, "asn": 64500, "rpki": "", "tls": ""}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		if content, err := parseDocument(text, requestType, 64500); err == nil && (content.ASN != 64500 || content.Version != documentVersion) {
+		if content, err := parseDocument(text, requestType, 64500); err == nil &&
+			(content.ASN != 64500 || content.Version != documentVersion) {
 			t.Errorf("accepted %+v", content)
 		}
 	})

@@ -77,7 +77,8 @@ func (f *Federation) ListMembers() ([]api.Member, error) { return f.anchor.ListM
 // IsMember reports whether asn has an unrevoked certificate.
 func (f *Federation) IsMember(asn uint32) (bool, error) {
 	members, err := f.ListMembers()
-	if slices.ContainsFunc(members, func(member api.Member) bool { return member.ASN == asn && !member.Revoked && !member.RevocationPending }) {
+	if slices.ContainsFunc(members,
+		func(member api.Member) bool { return member.ASN == asn && !member.Revoked && !member.RevocationPending }) {
 		return true, nil
 	}
 	return false, err
@@ -100,7 +101,9 @@ func (f *Federation) RenewMember(requestPath, responsePath string, asn uint32) e
 	})
 }
 
-func (f *Federation) answerRequest(requestPath, responsePath string, asn uint32, issueRPKI func(requestPEM []byte, isKnownTLSKey bool) ([]byte, error)) error {
+func (f *Federation) answerRequest(
+	requestPath, responsePath string, asn uint32, issueRPKI func(requestPEM []byte, isKnownTLSKey bool) ([]byte, error),
+) error {
 	request, err := readDocument(requestPath, requestType, asn)
 	if err != nil {
 		return err
@@ -141,7 +144,8 @@ func (f *Federation) RevokeMember(asn uint32) error {
 	return updateAuthority(f.directory, func(root *identity.Authority) error {
 		members, err := f.ListMembers()
 		if !root.HasMemberRecord(asn) && !slices.ContainsFunc(members, func(member api.Member) bool { return member.ASN == asn }) {
-			return errors.Join(config.InputErrorf("AS%d is not a member; a restored trust anchor learns of later members once it runs", asn), err)
+			return errors.Join(config.InputErrorf("AS%d is not a member; a restored trust anchor learns of later members once it runs",
+				asn), err)
 		}
 		// The daemon confirms the TLS revocation that it finds together with the RPKI one, so that is saved first.
 		if err := root.RevokeMember(asn); err != nil {
@@ -184,7 +188,8 @@ func (f *Federation) RetireTLSRoot() error {
 			return config.InputErrorf("no replacement of the TLS root is in progress")
 		}
 		if remaining := f.listPreviousRootHolders(root); len(remaining) > 0 {
-			return fmt.Errorf("these holders have certificates only from the old root; renew or revoke them first: %s", strings.Join(remaining, ", "))
+			return fmt.Errorf("these holders have certificates only from the old root; renew or revoke them first: %s",
+				strings.Join(remaining, ", "))
 		}
 		return root.RetirePreviousRoot()
 	})

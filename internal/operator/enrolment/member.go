@@ -20,7 +20,8 @@ func WriteRequest(directory, requestPath string, asn uint32) error {
 	}
 	authority, err := identity.LoadAuthority(directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		if authority, err = identity.NewMember(asn); err == nil {
+		authority, err = identity.NewMember(asn)
+		if err == nil {
 			err = authority.Save(directory)
 		}
 	}

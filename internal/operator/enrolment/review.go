@@ -24,7 +24,8 @@ func (f *Federation) ReviewResources(asn uint32, prefixes []netip.Prefix, additi
 			return
 		}
 		subject := prefixes[first].String()
-		if others := slices.DeleteFunc(slices.Clone(prefixes[first+1:]), func(prefix netip.Prefix) bool { return !matches(prefix) }); len(others) > 0 {
+		if others := slices.DeleteFunc(slices.Clone(prefixes[first+1:]),
+			func(prefix netip.Prefix) bool { return !matches(prefix) }); len(others) > 0 {
 			subject += fmt.Sprintf(" (and %d more)", len(others))
 		}
 		warnings = append(warnings, subject+" "+consequence)
@@ -37,7 +38,8 @@ func (f *Federation) ReviewResources(asn uint32, prefixes []netip.Prefix, additi
 	requested := rpki.NewResources(nil, prefixes)
 	for _, holder := range slices.Sorted(maps.Keys(members)) {
 		if requested.OverlapsAddresses(members[holder]) {
-			addWarning(fmt.Sprintf("overlaps the addresses of AS%d: both can publish ROAs for them", holder), members[holder].OverlapsPrefix)
+			addWarning(fmt.Sprintf("overlaps the addresses of AS%d: both can publish ROAs for them", holder),
+				members[holder].OverlapsPrefix)
 		}
 		for _, held := range append([]uint32{asn}, additionalASNs...) {
 			if members[holder].ContainsASN(held) {

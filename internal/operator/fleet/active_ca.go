@@ -93,10 +93,12 @@ func (g *caGroup) selectActive(ctx context.Context) (*Endpoint, error) {
 			time.AfterFunc(siblingTimeout, cancel)
 		}
 	})
-	position := slices.MaxFunc(statuses, func(x, y api.LeaseStatus) int { return cmp.Compare(x.LedgerPosition, y.LedgerPosition) }).LedgerPosition
+	position := slices.MaxFunc(statuses,
+		func(x, y api.LeaseStatus) int { return cmp.Compare(x.LedgerPosition, y.LedgerPosition) }).LedgerPosition
 	g.firstPosition.CompareAndSwap(nil, &position)
 	var unconfirmed *Endpoint
-	isHolderRunning := slices.ContainsFunc(statuses, func(status api.LeaseStatus) bool { return status.State != "" && status.State != api.LeaseStandby })
+	isHolderRunning := slices.ContainsFunc(statuses,
+		func(status api.LeaseStatus) bool { return status.State != "" && status.State != api.LeaseStandby })
 	latest := slices.MaxFunc(statuses, func(x, y api.LeaseStatus) int { return x.Compare(y.LeaseID) })
 	for index, status := range statuses {
 		switch endpoint := g.endpoints[index]; {
@@ -106,7 +108,8 @@ func (g *caGroup) selectActive(ctx context.Context) (*Endpoint, error) {
 			failures[index] = fmt.Errorf("%w: %s reports the holder %s", errTakeoverPending, endpoint, status.Holder)
 		case status.State == api.LeaseStandby && !isHolderRunning:
 			// The repository may only be slow or electing a leader.
-			failures[index] = fmt.Errorf("%w: %s is a standby and cannot reach the repository: %s", errTakeoverPending, endpoint, status.Error)
+			failures[index] = fmt.Errorf("%w: %s is a standby and cannot reach the repository: %s", errTakeoverPending, endpoint,
+				status.Error)
 		case status.State == api.LeaseStandby:
 			failures[index] = fmt.Errorf("%s is a standby and cannot reach the repository: %s", endpoint, status.Error)
 		case status.State != "":
@@ -121,7 +124,8 @@ func (g *caGroup) waitForActive(ctx context.Context) (*Endpoint, error) {
 	notify := sync.OnceFunc(func() { g.notify("Waiting for the standby CA to take over; 'pathseal ca takeover' ends the wait.") })
 	for deadline := time.Now().Add(takeoverTimeout); ; notify() {
 		active, err := g.selectActive(ctx)
-		if !errors.Is(err, errTakeoverPending) || g.countPossibleCAs() == 1 || time.Now().After(deadline) || !clock.Sleep(ctx, takeoverPollInterval) {
+		if !errors.Is(err, errTakeoverPending) || g.countPossibleCAs() == 1 || time.Now().After(deadline) ||
+			!clock.Sleep(ctx, takeoverPollInterval) {
 			return active, err
 		}
 	}
@@ -138,7 +142,9 @@ func (g *caGroup) countPossibleCAs() (count int) {
 
 // QueryActiveCAs is Query for the active CA of each network. It ignores a standby or failed CA
 // beside one that holds the lease.
-func QueryActiveCAs[T any](ctx context.Context, f *Fleet, include func(identity.Identity) bool, fetch func(*Endpoint) ([]T, error)) ([]T, error) {
+func QueryActiveCAs[T any](
+	ctx context.Context, f *Fleet, include func(identity.Identity) bool, fetch func(*Endpoint) ([]T, error),
+) ([]T, error) {
 	groups := f.groupCAs(include)
 	results, failures := make([][]T, len(groups)), make([]error, len(groups))
 	var activeASNs sync.Map
@@ -151,7 +157,8 @@ func QueryActiveCAs[T any](ctx context.Context, f *Fleet, include func(identity.
 		failures[index] = errors.Join(failures[index], err)
 	})
 	for index, group := range groups { // A standby of an unknown network had a group of its own.
-		if _, hasActive := activeASNs.Load(group.endpoints[0].GetIdentity().ASN); hasActive && len(group.endpoints) == 1 && errors.Is(failures[index], errTakeoverPending) {
+		if _, hasActive := activeASNs.Load(group.endpoints[0].GetIdentity().ASN); hasActive && len(group.endpoints) == 1 &&
+			errors.Is(failures[index], errTakeoverPending) {
 			failures[index] = nil
 		}
 	}
@@ -160,7 +167,9 @@ func QueryActiveCAs[T any](ctx context.Context, f *Fleet, include func(identity.
 
 // findActiveCA returns an active CA that include and match select. It returns at the first match, so
 // that another network's CA cannot delay an emergency. The result follows later takeovers.
-func (f *Fleet) findActiveCA(ctx context.Context, notFound error, include func(identity.Identity) bool, match matchFunc) (*Endpoint, error) {
+func (f *Fleet) findActiveCA(
+	ctx context.Context, notFound error, include func(identity.Identity) bool, match matchFunc,
+) (*Endpoint, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	groups := f.groupCAs(include)
@@ -171,7 +180,8 @@ func (f *Fleet) findActiveCA(ctx context.Context, notFound error, include func(i
 		if isMatch && match != nil {
 			isMatch, err = match(ctx, active)
 		}
-		if failures[index] = err; isMatch {
+		failures[index] = err
+		if isMatch {
 			matches[index] = active.followTakeovers(group)
 			cancel()
 		}

@@ -38,19 +38,21 @@ func TestOnlyARolloverWithAnIDIsRepeatedAtTheSuccessorWithItsFirstPosition(t *te
 			}
 			return status, nil
 		})
-		httpapi.HandleJSON(mux, "POST "+api.PathRollovers, httpapi.AllowPublic, func(_ *http.Request, request api.RolloverRequest) (string, error) {
-			if isSuccessor {
-				return fmt.Sprintf("%s at %d", name, *request.Position), nil
-			}
-			hasLostLease.Store(true)
-			return "", httpapi.Errorf(http.StatusServiceUnavailable, "the CA has lost its lease")
-		})
+		httpapi.HandleJSON(mux, "POST "+api.PathRollovers, httpapi.AllowPublic,
+			func(_ *http.Request, request api.RolloverRequest) (string, error) {
+				if isSuccessor {
+					return fmt.Sprintf("%s at %d", name, *request.Position), nil
+				}
+				hasLostLease.Store(true)
+				return "", httpapi.Errorf(http.StatusServiceUnavailable, "the CA has lost its lease")
+			})
 		go func() {
 			_ = httpapi.Serve(t.Context(), tls.NewListener(listener, credentials.NewServerConfig(true)), mux, slog.New(slog.DiscardHandler))
 		}()
 		return listener.Addr().String()
 	}
-	daemons := testutil.Must(OpenServers([]string{startCA("first", false), startCA("second", true)}, federation.IssueCredentials(64500, identity.RoleOperator, "anna"), time.Minute))
+	daemons := testutil.Must(OpenServers([]string{startCA("first", false), startCA("second", true)},
+		federation.IssueCredentials(64500, identity.RoleOperator, "anna"), time.Minute))
 	defer daemons.Close()
 	for id, expectedName := range map[string]string{"": "", "a": "second at 7"} {
 		hasLostLease.Store(false)

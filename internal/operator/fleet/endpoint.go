@@ -64,7 +64,8 @@ func (e *Endpoint) String() string {
 
 // FetchHealth returns the daemon's health, with the identity that its certificate or the list of nodes gives.
 func (e *Endpoint) FetchHealth(ctx context.Context) (health daemon.Health, err error) {
-	if err = e.Get(ctx, daemon.HealthPath, &health); err == nil {
+	err = e.Get(ctx, daemon.HealthPath, &health)
+	if err == nil {
 		health.Identity = e.GetIdentity()
 	}
 	return health, err

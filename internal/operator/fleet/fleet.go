@@ -83,7 +83,8 @@ func OpenServers(servers []string, credentials *identity.Credentials, timeout ti
 		if !listed[address] {
 			listed[address] = true
 			endpoint := &Endpoint{Address: address, timeout: timeout}
-			client := httpapi.NewClient(credentials, func(server identity.Identity) bool { return endpoint.acceptServer(server, credentials.Identity()) })
+			client := httpapi.NewClient(credentials,
+				func(server identity.Identity) bool { return endpoint.acceptServer(server, credentials.Identity()) })
 			endpoint.getClient = func() (*httpapi.Client, error) { return client, nil }
 			fleet.Endpoints, clients = append(fleet.Endpoints, endpoint), append(clients, client)
 		}

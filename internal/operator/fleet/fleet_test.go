@@ -47,7 +47,8 @@ func TestUnreachableDaemonDoesNotHideOthers(t *testing.T) {
 		api.PathLease:     api.LeaseStatus{State: api.LeaseAcquiring},
 		api.PathRollovers: []api.RolloverStatus{{Router: "r1"}},
 	})
-	daemons, err := OpenServers([]string{unresponsive.Addr().String(), "https://" + responsive.Addr().String() + "/"}, credentials, time.Hour)
+	daemons, err := OpenServers([]string{unresponsive.Addr().String(), "https://" + responsive.Addr().String() + "/"}, credentials,
+		time.Hour)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -71,7 +72,8 @@ func TestCertificateDeterminesTheIdentityOfADaemon(t *testing.T) {
 	member := serveResponses(t, federation.IssueCredentials(64501, identity.RoleCA, "ca"), map[string]any{
 		daemon.HealthPath: daemon.Health{Identity: identity.Identity{Role: identity.RoleCA, Name: "ta"}},
 	})
-	daemons, err := OpenServers([]string{member.Addr().String()}, federation.IssueCredentials(0, identity.RoleOperator, "operator"), time.Minute)
+	daemons, err := OpenServers([]string{member.Addr().String()}, federation.IssueCredentials(0, identity.RoleOperator, "operator"),
+		time.Minute)
 	require.NoError(t, err)
 	defer daemons.Close()
 	_, err = daemons.FindTrustAnchor(t.Context())

@@ -61,7 +61,8 @@ func (f *Fleet) DescribeKey(ctx context.Context, text string) (*KeyDetail, error
 	if !skiPrefixPattern.MatchString(digits) {
 		return nil, config.InputErrorf("SKI %.80q is invalid: expected 40 hexadecimal digits, or at least the first 8", text)
 	}
-	keys, err := callRepository(ctx, f, func(client *publication.Client) ([]ledger.Key, error) { return client.FindLedgerKeys(ctx, digits) })
+	keys, err := callRepository(ctx, f,
+		func(client *publication.Client) ([]ledger.Key, error) { return client.FindLedgerKeys(ctx, digits) })
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +75,8 @@ func (f *Fleet) DescribeKey(ctx context.Context, text string) (*KeyDetail, error
 	})
 	for _, other := range keys {
 		if other.SKI != key.SKI {
-			return nil, config.InputErrorf("SKI %s is ambiguous: it matches %s of AS%d and %s of AS%d", digits, key.SKI, key.ASN, other.SKI, other.ASN)
+			return nil, config.InputErrorf("SKI %s is ambiguous: it matches %s of AS%d and %s of AS%d", digits, key.SKI, key.ASN, other.SKI,
+				other.ASN)
 		}
 	}
 	detail := newKeyDetail(key)
@@ -170,7 +172,8 @@ func (f *Fleet) countDependents(ctx context.Context, detail *KeyDetail) {
 	}
 	detail.RouterCount = len(dependents)
 	detail.Dependents = slices.DeleteFunc(dependents, func(dependent KeyDependent) bool { return dependent.RouteCount == 0 })
-	slices.SortStableFunc(detail.Dependents, func(first, second KeyDependent) int { return cmp.Compare(second.RouteCount, first.RouteCount) })
+	slices.SortStableFunc(detail.Dependents,
+		func(first, second KeyDependent) int { return cmp.Compare(second.RouteCount, first.RouteCount) })
 	for _, dependent := range detail.Dependents {
 		detail.DependentRouteCount += dependent.RouteCount
 	}
