@@ -66,7 +66,9 @@ func TestValidatorsKeepARevokedMembersOriginsAtEverySerial(t *testing.T) {
 
 func TestStandardCachesDropAKeyThatTheFederationRevoked(t *testing.T) {
 	g := startGuideFederation(t)
-	revokedIndex := slices.IndexFunc(g.records, func(record string) bool { return isKeyRecord(record) && strings.Contains(record, " AS64501 ") })
+	revokedIndex := slices.IndexFunc(g.records, func(record string) bool {
+		return isKeyRecord(record) && strings.Contains(record, " AS64501 ")
+	})
 	revokedSKI := strings.Fields(g.records[revokedIndex])[1]
 	g.Run(`kill -STOP "$(cat as64501/ca.pid)"; as_federation key revoke ` + revokedSKI + ` --as-federation`)
 	validators := newStandardValidators(g.workspace, "validators", g.source)

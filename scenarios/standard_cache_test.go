@@ -67,7 +67,8 @@ func TestRevokedRoutesAreNotReadmittedBehindStandardCache(t *testing.T) {
 			star.rollKey("c", "--emergency") // Any later change of the view's keys.
 
 			star.runJSON(nil, "peer", "shutdown", "b", "c")
-			star.waitForRouter("c", "no route", func(status api.RouterStatus) bool { return status.Routes.Received == api.ReceivedCounts{} })
+			star.waitForRouter("c", "no route",
+				func(status api.RouterStatus) bool { return status.Routes.Received == api.ReceivedCounts{} })
 			star.runJSON(nil, "peer", "enable", "b", "c")
 			star.expectUnusedRoutes("c")
 

@@ -72,7 +72,8 @@ func (c *testCA) reissueManifest(lifetime time.Duration) *testCA {
 	c.manifestNumber++
 	number, validity := big.NewInt(c.manifestNumber), createValidity(lifetime)
 	c.files[c.GetCRLName()] = testutil.Must(c.IssueCRL(number, validity, nil))
-	c.files[c.GetManifestName()] = testutil.Must(c.IssueManifest(number, c.files, rpki.ObjectTemplate{Key: getTestKeys()[0], Validity: validity}))
+	c.files[c.GetManifestName()] = testutil.Must(c.IssueManifest(number, c.files,
+		rpki.ObjectTemplate{Key: getTestKeys()[0], Validity: validity}))
 	return c
 }
 
@@ -129,7 +130,8 @@ func (r *memoryRepository) Sync(ctx context.Context) (*rrdp.Update, error) {
 	r.mutex.Lock()
 	defer clock.Sleep(ctx, r.syncDelay)
 	defer r.mutex.Unlock()
-	if r.syncTimes = append(r.syncTimes, time.Now()); r.syncError != nil {
+	r.syncTimes = append(r.syncTimes, time.Now())
+	if r.syncError != nil {
 		return nil, r.syncError
 	}
 	served := maps.Clone(r.objects)
@@ -186,7 +188,8 @@ func runWithFixture(t *testing.T, test func(*testing.T, *cacheFixture)) {
 		f := &cacheFixture{
 			t:                t,
 			memoryRepository: &memoryRepository{trustAnchor: certificate.Raw, objects: map[string][]byte{}, changed: make(chan struct{})},
-			anchor:           &testCA{Issuer: rpki.Issuer{Key: keys[1], Certificate: certificate, CertificateURI: testBaseURI + "ta.cer"}, files: map[string][]byte{}},
+			anchor: &testCA{Issuer: rpki.Issuer{Key: keys[1], Certificate: certificate, CertificateURI: testBaseURI + "ta.cer"},
+				files: map[string][]byte{}},
 		}
 		f.setNotices(ledger.Notices{})
 		for index := range f.members {
@@ -196,7 +199,8 @@ func runWithFixture(t *testing.T, test func(*testing.T, *cacheFixture)) {
 		}
 		f.publishPoint(f.anchor.reissueManifest(testLifetime))
 		tal := rpki.NewTAL(certificate, "https://127.0.0.1/ta.cer")
-		output := newPublisher(tal, rtr.NewServer(rtr.ServerOptions{Cycle: testCycle}), daemon.NewAlarms(slog.New(slog.DiscardHandler)), testCycle)
+		output := newPublisher(tal, rtr.NewServer(rtr.ServerOptions{Cycle: testCycle}), daemon.NewAlarms(slog.New(slog.DiscardHandler)),
+			testCycle)
 		f.fetcher = newFetcher(f.memoryRepository, output, testCycle)
 		test(t, f)
 	})
@@ -210,7 +214,8 @@ func (f *cacheFixture) addMember(asn uint32, key *rsa.PrivateKey) *testCA {
 	name := rpki.FormatFileName(certificate.SKI, rpki.CertificateExtension)
 	f.anchor.files[name] = certificate.Raw
 	issuer := rpki.Issuer{Key: key, Certificate: certificate, CertificateURI: f.anchor.Certificate.RepositoryURI + name}
-	object := testutil.Must(issuer.IssueROA("a.roa", asn, []rpki.ROAPrefix{{Prefix: prefix}}, rpki.ObjectTemplate{Key: getTestKeys()[0], Validity: validity}))
+	object := testutil.Must(issuer.IssueROA("a.roa", asn, []rpki.ROAPrefix{{Prefix: prefix}},
+		rpki.ObjectTemplate{Key: getTestKeys()[0], Validity: validity}))
 	return &testCA{Issuer: issuer, files: map[string][]byte{"a.roa": object}}
 }
 

@@ -82,7 +82,8 @@ func (p *publisher) validateAndPublish(update *rrdp.Update, now time.Time) {
 	p.result = p.validator.Validate(now)
 	excluded := p.validator.ListExcludedCAs()
 	p.alarms.Set(len(excluded) > 0, alarmROALimit, daemon.SeverityCritical,
-		fmt.Sprintf("the repository has more than %d ROA payloads; those of the CAs with the SKIs %q are not served", p.maxROACount, excluded))
+		fmt.Sprintf("the repository has more than %d ROA payloads; those of the CAs with the SKIs %q are not served", p.maxROACount,
+			excluded))
 	if problems := p.result.Problems; len(problems) > 0 {
 		p.alarms.Raise(alarmValidationProblems, daemon.SeverityWarning,
 			fmt.Sprintf("%d objects or CAs failed validation; the first is %s: %s", len(problems), problems[0].URI, problems[0].Reason))
@@ -157,7 +158,8 @@ func (p *publisher) waitForData(ctx context.Context, condition func(*rtr.Data) b
 func (p *publisher) runTimer(ctx context.Context) {
 	for startedAt := clock.Now(); ctx.Err() == nil; {
 		isStale := p.getState() != stateFresh && clock.Now()-startedAt >= model.Cycle(p.cycle).FreshnessLimit()
-		p.alarms.Set(isStale, alarmViewStale, daemon.SeverityCritical, "no quorum-confirmed repository read has been validated for two cycles")
+		p.alarms.Set(isStale, alarmViewStale, daemon.SeverityCritical,
+			"no quorum-confirmed repository read has been validated for two cycles")
 		_, published := p.getResult()
 		delay := p.applyExpiries()
 		select {

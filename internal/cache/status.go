@@ -24,7 +24,8 @@ func (p *publisher) getStatus() api.ValidationStatus {
 	}
 	result, _ := p.getResult()
 	for _, problem := range result.Problems {
-		status.Problems = append(status.Problems, api.ValidationProblem{URI: problem.URI, Kind: string(problem.Kind), Reason: problem.Reason})
+		status.Problems = append(status.Problems,
+			api.ValidationProblem{URI: problem.URI, Kind: string(problem.Kind), Reason: problem.Reason})
 	}
 	return status
 }

@@ -157,7 +157,9 @@ func (s *objectSet) findObject(name string) *checkedObject {
 	if s == nil {
 		return nil
 	}
-	index, found := slices.BinarySearchFunc(s.objects, name, func(o *checkedObject, name string) int { return strings.Compare(o.name, name) })
+	index, found := slices.BinarySearchFunc(s.objects, name, func(o *checkedObject, name string) int {
+		return strings.Compare(o.name, name)
+	})
 	if !found {
 		return nil
 	}
@@ -173,7 +175,8 @@ func (a *authority) checkObject(name string, stored storedObject, crlURI string)
 	if err == nil && !a.resources.Contains(certificate.Resources) {
 		err = errOverclaim
 	}
-	if object.err = err; err != nil {
+	object.err = err
+	if err != nil {
 		return object
 	}
 	object.serialNumber, object.validity = certificate.SerialNumber, certificate.getValidity()

@@ -73,7 +73,8 @@ func (c *Certificate) parseSubjectInfoAccess(der []byte) error {
 	for ok && !descriptions.Empty() {
 		var description, location cryptobyte.String
 		var method objectID
-		ok = descriptions.ReadASN1(&description, asn1.SEQUENCE) && description.ReadASN1ObjectIdentifier(&method) && description.ReadASN1(&location, tagURI)
+		ok = descriptions.ReadASN1(&description, asn1.SEQUENCE) && description.ReadASN1ObjectIdentifier(&method) &&
+			description.ReadASN1(&location, tagURI)
 		setFirstURI := func(field *string, fieldMethod objectID, scheme string) {
 			if *field == "" && method.Equal(fieldMethod) && bytes.HasPrefix(location, []byte(scheme)) {
 				*field = string(location)
@@ -137,7 +138,8 @@ func (c *Certificate) checkCAProfile() error {
 
 // checkRouterProfile applies RFC 8209 section 3.1.
 func (c *Certificate) checkRouterProfile() error {
-	if key, ok := c.PublicKey.(*ecdsa.PublicKey); !ok || key.Curve != elliptic.P256() || len(c.RawSubjectPublicKeyInfo) != RouterSPKILength {
+	if key, ok := c.PublicKey.(*ecdsa.PublicKey); !ok || key.Curve != elliptic.P256() ||
+		len(c.RawSubjectPublicKeyInfo) != RouterSPKILength {
 		return errors.New("router certificate key is not ECDSA P-256")
 	}
 	for _, extension := range c.Extensions {

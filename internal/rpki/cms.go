@@ -53,7 +53,8 @@ func addIdentifierSequence(b *cryptobyte.Builder, identifier objectID) {
 func readAlgorithm(input *cryptobyte.String) objectID {
 	var body cryptobyte.String
 	var algorithm objectID
-	if !input.ReadASN1(&body, asn1.SEQUENCE) || !body.ReadASN1ObjectIdentifier(&algorithm) || !body.SkipOptionalASN1(asn1.NULL) || !body.Empty() {
+	if !input.ReadASN1(&body, asn1.SEQUENCE) || !body.ReadASN1ObjectIdentifier(&algorithm) || !body.SkipOptionalASN1(asn1.NULL) ||
+		!body.Empty() {
 		return nil
 	}
 	return algorithm
@@ -188,7 +189,8 @@ func verifySignedData(der []byte, expectedType objectID) (*signedData, error) {
 		return nil, fmt.Errorf("CMS content type is %.100s; expected %s", s.contentType, expectedType)
 	}
 	var err error
-	if s.chain, err = x509.ParseCertificates(chain); err != nil {
+	s.chain, err = x509.ParseCertificates(chain)
+	if err != nil {
 		return nil, fmt.Errorf("CMS certificate: %w", err)
 	}
 	if len(s.chain) > maxCMSCertificateCount {

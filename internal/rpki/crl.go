@@ -34,7 +34,8 @@ func (i *Issuer) IssueCRL(number *big.Int, validity Validity, revocations []Revo
 	if err := checkNumber("CRL number", number); err != nil {
 		return nil, err
 	}
-	list := &x509.RevocationList{Number: number, ThisUpdate: validity.NotBefore, NextUpdate: validity.NotAfter, SignatureAlgorithm: x509.SHA256WithRSA}
+	list := &x509.RevocationList{Number: number, ThisUpdate: validity.NotBefore, NextUpdate: validity.NotAfter,
+		SignatureAlgorithm: x509.SHA256WithRSA}
 	for _, revocation := range revocations {
 		list.RevokedCertificateEntries = append(list.RevokedCertificateEntries,
 			x509.RevocationListEntry{SerialNumber: revocation.SerialNumber, RevocationTime: revocation.RevokedAt})

@@ -49,7 +49,8 @@ type testCA struct {
 func newTestAnchor() *testCA {
 	key := getTestKeys()[1]
 	certificate := testutil.Must(IssueTrustAnchor(key, CATemplate{
-		Validity: makeValidity(3650 * day), Resources: NewAllResources(), RepositoryURI: testBaseURI + "ta/", NotificationURI: testNotificationURI,
+		Validity: makeValidity(3650 * day), Resources: NewAllResources(), RepositoryURI: testBaseURI + "ta/",
+		NotificationURI: testNotificationURI,
 	}))
 	return &testCA{Issuer: Issuer{key, certificate, testBaseURI + "ta.cer"}, files: map[string][]byte{}}
 }
@@ -84,7 +85,8 @@ func (c *testCA) addROA(name string, lifetime time.Duration, prefixes ...netip.P
 	for _, prefix := range prefixes {
 		entries = append(entries, ROAPrefix{Prefix: prefix})
 	}
-	c.files[name] = testutil.Must(c.IssueROA(name, c.Certificate.Resources.ListASNs(1)[0], entries, makeObjectTemplate(makeValidity(lifetime))))
+	c.files[name] = testutil.Must(c.IssueROA(name, c.Certificate.Resources.ListASNs(1)[0], entries,
+		makeObjectTemplate(makeValidity(lifetime))))
 }
 
 func (c *testCA) revokeCertificate(certificate *Certificate) {

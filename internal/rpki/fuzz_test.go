@@ -11,7 +11,8 @@ import (
 )
 
 func FuzzResources(f *testing.F) {
-	for _, resources := range []Resources{NewAllResources(), newInheritedResources(), NewResources([]uint32{1, 2, 9}, parsePrefixes("10.0.1.0/24", "10.0.2.0/24", "2001:db8::/32"))} {
+	for _, resources := range []Resources{NewAllResources(), newInheritedResources(),
+		NewResources([]uint32{1, 2, 9}, parsePrefixes("10.0.1.0/24", "10.0.2.0/24", "2001:db8::/32"))} {
 		extensions := resources.encodeExtensions()
 		f.Add(extensions[0].Value, extensions[1].Value)
 	}
@@ -21,7 +22,8 @@ func FuzzResources(f *testing.F) {
 			return
 		}
 		if extensions := first.encodeExtensions(); len(extensions) == 2 &&
-			(second.parseIPExtension(extensions[0].Value) != nil || second.parseASExtension(extensions[1].Value) != nil || !first.Equal(second)) {
+			(second.parseIPExtension(extensions[0].Value) != nil || second.parseASExtension(extensions[1].Value) != nil ||
+				!first.Equal(second)) {
 			t.Error("resources do not round-trip")
 		}
 	})
@@ -65,7 +67,8 @@ func FuzzContent(f *testing.F) {
 	holder := &Certificate{Resources: NewAllResources()}
 	f.Fuzz(func(t *testing.T, content []byte) {
 		var manifest, manifestCopy Manifest
-		if manifest.parseContent(content) == nil && (manifestCopy.parseContent(manifest.encodeContent()) != nil || !maps.Equal(manifest.Hashes, manifestCopy.Hashes)) {
+		if manifest.parseContent(content) == nil &&
+			(manifestCopy.parseContent(manifest.encodeContent()) != nil || !maps.Equal(manifest.Hashes, manifestCopy.Hashes)) {
 			t.Error("manifest does not round-trip")
 		}
 		if roa, roaCopy := (ROA{Certificate: holder}), (ROA{Certificate: holder}); roa.parseContent(content) == nil {
@@ -81,7 +84,8 @@ func FuzzTAL(f *testing.F) {
 	f.Add(NewTAL(newTestAnchor().Certificate, "https://127.0.0.1/ta.cer").Marshal())
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if tal, err := ParseTAL(text); err == nil && len(text) < MaxTALSize/2 {
-			if decoded, err := ParseTAL(tal.Marshal()); err != nil || !bytes.Equal(decoded.SPKI, tal.SPKI) || !slices.Equal(decoded.URIs, tal.URIs) {
+			if decoded, err := ParseTAL(tal.Marshal()); err != nil || !bytes.Equal(decoded.SPKI, tal.SPKI) ||
+				!slices.Equal(decoded.URIs, tal.URIs) {
 				t.Errorf("TAL does not round-trip: %v", err)
 			}
 		}

@@ -17,7 +17,8 @@ func enterSignedData(der []byte) (input cryptobyte.String, ok bool) {
 func ExtractObjectCertificate(der []byte) []byte {
 	var certificate cryptobyte.String
 	input, ok := enterSignedData(der)
-	if ok && input.SkipASN1(asn1.SEQUENCE) && input.ReadASN1(&input, tagConstructed0) && input.ReadASN1Element(&certificate, asn1.SEQUENCE) {
+	if ok && input.SkipASN1(asn1.SEQUENCE) && input.ReadASN1(&input, tagConstructed0) &&
+		input.ReadASN1Element(&certificate, asn1.SEQUENCE) {
 		return certificate
 	}
 	return nil

@@ -25,12 +25,14 @@ func TestRouterCertificateProfile(t *testing.T) {
 	}
 	expected := map[string]bool{
 		"2.5.29.15": true, "2.5.29.32": true, "1.3.6.1.5.5.7.1.8": true, // key usage, policy, AS resources
-		"2.5.29.14": false, "2.5.29.35": false, "2.5.29.37": false, "2.5.29.31": false, "1.3.6.1.5.5.7.1.1": false, // SKI, AKI, EKU, CRL, AIA
+		"2.5.29.14": false, "2.5.29.35": false, "2.5.29.37": false, // SKI, AKI, EKU
+		"2.5.29.31": false, "1.3.6.1.5.5.7.1.1": false, // CRL, AIA
 	}
 	if !maps.Equal(actual, expected) {
 		t.Errorf("extensions and criticality are %v; expected %v", actual, expected)
 	}
-	if !bytes.Contains(certificate.RawSubject, []byte("\x13\x0fROUTER-0000FBF4")) || !slices.Equal(certificate.Resources.ListASNs(2), []uint32{64500}) {
+	if !bytes.Contains(certificate.RawSubject, []byte("\x13\x0fROUTER-0000FBF4")) ||
+		!slices.Equal(certificate.Resources.ListASNs(2), []uint32{64500}) {
 		t.Errorf("subject %q is not a PrintableString, or the ASNs are not exactly 64500", certificate.RawSubject)
 	}
 	publicKey := certificate.PublicKey.(*ecdsa.PublicKey)
@@ -50,10 +52,12 @@ func TestTwentyOctetNumbers(t *testing.T) {
 	overflow := new(big.Int).Lsh(big.NewInt(1), maxNumberBits)
 	largest := new(big.Int).Sub(overflow, big.NewInt(1))
 	template := makeObjectTemplate(makeValidity(day))
-	ca.files[ca.GetCRLName()] = testutil.Must(ca.IssueCRL(largest, template.Validity, []Revocation{{largest, testStart}, {big.NewInt(1), testStart}}))
+	ca.files[ca.GetCRLName()] = testutil.Must(ca.IssueCRL(largest, template.Validity,
+		[]Revocation{{largest, testStart}, {big.NewInt(1), testStart}}))
 	ca.files[ca.GetManifestName()] = testutil.Must(ca.IssueManifest(largest, ca.files, template))
 	point := testutil.Must(CheckPublicationPoint(ca.files))
-	if point.ManifestNumber.Cmp(largest) != 0 || point.CRLNumber.Cmp(largest) != 0 || !point.CRL.IsRevoked(largest) || point.CRL.IsRevoked(big.NewInt(2)) {
+	if point.ManifestNumber.Cmp(largest) != 0 || point.CRLNumber.Cmp(largest) != 0 || !point.CRL.IsRevoked(largest) ||
+		point.CRL.IsRevoked(big.NewInt(2)) {
 		t.Errorf("numbers did not round-trip: %+v", point)
 	}
 	_, err := ca.IssueManifest(overflow, ca.files, template)
@@ -74,11 +78,13 @@ func TestMessageSignatureCoversContent(t *testing.T) {
 	content := []byte("<msg/>")
 	for _, signer := range []crypto.Signer{getTestKeys()[0], testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))} {
 		fields := &x509.Certificate{}
-		leaf := testutil.Must(x509.ParseCertificate(testutil.Must(x509.CreateCertificate(rand.Reader, fields, fields, signer.Public(), signer))))
+		leaf := testutil.Must(x509.ParseCertificate(testutil.Must(x509.CreateCertificate(rand.Reader, fields, fields, signer.Public(),
+			signer))))
 		other := newTestAnchor().Certificate.Certificate
 		der := testutil.Must(SignMessage(content, signer, []*x509.Certificate{leaf, other}, testStart))
 		message := testutil.Must(VerifyMessage(der))
-		if !bytes.Equal(message.Content, content) || len(message.Chain) != 2 || !message.Chain[0].Equal(leaf) || !message.SigningTime.Equal(testStart) {
+		if !bytes.Equal(message.Content, content) || len(message.Chain) != 2 || !message.Chain[0].Equal(leaf) ||
+			!message.SigningTime.Equal(testStart) {
 			t.Errorf("%T: unexpected message %+v", signer, message)
 		}
 		_, err := VerifyMessage(bytes.Replace(der, content, []byte("<bad/>"), 1))
@@ -97,7 +103,8 @@ func TestTAL(t *testing.T) {
 	}
 	_, err := tal.ParseTrustAnchor(anchor.addMember(0, day).Certificate.Raw)
 	expectError(t, err, "differs from the TAL")
-	for expected, malformed := range map[string]string{"line 1": "ftp://a\n" + text, "empty line": "https://a", "public key": text[:len(text)-9]} {
+	for expected, malformed := range map[string]string{"line 1": "ftp://a\n" + text, "empty line": "https://a",
+		"public key": text[:len(text)-9]} {
 		_, err := ParseTAL([]byte(malformed))
 		expectError(t, err, expected)
 	}
@@ -110,7 +117,8 @@ func getParseError[T any](parse func([]byte) (T, error), size int) error {
 
 func TestOversizeInputIsRefused(t *testing.T) {
 	for _, err := range []error{
-		getParseError(ParseCertificate, MaxObjectSize+1), getParseError(ParseCRL, MaxObjectSize+1), getParseError(ParseManifest, MaxObjectSize+1),
+		getParseError(ParseCertificate, MaxObjectSize+1), getParseError(ParseCRL, MaxObjectSize+1),
+		getParseError(ParseManifest, MaxObjectSize+1),
 		getParseError(ParseROA, MaxObjectSize+1), getParseError(ParseTAL, MaxTALSize+1), getParseError(VerifyMessage, MaxMessageSize+1),
 	} {
 		expectError(t, err, "the limit is")

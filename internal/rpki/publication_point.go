@@ -58,7 +58,8 @@ func checkInstances(files map[string][]byte, maxInstanceCount int) (instances []
 		}
 	}
 	if len(manifestNames) == 0 || len(manifestNames) > maxInstanceCount {
-		return nil, fmt.Errorf("publication point has %d manifests; expected at least 1 and at most %d", len(manifestNames), maxInstanceCount)
+		return nil, fmt.Errorf("publication point has %d manifests; expected at least 1 and at most %d", len(manifestNames),
+			maxInstanceCount)
 	}
 	stored := storeFiles(files)
 	listingCounts := make(map[string]int, len(files))
@@ -132,7 +133,8 @@ func newPublicationPoint(manifestName string, manifest *Manifest, files map[stri
 	if !bytes.Equal(crl.list.AuthorityKeyId, manifest.Certificate.AuthorityKeyId) || crl.IsRevoked(manifest.Certificate.SerialNumber) {
 		return nil, fmt.Errorf("CRL %q revokes manifest %q or has a different issuer", manifest.CRLName, manifestName)
 	}
-	point := &PublicationPoint{ManifestNumber: manifest.Number, CRLNumber: crl.Number, ManifestName: manifestName, Manifest: manifest, CRL: crl}
+	point := &PublicationPoint{ManifestNumber: manifest.Number, CRLNumber: crl.Number, ManifestName: manifestName, Manifest: manifest,
+		CRL: crl}
 	for _, revocation := range crl.Revocations {
 		point.RevokedSerials = append(point.RevokedSerials, revocation.SerialNumber)
 	}

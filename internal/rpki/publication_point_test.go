@@ -24,7 +24,8 @@ func TestCheckPublicationPoint(t *testing.T) {
 	member.reissueManifest(makeValidity(day), makeValidity(day))
 
 	point := testutil.Must(CheckPublicationPoint(member.files))
-	if point.ManifestNumber.Int64() != 1 || point.CRLNumber.Int64() != 1 || len(point.RevokedSerials) != 1 || point.RevokedSerials[0].Cmp(revoked.SerialNumber) != 0 {
+	if point.ManifestNumber.Int64() != 1 || point.CRLNumber.Int64() != 1 || len(point.RevokedSerials) != 1 ||
+		point.RevokedSerials[0].Cmp(revoked.SerialNumber) != 0 {
 		t.Errorf("unexpected summary %+v", point)
 	}
 	if err := point.CheckIssuer(member.Certificate); err != nil {

@@ -25,18 +25,20 @@ func encodeSequence(addContents cryptobyte.BuilderContinuation) []byte {
 func (r Resources) encodeExtensions() []pkix.Extension {
 	var extensions []pkix.Extension
 	if r.hasAddresses() {
-		extensions = append(extensions, pkix.Extension{Id: oidIPResources, Critical: true, Value: encodeSequence(func(b *cryptobyte.Builder) {
-			for kind := kindIPv4; kind <= kindIPv6; kind++ {
-				if r.sets[kind].isPresent() {
-					addFamily(b, kind, func(b *cryptobyte.Builder) { addRangeSet(b, r.sets[kind], addAddressRange) })
+		extensions = append(extensions, pkix.Extension{Id: oidIPResources, Critical: true,
+			Value: encodeSequence(func(b *cryptobyte.Builder) {
+				for kind := kindIPv4; kind <= kindIPv6; kind++ {
+					if r.sets[kind].isPresent() {
+						addFamily(b, kind, func(b *cryptobyte.Builder) { addRangeSet(b, r.sets[kind], addAddressRange) })
+					}
 				}
-			}
-		})})
+			})})
 	}
 	if r.sets[kindASN].isPresent() {
-		extensions = append(extensions, pkix.Extension{Id: oidASResources, Critical: true, Value: encodeSequence(func(b *cryptobyte.Builder) {
-			b.AddASN1(tagConstructed0, func(b *cryptobyte.Builder) { addRangeSet(b, r.sets[kindASN], addASRange) })
-		})})
+		extensions = append(extensions, pkix.Extension{Id: oidASResources, Critical: true,
+			Value: encodeSequence(func(b *cryptobyte.Builder) {
+				b.AddASN1(tagConstructed0, func(b *cryptobyte.Builder) { addRangeSet(b, r.sets[kindASN], addASRange) })
+			})})
 	}
 	return extensions
 }
@@ -157,7 +159,8 @@ func (r *Resources) parseIPExtension(der []byte) error {
 		if !ok || kind <= previous {
 			return errIPResources
 		}
-		if r.sets[kind], ok = parseRangeSet(contents, kind); !ok {
+		r.sets[kind], ok = parseRangeSet(contents, kind)
+		if !ok {
 			return errIPResources
 		}
 		previous = kind

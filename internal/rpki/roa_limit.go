@@ -50,7 +50,9 @@ func (l *roaLimit) removeExcess(objects map[[sha256.Size]byte][]byte) {
 		return
 	}
 	counts := l.countPayloadsByIssuer(objects)
-	for _, ski := range slices.SortedFunc(maps.Keys(counts), func(x, y string) int { return cmp.Or(counts[y]-counts[x], cmp.Compare(x, y)) }) {
+	for _, ski := range slices.SortedFunc(maps.Keys(counts), func(x, y string) int {
+		return cmp.Or(counts[y]-counts[x], cmp.Compare(x, y))
+	}) {
 		if totalCount > l.maxPayloadCount {
 			l.excludedSKIs, totalCount = append(l.excludedSKIs, ski), totalCount-counts[ski]
 		}

@@ -26,7 +26,8 @@ func makeScatteredPrefixes(count int) []netip.Prefix {
 func TestROARoundTrip(t *testing.T) {
 	member := newTestAnchor().addMember(0, day)
 	prefixes, template := parsePrefixes("2001:db8::/48", "10.0.128.0/17", "11.0.0.0/8"), makeObjectTemplate(makeValidity(day))
-	roa := testutil.Must(ParseROA(testutil.Must(member.IssueROA("a.roa", 4_200_000_000, []ROAPrefix{{prefixes[0], 128}, {prefixes[1], 0}, {prefixes[1], 17}}, template))))
+	roa := testutil.Must(ParseROA(testutil.Must(member.IssueROA("a.roa", 4_200_000_000,
+		[]ROAPrefix{{prefixes[0], 128}, {prefixes[1], 0}, {prefixes[1], 17}}, template))))
 	var actual []string
 	for _, payload := range roa.Payloads {
 		actual = append(actual, fmt.Sprint(payload.GetPrefix(), payload.MaxLength, payload.ASN))
@@ -34,11 +35,13 @@ func TestROARoundTrip(t *testing.T) {
 	if expected := []string{"10.0.128.0/17 17 4200000000", "2001:db8::/48 128 4200000000"}; !slices.Equal(actual, expected) {
 		t.Errorf("payloads are %q; expected %q", actual, expected)
 	}
-	for expected, entry := range map[string]ROAPrefix{"length 16": {prefixes[1], 16}, "length 33": {prefixes[1], 33}, "does not hold": {prefixes[2], 0}} {
+	for expected, entry := range map[string]ROAPrefix{"length 16": {prefixes[1], 16}, "length 33": {prefixes[1], 33},
+		"does not hold": {prefixes[2], 0}} {
 		_, err := member.IssueROA("a.roa", 1, []ROAPrefix{entry}, template)
 		expectError(t, err, expected)
 	}
-	_, err := ParseROA(testutil.Must(member.signObject("a.roa", template, NewResources(nil, prefixes[:1]), oidContentROA, roa.encodeContent())))
+	_, err := ParseROA(testutil.Must(member.signObject("a.roa", template, NewResources(nil, prefixes[:1]), oidContentROA,
+		roa.encodeContent())))
 	expectError(t, err, "outside its certificate's resources")
 }
 
@@ -81,7 +84,9 @@ func TestIncrementalROAsMatchModel(t *testing.T) {
 		expected = slices.Compact(expected)
 		result := tree.Validate(testStart)
 		if result.ROAsChanged == slices.Equal(previous, expected) ||
-			!slices.EqualFunc(result.ROAs, expected, func(payload ROAPayload, prefix netip.Prefix) bool { return payload.GetPrefix() == prefix }) {
+			!slices.EqualFunc(result.ROAs, expected, func(payload ROAPayload, prefix netip.Prefix) bool {
+				return payload.GetPrefix() == prefix
+			}) {
 			t.Fatalf("step %d: payloads %v, changed %t; expected %v after %v", step, result.ROAs, result.ROAsChanged, expected, previous)
 		}
 		previous = expected

@@ -18,7 +18,9 @@ type ObjectTemplate struct {
 	Validity Validity
 }
 
-func (i *Issuer) signObject(name string, template ObjectTemplate, resources Resources, contentType objectID, content []byte) ([]byte, error) {
+func (i *Issuer) signObject(
+	name string, template ObjectTemplate, resources Resources, contentType objectID, content []byte,
+) ([]byte, error) {
 	if template.Key == nil {
 		return nil, fmt.Errorf("signed object %q has no end-entity key", name)
 	}
@@ -31,7 +33,8 @@ func (i *Issuer) signObject(name string, template ObjectTemplate, resources Reso
 	if err != nil {
 		return nil, err
 	}
-	data := signedData{contentType: contentType, content: content, chain: []*x509.Certificate{certificate.Certificate}, signingTime: certificate.NotBefore}
+	data := signedData{contentType: contentType, content: content, chain: []*x509.Certificate{certificate.Certificate},
+		signingTime: certificate.NotBefore}
 	der, err := data.signContent(template.Key)
 	if err != nil {
 		return nil, err

@@ -70,7 +70,9 @@ func (i *Issuer) ReissueCertificate(certificate *Certificate) (*Certificate, err
 	if err != nil {
 		return nil, err
 	}
-	fields.RawSubject, fields.KeyUsage, fields.UnknownExtKeyUsage = certificate.RawSubject, certificate.KeyUsage, certificate.UnknownExtKeyUsage
+	fields.RawSubject = certificate.RawSubject
+	fields.KeyUsage = certificate.KeyUsage
+	fields.UnknownExtKeyUsage = certificate.UnknownExtKeyUsage
 	fields.IsCA, fields.BasicConstraintsValid = certificate.IsCA, certificate.IsCA
 	for _, extension := range certificate.Extensions {
 		if extension.Id.Equal(oidSubjectInfoAccess) {

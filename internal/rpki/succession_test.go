@@ -18,7 +18,8 @@ func (c *testCA) createSuccessor() (*testCA, Succession) {
 	key, template := testutil.Must(GenerateKey()), c.Certificate.GetCATemplate()
 	template.KeyLabel = NewKeyLabel(c.Certificate)
 	succession := testutil.Must(c.IssueSuccession(key, template))
-	return &testCA{Issuer: Issuer{key, testutil.Must(succession.Verify()).Next, testBaseURI + "ta/next.cer"}, files: map[string][]byte{}}, succession
+	return &testCA{Issuer: Issuer{key, testutil.Must(succession.Verify()).Next, testBaseURI + "ta/next.cer"},
+		files: map[string][]byte{}}, succession
 }
 
 func TestReissuedCertificateDiffersOnlyInItsIssuer(t *testing.T) {
@@ -35,7 +36,8 @@ func TestBothLocatorsValidateWhileTheAnchorKeyIsReplaced(t *testing.T) {
 	tree := newTestTree(t)
 	next, succession := tree.anchor.createSuccessor()
 	for _, member := range tree.members {
-		next.files[FormatFileName(member.Certificate.SKI, CertificateExtension)] = testutil.Must(next.ReissueCertificate(member.Certificate)).Raw
+		next.files[FormatFileName(member.Certificate.SKI,
+			CertificateExtension)] = testutil.Must(next.ReissueCertificate(member.Certificate)).Raw
 	}
 	tree.anchor.files = map[string][]byte{"next.cer": succession.Endorsement}
 	tree.publishFiles(tree.anchor)
@@ -105,16 +107,20 @@ func TestCertificateMustLocateItsIssuerAndCRL(t *testing.T) {
 		"CRL distribution point is": func(fields *x509.Certificate) {
 			fields.CRLDistributionPoints = []string{testBaseURI + "as64500/other.crl"}
 		},
-		"no rsync URI in its authority": func(fields *x509.Certificate) { fields.IssuingCertificateURL = []string{"https://127.0.0.1/a.cer"} },
+		"no rsync URI in its authority": func(fields *x509.Certificate) {
+			fields.IssuingCertificateURL = []string{"https://127.0.0.1/a.cer"}
+		},
 	} {
 		tree := newTestTree(t)
 		member, model := tree.members[0], tree.routers[0]
 		key := tree.routers[1].PublicKey.(*ecdsa.PublicKey)
 		fields := testutil.Must(newCertificateFields(key, nil, makeValidity(day)))
-		fields.UnknownExtKeyUsage, fields.ExtraExtensions = model.UnknownExtKeyUsage, append(fields.ExtraExtensions, model.Resources.encodeExtensions()...)
+		fields.UnknownExtKeyUsage, fields.ExtraExtensions = model.UnknownExtKeyUsage, append(fields.ExtraExtensions,
+			model.Resources.encodeExtensions()...)
 		fields.CRLDistributionPoints, fields.IssuingCertificateURL = model.CRLDistributionPoints, model.IssuingCertificateURL
 		mutate(fields)
-		member.files["added.cer"] = testutil.Must(x509.CreateCertificate(rand.Reader, fields, member.Certificate.Certificate, key, member.Key))
+		member.files["added.cer"] = testutil.Must(x509.CreateCertificate(rand.Reader, fields, member.Certificate.Certificate, key,
+			member.Key))
 		tree.publishFiles(member)
 		result := tree.Validate(testStart)
 		expectKeys(t, result, tree.routers[:]...)

@@ -50,7 +50,8 @@ func ParseTAL(text []byte) (*TAL, error) {
 		return nil, errors.New("TAL must have at least one URI, an empty line and a public key")
 	}
 	var err error
-	if tal.SPKI, err = base64.StdEncoding.DecodeString(strings.TrimSpace(key)); err == nil {
+	tal.SPKI, err = base64.StdEncoding.DecodeString(strings.TrimSpace(key))
+	if err == nil {
 		_, err = x509.ParsePKIXPublicKey(tal.SPKI)
 	}
 	if err != nil {

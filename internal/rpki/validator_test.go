@@ -53,7 +53,8 @@ func expectKeys(t testing.TB, result *Result, expected ...*Certificate) {
 	}
 	for _, certificate := range expected {
 		if !slices.ContainsFunc(result.RouterKeys, func(key RouterKey) bool {
-			return key.SKI == certificate.SKI && certificate.Resources.ContainsASN(key.ASN) && bytes.Equal(key.SPKI[:], certificate.RawSubjectPublicKeyInfo)
+			return key.SKI == certificate.SKI && certificate.Resources.ContainsASN(key.ASN) &&
+				bytes.Equal(key.SPKI[:], certificate.RawSubjectPublicKeyInfo)
 		}) {
 			t.Errorf("key %X is missing", certificate.SKI)
 		}
@@ -119,7 +120,8 @@ func TestBadChildCostsSiblingsNothing(t *testing.T) {
 			tree.publishFiles(tree.anchor)
 			result := tree.Validate(testStart.Add(time.Hour))
 			expectKeys(t, result, tree.routers[1])
-			if len(result.ROAs) != 1 || result.ROAs[0].ASN != 64501 || len(result.Problems) == 0 || slices.Contains(result.DegradedASNs, 64501) {
+			if len(result.ROAs) != 1 || result.ROAs[0].ASN != 64501 || len(result.Problems) == 0 ||
+				slices.Contains(result.DegradedASNs, 64501) {
 				t.Errorf("unexpected result %+v", result)
 			}
 		})
@@ -154,7 +156,8 @@ func TestMalformedObjectIsRejectedAlone(t *testing.T) {
 	corrupted := slices.Clone(tree.routers[0].Raw)
 	corrupted[len(corrupted)-1] ^= 1
 	maps.Copy(member.files, map[string][]byte{
-		"empty.cer": {}, "truncated.cer": corrupted[:100], "signature.cer": corrupted, "certificate.roa": tree.routers[0].Raw, "unknown.asa": {1},
+		"empty.cer": {}, "truncated.cer": corrupted[:100], "signature.cer": corrupted, "certificate.roa": tree.routers[0].Raw,
+		"unknown.asa": {1},
 	})
 	tree.publishFiles(member)
 	result := tree.Validate(testStart)
@@ -231,11 +234,14 @@ func TestKeyLeavesAtEarliestExpiryAlongChain(t *testing.T) {
 			tree.putFiles(tree.members[0], tree.members[0].files)
 			result := tree.Validate(short.NotAfter.Add(-time.Second))
 			expectKeys(t, result, tree.routers[:]...)
-			if expiresAt := result.RouterKeys[0].ExpiresAt; !expiresAt.Equal(short.NotAfter) || !result.NextValidationAt.Equal(short.NotAfter) {
+			if expiresAt := result.RouterKeys[0].ExpiresAt; !expiresAt.Equal(short.NotAfter) ||
+				!result.NextValidationAt.Equal(short.NotAfter) {
 				t.Errorf("key expires at %s, next validation at %s; expected %s", expiresAt, result.NextValidationAt, short.NotAfter)
 			}
 			result = tree.Validate(short.NotAfter)
-			if !result.KeysChanged || !result.ROAsChanged || slices.ContainsFunc(result.RouterKeys, func(key RouterKey) bool { return key.ASN == 64500 }) {
+			if !result.KeysChanged || !result.ROAsChanged || slices.ContainsFunc(result.RouterKeys, func(key RouterKey) bool {
+				return key.ASN == 64500
+			}) {
 				t.Errorf("key or ROA outlived its chain: %+v", result)
 			}
 		})

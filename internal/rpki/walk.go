@@ -68,7 +68,8 @@ func (w *treeWalk) visitTrustAnchor() {
 func (w *treeWalk) selectSet(ca *authority) *objectSet {
 	latest, err := ca.getLatestSet(w.directories[ca.certificate.RepositoryURI])
 	if err == nil {
-		if err = w.checkValidity(latest.validity); err == nil {
+		err = w.checkValidity(latest.validity)
+		if err == nil {
 			ca.accepted = latest
 			return latest
 		}
@@ -158,7 +159,8 @@ func (w *treeWalk) visitChildren(parent *authority, certificates []*Certificate,
 		}
 		if w.visited[id.ski] || depth > maxChainDepth || len(w.visited) > maxCACountPerMember {
 			w.addProblem(ProblemObject, id.manifestURI, child.listASNs(), fmt.Errorf(
-				"CA %X repeats a key in its tree, or exceeds the limits of %d levels and %d CAs per member", id.ski, maxChainDepth, maxCACountPerMember))
+				"CA %X repeats a key in its tree, or exceeds the limits of %d levels and %d CAs per member",
+				id.ski, maxChainDepth, maxCACountPerMember))
 			continue
 		}
 		w.visited[id.ski] = true

@@ -46,7 +46,8 @@ type originKeeper struct {
 }
 
 func newOriginKeeper(node *ca.Node) *originKeeper {
-	keeper := &originKeeper{node: node, readRequested: make(chan struct{}, 1), selector: newOriginSelector(model.Cycle(node.Settings.Cycle))}
+	keeper := &originKeeper{node: node, readRequested: make(chan struct{}, 1),
+		selector: newOriginSelector(model.Cycle(node.Settings.Cycle))}
 	node.Publisher.SetRetentionSource(keeper)
 	httpapi.HandleQuery(node.Daemon.Mux, "GET "+api.PathOrigins, httpapi.AllowRead, func(*http.Request) ([]api.RetainedOrigins, error) {
 		return keeper.listPublished()
@@ -196,7 +197,8 @@ func (k *originKeeper) endOrigins(request *http.Request, input api.OriginsEnd) (
 	}
 	notify.Send(k.readRequested)
 	if !k.waitUntil(ctx, func() bool { return !slices.ContainsFunc(k.published, isMember) }) {
-		return ended, httpapi.Errorf(http.StatusServiceUnavailable, "the end of the origins of AS%d is recorded, but not published yet", input.ASN)
+		return ended, httpapi.Errorf(http.StatusServiceUnavailable, "the end of the origins of AS%d is recorded, but not published yet",
+			input.ASN)
 	}
 	return published[index], nil
 }

@@ -136,7 +136,9 @@ func (s *originSelector) selectROAs(input publisher.RetentionInput, now time.Tim
 }
 
 func selectCovered(payloads []publisher.Payload, resources rpki.Resources) []publisher.Payload {
-	return slices.DeleteFunc(slices.Clone(payloads), func(payload publisher.Payload) bool { return !resources.ContainsPrefix(payload.Prefix) })
+	return slices.DeleteFunc(slices.Clone(payloads), func(payload publisher.Payload) bool {
+		return !resources.ContainsPrefix(payload.Prefix)
+	})
 }
 
 // listPoints returns the consistent points of a member's CA keys, of which there are two during a key rollover.

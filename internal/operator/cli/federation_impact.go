@@ -55,6 +55,7 @@ func describeRevocationImpact(impact enrolment.RevocationImpact) []string {
 		lines = append(lines, "  Signing routers: "+formatCountedList(impact.Routers)+". Every route through them becomes unsigned.",
 			fmt.Sprintf("  Router keys: %d. They leave every view.", len(impact.Keys)))
 	}
-	return append(lines, "  Certified prefixes: "+formatCountedList(impact.Prefixes)+". They stay reachable, except through "+
-		"peers that reject unsigned routes.", "  ROAs: the trust anchor publishes them until the member returns, or until 'federation end-origins'.")
+	return append(lines,
+		"  Certified prefixes: "+formatCountedList(impact.Prefixes)+". They stay reachable, except where unsigned routes are rejected.",
+		"  ROAs: the trust anchor publishes them until the member returns, or until 'federation end-origins'.")
 }

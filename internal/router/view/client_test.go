@@ -108,7 +108,9 @@ func TestForgedPositionIsRefused(t *testing.T) {
 	f.caches[0].Publish(altered)
 	f.caches[1].Publish(f.createData(identity.RoleCache, 1000, 9))
 	for index := range f.caches {
-		waitUntil(t, "the attestation is refused", func() bool { return strings.Contains(f.CacheStatuses()[index].LastError, "attestation") })
+		waitUntil(t, "the attestation is refused", func() bool {
+			return strings.Contains(f.CacheStatuses()[index].LastError, "attestation")
+		})
 	}
 	if view := f.Current(); view != nil {
 		t.Fatalf("view is %+v, expected none", view)

@@ -23,7 +23,8 @@ func generatePayloads(seed uint64, count int) []roa.Payload {
 		value := random.Uint64()
 		prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte{byte(value), byte(value >> 8), byte(value >> 16)}), min(24, 18+random.IntN(18)))
 		if index%5 == 0 {
-			prefix = netip.PrefixFrom(netip.AddrFrom16([16]byte{0x20, byte(value), byte(value >> 8), byte(value >> 16), byte(value >> 24)}), 48)
+			prefix = netip.PrefixFrom(netip.AddrFrom16([16]byte{0x20, byte(value), byte(value >> 8), byte(value >> 16), byte(value >> 24)}),
+				48)
 		}
 		payloads[index] = roa.Payload{Prefix: prefix.Masked(), MaxLength: uint8(prefix.Bits()), ASN: 1 + random.Uint32N(80000)}
 	}

@@ -20,7 +20,8 @@ func createROAs(asn uint32) *roa.Table {
 }
 
 func (f *selectorFixture) deliverROAs(index int, version uint8, table *roa.Table, keys []Key) {
-	f.setUpdate(index, &rtr.Update{Version: version, ExpireInterval: 2 * time.Hour, Data: rtr.Data{Keys: keys, ROAs: table, ReadAt: f.now.Boot}})
+	f.setUpdate(index, &rtr.Update{Version: version, ExpireInterval: 2 * time.Hour,
+		Data: rtr.Data{Keys: keys, ROAs: table, ReadAt: f.now.Boot}})
 }
 
 func TestFirstViewIsReadAfterTheStart(t *testing.T) {

@@ -164,7 +164,8 @@ func (s *selector) allowsOtherCache(update *rtr.Update, now time.Duration) bool 
 	if update.HasRetiredKeys != s.adopted.HasRetiredKeys {
 		return update.HasRetiredKeys // The other cache does not read the ledger.
 	}
-	return slices.Equal(update.Keys, s.adopted.Keys) && slices.Equal(update.RetiredKeys, s.view.RetiredKeys) && update.ROAs.Equal(s.view.ROAs)
+	return slices.Equal(update.Keys, s.adopted.Keys) && slices.Equal(update.RetiredKeys, s.view.RetiredKeys) &&
+		update.ROAs.Equal(s.view.ROAs)
 }
 
 // allowsStandard reports whether a standard candidate may be used. A standard cache is assumed to

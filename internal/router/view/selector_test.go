@@ -32,7 +32,8 @@ type selectorFixture struct {
 }
 
 func newSelectorFixture(t *testing.T) *selectorFixture {
-	return &selectorFixture{selector{cycle: model.Cycle(testCycle), startedAt: -time.Hour, sources: []*source{{}, {}, {}}}, t, Instant{time.Minute, time.Unix(1e9, 0)}}
+	return &selectorFixture{selector{cycle: model.Cycle(testCycle), startedAt: -time.Hour, sources: []*source{{}, {}, {}}}, t,
+		Instant{time.Minute, time.Unix(1e9, 0)}}
 }
 
 func (f *selectorFixture) advanceTime(duration time.Duration) {

@@ -157,7 +157,8 @@ func DecodeQuery(document []byte) (Query, error) {
 	for _, element := range elements {
 		change := Change{URI: element.URI, OldHash: strings.ToLower(element.Hash), Tag: element.Tag}
 		if element.XMLName.Local == "publish" {
-			if change.Content, err = DecodeContent(element.Text); err != nil {
+			change.Content, err = DecodeContent(element.Text)
+			if err != nil {
 				return Query{}, fmt.Errorf("publish %.200q: %w", change.URI, err)
 			}
 		} else if element.XMLName.Local != "withdraw" || change.OldHash == "" {
@@ -172,7 +173,8 @@ func DecodeQuery(document []byte) (Query, error) {
 func EncodeReply(reply Reply) ([]byte, error) {
 	var elements []xmlElement
 	if refusal := reply.Refusal; refusal != nil {
-		elements = []xmlElement{{XMLName: xml.Name{Local: "report_error"}, Tag: refusal.Tag, ErrorCode: refusal.Code, ErrorText: refusal.Text}}
+		elements = []xmlElement{{XMLName: xml.Name{Local: "report_error"}, Tag: refusal.Tag, ErrorCode: refusal.Code,
+			ErrorText: refusal.Text}}
 	} else if reply.Hashes == nil {
 		elements = []xmlElement{{XMLName: xml.Name{Local: "success"}}}
 	}

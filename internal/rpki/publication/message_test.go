@@ -23,7 +23,8 @@ const exampleElements = `
 	<withdraw tag="b" uri="rsync://host/b.cer" hash="0A"/>`
 
 func TestDecodeQueryAcceptsWhiteSpaceAndUpperCaseHashes(t *testing.T) {
-	expected := Query{Changes: []Change{{URI: "rsync://host/a.cer", Content: []byte("Hello"), Tag: "a"}, {URI: "rsync://host/b.cer", OldHash: "0a", Tag: "b"}}}
+	expected := Query{Changes: []Change{{URI: "rsync://host/a.cer", Content: []byte("Hello"), Tag: "a"},
+		{URI: "rsync://host/b.cer", OldHash: "0a", Tag: "b"}}}
 	if actual, err := DecodeQuery(wrapElements("query", exampleElements)); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("query is %+v with error %v, expected %+v", actual, err, expected)
 	}
@@ -82,7 +83,8 @@ func FuzzDecodeQuery(f *testing.F) {
 }
 
 func FuzzDecodeReply(f *testing.F) {
-	for _, elements := range []string{"", "<success/>", `<list uri="a" hash="0a"/>`, `<report_error error_code="xml_error"><error_text>text</error_text></report_error>`} {
+	for _, elements := range []string{"", "<success/>", `<list uri="a" hash="0a"/>`,
+		`<report_error error_code="xml_error"><error_text>text</error_text></report_error>`} {
 		f.Add(wrapElements("reply", elements))
 	}
 	f.Fuzz(func(t *testing.T, document []byte) {

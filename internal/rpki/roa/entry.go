@@ -125,7 +125,8 @@ func newFamily[A addressWords](entries []entry[A]) family[A] {
 }
 
 func (f *family[A]) applyChanges(changes []sortedset.Change[entry[A]]) (family[A], error) {
-	if changes = sortedset.Minimize(changes, compareEntries); len(changes) == 0 {
+	changes = sortedset.Minimize(changes, compareEntries)
+	if len(changes) == 0 {
 		return *f, nil
 	}
 	entries, err := sortedset.Apply(f.entries, changes, compareEntries)
@@ -148,7 +149,8 @@ func (f *family[A]) findPredecessor(route *entry[A]) int {
 func (f *family[A]) validateOrigin(route entry[A]) State {
 	state, entries, index := NotFound, f.entries, f.findPredecessor(&route)
 	for {
-		if index = findCovering(entries, index, &route); index < 0 {
+		index = findCovering(entries, index, &route)
+		if index < 0 {
 			return state
 		}
 		covering := &entries[index]

@@ -50,7 +50,8 @@ func TestValidateAgreesWithLinearScanAfterDeltas(t *testing.T) {
 			delta.Add(change)
 		}
 		var err error
-		if table, err = table.Apply(delta); err != nil || !table.Equal(expected) {
+		table, err = table.Apply(delta)
+		if err != nil || !table.Equal(expected) {
 			t.Fatalf("Apply returned %v, %v; expected %v", table, err, expected)
 		}
 		for range 300 {
@@ -85,7 +86,8 @@ func TestDiffListsEachChangedPrefixOnce(t *testing.T) {
 	unchanged, changed := netip.MustParsePrefix("192.0.2.0/24"), netip.MustParsePrefix("2001:db8::/32")
 	before := NewTable(slices.Values([]Payload{{unchanged, 24, 1}, {changed, 32, 1}}))
 	after := NewTable(slices.Values([]Payload{{unchanged, 24, 1}, {changed, 48, 1}}))
-	if actual := slices.Compact(slices.Collect(IterateChangedPrefixes(Union{before}, Union{after}))); !slices.Equal(actual, []netip.Prefix{changed}) {
+	if actual := slices.Compact(slices.Collect(IterateChangedPrefixes(Union{before}, Union{after}))); !slices.Equal(actual,
+		[]netip.Prefix{changed}) {
 		t.Errorf("Diff is %v, expected [%s]", actual, changed)
 	}
 }

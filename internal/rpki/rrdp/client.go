@@ -121,10 +121,11 @@ func (c *Client) Sync(ctx context.Context) (*Update, error) {
 func (c *Client) WaitForChange(ctx context.Context, after model.Position) error {
 	path := fmt.Sprintf("%s?%s&timeout=%dms", PathWait, Cursor{Position: after}.EncodeQuery(), c.waitTimeout.Milliseconds())
 	for {
-		position, err := failover.Call(ctx, c.replicas, c.waitTimeout, func(ctx context.Context, attempt failover.Attempt) (position model.Position, err error) {
-			err = c.http.Get(ctx, attempt.BaseURL+path, &position)
-			return position, err
-		})
+		position, err := failover.Call(ctx, c.replicas, c.waitTimeout,
+			func(ctx context.Context, attempt failover.Attempt) (position model.Position, err error) {
+				err = c.http.Get(ctx, attempt.BaseURL+path, &position)
+				return position, err
+			})
 		if err != nil || position.Compare(after) > 0 {
 			return err
 		}
@@ -177,10 +178,12 @@ func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cu
 		text, _ := io.ReadAll(trailer)
 		return nil, httpapi.Errorf(response.StatusCode, "HTTP %d: %s", response.StatusCode, text)
 	}
-	if update.Attestation, err = c.verifyAttestation(response.Header.Get(HeaderAttestation)); err != nil {
+	update.Attestation, err = c.verifyAttestation(response.Header.Get(HeaderAttestation))
+	if err != nil {
 		return nil, err
 	}
-	if update.Notices, err = c.readNotices(response); err != nil {
+	update.Notices, err = c.readNotices(response)
+	if err != nil {
 		return nil, err
 	}
 	document, err := DecodeDocument(attempt.TrackProgress(response.Body))
@@ -191,7 +194,8 @@ func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cu
 	if serial := update.Attestation.Position.Serial; document.Serial != serial {
 		return nil, fmt.Errorf("document has serial %d, its attestation %d", document.Serial, serial)
 	}
-	if update.Trust, err = c.fetchTrust(ctx, attempt, response.Header.Get(api.HeaderTrustHash)); err != nil {
+	update.Trust, err = c.fetchTrust(ctx, attempt, response.Header.Get(api.HeaderTrustHash))
+	if err != nil {
 		return nil, err
 	}
 	update.ReplicaCount, _ = strconv.Atoi(response.Header.Get(HeaderReplicaCount))

@@ -40,7 +40,8 @@ func startRepository(t *testing.T, replicaCount int) *scriptedRepository {
 	var addresses []string
 	for range replicaCount {
 		server := httptest.NewUnstartedServer(r)
-		server.Listener = tls.NewListener(server.Listener, r.federation.IssueCredentials(0, identity.RoleRepo, "replica").NewServerConfig(false))
+		server.Listener = tls.NewListener(server.Listener,
+			r.federation.IssueCredentials(0, identity.RoleRepo, "replica").NewServerConfig(false))
 		server.Start()
 		t.Cleanup(server.Close)
 		addresses = append(addresses, server.Listener.Addr().String())
@@ -61,8 +62,10 @@ func (r *scriptedRepository) newResponse(signer identity.Role, serial uint64, ol
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	body := encodeDocument(r.t, &Document{IsSnapshot: oldCRL == "", SessionID: "session", Serial: serial, Changes: []publication.Change{change}})
-	return scriptedResponse{attestation: model.Attestation{Position: position, Signature: signature, Chain: chain}, historyHash: newCRL, body: body}
+	body := encodeDocument(r.t, &Document{IsSnapshot: oldCRL == "", SessionID: "session", Serial: serial,
+		Changes: []publication.Change{change}})
+	return scriptedResponse{attestation: model.Attestation{Position: position, Signature: signature, Chain: chain}, historyHash: newCRL,
+		body: body}
 }
 
 func (r *scriptedRepository) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -104,7 +107,8 @@ func (r *scriptedRepository) requireRejected(response scriptedResponse) {
 	r.t.Helper()
 	expected := r.client.cursor
 	r.responses <- response
-	if _, err := r.client.Sync(r.t.Context()); err == nil || r.client.cursor != expected || string(r.client.GetObjects()[crlURI]) != "initial" {
+	if _, err := r.client.Sync(r.t.Context()); err == nil || r.client.cursor != expected ||
+		string(r.client.GetObjects()[crlURI]) != "initial" {
 		r.t.Fatalf("cursor is %+v with error %v, expected an error and an unchanged mirror", r.client.cursor, err)
 	}
 }

@@ -165,7 +165,8 @@ func readPlainText(source *bufio.Reader) (text []byte) {
 		_, _ = source.Peek(1) // This fills the buffer. The decoder's next read reports an error.
 		chunk, _ := source.Peek(source.Buffered())
 		chunk, _, _ = bytes.Cut(chunk, []byte("<"))
-		if chunk, _, _ = bytes.Cut(chunk, []byte("&")); len(chunk) == 0 {
+		chunk, _, _ = bytes.Cut(chunk, []byte("&"))
+		if len(chunk) == 0 {
 			return text
 		}
 		text = append(text, chunk...)

@@ -38,7 +38,8 @@ func TestDecodeDocumentLimitsElementSize(t *testing.T) {
 	if actual, err := DecodeDocument(bytes.NewReader(encodeDocument(t, expected))); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("round trip differs, with error %v", err)
 	}
-	if _, err := DecodeDocument(bytes.NewReader(encodeDocument(t, newExampleDelta(MaxElementBytes)))); err == nil || !strings.Contains(err.Error(), "limit") {
+	if _, err := DecodeDocument(bytes.NewReader(encodeDocument(t, newExampleDelta(MaxElementBytes)))); err == nil ||
+		!strings.Contains(err.Error(), "limit") {
 		t.Errorf("error is %v, expected one about the limit", err)
 	}
 }
@@ -46,7 +47,8 @@ func TestDecodeDocumentLimitsElementSize(t *testing.T) {
 func TestDecodeDocumentAcceptsEquivalentXML(t *testing.T) {
 	expected := &Document{Serial: 1, Changes: []publication.Change{{URI: "a", OldHash: "0a"}, {URI: "b", Content: []byte("Hello")}}}
 	for _, text := range []string{"SGVsbG8=", "\n SGVs\r\n\tbG8=\n", "SG<!-- comment -->Vs<![CDATA[bG]]>8&#61;", "S&#71;VsbG8="} {
-		encoded := `<?xml version="1.0"?><delta xmlns="` + namespace + `" version="1" serial="1"><withdraw uri="a" hash="0A"/> <publish uri="b">` + text + `</publish></delta>`
+		encoded := `<?xml version="1.0"?><delta xmlns="` + namespace + `" version="1" serial="1">` +
+			`<withdraw uri="a" hash="0A"/> <publish uri="b">` + text + `</publish></delta>`
 		if actual, err := DecodeDocument(strings.NewReader(encoded)); !reflect.DeepEqual(actual, expected) {
 			t.Errorf("text %q gives %+v and error %v", text, actual, err)
 		}

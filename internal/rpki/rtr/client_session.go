@@ -88,7 +88,8 @@ func (s *clientSession) receiveTransfer(pending *transfer) (*Update, error) {
 		if err != nil {
 			return nil, err
 		}
-		if complete, err = pending.addPDU(message); err != nil {
+		complete, err = pending.addPDU(message)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -142,7 +143,8 @@ func (s *clientSession) dispatchPDU() (pdu, error) {
 		s.notified = true
 		return nil, nil
 	case typeProbes:
-		if s.probes, err = parseProbes(message, s.probes); err == nil {
+		s.probes, err = parseProbes(message, s.probes)
+		if err == nil {
 			s.client.options.Handler.HandleProbes(s.probes)
 		}
 		return nil, err

@@ -43,7 +43,8 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 		if actual.ROAs.Equal(data.ROAs) {
 			actual.ROAs = data.ROAs
 		}
-		if actual.ReadAt = data.ReadAt; !reflect.DeepEqual(actual, data) {
+		actual.ReadAt = data.ReadAt
+		if !reflect.DeepEqual(actual, data) {
 			t.Errorf("data is %+v, expected %+v", actual, data)
 		}
 	}
@@ -81,7 +82,8 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 				Key: createKey(number).KeyID, Wave: expected.Sequence, PreviousWave: 1,
 				Emergency: number%2 == 0, CountOnly: number == 1, KeepsSignatures: number%3 == 0,
 			})
-			expected.Answers = append(expected.Answers, api.ProbeAnswer{Key: createKey(number).KeyID, Wave: expected.Sequence, RouteCount: number, Quiescent: number == 0})
+			expected.Answers = append(expected.Answers,
+				api.ProbeAnswer{Key: createKey(number).KeyID, Wave: expected.Sequence, RouteCount: number, Quiescent: number == 0})
 		}
 		server.SetProbes(probes)
 		if actual := testutil.ReceiveValue(t, testTimeout, events.probes); !slices.Equal(actual, probes) {

@@ -191,7 +191,8 @@ func parseReport(message pdu, previousAnswers []api.ProbeAnswer) (report api.Rou
 		Fresh: body.readFlag(), DegradedASNs: body.readASNs(),
 	}
 	report.Answers, err = readListChanges(body, previousAnswers, compareAnswers, func() api.ProbeAnswer {
-		return api.ProbeAnswer{Key: body.readKeyID(), Wave: body.readUint64(), RouteCount: int(body.readUint32()), Quiescent: body.readFlag()}
+		return api.ProbeAnswer{Key: body.readKeyID(), Wave: body.readUint64(), RouteCount: int(body.readUint32()),
+			Quiescent: body.readFlag()}
 	})
 	return report, err
 }

@@ -90,7 +90,8 @@ func (h *recordingHandler) HandleError(err error, _ bool)             { h.errors
 
 func startClient(t testing.TB, address string, credentials *identity.Credentials) (*Client, *recordingHandler) {
 	handler := newRecordingHandler()
-	client := NewClient(ClientOptions{Address: address, PlainTCP: credentials == nil, Credentials: credentials, Cycle: time.Hour, Handler: handler})
+	client := NewClient(ClientOptions{Address: address, PlainTCP: credentials == nil, Credentials: credentials, Cycle: time.Hour,
+		Handler: handler})
 	runInBackground(t, client.Run)
 	return client, handler
 }

@@ -35,7 +35,8 @@ func (s *snapshot) createSuccessor(data Data) *snapshot {
 	latest := delta{keys: slices.Collect(sortedset.Diff(s.Keys, data.Keys, compareKeys))}
 	latest.retiredKeys = slices.Collect(sortedset.Diff(s.RetiredKeys, data.RetiredKeys, compareRetiredKeys))
 	for change := range roa.IterateChanges(s.ROAs, data.ROAs) {
-		if latest.roas = append(latest.roas, change); len(latest.roas) > maxHistoryChangeCount {
+		latest.roas = append(latest.roas, change)
+		if len(latest.roas) > maxHistoryChangeCount {
 			break // The incomplete delta exceeds the limit, so it is discarded below.
 		}
 	}
@@ -45,7 +46,8 @@ func (s *snapshot) createSuccessor(data Data) *snapshot {
 	history := append(slices.Clip(s.history), latest)
 	start, changeCount := len(history), 0
 	for ; start > 0 && len(history)-start < maxHistorySerialCount; start-- {
-		if changeCount += history[start-1].countChanges(); changeCount > maxHistoryChangeCount {
+		changeCount += history[start-1].countChanges()
+		if changeCount > maxHistoryChangeCount {
 			break
 		}
 	}

@@ -166,7 +166,8 @@ type pduReader struct {
 // version, type or length before it reads the body.
 func (r *pduReader) readPDU() (pdu, error) {
 	var err error
-	if r.lastPDU, err = r.input.Peek(headerLength); err != nil {
+	r.lastPDU, err = r.input.Peek(headerLength)
+	if err != nil {
 		return nil, err
 	}
 	version, kind, length := r.lastPDU.getVersion(), r.lastPDU.getType(), r.lastPDU.getUint32(4)
@@ -182,7 +183,8 @@ func (r *pduReader) readPDU() (pdu, error) {
 		r.lastPDU = make(pdu, length)
 		_, err = io.ReadFull(r.input, r.lastPDU)
 	default:
-		if r.lastPDU, err = r.input.Peek(int(length)); err == nil {
+		r.lastPDU, err = r.input.Peek(int(length))
+		if err == nil {
 			_, err = r.input.Discard(int(length))
 		}
 	}

@@ -101,7 +101,8 @@ func applyResponse(t *testing.T, router *scriptedPeer, records map[any]bool) {
 		if records[record] != withdraw {
 			t.Fatalf("record %v: withdraw is %t, but present is %t", record, withdraw, records[record])
 		}
-		if records[record] = true; withdraw {
+		records[record] = true
+		if withdraw {
 			delete(records, record)
 		}
 	}
@@ -178,7 +179,8 @@ func TestVersionZeroGetsNoRouterKey(t *testing.T) {
 	server.Publish(createData(5))
 	router := dialServer(t, address, 0, nil)
 	router.addPDU(typeResetQuery, 0)
-	if endOfData := router.expectPDUs(typeCacheResponse, typeIPv6Prefix, typeEndOfData)[2]; endOfData.getVersion() != 0 || len(endOfData) != 12 {
+	if endOfData := router.expectPDUs(typeCacheResponse, typeIPv6Prefix, typeEndOfData)[2]; endOfData.getVersion() != 0 ||
+		len(endOfData) != 12 {
 		t.Errorf("End of Data is %x, expected 12 bytes of version 0", endOfData)
 	}
 	router.version = 1

@@ -96,10 +96,12 @@ func (t *transfer) applyChanges(endOfData pdu) (err error) {
 		result.refreshInterval, result.retryInterval = readInterval(12, 1, 86400), readInterval(16, 1, 7200)
 		result.ExpireInterval = readInterval(20, 600, expireSeconds)
 	}
-	if result.Keys, err = sortedset.Apply(result.Keys, t.keys, compareKeys); err != nil {
+	result.Keys, err = sortedset.Apply(result.Keys, t.keys, compareKeys)
+	if err != nil {
 		return convertApplyError(err)
 	}
-	if result.ROAs, err = result.ROAs.Apply(t.roas); err != nil {
+	result.ROAs, err = result.ROAs.Apply(t.roas)
+	if err != nil {
 		return convertApplyError(err)
 	}
 	result.RetiredKeys, err = sortedset.Apply(result.RetiredKeys, t.retiredKeys, compareRetiredKeys)
