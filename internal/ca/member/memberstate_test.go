@@ -19,6 +19,7 @@ import (
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/report"
 	"pathseal.example/pathseal/internal/rpki/publication"
@@ -27,8 +28,12 @@ import (
 // The files of release 0.1.0 record a first key, a rollover, a quarantine, its lifting, and a rollover in its stage phase.
 const releasedMemberDirectory = "testdata/v0.1.0-member/"
 
-func loadReleasedState(t *testing.T) memberState {
-	state, err := ca.NewStateFile[memberState](&ca.Config{Common: daemon.Common{DataDirectory: releasedMemberDirectory}}, routersFileName, nil, "").LoadState()
+// Those of release 0.2.0 record a rollover, an emergency, a revoked standby, a quarantine and a freeze.
+const secondMemberDirectory = "testdata/v0.2.0-member/"
+
+func loadReleasedState(t *testing.T, directory string) memberState {
+	settings := &ca.Config{Common: daemon.Common{DataDirectory: config.Path(directory)}}
+	state, err := ca.NewStateFile[memberState](settings, routersFileName, nil, "").LoadState()
 	require.NoError(t, err)
 	require.NoError(t, normalizeState(&state, 64502, state.IssuerSKI))
 	return state
@@ -52,12 +57,14 @@ func listJSONLeaves(path string, value any) (leaves []string) {
 }
 
 func TestReleasedRouterStateOpensWhole(t *testing.T) {
-	state := loadReleasedState(t)
-	var released, saved any
-	require.NoError(t, json.Unmarshal(testutil.Must(os.ReadFile(releasedMemberDirectory+routersFileName)), &released))
-	require.NoError(t, json.Unmarshal(testutil.Must(json.Marshal(ca.StateEnvelope[memberState]{Version: 1, State: state})), &saved))
-	assert.Subset(t, listJSONLeaves("", saved), listJSONLeaves("", released))
-	assert.EqualValues(t, 64502, state.Routers["r4"].Keys[0].ASN)
+	for _, directory := range []string{releasedMemberDirectory, secondMemberDirectory} {
+		state := loadReleasedState(t, directory)
+		var released, saved any
+		require.NoError(t, json.Unmarshal(testutil.Must(os.ReadFile(directory+routersFileName)), &released))
+		require.NoError(t, json.Unmarshal(testutil.Must(json.Marshal(ca.StateEnvelope[memberState]{Version: 1, State: state})), &saved))
+		assert.Subset(t, listJSONLeaves("", saved), listJSONLeaves("", released))
+		assert.EqualValues(t, 64502, state.Routers["r4"].Keys[0].ASN)
+	}
 }
 
 func TestReleasedEventLogGivesTheKeyHistory(t *testing.T) {
@@ -78,7 +85,7 @@ func TestReleasedEventLogGivesTheKeyHistory(t *testing.T) {
 }
 
 func TestRecordOfAnEarlierEnrolmentKeepsOnlyQuarantines(t *testing.T) {
-	state := loadReleasedState(t)
+	state := loadReleasedState(t, releasedMemberDirectory)
 	state.Routers["r4"].Quarantined = true
 	record, err := decodeRecord(testutil.Must(encodeRecord(state)), state.ASN, model.SKI{1})
 	require.NoError(t, err)
@@ -88,7 +95,7 @@ func TestRecordOfAnEarlierEnrolmentKeepsOnlyQuarantines(t *testing.T) {
 }
 
 func TestMalformedRecordIsRefused(t *testing.T) {
-	state := loadReleasedState(t)
+	state := loadReleasedState(t, releasedMemberDirectory)
 	valid := testutil.Must(encodeRecord(state))
 	state.Routers["r4"].Keys[1] = nil
 	for _, content := range [][]byte{[]byte("{}"), valid[:len(valid)/2], testutil.Must(encodeRecord(state))} {

@@ -1,0 +1,106 @@
+package follower
+
+import (
+	"context"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+const testASN = 64500
+
+// mockRepository has no ledger while its epoch is 0.
+type mockRepository struct {
+	epoch       uint64
+	state       *ledger.State
+	appendError error
+}
+
+func (r *mockRepository) UpdateLedgerCopy(
+	_ context.Context, previous publication.LedgerCopy, _ time.Duration,
+) (publication.LedgerCopy, error) {
+	if r.epoch == 0 {
+		return previous, publication.ErrNoLedger
+	}
+	return publication.LedgerCopy{Query: previous.Query, Epoch: r.epoch, Position: r.state.GetPosition(), Time: time.Now(), State: r.state}, nil
+}
+
+func (r *mockRepository) AppendEntries(_ context.Context, entries ...ledger.Entry) (result api.LedgerResult, err error) {
+	if r.appendError == nil {
+		r.state, result.Refusals = r.state.AppendEntries(ledger.Writer{Identity: "ca", Member: testASN, IsCA: true}, time.Now(), entries...)
+	}
+	return result, r.appendError
+}
+
+func (r *mockRepository) loseEntries() {
+	r.epoch++
+	r.state = new(ledger.State).BeginEpoch(r.epoch)
+}
+
+func startFollower(t *testing.T, repository Repository, path string) *Follower {
+	f := New(path, testASN)
+	f.SetRepository(repository)
+	require.NoError(t, f.Synchronize(t.Context()))
+	return f
+}
+
+func quarantineRouter(t *testing.T, f *Follower, name string) {
+	require.NoError(t, f.Commit(t.Context(), ledger.Entry{Kind: ledger.KindQuarantined, Member: testASN, Router: name}))
+}
+
+func isQuarantined(state *ledger.State, name string) bool {
+	return state.GetRouter(testASN, name).Quarantine.IsSet()
+}
+
+func TestViewKeepsLostEntriesUntilTheyAreAppendedAgain(t *testing.T) {
+	repository := &mockRepository{epoch: 1, state: &ledger.State{}}
+	f := startFollower(t, repository, filepath.Join(t.TempDir(), "ledger"))
+	quarantineRouter(t, f, "r1")
+	repository.loseEntries()
+	repository.appendError = os.ErrDeadlineExceeded
+	require.Error(t, f.Synchronize(t.Context()))
+	require.True(t, isQuarantined(f.GetView().State, "r1"))
+
+	repository.loseEntries()
+	repository.appendError = nil
+	require.NoError(t, f.Synchronize(t.Context()))
+	require.True(t, isQuarantined(repository.state, "r1"))
+	require.Same(t, repository.state, f.GetView().State)
+}
+
+func TestRestartedCAAppendsLostEntriesFromADamagedFile(t *testing.T) {
+	repository, path := &mockRepository{epoch: 1, state: &ledger.State{}}, filepath.Join(t.TempDir(), "ledger")
+	f := startFollower(t, repository, path)
+	for _, name := range []string{"r1", "r2", "r3"} {
+		quarantineRouter(t, f, name)
+		require.NoError(t, f.file.saveCopy(f.latest))
+	}
+	require.NoError(t, os.Truncate(path, testutil.Must(os.Stat(path)).Size()-10))
+	repository.loseEntries()
+	startFollower(t, repository, path)
+	entries, _ := repository.state.ListEntries(ledger.Query{}, math.MaxInt)
+	require.Len(t, entries, 2)
+	require.True(t, isQuarantined(repository.state, "r1") && isQuarantined(repository.state, "r2"))
+}
+
+func TestEntriesFromBeforeTheLedgerExistsAreAppendedLater(t *testing.T) {
+	repository := &mockRepository{}
+	f := startFollower(t, repository, filepath.Join(t.TempDir(), "ledger"))
+	quarantineRouter(t, f, "r1")
+	require.True(t, f.GetView().IsProvisional && isQuarantined(f.GetView().State, "r1"))
+	repository.loseEntries()
+	require.NoError(t, f.Synchronize(t.Context()))
+	require.True(t, isQuarantined(repository.state, "r1"))
+
+	repository.epoch = 0
+	require.ErrorIs(t, f.Synchronize(t.Context()), publication.ErrNoLedger, "a ledger that has existed cannot be replaced by a local one")
+}
