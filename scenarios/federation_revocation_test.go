@@ -42,3 +42,18 @@ func TestFederationRevokesOneKeyWhileItsMembersCAIsDown(t *testing.T) {
 	m.waitForKeyState(before.ActiveSKI, api.KeyRevoked)
 	m.waitForKeyState(before.StandbySKI, api.KeyActive)
 }
+
+func TestKeyThatTheFederationRevokedIsRefusedAtAnotherMemberAndBlocksNothing(t *testing.T) {
+	owner := startPublishingMember(t)
+	other := newPublishingMember(t, owner.Inventory, 64503)
+	for _, m := range []publishingMember{owner, other} {
+		m.extendConfig("", "[[router]]\nname = 'edge'\nexternal = true")
+		require.NoError(t, m.reloadConfig())
+	}
+	request := createKeyRequest()
+	key := testutil.Must(owner.enrolKey("edge", request))
+	require.NoError(t, owner.Post(t.Context(), owner.FindNode(inventory.TrustAnchorID), api.PathKeyRevoke, key.KeyID, nil))
+	_, err := other.enrolKey("edge", request)
+	require.ErrorContains(t, err, "has been revoked")
+	other.runJSON(nil, "key", "revoke", other.getRouterStatus("r5").StandbySKI.String())
+}

@@ -215,7 +215,7 @@ func (a *anchorDaemon) updateCertificateAlarms(next memberCertificates) {
 	for _, asn := range a.members.listIgnored(next) {
 		paths = append(paths, a.directory.formatMemberPath(asn, ca.MemberExtension))
 	}
-	a.SetListAlarm(alarmCertificateIgnored, "certificates were issued with a wrong clock, or before the member's latest enrolment "+
+	a.SetListAlarm(alarmCertificateIgnored, "certificates have wrong dates, or were issued before the member's latest enrolment "+
 		"or revocation, and are not published; remove the files, or certify the members again", paths)
 }
 

@@ -45,9 +45,11 @@ func (in memberInputs) convertTime(local time.Time) time.Time {
 	return local.Add(in.ledger.ClockOffset).Round(0)
 }
 
-// isPremature reports whether a wrong clock has issued certificate, so that validators would reject it.
-func (in memberInputs) isPremature(certificate *rpki.Certificate) bool {
-	return certificate.NotBefore.After(in.convertTime(in.now))
+// hasWrongDates reports whether certificate has expired, or a wrong clock has issued it. The repository
+// refuses a publication that adds such a certificate, with every revocation in it.
+func (in memberInputs) hasWrongDates(certificate *rpki.Certificate) bool {
+	now := in.convertTime(in.now)
+	return certificate.NotBefore.After(now) || !certificate.NotAfter.After(now)
 }
 
 // computeIssueTime returns the latest repository time at which a command on this host can have issued certificate.
@@ -172,7 +174,7 @@ func (s *memberSet) listCertifications(in memberInputs) (entries []ledger.Entry)
 	for _, asn := range slices.Sorted(maps.Keys(in.stored.current)) {
 		certificate, member := in.stored.current[asn], in.ledger.GetMember(asn)
 		issuedAt := in.computeIssueTime(certificate)
-		if member.EnrolmentSKI == certificate.GetEnrolmentSKI() || in.isKeyEnded(certificate) || in.isPremature(certificate) ||
+		if member.EnrolmentSKI == certificate.GetEnrolmentSKI() || in.isKeyEnded(certificate) || in.hasWrongDates(certificate) ||
 			issuedAt.Add(issueTimeResolution).Before(computeDecisionTime(member)) {
 			continue
 		}

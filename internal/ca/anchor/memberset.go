@@ -133,9 +133,9 @@ func (s *memberSet) applyStored(in memberInputs, next *memberCertificates, asn u
 	case in.isKeyEnded(certificate), s.revokedSerials.HasCertificate(certificate) && !isCurrentKey:
 		next.addRevoked(certificate)
 	case s.revokedSerials.HasCertificate(certificate):
-	case in.isPremature(certificate), in.ledger.GetMember(asn).EnrolmentSKI != certificate.GetEnrolmentSKI():
+	case in.hasWrongDates(certificate), in.ledger.GetMember(asn).EnrolmentSKI != certificate.GetEnrolmentSKI():
 		return true
-	case current != nil && (!isCurrentKey || certificate.NotBefore.Before(current.NotBefore)):
+	case current != nil && (!isCurrentKey || certificate.NotBefore.Before(current.NotBefore) && !in.hasWrongDates(current)):
 	case s.removals.delayReplacement(asn, current, certificate, in.now):
 		return true
 	default:
@@ -177,7 +177,7 @@ func (s *memberSet) issueSuccessor(in memberInputs, asn uint32, next *rpki.Certi
 		delete(s.successors, asn)
 		return nil
 	}
-	if existing != nil && existing.SKI == next.SKI && isSuccessorCertificate(current, existing) {
+	if existing != nil && existing.SKI == next.SKI && isSuccessorCertificate(current, existing) || in.hasWrongDates(current) {
 		return nil
 	}
 	template := current.GetCATemplate()

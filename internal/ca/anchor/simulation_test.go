@@ -71,13 +71,7 @@ type simulation struct {
 func TestNoTakeoverOrRestoreChangesWhoIsCertified(t *testing.T) {
 	counts := map[string]int{}
 	for seed := range *scheduleCount {
-		s := &simulation{
-			t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1_800_000_000, 0), counts: counts,
-			ledger: &ledger.State{}, crl: publisher.RevocationSet{}, rollovers: map[uint32]keyRollover{},
-			enrolledAt: map[model.SKI]time.Time{}, commandedAt: map[uint32]time.Time{}, effectiveAt: map[uint32]time.Time{},
-			withdrawn: map[model.SKI]bool{}, replaced: map[model.SKI]bool{}, named: map[model.SKI]bool{},
-		}
-		s.runSchedule()
+		newSimulation(t, seed, counts).runSchedule()
 		require.False(t, t.Failed(), "seed %d", seed)
 	}
 	t.Log(counts)
@@ -86,7 +80,13 @@ func TestNoTakeoverOrRestoreChangesWhoIsCertified(t *testing.T) {
 	}
 }
 
-func (s *simulation) runSchedule() {
+func newSimulation(t *testing.T, seed uint64, counts map[string]int) *simulation {
+	s := &simulation{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1_800_000_000, 0), counts: counts,
+		ledger: &ledger.State{}, crl: publisher.RevocationSet{}, rollovers: map[uint32]keyRollover{},
+		enrolledAt: map[model.SKI]time.Time{}, commandedAt: map[uint32]time.Time{}, effectiveAt: map[uint32]time.Time{},
+		withdrawn: map[model.SKI]bool{}, replaced: map[model.SKI]bool{}, named: map[model.SKI]bool{},
+	}
 	for index := range s.hosts {
 		s.hosts[index] = simulatedHost{
 			directory:   cloneDirectory(memberCertificates{}),
@@ -94,6 +94,10 @@ func (s *simulation) runSchedule() {
 		}
 	}
 	s.active = &s.hosts[0]
+	return s
+}
+
+func (s *simulation) runSchedule() {
 	for range 150 {
 		s.advanceTime()
 		s.runRandomStep()

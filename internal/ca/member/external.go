@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -38,6 +39,9 @@ func (m *member) handleKeyEnrolment(request *http.Request, input api.KeyEnrolmen
 		}
 		return key, err
 	})
+	if err == nil && result.State == api.KeyRevoked {
+		return api.EnrolledKey{}, httpapi.Errorf(http.StatusConflict, "key %s has been revoked; generate a new key", result.SKI)
+	}
 	return result, err
 }
 
@@ -97,6 +101,28 @@ func (m *member) wasCertified(ski model.SKI) bool {
 	_, key := m.findKey(ski)
 	_, isRecorded := m.ledger.GetKey(m.ledger.Member, ski)
 	return key != nil || isRecorded || m.history.HasKey(ski)
+}
+
+// listForeignRevokedKeys returns the enrolled, unpublished keys that the federation has revoked at another member.
+// This member's copy of the ledger lacks those entries, and the repository refuses every publication with such a key.
+func (m *member) listForeignRevokedKeys(ctx context.Context) (revoked []model.SKI) {
+	candidates := readLocked(m, func() (skis []model.SKI) {
+		for _, router := range m.routers {
+			for _, key := range router.machine.Keys {
+				if key.External && key.State != api.KeyRevoked && !key.IsAcknowledged() {
+					skis = append(skis, key.SKI)
+				}
+			}
+		}
+		return skis
+	})
+	for _, ski := range candidates {
+		holders, _ := m.Repository.FindLedgerKeys(ctx, ski.String()) // Each refused publication repeats the read-back.
+		if slices.ContainsFunc(holders, func(key ledger.Key) bool { return key.Cause == ledger.CauseFederation }) {
+			revoked = append(revoked, ski)
+		}
+	}
+	return revoked
 }
 
 func encodeRouterCertificate(material rollover.Material) []byte {

@@ -116,6 +116,7 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 		// The disk, the publication point and the routers still suffice to revoke keys.
 		m.Daemon.Logger.Error("the member record in the repository is unusable and will be replaced", "error", err)
 	}
+	foreignSKIs := m.listForeignRevokedKeys(ctx)
 	manifestExpiresAt := m.Publisher.GetStatus().ManifestExpiresAt
 	isExpired := !manifestExpiresAt.IsZero() && m.Repository.EstimateTime().After(manifestExpiresAt)
 	_ = m.submitInput(ctx, func(now time.Time) {
@@ -136,6 +137,11 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 				IsTakeover: readBack.IsTakeover, IsExpired: isExpired,
 			}, now)
 			m.revokePrematureKeys(router, now)
+		}
+		for _, ski := range foreignSKIs {
+			if router, key := m.findKey(ski); key != nil {
+				router.machine.RevokeKey(key, rollover.Cause{Actor: rollover.ActorRecovery, Emergency: true}, now)
+			}
 		}
 		m.recovered = true
 	})
