@@ -39,8 +39,8 @@ func BenchmarkKernelTable(b *testing.B) {
 	})
 }
 
-// BenchmarkKernelRepair times the return of one route of a full table, and of all of them, after
-// another program has deleted them. Run it with -benchtime 1x.
+// BenchmarkKernelRepair times the return of one route of a full table, and of all of them, from when
+// another program has finished deleting them. Run it with -benchtime 1x.
 func BenchmarkKernelRepair(b *testing.B) {
 	groups := generateTable(rand.New(rand.NewPCG(1, 0)), fullTableSize, drawUsualPrefix)
 	router := newWorkspace(b).addHost("router")
@@ -49,10 +49,15 @@ func BenchmarkKernelRepair(b *testing.B) {
 	primary := primaryHost.dialRouter("198.19.1.1", 64501)
 	messages := encodeTable(groups, []uint32{64501}, "198.19.1.2", "2001:db8:ff:1::2")
 	router.timeKernelChange(groups, "primary", func() { primary.sendMessages(messages) })
-	for unit, command := range map[string]string{
-		"one-route-s": "route delete " + groups[0].prefixes[0].String(), "ipv4-table-s": "route flush proto 201",
-	} {
-		b.ReportMetric(router.timeKernelChange(groups, "primary", func() { router.runIP(command) }).Seconds(), unit)
+	var deletions []string
+	for _, group := range groups {
+		for _, prefix := range group.prefixes {
+			deletions = append(deletions, "route delete "+prefix.String()+"\n")
+		}
+	}
+	for unit, routeCount := range map[string]int{"one-route-s": 1, "all-routes-s": fullTableSize} {
+		router.runIP("-batch " + router.writeFile("deletions", strings.Join(deletions[:routeCount], "")))
+		b.ReportMetric(router.timeKernelChange(groups, "primary", func() {}).Seconds(), unit)
 	}
 	b.ReportMetric(0, "ns/op")
 }
