@@ -48,3 +48,11 @@ restart of the whole router, BIRD needs `bfd graceful`.
 The listener also serves peers without GTSM, so it cannot have a minimum TTL. Setting one after
 `accept` is too late for messages that the kernel has already queued. The listener therefore saves
 each SYN (TCP_SAVE_SYN), and its TTL is checked before anything is read.
+
+## Failure during a graceful restart
+
+v0.2.0 only closed the session, so retained routes outlived a path failure by up to the restart time. Dropping them on
+every failure would end each graceful restart of a peer such as BIRD, whose BFD stops with its BGP (RFC 5882 section 4.3.2).
+Trusting only the C bit would ignore real failures at every peer that leaves it clear, Pathseal included. A failure is
+therefore ignored only if the C bit is clear and the last good packet came no later than 0.5 s after the BGP session ended.
+A BFD process that outlived its session by more has shown that it does not share its fate.

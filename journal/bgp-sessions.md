@@ -48,3 +48,10 @@ keepalive goroutine. It never blocks on the write side: two routers with full wi
 | Digest inputs of all five hops | 118 |
 
 Each older hop's digest input is a suffix of the newest hop's, so one buffer serves every hop.
+
+## Refused capabilities
+
+Some peers answer an unknown capability with NOTIFICATION 2/7 or 2/4. Removing those that its data lists was not built: in
+RFC 5492 the list names what the peer requires, and it may be empty. The router steps through three offers instead: all,
+all but capability 239, and those that the peer's own OPEN has. A refusal of the last starts again. If the peer's OPEN shows
+that an omitted capability is supported, the attempt is repeated with it, so a temporary refusal loses nothing.
