@@ -38,7 +38,9 @@ func TestFederationRevokesOneKeyWhileItsMembersCAIsDown(t *testing.T) {
 	require.Equal(t, keyCount-1, m.getCacheStatus().KeyCount)
 
 	m.startNode(m.node)
-	testutil.WaitUntil(t, labTimeout, "r5 has its signed routes again", func() bool { return getRouteSummary(t, m.Inventory, "r5").Best == routes.Best })
+	testutil.WaitUntil(t, labTimeout, "r5 has its signed routes again", func() bool {
+		return getRouteSummary(t, m.Inventory, "r5").Best == routes.Best
+	})
 	m.waitForKeyState(before.ActiveSKI, api.KeyRevoked)
 	m.waitForKeyState(before.StandbySKI, api.KeyActive)
 }

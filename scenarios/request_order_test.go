@@ -26,14 +26,17 @@ func startCAPair(t *testing.T) caPair {
 // runAtBoth runs a command of the member's operator, who lists both CAs.
 func (p caPair) runAtBoth(arguments ...string) labtest.Result {
 	servers := p.first.node.APIAddress + "," + p.standby.node.APIAddress
-	return labtest.RunCommand(p.first.t, append(arguments, "--json", "--server", servers, "--credentials", p.first.GetOperatorDirectory(64502))...)
+	return labtest.RunCommand(p.first.t,
+		append(arguments, "--json", "--server", servers, "--credentials", p.first.GetOperatorDirectory(64502))...)
 }
 
 // startAtBoth is runAtBoth in the background. It returns once the first CA has a rollover in progress.
 func (p caPair) startAtBoth(arguments ...string) <-chan labtest.Result {
 	result := make(chan labtest.Result, 1)
 	go func() { result <- p.runAtBoth(arguments...) }()
-	testutil.WaitUntil(p.first.t, labTimeout, "the first CA has the request", func() bool { return p.first.getRouterStatus("r4").Current != nil })
+	testutil.WaitUntil(p.first.t, labTimeout, "the first CA has the request", func() bool {
+		return p.first.getRouterStatus("r4").Current != nil
+	})
 	return result
 }
 

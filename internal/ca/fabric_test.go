@@ -51,7 +51,9 @@ func startMockFabric(f *fixture) *mockFabric {
 	})
 	mirror := rrdp.NewClient(f.federation.IssueCredentials(0, identity.RoleCache, "cache"), replicas, testCycle)
 	f.t.Cleanup(mirror.Close)
-	for _, step := range []func(context.Context){m.forwarder.Run, m.submitReports, func(ctx context.Context) { m.syncMirror(ctx, mirror) }} {
+	for _, step := range []func(context.Context){m.forwarder.Run, m.submitReports, func(ctx context.Context) {
+		m.syncMirror(ctx, mirror)
+	}} {
 		startTask(f.t, func(ctx context.Context) error {
 			for ctx.Err() == nil {
 				step(ctx)
@@ -81,7 +83,8 @@ func (m *mockFabric) syncMirror(ctx context.Context, mirror *rrdp.Client) {
 	m.runLocked(func() {
 		m.position = update.Attestation.Position
 		for _, change := range update.Changes {
-			if m.objects[change.URI] = change.Content; len(change.Content) == 0 {
+			m.objects[change.URI] = change.Content
+			if len(change.Content) == 0 {
 				delete(m.objects, change.URI)
 			}
 		}
@@ -102,7 +105,8 @@ func (m *mockFabric) submitReports(context.Context) {
 		message.Position = m.report.Position
 	}
 	for name, status := range m.routers {
-		message.Router, message.Answers = name, nil
+		message.Router = name
+		message.Answers = nil
 		for _, probe := range m.probes {
 			answer := api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, Quiescent: probe.PreviousWave != 0}
 			if m.isBlocked(api.PhaseDrain) || probe.Key.SKI == status.SigningSKI {
@@ -145,11 +149,13 @@ func (m *mockFabric) answerCall(routerName string, activation api.KeyActivation)
 			if slices.Contains(status.History, ski) {
 				m.fixture.t.Errorf("key %s was delivered again after it had been replaced", ski)
 			}
-			status.DeliveredSKI, status.History = ski, append(status.History, ski)
+			status.DeliveredSKI = ski
+			status.History = append(status.History, ski)
 		}
 	}
 	if !m.isBlocked(api.PhaseSwitch) && status.SigningSKI != status.DeliveredSKI {
-		status.SigningSKI, status.SwitchedAt = status.DeliveredSKI, time.Now()
+		status.SigningSKI = status.DeliveredSKI
+		status.SwitchedAt = time.Now()
 	}
 	return *status
 }
@@ -180,7 +186,8 @@ func (m *mockFabric) requireSigningKeysValid() {
 		m.observeUpdate = func(update *rrdp.Update, result *rpki.Result) {
 			for name, status := range m.routers {
 				if len(result.Problems) > 0 || !containsKey(result, status.SigningSKI) {
-					m.fixture.t.Errorf("at %+v the key of %s is missing, or there are problems: %+v", update.Attestation.Position, name, result.Problems)
+					m.fixture.t.Errorf("at %+v the key of %s is missing, or there are problems: %+v", update.Attestation.Position, name,
+						result.Problems)
 				}
 			}
 		}

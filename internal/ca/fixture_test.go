@@ -68,7 +68,8 @@ type testProcess struct {
 func startFixture(t *testing.T, routerCount int, configure func(*ca.Config)) *fixture {
 	t.Parallel()
 	// A loopback address of its own keeps the ports of a stopped daemon free.
-	f := &fixture{t: t, federation: identitytest.NewFederation(t), host: fmt.Sprintf("127.%d.%d.%d", 150+rand.N(50), rand.N(256), 1+rand.N(254))}
+	f := &fixture{t: t, federation: identitytest.NewFederation(t),
+		host: fmt.Sprintf("127.%d.%d.%d", 150+rand.N(50), rand.N(256), 1+rand.N(254))}
 	f.operator = f.newClient(testASN, identity.RoleOperator)
 	replicaSettings := &repo.Config{Common: f.createCommon(0, identity.RoleRepo)}
 	replicaSettings.Replicas = []repo.ReplicaConfig{{Name: "repo", Address: replicaSettings.APIListen}}
@@ -77,8 +78,10 @@ func startFixture(t *testing.T, routerCount int, configure func(*ca.Config)) *fi
 	f.replica = f.createProcess(repo.Run, replicaSettings, &replicaSettings.Common)
 	f.startEpoch(1)
 
-	f.anchorSettings, f.memberSettings = f.createSettings(0, anchorDirectory), f.createSettings(testASN, t.TempDir())
-	f.anchorSettings.TrustAnchor, f.anchorSettings.MembersDirectory = true, config.Path(filepath.Join(anchorDirectory, ca.MembersDirectoryName))
+	f.anchorSettings = f.createSettings(0, anchorDirectory)
+	f.memberSettings = f.createSettings(testASN, t.TempDir())
+	f.anchorSettings.TrustAnchor = true
+	f.anchorSettings.MembersDirectory = config.Path(filepath.Join(anchorDirectory, ca.MembersDirectoryName))
 	f.enrolMember()
 	f.fabric = startMockFabric(f)
 	for range routerCount {
@@ -110,8 +113,9 @@ func (f *fixture) createCommon(asn uint32, role identity.Role) daemon.Common {
 func (f *fixture) createSettings(asn uint32, keyDirectory string) ca.Config {
 	return ca.Config{
 		Common: f.createCommon(asn, identity.RoleCA), ASN: asn, SilenceTimeout: config.Duration(time.Minute),
-		Repository: []string{f.replica.formatURL("")},
-		KeyFile:    config.Path(filepath.Join(keyDirectory, ca.KeyFileName)), CertificateFile: config.Path(filepath.Join(keyDirectory, ca.CertificateFileName)),
+		Repository:      []string{f.replica.formatURL("")},
+		KeyFile:         config.Path(filepath.Join(keyDirectory, ca.KeyFileName)),
+		CertificateFile: config.Path(filepath.Join(keyDirectory, ca.CertificateFileName)),
 	}
 }
 
@@ -121,7 +125,8 @@ func (f *fixture) enrolMember() {
 }
 
 func (f *fixture) installCertificate(certificatePEM []byte) {
-	require.NoError(f.t, ca.InstallCertificate(f.memberSettings.KeyFile.String(), f.memberSettings.CertificateFile.String(), certificatePEM))
+	require.NoError(f.t,
+		ca.InstallCertificate(f.memberSettings.KeyFile.String(), f.memberSettings.CertificateFile.String(), certificatePEM))
 }
 
 // startEpoch replaces the repository with an empty one.

@@ -57,7 +57,8 @@ func CreateMemberRequest(keyFile string, asn uint32) ([]byte, error) {
 	}
 	subject := pkix.Name{CommonName: FormatRequestName(asn)}
 	if issuer, err := LoadIssuer(keyFile, filepath.Join(filepath.Dir(keyFile), CertificateFileName), asn); err == nil {
-		key, subject.SerialNumber = issuer.Key, issuer.Certificate.GetKeyLabel()
+		key = issuer.Key
+		subject.SerialNumber = issuer.Certificate.GetKeyLabel()
 	}
 	request, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{Subject: subject}, key)
 	if err != nil {
@@ -191,7 +192,8 @@ func LoadIssuer(keyFile, certificateFile string, asn uint32) (*rpki.Issuer, erro
 	if err != nil {
 		return nil, err
 	}
-	if err = CheckCertifiedKey(certificate, key); err != nil && certificate.GetKeyLabel() != "" {
+	err = CheckCertifiedKey(certificate, key)
+	if err != nil && certificate.GetKeyLabel() != "" {
 		// A key rollover has replaced certificateFile and not yet keyFile.
 		key, err = DeriveKey(keyFile, certificate.GetKeyLabel(), certificate.GetCAKey())
 	}

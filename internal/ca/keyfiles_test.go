@@ -11,7 +11,8 @@ import (
 
 func TestStateFileRefusesUnknownVersionAndCorruption(t *testing.T) {
 	file := &StateFile[[]int]{Path: filepath.Join(t.TempDir(), publicationFileName)}
-	for content, expected := range map[string]string{`{"version": 2, "state": []}`: "format version 2", `{"version": 1, "sta`: "is corrupt"} {
+	for content, expected := range map[string]string{`{"version": 2, "state": []}`: "format version 2",
+		`{"version": 1, "sta`: "is corrupt"} {
 		require.NoError(t, os.WriteFile(file.Path, []byte(content), 0o600))
 		if _, err := file.LoadState(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)

@@ -116,7 +116,8 @@ func (r *keyRing) refreshIssuers(ctx context.Context) error {
 		if read.Rollover.Version < known.Rollover.Version {
 			read.Rollover = known.Rollover
 		}
-		if known.Rollover = read.Rollover; read.Position.Compare(known.Position) >= 0 {
+		known.Rollover = read.Rollover
+		if read.Position.Compare(known.Position) >= 0 {
 			*known = read
 		}
 	})
@@ -139,9 +140,11 @@ func (r *keyRing) updateState(update func(*api.CAKeys)) error {
 			state.certified = append(state.certified, certificate)
 		}
 	}
-	if record := state.Rollover; record.IsInProgress() && (state.findCertified(record.OldSKI) != nil || state.findCertified(record.NewSKI) != nil) {
+	record := state.Rollover
+	if record.IsInProgress() && (state.findCertified(record.OldSKI) != nil || state.findCertified(record.NewSKI) != nil) {
 		var err error
-		if state.succession, err = rpki.Succession(record.Succession).Verify(); err != nil {
+		state.succession, err = rpki.Succession(record.Succession).Verify()
+		if err != nil {
 			return err
 		}
 	}
@@ -150,7 +153,8 @@ func (r *keyRing) updateState(update func(*api.CAKeys)) error {
 	var joined error
 	for index, certificate := range r.selectCertificates() {
 		issuer, err := r.getIssuer(certificate)
-		if joined = errors.Join(joined, err); err == nil && len(issuers) == index {
+		joined = errors.Join(joined, err)
+		if err == nil && len(issuers) == index {
 			issuers = append(issuers, issuer)
 		}
 	}
@@ -174,7 +178,8 @@ func (r *keyRing) selectCertificates() []*rpki.Certificate {
 	}
 	previous, next := state.findCertified(state.Rollover.OldSKI), state.findCertified(state.Rollover.NewSKI)
 	if r.settings.TrustAnchor && (state.Rollover.Phase != api.CAPhaseRevoke || next == nil) {
-		previous, next = state.succession.Previous, state.succession.Next
+		previous = state.succession.Previous
+		next = state.succession.Next
 	}
 	switch {
 	case previous == nil:
@@ -246,7 +251,8 @@ func (r *keyRing) saveIssuer() (err error) {
 		return err
 	}
 	// The operator may have installed the files of a new enrolment for the next start.
-	if certificate, err := LoadPEMFile(r.settings.CertificateFile.String(), ParseCertificatePEM); err != nil || certificate.SKI != issuer.Certificate.SKI {
+	certificate, err := LoadPEMFile(r.settings.CertificateFile.String(), ParseCertificatePEM)
+	if err != nil || certificate.SKI != issuer.Certificate.SKI {
 		return err
 	}
 	text, err := encodeKeyPEM(issuer.Key)

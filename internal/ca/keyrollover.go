@@ -52,7 +52,9 @@ type keyRollover struct {
 func (n *Node) openKeyRollover() {
 	n.keyRollover = &keyRollover{Node: n, changed: make(chan struct{}, 1)}
 	_ = n.keys.updateState(func(*api.CAKeys) { // It raises an alarm.
-		n.keys.alarms, n.keys.repository, n.keys.publisher = n.Daemon.Alarms, n.Repository, n.Publisher
+		n.keys.alarms = n.Daemon.Alarms
+		n.keys.repository = n.Repository
+		n.keys.publisher = n.Publisher
 	})
 }
 
@@ -160,7 +162,8 @@ func (k *keyRollover) writeRecord(ctx context.Context, record api.CARolloverReco
 	if err := k.Repository.WriteCARollover(ctx, record); err != nil {
 		return err
 	}
-	k.Daemon.Logger.Info("CA key rollover", "phase", record.Phase, "old_ski", record.OldSKI, "new_ski", record.NewSKI, "actor", record.Actor)
+	k.Daemon.Logger.Info("CA key rollover", "phase", record.Phase, "old_ski", record.OldSKI, "new_ski", record.NewSKI, "actor",
+		record.Actor)
 	return k.keys.updateState(func(known *api.CAKeys) { known.Rollover = record })
 }
 

@@ -26,7 +26,8 @@ func (k *keyRollover) registerHandlers() {
 
 func (k *keyRollover) handleRequest(request *http.Request, input api.CARolloverRequest) (api.CARollover, error) {
 	if seconds := input.StagingSeconds; seconds != nil && (*seconds < 0 || *seconds > maxStagingPeriod.Seconds()) {
-		return api.CARollover{}, httpapi.Errorf(http.StatusBadRequest, "the staging period of %g s is not between 0 and %s", *seconds, maxStagingPeriod)
+		return api.CARollover{}, httpapi.Errorf(http.StatusBadRequest, "the staging period of %g s is not between 0 and %s", *seconds,
+			maxStagingPeriod)
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), AcknowledgementTimeout)
 	defer cancel()
@@ -46,7 +47,8 @@ func (k *keyRollover) handleRequest(request *http.Request, input api.CARolloverR
 	}
 	if record.CARollover != state.Rollover.CARollover {
 		if err := k.writeRecord(ctx, record); err != nil {
-			return api.CARollover{}, httpapi.Errorf(http.StatusServiceUnavailable, "the repository has not acknowledged the request: %v", err)
+			return api.CARollover{}, httpapi.Errorf(http.StatusServiceUnavailable, "the repository has not acknowledged the request: %v",
+				err)
 		}
 	}
 	return k.getStatus(), nil
@@ -84,7 +86,8 @@ func (k *keyRollover) createRecord(actor identity.Identity) (record api.CARollov
 	} else {
 		// The trust anchor copies the resources, which can be megabytes, from its own certificate.
 		template.Resources = rpki.NewResources([]uint32{k.Settings.ASN}, nil)
-		if issuer.Certificate, err = rpki.IssueTrustAnchor(issuer.Key, template); err != nil {
+		issuer.Certificate, err = rpki.IssueTrustAnchor(issuer.Key, template)
+		if err != nil {
 			return record, err
 		}
 	}

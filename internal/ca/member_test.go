@@ -105,7 +105,8 @@ func TestNothingExpiresWhileARolloverWaits(t *testing.T) {
 func holdPhasesOverManifestLifetimes(t *testing.T, cycle time.Duration, phases []string) *fixture {
 	const lifetime = 7 * time.Second
 	f := startFixture(t, len(phases), func(settings *ca.Config) {
-		settings.Cycle, settings.ManifestLifetime = config.Duration(cycle), config.Duration(lifetime)
+		settings.Cycle = config.Duration(cycle)
+		settings.ManifestLifetime = config.Duration(lifetime)
 	})
 	// Later phases are blocked first, so that each router reaches its own.
 	phasesByID := map[string]string{}
@@ -266,7 +267,8 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		{f.operator, api.PathKeyRevoke, model.KeyID{SKI: model.SKI{1}}, http.StatusNotFound},
 		{f.operator, api.PathKeyRevoke, model.KeyID{ASN: 64501, SKI: ski}, http.StatusForbidden},
 	} {
-		if err := test.client.Post(t.Context(), f.member.formatURL(test.path), test.input, nil); httpapi.GetStatus(err) != test.expectedStatus {
+		err := test.client.Post(t.Context(), f.member.formatURL(test.path), test.input, nil)
+		if httpapi.GetStatus(err) != test.expectedStatus {
 			t.Errorf("POST %s %+v returned %v, expected status %d", test.path, test.input, err, test.expectedStatus)
 		}
 	}

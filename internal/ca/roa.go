@@ -35,7 +35,8 @@ func (r ROAConfig) buildPayload(defaultASN uint32) (publisher.Payload, error) {
 		return publisher.Payload{}, fmt.Errorf("max_length %d of %s is not between %d and %d",
 			maxLength, r.Prefix, r.Prefix.Bits(), r.Prefix.Addr().BitLen())
 	}
-	return publisher.Payload{ROAPrefix: rpki.ROAPrefix{Prefix: r.Prefix, MaxLength: uint8(maxLength)}, ASN: *cmp.Or(r.ASN, &defaultASN)}, nil
+	return publisher.Payload{ROAPrefix: rpki.ROAPrefix{Prefix: r.Prefix, MaxLength: uint8(maxLength)},
+		ASN: *cmp.Or(r.ASN, &defaultASN)}, nil
 }
 
 // loadPayloads sets the sorted payloads of roa_file and the [[roa]] tables.
@@ -98,7 +99,8 @@ func parseROAFields(fields []string, asn uint32) (publisher.Payload, error) {
 	}
 	numbers := [2]uint64{uint64(prefix.Bits()), uint64(asn)}
 	for index, field := range fields[1:] {
-		if numbers[index], err = strconv.ParseUint(field, 10, 32); err != nil {
+		numbers[index], err = strconv.ParseUint(field, 10, 32)
+		if err != nil {
 			return publisher.Payload{}, fmt.Errorf("%.32q is not an unsigned 32-bit number", field)
 		}
 	}

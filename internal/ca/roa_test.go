@@ -12,7 +12,8 @@ import (
 const testASN = 64500
 
 func TestROAFileErrorsNameTheLine(t *testing.T) {
-	for _, line := range []string{"10.0.0.1/8", "10.0.0.0/8 7", "10.0.0.0/8 33", "10.0.0.0/8 0", "10.0.0.0/8 8 -1", "10.0.0.0/8 8 1 1", "text"} {
+	for _, line := range []string{"10.0.0.1/8", "10.0.0.0/8 7", "10.0.0.0/8 33", "10.0.0.0/8 0", "10.0.0.0/8 8 -1", "10.0.0.0/8 8 1 1",
+		"text"} {
 		path := filepath.Join(t.TempDir(), "roas.txt")
 		require.NoError(t, os.WriteFile(path, []byte("# comment\r\n2001:db8::/32 48 64501\r\n"+line), 0o600))
 		_, err := readROAFile(path, testASN)

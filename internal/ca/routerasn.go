@@ -40,7 +40,8 @@ func CheckCommands(settings *Config) (joined error) {
 				continue
 			}
 			if _, err := exec.LookPath(program.String()); err != nil {
-				joined = errors.Join(joined, config.InputErrorf("router %q: command %s cannot be run: %w", router.Name, program, errors.Unwrap(err)))
+				joined = errors.Join(joined,
+					config.InputErrorf("router %q: command %s cannot be run: %w", router.Name, program, errors.Unwrap(err)))
 			}
 		}
 	}

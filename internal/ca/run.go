@@ -241,7 +241,7 @@ func (n *Node) SetRouterList(routers []RouterConfig) {
 	for _, router := range routers {
 		roster = append(roster, api.EnrolledRouter{ASN: n.Settings.ASN, Name: router.Name, Reporting: router.IsReporting()})
 	}
-	n.Publisher.SetRoster(roster)
+	n.Publisher.SetRouterList(roster)
 }
 
 // GetEnrolmentSKI identifies the CA's enrolment. If it changes, the earlier certificates are void.

@@ -60,7 +60,8 @@ func (f *StateFile[T]) SaveState(state T) error {
 	if err == nil && !bytes.Equal(data, f.saved) {
 		err = durable.WriteFile(f.Path, data, 0o600)
 	}
-	if f.saved = data; err != nil {
+	f.saved = data
+	if err != nil {
 		f.saved = nil
 	}
 	SetErrorAlarm(f.alarms, f.alarmCode, daemon.SeverityCritical, err)

@@ -26,7 +26,8 @@ func (f *fixture) waitForMemberCertificate(certificatePEM []byte) {
 
 func TestMemberRenewalRevocationAndReenrolment(t *testing.T) {
 	f := startFixture(t, 1, nil)
-	renewed := testutil.Must(f.anchor.RenewMember(testutil.Must(ca.CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN)), testASN))
+	renewed := testutil.Must(f.anchor.RenewMember(testutil.Must(ca.CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN)),
+		testASN))
 	f.waitForMemberCertificate(renewed)
 	f.waitUntilIdle()
 	f.installCertificate(renewed)
@@ -54,7 +55,8 @@ func TestRestoreFromAnOutdatedBackup(t *testing.T) {
 	if err := ca.RestoreBackup(&f.memberSettings, "backup", anchorBackup); err == nil {
 		t.Error("the trust anchor's backup was restored over a member")
 	}
-	renewed := testutil.Must(f.anchor.RenewMember(testutil.Must(ca.CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN)), testASN))
+	renewed := testutil.Must(f.anchor.RenewMember(testutil.Must(ca.CreateMemberRequest(f.memberSettings.KeyFile.String(), testASN)),
+		testASN))
 	f.waitForMemberCertificate(renewed)
 	f.fabric.requireSigningKeysValid()
 	for process, data := range map[*testProcess][]byte{f.anchorProcess: anchorBackup, f.member: memberBackup} {

@@ -164,7 +164,8 @@ func (a *anchorDaemon) readInputs() (in memberInputs, err error) {
 		succession, verifyErr := rpki.Succession(record.Succession).Verify()
 		err = errors.Join(err, verifyErr)
 		if verifyErr == nil && record.Phase != api.CAPhasePrepare {
-			in.rollovers = append(in.rollovers, keyRollover{record.ASN, succession.Previous.SKI, succession.Next, record.Phase == api.CAPhaseRevoke})
+			in.rollovers = append(in.rollovers,
+				keyRollover{record.ASN, succession.Previous.SKI, succession.Next, record.Phase == api.CAPhaseRevoke})
 		}
 	}
 	return in, err

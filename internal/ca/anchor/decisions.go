@@ -59,7 +59,8 @@ func (in memberInputs) computeIssueTime(certificate *rpki.Certificate) time.Time
 
 func newCertification(certificate *rpki.Certificate) ledger.Entry {
 	return ledger.Entry{
-		Kind: ledger.KindMemberCertified, Member: ca.GetMemberASN(certificate), SKI: certificate.SKI, EnrolmentSKI: certificate.GetEnrolmentSKI(),
+		Kind: ledger.KindMemberCertified, Member: ca.GetMemberASN(certificate), SKI: certificate.SKI,
+		EnrolmentSKI: certificate.GetEnrolmentSKI(),
 	}
 }
 
@@ -103,7 +104,8 @@ func (s *memberSet) listRevocations(in memberInputs) (entries []ledger.Entry) {
 	for _, rollover := range in.rollovers {
 		// The successor has the resources of the current certificate, so it would cancel a pending removal.
 		_, isRemovalPending := s.removals.pending[rollover.asn]
-		if successor := s.successors[rollover.asn]; successor != nil && rollover.isSwitched && s.isRolloverCurrent(rollover) && !isRemovalPending {
+		successor := s.successors[rollover.asn]
+		if successor != nil && rollover.isSwitched && s.isRolloverCurrent(rollover) && !isRemovalPending {
 			replacement := ledger.Entry{Kind: ledger.KindCAKeyReplaced, Member: rollover.asn, SKI: rollover.previousSKI}
 			entries = append(entries, newCertification(successor), replacement)
 		}

@@ -44,7 +44,8 @@ func (a *anchorDaemon) handleKeyRevocation(request *http.Request, input api.KeyR
 	if err := a.CommitRequest(ctx, entry); err != nil {
 		return api.Key{}, err
 	}
-	a.Daemon.Logger.Info("router key revoked", "ski", key.SKI, "asn", key.ASN, "router", key.Router, "actor", entry.Actor, "reason", entry.Reason)
+	a.Daemon.Logger.Info("router key revoked", "ski", key.SKI, "asn", key.ASN, "router", key.Router, "actor", entry.Actor, "reason",
+		entry.Reason)
 	key, err = a.findKey(ctx, input.SKI)
 	return ca.DescribeRevokedKey(key), err
 }

@@ -89,7 +89,8 @@ func (f *originsFixture) publishROA(prefixTexts ...string) {
 // expectRetained makes one publication of the trust anchor and checks its payloads.
 func (f *originsFixture) expectRetained(expected ...string) {
 	f.t.Helper()
-	f.input.Current, f.input.Next = f.input.Next, nil
+	f.input.Current = f.input.Next
+	f.input.Next = nil
 	if f.member != nil {
 		f.input.Next = []*rpki.Certificate{f.member.Certificate}
 	}

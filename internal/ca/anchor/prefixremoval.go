@@ -59,9 +59,11 @@ func (a *anchorDaemon) announceRemovals(removals map[uint32]api.PrefixRemoval) {
 func (a *anchorDaemon) updateRemovalAlarm(stored memberCertificates) {
 	var subjects []string
 	for _, asn := range slices.Sorted(maps.Keys(a.members.removals.pending)) {
-		subjects = append(subjects, fmt.Sprintf("AS%d (until %s)", asn, a.members.removals.computeDeadline(stored.current[asn]).Format(time.RFC3339)))
+		subjects = append(subjects,
+			fmt.Sprintf("AS%d (until %s)", asn, a.members.removals.computeDeadline(stored.current[asn]).Format(time.RFC3339)))
 	}
-	a.SetListAlarm(alarmPrefixRemovalPending, "new certificates are not published until the members' CAs have taken the removed prefixes out of shared ROAs", subjects)
+	a.SetListAlarm(alarmPrefixRemovalPending,
+		"new certificates are not published until the members' CAs have taken the removed prefixes out of shared ROAs", subjects)
 }
 
 // watchRemovals republishes when a member has prepared for a prefix removal, or its deadline has passed.

@@ -333,7 +333,8 @@ func (s *simulation) confirmRequests(host *simulatedHost) {
 	for asn, request := range host.directory.requests {
 		requestedAt := request.RequestedAt.Add(-host.clockOffset)
 		if current := s.members.current[asn]; current != nil {
-			s.checkInvariant(s.enrolledAt[current.GetEnrolmentSKI()].After(requestedAt), "a confirmed revocation has left the member certified")
+			s.checkInvariant(s.enrolledAt[current.GetEnrolmentSKI()].After(requestedAt),
+				"a confirmed revocation has left the member certified")
 			s.counts["late revocations"]++
 		} else if s.ledger.GetMember(asn).IsRevoked() && requestedAt.After(s.effectiveAt[asn]) {
 			s.effectiveAt[asn] = requestedAt

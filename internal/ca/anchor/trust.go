@@ -62,10 +62,12 @@ func (a *anchorDaemon) synchronizeTrust(ctx context.Context, timeout time.Durati
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if local.Successions, err = a.directory.loadSuccessions(); err != nil {
+	local.Successions, err = a.directory.loadSuccessions()
+	if err != nil {
 		return err
 	}
-	version.tlsUpdate, version.successionCount = string(local.TLSUpdate), len(local.Successions)
+	version.tlsUpdate = string(local.TLSUpdate)
+	version.successionCount = len(local.Successions)
 	a.trust.mutex.Lock()
 	isAcknowledged := version == a.trust.acknowledged
 	a.trust.mutex.Unlock()

@@ -61,7 +61,8 @@ func CreateTrustAnchor(directory string, replicaURLs []string) (*TrustAnchor, er
 	anchor := &TrustAnchor{ca.NewIssuer(key, certificate), membersDirectory(filepath.Join(directory, ca.MembersDirectoryName))}
 	return anchor, errors.Join(
 		ca.WriteCertificate(filepath.Join(directory, ca.CertificateFileName), certificate),
-		durable.WriteFile(filepath.Join(directory, ca.TALFileName), rpki.NewTAL(certificate, locations.certificateURIs...).Marshal(), 0o644),
+		durable.WriteFile(filepath.Join(directory, ca.TALFileName), rpki.NewTAL(certificate, locations.certificateURIs...).Marshal(),
+			0o644),
 		durable.CreateDirectory(string(anchor.directory), 0o755))
 }
 
@@ -214,5 +215,6 @@ func (t *TrustAnchor) issueMember(request memberRequest, asn uint32, resources r
 	if _, err := os.Stat(t.directory.formatRevokedPath(certificate.SKI)); err == nil {
 		return nil, config.InputErrorf("key %x has been revoked; AS%d must create a new one", certificate.SKI, asn)
 	}
-	return ca.EncodePEM(ca.PEMCertificate, certificate.Raw), ca.WriteCertificate(t.directory.formatMemberPath(asn, ca.MemberExtension), certificate)
+	return ca.EncodePEM(ca.PEMCertificate, certificate.Raw), ca.WriteCertificate(t.directory.formatMemberPath(asn, ca.MemberExtension),
+		certificate)
 }

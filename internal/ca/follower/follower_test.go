@@ -31,7 +31,8 @@ func (r *mockRepository) UpdateLedgerCopy(
 	if r.epoch == 0 {
 		return previous, publication.ErrNoLedger
 	}
-	return publication.LedgerCopy{Query: previous.Query, Epoch: r.epoch, Position: r.state.GetPosition(), Time: time.Now(), State: r.state}, nil
+	return publication.LedgerCopy{Query: previous.Query, Epoch: r.epoch, Position: r.state.GetPosition(), Time: time.Now(),
+		State: r.state}, nil
 }
 
 func (r *mockRepository) AppendEntries(_ context.Context, entries ...ledger.Entry) (result api.LedgerResult, err error) {

@@ -1,5 +1,6 @@
 // Package history owns the index of one CA host's event log, which holds the timings of its rollovers and is imported into
-// the ledger once. It derives keys and rollovers from the events, and finds the periods that this record does not cover. It contains no I/O.
+// the ledger once. It derives keys and rollovers from the events, and finds the periods that they do not cover.
+// It contains no I/O.
 package history
 
 import (
@@ -92,10 +93,12 @@ func (x *Index) deriveKey(event api.KeyEvent) api.Key {
 	case event.Type == api.EventPublicationAcknowledged:
 		key.PublishedAt = event.Time
 	case event.Type == api.EventSigningSwitched && event.Rollover != nil:
-		key.ActivatedAt, key.PreviousSKI = event.Rollover.SigningSwitchedAt, cmp.Or(event.Rollover.OldSKI, x.lastActivatedSKIs[event.Router])
+		key.ActivatedAt = event.Rollover.SigningSwitchedAt
+		key.PreviousSKI = cmp.Or(event.Rollover.OldSKI, x.lastActivatedSKIs[event.Router])
 		x.lastActivatedSKIs[event.Router] = event.SKI
 	case event.Type == api.EventRevocationAcknowledged:
-		key.RevokedAt, key.RevokedBy = event.Time, event.Actor
+		key.RevokedAt = event.Time
+		key.RevokedBy = event.Actor
 	}
 	return key
 }
@@ -104,12 +107,18 @@ func (x *Index) deriveKey(event api.KeyEvent) api.Key {
 func (x *Index) mergeKey(key api.Key) {
 	known := x.keys[key.SKI]
 	if !known.ActivatedAt.IsZero() {
-		key.ActivatedAt, key.ActivationEstimated, key.PreviousSKI, key.First = known.ActivatedAt, known.ActivationEstimated, known.PreviousSKI, known.First
+		key.ActivatedAt = known.ActivatedAt
+		key.ActivationEstimated = known.ActivationEstimated
+		key.PreviousSKI = known.PreviousSKI
+		key.First = known.First
 	}
-	key.PublishedAt, key.ExpiresAt = cmp.Or(known.PublishedAt, key.PublishedAt), cmp.Or(known.ExpiresAt, key.ExpiresAt)
-	key.RetiredAt, key.RevokedAt = cmp.Or(known.RetiredAt, key.RetiredAt), cmp.Or(known.RevokedAt, key.RevokedAt)
+	key.PublishedAt = cmp.Or(known.PublishedAt, key.PublishedAt)
+	key.ExpiresAt = cmp.Or(known.ExpiresAt, key.ExpiresAt)
+	key.RetiredAt = cmp.Or(known.RetiredAt, key.RetiredAt)
+	key.RevokedAt = cmp.Or(known.RevokedAt, key.RevokedAt)
 	key.RevokedBy = cmp.Or(known.RevokedBy, key.RevokedBy)
-	if key.State = api.KeyUnknown; !key.RevokedAt.IsZero() {
+	key.State = api.KeyUnknown
+	if !key.RevokedAt.IsZero() {
 		key.State = api.KeyRevoked
 	}
 	x.keys[key.SKI] = key
@@ -143,14 +152,16 @@ func (x *Index) BuildHistory(currentKeys []api.Key, currentRollovers []api.Rollo
 		history.Gaps = append(history.Gaps, gap)
 	}
 	if !isCurrent {
-		history.Gaps = append(history.Gaps, api.HistoryGap{From: x.lastEventAt, To: now, Reason: "the CA has not reached the repository since its start"})
+		history.Gaps = append(history.Gaps,
+			api.HistoryGap{From: x.lastEventAt, To: now, Reason: "the CA has not reached the repository since its start"})
 	}
 	for _, r := range x.rollovers {
 		if r.IsFinished() || currentIDs[r.ID] {
 			history.Rollovers = append(history.Rollovers, r)
 		} else if r.Emergency {
 			end := cmp.Or(x.keys[r.OldSKI].RevokedAt, now)
-			history.Gaps = append(history.Gaps, api.HistoryGap{Router: r.Router, From: r.StartedAt, To: end, Reason: "the outcome of emergency " + r.ID + " is unknown"})
+			history.Gaps = append(history.Gaps,
+				api.HistoryGap{Router: r.Router, From: r.StartedAt, To: end, Reason: "the outcome of emergency " + r.ID + " is unknown"})
 		}
 	}
 	history.Gaps = append(history.Gaps, findKeyGaps(history, now)...)

@@ -55,7 +55,8 @@ func TestMissingDataIsAGap(t *testing.T) {
 	index := NewIndex()
 	index.AddEvent(createEvent(0))
 	index.AddUnreadableEvent()
-	index.AddEvent(api.KeyEvent{Time: computeActivationTime(1), Rollover: &api.Rollover{ID: "lost", Emergency: true, StartedAt: computeActivationTime(1)}})
+	index.AddEvent(api.KeyEvent{Time: computeActivationTime(1),
+		Rollover: &api.Rollover{ID: "lost", Emergency: true, StartedAt: computeActivationTime(1)}})
 	gaps := index.BuildHistory([]api.Key{createKey(0)}, nil, false, computeActivationTime(2)).Gaps
 	require.Len(t, gaps, 3)
 	for gapIndex, expected := range []string{"unreadable", "has not reached the repository", "emergency lost"} {

@@ -18,7 +18,8 @@ func createKeeper(state State) *Keeper {
 }
 
 func createResponse(holder string, version uint64) api.LeaseResponse {
-	return api.LeaseResponse{Lease: api.Lease{LeaseID: api.LeaseID{Epoch: 1, Counter: 2}, Holder: holder}, Predecessor: api.LeaseID{Epoch: 1, Counter: 1}, Version: version}
+	return api.LeaseResponse{Lease: api.Lease{LeaseID: api.LeaseID{Epoch: 1, Counter: 2}, Holder: holder},
+		Predecessor: api.LeaseID{Epoch: 1, Counter: 1}, Version: version}
 }
 
 func TestStandbyCountsOnlyTimeInWhichTheHolderCouldRenew(t *testing.T) {
@@ -51,7 +52,8 @@ func TestOnlyARestartFromTheSameDataDirectoryIsNoTakeover(t *testing.T) {
 		k := createKeeper(test.state)
 		require.Equal(t, test.state.IsStandby, k.applyResult(granted, nil, time.Now()))
 		require.Equal(t, test.isTakeover, k.WaitForLease(t.Context()))
-		require.True(t, k.applyResult(createResponse("this", 3), nil, time.Now()), "a process that lost the lease must not take it back at once")
+		require.True(t, k.applyResult(createResponse("this", 3), nil, time.Now()),
+			"a process that lost the lease must not take it back at once")
 		require.Zero(t, k.buildRequest().ReplacedVersion)
 	}
 }

@@ -18,9 +18,11 @@ func TestRegainingALeaseFromAnUnnoticedHolderIsATakeover(t *testing.T) {
 	granted.Granted = true
 	k := createKeeper(State{Lease: api.Lease{LeaseID: granted.Predecessor}})
 	require.False(t, k.applyResult(granted, nil, time.Now()))
-	granted.Predecessor, granted.Lease.LeaseID = granted.Lease.LeaseID, api.LeaseID{Epoch: 2, Counter: 3}
+	granted.Predecessor = granted.Lease.LeaseID
+	granted.Lease.LeaseID = api.LeaseID{Epoch: 2, Counter: 3}
 	require.False(t, k.applyResult(granted, nil, time.Now()))
-	granted.Predecessor, granted.Lease.LeaseID = api.LeaseID{Epoch: 3, Counter: 4}, api.LeaseID{Epoch: 3, Counter: 5}
+	granted.Predecessor = api.LeaseID{Epoch: 3, Counter: 4}
+	granted.Lease.LeaseID = api.LeaseID{Epoch: 3, Counter: 5}
 	require.True(t, k.applyResult(granted, nil, time.Now()))
 	require.True(t, k.WaitForLease(t.Context()))
 	require.False(t, k.applyResult(granted, nil, time.Now()))

@@ -52,7 +52,9 @@ func (m *member) handleSwitchConfirmation(request *http.Request, input api.Switc
 }
 
 // changeExternalKey runs change on the event loop, and returns its key once the repository has the certificate and the record.
-func (m *member) changeExternalKey(request *http.Request, routerName string, change func(*managedRouter, time.Time) (*rollover.Key, error)) (api.Key, error) {
+func (m *member) changeExternalKey(
+	request *http.Request, routerName string, change func(*managedRouter, time.Time) (*rollover.Key, error),
+) (api.Key, error) {
 	var router *managedRouter
 	var key *rollover.Key
 	err := m.submitRequest(request, func(_ string, now time.Time) (err error) {
@@ -187,13 +189,16 @@ func (m *member) runCommand(ctx context.Context, routerName string, program conf
 	defer cancel()
 	command := exec.CommandContext(ctx, program.String())
 	var stdout, stderr truncatingBuffer
-	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(input), &stdout, &stderr
+	command.Stdin = bytes.NewReader(input)
+	command.Stdout = &stdout
+	command.Stderr = &stderr
 	command.Dir, command.Env = filepath.Dir(m.ConfigPath), append(os.Environ(), "PATHSEAL_ROUTER="+routerName)
 	if !ski.IsZero() {
 		command.Env = append(command.Env, "PATHSEAL_SKI="+ski.String())
 	}
 	// A timeout also ends the processes that the command has started.
-	command.SysProcAttr, command.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.WaitDelay = time.Second
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	if err := command.Run(); err != nil {
 		return nil, fmt.Errorf("%s: %w: %.256q", program, cmp.Or(context.Cause(ctx), err), bytes.TrimSpace(stderr))

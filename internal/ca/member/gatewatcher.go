@@ -74,7 +74,8 @@ func (w *gateWatcher) runQueries(ctx context.Context, apply evidenceFunc) error 
 		switch {
 		case err == nil:
 			backOff.Reset()
-			succeededAt, request.Epoch = time.Now(), response.Epoch
+			succeededAt = time.Now()
+			request.Epoch = response.Epoch
 			w.alarms.Clear(ca.AlarmRepositoryUnreachable)
 			w.publisher.ObserveEpoch(response.Epoch)
 			w.updateSessionAlarm(response.Disconnected)

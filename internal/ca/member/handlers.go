@@ -207,7 +207,8 @@ func (m *member) handleKeyRevocation(request *http.Request, input api.KeyRevocat
 		case key != nil:
 			router.machine.RevokeKey(key, rollover.Cause{Actor: actor, Emergency: true, Justification: input.Justification}, now)
 		case !m.recovered:
-			return httpapi.Errorf(http.StatusServiceUnavailable, "key %s is unknown and the repository is unreachable; nothing was revoked", input.SKI)
+			return httpapi.Errorf(http.StatusServiceUnavailable,
+				"key %s is unknown and the repository is unreachable; nothing was revoked", input.SKI)
 		case !isRecorded:
 			return httpapi.Errorf(http.StatusNotFound, "AS%d has no key %s", m.Settings.ASN, input.SKI)
 		}

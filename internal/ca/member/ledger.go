@@ -107,8 +107,9 @@ func (m *member) findRecordedEmergency(id string) *api.Rollover {
 	}
 	r := &api.Rollover{
 		ID: id, Router: emergency.Router, Emergency: true, Quarantine: m.ledger.HasRequest(ledger.KindQuarantined, id),
-		Actor: emergency.Request.Actor, Justification: api.Justification{Reason: emergency.Request.Reason, SuspectedAt: emergency.Request.SuspectedAt},
-		Durable: true, OldSKI: emergency.SKI, RequestedAt: emergency.Request.At, StartedAt: emergency.Request.At,
+		Actor:         emergency.Request.Actor,
+		Justification: api.Justification{Reason: emergency.Request.Reason, SuspectedAt: emergency.Request.SuspectedAt},
+		Durable:       true, OldSKI: emergency.SKI, RequestedAt: emergency.Request.At, StartedAt: emergency.Request.At,
 		Phase: api.PhaseQueued, WaitCause: api.WaitEarlierRollover, WaitReason: "another emergency has not revoked the key",
 	}
 	if emergency.Finish.IsSet() {

@@ -112,10 +112,11 @@ func runMember(ctx context.Context, n *ca.Node) error {
 		m.waitUntil(ctx, reloadRecordTimeout, func() bool { return len(m.listEnrolmentEntries()) == 0 })
 		return err
 	})
-	err = n.RunTasks(ctx, m.recoverRouters, m.runEventLoop, m.watchLedger, m.entries.runAppends, m.importHistory, func(ctx context.Context) error {
+	watchGates := func(ctx context.Context) error {
 		n.Lease.WaitForLease(ctx) // A query replaces the probes of the lease's holder.
 		return m.gates.runQueries(ctx, m.applyEvidence)
-	})
+	}
+	err = n.RunTasks(ctx, m.recoverRouters, m.runEventLoop, m.watchLedger, m.entries.runAppends, m.importHistory, watchGates)
 	return errors.Join(err, m.events.file.Close())
 }
 
@@ -268,7 +269,9 @@ func (m *member) hasDurableEmergencyRevocation(events []api.KeyEvent) (isFound b
 		if event.Type != api.EventRevocationRequested || !event.Emergency {
 			continue
 		}
-		if slices.ContainsFunc(m.routers[event.Router].machine.Rollovers, func(r *rollover.Rollover) bool { return !r.Durable && !r.IsFinished() }) {
+		if slices.ContainsFunc(m.routers[event.Router].machine.Rollovers, func(r *rollover.Rollover) bool {
+			return !r.Durable && !r.IsFinished()
+		}) {
 			return false
 		}
 		isFound = m.recovered
@@ -308,7 +311,8 @@ func (m *member) logEvents(events []api.KeyEvent) {
 	for _, event := range events {
 		m.history.AddEvent(event)
 		m.eventCounter.WithLabelValues(event.Type).Inc()
-		m.Daemon.Logger.Info("key event", "type", event.Type, "router", event.Router, "ski", event.SKI, "actor", event.Actor, "emergency", event.Emergency)
+		m.Daemon.Logger.Info("key event", "type", event.Type, "router", event.Router, "ski", event.SKI, "actor", event.Actor, "emergency",
+			event.Emergency)
 		if event.Type == api.EventGateOverridden {
 			m.lastOverride = event
 		}

@@ -30,8 +30,9 @@ const (
 	maxNetworkRolloverCount = 2048
 	// historyBudget is how many finished rollovers, and revoked keys, all routers share in the state and
 	// in the record. Every step of a rollover rewrites both, so their size sets its latency.
-	historyBudget                    = 128
-	minHistoryLimit, maxHistoryLimit = 4, 16
+	historyBudget   = 128
+	minHistoryLimit = 4
+	maxHistoryLimit = 16
 )
 
 // memberState is the content of routersFileName. With each router's record in place of its state,

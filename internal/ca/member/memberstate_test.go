@@ -118,15 +118,18 @@ func TestRecordHasRoomForAnEmergencyOfEveryRouter(t *testing.T) {
 		state := &rollover.State{Enrolment: rollover.Enrolment{StartedAt: drawTime(), Address: name + ":8443"}}
 		for range 4 { // One revoked, one draining, one active and one standby.
 			state.Keys = append(state.Keys, &rollover.Key{
-				Material:       rollover.Material{SKI: model.SKI(drawBytes(20)), Serial: hex.EncodeToString(drawBytes(20)), ExpiresAt: drawTime()},
+				Material: rollover.Material{SKI: model.SKI(drawBytes(20)), Serial: hex.EncodeToString(drawBytes(20)),
+					ExpiresAt: drawTime()},
 				AcknowledgedAt: drawTime(), StagedAt: drawTime(), RevocationRequestedAt: drawTime(),
-				KeyTimeline: api.KeyTimeline{PublishedAt: drawTime(), ActivatedAt: drawTime(), RetiredAt: drawTime(), RevokedAt: drawTime()},
+				KeyTimeline: api.KeyTimeline{PublishedAt: drawTime(), ActivatedAt: drawTime(), RetiredAt: drawTime(),
+					RevokedAt: drawTime()},
 			})
 		}
 		for range 2 + maxNetworkRolloverCount/report.MaxRoutersPerNetwork { // The queue, a finished rollover and the emergency.
 			state.Rollovers = append(state.Rollovers, &rollover.Rollover{PhaseStartedAt: drawTime(), Rollover: api.Rollover{
 				ID: base64.URLEncoding.EncodeToString(drawBytes(maxRolloverIDLength * 3 / 4)), Router: name,
-				OldSKI: state.Keys[1].SKI, NewSKI: state.Keys[2].SKI, RequestedAt: drawTime(), StartedAt: drawTime(), RevocationAcknowledgedAt: drawTime(),
+				OldSKI: state.Keys[1].SKI, NewSKI: state.Keys[2].SKI, RequestedAt: drawTime(), StartedAt: drawTime(),
+				RevocationAcknowledgedAt: drawTime(),
 			}})
 		}
 		record.Routers[name] = state

@@ -21,7 +21,9 @@ func (m *member) handleRolloverQuery(request *http.Request) (*api.Rollover, erro
 	return m.waitForRollover(request.Context(), request.PathValue("id"), request.URL.Query().Get("phase"), holdoutCount, time.Second)
 }
 
-func (m *member) waitForRollover(ctx context.Context, id, knownPhase string, knownHoldoutCount int, timeout time.Duration) (found *api.Rollover, err error) {
+func (m *member) waitForRollover(
+	ctx context.Context, id, knownPhase string, knownHoldoutCount int, timeout time.Duration,
+) (found *api.Rollover, err error) {
 	m.waitUntil(ctx, timeout, func() bool {
 		found = m.findRollover(id)
 		return found == nil || found.Phase != knownPhase || found.HoldoutCount < knownHoldoutCount
@@ -101,7 +103,8 @@ func (m *member) buildHistory() api.KeyHistory {
 	}
 	m.mutex.Unlock()
 	result := index.BuildHistory(keys, rollovers, isCurrent, now)
-	result.ASN, result.KeyLifetimeSeconds = settings.ASN, settings.KeyLifetime.Duration().Seconds()
+	result.ASN = settings.ASN
+	result.KeyLifetimeSeconds = settings.KeyLifetime.Duration().Seconds()
 	return result
 }
 

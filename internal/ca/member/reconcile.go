@@ -23,7 +23,8 @@ func (m *member) reconcileOutputs(now time.Time) {
 	routers := m.listRouters()
 	for _, router := range routers {
 		machine := router.machine
-		request := routerRequest{switchPending: machine.HasPendingSwitch(), stoppedSKIs: machine.ListStoppedKeys(), needsRequest: machine.NeedsKey()}
+		request := routerRequest{switchPending: machine.HasPendingSwitch(), stoppedSKIs: machine.ListStoppedKeys(),
+			needsRequest: machine.NeedsKey()}
 		if key := machine.GetDelivery(); key != nil {
 			request.delivery = key.Material
 		}
@@ -86,7 +87,8 @@ func (m *member) reconcilePublication(routers []*managedRouter) {
 		}
 	}
 	if previous := m.Publisher.GetDesired(); previous != nil &&
-		maps.EqualFunc(previous.Certificates, desired.Certificates, bytes.Equal) && maps.Equal(previous.RevokedSerials, desired.RevokedSerials) {
+		maps.EqualFunc(previous.Certificates, desired.Certificates, bytes.Equal) &&
+		maps.Equal(previous.RevokedSerials, desired.RevokedSerials) {
 		return
 	}
 	desired.Prerequisite = m.getPublicationPrerequisite(routers)

@@ -51,8 +51,10 @@ func (m *member) listEnrolmentEntries() (entries []ledger.Entry) {
 		return nil
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.routers)) {
-		if router := m.routers[name]; router.machine.Policy.Decommissioned && !router.isOrphan() && !m.isDecommissioned(ca.RouterConfig{Name: name}) {
-			entries = append(entries, ledger.Entry{Kind: ledger.KindDecommissioned, Member: m.ledger.Member, Router: name, Actor: actorConfiguration})
+		router := m.routers[name]
+		if router.machine.Policy.Decommissioned && !router.isOrphan() && !m.isDecommissioned(ca.RouterConfig{Name: name}) {
+			entries = append(entries,
+				ledger.Entry{Kind: ledger.KindDecommissioned, Member: m.ledger.Member, Router: name, Actor: actorConfiguration})
 		}
 	}
 	for _, router := range m.loaded.Routers {
@@ -69,7 +71,9 @@ func (m *member) listEnrolmentEntries() (entries []ledger.Entry) {
 // recommissionRouter enrols a decommissioned router again if the configuration lists it and the request is later than its removal.
 func (m *member) recommissionRouter(request *http.Request, input api.RolloverRequest) error {
 	isWithheld := readLocked(m, func() bool {
-		return slices.ContainsFunc(m.loaded.Routers, func(router ca.RouterConfig) bool { return router.Name == input.Router && m.isDecommissioned(router) })
+		return slices.ContainsFunc(m.loaded.Routers, func(router ca.RouterConfig) bool {
+			return router.Name == input.Router && m.isDecommissioned(router)
+		})
 	})
 	if !isWithheld || input.Emergency {
 		return nil

@@ -46,7 +46,9 @@ func createRouterKey(issuer *rpki.Issuer, asn uint32, routerName string, now tim
 	return material, err
 }
 
-func certifyRouterKey(issuer *rpki.Issuer, publicKey *ecdsa.PublicKey, asn uint32, routerName string, now time.Time) (rollover.Material, error) {
+func certifyRouterKey(
+	issuer *rpki.Issuer, publicKey *ecdsa.PublicKey, asn uint32, routerName string, now time.Time,
+) (rollover.Material, error) {
 	serial := append(publication.ComputeSerialTag(routerName), make([]byte, publication.SerialRandomSize)...)
 	_, _ = rand.Read(serial[publication.SerialTagSize:]) // It never fails.
 	certificate, err := issuer.IssueRouterCertificate(publicKey, rpki.RouterTemplate{
@@ -66,7 +68,8 @@ func ParseRouterRequest(text string) (*ecdsa.PublicKey, error) {
 	}
 	block, rest := pem.Decode([]byte(text))
 	if next, _ := pem.Decode(rest); block == nil || next != nil || !strings.HasSuffix(block.Type, "CERTIFICATE REQUEST") {
-		return nil, errors.New(`expected one PEM block "CERTIFICATE REQUEST" with LF or CRLF line endings; "openssl req -inform DER" converts a binary request`)
+		return nil, errors.New(`expected one PEM block "CERTIFICATE REQUEST" with LF or CRLF line endings; "openssl req -inform ` +
+			`DER" converts a binary request`)
 	}
 	request, err := x509.ParseCertificateRequest(block.Bytes)
 	if err != nil {

@@ -23,7 +23,8 @@ func TestRouterRequestMustProvePossessionOfAP256Key(t *testing.T) {
 		return string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE REQUEST", Bytes: der}))
 	}
 	valid := createRequest(elliptic.P256(), x509.ECDSAWithSHA256, 0)
-	for _, text := range []string{valid, "router# show request\r\n" + strings.ReplaceAll(valid, "\n", "\r\n"), strings.ReplaceAll(valid, " CERT", " NEW CERT")} {
+	for _, text := range []string{valid, "router# show request\r\n" + strings.ReplaceAll(valid, "\n", "\r\n"),
+		strings.ReplaceAll(valid, " CERT", " NEW CERT")} {
 		_, err := ParseRouterRequest(text)
 		assert.NoError(t, err, text)
 	}

@@ -66,7 +66,8 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 		if ctx.Err() != nil {
 			return
 		}
-		if client.status = nil; err == nil {
+		client.status = nil
+		if err == nil {
 			client.status = &status
 		}
 		if err != nil || request.switchPending || !reflect.DeepEqual(previous, client.status) {

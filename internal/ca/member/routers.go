@@ -126,7 +126,8 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 			}
 		}
 		m.readLedger()
-		if !m.recovered && record.IssuerSKI == m.GetEnrolmentSKI() && (record.ChangedAt.After(m.freeze.ChangedAt) || m.freeze.ChangedAt.IsZero()) {
+		if !m.recovered && record.IssuerSKI == m.GetEnrolmentSKI() &&
+			(record.ChangedAt.After(m.freeze.ChangedAt) || m.freeze.ChangedAt.IsZero()) {
 			m.freeze = record.freezeState
 		}
 		tags := m.assignSerialTags(slices.Collect(maps.Keys(materials)))

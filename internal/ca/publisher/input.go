@@ -76,6 +76,6 @@ func (p *Publisher) writeRecord(ctx context.Context, record *Record) error {
 	return err
 }
 
-func (p *Publisher) writeRoster(ctx context.Context, routers *[]api.EnrolledRouter) error {
+func (p *Publisher) writeRouterList(ctx context.Context, routers *[]api.EnrolledRouter) error {
 	return p.options.Client.PutRoster(ctx, *routers)
 }

@@ -38,7 +38,8 @@ func (s *objectKeySource) startGeneration() {
 
 func (s *objectKeySource) waitForGeneration() (result objectKeyResult) {
 	if s.generated != nil {
-		result, s.generated = <-s.generated, nil
+		result = <-s.generated
+		s.generated = nil
 	}
 	return result
 }
@@ -54,7 +55,8 @@ func (s *objectKeySource) getKey(now time.Time) (*rsa.PrivateKey, error) {
 		if result.err != nil {
 			return nil, result.err
 		}
-		s.key, s.firstUsedAt = result.key, now
+		s.key = result.key
+		s.firstUsedAt = now
 	}
 	return s.key, nil
 }

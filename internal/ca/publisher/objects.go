@@ -72,7 +72,8 @@ func prepareCertificate(content []byte, published object, issuer *rpki.Issuer) (
 	if published.isIssuedBy(issuer) && published.certificate.SerialNumber.Cmp(certificate.SerialNumber) == 0 {
 		return published, nil
 	}
-	if certificate, err = issuer.ReissueCertificate(certificate); err != nil {
+	certificate, err = issuer.ReissueCertificate(certificate)
+	if err != nil {
 		return object{}, err
 	}
 	return object{certificate.Raw, certificate}, nil

@@ -33,7 +33,8 @@ func createIssuer() *rpki.Issuer {
 
 func createDesired(issuer *rpki.Issuer, now time.Time) (*Desired, *rpki.Certificate) {
 	key := testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	certificate := testutil.Must(issuer.IssueRouterCertificate(&key.PublicKey, rpki.RouterTemplate{Validity: ComputeValidity(now, day), ASN: testASN}))
+	certificate := testutil.Must(issuer.IssueRouterCertificate(&key.PublicKey,
+		rpki.RouterTemplate{Validity: ComputeValidity(now, day), ASN: testASN}))
 	return &Desired{Certificates: map[string][]byte{"r1.cer": certificate.Raw}}, certificate
 }
 

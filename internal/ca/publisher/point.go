@@ -110,10 +110,12 @@ type publishedPoint struct {
 }
 
 func (p *Publisher) storePoint(point publishedPoint) {
-	point.manifestExpiresAt, point.objectCounts = time.Time{}, map[model.SKI]int{}
+	point.manifestExpiresAt = time.Time{}
+	point.objectCounts = map[model.SKI]int{}
 	for _, issuer := range point.issuers {
 		if manifest := point.objects[issuer.GetManifestName()].certificate; manifest != nil {
-			point.manifestExpiresAt, p.state.ManifestExpiresAt = manifest.NotAfter, manifest.NotAfter
+			point.manifestExpiresAt = manifest.NotAfter
+			p.state.ManifestExpiresAt = manifest.NotAfter
 			point.objectCounts[issuer.Certificate.SKI] = len(point.objects.selectByIssuer(issuer)) - filesPerIssuer
 		}
 	}

@@ -1,5 +1,5 @@
 // Package publisher owns everything that a CA writes to the repository. Certificates and
-// revocations, ROAs, the roster and the member record are independent inputs: the failure or
+// revocations, ROAs, the router list and the member record are independent inputs: the failure or
 // slowness of one delays no other.
 package publisher
 
@@ -20,11 +20,11 @@ import (
 
 // Alarm codes. docs/ca.md explains each.
 const (
-	AlarmPublicationFailed = "publication_failed"
-	alarmROAsNotPublished  = "roas_not_published"
-	alarmROAsNotCovered    = "roas_not_covered"
-	alarmRosterNotWritten  = "roster_not_written"
-	alarmRecordNotWritten  = "record_not_written"
+	AlarmPublicationFailed    = "publication_failed"
+	alarmROAsNotPublished     = "roas_not_published"
+	alarmROAsNotCovered       = "roas_not_covered"
+	alarmRouterListNotWritten = "roster_not_written"
+	alarmRecordNotWritten     = "record_not_written"
 )
 
 // Desired is the certificates and revocations that a publication point must hold. It is immutable.
@@ -79,7 +79,7 @@ type Status struct {
 	PublicationCount  uint64
 	// ObjectCounts has, for each CA key with a published manifest, the number of its certificates and ROAs.
 	ObjectCounts map[model.SKI]int
-	// IsInitialized means that the first attempts to write the ROAs and the roster have ended.
+	// IsInitialized means that the first attempts to write the ROAs and the router list have ended.
 	IsInitialized bool
 }
 
@@ -112,7 +112,7 @@ type Publisher struct {
 
 	desired     *input[Desired]
 	record      *input[Record]
-	roster      *input[[]api.EnrolledRouter]
+	routerList  *input[[]api.EnrolledRouter]
 	roaPayloads *input[[]Payload]
 	// roaUpdate passes a signed and uploaded set of ROAs to the goroutine of synchronizePoint.
 	roaUpdate atomic.Pointer[roaUpdate]
@@ -137,7 +137,8 @@ type Publisher struct {
 func New(options Options) *Publisher {
 	p := &Publisher{
 		options: options, state: options.State,
-		desired: newInput[Desired](), record: newInput[Record](), roster: newInput[[]api.EnrolledRouter](), roaPayloads: newInput[[]Payload](),
+		desired: newInput[Desired](), record: newInput[Record](), routerList: newInput[[]api.EnrolledRouter](),
+		roaPayloads: newInput[[]Payload](),
 	}
 	if p.state.Number == nil || p.state.Revocations == nil {
 		p.state = State{Number: new(big.Int), Revocations: RevocationSet{}}
@@ -155,10 +156,10 @@ func (p *Publisher) GetDesired() *Desired { return p.desired.value.Load() }
 // SetRecord replaces the member record. None is written before the first RecoverFunc has returned.
 func (p *Publisher) SetRecord(record *Record) { p.record.storeValue(record) }
 
-// SetRoster replaces the enrolled routers.
-func (p *Publisher) SetRoster(routers []api.EnrolledRouter) {
-	if previous := p.roster.value.Load(); previous == nil || !slices.Equal(*previous, routers) {
-		p.roster.storeValue(&routers)
+// SetRouterList replaces the enrolled routers.
+func (p *Publisher) SetRouterList(routers []api.EnrolledRouter) {
+	if previous := p.routerList.value.Load(); previous == nil || !slices.Equal(*previous, routers) {
+		p.routerList.storeValue(&routers)
 	}
 }
 
@@ -203,10 +204,11 @@ func (p *Publisher) requestReadBack() {
 func (p *Publisher) GetStatus() Status {
 	status := Status{
 		ManifestExpiresAt: p.options.State.ManifestExpiresAt, PublicationCount: p.publicationCount.Load(),
-		IsInitialized: p.roaPayloads.isInitialized() && p.roster.isInitialized(),
+		IsInitialized: p.roaPayloads.isInitialized() && p.routerList.isInitialized(),
 	}
 	if point := p.point.Load(); point != nil && !point.manifestExpiresAt.IsZero() {
-		status.ManifestExpiresAt, status.ObjectCounts = point.manifestExpiresAt, point.objectCounts
+		status.ManifestExpiresAt = point.manifestExpiresAt
+		status.ObjectCounts = point.objectCounts
 	}
 	return status
 }
@@ -220,7 +222,7 @@ func (p *Publisher) Run(ctx context.Context, waitForLease func(context.Context) 
 	defer writers.Wait()
 	startWriters := sync.OnceFunc(func() {
 		writers.Go(func() { runWriter(ctx, p, p.record, alarmRecordNotWritten, p.writeRecord) })
-		writers.Go(func() { runWriter(ctx, p, p.roster, alarmRosterNotWritten, p.writeRoster) })
+		writers.Go(func() { runWriter(ctx, p, p.routerList, alarmRouterListNotWritten, p.writeRouterList) })
 		writers.Go(func() {
 			runWriter(ctx, p, p.roaPayloads, alarmROAsNotPublished, (&roaSigner{Publisher: p}).synchronizeROAs)
 		})

@@ -44,7 +44,8 @@ func createConnected(t *testing.T) *Publisher {
 	}}
 	configPath := filepath.Join(t.TempDir(), "repo.toml")
 	require.NoError(t, config.Write(configPath, settings))
-	require.NoError(t, repo.Init(repo.InitOptions{ReplicaNames: []string{"repo"}, TrustAnchor: issuer.Certificate.Raw}, settings.DataDirectory.String()))
+	require.NoError(t,
+		repo.Init(repo.InitOptions{ReplicaNames: []string{"repo"}, TrustAnchor: issuer.Certificate.Raw}, settings.DataDirectory.String()))
 	startTask(t, func() error { return repo.Run(t.Context(), configPath) })
 	client := publication.NewClient(federation.IssueCredentials(0, identity.RoleCA, "ca"), []string{address}, testCycle)
 	t.Cleanup(client.Close)
@@ -63,7 +64,8 @@ func TestObjectsOfACAWithASkewedClockValidate(t *testing.T) {
 		testutil.Must(p.readBack(t.Context()))
 		desired, _ := createDesired(p.GetIssuer(), now)
 		signer := &roaSigner{Publisher: p}
-		require.NoError(t, signer.signObjects(t.Context(), p.GetIssuer(), groupPayloads(createPayloads(1)), p.point.Load().objects.selectROAs()))
+		require.NoError(t,
+			signer.signObjects(t.Context(), p.GetIssuer(), groupPayloads(createPayloads(1)), p.point.Load().objects.selectROAs()))
 		objects, _, err := p.buildObjects(desired, signer.signed, now)
 		require.NoError(t, err)
 		// The repository checks that the numbers increase and that no revocation is dropped.

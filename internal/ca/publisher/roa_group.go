@@ -101,7 +101,8 @@ func groupPayloadsBySize(payloads []Payload, groupSize uint32) []roaContent {
 			digest = sha256.Sum256(content)
 			name := fmt.Sprintf("as%d-%x%s", payload.ASN, digest[:16], rpki.ROAExtension)
 			objects = append(objects, roaContent{name, payload.ASN, prefixes})
-			prefixes, content = nil, content[:0]
+			prefixes = nil
+			content = content[:0]
 		}
 	}
 	return objects

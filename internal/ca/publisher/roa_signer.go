@@ -53,8 +53,11 @@ func (s *roaSigner) synchronizeROAs(ctx context.Context, payloads *[]Payload) er
 		return err
 	}
 	err := s.publishPayloads(ctx, s.selectPayloads(payloads))
-	if refusal, isRefusal := errors.AsType[*publication.RefusalError](err); errors.Is(err, errQuotaExceeded) || isRefusal && refusal.Code == publication.CodeOtherError {
-		s.refusal, s.refusedPayloads, s.retryAt = err, payloads, time.Now().Add(model.Cycle(s.options.Cycle).FreshnessLimit())
+	refusal, isRefusal := errors.AsType[*publication.RefusalError](err)
+	if errors.Is(err, errQuotaExceeded) || isRefusal && refusal.Code == publication.CodeOtherError {
+		s.refusal = err
+		s.refusedPayloads = payloads
+		s.retryAt = time.Now().Add(model.Cycle(s.options.Cycle).FreshnessLimit())
 	}
 	return err
 }
@@ -62,11 +65,14 @@ func (s *roaSigner) synchronizeROAs(ctx context.Context, payloads *[]Payload) er
 func (s *roaSigner) publishPayloads(ctx context.Context, payloads []Payload) error {
 	point := s.point.Load()
 	issuer := point.issuers[0]
-	index := slices.IndexFunc(point.certificates, func(certificate *rpki.Certificate) bool { return certificate.SKI == issuer.Certificate.SKI })
+	index := slices.IndexFunc(point.certificates, func(certificate *rpki.Certificate) bool {
+		return certificate.SKI == issuer.Certificate.SKI
+	})
 	if index < 0 {
 		return errors.New("the trust anchor publishes no certificate for the key of this CA")
 	}
-	contents := groupPayloads(s.selectCovered(payloads, issuer.Certificate.Resources, point.certificates[index].Resources, point.removedResources))
+	contents := groupPayloads(s.selectCovered(payloads, issuer.Certificate.Resources, point.certificates[index].Resources,
+		point.removedResources))
 	update, err := s.prepareUpdate(ctx, point, contents)
 	if err != nil || update == nil {
 		return err
@@ -110,7 +116,8 @@ func (s *roaSigner) prepareUpdate(ctx context.Context, point *publishedPoint, co
 // and that do not overlap removed. It raises an alarm for the others.
 func (s *roaSigner) selectCovered(payloads []Payload, installed, published, removed rpki.Resources) []Payload {
 	isUncovered := func(payload Payload) bool {
-		return !installed.ContainsPrefix(payload.Prefix) || !published.ContainsPrefix(payload.Prefix) || removed.OverlapsPrefix(payload.Prefix)
+		return !installed.ContainsPrefix(payload.Prefix) || !published.ContainsPrefix(payload.Prefix) ||
+			removed.OverlapsPrefix(payload.Prefix)
 	}
 	index := slices.IndexFunc(payloads, isUncovered)
 	if index < 0 {
@@ -119,7 +126,8 @@ func (s *roaSigner) selectCovered(payloads []Payload, installed, published, remo
 	}
 	covered := slices.DeleteFunc(slices.Clone(payloads), isUncovered)
 	s.options.Alarms.Raise(alarmROAsNotCovered, daemon.SeverityWarning, fmt.Sprintf(
-		"%d of %d ROA payloads are not published, because the certificate that the trust anchor publishes or has announced does not cover them; the first is %s",
+		"%d of %d ROA payloads are not published, because the certificate that the trust anchor publishes or has announced does not "+
+			"cover them; the first is %s",
 		len(payloads)-len(covered), len(payloads), payloads[index].Prefix))
 	return covered
 }
@@ -152,7 +160,8 @@ func (s *roaSigner) signObject(issuer *rpki.Issuer, content roaContent, now time
 	if err != nil {
 		return object{}, err
 	}
-	der, err := issuer.IssueROA(content.name, content.asn, content.prefixes, rpki.ObjectTemplate{Key: key, Validity: ComputeValidity(now, roaLifetime)})
+	der, err := issuer.IssueROA(content.name, content.asn, content.prefixes,
+		rpki.ObjectTemplate{Key: key, Validity: ComputeValidity(now, roaLifetime)})
 	if err != nil {
 		return object{}, err
 	}

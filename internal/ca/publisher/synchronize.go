@@ -173,7 +173,8 @@ func verifyObject(name string, content []byte, known object, issuers []*rpki.Iss
 		return known
 	}
 	file, err := parseObject(name, content)
-	if index := slices.IndexFunc(issuers, file.isIssuedBy); err != nil || index < 0 || file.certificate.CheckIssuer(issuers[index].Certificate) != nil {
+	index := slices.IndexFunc(issuers, file.isIssuedBy)
+	if err != nil || index < 0 || file.certificate.CheckIssuer(issuers[index].Certificate) != nil {
 		return object{content: content}
 	}
 	return file
@@ -183,7 +184,7 @@ func verifyObject(name string, content []byte, known object, issuers []*rpki.Iss
 func (p *Publisher) notifyWriters(previous, point *publishedPoint) {
 	if point.readEpoch != previous.readEpoch {
 		p.record.notifyConsumer()
-		p.roster.notifyConsumer()
+		p.routerList.notifyConsumer()
 	}
 	if point.certificatesHash != previous.certificatesHash || len(previous.objects.selectROAs().subtractObjects(point.objects)) > 0 ||
 		point.readEpoch != previous.readEpoch || !slices.Equal(point.issuers, previous.issuers) {

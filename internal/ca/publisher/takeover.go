@@ -17,7 +17,7 @@ const alarmConfigDiffers = "config_differs"
 // CompareInputs raises an alarm if the repository holds other ROAs or routers than this Publisher would
 // write. It writes nothing, so a standby can call it instead of Run.
 func (p *Publisher) CompareInputs(ctx context.Context) error {
-	payloads, routers := p.roaPayloads.value.Load(), p.roster.value.Load()
+	payloads, routers := p.roaPayloads.value.Load(), p.routerList.value.Load()
 	if payloads == nil || routers == nil {
 		return nil
 	}
@@ -35,7 +35,8 @@ func (p *Publisher) CompareInputs(ctx context.Context) error {
 	for _, content := range groupPayloads(*payloads) {
 		configured[content.name] = true
 	}
-	p.options.Alarms.Set(!maps.Equal(published, configured) || !slices.Equal(roster.Routers, *routers), alarmConfigDiffers, daemon.SeverityWarning,
+	p.options.Alarms.Set(!maps.Equal(published, configured) || !slices.Equal(roster.Routers, *routers), alarmConfigDiffers,
+		daemon.SeverityWarning,
 		"the routers or ROAs of this standby differ from those that the active CA has published")
 	return nil
 }

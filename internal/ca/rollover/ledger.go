@@ -111,7 +111,8 @@ func (m *Machine) CheckBasis(l *Ledger, basis uint64) error {
 		return fmt.Errorf("the repository has not acknowledged the quarantine of router %q, so no request can lift it yet", m.routerName)
 	}
 	if recorded := l.GetRouter(l.Member, m.routerName).Quarantine; recorded.Position > basis {
-		return fmt.Errorf("%s quarantined router %q after this request was made; only a new request lifts that", recorded.Actor, m.routerName)
+		return fmt.Errorf("%s quarantined router %q after this request was made; only a new request lifts that", recorded.Actor,
+			m.routerName)
 	}
 	return nil
 }
@@ -204,15 +205,17 @@ func (m *Machine) listKeyEntries(l *Ledger) (entries []ledger.Entry) {
 			entries = append(entries, entry)
 		}
 		if !key.PublishedAt.IsZero() && (recorded.Router == "" || recorded.CertifiedAt.IsZero()) {
-			addEntry(ledger.Entry{Kind: ledger.KindKeyCertified, ExpiresAt: key.ExpiresAt, OccurredAt: key.ExpiresAt.Add(-CertificateLifetime)})
+			addEntry(ledger.Entry{Kind: ledger.KindKeyCertified, ExpiresAt: key.ExpiresAt,
+				OccurredAt: key.ExpiresAt.Add(-CertificateLifetime)})
 		}
 		if !key.ActivatedAt.IsZero() && recorded.ActivatedAt.IsZero() {
 			addEntry(ledger.Entry{Kind: ledger.KindKeyActivated, OccurredAt: key.ActivatedAt, Estimated: key.ActivationEstimated})
 		}
 		if cause := key.selectUnrecordedCause(recorded.Cause); cause != "" {
 			addEntry(ledger.Entry{
-				Kind: ledger.KindKeyRevoked, Cause: cause, Actor: key.RevokedBy.Actor, OccurredAt: cmp.Or(key.RevocationRequestedAt, key.RevokedAt),
-				Reason: key.RevokedBy.Reason, SuspectedAt: key.RevokedBy.SuspectedAt,
+				Kind: ledger.KindKeyRevoked, Cause: cause, Actor: key.RevokedBy.Actor,
+				OccurredAt: cmp.Or(key.RevocationRequestedAt, key.RevokedAt),
+				Reason:     key.RevokedBy.Reason, SuspectedAt: key.RevokedBy.SuspectedAt,
 			})
 		}
 	}
@@ -236,7 +239,8 @@ func (k *Key) selectUnrecordedCause(recorded ledger.Cause) ledger.Cause {
 
 func (m *Machine) listQuarantineEntries(l *Ledger) (entries []ledger.Entry) {
 	for _, r := range m.listUnrecordedQuarantines(l) {
-		entries = append(entries, ledger.Entry{Kind: ledger.KindQuarantined, ID: r.ID, Actor: r.Actor, Reason: r.Reason, OccurredAt: r.RequestedAt})
+		entries = append(entries,
+			ledger.Entry{Kind: ledger.KindQuarantined, ID: r.ID, Actor: r.Actor, Reason: r.Reason, OccurredAt: r.RequestedAt})
 	}
 	switch r := m.findLiftingRequest(); {
 	case len(entries) > 0:

@@ -50,7 +50,8 @@ func TestNoTakeoverRestoreOrRepetitionUndoesADecision(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	t.Log(totals)
-	for _, name := range []string{"quarantined", "quarantine_lifted", "key_revoked_by_federation", "refused requests", "repeated requests"} {
+	for _, name := range []string{"quarantined", "quarantine_lifted", "key_revoked_by_federation", "refused requests",
+		"repeated requests"} {
 		require.GreaterOrEqual(t, totals[name], int(count)/10, name)
 	}
 }
@@ -111,7 +112,8 @@ func (s *simulation) deliverRequest(process *simulatedCA, request api.RolloverRe
 func (s *simulation) revokeAsFederation() {
 	if count := len(s.repository.published); count > 0 {
 		ski := s.repository.published[s.random.IntN(count)].SKI
-		s.appendEntries(ledger.Writer{Identity: "anchor", IsCA: true}, ledger.Entry{Kind: ledger.KindKeyRevokedByFederation, SKI: ski, Proof: []byte{1}})
+		s.appendEntries(ledger.Writer{Identity: "anchor", IsCA: true},
+			ledger.Entry{Kind: ledger.KindKeyRevokedByFederation, SKI: ski, Proof: []byte{1}})
 	}
 }
 
@@ -156,10 +158,10 @@ func (s *simulation) appendEntries(writer ledger.Writer, entries ...ledger.Entry
 	admitted, _ := next.ListEntries(ledger.Query{After: previous}, math.MaxInt)
 	for _, entry := range admitted {
 		s.ledger.counts[string(entry.Kind)]++
-		switch {
-		case entry.Kind == ledger.KindQuarantined:
+		switch entry.Kind {
+		case ledger.KindQuarantined:
 			s.ledger.quarantinedAt = s.now
-		case entry.Kind == ledger.KindQuarantineLifted:
+		case ledger.KindQuarantineLifted:
 			s.checkInvariant(s.ledger.requestedAt[entry.Actor].After(s.ledger.quarantinedAt), "no later request has lifted the quarantine")
 			s.ledger.quarantinedAt = time.Time{}
 		}
@@ -169,7 +171,8 @@ func (s *simulation) appendEntries(writer ledger.Writer, entries ...ledger.Entry
 // isRefusedByLedger reports whether keys has a new certificate for a revoked key, as when the entry has overtaken the publication.
 func (s *simulation) isRefusedByLedger(keys []*Key) bool {
 	return s.ledger != nil && slices.ContainsFunc(keys, func(key *Key) bool {
-		return key.isUnrevoked() && !s.repository.hasKey(key.SKI) && !s.repository.revoked[key.Serial] && s.ledger.IsKeyRevoked(testASN, key.SKI)
+		return key.isUnrevoked() && !s.repository.hasKey(key.SKI) && !s.repository.revoked[key.Serial] &&
+			s.ledger.IsKeyRevoked(testASN, key.SKI)
 	})
 }
 
@@ -182,14 +185,16 @@ func (s *simulation) observePublication(base, next *simulatedView) {
 		if base.hasKey(material.SKI) {
 			continue
 		}
-		s.ledger.State = s.ledger.ApplyEntries(ledger.Entry{Kind: ledger.KindKeyPublished, Time: s.now, Member: testASN, ASN: testASN, SKI: material.SKI})
+		s.ledger.State = s.ledger.ApplyEntries(ledger.Entry{Kind: ledger.KindKeyPublished, Time: s.now, Member: testASN, ASN: testASN,
+			SKI: material.SKI})
 		isIssuedLater := material.ExpiresAt.Add(-CertificateLifetime).After(s.ledger.quarantinedAt)
 		s.checkInvariant(s.ledger.quarantinedAt.IsZero() || !isIssuedLater, "a quarantined router was given a key")
 	}
 	for _, material := range base.published {
 		if !next.hasKey(material.SKI) && !s.ledger.IsKeyRevoked(testASN, material.SKI) {
 			s.ledger.State = s.ledger.ApplyEntries(ledger.Entry{
-				Kind: ledger.KindKeyRevoked, Time: s.now, Member: testASN, SKI: material.SKI, Cause: ledger.CauseUnknown, Actor: ledger.WriterRepository,
+				Kind: ledger.KindKeyRevoked, Time: s.now, Member: testASN, SKI: material.SKI, Cause: ledger.CauseUnknown,
+				Actor: ledger.WriterRepository,
 			})
 		}
 	}
@@ -209,7 +214,8 @@ func (s *simulation) checkFinalLedger() {
 	for _, emergency := range s.ledger.ListEmergencies(func(ledger.Emergency) bool { return true }) {
 		s.checkInvariant(emergency.Finish.IsSet(), "emergency "+emergency.ID+" has no end in the ledger")
 		if requested := s.emergencies[emergency.ID]; requested != nil {
-			s.checkInvariant(!slices.ContainsFunc(requested.compromisedSKIs, s.repository.hasKey), "a recorded emergency has left a key published")
+			s.checkInvariant(!slices.ContainsFunc(requested.compromisedSKIs, s.repository.hasKey),
+				"a recorded emergency has left a key published")
 		}
 	}
 }
