@@ -1,5 +1,5 @@
 // Package ca owns what the trust anchor (package anchor) and a member's CA (package member) share: the
-// configuration, the CA's own key and its replacement, the lease, and the publisher's lifecycle.
+// configuration, the CA's own key and its replacement, the lease, the ledger's copy and the publisher.
 package ca
 
 import (
