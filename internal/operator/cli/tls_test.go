@@ -81,6 +81,8 @@ pathseal federation replace-tls-root leaked
 pathseal tls issue leaked operator intruder --output leaked-credentials
 start_daemon ca leaked/ca
 wait_until as_federation ca takeover --server 127.0.1.11:8443
+wait_until has_output tls_root_replaced as_federation health --server 127.0.1.1:8443
+stop_daemon as64500/ca; start_daemon ca as64500/ca # It reads the trust material at once.
 wait_until has_output tls_root_replaced pathseal health --server 127.0.2.10:8443
 stop_daemon leaked/ca
 wait_until as_federation ca takeover --server 127.0.1.10:8443
