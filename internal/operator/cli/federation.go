@@ -54,36 +54,45 @@ func newFederationCommand() *cobra.Command {
 
 func newFederationInitCommand() *cobra.Command {
 	var addresses []string
-	command := &cobra.Command{Use: "init DIR --repository HOST[:PORT],...", Short: "Create the trust anchor and the TLS root", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "init DIR --repository HOST[:PORT],...", Short: "Create the trust anchor and the TLS root", Args: cobra.ExactArgs(1),
+	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		directory := arguments[0]
 		if err := enrolment.CreateFederation(directory, addresses); err != nil {
 			return err
 		}
-		if enrolment.IsDubiousAddress(addresses[0]) {
-			printWarnings(command, "Routinator by default refuses a repository address with an IP address or a port; use a DNS name and port 443 in production")
+		if enrolment.HasIPOrPort(addresses[0]) {
+			printWarnings(command, "Routinator by default refuses a repository address with an IP address or a port; "+
+				"use a DNS name and port 443 in production")
 		}
 		return printWrittenFiles(command, filepath.Join(directory, ca.KeyFileName), filepath.Join(directory, identity.AuthorityFileName),
 			filepath.Join(directory, ca.CertificateFileName), filepath.Join(directory, ca.TALFileName), enrolment.GetTrustFile(directory))
 	}
-	command.Flags().StringSliceVar(&addresses, "repository", nil, "public `HOST[:PORT]` of the repository; certificates name the first one permanently")
+	command.Flags().StringSliceVar(&addresses, "repository", nil,
+		"public `HOST[:PORT]` of the repository; certificates name the first one permanently")
 	requireFlags(command, "repository")
 	return command
 }
 
 // newFederationSubcommand returns a command whose first argument is the federation's directory.
-func newFederationSubcommand(usage, summary string, argumentCount int, run func(*cobra.Command, *enrolment.Federation, []string) error) *cobra.Command {
-	return &cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(argumentCount), RunE: func(command *cobra.Command, arguments []string) error {
-		federation, err := enrolment.OpenFederation(arguments[0])
-		if err != nil {
-			return err
-		}
-		return run(command, federation, arguments)
-	}}
+func newFederationSubcommand(
+	usage, summary string, argumentCount int, run func(*cobra.Command, *enrolment.Federation, []string) error,
+) *cobra.Command {
+	return &cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(argumentCount),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			federation, err := enrolment.OpenFederation(arguments[0])
+			if err != nil {
+				return err
+			}
+			return run(command, federation, arguments)
+		}}
 }
 
 // newFederationResponseCommand returns a command that answers a member's request.
-func newFederationResponseCommand(name, summary string, answer func(federation *enrolment.Federation, requestPath, responsePath string, asn uint32) error) *cobra.Command {
+func newFederationResponseCommand(
+	name, summary string, answer func(federation *enrolment.Federation, requestPath, responsePath string, asn uint32) error,
+) *cobra.Command {
 	var asn uint32
 	var responsePath string
 	command := newFederationSubcommand(name+" DIR REQUEST_FILE --asn ASN --output FILE", summary, 2,
@@ -114,7 +123,8 @@ func newFederationCertifyCommand() *cobra.Command {
 			if isMember, err := federation.IsMember(asn); err != nil {
 				return err
 			} else if isMember && !replace {
-				return config.InputErrorf("AS%d is already a member: use 'federation renew', or --replace to change its key or prefixes", asn)
+				return config.InputErrorf("AS%d is already a member: use 'federation renew', or --replace to change its key or prefixes",
+					asn)
 			}
 			warnings := federation.ReviewResources(asn, prefixes, additionalASNs)
 			if err := federation.CertifyMember(requestPath, responsePath, asn, prefixes, additionalASNs...); err != nil {
@@ -123,10 +133,12 @@ func newFederationCertifyCommand() *cobra.Command {
 			printWarnings(command, warnings...)
 			return nil
 		})
-	command.Flags().StringSliceVar(&asnTexts, "additional-asn", nil, "a further `ASN` that the member holds; repeat it or separate by commas")
+	command.Flags().StringSliceVar(&asnTexts, "additional-asn", nil,
+		"a further `ASN` that the member holds; repeat it or separate by commas")
 	command.Flags().StringSliceVar(&prefixTexts, "prefix", nil, "a `PREFIX` that the member holds; repeat it or separate by commas")
 	command.Flags().StringVar(&prefixPath, "prefix-file", "", "`FILE` with one prefix per line")
-	command.Flags().BoolVar(&replace, "replace", false, "replace an existing member's key and complete lists of prefixes and additional ASNs")
+	command.Flags().BoolVar(&replace, "replace", false,
+		"replace an existing member's key and complete lists of prefixes and additional ASNs")
 	return command
 }
 
@@ -157,7 +169,8 @@ func collectPrefixes(prefixTexts []string, path string) (prefixes []netip.Prefix
 		}
 		return nil
 	}
-	if err = addPrefixes(prefixTexts); err == nil && path != "" {
+	err = addPrefixes(prefixTexts)
+	if err == nil && path != "" {
 		err = config.ScanFields(path, addPrefixes)
 	}
 	return prefixes, err
@@ -181,7 +194,8 @@ func newFederationRevokeCommand() *cobra.Command {
 				return fmt.Errorf("the revocation of AS%d is recorded but not confirmed after %s: "+
 					"it takes effect once the trust anchor runs on %s and reaches the repository", asn, timeout, arguments[0])
 			}
-			return printMessage(command, "Revoked AS%d. The repository has acknowledged the revocation of its certificates and TLS credentials.", asn)
+			return printMessage(command,
+				"Revoked AS%d. The repository has acknowledged the revocation of its certificates and TLS credentials.", asn)
 		})
 	addASNFlag(command, &asn)
 	addAcknowledgementFlag(command, &timeout)
@@ -197,14 +211,16 @@ func newReplaceTLSRootCommand() *cobra.Command {
 				if err := federation.RetireTLSRoot(); err != nil {
 					return err
 				}
-				return printMessage(command, "Recorded the retirement of the old TLS root. The running trust anchor distributes it. Take a new backup.")
+				return printMessage(command,
+					"Recorded the retirement of the old TLS root. The running trust anchor distributes it. Take a new backup.")
 			}
 			remaining, err := federation.ReplaceTLSRoot()
 			if err != nil {
 				return err
 			}
 			return printResult(command, map[string][]string{"remaining": append([]string{}, remaining...)}, func(output *textOutput) {
-				output.addLine("The new TLS root issues all certificates; take a new backup. %d holders must be renewed before --finish.", len(remaining))
+				output.addLine("The new TLS root issues all certificates; take a new backup. %d holders must be renewed before --finish.",
+					len(remaining))
 				for _, holder := range remaining {
 					output.addLine("  %s", holder)
 				}
@@ -223,7 +239,8 @@ func listMembers(command *cobra.Command, federation *enrolment.Federation, _ []s
 			if member.RevocationPending {
 				revoked = "pending"
 			}
-			output.addRow(member.ASN, member.SKI, formatRelativeTime(member.ExpiresAt), revoked, strings.Trim(fmt.Sprint(member.ASNs), "[]"))
+			output.addRow(member.ASN, member.SKI, formatRelativeTime(member.ExpiresAt), revoked,
+				strings.Trim(fmt.Sprint(member.ASNs), "[]"))
 		}
 	})
 }

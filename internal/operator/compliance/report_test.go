@@ -140,3 +140,10 @@ func TestCSVHoldsNoFormula(t *testing.T) {
 		require.Equal(t, expected, testutil.Must(csv.NewReader(&text).ReadAll())[2][3])
 	}
 }
+
+func TestEmergencyRowShowsTheNoteOfItsFinish(t *testing.T) {
+	summary := newSummary()
+	summary.Emergencies[0].Finish.Reason = "the router could not be told to stop signing"
+	rows := BuildReport(summary, time.Time{}, time.Time{}).ListRows()
+	require.Contains(t, rows[len(rows)-1], summary.Emergencies[0].Finish.Reason)
+}

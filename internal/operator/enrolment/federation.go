@@ -50,9 +50,9 @@ func normalizeRepositoryAddress(address string) string {
 	return strings.TrimSuffix(strings.TrimSuffix(strings.TrimPrefix(address, "https://"), "/"), ":443")
 }
 
-// IsDubiousAddress reports whether Routinator refuses a repository address by default: it has a
+// HasIPOrPort reports whether Routinator refuses a repository address by default: it has a
 // port other than 443, or its host is an IP address or localhost.
-func IsDubiousAddress(address string) bool {
+func HasIPOrPort(address string) bool {
 	address = normalizeRepositoryAddress(address)
 	_, err := netip.ParseAddr(address)
 	return err == nil || address == "localhost" || strings.Contains(address, ":")
