@@ -64,8 +64,10 @@ func (e *editor) applyEntry(entry *Entry) {
 		e.applyEmergencyEntry(entry)
 	case KindQuarantined, KindQuarantineLifted, KindDecommissioned, KindRecommissioned:
 		e.applyRouterEntry(entry)
-	case KindTLSRevoked, KindRootRetired:
-		e.applyTrustEntry(entry)
+	case KindTLSRevoked:
+		e.tlsRevocations.setValue(e.token, entry.Subject, entry.IssuedUntil)
+	case KindRootRetired:
+		e.retiredRoots = addSKIs(e.retiredRoots, entry.SKI)
 	default:
 		e.applyMemberEntry(&member, entry)
 	}
@@ -199,16 +201,6 @@ func (e *editor) applyRouterEntry(entry *Entry) {
 			router.Decommission = Decision{}
 		}
 	})
-}
-
-func (e *editor) applyTrustEntry(entry *Entry) {
-	e.trustPosition = entry.Position
-	if entry.Kind == KindRootRetired {
-		e.retiredRoots = append(slices.Clip(e.retiredRoots), RetiredRoot{entry.SKI, entry.Proof})
-		return
-	}
-	others := slices.DeleteFunc(slices.Clone(e.tlsRevocations), func(other TLSRevocation) bool { return other.Subject == entry.Subject })
-	e.tlsRevocations = append(others, TLSRevocation{entry.Subject, entry.IssuedUntil, entry.Proof})
 }
 
 func (e *editor) applyMemberEntry(member *Member, entry *Entry) {

@@ -27,7 +27,7 @@ const (
 	KindRecommissioned     Kind = "recommissioned"      // Router, Basis
 	KindFrozen             Kind = "frozen"              // Basis
 	KindUnfrozen           Kind = "unfrozen"            // Basis
-	KindTLSRevoked         Kind = "tls_revoked"         // Subject, IssuedUntil, [Proof]
+	KindTLSRevoked         Kind = "tls_revoked"         // Subject, IssuedUntil
 	// KindHistoryImported follows the last entry that a CA imports from its event log of an earlier release.
 	KindHistoryImported Kind = "history_imported"
 	// KindHistoryGap says that the imported history may be incomplete from OccurredAt, if that is known, until ExpiresAt.
@@ -44,7 +44,7 @@ const (
 	KindMemberRevoked Kind = "member_revoked"  // EnrolmentSKI or Basis, [SuspectedAt]
 	KindCAKeyReplaced Kind = "ca_key_replaced" // SKI of the old key; Member 0 is the trust anchor
 	KindOriginsEnded  Kind = "origins_ended"   // EnrolmentSKI or Basis, [ID of the publication whose payloads end]
-	KindRootRetired   Kind = "root_retired"    // SKI, the subject key identifier of the TLS root, [Proof]
+	KindRootRetired   Kind = "root_retired"    // SKI, the subject key identifier of the TLS root
 )
 
 // Kinds that only the repository writes. From the publications that it accepts it also derives each
@@ -119,7 +119,7 @@ type Entry struct {
 	Subject string `json:"subject,omitempty"`
 	// IssuedUntil is the latest notBefore of the revoked TLS certificates. It defaults to Time.
 	IssuedUntil time.Time `json:"issued_until,omitzero"`
-	// Proof is a signature or a signed object that lets other nodes check the entry.
+	// Proof is the signature that lets caches check the entry.
 	Proof []byte `json:"proof,omitempty"`
 }
 

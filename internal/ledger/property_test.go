@@ -18,12 +18,10 @@ import (
 type answers struct {
 	Summary Summary
 	Notices Notices
-	TLS     []TLSRevocation
-	Roots   []RetiredRoot
 }
 
 func listAnswers(s *State) answers {
-	return answers{s.BuildSummary(SummaryQuery{}, startTime), s.GetNotices(), s.ListTLSRevocations(), s.ListRetiredRoots()}
+	return answers{s.BuildSummary(SummaryQuery{}, startTime), s.GetNotices()}
 }
 
 // drawEntry returns an entry about few enough subjects that entries collide.
@@ -64,10 +62,11 @@ func requireNothingUndone(t *testing.T, previous, next *State, request Entry) {
 			require.False(t, later.IsCAKeyEnded(ski, later.EnrolmentSKI))
 		}
 	}
-	for _, revocation := range previous.ListTLSRevocations() {
-		require.True(t, next.IsTLSRevoked(revocation.Subject, revocation.IssuedUntil))
+	entries, _ := previous.ListEntries(Query{Kinds: []Kind{KindTLSRevoked, KindRootRetired}}, math.MaxInt)
+	for _, entry := range entries {
+		require.True(t, entry.Kind != KindTLSRevoked || next.IsTLSRevoked(entry.Subject, entry.IssuedUntil))
+		require.True(t, entry.Kind != KindRootRetired || next.IsRootRetired(entry.SKI))
 	}
-	require.Subset(t, next.ListRetiredRoots(), previous.ListRetiredRoots())
 	for _, retired := range next.retired {
 		key, _ := next.GetKey(retired.router.member, retired.SKI)
 		require.Equal(t, CauseScheduled, key.Cause)

@@ -165,16 +165,3 @@ func (m Member) IsRevoked() bool { return !m.IsCertified() && len(m.Revocations)
 func (m Member) IsCAKeyEnded(ski, enrolmentSKI model.SKI) bool {
 	return slices.Contains(m.EndedCAKeys, ski) || slices.Contains(m.RevokedEnrolments, enrolmentSKI)
 }
-
-// TLSRevocation revokes every TLS certificate of Subject whose notBefore is not after IssuedUntil.
-type TLSRevocation struct {
-	Subject     string    `json:"subject"`
-	IssuedUntil time.Time `json:"issued_until"`
-	Proof       []byte    `json:"proof,omitempty"`
-}
-
-// RetiredRoot is a TLS root that no node may trust again.
-type RetiredRoot struct {
-	SKI   model.SKI `json:"ski"`
-	Proof []byte    `json:"proof,omitempty"`
-}

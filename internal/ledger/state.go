@@ -23,11 +23,11 @@ type State struct {
 	// requests holds the position of each entry with an ID.
 	requests table[requestID, uint64]
 
-	notices        Notices
-	retired        []retirement
-	tlsRevocations []TLSRevocation
-	retiredRoots   []RetiredRoot
-	trustPosition  uint64
+	notices Notices
+	retired []retirement
+	// tlsRevocations holds the latest Entry.IssuedUntil of each subject.
+	tlsRevocations table[string, time.Time]
+	retiredRoots   []model.SKI
 }
 
 type memberName struct {
@@ -159,26 +159,14 @@ func (s *State) ListMembers() []Member {
 		func(left, right Member) int { return cmp.Compare(left.ASN, right.ASN) })
 }
 
-// ListTLSRevocations returns the latest revocation of each subject.
-func (s *State) ListTLSRevocations() []TLSRevocation { return s.tlsRevocations }
-
 // IsTLSRevoked reports whether a TLS certificate of subject with the given notBefore is revoked.
 func (s *State) IsTLSRevoked(subject string, notBefore time.Time) bool {
-	return slices.ContainsFunc(s.tlsRevocations, func(revocation TLSRevocation) bool {
-		return revocation.Subject == subject && !notBefore.After(revocation.IssuedUntil)
-	})
+	issuedUntil := s.tlsRevocations.getValue(subject)
+	return !issuedUntil.IsZero() && !notBefore.After(issuedUntil)
 }
-
-// ListRetiredRoots returns the retired TLS roots.
-func (s *State) ListRetiredRoots() []RetiredRoot { return s.retiredRoots }
 
 // IsRootRetired reports whether the TLS root with the subject key identifier ski is retired.
-func (s *State) IsRootRetired(ski model.SKI) bool {
-	return slices.ContainsFunc(s.retiredRoots, func(root RetiredRoot) bool { return root.SKI == ski })
-}
-
-// GetTrustPosition returns the position of the last change to the TLS revocations or the retired roots, or 0.
-func (s *State) GetTrustPosition() uint64 { return s.trustPosition }
+func (s *State) IsRootRetired(ski model.SKI) bool { return slices.Contains(s.retiredRoots, ski) }
 
 func selectSorted[K comparable, V any](source table[K, V], isSelected func(V) bool, compare func(V, V) int) []V {
 	selected := []V{}

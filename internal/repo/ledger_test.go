@@ -215,6 +215,8 @@ func TestLedgerIsFencedAndPrivateToEachMember(t *testing.T) {
 
 	quarantine := ledger.Entry{Kind: ledger.KindQuarantined, Member: firstASN, Router: "r1"}
 	require.Equal(t, []string{ledger.CodeForbidden}, appendEntries(t, other, quarantine))
+	unsigned := ledger.Entry{Kind: ledger.KindTLSRevoked, Member: secondASN, Subject: "pathseal://as64501/operator/bob"}
+	require.Equal(t, []string{ledger.CodeForbidden}, appendEntries(t, other, unsigned))
 	requireAppended(t, c.newOperatorClient(firstASN, allReplicas...), quarantine)
 
 	_, err = other.ReadLedgerSummary(t.Context(), ledger.SummaryQuery{Member: firstASN})

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/gob"
 	"encoding/hex"
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -74,17 +75,14 @@ func (s *state) checkMayAppend(asn uint32) error {
 	return s.checkNotRevoked(asn)
 }
 
-// admitSignedEntries is admitEntries, but refuses a revocation by the federation that caches would not accept.
+// admitSignedEntries is admitEntries, but refuses a revocation that other nodes would not obey.
 func (s *state) admitSignedEntries(writer ledger.Writer, entries []ledger.Entry) (*ledgerCommand, []*ledger.Refusal) {
 	refusals := make([]*ledger.Refusal, len(entries))
 	var verified []ledger.Entry
 	for index, entry := range entries {
-		if entry.Kind == ledger.KindKeyRevokedByFederation && writer.Member == 0 {
-			revocation := ledger.KeyRevocation{KeyID: model.KeyID{SKI: entry.SKI}, Signature: entry.Proof}
-			if err := revocation.Verify(s.listAnchorCertificates()...); err != nil {
-				refusals[index] = &ledger.Refusal{Code: ledger.CodeForbidden, Text: err.Error()}
-				continue
-			}
+		if err := s.checkSignature(entry); err != nil {
+			refusals[index] = &ledger.Refusal{Code: ledger.CodeForbidden, Text: err.Error()}
+			continue
 		}
 		verified = append(verified, entry)
 	}
@@ -96,6 +94,16 @@ func (s *state) admitSignedEntries(writer ledger.Writer, entries []ledger.Entry)
 		}
 	}
 	return admitted, refusals
+}
+
+func (s *state) checkSignature(entry ledger.Entry) error {
+	switch {
+	case isTLSRevocation(entry):
+		return fmt.Errorf("an entry of kind %s is recorded only with its signed CRL, through %s", entry.Kind, api.PathTrust)
+	case entry.Kind == ledger.KindKeyRevokedByFederation:
+		return ledger.KeyRevocation{KeyID: model.KeyID{SKI: entry.SKI}, Signature: entry.Proof}.Verify(s.listAnchorCertificates()...)
+	}
+	return nil
 }
 
 // listAnchorCertificates returns the certificate of every key that the trust anchor has had.

@@ -57,15 +57,20 @@ func startPreviousRelease(t *testing.T) *fabric {
 	f.Inventory = labtest.InitLabWithBinary(t, f.previousBinary, "--topology", "../topology", "--cycle", cycle.String(), "--hold-time",
 		"30s")
 	f.supervisor = supervisor.NewClient(f.Inventory)
-	link := f.ResolvePath(executableLink)
-	require.NoError(t, os.Symlink(f.previousBinary, link))
+	f.selectExecutable(f.previousBinary)
 	labtest.UpLab(t, f.Inventory)
 	for _, node := range f.Nodes {
 		f.requireExecutable(node, f.previousBinary)
 	}
-	require.NoError(t, os.Remove(link))
-	require.NoError(t, os.Symlink(labtest.GetBinary(t), link))
+	f.selectExecutable(labtest.GetBinary(t))
 	return f
+}
+
+// selectExecutable sets the release with which nodes start from now on.
+func (f *fabric) selectExecutable(path string) {
+	link := f.ResolvePath(executableLink)
+	require.NoError(f.t, os.RemoveAll(link))
+	require.NoError(f.t, os.Symlink(path, link))
 }
 
 func (f *fabric) runPrevious(arguments ...string) {
@@ -90,7 +95,7 @@ func (f *fabric) requireExecutable(node *inventory.Node, expected string) {
 	require.True(f.t, os.SameFile(running, testutil.Must(os.Stat(expected))), "%s does not run %s", node.ID, expected)
 }
 
-// stopNode sends SIGTERM, as systemd does, and returns the function that starts the current release.
+// stopNode sends SIGTERM, as systemd does, and returns the function that starts the selected release.
 func (f *fabric) stopNode(node *inventory.Node) (start func()) {
 	pid := f.getPID(node)
 	require.Positive(f.t, pid, node.ID)
@@ -105,7 +110,7 @@ func (f *fabric) stopNode(node *inventory.Node) (start func()) {
 		require.NoError(f.t, f.supervisor.StartNodes(f.t.Context(), node))
 		record.Phase = inventory.FaultEnd
 		require.NoError(f.t, f.AppendFault(record))
-		f.requireExecutable(node, labtest.GetBinary(f.t))
+		f.requireExecutable(node, f.ResolvePath(executableLink))
 	}
 }
 

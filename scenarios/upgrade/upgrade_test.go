@@ -20,10 +20,12 @@ import (
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/lab/supervisor"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/compliance"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 const (
@@ -70,6 +72,7 @@ func checkUpgrade(t *testing.T, compareNodes func(a, b *inventory.Node) int) {
 	}
 	assert.Len(t, f.interruptedCounts, 8, "each of four roles must stop during both kinds of rollover")
 	f.checkHistory()
+	f.checkLedger()
 	f.checkDurableState()
 
 	for node, backup := range backups {
@@ -82,6 +85,7 @@ func checkUpgrade(t *testing.T, compareNodes func(a, b *inventory.Node) int) {
 	})
 	f.checkDurableState()
 	labtest.RunJSON(f.t, nil, "rollover", "start", quarantinedRouter, "--wait", "--lab", f.Directory)
+	f.rollBackCacheAndRouter()
 	stopChurn()
 	testutil.Must(f.supervisor.WaitForConvergence(t.Context()))
 
@@ -191,6 +195,31 @@ func (f *fabric) checkHistory() {
 	for _, key := range report.Keys {
 		assert.Equal(f.t, compliance.Compliant, key.Verdict, "%+v", key)
 	}
+}
+
+// checkLedger requires the ledger to have every replaced key and the revoked member, whichever release ended them.
+func (f *fabric) checkLedger() {
+	client := publication.NewClient(testutil.Must(f.LoadOperatorCredentials(0)), []string{f.FindNode("replica:0").APIAddress}, cycle)
+	defer client.Close()
+	state := testutil.Must(client.UpdateLedgerCopy(f.t.Context(), publication.LedgerCopy{}, 0)).State
+	for _, replaced := range f.replacedKeys {
+		key, _ := state.FindKey(replaced.ActiveSKI)
+		assert.Equal(f.t, replaced.Router, key.Router)
+		assert.Contains(f.t, []ledger.Cause{ledger.CauseScheduled, ledger.CauseEmergency}, key.Cause, "%+v", key)
+		assert.NotZero(f.t, key.GetEndOfValidity(), "%+v", key)
+		assert.WithinDuration(f.t, replaced.ActivatedAt, key.ActivatedAt, cycle/2)
+	}
+	assert.NotEmpty(f.t, state.GetMember(revokedMemberASN).RevokedEnrolments)
+	assert.True(f.t, state.GetMember(revokedMemberASN).IsRevoked())
+}
+
+// rollBackCacheAndRouter returns two nodes to the previous release, with the files that the current one has written.
+func (f *fabric) rollBackCacheAndRouter() {
+	f.selectExecutable(f.previousBinary)
+	for _, id := range []string{"cache:64502", "router:r4"} {
+		f.runStep(func() { f.stopNode(f.FindNode(id))() })
+	}
+	f.runStep(func() { f.startRollover(api.RolloverRequest{Router: "r4"}) })
 }
 
 // checkDurableState requires the effects of createHistory, and no alarm but those of the quarantine and the freeze.
