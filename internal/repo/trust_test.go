@@ -1,6 +1,9 @@
 package repo
 
 import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
 	"fmt"
 	"maps"
 	"math/big"
@@ -12,6 +15,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki"
@@ -95,4 +99,15 @@ func TestTLSRevocationsOfEachNetworkEnterTheLedgerOnce(t *testing.T) {
 		subjects = append(subjects, entry.Subject)
 	}
 	require.Equal(t, []string{fmt.Sprintf("pathseal://as%d/operator/bertil", firstASN), "pathseal://federation/cache/backup"}, subjects)
+}
+
+func TestRetirementOfATLSRootEntersTheLedger(t *testing.T) {
+	root := testutil.Must(identity.NewRoot())
+	block, _ := pem.Decode(root.RootPEM())
+	expected := model.SKI(testutil.Must(x509.ParseCertificate(block.Bytes)).SubjectKeyId)
+	require.NoError(t, errors.Join(root.ReplaceRoot(), root.RetirePreviousRoot()))
+	current := &state{FormatVersion: maxFormatVersion}
+	admitted := testutil.Must(current.admitTLSRevocations(ledger.Writer{IsCA: true}, root.ExportTrustUpdate()))
+	require.Len(t, admitted.Entries, 1)
+	require.Equal(t, []any{ledger.KindRootRetired, expected}, []any{admitted.Entries[0].Kind, admitted.Entries[0].SKI})
 }

@@ -255,3 +255,15 @@ func TestRestoredRootLearnsWhichRequestKeysAreRevoked(t *testing.T) {
 	_, isRevoked := restored.LookUpRequestKey(testutil.Must(member.CreateRequest()))
 	require.True(t, isRevoked)
 }
+
+func TestMemberCRLWithoutSubjectEntriesIsDistributed(t *testing.T) {
+	root, member := createAuthorities()
+	leaf := testutil.Must(member.IssueLeaf(RoleOperator, "anna"))
+	leaked, node := testutil.Must(NewCredentials(leaf)), issueRouter(root)
+	require.NoError(t, member.RecordCertificate(leaf.CertificatePEM))
+	require.NoError(t, member.revokeHolder(leaked.Identity().String())) // This is the CRL of v0.2.0.
+	require.False(t, member.IsPublishedIn(nil))
+	require.NoError(t, node.ApplyTrustUpdate(member.ExportTrustUpdate()))
+	require.ErrorContains(t, checkPeer(node, leaked), "revoked")
+	require.NoError(t, checkPeer(node, testutil.Must(member.IssueCredentials(RoleOperator, "anna"))))
+}
