@@ -13,10 +13,11 @@ const (
 	FeatureCompactResign
 	// FeatureBGPsecConfigured means that the router offers BGPsec whenever it has a view.
 	FeatureBGPsecConfigured
+	// FeaturePacked means that the router verifies and extends packed signatures.
+	FeaturePacked
+	// FeatureSignedKeys lets a router name the keys whose routes stay signed during an unsigned fallback.
+	FeatureSignedKeys
 )
-
-// FeatureSignedKeys lets a router name the keys whose routes stay signed during an unsigned fallback.
-const FeatureSignedKeys Features = 0x20
 
 // Has reports whether f contains all of features.
 func (f Features) Has(features Features) bool { return f&features == features }
@@ -29,6 +30,7 @@ const (
 	SubtypeUnsignedFallback ExtensionSubtype = 0x10
 	SubtypeSignedKeys       ExtensionSubtype = 0x11
 	SubtypeCompactResign    ExtensionSubtype = 0x20
+	SubtypePacked           ExtensionSubtype = 0x30
 )
 
 // TypeExtension is the type that Session.ReadMessages gives an extension message. On the wire it

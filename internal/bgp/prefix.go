@@ -85,9 +85,9 @@ func (p Prefix) AppendNLRI(dst []byte) []byte {
 
 func getNLRILength(bits uint8) int { return int((uint(bits) + 15) / 8) }
 
-// parseNLRI appends the prefixes encoded in data to dst. It returns false if
+// ParseNLRI appends the prefixes encoded in data to dst. It returns false if
 // data is syntactically incorrect (RFC 7606 section 5.3).
-func parseNLRI(dst []Prefix, data []byte, family Family) ([]Prefix, bool) {
+func ParseNLRI(dst []Prefix, data []byte, family Family) ([]Prefix, bool) {
 	const allOnes = ^uint64(0)
 	maxBits := uint8(32) << (2 * family)
 	for len(data) > 0 {

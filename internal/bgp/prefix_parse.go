@@ -7,7 +7,7 @@ func ParsePrefix(data []byte, family Family, prefix *Prefix) (rest []byte, isVal
 		return nil, false
 	}
 	length := getNLRILength(data[0])
-	prefixes, isValid := parseNLRI(make([]Prefix, 0, 1), data[:length], family)
+	prefixes, isValid := ParseNLRI(make([]Prefix, 0, 1), data[:length], family)
 	if isValid {
 		*prefix = prefixes[0]
 	}

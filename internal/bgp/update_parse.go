@@ -65,8 +65,8 @@ func ParseUpdate(body []byte, encoding Encoding, update *Update) error {
 		return nil
 	}
 	var nlriOK bool
-	update.Withdrawn, withdrawnOK = parseNLRI(update.Withdrawn, withdrawn, IPv4)
-	update.Announced[IPv4], nlriOK = parseNLRI(update.Announced[IPv4], nlri, IPv4)
+	update.Withdrawn, withdrawnOK = ParseNLRI(update.Withdrawn, withdrawn, IPv4)
+	update.Announced[IPv4], nlriOK = ParseNLRI(update.Announced[IPv4], nlri, IPv4)
 	if !withdrawnOK || !nlriOK {
 		return newNotification(CodeUpdate, subcodeInvalidNetworkField, "IPv4 prefix is truncated or longer than 32 bits")
 	}
@@ -187,7 +187,7 @@ func (u *Update) parseMultiprotocol(code byte, value []byte) (ok bool) {
 	}
 	if code == attributeMPUnreach {
 		u.EndOfRIB, u.EndOfRIBFamily = len(value) == 3, family
-		u.Withdrawn, ok = parseNLRI(u.Withdrawn, value[3:], family)
+		u.Withdrawn, ok = ParseNLRI(u.Withdrawn, value[3:], family)
 		return ok
 	}
 	nextHopLength := int(value[3])
@@ -199,7 +199,7 @@ func (u *Update) parseMultiprotocol(code byte, value []byte) (ok bool) {
 	default:
 		return false
 	}
-	u.Announced[family], ok = parseNLRI(u.Announced[family], value[5+nextHopLength:], family)
+	u.Announced[family], ok = ParseNLRI(u.Announced[family], value[5+nextHopLength:], family)
 	return ok
 }
 

@@ -30,3 +30,10 @@ func (d *Digester) ComputeDigests() [][32]byte {
 	d.buffer, d.inputs = d.buffer[:0], d.inputs[:0]
 	return d.digests
 }
+
+// AddInput adds the one input that appendInput appends.
+func (d *Digester) AddInput(appendInput func(dst []byte) []byte) {
+	start := len(d.buffer)
+	d.buffer = appendInput(d.buffer)
+	d.inputs = append(d.inputs, d.buffer[start:])
+}

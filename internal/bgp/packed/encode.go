@@ -1,0 +1,180 @@
+package packed
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/crypto/p256"
+)
+
+// The extension messages of bgp.FeaturePacked.
+const (
+	// SubtypeRoutes carries announcements and re-signs.
+	SubtypeRoutes = bgp.SubtypePacked
+	// SubtypeRequest asks for announcements, with the definition of their set.
+	SubtypeRequest = bgp.SubtypePacked + 1
+)
+
+// The records of a SubtypeRoutes message.
+const (
+	recordPath = iota + 1
+	recordSetDefinition
+	recordSetReference
+	recordAnnouncement
+	recordResign
+)
+
+const (
+	// maxTemplateLength leaves room in a message for the largest set, path and announcement.
+	maxTemplateLength = 48 << 10
+	// maxRecordOverhead is the length of one record of each kind, without its hops, template, set and attestations.
+	maxRecordOverhead = 4 + 3 + len(SetHash{}) + 5 + BitmapLength
+	// repeatedBitmap is the length octet of a bitmap that equals the previous one in its record.
+	repeatedBitmap    = 0
+	attestationLength = 1 + BitmapLength + len(p256.Signature{})
+	requestLength     = len(SetHash{}) + BitmapLength
+)
+
+// Path is what the routes of an announcement share besides their set.
+type Path struct {
+	// Hops has the most recent hop first.
+	Hops []bgpsec.Hop
+	// Template holds the other attributes; see AppendTemplate. A path for re-signs needs none.
+	Template []byte
+}
+
+// Set names a prefix set.
+type Set struct {
+	Hash SetHash
+	// Encoding is nil if the receiver is expected to have the set.
+	Encoding []byte
+}
+
+// AppendTemplate appends the body of an UPDATE that announces the default route of family with attributes, whose
+// paths must be empty. It returns false if they do not fit in a message.
+func AppendTemplate(
+	dst []byte, encoding bgp.Encoding, attributes *bgp.Attributes, nextHop netip.Addr, family bgp.Family,
+) (extended []byte, fits bool) {
+	extended, fits = bgp.AppendAnnouncements(dst, encoding, attributes, nextHop, []bgp.Prefix{{Family: family}})
+	if !fits || len(extended)-len(dst) > maxTemplateLength {
+		return dst, false
+	}
+	return append(extended[:len(dst)], extended[len(dst)+bgp.HeaderLength:]...), true
+}
+
+// Encoder appends records to a buffer of messages, for a session with extended messages. The zero value has no
+// message open. Between Append and Finish, the caller appends nothing else to the buffer.
+type Encoder struct {
+	isOpen       bool
+	messageStart int
+	// pathNumbers holds, by the caller's key, one more than the number of a path in the open message.
+	pathNumbers []uint16
+	pathCount   uint16
+	set         SetHash
+}
+
+// Record is an announcement or a re-sign to encode.
+type Record struct {
+	// PathKey is a small number. Records with equal keys have equal paths.
+	PathKey int
+	Path    Path
+	Set     *Set
+	Members Bitmap
+	// Attestations has one element per hop in an announcement, and one per changed hop in a re-sign.
+	Attestations []Attestation
+	IsResign     bool
+}
+
+// Append appends a record, after those for its path and its set if the message lacks them.
+func (e *Encoder) Append(dst []byte, record *Record) []byte {
+	maxLength := maxRecordOverhead + len(record.Path.Hops)*(hopLength+attestationLength) + len(record.Path.Template) + len(record.Set.Encoding)
+	if e.isOpen && len(dst)-e.messageStart+maxLength > bgp.MaxExtendedMessageLength {
+		dst = e.Finish(dst)
+	}
+	if !e.isOpen {
+		e.isOpen, e.messageStart = true, len(dst)
+		dst = appendSet(bgp.BeginExtension(dst, SubtypeRoutes), record.Set)
+	} else if e.set != record.Set.Hash {
+		dst = appendSet(dst, record.Set)
+	}
+	e.set = record.Set.Hash
+	dst = e.definePath(dst, record)
+	if record.IsResign {
+		dst = append(dst, recordResign, byte(len(record.Attestations)))
+	} else {
+		dst = append(dst, recordAnnouncement)
+	}
+	dst = appendBitmap(binary.BigEndian.AppendUint16(dst, e.pathNumbers[record.PathKey]-1), &record.Members)
+	previous := &record.Members
+	for index := range record.Attestations {
+		attestation := &record.Attestations[index]
+		if attestation.Members == *previous {
+			dst = append(dst, repeatedBitmap)
+		} else {
+			dst = appendBitmap(dst, &attestation.Members)
+		}
+		dst, previous = append(dst, attestation.Signature[:]...), &attestation.Members
+	}
+	return dst
+}
+
+func (e *Encoder) definePath(dst []byte, record *Record) []byte {
+	if missingCount := record.PathKey + 1 - len(e.pathNumbers); missingCount > 0 {
+		e.pathNumbers = append(e.pathNumbers, make([]uint16, missingCount)...)
+	}
+	if e.pathNumbers[record.PathKey] != 0 {
+		return dst
+	}
+	e.pathCount++
+	e.pathNumbers[record.PathKey] = e.pathCount
+	return appendSized(appendHops(append(dst, recordPath), record.Path.Hops), record.Path.Template)
+}
+
+// Finish completes the open message, if there is one.
+func (e *Encoder) Finish(dst []byte) []byte {
+	if !e.isOpen {
+		return dst
+	}
+	e.isOpen, e.pathNumbers, e.pathCount = false, e.pathNumbers[:0], 0
+	return bgp.FinishExtension(dst, e.messageStart)
+}
+
+func appendSized(dst, value []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(dst, uint16(len(value))), value...)
+}
+
+// appendSet uses the definition, if there is one, or else the reference.
+func appendSet(dst []byte, set *Set) []byte {
+	if set.Encoding != nil {
+		return appendSized(append(dst, recordSetDefinition), set.Encoding)
+	}
+	return append(append(dst, recordSetReference), set.Hash[:]...)
+}
+
+func appendBitmap(dst []byte, bitmap *Bitmap) []byte {
+	octets, length := bitmap.Encode(), max((bitmap.GetLimit()+7)/8, 1)
+	return append(append(dst, byte(length)), octets[:length]...)
+}
+
+// Request asks for the routes to some members of a set.
+type Request struct {
+	Set     SetHash
+	Members Bitmap
+}
+
+// AppendRequests appends SubtypeRequest messages.
+func AppendRequests(dst []byte, requests []Request) []byte {
+	const maxCount = 1000
+	for ; len(requests) > 0; requests = requests[min(len(requests), maxCount):] {
+		start := len(dst)
+		dst = bgp.BeginExtension(dst, SubtypeRequest)
+		for _, request := range requests[:min(len(requests), maxCount)] {
+			octets := request.Members.Encode()
+			dst = append(append(dst, request.Set[:]...), octets[:]...)
+		}
+		dst = bgp.FinishExtension(dst, start)
+	}
+	return dst
+}

@@ -1,0 +1,132 @@
+package packed
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"pathseal.example/pathseal/internal/base/pool"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+)
+
+// ErrMalformed is the error for a message whose routes cannot be determined. It ends the session.
+var ErrMalformed = &bgp.Notification{
+	Code: bgp.CodeUpdate, Reason: "a packed message is truncated or has an invalid record type, count, number or prefix set",
+}
+
+// Item is a decoded announcement or re-sign.
+type Item struct {
+	// Path and Set are positions in the Message.
+	Path, Set int
+	Members   Bitmap
+	IsResign  bool
+
+	attestationStart, attestationEnd int
+}
+
+// Message is a decoded SubtypeRoutes message. Templates and set encodings alias its body.
+type Message struct {
+	Paths []Path
+	Sets  []Set
+	Items []Item
+
+	attestations []Attestation
+}
+
+// GetAttestations returns those of an item, the most recent hop's first.
+func (m *Message) GetAttestations(item *Item) []Attestation {
+	return m.attestations[item.attestationStart:item.attestationEnd]
+}
+
+// Parse decodes the framing of body, and reuses the slices of m. It does not look into templates or sets.
+func (m *Message) Parse(body []byte) error {
+	m.Paths, m.Sets, m.Items, m.attestations = m.Paths[:0], m.Sets[:0], m.Items[:0], m.attestations[:0]
+	for input := cryptobyte.String(body); !input.Empty(); {
+		recordType, isValid := input[0], false
+		input = input[1:]
+		switch recordType {
+		case recordPath:
+			isValid = parsePath(&input, pool.ExtendSlice(&m.Paths))
+		case recordSetDefinition:
+			set := pool.ExtendSlice(&m.Sets)
+			isValid = input.ReadUint16LengthPrefixed((*cryptobyte.String)(&set.Encoding)) && len(set.Encoding) > 0
+			set.Hash = HashSet(set.Encoding)
+		case recordSetReference:
+			m.Sets = append(m.Sets, Set{})
+			isValid = input.CopyBytes(m.Sets[len(m.Sets)-1].Hash[:])
+		case recordAnnouncement, recordResign:
+			isValid = m.parseItem(&input, recordType == recordResign)
+		}
+		if !isValid {
+			return ErrMalformed
+		}
+	}
+	return nil
+}
+
+func parsePath(input *cryptobyte.String, path *Path) bool {
+	var hopCount uint8
+	var hops []byte
+	if !input.ReadUint8(&hopCount) || hopCount == 0 || hopCount > bgpsec.MaxHops || !input.ReadBytes(&hops, int(hopCount)*hopLength) {
+		return false
+	}
+	path.Hops = path.Hops[:0]
+	for hop := range slices.Chunk(hops, hopLength) {
+		path.Hops = append(path.Hops, bgpsec.Hop{ASN: binary.BigEndian.Uint32(hop), PCount: hop[4], Flags: hop[5], SKI: [20]byte(hop[6:])})
+	}
+	return input.ReadUint16LengthPrefixed((*cryptobyte.String)(&path.Template))
+}
+
+func (m *Message) parseItem(input *cryptobyte.String, isResign bool) bool {
+	var count uint8
+	var number uint16
+	if isResign && !input.ReadUint8(&count) || !input.ReadUint16(&number) || int(number) >= len(m.Paths) || len(m.Sets) == 0 {
+		return false
+	}
+	path := &m.Paths[number]
+	if !isResign && len(path.Template) > 0 {
+		count = uint8(len(path.Hops))
+	}
+	item := pool.ExtendSlice(&m.Items)
+	item.Path, item.Set, item.IsResign = int(number), len(m.Sets)-1, isResign
+	item.attestationStart, item.attestationEnd = len(m.attestations), len(m.attestations)+int(count)
+	if count == 0 || int(count) > len(path.Hops) || !parseBitmap(input, &item.Members, nil) {
+		return false
+	}
+	previous := &item.Members
+	for range count {
+		attestation := pool.ExtendSlice(&m.attestations)
+		if !parseBitmap(input, &attestation.Members, previous) || !input.CopyBytes(attestation.Signature[:]) {
+			return false
+		}
+		previous = &attestation.Members
+	}
+	return true
+}
+
+// parseBitmap refuses a repetition if previous is nil.
+func parseBitmap(input *cryptobyte.String, bitmap, previous *Bitmap) bool {
+	var octets cryptobyte.String
+	if !input.ReadUint8LengthPrefixed(&octets) || len(octets) > BitmapLength || len(octets) == repeatedBitmap && previous == nil {
+		return false
+	}
+	if len(octets) == repeatedBitmap {
+		*bitmap = *previous
+	} else {
+		*bitmap = DecodeBitmap(octets)
+	}
+	return true
+}
+
+// ParseRequests decodes the body of a SubtypeRequest message.
+func ParseRequests(body []byte) (requests []Request, err error) {
+	if len(body)%requestLength != 0 {
+		return nil, ErrMalformed
+	}
+	for request := range slices.Chunk(body, requestLength) {
+		requests = append(requests, Request{SetHash(request), DecodeBitmap(request[len(SetHash{}):])})
+	}
+	return requests, nil
+}
