@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"hash/crc32"
+	"hash/maphash"
 	"net/netip"
 	"time"
 )
@@ -18,6 +19,8 @@ const (
 	chunkHeaderSize = 12
 	targetChunkSize = 256 << 10
 	pathSlotCount   = 4096
+	setSlotCount    = 1 << 15
+	bitmapSize      = 32
 	hopSize         = 26
 	signatureSize   = 64
 
@@ -28,6 +31,8 @@ const (
 	flagSignatures     = 1 << 6
 	flagIPv6           = 1 << 7
 )
+
+var setSeed = maphash.MakeSeed()
 
 func computeChecksum(payload []byte) uint32 {
 	return crc32.Checksum(payload, crc32.MakeTable(crc32.Castagnoli))
@@ -42,6 +47,7 @@ type Encoder struct {
 	lastPeer   string
 	lastPeerID uint64
 	pathKeys   [pathSlotCount]uint64
+	setSlots   map[uint64]uint16
 
 	lastRoute, lastBest routeFields
 	lastPrefix          netip.Prefix
@@ -122,6 +128,26 @@ func (e *Encoder) definePath(pathKey uint64, hops []Hop) uint64 {
 	return slot
 }
 
+// appendMembers encodes what a packed route has besides its signatures.
+func (e *Encoder) appendMembers(route *Route) {
+	key := maphash.Bytes(setSeed, route.Set)
+	slot, isDefined := e.setSlots[key]
+	if !isDefined {
+		if len(e.setSlots) == setSlotCount || e.setSlots == nil {
+			e.setSlots = map[uint64]uint16{}
+			e.appendSized(kindSet, nil)
+		}
+		slot = uint16(len(e.setSlots))
+		e.setSlots[key] = slot
+		e.appendSized(kindSet, route.Set)
+	}
+	e.beginRecord(kindMembers)
+	e.buffer = binary.AppendUvarint(binary.AppendUvarint(e.buffer, uint64(slot)), uint64(len(route.Members)))
+	for index := range route.Members {
+		e.buffer = append(e.buffer, route.Members[index][:]...)
+	}
+}
+
 func (e *Encoder) definePeer(name string) uint64 {
 	if name == "" {
 		return 0
@@ -156,6 +182,9 @@ func (e *Encoder) AppendRoute(kind Kind, route *Route, pathKey uint64) {
 		flags: byte(route.Cause)<<4 | selectFlag(route.SignaturesOnly, flagSignaturesOnly) |
 			selectFlag(route.WasUsable, flagWasUsable) | selectFlag(route.Usable, flagUsable) |
 			selectFlag(route.Retained, flagRetained),
+	}
+	if len(route.Set) > 0 {
+		e.appendMembers(route)
 	}
 	switch {
 	case kind == KindRoute && fields == e.lastRoute:

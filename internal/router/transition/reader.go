@@ -30,12 +30,16 @@ type Reader struct {
 	padding [signatureSize]byte
 
 	lastRoute, lastBest routeFields
+	sets                [][]byte
+	// nextSet and nextMembers belong to the next route record.
+	nextSet     []byte
+	nextMembers [][bitmapSize]byte
 }
 
 // NewReader returns a Reader of source, which should be buffered.
 func NewReader(source io.Reader) *Reader { return &Reader{source: source, peers: []string{""}} }
 
-// Next returns the next record, which is valid until the next call; its Hops stay valid.
+// Next returns the next record, which is valid until the next call; its Hops and Set stay valid.
 // The error is io.EOF at the end, and io.ErrUnexpectedEOF inside a chunk that is still being written.
 func (r *Reader) Next() (*Record, error) {
 	for {
@@ -117,6 +121,10 @@ func (r *Reader) decodeRecord(kind Kind) Kind {
 		r.record.Time = time.Unix(0, int64(binary.BigEndian.Uint64(r.readBytes(8))))
 	case kind == kindPeer:
 		r.peers = append(r.peers, string(r.readSized()))
+	case kind == kindSet:
+		r.decodeSet()
+	case kind == kindMembers:
+		r.decodeMembers()
 	case kind == kindPath:
 		slot := r.readInteger(pathSlotCount)
 		hops := make([]Hop, r.readInteger(len(r.unread)/hopSize+1))
@@ -137,6 +145,27 @@ func (r *Reader) decodeRecord(kind Kind) Kind {
 		r.failed = true
 	}
 	return kind
+}
+
+func (r *Reader) decodeSet() {
+	encoding := r.readSized()
+	if len(encoding) == 0 {
+		r.sets = nil
+		return
+	}
+	r.sets = append(r.sets, slices.Clone(encoding))
+}
+
+func (r *Reader) decodeMembers() {
+	slot := r.readInteger(len(r.sets))
+	count := r.readInteger(len(r.unread)/bitmapSize + 1)
+	if r.failed {
+		return
+	}
+	r.nextSet, r.nextMembers = r.sets[slot], r.nextMembers[:0]
+	for range count {
+		r.nextMembers = append(r.nextMembers, [bitmapSize]byte(r.readBytes(bitmapSize)))
+	}
 }
 
 func (r *Reader) readPrefix(isIPv6 bool) netip.Prefix {
@@ -168,6 +197,10 @@ func (r *Reader) decodeRoute(kind Kind, fields *routeFields) {
 		State: model.RouteState(states & 7), PreviousState: model.RouteState(states >> 3 & 7), Cause: Cause(flags >> 4),
 		SignaturesOnly: flags&flagSignaturesOnly != 0, Retained: flags&flagRetained != 0,
 		WasUsable: flags&flagWasUsable != 0, Usable: flags&flagUsable != 0,
+	}
+	if r.nextSet != nil {
+		route.Set, route.Members, r.nextSet = r.nextSet, r.nextMembers, nil
+		r.failed = r.failed || len(route.Members) != len(route.Hops) || states&flagSignatures == 0
 	}
 	r.failed = r.failed || !fields.isSet || !prefix.IsValid()
 	for index := 0; states&flagSignatures != 0 && index < len(route.Hops) && !r.failed; index++ {

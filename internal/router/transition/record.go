@@ -44,6 +44,8 @@ const (
 	// KindFallback: Event.Peer, Key, InUse, Requested. The unsigned fallback for Key began (InUse) or ended
 	// on the session with Peer. Requested is set at the router that asked for it.
 	KindFallback
+	kindSet     // defines the next slot of a packed route's prefix set, or with no content clears all slots
+	kindMembers // holds the set slot and the bitmaps of the KindRoute record that follows
 )
 
 func (k Kind) hasEvent() bool { return k >= KindStart && k <= KindEnd || k == KindFallback }
@@ -103,6 +105,9 @@ type Route struct {
 	Hops []Hop
 	// Signatures holds r||s for each hop. It is set in KindRoute records of sampled prefixes.
 	Signatures [][64]byte
+	// Set is the encoded prefix set of a packed route, and Members holds each hop's bitmap. They are set with Signatures.
+	Set     []byte
+	Members [][32]byte
 }
 
 // ViewKey is a router key with its uncompressed public point.
