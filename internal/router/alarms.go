@@ -40,6 +40,7 @@ func (r *router) monitorRouting(ctx context.Context) error {
 			alarms.checkSessions(now)
 			alarms.checkBFD()
 			alarms.checkRejections()
+			alarms.checkFormats()
 			alarms.checkOwnOrigins()
 			alarms.checkKernel()
 		}
@@ -120,6 +121,22 @@ func (a *routingAlarms) checkRejections() {
 	})
 	a.setAlarm("peer_routes_rejected", daemon.SeverityWarning,
 		"routes are rejected because their paths lack the peer's ASN, which needs route_server = true", items)
+}
+
+// checkFormats reports the BGPsec peers that get packed routes unsigned.
+func (a *routingAlarms) checkFormats() {
+	var items []string
+	a.router.table.Read(func(tx *rib.ReadTx) {
+		for _, p := range a.router.peers.listPeers() {
+			if current := p.getLink(); current != nil {
+				if count := current.sender.GetStatus(tx).UnconvertibleCount; count > 0 {
+					items = append(items, fmt.Sprintf("%d to %q", count, p.config.Name))
+				}
+			}
+		}
+	})
+	a.setAlarm("peer_lacks_packed_format", daemon.SeverityWarning,
+		"packed routes are sent unsigned, because these BGPsec peers lack that format", items)
 }
 
 // checkOwnOrigins validates the router's own prefixes (RFC 8481 section 4). They stay advertised (section 5).

@@ -1,10 +1,8 @@
 package router
 
 import (
-	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
-	"log/slog"
 	"math/big"
 	"math/rand/v2"
 	"net/netip"
@@ -31,19 +29,9 @@ type compactPeer struct {
 }
 
 func (h *harness) connectCompact(asn uint32) *compactPeer {
-	speaker, err := bgp.NewSpeaker(bgp.SpeakerConfig{
-		ASN: asn, RouterID: netip.AddrFrom4([4]byte{10, 1, 0, byte(asn)}), Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
-	})
-	require.NoError(h.t, err)
-	h.t.Cleanup(speaker.Close)
-	p := &compactPeer{
-		testPeer: testPeer{t: h.t, asn: asn, bgpsec: true, features: bgp.FeatureCompactResign, speaker: speaker},
-		paths:    map[bgp.Prefix]bgpsec.Path{},
-	}
-	_, err = speaker.AddPeer(bgp.PeerConfig{Address: h.config.Listen, ASN: h.config.ASN, HoldTime: 90 * time.Second,
-		ConnectRetry: time.Second}, p)
-	require.NoError(h.t, err)
-	p.waitForSession(1)
+	p := &compactPeer{paths: map[bgp.Prefix]bgpsec.Path{}}
+	p.bgpsec, p.features, p.handleMessage = true, bgp.FeatureCompactResign, p.applyMessage
+	h.startPeer(&p.testPeer, asn, netip.AddrFrom4([4]byte{10, 1, 0, byte(asn)}))
 	return p
 }
 
@@ -52,25 +40,6 @@ func (h *harness) startCompactFabric(keys ...*testKey) (upstream, downstream *co
 	h.publish(append(keys, h.originKey, h.upstreamKey, h.key)...)
 	h.deliver(h.key)
 	return h.connectCompact(upstreamASN), h.connectCompact(signedASN)
-}
-
-func (p *compactPeer) Serve(session *bgp.Session) error {
-	p.mutex.Lock()
-	p.session, p.sessionCount = session, p.sessionCount+1
-	p.mutex.Unlock()
-	for {
-		messages, err := session.ReadMessages()
-		p.readMutex.Lock()
-		p.mutex.Lock()
-		for _, message := range messages {
-			err = cmp.Or(err, p.applyMessage(message, session.Encoding))
-		}
-		p.mutex.Unlock()
-		p.readMutex.Unlock()
-		if err != nil {
-			return err
-		}
-	}
 }
 
 func (p *compactPeer) applyMessage(message bgp.Message, encoding bgp.Encoding) error {
@@ -159,11 +128,6 @@ func (p *compactPeer) resignAll(paths []bgpsec.Path, keys ...*testKey) {
 		messages = appendResign(messages, number, path, keys...)
 	}
 	p.sendAndWait(messages)
-}
-
-func (p *compactPeer) sendAndWait(messages []byte) {
-	p.send(messages)
-	require.NoError(p.t, readField(&p.testPeer, &p.session).WaitOutputConsumed(p.t.Context()))
 }
 
 func TestCompactResignsCarryAndVerifyOnlyChangedHops(t *testing.T) {

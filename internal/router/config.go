@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"time"
 
+	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -30,6 +31,9 @@ type Config struct {
 	RouterID netip.Addr `toml:"router_id"`
 	Listen   string     `toml:"listen"`
 	BGPsec   bool       `toml:"bgpsec"`
+	// SignatureFormat is that of the routes that the router signs first. MaxSetSize limits their prefix sets.
+	SignatureFormat model.SignatureFormat `toml:"signature_format,omitempty"`
+	MaxSetSize      uint16                `toml:"max_set_size,omitempty"`
 	// Originate and the lines "PREFIX [PREPEND_COUNT]" of OriginateFile list the network's own prefixes.
 	Originate     []netip.Prefix `toml:"originate,omitempty"`
 	OriginateFile config.Path    `toml:"originate_file,omitempty"`
@@ -99,6 +103,12 @@ func (c *Config) Validate() error {
 		return errors.New("bgpsec = true requires at least one [[cache]]")
 	case !c.BGPsec && c.SigningKeyFile != "":
 		return errors.New("signing_key_file requires bgpsec = true")
+	case !c.BGPsec && c.SignatureFormat == model.FormatPacked:
+		return errors.New(`signature_format = "packed" requires bgpsec = true`)
+	case c.MaxSetSize > packed.MaxSetSize:
+		return fmt.Errorf("max_set_size %d exceeds %d", c.MaxSetSize, packed.MaxSetSize)
+	case c.MaxSetSize != 0 && c.SignatureFormat != model.FormatPacked:
+		return errors.New(`max_set_size requires signature_format = "packed"`)
 	}
 	for index, prefix := range c.Originate {
 		if err := policy.ValidatePrefix(prefix); err != nil {
@@ -107,6 +117,14 @@ func (c *Config) Validate() error {
 	}
 	return cmp.Or(c.Common.Validate(), daemon.ValidateAddress("listen", c.Listen),
 		c.validateTimers(), c.validateCaches(), c.validatePeers())
+}
+
+// getMaxSetSize returns 0 for the BGPsec format.
+func (c *Config) getMaxSetSize() int {
+	if c.SignatureFormat != model.FormatPacked {
+		return 0
+	}
+	return cmp.Or(int(c.MaxSetSize), packed.MaxSetSize)
 }
 
 func (c *Config) validateTimers() error {

@@ -7,6 +7,7 @@ import (
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -22,7 +23,11 @@ type storedRoute struct {
 	policy.Attributes
 	state      model.RouteState
 	signatures []p256.Signature
-	result     api.Route
+	// A packed route has an encoded set, its position in it, and attestations in place of signatures.
+	set          []byte
+	position     uint8
+	attestations []packed.Attestation
+	result       api.Route
 }
 
 // parseRouteQuery returns the prefixes that can answer the query, the preferred first.
@@ -73,6 +78,10 @@ func (r *router) copyRoutes(tx *rib.ReadTx, index rib.Index) (routes []storedRou
 		sender := r.peers.findPeer(func(p *peer) bool { return p.receiver.Source() == route.Source })
 		stored.result.Reason = describeRejection(tx, route, sender)
 		tx.LoadAccepted(route.Path, &stored.Attributes)
+		if route.Group != 0 {
+			stored.set, stored.position = tx.AppendSetEncoding(nil, tx.GetGroupSet(route.Group)), route.Position
+			stored.attestations = tx.AppendAttestations(nil, route.Group, bgpsec.MaxHops)
+		}
 		routes = append(routes, stored)
 	}
 	return routes
@@ -99,25 +108,53 @@ func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *v
 	}
 	result.LocalPref, result.Communities = stored.LocalPref, bgp.GetCommunities(stored.Transitive)
 	result.ASPath, result.Hops = []uint32{}, []api.RouteHop{}
-	var digests [][32]byte
-	if len(stored.Hops) > 0 {
-		var d bgpsec.Digester
-		d.AddInputs(bgpsec.Path{Hops: stored.Hops, Signatures: stored.signatures}, len(stored.Hops), r.config.ASN, prefix)
-		digests = d.ComputeDigests()
-	}
-	for index, hop := range recorder.AppendHops(nil, &stored.Attributes) {
+	for _, hop := range recorder.AppendHops(nil, &stored.Attributes) {
 		result.ASPath = append(result.ASPath, slices.Repeat([]uint32{hop.ASN}, int(hop.PCount))...)
-		explained := api.RouteHop{ASN: hop.ASN, Count: int(hop.PCount), SKI: hop.SKI, Result: "unsigned"}
-		if digests != nil {
-			explained.Signature = stored.signatures[index].AppendDER(nil)
-			explained.Result = current.explainSignature(model.KeyID{ASN: hop.ASN, SKI: hop.SKI}, digests[index], &stored.signatures[index])
-		} else if last := len(result.Hops) - 1; last >= 0 && result.Hops[last].ASN == hop.ASN {
+		if last := len(result.Hops) - 1; len(stored.Hops) == 0 && last >= 0 && result.Hops[last].ASN == hop.ASN {
 			result.Hops[last].Count++
-			continue
+		} else {
+			result.Hops = append(result.Hops, api.RouteHop{ASN: hop.ASN, Count: int(hop.PCount), SKI: hop.SKI, Result: "unsigned"})
 		}
-		result.Hops = append(result.Hops, explained)
+	}
+	if stored.set != nil {
+		r.explainPacked(stored, &result, current)
+	} else if len(stored.Hops) > 0 {
+		var digester bgpsec.Digester
+		digester.AddInputs(bgpsec.Path{Hops: stored.Hops, Signatures: stored.signatures}, len(stored.Hops), r.config.ASN, prefix)
+		result.SignatureFormat = model.FormatBGPsec
+		current.explainSignatures(result.Hops, digester.ComputeDigests(), stored.signatures)
 	}
 	return result
+}
+
+func (r *router) explainPacked(stored *storedRoute, result *api.Route, current *validationSnapshot) {
+	members, _ := packed.AppendMembers(nil, stored.set) // A stored set is valid.
+	for _, member := range members {
+		result.PrefixSet = append(result.PrefixSet, member.Netip())
+	}
+	var digester bgpsec.Digester
+	var signatures []p256.Signature
+	for index, attestation := range stored.attestations {
+		packed.AddDigestInput(&digester, new(packed.HashSet(stored.set)), &attestation.Members, stored.Hops, index, r.config.ASN)
+		signatures = append(signatures, attestation.Signature)
+	}
+	result.SignatureFormat = model.FormatPacked
+	current.explainSignatures(result.Hops, digester.ComputeDigests(), signatures)
+	for index, attestation := range stored.attestations {
+		hop, octets := &result.Hops[index], attestation.Members.Encode()
+		hop.Members = octets[:]
+		if attested := packed.FindAttested(stored.attestations[index:index+1], len(members)); !attested.Contains(stored.position) {
+			hop.Result = "not-attested"
+		}
+	}
+}
+
+func (s *validationSnapshot) explainSignatures(hops []api.RouteHop, digests [][32]byte, signatures []p256.Signature) {
+	for index := range hops {
+		hop := &hops[index]
+		hop.Signature = signatures[index].AppendDER(nil)
+		hop.Result = s.explainSignature(model.KeyID{ASN: hop.ASN, SKI: hop.SKI}, digests[index], &signatures[index])
+	}
 }
 
 // explainSignature verifies one hop again and names the result.

@@ -3,6 +3,7 @@ package router
 import (
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/bgp/packed"
 )
 
 // readMessages passes the session's messages to their handlers until it ends.
@@ -24,21 +25,36 @@ func (l *link) readMessages() error {
 
 // dispatchMessages handles messages of one type and subtype. An error ends the session.
 func (l *link) dispatchMessages(messages []bgp.Message) (err error) {
-	isCompact := messages[0].Type == bgp.TypeExtension && l.session.Features.Has(bgp.FeatureCompactResign)
-	switch {
-	case messages[0].Type == bgp.TypeUpdate:
+	switch first := &messages[0]; {
+	case first.Type == bgp.TypeUpdate:
 		return l.peer.receiver.ProcessUpdates(messages)
-	case isCompact && messages[0].Subtype == bgpsec.SubtypeResign:
+	case l.isNegotiated(first, bgp.FeatureCompactResign, bgpsec.SubtypeResign):
 		return l.peer.receiver.ProcessResigns(messages, l.sender.RequestUpdates)
+	case l.isNegotiated(first, bgp.FeaturePacked, packed.SubtypeRoutes):
+		return l.peer.receiver.ProcessPacked(messages, l.sender.RequestMembers)
 	}
 	for index := 0; index < len(messages) && err == nil; index++ {
-		if message := messages[index]; isCompact && message.Subtype == bgpsec.SubtypeUpdateRequest {
-			var prefixes []bgp.Prefix
-			prefixes, err = bgpsec.ParseUpdateRequest(message.Body)
-			l.sender.QueueUpdates(prefixes)
-		} else {
-			err = l.handleMessage(message)
-		}
+		err = l.dispatchRequest(&messages[index])
 	}
 	return err
+}
+
+func (l *link) dispatchRequest(message *bgp.Message) error {
+	switch {
+	case l.isNegotiated(message, bgp.FeatureCompactResign, bgpsec.SubtypeUpdateRequest):
+		prefixes, err := bgpsec.ParseUpdateRequest(message.Body)
+		l.sender.QueueUpdates(prefixes)
+		return err
+	case l.isNegotiated(message, bgp.FeaturePacked, packed.SubtypeRequest):
+		members, err := packed.ParseRequests(message.Body)
+		l.sender.QueueMembers(members)
+		return err
+	default:
+		return l.handleMessage(*message)
+	}
+}
+
+// isNegotiated reports whether message is an extension of a subtype, whose feature the session has.
+func (l *link) isNegotiated(message *bgp.Message, feature bgp.Features, subtype bgp.ExtensionSubtype) bool {
+	return message.Type == bgp.TypeExtension && message.Subtype == subtype && l.session.Features.Has(feature)
 }

@@ -65,6 +65,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sink.emitGauge("attribute_sets", "Distinct sets of path attributes.", usage.AttributesCount)
 	sink.emitGauge("indexed_keys", "Keys in the index of routes by key.", usage.KeyCount)
 	sink.emitGauge("stored_signatures", "Signatures in Adj-RIB-In.", usage.SignatureCount)
+	sink.emitGauge("prefix_sets", "Prefix sets of the packed routes in Adj-RIB-In.", usage.SetCount)
 	if c.kernel.writer != nil {
 		writing := c.kernel.writer.GetStatus()
 		sink.emitCounter("kernel_writes", "Kernel routes replaced or removed.", writing.WriteCount)

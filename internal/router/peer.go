@@ -93,7 +93,7 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 		RestartFamilies: families, ForwardingPreserved: selectFamilies(r.restarted || p.sessions.Load().establishedCount > 0),
 	}
 	if r.config.BGPsec {
-		capabilities.Features |= bgp.FeatureBGPsecConfigured
+		capabilities.Features |= bgp.FeatureBGPsecConfigured | bgp.FeaturePacked
 	}
 	return capabilities
 }

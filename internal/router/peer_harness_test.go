@@ -37,6 +37,8 @@ type testPeer struct {
 	bgpsec   bool
 	features bgp.Features
 	speaker  *bgp.Speaker
+	// handleMessage is called with both mutexes held.
+	handleMessage func(bgp.Message, bgp.Encoding) error
 	// readMutex is held by a test to stop the peer from reading.
 	readMutex sync.Mutex
 
@@ -57,18 +59,25 @@ func (h *harness) connect(asn uint32, bgpsec bool) *testPeer {
 }
 
 func (h *harness) connectWithRouterID(asn uint32, routerID netip.Addr, bgpsec bool) *testPeer {
+	p := &testPeer{bgpsec: bgpsec, features: h.peerFeatures}
+	p.handleMessage = p.applyStandardMessage
+	h.startPeer(p, asn, routerID)
+	return p
+}
+
+// startPeer completes a peer that has its bgpsec, features and handleMessage, and waits for its first session.
+func (h *harness) startPeer(p *testPeer, asn uint32, routerID netip.Addr) {
 	speaker, err := bgp.NewSpeaker(bgp.SpeakerConfig{
 		ASN: asn, RouterID: routerID, Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(h.t, err)
 	h.t.Cleanup(speaker.Close)
-	p := &testPeer{t: h.t, asn: asn, bgpsec: bgpsec, features: h.peerFeatures, unsignedKeys: fallback.KeySet{},
-		speaker: speaker, routes: map[bgp.Prefix]receivedRoute{}, updateNumbers: map[bgp.Prefix]int{}}
+	p.t, p.asn, p.speaker = h.t, asn, speaker
+	p.unsignedKeys, p.routes, p.updateNumbers = fallback.KeySet{}, map[bgp.Prefix]receivedRoute{}, map[bgp.Prefix]int{}
 	_, err = speaker.AddPeer(bgp.PeerConfig{Address: h.config.Listen, ASN: h.config.ASN, HoldTime: 90 * time.Second,
 		ConnectRetry: time.Second}, p)
 	require.NoError(h.t, err)
 	p.waitForSession(1)
-	return p
 }
 
 func (p *testPeer) LocalCapabilities() bgp.Capabilities {
@@ -76,6 +85,7 @@ func (p *testPeer) LocalCapabilities() bgp.Capabilities {
 	return bgp.Capabilities{
 		Families: all, BGPsecSend: bgpsec, BGPsecReceive: bgpsec, Markers: p.bgpsec, Features: p.features,
 		GracefulRestart: true, RestartTime: time.Hour, RestartFamilies: all, ForwardingPreserved: all,
+		ExtendedMessage: p.features.Has(bgp.FeaturePacked),
 	}
 }
 
@@ -100,6 +110,10 @@ func (p *testPeer) receive(message bgp.Message, encoding bgp.Encoding) error {
 	defer p.readMutex.Unlock()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	return p.handleMessage(message, encoding)
+}
+
+func (p *testPeer) applyStandardMessage(message bgp.Message, encoding bgp.Encoding) error {
 	if message.Type == bgp.TypeRouteRefresh {
 		p.refreshCount++
 		return nil

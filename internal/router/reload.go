@@ -122,6 +122,7 @@ func (r *router) applyConfig(next *loadedConfig) error {
 		r.applyKeyChange()
 	}
 	r.table.SetPreferSignedAfterLength(next.PreferSigned == PreferSignedAfterPathLength)
+	r.egress.SetMaxSetSize(next.getMaxSetSize())
 	r.applyPeers(next.Peers)
 	importerPolicy, _ := next.GetImporterPolicy().Bind(policy.Session{})
 	r.importer.SetImport(importerPolicy, 0)

@@ -105,6 +105,7 @@ func (p *peer) readStatus(tx *rib.ReadTx, fresh bool) api.Peer {
 		status.EstablishedAt = history.establishedAt
 		status.AdvertisedCount, status.QueuedCount = sending.AdvertisedCount, sending.QueuedCount
 		status.PrefixesSent += sending.SentCount
+		status.Packed, status.UnconvertibleCount = history.link.sender.SendsPacked(), sending.UnconvertibleCount
 	}
 	return status
 }

@@ -142,15 +142,25 @@ func TestRolloversLeaveNothingBehind(t *testing.T) {
 	}
 	h.publish(key, h.key)
 	h.waitForReceived(api.ReceivedCounts{Valid: 3})
-	body, err := h.operator.Stream(t.Context(), http.MethodGet, h.config.APIListen+"/metrics", nil)
-	require.NoError(t, err)
+	h.requireMetrics("view_keys 2", "indexed_keys 1", "attribute_sets 1", "stored_signatures 3")
+}
+
+func (h *harness) getMetrics() string {
+	h.t.Helper()
+	body, err := h.operator.Stream(h.t.Context(), http.MethodGet, h.config.APIListen+"/metrics", nil)
+	require.NoError(h.t, err)
 	metrics, err := io.ReadAll(body)
-	require.NoError(t, err)
-	require.NoError(t, body.Close())
-	for _, expected := range []string{"view_keys 2\n", "indexed_keys 1\n", "attribute_sets 1\n", "stored_signatures 3\n"} {
-		if !strings.Contains(string(metrics), "\npathseal_router_"+expected) {
-			t.Errorf("the metrics lack %q", expected)
-		}
+	require.NoError(h.t, err)
+	require.NoError(h.t, body.Close())
+	return string(metrics)
+}
+
+// requireMetrics takes names without their prefix, each with its value.
+func (h *harness) requireMetrics(expected ...string) {
+	h.t.Helper()
+	lines := strings.Split(h.getMetrics(), "\n")
+	for _, line := range expected {
+		require.Contains(h.t, lines, "pathseal_router_"+line)
 	}
 }
 

@@ -109,6 +109,9 @@ type Route struct {
 	ASPath      []uint32   `json:"as_path"`
 	Communities []string   `json:"communities,omitempty"`
 	Hops        []RouteHop `json:"hops"`
+	// SignatureFormat is empty for a route without signatures. PrefixSet is the set of a packed route, in order.
+	SignatureFormat model.SignatureFormat `json:"signature_format,omitempty"`
+	PrefixSet       []netip.Prefix        `json:"prefix_set,omitempty"`
 }
 
 // RouteHop explains one network on a path, the nearest first.
@@ -119,7 +122,9 @@ type RouteHop struct {
 	SKI   model.SKI `json:"ski,omitzero"`
 	// Signature is the hop's DER-encoded signature, if the route is signed.
 	Signature []byte `json:"signature,omitempty"`
-	// Result is verified, bad-signature, unknown-key, withdrawn-key or unsigned.
+	// Members is the 32-octet bitmap of the hop's attestation, if the route is packed.
+	Members []byte `json:"members,omitempty"`
+	// Result is verified, bad-signature, not-attested, unknown-key, withdrawn-key or unsigned.
 	Result string `json:"result"`
 }
 
@@ -148,6 +153,9 @@ type Peer struct {
 	QueuedCount      int            `json:"queued_count"`
 	UpdatesReceived  uint64         `json:"updates_received"`
 	PrefixesSent     uint64         `json:"prefixes_sent"`
+	// Packed means that the peer takes packed routes. UnconvertibleCount counts those that a BGPsec peer without it has unsigned.
+	Packed             bool `json:"packed"`
+	UnconvertibleCount int  `json:"unconvertible_count,omitempty"`
 	// ShutDown and Draining are set by a PeerCommand.
 	ShutDown bool `json:"shut_down,omitempty"`
 	Draining bool `json:"draining,omitempty"`

@@ -42,7 +42,8 @@ func listPeers(command *cobra.Command, router *fleet.Endpoint, _ []string) error
 		return err
 	}
 	return printResult(command, peers, func(output *textOutput) {
-		output.addRow("PEER", "ASN", "ROLE", "STATE", "ESTABLISHED", "BGPSEC", "SIGNED", "UNSIGNED", "PENDING", "INVALID", "FILTERED", "ADVERTISED", "LAST ERROR")
+		output.addRow("PEER", "ASN", "ROLE", "STATE", "ESTABLISHED", "BGPSEC", "PACKED",
+			"SIGNED", "UNSIGNED", "PENDING", "INVALID", "FILTERED", "ADVERTISED", "LAST ERROR")
 		for _, peer := range peers {
 			received, state := peer.Received, peer.State
 			if peer.ShutDown {
@@ -50,8 +51,14 @@ func listPeers(command *cobra.Command, router *fleet.Endpoint, _ []string) error
 			} else if peer.Draining {
 				state += ",draining"
 			}
-			output.addRow(peer.Name, peer.ASN, peer.Role, state, formatRelativeTime(peer.EstablishedAt), formatYesNo(peer.BGPsec), received.Valid+received.Stale,
+			output.addRow(peer.Name, peer.ASN, peer.Role, state, formatRelativeTime(peer.EstablishedAt),
+				formatYesNo(peer.BGPsec), formatYesNo(peer.Packed), received.Valid+received.Stale,
 				received.Unsigned, received.Pending, received.Invalid, received.Filtered, peer.AdvertisedCount, cmp.Or(peer.LastError, emptyCell))
+		}
+		for _, peer := range peers {
+			if peer.UnconvertibleCount > 0 {
+				output.addLine("%s lacks the packed format, so it gets %d packed routes unsigned.", peer.Name, peer.UnconvertibleCount)
+			}
 		}
 	})
 }

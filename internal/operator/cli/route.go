@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/bgp/mrt"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
@@ -83,6 +84,11 @@ func formatRouteDetail(output *textOutput, route api.Route) {
 			key = "key " + hop.SKI.String()
 		}
 		output.addRow(network, key, hop.Result)
+	}
+	if route.SignatureFormat == model.FormatPacked {
+		output.addLine("  signature format %s, set size %d", route.SignatureFormat, len(route.PrefixSet))
+	} else if route.SignatureFormat != "" {
+		output.addLine("  signature format %s", route.SignatureFormat)
 	}
 	if route.Reason != "" {
 		output.addLine("  not used: %s", route.Reason)

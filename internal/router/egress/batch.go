@@ -1,11 +1,13 @@
 package egress
 
 import (
+	"math/bits"
 	"slices"
 
 	"pathseal.example/pathseal/internal/base/pool"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/policy"
@@ -18,14 +20,27 @@ type group struct {
 	policy.Attributes
 	decision policy.Decision
 	outgoing policy.Outgoing
-	// routes lists the group's routes if it is unsigned and routeCount is not zero.
+	// routes lists the group's routes if it is unsigned or formatOrigin, and routeCount is not zero.
 	routes     routeList
 	routeCount int
-	// isSigned means that each prefix goes in its own BGPsec UPDATE. Over eBGP, Hops then starts with the router's.
+	// isSigned means that the routes are sent in format. Over eBGP, Hops then starts with the router's.
 	isSigned bool
+	format   routeFormat
+	// template holds the attributes of packed routes.
+	template []byte
 	// canBeSigned means that the route is path-valid and that the peer takes signed routes.
 	canBeSigned bool
 }
+
+// routeFormat is the signature format in which a route is sent if it is sent signed.
+type routeFormat uint8
+
+const (
+	formatBGPsec routeFormat = iota
+	formatPacked
+	// formatOrigin is formatPacked for a route that the router signs first.
+	formatOrigin
+)
 
 // Values of selectedRoute.changedCount.
 const (
@@ -37,17 +52,26 @@ const (
 type selectedRoute struct {
 	prefix bgp.Prefix
 	index  rib.Index
+	rib.Member
 	// next is the position of the next route of the same run, or 0.
 	next uint16
 	// changedCount is the number of received hops that have changed since the route was last sent.
 	changedCount int8
+	// needsDefinition means that the peer may lack the route's prefix set.
+	needsDefinition bool
 }
 
-// run is a list of routes that share their path, state and family.
-type run struct {
+// runKey is what the routes of a run share.
+type runKey struct {
 	path   rib.PathID
 	state  model.RouteState
 	family bgp.Family
+	format routeFormat
+}
+
+// run is a list of routes.
+type run struct {
+	runKey
 	routeList
 }
 
@@ -82,6 +106,7 @@ type batch struct {
 	signedRoutes []signedRoute
 	signatures   []p256.Signature
 	hints        []p256.Hint
+	packedRoutes
 	encoder
 }
 
@@ -108,43 +133,48 @@ func (b *batch) free() {
 	b.routes, b.runs, b.withdrawn = b.routes[:0], b.runs[:0], b.withdrawn[:0]
 	b.groups, b.signedRoutes, b.signatures = b.groups[:0], b.signedRoutes[:0], b.signatures[:0]
 	b.hints = b.hints[:0]
+	b.packedRoutes.reset()
 	pools.batches.Put(b)
 }
 
 // addPrefixes finds the selected routes to dequeued prefixes.
 func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
-	s, indexes := b.sender, make([]rib.Index, 0, 64)
+	s := b.sender
 	if word.mask == 0 && len(b.write.words) > 0 {
 		return
 	}
 	b.write.words = append(b.write.words, word.setWord)
+	needsUpdate := word.changed | word.otherFormat | s.sentUnsigned.GetWord(word.index) | ^s.queue.advertised.GetWord(word.index)
+	// A re-sign changes nothing for a peer that gets the route unsigned, unless the new format is the cause of that.
+	needsUnsigned := word.changed | word.otherFormat&^s.sentUnsigned.GetWord(word.index)
+	b.size += bits.OnesCount64(word.mask)
 	for mask := word.mask; mask != 0; mask &= mask - 1 {
-		indexes = append(indexes, rib.GetFirstIndex(word.index, mask))
-	}
-	needsUpdate := word.changed | s.sentUnsigned.GetWord(word.index) | ^s.queue.advertised.GetWord(word.index)
-	if s.SendsBGPsec() {
-		tx.PrefetchRoutes(nil, indexes)
-	}
-	for _, index := range indexes {
-		source, path, state := tx.GetBestPath(index)
+		index := rib.GetFirstIndex(word.index, mask)
+		source, path, state, member := tx.GetBestPath(index)
 		prefix, bit := tx.GetPrefix(index), uint64(1)<<(index%64)
-		isFromPeer := source == s.source
+		key, isFromPeer := runKey{path, state, prefix.Family, formatBGPsec}, source == s.source
+		if member.Group != 0 {
+			key.format = formatPacked
+		} else if s.originSets != nil && isFirstSigner(tx, path, state) {
+			key.format = formatOrigin
+		}
 		if s.session.Encoding.Internal {
 			if external := s.findExternalRoute(tx, index, source, path, state); external != 0 {
-				path, state, isFromPeer = external, model.RouteUnsigned, false
+				key.path, key.state, isFromPeer = external, model.RouteUnsigned, false
 			}
 		}
-		canBeSigned := state != model.RouteUnsigned && s.bgpsec[prefix.Family]
-		if word.changed&bit == 0 && !canBeSigned {
+		canBeSigned := s.canBeSigned(key) && (key.format != formatPacked || s.sendsPacked)
+		if needsUnsigned&bit == 0 && !canBeSigned {
 			continue
 		}
 		if source == nil || isFromPeer || !s.families[prefix.Family] {
 			b.addWithdrawal(index, prefix)
 			continue
 		}
-		b.extendRun(path, state, prefix.Family)
+		b.extendRun(key)
 		route := pool.ExtendSlice(&b.routes)
-		route.prefix, route.index, route.next, route.changedCount = prefix, index, 0, 0
+		route.prefix, route.index, route.Member = prefix, index, member
+		route.next, route.changedCount, route.needsDefinition = 0, 0, word.otherFormat&bit != 0
 		switch {
 		case needsUpdate&bit != 0:
 			route.changedCount = changedAttributes
@@ -153,27 +183,44 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 		case word.resigned&bit != 0:
 			route.changedCount = int8(tx.GetChangedHopCount(index))
 		}
-		if canBeSigned && s.sendsHints && route.changedCount != changedAttributes {
-			b.weight += min(int(route.changedCount)+1, routeWeight/2)
-		} else if canBeSigned {
-			b.weight += routeWeight
+		if canBeSigned {
+			b.weighRoute(route, key.format)
 		}
+	}
+}
+
+// canBeSigned reports whether the routes of a run are path-valid, and whether the peer takes signed routes.
+func (s *Sender) canBeSigned(key runKey) bool {
+	return key.state != model.RouteUnsigned && s.bgpsec[key.family]
+}
+
+func (b *batch) weighRoute(route *selectedRoute, format routeFormat) {
+	isResign := route.changedCount != changedAttributes
+	switch {
+	case format != formatBGPsec:
+		b.size--
+		b.weight += b.weighPacked(route.Group, isResign)
+	case isResign && b.sender.sendsHints:
+		b.weight += hintWeight * min(int(route.changedCount)+1, routeWeight/hintWeight/2)
+	default:
+		b.weight += routeWeight
 	}
 }
 
 // extendRun adds the next element of routes to a run.
-func (b *batch) extendRun(path rib.PathID, state model.RouteState, family bgp.Family) {
-	position, cached := uint16(len(b.routes)), &b.runCache[(uint32(path)*2+uint32(family))*0x9e3779b1>>21]
+func (b *batch) extendRun(key runKey) {
+	position, cached := uint16(len(b.routes)), &b.runCache[(uint32(key.path)*2+uint32(key.family))*0x9e3779b1>>21]
 	if int(*cached) < len(b.runs) {
-		if known := &b.runs[*cached]; known.path == path && known.state == state && known.family == family {
+		if known := &b.runs[*cached]; known.runKey == key {
 			b.routes[known.last].next, known.last = position, position
 			return
 		}
 	}
-	*cached, b.runs = uint16(len(b.runs)), append(b.runs, run{path, state, family, routeList{position, position}})
+	*cached, b.runs = uint16(len(b.runs)), append(b.runs, run{key, routeList{position, position}})
 }
 
 func (b *batch) addWithdrawal(index rib.Index, prefix bgp.Prefix) {
+	b.sender.setSentForm(index, false, false)
 	// The router's own default route has replaced the table's.
 	if b.sender.queue.advertised.Remove(index) && (prefix.Bits > 0 || !b.export.OriginatesDefault()) {
 		b.withdrawn = append(b.withdrawn, prefix)
@@ -219,6 +266,11 @@ func (b *batch) copyRun(tx *rib.ReadTx, routes *run) {
 		}
 		b.addAnnouncement(tx, current, position)
 	}
+	for position := firstGroup; position < len(b.groups); position++ {
+		if b.groups[position].isSigned && routes.format == formatOrigin {
+			b.addOriginRoutes(tx, uint16(position))
+		}
+	}
 }
 
 // addGroup decides whether the group is sent signed, and extends a signed path for eBGP.
@@ -227,28 +279,59 @@ func (b *batch) addGroup(tx *rib.ReadTx, routes *run, decision policy.Decision, 
 	if !isLoaded {
 		tx.LoadAccepted(routes.path, &added.Attributes)
 	}
-	added.decision, added.routeCount = decision, 0
+	added.decision, added.format, added.routeCount = decision, routes.format, 0
 	b.export.Apply(decision, &added.Attributes, routes.family, &added.outgoing)
-	added.canBeSigned = s.bgpsec[routes.family] && routes.state != model.RouteUnsigned
-	added.isSigned = added.canBeSigned && !s.isInFallback(tx, routes.path, b.key)
-	if ownASN := s.pipeline.options.ASN; s.session.Encoding.Internal {
-		added.isSigned = added.isSigned && len(added.Hops) > 0
-	} else if added.isSigned && b.key != nil && len(added.Hops) < bgpsec.MaxHops {
-		added.Hops = slices.Insert(added.Hops, 0, bgpsec.Hop{ASN: ownASN, PCount: added.outgoing.PCount, SKI: b.key.SKI})
+	added.canBeSigned = s.canBeSigned(routes.runKey)
+	added.isSigned = added.canBeSigned && b.hasSignedForm(added) && !s.isInFallback(tx, routes.path, b.key)
+	if added.isSigned && routes.format != formatBGPsec {
+		outgoing := &added.outgoing
+		added.template, added.isSigned = packed.AppendTemplate(added.template[:0], s.session.Encoding, &outgoing.Attributes, outgoing.NextHop, routes.family)
+	}
+	if added.isSigned && s.isSigning() {
+		added.Hops = slices.Insert(added.Hops, 0, bgpsec.Hop{ASN: s.pipeline.options.ASN, PCount: added.outgoing.PCount, SKI: b.key.SKI})
 		added.outgoing.PCount = 0
-	} else {
-		added.isSigned = false
 	}
 	for index := 0; added.isSigned && index < len(added.Hops); index++ {
 		s.sentKeys[model.KeyID{ASN: added.Hops[index].ASN, SKI: added.Hops[index].SKI}] = true
 	}
 }
 
+// hasSignedForm reports whether the router can send a group's signatures to a peer that takes signed routes.
+func (b *batch) hasSignedForm(routes *group) bool {
+	switch {
+	case routes.format == formatPacked && !b.sender.sendsPacked:
+		return false
+	case b.sender.session.Encoding.Internal:
+		return len(routes.Hops) > 0
+	default:
+		return b.key != nil && len(routes.Hops) < bgpsec.MaxHops
+	}
+}
+
+// setSentForm records whether a route that could be signed was sent unsigned, and whether its format was the cause.
+func (s *Sender) setSentForm(index rib.Index, isUnsigned, lacksFormat bool) {
+	if isUnsigned {
+		s.sentUnsigned.Add(index)
+	} else if s.sentUnsigned.Len() == 0 || !s.sentUnsigned.Remove(index) {
+		return
+	}
+	if lacksFormat {
+		s.unconvertible.Add(index)
+	} else {
+		s.unconvertible.Remove(index)
+	}
+}
+
 func (b *batch) addAnnouncement(tx *rib.ReadTx, routePosition uint16, groupPosition int) {
 	s, route, target := b.sender, &b.routes[routePosition], &b.groups[groupPosition]
-	s.queue.advertised.Add(route.index)
+	if route.changedCount == changedAttributes {
+		s.queue.advertised.Add(route.index)
+	}
 	b.write.routeCount++
-	if !target.isSigned {
+	isUnsigned := target.canBeSigned && !target.isSigned
+	s.setSentForm(route.index, isUnsigned, isUnsigned && target.format == formatPacked && !s.sendsPacked)
+	switch {
+	case !target.isSigned || target.format == formatOrigin:
 		if target.routeCount == 0 {
 			target.routes.first = routePosition
 		} else {
@@ -256,12 +339,15 @@ func (b *batch) addAnnouncement(tx *rib.ReadTx, routePosition uint16, groupPosit
 		}
 		target.routes.last = routePosition
 		target.routeCount++
-		if target.canBeSigned {
-			s.sentUnsigned.Add(route.index)
-		}
-		return
+	case target.format == formatPacked:
+		b.addPackedRoute(tx, route, uint16(groupPosition))
+	default:
+		b.addBGPsecRoute(tx, route, groupPosition)
 	}
-	s.sentUnsigned.Remove(route.index)
+}
+
+func (b *batch) addBGPsecRoute(tx *rib.ReadTx, route *selectedRoute, groupPosition int) {
+	s, target := b.sender, &b.groups[groupPosition]
 	added, changedCount := pool.ExtendSlice(&b.signedRoutes), int(route.changedCount)
 	added.prefix, added.group, added.signatureOffset, added.changedCount = route.prefix, uint16(groupPosition), int32(len(b.signatures)), 0
 	if s.isSigning() {

@@ -10,12 +10,16 @@ import (
 )
 
 const (
-	// A batch ends after batchSize prefixes, or when its signed routes reach maxBatchWeight.
+	// A batch ends after batchSize prefixes that are not sent packed, or when its signed routes reach maxBatchWeight.
 	batchSize      = 2048
-	maxBatchWeight = 4096
-	// A re-sign with hints weighs its number of new signatures, because the peer verifies them fastest
-	// in thousands. Any other signed route weighs routeWeight.
-	routeWeight     = 8
+	maxBatchWeight = 16 << 10
+	// routeWeight is that of a BGPsec route, and of each group of packed routes. Each of those adds
+	// the weight of its announcement or re-sign.
+	routeWeight        = 32
+	packedRouteWeight  = 4
+	packedResignWeight = 1
+	// A re-sign with hints weighs hintWeight per new signature, because the peer verifies them fastest in thousands.
+	hintWeight      = 4
 	signedBatchSize = maxBatchWeight / routeWeight
 	// urgentBatchSize is smaller, because every session can have an urgent batch at the same time.
 	urgentBatchSize = 128
@@ -62,10 +66,13 @@ func (s *Sender) queueChanges(changes []rib.BestChange, isBulk bool) bool {
 		change := &changes[position]
 		word := setWord{change.WordIndex, change.Mask}
 		switch {
+		case change.Kind.IsResign() && !s.SendsBGPsec():
+			continue // A re-signing storm ends at the island's edge.
 		case change.Kind == rib.ChangeSignatures:
-			if s.SendsBGPsec() { // A re-signing storm ends at the island's edge.
-				queue.addReceivedResigns(word)
-			}
+			queue.addReceivedResigns(word)
+			continue
+		case change.Kind == rib.ChangeFormat:
+			queue.addReceivedFormatChanges(word)
 			continue
 		case change.Kind == rib.ChangeAlternative:
 			word.mask &= s.external.getWord(word.index)
@@ -94,10 +101,19 @@ func (s *Sender) dequeue(tx *rib.ReadTx, selected lane) *batch {
 		pools, maxSize = &urgentPools, urgentBatchSize
 	}
 	b := newBatch(s, pools)
-	for b.size < maxSize && b.weight < maxBatchWeight {
+	for b.size < maxSize && b.weight < maxBatchWeight && (selected != laneUrgent || len(b.routes) < maxSize) {
 		word := s.queue.findNext(selected, (maxBatchWeight-b.weight+routeWeight-1)/routeWeight)
 		if word.mask == 0 {
 			break
+		}
+		b.size++
+		relevant := setWord{word.index, word.mask & s.getRelevantWord(word.index)}
+		if s.SendsBGPsec() {
+			prefetchRoutes(tx, relevant)
+		}
+		if s.sendsPacked {
+			word.mask = word.mask&^relevant.mask | b.dequeueSets(tx, selected, relevant)
+			word.mask = s.queue.findSendable(selected, word)
 		}
 		b.dequeueWord(tx, selected, word)
 	}
@@ -114,10 +130,17 @@ func (s *Sender) dequeue(tx *rib.ReadTx, selected lane) *batch {
 	return b
 }
 
+func prefetchRoutes(tx *rib.ReadTx, word setWord) {
+	indexes := make([]rib.Index, 0, 64)
+	for mask := word.mask; mask != 0; mask &= mask - 1 {
+		indexes = append(indexes, rib.GetFirstIndex(word.index, mask))
+	}
+	tx.PrefetchRoutes(nil, indexes)
+}
+
 // dequeueWord adds the prefixes of word to the batch, or postpones them.
 func (b *batch) dequeueWord(tx *rib.ReadTx, selected lane, word setWord) {
 	s := b.sender
-	b.size++
 	if selected == laneResigns {
 		postponed := s.pipeline.findPostponed(tx, word)
 		s.queue.postpone(setWord{word.index, postponed})
@@ -127,7 +150,6 @@ func (b *batch) dequeueWord(tx *rib.ReadTx, selected lane, word setWord) {
 	dequeued := s.queue.dequeue(word, s.getRelevantWord(word.index))
 	dequeued.changed |= s.logReader.findUncopied(&s.pipeline.log, word.index, dequeued.mask&^dequeued.changed)
 	b.addPrefixes(tx, &dequeued)
-	b.size += bits.OnesCount64(dequeued.mask)
 }
 
 func (s *Sender) finishWrite(write *pendingWrite) {

@@ -72,7 +72,7 @@ func (p *Pipeline) queueEmergencies(tx *rib.Tx, changes []rib.BestChange) {
 		return
 	}
 	for _, change := range changes {
-		if change.Kind != rib.ChangeSignatures {
+		if !change.Kind.IsResign() {
 			continue
 		}
 		affected := filterByPath(&tx.ReadTx, setWord{change.WordIndex, change.Mask}, func(path rib.PathID) bool {

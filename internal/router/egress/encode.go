@@ -5,6 +5,7 @@ import (
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/crypto/p256"
 )
 
@@ -16,6 +17,8 @@ type encoder struct {
 	prependedPath []byte
 	ownSignatures []p256.Signature
 	ownHints      []p256.Hint
+	signers       []itemOnSet
+	packedEncoder packed.Encoder
 }
 
 // encode signs and encodes the batch, and frees it.
@@ -35,6 +38,9 @@ func (b *batch) encode() *pendingWrite {
 	}
 	if len(b.signedRoutes) > 0 {
 		b.encodeSigned(b.signedRoutes)
+	}
+	if len(b.items) > 0 {
+		b.encodePacked()
 	}
 	return b.write
 }
@@ -108,12 +114,19 @@ func (b *batch) sign(routes []signedRoute) {
 	for index := range routes {
 		b.AddInputs(b.getSignedPath(&routes[index]), 1, b.sender.peerASN, routes[index].prefix)
 	}
-	b.ownSignatures, b.ownHints = slices.Grow(b.ownSignatures[:0], len(routes))[:len(routes)], slices.Grow(b.ownHints[:0], len(routes))[:len(routes)]
-	b.sender.pipeline.signatureCount.Add(uint64(b.signatureCache.sign(b.key, b.ComputeDigests(), b.ownSignatures, b.ownHints)))
+	b.signDigests()
 	for index := range routes {
 		b.signatures[routes[index].signatureOffset] = b.ownSignatures[index]
 		if b.sender.sendsHints && routes[index].changedCount > 0 {
 			b.hints[routes[index].hintOffset] = b.ownHints[index]
 		}
 	}
+}
+
+// signDigests sets ownSignatures and ownHints from the inputs of the Digester.
+func (b *batch) signDigests() {
+	digests := b.ComputeDigests()
+	b.ownSignatures = slices.Grow(b.ownSignatures[:0], len(digests))[:len(digests)]
+	b.ownHints = slices.Grow(b.ownHints[:0], len(digests))[:len(digests)]
+	b.sender.pipeline.signatureCount.Add(uint64(b.signatureCache.sign(b.key, digests, b.ownSignatures, b.ownHints)))
 }

@@ -2,11 +2,13 @@ package egress
 
 import (
 	"math"
+	"slices"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
@@ -21,7 +23,11 @@ func (s *Sender) SetExport(export *policy.Export) {
 		return
 	}
 	var limit rib.Index
-	s.changeQueues(func(tx *rib.ReadTx) {
+	s.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
+		tx.Notify(s.signal)
+		if slices.Contains(s.pipeline.senders, s) {
+			s.selectOriginSets(export)
+		}
 		s.export.Store(export)
 		s.defaults.setExport(comparison.exports[0], export)
 		limit = tx.GetIndexLimit()
@@ -57,7 +63,7 @@ type exportComparison struct {
 func (c *exportComparison) findDiffering(tx *rib.ReadTx, word setWord) (differing uint64) {
 	for mask := word.mask; mask != 0; mask &= mask - 1 {
 		index := rib.GetFirstIndex(word.index, mask)
-		_, path, state := tx.GetBestPath(index)
+		_, path, state, _ := tx.GetBestPath(index)
 		if state != model.RouteAbsent && !c.compareRoute(tx, path, tx.GetPrefix(index)) {
 			differing |= mask & -mask
 		}

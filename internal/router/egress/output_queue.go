@@ -41,6 +41,8 @@ type dequeuedWord struct {
 	// resigned holds those whose received route was re-signed, and resignedRepeatedly the subset for
 	// which that happened again, so that the number of changed hops is unknown.
 	resigned, resignedRepeatedly uint64
+	// otherFormat holds those that the peer does not have in today's signature format and prefix set.
+	otherFormat uint64
 }
 
 // outputQueue is a session's Adj-RIB-Out and the work on it, as sets of prefixes. It reads no table,
@@ -54,7 +56,7 @@ type outputQueue struct {
 	// postponed holds the re-signs that have left laneResigns to wait for another rollover.
 	postponed rib.Set
 	// These qualify the next dequeue of a prefix; see dequeuedWord.
-	resigned, resignedRepeatedly rib.Set
+	resigned, resignedRepeatedly, otherFormat rib.Set
 	// uncompared holds the prefixes for which a new export policy may give another result.
 	uncompared rib.Set
 	// firstTable holds the queued prefixes that End-of-RIB must follow.
@@ -111,6 +113,39 @@ func (q *outputQueue) addReceivedResigns(word setWord) {
 	q.resigned.AddWord(word.index, mask)
 	q.lanes[laneResigns].AddWord(word.index, mask)
 	q.postponed.RemoveWord(word.index, mask)
+}
+
+// addReceivedFormatChanges is addReceivedResigns for routes that have another signature format or prefix set.
+func (q *outputQueue) addReceivedFormatChanges(word setWord) {
+	q.addReceivedResigns(word)
+	q.otherFormat.AddWord(word.index, word.mask&q.advertised.GetWord(word.index))
+}
+
+// markOtherFormat makes the next message for each advertised member of prefixes a whole announcement.
+func (q *outputQueue) markOtherFormat(prefixes *rib.Set) {
+	q.otherFormat.AddIntersection(prefixes, q.advertised)
+}
+
+// addFormatChanges is markOtherFormat that also queues the routes as re-signs.
+func (q *outputQueue) addFormatChanges(prefixes *rib.Set) {
+	q.markOtherFormat(prefixes)
+	q.releasePostponed()
+	q.lanes[laneResigns].AddIntersection(prefixes, q.advertised)
+}
+
+// addRequested queues prefixes that the peer asks for because it lacks their routes or their set.
+func (q *outputQueue) addRequested(word setWord) {
+	q.addChanges(laneBulk, word)
+	q.otherFormat.AddWord(word.index, word.mask)
+}
+
+// isUnchangedAtPeer reports whether the peer has the selected route to one prefix, perhaps with older signatures.
+func (q *outputQueue) isUnchangedAtPeer(word setWord) bool {
+	mask := word.mask & q.advertised.GetWord(word.index)
+	for _, set := range [...]*rib.Set{q.unwritten, &q.lanes[laneUrgent], &q.lanes[laneBulk], &q.uncompared, &q.otherFormat} {
+		mask &^= set.GetWord(word.index)
+	}
+	return mask != 0
 }
 
 // resignAdvertised queues every advertised route in laneResigns and in selected, which is a lane of re-signs.
@@ -188,7 +223,7 @@ func (q *outputQueue) selectBulkLane(order resignOrder) lane {
 }
 
 // findNext returns at most limit prefixes of a lane that may be dequeued, or an empty word if there are none.
-// The caller dequeues or postpones all of them, and calls restoreBlocked at the end of the batch.
+// The caller dequeues or postpones them unless its batch ends, and then calls restoreBlocked.
 func (q *outputQueue) findNext(selected lane, limit int) (word setWord) {
 	for queue := &q.lanes[selected]; word.mask == 0 && queue.Len() > 0; {
 		word.index, word.mask = queue.FindNextWord(limit)
@@ -198,6 +233,11 @@ func (q *outputQueue) findNext(selected lane, limit int) (word setWord) {
 		}
 	}
 	return word
+}
+
+// findSendable returns the prefixes of word that are in a lane and may be dequeued.
+func (q *outputQueue) findSendable(selected lane, word setWord) uint64 {
+	return word.mask & q.lanes[selected].GetWord(word.index) &^ q.unwritten.GetWord(word.index)
 }
 
 func (q *outputQueue) restoreBlocked(selected lane) {
@@ -217,7 +257,7 @@ func (q *outputQueue) dequeue(word setWord, relevant uint64) dequeuedWord {
 	return dequeuedWord{
 		setWord:  setWord{word.index, word.mask & relevant},
 		changed:  remove(&q.lanes[laneUrgent]) | remove(&q.lanes[laneBulk]) | remove(&q.uncompared),
-		resigned: remove(&q.resigned), resignedRepeatedly: remove(&q.resignedRepeatedly),
+		resigned: remove(&q.resigned), resignedRepeatedly: remove(&q.resignedRepeatedly), otherFormat: remove(&q.otherFormat),
 	}
 }
 

@@ -60,6 +60,9 @@ type Pipeline struct {
 	senders, hintSenders []*Sender
 	hints                *hintStore
 	key                  *SigningKey
+	// maxSetSize is that of SetMaxSetSize. originSets has one element for each export filter of a sender that uses it.
+	maxSetSize int
+	originSets []*originSets
 	// unrestricted holds the prefixes whose selected route is not for customers only.
 	unrestricted rib.Set
 	log          changeLog
@@ -86,10 +89,11 @@ func (p *Pipeline) listSenders() (senders []*Sender) {
 }
 
 func (p *Pipeline) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk bool) {
+	p.releaseOriginMembers(changes)
 	changeCount := 0
 	for _, change := range changes {
 		switch {
-		case change.Kind == rib.ChangeSignatures:
+		case change.Kind.IsResign():
 			p.postponement.lastResignTime = tx.Now()
 			continue
 		case change.Kind == rib.ChangeAlternative:
@@ -212,7 +216,7 @@ func filterByPath(tx *rib.ReadTx, word setWord, matches func(rib.PathID) bool) (
 		isMatch bool
 	}
 	for mask := word.mask; mask != 0; mask &= mask - 1 {
-		_, path, _ := tx.GetBestPath(rib.GetFirstIndex(word.index, mask))
+		_, path, _, _ := tx.GetBestPath(rib.GetFirstIndex(word.index, mask))
 		result := &results[uint32(path)*0x9e3779b1>>29]
 		if result.path != path {
 			result.path, result.isMatch = path, path != 0 && matches(path)

@@ -5,22 +5,36 @@ import (
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/router/rib"
 )
 
-// maxRequestCount is the number of unsent update requests from which one ROUTE-REFRESH replaces them.
+// maxRequestCount is the number of unsent requests of one kind from which one ROUTE-REFRESH replaces them.
 const maxRequestCount = 1 << 14
+
+// requests holds what the router has yet to ask the peer to send again.
+type requests struct {
+	prefixes []bgp.Prefix
+	members  []packed.Request
+}
+
+func appendUpToLimit[T any](requested, added []T) []T {
+	return append(requested, added[:min(len(added), maxRequestCount-len(requested))]...)
+}
 
 // RequestUpdates asks the peer for full UPDATEs in place of compact re-signs. It does not block.
 func (s *Sender) RequestUpdates(prefixes []bgp.Prefix) {
-	s.changeQueues(func(*rib.ReadTx) {
-		s.requested = append(s.requested, prefixes[:min(len(prefixes), maxRequestCount-len(s.requested))]...)
-	})
+	s.changeQueues(func(*rib.ReadTx) { s.requested.prefixes = appendUpToLimit(s.requested.prefixes, prefixes) })
 }
 
-func (s *Sender) sendRequests(prefixes []bgp.Prefix) {
-	if len(prefixes) < maxRequestCount {
-		s.writeMessages(bgpsec.AppendUpdateRequests(nil, prefixes), false)
+// RequestMembers asks the peer to announce packed routes again. It does not block.
+func (s *Sender) RequestMembers(members []packed.Request) {
+	s.changeQueues(func(*rib.ReadTx) { s.requested.members = appendUpToLimit(s.requested.members, members) })
+}
+
+func (s *Sender) sendRequests(requested *requests) {
+	if max(len(requested.prefixes), len(requested.members)) < maxRequestCount {
+		s.writeMessages(packed.AppendRequests(bgpsec.AppendUpdateRequests(nil, requested.prefixes), requested.members), false)
 		return
 	}
 	const safiUnicast = 1
@@ -37,9 +51,35 @@ func (s *Sender) QueueUpdates(prefixes []bgp.Prefix) {
 		s.changeQueues(func(tx *rib.ReadTx) {
 			for _, prefix := range chunk {
 				if index, found := tx.FindPrefix(prefix, 0); found {
-					s.queue.addChanges(laneBulk, getIndexWord(index))
+					s.queue.addRequested(getIndexWord(index))
 				}
 			}
 		})
+	}
+}
+
+// QueueMembers answers the peer's RequestMembers. If the router no longer has a set, it has replaced the routes on it.
+func (s *Sender) QueueMembers(members []packed.Request) {
+	var indexes []rib.Index
+	for chunk := range slices.Chunk(members, batchSize/packed.MaxSetSize) {
+		s.changeQueues(func(tx *rib.ReadTx) {
+			for _, request := range chunk {
+				if set := tx.FindSet(&request.Set); set != 0 {
+					indexes = tx.AppendSetIndexes(indexes[:0], set)
+					s.queueMembers(indexes, &request.Members)
+				}
+				if s.originSets != nil {
+					s.queueMembers(s.originSets.findIndexes(&request.Set), &request.Members)
+				}
+			}
+		})
+	}
+}
+
+func (s *Sender) queueMembers(indexes []rib.Index, members *packed.Bitmap) {
+	for position := range members.Positions(len(indexes)) {
+		if s.queue.advertised.Contains(indexes[position]) {
+			s.queue.addRequested(getIndexWord(indexes[position]))
+		}
 	}
 }

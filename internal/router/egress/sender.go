@@ -24,10 +24,10 @@ type Sender struct {
 	source  *rib.Source
 	peerASN uint32
 	// families are those that the session negotiated, and bgpsec those in which the peer takes signed routes.
-	families, bgpsec         familySet
-	sendsCompact, sendsHints bool
-	signal                   chan struct{}
-	export                   atomic.Pointer[policy.Export]
+	families, bgpsec                      familySet
+	sendsCompact, sendsHints, sendsPacked bool
+	signal                                chan struct{}
+	export                                atomic.Pointer[policy.Export]
 	// bulkWriteMutex lets one bulk batch at a time wait for the socket, so an urgent one waits for at most one.
 	bulkWriteMutex sync.Mutex
 
@@ -35,10 +35,13 @@ type Sender struct {
 	mutex sync.Mutex
 	queue outputQueue
 	// sentUnsigned holds the advertised routes that the peer could take signed but did not get so.
-	sentUnsigned rib.Set
-	logReader    logReader
-	external     externalRoutes
-	defaults     defaultRoutes
+	// unconvertible is the subset that is packed, which the peer does not take.
+	sentUnsigned, unconvertible rib.Set
+	// originSets is nil unless the routes that the router signs first are packed.
+	originSets *originSets
+	logReader  logReader
+	external   externalRoutes
+	defaults   defaultRoutes
 	// awaitedSets are the sets of queue for which a drain gate waits.
 	awaitedSets                                 []*rib.Set
 	isStarted, isTableComplete, hasSentEndOfRIB bool
@@ -47,8 +50,7 @@ type Sender struct {
 	// unsignedKeys and signedKeys are those of SetUnsignedKeys and SetSignedKeys.
 	unsignedKeys, signedKeys, sentKeys rib.KeySet
 	retiredSKIs                        []model.SKI
-	// requested holds the prefixes of RequestUpdates that are yet to be sent.
-	requested []bgp.Prefix
+	requested                          requests
 	// writes have been dequeued but not yet written.
 	writes []*pendingWrite
 	// workerCount counts the goroutines that each send one bulk batch; waitingWorkerCount of them have yet to dequeue.
@@ -76,7 +78,9 @@ func (p *Pipeline) AddSender(tx *rib.Tx, session *bgp.Session, source *rib.Sourc
 	if s.sendsHints {
 		p.hintSenders = append(p.hintSenders, s)
 	}
+	s.sendsPacked = s.SendsBGPsec() && session.Features.Has(bgp.FeaturePacked) && session.Encoding.ExtendedMessages
 	p.senders = append(p.senders, s)
+	s.selectOriginSets(export)
 	p.shareSignatures(s.peerASN)
 	return s
 }
@@ -85,12 +89,16 @@ func (p *Pipeline) AddSender(tx *rib.Tx, session *bgp.Session, source *rib.Sourc
 func (p *Pipeline) RemoveSender(tx *rib.Tx, sender *Sender) {
 	isRemoved := func(other *Sender) bool { return other == sender }
 	p.senders, p.hintSenders = slices.DeleteFunc(p.senders, isRemoved), slices.DeleteFunc(p.hintSenders, isRemoved)
+	p.dropUnusedOriginSets()
 	tx.FreeSet(sender.queue.advertised)
 	tx.FreeSet(sender.queue.unwritten)
 }
 
 // SendsBGPsec reports whether the peer takes signed routes.
 func (s *Sender) SendsBGPsec() bool { return s.bgpsec != familySet{} }
+
+// SendsPacked reports whether the peer takes packed routes.
+func (s *Sender) SendsPacked() bool { return s.sendsPacked }
 
 func (s *Sender) isSigning() bool { return s.SendsBGPsec() && !s.session.Encoding.Internal }
 
@@ -134,6 +142,8 @@ func (s *Sender) IsAdvertised(_ *rib.ReadTx, index rib.Index) bool {
 type Status struct {
 	// QueuedCount includes the prefixes that are dequeued but not written, and those that are due to be withdrawn.
 	AdvertisedCount, QueuedCount int
+	// UnconvertibleCount counts the packed routes that a BGPsec peer without that format has unsigned.
+	UnconvertibleCount int
 	// SentCount counts the prefixes announced or withdrawn.
 	SentCount       uint64
 	HasSentEndOfRIB bool
@@ -145,7 +155,8 @@ func (s *Sender) GetStatus(*rib.ReadTx) Status {
 	defer s.mutex.Unlock()
 	return Status{
 		AdvertisedCount: s.queue.advertised.Len(), SentCount: s.sentCount, HasSentEndOfRIB: s.hasSentEndOfRIB,
-		QueuedCount: s.queue.countLane(laneUrgent) + s.countBulk() + s.queue.unwritten.Len() + s.external.getCount(),
+		UnconvertibleCount: s.unconvertible.Len(),
+		QueuedCount:        s.queue.countLane(laneUrgent) + s.countBulk() + s.queue.unwritten.Len() + s.external.getCount(),
 	}
 }
 

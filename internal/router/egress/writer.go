@@ -52,13 +52,13 @@ func (s *Sender) Run() {
 			}
 			if isOpen {
 				work = s.planWork(tx, freeWindow)
-				work.requested, s.requested = s.requested, nil
+				work.requested, s.requested = s.requested, requests{}
 			}
 		})
 		for range work.workerCount {
 			workers.Go(s.sendBulkBatch)
 		}
-		s.sendRequests(work.requested)
+		s.sendRequests(&work.requested)
 		written = nil
 		switch {
 		case work.urgent != nil:
@@ -82,7 +82,7 @@ func (s *Sender) Run() {
 
 // writerWork is what the writer does next.
 type writerWork struct {
-	requested     []bgp.Prefix
+	requested     requests
 	urgent        *batch
 	workerCount   int
 	sendsEndOfRIB bool
@@ -138,7 +138,7 @@ func (s *Sender) sendBulkBatch() {
 		s.isBulkBlocked = dequeued == nil && len(s.writes) > 0
 	})
 	if dequeued != nil {
-		background.Run(len(dequeued.signedRoutes), func() { write = dequeued.encode() })
+		background.Run(len(dequeued.signedRoutes)+len(dequeued.items), func() { write = dequeued.encode() })
 	}
 	s.releaseEncoder()
 	if write != nil {

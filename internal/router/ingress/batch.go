@@ -10,6 +10,7 @@ import (
 	"pathseal.example/pathseal/internal/base/pool"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/background"
@@ -48,6 +49,9 @@ type receivedPath struct {
 	// keys has one element per hop, nil where the key is not in the view.
 	keys                           []*Key
 	hasUnknownKey, hasWithdrawnKey bool
+	// isResolved means that keys is set. lastAccepted starts the list of the path's elements of batch.acceptedPaths.
+	isResolved   bool
+	lastAccepted int32
 	// awaitsUnsigned is set at the commit. See rib.Announcement.
 	awaitsUnsigned bool
 }
@@ -57,8 +61,9 @@ type acceptedPath struct {
 	// Attributes alias those of the receivedPath. They are not set if the decision is a rejection.
 	policy.Attributes
 	decision policy.Decision
-	received int32
-	id       rib.PathID
+	// received is a position in batch.paths, and previous one in batch.acceptedPaths or noPosition.
+	received, previous int32
+	id                 rib.PathID
 }
 
 // entry is the announcement or withdrawal of one prefix.
@@ -68,9 +73,14 @@ type entry struct {
 	// path and accepted are positions in batch.paths and batch.acceptedPaths.
 	path, accepted              int32
 	signatureOffset, hintOffset int32
-	index                       rib.Index
-	hasIndex                    bool
-	isDeferred                  bool
+	// firstCheck is the position of the most recent hop among the checks of a verifier.
+	firstCheck int32
+	// item is a position in batch.items, or noPosition. position is that of a packed route in its set.
+	item       int32
+	index      rib.Index
+	position   uint8
+	hasIndex   bool
+	isDeferred bool
 	// If needsVerification is set, the signatures of the unverifiedCount most recent hops decide the state.
 	needsVerification          bool
 	unverifiedCount, hintCount uint8
@@ -102,6 +112,9 @@ type batch struct {
 	hints      []p256.Hint
 	update     bgp.Update
 	parsedPath bgpsec.Path
+	// attributeByteCount is the length of the variable attributes in paths.
+	attributeByteCount int
+	packedData
 
 	// These are used only if the entries are compact re-signs.
 	resigns      []resignEntry
@@ -114,9 +127,13 @@ var smallBatches, largeBatches pool.Pool[batch]
 
 // newBatch is called with r.mutex held.
 func (r *Receiver) newBatch(cause transition.Cause, batches *pool.Pool[batch]) *batch {
+	return r.newSessionBatch(r.session, cause, batches)
+}
+
+func (r *Receiver) newSessionBatch(session *bgp.Session, cause transition.Cause, batches *pool.Pool[batch]) *batch {
 	b := batches.Get()
-	b.pool = batches
-	b.receiver, b.session, b.importPolicy, b.cause, b.startTime = r, r.session, r.importPolicy.Load(), cause, clock.Now()
+	b.pool, b.receiver, b.session = batches, r, session
+	b.importPolicy, b.cause, b.startTime = r.importPolicy.Load(), cause, clock.Now()
 	return b
 }
 
@@ -124,6 +141,8 @@ func (b *batch) free() {
 	b.entries, b.paths, b.acceptedPaths, b.signatures = b.entries[:0], b.paths[:0], b.acceptedPaths[:0], b.signatures[:0]
 	b.receiver, b.session, b.importPolicy, b.messageCount, b.hasPending, b.isBulk = nil, nil, nil, 0, false, false
 	b.resigns, b.resignGroups, b.hints = b.resigns[:0], b.resignGroups[:0], b.hints[:0]
+	b.hasDeferred, b.attributeByteCount = false, 0
+	b.packedData.reset()
 	b.pool.Put(b)
 }
 
@@ -139,21 +158,38 @@ func (b *batch) finishPath() int32 {
 			return int32(last - 1)
 		}
 	}
-	added.match = b.importPolicy.Match(&added.Attributes)
+	added.match, added.isResolved, added.lastAccepted = b.importPolicy.Match(&added.Attributes), false, noPosition
+	b.attributeByteCount += len(added.ASPath) + len(added.Transitive) + len(added.ClusterList)
 	return int32(last)
 }
 
-// addEntries adds entries whose signatures, if any, the caller appends next.
+// addEntries adds entries whose BGPsec signatures, if any, the caller appends next.
 func (b *batch) addEntries(prefixes []bgp.Prefix, path int32, arrivalTime time.Duration) {
+	for _, prefix := range prefixes {
+		b.addEntry(prefix, path, arrivalTime)
+	}
+}
+
+func (b *batch) addEntry(prefix bgp.Prefix, path int32, arrivalTime time.Duration) *entry {
 	if path >= 0 && b.paths[path].match.Reason.IsLoop() {
 		path = pathWithdrawn
 	}
-	for _, prefix := range prefixes {
-		// Field stores avoid a stack temporary, whose copy stalls store forwarding.
-		b.entries = append(b.entries, entry{})
-		added := &b.entries[len(b.entries)-1]
-		added.prefix, added.path, added.arrivalTime, added.signatureOffset = prefix, path, arrivalTime, int32(len(b.signatures))
-	}
+	// Field stores avoid a stack temporary, whose copy stalls store forwarding.
+	b.entries = append(b.entries, entry{})
+	added := &b.entries[len(b.entries)-1]
+	added.prefix, added.path, added.arrivalTime = prefix, path, arrivalTime
+	added.signatureOffset, added.item = int32(len(b.signatures)), noPosition
+	return added
+}
+
+// addStoredMember adds a packed route of the table. hops and changed are as for addStoredItem.
+func (b *batch) addStoredMember(
+	tx *rib.ReadTx, prefix bgp.Prefix, route *rib.Route, hops []bgpsec.Hop, changed []packed.Attestation, arrivalTime time.Duration,
+) *entry {
+	item := b.addStoredItem(tx, route, hops, changed)
+	added := b.addEntry(prefix, b.items[item].path, arrivalTime)
+	added.item, added.position = item, route.Position
+	return added
 }
 
 // addStoredRoutes adds the peer's latest routes from the table.
@@ -170,14 +206,22 @@ func (b *batch) addStoredRoutes(indexes []rib.Index) {
 				arrivalTime = math.MinInt64 // Before every view, so that the route cannot become pending again.
 			default:
 			}
+			if route.Group != 0 {
+				b.addStoredMember(tx, tx.GetPrefix(index), &route, nil, nil, arrivalTime)
+				continue
+			}
 			tx.LoadReceived(route.Path, &pool.ExtendSlice(&b.paths).Attributes)
-			b.addEntries([]bgp.Prefix{tx.GetPrefix(index)}, b.finishPath(), arrivalTime)
+			b.addEntry(tx.GetPrefix(index), b.finishPath(), arrivalTime)
 			b.signatures = tx.AppendSignatures(b.signatures, route)
 		}
 	})
 }
 
+// getSignedPath returns no signatures for a packed entry.
 func (b *batch) getSignedPath(entry *entry) bgpsec.Path {
+	if entry.item != noPosition {
+		return bgpsec.Path{}
+	}
 	hops := b.paths[entry.path].Hops
 	return bgpsec.Path{Hops: hops, Signatures: b.signatures[entry.signatureOffset:][:len(hops)]}
 }
@@ -211,7 +255,7 @@ func (b *batch) process() {
 	r.deferred.add(b.session, func() {
 		background.AcquireSlot(background.PriorityInput)
 		defer background.ReleaseSlot()
-		background.Run(deferredCount, func() { b.verify(true) })
+		background.Run(b.countSigned(deferredCount), func() { b.verify(true) })
 	}, func() {
 		b.commit(true, true)
 		b.free()
@@ -219,6 +263,14 @@ func (b *batch) process() {
 			<-r.deferred.updateTokens
 		}
 	})
+}
+
+// countSigned returns about how many of entryCount signed entries have signatures of their own.
+func (b *batch) countSigned(entryCount int) int {
+	if len(b.signatures) == 0 {
+		return len(b.items)
+	}
+	return entryCount
 }
 
 func (r *Receiver) countUpdates(count int) {
@@ -264,7 +316,7 @@ func (b *batch) findIndexes(tx *rib.ReadTx) {
 // compareWithTable skips the oldest hops that equal those of the peer's valid route to the same
 // prefix, and marks the re-signs and table transfers that later updates may overtake.
 func (b *batch) compareWithTable() (deferredCount int) {
-	if len(b.signatures) == 0 {
+	if len(b.signatures) == 0 && (len(b.items) == 0 || len(b.entries) < minTransferSize) {
 		return 0
 	}
 	r, changeCount := b.receiver, 0
@@ -272,7 +324,7 @@ func (b *batch) compareWithTable() (deferredCount int) {
 		b.findIndexes(tx)
 		for position := range b.entries {
 			entry := &b.entries[position]
-			if entry.needsVerification && entry.hasIndex && !r.pipeline.isReplacingKey.Load() {
+			if entry.needsVerification && entry.hasIndex && entry.item == noPosition && !r.pipeline.isReplacingKey.Load() {
 				verifiedCount, isResign := tx.CompareWithValid(r.source, entry.index, &b.paths[entry.path].Attributes, b.getSignedPath(entry).Signatures)
 				entry.unverifiedCount, entry.isDeferred = entry.unverifiedCount-uint8(verifiedCount), isResign
 			}

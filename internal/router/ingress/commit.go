@@ -1,8 +1,6 @@
 package ingress
 
 import (
-	"slices"
-
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/rib"
@@ -34,8 +32,7 @@ func (b *batch) commit(isDeferred, isBulk bool) {
 		r.lastIndex.Store(uint32(c.lastIndex))
 		r.pipeline.resignCount.Add(c.resignCount)
 		r.pipeline.resignSegmentCount.Add(c.resignSegmentCount)
-		counts, limit := tx.GetCounts(r.source), int(r.maxPrefixCount.Load())
-		exceedsLimit = c.isTableFull || limit > 0 && counts.PrefixCount-counts.RetainedCount > limit
+		exceedsLimit = c.isTableFull || r.exceedsPrefixLimit(&tx.ReadTx)
 		mustWait = !isDeferred && len(r.deferred.overtaken) > maxOvertakenCount
 		hasAwaitingUnsigned = c.hasAwaitingUnsigned
 	})
@@ -82,6 +79,7 @@ func (c *committer) commitEntries(isDeferred bool) {
 			c.commitWithdrawal(entry)
 		}
 	}
+	c.releaseGroups()
 	for position := range c.acceptedPaths {
 		if id := c.acceptedPaths[position].id; id != 0 {
 			c.tx.ReleasePath(id)
@@ -94,7 +92,7 @@ func (c *committer) internPaths() {
 		accepted := &c.acceptedPaths[position]
 		received := &c.paths[accepted.received]
 		accepted.id = c.tx.InternPath(c.receiver.source, &received.Attributes, accepted.getAttributes())
-		received.hasWithdrawnKey = slices.ContainsFunc(received.keys, func(key *Key) bool { return key != nil && key.isWithdrawn })
+		received.hasWithdrawnKey = received.hasFlaggedKey()
 		received.awaitsUnsigned = (received.hasUnknownKey || received.hasWithdrawnKey) && c.mayRequestUnsigned(received)
 	}
 }
@@ -109,6 +107,12 @@ func (c *committer) commitAnnouncement(entry *entry) bool {
 		Prefix: entry.prefix, IndexHint: entry.index, Path: accepted.id, State: entry.state, Reason: accepted.decision.Reason,
 		IsRevalidation: c.cause != transition.CauseUpdate, IsResign: len(c.resigns) > 0,
 		Signatures: c.getSignedPath(entry).Signatures, ArrivalTime: entry.arrivalTime,
+	}
+	if entry.item != noPosition {
+		route.Member = rib.Member{Group: c.findGroup(entry), Position: entry.position}
+		if route.Group == 0 {
+			return false
+		}
 	}
 	if c.paths[entry.path].hasWithdrawnKey && (route.State == model.RouteValid || route.State == model.RoutePending) {
 		route.State = model.RouteInvalid
@@ -127,7 +131,7 @@ func (c *committer) commitAnnouncement(entry *entry) bool {
 		c.receiver.scheduleExpiry(c.tx, entry.arrivalTime)
 	} else if (outcome == rib.OutcomeResigned || outcome == rib.OutcomeBestResigned) && !route.IsRevalidation {
 		c.resignCount++
-		c.resignSegmentCount += uint64(len(route.Signatures))
+		c.resignSegmentCount += uint64(len(c.paths[entry.path].Hops))
 	}
 	if outcome == rib.OutcomeBestResigned {
 		c.receiver.pipeline.options.StoreHints(c.tx, c.lastIndex, c.hints[entry.hintOffset:][:entry.unverifiedCount])

@@ -23,11 +23,13 @@ func (b *batch) addMessage(body []byte, encoding bgp.Encoding) error {
 			continue
 		}
 		path := &pool.ExtendSlice(&b.paths).Attributes
-		if err := b.copyAttributes(path, bgp.Family(family)); err != nil {
+		b.copyAttributes(path, bgp.Family(family))
+		if err := b.copySignedPath(path); err != nil {
 			b.paths = b.paths[:len(b.paths)-1]
 			b.addWithdrawals(prefixes, err)
 			continue
 		}
+		path.DerivePathFields(b.receiver.pipeline.options.ASN)
 		if encoding.Internal && encoding.BGPsec[family] && len(path.ASPath) == 0 && update.Attributes.BGPsecPath == nil {
 			path.Flags |= policy.FlagSignedOrigin
 		}
@@ -52,8 +54,8 @@ func (b *batch) logMalformed(reason error, prefixCount int) {
 	})
 }
 
-// copyAttributes fills path from b.update. An error means treat-as-withdraw.
-func (b *batch) copyAttributes(path *policy.Attributes, family bgp.Family) error {
+// copyAttributes fills path, except for its hops and the fields that derive from them, from b.update.
+func (b *batch) copyAttributes(path *policy.Attributes, family bgp.Family) {
 	attributes := &b.update.Attributes
 	path.Header = policy.Header{
 		Flags: b.importPolicy.GetSenderFlags(), Origin: attributes.Origin,
@@ -72,22 +74,10 @@ func (b *batch) copyAttributes(path *policy.Attributes, family bgp.Family) error
 	path.Transitive = append(path.Transitive[:0], attributes.Transitive...)
 	path.ClusterList = append(path.ClusterList[:0], attributes.ClusterList...)
 	path.ASPath, path.Hops = append(path.ASPath[:0], attributes.ASPath...), path.Hops[:0]
-	b.parsedPath.Signatures = b.parsedPath.Signatures[:0]
-	if attributes.BGPsecPath != nil {
-		if err := b.copySignedPath(path); err != nil {
-			return err
-		}
-	}
-	path.DerivePathFields(b.receiver.pipeline.options.ASN)
-	return nil
 }
 
-// copySignedPath applies the checks of RFC 8205 section 5.2 that need neither a key nor the import policy.
-func (b *batch) copySignedPath(path *policy.Attributes) error {
-	if err := bgpsec.ParsePath(b.update.Attributes.BGPsecPath, &b.parsedPath); err != nil {
-		return err
-	}
-	hops, pathLength := b.parsedPath.Hops, 0
+// checkHops applies the checks of RFC 8205 section 5.2 that need neither a key nor the import policy.
+func checkHops(hops []bgpsec.Hop) error {
 	for index := range hops {
 		if hops[index].Flags&bgpsec.FlagConfederation != 0 {
 			return errors.New("a Secure_Path segment has the Confed_Segment flag")
@@ -95,6 +85,24 @@ func (b *batch) copySignedPath(path *policy.Attributes) error {
 		if hops[index].ASN == 0 {
 			return errors.New("a Secure_Path segment has AS 0") // RFC 7607
 		}
+	}
+	return nil
+}
+
+// copySignedPath adds the BGPsec_PATH of b.update, if it has one, to path. An error means treat-as-withdraw.
+func (b *batch) copySignedPath(path *policy.Attributes) error {
+	b.parsedPath.Signatures = b.parsedPath.Signatures[:0]
+	if b.update.Attributes.BGPsecPath == nil {
+		return nil
+	}
+	if err := bgpsec.ParsePath(b.update.Attributes.BGPsecPath, &b.parsedPath); err != nil {
+		return err
+	}
+	hops, pathLength := b.parsedPath.Hops, 0
+	if err := checkHops(hops); err != nil {
+		return err
+	}
+	for index := range hops {
 		pathLength += int(hops[index].PCount)
 	}
 	switch {

@@ -126,7 +126,7 @@ func (b *batch) addResign(route *bgpsec.Resign) {
 	b.resigns = append(b.resigns, resignEntry{int32(len(b.resignGroups) - 1), route.BaseTag})
 	b.entries = append(b.entries, entry{})
 	added := &b.entries[len(b.entries)-1]
-	added.prefix, added.arrivalTime, added.isDeferred = route.Prefix, b.startTime, true
+	added.prefix, added.arrivalTime, added.isDeferred, added.item = route.Prefix, b.startTime, true, noPosition
 	added.signatureOffset, added.hintOffset, added.hintCount = int32(offset), int32(hintOffset), uint8(route.ChangedCount)
 }
 

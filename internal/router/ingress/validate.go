@@ -10,7 +10,7 @@ import (
 	"pathseal.example/pathseal/internal/router/rib"
 )
 
-// This file and verify.go alone produce model.RouteValid.
+// This file and verify.go alone make a route model.RouteValid, or let a packed re-sign keep it so.
 
 var errAttributesTooLarge = errors.New("the attributes exceed 64 KiB in their stored form")
 
@@ -26,7 +26,9 @@ func (b *batch) classifyEntries() {
 		}
 		if path != &b.paths[entry.path] {
 			path = &b.paths[entry.path]
-			path.resolveKeys(validator)
+			if !path.isResolved {
+				path.resolveKeys(validator)
+			}
 			originASN = path.GetOriginASN(b.receiver.pipeline.options.ASN)
 		}
 		decision := b.importPolicy.Decide(path.match, entry.prefix, validator.ValidateOrigin(entry.prefix, originASN))
@@ -50,13 +52,14 @@ func (b *batch) classifyEntries() {
 
 // applyDecision returns a position in acceptedPaths, or -1 if the table cannot store the attributes.
 func (b *batch) applyDecision(path int32, decision policy.Decision) int32 {
-	for position := len(b.acceptedPaths) - 1; position >= 0 && b.acceptedPaths[position].received == path; position-- {
+	lastAccepted := &b.paths[path].lastAccepted
+	for position := *lastAccepted; position != noPosition; position = b.acceptedPaths[position].previous {
 		if b.acceptedPaths[position].decision == decision {
-			return int32(position)
+			return position
 		}
 	}
 	received, accepted := &b.paths[path].Attributes, pool.ExtendSlice(&b.acceptedPaths)
-	accepted.received, accepted.decision = path, decision
+	accepted.received, accepted.decision, accepted.previous = path, decision, *lastAccepted
 	if decision.Reason == policy.ReasonAccepted {
 		b.importPolicy.Apply(decision, received, &accepted.Attributes)
 	}
@@ -64,13 +67,15 @@ func (b *batch) applyDecision(path int32, decision policy.Decision) int32 {
 		b.acceptedPaths = b.acceptedPaths[:len(b.acceptedPaths)-1]
 		return -1
 	}
-	return int32(len(b.acceptedPaths) - 1)
+	*lastAccepted = int32(len(b.acceptedPaths) - 1)
+	return *lastAccepted
 }
 
 func getKeyID(hop *bgpsec.Hop) model.KeyID { return model.KeyID{ASN: hop.ASN, SKI: hop.SKI} }
 
 func (p *receivedPath) resolveKeys(validator Validator) {
 	p.keys, p.hasUnknownKey, p.hasWithdrawnKey = p.keys[:0], false, false
+	p.isResolved = true
 	for index := range p.Hops {
 		key, isWithdrawn := validator.FindKey(getKeyID(&p.Hops[index]))
 		p.keys, p.hasUnknownKey, p.hasWithdrawnKey = append(p.keys, key), p.hasUnknownKey || key == nil, p.hasWithdrawnKey || isWithdrawn
@@ -81,6 +86,9 @@ func (p *receivedPath) resolveKeys(validator Validator) {
 func (b *batch) classifySigned(entry *entry, validator Validator) {
 	path := &b.paths[entry.path]
 	entry.state = model.RouteInvalid
+	if entry.item != noPosition && !b.items[entry.item].attested.Contains(entry.position) {
+		return
+	}
 	if !path.hasUnknownKey {
 		entry.needsVerification, entry.unverifiedCount = true, uint8(len(path.Hops))
 		return

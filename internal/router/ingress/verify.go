@@ -5,6 +5,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/pool"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
 )
@@ -50,59 +51,136 @@ const unhintedBatchesAfterFailure = 64
 type verifier struct {
 	bgpsec.Digester
 	entries []*entry
-	items   []p256.VerifyItem
+	// items and keys have one element for each input of the Digester.
+	items []p256.VerifyItem
+	keys  []*Key
 }
 
 var verifierPool pool.Pool[verifier]
 
+func newVerifier() *verifier {
+	v := verifierPool.Get()
+	v.entries, v.items, v.keys = v.entries[:0], v.items[:0], v.keys[:0]
+	return v
+}
+
+func (v *verifier) addCheck(key *Key, signature *p256.Signature) *p256.VerifyItem {
+	item := pool.ExtendSlice(&v.items)
+	item.Key, item.Signature, item.Hint = key.publicKeys[0], *signature, p256.Hint{}
+	v.keys = append(v.keys, key)
+	return item
+}
+
+// addAttestations adds one check for each attestation of the most recent hops of a path whose keys are all known.
+// It returns the position of the first.
+func (v *verifier) addAttestations(path *receivedPath, set *packed.SetHash, attestations []packed.Attestation, ownASN uint32) int32 {
+	first := int32(len(v.items))
+	for hop := range attestations {
+		packed.AddDigestInput(&v.Digester, set, &attestations[hop].Members, path.Hops, hop, ownASN)
+		v.addCheck(path.keys[hop], &attestations[hop].Signature)
+	}
+	return first
+}
+
+// runChecks sets Valid in each item. aggregateFailed is as for p256.VerifyBatch.
+func (v *verifier) runChecks(pipeline *Pipeline) (aggregateFailed bool) {
+	for index, digest := range v.ComputeDigests() {
+		v.items[index].Digest = digest
+	}
+	aggregateFailed = p256.VerifyBatch(v.items)
+	for index, key := range v.keys {
+		if item := &v.items[index]; !item.Valid && len(key.publicKeys) > 1 {
+			item.Valid = key.Verify(item.Digest, &item.Signature)
+		}
+	}
+	pipeline.verificationCount.Add(uint64(len(v.items)))
+	return aggregateFailed
+}
+
+// haveAllPassed returns the result of count checks from first on.
+func (v *verifier) haveAllPassed(first int32, count int) bool {
+	for index := range count {
+		if !v.items[int(first)+index].Valid {
+			return false
+		}
+	}
+	return true
+}
+
 // verify decides the state of either the deferred entries or the others.
 func (b *batch) verify(isDeferred bool) {
-	if len(b.signatures) == 0 {
+	if len(b.signatures)+len(b.items) == 0 {
 		return
 	}
-	v := verifierPool.Get()
+	v := newVerifier()
 	defer verifierPool.Put(v)
 	unhintedBatchCount := &b.receiver.deferred.unhintedBatchCount
 	if unhintedBatchCount.Load() > 0 {
 		unhintedBatchCount.Add(-1)
 		clear(b.hints)
 	}
-	v.entries, v.items = v.entries[:0], v.items[:0]
 	for position := range b.entries {
 		if entry := &b.entries[position]; entry.needsVerification && entry.isDeferred == isDeferred {
 			v.addEntry(b, entry)
 		}
 	}
-	for index, digest := range v.ComputeDigests() {
-		v.items[index].Digest = digest
-	}
-	if aggregateFailed := p256.VerifyBatch(v.items); aggregateFailed {
+	if aggregateFailed := v.runChecks(b.receiver.pipeline); aggregateFailed {
 		unhintedBatchCount.Store(unhintedBatchesAfterFailure)
 	}
-	b.receiver.pipeline.verificationCount.Add(uint64(len(v.items)))
-	items := v.items
 	for _, entry := range v.entries {
-		entry.state = model.RouteValid
-		for hop, key := range b.paths[entry.path].keys[:entry.unverifiedCount] {
-			b.hints[int(entry.hintOffset)+hop] = items[hop].Hint
-			if item := &items[hop]; !item.Valid && (len(key.publicKeys) == 1 || !key.Verify(item.Digest, &item.Signature)) {
-				entry.state = model.RouteInvalid
-			}
+		entry.state = model.RouteInvalid
+		if v.haveAllPassed(entry.firstCheck, int(entry.unverifiedCount)) {
+			entry.state = model.RouteValid
 		}
-		items = items[entry.unverifiedCount:]
+		for hop := 0; entry.item == noPosition && hop < int(entry.unverifiedCount); hop++ {
+			b.hints[int(entry.hintOffset)+hop] = v.items[int(entry.firstCheck)+hop].Hint
+		}
+	}
+	for position := range b.items {
+		b.items[position].firstCheck = noPosition
 	}
 }
 
 func (v *verifier) addEntry(b *batch, entry *entry) {
-	path := b.getSignedPath(entry)
+	ownASN := b.receiver.pipeline.options.ASN
 	v.entries = append(v.entries, entry)
+	if entry.item != noPosition {
+		item := &b.items[entry.item]
+		if item.firstCheck == noPosition {
+			item.firstCheck = v.addAttestations(&b.paths[item.path], &b.sets[item.set].Hash, b.getAttestations(item), ownASN)
+		}
+		entry.firstCheck = item.firstCheck
+		return
+	}
+	path := b.getSignedPath(entry)
 	if entry.hintCount < entry.unverifiedCount {
 		entry.hintCount = entry.unverifiedCount
 		entry.hintOffset, b.hints = int32(len(b.hints)), append(b.hints, make([]p256.Hint, entry.unverifiedCount)...)
 	}
-	v.AddInputs(path, int(entry.unverifiedCount), b.receiver.pipeline.options.ASN, entry.prefix)
+	entry.firstCheck = int32(len(v.items))
+	v.AddInputs(path, int(entry.unverifiedCount), ownASN, entry.prefix)
 	for hop, key := range b.paths[entry.path].keys[:entry.unverifiedCount] {
-		item := pool.ExtendSlice(&v.items)
-		item.Key, item.Signature, item.Hint = key.publicKeys[0], path.Signatures[hop], b.hints[int(entry.hintOffset)+hop]
+		v.addCheck(key, &path.Signatures[hop]).Hint = b.hints[int(entry.hintOffset)+hop]
+	}
+}
+
+// verify checks the new attestations of the re-signs whose keys are all in the view.
+func (b *resignBatch) verify() {
+	options := &b.receiver.pipeline.options
+	validator := options.GetValidator()
+	for position := range b.paths {
+		b.paths[position].resolveKeys(validator)
+	}
+	v := newVerifier()
+	defer verifierPool.Put(v)
+	for position := range b.items {
+		if item := &b.items[position]; !b.paths[item.path].hasUnknownKey {
+			item.firstCheck = v.addAttestations(&b.paths[item.path], &item.set, b.getAttestations(item), options.ASN)
+		}
+	}
+	v.runChecks(b.receiver.pipeline)
+	for position := range b.items {
+		item := &b.items[position]
+		item.isVerified = !b.paths[item.path].hasUnknownKey && v.haveAllPassed(item.firstCheck, len(b.getAttestations(item)))
 	}
 }

@@ -32,7 +32,13 @@ type Outgoing struct {
 func (e *Export) Equal(other *Export) bool {
 	left, right := *e, *other
 	left.settings.Filter, left.settings.Chain = right.settings.Filter, right.settings.Chain
-	return e.settings.Filter.equal(other.settings.Filter) && e.settings.Chain.equal(other.settings.Chain) && reflect.DeepEqual(left, right)
+	return e.HasSameFilters(other) && reflect.DeepEqual(left, right)
+}
+
+// HasSameFilters reports whether other tells the prefixes of a route apart in the same way.
+func (e *Export) HasSameFilters(other *Export) bool {
+	return e.OriginatesDefault() == other.OriginatesDefault() &&
+		e.settings.Filter.equal(other.settings.Filter) && e.settings.Chain.equal(other.settings.Chain)
 }
 
 // UsesOriginState reports whether Decide reads its originState.

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/policy"
@@ -23,6 +25,9 @@ type builder struct {
 	hops             []transition.Hop
 	storedSignatures []p256.Signature
 	signatures       [][64]byte
+	attestations     []packed.Attestation
+	members          [][packed.BitmapLength]byte
+	set              []byte
 }
 
 func (b *builder) setTime(now time.Time) {
@@ -62,7 +67,9 @@ func (b *builder) addRoute(tx *rib.ReadTx, kind transition.Kind, route rib.Route
 		tx.LoadReceived(route.Path, &b.attributes)
 		b.hops = AppendHops(b.hops[:0], &b.attributes)
 	}
-	if hasSignatures {
+	if hasSignatures && route.Group != 0 {
+		b.addAttestations(tx, route.Group, &body)
+	} else if hasSignatures {
 		b.storedSignatures, b.signatures = tx.AppendSignatures(b.storedSignatures[:0], route), b.signatures[:0]
 		for _, signature := range b.storedSignatures {
 			b.signatures = append(b.signatures, signature)
@@ -71,6 +78,17 @@ func (b *builder) addRoute(tx *rib.ReadTx, kind transition.Kind, route rib.Route
 	}
 	body.Hops = b.hops
 	b.encoder.AppendRoute(kind, &body, pathKey)
+}
+
+func (b *builder) addAttestations(tx *rib.ReadTx, group rib.GroupID, body *transition.Route) {
+	b.set = tx.AppendSetEncoding(b.set[:0], tx.GetGroupSet(group))
+	b.attestations = tx.AppendAttestations(b.attestations[:0], group, bgpsec.MaxHops)
+	b.signatures, b.members = b.signatures[:0], b.members[:0]
+	for index := range b.attestations {
+		b.signatures = append(b.signatures, b.attestations[index].Signature)
+		b.members = append(b.members, b.attestations[index].Members.Encode())
+	}
+	body.Set, body.Members, body.Signatures = b.set, b.members, b.signatures
 }
 
 // AppendHops appends the hops of a signed path, or one hop for each ASN of an unsigned one.

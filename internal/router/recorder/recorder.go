@@ -103,6 +103,21 @@ func (r *Recorder) OnRouteChange(tx *rib.Tx, change rib.Change) {
 	})
 }
 
+// OnPackedResign implements rib.Observer. It records the sampled routes, and counts the others.
+func (r *Recorder) OnPackedResign(tx *rib.Tx, source *rib.Source, indexes []rib.Index) {
+	r.setTime(tx.Now())
+	r.resignCount, r.resignSource = r.resignCount+len(indexes), source
+	for _, index := range indexes {
+		if r.isSampled(tx.GetPrefix(index)) {
+			route := tx.GetLatest(source, index)
+			r.resignCount--
+			r.OnRouteChange(tx, rib.Change{
+				Source: source, Index: index, Previous: route, Current: route, SignaturesOnly: true, WasUsable: true, Usable: true,
+			})
+		}
+	}
+}
+
 // OnBestChange implements rib.Observer.
 func (r *Recorder) OnBestChange(tx *rib.Tx, index rib.Index, previousState model.RouteState) {
 	r.setTime(tx.Now())

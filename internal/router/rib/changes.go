@@ -20,6 +20,9 @@ type Change struct {
 type Observer interface {
 	// OnRouteChange directly precedes the OnBestChange that the change causes.
 	OnRouteChange(tx *Tx, change Change)
+	// OnPackedResign stands for one OnRouteChange for each of source's valid routes to indexes, which were and stay
+	// valid and changed only in signatures. It must not keep indexes.
+	OnPackedResign(tx *Tx, source *Source, indexes []Index)
 	// OnBestChange is not called for a re-sign.
 	OnBestChange(tx *Tx, index Index, previousState model.RouteState)
 	// OnKeyUsageChange means that the first usable route with the key came, or that the last went.
@@ -54,7 +57,12 @@ const (
 	ChangeSignatures
 	// ChangeAlternative means that a path-valid iBGP route stays selected, and that an eBGP route changed.
 	ChangeAlternative
+	// ChangeFormat is ChangeSignatures for routes that have another signature format or prefix set.
+	ChangeFormat
 )
+
+// IsResign reports whether the routes are the same but for their signatures.
+func (k ChangeKind) IsResign() bool { return k == ChangeSignatures || k == ChangeFormat }
 
 // Subscriber is called at the end of each transaction that changed selected routes. isBulk is true
 // for a chunk of a large change. It must not change the table or keep changes.

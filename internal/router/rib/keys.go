@@ -60,7 +60,7 @@ func (t *Tx) releaseSourceKey(offset uint32) {
 	}
 }
 
-// countKeys adds a route to the usage of its keys (delta 1) or removes it (delta -1).
+// countKeys adds delta routes to the usage of the keys of a path. Added ones extend the scope of those keys to index.
 func (t *Tx) countKeys(index Index, path PathID, state model.RouteState, delta int32) {
 	for _, hop := range t.getRecord(path).getHops() {
 		sourceKey := &t.sourceKeys.getEntry(hop.getSourceKey()).value
@@ -82,6 +82,13 @@ func (t *Tx) countKeys(index Index, path PathID, state model.RouteState, delta i
 		if state.IsUsable() && key.UsableCount == 0 || state == model.RoutePending && key.PendingCount == 0 || key.RouteCount == 0 {
 			t.Notify(t.keyDrained)
 		}
+	}
+}
+
+// extendKeyScopes adds scope to that of each key of a path.
+func (t *Tx) extendKeyScopes(path PathID, scope *Scope) {
+	for _, hop := range t.getRecord(path).getHops() {
+		t.keys.getEntry(t.sourceKeys.getEntry(hop.getSourceKey()).value.key).value.scope.Merge(*scope)
 	}
 }
 

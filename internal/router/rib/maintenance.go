@@ -66,10 +66,13 @@ func (t *Tx) evacuateRoutes(index Index) {
 	for position := range len(t.getCandidates(index)) {
 		route := t.getCandidates(index)[position]
 		path := t.evacuatePath(t.getPath(route))
-		if route.isSigned() {
+		switch {
+		case route.isPacked():
+			t.getGroup(GroupID(route.reference)).path = path
+		case route.isBGPsec():
 			route.reference = t.words.evacuate(route.reference)
 			t.getBlock(route.reference).path = path
-		} else {
+		default:
 			route.reference = uint32(path)
 		}
 		t.getCandidates(index)[position] = route

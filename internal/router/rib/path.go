@@ -127,10 +127,14 @@ func (t *Tx) resizeScratch(wordCount int) *record {
 // in the same transaction. accepted, which is nil for a rejected route, may differ from received in
 // its Header and Transitive. InternPath returns 0 when the table is full.
 func (t *Tx) InternPath(source *Source, received, accepted *policy.Attributes) PathID {
-	if t.paths.wordCount > maxPathWords || t.words.isFull() || t.keys.words.isFull() || t.sourceKeys.words.isFull() {
+	if t.isPathStoreFull() {
 		return 0
 	}
 	return t.internScratch(t.encodeRecord(source, received, accepted))
+}
+
+func (t *ReadTx) isPathStoreFull() bool {
+	return t.paths.wordCount > maxPathWords || t.words.isFull() || t.keys.words.isFull() || t.sourceKeys.words.isFull()
 }
 
 // internScratch consumes the references that encoded holds. It ignores records in evacuating pages,
@@ -159,6 +163,13 @@ func (t *Tx) evacuatePath(id PathID) PathID {
 	if !t.words.isEvacuating(uint32(id)) {
 		return id
 	}
+	encoded := t.copyToScratch(id)
+	t.ReleasePath(id)
+	return t.internScratch(encoded)
+}
+
+// copyToScratch is encodeRecord for a stored path.
+func (t *Tx) copyToScratch(id PathID) *record {
 	encoded := t.resizeScratch(t.words.getBlockWords(uint32(id)))
 	copy(t.paths.scratch, t.words.items[id:])
 	encoded.referenceCount = 1
@@ -166,8 +177,7 @@ func (t *Tx) evacuatePath(id PathID) PathID {
 	for _, hop := range encoded.getHops() {
 		t.sourceKeys.getEntry(hop.getSourceKey()).referenceCount++
 	}
-	t.ReleasePath(id)
-	return t.internScratch(encoded)
+	return encoded
 }
 
 // ReleasePath drops a reference from InternPath.

@@ -14,6 +14,9 @@ import (
 // GetHeader returns the fixed-size attributes of a path after the import policy.
 func (t *ReadTx) GetHeader(id PathID) policy.Header { return t.getHeaderID(t.getRecord(id)).accepted }
 
+// CountHops returns the number of signed hops of a path.
+func (t *ReadTx) CountHops(id PathID) int { return int(t.getRecord(id).hopCount) }
+
 // GetFingerprint returns a non-zero value that differs between paths, even if id is reused.
 func (t *ReadTx) GetFingerprint(id PathID) uint64 {
 	// The hash covers the offsets of keys, which can have another meaning after a removal.
@@ -99,7 +102,7 @@ func (t *ReadTx) isUnsignedFormOf(unsignedID, signedID PathID) bool {
 // inputs are unchanged. isResign means that it has the same header and networks.
 func (t *ReadTx) CompareWithValid(source *Source, index Index, received *policy.Attributes, signatures []p256.Signature) (verifiedHopCount int, isResign bool) {
 	usable, _ := t.findCandidates(source, index)
-	if !usable.isSigned() {
+	if !usable.isBGPsec() {
 		return 0, false
 	}
 	block := t.getBlock(usable.reference)

@@ -18,20 +18,20 @@ func (p routePair) appendDistinct(dst []candidate) []candidate {
 
 // newCandidate stores and counts a route, which the caller must pass to replaceRoutes.
 func (t *Tx) newCandidate(source *Source, index Index, route *Announcement, generation uint8) candidate {
-	added := candidate{reference: uint32(route.Path), source: source.number, reason: route.Reason, flags: uint8(route.State) | generation}
-	t.getRecord(route.Path).referenceCount++
-	if len(route.Signatures) > 0 {
-		wordCount := 1 + len(route.Signatures)*signatureWords
-		if route.State == model.RoutePending {
-			wordCount += pendingTimesWords
-		}
-		added.reference, added.flags = t.words.allocate(wordCount), added.flags|flagSigned
-		block := t.getBlock(added.reference)
-		*block = signatureBlock{route.Path, uint16(len(route.Signatures)), uint16(len(route.Signatures))}
-		t.statistics.SignatureCount += copy(block.getSignatures(), route.Signatures)
-		if route.State == model.RoutePending {
-			*block.getPendingTimes() = pendingTimes{route.ArrivalTime, NoChangeTime}
-		}
+	added := candidate{reference: uint32(route.Path), source: source.number, detail: uint8(route.Reason), flags: uint8(route.State) | generation}
+	isPending := route.State == model.RoutePending
+	switch {
+	case route.Group != 0:
+		added.reference, added.detail = uint32(t.acquireGroup(index, route, isPending)), route.Position
+		added.flags |= flagPacked
+	case len(route.Signatures) > 0:
+		added.reference = t.allocateBlock(route, isPending)
+		added.flags |= flagBGPsec
+	default:
+		t.getRecord(route.Path).referenceCount++
+	}
+	if isPending {
+		*t.getCandidateTimes(added) = pendingTimes{route.ArrivalTime, NoChangeTime}
 	}
 	source.scope.add(index)
 	if nextHop := t.getNextHop(route.Path); nextHop != nil {
@@ -41,10 +41,36 @@ func (t *Tx) newCandidate(source *Source, index Index, route *Announcement, gene
 	return added
 }
 
+func (t *Tx) allocateBlock(route *Announcement, isPending bool) uint32 {
+	wordCount := 1 + len(route.Signatures)*signatureWords
+	if isPending {
+		wordCount += pendingTimesWords
+	}
+	offset := t.words.allocate(wordCount)
+	block := t.getBlock(offset)
+	*block = signatureBlock{route.Path, uint16(len(route.Signatures)), uint16(len(route.Signatures))}
+	t.statistics.SignatureCount += copy(block.getSignatures(), route.Signatures)
+	t.getRecord(route.Path).referenceCount++
+	return offset
+}
+
+// releaseCandidate frees what only a dropped route refers to.
+func (t *Tx) releaseCandidate(stored candidate) {
+	if stored.isPacked() {
+		t.releaseGroup(GroupID(stored.reference), 1)
+		return
+	}
+	t.ReleasePath(t.getPath(stored))
+	if stored.isBGPsec() {
+		t.statistics.SignatureCount -= int(t.getBlock(stored.reference).hopCount)
+		t.words.release(stored.reference)
+	}
+}
+
 func (t *Tx) countRoute(source *Source, index Index, stored candidate, delta int) {
 	source.counts.States[stored.getState()] += delta
-	if stored.reason != 0 {
-		source.rejectCounts[stored.reason] += delta
+	if reason := t.getReason(stored); reason != 0 {
+		source.rejectCounts[reason] += delta
 	}
 	if stored.isSigned() {
 		t.countKeys(index, t.getPath(stored), stored.getState(), int32(delta))
@@ -76,16 +102,25 @@ func (t *Tx) replaceRoutes(source *Source, index Index, previous, next routePair
 		})
 	}
 	if isResign && next.usable.isSelected() {
-		t.addBestChange(index, source, 0, ChangeSignatures)
+		t.publishResign(index, previous.usable, next.usable)
 	} else if !isResign && next.usable != previous.usable {
 		t.selectAfterChange(source, index, previousBest, next.usable)
 	}
 	for _, stored := range dropped {
-		t.ReleasePath(t.getPath(stored))
-		if stored.isSigned() {
-			t.statistics.SignatureCount -= int(t.getBlock(stored.reference).hopCount)
-			t.words.release(stored.reference)
-		}
+		t.releaseCandidate(stored)
+	}
+}
+
+// publishResign tells subscribers that the selected route has changed only in signatures.
+func (t *Tx) publishResign(index Index, previous, current candidate) {
+	source := t.sources[current.source]
+	switch previousSet, currentSet := t.getCandidateSet(previous), t.getCandidateSet(current); {
+	case previousSet != currentSet:
+		t.addBestChange(index, source, 0, ChangeFormat)
+	case currentSet == 0 || !t.isSamePath(t.getPath(previous), t.getPath(current)):
+		t.addBestChange(index, source, 0, ChangeSignatures)
+	default:
+		// An attestation covers no other, so those that peers have remain valid.
 	}
 }
 

@@ -19,6 +19,7 @@ type Route struct {
 	Path   PathID
 	// block is the offset of the route's signatureBlock, or 0.
 	block uint32
+	Member
 	State model.RouteState
 	// Reason says why the import policy rejected the route.
 	Reason policy.Reason
@@ -26,14 +27,22 @@ type Route struct {
 	IsBest, IsRetained bool
 }
 
+// Member locates a packed route. Group is 0 for any other.
+type Member struct {
+	Group GroupID
+	// Position is that of the prefix in the group's set.
+	Position uint8
+}
+
 // candidate is the stored form of a route. The zero value stands for none.
 type candidate struct {
-	// reference is a PathID, or with flagSigned the offset of a signatureBlock.
+	// reference is a PathID, with flagBGPsec the offset of a signatureBlock, or with flagPacked a GroupID.
 	// With flagList it is the offset of a list of candidates, and source is that list's length.
 	reference uint32
 	source    uint16
-	reason    policy.Reason
-	flags     uint8
+	// detail is a policy.Reason, or with flagPacked the position in the set.
+	detail uint8
+	flags  uint8
 }
 
 // The low bits of candidate.flags hold the state.
@@ -41,15 +50,26 @@ const (
 	stateMask = 1<<3 - 1
 	// flagSelected can be set only on a prefix's first candidate.
 	flagSelected   = 1 << 3
-	flagSigned     = 1 << 4
+	flagBGPsec     = 1 << 4
 	flagGeneration = 1 << 5
 	flagList       = 1 << 6
+	flagPacked     = 1 << 7
 )
 
 func (c candidate) getState() model.RouteState { return model.RouteState(c.flags & stateMask) }
 func (c candidate) isPresent() bool            { return c.flags != 0 }
-func (c candidate) isSigned() bool             { return c.flags&flagSigned != 0 }
+func (c candidate) isSigned() bool             { return c.flags&(flagBGPsec|flagPacked) != 0 }
+func (c candidate) isBGPsec() bool             { return c.flags&flagBGPsec != 0 }
+func (c candidate) isPacked() bool             { return c.flags&flagPacked != 0 }
+func (c candidate) getPosition() uint8         { return c.detail }
 func (c candidate) isSelected() bool           { return c.flags&flagSelected != 0 }
+
+func (c candidate) getMember() Member {
+	if c.isPacked() {
+		return Member{GroupID(c.reference), c.detail}
+	}
+	return Member{}
+}
 
 // signatureBlock is followed in memory by one signature per hop and, for a pending route, by pendingTimes.
 type signatureBlock struct {
@@ -75,8 +95,17 @@ func (b *signatureBlock) getSignatures() []p256.Signature {
 	return unsafe.Slice((*p256.Signature)(unsafe.Add(unsafe.Pointer(b), wordSize)), b.hopCount)
 }
 
-func (b *signatureBlock) getPendingTimes() *pendingTimes {
-	return (*pendingTimes)(unsafe.Add(unsafe.Pointer(b), (1+int(b.hopCount)*signatureWords)*wordSize))
+// getPendingTimes takes the block or the group of a pending route.
+func (t *ReadTx) getPendingTimes(block uint32, group GroupID) *pendingTimes {
+	words, offset := &t.words, block
+	if group != 0 {
+		words, offset = &t.groups, uint32(group)
+	}
+	return (*pendingTimes)(unsafe.Pointer(&words.items[int(offset)+words.getBlockWords(offset)-pendingTimesWords]))
+}
+
+func (t *ReadTx) getCandidateTimes(stored candidate) *pendingTimes {
+	return t.getPendingTimes(stored.reference, stored.getMember().Group)
 }
 
 func (t *ReadTx) getBlock(offset uint32) *signatureBlock {
@@ -84,10 +113,21 @@ func (t *ReadTx) getBlock(offset uint32) *signatureBlock {
 }
 
 func (t *ReadTx) getPath(stored candidate) PathID {
-	if stored.isSigned() {
+	switch {
+	case stored.isPacked():
+		return t.getGroup(GroupID(stored.reference)).path
+	case stored.isBGPsec():
 		return t.getBlock(stored.reference).path
+	default:
+		return PathID(stored.reference)
 	}
-	return PathID(stored.reference)
+}
+
+func (t *ReadTx) getReason(stored candidate) policy.Reason {
+	if stored.isPacked() {
+		return t.getGroup(GroupID(stored.reference)).reason
+	}
+	return policy.Reason(stored.detail)
 }
 
 // getCandidates returns table memory, which is valid until the next allocation.
@@ -150,10 +190,11 @@ func (t *ReadTx) findCandidates(source *Source, index Index) (usable, latest can
 func (t *ReadTx) describeRoute(stored candidate) (route Route) {
 	if stored.isPresent() {
 		source := t.sources[stored.source]
-		route.Source, route.Path, route.State, route.Reason = source, PathID(stored.reference), stored.getState(), stored.reason
+		route.Source, route.Path, route.Member = source, t.getPath(stored), stored.getMember()
+		route.State, route.Reason = stored.getState(), t.getReason(stored)
 		route.IsBest, route.IsRetained = stored.isSelected(), stored.flags&flagGeneration != source.generation
-		if stored.isSigned() {
-			route.Path, route.block = t.getBlock(stored.reference).path, stored.reference
+		if stored.isBGPsec() {
+			route.block = stored.reference
 		}
 	}
 	return route
@@ -192,7 +233,7 @@ func (t *ReadTx) Routes(index Index) iter.Seq[Route] {
 	}
 }
 
-// AppendSignatures appends a route's signatures to dst, the most recent first.
+// AppendSignatures appends a BGPsec route's signatures to dst, the most recent first.
 func (t *ReadTx) AppendSignatures(dst []p256.Signature, route Route) []p256.Signature {
 	if route.block == 0 {
 		return dst
@@ -225,11 +266,13 @@ func (t *ReadTx) PrefetchRoutes(source *Source, indexes []Index) {
 		return
 	}
 	for _, index := range indexes {
-		sum += t.words.items[t.entries.items[index].reference]
+		if entry := t.entries.items[index]; entry.flags&flagPacked == 0 {
+			sum += t.words.items[entry.reference]
+		}
 	}
 	for _, index := range indexes {
 		for _, stored := range t.getCandidates(index) {
-			if stored.isSigned() && (source == nil && stored.isSelected() || source != nil && stored.source == source.number) {
+			if stored.isBGPsec() && (source == nil && stored.isSelected() || source != nil && stored.source == source.number) {
 				block := t.words.items[stored.reference:][:t.words.getBlockWords(stored.reference)]
 				for offset := 0; offset < len(block); offset += signatureWords {
 					sum += block[offset]
@@ -240,15 +283,15 @@ func (t *ReadTx) PrefetchRoutes(source *Source, indexes []Index) {
 	runtime.KeepAlive(sum)
 }
 
-// GetBestPath returns three fields of GetBest, for callers that read many routes.
-func (t *ReadTx) GetBestPath(index Index) (*Source, PathID, model.RouteState) {
+// GetBestPath returns four fields of GetBest, for callers that read many routes.
+func (t *ReadTx) GetBestPath(index Index) (*Source, PathID, model.RouteState, Member) {
 	best := t.getSelected(index)
-	return t.sources[best.source], t.getPath(best), best.getState()
+	return t.sources[best.source], t.getPath(best), best.getState(), best.getMember()
 }
 
 // AppendBestSignatures is AppendSignatures for the selected route to a prefix.
 func (t *ReadTx) AppendBestSignatures(dst []p256.Signature, index Index) []p256.Signature {
-	if best := t.getSelected(index); best.isSigned() {
+	if best := t.getSelected(index); best.isBGPsec() {
 		return append(dst, t.getBlock(best.reference).getSignatures()...)
 	}
 	return dst
@@ -256,13 +299,17 @@ func (t *ReadTx) AppendBestSignatures(dst []p256.Signature, index Index) []p256.
 
 // GetChangedHopCount returns how many of the selected route's most recent hops its last re-sign changed, at most.
 func (t *ReadTx) GetChangedHopCount(index Index) int {
-	if best := t.getSelected(index); best.isSigned() {
+	switch best := t.getSelected(index); {
+	case best.isPacked():
+		return int(t.getGroup(GroupID(best.reference)).changedHopCount)
+	case best.isBGPsec():
 		return int(t.getBlock(best.reference).changedHopCount)
+	default:
+		return 0
 	}
-	return 0
 }
 
 // GetArrivalTime returns the time that was stored with a pending route.
 func (t *ReadTx) GetArrivalTime(route Route) time.Duration {
-	return t.getBlock(route.block).getPendingTimes().arrivalTime
+	return t.getPendingTimes(route.block, route.Group).arrivalTime
 }

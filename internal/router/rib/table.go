@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -46,6 +47,10 @@ type ReadTx struct {
 	nextHops   interner[policy.NextHop, nextHopValue]
 	keys       interner[model.KeyID, keyValue]
 	sourceKeys interner[sourceKeyID, sourceKeyValue]
+	// groups, sets and attestations hold packed routes' signatures. They are not compacted.
+	groups       arena
+	sets         setStore
+	attestations interner[packed.Attestation, struct{}]
 	// sources is indexed by candidate.source. Element 0 and those of removed sources are nil.
 	sources    []*Source
 	statistics Statistics
@@ -66,6 +71,8 @@ type Tx struct {
 	vacant              Set
 	pinningSets         []*Set
 	insertsSinceReclaim int
+
+	resigner resigner
 
 	observer       Observer
 	nextHopTracker NextHopTracker
@@ -88,7 +95,7 @@ type Statistics struct {
 }
 
 // Usage describes the size of the table's interned data.
-type Usage struct{ AttributesCount, KeyCount, SignatureCount int }
+type Usage struct{ AttributesCount, KeyCount, SignatureCount, SetCount int }
 
 // NewTable returns an empty table. The caller must Close it.
 func NewTable() *Table {
@@ -110,7 +117,9 @@ func (t *Table) Close() {
 	for _, arena := range tx.listArenas() {
 		arena.free()
 	}
-	for _, index := range []*offsetIndex{&tx.paths.offsetIndex, &tx.headers.index, &tx.nextHops.index, &tx.keys.index, &tx.sourceKeys.index} {
+	for _, index := range []*offsetIndex{
+		&tx.paths.offsetIndex, &tx.headers.index, &tx.nextHops.index, &tx.keys.index, &tx.sourceKeys.index, &tx.sets.index, &tx.attestations.index,
+	} {
 		index.slots.free()
 	}
 	tx.prefixes.keys.free()
@@ -118,8 +127,10 @@ func (t *Table) Close() {
 	tx.entries.free()
 }
 
-func (t *ReadTx) listArenas() [5]*arena {
-	return [...]*arena{&t.words, &t.headers.words, &t.nextHops.words, &t.keys.words, &t.sourceKeys.words}
+func (t *ReadTx) listArenas() [8]*arena {
+	return [...]*arena{
+		&t.words, &t.headers.words, &t.nextHops.words, &t.keys.words, &t.sourceKeys.words, &t.groups, &t.sets.words, &t.attestations.words,
+	}
 }
 
 // Read runs read in a transaction. It returns false if the table is closed.
@@ -201,5 +212,7 @@ func (t *ReadTx) GetBestCounts() StateCounts { return t.statistics.BestCounts }
 func (t *ReadTx) GetStatistics() Statistics {
 	statistics := t.statistics
 	statistics.AttributesCount, statistics.KeyCount = t.paths.count, t.keys.index.count
+	statistics.SignatureCount += t.attestations.index.count
+	statistics.SetCount = t.sets.index.count
 	return statistics
 }

@@ -24,6 +24,7 @@ type countingObserver struct {
 }
 
 func (*countingObserver) OnRouteChange(*Tx, Change)                   {}
+func (*countingObserver) OnPackedResign(*Tx, *Source, []Index)        {}
 func (*countingObserver) OnCommit() bool                              { return false }
 func (*countingObserver) Flush()                                      {}
 func (o *countingObserver) OnBestChange(*Tx, Index, model.RouteState) { o.bestChangeCount++ }
@@ -104,7 +105,7 @@ func TestPendingResignKeepsPredecessorAndRunsNoSelection(t *testing.T) {
 	makeSignedRoute(source, model.RouteValid, [3]byte{1, 2, 2}).announce(tx, prefix, 0)
 	tx.publishChanges()
 	require.Equal(t, [2]int{1, 1}, [2]int{observer.bestChangeCount, observer.resignCount})
-	require.Equal(t, Usage{1, 1, 1}, tx.GetStatistics().Usage)
+	require.Equal(t, Usage{1, 1, 1, 0}, tx.GetStatistics().Usage)
 }
 
 func TestOutdatedPredecessorExpiresFromItsFirstSuccessor(t *testing.T) {

@@ -29,8 +29,9 @@ type Announcement struct {
 	// AwaitsUnsigned marks an invalid route that the source may be asked to send unsigned.
 	// If the source's usable route is the unsigned form of it, that stays in use.
 	AwaitsUnsigned bool
-	// Signatures has one element per hop.
+	// Signatures has one element per hop of a BGPsec route. A packed route has a Member, whose group has its Path and Reason.
 	Signatures []p256.Signature
+	Member
 	// ArrivalTime is kept with a pending route.
 	ArrivalTime time.Duration
 }
@@ -61,7 +62,7 @@ func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 		return t.announceNewPrefix(source, route)
 	}
 	usable, latest := t.findCandidates(source, index)
-	if route.IsResign && (!latest.isSigned() || latest.reason != route.Reason || !t.isEqualExceptKeys(t.getPath(latest), route.Path)) {
+	if route.IsResign && (!latest.isBGPsec() || t.getReason(latest) != route.Reason || !t.isEqualExceptKeys(t.getPath(latest), route.Path)) {
 		return index, OutcomeMismatch
 	}
 	generation := source.generation
@@ -76,7 +77,7 @@ func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 	if route.State == model.RouteInvalid && usable.isPresent() {
 		return index, t.storeInvalidSuccessor(source, index, routePair{usable, latest}, route, generation)
 	}
-	if latest.getState() == route.State && latest.reason == route.Reason && t.isSameRoute(latest, route) {
+	if latest.getState() == route.State && t.getReason(latest) == route.Reason && t.isSameRoute(latest, route) {
 		return index, OutcomeStored
 	}
 	outcome := OutcomeStored
@@ -88,7 +89,7 @@ func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 	} else if usable.isSigned() && (usable.getState() == route.State || !route.State.IsUsable()) &&
 		(route.IsResign && usable == latest || t.isEqualExceptKeys(t.getPath(usable), route.Path)) {
 		outcome = OutcomeResigned
-		if usable == latest && route.State == model.RouteValid {
+		if usable == latest && route.State == model.RouteValid && usable.isBGPsec() && route.Group == 0 {
 			t.replaceSignatures(source, index, usable, route)
 			if usable.isSelected() {
 				outcome = OutcomeBestResigned
@@ -104,7 +105,7 @@ func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 		next.usable = usable
 		if outcome != OutcomeResigned && !t.isUnsignedFormOf(t.getPath(usable), route.Path) {
 			outcome = OutcomePredecessorOutdated
-			t.getBlock(added.reference).getPendingTimes().changeTime = min(route.ArrivalTime, t.getChangeTime(latest))
+			t.getCandidateTimes(added).changeTime = min(route.ArrivalTime, t.getChangeTime(latest))
 		}
 	}
 	t.replaceRoutes(source, index, routePair{usable, latest}, next, outcome == OutcomeResigned)
@@ -163,15 +164,23 @@ func (t *Tx) clearRetention(source *Source, index Index) {
 }
 
 func (t *ReadTx) isSameRoute(stored candidate, route *Announcement) bool {
-	return (!stored.isSigned() || slices.Equal(t.getBlock(stored.reference).getSignatures(), route.Signatures)) &&
-		t.isSamePath(t.getPath(stored), route.Path)
+	switch {
+	case stored.isPacked() != (route.Group != 0):
+		return false
+	case stored.isBGPsec() && !slices.Equal(t.getBlock(stored.reference).getSignatures(), route.Signatures):
+		return false
+	case !t.isSamePath(t.getPath(stored), route.Path):
+		return false
+	default:
+		return !stored.isPacked() || t.HaveSameAttestations(GroupID(stored.reference), route.Group, t.CountHops(route.Path))
+	}
 }
 
 func (t *ReadTx) getChangeTime(latest candidate) time.Duration {
 	if latest.getState() != model.RoutePending {
 		return NoChangeTime
 	}
-	return t.getBlock(latest.reference).getPendingTimes().changeTime
+	return t.getCandidateTimes(latest).changeTime
 }
 
 // replaceSignatures stores a valid re-sign of a valid route in place, and runs no selection.
@@ -253,7 +262,7 @@ func (t *ReadTx) appendDependentSources(sources []*Source, index Index, keys Key
 // copyCandidate is newCandidate for a stored route in another state.
 func (t *Tx) copyCandidate(source *Source, index Index, stored candidate, state model.RouteState) candidate {
 	signatures := t.AppendSignatures(make([]p256.Signature, 0, 8), t.describeRoute(stored))
-	route := Announcement{Path: t.getPath(stored), State: state, Signatures: signatures}
+	route := Announcement{Path: t.getPath(stored), State: state, Signatures: signatures, Member: stored.getMember()}
 	return t.newCandidate(source, index, &route, stored.flags&flagGeneration)
 }
 

@@ -1,0 +1,304 @@
+package egress
+
+import (
+	"pathseal.example/pathseal/internal/base/pool"
+	"pathseal.example/pathseal/internal/bgp/packed"
+	"pathseal.example/pathseal/internal/router/rib"
+)
+
+// batchSet is a prefix set on which routes of a batch are sent.
+type batchSet struct {
+	hash packed.SetHash
+	// The set is either the table's, while the transaction lasts, or one that the router has formed.
+	stored rib.SetID
+	origin *originSet
+	// encoding is empty unless the set is sent as a definition: in all records if isSmall, and otherwise in announcements.
+	encoding []byte
+	isSmall  bool
+	// isChecked means that the batch has decided how announcements name the set.
+	isChecked bool
+	// lastItem starts the list of the set's items.
+	lastItem int32
+}
+
+// packedItem is one announcement or re-sign.
+type packedItem struct {
+	members packed.Bitmap
+	group   uint16
+	// changedCount is that of a selectedRoute, but at most the number of received hops.
+	changedCount int8
+	// stored is the group of the first member, or 0 if the router is the first signer.
+	stored rib.GroupID
+	// The item's attestations are the router's, if it signs, and then the received ones that are sent.
+	attestationStart, attestationEnd int32
+	// previous is the item before it on the same set, or noItem. signer is the one whose attestation it repeats, or itself.
+	previous, signer int32
+}
+
+const noItem = -1
+
+// itemKey is what routes of the table must share in order to share an item without a comparison.
+type itemKey struct {
+	stored       rib.GroupID
+	group        uint16
+	changedCount int8
+}
+
+// packedRoutes is the part of a batch that holds its packed routes.
+type packedRoutes struct {
+	sets         []batchSet
+	items        []packedItem
+	attestations []packed.Attestation
+	storedSets   map[rib.SetID]int32
+	originSets   map[*originSet]int32
+	// itemCache and weighedGroups are direct-mapped by group. A collision costs only time.
+	itemCache [256]struct {
+		itemKey
+		item int32
+	}
+	weighedGroups [256]rib.GroupID
+
+	indexes       []rib.Index
+	originMembers []originMember
+}
+
+func getGroupSlot(group rib.GroupID) uint8 { return uint8(uint32(group) * 0x9e3779b1 >> 24) }
+
+func (r *packedRoutes) reset() {
+	if len(r.sets) == 0 {
+		return
+	}
+	for position := range r.sets {
+		r.sets[position].origin = nil
+	}
+	r.sets, r.items, r.attestations = r.sets[:0], r.items[:0], r.attestations[:0]
+	clear(r.storedSets)
+	clear(r.originSets)
+	clear(r.itemCache[:])
+	clear(r.weighedGroups[:])
+}
+
+// dequeueSets dequeues, for each packed route in word, the members of its set that are in the same lane. Without
+// that, a table whose indexes are not in the order of its sets would need a signature for nearly every route.
+// It returns the other prefixes of word.
+func (b *batch) dequeueSets(tx *rib.ReadTx, selected lane, word setWord) (others uint64) {
+	s := b.sender
+	for remaining := word.mask; remaining != 0 && b.weight < maxBatchWeight; {
+		index := rib.GetFirstIndex(word.index, remaining)
+		if s.queue.countLane(selected) > 1 && b.findSetIndexes(tx, selected, index) {
+			b.dequeueIndexes(tx, selected)
+			remaining = s.queue.findSendable(selected, setWord{word.index, remaining})
+		} else {
+			others |= remaining & -remaining
+			remaining &= remaining - 1
+		}
+	}
+	return others
+}
+
+// findSetIndexes sets b.indexes to the prefixes that are sent on the same set as index, if it is sent on one.
+// It may leave out those that are not in the lane.
+func (b *batch) findSetIndexes(tx *rib.ReadTx, selected lane, index rib.Index) (isFound bool) {
+	s := b.sender
+	if _, _, _, member := tx.GetBestPath(index); member.Group != 0 {
+		b.indexes = tx.AppendSelectedOn(b.indexes[:0], tx.GetGroupSet(member.Group), &s.queue.lanes[selected])
+		return true
+	}
+	if s.originSets == nil {
+		return false
+	}
+	s.originSets.mutex.RLock()
+	defer s.originSets.mutex.RUnlock()
+	set, _ := s.originSets.find(index)
+	if set != nil {
+		b.indexes = s.originSets.appendIndexes(b.indexes[:0], set)
+	}
+	return set != nil
+}
+
+func (b *batch) dequeueIndexes(tx *rib.ReadTx, selected lane) {
+	for position := 0; position < len(b.indexes); {
+		word := getIndexWord(b.indexes[position])
+		for position++; position < len(b.indexes) && int(b.indexes[position]/64) == word.index; position++ {
+			word.mask |= 1 << (b.indexes[position] % 64)
+		}
+		word.mask = b.sender.queue.findSendable(selected, word)
+		if word.mask != 0 {
+			b.dequeueWord(tx, selected, word)
+		}
+	}
+}
+
+// weighPacked returns the weight of a route that is sent packed. stored is 0 if the router is the first signer.
+func (b *batch) weighPacked(stored rib.GroupID, isResign bool) int {
+	weight := packedRouteWeight
+	if isResign {
+		weight = packedResignWeight
+	}
+	if stored == 0 {
+		return max(weight, routeWeight/b.sender.originSets.maxSetSize)
+	}
+	if weighed := &b.weighedGroups[getGroupSlot(stored)]; *weighed != stored {
+		*weighed = stored
+		weight += routeWeight
+	}
+	return weight
+}
+
+// addPackedRoute adds a packed route of the table to an item.
+func (b *batch) addPackedRoute(tx *rib.ReadTx, route *selectedRoute, group uint16) {
+	key := itemKey{route.Group, group, route.changedCount}
+	cached := &b.itemCache[getGroupSlot(route.Group)]
+	if cached.itemKey != key {
+		cached.itemKey, cached.item = key, b.findItem(tx, b.findStoredSet(tx, tx.GetGroupSet(route.Group)), key)
+	}
+	b.items[cached.item].members.Add(route.Position)
+	if route.needsDefinition {
+		b.defineSet(tx, &b.sets[b.storedSets[tx.GetGroupSet(route.Group)]])
+	}
+}
+
+// addOriginRoutes assigns the routes of a group that the router signs first to sets, and adds them to items.
+func (b *batch) addOriginRoutes(tx *rib.ReadTx, groupPosition uint16) {
+	s, target := b.sender, &b.groups[groupPosition]
+	b.originMembers = b.originMembers[:0]
+	for position := target.routes.first; len(b.originMembers) < target.routeCount; position = b.routes[position].next {
+		b.originMembers = append(b.originMembers, originMember{prefix: b.routes[position].prefix, index: b.routes[position].index, route: position})
+	}
+	class := originClass{target.Header, string(target.Transitive), target.decision, b.originMembers[0].prefix.Family}
+	assignedCount := s.assignOriginMembers(&class, b.originMembers)
+	var set *originSet
+	var key itemKey
+	var setPosition, item int32
+	for number := range b.originMembers {
+		member := &b.originMembers[number]
+		route := &b.routes[member.route]
+		if number < assignedCount {
+			route.changedCount = changedAttributes
+		}
+		if next := (itemKey{0, groupPosition, route.changedCount}); member.set != set || next != key {
+			set, key, setPosition = member.set, next, b.findOriginSet(member.set)
+			item = b.findItem(tx, setPosition, key)
+		}
+		b.items[item].members.Add(member.position)
+		if route.needsDefinition {
+			b.defineSet(tx, &b.sets[setPosition])
+		}
+	}
+	clear(b.originMembers)
+}
+
+func (s *Sender) assignOriginMembers(class *originClass, members []originMember) (assignedCount int) {
+	sets := s.originSets
+	sets.mutex.RLock()
+	isComplete := sets.findAll(class, members)
+	sets.mutex.RUnlock()
+	if isComplete {
+		return 0
+	}
+	sets.mutex.Lock()
+	defer sets.mutex.Unlock()
+	defer s.pipeline.scheduleRegroup(sets)
+	return sets.assignAll(class, members)
+}
+
+func (b *batch) findStoredSet(tx *rib.ReadTx, id rib.SetID) int32 {
+	position, isKnown := b.storedSets[id]
+	if !isKnown {
+		_, encodingLength := tx.GetSetSize(id)
+		position = b.addSet(tx, batchSet{hash: tx.GetSetHash(id), stored: id}, encodingLength)
+		b.storedSets[id] = position
+	}
+	return position
+}
+
+func (b *batch) findOriginSet(set *originSet) int32 {
+	position, isKnown := b.originSets[set]
+	if !isKnown {
+		position = b.addSet(nil, batchSet{hash: set.Hash, origin: set}, len(set.Encoding))
+		b.originSets[set] = position
+	}
+	return position
+}
+
+func (b *batch) addSet(tx *rib.ReadTx, set batchSet, encodingLength int) int32 {
+	if b.storedSets == nil {
+		b.storedSets, b.originSets = map[rib.SetID]int32{}, map[*originSet]int32{}
+	}
+	added := pool.ExtendSlice(&b.sets)
+	set.encoding, set.isSmall, set.lastItem = added.encoding[:0], encodingLength <= len(set.hash), noItem
+	*added = set
+	if added.isSmall {
+		b.defineSet(tx, added)
+	}
+	return int32(len(b.sets) - 1)
+}
+
+func (b *batch) defineSet(tx *rib.ReadTx, set *batchSet) {
+	switch {
+	case len(set.encoding) > 0:
+	case set.origin != nil:
+		set.encoding = append(set.encoding, set.origin.Encoding...)
+	default:
+		set.encoding = tx.AppendSetEncoding(set.encoding, set.stored)
+	}
+	set.isChecked = true
+}
+
+// findItem returns an item of a set that sends the same attestations as key, which it adds if there is none.
+func (b *batch) findItem(tx *rib.ReadTx, setPosition int32, key itemKey) int32 {
+	const maxComparisonCount = 16
+	set, signerCount := &b.sets[setPosition], 0
+	if b.sender.isSigning() {
+		signerCount = 1
+	}
+	sentCount := len(b.groups[key.group].Hops) - signerCount
+	if key.changedCount != changedAttributes {
+		sentCount = min(sentCount, int(key.changedCount))
+		key.changedCount = int8(sentCount)
+	}
+	added := packedItem{group: key.group, changedCount: key.changedCount, stored: key.stored, previous: set.lastItem, signer: int32(len(b.items))}
+	for position, count := set.lastItem, 0; position != noItem && count < maxComparisonCount; count++ {
+		item := &b.items[position]
+		if item.group == key.group {
+			if item.changedCount == key.changedCount && (sentCount == 0 || tx.HaveSameAttestations(item.stored, key.stored, sentCount)) {
+				return position
+			}
+			added.signer = item.signer
+		}
+		position = item.previous
+	}
+	if key.changedCount == changedAttributes && !set.isChecked {
+		set.isChecked = true
+		if !b.isSetAtPeer(tx, set) {
+			b.defineSet(tx, set)
+		}
+	}
+	added.attestationStart = int32(len(b.attestations))
+	b.attestations = append(b.attestations, make([]packed.Attestation, signerCount)...)
+	if sentCount > 0 {
+		b.attestations = tx.AppendAttestations(b.attestations, key.stored, sentCount)
+	}
+	added.attestationEnd = int32(len(b.attestations))
+	set.lastItem, b.items = int32(len(b.items)), append(b.items, added)
+	return set.lastItem
+}
+
+// isSetAtPeer reports whether the peer has a route on a set, so that a reference suffices. A wrong answer costs a request.
+func (b *batch) isSetAtPeer(tx *rib.ReadTx, set *batchSet) bool {
+	s := b.sender
+	if set.origin == nil {
+		b.indexes = tx.AppendSelectedOn(b.indexes[:0], set.stored, s.queue.advertised)
+	} else {
+		s.originSets.mutex.RLock()
+		b.indexes = s.originSets.appendIndexes(b.indexes[:0], set.origin)
+		s.originSets.mutex.RUnlock()
+	}
+	for _, index := range b.indexes {
+		word := getIndexWord(index)
+		if s.queue.isUnchangedAtPeer(word) && !s.sentUnsigned.Contains(index) && s.logReader.findUncopied(&s.pipeline.log, word.index, word.mask) == 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,210 @@
+package ingress
+
+import (
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/pool"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/bgp/packed"
+	"pathseal.example/pathseal/internal/router/background"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
+)
+
+const (
+	// A batch takes no further re-sign after this many routes or signatures.
+	maxResignRouteCount       = 16 << 10
+	maxResignAttestationCount = 2048
+)
+
+// resignItem is one packed re-sign.
+type resignItem struct {
+	set                              packed.SetHash
+	members                          packed.Bitmap
+	path, firstCheck                 int32
+	attestationStart, attestationEnd int32
+	// isVerified means that all keys of the path are in the view, and that the new signatures are correct.
+	isVerified bool
+}
+
+// resignBatch carries packed re-signs through verification and commit. A re-sign names its whole path, so it is
+// verified without the table. Routes that keep their state change a group at a time; the others go on to a batch.
+type resignBatch struct {
+	receiver      *Receiver
+	session       *bgp.Session
+	requestRoutes func([]packed.Request)
+	startTime     time.Duration
+	firstSequence uint64
+	routeCount    int
+
+	// Of each path, only the hops and keys are set.
+	paths        []receivedPath
+	items        []resignItem
+	attestations []packed.Attestation
+
+	// The remaining fields are used during the commit.
+	// excluded holds the prefixes that a later update has overtaken, and those that are in general.
+	excluded rib.Set
+	general  *batch
+	requests []packed.Request
+	encoding []byte
+	members  []bgp.Prefix
+}
+
+var resignBatches pool.Pool[resignBatch]
+
+// newResignBatch is called with r.mutex held.
+func (r *Receiver) newResignBatch(requestRoutes func([]packed.Request)) *resignBatch {
+	b := resignBatches.Get()
+	b.receiver, b.session, b.requestRoutes, b.startTime = r, r.session, requestRoutes, clock.Now()
+	return b
+}
+
+func (b *resignBatch) free() {
+	*b = resignBatch{paths: b.paths[:0], items: b.items[:0], attestations: b.attestations[:0], encoding: b.encoding, members: b.members}
+	resignBatches.Put(b)
+}
+
+func (b *resignBatch) isFull() bool {
+	return b.routeCount >= maxResignRouteCount || len(b.attestations) >= maxResignAttestationCount
+}
+
+func (b *resignBatch) addPath(hops []bgpsec.Hop) int32 {
+	path := pool.ExtendSlice(&b.paths)
+	path.Hops = append(path.Hops[:0], hops...)
+	return int32(len(b.paths) - 1)
+}
+
+func (b *resignBatch) addItem(path int32, set *packed.SetHash, members *packed.Bitmap, attestations []packed.Attestation) {
+	start := int32(len(b.attestations))
+	b.attestations = append(b.attestations, attestations...)
+	b.items = append(b.items, resignItem{
+		set: *set, members: *members, path: path, attestationStart: start, attestationEnd: int32(len(b.attestations)),
+	})
+	b.routeCount += members.Count()
+}
+
+func (b *resignBatch) getAttestations(item *resignItem) []packed.Attestation {
+	return b.attestations[item.attestationStart:item.attestationEnd]
+}
+
+// process verifies and commits the batch later, and frees it. The caller holds the receiver's mutex.
+func (b *resignBatch) process() {
+	r := b.receiver
+	r.countUpdates(len(b.items))
+	b.firstSequence = r.deferred.allocateSequences(b.routeCount)
+	r.deferred.add(b.session, func() {
+		background.AcquireSlot(background.PriorityInput)
+		defer background.ReleaseSlot()
+		background.Run(len(b.attestations), b.verify)
+	}, func() {
+		b.commit()
+		b.free()
+	})
+}
+
+func (b *resignBatch) commit() {
+	r := b.receiver
+	r.table.UpdateBulk(transition.CauseUpdate, func(tx *rib.Tx) {
+		r.pipeline.options.BeforeCommit(tx)
+		r.deferred.forgetOvertakenBefore(b.firstSequence)
+		for prefix := range r.deferred.overtaken {
+			if index, found := tx.FindPrefix(prefix, 0); found {
+				b.excluded.Add(index)
+			}
+		}
+		for position := range b.paths {
+			path := &b.paths[position]
+			path.hasWithdrawnKey = path.hasFlaggedKey()
+		}
+		for position := range b.items {
+			b.commitItem(tx, &b.items[position])
+		}
+	})
+	if b.general != nil {
+		b.general.classifyEntries()
+		b.general.verify(true)
+		b.general.commit(true, true)
+		b.general.free()
+	}
+	if len(b.requests) > 0 {
+		b.requestRoutes(b.requests)
+	}
+}
+
+func (b *resignBatch) commitItem(tx *rib.Tx, item *resignItem) {
+	r, set, path := b.receiver, tx.FindSet(&item.set), &b.paths[item.path]
+	remaining := item.members
+	if set == 0 {
+		b.requests = append(b.requests, packed.Request{Set: item.set, Members: remaining})
+		return
+	}
+	if item.isVerified && !path.hasWithdrawnKey && !r.pipeline.isReplacingKey.Load() {
+		var validCount int
+		validCount, remaining = tx.ResignPacked(r.source, &rib.PackedResign{
+			Set: set, Members: item.members, Hops: path.Hops, Attestations: b.getAttestations(item), Excluded: &b.excluded,
+		})
+		r.pipeline.resignCount.Add(uint64(validCount))
+		r.pipeline.resignSegmentCount.Add(uint64(validCount * len(path.Hops)))
+	}
+	if remaining != (packed.Bitmap{}) {
+		b.handOver(&tx.ReadTx, item, set, &remaining)
+	}
+}
+
+// handOver adds the routes that a re-sign names to the general batch, as the announcements that it stands for.
+// It requests those to which the re-sign does not apply.
+func (b *resignBatch) handOver(tx *rib.ReadTx, item *resignItem, set rib.SetID, remaining *packed.Bitmap) {
+	r, hops, changed := b.receiver, b.paths[item.path].Hops, b.getAttestations(item)
+	b.encoding = tx.AppendSetEncoding(b.encoding[:0], set)
+	b.members, _ = packed.AppendMembers(b.members[:0], b.encoding) // A stored set is valid.
+	request := packed.Request{Set: item.set}
+	if b.general != nil {
+		clear(b.general.storedItems)
+	}
+	for position := range remaining.Positions(len(b.members)) {
+		prefix := b.members[position]
+		if r.deferred.isOvertaken(prefix, b.firstSequence) {
+			continue
+		}
+		index, found := tx.FindPrefix(prefix, 0)
+		var route rib.Route
+		if found && !b.excluded.Contains(index) {
+			route = tx.GetLatest(r.source, index)
+		}
+		if !isResignOf(tx, &route, set, hops, len(changed)) || !b.hasCapacity() {
+			request.Members.Add(position)
+			continue
+		}
+		b.excluded.Add(index)
+		b.general.addStoredMember(tx, prefix, &route, hops, changed, b.startTime).isDeferred = true
+	}
+	if request.Members != (packed.Bitmap{}) {
+		b.requests = append(b.requests, request)
+	}
+}
+
+func isResignOf(tx *rib.ReadTx, route *rib.Route, set rib.SetID, hops []bgpsec.Hop, changedCount int) bool {
+	if route.Group == 0 || route.IsRetained || tx.GetGroupSet(route.Group) != set {
+		return false
+	}
+	rekeyedCount := tx.CountRekeyedHops(route.Path, hops)
+	return rekeyedCount >= 0 && rekeyedCount <= changedCount
+}
+
+// hasCapacity creates the general batch, and bounds the stored attributes that it copies.
+func (b *resignBatch) hasCapacity() bool {
+	if b.general == nil {
+		b.general = b.receiver.newSessionBatch(b.session, transition.CauseUpdate, &largeBatches)
+		b.general.firstSequence = b.firstSequence
+	}
+	return b.general.attributeByteCount < maxResignAttributeSize
+}
+
+// hasFlaggedKey reports whether a key of the path has left the view since resolveKeys. It needs a transaction.
+func (p *receivedPath) hasFlaggedKey() bool {
+	return slices.ContainsFunc(p.keys, func(key *Key) bool { return key != nil && key.isWithdrawn })
+}
