@@ -133,7 +133,7 @@ func (b *batch) free() {
 	b.routes, b.runs, b.withdrawn = b.routes[:0], b.runs[:0], b.withdrawn[:0]
 	b.groups, b.signedRoutes, b.signatures = b.groups[:0], b.signedRoutes[:0], b.signatures[:0]
 	b.hints = b.hints[:0]
-	b.packedRoutes.reset()
+	b.resetPacked()
 	pools.batches.Put(b)
 }
 

@@ -64,7 +64,7 @@ type packedRoutes struct {
 
 func getGroupSlot(group rib.GroupID) uint8 { return uint8(uint32(group) * 0x9e3779b1 >> 24) }
 
-func (r *packedRoutes) reset() {
+func (r *packedRoutes) resetPacked() {
 	if len(r.sets) == 0 {
 		return
 	}

@@ -142,7 +142,7 @@ func (b *batch) free() {
 	b.receiver, b.session, b.importPolicy, b.messageCount, b.hasPending, b.isBulk = nil, nil, nil, 0, false, false
 	b.resigns, b.resignGroups, b.hints = b.resigns[:0], b.resignGroups[:0], b.hints[:0]
 	b.hasDeferred, b.attributeByteCount = false, 0
-	b.packedData.reset()
+	b.resetPacked()
 	b.pool.Put(b)
 }
 

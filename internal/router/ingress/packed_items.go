@@ -57,7 +57,7 @@ type packedData struct {
 	storedItems map[storedKey]int32
 }
 
-func (d *packedData) reset() {
+func (d *packedData) resetPacked() {
 	d.sets, d.items, d.attestations, d.setByteCount = d.sets[:0], d.items[:0], d.attestations[:0], 0
 	clear(d.storedItems)
 }
