@@ -63,8 +63,12 @@ func (a *routingAlarms) setAlarm(code string, severity daemon.Severity, subject 
 func (a *routingAlarms) checkSessions(now time.Time) {
 	r, downSince := a.router, map[*peer]time.Time{}
 	var downPeers []*peer
+	severity := daemon.SeverityCritical // unless a session is established
 	for _, p := range r.peers.listPeers() {
 		history := p.sessions.Load()
+		if history.link != nil {
+			severity = daemon.SeverityWarning
+		}
 		if history.link != nil || r.peerStates.getState(p.config.Name).IsShutDown {
 			continue
 		}
@@ -93,7 +97,7 @@ func (a *routingAlarms) checkSessions(now time.Time) {
 		items = append(items, item)
 	}
 	a.downSince = downSince
-	a.setAlarm("peer_down", daemon.SeverityCritical, "BGP sessions are down", items)
+	a.setAlarm("peer_down", severity, "BGP sessions are down", items)
 }
 
 func (a *routingAlarms) checkBFD() {
