@@ -13,9 +13,12 @@ package p256
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"runtime"
 	"slices"
+
+	"pathseal.example/pathseal/internal/crypto/shabatch"
 )
 
 const (
@@ -57,6 +60,9 @@ type aggregateScratch struct {
 	keyIndexes   map[*PublicKey]uint16
 	keys         []keyScalars
 	itemKeys     []uint16 // the index in keys for each item
+	transcript   []byte
+	chunks       [][]byte
+	chunkDigests [][sha256.Size]byte
 }
 
 // verifyHinted sets Valid in the items that the equation proves valid and appends
@@ -69,7 +75,7 @@ func (w *workspace[E]) verifyHinted(cache *tableCache, items []*VerifyItem) bool
 	defer clear(w.keyIndexes)
 	defer clear(w.keys)
 	isEvaluated := len(items)-len(w.keys) >= minAggregateLength
-	if !isEvaluated || !w.checkEquation(cache, items, points, w.generateCoefficients(len(items))) {
+	if !isEvaluated || !w.checkEquation(cache, items, points, w.generateCoefficients(items)) {
 		w.singleItems = append(w.singleItems, items...)
 		return !isEvaluated
 	}
@@ -79,11 +85,35 @@ func (w *workspace[E]) verifyHinted(cache *tableCache, items []*VerifyItem) bool
 	return true
 }
 
-// generateCoefficients draws from a fresh seed, after the signatures are fixed.
-func (w *workspace[E]) generateCoefficients(count int) []coefficient {
-	var seed [32]byte
-	_, _ = rand.Read(seed[:]) // It never returns an error.
-	w.coefficients = slices.Grow(w.coefficients[:0], count)[:count]
+// generateCoefficients draws from a seed that hashes fresh random bytes and the whole batch, so that
+// they are unpredictable before the batch is fixed even if the system's random numbers are not.
+// It follows collectKeys.
+func (w *workspace[E]) generateCoefficients(items []*VerifyItem) []coefficient {
+	const chunkLength = 1024
+	w.transcript = slices.Grow(w.transcript[:0], 32)[:32]
+	_, _ = rand.Read(w.transcript) // It never returns an error.
+	w.transcript = binary.LittleEndian.AppendUint32(w.transcript, uint32(len(w.keys)))
+	for index := range w.keys {
+		for _, coordinate := range w.keys[index].item.Key.cached.point {
+			for _, word := range coordinate {
+				w.transcript = binary.LittleEndian.AppendUint64(w.transcript, word)
+			}
+		}
+	}
+	for index, item := range items {
+		w.transcript = binary.LittleEndian.AppendUint16(w.transcript, w.itemKeys[index])
+		w.transcript = append(append(append(w.transcript, item.Digest[:]...), item.Signature[:]...), item.Hint[:]...)
+	}
+	// Chunks are hashed in parallel lanes, and then their digests.
+	w.chunks = slices.AppendSeq(w.chunks[:0], slices.Chunk(w.transcript, chunkLength))
+	w.chunkDigests = slices.Grow(w.chunkDigests[:0], len(w.chunks))[:len(w.chunks)]
+	shabatch.Sum(w.chunks, w.chunkDigests)
+	w.transcript = w.transcript[:0]
+	for index := range w.chunkDigests {
+		w.transcript = append(w.transcript, w.chunkDigests[index][:]...)
+	}
+	seed := sha256.Sum256(w.transcript)
+	w.coefficients = slices.Grow(w.coefficients[:0], len(items))[:len(items)]
 	fillKeyStream(w.coefficients, &seed)
 	return w.coefficients
 }

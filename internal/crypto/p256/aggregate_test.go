@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"slices"
 	"testing"
+	"testing/cryptotest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -145,8 +146,10 @@ func TestCoefficientsAreFreshAndUseEveryBit(t *testing.T) {
 	const callCount, length = 4, 1000
 	w, seen := newPortableBackend().acquireWorkspace(), map[coefficient]bool{}
 	var setCounts [128]int
+	items := slices.Repeat([]*VerifyItem{&signWithKeys(newRandom(1), 1, 1)[0]}, length)
+	w.collectKeys(items)
 	for range callCount {
-		for _, m := range w.generateCoefficients(length) {
+		for _, m := range w.generateCoefficients(items) {
 			seen[m] = true
 			for bit := range setCounts {
 				setCounts[bit] += int(m[bit/8] >> (bit % 8) & 1)
@@ -156,6 +159,31 @@ func TestCoefficientsAreFreshAndUseEveryBit(t *testing.T) {
 	require.Len(t, seen, callCount*length)
 	for bit, count := range setCounts {
 		require.InDelta(t, callCount*length/2, count, 400, "bit %d", bit) // 12 standard deviations
+	}
+}
+
+func TestCoefficientsDependOnTheBatchWhenRandomNumbersRepeat(t *testing.T) {
+	w, signed := newPortableBackend().acquireWorkspace(), signWithKeys(newRandom(2), 2, 40)
+	otherKey := signWithKeys(newRandom(3), 1, 1)[0].Key
+	generateFirst := func(change func(last *VerifyItem)) coefficient {
+		cryptotest.SetGlobalRandom(t, 1)
+		var items []*VerifyItem
+		for _, item := range signed {
+			items = append(items, &item)
+		}
+		change(items[len(items)-1])
+		w.collectKeys(items)
+		return w.generateCoefficients(items)[0]
+	}
+	unchanged := generateFirst(func(*VerifyItem) {})
+	require.Equal(t, unchanged, generateFirst(func(*VerifyItem) {}), "the random numbers do not repeat")
+	for name, change := range map[string]func(*VerifyItem){
+		"key":    func(item *VerifyItem) { item.Key = otherKey },
+		"digest": func(item *VerifyItem) { item.Digest[31]++ },
+		"s":      func(item *VerifyItem) { item.Signature[63]++ },
+		"hint":   func(item *VerifyItem) { item.Hint[31]++ },
+	} {
+		require.NotEqual(t, unchanged, generateFirst(change), name)
 	}
 }
 
