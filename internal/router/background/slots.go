@@ -9,7 +9,10 @@ import (
 )
 
 const (
-	minSlotCount = 3
+	// The slot count falls while work takes over maxStretchPercent of its CPU time, and rises below minStretchPercent.
+	// See journal/router-storm.md.
+	maxStretchPercent = 135
+	minStretchPercent = 115
 	// The slot count is adjusted after each reviewInterval of CPU time in background work.
 	reviewInterval = 10 * time.Millisecond
 )
@@ -85,9 +88,9 @@ func (p *slotPool) recordWork(elapsedTime, cpuTime time.Duration) {
 	if p.cpuTime < reviewInterval {
 		return
 	}
-	if p.elapsedTime > 2*p.cpuTime {
-		p.count = max(min(p.count, p.usedCount)*3/4, minSlotCount)
-	} else if 2*p.elapsedTime < 3*p.cpuTime {
+	if 100*p.elapsedTime > maxStretchPercent*p.cpuTime {
+		p.count = max(min(p.count, p.usedCount)*3/4, 1)
+	} else if 100*p.elapsedTime < minStretchPercent*p.cpuTime {
 		p.count++
 	}
 	p.count, p.elapsedTime, p.cpuTime = min(p.count, p.maxCount), 0, 0
