@@ -17,7 +17,7 @@ import (
 func (r *router) getRecordAllPath() string { return r.config.Transitions.File.String() + ".all" }
 
 func (r *router) getStartEvent() transition.Event {
-	return transition.Event{Router: r.daemon.Name, ASN: r.config.ASN, BGPsec: r.config.BGPsec,
+	return transition.Event{Router: r.daemon.Name, ASN: r.config.ASN, BGPsec: r.config.BGPsec, Packed: true,
 		SampleOneIn: r.config.Transitions.SampleOneIn}
 }
 

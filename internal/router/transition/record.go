@@ -25,7 +25,7 @@ type Kind uint8
 
 // The kinds of record.
 const (
-	KindStart      Kind = iota + 1 // Event.Router, ASN, BGPsec, SampleOneIn; all earlier state is gone. In a dump, Reason says why the log failed
+	KindStart      Kind = iota + 1 // Event.Router, ASN, BGPsec, Packed, SampleOneIn; resets all state. In a dump, Reason says why the log failed
 	KindRecordAll                  // unsampled prefixes are recorded from here on
 	KindView                       // Event.Position, Attested, ReadAt, Fresh, AddedKeys, RemovedKeys
 	KindSession                    // Event.Peer, ASN, Established, BGPsec, Retained, Reason
@@ -122,6 +122,7 @@ type Event struct {
 	Peer        string         `json:"peer,omitempty"`
 	ASN         uint32         `json:"asn,omitempty"`
 	BGPsec      bool           `json:"bgpsec,omitempty"`
+	Packed      bool           `json:"packed,omitempty"` // the router's release has the packed format
 	SampleOneIn uint32         `json:"sample_one_in,omitempty"`
 	Position    model.Position `json:"position,omitzero"`
 	Attested    bool           `json:"attested,omitempty"`

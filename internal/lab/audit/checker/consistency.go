@@ -131,6 +131,9 @@ func (c *consistencyChecker) compareNeighbours(sender, receiver *Table, prefixes
 	c.findings.Counts[P5].Checked += len(prefixes)
 	for index, prefix := range prefixes {
 		expected, actual := binary.BigEndian.Uint16(exported[fingerprintSize*index:]), binary.BigEndian.Uint16(received[fingerprintSize*index:])
+		if sender.PackedBest[index] != 0 && !receiver.HasPackedFormat {
+			expected &^= fingerprintSigned // A transit router cannot convert the route.
+		}
 		switch {
 		case expected == actual:
 		case slices.ContainsFunc(c.forgeries[prefix], func(f *fault) bool { return f.Sender == sender.Router && f.Receiver == receiver.Router }):

@@ -64,6 +64,8 @@ type testLab struct {
 	cutOffAt     map[string]int
 	endAt        int
 	otherOrigins []uint32
+	// routerWithoutPacked names the router whose dump does not offer the packed format.
+	routerWithoutPacked string
 }
 
 // newTestLab returns a converged lab in which a scheduled rollover of r2 starts at second 100.

@@ -71,6 +71,12 @@ func (c *pathChecker) checkAcceptedRoute(route *transition.Route, getPublicKey f
 		c.addViolation(P1, "valid route from %s has no signature of the peer's AS%d", route.Peer, peer.ASN)
 		return
 	}
+	if route.Set != nil {
+		if err := checkMembership(route); err != nil {
+			c.addViolation(P1, "valid route from %s %v", route.Peer, err)
+			return
+		}
+	}
 	verifies := len(route.Signatures) > 0 && (c.verifier.isSelected(route.Signatures) || c.forgeries[route.Prefix] != nil)
 	c.findings.RecordedSignatureCount += len(route.Signatures)
 	targetASN := c.router.ASN
@@ -80,8 +86,7 @@ func (c *pathChecker) checkAcceptedRoute(route *transition.Route, getPublicKey f
 			c.addViolation(P1, "valid route from %s uses key %s of AS%d, which is not in the router's view", route.Peer, hop.SKI, hop.ASN)
 		case hop.PCount == 0:
 			c.addViolation(P1, "valid route from %s has a prepend count of 0 at AS%d", route.Peer, hop.ASN)
-		case verifies && !c.verifier.verifySignature(publicKey,
-			computeDigest(targetASN, route.Hops[index:], route.Signatures[index:], route.Prefix), &route.Signatures[index]):
+		case verifies && !c.verifier.verifySignature(publicKey, computeHopDigest(route, index, targetASN), &route.Signatures[index]):
 			c.addViolation(P1, "valid route from %s has a signature of AS%d that does not verify", route.Peer, hop.ASN)
 		case !c.signedLinks[asnPair{targetASN, hop.ASN}]:
 			c.addViolation(P5, "route from %s is shown as valid, but no signing routers connect AS%d to AS%d", route.Peer, hop.ASN, targetASN)

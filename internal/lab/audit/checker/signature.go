@@ -59,7 +59,7 @@ func encodeSignature(signature *[64]byte) []byte {
 }
 
 // Verifier checks signatures with crypto/ecdsa and memoizes the correct ones,
-// which recur along every path. It is safe for concurrent use.
+// which recur along every path and, if packed, for every member of a set. It is safe for concurrent use.
 type Verifier struct {
 	sampleOneIn uint32
 	shards      [256]struct {

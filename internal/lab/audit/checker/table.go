@@ -34,9 +34,13 @@ type Table struct {
 	// Exported holds by peer name, for each compared prefix, the fingerprint of
 	// the route that the peer should hold. Received holds those of Adj-RIB-In.
 	Exported, Received map[string][]byte
-	IsSigning          bool
-	SigningKey         model.KeyID
-	Position           model.Position
+	// PackedBest holds 1 for each compared prefix whose selected route is packed.
+	PackedBest []byte
+	// HasPackedFormat means that the router's release can verify packed routes.
+	HasPackedFormat bool
+	IsSigning       bool
+	SigningKey      model.KeyID
+	Position        model.Position
 }
 
 func (t *Table) addDiscrepancy(list *[]netip.Prefix, prefix netip.Prefix) {
@@ -57,6 +61,8 @@ type TableChecker struct {
 	reachedOthers map[netip.Prefix]bool
 	startedAt     time.Time
 	isComplete    bool
+	// lastPacked holds, by peer name, the prefix of its latest row with a packed route.
+	lastPacked map[string]netip.Prefix
 }
 
 // NewTableChecker returns a checker for a dump of router.
@@ -65,7 +71,9 @@ func NewTableChecker(history *History, expectation *Expectation, router *invento
 		pathChecker: newPathChecker(history, router, verifier), expectation: expectation,
 		table:       Table{Router: router.Name, Exported: map[string][]byte{}, Received: map[string][]byte{}},
 		reachedBits: make([]uint64, len(expectation.entries)/64+1), reachedOthers: map[netip.Prefix]bool{},
+		lastPacked: map[string]netip.Prefix{},
 	}
+	c.table.PackedBest = make([]byte, len(expectation.compared))
 	for _, peer := range history.peers[router.Name] {
 		size := fingerprintSize * len(expectation.compared)
 		c.table.Exported[peer.Name], c.table.Received[peer.Name] = make([]byte, size), make([]byte, size)
@@ -78,6 +86,7 @@ func (c *TableChecker) AddRecord(record *transition.Record) {
 	c.beginRecord(record)
 	switch event := &record.Event; record.Kind {
 	case transition.KindStart:
+		c.table.HasPackedFormat = event.Packed
 		if event.Reason != "" {
 			c.addViolation(P2, "the transition log is incomplete: %s", event.Reason)
 		}
@@ -113,6 +122,9 @@ func (c *TableChecker) evaluateRow(route *transition.Route, isBest bool) {
 	c.checkAcceptedRoute(route, c.getPublicKey)
 	if route.State == model.RouteValid || isUnderRetiredKey(route) {
 		c.checkRevocations(route, isBest)
+	}
+	if route.Set != nil {
+		c.lastPacked[route.Peer] = route.Prefix
 	}
 	index, isConfigured := c.expectation.indexes[route.Prefix]
 	if !isConfigured {
@@ -158,6 +170,9 @@ func (c *TableChecker) checkRevocations(route *transition.Route, isBest bool) {
 }
 
 func (c *TableChecker) recordExports(best *transition.Route, offset int32) {
+	if c.lastPacked[best.Peer] == best.Prefix {
+		c.table.PackedBest[offset/fingerprintSize] = 1
+	}
 	externalHops := append([]transition.Hop{{ASN: c.router.ASN}}, best.Hops...)
 	for _, peer := range c.peers[c.router.Name] {
 		if !c.isExported(best, peer) {

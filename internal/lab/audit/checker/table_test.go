@@ -39,6 +39,7 @@ func (l *testLab) evaluateTables(routes testTables) *Findings {
 		records := []transition.Record{
 			{Kind: transition.KindView, Event: *l.addView(500, []*testKey{l.originKey, l.oldKey})},
 			{Kind: transition.KindSigningKey, Event: transition.Event{Key: l.ownKey.KeyID}},
+			{Kind: transition.KindStart, Event: transition.Event{Packed: name != l.routerWithoutPacked}},
 		}
 		if l.cutOffAt[name] != 0 {
 			records[0].Event.Position.Serial--
