@@ -85,6 +85,9 @@ func checkUpgrade(t *testing.T, compareNodes func(a, b *inventory.Node) int) {
 	})
 	f.checkDurableState()
 	labtest.RunJSON(f.t, nil, "rollover", "start", quarantinedRouter, "--wait", "--lab", f.Directory)
+	testutil.WaitUntil(t, cycle, "the router has a standby key again", func() bool {
+		return f.waitUntilIdle()[quarantinedRouter].StandbyStaged
+	})
 	f.rollBackCacheAndRouter()
 	stopChurn()
 	testutil.Must(f.supervisor.WaitForConvergence(t.Context()))
