@@ -24,7 +24,7 @@ const (
 
 	flagOptional, flagTransitive, flagExtendedLength = 0x80, 0x40, 0x10
 
-	capabilityMultiprotocol, capabilityBGPsec, capabilityFourByteASN = 1, 7, 65
+	capabilityMultiprotocol, capabilityBGPsec, capabilityGracefulRestart, capabilityFourByteASN = 1, 7, 64, 65
 )
 
 // cursor reads big-endian fields. It panics on a truncated message, which fails the round.
@@ -120,8 +120,19 @@ func encodeOpen(asn uint32) []byte {
 			capabilities = append(capabilities, capabilityBGPsec, 3, direction, 0, afi)
 		}
 	}
+	if asn == senderASN {
+		// As BIRD's default. A signing peer without it makes stage gates wait for cut-off routers.
+		capabilities = append(capabilities, capabilityGracefulRestart, 2, 0, 120)
+	}
 	return encodeMessage(messageOpen, []byte{4}, encodeUint16(int(asn)), encodeUint16(90), encodeUint32(10<<24|asn),
 		[]byte{byte(len(capabilities) + 2), 2, byte(len(capabilities))}, capabilities)
+}
+
+// encodeEndOfRIBs returns the markers of RFC 4724 section 2 for IPv4 and IPv6.
+func encodeEndOfRIBs() []byte {
+	unreach := encodeAttribute(flagOptional, attributeUnreach, []byte{0, 2, 1})
+	return slices.Concat(encodeMessage(messageUpdate, encodeUint16(0), encodeUint16(0)),
+		encodeMessage(messageUpdate, encodeUint16(0), encodeUint16(len(unreach)), unreach))
 }
 
 func hasBGPsecCapability(open cursor) bool {
@@ -196,7 +207,11 @@ func (l *lab) runBGPSession(ctx context.Context, connection net.Conn, self obser
 			_, _ = connection.Write(encodeMessage(messageKeepalive))
 			l.startLoop(ctx, time.Second, func() { _, _ = connection.Write(encodeMessage(messageKeepalive)) })
 		case messageType == messageKeepalive && !established:
-			if established = true; self.ASN == senderASN && offersBGPsec {
+			established = true
+			if self.ASN == senderASN {
+				_, _ = connection.Write(encodeEndOfRIBs())
+			}
+			if self.ASN == senderASN && offersBGPsec {
 				l.startInjector(ctx, connection, self.Router)
 			}
 		case messageType == messageUpdate && self.ASN != senderASN:
