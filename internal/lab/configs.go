@@ -7,6 +7,7 @@ import (
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/cache"
 	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -96,6 +97,9 @@ func (p *plan) buildRouterConfig(node *inventory.Node, common daemon.Common) *ro
 		ViewWait:      m.HoldTime,
 		Transitions:   router.TransitionsConfig{File: config.Path(path.Base(node.TransitionLog)), SampleOneIn: uint32(m.SampleOneIn)},
 		Peers:         p.peers[node],
+	}
+	if node.Packed {
+		settings.SignatureFormat, settings.MaxSetSize = model.FormatPacked, m.MaxSetSize
 	}
 	for _, address := range p.listAddresses(node, inventory.KindRTR) {
 		settings.Caches = append(settings.Caches, view.CacheConfig{Address: address})

@@ -44,6 +44,9 @@ func Init(ctx context.Context, directory string, options InitOptions, reporter *
 	if err != nil {
 		return nil, err
 	}
+	for index := range shape.Routers {
+		shape.Routers[index].Signing = shape.Routers[index].Signing || options.AllSigning
+	}
 	if directory, err = filepath.Abs(directory); err != nil {
 		return nil, err
 	}

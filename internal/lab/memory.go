@@ -1,10 +1,13 @@
 package lab
 
 import (
+	"cmp"
 	"fmt"
 
+	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/usage"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
@@ -19,12 +22,18 @@ const (
 	bytesPerPrefix = 45
 	// bytesPerSignedRoute is the additional cost of each signed route that a router receives.
 	bytesPerSignedRoute = 500
+	// bytesPerPackedRoute is the same for an aged table of full sets.
+	bytesPerPackedRoute = 100
 )
 
-func estimateRouterBytes(isSigning bool, prefixCount, signedRouteCount int) int64 {
-	estimate := int64(prefixCount) * bytesPerPrefix
+func estimateRouterBytes(m *inventory.Inventory, isSigning bool, signedRouteCount int) int64 {
+	estimate := int64(m.PrefixCount) * bytesPerPrefix
+	routeBytes := int64(bytesPerSignedRoute)
+	if m.SignatureFormat == string(model.FormatPacked) {
+		routeBytes = bytesPerPackedRoute + bytesPerSignedRoute/int64(cmp.Or(m.MaxSetSize, packed.MaxSetSize))
+	}
 	if isSigning {
-		estimate += signingBytes + int64(signedRouteCount)*bytesPerSignedRoute
+		estimate += signingBytes + int64(signedRouteCount)*routeBytes
 	}
 	return estimate
 }
@@ -34,7 +43,7 @@ func EstimateMemory(m *inventory.Inventory, nodes []*inventory.Node) (estimate i
 	for _, node := range nodes {
 		estimate += processBytes
 		if node.Role == identity.RoleRouter {
-			estimate += estimateRouterBytes(node.Signing, m.PrefixCount, node.SignedRouteEstimate)
+			estimate += estimateRouterBytes(m, node.Signing, node.SignedRouteEstimate)
 		}
 	}
 	return estimate

@@ -37,6 +37,9 @@ type TopologyOptions struct {
 // InitOptions describes a lab to create. A zero value that is not required selects a default.
 type InitOptions struct {
 	TopologyOptions
+	FormatOptions
+	// AllSigning makes every router of the topology a signing router.
+	AllSigning bool
 
 	// Cycle is required.
 	Cycle       time.Duration
@@ -71,7 +74,7 @@ func (o *InitOptions) validateSettings() error {
 			return config.InputErrorf("--hosts lists %q twice", host)
 		}
 	}
-	return nil
+	return o.Validate()
 }
 
 // LoadTopology validates the options, reads or generates the topology, and reports its warnings.
@@ -102,6 +105,7 @@ func (p *plan) chooseSettings() {
 	m, options := p.inventory, p.options
 	m.Preset, m.Seed, m.Push, m.PreferSigned = options.Preset, options.Seed, options.Push, options.PreferSigned
 	m.Cycle, m.PrefixCount = config.Duration(options.Cycle), p.topology.CountPrefixes()
+	m.SignatureFormat, m.MaxSetSize = string(options.SignatureFormat), options.MaxSetSize
 	isSmall := len(p.topology.Routers) <= maxSmallRouterCount && m.PrefixCount <= maxSmallPrefixCount
 	m.ROAs = *cmp.Or(options.ROAs, &isSmall)
 

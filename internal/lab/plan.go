@@ -75,6 +75,7 @@ func newPlan(directory string, shape *topology.Topology, options InitOptions) (*
 	for _, network := range shape.Networks {
 		p.addNetwork(hostIndexes[network.ASN], network, routersByASN[network.ASN])
 	}
+	p.assignFormats()
 	p.addSessions()
 	p.addSupervisors()
 	return p, p.ports.checkCapacity()

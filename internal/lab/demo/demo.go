@@ -28,8 +28,11 @@ const (
 )
 
 // Run returns the audit of the demonstration. Its processes have exited when it returns.
-func Run(ctx context.Context, reporter *progress.Reporter) (report *audit.Report, err error) {
-	options := lab.InitOptions{TopologyOptions: lab.TopologyOptions{Preset: "small", Seed: seed, PrefixCount: prefixCount}, Cycle: cycle, Push: true}
+func Run(ctx context.Context, format lab.FormatOptions, reporter *progress.Reporter) (report *audit.Report, err error) {
+	options := lab.InitOptions{
+		TopologyOptions: lab.TopologyOptions{Preset: "small", Seed: seed, PrefixCount: prefixCount},
+		FormatOptions:   format, Cycle: cycle, Push: true,
+	}
 	err = lab.RunTemporary(ctx, options, lab.UpOptions{}, reporter, func(m *inventory.Inventory) error {
 		status := lab.GetStatus(ctx, m, false)
 		reporter.Printf("Converged: %d processes, %d networks, %d routers (%d signing), %d prefixes",

@@ -36,6 +36,9 @@ type Inventory struct {
 	Cycle        config.Duration `json:"cycle"`
 	Push         bool            `json:"push"`
 	PreferSigned string          `json:"prefer_signed,omitempty"`
+	// SignatureFormat is packed, bgpsec or mixed, as the lab was created. Empty means bgpsec.
+	SignatureFormat string `json:"signature_format,omitempty"`
+	MaxSetSize      uint16 `json:"max_set_size,omitempty"`
 	// HoldTime and RestartTime are the BGP timers of every router.
 	HoldTime    config.Duration `json:"hold_time"`
 	RestartTime config.Duration `json:"restart_time"`

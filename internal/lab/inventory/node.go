@@ -24,6 +24,8 @@ type Node struct {
 	// SupervisorIndex is an index into Inventory.Supervisors.
 	SupervisorIndex int  `json:"supervisor_index"`
 	Signing         bool `json:"signing,omitempty"`
+	// Packed marks a router that was configured with the packed signature format.
+	Packed bool `json:"packed,omitempty"`
 	// Standby marks a network's second CA, which starts after the first. Either can hold the lease later.
 	Standby bool `json:"standby,omitempty"`
 	// SignedRouteEstimate is about how many signed routes a router receives, for the memory estimate.

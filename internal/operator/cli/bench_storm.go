@@ -47,6 +47,7 @@ func newBenchStormCommand() *cobra.Command {
 		},
 	}
 	addSeedFlag(command, &options.Seed)
+	addFormatFlags(command, &options.FormatOptions, "packed, bgpsec or mixed")
 	flags := command.Flags()
 	flags.IntVar(&options.PrefixCount, "prefixes", 950_000, "number of prefixes")
 	flags.IntVar(&options.ChurnRate, "churn-rate", 1000, "ordinary updates per second")
@@ -55,7 +56,9 @@ func newBenchStormCommand() *cobra.Command {
 	flags.BoolVar(&options.Force, "force", false, "start even if the memory estimate exceeds the available memory")
 	flags.StringVar(&labDirectory, "lab", "", "use the started lab in `DIR`, which may span several hosts, instead of a temporary one")
 	flags.StringVar(&host, "host", "", "with --lab: this machine's `NAME` in the lab's --hosts")
-	command.MarkFlagsMutuallyExclusive("lab", "prefixes")
+	for _, name := range []string{"prefixes", "signature-format", "max-set-size"} {
+		command.MarkFlagsMutuallyExclusive("lab", name)
+	}
 	return command
 }
 

@@ -71,7 +71,9 @@ func newLabInitCommand() *cobra.Command {
 		},
 	}
 	addTopologyFlags(command, &options.TopologyOptions)
+	addFormatFlags(command, &options.FormatOptions, "packed, bgpsec or mixed")
 	flags := command.Flags()
+	flags.BoolVar(&options.AllSigning, "all-signing", false, "make every router a signing router")
 	flags.DurationVar(&options.Cycle, "cycle", daemon.DefaultCycle, "cache refresh interval, from which other timers derive")
 	flags.BoolVar(&options.Push, "push", true, "let caches long-poll the repository")
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "spread the nodes over the hosts `A,B,...` (default: a loopback address)")
@@ -93,6 +95,12 @@ func addTopologyFlags(command *cobra.Command, options *lab.TopologyOptions) {
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the preset")
 	flags.IntVar(&options.PrefixCount, "prefixes", 0, "number of prefixes (default: that of the preset)")
 	flags.StringVar(&options.PreferSigned, "prefer-signed", "", "when selection prefers signed routes: before-path-length (default) or after-path-length")
+}
+
+func addFormatFlags(command *cobra.Command, options *lab.FormatOptions, choices string) {
+	flags := command.Flags()
+	flags.StringVar((*string)(&options.SignatureFormat), "signature-format", string(lab.DefaultSignatureFormat), "signature `FORMAT`: "+choices)
+	flags.Uint16Var(&options.MaxSetSize, "max-set-size", 0, "at most `N` prefixes under one packed signature (default 256)")
 }
 
 func printCreatedLab(command *cobra.Command, m *inventory.Inventory) error {

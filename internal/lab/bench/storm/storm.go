@@ -24,6 +24,7 @@ const idleDuration = 3 * time.Second
 
 // Options selects the workload.
 type Options struct {
+	lab.FormatOptions
 	Seed uint64
 	// PrefixCount defaults to that of the preset.
 	PrefixCount int
@@ -100,6 +101,7 @@ func Run(ctx context.Context, options Options, reporter *progress.Reporter) (res
 	startTime := time.Now()
 	initOptions := lab.InitOptions{
 		TopologyOptions: lab.TopologyOptions{Preset: "storm", Seed: options.Seed, PrefixCount: options.PrefixCount},
+		FormatOptions:   options.FormatOptions,
 		Cycle:           daemon.DefaultCycle, Push: true, ROAs: new(false), Direct: true,
 	}
 	err = lab.RunTemporary(ctx, initOptions, lab.UpOptions{Force: options.Force}, reporter, func(m *inventory.Inventory) (err error) {
