@@ -17,7 +17,7 @@ const (
 // until convergence. It can start more than once before it ends.
 const FaultTypeDown = "lab_down"
 
-// FaultTypeSetup is the FaultRecord.Type of the period in which a scenario's prepending is applied.
+// FaultTypeSetup is the FaultRecord.Type of the period in which a scenario's prepending or the ageing is applied.
 // It precedes the audited period.
 const FaultTypeSetup = "prepending"
 

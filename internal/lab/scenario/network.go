@@ -52,8 +52,8 @@ func getScope(kind inventory.ConnectionKind) string {
 	}
 }
 
-// listCutConnections returns the connections of scope with exactly one end in isolated.
-func listCutConnections(lab *inventory.Inventory, scope string, isolated ...*inventory.Node) []inventory.Connection {
+// ListCutConnections returns the connections of scope with exactly one end in isolated.
+func ListCutConnections(lab *inventory.Inventory, scope string, isolated ...*inventory.Node) []inventory.Connection {
 	isIsolated := map[string]bool{}
 	for _, node := range isolated {
 		isIsolated[node.ID] = true
@@ -70,7 +70,7 @@ func listCutConnections(lab *inventory.Inventory, scope string, isolated ...*inv
 // newBlockFault returns the fault that cuts nodes off within scope. Its
 // requests ignore cancellation, so that they take effect in order.
 func (r *runner) newBlockFault(e *eventRun, scope string, nodes ...*inventory.Node) fault {
-	connections := listCutConnections(r.lab, scope, nodes...)
+	connections := ListCutConnections(r.lab, scope, nodes...)
 	if len(connections) == 0 {
 		r.reporter.Printf("warning: event %q cuts no connection of scope %s", e.ID, scope)
 	}

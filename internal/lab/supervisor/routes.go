@@ -84,7 +84,7 @@ func (s *supervisor) registerRoutes(mux *httpapi.Mux) {
 		return s.getStatuses(request.Context(), query.MaxAge), nil
 	})
 
-	httpapi.HandleJSON(mux, "POST "+pathCPUTimes, rule, s.readCPUTimes)
+	httpapi.HandleJSON(mux, "POST "+pathCPUSamples, rule, s.takeCPUSamples)
 	handleNodes(pathObserver, s.writeObserver)
 
 	handleNodes(pathStart, func(node *inventory.Node, _ operation) error { return s.startNode(node) })

@@ -49,6 +49,7 @@ type supervisor struct {
 	proxies         *proxy.Set
 	downtime        *downtimeLog
 	statuses        statusCache
+	cpu             cpuSampler
 	shutDown        context.CancelFunc
 }
 

@@ -17,6 +17,8 @@ type Process struct {
 	RSSBytes    int64   `json:"rss_bytes"`
 	CPUSeconds  float64 `json:"cpu_seconds"`
 	ThreadCount int     `json:"thread_count"`
+	// ReadBytes counts what the process has read from sockets and files.
+	ReadBytes uint64 `json:"read_bytes"`
 }
 
 // ReadProcess returns the usage of process pid. CPUSeconds is user plus system time.
@@ -30,7 +32,10 @@ func ReadProcess(pid int) (Process, error) {
 		return Process{}, err
 	}
 	cpuTime, err := ReadCPUTime(pid)
-	return Process{RSSBytes: int64(stat.ResidentMemory()), CPUSeconds: cpuTime.Seconds(), ThreadCount: stat.NumThreads}, err
+	transfers, _ := process.IO() // Some kernels have no I/O accounting.
+	return Process{
+		RSSBytes: int64(stat.ResidentMemory()), CPUSeconds: cpuTime.Seconds(), ThreadCount: stat.NumThreads, ReadBytes: transfers.RChar,
+	}, err
 }
 
 // ReadCPUTime returns the user plus system time of process pid from the clock of

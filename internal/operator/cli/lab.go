@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/lab"
+	"pathseal.example/pathseal/internal/lab/ageing"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/supervisor"
 	"pathseal.example/pathseal/internal/node/config"
@@ -20,6 +21,7 @@ func newLabCommand() *cobra.Command {
 		newLabStatusCommand(),
 		newLabTraceCommand(),
 		newLabKeysCommand(),
+		newLabAgeCommand(),
 		newLabRunCommand(),
 		newLabFaultCommand(),
 		newLabSoakCommand(),
@@ -138,6 +140,16 @@ func newLabUpCommand() *cobra.Command {
 	flags.DurationVar(&options.StallTimeout, "timeout", lab.DefaultStallTimeout, "fail after this long without progress")
 	flags.BoolVar(&options.KeepOnFailure, "keep", false, "leave the processes running after a failure or an interruption")
 	return command
+}
+
+func newLabAgeCommand() *cobra.Command {
+	const summary = "Change paths and originations as a month of churn does"
+	return newManifestCommand("age DIR", summary, func(command *cobra.Command, m *inventory.Inventory) error {
+		if err := ageing.Run(command.Context(), m, m.Seed, newProgress(command)); err != nil {
+			return err
+		}
+		return printLabStatus(command, lab.GetStatus(command.Context(), m, false))
+	})
 }
 
 func newLabDownCommand() *cobra.Command {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pathseal.example/pathseal/internal/lab/ageing"
 	"pathseal.example/pathseal/internal/lab/audit"
 	"pathseal.example/pathseal/internal/lab/forge"
 	"pathseal.example/pathseal/internal/lab/inventory"
@@ -19,6 +20,7 @@ import (
 )
 
 func registerSupervisorRoutes(mux *httpapi.Mux, m *inventory.Inventory, localNodes []*inventory.Node) {
+	ageing.RegisterRoutes(mux, m, localNodes)
 	audit.RegisterRoutes(mux, m, localNodes)
 	scenario.RegisterRoutes(mux, m, localNodes)
 }

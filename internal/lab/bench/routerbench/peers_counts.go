@@ -8,10 +8,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
-
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/lab/bench/gauges"
 	"pathseal.example/pathseal/internal/lab/usage"
 )
 
@@ -46,25 +44,9 @@ func (b *peersBenchmark) waitForCounts(expected routerCounts) (maxRSSBytes int64
 func (b *peersBenchmark) fetchCounts() (counts routerCounts, err error) {
 	ctx, cancel := context.WithTimeout(b.ctx, stallTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+net.JoinHostPort(b.routerHost, metricsPort)+"/metrics", nil)
+	sumGauges, err := gauges.Fetch(ctx, http.DefaultClient, "http://"+net.JoinHostPort(b.routerHost, metricsPort))
 	if err != nil {
 		return counts, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return counts, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	// sumGauges adds the gauges of one family whose first label has labelValue, or all of them if that is empty.
-	sumGauges := func(name, labelValue string) (sum int) {
-		for _, metric := range families["pathseal_router_"+name].GetMetric() {
-			if labelValue == "" || metric.GetLabel()[0].GetValue() == labelValue {
-				sum += int(metric.GetGauge().GetValue())
-			}
-		}
-		return sum
 	}
 	sessionCount := sumGauges("peer_established", "")
 	return routerCounts{
@@ -72,5 +54,5 @@ func (b *peersBenchmark) fetchCounts() (counts routerCounts, err error) {
 		// The probe can be in the queue and in a batch of each session.
 		queued:   max(sumGauges("peer_queued_prefixes", "")-2*sessionCount, 0),
 		unsigned: sumGauges("received_routes", "unsigned"), valid: sumGauges("received_routes", "valid"),
-	}, err
+	}, nil
 }

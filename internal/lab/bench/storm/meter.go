@@ -2,7 +2,6 @@ package storm
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -11,22 +10,21 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-// cpuSampleInterval bounds the error of the CPU time. The start and end of the storm are known
-// only afterwards, so the meter interpolates between samples.
-const cpuSampleInterval = 10 * time.Millisecond
+// cpuFetchInterval is how often the meter fetches the samples that a supervisor has taken.
+const cpuFetchInterval = 250 * time.Millisecond
 
-// meter tracks the counters and CPU time of every router, across a restart.
+// meter tracks the counters and CPU time of every router, across a restart. The start and end
+// of a storm are known only afterwards, so it interpolates between samples.
 type meter struct {
 	mutex      sync.Mutex
-	routers    []*routerMeter // by node index; nil for other roles
-	coreCounts map[string]int // by host
+	routers    map[string]*routerMeter // by node ID
+	coreCounts map[string]int          // by host
+	// finalCounters holds, by node index, the last counters of a killed router.
+	finalCounters map[int]api.RouterCounters
 }
 
 type routerMeter struct {
-	nodeID string
-	pid    int
-	// baseline is subtracted from the counters of the current process, modulo 2^64.
-	baseline api.RouterCounters
+	pid int
 	// previousCPUTime is the CPU time of a killed predecessor.
 	previousCPUTime time.Duration
 	samples         []cpuSample
@@ -37,49 +35,46 @@ type cpuSample struct {
 	cpuTime time.Duration
 }
 
-func newMeter(status supervisor.Status) *meter {
-	m := &meter{routers: make([]*routerMeter, len(status)), coreCounts: map[string]int{}}
-	for index, node := range status {
-		if node.Router != nil {
-			m.routers[index] = &routerMeter{nodeID: node.ID, pid: node.PID, baseline: node.Router.Counters}
-		}
-	}
-	return m
+func newMeter() *meter {
+	return &meter{routers: map[string]*routerMeter{}, coreCounts: map[string]int{}, finalCounters: map[int]api.RouterCounters{}}
 }
 
-// sampleCPU records samples of one supervisor's routers until finished closes, and one more after that.
-func (m *meter) sampleCPU(host string, readTimes func() (supervisor.CPUTimes, error), finished <-chan struct{}) error {
-	for isFinished := false; !isFinished; {
-		select {
-		case <-time.After(cpuSampleInterval):
-		case <-finished:
-			isFinished = true
-		}
-		times, err := readTimes()
+// sampleCPU records samples of one supervisor's routers until finished closes, and once more after that.
+func (m *meter) sampleCPU(host string, fetchSamples func() (supervisor.CPUSamples, error), finished <-chan struct{}) error {
+	for isFinished := false; ; {
+		samples, err := fetchSamples()
 		if err != nil {
 			return err
 		}
-		m.addSamples(host, times)
+		m.addSamples(host, samples)
+		if isFinished {
+			return nil
+		}
+		select {
+		case <-time.After(cpuFetchInterval):
+		case <-finished:
+			isFinished = true
+		}
 	}
-	return nil
 }
 
-func (m *meter) addSamples(host string, times supervisor.CPUTimes) {
+func (m *meter) addSamples(host string, samples supervisor.CPUSamples) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.coreCounts[host] = times.CoreCount
-	for _, router := range m.routers {
+	m.coreCounts[host] = samples.CoreCount
+	for nodeID, nodeSamples := range samples.Routers {
+		router := m.routers[nodeID]
 		if router == nil {
-			continue
+			router = &routerMeter{}
+			m.routers[nodeID] = router
 		}
-		process, isRunning := times.Processes[router.nodeID]
-		if !isRunning {
-			continue
+		for _, sample := range nodeSamples {
+			sampleTime := time.Unix(0, sample.UnixNanoseconds)
+			if sample.PID != router.pid && len(router.samples) > 0 {
+				router.previousCPUTime = router.getCPUTime(sampleTime)
+			}
+			router.pid, router.samples = sample.PID, append(router.samples, cpuSample{sampleTime, router.previousCPUTime + sample.CPUTime})
 		}
-		if process.PID != router.pid && len(router.samples) > 0 {
-			router.pid, router.previousCPUTime = process.PID, interpolateCPUTime(router.samples, times.Time)
-		}
-		router.samples = append(router.samples, cpuSample{times.Time, router.previousCPUTime + process.CPUTime})
 	}
 }
 
@@ -87,73 +82,77 @@ func (m *meter) addSamples(host string, times supervisor.CPUTimes) {
 func (m *meter) carryCounters(nodeIndex int, finalCounters api.RouterCounters) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.routers[nodeIndex].baseline = subtractCounters(m.routers[nodeIndex].baseline, finalCounters)
+	m.finalCounters[nodeIndex] = finalCounters
 }
 
-func subtractCounters(counters, baseline api.RouterCounters) api.RouterCounters {
-	return api.RouterCounters{
-		ResignsReceived: counters.ResignsReceived - baseline.ResignsReceived,
-		ResignSegments:  counters.ResignSegments - baseline.ResignSegments,
-		Verifications:   counters.Verifications - baseline.Verifications,
-		Signatures:      counters.Signatures - baseline.Signatures,
+func (r *routerMeter) getCPUTime(instant time.Time) time.Duration {
+	index, _ := slices.BinarySearchFunc(r.samples, instant, func(sample cpuSample, instant time.Time) int { return sample.time.Compare(instant) })
+	if index == 0 || index == len(r.samples) {
+		return r.samples[max(index-1, 0)].cpuTime
 	}
-}
-
-// countResigns returns the re-signed UPDATEs that the routers have received since newMeter.
-func (m *meter) countResigns(status supervisor.Status) (count int) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for index, node := range status {
-		if node.Router != nil {
-			count += int(subtractCounters(node.Router.Counters, m.routers[index].baseline).ResignsReceived)
-		}
-	}
-	return count
-}
-
-func interpolateCPUTime(samples []cpuSample, instant time.Time) time.Duration {
-	index, _ := slices.BinarySearchFunc(samples, instant, func(sample cpuSample, instant time.Time) int { return sample.time.Compare(instant) })
-	if index == 0 || index == len(samples) {
-		return samples[max(index-1, 0)].cpuTime
-	}
-	before, after := samples[index-1], samples[index]
+	before, after := r.samples[index-1], r.samples[index]
 	fraction := float64(instant.Sub(before.time)) / float64(after.time.Sub(before.time))
 	return before.cpuTime + time.Duration(fraction*float64(after.cpuTime-before.cpuTime))
 }
 
-// recordStorm fills in result from the status after the rollover, and returns the end of the storm.
-func (m *meter) recordStorm(result *Result, switchTime time.Time, after supervisor.Status) (endTime time.Time, err error) {
-	for index, node := range after {
-		if m.routers[index] != nil && node.Router == nil {
-			return endTime, fmt.Errorf("%s after the rollover: %s", node.ID, node.DescribeUnavailability())
-		} else if node.Router != nil && node.Router.LastResignAt.After(endTime) {
-			endTime = node.Router.LastResignAt
+func (r *routerMeter) getCPUSeconds(period interval) float64 {
+	return (r.getCPUTime(period.end) - r.getCPUTime(period.start)).Seconds()
+}
+
+func (m *meter) sumCPUSeconds(period interval) (sum float64) {
+	for _, router := range m.routers {
+		sum += router.getCPUSeconds(period)
+	}
+	return sum
+}
+
+// interval includes both ends.
+type interval struct{ start, end time.Time }
+
+func (i interval) contains(instant time.Time) bool {
+	return !instant.Before(i.start) && !instant.After(i.end)
+}
+
+// getInterval returns the time from the switch to the last re-sign.
+func (r *stormRecord) getInterval() (interval, error) {
+	period := interval{r.switchTime, r.switchTime}
+	for _, node := range r.after {
+		if node.Router != nil && node.Router.LastResignAt.After(period.end) {
+			period.end = node.Router.LastResignAt
 		}
 	}
-	if !endTime.After(switchTime) {
-		return endTime, errors.New("no router received a re-signed route")
+	if period.end.Equal(period.start) {
+		return period, errors.New("no router received a re-signed route")
 	}
+	return period, nil
+}
+
+// recordRouters adds each router's part of the first storm to result.
+func (m *meter) recordRouters(result *Result, record *stormRecord, period interval) {
 	for _, coreCount := range m.coreCounts {
 		result.CoreCount += coreCount
 	}
-	result.ResignSeconds = endTime.Sub(switchTime).Seconds()
-	for index, router := range m.routers {
-		if router == nil {
+	for index, node := range record.after {
+		before := record.before[index]
+		if node.Router == nil || before.Router == nil {
 			continue
 		}
-		node := after[index]
-		counters := subtractCounters(node.Router.Counters, router.baseline)
-		cpuSeconds := (interpolateCPUTime(router.samples, endTime) - interpolateCPUTime(router.samples, switchTime)).Seconds()
-		result.Routers = append(result.Routers, RouterResult{
-			Name: node.Router.Name, UpdateCount: counters.ResignsReceived, VerifyCount: counters.Verifications,
-			SignCount: counters.Signatures, CPUSeconds: cpuSeconds, RSSBytes: node.RSSBytes,
-		})
-		result.UpdateCount += counters.ResignsReceived
-		result.SegmentCount += counters.ResignSegments
-		result.VerifyCount += counters.Verifications
-		result.SignCount += counters.Signatures
-		result.CPUSeconds += cpuSeconds
+		start, final, end := before.Router.Counters, m.finalCounters[index], node.Router.Counters
+		router := RouterResult{
+			Name: node.Router.Name, CPUSeconds: m.routers[node.ID].getCPUSeconds(period), RSSBytes: node.RSSBytes,
+			UpdateCount: final.ResignsReceived + end.ResignsReceived - start.ResignsReceived,
+			VerifyCount: final.Verifications + end.Verifications - start.Verifications,
+			SignCount:   final.Signatures + end.Signatures - start.Signatures,
+		}
+		result.Routers = append(result.Routers, router)
+		result.UpdateCount += router.UpdateCount
+		result.SegmentCount += final.ResignSegments + end.ResignSegments - start.ResignSegments
+		result.VerifyCount += router.VerifyCount
+		result.SignCount += router.SignCount
 		result.RSSBytes += node.RSSBytes
+		result.ReceivedBytes += node.ReadBytes
+		if node.PID == before.PID {
+			result.ReceivedBytes -= before.ReadBytes
+		}
 	}
-	return endTime, nil
 }

@@ -46,7 +46,7 @@ func (c *churn) attachObservers(ctx context.Context, host string) (err error) {
 		return err
 	}
 	for _, network := range m.Networks {
-		if slices.ContainsFunc(m.Relationships, func(r inventory.Relationship) bool { return r.A == network.ASN && !r.Peering }) {
+		if m.HasCustomer(network.ASN) {
 			continue
 		}
 		routers := listRouters(m, network.ASN)
@@ -147,9 +147,9 @@ func (o *observer) getArrivalTime(prefixIndex, version int) time.Time {
 }
 
 // listDelays returns the sorted delays, to every edge router outside the origin's network,
-// of the updates that were due between startTime and endTime. It omits the prefixes of
+// of the updates that were due in one of periods. It omits the prefixes of
 // killedRouter, which lost its originations.
-func (c *churn) listDelays(startTime, endTime time.Time, killedRouter string) (delays []time.Duration, err error) {
+func (c *churn) listDelays(killedRouter string, periods ...interval) (delays []time.Duration, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, o := range c.observers {
@@ -159,7 +159,7 @@ func (c *churn) listDelays(startTime, endTime time.Time, killedRouter string) (d
 				continue
 			}
 			for index, dueTime := range scheduledTimes {
-				if dueTime.Before(startTime) || dueTime.After(endTime) {
+				if !slices.ContainsFunc(periods, func(period interval) bool { return period.contains(dueTime) }) {
 					continue
 				}
 				arrivalTime := o.getArrivalTime(prefixIndex, index+1)

@@ -12,6 +12,7 @@ import (
 
 	"pathseal.example/pathseal/internal/lab"
 	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/lab/supervisor"
 	"pathseal.example/pathseal/internal/node/api"
 )
 
@@ -21,108 +22,119 @@ const (
 	progressInterval = time.Second
 	// stallTimeout ends a rollover during which no router receives a re-signed route.
 	stallTimeout = 5 * time.Minute
-	// downtime is how long a killed router stays down.
-	downtime = time.Second
 )
 
-// rollKeys completes a scheduled rollover of each ranked router, all at once,
-// and returns the time of the first signing switch.
-func (b *benchmark) rollKeys(ctx context.Context, ranks []lab.KeyRank, meter *meter) (time.Time, error) {
-	step := b.reporter.Start("Re-signing (UPDATEs received)", 0)
-	defer step.Abort()
+// keyRollover is one rollover at a CA.
+type keyRollover struct {
+	api.Rollover
+	inventory *inventory.Inventory
+	authority *inventory.Node
+}
+
+func startRollover(ctx context.Context, m *inventory.Inventory, rank lab.KeyRank, isEmergency bool) (*keyRollover, error) {
+	authority, err := m.GetCA(rank.ASN)
+	if err != nil {
+		return nil, err
+	}
+	r := &keyRollover{inventory: m, authority: authority}
+	return r, m.Post(ctx, authority, api.PathRollovers, api.RolloverRequest{Router: rank.Router, Emergency: isEmergency}, &r.Rollover)
+}
+
+// waitForPhase returns once the rollover has finished or is in one of phases.
+func (r *keyRollover) waitForPhase(ctx context.Context, phases ...string) (err error) {
+	for err == nil && !r.IsFinished() && !slices.Contains(phases, r.Phase) {
+		// The CA answers when the phase changes, or after a second.
+		path := api.PathRollovers + "/" + url.PathEscape(r.ID) + "?phase=" + r.Phase
+		r.Rollover = api.Rollover{}
+		err = r.inventory.Get(ctx, r.authority, path, &r.Rollover)
+	}
+	return err
+}
+
+// stormRecord is the evidence of one storm.
+type stormRecord struct {
+	switchTime time.Time
+	// before precedes the requests, and after follows the drains.
+	before, after supervisor.Status
+	// totalSeconds is the longest rollover, as its CA timed it.
+	totalSeconds float64
+}
+
+// runStorm completes a scheduled rollover of each ranked router, all at once. fault may be nil.
+func (b *benchmark) runStorm(ctx context.Context, ranks []lab.KeyRank, fault *peakFault, meter *meter) (*stormRecord, error) {
+	m := b.inventory
+	record := &stormRecord{before: b.client.GetStatus(ctx)}
+	rollovers := make([]*keyRollover, len(ranks))
+	group, groupContext := errgroup.WithContext(ctx)
+	for index, rank := range ranks {
+		group.Go(func() (err error) {
+			if rollovers[index], err = startRollover(groupContext, m, rank, false); err != nil {
+				return err
+			}
+			return rollovers[index].waitForPhase(groupContext, api.PhaseRevoke, api.PhasePurge)
+		})
+	}
+	if fault != nil {
+		group.Go(func() error { return b.applyFault(groupContext, fault, meter) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	var err error
+	if record.after, err = b.client.WaitUntil(ctx, supervisor.WaitOptions{ListUnmetConditions: listUnavailableNodes}); err != nil {
+		return nil, err
+	}
+	switchTimes := make([]time.Time, len(ranks))
+	err = runForEach(rollovers, func(index int, rollover *keyRollover) error {
+		var key api.SigningKeyStatus
+		err := errors.Join(rollover.waitForPhase(ctx), m.Get(ctx, m.FindNode("router:"+ranks[index].Router), api.PathSigningKey, &key))
+		switchTimes[index] = key.SwitchedAt
+		return err
+	})
+	record.switchTime = slices.MinFunc(switchTimes, time.Time.Compare)
+	for _, rollover := range rollovers {
+		record.totalSeconds = max(record.totalSeconds, rollover.TotalSeconds)
+	}
+	return record, err
+}
+
+func listUnavailableNodes(status supervisor.Status) []string {
+	return status.ListConditions(supervisor.NodeStatus.DescribeUnavailability)
+}
+
+// runMonitored calls run, and cancels it if a process exits unexpectedly or no router receives re-signs.
+func runMonitored(ctx context.Context, client *supervisor.Client, setProgress func(int), run func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var monitor errgroup.Group
 	monitor.Go(func() error {
-		err := b.monitorProgress(ctx, meter, step.Set)
+		err := monitorProgress(ctx, client, setProgress)
 		cancel(err)
 		return err
 	})
-
-	switchTimes := make([]time.Time, len(ranks))
-	group, groupContext := errgroup.WithContext(ctx)
-	for index, rank := range ranks {
-		b.result.RolledRouters = append(b.result.RolledRouters, rank.Router)
-		group.Go(func() (err error) {
-			switchTimes[index], err = b.rollKey(groupContext, rank)
-			return err
-		})
-	}
-	if b.options.KillRouter {
-		group.Go(func() error { return b.killRouterAtPeak(groupContext, ranks[0], meter) })
-	}
-	err := group.Wait()
+	err := run(ctx)
 	cancel(nil)
 	if monitorErr := monitor.Wait(); !errors.Is(monitorErr, context.Canceled) {
-		err = monitorErr
+		return monitorErr
 	}
-	if err == nil {
-		step.Done()
-	}
-	return slices.MinFunc(switchTimes, time.Time.Compare), err
+	return err
 }
 
-// rollKey returns the time of the signing switch once the rollover is done.
-func (b *benchmark) rollKey(ctx context.Context, rank lab.KeyRank) (time.Time, error) {
-	m := b.inventory
-	router, routerErr := m.GetRouter(rank.Router)
-	authority, err := m.GetCA(rank.ASN)
-	var rollover api.Rollover
-	if err = errors.Join(routerErr, err); err == nil {
-		err = m.Post(ctx, authority, api.PathRollovers, api.RolloverRequest{Router: rank.Router}, &rollover)
-	}
-	for err == nil && rollover.Phase != "done" {
-		// The CA answers when the phase changes, or after a second.
-		err = m.Get(ctx, authority, api.PathRollovers+"/"+url.PathEscape(rollover.ID)+"?phase="+rollover.Phase, &rollover)
-	}
-	var key api.SigningKeyStatus
-	if err == nil {
-		err = m.Get(ctx, router, api.PathSigningKey, &key)
-	}
-	return key.SwitchedAt, err
-}
-
-// monitorProgress returns when ctx ends, a process exits unexpectedly or the storm stalls.
-func (b *benchmark) monitorProgress(ctx context.Context, meter *meter, setProgress func(int)) error {
-	lastCount, progressTime := 0, time.Now()
+func monitorProgress(ctx context.Context, client *supervisor.Client, setProgress func(int)) error {
+	var totalCount uint64
+	lastCount, progressTime := client.GetStatus(ctx).SumCounters().ResignsReceived, time.Now()
 	for time.Since(progressTime) < stallTimeout {
 		if err := sleep(ctx, progressInterval); err != nil {
 			return err
 		}
-		status := b.client.GetStatus(ctx)
+		status := client.GetStatus(ctx)
 		if err := status.CheckExits(); err != nil {
 			return err
 		}
-		if count := meter.countResigns(status); count != lastCount && ctx.Err() == nil {
+		if count := status.SumCounters().ResignsReceived; count != lastCount && ctx.Err() == nil {
+			totalCount += count - min(count, lastCount) // A restart resets a router's counters.
 			lastCount, progressTime = count, time.Now()
-			setProgress(count)
+			setProgress(int(totalCount))
 		}
 	}
 	return fmt.Errorf("the rollover made no progress for %s", stallTimeout)
-}
-
-// killRouterAtPeak waits until half of the worst key's routes are re-signed. It then crashes the
-// router, other than that key's owner, that has received the most.
-func (b *benchmark) killRouterAtPeak(ctx context.Context, worst lab.KeyRank, meter *meter) error {
-	status := b.client.GetStatus(ctx)
-	for ; meter.countResigns(status) < worst.RouteCount/2; status = b.client.GetStatus(ctx) {
-		if err := sleep(ctx, pollInterval); err != nil {
-			return err
-		}
-	}
-	nodeIndex, maxCount := 0, uint64(0)
-	for index, node := range status {
-		if node.Router != nil && node.Router.Name != worst.Router && node.Router.Counters.ResignsReceived >= maxCount {
-			nodeIndex, maxCount = index, node.Router.Counters.ResignsReceived
-		}
-	}
-	node := b.inventory.Nodes[nodeIndex]
-	b.result.KilledRouter = node.Name
-	record := inventory.FaultRecord{ID: "peak", Phase: inventory.FaultStart, Type: "crash", Nodes: []string{node.ID}, Disk: "intact"}
-	err := errors.Join(b.inventory.AppendFault(record), b.client.KillNodes(ctx, node), sleep(ctx, downtime), b.client.StartNodes(ctx, node))
-	if err != nil {
-		return err
-	}
-	meter.carryCounters(nodeIndex, status[nodeIndex].Router.Counters)
-	record.Phase = inventory.FaultEnd
-	return b.inventory.AppendFault(record)
 }

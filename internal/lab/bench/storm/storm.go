@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,12 +16,16 @@ import (
 	"pathseal.example/pathseal/internal/lab/bench/cryptobench"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/supervisor"
+	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/operator/progress"
 )
 
-// idleDuration is how long the churn runs before the rollover.
-const idleDuration = 3 * time.Second
+const (
+	// idleDuration is how long the churn runs before the rollover. The delays of its last idleMargin do not count.
+	idleDuration = 3 * time.Second
+	idleMargin   = 250 * time.Millisecond
+)
 
 // Options selects the workload.
 type Options struct {
@@ -32,8 +37,15 @@ type Options struct {
 	ChurnRate int
 	// AllKeys rolls every router's key at once instead of only the worst.
 	AllKeys bool
-	// KillRouter kills the busiest other router at the storm's peak and starts it again.
-	KillRouter bool
+	// RolloverCount is the number of storms, one after the other. It must be positive.
+	RolloverCount int
+	// Fresh skips the ageing of the tables.
+	Fresh bool
+	// At the first storm's peak, KillRouter kills a customer of the worst key's router, or CutOff
+	// blocks every connection of that customer's site. Either lasts for FaultDuration.
+	KillRouter, CutOff bool
+	FaultDuration      time.Duration
+	Profile            ProfileOptions
 	// Force skips the memory check.
 	Force bool
 }
@@ -42,24 +54,28 @@ type Options struct {
 // router has verified the last re-signed route.
 type Result struct {
 	// Passed is the verdict of the audit.
-	Passed        bool    `json:"passed"`
-	ResignSeconds float64 `json:"resign_seconds"`
-	// CPUSeconds covers all router processes during the storm, and RSSBytes all of them after it.
-	CPUSeconds float64 `json:"cpu_seconds"`
-	RSSBytes   int64   `json:"rss_bytes"`
+	Passed bool `json:"passed"`
+	// Timing and the counts are those of the first storm. Storms lists every storm.
+	Timing
+	Storms []Timing `json:"storms"`
+	// RSSBytes covers all router processes after the storm.
+	RSSBytes int64 `json:"rss_bytes"`
 	// CoreCount is the sum over the lab's hosts.
 	CoreCount int `json:"core_count"`
 	// UpdateCount counts received re-signed UPDATEs, and SegmentCount the signatures in them.
 	UpdateCount  uint64 `json:"update_count"`
 	SegmentCount uint64 `json:"segment_count"`
-	// VerifyCount and SignCount cover the whole rollover, including the churn.
-	VerifyCount uint64 `json:"verify_count"`
-	SignCount   uint64 `json:"sign_count"`
-	// A churn sample is the delay of one update to one edge router.
+	// VerifyCount, SignCount and ReceivedBytes cover the time from the request to the end of the drain, including the churn.
+	ReceivedBytes uint64 `json:"received_bytes"`
+	VerifyCount   uint64 `json:"verify_count"`
+	SignCount     uint64 `json:"sign_count"`
+	// A churn sample is the delay of one update to one edge router. The samples come from all storms.
 	ChurnP99MS       float64 `json:"churn_p99_ms"`
 	ChurnP50MS       float64 `json:"churn_p50_ms"`
 	ChurnSampleCount int     `json:"churn_sample_count"`
 	IdleChurnP99MS   float64 `json:"idle_churn_p99_ms"`
+	// IdleCPUCores is the CPU seconds that all routers use per second for the churn alone.
+	IdleCPUCores float64 `json:"idle_cpu_cores"`
 
 	Backend        string  `json:"backend"`
 	StdlibVerifyNS float64 `json:"stdlib_verify_ns"`
@@ -69,10 +85,23 @@ type Result struct {
 	PrefixCount   int      `json:"prefix_count"`
 	RolledRouters []string `json:"rolled_routers"`
 	KilledRouter  string   `json:"killed_router,omitempty"`
+	CutOffNodes   []string `json:"cut_off_nodes,omitempty"`
+	// FaultDelaySeconds is the time from the signing switch until the fault was in effect.
+	FaultDelaySeconds float64 `json:"fault_delay_seconds,omitempty"`
+	Tables            Tables  `json:"tables"`
 	// SetupSeconds covers the creation, start and convergence of the lab.
 	SetupSeconds float64        `json:"setup_seconds"`
 	Routers      []RouterResult `json:"routers"`
 	Audit        *audit.Report  `json:"audit"`
+}
+
+// Timing is the duration and the cost of one storm.
+type Timing struct {
+	ResignSeconds float64 `json:"resign_seconds"`
+	// CPUSeconds covers all router processes during the storm.
+	CPUSeconds float64 `json:"cpu_seconds"`
+	// RolloverSeconds lasts from the start at the CA to the last purge.
+	RolloverSeconds float64 `json:"rollover_seconds"`
 }
 
 // RouterResult is one router's part of the storm.
@@ -92,6 +121,7 @@ type benchmark struct {
 	client    *supervisor.Client
 	churn     *churn
 	reporter  *progress.Reporter
+	storms    []*stormRecord
 	result    *Result
 }
 
@@ -102,7 +132,7 @@ func Run(ctx context.Context, options Options, reporter *progress.Reporter) (res
 	initOptions := lab.InitOptions{
 		TopologyOptions: lab.TopologyOptions{Preset: "storm", Seed: options.Seed, PrefixCount: options.PrefixCount},
 		FormatOptions:   options.FormatOptions,
-		Cycle:           daemon.DefaultCycle, Push: true, ROAs: new(false), Direct: true,
+		Cycle:           daemon.DefaultCycle, Push: true, ROAs: new(false), Direct: !options.CutOff,
 	}
 	err = lab.RunTemporary(ctx, initOptions, lab.UpOptions{Force: options.Force}, reporter, func(m *inventory.Inventory) (err error) {
 		setupSeconds := time.Since(startTime).Seconds()
@@ -120,6 +150,9 @@ func RunOnLab(ctx context.Context, m *inventory.Inventory, host string, options 
 	if err != nil {
 		return nil, err
 	}
+	if options.CutOff && !slices.ContainsFunc(m.Connections, func(c inventory.Connection) bool { return c.Kind == inventory.KindBGP }) {
+		return nil, config.InputErrorf("--cut-off needs a lab that was created without --direct")
+	}
 	client := supervisor.NewClient(m)
 	if err := client.CheckRunning(ctx); err != nil {
 		return nil, err
@@ -132,12 +165,15 @@ func RunOnLab(ctx context.Context, m *inventory.Inventory, host string, options 
 		Seed: options.Seed, PrefixCount: m.PrefixCount,
 		Backend: crypto.Backend, StdlibVerifyNS: crypto.StdlibVerifyNS, StdlibSignNS: crypto.StdlibSignNS,
 	}
+	if result.Tables, err = prepareTables(ctx, m, options.Fresh, options.Seed, reporter); err != nil {
+		return nil, err
+	}
 	b := &benchmark{options: options, inventory: m, client: client, churn: newChurn(m, options), reporter: reporter, result: result}
 	if err = b.churn.attachObservers(ctx, localNodes[0].Host); err == nil {
 		err = b.measureStorm(ctx)
 	}
 	if err == nil {
-		reporter.Printf("Re-signed in %.2f s and %.1f CPU seconds; update p99 %.1f ms, idle %.1f ms",
+		reporter.Printf("Re-signed in %.3f s and %.2f CPU seconds; update p99 %.1f ms, idle %.1f ms",
 			result.ResignSeconds, result.CPUSeconds, result.ChurnP99MS, result.IdleChurnP99MS)
 		result.Audit, err = audit.Run(ctx, m, audit.Options{Progress: reporter})
 		result.Passed = err == nil && result.Audit.Passed
@@ -149,8 +185,7 @@ func (b *benchmark) measureStorm(ctx context.Context) error {
 	if err := b.churn.announcePrefixes(ctx); err != nil {
 		return err
 	}
-	before, err := b.client.WaitForConvergence(ctx)
-	if err != nil {
+	if _, err := b.client.WaitForConvergence(ctx); err != nil {
 		return err
 	}
 	ranks, err := lab.RankKeys(ctx, b.inventory)
@@ -160,23 +195,32 @@ func (b *benchmark) measureStorm(ctx context.Context) error {
 	if !b.options.AllKeys {
 		ranks = ranks[:1]
 	}
-	meter := newMeter(before)
-	var after supervisor.Status
-	var switchTime time.Time
+	for _, rank := range ranks {
+		b.result.RolledRouters = append(b.result.RolledRouters, rank.Router)
+	}
+	meter := newMeter()
 	group, groupContext := errgroup.WithContext(ctx)
 	finished := make(chan struct{})
 	group.Go(func() error { return b.churn.sendUpdates(groupContext, finished) })
 	for index, settings := range b.inventory.Supervisors {
-		readTimes := func() (supervisor.CPUTimes, error) { return b.client.ReadCPUTimes(groupContext, index) }
-		group.Go(func() error { return meter.sampleCPU(settings.Host, readTimes, finished) })
+		fetchSamples := func() (supervisor.CPUSamples, error) { return b.client.FetchCPUSamples(groupContext, index) }
+		group.Go(func() error { return meter.sampleCPU(settings.Host, fetchSamples, finished) })
 	}
-	group.Go(func() (err error) {
+	group.Go(func() error {
 		defer close(finished)
 		b.reporter.Printf("Measuring %d updates a second on the idle fabric", b.options.ChurnRate)
-		if err = sleep(groupContext, idleDuration); err == nil {
-			switchTime, err = b.rollKeys(groupContext, ranks, meter)
+		if err := sleep(groupContext, idleDuration); err != nil {
+			return err
 		}
-		after = b.client.GetStatus(groupContext)
+		group.Go(func() error {
+			return b.options.Profile.writeProfiles(groupContext, b.inventory, lab.ListSigningRouters(b.inventory))
+		})
+		step := b.reporter.Start("Re-signing (routes received)", 0)
+		defer step.Abort()
+		err := runMonitored(groupContext, b.client, step.Set, func(ctx context.Context) error { return b.runStorms(ctx, ranks, meter) })
+		if err == nil {
+			step.Done()
+		}
 		return err
 	})
 	if err := group.Wait(); err != nil {
@@ -185,17 +229,54 @@ func (b *benchmark) measureStorm(ctx context.Context) error {
 	if _, err := b.client.WaitForConvergence(ctx); err != nil {
 		return err
 	}
-	endTime, err := meter.recordStorm(b.result, switchTime, after)
-	if err != nil {
-		return err
+	return b.summarizeStorms(meter)
+}
+
+func (b *benchmark) runStorms(ctx context.Context, ranks []lab.KeyRank, meter *meter) (err error) {
+	var fault *peakFault
+	if b.options.KillRouter || b.options.CutOff {
+		if fault, err = b.planFault(ctx, ranks[0].Router); err != nil {
+			return err
+		}
 	}
-	idleDelays, idleErr := b.churn.listDelays(b.churn.startTime, b.churn.startTime.Add(idleDuration), b.result.KilledRouter)
-	delays, stormErr := b.churn.listDelays(switchTime, endTime, b.result.KilledRouter)
+	for range b.options.RolloverCount {
+		record, err := b.runStorm(ctx, ranks, fault, meter)
+		if err != nil {
+			return err
+		}
+		b.storms = append(b.storms, record)
+		if fault != nil {
+			b.result.FaultDelaySeconds = fault.startTime.Sub(record.switchTime).Seconds()
+			fault = nil
+		}
+	}
+	return nil
+}
+
+func (b *benchmark) summarizeStorms(meter *meter) error {
+	result := b.result
+	var periods []interval
+	for _, record := range b.storms {
+		period, err := record.getInterval()
+		if err != nil {
+			return err
+		}
+		periods = append(periods, period)
+		result.Storms = append(result.Storms, Timing{period.end.Sub(period.start).Seconds(), meter.sumCPUSeconds(period), record.totalSeconds})
+	}
+	result.Timing = result.Storms[0]
+	meter.recordRouters(result, b.storms[0], periods[0])
+	idlePeriod := interval{b.churn.startTime, b.churn.startTime.Add(idleDuration)}
+	result.IdleCPUCores = meter.sumCPUSeconds(idlePeriod) / idleDuration.Seconds()
+	// The last idle updates are still on their way when the storm starts.
+	idlePeriod.end = idlePeriod.end.Add(-idleMargin)
+	idleDelays, idleErr := b.churn.listDelays(result.KilledRouter, idlePeriod)
+	delays, stormErr := b.churn.listDelays(result.KilledRouter, periods...)
 	if err := errors.Join(idleErr, stormErr); err != nil {
 		return fmt.Errorf("route churn: %w", err)
 	}
-	b.result.IdleChurnP99MS, b.result.ChurnSampleCount = getPercentileMS(idleDelays, 99), len(delays)
-	b.result.ChurnP50MS, b.result.ChurnP99MS = getPercentileMS(delays, 50), getPercentileMS(delays, 99)
+	result.IdleChurnP99MS, result.ChurnSampleCount = getPercentileMS(idleDelays, 99), len(delays)
+	result.ChurnP50MS, result.ChurnP99MS = getPercentileMS(delays, 50), getPercentileMS(delays, 99)
 	return nil
 }
 

@@ -41,7 +41,7 @@ func TestMoreCoalescedUpdatesThanPrependCounts(t *testing.T) {
 	const versionCount = 2*prependModulus + 5
 	c.scheduledTimes[7] = slices.Repeat([]time.Time{time.Unix(1, 0)}, versionCount)
 	o.recordArrival(7, getPrependCount(versionCount), time.Unix(10, 0))
-	actual, err := c.listDelays(time.Unix(0, 0), time.Unix(3, 0), "")
+	actual, err := c.listDelays("", interval{time.Unix(0, 0), time.Unix(3, 0)})
 	if expected := slices.Repeat([]time.Duration{9 * time.Second}, versionCount); !slices.Equal(actual, expected) {
 		t.Errorf("the delays are %v, %v; expected %d of 9s", actual, err, versionCount)
 	}
@@ -52,12 +52,12 @@ func TestCoalescedUpdatesCountFromTheirOwnDueTimes(t *testing.T) {
 	c.scheduledTimes[7] = []time.Time{time.Unix(1, 0), time.Unix(2, 0), time.Unix(3, 0)}
 	o.recordArrival(7, getPrependCount(2), time.Unix(10, 0))
 	o.recordArrival(7, getPrependCount(1), time.Unix(11, 0)) // An older version over another path.
-	if _, err := c.listDelays(time.Unix(0, 0), time.Unix(3, 0), ""); err == nil {
+	if _, err := c.listDelays("", interval{time.Unix(0, 0), time.Unix(3, 0)}); err == nil {
 		t.Error("an update that never arrived gave no error")
 	}
 	o.recordArrival(7, getPrependCount(3), time.Unix(20, 0))
 	expected := []time.Duration{8 * time.Second, 9 * time.Second, 17 * time.Second}
-	actual, err := c.listDelays(time.Unix(0, 0), time.Unix(3, 0), "")
+	actual, err := c.listDelays("", interval{time.Unix(0, 0), time.Unix(3, 0)})
 	if !slices.Equal(actual, expected) || getPercentileMS(actual, 50) != 9000 || getPercentileMS(actual, 99) != 17000 {
 		t.Errorf("the delays are %v, %v; expected %v", actual, err, expected)
 	}
