@@ -26,12 +26,16 @@ const (
 	bytesPerPackedRoute = 100
 )
 
-func estimateRouterBytes(m *inventory.Inventory, isSigning bool, signedRouteCount int) int64 {
-	estimate := int64(m.PrefixCount) * bytesPerPrefix
-	routeBytes := int64(bytesPerSignedRoute)
-	if m.SignatureFormat == string(model.FormatPacked) {
-		routeBytes = bytesPerPackedRoute + bytesPerSignedRoute/int64(cmp.Or(m.MaxSetSize, packed.MaxSetSize))
+// estimateRouteBytes returns the cost of a signed route in the format of a lab.
+func estimateRouteBytes(m *inventory.Inventory) int64 {
+	if m.SignatureFormat != string(model.FormatPacked) {
+		return bytesPerSignedRoute
 	}
+	return bytesPerPackedRoute + bytesPerSignedRoute/int64(cmp.Or(m.MaxSetSize, packed.MaxSetSize))
+}
+
+func estimateRouterBytes(isSigning bool, prefixCount, signedRouteCount int, routeBytes int64) int64 {
+	estimate := int64(prefixCount) * bytesPerPrefix
 	if isSigning {
 		estimate += signingBytes + int64(signedRouteCount)*routeBytes
 	}
@@ -43,7 +47,7 @@ func EstimateMemory(m *inventory.Inventory, nodes []*inventory.Node) (estimate i
 	for _, node := range nodes {
 		estimate += processBytes
 		if node.Role == identity.RoleRouter {
-			estimate += estimateRouterBytes(m, node.Signing, node.SignedRouteEstimate)
+			estimate += estimateRouterBytes(node.Signing, m.PrefixCount, node.SignedRouteEstimate, estimateRouteBytes(m))
 		}
 	}
 	return estimate

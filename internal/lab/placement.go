@@ -9,10 +9,11 @@ import (
 // assignHosts returns the host index of each network. The networks with the most signed routes
 // are assigned first, each to the host with the lowest memory estimate. That balances signed
 // routes too, and the host with the most of them determines the re-sign time.
+// The result is the same for each signature format, so that they can be compared.
 func (p *plan) assignHosts() map[uint32]int {
 	networkBytes, signedRouteCounts := map[uint32]int64{}, map[uint32]int{}
 	for _, r := range p.topology.Routers {
-		networkBytes[r.ASN] += processBytes + estimateRouterBytes(p.inventory, r.Signing, p.signedRouteCounts[r.Name])
+		networkBytes[r.ASN] += processBytes + estimateRouterBytes(r.Signing, p.inventory.PrefixCount, p.signedRouteCounts[r.Name], bytesPerSignedRoute)
 		signedRouteCounts[r.ASN] += p.signedRouteCounts[r.Name]
 	}
 	asns := slices.SortedFunc(maps.Keys(networkBytes), func(first, second uint32) int {

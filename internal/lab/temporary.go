@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/lab/supervisor"
 	"pathseal.example/pathseal/internal/operator/progress"
 )
 
@@ -16,7 +17,12 @@ func RunTemporary(ctx context.Context, options InitOptions, upOptions UpOptions,
 	if err != nil {
 		return err
 	}
-	m, err := Init(ctx, directory, options, reporter)
+	var m *inventory.Inventory
+	if executable := os.Getenv(supervisor.NodeExecutableVariable); executable != "" {
+		m, err = initWithExecutable(ctx, executable, directory, options)
+	} else {
+		m, err = Init(ctx, directory, options, reporter)
+	}
 	if err == nil && !upOptions.Force {
 		err = checkMemory(m, m.Nodes)
 	}

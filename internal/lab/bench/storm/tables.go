@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"pathseal.example/pathseal/internal/lab/ageing"
 	"pathseal.example/pathseal/internal/lab/bench/gauges"
 	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/operator/progress"
 )
 
@@ -50,7 +52,7 @@ func describeTables(ctx context.Context, m *inventory.Inventory) (Tables, error)
 	if err != nil {
 		return Tables{}, err
 	}
-	tables := Tables{SignatureFormat: m.SignatureFormat, MaxSetSize: m.MaxSetSize}
+	tables := Tables{SignatureFormat: cmp.Or(m.SignatureFormat, string(model.FormatBGPsec)), MaxSetSize: m.MaxSetSize}
 	for _, sum := range sums {
 		tables.SignedRouteCount += sum("received_routes", "valid")
 		tables.PrefixSetCount += sum("prefix_sets", "")
