@@ -18,7 +18,7 @@ const (
 	// VariantCount is the number of paths to which the members of a set change.
 	VariantCount = 4
 	// roundCount exceeds the members of a full set that change to one variant, which are 13 on average.
-	roundCount = 20
+	roundCount = 16
 )
 
 // networkPlan holds the changes to the prefixes of one network.

@@ -24,9 +24,10 @@ func newBenchIngestCommand() *cobra.Command {
 		},
 	}
 	addSeedFlag(command, &options.Seed)
+	addFormatFlags(command, &options.FormatOptions, "packed or bgpsec")
 	flags := command.Flags()
 	flags.IntVar(&options.RouteCount, "prefixes", 950_000, "number of routes")
-	flags.StringVar(&options.Only, "only", "", "run only the `WORKLOAD` signed or unsigned")
+	flags.StringVar(&options.Only, "only", "", "run only the `WORKLOAD` signed, aged or unsigned")
 	flags.BoolVar(&options.ROAs, "roas", false, "validate origins against a ROA for every prefix")
 	flags.StringVar(&options.BIRDPath, "bird", "", "also give the unsigned workload to the BIRD 2 executable at `PATH`")
 	return command
@@ -42,6 +43,8 @@ func formatIngestResult(output *textOutput, result *routerbench.IngestResult) {
 		}
 	}
 	addMeasurement("signed", result.Signed)
+	addMeasurement("aged, BGPsec", result.AgedBGPsec)
+	addMeasurement("aged, packed", result.AgedPacked)
 	addMeasurement("unsigned", result.Unsigned)
 	addMeasurement("unsigned, BIRD", result.BIRD)
 	if result.Signed.Seconds > 0 {

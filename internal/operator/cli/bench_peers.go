@@ -27,6 +27,7 @@ func newBenchPeersCommand() *cobra.Command {
 		},
 	}
 	addSeedFlag(command, &options.Seed)
+	addFormatFlags(command, &options.FormatOptions, "packed or bgpsec")
 	flags := command.Flags()
 	flags.IntVar(&options.RouteCount, "prefixes", 950_000, "number of prefixes")
 	flags.IntVar(&options.PeerCount, "peers", 500, "number of peers")

@@ -1,15 +1,19 @@
 // Package routerbench owns the benchmarks of one router process between synthetic peers on
-// loopback TCP: "pathseal bench ingest" and "pathseal bench peers".
+// loopback TCP: "pathseal bench ingest", "pathseal bench peers" and "pathseal bench customers".
 package routerbench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/lab"
 	"pathseal.example/pathseal/internal/lab/bench/cryptobench"
 	"pathseal.example/pathseal/internal/lab/usage"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/operator/progress"
 )
@@ -19,9 +23,10 @@ const maxRouteCount = 4_000_000
 
 // IngestOptions selects the workloads.
 type IngestOptions struct {
+	lab.FormatOptions
 	Seed       uint64
 	RouteCount int
-	// Only is "signed" or "unsigned" to run one workload, or empty to run both.
+	// Only is "signed", "aged" or "unsigned" to run one table, or empty to run all.
 	Only string
 	// ROAs makes the router validate each origin against a ROA for its prefix.
 	ROAs bool
@@ -48,9 +53,12 @@ type IngestResult struct {
 	SignedRSSBytes             int64   `json:"signed_rss_bytes"`
 	UnsignedRSSBytes           int64   `json:"unsigned_rss_bytes"`
 
-	Signed   Measurement `json:"signed,omitzero"`
-	Unsigned Measurement `json:"unsigned,omitzero"`
-	BIRD     Measurement `json:"bird,omitzero"`
+	Signed Measurement `json:"signed,omitzero"`
+	// AgedBGPsec and AgedPacked are the same table in the two formats.
+	AgedBGPsec Measurement `json:"aged_bgpsec,omitzero"`
+	AgedPacked Measurement `json:"aged_packed,omitzero"`
+	Unsigned   Measurement `json:"unsigned,omitzero"`
+	BIRD       Measurement `json:"bird,omitzero"`
 
 	Backend        string  `json:"backend"`
 	StdlibVerifyNS float64 `json:"stdlib_verify_ns"`
@@ -64,11 +72,11 @@ type IngestResult struct {
 
 // RunIngest measures each workload. It returns an error if the sink receives a wrong route.
 func RunIngest(ctx context.Context, options IngestOptions, reporter *progress.Reporter) (*IngestResult, error) {
-	if err := checkRouteCount(options.RouteCount); err != nil {
+	if err := cmp.Or(checkRouteCount(options.RouteCount), validateFormat(&options.FormatOptions)); err != nil {
 		return nil, err
 	}
-	if options.Only != "" && options.Only != "signed" && options.Only != "unsigned" {
-		return nil, config.InputErrorf("--only %q is invalid: expected signed or unsigned", options.Only)
+	if !slices.Contains([]string{"", "signed", "aged", "unsigned"}, options.Only) {
+		return nil, config.InputErrorf("--only %q is invalid: expected signed, aged or unsigned", options.Only)
 	}
 	crypto, err := cryptobench.Calibrate(ctx)
 	if err != nil {
@@ -79,21 +87,26 @@ func RunIngest(ctx context.Context, options IngestOptions, reporter *progress.Re
 		Backend: crypto.Backend, StdlibVerifyNS: crypto.StdlibVerifyNS, StdlibSignNS: crypto.StdlibSignNS,
 		StdlibCeiling: 1e9 / (4.5*crypto.StdlibVerifyNS + crypto.StdlibSignNS),
 	}
+	isSelected := func(table string) bool { return options.Only == "" || options.Only == table }
+	isPacked := options.SignatureFormat == model.FormatPacked
 	for _, run := range []struct {
-		name                 string
-		isSelected, isSigned bool
-		configure            configureFunc
-		measurement          *Measurement
+		name        string
+		isSelected  bool
+		kind        workloadKind
+		configure   configureFunc
+		measurement *Measurement
 	}{
-		{"Signed ingest", options.Only != "unsigned", true, configurePathseal, &result.Signed},
-		{"Unsigned ingest", options.Only != "signed", false, configurePathseal, &result.Unsigned},
-		{"Unsigned ingest by BIRD", options.BIRDPath != "", false, configureBIRD, &result.BIRD},
+		{"Signed ingest", isSelected("signed"), kindRandomBGPsec, configurePathseal, &result.Signed},
+		{"Aged table, BGPsec", isSelected("aged"), kindAgedBGPsec, configurePathseal, &result.AgedBGPsec},
+		{"Aged table, packed", isSelected("aged") && isPacked, kindAgedPacked, configurePathseal, &result.AgedPacked},
+		{"Unsigned ingest", isSelected("unsigned"), kindUnsigned, configurePathseal, &result.Unsigned},
+		{"Unsigned ingest by BIRD", options.BIRDPath != "", kindUnsigned, configureBIRD, &result.BIRD},
 	} {
 		if !run.isSelected {
 			continue
 		}
 		step := reporter.Start(run.name+" (routes generated, forwarded and checked)", 3*options.RouteCount)
-		w, err := generateWorkload(ctx, options, run.isSigned, step)
+		w, err := generateWorkload(ctx, options, run.kind, step)
 		if err == nil {
 			*run.measurement, err = measureRouter(ctx, w, run.configure)
 		}
@@ -106,6 +119,13 @@ func RunIngest(ctx context.Context, options IngestOptions, reporter *progress.Re
 	result.SignedRoutesPerCPUSecond, result.SignedRSSBytes = result.Signed.RoutesPerCPUSecond, result.Signed.RSSBytes
 	result.UnsignedRoutesPerCPUSecond, result.UnsignedRSSBytes = result.Unsigned.RoutesPerCPUSecond, result.Unsigned.RSSBytes
 	return result, nil
+}
+
+func validateFormat(options *lab.FormatOptions) error {
+	if options.SignatureFormat == lab.FormatMixed {
+		return config.InputErrorf("--signature-format mixed applies only to labs: expected packed or bgpsec")
+	}
+	return options.Validate()
 }
 
 func checkRouteCount(routeCount int) error {
@@ -127,7 +147,8 @@ func measureRouter(ctx context.Context, w *workload, configure configureFunc) (M
 	if err != nil {
 		return Measurement{}, err
 	}
-	return measurement, w.checkOutput(ctx, bed.sink.chunks)
+	chunks, _ := bed.sink.takeOutput()
+	return measurement, w.checkOutput(ctx, sinkASN, chunks)
 }
 
 func (t *testbed) measureTransfer(configure configureFunc) (Measurement, error) {
@@ -138,7 +159,7 @@ func (t *testbed) measureTransfer(configure configureFunc) (Measurement, error) 
 	before, beforeErr := usage.ReadProcess(pid)
 	startTime := time.Now()
 	t.tasks.Go(func() { writeChunks(feeder, t.workload.chunks) })
-	if err := t.sink.waitForRoutes(t.ctx); err != nil {
+	if err := t.sink.waitForRoutes(t.ctx, t.workload.step); err != nil {
 		return Measurement{}, err
 	}
 	after, afterErr := usage.ReadProcess(pid)

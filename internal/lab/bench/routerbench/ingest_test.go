@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/crypto/p256"
@@ -14,16 +16,18 @@ import (
 
 func TestMain(m *testing.M) { labtest.Main(m) }
 
-func TestBenchmarkMeasuresBothWorkloads(t *testing.T) {
+func TestBenchmarkMeasuresEveryWorkload(t *testing.T) {
 	var result IngestResult
-	labtest.RunJSON(t, &result, "bench", "ingest", "--prefixes", "1001", "--seed", "1", "--roas")
+	labtest.RunJSON(t, &result, "bench", "ingest", "--prefixes", "1001", "--seed", "1", "--roas", "--signature-format", "packed")
+	require.Positive(t, result.AgedBGPsec.RoutesPerCPUSecond)
+	require.Positive(t, result.AgedPacked.RoutesPerCPUSecond)
 	if result.SignedRoutesPerCPUSecond <= 0 || result.UnsignedRoutesPerCPUSecond <= 0 || result.SignedRSSBytes <= 0 || result.UnsignedRSSBytes <= 0 {
 		t.Errorf("a measurement is missing in %+v", result)
 	}
 }
 
 func TestCheckRejectsWrongOutput(t *testing.T) {
-	w, err := generateWorkload(t.Context(), IngestOptions{Seed: 1, RouteCount: 2}, true, (*progress.Reporter)(nil).Start("", 0))
+	w, err := generateWorkload(t.Context(), IngestOptions{Seed: 1, RouteCount: 2}, kindRandomBGPsec, (*progress.Reporter)(nil).Start("", 0))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -37,7 +41,7 @@ func TestCheckRejectsWrongOutput(t *testing.T) {
 		return appendUpdate(nil, &bgp.Attributes{BGPsecPath: bgpsec.AppendPath(nil, path)}, getPrefix(index))
 	}
 	first := forwardRoute(0, sinkASN)
-	if err := w.checkOutput(t.Context(), [][]byte{first, forwardRoute(1, sinkASN)}); err != nil {
+	if err := w.checkOutput(t.Context(), sinkASN, [][]byte{first, forwardRoute(1, sinkASN)}); err != nil {
 		t.Errorf("correct output was rejected: %v", err)
 	}
 	for description, chunks := range map[string][][]byte{
@@ -46,7 +50,7 @@ func TestCheckRejectsWrongOutput(t *testing.T) {
 		"a signature for another AS": {first, forwardRoute(1, feederASN)},
 		"the unchanged input":        w.chunks,
 	} {
-		if w.checkOutput(t.Context(), chunks) == nil {
+		if w.checkOutput(t.Context(), sinkASN, chunks) == nil {
 			t.Errorf("output with %s was accepted", description)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/lab"
 	"pathseal.example/pathseal/internal/lab/usage"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/operator/progress"
@@ -33,6 +34,7 @@ const (
 
 // PeersOptions selects the workload of RunPeers.
 type PeersOptions struct {
+	lab.FormatOptions
 	Seed       uint64 `json:"seed"`
 	RouteCount int    `json:"prefix_count"`
 	// PeerCount peers together announce every prefix once more. CustomerCount of them receive the full table.
@@ -78,7 +80,7 @@ type event struct {
 
 // RunPeers measures how long table-wide events delay unrelated updates.
 func RunPeers(ctx context.Context, options PeersOptions, reporter *progress.Reporter) (*PeersResult, error) {
-	if err := checkRouteCount(options.RouteCount); err != nil {
+	if err := cmp.Or(checkRouteCount(options.RouteCount), validateFormat(&options.FormatOptions)); err != nil {
 		return nil, err
 	}
 	if options.PeerCount < 1 || options.PeerCount > maxPeerCount {
@@ -90,8 +92,9 @@ func RunPeers(ctx context.Context, options PeersOptions, reporter *progress.Repo
 	signedCount := max(options.RouteCount/signedStride, 1)
 	step := reporter.Start("Generating routes", options.RouteCount+signedCount)
 	defer step.Abort()
-	table, tableErr := generateWorkload(ctx, IngestOptions{Seed: options.Seed, RouteCount: options.RouteCount}, false, step)
-	signed, signedErr := generateWorkload(ctx, IngestOptions{Seed: options.Seed, RouteCount: signedCount}, true, step)
+	table, tableErr := generateWorkload(ctx, IngestOptions{Seed: options.Seed, RouteCount: options.RouteCount}, kindUnsigned, step)
+	signedOptions := IngestOptions{FormatOptions: options.FormatOptions, Seed: options.Seed, RouteCount: signedCount}
+	signed, signedErr := generateWorkload(ctx, signedOptions, selectKind(options.FormatOptions, kindRandomBGPsec), step)
 	directory, err := os.MkdirTemp("", "pathseal-peers-")
 	defer func() { _ = os.RemoveAll(directory) }()
 	if err := cmp.Or(tableErr, signedErr, err); err != nil {
@@ -103,7 +106,7 @@ func RunPeers(ctx context.Context, options PeersOptions, reporter *progress.Repo
 		provider:       newSyntheticPeer(feederASN, router.RoleProvider, table.chunks...),
 		signedProvider: newSyntheticPeer(feederASN, router.RoleProvider, signed.chunks...),
 	}
-	b.signedProvider.isSigned = true
+	b.signedProvider.capabilities = signed.getCapabilities()
 	defer b.stop()
 	result := &PeersResult{PeersOptions: options}
 	return result, b.measureEvents(result, reporter)

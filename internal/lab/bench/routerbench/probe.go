@@ -34,7 +34,7 @@ type probe struct {
 
 func (p *probe) createPeers() []*syntheticPeer {
 	sender, receiver := newSyntheticPeer(probeSenderASN, router.RoleCustomer), newSyntheticPeer(sinkASN, router.RoleProvider)
-	sender.sendUpdates, receiver.handleUpdate = p.sendUpdates, p.recordArrival
+	sender.sendUpdates, receiver.handleMessage = p.sendUpdates, p.recordArrival
 	sender.settings.ExportAllow = []string{probePrefix.String()}
 	receiver.settings.ExportAllow = sender.settings.ExportAllow
 	return []*syntheticPeer{sender, receiver}
@@ -59,8 +59,8 @@ func (p *probe) sendUpdates(session *bgp.Session) {
 	}
 }
 
-func (p *probe) recordArrival(body []byte) error {
-	if err := bgp.ParseUpdate(body, encoding, &p.update); err != nil || len(p.update.Announced[bgp.IPv4]) == 0 {
+func (p *probe) recordArrival(message bgp.Message) error {
+	if err := bgp.ParseUpdate(message.Body, encoding, &p.update); err != nil || len(p.update.Announced[bgp.IPv4]) == 0 {
 		return err
 	}
 	asns := bgp.AppendASNs(nil, p.update.Attributes.ASPath)

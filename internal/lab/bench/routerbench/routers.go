@@ -13,6 +13,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/lab/supervisor"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/router"
@@ -21,12 +22,14 @@ import (
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
+const signingKeyFileName = "key.pem"
+
 func configurePathseal(t *testbed) ([]string, error) {
 	w := t.workload
 	var data *rtr.Data
 	if w.options.ROAs {
 		data = w.buildCacheData(w.listROAs(1))
-	} else if w.isSigned {
+	} else if w.isSigned() {
 		data = w.buildCacheData(nil)
 	}
 	return t.writeRouterConfig(data, buildPeerConfig(t.feederHost, feederASN, router.RoleCustomer), buildPeerConfig(t.sinkHost, sinkASN, router.RoleCustomer))
@@ -44,7 +47,7 @@ func (t *testbed) writeRouterConfig(cacheData *rtr.Data, peers ...router.PeerCon
 		ASN:      routerASN,
 		RouterID: netip.MustParseAddr(routerID),
 		Listen:   net.JoinHostPort(t.routerHost, routerPort),
-		BGPsec:   w.isSigned,
+		BGPsec:   w.isSigned(),
 		ViewWait: config.Duration(stallTimeout),
 		Peers:    peers,
 	}
@@ -55,18 +58,25 @@ func (t *testbed) writeRouterConfig(cacheData *rtr.Data, peers ...router.PeerCon
 		}
 		settings.Caches = []view.CacheConfig{{Address: address, Transport: "tcp"}}
 	}
-	if w.isSigned {
-		settings.SigningKeyFile = config.Path(filepath.Join(t.directory, "key.pem"))
-		der, err := x509.MarshalPKCS8PrivateKey(w.keys[0].standard)
-		if err == nil {
-			err = os.WriteFile(settings.SigningKeyFile.String(), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
-		}
-		if err != nil {
+	if w.isSigned() {
+		settings.SigningKeyFile = signingKeyFileName
+		if err := t.writeSigningKey(); err != nil {
 			return nil, err
 		}
 	}
+	if w.kind == kindAgedPacked {
+		settings.SignatureFormat, settings.MaxSetSize = model.FormatPacked, w.options.MaxSetSize
+	}
 	configPath := filepath.Join(t.directory, "router.toml")
 	return []string{supervisor.FindNodeExecutable(), "router", "run", "--config", configPath}, config.Write(configPath, settings)
+}
+
+func (t *testbed) writeSigningKey() error {
+	der, err := x509.MarshalPKCS8PrivateKey(t.workload.keys[0].standard)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(t.directory, signingKeyFileName), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
 }
 
 // startCache serves data over standard RTR and returns the address.

@@ -13,21 +13,23 @@ type syntheticPeer struct {
 	host string
 	// settings is the peer's entry in the router's configuration.
 	settings     router.PeerConfig
-	isSigned     bool
-	sendUpdates  func(*bgp.Session)
-	handleUpdate func(body []byte) error
-	connector    *bgp.Peer
+	capabilities bgp.Capabilities
+	// reportError, unless it is nil, gets the reason for the end of a session.
+	reportError   func(error)
+	sendUpdates   func(*bgp.Session)
+	handleMessage func(bgp.Message) error
+	connector     *bgp.Peer
 }
 
 func newSyntheticPeer(asn uint32, role string, chunks ...[]byte) *syntheticPeer {
 	host := lab.DrawLoopbackHost()
 	return &syntheticPeer{
-		host: host, settings: buildPeerConfig(host, asn, role), handleUpdate: discardUpdate,
+		host: host, settings: buildPeerConfig(host, asn, role), capabilities: buildCapabilities(false), handleMessage: discardMessage,
 		sendUpdates: func(session *bgp.Session) { writeChunks(session, chunks) },
 	}
 }
 
-func (p *syntheticPeer) LocalCapabilities() bgp.Capabilities { return buildCapabilities(p.isSigned) }
+func (p *syntheticPeer) LocalCapabilities() bgp.Capabilities { return p.capabilities }
 
 func (p *syntheticPeer) Serve(session *bgp.Session) error {
 	var writer sync.WaitGroup
@@ -37,8 +39,11 @@ func (p *syntheticPeer) Serve(session *bgp.Session) error {
 			p.sendUpdates(session)
 		}
 	})
-	err := readUpdates(session, p.handleUpdate)
+	err := readMessages(session, p.handleMessage)
 	session.Close(err)
+	if p.reportError != nil {
+		p.reportError(err)
+	}
 	return err
 }
 

@@ -43,7 +43,7 @@ type testbed struct {
 
 func newTestbed(ctx context.Context, directory string, w *workload) *testbed {
 	t := &testbed{
-		directory: directory, workload: w, sink: &sink{workload: w, complete: make(chan struct{})},
+		directory: directory, workload: w, sink: newSink(len(w.routes), true),
 		routerHost: lab.DrawLoopbackHost(), feederHost: lab.DrawLoopbackHost(), sinkHost: lab.DrawLoopbackHost(),
 	}
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
@@ -64,10 +64,10 @@ func (t *testbed) start(configure configureFunc) (pid int, feeder *bgp.Session, 
 	if pid, err = t.startProcess(arguments); err != nil {
 		return 0, nil, err
 	}
-	if _, err := t.connectPeer(t.sinkHost, sinkASN, t.sink.storeUpdate); err != nil {
+	if _, err := t.connectPeer(t.sinkHost, sinkASN, t.sink.receiveMessage); err != nil {
 		return 0, nil, err
 	}
-	feeder, err = t.connectPeer(t.feederHost, feederASN, discardUpdate)
+	feeder, err = t.connectPeer(t.feederHost, feederASN, discardMessage)
 	return pid, feeder, err
 }
 
@@ -100,8 +100,8 @@ func (t *testbed) startSpeaker(host string, asn uint32, handler bgp.Handler) (*b
 	return speaker.AddPeer(settings, handler)
 }
 
-func (t *testbed) connectPeer(host string, asn uint32, handleUpdate func(body []byte) error) (*bgp.Session, error) {
-	handler := &peerHandler{testbed: t, handleUpdate: handleUpdate, established: make(chan *bgp.Session)}
+func (t *testbed) connectPeer(host string, asn uint32, handleMessage func(bgp.Message) error) (*bgp.Session, error) {
+	handler := &peerHandler{testbed: t, handleMessage: handleMessage, established: make(chan *bgp.Session)}
 	peer, err := t.startSpeaker(host, asn, handler)
 	if err != nil {
 		return nil, err
@@ -119,12 +119,12 @@ func (t *testbed) connectPeer(host string, asn uint32, handleUpdate func(body []
 // peerHandler is the bgp.Handler of the feeder or the sink.
 type peerHandler struct {
 	*testbed
-	handleUpdate func(body []byte) error
-	established  chan *bgp.Session
+	handleMessage func(bgp.Message) error
+	established   chan *bgp.Session
 }
 
 func (h *peerHandler) LocalCapabilities() bgp.Capabilities {
-	return buildCapabilities(h.workload.isSigned)
+	return h.workload.getCapabilities()
 }
 
 func buildCapabilities(isSigned bool) bgp.Capabilities {
@@ -141,27 +141,27 @@ func (h *peerHandler) Serve(session *bgp.Session) (err error) {
 		return nil
 	}
 	if err == nil {
-		err = readUpdates(session, h.handleUpdate)
+		err = readMessages(session, h.handleMessage)
 	}
 	h.cancel(fmt.Errorf("BGP session with the router: %w", err))
 	return err
 }
 
-// readUpdates passes the body of each UPDATE to handleUpdate until either fails.
-func readUpdates(session *bgp.Session, handleUpdate func(body []byte) error) (err error) {
+// readMessages passes each UPDATE and extension message to handleMessage until either fails.
+func readMessages(session *bgp.Session, handleMessage func(bgp.Message) error) (err error) {
 	for err == nil {
 		var messages []bgp.Message
 		messages, err = session.ReadMessages()
 		for _, message := range messages {
-			if message.Type == bgp.TypeUpdate && err == nil {
-				err = handleUpdate(message.Body)
+			if (message.Type == bgp.TypeUpdate || message.Type == bgp.TypeExtension) && err == nil {
+				err = handleMessage(message)
 			}
 		}
 	}
 	return err
 }
 
-func discardUpdate([]byte) error { return nil }
+func discardMessage(bgp.Message) error { return nil }
 
 func writeChunks(session *bgp.Session, chunks [][]byte) {
 	for _, chunk := range chunks {

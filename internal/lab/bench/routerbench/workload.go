@@ -1,6 +1,7 @@
 package routerbench
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -16,7 +17,9 @@ import (
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/crypto/p256"
+	"pathseal.example/pathseal/internal/lab"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/operator/progress"
 	"pathseal.example/pathseal/internal/rpki"
@@ -44,15 +47,47 @@ type signingKey struct {
 	batch    *p256.PrivateKey
 }
 
-// workload is a table of /24s. A signed route has its own random path of 4 or 5 networks.
-// Unsigned routes share one of 4 to 6 networks with the others in their UPDATE.
+// workloadKind selects the paths of a workload and their format.
+type workloadKind int
+
+const (
+	// kindUnsigned routes share a random path of 4 to 6 networks with the others in their UPDATE.
+	kindUnsigned workloadKind = iota
+	// kindRandomBGPsec routes each have their own random path of 4 or 5 networks.
+	kindRandomBGPsec
+	// kindAgedBGPsec and kindAgedPacked are the same agedTable in the two formats.
+	kindAgedBGPsec
+	kindAgedPacked
+)
+
+// selectKind returns the workload for a format, which is bgpsecKind unless that is packed.
+func selectKind(format lab.FormatOptions, bgpsecKind workloadKind) workloadKind {
+	if format.SignatureFormat == model.FormatPacked {
+		return kindAgedPacked
+	}
+	return bgpsecKind
+}
+
+// workload is a table of /24s.
 type workload struct {
-	options  IngestOptions
-	isSigned bool
-	step     *progress.Step
-	keys     [keyCount]signingKey
-	routes   []bgpsec.Path // in the order of their prefixes
-	chunks   [][]byte      // the UPDATEs, with the prefixes shuffled
+	options IngestOptions
+	kind    workloadKind
+	aged    *agedTable
+	step    *progress.Step
+	keys    [keyCount]signingKey
+	routes  []bgpsec.Path // in the order of their prefixes
+	chunks  [][]byte      // the UPDATEs, with the prefixes shuffled
+}
+
+func (w *workload) isSigned() bool { return w.kind != kindUnsigned }
+
+// getCapabilities returns those of a peer that sends or receives the workload.
+func (w *workload) getCapabilities() bgp.Capabilities {
+	capabilities := buildCapabilities(w.isSigned())
+	if w.kind == kindAgedPacked {
+		capabilities.Features, capabilities.ExtendedMessage = bgp.FeaturePacked, true
+	}
+	return capabilities
 }
 
 func getPrefix(routeIndex int) bgp.Prefix {
@@ -75,18 +110,25 @@ func generateKey(asn uint32) (signingKey, error) {
 	return signingKey{rtr.Key{KeyID: model.KeyID{ASN: asn, SKI: ski}, PublicKey: [65]byte(point)}, standard, batch}, nil
 }
 
-func generateWorkload(ctx context.Context, options IngestOptions, isSigned bool, step *progress.Step) (w *workload, err error) {
-	w = &workload{options: options, isSigned: isSigned, step: step, routes: make([]bgpsec.Path, options.RouteCount)}
+func generateWorkload(ctx context.Context, options IngestOptions, kind workloadKind, step *progress.Step) (w *workload, err error) {
+	w = &workload{options: options, kind: kind, step: step, routes: make([]bgpsec.Path, options.RouteCount)}
 	for index := range w.keys {
 		if w.keys[index], err = generateKey(uint32(routerASN + index)); err != nil {
 			return nil, err
+		}
+	}
+	if kind == kindAgedBGPsec || kind == kindAgedPacked {
+		maxSetSize := cmp.Or(int(options.MaxSetSize), packed.MaxSetSize)
+		w.drawAgedTable(maxSetSize)
+		if kind == kindAgedPacked {
+			return w, w.encodePacked(ctx, maxSetSize)
 		}
 	}
 	orders := slices.Collect(slices.Chunk(rand.New(rand.NewPCG(options.Seed, 0)).Perm(options.RouteCount), routesPerChunk))
 	w.chunks = make([][]byte, len(orders))
 	return w, runParallel(ctx, len(orders), func(index int) error {
 		random := rand.New(rand.NewPCG(options.Seed, uint64(1+index)))
-		if isSigned {
+		if w.isSigned() {
 			w.chunks[index] = w.generateSignedChunk(random, orders[index])
 		} else {
 			w.chunks[index] = w.generateUnsignedChunk(random, orders[index])
@@ -153,8 +195,11 @@ func (w *workload) generateUnsignedChunk(random *rand.Rand, routeIndexes []int) 
 func (w *workload) generateSignedChunk(random *rand.Rand, routeIndexes []int) (chunk []byte) {
 	const maxHopCount = 5
 	for _, index := range routeIndexes {
-		hops := w.drawHops(random, maxHopCount-random.IntN(2))
-		w.routes[index] = bgpsec.Path{Hops: hops, Signatures: make([]p256.Signature, len(hops))}
+		route := &w.routes[index]
+		if w.kind == kindRandomBGPsec {
+			route.Hops = w.drawHops(random, maxHopCount-random.IntN(2))
+		}
+		route.Signatures = make([]p256.Signature, len(route.Hops))
 	}
 	for distance := range maxHopCount {
 		w.signHops(routeIndexes, distance)

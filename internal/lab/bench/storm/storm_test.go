@@ -7,22 +7,48 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
 )
 
 func TestMain(m *testing.M) { labtest.Main(m) }
 
-func TestBenchmarkMeasuresAStorm(t *testing.T) {
+func runBenchmark(t *testing.T, arguments ...string) (result Result) {
 	// The default rate alone overloads two cores.
-	churnRate := min(1000, 100*runtime.GOMAXPROCS(0))
-	var result Result
-	labtest.RunJSON(t, &result, "bench", "storm", "--prefixes", "500", "--seed", "1", "--churn-rate", strconv.Itoa(churnRate))
-	if !result.Passed || result.UpdateCount < 4*500 || result.SegmentCount < 3*result.UpdateCount || result.VerifyCount == 0 || result.SignCount == 0 {
-		t.Errorf("the counts are implausible in %+v", result)
-	}
-	if min(result.ResignSeconds, result.CPUSeconds, result.ChurnP99MS, result.IdleChurnP99MS, float64(result.RSSBytes)) <= 0 {
-		t.Errorf("a measurement is missing in %+v", result)
+	churnRate := strconv.Itoa(min(1000, 100*runtime.GOMAXPROCS(0)))
+	labtest.RunJSON(t, &result, append([]string{"bench", "storm", "--seed", "1", "--churn-rate", churnRate}, arguments...)...)
+	require.True(t, result.Passed)
+	require.GreaterOrEqual(t, result.UpdateCount, uint64(4*result.PrefixCount))
+	require.GreaterOrEqual(t, result.SegmentCount, 3*result.UpdateCount)
+	require.NotZero(t, min(result.VerifyCount, result.SignCount))
+	require.Positive(t, min(result.ResignSeconds, result.CPUSeconds, result.ChurnP99MS, result.IdleChurnP99MS, float64(result.RSSBytes)))
+	return result
+}
+
+func TestBenchmarkMeasuresAStormWithAKilledRouter(t *testing.T) {
+	result := runBenchmark(t, "--prefixes", "500", "--signature-format", "bgpsec", "--fresh", "--kill-router")
+	require.NotEmpty(t, result.KilledRouter)
+	require.Zero(t, result.Tables.PrefixSetCount)
+}
+
+func TestAgeingLeavesSinglePrefixAttestations(t *testing.T) {
+	result := runBenchmark(t, "--prefixes", "5000", "--signature-format", "packed", "--rollovers", "2")
+	require.Len(t, result.Storms, 2)
+	// A fresh table has under one signature for ten routes. A changed route has about two of its own.
+	require.Greater(t, result.Tables.StoredSignatureCount, result.Tables.SignedRouteCount/3)
+	require.Less(t, result.Tables.PrefixSetCount, result.Tables.SignedRouteCount/10)
+}
+
+func TestEmergencyBenchmarkTimesEachRollover(t *testing.T) {
+	m := labtest.Start(t, "--topology", "../../../../scenarios/topology")
+	var result EmergencyResult
+	labtest.RunJSON(t, &result, "bench", "emergency", m.Directory, "--fresh")
+	require.Len(t, result.Audit.Rollovers, result.KeyCount+2)
+	for _, measurement := range []Measurement{result.Worst, result.Minor, result.AllKeys, result.Meanwhile} {
+		require.Positive(t, measurement.Seconds)
+		require.Zero(t, measurement.IncompleteCount)
 	}
 }
 
