@@ -32,23 +32,24 @@ func (s *validationSnapshot) deriveNext(next *view.View, origins *view.Origins, 
 	if next == nil || s.view != nil && s.view.KeysVersion == next.KeysVersion {
 		return derived, nil, nil
 	}
-	derived.keys = make(map[model.KeyID]*ingress.Key, len(next.Keys))
-	points := make(map[model.KeyID][][65]byte, len(next.Keys))
-	for _, key := range next.Keys {
-		points[key.KeyID] = append(points[key.KeyID], key.PublicKey)
+	derived.keys = maps.Clone(s.keys)
+	if derived.keys == nil {
+		derived.keys = make(map[model.KeyID]*ingress.Key, len(next.Keys))
 	}
-	for id, keyPoints := range points {
-		if key := s.keys[id]; key != nil && slices.Equal(key.Points(), keyPoints) {
-			derived.keys[id] = key
-		} else if key := ingress.NewKey(keyPoints); key != nil {
-			derived.keys[id], added = key, append(added, id)
-		} else {
-			logger.Warn("router key is not a P-256 point", "asn", id.ASN, "ski", id.SKI)
-		}
-	}
-	for id, key := range s.keys {
-		if derived.keys[id] != key {
+	for _, id := range next.ListChangedKeys(s.view) {
+		if derived.keys[id] != nil {
+			delete(derived.keys, id)
 			removed = append(removed, id)
+		}
+		var points [][65]byte
+		for _, key := range next.FindKeys(id) {
+			points = append(points, key.PublicKey)
+		}
+		if key := ingress.NewKey(points); key != nil {
+			derived.keys[id] = key
+			added = append(added, id)
+		} else if len(points) > 0 {
+			logger.Warn("router key is not a P-256 point", "asn", id.ASN, "ski", id.SKI)
 		}
 	}
 	return derived, added, removed

@@ -3,11 +3,13 @@
 package view
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/rpki/roa"
@@ -96,6 +98,15 @@ func (v *View) FindKeys(id model.KeyID) []Key {
 		end++
 	}
 	return v.Keys[start:end]
+}
+
+// ListChangedKeys returns, sorted, the IDs whose public keys differ from those in previous, which may be nil.
+// A changed expiry does not count.
+func (v *View) ListChangedKeys(previous *View) (ids []model.KeyID) {
+	for change := range sortedset.Diff(cmp.Or(previous, &View{}).Keys, v.Keys, rtr.CompareKeyContent) {
+		ids = append(ids, change.Item.KeyID)
+	}
+	return slices.Compact(ids)
 }
 
 // FindRetiredKey returns the time of a scheduled revocation that no emergency on the key's router has followed.

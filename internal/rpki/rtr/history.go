@@ -67,7 +67,7 @@ func (s *snapshot) computeDelta(serial uint32, withExpiry bool) (delta, bool) {
 		merged.roas = append(merged.roas, step.roas...)
 		merged.retiredKeys = append(merged.retiredKeys, step.retiredKeys...)
 	}
-	compare := compareKeyContent
+	compare := CompareKeyContent
 	if withExpiry {
 		compare = compareKeys
 	}

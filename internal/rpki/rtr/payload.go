@@ -56,8 +56,8 @@ type (
 	retiredKeyChange = sortedset.Change[RetiredKey]
 )
 
-// compareKeyContent orders keys as a standard session distinguishes them: without their expiry.
-func compareKeyContent(x, y Key) int {
+// CompareKeyContent orders keys as a standard session distinguishes them: without their expiry.
+func CompareKeyContent(x, y Key) int {
 	if order := x.Compare(y.KeyID); order != 0 {
 		return order
 	}
@@ -66,7 +66,7 @@ func compareKeyContent(x, y Key) int {
 
 // compareKeys orders keys by content and then by descending expiry.
 func compareKeys(x, y Key) int {
-	if order := compareKeyContent(x, y); order != 0 {
+	if order := CompareKeyContent(x, y); order != 0 {
 		return order
 	}
 	return y.ExpiresAt.Compare(x.ExpiresAt)
@@ -88,7 +88,7 @@ func normalizeKeys(keys []Key) []Key {
 		keys[index].ExpiresAt = decodeExpiry(encodeExpiry(keys[index].ExpiresAt))
 	}
 	slices.SortFunc(keys, compareKeys)
-	return slices.CompactFunc(keys, func(x, y Key) bool { return compareKeyContent(x, y) == 0 })
+	return slices.CompactFunc(keys, func(x, y Key) bool { return CompareKeyContent(x, y) == 0 })
 }
 
 func encodeFlag(value bool) byte {
