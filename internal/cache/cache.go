@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -45,6 +46,7 @@ func Run(ctx context.Context, configPath string) error {
 	forwarder := report.NewForwarder(report.ForwarderOptions{
 		Client: report.NewClient(reportTransport.HTTP, settings.Repository, cycle), Cycle: cycle, Push: settings.Push,
 		OnProbes: func(probes []api.Probe) { server.SetProbes(probes) }, Logger: node.Logger,
+		OnEmergencyPurge:    func(position model.Position) { reader.expediteRead(position) },
 		ListStandardClients: func() []netip.Addr { return server.ListStandardClients() },
 	})
 	sessionID, err := allocateSessionID(settings.DataDirectory.String(), node.Logger)

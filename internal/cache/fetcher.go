@@ -7,11 +7,18 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/base/pace"
 	"pathseal.example/pathseal/internal/base/retry"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/rpki/rrdp"
 	"pathseal.example/pathseal/internal/rpki/rtr"
+)
+
+// Emergencies start expeditedReadCount reads early, and then one per expeditedReadInterval.
+const (
+	expeditedReadCount    = 16
+	expeditedReadInterval = time.Second
 )
 
 // repository is the part of rrdp.Client that a cache uses.
@@ -27,6 +34,7 @@ type fetcher struct {
 	publisher     *publisher
 	cycle         time.Duration
 	readRequested chan struct{}
+	pacer         *pace.Pacer
 	// replicaCount is the number of configured replicas.
 	replicaCount int
 
@@ -36,12 +44,20 @@ type fetcher struct {
 }
 
 func newFetcher(source repository, output *publisher, cycle time.Duration) *fetcher {
-	return &fetcher{repository: source, publisher: output, cycle: cycle, readRequested: make(chan struct{}, 1)}
+	return &fetcher{repository: source, publisher: output, cycle: cycle, readRequested: make(chan struct{}, 1),
+		pacer: pace.NewPacer(expeditedReadCount, expeditedReadInterval)}
 }
 
 // requestRead makes a read start after this call, subject to the rate limit. It does not block.
 func (f *fetcher) requestRead() {
 	notify.Send(f.readRequested)
+}
+
+// expediteRead exempts the next requested read from the ordinary rate limit, unless the served data has position.
+func (f *fetcher) expediteRead(position model.Position) {
+	if data := f.publisher.server.GetData(); data != nil && data.Attestation.Position.Compare(position) < 0 {
+		f.pacer.Expedite()
+	}
 }
 
 // runReads reads once per cycle, on a schedule that neither slow nor requested reads shift.
@@ -53,7 +69,10 @@ func (f *fetcher) runReads(ctx context.Context) {
 		case <-ctx.Done():
 		case <-schedule.C:
 		case <-f.readRequested:
-			clock.Sleep(ctx, limiter.Reserve().Delay())
+			reservation := limiter.Reserve()
+			if isShortened := f.pacer.Pause(ctx, reservation.Delay()); isShortened {
+				reservation.Cancel()
+			}
 		}
 	}
 }

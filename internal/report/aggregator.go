@@ -71,6 +71,7 @@ type Aggregator struct {
 	caches          map[uint32]map[string]*cacheRecord
 	countProbes     map[api.Probe]countProbe
 	probeSets       map[uint32]probeSet
+	purgePositions  map[uint32]model.Position
 	probeCount      int
 	probeVersion    uint64
 }
@@ -82,6 +83,7 @@ func NewAggregator(cycle time.Duration) *Aggregator {
 		routers:         map[routerID]*routerRecord{},
 		routerCounts:    map[uint32]int{},
 		probeSets:       map[uint32]probeSet{},
+		purgePositions:  map[uint32]model.Position{},
 		externalRouters: map[uint32][]ExternalRouter{},
 		caches:          map[uint32]map[string]*cacheRecord{},
 		countProbes:     map[api.Probe]countProbe{},

@@ -11,6 +11,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/base/pace"
 	"pathseal.example/pathseal/internal/base/retry"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -24,6 +25,8 @@ type ForwarderOptions struct {
 	Push bool
 	// OnProbes receives the complete list after each change. Calls do not overlap.
 	OnProbes func([]api.Probe)
+	// OnEmergencyPurge, which may be nil, receives the latest position that an emergency waits for in every view.
+	OnEmergencyPurge func(model.Position)
 	// ListStandardClients, which may be nil, returns the source addresses of the cache's standard RTR sessions.
 	ListStandardClients func() []netip.Addr
 	Logger              *slog.Logger
@@ -35,9 +38,11 @@ type Forwarder struct {
 	options ForwarderOptions
 	cycle   model.Cycle
 	changed chan struct{}
+	pacer   *pace.Pacer
 
 	reportsMutex sync.Mutex
 	reports      map[routerID]*forwardedReport
+	emergencies  emergencyState
 
 	probesMutex sync.Mutex // held during OnProbes
 	version     probeVersion
@@ -57,6 +62,7 @@ func NewForwarder(options ForwarderOptions) *Forwarder {
 	}
 	return &Forwarder{
 		options: options, cycle: model.Cycle(options.Cycle), changed: make(chan struct{}, 1), reports: map[routerID]*forwardedReport{},
+		pacer: pace.NewPacer(expeditedBurstCount, expeditedInterval),
 	}
 }
 
@@ -70,8 +76,12 @@ func (f *Forwarder) Submit(report api.RouterReport) {
 	id := routerID{report.ASN, report.Router}
 	f.reportsMutex.Lock()
 	defer f.reportsMutex.Unlock()
-	if previous := f.reports[id]; previous == nil || !hasSameContent(previous.report, report) {
+	previous := f.reports[id]
+	if previous == nil || !hasSameContent(previous.report, report) {
 		notify.Send(f.changed)
+	}
+	if previous != nil && f.emergencies.isAdvancedBy(&previous.report, &report) {
+		f.pacer.Expedite()
 	}
 	f.reports[id] = &forwardedReport{report: report, receivedAt: time.Now()}
 }
@@ -95,31 +105,34 @@ func (f *Forwarder) Run(ctx context.Context) {
 func (f *Forwarder) repeatExchange(ctx context.Context, exchange func(context.Context) error) {
 	backOff, isFailing := retry.NewBackOff(min(f.cycle.PollInterval(), 2*time.Second)), false
 	for ctx.Err() == nil {
-		var delay time.Duration
 		err := exchange(ctx)
-		if err == nil {
-			backOff.Reset()
-		} else {
-			delay = backOff.NextBackOff()
-		}
 		if err != nil && !isFailing && ctx.Err() == nil {
 			f.options.Logger.Warn("report exchange with the repository failed", "error", err)
 		}
 		isFailing = err != nil
-		clock.Sleep(ctx, max(delay, f.computeDebounce()))
+		if isFailing {
+			clock.Sleep(ctx, max(backOff.NextBackOff(), f.computeDebounce()))
+		} else {
+			backOff.Reset()
+		}
 	}
 }
 
-// computeDebounce returns the minimum interval between exchanges. It grows with the probe count,
+// computeDebounce returns the interval between exchanges that only an emergency shortens. It grows with the probe count,
 // as the messages do, so the traffic of each cache stays bounded however many keys roll.
 func (f *Forwarder) computeDebounce() time.Duration {
 	f.probesMutex.Lock()
 	defer f.probesMutex.Unlock()
-	return min(time.Duration(1+len(f.probes))*4*time.Millisecond, f.cycle.PollInterval(), time.Second)
+	return min(time.Duration(1+len(f.probes))*4*time.Millisecond, f.cycle.PollInterval(), maxPause)
 }
 
+// pollProbes spends the debounce interval at the leader, which can end it for an emergency.
 func (f *Forwarder) pollProbes(ctx context.Context) error {
-	return f.postRequest(ctx, pathProbes, cacheRequest{Wait: min(f.options.Cycle, maxWait)})
+	response, err := f.postRequest(ctx, pathProbes, cacheRequest{Wait: min(f.options.Cycle, maxWait), Pause: f.computeDebounce()})
+	if err == nil && !response.HasPaused {
+		clock.Sleep(ctx, f.computeDebounce())
+	}
+	return err
 }
 
 // sendReports sends one batch, even an empty one, and then waits until the next is due.
@@ -129,11 +142,12 @@ func (f *Forwarder) sendReports(ctx context.Context) error {
 		clients := f.options.ListStandardClients()
 		request.StandardClients = clients[:min(len(clients), maxStandardClientCount)]
 	}
-	if err := f.postRequest(ctx, pathSubmit, request); err != nil {
+	if _, err := f.postRequest(ctx, pathSubmit, request); err != nil {
 		f.markAllUnsent()
 		return err
 	}
 	waitForSignal(ctx, f.changed, f.cycle.PollInterval()-f.computeDebounce())
+	f.pacer.Pause(ctx, f.computeDebounce())
 	return nil
 }
 
@@ -175,14 +189,18 @@ func (f *Forwarder) markAllUnsent() {
 }
 
 // postRequest sends a request and applies the probes of its response.
-func (f *Forwarder) postRequest(ctx context.Context, path string, request cacheRequest) error {
+func (f *Forwarder) postRequest(ctx context.Context, path string, request cacheRequest) (probeResponse, error) {
 	f.probesMutex.Lock()
 	request.Known = f.version
 	f.probesMutex.Unlock()
 	response, err := postWithFailover[probeResponse](ctx, f.options.Client, path, request, request.Wait)
 	if err != nil || response.Version == request.Known {
-		return err
+		return response, err
 	}
+	return response, f.applyProbes(response)
+}
+
+func (f *Forwarder) applyProbes(response probeResponse) error {
 	probes, err := response.unpackAllProbes()
 	if err != nil {
 		return err
@@ -195,9 +213,23 @@ func (f *Forwarder) postRequest(ctx context.Context, path string, request cacheR
 		return nil // A concurrent exchange has delivered a later list.
 	}
 	f.version = response.Version
+	f.setEmergencies(emergencyState{api.NewEmergencyWaves(probes), response.PurgePositions})
+	if positions := response.PurgePositions; len(positions) > 0 && f.options.OnEmergencyPurge != nil {
+		f.options.OnEmergencyPurge(positions[len(positions)-1])
+	}
 	if !slices.Equal(probes, f.probes) {
 		f.probes = probes
 		f.options.OnProbes(slices.Clone(probes))
 	}
 	return nil
+}
+
+// setEmergencies expedites the queued reports too: a router may have learnt of an emergency from another cache.
+func (f *Forwarder) setEmergencies(next emergencyState) {
+	f.reportsMutex.Lock()
+	defer f.reportsMutex.Unlock()
+	if next.hasAdditionsTo(f.emergencies) {
+		f.pacer.Expedite()
+	}
+	f.emergencies = next
 }

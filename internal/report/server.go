@@ -32,6 +32,7 @@ type Server struct {
 	// probes is the current list, encoded once for all caches. probesChanged closes when it is replaced.
 	probes        probeResponse
 	probesChanged chan struct{}
+	emergencies   emergencySignal
 }
 
 // gateWaiter is a CA's long-poll. done closes when one of its gates is open.
@@ -64,6 +65,7 @@ func NewServer(cycle time.Duration) *Server {
 		requests:      map[uint32]*sequenceFilter{},
 		waiters:       map[*gateWaiter]struct{}{},
 		probesChanged: make(chan struct{}),
+		emergencies:   newEmergencySignal(),
 	}
 }
 
@@ -90,6 +92,7 @@ func (s *Server) releaseWaiters() {
 		close(waiter.done)
 	}
 	clear(s.waiters)
+	s.emergencies.endPauses()
 	s.notifyProbeWaiters()
 }
 
@@ -145,7 +148,7 @@ func (s *Server) dispatchRequest(request *http.Request, caller identity.Identity
 				return nil, err
 			}
 		}
-		return s.pollProbes(request.Context(), input.Known, input.Wait)
+		return s.pollProbesAfterPause(request.Context(), &input)
 	default:
 		return nil, httpapi.Errorf(http.StatusForbidden, "role %q may not call %s", caller.Role, path)
 	}
@@ -217,10 +220,35 @@ func (s *Server) refreshProbes(now time.Time) {
 	}
 	if number := s.aggregator.probeVersion; number != s.probes.Version.Number {
 		s.probes.Version.Number = number
-		s.probes.PackedProbes = packProbes(s.aggregator.ListProbes())
+		probes := s.aggregator.ListProbes()
+		s.probes.PackedProbes = packProbes(probes)
+		s.probes.PurgePositions = s.aggregator.listPurgePositions()
+		s.emergencies.updateState(emergencyState{api.NewEmergencyWaves(probes), s.probes.PurgePositions}, s.probes.Version)
 		s.probes.PackedCountProbes = packProbes(s.aggregator.listCountProbes())
 		s.notifyProbeWaiters()
 	}
+}
+
+// pollProbesAfterPause holds a request for its Pause, unless the cache has yet to learn of an emergency or of this leader.
+func (s *Server) pollProbesAfterPause(ctx context.Context, request *cacheRequest) (probeResponse, error) {
+	if request.Pause <= 0 {
+		return s.pollProbes(ctx, request.Known, request.Wait)
+	}
+	var pause time.Duration
+	var signalled chan struct{}
+	err := s.useAggregator(func(time.Time) {
+		if request.Known.Generation == s.probes.Version.Generation && s.emergencies.isKnownAt(request.Known) {
+			pause = min(request.Pause, maxPause)
+		}
+		signalled = s.emergencies.signalled
+	})
+	if err != nil {
+		return probeResponse{}, err
+	}
+	waitForSignal(ctx, signalled, pause)
+	response, err := s.pollProbes(ctx, request.Known, request.Wait-pause)
+	response.HasPaused = true
+	return response, err
 }
 
 func (s *Server) pollProbes(ctx context.Context, known probeVersion, wait time.Duration) (probeResponse, error) {
@@ -297,6 +325,7 @@ func (s *Server) registerRequest(asn uint32, request *GateRequest, expiresAt tim
 		}
 	}
 	s.aggregator.SetProbes(asn, probes, expiresAt)
+	s.aggregator.setPurgePosition(asn, request.Gates)
 }
 
 // waitForSignal returns when signal (which may be nil) is ready, timeout has passed or ctx ends.

@@ -28,6 +28,8 @@ const (
 	maxMessageBytes = 8 << 20
 	// maxWait bounds a long-poll.
 	maxWait = 30 * time.Second
+	// maxPause bounds the pause between two exchanges of a cache.
+	maxPause = time.Second
 	// MaxGateCount bounds the gates of one GateRequest.
 	MaxGateCount        = 2048
 	maxRouterNameLength = 255
@@ -50,6 +52,8 @@ type cacheRequest struct {
 	Known   probeVersion   `json:"known"`
 	Reports []packedReport `json:"reports,omitempty"`
 	Wait    time.Duration  `json:"wait_ns,omitempty"`
+	// Pause is the first part of Wait, in which only an emergency ends the long-poll.
+	Pause time.Duration `json:"pause_ns,omitempty"`
 	// HasPush and StandardClients belong to pathSubmit, which is also the cache's heartbeat. See ForwarderOptions.
 	HasPush         bool         `json:"push,omitempty"`
 	StandardClients []netip.Addr `json:"standard_clients,omitempty"`
@@ -63,6 +67,10 @@ type probeResponse struct {
 	PackedCountProbes []byte `json:"packed_count_probes,omitempty"`
 	// AllAcceptUnsigned is the inverse of api.Probe.KeepsSignatures, so a leader of release 0.2 asserts nothing.
 	AllAcceptUnsigned bool `json:"all_accept_unsigned,omitempty"`
+	// PurgePositions lists, sorted, the positions that emergencies wait for in every view.
+	PurgePositions []model.Position `json:"purge_positions,omitempty"`
+	// HasPaused confirms cacheRequest.Pause, which a leader of release 0.2 ignores.
+	HasPaused bool `json:"has_paused,omitempty"`
 }
 
 func (r probeResponse) unpackAllProbes() ([]api.Probe, error) {

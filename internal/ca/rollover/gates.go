@@ -30,7 +30,7 @@ func (m *Machine) ListGates(now time.Time) []api.GateQuery {
 	}
 	for _, r := range m.Rollovers {
 		if r.Phase == api.PhasePurge && !now.Before(r.waitUntil) {
-			gates = append(gates, api.GateQuery{Position: r.RevocationPosition, FreshOnly: true})
+			gates = append(gates, api.GateQuery{Position: r.RevocationPosition, FreshOnly: true, Emergency: r.Emergency})
 		}
 	}
 	return gates

@@ -100,6 +100,8 @@ type GateQuery struct {
 	Position model.Position `json:"position,omitzero"`
 	// FreshOnly restricts a Position query to routers with a fresh view.
 	FreshOnly bool `json:"fresh_only,omitempty"`
+	// Emergency makes the caches read Position, and forward their routers' reports of it, without their usual pauses.
+	Emergency bool `json:"emergency,omitempty"`
 	// Probe registers a wave and asks which routers have not answered it with zero.
 	Probe Probe `json:"probe,omitzero"`
 }

@@ -138,9 +138,15 @@ func (c *Client) Report(report api.RouterReport) {
 	report.Answers, report.DegradedASNs = slices.Clone(report.Answers), slices.Clone(report.DegradedASNs)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	// A router cannot tell which position an emergency waits for, and the caches' read limit makes new positions rare.
+	isUrgent := c.report != nil &&
+		(c.report.Position != report.Position || api.NewEmergencyWaves(c.probes).HasNewZeroAnswer(c.report.Answers, report.Answers))
 	c.report = &report
 	for _, session := range c.sessions {
 		session.rtrClient.SetReport(c.report)
+		if isUrgent {
+			session.rtrClient.ExpediteReport()
+		}
 	}
 }
 

@@ -11,10 +11,17 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/base/pace"
 	"pathseal.example/pathseal/internal/base/retry"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
+)
+
+// A session sends expeditedReportCount reports early, and then one per expeditedReportInterval.
+const (
+	expeditedReportCount    = 16
+	expeditedReportInterval = 250 * time.Millisecond
 )
 
 // Handler receives the events of a Client. Calls of one Client do not overlap.
@@ -49,6 +56,7 @@ type Client struct {
 	report         atomic.Pointer[api.RouterReport]
 	reportChanged  chan struct{}
 	refreshPending chan struct{}
+	reportPacer    *pace.Pacer
 	// base is the Update from which the next Serial Query starts, or nil.
 	base *Update
 	// refreshDelay follows a successful query, and retryDelay a failed one.
@@ -60,7 +68,7 @@ type Client struct {
 func NewClient(options ClientOptions) *Client {
 	delay := model.Cycle(options.Cycle).PollInterval()
 	return &Client{options: options, reportChanged: make(chan struct{}, 1), refreshPending: make(chan struct{}, 1),
-		refreshDelay: delay, retryDelay: delay}
+		refreshDelay: delay, retryDelay: delay, reportPacer: pace.NewPacer(expeditedReportCount, expeditedReportInterval)}
 }
 
 // setBase records a complete transfer, and adopts the Refresh and Retry Intervals of a standard cache.
@@ -85,6 +93,9 @@ func (c *Client) SetReport(report *api.RouterReport) {
 	c.report.Store(report)
 	notify.Send(c.reportChanged)
 }
+
+// ExpediteReport shortens the pause that precedes the sending of the latest report. It does not block.
+func (c *Client) ExpediteReport() { c.reportPacer.Expedite() }
 
 // RequestRefresh asks the cache to read the repository. It does not block: a request that is
 // rate-limited, or made while there is no extended session, is deferred.

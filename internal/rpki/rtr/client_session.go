@@ -177,7 +177,8 @@ func (s *clientSession) sendReports(ctx context.Context) error {
 				return err
 			}
 			sent, sentAnswers = latest, report.Answers
-			clock.Sleep(ctx, min(time.Duration(len(sentAnswers))*time.Millisecond, s.client.options.Cycle/20, 500*time.Millisecond))
+			pause := min(time.Duration(len(sentAnswers))*time.Millisecond, s.client.options.Cycle/20, 500*time.Millisecond)
+			s.client.reportPacer.Pause(ctx, pause)
 		}
 		select {
 		case <-ctx.Done():

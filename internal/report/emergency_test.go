@@ -1,0 +1,90 @@
+package report
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+// busyCache is the cache of one router that answers at once, while another network drains maxProbesPerNetwork keys.
+type busyCache struct {
+	server    *Server
+	listCount atomic.Int64
+}
+
+func startBusyCache(t *testing.T) *busyCache {
+	cache := &busyCache{server: startServer(testRouterList)}
+	request := GateRequest{Sequence: 1, Epoch: testPosition.Epoch}
+	for index := range uint64(maxProbesPerNetwork) {
+		request.Gates = append(request.Gates, api.GateQuery{Probe: api.Probe{Key: model.KeyID{ASN: 64502}, Wave: 1_000_000 + index}})
+	}
+	_, err := connectClient(cache.server, 64502, identity.RoleCA).QueryGates(t.Context(), request)
+	require.NoError(t, err)
+
+	var forwarder *Forwarder
+	report := api.RouterReport{ASN: 64501, Router: "r1", Fresh: true}
+	submitLater := func() {
+		report.Sequence++
+		submitted := report
+		time.AfterFunc(20*time.Millisecond, func() { forwarder.Submit(submitted) })
+	}
+	forwarder = NewForwarder(ForwarderOptions{
+		Client: connectClient(cache.server, 64501, identity.RoleCache), Cycle: testCycle, Push: true,
+		OnProbes: func(probes []api.Probe) {
+			cache.listCount.Add(1)
+			report.Answers = nil
+			for _, probe := range probes {
+				report.Answers = append(report.Answers, api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave})
+			}
+			submitLater()
+		},
+		OnEmergencyPurge: func(position model.Position) {
+			report.Position = position
+			submitLater()
+		},
+	})
+	var group sync.WaitGroup
+	group.Go(func() { forwarder.Run(t.Context()) })
+	t.Cleanup(group.Wait)
+	time.Sleep(100 * time.Millisecond)
+	return cache
+}
+
+func TestEmergencyDoesNotWaitForThePausesOfScheduledRollovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startBusyCache(t).server
+		for name, gate := range map[string]api.GateQuery{
+			"first wave":  {Probe: api.Probe{Key: testProbe.Key, Wave: 7, Emergency: true}},
+			"second wave": {Probe: testProbe},
+			"purge":       {Position: testPosition, FreshOnly: true, Emergency: true},
+		} {
+			assert.Less(t, waitForOpenGate(t, server, gate), 50*time.Millisecond, name)
+		}
+		assert.Greater(t, waitForOpenGate(t, server, api.GateQuery{Probe: api.Probe{Key: testProbe.Key, Wave: 9}}), maxPause/2)
+	})
+}
+
+func TestEndlessEmergenciesAddBoundedExchanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 10 * time.Second
+		cache := startBusyCache(t)
+		client := connectClient(cache.server, testASN, identity.RoleCA)
+		for wave := uint64(1); wave <= uint64(duration/(10*time.Millisecond)); wave++ {
+			gates := []api.GateQuery{{Probe: api.Probe{Key: testProbe.Key, Wave: wave, Emergency: true}}}
+			_, err := client.QueryGates(t.Context(), GateRequest{Sequence: wave, Epoch: testPosition.Epoch, Gates: gates})
+			require.NoError(t, err)
+			time.Sleep(10 * time.Millisecond)
+		}
+		// The long-poll and the reports can each deliver a list.
+		assert.LessOrEqual(t, cache.listCount.Load(), 2*int64(expeditedBurstCount+duration/expeditedInterval+duration/maxPause))
+	})
+}
