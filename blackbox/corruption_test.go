@@ -24,6 +24,11 @@ var corruptions = map[string]func(*record){
 		u := &r.Updates[slices.IndexFunc(r.Updates, func(u update) bool { return len(u.Hops) > 1 })]
 		u.Hops = u.Hops[:1]
 	},
+	"P1 every shown signed path verifies": func(r *record) {
+		editEntries(&r.Samples, func(s *sample) {
+			editEntries(&s.Routes, func(route *shownRoute) { route.PrefixSet = []netip.Prefix{s.Prefix, s.Prefix} })
+		})
+	},
 	"P1 a forgery is never sent on": func(r *record) {
 		editEntries(&r.Injections, func(route *injection) { route.Mutation = mutations[0] })
 	},

@@ -12,7 +12,7 @@ import (
 
 var episodeNames = []string{
 	"minority_replicas", "quorum_loss", "lagging_caches", "ca_faults", "router_restart", "total_outage",
-	"router_disks", "cut_off", "no_key_or_view", "emergencies", "mixed",
+	"router_disks", "cut_off", "no_key_or_view", "emergencies", "mixed", "format_change",
 }
 
 // plan is what an episode does. Its faults run concurrently, and its rollovers repeat while they last.
@@ -50,6 +50,8 @@ func (l *lab) planEpisode(name string, random *rand.Rand) *plan {
 		p.addRandomFault(2.5, "replica", replicas[0])
 		p.addFault(0.05, 2, "crash --node replica:%d --disk %s", replicas[1], selectRandom(random, "wiped", "restored"))
 		p.addRandomFault(3, "cache", first.ASN)
+	case "format_change":
+		p.Lossless, p.Reachable = true, true
 	case "quorum_loss":
 		p.Lossless = true
 		format := selectRandom(random, "crash --node replica:%d", "pause --node replica:%d", "partition --isolated replica:%d")
@@ -135,6 +137,21 @@ func (l *lab) runEpisode(p *plan) bool {
 			l.rollKey(p.signers[4].Name, "")
 		})
 	}
+	if p.Name == "format_change" {
+		// Signers in a rollover and idle ones change. One keeps the other format for the remaining episodes of a mixed lab.
+		for index, signer := range p.signers[2:6] {
+			faults.Go(func() {
+				changeCount := 2
+				if index == 0 && l.Topology.Format == formatMixed {
+					changeCount++
+				}
+				for range changeCount {
+					time.Sleep(l.Cycle * time.Duration(index+2) / 5)
+					l.toggleFormat(signer.Name)
+				}
+			})
+		}
+	}
 	startWorkload := func(maxInterval time.Duration, step func()) {
 		interval := pollInterval + time.Duration(p.random.Int64N(int64(maxInterval)))
 		workload.Go(func() {
@@ -157,14 +174,14 @@ func (l *lab) runEpisode(p *plan) bool {
 	startWorkload(l.Cycle, func() {
 		key := l.readSigningKey(originRouter)
 		if l.rollKey(originRouter, "--emergency") {
-			l.injectRoute(p.signers[:1], key, "", false) // A new route under the revoked key.
-			l.injectRoute(p.signers, l.readSigningKey(originRouter), "", false)
+			l.injectValidRoutes(p.signers[:1], key) // New routes under the revoked key.
+			l.injectValidRoutes(p.signers, l.readSigningKey(originRouter))
 		}
 	})
 	if p.random.IntN(2) == 0 || p.Name == "emergencies" { // An unknown key makes caches refresh, so some episodes have none.
 		workload.Go(func() {
-			for index, mutation := range append(mutations, mutations...) {
-				l.injectRoute(p.signers[2:4], l.readSigningKey(originRouter), mutation, index >= len(mutations))
+			for _, replaces := range []bool{false, true} {
+				l.injectForgeries(p.signers[2:4], replaces)
 			}
 		})
 	}

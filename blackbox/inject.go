@@ -25,6 +25,11 @@ var mutations = []string{
 	"zero_prepend_count", "wrong_target_as", "unpublished_key", "key_of_other_as", "omit_one_signature", stripSignatures,
 }
 
+var packedMutations = []string{
+	"origin_omits_member", "sender_omits_member", "change_origin_members", "bit_beyond_set", "unsorted_set", "repeated_member",
+	"bgpsec_signature",
+}
+
 // injectedRoute builds an UPDATE for a receiving router, or returns nil if that router gets none.
 type injectedRoute func(receiver *router) []byte
 
@@ -58,25 +63,58 @@ func computeSKI(key *ecdsa.PrivateKey) string {
 	return fmt.Sprintf("%x", sha1.Sum(point))
 }
 
-// buildPath returns the path senderASN, originASN. After a mutation of the origin's hop,
+// buildSet returns a set of prefix and two more specific prefixes, and the bitmap of all members.
+func buildSet(prefix netip.Prefix, mutation string) (*prefixSet, []byte) {
+	members := []netip.Prefix{prefix, netip.PrefixFrom(prefix.Addr(), prefix.Bits()+1), netip.PrefixFrom(prefix.Addr(), prefix.Bits()+2)}
+	switch mutation {
+	case "unsorted_set":
+		slices.Reverse(members)
+	case "repeated_member":
+		members[1] = prefix
+	}
+	return newPrefixSet(members...), newBitmap(0, 1, 2)
+}
+
+// encodeInjection returns route with the path senderASN, originASN. After a mutation of the origin's hop,
 // the sender's signature is correct, so the receiver must verify both.
-func buildPath(prefix netip.Prefix, targetASN uint32, originKey, senderKey *ecdsa.PrivateKey, mutation string) []hop {
-	hops := []hop{{ASN: senderASN, Count: 1}, {ASN: originASN, Count: 1}}
-	signHop := func(index int, key *ecdsa.PrivateKey, targetASN uint32, prefix netip.Prefix) {
+func encodeInjection(route injection, targetASN uint32, originKey, senderKey *ecdsa.PrivateKey) []byte {
+	prefix, hops := route.Prefix, []hop{{ASN: senderASN, Count: 1}, {ASN: originASN, Count: 1}}
+	var set *prefixSet
+	if route.IsPacked {
+		set, hops[0].Members = buildSet(prefix, route.Mutation)
+		hops[1].Members = hops[0].Members
+	}
+	signHop := func(index int, key *ecdsa.PrivateKey, targetASN uint32, prefix netip.Prefix, set *prefixSet) {
 		hops[index].SKI = computeSKI(key)
 		// Signatures are deterministic, so a forgery shares its unchanged hops with the route that it replaces.
-		hops[index].Signature, _ = key.Sign(nil, computeDigest(targetASN, hops[index:], prefix), crypto.SHA256)
+		hops[index].Signature, _ = key.Sign(nil, computeHopDigest(targetASN, hops[index:], prefix, set), crypto.SHA256)
 	}
-	signHop(1, originKey, senderASN, prefix)
-	switch mutation {
+	signedPrefix, signedSet := prefix, set
+	switch route.Mutation {
+	case "change_prefix":
+		signedPrefix = netip.PrefixFrom(prefix.Addr(), prefix.Bits()+1)
+		if route.IsPacked {
+			signedSet, _ = buildSet(signedPrefix, "")
+		}
+	case "key_of_other_as":
+		originKey = senderKey
+	case "origin_omits_member":
+		hops[1].Members = newBitmap(1, 2)
+	case "sender_omits_member":
+		hops[0].Members = newBitmap(1, 2)
+	case "bit_beyond_set":
+		hops[1].Members = newBitmap(0, 1, 2, 3)
+	case "bgpsec_signature":
+		signedSet = nil
+	}
+	signHop(1, originKey, senderASN, signedPrefix, signedSet)
+	switch route.Mutation {
 	case "flip_origin_signature_bit":
 		hops[1].Signature[20] ^= 1
-	case "change_prefix":
-		signHop(1, originKey, senderASN, netip.PrefixFrom(prefix.Addr(), prefix.Bits()+1))
 	case "change_origin_prepend_count":
 		hops[1].Count++
-	case "key_of_other_as":
-		signHop(1, senderKey, senderASN, prefix)
+	case "change_origin_members":
+		hops[1].Members = newBitmap(0)
 	case "zero_prepend_count":
 		hops[0].Count = 0
 	case "wrong_target_as":
@@ -84,8 +122,8 @@ func buildPath(prefix netip.Prefix, targetASN uint32, originKey, senderKey *ecds
 	case "unpublished_key":
 		senderKey, _ = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	}
-	signHop(0, senderKey, targetASN, prefix)
-	switch mutation {
+	signHop(0, senderKey, targetASN, prefix, set)
+	switch route.Mutation {
 	case "flip_last_signature_bit":
 		hops[0].Signature[20] ^= 1
 	case "remove_origin_hop":
@@ -95,28 +133,49 @@ func buildPath(prefix netip.Prefix, targetASN uint32, originKey, senderKey *ecds
 	case stripSignatures:
 		hops[0].Signature = nil
 	}
-	return hops
+	if route.IsPacked && route.Mutation != stripSignatures {
+		return encodePackedAnnouncement(prefix, set, hops)
+	}
+	return encodeAnnouncement(prefix, hops)
 }
 
-// injectRoute sends a route to a new prefix to receivers.
-func (l *lab) injectRoute(receivers []*router, originKey *ecdsa.PrivateKey, mutation string, replaces bool) {
+// injectValidRoutes sends a correctly signed route in each format of the lab.
+func (l *lab) injectValidRoutes(receivers []*router, originKey *ecdsa.PrivateKey) {
+	for _, isPacked := range l.Topology.listInjectedFormats() {
+		l.injectRoute(receivers, originKey, injection{IsPacked: isPacked})
+	}
+}
+
+// injectForgeries sends every mutation in each format of the lab.
+func (l *lab) injectForgeries(receivers []*router, replaces bool) {
+	for _, isPacked := range l.Topology.listInjectedFormats() {
+		for _, mutation := range slices.Concat(mutations, map[bool][]string{true: packedMutations}[isPacked]) {
+			l.injectRoute(receivers, l.readSigningKey(originRouter), injection{Mutation: mutation, Replaces: replaces, IsPacked: isPacked})
+		}
+	}
+}
+
+// injectRoute completes route with a new prefix, and sends it to receivers.
+func (l *lab) injectRoute(receivers []*router, originKey *ecdsa.PrivateKey, route injection) {
 	senderKey := l.readSigningKey(senderRouter)
 	l.mutex.Lock()
 	index := len(l.Injections)
-	prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 200, byte(index >> 4), byte(index << 4)}), 28)
-	l.Injections = append(l.Injections, injection{time.Now(), prefix, mutation, computeSKI(originKey), replaces})
+	route.Prefix = netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 200, byte(index >> 4), byte(index << 4)}), 28)
+	route.Time = time.Now()
+	route.OriginSKI = computeSKI(originKey)
+	l.Injections = append(l.Injections, route)
 	l.mutex.Unlock()
-	queueRoute := func(mutation string) {
+	queueRoute := func(route injection) {
 		appendEntry(&l.recorder, &l.injectedRoutes, func(receiver *router) []byte {
 			if !slices.Contains(receivers, receiver) {
 				return nil
 			}
-			return encodeAnnouncement(prefix, buildPath(prefix, receiver.ASN, originKey, senderKey, mutation))
+			return encodeInjection(route, receiver.ASN, originKey, senderKey)
 		})
 	}
-	if replaces {
-		queueRoute("")
+	if route.Replaces {
+		queueRoute(injection{Prefix: route.Prefix, IsPacked: route.IsPacked})
 		time.Sleep(2 * pollInterval)
 	}
-	queueRoute(mutation)
+	queueRoute(route)
 }

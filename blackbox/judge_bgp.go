@@ -20,10 +20,13 @@ func computeShard(prefix netip.Prefix) int {
 }
 
 // verifyPath may run concurrently for prefixes of different shards.
-func (j *judge) verifyPath(targetASN uint32, prefix netip.Prefix, hops []hop) bool {
-	verified := j.verifiedSignatures[computeShard(prefix)]
-	for index, h := range hops {
-		key, digest := j.keys[h.SKI], computeDigest(targetASN, hops[index:], prefix)
+func (j *judge) verifyPath(targetASN uint32, route update) bool {
+	verified := j.verifiedSignatures[computeShard(route.Prefix)]
+	for index, h := range route.Hops {
+		if route.Set != nil && !route.Set.isAttested(route.Prefix, h.Members) {
+			return false
+		}
+		key, digest := j.keys[h.SKI], computeHopDigest(targetASN, route.Hops[index:], route.Prefix, route.Set)
 		cacheKey := h.SKI + string(digest) + string(h.Signature)
 		if key == nil || key.asn != h.ASN || h.Count == 0 || !verified[cacheKey] && !ecdsa.VerifyASN1(key.publicKey, digest, h.Signature) {
 			return false
@@ -41,7 +44,7 @@ func (j *judge) verifyUpdates() {
 		group.Go(func() {
 			for _, u := range j.Updates {
 				if computeShard(u.Prefix) == shard {
-					j.verifyPath(u.Observer.ASN, u.Prefix, u.Hops)
+					j.verifyPath(u.Observer.ASN, u)
 				}
 			}
 		})
@@ -49,11 +52,12 @@ func (j *judge) verifyUpdates() {
 	group.Wait()
 }
 
-// checkSignedPath checks a path that router r has shown as valid, or sent, by the time instant.
-func (j *judge) checkSignedPath(source string, r *router, targetASN uint32, prefix netip.Prefix, hops []hop, instant time.Time) {
-	isVerified, isContiguous := j.verifyPath(targetASN, prefix, hops), r.Signing
+// checkSignedPath checks a path that router r has shown as valid, or sent, by route.Time.
+func (j *judge) checkSignedPath(source string, r *router, targetASN uint32, route update) {
+	prefix, hops, instant := route.Prefix, route.Hops, route.Time
+	isVerified, isContiguous := j.verifyPath(targetASN, route), r.Signing
 	for _, h := range hops {
-		isContiguous = isContiguous && (targetASN == signedObserverASN || h.ASN >= originASN || j.Topology.hasSignedLink(targetASN, h.ASN))
+		isContiguous = isContiguous && (targetASN >= signedObserverASN || h.ASN >= originASN || j.Topology.hasSignedLink(targetASN, h.ASN))
 		targetASN = h.ASN
 	}
 	if asn, isStable := j.Topology.Origins[prefix]; isStable {
@@ -70,12 +74,27 @@ type tableModel struct {
 	bestRoutes map[uint32]map[string]modelRoute
 }
 
-// isExpected reports whether u is the converged route to a stable prefix.
-func (m *tableModel) isExpected(u update) bool {
+// isExpected reports whether u is the converged route to a stable prefix at instant.
+func (m *tableModel) isExpected(u update, instant time.Time) bool {
 	r := m.Topology.findRouter(u.Observer.Router)
 	route := m.bestRoutes[m.Topology.Origins[u.Prefix]][r.Name]
-	isSigned := r.Signing && route.signed == 1 && u.Observer.ASN == signedObserverASN
-	return slices.Equal(u.ASPath, append([]uint32{r.ASN}, route.asPath...)) && isSigned == (len(u.Hops) > 0)
+	firstSigner := route.firstSigner
+	if len(route.asPath) == 0 {
+		firstSigner = r.Name
+	}
+	isPacked, isChanging := m.isPacked(firstSigner, instant), m.isChangingFormat(firstSigner, instant)
+	isSigned := len(u.Hops) > 0
+	switch {
+	case !slices.Equal(u.ASPath, append([]uint32{r.ASN}, route.asPath...)):
+		return false
+	case !r.Signing || route.signed == 0 || u.Observer.ASN == legacyObserverASN:
+		return !isSigned
+	case u.Observer.ASN == packedObserverASN:
+		return isSigned && (isChanging || isPacked == (u.Set != nil))
+	case firstSigner == r.Name: // It uses BGPsec towards a peer without the packed format.
+		return isSigned
+	}
+	return isChanging || isSigned != isPacked
 }
 
 func (j *judge) checkUpdates() {
@@ -84,6 +103,7 @@ func (j *judge) checkUpdates() {
 		m.bestRoutes[r.ASN] = j.Topology.computeBestRoutes(r.ASN)
 		if m.tables[observer{r.Name, signedObserverASN}] = map[netip.Prefix]update{}; r.Signing {
 			m.tables[observer{r.Name, legacyObserverASN}] = map[netip.Prefix]update{}
+			m.tables[observer{r.Name, packedObserverASN}] = map[netip.Prefix]update{}
 		}
 	}
 	updates := j.Updates
@@ -116,11 +136,13 @@ func (m *tableModel) applyUpdate(u update) {
 		return
 	}
 	if _, isStable := m.Topology.Origins[u.Prefix]; isStable && isLossless {
-		checkThat("P2 no route is dropped, downgraded or moved", m.isExpected(u))
-		checkThat("P2 a re-sign sends no unsigned UPDATE", len(u.Hops) > 0 || e.RestartedRouter != "")
+		checkThat("P2 no route is dropped, downgraded or moved", m.isExpected(u, u.Time))
+		// A change to the packed format replaces a signed route at a peer that has only BGPsec.
+		isUnconvertible := e.Name == "format_change" && u.Observer.ASN == signedObserverASN && len(table[u.Prefix].Hops) > 0
+		checkThat("P2 a re-sign sends no unsigned UPDATE", len(u.Hops) > 0 || e.RestartedRouter != "" || isUnconvertible)
 	}
 	if len(u.Hops) > 0 {
-		m.checkSignedPath("sent", m.Topology.findRouter(u.Observer.Router), u.Observer.ASN, u.Prefix, u.Hops, u.Time)
+		m.checkSignedPath("sent", m.Topology.findRouter(u.Observer.Router), u.Observer.ASN, u)
 	}
 	if route, isInjected := m.injected[u.Prefix]; isInjected {
 		checkThat("P1 a forgery is never sent on", route.Mutation == "" || route.Replaces || route.Mutation == stripSignatures && len(u.Hops) == 0)
@@ -168,7 +190,7 @@ func (m *tableModel) checkTables(instant time.Time) {
 		}
 		for prefix := range m.Topology.Origins {
 			u, found := table[prefix]
-			checkThat("P5 every prefix has the modelled path and state", found && m.isExpected(u), prefix)
+			checkThat("P5 every prefix has the modelled path and state", found && m.isExpected(u, instant), prefix)
 		}
 		for prefix, u := range table {
 			m.checkRevokedKeys(u, instant)

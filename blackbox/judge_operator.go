@@ -132,7 +132,7 @@ func (j *judge) checkShownRoute(s sample, route shownRoute, r *router) {
 	if !isSigned {
 		return
 	}
-	j.checkSignedPath("shown", r, r.ASN, s.Prefix, route.Hops, s.End)
+	j.checkSignedPath("shown", r, r.ASN, update{Time: s.End, Prefix: s.Prefix, Hops: route.Hops, Set: newPrefixSet(route.PrefixSet...)})
 	for _, h := range route.Hops {
 		if key := j.keys[h.SKI]; key != nil {
 			checkThat("P1 a usable route has no key that its view revokes", key.revokedSerial > s.View.Serial)

@@ -46,6 +46,8 @@ type lab struct {
 	clients                 sync.WaitGroup
 	linkCount               int
 	delaysLinks             atomic.Bool
+	// requestCount counts the messages in which packed observers asked for routes again.
+	requestCount atomic.Int64
 	// The recorder's mutex guards the remaining fields.
 	injectedRoutes []injectedRoute
 	crashCounts    map[string]int
@@ -120,6 +122,9 @@ func (l *lab) createLab(ctx context.Context, binary, initFlags string) {
 			settings = fmt.Sprintf("tcp_listen = %q\n%s", address, settings)
 			l.startDialer(ctx, address, func(_ context.Context, connection net.Conn) { l.runRTRSession(connection, n.ID) })
 		case n.Role == "router" && n.Name != originRouter && n.Name != senderRouter:
+			if r := l.Topology.findRouter(n.Name); r.Signing {
+				settings = replaceFormat(settings, r.StartsPacked)
+			}
 			settings = l.delayLinks(ctx, settings) + l.attachPeers(ctx, n)
 			l.startSampler(ctx, n)
 		}
@@ -161,7 +166,7 @@ func (l *lab) removeLab() {
 func (l *lab) attachPeers(ctx context.Context, n node) (settings string) {
 	r, asns := l.Topology.findRouter(n.Name), []uint32{signedObserverASN}
 	if r.ID = n.RouterID; r.Signing {
-		asns = append(asns, legacyObserverASN, senderASN)
+		asns = append(asns, legacyObserverASN, packedObserverASN, senderASN)
 	}
 	for _, asn := range asns {
 		settings += fmt.Sprintf("\n[[peer]]\nname = 'as%d'\naddress = '%s:%[1]d'\nasn = %[1]d\nrole = 'customer'\npassive = true\n", asn, l.host)

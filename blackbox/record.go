@@ -33,6 +33,8 @@ type record struct {
 	Samples     []sample
 	Rollovers   []rollover
 	Checkpoints []checkpoint
+	// FormatChanges are relative to each router's StartsPacked.
+	FormatChanges []formatChange
 	// Only seams have the remaining lists.
 	Claims   []claim
 	Outcomes []outcome
@@ -75,6 +77,8 @@ type hop struct {
 	Count     uint8  `json:"count"`
 	SKI       string `json:"ski"`
 	Signature []byte `json:"signature"`
+	// Members is the bitmap of a packed route's attestation.
+	Members []byte `json:"members,omitempty"`
 }
 
 func (h hop) String() string { return fmt.Sprintf("AS%d:%s", h.ASN, h.SKI) }
@@ -92,6 +96,8 @@ type update struct {
 	Prefix   netip.Prefix
 	ASPath   []uint32
 	Hops     []hop
+	// Set is nil unless the route is packed.
+	Set *prefixSet
 }
 
 // injection is a route that the checker sent to a prefix that nothing else announces.
@@ -103,6 +109,7 @@ type injection struct {
 	OriginSKI string
 	// Replaces means that a correctly signed route to Prefix preceded the forged one.
 	Replaces bool
+	IsPacked bool
 }
 
 // keyChange is one Router Key PDU.
@@ -145,6 +152,7 @@ type shownRoute struct {
 	Peer, State string
 	Best        bool
 	Hops        []hop
+	PrefixSet   []netip.Prefix `json:"prefix_set,omitempty"`
 }
 
 type peerStatus struct {

@@ -20,20 +20,38 @@ var (
 	seedFlag     = flag.Uint64("seed", 0, "seed of the topologies and faults; 0 draws a new one")
 	cycleFlag    = flag.Duration("cycle", 4*time.Second, "the labs' cycle")
 	episodesFlag = flag.String("episodes", strings.Join(episodeNames, ","), "the episodes, which run in random order")
+	formatsFlag  = flag.String("formats", "packed,bgpsec,mixed", "the signature formats of the labs")
 )
 
-// TestRound runs every episode on two random labs, one with push and standby CAs and one without.
-func TestRound(t *testing.T) {
+func drawSeed(t *testing.T) uint64 {
 	seed := cmp.Or(*seedFlag, uint64(rand.Uint32()))
-	for stream, push := range []bool{true, false} {
-		t.Run(fmt.Sprintf("push=%t", push), func(t *testing.T) {
+	t.Logf("seed %d", seed)
+	return seed
+}
+
+func parseFormats(t *testing.T) []string {
+	formats := strings.Split(*formatsFlag, ",")
+	for _, format := range formats {
+		if !slices.Contains([]string{formatPacked, formatBGPsec, formatMixed}, format) {
+			t.Fatalf("-formats has %q, expected packed, bgpsec or mixed", format)
+		}
+	}
+	return formats
+}
+
+// TestRound runs every episode on one random lab per signature format. Every second lab has push and standby CAs.
+func TestRound(t *testing.T) {
+	seed := drawSeed(t)
+	for stream, format := range parseFormats(t) {
+		t.Run(format, func(t *testing.T) {
 			t.Parallel()
-			t.Logf("seed %d", seed)
+			push := (seed+uint64(stream))%2 == 0
+			t.Logf("push %t", push)
 			l := &lab{test: t}
-			r := recordRound(l, rand.New(rand.NewPCG(seed, uint64(stream))), push)
+			r := recordRound(l, rand.New(rand.NewPCG(seed, uint64(stream))), format, push)
 			tallies := judgeRecord(r)
-			t.Logf("%d routers, %d prefixes, %d rollover commands, %d updates, %d injections",
-				len(r.Topology.Routers), len(r.Topology.Origins), len(r.Rollovers), len(r.Updates), len(r.Injections))
+			t.Logf("%d routers, %d prefixes, %d rollover commands, %d updates, %d injections, %d requests for packed routes",
+				len(r.Topology.Routers), len(r.Topology.Origins), len(r.Rollovers), len(r.Updates), len(r.Injections), l.requestCount.Load())
 			reportViolations(t, tallies)
 			logCounts(t, tallies)
 			if !t.Failed() && *episodesFlag == strings.Join(episodeNames, ",") {
@@ -44,13 +62,14 @@ func TestRound(t *testing.T) {
 	}
 }
 
-func recordRound(l *lab, random *rand.Rand, push bool) record {
+func recordRound(l *lab, random *rand.Rand, format string, push bool) record {
 	l.Cycle, l.Topology = *cycleFlag, generateTopology(random)
+	l.Topology.assignFormats(format, random)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer l.stopLab(cancel)
 	l.createLab(ctx, *binaryFlag, fmt.Sprintf("--push=%t --standby-cas=%[1]t", push))
 	l.requireSuccess(l.runCommand(nil, "lab up lab"))
-	l.injectRoute(l.Topology.listSigners(), l.readSigningKey(originRouter), "", false)
+	l.injectValidRoutes(l.Topology.listSigners(), l.readSigningKey(originRouter))
 	converged := l.recordCheckpoint()
 	for _, name := range shuffleCopy(random, strings.Split(*episodesFlag, ",")) {
 		if !slices.Contains(episodeNames, name) {

@@ -61,10 +61,11 @@ type seamLab struct {
 
 var authorityPathPattern = regexp.MustCompile(`\.\./\.\./networks/as\d+`)
 
-func (l *seamLab) recordSeam(s seam, binary string) {
+func (l *seamLab) recordSeam(s seam, binary, format string, seed uint64) {
 	if l.Topology = buildSeamTopology(strings.Contains(s.initFlags, "--route-reflectors")); s.hasCheckerNetworks {
 		l.Topology.addCheckerNetworks()
 	}
+	l.Topology.assignFormats(format, rand.New(rand.NewPCG(seed, 0)))
 	var cancel context.CancelFunc
 	l.ctx, cancel = context.WithCancel(context.Background())
 	defer l.stopLab(cancel)

@@ -108,12 +108,10 @@ var fallbackSeams = []seam{
 		a, b := []*router{l.Topology.findRouter("a")}, []*router{l.Topology.findRouter("b")}
 		l.cutOffRouters("b")
 		l.rollPastView(originRouter)
-		l.injectRoute(a, l.readSigningKey(originRouter), "", false)
+		l.injectValidRoutes(a, l.readSigningKey(originRouter))
 		prefix := l.copyRecord().Injections[0].Prefix
 		l.expectRouteEverywhere("P2 a route change reaches every router during a fault", prefix, true)
-		for _, mutation := range mutations {
-			l.injectRoute(append(a, b...), l.readSigningKey(originRouter), mutation, false)
-		}
+		l.injectForgeries(append(a, b...), false)
 		l.requireRollover(originRouter, "--emergency")
 		l.expectRouteEverywhere("P4 a revoked route does not outlive its key through the fallback", prefix, false)
 	}},

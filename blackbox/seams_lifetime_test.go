@@ -151,7 +151,7 @@ func runExternalRouter(l *seamLab) {
 			if receiver.Name != "a" {
 				return nil
 			}
-			return encodeAnnouncement(prefix, buildPath(prefix, receiver.ASN, originKey, key, ""))
+			return encodeInjection(injection{Prefix: prefix, IsPacked: receiver.StartsPacked}, receiver.ASN, originKey, key)
 		})
 		if index > 0 { // The CA's host is lost between the router's switch and its confirmation.
 			l.crashNodes("ca:64601")

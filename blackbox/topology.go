@@ -18,6 +18,7 @@ const (
 	senderASN         = 64601
 	signedObserverASN = 65001
 	legacyObserverASN = 65002
+	packedObserverASN = 65003
 	originRouter      = "origin"
 	senderRouter      = "sender"
 	networkCount      = 8
@@ -37,7 +38,9 @@ type router struct {
 	Name    string
 	ASN     uint32
 	Signing bool
-	ID      netip.Addr
+	// StartsPacked is the router's signature format before any formatChange.
+	StartsPacked bool
+	ID           netip.Addr
 	// Neighbours maps the name of each eBGP peer to the local preference of its routes.
 	Neighbours map[string]int
 }
@@ -46,7 +49,9 @@ type topology struct {
 	Routers []*router
 	// Origins holds the stable prefixes, which no churn or injection touches.
 	Origins map[netip.Prefix]uint32
-	files   map[string]string
+	// Format is the argument of assignFormats.
+	Format string
+	files  map[string]string
 }
 
 func selectRandom[T any](random *rand.Rand, items ...T) T { return items[random.IntN(len(items))] }
@@ -157,6 +162,8 @@ type modelRoute struct {
 	preference, signed, external int
 	senderID                     netip.Addr
 	asPath                       []uint32
+	// firstSigner names the router that added the origin's hop.
+	firstSigner string
 }
 
 func compareRoutes(x, y modelRoute) int {
@@ -179,6 +186,9 @@ func (t *topology) computeBestRoutes(asn uint32) map[string]modelRoute {
 				if route.senderID = sender.ID; !sender.Signing || !receiver.Signing {
 					route.signed = 0
 				}
+				if len(route.asPath) == 0 {
+					route.firstSigner = sender.Name
+				}
 				switch {
 				case sender == receiver || route.preference == 0 || slices.Contains(route.asPath, receiver.ASN):
 				case sender.ASN == receiver.ASN && route.external == 1:
@@ -191,7 +201,7 @@ func (t *topology) computeBestRoutes(asn uint32) map[string]modelRoute {
 			}
 			best[receiver.Name] = slices.MaxFunc(candidates, compareRoutes)
 		}
-		if maps.EqualFunc(previous, best, func(x, y modelRoute) bool { return compareRoutes(x, y) == 0 }) {
+		if maps.EqualFunc(previous, best, func(x, y modelRoute) bool { return compareRoutes(x, y) == 0 && x.firstSigner == y.firstSigner }) {
 			return best
 		}
 	}
