@@ -20,7 +20,7 @@ import (
 const (
 	messageOpen, messageUpdate, messageKeepalive = 1, 2, 4
 
-	attributeOrigin, attributeASPath, attributeReach, attributeUnreach, attributeBGPsecPath = 1, 2, 14, 15, 33
+	attributeOrigin, attributeASPath, attributeNextHop, attributeReach, attributeUnreach, attributeBGPsecPath = 1, 2, 3, 14, 15, 33
 
 	flagOptional, flagTransitive, flagExtendedLength = 0x80, 0x40, 0x10
 
@@ -82,17 +82,14 @@ func (h hop) encodeSignatureSegment() []byte {
 
 // computeDigest returns what hops[0], the most recent hop, signs (RFC 8205, figure 8).
 func computeDigest(targetASN uint32, hops []hop, prefix netip.Prefix) []byte {
-	input, afi := encodeUint32(targetASN), byte(1)
+	input := encodeUint32(targetASN)
 	for index, h := range hops {
 		if index+1 < len(hops) {
 			input = append(input, hops[index+1].encodeSignatureSegment()...)
 		}
 		input = append(input, h.encodePathSegment()...)
 	}
-	if prefix.Addr().Is6() {
-		afi = 2
-	}
-	digest := sha256.Sum256(slices.Concat(input, []byte{1, 0, afi, 1}, encodePrefix(prefix)))
+	digest := sha256.Sum256(slices.Concat(input, []byte{1, 0, getAFI(prefix), 1}, encodePrefix(prefix)))
 	return digest[:]
 }
 
@@ -116,13 +113,16 @@ func encodeOpen(asn uint32) []byte {
 	capabilities := append([]byte{capabilityFourByteASN, 4}, encodeUint32(asn)...)
 	for _, afi := range []byte{1, 2} {
 		capabilities = append(capabilities, capabilityMultiprotocol, 4, 0, afi, 0, 1)
-		if direction, offersBGPsec := map[uint32]byte{signedObserverASN: 0, senderASN: 8}[asn]; offersBGPsec {
+		if direction, offersBGPsec := map[uint32]byte{signedObserverASN: 0, packedObserverASN: 0, senderASN: 8}[asn]; offersBGPsec {
 			capabilities = append(capabilities, capabilityBGPsec, 3, direction, 0, afi)
 		}
 	}
 	if asn == senderASN {
 		// As BIRD's default. A signing peer without it makes stage gates wait for cut-off routers.
 		capabilities = append(capabilities, capabilityGracefulRestart, 2, 0, 120)
+	}
+	if asn == senderASN || asn == packedObserverASN {
+		capabilities = append(capabilities, encodePackedCapabilities()...)
 	}
 	return encodeMessage(messageOpen, []byte{4}, encodeUint16(int(asn)), encodeUint16(90), encodeUint32(10<<24|asn),
 		[]byte{byte(len(capabilities) + 2), 2, byte(len(capabilities))}, capabilities)
@@ -192,6 +192,7 @@ func decodeUpdate(body cursor, template update) (updates []update) {
 func (l *lab) runBGPSession(ctx context.Context, connection net.Conn, self observer) {
 	_, _ = connection.Write(encodeOpen(self.ASN)) // Here and below, a failed write also fails the next read.
 	reader, established, offersBGPsec := bufio.NewReader(connection), false, false
+	receiver := newPackedReceiver()
 	for {
 		header := make([]byte, 19)
 		if _, err := io.ReadFull(reader, header); err != nil {
@@ -215,7 +216,17 @@ func (l *lab) runBGPSession(ctx context.Context, connection net.Conn, self obser
 				l.startInjector(ctx, connection, self.Router)
 			}
 		case messageType == messageUpdate && self.ASN != senderASN:
-			appendEntry(&l.recorder, &l.Updates, decodeUpdate(body, update{Time: time.Now(), Observer: self})...)
+			updates := decodeUpdate(body, update{Time: time.Now(), Observer: self})
+			receiver.storeRoutes(updates...)
+			appendEntry(&l.recorder, &l.Updates, updates...)
+		case messageType == messageRouteRefresh && body[2] == subtypePackedRoutes && body[3] == safiFeatureMessage:
+			requireFormat(self.ASN == packedObserverASN, "%v has not negotiated packed routes", self)
+			updates, requests := receiver.decodeRoutes(body[4:], update{Time: time.Now(), Observer: self})
+			appendEntry(&l.recorder, &l.Updates, updates...)
+			if requests != nil {
+				l.requestCount.Add(1)
+				_, _ = connection.Write(encodeFeatureMessage(subtypePackedRequest, requests))
+			}
 		}
 	}
 	if established && ctx.Err() == nil {
