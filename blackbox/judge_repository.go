@@ -101,10 +101,15 @@ func applyDocument(objects map[string][]byte, body []byte) (changedPoints map[st
 		if previous, exists := objects[change.URI]; exists != (change.Hash != "") || exists && !strings.EqualFold(computeHash(previous), change.Hash) {
 			return nil, fmt.Errorf("hash %q does not match the previous %s", change.Hash, change.URI)
 		}
-		if changedPoints[path.Dir(change.URI)] = true; change.XMLName.Local == "withdraw" {
+		previous := objects[change.URI]
+		if change.XMLName.Local == "withdraw" {
 			delete(objects, change.URI)
 		} else if objects[change.URI], err = base64.StdEncoding.DecodeString(strings.TrimSpace(change.Content)); err != nil {
 			return nil, err
+		}
+		// A write to the ledger alone publishes the trust anchor's CRL again, unchanged.
+		if !bytes.Equal(previous, objects[change.URI]) {
+			changedPoints[path.Dir(change.URI)] = true
 		}
 	}
 	return changedPoints, err
