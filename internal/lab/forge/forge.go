@@ -48,6 +48,14 @@ type Announcement struct {
 	// LocalPref is sent only if IsInternal.
 	IsInternal bool
 	LocalPref  uint32
+
+	// set is nil unless the route is packed. bitmaps then has one entry per hop.
+	set     *prefixSet
+	bitmaps []bitmap
+	// changedCount is the number of hops in a re-sign, or 0 for an announcement.
+	changedCount int
+	// precedingMessage is sent first.
+	precedingMessage []byte
 }
 
 // NewAnnouncement converts a route that a router in AS targetASN holds.
@@ -57,8 +65,19 @@ func NewAnnouncement(prefix netip.Prefix, route api.Route, targetASN uint32) *An
 	for index, hop := range route.Hops {
 		a.Path.Hops = append(a.Path.Hops, bgpsec.Hop{ASN: hop.ASN, PCount: uint8(hop.Count), SKI: hop.SKI})
 		a.IsSigned = p256.ParseDER(hop.Signature, &a.Path.Signatures[index]) && a.IsSigned
+		a.bitmaps = append(a.bitmaps, bitmap{})
+		copy(a.bitmaps[index][:], hop.Members)
+	}
+	if slices.Contains(route.PrefixSet, prefix) {
+		a.set = &prefixSet{a.Prefix.Family, route.PrefixSet}
 	}
 	return a
+}
+
+func (a *Announcement) cloneAnnouncement() *Announcement {
+	clone := *a
+	clone.Path = bgpsec.Path{Hops: slices.Clone(a.Path.Hops), Signatures: slices.Clone(a.Path.Signatures)}
+	return &clone
 }
 
 // AddHop forwards the route from its current target to targetASN. With a nil
@@ -66,7 +85,11 @@ func NewAnnouncement(prefix netip.Prefix, route api.Route, targetASN uint32) *An
 func (a *Announcement) AddHop(key *Key, targetASN uint32) {
 	a.Path.Hops = slices.Insert(a.Path.Hops, 0, bgpsec.Hop{ASN: a.TargetASN, PCount: 1})
 	a.Path.Signatures = slices.Insert(a.Path.Signatures, 0, p256.Signature{})
-	a.TargetASN, a.IsSigned = targetASN, a.IsSigned && key != nil
+	if a.set != nil {
+		a.bitmaps = slices.Insert(a.bitmaps, 0, newBitmap(a.getPosition()))
+	}
+	a.TargetASN = targetASN
+	a.IsSigned = a.IsSigned && key != nil
 	if a.IsSigned {
 		a.signHop(0, key, targetASN)
 	}
@@ -76,18 +99,35 @@ func (a *Announcement) AddHop(key *Key, targetASN uint32) {
 // of hop 0.
 func (a *Announcement) signHop(index int, key *Key, targetASN uint32) {
 	a.Path.Hops[index].SKI = key.SKI
-	input, offsets := bgpsec.AppendDigestInput(nil, nil, a.Path, targetASN, a.Prefix)
-	key.PrivateKey.SignBatch([][32]byte{sha256.Sum256(input[offsets[index]:])}, a.Path.Signatures[index:index+1])
+	key.PrivateKey.SignBatch([][32]byte{a.computeDigest(index, targetASN)}, a.Path.Signatures[index:index+1])
 }
 
-// EncodeMessage returns the UPDATE, header included.
+func (a *Announcement) computeDigest(index int, targetASN uint32) [sha256.Size]byte {
+	if a.set == nil {
+		input, offsets := bgpsec.AppendDigestInput(nil, nil, a.Path, targetASN, a.Prefix)
+		return sha256.Sum256(input[offsets[index]:])
+	}
+	if index > 0 {
+		targetASN = a.Path.Hops[index-1].ASN
+	}
+	return a.computeAttestationDigest(index, targetASN)
+}
+
+func (a *Announcement) getEncoding() bgp.Encoding {
+	return bgp.Encoding{FourByteASN: true, Internal: a.IsInternal}
+}
+
+// EncodeMessage returns the UPDATE or the packed messages, headers included.
 func (a *Announcement) EncodeMessage() ([]byte, error) {
+	if a.IsSigned && a.set != nil {
+		message, err := a.encodePacked()
+		return slices.Concat(a.precedingMessage, message), err
+	}
 	attributes := bgp.Attributes{HasLocalPref: true, LocalPref: a.LocalPref, ASPath: bgpsec.AppendASPath(nil, a.Path.Hops)}
 	if a.IsSigned {
 		attributes.BGPsecPath = bgpsec.AppendPath(nil, a.Path)
 	}
-	encoding := bgp.Encoding{FourByteASN: true, Internal: a.IsInternal}
-	message, ok := bgp.AppendAnnouncements(nil, encoding, &attributes, a.NextHop, []bgp.Prefix{a.Prefix})
+	message, ok := bgp.AppendAnnouncements(nil, a.getEncoding(), &attributes, a.NextHop, []bgp.Prefix{a.Prefix})
 	if !ok {
 		return nil, fmt.Errorf("cannot encode %v with %d hops and next hop %v", a.Prefix, len(a.Path.Hops), a.NextHop)
 	}

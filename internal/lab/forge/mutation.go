@@ -3,8 +3,10 @@ package forge
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/crypto/p256"
 )
 
 // The mutations.
@@ -23,7 +25,7 @@ const (
 	StripSignatures          = "strip_signatures"
 )
 
-// Mutations lists every mutation.
+// Mutations lists the mutations that apply on any session, in the format of the route.
 var Mutations = []string{
 	FlipOriginSignatureBit, FlipMiddleSignatureBit, FlipLastSignatureBit, RemoveOriginHop, ChangePrefix, ChangeOriginPrependCount,
 	ZeroPrependCount, WrongTargetAS, UnpublishedKey, KeyOfOtherAS, OmitOneSignature, StripSignatures,
@@ -36,7 +38,9 @@ type Parameters struct {
 	// OtherKey, for KeyOfOtherAS, is a published key of an AS other than the
 	// most recent hop's.
 	OtherKey *Key
-	// Prefix, for ChangePrefix, replaces the prefix that was signed.
+	// NetworkKeys, for PackedMutations, holds a published key by ASN.
+	NetworkKeys map[uint32]*Key
+	// Prefix, for ChangePrefix and ResignAbsentRoute, replaces the prefix that was signed.
 	Prefix bgp.Prefix
 }
 
@@ -54,6 +58,9 @@ func (a *Announcement) ApplyMutation(mutation string, parameters Parameters) err
 	if err != nil {
 		return err
 	}
+	if !a.IsSigned {
+		a.set = nil
+	}
 	if len(a.Path.Hops) == 0 {
 		// An internal peer's own route has no hop. A hop of the same AS would be a loop.
 		a.AddHop(nil, a.TargetASN)
@@ -64,6 +71,9 @@ func (a *Announcement) ApplyMutation(mutation string, parameters Parameters) err
 		a.signHop(index, unpublished, a.TargetASN)
 	}
 	a.IsSigned = true
+	if slices.Contains(PackedMutations, mutation) {
+		return a.applyPackedMutation(mutation, parameters, unpublished)
+	}
 
 	const lastByte = len(a.Path.Signatures[0]) - 1
 	switch mutation {
@@ -78,16 +88,18 @@ func (a *Announcement) ApplyMutation(mutation string, parameters Parameters) err
 		a.Path.Signatures[0][lastByte] ^= 1
 	case RemoveOriginHop:
 		a.Path.Hops, a.Path.Signatures = a.Path.Hops[:origin], a.Path.Signatures[:origin]
+		if origin == 0 {
+			a.set = nil // A packed path without hops would end the session.
+		}
 		a.resignOverOlderHops(parameters.SenderKey)
 	case ChangePrefix:
 		a.Prefix = parameters.Prefix
+		if a.set != nil {
+			a.replaceSet(a.Prefix.Netip()) // The signed set may have this prefix too.
+		}
 		a.resignOverOlderHops(parameters.SenderKey)
 	case ChangeOriginPrependCount:
-		if count := &a.Path.Hops[origin].PCount; *count > 1 {
-			*count--
-		} else {
-			*count++
-		}
+		a.changeOriginPrependCount()
 		a.resignOverOlderHops(parameters.SenderKey)
 	case ZeroPrependCount:
 		a.Path.Hops[0].PCount = 0
@@ -101,11 +113,23 @@ func (a *Announcement) ApplyMutation(mutation string, parameters Parameters) err
 	case KeyOfOtherAS:
 		a.signHop(0, cmp.Or(parameters.OtherKey, unpublished), a.TargetASN)
 	case OmitOneSignature:
-		a.Path.Signatures = a.Path.Signatures[:origin]
+		if a.set == nil {
+			a.Path.Signatures = a.Path.Signatures[:origin]
+		} else {
+			a.Path.Signatures[origin] = p256.Signature{} // A truncated record would end the session.
+		}
 	default:
 		return fmt.Errorf("unknown mutation %q", mutation)
 	}
 	return nil
+}
+
+func (a *Announcement) changeOriginPrependCount() {
+	if count := &a.Path.Hops[len(a.Path.Hops)-1].PCount; *count > 1 {
+		*count--
+	} else {
+		*count++
+	}
 }
 
 // resignOverOlderHops does nothing on a one-hop path, which a new signature

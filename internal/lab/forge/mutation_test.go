@@ -37,23 +37,27 @@ func describeMessage(t *testing.T, a *Announcement, publicKeys map[model.SKI]*ec
 	input, offsets := bgpsec.AppendDigestInput(nil, nil, path, a.TargetASN, update.Announced[bgp.IPv4][0])
 	results := make([]string, len(path.Hops))
 	for index, hop := range path.Hops {
-		switch digest := sha256.Sum256(input[offsets[index]:]); {
-		case publicKeys[hop.SKI] == nil:
-			results[index] = "unknown-key"
-		case !ecdsa.VerifyASN1(publicKeys[hop.SKI], digest[:], path.Signatures[index].AppendDER(nil)):
-			results[index] = "bad"
-		case uint32(hop.SKI[0]) != hop.ASN:
-			results[index] = "other-as"
-		case hop.PCount == 0:
-			results[index] = "zero-count"
-		default:
-			results[index] = "ok"
-		}
+		results[index] = describeHop(hop, sha256.Sum256(input[offsets[index]:]), &path.Signatures[index], publicKeys)
 	}
 	return strings.Join(results, " ")
 }
 
-func TestEachMutationHasItsOwnDefect(t *testing.T) {
+func describeHop(hop bgpsec.Hop, digest [sha256.Size]byte, signature *p256.Signature, publicKeys map[model.SKI]*ecdsa.PublicKey) string {
+	switch {
+	case publicKeys[hop.SKI] == nil:
+		return "unknown-key"
+	case !ecdsa.VerifyASN1(publicKeys[hop.SKI], digest[:], signature.AppendDER(nil)):
+		return "bad"
+	case uint32(hop.SKI[0]) != hop.ASN:
+		return "other-as"
+	case hop.PCount == 0:
+		return "zero-count"
+	}
+	return "ok"
+}
+
+// generateNetworkKeys returns a key for each of AS1 to AS4.
+func generateNetworkKeys(t *testing.T) (map[uint32]*Key, map[model.SKI]*ecdsa.PublicKey) {
 	keys, publicKeys := map[uint32]*Key{}, map[model.SKI]*ecdsa.PublicKey{}
 	for asn := uint32(1); asn <= 4; asn++ {
 		generated, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
@@ -63,6 +67,11 @@ func TestEachMutationHasItsOwnDefect(t *testing.T) {
 		keys[asn] = &Key{model.SKI{byte(asn)}, privateKey}
 		publicKeys[keys[asn].SKI] = &generated.PublicKey
 	}
+	return keys, publicKeys
+}
+
+func TestEachMutationHasItsOwnDefect(t *testing.T) {
+	keys, publicKeys := generateNetworkKeys(t)
 	// Results for paths of one, two and three hops.
 	results := map[string][3]string{
 		FlipOriginSignatureBit:   {"bad", "ok bad", "ok bad bad"},

@@ -1,12 +1,14 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
 	"slices"
 
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/lab/forge"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/node/api"
@@ -35,6 +37,9 @@ func (r *runner) planInjection(e *eventRun) (err error) {
 		return link.RouterA == e.Sender && link.RouterB == e.Receiver || link.RouterA == e.Receiver && link.RouterB == e.Sender
 	}) {
 		return fmt.Errorf("sender %q has no BGP session with receiver %q", e.Sender, e.Receiver)
+	}
+	if slices.Contains(forge.PackedMutations, e.Mutation) && (!in.sender.Signing || !in.receiver.Signing) {
+		return fmt.Errorf("mutation %q needs a signing sender and receiver, but %q or %q does not sign", e.Mutation, e.Sender, e.Receiver)
 	}
 	if e.Type == TypeReplayedUpdate {
 		e.prepareAt = e.CapturedAt
@@ -88,20 +93,29 @@ func (in *injection) captureMessage(ctx context.Context) error {
 
 func (in *injection) forgeMessage(ctx context.Context) error {
 	signedPrefix := in.event.Prefix
-	if in.event.Mutation == forge.ChangePrefix {
+	if in.event.Mutation == forge.ChangePrefix || in.event.Mutation == forge.ResignAbsentRoute {
 		signedPrefix = in.findOtherPrefix()
+	}
+	if in.event.Mutation == forge.ResignAbsentRoute {
+		if _, isFound, err := in.findReceivedRoute(ctx, in.event.Prefix); isFound || err != nil {
+			return cmp.Or(err, fmt.Errorf("%s has a route to %v from %s, expected none", in.receiver.Name, in.event.Prefix, in.sender.Name))
+		}
 	}
 	announcement, err := in.fetchAnnouncement(ctx, signedPrefix)
 	if err != nil {
 		return err
 	}
-	parameters := forge.Parameters{Prefix: bgp.PrefixFrom(in.event.Prefix)}
+	parameters := forge.Parameters{Prefix: bgp.PrefixFrom(in.event.Prefix), NetworkKeys: map[uint32]*forge.Key{}}
 	if !announcement.IsInternal {
 		parameters.SenderKey = in.readKey(in.sender)
 	}
 	for _, node := range in.lab.ListNodes(identity.RoleRouter) {
 		if hops := announcement.Path.Hops; parameters.OtherKey == nil && node.ASN != in.sender.ASN && (len(hops) == 0 || node.ASN != hops[0].ASN) {
 			parameters.OtherKey = in.readKey(node)
+		}
+		isOnPath := slices.ContainsFunc(announcement.Path.Hops, func(hop bgpsec.Hop) bool { return hop.ASN == node.ASN })
+		if isOnPath && parameters.NetworkKeys[node.ASN] == nil {
+			parameters.NetworkKeys[node.ASN] = in.readKey(node)
 		}
 	}
 	// An attacker with an unsigned route can invent signatures for it, or alter its plain AS_PATH.
@@ -128,7 +142,7 @@ func (in *injection) readKey(node *inventory.Node) *forge.Key {
 // that claims a direct link to the origin.
 func (in *injection) fetchAnnouncement(ctx context.Context, prefix netip.Prefix) (*forge.Announcement, error) {
 	holder := in.receiver
-	route, isFound, err := in.findRoute(ctx, holder, prefix, func(route api.Route) bool { return route.Peer == in.sender.Name })
+	route, isFound, err := in.findReceivedRoute(ctx, prefix)
 	if err == nil && !isFound {
 		holder = in.sender
 		route, isFound, err = in.findRoute(ctx, holder, prefix, func(route api.Route) bool { return !slices.Contains(route.ASPath, in.receiver.ASN) })
@@ -153,6 +167,10 @@ func (in *injection) fetchAnnouncement(ctx context.Context, prefix netip.Prefix)
 	return announcement, err
 }
 
+func (in *injection) findReceivedRoute(ctx context.Context, prefix netip.Prefix) (api.Route, bool, error) {
+	return in.findRoute(ctx, in.receiver, prefix, func(route api.Route) bool { return route.Peer == in.sender.Name })
+}
+
 // findRoute returns the first usable route of node, best first, that matches.
 func (in *injection) findRoute(ctx context.Context, node *inventory.Node, prefix netip.Prefix, matches func(api.Route) bool) (api.Route, bool, error) {
 	var detail api.RouteDetail
@@ -165,7 +183,7 @@ func (in *injection) findRoute(ctx context.Context, node *inventory.Node, prefix
 	return api.Route{}, false, err
 }
 
-// findOtherPrefix returns the prefix whose signatures change_prefix reuses: if
+// findOtherPrefix returns the prefix whose route a mutation reuses: if
 // possible, another one of the same origin and family.
 func (in *injection) findOtherPrefix() netip.Prefix {
 	prefix := in.event.Prefix

@@ -62,6 +62,7 @@ const (
 const (
 	ExpectedRejected    = "rejected"
 	ExpectedUnsigned    = "unsigned"
+	ExpectedNoEffect    = "no_effect"
 	ExpectedUnspecified = "unspecified"
 )
 

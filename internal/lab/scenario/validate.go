@@ -89,12 +89,15 @@ func (e *Event) validateInjection() error {
 		e.Expected, err = cmp.Or(e.Expected, ExpectedUnspecified), e.checkEarlierTime("captured_at", e.CapturedAt)
 	case e.Mutation == forge.StripSignatures:
 		e.Expected = cmp.Or(e.Expected, ExpectedUnsigned)
+	case e.Mutation == forge.ResignAbsentRoute:
+		e.Expected = cmp.Or(e.Expected, ExpectedNoEffect)
 	default:
-		e.Expected, err = cmp.Or(e.Expected, ExpectedRejected), checkChoice("mutation", e.Mutation, forge.Mutations...)
+		e.Expected = cmp.Or(e.Expected, ExpectedRejected)
+		err = checkChoice("mutation", e.Mutation, slices.Concat(forge.Mutations, forge.PackedMutations)...)
 	}
 	return cmp.Or(err, checkPresent("sender", e.Sender != ""), checkPresent("receiver", e.Receiver != ""),
 		checkPresent("prefix", e.Prefix.IsValid()), policy.ValidatePrefix(e.Prefix),
-		checkChoice("expected", e.Expected, ExpectedRejected, ExpectedUnsigned, ExpectedUnspecified))
+		checkChoice("expected", e.Expected, ExpectedRejected, ExpectedUnsigned, ExpectedNoEffect, ExpectedUnspecified))
 }
 
 // checkEarlierTime checks a time that must not follow the start of the event.

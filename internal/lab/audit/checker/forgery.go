@@ -103,7 +103,7 @@ func (c *logChecker) evaluateInjections() {
 		violation := Violation{Promise: P1, Router: i.Receiver, Prefix: i.Prefix, Time: i.Start}
 		if i.Expected == OutcomeUnsigned {
 			violation.Promise = P5
-		} else if i.Expected != OutcomeRejected {
+		} else if i.Expected != OutcomeRejected && i.Expected != OutcomeNoEffect {
 			continue
 		}
 		c.findings.Counts[violation.Promise].Checked++
