@@ -142,7 +142,7 @@ func prefetchRoutes(tx *rib.ReadTx, word setWord) {
 func (b *batch) dequeueWord(tx *rib.ReadTx, selected lane, word setWord) {
 	s := b.sender
 	if selected == laneResigns {
-		postponed := s.pipeline.findPostponed(tx, word)
+		postponed := s.findPostponed(tx, word)
 		s.queue.postpone(setWord{word.index, postponed})
 		word.mask &^= postponed
 		b.size += bits.OnesCount64(postponed) / 4

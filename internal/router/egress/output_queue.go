@@ -249,15 +249,18 @@ func (q *outputQueue) restoreBlocked(selected lane) {
 
 // dequeue removes prefixes that are not unwritten from all lanes. Those in relevant become unwritten, and are returned.
 func (q *outputQueue) dequeue(word setWord, relevant uint64) dequeuedWord {
-	remove := func(set *rib.Set) uint64 { return set.RemoveWord(word.index, word.mask) }
-	for _, set := range [...]*rib.Set{&q.lanes[laneResigns], &q.lanes[laneEmergency], &q.lanes[laneRetiredKey], &q.postponed, &q.firstTable} {
-		remove(set)
-	}
-	q.unwritten.AddWord(word.index, word.mask&relevant)
+	index, mask := word.index, word.mask
+	q.lanes[laneResigns].RemoveWord(index, mask)
+	q.lanes[laneEmergency].RemoveWord(index, mask)
+	q.lanes[laneRetiredKey].RemoveWord(index, mask)
+	q.postponed.RemoveWord(index, mask)
+	q.firstTable.RemoveWord(index, mask)
+	q.unwritten.AddWord(index, mask&relevant)
 	return dequeuedWord{
-		setWord:  setWord{word.index, word.mask & relevant},
-		changed:  remove(&q.lanes[laneUrgent]) | remove(&q.lanes[laneBulk]) | remove(&q.uncompared),
-		resigned: remove(&q.resigned), resignedRepeatedly: remove(&q.resignedRepeatedly), otherFormat: remove(&q.otherFormat),
+		setWord:  setWord{index, mask & relevant},
+		changed:  q.lanes[laneUrgent].RemoveWord(index, mask) | q.lanes[laneBulk].RemoveWord(index, mask) | q.uncompared.RemoveWord(index, mask),
+		resigned: q.resigned.RemoveWord(index, mask), resignedRepeatedly: q.resignedRepeatedly.RemoveWord(index, mask),
+		otherFormat: q.otherFormat.RemoveWord(index, mask),
 	}
 }
 

@@ -261,7 +261,7 @@ func (b *batch) findItem(tx *rib.ReadTx, setPosition int32, key itemKey) int32 {
 	for position, count := set.lastItem, 0; position != noItem && count < maxComparisonCount; count++ {
 		item := &b.items[position]
 		if item.group == key.group {
-			if item.changedCount == key.changedCount && (sentCount == 0 || tx.HaveSameAttestations(item.stored, key.stored, sentCount)) {
+			if item.changedCount == key.changedCount && (sentCount == 0 || tx.ShareAttestations(item.stored, key.stored, sentCount)) {
 				return position
 			}
 			added.signer = item.signer

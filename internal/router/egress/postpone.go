@@ -63,10 +63,13 @@ func (s *Sender) releasePostponed(tx *rib.Tx) {
 }
 
 // findPostponed returns the prefixes of word whose re-signs wait for another rollover.
-func (p *Pipeline) findPostponed(tx *rib.ReadTx, word setWord) uint64 {
-	keys := p.postponement.keys
+func (s *Sender) findPostponed(tx *rib.ReadTx, word setWord) uint64 {
+	keys := s.pipeline.postponement.keys
 	if keys == nil {
 		return 0
+	}
+	if len(s.pipeline.postponement.knownKeys) == 1 { // The only rollover is the one that has re-signed these.
+		word.mask &^= s.queue.resigned.GetWord(word.index)
 	}
 	return filterByPath(tx, word, func(path rib.PathID) bool { return tx.DependsOn(path, keys) })
 }

@@ -97,7 +97,7 @@ func (b *batch) addStoredItem(tx *rib.ReadTx, route *rib.Route, hops []bgpsec.Ho
 	var path, set int32
 	if isKnown {
 		for item, count := last, 0; item != noPosition && count < maxComparisonCount; item, count = b.items[item].previous, count+1 {
-			if tx.HaveSameAttestations(b.items[item].stored, route.Group, tx.CountHops(route.Path)) {
+			if tx.ShareAttestations(b.items[item].stored, route.Group, tx.CountHops(route.Path)) {
 				return item
 			}
 		}

@@ -123,6 +123,7 @@ func (b *resignBatch) commit() {
 		for position := range b.items {
 			b.commitItem(tx, &b.items[position])
 		}
+		tx.FinishResigns()
 	})
 	if b.general != nil {
 		b.general.classifyEntries()

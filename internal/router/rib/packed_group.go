@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"runtime"
 	"slices"
 	"unsafe"
 
@@ -56,26 +57,10 @@ func (t *Tx) allocateGroup(fixed packedGroup, attestations []uint32, extraWords 
 	*group = fixed
 	group.hopCount, group.resignSlot = uint8(len(attestations)), 0
 	copy(group.getAttestations(), attestations)
-	for _, offset := range attestations {
-		t.attestations.getEntry(offset).referenceCount++
-	}
+	t.attestations.addReferences(attestations)
 	t.getRecord(fixed.path).referenceCount++
 	t.getSet(fixed.set).referenceCount++
 	return id
-}
-
-func (t *Tx) internAttestations(offsets []uint32, attestations []packed.Attestation) []uint32 {
-	for index := range attestations {
-		offset, _ := t.attestations.acquire(&attestations[index])
-		offsets = append(offsets, offset)
-	}
-	return offsets
-}
-
-func (t *Tx) releaseAttestations(offsets []uint32) {
-	for _, offset := range offsets {
-		t.attestations.release(offset)
-	}
 }
 
 // AddGroup returns a group for Announcement, with a reference that the caller must release in the same
@@ -84,9 +69,13 @@ func (t *Tx) AddGroup(path PathID, reason policy.Reason, set SetID, attestations
 	if t.groups.isFull() || t.attestations.words.isFull() {
 		return 0
 	}
-	offsets := t.internAttestations(make([]uint32, 0, bgpsec.MaxHops), attestations)
-	defer t.releaseAttestations(offsets)
-	return t.allocateGroup(packedGroup{path: path, set: set, referenceCount: 1, changedHopCount: uint8(len(offsets)), reason: reason}, offsets, 0)
+	offsets := make([]uint32, 0, bgpsec.MaxHops)
+	for index := range attestations {
+		offsets = append(offsets, t.attestations.intern(&attestations[index]))
+	}
+	defer t.attestations.releaseAll(offsets)
+	fixed := packedGroup{path: path, set: set, referenceCount: 1, changedHopCount: uint8(len(offsets)), reason: reason}
+	return t.allocateGroup(fixed, offsets, 0)
 }
 
 // ReleaseGroup drops the reference from AddGroup.
@@ -96,7 +85,7 @@ func (t *Tx) releaseGroup(id GroupID, count uint32) {
 	group := t.getGroup(id)
 	group.referenceCount -= count
 	if group.referenceCount == 0 {
-		t.releaseAttestations(group.getAttestations())
+		t.attestations.releaseAll(group.getAttestations())
 		t.ReleaseSet(group.set)
 		t.ReleasePath(group.path)
 		t.groups.release(uint32(id))
@@ -116,9 +105,16 @@ func (t *Tx) acquireGroup(index Index, route *Announcement, isPending bool) Grou
 	return t.allocateGroup(fixed, attestations, pendingTimesWords)
 }
 
-// HaveSameAttestations reports whether two groups have the same set, and equal attestations on their hopCount most
-// recent hops. Both must have that many.
-func (t *ReadTx) HaveSameAttestations(left, right GroupID, hopCount int) bool {
+// haveEqualAttestations reports whether two groups with the same path have the same set and equal attestations.
+func (t *ReadTx) haveEqualAttestations(left, right *packedGroup) bool {
+	return left.set == right.set && slices.EqualFunc(left.getAttestations(), right.getAttestations(), func(left, right uint32) bool {
+		return left == right || t.attestations.load(left) == t.attestations.load(right)
+	})
+}
+
+// ShareAttestations reports whether two groups have the same set, and the same stored attestations on their hopCount
+// most recent hops. Both must have that many.
+func (t *ReadTx) ShareAttestations(left, right GroupID, hopCount int) bool {
 	leftGroup, rightGroup := t.getGroup(left), t.getGroup(right)
 	return leftGroup.set == rightGroup.set && slices.Equal(leftGroup.getAttestations()[:hopCount], rightGroup.getAttestations()[:hopCount])
 }
@@ -130,25 +126,48 @@ func (t *ReadTx) GetGroupSet(id GroupID) SetID { return t.getGroup(id).set }
 func (t *ReadTx) AppendAttestations(dst []packed.Attestation, id GroupID, hopCount int) []packed.Attestation {
 	offsets := t.getGroup(id).getAttestations()
 	for _, offset := range offsets[:min(hopCount, len(offsets))] {
-		dst = append(dst, t.attestations.getEntry(offset).id)
+		dst = append(dst, t.attestations.load(offset))
 	}
 	return dst
 }
 
-// AppendSelectedOn appends the members of filter whose selected route is packed on a set, in the order of the set.
-func (t *ReadTx) AppendSelectedOn(dst []Index, set SetID, filter *Set) []Index {
-	var known GroupID
-	for position, index := range t.getSet(set).getIndexes() {
-		if !filter.Contains(index) {
-			continue
-		}
-		best := t.getSelected(index)
-		if !best.isPacked() || int(best.getPosition()) != position {
-			continue
-		}
-		if GroupID(best.reference) == known || t.getGroup(GroupID(best.reference)).set == set {
-			dst, known = append(dst, index), GroupID(best.reference)
+// prefetchCandidates loads the prefixes and candidates of indexes. The loads of each pass are independent, so their
+// cache misses overlap.
+func (t *ReadTx) prefetchCandidates(indexes []Index) {
+	var sum uint64
+	for _, index := range indexes {
+		sum += uint64(t.entries.items[index].flags) + t.prefixes.keys.items[index]
+	}
+	for _, index := range indexes {
+		if entry := t.entries.items[index]; entry.flags&flagList != 0 {
+			sum += t.words.items[entry.reference]
 		}
 	}
-	return dst
+	runtime.KeepAlive(sum)
+}
+
+// AppendSelectedOn appends the members of filter whose selected route is packed on a set, in the order of the set.
+func (t *ReadTx) AppendSelectedOn(dst []Index, set SetID, filter *Set) []Index {
+	start, indexes := len(dst), t.getSet(set).getIndexes()
+	for _, index := range indexes {
+		if filter.Contains(index) {
+			dst = append(dst, index)
+		}
+	}
+	t.prefetchCandidates(dst[start:])
+	var groups [packed.MaxSetSize]GroupID
+	count := 0
+	for _, index := range dst[start:] {
+		if best := t.getSelected(index); best.isPacked() {
+			dst[start+count], groups[count] = index, GroupID(best.reference)
+			count++
+		}
+	}
+	selected := dst[:start]
+	for number, group := range groups[:count] {
+		if t.getGroup(group).set == set {
+			selected = append(selected, dst[start+number])
+		}
+	}
+	return selected
 }

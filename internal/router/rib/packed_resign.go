@@ -1,7 +1,9 @@
 package rib
 
 import (
+	"cmp"
 	"encoding/binary"
+	"runtime"
 	"slices"
 
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
@@ -20,179 +22,276 @@ type PackedResign struct {
 	Excluded *Set
 }
 
-// groupMove is the move of some routes of a group to the group that has the new attestations.
+// groupMove holds the routes of one group to which a re-sign applies if it applies to the group.
 type groupMove struct {
-	// to is 0 if the re-sign does not apply to the routes of from.
-	from, to GroupID
-	// state is that of the routes which move.
+	// to has the new attestations. It is from if the group changes in place, and 0 if the re-sign does not apply.
+	from, to   GroupID
 	state      model.RouteState
 	routeCount uint32
-	lastIndex  Index
+	paths      *pathMove
 	// hasNewKeys is false if peers need not be sent the new attestations, because the old ones remain valid.
 	hasNewKeys bool
 }
 
-// resigner is the state of one call of ResignPacked.
-type resigner struct {
-	*PackedResign
-	source       *Source
-	attestations []uint32
-	// moves is indexed by packedGroup.resignSlot.
-	moves []groupMove
-	// indexes lists the valid routes that have moved, and scope covers all that have.
-	indexes []Index
-	scope   Scope
+// pathMoveKey is what routes must share for their keys to be counted together.
+type pathMoveKey struct {
+	from  PathID
+	state model.RouteState
+	// hops is the first element of a PackedResign.Hops.
+	hops *bgpsec.Hop
 }
 
-// maxMergeAttemptCount bounds the search for an equal group, which is normally the first.
-const maxMergeAttemptCount = 8
+// pathMove sums the moves of the routes with one pathMoveKey. It holds a reference to each of its paths.
+type pathMove struct {
+	pathMoveKey
+	// to is 0 if from differs from the hops in more than SKIs.
+	to           PathID
+	rekeyedCount uint8
+	routeCount   int32
+	lastIndex    Index
+	scope        Scope
+}
+
+// movedRoute is a route of a groupMove.
+type movedRoute struct {
+	index  Index
+	stored candidate
+	// slot is a position in resigner.moves, and number one among the prefix's candidates.
+	number         uint16
+	position, slot uint8
+}
+
+// resigner is the state of the calls of ResignPacked in one transaction.
+type resigner struct {
+	source    *Source
+	pathMoves map[pathMoveKey]*pathMove
+	lastPaths *pathMove
+
+	// The remaining fields belong to one call.
+	*PackedResign
+	attestations []uint32
+	routes       []movedRoute
+	// moves is indexed by packedGroup.resignSlot.
+	moves []groupMove
+	// largest is the result with the most routes so far, which is the likeliest to equal later ones.
+	largest GroupID
+	indexes []Index
+}
 
 // ResignPacked applies a re-sign to those of its routes that keep their state: the valid ones that it attests, and
-// those that the import policy rejected. It runs no selection, and updates key counts once per group.
+// those that the import policy rejected. It runs no selection, and updates key counts once per path.
 // It returns the number of valid routes, and the members to which it did nothing.
+// After the last call, and before any other change, the caller must call FinishResigns. Until then, no Hops may change.
 func (t *Tx) ResignPacked(source *Source, resign *PackedResign) (validCount int, remaining packed.Bitmap) {
 	if t.groups.isFull() || t.attestations.words.isFull() || t.isPathStoreFull() {
 		return 0, resign.Members
 	}
 	r := &t.resigner
-	*r = resigner{
-		PackedResign: resign, source: source, attestations: t.internAttestations(r.attestations[:0], resign.Attestations),
-		moves: r.moves[:0], indexes: r.indexes[:0],
+	r.PackedResign, r.source = resign, source
+	r.attestations, r.routes, r.moves, r.largest = r.attestations[:0], r.routes[:0], r.moves[:0], 0
+	for index := range resign.Attestations {
+		r.attestations = append(r.attestations, t.attestations.add(&resign.Attestations[index]))
 	}
-	indexes := t.getSet(resign.Set).getIndexes()
-	attested := packed.FindAttested(resign.Attestations, len(indexes))
-	var selected BestChange
-	for position := range resign.Members.Positions(len(indexes)) {
-		index := indexes[position]
-		stored := t.findOnlyPackedRoute(source, index, position)
-		if stored == nil || resign.Excluded.Contains(index) {
-			remaining.Add(position)
-			continue
-		}
-		move := t.findMove(GroupID(stored.reference))
-		if move == nil { // Planning allocates, which may move the candidates.
-			move = t.planMove(GroupID(stored.reference), stored.getState())
-			stored = t.findOnlyPackedRoute(source, index, position)
-		}
-		isValid := move.state == model.RouteValid
-		if move.to == 0 || stored.getState() != move.state || isValid && !attested.Contains(position) {
-			remaining.Add(position)
-			continue
-		}
-		stored.reference = uint32(move.to)
-		move.routeCount++
-		move.lastIndex = index
-		r.scope.add(index)
-		if isValid {
-			r.indexes = append(r.indexes, index)
-		}
-		if stored.isSelected() && move.hasNewKeys {
-			t.addResignedBest(&selected, index)
+	remaining = t.collectRoutes()
+	var sum uint64
+	for _, move := range r.moves { // This prefetches the attestations that are released.
+		offsets := t.getGroup(move.from).getAttestations()
+		for _, offset := range offsets[:min(len(offsets), len(r.attestations))] {
+			sum += t.attestations.words.items[offset]
 		}
 	}
-	t.addResignedBest(&selected, NoIndex)
-	t.finishMoves()
+	runtime.KeepAlive(sum)
+	for slot := range r.moves {
+		t.moveGroup(&r.moves[slot])
+	}
+	t.moveRoutes(&remaining)
+	t.attestations.releaseAll(r.attestations)
+	if t.observer != nil && len(r.indexes) > 0 {
+		t.observer.OnPackedResign(t, source, r.indexes)
+	}
 	return len(r.indexes), remaining
 }
 
-// findOnlyPackedRoute returns source's route to a prefix, if it has one only, which is packed at position and not retained.
-func (t *ReadTx) findOnlyPackedRoute(source *Source, index Index, position uint8) (found *candidate) {
-	if index >= t.prefixes.limit {
-		return nil
-	}
-	candidates := t.getCandidates(index)
-	for number := range candidates {
-		if candidates[number].source != source.number {
-			continue
-		}
-		if found != nil {
-			return nil
-		}
-		found = &candidates[number]
-	}
-	if found == nil || found.flags&(flagPacked|flagGeneration) != flagPacked|source.generation || found.getPosition() != position {
-		return nil
-	}
-	return found
-}
-
-func (t *Tx) findMove(from GroupID) *groupMove {
-	if slot, moves := int(t.getGroup(from).resignSlot), t.resigner.moves; slot < len(moves) && moves[slot].from == from {
-		return &moves[slot]
-	}
-	return nil
-}
-
-// planMove is called at most once for each member of a set, so a slot fits in a byte.
-func (t *Tx) planMove(from GroupID, state model.RouteState) *groupMove {
-	r, group := &t.resigner, t.getGroup(from)
-	group.resignSlot = uint8(len(r.moves))
-	r.moves = append(r.moves, groupMove{from: from, state: state})
-	move, fixed := &r.moves[group.resignSlot], *group
-	if fixed.reason == 0 {
-		move.state = model.RouteValid
-	}
-	rekeyedCount := t.CountRekeyedHops(fixed.path, r.Hops)
-	if fixed.set != r.Set || rekeyedCount < 0 || rekeyedCount > len(r.attestations) {
-		return move
-	}
-	attestations := append(append(make([]uint32, 0, bgpsec.MaxHops), r.attestations...), group.getAttestations()[len(r.attestations):]...)
-	fixed.path = t.rekeyPath(r.source, fixed.path, r.Hops[:rekeyedCount])
-	defer t.ReleasePath(fixed.path)
-	move.hasNewKeys = rekeyedCount > 0
-	if move.hasNewKeys {
-		fixed.changedHopCount = uint8(rekeyedCount)
-	}
-	for _, earlier := range r.moves[:min(len(r.moves)-1, maxMergeAttemptCount)] {
-		if earlier.to == 0 {
-			continue
-		}
-		if equal := t.getGroup(earlier.to); equal.path == fixed.path && equal.reason == fixed.reason &&
-			slices.Equal(equal.getAttestations(), attestations) {
-			equal.referenceCount++
-			equal.changedHopCount = max(equal.changedHopCount, fixed.changedHopCount)
-			move.to = earlier.to
-			return move
-		}
-	}
-	fixed.referenceCount = 1
-	move.to = t.allocateGroup(fixed, attestations, 0)
-	return move
-}
-
-// addResignedBest collects prefixes in word, which it publishes when index is in another.
-func (t *Tx) addResignedBest(word *BestChange, index Index) {
-	if word.Mask != 0 && word.WordIndex != int(index/64) {
-		word.Source, word.Kind = t.resigner.source, ChangeSignatures
-		t.bestChanges = append(t.bestChanges, *word)
-		word.Mask = 0
-	}
-	word.WordIndex = int(index / 64)
-	word.Mask |= 1 << (index % 64)
-}
-
-func (t *Tx) finishMoves() {
+// FinishResigns updates the key counts after calls of ResignPacked for one source.
+func (t *Tx) FinishResigns() {
 	r := &t.resigner
-	for _, move := range r.moves {
+	// All additions come first, so that the counts of a key that stays in use do not touch zero.
+	for _, move := range r.pathMoves {
 		if move.routeCount > 0 {
-			t.getGroup(move.to).referenceCount += move.routeCount
-			t.countKeys(move.lastIndex, t.getGroup(move.to).path, move.state, int32(move.routeCount))
-			t.extendKeyScopes(t.getGroup(move.to).path, &r.scope)
-			t.countKeys(move.lastIndex, t.getGroup(move.from).path, move.state, -int32(move.routeCount))
-			t.releaseGroup(move.from, move.routeCount)
+			t.countKeys(move.lastIndex, move.to, move.state, move.routeCount)
+			t.extendKeyScopes(move.to, &move.scope)
 			t.hasChangedRoutes, t.hasResigned = true, true
 		}
 	}
-	for _, move := range r.moves {
+	for _, move := range r.pathMoves {
+		if move.routeCount > 0 {
+			t.countKeys(move.lastIndex, move.from, move.state, -move.routeCount)
+		}
 		if move.to != 0 {
-			t.releaseGroup(move.to, 1)
+			t.ReleasePath(move.to)
+		}
+		t.ReleasePath(move.from)
+	}
+	clear(r.pathMoves)
+	r.PackedResign, r.source, r.lastPaths = nil, nil, nil
+}
+
+// collectRoutes sorts the named routes into moves, and returns the other members.
+func (t *Tx) collectRoutes() (remaining packed.Bitmap) {
+	r := &t.resigner
+	indexes := t.getSet(r.Set).getIndexes()
+	attested := packed.FindAttested(r.Attestations, len(indexes))
+	r.indexes = r.indexes[:0]
+	for position := range r.Members.Positions(len(indexes)) {
+		if index := indexes[position]; index < t.prefixes.limit && !r.Excluded.Contains(index) {
+			r.indexes, r.routes = append(r.indexes, index), append(r.routes, movedRoute{index: index, position: position})
+		} else {
+			remaining.Add(position)
 		}
 	}
-	t.releaseAttestations(r.attestations)
-	if t.observer != nil && len(r.indexes) > 0 {
-		t.observer.OnPackedResign(t, r.source, r.indexes)
+	t.prefetchCandidates(r.indexes)
+	var sum uint64
+	named := r.routes
+	for number := range named {
+		route := &named[number]
+		route.stored, route.number = t.findOnlyPackedRoute(r.source, route.index, route.position)
+		sum += t.groups.items[route.stored.reference]
 	}
-	r.PackedResign, r.source = nil, nil
+	runtime.KeepAlive(sum)
+	r.routes = r.routes[:0]
+	for _, route := range named {
+		stored := route.stored
+		if !stored.isPresent() {
+			remaining.Add(route.position)
+			continue
+		}
+		group, state := t.getGroup(GroupID(stored.reference)), stored.getState()
+		if group.reason == 0 && (state != model.RouteValid || !attested.Contains(route.position)) {
+			remaining.Add(route.position)
+			continue
+		}
+		if slot := int(group.resignSlot); slot >= len(r.moves) || r.moves[slot].from != GroupID(stored.reference) {
+			group.resignSlot = uint8(len(r.moves)) // There is at most one move for each member.
+			r.moves = append(r.moves, groupMove{from: GroupID(stored.reference), state: state})
+		}
+		r.moves[group.resignSlot].routeCount++
+		route.slot = group.resignSlot
+		r.routes = append(r.routes, route)
+	}
+	return remaining
+}
+
+// findOnlyPackedRoute returns source's route to a prefix and its number among the candidates, if source has one
+// only, which is packed at position and not retained.
+func (t *ReadTx) findOnlyPackedRoute(source *Source, index Index, position uint8) (found candidate, foundNumber uint16) {
+	for number, stored := range t.getCandidates(index) {
+		if stored.source != source.number {
+			continue
+		}
+		if found.isPresent() {
+			return candidate{}, 0
+		}
+		found, foundNumber = stored, uint16(number)
+	}
+	if found.flags&(flagPacked|flagGeneration) != flagPacked|source.generation || found.getPosition() != position {
+		return candidate{}, 0
+	}
+	return found, foundNumber
+}
+
+func (t *Tx) findPathMove(path PathID, state model.RouteState) *pathMove {
+	r := &t.resigner
+	key := pathMoveKey{path, state, &r.Hops[0]}
+	if r.lastPaths == nil || r.lastPaths.pathMoveKey != key {
+		r.lastPaths = r.pathMoves[key]
+	}
+	if r.lastPaths != nil {
+		return r.lastPaths
+	}
+	r.lastPaths = &pathMove{pathMoveKey: key}
+	t.getRecord(path).referenceCount++
+	if count := t.CountRekeyedHops(path, r.Hops); count >= 0 {
+		r.lastPaths.to, r.lastPaths.rekeyedCount = t.rekeyPath(r.source, path, r.Hops[:count]), uint8(count)
+	}
+	if r.pathMoves == nil {
+		r.pathMoves = map[pathMoveKey]*pathMove{}
+	}
+	r.pathMoves[key] = r.lastPaths
+	return r.lastPaths
+}
+
+// moveGroup gives the routes of a move the new attestations: by merging them into an equal group, by changing their
+// group if they are all of its routes, or else in a new group.
+func (t *Tx) moveGroup(move *groupMove) {
+	r, group := &t.resigner, t.getGroup(move.from)
+	if group.set != r.Set {
+		return
+	}
+	paths, changedCount := t.findPathMove(group.path, move.state), len(r.attestations)
+	if paths.to == 0 || int(paths.rekeyedCount) > changedCount {
+		return
+	}
+	paths.routeCount += int32(move.routeCount)
+	move.paths, move.hasNewKeys = paths, paths.rekeyedCount > 0
+	changedHopCount, unchanged := cmp.Or(paths.rekeyedCount, group.changedHopCount), group.getAttestations()[changedCount:]
+	if r.largest != 0 {
+		largest := t.getGroup(r.largest)
+		if largest.path == paths.to && largest.reason == group.reason && slices.Equal(largest.getAttestations()[changedCount:], unchanged) {
+			largest.referenceCount += move.routeCount
+			largest.changedHopCount, move.to = max(largest.changedHopCount, changedHopCount), r.largest
+			t.releaseGroup(move.from, move.routeCount)
+			return
+		}
+	}
+	if move.routeCount == group.referenceCount {
+		t.attestations.addReferences(r.attestations)
+		t.attestations.releaseAll(group.getAttestations()[:changedCount])
+		copy(group.getAttestations(), r.attestations)
+		t.getRecord(paths.to).referenceCount++
+		t.ReleasePath(group.path)
+		group.path, group.changedHopCount, move.to = paths.to, changedHopCount, move.from
+	} else {
+		group.referenceCount -= move.routeCount
+		fixed := packedGroup{path: paths.to, set: r.Set, referenceCount: move.routeCount, changedHopCount: changedHopCount, reason: group.reason}
+		move.to = t.allocateGroup(fixed, append(append(make([]uint32, 0, bgpsec.MaxHops), r.attestations...), unchanged...), 0)
+	}
+	if r.largest == 0 || t.getGroup(r.largest).referenceCount < move.routeCount {
+		r.largest = move.to
+	}
+}
+
+// moveRoutes makes the routes refer to their new groups, tells the subscribers, and lists the valid ones in indexes.
+func (t *Tx) moveRoutes(remaining *packed.Bitmap) {
+	r := &t.resigner
+	r.indexes = r.indexes[:0]
+	selected := BestChange{Source: r.source, Kind: ChangeSignatures}
+	for number := range r.routes {
+		route := &r.routes[number]
+		move := &r.moves[route.slot]
+		if move.to == 0 {
+			remaining.Add(route.position)
+			continue
+		}
+		if move.to != move.from {
+			t.getCandidates(route.index)[route.number].reference = uint32(move.to)
+		}
+		move.paths.scope.add(route.index)
+		move.paths.lastIndex = route.index
+		if move.state == model.RouteValid {
+			r.indexes = append(r.indexes, route.index)
+		}
+		if !route.stored.isSelected() || !move.hasNewKeys {
+			continue
+		}
+		if selected.Mask != 0 && selected.WordIndex != int(route.index/64) {
+			t.bestChanges, selected.Mask = append(t.bestChanges, selected), 0
+		}
+		selected.WordIndex = int(route.index / 64)
+		selected.Mask |= 1 << (route.index % 64)
+	}
+	if selected.Mask != 0 {
+		t.bestChanges = append(t.bestChanges, selected)
+	}
 }
 
 // CountRekeyedHops returns the number of most recent hops that include all in which the SKIs of a stored path and

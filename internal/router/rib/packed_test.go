@@ -106,6 +106,7 @@ func (m *packedModel) resign(t *testing.T, sourceNumber, setNumber int) {
 	validCount, remaining := m.tx.ResignPacked(m.sources[sourceNumber], &PackedResign{
 		Set: setID, Members: members, Hops: next.hops[:], Attestations: next.attestations[:changedCount], Excluded: &Set{},
 	})
+	m.tx.FinishResigns()
 	require.Equal(t, expectedRemaining, remaining)
 	require.Equal(t, expectedValidCount, validCount)
 }
@@ -134,14 +135,15 @@ func (m *packedModel) loadRoute(source *Source, number int) (loaded packedModelR
 
 // checkTable compares every route, and the counts of keys, sets and attestations.
 func (m *packedModel) checkTable(t *testing.T) {
-	usable, sets, attestations := map[model.KeyID]int32{}, map[packed.SetHash]bool{}, map[packed.Attestation]bool{}
+	usable, sets, attestations := map[model.KeyID]int32{}, map[packed.SetHash]bool{}, map[uint32]bool{}
 	for sourceNumber, source := range m.sources {
 		for number, route := range m.routes[sourceNumber] {
 			if loaded := m.loadRoute(source, number); loaded != route {
 				require.Equal(t, route, loaded, "prefix %d", number)
 			}
 			for hop := 0; hop < modelHopCount && route.state != model.RouteAbsent; hop++ {
-				sets[route.set], attestations[route.attestations[hop]] = true, true
+				index, _ := m.tx.FindPrefix(makePrefix(number), 0)
+				sets[route.set], attestations[m.tx.getGroup(m.tx.GetLatest(source, index).Group).getAttestations()[hop]] = true, true
 				if route.state == model.RouteValid {
 					usable[model.KeyID{ASN: route.hops[hop].ASN, SKI: route.hops[hop].SKI}]++
 				}

@@ -65,6 +65,13 @@ func (s *Set) AddWord(wordIndex int, mask uint64) {
 
 // RemoveWord deletes the members of mask, and returns those that were present.
 func (s *Set) RemoveWord(wordIndex int, mask uint64) uint64 {
+	if s.count == 0 {
+		return 0
+	}
+	return s.removePresent(wordIndex, mask)
+}
+
+func (s *Set) removePresent(wordIndex int, mask uint64) uint64 {
 	removed := mask & s.GetWord(wordIndex)
 	if removed != 0 {
 		s.toggleBits(wordIndex, removed, -bits.OnesCount64(removed))

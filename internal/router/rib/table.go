@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/notify"
-	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -50,7 +49,7 @@ type ReadTx struct {
 	// groups, sets and attestations hold packed routes' signatures. They are not compacted.
 	groups       arena
 	sets         setStore
-	attestations interner[packed.Attestation, struct{}]
+	attestations attestationStore
 	// sources is indexed by candidate.source. Element 0 and those of removed sources are nil.
 	sources    []*Source
 	statistics Statistics
@@ -212,7 +211,7 @@ func (t *ReadTx) GetBestCounts() StateCounts { return t.statistics.BestCounts }
 func (t *ReadTx) GetStatistics() Statistics {
 	statistics := t.statistics
 	statistics.AttributesCount, statistics.KeyCount = t.paths.count, t.keys.index.count
-	statistics.SignatureCount += t.attestations.index.count
+	statistics.SignatureCount += t.attestations.count
 	statistics.SetCount = t.sets.index.count
 	return statistics
 }

@@ -172,7 +172,7 @@ func (t *ReadTx) isSameRoute(stored candidate, route *Announcement) bool {
 	case !t.isSamePath(t.getPath(stored), route.Path):
 		return false
 	default:
-		return !stored.isPacked() || t.HaveSameAttestations(GroupID(stored.reference), route.Group, t.CountHops(route.Path))
+		return !stored.isPacked() || t.haveEqualAttestations(t.getGroup(GroupID(stored.reference)), t.getGroup(route.Group))
 	}
 }
 
