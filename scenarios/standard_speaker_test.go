@@ -31,6 +31,7 @@ type standardSpeaker struct {
 	asn             uint32
 	address         string
 	gracefulRestart []byte
+	receivesBGPsec  bool
 	// sessionCount counts established sessions, and withdrawalCount the withdrawn prefixes received.
 	sessionCount, withdrawalCount atomic.Int32
 
@@ -40,7 +41,8 @@ type standardSpeaker struct {
 	// connection is nil while no session is established.
 	connection  net.Conn
 	sendsBGPsec bool
-	received    map[bgp.Prefix]bool
+	// received tells for each prefix whether its route is signed.
+	received map[bgp.Prefix]bool
 }
 
 // run connects again at once whenever the session ends.
@@ -75,6 +77,9 @@ func (s *standardSpeaker) encodeOpen() []byte {
 	multiprotocol, fourByteASN := []byte{1, 4, 0, 1, 0, 1}, binary.BigEndian.AppendUint32([]byte{65, 4}, s.asn)
 	gracefulRestart := append([]byte{64, byte(len(s.gracefulRestart))}, s.gracefulRestart...)
 	capabilities := slices.Concat(multiprotocol, fourByteASN, gracefulRestart, bgpsecSendCapability)
+	if s.receivesBGPsec {
+		capabilities = append(capabilities, bgpsecReceiveCapability...)
+	}
 	asn := binary.BigEndian.AppendUint16(nil, uint16(s.asn))
 	return encodeBGPMessage(bgp.TypeOpen, slices.Concat([]byte{version}, asn, []byte{0, holdSeconds}, []byte{192, 0}, asn,
 		[]byte{byte(len(capabilities) + 2), parameterCapabilities, byte(len(capabilities))}, capabilities))
@@ -144,7 +149,8 @@ func (s *standardSpeaker) sendRoutes() {
 
 func (s *standardSpeaker) receiveUpdate(body []byte) {
 	var update bgp.Update
-	if err := bgp.ParseUpdate(body, bgp.Encoding{FourByteASN: true}, &update); err != nil {
+	encoding := bgp.Encoding{FourByteASN: true, BGPsec: [bgp.FamilyCount]bool{bgp.IPv4: s.receivesBGPsec}}
+	if err := bgp.ParseUpdate(body, encoding, &update); err != nil {
 		panic(err)
 	}
 	s.mutex.Lock()
@@ -154,8 +160,19 @@ func (s *standardSpeaker) receiveUpdate(body []byte) {
 		delete(s.received, prefix)
 	}
 	for _, prefix := range update.Announced[bgp.IPv4] {
-		s.received[prefix] = true
+		s.received[prefix] = len(update.Attributes.BGPsecPath) > 0
 	}
+}
+
+func (s *standardSpeaker) countSigned() (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, isSigned := range s.received {
+		if isSigned {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *standardSpeaker) countReceived() int {
