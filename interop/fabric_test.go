@@ -105,7 +105,8 @@ func newFabric(t *testing.T) *fabric {
 	for name, content := range map[string]string{"as-rel.txt": relationships, "pfx2as.txt": origins, "routers.csv": routers, "links.csv": links} {
 		f.writeFile("topology/"+name, content)
 	}
-	f.runProgram(t, programPathseal, "lab", "init", "lab", "--topology", "topology", "--cycle", "5s", "--hold-time", "30s", "--roas")
+	f.runProgram(t, programPathseal, "lab", "init", "lab", "--topology", "topology", "--cycle", "5s", "--hold-time", "30s", "--roas",
+		"--signature-format", "bgpsec")
 	var err error
 	f.lab, err = inventory.Load(f.resolvePath("lab"))
 	require.NoError(t, err)

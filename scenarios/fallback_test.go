@@ -32,7 +32,11 @@ func (s *starLab) prependPrefix(names ...string) {
 }
 
 func TestCutOffTransitRouterKeepsRoutesThroughTwoRollovers(t *testing.T) {
-	star := startStar(t, false, "--push=false")
+	runInBothFormats(t, checkCutOffTransitRouter)
+}
+
+func checkCutOffTransitRouter(t *testing.T, formatFlag string) {
+	star := startStar(t, false, formatFlag, "--push=false")
 	star.watchRoutes("b", "c", "l")
 	heal := star.cutConnections(inventory.KindRTR, "router:b")
 	star.rollKey("a")
@@ -74,7 +78,11 @@ func TestCutOffReflectorsKeepRoutesOfTheirClients(t *testing.T) {
 
 // b gets the new key while c, behind it, and its iBGP peer b2 are still cut off.
 func TestChainOfCutOffRoutersKeepsRoutesAndRejectsForgeries(t *testing.T) {
-	star := startStar(t, true)
+	runInBothFormats(t, checkChainOfCutOffRouters)
+}
+
+func checkChainOfCutOffRouters(t *testing.T, formatFlag string) {
+	star := startStar(t, true, formatFlag)
 	stopWatching := star.watchRoutes("b", "b2", "c", "d", "e", "l")
 	healFirst, healOthers := star.cutConnections(inventory.KindRTR, "router:b"), star.cutConnections(inventory.KindRTR, "router:c", "router:b2")
 	star.rollKey("a", "--emergency", "--all-keys")

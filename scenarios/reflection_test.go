@@ -29,6 +29,10 @@ const reflectorScenario = `{"cycle_count": 100, "stop_when_idle": true, "events"
 	 "updates": [[0, "withdraw", "10.0.1.0/24", 64501, 0], [0.3, "announce", "10.0.1.0/24", 64501, 1]]}]}`
 
 func TestReflectorsKeepSignaturesAndMayDieDuringARollover(t *testing.T) {
+	runInBothFormats(t, checkReflectorsDuringRollovers)
+}
+
+func checkReflectorsDuringRollovers(t *testing.T, formatFlag string) {
 	skipIfShort(t)
 	t.Parallel()
 	var origins strings.Builder
@@ -43,7 +47,7 @@ func TestReflectorsKeepSignaturesAndMayDieDuringARollover(t *testing.T) {
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
-	lab := labtest.Start(t, "--topology", directory, "--cycle", "3s", "--route-reflectors").Directory
+	lab := labtest.Start(t, "--topology", directory, "--cycle", "3s", "--route-reflectors", formatFlag).Directory
 	var peers []api.Peer
 	labtest.RunJSON(t, &peers, "peer", "list", "egress", "--lab", lab)
 	require.Len(t, peers, 3, "egress has sessions with the provider and the reflectors only")

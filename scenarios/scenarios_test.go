@@ -3,8 +3,10 @@ package scenarios
 
 import (
 	"fmt"
+	"hash/crc32"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -56,10 +58,11 @@ func TestScenarios(t *testing.T) {
 	var group errgroup.Group
 	// With three-second cycles, the heartbeats and reports of two idle labs nearly saturate a core.
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, push := range []bool{false, true} {
-		for _, path := range paths {
+	for _, path := range paths {
+		for _, variant := range listVariants(path) {
+			name := fmt.Sprintf("%s/%s/push=%v", strings.TrimSuffix(path, ".json"), variant.format, variant.push)
 			group.Go(func() error {
-				t.Run(fmt.Sprintf("%s/push=%v", strings.TrimSuffix(path, ".json"), push), func(t *testing.T) { checkScenario(t, path, push) })
+				t.Run(name, func(t *testing.T) { checkScenario(t, path, variant) })
 				return nil
 			})
 		}
@@ -67,12 +70,42 @@ func TestScenarios(t *testing.T) {
 	_ = group.Wait()
 }
 
-func checkScenario(t *testing.T, path string, push bool) {
+type labVariant struct {
+	format string
+	push   bool
+}
+
+var signatureFormats = []string{"packed", "bgpsec", "mixed"}
+
+// listVariants runs each scenario with push in the packed format, and without push in a format that its name selects.
+// The main ones run in every format.
+func listVariants(path string) []labVariant {
+	variants := []labVariant{{"packed", true}}
+	isMain := slices.Contains([]string{"path-rollovers.json", "forgeries.json", "replay.json"}, path)
+	for index, format := range signatureFormats {
+		if isMain && index > 0 {
+			variants = append(variants, labVariant{format, true})
+		}
+		if index == int(crc32.ChecksumIEEE([]byte(path))%3) {
+			variants = append(variants, labVariant{format, false})
+		}
+	}
+	return variants
+}
+
+func runInBothFormats(t *testing.T, test func(t *testing.T, formatFlag string)) {
+	t.Parallel()
+	for _, format := range []string{"packed", "bgpsec"} {
+		t.Run(format, func(t *testing.T) { test(t, "--signature-format="+format) })
+	}
+}
+
+func checkScenario(t *testing.T, path string, variant labVariant) {
 	if _, warnings, err := scenario.Load(path); err != nil || len(warnings) > 0 {
 		t.Fatalf("error %v, warnings %q", err, warnings)
 	}
 	var report audit.Report
-	directory := startLab(t, push).Directory
+	directory := startLab(t, variant.push, "--signature-format", variant.format).Directory
 	labtest.RunJSON(t, &report, "lab", "run", directory, "--events", path)
 	var replicas []api.RepoStatus
 	labtest.RunJSON(t, &replicas, "repo", "status", "--lab", directory)

@@ -13,7 +13,7 @@ import (
 
 const (
 	// DefaultSignatureFormat is the format of labs and benchmarks.
-	DefaultSignatureFormat = model.FormatBGPsec
+	DefaultSignatureFormat = model.FormatPacked
 	// FormatMixed gives half of the signing networks each format.
 	FormatMixed model.SignatureFormat = "mixed"
 )
