@@ -68,7 +68,7 @@ func writeOverlay(t *testing.T, edits []edit) string {
 
 // auditScenario runs the nodes from binary, and the scenario and the audit from the unmodified build.
 func (m *mutant) auditScenario(t *testing.T, binary string) (report audit.Report, result labtest.Result) {
-	lab := labtest.InitLab(t, "--topology", "../scenarios/topology", "--cycle", "3s")
+	lab := labtest.InitLab(t, "--topology", "../scenarios/topology", "--cycle", "3s", "--signature-format", "bgpsec")
 	labtest.UpLabWithBinary(t, lab, binary)
 	result = labtest.RunCommand(t, "lab", "run", lab.Directory, "--events", m.scenario, "--json")
 	require.NoError(t, json.Unmarshal([]byte(result.Stdout), &report), result.Stderr)
