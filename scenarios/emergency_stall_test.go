@@ -59,7 +59,7 @@ func (p *slowPeer) Serve(session *bgp.Session) error {
 // The drain may last 8 s and stalls after 3 s. The peer, which sends no reports, would need 30 s.
 func TestEmergencyContinuesWhileResignsAreSentToASlowPeer(t *testing.T) {
 	const prefixCount = 30_000
-	lab := initPair(t, prefixCount, "--cycle", "16s", "--hold-time", "3s")
+	lab := initPair(t, prefixCount, "--cycle", "16s", "--hold-time", "3s", "--signature-format", "bgpsec")
 	lab.editConfig("router:b", "[[peer]]",
 		"[[peer]]\nname = 'slow'\naddress = '127.0.0.1:1'\nasn = 64999\nrole = 'customer'\npassive = true\n\n[[peer]]")
 	speaker := testutil.Must(bgp.NewSpeaker(bgp.SpeakerConfig{

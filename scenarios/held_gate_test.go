@@ -49,7 +49,7 @@ func (stalledPeer) Serve(session *bgp.Session) error {
 }
 
 func TestStalledPeerHoldsNoGateOfAKeyThatItWasNeverSent(t *testing.T) {
-	star := initStar(t, false, "--hold-time", "90s")
+	star := initStar(t, false, "--hold-time", "90s", "--signature-format", "bgpsec")
 	star.editConfig("router:c", "[[peer]]", "[[peer]]\naddress = '127.0.0.1:1'\nasn = 64999\nrole = 'provider'\npassive = true\n\n[[peer]]")
 	speaker, err := bgp.NewSpeaker(bgp.SpeakerConfig{ASN: 64999, RouterID: netip.MustParseAddr("192.0.2.9"), Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
