@@ -90,7 +90,8 @@ func (s *starLab) checkAlwaysValid(since time.Time) {
 			}
 			require.NoError(s.t, err)
 			if record.Kind == transition.KindBest && record.Time.After(since) {
-				require.Contains(s.t, []model.RouteState{model.RouteValid, model.RouteLocal}, record.Route.State, "%s: %+v", node.Name, record)
+				require.Contains(s.t, []model.RouteState{model.RouteValid, model.RouteLocal}, record.Route.State,
+					"%s: %+v", node.Name, record)
 				changeCount++
 			}
 		}

@@ -52,7 +52,8 @@ func (p *plan) assignFormats() {
 	case model.FormatBGPsec:
 		return
 	case FormatMixed:
-		rand.New(rand.NewPCG(m.Seed, 1)).Shuffle(len(asns), func(first, second int) { asns[first], asns[second] = asns[second], asns[first] })
+		random := rand.New(rand.NewPCG(m.Seed, 1))
+		random.Shuffle(len(asns), func(first, second int) { asns[first], asns[second] = asns[second], asns[first] })
 		asns = asns[:(len(asns)+1)/2]
 	}
 	for _, node := range m.FilterNodes(func(node *inventory.Node) bool { return node.Signing && slices.Contains(asns, node.ASN) }) {

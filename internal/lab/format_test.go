@@ -14,7 +14,8 @@ import (
 
 func TestInitWritesTheSignatureFormatOfEachNetwork(t *testing.T) {
 	for format, expectedCount := range map[model.SignatureFormat]int{model.FormatBGPsec: 0, FormatMixed: 6, model.FormatPacked: 12} {
-		options := InitOptions{TopologyOptions: TopologyOptions{Preset: "small", Seed: 1, PrefixCount: 50}, AllSigning: true, Cycle: time.Second}
+		options := InitOptions{TopologyOptions: TopologyOptions{Preset: "small", Seed: 1, PrefixCount: 50}, Cycle: time.Second}
+		options.AllSigning = true
 		options.SignatureFormat = format
 		m, err := Init(t.Context(), filepath.Join(t.TempDir(), "lab"), options, nil)
 		require.NoError(t, err)

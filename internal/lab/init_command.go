@@ -30,7 +30,8 @@ func initWithExecutable(ctx context.Context, executable, directory string, optio
 		return nil, fmt.Errorf("%s: %w", executable, err)
 	}
 	if options.SignatureFormat != model.FormatBGPsec || bytes.Contains(help, []byte("--signature-format")) {
-		arguments = append(arguments, "--signature-format", string(options.SignatureFormat), fmt.Sprint("--max-set-size=", options.MaxSetSize))
+		arguments = append(arguments, "--signature-format", string(options.SignatureFormat),
+			fmt.Sprint("--max-set-size=", options.MaxSetSize))
 	}
 	if output, err := exec.CommandContext(ctx, executable, arguments...).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("%s lab init: %w: %s", executable, err, bytes.TrimSpace(output))

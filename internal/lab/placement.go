@@ -13,7 +13,8 @@ import (
 func (p *plan) assignHosts() map[uint32]int {
 	networkBytes, signedRouteCounts := map[uint32]int64{}, map[uint32]int{}
 	for _, r := range p.topology.Routers {
-		networkBytes[r.ASN] += processBytes + estimateRouterBytes(r.Signing, p.inventory.PrefixCount, p.signedRouteCounts[r.Name], bytesPerSignedRoute)
+		routerBytes := estimateRouterBytes(r.Signing, p.inventory.PrefixCount, p.signedRouteCounts[r.Name], bytesPerSignedRoute)
+		networkBytes[r.ASN] += processBytes + routerBytes
 		signedRouteCounts[r.ASN] += p.signedRouteCounts[r.Name]
 	}
 	asns := slices.SortedFunc(maps.Keys(networkBytes), func(first, second uint32) int {

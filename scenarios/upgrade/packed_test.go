@@ -29,7 +29,8 @@ func (f *fabric) waitForRoute(name, prefix string, format model.SignatureFormat)
 		detail, err := f.FetchRoutes(f.t.Context(), f.FindNode("router:"+name), netip.MustParsePrefix(prefix))
 		// The previous release does not name the format.
 		isExpected := func(route api.Route) bool {
-			return route.Best && route.State == expectedState && (route.SignatureFormat == model.FormatPacked) == (format == model.FormatPacked)
+			isPacked := route.SignatureFormat == model.FormatPacked
+			return route.Best && route.State == expectedState && isPacked == (format == model.FormatPacked)
 		}
 		if err == nil && !slices.ContainsFunc(detail.Routes, isExpected) {
 			err = fmt.Errorf("%s has %+v, expected a %s route in the format %q", name, detail.Routes, expectedState, format)

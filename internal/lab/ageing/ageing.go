@@ -26,7 +26,8 @@ func Run(ctx context.Context, m *inventory.Inventory, seed uint64, reporter *pro
 	if err := supervisor.NewClient(m).CheckRunning(ctx); err != nil {
 		return err
 	}
-	record := inventory.FaultRecord{ID: fmt.Sprint("ageing-", time.Now().UnixNano()), Phase: inventory.FaultStart, Type: inventory.FaultTypeSetup}
+	id := fmt.Sprint("ageing-", time.Now().UnixNano())
+	record := inventory.FaultRecord{ID: id, Phase: inventory.FaultStart, Type: inventory.FaultTypeSetup}
 	if err := m.AppendFault(record); err != nil {
 		return err
 	}

@@ -14,7 +14,8 @@ func TestFewChangesOfOneRoundShareASet(t *testing.T) {
 	const prefixCount = 1 << 16
 	var originations []api.Origination
 	for index := range prefixCount {
-		originations = append(originations, api.Origination{Prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{1, byte(index >> 8), byte(index)}), 24)})
+		address := netip.AddrFrom4([4]byte{1, byte(index >> 8), byte(index)})
+		originations = append(originations, api.Origination{Prefix: netip.PrefixFrom(address, 24)})
 	}
 	plan := drawPlan(rand.New(rand.NewPCG(1, 0)), originations, ChangedPathShare)
 	changeCount, attestationCount := 0, 0

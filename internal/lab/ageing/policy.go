@@ -64,7 +64,8 @@ func installPolicies(m *inventory.Inventory, node *inventory.Node) error {
 		tagRules = append(tagRules, table{"prefix_list": listName, "add_communities": communities})
 		// The providers of one network differ in their counts, so some prefixes move to another provider.
 		prependCount := 1 + (variant+int(node.ASN))%VariantCount
-		prependRules = append(prependRules, table{"communities": communities, "remove_communities": communities, "prepend_count": prependCount})
+		rule := table{"communities": communities, "remove_communities": communities, "prepend_count": prependCount}
+		prependRules = append(prependRules, rule)
 	}
 	appendValue(settings, "policy", table{"name": importPolicyName, "rule": tagRules})
 	appendValue(settings, "policy", table{"name": exportPolicyName, "rule": prependRules})

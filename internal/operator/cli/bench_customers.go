@@ -31,7 +31,8 @@ func newBenchCustomersCommand() *cobra.Command {
 }
 
 func formatCustomersResult(output *textOutput, result *routerbench.CustomersResult) {
-	output.addLine("Seed %d, %d prefixes, %d customers, format %s.", result.Seed, result.RouteCount, result.CustomerCount, result.SignatureFormat)
+	output.addLine("Seed %d, %d prefixes, %d customers, format %s.",
+		result.Seed, result.RouteCount, result.CustomerCount, result.SignatureFormat)
 	output.addRow("TRANSFER", "SECONDS", "CPU SECONDS", "OUTPUT", "RSS")
 	addTransfer := func(name string, t routerbench.Transfer) {
 		output.addRow(name, fmt.Sprintf("%.2f", t.Seconds), fmt.Sprintf("%.2f", t.CPUSeconds),

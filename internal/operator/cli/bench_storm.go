@@ -56,7 +56,7 @@ func newBenchStormCommand() *cobra.Command {
 	flags.IntVar(&options.PrefixCount, "prefixes", 950_000, "number of prefixes")
 	flags.IntVar(&options.ChurnRate, "churn-rate", 1000, "ordinary updates per second")
 	flags.BoolVar(&options.AllKeys, "all-keys", false, "roll every router's key at once")
-	flags.BoolVar(&options.KillRouter, "kill-router", false, "kill a customer of the worst key's router at the storm's peak and start it again")
+	flags.BoolVar(&options.KillRouter, "kill-router", false, "kill a customer of the worst key's router at the peak and start it again")
 	flags.BoolVar(&options.CutOff, "cut-off", false, "cut off the host, or on one host the network, of that customer at the storm's peak")
 	flags.DurationVar(&options.FaultDuration, "fault-duration", time.Second, "how long --kill-router or --cut-off lasts")
 	flags.IntVar(&options.RolloverCount, "rollovers", 1, "number of back-to-back rollovers")

@@ -101,7 +101,8 @@ func addTopologyFlags(command *cobra.Command, options *lab.TopologyOptions) {
 
 func addFormatFlags(command *cobra.Command, options *lab.FormatOptions, choices string) {
 	flags := command.Flags()
-	flags.StringVar((*string)(&options.SignatureFormat), "signature-format", string(lab.DefaultSignatureFormat), "signature `FORMAT`: "+choices)
+	flags.StringVar((*string)(&options.SignatureFormat), "signature-format", string(lab.DefaultSignatureFormat),
+		"signature `FORMAT`: "+choices)
 	flags.Uint16Var(&options.MaxSetSize, "max-set-size", 0, "at most `N` prefixes under one packed signature (default 256)")
 }
 

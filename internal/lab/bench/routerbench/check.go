@@ -125,7 +125,8 @@ func (c *outputChecker) checkResign(index int, resign *bgpsec.Resign) error {
 		return errOtherPath
 	}
 	hops[0].SKI = resign.GetSKI(0)
-	return c.checkBGPsecPath(index, bgpsec.Path{Hops: hops, Signatures: append([]p256.Signature{*resign.GetSignature(0)}, sent.Signatures...)})
+	signatures := append([]p256.Signature{*resign.GetSignature(0)}, sent.Signatures...)
+	return c.checkBGPsecPath(index, bgpsec.Path{Hops: hops, Signatures: signatures})
 }
 
 func (c *outputChecker) checkBGPsecPath(index int, path bgpsec.Path) (err error) {

@@ -128,7 +128,9 @@ func (b *customersBenchmark) measureCustomers(start func() error) (Transfer, err
 		}
 	}
 	after, err := usage.ReadProcess(b.pid)
-	transfer := Transfer{Seconds: time.Since(startTime).Seconds(), CPUSeconds: after.CPUSeconds - before.CPUSeconds, RSSBytes: after.RSSBytes}
+	transfer := Transfer{
+		Seconds: time.Since(startTime).Seconds(), CPUSeconds: after.CPUSeconds - before.CPUSeconds, RSSBytes: after.RSSBytes,
+	}
 	for _, customer := range b.sinks {
 		chunks, byteCount := customer.takeOutput()
 		transfer.OutputBytes += byteCount

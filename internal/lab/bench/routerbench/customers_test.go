@@ -15,7 +15,8 @@ import (
 func TestPackedRolloverSendsCustomersFewerBytes(t *testing.T) {
 	measureOutput := func(format string) int {
 		var result CustomersResult
-		labtest.RunJSON(t, &result, "bench", "customers", "--prefixes", "20000", "--customers", "2", "--seed", "1", "--signature-format", format)
+		labtest.RunJSON(t, &result, "bench", "customers", "--prefixes", "20000", "--customers", "2", "--seed", "1",
+			"--signature-format", format)
 		require.Positive(t, result.Rollover.CPUSeconds)
 		return result.Rollover.OutputBytes
 	}

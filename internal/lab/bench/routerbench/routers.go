@@ -76,7 +76,8 @@ func (t *testbed) writeSigningKey() error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(t.directory, signingKeyFileName), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
+	text := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
+	return os.WriteFile(filepath.Join(t.directory, signingKeyFileName), text, 0o600)
 }
 
 // startCache serves data over standard RTR and returns the address.

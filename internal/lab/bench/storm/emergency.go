@@ -61,7 +61,9 @@ type Measurement struct {
 }
 
 // RunEmergency times emergencies and the rollover of all keys on a started lab.
-func RunEmergency(ctx context.Context, m *inventory.Inventory, options EmergencyOptions, reporter *progress.Reporter) (*EmergencyResult, error) {
+func RunEmergency(
+	ctx context.Context, m *inventory.Inventory, options EmergencyOptions, reporter *progress.Reporter,
+) (*EmergencyResult, error) {
 	if err := supervisor.NewClient(m).CheckRunning(ctx); err != nil {
 		return nil, err
 	}
@@ -94,11 +96,14 @@ func RunEmergency(ctx context.Context, m *inventory.Inventory, options Emergency
 }
 
 func measureAllKeys(
-	ctx context.Context, m *inventory.Inventory, options EmergencyOptions, ranks []lab.KeyRank, result *EmergencyResult, reporter *progress.Reporter,
+	ctx context.Context, m *inventory.Inventory, options EmergencyOptions, ranks []lab.KeyRank, result *EmergencyResult,
+	reporter *progress.Reporter,
 ) error {
 	others, minor := ranks[:len(ranks)-1], ranks[len(ranks)-1:]
 	reporter.Printf("Emergency on a minor key, that of %s", minor[0].Router)
-	err := measureCPU(ctx, m, &result.Minor, func(ctx context.Context) error { return timeRollovers(ctx, m, minor, true, &result.Minor, nil) })
+	err := measureCPU(ctx, m, &result.Minor, func(ctx context.Context) error {
+		return timeRollovers(ctx, m, minor, true, &result.Minor, nil)
+	})
 	if err != nil {
 		return err
 	}

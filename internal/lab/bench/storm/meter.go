@@ -86,7 +86,9 @@ func (m *meter) carryCounters(nodeIndex int, finalCounters api.RouterCounters) {
 }
 
 func (r *routerMeter) getCPUTime(instant time.Time) time.Duration {
-	index, _ := slices.BinarySearchFunc(r.samples, instant, func(sample cpuSample, instant time.Time) int { return sample.time.Compare(instant) })
+	index, _ := slices.BinarySearchFunc(r.samples, instant, func(sample cpuSample, instant time.Time) int {
+		return sample.time.Compare(instant)
+	})
 	if index == 0 || index == len(r.samples) {
 		return r.samples[max(index-1, 0)].cpuTime
 	}

@@ -262,7 +262,8 @@ func (b *benchmark) summarizeStorms(meter *meter) error {
 			return err
 		}
 		periods = append(periods, period)
-		result.Storms = append(result.Storms, Timing{period.end.Sub(period.start).Seconds(), meter.sumCPUSeconds(period), record.totalSeconds})
+		timing := Timing{period.end.Sub(period.start).Seconds(), meter.sumCPUSeconds(period), record.totalSeconds}
+		result.Storms = append(result.Storms, timing)
 	}
 	result.Timing = result.Storms[0]
 	meter.recordRouters(result, b.storms[0], periods[0])
