@@ -36,6 +36,8 @@ type process struct {
 	// Ledger is read by the standby too, which can therefore order the requests that it gets after a takeover.
 	Ledger *follower.Follower
 	keys   *keyRing
+	// objectKeys has a key ready before the standby takes over.
+	objectKeys *publisher.ObjectKeySource
 	// wasActive means that the process has held the lease.
 	wasActive atomic.Bool
 	// wasStandby means that it has waited for another process's lease.
@@ -86,6 +88,8 @@ func (r Roles) Run(ctx context.Context, configPath string) error {
 	defer stopReloads()
 	p := &process{ConfigPath: configPath, Settings: files.Config, keys: newKeyRing(files.Config, files.issuer)}
 	p.Ledger = follower.New(filepath.Join(files.DataDirectory.String(), ledgerFileName), files.ASN)
+	p.objectKeys = publisher.NewObjectKeySource()
+	defer p.objectKeys.Close()
 	p.role = r.Member
 	if files.TrustAnchor {
 		p.role = r.TrustAnchor
@@ -132,6 +136,7 @@ func (n *Node) openPublisher() error {
 	n.Publisher = publisher.New(publisher.Options{
 		Client: n.Repository, Issuer: files.issuer, Cycle: cycle, ManifestLifetime: n.Settings.ManifestLifetime.Duration(),
 		ReadBackInterval: max(rollover.ReadBackCycles*cycle, time.Minute), Alarms: n.Daemon.Alarms, State: state, SaveState: file.SaveState,
+		ObjectKeys:          n.objectKeys,
 		PrepareIssuers:      n.keys.refreshIssuers,
 		KeepsPublishedROAs:  n.wasStandby || files.blankROAFileError != nil,
 		IsCertificateSerial: n.role.IsCertificateSerial,

@@ -12,10 +12,9 @@ import (
 // would cost 100 ms of CPU per publication; see journal/ca-publication.md.
 const objectKeyLifetime = time.Hour
 
-// objectKeySource supplies the end-entity key of manifests and ROAs. It generates each key in the
-// background, so only a process's first publication can wait for one. Keys never reach the disk.
-// Only getKey is safe for concurrent use.
-type objectKeySource struct {
+// ObjectKeySource supplies the end-entity key of manifests and ROAs. It generates each key in the
+// background and outlives a Publisher, so that a takeover waits for none. Keys never reach the disk.
+type ObjectKeySource struct {
 	mutex       sync.Mutex
 	key         *rsa.PrivateKey
 	firstUsedAt time.Time
@@ -27,7 +26,21 @@ type objectKeyResult struct {
 	err error
 }
 
-func (s *objectKeySource) startGeneration() {
+// NewObjectKeySource starts to generate the first key. The caller must call Close.
+func NewObjectKeySource() *ObjectKeySource {
+	source := &ObjectKeySource{}
+	source.startGeneration()
+	return source
+}
+
+// Close waits for a running generation.
+func (s *ObjectKeySource) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.waitForGeneration()
+}
+
+func (s *ObjectKeySource) startGeneration() {
 	generated := make(chan objectKeyResult, 1)
 	s.generated = generated
 	go func() {
@@ -36,7 +49,7 @@ func (s *objectKeySource) startGeneration() {
 	}()
 }
 
-func (s *objectKeySource) waitForGeneration() (result objectKeyResult) {
+func (s *ObjectKeySource) waitForGeneration() (result objectKeyResult) {
 	if s.generated != nil {
 		result = <-s.generated
 		s.generated = nil
@@ -44,7 +57,7 @@ func (s *objectKeySource) waitForGeneration() (result objectKeyResult) {
 	return result
 }
 
-func (s *objectKeySource) getKey(now time.Time) (*rsa.PrivateKey, error) {
+func (s *ObjectKeySource) getKey(now time.Time) (*rsa.PrivateKey, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.generated == nil && now.Sub(s.firstUsedAt) > objectKeyLifetime {

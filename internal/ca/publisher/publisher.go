@@ -4,6 +4,7 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"math/big"
 	"slices"
@@ -91,6 +92,8 @@ type Options struct {
 	// ReadBackInterval is the longest time between two read-backs.
 	ReadBackInterval time.Duration
 	Alarms           *daemon.Alarms
+	// ObjectKeys is optional. Without it, the first publication waits for a key.
+	ObjectKeys *ObjectKeySource
 	// State is the last argument of SaveState, or zero.
 	State     State
 	SaveState func(State) error
@@ -108,7 +111,7 @@ type Options struct {
 type Publisher struct {
 	options    Options
 	issuers    atomic.Pointer[[]*rpki.Issuer]
-	objectKeys objectKeySource
+	objectKeys *ObjectKeySource
 
 	desired     *input[Desired]
 	record      *input[Record]
@@ -136,7 +139,7 @@ type Publisher struct {
 // New returns a Publisher that writes nothing before Run.
 func New(options Options) *Publisher {
 	p := &Publisher{
-		options: options, state: options.State,
+		options: options, state: options.State, objectKeys: cmp.Or(options.ObjectKeys, &ObjectKeySource{}),
 		desired: newInput[Desired](), record: newInput[Record](), routerList: newInput[[]api.EnrolledRouter](),
 		roaPayloads: newInput[[]Payload](),
 	}
@@ -215,8 +218,6 @@ func (p *Publisher) GetStatus() Status {
 
 // Run publishes from the moment that waitForLease returns until ctx ends.
 func (p *Publisher) Run(ctx context.Context, waitForLease func(context.Context) (isTakeover bool), recoverOwner RecoverFunc) error {
-	p.objectKeys.startGeneration()
-	defer p.objectKeys.waitForGeneration()
 	isTakeover := waitForLease(ctx)
 	var writers sync.WaitGroup
 	defer writers.Wait()
