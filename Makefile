@@ -17,7 +17,7 @@ LIST_TEST_IMPORTS := go list -e -f '{{.ImportPath}} {{.TestImports}} {{.XTestImp
 
 test: ## Run the tests
 	go test -timeout 60m $$($(LIST_TEST_IMPORTS) | awk '!/ .*\/labtest/ { print $$1 }')
-	go test -timeout 60m -p 1 $$($(LIST_TEST_IMPORTS) | awk '/ .*\/labtest/ { print $$1 }')
+	go test -timeout 120m -p 1 $$($(LIST_TEST_IMPORTS) | awk '/ .*\/labtest/ { print $$1 }')
 
 blackbox: build ## Check the promises from outside, on a new seed (about 10 minutes)
 	go test -tags blackbox -count 1 -timeout 60m -v ./blackbox

@@ -1,29 +1,34 @@
 package labtest
 
 import (
+	"path"
 	"runtime"
 	"sync"
 	"testing"
 )
 
-// coresPerLab leaves room for a lab's bursts. With three-second cycles an idle one uses a third of a
-// core, and its deadlines are shorter than the scheduling delays of a saturated machine.
+// coresPerLab leaves room for a lab's bursts. With three-second cycles an idle one uses a third of a core and
+// one under faults up to two, and its deadlines are shorter than the scheduling delays of a saturated machine.
 const coresPerLab = 2
 
 var (
-	labSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/coresPerLab))
-	// slotHolders is the set of tests that hold one of labSlots.
+	labSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerLab))
+	// slotHolders is the set of the names of the tests that hold one of labSlots.
 	slotHolders sync.Map
 )
 
-// acquireLabSlot waits until t may run labs, which it then may until it ends. A parallel test must
-// have called t.Parallel, or it would hold the slot while it is paused.
+// acquireLabSlot waits until t and its subtests may run labs, which they then may until t ends. A parallel
+// test must have called t.Parallel, or it would hold the slot while it is paused.
 func acquireLabSlot(t testing.TB) {
-	if _, isHolder := slotHolders.LoadOrStore(t, true); !isHolder {
-		labSlots <- struct{}{}
-		t.Cleanup(func() {
-			slotHolders.Delete(t)
-			<-labSlots
-		})
+	for name := t.Name(); name != "."; name = path.Dir(name) {
+		if _, isHolder := slotHolders.Load(name); isHolder {
+			return
+		}
 	}
+	labSlots <- struct{}{}
+	slotHolders.Store(t.Name(), true)
+	t.Cleanup(func() {
+		slotHolders.Delete(t.Name())
+		<-labSlots
+	})
 }
