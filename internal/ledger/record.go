@@ -98,6 +98,9 @@ type activation struct {
 	at  time.Time
 }
 
+// ReasonSignerNotStopped is the Finish.Reason of an emergency whose router may still sign with the revoked key.
+const ReasonSignerNotStopped = "the router could not be told to stop signing"
+
 // Emergency is one requested emergency rollover.
 type Emergency struct {
 	ID     string `json:"id"`

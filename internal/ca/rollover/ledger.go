@@ -160,7 +160,7 @@ func DescribeEmergency(r api.Rollover, asn uint32) (request, finish ledger.Entry
 	}
 	finish = ledger.Entry{Kind: ledger.KindEmergencyFinished, ID: r.ID, Router: r.Router, Actor: r.Actor, OccurredAt: r.FinishedAt}
 	if r.SignerNotStopped {
-		finish.Reason = "the router could not be told to stop signing"
+		finish.Reason = ledger.ReasonSignerNotStopped
 	}
 	return request, finish
 }

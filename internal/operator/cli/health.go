@@ -5,14 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/node/daemon"
-	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/fleet"
+	"pathseal.example/pathseal/internal/operator/health"
 )
 
 const healthPollInterval = 250 * time.Millisecond
@@ -22,58 +22,77 @@ func newHealthCommand() *cobra.Command {
 	command := newFleetCommand("health", "Show the readiness and alarms of daemons; fail unless all are ready and have no critical alarm",
 		cobra.NoArgs,
 		func(command *cobra.Command, daemons *fleet.Fleet, _ []string) error {
-			ctx, deadline := command.Context(), time.Now().Add(waitTimeout)
-			nodes, err := queryHealth(ctx, daemons)
-			for err != nil && ctx.Err() == nil && time.Now().Before(deadline) {
-				time.Sleep(healthPollInterval)
-				nodes, err = queryHealth(ctx, daemons)
+			if waitTimeout > 0 {
+				return waitForReadiness(command, daemons, time.Now().Add(waitTimeout))
 			}
-			if waitTimeout == 0 {
-				err = errors.Join(err, checkCriticalAlarms(nodes))
-			}
-			return printRows(command, nodes, err, func(output *textOutput) {
-				output.addRow("ROLE", "NAME", "ASN", "READY", "STARTED", "VERSION", "ALARMS")
-				for _, node := range nodes {
-					output.addRow(node.Identity.Role, node.Identity.Name, node.Identity.ASN, formatYesNo(node.Ready),
-						formatRelativeTime(node.StartTime), cmp.Or(node.Version, emptyCell), len(node.Alarms))
-				}
-				for _, node := range nodes {
-					for _, alarm := range node.Alarms {
-						output.addLine("%s %s: %s %s: %s", node.Identity.Role, node.Identity.Name, alarm.Severity, alarm.Code, alarm.Text)
-					}
-				}
-			})
+			return showVerdict(command, daemons)
 		})
 	command.Flags().DurationVar(&waitTimeout, "wait", 0,
 		"wait up to this long for all daemons to be ready; alarms then do not fail the command")
 	return command
 }
 
-func queryHealth(ctx context.Context, daemons *fleet.Fleet) ([]daemon.Health, error) {
-	nodes, err := fleet.Query(ctx, daemons, identity.AcceptAny, func(endpoint *fleet.Endpoint) ([]daemon.Health, error) {
-		health, err := endpoint.FetchHealth(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return []daemon.Health{health}, nil
-	})
-	for _, node := range nodes {
-		if !node.Ready {
-			err = errors.Join(err, fmt.Errorf("%s %s is not ready", node.Identity.Role, node.Identity.Name))
+func waitForReadiness(command *cobra.Command, daemons *fleet.Fleet, deadline time.Time) error {
+	for ctx := command.Context(); ; {
+		nodes, _, err := queryHealth(ctx, daemons)
+		if err == nil || !time.Now().Before(deadline) || !clock.Sleep(ctx, healthPollInterval) {
+			return printRows(command, nodes, err, func(output *textOutput) {
+				addHealthTable(output, nodes)
+				for _, node := range nodes {
+					for _, alarm := range node.Alarms {
+						addAlarmLine(output, health.Alarm{Alarm: alarm, Source: fmt.Sprint(node.Identity.Role, " ", node.Identity.Name)})
+					}
+				}
+			})
 		}
 	}
-	return nodes, err
 }
 
-func checkCriticalAlarms(nodes []daemon.Health) error {
-	count := 0
+func showVerdict(command *cobra.Command, daemons *fleet.Fleet) error {
+	ledgerReport := make(chan health.LedgerReport, 1)
+	go func() { ledgerReport <- health.FetchLedgerReport(command.Context(), daemons) }()
+	nodes, reports, queryErr := queryHealth(command.Context(), daemons)
+	verdict := health.ComputeVerdict(reports, <-ledgerReport)
+	var err error
+	if verdict.Level == health.LevelCritical {
+		err = errors.Join(queryErr, errors.New(verdict.Summary))
+	}
+	return printRows(command, nodes, err, func(output *textOutput) {
+		addHealthTable(output, nodes)
+		for _, alarm := range verdict.Alarms {
+			addAlarmLine(output, alarm)
+		}
+		output.addLine("%s: %s.", verdict.Level, verdict.Summary)
+	})
+}
+
+func addHealthTable(output *textOutput, nodes []daemon.Health) {
+	output.addRow("ROLE", "NAME", "ASN", "READY", "STARTED", "VERSION", "ALARMS")
 	for _, node := range nodes {
-		if slices.ContainsFunc(node.Alarms, func(alarm daemon.Alarm) bool { return alarm.Severity == daemon.SeverityCritical }) {
-			count++
+		output.addRow(node.Identity.Role, node.Identity.Name, node.Identity.ASN, formatYesNo(node.Ready),
+			formatRelativeTime(node.StartTime), cmp.Or(node.Version, emptyCell), len(node.Alarms))
+	}
+}
+
+func addAlarmLine(output *textOutput, alarm health.Alarm) {
+	output.addLine("%s: %s %s: %s", alarm.Source, alarm.Severity, alarm.Code, alarm.Text)
+}
+
+// queryHealth returns the daemons that answered, a report for every daemon, and an error unless all are ready.
+func queryHealth(ctx context.Context, daemons *fleet.Fleet) (nodes []daemon.Health, reports []health.Report, err error) {
+	answers := make([]daemon.Health, len(daemons.Endpoints))
+	failures := make([]error, len(daemons.Endpoints))
+	daemons.VisitEndpoints(func(index int, endpoint *fleet.Endpoint) { answers[index], failures[index] = endpoint.FetchHealth(ctx) })
+	nodes = []daemon.Health{}
+	for index, answer := range answers {
+		reports = append(reports, health.NewReport(daemons, daemons.Endpoints[index], answer, failures[index]))
+		if failures[index] != nil {
+			continue
+		}
+		nodes = append(nodes, answer)
+		if !answer.Ready {
+			failures[index] = fmt.Errorf("%s %s is not ready", answer.Identity.Role, answer.Identity.Name)
 		}
 	}
-	if count > 0 {
-		return fmt.Errorf("%d of %d daemons have a critical alarm", count, len(nodes))
-	}
-	return nil
+	return nodes, reports, errors.Join(failures...)
 }

@@ -50,6 +50,8 @@ func showRolloverStatus(command *cobra.Command, daemons *fleet.Fleet, arguments 
 			due, standby, phase := formatRelativeTime(status.DueAt), abbreviateSKI(status.StandbySKI), "idle"
 			if status.Overdue {
 				due = "OVERDUE"
+			} else if status.DueAt.After(status.OverdueAt) {
+				due = "overdue " + formatRelativeTime(status.OverdueAt)
 			}
 			if status.Frozen {
 				due += " (frozen)"

@@ -18,15 +18,19 @@ type browserPage struct {
 	ctx context.Context
 }
 
-// startBrowser starts the headless browser named by $CHROMIUM, or chromium on $PATH.
-func startBrowser(t *testing.T) browserPage {
+// findBrowser returns the path of the browser named by $CHROMIUM, or of chromium on $PATH.
+func findBrowser(t *testing.T) string {
 	path, err := exec.LookPath(cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
 	if testing.Short() || err != nil && os.Getenv("CI") == "" {
 		t.Skip("requires Chromium and no -short")
 	} else if err != nil {
 		t.Fatal(err)
 	}
-	options := []chromedp.ExecAllocatorOption{chromedp.ExecPath(path), chromedp.WSURLReadTimeout(2 * time.Minute),
+	return path
+}
+
+func startBrowser(t *testing.T) browserPage {
+	options := []chromedp.ExecAllocatorOption{chromedp.ExecPath(findBrowser(t)), chromedp.WSURLReadTimeout(2 * time.Minute),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")}
 	for _, flag := range []string{"headless", "disable-gpu", "disable-quic", "no-first-run", "no-proxy-server", "disable-dev-shm-usage",
 		"disable-background-networking", "disable-component-update", "disable-sync"} {
@@ -52,7 +56,7 @@ func (p browserPage) waitUntil(expression string) {
 	p.t.Helper()
 	if _, err := chromedp.Run(p.ctx, chromedp.Poll[bool](expression, chromedp.WithPollingTimeout(time.Minute))); err != nil {
 		text, _ := chromedp.Run(p.ctx, chromedp.Evaluate[string]("document.body.innerText"))
-		p.t.Fatalf("%s: %v; page text:\n%.1000s", expression, err, text)
+		p.t.Fatalf("%s: %v; page text:\n%.3000s", expression, err, text)
 	}
 }
 
@@ -64,6 +68,15 @@ func (p browserPage) expectText(selector, expected string) {
 func (p browserPage) expectCount(selector string, expected int) {
 	p.t.Helper()
 	p.waitUntil(fmt.Sprintf("document.querySelectorAll(%q).length === %d", selector, expected))
+}
+
+func countKeysDueBefore(nodes []Node, limit time.Time) (count int) {
+	for _, key := range nodes[len(nodes)-1].Keys {
+		if key.DueAt.Before(limit) {
+			count++
+		}
+	}
+	return count
 }
 
 func TestBrowserShowsFullFederation(t *testing.T) {
@@ -78,7 +91,8 @@ func TestBrowserShowsFullFederation(t *testing.T) {
 	page.expectText("#rollovers .entry", "emergency")
 	page.expectText("#rollovers .phases .active", "drain")
 	page.expectText("#rollovers .detail", "12,000 routes left, 9,000 a second; deadline in")
-	page.expectText("#verdict", "Critical 1 critical alarm, 1 overdue key, 1 stale view")
+	page.expectText("#verdict", "Critical 2 critical alarms, 1 warning")
+	page.expectText("#alarms", "ledger_key_overdue")
 	page.expectText("#total-overdue strong.error", "1")
 	page.expectText("#key-ages", "Oldest: r1, 32")
 	page.expectText("#view-ages", "Oldest: r1, 25")
@@ -90,7 +104,9 @@ func TestBrowserShowsFullFederation(t *testing.T) {
 	page.expectText("#router-range", "26–50 of 1,700")
 	page.runActions(chromedp.Click(chromedp.CSS("#router-columns button")))
 	page.expectText("#routers tr", "r1698")
-	page.runActions(chromedp.SendKeys(chromedp.CSS("#router-filter"), "stale"))
+	page.runActions(chromedp.Click(chromedp.CSS(`#router-filters [data-key="due this week"]`)))
+	page.expectText("#router-range", fmt.Sprint("of ", countKeysDueBefore(nodes, time.Now().Add(7*24*time.Hour))))
+	page.runActions(chromedp.SendKeys(chromedp.CSS("#router-filter"), "\u001bstale"))
 	page.expectCount("#routers tr", 1)
 	page.expectText("#routers tr", "overdue")
 	page.expectText("#routers tr", nodes[len(nodes)-1].Keys[1].DueAt.UTC().Format(time.DateOnly))
@@ -112,5 +128,5 @@ func TestBrowserShowsFullFederation(t *testing.T) {
 		[...document.querySelectorAll("#alarms span, #rollovers span")].every((text) => text.getBoundingClientRect().right <= 375)`)
 
 	server.Close()
-	page.expectText("#verdict", "out of date")
+	page.expectText("#verdict", "out of date: the dashboard's server does not answer")
 }

@@ -16,6 +16,7 @@ import (
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/fleet"
+	"pathseal.example/pathseal/internal/operator/health"
 )
 
 const markupName = `<img src=x onerror="document.title='changed'">`
@@ -32,16 +33,24 @@ func (s *staticSource) CollectNodes(context.Context) []Node {
 	return s.nodes
 }
 
-func (s *staticSource) CollectLedger(context.Context) LedgerReport {
-	return LedgerReport{Keys: []api.RolloverStatus{}}
+func (s *staticSource) CollectLedger(context.Context) (report health.LedgerReport) {
+	for _, node := range s.nodes {
+		for _, key := range node.Keys {
+			key.Current = nil
+			report.Keys = append(report.Keys, health.KeyStatus{RolloverStatus: key, Member: node.ASN})
+		}
+	}
+	return report
 }
 
-func (s *staticSource) FetchRoutes(_ context.Context, _, text string) (api.RouteDetail, error) {
+func (s *staticSource) FetchRoutes(_ context.Context, _, text string) (RouteReport, error) {
 	prefix, err := fleet.ParsePrefix(text)
-	return api.RouteDetail{Prefix: prefix, Routes: []api.Route{{Peer: markupName, State: "invalid", OriginState: "valid", Hops: []api.RouteHop{
-		{ASN: 64501, Count: 3, SKI: model.SKI{0xab}, Result: "verified"},
-		{ASN: 64502, Count: 1, SKI: model.SKI{0xcd}, Result: "withdrawn-key"},
-	}}}}, err
+	detail := api.RouteDetail{Prefix: prefix,
+		Routes: []api.Route{{Peer: markupName, State: "invalid", OriginState: "valid", Hops: []api.RouteHop{
+			{ASN: 64501, Count: 3, SKI: model.SKI{0xab}, Result: "verified"},
+			{ASN: 64502, Count: 1, SKI: model.SKI{0xcd}, Result: "withdrawn-key"},
+		}}}}
+	return RouteReport{RouteDetail: detail}, err
 }
 
 // generateFederation returns 1,700 routers in 420 networks and a CA with 50
@@ -49,15 +58,20 @@ func (s *staticSource) FetchRoutes(_ context.Context, _, text string) (api.Route
 func generateFederation() []Node {
 	const networkCount, signingNetworkCount, firstASN, day = 420, 120, 64500, 24 * time.Hour
 	random, now := rand.New(rand.NewPCG(1, 2)), time.Now()
-	authority := Node{
+	authority := Node{History: []api.Rollover{}, Report: health.Report{
+		Ready:    true,
 		Identity: identity.Identity{ASN: firstASN, Role: identity.RoleCA, Name: "ca"},
 		Alarms:   []daemon.Alarm{{Code: "key_overdue", Severity: daemon.SeverityWarning, Text: markupName}},
-	}
-	nodes := []Node{{Identity: identity.Identity{ASN: firstASN, Role: identity.RoleRouter, Name: markupName}, Error: "connection refused"}}
+	}}
+	nodes := []Node{{Report: health.Report{
+		Identity: identity.Identity{ASN: firstASN, Role: identity.RoleRouter, Name: markupName}, Error: "connection refused",
+	}}}
 	for index := range 1699 {
 		network, name := index%networkCount, fmt.Sprintf("r%d", index)
-		status := &api.RouterStatus{BGPsec: network < signingNetworkCount, View: api.ViewStatus{State: "fresh", AgeSeconds: 600 * random.Float64()}}
-		node := Node{Identity: identity.Identity{ASN: uint32(firstASN + network), Role: identity.RoleRouter, Name: name}, Ready: true, CycleSeconds: 600, Router: status}
+		status := &api.RouterStatus{BGPsec: network < signingNetworkCount,
+			View: api.ViewStatus{State: "fresh", AgeSeconds: 600 * random.Float64()}}
+		id := identity.Identity{ASN: uint32(firstASN + network), Role: identity.RoleRouter, Name: name}
+		node := Node{Report: health.Report{Identity: id, Ready: true}, CycleSeconds: 600, Router: status}
 		if provider := random.IntN(network/3 + 1); index < 600 {
 			node.Peers = []api.Peer{{ASN: uint32(firstASN + provider), State: "established", BGPsec: status.BGPsec && network%10 != 5}}
 		}
@@ -69,7 +83,8 @@ func generateFederation() []Node {
 			continue
 		}
 		status.SigningSKI = model.SKI{1, byte(index)}
-		key := api.RolloverStatus{ASN: node.ASN, Router: name, ActiveSKI: status.SigningSKI, ActivatedAt: now.Add(-time.Duration(index%28) * day)}
+		key := api.RolloverStatus{ASN: node.ASN, Router: name, ActiveSKI: status.SigningSKI,
+			ActivatedAt: now.Add(-time.Duration(index%28) * day)}
 		if index == 1 {
 			key.Overdue, key.ActivatedAt = true, now.Add(-32*day)
 		}
@@ -86,7 +101,7 @@ func generateFederation() []Node {
 
 func TestIslandsEndAtLegacyAndFailedSessions(t *testing.T) {
 	newRouter := func(asn uint32, signing bool, peers ...api.Peer) Node {
-		return Node{Identity: identity.Identity{ASN: asn}, Router: &api.RouterStatus{BGPsec: signing}, Peers: peers}
+		return Node{Report: health.Report{Identity: identity.Identity{ASN: asn}}, Router: &api.RouterStatus{BGPsec: signing}, Peers: peers}
 	}
 	actual := buildTopology([]Node{
 		newRouter(1, true, api.Peer{ASN: 2, State: "established"}),

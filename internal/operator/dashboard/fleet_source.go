@@ -15,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/fleet"
+	"pathseal.example/pathseal/internal/operator/health"
 )
 
 const (
@@ -45,7 +46,9 @@ type nodeReport struct {
 
 // NewFleetSource returns the Source of daemons.
 func NewFleetSource(daemons *fleet.Fleet) *FleetSource {
-	return &FleetSource{Fleet: daemons, queries: semaphore.NewWeighted(maxConcurrentQueries), reports: make([]nodeReport, len(daemons.Endpoints))}
+	return &FleetSource{
+		Fleet: daemons, queries: semaphore.NewWeighted(maxConcurrentQueries), reports: make([]nodeReport, len(daemons.Endpoints)),
+	}
 }
 
 // CollectNodes implements Source.
@@ -65,7 +68,7 @@ func (s *FleetSource) CollectNodes(ctx context.Context) []Node {
 	for index, endpoint := range s.Endpoints {
 		node := s.reports[index].node
 		if time.Since(s.reports[index].receivedAt) > routerReportLifetime+nodeTimeout {
-			node = Node{Error: cmp.Or(node.Error, "no answer yet")}
+			node = Node{Report: health.Report{Error: cmp.Or(node.Error, "no answer yet")}}
 		}
 		node.Identity = endpoint.GetIdentity()
 		node.Name = cmp.Or(node.Name, endpoint.Address)
@@ -75,7 +78,7 @@ func (s *FleetSource) CollectNodes(ctx context.Context) []Node {
 }
 
 // CollectLedger implements Source.
-func (s *FleetSource) CollectLedger(ctx context.Context) LedgerReport {
+func (s *FleetSource) CollectLedger(ctx context.Context) health.LedgerReport {
 	return s.ledger.collectReport(ctx, s.Fleet)
 }
 
@@ -100,71 +103,93 @@ func (s *FleetSource) refreshReport(ctx context.Context, endpoint *fleet.Endpoin
 	if previous.Error == "" && s.queries.Acquire(ctx, 1) == nil {
 		defer s.queries.Release(1)
 	}
-	node, err := fetchNode(ctx, endpoint, previous)
-	if err != nil {
-		node.Error = err.Error()
-	}
+	node := s.fetchNode(ctx, endpoint, previous)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	close(report.refreshed)
 	*report = nodeReport{node: node, receivedAt: time.Now()}
 }
 
-func fetchNode(ctx context.Context, endpoint *fleet.Endpoint, previous Node) (Node, error) {
+// fetchNode leaves out the details that a daemon does not give. The page says which are missing.
+func (s *FleetSource) fetchNode(ctx context.Context, endpoint *fleet.Endpoint, previous Node) Node {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
-	health, err := endpoint.FetchHealth(ctx)
-	node := Node{Ready: health.Ready, Alarms: health.Alarms, CycleSeconds: health.CycleSeconds}
-	if fleet.IsMemberCA(health.Identity) {
-		err = fetchCA(ctx, endpoint, &node, previous)
-	} else if health.Identity.Role == identity.RoleRouter {
-		err = fetchRouter(ctx, endpoint, &node)
-	}
-	return node, err
-}
-
-func fetchRouter(ctx context.Context, endpoint *fleet.Endpoint, node *Node) error {
-	if err := endpoint.Get(ctx, api.PathPeers, &node.Peers); err != nil {
-		return err
+	node := Node{QueriedAt: time.Now()}
+	answer, err := endpoint.FetchHealth(ctx)
+	node.Report = health.NewReport(s.Fleet, endpoint, answer, err)
+	node.CycleSeconds = answer.CycleSeconds
+	if fleet.IsMemberCA(answer.Identity) {
+		node.Keys, node.History = fetchKeys(ctx, endpoint, previous)
+	} else if answer.Identity.Role == identity.RoleRouter {
+		node.Router, node.Peers, _ = fetchRouter(ctx, endpoint)
 	}
 	for _, peer := range node.Peers {
 		if isEstablished(peer) {
 			node.EstablishedCount++
 		}
 	}
-	return endpoint.Get(ctx, api.PathRouterStatus, &node.Router)
+	return node
 }
 
-func fetchCA(ctx context.Context, endpoint *fleet.Endpoint, node *Node, previous Node) error {
-	if err := endpoint.Get(ctx, api.PathRollovers, &node.Keys); err != nil {
-		var lease api.LeaseStatus
-		if endpoint.Get(ctx, api.PathLease, &lease) == nil && lease.State == api.LeaseStandby {
-			return nil
-		}
-		return err
+func fetchRouter(ctx context.Context, endpoint *fleet.Endpoint) (status *api.RouterStatus, peers []api.Peer, err error) {
+	err = endpoint.Get(ctx, api.PathPeers, &peers)
+	if err == nil {
+		err = endpoint.Get(ctx, api.PathRouterStatus, &status)
+	}
+	return status, peers, err
+}
+
+// fetchKeys returns a nil history unless the CA has given both results. A standby gives neither.
+func fetchKeys(ctx context.Context, endpoint *fleet.Endpoint, previous Node) (keys []api.RolloverStatus, finished []api.Rollover) {
+	if endpoint.Get(ctx, api.PathRollovers, &keys) != nil {
+		return nil, nil
 	}
 	hasSameLast := func(first, second api.RolloverStatus) bool { return reflect.DeepEqual(first.Last, second.Last) }
-	if previous.History != nil && slices.EqualFunc(node.Keys, previous.Keys, hasSameLast) {
-		node.History = previous.History
-		return nil
+	if previous.History != nil && slices.EqualFunc(keys, previous.Keys, hasSameLast) {
+		return keys, previous.History
 	}
 	var history api.KeyHistory
-	err := endpoint.Get(ctx, api.PathKeyHistory+"?limit="+strconv.Itoa(maxHistoryCount), &history)
-	node.History = history.Rollovers
-	return err
+	if endpoint.Get(ctx, api.PathKeyHistory+"?limit="+strconv.Itoa(maxHistoryCount), &history) != nil {
+		return keys, nil
+	}
+	return keys, append([]api.Rollover{}, history.Rollovers...)
 }
 
 // FetchRoutes implements Source.
-func (s *FleetSource) FetchRoutes(ctx context.Context, router, prefixOrAddress string) (api.RouteDetail, error) {
+func (s *FleetSource) FetchRoutes(ctx context.Context, router, prefixOrAddress string) (report RouteReport, err error) {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
 	endpoint, err := s.FindRouter(ctx, router)
 	if err != nil {
-		return api.RouteDetail{}, err
+		return report, err
 	}
-	return endpoint.FetchRoutes(ctx, prefixOrAddress)
+	report.RouteDetail, err = endpoint.FetchRoutes(ctx, prefixOrAddress)
+	if err != nil {
+		return report, err
+	}
+	status, peers, err := fetchRouter(ctx, endpoint)
+	if err != nil {
+		return report, err
+	}
+	var view api.ViewStatus
+	err = endpoint.Get(ctx, api.PathView, &view)
+	if err != nil {
+		return report, err
+	}
+	report.BGPsec = status.BGPsec
+	report.Fallbacks = view.Fallbacks
+	for _, peer := range peers {
+		if peer.BGPsec {
+			report.BGPsecPeers = append(report.BGPsecPeers, peer.Name)
+		}
+	}
+	return report, nil
 }
 
 // FetchRollovers implements Source.
 func (s *FleetSource) FetchRollovers(ctx context.Context, router string) ([]api.Rollover, error) {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
 	endpoint, err := s.FindRouterCA(ctx, router)
 	if err != nil {
 		return nil, err

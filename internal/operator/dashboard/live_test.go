@@ -27,9 +27,35 @@ func startExampleLab(t *testing.T, arguments ...string) *inventory.Inventory {
 	return labtest.Start(t, append(arguments, "--topology", "../../../examples/topology", "--cycle", "3s")...)
 }
 
+// startLabAndBrowser makes t parallel. The browser starts last, because its timeout must not include the wait for a lab.
+func startLabAndBrowser(t *testing.T, arguments ...string) (*inventory.Inventory, browserPage) {
+	t.Parallel()
+	findBrowser(t)
+	m := startExampleLab(t, arguments...)
+	return m, startBrowser(t)
+}
+
+// navigate loads the open page again with query.
+func (p browserPage) navigate(query string) {
+	origin := testutil.Must(chromedp.Run(p.ctx, chromedp.Evaluate[string]("location.origin")))
+	p.runActions(chromedp.Navigate(origin + "/" + query))
+}
+
+// openSource returns the source that reaches nodes with the federation's credentials.
+func openSource(t *testing.T, m *inventory.Inventory, nodes ...*inventory.Node) *FleetSource {
+	var servers []string
+	for _, node := range nodes {
+		servers = append(servers, node.APIAddress)
+	}
+	daemons := testutil.Must(fleet.OpenServers(servers, testutil.Must(m.LoadOperatorCredentials(identity.FederationASN)), time.Minute))
+	t.Cleanup(daemons.Close)
+	return NewFleetSource(daemons)
+}
+
 // openDashboard starts "pathseal dashboard" and loads its page with query.
 func (p browserPage) openDashboard(query string, arguments ...string) *os.Process {
-	command := exec.CommandContext(p.t.Context(), labtest.GetBinary(p.t), append([]string{"dashboard", "--json", "--listen", "127.0.0.1:0"}, arguments...)...)
+	command := exec.CommandContext(p.t.Context(), labtest.GetBinary(p.t),
+		append([]string{"dashboard", "--json", "--listen", "127.0.0.1:0"}, arguments...)...)
 	output := testutil.Must(command.StdoutPipe())
 	command.Stderr = p.t.Output()
 	require.NoError(p.t, command.Start())
@@ -47,7 +73,7 @@ func getSigningSKI(t *testing.T, m *inventory.Inventory, router string) string {
 }
 
 func TestBrowserFollowsRolloversAndNoticesAStalledServer(t *testing.T) {
-	page, m := startBrowser(t), startExampleLab(t)
+	m, page := startLabAndBrowser(t)
 	oldSKI := getSigningSKI(t, m, "umea-1")
 	server := page.openDashboard("?ski="+oldSKI[:12], "--lab", m.Directory)
 	page.expectText("#verdict", "Healthy")
@@ -57,16 +83,19 @@ func TestBrowserFollowsRolloversAndNoticesAStalledServer(t *testing.T) {
 	labtest.RunJSON(t, &key, "key", "show", oldSKI, "--lab", m.Directory)
 	require.Positive(t, key.DependentRouteCount)
 	prefix := testutil.Must(m.ReadPrefixes(*m.FindNetwork(key.ASN)))[0].Prefix
-	page.runActions(chromedp.SendKeys(chromedp.CSS("#route-router"), key.Dependents[0].Router), chromedp.SendKeys(chromedp.CSS("#route-prefix"), prefix.String()+"\r"))
+	page.runActions(chromedp.SendKeys(chromedp.CSS("#route-router"), key.Dependents[0].Router),
+		chromedp.SendKeys(chromedp.CSS("#route-prefix"), prefix.String()+"\r"))
 	page.expectText("#routes", oldSKI)
 	const row = `document.querySelector('#routers [data-key$="/umea-2"]')`
-	page.waitUntil(`(` + row + `.querySelector("button").focus(), getSelection().selectAllChildren(` + row + `.querySelector(".ski")), true)`)
+	page.waitUntil(`(` + row + `.querySelector("button").focus(),
+		getSelection().selectAllChildren(` + row + `.querySelector(".ski")), true)`)
 
 	labtest.RunJSON(t, nil, "rollover", "start", "umea-1", "--wait", "--lab", m.Directory)
 	page.expectText("#routes", getSigningSKI(t, m, "umea-1"))
 	page.expectText("#key-detail .badge", "revoked")
 	page.expectText("#history", "re-signed in")
-	page.waitUntil(fmt.Sprintf(`document.activeElement.textContent === "umea-2" && getSelection().toString() === %q`, getSigningSKI(t, m, "umea-2")))
+	page.waitUntil(fmt.Sprintf(`document.activeElement.textContent === "umea-2" && getSelection().toString() === %q`,
+		getSigningSKI(t, m, "umea-2")))
 
 	require.NoError(t, server.Signal(syscall.SIGSTOP))
 	page.expectText("#verdict", "out of date: the request has not been answered")
@@ -76,7 +105,7 @@ func TestBrowserFollowsRolloversAndNoticesAStalledServer(t *testing.T) {
 }
 
 func TestBrowserMarksTotalsAsIncompleteInServerMode(t *testing.T) {
-	page, m := startBrowser(t), startExampleLab(t)
+	m, page := startLabAndBrowser(t)
 	client, router := supervisor.NewClient(m), m.FindNode("router:umea-1")
 	arguments := []string{"--credentials", m.GetOperatorDirectory(router.ASN)}
 	for _, node := range m.FilterNodes(func(node *inventory.Node) bool { return node.ASN == router.ASN }) {
@@ -85,7 +114,7 @@ func TestBrowserMarksTotalsAsIncompleteInServerMode(t *testing.T) {
 	require.NoError(t, client.KillNodes(t.Context(), router))
 	page.openDashboard("?history=umea-1", arguments...)
 	page.expectText("#verdict", "Critical")
-	page.expectText("#verdict", "1 closed BGP session")
+	page.expectText("#alarms", "peer_down")
 	page.expectText("#total-routers", "incomplete: 1 daemon never answered")
 
 	labtest.RunJSON(t, nil, "rollover", "start", "umea-1", "--emergency", "--wait", "--lab", m.Directory)
@@ -94,25 +123,5 @@ func TestBrowserMarksTotalsAsIncompleteInServerMode(t *testing.T) {
 	page.expectText("#router-history", "the router was unreachable and got no key")
 
 	require.NoError(t, client.KillNodes(t.Context(), testutil.Must(m.GetCA(router.ASN))))
-	page.expectText("#total-overdue", "incomplete: 1 CA did not answer")
-}
-
-func TestLedgerReportCoversMembersWhoseCAsAreDown(t *testing.T) {
-	m := startExampleLab(t)
-	labtest.RunJSON(t, nil, "schedule", "freeze", "--lab", m.Directory)
-	require.NoError(t, supervisor.NewClient(m).KillNodes(t.Context(), m.ListNodes(identity.RoleCA)...))
-	servers := []string{m.ListNodes(identity.RoleRepo)[0].APIAddress}
-	daemons := testutil.Must(fleet.OpenServers(servers, testutil.Must(m.LoadOperatorCredentials(identity.FederationASN)), time.Minute))
-	defer daemons.Close()
-	source := NewFleetSource(daemons)
-	var report LedgerReport
-	testutil.WaitUntil(t, time.Minute, "the ledger has answered", func() bool {
-		report = source.CollectLedger(t.Context())
-		return report.Error == ""
-	})
-	require.Len(t, report.Keys, len(m.FilterNodes(func(node *inventory.Node) bool { return node.Signing })))
-	for _, key := range report.Keys {
-		require.Equal(t, getSigningSKI(t, m, key.Router), key.ActiveSKI.String())
-		require.True(t, key.Frozen)
-	}
+	page.expectText("#total-rollovers", "incomplete: 1 CA did not answer")
 }

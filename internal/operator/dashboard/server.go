@@ -14,6 +14,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/operator/fleet"
+	"pathseal.example/pathseal/internal/operator/health"
 )
 
 //go:embed static
@@ -35,11 +36,14 @@ func NewHandler(source Source, loopbackOnly bool) http.Handler {
 	s := &server{source: source}
 	mux := httpapi.NewMux(nil)
 	httpapi.HandleQuery(mux, "GET /api/snapshot", httpapi.AllowPublic, s.getSnapshot)
-	httpapi.HandleQuery(mux, "GET /api/routes", httpapi.AllowPublic, func(request *http.Request) (api.RouteDetail, error) {
+	httpapi.HandleQuery(mux, "GET /api/routes", httpapi.AllowPublic, func(request *http.Request) (RouteReport, error) {
 		query := request.URL.Query()
 		return source.FetchRoutes(request.Context(), query.Get("router"), query.Get("prefix"))
 	})
 	httpapi.HandleQuery(mux, "GET /api/key", httpapi.AllowPublic, func(request *http.Request) (*fleet.KeyDetail, error) {
+		return source.FindKey(request.Context(), request.URL.Query().Get("ski"))
+	})
+	httpapi.HandleQuery(mux, "GET /api/key-usage", httpapi.AllowPublic, func(request *http.Request) (*fleet.KeyDetail, error) {
 		return source.DescribeKey(request.Context(), request.URL.Query().Get("ski"))
 	})
 	httpapi.HandleQuery(mux, "GET /api/rollovers", httpapi.AllowPublic, func(request *http.Request) ([]api.Rollover, error) {
@@ -54,7 +58,8 @@ func NewHandler(source Source, loopbackOnly bool) http.Handler {
 			httpapi.WriteError(writer, httpapi.Errorf(http.StatusForbidden, "host %q is not a loopback name", request.Host))
 			return
 		}
-		writer.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; require-trusted-types-for 'script'")
+		writer.Header().Set("Content-Security-Policy",
+			"default-src 'self'; frame-ancestors 'none'; base-uri 'none'; require-trusted-types-for 'script'")
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		writer.Header().Set("Cache-Control", "no-store")
 		mux.ServeHTTP(writer, request)
@@ -73,7 +78,7 @@ func (s *server) getSnapshot(request *http.Request) (*snapshot, error) {
 	if time.Now().Before(s.expiry) {
 		return s.latest, nil
 	}
-	ledgerReport := make(chan LedgerReport, 1)
+	ledgerReport := make(chan health.LedgerReport, 1)
 	go func() { ledgerReport <- s.source.CollectLedger(request.Context()) }()
 	nodes := s.source.CollectNodes(request.Context())
 	if err := request.Context().Err(); err != nil {

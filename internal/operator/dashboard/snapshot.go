@@ -2,13 +2,13 @@ package dashboard
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/node/api"
-	"pathseal.example/pathseal/internal/node/daemon"
-	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/fleet"
+	"pathseal.example/pathseal/internal/operator/health"
 )
 
 // maxHistoryCount is the number of finished rollovers in a snapshot.
@@ -16,37 +16,81 @@ const maxHistoryCount = 100
 
 // Node is what one daemon reported.
 type Node struct {
-	// Identity has only a Name, the address, for a daemon that has never answered.
-	identity.Identity
-	// Error is why the report is missing or incomplete.
-	Error        string         `json:"error,omitempty"`
-	Ready        bool           `json:"ready"`
-	CycleSeconds float64        `json:"cycle_seconds,omitempty"`
-	Alarms       []daemon.Alarm `json:"alarms,omitempty"`
+	health.Report
+	// QueriedAt is when the report was requested.
+	QueriedAt    time.Time `json:"-"`
+	CycleSeconds float64   `json:"cycle_seconds,omitempty"`
 	// Router, Peers and EstablishedCount come from a router, and Keys and History from a member's active CA.
 	Router           *api.RouterStatus    `json:"router,omitempty"`
 	Peers            []api.Peer           `json:"-"`
 	EstablishedCount int                  `json:"established_count,omitempty"`
 	Keys             []api.RolloverStatus `json:"keys,omitzero"`
 	History          []api.Rollover       `json:"-"`
+	// SignsWithRevokedKey means that the ledger had revoked the router's signing key before the report.
+	SignsWithRevokedKey bool `json:"signs_with_revoked_key,omitempty"`
 }
 
 type snapshot struct {
-	Time     time.Time `json:"time"`
-	Nodes    []Node    `json:"nodes"`
-	Topology topology  `json:"topology"`
+	Time     time.Time           `json:"time"`
+	Verdict  health.Verdict      `json:"verdict"`
+	Nodes    []Node              `json:"nodes"`
+	Topology topology            `json:"topology"`
+	Ledger   health.LedgerReport `json:"ledger"`
 	// History holds the latest finished rollovers of all networks, the latest first.
 	History []api.Rollover `json:"history"`
-	Ledger  LedgerReport   `json:"ledger"`
+	// UnreportedMembers lists the members for which no CA gives rollovers.
+	UnreportedMembers []unreportedMember `json:"unreported_members,omitempty"`
 }
 
-func buildSnapshot(nodes []Node, ledgerReport LedgerReport) *snapshot {
+type unreportedMember struct {
+	ASN uint32 `json:"asn"`
+	// IsListed means that a CA of the member is among the daemons.
+	IsListed bool `json:"listed"`
+}
+
+func buildSnapshot(nodes []Node, ledgerReport health.LedgerReport) *snapshot {
+	result := &snapshot{
+		Time: time.Now(), Topology: buildTopology(nodes), Ledger: ledgerReport, Nodes: slices.Clone(nodes),
+		UnreportedMembers: listUnreportedMembers(nodes, ledgerReport),
+	}
+	var reports []health.Report
 	var rollovers []api.Rollover
-	for _, node := range nodes {
+	for index, node := range nodes {
+		reports = append(reports, node.Report)
 		rollovers = append(rollovers, node.History...)
+		if node.Router != nil {
+			revokedAt, isRevoked := ledgerReport.RevocationTimes[node.Router.SigningSKI]
+			result.Nodes[index].SignsWithRevokedKey = isRevoked && revokedAt.Before(node.QueriedAt)
+		}
+	}
+	for _, member := range result.UnreportedMembers {
+		rollovers = append(rollovers, ledgerReport.FinishedEmergencies[member.ASN]...)
 	}
 	rollovers = sortFinishedRollovers(rollovers)
-	return &snapshot{time.Now(), nodes, buildTopology(nodes), rollovers[:min(len(rollovers), maxHistoryCount)], ledgerReport}
+	result.History = rollovers[:min(len(rollovers), maxHistoryCount)]
+	result.Verdict = health.ComputeVerdict(reports, ledgerReport)
+	return result
+}
+
+func listUnreportedMembers(nodes []Node, ledgerReport health.LedgerReport) (members []unreportedMember) {
+	isListed := map[uint32]bool{}
+	for _, key := range ledgerReport.Keys {
+		isListed[key.Member] = false
+	}
+	for _, node := range nodes {
+		if fleet.IsMemberCA(node.Identity) {
+			isListed[node.ASN] = true
+		}
+	}
+	for _, node := range nodes {
+		if node.History != nil {
+			delete(isListed, node.ASN)
+		}
+	}
+	for _, asn := range slices.Sorted(maps.Keys(isListed)) {
+		members = append(members, unreportedMember{asn, isListed[asn]})
+	}
+	return members
 }
 
 // sortFinishedRollovers returns the finished ones among rollovers, the latest first.
@@ -56,16 +100,27 @@ func sortFinishedRollovers(rollovers []api.Rollover) []api.Rollover {
 	return finished
 }
 
+// RouteReport is a router's routes to one prefix, with what explains the unsigned ones.
+type RouteReport struct {
+	api.RouteDetail
+	// BGPsec is false for a router that neither signs nor validates paths.
+	BGPsec bool `json:"bgpsec"`
+	// BGPsecPeers names the peers whose sessions have BGPsec.
+	BGPsecPeers []string       `json:"bgpsec_peers,omitempty"`
+	Fallbacks   []api.Fallback `json:"fallbacks,omitempty"`
+}
+
 // Source supplies the dashboard's data.
 type Source interface {
 	// CollectNodes returns one Node per daemon, reachable or not, within about a second.
 	CollectNodes(ctx context.Context) []Node
 	// CollectLedger returns the ledger's report within about a second.
-	CollectLedger(ctx context.Context) LedgerReport
+	CollectLedger(ctx context.Context) health.LedgerReport
 	// FetchRoutes returns the routes of one router to a prefix or an address.
-	FetchRoutes(ctx context.Context, router, prefixOrAddress string) (api.RouteDetail, error)
+	FetchRoutes(ctx context.Context, router, prefixOrAddress string) (RouteReport, error)
 	// FetchRollovers returns every rollover of one router.
 	FetchRollovers(ctx context.Context, router string) ([]api.Rollover, error)
-	// DescribeKey finds a key by the first digits of its SKI.
+	// FindKey finds a key in the ledger by the first digits of its SKI. DescribeKey also asks the routers and its CA.
+	FindKey(ctx context.Context, text string) (*fleet.KeyDetail, error)
 	DescribeKey(ctx context.Context, text string) (*fleet.KeyDetail, error)
 }

@@ -109,7 +109,7 @@ func (e *Endpoint) sendWithoutTimeout(ctx context.Context, method, path string, 
 		return err
 	}
 	if err := client.Do(ctx, method, e.Address+path, input, output); err != nil {
-		return fmt.Errorf("%s: %w", e, err)
+		return fmt.Errorf("%s: %w", e, describeTransportError(e.Address, err))
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"regexp"
@@ -55,8 +56,21 @@ type KeyDependent struct {
 	RouteCount int    `json:"route_count"`
 }
 
-// DescribeKey finds, in the ledger, the key whose SKI starts with the hexadecimal digits of text.
+// DescribeKey is FindKey, with the key's rollovers and dependent routes.
 func (f *Fleet) DescribeKey(ctx context.Context, text string) (*KeyDetail, error) {
+	detail, err := f.FindKey(ctx, text)
+	if err != nil {
+		return nil, err
+	}
+	var queries sync.WaitGroup
+	queries.Go(func() { f.countDependents(ctx, detail) })
+	queries.Go(func() { f.listKeyRollovers(ctx, detail) })
+	queries.Wait()
+	return detail, nil
+}
+
+// FindKey finds, in the ledger, the key whose SKI starts with the hexadecimal digits of text. It waits for no router or CA.
+func (f *Fleet) FindKey(ctx context.Context, text string) (*KeyDetail, error) {
 	digits := NormalizeSKI(text)
 	if !skiPrefixPattern.MatchString(digits) {
 		return nil, config.InputErrorf("SKI %.80q is invalid: expected 40 hexadecimal digits, or at least the first 8", text)
@@ -79,12 +93,7 @@ func (f *Fleet) DescribeKey(ctx context.Context, text string) (*KeyDetail, error
 				other.ASN)
 		}
 	}
-	detail := newKeyDetail(key)
-	var queries sync.WaitGroup
-	queries.Go(func() { f.countDependents(ctx, detail) })
-	queries.Go(func() { f.listKeyRollovers(ctx, detail) })
-	queries.Wait()
-	return detail, nil
+	return newKeyDetail(key), nil
 }
 
 func newKeyDetail(key ledger.Key) *KeyDetail {
@@ -155,16 +164,25 @@ func NormalizeSKI(text string) string {
 }
 
 func (f *Fleet) countDependents(ctx context.Context, detail *KeyDetail) {
-	isRouter := func(node identity.Identity) bool { return node.Role == identity.RoleRouter }
-	dependents, err := Query(ctx, f, isRouter, func(endpoint *Endpoint) ([]KeyDependent, error) {
+	results := make([][]KeyDependent, len(f.Endpoints))
+	failures := make([]error, len(f.Endpoints))
+	f.VisitEndpoints(func(index int, endpoint *Endpoint) {
 		ctx, cancel := context.WithTimeout(ctx, usageTimeout)
 		defer cancel()
-		var usage api.KeyUsage
-		if err := endpoint.Get(ctx, api.PathKeyUsage+"?ski="+detail.SKI.String(), &usage); err != nil {
-			return nil, err
+		node, err := endpoint.resolveIdentity(ctx)
+		if err == nil && node.Role == identity.RoleRouter {
+			var usage api.KeyUsage
+			err = endpoint.Get(ctx, api.PathKeyUsage+"?ski="+detail.SKI.String(), &usage)
+			if err == nil {
+				results[index] = []KeyDependent{{node.ASN, node.Name, usage.DependentRouteCount}}
+			}
 		}
-		return []KeyDependent{{endpoint.GetIdentity().ASN, endpoint.GetIdentity().Name, usage.DependentRouteCount}}, nil
+		if role := endpoint.GetIdentity().Role; role == "" || role == identity.RoleRouter {
+			failures[index] = err
+		}
 	})
+	dependents := append([]KeyDependent{}, slices.Concat(results...)...)
+	err := errors.Join(failures...)
 	if err != nil {
 		detail.CountError = err.Error()
 	} else if len(dependents) == 0 {

@@ -18,6 +18,12 @@ import (
 // repositoryCycle scales a repository client's timers: it tries another replica after 2 s and gives up after 15 s.
 const repositoryCycle = 30 * time.Second
 
+// knownReplicaTimeout is how long a replica that answered last, and has since stalled, delays the search for another.
+const knownReplicaTimeout = 2 * time.Second
+
+// ErrNoRepository means that the daemons include no replica, and no CA that names one.
+var ErrNoRepository = errors.New("no replica of the repository, and no CA that names one")
+
 // FetchLedgerSummary returns what the ledger says about the time since from: about every
 // member to a federation operator, and about its own network to a member's.
 func (f *Fleet) FetchLedgerSummary(ctx context.Context, from time.Time) (ledger.Summary, error) {
@@ -29,7 +35,12 @@ func (f *Fleet) FetchLedgerSummary(ctx context.Context, from time.Time) (ledger.
 // callRepository runs call on the replicas that answered last and, if that fails, on any that answer now.
 func callRepository[T any](ctx context.Context, f *Fleet, call func(*publication.Client) (T, error)) (result T, err error) {
 	if client := f.repository.Load(); client != nil {
-		result, err = call(client)
+		attemptCtx, cancel := context.WithTimeout(ctx, knownReplicaTimeout)
+		_, err = client.ReadLedgerPosition(attemptCtx)
+		cancel()
+		if err == nil {
+			result, err = call(client)
+		}
 		if err == nil {
 			return result, nil
 		}
@@ -41,8 +52,12 @@ func callRepository[T any](ctx context.Context, f *Fleet, call func(*publication
 	if previous := f.repository.Swap(client); previous != nil {
 		previous.Close()
 	}
-	return call(client)
+	result, err = call(client)
+	return result, describeTransportError("the repository", err)
 }
+
+// HasMemberCredentials reports whether every daemon is reached with the credentials of one member.
+func (f *Fleet) HasMemberCredentials() bool { return f.operatorASN != identity.FederationASN }
 
 // findRepository returns a client of the first listed replica that has a quorum, or of the replicas that a listed CA names.
 func (f *Fleet) findRepository(ctx context.Context) (*publication.Client, error) {
@@ -64,7 +79,8 @@ func (f *Fleet) findRepository(ctx context.Context) (*publication.Client, error)
 			return
 		}
 		client := publication.NewClient(credentials, replicas, repositoryCycle)
-		_, failures[index] = client.ReadLedgerPosition(ctx)
+		_, err = client.ReadLedgerPosition(ctx)
+		failures[index] = describeTransportError("the repository", err)
 		if failures[index] == nil {
 			select {
 			case found <- client:
@@ -78,7 +94,9 @@ func (f *Fleet) findRepository(ctx context.Context) (*publication.Client, error)
 	if len(found) > 0 {
 		return <-found, nil
 	}
-	notListed := config.InputErrorf("%s has no replica of the repository, and no CA that names one", f.source)
+	var notListed error = &config.InputError{Err: fmt.Errorf("%s has %w", f.source, ErrNoRepository)}
+	failures = slices.CompactFunc(slices.DeleteFunc(failures, func(err error) bool { return err == nil }),
+		func(left, right error) bool { return left.Error() == right.Error() })
 	return nil, fmt.Errorf("cannot read the ledger: %w", cmp.Or(errors.Join(failures...), notListed))
 }
 

@@ -1,6 +1,7 @@
 // Histograms of key ages and view ages.
 
 import { createNote, createShape, formatCount, formatSeconds, setContent } from "./dom.js";
+import { createKeyOmission } from "./omissions.js";
 
 const [plotLeft, plotWidth, plotHeight, maxBarHeight] = [8, 344, 96, 64];
 
@@ -25,7 +26,8 @@ function createHistogram(values, { maxValue, binCount, zones, formatTick, noun }
     const height = Math.max(2, maxBarHeight * count / Math.max(...counts));
     const { style } = zones.findLast((zone) => center >= zone.start);
     return [
-      createShape("rect", { class: style, x: getX(center) - binWidth / 2 + 1, y: plotHeight - height, width: binWidth - 2, height, rx: 1.5 },
+      createShape("rect", { class: style, x: getX(center) - binWidth / 2 + 1, y: plotHeight - height, width: binWidth - 2,
+        height, rx: 1.5 },
         createShape("title", {}, formatCount(count, noun))),
       createShape("text", { x: getX(center), y: plotHeight - height - 3 }, count),
     ];
@@ -35,14 +37,15 @@ function createHistogram(values, { maxValue, binCount, zones, formatTick, noun }
 
 export function renderKeyAges(model) {
   const keys = model.keys.filter((key) => key.lifetimeSeconds > 0);
-  if (keys.length === 0) return setContent("key-ages", createNote("No CA reports an active key."));
+  if (keys.length === 0) return setContent("key-ages", createNote("No active key is known."), createKeyOmission(model));
   const oldest = keys.reduce((left, right) => right.ageSeconds > left.ageSeconds ? right : left);
   const isUniform = keys.every((key) => Math.abs(key.lifetimeSeconds - oldest.lifetimeSeconds) < 1);
   setContent("key-ages", createHistogram(keys.map((key) => key.ageSeconds / key.lifetimeSeconds), {
     maxValue: 1.2, binCount: 12, noun: "key",
-    zones: [{ start: 0, style: "ok", label: "current" }, { start: 0.7, style: "active", label: "due" }, { start: 1, style: "error", label: "overdue" }],
+    zones: [{ start: 0, style: "ok", label: "current" }, { start: 0.7, style: "active", label: "due" },
+      { start: 1, style: "error", label: "overdue" }],
     formatTick: (fraction) => isUniform ? formatSeconds(fraction * oldest.lifetimeSeconds) : `${Math.round(100 * fraction)}%`,
-  }), createNote(`Oldest: ${oldest.router}, ${formatSeconds(oldest.ageSeconds)}`));
+  }), createNote(`Oldest: ${oldest.router}, ${formatSeconds(oldest.ageSeconds)}`), createKeyOmission(model));
 }
 
 export function renderViewAges({ signers }) {
@@ -51,7 +54,8 @@ export function renderViewAges({ signers }) {
   const oldest = signers.reduce((left, right) => getViewAge(right) > getViewAge(left) ? right : left);
   setContent("view-ages", createHistogram(signers.map((router) => getViewAge(router) / router.cycle_seconds), {
     maxValue: 2.4, binCount: 12, noun: "view",
-    zones: [{ start: 0, style: "ok", label: "fresh" }, { start: 1, style: "active", label: "fresh, refresh missed" }, { start: 2, style: "error", label: "stale" }],
+    zones: [{ start: 0, style: "ok", label: "fresh" }, { start: 1, style: "active", label: "fresh, refresh missed" },
+      { start: 2, style: "error", label: "stale" }],
     formatTick: (cycles) => formatCount(cycles, "cycle"),
   }), createNote(`Oldest: ${oldest.name}, ${getViewAge(oldest) === Infinity ? "expired" : formatSeconds(getViewAge(oldest))}`));
 }

@@ -4,7 +4,8 @@
 export const getElement = (id) => document.getElementById(id);
 
 // listNodes drops the absent items of content and turns its strings and numbers into text nodes.
-const listNodes = (content) => content.flat().filter((item) => item || item === 0).map((item) => item instanceof Node ? item : new Text(item));
+const listNodes = (content) => content.flat(Infinity)
+  .filter((item) => item || item === 0).map((item) => item instanceof Node ? item : new Text(item));
 
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
@@ -68,8 +69,11 @@ export const createNote = (text, style = "muted") => createElement("p", { class:
 
 const stateStyles = new Map(Object.entries({
   ok: ["valid", "verified", "fresh", "signing", "done", "active"],
-  warning: ["stale", "pending", "unknown-key", "warning", "no key", "preempted", "frozen", "overridden", "draining", "revoking", "exposed"],
-  error: ["invalid", "bad-signature", "withdrawn-key", "expired", "critical", "unreachable", "overdue", "emergency", "quarantined", "revoked"],
+  warning: ["stale", "pending", "unknown-key", "warning", "no key", "preempted", "frozen", "overridden", "draining", "revoking", "exposed",
+    "filtered", "fallback", "unconfirmed"],
+  error: ["invalid", "bad-signature", "withdrawn-key", "expired", "critical", "unreachable", "overdue", "emergency",
+    "quarantined", "revoked",
+    "not-attested", "revoked key", "missed revocation", "key still in use"],
   active: ["best"],
 }).flatMap(([style, states]) => states.map((state) => [state, style])));
 
@@ -79,6 +83,12 @@ export function createBadge(state, style = stateStyles.get(state) ?? "muted") {
 
 export const formatNumber = (value) => value.toLocaleString("en");
 export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+
+// formatList names the first few of count items.
+export function formatList(names, count = names.length, maxCount = 5) {
+  const shown = names.slice(0, maxCount);
+  return shown.join(", ") + (count > shown.length ? ` and ${formatNumber(count - shown.length)} more` : "");
+}
 
 export const formatTime = (timestamp) => timestamp ? new Date(timestamp).toISOString().slice(0, 19).replace("T", "\u00a0") : "";
 

@@ -3,7 +3,7 @@
 import { createBadge, createElement, createShape, formatCount, setContent } from "./dom.js";
 import { filterRouters } from "./routers.js";
 
-const [width, height, margin] = [520, 500, 32];
+const [width, height, margin] = [520, 500, 48];
 const islandColorCount = 6;
 const maxLabelledNetworks = 40;
 const maxPairEvaluations = 3e7;
@@ -13,7 +13,8 @@ let layout = { signature: "", points: new Map() };
 // computeLayout is a deterministic force-directed layout. Signed links attract
 // more strongly than legacy ones, so that each island forms a cluster.
 function computeLayout({ networks, links }) {
-  const points = networks.map((_, index) => ({ x: Math.sqrt(index) * Math.cos(2.4 * index), y: Math.sqrt(index) * Math.sin(2.4 * index), forceX: 0, forceY: 0, degree: 0 }));
+  const points = networks.map((_, index) =>
+    ({ x: Math.sqrt(index) * Math.cos(2.4 * index), y: Math.sqrt(index) * Math.sin(2.4 * index), forceX: 0, forceY: 0, degree: 0 }));
   const pointsByASN = new Map(networks.map((asn, index) => [asn, points[index]]));
   const edges = links.map(({ asns, signed }) => [...asns.map((asn) => pointsByASN.get(asn)), signed ? 1.2 : 0.3]);
   for (const [first, second] of edges) {
@@ -67,11 +68,14 @@ export function renderIslands({ topology, islandIndexes }) {
     const { x, y, degree } = layout.points.get(asn);
     const radius = (2 + 0.6 * Math.sqrt(degree)) * (isLabelled ? 3 : 1);
     return createShape("g", {},
-      createShape("circle", { cx: x, cy: y, r: radius, class: getStyle(asn), click: () => filterRouters(`AS${asn}`) }, createShape("title", {}, `AS${asn}`)),
+      createShape("circle", { cx: x, cy: y, r: radius, class: getStyle(asn), click: () => filterRouters(`AS${asn}`) },
+        createShape("title", {}, `AS${asn}`)),
       isLabelled && createShape("text", { x, y: y + radius + 12 }, `AS${asn}`));
   };
-  setContent("island-graph", links.filter((link) => !link.signed).map(createLine), links.filter((link) => link.signed).map(createLine), networks.map(createVertex));
+  setContent("island-graph", links.filter((link) => !link.signed).map(createLine),
+    links.filter((link) => link.signed).map(createLine), networks.map(createVertex));
   setContent("islands", islands.map((asns, index) => createElement("button",
-    { class: `badge ${getStyle(asns[0])}`, click: () => filterRouters(`island ${index + 1}`) }, `Island ${index + 1}: ${formatCount(asns.length, "network")}`)),
+    { class: `badge ${getStyle(asns[0])}`, click: () => filterRouters(`island ${index + 1}`) },
+      `Island ${index + 1}: ${formatCount(asns.length, "network")}`)),
   createBadge(`Legacy: ${formatCount(networks.length - islandIndexes.size, "network")}`));
 }

@@ -6,6 +6,7 @@ import { bindQueryForm } from "./poller.js";
 const hopExplanations = {
   "verified": "Signed with a published key of this AS",
   "bad-signature": "The signature does not match the path",
+  "not-attested": "The signature does not cover this prefix",
   "unknown-key": "The view has no such key for this AS",
   "withdrawn-key": "The key was revoked or has expired",
   "unsigned": "No signature reached this router",
@@ -13,9 +14,12 @@ const hopExplanations = {
 const stateExplanations = {
   valid: "Every hop verifies in a fresh view.",
   stale: "Every hop verifies, but the view is stale.",
-  unsigned: "The path crossed a router that does not sign.",
-  pending: "Not used until a missing key arrives.",
-  invalid: "Not used.",
+};
+const fallbackCauses = {
+  key_unavailable: "it cannot get a view that decides on that key",
+  drain_stalled: "the peer did not re-sign them during a rollover",
+  key_retired: "the peer still used that key after a scheduled rollover",
+  peer_key_revoked: "the peer signs with a key that the view does not hold",
 };
 
 const [routerInput, prefixInput] = [getElement("route-router"), getElement("route-prefix")];
@@ -25,18 +29,47 @@ function createHop({ asn, count, ski, result }) {
     createSKI(ski), createElement("small", {}, hopExplanations[result]));
 }
 
-function createRoute(route) {
-  const facts = [`local preference ${route.local_pref}`, `origin ${route.origin_state}`,
-    route.retained && "retained by graceful restart", route.communities && `communities ${route.communities.join(" ")}`];
+// explainUnsigned gives only the causes that the router knows.
+function explainUnsigned(route, { bgpsec, bgpsec_peers: bgpsecPeers = [], fallbacks = [] }) {
+  if (!bgpsec) return "This router does not run BGPsec.";
+  const fallback = fallbacks.find(({ peer, key, whole_session: isWholeSession }) =>
+    peer === route.peer && (isWholeSession || route.as_path.includes(key.asn)));
+  if (fallback) {
+    const routes = fallback.whole_session ? "all routes unsigned, because of" : "unsigned routes in place of those under";
+    return `Fallback: this router asked ${route.peer} for ${routes} key ${fallback.key.ski.slice(0, 12)} of AS${fallback.key.asn}: `
+      + `${fallbackCauses[fallback.reason] ?? fallback.reason}.`;
+  }
+  if (!bgpsecPeers.includes(route.peer)) return `The session with ${route.peer} has no BGPsec.`;
+  return `${route.peer} sent it without signatures: it or an earlier router does not sign, or is in fallback.`;
+}
+
+function listFacts(route) {
+  return [
+    `origin ${route.origin_state}`,
+    route.peer && `local preference ${route.local_pref}`,
+    route.blackhole ? "blackhole" : route.next_hop && `next hop ${route.next_hop}`,
+    route.signature_format && `signature format ${route.signature_format}${route.prefix_set ? `,
+      set size ${route.prefix_set.length}` : ""}`,
+    route.communities && `communities ${route.communities.join(" ")}`,
+    route.retained && "retained by graceful restart",
+    route.customers_only && "not for providers and peers",
+  ].filter(Boolean);
+}
+
+function createRoute(route, report) {
+  const explanation = route.state === "unsigned" && route.peer ? explainUnsigned(route, report) : stateExplanations[route.state];
   return createElement("div", { class: "route", "data-key": route.peer },
-    createElement("b", {}, route.peer ? `From ${route.peer} ` : "Originated here "), createBadge(route.state), " ", route.best && createBadge("best"),
-    route.peer && createElement("small", {}, ` ${stateExplanations[route.state] ?? ""} (${facts.filter(Boolean).join(", ")})`),
+    createElement("b", {}, route.peer ? `From ${route.peer} ` : "Originated here "), createBadge(route.state), " ",
+    route.best && createBadge("best"), explanation && createElement("span", { class: "muted" }, ` ${explanation}`),
+    route.reason && createNote(`Not used: ${route.reason}`, "error"),
+    createElement("div", { class: "facts" },
+      listFacts(route).map((fact) => createElement("small", { class: fact === "origin invalid" ? "error" : "" }, fact))),
     createElement("ol", { class: "hops" }, (route.hops ?? []).map(createHop)));
 }
 
-function createRoutes(detail, query) {
-  if (!detail.routes?.length) return createNote(`${query.get("router")} has no route to ${query.get("prefix")}.`);
-  return [createNote(`${detail.prefix} at ${query.get("router")}`), ...detail.routes.map(createRoute)];
+function createRoutes(report, query) {
+  if (!report.routes?.length) return createNote(`${query.get("router")} has no route to ${query.get("prefix")}.`);
+  return [createNote(`${report.prefix} at ${query.get("router")}`), report.routes.map((route) => createRoute(route, report))];
 }
 
 export function selectRouter(name) {

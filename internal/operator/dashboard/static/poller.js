@@ -6,6 +6,41 @@ const pollIntervalMs = 1000;
 const outdatedAfterMs = 4500;
 const requestTimeoutMs = 15000;
 
+// linkedPanel is the panel that the page's URL asks for. It is kept in view while the page fills, until the user acts.
+let linkedPanel;
+for (const type of ["wheel", "pointerdown", "keydown"]) addEventListener(type, () => linkedPanel = undefined, { passive: true });
+history.scrollRestoration = "manual";
+
+export function linkPanel(element) {
+  const panel = element.closest("section");
+  if (!linkedPanel || panel.compareDocumentPosition(linkedPanel) & Node.DOCUMENT_POSITION_FOLLOWING) linkedPanel = panel;
+  setTimeout(() => linkedPanel = undefined, requestTimeoutMs);
+}
+
+export const showLinkedPanel = () => linkedPanel?.scrollIntoView();
+
+export const getPageParameter = (name) => new URLSearchParams(location.search).get(name) ?? "";
+
+export function setPageParameter(name, value) {
+  const url = new URL(location);
+  if (value) url.searchParams.set(name, value);
+  else url.searchParams.delete(name);
+  history.replaceState(null, "", url);
+}
+
+// Only some browsers clear a search field on Escape.
+addEventListener("keydown", ({ key, target }) => {
+  if (key !== "Escape" || !(target instanceof HTMLInputElement)) return;
+  target.value = "";
+  target.dispatchEvent(new Event("input", { bubbles: true }));
+});
+
+// describeError replaces the browser's messages about a failed request.
+function describeError(error) {
+  if (error.name === "TimeoutError") return "the request has not been answered";
+  return error.name === "Error" ? error.message : "the dashboard's server does not answer";
+}
+
 // startPolling passes each answer from url to showResult, and the reason to showFailure when
 // there is no recent one. It returns a function that stops it.
 export function startPolling(url, showResult, showFailure, intervalMs = pollIntervalMs) {
@@ -21,7 +56,7 @@ export function startPolling(url, showResult, showFailure, intervalMs = pollInte
       if (!response.ok) throw new Error(result.error);
       if (!controller.signal.aborted) showResult(result);
     } catch (error) {
-      reportFailure(error.message);
+      reportFailure(describeError(error));
     } finally {
       clearTimeout(timer);
       setTimeout(poll, intervalMs);
@@ -37,18 +72,28 @@ export function bindQueryForm(formID, resultID, path, createContent, intervalMs)
   const form = getElement(formID);
   const inputs = [...form.querySelectorAll("input")];
   let stopPolling;
-  form.addEventListener("submit", (event) => {
-    event.preventDefault();
+  function startQuery() {
     stopPolling?.();
     const query = new URLSearchParams(inputs.map((input) => [input.name, input.value.trim()]));
-    const pageQuery = new URLSearchParams(location.search);
-    query.forEach((value, name) => value ? pageQuery.set(name, value) : pageQuery.delete(name));
-    history.replaceState(null, "", `?${pageQuery}`);
-    if ([...query.values()].includes("")) return setContent(resultID);
-    setContent(resultID, createNote("Loading…"));
-    stopPolling = startPolling(`${path}?${query}`, (result) => setContent(resultID, createContent(result, query)),
-      (reason) => setContent(resultID, createNote(reason, "error")), intervalMs);
+    const isComplete = ![...query.values()].includes("");
+    query.forEach((value, name) => setPageParameter(name, isComplete && value));
+    if (!isComplete) return setContent(resultID);
+    const showContent = (content) => {
+      setContent(resultID, content);
+      showLinkedPanel();
+    };
+    showContent(createNote("Loading…"));
+    stopPolling = startPolling(`${path}?${query}`, (result) => showContent(createContent(result, query)),
+      (reason) => showContent(createNote(reason, "failure error")), intervalMs);
+  }
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    startQuery();
   });
-  for (const input of inputs) input.value = new URLSearchParams(location.search).get(input.name) ?? "";
-  if (inputs.every((input) => input.value)) form.requestSubmit();
+  form.addEventListener("input", ({ target }) => target.value === "" && startQuery());
+  for (const input of inputs) input.value = getPageParameter(input.name);
+  if (inputs.every((input) => input.value)) {
+    linkPanel(form);
+    startQuery();
+  }
 }
