@@ -27,6 +27,8 @@ import (
 const (
 	alarmOriginsRetained = "origins_retained"
 	maxMirrorInterval    = 10 * time.Second
+	// departureRefreshTimeout leaves most of the publisher's attempt for signing the copies.
+	departureRefreshTimeout = 750 * time.Millisecond
 	// keeperPollInterval is how often a request checks whether the keeper has done what it waits for.
 	keeperPollInterval = 10 * time.Millisecond
 )
@@ -126,15 +128,19 @@ func (k *originKeeper) SelectROAs(ctx context.Context, input publisher.Retention
 	k.mutex.Lock()
 	hasDeparture := k.selector.recordDepartures(input)
 	k.mutex.Unlock()
+	var refreshErr error
 	if hasDeparture {
-		if err := k.refreshMirror(ctx); err != nil {
-			return nil, err
-		}
+		refresh, cancel := context.WithTimeout(ctx, departureRefreshTimeout)
+		defer cancel()
+		refreshErr = k.refreshMirror(refresh)
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if k.readAt == 0 {
-		return input.Published, nil
+		return input.Published, refreshErr
+	}
+	if refreshErr != nil {
+		k.node.Daemon.Logger.Warn("the ROAs of a removed member are copied from an earlier read", "error", refreshErr)
 	}
 	return k.selector.selectROAs(input, time.Now()), nil
 }

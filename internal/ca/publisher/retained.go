@@ -2,19 +2,25 @@ package publisher
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
 const (
 	alarmOriginsNotPublished = "origins_not_published"
-	// retentionTimeout is the longest that one attempt to retain ROAs takes, and that failed ones delay a member's revocation.
+	// retentionTimeout limits the preparation of retained ROAs. A new Desired ends it sooner.
 	retentionTimeout = 10 * time.Second
+	// removalTimeout replaces it for the delta that removes a member's certificate.
+	removalTimeout = 2 * time.Second
+	// desiredPollInterval is how often a preparation checks for a new Desired.
+	desiredPollInterval = 20 * time.Millisecond
 	// retainedPrefixFormat starts the file name of a retained ROA, so the repository remembers whose it is.
 	retainedPrefixFormat = "member%d-"
 )
@@ -43,8 +49,6 @@ type retention struct {
 	// published is the content of objects.
 	objects   objectSet
 	published RetainedROAs
-	// delayedSince is the start of the first failed attempt that delays the removal of a certificate, or zero.
-	delayedSince time.Time
 }
 
 // SetRetentionSource makes the point hold the ROAs that source selects. It must be called before Run.
@@ -55,8 +59,8 @@ func (p *Publisher) SetRetentionSource(source RetentionSource) {
 // ReviewRetention makes the Publisher consult its RetentionSource again.
 func (p *Publisher) ReviewRetention() { p.desired.notifyConsumer() }
 
-// publishWithRetainedROAs publishes desired in one delta with the retained ROAs, so that no view lacks both a member's ROAs and
-// their copies. It returns an error if desired should not be published without them yet.
+// publishWithRetainedROAs tries to publish desired in one delta with the retained ROAs, so that no view lacks both a member's
+// ROAs and their copies. After a failure the caller publishes desired alone, and a later attempt adds the copies.
 func (p *Publisher) publishWithRetainedROAs(ctx context.Context, desired *Desired) error {
 	r := p.retention
 	if r == nil || p.lostROAs != nil {
@@ -66,24 +70,22 @@ func (p *Publisher) publishWithRetainedROAs(ctx context.Context, desired *Desire
 	if err != nil {
 		return err
 	}
-	startedAt := time.Now()
 	err = p.publishSelectedROAs(ctx, desired, input)
-	p.options.Alarms.Set(err != nil, alarmOriginsNotPublished, daemon.SeverityCritical, fmt.Sprint(err))
+	p.options.Alarms.Set(err != nil && !errors.Is(err, context.Canceled), alarmOriginsNotPublished, daemon.SeverityCritical, fmt.Sprint(err))
 	r.source.ConfirmROAs(r.listPublished(p.point.Load()))
 	if err != nil {
 		p.isReadBackNeeded.Store(true)
 	}
-	if err == nil || !input.removesKey() {
-		r.delayedSince = time.Time{}
-		return nil
+	return nil
+}
+
+// cancelWhenReplaced calls cancel once desired is no longer the latest, since its successor may be a revocation.
+func (p *Publisher) cancelWhenReplaced(ctx context.Context, desired *Desired, cancel context.CancelFunc) {
+	for clock.Sleep(ctx, desiredPollInterval) {
+		if p.GetDesired() != desired {
+			cancel()
+		}
 	}
-	if r.delayedSince.IsZero() {
-		r.delayedSince = startedAt
-	}
-	if time.Since(r.delayedSince) >= retentionTimeout {
-		return nil
-	}
-	return err
 }
 
 func (i RetentionInput) removesKey() bool {
@@ -111,8 +113,15 @@ func (p *Publisher) describePublication(desired *Desired) (RetentionInput, error
 }
 
 func (p *Publisher) publishSelectedROAs(ctx context.Context, desired *Desired, input RetentionInput) error {
-	preparation, cancel := context.WithTimeout(ctx, retentionTimeout)
+	timeout := retentionTimeout
+	if input.removesKey() {
+		timeout = removalTimeout
+	}
+	preparation, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	if !input.removesKey() {
+		go p.cancelWhenReplaced(preparation, desired, cancel)
+	}
 	selected, err := p.retention.source.SelectROAs(preparation, input)
 	if err != nil {
 		return err

@@ -46,7 +46,7 @@ func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFu
 	p.waitForNextManifest(ctx)
 	desired := p.waitForDesired(ctx)
 	if err := p.publishWithRetainedROAs(ctx, desired); err != nil {
-		return 0, fmt.Errorf("retain the ROAs of a removed member: %w", err)
+		return 0, fmt.Errorf("prepare the members' certificates: %w", err)
 	}
 	if err := p.publishCertificates(ctx, desired); err != nil {
 		return 0, fmt.Errorf("publish: %w", err)

@@ -1,0 +1,80 @@
+package publisher
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+// faultySource retains one payload, unless it has a fault.
+type faultySource struct {
+	fault atomic.Pointer[func(context.Context) error]
+	// removalCount counts the attempts that precede the removal of a certificate.
+	faultCount, removalCount atomic.Int32
+}
+
+func (s *faultySource) SelectROAs(ctx context.Context, input RetentionInput) (RetainedROAs, error) {
+	if input.removesKey() {
+		s.removalCount.Add(1)
+	}
+	if fault := s.fault.Load(); fault != nil {
+		s.faultCount.Add(1)
+		return nil, (*fault)(ctx)
+	}
+	if len(input.Next) > 0 {
+		return nil, nil
+	}
+	return RetainedROAs{testASN: createPayloads(1)}, nil
+}
+
+func (s *faultySource) ConfirmROAs(RetainedROAs) {}
+
+func TestMemberRevocationDoesNotWaitForFailedROACopies(t *testing.T) {
+	for name, fault := range map[string]func(context.Context) error{
+		"error": func(context.Context) error { return assert.AnError },
+		"hang":  func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, source := createConnected(t), &faultySource{}
+			p.SetRetentionSource(source)
+			publish := func(certificates map[string][]byte) <-chan struct{} {
+				acknowledged := make(chan struct{}, 100)
+				p.SetDesired(&Desired{Certificates: certificates, Acknowledge: func(context.Context, model.Position) {
+					acknowledged <- struct{}{}
+				}})
+				return acknowledged
+			}
+			member := testutil.Must(p.GetIssuer().IssueCACertificate(createIssuer().Certificate.GetCAKey(), rpki.CATemplate{
+				Validity: ComputeValidity(time.Now(), day), Resources: rpki.NewAllResources(),
+				RepositoryURI: publication.FormatPointURI("localhost", testASN), NotificationURI: p.GetIssuer().Certificate.NotificationURI,
+			}))
+			certified := publish(map[string][]byte{"member.cer": member.Raw})
+			startTask(t, func() error {
+				return p.Run(t.Context(), func(context.Context) bool { return false }, func(context.Context, ReadBack) error { return nil })
+			})
+			testutil.ReceiveValue(t, time.Minute, certified)
+			source.fault.Store(&fault)
+			p.ReviewRetention()
+			testutil.WaitUntil(t, time.Minute, "an attempt has started", func() bool { return source.faultCount.Load() > 0 })
+
+			testutil.ReceiveValue(t, retentionTimeout/2, publish(nil))
+			require.EqualValues(t, 1, source.removalCount.Load())
+			require.True(t, slices.ContainsFunc(p.options.Alarms.List(), func(alarm daemon.Alarm) bool {
+				return alarm.Code == alarmOriginsNotPublished
+			}))
+			source.fault.Store(nil)
+			testutil.WaitUntil(t, time.Minute, "the copies follow", func() bool { return len(p.validatePoint(t).ROAs) == 1 })
+		})
+	}
+}
