@@ -169,3 +169,18 @@ func TestUnchangedKernelRoutesAreNotWrittenAgain(t *testing.T) {
 	testutil.WaitUntil(t, convergenceTimeout, "the write is counted", func() bool { return r.fetchKernelWriteCount() > writeCount })
 	require.Never(t, func() bool { return r.fetchKernelWriteCount() > writeCount+1 }, time.Second, 100*time.Millisecond)
 }
+
+func TestKernelRoutesOfAnEarlierProcessStayWhileATableArrives(t *testing.T) {
+	const restartTime, gracefulRestartCapability = 2 * time.Second, 64
+	r := startBorderRouter(t, kernelSettings+"restart_time = '"+restartTime.String()+"'\n")
+	r.installRemotePrefixes()
+	r.stopProcess()
+	r.startRouter("10.0.0.1", r.settings)
+	primary := r.primary.dialRouter("198.19.1.1", 64501, gracefulRestartCapability, 2, 0, 120)
+	for index := range 50 {
+		primary.announceRoute(fmt.Sprintf("198.18.%d.0/24", 100+index), "198.19.1.2", bgp.Attributes{})
+		time.Sleep(restartTime / 20)
+		require.Equal(t, "198.19.1.2", r.getGateway(remoteAddress), "after %d routes", index+1)
+	}
+	r.waitForGateway(remoteAddress, defaultGateway) // The table has stalled.
+}

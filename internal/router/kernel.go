@@ -42,7 +42,14 @@ func (r *router) openKernel() (err error) {
 func (r *router) followKernel(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	if r.kernel.writer != nil {
-		group.Go(func() error { return r.kernel.writer.Run(ctx, r.advertising, r.config.RestartTime.Duration()) })
+		cleanup := make(chan struct{})
+		group.Go(func() error { return r.kernel.writer.Run(ctx, r.advertising, cleanup) })
+		group.Go(func() error {
+			if r.waitForKernelCleanup(ctx) {
+				close(cleanup)
+			}
+			return nil
+		})
 	}
 	var closing sync.WaitGroup
 	defer closing.Wait()

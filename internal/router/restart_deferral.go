@@ -19,6 +19,8 @@ const deferralPollInterval = 100 * time.Millisecond
 type awaitedTables struct {
 	// dialledCount and passiveCount count peers without a session, and sendingCount those that have not finished their table.
 	dialledCount, passiveCount, sendingCount int
+	// restartingCount counts the restarted peers, which send their tables only after this router's End-of-RIB.
+	restartingCount int
 	// routeCount counts the prefixes received from all peers.
 	routeCount int
 }
@@ -62,6 +64,8 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 				awaited.dialledCount++
 			case p.receiver.AwaitsEndOfRIB() && !current.session.Remote.Restarting || counts.States[model.RoutePending] > 0:
 				awaited.sendingCount++
+			case p.receiver.AwaitsEndOfRIB():
+				awaited.restartingCount++
 			}
 		}
 	})
@@ -96,6 +100,26 @@ func (r *router) deferAdvertising(ctx context.Context) {
 		case <-time.After(deferralPollInterval):
 		}
 	}
+}
+
+// waitForKernelCleanup returns true once an earlier process's kernel routes are no longer needed: restart_time after
+// the first advertisement, or later while a peer's table makes progress. It returns false if ctx ends first.
+func (r *router) waitForKernelCleanup(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-r.advertising:
+	}
+	deferral := restartDeferral{stallTimeout: r.config.RestartTime.Duration(), limit: time.Duration(r.cycle)}
+	for start := clock.Now(); clock.Sleep(ctx, deferralPollInterval); {
+		awaited, elapsed := r.readAwaitedTables(), clock.Now()-start
+		awaited.sendingCount += awaited.restartingCount
+		_, isComplete := deferral.advance(awaited, elapsed)
+		if isComplete && elapsed >= deferral.stallTimeout {
+			return true
+		}
+	}
+	return false
 }
 
 func isClosed(channel <-chan struct{}) bool {

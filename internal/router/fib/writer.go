@@ -164,8 +164,8 @@ func (w *Writer) GetStatus() (status Status) {
 }
 
 // Run writes to the kernel from when start is closed; until then, an earlier process's routes
-// forward the traffic. cleanupDelay later it removes those that have no selected route.
-func (w *Writer) Run(ctx context.Context, start <-chan struct{}, cleanupDelay time.Duration) error {
+// forward the traffic. Once cleanup is closed too, it removes those that have no selected route.
+func (w *Writer) Run(ctx context.Context, start, cleanup <-chan struct{}) error {
 	kernel, err := openKernelTable(w.tracker.monitor.table)
 	if err != nil {
 		return err
@@ -186,16 +186,16 @@ func (w *Writer) Run(ctx context.Context, start <-chan struct{}, cleanupDelay ti
 		w.isStarted.Store(true)
 		chunks := make(chan dumpChunk)
 		workers.Go(func() { w.dumpOnDemand(ctx, chunks) })
-		w.processEvents(ctx, kernel, chunks, cleanupDelay)
+		w.processEvents(ctx, kernel, chunks, cleanup)
 	case <-ctx.Done():
 	}
 	workers.Wait()
 	return group.Wait()
 }
 
-func (w *Writer) processEvents(ctx context.Context, kernel *kernelTable, chunks <-chan dumpChunk, cleanupDelay time.Duration) {
-	retryTicks, backupTicks, cleanupTimeout := time.Tick(retryDelay), time.Tick(backupInterval), time.After(cleanupDelay)
-	var retryTimeout <-chan time.Time
+func (w *Writer) processEvents(ctx context.Context, kernel *kernelTable, chunks <-chan dumpChunk, cleanup <-chan struct{}) {
+	retryTicks, backupTicks := time.Tick(retryDelay), time.Tick(backupInterval)
+	var retryTimeout, cleanupTimeout <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -217,6 +217,9 @@ func (w *Writer) processEvents(ctx context.Context, kernel *kernelTable, chunks 
 			w.queueRefused()
 		case <-backupTicks:
 			w.refreshBackups()
+		case <-cleanup:
+			cleanup = nil
+			cleanupTimeout = time.After(0)
 		case <-cleanupTimeout:
 			if w.GetStatus().QueuedCount > 0 { // A queued prefix may still use an earlier process's group.
 				cleanupTimeout = time.After(time.Second)
