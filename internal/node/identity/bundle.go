@@ -15,8 +15,11 @@ const (
 	MaxTrustUpdateBytes = 8 << 20
 	// maxMemberSectionBytes limits the DER of all members' blocks, so that the root's always fit.
 	maxMemberSectionBytes = 5 << 20
-	// maxMemberListBytes limits the DER of one member's CRLs. That is about 400 identities revoked within a year.
-	maxMemberListBytes = 64 << 10
+	// maxMemberListBytes limits the DER of one member's CRLs. CheckIssuanceQuota keeps those of two hosts below it.
+	maxMemberListBytes = 256 << 10
+	// A member's CRLs of up to reservedMemberBytes may use the last reservedSectionBytes, so that others cannot crowd them out.
+	reservedMemberBytes  = 4 << 10
+	reservedSectionBytes = 2 << 20
 )
 
 // bundle is the parsed content of a ca_file or a trust update.
@@ -153,17 +156,20 @@ func (b *bundle) findMemberAuthority(keyID []byte) *x509.Certificate {
 }
 
 func (b *bundle) fitsMemberLimits(member *x509.Certificate) bool {
-	var memberBytes, totalBytes int
+	var memberBytes, listBytes, authorityBytes int
 	for _, authority := range b.memberAuthorities {
-		totalBytes += len(authority.Raw)
+		authorityBytes += len(authority.Raw)
 	}
 	for _, list := range b.memberLists {
-		totalBytes += len(list.Raw)
+		listBytes += len(list.Raw)
 		if bytes.Equal(list.AuthorityKeyId, member.SubjectKeyId) {
 			memberBytes += len(list.Raw)
 		}
 	}
-	return memberBytes <= maxMemberListBytes && totalBytes <= maxMemberSectionBytes
+	if memberBytes > reservedMemberBytes && listBytes > maxMemberSectionBytes-reservedSectionBytes {
+		return false
+	}
+	return memberBytes <= maxMemberListBytes && listBytes+authorityBytes <= maxMemberSectionBytes
 }
 
 // removeExpiredMembers drops the members' CRLs that list only expired certificates, and the authorities without a CRL.

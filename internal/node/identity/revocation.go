@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/hex"
+	"fmt"
 	"math/big"
 	"slices"
 	"strings"
@@ -46,6 +47,34 @@ func (a *Authority) RecordCertificate(certificatePEM []byte) error {
 		})
 	}
 	return nil
+}
+
+// CheckIssuanceQuota refuses a new identity of a member if a CRL of all its identities might then be too large to
+// publish. The quota applies here so that it need not refuse a revocation. It never refuses a renewal.
+func (a *Authority) CheckIssuanceQuota(holder Identity) error {
+	// These bound the DER of a CRL entry, and what a subject entry adds to it besides the URI.
+	const entryBytes, extensionBytes = 40, 22
+	const quotaBytes = maxMemberListBytes/2 - 1<<10
+	listBytes := 2*entryBytes + extensionBytes + len(holder.String())
+	holders := map[string]bool{}
+	for _, issued := range a.issued {
+		isExpired := !issued.NotAfter.IsZero() && time.Now().After(issued.NotAfter)
+		if issued.RevokedAt.IsZero() && isExpired || !issued.RevokedAt.IsZero() && coversOnlyExpiredLeaves(issued.RevokedAt) {
+			continue
+		}
+		if !issued.isSubjectEntry() {
+			listBytes += entryBytes
+		}
+		if !holders[issued.Holder] {
+			listBytes += entryBytes + extensionBytes + len(issued.Holder)
+		}
+		holders[issued.Holder] = true
+	}
+	if a.asn == FederationASN || holders[holder.String()] || listBytes <= quotaBytes {
+		return nil
+	}
+	return fmt.Errorf("AS%d has %d TLS identities that are valid or were revoked within a year, and could not revoke more: "+
+		"reuse one of their names", a.asn, len(holders))
 }
 
 // LookUpRequestKey reports whether a recorded certificate holds the key of a

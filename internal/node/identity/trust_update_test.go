@@ -2,6 +2,7 @@ package identity
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -197,6 +198,54 @@ func TestMemberRevocationsAreBoundedAndExpireWithTheirCertificates(t *testing.T)
 		time.Sleep(3 * clockSkewMargin)
 		require.Empty(t, testutil.Must(node.MergeTrustUpdates(update, nil)))
 	})
+}
+
+// exhaustIssuanceQuota issues identities until the quota refuses one, revokes them all, and returns their number.
+func exhaustIssuanceQuota(t *testing.T, member *Authority, namePrefix string) (count int) {
+	holder := Identity{ASN: member.asn, Role: RoleOperator, Name: namePrefix + "0"}
+	for member.CheckIssuanceQuota(holder) == nil {
+		require.NoError(t, member.RecordCertificate(testutil.Must(member.IssueLeaf(holder.Role, holder.Name)).CertificatePEM))
+		member.issued[len(member.issued)-1].RevokedAt = time.Now() // One CRL for all, instead of one per RevokeLeaves.
+		member.issued = append(member.issued,
+			issuedCertificate{Holder: holder.String(), Serial: computeSubjectSerial(holder.String()).Bytes(), RevokedAt: time.Now()})
+		count++
+		holder.Name = fmt.Sprint(namePrefix, count)
+	}
+	require.NoError(t, member.signRevocationList())
+	return count
+}
+
+func TestEveryIdentityThatTwoHostsCanIssueCanBeRevoked(t *testing.T) {
+	root, member := createAuthorities()
+	node, standby := issueRouter(root), *member
+	var update []byte
+	expectedCount := 0
+	for namePrefix, host := range map[string]*Authority{"first": member, "standby": &standby} {
+		count := exhaustIssuanceQuota(t, host, namePrefix)
+		require.Greater(t, count, 800)
+		require.NoError(t, host.CheckIssuanceQuota(Identity{ASN: host.asn, Role: RoleOperator, Name: namePrefix + "0"}))
+		expectedCount += count
+		update = testutil.Must(node.MergeTrustUpdates(update, host.ExportTrustUpdate()))
+	}
+	require.Len(t, testutil.Must(ListRevocations(update)), expectedCount)
+}
+
+func TestLargeCRLsOfOtherMembersDoNotBlockARevocation(t *testing.T) {
+	_, member := createAuthorities()
+	var full bundle
+	for size := maxMemberListBytes; size > reservedMemberBytes; {
+		other := &x509.Certificate{SubjectKeyId: fmt.Append(nil, len(full.memberLists))}
+		extended := full
+		extended.memberLists = append(extended.memberLists, &x509.RevocationList{Raw: make([]byte, size), AuthorityKeyId: other.SubjectKeyId})
+		if extended.fitsMemberLimits(other) {
+			full = extended
+		} else {
+			size /= 2
+		}
+	}
+	full.memberLists = append(full.memberLists,
+		&x509.RevocationList{Raw: make([]byte, reservedMemberBytes), AuthorityKeyId: member.certificate.SubjectKeyId})
+	require.True(t, full.fitsMemberLimits(member.certificate))
 }
 
 func TestRevocationInCAFileOutlivesThatFile(t *testing.T) {

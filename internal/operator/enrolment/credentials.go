@@ -100,7 +100,10 @@ func IssueCredentials(directory, outputDirectory string, role identity.Role, nam
 		if len(hosts) == 0 {
 			hosts, _ = authority.FindLeafRecord(holder)
 		}
-		var err error
+		err := authority.CheckIssuanceQuota(holder)
+		if err != nil {
+			return &config.InputError{Err: err}
+		}
 		leaf, err = authority.IssueLeaf(role, name, hosts...)
 		if err != nil {
 			return &config.InputError{Err: err}
