@@ -132,6 +132,8 @@ func (m *mockFabric) startRouter() (settings ca.RouterConfig) {
 		func(_ *http.Request, activation api.KeyActivation) (api.SigningKeyStatus, error) {
 			return m.answerCall(settings.Name, activation), nil
 		})
+	httpapi.HandleJSON(mux, api.PathSigningKeyStop, httpapi.AllowSameNetwork(identity.RoleCA),
+		func(*http.Request, api.SigningKeyStop) (struct{}, error) { return struct{}{}, nil })
 	listener := testutil.Must(tls.Listen("tcp", settings.Address, credentials.NewServerConfig(true)))
 	startTask(f.t, func(ctx context.Context) error {
 		return httpapi.Serve(ctx, listener, mux, slog.New(slog.DiscardHandler))

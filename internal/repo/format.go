@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 )
@@ -67,6 +68,9 @@ func (r *replica) checkPeerFormats(ctx context.Context, version byte) error {
 			if err := r.transport.client.Get(ctx, peer.Address+api.PathRepoStatus, &status); err != nil {
 				return httpapi.Errorf(http.StatusServiceUnavailable,
 					"replica %s does not answer; start it with this release, or replace it", peer.Name)
+			}
+			if status.MaxFormatVersion < leaseFormatVersion {
+				return httpapi.Errorf(http.StatusServiceUnavailable, "replica %s: %s", peer.Name, model.UpgradeAdvice)
 			}
 			if status.MaxFormatVersion < version {
 				return httpapi.Errorf(http.StatusServiceUnavailable, "replica %s cannot read format version %d; upgrade it",

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
@@ -38,6 +39,7 @@ func (r *router) monitorRouting(ctx context.Context) error {
 			return nil
 		case now := <-ticks:
 			alarms.checkSessions(now)
+			alarms.checkReleases()
 			alarms.checkBFD()
 			alarms.checkRejections()
 			alarms.checkFormats()
@@ -98,6 +100,17 @@ func (a *routingAlarms) checkSessions(now time.Time) {
 	}
 	a.downSince = downSince
 	a.setAlarm("peer_down", severity, "BGP sessions are down", items)
+}
+
+// checkReleases reports the Pathseal peers that offer no feature, as every release since v0.2.0 offers some.
+func (a *routingAlarms) checkReleases() {
+	var items []string
+	for _, p := range a.router.peers.listPeers() {
+		if current := p.getLink(); current != nil && current.session.Remote.Markers && current.session.Remote.Features == 0 {
+			items = append(items, fmt.Sprintf("%q (AS%d)", p.config.Name, p.config.ASN))
+		}
+	}
+	a.setAlarm("peer_release_unsupported", daemon.SeverityWarning, model.UpgradeAdvice, items)
 }
 
 func (a *routingAlarms) checkBFD() {

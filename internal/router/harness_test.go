@@ -185,8 +185,14 @@ func (h *harness) post(client *httpapi.Client, path string, input any) error {
 	return client.Post(h.t.Context(), h.config.APIListen+path, input, nil)
 }
 
+func (h *harness) createActivation(key *testKey) api.KeyActivation {
+	activation := api.KeyActivation{PrivateKey: key.der, Lease: api.Lease{ASN: routerASN, LeaseID: api.LeaseID{Epoch: 1, Counter: 1}}}
+	require.NoError(h.t, activation.Lease.Sign(h.replica))
+	return activation
+}
+
 func (h *harness) deliver(key *testKey) {
-	require.NoError(h.t, h.post(h.ca, api.PathSigningKey, api.KeyActivation{PrivateKey: key.der}))
+	require.NoError(h.t, h.post(h.ca, api.PathSigningKey, h.createActivation(key)))
 }
 
 func (h *harness) reload() error {

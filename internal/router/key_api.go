@@ -22,15 +22,16 @@ func (r *router) registerKeyAPI() {
 	httpapi.HandleQuery(mux, "GET "+api.PathKeyUsage, httpapi.AllowRead, r.getKeyUsage)
 }
 
-// checkKeyRequest verifies a lease. The signer decides whether it is recent enough, or may be absent.
+// checkKeyRequest verifies a lease. The signer decides whether it is recent enough.
 func (r *router) checkKeyRequest(lease api.Lease) error {
 	if !r.config.BGPsec || r.config.SigningKeyFile != "" {
 		return httpapi.Errorf(http.StatusConflict, "a delivered key requires bgpsec = true and no signing_key_file")
 	}
-	if lease.LeaseID != (api.LeaseID{}) {
-		if err := lease.Verify(r.daemon.Credentials); err != nil {
-			return httpapi.Errorf(http.StatusForbidden, "%w", err)
-		}
+	if lease.LeaseID == (api.LeaseID{}) {
+		return httpapi.Errorf(http.StatusForbidden, "the request has no lease: %s", model.UpgradeAdvice)
+	}
+	if err := lease.Verify(r.daemon.Credentials); err != nil {
+		return httpapi.Errorf(http.StatusForbidden, "%w", err)
 	}
 	return nil
 }

@@ -48,7 +48,7 @@ func TestDeliveredKeyIsPrivateDurableAndNeverRolledBack(t *testing.T) {
 	h.startFabric()
 	newKey := newTestKey(t, routerASN)
 	otherCA := httpapi.NewClient(h.federation.IssueCredentials(upstreamASN, identity.RoleCA, "ca"), identity.AcceptAny)
-	err := h.post(otherCA, api.PathSigningKey, api.KeyActivation{PrivateKey: newKey.der})
+	err := h.post(otherCA, api.PathSigningKey, h.createActivation(newKey))
 	if httpapi.GetStatus(err) != http.StatusForbidden {
 		t.Errorf("delivery by another network: %v", err)
 	}
@@ -60,7 +60,7 @@ func TestDeliveredKeyIsPrivateDurableAndNeverRolledBack(t *testing.T) {
 	if status.DeliveredSKI != newKey.ski || status.SigningSKI != h.key.ski || len(status.History) != 2 {
 		t.Errorf("status after a restart = %+v", status)
 	}
-	if err := h.post(h.ca, api.PathSigningKey, api.KeyActivation{PrivateKey: h.key.der}); httpapi.GetStatus(err) != http.StatusConflict {
+	if err := h.post(h.ca, api.PathSigningKey, h.createActivation(h.key)); httpapi.GetStatus(err) != http.StatusConflict {
 		t.Errorf("delivery of a superseded key: %v", err)
 	}
 	info, err := os.Stat(filepath.Join(h.config.DataDirectory.String(), signer.StoreFileName))

@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"reflect"
 	"slices"
 	"time"
@@ -109,8 +108,8 @@ func (c *routerClient) applyRequest(ctx context.Context, request routerRequest, 
 	if c.status == nil || c.status.Lease != lease.LeaseID ||
 		slices.ContainsFunc(request.stoppedSKIs, func(ski model.SKI) bool { return !slices.Contains(c.status.StoppedSKIs, ski) }) {
 		err := c.Post(ctx, c.address+api.PathSigningKeyStop, api.SigningKeyStop{Lease: lease, SKIs: request.stoppedSKIs}, nil)
-		if err != nil && httpapi.GetStatus(err) != http.StatusNotFound { // A router of release 0.1 lacks the path.
-			return status, err
+		if err != nil {
+			return status, httpapi.ExplainMissingPath(err)
 		}
 	}
 	if ski := request.delivery.SKI; ski.IsZero() || c.status != nil && c.status.DeliveredSKI == ski {

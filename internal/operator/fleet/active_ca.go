@@ -71,7 +71,7 @@ func (g *caGroup) fetchLease(ctx context.Context, endpoint *Endpoint) (status ap
 		return status, err
 	}
 	err = endpoint.Get(ctx, api.PathLease, &status)
-	return status, err
+	return status, httpapi.ExplainMissingPath(err)
 }
 
 func isConfirmedActive(status api.LeaseStatus) bool {

@@ -14,7 +14,6 @@ import (
 var ErrSuperseded = errors.New("superseded")
 
 // acceptLease records lease, which the caller has verified, unless a newer one is known.
-// The zero lease of a CA that predates leases is accepted only until the first real one.
 func (s *storedState) acceptLease(lease api.Lease) error {
 	if lease.Compare(s.Lease) < 0 {
 		return fmt.Errorf("lease %d.%d is %w: this router has seen lease %d.%d of %q",

@@ -5,9 +5,12 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
+	"strings"
 	"time"
 
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
@@ -34,7 +37,11 @@ func openStream(ctx context.Context, connection net.Conn, credentials *identity.
 	if secured, ok := connection.(*tls.Conn); ok {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		if err := secured.HandshakeContext(ctx); err != nil {
+		err := secured.HandshakeContext(ctx)
+		// crypto/tls has no error value for a failed ALPN negotiation, on either side.
+		if err != nil && strings.Contains(err.Error(), "application protocol") {
+			return nil, fmt.Errorf("%w: %s", err, model.UpgradeAdvice)
+		} else if err != nil {
 			return nil, err
 		}
 		result.credentials, result.tlsState = credentials, secured.ConnectionState()
