@@ -35,7 +35,7 @@ var corruptions = map[string]func(*record){
 	"P2 no route is dropped, downgraded or moved": func(r *record) {
 		r.Updates = slices.Clone(r.Updates)
 		r.Updates[slices.IndexFunc(r.Updates, func(u update) bool {
-			return len(u.Hops) > 0 && r.Topology.Origins[u.Prefix] != 0 && r.findEpisode(u.Time).Name == "minority_replicas"
+			return len(u.Hops) > 0 && r.Topology.Origins[u.Prefix] != 0 && r.findInterval(u.Time).Name == "minority_replicas"
 		})].Hops = nil
 	},
 	"P3 reads are linearizable in one session": func(r *record) {
@@ -63,9 +63,9 @@ var corruptions = map[string]func(*record){
 	},
 }
 
-// checkCorruptions shows that the judge can fail on the record of this round.
+// checkCorruptions shows that the checker can fail on the record of this round.
 func checkCorruptions(t *testing.T, passing record) {
-	// Sixteen stable prefixes suffice, and keep the repeated judging short.
+	// Sixteen stable prefixes suffice, and keep the repeated checking short.
 	complete := passing.Topology
 	passing.Topology = &topology{Routers: complete.Routers, Origins: map[netip.Prefix]uint32{}}
 	for prefix, asn := range complete.Origins {
@@ -79,33 +79,33 @@ func checkCorruptions(t *testing.T, passing record) {
 	for name, corruptRecord := range corruptions {
 		corrupted := passing
 		corruptRecord(&corrupted)
-		if result := judgeRecord(corrupted)[name]; result == nil || result.violationCount == 0 {
+		if result := checkRecord(corrupted)[name]; result == nil || result.violationCount == 0 {
 			t.Errorf("check %q passed a corrupted record, expected a violation", name)
 		}
 	}
 }
 
-// corruptedSeamName is a seam whose record has a quarantine and revocations.
-const corruptedSeamName = "backup_predates_two_ca_keys_and_quarantine"
+// corruptedCaseName is a fault case whose record has a quarantine and revocations.
+const corruptedCaseName = "backup_predates_two_ca_keys_and_quarantine"
 
 func backdateClaims(r *record) {
 	editEntries(&r.Claims, func(c *claim) { c.Start = time.Time{} })
 }
 
-var seamCorruptions = map[string]func(*record){
+var caseCorruptions = map[string]func(*record){
 	"P3 no cache serves a key that was reported as revoked": backdateClaims,
 	"P4 no route is valid two cycles after a revocation":    backdateClaims,
 	"a quarantined router gets no key":                      backdateClaims,
 	"P2 no route is lost": func(r *record) {
-		r.Updates = append(slices.Clone(r.Updates), update{Time: r.Episodes[0].End, Observer: observer{"d", signedObserverASN}, Prefix: netip.MustParsePrefix("10.0.0.0/24")})
+		r.Updates = append(slices.Clone(r.Updates), update{Time: r.Intervals[0].End, Observer: observer{"d", signedObserverASN}, Prefix: netip.MustParsePrefix("10.0.0.0/24")})
 	},
 }
 
-func checkSeamCorruptions(t *testing.T, passing record) {
-	for name, corruptRecord := range seamCorruptions {
+func checkCaseCorruptions(t *testing.T, passing record) {
+	for name, corruptRecord := range caseCorruptions {
 		corrupted := passing
 		corruptRecord(&corrupted)
-		if tallies, _ := judgeSeam(corrupted); tallies[name] == nil || tallies[name].violationCount == 0 {
+		if tallies, _ := checkCase(corrupted); tallies[name] == nil || tallies[name].violationCount == 0 {
 			t.Errorf("check %q passed a corrupted record, expected a violation", name)
 		}
 	}

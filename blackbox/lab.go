@@ -23,7 +23,7 @@ import (
 	"time"
 )
 
-// commandTimeout bounds every command, and the wait for convergence after an episode.
+// commandTimeout bounds every command, and the wait for convergence after a fault interval.
 const commandTimeout = 2 * time.Minute
 
 // node is an entry of lab.json.
@@ -46,6 +46,8 @@ type lab struct {
 	clients                 sync.WaitGroup
 	linkCount               int
 	delaysLinks             atomic.Bool
+	// stalledLinks is a set of results of formatLink.
+	stalledLinks sync.Map
 	// requestCount counts the messages in which packed observers asked for routes again.
 	requestCount atomic.Int64
 	// The recorder's mutex guards the remaining fields.
@@ -125,7 +127,7 @@ func (l *lab) createLab(ctx context.Context, binary, initFlags string) {
 			if r := l.Topology.findRouter(n.Name); r.Signing {
 				settings = replaceFormat(settings, r.StartsPacked)
 			}
-			settings = l.delayLinks(ctx, settings) + l.attachPeers(ctx, n)
+			settings = l.delayLinks(ctx, n.Name, settings) + l.attachPeers(ctx, n)
 			l.startSampler(ctx, n)
 		}
 		l.writeFile(n.ConfigFile, settings)

@@ -15,24 +15,27 @@ import (
 // Without it, a fabric on loopback loses no route even with no drain gate.
 const maxLinkDelay = 300 * time.Millisecond
 
-var peerAddressPattern = regexp.MustCompile(`\[\[peer]]\nname = '\w+'\naddress = '([^']+)'`)
+var peerAddressPattern = regexp.MustCompile(`\[\[peer]]\nname = '(\w+)'\naddress = '([^']+)'`)
+
+func formatLink(nameA, nameB string) string { return min(nameA, nameB) + "-" + max(nameA, nameB) }
 
 // delayLinks returns a router's settings with a delaying relay in front of each BGP peer.
-func (l *lab) delayLinks(ctx context.Context, settings string) string {
+func (l *lab) delayLinks(ctx context.Context, routerName, settings string) string {
 	for _, match := range peerAddressPattern.FindAllStringSubmatch(settings, -1) {
+		link, address := formatLink(routerName, match[1]), match[2]
 		listener, err := net.Listen("tcp", net.JoinHostPort(l.host, "0"))
 		l.requireSuccess(err)
 		context.AfterFunc(ctx, func() { _ = listener.Close() })
-		settings = strings.Replace(settings, "'"+match[1]+"'", "'"+listener.Addr().String()+"'", 1)
+		settings = strings.Replace(settings, "'"+address+"'", "'"+listener.Addr().String()+"'", 1)
 		l.linkCount++
 		delay := maxLinkDelay >> (l.linkCount % 3)
 		l.clients.Go(func() {
 			for source, err := listener.Accept(); err == nil; source, err = listener.Accept() {
-				if destination, err := net.Dial("tcp", match[1]); err != nil {
+				if destination, err := net.Dial("tcp", address); err != nil {
 					_ = source.Close()
 				} else {
-					l.startRelay(source, destination, delay)
-					l.startRelay(destination, source, delay)
+					l.startRelay(source, destination, link, delay)
+					l.startRelay(destination, source, link, delay)
 				}
 			}
 		})
@@ -40,7 +43,7 @@ func (l *lab) delayLinks(ctx context.Context, settings string) string {
 	return settings
 }
 
-func (l *lab) startRelay(source, destination net.Conn, delay time.Duration) {
+func (l *lab) startRelay(source, destination net.Conn, link string, delay time.Duration) {
 	type segment struct {
 		dueAt time.Time
 		data  []byte
@@ -58,8 +61,16 @@ func (l *lab) startRelay(source, destination net.Conn, delay time.Duration) {
 			if l.delaysLinks.Load() {
 				time.Sleep(time.Until(next.dueAt))
 			}
+			for l.isStalled(link) {
+				time.Sleep(pollInterval / 10)
+			}
 			_, _ = destination.Write(next.data) // The opposite relay detects a failure and closes source.
 		}
 		_ = destination.Close()
 	})
+}
+
+func (l *lab) isStalled(link string) bool {
+	_, isStalled := l.stalledLinks.Load(link)
+	return isStalled
 }

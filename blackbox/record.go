@@ -1,7 +1,7 @@
 //go:build blackbox
 
 // Package blackbox checks the promises from outside. It drives the pathseal binary through faults,
-// records what BGP peers, RTR clients, RRDP clients and operators send and receive, and judges that
+// records what BGP peers, RTR clients, RRDP clients and operators send and receive, and checks that
 // record. It imports only the standard library, and reads no transition log, event log or audit.
 package blackbox
 
@@ -13,18 +13,18 @@ import (
 	"time"
 )
 
-// span is the time from a request to its response, or the duration of an episode.
+// span is the time from a request to its response, or the duration of a fault interval.
 type span struct{ Start, End time.Time }
 
 func (s span) contains(instant time.Time) bool {
 	return !instant.Before(s.Start) && !instant.After(s.End)
 }
 
-// record is everything that the judge knows. Each list is in order of arrival.
+// record is everything that the checker knows. Each list is in order of arrival.
 type record struct {
 	Cycle       time.Duration
 	Topology    *topology
-	Episodes    []episode
+	Intervals   []faultInterval
 	Updates     []update
 	Injections  []injection
 	Transfers   []transfer
@@ -35,7 +35,7 @@ type record struct {
 	Checkpoints []checkpoint
 	// FormatChanges are relative to each router's StartsPacked.
 	FormatChanges []formatChange
-	// Only seams have the remaining lists.
+	// Only fault cases have the remaining lists.
 	Claims   []claim
 	Outcomes []outcome
 }
@@ -59,15 +59,15 @@ func (r *recorder) copyRecord() record {
 	return r.record
 }
 
-// episode is one combination of faults and rollovers, and lasts until the lab has converged again.
-type episode struct {
+// faultInterval is one combination of faults and rollovers, and lasts until the lab has converged again.
+type faultInterval struct {
 	span
 	Name string
-	// Lossless means that no fault of the episode permits a route to change.
+	// Lossless means that no fault of the interval permits a route to change.
 	Lossless bool
 	// Reachable means that every router can reach a cache that can reach a quorum.
 	Reachable bool
-	// RestartedRouter restarts gracefully in a lossless episode, so its own sessions end.
+	// RestartedRouter restarts gracefully in a lossless interval, so its own sessions end.
 	RestartedRouter string
 }
 
@@ -193,11 +193,11 @@ func (r rollover) String() string {
 	return fmt.Sprintf("the rollover of %s from %s to %s (emergency %t, phase %q, started %s)", r.Router, r.OldSKI, r.NewSKI, r.Emergency, r.Phase, formatTime(r.Start))
 }
 
-// checkpoint ends an episode. Error says why the lab did not converge.
+// checkpoint ends a fault interval. Error says why the lab did not converge.
 type checkpoint struct {
 	Time  time.Time
 	Error string
-	// DuringFault marks a checkpoint within an episode, at which only reachability is promised.
+	// DuringFault marks a checkpoint within a fault interval, at which only reachability is promised.
 	DuringFault bool
 }
 

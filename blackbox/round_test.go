@@ -16,11 +16,11 @@ import (
 )
 
 var (
-	binaryFlag   = flag.String("binary", "../bin/pathseal", "the binary to check")
-	seedFlag     = flag.Uint64("seed", 0, "seed of the topologies and faults; 0 draws a new one")
-	cycleFlag    = flag.Duration("cycle", 4*time.Second, "the labs' cycle")
-	episodesFlag = flag.String("episodes", strings.Join(episodeNames, ","), "the episodes, which run in random order")
-	formatsFlag  = flag.String("formats", "packed,bgpsec,mixed", "the signature formats of the labs")
+	binaryFlag    = flag.String("binary", "../bin/pathseal", "the binary to check")
+	seedFlag      = flag.Uint64("seed", 0, "seed of the topologies and faults; 0 draws a new one")
+	cycleFlag     = flag.Duration("cycle", 4*time.Second, "the labs' cycle")
+	intervalsFlag = flag.String("intervals", strings.Join(intervalNames, ","), "the fault intervals, which run in random order")
+	formatsFlag   = flag.String("formats", "packed,bgpsec,mixed", "the signature formats of the labs")
 )
 
 func drawSeed(t *testing.T) uint64 {
@@ -39,7 +39,7 @@ func parseFormats(t *testing.T) []string {
 	return formats
 }
 
-// TestRound runs every episode on one random lab per signature format. Every second lab has push and standby CAs.
+// TestRound runs every interval on one random lab per signature format. Every second lab has push and standby CAs.
 func TestRound(t *testing.T) {
 	seed := drawSeed(t)
 	for stream, format := range parseFormats(t) {
@@ -49,12 +49,12 @@ func TestRound(t *testing.T) {
 			t.Logf("push %t", push)
 			l := &lab{test: t}
 			r := recordRound(l, rand.New(rand.NewPCG(seed, uint64(stream))), format, push)
-			tallies := judgeRecord(r)
+			tallies := checkRecord(r)
 			t.Logf("%d routers, %d prefixes, %d rollover commands, %d updates, %d injections, %d requests for packed routes",
 				len(r.Topology.Routers), len(r.Topology.Origins), len(r.Rollovers), len(r.Updates), len(r.Injections), l.requestCount.Load())
 			reportViolations(t, tallies)
 			logCounts(t, tallies)
-			if !t.Failed() && *episodesFlag == strings.Join(episodeNames, ",") {
+			if !t.Failed() && *intervalsFlag == strings.Join(intervalNames, ",") {
 				checkCorruptions(t, r)
 			}
 			l.removeLab()
@@ -71,11 +71,11 @@ func recordRound(l *lab, random *rand.Rand, format string, push bool) record {
 	l.requireSuccess(l.runCommand(nil, "lab up lab"))
 	l.injectValidRoutes(l.Topology.listSigners(), l.readSigningKey(originRouter))
 	converged := l.recordCheckpoint()
-	for _, name := range shuffleCopy(random, strings.Split(*episodesFlag, ",")) {
-		if !slices.Contains(episodeNames, name) {
-			l.test.Fatalf("-episodes has %q, expected one of %v", name, episodeNames)
+	for _, name := range shuffleCopy(random, strings.Split(*intervalsFlag, ",")) {
+		if !slices.Contains(intervalNames, name) {
+			l.test.Fatalf("-intervals has %q, expected one of %v", name, intervalNames)
 		}
-		converged = converged && l.runEpisode(l.planEpisode(name, random))
+		converged = converged && l.runInterval(l.planInterval(name, random))
 	}
 	return l.copyRecord()
 }

@@ -101,9 +101,13 @@ func (t *topology) addPrefixes(asn uint32, prefixCount int) {
 		if number%5 == 4 {
 			prefix = netip.MustParsePrefix(fmt.Sprintf("2001:db8:%x::/48", index<<12|number))
 		}
-		t.Origins[prefix] = asn
-		t.addRow("pfx2as.txt", "%s\t%d\t%d", prefix.Addr(), prefix.Bits(), asn)
+		t.addPrefix(asn, prefix)
 	}
+}
+
+func (t *topology) addPrefix(asn uint32, prefix netip.Prefix) {
+	t.Origins[prefix] = asn
+	t.addRow("pfx2as.txt", "%s\t%d\t%d", prefix.Addr(), prefix.Bits(), asn)
 }
 
 // generateTopology returns a provider hierarchy with peerings, one legacy network and one mixed network.

@@ -10,7 +10,7 @@ import (
 )
 
 // isolateFromCAs points the CAs of a router at a closed port of the lab's host. BGP and RTR continue.
-func (l *seamLab) isolateFromCAs(routerName string) (heal func()) {
+func (l *caseLab) isolateFromCAs(routerName string) (heal func()) {
 	originals, header := map[node]string{}, "[[router]]\nname = '"+routerName+"'\n"
 	for _, n := range l.nodes {
 		if settings := string(l.readFile(n.ConfigFile)); strings.Contains(settings, header) {
@@ -28,7 +28,7 @@ func (l *seamLab) isolateFromCAs(routerName string) (heal func()) {
 }
 
 // revokeMemberA revokes the network of router a, whose routes must then continue unsigned.
-func (l *seamLab) revokeMemberA() {
+func (l *caseLab) revokeMemberA() {
 	defer l.startClaim(claimLossPermitted, "a")()
 	skis := l.listKeys("a", "active", "standby")
 	l.requireCommand("federation revoke lab/federation --asn 64500")
@@ -39,7 +39,7 @@ func (l *seamLab) revokeMemberA() {
 var authorityFilesOfA = []string{"networks/as64500/rpki-key.pem", "networks/as64500/rpki-cert.pem", "networks/as64500/tls-authority.json", "nodes/ca-64500/data"}
 
 // enrolMemberAAgain follows "Enrol again after a compromise".
-func (l *seamLab) enrolMemberAAgain() {
+func (l *caseLab) enrolMemberAAgain() {
 	restart := l.crashNodes("ca:64500")
 	l.removeFiles(authorityFilesOfA...)
 	l.requireCommand("member request lab/networks/as64500 --asn 64500 --output request.json")
@@ -53,13 +53,13 @@ func (l *seamLab) enrolMemberAAgain() {
 	restart()
 }
 
-func (l *seamLab) expectNotDurable(arguments string) {
+func (l *caseLab) expectNotDurable(arguments string) {
 	err := l.runCommand(nil, "%s", arguments)
 	l.recordOutcome("a request that is not durable fails", err != nil && strings.Contains(err.Error(), "not durable yet"), "error %v", err)
 }
 
 // replaceTLSRoot follows "Replace the TLS root". A lab records no enrolment requests, so it certifies in place of renewing.
-func (l *seamLab) replaceTLSRoot() {
+func (l *caseLab) replaceTLSRoot() {
 	l.requireCommand("federation replace-tls-root lab/federation")
 	authorities := map[uint32]string{0: "lab/federation"}
 	for _, r := range l.Topology.listSigners() {
@@ -78,9 +78,9 @@ func (l *seamLab) replaceTLSRoot() {
 	// The legacy network is no member and cannot renew, so the old root is not retired.
 }
 
-// authoritySeams combine leases, backups, revocations of members and replacements of CA keys.
-var authoritySeams = []seam{
-	{name: "accepted_emergency_outlives_both_ca_disks", initFlags: "--standby-cas", run: func(l *seamLab) {
+// authorityCases combine leases, backups, revocations of members and replacements of CA keys.
+var authorityCases = []faultCase{
+	{name: "accepted_emergency_outlives_both_ca_disks", initFlags: "--standby-cas", run: func(l *caseLab) {
 		skis := l.listKeys("a", "active", "standby")
 		endLoss := l.startClaim(claimLossPermitted, "a")
 		restartStandby := l.crashNodes("ca:64500-standby")
@@ -94,7 +94,7 @@ var authoritySeams = []seam{
 		endLoss()
 		l.sleepCycles(2)
 	}},
-	{name: "quarantine_outlives_paused_ca_and_old_disks", initFlags: "--standby-cas", run: func(l *seamLab) {
+	{name: "quarantine_outlives_paused_ca_and_old_disks", initFlags: "--standby-cas", run: func(l *caseLab) {
 		l.copyFiles("nodes/router-a/data", "old-disk")
 		resume := l.startFaults("pause --node %s", "ca:64500")
 		l.sleepCycles(1)
@@ -110,7 +110,7 @@ var authoritySeams = []seam{
 		l.sleepCycles(3)
 		release()
 	}},
-	{name: "backup_predates_two_ca_keys_and_quarantine", run: func(l *seamLab) {
+	{name: "backup_predates_two_ca_keys_and_quarantine", run: func(l *caseLab) {
 		l.requireCommand("ca backup backup --config lab/nodes/ca-64500/config.toml")
 		l.requireCommand("ca rollover 64500 --wait")
 		l.requireCommand("ca rollover 64500 --wait")
@@ -126,7 +126,7 @@ var authoritySeams = []seam{
 		l.requireCommand("ca rollover 64500 --staging 1s --wait")
 		l.requireEmergency("a", "")
 	}},
-	{name: "anchor_backup_predates_new_keys_and_revocation", run: func(l *seamLab) {
+	{name: "anchor_backup_predates_new_keys_and_revocation", run: func(l *caseLab) {
 		l.requireCommand("ca backup backup --config lab/nodes/ca-ta/config.toml")
 		l.requireCommand("ca rollover 64501 --wait")
 		l.revokeMemberA()
@@ -140,7 +140,7 @@ var authoritySeams = []seam{
 		l.requireCommand("ca rollover 64501 --wait")
 		l.enrolMemberAAgain()
 	}},
-	{name: "member_is_revoked_between_two_ca_keys", run: func(l *seamLab) {
+	{name: "member_is_revoked_between_two_ca_keys", run: func(l *caseLab) {
 		l.requireCommand("ca rollover 64500 --staging 8s")
 		l.requireCommand("ca rollover ta --wait")
 		l.sleepCycles(0.5)
@@ -150,7 +150,7 @@ var authoritySeams = []seam{
 		l.enrolMemberAAgain()
 		l.requireCommand("ca rollover ta --finish --wait")
 	}},
-	{name: "member_of_cut_off_router_is_revoked", run: func(l *seamLab) {
+	{name: "member_of_cut_off_router_is_revoked", run: func(l *caseLab) {
 		heal, endLoss := l.cutOffRouters("a"), l.startClaim(claimLossPermitted, "a")
 		l.revokeMemberA()
 		l.crashNodes("router:a")() // It signs with the revoked key until it reconnects or restarts.
@@ -160,7 +160,7 @@ var authoritySeams = []seam{
 		heal()
 		l.enrolMemberAAgain()
 	}},
-	{name: "tls_root_is_replaced_during_anchor_key_rollover", run: func(l *seamLab) {
+	{name: "tls_root_is_replaced_during_anchor_key_rollover", run: func(l *caseLab) {
 		l.requireCommand("ca rollover 64500 --staging 1h")
 		l.requireCommand("ca rollover ta --wait")
 		heal := l.cutOffRouters("b")
@@ -173,7 +173,7 @@ var authoritySeams = []seam{
 		l.requireCommand("ca rollover 64500 --staging 1s --wait")
 		l.rollPastView("a", "b")
 	}},
-	{name: "revoked_standby_key_returns_with_ca_disk", run: func(l *seamLab) {
+	{name: "revoked_standby_key_returns_with_ca_disk", run: func(l *caseLab) {
 		l.copyFiles("nodes/ca-64500/data", "old-disk")
 		ski := l.listKeys("a", "standby")[0]
 		l.requireCommand("key revoke %s", ski)
@@ -187,7 +187,7 @@ var authoritySeams = []seam{
 		heal()
 		l.requireRollover("a", "")
 	}},
-	{name: "quarantine_outlives_decommission_and_second_enrolment", run: func(l *seamLab) {
+	{name: "quarantine_outlives_decommission_and_second_enrolment", run: func(l *caseLab) {
 		release, original := l.quarantineRouter("a"), string(l.readFile("nodes/ca-64500/config.toml"))
 		l.requireCommand("ca decommission-router a --config lab/nodes/ca-64500/config.toml")
 		l.requireCommand("config reload ca ca-64500")
@@ -198,7 +198,7 @@ var authoritySeams = []seam{
 		l.sleepCycles(4)
 		release()
 	}},
-	{name: "emergency_without_quorum_meets_takeover", initFlags: "--standby-cas", run: func(l *seamLab) {
+	{name: "emergency_without_quorum_meets_takeover", initFlags: "--standby-cas", run: func(l *caseLab) {
 		skis, restart := l.listKeys("a", "active"), l.crashNodes("replica:0", "replica:1", "replica:2")
 		l.expectNotDurable("rollover start a --emergency")
 		l.crashNodes("ca:64500")
@@ -210,7 +210,7 @@ var authoritySeams = []seam{
 		l.claimRevocations(skis...)
 		l.sleepCycles(2.5)
 	}},
-	{name: "standby_and_caches_miss_every_key_replacement", initFlags: "--standby-cas --push=false", run: func(l *seamLab) {
+	{name: "standby_and_caches_miss_every_key_replacement", initFlags: "--standby-cas --push=false", run: func(l *caseLab) {
 		restartStandby := l.crashNodes("ca:64500-standby")
 		heal := l.startFaults("partition --scope repository --isolated %s", "cache:64501,cache:backup-0,cache:backup-1")
 		l.requireCommand("ca rollover ta --wait")

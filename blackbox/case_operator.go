@@ -20,6 +20,8 @@ const (
 	claimQuarantined = "quarantined"
 	// claimLossPermitted means that the manual permits the loss of routes through the router Subject.
 	claimLossPermitted = "loss_permitted"
+	// claimSigned means that no route between signing routers may become unsigned.
+	claimSigned = "signed"
 	// claimWritesLost means that "repo recover" may have undone revocations.
 	claimWritesLost = "writes_lost"
 )
@@ -30,7 +32,7 @@ type claim struct {
 	Kind, Subject string
 }
 
-// outcome is the result of a check that a seam's script made while it ran.
+// outcome is the result of a check that a fault case's script made while it ran.
 type outcome struct {
 	Time         time.Time
 	Name, Detail string
@@ -43,24 +45,24 @@ type reportRow struct {
 	Seconds      float64
 }
 
-func (l *seamLab) recordOutcome(name string, holds bool, format string, values ...any) {
+func (l *caseLab) recordOutcome(name string, holds bool, format string, values ...any) {
 	appendEntry(&l.recorder, &l.Outcomes, outcome{time.Now(), name, fmt.Sprintf(format, values...), holds})
 }
 
 // startClaim records a claim that lasts until end is called.
-func (l *seamLab) startClaim(kind, subject string) (end func()) {
+func (l *caseLab) startClaim(kind, subject string) (end func()) {
 	start := time.Now()
 	return func() { appendEntry(&l.recorder, &l.Claims, claim{span{start, time.Now()}, kind, subject}) }
 }
 
-func (l *seamLab) claimRevocations(skis ...string) {
+func (l *caseLab) claimRevocations(skis ...string) {
 	for _, ski := range skis {
 		l.startClaim(claimRevoked, ski)()
 	}
 }
 
 // requireRollover runs a rollover to its end, and records the revocations that it reports.
-func (l *seamLab) requireRollover(routerName, flags string) (result rollover) {
+func (l *caseLab) requireRollover(routerName, flags string) (result rollover) {
 	l.logStep("rollover start %s %s", routerName, flags)
 	result.Start = time.Now()
 	l.requireSuccess(l.runCommand(&result, "rollover start %s --wait %s", routerName, flags))
@@ -70,7 +72,7 @@ func (l *seamLab) requireRollover(routerName, flags string) (result rollover) {
 }
 
 // requireEmergency runs an emergency, which may cost routes, on a running CA with a repository quorum.
-func (l *seamLab) requireEmergency(routerName, flags string) {
+func (l *caseLab) requireEmergency(routerName, flags string) {
 	defer l.startClaim(claimLossPermitted, routerName)()
 	result := l.requireRollover(routerName, "--emergency "+flags)
 	l.recordOutcome("an emergency revokes within 0.6 cycle", !result.RevokedAt.IsZero() && result.RevokedAt.Sub(result.RequestedAt) <= l.convertCycles(0.6)+deliveryAllowance,
@@ -84,7 +86,7 @@ func (l *seamLab) requireEmergency(routerName, flags string) {
 }
 
 // quarantineRouter returns a function that checks that the quarantine has lasted, and ends it.
-func (l *seamLab) quarantineRouter(routerName string) (release func()) {
+func (l *caseLab) quarantineRouter(routerName string) (release func()) {
 	l.requireEmergency(routerName, "--quarantine")
 	endClaim := l.startClaim(claimQuarantined, routerName)
 	return func() {
@@ -99,7 +101,7 @@ func (l *seamLab) quarantineRouter(routerName string) (release func()) {
 }
 
 // listKeys returns the SKIs of a router's keys that are in one of states.
-func (l *seamLab) listKeys(routerName string, states ...string) (skis []string) {
+func (l *caseLab) listKeys(routerName string, states ...string) (skis []string) {
 	var keys []struct{ SKI, State string }
 	l.requireSuccess(l.runCommand(&keys, "key list %s", routerName))
 	for _, key := range keys {
@@ -111,7 +113,7 @@ func (l *seamLab) listKeys(routerName string, states ...string) (skis []string) 
 }
 
 // probeReachability announces a new prefix at a router and withdraws it. Every router must pass on both changes.
-func (l *seamLab) probeReachability(routerName string) {
+func (l *caseLab) probeReachability(routerName string) {
 	l.probeCount++
 	prefix := netip.MustParsePrefix(fmt.Sprintf("10.%d.1.%d/28", (l.Topology.findRouter(routerName).ASN-firstASN)<<4, l.probeCount<<4))
 	for _, action := range []string{"announce", "withdraw"} {
@@ -121,7 +123,7 @@ func (l *seamLab) probeReachability(routerName string) {
 }
 
 // expectRouteEverywhere checks that within a cycle all routers advertise prefix or, unless isExpected, none does.
-func (l *seamLab) expectRouteEverywhere(checkName string, prefix netip.Prefix, isExpected bool) {
+func (l *caseLab) expectRouteEverywhere(checkName string, prefix netip.Prefix, isExpected bool) {
 	hasRoute := map[string]bool{}
 	holds := waitUntil(l.Cycle+deliveryAllowance, func() bool {
 		for _, u := range l.copyRecord().Updates {
@@ -135,7 +137,7 @@ func (l *seamLab) expectRouteEverywhere(checkName string, prefix netip.Prefix, i
 }
 
 // expectAlarm checks that some node raises the alarm code within three cycles.
-func (l *seamLab) expectAlarm(code string) {
+func (l *caseLab) expectAlarm(code string) {
 	var nodes []struct{ Alarms []struct{ Code string } }
 	holds := waitUntil(3*l.Cycle, func() bool {
 		_ = l.runCommand(&nodes, "health --request-timeout 2s") // It exits with 1 if there is an alarm.
@@ -150,4 +152,4 @@ func (l *seamLab) expectAlarm(code string) {
 }
 
 // waitForRepublication returns when a revocation that "repo recover" lost must be in every view again.
-func (l *seamLab) waitForRepublication() { time.Sleep(republicationTimeout + l.convertCycles(2.5)) }
+func (l *caseLab) waitForRepublication() { time.Sleep(republicationTimeout + l.convertCycles(2.5)) }

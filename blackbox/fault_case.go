@@ -3,6 +3,7 @@
 package blackbox
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -15,28 +16,36 @@ import (
 	"time"
 )
 
-// seam is a constructed ordering of faults and commands, at a caveat of the manual or between two
+// faultCase is a constructed ordering of faults and commands, at a caveat of the manual or between two
 // recovery procedures. It runs on its own lab under churn, and may lose no route unless it claims so.
-type seam struct {
+type faultCase struct {
 	name      string
 	initFlags string
 	// caSettings is prepended to the configuration of every CA.
 	caSettings string
 	// hasCheckerNetworks adds the members whose keys sign injected routes.
 	hasCheckerNetworks bool
-	run                func(*seamLab)
+	// isCovered adds coveringPrefix to network b.
+	isCovered bool
+	// prefixCount replaces the 600 prefixes of network a, and cycleFactor multiplies the cycle, unless they are 0.
+	prefixCount, cycleFactor int
+	// needsNamespace runs the lab in a network namespace of its own.
+	needsNamespace bool
+	// configure, unless it is nil, edits the lab's files before its start.
+	configure func(*caseLab)
+	run       func(*caseLab)
 }
 
-// Networks of buildSeamTopology.
+// Networks of buildCaseTopology.
 const asnA, asnB, asnC, asnD, asnLegacy = firstASN, firstASN + 1, firstASN + 2, firstASN + 3, firstASN + 4
 
-// buildSeamTopology returns a tree, in which no lost route has an alternative: a, c and the legacy router l are
-// customers of b, and d of c. With hasReflectors, a and c attach to two clients of the reflectors b and b2.
-func buildSeamTopology(hasReflectors bool) *topology {
+// buildCaseTopology returns a tree, in which no lost route has an alternative: a, c and the legacy router l are
+// customers of b, and d of c. With route reflectors, a and c attach to two clients of the reflectors b and b2.
+func buildCaseTopology(script faultCase) *topology {
 	t := newTopology()
 	a, b, c := t.addRouter("a", asnA, true), t.addRouter("b", asnB, true), t.addRouter("c", asnC, true)
 	providerOfA, providerOfC := b, b
-	if hasReflectors {
+	if strings.Contains(script.initFlags, "--route-reflectors") {
 		t.addRouter("b2", asnB, true)
 		providerOfA, providerOfC = t.addRouter("b3", asnB, true), t.addRouter("b4", asnB, true)
 	}
@@ -44,43 +53,53 @@ func buildSeamTopology(hasReflectors bool) *topology {
 	t.addLink(providerOfC, c, false)
 	t.addLink(c, t.addRouter("d", asnD, true), false)
 	t.addLink(b, t.addRouter("l", asnLegacy, false), false)
-	for asn, prefixCount := range map[uint32]int{asnA: 600, asnB: 20, asnC: 20, asnD: 40, asnLegacy: 20} {
+	for asn, prefixCount := range map[uint32]int{asnA: cmp.Or(script.prefixCount, 600), asnB: 20, asnC: 20, asnD: 40, asnLegacy: 20} {
 		t.addPrefixes(asn, prefixCount)
+	}
+	if script.isCovered {
+		t.addPrefix(asnB, coveringPrefix)
+	}
+	if script.hasCheckerNetworks {
+		t.addCheckerNetworks()
 	}
 	return t
 }
 
-// seamLab is a lab that a seam's script drives.
-type seamLab struct {
+// caseLab is a lab that a fault case's script drives.
+type caseLab struct {
 	lab
 	ctx context.Context
 	// undoFunctions holds the result of each startFaults.
 	undoFunctions []func()
 	probeCount    int
+	// federationSKIs lists the keys that the federation has revoked.
+	federationSKIs []string
 }
 
 var authorityPathPattern = regexp.MustCompile(`\.\./\.\./networks/as\d+`)
 
-func (l *seamLab) recordSeam(s seam, binary, format string, seed uint64) {
-	if l.Topology = buildSeamTopology(strings.Contains(s.initFlags, "--route-reflectors")); s.hasCheckerNetworks {
-		l.Topology.addCheckerNetworks()
-	}
+func (l *caseLab) recordCase(c faultCase, binary, format string, seed uint64) {
+	l.Topology = buildCaseTopology(c)
+	l.Cycle *= time.Duration(max(c.cycleFactor, 1))
 	l.Topology.assignFormats(format, rand.New(rand.NewPCG(seed, 0)))
 	var cancel context.CancelFunc
 	l.ctx, cancel = context.WithCancel(context.Background())
 	defer l.stopLab(cancel)
 	defer l.undoFaults()
-	l.createLab(l.ctx, binary, s.initFlags)
+	l.createLab(l.ctx, binary, c.initFlags)
 	for _, n := range l.nodes {
 		if n.Role != "ca" {
 			continue
 		}
-		settings := s.caSettings + "\n" + string(l.readFile(n.ConfigFile))
+		settings := c.caSettings + "\n" + string(l.readFile(n.ConfigFile))
 		if strings.HasSuffix(n.ID, "-standby") { // On a second host, it has its own copy of the authority directory.
 			l.copyFiles(filepath.Join(getNodeDirectory(n.ID), authorityPathPattern.FindString(settings)), getNodeDirectory(n.ID)+"/authority")
 			settings = authorityPathPattern.ReplaceAllString(settings, "authority")
 		}
 		l.writeFile(n.ConfigFile, settings)
+	}
+	if c.configure != nil {
+		c.configure(l)
 	}
 	l.requireCommand("lab up lab")
 	l.recordCheckpoint()
@@ -90,48 +109,49 @@ func (l *seamLab) recordSeam(s seam, binary, format string, seed uint64) {
 	var churn sync.WaitGroup
 	churn.Go(func() { repeatUntilDone(churnContext, 4*pollInterval, func() { l.churnRoute(random) }) })
 	l.delaysLinks.Store(true)
-	s.run(l)
+	c.run(l)
 	l.undoFaults()
 	stopChurn()
 	churn.Wait()
 	l.delaysLinks.Store(false)
 	l.recordCheckpoint()
-	appendEntry(&l.recorder, &l.Episodes, episode{span: span{start, time.Now()}, Name: s.name})
+	l.checkLedger()
+	appendEntry(&l.recorder, &l.Intervals, faultInterval{span: span{start, time.Now()}, Name: c.name})
 }
 
 func getNodeDirectory(nodeID string) string { return "nodes/" + strings.Replace(nodeID, ":", "-", 1) }
 
-func (l *seamLab) logStep(format string, values ...any) {
+func (l *caseLab) logStep(format string, values ...any) {
 	l.test.Logf("%s %s", formatTime(time.Now()), fmt.Sprintf(format, values...))
 }
 
-func (l *seamLab) requireCommand(format string, values ...any) {
+func (l *caseLab) requireCommand(format string, values ...any) {
 	l.logStep(format, values...)
 	l.requireSuccess(l.runCommand(nil, format, values...))
 }
 
-func (l *seamLab) convertCycles(cycleCount float64) time.Duration {
+func (l *caseLab) convertCycles(cycleCount float64) time.Duration {
 	return time.Duration(cycleCount * float64(l.Cycle))
 }
 
-func (l *seamLab) sleepCycles(cycleCount float64) { time.Sleep(l.convertCycles(cycleCount)) }
+func (l *caseLab) sleepCycles(cycleCount float64) { time.Sleep(l.convertCycles(cycleCount)) }
 
 // copyFiles replaces destination with a copy of source that keeps the file modes.
-func (l *seamLab) copyFiles(source, destination string) {
+func (l *caseLab) copyFiles(source, destination string) {
 	l.removeFiles(destination)
 	command := exec.Command("cp", "-a", source, destination)
 	command.Dir = filepath.Join(l.directory, "lab")
 	l.requireSuccess(command.Run())
 }
 
-func (l *seamLab) removeFiles(names ...string) {
+func (l *caseLab) removeFiles(names ...string) {
 	for _, name := range names {
 		l.requireSuccess(os.RemoveAll(filepath.Join(l.directory, "lab", name)))
 	}
 }
 
-// startFaults runs "lab fault" with format for each target. The faults last until undo is called or the seam ends.
-func (l *seamLab) startFaults(format string, targets ...string) (undo func()) {
+// startFaults runs "lab fault" with format for each target. The faults last until undo is called or the fault case ends.
+func (l *caseLab) startFaults(format string, targets ...string) (undo func()) {
 	var commands []*exec.Cmd
 	undo = sync.OnceFunc(func() {
 		l.logStep("undo "+format, targets)
@@ -158,7 +178,7 @@ func (l *seamLab) startFaults(format string, targets ...string) (undo func()) {
 }
 
 // undoFaults runs concurrently, because a restarted node may wait for another one.
-func (l *seamLab) undoFaults() {
+func (l *caseLab) undoFaults() {
 	var group sync.WaitGroup
 	for _, undo := range l.undoFunctions {
 		group.Go(undo)
@@ -166,18 +186,18 @@ func (l *seamLab) undoFaults() {
 	group.Wait()
 }
 
-func (l *seamLab) crashNodes(nodeIDs ...string) (restart func()) {
+func (l *caseLab) crashNodes(nodeIDs ...string) (restart func()) {
 	return l.startFaults("crash --node %s", nodeIDs...)
 }
 
 // cutOffRouters partitions routers from their caches. BGP and key delivery continue.
-func (l *seamLab) cutOffRouters(names ...string) (heal func()) {
+func (l *caseLab) cutOffRouters(names ...string) (heal func()) {
 	return l.startFaults("partition --scope cache_router --isolated router:%s", names...)
 }
 
 // loseWrites runs write, and then recovers the repository from the only disk that lacks its effects.
 // It calls duringOutage, unless that is nil, while no replica runs.
-func (l *seamLab) loseWrites(write, duringOutage func()) {
+func (l *caseLab) loseWrites(write, duringOutage func()) {
 	restartSurvivor := l.crashNodes("replica:4")
 	write()
 	lostIDs := []string{"replica:0", "replica:1", "replica:2", "replica:3"}

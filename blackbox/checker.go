@@ -20,8 +20,8 @@ type tally struct {
 	examples                     []string
 }
 
-// judge derives the repository's history from a record, and checks the rest of the record against it.
-type judge struct {
+// checker derives the repository's history from a record, and checks the rest of the record against it.
+type checker struct {
 	record
 	tallies map[string]*tally
 	// keys is indexed by SKI. keySets holds the result of joinKeys for each serial.
@@ -33,57 +33,57 @@ type judge struct {
 	verifiedSignatures [shardCount]map[string]bool
 }
 
-func newJudge(r record) *judge {
-	j := &judge{
+func newChecker(r record) *checker {
+	c := &checker{
 		record: r, tallies: map[string]*tally{}, keys: map[string]*routerKey{}, keySets: map[int]string{},
 		firstReadAt: map[int]time.Time{}, injected: map[netip.Prefix]injection{},
 	}
 	for _, route := range r.Injections {
-		j.injected[route.Prefix] = route
+		c.injected[route.Prefix] = route
 	}
-	return j
+	return c
 }
 
-// judgeRecord returns the tally of each check of a round.
-func judgeRecord(r record) map[string]*tally {
-	j := newJudge(r)
-	j.checkReads()
-	j.checkDocuments()
-	j.checkTransfers()
-	j.checkRollovers()
-	j.verifyUpdates()
-	j.checkSamples()
-	j.checkUpdates()
-	return j.tallies
+// checkRecord returns the tally of each check of a round.
+func checkRecord(r record) map[string]*tally {
+	c := newChecker(r)
+	c.checkReads()
+	c.checkDocuments()
+	c.checkTransfers()
+	c.checkRollovers()
+	c.verifyUpdates()
+	c.checkSamples()
+	c.checkUpdates()
+	return c.tallies
 }
 
 func formatTime(instant time.Time) string { return instant.UTC().Format("15:04:05.000") }
 
 // checkThat counts one check, and a violation unless holds is true.
-func (j *judge) checkThat(name string, holds bool, instant time.Time, format string, values ...any) {
-	if j.tallies[name] == nil {
-		j.tallies[name] = &tally{}
+func (c *checker) checkThat(name string, holds bool, instant time.Time, format string, values ...any) {
+	if c.tallies[name] == nil {
+		c.tallies[name] = &tally{}
 	}
-	t := j.tallies[name]
+	t := c.tallies[name]
 	if t.checkedCount++; holds {
 		return
 	}
 	if t.violationCount++; len(t.examples) < maxExampleCount {
-		t.examples = append(t.examples, fmt.Sprintf("%s (%s) ", formatTime(instant), j.findEpisode(instant).Name)+fmt.Sprintf(format, values...))
+		t.examples = append(t.examples, fmt.Sprintf("%s (%s) ", formatTime(instant), c.findInterval(instant).Name)+fmt.Sprintf(format, values...))
 	}
 }
 
-func (r *record) findEpisode(instant time.Time) episode {
-	for _, e := range r.Episodes {
+func (r *record) findInterval(instant time.Time) faultInterval {
+	for _, e := range r.Intervals {
 		if e.contains(instant) {
 			return e
 		}
 	}
-	return episode{}
+	return faultInterval{}
 }
 
 // isSuperseded reports whether a read had returned a later serial before instant.
-func (j *judge) isSuperseded(serial int, instant time.Time) bool {
-	readAt, found := j.firstReadAt[serial+1]
+func (c *checker) isSuperseded(serial int, instant time.Time) bool {
+	readAt, found := c.firstReadAt[serial+1]
 	return found && readAt.Before(instant)
 }

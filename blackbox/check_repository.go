@@ -44,22 +44,22 @@ func joinKeys(keys map[string]bool) string {
 	return strings.Join(slices.Sorted(maps.Keys(keys)), "\n")
 }
 
-func (j *judge) checkReads() {
-	for _, read := range j.Reads {
-		for serial := read.Serial; serial > 0 && !j.isSuperseded(serial-1, read.End); serial-- {
-			j.firstReadAt[serial] = read.End
+func (c *checker) checkReads() {
+	for _, read := range c.Reads {
+		for serial := read.Serial; serial > 0 && !c.isSuperseded(serial-1, read.End); serial-- {
+			c.firstReadAt[serial] = read.End
 		}
 	}
-	for _, read := range j.Reads {
-		j.checkThat("P3 reads are linearizable in one session", read.Session == j.Reads[0].Session && !j.isSuperseded(read.Serial, read.Start),
+	for _, read := range c.Reads {
+		c.checkThat("P3 reads are linearizable in one session", read.Session == c.Reads[0].Session && !c.isSuperseded(read.Serial, read.Start),
 			read.Start, "%s returned session %s, serial %d", read.Replica, read.Session, read.Serial)
 	}
 }
 
 // checkDocuments applies the deltas in order, and validates the repository at every serial.
-func (j *judge) checkDocuments() {
+func (c *checker) checkDocuments() {
 	deltas, snapshots := map[int][]byte{}, map[int][]byte{}
-	for _, d := range j.Documents {
+	for _, d := range c.Documents {
 		bodies := deltas
 		if d.Snapshot {
 			bodies = snapshots
@@ -67,27 +67,27 @@ func (j *judge) checkDocuments() {
 		if bodies[d.Serial] == nil {
 			bodies[d.Serial] = d.Body
 		}
-		j.checkThat("P3 RRDP bytes are identical on all replicas", (d.Hash == "" || strings.EqualFold(computeHash(d.Body), d.Hash)) && bytes.Equal(bodies[d.Serial], d.Body),
-			j.firstReadAt[d.Serial], "%s differs at serial %d", d.Replica, d.Serial)
+		c.checkThat("P3 RRDP bytes are identical on all replicas", (d.Hash == "" || strings.EqualFold(computeHash(d.Body), d.Hash)) && bytes.Equal(bodies[d.Serial], d.Body),
+			c.firstReadAt[d.Serial], "%s differs at serial %d", d.Replica, d.Serial)
 	}
 	objects, points, authorities := map[string][]byte{}, map[string]publicationPoint{}, map[string]*x509.Certificate{}
-	for serial := 1; serial <= len(j.firstReadAt); serial++ {
+	for serial := 1; serial <= len(c.firstReadAt); serial++ {
 		changedPoints, err := applyDocument(objects, deltas[serial])
 		for point := range changedPoints {
-			err = errors.Join(err, j.validatePoint(objects, point, serial, points, authorities))
+			err = errors.Join(err, c.validatePoint(objects, point, serial, points, authorities))
 		}
-		j.checkThat("every serial validates alone", err == nil, j.firstReadAt[serial], "serial %d: %v", serial, err)
+		c.checkThat("every serial validates alone", err == nil, c.firstReadAt[serial], "serial %d: %v", serial, err)
 		if snapshot := map[string][]byte{}; snapshots[serial] != nil {
 			_, err = applyDocument(snapshot, snapshots[serial])
-			j.checkThat("P3 snapshots equal the applied deltas", err == nil && maps.EqualFunc(snapshot, objects, bytes.Equal), j.firstReadAt[serial], "serial %d", serial)
+			c.checkThat("P3 snapshots equal the applied deltas", err == nil && maps.EqualFunc(snapshot, objects, bytes.Equal), c.firstReadAt[serial], "serial %d", serial)
 		}
 		keys := map[string]bool{}
-		for _, key := range j.keys {
+		for _, key := range c.keys {
 			if key.revokedSerial == neverRevoked {
 				keys[key.text] = true
 			}
 		}
-		j.keySets[serial] = joinKeys(keys)
+		c.keySets[serial] = joinKeys(keys)
 	}
 }
 
@@ -157,7 +157,7 @@ func parseASN(certificate *x509.Certificate) int {
 	return 0
 }
 
-func (j *judge) validatePoint(objects map[string][]byte, point string, serial int, points map[string]publicationPoint, authorities map[string]*x509.Certificate) (err error) {
+func (c *checker) validatePoint(objects map[string][]byte, point string, serial int, points map[string]publicationPoint, authorities map[string]*x509.Certificate) (err error) {
 	var listing manifest
 	var crl *x509.RevocationList
 	hashes, listedHashes, certificates := map[string]string{}, map[string]string{}, map[string]*x509.Certificate{}
@@ -203,35 +203,35 @@ func (j *judge) validatePoint(objects map[string][]byte, point string, serial in
 		revoked[entry.SerialNumber.String()] = true
 	}
 	if previous, found := points[point]; found {
-		j.checkThat("manifest and CRL numbers rise", listing.Number.Cmp(previous.manifestNumber) > 0 &&
-			(crl.Number.Cmp(previous.crl.Number) > 0 || bytes.Equal(crl.Raw, previous.crl.Raw)), j.firstReadAt[serial], "%s at serial %d", point, serial)
-		j.checkThat("P3 no revocation is dropped", !slices.ContainsFunc(previous.crl.RevokedCertificateEntries, func(entry x509.RevocationListEntry) bool {
+		c.checkThat("manifest and CRL numbers rise", listing.Number.Cmp(previous.manifestNumber) > 0 &&
+			(crl.Number.Cmp(previous.crl.Number) > 0 || bytes.Equal(crl.Raw, previous.crl.Raw)), c.firstReadAt[serial], "%s at serial %d", point, serial)
+		c.checkThat("P3 no revocation is dropped", !slices.ContainsFunc(previous.crl.RevokedCertificateEntries, func(entry x509.RevocationListEntry) bool {
 			return !revoked[entry.SerialNumber.String()]
-		}), j.firstReadAt[serial], "%s at serial %d", point, serial)
+		}), c.firstReadAt[serial], "%s at serial %d", point, serial)
 	}
 	points[point] = publicationPoint{listing.Number, crl}
-	j.trackKeys(point, serial, certificates, revoked)
+	c.trackKeys(point, serial, certificates, revoked)
 	return err
 }
 
 // trackKeys records the publications and revocations of one CA at serial.
-func (j *judge) trackKeys(point string, serial int, certificates map[string]*x509.Certificate, revoked map[string]bool) {
+func (c *checker) trackKeys(point string, serial int, certificates map[string]*x509.Certificate, revoked map[string]bool) {
 	usedSerials := maps.Clone(revoked)
-	for ski, key := range j.keys {
+	for ski, key := range c.keys {
 		if key.point != point {
 			continue
 		}
 		if usedSerials[key.certificateSerial] = true; certificates[ski] == nil {
 			key.revokedSerial = min(key.revokedSerial, serial)
 		}
-		j.checkThat("P3 a certificate is either published or revoked", (certificates[ski] == nil) == revoked[key.certificateSerial],
-			j.firstReadAt[serial], "key %s at serial %d", ski, serial)
+		c.checkThat("P3 a certificate is either published or revoked", (certificates[ski] == nil) == revoked[key.certificateSerial],
+			c.firstReadAt[serial], "key %s at serial %d", ski, serial)
 	}
 	for ski, certificate := range certificates {
-		if asn, certificateSerial := parseASN(certificate), certificate.SerialNumber.String(); j.keys[ski] == nil {
-			j.checkThat("no certificate serial is reused", !usedSerials[certificateSerial], j.firstReadAt[serial], "key %s", ski)
+		if asn, certificateSerial := parseASN(certificate), certificate.SerialNumber.String(); c.keys[ski] == nil {
+			c.checkThat("no certificate serial is reused", !usedSerials[certificateSerial], c.firstReadAt[serial], "key %s", ski)
 			usedSerials[certificateSerial] = true
-			j.keys[ski] = &routerKey{
+			c.keys[ski] = &routerKey{
 				uint32(asn), certificate.PublicKey.(*ecdsa.PublicKey), certificateSerial, point,
 				formatKey(certificate.SubjectKeyId, asn, certificate.RawSubjectPublicKeyInfo), serial, neverRevoked,
 			}
@@ -240,28 +240,28 @@ func (j *judge) trackKeys(point string, serial int, certificates map[string]*x50
 }
 
 // checkTransfers matches the keys that each RTR client holds with a repository serial.
-func (j *judge) checkTransfers() {
+func (c *checker) checkTransfers() {
 	lastSerials, keysByCache, serialsByCache := map[string]int{}, map[string]map[string]bool{}, map[string]int{}
-	for serial, keySet := range j.keySets {
+	for serial, keySet := range c.keySets {
 		lastSerials[keySet] = max(lastSerials[keySet], serial)
 	}
-	for _, t := range j.Transfers {
+	for _, t := range c.Transfers {
 		if t.Reset {
 			keysByCache[t.Cache] = map[string]bool{}
 		}
 		keys, serial := keysByCache[t.Cache], serialsByCache[t.Cache]
 		for _, change := range t.Changes {
-			j.checkThat("RTR has no duplicate or unknown record", keys[change.Key] != change.Announce, t.Start, "%s sent %+v", t.Cache, change)
+			c.checkThat("RTR has no duplicate or unknown record", keys[change.Key] != change.Announce, t.Start, "%s sent %+v", t.Cache, change)
 			if keys[change.Key] = true; !change.Announce {
 				delete(keys, change.Key)
 			}
 		}
 		if t.Reset || len(t.Changes) > 0 {
 			serial = lastSerials[joinKeys(keys)]
-			j.checkThat("RTR keys are those of one serial, in order", serial > 0 && serial >= serialsByCache[t.Cache],
+			c.checkThat("RTR keys are those of one serial, in order", serial > 0 && serial >= serialsByCache[t.Cache],
 				t.Start, "%s matches serial %d after %d", t.Cache, serial, serialsByCache[t.Cache])
 		}
-		j.checkThat("P4 RTR data is under two cycles old", !j.isSuperseded(serial, t.Start.Add(-2*j.Cycle)), t.Start, "%s served serial %d", t.Cache, serial)
+		c.checkThat("P4 RTR data is under two cycles old", !c.isSuperseded(serial, t.Start.Add(-2*c.Cycle)), t.Start, "%s served serial %d", t.Cache, serial)
 		serialsByCache[t.Cache] = serial
 	}
 }

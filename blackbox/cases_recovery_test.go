@@ -3,7 +3,7 @@
 package blackbox
 
 // waitForNewEpoch returns once a recovered repository has granted the CA of router c its lease.
-func (l *seamLab) waitForNewEpoch() {
+func (l *caseLab) waitForNewEpoch() {
 	var lease struct{ Epoch uint64 }
 	if !waitUntil(commandTimeout, func() bool {
 		return l.fetchJSON(l.nodes[l.findNodeIndex("ca:64502")], "/v1/lease", &lease) && lease.Epoch > 1
@@ -13,13 +13,13 @@ func (l *seamLab) waitForNewEpoch() {
 }
 
 // restartCachesOfB makes them forget the manifest numbers by which a running cache detects lost writes.
-func (l *seamLab) restartCachesOfB() {
+func (l *caseLab) restartCachesOfB() {
 	l.clients.Go(l.crashNodes("cache:64501", "cache:backup-1"))
 }
 
-// recoverySeams combine "repo recover" with each kind of write that it can lose.
-var recoverySeams = []seam{
-	{name: "recover_loses_rollovers_and_ca_is_late", run: func(l *seamLab) {
+// recoveryCases combine "repo recover" with each kind of write that it can lose.
+var recoveryCases = []faultCase{
+	{name: "recover_loses_rollovers_and_ca_is_late", run: func(l *caseLab) {
 		var resume func()
 		l.loseWrites(func() { l.rollPastView("a") }, func() {
 			resume = l.startFaults("pause --node %s", "ca:64500")
@@ -31,12 +31,12 @@ var recoverySeams = []seam{
 		l.waitForRepublication()
 		l.requireRollover("a", "")
 	}},
-	{name: "recover_loses_rollovers_of_cut_off_router", initFlags: "--push=false", run: func(l *seamLab) {
+	{name: "recover_loses_rollovers_of_cut_off_router", initFlags: "--push=false", run: func(l *caseLab) {
 		l.loseWrites(func() { l.rollPastView("a") }, func() { l.cutOffRouters("a") })
 		l.waitForRepublication()
 		l.probeReachability("a")
 	}},
-	{name: "recover_loses_takeover_and_quarantine", initFlags: "--standby-cas", run: func(l *seamLab) {
+	{name: "recover_loses_takeover_and_quarantine", initFlags: "--standby-cas", run: func(l *caseLab) {
 		var release, heal func()
 		l.loseWrites(func() {
 			l.requireCommand("ca takeover ca-64500-standby")
@@ -50,7 +50,7 @@ var recoverySeams = []seam{
 		l.waitForRepublication()
 		release()
 	}},
-	{name: "recover_loses_quarantine_and_standby_is_first", initFlags: "--standby-cas", run: func(l *seamLab) {
+	{name: "recover_loses_quarantine_and_standby_is_first", initFlags: "--standby-cas", run: func(l *caseLab) {
 		var release, heal, restartHolder func()
 		l.loseWrites(func() {
 			heal = l.isolateFromCAs("a")
@@ -65,7 +65,7 @@ var recoverySeams = []seam{
 		l.waitForRepublication()
 		release()
 	}},
-	{name: "recover_loses_rollovers_and_ca_is_down", initFlags: "--push=false", run: func(l *seamLab) {
+	{name: "recover_loses_rollovers_and_ca_is_down", initFlags: "--push=false", run: func(l *caseLab) {
 		var endLoss func()
 		l.loseWrites(func() { l.rollPastView("a") }, func() {
 			l.crashNodes("ca:64500")
@@ -77,7 +77,7 @@ var recoverySeams = []seam{
 		endLoss()
 		l.probeReachability("a")
 	}},
-	{name: "recover_loses_ca_key_rollover", run: func(l *seamLab) {
+	{name: "recover_loses_ca_key_rollover", run: func(l *caseLab) {
 		l.loseWrites(func() {
 			l.requireCommand("ca rollover 64500 --wait")
 			l.requireEmergency("a", "")
@@ -86,7 +86,7 @@ var recoverySeams = []seam{
 		l.requireRollover("a", "")
 		l.requireCommand("ca rollover 64500 --wait")
 	}},
-	{name: "recover_loses_end_of_ca_key_rollover", run: func(l *seamLab) {
+	{name: "recover_loses_end_of_ca_key_rollover", run: func(l *caseLab) {
 		l.requireCommand("ca rollover 64500 --staging 1h")
 		l.sleepCycles(1.5)
 		l.loseWrites(func() {
@@ -97,7 +97,7 @@ var recoverySeams = []seam{
 		l.requireRollover("a", "")
 		l.requireCommand("ca rollover 64500 --staging 1s --wait")
 	}},
-	{name: "recover_loses_anchor_key_rollover", run: func(l *seamLab) {
+	{name: "recover_loses_anchor_key_rollover", run: func(l *caseLab) {
 		l.loseWrites(func() {
 			l.requireCommand("ca rollover ta --wait")
 			l.requireCommand("ca rollover ta --finish --wait")
@@ -107,7 +107,7 @@ var recoverySeams = []seam{
 		l.requireRollover("a", "")
 		l.requireCommand("ca rollover 64500 --wait")
 	}},
-	{name: "recover_loses_key_replacements_and_anchor_is_down", run: func(l *seamLab) {
+	{name: "recover_loses_key_replacements_and_anchor_is_down", run: func(l *caseLab) {
 		var restart func()
 		l.loseWrites(func() {
 			l.requireCommand("ca rollover 64500 --wait")
@@ -124,7 +124,7 @@ var recoverySeams = []seam{
 		restart()
 		l.requireRollover("a", "")
 	}},
-	{name: "recover_loses_second_enrolment", run: func(l *seamLab) {
+	{name: "recover_loses_second_enrolment", run: func(l *caseLab) {
 		l.loseWrites(func() {
 			l.revokeMemberA()
 			l.enrolMemberAAgain()
@@ -133,7 +133,7 @@ var recoverySeams = []seam{
 		l.waitForRepublication()
 		l.requireRollover("a", "")
 	}},
-	{name: "recover_loses_member_revocation", run: func(l *seamLab) {
+	{name: "recover_loses_member_revocation", run: func(l *caseLab) {
 		l.loseWrites(l.revokeMemberA, nil)
 		l.waitForRepublication()
 		l.probeReachability("d")

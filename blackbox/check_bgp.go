@@ -20,13 +20,13 @@ func computeShard(prefix netip.Prefix) int {
 }
 
 // verifyPath may run concurrently for prefixes of different shards.
-func (j *judge) verifyPath(targetASN uint32, route update) bool {
-	verified := j.verifiedSignatures[computeShard(route.Prefix)]
+func (c *checker) verifyPath(targetASN uint32, route update) bool {
+	verified := c.verifiedSignatures[computeShard(route.Prefix)]
 	for index, h := range route.Hops {
 		if route.Set != nil && !route.Set.isAttested(route.Prefix, h.Members) {
 			return false
 		}
-		key, digest := j.keys[h.SKI], computeHopDigest(targetASN, route.Hops[index:], route.Prefix, route.Set)
+		key, digest := c.keys[h.SKI], computeHopDigest(targetASN, route.Hops[index:], route.Prefix, route.Set)
 		cacheKey := h.SKI + string(digest) + string(h.Signature)
 		if key == nil || key.asn != h.ASN || h.Count == 0 || !verified[cacheKey] && !ecdsa.VerifyASN1(key.publicKey, digest, h.Signature) {
 			return false
@@ -37,14 +37,14 @@ func (j *judge) verifyPath(targetASN uint32, route update) bool {
 }
 
 // verifyUpdates fills verifiedSignatures in parallel, ahead of the sequential checks.
-func (j *judge) verifyUpdates() {
+func (c *checker) verifyUpdates() {
 	var group sync.WaitGroup
 	for shard := range shardCount {
-		j.verifiedSignatures[shard] = map[string]bool{}
+		c.verifiedSignatures[shard] = map[string]bool{}
 		group.Go(func() {
-			for _, u := range j.Updates {
+			for _, u := range c.Updates {
 				if computeShard(u.Prefix) == shard {
-					j.verifyPath(u.Observer.ASN, u)
+					c.verifyPath(u.Observer.ASN, u)
 				}
 			}
 		})
@@ -53,23 +53,23 @@ func (j *judge) verifyUpdates() {
 }
 
 // checkSignedPath checks a path that router r has shown as valid, or sent, by route.Time.
-func (j *judge) checkSignedPath(source string, r *router, targetASN uint32, route update) {
+func (c *checker) checkSignedPath(source string, r *router, targetASN uint32, route update) {
 	prefix, hops, instant := route.Prefix, route.Hops, route.Time
-	isVerified, isContiguous := j.verifyPath(targetASN, route), r.Signing
+	isVerified, isContiguous := c.verifyPath(targetASN, route), r.Signing
 	for _, h := range hops {
-		isContiguous = isContiguous && (targetASN >= signedObserverASN || h.ASN >= originASN || j.Topology.hasSignedLink(targetASN, h.ASN))
+		isContiguous = isContiguous && (targetASN >= signedObserverASN || h.ASN >= originASN || c.Topology.hasSignedLink(targetASN, h.ASN))
 		targetASN = h.ASN
 	}
-	if asn, isStable := j.Topology.Origins[prefix]; isStable {
+	if asn, isStable := c.Topology.Origins[prefix]; isStable {
 		isContiguous = isContiguous && targetASN == asn
 	}
-	j.checkThat("P1 every "+source+" signed path verifies", isVerified, instant, "%s, %s: %v", r.Name, prefix, hops)
-	j.checkThat("P5 no signed path crosses a legacy router", isContiguous, instant, "%s, %s: %v", r.Name, prefix, hops)
+	c.checkThat("P1 every "+source+" signed path verifies", isVerified, instant, "%s, %s: %v", r.Name, prefix, hops)
+	c.checkThat("P5 no signed path crosses a legacy router", isContiguous, instant, "%s, %s: %v", r.Name, prefix, hops)
 }
 
 // tableModel holds the observers' tables, and the routes that they must converge to by origin ASN and router.
 type tableModel struct {
-	*judge
+	*checker
 	tables     map[observer]map[netip.Prefix]update
 	bestRoutes map[uint32]map[string]modelRoute
 }
@@ -97,26 +97,26 @@ func (m *tableModel) isExpected(u update, instant time.Time) bool {
 	return isChanging || isSigned != isPacked
 }
 
-func (j *judge) checkUpdates() {
-	m := tableModel{j, map[observer]map[netip.Prefix]update{}, map[uint32]map[string]modelRoute{}}
-	for _, r := range j.Topology.Routers {
-		m.bestRoutes[r.ASN] = j.Topology.computeBestRoutes(r.ASN)
+func (c *checker) checkUpdates() {
+	m := tableModel{c, map[observer]map[netip.Prefix]update{}, map[uint32]map[string]modelRoute{}}
+	for _, r := range c.Topology.Routers {
+		m.bestRoutes[r.ASN] = c.Topology.computeBestRoutes(r.ASN)
 		if m.tables[observer{r.Name, signedObserverASN}] = map[netip.Prefix]update{}; r.Signing {
 			m.tables[observer{r.Name, legacyObserverASN}] = map[netip.Prefix]update{}
 			m.tables[observer{r.Name, packedObserverASN}] = map[netip.Prefix]update{}
 		}
 	}
-	updates := j.Updates
-	for _, c := range j.Checkpoints {
-		for ; len(updates) > 0 && updates[0].Time.Before(c.Time); updates = updates[1:] {
+	updates := c.Updates
+	for _, point := range c.Checkpoints {
+		for ; len(updates) > 0 && updates[0].Time.Before(point.Time); updates = updates[1:] {
 			m.applyUpdate(updates[0])
 		}
-		if c.DuringFault {
-			m.checkReachability(c.Time)
+		if point.DuringFault {
+			m.checkReachability(point.Time)
 			continue
 		}
-		j.checkThat("the lab converges after faults", c.Error == "", c.Time, "%s", c.Error)
-		m.checkTables(c.Time)
+		c.checkThat("the lab converges after faults", point.Error == "", point.Time, "%s", point.Error)
+		m.checkTables(point.Time)
 	}
 }
 
@@ -124,7 +124,7 @@ func (m *tableModel) applyUpdate(u update) {
 	checkThat := func(name string, holds bool) {
 		m.checkThat(name, holds, u.Time, "%v received %s with path %v and %d signatures", u.Observer, u.Prefix, u.ASPath, len(u.Hops))
 	}
-	table, e := m.tables[u.Observer], m.findEpisode(u.Time)
+	table, e := m.tables[u.Observer], m.findInterval(u.Time)
 	isLossless := e.Lossless && e.RestartedRouter != u.Observer.Router
 	if !u.Prefix.IsValid() {
 		for _, held := range table {
@@ -155,11 +155,11 @@ func (m *tableModel) applyUpdate(u update) {
 
 // checkRevokedKeys checks an advertisement that was in effect until end. Beyond
 // two cycles after a revocation, its router must not have reported a fresh view.
-func (j *judge) checkRevokedKeys(u update, end time.Time) {
+func (c *checker) checkRevokedKeys(u update, end time.Time) {
 	for _, h := range u.Hops {
-		if key := j.keys[h.SKI]; key != nil && j.isSuperseded(key.revokedSerial-1, end) {
-			overdue := span{j.firstReadAt[key.revokedSerial].Add(2 * j.Cycle), end.Add(-deliveryAllowance)}
-			j.checkThat("P4 a revoked route is withdrawn or its router is stale", overdue.End.Before(overdue.Start) || !slices.ContainsFunc(j.Samples, func(s sample) bool {
+		if key := c.keys[h.SKI]; key != nil && c.isSuperseded(key.revokedSerial-1, end) {
+			overdue := span{c.firstReadAt[key.revokedSerial].Add(2 * c.Cycle), end.Add(-deliveryAllowance)}
+			c.checkThat("P4 a revoked route is withdrawn or its router is stale", overdue.End.Before(overdue.Start) || !slices.ContainsFunc(c.Samples, func(s sample) bool {
 				return s.Router == u.Observer.Router && s.View.State == "fresh" && overdue.contains(s.Start) && overdue.contains(s.End)
 			}), end, "%v held %s under key %s since %s", u.Observer, u.Prefix, h.SKI, formatTime(u.Time))
 		}
@@ -180,7 +180,7 @@ func (m *tableModel) checkTables(instant time.Time) {
 	for m.isSuperseded(serial, instant) {
 		serial++
 	}
-	if len(m.keySets) > 0 { // The judge of a seam has no serials.
+	if len(m.keySets) > 0 { // The checker of a fault case has no serials.
 		keyCount, expectedCount := strings.Count(m.keySets[serial], "\n")+1, 2*(len(m.Topology.listSigners())+2)
 		m.checkThat("an idle router has two published keys", keyCount == expectedCount, instant, "%d keys, expected %d", keyCount, expectedCount)
 	}

@@ -10,14 +10,14 @@ import (
 	"time"
 )
 
-var episodeNames = []string{
+var intervalNames = []string{
 	"minority_replicas", "quorum_loss", "lagging_caches", "ca_faults", "router_restart", "total_outage",
 	"router_disks", "cut_off", "no_key_or_view", "emergencies", "mixed", "format_change",
 }
 
-// plan is what an episode does. Its faults run concurrently, and its rollovers repeat while they last.
+// plan is what a fault interval does. Its faults run concurrently, and its rollovers repeat while they last.
 type plan struct {
-	episode
+	faultInterval
 	random *rand.Rand
 	faults []string
 	// emergencies maps a router's name to the flags of its emergency rollovers.
@@ -37,9 +37,9 @@ func (p *plan) addRandomFault(maxCycles float64, role string, name any) {
 		"crash --node %s:%v --disk restored", "pause --node %s:%v", "partition --isolated %s:%v"), role, name)
 }
 
-func (l *lab) planEpisode(name string, random *rand.Rand) *plan {
+func (l *lab) planInterval(name string, random *rand.Rand) *plan {
 	signers, replicas := shuffleCopy(random, l.Topology.listSigners()), random.Perm(5)
-	p := &plan{episode: episode{Name: name}, random: random, signers: signers}
+	p := &plan{faultInterval: faultInterval{Name: name}, random: random, signers: signers}
 	first, second := signers[0], signers[1]
 	addStaleness := func(asn uint32) {
 		p.addFault(2, 3, "cache_staleness --caches %d,backup-0,backup-1 --max-age 1.5", asn)
@@ -118,12 +118,12 @@ func (l *lab) planEpisode(name string, random *rand.Rand) *plan {
 	return p
 }
 
-// runEpisode reports whether the lab converged afterwards.
-func (l *lab) runEpisode(p *plan) bool {
+// runInterval reports whether the lab converged afterwards.
+func (l *lab) runInterval(p *plan) bool {
 	p.Start = time.Now()
 	l.test.Logf("%s %s: faults %q, emergencies %q", formatTime(p.Start), p.Name, p.faults, p.emergencies)
 	ctx, cancel := context.WithCancel(context.Background())
-	l.delaysLinks.Store(p.Name != "no_key_or_view") // That episode checks reachability at a fixed time.
+	l.delaysLinks.Store(p.Name != "no_key_or_view") // That interval checks reachability at a fixed time.
 	var faults, workload sync.WaitGroup
 	faults.Go(func() { time.Sleep(2 * l.Cycle) })
 	for _, arguments := range p.faults {
@@ -138,7 +138,7 @@ func (l *lab) runEpisode(p *plan) bool {
 		})
 	}
 	if p.Name == "format_change" {
-		// Signers in a rollover and idle ones change. One keeps the other format for the remaining episodes of a mixed lab.
+		// Signers in a rollover and idle ones change. One keeps the other format for the remaining intervals of a mixed lab.
 		for index, signer := range p.signers[2:6] {
 			faults.Go(func() {
 				changeCount := 2
@@ -178,7 +178,7 @@ func (l *lab) runEpisode(p *plan) bool {
 			l.injectValidRoutes(p.signers, l.readSigningKey(originRouter))
 		}
 	})
-	if p.random.IntN(2) == 0 || p.Name == "emergencies" { // An unknown key makes caches refresh, so some episodes have none.
+	if p.random.IntN(2) == 0 || p.Name == "emergencies" { // An unknown key makes caches refresh, so some intervals have none.
 		workload.Go(func() {
 			for _, replaces := range []bool{false, true} {
 				l.injectForgeries(p.signers[2:4], replaces)
@@ -200,7 +200,7 @@ func (l *lab) runEpisode(p *plan) bool {
 	}
 	converged := l.recordCheckpoint()
 	p.End = time.Now()
-	appendEntry(&l.recorder, &l.Episodes, p.episode)
+	appendEntry(&l.recorder, &l.Intervals, p.faultInterval)
 	return converged
 }
 

@@ -7,7 +7,7 @@ import "regexp"
 var cacheTablePattern = regexp.MustCompile(`\[\[cache]]\naddress = '[^']+'\n`)
 
 // rollPastView gives each router a key that is in no view from before the call.
-func (l *seamLab) rollPastView(routerNames ...string) {
+func (l *caseLab) rollPastView(routerNames ...string) {
 	for _, name := range routerNames {
 		l.requireCommand("rollover start %s", name)
 	}
@@ -16,9 +16,9 @@ func (l *seamLab) rollPastView(routerNames ...string) {
 	}
 }
 
-// fallbackSeams check P2 at and behind routers that cannot get a key.
-var fallbackSeams = []seam{
-	{name: "cut_off_chain_heals_from_the_far_end", initFlags: "--push=false", run: func(l *seamLab) {
+// fallbackCases check P2 at and behind routers that cannot get a key.
+var fallbackCases = []faultCase{
+	{name: "cut_off_chain_heals_from_the_far_end", initFlags: "--push=false", run: func(l *caseLab) {
 		healB, healC := l.cutOffRouters("b"), l.cutOffRouters("c")
 		l.rollPastView("a", "d")
 		l.expectAlarm("unsigned_fallback")
@@ -30,7 +30,7 @@ var fallbackSeams = []seam{
 		healB()
 		l.probeReachability("a")
 	}},
-	{name: "both_ends_restart_during_fallback", run: func(l *seamLab) {
+	{name: "both_ends_restart_during_fallback", run: func(l *caseLab) {
 		l.cutOffRouters("b")
 		l.rollPastView("a")
 		for _, id := range []string{"router:a", "router:b", "router:c"} {
@@ -39,7 +39,7 @@ var fallbackSeams = []seam{
 			l.probeReachability("a")
 		}
 	}},
-	{name: "neighbours_restart_without_a_view", run: func(l *seamLab) {
+	{name: "neighbours_restart_without_a_view", run: func(l *caseLab) {
 		l.cutOffRouters("a", "b", "c")
 		for _, id := range []string{"router:a", "router:b", "router:c"} {
 			l.crashNodes(id)()
@@ -47,7 +47,7 @@ var fallbackSeams = []seam{
 		}
 		l.probeReachability("d")
 	}},
-	{name: "standard_rtr_cache_is_cut_off", run: func(l *seamLab) {
+	{name: "standard_rtr_cache_is_cut_off", run: func(l *caseLab) {
 		index, original := l.findNodeIndex("cache:64501"), string(l.readFile("nodes/router-b/config.toml"))
 		l.writeFile("nodes/router-b/config.toml", cacheTablePattern.ReplaceAllString(original, "")+
 			"\n[[cache]]\ntransport = 'tcp'\naddress = '"+l.getStandardRTRAddress(index)+"'\n")
@@ -63,7 +63,7 @@ var fallbackSeams = []seam{
 		l.writeFile("nodes/router-b/config.toml", original) // "lab status" needs every view's position.
 		l.requireCommand("config reload router b")
 	}},
-	{name: "cut_off_routers_roll_their_own_keys", initFlags: "--standby-cas", run: func(l *seamLab) {
+	{name: "cut_off_routers_roll_their_own_keys", initFlags: "--standby-cas", run: func(l *caseLab) {
 		healA := l.cutOffRouters("a")
 		l.cutOffRouters("b")
 		l.rollPastView("a", "b")
@@ -73,7 +73,7 @@ var fallbackSeams = []seam{
 		l.requireRollover("b", "")
 		l.probeReachability("a")
 	}},
-	{name: "emergencies_around_cut_off_router", run: func(l *seamLab) {
+	{name: "emergencies_around_cut_off_router", run: func(l *caseLab) {
 		l.cutOffRouters("b")
 		l.requireEmergency("a", "--all-keys")
 		l.probeReachability("a")
@@ -82,7 +82,7 @@ var fallbackSeams = []seam{
 		release()
 		l.probeReachability("d")
 	}},
-	{name: "cut_off_reflector_outlives_the_other", initFlags: "--route-reflectors", run: func(l *seamLab) {
+	{name: "cut_off_reflector_outlives_the_other", initFlags: "--route-reflectors", run: func(l *caseLab) {
 		l.cutOffRouters("b2")
 		l.rollPastView("a")
 		l.requireCommand("rollover start a")
@@ -94,7 +94,7 @@ var fallbackSeams = []seam{
 		l.crashNodes("router:b2")
 		l.requireRollover("a", "")
 	}},
-	{name: "paused_router_wakes_stale_during_drain", initFlags: "--hold-time 60s", run: func(l *seamLab) {
+	{name: "paused_router_wakes_stale_during_drain", initFlags: "--hold-time 60s", run: func(l *caseLab) {
 		resume := l.startFaults("pause --node %s", "router:c")
 		l.requireCommand("rollover start a")
 		l.requireCommand("rollover start b")
@@ -104,7 +104,7 @@ var fallbackSeams = []seam{
 		resume()
 		l.probeReachability("a")
 	}},
-	{name: "forgeries_and_revoked_replay_meet_fallback", hasCheckerNetworks: true, run: func(l *seamLab) {
+	{name: "forgeries_and_revoked_replay_meet_fallback", hasCheckerNetworks: true, run: func(l *caseLab) {
 		a, b := []*router{l.Topology.findRouter("a")}, []*router{l.Topology.findRouter("b")}
 		l.cutOffRouters("b")
 		l.rollPastView(originRouter)
@@ -115,7 +115,7 @@ var fallbackSeams = []seam{
 		l.requireRollover(originRouter, "--emergency")
 		l.expectRouteEverywhere("P4 a revoked route does not outlive its key through the fallback", prefix, false)
 	}},
-	{name: "attributes_change_during_resigns", run: func(l *seamLab) {
+	{name: "attributes_change_during_resigns", run: func(l *caseLab) {
 		for index := range 8 {
 			for _, r := range l.Topology.listSigners() {
 				l.requireCommand("rollover start %s", r.Name)
@@ -124,7 +124,7 @@ var fallbackSeams = []seam{
 			l.requireRollover("a", "")
 		}
 	}},
-	{name: "old_router_disk_while_ca_is_down", run: func(l *seamLab) {
+	{name: "old_router_disk_while_ca_is_down", run: func(l *caseLab) {
 		l.copyFiles("nodes/router-a/data", "old-disk")
 		l.rollPastView("a")
 		restartCA := l.crashNodes("ca:64500")
@@ -139,7 +139,7 @@ var fallbackSeams = []seam{
 		l.sleepCycles(4)
 		l.probeReachability("a")
 	}},
-	{name: "sessions_restart_during_concurrent_resigns", run: func(l *seamLab) {
+	{name: "sessions_restart_during_concurrent_resigns", run: func(l *caseLab) {
 		for _, id := range []string{"router:b", "router:c", "router:a"} {
 			for _, r := range l.Topology.listSigners() {
 				l.requireCommand("rollover start %s", r.Name)

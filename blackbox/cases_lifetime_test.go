@@ -25,7 +25,7 @@ var (
 )
 
 // checkKeyReport compares "key report" with the time for which each key signed on the wire.
-func (l *seamLab) checkKeyReport(expectsCompliance bool) {
+func (l *caseLab) checkKeyReport(expectsCompliance bool) {
 	var report struct {
 		Compliant bool
 		Keys      []reportRow
@@ -51,9 +51,9 @@ func (l *seamLab) checkKeyReport(expectsCompliance bool) {
 	}
 }
 
-// lifetimeSeams check the schedule, expiry, the key report and another vendor's router.
-var lifetimeSeams = []seam{
-	{name: "schedule_outlives_takeovers_and_disk_loss", initFlags: "--standby-cas " + keyLifetimeFlag, run: func(l *seamLab) {
+// lifetimeCases check the schedule, expiry, the key report and another vendor's router.
+var lifetimeCases = []faultCase{
+	{name: "schedule_outlives_takeovers_and_disk_loss", initFlags: "--standby-cas " + keyLifetimeFlag, run: func(l *caseLab) {
 		for _, id := range []string{"ca:64500", "ca:64500-standby", "ca:64500"} {
 			time.Sleep(keyLifetime / 4)
 			l.crashNodes("router:a")()
@@ -65,7 +65,7 @@ var lifetimeSeams = []seam{
 		l.sleepCycles(1)
 		l.checkKeyReport(true)
 	}},
-	{name: "freeze_and_overdue_key_outlive_takeover", initFlags: "--standby-cas " + keyLifetimeFlag, run: func(l *seamLab) {
+	{name: "freeze_and_overdue_key_outlive_takeover", initFlags: "--standby-cas " + keyLifetimeFlag, run: func(l *caseLab) {
 		l.requireCommand("schedule freeze")
 		frozenSKIs := l.listKeys("a", "active")
 		l.requireCommand("ca takeover ca-64500-standby")
@@ -79,7 +79,7 @@ var lifetimeSeams = []seam{
 		l.sleepCycles(1)
 		l.checkKeyReport(false)
 	}},
-	{name: "member_manifest_expires", initFlags: "--push=false", caSettings: manifestLifetimeSetting, run: func(l *seamLab) {
+	{name: "member_manifest_expires", initFlags: "--push=false", caSettings: manifestLifetimeSetting, run: func(l *caseLab) {
 		l.crashNodes("ca:64501")
 		time.Sleep(manifestLifetime / 2)
 		l.expectAlarm("member_manifest_expiring")
@@ -87,7 +87,7 @@ var lifetimeSeams = []seam{
 		l.expectAlarm("not_signing")
 		l.probeReachability("a")
 	}},
-	{name: "manifest_expires_behind_cut_off_signer", caSettings: manifestLifetimeSetting, run: func(l *seamLab) {
+	{name: "manifest_expires_behind_cut_off_signer", caSettings: manifestLifetimeSetting, run: func(l *caseLab) {
 		restart := l.crashNodes("ca:64500")
 		l.cutOffRouters("a")
 		time.Sleep(manifestLifetime + l.Cycle)
@@ -96,12 +96,12 @@ var lifetimeSeams = []seam{
 		l.requireEmergency("a", "")
 		l.probeReachability("a")
 	}},
-	{name: "anchor_manifest_expires", initFlags: "--push=false", caSettings: manifestLifetimeSetting, run: func(l *seamLab) {
+	{name: "anchor_manifest_expires", initFlags: "--push=false", caSettings: manifestLifetimeSetting, run: func(l *caseLab) {
 		l.crashNodes("ca:ta")
 		time.Sleep(manifestLifetime + 2*l.Cycle)
 		l.probeReachability("a")
 	}},
-	{name: "view_of_cut_off_router_expires", caSettings: manifestLifetimeSetting, run: func(l *seamLab) {
+	{name: "view_of_cut_off_router_expires", caSettings: manifestLifetimeSetting, run: func(l *caseLab) {
 		l.cutOffRouters("b")
 		l.requireCommand("rollover start a")
 		l.requireCommand("rollover start a")
@@ -109,7 +109,7 @@ var lifetimeSeams = []seam{
 		l.expectAlarm("bgpsec_disabled")
 		l.probeReachability("a")
 	}},
-	{name: "repository_outage_outlasts_every_manifest", caSettings: manifestLifetimeSetting, run: func(l *seamLab) {
+	{name: "repository_outage_outlasts_every_manifest", caSettings: manifestLifetimeSetting, run: func(l *caseLab) {
 		l.crashNodes("replica:0", "replica:1", "replica:2")
 		time.Sleep(manifestLifetime + 2*l.Cycle)
 		l.probeReachability("a")
@@ -117,7 +117,7 @@ var lifetimeSeams = []seam{
 	{name: "external_router_rolls_across_takeover", initFlags: "--standby-cas", hasCheckerNetworks: true, run: runExternalRouter},
 }
 
-func (l *seamLab) enrolNewKey(routerArguments string) *ecdsa.PrivateKey {
+func (l *caseLab) enrolNewKey(routerArguments string) *ecdsa.PrivateKey {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	l.requireSuccess(err)
 	request, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{}, key)
@@ -128,7 +128,7 @@ func (l *seamLab) enrolNewKey(routerArguments string) *ecdsa.PrivateKey {
 }
 
 // runExternalRouter makes the checker another vendor's router, with keys that only it holds.
-func runExternalRouter(l *seamLab) {
+func runExternalRouter(l *caseLab) {
 	vendor := "vendor --credentials lab/networks/as64601/operator" // lab.json does not list it.
 	for _, n := range l.nodes {
 		if strings.HasPrefix(n.ID, "ca:64601") {
