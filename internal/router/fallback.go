@@ -114,9 +114,7 @@ func (p *peer) advanceFallback(observed fallback.Observation, retained []model.K
 	if importPolicy := p.receiver.GetImport(); importPolicy != nil {
 		observed.MayRejectUnsigned = importPolicy.MayRejectUnsigned()
 	}
-	if p.config.Role != RoleInternal {
-		observed.SignerASN = p.config.ASN
-	}
+	observed.SignerASN = p.getSignerASN()
 	if !state.requiresBGPsec.Load() {
 		observed.Method, observed.HasGracefulRestart = state.method, state.hasGracefulRestart
 	}
@@ -130,6 +128,14 @@ func (p *peer) advanceFallback(observed fallback.Observation, retained []model.K
 		state.machine = nil
 	}
 	return decision
+}
+
+// getSignerASN returns the value of fallback.Observation.SignerASN.
+func (p *peer) getSignerASN() uint32 {
+	if p.config.Role == RoleInternal {
+		return 0
+	}
+	return p.config.ASN
 }
 
 func selectFallbackMethod(session *bgp.Session) fallback.Method {

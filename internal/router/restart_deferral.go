@@ -2,11 +2,14 @@ package router
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/fallback"
 	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/view"
 )
 
 // This file decides when a restarted router advertises, and when it sends End-of-RIB (RFC 4724 section 4.1).
@@ -21,8 +24,10 @@ type awaitedTables struct {
 	dialledCount, passiveCount, sendingCount int
 	// restartingCount counts the restarted peers, which send their tables only after this router's End-of-RIB.
 	restartingCount int
-	// routeCount counts the prefixes received from all peers.
-	routeCount int
+	// replacingCount counts the peers with invalid routes that the fallback may replace by unsigned ones.
+	replacingCount int
+	// routeCount counts the prefixes received from all peers, and unsignedCount the unsigned routes among them.
+	routeCount, unsignedCount int
 }
 
 // restartDeferral is the state of the wait. Its times are relative to the start of BGP.
@@ -33,29 +38,36 @@ type restartDeferral struct {
 	stallTimeout time.Duration
 	limit        time.Duration
 
-	routeCount int
-	progressAt time.Duration
+	routeCount, unsignedCount int
+	progressAt                time.Duration
 }
 
 func (d *restartDeferral) advance(awaited awaitedTables, elapsed time.Duration) (mayAdvertise, isComplete bool) {
-	if awaited.routeCount > d.routeCount {
-		d.routeCount = awaited.routeCount
+	if awaited.routeCount > d.routeCount || awaited.unsignedCount > d.unsignedCount {
+		d.routeCount = max(d.routeCount, awaited.routeCount)
+		d.unsignedCount = max(d.unsignedCount, awaited.unsignedCount)
 		d.progressAt = elapsed
 	}
 	mayConnect := elapsed < min(d.connectTimeout, d.stallTimeout)
 	// A passive peer retries at its own interval.
 	awaitsSession := mayConnect && awaited.dialledCount > 0 || elapsed < d.stallTimeout && awaited.passiveCount > 0
-	awaitsRoutes := awaited.sendingCount > 0 && elapsed-d.progressAt < d.stallTimeout && elapsed < max(d.limit, d.stallTimeout)
+	mayProgress := elapsed-d.progressAt < d.stallTimeout && elapsed < max(d.limit, d.stallTimeout)
+	awaitsRoutes := awaited.sendingCount+awaited.replacingCount > 0 && mayProgress
 	isComplete = !awaitsSession && !awaitsRoutes
 	return isComplete || !mayConnect && awaited.sendingCount == 0 || elapsed >= d.stallTimeout, isComplete
 }
 
 // readAwaitedTables counts pending routes too, because a standard cache can serve an older view than the one that the router had.
 func (r *router) readAwaitedTables() (awaited awaitedTables) {
+	currentView := r.views.getAppliedSnapshot().view
 	r.table.Read(func(tx *rib.ReadTx) {
 		for _, p := range r.peers.listPeers() {
 			current, counts := p.getLink(), tx.GetCounts(p.receiver.Source())
 			awaited.routeCount += counts.PrefixCount
+			awaited.unsignedCount += counts.States[model.RouteUnsigned]
+			if counts.States[model.RouteInvalid] > 0 && p.hasRequestableRoutes(tx, currentView) {
+				awaited.replacingCount++
+			}
 			switch {
 			case r.peerStates.getState(p.config.Name).IsShutDown:
 			case current == nil && p.config.Passive:
@@ -70,6 +82,18 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 		}
 	})
 	return awaited
+}
+
+// hasRequestableRoutes reports whether the peer supplies routes under a retired key or its own revoked one, and can be
+// asked for them unsigned. The earlier process may have advertised the unsigned ones.
+func (p *peer) hasRequestableRoutes(tx *rib.ReadTx, currentView *view.View) bool {
+	current := p.getLink()
+	if p.fallback.requiresBGPsec.Load() || current != nil && selectFallbackMethod(current.session) == fallback.MethodNone {
+		return false
+	}
+	return slices.ContainsFunc(tx.ListRejectedKeys(p.receiver.Source(), fallback.MaxKeyCount), func(id model.KeyID) bool {
+		return fallback.IsRequestable(currentView, p.getSignerASN(), id)
+	})
 }
 
 // deferAdvertising closes r.advertising and then r.tableComplete. At a first start it does so at once.

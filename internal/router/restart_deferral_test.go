@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 )
@@ -80,4 +81,31 @@ func TestRestartDeferralFollowsProgress(t *testing.T) {
 			assert.Equal(t, expected, actual, name)
 		}
 	}
+}
+
+func TestRestartedRouterHoldsEndOfRIBUntilARevokedSignerHasSentItsRoutesUnsigned(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.peerFeatures = bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys
+	h.config.RestartTime = config.Duration(time.Hour)
+	h.startRouter()
+	h.publish(h.key)
+	h.deliver(h.key)
+	h.stop()
+	h.startRouter()
+	h.publish(h.key)
+	upstream, signed, legacy := h.connect(upstreamASN, true), h.connect(signedASN, true), h.connect(legacyASN, false)
+	upstream.announce(0, 5, h.upstreamKey)
+	legacy.announceUnsigned(5, 6)
+	waitForValue(t, "received routes", api.ReceivedCounts{Unsigned: 1, Invalid: 5}, func() api.ReceivedCounts {
+		h.publish(h.key)
+		return h.getStatus().Routes.Received
+	})
+	for _, peer := range []*testPeer{upstream, signed, legacy} {
+		peer.sendEndOfRIB()
+	}
+	upstream.waitForUnsignedKeys(h.upstreamKey.getID())
+	signed.waitForRoutes(1, nil)
+	upstream.announceUnsigned(0, 5)
+	signed.waitForEndOfRIB()
+	assert.Equal(t, 6, readField(signed, &signed.endOfRIBRouteCounts)[0])
 }

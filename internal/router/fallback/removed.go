@@ -38,8 +38,13 @@ type removedKey struct {
 
 func (o *Observation) isInView(id model.KeyID) bool { return len(o.View.FindKeys(id)) > 0 }
 
+// IsRequestable reports whether a peer is asked for its routes under a key that current lacks. See Observation.SignerASN.
+func IsRequestable(current *view.View, signerASN uint32, id model.KeyID) bool {
+	return len(current.FindKeys(id)) == 0 && (id.ASN == signerASN || current.IsRetired(id))
+}
+
 func (o *Observation) isRequestable(id model.KeyID) bool {
-	return !o.isInView(id) && (id.ASN == o.SignerASN || o.View.IsRetired(id))
+	return IsRequestable(o.View, o.SignerASN, id)
 }
 
 // hasRoutesUnder leaves out the pending routes under a key that a refresh can still bring.
