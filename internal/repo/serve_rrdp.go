@@ -101,7 +101,7 @@ func (s *rrdpServer) serveTrustAnchor(writer http.ResponseWriter, request *http.
 }
 
 func (s *rrdpServer) serveNotification(writer http.ResponseWriter, request *http.Request) error {
-	view, err := s.replica.readServable(request.Context())
+	view, err := s.replica.readServable(request)
 	if err != nil {
 		return err
 	}
@@ -134,7 +134,7 @@ func (s *rrdpServer) newFileHandler(build func(*state, uint64) *rrdp.Document) e
 }
 
 func (s *rrdpServer) serveUpdate(writer http.ResponseWriter, request *http.Request) error {
-	view, err := s.replica.readServable(request.Context())
+	view, err := s.replica.readServable(request)
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 // newSLURMHandler tells standard validators which router keys the federation has revoked without their CAs.
 func (s *rrdpServer) newSLURMHandler(skiEncoding *base64.Encoding) errorHandler {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		view, err := s.replica.readServable(request.Context())
+		view, err := s.replica.readServable(request)
 		if err != nil {
 			return err
 		}
