@@ -147,10 +147,10 @@ func (s *State) checkEntry(entry *Entry) (hasEffect bool, refusal *Refusal) {
 	case KindHistoryImported:
 		return !member.HistoryImport.IsSet(), nil
 	case KindOriginsEnded:
-		if !entry.EnrolmentSKI.IsZero() {
-			return !member.OriginsEnd.IsSet() && entry.EnrolmentSKI == member.EnrolmentSKI, nil
-		}
 		hasEffect = entry.ID != "" || !member.OriginsEnd.IsSet()
+		if !entry.EnrolmentSKI.IsZero() {
+			return hasEffect && entry.EnrolmentSKI == member.EnrolmentSKI, nil
+		}
 		return hasEffect, checkBasis(entry, member.Certification.Position, "the member's latest enrolment")
 	}
 	return true, nil

@@ -326,6 +326,17 @@ func TestLostRevocationOfALostEnrolmentIsRestored(t *testing.T) {
 	assert.True(t, member.Freeze.IsSet())
 }
 
+func TestLostEndOfOriginsIsRestoredAfterAnEarlierOne(t *testing.T) {
+	l := newTestLedger(t)
+	enrolment := model.SKI{9}
+	l.requireCode("", anchorCA, Entry{Kind: KindMemberCertified, SKI: enrolment, EnrolmentSKI: enrolment, Basis: l.GetPosition()})
+	l.requireCode("", anchorCA, Entry{Kind: KindOriginsEnded, ID: "first", Basis: l.GetPosition()})
+	recovered := l.BeginEpoch(1_800_000_000_000)
+	l.requireCode("", anchorCA, Entry{Kind: KindOriginsEnded, ID: "second", Basis: l.GetPosition()})
+	restored, _ := recovered.AppendEntries(anchorCA, l.now, l.ListLostEntries(recovered)...)
+	assert.NotZero(t, restored.FindRequest(memberASN, KindOriginsEnded, "second"))
+}
+
 func TestPagesListEachSelectedEntryOnce(t *testing.T) {
 	l := newTestLedger(t)
 	for index := range 3*chunkLength + 5 {

@@ -3,7 +3,6 @@ package anchor
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -20,7 +19,6 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
-	"pathseal.example/pathseal/internal/rpki/publication"
 	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
@@ -58,27 +56,20 @@ func newOriginKeeper(node *ca.Node) *originKeeper {
 	return keeper
 }
 
-// mirrorRepository reads the members' objects and the ends of their origins until ctx ends.
+// mirrorRepository reads the members' objects until ctx ends.
 func (k *originKeeper) mirrorRepository(ctx context.Context) error {
 	if err := membersDirectory(k.node.Settings.MembersDirectory).storeReplicas(k.node.Settings.Repository); err != nil {
 		k.node.Daemon.Logger.Warn("saving the replica addresses failed", "error", err)
 	}
 	mirror := rrdp.NewClient(k.node.Daemon.Credentials, k.node.Settings.Repository, k.node.Settings.Cycle.Duration())
 	defer mirror.Close()
-	ends := publication.LedgerCopy{Query: ledger.Query{Kinds: []ledger.Kind{ledger.KindOriginsEnded}}}
 	for ctx.Err() == nil {
 		startedAt := clock.Now()
-		var update *rrdp.Update
-		var err error
-		ends, err = k.node.Repository.UpdateLedgerCopy(ctx, ends, 0)
-		if err == nil || errors.Is(err, publication.ErrNoLedger) {
-			update, err = mirror.Sync(ctx)
-		}
+		update, err := mirror.Sync(ctx)
 		k.mutex.Lock()
 		k.readError = err
 		if err == nil {
 			k.selector.applyChanges(update.Changes)
-			k.selector.ends = cmp.Or(ends.State, k.selector.ends)
 			k.readAt = startedAt
 			k.node.Publisher.ReviewRetention()
 		}
@@ -142,6 +133,7 @@ func (k *originKeeper) SelectROAs(ctx context.Context, input publisher.Retention
 	if refreshErr != nil {
 		k.node.Daemon.Logger.Warn("the ROAs of a removed member are copied from an earlier read", "error", refreshErr)
 	}
+	k.selector.decisions = k.node.Ledger.GetView().State
 	return k.selector.selectROAs(input, time.Now()), nil
 }
 
@@ -198,10 +190,10 @@ func (k *originKeeper) endOrigins(request *http.Request, input api.OriginsEnd) (
 	entry := ledger.Entry{Kind: ledger.KindOriginsEnded, Member: input.ASN, ID: k.selector.getPublicationID(input.ASN), Basis: basis,
 		Actor: httpapi.GetCaller(request).String(), Reason: input.Reason}
 	k.mutex.Unlock()
-	if _, err := k.node.Repository.AppendEntry(ctx, entry); err != nil {
-		return ended, httpapi.Errorf(http.StatusServiceUnavailable, "record the end of the origins of AS%d: %v", input.ASN, err)
+	if err := k.node.CommitRequest(ctx, entry); err != nil {
+		return ended, err
 	}
-	notify.Send(k.readRequested)
+	k.node.Publisher.ReviewRetention()
 	if !k.waitUntil(ctx, func() bool { return !slices.ContainsFunc(k.published, isMember) }) {
 		return ended, httpapi.Errorf(http.StatusServiceUnavailable, "the end of the origins of AS%d is recorded, but not published yet",
 			input.ASN)

@@ -2,6 +2,7 @@ package anchor
 
 import (
 	"maps"
+	"math"
 	"path"
 	"slices"
 	"time"
@@ -21,8 +22,8 @@ type originSelector struct {
 	cycle model.Cycle
 	// directories mirrors the members' publication points, by ASN.
 	directories map[uint32]*memberDirectory
-	// ends holds the entries of ledger.KindOriginsEnded.
-	ends *ledger.State
+	// decisions holds the ledger's entries of ledger.FederationKinds.
+	decisions *ledger.State
 	// departed holds, by ASN, the certificates of an ended enrolment until its payloads are published.
 	departed map[uint32][]*rpki.Certificate
 	// causes holds api.RetainedOrigins.Cause for the result of selectROAs.
@@ -30,7 +31,7 @@ type originSelector struct {
 }
 
 func newOriginSelector(cycle model.Cycle) *originSelector {
-	return &originSelector{cycle: cycle, directories: map[uint32]*memberDirectory{}, ends: &ledger.State{},
+	return &originSelector{cycle: cycle, directories: map[uint32]*memberDirectory{}, decisions: &ledger.State{},
 		departed: map[uint32][]*rpki.Certificate{}}
 }
 
@@ -107,7 +108,9 @@ func (s *originSelector) selectROAs(input publisher.RetentionInput, now time.Tim
 	certified, retained := groupByMember(input.Next), publisher.RetainedROAs{}
 	maps.Copy(retained, input.Published)
 	for asn, certificates := range s.departed {
-		if payloads := s.listPayloads(asn, certificates, now); len(payloads) > 0 {
+		if s.isEndedAfterRevocation(asn, certificates[0].GetEnrolmentSKI()) {
+			delete(retained, asn)
+		} else if payloads := s.listPayloads(asn, certificates, now); len(payloads) > 0 {
 			retained[asn] = payloads
 		}
 	}
@@ -129,10 +132,27 @@ func (s *originSelector) selectROAs(input publisher.RetentionInput, now time.Tim
 		}
 	}
 	maps.DeleteFunc(retained, func(asn uint32, payloads []publisher.Payload) bool {
-		return len(payloads) == 0 || s.ends.FindRequest(asn, ledger.KindOriginsEnded, s.getPublicationID(asn)) != 0
+		return len(payloads) == 0 || s.decisions.FindRequest(asn, ledger.KindOriginsEnded, s.getPublicationID(asn)) != 0
 	})
 	maps.DeleteFunc(s.departed, func(asn uint32, _ []*rpki.Certificate) bool { return slices.Equal(retained[asn], input.Published[asn]) })
 	return retained
+}
+
+// isEndedAfterRevocation reports whether the federation has revoked an enrolment and then ended its origins. After
+// `repo recover`, the enrolment departs again with another publication than the one that the end names.
+func (s *originSelector) isEndedAfterRevocation(asn uint32, enrolmentSKI model.SKI) bool {
+	entries, _ := s.decisions.ListEntries(ledger.Query{Member: asn}, math.MaxInt)
+	isRevoked := false
+	for _, entry := range entries {
+		switch {
+		case entry.EnrolmentSKI != enrolmentSKI:
+		case entry.Kind == ledger.KindMemberRevoked:
+			isRevoked = true
+		case entry.Kind == ledger.KindOriginsEnded && isRevoked:
+			return true
+		}
+	}
+	return false
 }
 
 func selectCovered(payloads []publisher.Payload, resources rpki.Resources) []publisher.Payload {

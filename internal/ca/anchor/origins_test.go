@@ -104,8 +104,8 @@ func (f *originsFixture) expectRetained(expected ...string) {
 }
 
 func (f *originsFixture) endOrigins() {
-	f.ends = f.ends.ApplyEntries(ledger.Entry{Position: f.ends.GetPosition() + 1, Kind: ledger.KindOriginsEnded, Member: originsASN,
-		ID: f.getPublicationID(originsASN)})
+	f.decisions = f.decisions.ApplyEntries(ledger.Entry{Position: f.decisions.GetPosition() + 1, Kind: ledger.KindOriginsEnded, Member: originsASN,
+		ID: f.getPublicationID(originsASN), EnrolmentSKI: f.decisions.GetMember(originsASN).EnrolmentSKI})
 }
 
 func TestOriginsStayUntilTheNextEnrolmentHasPublishedROAs(t *testing.T) {
@@ -151,4 +151,30 @@ func TestEndOfOriginsCoversOnlyThePublicationThatItNames(t *testing.T) {
 	f.expectRetained(firstPrefix)
 	f.endOrigins()
 	f.expectRetained()
+}
+
+func TestEndOfARevokedMembersOriginsOutlivesARecoveryThatChangesItsPublication(t *testing.T) {
+	f := newOriginsFixture(t)
+	revoked := f.member
+	f.decisions = f.decisions.ApplyEntries(
+		ledger.Entry{Kind: ledger.KindMemberCertified, Member: originsASN, EnrolmentSKI: revoked.Certificate.GetEnrolmentSKI()},
+		ledger.Entry{Kind: ledger.KindMemberRevoked, Member: originsASN, EnrolmentSKI: revoked.Certificate.GetEnrolmentSKI()})
+	f.member = nil
+	f.expectRetained(firstPrefix, secondPrefix)
+	f.endOrigins()
+	f.expectRetained()
+
+	// The recovered repository still certifies the member, and has another of its manifests.
+	f.member = revoked
+	f.now = f.now.Add(time.Second)
+	f.publishROA(firstPrefix, secondPrefix)
+	f.input.Next = []*rpki.Certificate{revoked.Certificate}
+	f.member = nil
+	f.expectRetained()
+
+	f.certifyMember(testutil.Must(rpki.GenerateKey()), firstPrefix)
+	f.publishROA(firstPrefix)
+	f.expectRetained()
+	f.member = nil
+	f.expectRetained(firstPrefix)
 }
