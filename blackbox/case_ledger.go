@@ -35,11 +35,12 @@ func (l *caseLab) checkLedger() {
 		// The command exits with 1 unless the report is compliant.
 		err := l.runCommand(&report, "key report --server %s --credentials lab/federation/operator", replica.APIAddress)
 		for ski := range recorded.findKeyUses() {
-			l.recordOutcome("each replica's key report has every key that signed", hasRow(report.Keys, ski),
+			l.recordOutcome("each replica's key report has every key that signed",
+				hasRow(report.Keys, ski) || slices.Contains(l.unrecordedSKIs, ski),
 				"%s lacks key %s, error %v", replica.ID, ski, err)
 		}
 		for _, stated := range recorded.Claims {
-			if stated.Kind == claimRevoked {
+			if stated.Kind == claimRevoked && !slices.Contains(l.unrecordedSKIs, stated.Subject) {
 				l.checkLedgerKey(replica, stated.Subject)
 			}
 		}

@@ -20,6 +20,8 @@ const (
 	claimQuarantined = "quarantined"
 	// claimLossPermitted means that the manual permits the loss of routes through the router Subject.
 	claimLossPermitted = "loss_permitted"
+	// claimOriginsEnded means that the federation has ended the retained origins of network a.
+	claimOriginsEnded = "origins_ended"
 	// claimSigned means that no route between signing routers may become unsigned.
 	claimSigned = "signed"
 	// claimWritesLost means that "repo recover" may have undone revocations.

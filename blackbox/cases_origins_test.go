@@ -11,12 +11,15 @@ const (
 
 // endOriginsOfA makes the covered prefixes of network a origin-invalid. They may be missing until endLoss is called.
 func (l *caseLab) endOriginsOfA() (endLoss func()) {
-	endLoss = l.startClaim(claimLossPermitted, "a")
+	endPermission, endClaim := l.startClaim(claimLossPermitted, "a"), l.startClaim(claimOriginsEnded, "")
 	l.requireCommand("federation end-origins --asn 64500 --reason left")
 	l.expectState("ended origins are withdrawn", "d", coveredPrefix, stateAbsent, 2*l.Cycle)
 	l.expectState("ended origins cost only covered prefixes", "d", uncoveredPrefix, stateUnsigned, l.Cycle)
 	time.Sleep(deliveryAllowance)
-	return endLoss
+	return func() {
+		endPermission()
+		endClaim()
+	}
 }
 
 // originCases check that a member's prefixes stay reachable inside its provider's ROA.
@@ -95,10 +98,18 @@ var originCases = []faultCase{
 		l.expectRetainedOrigins("[{member_revoked}]")
 		l.enrolMemberAAgain()
 	}},
+	{name: "recover_loses_member_revocation_and_anchor_restarts", isCovered: true, cycleFactor: 2, run: func(l *caseLab) {
+		l.loseWrites(l.revokeMemberA, func() { l.clients.Go(l.crashNodes("ca:ta")) })
+		l.waitForNewEpoch()
+		l.sleepCycles(2)
+		l.expectRetainedOrigins("[{member_revoked}]")
+		l.enrolMemberAAgain()
+	}},
 	{name: "recover_loses_end_of_origins", isCovered: true, run: func(l *caseLab) {
 		var endLoss func()
 		l.loseWrites(func() {
 			l.requireRollover("a", "")
+			l.unrecordedSKIs = l.listKeys("a", "active", "standby")
 			l.revokeMemberA()
 			endLoss = l.endOriginsOfA()
 		}, nil)

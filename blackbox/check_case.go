@@ -33,6 +33,7 @@ func checkCase(r record) (map[string]*tally, routeLoss) {
 	c.checkUpdates()
 	c.checkSentKeys()
 	c.checkDowngrades()
+	c.checkServedOrigins()
 	return c.tallies, c.measureLoss()
 }
 
@@ -109,6 +110,24 @@ func (c *checker) checkSentKeys() {
 			if use.Observer.Router == stated.Subject {
 				c.checkThat("a quarantined router gets no key", !stated.contains(use.Time), use.Time, "%s signed with key %s", stated.Subject, ski)
 			}
+		}
+	}
+}
+
+// checkServedOrigins sees a gap between a member's ROAs and their copies even within a period of permitted loss.
+func (c *checker) checkServedOrigins() {
+	if c.Topology.Origins[coveringPrefix] == 0 {
+		return
+	}
+	countsByCache := map[string]int{}
+	for _, t := range c.Transfers {
+		if t.Reset {
+			countsByCache[t.Cache] = 0
+		}
+		countsByCache[t.Cache] += t.OriginChange
+		if !slices.ContainsFunc(c.Claims, func(stated claim) bool { return stated.Kind == claimOriginsEnded && stated.contains(t.End) }) {
+			c.checkThat("every RTR response authorizes a covered member", countsByCache[t.Cache] > 0, t.End,
+				"%s has no payload for %s", t.Cache, coveredPrefix)
 		}
 	}
 }

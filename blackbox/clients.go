@@ -5,6 +5,7 @@ package blackbox
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"encoding/xml"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"slices"
 	"time"
@@ -21,7 +23,7 @@ import (
 const pollInterval = 150 * time.Millisecond
 
 // PDU types of RFC 8210.
-const pduSerialQuery, pduResetQuery, pduEndOfData, pduCacheReset, pduRouterKey, pduErrorReport = 1, 2, 7, 8, 9, 10
+const pduSerialQuery, pduResetQuery, pduIPv4Prefix, pduEndOfData, pduCacheReset, pduRouterKey, pduErrorReport = 1, 2, 4, 7, 8, 9, 10
 
 func formatKey(ski []byte, asn int, publicKeyInfo []byte) string {
 	return fmt.Sprintf("%x AS%d %x", ski, asn, publicKeyInfo)
@@ -61,6 +63,8 @@ func (l *lab) runRTRSession(connection net.Conn, cache string) {
 				return
 			}
 			switch pduType {
+			case pduIPv4Prefix:
+				response.OriginChange += decodeOriginChange(body)
 			case pduRouterKey:
 				ski, asn := body.readBytes(20), body.readInteger(4)
 				response.Changes = append(response.Changes, keyChange{field[0] == 1, formatKey(ski, asn, body)})
@@ -70,6 +74,17 @@ func (l *lab) runRTRSession(connection net.Conn, cache string) {
 		}
 		appendEntry(&l.recorder, &l.Transfers, response)
 	}
+}
+
+// decodeOriginChange returns 1 or -1 if an IPv4 Prefix PDU announces or withdraws network a as the origin of coveredPrefix.
+func decodeOriginChange(body cursor) int {
+	flags, bitCount, maxLength := body[0], int(body[1]), int(body[2])
+	prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte(body[4:8])), bitCount)
+	if binary.BigEndian.Uint32(body[8:]) != asnA || !prefix.Contains(coveredPrefix.Addr()) ||
+		coveredPrefix.Bits() < bitCount || coveredPrefix.Bits() > maxLength {
+		return 0
+	}
+	return 2*int(flags&1) - 1
 }
 
 // fetchBody returns the body of a successful GET, or nil. A fault may cost an answer, so failures are not recorded.

@@ -74,6 +74,8 @@ type caseLab struct {
 	probeCount    int
 	// federationSKIs lists the keys that the federation has revoked.
 	federationSKIs []string
+	// unrecordedSKIs lists the keys of a revoked member whose entries "repo recover" has lost. No CA may restore those.
+	unrecordedSKIs []string
 }
 
 var authorityPathPattern = regexp.MustCompile(`\.\./\.\./networks/as\d+`)

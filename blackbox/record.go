@@ -125,6 +125,8 @@ type transfer struct {
 	Cache   string
 	Reset   bool
 	Changes []keyChange
+	// OriginChange is the number of payloads for coveredPrefix that the response announces, less those that it withdraws.
+	OriginChange int
 }
 
 // repositoryRead is one RRDP notification file.
