@@ -68,6 +68,7 @@ type replica struct {
 	voteDeadline time.Time
 
 	compactions         sync.WaitGroup
+	commands            commandDecoder
 	isCompacting        bool
 	compactedPosition   consensus.LogPosition
 	uncompactedLogBytes int
@@ -167,7 +168,7 @@ func (r *replica) completeWork(ctx context.Context, work *consensus.Work) (err e
 	}
 	isAppliedByRequest := map[uint64]bool{}
 	for _, data := range work.Commands {
-		decoded, err := decodeRecord[command](data)
+		decoded, err := r.commands.decodeCommand(data)
 		if err != nil {
 			return err
 		}
