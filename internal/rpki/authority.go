@@ -54,6 +54,8 @@ type objectSet struct {
 	validity Validity
 	// objects is sorted by name and excludes the manifest and the CRL.
 	objects []*checkedObject
+	// products is the latest result of getProducts, or nil.
+	products *products
 }
 
 // checkedObject is an object after the checks that depend on neither the time nor the CRL.
@@ -91,6 +93,7 @@ func (a *authority) setCertificate(certificate *Certificate, issuerResources Res
 	}
 	a.latest, a.latestErr = nil, nil
 	if a.accepted != nil {
+		a.accepted.products = nil
 		for index, object := range a.accepted.objects {
 			a.accepted.objects[index] = a.checkObject(object.name, object.storedObject, a.accepted.crlURI)
 		}

@@ -28,23 +28,28 @@ type treeWalk struct {
 	visited map[[20]byte]bool
 }
 
-// checkValidity checks that validity includes now, and notes when that verdict changes.
-func (w *treeWalk) checkValidity(validity Validity) error {
-	if !w.now.Before(validity.NotAfter) {
+// checkValidity checks that validity includes now, and lowers *changesAt to the time at which that verdict changes.
+func checkValidity(validity Validity, now time.Time, changesAt *time.Time) error {
+	if !now.Before(validity.NotAfter) {
 		return fmt.Errorf("expired at %s", validity.NotAfter.Format(time.RFC3339))
 	}
-	if w.now.Before(validity.NotBefore) {
-		w.scheduleValidation(validity.NotBefore)
+	if now.Before(validity.NotBefore) {
+		lowerDeadline(changesAt, validity.NotBefore)
 		return fmt.Errorf("not valid before %s", validity.NotBefore.Format(time.RFC3339))
 	}
-	w.scheduleValidation(validity.NotAfter)
+	lowerDeadline(changesAt, validity.NotAfter)
 	return nil
 }
 
-func (w *treeWalk) scheduleValidation(at time.Time) {
-	if next := &w.result.NextValidationAt; next.IsZero() || at.Before(*next) {
-		*next = at
+// lowerDeadline stores the earlier of two times, of which a zero one means never.
+func lowerDeadline(deadline *time.Time, candidate time.Time) {
+	if deadline.IsZero() || !candidate.IsZero() && candidate.Before(*deadline) {
+		*deadline = candidate
 	}
+}
+
+func (w *treeWalk) checkValidity(validity Validity) error {
+	return checkValidity(validity, w.now, &w.result.NextValidationAt)
 }
 
 func (w *treeWalk) addProblem(kind ProblemKind, uri string, asns []uint32, err error) {
@@ -95,36 +100,17 @@ func (w *treeWalk) visitAuthority(ca *authority, chain Validity, depth int) {
 	}
 	w.result.TrustAnchorValid = true // Any CA with a set is the trust anchor or below it.
 	chain = chain.intersectWith(set.validity)
-	var children []*Certificate
-	var rejections []rejection
-	for _, object := range set.objects {
-		err := object.err
-		if err == nil && set.crl.IsRevoked(object.serialNumber) {
-			err = errRevoked
-		}
-		if err == nil {
-			err = w.checkValidity(object.validity)
-		}
-		switch {
-		case err != nil:
-			rejections = append(rejections, rejection{object, err})
-		case object.certificate == nil:
-			w.roas[object.hash] = object.content
-		case object.certificate.IsCA:
-			children = append(children, object.certificate)
-		default:
-			w.addRouterKeys(object.certificate, chain.intersectWith(object.validity).NotAfter)
-		}
+	products := set.getProducts(w.now)
+	lowerDeadline(&w.result.NextValidationAt, products.changesAt)
+	for _, object := range products.roas {
+		w.roas[object.hash] = object.content
 	}
-	w.visitChildren(ca, children, chain, depth+1)
-	w.reportRejections(ca, rejections)
-}
-
-func (w *treeWalk) addRouterKeys(certificate *Certificate, expiresAt time.Time) {
-	for _, asn := range listBoundedASNs(certificate.Resources) {
-		w.result.RouterKeys = append(w.result.RouterKeys,
-			RouterKey{asn, certificate.SKI, [RouterSPKILength]byte(certificate.RawSubjectPublicKeyInfo), expiresAt})
+	for _, key := range products.routerKeys {
+		lowerDeadline(&key.ExpiresAt, chain.NotAfter)
+		w.result.RouterKeys = append(w.result.RouterKeys, key)
 	}
+	w.visitChildren(ca, products.children, chain, depth+1)
+	w.reportRejections(ca, products.rejections)
 }
 
 func (w *treeWalk) visitChildren(parent *authority, certificates []*Certificate, chain Validity, depth int) {

@@ -1,0 +1,52 @@
+package rpki
+
+import (
+	"time"
+)
+
+// products is what the objects of one set yield after the time and revocation checks.
+type products struct {
+	// The result holds from checkedAt until before changesAt, which is zero if time cannot change it.
+	checkedAt, changesAt time.Time
+	// routerKeys have the expiry of their own certificate.
+	routerKeys []RouterKey
+	roas       []*checkedObject
+	children   []*Certificate
+	rejections []rejection
+}
+
+// getProducts checks the objects again only once now has passed the start or end of a validity period, or has moved back.
+func (s *objectSet) getProducts(now time.Time) *products {
+	if known := s.products; known != nil && !now.Before(known.checkedAt) && (known.changesAt.IsZero() || now.Before(known.changesAt)) {
+		return known
+	}
+	result := &products{checkedAt: now}
+	for _, object := range s.objects {
+		err := object.err
+		if err == nil && s.crl.IsRevoked(object.serialNumber) {
+			err = errRevoked
+		}
+		if err == nil {
+			err = checkValidity(object.validity, now, &result.changesAt)
+		}
+		switch {
+		case err != nil:
+			result.rejections = append(result.rejections, rejection{object, err})
+		case object.certificate == nil:
+			result.roas = append(result.roas, object)
+		case object.certificate.IsCA:
+			result.children = append(result.children, object.certificate)
+		default:
+			result.addRouterKeys(object.certificate)
+		}
+	}
+	s.products = result
+	return result
+}
+
+func (p *products) addRouterKeys(certificate *Certificate) {
+	for _, asn := range listBoundedASNs(certificate.Resources) {
+		p.routerKeys = append(p.routerKeys,
+			RouterKey{asn, certificate.SKI, [RouterSPKILength]byte(certificate.RawSubjectPublicKeyInfo), certificate.NotAfter})
+	}
+}
