@@ -11,6 +11,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/ca"
@@ -71,9 +72,17 @@ func normalizeState(state *memberState, asn uint32, enrolmentSKI model.SKI) erro
 	return nil
 }
 
+// gzipWriters saves the allocation of a megabyte for each record.
+var gzipWriters = sync.Pool{New: func() any {
+	writer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // Only an invalid level fails.
+	return writer
+}}
+
 func encodeRecord(state memberState) ([]byte, error) {
 	var content bytes.Buffer
-	writer, _ := gzip.NewWriterLevel(&content, gzip.BestSpeed) // Only an invalid level fails.
+	writer := gzipWriters.Get().(*gzip.Writer)
+	defer gzipWriters.Put(writer)
+	writer.Reset(&content)
 	err := errors.Join(json.NewEncoder(writer).Encode(ca.StateEnvelope[memberState]{Version: recordVersion, State: state}), writer.Close())
 	return content.Bytes(), err
 }
