@@ -68,15 +68,22 @@ func (r *router) answerProbes(ctx context.Context) error {
 	defer tracker.WaitForBarriers()
 	var progress drain.Progress
 	var reported []api.ProbeAnswer
-	var progressTimer <-chan time.Time
+	var progressTimer, pauseTimer <-chan time.Time
 	for {
 		isProgressDue := false
+		drainSignal := r.signals.drain
+		if pauseTimer != nil {
+			drainSignal = nil
+		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-r.viewClient.ProbesChanged():
 			r.orderResigns(r.viewClient.Probes())
-		case <-r.signals.drain:
+		case <-drainSignal:
+		case <-pauseTimer:
+			pauseTimer = nil
+			continue
 		case <-progressTimer:
 			isProgressDue, progressTimer = true, nil
 		}
@@ -85,6 +92,9 @@ func (r *router) answerProbes(ctx context.Context) error {
 			continue
 		}
 		answers := tracker.AnswerProbes(ctx, probes, time.Now())
+		if pause := drain.ComputePause(probes, r.cycle); pause > 0 {
+			pauseTimer = time.After(pause)
+		}
 		progress.SampleAnswers(probes, answers, time.Now())
 		answers = append(answers, r.countRoutes(countProbes)...)
 		previous := describeProgress(&progress)

@@ -18,6 +18,13 @@ import (
 // but caches may list different waves for a while.
 const maxRememberedWaves = 8
 
+// Parameters of ComputePause.
+const (
+	pausePerProbe     = 200 * time.Microsecond
+	maxPause          = 100 * time.Millisecond
+	maxEmergencyPause = 20 * time.Millisecond
+)
+
 // Usage is what depends on a key at one moment.
 type Usage struct {
 	// RouteCount counts usable routes and, for the router's own key, advertisements still to be replaced.
@@ -89,6 +96,7 @@ func (t *Tracker) AnswerProbes(ctx context.Context, probes []api.Probe, now time
 	// Every usage is read before any barrier of this round starts.
 	usages := t.router.GetUsages(probes)
 	t.barriers.beginRound(t.router.ListSessions())
+	answers = slices.Grow(answers, len(probes))
 	for index, probe := range probes {
 		if answer, isReady := t.answerProbe(ctx, probe, usages[index]); isReady {
 			answers = append(answers, answer)
@@ -143,6 +151,16 @@ func (t *Tracker) trackKeys(probes []api.Probe, now time.Time) {
 			t.router.UnpinKey(id)
 		}
 	}
+}
+
+// ComputePause returns how long a router lets signals of progress coalesce after AnswerProbes. Each call visits
+// every probe, and every probe causes signals, so without a pause the CPU time is quadratic in the probe count.
+func ComputePause(probes []api.Probe, cycle model.Cycle) time.Duration {
+	pause := min(time.Duration(len(probes))*pausePerProbe, maxPause, cycle.PollInterval()/10)
+	if slices.ContainsFunc(probes, func(probe api.Probe) bool { return probe.Emergency }) {
+		pause = min(pause, maxEmergencyPause)
+	}
+	return pause.Truncate(time.Millisecond)
 }
 
 // HaveSameVerdicts reports whether two lists of answers differ at most in the size of non-zero counts.

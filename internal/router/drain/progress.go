@@ -64,13 +64,15 @@ func hasSentAnyKey(session Session, probes []api.Probe) bool {
 func (p *Progress) SampleAnswers(probes []api.Probe, answers []api.ProbeAnswer, now time.Time) {
 	peaks := map[model.KeyID]peak{}
 	for _, probe := range probes {
-		peaks[probe.Key] = p.peaks[probe.Key]
+		if highest, isKnown := p.peaks[probe.Key]; isKnown {
+			peaks[probe.Key] = highest
+		}
 	}
 	for _, answer := range answers {
 		switch highest := peaks[answer.Key]; {
-		case answer.RouteCount > highest.routeCount:
+		case answer.RouteCount > highest.routeCount && answer.RouteCount >= minMeasuredRouteCount:
 			peaks[answer.Key] = peak{answer.RouteCount, now}
-		case answer.RouteCount == 0 && highest.routeCount >= minMeasuredRouteCount && now.After(highest.reachedAt):
+		case answer.RouteCount == 0 && highest.routeCount > 0 && now.After(highest.reachedAt):
 			p.RoutesPerSecond = max(p.RoutesPerSecond, int(float64(highest.routeCount)/now.Sub(highest.reachedAt).Seconds()))
 		}
 	}
