@@ -3,13 +3,17 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/node/api"
@@ -20,7 +24,8 @@ import (
 )
 
 const (
-	rolloverRetryDelay = 250 * time.Millisecond
+	maxConcurrentSearchCount = 128
+	rolloverRetryDelay       = 250 * time.Millisecond
 	// A wait is first reported after minNoticeInterval, and again when its text changes or after maxNoticeInterval.
 	minNoticeInterval = 900 * time.Millisecond
 	maxNoticeInterval = 30 * time.Second
@@ -31,7 +36,7 @@ const (
 func newRolloverStartCommand() *cobra.Command {
 	var request api.RolloverRequest
 	var wait, isDryRun bool
-	command := newFleetCommand("start ROUTER", "Start a rollover", cobra.ExactArgs(1),
+	command := newFleetCommand("start ROUTER...", "Start a rollover of each router", cobra.MinimumNArgs(1),
 		func(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
 			if (request.AllKeys || request.Quarantine) && !request.Emergency {
 				return config.InputErrorf("--all-keys and --quarantine require --emergency")
@@ -39,36 +44,24 @@ func newRolloverStartCommand() *cobra.Command {
 			if !request.SuspectedAt.IsZero() && !request.Emergency {
 				return config.InputErrorf("--suspected-at requires --emergency")
 			}
-			ctx := command.Context()
-			request.Router = arguments[0]
-			request.ID = fmt.Sprintf("%016x", rand.Uint64())
-			authority, err := daemons.FindRouterCA(ctx, request.Router)
-			if err != nil {
-				return err
+			if isDryRun && len(arguments) > 1 {
+				return config.InputErrorf("--dry-run takes one router, not %d", len(arguments))
 			}
-			if isDryRun {
-				return runDryRun(command, authority, request)
-			}
-			request.Position = authority.RequestPosition
-			rollover := api.Rollover{ID: request.ID, Router: request.Router}
-			err = authority.Post(ctx, api.PathRollovers, request, &rollover)
-			follower := rolloverFollower{request: request, authority: authority, reporter: newProgress(command)}
+			followers, err := createFollowers(command, daemons, request, arguments)
 			switch {
-			case wait && httpapi.GetStatus(err) == http.StatusGatewayTimeout:
-				follower.printLine(rollover, err.Error())
 			case err != nil:
 				return err
-			case !wait && rollover.Phase != api.PhasePreempted:
-				return printResult(command, rollover, func(output *textOutput) {
-					output.addLine("Started %s rollover %s of %s (phase %s).", getRolloverKind(rollover), rollover.ID, rollover.Router,
-						rollover.Phase)
-				})
+			case isDryRun:
+				return runDryRun(command, followers[0].authority, followers[0].request)
+			case len(followers) > 1:
+				return runRollovers(command, followers, wait)
 			}
-			rollover, err = follower.followRollover(ctx, rollover)
+			rollover, err := followers[0].runRollover(command.Context(), wait)
 			if err != nil {
 				return err
 			}
-			return printFinishedRollover(command, rollover)
+			err = printResult(command, rollover, func(output *textOutput) { addRolloverResult(output, rollover, wait) })
+			return cmp.Or(err, checkNotPreempted(rollover))
 		})
 	flags := command.Flags()
 	flags.BoolVar(&request.Emergency, "emergency", false, "switch at once and revoke the earlier keys on a deadline")
@@ -79,6 +72,64 @@ func newRolloverStartCommand() *cobra.Command {
 	flags.BoolVar(&isDryRun, "dry-run", false,
 		"change nothing; show the dependent routes, the time and the risks, and fail if there are risks")
 	return command
+}
+
+// createFollowers finds every router's CA before any rollover starts, so that a wrong name starts none.
+func createFollowers(
+	command *cobra.Command, daemons *fleet.Fleet, template api.RolloverRequest, routers []string,
+) ([]*rolloverFollower, error) {
+	for index, router := range routers {
+		if slices.Contains(routers[:index], router) {
+			return nil, config.InputErrorf("router %q is listed twice", router)
+		}
+	}
+	followers := make([]*rolloverFollower, len(routers))
+	reporter := newProgress(command)
+	searches, ctx := errgroup.WithContext(command.Context())
+	searches.SetLimit(maxConcurrentSearchCount)
+	for index, router := range routers {
+		searches.Go(func() error {
+			authority, err := daemons.FindRouterCA(ctx, router)
+			if err != nil {
+				return err
+			}
+			request := template
+			request.Router = router
+			request.ID = fmt.Sprintf("%016x", rand.Uint64())
+			request.Position = authority.RequestPosition
+			followers[index] = &rolloverFollower{request: request, authority: authority, reporter: reporter}
+			return nil
+		})
+	}
+	return followers, searches.Wait()
+}
+
+// runRollovers runs the rollovers concurrently, and prints the result of each that has one even if others fail.
+func runRollovers(command *cobra.Command, followers []*rolloverFollower, wait bool) error {
+	results := make([]api.Rollover, len(followers))
+	failures := make([]error, len(followers))
+	var group sync.WaitGroup
+	for index, follower := range followers {
+		group.Go(func() { results[index], failures[index] = follower.runRollover(command.Context(), wait) })
+	}
+	group.Wait()
+	rollovers := []api.Rollover{}
+	for index, err := range failures {
+		if err == nil {
+			rollovers = append(rollovers, results[index])
+			err = checkNotPreempted(results[index])
+		}
+		if err != nil {
+			// The cause is not wrapped: after other rollovers have started, no failure counts as bad input.
+			failures[index] = fmt.Errorf("%s: %s", followers[index].request.Router, err.Error())
+		}
+	}
+	err := printResult(command, rollovers, func(output *textOutput) {
+		for _, rollover := range rollovers {
+			addRolloverResult(output, rollover, wait)
+		}
+	})
+	return errors.Join(append(failures, err)...)
 }
 
 // rolloverFollower reports the progress of one rollover.
@@ -95,6 +146,19 @@ type rolloverFollower struct {
 	phase, notice         string
 	printedAt             time.Time
 	wasRevocationReported bool
+}
+
+// runRollover starts the rollover and, if wait is set, follows it to its end.
+func (f *rolloverFollower) runRollover(ctx context.Context, wait bool) (api.Rollover, error) {
+	rollover := api.Rollover{ID: f.request.ID, Router: f.request.Router}
+	err := f.authority.Post(ctx, api.PathRollovers, f.request, &rollover)
+	switch {
+	case wait && httpapi.GetStatus(err) == http.StatusGatewayTimeout:
+		f.printLine(rollover, err.Error())
+	case err != nil, !wait && rollover.Phase != api.PhasePreempted:
+		return rollover, err
+	}
+	return f.followRollover(ctx, rollover)
 }
 
 // followRollover polls until rollover ends. It continues across a restart or takeover of the CA.
@@ -177,32 +241,37 @@ func (f *rolloverFollower) printLine(rollover api.Rollover, text string) {
 	f.reporter.Printf("%s", escapeControls(rollover.Router+": "+text, ""))
 }
 
-func printFinishedRollover(command *cobra.Command, rollover api.Rollover) error {
-	err := printResult(command, rollover, func(output *textOutput) {
-		output.addLine("%s: %s rollover %s after %.1f s", rollover.Router, getRolloverKind(rollover), rollover.Phase, rollover.TotalSeconds)
-		if rollover.Phase == api.PhasePreempted {
-			return
-		}
-		if !rollover.OldSKI.IsZero() {
-			output.addRow("  old key", rollover.OldSKI)
-		}
-		output.addRow("  new key", describeNewKey(rollover))
-		output.addLine("  stage %.1f s, %s, purge %.1f s", rollover.StageSeconds, describeDrainResult(rollover), rollover.PurgeSeconds)
-		if rollover.SignerNotStopped {
-			output.addLine("  warning: %s", describeSigner(rollover))
-		}
-		if rollover.SkippedCount > 0 {
-			output.addLine("  %s", describeRouters("the drain was not confirmed by", rollover.Skipped, rollover.SkippedCount))
-		}
-		if rollover.HoldoutCount > 0 {
-			output.addLine("  %s", describeRouters("the revocation was not confirmed by", rollover.Holdouts, rollover.HoldoutCount))
-		}
-		if rollover.Emergency && rollover.NonReportingCount > 0 {
-			output.addLine("  routers that cannot report (%d) may accept the old key for two more cycles", rollover.NonReportingCount)
-		}
-	})
-	if err == nil && rollover.Phase == api.PhasePreempted {
+func addRolloverResult(output *textOutput, rollover api.Rollover, hasWaited bool) {
+	if !hasWaited && rollover.Phase != api.PhasePreempted {
+		output.addLine("Started %s rollover %s of %s (phase %s).", getRolloverKind(rollover), rollover.ID, rollover.Router, rollover.Phase)
+		return
+	}
+	output.addLine("%s: %s rollover %s after %.1f s", rollover.Router, getRolloverKind(rollover), rollover.Phase, rollover.TotalSeconds)
+	if rollover.Phase == api.PhasePreempted {
+		return
+	}
+	if !rollover.OldSKI.IsZero() {
+		output.addRow("  old key", rollover.OldSKI)
+	}
+	output.addRow("  new key", describeNewKey(rollover))
+	output.addLine("  stage %.1f s, %s, purge %.1f s", rollover.StageSeconds, describeDrainResult(rollover), rollover.PurgeSeconds)
+	if rollover.SignerNotStopped {
+		output.addLine("  warning: %s", describeSigner(rollover))
+	}
+	if rollover.SkippedCount > 0 {
+		output.addLine("  %s", describeRouters("the drain was not confirmed by", rollover.Skipped, rollover.SkippedCount))
+	}
+	if rollover.HoldoutCount > 0 {
+		output.addLine("  %s", describeRouters("the revocation was not confirmed by", rollover.Holdouts, rollover.HoldoutCount))
+	}
+	if rollover.Emergency && rollover.NonReportingCount > 0 {
+		output.addLine("  routers that cannot report (%d) may accept the old key for two more cycles", rollover.NonReportingCount)
+	}
+}
+
+func checkNotPreempted(rollover api.Rollover) error {
+	if rollover.Phase == api.PhasePreempted {
 		return fmt.Errorf("rollover %s was pre-empted by an emergency rollover or by the router's removal", rollover.ID)
 	}
-	return err
+	return nil
 }
