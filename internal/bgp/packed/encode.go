@@ -72,7 +72,9 @@ type Encoder struct {
 	// pathNumbers holds, by the caller's key, one more than the number of a path in the open message.
 	pathNumbers []uint16
 	pathCount   uint16
-	set         SetHash
+	// set is the current set, and isSetDefined says that its record was a definition.
+	set          SetHash
+	isSetDefined bool
 }
 
 // Record is an announcement or a re-sign to encode.
@@ -93,13 +95,16 @@ func (e *Encoder) Append(dst []byte, record *Record) []byte {
 	if e.isOpen && len(dst)-e.messageStart+maxLength > bgp.MaxExtendedMessageLength {
 		dst = e.Finish(dst)
 	}
+	isDefinition := record.Set.Encoding != nil
+	needsSet := !e.isOpen || e.set != record.Set.Hash || isDefinition && !e.isSetDefined
 	if !e.isOpen {
 		e.isOpen, e.messageStart = true, len(dst)
-		dst = appendSet(bgp.BeginExtension(dst, SubtypeRoutes), record.Set)
-	} else if e.set != record.Set.Hash {
-		dst = appendSet(dst, record.Set)
+		dst = bgp.BeginExtension(dst, SubtypeRoutes)
 	}
-	e.set = record.Set.Hash
+	if needsSet {
+		dst = appendSet(dst, record.Set)
+		e.set, e.isSetDefined = record.Set.Hash, isDefinition
+	}
 	dst = e.definePath(dst, record)
 	if record.IsResign {
 		dst = append(dst, recordResign, byte(len(record.Attestations)))

@@ -58,21 +58,29 @@ func (s *Sender) QueueUpdates(prefixes []bgp.Prefix) {
 	}
 }
 
-// QueueMembers answers the peer's RequestMembers. If the router no longer has a set, it has replaced the routes on it.
+// QueueMembers answers the peer's RequestMembers. If the router no longer has a set, it has replaced the routes on it,
+// or has marked them as otherFormat when the session got other originSets.
 func (s *Sender) QueueMembers(members []packed.Request) {
 	var indexes []rib.Index
+	hasUnknownSet := false
 	for chunk := range slices.Chunk(members, batchSize/packed.MaxSetSize) {
 		s.changeQueues(func(tx *rib.ReadTx) {
 			for _, request := range chunk {
-				if set := tx.FindSet(&request.Set); set != 0 {
+				set := tx.FindSet(&request.Set)
+				if set != 0 {
 					indexes = tx.AppendSetIndexes(indexes[:0], set)
 					s.queueMembers(indexes, &request.Members)
 				}
 				if s.originSets != nil {
-					s.queueMembers(s.originSets.findIndexes(&request.Set), &request.Members)
+					originIndexes := s.originSets.findIndexes(&request.Set)
+					s.queueMembers(originIndexes, &request.Members)
+					hasUnknownSet = hasUnknownSet || set == 0 && originIndexes == nil
 				}
 			}
 		})
+	}
+	if hasUnknownSet {
+		s.changeQueues(func(*rib.ReadTx) { s.queue.addAdvertisedChanges(&s.queue.otherFormat) })
 	}
 }
 

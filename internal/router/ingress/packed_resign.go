@@ -18,6 +18,9 @@ const (
 	// A batch takes no further re-sign after this many routes or signatures.
 	maxResignRouteCount       = 16 << 10
 	maxResignAttestationCount = 2048
+	// maxCopiedAttestationCount is the most that a batch of announcements has. A re-sign of 100 bytes can name 256 groups,
+	// and the general batch verifies every hop of each.
+	maxCopiedAttestationCount = maxBatchSize * bgpsec.MaxHops
 )
 
 // resignItem is one packed re-sign.
@@ -196,13 +199,13 @@ func isResignOf(tx *rib.ReadTx, route *rib.Route, set rib.SetID, hops []bgpsec.H
 	return rekeyedCount >= 0 && rekeyedCount <= changedCount
 }
 
-// hasCapacity creates the general batch, and bounds the stored attributes that it copies.
+// hasCapacity creates the general batch, and bounds the stored attributes and attestations that it copies.
 func (b *resignBatch) hasCapacity() bool {
 	if b.general == nil {
 		b.general = b.receiver.newSessionBatch(b.session, transition.CauseUpdate, &largeBatches)
 		b.general.firstSequence = b.firstSequence
 	}
-	return b.general.attributeByteCount < maxResignAttributeSize
+	return b.general.attributeByteCount < maxResignAttributeSize && len(b.general.attestations)+bgpsec.MaxHops <= maxCopiedAttestationCount
 }
 
 // hasFlaggedKey reports whether a key of the path has left the view since resolveKeys. It needs a transaction.
