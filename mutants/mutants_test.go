@@ -102,7 +102,24 @@ var mutants = []mutant{
 	},
 }
 
+const tlsSimulation = "TestNoTakeoverOrRestoreBringsBackACredentialOrARoot"
+
 var testMutants = []testMutant{
+	{
+		name:      "a TLS revocation covers only the certificates that its host has issued",
+		edits:     []edit{{"node/identity/revocation_list.go", "return !r.getSubjectTime(holder).Before(certificate.NotBefore)", "return false"}},
+		directory: "node/identity", test: tlsSimulation,
+	},
+	{
+		name:      "a restored host's CRL replaces a more complete one",
+		edits:     []edit{{"node/identity/bundle.go", " && !hasNewEntry(older, signer, list)", ""}},
+		directory: "node/identity", test: tlsSimulation,
+	},
+	{
+		name:      "a repeated TLS revocation keeps the time of the first",
+		edits:     []edit{{"node/identity/revocation.go", "(issued.RevokedAt.IsZero() || issued.isSubjectEntry())", "issued.RevokedAt.IsZero()"}},
+		directory: "node/identity", test: tlsSimulation,
+	},
 	{
 		name:      "a drain report omits queued re-signs under the router's own key",
 		edits:     []edit{{"router/reports.go", "+= r.egress.CountQueuedUnder(tx, probe.Key.SKI)", "+= 0"}},
