@@ -174,7 +174,8 @@ func (c *logChecker) findCause(route *transition.Route) cause {
 		return cause{reason: peer.noteImpairment(c.evaluateRetirement(route, peer))}
 	case route.State == model.RoutePending && route.Usable:
 		return cause{reason: ReasonPredecessor}
-	case route.State == model.RouteInvalid && route.Usable && len(c.listMissingKeys(route.Hops)) > 0:
+	case route.State == model.RouteInvalid && route.Usable && route.PreviousState != model.RouteValid &&
+		len(c.listMissingKeys(route.Hops)) > 0:
 		return cause{reason: ReasonPredecessor}
 	case route.State == model.RouteInvalid || route.State == model.RoutePending && route.WasUsable:
 		return cause{reason: peer.noteImpairment(c.evaluateRejection(route, peer))}

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"testing"
+	"time"
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -33,10 +34,46 @@ func TestRouteUnderRetiredKey(t *testing.T) {
 			skipRouter(l)
 			l.retireUsedKey(model.RouteAbsent)
 		}},
+		{"used for more than two cycles", "P4: flagged fresh", func(l *testLab) {
+			skipRouter(l)
+			l.addEvent(1, transition.KindKeyUsage, transition.Event{Key: l.oldKey.KeyID, InUse: true})
+			l.retireUsedKey(model.RouteValid)
+			l.addEvent(515, transition.KindKeyUsage, transition.Event{Key: l.oldKey.KeyID})
+		}},
+		{"accepted as valid afterwards", "P1: not in the", func(l *testLab) {
+			skipRouter(l)
+			l.retireUsedKey(model.RouteValid)
+			route := l.signRoute(l.oldKey, l.originKey)
+			route.PreviousState, route.SignaturesOnly = model.RouteUnsigned, false
+			l.addRoute(320, route)
+		}},
+		{"invalid successor of a valid route", "P2: before it reached this router's view", func(l *testLab) {
+			route := l.signRoute(l.newKey, l.originKey)
+			route.State = model.RouteInvalid
+			l.addRoute(101, route)
+		}},
 		{"lost afterwards", "P2: while it was in use", func(l *testLab) {
 			skipRouter(l)
 			l.retireUsedKey(model.RouteValid)
 			l.dropRoute(320, l.oldKey, model.RouteInvalid, transition.CauseKeyRemoved)
 		}},
+	})
+}
+
+func TestOnlyAStaleViewAsOldAsAManifestMayLackAKey(t *testing.T) {
+	removeKey := func(lifetime time.Duration) func(*testLab) {
+		return func(l *testLab) {
+			l.evidence.ManifestLifetimes = map[uint32]time.Duration{l.newKey.ASN: lifetime}
+			l.addPartition(102, 2000, scopeCacheRouter, "router:r3")
+			l.stageNewKey()
+			l.cutOffRouter(101)
+			view := l.addView(701, nil, l.newKey)
+			view.ReadAt = makeTime(101)
+			view.Fresh = false
+		}
+	}
+	runLogCases(t, []logCase{
+		{"expired", "", removeKey(700 * time.Second)},
+		{"not expired", "P3: lacks key", removeKey(770 * time.Second)},
 	})
 }
