@@ -35,12 +35,13 @@ type Server struct {
 	emergencies   emergencySignal
 }
 
-// gateWaiter is a CA's long-poll. done closes when one of its gates is open.
+// gateWaiter is a CA's long-poll. done closes when one of its gates is open, or a later request supersedes it.
 type gateWaiter struct {
-	requester requester
-	request   *GateRequest
-	cursors   []int
-	done      chan struct{}
+	requester    requester
+	request      *GateRequest
+	cursors      []int
+	done         chan struct{}
+	isSuperseded bool
 }
 
 // serviceClock measures the time during which reports could reach the server. An interval without
@@ -274,10 +275,11 @@ func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateReques
 		return GateResponse{}, httpapi.Errorf(http.StatusForbidden, "%v", err)
 	}
 	wait := min(request.Wait, maxWait)
-	waiter := &gateWaiter{caller, request, make([]int, len(request.Gates)), make(chan struct{})}
+	waiter := &gateWaiter{requester: caller, request: request, cursors: make([]int, len(request.Gates)), done: make(chan struct{})}
 	err := s.useAggregator(func(now time.Time) {
 		waiter.requester.silentSince = s.aggregator.resolveSilence(request.Silence, s.probes.Version.Generation)
 		s.registerRequest(asn, request, now.Add(wait+s.cycle))
+		s.releaseSupersededWaiters(asn, request)
 		s.refreshProbes(now)
 		if request.Epoch != s.epoch || s.hasOpenGate(waiter, now) {
 			close(waiter.done)
@@ -294,7 +296,7 @@ func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateReques
 		delete(s.waiters, waiter)
 		response.Epoch = s.epoch
 		response.Disconnected = s.aggregator.listDisconnected(asn, now)
-		if len(request.Gates) == 0 {
+		if len(request.Gates) == 0 || waiter.isSuperseded {
 			return
 		}
 		// The aggregator may have been replaced during the wait.
@@ -306,6 +308,17 @@ func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateReques
 		response.Silence = s.aggregator.summarizeSilence(waiter.requester, generation, now)
 	})
 	return response, err
+}
+
+// releaseSupersededWaiters answers, without evidence, the earlier long-polls of the process that has sent request.
+func (s *Server) releaseSupersededWaiters(asn uint32, request *GateRequest) {
+	for waiter := range s.waiters {
+		if waiter.requester.asn == asn && waiter.request.Incarnation == request.Incarnation && waiter.request.Sequence < request.Sequence {
+			waiter.isSuperseded = true
+			close(waiter.done)
+			delete(s.waiters, waiter)
+		}
+	}
 }
 
 func (s *Server) registerRequest(asn uint32, request *GateRequest, expiresAt time.Time) {

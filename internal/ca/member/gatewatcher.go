@@ -15,6 +15,9 @@ import (
 	"pathseal.example/pathseal/internal/report"
 )
 
+// supersededQueryTimeout outlasts the long-poll, which a leader of release 0.2 does not end early.
+const supersededQueryTimeout = time.Second
+
 // gateRequest lists the gates of all of a CA's routers.
 type gateRequest struct {
 	gates          []api.GateQuery
@@ -44,6 +47,7 @@ type gateWatcher struct {
 	alarms    *daemon.Alarms
 	publisher *publisher.Publisher
 	requests  *mailbox[gateRequest]
+	exchanges sync.WaitGroup
 	// connectedAt is when every external router was last reported to have an RTR session, or the time of the first report.
 	connectedAt time.Time
 }
@@ -60,6 +64,7 @@ type evidenceFunc func(context.Context, []api.GateQuery, []api.GateEvidence)
 
 // runQueries queries until ctx ends.
 func (w *gateWatcher) runQueries(ctx context.Context, apply evidenceFunc) error {
+	defer w.exchanges.Wait()
 	request := report.GateRequest{Incarnation: rand.Uint64()}
 	backOff := retry.NewBackOff(computeMaxRetryDelay(w.cycle))
 	succeededAt := time.Now()
@@ -107,17 +112,27 @@ func (w *gateWatcher) updateSessionAlarm(disconnected []api.Holdout) {
 		ca.FormatAlarmText("external routers get no new keys, so another router's rollover can make them drop routes", subjects))
 }
 
-// queryGates sends request, and cancels it if a new one supersedes it.
+// queryGates sends request, and stops waiting for the response if a new one supersedes it. The exchange then continues
+// until the leader ends it: a cancellation would close the connection, and cost a later request two round trips.
 func (w *gateWatcher) queryGates(ctx context.Context, request report.GateRequest) (response report.GateResponse, superseded bool,
 	err error) {
+	type outcome struct {
+		response report.GateResponse
+		err      error
+	}
+	outcomes := make(chan outcome, 1)
 	ctx, cancel := context.WithCancel(ctx)
-	var group sync.WaitGroup
-	group.Go(func() {
-		superseded = w.requests.waitForChange(ctx, time.Hour)
-		cancel()
+	w.exchanges.Go(func() {
+		defer cancel()
+		response, err := w.client.QueryGates(ctx, request)
+		outcomes <- outcome{response, err}
 	})
-	response, err = w.client.QueryGates(ctx, request)
-	cancel()
-	group.Wait()
-	return response, superseded, err
+	superseded = w.requests.waitForChange(ctx, time.Hour)
+	select {
+	case finished := <-outcomes:
+		return finished.response, superseded, finished.err
+	default:
+		time.AfterFunc(supersededQueryTimeout, cancel)
+		return response, superseded, context.Canceled
+	}
 }
