@@ -113,6 +113,23 @@ the limit on concurrent labs, `emergency-interrupts` had failed in the same way,
 lease had moved failed. The CLI now repeats that request. The other packages passed on two cores a few commits earlier,
 apart from an outdated mutation. No whole `make test` has passed on two cores; it would take about 45 minutes.
 
+## The takeover scenario on two cores
+
+`perf` on one lab of that scenario, pinned to two cores, counted 56 CPU-seconds in 41 s: 1.4 cores on average, and 1.96 in the busiest
+second. Two labs therefore need 2.8 cores. The profile is flat: 38% kernel, 12% the Go runtime's monitor threads, 6% TLS handshakes,
+5% the replicas' commits, 5% the lab's proxies and 4% RSA key generation. Removing any of them would not fit two labs, so the
+limit of one lab per two cores lost its minimum of two. No deadline, event or seed changed.
+
+The key generation was on the critical path. Each change of role made a new publisher, and its first publication waited for a new
+end-entity key. The process now generates one at its start and keeps it.
+
+| On two cores of a machine with other load | Result |
+|---|---|
+| Two labs, before | Both failed; emergencies took up to 8.7 s against 1.8 s |
+| Two labs, key generated in advance | Both failed, with up to 13.6 s |
+| One lab, before | Passed (one run) |
+| One lab, key generated in advance | Passed (six runs) |
+
 ## A read during a trust anchor's replacement
 
 `TestCAKeysAreReplacedWhileEachRoleFails` once reported under P3 that a healthy replica served nothing. The trust material had changed

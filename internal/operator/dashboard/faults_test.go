@@ -89,8 +89,9 @@ func TestBrowserFindsKeysAndNamesOmissionsWhileCAsAreDown(t *testing.T) {
 	page.expectText("#history .omission", "Only emergencies are shown for AS64500, AS64501")
 	page.expectText("#history table", "lulea-1")
 	page.expectText("#total-overdue", "of 6 active")
-	page.expectText("#alarms", "no answer from "+m.FindNode("ca:64501").APIAddress+": connection refused")
-	page.expectText("#alarms", "no answer from "+m.FindNode("ca:64500").APIAddress+": the request timed out")
+	for id, reason := range map[string]string{"ca:64500": "the request timed out", "ca:64501": "connection refused"} {
+		page.expectText(fmt.Sprintf(`#alarms [data-key="%s/unreachable"]`, m.FindNode(id).APIAddress), "no answer from that address: "+reason)
+	}
 	page.waitUntil(`!/dial tcp|deadline exceeded|Get "/.test(document.body.textContent)`)
 }
 
@@ -167,7 +168,6 @@ func TestBrowserTellsAPausedRouterFromItsCutOffCaches(t *testing.T) {
 	client := supervisor.NewClient(m)
 	router := m.FindNode("router:abisko-1")
 	page.openDashboard("", "--lab", m.Directory)
-	page.expectVerdict("Healthy", "--lab", m.Directory)
 	require.NoError(t, client.PauseNodes(t.Context(), router))
 	labtest.RunJSON(t, nil, "rollover", "start", "umea-1", "--lab", m.Directory)
 	page.expectText("#rollovers summary", "its cache is connected")
@@ -196,6 +196,7 @@ func TestBrowserOpensSharedResultsAndWorksOnAPhone(t *testing.T) {
 		labtest.RunJSON(t, nil, "rollover", "start", router, "--wait", "--lab", m.Directory)
 	}
 	page.openDashboard("", "--lab", m.Directory)
+	page.expectVerdict("Healthy", "--lab", m.Directory)
 	page.runActions(chromedp.EmulateViewport(375, 700))
 	for _, link := range []struct{ query, selector string }{
 		{"?router=lulea-1&prefix=192.0.2.1", "#routes .route"}, {"?ski=" + getSigningSKI(t, m, "umea-1"), "#key-detail .entry"},

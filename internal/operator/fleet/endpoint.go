@@ -108,10 +108,15 @@ func (e *Endpoint) sendWithoutTimeout(ctx context.Context, method, path string, 
 	if err != nil {
 		return err
 	}
-	if err := client.Do(ctx, method, e.Address+path, input, output); err != nil {
-		return fmt.Errorf("%s: %w", e, describeTransportError(e.Address, err))
+	err = client.Do(ctx, method, e.Address+path, input, output)
+	if err == nil {
+		return nil
 	}
-	return nil
+	server := e.Address
+	if e.identity.Load() == nil {
+		server = "that address"
+	}
+	return fmt.Errorf("%s: %w", e, describeTransportError(server, err))
 }
 
 // OpenStream returns the body at path, without a timeout. The caller closes it.

@@ -17,7 +17,7 @@ func NewReport(daemons *fleet.Fleet, endpoint *fleet.Endpoint, answer daemon.Hea
 	report.Name = cmp.Or(report.Name, endpoint.Address)
 	switch {
 	case report.Role == identity.RoleRepo && daemons.HasMemberCredentials() && httpapi.GetStatus(err) == http.StatusForbidden:
-		report.Ready = true // A member lists a replica for its ledger, and may not read its health.
+		report.IsLedgerOnly = true
 	case err != nil:
 		report.Error = cmp.Or(errors.Unwrap(err), err).Error() // The outer error only names the daemon.
 	}

@@ -29,6 +29,8 @@ type Report struct {
 	Error  string         `json:"error,omitempty"`
 	Ready  bool           `json:"ready"`
 	Alarms []daemon.Alarm `json:"alarms,omitempty"`
+	// IsLedgerOnly marks a replica that a member has listed. A member may read its ledger but not its health.
+	IsLedgerOnly bool `json:"-"`
 }
 
 // Alarm is an alarm of one daemon, or of the federation.
@@ -56,7 +58,7 @@ func ComputeVerdict(reports []Report, ledgerReport LedgerReport) Verdict {
 	alarms := []Alarm{}
 	federationAlarms := ledgerReport.listAlarms(reports)
 	for _, report := range reports {
-		for _, alarm := range report.listAlarms() {
+		for _, alarm := range report.listAlarms(ledgerReport) {
 			if report.Role == identity.RoleRepo && strings.HasPrefix(alarm.Code, federationAlarmCode) {
 				federationAlarms = slices.Insert(federationAlarms, 0, alarm)
 			} else {
@@ -85,8 +87,12 @@ func ComputeVerdict(reports []Report, ledgerReport LedgerReport) Verdict {
 		"warning"), alarms}
 }
 
-func (r Report) listAlarms() []daemon.Alarm {
+func (r Report) listAlarms(ledgerReport LedgerReport) []daemon.Alarm {
 	switch {
+	case r.IsLedgerOnly && ledgerReport.Error == "":
+		return nil
+	case r.IsLedgerOnly:
+		return []daemon.Alarm{{Code: "unreachable", Severity: daemon.SeverityCritical, Text: "the replica does not serve the ledger"}}
 	case r.Error != "":
 		return []daemon.Alarm{{Code: "unreachable", Severity: daemon.SeverityCritical, Text: r.Error}}
 	case !r.Ready:

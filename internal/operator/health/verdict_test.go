@@ -65,6 +65,11 @@ func TestVerdictFollowsTheMostSevereAlarmOfDaemonsAndLedger(t *testing.T) {
 		"not ready":         {[]Report{{Identity: identity.Identity{Name: "n"}}}, LedgerReport{}, "Critical [n/not_ready]"},
 		"unreachable": {[]Report{{Identity: identity.Identity{Name: "n"}, Error: "refused"}}, LedgerReport{},
 			"Critical [n/unreachable]"},
+		"member's replica": {[]Report{{IsLedgerOnly: true}}, createLedgerReport(day, nil), "Healthy []"},
+		"member's replica refuses the ledger too": {
+			[]Report{{Identity: identity.Identity{Name: "n"}, IsLedgerOnly: true}}, LedgerReport{Error: "forbidden"},
+			"Critical [n/unreachable federation/ledger_unavailable]",
+		},
 		"replicas repeat an alarm": {
 			[]Report{createReport(identity.RoleCA, gateHeld), createReport(identity.RoleRepo, overdue),
 				createReport(identity.RoleRepo, overdue)},
