@@ -19,8 +19,8 @@ test: ## Run the tests
 	go test -timeout 60m $$($(LIST_TEST_IMPORTS) | awk '!/ .*\/labtest/ { print $$1 }')
 	go test -timeout 120m -p 1 $$($(LIST_TEST_IMPORTS) | awk '/ .*\/labtest/ { print $$1 }')
 
-blackbox: build ## Check the promises from outside, on a new seed (about 10 minutes)
-	go test -tags blackbox -count 1 -timeout 60m -v ./blackbox
+blackbox: build ## Check the promises from outside, on a new seed (about 170 labs of a minute, one per core)
+	go test -tags blackbox -count 1 -timeout 3h -v ./blackbox
 
 mutants: ## Check that the audit fails on builds with known bugs (about 3 minutes)
 	go test -count 1 -timeout 60m -parallel 8 -v ./mutants -labs

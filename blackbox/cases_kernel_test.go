@@ -23,7 +23,8 @@ var nextHopPattern = regexp.MustCompile(`next_hop_ipv4 = .*\nnext_hop_ipv6 = .*\
 // runInNamespace runs the test t again in a new network namespace, in which the lab may change kernel routes.
 func runInNamespace(t *testing.T, format string) {
 	command := exec.Command("unshare", "--map-root-user", "--net", os.Args[0], "-test.v",
-		"-test.run", "^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$", "-binary", *binaryFlag, "-cycle", cycleFlag.String(), "-formats", format)
+		"-test.run", "^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$",
+		"-binary", *binaryFlag, "-cycle", cycleFlag.String(), "-case-formats", format)
 	command.Env = append(os.Environ(), namespaceVariable+"=1")
 	output, err := command.CombinedOutput()
 	t.Logf("%s", output)

@@ -191,7 +191,7 @@ var ledgerCases = []faultCase{
 		l.restoreBackup("ca:ta", authorityFilesOfAnchor)
 		l.expectLastingAbsence(checkOriginsStayEnded, "d", coveredPrefix, 2)
 		l.enrolMemberAAgain()
-		l.expectState(checkOriginsReturn, "d", coveredPrefix, stateSigned, 6*l.Cycle)
+		l.expectState(checkOriginsReturn, "b", coveredPrefix, stateSigned, 6*l.Cycle)
 		l.sleepCycles(0.5)
 		endLoss()
 	}},

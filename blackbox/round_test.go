@@ -20,7 +20,7 @@ var (
 	seedFlag      = flag.Uint64("seed", 0, "seed of the topologies and faults; 0 draws a new one")
 	cycleFlag     = flag.Duration("cycle", 4*time.Second, "the labs' cycle")
 	intervalsFlag = flag.String("intervals", strings.Join(intervalNames, ","), "the fault intervals, which run in random order")
-	formatsFlag   = flag.String("formats", "packed,bgpsec,mixed", "the signature formats of the labs")
+	formatsFlag   = flag.String("formats", "packed,bgpsec,mixed", "the signature formats of the random labs")
 )
 
 func drawSeed(t *testing.T) uint64 {
@@ -29,11 +29,11 @@ func drawSeed(t *testing.T) uint64 {
 	return seed
 }
 
-func parseFormats(t *testing.T) []string {
-	formats := strings.Split(*formatsFlag, ",")
+func parseFormats(t *testing.T, list string) []string {
+	formats := strings.Split(list, ",")
 	for _, format := range formats {
 		if !slices.Contains([]string{formatPacked, formatBGPsec, formatMixed}, format) {
-			t.Fatalf("-formats has %q, expected packed, bgpsec or mixed", format)
+			t.Fatalf("the format is %q, expected packed, bgpsec or mixed", format)
 		}
 	}
 	return formats
@@ -41,8 +41,9 @@ func parseFormats(t *testing.T) []string {
 
 // TestRound runs every interval on one random lab per signature format. Every second lab has push and standby CAs.
 func TestRound(t *testing.T) {
+	t.Parallel()
 	seed := drawSeed(t)
-	for stream, format := range parseFormats(t) {
+	for stream, format := range parseFormats(t, *formatsFlag) {
 		t.Run(format, func(t *testing.T) {
 			t.Parallel()
 			push := (seed+uint64(stream))%2 == 0

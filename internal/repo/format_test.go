@@ -94,7 +94,7 @@ func TestLedgerWaitsForEveryReplica(t *testing.T) {
 	}()
 	c.waitForAlarm(0, alarmLedgerNotStarted, "replica replica4 cannot read format version 3")
 	operator := c.newOperatorClient(0, 0, 1, 2, 3)
-	_, err := operator.AppendEntry(t.Context(), ledger.Entry{Kind: ledger.KindFrozen, Member: firstASN})
+	_, err := operator.AppendEntries(t.Context(), ledger.Entry{Kind: ledger.KindFrozen, Member: firstASN})
 	require.ErrorIs(t, err, publication.ErrNoLedger)
 	_, err = operator.ReadLedgerSummary(t.Context(), ledger.SummaryQuery{})
 	require.ErrorIs(t, err, publication.ErrNoLedger)

@@ -209,7 +209,7 @@ func TestLedgerIsFencedAndPrivateToEachMember(t *testing.T) {
 	require.NoError(t, member.publishKeys(t, []routerKey{key}))
 	member.requestLease(t, createLeaseRequest(member.Key, 1))
 	revocation := ledger.Entry{Kind: ledger.KindKeyRevoked, Member: firstASN, SKI: key.SKI, Cause: ledger.CauseEmergency, Reason: "private"}
-	_, err := superseded.AppendEntry(t.Context(), revocation)
+	_, err := superseded.AppendEntries(t.Context(), revocation)
 	require.ErrorContains(t, err, "superseded")
 	requireAppended(t, member.client, revocation)
 

@@ -60,15 +60,6 @@ func (c *Client) AppendEntries(ctx context.Context, entries ...ledger.Entry) (re
 	return result, nil
 }
 
-// AppendEntry is AppendEntries for one entry. The error is a *ledger.Refusal if the entry is refused.
-func (c *Client) AppendEntry(ctx context.Context, entry ledger.Entry) (position uint64, err error) {
-	result, err := c.AppendEntries(ctx, entry)
-	if err == nil && result.Refusals[0] != nil {
-		err = result.Refusals[0]
-	}
-	return result.Position, err
-}
-
 // ReadLedgerPage returns one page of entries.
 func (c *Client) ReadLedgerPage(ctx context.Context, read api.LedgerRead) (api.LedgerPage, error) {
 	wait := time.Duration(read.WaitSeconds * float64(time.Second))
