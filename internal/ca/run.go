@@ -174,7 +174,8 @@ func (n *Node) RunTasks(ctx context.Context, recoverOwner publisher.RecoverFunc,
 }
 
 func (n *Node) publishTLSRevocations(ctx context.Context) error {
-	return tlsrevocation.Run(ctx, n.Daemon, n.Repository, filepath.Dir(n.Settings.KeyFile.String()))
+	getEpoch := func() uint64 { return n.Lease.GetStatus().Epoch }
+	return tlsrevocation.Run(ctx, n.Daemon, n.Repository, getEpoch, filepath.Dir(n.Settings.KeyFile.String()))
 }
 
 // GetLoadedConfig returns the result of the last successful load.

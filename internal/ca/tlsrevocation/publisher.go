@@ -23,9 +23,12 @@ const (
 	alarmPending = "tls_revocation_pending"
 	// pollInterval bounds the delay until a change of the authority file is noticed, or a pending revocation is sent again.
 	pollInterval = 500 * time.Millisecond
-	// checkInterval bounds the delay until revocations that a recovery of the repository has lost are sent again.
+	// checkInterval bounds the delay until the repository is read again without a known change.
 	checkInterval = time.Minute
 )
+
+// errNotRead raises no alarm, because no revocation is known to be pending and the lease loop reports an unreachable repository.
+var errNotRead = errors.New("the repository's TLS revocations cannot be read")
 
 // Repository is the part of publication.Client that Run uses.
 type Repository interface {
@@ -34,17 +37,21 @@ type Repository interface {
 }
 
 // Run keeps the authority in directory and repository in agreement until ctx ends.
-func Run(ctx context.Context, process *daemon.Daemon, repository Repository, directory string) error {
+// getEpoch returns the repository's latest known epoch. A new one may have lost revocations.
+func Run(ctx context.Context, process *daemon.Daemon, repository Repository, getEpoch func() uint64, directory string) error {
+	var synchronizedEpoch uint64
 	var synchronizedFile fs.FileInfo
 	var synchronizedAt time.Time
 	var trustChanged <-chan struct{}
 	for ctx.Err() == nil {
 		file, err := os.Stat(filepath.Join(directory, identity.AuthorityFileName))
-		if err == nil && (!isSameVersion(file, synchronizedFile) || time.Since(synchronizedAt) > checkInterval) {
+		epoch := getEpoch()
+		if err == nil && (!isSameVersion(file, synchronizedFile) || epoch != synchronizedEpoch || time.Since(synchronizedAt) > checkInterval) {
 			trustChanged = process.Credentials.WatchTrust()
 			err = synchronizeDirectory(ctx, repository, directory)
-			process.Alarms.Set(err != nil && ctx.Err() == nil, alarmPending, daemon.SeverityWarning, fmt.Sprint(err))
+			process.Alarms.Set(err != nil && !errors.Is(err, errNotRead) && ctx.Err() == nil, alarmPending, daemon.SeverityWarning, fmt.Sprint(err))
 			if err == nil {
+				synchronizedEpoch = epoch
 				synchronizedFile = file
 				synchronizedAt = time.Now()
 			}
@@ -72,7 +79,7 @@ func synchronizeDirectory(ctx context.Context, repository Repository, directory 
 	stored, _ := os.ReadFile(path) // A missing or unreadable file is written again.
 	trust, err := repository.ReadTrust(ctx)
 	if err != nil && authority.IsPublishedIn(stored) {
-		return nil // Nothing is pending, and the lease loop reports an unreachable repository.
+		return errNotRead
 	}
 	if err == nil && !authority.IsPublishedIn(trust.TLSUpdate) {
 		trust, err = publishRevocations(ctx, repository, authority)
