@@ -100,7 +100,8 @@ func encodeAnnouncement(prefix netip.Prefix, hops []hop) []byte {
 		segments, signatures = append(segments, h.encodePathSegment()...), append(signatures, h.encodeSignatureSegment()...)
 		asns = append(asns, encodeUint32(h.ASN)...)
 	}
-	path := encodeAttribute(flagOptional, attributeBGPsecPath, encodeUint16(2+len(segments)), segments, encodeUint16(3+len(signatures)), []byte{1}, signatures)
+	path := encodeAttribute(flagOptional, attributeBGPsecPath, encodeUint16(2+len(segments)), segments, encodeUint16(3+len(signatures)),
+		[]byte{1}, signatures)
 	if hops[0].Signature == nil {
 		path = encodeAttribute(flagTransitive, attributeASPath, []byte{2, byte(len(hops))}, asns)
 	}

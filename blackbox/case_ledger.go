@@ -34,9 +34,10 @@ func (l *caseLab) checkLedger() {
 		var report struct{ Keys, Emergencies []reportRow }
 		// The command exits with 1 unless the report is compliant.
 		err := l.runCommand(&report, "key report --server %s --credentials lab/federation/operator", replica.APIAddress)
+		// A key that the federation revoked before its activation was recorded has only the row of its emergency.
 		for ski := range recorded.findKeyUses() {
 			l.recordOutcome("each replica's key report has every key that signed",
-				hasRow(report.Keys, ski) || slices.Contains(l.unrecordedSKIs, ski),
+				hasRow(slices.Concat(report.Keys, report.Emergencies), ski) || slices.Contains(l.unrecordedSKIs, ski),
 				"%s lacks key %s, error %v", replica.ID, ski, err)
 		}
 		for _, stated := range recorded.Claims {

@@ -77,13 +77,15 @@ func (l *caseLab) requireRollover(routerName, flags string) (result rollover) {
 func (l *caseLab) requireEmergency(routerName, flags string) {
 	defer l.startClaim(claimLossPermitted, routerName)()
 	result := l.requireRollover(routerName, "--emergency "+flags)
-	l.recordOutcome("an emergency revokes within 0.6 cycle", !result.RevokedAt.IsZero() && result.RevokedAt.Sub(result.RequestedAt) <= l.convertCycles(0.6)+deliveryAllowance,
+	l.recordOutcome("an emergency revokes within 0.6 cycle",
+		!result.RevokedAt.IsZero() && result.RevokedAt.Sub(result.RequestedAt) <= l.convertCycles(0.6)+deliveryAllowance,
 		"%v revoked at %s", result, formatTime(result.RevokedAt))
 	var report struct{ Emergencies []reportRow }
 	_ = l.runCommand(&report, "key report --request-timeout 2s") // It exits with 1 while a CA is down.
-	l.recordOutcome("the key report has each emergency with its duration", slices.ContainsFunc(report.Emergencies, func(row reportRow) bool {
-		return row.SKI == result.OldSKI && row.Seconds >= result.RevokedAt.Sub(result.RequestedAt).Seconds()
-	}), "%v, the report has %+v", result, report)
+	l.recordOutcome("the key report has each emergency with its duration",
+		slices.ContainsFunc(report.Emergencies, func(row reportRow) bool {
+			return row.SKI == result.OldSKI && row.Seconds >= result.RevokedAt.Sub(result.RequestedAt).Seconds()
+		}), "%v, the report has %+v", result, report)
 	time.Sleep(2 * deliveryAllowance)
 }
 

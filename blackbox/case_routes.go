@@ -107,7 +107,8 @@ func (l *caseLab) predictRollover(routerName, flags string) (result dryRun) {
 	l.logStep("dry run of %s %s: %+v", routerName, flags, result)
 	after := l.listKeys(routerName, "active", "standby")
 	l.recordOutcome("a dry run changes nothing, and fails exactly if it lists a risk",
-		(err != nil) == (len(result.Risks) > 0) && slices.Equal(before, after), "%+v, error %v, keys %v and then %v", result, err, before, after)
+		(err != nil) == (len(result.Risks) > 0) && slices.Equal(before, after), "%+v, error %v, keys %v and then %v", result, err, before,
+		after)
 	return result
 }
 

@@ -36,7 +36,8 @@ func (l *caseLab) revokeMemberA() {
 	time.Sleep(l.Cycle + deliveryAllowance)
 }
 
-var authorityFilesOfA = []string{"networks/as64500/rpki-key.pem", "networks/as64500/rpki-cert.pem", "networks/as64500/tls-authority.json", "nodes/ca-64500/data"}
+var authorityFilesOfA = []string{"networks/as64500/rpki-key.pem", "networks/as64500/rpki-cert.pem", "networks/as64500/tls-authority.json",
+	"nodes/ca-64500/data"}
 
 // enrolMemberAAgain follows "Enrol again after a compromise".
 func (l *caseLab) enrolMemberAAgain() {
@@ -46,7 +47,8 @@ func (l *caseLab) enrolMemberAAgain() {
 	l.requireCommand("federation certify lab/federation request.json --asn 64500 --prefix 10.0.0.0/12,2001:db8::/36 --output response.json")
 	l.requireCommand("member install lab/networks/as64500 response.json")
 	for identity, output := range map[string]string{
-		"operator lab": "networks/as64500/operator", "ca ca-64500": "nodes/ca-64500/tls", "cache cache-64500": "nodes/cache-64500/tls", "router a": "nodes/router-a/tls",
+		"operator lab": "networks/as64500/operator", "ca ca-64500": "nodes/ca-64500/tls", "cache cache-64500": "nodes/cache-64500/tls",
+		"router a": "nodes/router-a/tls",
 	} {
 		l.requireCommand("tls issue lab/networks/as64500 %s --output lab/%s", identity, output)
 	}
@@ -65,7 +67,8 @@ func (l *caseLab) replaceTLSRoot() {
 	for _, r := range l.Topology.listSigners() {
 		authorities[r.ASN] = fmt.Sprint("lab/networks/as", r.ASN)
 		l.requireCommand("member request %s --asn %d --output request.json", authorities[r.ASN], r.ASN)
-		l.requireCommand("federation certify lab/federation request.json --replace --asn %d --prefix 10.%d.0.0/12,2001:db8:%x::/36 --output response.json",
+		l.requireCommand("federation certify lab/federation request.json --replace --asn %d "+
+			"--prefix 10.%d.0.0/12,2001:db8:%x::/36 --output response.json",
 			r.ASN, (r.ASN-firstASN)<<4, (r.ASN-firstASN)<<12)
 		l.requireCommand("member install %s response.json", authorities[r.ASN])
 		l.removeFiles("../request.json", "../response.json")
@@ -133,7 +136,8 @@ var authorityCases = []faultCase{
 		l.requireCommand("ca rollover ta --wait")
 		l.requireCommand("ca rollover ta --finish --wait")
 		restart := l.crashNodes("ca:ta")
-		l.removeFiles("federation/rpki-key.pem", "federation/rpki-cert.pem", "federation/tls-authority.json", "federation/ca.pem", "federation/members", "nodes/ca-ta/data")
+		l.removeFiles("federation/rpki-key.pem", "federation/rpki-cert.pem", "federation/tls-authority.json", "federation/ca.pem",
+			"federation/members", "nodes/ca-ta/data")
 		l.requireCommand("ca restore backup --config lab/nodes/ca-ta/config.toml")
 		restart()
 		l.sleepCycles(3)

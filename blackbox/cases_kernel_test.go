@@ -78,7 +78,8 @@ func (l *caseLab) expectKernelRepair() {
 }
 
 func (l *caseLab) deleteKernelRoutes() {
-	for _, arguments := range []string{"nexthop flush protocol 201", "-4 route flush table all proto 201", "-6 route flush table all proto 201"} {
+	for _, arguments := range []string{"nexthop flush protocol 201", "-4 route flush table all proto 201",
+		"-6 route flush table all proto 201"} {
 		l.runIP(arguments)
 	}
 }

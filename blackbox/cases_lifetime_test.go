@@ -33,7 +33,8 @@ func (l *caseLab) checkKeyReport(expectsCompliance bool) {
 	}
 	r, now := l.copyRecord(), time.Now()
 	err := l.runCommand(&report, "key report")
-	l.recordOutcome("the key report has the expected verdict and exit code", report.Compliant == expectsCompliance && (err == nil) == expectsCompliance, "%+v, error %v", report, err)
+	l.recordOutcome("the key report has the expected verdict and exit code",
+		report.Compliant == expectsCompliance && (err == nil) == expectsCompliance, "%+v, error %v", report, err)
 	uses := r.findKeyUses()
 	for ski, use := range uses {
 		age := now.Sub(use.Time)
@@ -46,7 +47,8 @@ func (l *caseLab) checkKeyReport(expectsCompliance bool) {
 			l.recordOutcome("the schedule replaces a key within its lifetime", age <= keyLifetime, "key %s signed for %s", ski, age)
 		}
 		l.recordOutcome("the key report understates no key's use", slices.ContainsFunc(report.Keys, func(key reportRow) bool {
-			return key.SKI == ski && key.Seconds >= (age-deliveryAllowance).Seconds() && (key.Verdict != "compliant" || age <= keyLifetime+deliveryAllowance)
+			return key.SKI == ski && key.Seconds >= (age-deliveryAllowance).Seconds() &&
+				(key.Verdict != "compliant" || age <= keyLifetime+deliveryAllowance)
 		}), "key %s signed for %s, the report has %+v", ski, age, report.Keys)
 	}
 }
@@ -72,7 +74,8 @@ var lifetimeCases = []faultCase{
 		time.Sleep(keyLifetime)
 		l.expectAlarm("key_overdue")
 		activeSKIs := l.listKeys("a", "active")
-		l.recordOutcome("a freeze stops the schedule", slices.Equal(activeSKIs, frozenSKIs), "a has key %v, expected %v", activeSKIs, frozenSKIs)
+		l.recordOutcome("a freeze stops the schedule", slices.Equal(activeSKIs, frozenSKIs), "a has key %v, expected %v", activeSKIs,
+			frozenSKIs)
 		l.requireCommand("schedule resume")
 		l.sleepCycles(3)
 		l.requireCommand("ca takeover ca-64500")

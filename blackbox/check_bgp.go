@@ -145,7 +145,8 @@ func (m *tableModel) applyUpdate(u update) {
 		m.checkSignedPath("sent", m.Topology.findRouter(u.Observer.Router), u.Observer.ASN, u)
 	}
 	if route, isInjected := m.injected[u.Prefix]; isInjected {
-		checkThat("P1 a forgery is never sent on", route.Mutation == "" || route.Replaces || route.Mutation == stripSignatures && len(u.Hops) == 0)
+		checkThat("P1 a forgery is never sent on", route.Mutation == "" || route.Replaces || route.Mutation == stripSignatures &&
+			len(u.Hops) == 0)
 	}
 	m.checkRevokedKeys(table[u.Prefix], u.Time)
 	if table[u.Prefix] = u; u.ASPath == nil {
@@ -159,9 +160,10 @@ func (c *checker) checkRevokedKeys(u update, end time.Time) {
 	for _, h := range u.Hops {
 		if key := c.keys[h.SKI]; key != nil && c.isSuperseded(key.revokedSerial-1, end) {
 			overdue := span{c.firstReadAt[key.revokedSerial].Add(2 * c.Cycle), end.Add(-deliveryAllowance)}
-			c.checkThat("P4 a revoked route is withdrawn or its router is stale", overdue.End.Before(overdue.Start) || !slices.ContainsFunc(c.Samples, func(s sample) bool {
-				return s.Router == u.Observer.Router && s.View.State == "fresh" && overdue.contains(s.Start) && overdue.contains(s.End)
-			}), end, "%v held %s under key %s since %s", u.Observer, u.Prefix, h.SKI, formatTime(u.Time))
+			c.checkThat("P4 a revoked route is withdrawn or its router is stale",
+				overdue.End.Before(overdue.Start) || !slices.ContainsFunc(c.Samples, func(s sample) bool {
+					return s.Router == u.Observer.Router && s.View.State == "fresh" && overdue.contains(s.Start) && overdue.contains(s.End)
+				}), end, "%v held %s under key %s since %s", u.Observer, u.Prefix, h.SKI, formatTime(u.Time))
 		}
 	}
 }
@@ -169,7 +171,8 @@ func (c *checker) checkRevokedKeys(u update, end time.Time) {
 func (m *tableModel) checkReachability(instant time.Time) {
 	for self, table := range m.tables {
 		for prefix := range m.Topology.Origins {
-			m.checkThat("P5 a router without a key or view carries every route", table[prefix].ASPath != nil, instant, "%v lacks %s", self, prefix)
+			m.checkThat("P5 a router without a key or view carries every route", table[prefix].ASPath != nil, instant, "%v lacks %s", self,
+				prefix)
 		}
 	}
 }
@@ -182,11 +185,13 @@ func (m *tableModel) checkTables(instant time.Time) {
 	}
 	if len(m.keySets) > 0 { // The checker of a fault case has no serials.
 		keyCount, expectedCount := strings.Count(m.keySets[serial], "\n")+1, 2*(len(m.Topology.listSigners())+2)
-		m.checkThat("an idle router has two published keys", keyCount == expectedCount, instant, "%d keys, expected %d", keyCount, expectedCount)
+		m.checkThat("an idle router has two published keys", keyCount == expectedCount, instant, "%d keys, expected %d", keyCount,
+			expectedCount)
 	}
 	for self, table := range m.tables {
 		checkThat := func(name string, holds bool, prefix netip.Prefix) {
-			m.checkThat(name, holds, instant, "%v has path %v and %d signatures for %s", self, table[prefix].ASPath, len(table[prefix].Hops), prefix)
+			m.checkThat(name, holds, instant, "%v has path %v and %d signatures for %s", self, table[prefix].ASPath,
+				len(table[prefix].Hops), prefix)
 		}
 		for prefix := range m.Topology.Origins {
 			u, found := table[prefix]
@@ -198,7 +203,8 @@ func (m *tableModel) checkTables(instant time.Time) {
 		}
 		for prefix, route := range m.injected {
 			if key := m.keys[route.OriginSKI]; key != nil && len(m.keySets) > 0 && route.Mutation == "" && route.Time.Before(instant) {
-				checkThat("P4 an injected route is present exactly while its key is", (table[prefix].ASPath != nil) == (key.revokedSerial > serial), prefix)
+				checkThat("P4 an injected route is present exactly while its key is",
+					(table[prefix].ASPath != nil) == (key.revokedSerial > serial), prefix)
 			}
 		}
 	}

@@ -75,7 +75,8 @@ func (c *checker) checkServedKeys() {
 		}
 		for ski := range c.keys {
 			if c.isRevocationDue(ski, t.Start) && c.isRevocationDue(ski, t.End) {
-				c.checkThat("P3 no cache serves a key that was reported as revoked", !skisByCache[t.Cache][ski], t.Start, "%s served key %s", t.Cache, ski)
+				c.checkThat("P3 no cache serves a key that was reported as revoked", !skisByCache[t.Cache][ski], t.Start,
+					"%s served key %s", t.Cache, ski)
 			}
 		}
 	}
@@ -108,7 +109,8 @@ func (c *checker) checkSentKeys() {
 		}
 		for ski, use := range c.findKeyUses() {
 			if use.Observer.Router == stated.Subject {
-				c.checkThat("a quarantined router gets no key", !stated.contains(use.Time), use.Time, "%s signed with key %s", stated.Subject, ski)
+				c.checkThat("a quarantined router gets no key", !stated.contains(use.Time), use.Time, "%s signed with key %s",
+					stated.Subject, ski)
 			}
 		}
 	}
@@ -160,7 +162,8 @@ func (c *checker) measureLoss() (loss routeLoss) {
 			loss = routeLoss{loss.withdrawalCount + 1, loss.total + end.Sub(start), max(loss.longest, end.Sub(start))}
 		}
 		c.checkThat("P2 no route is lost", !isWithdrawn || slices.ContainsFunc(c.Claims, func(stated claim) bool {
-			return stated.Kind == claimLossPermitted && stated.contains(start) && stated.contains(end) && slices.Contains(paths[id], c.Topology.findRouter(stated.Subject).ASN)
+			return stated.Kind == claimLossPermitted && stated.contains(start) && stated.contains(end) &&
+				slices.Contains(paths[id], c.Topology.findRouter(stated.Subject).ASN)
 		}), start, "%s lacked %s for %s", id.router, id.prefix, end.Sub(start))
 	}
 	for _, u := range c.Updates {

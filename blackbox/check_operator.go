@@ -22,13 +22,16 @@ func (c *checker) checkRollovers() {
 			continue
 		}
 		if key := c.keys[r.NewSKI]; strings.Trim(r.NewSKI, "0") != "" {
-			c.checkThat("P3 an acknowledged publication is in every later read", key != nil && c.isVisibleFrom(key.publishedSerial, r.PublishedAt), r.Start, "%+v", r)
+			c.checkThat("P3 an acknowledged publication is in every later read",
+				key != nil && c.isVisibleFrom(key.publishedSerial, r.PublishedAt), r.Start, "%+v", r)
 		}
 		if key := c.keys[r.OldSKI]; strings.Trim(r.OldSKI, "0") != "" {
-			c.checkThat("P3 an acknowledged revocation is in every later read", key != nil && c.isVisibleFrom(key.revokedSerial, r.RevokedAt), r.Start, "%+v", r)
+			c.checkThat("P3 an acknowledged revocation is in every later read",
+				key != nil && c.isVisibleFrom(key.revokedSerial, r.RevokedAt), r.Start, "%+v", r)
 			if key != nil && c.findInterval(r.Start).Reachable {
 				c.checkThat("P4 done means that fresh routers have the revocation", !slices.ContainsFunc(c.Samples, func(s sample) bool {
-					return s.View.Serial < key.revokedSerial && s.View.State == "fresh" && s.Start.After(r.End) && s.End.Before(c.findInterval(r.Start).End)
+					return s.View.Serial < key.revokedSerial && s.View.State == "fresh" && s.Start.After(r.End) &&
+						s.End.Before(c.findInterval(r.Start).End)
 				}), r.End, "%+v", r)
 			}
 		}
@@ -37,13 +40,16 @@ func (c *checker) checkRollovers() {
 		}
 		for ski, use := range firstUses {
 			if key := c.keys[ski]; key != nil && use.Observer.Router == r.Router && use.Time.Before(r.Start) {
-				c.checkThat("an emergency revokes every earlier key", c.isSuperseded(key.revokedSerial-1, r.End) || c.isVisibleFrom(key.revokedSerial, r.End),
+				c.checkThat("an emergency revokes every earlier key",
+					c.isSuperseded(key.revokedSerial-1, r.End) || c.isVisibleFrom(key.revokedSerial, r.End),
 					r.End, "key %s outlived %+v", ski, r)
 			}
 		}
 		if c.findInterval(r.Start).Name == "emergencies" {
-			c.checkThat("an emergency revokes within 0.6 cycle", r.RevokedAt.Sub(r.RequestedAt) <= c.Cycle*6/10+deliveryAllowance, r.Start, "%+v", r)
-			c.checkThat("an emergency takes at most 2.6 cycles", r.TotalSeconds <= (c.Cycle*26/10+deliveryAllowance).Seconds(), r.Start, "%+v", r)
+			c.checkThat("an emergency revokes within 0.6 cycle", r.RevokedAt.Sub(r.RequestedAt) <= c.Cycle*6/10+deliveryAllowance, r.Start,
+				"%+v", r)
+			c.checkThat("an emergency takes at most 2.6 cycles", r.TotalSeconds <= (c.Cycle*26/10+deliveryAllowance).Seconds(), r.Start,
+				"%+v", r)
 		}
 	}
 }
@@ -63,10 +69,12 @@ func (c *checker) checkSamples() {
 			if !e.Lossless || !e.contains(s.End) || peer.Name == fmt.Sprint("as", senderASN) {
 				continue
 			}
-			c.checkThat("P2 no route is marked invalid", peer.Received.Invalid == 0 || peer.Received.Invalid <= c.countRevokedInjections(s, peer.Name),
+			c.checkThat("P2 no route is marked invalid",
+				peer.Received.Invalid == 0 || peer.Received.Invalid <= c.countRevokedInjections(s, peer.Name),
 				s.Start, "%s: %+v", s.Router, peer)
 			if e.contains(previous.Start) && e.RestartedRouter != s.Router && e.RestartedRouter != peer.Name {
-				c.checkThat("P2 no session is reset", peer.EstablishedCount == previous.Peers[index].EstablishedCount, s.Start, "%s: %+v", s.Router, peer)
+				c.checkThat("P2 no session is reset", peer.EstablishedCount == previous.Peers[index].EstablishedCount, s.Start, "%s: %+v",
+					s.Router, peer)
 			}
 		}
 	}
@@ -124,7 +132,8 @@ func (c *checker) checkShownRoute(s sample, route shownRoute, r *router) {
 	}
 	isSigned := route.State == "valid" || route.State == "stale"
 	if forgery := c.injected[s.Prefix]; forgery.Mutation != "" && !forgery.Replaces {
-		checkThat("P1 a forgery is never shown as usable", !isSigned && (forgery.Mutation == stripSignatures || !route.Best && route.State != "unsigned"))
+		checkThat("P1 a forgery is never shown as usable",
+			!isSigned && (forgery.Mutation == stripSignatures || !route.Best && route.State != "unsigned"))
 	}
 	if c.Topology.Origins[s.Prefix] != 0 && c.findInterval(s.Start).Lossless {
 		checkThat("P2 no route is marked invalid", route.State != "invalid")
@@ -136,7 +145,8 @@ func (c *checker) checkShownRoute(s sample, route shownRoute, r *router) {
 	for _, h := range route.Hops {
 		if key := c.keys[h.SKI]; key != nil {
 			checkThat("P1 a usable route has no key that its view revokes", key.revokedSerial > s.View.Serial)
-			checkThat("P4 no route is valid two cycles after a revocation", route.State == "stale" || !c.isSuperseded(key.revokedSerial-1, s.Start.Add(-2*c.Cycle)))
+			checkThat("P4 no route is valid two cycles after a revocation",
+				route.State == "stale" || !c.isSuperseded(key.revokedSerial-1, s.Start.Add(-2*c.Cycle)))
 		}
 	}
 }

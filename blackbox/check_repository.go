@@ -51,7 +51,8 @@ func (c *checker) checkReads() {
 		}
 	}
 	for _, read := range c.Reads {
-		c.checkThat("P3 reads are linearizable in one session", read.Session == c.Reads[0].Session && !c.isSuperseded(read.Serial, read.Start),
+		c.checkThat("P3 reads are linearizable in one session",
+			read.Session == c.Reads[0].Session && !c.isSuperseded(read.Serial, read.Start),
 			read.Start, "%s returned session %s, serial %d", read.Replica, read.Session, read.Serial)
 	}
 }
@@ -67,7 +68,8 @@ func (c *checker) checkDocuments() {
 		if bodies[d.Serial] == nil {
 			bodies[d.Serial] = d.Body
 		}
-		c.checkThat("P3 RRDP bytes are identical on all replicas", (d.Hash == "" || strings.EqualFold(computeHash(d.Body), d.Hash)) && bytes.Equal(bodies[d.Serial], d.Body),
+		c.checkThat("P3 RRDP bytes are identical on all replicas",
+			(d.Hash == "" || strings.EqualFold(computeHash(d.Body), d.Hash)) && bytes.Equal(bodies[d.Serial], d.Body),
 			c.firstReadAt[d.Serial], "%s differs at serial %d", d.Replica, d.Serial)
 	}
 	objects, points, authorities := map[string][]byte{}, map[string]publicationPoint{}, map[string]*x509.Certificate{}
@@ -79,7 +81,8 @@ func (c *checker) checkDocuments() {
 		c.checkThat("every serial validates alone", err == nil, c.firstReadAt[serial], "serial %d: %v", serial, err)
 		if snapshot := map[string][]byte{}; snapshots[serial] != nil {
 			_, err = applyDocument(snapshot, snapshots[serial])
-			c.checkThat("P3 snapshots equal the applied deltas", err == nil && maps.EqualFunc(snapshot, objects, bytes.Equal), c.firstReadAt[serial], "serial %d", serial)
+			c.checkThat("P3 snapshots equal the applied deltas", err == nil && maps.EqualFunc(snapshot, objects, bytes.Equal),
+				c.firstReadAt[serial], "serial %d", serial)
 		}
 		keys := map[string]bool{}
 		for _, key := range c.keys {
@@ -98,7 +101,8 @@ func applyDocument(objects map[string][]byte, body []byte) (changedPoints map[st
 	}
 	changedPoints = map[string]bool{}
 	for _, change := range root.Children {
-		if previous, exists := objects[change.URI]; exists != (change.Hash != "") || exists && !strings.EqualFold(computeHash(previous), change.Hash) {
+		if previous, exists := objects[change.URI]; exists != (change.Hash != "") || exists &&
+			!strings.EqualFold(computeHash(previous), change.Hash) {
 			return nil, fmt.Errorf("hash %q does not match the previous %s", change.Hash, change.URI)
 		}
 		previous := objects[change.URI]
@@ -150,14 +154,16 @@ func parseASN(certificate *x509.Certificate) int {
 		var resources struct {
 			ASNs []int `asn1:"explicit,tag:0"`
 		}
-		if _, err := asn1.Unmarshal(extension.Value, &resources); err == nil && extension.Id.String() == "1.3.6.1.5.5.7.1.8" && len(resources.ASNs) == 1 {
+		if _, err := asn1.Unmarshal(extension.Value, &resources); err == nil && extension.Id.String() == "1.3.6.1.5.5.7.1.8" &&
+			len(resources.ASNs) == 1 {
 			return resources.ASNs[0]
 		}
 	}
 	return 0
 }
 
-func (c *checker) validatePoint(objects map[string][]byte, point string, serial int, points map[string]publicationPoint, authorities map[string]*x509.Certificate) (err error) {
+func (c *checker) validatePoint(objects map[string][]byte, point string, serial int, points map[string]publicationPoint,
+	authorities map[string]*x509.Certificate) (err error) {
 	var listing manifest
 	var crl *x509.RevocationList
 	hashes, listedHashes, certificates := map[string]string{}, map[string]string{}, map[string]*x509.Certificate{}
@@ -204,10 +210,12 @@ func (c *checker) validatePoint(objects map[string][]byte, point string, serial 
 	}
 	if previous, found := points[point]; found {
 		c.checkThat("manifest and CRL numbers rise", listing.Number.Cmp(previous.manifestNumber) > 0 &&
-			(crl.Number.Cmp(previous.crl.Number) > 0 || bytes.Equal(crl.Raw, previous.crl.Raw)), c.firstReadAt[serial], "%s at serial %d", point, serial)
-		c.checkThat("P3 no revocation is dropped", !slices.ContainsFunc(previous.crl.RevokedCertificateEntries, func(entry x509.RevocationListEntry) bool {
-			return !revoked[entry.SerialNumber.String()]
-		}), c.firstReadAt[serial], "%s at serial %d", point, serial)
+			(crl.Number.Cmp(previous.crl.Number) > 0 || bytes.Equal(crl.Raw, previous.crl.Raw)), c.firstReadAt[serial], "%s at serial %d",
+			point, serial)
+		c.checkThat("P3 no revocation is dropped", !slices.ContainsFunc(previous.crl.RevokedCertificateEntries,
+			func(entry x509.RevocationListEntry) bool {
+				return !revoked[entry.SerialNumber.String()]
+			}), c.firstReadAt[serial], "%s at serial %d", point, serial)
 	}
 	points[point] = publicationPoint{listing.Number, crl}
 	c.trackKeys(point, serial, certificates, revoked)
@@ -251,7 +259,8 @@ func (c *checker) checkTransfers() {
 		}
 		keys, serial := keysByCache[t.Cache], serialsByCache[t.Cache]
 		for _, change := range t.Changes {
-			c.checkThat("RTR has no duplicate or unknown record", keys[change.Key] != change.Announce, t.Start, "%s sent %+v", t.Cache, change)
+			c.checkThat("RTR has no duplicate or unknown record", keys[change.Key] != change.Announce, t.Start, "%s sent %+v", t.Cache,
+				change)
 			if keys[change.Key] = true; !change.Announce {
 				delete(keys, change.Key)
 			}
@@ -261,7 +270,8 @@ func (c *checker) checkTransfers() {
 			c.checkThat("RTR keys are those of one serial, in order", serial > 0 && serial >= serialsByCache[t.Cache],
 				t.Start, "%s matches serial %d after %d", t.Cache, serial, serialsByCache[t.Cache])
 		}
-		c.checkThat("P4 RTR data is under two cycles old", !c.isSuperseded(serial, t.Start.Add(-2*c.Cycle)), t.Start, "%s served serial %d", t.Cache, serial)
+		c.checkThat("P4 RTR data is under two cycles old", !c.isSuperseded(serial, t.Start.Add(-2*c.Cycle)), t.Start, "%s served serial %d",
+			t.Cache, serial)
 		serialsByCache[t.Cache] = serial
 	}
 }

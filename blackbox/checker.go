@@ -69,7 +69,8 @@ func (c *checker) checkThat(name string, holds bool, instant time.Time, format s
 		return
 	}
 	if t.violationCount++; len(t.examples) < maxExampleCount {
-		t.examples = append(t.examples, fmt.Sprintf("%s (%s) ", formatTime(instant), c.findInterval(instant).Name)+fmt.Sprintf(format, values...))
+		t.examples = append(t.examples, fmt.Sprintf("%s (%s) ", formatTime(instant), c.findInterval(instant).Name)+fmt.Sprintf(format,
+			values...))
 	}
 }
 

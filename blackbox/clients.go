@@ -69,7 +69,8 @@ func (l *lab) runRTRSession(connection net.Conn, cache string) {
 				ski, asn := body.readBytes(20), body.readInteger(4)
 				response.Changes = append(response.Changes, keyChange{field[0] == 1, formatKey(ski, asn, body)})
 			case pduEndOfData:
-				response.End, query = time.Now(), slices.Concat([]byte{1, pduSerialQuery}, []byte(field), encodeUint32(12), []byte(body[:4]))
+				response.End, query = time.Now(), slices.Concat([]byte{1, pduSerialQuery}, []byte(field), encodeUint32(12),
+					[]byte(body[:4]))
 			}
 		}
 		appendEntry(&l.recorder, &l.Transfers, response)
@@ -134,7 +135,8 @@ func (l *lab) startRRDPClient(ctx context.Context, replica node) {
 		// A notification file lists only as many deltas as fit in the size of the snapshot.
 		for serial := firstDeltaSerial; serial <= notification.Serial; serial++ {
 			if !hasDelta[serial] {
-				notification.Children = append(notification.Children, rrdpElement{Serial: serial, URI: fmt.Sprintf("/rrdp/%s/%d/delta.xml", notification.Session, serial)})
+				notification.Children = append(notification.Children,
+					rrdpElement{Serial: serial, URI: fmt.Sprintf("/rrdp/%s/%d/delta.xml", notification.Session, serial)})
 			}
 		}
 		for _, file := range notification.Children {
@@ -166,7 +168,8 @@ func (l *lab) startSampler(ctx context.Context, n node) {
 		if injections := l.copyRecord().Injections; len(injections) > 0 && rand.IntN(2) == 0 {
 			s.Prefix = injections[len(injections)-1-rand.IntN(min(len(injections), 32))].Prefix
 		}
-		if l.fetchJSON(n, "/v1/view", &s.View) && l.fetchJSON(n, "/v1/routes?prefix="+s.Prefix.String(), &s) && l.fetchJSON(n, "/v1/peers", &s.Peers) {
+		if l.fetchJSON(n, "/v1/view", &s.View) && l.fetchJSON(n, "/v1/routes?prefix="+s.Prefix.String(), &s) &&
+			l.fetchJSON(n, "/v1/peers", &s.Peers) {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
 			s.End, s.CrashCount = time.Now(), l.crashCounts[n.ID]

@@ -46,7 +46,8 @@ var corruptions = map[string]func(*record){
 		editEntries(&r.Rollovers, func(result *rollover) { result.OldSKI = result.NewSKI })
 	},
 	"P4 a revoked route is withdrawn or its router is stale": func(r *record) {
-		r.Updates = slices.DeleteFunc(slices.Clone(r.Updates), func(u update) bool { return u.Prefix == r.Injections[0].Prefix && u.Hops == nil })
+		r.Updates = slices.DeleteFunc(slices.Clone(r.Updates),
+			func(u update) bool { return u.Prefix == r.Injections[0].Prefix && u.Hops == nil })
 	},
 	"P4 a view that is two cycles old is flagged": func(r *record) {
 		editEntries(&r.Samples, func(s *sample) { s.View.State = "fresh" })
@@ -59,7 +60,8 @@ var corruptions = map[string]func(*record){
 		})
 	},
 	"P5 every prefix has the modelled path and state": func(r *record) {
-		r.Updates = slices.DeleteFunc(slices.Clone(r.Updates), func(u update) bool { return u.Observer.ASN == signedObserverASN && u.ASPath != nil && u.Hops == nil })
+		r.Updates = slices.DeleteFunc(slices.Clone(r.Updates),
+			func(u update) bool { return u.Observer.ASN == signedObserverASN && u.ASPath != nil && u.Hops == nil })
 	},
 }
 
@@ -97,7 +99,8 @@ var caseCorruptions = map[string]func(*record){
 	"P4 no route is valid two cycles after a revocation":    backdateClaims,
 	"a quarantined router gets no key":                      backdateClaims,
 	"P2 no route is lost": func(r *record) {
-		r.Updates = append(slices.Clone(r.Updates), update{Time: r.Intervals[0].End, Observer: observer{"d", signedObserverASN}, Prefix: netip.MustParsePrefix("10.0.0.0/24")})
+		r.Updates = append(slices.Clone(r.Updates), update{Time: r.Intervals[0].End, Observer: observer{"d", signedObserverASN},
+			Prefix: netip.MustParsePrefix("10.0.0.0/24")})
 	},
 }
 

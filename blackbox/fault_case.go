@@ -95,7 +95,8 @@ func (l *caseLab) recordCase(c faultCase, binary, format string, seed uint64) {
 		}
 		settings := c.caSettings + "\n" + string(l.readFile(n.ConfigFile))
 		if strings.HasSuffix(n.ID, "-standby") { // On a second host, it has its own copy of the authority directory.
-			l.copyFiles(filepath.Join(getNodeDirectory(n.ID), authorityPathPattern.FindString(settings)), getNodeDirectory(n.ID)+"/authority")
+			l.copyFiles(filepath.Join(getNodeDirectory(n.ID), authorityPathPattern.FindString(settings)),
+				getNodeDirectory(n.ID)+"/authority")
 			settings = authorityPathPattern.ReplaceAllString(settings, "authority")
 		}
 		l.writeFile(n.ConfigFile, settings)

@@ -82,13 +82,15 @@ func (l *lab) planInterval(name string, random *rand.Rand) *plan {
 		for node, cycleCount := range map[string]float64{"router:" + restarted.Name: 0.02, "cache:backup-0": 0.3, "cache:backup-1": 0.3} {
 			p.faults = append(p.faults, fmt.Sprintf("crash --node %s --at %.2f --duration %.2f", node, startCycle, cycleCount))
 		}
-		p.faults = append(p.faults, fmt.Sprintf("partition --isolated cache:%d --scope repository --duration %.2f", restarted.ASN, startCycle+0.2))
+		p.faults = append(p.faults, fmt.Sprintf("partition --isolated cache:%d --scope repository --duration %.2f", restarted.ASN,
+			startCycle+0.2))
 	case "total_outage":
 		p.Lossless = true
 		for _, n := range l.nodes {
 			if n.Role != "router" {
 				isLost := n.Role != "repo" || n.ID == fmt.Sprint("replica:", replicas[0]) || n.ID == fmt.Sprint("replica:", replicas[1])
-				p.addFault(1, 1.5, "crash --node %s --disk %s", n.ID, map[bool]string{false: "intact", true: selectRandom(random, "intact", "wiped", "restored")}[isLost])
+				p.addFault(1, 1.5, "crash --node %s --disk %s", n.ID,
+					map[bool]string{false: "intact", true: selectRandom(random, "intact", "wiped", "restored")}[isLost])
 			}
 		}
 	case "no_key_or_view":

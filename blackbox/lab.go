@@ -171,7 +171,8 @@ func (l *lab) attachPeers(ctx context.Context, n node) (settings string) {
 		asns = append(asns, legacyObserverASN, packedObserverASN, senderASN)
 	}
 	for _, asn := range asns {
-		settings += fmt.Sprintf("\n[[peer]]\nname = 'as%d'\naddress = '%s:%[1]d'\nasn = %[1]d\nrole = 'customer'\npassive = true\n", asn, l.host)
+		settings += fmt.Sprintf("\n[[peer]]\nname = 'as%d'\naddress = '%s:%[1]d'\nasn = %[1]d\nrole = 'customer'\npassive = true\n", asn,
+			l.host)
 		l.startDialer(ctx, n.ProtocolAddress, func(ctx context.Context, connection net.Conn) {
 			l.runBGPSession(ctx, connection, observer{n.Name, asn})
 		})

@@ -99,7 +99,8 @@ func computeHopDigest(targetASN uint32, hops []hop, prefix netip.Prefix, set *pr
 	if set == nil {
 		return computeDigest(targetASN, hops, prefix)
 	}
-	digest := sha256.Sum256(slices.Concat([]byte(attestationLabel), set.Hash[:], hops[0].Members, encodeHops(hops), encodeUint32(targetASN)))
+	digest := sha256.Sum256(slices.Concat([]byte(attestationLabel), set.Hash[:], hops[0].Members, encodeHops(hops),
+		encodeUint32(targetASN)))
 	return digest[:]
 }
 
@@ -130,7 +131,8 @@ func encodeFeatureMessage(subtype byte, fields ...[]byte) []byte {
 
 // encodePackedAnnouncement returns a message that announces the first member of an IPv4 set that equals prefix.
 func encodePackedAnnouncement(prefix netip.Prefix, set *prefixSet, hops []hop) []byte {
-	attributes := slices.Concat(encodeAttribute(flagTransitive, attributeOrigin, []byte{0}), encodeAttribute(flagTransitive, attributeASPath),
+	attributes := slices.Concat(encodeAttribute(flagTransitive, attributeOrigin, []byte{0}),
+		encodeAttribute(flagTransitive, attributeASPath),
 		encodeAttribute(flagTransitive, attributeNextHop, []byte{192, 0, 2, 1}))
 	template := slices.Concat(encodeUint16(0), encodeUint16(len(attributes)), attributes, []byte{0})
 	announcement := slices.Concat([]byte{recordAnnouncement, 0, 0, bitmapSize}, newBitmap(slices.Index(set.members, prefix)))

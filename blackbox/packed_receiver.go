@@ -83,7 +83,8 @@ func (r *packedReceiver) decodeRecord(body *cursor, isResign bool, paths []packe
 		return nil, members
 	}
 	hasTemplate := path.defaultRoute.IsValid() && getAFI(path.defaultRoute) == getAFI(template.Set.members[0])
-	requireFormat(isResign || hasTemplate, "template announces %v for a set that starts with %v", path.defaultRoute, template.Set.members[0])
+	requireFormat(isResign || hasTemplate, "template announces %v for a set that starts with %v", path.defaultRoute,
+		template.Set.members[0])
 	for _, h := range path.hops {
 		template.ASPath = append(template.ASPath, slices.Repeat([]uint32{h.ASN}, int(h.Count))...)
 	}

@@ -192,7 +192,8 @@ type rollover struct {
 }
 
 func (r rollover) String() string {
-	return fmt.Sprintf("the rollover of %s from %s to %s (emergency %t, phase %q, started %s)", r.Router, r.OldSKI, r.NewSKI, r.Emergency, r.Phase, formatTime(r.Start))
+	return fmt.Sprintf("the rollover of %s from %s to %s (emergency %t, phase %q, started %s)", r.Router, r.OldSKI, r.NewSKI, r.Emergency,
+		r.Phase, formatTime(r.Start))
 }
 
 // checkpoint ends a fault interval. Error says why the lab did not converge.

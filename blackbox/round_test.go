@@ -52,7 +52,8 @@ func TestRound(t *testing.T) {
 			r := recordRound(l, rand.New(rand.NewPCG(seed, uint64(stream))), format, push)
 			tallies := checkRecord(r)
 			t.Logf("%d routers, %d prefixes, %d rollover commands, %d updates, %d injections, %d requests for packed routes",
-				len(r.Topology.Routers), len(r.Topology.Origins), len(r.Rollovers), len(r.Updates), len(r.Injections), l.requestCount.Load())
+				len(r.Topology.Routers), len(r.Topology.Origins), len(r.Rollovers), len(r.Updates), len(r.Injections),
+				l.requestCount.Load())
 			reportViolations(t, tallies)
 			logCounts(t, tallies)
 			if !t.Failed() && *intervalsFlag == strings.Join(intervalNames, ",") {

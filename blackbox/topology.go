@@ -63,7 +63,8 @@ func shuffleCopy[T any](random *rand.Rand, items []T) []T {
 }
 
 func newTopology() *topology {
-	return &topology{Origins: map[netip.Prefix]uint32{}, files: map[string]string{"links.csv": "router_a,router_b\n", "routers.csv": "name,asn,signing\n"}}
+	return &topology{Origins: map[netip.Prefix]uint32{},
+		files: map[string]string{"links.csv": "router_a,router_b\n", "routers.csv": "name,asn,signing\n"}}
 }
 
 func (t *topology) addRow(file, format string, values ...any) {
@@ -205,7 +206,10 @@ func (t *topology) computeBestRoutes(asn uint32) map[string]modelRoute {
 			}
 			best[receiver.Name] = slices.MaxFunc(candidates, compareRoutes)
 		}
-		if maps.EqualFunc(previous, best, func(x, y modelRoute) bool { return compareRoutes(x, y) == 0 && x.firstSigner == y.firstSigner }) {
+		if maps.EqualFunc(previous, best, func(x, y modelRoute) bool {
+			return compareRoutes(x, y) == 0 &&
+				x.firstSigner == y.firstSigner
+		}) {
 			return best
 		}
 	}
