@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/fallback"
 	"pathseal.example/pathseal/internal/router/rib"
@@ -21,6 +22,7 @@ const deferralPollInterval = 100 * time.Millisecond
 // awaitedTables describes the peers whose routes a restarted router lacks.
 type awaitedTables struct {
 	// dialledCount and passiveCount count peers without a session, and sendingCount those that have not finished their table.
+	// A dialled peer that is opening a session is not dead, so it is in passiveCount.
 	dialledCount, passiveCount, sendingCount int
 	// restartingCount counts the restarted peers, which send their tables only after this router's End-of-RIB.
 	restartingCount int
@@ -70,7 +72,7 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 			}
 			switch {
 			case r.peerStates.getState(p.config.Name).IsShutDown:
-			case current == nil && p.config.Passive:
+			case current == nil && (p.config.Passive || p.isOpeningSession()):
 				awaited.passiveCount++
 			case current == nil:
 				awaited.dialledCount++
@@ -82,6 +84,13 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 		}
 	})
 	return awaited
+}
+
+// isOpeningSession reports whether a peer without a link has a connection.
+func (p *peer) isOpeningSession() bool {
+	connector := p.connector.Load()
+	connectedStates := []string{bgp.StateOpenSent, bgp.StateOpenConfirm, bgp.StateEstablished}
+	return connector != nil && slices.Contains(connectedStates, connector.Status().State)
 }
 
 // hasRequestableRoutes reports whether the peer supplies routes under a retired key or its own revoked one, and can be

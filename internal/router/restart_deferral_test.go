@@ -1,6 +1,7 @@
 package router
 
 import (
+	"net"
 	"testing"
 	"time"
 
@@ -52,6 +53,20 @@ func TestRestartedRouterAdvertisesWithoutAnAbsentPeerAndHoldsOnlyEndOfRIB(t *tes
 	legacy.sendEndOfRIB()
 	signed.waitForEndOfRIB()
 	assert.Equal(t, 8, readField(signed, &signed.endOfRIBRouteCounts)[0])
+}
+
+func TestRestartedRouterHoldsEndOfRIBWhileADialledPeerOpensItsSession(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	listener, err := net.Listen("tcp", "127.0.0.1:0") // It completes connections, and sends no OPEN.
+	require.NoError(t, err)
+	legacy := &h.config.Peers[2]
+	legacy.Address = listener.Addr().String()
+	legacy.Passive = false
+	signed := restartWithoutLegacyPeer(h, func() {})
+	hasEndOfRIB := func() bool { return len(readField(signed, &signed.endOfRIBRouteCounts)) > 0 }
+	assert.Never(t, hasEndOfRIB, 3*deferralPollInterval, time.Millisecond)
+	require.NoError(t, listener.Close())
+	signed.waitForEndOfRIB()
 }
 
 func TestRestartDeferralFollowsProgress(t *testing.T) {
