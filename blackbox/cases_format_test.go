@@ -2,10 +2,16 @@
 
 package blackbox
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
-// regroupSets makes router a form new sets of at most setSize prefixes.
+// regroupSets makes router a form new sets of at most setSize prefixes, if it signs in the packed format.
 func (l *caseLab) regroupSets(setSize int) {
+	if recorded := l.copyRecord(); !recorded.isPacked("a", time.Now()) {
+		return
+	}
 	l.setOption("router:a", fmt.Sprint("max_set_size = ", setSize))
 	l.requireCommand("config reload router a")
 }
@@ -50,7 +56,7 @@ var formatCases = []faultCase{
 			l.regroupSets(3 + 80*index)
 			l.requireRollover("a", "")
 		}
-		l.setOption("router:a", "max_set_size = 11")
+		l.toggleFormat("a")
 		l.crashNodes("router:a")()
 		l.requireRollover("a", "")
 	}},

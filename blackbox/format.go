@@ -13,7 +13,7 @@ import (
 // The signature formats of a lab. In a mixed one, half of the signing routers have each of the others.
 const formatPacked, formatBGPsec, formatMixed = "packed", "bgpsec", "mixed"
 
-var formatSettingPattern = regexp.MustCompile(`(?m)^signature_format = .*\n`)
+var formatSettingPattern = regexp.MustCompile(`(?m)^(signature_format|max_set_size) = .*\n`)
 
 // formatChange is a reload that gave a router the other format. Its effects end at the next checkpoint.
 type formatChange struct {

@@ -55,6 +55,9 @@ func (l *lab) startRelay(source, destination net.Conn, link string, delay time.D
 		for length, err := source.Read(buffer); err == nil; length, err = source.Read(buffer) {
 			segments <- segment{time.Now().Add(delay), slices.Clone(buffer[:length])}
 		}
+		if l.isStalled(link) { // A crash loses the data that the link has held back.
+			_ = destination.Close()
+		}
 	})
 	l.clients.Go(func() {
 		for next := range segments {
