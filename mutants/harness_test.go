@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,6 +35,17 @@ type mutant struct {
 	scenario string
 	promise  checker.Promise
 	cause    string
+	// format is empty if the bug applies to both signature formats.
+	format string
+}
+
+const formatPacked, formatBGPsec = "packed", "bgpsec"
+
+func (m *mutant) listFormats() []string {
+	if m.format != "" {
+		return []string{m.format}
+	}
+	return []string{formatPacked, formatBGPsec}
 }
 
 // testMutant is a bug that no scenario reveals, and the test in directory, which is relative to internal/, that must fail on it.
@@ -67,8 +79,8 @@ func writeOverlay(t *testing.T, edits []edit) string {
 }
 
 // auditScenario runs the nodes from binary, and the scenario and the audit from the unmodified build.
-func (m *mutant) auditScenario(t *testing.T, binary string) (report audit.Report, result labtest.Result) {
-	lab := labtest.InitLab(t, "--topology", "../scenarios/topology", "--cycle", "3s", "--signature-format", "bgpsec")
+func (m *mutant) auditScenario(t *testing.T, binary, format string) (report audit.Report, result labtest.Result) {
+	lab := labtest.InitLab(t, "--topology", "../scenarios/topology", "--cycle", "3s", "--signature-format", format)
 	labtest.UpLabWithBinary(t, lab, binary)
 	result = labtest.RunCommand(t, "lab", "run", lab.Directory, "--events", m.scenario, "--json")
 	require.NoError(t, json.Unmarshal([]byte(result.Stdout), &report), result.Stderr)
@@ -76,38 +88,59 @@ func (m *mutant) auditScenario(t *testing.T, binary string) (report audit.Report
 }
 
 func TestEachMutationStillApplies(t *testing.T) {
-	for _, m := range mutants {
+	for _, m := range slices.Concat(mutants, packedMutants) {
 		t.Run(m.name, func(t *testing.T) {
 			writeOverlay(t, m.edits)
 			require.FileExists(t, m.scenario)
 		})
 	}
-	for _, m := range testMutants {
+	for _, m := range slices.Concat(testMutants, packedTestMutants) {
 		t.Run(m.name, func(t *testing.T) { writeOverlay(t, m.edits) })
 	}
 }
 
+func TestAuditPassesOnTheUnmodifiedBuild(t *testing.T) {
+	skipWithoutLabs(t)
+	isStarted := map[string]bool{}
+	for _, m := range slices.Concat(mutants, packedMutants) {
+		for _, format := range m.listFormats() {
+			name := filepath.Base(m.scenario) + "/" + format
+			if isStarted[name] {
+				continue
+			}
+			isStarted[name] = true
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				_, result := m.auditScenario(t, labtest.GetBinary(t), format)
+				require.Zero(t, result.ExitCode, "%s%s", result.Stderr, result.Stdout)
+			})
+		}
+	}
+}
+
 func TestAuditFailsOnEachMutant(t *testing.T) {
+	skipWithoutLabs(t)
+	for _, m := range slices.Concat(mutants, packedMutants) {
+		binary, overlay := filepath.Join(t.TempDir(), "pathseal"), writeOverlay(t, m.edits)
+		buildOnce := sync.OnceValue(func() error { return labtest.BuildBinary(binary, "-overlay", overlay) })
+		for _, format := range m.listFormats() {
+			t.Run(m.name+"/"+format, func(t *testing.T) {
+				t.Parallel()
+				require.NoError(t, buildOnce())
+				report, result := m.auditScenario(t, binary, format)
+				require.True(t, slices.ContainsFunc(report.Violations, func(v checker.Violation) bool {
+					return v.Promise == m.promise && strings.Contains(v.Cause, m.cause)
+				}), "expected a violation of %s with %q: %v", m.promise, m.cause, report.Violations)
+				require.Equal(t, 1, result.ExitCode)
+				t.Logf("%d violations of %s", report.Promises[m.promise.String()].Violations, m.promise)
+			})
+		}
+	}
+}
+
+func skipWithoutLabs(t *testing.T) {
 	if !*runsLabs {
 		t.Skip("run 'make mutants'")
-	}
-	for _, m := range mutants {
-		t.Run(m.name+"/unmodified", func(t *testing.T) {
-			t.Parallel()
-			_, result := m.auditScenario(t, labtest.GetBinary(t))
-			require.Zero(t, result.ExitCode, "%s%s", result.Stderr, result.Stdout)
-		})
-		t.Run(m.name+"/mutated", func(t *testing.T) {
-			t.Parallel()
-			binary := filepath.Join(t.TempDir(), "pathseal")
-			require.NoError(t, labtest.BuildBinary(binary, "-overlay", writeOverlay(t, m.edits)))
-			report, result := m.auditScenario(t, binary)
-			require.True(t, slices.ContainsFunc(report.Violations, func(v checker.Violation) bool {
-				return v.Promise == m.promise && strings.Contains(v.Cause, m.cause)
-			}), "expected a violation of %s with %q: %v", m.promise, m.cause, report.Violations)
-			require.Equal(t, 1, result.ExitCode)
-			t.Logf("%d violations of %s", report.Promises[m.promise.String()].Violations, m.promise)
-		})
 	}
 }
 
@@ -118,10 +151,8 @@ func (m *testMutant) runTest(t *testing.T, flags ...string) string {
 }
 
 func TestNamedTestFailsOnEachMutant(t *testing.T) {
-	if !*runsLabs {
-		t.Skip("run 'make mutants'")
-	}
-	for _, m := range testMutants {
+	skipWithoutLabs(t)
+	for _, m := range slices.Concat(testMutants, packedTestMutants) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			require.Contains(t, m.runTest(t), "--- PASS: "+m.test)

@@ -126,7 +126,7 @@ func (f *fixture) withdrawPrefixes(t *testing.T, prefixes []bgp.Prefix) {
 }
 
 // scriptSets overlap. An announcement of a whole large one is deferred, so that later steps overtake it.
-var scriptSets = []*testSet{newTestSet(0, 256), newTestSet(128, 384), newTestSet(120, 136), newTestSet(130, 131)}
+var scriptSets = []*testSet{newTestSet(0, 256), newTestSet(128, 384), newTestSet(120, 136), newTestSet(130, 131), newTestSet(0, 16)}
 
 const stepLength = 5
 
@@ -278,4 +278,43 @@ func TestResignOfManyGroupsTakesBoundedVerifications(t *testing.T) {
 	verifiedCount := int(f.pipeline.GetCounters().VerificationCount) - setCount
 	assert.LessOrEqual(t, verifiedCount, maxBatchSize*bgpsec.MaxHops, "verifications for %d re-signs", setCount)
 	assert.Equal(t, setCount*packed.MaxSetSize, verifiedCount/bgpsec.MaxHops+requestedCount, "routes that were verified or requested")
+}
+
+// signWholeSet returns a valid route on scriptSets[2] whose hops both have the key with keyNumber.
+func signWholeSet(keyNumber byte) (*testRoute, packed.Bitmap) {
+	return decodeStep([]byte{2 << 4, keyNumber*8 + keyNumber, 1, 1, 3})
+}
+
+func (f *fixture) getStateCounts() (counts rib.StateCounts) {
+	f.WaitForBatches()
+	f.table.Read(func(tx *rib.ReadTx) { counts = tx.GetCounts(f.source).States })
+	return counts
+}
+
+func TestResignUnderAKeyThatIsWithdrawnBeforeItsCommitIsInvalid(t *testing.T) {
+	f := newFixture(t)
+	route, members := signWholeSet(0)
+	require.NoError(t, f.applyPacked(route.encodeBody(members, false, 0)))
+	require.Equal(t, members.Count(), f.getStateCounts()[model.RouteValid])
+	f.pipeline.options.BeforeCommit = func(*rib.Tx) { viewKeys[1].isWithdrawn = true }
+	t.Cleanup(func() { viewKeys[1].isWithdrawn = false })
+	route, _ = signWholeSet(1)
+	require.NoError(t, f.applyPacked(route.encodeBody(members, true, 2)))
+	require.Equal(t, members.Count(), f.getStateCounts()[model.RouteInvalid])
+}
+
+func TestResignDoesNotUndoAnAnnouncementThatOvertookIt(t *testing.T) {
+	f := newFixture(t)
+	route, members := signWholeSet(0)
+	rolled, _ := signWholeSet(1)
+	require.NoError(t, f.applyPacked(route.encodeBody(members, false, 0)))
+	release := make(chan struct{})
+	f.deferred.add(f.session, func() { <-release }, func() {})
+	require.NoError(t, f.applyPacked(rolled.encodeBody(members, true, 2), route.encodeBody(packed.Bitmap{1}, true, 0)))
+	close(release)
+	f.WaitForBatches()
+	f.table.Read(func(tx *rib.ReadTx) {
+		assert.EqualValues(t, 1, tx.GetKeyUsage(getKeyID(&route.hops[1])).UsableCount)
+		assert.EqualValues(t, members.Count()-1, tx.GetKeyUsage(getKeyID(&rolled.hops[1])).UsableCount)
+	})
 }

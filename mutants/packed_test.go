@@ -1,0 +1,87 @@
+package mutants
+
+import "pathseal.example/pathseal/internal/lab/audit/checker"
+
+const packedForgeries = "../scenarios/packed-forgeries.json"
+
+var packedMutants = []mutant{
+	{
+		name:   "only the bitmap of the most recent hop is checked",
+		edits:  []edit{{"bgp/packed/attestation.go", "attested.Intersect(&attestations[index].Members)", ""}},
+		format: formatPacked, scenario: packedForgeries, promise: checker.P1, cause: "is not among the members that AS64500 attests",
+	},
+	{
+		name:   "a bit beyond the set is accepted",
+		edits:  []edit{{"bgp/packed/attestation.go", "GetLimit() > setSize", "GetLimit() > MaxSetSize"}},
+		format: formatPacked, scenario: packedForgeries, promise: checker.P1, cause: "on a set of size",
+	},
+	{
+		name:   "an unsorted set is accepted",
+		edits:  []edit{{"bgp/packed/set.go", "prefix) >= 0", "prefix) == 0"}},
+		format: formatPacked, scenario: packedForgeries, promise: checker.P1, cause: "is not canonical",
+	},
+	{
+		name:   "the changed hops of a re-sign are not verified",
+		edits:  []edit{{"router/ingress/verify.go", " && v.haveAllPassed(item.firstCheck, len(b.getAttestations(item)))", ""}},
+		format: formatPacked, scenario: packedForgeries, promise: checker.P1, cause: "signature of AS64502 that does not verify",
+	},
+	{
+		name: "the SKIs are left out of the digest",
+		edits: []edit{{"bgp/packed/attestation.go", "octets := members.Encode()", `octets := members.Encode()
+			hops = append([]bgpsec.Hop(nil), hops...)
+			for index := range hops { clear(hops[index].SKI[:]) }`}},
+		format: formatPacked, scenario: "testdata/both-rollovers.json", promise: checker.P1, cause: "does not verify",
+	},
+	{
+		name:   "the target is left out of the digest",
+		edits:  []edit{{"bgp/packed/attestation.go", "hops), targetASN)", "hops), 0)"}},
+		format: formatPacked, scenario: "testdata/both-rollovers.json", promise: checker.P1, cause: "does not verify",
+	},
+	{
+		name: "the other members of a set are dequeued but not sent in an emergency",
+		edits: []edit{{"router/egress/packed_batch.go", "b.dequeueWord(tx, selected, word)", `if selected >= laneResigns {
+				b.sender.queue.dequeue(setWord{word.index, word.mask & (word.mask - 1)}, 0)
+				word.mask &= -word.mask
+			}
+			b.dequeueWord(tx, selected, word)`}},
+		format: formatPacked, scenario: "testdata/emergency.json", promise: checker.P2, cause: "",
+	},
+}
+
+var packedTestMutants = []testMutant{
+	{
+		name:      "key counts are not moved with a group",
+		edits:     []edit{{"router/rib/packed_resign.go", "paths.routeCount += int32(move.routeCount)", ""}},
+		directory: "router/rib", test: "TestPackedRoutesAgreeWithModel",
+	},
+	{
+		name:      "a re-sign ignores a withdrawn key",
+		edits:     []edit{{"router/ingress/packed_resign.go", " && !path.hasWithdrawnKey", ""}},
+		directory: "router/ingress", test: "TestResignUnderAKeyThatIsWithdrawnBeforeItsCommitIsInvalid",
+	},
+	{
+		name:      "a re-sign ignores the updates that overtook it",
+		edits:     []edit{{"router/rib/packed_resign.go", " && !r.Excluded.Contains(index)", ""}},
+		directory: "router/ingress", test: "TestResignDoesNotUndoAnAnnouncementThatOvertookIt",
+	},
+	{
+		name:      "a re-sign keeps a member valid that it does not attest",
+		edits:     []edit{{"router/rib/packed_resign.go", "|| !attested.Contains(route.position)", "|| attested.Count() < 0"}},
+		directory: "router/ingress", test: "FuzzProcessPacked",
+	},
+	{
+		name:      "a re-sign applies to a route on another set",
+		edits:     []edit{{"router/rib/packed_resign.go", "group.set != r.Set", "false"}},
+		directory: "router/ingress", test: "FuzzProcessPacked",
+	},
+	{
+		name:      "a re-sign changes the SKI of a hop that it does not sign",
+		edits:     []edit{{"router/rib/packed_resign.go", " || int(paths.rekeyedCount) > changedCount", ""}},
+		directory: "router/ingress", test: "FuzzProcessPacked",
+	},
+	{
+		name:      "a group keeps its attestations after its last route",
+		edits:     []edit{{"router/rib/packed_group.go", "t.attestations.releaseAll(group.getAttestations())", ""}},
+		directory: "router/ingress", test: "FuzzProcessPacked",
+	},
+}
