@@ -15,9 +15,9 @@ var (
 	disableFallback = edit{"router/fallback/fallback.go", "if mayRequest {", "if false && mayRequest {"}
 )
 
-// ignoreSignatures accepts a bad signature at each index hop for which condition is true.
+// ignoreSignatures accepts a bad signature at each hop index, of count, for which condition is true.
 func ignoreSignatures(condition string) []edit {
-	return []edit{{"router/ingress/verify.go", "!item.Valid &&", "!item.Valid && !(" + condition + ") &&"}}
+	return []edit{{"router/ingress/verify.go", "+index].Valid {", "+index].Valid && !(" + condition + ") {"}}
 }
 
 var mutants = []mutant{
@@ -30,11 +30,11 @@ var mutants = []mutant{
 		scenario: "../scenarios/path-rollovers.json", promise: checker.P2, cause: "valid to absent",
 	},
 	{
-		name: "middle hops are not verified", edits: ignoreSignatures("hop > 0 && hop < len(b.paths[entry.path].keys)-1"),
+		name: "middle hops are not verified", edits: ignoreSignatures("index > 0 && index < count-1"),
 		scenario: "testdata/middle-hop.json", promise: checker.P1, cause: "signature of AS64502 that does not verify",
 	},
 	{
-		name: "only the most recent hop is verified", edits: ignoreSignatures("hop > 0"),
+		name: "only the most recent hop is verified", edits: ignoreSignatures("index > 0"),
 		scenario: "../scenarios/forgeries.json", promise: checker.P1, cause: "does not verify",
 	},
 	{
@@ -86,7 +86,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "replicas answer reads without confirmation",
-		edits: []edit{{"repo/serve_rrdp.go", "serveUpdate(writer http.ResponseWriter, request *http.Request) error {\n\tview, err := s.replica.readServable(request.Context())",
+		edits: []edit{{"repo/serve_rrdp.go", "serveUpdate(writer http.ResponseWriter, request *http.Request) error {\n\tview, err := s.replica.readServable(request)",
 			"serveUpdate(writer http.ResponseWriter, request *http.Request) error {\n\tview, err := s.replica.view.Load(), error(nil)"}},
 		scenario: "../scenarios/minority-replicas.json", promise: checker.P3, cause: "acknowledged before it was read",
 	},

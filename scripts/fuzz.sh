@@ -10,7 +10,7 @@ shift
 
 fuzz_target() {
 	local package=$1 target=$2 output
-	if output=$(go test "$package" -run '^$' -fuzz "^$target\$" -fuzztime "$duration" -parallel 1 2>&1); then
+	if output=$(go test "$package" -run '^$' -fuzz "^$target\$" -fuzztime "$duration" -fuzzminimizetime 100x -parallel 1 2>&1); then
 		echo "ok   $package $target $(grep -o 'execs: [0-9]*' <<<"$output" | tail -n 1)"
 	else
 		printf 'FAIL %s %s\n%s\n' "$package" "$target" "$(tail -n 40 <<<"$output")"

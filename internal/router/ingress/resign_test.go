@@ -23,6 +23,7 @@ import (
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/recorder"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/rpki/roa"
 )
@@ -69,6 +70,7 @@ func newFixture(t *testing.T) *fixture {
 	t.Cleanup(table.Close)
 	pipeline := NewPipeline(Options{
 		Table: table, ASN: localASN, GetValidator: func() Validator { return f }, OnPending: func(*Receiver) {},
+		Recorder:           &recorder.Recorder{},
 		OnAwaitingUnsigned: func() {}, BeforeCommit: func(*rib.Tx) { f.commitCount++ }, StoreHints: func(*rib.Tx, rib.Index, []p256.Hint) {},
 	})
 	table.Update(0, func(tx *rib.Tx) { f.Receiver = pipeline.AddReceiver(tx, "peer", false, slog.New(slog.DiscardHandler)) })
