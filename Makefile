@@ -22,7 +22,7 @@ test: ## Run the tests
 blackbox: build ## Check the promises from outside, on a new seed (about 170 labs of a minute, one per core)
 	go test -tags blackbox -count 1 -timeout 3h -v ./blackbox
 
-mutants: ## Check that the audit fails on builds with known bugs (about 3 minutes)
+mutants: ## Check that the audit fails on builds with known bugs (about 5 minutes)
 	go test -count 1 -timeout 60m -parallel 8 -v ./mutants -labs
 
 interop: build ## Test against BIRD, FRR, rpki-client and others (needs Debian 12)

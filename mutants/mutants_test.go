@@ -15,7 +15,7 @@ var (
 	disableFallback = edit{"router/fallback/fallback.go", "if mayRequest {", "if false && mayRequest {"}
 )
 
-// ignoreSignatures accepts a bad signature at each hop index, of count, for which condition is true.
+// ignoreSignatures accepts a bad signature at each hop index for which condition is true.
 func ignoreSignatures(condition string) []edit {
 	return []edit{{"router/ingress/verify.go", "+index].Valid {", "+index].Valid && !(" + condition + ") {"}}
 }
@@ -30,7 +30,7 @@ var mutants = []mutant{
 		scenario: "../scenarios/path-rollovers.json", promise: checker.P2, cause: "valid to absent",
 	},
 	{
-		name: "middle hops are not verified", edits: ignoreSignatures("index > 0 && index < count-1"),
+		name: "middle hops are not verified", edits: ignoreSignatures("index == 1"),
 		scenario: "testdata/middle-hop.json", promise: checker.P1, cause: "signature of AS64502 that does not verify",
 	},
 	{

@@ -44,7 +44,7 @@ var packedMutants = []mutant{
 				word.mask &= -word.mask
 			}
 			b.dequeueWord(tx, selected, word)`}},
-		format: formatPacked, scenario: "testdata/emergency.json", promise: checker.P2, cause: "",
+		format: formatPacked, scenario: "testdata/emergency.json", promise: checker.P5, cause: "no route, although a valley-free path",
 	},
 }
 

@@ -163,8 +163,8 @@ func decodeStep(step []byte) (route *testRoute, members packed.Bitmap) {
 	return route, members
 }
 
-// runScript sends each step without waiting for the earlier ones, and returns the routes that the receiver must have.
-func (f *fixture) runScript(t *testing.T, script []byte) map[bgp.Prefix]*testRoute {
+// runScript compares the table with a model after half of the steps, and sends the others without waiting.
+func (f *fixture) runScript(t *testing.T, script []byte, oracle stateOracle) {
 	latest := map[bgp.Prefix]*testRoute{}
 	for ; len(script) >= stepLength; script = script[stepLength:] {
 		route, members := decodeStep(script)
@@ -193,14 +193,39 @@ func (f *fixture) runScript(t *testing.T, script []byte) map[bgp.Prefix]*testRou
 				latest[prefix] = &testRoute{route.set, route.hops, slices.Concat(route.attestations[:changedCount], stored.attestations[changedCount:])}
 			}
 		}
+		if script[4] >= 128 || len(script) < 2*stepLength {
+			f.requireRoutes(t, latest, oracle)
+		}
 	}
-	return latest
+}
+
+func (f *fixture) requireRoutes(t *testing.T, latest map[bgp.Prefix]*testRoute, oracle stateOracle) {
+	f.WaitForBatches()
+	f.table.Read(func(tx *rib.ReadTx) {
+		require.Equal(t, len(latest), tx.GetCounts(f.source).PrefixCount)
+		groups := map[rib.GroupID]*testRoute{}
+		for prefix, expected := range latest {
+			index, _ := tx.FindPrefix(prefix, 0)
+			stored := tx.GetLatest(f.source, index)
+			if groups[stored.Group] == nil {
+				groups[stored.Group] = loadRoute(tx, stored)
+			}
+			actual, expectedState := groups[stored.Group], oracle.computeState(expected, prefix)
+			if stored.State != expectedState || actual.set.Hash != expected.set.Hash || !slices.Equal(actual.hops, expected.hops) ||
+				!slices.Equal(actual.attestations, expected.attestations) {
+				t.Fatalf("route to %v is %v with %v, expected %v with %v", prefix, stored.State, actual.hops, expectedState, expected.hops)
+			}
+		}
+	})
 }
 
 // FuzzProcessPacked runs a script of announcements, re-signs and withdrawals, after which the table must equal a model.
 // After an arbitrary message, crypto/ecdsa must verify every valid route, and withdrawals must free everything.
 func FuzzProcessPacked(f *testing.F) {
-	for seed := range byte(24) {
+	// After an announcement, a re-sign lacks the origin's bit of some members, or names the same positions of another set.
+	f.Add([]byte{0x21, 0, 1, 1, 3, 0x25, 9, 1, 0xf0, 3}, []byte{})
+	f.Add([]byte{0x01, 0, 1, 1, 3, 0x41, 0, 1, 1, 3, 0x05, 9, 1, 1, 3}, []byte{})
+	for seed := range byte(12) {
 		script := make([]byte, 60*stepLength)
 		_, _ = rand.NewChaCha8([32]byte{seed}).Read(script)
 		route, members := decodeStep(script[len(script)-stepLength:])
@@ -208,20 +233,7 @@ func FuzzProcessPacked(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, script, body []byte) {
 		receiver, oracle := newFixture(t), stateOracle{}
-		latest := receiver.runScript(t, script[:min(len(script), 100*stepLength)])
-		receiver.WaitForBatches()
-		receiver.table.Read(func(tx *rib.ReadTx) {
-			require.Equal(t, len(latest), tx.GetCounts(receiver.source).PrefixCount)
-			for prefix, expected := range latest {
-				index, _ := tx.FindPrefix(prefix, 0)
-				stored := tx.GetLatest(receiver.source, index)
-				require.Equal(t, oracle.computeState(expected, prefix), stored.State, "state of %v", prefix)
-				actual := loadRoute(tx, stored)
-				isEqual := actual.set.Hash == expected.set.Hash && slices.Equal(actual.hops, expected.hops) &&
-					slices.Equal(actual.attestations, expected.attestations)
-				require.True(t, isEqual, "route to %v", prefix)
-			}
-		})
+		receiver.runScript(t, script[:min(len(script), 100*stepLength)], oracle)
 		if err := receiver.applyPacked(body); err != nil {
 			require.ErrorAs(t, err, new(*bgp.Notification))
 		}
