@@ -54,7 +54,7 @@ the wrong routes. It now compares after half of the steps.
 ## Left alone
 
 - A peer can still queue 128 batches of up to 43,008 verifications each, in either format, and a view waits for them. That is
-  tens of seconds. With packed re-signs it costs the peer far fewer bytes. A bound on a session's queued verifications would end it.
+  tens of seconds by estimate, not measured. With packed re-signs it costs the peer far fewer bytes. A bound on a session's queued verifications would end it.
 - A route that is advertised unsigned because its key was retired counts as having its set at the peer. The wrong
   reference costs one request.
 - `lab soak` draws only the 12 mutations that apply on any session, so that its seeds keep their meaning.

@@ -72,7 +72,8 @@ func (in *injection) restoreRoute(cleanup context.Context) error {
 	}
 	prefix := bgp.PrefixFrom(in.event.Prefix)
 	inject := func(ctx context.Context) error {
-		if err := in.supervisor.InjectMessage(ctx, in.sender.Name, in.receiver.Name, bgp.AppendWithdrawals(nil, []bgp.Prefix{prefix})); err != nil {
+		withdrawal := bgp.AppendWithdrawals(nil, []bgp.Prefix{prefix})
+		if err := in.supervisor.InjectMessage(ctx, in.sender.Name, in.receiver.Name, withdrawal); err != nil {
 			return err
 		}
 		return in.supervisor.InjectMessage(ctx, in.receiver.Name, in.sender.Name, bgp.AppendRouteRefresh(nil, prefix.Family))
@@ -110,10 +111,11 @@ func (in *injection) forgeMessage(ctx context.Context) error {
 		parameters.SenderKey = in.readKey(in.sender)
 	}
 	for _, node := range in.lab.ListNodes(identity.RoleRouter) {
-		if hops := announcement.Path.Hops; parameters.OtherKey == nil && node.ASN != in.sender.ASN && (len(hops) == 0 || node.ASN != hops[0].ASN) {
+		hops := announcement.Path.Hops
+		if parameters.OtherKey == nil && node.ASN != in.sender.ASN && (len(hops) == 0 || node.ASN != hops[0].ASN) {
 			parameters.OtherKey = in.readKey(node)
 		}
-		isOnPath := slices.ContainsFunc(announcement.Path.Hops, func(hop bgpsec.Hop) bool { return hop.ASN == node.ASN })
+		isOnPath := slices.ContainsFunc(hops, func(hop bgpsec.Hop) bool { return hop.ASN == node.ASN })
 		if isOnPath && parameters.NetworkKeys[node.ASN] == nil {
 			parameters.NetworkKeys[node.ASN] = in.readKey(node)
 		}
@@ -145,7 +147,8 @@ func (in *injection) fetchAnnouncement(ctx context.Context, prefix netip.Prefix)
 	route, isFound, err := in.findReceivedRoute(ctx, prefix)
 	if err == nil && !isFound {
 		holder = in.sender
-		route, isFound, err = in.findRoute(ctx, holder, prefix, func(route api.Route) bool { return !slices.Contains(route.ASPath, in.receiver.ASN) })
+		isLoopFree := func(route api.Route) bool { return !slices.Contains(route.ASPath, in.receiver.ASN) }
+		route, isFound, err = in.findRoute(ctx, holder, prefix, isLoopFree)
 	}
 	if err != nil {
 		return nil, err
@@ -172,7 +175,9 @@ func (in *injection) findReceivedRoute(ctx context.Context, prefix netip.Prefix)
 }
 
 // findRoute returns the first usable route of node, best first, that matches.
-func (in *injection) findRoute(ctx context.Context, node *inventory.Node, prefix netip.Prefix, matches func(api.Route) bool) (api.Route, bool, error) {
+func (in *injection) findRoute(
+	ctx context.Context, node *inventory.Node, prefix netip.Prefix, matches func(api.Route) bool,
+) (api.Route, bool, error) {
 	var detail api.RouteDetail
 	err := in.lab.Get(ctx, node, api.PathRoutes+"?prefix="+prefix.String(), &detail)
 	for _, route := range detail.Routes {
