@@ -101,7 +101,8 @@ func TestSurveySumsAnswersAndLeavesNoProbe(t *testing.T) {
 		submitReport := func(name string, details *api.RouterDetails, routeCounts ...int) {
 			report := api.RouterReport{ASN: 64501, Router: name, Position: testPosition, Fresh: true, Details: details}
 			for _, routeCount := range routeCounts {
-				report.Answers = append(report.Answers, api.ProbeAnswer{Key: testProbe.Key, Wave: 5, RouteCount: routeCount})
+				report.Answers = append(report.Answers,
+					api.ProbeAnswer{Key: testProbe.Key, Wave: 5, RouteCount: routeCount, Quiescent: name == "fast"})
 			}
 			request := &cacheRequest{Reports: []packedReport{packReport(report)}, HasPush: true}
 			require.NoError(t, server.addReports(identity.Identity{ASN: 64501}, request))
@@ -123,6 +124,7 @@ func TestSurveySumsAnswersAndLeavesNoProbe(t *testing.T) {
 		assert.Equal(t, 2, survey.UncountedCount)
 		assert.InDelta(t, 5, survey.ResignSeconds, 0.001)
 		assert.Equal(t, []string{"paused"}, listNames(survey.CutOff))
+		assert.Equal(t, []string{"unmeasured"}, listNames(survey.Stalled))
 		assert.Empty(t, server.aggregator.listCountProbes())
 
 		_, err = connectClient(server, 64501, identity.RoleCA).SurveyRouters(t.Context(), request)

@@ -149,6 +149,11 @@ func (a *Aggregator) collectSurvey(caller requester, probes []api.Probe, positio
 				return newHoldout(record.id, api.CauseSilent, "has not answered: it is down or paused, or it or its caches are cut off")
 			})
 		}
+		if hasAnswered && slices.ContainsFunc(probes, func(probe api.Probe) bool { return !record.findAnswer(probe).Quiescent }) {
+			addNamed(&survey.Stalled, &survey.StalledCount, func() api.Holdout {
+				return newHoldout(record.id, api.CauseSlowSession, "has a peer that does not consume its output")
+			})
+		}
 		if routeCount > 0 {
 			rate := cmp.Or(record.getDetails().RoutesPerSecond, meanRate, defaultRoutesPerSecond)
 			survey.RouteCount += routeCount

@@ -96,7 +96,7 @@ func (r *router) answerProbes(ctx context.Context) error {
 			pauseTimer = time.After(pause)
 		}
 		progress.SampleAnswers(probes, answers, time.Now())
-		answers = append(answers, r.countRoutes(countProbes)...)
+		answers = append(answers, tracker.AnswerCountProbes(ctx, countProbes, r.countUsableRoutes)...)
 		previous := describeProgress(&progress)
 		if isProgressDue {
 			progress.SampleOutput(r.listOutputs(), probes)
@@ -113,18 +113,9 @@ func (r *router) answerProbes(ctx context.Context) error {
 	}
 }
 
-// countRoutes answers probes with CountOnly.
-func (r *router) countRoutes(probes []api.Probe) (answers []api.ProbeAnswer) {
-	if len(probes) == 0 {
-		return nil
-	}
-	r.table.Read(func(tx *rib.ReadTx) {
-		for _, probe := range probes {
-			answers = append(answers,
-				api.ProbeAnswer{Key: probe.Key, Wave: probe.Wave, RouteCount: int(tx.GetKeyUsage(probe.Key).UsableCount)})
-		}
-	})
-	return answers
+func (r *router) countUsableRoutes(id model.KeyID) (routeCount int) {
+	r.table.Read(func(tx *rib.ReadTx) { routeCount = int(tx.GetKeyUsage(id).UsableCount) })
+	return routeCount
 }
 
 func (r *router) orderResigns(probes []api.Probe) {

@@ -165,6 +165,8 @@ func (p prediction) listRisks(now time.Time) []api.Risk {
 		fmt.Sprintf("the new key would be used after at most %s, when some routers may lack it", p.cycle.EmergencyStageTimeout()), nil, 0)
 	earlyRevocation := p.describeEarlyRevocation()
 	addRisk(earlyRevocation != "", api.RiskNoDrain, earlyRevocation, nil, 0)
+	addRisk(isEmergency && !p.skipsDrain() && survey.StalledCount > 0, api.RiskStalledSession,
+		"BGP sessions are stalled, so the key may be revoked before the re-signs have passed them", survey.Stalled, survey.StalledCount)
 
 	mayBecomeUnsigned := p.isKeyLacking || isUnstaged || earlyRevocation != "" || survey.CutOffCount > 0
 	addRisk(mayBecomeUnsigned && evidence.CountUnprotected() > 0, api.RiskNoFallback,

@@ -17,6 +17,8 @@ func TestPredictionGivesTheWaitsAndRisksOfEachCase(t *testing.T) {
 	strict.Evidence.ProtectedCount = 8
 	external.Evidence.NonReportingCount, external.Evidence.DisconnectedCount = 1, 1
 	slow.ResignSeconds = 400
+	stalled := healthy
+	stalled.StalledCount = 1
 	cutOff := api.Survey{Evidence: *createCutOffEvidence(8), CutOffCount: 1}
 	for name, test := range map[string]struct {
 		input    DryRunInput
@@ -27,6 +29,8 @@ func TestPredictionGivesTheWaitsAndRisksOfEachCase(t *testing.T) {
 		"strict but all have key": {DryRunInput{Request: scheduled, Survey: strict}, 20 * time.Second, nil},
 		"external router":         {DryRunInput{Request: scheduled, Survey: external}, 6 * testCycle, []string{api.RiskNoRTRSession}},
 		"slow emergency":          {DryRunInput{Request: emergency, Survey: slow}, testCycle / 2, []string{api.RiskNoDrain}},
+		"stalled session":         {DryRunInput{Request: scheduled, Survey: stalled}, 20 * time.Second, nil},
+		"stalled emergency":       {DryRunInput{Request: emergency, Survey: stalled}, 20 * time.Second, []string{api.RiskStalledSession}},
 		"new key, cut off and strict": {
 			DryRunInput{Request: api.RolloverRequest{AllKeys: true}, Survey: cutOff},
 			144 * testCycle, []string{api.RiskCutOffRouters, api.RiskNoFallback},

@@ -13,6 +13,7 @@ const (
 	RiskNoRTRSession      = "no_rtr_session"     // external routers cannot learn the new key
 	RiskMajoritySilent    = "majority_silent"    // most routers do not report
 	RiskNoDrain           = "no_drain"           // the keys are revoked while routes depend on them
+	RiskStalledSession    = "stalled_session"    // re-signs would not pass a session before an emergency's deadline
 	RiskUnstagedKey       = "unstaged_key"       // an emergency switches to a key that some routers may lack
 )
 
@@ -59,6 +60,9 @@ type Survey struct {
 	// CutOffCount counts the routers that are silent or lack a fresh view; CutOff names the first few.
 	CutOffCount int       `json:"cut_off_count,omitempty"`
 	CutOff      []Holdout `json:"cut_off,omitempty"`
+	// StalledCount counts the routers whose output a peer with routes under the keys does not consume; Stalled names the first few.
+	StalledCount int       `json:"stalled_count,omitempty"`
+	Stalled      []Holdout `json:"stalled,omitempty"`
 	// IsPending means that further answers are due.
 	IsPending bool `json:"pending,omitempty"`
 }

@@ -31,6 +31,7 @@ type ProbeAnswer struct {
 	// RouteCount counts usable received routes, and advertisements of the key's owner, that depend on Key.
 	RouteCount int `json:"route_count,omitempty"`
 	// Quiescent means that the router answered PreviousWave with zero and has not seen Key since.
+	// For a probe with CountOnly, it means that each peer that was sent Key has consumed the router's output.
 	Quiescent bool `json:"quiescent,omitempty"`
 }
 

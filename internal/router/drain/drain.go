@@ -76,6 +76,8 @@ type Tracker struct {
 	cycle    model.Cycle
 	keys     map[model.KeyID]*keyState
 	barriers barriers
+	// outputChecks has an element for each current probe with CountOnly.
+	outputChecks map[api.Probe]*outputCheck
 }
 
 // NewTracker returns a tracker that signals progressed when AnswerProbes may have a new result.

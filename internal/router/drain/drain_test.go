@@ -34,9 +34,31 @@ func (r *fakeRouter) GetUsages(probes []api.Probe) (usages []Usage) {
 	return usages
 }
 
-func (r *fakeRouter) WaitOutputConsumed(context.Context) error {
-	<-r.consumed
-	return nil
+func (r *fakeRouter) WaitOutputConsumed(ctx context.Context) error {
+	select {
+	case <-r.consumed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func TestCountProbeShowsAStalledPeerThatWasSentTheKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router := &fakeRouter{consumed: make(chan struct{})}
+		tracker := NewTracker(router, model.Cycle(time.Minute), make(chan struct{}, 1))
+		answerProbes := func(probes ...api.Probe) []api.ProbeAnswer {
+			countRoutes := func(model.KeyID) int { return 7 }
+			tracker.AnswerCountProbes(t.Context(), probes, countRoutes)
+			tracker.WaitForBarriers()
+			return tracker.AnswerCountProbes(t.Context(), probes, countRoutes)
+		}
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 1, RouteCount: 7}, {Key: otherKey, Wave: 2, RouteCount: 7, Quiescent: true}},
+			answerProbes(api.Probe{Key: sentKey, Wave: 1}, api.Probe{Key: otherKey, Wave: 2}))
+		close(router.consumed)
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 3, RouteCount: 7, Quiescent: true}},
+			answerProbes(api.Probe{Key: sentKey, Wave: 3}))
+	})
 }
 
 func TestAnswersFollowBarriersAndLateArrivals(t *testing.T) {
