@@ -17,6 +17,7 @@ func TestPeerAndCAOfTheFirstReleaseAreToldToUpgrade(t *testing.T) {
 	h.publish(h.upstreamKey, h.key)
 	require.ErrorContains(t, h.post(h.ca, api.PathSigningKey, api.KeyActivation{PrivateKey: h.key.der}), model.UpgradeAdvice)
 
+	h.deliver(h.key)
 	outdated := h.connect(upstreamASN, true) // It offers markers, but no feature.
 	h.peerFeatures = bgp.FeatureExportClass
 	h.connect(signedASN, true)
