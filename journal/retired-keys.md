@@ -19,6 +19,7 @@ set the forwarding bit. BIRD and FRR list no family by default (read in their so
 | How long it stays | 1.5 cycles from the revocation's time in the view, or from the previous view's read if that is later | From the moment of applying: a router that heals late would break P4. From the previous read alone: that is long past for a cut-off router, which is the case to fix. |
 | A new route under the key | `invalid`, but an unsigned predecessor that is the same route stays | `pending`: a replay would hold a valid predecessor for ever and not show as rejected. |
 | The end of a request | A recheck at doubling intervals, which the kept predecessor makes lossless | Never: a standard peer's session would stay unsigned after its repair. |
+| A route that changes during a recheck | Its unsigned predecessor stays for the timeout of a pending route. The change times are a map per peer. | Dropping it at once, as at first: a withdrawal downstream for each change. Times in every invalid route: a packed one would need a group of its own. |
 | Revoked earlier hops | The router names the revoked keys, and the peer keeps those routes signed | Refusing an unsigned route that matches a stored invalid one: it misses later revocations, and blocks for ever a route whose origin has really gone unsigned. |
 | The same with a peer that lacks that feature | No request while it has such a route; a recheck at each emergency | Asking anyway breaks P4. So that peer's other routes stay unreachable in this double fault. |
 | A restart that we cause | All routes are retained, whatever the capability says | The capability describes the peer's own restart, which did not happen. |

@@ -119,6 +119,12 @@ func (p *peer) advanceFallback(observed fallback.Observation, retained []model.K
 		observed.Method, observed.HasGracefulRestart = state.method, state.hasGracefulRestart
 	}
 	decision := state.machine.Advance(observed)
+	// The unsigned replacement of a changed route can be queued behind the peer's whole table.
+	var transferTime time.Duration
+	if len(decision.Requests) > 0 || decision.IsRechecking {
+		transferTime = r.cycle.FallbackTransferTimeout()
+	}
+	p.receiver.SetExtraPredecessorTime(transferTime)
 	previous := state.getDecision()
 	if !slices.Equal(decision.Requests, previous.Requests) || !slices.Equal(decision.SignedKeys, previous.SignedKeys) ||
 		decision.DeclinesBGPsec != previous.DeclinesBGPsec {
@@ -165,12 +171,6 @@ func (p *peer) readKeyUsages(tx *rib.ReadTx, ids []model.KeyID) map[model.KeyID]
 }
 
 func (p *peer) applyFallback(previous, decision fallback.Decision) {
-	// The unsigned replacement of a changed route can be queued behind the peer's whole table.
-	var transferTime time.Duration
-	if len(decision.Requests) > 0 {
-		transferTime = p.router.cycle.FallbackTransferTimeout()
-	}
-	p.receiver.SetExtraPredecessorTime(transferTime)
 	p.recordFallback(listRequestedKeys(previous.Requests), listRequestedKeys(decision.Requests), true)
 	p.fallback.decision.Store(&decision)
 	notify.Send(p.router.signals.session)

@@ -101,3 +101,25 @@ func TestEmergencyMakesARetiredKeyAStolenOne(t *testing.T) {
 	upstream.announce(1, 2, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(0, nil)
 }
+
+func TestRouteThatChangesDuringARecheckKeepsItsPredecessorForATimeout(t *testing.T) {
+	h := newHarness(t, 4*time.Second)
+	h.peerFeatures = bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys
+	upstream, _, legacy := h.startFabric()
+	h.publish(h.originKey, h.key) // An emergency revokes the peer's key.
+	upstream.announce(0, 2, h.upstreamKey)
+	upstream.waitForUnsignedKeys(h.upstreamKey.getID())
+	upstream.announceStripped(0, 2, h.upstreamKey)
+	legacy.waitForRoutes(2, nil)
+
+	upstream.waitForUnsignedKeys()
+	upstream.announce(0, 2, h.originKey, h.upstreamKey)
+	upstream.waitForUnsignedKeys(h.upstreamKey.getID())
+	assert.Equal(t, api.BestCounts{Unsigned: 2}, h.getStatus().Routes.Best)
+	upstream.announceStripped(0, 1, h.originKey, h.upstreamKey)
+
+	// Only the route that the peer never sends unsigned goes.
+	h.waitForReceived(api.ReceivedCounts{Unsigned: 1, Invalid: 1})
+	legacy.waitForRoutes(1, nil)
+	assert.Equal(t, 1, readField(legacy, &legacy.withdrawalCount))
+}

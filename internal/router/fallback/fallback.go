@@ -67,6 +67,8 @@ type Decision struct {
 	SignedKeys []model.KeyID
 	// DeclinesBGPsec means that the session must run without the receive capability.
 	DeclinesBGPsec bool
+	// IsRechecking means that a request has been ended to see whether it is still needed.
+	IsRechecking bool
 	// NeedsRefresh means that a later view would decide on a key.
 	NeedsRefresh bool
 	// Delay is the time after which Advance is due even without a new event, or 0 if the machine has no state left.
@@ -149,6 +151,7 @@ func (p *Peer) Advance(observed Observation) (decision Decision) {
 		}
 	}
 	for id, key := range p.removed {
+		decision.IsRechecking = decision.IsRechecking || !key.isRequested && key.requestCount > 0
 		if key.isRequested {
 			isIgnored = isIgnored || key.isIgnored
 			decision.Requests = append(decision.Requests, Request{id, observed.getRemovalReason(id)})

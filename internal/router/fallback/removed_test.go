@@ -60,7 +60,9 @@ func TestRequestForRevokedPeerKeyIsRecheckedAtDoublingIntervals(t *testing.T) {
 		assert.Equal(t, peerKeyRequest, f.awaitStall().Requests)
 		f.receiveUnsigned()
 		assert.True(t, f.advanceTime(time.Duration(cycleCount)*cycleTime-1).DeclinesBGPsec)
-		assert.False(t, f.advanceTime(1).DeclinesBGPsec)
+		recheck := f.advanceTime(1)
+		assert.False(t, recheck.DeclinesBGPsec)
+		assert.True(t, recheck.IsRechecking)
 	}
 	assert.Zero(t, f.advanceTime(cycleTime))
 }

@@ -128,7 +128,7 @@ func (c *committer) commitAnnouncement(entry *entry) bool {
 	if outcome == rib.OutcomeMismatch {
 		c.markMismatch(entry)
 	} else if outcome == rib.OutcomePredecessorOutdated {
-		c.receiver.scheduleExpiry(c.tx, entry.arrivalTime)
+		c.receiver.scheduleExpiry(c.tx, max(entry.arrivalTime, 0)) // A revalidated invalid route has no arrival time.
 	} else if (outcome == rib.OutcomeResigned || outcome == rib.OutcomeBestResigned) && !route.IsRevalidation {
 		c.resignCount++
 		c.resignSegmentCount += uint64(len(c.paths[entry.path].Hops))

@@ -87,6 +87,9 @@ func (t *Tx) replaceRoutes(source *Source, index Index, previous, next routePair
 			dropped = append(dropped, stored)
 		}
 	}
+	if len(source.changeTimes) > 0 && (next.latest != previous.latest || !next.usable.isPresent()) {
+		delete(source.changeTimes, index)
+	}
 	previousBest, isResign := t.getSelected(index), signaturesOnly && next.latest == next.usable
 	if isResign {
 		next.usable.flags |= previous.usable.flags & flagSelected

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"time"
 
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -25,6 +26,15 @@ type Source struct {
 	scope        Scope
 	// rejectedKeys holds the offsets in ReadTx.sourceKeys that have pending or invalid routes.
 	rejectedKeys map[uint32]struct{}
+	// changeTimes holds pendingTimes.changeTime for the few invalid routes that have an outdated predecessor.
+	changeTimes map[Index]time.Duration
+}
+
+func (s *Source) setChangeTime(index Index, changeTime time.Duration) {
+	if s.changeTimes == nil {
+		s.changeTimes = map[Index]time.Duration{}
+	}
+	s.changeTimes[index] = changeTime
 }
 
 // SourceCounts counts the routes of a source.

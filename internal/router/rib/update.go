@@ -46,7 +46,7 @@ const (
 	OutcomeResigned
 	// OutcomeBestResigned is OutcomeResigned for a route that was and stays selected.
 	OutcomeBestResigned
-	// OutcomePredecessorOutdated means that the route is pending, and that a predecessor which differs
+	// OutcomePredecessorOutdated means that the route is pending or AwaitsUnsigned, and that a predecessor which differs
 	// in more than signatures stays in use until ExpirePredecessor.
 	OutcomePredecessorOutdated
 	// OutcomeMismatch means that a route with IsResign was not stored.
@@ -105,7 +105,7 @@ func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 		next.usable = usable
 		if outcome != OutcomeResigned && !t.isUnsignedFormOf(t.getPath(usable), route.Path) {
 			outcome = OutcomePredecessorOutdated
-			t.getCandidateTimes(added).changeTime = min(route.ArrivalTime, t.getChangeTime(latest))
+			t.getCandidateTimes(added).changeTime = min(route.ArrivalTime, t.getChangeTime(source, index, latest))
 		}
 	}
 	t.replaceRoutes(source, index, routePair{usable, latest}, next, outcome == OutcomeResigned)
@@ -117,16 +117,22 @@ func (t *Tx) storeInvalidSuccessor(source *Source, index Index, previous routePa
 	usablePath := t.getPath(previous.usable)
 	differsInKeysOnly := previous.usable.isSigned() && t.isEqualExceptKeys(usablePath, route.Path)
 	var next routePair
-	if route.AwaitsUnsigned && previous.usable.getState() == model.RouteUnsigned &&
-		(differsInKeysOnly || t.isUnsignedFormOf(usablePath, route.Path)) {
+	isOutdated := false
+	if route.AwaitsUnsigned && previous.usable.getState() == model.RouteUnsigned {
 		if previous.latest.getState() != model.RoutePending && t.isSameRoute(previous.latest, route) {
 			return OutcomeStored
 		}
 		next.usable = previous.usable
+		isOutdated = !differsInKeysOnly && !t.isUnsignedFormOf(usablePath, route.Path)
 	}
+	changeTime := min(route.ArrivalTime, t.getChangeTime(source, index, previous.latest))
 	signaturesOnly := differsInKeysOnly && !t.isSameRoute(previous.usable, route)
 	next.latest = t.newCandidate(source, index, route, generation)
 	t.replaceRoutes(source, index, previous, next, signaturesOnly)
+	if isOutdated {
+		source.setChangeTime(index, changeTime)
+		return OutcomePredecessorOutdated
+	}
 	if signaturesOnly {
 		return OutcomeResigned
 	}
@@ -176,7 +182,10 @@ func (t *ReadTx) isSameRoute(stored candidate, route *Announcement) bool {
 	}
 }
 
-func (t *ReadTx) getChangeTime(latest candidate) time.Duration {
+func (t *ReadTx) getChangeTime(source *Source, index Index, latest candidate) time.Duration {
+	if changeTime, isOutdated := source.changeTimes[index]; isOutdated {
+		return changeTime
+	}
 	if latest.getState() != model.RoutePending {
 		return NoChangeTime
 	}
@@ -266,14 +275,14 @@ func (t *Tx) copyCandidate(source *Source, index Index, stored candidate, state 
 	return t.newCandidate(source, index, &route, stored.flags&flagGeneration)
 }
 
-// ExpirePredecessor drops the predecessor of a source's pending route if it has been outdated since
+// ExpirePredecessor drops the predecessor of a source's pending or invalid route if it has been outdated since
 // deadline or longer. Otherwise it returns the time since which it has been outdated, or NoChangeTime.
 func (t *Tx) ExpirePredecessor(source *Source, index Index, deadline time.Duration) time.Duration {
 	usable, latest := t.findCandidates(source, index)
 	if !usable.isPresent() {
 		return NoChangeTime
 	}
-	if changeTime := t.getChangeTime(latest); changeTime > deadline {
+	if changeTime := t.getChangeTime(source, index, latest); changeTime > deadline {
 		return changeTime
 	}
 	t.replaceRoutes(source, index, routePair{usable, latest}, routePair{latest: latest}, false)
