@@ -137,10 +137,10 @@ func (s *State) checkEntry(entry *Entry) (hasEffect bool, refusal *Refusal) {
 	case KindMemberCertified:
 		return checkEnrolment(entry, member)
 	case KindMemberRevoked:
+		// A further request, also a restored one, covers an enrolment that a trust anchor has issued and not yet recorded.
 		if !entry.EnrolmentSKI.IsZero() {
-			return !slices.Contains(member.RevokedEnrolments, entry.EnrolmentSKI), nil
+			return entry.ID != "" || !slices.Contains(member.RevokedEnrolments, entry.EnrolmentSKI), nil
 		}
-		// A further request also covers an enrolment that a trust anchor has issued and not yet recorded.
 		return entry.ID != "" || !member.IsRevoked(), checkBasis(entry, member.Certification.Position, "the member's latest enrolment")
 	case KindCAKeyReplaced:
 		return !slices.Contains(member.EndedCAKeys, entry.SKI), nil

@@ -85,6 +85,12 @@ func newMemberSet(readBack publisher.ReadBack, removalTimeout time.Duration) *me
 // applyInputs makes the set obey the ledger, and returns what the members directory should hold.
 func (s *memberSet) applyInputs(in memberInputs) (next memberCertificates, err error) {
 	next = memberCertificates{revoked: slices.Clone(in.stored.revoked)}
+	// A recovery of the repository can lose a successor's certificate although the ledger has replaced the previous key.
+	for _, rollover := range in.rollovers {
+		if s.isRolloverCurrent(rollover) && s.successors[rollover.asn] == nil && in.isKeyEnded(s.current[rollover.asn]) {
+			err = errors.Join(err, s.issueSuccessor(in, rollover.asn, rollover.next))
+		}
+	}
 	s.removeEndedKeys(in, &next)
 	s.removals.pending = map[uint32]api.PrefixRemoval{}
 	unused := map[uint32]*rpki.Certificate{}

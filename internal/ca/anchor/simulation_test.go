@@ -66,6 +66,15 @@ type simulation struct {
 	withdrawn, replaced      map[model.SKI]bool
 	// named holds the enrolments that a revocation has found in its host's directory.
 	named map[model.SKI]bool
+
+	// hasRecoveries adds recoveries of the repository from replicaBackup.
+	hasRecoveries bool
+	replicaBackup *replicaBackup
+}
+
+type replicaBackup struct {
+	ledger    *ledger.State
+	published map[string]*rpki.Certificate
 }
 
 func TestNoTakeoverOrRestoreChangesWhoIsCertified(t *testing.T) {
@@ -78,6 +87,40 @@ func TestNoTakeoverOrRestoreChangesWhoIsCertified(t *testing.T) {
 	for _, name := range []string{"takeovers", "restores", "revocations", "replaced keys", "ignored files", "late revocations"} {
 		require.Greater(t, counts[name], int(*scheduleCount)/10, name)
 	}
+}
+
+// A recovery is modelled while the active host runs and has every entry. What no CA has cached is lost with the replicas.
+func TestNoNewEpochChangesWhoIsCertified(t *testing.T) {
+	counts := map[string]int{}
+	for seed := range *scheduleCount {
+		s := newSimulation(t, seed, counts)
+		s.hasRecoveries = true
+		s.runSchedule()
+		require.False(t, t.Failed(), "seed %d", seed)
+	}
+	for _, name := range []string{"recoveries", "lost entries", "returned certificates"} {
+		require.Greater(t, counts[name], int(*scheduleCount)/10, name)
+	}
+}
+
+// backUpOrRecoverRepository returns the repository to its backup in a new epoch, as `repo recover` can.
+func (s *simulation) backUpOrRecoverRepository() {
+	backup := s.replicaBackup
+	s.replicaBackup = nil
+	if backup == nil {
+		s.replicaBackup = &replicaBackup{s.ledger, s.published}
+		return
+	}
+	lost := s.ledger.ListLostEntries(backup.ledger)
+	s.ledger, _ = backup.ledger.AppendEntries(ledger.Writer{Identity: "anchor", IsCA: true}, s.now, lost...)
+	s.counts["recoveries"]++
+	s.counts["lost entries"] += len(lost)
+	// The publisher's read-back omits the certificates on the CRL that it remembers.
+	s.published = maps.Clone(backup.published)
+	maps.DeleteFunc(s.published, func(_ string, certificate *rpki.Certificate) bool { return s.crl.HasCertificate(certificate) })
+	s.counts["returned certificates"] += len(backup.published) - len(s.published)
+	s.members = nil
+	s.runDaemon(0)
 }
 
 func newSimulation(t *testing.T, seed uint64, counts map[string]int) *simulation {
@@ -101,6 +144,9 @@ func (s *simulation) runSchedule() {
 	for range 150 {
 		s.advanceTime()
 		s.runRandomStep()
+		if s.hasRecoveries && s.random.IntN(20) == 0 {
+			s.backUpOrRecoverRepository()
+		}
 	}
 	// Whatever has happened, a member can enrol on the active host.
 	for _, asn := range simulatedASNs {
