@@ -5,14 +5,17 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/operator/compliance"
 )
 
 // caPair is the active CA of AS64502 and its standby.
@@ -82,16 +85,39 @@ func TestOnlyARequestMadeAfterAQuarantineLiftsIt(t *testing.T) {
 }
 
 func TestEmergencyAtACutOffCAMovesToItsSuccessor(t *testing.T) {
+	t.Parallel()
+	for name, reachesRouter := range map[string]bool{"after the switch": true, "before the switch": false} {
+		t.Run(name, func(t *testing.T) { checkEmergencyAtACutOffCA(t, reachesRouter) })
+	}
+}
+
+func checkEmergencyAtACutOffCA(t *testing.T, reachesRouter bool) {
 	p := startCAPair(t)
 	leakedSKI := p.first.getRouterStatus("r4").ActiveSKI
-	p.first.cutFromRepository()
-	result := testutil.ReceiveValue(t, labTimeout, p.startAtBoth("rollover", "start", "r4", "--emergency", "--wait"))
+	p.first.blockConnections(func(connection inventory.Connection) bool {
+		return connection.Source == p.first.node.ID && (connection.Kind == inventory.KindPublication || !reachesRouter)
+	})
+	results := p.startAtBoth("rollover", "start", "r4", "--emergency", "--wait")
+	requestedBy := time.Now()
+	result := testutil.ReceiveValue(t, labTimeout, results)
 	require.Zero(t, result.ExitCode, result.Stderr)
 	var emergency api.Rollover
 	require.NoError(t, json.Unmarshal([]byte(result.Stdout), &emergency))
 	require.Equal(t, api.PhaseDone, emergency.Phase)
 	require.NotZero(t, emergency.RevocationAcknowledgedAt)
 	p.standby.waitForKeyState(leakedSKI, api.KeyRevoked)
+	// After a switch, the successor may have drained and revoked the leaked key before the request has moved.
+	if !reachesRouter {
+		require.Equal(t, leakedSKI, emergency.OldSKI)
+	}
+
+	var report compliance.Report
+	p.first.runJSON(&report, "key", "report")
+	require.Len(t, report.Emergencies, 1)
+	require.True(t, report.Emergencies[0].StartedAt.Before(requestedBy), "the hour starts at the first request")
+	revoked := report.Keys[slices.IndexFunc(report.Keys, func(key compliance.Entry) bool { return key.SKI == emergency.OldSKI })]
+	require.Equal(t, ledger.CauseEmergency, revoked.Cause)
+	require.Contains(t, revoked.Actor, "/operator/")
 }
 
 func TestEarlierRequestDoesNotEndALaterFreeze(t *testing.T) {

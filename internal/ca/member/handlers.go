@@ -128,6 +128,8 @@ func checkRolloverRequest(input api.RolloverRequest) error {
 		return errQuarantineWithoutEmergency
 	case !input.Emergency && !input.SuspectedAt.IsZero():
 		return httpapi.Errorf(http.StatusBadRequest, "suspected_at requires emergency")
+	case input.AgeSeconds < 0 || input.AgeSeconds > rollover.CertificateLifetime.Seconds():
+		return httpapi.Errorf(http.StatusBadRequest, "age_seconds must be between 0 and %.0f", rollover.CertificateLifetime.Seconds())
 	case len(input.ID) > maxRolloverIDLength || ledger.ValidateReason(input.ID) != nil:
 		return httpapi.Errorf(http.StatusBadRequest, "id must be at most %d bytes of UTF-8 without control characters", maxRolloverIDLength)
 	}
@@ -140,6 +142,8 @@ func (m *member) handleRolloverRequest(request *http.Request, input api.Rollover
 	}
 	if !input.Emergency {
 		m.waitForRecovery(request.Context())
+	} else if input.AgeSeconds > 0 && input.SuspectedAt.IsZero() {
+		input.SuspectedAt = time.Now().Add(-time.Duration(input.AgeSeconds * float64(time.Second)))
 	}
 	input.Position = new(m.resolveBasis(input.Position))
 	if err := m.recommissionRouter(request, input); err != nil {

@@ -25,6 +25,8 @@ type RolloverRequest struct {
 	// Position is LeaseStatus.LedgerPosition from before the request was first sent, and the same in each repetition.
 	// The request does not lift a later quarantine. Without it, the request counts as made on its arrival.
 	Position *uint64 `json:"position,omitempty"`
+	// AgeSeconds, in a repetition, is the time since the request was first sent. An emergency's hour counts from then.
+	AgeSeconds float64 `json:"age_seconds,omitempty"`
 	Justification
 }
 

@@ -224,7 +224,7 @@ func (e *Endpoint) RefreshActive(ctx context.Context) {
 
 // sendToActive repeats a request at the successor only if that cannot carry it out twice.
 func (e *Endpoint) sendToActive(ctx context.Context, method, path string, input, output any) error {
-	previous := e.active.Load()
+	previous, sentAt := e.active.Load(), time.Now()
 	err := previous.sendRequest(ctx, method, path, input, output)
 	status := httpapi.GetStatus(err)
 	if err == nil || !slices.Contains([]int{0, http.StatusConflict, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, status) {
@@ -233,10 +233,19 @@ func (e *Endpoint) sendToActive(ctx context.Context, method, path string, input,
 	if active, _ := e.group.waitForActive(ctx); active != nil && active != previous {
 		e.active.Store(active)
 		if method == http.MethodGet || status == http.StatusConflict || isRepeatable(input) {
-			return active.sendRequest(ctx, method, path, input, output)
+			return active.sendRequest(ctx, method, path, addAge(input, time.Since(sentAt)), output)
 		}
 	}
 	return err
+}
+
+// addAge returns request as it is repeated after elapsed.
+func addAge(request any, elapsed time.Duration) any {
+	if rollover, isRollover := request.(api.RolloverRequest); isRollover {
+		rollover.AgeSeconds += elapsed.Seconds()
+		return rollover
+	}
+	return request
 }
 
 // isRepeatable reports whether a repetition of request can neither act twice nor undo a later decision.
