@@ -71,6 +71,10 @@ func TestStandardCachesDropAKeyThatTheFederationRevoked(t *testing.T) {
 	})
 	revokedSKI := strings.Fields(g.records[revokedIndex])[1]
 	g.Run(`kill -STOP "$(cat as64501/ca.pid)"; as_federation key revoke ` + revokedSKI + ` --as-federation`)
+	// The validators that have a cache apply the delta whose only news is the notice, which they cannot see.
+	g.checkValidators(t, g.first, g.records)
+	require.Regexp(t, `downloading \d+ deltas`, g.first.diagnostics)
+	require.NotRegexp(t, `snapshot|fallback`, g.first.diagnostics)
 	validators := newStandardValidators(g.workspace, "validators", g.source)
 	g.checkValidators(t, validators, g.records)
 	expected := slices.Delete(slices.Clone(g.records), revokedIndex, revokedIndex+1)

@@ -3,6 +3,7 @@
 package interop
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"net/http"
@@ -35,15 +36,20 @@ func startRepositoryProxy(t *testing.T, replicaAddress string) (proxyURL string)
 		replica := testutil.Must(net.Dial("tcp", replicaAddress))
 		client, _, _ := http.NewResponseController(writer).Hijack()
 		_, _ = io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n")
-		copyStream := func(destination, source net.Conn) {
-			_, _ = io.Copy(destination, source)
-			_ = destination.Close()
-		}
-		go copyStream(replica, client)
-		copyStream(client, replica)
+		joinConnections(client, replica)
 	}))
 	t.Cleanup(server.Close)
 	return server.URL
+}
+
+// joinConnections copies data in both directions until one of the connections ends.
+func joinConnections(first, second net.Conn) {
+	copyStream := func(destination, source net.Conn) {
+		_, _ = io.Copy(destination, source)
+		_ = destination.Close()
+	}
+	go copyStream(second, first)
+	copyStream(first, second)
 }
 
 // checkAuthorities applies Routinator's default rule to every URI in the files under directory:
@@ -79,7 +85,7 @@ wait_for_output 'Phase stage' as_federation ca rollover trust-anchor --status`
 func startGuideFederation(t *testing.T) *guideFederation {
 	g := &guideFederation{workspace: newWorkspace(t)}
 	g.runProgram(t, programIP, "link", "set", "lo", "up")
-	g.Shell = labtest.StartShell(t, filepath.Join(g.toolsDirectory, programPathseal))
+	g.Shell = labtest.StartShell(t, cmp.Or(os.Getenv("PATHSEAL_TEST_BINARY"), filepath.Join(g.toolsDirectory, programPathseal)))
 	g.Run(labtest.ExtractScript(t, "../docs/deployment.md", "Freeze the schedule") + `
 as_federation() { pathseal "$@" --server 127.0.1.10:8443 --credentials federation/tls/operator; }
 signal_anchor() { kill "-$1" "$(cat federation/ca.pid)"; }

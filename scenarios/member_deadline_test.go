@@ -53,6 +53,8 @@ func TestRouterOfAnotherMemberDoesNotDelayAnEmergency(t *testing.T) {
 				limit := cycle * 3 / 10
 				if name == "stopped" {
 					limit += lab.HoldTime.Duration() - cycle/10 // The stall lasts the hold time, which exceeds 0.1 cycle.
+					require.Equal(t, api.DrainStalled, rollover.DrainResult)
+					require.GreaterOrEqual(t, rollover.RevocationAcknowledgedAt.Sub(rollover.StartedAt), lab.HoldTime.Duration())
 				}
 				require.WithinRange(t, rollover.RevocationAcknowledgedAt, rollover.StartedAt, rollover.StartedAt.Add(limit))
 				assert.Contains(t, progress, "revoked key "+rollover.OldSKI.String())

@@ -41,6 +41,8 @@ func TestUnpublishedRevocationIsNotReportedAsDone(t *testing.T) {
 	assert.Contains(t, result.Stderr, "not durable")
 	var keys []api.Key
 	require.NoError(t, lab.Get(t.Context(), lab.ca, api.PathKeys+"?"+api.QueryUnconfirmed, &keys))
+	require.NotEmpty(t, keys)
+	require.NotContains(t, lab.runCommand("key", "list", "r4").Stdout, api.KeyRevoked)
 	for _, key := range keys {
 		require.NotEqual(t, api.KeyRevoked, key.State)
 	}

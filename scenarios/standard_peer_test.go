@@ -24,6 +24,8 @@ import (
 type standardPeerLab struct {
 	*starLab
 	transit, observer *standardSpeaker
+	// addedPrefixCount is the number of further prefixes that signRoutes advertises.
+	addedPrefixCount byte
 }
 
 func startStandardPeerLab(t *testing.T, gracefulRestart []byte) *standardPeerLab {
@@ -65,7 +67,7 @@ func (l *standardPeerLab) readKey(name string) *forge.Key {
 func (l *standardPeerLab) signRoutes() {
 	originKey, transitKey := l.readKey("a"), l.readKey("c")
 	var routes []*forge.Announcement
-	for index := range byte(starPrefixCount) {
+	for index := range starPrefixCount + l.addedPrefixCount {
 		prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, index, 0}), 24)
 		route := forge.NewAnnouncement(prefix, api.Route{}, l.FindNode("router:a").ASN)
 		route.AddHop(originKey, l.transit.asn)
@@ -109,12 +111,34 @@ func TestFallbackKeepsTheRoutesOfAStandardPeerThatPreservesNoForwardingState(t *
 			l.rollOriginKey()
 			l.waitForSessionFallback(api.FallbackKeyUnavailable)
 			l.waitForBest(starUnsigned, "b")
+			l.addedPrefixCount++
+			l.signRoutes()
+			l.waitForBest(api.BestCounts{Unsigned: starPrefixCount + 1}, "b")
 			heal()
-			l.waitForBest(starValid, "b")
+			l.waitForBest(api.BestCounts{Valid: starPrefixCount + 1}, "b")
 			assert.EqualValues(t, 3, l.transit.sessionCount.Load())
 			assert.Zero(t, l.observer.withdrawalCount.Load())
 		})
 	}
+}
+
+func TestRolloverWaitsForACutOffRouterWhosePeerCannotBeAsked(t *testing.T) {
+	l := startStandardPeerLab(t, nil)
+	heal := l.cutConnections(inventory.KindRTR, "router:b")
+	l.rollOriginKey()
+	id := l.startRollover()
+	held := l.waitForRollover(id, "it has left the stage or been in it for three cycles", func(rollover api.Rollover) bool {
+		return !rollover.SigningSwitchedAt.IsZero() || time.Since(rollover.StartedAt) > 3*starCycle
+	})
+	require.Equal(t, api.WaitNoFallback, held.WaitCause, "phase %s", held.Phase)
+	assert.Equal(t, map[string]string{"b": api.CausePeerWithoutFallback}, mapCauses(held.Unprotected))
+	heal()
+	l.waitForRollover(id, "it has switched", func(rollover api.Rollover) bool { return !rollover.SigningSwitchedAt.IsZero() })
+	l.signRoutes()
+	assert.Equal(t, api.DrainComplete, l.waitForResult(id).DrainResult)
+	l.waitForBest(starValid, "b")
+	assert.EqualValues(t, 1, l.transit.sessionCount.Load())
+	assert.Zero(t, l.observer.withdrawalCount.Load())
 }
 
 func TestStandardPeerWithARevokedKeyIsReachableUnsigned(t *testing.T) {
