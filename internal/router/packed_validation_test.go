@@ -160,6 +160,7 @@ func TestRevocationHalfwayThroughPackedRolloverIsExact(t *testing.T) {
 	h.publish(newKey, h.upstreamKey, h.key)
 	require.Equal(t, api.ReceivedCounts{Valid: 70 + 30, Invalid: 130}, h.getReceived())
 	downstream.waitForRoutes(100, h.key)
+	h.waitForEmptyQueues() // The withdrawals can overtake the re-signs.
 	for number := range 230 {
 		require.Equal(t, number >= 50 && number < 120 || number >= 200, downstream.getRoute(number).asPath != nil, "prefix %d", number)
 	}

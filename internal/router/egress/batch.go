@@ -199,7 +199,10 @@ func (b *batch) weighRoute(route *selectedRoute, format routeFormat) {
 	switch {
 	case format != formatBGPsec:
 		b.size--
-		b.weight += b.weighPacked(route.Group, isResign)
+		if format == formatOrigin && !isResign { // It may have no set yet.
+			b.weight += routeWeight / b.sender.originSets.maxSetSize
+		}
+		b.weight += b.weighPacked(route)
 	case isResign && b.sender.sendsHints:
 		b.weight += hintWeight * min(int(route.changedCount)+1, routeWeight/hintWeight/2)
 	default:

@@ -13,11 +13,11 @@ const (
 	// A batch ends after batchSize prefixes that are not sent packed, or when its signed routes reach maxBatchWeight.
 	batchSize      = 2048
 	maxBatchWeight = 16 << 10
-	// routeWeight is that of a BGPsec route, and of each group of packed routes. Each of those adds
+	// routeWeight is that of a BGPsec route, of a prefix set, and of each group that is sent whole. Each packed route adds
 	// the weight of its announcement or re-sign.
 	routeWeight        = 32
 	packedRouteWeight  = 4
-	packedResignWeight = 1
+	packedResignWeight = 2
 	// A re-sign with hints weighs hintWeight per new signature, because the peer verifies them fastest in thousands.
 	hintWeight      = 4
 	signedBatchSize = maxBatchWeight / routeWeight

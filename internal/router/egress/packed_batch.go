@@ -87,6 +87,7 @@ func (b *batch) dequeueSets(tx *rib.ReadTx, selected lane, word setWord) (others
 		index := rib.GetFirstIndex(word.index, remaining)
 		if s.queue.countLane(selected) > 1 && b.findSetIndexes(tx, selected, index) {
 			b.dequeueIndexes(tx, selected)
+			b.weight += routeWeight
 			remaining = s.queue.findSendable(selected, setWord{word.index, remaining})
 		} else {
 			others |= remaining & -remaining
@@ -129,17 +130,17 @@ func (b *batch) dequeueIndexes(tx *rib.ReadTx, selected lane) {
 	}
 }
 
-// weighPacked returns the weight of a route that is sent packed. stored is 0 if the router is the first signer.
-func (b *batch) weighPacked(stored rib.GroupID, isResign bool) int {
-	weight := packedRouteWeight
-	if isResign {
-		weight = packedResignWeight
+// weighPacked returns the weight of a route that is sent packed.
+func (b *batch) weighPacked(route *selectedRoute) int {
+	weight := packedResignWeight
+	switch {
+	case route.changedCount == changedAttributes:
+		weight = packedRouteWeight
+	case route.changedCount != changedAllHops:
+		return weight // The groups of a set mostly share its few items, whose weight the set has.
 	}
-	if stored == 0 {
-		return max(weight, routeWeight/b.sender.originSets.maxSetSize)
-	}
-	if weighed := &b.weighedGroups[getGroupSlot(stored)]; *weighed != stored {
-		*weighed = stored
+	if weighed := &b.weighedGroups[getGroupSlot(route.Group)]; *weighed != route.Group {
+		*weighed = route.Group
 		weight += routeWeight
 	}
 	return weight

@@ -30,6 +30,8 @@ type Sender struct {
 	export                                atomic.Pointer[policy.Export]
 	// bulkWriteMutex lets one bulk batch at a time wait for the socket, so an urgent one waits for at most one.
 	bulkWriteMutex sync.Mutex
+	// bulkDequeueMutex does the same for mutex. Its waiters are outside transactions, where they delay no change to the table.
+	bulkDequeueMutex sync.Mutex
 
 	// The remaining fields need either a rib.Tx, or a rib.ReadTx and then mutex.
 	mutex sync.Mutex

@@ -132,11 +132,13 @@ func (s *Sender) sendBulkBatch() {
 	var dequeued *batch
 	var write *pendingWrite
 	s.acquireEncoder()
+	s.bulkDequeueMutex.Lock()
 	s.access(func(tx *rib.ReadTx) {
 		s.waitingWorkerCount--
 		dequeued = s.dequeueBulk(tx)
 		s.isBulkBlocked = dequeued == nil && len(s.writes) > 0
 	})
+	s.bulkDequeueMutex.Unlock()
 	if dequeued != nil {
 		background.Run(len(dequeued.signedRoutes)+len(dequeued.items), func() { write = dequeued.encode() })
 	}

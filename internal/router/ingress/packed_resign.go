@@ -18,6 +18,9 @@ const (
 	// A batch takes no further re-sign after this many routes or signatures.
 	maxResignRouteCount       = 16 << 10
 	maxResignAttestationCount = 2048
+	// One transaction commits maxChunkRouteCount routes, of which each re-sign counts itemRouteCount more than it has.
+	maxChunkRouteCount = 3072
+	itemRouteCount     = 16
 	// maxCopiedAttestationCount is the most that a batch of announcements has. A re-sign of 100 bytes can name 256 groups,
 	// and the general batch verifies every hop of each.
 	maxCopiedAttestationCount = maxBatchSize * bgpsec.MaxHops
@@ -110,24 +113,11 @@ func (b *resignBatch) process() {
 }
 
 func (b *resignBatch) commit() {
-	r := b.receiver
-	r.table.UpdateBulk(transition.CauseUpdate, func(tx *rib.Tx) {
-		r.pipeline.options.BeforeCommit(tx)
-		r.deferred.forgetOvertakenBefore(b.firstSequence)
-		for prefix := range r.deferred.overtaken {
-			if index, found := tx.FindPrefix(prefix, 0); found {
-				b.excluded.Add(index)
-			}
+	for items := b.items; len(items) > 0; {
+		if !b.receiver.table.UpdateBulk(transition.CauseUpdate, func(tx *rib.Tx) { items = b.commitChunk(tx, items) }) {
+			break
 		}
-		for position := range b.paths {
-			path := &b.paths[position]
-			path.hasWithdrawnKey = path.hasFlaggedKey()
-		}
-		for position := range b.items {
-			b.commitItem(tx, &b.items[position])
-		}
-		tx.FinishResigns()
-	})
+	}
 	if b.general != nil {
 		b.general.classifyEntries()
 		b.general.verify(true)
@@ -139,6 +129,24 @@ func (b *resignBatch) commit() {
 	}
 }
 
+// commitChunk commits the first items, and returns the others.
+func (b *resignBatch) commitChunk(tx *rib.Tx, items []resignItem) []resignItem {
+	r := b.receiver
+	r.pipeline.options.BeforeCommit(tx)
+	r.deferred.forgetOvertakenBefore(b.firstSequence)
+	for prefix := range r.deferred.overtaken {
+		if index, found := tx.FindPrefix(prefix, 0); found {
+			b.excluded.Add(index)
+		}
+	}
+	for routeCount := 0; len(items) > 0 && routeCount < maxChunkRouteCount; items = items[1:] {
+		b.commitItem(tx, &items[0])
+		routeCount += itemRouteCount + items[0].members.Count()
+	}
+	tx.FinishResigns()
+	return items
+}
+
 func (b *resignBatch) commitItem(tx *rib.Tx, item *resignItem) {
 	r, set, path := b.receiver, tx.FindSet(&item.set), &b.paths[item.path]
 	remaining := item.members
@@ -146,7 +154,7 @@ func (b *resignBatch) commitItem(tx *rib.Tx, item *resignItem) {
 		b.requests = append(b.requests, packed.Request{Set: item.set, Members: remaining})
 		return
 	}
-	if item.isVerified && !path.hasWithdrawnKey && !r.pipeline.isReplacingKey.Load() {
+	if item.isVerified && !path.hasFlaggedKey() && !r.pipeline.isReplacingKey.Load() {
 		var validCount int
 		validCount, remaining = tx.ResignPacked(r.source, &rib.PackedResign{
 			Set: set, Members: item.members, Hops: path.Hops, Attestations: b.getAttestations(item), Excluded: &b.excluded,
