@@ -13,6 +13,7 @@ import (
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/operator/compliance"
@@ -118,6 +119,32 @@ func checkEmergencyAtACutOffCA(t *testing.T, reachesRouter bool) {
 	revoked := report.Keys[slices.IndexFunc(report.Keys, func(key compliance.Entry) bool { return key.SKI == emergency.OldSKI })]
 	require.Equal(t, ledger.CauseEmergency, revoked.Cause)
 	require.Contains(t, revoked.Actor, "/operator/")
+}
+
+func TestHourOfARequestIncludesItsWaitForTheStandby(t *testing.T) {
+	t.Parallel()
+	for name, formatArguments := range map[string]func(model.SKI) []string{
+		"emergency":  func(model.SKI) []string { return []string{"rollover", "start", "r4", "--emergency", "--wait"} },
+		"revocation": func(ski model.SKI) []string { return []string{"key", "revoke", ski.String()} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := startCAPair(t)
+			arguments := formatArguments(p.first.getRouterStatus("r4").ActiveSKI)
+			heal := p.standby.cutFromRepository()
+			p.first.killNode(p.first.node)
+			results := make(chan labtest.Result, 1)
+			go func() { results <- p.runAtBoth(arguments...) }()
+			time.Sleep(3 * time.Second)
+			healedAt := time.Now()
+			heal()
+			result := testutil.ReceiveValue(t, labTimeout, results)
+			require.Zero(t, result.ExitCode, result.Stderr)
+			var report compliance.Report
+			p.first.runJSON(&report, "key", "report")
+			require.Len(t, report.Emergencies, 1)
+			require.True(t, report.Emergencies[0].StartedAt.Before(healedAt), "%+v", report.Emergencies[0])
+		})
+	}
 }
 
 func TestEarlierRequestDoesNotEndALaterFreeze(t *testing.T) {

@@ -32,10 +32,16 @@ func (n *Node) followLedger(ctx context.Context) error {
 	return nil
 }
 
+// maxRequestAge limits api.Justification.AgeSeconds.
+const maxRequestAge = 365 * 24 * time.Hour
+
 // CheckJustification returns an error with status 400 unless the ledger can record justification.
 func CheckJustification(justification api.Justification) error {
 	if err := ledger.ValidateReason(justification.Reason); err != nil {
 		return httpapi.Errorf(http.StatusBadRequest, "%w", err)
+	}
+	if justification.AgeSeconds < 0 || justification.AgeSeconds > maxRequestAge.Seconds() {
+		return httpapi.Errorf(http.StatusBadRequest, "age_seconds must be between 0 and %.0f", maxRequestAge.Seconds())
 	}
 	if time.Until(justification.SuspectedAt) > ledger.MaxClockLead {
 		return httpapi.Errorf(http.StatusBadRequest, "suspected_at %s is in the future", justification.SuspectedAt.Format(time.RFC3339))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ledger"
@@ -20,6 +21,7 @@ func (a *anchorDaemon) handleKeyRevocation(request *http.Request, input api.KeyR
 	if err := ca.CheckJustification(input.Justification); err != nil {
 		return api.Key{}, err
 	}
+	input.Justification = input.ResolveAge(time.Now())
 	ctx, cancel := context.WithTimeout(request.Context(), ca.AcknowledgementTimeout)
 	defer cancel()
 	key, err := a.findKey(ctx, input.SKI)

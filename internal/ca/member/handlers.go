@@ -47,6 +47,10 @@ func (m *member) registerHandlers() {
 func requireLease[T any](m *member, handle func(*http.Request) (T, error)) func(*http.Request) (T, error) {
 	return func(request *http.Request) (result T, err error) {
 		if request.URL.Query().Has(api.QueryUnconfirmed) {
+			// A CA that has just taken over is about to learn its keys.
+			if status := m.Lease.GetStatus(); status.State == api.LeaseActive && status.Error == "" {
+				m.waitForRecovery(request.Context())
+			}
 			return handle(request)
 		}
 		if err := m.Lease.Confirm(request.Context()); err != nil {
@@ -126,10 +130,8 @@ func checkRolloverRequest(input api.RolloverRequest) error {
 	switch {
 	case !input.Emergency && input.Quarantine:
 		return errQuarantineWithoutEmergency
-	case !input.Emergency && !input.SuspectedAt.IsZero():
-		return httpapi.Errorf(http.StatusBadRequest, "suspected_at requires emergency")
-	case input.AgeSeconds < 0 || input.AgeSeconds > rollover.CertificateLifetime.Seconds():
-		return httpapi.Errorf(http.StatusBadRequest, "age_seconds must be between 0 and %.0f", rollover.CertificateLifetime.Seconds())
+	case !input.Emergency && (!input.SuspectedAt.IsZero() || input.AgeSeconds != 0):
+		return httpapi.Errorf(http.StatusBadRequest, "suspected_at or age_seconds requires emergency")
 	case len(input.ID) > maxRolloverIDLength || ledger.ValidateReason(input.ID) != nil:
 		return httpapi.Errorf(http.StatusBadRequest, "id must be at most %d bytes of UTF-8 without control characters", maxRolloverIDLength)
 	}
@@ -142,9 +144,8 @@ func (m *member) handleRolloverRequest(request *http.Request, input api.Rollover
 	}
 	if !input.Emergency {
 		m.waitForRecovery(request.Context())
-	} else if input.AgeSeconds > 0 && input.SuspectedAt.IsZero() {
-		input.SuspectedAt = time.Now().Add(-time.Duration(input.AgeSeconds * float64(time.Second)))
 	}
+	input.Justification = input.ResolveAge(time.Now())
 	input.Position = new(m.resolveBasis(input.Position))
 	if err := m.recommissionRouter(request, input); err != nil {
 		return nil, err
@@ -199,6 +200,7 @@ func (m *member) handleKeyRevocation(request *http.Request, input api.KeyRevocat
 	if err := ca.CheckJustification(input.Justification); err != nil {
 		return api.Key{}, err
 	}
+	input.Justification = input.ResolveAge(time.Now())
 	if input.ASN != 0 && !m.GetIssuer().Certificate.Resources.ContainsASN(input.ASN) {
 		return api.Key{}, httpapi.Errorf(http.StatusForbidden, "the CA of AS%d cannot revoke a key of AS%d", m.Settings.ASN, input.ASN)
 	}

@@ -12,6 +12,17 @@ type Justification struct {
 	Reason string `json:"reason,omitempty"`
 	// SuspectedAt, only for a revocation or an emergency, is when the compromise was first suspected.
 	SuspectedAt time.Time `json:"suspected_at,omitzero"`
+	// AgeSeconds, only in such a request, is how long its sender has waited for an active CA.
+	AgeSeconds float64 `json:"age_seconds,omitempty"`
+}
+
+// ResolveAge returns j, which has arrived at now, with its age as SuspectedAt unless it has that. The hour then includes the wait.
+func (j Justification) ResolveAge(now time.Time) Justification {
+	if j.AgeSeconds > 0 && j.SuspectedAt.IsZero() {
+		j.SuspectedAt = now.Add(-time.Duration(j.AgeSeconds * float64(time.Second)))
+	}
+	j.AgeSeconds = 0
+	return j
 }
 
 // RolloverRequest starts a rollover. A scheduled request queues behind a rollover in progress.
@@ -25,8 +36,6 @@ type RolloverRequest struct {
 	// Position is LeaseStatus.LedgerPosition from before the request was first sent, and the same in each repetition.
 	// The request does not lift a later quarantine. Without it, the request counts as made on its arrival.
 	Position *uint64 `json:"position,omitempty"`
-	// AgeSeconds, in a repetition, is the time since the request was first sent. An emergency's hour counts from then.
-	AgeSeconds float64 `json:"age_seconds,omitempty"`
 	Justification
 }
 

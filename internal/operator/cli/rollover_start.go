@@ -97,7 +97,7 @@ func createFollowers(
 			request.Router = router
 			request.ID = fmt.Sprintf("%016x", rand.Uint64())
 			request.Position = authority.RequestPosition
-			followers[index] = &rolloverFollower{request: request, createdAt: time.Now(), authority: authority, reporter: reporter}
+			followers[index] = &rolloverFollower{request: request, authority: authority, reporter: reporter}
 			return nil
 		})
 	}
@@ -138,9 +138,8 @@ type rolloverFollower struct {
 	namedPhase string
 	namedCount int
 
-	// request is repeated, with its age since createdAt, at a CA that has taken over without it.
+	// request is repeated, unchanged, at a CA that has taken over without it.
 	request   api.RolloverRequest
-	createdAt time.Time
 	authority *fleet.Endpoint
 	reporter  *progress.Reporter
 
@@ -190,7 +189,6 @@ func (f *rolloverFollower) pollRollover(ctx context.Context, known api.Rollover)
 	path := fmt.Sprintf("%s/%s?phase=%s&holdout_count=%d", api.PathRollovers, url.PathEscape(known.ID), known.Phase, known.HoldoutCount)
 	err = f.authority.Get(pollContext, path, &latest)
 	if httpapi.GetStatus(err) == http.StatusNotFound {
-		f.request.AgeSeconds = time.Since(f.createdAt).Seconds()
 		err = f.authority.Post(ctx, api.PathRollovers, f.request, &latest)
 	}
 	if err != nil || latest.Phase == known.Phase {

@@ -67,7 +67,12 @@ func describeDeadline(deadline time.Time) string {
 }
 
 func describeRevocationDelay(rollover api.Rollover) string {
-	return fmt.Sprintf("after %.1f s", rollover.RevocationAcknowledgedAt.Sub(cmp.Or(rollover.RequestedAt, rollover.StartedAt)).Seconds())
+	revokedAt := rollover.RevocationAcknowledgedAt
+	text := fmt.Sprintf("after %.1f s", revokedAt.Sub(cmp.Or(rollover.RequestedAt, rollover.StartedAt)).Seconds())
+	if !rollover.SuspectedAt.IsZero() {
+		text += fmt.Sprintf(" (%.1f s since the suspicion or the first attempt)", revokedAt.Sub(rollover.SuspectedAt).Seconds())
+	}
+	return text
 }
 
 var switchResultTexts = map[string]string{

@@ -26,6 +26,8 @@ const (
 	// takeoverTimeout outlasts the longest lease.
 	takeoverTimeout      = 2 * time.Minute
 	takeoverPollInterval = 100 * time.Millisecond
+	// minRequestAge exceeds successorTimeout, so that a request which has met no fault has no age.
+	minRequestAge = time.Second
 )
 
 var errTakeoverPending = errors.New("the active CA does not answer, and a standby is waiting for its lease to expire")
@@ -35,6 +37,8 @@ type caGroup struct {
 	endpoints []*Endpoint
 	include   func(identity.Identity) bool
 	notify    func(string)
+	// createdAt is when the search for the active CA began.
+	createdAt time.Time
 	// firstPosition is the ledger's position at the group's first query. It is nil before that.
 	firstPosition atomic.Pointer[uint64]
 }
@@ -53,7 +57,7 @@ func (f *Fleet) groupCAs(include func(identity.Identity) bool) (groups []*caGrou
 		}
 		group := groupsByASN[node.ASN]
 		if group == nil || !hasNetwork {
-			group = &caGroup{include: isSelected, notify: f.Notify}
+			group = &caGroup{include: isSelected, notify: f.Notify, createdAt: time.Now()}
 			groups = append(groups, group)
 		}
 		if hasNetwork {
@@ -224,8 +228,8 @@ func (e *Endpoint) RefreshActive(ctx context.Context) {
 
 // sendToActive repeats a request at the successor only if that cannot carry it out twice.
 func (e *Endpoint) sendToActive(ctx context.Context, method, path string, input, output any) error {
-	previous, sentAt := e.active.Load(), time.Now()
-	err := previous.sendRequest(ctx, method, path, input, output)
+	previous := e.active.Load()
+	err := previous.sendRequest(ctx, method, path, e.addAge(input), output)
 	status := httpapi.GetStatus(err)
 	if err == nil || !slices.Contains([]int{0, http.StatusConflict, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, status) {
 		return err
@@ -233,17 +237,27 @@ func (e *Endpoint) sendToActive(ctx context.Context, method, path string, input,
 	if active, _ := e.group.waitForActive(ctx); active != nil && active != previous {
 		e.active.Store(active)
 		if method == http.MethodGet || status == http.StatusConflict || isRepeatable(input) {
-			return active.sendRequest(ctx, method, path, addAge(input, time.Since(sentAt)), output)
+			return active.sendRequest(ctx, method, path, e.addAge(input), output)
 		}
 	}
 	return err
 }
 
-// addAge returns request as it is repeated after elapsed.
-func addAge(request any, elapsed time.Duration) any {
-	if rollover, isRollover := request.(api.RolloverRequest); isRollover {
-		rollover.AgeSeconds += elapsed.Seconds()
-		return rollover
+// addAge returns an emergency or a revocation with the time that it has waited for an active CA, and any other request unchanged.
+func (e *Endpoint) addAge(request any) any {
+	age := time.Since(e.group.createdAt)
+	if age < minRequestAge {
+		return request
+	}
+	switch request := request.(type) {
+	case api.RolloverRequest:
+		if request.Emergency {
+			request.AgeSeconds = age.Seconds()
+		}
+		return request
+	case api.KeyRevocation:
+		request.AgeSeconds = age.Seconds()
+		return request
 	}
 	return request
 }
