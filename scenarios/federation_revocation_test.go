@@ -35,7 +35,9 @@ func TestFederationRevokesOneKeyWhileItsMembersCAIsDown(t *testing.T) {
 		best := getRouteSummary(t, m.Inventory, "r5").Best
 		return best.Valid < routes.Best.Valid && best.Valid+best.Unsigned == routes.Best.Valid+routes.Best.Unsigned
 	})
-	require.Equal(t, keyCount-1, m.getCacheStatus().KeyCount)
+	testutil.WaitUntil(t, m.Cycle.Duration(), "AS64500's cache, which r5 does not use, has dropped only that key", func() bool {
+		return m.getCacheStatus().KeyCount == keyCount-1
+	})
 
 	m.startNode(m.node)
 	testutil.WaitUntil(t, labTimeout, "r5 has its signed routes again", func() bool {

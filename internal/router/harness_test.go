@@ -172,7 +172,16 @@ func (h *harness) publish(keys ...*testKey) {
 		data.Keys = append(data.Keys, rtr.Key{KeyID: key.getID(), PublicKey: key.point, ExpiresAt: key.expiresAt})
 	}
 	h.cache.Publish(data)
-	waitForValue(h.t, "reported serial", h.serial, func() uint64 { return h.getReport().Position.Serial })
+	waitForValue(h.t, "reported serial", h.serial, func() uint64 {
+		serial := h.getReport().Position.Serial
+		// The router adds the delay of its query to a view's age, so it can take a first view for one from before
+		// its start. A real cache answers its refresh request with a new read.
+		if serial != h.serial && h.getStatus().View.Serial == 0 {
+			data.ReadAt = clock.Now()
+			h.cache.Publish(data)
+		}
+		return serial
+	})
 }
 
 func (h *harness) getReport() api.RouterReport {
