@@ -56,7 +56,7 @@ var packedTestMutants = []testMutant{
 	},
 	{
 		name:      "a re-sign ignores a withdrawn key",
-		edits:     []edit{{"router/ingress/packed_resign.go", " && !path.hasWithdrawnKey", ""}},
+		edits:     []edit{{"router/ingress/packed_resign.go", " && !path.hasFlaggedKey()", ""}},
 		directory: "router/ingress", test: "TestResignUnderAKeyThatIsWithdrawnBeforeItsCommitIsInvalid",
 	},
 	{
