@@ -102,3 +102,28 @@ without them the p99 was 10 ms lower in the table above. This, the table transfe
 16 hosts) and hints between sites are the next things to try.
 
 A third run of `bench peers` (seed 7201) was ended by a 60-second limit on the command and gave no figures; the other two took 44 and 56 s.
+
+## Hints, compact re-signs and the p99, with IFMA
+
+One quiet 32-core Zen 5 guest, 400,000 prefixes, fresh table, seeds 8101 to 8103, v0.2.0 with one mechanism turned off:
+
+| Build | Re-sign s | CPU s | p99 ms (idle: 3 to 4) |
+|---|---|---|---|
+| v0.2.0 | 2.08, 2.51, 2.07 | 49, 59, 49 | 72, 81, 60 |
+| No hints | 2.53, 3.95, 2.60 | 60, 85, 62 | 30, 40, 36 |
+| No hints and no compact re-signs | 4.16, 3.67, 3.32 | 84, 87, 77 | 53, 45, 41 |
+
+Hints pay 20 to 35% of the time, and compact re-signs about as much on two seeds of three. Removing hints would not have met
+the p99 target either. Seeds 8101 and 8103, with the batch size and the thresholds of the slot pool varied:
+
+| Build | Re-sign s | CPU s | p99 ms |
+|---|---|---|---|
+| As in v0.2.0: slots fall at twice the CPU time, to at least 3 | 2.30, 2.67 | 52, 58 | 87, 114 |
+| Batches with hints a quarter as large | 2.42, 2.41 | 55, 57 | 46, 44 |
+| The same at niceness 10 | 2.55, 2.80 | 59, 63 | 50, 40 |
+| Slots fall at 1.4 times, to 1 | 2.55, 2.19 | 53, 49 | 20, 28 |
+| The same with half the batch | 2.84, 3.06 | 59, 65 | 16, 22 |
+| The same without hints | 2.86, 4.34 | 64, 86 | 9, 12 |
+
+The cause was not hints but too many runnable threads: 24 routers with at least three slots each, on 32 cores. The thresholds
+are now 1.35 and 1.15, and both mechanisms stay. Hints are still not sent between sites, and were not timed there.

@@ -1,0 +1,82 @@
+# Packed signatures
+
+## Problem
+
+A storm in standard BGPsec is 18.7 million re-signed routes, each with its own signatures. On 32 cores with IFMA, v0.2.0
+took 5.18 s and 122 CPU seconds for the worst key of an aged table, and its routers read 4.2 GB.
+
+## Departures from the starting design
+
+| Design | Built | Why |
+|---|---|---|
+| A session carries a set once, and limits its unreferenced sets and attestations | No dictionary. The receiver keeps a set while a route is on it. The sender refers to it if another member is unchanged at the peer, and otherwise defines it again. | A dictionary needs eviction on both sides, and 4,000 entries for each of 300 customers. A wrong guess costs one request. A set whose members all change path at once travels again, at plain BGP's 4 bytes a prefix. |
+| A re-sign names what changed | It names its whole path, once per message | It can then be verified without reading the table, and needs no tag against a stale base. Paths are under 3% of the bytes, by calculation. |
+| A route is one interned (set, attestations) ID and a position | A group that is not interned, and a position in the byte that held the reject reason | Groups are created together with their routes, so a lookup would almost never hit. |
+| The first signer's sets | One assignment per distinct export filter, made when routes are dequeued | Sets in the table would have to be regrouped for every session whenever one peer's filter changes. This way a set never names a prefix that the session's filter denies. |
+| Regroup above twice the needed sets | The same, two seconds later, and only the sets that are at most half full | Otherwise a small network regroups after every few changes. |
+
+A new attestation with the same keys and set is stored and not forwarded, because no attestation covers another. So a
+graceful restart or a ROUTE-REFRESH starts no storm downstream. `max_set_size` is a setting, because the benchmarks need it and
+it is the only way to hide a set's members.
+
+Attributes travel as the body of an UPDATE for the default route. That reuses the parser and RFC 7606's error handling, for 5 bytes per path.
+
+## Each change by itself
+
+One 32-core Zen 5 guest with IFMA, seed 8201, 950,000 prefixes, aged. Each row is one lab with several rollovers in a row,
+so the first finds the aged table. The host's speed varied: the churn alone took 7.3 to 10.1 cores for the same work, and
+differences below 30% between rows mean little.
+
+| Build | First rollover, s / CPU s | Later ones, s / CPU s | Update p99, ms (idle 2 to 6) | Churn alone, cores |
+|---|---|---|---|---|
+| v0.2.0, BGPsec | 5.18 / 121.6 | | 75 | 8.0 |
+| First complete version | 1.59 / 29.9 | 1.21-1.29 / 23.1-24.2 | 39 | 9.3 |
+| Groups change in place; single-prefix attestations are not interned; prefetch passes | 1.05 / 21.2 | 0.93-1.17 / 18.1-21.7 | 21 | 7.4 |
+| Re-signed attestations are not interned; keys are counted once per batch | 1.17 / 22.0 | 0.90-1.08 / 17.8-20.7 | 24 | 8.8 |
+| Batches weighed by set: 16,000 routes | 1.04 / 17.4 | 0.72-1.08 / 13.0-17.1 | 98 | 10.1 |
+| The same with 8,000 routes | 0.72 / 13.9 | 0.66-0.69 / 12.2-13.2 | 49 | 8.1 |
+| Workers wait for their sender outside the transaction | 0.74 / 14.6 | 0.67-0.75 / 13.1-13.9 | 36 | 8.2 |
+| Commits of 3,000 routes (kept) | 1.01 / 19.4 | 0.90-1.03 / 17.0-18.2 | 27 | 10.1 |
+| The same with `GOMAXPROCS=6` | 0.79 / 15.1 | 0.62-0.74 / 12.6-13.8 | 22 | 7.3 |
+| Batches of 4,000 routes (lost: no faster, more wake-ups) | 1.01 / 20.0 | 0.96-1.07 / 18.3-20.1 | 19 | 9.6 |
+
+With 10 updates a second in place of 1,000, the third and fourth rows took 0.80 / 15.7 and 0.83 / 15.0 first, and
+0.70-0.77 / 13.5-14.5 and 0.60-0.71 / 12.5-13.4 later. Not interning single-prefix attestations also took the routers' RSS from 5.6 to 5.0 GB.
+The variants that lost differed only in constants, and were not committed.
+
+## Wrong guesses
+
+- That an aged session has 23,000 groups. It has about 20,000 (set, path) pairs, but single changes leave about 200,000
+  groups, and a rollover merges only the hops from the rolled one on. Copying each and removing its attestations from a hash
+  index took a quarter of the profile.
+- That each group costs a signature. Weighing batches so made them 2,200 routes, with 90 verifications each.
+- That the p99 came from long transactions. Up to 32 workers waited for one sender's mutex while each held the read lock, so a
+  writer waited for all of them.
+- That postponement can be skipped while one key retires. A test showed the router's own switch arriving before its probe.
+
+## Distance to the roofline
+
+A storm is 340,000 records, 800,000 verifications and about 100 MB. At the best rates of `bench crypto` that is 1.4 CPU seconds
+of cryptography; a pass over 18.7 million routes in and out, at the model's 27 ns, is 1.0 more. The profile of the fourth row
+without churn, per storm:
+
+| Part | CPU s | Per route, ns |
+|---|---|---|
+| Dequeue: finding set members, export policy, items | 1.9 | 104 |
+| Commit | 1.6 | 84 |
+| Verification | 1.4 | 75 |
+| Signing and encoding | 0.5 | 25 |
+| Runtime and system calls that the profile attributes | 3.1 | 166 |
+| Kernel time that it does not attribute | 4.2 | 225 |
+
+With churn, a system-wide profile had the machine 39% idle, 21% in the kernel (mostly wake-ups) and 40% in Pathseal. The
+ordinary updates alone take 7 to 10 cores in either format, about 250 µs for each one received, which is 5 to 7 CPU seconds of a storm. The target of
+1/20, 6 CPU seconds, is therefore out of reach without a cheaper path for single updates. The re-sign time is set by the
+busiest router's table lock.
+
+Not tried:
+
+- Sending an ordinary update from the goroutine that committed it, with one signing batch for all peers.
+- A shared head for all groups of one (set, path), so that a re-sign changes one record and visits no route.
+- Merging single-prefix attestations in the background, which would also halve an aged table's memory.
+- Verifying an attestation once when several records of a message repeat it.
