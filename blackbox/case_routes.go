@@ -4,6 +4,7 @@ package blackbox
 
 import (
 	"encoding/json"
+	"net"
 	"net/netip"
 	"regexp"
 	"slices"
@@ -92,6 +93,16 @@ func (l *caseLab) stallLink(nameA, nameB string) (resume func()) {
 	resume = func() { l.stalledLinks.Delete(formatLink(nameA, nameB)) }
 	l.undoFunctions = append(l.undoFunctions, resume)
 	return resume
+}
+
+// resetLink closes the connection of a BGP link without a NOTIFICATION, so both routers retain its routes.
+func (l *caseLab) resetLink(nameA, nameB string) {
+	l.logStep("reset the link between %s and %s", nameA, nameB)
+	for connection, link := range l.relayedConnections.Range {
+		if link == formatLink(nameA, nameB) {
+			_ = connection.(net.Conn).Close() // The opposite relay may have closed it.
+		}
+	}
 }
 
 // dryRun is the result of "rollover start --dry-run".

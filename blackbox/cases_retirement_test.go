@@ -91,6 +91,22 @@ var retirementCases = []faultCase{
 		}
 		l.requireRollover("b", "")
 	}},
+	{name: "link_resets_during_each_fallback", run: func(l *caseLab) {
+		resetLinkOfA := func() {
+			for range 3 {
+				l.resetLink("a", "b")
+				l.sleepCycles(0.9)
+			}
+			l.probeReachability("a")
+		}
+		heal := l.cutOffRouters("b")
+		l.rollPastView("a")
+		resetLinkOfA()
+		heal()
+		l.expectSigningOfA()
+		l.revokeIsolatedSigner("a")
+		resetLinkOfA()
+	}},
 	{name: "revoked_signer_changes_format", run: func(l *caseLab) {
 		l.revokeIsolatedSigner("a")
 		for range 4 {

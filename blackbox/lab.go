@@ -48,6 +48,8 @@ type lab struct {
 	delaysLinks             atomic.Bool
 	// stalledLinks is a set of results of formatLink.
 	stalledLinks sync.Map
+	// relayedConnections maps each open connection of a relay to its link.
+	relayedConnections sync.Map
 	// requestCount counts the messages in which packed observers asked for routes again.
 	requestCount atomic.Int64
 	// The recorder's mutex guards the remaining fields.

@@ -49,7 +49,9 @@ func (l *lab) startRelay(source, destination net.Conn, link string, delay time.D
 		data  []byte
 	}
 	segments := make(chan segment, 1024)
+	l.relayedConnections.Store(source, link)
 	l.clients.Go(func() {
+		defer l.relayedConnections.Delete(source)
 		defer close(segments)
 		buffer := make([]byte, 64<<10)
 		for length, err := source.Read(buffer); err == nil; length, err = source.Read(buffer) {

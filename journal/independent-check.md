@@ -3,37 +3,64 @@
 `lab audit` trusts the routers' transition logs and was written with the product. `blackbox/` is a second
 check, written by a model that had written none of the product. It imports only the standard library.
 
-    make blackbox                                             # a new seed
-    go test -tags blackbox -v ./blackbox -run Round -seed N -episodes router_restart,mixed
-    go test -tags blackbox -v ./blackbox -run Seams/recover
+    make blackbox                                             # everything, on a new seed
+    go test -tags blackbox -v ./blackbox -run Round -seed N -intervals router_restart,mixed
+    go test -tags blackbox -v ./blackbox -run FaultCases/packed/recover
 
 ## Method
 
-A round builds two random labs, one with push and standby CAs and one without: eight networks (one legacy, one mixed), 9 to 16
+A round builds three random labs (packed, BGPsec and mixed; every second one with push and standby CAs): eight networks (one legacy, one mixed), 9 to 16
 routers, about 1,400 prefixes and a 4 s cycle. The checker adds itself to the ordinary configuration files:
 
 | Attached to | The checker is | It records |
 |---|---|---|
-| Every router | A BGPsec customer; on signing routers also a legacy customer | Every UPDATE and session end |
-| Every signing router | A customer that signs with two members' real keys | Correct routes that it never re-signs, routes under revoked keys, and 11 kinds of forgery, alone and in place of a valid route |
+| Every router | A BGPsec customer; on signing routers also a legacy and a packed one | Every UPDATE and session end |
+| Every signing router | A customer that signs with two members' real keys | Correct routes that it never re-signs, routes under revoked keys, and 11 kinds of forgery (18 in the packed format), alone and in place of a valid route |
 | Every router | An operator | View, one prefix's routes and peers, every 150 ms |
 | Every cache, every replica | A standard RTR client, an RRDP client | Every response; every delta and some snapshots |
-| Every BGP link | A relay that adds 75 to 300 ms | Nothing |
+| Every BGP link | A relay that adds 75 to 300 ms, and can stall or reset the link | Nothing |
 
-Eleven episodes run in random order (`episodes.go`). Each has four routers in repeated scheduled rollovers,
+Twelve fault intervals run in random order (`fault_intervals.go`). Each has four routers in repeated scheduled rollovers,
 repeated emergencies on the injected routes' key, and churn. Between them they crash (intact, wiped and
-restored disks), pause and partition every role. The judge rebuilds the repository's history from the RRDP
+restored disks), pause and partition every role. The checker rebuilds the repository's history from the RRDP
 deltas and checks everything else against it. The seed fixes topology and faults, not process timing.
 
-Random faults found one product fault in 16 rounds, so the check also has 42 **seams**: scripts that construct
-the worst ordering at a caveat of the manual, or between two recovery procedures. Each runs under churn on its own
+Random faults found one product fault in 16 rounds, so the check also has 87 **fault cases**: scripts that construct
+the worst ordering at a caveat of the manual, or between two recovery procedures. Each runs in both formats, under churn, on its own
 lab, a tree of five networks and 700 prefixes, with the same clients and relays. It records what commands reported
-(a revocation, a quarantine), and the judge checks the wire against that. Every withdrawal of a stable prefix is a
+(a revocation, a quarantine), and the checker checks the wire against that. Every withdrawal of a stable prefix is a
 violation, unless the script has declared that router and period as one in which the manual permits a loss.
 
-## Promises and counts
+## Promises added after v0.2.0
 
-Counts are from the last run, at commit `45f4090`, after every fix below. It had no violation. The round (seed
+The five promises and those in the next section are unchanged, and hold for each prefix in both formats. These are new.
+COUNTS_NOTE
+
+| Promise | Source | Caveat in the manual | Check | Count |
+|---|---|---|---|---|
+| Revocations are final, and any replica answers with every CA down | ledger, keys | `repo recover` loses entries until a CA restores them | After every case, `key show` at each replica for each reported revocation | @P3 each replica's ledger@ |
+| | | | Keys in RTR responses | @P3 no cache serves@ |
+| `key report` is complete | keys | Activations are the member's word | Each key seen on the wire, at each replica | @has every key that signed@ |
+| The federation revokes one key: in a rollover, a takeover, a replacement of the anchor's key, a restore and a recovery | emergency, cache | Its routes are briefly withdrawn; a stolen standby needs its own revocation | Its row in each replica's report | @every revocation by the federation@ |
+| Standard validators get those keys as SLURM | cache | The file is unsigned | Both encodings at each replica | @each SLURM file@ |
+| No restore or earlier request undoes a freeze, quarantine, decommissioning or TLS revocation | ledger, ca, rollover | | Commands with revoked credentials at a router, a CA and a cache; alarms; keys on the wire | @revoked TLS@; @documented alarm@; @quarantined router gets@ |
+| A route under a retired key stays in use, unsigned | fallback | For 1.5 cycles; not behind a standard cache | Routes behind a stalled link | @stays in use, unsigned@ |
+| It goes within P4, and at once if the key is stolen | fallback, promises | | Expiry; an emergency and both kinds of `key revoke` during graceful restart | @go within two cycles@; @becomes a stolen one@ |
+| A signer that cannot learn of its revocation is asked for unsigned routes, which readmits no revoked hop | fallback | A route that changes during a recheck waits; standard peers are asked less often | Stable prefixes across rechecks, restarts and link resets; an injected route | @readmits no revoked hop@ |
+| Gates wait where the fallback cannot help | rollover | For 144 cycles; an emergency and a lost key do not wait | `wait_cause` and no loss, across a new leader, a takeover, a disk loss and a recovery | @gate waits where@ |
+| A restart loses no route, and retention follows progress | router | Within two cycles; a dead peer is not waited for | UPDATEs of stable prefixes, in all cases | @P2 no route is lost@ |
+| A revoked or expired member keeps its origins | origins | The anchor must run; the copies can follow late | Every RTR response has the covered prefix's payload; `federation origins` | @authorizes a covered@; @lists the retained@ |
+| Ended origins stay ended, until the member returns | origins | | Covered prefixes after a restore and a recovery | @stay ended@ |
+| A dry run changes nothing, names the risks, and without one no route is lost | rollover | It describes the present | Dry runs, most of them followed by the rollover | @dry run changes nothing@ |
+| Deleted kernel routes return within seconds | router | Traffic is lost until then | `ip route` in a namespace, during storms and restarts | @deleted kernel routes@ |
+| A change of format or sets loses and downgrades no route | packed | A transit router sends packed routes unsigned to a peer without the format | UPDATEs during drains and behind stalled links; losses during fallbacks, restarts and crashes | @downgrades no route@ |
+| P1 and P5 in the packed format | packed-format | A set reveals its other members | Signed UPDATEs, under the checker's own decoder | @P1 every sent signed@ |
+
+LOSS_NOTE
+
+## Promises and counts of v0.2.0
+
+Counts are from that release's last run, at commit `45f4090`, after every fix below. It had no violation. The round (seed
 2522411616) had 306 rollover commands, 354 injected routes and 970,628 recorded updates.
 
 | Promise | Source | Check | Count |
@@ -46,7 +73,7 @@ Counts are from the last run, at commit `45f4090`, after every fix below. It had
 | P2: a scheduled rollover changes no route, also under replica, cache and CA faults, with all of them down, and across a graceful restart | design, README, promises, router, cache | Each UPDATE has the modelled path and state | 233,664 |
 | | | No route is invalid | 86,644 |
 | | | No session is reset | 71,341 |
-| Re-signs reach no legacy peer | design, architecture | No unsigned UPDATE in those episodes | 233,664 |
+| Re-signs reach no legacy peer | design, architecture | No unsigned UPDATE in those intervals | 233,664 |
 | P3: acknowledged writes survive | design, promises | A publication is in every later read of every replica | 278 |
 | | | So is a revocation | 278 |
 | | | At each serial, each certificate is either published or on the CRL | 10,373 |
@@ -71,14 +98,14 @@ Counts are from the last run, at commit `45f4090`, after every fix below. It had
 | An emergency revokes every earlier key within 0.6 cycle, and ends within 2.6 | design, rollover | Keys seen on the wire | 157 |
 | | | Durations, with a CA and a quorum | 16 |
 | A rollover resumes after any crash; a partition does not block it | design, rollover, ca | Commands end, with no gate overridden | 306 |
-| Lost keys are replaced and exposed ones revoked | design, ca | After each episode, two keys per signing router | 24 |
+| Lost keys are replaced and exposed ones revoked | design, ca | After each interval, two keys per signing router | 24 |
 | Every failure recovers by itself | all failure tables | The lab converges | 24 |
 | | | No withdrawn prefix remains | 812,552 |
 | P5: unsigned routes are never shown as signed | design, promises | Signed paths follow signing routers back to the origin | 576,397 |
 | P5: they stay reachable; selection and export follow the stated order | design, router | Converged routes equal an independent model | 809,328 |
 | A router without a key or view keeps traffic flowing | design, router | Routes during a quarantine and a start without caches | 67,444 |
 
-The seams of the same run:
+The cases of the same run:
 
 | Promise | Source | Check | Count |
 |---|---|---|---|
@@ -99,15 +126,15 @@ The seams of the same run:
 
 ### Routes lost
 
-Thirty seams lost no route. The other twelve lost routes only in declared periods. Links delay by up to 0.3 s.
+Thirty cases lost no route. The other twelve lost routes only in declared periods. Links delay by up to 0.3 s.
 
-| Cause | Seams | Router-prefix-seconds per seam | Longest |
+| Cause | Cases | Router-prefix-seconds per case | Longest |
 |---|---|---|---|
 | A quarantine or member revocation, which revokes before the unsigned routes have spread | 10 | 232 to 1,097 | 0.77 s |
 | `repo recover` loses a key while its CA is down and a cache restarts | 1 | 412 | 0.62 s |
 | A member is revoked while its router reaches no cache | 1 | 20,766 | Until the router restarted, 9 s |
 
-The last is a new documented limit, not fixed: the router cannot learn of the revocation and keeps signing.
+The last was a limit of v0.2.0: the router cannot learn of the revocation and keeps signing. Its peers now ask it for unsigned routes.
 
 ### Not checked this way
 
@@ -115,9 +142,10 @@ The last is a new documented limit, not fixed: the router cannot learn of the re
 |---|---|
 | Certificate expiry, the override after 144 cycles, real 30-day lifetimes | They take too long. Key and manifest lifetimes are compressed to 60 and 28 s. |
 | P3 under power loss; full disks; clock steps and suspension | SIGKILL keeps the page cache, and the lab has one disk and one clock. |
-| `repo replace`, `replace-tls-root --finish`, `tls revoke`, encrypted backups, a standby trust anchor, several ASNs, quotas, lost-key back-off | No seam runs these. |
-| The fallback by session restart; external routers' commands and emergencies; other vendors' software | The checker's speaker has no graceful restart. |
-| Kernel routes, TCP-MD5, BFD, policy, ROA sources, MRT, `after-path-length` | The labs use the default settings. |
+| `repo replace`, `replace-tls-root --finish`, encrypted backups, a standby trust anchor, several ASNs, quotas, lost-key back-off | No case runs these. |
+| The fallback by session restart; external routers' commands and emergencies; other vendors' software | The checker's speaker never sends its routes again unsigned. |
+| Nexthop groups, TCP-MD5, BFD, policy, ROA sources, MRT, `after-path-length` | The labs use the default settings. |
+| Retention beyond `restart_time`; the ledger's quota, import and clock rules; SLURM in a real validator | They need a full table, an older release, a second clock or other software. |
 | The bytes of the compact re-sign and fallback messages | Only the standard UPDATEs that result are decoded. |
 | Authorization, key secrecy and file modes; compromised caches, CAs and replicas; size limits; format versions | The checker is an ordinary client, apart from its forged UPDATEs. |
 | Most alarms, metrics, dashboard; speed, memory; races that need a full table | They are not in the record, and a lab has at most 1,600 prefixes. |
@@ -126,18 +154,49 @@ Manifests' CMS signatures are not verified. Deadlines on BGP messages and emerge
 
 ## Faults found
 
-### In this release
+### After v0.2.0
 
-Each seam failed before its fix. The unit tests were added with the fixes.
+A fault case showed each of these, except the two marked as read. Each has a unit test.
 
-| Fault | Seam | Fix and unit test |
+| Fault | Case | Fix and unit test |
+|---|---|---|
+| A restarted router found a revoked signer's routes invalid, asked for them unsigned, and sent End-of-RIB before they came. Its customer lost 620 routes for 0.35 s. | `revoked_signer_relays_revoked_route` | Such routes hold End-of-RIB, and their replacement is progress. `TestRestartedRouterHoldsEndOfRIBUntilARevokedSignerHasSentItsRoutesUnsigned` |
+| A restarted router took a peer for dead after 2 × `connect_retry`, in the middle of their handshake. Two peers lost 60 routes each for 0.6 s. | `routers_crash_at_the_peak_of_a_storm` | An opening session holds End-of-RIB. `TestRestartedRouterHoldsEndOfRIBWhileADialledPeerOpensItsSession` |
+| Ended origins returned after `repo recover`. The end named the member's last publication, which the recovery had lost. | `recover_loses_end_of_origins` | An end after a revocation covers the enrolment. `TestEndOfARevokedMembersOriginsOutlivesARecoveryThatChangesItsPublication` |
+| Of the same kind: a lost second end of one enrolment was not restored. | Read | `TestLostEndOfOriginsIsRestoredAfterAnEarlierOne` |
+| After `repo recover` the anchor repeats a lost member revocation while RRDP is withheld, so a restarted anchor could not copy that member's ROAs. | Read; `recover_loses_member_revocation_and_anchor_restarts` was added with the fix | The anchor may read at once. `TestTrustAnchorReadsARecoveredRepositoryBeforeValidatorsDo` |
+| A member's CA sent a lost TLS revocation again only at its next check, up to a minute later. A cache with a new disk accepted the credentials meanwhile. | `recover_loses_freeze_and_tls_revocation` | A new epoch causes the check, and a failed read is repeated. `TestRevocationsAreSentAgainInEachNewEpoch` |
+| A dry run listed no risk, and the emergency then lost 1,200 routes behind a stalled session. | `dry_run_precedes_emergency_behind_stalled_link` | Routers check their output before they answer; risk `stalled_session`. `TestCountProbeShowsAStalledPeerThatWasSentTheKey` |
+
+Found and not fixed. The check was first stricter than the manual in the first three, and now permits exactly these:
+
+- If `repo recover` loses a member's last keys and its revocation, nobody restores the entries about those keys: the member's CA is
+  locked out, and rightly so. `key report` lacks them and does not say so.
+- If it loses a revocation by the federation and the anchor has lost its disk too, the member's CA restores the revocation as its own.
+  The key stays revoked, but leaves the SLURM files, which a CRL makes unnecessary.
+- A key that the federation revoked before its activation was recorded has an `emergency` row and no `key` row.
+- A restarted router still sends End-of-RIB without a dialled peer that refuses connections for 2 × `connect_retry`.
+- A dry run cannot see a stalled session on which the router has sent nothing since the stall.
+
+Wrong guesses: a running cache was expected to forget a federation's revocation after a recovery, a restarted one to reject its
+signature after two replacements of the anchor's key, and a member's `key revoke` to leave a retired key retired. All three passed.
+The checker's own mistake: its relay delivered a crashed router's held-back data, so no route was left to retain.
+
+A model review of the check's one relaxation, by a non-author. That an unchanged CRL is no change of a publication point is sound.
+Any object that differs or is withdrawn still marks its point, and the delta's hashes are still checked.
+
+### In v0.2.0
+
+Each case failed before its fix. The unit tests were added with the fixes.
+
+| Fault | Case | Fix and unit test |
 |---|---|---|
 | Two neighbours that had both lacked a view never upgraded their session: neither offered BGPsec, so each took the other for a legacy router. No alarm remained. | `neighbours_restart_without_a_view`, `repository_outage_outlasts_every_manifest` | A feature bit says that BGPsec is configured. `TestSessionThatBothSidesOpenedWithoutAViewIsUpgraded` |
 | After `repo recover`, a standby got the lease while the holder was down. The holder returned as a standby, so its acknowledged quarantine stayed undone and the revoked key valid. | `recover_loses_quarantine_and_standby_is_first` | The last holder of the lost epoch takes the lease once and repeats the quarantine. `TestLastHolderOfTheLostEpochTakesTheLeaseOnce`, `TestReturningHolderRepeatsAQuarantineThatARecoveryLost` |
 | A restarted cache read a recovered repository before a running CA had published again: 4,378 router-prefix-seconds. | `recover_loses_rollovers_and_ca_is_late` | RRDP resumes 30 s after writes. `TestRecoveredRepositoryAcceptsWritesBeforeItServesRRDP` |
 | With that CA down, the loss had no end: the signer's own cache retained the lost key, so it kept signing. | `recover_loses_rollovers_and_ca_is_down` | A router whose network is degraded in a new epoch sends unsigned. `TestKeyThatOnlyARunningCacheRetainsAfterARecoveryDoesNotSign` |
 
-A wrong guess: the last two were expected with running caches too, and their first seams passed on the unfixed
+A wrong guess: the last two were expected with running caches too, and their first cases passed on the unfixed
 build. A running cache refuses a lower manifest number, so the ordering also needs a cache restart.
 
 Found and not fixed:
@@ -173,8 +232,8 @@ trade of secrecy for availability.
 
 ## The check can fail
 
-Every passing round also judges nine corrupted copies of its own record, and one seam four. The check fails unless each is caught.
-These builds were broken on purpose, and each ran one or two episodes:
+Every passing round also checks nine corrupted copies of its own record, and one case four. The check fails unless each is caught.
+These builds were broken on purpose, and each ran one or two intervals:
 
 | Change to the product | Violations |
 |---|---|
@@ -194,7 +253,7 @@ The checker's own mistakes:
 - It counted an injected route under an emergency-revoked key as a P2 violation while a neighbour's
   withdrawal was in transit, or graceful restart retained the route. `peer list` gives only a count, so the
   check now allows as many invalid routes as there are such injections. Shown and sent routes have no allowance.
-- It judged a revoked advertisement only when that was replaced. The corrupted records showed this.
+- It checked a revoked advertisement only when that was replaced. The corrupted records showed this.
 
 ## Rounds
 
@@ -204,15 +263,15 @@ The checker's own mistakes:
 | 2, 3 | 3280497777, 3803653244 | Mistakes of the checker only |
 | 4, 5 | 4068874271, 1346519693 | No violation, without link delay |
 | 6 | 2711244383 | No violation |
-| 7, repeated lossless episodes | 1476829106 | Three samples counted a retained injected route; the record passes the corrected judge |
-| 8, 9, repeated episodes (8 with a 3 s cycle) | 3539940654, 3083037549 | No violation |
+| 7, repeated lossless intervals | 1476829106 | Three samples counted a retained injected route; the record passes the corrected checker |
+| 8, 9, repeated intervals (8 with a 3 s cycle) | 3539940654, 3083037549 | No violation |
 | 10, 11 | 359967869, 2144885163 | No violation |
 | 12, 13 | 3705138193, 3688684084 | No violation at commit `bffb839`: four labs, 554 rollover commands, 800 injected routes, 1,993,839 recorded route updates |
-| 14, this release before the seams | not kept | No violation |
+| 14, v0.2.0 before the cases | not kept | No violation |
 | 15, with standby CAs | 3142494642 | Two emergencies took 4.4 and 4.5 s against 3.9. In the one traced, the CA asked on time and the replicas stalled for 3 s on a shared, overloaded machine. No limit was changed. |
 | **16** | 2522411616 | No violation |
 
-While the seams were written, one lost a session to its hold timer with 16 labs on 8 cores. Run one lab per core.
+While the cases were written, one lost a session to its hold timer with 16 labs on 8 cores. Run one lab per core.
 
 ## Model review of `countRevokedInjections`, by a non-author
 
