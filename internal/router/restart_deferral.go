@@ -22,8 +22,9 @@ const deferralPollInterval = 100 * time.Millisecond
 // awaitedTables describes the peers whose routes a restarted router lacks.
 type awaitedTables struct {
 	// dialledCount and passiveCount count peers without a session, and sendingCount those that have not finished their table.
-	// A dialled peer that is opening a session is not dead, so it is in passiveCount.
 	dialledCount, passiveCount, sendingCount int
+	// openingCount counts the peers that have a connection and no session yet.
+	openingCount int
 	// restartingCount counts the restarted peers, which send their tables only after this router's End-of-RIB.
 	restartingCount int
 	// replacingCount counts the peers with invalid routes that the fallback may replace by unsigned ones.
@@ -52,11 +53,13 @@ func (d *restartDeferral) advance(awaited awaitedTables, elapsed time.Duration) 
 	}
 	mayConnect := elapsed < min(d.connectTimeout, d.stallTimeout)
 	// A passive peer retries at its own interval.
-	awaitsSession := mayConnect && awaited.dialledCount > 0 || elapsed < d.stallTimeout && awaited.passiveCount > 0
+	awaitsSession := mayConnect && awaited.dialledCount > 0 || elapsed < d.stallTimeout && awaited.passiveCount+awaited.openingCount > 0
 	mayProgress := elapsed-d.progressAt < d.stallTimeout && elapsed < max(d.limit, d.stallTimeout)
 	awaitsRoutes := awaited.sendingCount+awaited.replacingCount > 0 && mayProgress
 	isComplete = !awaitsSession && !awaitsRoutes
-	return isComplete || !mayConnect && awaited.sendingCount == 0 || elapsed >= d.stallTimeout, isComplete
+	// An attempt that has connected gets as long again. A hung peer completes connections too, so it gets no more.
+	mayOpen := awaited.openingCount > 0 && elapsed < 2*d.connectTimeout
+	return isComplete || !mayConnect && !mayOpen && awaited.sendingCount == 0 || elapsed >= d.stallTimeout, isComplete
 }
 
 // readAwaitedTables counts pending routes too, because a standard cache can serve an older view than the one that the router had.
@@ -72,7 +75,9 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 			}
 			switch {
 			case r.peerStates.getState(p.config.Name).IsShutDown:
-			case current == nil && (p.config.Passive || p.isOpeningSession()):
+			case current == nil && p.isOpeningSession():
+				awaited.openingCount++
+			case current == nil && p.config.Passive:
 				awaited.passiveCount++
 			case current == nil:
 				awaited.dialledCount++

@@ -78,6 +78,11 @@ func TestRestartDeferralFollowsProgress(t *testing.T) {
 	for name, steps := range map[string][]step{
 		"dialled peer is dead": {{9, awaitedTables{dialledCount: 1}, false, false}, {10, awaitedTables{dialledCount: 1}, true, true}},
 		"passive peer is dead": {{10, awaitedTables{passiveCount: 1}, true, false}, {60, awaitedTables{passiveCount: 1}, true, true}},
+		"peer opens its session slowly": {
+			{19, awaitedTables{openingCount: 1}, false, false},
+			{20, awaitedTables{openingCount: 1}, true, false},
+			{60, awaitedTables{openingCount: 1}, true, true},
+		},
 		"table stalls": {
 			{59, awaitedTables{sendingCount: 1, routeCount: 1}, false, false},
 			{100, awaitedTables{sendingCount: 1, routeCount: 2}, true, false},

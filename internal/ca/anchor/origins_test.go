@@ -104,8 +104,8 @@ func (f *originsFixture) expectRetained(expected ...string) {
 }
 
 func (f *originsFixture) endOrigins() {
-	f.decisions = f.decisions.ApplyEntries(ledger.Entry{Position: f.decisions.GetPosition() + 1, Kind: ledger.KindOriginsEnded, Member: originsASN,
-		ID: f.getPublicationID(originsASN), EnrolmentSKI: f.decisions.GetMember(originsASN).EnrolmentSKI})
+	f.decisions = f.decisions.ApplyEntries(ledger.Entry{Position: f.decisions.GetPosition() + 1, Kind: ledger.KindOriginsEnded,
+		Member: originsASN, ID: f.getPublicationID(originsASN), EnrolmentSKI: f.decisions.GetMember(originsASN).EnrolmentSKI})
 }
 
 func TestOriginsStayUntilTheNextEnrolmentHasPublishedROAs(t *testing.T) {

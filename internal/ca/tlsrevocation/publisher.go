@@ -46,10 +46,12 @@ func Run(ctx context.Context, process *daemon.Daemon, repository Repository, get
 	for ctx.Err() == nil {
 		file, err := os.Stat(filepath.Join(directory, identity.AuthorityFileName))
 		epoch := getEpoch()
-		if err == nil && (!isSameVersion(file, synchronizedFile) || epoch != synchronizedEpoch || time.Since(synchronizedAt) > checkInterval) {
+		isCheckDue := epoch != synchronizedEpoch || time.Since(synchronizedAt) > checkInterval
+		if err == nil && (isCheckDue || !isSameVersion(file, synchronizedFile)) {
 			trustChanged = process.Credentials.WatchTrust()
 			err = synchronizeDirectory(ctx, repository, directory)
-			process.Alarms.Set(err != nil && !errors.Is(err, errNotRead) && ctx.Err() == nil, alarmPending, daemon.SeverityWarning, fmt.Sprint(err))
+			isPending := err != nil && !errors.Is(err, errNotRead) && ctx.Err() == nil
+			process.Alarms.Set(isPending, alarmPending, daemon.SeverityWarning, fmt.Sprint(err))
 			if err == nil {
 				synchronizedEpoch = epoch
 				synchronizedFile = file
