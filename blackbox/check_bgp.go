@@ -4,6 +4,7 @@ package blackbox
 
 import (
 	"crypto/ecdsa"
+	"fmt"
 	"hash/crc32"
 	"net/netip"
 	"slices"
@@ -131,7 +132,7 @@ func (m *tableModel) applyUpdate(u update) {
 			m.checkRevokedKeys(held, u.Time)
 		}
 		if clear(table); isLossless {
-			checkThat("P2 no session is reset", false)
+			checkThat("P2 no session is reset", m.isFallbackRestart(u))
 		}
 		return
 	}
@@ -152,6 +153,16 @@ func (m *tableModel) applyUpdate(u update) {
 	if table[u.Prefix] = u; u.ASPath == nil {
 		delete(table, u.Prefix)
 	}
+}
+
+// isFallbackRestart reports whether a session of the checker's sender has ended because a router with a stale view
+// began or ended a fallback by session restart. A forgery under an unknown key causes that, and no rollover.
+func (c *checker) isFallbackRestart(end update) bool {
+	period := span{end.Time.Add(-deliveryAllowance), end.Time.Add(deliveryAllowance)}
+	return end.Observer.ASN == senderASN && slices.ContainsFunc(c.Samples, func(s sample) bool {
+		return s.Router == end.Observer.Router && period.contains(s.Start) && s.View.State != "fresh" &&
+			slices.Contains(s.View.Fallbacks, shownFallback{fmt.Sprint("as", senderASN), true})
+	})
 }
 
 // checkRevokedKeys checks an advertisement that was in effect until end. Beyond

@@ -148,6 +148,12 @@ type viewStatus struct {
 	State      string
 	Serial     int
 	AgeSeconds float64 `json:"age_seconds"`
+	Fallbacks  []shownFallback
+}
+
+type shownFallback struct {
+	Peer         string
+	WholeSession bool `json:"whole_session"`
 }
 
 type shownRoute struct {
