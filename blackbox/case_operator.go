@@ -45,6 +45,7 @@ type outcome struct {
 type reportRow struct {
 	SKI, Verdict string
 	Seconds      float64
+	LimitSeconds float64 `json:"limit_seconds"`
 }
 
 func (l *caseLab) recordOutcome(name string, holds bool, format string, values ...any) {

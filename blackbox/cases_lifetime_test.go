@@ -17,6 +17,8 @@ import (
 const (
 	keyLifetime      = 60 * time.Second
 	manifestLifetime = 28 * time.Second
+	// federationKeyLimit is the limit of "key report", whatever a CA's key_lifetime.
+	federationKeyLimit = 30 * 24 * time.Hour
 )
 
 var (
@@ -39,7 +41,7 @@ func (l *caseLab) checkKeyReport(expectsCompliance bool) {
 	for ski, use := range uses {
 		age := now.Sub(use.Time)
 		for _, next := range uses {
-			if next.Observer == use.Observer && next.Time.After(use.Time) {
+			if next.Observer.Router == use.Observer.Router && next.Time.After(use.Time) {
 				age = min(age, next.Time.Sub(use.Time))
 			}
 		}
@@ -47,8 +49,7 @@ func (l *caseLab) checkKeyReport(expectsCompliance bool) {
 			l.recordOutcome("the schedule replaces a key within its lifetime", age <= keyLifetime, "key %s signed for %s", ski, age)
 		}
 		l.recordOutcome("the key report understates no key's use", slices.ContainsFunc(report.Keys, func(key reportRow) bool {
-			return key.SKI == ski && key.Seconds >= (age-deliveryAllowance).Seconds() &&
-				(key.Verdict != "compliant" || age <= keyLifetime+deliveryAllowance)
+			return key.SKI == ski && key.Seconds >= (age-deliveryAllowance).Seconds() && key.LimitSeconds == federationKeyLimit.Seconds()
 		}), "key %s signed for %s, the report has %+v", ski, age, report.Keys)
 	}
 }
@@ -80,6 +81,7 @@ var lifetimeCases = []faultCase{
 		l.sleepCycles(3)
 		l.requireCommand("ca takeover ca-64500")
 		l.sleepCycles(1)
+		l.requireEmergency("a", "--suspected-at "+time.Now().Add(-time.Hour).UTC().Format(time.RFC3339))
 		l.checkKeyReport(false)
 	}},
 	{name: "member_manifest_expires", initFlags: "--push=false", caSettings: manifestLifetimeSetting, run: func(l *caseLab) {

@@ -102,7 +102,8 @@ func (c *checker) checkUpdates() {
 	m := tableModel{c, map[observer]map[netip.Prefix]update{}, map[uint32]map[string]modelRoute{}}
 	for _, r := range c.Topology.Routers {
 		m.bestRoutes[r.ASN] = c.Topology.computeBestRoutes(r.ASN)
-		if m.tables[observer{r.Name, signedObserverASN}] = map[netip.Prefix]update{}; r.Signing {
+		m.tables[observer{r.Name, signedObserverASN}] = map[netip.Prefix]update{}
+		if r.Signing {
 			m.tables[observer{r.Name, legacyObserverASN}] = map[netip.Prefix]update{}
 			m.tables[observer{r.Name, packedObserverASN}] = map[netip.Prefix]update{}
 		}
@@ -131,7 +132,8 @@ func (m *tableModel) applyUpdate(u update) {
 		for _, held := range table {
 			m.checkRevokedKeys(held, u.Time)
 		}
-		if clear(table); isLossless {
+		clear(table)
+		if isLossless {
 			checkThat("P2 no session is reset", m.isFallbackRestart(u))
 		}
 		return
@@ -150,7 +152,8 @@ func (m *tableModel) applyUpdate(u update) {
 			len(u.Hops) == 0)
 	}
 	m.checkRevokedKeys(table[u.Prefix], u.Time)
-	if table[u.Prefix] = u; u.ASPath == nil {
+	table[u.Prefix] = u
+	if u.ASPath == nil {
 		delete(table, u.Prefix)
 	}
 }

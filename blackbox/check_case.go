@@ -158,7 +158,8 @@ func (c *checker) measureLoss() (loss routeLoss) {
 	paths, withdrawnAt := map[routeID][]uint32{}, map[routeID]time.Time{}
 	checkRoute := func(id routeID, end time.Time) {
 		start, isWithdrawn := withdrawnAt[id]
-		if delete(withdrawnAt, id); isWithdrawn {
+		delete(withdrawnAt, id)
+		if isWithdrawn {
 			loss = routeLoss{loss.withdrawalCount + 1, loss.total + end.Sub(start), max(loss.longest, end.Sub(start))}
 		}
 		c.checkThat("P2 no route is lost", !isWithdrawn || slices.ContainsFunc(c.Claims, func(stated claim) bool {

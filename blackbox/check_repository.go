@@ -108,7 +108,10 @@ func applyDocument(objects map[string][]byte, body []byte) (changedPoints map[st
 		previous := objects[change.URI]
 		if change.XMLName.Local == "withdraw" {
 			delete(objects, change.URI)
-		} else if objects[change.URI], err = base64.StdEncoding.DecodeString(strings.TrimSpace(change.Content)); err != nil {
+		} else {
+			objects[change.URI], err = base64.StdEncoding.DecodeString(strings.TrimSpace(change.Content))
+		}
+		if err != nil {
 			return nil, err
 		}
 		// A write to the ledger alone publishes the trust anchor's CRL again, unchanged.
@@ -142,7 +145,8 @@ func parseManifest(der []byte) (m manifest, err error) {
 			}
 		} `asn1:"explicit,tag:0"`
 	}
-	if _, err = asn1.Unmarshal(der, &contentInfo); err == nil {
+	_, err = asn1.Unmarshal(der, &contentInfo)
+	if err == nil {
 		_, err = asn1.Unmarshal(contentInfo.SignedData.Content.Bytes, &m)
 	}
 	return m, err
@@ -180,7 +184,8 @@ func (c *checker) validatePoint(objects map[string][]byte, point string, serial 
 			crl, err = x509.ParseRevocationList(content)
 		case ".cer":
 			var certificate *x509.Certificate
-			if certificate, err = x509.ParseCertificate(content); err == nil && certificate.IsCA {
+			certificate, err = x509.ParseCertificate(content)
+			if err == nil && certificate.IsCA {
 				authorities[string(certificate.SubjectKeyId)] = certificate
 			} else if err == nil {
 				certificates[hex.EncodeToString(certificate.SubjectKeyId)] = certificate
@@ -229,7 +234,8 @@ func (c *checker) trackKeys(point string, serial int, certificates map[string]*x
 		if key.point != point {
 			continue
 		}
-		if usedSerials[key.certificateSerial] = true; certificates[ski] == nil {
+		usedSerials[key.certificateSerial] = true
+		if certificates[ski] == nil {
 			key.revokedSerial = min(key.revokedSerial, serial)
 		}
 		c.checkThat("P3 a certificate is either published or revoked", (certificates[ski] == nil) == revoked[key.certificateSerial],
@@ -261,7 +267,8 @@ func (c *checker) checkTransfers() {
 		for _, change := range t.Changes {
 			c.checkThat("RTR has no duplicate or unknown record", keys[change.Key] != change.Announce, t.Start, "%s sent %+v", t.Cache,
 				change)
-			if keys[change.Key] = true; !change.Announce {
+			keys[change.Key] = true
+			if !change.Announce {
 				delete(keys, change.Key)
 			}
 		}

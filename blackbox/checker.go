@@ -65,10 +65,12 @@ func (c *checker) checkThat(name string, holds bool, instant time.Time, format s
 		c.tallies[name] = &tally{}
 	}
 	t := c.tallies[name]
-	if t.checkedCount++; holds {
+	t.checkedCount++
+	if holds {
 		return
 	}
-	if t.violationCount++; len(t.examples) < maxExampleCount {
+	t.violationCount++
+	if len(t.examples) < maxExampleCount {
 		t.examples = append(t.examples, fmt.Sprintf("%s (%s) ", formatTime(instant), c.findInterval(instant).Name)+fmt.Sprintf(format,
 			values...))
 	}

@@ -167,7 +167,8 @@ func (l *lab) runInterval(p *plan) bool {
 	for _, signer := range p.signers {
 		if flags, found := p.emergencies[signer.Name]; found {
 			startWorkload(l.Cycle, func() {
-				if l.rollKey(signer.Name, "--emergency "+flags); flags == "--quarantine" {
+				l.rollKey(signer.Name, "--emergency "+flags)
+				if flags == "--quarantine" {
 					l.rollKey(signer.Name, "")
 				}
 			})

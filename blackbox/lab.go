@@ -59,7 +59,8 @@ type lab struct {
 
 // requireSuccess fails the round and ends the calling goroutine if err is not nil.
 func (l *lab) requireSuccess(err error) {
-	if l.test.Helper(); err != nil {
+	l.test.Helper()
+	if err != nil {
 		l.test.Fatal(err)
 	}
 }
@@ -169,7 +170,8 @@ func (l *lab) removeLab() {
 // attachPeers starts the checker's sessions with a router, and returns their [[peer]] tables.
 func (l *lab) attachPeers(ctx context.Context, n node) (settings string) {
 	r, asns := l.Topology.findRouter(n.Name), []uint32{signedObserverASN}
-	if r.ID = n.RouterID; r.Signing {
+	r.ID = n.RouterID
+	if r.Signing {
 		asns = append(asns, legacyObserverASN, packedObserverASN, senderASN)
 	}
 	for _, asn := range asns {

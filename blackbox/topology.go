@@ -188,7 +188,8 @@ func (t *topology) computeBestRoutes(asn uint32) map[string]modelRoute {
 			}
 			for _, sender := range t.Routers {
 				route, preference := best[sender.Name], receiver.Neighbours[sender.Name]
-				if route.senderID = sender.ID; !sender.Signing || !receiver.Signing {
+				route.senderID = sender.ID
+				if !sender.Signing || !receiver.Signing {
 					route.signed = 0
 				}
 				if len(route.asPath) == 0 {
