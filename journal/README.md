@@ -1,0 +1,120 @@
+# Journal
+
+One entry per design decision: the problem, the options, the numbers and what failed. Entries describe the code as it was then, and
+their figures are from that time. The [manual](../README.md#manual) describes the present. Reviews were made by models.
+
+## Router
+
+| Entry | Decision | Gain |
+|---|---|---|
+| [packed-signatures](packed-signatures.md) | One signature per hop for up to 256 prefixes | The worst key's storm: 5.2 s to about 1 s; the entry has each step |
+| [output-queue](output-queue.md) | An egress queue without I/O; an export change sends only what differs | Denying one of 300 routes: 300 UPDATEs to one withdrawal |
+| [router-core](router-core.md) | Arrays per peer under one lock, and markers for flow control | 4 bytes per unsigned route; tables and lock since replaced |
+| [router-table](router-table.md) | Candidates per prefix, chunked transactions and released pages | 500 peers: pauses of 24 s to under 0.1 s, and 1,068 MB to about 250 |
+| [router-speed](router-speed.md) | Re-signs on background threads, and stacks in place of `sync.Pool` | Update p99 in a storm: over 200 ms to about 30 |
+| [router-storm](router-storm.md) | Compact re-signs, a window by round-trip time, and postponement | The storm on 16 hosts: 12.4 s to 5.1 s |
+| [bgp-sessions](bgp-sessions.md) | Markers as ROUTE-REFRESH messages; three levels of capability offers | Proof that a peer consumed the output, for 23 bytes |
+| [bfd](bfd.md) | BFD in a worker process; when its failure ends a graceful restart | Failed sessions under load: 20 of 20 to none |
+| [export-class](export-class.md) | OTC carries the export class over iBGP | No leak through LOCAL_PREF |
+| [as-path-rules](as-path-rules.md) | One lazy DFA per policy, and a shared cache of results | Sixty rules on a full table: 23 s to 0.8 s of CPU time |
+| [route-listings](route-listings.md) | Sorted pages in the router, and a streaming client | A full table: 20.6 s and 3 GB to 1.5 s and 23 MB |
+| [next-hop-tracking](next-hop-tracking.md) | Resolve against a copy of the kernel's routes; backups in nexthop groups | Failover of a full table: 8 s to 0.15 s |
+| [kernel-reconciliation](kernel-reconciliation.md) | Compare the kernel's table after foreign or lost events | A deleted route returns in about 2 s instead of never |
+| [roa-table](roa-table.md) | Immutable sorted arrays without pointers | 950,000 payloads in 13.7 MB, 0.5 µs per lookup |
+| [input-files](input-files.md) | Skip and count unusable entries; check limits before decoding | A 60 MB TOML array is refused in 0.3 s instead of 8.3 s |
+| [empty-settings](empty-settings.md) | Refuse every value that would decode as absent | An unset template variable no longer permits every route |
+
+## Views and the fallback
+
+| Entry | Decision | Gain |
+|---|---|---|
+| [view-selection](view-selection.md) | One cache's view at a time; a first view must be read after the start | No revoked key returns through a lagging cache |
+| [rtr-extensions](rtr-extensions.md) | Position, age and reports as extra PDUs after ALPN | They change atomically with the keys, and standard peers see none |
+| [rpki-validation](rpki-validation.md) | Cache what does not depend on time, and walk the whole tree | A key change among 950,000 payloads: 1,452 ms to 1.1 ms |
+| [unsigned-fallback](unsigned-fallback.md) | A router that cannot get a key asks for those routes unsigned | A cut-off router loses none of 950,000 routes |
+| [retired-keys](retired-keys.md) | Routes under a retired key stay as unsigned ones; revoked signers are asked too | Four reproductions lose no route |
+| [withdrawn-keys](withdrawn-keys.md) | Views remember withdrawn keys for 90 days and carry retired ones | No revoked route returns behind a standard cache |
+
+## Rollover
+
+| Entry | Decision | Gain |
+|---|---|---|
+| [rollover-gates](rollover-gates.md) | A state machine of desired state, with drains in waves | One path for retry, restart and recovery; its simulation found five bugs |
+| [gate-evidence](gate-evidence.md) | Count only usable routes, with barriers per session | Four causes no longer hold a gate for nothing |
+| [bounded-gates](bounded-gates.md) | Deadlines for the stage gate, the purge and emergencies | Another member's stopped router cannot hold an emergency |
+| [gates-and-fallback](gates-and-fallback.md) | Gates wait where the fallback cannot help; count probes for the dry run | `complete` means that no route depends on the key |
+| [control-path-delays](control-path-delays.md) | Emergencies skip the batching pauses; less work per change | Emergencies in a row: 1.0 s to 0.2-0.4 s each |
+| [external-routers](external-routers.md) | The same state machine, with an explicit confirmation | Other vendors' routers roll without exporting a key |
+| [router-enrolment](router-enrolment.md) | An enrolment ends only on evidence of intent | An outdated configuration removes no router |
+
+## CAs and the ledger
+
+| Entry | Decision | Gain |
+|---|---|---|
+| [ledger](ledger.md) | The repository derives and enforces one list of final decisions | Appends take 6 ms, also after ten years |
+| [ca-ledger](ca-ledger.md) | CAs reconcile their state with the ledger on every pass | No takeover or restore undoes a decision; rollovers are as fast |
+| [key-report-from-the-ledger](key-report-from-the-ledger.md) | The report reads one summary of the ledger | Complete with every CA down; ten years in about 1 s |
+| [ca-lease](ca-lease.md) | A lease that the contender times, checked by replicas and routers | Standby CAs; a takeover in about a minute |
+| [member-record](member-record.md) | The rollover state, without private keys, is stored in the repository | Rollovers continue after the loss of a CA's host |
+| [ca-publication](ca-publication.md) | One end-entity key per hour; compact reports | A publication takes 1/18 of the CPU time |
+| [ca-publisher-isolation](ca-publisher-isolation.md) | ROAs are uploaded in the background and published by reference | A revocation under ROA load takes a median of 55 ms |
+| [prefix-removal](prefix-removal.md) | The trust anchor announces a removal before it publishes it | No other prefix loses its ROA |
+| [retained-origins](retained-origins.md) | The delta that revokes a member also publishes its last ROAs | No covered prefix is lost |
+| [member-revocation](member-revocation.md) | A revocation names the network, and reaches nodes through the repository | It works after a restore, and cuts the member's control |
+| [ca-key-replacement](ca-key-replacement.md) | New CA keys are derived, and old keys certify new ones | Standbys and old backups have the key; no route changes |
+| [tls-identity](tls-identity.md) | One root, and a name-constrained intermediate per member | Members issue their own credentials and cannot act as another |
+| [tls-revocation-by-subject](tls-revocation-by-subject.md) | CRL entries name a subject and a time | A revocation covers every host's certificates and survives file copies |
+
+## Repository
+
+| Entry | Decision | Gain |
+|---|---|---|
+| [raft-library](raft-library.md) | etcd's Raft, ReadIndex, and validation before the log | The simulation runs the shipped code; failover in 0.44 s |
+| [replica-recovery](replica-recovery.md) | A replica never trusts its disk at a start | No acknowledged write lost in 100,000 schedules with wipes and rollbacks |
+| [rrdp-history](rrdp-history.md) | RRDP files are rebuilt on request, and caches get one merged delta | One request per read; decoding from 42 to over 200 MB/s |
+| [slow-disks](slow-disks.md) | Keepalives during a write, and concurrent flushes in an emergency | Service with 0.7 s writes: 0 of 3 runs to 3 of 3 |
+
+## Cryptography
+
+| Entry | Decision | Gain |
+|---|---|---|
+| [p256-arithmetic](p256-arithmetic.md) | Batched table sums on AVX-512 IFMA | Verification about 44 and signing about 40 times as fast as `crypto/ecdsa` |
+| [p256-tables](p256-tables.md) | Tables grow with use, within one budget | 32 MiB gives 39 times, where 110 MiB gives 44 |
+| [p256-hints](p256-hints.md) | One equation verifies a batch of hinted signatures | 2.0 µs to 1.3 µs per signature |
+| [p256-vectors](p256-vectors.md) | An AVX2 backend, and packed rows for small batches | Without IFMA: verification 7.8 µs to 4.6, signing 6.4 µs to 2.6 |
+
+## Operator tools
+
+| Entry | Decision | Gain |
+|---|---|---|
+| [dashboard](dashboard.md) | Query each daemon in the background, and remove outdated results | One paused daemon no longer delays the page by 5 s |
+| [one-verdict](one-verdict.md) | `health` and the dashboard share one verdict | They cannot disagree |
+| [planner](planner.md) | Reachability on fixed edge sets instead of a BGP simulation | 100 of 1,105 routers chosen in 1.9 s |
+
+## Labs, checks and measurements
+
+| Entry | Decision | Gain |
+|---|---|---|
+| [lab-scale](lab-scale.md) | A loopback address per lab, and a supervisor per 256 nodes | 1,994 processes on one machine |
+| [fault-scenarios](fault-scenarios.md) | Faults act from outside the daemons, at a rollover's phases | Soaks of over 10,000 rollovers and 1,000 faults without a violation |
+| [audit](audit.md) | Check root causes strictly, and consequences by time window | Caught five planted bugs; the windows were since replaced |
+| [audit-attribution](audit-attribution.md) | Trace each exemption to an input of the lab | Catches routes dropped for 0.5 s beside a fault |
+| [independent-check](independent-check.md) | A second check from the wire, with scripted worst orderings | Found faults in restarts and recoveries that the audit had not |
+| [interoperability](interoperability.md) | One fabric for all third-party programs, in a network namespace | Found a next hop that BIRD discards |
+| [rolling-upgrade](rolling-upgrade.md) | Upgrade a whole lab in two orders, and read its logs for any loss | The upgrade guide is tested |
+| [benchmark-method](benchmark-method.md) | Time signed updates from outside, at a customer of each edge router | The system does not time itself |
+| [aged-tables](aged-tables.md) | Split sets by tagged prefix lists, in rounds | 0.5 stored signatures per route, where a fresh table has 0.02 |
+| [baseline](baseline.md) | The first complete version is the reference for tuning | Its storm took 148 s on 16 hosts, and v0.1.0's 11 s |
+| [federation-runs](federation-runs.md) | Run 1,700 routers at full size; balance hosts by signed routes | The worst key's emergency: 24.3 s to 13.5 s |
+| [figures-v0.1.0](figures-v0.1.0.md), with [its plot](scale-v0.1.0.svg) | Keep that release's published figures | The reference for v0.2.0's targets |
+
+## Model reviews
+
+| Entry | Subject | Result |
+|---|---|---|
+| [router-review](router-review.md) | The first router and table | Five defects fixed |
+| [router-core-review](router-core-review.md) | The redesigned core and compact re-signs | Five defects fixed, none with an unverified path in use |
+| [packed-review](packed-review.md) | The packed format, implemented again from the manual | Three faults fixed, none with a wrong route state |
+| [p256-review](p256-review.md) | The P-256 arithmetic and its bounds | No wrong result; signing now zeroes its buffers |
+| [p256-hints-review](p256-hints-review.md) | Hinted verification and the vector backends | No defect |
+| [replaced-tests-review](replaced-tests-review.md) | Every test and audit allowance changed since v0.2.0 | Three tightened; stricter tests found four faults |
