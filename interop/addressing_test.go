@@ -30,7 +30,8 @@ func (h *host) waitForPeerState(name, expected string) {
 func TestInternalSessionRunsBetweenLoopbacksBesideAnExternalOneOnALink(t *testing.T) {
 	t.Parallel()
 	router := newWorkspace(t).addHost("router")
-	core, provider := router.connectHost(router.addHost("core"), 1), router.connectHost(router.addHost("provider"), 2)
+	core := router.connectHost(router.addHost("core"), 1)
+	provider := router.connectHost(router.addHost("provider"), 2)
 	router.runIP("address add 198.18.200.2/32 dev lo", "route add "+internalLoopbackIP+" via 198.19.1.2")
 	core.runIP("address add "+internalLoopbackIP+"/32 dev lo", "route add 198.18.200.2 via 198.19.1.1")
 	core.startBIRDWith("10.0.0.2", "protocol static { ipv4; route "+remotePrefix+" blackhole; }\n"+formatBIRDPeer("pathseal", 64500,

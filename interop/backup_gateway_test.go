@@ -46,7 +46,8 @@ func TestLinkFailureMovesALargeTableWithoutWritingRoutes(t *testing.T) {
 	r := startBorderRouter(t, kernelSettings)
 	groups := r.loadTablesWithBackups()
 	r.checkGateways(groups, "198.19.1.2", "2001:db8:ff:1::2")
-	writeCount, last := r.fetchKernelWriteCount(), groups[len(groups)-1].prefixes[0]
+	writeCount := r.fetchKernelWriteCount()
+	last := groups[len(groups)-1].prefixes[0]
 	r.primary.runIP("link set dev router down")
 	r.customer.waitForRoute(last.String(), "64502")
 	r.checkGateways(groups, "198.19.2.2", "2001:db8:ff:2::2")
@@ -58,7 +59,8 @@ func TestLinkFailureMovesALargeTableWithoutWritingRoutes(t *testing.T) {
 	r.waitForRouteCount("metric", 0)
 	r.primary.runIP("link set dev router up")
 	r.backup.runIP("link set dev router up")
-	r.primary, r.backup = r.primary.dialRouter("198.19.1.1", 64501), r.backup.dialRouter("198.19.2.1", 64502)
+	r.primary = r.primary.dialRouter("198.19.1.1", 64501)
+	r.backup = r.backup.dialRouter("198.19.2.1", 64502)
 	r.checkGateways(r.loadTablesWithBackups(), "198.19.1.2", "2001:db8:ff:1::2")
 }
 

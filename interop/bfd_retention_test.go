@@ -56,7 +56,8 @@ func (h *host) startBFDResponder(flags byte) (stop func()) {
 func startRestartablePeer(t *testing.T) (router *host, peer, observer *mockPeer) {
 	t.Parallel()
 	router = newWorkspace(t).addHost("router")
-	peerHost, observerHost := router.connectHost(router.addHost("peer"), 1), router.connectHost(router.addHost("observer"), 2)
+	peerHost := router.connectHost(router.addHost("peer"), 1)
+	observerHost := router.connectHost(router.addHost("observer"), 2)
 	router.startRouter("10.0.0.1", formatPeer("peer", "198.19.1.2", 64501, "role = 'customer'\nbfd = true\nbfd_interval = '100ms'")+
 		formatPeer("observer", "198.19.2.2", 64502, "role = 'customer'"))
 	gracefulRestart := []byte{64, 6, 0, 120, 0, 1, 1, 0x80}

@@ -26,7 +26,8 @@ const (
 
 func TestBFDAndGTSMProtectLinksWithTheSameLinkLocalAddresses(t *testing.T) {
 	t.Parallel()
-	subject, settings := newWorkspace(t).addHost("subject"), ""
+	subject := newWorkspace(t).addHost("subject")
+	settings := ""
 	neighbours := []*host{subject.addHost("dialing"), subject.addHost("listening")}
 	for index, bird := range neighbours {
 		subject.addLink(bird)
@@ -95,7 +96,8 @@ func (h *host) startResigningChain(prefixCount int, birdPeer router.SessionConfi
 			for index := range settings.Peers {
 				peer := &settings.Peers[index]
 				// A next hop must not be an address of the receiver's host.
-				peer.Address, peer.NextHopIPv4 = getAddress(peer.Name), netip.MustParseAddr("192.0.2."+name[1:])
+				peer.Address = getAddress(peer.Name)
+				peer.NextHopIPv4 = netip.MustParseAddr("192.0.2." + name[1:])
 			}
 			if name == "r1" {
 				settings.Peers = append(settings.Peers, router.PeerConfig{SessionConfig: birdPeer})

@@ -32,7 +32,8 @@ func (w *workspace) startRTRClient() {
 	require.NoError(w.t, err)
 	ctx, cancel := context.WithCancel(w.t.Context())
 	command := w.createCommand(ctx, programRTRClient, "-k", "-p", "tcp", "127.0.0.1", cachePort)
-	command.Path, command.Args = stdbufPath, append([]string{"stdbuf", "--output=L"}, command.Args...)
+	command.Path = stdbufPath
+	command.Args = append([]string{"stdbuf", "--output=L"}, command.Args...)
 	w.superviseCommand(ctx, cancel, "rtrclient", command)
 }
 
@@ -43,7 +44,8 @@ func (w *workspace) readRTRClientRecords(t *testing.T) (current, withdrawn recor
 		if sign == "+" {
 			current = append(current, record)
 		} else {
-			current, withdrawn = slices.DeleteFunc(current, func(other string) bool { return other == record }), append(withdrawn, record)
+			current = slices.DeleteFunc(current, func(other string) bool { return other == record })
+			withdrawn = append(withdrawn, record)
 		}
 	}
 	parseNumber := func(digits string) uint32 {

@@ -142,7 +142,8 @@ func (f *fabric) connectOtherImplementations() {
 			for index := range settings.Peers {
 				peer := &settings.Peers[index]
 				peer.Address = network(slices.Index(routerNames, peer.Name)).getAddress() + ":" + bgpPort
-				peer.RouterID, peer.Passive = netip.Addr{}, false
+				peer.RouterID = netip.Addr{}
+				peer.Passive = false
 				peer.NextHopIPv6 = n.getIPv6NextHop()
 			}
 			if n == stayRTRNetwork {

@@ -27,7 +27,8 @@ type flow struct {
 }
 
 func startFlow(source, destination *host, sourceIP, destinationIP string) *flow {
-	f, target := &flow{workspace: source.workspace}, &net.UDPAddr{IP: net.ParseIP(destinationIP), Port: 9}
+	f := &flow{workspace: source.workspace}
+	target := &net.UDPAddr{IP: net.ParseIP(destinationIP), Port: 9}
 	defer destination.enterNamespace()()
 	f.receiver = testutil.Must(net.ListenUDP("udp", target))
 	require.NoError(f.t, f.receiver.SetReadBuffer(4<<20))
@@ -37,7 +38,8 @@ func startFlow(source, destination *host, sourceIP, destinationIP string) *flow 
 		for ; !f.isStopped.Load() && f.t.Context().Err() == nil; time.Sleep(time.Millisecond) {
 			_, _ = f.sender.WriteTo(binary.BigEndian.AppendUint64(nil, f.sentNumber.Add(1)), target) // An error counts as a loss.
 		}
-		_, _ = f.sender.Close(), f.receiver.Close()
+		_ = f.sender.Close()
+		_ = f.receiver.Close()
 	})
 	f.goroutines.Go(f.receiveDatagrams)
 	f.waitForDelivery()
@@ -51,7 +53,8 @@ func (f *flow) receiveDatagrams() {
 			f.lostCount = int(f.latestNumber.Load()-firstNumber+1) - f.receivedCount
 			return
 		}
-		number, latestNumber := binary.BigEndian.Uint64(buffer), f.latestNumber.Load()
+		number := binary.BigEndian.Uint64(buffer)
+		latestNumber := f.latestNumber.Load()
 		if firstNumber == 0 {
 			firstNumber = number
 		} else if number > latestNumber+1 {

@@ -96,7 +96,9 @@ func (h *host) runIP(commands ...string) {
 // addLink joins two hosts. At each, the interface has the other's name.
 func (h *host) addLink(other *host) {
 	veth := netlink.NewVeth(netlink.NewLinkAttrs())
-	veth.Name, veth.PeerName, veth.PeerNamespace = other.name, h.name, netlink.NsFd(other.namespace)
+	veth.Name = other.name
+	veth.PeerName = h.name
+	veth.PeerNamespace = netlink.NsFd(other.namespace)
 	require.NoError(h.t, h.netlink.LinkAdd(veth))
 	h.runIP("link set dev " + other.name + " up")
 	other.runIP("link set dev " + h.name + " up")

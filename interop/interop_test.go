@@ -39,7 +39,8 @@ func TestInteroperability(t *testing.T) {
 		records, _ := f.readRTRClientRecords(t)
 		return errors.Join(f.checkRolloversIdle(), f.checkRoutes(), checkRecords(records, fetchCacheRecords(t)))
 	})
-	countersBefore, startedAt := f.fetchRouterCounters(t), time.Now()
+	countersBefore := f.fetchRouterCounters(t)
+	startedAt := time.Now()
 	validator.diagnostics, validator.confirmedSets = "", nil
 	validator.compareWithCache(t)
 	rollovers := f.rollAllKeys(t, func() { validator.compareWithCache(t) })
@@ -71,7 +72,8 @@ func TestInteroperability(t *testing.T) {
 // rollAllKeys runs a scheduled rollover on every signing router at once, and calls poll until all are done.
 func (f *fabric) rollAllKeys(t *testing.T, poll func()) []api.Rollover {
 	networks := listSigningNetworks()
-	rollovers, results := make([]api.Rollover, len(networks)), make(chan error, len(networks))
+	rollovers := make([]api.Rollover, len(networks))
+	results := make(chan error, len(networks))
 	for index, n := range networks {
 		go func() {
 			output, err := f.tryProgram(programPathseal, "rollover", "start", n.getRouterName(), "--wait", "--json", "--lab", "lab")
@@ -139,7 +141,9 @@ func (f *fabric) checkNoLegacyUpdateSince(t *testing.T, startedAt time.Time) {
 // checkCoverage requires that the comparisons included a state in the middle of each rollover,
 // and that rpki-client followed the rollovers by deltas alone.
 func (c *rpkiClient) checkCoverage(t *testing.T, rollovers []api.Rollover) {
-	first, later, last := c.confirmedSets[0], c.confirmedSets[1:], c.confirmedSets[len(c.confirmedSets)-1]
+	first := c.confirmedSets[0]
+	later := c.confirmedSets[1:]
+	last := c.confirmedSets[len(c.confirmedSets)-1]
 	for _, rollover := range rollovers {
 		hasBothKeys := func(set recordSet) bool { return set.hasKey(rollover.OldSKI) && set.hasKey(rollover.NewSKI) }
 		if !first.hasKey(rollover.OldSKI) || !slices.ContainsFunc(later, hasBothKeys) || last.hasKey(rollover.OldSKI) || !last.hasKey(rollover.NewSKI) {

@@ -64,12 +64,15 @@ func BenchmarkKernelRepair(b *testing.B) {
 
 func measureKernelTable(b *testing.B, groups []routeGroup, installsBackups bool, startRouter func(*host) (isLoaded func() bool)) {
 	router := newWorkspace(b).addHost("router")
-	primaryHost, backupHost := router.connectHost(router.addHost("primary"), 1), router.connectHost(router.addHost("backup"), 2)
+	primaryHost := router.connectHost(router.addHost("primary"), 1)
+	backupHost := router.connectHost(router.addHost("backup"), 2)
 	isLoaded := startRouter(router)
-	primary, backup := primaryHost.dialRouter("198.19.1.1", 64501), backupHost.dialRouter("198.19.2.1", 64502)
+	primary := primaryHost.dialRouter("198.19.1.1", 64501)
+	backup := backupHost.dialRouter("198.19.2.1", 64502)
 	messages := encodeTable(groups, []uint32{64501}, "198.19.1.2", "2001:db8:ff:1::2")
 	installTime := router.timeKernelChange(groups, "primary", func() { primary.sendMessages(messages) })
-	messages, startedAt := encodeTable(groups, []uint32{64502, 64502}, "198.19.2.2", "2001:db8:ff:2::2"), time.Now()
+	messages = encodeTable(groups, []uint32{64502, 64502}, "198.19.2.2", "2001:db8:ff:2::2")
+	startedAt := time.Now()
 	backup.sendMessages(messages)
 	waitForValue(router.workspace, "whether the second table is loaded", true, isLoaded)
 	if installsBackups {
@@ -78,7 +81,8 @@ func measureKernelTable(b *testing.B, groups []routeGroup, installsBackups bool,
 	}
 	failoverTime := router.timeKernelChange(groups, "backup", func() { primaryHost.runIP("link set dev router down") })
 	primaryHost.runIP("link set dev router up")
-	primary, messages = primaryHost.dialRouter("198.19.1.1", 64501), encodeTable(groups, []uint32{64501}, "198.19.1.2", "2001:db8:ff:1::2")
+	primary = primaryHost.dialRouter("198.19.1.1", 64501)
+	messages = encodeTable(groups, []uint32{64501}, "198.19.1.2", "2001:db8:ff:1::2")
 	returnTime := router.timeKernelChange(groups, "primary", func() { primary.sendMessages(messages) })
 	b.ReportMetric(returnTime.Seconds(), "return-s")
 	b.ReportMetric(0, "ns/op")

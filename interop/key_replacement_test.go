@@ -55,7 +55,8 @@ func joinConnections(first, second net.Conn) {
 // checkAuthorities applies Routinator's default rule to every URI in the files under directory:
 // no port, no IP address and no localhost.
 func checkAuthorities(t *testing.T, directory string) {
-	uriCount, pattern := 0, regexp.MustCompile(`(?:https|rsync)://([^/\s]+)/`)
+	uriCount := 0
+	pattern := regexp.MustCompile(`(?:https|rsync)://([^/\s]+)/`)
 	require.NoError(t, filepath.WalkDir(directory, func(path string, _ os.DirEntry, err error) error {
 		if slices.Contains([]string{".tal", ".cer", ".mft", ".roa"}, filepath.Ext(path)) {
 			for _, match := range pattern.FindAllStringSubmatch(readFile(t, path), -1) {

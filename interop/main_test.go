@@ -26,7 +26,9 @@ func TestMain(m *testing.M) {
 	}
 	runtime.LockOSThread() // Pdeathsig refers to the thread that started the child.
 	child := exec.CommandContext(context.Background(), "/proc/self/exe", os.Args[1:]...)
-	child.Env, child.Stdout, child.Stderr = append(os.Environ(), namespaceVariable+"=1"), os.Stdout, os.Stderr
+	child.Env = append(os.Environ(), namespaceVariable+"=1")
+	child.Stdout = os.Stdout
+	child.Stderr = os.Stderr
 	attributes := &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNET, Pdeathsig: unix.SIGKILL}
 	if userID, groupID := os.Geteuid(), os.Getegid(); userID != 0 {
 		attributes.Cloneflags |= unix.CLONE_NEWUSER

@@ -194,7 +194,8 @@ func (n *mixedNetwork) measureFlows(action func()) (lostCount int, longestOutage
 	action()
 	for _, flow := range flows {
 		flow.stopFlow()
-		lostCount, longestOutage = lostCount+flow.lostCount, max(longestOutage, flow.longestOutage)
+		lostCount += flow.lostCount
+		longestOutage = max(longestOutage, flow.longestOutage)
 	}
 	return lostCount, longestOutage
 }

@@ -42,7 +42,8 @@ func (h *host) dialRouter(address string, asn uint32, capabilities ...byte) *moc
 	open := append([]byte{4, high, low, 0, 0, 10, 1, high, low, byte(2 + len(capabilities)), 2, byte(len(capabilities))}, capabilities...)
 	var reader *bufio.Reader
 	testutil.WaitForSuccess(h.t, convergenceTimeout, func() (err error) {
-		if p.connection, err = net.Dial("tcp", net.JoinHostPort(address, "179")); err != nil {
+		p.connection, err = net.Dial("tcp", net.JoinHostPort(address, "179"))
+		if err != nil {
 			return err
 		}
 		reader = bufio.NewReaderSize(p.connection, 1<<16)

@@ -49,8 +49,10 @@ func startBorderRouter(t *testing.T, settings string) *borderRouter {
 		formatPeer("backup", "198.19.2.2", 64502, `role = "provider"`) + formatPeer("customer", "198.19.3.2", 64503, `role = "customer"`) +
 		formatPeer("internal", "198.19.4.2", 64500)
 	r.startRouter("10.0.0.1", r.settings)
-	r.primary, r.backup = hosts[0].dialRouter("198.19.1.1", 64501), hosts[1].dialRouter("198.19.2.1", 64502)
-	r.customer, r.internal = hosts[2].dialRouter("198.19.3.1", 64503), hosts[3].dialRouter("198.19.4.1", 64500)
+	r.primary = hosts[0].dialRouter("198.19.1.1", 64501)
+	r.backup = hosts[1].dialRouter("198.19.2.1", 64502)
+	r.customer = hosts[2].dialRouter("198.19.3.1", 64503)
+	r.internal = hosts[3].dialRouter("198.19.4.1", 64500)
 	return r
 }
 

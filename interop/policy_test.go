@@ -62,7 +62,8 @@ func (g *routeGroup) varyAttributes(random *rand.Rand) {
 // compareTransitPolicy splits a table among three peers, and requires that each of the four peers
 // gets the same routes and attributes from both routers.
 func compareTransitPolicy(t testing.TB, seed uint64, routeCount int) (pathsealSeconds, birdSeconds float64) {
-	random, tables := rand.New(rand.NewPCG(seed, 0)), make([][]routeGroup, 3)
+	random := rand.New(rand.NewPCG(seed, 0))
+	tables := make([][]routeGroup, 3)
 	for _, group := range generateTable(random, routeCount, drawVariedPrefix) {
 		group.varyAttributes(random)
 		sender := []int{1, 2, 2, 2, 0}[min(random.IntN(15), 4)]

@@ -90,9 +90,11 @@ func (w *workspace) createCommand(ctx context.Context, program string, arguments
 		program = filepath.Join(w.toolsDirectory, program)
 	}
 	command := exec.CommandContext(ctx, program, arguments...)
-	command.Dir, command.SysProcAttr = w.directory, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.Dir = w.directory
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	command.Env = []string{"HOME=" + w.directory, "LD_LIBRARY_PATH=" + strings.Join(libraryDirectories, ":")}
-	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, 10*time.Second
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command.WaitDelay = 10 * time.Second
 	return command
 }
 

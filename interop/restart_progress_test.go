@@ -16,12 +16,14 @@ func TestRoutesOfARestartedPeerStayWhileItsTableArrives(t *testing.T) {
 	t.Parallel()
 	const restartTime, routeCount = 2 * time.Second, 60
 	router := newWorkspace(t).addHost("router")
-	peerHost, observerHost := router.connectHost(router.addHost("peer"), 1), router.connectHost(router.addHost("observer"), 2)
+	peerHost := router.connectHost(router.addHost("peer"), 1)
+	observerHost := router.connectHost(router.addHost("observer"), 2)
 	router.startRouter("10.0.0.1", "restart_time = '"+restartTime.String()+"'\n"+
 		formatPeer("peer", "198.19.1.2", 64501, "role = 'customer'")+formatPeer("observer", "198.19.2.2", 64502, "role = 'customer'"))
 	formatPrefix := func(index int) string { return fmt.Sprintf("198.18.%d.0/24", 100+index) }
 	gracefulRestart := []byte{64, 6, 0, byte(restartTime / time.Second), 0, 1, 1, 0x80}
-	peer, observer := peerHost.dialRouter("198.19.1.1", 64501, gracefulRestart...), observerHost.dialRouter("198.19.2.1", 64502)
+	peer := peerHost.dialRouter("198.19.1.1", 64501, gracefulRestart...)
+	observer := observerHost.dialRouter("198.19.2.1", 64502)
 	for index := range routeCount {
 		peer.announceRoute(formatPrefix(index), "198.19.1.2", bgp.Attributes{})
 	}
@@ -43,7 +45,8 @@ func TestRestartedRouterAdvertisesWithoutAShutDownOrDeadPeer(t *testing.T) {
 	r.runCommand(nil, "peer shutdown router backup")
 	r.stopProcess()
 	r.startProcess(r.name, r.binary, "router", "run", "--config", r.writeRouterConfig("10.0.0.1", r.settings))
-	primary, customer := r.primary.dialRouter("198.19.1.1", 64501), r.customer.dialRouter("198.19.3.1", 64503)
+	primary := r.primary.dialRouter("198.19.1.1", 64501)
+	customer := r.customer.dialRouter("198.19.3.1", 64503)
 	primary.announceRoute(remotePrefix, "198.19.1.2", bgp.Attributes{})
 	customer.waitForRoute(remotePrefix, "64501")
 }

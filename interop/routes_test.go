@@ -41,7 +41,9 @@ func (f *fabric) checkRoutesTo(n, origin network, signingKeys map[network]model.
 	if n == origin {
 		return nil
 	}
-	hops, state, originState := n.listHopsTo(origin), "valid", "valid"
+	hops := n.listHopsTo(origin)
+	state := "valid"
+	originState := "valid"
 	if slices.ContainsFunc(hops, network.isLegacy) {
 		state = "unsigned"
 	}
@@ -52,7 +54,8 @@ func (f *fabric) checkRoutesTo(n, origin network, signingKeys map[network]model.
 	for _, hop := range hops {
 		expected := api.RouteHop{ASN: hop.getASN(), Count: 1, Result: "unsigned"}
 		if state == "valid" {
-			expected.SKI, expected.Result = signingKeys[hop], "verified"
+			expected.SKI = signingKeys[hop]
+			expected.Result = "verified"
 		}
 		expectedHops = append(expectedHops, expected)
 	}

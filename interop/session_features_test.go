@@ -177,10 +177,12 @@ func TestRouteServerWithoutItsSettingIsCountedAndAlarmed(t *testing.T) {
 func TestBlackholeRouteDiscardsTrafficAndStaysInTheNetwork(t *testing.T) {
 	t.Parallel()
 	router := newWorkspace(t).addHost("router")
-	customerHost, providerHost := router.connectHost(router.addHost("customer"), 1), router.connectHost(router.addHost("provider"), 2)
+	customerHost := router.connectHost(router.addHost("customer"), 1)
+	providerHost := router.connectHost(router.addHost("provider"), 2)
 	router.startRouter("10.0.0.1", kernelSettings+formatPeer("provider", "198.19.2.2", 64502, `role = "provider"`)+
 		formatPeer("customer", "198.19.1.2", 64501, `role = "customer"`, "accept_blackhole = true", "import_allow = ['"+remotePrefix+"']"))
-	customer, provider := customerHost.dialRouter("198.19.1.1", 64501), providerHost.dialRouter("198.19.2.1", 64502)
+	customer := customerHost.dialRouter("198.19.1.1", 64501)
+	provider := providerHost.dialRouter("198.19.2.1", 64502)
 	customer.announceRoute(remoteAddress+"/32", "198.19.1.2", bgp.Attributes{Transitive: bgp.ReplaceCommunityValues(nil, 4, []byte{0xff, 0xff, 2, 0x9a})})
 	customer.announceRoute(remotePrefix, "198.19.1.2", bgp.Attributes{})
 	provider.waitForRoute(remotePrefix, "64501")

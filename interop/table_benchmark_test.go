@@ -77,7 +77,8 @@ func (h *host) measureListing(b *testing.B, name, program string, arguments ...s
 	command := h.createCommand(b.Context(), program, arguments...)
 	scanner := bufio.NewScanner(testutil.Must(command.StdoutPipe()))
 	scanner.Buffer(make([]byte, 1<<16), 1<<20)
-	startedAt, startSeconds := time.Now(), h.readCPUSeconds()
+	startedAt := time.Now()
+	startSeconds := h.readCPUSeconds()
 	require.NoError(b, command.Start())
 	client := testutil.Must(procfs.NewProc(command.Process.Pid))
 	var routeCount int
@@ -93,7 +94,8 @@ func (h *host) measureListing(b *testing.B, name, program string, arguments ...s
 		}
 	}
 	require.NoError(b, command.Wait())
-	elapsed, clientTime := time.Since(startedAt), command.ProcessState.UserTime()+command.ProcessState.SystemTime()
+	elapsed := time.Since(startedAt)
+	clientTime := command.ProcessState.UserTime() + command.ProcessState.SystemTime()
 	require.Equal(b, fullTableSize, routeCount)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(elapsed.Seconds(), name+"-s")
@@ -155,7 +157,8 @@ func comparePathRules(t testing.TB, seed uint64, routeCount int) (pathseal, bird
 	birdSettings := importFilter + exportFilter +
 		formatBIRDPeer("provider", 64500, "198.19.1.2", 64501, "passive;"+formatBIRDChannels("import filter inbound; export none;"))
 	for index := range pathCustomerCount {
-		name, address := fmt.Sprint("customer", index), fmt.Sprintf("198.19.%d.2", index+2)
+		name := fmt.Sprint("customer", index)
+		address := fmt.Sprintf("198.19.%d.2", index+2)
 		settings += formatPeer(name, address, 64502+index, "role = 'customer'", "export_policies = ['outbound']")
 		channels := "passive;" + formatBIRDChannels("import none; export filter outbound;")
 		birdSettings += formatBIRDPeer(name, 64500, address, 64502+index, channels)
@@ -191,7 +194,8 @@ func runPathRules(t testing.TB, groups []routeGroup, startRouter func(*host), ha
 	defer router.stopProcess()
 	provider := providerHost.dialRouter("198.19.1.1", 64501)
 	messages := encodeTable(groups, []uint32{64501}, "198.19.1.2", "2001:db8:ff:1::2")
-	startedAt, startSeconds := time.Now(), router.readCPUSeconds()
+	startedAt := time.Now()
+	startSeconds := router.readCPUSeconds()
 	provider.sendMessages(messages)
 	testutil.WaitUntil(t, testTimeout, "the last route has arrived", func() bool { return hasLastRoute(router) })
 	cost.importTime = time.Since(startedAt)

@@ -22,10 +22,12 @@ type routeGroup struct {
 // generateTable returns routeCount distinct prefixes in random order, a fifth of them IPv6, in groups of 1 to 9.
 func generateTable(random *rand.Rand, routeCount int, drawPrefix func(*rand.Rand, bgp.Family) bgp.Prefix) (groups []routeGroup) {
 	for isUsed := map[bgp.Prefix]bool{}; len(isUsed) < routeCount; {
-		group, family := routeGroup{}, bgp.Family(random.IntN(5)/4)
+		group := routeGroup{}
+		family := bgp.Family(random.IntN(5) / 4)
 		for size := 1 + random.IntN(9); len(group.prefixes) < size && len(isUsed) < routeCount; {
 			if prefix := drawPrefix(random, family); !isUsed[prefix] {
-				isUsed[prefix], group.prefixes = true, append(group.prefixes, prefix)
+				isUsed[prefix] = true
+				group.prefixes = append(group.prefixes, prefix)
 			}
 		}
 		for range 2 + random.IntN(4) {

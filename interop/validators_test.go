@@ -165,7 +165,8 @@ func (v *standardValidators) validateRepository(t *testing.T) (records recordSet
 		command.SysProcAttr.Credential = &syscall.Credential{Uid: unprivilegedID, Gid: unprivilegedID}
 	}
 	diagnostics, err := command.CombinedOutput()
-	if v.diagnostics += string(diagnostics); err != nil {
+	v.diagnostics += string(diagnostics)
+	if err != nil {
 		t.Fatalf("rpki-client: %v\n%s", err, diagnostics)
 	}
 	var output struct {
@@ -190,7 +191,9 @@ func (v *standardValidators) validateRepository(t *testing.T) (records recordSet
 // and requires its result to equal that of the reference cache.
 func (c *rpkiClient) compareWithCache(t *testing.T) {
 	testutil.WaitForSuccess(t, testTimeout, func() error {
-		position, expected, actual := c.refreshCache(t), fetchCacheRecords(t), c.validateRepository(t)
+		position := c.refreshCache(t)
+		expected := fetchCacheRecords(t)
+		actual := c.validateRepository(t)
 		if latest := c.refreshCache(t); latest != position {
 			return fmt.Errorf("the repository advanced from %+v to %+v during the run", position, latest)
 		}

@@ -57,7 +57,8 @@ type testMutant struct {
 
 // writeOverlay writes the edited files, and returns a file for "go build -overlay".
 func writeOverlay(t *testing.T, edits []edit) string {
-	directory, replacements := t.TempDir(), map[string]string{}
+	directory := t.TempDir()
+	replacements := map[string]string{}
 	for index, e := range edits {
 		path, err := filepath.Abs(filepath.Join("../internal", e.file))
 		require.NoError(t, err)
@@ -121,7 +122,8 @@ func TestAuditPassesOnTheUnmodifiedBuild(t *testing.T) {
 func TestAuditFailsOnEachMutant(t *testing.T) {
 	skipWithoutLabs(t)
 	for _, m := range slices.Concat(mutants, packedMutants) {
-		binary, overlay := filepath.Join(t.TempDir(), "pathseal"), writeOverlay(t, m.edits)
+		binary := filepath.Join(t.TempDir(), "pathseal")
+		overlay := writeOverlay(t, m.edits)
 		buildOnce := sync.OnceValue(func() error { return labtest.BuildBinary(binary, "-overlay", overlay) })
 		for _, format := range m.listFormats() {
 			t.Run(m.name+"/"+format, func(t *testing.T) {

@@ -34,7 +34,8 @@ func TestAlarmsOfAFullDiskClearOnceItHasSpace(t *testing.T) {
 
 func TestMissingRouterCommandIsNamedAfterARestore(t *testing.T) {
 	m := startPublishingMember(t)
-	commandPath, configPath := filepath.Join(t.TempDir(), "switch-edge"), m.ResolvePath(m.node.ConfigFile)
+	commandPath := filepath.Join(t.TempDir(), "switch-edge")
+	configPath := m.ResolvePath(m.node.ConfigFile)
 	require.NoError(t, os.WriteFile(commandPath, []byte("#!/bin/sh\n"), 0o700))
 	editSettings(m.testLab, m.node, func(settings *ca.Config) {
 		settings.Routers = append(settings.Routers, ca.RouterConfig{Name: "edge", External: true, SwitchCommand: config.Path(commandPath)})

@@ -84,7 +84,8 @@ func TestCAKeysAreReplacedWhileEachRoleFails(t *testing.T) {
 		for _, name := range []string{"64500", "trust-anchor"} {
 			t.Run(name+"/"+kind, func(t *testing.T) {
 				t.Parallel()
-				lab, finished := startLab(t, kind == "crashes", "--roas"), make(chan error, 1)
+				lab := startLab(t, kind == "crashes", "--roas")
+				finished := make(chan error, 1)
 				command := exec.CommandContext(t.Context(), labtest.GetBinary(t), "lab", "run", lab.Directory, "--events", writeCAKeyScenario(t, faults))
 				var output []byte
 				go func() {
@@ -148,7 +149,8 @@ func TestOverlappingCAKeyRolloversResumeAfterDiskLossAndTouchNoRoute(t *testing.
 func TestStandbyCAContinuesAKeyRollover(t *testing.T) {
 	t.Parallel()
 	lab := initLab(t, true, "--roas", "--standby-cas")
-	original, configPath := inventory.GetNetworkDirectory(64500), lab.ResolvePath(lab.FindNode("ca:64500-standby").ConfigFile)
+	original := inventory.GetNetworkDirectory(64500)
+	configPath := lab.ResolvePath(lab.FindNode("ca:64500-standby").ConfigFile)
 	require.NoError(t, os.CopyFS(lab.ResolvePath(original+"-standby"), os.DirFS(lab.ResolvePath(original))))
 	configText := strings.ReplaceAll(string(testutil.Must(os.ReadFile(configPath))), original+"/", original+"-standby/")
 	require.NoError(t, os.WriteFile(configPath, []byte(configText), 0o600))

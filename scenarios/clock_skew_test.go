@@ -40,7 +40,8 @@ func buildSkewedBinary(t *testing.T) string {
 		t.Skip("go build -overlay requires a toolchain outside the module cache")
 	}
 	const clockRead = "sec, nsec, mono := runtimeNow()"
-	timePath, directory := filepath.Join(environment.GOROOT, "src/time/time.go"), t.TempDir()
+	timePath := filepath.Join(environment.GOROOT, "src/time/time.go")
+	directory := t.TempDir()
 	timeSource := strings.Replace(string(testutil.Must(os.ReadFile(timePath))), clockRead, clockRead+"; sec += OffsetSeconds", 1)
 	writeFile := func(name, text string) string {
 		path := filepath.Join(directory, name)
@@ -87,7 +88,8 @@ func TestRolloversWithClocksTenMinutesApart(t *testing.T) {
 		if first.StartedAt.Sub(second.StartedAt) < clockLag/2 {
 			t.Fatalf("the CAs' clocks are not skewed: the rollovers started at %v and %v", first.StartedAt, second.StartedAt)
 		}
-		expected, actual := before.SumCounters(), client.GetStatus(t.Context()).SumCounters()
+		expected := before.SumCounters()
+		actual := client.GetStatus(t.Context()).SumCounters()
 		if actual.BestChanges != expected.BestChanges || actual.ResignsReceived == expected.ResignsReceived || first.Overridden || second.Overridden {
 			t.Errorf("the rollovers %+v and %+v changed the counters from %+v to %+v", first, second, expected, actual)
 		}

@@ -75,7 +75,8 @@ func TestEmergencyContinuesWhileResignsAreSentToASlowPeer(t *testing.T) {
 
 	peer.messageDelay.Store(int64(time.Millisecond))
 	defer peer.messageDelay.Store(0)
-	id, reason := lab.startRollover("--emergency"), ""
+	id := lab.startRollover("--emergency")
+	reason := ""
 	result := lab.waitForRollover(id, "the drain has ended", func(rollover api.Rollover) bool {
 		if len(rollover.Holdouts) == 1 && rollover.Holdouts[0].Cause == api.CauseSlowSession {
 			reason = rollover.Holdouts[0].Reason

@@ -62,14 +62,18 @@ func startExternalRouter(t *testing.T) *externalRouter {
 		SwitchCommand:  r.writeScript("switch", fmt.Sprintf(`cp next.pem key.pem; %q config reload router "$PATHSEAL_ROUTER" --lab %q`, labtest.GetBinary(t), r.Directory)),
 		StopCommand:    r.writeScript("stop", `touch "stopped-$PATHSEAL_SKI"`),
 	}
-	expectedRoutes, requestPath, keyPath := getRouteSummary(t, r.Inventory, "r5"), r.createRequest(), filepath.Join(r.directory, "key.pem")
+	expectedRoutes := getRouteSummary(t, r.Inventory, "r5")
+	requestPath := r.createRequest()
+	keyPath := filepath.Join(r.directory, "key.pem")
 	require.NoError(t, os.Rename(filepath.Join(r.directory, "next.pem"), keyPath))
-	cacheNode, address := r.FindNode("cache:64502"), r.allocateAddress()
+	cacheNode := r.FindNode("cache:64502")
+	address := r.allocateAddress()
 	r.killNode(r.router)
 	r.killNode(cacheNode)
 	editSettings(r.testLab, cacheNode, func(settings *cache.Config) { settings.TCPListen = address })
 	editSettings(r.testLab, r.router, func(settings *router.Config) {
-		settings.SigningKeyFile, settings.Caches = config.Path(keyPath), []view.CacheConfig{{Address: address, Transport: "tcp"}}
+		settings.SigningKeyFile = config.Path(keyPath)
+		settings.Caches = []view.CacheConfig{{Address: address, Transport: "tcp"}}
 	})
 	r.reloadCA(ca.RouterConfig{Name: "r4", External: true})
 	r.startNode(cacheNode)

@@ -84,7 +84,8 @@ func TestChainOfCutOffRoutersKeepsRoutesAndRejectsForgeries(t *testing.T) {
 func checkChainOfCutOffRouters(t *testing.T, formatFlag string) {
 	star := startStar(t, true, formatFlag)
 	stopWatching := star.watchRoutes("b", "b2", "c", "d", "e", "l")
-	healFirst, healOthers := star.cutConnections(inventory.KindRTR, "router:b"), star.cutConnections(inventory.KindRTR, "router:c", "router:b2")
+	healFirst := star.cutConnections(inventory.KindRTR, "router:b")
+	healOthers := star.cutConnections(inventory.KindRTR, "router:c", "router:b2")
 	star.rollKey("a", "--emergency", "--all-keys")
 	star.waitForBest(starUnsigned, "b", "b2", "c", "d", "e")
 	healFirst()

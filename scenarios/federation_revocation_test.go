@@ -16,7 +16,9 @@ import (
 
 func TestFederationRevokesOneKeyWhileItsMembersCAIsDown(t *testing.T) {
 	m := startPublishingMember(t)
-	before, keyCount, routes := m.getRouterStatus("r4"), m.getCacheStatus().KeyCount, getRouteSummary(t, m.Inventory, "r5")
+	before := m.getRouterStatus("r4")
+	keyCount := m.getCacheStatus().KeyCount
+	routes := getRouteSummary(t, m.Inventory, "r5")
 	anchor := m.FindNode(inventory.TrustAnchorID)
 	err := m.Post(t.Context(), anchor, api.PathKeyRevoke, api.KeyRevocation{KeyID: model.KeyID{SKI: model.SKI{1}}}, nil)
 	require.Equal(t, http.StatusNotFound, httpapi.GetStatus(err))

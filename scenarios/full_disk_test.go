@@ -22,7 +22,8 @@ import (
 type smallDisk string
 
 func mountSmallDisk(t *testing.T, lab *inventory.Inventory, id string) smallDisk {
-	directory, copied := lab.ResolvePath(lab.FindNode(id).DataDirectory), t.TempDir()
+	directory := lab.ResolvePath(lab.FindNode(id).DataDirectory)
+	copied := t.TempDir()
 	require.NoError(t, errors.Join(os.MkdirAll(directory, 0o700), exec.Command("cp", "-a", directory+"/.", copied).Run()))
 	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "size=16m,mode=700"); errors.Is(err, os.ErrPermission) {
 		t.Skip("mounting a tmpfs requires CAP_SYS_ADMIN")

@@ -40,7 +40,8 @@ func TestKeyReportCoversEveryMemberWithTheirCAsDownOrWiped(t *testing.T) {
 	for range 20 {
 		labtest.RunJSON(t, nil, "rollover", "start", "umea-1", "--wait", "--lab", m.Directory)
 	}
-	client, authority := supervisor.NewClient(m), testutil.Must(m.GetCA(newKey.ASN))
+	client := supervisor.NewClient(m)
+	authority := testutil.Must(m.GetCA(newKey.ASN))
 	require.NoError(t, client.KillNodes(t.Context(), authority))
 	require.NoError(t, errors.Join(client.WipeData(t.Context(), authority), os.Remove(m.ResolvePath(authority.EventLog))))
 	require.NoError(t, client.StartNodes(t.Context(), authority))

@@ -71,7 +71,8 @@ func (l *testLab) editConfig(id, text, replacement string) {
 
 // recordFault records the start of a fault, and returns the function that records its end.
 func (l *testLab) recordFault(record inventory.FaultRecord) (end func()) {
-	record.ID, record.Phase = fmt.Sprint(record.Type, "-", time.Now().UnixNano()), inventory.FaultStart
+	record.ID = fmt.Sprint(record.Type, "-", time.Now().UnixNano())
+	record.Phase = inventory.FaultStart
 	require.NoError(l.t, l.AppendFault(record))
 	record.Phase = inventory.FaultEnd
 	return func() { require.NoError(l.t, l.AppendFault(record)) }

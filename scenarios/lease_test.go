@@ -26,7 +26,8 @@ import (
 // startReplacement runs a second CA of the member, with an empty data directory, outside the supervisor.
 func (m publishingMember) startReplacement() publishingMember {
 	listener := testutil.Must(net.Listen("tcp", net.JoinHostPort(m.node.Host, "0")))
-	node, configPath := *m.node, m.ResolvePath(m.node.ConfigFile)
+	node := *m.node
+	configPath := m.ResolvePath(m.node.ConfigFile)
 	node.APIAddress = listener.Addr().String()
 	require.NoError(m.t, listener.Close())
 	settings := strings.NewReplacer(m.node.APIAddress, node.APIAddress, "'data'", "'replacement'", "events.jsonl", "replacement.jsonl").
@@ -66,7 +67,8 @@ func TestRepositoryRefusesASupersededCA(t *testing.T) {
 
 func TestEmergencyFinishesOnTheStandbyWhileTheFirstCAIsDead(t *testing.T) {
 	m := startPublishingMember(t, "--standby-cas")
-	standby, leakedSKI := m.FindNode("ca:64502-standby"), getRolloverStatus(t, m.Inventory, "r4").ActiveSKI
+	standby := m.FindNode("ca:64502-standby")
+	leakedSKI := getRolloverStatus(t, m.Inventory, "r4").ActiveSKI
 	runAsOperator := func(output any, arguments ...string) {
 		labtest.RunJSON(t, output, append(arguments,
 			"--server", m.node.APIAddress+","+standby.APIAddress, "--credentials", m.GetOperatorDirectory(64502))...)
@@ -180,7 +182,8 @@ func requireKeyIsRevoked(t *testing.T, keys []api.Key, ski model.SKI) {
 
 func TestStandbyWithOutdatedROAsWarnsAndKeepsThePublishedOnes(t *testing.T) {
 	m := startPublishingMember(t, "--standby-cas")
-	initialCount, standby := m.getCacheStatus().ROACount, publishingMember{m.testLab, m.FindNode("ca:64502-standby")}
+	initialCount := m.getCacheStatus().ROACount
+	standby := publishingMember{m.testLab, m.FindNode("ca:64502-standby")}
 	m.extendConfig("", "[[roa]]\nprefix = '10.2.0.128/25'")
 	require.NoError(t, m.reloadConfig())
 	m.waitForROACount(initialCount + 1)

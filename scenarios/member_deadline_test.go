@@ -26,7 +26,8 @@ func (l *memberLab) runEmergencyUntilPurge(flags ...string) (progress string, ro
 	for !strings.Contains(progress, "r4: purge") && lines.Scan() {
 		progress += lines.Text() + "\n"
 	}
-	_, _ = command.Process.Kill(), command.Wait()
+	_ = command.Process.Kill()
+	_ = command.Wait()
 	status := getRolloverStatus(l.t, l.Inventory, "r4")
 	if status.Current == nil {
 		return progress, status.Last

@@ -86,7 +86,9 @@ func (l *memberLab) startSecondCA() []string {
 	var settings ca.Config
 	require.NoError(l.t, config.Load(l.ResolvePath(l.ca.ConfigFile), &settings))
 	directory := l.t.TempDir()
-	settings.APIListen, settings.DataDirectory, settings.EventLogFile = l.allocateAddress(), "data", ""
+	settings.APIListen = l.allocateAddress()
+	settings.DataDirectory = "data"
+	settings.EventLogFile = ""
 	require.NoError(l.t, config.Write(filepath.Join(directory, "ca.toml"), &settings))
 	process := exec.CommandContext(l.t.Context(), labtest.GetBinary(l.t), "ca", "run", "--config", filepath.Join(directory, "ca.toml"))
 	require.NoError(l.t, process.Start())
@@ -118,7 +120,8 @@ func TestSupersededCACannotUndoAQuarantine(t *testing.T) {
 func (l *memberLab) startKeyLosingRouter() (deliveryCount *atomic.Int32) {
 	l.killNode(l.router)
 	credentials := testutil.Must(identity.Load(identity.NewFiles(filepath.Join(filepath.Dir(l.ResolvePath(l.router.ConfigFile)), "tls"))))
-	mux, deliveryCount := httpapi.NewMux(credentials), new(atomic.Int32)
+	mux := httpapi.NewMux(credentials)
+	deliveryCount = new(atomic.Int32)
 	httpapi.HandleJSON(mux, api.PathSigningKey, httpapi.AllowRead, func(_ *http.Request, activation api.KeyActivation) (status api.SigningKeyStatus, err error) {
 		parsed, _ := x509.ParsePKCS8PrivateKey(activation.PrivateKey)
 		if key, isDelivery := parsed.(*ecdsa.PrivateKey); isDelivery {

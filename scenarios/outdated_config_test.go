@@ -40,7 +40,8 @@ func TestOutdatedConfigurationKeepsARouterEnrolled(t *testing.T) {
 	for name, nodeID := range map[string]string{"takeover": "ca:64502-standby", "restart": "ca:64502"} {
 		t.Run(name, func(t *testing.T) {
 			first := startPublishingMember(t, "--standby-cas")
-			outdated, ski := publishingMember{first.testLab, first.FindNode(nodeID)}, getRolloverStatus(t, first.Inventory, "r4").ActiveSKI
+			outdated := publishingMember{first.testLab, first.FindNode(nodeID)}
+			ski := getRolloverStatus(t, first.Inventory, "r4").ActiveSKI
 			outdated.deleteRouterTable()
 			outdated.restartCA()
 			if outdated.node != first.node {
@@ -77,7 +78,8 @@ func TestIntendedRemovalRevokesARoutersKeys(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := startPublishingMember(t)
-			ski, initialCount := getRolloverStatus(t, m.Inventory, "r4").ActiveSKI, m.getCacheStatus().KeyCount
+			ski := getRolloverStatus(t, m.Inventory, "r4").ActiveSKI
+			initialCount := m.getCacheStatus().KeyCount
 			removeRouter(m)
 			require.NoError(t, m.supervisor.KillNodes(t.Context(), m.FindNode("router:r4")))
 			m.waitForKeyState(ski, api.KeyRevoked)

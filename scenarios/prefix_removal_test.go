@@ -37,7 +37,8 @@ func checkPrefixRemoval(t *testing.T, client *publication.Client) bool {
 
 func TestPrefixRemovalWaitsUntilNoOtherPrefixSharesItsROA(t *testing.T) {
 	m := startPublishingMember(t)
-	anchor, client := publishingMember{m.testLab, m.FindNode("ca:ta")}, m.newPublicationClient()
+	anchor := publishingMember{m.testLab, m.FindNode("ca:ta")}
+	client := m.newPublicationClient()
 	payloadCount := m.startPrefixRemoval()
 	testutil.WaitUntil(t, labTimeout, "the removal is pending", func() bool {
 		return !checkPrefixRemoval(t, client) && hasAlarm(t, m.Inventory, anchor.node.ID, "prefix_removal_pending")

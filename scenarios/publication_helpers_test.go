@@ -40,7 +40,9 @@ func (m publishingMember) getPath(name string) string {
 
 // certifyPrefixes runs "federation certify --replace" with prefixArguments and returns the response file.
 func (m publishingMember) certifyPrefixes(prefixArguments ...string) string {
-	asn, request, response := fmt.Sprint(m.node.ASN), filepath.Join(m.t.TempDir(), "request"), filepath.Join(m.t.TempDir(), "response")
+	asn := fmt.Sprint(m.node.ASN)
+	request := filepath.Join(m.t.TempDir(), "request")
+	response := filepath.Join(m.t.TempDir(), "response")
 	labtest.RunJSON(m.t, nil, "member", "request", m.getPath(""), "--asn", asn, "--output", request)
 	labtest.RunJSON(m.t, nil, append([]string{"federation", "certify", m.ResolvePath("federation"), request,
 		"--asn", asn, "--output", response, "--replace"}, prefixArguments...)...)

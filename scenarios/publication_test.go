@@ -59,7 +59,8 @@ func TestROAsAboveTheQuotaAreRefusedAndBlockNoRevocation(t *testing.T) {
 
 func TestROAForAS0AuthorizesNoOrigin(t *testing.T) {
 	m := startPublishingMember(t)
-	initialCount, prefix := m.getCacheStatus().ROACount, netip.MustParsePrefix("10.2.0.128/25")
+	initialCount := m.getCacheStatus().ROACount
+	prefix := netip.MustParsePrefix("10.2.0.128/25")
 	m.extendConfig("", fmt.Sprintf("[[roa]]\nprefix = %q\nasn = 0", prefix))
 	require.NoError(t, m.reloadConfig())
 	m.waitForROACount(initialCount + 1)
@@ -68,7 +69,8 @@ func TestROAForAS0AuthorizesNoOrigin(t *testing.T) {
 
 func TestRemovingAPrefixCostsOnlyItsOwnROA(t *testing.T) {
 	m := startPublishingMember(t)
-	initialCount, client := m.getCacheStatus().ROACount, m.supervisor
+	initialCount := m.getCacheStatus().ROACount
+	client := m.supervisor
 	// The other ROAs must not depend on the member's CA reissuing them.
 	require.NoError(t, client.PauseNodes(t.Context(), m.node))
 	m.certifyPrefixes("--prefix", "10.2.0.0/22,10.2.4.0/23")
@@ -102,7 +104,8 @@ func TestFederationIsAlarmedBeforeAStoppedCAsManifestExpires(t *testing.T) {
 
 func TestMemberWhoseCAHasNotYetRunRaisesNoAlarm(t *testing.T) {
 	m := startPublishingMember(t)
-	directory, initial := t.TempDir(), m.getCacheStatus()
+	directory := t.TempDir()
+	initial := m.getCacheStatus()
 	request := filepath.Join(directory, "request")
 	labtest.RunJSON(t, nil, "member", "request", filepath.Join(directory, "member"), "--asn", "64510", "--output", request)
 	labtest.RunJSON(t, nil, "federation", "certify", m.ResolvePath("federation"), request,

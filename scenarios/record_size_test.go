@@ -33,7 +33,8 @@ func TestEmergencyIsDurableWhileRequestQueuesAreFull(t *testing.T) {
 	var requests errgroup.Group
 	var isRefused atomic.Bool
 	requests.SetLimit(64)
-	random, id := rand.NewChaCha8([32]byte{}), make([]byte, 96)
+	random := rand.NewChaCha8([32]byte{})
+	id := make([]byte, 96)
 	for index := 0; index < routerCount*queueLength && !isRefused.Load(); index++ {
 		testutil.Must(random.Read(id))
 		request := api.RolloverRequest{ID: base64.URLEncoding.EncodeToString(id), Router: fmt.Sprint("external", index%routerCount)}

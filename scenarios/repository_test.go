@@ -72,7 +72,8 @@ func TestCorruptReplicaDatabaseIsNamedWithoutAStackTrace(t *testing.T) {
 	lab := initLab(t, true)
 	replica := lab.FindNode("replica:0")
 	path := filepath.Join(lab.ResolvePath(replica.DataDirectory), "replica.db")
-	original, failureCount := testutil.Must(os.ReadFile(path)), 0
+	original := testutil.Must(os.ReadFile(path))
+	failureCount := 0
 	for offset := 0; offset < len(original); offset += os.Getpagesize() {
 		corrupt := slices.Clone(original)
 		copy(corrupt[offset:], bytes.Repeat([]byte{0xa5}, os.Getpagesize()))

@@ -40,7 +40,9 @@ func (m publishingMember) replaceROAsUntil(isDone *atomic.Bool, firstOctet, payl
 // its whole quota, and the revoking member's own CA keeps replacing 200,000.
 func BenchmarkRevocationUnderPublicationLoad(b *testing.B) {
 	lab := labtest.Start(b, "--topology", "topology", "--cycle", "10m")
-	holder, flooder, revoker := newPublishingMember(b, lab, 64500), newPublishingMember(b, lab, 64501), newPublishingMember(b, lab, 64502)
+	holder := newPublishingMember(b, lab, 64500)
+	flooder := newPublishingMember(b, lab, 64501)
+	revoker := newPublishingMember(b, lab, 64502)
 	initialCount := holder.getCacheStatus().ROACount
 	for index, member := range []publishingMember{holder, flooder, revoker} {
 		member.addPrefix(fmt.Sprintf("%d.0.0.0/8", 11+index))

@@ -104,7 +104,8 @@ func TestFormatChangesUnderChurnWithoutDowngradeAcrossIBGP(t *testing.T) {
 	for name, flags := range map[string][]string{"full mesh": nil, "reflectors": {"--route-reflectors"}} {
 		t.Run(name, func(t *testing.T) {
 			star := startStar(t, true, append(flags, "--signature-format", "bgpsec")...)
-			startTime, stopChurn := time.Now(), star.startPrependChurn()
+			startTime := time.Now()
+			stopChurn := star.startPrependChurn()
 			star.setFormat(model.FormatPacked, 0)
 			star.waitForFormat(model.FormatPacked, 256, "b2", "d", "e")
 			star.rollKey("b")

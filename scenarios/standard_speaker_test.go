@@ -74,7 +74,8 @@ var bgpsecSendCapability, bgpsecReceiveCapability = []byte{7, 3, 8, 0, 1}, []byt
 
 func (s *standardSpeaker) encodeOpen() []byte {
 	const version, holdSeconds, parameterCapabilities = 4, 90, 2
-	multiprotocol, fourByteASN := []byte{1, 4, 0, 1, 0, 1}, binary.BigEndian.AppendUint32([]byte{65, 4}, s.asn)
+	multiprotocol := []byte{1, 4, 0, 1, 0, 1}
+	fourByteASN := binary.BigEndian.AppendUint32([]byte{65, 4}, s.asn)
 	capabilities := slices.Concat(multiprotocol, fourByteASN, bgpsecSendCapability)
 	if s.gracefulRestart != nil {
 		capabilities = slices.Concat(capabilities, []byte{64, byte(len(s.gracefulRestart))}, s.gracefulRestart)

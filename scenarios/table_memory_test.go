@@ -35,7 +35,8 @@ func (p writingPeer) Serve(session *bgp.Session) (err error) {
 
 func TestMemoryFollowsLiveRoutesWhileAttributeSizesVary(t *testing.T) {
 	const peerASN, prefixCount = 64999, 500
-	star, sessions := initStar(t, false, "--hold-time", "90s"), make(writingPeer, 1)
+	star := initStar(t, false, "--hold-time", "90s")
+	sessions := make(writingPeer, 1)
 	star.editConfig("router:c", "[[peer]]",
 		"[[peer]]\naddress = '127.0.0.1:1'\nasn = 64999\nrole = 'provider'\npassive = true\nimport_deny = ['0.0.0.0/0 le 32']\n\n[[peer]]")
 	speaker := testutil.Must(bgp.NewSpeaker(bgp.SpeakerConfig{
@@ -51,7 +52,8 @@ func TestMemoryFollowsLiveRoutesWhileAttributeSizesVary(t *testing.T) {
 		labtest.RunJSON(t, &status, "lab", "status", star.Directory)
 		return status.RSSBytes
 	}
-	session, initialRSS := <-sessions, readRSS()
+	session := <-sessions
+	initialRSS := readRSS()
 	var messages []byte
 	for size := 16; size <= 4000; size += 16 {
 		unknownAttribute := append([]byte{0xd0, 200, byte(size >> 8), byte(size)}, make([]byte, size)...)

@@ -25,7 +25,8 @@ func TestCAWithAClockAheadRefusesAndRecoversOnceItIsRight(t *testing.T) {
 	lab := initLab(t, true)
 	labtest.UpLabWithBinary(t, lab, buildSkewedBinary(t))
 	m := newPublishingMember(t, lab, 64502)
-	before, keyCount := m.getRouterStatus("r4"), m.getCacheStatus().KeyCount
+	before := m.getRouterStatus("r4")
+	keyCount := m.getCacheStatus().KeyCount
 
 	m.restartWithOffset(29 * 24 * time.Hour)
 	require.Contains(t, m.waitForAlarm(m.node, "ca_clock_ahead").Text, "ahead of the repository's")

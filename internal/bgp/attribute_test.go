@@ -21,7 +21,8 @@ func TestReflectionAttributesStayInsideTheAS(t *testing.T) {
 	const attributes = hexMandatory + "800904 c0000209 800a08 0a000001 0a000002 c02304 0000fbf4"
 	external := Attributes{ASPath: buildASPath(64500), OnlyToCustomer: 64500}
 	internal := external
-	internal.OriginatorID, internal.ClusterList = 0xc0000209, []byte{10, 0, 0, 1, 10, 0, 0, 2}
+	internal.OriginatorID = 0xc0000209
+	internal.ClusterList = []byte{10, 0, 0, 1, 10, 0, 0, 2}
 	for encoding, expected := range map[Encoding]Attributes{internalEncoding: internal, signedEncoding: external} {
 		require.Equal(t, expected, parseHexUpdate(t, encoding, attributes, hexNLRI).Attributes)
 		stream, ok := AppendAnnouncements(nil, encoding, &internal, testNextHops[IPv4], makePrefixes(IPv4, 1))
@@ -42,7 +43,8 @@ func TestOTCWithASZeroStillRestrictsTheRoute(t *testing.T) {
 }
 
 func TestEveryFormOfLinkLocalNextHopIsForwarded(t *testing.T) {
-	global, linkLocal := testNextHops[IPv6], netip.MustParseAddr("fe80::1")
+	global := testNextHops[IPv6]
+	linkLocal := netip.MustParseAddr("fe80::1")
 	const hexGlobal, hexLinkLocal = "20010db8000000000000000000000001", "fe800000000000000000000000000001"
 	for attribute, expected := range map[string][2]netip.Addr{
 		"16 000201 10" + hexGlobal:                                     {global, {}},
@@ -71,7 +73,8 @@ func TestBGPsecPathAlwaysHasExtendedLength(t *testing.T) {
 func TestLongAttributesNeedExtendedMessages(t *testing.T) {
 	attributes := Attributes{ASPath: buildASPath(64500), Transitive: appendAttribute(nil, flagsOptionalTransitive, attributeCommunities, make([]byte, 65000))}
 	for family := range Family(FamilyCount) {
-		encoding, expected := Encoding{FourByteASN: true}, makePrefixes(family, 500)
+		encoding := Encoding{FourByteASN: true}
+		expected := makePrefixes(family, 500)
 		_, ok := AppendAnnouncements(nil, encoding, &attributes, testNextHops[family], expected)
 		require.False(t, ok)
 		encoding.ExtendedMessages = true
@@ -82,7 +85,8 @@ func TestLongAttributesNeedExtendedMessages(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, ParseUpdate(message.Body, encoding, &update))
 			require.Equal(t, attributes, update.Attributes)
-			actual, stream = append(actual, update.Announced[family]...), stream[length:]
+			actual = append(actual, update.Announced[family]...)
+			stream = stream[length:]
 		}
 		require.Equal(t, expected, actual)
 	}

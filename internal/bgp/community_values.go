@@ -66,14 +66,17 @@ func GetCommunityValues(transitive []byte, size int) []byte {
 // ReplaceCommunityValues returns a copy of transitive in which values are the communities
 // of the given size. Empty values remove the attribute.
 func ReplaceCommunityValues(transitive []byte, size int, values []byte) []byte {
-	code, flags := getCommunityCode(size), byte(flagsOptionalTransitive)
+	code := getCommunityCode(size)
+	flags := byte(flagsOptionalTransitive)
 	// The attribute replaces transitive[start:end]. A new one goes before the first higher type code.
 	start, end := len(transitive), len(transitive)
 	for rest := transitive; len(rest) > 0; {
 		offset := len(transitive) - len(rest)
 		_, rest, _ = splitAttribute(rest)
 		if transitive[offset+1] == code {
-			start, end, flags = offset, len(transitive)-len(rest), transitive[offset]
+			start = offset
+			end = len(transitive) - len(rest)
+			flags = transitive[offset]
 			break
 		}
 		if transitive[offset+1] > code && offset < start {

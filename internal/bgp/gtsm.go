@@ -50,7 +50,8 @@ func acceptWithGTSM(connection *net.TCPConn, hops uint8) error {
 		return err
 	}
 	const ipv4TTLOffset, ipv6HopLimitOffset = 8, 7
-	remote, offset := getHostAddress(connection.RemoteAddr()), ipv4TTLOffset
+	remote := getHostAddress(connection.RemoteAddr())
+	offset := ipv4TTLOffset
 	if remote.Is6() {
 		offset = ipv6HopLimitOffset
 	}

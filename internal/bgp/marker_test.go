@@ -51,7 +51,9 @@ func FuzzDeliveryWindow(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 0, 1, 0, 0, 0, 1, 0, 0, 0, 0, 20, 0, 0, 1, 40, 10, 40})
 	f.Fuzz(func(t *testing.T, events []byte) {
 		decodeDuration := func(exponent byte) time.Duration { return 1<<(exponent%44) - 1 }
-		window, now, markerCount := newDeliveryWindow(0, targetQueueDelay), time.Unix(0, 0), 0
+		window := newDeliveryWindow(0, targetQueueDelay)
+		now := time.Unix(0, 0)
+		markerCount := 0
 		for event := range slices.Chunk(events[:len(events)&^3], 4) {
 			now = now.Add(decodeDuration(event[1]))
 			if event[0]%2 == 0 {

@@ -66,7 +66,8 @@ func splitLimitedMessage(stream []byte, maxLength int) (Message, int, error) {
 	}
 	length := int(binary.BigEndian.Uint16(stream[lengthOffset:]))
 	messageType := MessageType(stream[HeaderLength-1])
-	minimum, maximum := 0, maxLength-HeaderLength
+	minimum := 0
+	maximum := maxLength - HeaderLength
 	switch messageType {
 	case TypeUpdate, TypeRouteRefresh:
 		minimum = 4

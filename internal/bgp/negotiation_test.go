@@ -25,7 +25,8 @@ func (h offeringHandler) LocalCapabilities() Capabilities { return h.capabilitie
 
 func connectWithCapabilities(t *testing.T, capabilities [2]Capabilities) (first, second *Session) {
 	t.Helper()
-	speakers, handlers := [2]*Speaker{startSpeaker(t, 64500, 1), startSpeaker(t, 64501, 2)}, [2]testHandler{}
+	speakers := [2]*Speaker{startSpeaker(t, 64500, 1), startSpeaker(t, 64501, 2)}
+	handlers := [2]testHandler{}
 	for index, speaker := range speakers {
 		handlers[index] = make(testHandler, 64)
 		remote := speakers[1-index]
@@ -104,7 +105,8 @@ func TestOnlyMatchingRolesAreAccepted(t *testing.T) {
 		{PeerConfig{Role: RolePeer}, "0901ff", false},
 		{PeerConfig{Role: RoleProvider}, "090100", false},
 	} {
-		raw, capabilities := newRawPeer(t, test.config, Capabilities{}), decodeHex(t, test.capabilities)
+		raw := newRawPeer(t, test.config, Capabilities{})
+		capabilities := decodeHex(t, test.capabilities)
 		h := raw.dialSpeaker(t)
 		body := append(decodeHex(t, "04 fbf5 0000 c0000202"), byte(2+len(capabilities)), parameterCapabilities, byte(len(capabilities)))
 		_, err := h.connection.Write(AppendMessage(nil, TypeOpen, append(body, capabilities...)))

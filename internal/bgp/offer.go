@@ -24,7 +24,9 @@ type offer struct {
 
 // createOpen returns the OPEN for a peer whose latest one is remote, which is zero if there is none.
 func (o *offer) createOpen(remote *openMessage) openMessage {
-	open, all, supported := o.complete, &o.complete.capabilities, &remote.capabilities
+	open := o.complete
+	all := &o.complete.capabilities
+	supported := &remote.capabilities
 	if o.level == offerAll || supported.Markers || supported.Features != 0 {
 		return open
 	}
@@ -40,7 +42,9 @@ func (o *offer) createOpen(remote *openMessage) openMessage {
 		kept.BGPsecSend, kept.BGPsecReceive = all.BGPsecSend, all.BGPsecReceive
 	}
 	if isStandard || supported.GracefulRestart {
-		kept.GracefulRestart, kept.Restarting, kept.RestartTime = all.GracefulRestart, all.Restarting, all.RestartTime
+		kept.GracefulRestart = all.GracefulRestart
+		kept.Restarting = all.Restarting
+		kept.RestartTime = all.RestartTime
 		kept.RestartFamilies, kept.ForwardingPreserved = all.RestartFamilies, all.ForwardingPreserved
 	}
 	// A BGPsec offer stays whole, because the Handler renegotiates a session on which it differs.

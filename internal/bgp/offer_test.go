@@ -46,7 +46,9 @@ func runRefusingPeer(t *testing.T, isPassive bool, subcode uint8, remote Capabil
 func TestRefusedExperimentalCapabilityIsOmittedAndOthersAreKept(t *testing.T) {
 	t.Parallel()
 	expected := fullCapabilities
-	expected.Markers, expected.Features, expected.Role = false, 0, RolePeer
+	expected.Markers = false
+	expected.Features = 0
+	expected.Role = RolePeer
 	for _, isPassive := range []bool{false, true} {
 		for _, subcode := range []uint8{OpenUnsupportedCapability, subcodeUnsupportedParameter} {
 			session := runRefusingPeer(t, isPassive, subcode, Capabilities{Families: bothFamilies}, func(offered Capabilities) bool {

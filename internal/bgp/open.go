@@ -182,7 +182,8 @@ func splitShortField(data []byte) (field, rest []byte, ok bool) {
 func joinCapabilityParameters(data []byte) ([]byte, error) {
 	split := splitShortField
 	if len(data) >= 2 && data[0] != 0 && data[1] == parameterExtendedLength {
-		split, data = splitField, data[2:]
+		split = splitField
+		data = data[2:]
 	}
 	parameters, trailing, ok := split(data)
 	if !ok || len(trailing) > 0 {
@@ -194,7 +195,8 @@ func joinCapabilityParameters(data []byte) ([]byte, error) {
 			return nil, newNotification(CodeOpen, subcodeUnsupportedParameter, "unsupported optional parameter %d", parameters[0])
 		}
 		var value []byte
-		if value, parameters, ok = split(parameters[1:]); !ok {
+		value, parameters, ok = split(parameters[1:])
+		if !ok {
 			return nil, newNotification(CodeOpen, 0, "capabilities parameter is truncated")
 		}
 		capabilities = append(capabilities, value...)
@@ -235,7 +237,8 @@ func (o *openMessage) parseCapability(code byte, value []byte) bool {
 			return false
 		}
 		header := binary.BigEndian.Uint16(value)
-		capabilities.GracefulRestart, capabilities.Restarting = true, header&restartingBit != 0
+		capabilities.GracefulRestart = true
+		capabilities.Restarting = header&restartingBit != 0
 		capabilities.RestartTime = time.Duration(header&restartTimeMask) * time.Second
 		// Only the last instance of this capability counts (RFC 4724 section 3).
 		capabilities.RestartFamilies, capabilities.ForwardingPreserved = [FamilyCount]bool{}, [FamilyCount]bool{}

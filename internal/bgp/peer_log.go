@@ -9,14 +9,18 @@ import (
 // recordSessionEnd logs why an established session ended. A loss that the local operator did not
 // request is a warning.
 func (p *Peer) recordSessionEnd(reason error, duration time.Duration) {
-	level, message := slog.LevelWarn, "BGP session lost"
+	level := slog.LevelWarn
+	message := "BGP session lost"
 	if isLocalRequest(reason) {
-		level, message = slog.LevelInfo, "BGP session closed"
+		level = slog.LevelInfo
+		message = "BGP session closed"
 	}
 	p.logger.Log(p.ctx, level, message, "reason", reason.Error(), "duration", duration.Round(time.Millisecond).String())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.status.LastError, p.status.LastSessionError, p.lastLoggedError = reason.Error(), reason.Error(), reason.Error()
+	p.status.LastError = reason.Error()
+	p.status.LastSessionError = reason.Error()
+	p.lastLoggedError = reason.Error()
 }
 
 func isLocalRequest(reason error) bool {
@@ -36,7 +40,8 @@ func (p *Peer) recordError(err error) {
 	p.mutex.Lock()
 	p.status.LastError = err.Error()
 	if _, isNotification := errors.AsType[*Notification](err); isNotification && !isLocalRequest(err) && p.lastLoggedError != err.Error() {
-		level, p.lastLoggedError = slog.LevelWarn, err.Error()
+		level = slog.LevelWarn
+		p.lastLoggedError = err.Error()
 	}
 	p.mutex.Unlock()
 	p.logger.Log(p.ctx, level, "BGP connection failed", "reason", err.Error())

@@ -99,7 +99,9 @@ func ParseNLRI(dst []Prefix, data []byte, family Family) ([]Prefix, bool) {
 		// Field stores avoid a stack temporary, whose copy stalls store forwarding.
 		dst = append(dst, Prefix{})
 		prefix := &dst[len(dst)-1]
-		prefix.High, prefix.Bits, prefix.Family = loadLeftAligned(data[1:])&^(allOnes>>bits), bits, family
+		prefix.High = loadLeftAligned(data[1:]) &^ (allOnes >> bits)
+		prefix.Bits = bits
+		prefix.Family = family
 		if bits > 64 {
 			prefix.Low = loadLeftAligned(data[9:]) &^ (allOnes >> (bits - 64))
 		}

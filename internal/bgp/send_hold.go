@@ -50,7 +50,8 @@ func (s *Session) checkSendHoldTimer() {
 // updateStallCount returns the number of consecutive checks without progress,
 // and schedules the next check if output is outstanding.
 func (s *Session) updateStallCount() int {
-	out, state := &s.output, &s.output.sendHold
+	out := &s.output
+	state := &s.output.sendHold
 	isInputConsumed := s.input.consumedBytes.getValue() >= s.getInputEnd()
 	out.stateMutex.Lock()
 	defer out.stateMutex.Unlock()

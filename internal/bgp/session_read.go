@@ -71,7 +71,8 @@ func (s *Session) ReadMessages() ([]Message, error) {
 	input := &s.input
 	if input.buffer == nil {
 		input.small.data = make([]byte, MaxMessageLength)
-		input.buffer, input.readCallback = &input.small, input.readSocket
+		input.buffer = &input.small
+		input.readCallback = input.readSocket
 	}
 	for s.Err() == nil && input.closeReason == nil {
 		s.finishBatch()
@@ -191,7 +192,9 @@ func (in *sessionInput) uncountBuffer() {
 // splitBuffer consumes the complete messages in the buffer and collects those
 // for the caller. It stops at a message that ends the session.
 func (s *Session) splitBuffer() error {
-	input, buffer, now := &s.input, s.input.buffer, time.Now()
+	input := &s.input
+	buffer := s.input.buffer
+	now := time.Now()
 	buffer.messages = buffer.messages[:0]
 	// RFC 8654 section 4: the local offer alone permits the peer to send extended messages.
 	maxLength := Encoding{ExtendedMessages: s.Local.ExtendedMessage}.GetMaxMessageLength()

@@ -99,7 +99,9 @@ type rawPeer struct {
 
 func newRawPeer(t *testing.T, config PeerConfig, capabilities Capabilities) *rawPeer {
 	t.Helper()
-	config.Address, config.ASN, config.Passive = "127.0.0.1:0", 64501, true
+	config.Address = "127.0.0.1:0"
+	config.ASN = 64501
+	config.Passive = true
 	raw := &rawPeer{speaker: startSpeaker(t, 64500, 1)}
 	raw.open = openMessage{asn: 64501, routerID: makeRouterID(2), holdTime: config.HoldTime, fourByteASN: true, capabilities: capabilities}
 	raw.peer, raw.sessions = addTestPeer(t, raw.speaker, nil, config)

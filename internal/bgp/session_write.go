@@ -89,7 +89,8 @@ func (s *Session) writeLocked(data []byte, isMarked bool) error {
 	out.vectors = [...][]byte{out.control, data, out.marker}
 	out.unsent = out.vectors[:]
 	count, err := out.unsent.WriteTo(s.connection)
-	out.vectors, out.control = [3][]byte{}, out.control[:0]
+	out.vectors = [3][]byte{}
+	out.control = out.control[:0]
 	if err != nil {
 		out.hasFailed = true
 		return s.closeWithError(err)

@@ -161,7 +161,8 @@ func findPeer(candidates []*Peer, open *openMessage) (*Peer, error) {
 	bestRank := 0
 	for _, peer := range candidates {
 		if rank := peer.rankOpen(open); rank > bestRank {
-			best, bestRank = peer, rank
+			best = peer
+			bestRank = rank
 		}
 	}
 	if best == nil {

@@ -18,7 +18,8 @@ func AppendAnnouncements(dst []byte, encoding Encoding, attributes *Attributes, 
 	if len(prefixes) == 0 {
 		return dst, true
 	}
-	family, isSigned := prefixes[0].Family, attributes.BGPsecPath != nil
+	family := prefixes[0].Family
+	isSigned := attributes.BGPsecPath != nil
 	if isSigned && (len(prefixes) > 1 || len(attributes.BGPsecPath) > MaxMessageLength) || family == IPv4 && !nextHop.Is4() && !nextHop.Is4In6() {
 		return dst, false
 	}
@@ -51,7 +52,8 @@ func appendIPv4Update(dst []byte, encoding Encoding, attributes *Attributes, nex
 // appendMultiprotocolUpdate appends one UPDATE whose first attribute is
 // MP_REACH_NLRI (RFC 7606 section 5.1), and returns how many prefixes it holds.
 func appendMultiprotocolUpdate(dst []byte, encoding Encoding, attributes *Attributes, nextHop netip.Addr, prefixes []Prefix) ([]byte, int) {
-	start, family := len(dst), prefixes[0].Family
+	start := len(dst)
+	family := prefixes[0].Family
 	limit := start + encoding.GetMaxMessageLength()
 	if len(prefixes) > 1 {
 		// Measure the attributes, which follow the prefixes.
@@ -178,7 +180,8 @@ func appendTransitive(dst []byte, encoding Encoding, transitive []byte) []byte {
 // the communities that must not leave the AS (RFC 4360 section 6).
 func appendExternalCommunities(dst []byte, flags, code byte, value []byte) []byte {
 	const nonTransitiveBit = 0x40
-	start, size := len(dst), getCommunitySize(code)
+	start := len(dst)
+	size := getCommunitySize(code)
 	dst = append(dst, flags|flagExtendedLength, code, 0, 0)
 	for ; len(value) >= size; value = value[size:] {
 		if value[0]&nonTransitiveBit == 0 {

@@ -117,7 +117,9 @@ func (u *Update) reset() {
 	u.Announced[IPv4] = u.Announced[IPv4][:0]
 	u.Announced[IPv6] = u.Announced[IPv6][:0]
 	u.NextHop = [FamilyCount]netip.Addr{}
-	u.EndOfRIB, u.EndOfRIBFamily, u.Malformed = false, IPv4, nil
+	u.EndOfRIB = false
+	u.EndOfRIBFamily = IPv4
+	u.Malformed = nil
 	u.transitiveBuffer = u.transitiveBuffer[:0]
 }
 
@@ -186,7 +188,8 @@ func (u *Update) parseMultiprotocol(code byte, value []byte) (ok bool) {
 		return true
 	}
 	if code == attributeMPUnreach {
-		u.EndOfRIB, u.EndOfRIBFamily = len(value) == 3, family
+		u.EndOfRIB = len(value) == 3
+		u.EndOfRIBFamily = family
 		u.Withdrawn, ok = ParseNLRI(u.Withdrawn, value[3:], family)
 		return ok
 	}

@@ -176,7 +176,8 @@ func TestAnnouncementsAndWithdrawalsAgreeWithGoBGP(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	transitive := decodeHex(t, "400600 c00708 fa56ea00c0000209 c00804 fbf40001 c0200c 000000010000000200000003 e0c802 abcd")
 	for range 500 {
-		family, isInternal := Family(random.IntN(FamilyCount)), random.IntN(2) == 0
+		family := Family(random.IntN(FamilyCount))
+		isInternal := random.IntN(2) == 0
 		encoding := Encoding{FourByteASN: random.IntN(3) > 0, Internal: isInternal}
 		asns := make([]uint32, 1+random.IntN(1<<random.IntN(10)))
 		for index := range asns {
@@ -337,7 +338,8 @@ func FuzzParseUpdate(f *testing.F) {
 }
 
 func BenchmarkUpdate(b *testing.B) {
-	attributes, prefixes := Attributes{ASPath: buildASPath(1, 2, 3, 4, 5)}, makePrefixes(IPv4, 5)
+	attributes := Attributes{ASPath: buildASPath(1, 2, 3, 4, 5)}
+	prefixes := makePrefixes(IPv4, 5)
 	stream, _ := AppendAnnouncements(nil, signedEncoding, &attributes, testNextHops[IPv4], prefixes)
 	b.Run("append", func(b *testing.B) {
 		for b.Loop() {

@@ -66,7 +66,8 @@ func (w *deliveryWindow) recordAcknowledgement(now time.Time, network roundTripT
 	w.unacknowledged = slices.Delete(w.unacknowledged, 0, 1)
 	roundTrip := max(now.Sub(write.time), 1)
 	if now.Sub(w.lifetimeStart) > minRoundTripLifetime {
-		w.minRoundTrips, w.lifetimeStart = [2]time.Duration{roundTrip, cmp.Or(w.minRoundTrips[0], roundTrip)}, now
+		w.minRoundTrips = [2]time.Duration{roundTrip, cmp.Or(w.minRoundTrips[0], roundTrip)}
+		w.lifetimeStart = now
 	}
 	w.minRoundTrips[0] = min(w.minRoundTrips[0], roundTrip)
 	minRoundTrip := min(w.minRoundTrips[0], w.minRoundTrips[1])
@@ -77,7 +78,8 @@ func (w *deliveryWindow) recordAcknowledgement(now time.Time, network roundTripT
 	gain := min(networkGain, float64(minRoundTrip+w.targetDelay)/float64(roundTrip))
 	switch size := gain * float64(write.position); {
 	case gain < 1:
-		w.size, w.hasQueued = min(w.size, (3*w.size+size)/4), true
+		w.size = min(w.size, (3*w.size+size)/4)
+		w.hasQueued = true
 	case w.hasQueued:
 		w.size = max(w.size, min(size, 2*float64(write.position)))
 	default:

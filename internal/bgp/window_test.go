@@ -11,7 +11,8 @@ import (
 // the share of the time that the peer was busy, and the longest wait of a write in the last second.
 func simulateLink(roundTripTime, serviceTime time.Duration) (utilization float64, maxQueueDelay time.Duration) {
 	const duration = 3 * time.Second
-	window, start := newDeliveryWindow(0, targetQueueDelay), time.Unix(0, 0)
+	window := newDeliveryWindow(0, targetQueueDelay)
+	start := time.Unix(0, 0)
 	var acknowledgementTimes []time.Duration
 	var now, idleTime, busyTime time.Duration
 	for now < duration {
@@ -23,7 +24,9 @@ func simulateLink(roundTripTime, serviceTime time.Duration) (utilization float64
 			idleTime = max(idleTime, now) + serviceTime
 			acknowledgementTimes = append(acknowledgementTimes, idleTime+roundTripTime)
 		}
-		now, acknowledgementTimes, busyTime = acknowledgementTimes[0], acknowledgementTimes[1:], busyTime+serviceTime
+		now = acknowledgementTimes[0]
+		acknowledgementTimes = acknowledgementTimes[1:]
+		busyTime += serviceTime
 		window.recordAcknowledgement(start.Add(now), roundTripTimes{})
 	}
 	return float64(busyTime) / float64(duration), maxQueueDelay
@@ -40,7 +43,8 @@ func TestWindowFillsLinkWithoutQueue(t *testing.T) {
 }
 
 func TestWindowShrinksWhileNetworkQueues(t *testing.T) {
-	window, now := newDeliveryWindow(40*time.Millisecond, time.Hour), time.Unix(0, 0)
+	window := newDeliveryWindow(40*time.Millisecond, time.Hour)
+	now := time.Unix(0, 0)
 	for range 200 {
 		for len(window.unacknowledged) < window.getSize() {
 			window.recordWrite(now)

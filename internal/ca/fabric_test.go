@@ -42,7 +42,8 @@ type mockFabric struct {
 }
 
 func startMockFabric(f *fixture) *mockFabric {
-	certificate, replicas := f.anchor.GetCertificate(), []string{f.replica.formatURL("")}
+	certificate := f.anchor.GetCertificate()
+	replicas := []string{f.replica.formatURL("")}
 	m := &mockFabric{fixture: f, routers: map[string]*api.SigningKeyStatus{}, objects: map[string][]byte{}}
 	m.validator = testutil.Must(rpki.NewValidator(rpki.NewTAL(certificate), certificate.Raw))
 	m.forwarder = report.NewForwarder(report.ForwarderOptions{

@@ -137,7 +137,8 @@ func TestRecoveryFromEachDiskInEachPhase(t *testing.T) {
 	f.fabric.requireSigningKeysValid()
 	for _, phase := range gatedPhases {
 		for _, disk := range []string{"intact", "", backupDirectory} {
-			started, before := f.holdInPhase(phase), f.readMemberPoint()
+			started := f.holdInPhase(phase)
+			before := f.readMemberPoint()
 			f.member.stopDaemon()
 			if disk != "intact" {
 				f.member.replaceDisk(disk)
@@ -158,7 +159,8 @@ func TestRecoveryFromEachDiskInEachPhase(t *testing.T) {
 
 func TestNewEpochIsRepublished(t *testing.T) {
 	f := startFixture(t, 1, func(settings *ca.Config) { settings.ROAs = []ca.ROAConfig{{Prefix: testPrefix}} })
-	started, before := f.holdInPhase(api.PhasePurge), f.readMemberPoint()
+	started := f.holdInPhase(api.PhasePurge)
+	before := f.readMemberPoint()
 	f.startEpoch(2)
 	f.waitUntil("the mirror has epoch 2", func() (reached bool) {
 		f.fabric.runLocked(func() { reached = f.fabric.position.Epoch == 2 })
@@ -220,7 +222,8 @@ func TestLostOrRevokedKeyIsReplaced(t *testing.T) {
 
 func TestEmergencyProceedsWhenStateCannotBeSaved(t *testing.T) {
 	f := startFixture(t, 1, nil)
-	statePath, compromisedSKI := filepath.Join(f.member.getDataDirectory(), "routers.json"), f.fabric.getStatus("r1").SigningSKI
+	statePath := filepath.Join(f.member.getDataDirectory(), "routers.json")
+	compromisedSKI := f.fabric.getStatus("r1").SigningSKI
 	if mode := testutil.Must(os.Stat(statePath)).Mode().Perm(); mode != 0o600 {
 		t.Errorf("%s has mode %o, expected 600", statePath, mode)
 	}
@@ -252,7 +255,8 @@ func TestReloadIsAllOrNothing(t *testing.T) {
 
 func TestInvalidRequestsAreRefused(t *testing.T) {
 	f := startFixture(t, 1, nil)
-	ski, valid := f.fabric.getStatus("r1").SigningSKI, api.RolloverRequest{Router: "r1"}
+	ski := f.fabric.getStatus("r1").SigningSKI
+	valid := api.RolloverRequest{Router: "r1"}
 	for _, test := range []struct {
 		client         *httpapi.Client
 		path           string

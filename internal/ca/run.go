@@ -109,7 +109,8 @@ func (n *Node) runRole(ctx context.Context) (err error) {
 		return err
 	}
 	defer n.Daemon.Close()
-	credentials, cycle := n.Daemon.Credentials, n.Settings.Cycle.Duration()
+	credentials := n.Daemon.Credentials
+	cycle := n.Settings.Cycle.Duration()
 	if holder := credentials.Identity(); holder.ASN != n.Settings.ASN {
 		return config.InputErrorf("%s: the TLS certificate is for %s, which is another network", n.ConfigPath, holder)
 	}
@@ -132,7 +133,8 @@ func (n *Node) runRole(ctx context.Context) (err error) {
 func (n *Node) openPublisher() error {
 	file := NewStateFile[publisher.State](n.Settings, publicationFileName, n.Daemon.Alarms, alarmPublicationStateNotSaved)
 	state, err := file.LoadState()
-	files, cycle := n.files.Load(), n.Settings.Cycle.Duration()
+	files := n.files.Load()
+	cycle := n.Settings.Cycle.Duration()
 	n.Publisher = publisher.New(publisher.Options{
 		Client: n.Repository, Issuer: files.issuer, Cycle: cycle, ManifestLifetime: n.Settings.ManifestLifetime.Duration(),
 		ReadBackInterval: max(rollover.ReadBackCycles*cycle, time.Minute), Alarms: n.Daemon.Alarms, State: state, SaveState: file.SaveState,

@@ -51,7 +51,8 @@ func TestMemberRenewalRevocationAndReenrolment(t *testing.T) {
 
 func TestRestoreFromAnOutdatedBackup(t *testing.T) {
 	f := startFixture(t, 1, nil)
-	anchorBackup, memberBackup := testutil.Must(ca.EncodeBackup(&f.anchorSettings)), testutil.Must(ca.EncodeBackup(&f.memberSettings))
+	anchorBackup := testutil.Must(ca.EncodeBackup(&f.anchorSettings))
+	memberBackup := testutil.Must(ca.EncodeBackup(&f.memberSettings))
 	if err := ca.RestoreBackup(&f.memberSettings, "backup", anchorBackup); err == nil {
 		t.Error("the trust anchor's backup was restored over a member")
 	}

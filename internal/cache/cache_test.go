@@ -218,7 +218,9 @@ func TestSlowReadsDoNotShiftSchedule(t *testing.T) {
 }
 
 func TestEachStartHasNewSessionID(t *testing.T) {
-	directory, logger, used := t.TempDir(), slog.New(slog.DiscardHandler), map[uint16]bool{}
+	directory := t.TempDir()
+	logger := slog.New(slog.DiscardHandler)
+	used := map[uint16]bool{}
 	for range 5 {
 		used[testutil.Must(allocateSessionID(directory, logger))] = true
 	}

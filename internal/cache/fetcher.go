@@ -62,7 +62,8 @@ func (f *fetcher) expediteRead(position model.Position) {
 
 // runReads reads once per cycle, on a schedule that neither slow nor requested reads shift.
 func (f *fetcher) runReads(ctx context.Context) {
-	schedule, limiter := time.NewTicker(f.cycle), rtr.NewRefreshLimiter(f.cycle)
+	schedule := time.NewTicker(f.cycle)
+	limiter := rtr.NewRefreshLimiter(f.cycle)
 	defer schedule.Stop()
 	for f.retryUntilSuccess(ctx, f.readRepository) {
 		select {

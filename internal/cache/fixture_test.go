@@ -70,7 +70,8 @@ func (c *testCA) removeRouterKey(ski model.SKI) {
 
 func (c *testCA) reissueManifest(lifetime time.Duration) *testCA {
 	c.manifestNumber++
-	number, validity := big.NewInt(c.manifestNumber), createValidity(lifetime)
+	number := big.NewInt(c.manifestNumber)
+	validity := createValidity(lifetime)
 	c.files[c.GetCRLName()] = testutil.Must(c.IssueCRL(number, validity, nil))
 	c.files[c.GetManifestName()] = testutil.Must(c.IssueManifest(number, c.files,
 		rpki.ObjectTemplate{Key: getTestKeys()[0], Validity: validity}))
@@ -122,7 +123,8 @@ func (r *memoryRepository) setSyncFault(delay time.Duration, err error) {
 func (r *memoryRepository) takeSyncTimes() (times []time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	times, r.syncTimes = r.syncTimes, nil
+	times = r.syncTimes
+	r.syncTimes = nil
 	return times
 }
 
@@ -207,7 +209,8 @@ func runWithFixture(t *testing.T, test func(*testing.T, *cacheFixture)) {
 }
 
 func (f *cacheFixture) addMember(asn uint32, key *rsa.PrivateKey) *testCA {
-	prefix, validity := netip.MustParsePrefix(fmt.Sprintf("10.%d.0.0/16", asn)), createValidity(testLifetime)
+	prefix := netip.MustParsePrefix(fmt.Sprintf("10.%d.0.0/16", asn))
+	validity := createValidity(testLifetime)
 	certificate := testutil.Must(f.anchor.IssueCACertificate(&key.PublicKey, rpki.CATemplate{
 		Validity: validity, Resources: rpki.NewResources([]uint32{asn}, []netip.Prefix{prefix}),
 		RepositoryURI: fmt.Sprintf("%sas%d/", testBaseURI, asn), NotificationURI: testNotificationURI}))

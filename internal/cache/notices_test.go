@@ -42,7 +42,8 @@ func TestRevocationWithoutTheAnchorsSignatureIsIgnored(t *testing.T) {
 
 func TestKeyIsRetiredFromTheViewThatLacksItUntilAnEmergency(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *cacheFixture) {
-		id, revokedAt := model.KeyID{ASN: 1, SKI: f.keys[0]}, time.Now()
+		id := model.KeyID{ASN: 1, SKI: f.keys[0]}
+		revokedAt := time.Now()
 		f.setNotices(ledger.Notices{Retired: []ledger.RetiredKey{{KeyID: id, WithdrawnAt: revokedAt}}})
 		f.startCache(true)
 		assert.Empty(t, f.expectKeysAfter(time.Second, f.keys[:]...).RetiredKeys)

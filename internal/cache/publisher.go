@@ -96,7 +96,9 @@ func (p *publisher) validateAndPublish(update *rrdp.Update, now time.Time) {
 		data = *previous
 	}
 	if update != nil && p.result.TrustAnchorValid {
-		data.Attestation, data.ReadAt, data.TrustUpdate = update.Attestation, update.ReadAt, update.Trust.TLSUpdate
+		data.Attestation = update.Attestation
+		data.ReadAt = update.ReadAt
+		data.TrustUpdate = update.Trust.TLSUpdate
 	} else if data.ROAs == nil {
 		return // Nothing has been published, so the answer remains No Data Available.
 	}
@@ -177,7 +179,8 @@ func (p *publisher) applyExpiries() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	delay := model.Cycle(p.cycle).PollInterval()
-	data, dueAt := p.server.GetData(), p.result.NextValidationAt
+	data := p.server.GetData()
+	dueAt := p.result.NextValidationAt
 	if data == nil || dueAt.IsZero() {
 		return delay
 	}

@@ -19,7 +19,8 @@ type refetchPolicy struct {
 }
 
 func (p *refetchPolicy) shouldRefetch(problems []rpki.Problem, now time.Time, cycle time.Duration) bool {
-	dueTimes, isDue := map[string]time.Time{}, false
+	dueTimes := map[string]time.Time{}
+	isDue := false
 	for _, problem := range problems {
 		dueAt, isKnown := p.dueTimes[problem.URI]
 		switch {

@@ -19,8 +19,11 @@ const refreshTimeout = 30 * time.Second
 func (p *publisher) getStatus() api.ValidationStatus {
 	status := api.ValidationStatus{State: p.getState(), SessionCount: p.server.CountSessions()}
 	if data := p.server.GetData(); data != nil {
-		status.Position, status.AgeSeconds = data.Attestation.Position, (clock.Now() - data.ReadAt).Seconds()
-		status.KeyCount, status.ROACount, status.DegradedASNs = len(data.Keys), data.ROAs.Len(), data.DegradedASNs
+		status.Position = data.Attestation.Position
+		status.AgeSeconds = (clock.Now() - data.ReadAt).Seconds()
+		status.KeyCount = len(data.Keys)
+		status.ROACount = data.ROAs.Len()
+		status.DegradedASNs = data.DegradedASNs
 	}
 	result, _ := p.getResult()
 	for _, problem := range result.Problems {

@@ -102,7 +102,8 @@ func (a *portAllocator) allocateAddress(host string) string {
 	size := int(a.ports.Last-a.ports.First) + 1
 	for endOffset := a.offset + size; a.offset < endOffset && !a.isExhausted; {
 		address := net.JoinHostPort(host, strconv.Itoa(int(a.ports.First)+a.offset%size))
-		if a.offset++; a.isTried[address] {
+		a.offset++
+		if a.isTried[address] {
 			continue
 		}
 		a.isTried[address] = true

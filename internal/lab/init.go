@@ -47,7 +47,8 @@ func Init(ctx context.Context, directory string, options InitOptions, reporter *
 	for index := range shape.Routers {
 		shape.Routers[index].Signing = shape.Routers[index].Signing || options.AllSigning
 	}
-	if directory, err = filepath.Abs(directory); err != nil {
+	directory, err = filepath.Abs(directory)
+	if err != nil {
 		return nil, err
 	}
 	p, err := newPlan(directory, shape, options)
@@ -159,7 +160,8 @@ func (p *plan) hasCA(asn uint32) bool {
 
 // writeNodes writes the TLS files and configurations of the operator and nodes of one authority.
 func (p *plan) writeNodes(authority *identity.Authority) error {
-	m, asn := p.inventory, authority.ASN()
+	m := p.inventory
+	asn := authority.ASN()
 	if _, err := authority.IssueFiles(m.GetOperatorDirectory(asn), identity.RoleOperator, "lab"); err != nil {
 		return err
 	}

@@ -39,7 +39,8 @@ func RankKeys(ctx context.Context, m *inventory.Inventory) ([]KeyRank, error) {
 	routers := ListSigningRouters(m)
 	// In a large lab, each router is asked about a different part of the sample.
 	partCount := 1 + len(routers)*len(prefixes)/maxRankQueryCount
-	ranks, routeCounts := make([]KeyRank, len(routers)), map[model.SKI]int{}
+	ranks := make([]KeyRank, len(routers))
+	routeCounts := map[model.SKI]int{}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(rankConcurrency)

@@ -61,7 +61,8 @@ func TestConsecutiveRolloversChangeNoRoute(t *testing.T) {
 				t.Errorf("the rollovers are %+v and %+v", first, second)
 			}
 			after := getStatus(t, directory)
-			countersBefore, countersAfter := before.Nodes.SumCounters(), after.Nodes.SumCounters()
+			countersBefore := before.Nodes.SumCounters()
+			countersAfter := after.Nodes.SumCounters()
 			if after.Best != before.Best || countersAfter.BestChanges != countersBefore.BestChanges || countersAfter.ResignsReceived == countersBefore.ResignsReceived {
 				t.Errorf("best routes and counters went from %+v %+v to %+v %+v", before.Best, countersBefore, after.Best, countersAfter)
 			}

@@ -48,7 +48,8 @@ func expectEmptyDirectory(t *testing.T, directory string) {
 func startCommand(t *testing.T, temporaryDirectory string, arguments ...string) *exec.Cmd {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), labtest.GetBinary(t), arguments...)
-	command.Env, command.Stderr = append(os.Environ(), "TMPDIR="+temporaryDirectory), t.Output()
+	command.Env = append(os.Environ(), "TMPDIR="+temporaryDirectory)
+	command.Stderr = t.Output()
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
 	return command

@@ -104,8 +104,10 @@ func (o *TopologyOptions) LoadTopology(reporter *progress.Reporter) (*topology.T
 func (p *plan) chooseSettings() {
 	m, options := p.inventory, p.options
 	m.Preset, m.Seed, m.Push, m.PreferSigned = options.Preset, options.Seed, options.Push, options.PreferSigned
-	m.Cycle, m.PrefixCount = config.Duration(options.Cycle), p.topology.CountPrefixes()
-	m.SignatureFormat, m.MaxSetSize = string(options.SignatureFormat), options.MaxSetSize
+	m.Cycle = config.Duration(options.Cycle)
+	m.PrefixCount = p.topology.CountPrefixes()
+	m.SignatureFormat = string(options.SignatureFormat)
+	m.MaxSetSize = options.MaxSetSize
 	isSmall := len(p.topology.Routers) <= maxSmallRouterCount && m.PrefixCount <= maxSmallPrefixCount
 	m.ROAs = *cmp.Or(options.ROAs, &isSmall)
 

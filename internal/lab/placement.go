@@ -11,7 +11,8 @@ import (
 // routes too, and the host with the most of them determines the re-sign time.
 // The result is the same for each signature format, so that they can be compared.
 func (p *plan) assignHosts() map[uint32]int {
-	networkBytes, signedRouteCounts := map[uint32]int64{}, map[uint32]int{}
+	networkBytes := map[uint32]int64{}
+	signedRouteCounts := map[uint32]int{}
 	for _, r := range p.topology.Routers {
 		routerBytes := estimateRouterBytes(r.Signing, p.inventory.PrefixCount, p.signedRouteCounts[r.Name], bytesPerSignedRoute)
 		networkBytes[r.ASN] += processBytes + routerBytes
@@ -20,7 +21,8 @@ func (p *plan) assignHosts() map[uint32]int {
 	asns := slices.SortedFunc(maps.Keys(networkBytes), func(first, second uint32) int {
 		return cmp.Or(cmp.Compare(signedRouteCounts[second], signedRouteCounts[first]), cmp.Compare(first, second))
 	})
-	hostBytes, hostIndexes := make([]int64, len(p.hosts)), map[uint32]int{}
+	hostBytes := make([]int64, len(p.hosts))
+	hostIndexes := map[uint32]int{}
 	for _, asn := range asns {
 		hostIndexes[asn] = slices.Index(hostBytes, slices.Min(hostBytes))
 		hostBytes[hostIndexes[asn]] += networkBytes[asn]

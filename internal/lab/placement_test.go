@@ -34,7 +34,10 @@ func TestNorrlandOnSixteenHosts(t *testing.T) {
 	for _, connection := range p.inventory.Connections {
 		checkPort(p.inventory.FindNode(connection.Source).Host, connection.Listen)
 	}
-	routeCounts, networkCounts, totalCount, maxNetworkCount := map[string]int{}, map[uint32]int{}, 0, 0
+	routeCounts := map[string]int{}
+	networkCounts := map[uint32]int{}
+	totalCount := 0
+	maxNetworkCount := 0
 	for _, node := range p.inventory.Nodes {
 		checkPort(node.Host, node.APIAddress)
 		checkPort(node.Host, node.ProtocolAddress)

@@ -93,12 +93,15 @@ func (p *plan) addNode(hostIndex int, node *inventory.Node) *inventory.Node {
 		directory = fmt.Sprintf("router.%d", index) // The router's name is not a portable file name.
 	}
 	getFile := func(name string) string { return path.Join("nodes", directory, name) }
-	node.ConfigFile, node.DataDirectory, node.LogFile = getFile("config.toml"), getFile("data"), getFile("daemon.log")
+	node.ConfigFile = getFile("config.toml")
+	node.DataDirectory = getFile("data")
+	node.LogFile = getFile("daemon.log")
 	node.Host = p.hosts[hostIndex%len(p.hosts)]
 	node.APIAddress = p.ports.allocateAddress(node.Host)
 	switch node.Role {
 	case identity.RoleRouter:
-		node.ProtocolAddress, node.TransitionLog = p.ports.allocateAddress(node.Host), getFile("transitions.bin")
+		node.ProtocolAddress = p.ports.allocateAddress(node.Host)
+		node.TransitionLog = getFile("transitions.bin")
 		node.RouterID = netip.AddrFrom4([4]byte{10, 0, byte(index >> 8), byte(index)}).String()
 	case identity.RoleCache:
 		node.ProtocolAddress = p.ports.allocateAddress(node.Host)
@@ -164,7 +167,9 @@ func (p *plan) addFederation() {
 
 // addNetwork puts all nodes of a network on one host.
 func (p *plan) addNetwork(hostIndex int, network topology.Network, routers []topology.Router) {
-	m, asn, asnText := p.inventory, network.ASN, strconv.FormatUint(uint64(network.ASN), 10)
+	m := p.inventory
+	asn := network.ASN
+	asnText := strconv.FormatUint(uint64(network.ASN), 10)
 	backup := p.backups[len(m.Networks)%backupCacheCount]
 	m.Networks = append(m.Networks, inventory.Network{ASN: asn, PrefixFile: getNetworkFile(asn, "prefixes.txt"), PrefixCount: len(network.Prefixes)})
 	var cache *inventory.Node
@@ -201,7 +206,8 @@ func listInternalLinks(routers []topology.Router, useReflectors bool) (links []i
 	meshSize := len(routers)
 	if useReflectors && len(routers) > reflectorCount {
 		// A legacy reflector would drop the signatures, so signing routers come first.
-		isSigning, isLegacy := func(r topology.Router) bool { return r.Signing }, func(r topology.Router) bool { return !r.Signing }
+		isSigning := func(r topology.Router) bool { return r.Signing }
+		isLegacy := func(r topology.Router) bool { return !r.Signing }
 		routers = append(slices.DeleteFunc(slices.Clone(routers), isLegacy), slices.DeleteFunc(slices.Clone(routers), isSigning)...)
 		meshSize = reflectorCount
 	}

@@ -32,7 +32,8 @@ func listPrefixes(network topology.Network) []netip.Prefix {
 // formatOriginations returns the originate_file of a network's routers.
 func formatOriginations(network topology.Network) (text []byte) {
 	for _, origination := range network.Prefixes {
-		if text = origination.Prefix.AppendTo(text); origination.PrependCount > 0 {
+		text = origination.Prefix.AppendTo(text)
+		if origination.PrependCount > 0 {
 			text = fmt.Appendf(text, " %d", origination.PrependCount)
 		}
 		text = append(text, '\n')

@@ -70,7 +70,8 @@ func summarizeStatus(m *inventory.Inventory, nodes supervisor.Status) Status {
 	for index, node := range nodes {
 		if node.PID != 0 {
 			group := getUsageGroup(m.Nodes[index])
-			status.Usage, status.Roles[group] = status.addProcess(node.Process), status.Roles[group].addProcess(node.Process)
+			status.Usage = status.addProcess(node.Process)
+			status.Roles[group] = status.Roles[group].addProcess(node.Process)
 		}
 		if node.Router != nil {
 			best := node.Router.Routes.Best

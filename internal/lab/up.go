@@ -57,7 +57,8 @@ func Up(ctx context.Context, m *inventory.Inventory, options UpOptions, reporter
 		return nil, err
 	}
 	instance := &Instance{inventory: m, client: supervisor.NewClient(m), options: options, reporter: reporter, nodes: nodes}
-	if err = instance.launchSupervisors(ctx); err == nil && options.KeepOnFailure {
+	err = instance.launchSupervisors(ctx)
+	if err == nil && options.KeepOnFailure {
 		err = instance.Detach()
 	}
 	if err == nil {
@@ -241,7 +242,8 @@ func (i *Instance) waitUntil(ctx context.Context, step *progress.Step, listCondi
 func Down(ctx context.Context, m *inventory.Inventory, host string) (err error) {
 	nodes := m.Nodes
 	if host != "" {
-		if nodes, err = SelectHostNodes(m, host); err != nil {
+		nodes, err = SelectHostNodes(m, host)
+		if err != nil {
 			return err
 		}
 	}

@@ -75,7 +75,8 @@ func requireNothingUndone(t *testing.T, previous, next *State, request Entry) {
 
 func TestRandomAndRepeatedRequestsUndoNothing(t *testing.T) {
 	for seed := range uint64(20) {
-		random, state := rand.New(rand.NewPCG(seed, 0)), &State{}
+		random := rand.New(rand.NewPCG(seed, 0))
+		state := &State{}
 		var requests []Entry
 		earlierAnswers := map[*State]string{}
 		for step := range 300 {

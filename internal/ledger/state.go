@@ -78,7 +78,8 @@ func (s *State) FindRequest(member uint32, kind Kind, id string) uint64 {
 func (s *State) FindKey(ski model.SKI) (key Key, found bool) {
 	for _, holder := range s.keys.getValue(ski) {
 		if !found || !holder.PublishedAt.IsZero() && (key.PublishedAt.IsZero() || holder.PublishedAt.Before(key.PublishedAt)) {
-			key, found = holder, true
+			key = holder
+			found = true
 		}
 	}
 	return key, found

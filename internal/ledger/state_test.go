@@ -108,7 +108,8 @@ func TestEarlierRequestCannotUndoALaterDecision(t *testing.T) {
 }
 
 func TestRevokedKeyIsNeitherCertifiedNorActivated(t *testing.T) {
-	l, ski := newTestLedger(t), model.SKI{1}
+	l := newTestLedger(t)
+	ski := model.SKI{1}
 	l.requireCode("", memberCA, Entry{Kind: KindKeyRevoked, SKI: ski, Cause: CauseEmergency, Reason: "leak"})
 	revokedAt := l.now
 	l.requireCode(CodeRevoked, memberCA, Entry{Kind: KindKeyCertified, Router: "r1", SKI: ski})
@@ -132,7 +133,8 @@ func TestWithheldRouterGetsNoKey(t *testing.T) {
 }
 
 func TestMemberCannotRevokeAnotherMembersKey(t *testing.T) {
-	l, ski := newTestLedger(t), model.SKI{1}
+	l := newTestLedger(t)
+	ski := model.SKI{1}
 	l.observeKey(KindKeyPublished, "r1", ski)
 	l.requireCode(CodeForbidden, otherCA, Entry{Kind: KindKeyRevoked, SKI: ski, Cause: CauseEmergency})
 	l.requireCode("", otherCA, Entry{Kind: KindKeyRevoked, Member: otherASN, SKI: ski, Cause: CauseEmergency})
@@ -146,7 +148,8 @@ func TestMemberCannotRevokeAnotherMembersKey(t *testing.T) {
 }
 
 func TestInvalidOrUnauthorizedEntryIsRefusedAlone(t *testing.T) {
-	l, ski := newTestLedger(t), model.SKI{1}
+	l := newTestLedger(t)
+	ski := model.SKI{1}
 	for _, kind := range []Kind{"", "other", KindKeyPublished, KindKeyWithdrawn, KindStarted} {
 		l.requireCode(CodeInvalid, anchorCA, Entry{Kind: kind, SKI: ski})
 	}
@@ -167,7 +170,9 @@ func TestInvalidOrUnauthorizedEntryIsRefusedAlone(t *testing.T) {
 }
 
 func TestMemberRevocationIsFinalAndSparesALaterEnrolment(t *testing.T) {
-	l, first, second := newTestLedger(t), model.SKI{0xca}, model.SKI{0xcb}
+	l := newTestLedger(t)
+	first := model.SKI{0xca}
+	second := model.SKI{0xcb}
 	l.observeKey(KindKeyPublished, "r1", model.SKI{1})
 	revocation := Entry{Kind: KindMemberRevoked, Basis: l.GetPosition()}
 	l.requireCode("", anchorCA, revocation)
@@ -215,7 +220,8 @@ func TestEmergencyMakesTheRoutersRetiredKeysStolen(t *testing.T) {
 }
 
 func TestStandbyThatOutlivesAnEmergencyIsRetiredLater(t *testing.T) {
-	l, standby := newTestLedger(t), model.SKI{1}
+	l := newTestLedger(t)
+	standby := model.SKI{1}
 	l.observeKey(KindKeyPublished, "r1", standby)
 	l.requireCode("", memberCA, Entry{Kind: KindEmergencyRequested, ID: "e1", Router: "r1"})
 	l.requireCode("", memberCA, Entry{Kind: KindKeyActivated, Router: "r1", SKI: standby})
@@ -265,7 +271,8 @@ func TestKeyAgeNeedsNoActivationEntry(t *testing.T) {
 }
 
 func TestQuotaNeverBlocksARevocation(t *testing.T) {
-	l, ski := newTestLedger(t), model.SKI{1}
+	l := newTestLedger(t)
+	ski := model.SKI{1}
 	l.observeKey(KindKeyPublished, "r1", ski)
 	useQuota := func() {
 		entries := make([]Entry, InitialEntryQuota)
@@ -315,7 +322,8 @@ func TestLostEntriesRestoreTheDecisionsInEffect(t *testing.T) {
 }
 
 func TestLostRevocationOfALostEnrolmentIsRestored(t *testing.T) {
-	l, recovered := newTestLedger(t), new(State).BeginEpoch(1_800_000_000_000)
+	l := newTestLedger(t)
+	recovered := new(State).BeginEpoch(1_800_000_000_000)
 	for _, kind := range []Kind{KindFrozen, KindUnfrozen, KindFrozen, KindMemberRevoked, KindOriginsEnded} {
 		l.requireCode("", anchorCA, Entry{Kind: kind, Basis: l.GetPosition()})
 	}

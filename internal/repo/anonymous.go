@@ -92,7 +92,8 @@ func (l *downloadLimiter) buildAtRate(request *http.Request, build func() *rrdp.
 	if err := l.bytes.Wait(request.Context()); err != nil {
 		return nil, err
 	}
-	document, byteCount := build(), 0
+	document := build()
+	byteCount := 0
 	if document != nil {
 		for _, change := range document.Changes {
 			byteCount += max(len(change.Content), minObjectBytes)

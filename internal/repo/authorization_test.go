@@ -60,7 +60,8 @@ func TestMemberCannotActForAnotherMember(t *testing.T) {
 	}
 	c.requireMirrored(c.newMirror(allReplicas...), owner)
 
-	otherCA, otherCache := c.newHTTPClient(secondASN, identity.RoleCA), c.newHTTPClient(secondASN, identity.RoleCache)
+	otherCA := c.newHTTPClient(secondASN, identity.RoleCA)
+	otherCache := c.newHTTPClient(secondASN, identity.RoleCache)
 	c.requireHTTPStatus(http.StatusOK, otherCache, http.MethodPost, report.Paths[0], newReportRequest(secondASN))
 	c.requireHTTPStatus(http.StatusForbidden, otherCache, http.MethodPost, report.Paths[0], newReportRequest(firstASN))
 	c.requireHTTPStatus(http.StatusForbidden, otherCache, http.MethodPost, api.PathPublication, nil)
@@ -81,7 +82,8 @@ func TestRevokedMemberIsRefusedAndLeavesRoster(t *testing.T) {
 		Version: 0,
 	})
 
-	revoked, anchor := members[0], &testPublisher{testCA: c.anchor, client: c.newPublicationClient(0, allReplicas...)}
+	revoked := members[0]
+	anchor := &testPublisher{testCA: c.anchor, client: c.newPublicationClient(0, allReplicas...)}
 	testutil.WaitForSuccess(t, testTimeout, func() (err error) { anchor.objects, _, err = anchor.client.ReadBack(t.Context()); return err })
 	anchor.publishObjects(t, anchor.issuePoint(pointContent{
 		manifestNumber: 2, crlNumber: 2, files: listCertificates(revoked.testCA, members[1].testCA),

@@ -82,9 +82,12 @@ func newCluster(t testing.TB, cycle time.Duration) *cluster {
 		directory := t.TempDir()
 		replica := &replicaProcess{configPath: filepath.Join(directory, "repo.toml")}
 		settings := &replica.settings
-		settings.Name, settings.APIListen, settings.Cycle = fmt.Sprint("replica",
-			index), formatAddress(index, index), config.Duration(cycle)
-		settings.DataDirectory, settings.TLS = config.Path(filepath.Join(directory, "data")), c.federation.IssueFiles(0, identity.RoleRepo,
+		settings.Name = fmt.Sprint("replica",
+			index)
+		settings.APIListen = formatAddress(index, index)
+		settings.Cycle = config.Duration(cycle)
+		settings.DataDirectory = config.Path(filepath.Join(directory, "data"))
+		settings.TLS = c.federation.IssueFiles(0, identity.RoleRepo,
 			settings.Name)
 		for _, peer := range allReplicas {
 			settings.Replicas = append(settings.Replicas, ReplicaConfig{fmt.Sprint("replica", peer), formatAddress(index, peer)})
@@ -148,7 +151,8 @@ func (c *cluster) startReplicas(indexes ...int) {
 		replica.command = exec.Command(cmp.Or(replica.executable, testutil.Must(os.Executable())), "repo", "run", "--config",
 			replica.configPath)
 		replica.command.Env = append(os.Environ(), replicaConfigVariable+"="+replica.configPath)
-		replica.command.Stderr, replica.command.SysProcAttr = &replica.log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		replica.command.Stderr = &replica.log
+		replica.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		require.NoError(c.t, replica.command.Start())
 	}
 }

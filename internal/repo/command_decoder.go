@@ -47,7 +47,8 @@ func (d *commandDecoder) decodeCommand(data []byte) (*command, error) {
 // byte below 128, or a negated byte count and that many big-endian bytes.
 func findLastMessage(stream []byte) (last []byte) {
 	for last = stream; len(last) > 0; {
-		length, body := uint64(last[0]), last[1:]
+		length := uint64(last[0])
+		body := last[1:]
 		if length >= 128 {
 			byteCount := min(256-int(length), len(body))
 			length = 0

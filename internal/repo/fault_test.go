@@ -89,7 +89,8 @@ func TestRecoverStartsNewEpochAfterLossOfMajority(t *testing.T) {
 func TestReplaceRetiresLeaderAndAdmitsSuccessor(t *testing.T) {
 	c, members := startCluster(t, firstASN)
 	index := c.waitForLeader(allReplicas...)
-	others, replaced := listOtherReplicas(index), c.replicas[index]
+	others := listOtherReplicas(index)
+	replaced := c.replicas[index]
 	replacement := api.ReplicaReplacement{OldName: replaced.settings.Name, NewName: "successor"}
 	testutil.WaitForSuccess(t, testTimeout, func() error {
 		return c.operator.Post(t.Context(), c.getAddress(others[0])+api.PathRepoReplace, replacement, nil)
@@ -156,7 +157,8 @@ func (c *cluster) limitFileSize(byteCount uint64, indexes ...int) {
 
 func TestFullDiskAcknowledgesNothingAndLosesNothing(t *testing.T) {
 	c, members := startCluster(t, firstASN)
-	member, leader := members[0], c.waitForLeader(allReplicas...)
+	member := members[0]
+	leader := c.waitForLeader(allReplicas...)
 	c.limitFileSize(0, leader)
 	member.publishSuccessor(t)
 	c.waitForAlarm(leader, alarmWriteFailed)

@@ -44,7 +44,8 @@ func (l leaseState) computeSuccessor(request api.LeaseRequest, epoch uint64) lea
 	switch isHolder := request.Token == l.Token; {
 	case isHolder && l.ID.Epoch == epoch:
 		if l.IsContested {
-			l.IsContested, l.Version = false, l.Version+1
+			l.IsContested = false
+			l.Version++
 		}
 	case isHolder || request.Previous.Compare(l.ID) >= 0 || request.ReplacedVersion == l.Version || hasLostWrites:
 		if hasLostWrites {

@@ -32,7 +32,8 @@ func (p *testPublisher) requestLease(t *testing.T, request api.LeaseRequest) (re
 
 func TestLeaseFencesItsPredecessorAndPassesOnTheRecord(t *testing.T) {
 	c, members := startCluster(t, firstASN, secondASN)
-	first, second := members[0], &testPublisher{testCA: members[0].testCA, client: c.newPublicationClient(firstASN, allReplicas...)}
+	first := members[0]
+	second := &testPublisher{testCA: members[0].testCA, client: c.newPublicationClient(firstASN, allReplicas...)}
 	firstRequest, secondRequest := createLeaseRequest(first.Key, 1), createLeaseRequest(first.Key, 2)
 	require.ErrorContains(t, first.client.WriteRecord(t.Context(), nil), "requires its lease")
 	granted := first.requestLease(t, firstRequest).Lease

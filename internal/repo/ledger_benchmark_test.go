@@ -29,15 +29,19 @@ func buildLedger(yearCount int) *ledger.State {
 		index := step % routerCount
 		asn := uint32(65000 + index%memberCount)
 		add := func(entry ledger.Entry) {
-			entry.Member, entry.Time = asn, now.Add(time.Duration(random.Uint64()%uint64(time.Second)))
-			entry.Writer, entry.Actor = fmt.Sprintf("pathseal://as%d/ca/ca", asn), "schedule"
-			entry.ASN, entry.Router = asn, fmt.Sprintf("border-%d.example.net", index)
+			entry.Member = asn
+			entry.Time = now.Add(time.Duration(random.Uint64() % uint64(time.Second)))
+			entry.Writer = fmt.Sprintf("pathseal://as%d/ca/ca", asn)
+			entry.Actor = "schedule"
+			entry.ASN = asn
+			entry.Router = fmt.Sprintf("border-%d.example.net", index)
 			entries = append(entries, entry)
 		}
 		if step < memberCount {
 			add(ledger.Entry{Kind: ledger.KindMemberCertified, SKI: model.SKI{1, byte(step)}, EnrolmentSKI: model.SKI{1, byte(step)}})
 		}
-		previous, cause := active[index], ledger.CauseScheduled
+		previous := active[index]
+		cause := ledger.CauseScheduled
 		active[index] = standby[index]
 		_, _ = random.Read(standby[index][:])
 		if step%200 == 0 && !previous.IsZero() {
@@ -101,7 +105,8 @@ func BenchmarkLedgerRequests(b *testing.B) {
 	for _, yearCount := range []int{0, 10} {
 		b.Run(fmt.Sprint(yearCount, "_years"), func(b *testing.B) {
 			c, member := startClusterWithLedger(b, yearCount)
-			operator, key := c.newOperatorClient(0, allReplicas...), member.certifyRouter("r1")
+			operator := c.newOperatorClient(0, allReplicas...)
+			key := member.certifyRouter("r1")
 			require.NoError(b, member.publishKeys(b, []routerKey{key}))
 			for _, request := range []struct {
 				name string

@@ -16,7 +16,8 @@ import (
 
 // newCertifiedState returns a state of the given format whose trust anchor has certified the returned member.
 func newCertifiedState(t *testing.T, formatVersion byte) (*validatedState, testCA) {
-	anchor, s := newTestAnchor(), &validatedState{state: newEmptyState()}
+	anchor := newTestAnchor()
+	s := &validatedState{state: newEmptyState()}
 	member := anchor.certifyMember(firstASN, getTestKeys().member)
 	s.FormatVersion = formatVersion
 	require.NoError(t, s.setTrustAnchor(anchor.Certificate.Raw))
@@ -26,7 +27,8 @@ func newCertifiedState(t *testing.T, formatVersion byte) (*validatedState, testC
 
 // buildKeyPublication returns the command that publishes one more key of member, and that key.
 func (s *validatedState) buildKeyPublication(member testCA) (*command, routerKey) {
-	key, previous := member.certifyRouter("r1"), s.getPublisher(firstASN).Objects
+	key := member.certifyRouter("r1")
+	previous := s.getPublisher(firstASN).Objects
 	changes := publication.DiffObjects(previous, member.issueCertificates(previous, []*rpki.Certificate{key.Certificate}))
 	proposal := testutil.Must(s.validator.buildCommand(s.state, firstASN, changes, time.Now()))
 	proposal.Epoch = s.Position.Epoch

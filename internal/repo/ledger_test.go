@@ -107,7 +107,9 @@ func TestRevokedRouterKeyIsNeverPublishedAgain(t *testing.T) {
 
 func TestRevokedMemberAndReplacedCAKeyAreNeverCertifiedAgain(t *testing.T) {
 	c, members := startCluster(t, firstASN, secondASN)
-	anchor, revoked, rolled := c.loadAnchor(), members[0], members[1].Certificate
+	anchor := c.loadAnchor()
+	revoked := members[0]
+	rolled := members[1].Certificate
 	key := revoked.certifyRouter("r1")
 	require.NoError(t, revoked.publishKeys(t, []routerKey{key}))
 	publish := func(certificates []*rpki.Certificate, revoked ...*rpki.Certificate) error {
@@ -137,7 +139,8 @@ func TestRevokedMemberAndReplacedCAKeyAreNeverCertifiedAgain(t *testing.T) {
 
 func TestObjectsFromAWrongClockAreRefused(t *testing.T) {
 	c, members := startCluster(t, firstASN)
-	member, now := members[0], time.Now()
+	member := members[0]
+	now := time.Now()
 	key := member.certifyRouter("r1")
 	require.NoError(t, member.publishKeys(t, []routerKey{key}))
 	for text, offset := range map[string]time.Duration{"clock is or was ahead": 2 * time.Hour, "clock is or was behind": -48 * time.Hour} {
@@ -161,7 +164,9 @@ func TestObjectsFromAWrongClockAreRefused(t *testing.T) {
 
 func TestNoticesArriveWithALaterViewAndLeaveStandardRRDPValid(t *testing.T) {
 	c, members := startCluster(t, firstASN)
-	member, mirror, federation := members[0], c.newMirror(allReplicas...), c.newOperatorClient(0, allReplicas...)
+	member := members[0]
+	mirror := c.newMirror(allReplicas...)
+	federation := c.newOperatorClient(0, allReplicas...)
 	retired, leaked := member.certifyRouter("r1"), member.certifyRouter("r1")
 	require.NoError(t, member.publishKeys(t, []routerKey{retired, leaked}))
 	before := c.requireMirrored(mirror, member)
@@ -203,7 +208,9 @@ func TestNoticesArriveWithALaterViewAndLeaveStandardRRDPValid(t *testing.T) {
 
 func TestLedgerIsFencedAndPrivateToEachMember(t *testing.T) {
 	c, members := startCluster(t, firstASN, secondASN)
-	member, superseded, other := members[0], c.newPublicationClient(firstASN, allReplicas...), c.newOperatorClient(secondASN,
+	member := members[0]
+	superseded := c.newPublicationClient(firstASN, allReplicas...)
+	other := c.newOperatorClient(secondASN,
 		allReplicas...)
 	key := member.certifyRouter("r1")
 	require.NoError(t, member.publishKeys(t, []routerKey{key}))
@@ -243,7 +250,8 @@ func TestCopyFollowsTheLedgerAndRestoresWhatARecoveryLost(t *testing.T) {
 	backup := c.backUpDisk(0)
 	c.waitForLeader(1, 2, 3, 4)
 
-	earlier, polled := updateCopy(t, member.client, publication.LedgerCopy{}), make(chan publication.LedgerCopy)
+	earlier := updateCopy(t, member.client, publication.LedgerCopy{})
+	polled := make(chan publication.LedgerCopy)
 	go func() {
 		next := earlier
 		for t.Context().Err() == nil && next.Position == earlier.Position {
@@ -297,7 +305,8 @@ func TestEveryReplicaWarnsBeforeDay30AndShowsFreezesAndEmergencies(t *testing.T)
 	}
 
 	late := emergency
-	late.ID, late.SuspectedAt = "e2", time.Now().Add(-2*time.Hour)
+	late.ID = "e2"
+	late.SuspectedAt = time.Now().Add(-2 * time.Hour)
 	requireAppended(t, members[1].client, late)
 	require.Equal(t, daemon.SeverityCritical, findAlarm(c.waitForAlarm(0, alarmEmergency, "(2)"), alarmEmergency).Severity)
 	emergency.Kind, late.Kind = ledger.KindEmergencyFinished, ledger.KindEmergencyFinished

@@ -131,13 +131,15 @@ func (h *clientHistory) waitForWrites(t *testing.T, count int) {
 func (h *clientHistory) checkLinearizability(t *testing.T) {
 	// Values are unique and every write follows a read of its old value. So a write of unknown
 	// outcome was applied if its value was read, and can otherwise be left out.
-	wasRead, valueByPosition := map[string]bool{}, map[model.Position]string{}
+	wasRead := map[string]bool{}
+	valueByPosition := map[model.Position]string{}
 	for _, recorded := range h.operations {
 		if operation := recorded.Input.(registerOperation); operation.outcome == outcomeRead {
 			if value, exists := valueByPosition[operation.position]; exists && value != operation.newValue {
 				t.Errorf("position %+v has two contents", operation.position)
 			}
-			wasRead[operation.newValue], valueByPosition[operation.position] = true, operation.newValue
+			wasRead[operation.newValue] = true
+			valueByPosition[operation.position] = operation.newValue
 		}
 	}
 	operations := slices.DeleteFunc(slices.Clone(h.operations), func(recorded porcupine.Operation) bool {
@@ -160,7 +162,8 @@ func TestClientHistoryIsLinearizableUnderFaults(t *testing.T) {
 	ctx, stopClients := context.WithCancel(t.Context())
 	var clients sync.WaitGroup
 	for _, index := range allReplicas {
-		writer, reader := c.newPublicationClient(firstASN, append([]int{index}, listOtherReplicas(index)...)...), c.newMirror(index)
+		writer := c.newPublicationClient(firstASN, append([]int{index}, listOtherReplicas(index)...)...)
+		reader := c.newMirror(index)
 		clients.Go(func() { history.runReader(ctx, reader) })
 		if index%2 == 0 {
 			clients.Go(func() { history.runWriter(ctx, writer) })

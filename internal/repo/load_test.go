@@ -30,7 +30,8 @@ func BenchmarkFederationLoad(b *testing.B) {
 	for index := range asns {
 		asns[index] = firstASN + uint32(index)
 	}
-	members, files := c.enrolMembers(asns...), objectMap{"prefixes.roa": make([]byte, 2000)}
+	members := c.enrolMembers(asns...)
+	files := objectMap{"prefixes.roa": make([]byte, 2000)}
 	_, _ = rand.Read(files["prefixes.roa"])
 
 	ctx, stopMirrors := context.WithCancel(b.Context())
@@ -52,7 +53,8 @@ func BenchmarkFederationLoad(b *testing.B) {
 	var publishingTime time.Duration
 	for number := int64(1); b.Loop(); number++ {
 		var publishers sync.WaitGroup
-		startedAt, serials := time.Now(), make([]uint64, memberCount)
+		startedAt := time.Now()
+		serials := make([]uint64, memberCount)
 		for index, member := range members {
 			publishers.Go(func() {
 				serials[index] = member.publishObjects(b, member.issuePoint(pointContent{number, number, nil, files})).Serial
@@ -98,7 +100,8 @@ func BenchmarkStartAndFailover(b *testing.B) {
 		durations[name] = append(durations[name], time.Since(startedAt))
 	}
 	for b.Loop() {
-		c, leader := newCluster(b, testCycle), 0
+		c := newCluster(b, testCycle)
+		leader := 0
 		c.initRepository(allReplicas...)
 		measureStep("start", func() { c.startReplicas(allReplicas...); leader = c.waitForLeader(allReplicas...) })
 		measureStep("failover", func() { c.killReplicas(leader); c.waitForLeader(listOtherReplicas(leader)...) })

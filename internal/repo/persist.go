@@ -44,7 +44,8 @@ func (r *replica) saveWrite(ctx context.Context, work *consensus.Work) error {
 
 // attemptWrite saves work.Write once, and keeps a slow disk from starting or restarting an election.
 func (r *replica) attemptWrite(work *consensus.Work) error {
-	startTime, result := time.Now(), make(chan error, 1)
+	startTime := time.Now()
+	result := make(chan error, 1)
 	go func() { result <- r.storage.SaveWrite(work.Write) }()
 	ticker := time.NewTicker(r.electionTimeout / 4)
 	defer ticker.Stop()

@@ -122,7 +122,8 @@ func (c *usageCache) checkQuotas(s *state, asn uint32, nextObjects map[string][]
 
 // checkUploadQuota applies the byte quotas to uploads, which replicas hold beside the published ROAs.
 func (s *state) checkUploadQuota(asn uint32, uploaded map[string][]byte) error {
-	usage, otherBytes := measureROAFiles(uploaded), 0
+	usage := measureROAFiles(uploaded)
+	otherBytes := 0
 	for otherASN, other := range s.Publishers {
 		if otherASN != asn && other.Membership != membershipRevoked {
 			otherBytes += measureROAFiles(other.Upload.Objects).ByteCount

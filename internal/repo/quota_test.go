@@ -62,7 +62,8 @@ func TestLargeMembersLeaveRoomForSmallOnesAndForRevocations(t *testing.T) {
 	require.NoError(t, checkObjects(firstASN, listROAFiles(50_000)))
 	require.ErrorContains(t, checkObjects(firstASN, listROAFiles(60_000)), "the federation's quota")
 	withRevocation := listROAFiles(1_100_000)
-	withRevocation["a.crl"], withRevocation["a.cer"] = make([]byte, rpki.MaxObjectSize), []byte("standby")
+	withRevocation["a.crl"] = make([]byte, rpki.MaxObjectSize)
+	withRevocation["a.cer"] = []byte("standby")
 	require.NoError(t, checkObjects(1, withRevocation))
 	require.Less(t, payloadQuota.totalLimit, rtr.MaxROACount)
 }
@@ -70,7 +71,8 @@ func TestLargeMembersLeaveRoomForSmallOnesAndForRevocations(t *testing.T) {
 func TestWriteRateLimitsOneMemberButNoRevocation(t *testing.T) {
 	var rates writeRates
 	now := time.Now()
-	addition, withdrawal := publication.Change{URI: "a.cer", Content: []byte("new")}, publication.Change{URI: "b.cer", OldHash: "old"}
+	addition := publication.Change{URI: "a.cer", Content: []byte("new")}
+	withdrawal := publication.Change{URI: "b.cer", OldHash: "old"}
 	countAdmitted := func(asn uint32, changes ...publication.Change) (count int) {
 		write := &command{ASN: asn, Publication: &publicationCommand{Changes: changes}}
 		for ; count < 10_000 && rates.checkRate(asn, write.classifyWrite(), now) == nil; count++ {

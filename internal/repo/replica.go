@@ -253,7 +253,8 @@ func computeRetainedCount(previous, current consensus.LogPosition) uint64 {
 
 // startCompaction writes a snapshot in the background once the log is long enough.
 func (r *replica) startCompaction(ctx context.Context) {
-	position, content := r.node.GetApplied(), r.state
+	position := r.node.GetApplied()
+	content := r.state
 	if r.isCompacting || position.Index < r.compactedPosition.Index+compactionEntryCount && r.uncompactedLogBytes < compactionBytes {
 		return
 	}

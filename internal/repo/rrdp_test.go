@@ -70,7 +70,8 @@ func TestOnlyRestoreOfWholeRepositoryChangesSession(t *testing.T) {
 	c.killReplicas(c.waitForLeader(allReplicas...))
 	requireSameSession()
 	c.killReplicas(allReplicas...)
-	backups, backedUp := mapIndexes(allReplicas, c.backUpDisk), *members[0]
+	backups := mapIndexes(allReplicas, c.backUpDisk)
+	backedUp := *members[0]
 	c.startReplicas(allReplicas...)
 	requireSameSession()
 
@@ -155,7 +156,8 @@ func TestPublicationWithoutChangeKeepsSerial(t *testing.T) {
 
 func TestLongPollReturnsOnlyAfterChangeAndLeavesIsolatedReplica(t *testing.T) {
 	c, members := startCluster(t, firstASN)
-	position, mirror := members[0].publishSuccessor(t), c.newMirror(allReplicas...)
+	position := members[0].publishSuccessor(t)
+	mirror := c.newMirror(allReplicas...)
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	if err := mirror.WaitForChange(ctx, position); !errors.Is(err, context.DeadlineExceeded) {

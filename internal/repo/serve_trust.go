@@ -92,7 +92,8 @@ func (s *writeServer) readCAKeys(request *http.Request) (api.CAKeys, error) {
 	if err != nil {
 		return api.CAKeys{}, err
 	}
-	current, asn := view.state, httpapi.GetCaller(request).ASN
+	current := view.state
+	asn := httpapi.GetCaller(request).ASN
 	issuers, err := s.validator.getIssuers(current)
 	keys := api.CAKeys{
 		Position: current.Position, Rollover: current.Trust.Rollovers[asn],

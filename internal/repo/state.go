@@ -115,7 +115,8 @@ func (s *state) applyCommand(command *command) *state {
 
 // applyChange is applyCommand without command.Ledger.
 func (s *state) applyChange(command *command) *state {
-	next, owner := *s, s.getPublisher(command.ASN)
+	next := *s
+	owner := s.getPublisher(command.ASN)
 	if version := command.getFormatVersion(); version > s.getFormatVersion() {
 		next.FormatVersion = version
 	}
@@ -136,7 +137,8 @@ func (s *state) applyChange(command *command) *state {
 	case command.LeaseChange != nil && command.LeaseChange.Expected == owner.Lease:
 		owner.Lease = command.LeaseChange.Next
 		if owner.Lease.ID != command.Lease {
-			owner.Record.Sequence, owner.Upload = 0, api.Upload{}
+			owner.Record.Sequence = 0
+			owner.Upload = api.Upload{}
 		}
 	case command.Record != nil && command.Record.Sequence > owner.Record.Sequence:
 		owner.Record = *command.Record
@@ -144,7 +146,7 @@ func (s *state) applyChange(command *command) *state {
 		next.Trust = s.Trust.applyCommand(command.ASN, command.Trust)
 	case command.Upload != nil:
 		owner.Upload = mergeUpload(owner.Upload, *command.Upload)
-		owner.UploadVersion = owner.UploadVersion + 1
+		owner.UploadVersion++
 	case command.Roster != nil && command.Roster.Version == owner.Roster.Version+1:
 		owner.Roster = *command.Roster
 		next.RosterVersion++

@@ -40,14 +40,17 @@ func (s *validatedState) publishObjects(asn uint32, objects objectMap, now time.
 }
 
 func TestInconsistentPublicationIsRefused(t *testing.T) {
-	anchor, now := newTestAnchor(), time.Now()
-	member, rekeyed := anchor.certifyMember(firstASN, getTestKeys().member), anchor.certifyMember(firstASN, getTestKeys().otherMember)
+	anchor := newTestAnchor()
+	now := time.Now()
+	member := anchor.certifyMember(firstASN, getTestKeys().member)
+	rekeyed := anchor.certifyMember(firstASN, getTestKeys().otherMember)
 	s := &validatedState{state: newEmptyState()}
 	require.NoError(t, s.setTrustAnchor(anchor.Certificate.Raw))
 	require.NoError(t, s.publishObjects(0, anchor.issuePoint(pointContent{1, 1, nil, listCertificates(member)}), now))
 	revokedAt := now.Add(time.Hour - publication.RevocationRetention)
-	revocations, files := []rpki.Revocation{{SerialNumber: big.NewInt(7),
-		RevokedAt: revokedAt}}, objectMap{"router.cer": []byte("certificate")}
+	revocations := []rpki.Revocation{{SerialNumber: big.NewInt(7),
+		RevokedAt: revokedAt}}
+	files := objectMap{"router.cer": []byte("certificate")}
 	require.NoError(t, s.publishObjects(firstASN, member.issuePoint(pointContent{5, 5, revocations, files}), now))
 
 	replaceFile := func(name, content string) objectMap {
@@ -101,10 +104,13 @@ func TestCommandValidatedAgainstAnOlderStateHasNoEffect(t *testing.T) {
 }
 
 func TestHistoryRebuildsEveryRetainedSerial(t *testing.T) {
-	random, current := rand.New(rand.NewPCG(1, 0)), newEmptyState()
-	objectsByCursor, objects := map[rrdp.Cursor]objectMap{}, objectMap{}
+	random := rand.New(rand.NewPCG(1, 0))
+	current := newEmptyState()
+	objectsByCursor := map[rrdp.Cursor]objectMap{}
+	objects := objectMap{}
 	for range 200 {
-		asn, point := 1+random.Uint32N(3), objectMap{}
+		asn := 1 + random.Uint32N(3)
+		point := objectMap{}
 		for range random.IntN(4) {
 			point[fmt.Sprintf("as%d/%d", asn, random.IntN(4))] = []byte{byte(random.IntN(3))}
 		}

@@ -158,7 +158,8 @@ func (t *transport) receiveBatch(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return httpapi.Errorf(http.StatusBadRequest, "%w", err)
 	}
-	sender, owner := httpapi.GetCaller(request).Name, t.replica
+	sender := httpapi.GetCaller(request).Name
+	owner := t.replica
 	for index := range messages {
 		if header := &messages[index].Header; t.getReplica(header.From).Name != sender || header.To != owner.id {
 			return httpapi.Errorf(http.StatusConflict, "the [[replica]] tables of %s and %s differ", sender, owner.process.Name)

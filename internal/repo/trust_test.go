@@ -23,7 +23,8 @@ import (
 
 // startKeyRollover returns the next instance of c and the first record of its rollover.
 func (c testCA) startKeyRollover() (testCA, api.CARolloverRecord) {
-	key, template := testutil.Must(rpki.GenerateKey()), c.Certificate.GetCATemplate()
+	key := testutil.Must(rpki.GenerateKey())
+	template := c.Certificate.GetCATemplate()
 	template.KeyLabel = rpki.NewKeyLabel(c.Certificate)
 	succession := testutil.Must(c.IssueSuccession(key, template))
 	return testCA{&rpki.Issuer{Key: key, Certificate: testutil.Must(succession.Verify()).Next, CertificateURI: c.CertificateURI}},
@@ -31,8 +32,10 @@ func (c testCA) startKeyRollover() (testCA, api.CARolloverRecord) {
 }
 
 func TestSecondCAKeyNeedsARolloverAndKeepsEveryRevocation(t *testing.T) {
-	anchor, now := newTestAnchor(), time.Now()
-	member, s := anchor.certifyMember(firstASN, getTestKeys().member), &validatedState{state: newEmptyState()}
+	anchor := newTestAnchor()
+	now := time.Now()
+	member := anchor.certifyMember(firstASN, getTestKeys().member)
+	s := &validatedState{state: newEmptyState()}
 	next, record := member.startKeyRollover()
 	revocations := []rpki.Revocation{{SerialNumber: big.NewInt(7), RevokedAt: now}}
 	require.NoError(t, s.setTrustAnchor(anchor.Certificate.Raw))
@@ -53,7 +56,8 @@ func TestSecondCAKeyNeedsARolloverAndKeepsEveryRevocation(t *testing.T) {
 func TestManifestThatValidatorsWouldIgnoreIsRefused(t *testing.T) {
 	anchor := newTestAnchor()
 	first := anchor.issueSuccessor(nil)
-	previous, next := testutil.Must(checkPoint(first))[0], testutil.Must(checkPoint(anchor.issueSuccessor(first)))[0]
+	previous := testutil.Must(checkPoint(first))[0]
+	next := testutil.Must(checkPoint(anchor.issueSuccessor(first)))[0]
 	previous.Manifest.Validity.NotBefore = time.Now().Add(-time.Minute)
 	require.ErrorContains(t, checkInstanceOrder(previous, next, time.Now()), "thisUpdate")
 	previous.Manifest.Validity.NotBefore = time.Now().Add(time.Hour)
@@ -63,7 +67,8 @@ func TestManifestThatValidatorsWouldIgnoreIsRefused(t *testing.T) {
 func TestOnlyItsOwnerReplacesACAKey(t *testing.T) {
 	c, members := startCluster(t, firstASN, secondASN)
 	_, record := members[0].startKeyRollover()
-	trust, otherCA := api.Trust{Successions: []api.Succession{record.Succession}}, c.newHTTPClient(secondASN, identity.RoleCA)
+	trust := api.Trust{Successions: []api.Succession{record.Succession}}
+	otherCA := c.newHTTPClient(secondASN, identity.RoleCA)
 	c.requireHTTPStatus(http.StatusForbidden, otherCA, http.MethodPut, api.PathCAKeys, record)
 	c.requireHTTPStatus(http.StatusForbidden, otherCA, http.MethodPut, api.PathTrust, trust)
 	c.requireHTTPStatus(http.StatusBadRequest, c.newHTTPClient(0, identity.RoleCA), http.MethodPut, api.PathTrust, trust)
@@ -71,7 +76,8 @@ func TestOnlyItsOwnerReplacesACAKey(t *testing.T) {
 }
 
 func TestReplacedTrustAnchorKeyNeverReturns(t *testing.T) {
-	anchor, current := newTestAnchor(), newEmptyState()
+	anchor := newTestAnchor()
+	current := newEmptyState()
 	require.NoError(t, current.setTrustAnchor(anchor.Certificate.Raw))
 	next, record := anchor.startKeyRollover()
 	current = current.applyCommand(&command{Epoch: 1,
@@ -85,7 +91,8 @@ func TestReplacedTrustAnchorKeyNeverReturns(t *testing.T) {
 func TestTLSRevocationsOfEachNetworkEnterTheLedgerOnce(t *testing.T) {
 	c, _ := startCluster(t, firstASN, secondASN)
 	root, member := c.federation.GetAuthority(0), c.federation.GetAuthority(firstASN)
-	operator, anchorClient := c.newOperatorClient(0, allReplicas...), c.newHTTPClient(0, identity.RoleCA)
+	operator := c.newOperatorClient(0, allReplicas...)
+	anchorClient := c.newHTTPClient(0, identity.RoleCA)
 	memberClient := c.newHTTPClient(firstASN, identity.RoleCA)
 	require.NoError(t, member.RevokeLeaves(identity.RoleOperator, "bertil"))
 	require.NoError(t, root.RevokeLeaves(identity.RoleCache, "backup"))

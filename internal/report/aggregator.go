@@ -148,7 +148,9 @@ func (a *Aggregator) AddReport(report api.RouterReport, receivedAt time.Time) {
 	if record.reported {
 		receivedAt = clock.SelectLater(receivedAt, record.lastReportAt)
 	}
-	record.report, record.reported, record.lastReportAt = report, true, receivedAt
+	record.report = report
+	record.reported = true
+	record.lastReportAt = receivedAt
 }
 
 // allAcceptUnsigned reports whether every enrolled router has said that it accepts unsigned routes.

@@ -44,7 +44,8 @@ func TestHoldoutNamesCauseAndNextStep(t *testing.T) {
 }
 
 func TestEvidenceTotalsRoutesAndNamesSkippedRouters(t *testing.T) {
-	aggregator, now := NewAggregator(testCycle), testStart.Add(3*testCycle)
+	aggregator := NewAggregator(testCycle)
+	now := testStart.Add(3 * testCycle)
 	var routerList []api.EnrolledRouter
 	for _, name := range []string{"a", "b", "c", "dead"} {
 		routerList = append(routerList, api.EnrolledRouter{ASN: 64501, Name: name, Reporting: true})
@@ -71,12 +72,14 @@ func TestEvidenceTotalsRoutesAndNamesSkippedRouters(t *testing.T) {
 
 func TestSilenceAccumulatesAcrossElections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		server, start := startServer(testRouterList), time.Now()
+		server := startServer(testRouterList)
+		start := time.Now()
 		client := connectClient(server, testASN, identity.RoleCA)
 		request := GateRequest{Epoch: testPosition.Epoch, Gates: []api.GateQuery{{Probe: testProbe}}, Wait: maxWait}
 		for isOpen := false; !isOpen; {
 			require.Less(t, time.Since(start), 2*testCycle+2*maxWait)
-			if request.Sequence++; request.Sequence%4 == 0 {
+			request.Sequence++
+			if request.Sequence%4 == 0 {
 				server.Reset(testPosition.Epoch)
 			}
 			response, err := client.QueryGates(t.Context(), request)
@@ -89,7 +92,8 @@ func TestSilenceAccumulatesAcrossElections(t *testing.T) {
 		assert.GreaterOrEqual(t, time.Since(start), 2*testCycle)
 
 		// Another network's gates do not rely on this CA's summary.
-		request.Gates, request.Wait = []api.GateQuery{{Position: testPosition}}, 0
+		request.Gates = []api.GateQuery{{Position: testPosition}}
+		request.Wait = 0
 		response, err := connectClient(server, 64502, identity.RoleCA).QueryGates(t.Context(), request)
 		require.NoError(t, err)
 		assert.Equal(t, 1, response.Evidence[0].HoldoutCount)

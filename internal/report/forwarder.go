@@ -103,7 +103,8 @@ func (f *Forwarder) Run(ctx context.Context) {
 
 // repeatExchange calls exchange until ctx ends, with exponential backoff after failures.
 func (f *Forwarder) repeatExchange(ctx context.Context, exchange func(context.Context) error) {
-	backOff, isFailing := retry.NewBackOff(min(f.cycle.PollInterval(), 2*time.Second)), false
+	backOff := retry.NewBackOff(min(f.cycle.PollInterval(), 2*time.Second))
+	isFailing := false
 	for ctx.Err() == nil {
 		err := exchange(ctx)
 		if err != nil && !isFailing && ctx.Err() == nil {

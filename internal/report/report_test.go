@@ -31,8 +31,9 @@ var (
 )
 
 func TestGateVerdicts(t *testing.T) {
-	stage, purge, drain := api.GateQuery{Position: testPosition}, api.GateQuery{Position: testPosition, FreshOnly: true},
-		api.GateQuery{Probe: testProbe}
+	stage := api.GateQuery{Position: testPosition}
+	purge := api.GateQuery{Position: testPosition, FreshOnly: true}
+	drain := api.GateQuery{Probe: testProbe}
 	buildAnswer := func(asn uint32, wave uint64, routeCount int, quiescent bool) api.RouterReport {
 		return api.RouterReport{Answers: []api.ProbeAnswer{{Wave: 9},
 			{Key: model.KeyID{ASN: asn}, Wave: wave, RouteCount: routeCount, Quiescent: quiescent}}}
@@ -186,8 +187,8 @@ func TestPausedLeaderDoesNotSkipEveryRouter(t *testing.T) {
 
 func TestMemberCannotActForAnother(t *testing.T) {
 	server := startServer(testRouterList)
-	reports, gates := cacheRequest{Reports: []packedReport{packReport(api.RouterReport{ASN: 64501, Router: "r1"})}},
-		GateRequest{Gates: []api.GateQuery{{Probe: testProbe}}}
+	reports := cacheRequest{Reports: []packedReport{packReport(api.RouterReport{ASN: 64501, Router: "r1"})}}
+	gates := GateRequest{Gates: []api.GateQuery{{Probe: testProbe}}}
 	for _, test := range []struct {
 		asn            uint32
 		role           identity.Role
@@ -236,8 +237,8 @@ func BenchmarkReportRound(b *testing.B) {
 			for index := range 595 {
 				message.Router = fmt.Sprint("r", index)
 				body, _ := json.Marshal(cacheRequest{Reports: []packedReport{packReport(message)}})
-				routerList, bodies = append(routerList, api.EnrolledRouter{ASN: testASN, Name: message.Router, Reporting: true}),
-					append(bodies, body)
+				routerList = append(routerList, api.EnrolledRouter{ASN: testASN, Name: message.Router, Reporting: true})
+				bodies = append(bodies, body)
 			}
 			for b.Loop() {
 				server := startServer(routerList)

@@ -54,7 +54,8 @@ type serviceClock struct {
 
 func (c *serviceClock) advanceTime(maxStep time.Duration) time.Time {
 	now := time.Now()
-	c.now, c.lastCall = c.now.Add(min(now.Sub(c.lastCall), maxStep)), now
+	c.now = c.now.Add(min(now.Sub(c.lastCall), maxStep))
+	c.lastCall = now
 	return c.now
 }
 
@@ -75,7 +76,8 @@ func (s *Server) Reset(epoch uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.releaseWaiters()
-	s.aggregator, s.epoch = NewAggregator(s.cycle), epoch
+	s.aggregator = NewAggregator(s.cycle)
+	s.epoch = epoch
 	s.aggregator.SetRouterList(s.routerList, s.clock.advanceTime(s.cycle))
 	s.probes = probeResponse{Version: probeVersion{Generation: rand.Uint64()}}
 }
@@ -166,7 +168,8 @@ func (s *Server) addReports(caller identity.Identity, request *cacheRequest) err
 			return httpapi.Errorf(http.StatusForbidden, "%s may not report for AS%d", caller, packed.ASN)
 		}
 		var err error
-		if reports[index], err = unpackReport(packed); err != nil {
+		reports[index], err = unpackReport(packed)
+		if err != nil {
 			return httpapi.Errorf(http.StatusBadRequest, "%v", err)
 		}
 	}

@@ -66,7 +66,8 @@ type silenceMemory struct {
 func (m *silenceMemory) storeSummary(summary silenceSummary) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.summary, m.storedAt = summary, time.Now()
+	m.summary = summary
+	m.storedAt = time.Now()
 }
 
 func (m *silenceMemory) loadSummary() silenceSummary {

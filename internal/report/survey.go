@@ -64,7 +64,8 @@ func (s *Server) surveyRouters(ctx context.Context, asn uint32, request *SurveyR
 			return survey, httpapi.Errorf(http.StatusForbidden, "AS%d may not probe a key of AS%d", asn, key.ASN)
 		}
 	}
-	probes, deadline := request.listProbes(), time.Now().Add(surveyWait)
+	probes := request.listProbes()
+	deadline := time.Now().Add(surveyWait)
 	for {
 		hasCapacity := false
 		err = s.useAggregator(func(now time.Time) {

@@ -63,7 +63,8 @@ func (a *routingAlarms) setAlarm(code string, severity daemon.Severity, subject 
 }
 
 func (a *routingAlarms) checkSessions(now time.Time) {
-	r, downSince := a.router, map[*peer]time.Time{}
+	r := a.router
+	downSince := map[*peer]time.Time{}
 	var downPeers []*peer
 	severity := daemon.SeverityCritical // unless a session is established
 	for _, p := range r.peers.listPeers() {
@@ -158,8 +159,10 @@ func (a *routingAlarms) checkFormats() {
 
 // checkOwnOrigins validates the router's own prefixes (RFC 8481 section 4). They stay advertised (section 5).
 func (a *routingAlarms) checkOwnOrigins() {
-	r, validator := a.router, a.router.views.getSnapshot()
-	previous, originationCount := a.checkedOrigins, r.originationCount.Load()
+	r := a.router
+	validator := a.router.views.getSnapshot()
+	previous := a.checkedOrigins
+	originationCount := r.originationCount.Load()
 	hasChanged := originationCount != a.checkedOriginationCount ||
 		previous != validator.origins && previous.NewChangeMatcher(validator.origins) != nil
 	a.checkedOrigins, a.checkedOriginationCount = validator.origins, originationCount

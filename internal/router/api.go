@@ -15,7 +15,8 @@ func handleGet[Output any](r *router, path string, get func() Output) {
 }
 
 func (r *router) registerAPI() {
-	mux, operators := r.daemon.Mux, httpapi.AllowSameNetwork(identity.RoleOperator)
+	mux := r.daemon.Mux
+	operators := httpapi.AllowSameNetwork(identity.RoleOperator)
 	handleGet(r, api.PathRouterStatus, r.getStatus)
 	handleGet(r, api.PathRouteSummary, func() api.RouteSummary { return r.getStatus().Routes })
 	handleGet(r, api.PathPeers, r.listPeers)

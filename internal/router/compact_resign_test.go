@@ -30,7 +30,9 @@ type compactPeer struct {
 
 func (h *harness) connectCompact(asn uint32) *compactPeer {
 	p := &compactPeer{paths: map[bgp.Prefix]bgpsec.Path{}}
-	p.bgpsec, p.features, p.handleMessage = true, bgp.FeatureCompactResign, p.applyMessage
+	p.bgpsec = true
+	p.features = bgp.FeatureCompactResign
+	p.handleMessage = p.applyMessage
 	h.startPeer(&p.testPeer, asn, netip.AddrFrom4([4]byte{10, 1, 0, byte(asn)}))
 	return p
 }
@@ -72,7 +74,8 @@ func (p *compactPeer) applyResign(route *bgpsec.Resign) {
 		return
 	}
 	for hop := range route.ChangedCount {
-		path.Hops[hop].SKI, path.Signatures[hop] = route.GetSKI(hop), *route.GetSignature(hop)
+		path.Hops[hop].SKI = route.GetSKI(hop)
+		path.Signatures[hop] = *route.GetSignature(hop)
 	}
 	p.changedCount += route.ChangedCount
 }
@@ -132,9 +135,12 @@ func (p *compactPeer) resignAll(paths []bgpsec.Path, keys ...*testKey) {
 
 func TestCompactResignsCarryAndVerifyOnlyChangedHops(t *testing.T) {
 	const count = 100
-	h, newKey, ownKey := newHarness(t, time.Minute), newTestKey(t, upstreamASN), newTestKey(t, routerASN)
+	h := newHarness(t, time.Minute)
+	newKey := newTestKey(t, upstreamASN)
+	ownKey := newTestKey(t, routerASN)
 	upstream, downstream := h.startCompactFabric(newKey, ownKey)
-	standard, paths := h.connect(legacyASN, true), signPaths(0, count, h.originKey, h.upstreamKey)
+	standard := h.connect(legacyASN, true)
+	paths := signPaths(0, count, h.originKey, h.upstreamKey)
 	upstream.send(upstream.encodePaths(0, paths))
 	downstream.waitForPaths(paths, h.key)
 	waitForValue(t, "queued output", 0, func() int { return h.getStatus().QueuedCount })
@@ -154,7 +160,8 @@ func TestCompactResignsCarryAndVerifyOnlyChangedHops(t *testing.T) {
 }
 
 func TestCompactResignNeverMakesUnverifiedHopValid(t *testing.T) {
-	h, lateKey := newHarness(t, time.Minute), newTestKey(t, originASN)
+	h := newHarness(t, time.Minute)
+	lateKey := newTestKey(t, originASN)
 	h.config.Peers[0].ImportDeny = []string{makePrefix(2).String()}
 	upstream, _ := h.startCompactFabric()
 	paths := slices.Concat(signPaths(0, 3, h.originKey, h.upstreamKey), signPaths(3, 4, lateKey, h.upstreamKey))
@@ -194,7 +201,9 @@ func TestCompactResignsKeepOrderAmongUpdatesAndWithdrawals(t *testing.T) {
 	const prefixCount = 400
 	h := newHarness(t, time.Minute)
 	upstream, downstream := h.startCompactFabric()
-	random, paths, keys := rand.New(rand.NewPCG(1, 0)), make([]bgpsec.Path, prefixCount), []*testKey{h.originKey, h.upstreamKey}
+	random := rand.New(rand.NewPCG(1, 0))
+	paths := make([]bgpsec.Path, prefixCount)
+	keys := []*testKey{h.originKey, h.upstreamKey}
 	for range 10 {
 		resume := downstream.pauseReading()
 		var messages []byte
@@ -203,7 +212,8 @@ func TestCompactResignsKeepOrderAmongUpdatesAndWithdrawals(t *testing.T) {
 			for _, number := range random.Perm(prefixCount)[:random.IntN(prefixCount)] {
 				switch path := &paths[number]; {
 				case kind == 0 && number%4 == 0:
-					*path, messages = bgpsec.Path{}, bgp.AppendWithdrawals(messages, []bgp.Prefix{makePrefix(number)})
+					*path = bgpsec.Path{}
+					messages = bgp.AppendWithdrawals(messages, []bgp.Prefix{makePrefix(number)})
 				case kind == 1:
 					*path = signPaths(number, number+1, keys[random.IntN(4)/3:]...)[0]
 					messages = append(messages, upstream.encodePaths(number, paths[number:number+1])...)
@@ -228,7 +238,8 @@ func TestWrongHintsAndUnfinishedBatchChangeNoVerdict(t *testing.T) {
 	for _, forgedCount := range []int{0, 1} {
 		var messages []byte
 		var digester bgpsec.Digester
-		encoder, hints := bgpsec.ResignEncoder{SendsHints: true}, make([]p256.Hint, 1)
+		encoder := bgpsec.ResignEncoder{SendsHints: true}
+		hints := make([]p256.Hint, 1)
 		for number, path := range signPaths(0, count, h.upstreamKey) {
 			digester.AddInputs(path, 1, routerASN, makePrefix(number))
 			h.upstreamKey.privateKey.SignBatchWithHints(digester.ComputeDigests(), path.Signatures, hints)

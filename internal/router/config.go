@@ -134,7 +134,8 @@ func (c *Config) validateTimers() error {
 	c.RestartTime = cmp.Or(c.RestartTime, config.Duration(2*time.Minute))
 	c.ConnectRetry = cmp.Or(c.ConnectRetry, config.Duration(5*time.Second))
 	c.ViewWait = cmp.Or(c.ViewWait, config.Duration(10*time.Second))
-	holdTime, restartTime := c.HoldTime.Duration(), c.RestartTime.Duration()
+	holdTime := c.HoldTime.Duration()
+	restartTime := c.RestartTime.Duration()
 	if holdTime != 0 && holdTime < 3*time.Second || holdTime > 65535*time.Second {
 		return fmt.Errorf("hold_time %s is invalid: expected 0s, or 3s to 65535s", holdTime)
 	}

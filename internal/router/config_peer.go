@@ -102,7 +102,8 @@ func (c *Config) validatePeers() error {
 			return fmt.Errorf("customer_community: %w", err)
 		}
 	}
-	names, earlierPeers := map[string]bool{}, map[inboundKey][]*PeerConfig{}
+	names := map[string]bool{}
+	earlierPeers := map[inboundKey][]*PeerConfig{}
 	for index := range c.Peers {
 		peer := &c.Peers[index]
 		peer.Name = cmp.Or(peer.Name, peer.Address)
@@ -143,7 +144,8 @@ func (p *PeerConfig) validate(router *Config) error {
 		p.Role = cmp.Or(p.Role, RoleInternal)
 	}
 	if p.BFD {
-		p.BFDInterval, p.BFDMultiplier = cmp.Or(p.BFDInterval, config.Duration(300*time.Millisecond)), cmp.Or(p.BFDMultiplier, 3)
+		p.BFDInterval = cmp.Or(p.BFDInterval, config.Duration(300*time.Millisecond))
+		p.BFDMultiplier = cmp.Or(p.BFDMultiplier, 3)
 	}
 	switch {
 	case !p.BFD && (p.BFDInterval != 0 || p.BFDMultiplier != 0):
@@ -225,7 +227,9 @@ func (p *PeerConfig) parseFamilies() error {
 }
 
 func (p *PeerConfig) compilePolicy(router *Config, neighbor policy.Neighbor, library *policy.Library) error {
-	neighbor.ASN, neighbor.Role, neighbor.SkipsRoleCheck = p.ASN, policyRoles[p.Role], p.SkipRoleCheck
+	neighbor.ASN = p.ASN
+	neighbor.Role = policyRoles[p.Role]
+	neighbor.SkipsRoleCheck = p.SkipRoleCheck
 	neighbor.IsRouteServer, neighbor.IsReflectorClient = p.RouteServer, p.RouteReflectorClient
 	importFilter, importFilterErr := library.NewFilter("import", p.ImportPrefixList, p.ImportAllow, p.ImportDeny)
 	exportFilter, exportFilterErr := library.NewFilter("export", p.ExportPrefixList, p.ExportAllow, p.ExportDeny)

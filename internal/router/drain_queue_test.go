@@ -13,7 +13,8 @@ import (
 // A peer that sends no reports cannot hold the gate itself.
 func TestScheduledDrainWaitsForQueuedResigns(t *testing.T) {
 	const routeCount = 10
-	h, newKey := newHarness(t, time.Minute), newTestKey(t, upstreamASN)
+	h := newHarness(t, time.Minute)
+	newKey := newTestKey(t, upstreamASN)
 	upstream, signed, _ := h.startFabric()
 	h.publish(h.upstreamKey, h.key, newKey)
 	upstream.announce(0, routeCount, h.upstreamKey)
@@ -30,7 +31,8 @@ func TestScheduledDrainWaitsForQueuedResigns(t *testing.T) {
 
 func TestDrainOfOwnKeyCountsQueuedResigns(t *testing.T) {
 	const routeCount = 10
-	h, newKey := newHarness(t, time.Hour), newTestKey(t, routerASN)
+	h := newHarness(t, time.Hour)
+	newKey := newTestKey(t, routerASN)
 	upstream, signed, _ := h.startFabric()
 	h.publish(h.upstreamKey, h.key, newKey)
 	upstream.announce(0, routeCount, h.upstreamKey)

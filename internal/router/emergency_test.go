@@ -54,7 +54,8 @@ func (h *harness) probeKey(key *testKey, isEmergency bool) {
 func TestHeldBackResignIsSentWithoutFurtherInput(t *testing.T) {
 	for name, isEmergency := range map[string]bool{"paused for an emergency": true, "postponed for a rollover on its path": false} {
 		t.Run(name, func(t *testing.T) {
-			h, newKey := newHarness(t, time.Minute), newTestKey(t, routerASN)
+			h := newHarness(t, time.Minute)
+			newKey := newTestKey(t, routerASN)
 			upstream, signed, _ := h.startFabric()
 			h.publish(h.originKey, h.upstreamKey, h.key, newKey)
 			probedNumber, heldNumber := 0, 0

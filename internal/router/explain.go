@@ -55,7 +55,8 @@ func (r *router) handleRouteQuery(request *http.Request) (api.RouteDetail, error
 	if !r.table.Read(func(tx *rib.ReadTx) {
 		for _, prefix := range prefixes {
 			if index, found := tx.FindPrefix(bgp.PrefixFrom(prefix), 0); found && (tx.GetBest(index).IsBest || len(prefixes) == 1) {
-				detail.Prefix, routes = prefix, r.copyRoutes(tx, index)
+				detail.Prefix = prefix
+				routes = r.copyRoutes(tx, index)
 				break
 			}
 		}
@@ -79,7 +80,8 @@ func (r *router) copyRoutes(tx *rib.ReadTx, index rib.Index) (routes []storedRou
 		stored.result.Reason = describeRejection(tx, route, sender)
 		tx.LoadAccepted(route.Path, &stored.Attributes)
 		if route.Group != 0 {
-			stored.set, stored.position = tx.AppendSetEncoding(nil, tx.GetGroupSet(route.Group)), route.Position
+			stored.set = tx.AppendSetEncoding(nil, tx.GetGroupSet(route.Group))
+			stored.position = route.Position
 			stored.attestations = tx.AppendAttestations(nil, route.Group, bgpsec.MaxHops)
 		}
 		routes = append(routes, stored)
@@ -102,12 +104,15 @@ func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *v
 	result := stored.result
 	result.State = r.formatRouteState(stored.state)
 	result.OriginState = current.ValidateOrigin(prefix, stored.GetOriginASN(r.config.ASN)).String()
-	result.CustomersOnly, result.Blackhole = stored.Flags&policy.FlagCustomersOnly != 0, stored.Flags&policy.FlagBlackhole != 0
+	result.CustomersOnly = stored.Flags&policy.FlagCustomersOnly != 0
+	result.Blackhole = stored.Flags&policy.FlagBlackhole != 0
 	if stored.state != model.RouteLocal && !result.Blackhole {
 		result.NextHop = netip.AddrFrom16(stored.NextHop.Address).Unmap()
 	}
-	result.LocalPref, result.Communities = stored.LocalPref, bgp.GetCommunities(stored.Transitive)
-	result.ASPath, result.Hops = []uint32{}, []api.RouteHop{}
+	result.LocalPref = stored.LocalPref
+	result.Communities = bgp.GetCommunities(stored.Transitive)
+	result.ASPath = []uint32{}
+	result.Hops = []api.RouteHop{}
 	for _, hop := range recorder.AppendHops(nil, &stored.Attributes) {
 		result.ASPath = append(result.ASPath, slices.Repeat([]uint32{hop.ASN}, int(hop.PCount))...)
 		if last := len(result.Hops) - 1; len(stored.Hops) == 0 && last >= 0 && result.Hops[last].ASN == hop.ASN {
@@ -141,7 +146,8 @@ func (r *router) explainPacked(stored *storedRoute, result *api.Route, current *
 	result.SignatureFormat = model.FormatPacked
 	current.explainSignatures(result.Hops, digester.ComputeDigests(), signatures)
 	for index, attestation := range stored.attestations {
-		hop, octets := &result.Hops[index], attestation.Members.Encode()
+		hop := &result.Hops[index]
+		octets := attestation.Members.Encode()
 		hop.Members = octets[:]
 		if attested := packed.FindAttested(stored.attestations[index:index+1], len(members)); !attested.Contains(stored.position) {
 			hop.Result = "not-attested"

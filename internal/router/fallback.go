@@ -81,10 +81,12 @@ func (r *router) advanceFallbacks(observed fallback.Observation) time.Duration {
 			}
 		}
 	})
-	delay, askedPeerCount := r.cycle.PollInterval(), 0
+	delay := r.cycle.PollInterval()
+	askedPeerCount := 0
 	for _, p := range peers {
 		decision := p.advanceFallback(observed, retained)
-		delay, askedPeerCount = min(delay, cmp.Or(decision.Delay, delay)), askedPeerCount+min(len(decision.Requests), 1)
+		delay = min(delay, cmp.Or(decision.Delay, delay))
+		askedPeerCount = askedPeerCount + min(len(decision.Requests), 1)
 		if decision.NeedsRefresh {
 			r.viewClient.RequestRefresh()
 		}
@@ -95,7 +97,8 @@ func (r *router) advanceFallbacks(observed fallback.Observation) time.Duration {
 }
 
 func (p *peer) advanceFallback(observed fallback.Observation, retained []model.KeyID) fallback.Decision {
-	r, state := p.router, &p.fallback
+	r := p.router
+	state := &p.fallback
 	if state.machine == nil {
 		state.machine = fallback.NewPeer(r.cycle, r.config.HoldTime.Duration()+r.config.RestartTime.Duration())
 	}
@@ -158,7 +161,8 @@ func selectFallbackMethod(session *bgp.Session) fallback.Method {
 // readKeyUsages returns the usage of ids and of the keys of the peer's pending and invalid routes. A peer can name
 // millions of those, so it reads only as many as a fallback can track, and as many again for known keys.
 func (p *peer) readKeyUsages(tx *rib.ReadTx, ids []model.KeyID) map[model.KeyID]fallback.KeyUsage {
-	source, usages := p.receiver.Source(), map[model.KeyID]fallback.KeyUsage{}
+	source := p.receiver.Source()
+	usages := map[model.KeyID]fallback.KeyUsage{}
 	for _, id := range append(tx.ListRejectedKeys(source, 2*fallback.MaxKeyCount), ids...) {
 		if usage := tx.GetSourceKeyUsage(source, id); usage.RouteCount > 0 {
 			usages[id] = fallback.KeyUsage{

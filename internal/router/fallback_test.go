@@ -89,7 +89,8 @@ func TestPeerGetsExactlyTheRequestedRoutesUnsignedUntilTheirRevocation(t *testin
 
 func TestStalledDrainIsFreedByRestartingTheStandardPeer(t *testing.T) {
 	h := newHarness(t, 5*time.Second)
-	h.config.HoldTime, h.config.RestartTime = new(config.Duration(6*time.Second)), config.Duration(5*time.Second)
+	h.config.HoldTime = new(config.Duration(6 * time.Second))
+	h.config.RestartTime = config.Duration(5 * time.Second)
 	upstream, signed, _ := h.startFabric()
 	upstream.announce(0, 5, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(5, h.key)

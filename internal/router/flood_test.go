@@ -33,7 +33,8 @@ func TestFloodOfExceptionalSignaturesBlocksNoOtherPeerOrKeepalive(t *testing.T) 
 	h := newHarness(t, time.Minute)
 	h.config.HoldTime = new(config.Duration(holdTime))
 	upstream, signed, legacy := h.startFabric()
-	signedKey, paths := newTestKey(t, signedASN), signPaths(0, 1000, h.originKey, h.upstreamKey)
+	signedKey := newTestKey(t, signedASN)
+	paths := signPaths(0, 1000, h.originKey, h.upstreamKey)
 	h.publish(h.originKey, h.upstreamKey, h.key, signedKey)
 	for _, path := range paths {
 		for hop := range path.Signatures {
@@ -61,7 +62,8 @@ func TestRouteRefreshRequestsCoalesce(t *testing.T) {
 	upstream, signed, _ := h.startFabric()
 	upstream.announce(0, 1, h.upstreamKey)
 	signed.waitForRoutes(1, h.key)
-	request, startTime := bgp.AppendMessage(nil, bgp.TypeRouteRefresh, []byte{0, 1, 0, 1}), time.Now()
+	request := bgp.AppendMessage(nil, bgp.TypeRouteRefresh, []byte{0, 1, 0, 1})
+	startTime := time.Now()
 	for range 200 {
 		signed.send(bytes.Repeat(request, 100))
 		require.NoError(t, readField(signed, &signed.session).WaitOutputConsumed(t.Context()))

@@ -103,7 +103,8 @@ type harness struct {
 
 func newHarness(t *testing.T, cycle time.Duration) *harness {
 	t.Parallel()
-	federation, directory := identitytest.NewFederation(t), t.TempDir()
+	federation := identitytest.NewFederation(t)
+	directory := t.TempDir()
 	h := &harness{
 		t: t, federation: federation, configPath: filepath.Join(directory, "router.toml"),
 		replica:   federation.IssueCredentials(0, identity.RoleRepo, "0"),
@@ -133,7 +134,9 @@ func newHarness(t *testing.T, cycle time.Duration) *harness {
 	}
 	for _, peer := range []SessionConfig{{Name: "upstream", ASN: upstreamASN}, {Name: "signed", ASN: signedASN},
 		{Name: "legacy", ASN: legacyASN}} {
-		peer.Address, peer.Role, peer.Passive = "127.0.0.1:1", RoleCustomer, true
+		peer.Address = "127.0.0.1:1"
+		peer.Role = RoleCustomer
+		peer.Passive = true
 		h.config.Peers = append(h.config.Peers, PeerConfig{SessionConfig: peer})
 	}
 	return h

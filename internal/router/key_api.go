@@ -15,7 +15,8 @@ import (
 )
 
 func (r *router) registerKeyAPI() {
-	mux, authorities := r.daemon.Mux, httpapi.AllowSameNetwork(identity.RoleCA)
+	mux := r.daemon.Mux
+	authorities := httpapi.AllowSameNetwork(identity.RoleCA)
 	handleGet(r, api.PathSigningKey, r.signing.signer.GetStatus)
 	httpapi.HandleJSON(mux, "POST "+api.PathSigningKey, authorities, r.activateKey)
 	httpapi.HandleJSON(mux, "POST "+api.PathSigningKeyStop, authorities, r.stopKeys)

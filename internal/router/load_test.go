@@ -20,7 +20,8 @@ var loadRouteCount = flag.Int("routes", 30000, "table size of the tests under lo
 func TestRevocationAppliesWhileResignIsQueued(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, signed, legacy := h.startFabric()
-	count, newKey := *loadRouteCount, newTestKey(t, routerASN)
+	count := *loadRouteCount
+	newKey := newTestKey(t, routerASN)
 	upstream.announce(0, count, h.upstreamKey)
 	upstream.announce(count, count+1, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(count+1, h.key)
@@ -40,7 +41,8 @@ func TestLoadDropsNoSession(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	h.config.HoldTime = new(config.Duration(9 * time.Second))
 	upstream, signed, _ := h.startFabric()
-	startTime, key := time.Now(), h.key
+	startTime := time.Now()
+	key := h.key
 	upstream.announce(0, *loadRouteCount, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(*loadRouteCount, key)
 	unreadDump, err := h.operator.Stream(t.Context(), http.MethodGet, h.config.APIListen+api.PathTable, nil)
@@ -64,7 +66,8 @@ func TestPeerThatNeverReadsIsClosed(t *testing.T) {
 	for name, holdTime := range map[string]time.Duration{"keepalives": 9 * time.Second, "hold time 0": 0} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, time.Minute)
-			h.config.HoldTime, h.config.SendHoldTime = new(config.Duration(holdTime)), config.Duration(10*time.Second)
+			h.config.HoldTime = new(config.Duration(holdTime))
+			h.config.SendHoldTime = config.Duration(10 * time.Second)
 			upstream, signed, legacy := h.startFabric()
 			signed.pauseReading()
 			upstream.announce(0, 10000, h.upstreamKey)
@@ -120,12 +123,14 @@ func TestOvertakingKeepsOrderPerPrefix(t *testing.T) {
 	for range 6 {
 		versions = append(versions, signPaths(0, prefixCount, h.originKey, h.upstreamKey))
 	}
-	random, expectedLengths := rand.New(rand.NewPCG(1, 0)), make([]int, prefixCount)
+	random := rand.New(rand.NewPCG(1, 0))
+	expectedLengths := make([]int, prefixCount)
 	for round := range 30 {
 		var messages []byte
 		for range 5 * prefixCount {
 			number, version := random.IntN(prefixCount), random.IntN(len(versions)+1)
-			if expectedLengths[number] = 0; version == len(versions) {
+			expectedLengths[number] = 0
+			if version == len(versions) {
 				messages = bgp.AppendWithdrawals(messages, []bgp.Prefix{makePrefix(number)})
 			} else {
 				messages = append(messages, upstream.encodePaths(number, versions[version][number:number+1])...)

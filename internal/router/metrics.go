@@ -37,7 +37,8 @@ func (r *router) registerMetrics() { r.daemon.Registry.MustRegister(collector{r}
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
-	sink, status := metricSink(metrics), c.getStatus()
+	sink := metricSink(metrics)
+	status := c.getStatus()
 	best, received := status.Routes.Best, status.Routes.Received
 	for state, count := range map[string]int{"valid": best.Valid, "stale": best.Stale, "unsigned": best.Unsigned, "local": best.Local} {
 		sink.emitGauge("best_routes", "Selected routes by state.", count, "state", state)

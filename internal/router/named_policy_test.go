@@ -70,7 +70,8 @@ func TestPoliciesKeepRoutesSignedAndFollowTheOriginState(t *testing.T) {
 		{Name: "valid origins", Rules: []policy.RuleConfig{{OriginState: "not-found", Action: "reject"}}},
 	}
 	h.config.Peers[0].ImportPolicies = []string{"in"}
-	h.config.Peers[1].ExportPolicies, h.config.Peers[2].ExportPolicies = []string{"out"}, []string{"valid origins"}
+	h.config.Peers[1].ExportPolicies = []string{"out"}
+	h.config.Peers[2].ExportPolicies = []string{"valid origins"}
 	upstream, signed, legacy := h.startFabric()
 	upstream.announce(0, 2, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(2, h.key)

@@ -121,7 +121,8 @@ func (r *router) originateChunk(tx *rib.Tx, originations []api.Origination) erro
 			}
 			continue
 		}
-		attributes, outcome := policy.NewLocalAttributes(origination.PrependCount), rib.OutcomeTableFull
+		attributes := policy.NewLocalAttributes(origination.PrependCount)
+		outcome := rib.OutcomeTableFull
 		route.Path = tx.InternPath(r.local, &attributes, &attributes)
 		if route.Path != 0 {
 			_, outcome = tx.Announce(r.local, &route)

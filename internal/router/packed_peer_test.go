@@ -63,7 +63,8 @@ func (r packedRoutes) addHop(key *testKey, members packed.Bitmap, targetASN uint
 	digest := sha256.Sum256(packed.AppendDigestInput(nil, new(r.getHash()), &members, r.hops, targetASN))
 	signatures := make([]p256.Signature, 1)
 	key.privateKey.SignBatch([][32]byte{digest}, signatures)
-	r.members, r.attestations = members, slices.Concat([]packed.Attestation{{Members: members, Signature: signatures[0]}}, r.attestations)
+	r.members = members
+	r.attestations = slices.Concat([]packed.Attestation{{Members: members, Signature: signatures[0]}}, r.attestations)
 	return r
 }
 
@@ -107,7 +108,9 @@ type packedPeer struct {
 
 func (h *harness) connectPacked(asn uint32) *packedPeer {
 	p := &packedPeer{packedRoutes: map[bgp.Prefix]*packedRoutes{}, seenMembers: map[bgp.Prefix]bool{}}
-	p.bgpsec, p.features, p.handleMessage = true, h.peerFeatures|bgp.FeaturePacked, p.applyMessage
+	p.bgpsec = true
+	p.features = h.peerFeatures | bgp.FeaturePacked
+	p.handleMessage = p.applyMessage
 	h.startPeer(&p.testPeer, asn, netip.AddrFrom4([4]byte{10, 2, 0, byte(asn)}))
 	return p
 }
@@ -198,7 +201,8 @@ func (p *packedPeer) findSet(set *packed.Set) []bgp.Prefix {
 
 func (p *packedPeer) applyResign(resign *packedRoutes) {
 	p.counts.resigns++
-	changedCount, results := len(resign.attestations), map[*packedRoutes]*packedRoutes{}
+	changedCount := len(resign.attestations)
+	results := map[*packedRoutes]*packedRoutes{}
 	for position := range resign.members.Positions(packed.MaxSetSize) {
 		stored := p.packedRoutes[resign.set[position]]
 		if stored == nil || !slices.Equal(stored.set, resign.set) || len(stored.hops) != len(resign.hops) ||

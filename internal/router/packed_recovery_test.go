@@ -30,7 +30,8 @@ func TestFirstSignerAnswersARequestForASetOfItsPreviousFilters(t *testing.T) {
 }
 
 func TestRetainedPackedRoutesNeedAnAnnouncementAndEndWithTheirKey(t *testing.T) {
-	h, newKey := newHarness(t, time.Minute), newTestKey(t, originASN)
+	h := newHarness(t, time.Minute)
+	newKey := newTestKey(t, originASN)
 	upstream, downstream := h.startPackedFabric(newKey)
 	set := makeSet(0, 30)
 	upstream.sendAndWait(attestSet(set, h.originKey, h.upstreamKey).encode(true, 0))

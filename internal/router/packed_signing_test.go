@@ -49,7 +49,9 @@ func (p *packedPeer) countSets() int {
 
 func TestPackedRolloverSignsOncePerSetAndMergesFragments(t *testing.T) {
 	const setCount, routeCount = 8, 8 * 256
-	h, newKey, newOwnKey := newHarness(t, time.Minute), newTestKey(t, upstreamASN), newTestKey(t, routerASN)
+	h := newHarness(t, time.Minute)
+	newKey := newTestKey(t, upstreamASN)
+	newOwnKey := newTestKey(t, routerASN)
 	upstream, downstream := h.startPackedFabric(newKey, newOwnKey)
 	// The indexes of the prefixes are not in the order of their sets.
 	for _, number := range rand.New(rand.NewPCG(1, 0)).Perm(routeCount) {
@@ -59,7 +61,8 @@ func TestPackedRolloverSignsOncePerSetAndMergesFragments(t *testing.T) {
 	var messages [][]byte
 	for start := 0; start < routeCount; start += 256 {
 		origin := packedRoutes{set: makeSet(start, start+256)}.addHop(h.originKey, makeBitmap(0, 256), upstreamASN)
-		origins, messages = append(origins, origin), append(messages, origin.addHop(h.upstreamKey, origin.members, routerASN).encode(true, 0))
+		origins = append(origins, origin)
+		messages = append(messages, origin.addHop(h.upstreamKey, origin.members, routerASN).encode(true, 0))
 	}
 	upstream.sendAndWait(messages...)
 	downstream.waitForPacked(routeCount, h.originKey, h.upstreamKey, h.key)
@@ -74,7 +77,8 @@ func TestPackedRolloverSignsOncePerSetAndMergesFragments(t *testing.T) {
 	}
 	require.Equal(t, packedCounts{announcements: 20, attestations: 20 * 3}, downstream.countSince(before))
 
-	before, counters := readField(&downstream.testPeer, &downstream.counts), h.getStatus().Counters
+	before = readField(&downstream.testPeer, &downstream.counts)
+	counters := h.getStatus().Counters
 	messages = nil
 	for _, origin := range origins {
 		messages = append(messages, origin.addHop(newKey, origin.members, routerASN).encode(false, 1))
@@ -94,7 +98,8 @@ func TestPackedRolloverSignsOncePerSetAndMergesFragments(t *testing.T) {
 }
 
 func TestPackedResignOmitsWithdrawnAndFilteredPrefixes(t *testing.T) {
-	h, newOwnKey := newHarness(t, time.Minute), newTestKey(t, routerASN)
+	h := newHarness(t, time.Minute)
+	newOwnKey := newTestKey(t, routerASN)
 	h.config.Peers[1].ExportDeny = []string{makePrefix(19).String()}
 	upstream, downstream := h.startPackedFabric(newOwnKey)
 	upstream.sendAndWait(attestSet(makeSet(0, 20), h.upstreamKey).encode(true, 0))
@@ -122,7 +127,8 @@ func TestFirstSignerSeparatesPrefixesThatItExportsDifferently(t *testing.T) {
 	require.Len(t, downstream.getRoute(100).asPath, 3)
 
 	// A filter that changes sends only its own route, and the next rollover still reaches all.
-	before, newOwnKey := readField(&downstream.testPeer, &downstream.counts), newTestKey(t, routerASN)
+	before := readField(&downstream.testPeer, &downstream.counts)
+	newOwnKey := newTestKey(t, routerASN)
 	h.config.Peers[1].ExportDeny = []string{makePrefix(8).String(), makePrefix(9).String()}
 	require.NoError(t, h.reload())
 	downstream.waitForPacked(118, h.key)
@@ -195,8 +201,10 @@ type sentRoute struct {
 // so small updates overtake large ones, and changes coalesce in the queue.
 func TestRandomPackedUpdatesKeepOrderPerPrefix(t *testing.T) {
 	const prefixCount = 1024
-	h, random := newHarness(t, time.Minute), rand.New(rand.NewPCG(22, 0))
-	originKeys, upstreamKeys := []*testKey{h.originKey, newTestKey(t, originASN)}, []*testKey{h.upstreamKey, newTestKey(t, upstreamASN)}
+	h := newHarness(t, time.Minute)
+	random := rand.New(rand.NewPCG(22, 0))
+	originKeys := []*testKey{h.originKey, newTestKey(t, originASN)}
+	upstreamKeys := []*testKey{h.upstreamKey, newTestKey(t, upstreamASN)}
 	ownKeys := []*testKey{newTestKey(t, routerASN), newTestKey(t, routerASN), newTestKey(t, routerASN)}
 	allKeys := slices.Concat(originKeys, upstreamKeys, ownKeys, []*testKey{h.key})
 	upstream, downstream := h.startPackedFabric(slices.Concat(originKeys[1:], upstreamKeys[1:], ownKeys)...)
@@ -204,10 +212,13 @@ func TestRandomPackedUpdatesKeepOrderPerPrefix(t *testing.T) {
 	for step := range 1500 {
 		// Sets of two sizes overlap, so a prefix moves between sets.
 		size := []int{256, 64}[random.IntN(2)]
-		start, keys := size*random.IntN(prefixCount/size), []*testKey{originKeys[random.IntN(2)], upstreamKeys[random.IntN(2)]}
-		first, count := random.IntN(size), 1
+		start := size * random.IntN(prefixCount/size)
+		keys := []*testKey{originKeys[random.IntN(2)], upstreamKeys[random.IntN(2)]}
+		first := random.IntN(size)
+		count := 1
 		if random.IntN(2) == 0 {
-			first, count = 0, size
+			first = 0
+			count = size
 		}
 		origin := packedRoutes{set: makeSet(start, start+size)}.addHop(keys[0], makeBitmap(0, size), upstreamASN)
 		switch choice := random.IntN(10); {

@@ -29,9 +29,12 @@ func (r packedRoutes) replaceAttestation(hop int, other packedRoutes, otherHop i
 }
 
 func TestForgedPackedRoutesAreNeverValid(t *testing.T) {
-	h, middleKey, otherKey := newHarness(t, time.Minute), newTestKey(t, middleASN), newTestKey(t, otherASN)
+	h := newHarness(t, time.Minute)
+	middleKey := newTestKey(t, middleASN)
+	otherKey := newTestKey(t, otherASN)
 	upstream, _ := h.startPackedFabric(middleKey, otherKey)
-	set, all := makeSet(0, 8), makeBitmap(0, 8)
+	set := makeSet(0, 8)
+	all := makeBitmap(0, 8)
 	genuine := attestSet(set, h.originKey, middleKey, h.upstreamKey)
 	origin := packedRoutes{set: set}.addHop(h.originKey, all, middleASN)
 	finishPath := func(routes packedRoutes) packedRoutes { return routes.addHop(h.upstreamKey, all, routerASN) }
@@ -102,7 +105,9 @@ func TestAttestationIsNoBGPsecSignature(t *testing.T) {
 }
 
 func TestRolloverEndsTheReplayOfPackedRoutes(t *testing.T) {
-	h, middleKey, newKey := newHarness(t, time.Minute), newTestKey(t, middleASN), newTestKey(t, originASN)
+	h := newHarness(t, time.Minute)
+	middleKey := newTestKey(t, middleASN)
+	newKey := newTestKey(t, originASN)
 	upstream, _ := h.startPackedFabric(middleKey)
 	set := makeSet(0, 4)
 	old := attestSet(set, h.originKey, middleKey, h.upstreamKey)
@@ -116,7 +121,9 @@ func TestRolloverEndsTheReplayOfPackedRoutes(t *testing.T) {
 }
 
 func TestPackedResignHasTheEffectOfItsAnnouncement(t *testing.T) {
-	h, newKey, lateKey := newHarness(t, time.Minute), newTestKey(t, originASN), newTestKey(t, originASN)
+	h := newHarness(t, time.Minute)
+	newKey := newTestKey(t, originASN)
+	lateKey := newTestKey(t, originASN)
 	h.config.Peers[0].ImportDeny = []string{makePrefix(9).String()}
 	upstream, downstream := h.startPackedFabric(newKey)
 	set, otherSet := makeSet(0, 20), makeSet(20, 40)
@@ -152,7 +159,8 @@ func TestPackedResignHasTheEffectOfItsAnnouncement(t *testing.T) {
 }
 
 func TestRevocationHalfwayThroughPackedRolloverIsExact(t *testing.T) {
-	h, newKey := newHarness(t, time.Minute), newTestKey(t, originASN)
+	h := newHarness(t, time.Minute)
+	newKey := newTestKey(t, originASN)
 	upstream, downstream := h.startPackedFabric(newKey)
 	set := makeSet(0, 200)
 	upstream.sendAndWait(attestSet(set, h.originKey, h.upstreamKey).encode(true, 0), attestSet(makeSet(200, 230), h.upstreamKey).encode(true, 0),

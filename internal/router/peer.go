@@ -83,7 +83,8 @@ func (p *peer) getLink() *link { return p.sessions.Load().link }
 
 // LocalCapabilities implements bgp.Handler.
 func (p *peer) LocalCapabilities() bgp.Capabilities {
-	r, families := p.router, p.config.getFamilies()
+	r := p.router
+	families := p.config.getFamilies()
 	send, receive := p.getBGPsecOffer()
 	capabilities := bgp.Capabilities{
 		Families: families, BGPsecSend: send, BGPsecReceive: receive,
@@ -201,7 +202,8 @@ func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 		started = &link{p, session, sender, make(chan struct{}), newLinkFallback()}
 		p.receiver.ExpectTable(session)
 		history := *p.sessions.Load()
-		history.link, history.establishedAt = started, tx.Now()
+		history.link = started
+		history.establishedAt = tx.Now()
 		history.establishedCount++
 		p.sessions.Store(&history)
 		r.recorder.RecordEvent(tx, transition.KindSession, p.getSessionEvent())
@@ -230,7 +232,8 @@ func (p *peer) endSession(ended *link) {
 		r.egress.RemoveSender(tx, ended.sender)
 		if !isStopping {
 			event := p.getSessionEvent()
-			event.Reason, event.Retained = ended.session.Err().Error(), ingress.AllowsRetention(ended.session)
+			event.Reason = ended.session.Err().Error()
+			event.Retained = ingress.AllowsRetention(ended.session)
 			r.recorder.RecordEvent(tx, transition.KindSession, event)
 		}
 	})

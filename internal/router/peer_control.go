@@ -81,7 +81,8 @@ func (s *peerStates) storeState(name string, state peerState) error {
 
 // getSpeakerConfig returns the peer's settings for the speaker, including a stored shutdown.
 func (p *peer) getSpeakerConfig() bgp.PeerConfig {
-	settings, state := p.config.getSpeakerConfig(p.router.config), p.router.peerStates.getState(p.config.Name)
+	settings := p.config.getSpeakerConfig(p.router.config)
+	state := p.router.peerStates.getState(p.config.Name)
 	settings.IsShutDown, settings.ShutdownText = state.IsShutDown, state.Message
 	return settings
 }
@@ -111,7 +112,8 @@ func (p *peer) applyCommand(command api.PeerCommand) error {
 	if err := bgp.CheckShutdownText(command.Message); err != nil {
 		return httpapi.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	r, connector := p.router, p.connector.Load()
+	r := p.router
+	connector := p.connector.Load()
 	previous := r.peerStates.getState(p.config.Name)
 	state := previous
 	switch {

@@ -72,8 +72,12 @@ func (h *harness) startPeer(p *testPeer, asn uint32, routerID netip.Addr) {
 	})
 	require.NoError(h.t, err)
 	h.t.Cleanup(speaker.Close)
-	p.t, p.asn, p.speaker = h.t, asn, speaker
-	p.unsignedKeys, p.routes, p.updateNumbers = fallback.KeySet{}, map[bgp.Prefix]receivedRoute{}, map[bgp.Prefix]int{}
+	p.t = h.t
+	p.asn = asn
+	p.speaker = speaker
+	p.unsignedKeys = fallback.KeySet{}
+	p.routes = map[bgp.Prefix]receivedRoute{}
+	p.updateNumbers = map[bgp.Prefix]int{}
 	_, err = speaker.AddPeer(bgp.PeerConfig{Address: h.config.Listen, ASN: h.config.ASN, HoldTime: 90 * time.Second,
 		ConnectRetry: time.Second}, p)
 	require.NoError(h.t, err)
@@ -130,9 +134,11 @@ func (p *testPeer) applyStandardMessage(message bgp.Message, encoding bgp.Encodi
 		return nil
 	}
 	p.updateCount++
-	route, asPath := receivedRoute{communities: bgp.GetCommunities(update.Attributes.Transitive)}, update.Attributes.ASPath
+	route := receivedRoute{communities: bgp.GetCommunities(update.Attributes.Transitive)}
+	asPath := update.Attributes.ASPath
 	if path := (bgpsec.Path{}); bgpsec.ParsePath(update.Attributes.BGPsecPath, &path) == nil {
-		route.ski, asPath = path.Hops[0].SKI, bgpsec.AppendASPath(nil, path.Hops)
+		route.ski = path.Hops[0].SKI
+		asPath = bgpsec.AppendASPath(nil, path.Hops)
 	}
 	route.asPath = bgp.AppendASNs(nil, asPath)
 	route.message = string(message.Body)
@@ -141,7 +147,8 @@ func (p *testPeer) applyStandardMessage(message bgp.Message, encoding bgp.Encodi
 		delete(p.routes, prefix)
 	}
 	for _, prefix := range slices.Concat(update.Announced[:]...) {
-		p.routes[prefix], p.updateNumbers[prefix] = route, p.updateCount
+		p.routes[prefix] = route
+		p.updateNumbers[prefix] = p.updateCount
 	}
 	return nil
 }
@@ -207,7 +214,8 @@ func (p *testPeer) announceUnsigned(start, end int, transitive ...byte) {
 
 // signPaths signs the prefixes numbered from start to end with keys, the origin's first, toward the router.
 func signPaths(start, end int, keys ...*testKey) []bgpsec.Path {
-	paths, signatures := make([]bgpsec.Path, end-start), make([]p256.Signature, end-start)
+	paths := make([]bgpsec.Path, end-start)
+	signatures := make([]p256.Signature, end-start)
 	var d bgpsec.Digester
 	for position, key := range keys {
 		targetASN := uint32(routerASN)

@@ -89,7 +89,8 @@ func (q *peerRouteQuery) addRoute(tx *rib.ReadTx, index rib.Index) {
 		q.addAdvertised(tx, index)
 		return
 	}
-	route, received := tx.GetLatest(q.peer.receiver.Source(), index), &q.attributes
+	route := tx.GetLatest(q.peer.receiver.Source(), index)
+	received := &q.attributes
 	tx.LoadReceived(route.Path, received)
 	q.row = peerRouteRow{
 		prefix: tx.GetPrefix(index).Netip(), state: q.peer.router.formatRouteState(route.State), isBest: route.IsBest,
@@ -104,8 +105,10 @@ func (q *peerRouteQuery) addRoute(tx *rib.ReadTx, index rib.Index) {
 }
 
 func (q *peerRouteQuery) addAdvertised(tx *rib.ReadTx, index rib.Index) {
-	r, export := q.peer.router, q.sender.GetExport()
-	prefix, route := tx.GetPrefix(index), tx.GetBest(index)
+	r := q.peer.router
+	export := q.sender.GetExport()
+	prefix := tx.GetPrefix(index)
+	route := tx.GetBest(index)
 	q.addDefaultRoutes(prefix.Family)
 	tx.LoadAccepted(route.Path, &q.attributes)
 	originState := roa.NotFound

@@ -18,7 +18,9 @@ import (
 
 func TestExportIsValleyFreeAndPassesCommunities(t *testing.T) {
 	h := newHarness(t, time.Minute)
-	h.config.Peers[0].Role, h.config.Peers[1].Role, h.config.PrependCount = RoleProvider, RolePeer, 1
+	h.config.Peers[0].Role = RoleProvider
+	h.config.Peers[1].Role = RolePeer
+	h.config.PrependCount = 1
 	provider, peer, customer := h.startFabric()
 	provider.announceUnsigned(0, 1, 0xc0, 8, 4, 0xff, 0xff, 0xff, 0x01)
 	provider.announceUnsigned(1, 2, 0xc0, 8, 4, 0, 1, 0, 2)
@@ -41,8 +43,10 @@ func TestReloadAppliesAllOrNothingAndKeepsSessions(t *testing.T) {
 	upstream.announceUnsigned(4, 6)
 	legacy.waitForRoutes(6, nil)
 
-	h.config.Peers[0].RequireBGPsec, h.config.Peers[0].ImportDeny = true, []string{"10.0.0.0/24"}
-	h.config.Peers[2].ExportAllow, h.config.Originate = []string{"10.0.0.0/23 le 99"}, []netip.Prefix{makePrefix(9).Netip()}
+	h.config.Peers[0].RequireBGPsec = true
+	h.config.Peers[0].ImportDeny = []string{"10.0.0.0/24"}
+	h.config.Peers[2].ExportAllow = []string{"10.0.0.0/23 le 99"}
+	h.config.Originate = []netip.Prefix{makePrefix(9).Netip()}
 	if err := h.reload(); err == nil || !strings.Contains(err.Error(), "le 99") || h.getStatus().Routes.Best.Sum() != 6 {
 		t.Fatalf("reload of a bad filter: error %v, routes %+v", err, h.getStatus().Routes)
 	}

@@ -46,7 +46,8 @@ func (r *router) completeDetails(progress *api.RouterDetails) *api.RouterDetails
 	for _, p := range r.peers.listPeers() {
 		cause := p.explainNoFallback()
 		if cause != "" && details.NoFallback != api.CauseRejectsUnsigned && cause != details.NoFallback {
-			details.NoFallback, details.NoFallbackPeer = cause, shortenPeerName(p.config.Name)
+			details.NoFallback = cause
+			details.NoFallbackPeer = shortenPeerName(p.config.Name)
 		}
 	}
 	details.StalledPeers = r.listStalledPeers()

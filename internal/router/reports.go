@@ -85,9 +85,11 @@ func (r *router) answerProbes(ctx context.Context) error {
 			pauseTimer = nil
 			continue
 		case <-progressTimer:
-			isProgressDue, progressTimer = true, nil
+			isProgressDue = true
+			progressTimer = nil
 		}
-		probes, countProbes := r.viewClient.Probes(), r.viewClient.ListCountProbes()
+		probes := r.viewClient.Probes()
+		countProbes := r.viewClient.ListCountProbes()
 		if len(probes)+len(countProbes)+len(reported) == 0 && tracker.IsIdle() {
 			continue
 		}

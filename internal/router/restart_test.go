@@ -29,7 +29,9 @@ func TestRestartedRouterSendsWholeTableBeforeEndOfRIB(t *testing.T) {
 			} else {
 				h.publish(h.originKey, h.upstreamKey, h.key)
 			}
-			upstream, signed, legacy = h.connect(upstreamASN, true), h.connect(signedASN, true), h.connect(legacyASN, false)
+			upstream = h.connect(upstreamASN, true)
+			signed = h.connect(signedASN, true)
+			legacy = h.connect(legacyASN, false)
 			upstream.announce(0, routeCount, h.originKey, h.upstreamKey)
 			for _, peer := range []*testPeer{upstream, signed, legacy} {
 				peer.send(bgp.AppendEndOfRIB(bgp.AppendEndOfRIB(nil, bgp.IPv4), bgp.IPv6))

@@ -15,7 +15,8 @@ const retainedRouteCount = 100
 
 // startSlowTransfer restarts upstream under a restart_time of 1 s. announceNext sends its next route, five per second.
 func startSlowTransfer(h *harness) (announceNext func()) {
-	h.config.RestartTime, h.config.HoldTime = config.Duration(time.Second), new(config.Duration(3*time.Second))
+	h.config.RestartTime = config.Duration(time.Second)
+	h.config.HoldTime = new(config.Duration(3 * time.Second))
 	upstream, _, legacy := h.startFabric()
 	upstream.announceUnsigned(0, retainedRouteCount)
 	legacy.waitForRoutes(retainedRouteCount, nil)

@@ -30,7 +30,8 @@ func (p *testPeer) announceStripped(start, end int, keys ...*testKey) {
 }
 
 func TestRoutesUnderRetiredKeyStayUnsignedUntilTheirReplacementsArrive(t *testing.T) {
-	h, newKey := newHarness(t, time.Minute), newTestKey(t, originASN)
+	h := newHarness(t, time.Minute)
+	newKey := newTestKey(t, originASN)
 	h.peerFeatures = bgp.FeatureUnsignedFallback
 	upstream, signed, legacy := h.startFabric()
 	upstream.announce(0, 6, h.originKey, h.upstreamKey)

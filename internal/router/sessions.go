@@ -27,7 +27,8 @@ func (r *router) runSpeaker(ctx context.Context) error {
 
 // isReadyToValidate reports whether a starting router has what it waits for: its ROAs, its view and its key.
 func (r *router) isReadyToValidate() bool {
-	current, signing := r.views.getSnapshot(), r.signing.getState()
+	current := r.views.getSnapshot()
+	signing := r.signing.getState()
 	hasView := current.getFreshTime() > 0 || !current.origins.ExpectsView
 	return current.origins.IsSynchronized && hasView && (!r.config.BGPsec || signing.offersBGPsec && signing.Key != nil)
 }

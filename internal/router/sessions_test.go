@@ -96,7 +96,8 @@ func TestTwoSessionsToOneASShareSignatures(t *testing.T) {
 		second.waitForRoutes(routeCount, key)
 		// Digests that collide in the direct-mapped cache, about 1%, are signed twice.
 		count := h.getStatus().Counters.Signatures - previousCount
-		if previousCount += count; count < routeCount || count > routeCount*5/4 {
+		previousCount += count
+		if count < routeCount || count > routeCount*5/4 {
 			t.Errorf("%d signatures for %d routes", count, routeCount)
 		}
 	}

@@ -79,7 +79,8 @@ func (h *harness) getAnswer() api.ProbeAnswer {
 func TestProbeAnswersCountRoutesAndNoticeLateArrivals(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, signed, _ := h.startFabric()
-	id, newKey := h.upstreamKey.getID(), newTestKey(t, upstreamASN)
+	id := h.upstreamKey.getID()
+	newKey := newTestKey(t, upstreamASN)
 	h.publish(h.upstreamKey, newKey, h.key)
 	resume := signed.pauseReading()
 	upstream.announce(0, 3, h.upstreamKey)

@@ -73,7 +73,8 @@ func (c *signingController) selectKey(tx *rib.Tx, current *view.View) (logChange
 	previous := c.state.Key
 	c.state.Selection = c.signer.SelectKey(current, view.ReadClocks())
 	tx.Notify(c.signals.session)
-	selected, ski := c.state.Key, c.state.getSKI()
+	selected := c.state.Key
+	ski := c.state.getSKI()
 	if selected == previous {
 		return func() {}
 	}

@@ -63,7 +63,8 @@ func (r *router) getStatus() (status api.RouterStatus) {
 }
 
 func (r *router) readStatus(tx *rib.ReadTx) api.RouterStatus {
-	statistics, counters := tx.GetStatistics(), r.ingress.GetCounters()
+	statistics := tx.GetStatistics()
+	counters := r.ingress.GetCounters()
 	status := api.RouterStatus{
 		Name: r.daemon.Name, ASN: r.config.ASN, BGPsec: r.config.BGPsec,
 		SigningSKI: r.signing.getState().getSKI(), PeerCount: len(r.peers.listPeers()),
@@ -85,7 +86,8 @@ func (r *router) readStatus(tx *rib.ReadTx) api.RouterStatus {
 			status.QueuedCount += current.sender.GetStatus(tx).QueuedCount + current.session.UnacknowledgedMarkers()
 		}
 	}
-	best, fresh := statistics.BestCounts, status.View.State == viewFresh
+	best := statistics.BestCounts
+	fresh := status.View.State == viewFresh
 	status.Routes.Received = summarizeReceived(received, fresh)
 	status.Routes.Best = api.BestCounts{Unsigned: best[model.RouteUnsigned], Local: best[model.RouteLocal]}
 	status.Routes.Best.Valid, status.Routes.Best.Stale = splitValid(&best, fresh)
@@ -105,14 +107,16 @@ func (p *peer) readStatus(tx *rib.ReadTx, fresh bool) api.Peer {
 		status.EstablishedAt = history.establishedAt
 		status.AdvertisedCount, status.QueuedCount = sending.AdvertisedCount, sending.QueuedCount
 		status.PrefixesSent += sending.SentCount
-		status.Packed, status.UnconvertibleCount = history.link.sender.SendsPacked(), sending.UnconvertibleCount
+		status.Packed = history.link.sender.SendsPacked()
+		status.UnconvertibleCount = sending.UnconvertibleCount
 	}
 	return status
 }
 
 func (r *router) listPeers() []api.Peer {
 	var configured []*peer
-	peers, fresh := []api.Peer{}, r.getViewStatus().State == viewFresh
+	peers := []api.Peer{}
+	fresh := r.getViewStatus().State == viewFresh
 	r.table.Read(func(tx *rib.ReadTx) {
 		configured = r.peers.listPeers()
 		for _, p := range configured {
@@ -122,7 +126,9 @@ func (r *router) listPeers() []api.Peer {
 	for index, p := range configured {
 		if connector := p.connector.Load(); connector != nil {
 			status := connector.Status()
-			peers[index].State, peers[index].LastError, peers[index].BFDState = status.State, status.LastError, status.BFDState
+			peers[index].State = status.State
+			peers[index].LastError = status.LastError
+			peers[index].BFDState = status.BFDState
 		}
 		state := r.peerStates.getState(p.config.Name)
 		peers[index].ShutDown, peers[index].Draining = state.IsShutDown, state.IsDraining

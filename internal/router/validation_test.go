@@ -47,12 +47,14 @@ func TestRevalidatesInBothDirections(t *testing.T) {
 func TestKeyChangesVerifyOnlyDependentHops(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, signed, legacy := h.startFabric()
-	paths, newKey := signPaths(0, 100, h.originKey, h.upstreamKey), newTestKey(t, upstreamASN)
+	paths := signPaths(0, 100, h.originKey, h.upstreamKey)
+	newKey := newTestKey(t, upstreamASN)
 	paths[99].Signatures[1][0] ^= 1
 	upstream.send(upstream.encodePaths(0, paths))
 	signed.waitForRoutes(99, h.key)
 	legacy.waitForRoutes(99, nil)
-	before, legacyUpdateCount := h.getStatus().Counters, readField(legacy, &legacy.updateCount)
+	before := h.getStatus().Counters
+	legacyUpdateCount := readField(legacy, &legacy.updateCount)
 
 	h.publish(h.originKey, h.upstreamKey, h.key, newTestKey(t, originASN))
 	resigned := signPaths(0, 99, h.originKey, newKey)

@@ -55,7 +55,8 @@ func (r *router) monitorView(ctx context.Context) error {
 }
 
 func (r *router) updateViewAlarms(isFresh bool, signing signingState) {
-	alarms, origins := r.daemon.Alarms, r.views.getSnapshot().origins
+	alarms := r.daemon.Alarms
+	origins := r.views.getSnapshot().origins
 	alarms.Set(!isFresh && (origins.ExpectsView || r.config.BGPsec), "view_stale", daemon.SeverityCritical,
 		"no cache has provided a view younger than two cycles and than the router's start")
 	alarms.Set(origins.FailedSourceCount > 0, "roa_source_failed", daemon.SeverityWarning,

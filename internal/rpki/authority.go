@@ -87,7 +87,8 @@ func (a *authority) setCertificate(certificate *Certificate, issuerResources Res
 		return
 	}
 	previous := a.resources
-	a.certificate, a.resources = certificate, certificate.Resources.resolveInheritance(issuerResources)
+	a.certificate = certificate
+	a.resources = certificate.Resources.resolveInheritance(issuerResources)
 	if a.resources.Equal(previous) {
 		return
 	}
@@ -123,7 +124,8 @@ func (a *authority) loadSet(files map[string]storedObject) (*objectSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	manifest, stored := point.Manifest, files[point.ManifestName]
+	manifest := point.Manifest
+	stored := files[point.ManifestName]
 	if !a.resources.Contains(manifest.Certificate.Resources) {
 		return nil, fmt.Errorf("manifest: %w", errOverclaim)
 	}
@@ -182,7 +184,8 @@ func (a *authority) checkObject(name string, stored storedObject, crlURI string)
 	if err != nil {
 		return object
 	}
-	object.serialNumber, object.validity = certificate.SerialNumber, certificate.getValidity()
+	object.serialNumber = certificate.SerialNumber
+	object.validity = certificate.getValidity()
 	if certificate.IsCA || certificate.IsRouter {
 		object.certificate = certificate
 	}

@@ -247,7 +247,8 @@ func (s *signedData) verifyAttributes(attributes cryptobyte.String) error {
 			ok = value.ReadASN1Bytes(&digest, asn1.OCTET_STRING)
 		case identifier.Equal(oidSigningTime):
 			rest, err := encodingasn1.Unmarshal(value, &s.signingTime)
-			value, ok = rest, err == nil
+			value = rest
+			ok = err == nil
 		case identifier.Equal(oidBinarySigning):
 			ok = value.SkipASN1(asn1.INTEGER)
 		}

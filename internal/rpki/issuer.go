@@ -83,7 +83,9 @@ func (i *Issuer) IssueCACertificate(publicKey *rsa.PublicKey, template CATemplat
 	if err != nil {
 		return nil, err
 	}
-	fields.IsCA, fields.BasicConstraintsValid, fields.Subject.SerialNumber = true, true, template.KeyLabel
+	fields.IsCA = true
+	fields.BasicConstraintsValid = true
+	fields.Subject.SerialNumber = template.KeyLabel
 	fields.KeyUsage = x509.KeyUsageCertSign | x509.KeyUsageCRLSign
 	directory := addTrailingSlash(template.RepositoryURI)
 	addSubjectInfoAccess(fields,

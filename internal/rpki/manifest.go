@@ -78,7 +78,8 @@ func ParseManifest(der []byte) (*Manifest, error) {
 }
 
 func (m *Manifest) parseContent(content []byte) error {
-	m.Number, m.Hashes = new(big.Int), map[string][sha256.Size]byte{}
+	m.Number = new(big.Int)
+	m.Hashes = map[string][sha256.Size]byte{}
 	var algorithm objectID
 	var entries cryptobyte.String
 	body, ok := readOnlyElement(content, asn1.SEQUENCE)

@@ -134,9 +134,11 @@ func (r Resources) resolveInheritance(issuer Resources) Resources {
 }
 
 func convertPrefix(prefix netip.Prefix) (resourceKind, valueRange) {
-	kind, octets := kindIPv6, prefix.Addr().As16()
+	kind := kindIPv6
+	octets := prefix.Addr().As16()
 	if prefix.Addr().Is4() {
-		kind, octets = kindIPv4, [16]byte{octets[12], octets[13], octets[14], octets[15]}
+		kind = kindIPv4
+		octets = [16]byte{octets[12], octets[13], octets[14], octets[15]}
 	}
 	return kind, makePrefixRange(decodeOctets(octets), prefix.Bits())
 }

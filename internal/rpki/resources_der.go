@@ -77,7 +77,8 @@ func addASRange(b *cryptobyte.Builder, values valueRange) {
 // addAddressRange encodes a prefix where possible, and otherwise both bounds
 // without their trailing zeros and ones (RFC 3779 section 2.1.2).
 func addAddressRange(b *cryptobyte.Builder, values valueRange) {
-	firstLength, lastLength := values.first.countSignificantBits(), values.last.invertBits().countSignificantBits()
+	firstLength := values.first.countSignificantBits()
+	lastLength := values.last.invertBits().countSignificantBits()
 	if length := max(firstLength, lastLength); makePrefixRange(values.first, length) == values {
 		addAddressBits(b, values.first, length)
 		return
@@ -89,7 +90,8 @@ func addAddressRange(b *cryptobyte.Builder, values valueRange) {
 }
 
 func addAddressBits(b *cryptobyte.Builder, value uint128, length int) {
-	octets, octetCount := encodeOctets(value.clearSuffix(length)), (length+7)/8
+	octets := encodeOctets(value.clearSuffix(length))
+	octetCount := (length + 7) / 8
 	b.AddBytes([]byte{byte(asn1.BIT_STRING), byte(octetCount + 1), byte(octetCount*8 - length)})
 	b.AddBytes(octets[:octetCount])
 }

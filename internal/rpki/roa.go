@@ -71,7 +71,8 @@ func (i *Issuer) IssueROA(name string, asn uint32, prefixes []ROAPrefix, templat
 	if len(prefixes) == 0 || len(prefixes) > MaxResourceCount {
 		return nil, fmt.Errorf("ROA %q has %d prefixes; expected 1 to %d", name, len(prefixes), MaxResourceCount)
 	}
-	payloads, covered := make([]ROAPayload, len(prefixes)), make([]netip.Prefix, len(prefixes))
+	payloads := make([]ROAPayload, len(prefixes))
+	covered := make([]netip.Prefix, len(prefixes))
 	for index, entry := range prefixes {
 		length := uint8(entry.Prefix.Bits())
 		maxLength := cmp.Or(entry.MaxLength, length)

@@ -36,8 +36,10 @@ func (v *Validator) ListExcludedCAs() []string { return v.roas.limit.excludedSKI
 
 // removeExcess deletes the ROAs of the excluded CAs from objects.
 func (l *roaLimit) removeExcess(objects map[[sha256.Size]byte][]byte) {
-	previous, totalCount := l.summaries, 0
-	l.summaries, l.excludedSKIs = make(map[[sha256.Size]byte]roaSummary, len(objects)), nil
+	previous := l.summaries
+	totalCount := 0
+	l.summaries = make(map[[sha256.Size]byte]roaSummary, len(objects))
+	l.excludedSKIs = nil
 	for hash, content := range objects {
 		summary, isKnown := previous[hash]
 		if !isKnown {
@@ -54,7 +56,8 @@ func (l *roaLimit) removeExcess(objects map[[sha256.Size]byte][]byte) {
 		return cmp.Or(counts[y]-counts[x], cmp.Compare(x, y))
 	}) {
 		if totalCount > l.maxPayloadCount {
-			l.excludedSKIs, totalCount = append(l.excludedSKIs, ski), totalCount-counts[ski]
+			l.excludedSKIs = append(l.excludedSKIs, ski)
+			totalCount -= counts[ski]
 		}
 	}
 	maps.DeleteFunc(objects, func(hash [sha256.Size]byte, _ []byte) bool {

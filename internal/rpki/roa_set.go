@@ -50,10 +50,12 @@ func (s *roaSet) replaceObjects(objects map[[sha256.Size]byte][]byte) bool {
 	for _, edit := range edits {
 		length += int(edit.delta)
 	}
-	merged, remaining := make([]ROAPayload, 0, length), s.payloads
+	merged := make([]ROAPayload, 0, length)
+	remaining := s.payloads
 	for _, edit := range edits {
 		index, found := slices.BinarySearchFunc(remaining, edit.payload, ROAPayload.Compare)
-		merged, remaining = append(merged, remaining[:index]...), remaining[index:]
+		merged = append(merged, remaining[:index]...)
+		remaining = remaining[index:]
 		if found {
 			remaining = remaining[1:]
 		} else {

@@ -25,7 +25,8 @@ func makeScatteredPrefixes(count int) []netip.Prefix {
 
 func TestROARoundTrip(t *testing.T) {
 	member := newTestAnchor().addMember(0, day)
-	prefixes, template := parsePrefixes("2001:db8::/48", "10.0.128.0/17", "11.0.0.0/8"), makeObjectTemplate(makeValidity(day))
+	prefixes := parsePrefixes("2001:db8::/48", "10.0.128.0/17", "11.0.0.0/8")
+	template := makeObjectTemplate(makeValidity(day))
 	roa := testutil.Must(ParseROA(testutil.Must(member.IssueROA("a.roa", 4_200_000_000,
 		[]ROAPrefix{{prefixes[0], 128}, {prefixes[1], 0}, {prefixes[1], 17}}, template))))
 	var actual []string
@@ -46,7 +47,8 @@ func TestROARoundTrip(t *testing.T) {
 }
 
 func TestROAsFollowMemberResources(t *testing.T) {
-	tree, prefixes := newTestTree(t), makeScatteredPrefixes(120_000)
+	tree := newTestTree(t)
+	prefixes := makeScatteredPrefixes(120_000)
 	member := tree.anchor.addMemberWithResources(2, day, NewResources([]uint32{64502}, prefixes))
 	member.addROA("a.roa", day, prefixes[:50_000]...)
 	member.addROA("b.roa", day, prefixes[119_999])
@@ -61,7 +63,8 @@ func TestROAsFollowMemberResources(t *testing.T) {
 }
 
 func TestIncrementalROAsMatchModel(t *testing.T) {
-	tree, random := newTestTree(t), rand.New(rand.NewPCG(3, 4))
+	tree := newTestTree(t)
+	random := rand.New(rand.NewPCG(3, 4))
 	member := tree.members[0]
 	previous := parsePrefixes("10.0.0.0/24", "10.1.0.0/24")
 	model := map[string][]netip.Prefix{"initial": previous}
@@ -94,7 +97,8 @@ func TestIncrementalROAsMatchModel(t *testing.T) {
 }
 
 func BenchmarkValidate950000ROAs(b *testing.B) {
-	tree, prefixes := newTestTree(b), makeScatteredPrefixes(950_000)
+	tree := newTestTree(b)
+	prefixes := makeScatteredPrefixes(950_000)
 	member := tree.anchor.addMemberWithResources(2, day, NewResources([]uint32{64502}, parsePrefixes("0.0.0.0/0", "::/0")))
 	for chunk := range slices.Chunk(prefixes, 2500) {
 		member.addROA(fmt.Sprintf("%d.roa", len(member.files)), day, chunk...)

@@ -15,7 +15,8 @@ import (
 
 // createSuccessor returns the next instance of c, with its self-signed certificate.
 func (c *testCA) createSuccessor() (*testCA, Succession) {
-	key, template := testutil.Must(GenerateKey()), c.Certificate.GetCATemplate()
+	key := testutil.Must(GenerateKey())
+	template := c.Certificate.GetCATemplate()
 	template.KeyLabel = NewKeyLabel(c.Certificate)
 	succession := testutil.Must(c.IssueSuccession(key, template))
 	return &testCA{Issuer: Issuer{key, testutil.Must(succession.Verify()).Next, testBaseURI + "ta/next.cer"},
@@ -92,7 +93,8 @@ func TestSuccessionNeedsTheSignatureOfThePreviousKey(t *testing.T) {
 
 func TestManifestWithEarlierThisUpdateKeepsTheAcceptedSet(t *testing.T) {
 	tree := newTestTree(t)
-	member, earlier := tree.members[0], Validity{testStart.Add(-time.Second), testStart.Add(day)}
+	member := tree.members[0]
+	earlier := Validity{testStart.Add(-time.Second), testStart.Add(day)}
 	member.addRouter(day)
 	member.reissueManifest(earlier, earlier)
 	tree.putFiles(member, member.files)
@@ -112,12 +114,15 @@ func TestCertificateMustLocateItsIssuerAndCRL(t *testing.T) {
 		},
 	} {
 		tree := newTestTree(t)
-		member, model := tree.members[0], tree.routers[0]
+		member := tree.members[0]
+		model := tree.routers[0]
 		key := tree.routers[1].PublicKey.(*ecdsa.PublicKey)
 		fields := testutil.Must(newCertificateFields(key, nil, makeValidity(day)))
-		fields.UnknownExtKeyUsage, fields.ExtraExtensions = model.UnknownExtKeyUsage, append(fields.ExtraExtensions,
+		fields.UnknownExtKeyUsage = model.UnknownExtKeyUsage
+		fields.ExtraExtensions = append(fields.ExtraExtensions,
 			model.Resources.encodeExtensions()...)
-		fields.CRLDistributionPoints, fields.IssuingCertificateURL = model.CRLDistributionPoints, model.IssuingCertificateURL
+		fields.CRLDistributionPoints = model.CRLDistributionPoints
+		fields.IssuingCertificateURL = model.IssuingCertificateURL
 		mutate(fields)
 		member.files["added.cer"] = testutil.Must(x509.CreateCertificate(rand.Reader, fields, member.Certificate.Certificate, key,
 			member.Key))

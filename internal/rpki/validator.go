@@ -218,6 +218,8 @@ func (v *Validator) Validate(now time.Time) *Result {
 	slices.Sort(result.DegradedASNs)
 	result.DegradedASNs = slices.Compact(result.DegradedASNs)
 
-	v.previous, v.previousVersion, v.previousTime = *result, v.version, now
+	v.previous = *result
+	v.previousVersion = v.version
+	v.previousTime = now
 	return result
 }

@@ -24,7 +24,8 @@ func newTestTree(t testing.TB) *testTree {
 	tree := &testTree{Validator: testutil.Must(NewValidator(NewTAL(anchor.Certificate), anchor.Certificate.Raw)), anchor: anchor}
 	for index, prefix := range parsePrefixes("10.0.0.0/24", "10.1.0.0/24") {
 		member := anchor.addMember(index, 365*day)
-		tree.members[index], tree.routers[index] = member, member.addRouter(90*day)
+		tree.members[index] = member
+		tree.routers[index] = member.addRouter(90 * day)
 		member.addROA("a.roa", 90*day, prefix)
 		tree.publishFiles(member)
 	}

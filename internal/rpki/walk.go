@@ -161,7 +161,8 @@ type rejection struct {
 
 func (w *treeWalk) reportRejections(ca *authority, rejections []rejection) {
 	for index, rejected := range rejections {
-		uri, certificate := ca.certificate.RepositoryURI+rejected.name, rejected.certificate
+		uri := ca.certificate.RepositoryURI + rejected.name
+		certificate := rejected.certificate
 		if certificate != nil && certificate.IsCA && ca.children[makeAuthorityID(certificate)] == nil {
 			w.addProblem(ProblemRejected, uri, listBoundedASNs(certificate.Resources), rejected.reason)
 			continue

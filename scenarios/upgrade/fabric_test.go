@@ -76,7 +76,8 @@ func (f *fabric) selectExecutable(path string) {
 func (f *fabric) runPrevious(arguments ...string) {
 	f.t.Helper()
 	command := exec.Command(f.previousBinary, arguments...)
-	command.Dir, command.Env = f.workingDirectory, []string{"PATHSEAL_LAB=" + f.Directory}
+	command.Dir = f.workingDirectory
+	command.Env = []string{"PATHSEAL_LAB=" + f.Directory}
 	output, err := command.CombinedOutput()
 	require.NoError(f.t, err, "%s", output)
 }
@@ -103,7 +104,8 @@ func (f *fabric) stopNode(node *inventory.Node) (start func()) {
 		Nodes: []string{node.ID}}
 	require.NoError(f.t, f.AppendFault(record))
 	require.NoError(f.t, syscall.Kill(pid, syscall.SIGTERM))
-	f.stoppedAt, f.stoppedRole = time.Now(), node.Role
+	f.stoppedAt = time.Now()
+	f.stoppedRole = node.Role
 	f.t.Logf("%s: stopped %s", f.stoppedAt.Format(time.StampMilli), node.ID)
 	testutil.WaitUntil(f.t, cycle, node.ID+" has exited", func() bool { return syscall.Kill(pid, 0) != nil })
 	return func() {

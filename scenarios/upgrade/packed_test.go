@@ -42,7 +42,8 @@ func (f *fabric) waitForRoute(name, prefix string, format model.SignatureFormat)
 func TestPackedIslandOfTwoReleasesKeepsEveryRoute(t *testing.T) {
 	t.Parallel()
 	f := startPreviousRelease(t)
-	startedAt, stopChurn := time.Now(), f.startChurn()
+	startedAt := time.Now()
+	stopChurn := f.startChurn()
 	upgradeNode := func(id string) {
 		f.stopNode(f.FindNode(id))()
 		testutil.WaitForSuccess(t, 2*cycle, func() error { return f.Get(t.Context(), f.FindNode(id), daemon.ReadyPath, nil) })

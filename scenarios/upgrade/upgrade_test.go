@@ -61,7 +61,8 @@ func checkUpgrade(t *testing.T, compareNodes func(a, b *inventory.Node) int) {
 	f := startPreviousRelease(t)
 	f.createHistory()
 	backups := f.backUpCAs()
-	startedAt, stopChurn := time.Now(), f.startChurn()
+	startedAt := time.Now()
+	stopChurn := f.startChurn()
 
 	nodes := f.FilterNodes(func(node *inventory.Node) bool { return node.ID != inventory.TrustAnchorID })
 	slices.SortStableFunc(nodes, compareNodes)
@@ -161,7 +162,8 @@ func (f *fabric) backUpCAs() map[*inventory.Node]string {
 
 // restoreCA replaces a CA's files with a backup. The event log stays, as evidence for the audit.
 func (f *fabric) restoreCA(node *inventory.Node, backup string) {
-	before, start := f.waitUntilIdle(), f.stopNode(node)
+	before := f.waitUntilIdle()
+	start := f.stopNode(node)
 	paths := []string{node.DataDirectory, node.ConfigFile}
 	for _, name := range []string{ca.KeyFileName, ca.CertificateFileName, ca.MembersDirectoryName, identity.AuthorityFileName} {
 		paths = append(paths, filepath.Join(inventory.GetNetworkDirectory(node.ASN), name))

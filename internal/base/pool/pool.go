@@ -31,7 +31,8 @@ func (p *Pool[T]) Get() *T {
 		return new(T)
 	}
 	object := p.idle[last]
-	p.idle, p.unusedCount = slices.Delete(p.idle, last, last+1), min(p.unusedCount, last)
+	p.idle = slices.Delete(p.idle, last, last+1)
+	p.unusedCount = min(p.unusedCount, last)
 	return object
 }
 
@@ -39,13 +40,15 @@ func (p *Pool[T]) Get() *T {
 func (p *Pool[T]) Put(object *T) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.idle = append(p.idle, object); !p.isTrimScheduled {
+	p.idle = append(p.idle, object)
+	if !p.isTrimScheduled {
 		p.scheduleTrim()
 	}
 }
 
 func (p *Pool[T]) scheduleTrim() {
-	if p.unusedCount, p.isTrimScheduled = len(p.idle), len(p.idle) > 0; p.isTrimScheduled {
+	p.unusedCount, p.isTrimScheduled = len(p.idle), len(p.idle) > 0
+	if p.isTrimScheduled {
 		time.AfterFunc(trimInterval, func() {
 			p.mutex.Lock()
 			defer p.mutex.Unlock()

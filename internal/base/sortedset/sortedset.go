@@ -63,7 +63,8 @@ func Minimize[T any](changes []Change[T], compare func(T, T) int) []Change[T] {
 // Apply returns the set that results from the net effect of changes, which it overwrites.
 // It never modifies set, and returns set itself if there is no net effect.
 func Apply[T any](set []T, changes []Change[T], compare func(T, T) int) ([]T, error) {
-	if changes = Minimize(changes, compare); len(changes) == 0 {
+	changes = Minimize(changes, compare)
+	if len(changes) == 0 {
 		return set, nil
 	}
 	size := len(set) + len(changes)
@@ -75,7 +76,8 @@ func Apply[T any](set []T, changes []Change[T], compare func(T, T) int) ([]T, er
 	result := make([]T, 0, max(size, 0))
 	for _, change := range changes {
 		index, found := slices.BinarySearchFunc(set, change.Item, compare)
-		result, set = append(result, set[:index]...), set[index:]
+		result = append(result, set[:index]...)
+		set = set[index:]
 		switch {
 		case change.Withdraw && !found:
 			return nil, ErrUnknownWithdrawal
@@ -103,11 +105,15 @@ func Union[T any](x, y []T, compare func(T, T) int) []T {
 	for len(x) > 0 && len(y) > 0 {
 		switch order := compare(x[0], y[0]); {
 		case order < 0:
-			result, x = append(result, x[0]), x[1:]
+			result = append(result, x[0])
+			x = x[1:]
 		case order > 0:
-			result, y = append(result, y[0]), y[1:]
+			result = append(result, y[0])
+			y = y[1:]
 		default:
-			result, x, y = append(result, x[0]), x[1:], y[1:]
+			result = append(result, x[0])
+			x = x[1:]
+			y = y[1:]
 		}
 	}
 	return append(append(result, x...), y...)

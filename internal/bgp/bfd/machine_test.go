@@ -133,7 +133,10 @@ func TestPacketOfAnotherSessionIsIgnored(t *testing.T) {
 func TestPeerCanStopPeriodicPacketsAndStillGetsAFinal(t *testing.T) {
 	for _, request := range []packet{{flags: flagPoll | flagDemand, receiveInterval: testInterval}, {flags: flagPoll}} {
 		s := startSimulation(t, testInterval, 3)
-		request.state, request.multiplier, request.myDiscriminator, request.yourDiscriminator = StateUp, 3, 2, 1
+		request.state = StateUp
+		request.multiplier = 3
+		request.myDiscriminator = 2
+		request.yourDiscriminator = 1
 		require.NoError(t, s.machines[0].handlePacket(request, s.now))
 		reply, _ := s.machines[0].takePacket(s.now, 0)
 		require.EqualValues(t, flagFinal, reply.flags)
@@ -147,7 +150,8 @@ func FuzzHandlePacket(f *testing.F) {
 	down := (&packet{state: StateDown, multiplier: 1, myDiscriminator: 2}).encode()
 	f.Add(append(down[:], exampleBytes...), uint16(50))
 	f.Fuzz(func(t *testing.T, stream []byte, stepMilliseconds uint16) {
-		m, now := newMachine(testInterval, 3, 1), time.Unix(1, 0)
+		m := newMachine(testInterval, 3, 1)
+		now := time.Unix(1, 0)
 		for ; len(stream) > 0; stream = stream[min(len(stream), packetLength):] {
 			if received, ok := parsePacket(stream); ok {
 				encoded := received.encode()
@@ -168,7 +172,8 @@ func FuzzHandlePacket(f *testing.F) {
 }
 
 func TestSendingResumesWhenAPeerThatAskedForNoPacketsFallsSilent(t *testing.T) {
-	subject, now := newMachine(testInterval, 3, 1), time.Unix(1, 0)
+	subject := newMachine(testInterval, 3, 1)
+	now := time.Unix(1, 0)
 	require.NoError(t, subject.handlePacket(packet{state: StateDown, multiplier: 3, myDiscriminator: 2}, now))
 	var sentCount int
 	for range 10 {

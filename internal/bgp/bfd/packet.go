@@ -50,7 +50,10 @@ type packet struct {
 }
 
 func (p *packet) encode() (data [packetLength]byte) {
-	data[0], data[1], data[2], data[3] = version<<5|p.diagnostic, byte(p.state)<<6|p.flags, p.multiplier, packetLength
+	data[0] = version<<5 | p.diagnostic
+	data[1] = byte(p.state)<<6 | p.flags
+	data[2] = p.multiplier
+	data[3] = packetLength
 	binary.BigEndian.PutUint32(data[4:], p.myDiscriminator)
 	binary.BigEndian.PutUint32(data[8:], p.yourDiscriminator)
 	binary.BigEndian.PutUint32(data[12:], uint32(p.transmitInterval.Microseconds()))

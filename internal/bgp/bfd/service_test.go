@@ -61,7 +61,9 @@ func connectSessions(
 }
 
 func TestSessionsShareALocalAddressAndStopWithoutFailure(t *testing.T) {
-	localService, remoteService, address := startService(t), startService(t), pickLoopbackAddress()
+	localService := startService(t)
+	remoteService := startService(t)
+	address := pickLoopbackAddress()
 	first, firstRemote := connectSessions(t, localService, remoteService, address, 255)
 	second, _ := connectSessions(t, localService, remoteService, address, 255)
 	firstRemote.stop()
@@ -81,7 +83,8 @@ func TestKilledWorkerIsReportedAndReplaced(t *testing.T) {
 }
 
 func TestSessionThatCannotStartIsReported(t *testing.T) {
-	service, config := startService(t), Config{pickLoopbackAddress(), pickLoopbackAddress(), testInterval, 3}
+	service := startService(t)
+	config := Config{pickLoopbackAddress(), pickLoopbackAddress(), testInterval, 3}
 	occupant, err := openSocket(netip.AddrPortFrom(config.Local, controlPort), netip.AddrPortFrom(config.Remote, 0))
 	require.NoError(t, err)
 	defer occupant.close()

@@ -107,7 +107,8 @@ func (s *socket) receiveDatagram() (data []byte, ttl uint32, ok bool) {
 	_ = s.raw.Control(func(descriptor uintptr) { // It fails only on a closed socket.
 		length, _, _, _, err := unix.Recvmsg(int(descriptor), data, control, 0)
 		if err == nil {
-			data, ok = data[:length], true
+			data = data[:length]
+			ok = true
 		}
 	})
 	// The TTL is the only control message that the socket requests.

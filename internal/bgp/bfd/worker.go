@@ -46,7 +46,8 @@ func serveRequests(input io.Reader, output io.Writer) {
 		_ = json.NewEncoder(output).Encode(change)
 	}
 	var goroutines sync.WaitGroup
-	endpoints, decoder := map[uint64]*endpoint{}, json.NewDecoder(input)
+	endpoints := map[uint64]*endpoint{}
+	decoder := json.NewDecoder(input)
 	for next := (request{}); decoder.Decode(&next) == nil; next = (request{}) {
 		id := next.ID
 		if running := endpoints[id]; running != nil {

@@ -27,7 +27,8 @@ func (d *Digester) AddInputs(path Path, hopCount int, targetASN uint32, prefix b
 func (d *Digester) ComputeDigests() [][32]byte {
 	d.digests = slices.Grow(d.digests[:0], len(d.inputs))[:len(d.inputs)]
 	shabatch.Sum(d.inputs, d.digests)
-	d.buffer, d.inputs = d.buffer[:0], d.inputs[:0]
+	d.buffer = d.buffer[:0]
+	d.inputs = d.inputs[:0]
 	return d.digests
 }
 

@@ -60,7 +60,8 @@ type Path struct {
 // The checks that depend on the session (neighbour ASN, PCount 0, Flags and
 // loops; RFC 8205 section 5.2) are left to the caller.
 func ParsePath(attribute []byte, path *Path) error {
-	path.Hops, path.Signatures = path.Hops[:0], path.Signatures[:0]
+	path.Hops = path.Hops[:0]
+	path.Signatures = path.Signatures[:0]
 	if len(attribute) < 2 {
 		return errAttributeLength
 	}
@@ -71,8 +72,11 @@ func ParsePath(attribute []byte, path *Path) error {
 	}
 	path.Hops = slices.Grow(path.Hops, hopCount)[:hopCount]
 	for index := range path.Hops {
-		hop, segment := &path.Hops[index], attribute[2+index*secureSegmentLength:]
-		hop.PCount, hop.Flags, hop.ASN = segment[0], segment[1], binary.BigEndian.Uint32(segment[2:])
+		hop := &path.Hops[index]
+		segment := attribute[2+index*secureSegmentLength:]
+		hop.PCount = segment[0]
+		hop.Flags = segment[1]
+		hop.ASN = binary.BigEndian.Uint32(segment[2:])
 		hop.SKI = [skiLength]byte{}
 	}
 	return path.parseBlocks(attribute[length:])
@@ -90,7 +94,8 @@ func (p *Path) parseBlocks(blocks []byte) error {
 		if len(blocks) < blockHeaderLength {
 			return errBlockLength
 		}
-		length, suite := int(binary.BigEndian.Uint16(blocks)), blocks[2]
+		length := int(binary.BigEndian.Uint16(blocks))
+		suite := blocks[2]
 		switch {
 		case length < blockHeaderLength || length > len(blocks):
 			return errBlockLength
@@ -102,7 +107,8 @@ func (p *Path) parseBlocks(blocks []byte) error {
 		if err := p.parseSignatureSegments(blocks[blockHeaderLength:length], suite == suiteP256 && len(p.Hops) <= MaxHops); err != nil {
 			return err
 		}
-		previousSuite, blocks = suite, blocks[length:]
+		previousSuite = suite
+		blocks = blocks[length:]
 	}
 	return nil
 }

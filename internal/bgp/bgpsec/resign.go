@@ -62,19 +62,22 @@ func (e *ResignEncoder) AppendRoute(dst []byte, encoding bgp.Encoding, prefix bg
 	maxLength := resignHeaderLength + maxNLRILength + len(BaseTag{}) + changedCount*(skiLength+signatureLength)
 	var flags byte
 	if e.SendsHints {
-		flags, maxLength = flagHints, maxLength+changedCount*hintLength
+		flags = flagHints
+		maxLength += changedCount * hintLength
 	}
 	if e.groupStart != 0 && len(dst)-e.messageStart+maxLength > encoding.GetMaxMessageLength() {
 		dst[e.bodyStart] |= flagContinued
 		dst = e.Finish(dst)
 	}
 	if e.groupStart == 0 {
-		e.messageStart, continuesGroup = len(dst), false
+		e.messageStart = len(dst)
+		continuesGroup = false
 		dst = append(bgp.BeginExtension(dst, SubtypeResign), flags)
 		e.bodyStart = len(dst) - 1
 	}
 	if !continuesGroup {
-		e.groupStart, e.routeCount = len(dst), 0
+		e.groupStart = len(dst)
+		e.routeCount = 0
 		dst = append(dst, byte(prefix.Family), byte(len(path.Hops)), byte(changedCount), 0, 0)
 		for index := range changedCount {
 			dst = append(dst, path.Hops[index].SKI[:]...)
@@ -147,18 +150,25 @@ func ParseResigns(body []byte, visit func(*Resign)) error {
 		if len(body) < resignHeaderLength {
 			return errMalformedResign
 		}
-		family, routeCount := bgp.Family(body[0]), binary.BigEndian.Uint16(body[3:])
-		route.HopCount, route.ChangedCount, route.StartsGroup, body = int(body[1]), int(body[2]), true, body[resignHeaderLength:]
+		family := bgp.Family(body[0])
+		routeCount := binary.BigEndian.Uint16(body[3:])
+		route.HopCount = int(body[1])
+		route.ChangedCount = int(body[2])
+		route.StartsGroup = true
+		body = body[resignHeaderLength:]
 		if routeCount == 0 || route.ChangedCount == 0 || route.ChangedCount > route.HopCount || route.HopCount > MaxHops || len(body) < route.ChangedCount*skiLength {
 			return errMalformedResign
 		}
 		route.skis, body = body[:route.ChangedCount*skiLength], body[route.ChangedCount*skiLength:]
 		for length := len(BaseTag{}) + route.ChangedCount*hopLength; routeCount > 0; routeCount-- {
 			var isValid bool
-			if body, isValid = bgp.ParsePrefix(body, family, &route.Prefix); !isValid || len(body) < length {
+			body, isValid = bgp.ParsePrefix(body, family, &route.Prefix)
+			if !isValid || len(body) < length {
 				return errMalformedResign
 			}
-			route.BaseTag, route.signatures, body = BaseTag(body), body[len(BaseTag{}):length], body[length:]
+			route.BaseTag = BaseTag(body)
+			route.signatures = body[len(BaseTag{}):length]
+			body = body[length:]
 			route.hints = route.signatures[route.ChangedCount*signatureLength:]
 			visit(&route)
 			route.StartsGroup = false
@@ -185,7 +195,8 @@ func ParseUpdateRequest(body []byte) (prefixes []bgp.Prefix, err error) {
 	for len(body) > 0 {
 		var prefix bgp.Prefix
 		var isValid bool
-		if body, isValid = bgp.ParsePrefix(body[1:], bgp.Family(body[0]), &prefix); !isValid {
+		body, isValid = bgp.ParsePrefix(body[1:], bgp.Family(body[0]), &prefix)
+		if !isValid {
 			return nil, errMalformedResign
 		}
 		prefixes = append(prefixes, prefix)

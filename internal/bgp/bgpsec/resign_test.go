@@ -30,7 +30,8 @@ func collectResigns(body []byte) (routes []resignCase, err error) {
 			if hint := route.GetHint(hop); hint != nil {
 				hints = append(hints, *hint)
 			}
-			path.Hops[hop].SKI, path.Signatures[hop] = route.GetSKI(hop), *route.GetSignature(hop)
+			path.Hops[hop].SKI = route.GetSKI(hop)
+			path.Signatures[hop] = *route.GetSignature(hop)
 		}
 		if route.ChangedCount < route.HopCount {
 			copy(path.Signatures[route.ChangedCount][:], route.BaseTag[:])
@@ -46,7 +47,8 @@ func splitExtensions(t *testing.T, stream []byte, encoding bgp.Encoding) (bodies
 		message, length, err := bgp.SplitMessage(stream)
 		require.NoError(t, err)
 		require.True(t, length > 0 && length <= encoding.GetMaxMessageLength(), "message length %d", length)
-		bodies, stream = append(bodies, message.Body[4:]), stream[length:]
+		bodies = append(bodies, message.Body[4:])
+		stream = stream[length:]
 	}
 	return bodies
 }
@@ -72,7 +74,8 @@ func checkResignRoundTrip(t *testing.T, routes []resignCase, encoding bgp.Encodi
 
 func drawResigns(random *rand.Rand, groupCount int) (routes []resignCase) {
 	for range groupCount {
-		hops, family := make([]Hop, 1+random.IntN(MaxHops)), random.IntN(bgp.FamilyCount)
+		hops := make([]Hop, 1+random.IntN(MaxHops))
+		family := random.IntN(bgp.FamilyCount)
 		changedCount := 1 + random.IntN(len(hops))
 		for hop := range changedCount {
 			hops[hop].SKI[19] = byte(random.Uint32())

@@ -99,7 +99,8 @@ func TestRFC8208UpdatesValidate(t *testing.T) {
 
 // No message of the capture spans two packets, so a scan for headers finds all.
 func TestCapturedUpdatesParse(t *testing.T) {
-	capture, headerMarker := readVectorFile(t, "bgp-bgpsec.pcap"), bytes.Repeat([]byte{0xff}, 16)
+	capture := readVectorFile(t, "bgp-bgpsec.pcap")
+	headerMarker := bytes.Repeat([]byte{0xff}, 16)
 	signedCount := 0
 	for ; bytes.Contains(capture, headerMarker); capture = capture[1:] {
 		capture = capture[bytes.Index(capture, headerMarker):]

@@ -84,7 +84,8 @@ func (d *Dump) Updates() iter.Seq[[]byte] {
 // appendUpdate appends to the empty dst an UPDATE body with the prefix in MP_REACH_NLRI.
 func (e *entry) appendUpdate(dst []byte) ([]byte, error) {
 	dst = append(dst, 0, 0, 0, 0)
-	prefix, nextHop := bgp.PrefixFrom(e.prefix), e.nextHop
+	prefix := bgp.PrefixFrom(e.prefix)
+	nextHop := e.nextHop
 	for attributes := cryptobyte.String(e.attributes); !attributes.Empty(); {
 		attribute := attributes
 		var value cryptobyte.String
@@ -152,7 +153,8 @@ func (s *routeSelector) addEntry(route entry) {
 		s.dump.SkippedCounts[err.Error()]++
 		return
 	}
-	encoder, pathLength := &s.encoder, bgp.ASPathLength(s.update.Attributes.ASPath)
+	encoder := &s.encoder
+	pathLength := bgp.ASPathLength(s.update.Attributes.ASPath)
 	switch {
 	case route.prefix == s.prefix && pathLength >= s.pathLength:
 		return
@@ -166,7 +168,9 @@ func (s *routeSelector) addEntry(route entry) {
 		s.dump.chunks, s.fullChunksSize = append(s.dump.chunks, encoder.Buffer), s.getSize()
 		encoder.Buffer = make([]byte, 0, chunkSize)
 	}
-	s.prefix, s.pathLength, s.recordStart = route.prefix, pathLength, len(encoder.Buffer)
+	s.prefix = route.prefix
+	s.pathLength = pathLength
+	s.recordStart = len(encoder.Buffer)
 	prefix := bgp.PrefixFrom(route.prefix)
 	encoder.BeginPrefix(prefix)
 	encoder.AppendRoute(0, &s.update.Attributes, s.update.NextHop[prefix.Family].As16())
@@ -182,7 +186,8 @@ func (s *routeSelector) parseEntry(route entry) (err error) {
 	case len(route.attributes) > maxAttributesSize:
 		return errAttributesSize
 	}
-	if s.body, err = route.appendUpdate(s.body[:0]); err != nil {
+	s.body, err = route.appendUpdate(s.body[:0])
+	if err != nil {
 		return err
 	}
 	err = bgp.ParseUpdate(s.body, bgp.Encoding{FourByteASN: !route.hasTwoByteASNs}, &s.update)

@@ -104,7 +104,8 @@ func TestUnusableEntriesAreCounted(t *testing.T) {
 
 func TestFaultyFileNamesTheCause(t *testing.T) {
 	var archive bytes.Buffer
-	dump, writer := encodeExample(), gzip.NewWriter(&archive)
+	dump := encodeExample()
+	writer := gzip.NewWriter(&archive)
 	_, _ = writer.Write(dump)
 	require.NoError(t, writer.Close())
 	directory := t.TempDir()

@@ -31,7 +31,8 @@ func ReadFile(path string) (*Dump, error) {
 	case ".bz2":
 		source = bzip2.NewReader(file)
 	case ".gz":
-		if source, err = gzip.NewReader(file); err != nil {
+		source, err = gzip.NewReader(file)
+		if err != nil {
 			return nil, convertReadError(err)
 		}
 	}

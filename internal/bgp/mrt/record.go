@@ -101,9 +101,12 @@ func parseTableDumpV2(subtype uint16, input cryptobyte.String, visit func(entry)
 	}
 	addPathSize := 0
 	if subtype > subtypeGeoPeerTable {
-		subtype, addPathSize = subtype-addPathOffset, pathIDSize
+		subtype -= addPathOffset
+		addPathSize = pathIDSize
 	}
-	afi, safi, ok := uint16(0), uint8(safiUnicast), input.Skip(sequenceSize)
+	afi := uint16(0)
+	safi := uint8(safiUnicast)
+	ok := input.Skip(sequenceSize)
 	switch subtype {
 	case subtypeIPv4Unicast:
 		afi = afiIPv4

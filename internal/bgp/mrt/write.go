@@ -84,7 +84,9 @@ func (e *Encoder) BeginPrefix(prefix bgp.Prefix) {
 	e.beginRecord([bgp.FamilyCount]int{subtypeIPv4Unicast, subtypeIPv6Unicast}[prefix.Family])
 	e.appendUint32(e.sequence)
 	e.Buffer = prefix.AppendNLRI(e.Buffer)
-	e.sequence, e.family, e.countOffset = e.sequence+1, prefix.Family, len(e.Buffer)
+	e.sequence++
+	e.family = prefix.Family
+	e.countOffset = len(e.Buffer)
 	e.appendUint16(0)
 }
 
@@ -95,7 +97,8 @@ func (e *Encoder) AppendRoute(peerIndex int, attributes *bgp.Attributes, nextHop
 	e.appendUint16(peerIndex)
 	e.appendUint32(uint32(e.Time.Unix()))
 	e.appendUint16(0)
-	start, encoding := len(e.Buffer), bgp.Encoding{FourByteASN: true, Internal: true}
+	start := len(e.Buffer)
+	encoding := bgp.Encoding{FourByteASN: true, Internal: true}
 	if e.family == bgp.IPv4 {
 		e.Buffer = bgp.AppendAttributes(e.Buffer, encoding, attributes, netip.AddrFrom16(nextHop).Unmap())
 	} else {

@@ -98,7 +98,8 @@ func (e *Encoder) Append(dst []byte, record *Record) []byte {
 	isDefinition := record.Set.Encoding != nil
 	needsSet := !e.isOpen || e.set != record.Set.Hash || isDefinition && !e.isSetDefined
 	if !e.isOpen {
-		e.isOpen, e.messageStart = true, len(dst)
+		e.isOpen = true
+		e.messageStart = len(dst)
 		dst = bgp.BeginExtension(dst, SubtypeRoutes)
 	}
 	if needsSet {
@@ -120,7 +121,8 @@ func (e *Encoder) Append(dst []byte, record *Record) []byte {
 		} else {
 			dst = appendBitmap(dst, &attestation.Members)
 		}
-		dst, previous = append(dst, attestation.Signature[:]...), &attestation.Members
+		dst = append(dst, attestation.Signature[:]...)
+		previous = &attestation.Members
 	}
 	return dst
 }
@@ -142,7 +144,9 @@ func (e *Encoder) Finish(dst []byte) []byte {
 	if !e.isOpen {
 		return dst
 	}
-	e.isOpen, e.pathNumbers, e.pathCount = false, e.pathNumbers[:0], 0
+	e.isOpen = false
+	e.pathNumbers = e.pathNumbers[:0]
+	e.pathCount = 0
 	return bgp.FinishExtension(dst, e.messageStart)
 }
 
@@ -159,7 +163,8 @@ func appendSet(dst []byte, set *Set) []byte {
 }
 
 func appendBitmap(dst []byte, bitmap *Bitmap) []byte {
-	octets, length := bitmap.Encode(), max((bitmap.GetLimit()+7)/8, 1)
+	octets := bitmap.Encode()
+	length := max((bitmap.GetLimit()+7)/8, 1)
 	return append(append(dst, byte(length)), octets[:length]...)
 }
 

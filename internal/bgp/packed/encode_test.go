@@ -17,7 +17,8 @@ func TestDefinitionFollowsAReferenceToTheSameSet(t *testing.T) {
 	}
 	var encoder Encoder
 	messages := encoder.Append(nil, &record)
-	record.Set.Encoding, record.IsResign = encoding, false
+	record.Set.Encoding = encoding
+	record.IsResign = false
 	messages = encoder.Append(encoder.Append(messages, &record), &record)
 	var message Message
 	require.NoError(t, message.Parse(messages[len(bgp.BeginExtension(nil, 0)):]))

@@ -50,7 +50,8 @@ func TestVectorsOfTheManual(t *testing.T) {
 		require.NoError(t, message.Parse(vectors[name][bodyOffset:]))
 		require.Len(t, message.Items, 1)
 		require.Equal(t, hash, message.Sets[0].Hash)
-		item, hops := &message.Items[0], message.Paths[0].Hops
+		item := &message.Items[0]
+		hops := message.Paths[0].Hops
 		require.Equal(t, []uint8{0, 2}, slices.Collect(item.Members.Positions(MaxSetSize)))
 		attestations := message.GetAttestations(item)
 		require.Len(t, attestations, len(keyNames))
@@ -67,7 +68,8 @@ func TestVectorsOfTheManual(t *testing.T) {
 				require.Equal(t, sha256.Sum256(vectors["signed_by_64501"]), digest)
 			}
 		}
-		set, path := &message.Sets[0], message.Paths[0]
+		set := &message.Sets[0]
+		path := message.Paths[0]
 		var encoder Encoder
 		record := Record{Path: path, Set: set, Members: item.Members, Attestations: attestations, IsResign: item.IsResign}
 		require.Equal(t, vectors[name], encoder.Finish(encoder.Append(nil, &record)))

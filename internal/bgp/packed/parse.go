@@ -42,9 +42,13 @@ func (m *Message) GetAttestations(item *Item) []Attestation {
 
 // Parse decodes the framing of body, and reuses the slices of m. It does not look into templates or sets.
 func (m *Message) Parse(body []byte) error {
-	m.Paths, m.Sets, m.Items, m.attestations = m.Paths[:0], m.Sets[:0], m.Items[:0], m.attestations[:0]
+	m.Paths = m.Paths[:0]
+	m.Sets = m.Sets[:0]
+	m.Items = m.Items[:0]
+	m.attestations = m.attestations[:0]
 	for input := cryptobyte.String(body); !input.Empty(); {
-		recordType, isValid := input[0], false
+		recordType := input[0]
+		isValid := false
 		input = input[1:]
 		switch recordType {
 		case recordPath:
@@ -90,8 +94,11 @@ func (m *Message) parseItem(input *cryptobyte.String, isResign bool) bool {
 		count = uint8(len(path.Hops))
 	}
 	item := pool.ExtendSlice(&m.Items)
-	item.Path, item.Set, item.IsResign = int(number), len(m.Sets)-1, isResign
-	item.attestationStart, item.attestationEnd = len(m.attestations), len(m.attestations)+int(count)
+	item.Path = int(number)
+	item.Set = len(m.Sets) - 1
+	item.IsResign = isResign
+	item.attestationStart = len(m.attestations)
+	item.attestationEnd = len(m.attestations) + int(count)
 	if count == 0 || int(count) > len(path.Hops) || !parseBitmap(input, &item.Members, nil) {
 		return false
 	}

@@ -174,7 +174,8 @@ func (s *memberSet) listRequestedEnrolments(in memberInputs, request revocationR
 // enrolment or revocation comes from an outdated directory, and must not undo that.
 func (s *memberSet) listCertifications(in memberInputs) (entries []ledger.Entry) {
 	for _, asn := range slices.Sorted(maps.Keys(in.stored.current)) {
-		certificate, member := in.stored.current[asn], in.ledger.GetMember(asn)
+		certificate := in.stored.current[asn]
+		member := in.ledger.GetMember(asn)
 		issuedAt := in.computeIssueTime(certificate)
 		if member.EnrolmentSKI == certificate.GetEnrolmentSKI() || in.isKeyEnded(certificate) || in.hasWrongDates(certificate) ||
 			issuedAt.Add(issueTimeResolution).Before(computeDecisionTime(member)) {

@@ -105,7 +105,8 @@ func (s *originSelector) recordDepartures(input publisher.RetentionInput) (hasDe
 
 // selectROAs returns what the trust anchor should publish with input.Next.
 func (s *originSelector) selectROAs(input publisher.RetentionInput, now time.Time) publisher.RetainedROAs {
-	certified, retained := groupByMember(input.Next), publisher.RetainedROAs{}
+	certified := groupByMember(input.Next)
+	retained := publisher.RetainedROAs{}
 	maps.Copy(retained, input.Published)
 	for asn, certificates := range s.departed {
 		if s.isEndedAfterRevocation(asn, certificates[0].GetEnrolmentSKI()) {

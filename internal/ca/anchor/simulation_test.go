@@ -350,7 +350,8 @@ func (s *simulation) publishMembers() {
 	previous := s.published
 	s.published = map[string]*rpki.Certificate{}
 	for _, certificate := range slices.AppendSeq(slices.Collect(maps.Values(s.members.current)), maps.Values(s.members.successors)) {
-		asn, enrolledAt := ca.GetMemberASN(certificate), s.enrolledAt[certificate.GetEnrolmentSKI()]
+		asn := ca.GetMemberASN(certificate)
+		enrolledAt := s.enrolledAt[certificate.GetEnrolmentSKI()]
 		s.published[ca.FormatCertificateName(certificate)] = certificate
 		s.checkInvariant(!s.withdrawn[certificate.SKI], "a revoked or replaced CA key has returned")
 		s.checkInvariant(!s.crl.HasCertificate(certificate), "a certificate on the CRL is published")

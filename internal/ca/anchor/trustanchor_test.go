@@ -28,7 +28,8 @@ func FuzzParseMemberRequest(f *testing.F) {
 func TestDerivedKeyIsStableAndSurvivesACrashBetweenItsFiles(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS("../../operator/enrolment/testdata/v0.1.0/anchor")))
-	keyFile, certificateFile := filepath.Join(directory, ca.KeyFileName), filepath.Join(directory, ca.CertificateFileName)
+	keyFile := filepath.Join(directory, ca.KeyFileName)
+	certificateFile := filepath.Join(directory, ca.CertificateFileName)
 	template := testutil.Must(CreateTrustAnchor(directory, []string{"https://rpki.example.net"})).GetCertificate().GetCATemplate()
 	template.KeyLabel = strings.Repeat("5A", 32)
 	next := testutil.Must(rpki.IssueTrustAnchor(testutil.Must(ca.DeriveKey(keyFile, template.KeyLabel, nil)), template))

@@ -79,7 +79,8 @@ func TestViewKeepsLostEntriesUntilTheyAreAppendedAgain(t *testing.T) {
 }
 
 func TestRestartedCAAppendsLostEntriesFromADamagedFile(t *testing.T) {
-	repository, path := &mockRepository{epoch: 1, state: &ledger.State{}}, filepath.Join(t.TempDir(), "ledger")
+	repository := &mockRepository{epoch: 1, state: &ledger.State{}}
+	path := filepath.Join(t.TempDir(), "ledger")
 	f := startFollower(t, repository, path)
 	for _, name := range []string{"r1", "r2", "r3"} {
 		quarantineRouter(t, f, name)

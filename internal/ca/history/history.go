@@ -221,9 +221,11 @@ func findKeyGaps(history api.KeyHistory, now time.Time) (gaps []api.HistoryGap) 
 		lastActivatedAt[key.Router] = key.ActivatedAt
 		switch {
 		case key.ActivationEstimated:
-			gap.To, gap.Reason = cmp.Or(key.RetiredAt, now), "the activation time of key "+key.SKI.String()+" is unknown"
+			gap.To = cmp.Or(key.RetiredAt, now)
+			gap.Reason = "the activation time of key " + key.SKI.String() + " is unknown"
 		case key.State == api.KeyUnknown && key.RetiredAt.IsZero():
-			gap.To, gap.Reason = selectEarliestKnown(key.ExpiresAt, now), "the end of the use of key "+key.SKI.String()+" is unknown"
+			gap.To = selectEarliestKnown(key.ExpiresAt, now)
+			gap.Reason = "the end of the use of key " + key.SKI.String() + " is unknown"
 		case !key.First && !wasActivated[key.PreviousSKI], !hasRollover[key.SKI]:
 			gap.Reason = "the history before the activation of key " + key.SKI.String() + " is incomplete"
 		default:

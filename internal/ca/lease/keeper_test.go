@@ -23,7 +23,8 @@ func createResponse(holder string, version uint64) api.LeaseResponse {
 }
 
 func TestStandbyCountsOnlyTimeInWhichTheHolderCouldRenew(t *testing.T) {
-	k, now := createKeeper(State{}), time.Now()
+	k := createKeeper(State{})
+	now := time.Now()
 	isExpiredAfter := func(delay time.Duration, version uint64, err error) bool {
 		now = now.Add(delay)
 		k.applyResult(createResponse("other", version), err, now)

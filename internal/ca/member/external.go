@@ -192,7 +192,8 @@ func (m *member) runCommand(ctx context.Context, routerName string, program conf
 	command.Stdin = bytes.NewReader(input)
 	command.Stdout = &stdout
 	command.Stderr = &stderr
-	command.Dir, command.Env = filepath.Dir(m.ConfigPath), append(os.Environ(), "PATHSEAL_ROUTER="+routerName)
+	command.Dir = filepath.Dir(m.ConfigPath)
+	command.Env = append(os.Environ(), "PATHSEAL_ROUTER="+routerName)
 	if !ski.IsZero() {
 		command.Env = append(command.Env, "PATHSEAL_SKI="+ski.String())
 	}

@@ -20,7 +20,8 @@ const (
 var errQuarantineWithoutEmergency = httpapi.Errorf(http.StatusBadRequest, "quarantine requires emergency")
 
 func (m *member) registerHandlers() {
-	mux, allowWrite := m.Daemon.Mux, httpapi.AllowSameNetwork(identity.RoleOperator)
+	mux := m.Daemon.Mux
+	allowWrite := httpapi.AllowSameNetwork(identity.RoleOperator)
 	httpapi.HandleJSON(mux, "POST "+api.PathRollovers, allowWrite, m.handleRolloverRequest)
 	httpapi.HandleJSON(mux, "POST "+api.PathRolloverDryRun, allowWrite, m.handleDryRun)
 	httpapi.HandleJSON(mux, "POST "+api.PathKeyRevoke, allowWrite, m.handleKeyRevocation)
@@ -75,7 +76,8 @@ func (m *member) waitUntil(ctx context.Context, timeout time.Duration, condition
 	defer cancel()
 	for {
 		m.mutex.Lock()
-		holds, committed := condition(), m.committed
+		holds := condition()
+		committed := m.committed
 		m.mutex.Unlock()
 		if holds || ctx.Err() != nil {
 			return holds

@@ -125,7 +125,8 @@ func (m *member) updateRecord() *memberState {
 	if !m.recovered {
 		return nil
 	}
-	record, lease := m.createEmptyState(), m.Lease.GetLease().LeaseID
+	record := m.createEmptyState()
+	lease := m.Lease.GetLease().LeaseID
 	for name, router := range m.routers {
 		record.Routers[name] = router.machine.UpdateRecord(lease, max(1, historyBudget/len(m.routers)))
 	}

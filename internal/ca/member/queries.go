@@ -66,7 +66,8 @@ func (m *member) findKey(ski model.SKI) (*managedRouter, *rollover.Key) {
 }
 
 func (m *member) listStatuses() []api.RolloverStatus {
-	statuses, now := []api.RolloverStatus{}, time.Now()
+	statuses := []api.RolloverStatus{}
+	now := time.Now()
 	for _, router := range m.listRouters() {
 		status := router.machine.GetStatus(now)
 		status.Current = m.explainWait(status.Current)
@@ -96,7 +97,10 @@ func (m *member) findRouter(name string) (*managedRouter, error) {
 func (m *member) buildHistory() api.KeyHistory {
 	m.mutex.Lock()
 	now := time.Now()
-	index, keys, settings, isCurrent := m.history.Clone(), m.listKeys(), m.loaded, m.recovered
+	index := m.history.Clone()
+	keys := m.listKeys()
+	settings := m.loaded
+	isCurrent := m.recovered
 	var rollovers []api.Rollover
 	for _, router := range m.routers {
 		rollovers = append(rollovers, router.machine.ListRollovers(now)...)

@@ -58,7 +58,8 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 	cycle := m.Settings.Cycle.Duration()
 	backOff := retry.NewBackOff(computeMaxRetryDelay(cycle))
 	for {
-		request, previous := link.requests.loadValue(), client.status
+		request := link.requests.loadValue()
+		previous := client.status
 		callContext, cancel := context.WithTimeout(ctx, min(max(cycle/2, 2*time.Second), 10*time.Second))
 		status, err := client.applyRequest(callContext, request, m.Lease.GetLease())
 		cancel()

@@ -97,7 +97,8 @@ func (m *member) takeOrphanState(routerName string) rollover.State {
 
 // recoverRouters is the member's recoverFunc.
 func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack) error {
-	materials, revokedSerials := map[string][]rollover.Material{}, map[string]map[string]bool{}
+	materials := map[string][]rollover.Material{}
+	revokedSerials := map[string]map[string]bool{}
 	for _, certificate := range readBack.Certificates {
 		if material, err := convertCertificate(certificate); err == nil {
 			tag := extractSerialTag(material.Serial)
@@ -160,12 +161,14 @@ func (m *member) revokePrematureKeys(router *managedRouter, now time.Time) {
 
 // assignSerialTags returns the tag of every router, and adds a machine for each published tag that has none.
 func (m *member) assignSerialTags(publishedTags []string) map[*managedRouter]string {
-	tags, assigned := map[*managedRouter]string{}, map[string]bool{}
+	tags := map[*managedRouter]string{}
+	assigned := map[string]bool{}
 	for name, router := range m.routers {
 		if tag, isOrphan := strings.CutPrefix(name, orphanNamePrefix); isOrphan {
 			publishedTags = append(publishedTags, strings.TrimSuffix(tag, ")"))
 		} else {
-			tags[router], assigned[formatSerialTag(name)] = formatSerialTag(name), true
+			tags[router] = formatSerialTag(name)
+			assigned[formatSerialTag(name)] = true
 		}
 	}
 	for _, tag := range publishedTags {

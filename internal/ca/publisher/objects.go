@@ -97,7 +97,8 @@ func (p *Publisher) revokeObjects(published, next objectSet, revokedAt time.Time
 }
 
 func (p *Publisher) addCRLAndManifest(objects objectSet, issuer *rpki.Issuer, revocations RevocationSet, now time.Time) error {
-	number, manifestName := p.state.Number, issuer.GetManifestName()
+	number := p.state.Number
+	manifestName := issuer.GetManifestName()
 	validity := rpki.Validity{NotBefore: p.state.ThisUpdate, NotAfter: now.Add(p.options.ManifestLifetime)}
 	entries := make([]rpki.Revocation, 0, len(revocations))
 	for serial, entry := range revocations {

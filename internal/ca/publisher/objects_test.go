@@ -101,7 +101,8 @@ func TestManifestsOfALongBurstNeverShareAThisUpdate(t *testing.T) {
 }
 
 func TestLongCRLAdmitsOnlyCertificatesAndAFullOneIsTrimmed(t *testing.T) {
-	p, now := createOffline(), time.Now()
+	p := createOffline()
+	now := time.Now()
 	p.addObjectRevocations(maxObjectRevocationCount)
 	first, firstCertificate := createDesired(p.GetIssuer(), now)
 	second, secondCertificate := createDesired(p.GetIssuer(), now)
@@ -119,7 +120,8 @@ func TestLongCRLAdmitsOnlyCertificatesAndAFullOneIsTrimmed(t *testing.T) {
 
 func TestRemovingOnePayloadReissuesFewROAs(t *testing.T) {
 	payloads := createPayloads(60_000)
-	names, prefixCount := map[string]bool{}, 0
+	names := map[string]bool{}
+	prefixCount := 0
 	for _, content := range groupPayloads(SortPayloads(slices.Concat(payloads, payloads[:10]))) {
 		names[content.name] = true
 		prefixCount += len(content.prefixes)
@@ -131,7 +133,8 @@ func TestRemovingOnePayloadReissuesFewROAs(t *testing.T) {
 
 func TestEstimatedUsageBoundsTheSignedROAs(t *testing.T) {
 	for _, count := range []int{3, 300, 70_000} {
-		signer, contents := &roaSigner{Publisher: createOffline()}, groupPayloads(createPayloads(count))
+		signer := &roaSigner{Publisher: createOffline()}
+		contents := groupPayloads(createPayloads(count))
 		require.NoError(t, signer.signObjects(t.Context(), signer.GetIssuer(), contents, nil))
 		var payloadCount, byteCount int
 		for uri, content := range signer.signed.listContents(signer.getPointURI()) {
@@ -148,7 +151,8 @@ func TestEstimatedUsageBoundsTheSignedROAs(t *testing.T) {
 func BenchmarkPublication(b *testing.B) {
 	for _, size := range []struct{ revocationCount, newPrefixCount int }{{0, 0}, {3000, 0}, {0, 950_000}} {
 		b.Run(fmt.Sprintf("revocations=%d/new_prefixes=%d", size.revocationCount, size.newPrefixCount), func(b *testing.B) {
-			p, payloads := createOffline(), createPayloads(size.newPrefixCount)
+			p := createOffline()
+			payloads := createPayloads(size.newPrefixCount)
 			testutil.Must(p.objectKeys.getKey(time.Now()))
 			p.addObjectRevocations(size.revocationCount)
 			for b.Loop() {

@@ -57,7 +57,8 @@ func (s objectSet) listContents(prefix string) map[string][]byte {
 
 // selectByIssuer returns the objects that issuer signed, its CRL and manifest included.
 func (s objectSet) selectByIssuer(issuer *rpki.Issuer) objectSet {
-	selected, crlName := objectSet{}, issuer.GetCRLName()
+	selected := objectSet{}
+	crlName := issuer.GetCRLName()
 	for name, file := range s {
 		if file.isIssuedBy(issuer) || name == crlName {
 			selected[name] = file

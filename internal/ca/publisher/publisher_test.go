@@ -36,7 +36,8 @@ func startTask(t *testing.T, task func() error) {
 // createConnected returns a Publisher of the trust anchor's point in a running repository.
 func createConnected(t *testing.T) *Publisher {
 	t.Parallel()
-	federation, issuer := identitytest.NewFederation(t), createIssuer()
+	federation := identitytest.NewFederation(t)
+	issuer := createIssuer()
 	address := fmt.Sprintf("127.%d.%d.%d:7300", 150+rand.N(50), rand.N(256), 1+rand.N(254))
 	settings := &repo.Config{Replicas: []repo.ReplicaConfig{{Name: "repo", Address: address}}, Common: daemon.Common{
 		DataDirectory: config.Path(t.TempDir()), Cycle: config.Duration(testCycle), LogLevel: "error",

@@ -46,7 +46,8 @@ func TestMemberRevocationDoesNotWaitForFailedROACopies(t *testing.T) {
 		"hang":  func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			p, source := createConnected(t), &faultySource{}
+			p := createConnected(t)
+			source := &faultySource{}
 			p.SetRetentionSource(source)
 			publish := func(certificates map[string][]byte) <-chan struct{} {
 				acknowledged := make(chan struct{}, 100)

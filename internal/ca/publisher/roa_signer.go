@@ -134,7 +134,8 @@ func (s *roaSigner) selectCovered(payloads []Payload, installed, published, remo
 
 // signObjects sets s.signed to the objects of contents. It reuses each published ROA that is still good.
 func (s *roaSigner) signObjects(ctx context.Context, issuer *rpki.Issuer, contents []roaContent, published objectSet) error {
-	now, reusable := time.Now(), objectSet{}
+	now := time.Now()
+	reusable := objectSet{}
 	for _, candidates := range []objectSet{maps.Clone(s.signed), maps.Clone(published)} {
 		maps.DeleteFunc(candidates, func(_ string, file object) bool {
 			return !file.isIssuedBy(issuer) || file.certificate.NotAfter.Sub(now) <= roaRenewalMargin || s.IsPremature(file.certificate)
@@ -143,7 +144,8 @@ func (s *roaSigner) signObjects(ctx context.Context, issuer *rpki.Issuer, conten
 	}
 	s.signed = objectSet{}
 	for _, content := range contents {
-		file, err := reusable[content.name], ctx.Err()
+		file := reusable[content.name]
+		err := ctx.Err()
 		if err == nil && file.content == nil {
 			file, err = s.signObject(issuer, content, now)
 		}

@@ -117,7 +117,8 @@ func (p *Publisher) readBack(ctx context.Context) (ReadBack, error) {
 			return ReadBack{}, err
 		}
 	}
-	previous, issuers := p.point.Load(), *p.issuers.Load()
+	previous := p.point.Load()
+	issuers := *p.issuers.Load()
 	if previous == nil {
 		previous = &publishedPoint{}
 	}

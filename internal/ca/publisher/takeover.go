@@ -17,7 +17,8 @@ const alarmConfigDiffers = "config_differs"
 // CompareInputs raises an alarm if the repository holds other ROAs or routers than this Publisher would
 // write. It writes nothing, so a standby can call it instead of Run.
 func (p *Publisher) CompareInputs(ctx context.Context) error {
-	payloads, routers := p.roaPayloads.value.Load(), p.routerList.value.Load()
+	payloads := p.roaPayloads.value.Load()
+	routers := p.routerList.value.Load()
 	if payloads == nil || routers == nil {
 		return nil
 	}

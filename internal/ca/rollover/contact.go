@@ -36,7 +36,9 @@ func (k *Key) markExposed() { k.State, k.PrivateKey = api.KeyExposed, nil }
 
 // ObserveFailure records that a call to the router failed.
 func (m *Machine) ObserveFailure(now time.Time) {
-	m.contact.attempted, m.contact.reachable, m.contact.failedAt = true, false, now
+	m.contact.attempted = true
+	m.contact.reachable = false
+	m.contact.failedAt = now
 }
 
 // ObserveRouter records the router's answer to a call. The driver makes one call at a time, so
@@ -63,7 +65,8 @@ func (m *Machine) ObserveRouter(status api.SigningKeyStatus, now time.Time) {
 // that the router has persisted or, lacking a plausible one, the issue time of the certificate.
 func (m *Machine) recoverActivation(key *Key, status api.SigningKeyStatus, now time.Time) {
 	if index := slices.Index(status.History, key.SKI); index > 0 {
-		m.LastActivatedSKI, m.IsNew = status.History[index-1], false
+		m.LastActivatedSKI = status.History[index-1]
+		m.IsNew = false
 	}
 	if issuedAt := key.ExpiresAt.Add(-CertificateLifetime); isWithin(status.ActivatedAt, issuedAt, now) {
 		m.recordActivation(key, status.ActivatedAt, status.ActivatedAt)
@@ -76,7 +79,8 @@ func (m *Machine) recoverActivation(key *Key, status api.SigningKeyStatus, now t
 
 // reconcileHistory compares the recovered state with the keys that the router has held.
 func (m *Machine) reconcileHistory(status api.SigningKeyStatus) {
-	delivered, active := m.FindKey(status.DeliveredSKI), m.findKeyInState(api.KeyActive)
+	delivered := m.FindKey(status.DeliveredSKI)
+	active := m.findKeyInState(api.KeyActive)
 	// A router that still has the key that the state expects has received no later one.
 	consistent := !status.DeliveredSKI.IsZero() && status.DeliveredSKI == m.DeliveredSKI || delivered != nil && delivered == active
 	for _, key := range m.Keys {

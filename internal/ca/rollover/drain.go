@@ -51,7 +51,8 @@ func (m *Machine) needsDrainEvidence(key *Key, now time.Time) bool {
 }
 
 func (m *Machine) applyDrainEvidence(key *Key, evidence api.GateEvidence, now time.Time) {
-	r, gate := m.findDrainingRollover(key), &key.drain
+	r := m.findDrainingRollover(key)
+	gate := &key.drain
 	if r == nil {
 		return
 	}
@@ -95,7 +96,8 @@ func (m *Machine) combineDrainResult(r *Rollover, key *Key, result string) strin
 func (g *drainGate) storeEvidence(evidence api.GateEvidence, maxInterruption time.Duration, now time.Time) bool {
 	hasProgressed := evidence.AnsweredCount > g.maxAnsweredCount || evidence.RouteCount < g.evidence.RouteCount ||
 		evidence.SentCount > g.evidence.SentCount
-	g.evidence, g.maxAnsweredCount = evidence, max(g.maxAnsweredCount, evidence.AnsweredCount)
+	g.evidence = evidence
+	g.maxAnsweredCount = max(g.maxAnsweredCount, evidence.AnsweredCount)
 	if evidence.DependentCount > 0 {
 		g.dependentAt = now
 	}
@@ -125,7 +127,8 @@ func (m *Machine) evaluateDrainGate(r *Rollover, gate *drainGate, now time.Time)
 		gate.drainedAt = cmp.Or(gate.drainedAt, gate.previousWaveAt)
 		if end := m.computeFixedWaitEnd(r); needsFixedWait(evidence) && !r.Emergency && now.Before(end) {
 			// Routers discard a wave that is no longer queried, so the gate resumes with a new pair.
-			gate.waitUntil, gate.probe = end, api.Probe{}
+			gate.waitUntil = end
+			gate.probe = api.Probe{}
 			return ""
 		}
 		return m.classifyDrain(r, evidence, now)
@@ -135,7 +138,9 @@ func (m *Machine) evaluateDrainGate(r *Rollover, gate *drainGate, now time.Time)
 	}
 	if evidence.HoldoutCount == 0 {
 		// Zero counts alone are no proof, because an update may have been in transit between them.
-		gate.probe.PreviousWave, gate.probe.Wave, gate.previousWaveAt = gate.probe.Wave, m.generateID(), now
+		gate.probe.PreviousWave = gate.probe.Wave
+		gate.probe.Wave = m.generateID()
+		gate.previousWaveAt = now
 	}
 	return ""
 }
@@ -200,7 +205,8 @@ func (m *Machine) updateDrainProgress(r *Rollover, hasProgressed bool, now time.
 	if r.Drain != nil && !r.peakAt.IsZero() && progress.RouteCount <= r.Drain.PeakRouteCount {
 		progress.PeakRouteCount = r.Drain.PeakRouteCount
 	} else {
-		progress.PeakRouteCount, r.peakAt = progress.RouteCount, now
+		progress.PeakRouteCount = progress.RouteCount
+		r.peakAt = now
 	}
 	if elapsed := now.Sub(r.peakAt).Seconds(); elapsed > 0 {
 		progress.RoutesPerSecond = float64(progress.PeakRouteCount-progress.RouteCount) / elapsed
@@ -225,7 +231,8 @@ func (r *Rollover) recordDrainEnd(result string, evidence api.GateEvidence, end 
 // selectStoredRouters returns the first few routers, without the fields that apply only during a wait.
 func selectStoredRouters(routers []api.Holdout) (stored []api.Holdout) {
 	for _, router := range routers[:min(len(routers), maxStoredRouters)] {
-		router.NextStep, router.WaitEndsAt = "", time.Time{}
+		router.NextStep = ""
+		router.WaitEndsAt = time.Time{}
 		stored = append(stored, router)
 	}
 	return stored

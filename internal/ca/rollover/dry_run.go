@@ -56,7 +56,9 @@ func (m *Machine) PredictRollover(input DryRunInput, now time.Time) api.DryRun {
 	if key := m.findSigningKey(); key != nil {
 		p.oldSKI = key.SKI
 	}
-	stage, drain, purge := p.estimateStage(now), p.estimateDrain(), p.estimatePurge()
+	stage := p.estimateStage(now)
+	drain := p.estimateDrain()
+	purge := p.estimatePurge()
 	return api.DryRun{
 		Router: m.routerName, Emergency: request.Emergency, OldSKI: p.oldSKI,
 		DependentRouteCount: survey.RouteCount, DependentRouterCount: survey.DependentCount,
@@ -79,7 +81,8 @@ func (p prediction) estimateViewDelay() time.Duration {
 }
 
 func (p prediction) estimateStage(now time.Time) time.Duration {
-	evidence, delay := p.Survey.Evidence, p.WaveTime
+	evidence := p.Survey.Evidence
+	delay := p.WaveTime
 	var age time.Duration
 	if p.standby != nil {
 		age = now.Sub(p.standby.AcknowledgedAt)
@@ -138,7 +141,9 @@ func (p prediction) estimatePurge() time.Duration {
 }
 
 func (p prediction) listRisks(now time.Time) []api.Risk {
-	survey, evidence, isEmergency := p.Survey, p.Survey.Evidence, p.Request.Emergency
+	survey := p.Survey
+	evidence := p.Survey.Evidence
+	isEmergency := p.Request.Emergency
 	risks := []api.Risk{}
 	addRisk := func(applies bool, code, reason string, routers []api.Holdout, routerCount int) {
 		if applies {

@@ -57,7 +57,9 @@ func (m *Machine) ApplyEvidence(query api.GateQuery, evidence api.GateEvidence, 
 }
 
 func (r *Rollover) storeEvidence(evidence api.GateEvidence, now time.Time) {
-	r.evidence, r.evidenceAt, r.NonReportingCount = evidence, now, evidence.NonReportingCount
+	r.evidence = evidence
+	r.evidenceAt = now
+	r.NonReportingCount = evidence.NonReportingCount
 }
 
 // computeStageDeadline returns the time from which any view that lacks key is stale.

@@ -13,7 +13,8 @@ import (
 func createHoldoutEvidence() *api.GateEvidence {
 	evidence := createOpenEvidence()
 	evidence.Quiescent, evidence.AnsweredCount = false, 8
-	evidence.HoldoutCount, evidence.Holdouts = 1, []api.Holdout{{Router: "r9"}}
+	evidence.HoldoutCount = 1
+	evidence.Holdouts = []api.Holdout{{Router: "r9"}}
 	return &evidence
 }
 
@@ -68,7 +69,8 @@ func TestLossOfReportsDoesNotOpenALongDrain(t *testing.T) {
 
 func TestEmergencyDrainContinuesWithProgressForHalfACycle(t *testing.T) {
 	h := newHarness(t)
-	h.blockedPhase, h.blockedEvidence = api.PhaseDrain, createHoldoutEvidence()
+	h.blockedPhase = api.PhaseDrain
+	h.blockedEvidence = createHoldoutEvidence()
 	h.blockedEvidence.RouteCount = 10_000
 	id := h.startRequest(api.RolloverRequest{Emergency: true})
 	for range 299 {
@@ -137,7 +139,8 @@ func TestStageGateWaitsForACutOffRouterUntilTheOverrideIfAnyIsUnprotected(t *tes
 func TestUnprotectedRouterDelaysNeitherAConfirmedStandbyNorAnEmergency(t *testing.T) {
 	h := newHarness(t)
 	h.runFor(2*testCycle, testCycle)
-	h.blockedPhase, h.blockedEvidence = api.PhaseStage, createCutOffEvidence(8)
+	h.blockedPhase = api.PhaseStage
+	h.blockedEvidence = createCutOffEvidence(8)
 	h.checkPhase(h.startRequest(api.RolloverRequest{}), api.PhaseDone)
 	h.checkPhase(h.startRequest(api.RolloverRequest{}), api.PhaseStage)
 	h.checkPhase(h.startRequest(api.RolloverRequest{Emergency: true}), api.PhaseDone)
@@ -161,7 +164,8 @@ func TestEmergencyStallLastsTheHoldTimeFromTheLastSentOutput(t *testing.T) {
 	} {
 		h := newHarness(t)
 		h.Policy.SilenceTimeout = 150 * time.Second
-		h.blockedPhase, h.blockedEvidence = api.PhaseDrain, createHoldoutEvidence()
+		h.blockedPhase = api.PhaseDrain
+		h.blockedEvidence = createHoldoutEvidence()
 		h.blockedEvidence.HoldTime = holdTime
 		id := h.startRequest(api.RolloverRequest{Emergency: true})
 		for range 100 {

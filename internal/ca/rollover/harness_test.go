@@ -125,11 +125,13 @@ func (h *harness) callRouter() {
 		return
 	}
 	if key := h.GetDelivery(); key != nil && key.SKI != h.router.DeliveredSKI {
-		h.router.DeliveredSKI, h.router.History = key.SKI, append(h.router.History, key.SKI)
+		h.router.DeliveredSKI = key.SKI
+		h.router.History = append(h.router.History, key.SKI)
 		h.router.ActivatedAt = h.now.Add(h.routerClockSkew)
 	}
 	if h.blockedPhase != api.PhaseSwitch && h.router.SigningSKI != h.router.DeliveredSKI {
-		h.router.SigningSKI, h.router.SwitchedAt = h.router.DeliveredSKI, h.now.Add(h.routerClockSkew)
+		h.router.SigningSKI = h.router.DeliveredSKI
+		h.router.SwitchedAt = h.now.Add(h.routerClockSkew)
 	}
 	h.ObserveRouter(h.router, h.now)
 }
@@ -168,11 +170,14 @@ func (h *harness) answerGates() {
 			phase = api.PhaseDrain
 		}
 		evidence := createOpenEvidence()
-		evidence.Quiescent, evidence.NonReportingCount = gate.Probe.PreviousWave != 0, h.nonReportingCount
+		evidence.Quiescent = gate.Probe.PreviousWave != 0
+		evidence.NonReportingCount = h.nonReportingCount
 		if phase == h.blockedPhase && h.blockedEvidence != nil {
 			evidence = *h.blockedEvidence
 		} else if phase == h.blockedPhase || phase == api.PhaseDrain && gate.Probe.Key.SKI == h.router.SigningSKI {
-			evidence.Quiescent, evidence.HoldoutCount, evidence.Holdouts = false, 1, []api.Holdout{{Router: "r9"}}
+			evidence.Quiescent = false
+			evidence.HoldoutCount = 1
+			evidence.Holdouts = []api.Holdout{{Router: "r9"}}
 			evidence.DependentCount, evidence.RouteCount = 1, 7
 		}
 		h.ApplyEvidence(gate, evidence, h.now)

@@ -114,7 +114,8 @@ func (m *Machine) AddStandby(material Material, now time.Time) {
 		previous.markExposed()
 	}
 	key := &Key{Material: material, State: api.KeyStandby, historyKnown: true}
-	m.Keys, m.hasIssueFailed = append(m.Keys, key), false
+	m.Keys = append(m.Keys, key)
+	m.hasIssueFailed = false
 	m.recordKeyEvent(api.EventPublicationRequested, key, now)
 }
 
@@ -127,7 +128,10 @@ func (m *Machine) RevokeKey(key *Key, cause Cause, now time.Time) {
 }
 
 func (k *Key) markRevoked(cause Cause, now time.Time) {
-	k.State, k.RevokedBy, k.RevocationRequestedAt, k.Position = api.KeyRevoked, cause, now, model.Position{}
+	k.State = api.KeyRevoked
+	k.RevokedBy = cause
+	k.RevocationRequestedAt = now
+	k.Position = model.Position{}
 	k.PrivateKey, k.Certificate = nil, nil
 }
 
@@ -138,7 +142,9 @@ func (m *Machine) AcknowledgeKey(ski model.SKI, revoked bool, position model.Pos
 	if key == nil || revoked != (key.State == api.KeyRevoked) || key.IsAcknowledged() && key.Position.Epoch == position.Epoch {
 		return
 	}
-	key.Position, key.AcknowledgedAt, key.StagedAt = position, now, time.Time{}
+	key.Position = position
+	key.AcknowledgedAt = now
+	key.StagedAt = time.Time{}
 	key.IsInAllViews = false
 	if !revoked {
 		key.PublishedAt = cmp.Or(key.PublishedAt, now)
@@ -196,7 +202,10 @@ func (m *Machine) buildEvent(eventType string, ski model.SKI, cause Cause, now t
 		Router: m.routerName, Actor: cause.Actor, Emergency: cause.Emergency,
 	}
 	if key := m.FindKey(ski); key != nil {
-		event.ASN, event.PublicKey, event.CertificateSerial, event.Key = key.ASN, key.PublicKey, key.Serial, new(m.DescribeKey(key))
+		event.ASN = key.ASN
+		event.PublicKey = key.PublicKey
+		event.CertificateSerial = key.Serial
+		event.Key = new(m.DescribeKey(key))
 	}
 	return event
 }

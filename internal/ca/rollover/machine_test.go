@@ -206,7 +206,8 @@ func TestRecoveryInEveryPhase(t *testing.T) {
 		for _, fault := range []string{"intact", "wiped", "restored", "router wiped", "router restored"} {
 			t.Run(phase+"/"+fault, func(t *testing.T) {
 				h := newHarness(t)
-				backup, routerBackup := h.copyDisk(), h.router
+				backup := h.copyDisk()
+				routerBackup := h.router
 				id := h.holdInPhase(phase)
 				switch fault {
 				case "intact":

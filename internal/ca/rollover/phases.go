@@ -12,7 +12,8 @@ import (
 
 func (r *Rollover) enterPhase(phase string, now time.Time) {
 	r.Phase, r.PhaseStartedAt = phase, now
-	r.evidence, r.evidenceAt = api.GateEvidence{}, time.Time{}
+	r.evidence = api.GateEvidence{}
+	r.evidenceAt = time.Time{}
 }
 
 // advanceRollover makes at most one transition.
@@ -60,7 +61,8 @@ func (m *Machine) startRollover(r *Rollover, now time.Time) {
 	if r.Actor != ActorRecovery {
 		m.Replacements = Replacements{}
 	}
-	m.Quarantined, r.StartedAt = r.Quarantine, now
+	m.Quarantined = r.Quarantine
+	r.StartedAt = now
 	r.enterPhase(api.PhasePublish, now)
 	m.recordRolloverEvent(api.EventRolloverStarted, r, r.OldSKI, now)
 	request := api.RolloverRequest{Emergency: r.Emergency, AllKeys: r.AllKeys, Quarantine: r.Quarantine}
@@ -85,7 +87,8 @@ func (m *Machine) advanceStage(r *Rollover, now time.Time) {
 		}
 		return
 	}
-	r.NewSKI, r.PublicationAcknowledgedAt = standby.SKI, clock.SelectLater(r.StartedAt, standby.AcknowledgedAt)
+	r.NewSKI = standby.SKI
+	r.PublicationAcknowledgedAt = clock.SelectLater(r.StartedAt, standby.AcknowledgedAt)
 	if r.Emergency || m.needsUrgentKey() {
 		r.StageDeadline = cmp.Or(r.StageDeadline, standby.AcknowledgedAt.Add(m.Policy.Cycle.EmergencyStageTimeout()))
 	}
@@ -130,7 +133,8 @@ func (m *Machine) abortSwitch(r *Rollover, now time.Time) bool {
 	}
 	m.exposeUnknownKeys()
 	m.retireKeys(r)
-	r.NewSKI, r.StageSeconds = model.SKI{}, now.Sub(r.StartedAt).Seconds()
+	r.NewSKI = model.SKI{}
+	r.StageSeconds = now.Sub(r.StartedAt).Seconds()
 	m.revokeRetiringKeys(r, now)
 	return true
 }
@@ -216,7 +220,9 @@ func (m *Machine) recordActivation(key *Key, activatedAt, switchedAt time.Time) 
 			other.endUse(switchedAt)
 		}
 	}
-	key.ActivatedAt, key.PreviousSKI, key.First = activatedAt, m.LastActivatedSKI, m.IsNew
+	key.ActivatedAt = activatedAt
+	key.PreviousSKI = m.LastActivatedSKI
+	key.First = m.IsNew
 	m.LastActivatedSKI, m.IsNew = key.SKI, false
 }
 
@@ -284,7 +290,8 @@ func (m *Machine) finishRollover(r *Rollover, phase string, now time.Time) {
 	if r.Phase == api.PhasePurge {
 		r.PurgeSeconds = now.Sub(r.RevocationAcknowledgedAt).Seconds()
 	}
-	r.TotalSeconds, r.FinishedAt = now.Sub(r.StartedAt).Seconds(), now
+	r.TotalSeconds = now.Sub(r.StartedAt).Seconds()
+	r.FinishedAt = now
 	r.RetiringSKIs, r.CompromisedSKIs = nil, nil
 	r.enterPhase(phase, now)
 	m.recordRolloverEvent(api.EventRolloverFinished, r, r.NewSKI, now)

@@ -40,7 +40,8 @@ func cloneItems[T any](items []*T) []*T {
 // finished rollovers and revoked keys. The result is immutable, and is the same pointer until its content changes.
 // The driver calls it after Recover, and persists the State before it writes the record.
 func (m *Machine) UpdateRecord(lease api.LeaseID, historyLimit int) *State {
-	previous, record := cmp.Or(m.record, &State{}), new(m.State)
+	previous := cmp.Or(m.record, &State{})
+	record := new(m.State)
 	record.Keys, record.Rollovers = slices.Clone(m.Keys), slices.Clone(m.Rollovers)
 	record.trimHistory(historyLimit)
 	for index, key := range record.Keys {
@@ -64,7 +65,9 @@ func (s *State) copyKeyForRecord(key *Key) *Key {
 	}
 	key = new(*key)
 	key.PrivateKey, key.PublicKey, key.Certificate = nil, nil, nil
-	key.historyKnown, key.drain, key.waitUntil = false, drainGate{}, time.Time{}
+	key.historyKnown = false
+	key.drain = drainGate{}
+	key.waitUntil = time.Time{}
 	return key
 }
 
@@ -73,7 +76,8 @@ func (s *State) copyRolloverForRecord(r *Rollover) *Rollover {
 		return recorded
 	}
 	r = new(*r)
-	r.Durable, r.observations = true, observations{}
+	r.Durable = true
+	r.observations = observations{}
 	if r.Phase == api.PhaseDrain {
 		r.Drain = nil // It changes with every report.
 	}

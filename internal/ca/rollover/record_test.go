@@ -35,7 +35,8 @@ func TestRouterRevealsAQuarantineThatNeverReachedTheRepository(t *testing.T) {
 	h := newHarness(t)
 	h.isCutOff = true
 	h.startRequest(api.RolloverRequest{Emergency: true, Quarantine: true})
-	h.router.StoppedSKIs, h.isCutOff = h.ListStoppedKeys(), false
+	h.router.StoppedSKIs = h.ListStoppedKeys()
+	h.isCutOff = false
 	h.restartFrom(emptyDisk)
 	require.True(t, h.GetStatus(h.now).Quarantined)
 	require.Empty(t, h.repository.Published)
@@ -86,7 +87,8 @@ func TestSuccessorContinuesASwitchThatTheRecordLacks(t *testing.T) {
 func TestStandbyIsStagedAgainAfterTheManifestExpired(t *testing.T) {
 	h := newHarness(t)
 	h.runFor(8*day, day)
-	h.blockedPhase, h.repository.IsExpired = api.PhaseStage, true
+	h.blockedPhase = api.PhaseStage
+	h.repository.IsExpired = true
 	h.restartFrom(h.copyDisk())
 	h.checkPhaseDuration(h.startRequest(api.RolloverRequest{}), api.PhaseStage, 2*testCycle)
 }

@@ -103,7 +103,8 @@ func (m *Machine) recoverWithoutRecord(hasRevocations bool, now time.Time) {
 func (m *Machine) clampTimes(now time.Time) {
 	m.Replacements.LastAt = clock.SelectEarlier(m.Replacements.LastAt, now)
 	for _, key := range m.Keys {
-		key.AcknowledgedAt, key.StagedAt = clock.SelectEarlier(key.AcknowledgedAt, now), clock.SelectEarlier(key.StagedAt, now)
+		key.AcknowledgedAt = clock.SelectEarlier(key.AcknowledgedAt, now)
+		key.StagedAt = clock.SelectEarlier(key.StagedAt, now)
 		if key.ActivatedAt.Sub(now) > maxClockLead {
 			// The true time is unknown, so the schedule counts from the certificate's issue.
 			key.ActivatedAt = clock.SelectEarlier(key.ExpiresAt.Add(-CertificateLifetime), now)
@@ -112,7 +113,8 @@ func (m *Machine) clampTimes(now time.Time) {
 	}
 	for _, r := range m.Rollovers {
 		if !r.IsFinished() {
-			r.StartedAt, r.PhaseStartedAt = clock.SelectEarlier(r.StartedAt, now), clock.SelectEarlier(r.PhaseStartedAt, now)
+			r.StartedAt = clock.SelectEarlier(r.StartedAt, now)
+			r.PhaseStartedAt = clock.SelectEarlier(r.PhaseStartedAt, now)
 			r.StageDeadline = clock.SelectEarlier(r.StageDeadline, now.Add(m.Policy.Cycle.EmergencyStageTimeout()))
 		}
 	}

@@ -104,7 +104,8 @@ func (m *Machine) startCleanup(actor string, now time.Time) bool {
 		return false
 	}
 	r := m.queueRollover(actor, now)
-	r.OldSKI, r.RetiringSKIs = skis[0], skis
+	r.OldSKI = skis[0]
+	r.RetiringSKIs = skis
 	r.enterPhase(api.PhaseDrain, now)
 	m.recordRolloverEvent(api.EventRolloverStarted, r, r.OldSKI, now)
 	return true

@@ -146,7 +146,8 @@ func (s *simulation) requestLease(process *simulatedCA, isForced bool) {
 	s.callRepository(process, &process.leaseBusy, func() func(*Machine) {
 		if !process.hasLease && s.holder != process && (isForced || process.lease == s.lease || s.now.After(s.leaseExpiresAt)) {
 			process.isTakeover = process.lease != s.lease
-			s.holder, s.lease = process, api.LeaseID{Epoch: 1, Counter: s.lease.Counter + 1}
+			s.holder = process
+			s.lease = api.LeaseID{Epoch: 1, Counter: s.lease.Counter + 1}
 		}
 		if s.holder != process {
 			return func(*Machine) {
@@ -264,7 +265,9 @@ func (s *simulation) callRouter(process *simulatedCA) {
 		}
 		if !ski.IsZero() && ski != status.DeliveredSKI {
 			s.checkDelivery(process, ski)
-			status.DeliveredSKI, status.ActivatedAt, status.History = ski, s.now, append(slices.Clone(status.History), ski)
+			status.DeliveredSKI = ski
+			status.ActivatedAt = s.now
+			status.History = append(slices.Clone(status.History), ski)
 		}
 		s.updateSigningKey()
 		response := *status

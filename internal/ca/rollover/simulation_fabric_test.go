@@ -89,7 +89,8 @@ func (s *simulation) fetchView(router *simulatedRouter) {
 // updateSigningKey makes the owner sign with its delivered key once that is in its view. If the
 // key does not arrive in time, the owner leaves its old key regardless.
 func (s *simulation) updateSigningKey() {
-	owner, status := s.routers[0], &s.ownerStatus
+	owner := s.routers[0]
+	status := &s.ownerStatus
 	isUsable := func(ski model.SKI) bool { return owner.view.hasKey(ski) && !slices.Contains(status.StoppedSKIs, ski) }
 	var selected model.SKI
 	if isUsable(status.DeliveredSKI) {
@@ -109,10 +110,12 @@ func (s *simulation) advertiseRoute(router *simulatedRouter, ski model.SKI) {
 		if link.sent == ski {
 			continue
 		}
-		link.sent, link.inTransit = ski, append(link.inTransit, ski)
+		link.sent = ski
+		link.inTransit = append(link.inTransit, ski)
 		link.lastArrival = clock.SelectLater(link.lastArrival, s.now.Add(s.drawDuration(s.maxUpdateDelay)))
 		s.scheduleAction(link.lastArrival.Sub(s.now), func() {
-			link.received, link.inTransit = link.inTransit[0], link.inTransit[1:]
+			link.received = link.inTransit[0]
+			link.inTransit = link.inTransit[1:]
 			link.receiver.seenCounts[link.received]++
 			s.selectRoute(link.receiver)
 		})

@@ -136,7 +136,8 @@ func (s *simulation) exchangeEntries(process *simulatedCA) {
 		return
 	}
 	s.callRepository(process, &process.ledgerReadBusy, func() func(*Machine) { return s.serveLedger(process) }, ignoreFailure)
-	entries, lease := process.machine.ListEntries(process.ledger), process.lease
+	entries := process.machine.ListEntries(process.ledger)
+	lease := process.lease
 	if len(entries) == 0 {
 		return
 	}

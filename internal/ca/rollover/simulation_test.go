@@ -169,7 +169,8 @@ func newSimulation(seed uint64) *simulation {
 		publicationTimes: map[model.SKI]time.Time{},
 	}
 	s.maxMessageDelay, s.maxUpdateDelay = s.drawDuration(testCycle/5), s.drawDuration(3*testCycle)
-	s.lossProbability, s.routerFaults = s.random.Float64()/10, s.random.IntN(4) == 0
+	s.lossProbability = s.random.Float64() / 10
+	s.routerFaults = s.random.IntN(4) == 0
 	s.createFabric()
 	if router := s.routers[seed/3%uint64(len(s.routers))]; seed%3 == 0 {
 		s.hasUnprotectedRouter = true
@@ -237,7 +238,8 @@ func (s *simulation) repeatAction(interval time.Duration, run func()) {
 func (s *simulation) runUntil(end time.Time) {
 	for s.violation == "" && s.now.Before(end) {
 		action := s.actions[len(s.actions)-1]
-		s.actions, s.now = s.actions[:len(s.actions)-1], action.time
+		s.actions = s.actions[:len(s.actions)-1]
+		s.now = action.time
 		action.run()
 	}
 }
@@ -273,7 +275,8 @@ func (s *simulation) submitRequest(process *simulatedCA, request api.RolloverReq
 			s.emergencies[id] = &simulatedEmergency{requestedAt: s.now, compromisedSKIs: slices.Clone(s.deliveredSKIs)}
 		}
 		if !request.Quarantine {
-			s.quarantinedAt, s.liftRequestedAt = time.Time{}, s.now
+			s.quarantinedAt = time.Time{}
+			s.liftRequestedAt = s.now
 		}
 	})
 }
@@ -287,10 +290,12 @@ func (s *simulation) drawHost() *simulatedHost {
 }
 
 func (s *simulation) injectFault() {
-	router, host := s.routers[s.random.IntN(len(s.routers))], s.drawHost()
+	router := s.routers[s.random.IntN(len(s.routers))]
+	host := s.drawHost()
 	switch choice := s.random.IntN(24); {
 	case choice < 2:
-		host.backup, s.ownerBackup = s.copyDisk(host), s.ownerStatus
+		host.backup = s.copyDisk(host)
+		s.ownerBackup = s.ownerStatus
 		return
 	case choice < 4:
 		s.startCA(host, s.copyDisk(host))
@@ -303,7 +308,9 @@ func (s *simulation) injectFault() {
 	case choice == 7:
 		s.ownerUnreachableUntil = s.now.Add(s.drawDuration(2 * testCycle))
 	case choice == 8:
-		router.incarnation, router.sequence, router.probes = s.generateID(), 0, nil
+		router.incarnation = s.generateID()
+		router.sequence = 0
+		router.probes = nil
 		clear(router.seenAtZero)
 	case choice == 9 && s.routerFaults:
 		s.ownerStatus = api.SigningKeyStatus{}

@@ -51,10 +51,12 @@ func (m *Machine) describeRollover(r *Rollover, now time.Time) *api.Rollover {
 	}
 	wait := m.describeWait(r, now)
 	status.WaitCause, status.WaitReason, status.Deadline = wait.cause, wait.reason, wait.deadline
-	status.TotalSeconds, status.HoldoutCount = now.Sub(r.StartedAt).Seconds(), r.evidence.HoldoutCount
+	status.TotalSeconds = now.Sub(r.StartedAt).Seconds()
+	status.HoldoutCount = r.evidence.HoldoutCount
 	status.SignerNotStopped = m.isSignerNotStopped(r)
 	if wait.cause == api.WaitNoFallback {
-		status.Unprotected, status.UnprotectedCount = r.evidence.Unprotected, r.evidence.CountUnprotected()
+		status.Unprotected = r.evidence.Unprotected
+		status.UnprotectedCount = r.evidence.CountUnprotected()
 	}
 	if r.evidence.SkippedCount > 0 {
 		status.Skipped, status.SkippedCount = r.evidence.Skipped, r.evidence.SkippedCount
@@ -75,12 +77,15 @@ func (m *Machine) GetStatus(now time.Time) api.RolloverStatus {
 		ReplacementSuspended: m.Replacements.IsSuspended, RevokedSigningSKI: m.findRevokedSigningSKI(),
 	}
 	if key := m.findSigningKey(); key != nil {
-		status.ActiveSKI, status.ActivatedAt, status.DueAt = key.SKI, key.ActivatedAt, m.computeDueTime(key)
+		status.ActiveSKI = key.SKI
+		status.ActivatedAt = key.ActivatedAt
+		status.DueAt = m.computeDueTime(key)
 		status.OverdueAt = key.ActivatedAt.Add(m.Policy.KeyLifetime)
 		status.Overdue = !now.Before(status.OverdueAt)
 	}
 	if key := m.findKeyInState(api.KeyStandby); key != nil && key.IsAcknowledged() {
-		status.StandbySKI, status.StandbyStaged = key.SKI, m.isStaged(key, now)
+		status.StandbySKI = key.SKI
+		status.StandbyStaged = m.isStaged(key, now)
 	}
 	var current, last *Rollover
 	for _, r := range m.Rollovers {
@@ -137,13 +142,15 @@ func (m *Machine) FindUnpublishedRevocation(now time.Time) (requestedAt time.Tim
 	requestedAt = now
 	for _, key := range m.Keys {
 		if key.State == api.KeyRevoked && !key.IsAcknowledged() {
-			requestedAt, found = clock.SelectEarlier(requestedAt, key.RevocationRequestedAt), true
+			requestedAt = clock.SelectEarlier(requestedAt, key.RevocationRequestedAt)
+			found = true
 		}
 	}
 	for _, r := range m.Rollovers {
 		isPublishing := r.Phase == api.PhasePublish && !m.Policy.External
 		if r.Emergency && !r.IsFinished() && r.Phase != api.PhasePurge && (!r.Durable || !m.recovered || isPublishing) {
-			requestedAt, found = clock.SelectEarlier(requestedAt, r.PhaseStartedAt), true
+			requestedAt = clock.SelectEarlier(requestedAt, r.PhaseStartedAt)
+			found = true
 		}
 	}
 	return requestedAt, found

@@ -58,7 +58,8 @@ func (r *fakeRepository) loseTrust() bool {
 }
 
 func TestRevocationsAreSentAgainInEachNewEpoch(t *testing.T) {
-	federation, directory := identitytest.NewFederation(t), t.TempDir()
+	federation := identitytest.NewFederation(t)
+	directory := t.TempDir()
 	authority := federation.GetAuthority(64500)
 	require.NoError(t, authority.RevokeLeaves(identity.RoleOperator, "leaked"))
 	require.NoError(t, authority.Save(directory))

@@ -126,10 +126,15 @@ func (w *workspace[E]) decodeCommitments(items []*VerifyItem) ([]*VerifyItem, []
 	var three words
 	fieldPrime.mul(&three, &words{3}, &fieldPrime.rSquared)
 	width := w.countElements(conversionLength)
-	rSquared, minusA, b := w.repeatValue(&w.field, &fieldPrime.rSquared, width), w.repeatValue(&w.field, &three, width), w.repeatValue(&w.field, &curveB, width)
-	xValues, yValues, residues := w.values.allocate(conversionLength), w.values.allocate(conversionLength), w.values.allocate(conversionLength)
+	rSquared := w.repeatValue(&w.field, &fieldPrime.rSquared, width)
+	minusA := w.repeatValue(&w.field, &three, width)
+	b := w.repeatValue(&w.field, &curveB, width)
+	xValues := w.values.allocate(conversionLength)
+	yValues := w.values.allocate(conversionLength)
+	residues := w.values.allocate(conversionLength)
 	x, y, t := w.elements.allocate(width), w.elements.allocate(width), w.elements.allocate(width)
-	accepted, points := items[:0], w.entries.allocate(len(items)+fillerCount)
+	accepted := items[:0]
+	points := w.entries.allocate(len(items) + fillerCount)
 	for chunk := range slices.Chunk(items, conversionLength) {
 		width = w.countElements(len(chunk))
 		x, y, t = x[:width], y[:width], t[:width]
@@ -179,16 +184,19 @@ func (w *workspace[E]) collectKeys(items []*VerifyItem) {
 		w.keyIndexes = map[*PublicKey]uint16{}
 	}
 	clear(w.keyIndexes)
-	w.keys, w.itemKeys = w.keys[:0], w.itemKeys[:0]
+	w.keys = w.keys[:0]
+	w.itemKeys = w.itemKeys[:0]
 	// Most items find their key without the map, by one byte of its x coordinate.
 	var cachedIndexes [256]uint16
 	for _, item := range items {
 		index := &cachedIndexes[uint8(item.Key.cached.point[0][0])]
 		if int(*index) >= len(w.keys) || w.keys[*index].item.Key != item.Key {
 			var found bool
-			if *index, found = w.keyIndexes[item.Key]; !found {
+			*index, found = w.keyIndexes[item.Key]
+			if !found {
 				*index = uint16(len(w.keys))
-				w.keys, w.keyIndexes[item.Key] = append(w.keys, keyScalars{item: item}), *index
+				w.keys = append(w.keys, keyScalars{item: item})
+				w.keyIndexes[item.Key] = *index
 			}
 		}
 		w.itemKeys = append(w.itemKeys, *index)
@@ -197,7 +205,8 @@ func (w *workspace[E]) collectKeys(items []*VerifyItem) {
 
 // sumScalarsByKey adds z*u1 and z*u2 of each item to the sums of its key.
 func (w *workspace[E]) sumScalarsByKey(items []*VerifyItem, coefficients []coefficient) {
-	first, usedValueCount := 0, w.values.used
+	first := 0
+	usedValueCount := w.values.used
 	for chunk := range slices.Chunk(items, w.computeChunkLength(len(items), maxChunkLength)) {
 		u1, u2 := w.computeScalars(chunk, coefficients[first:])
 		for i, index := range w.itemKeys[first:][:len(chunk)] {
@@ -216,7 +225,8 @@ func (w *workspace[E]) multiplyKeys(cache *tableCache) ([]entry, bool) {
 		cache.recordUses(&key.item.Key.cached, max(1, aggregateUseCount/len(w.keys)), w.backend)
 		w.addJob(key.item)
 	}
-	jobs, generator := w.sortJobs(), cache.getGeneratorTable(max(aggregateUseCount, len(w.keys)), w.backend)
+	jobs := w.sortJobs()
+	generator := cache.getGeneratorTable(max(aggregateUseCount, len(w.keys)), w.backend)
 	defer clear(jobs)
 	defer runtime.KeepAlive(generator)
 	laneCount := w.countElements(len(jobs)) * w.laneCount
@@ -240,7 +250,8 @@ func compareSums(b *backend[words], windowSums, keyPoints []entry) bool {
 	w := b.acquireWorkspace()
 	defer w.release()
 	x, y := w.elements.allocate(1), w.elements.allocate(1)
-	sum, last := w.convertToXYZZ(w.elements.allocate(1), w.elements.allocate(1)), len(windowSums)-1
+	sum := w.convertToXYZZ(w.elements.allocate(1), w.elements.allocate(1))
+	last := len(windowSums) - 1
 	sum.x[0], sum.y[0] = windowSums[last][0], windowSums[last][1]
 	for _, point := range slices.Backward(windowSums[:last]) {
 		for range bucketWindowBits {

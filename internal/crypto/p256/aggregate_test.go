@@ -129,7 +129,8 @@ func TestOppositeErrorsCancelOnlyWithEqualCoefficients(t *testing.T) {
 	shiftResult(&signed[0], 1)
 	shiftResult(&signed[1], -1)
 	runOnEngines(t, func(t *testing.T, e engine) {
-		items, coefficients := slices.Clone(signed), deriveCoefficients(1, len(signed))
+		items := slices.Clone(signed)
+		coefficients := deriveCoefficients(1, len(signed))
 		coefficients[1] = coefficients[0]
 		require.True(t, evaluateEquation(e, items, coefficients))
 		for bit := range 128 {
@@ -144,7 +145,8 @@ func TestOppositeErrorsCancelOnlyWithEqualCoefficients(t *testing.T) {
 
 func TestCoefficientsAreFreshAndUseEveryBit(t *testing.T) {
 	const callCount, length = 4, 1000
-	w, seen := newPortableBackend().acquireWorkspace(), map[coefficient]bool{}
+	w := newPortableBackend().acquireWorkspace()
+	seen := map[coefficient]bool{}
 	var setCounts [128]int
 	items := slices.Repeat([]*VerifyItem{&signWithKeys(newRandom(1), 1, 1)[0]}, length)
 	w.collectKeys(items)
@@ -163,7 +165,8 @@ func TestCoefficientsAreFreshAndUseEveryBit(t *testing.T) {
 }
 
 func TestCoefficientsDependOnTheBatchWhenRandomNumbersRepeat(t *testing.T) {
-	w, signed := newPortableBackend().acquireWorkspace(), signWithKeys(newRandom(2), 2, 40)
+	w := newPortableBackend().acquireWorkspace()
+	signed := signWithKeys(newRandom(2), 2, 40)
 	otherKey := signWithKeys(newRandom(3), 1, 1)[0].Key
 	generateFirst := func(change func(last *VerifyItem)) coefficient {
 		cryptotest.SetGlobalRandom(t, 1)
@@ -194,7 +197,8 @@ func TestEqualAndOppositeCommitments(t *testing.T) {
 	negateHint(&opposite)
 	runOnEngines(t, func(t *testing.T, e engine) {
 		for _, second := range []VerifyItem{signed[0], opposite} {
-			items, coefficients := slices.Clone(signed), deriveCoefficients(2, len(signed))
+			items := slices.Clone(signed)
+			coefficients := deriveCoefficients(2, len(signed))
 			items[1] = second
 			for window := range bucketWindowCount {
 				coefficients[1][window] = coefficients[0][window] ^ 1
@@ -255,8 +259,10 @@ func liftR(item *VerifyItem) bool {
 }
 
 func TestConstructedSignaturesWithHints(t *testing.T) {
-	random, keepX := newRandom(7), func(x *big.Int) *big.Int { return x }
-	signed, ordinary := signWithKeys(random, 2, minAggregateLength+8), generateScalar(random)
+	random := newRandom(7)
+	keepX := func(x *big.Int) *big.Int { return x }
+	signed := signWithKeys(random, 2, minAggregateLength+8)
+	ordinary := generateScalar(random)
 	// This x has y = 1, so the hint has a second encoding, p + 1.
 	smallYX, _ := new(big.Int).SetString("09e78d4ef60d05f750f6636209092bc43cbdd6b47e11a9de20a9feb2a50bb96c", 16)
 	smallY := recoverItem(smallYX, ordinary, ordinary, keepX)
@@ -301,9 +307,12 @@ func FuzzVerifyHinted(f *testing.F) {
 		f.Add([]byte{operation, 9, 31, 1, 7, 9, 0, 0})
 	}
 	f.Fuzz(func(t *testing.T, edits []byte) {
-		items, isEdited := slices.Clone(signed), map[int]bool{}
+		items := slices.Clone(signed)
+		isEdited := map[int]bool{}
 		for ; len(edits) >= 4; edits = edits[4:] {
-			item, position, value := &items[edits[1]], edits[2], edits[3]
+			item := &items[edits[1]]
+			position := edits[2]
+			value := edits[3]
 			isEdited[int(edits[1])] = true
 			operations := []func(){
 				func() { item.Digest[position%32] ^= value },

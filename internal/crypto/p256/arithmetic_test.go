@@ -38,7 +38,9 @@ func newMontgomeryMultiplier(m *big.Int) func(x, y *big.Int) *big.Int {
 // checkBackendArithmetic runs random programs on four registers, so that partly
 // reduced results are inputs too, and compares every step with math/big.
 func checkBackendArithmetic[E any](t *testing.T, b *backend[E]) {
-	random, count, mul := newRandom(1), 3*b.laneCount, newMontgomeryMultiplier(bigPrime)
+	random := newRandom(1)
+	count := 3 * b.laneCount
+	mul := newMontgomeryMultiplier(bigPrime)
 	w := b.acquireWorkspace()
 	for range 20_000 / count {
 		w.reset()
@@ -47,9 +49,11 @@ func checkBackendArithmetic[E any](t *testing.T, b *backend[E]) {
 			values := generateBoundaryValues(random, bigPrime, count)
 			registers[i] = w.loadValues(&b.field, values)
 			if random.IntN(2) == 0 && i == 0 { // One register may hold the largest representation.
-				entries, references := w.entries.allocate(count), w.references.allocate(count)
+				entries := w.entries.allocate(count)
+				references := w.references.allocate(count)
 				for lane := range values {
-					entries[lane], references[lane] = entry{{}, values[lane]}, makeReference(&entries[lane])
+					entries[lane] = entry{{}, values[lane]}
+					references[lane] = makeReference(&entries[lane])
 					if !isZero(&values[lane]) && random.IntN(2) == 0 {
 						fieldPrime.negateIf(&entries[lane][1], &values[lane], 1)
 						references[lane]++
@@ -73,7 +77,10 @@ func checkBackendArithmetic[E any](t *testing.T, b *backend[E]) {
 				func() { b.sub(z, y, x) }, func() { b.mulSub(z, x, y, a) }, func() { b.squareSub(z, y, c, x) },
 			}[operation]()
 			for lane, actual := range w.storeValues(&b.field, z) {
-				x, y, a, c := convertToBig(inputs[0][lane]), convertToBig(inputs[1][lane]), convertToBig(inputs[2][lane]), convertToBig(inputs[3][lane])
+				x := convertToBig(inputs[0][lane])
+				y := convertToBig(inputs[1][lane])
+				a := convertToBig(inputs[2][lane])
+				c := convertToBig(inputs[3][lane])
 				sub := func(x, y *big.Int) *big.Int { return new(big.Int).Sub(x, y) }
 				expected := []*big.Int{mul(x, y), mul(y, y), new(big.Int).Add(x, x), sub(y, x), sub(mul(x, y), a), sub(sub(sub(mul(y, y), c), x), x)}[operation]
 				if actual != convertToWords(expected.Mod(expected, bigPrime)) {
@@ -87,8 +94,11 @@ func checkBackendArithmetic[E any](t *testing.T, b *backend[E]) {
 }
 
 func checkRing[E any](t *testing.T, w *workspace[E], r *ring[E]) {
-	random, m := newRandom(2), convertToBig(r.value)
-	x, y, mul := generateBoundaryValues(random, m, 40_000), generateBoundaryValues(random, m, 40_000), newMontgomeryMultiplier(m)
+	random := newRandom(2)
+	m := convertToBig(r.value)
+	x := generateBoundaryValues(random, m, 40_000)
+	y := generateBoundaryValues(random, m, 40_000)
+	mul := newMontgomeryMultiplier(m)
 	product := w.loadValues(r, x)
 	r.mul(product, product, w.loadValues(r, y))
 	for i, actual := range w.storeValues(r, product) {
@@ -196,7 +206,10 @@ func TestPackedStepsDoNotOverflow(t *testing.T) {
 	const scale = 1 << stepsPerPack
 	for _, start := range []struct{ zeta, f int64 }{{-1, 1}, {-1, scale - 1}, {0, scale - 1}, {-600, 1}, {10, scale/2 + 1}, {600, scale - 1}} {
 		for startG := range int64(scale) {
-			zeta, f, g, expected := start.zeta, start.f, startG, transition{u: 1, r: 1}
+			zeta := start.zeta
+			f := start.f
+			g := startG
+			expected := transition{u: 1, r: 1}
 			for range stepsPerPack {
 				if g&1 == 1 && zeta < 0 {
 					zeta, f, g, expected = ^zeta, g, -f, transition{expected.q, expected.r, -expected.u, -expected.v}

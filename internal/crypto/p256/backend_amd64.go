@@ -28,7 +28,11 @@ func newADXBackend() *backend[words] {
 	b.name = "amd64-adx"
 	b.minAffineLength = 80
 	b.field.mul, b.order.mul = mulADX, mulOrderADX
-	b.square, b.add, b.sub, b.mulSub, b.squareSub = squareADX, addADX, subADX, mulSubADX, squareSubADX
+	b.square = squareADX
+	b.add = addADX
+	b.sub = subADX
+	b.mulSub = mulSubADX
+	b.squareSub = squareSubADX
 	return b
 }
 
@@ -78,8 +82,10 @@ type ringKernels[E any] struct {
 
 // newVectorRing computes the constants that asmgen/vector_convert.go lists.
 func (k ringKernels[E]) newVectorRing(scalar *ring[words]) ring[E] {
-	m, constants := scalar.modulus, new([4]E)
-	limbCount, scaledComplement := len(getLimbs(&constants[0]))/k.laneCount, m.r
+	m := scalar.modulus
+	constants := new([4]E)
+	limbCount := len(getLimbs(&constants[0])) / k.laneCount
+	scaledComplement := m.r
 	for range limbCount*k.limbBits - 256 {
 		m.add(&scaledComplement, &scaledComplement, &scaledComplement)
 	}

@@ -62,13 +62,16 @@ func TestVectorKernelsOnExtremeLimbs(t *testing.T) {
 // checkExtremeLimbs sets limbs directly and reads them without store, so that
 // every carry pattern occurs. It checks the values and bounds of the results.
 func checkExtremeLimbs[E any](t *testing.T, b *backend[E], limbBits uint) {
-	random, radixBits := newRandom(3), limbBits*uint(len(getLimbs(new(E)))/b.laneCount)
+	random := newRandom(3)
+	radixBits := limbBits * uint(len(getLimbs(new(E)))/b.laneCount)
 	generateElement := func(bitCount uint) []E {
 		x := make([]E, 1)
-		limbs, isSaturated := getLimbs(&x[0]), random.IntN(4) == 0
+		limbs := getLimbs(&x[0])
+		isSaturated := random.IntN(4) == 0
 		for i := range limbs {
 			bit := []uint{0, 9, 18, 21, 24, 36, 44, 48, limbBits - 1, limbBits}[random.IntN(10)]
-			if limbs[i] = (1<<bit - random.Uint64N(2)) & (1<<limbBits - 1); isSaturated && random.IntN(8) != 0 {
+			limbs[i] = (1<<bit - random.Uint64N(2)) & (1<<limbBits - 1)
+			if isSaturated && random.IntN(8) != 0 {
 				limbs[i] = 1<<limbBits - 1
 			}
 			if i >= len(limbs)-b.laneCount {
@@ -78,7 +81,8 @@ func checkExtremeLimbs[E any](t *testing.T, b *backend[E], limbBits uint) {
 		return x
 	}
 	getLane := func(x []E, lane int) *big.Int {
-		value, limbs := new(big.Int), getLimbs(&x[0])
+		value := new(big.Int)
+		limbs := getLimbs(&x[0])
 		for i := len(limbs) - b.laneCount + lane; i >= 0; i -= b.laneCount {
 			if limbs[i]>>limbBits != 0 {
 				t.Fatalf("%s: limb %x exceeds %d bits", b.name, limbs[i], limbBits)
@@ -90,7 +94,11 @@ func checkExtremeLimbs[E any](t *testing.T, b *backend[E], limbBits uint) {
 	shiftLeft := func(x *big.Int, bitCount uint) *big.Int { return new(big.Int).Lsh(x, bitCount) }
 	add := func(x, y *big.Int) *big.Int { return new(big.Int).Add(x, y) }
 	for range 3000 {
-		x, y, a, z, stored := generateElement(radixBits), generateElement(258), generateElement(radixBits), make([]E, 7), make([]words, b.laneCount)
+		x := generateElement(radixBits)
+		y := generateElement(258)
+		a := generateElement(radixBits)
+		z := make([]E, 7)
+		stored := make([]words, b.laneCount)
 		b.add(z[:1], x, a)
 		b.sub(z[1:2], x, a)
 		b.field.mul(z[2:3], x, y)
@@ -132,7 +140,8 @@ func checkExtremeLimbs[E any](t *testing.T, b *backend[E], limbBits uint) {
 func TestAVX2KernelsUseNoAVX512Register(t *testing.T) {
 	source, err := os.ReadFile("kernels_amd64.s")
 	require.NoError(t, err)
-	pattern, kernelCount := regexp.MustCompile(`\b([XY](1[6-9]|[23]\d)|[ZK]\d+)\b`), 0
+	pattern := regexp.MustCompile(`\b([XY](1[6-9]|[23]\d)|[ZK]\d+)\b`)
+	kernelCount := 0
 	for kernel := range strings.SplitSeq(string(source), "\nTEXT ") {
 		if name, _, _ := strings.Cut(kernel, "("); strings.HasSuffix(name, "AVX2") {
 			require.Empty(t, pattern.FindString(kernel), name)
@@ -152,7 +161,10 @@ func TestDivisionKernelsMatchPortable(t *testing.T) {
 		for i := range x {
 			x[i], y[i], m[i] = generateWord(), generateWord(), generateWord()
 		}
-		u, v, multiple, zeta := generateWord(), generateWord(), 2*generateWord(), random.Int64N(41)-20
+		u := generateWord()
+		v := generateWord()
+		multiple := 2 * generateWord()
+		zeta := random.Int64N(41) - 20
 		combineLimbs(&actual, &x, &y, &m, u, v, multiple)
 		combineLimbsPortable(&expected, &x, &y, &m, u, v, multiple)
 		require.Equal(t, expected, actual)

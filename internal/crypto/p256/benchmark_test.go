@@ -22,7 +22,8 @@ func measurePerItem(b *testing.B, itemCount int, run func(iteration int)) {
 
 // benchmarkVerify verifies signatures of eight keys with pinned tables.
 func benchmarkVerify(b *testing.B, e engine, generatorTier, keyTier, batchLength int) {
-	random, fastest := newRandom(1), getEngines()[0]
+	random := newRandom(1)
+	fastest := getEngines()[0]
 	cache := newPinnedCache(fastest, generatorTier)
 	var items []VerifyItem
 	for range 8 {
@@ -77,7 +78,9 @@ func BenchmarkVerifyHinted(b *testing.B) {
 func BenchmarkSign(b *testing.B) {
 	runOnBatchLengths(b, func(b *testing.B, e engine, batchLength int) {
 		random := newRandom(1)
-		key, digests, signatures := newKeyPair(generateScalar(random)), generateDigests(random, batchLength), make([]Signature, batchLength)
+		key := newKeyPair(generateScalar(random))
+		digests := generateDigests(random, batchLength)
+		signatures := make([]Signature, batchLength)
 		measurePerItem(b, batchLength, func(int) {
 			e.signBatch(key.private, digests, signatures, nil)
 		})

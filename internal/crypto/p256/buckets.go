@@ -31,7 +31,8 @@ type fillers struct {
 
 func (b *backend[E]) getFillers() *fillers {
 	b.fillersOnce.Do(func() {
-		w, f := b.acquireWorkspace(), &fillers{}
+		w := b.acquireWorkspace()
+		f := &fillers{}
 		defer w.release()
 		fillKeyStream(f.logarithms[:], new(sha256.Sum256([]byte("pathseal p256 bucket fillers"))))
 		x, y, ok := w.multiplyGenerator(f.logarithms[:], fillerCount)
@@ -85,7 +86,8 @@ func (l *bucketLists) distributePoints(coefficients []coefficient) bool {
 
 // loadReferences fills references from the members in row of the buckets from firstLane.
 func (l *bucketLists) loadReferences(references []reference, row, firstLane int) {
-	base, members := makeReference(&l.points[0]), l.members[row*bucketsPerWindow:]
+	base := makeReference(&l.points[0])
+	members := l.members[row*bucketsPerWindow:]
 	for i, offset := range l.laneOffsets[firstLane:][:len(references)] {
 		member := reference(members[offset])
 		references[i] = base + member/2*entryBytes + member%2
@@ -104,7 +106,8 @@ func (w *workspace[E]) sumWindows(points []entry, coefficients []coefficient, lo
 		return nil, false
 	}
 	usedElementCount := w.elements.used
-	sums, references := w.entries.allocate(bucketCount), w.references.allocate(bucketCount)
+	sums := w.entries.allocate(bucketCount)
+	references := w.references.allocate(bucketCount)
 	defer runtime.KeepAlive(sums)
 	x, y, ok := w.sumColumns(&pointMatrix{width: bucketCount / w.laneCount, rowLengths: w.rowLengths, buckets: w.buckets})
 	if !ok {
@@ -167,7 +170,8 @@ func (l *bucketLists) sortBuckets() {
 
 // computeBucketWeight returns the bucket's digit times 256^window.
 func computeBucketWeight(bucket uint32) (weight words) {
-	digit, shift := uint64(bucket%bucketsPerWindow*2+1), bucket/bucketsPerWindow*bucketWindowBits
+	digit := uint64(bucket%bucketsPerWindow*2 + 1)
+	shift := bucket / bucketsPerWindow * bucketWindowBits
 	weight[shift/64], weight[shift/64+1] = digit<<(shift%64), digit>>(64-shift%64)
 	return weight
 }

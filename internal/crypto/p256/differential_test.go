@@ -48,13 +48,16 @@ type differentialRun struct {
 // generateBatch returns valid items and a corrupted copy. A hinted batch has few
 // corrupted items, because the equation must notice each one by itself.
 func (d *differentialRun) generateBatch(random *rand.Rand) (signed, items []VerifyItem) {
-	length, keyCount := 1+random.IntN(1<<random.IntN(11)), len(d.keys)
+	length := 1 + random.IntN(1<<random.IntN(11))
+	keyCount := len(d.keys)
 	corruptedCount := length/2 + random.IntN(2)
 	if d.hasHints {
 		keyCount = min(keyCount, 1<<random.IntN(11))
-		length, corruptedCount = minAggregateLength+keyCount+2+random.IntN(1<<random.IntN(14)), random.IntN(3)
+		length = minAggregateLength + keyCount + 2 + random.IntN(1<<random.IntN(14))
+		corruptedCount = random.IntN(3)
 	}
-	zipf, engines := rand.NewZipf(random, 1.1, 1, uint64(keyCount-1)), getEngines()
+	zipf := rand.NewZipf(random, 1.1, 1, uint64(keyCount-1))
+	engines := getEngines()
 	for len(signed) < length {
 		count := min(length-len(signed), 1+random.IntN(1<<random.IntN(10)))
 		signed = append(signed, d.keys[zipf.Uint64()].signItems(engines[random.IntN(len(engines))], random, count)...)
@@ -78,8 +81,10 @@ func (d *differentialRun) checkBatch(signed, items []VerifyItem) {
 		item := &expected[i]
 		item.Hint = signed[i].Hint
 		isIntact := *item == signed[i]
-		if item.Valid = verifyWithStandardLibrary(item); !item.Valid {
-			if item.Hint = (Hint{}); isIntact {
+		item.Valid = verifyWithStandardLibrary(item)
+		if !item.Valid {
+			item.Hint = (Hint{})
+			if isIntact {
 				d.t.Errorf("signBatch produced the invalid signature %x", item.Signature)
 			}
 			continue
@@ -113,7 +118,8 @@ func (d *differentialRun) checkBatch(signed, items []VerifyItem) {
 func TestAgreesWithStandardLibrary(t *testing.T) {
 	for name, hasHints := range map[string]bool{"single": false, "hinted": true} {
 		t.Run(name, func(t *testing.T) {
-			d, random := &differentialRun{t: t, cache: newTableCache(24 << 20), hasHints: hasHints}, newRandom(*differentialSeed)
+			d := &differentialRun{t: t, cache: newTableCache(24 << 20), hasHints: hasHints}
+			random := newRandom(*differentialSeed)
 			for range 600 {
 				d.keys = append(d.keys, newKeyPair(generateScalar(random)))
 			}

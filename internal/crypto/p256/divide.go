@@ -24,7 +24,10 @@ type transition struct{ u, v, q, r int64 }
 func (m *modulus) divide(z, numerator, x *words) {
 	// Invariants: d*x = f*numerator and e*x = g*numerator mod m; -2m < d, e < m.
 	prime := splitSigned(&m.value)
-	f, g, d, e := prime, splitSigned(x), signedLimbs{}, splitSigned(numerator)
+	f := prime
+	g := splitSigned(x)
+	d := signedLimbs{}
+	e := splitSigned(numerator)
 	zeta := int64(-1) // -(delta + 1/2)
 	for range divisionRounds {
 		var t transition
@@ -100,7 +103,8 @@ func runPackedSteps(zeta, f, g int64) (int64, transition) {
 // stepPackedPortable runs 20 division steps on whole words.
 func stepPackedPortable(zeta, f, g int64) (nextZeta, nextF, nextG int64) {
 	for range stepsPerPack {
-		positiveDelta, odd := zeta>>63, -(g & 1)
+		positiveDelta := zeta >> 63
+		odd := -(g & 1)
 		swap := positiveDelta & odd
 		f, g = f^(f^g)&swap, ((g-swap)+(f^positiveDelta)&odd)>>1
 		zeta = (zeta ^ swap) - 1
@@ -134,7 +138,9 @@ func combineLimbsPortable(z, x, y, m *[5]int64, xFactor, yFactor, mFactor int64)
 
 // applyExact applies t to x and y, and adds the multiples of prime that make the divisions by 2^60 exact.
 func (t transition) applyExact(x, y, prime *signedLimbs, xMultiple, yMultiple int64) {
-	previous, first, second := [5]int64(*x), (*[5]int64)(x), (*[5]int64)(y)
+	previous := [5]int64(*x)
+	first := (*[5]int64)(x)
+	second := (*[5]int64)(y)
 	combineLimbs(first, first, second, (*[5]int64)(prime), t.u, t.v, xMultiple)
 	combineLimbs(second, &previous, second, (*[5]int64)(prime), t.q, t.r, yMultiple)
 }

@@ -24,11 +24,13 @@ func makeSignature(r, s *big.Int) (signature Signature) {
 // constructItem returns an item whose verification computes u1*G + u2*(d*G).
 // It is valid unless that sum is the point at infinity.
 func constructItem(u1, u2, d *big.Int) VerifyItem {
-	r, k := new(big.Int).Rsh(bigOrder, 1), new(big.Int).Mul(u2, d)
+	r := new(big.Int).Rsh(bigOrder, 1)
+	k := new(big.Int).Mul(u2, d)
 	if k.Add(k, u1).Mod(k, bigOrder).Sign() != 0 {
 		r.SetBytes(multiplyGenerator(k)[1:33]).Mod(r, bigOrder)
 	}
-	s, digest := divideScalars(r, u2), new(big.Int)
+	s := divideScalars(r, u2)
+	digest := new(big.Int)
 	return VerifyItem{Key: newKeyPair(d).public, Digest: convertToBytes(digest.Mul(u1, s).Mod(digest, bigOrder)), Signature: makeSignature(r, s)}
 }
 
@@ -222,9 +224,12 @@ func recoverItem(minX, s, digest *big.Int, computeR func(x *big.Int) *big.Int) V
 }
 
 func TestReductionModuloOrder(t *testing.T) {
-	one, ordinary := big.NewInt(1), generateScalar(newRandom(5))
+	one := big.NewInt(1)
+	ordinary := generateScalar(newRandom(5))
 	add := func(x, y *big.Int) *big.Int { return new(big.Int).Add(x, y) }
-	zero, minusOrder, gap := new(big.Int), new(big.Int).Neg(bigOrder), convertToBig(primeMinusOrder)
+	zero := new(big.Int)
+	minusOrder := new(big.Int).Neg(bigOrder)
+	gap := convertToBig(primeMinusOrder)
 	runWithFixtures(t, func(_ *testing.T, f *batchFixture) {
 		for _, c := range []struct {
 			name                     string

@@ -69,7 +69,8 @@ func newKeyPair(scalar *big.Int) keyPair {
 
 // signItems returns count valid items with hints for random digests.
 func (k keyPair) signItems(e engine, random *rand.Rand, count int) []VerifyItem {
-	digests, signatures := generateDigests(random, count), make([]Signature, count)
+	digests := generateDigests(random, count)
+	signatures := make([]Signature, count)
 	hints := make([]Hint, count)
 	e.signBatch(k.private, digests, signatures, hints)
 	items := make([]VerifyItem, count)

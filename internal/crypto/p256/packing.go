@@ -22,7 +22,8 @@ func (w *workspace[E]) packRows(matrix *pointMatrix, cells []reference, packedRo
 			cells[row*columnCount+column] = cells[row*w.laneCount+column]
 		}
 	}
-	matrix.packedColumnCount, matrix.rowLengths = columnCount, matrix.rowLengths[:len(matrix.rowLengths)/packedRowCount]
+	matrix.packedColumnCount = columnCount
+	matrix.rowLengths = matrix.rowLengths[:len(matrix.rowLengths)/packedRowCount]
 	matrix.rowEntryCount *= packedRowCount
 }
 

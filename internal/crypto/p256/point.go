@@ -20,9 +20,13 @@ func (p *xyzzPoints[E]) sliceElements(start, end int) xyzzPoints[E] {
 // overwrites x and y. It is madd-2008-s of the Explicit-Formulas Database.
 func (w *workspace[E]) addMixed(sum *xyzzPoints[E], x, y []E) {
 	defer w.elements.releaseTo(w.elements.used)
-	length, mul := len(x), w.field.mul
+	length := len(x)
+	mul := w.field.mul
 	x1, y1, zz, zzz := sum.x[:length], sum.y[:length], sum.zz[:length], sum.zzz[:length]
-	p, r, pp, q := x, y, w.elements.allocate(length), w.elements.allocate(length)
+	p := x
+	r := y
+	pp := w.elements.allocate(length)
+	q := w.elements.allocate(length)
 	w.mulSub(p, x, zz, x1)
 	w.mulSub(r, y, zzz, y1)
 	w.square(pp, p)
@@ -40,7 +44,8 @@ func (w *workspace[E]) addMixed(sum *xyzzPoints[E], x, y []E) {
 // addPoints adds other to the first elements of sum and overwrites other. It is
 // add-2008-s: addMixed with the denominators of other moved into sum.
 func (w *workspace[E]) addPoints(sum, other *xyzzPoints[E]) {
-	target, mul := sum.sliceElements(0, len(other.x)), w.field.mul
+	target := sum.sliceElements(0, len(other.x))
+	mul := w.field.mul
 	mul(target.x, target.x, other.zz)
 	mul(target.y, target.y, other.zzz)
 	w.addMixed(sum, other.x, other.y)
@@ -51,8 +56,12 @@ func (w *workspace[E]) addPoints(sum, other *xyzzPoints[E]) {
 // doublePoints doubles every point. It is dbl-2008-s-1 with a = -3.
 func (w *workspace[E]) doublePoints(points *xyzzPoints[E]) {
 	defer w.elements.releaseTo(w.elements.used)
-	length, mul := len(points.x), w.field.mul
-	u, v, m, t := w.elements.allocate(length), w.elements.allocate(length), w.elements.allocate(length), w.elements.allocate(length)
+	length := len(points.x)
+	mul := w.field.mul
+	u := w.elements.allocate(length)
+	v := w.elements.allocate(length)
+	m := w.elements.allocate(length)
+	t := w.elements.allocate(length)
 	w.add(u, points.y, points.y)
 	w.sub(m, points.x, points.zz)
 	w.add(t, points.x, points.zz)

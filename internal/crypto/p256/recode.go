@@ -19,12 +19,15 @@ type recodeInput = struct {
 func prepareRecoding(input *recodeInput, k *words, base reference, windowBits int) {
 	even := ^k[0] & 1
 	groupOrder.negateIf(&input.oddScalar, k, even)
-	input.base, input.windowBits = base|reference(even), windowBits
+	input.base = base | reference(even)
+	input.windowBits = windowBits
 }
 
 // recodePortable implements backend.recode for one lane.
 func recodePortable(output []reference, stride, rowCount int, inputs []recodeInput) {
-	k, base, windowBits := &inputs[0].oddScalar, inputs[0].base, inputs[0].windowBits
+	k := &inputs[0].oddScalar
+	base := inputs[0].base
+	windowBits := inputs[0].windowBits
 	m0, m1, m2, m3 := k[0]>>1|k[1]<<63, k[1]>>1|k[2]<<63, k[2]>>1|k[3]<<63, k[3]>>1
 	right, left := uint(windowBits)&63, uint(64-windowBits)&63
 	entryCount := reference(1) << (windowBits - 1)
@@ -41,7 +44,8 @@ func recodePortable(output []reference, stride, rowCount int, inputs []recodeInp
 // computeDigits returns one row per digit and one column per scalar. A digit is
 // a reference into a one-pass table at address 0.
 func (w *workspace[E]) computeDigits(scalars []words, layout tableLayout) []reference {
-	digits, inputs := w.references.allocate(layout.countDigits()*len(scalars)), w.recodeInputs
+	digits := w.references.allocate(layout.countDigits() * len(scalars))
+	inputs := w.recodeInputs
 	for first := 0; first < len(scalars); first += w.laneCount {
 		for i := range inputs {
 			prepareRecoding(&inputs[i], &scalars[first+i], 0, layout.windowBits)

@@ -37,7 +37,8 @@ func requireStandardVerdicts(t *testing.T, items []VerifyItem, invalidCount int)
 }
 
 func TestRelatedKeysAndNoncesGetStandardVerdicts(t *testing.T) {
-	random, fillers := newRandom(21), newPortableBackend().getFillers()
+	random := newRandom(21)
+	fillers := newPortableBackend().getFillers()
 	getFillerLogarithm := func(index int) *big.Int {
 		return divideScalars(convertToBig(fillers.logarithms[index]), convertToBig(groupOrder.r))
 	}
@@ -76,7 +77,8 @@ func TestRelatedKeysAndNoncesGetStandardVerdicts(t *testing.T) {
 
 func TestExceptionalLaneDecidesNoOtherLaneOfASmallBatch(t *testing.T) {
 	random := newRandom(23)
-	scalar, one := generateScalar(random), big.NewInt(1)
+	scalar := generateScalar(random)
+	one := big.NewInt(1)
 	// In the first item u1*G equals u2*Q, and in the second their sum is the point at infinity.
 	for invalidCount, exceptional := range []VerifyItem{constructItem(scalar, scalar, one), constructItem(new(big.Int).Sub(bigOrder, scalar), scalar, one)} {
 		for otherCount := 1; otherCount <= 8; otherCount++ {
@@ -103,14 +105,16 @@ func TestNoncesWithEqualDigitsGiveExactSignatures(t *testing.T) {
 				nonce.Lsh(nonce, windowBits).Add(nonce, big.NewInt(digit))
 			}
 			nonce.Lsh(nonce, 1).SetBit(nonce, 0, 1).Mod(nonce, new(big.Int).Lsh(big.NewInt(1), 256)).Mod(nonce, bigOrder)
-			nonces, expected = append(nonces, convertToWords(nonce)), append(expected, signWithChosenNonce(nil, scalar, nonce, digest).Signature)
+			nonces = append(nonces, convertToWords(nonce))
+			expected = append(expected, signWithChosenNonce(nil, scalar, nonce, digest).Signature)
 		}
 	}
 	nonces = append(nonces, nonces[:8]...) // for surplus lanes
 	runOnEngines(t, func(t *testing.T, e engine) {
 		sign := newNonceSigner(e)
 		for _, length := range []int{1, 2, 3, 4, 5, 9, 17} {
-			digests, actual := slices.Repeat([][32]byte{convertToBytes(digest)}, length), make([]Signature, length)
+			digests := slices.Repeat([][32]byte{convertToBytes(digest)}, length)
+			actual := make([]Signature, length)
 			for first := 0; first+length <= len(expected); first += length {
 				require.True(t, sign(key.private, digests, nonces[first:], actual))
 				require.Equal(t, expected[first:][:length], actual, "%d nonces from index %d", length, first)

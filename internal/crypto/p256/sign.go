@@ -26,7 +26,9 @@ func (b *backend[E]) signBatch(key *PrivateKey, digests [][32]byte, signatures [
 		// A chunk fails with probability 2^-32 per nonce. The retry uses unrelated
 		// nonces, so it reveals nothing about the nonces of published signatures.
 		if w.signWithNonces(key, digests[:count], nonces, signatures[:count], hints[:hintCount]) {
-			digests, signatures, hints = digests[count:], signatures[count:], hints[hintCount:]
+			digests = digests[count:]
+			signatures = signatures[count:]
+			hints = hints[hintCount:]
 		}
 		w.eraseSecrets()
 	}
@@ -69,7 +71,8 @@ func (w *workspace[E]) signWithNonces(key *PrivateKey, digests [][32]byte, nonce
 	if !ok {
 		return false
 	}
-	order, r := &w.order, w.storeIntegers(x)
+	order := &w.order
+	r := w.storeIntegers(x)
 	for i := range r {
 		groupOrder.reduce(&r[i])
 	}
@@ -124,9 +127,11 @@ func (b *backend[E]) countBlockEntries() int { return 1 << (b.signingWindowBits 
 // getSigningTable returns a generator table that only selectSecret reads. The table
 // for packed rows has 64 narrow windows, so that a block holds those of a whole element.
 func (b *backend[E]) getSigningTable(isPacked bool) *table {
-	cached, layout := &b.signingTable, tableLayout{windowBits: b.signingWindowBits, passCount: 1}
+	cached := &b.signingTable
+	layout := tableLayout{windowBits: b.signingWindowBits, passCount: 1}
 	if isPacked {
-		cached, layout.windowBits = &b.packedSigningTable, 4
+		cached = &b.packedSigningTable
+		layout.windowBits = 4
 	}
 	cached.once.Do(func() {
 		cached.table = b.buildTable(&generatorPoint, layout)

@@ -45,10 +45,14 @@ func TestSignMatchesRFC6979Vector(t *testing.T) {
 
 func TestSignWithBoundaryValues(t *testing.T) {
 	runOnEngines(t, func(t *testing.T, e engine) {
-		random, sign, signedCount := newRandom(1), newNonceSigner(e), 0
+		random := newRandom(1)
+		sign := newNonceSigner(e)
+		signedCount := 0
 		scalars := slices.DeleteFunc(generateBoundaryValues(random, bigOrder, 1000), func(k words) bool { return isZero(&k) })
 		for nonces := range slices.Chunk(scalars[:800], 8) {
-			key, digests, signatures := newKeyPair(convertToBig(scalars[random.IntN(len(scalars))])), make([][32]byte, 8), make([]Signature, 8)
+			key := newKeyPair(convertToBig(scalars[random.IntN(len(scalars))]))
+			digests := make([][32]byte, 8)
+			signatures := make([]Signature, 8)
 			for i, digest := range generateBoundaryValues(random, new(big.Int).Lsh(big.NewInt(1), 256), 8) {
 				encodeWords(digests[i][:], &digest)
 			}
@@ -56,7 +60,8 @@ func TestSignWithBoundaryValues(t *testing.T) {
 				continue
 			}
 			for i := range signatures {
-				if signedCount++; !verifyWithStandardLibrary(&VerifyItem{Key: key.public, Digest: digests[i], Signature: signatures[i]}) {
+				signedCount++
+				if !verifyWithStandardLibrary(&VerifyItem{Key: key.public, Digest: digests[i], Signature: signatures[i]}) {
 					t.Fatalf("nonce %x, digest %x: invalid signature", nonces[i], digests[i])
 				}
 			}
@@ -88,9 +93,12 @@ func TestNoncesDependOnKeyDigestAndEntropy(t *testing.T) {
 }
 
 func TestRepeatedDigestGetsFreshNonces(t *testing.T) {
-	key, seen, signatureCount := newKeyPair(generateScalar(newRandom(2))), map[[32]byte]bool{}, 0
+	key := newKeyPair(generateScalar(newRandom(2)))
+	seen := map[[32]byte]bool{}
+	signatureCount := 0
 	for _, count := range []int{0, 1, 1, 600, 600} {
-		signatures, items := make([]Signature, count), make([]VerifyItem, count)
+		signatures := make([]Signature, count)
+		items := make([]VerifyItem, count)
 		key.private.SignBatch(make([][32]byte, count), signatures)
 		for i, signature := range signatures {
 			seen[[32]byte(signature[:32])] = true
@@ -108,7 +116,8 @@ func TestRepeatedDigestGetsFreshNonces(t *testing.T) {
 }
 
 func TestSigningUsesNoIndexedLookup(t *testing.T) {
-	b, random := newPortableBackend(), newRandom(3)
+	b := newPortableBackend()
+	random := newRandom(3)
 	b.getSigningTable(false)
 	b.gather = func(_, _ []words, _ []reference) { t.Fatal("signing called gather") }
 	for _, count := range []int{1, 300} {
@@ -131,7 +140,9 @@ func TestPrivateKeyValidationAndFormatting(t *testing.T) {
 // two randomly interleaved input classes, over several outlier cutoffs. This is
 // the method of Reparaz, Balasch and Verbauwhede's dudect.
 func measureLeakage(sampleCount int, prepare func(class int), run func()) float64 {
-	random, classes, durations := newRandom(4), make([]int, sampleCount), make([]float64, sampleCount)
+	random := newRandom(4)
+	classes := make([]int, sampleCount)
+	durations := make([]float64, sampleCount)
 	for i := range durations {
 		classes[i] = random.IntN(2)
 		prepare(classes[i])
@@ -139,7 +150,8 @@ func measureLeakage(sampleCount int, prepare func(class int), run func()) float6
 		run()
 		durations[i] = float64(time.Since(start))
 	}
-	sorted, largest := slices.Sorted(slices.Values(durations)), 0.0
+	sorted := slices.Sorted(slices.Values(durations))
+	largest := 0.0
 	for _, percentile := range []int{10, 50, 90, 99} {
 		var count, mean, squaredDeviation [2]float64
 		for i, duration := range durations {
@@ -167,8 +179,12 @@ func TestSigningTime(t *testing.T) {
 	const threshold = 4.5
 	runOnEngines(t, func(t *testing.T, e engine) {
 		for _, batchLength := range []int{2, 8, 32} {
-			random, sign, key := newRandom(5), newNonceSigner(e), &PrivateKey{}
-			digests, secrets, signatures := generateDigests(random, batchLength), make([]words, max(8, batchLength)+1), make([]Signature, batchLength)
+			random := newRandom(5)
+			sign := newNonceSigner(e)
+			key := &PrivateKey{}
+			digests := generateDigests(random, batchLength)
+			secrets := make([]words, max(8, batchLength)+1)
+			signatures := make([]Signature, batchLength)
 			prepare := func(class int) {
 				mask := -uint64(class)
 				for i := range secrets {

@@ -35,7 +35,9 @@ func FuzzParseDER(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, der []byte) {
 		var sequence cryptobyte.String
-		input, r, s := cryptobyte.String(der), new(big.Int), new(big.Int)
+		input := cryptobyte.String(der)
+		r := new(big.Int)
+		s := new(big.Int)
 		isValid := input.ReadASN1(&sequence, asn1.SEQUENCE) && input.Empty() &&
 			sequence.ReadASN1Integer(r) && sequence.ReadASN1Integer(s) && sequence.Empty() &&
 			r.Sign() >= 0 && s.Sign() >= 0 && r.BitLen() <= 256 && s.BitLen() <= 256

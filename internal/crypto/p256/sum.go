@@ -40,8 +40,10 @@ func (w *workspace[E]) prefetchPoints(matrix *pointMatrix, count int) {
 		length := min(count, len(row)-matrix.prefetchLane)
 		prefetchEntries(row[matrix.prefetchLane:][:length])
 		count -= length
-		if matrix.prefetchLane += length; matrix.prefetchLane == len(row) {
-			matrix.prefetchRow, matrix.prefetchLane = matrix.prefetchRow+1, 0
+		matrix.prefetchLane += length
+		if matrix.prefetchLane == len(row) {
+			matrix.prefetchRow++
+			matrix.prefetchLane = 0
 		}
 	}
 }
@@ -66,7 +68,9 @@ func (w *workspace[E]) fetchPoints(x, y []E, matrix *pointMatrix, position int) 
 			block := matrix.secretTable.entries[row*matrix.rowEntryCount&-w.countBlockEntries():][:w.countBlockEntries()]
 			w.selectSecret(x[:length], y[:length], block, matrix.digits[position*w.laneCount:][:length*w.laneCount])
 		}
-		x, y, position = x[length:], y[length:], position+length
+		x = x[length:]
+		y = y[length:]
+		position += length
 	}
 }
 
@@ -103,7 +107,8 @@ func (w *workspace[E]) appendStrips(run strip) {
 // An exceptional addition corrupts other lanes in the next shared inversion, so
 // sumColumns then returns false and records its lane.
 func (w *workspace[E]) sumColumns(matrix *pointMatrix) (x, y []E, ok bool) {
-	width, rowCount := matrix.width, len(matrix.rowLengths)
+	width := matrix.width
+	rowCount := len(matrix.rowLengths)
 	fullRowCount := 1
 	for fullRowCount < rowCount && matrix.rowLengths[fullRowCount] == width {
 		fullRowCount++
@@ -160,7 +165,8 @@ func (w *workspace[E]) finishColumns(matrix *pointMatrix, x, y []E, nextRow int)
 	}
 	rowX, rowY := w.elements.allocate(length), w.elements.allocate(length)
 	for row := nextRow; row < len(rowLengths); {
-		position, count := row*width, 0
+		position := row * width
+		count := 0
 		for ; row < len(rowLengths) && count < length && count%width == 0; row++ {
 			count += rowLengths[row]
 		}
@@ -171,7 +177,8 @@ func (w *workspace[E]) finishColumns(matrix *pointMatrix, x, y []E, nextRow int)
 		kept := (length/width + 1) / 2 * width
 		other := sum.sliceElements(kept, length)
 		w.addPoints(&sum, &other)
-		sum, length = sum.sliceElements(0, kept), kept
+		sum = sum.sliceElements(0, kept)
+		length = kept
 	}
 	if matrix.packedColumnCount > 0 {
 		w.foldLanes(&sum, matrix.packedColumnCount)

@@ -55,7 +55,8 @@ func (b *backend[E]) buildTable(point *entry, layout tableLayout) *table {
 	const additionsPerInversion = 1024
 	t := &table{tableLayout: layout}
 	t.allocateEntries()
-	windowCount, spacing := layout.countWindows(), layout.windowBits*layout.passCount
+	windowCount := layout.countWindows()
+	spacing := layout.windowBits * layout.passCount
 	powers := computePowers(b.scalar, point, (windowCount-1)*spacing+layout.windowBits)
 	for i := range windowCount {
 		t.getWindow(i)[0] = powers[i*spacing]

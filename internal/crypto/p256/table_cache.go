@@ -139,9 +139,11 @@ func (c *tableCache) reserveTier(p *cachedPoint) (tier int, ok bool) {
 	if p.building {
 		return 0, false
 	}
-	currentTier, currentBytes := p.baseTier, 0
+	currentTier := p.baseTier
+	currentBytes := 0
 	if t := p.wideTable.Load(); t != nil {
-		currentTier, currentBytes = t.tier, t.countBytes()
+		currentTier = t.tier
+		currentBytes = t.countBytes()
 	}
 	for tier = tierCount - 1; tier > currentTier; tier-- {
 		size := tiers[tier].countBytes()
@@ -176,7 +178,8 @@ func (c *tableCache) installTable(p *cachedPoint, t *table) {
 // memory triggers none, so one is started when an eighth of the budget waits.
 func (c *tableCache) retireTable(t *table) {
 	c.usedBytes -= t.countBytes()
-	if c.retiredBytes += t.countBytes(); c.retiredBytes > max(c.budgetBytes/8, 1<<20) {
+	c.retiredBytes += t.countBytes()
+	if c.retiredBytes > max(c.budgetBytes/8, 1<<20) {
 		c.retiredBytes = 0
 		go runtime.GC()
 	}
@@ -212,7 +215,8 @@ func (c *tableCache) evictBytes(byteCount int, maxUtility float64, exempt *cache
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.utility, b.utility) })
 	for i, last := range candidates {
-		if byteCount -= last.owner.wideTable.Load().countBytes(); byteCount <= 0 {
+		byteCount -= last.owner.wideTable.Load().countBytes()
+		if byteCount <= 0 {
 			for _, evicted := range candidates[:i+1] {
 				c.dropTable(evicted.owner)
 			}

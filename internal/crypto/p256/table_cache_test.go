@@ -22,7 +22,8 @@ func usePoint(cache *tableCache, p *cachedPoint, count int, builder layoutBuilde
 }
 
 func TestTableGrowsWithUse(t *testing.T) {
-	cache, p := newTableCache(4*tiers[tierCount-1].countBytes()), &cachedPoint{}
+	cache := newTableCache(4 * tiers[tierCount-1].countBytes())
+	p := &cachedPoint{}
 	if tier := usePoint(cache, p, 1, layoutBuilder{}); tier != compactTier || cache.getUsedBytes() != 0 {
 		t.Fatalf("first use: tier %d with %d bytes, expected the compact tier", tier, cache.getUsedBytes())
 	}
@@ -40,7 +41,9 @@ func TestTableGrowsWithUse(t *testing.T) {
 
 func TestBudgetFollowsChangingLoadWithoutThrashing(t *testing.T) {
 	const budget = 4 << 20
-	cache, points, buildCount := newTableCache(budget), make([]cachedPoint, 600), 0
+	cache := newTableCache(budget)
+	points := make([]cachedPoint, 600)
+	buildCount := 0
 	builder := layoutBuilder{onBuild: func() { buildCount++ }}
 	for i := range 1000 * len(points) {
 		usePoint(cache, &points[i%len(points)], 16, builder)
@@ -65,7 +68,8 @@ func TestBudgetFollowsChangingLoadWithoutThrashing(t *testing.T) {
 }
 
 func TestUseAndReleaseDuringBuild(t *testing.T) {
-	cache, p := newTableCache(DefaultTableBudget), &cachedPoint{}
+	cache := newTableCache(DefaultTableBudget)
+	p := &cachedPoint{}
 	cache.recordUses(p, 5000, layoutBuilder{onBuild: func() {
 		if tier := usePoint(cache, p, 5000, layoutBuilder{}); tier != compactTier {
 			t.Errorf("tier during the build = %d, expected the compact tier", tier)

@@ -15,7 +15,8 @@ const (
 // allocateEntries maps large tables outside the Go heap, where they do not raise
 // the garbage collector's heap target and can use huge pages.
 func (t *table) allocateEntries() {
-	size, alignment := t.countBytes(), 1
+	size := t.countBytes()
+	alignment := 1
 	if size >= hugePageBytes {
 		alignment = hugePageBytes
 	}

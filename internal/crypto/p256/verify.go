@@ -166,7 +166,8 @@ func (w *workspace[E]) verifyJobs(jobs []verifyJob, generator *table) bool {
 	for i, item := range items[:len(jobs)] {
 		var r words
 		decodeWords(&r, item.Signature[:32])
-		if item.Valid = r == xValues[i]; item.Valid {
+		item.Valid = r == xValues[i]
+		if item.Valid {
 			encodeWords(item.Hint[:], &yValues[i])
 		} else {
 			item.Hint = Hint{}
@@ -182,7 +183,8 @@ func (w *workspace[E]) multiplyJobs(jobs []verifyJob, generator *table, u1, u2 [
 	if !ok {
 		return nil, nil, false
 	}
-	if x, y, ok = w.sumColumns(&matrix); matrix.packedColumnCount > 0 {
+	x, y, ok = w.sumColumns(&matrix)
+	if matrix.packedColumnCount > 0 {
 		for i := range w.exceptionalLanes {
 			w.exceptionalLanes[i] %= matrix.packedColumnCount
 		}

@@ -48,12 +48,14 @@ func (w *workspace[E]) buildMatrix(jobs []verifyJob, generator *table, u1, u2 []
 		return pointMatrix{}, false
 	}
 
-	stride, generatorRowCount := len(u1), generator.countDigits()
+	stride := len(u1)
+	generatorRowCount := generator.countDigits()
 	packedRowCount := w.countPackedRows(len(jobs))
 	extraRowCount := -(generatorRowCount + jobs[0].termCount) & (packedRowCount - 1)
 	references := w.references.allocate((generatorRowCount + jobs[0].termCount + extraRowCount) * stride)
 	for first := 0; first < stride; first += w.laneCount {
-		termCount, keyRows := jobs[first].termCount+extraRowCount, references[generatorRowCount*stride+first:]
+		termCount := jobs[first].termCount + extraRowCount
+		keyRows := references[generatorRowCount*stride+first:]
 		for i := range w.recodeInputs {
 			t := getLaneJob(jobs, first+i).table
 			prepareRecoding(&w.recodeInputs[i], &u2[first+i], makeReference(&t.entries[0]), t.windowBits)
@@ -99,10 +101,12 @@ func (w *workspace[E]) extendRows(rowCount, length int) {
 // exceptional lanes.
 func (w *workspace[E]) multiplyCompact(products []entry, jobs []verifyJob, scalars []words) bool {
 	defer w.elements.releaseTo(w.elements.used)
-	layout, width := tiers[compactTier].tableLayout, w.countElements(len(jobs))
+	layout := tiers[compactTier].tableLayout
+	width := w.countElements(len(jobs))
 	laneScalars := fillSlice(w.values.allocate(width*w.laneCount), &scalars[len(jobs)-1])
 	copy(laneScalars, scalars[:len(jobs)])
-	digits, references := w.computeDigits(laneScalars, layout), w.references.allocate(len(laneScalars))
+	digits := w.computeDigits(laneScalars, layout)
+	references := w.references.allocate(len(laneScalars))
 	sum := w.convertToXYZZ(w.elements.allocate(width), w.elements.allocate(width))
 	x, y := w.elements.allocate(width), w.elements.allocate(width)
 	for pass := layout.passCount - 1; ; pass-- {

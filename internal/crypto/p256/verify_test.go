@@ -99,8 +99,10 @@ func TestNewPublicKeyRejectsInvalidPoints(t *testing.T) {
 }
 
 func TestVerifyJobsDoesNotAllocate(t *testing.T) {
-	b, random := newPortableBackend(), newRandom(1)
-	cache, w := newPinnedCache(b, 2), b.acquireWorkspace()
+	b := newPortableBackend()
+	random := newRandom(1)
+	cache := newPinnedCache(b, 2)
+	w := b.acquireWorkspace()
 	var items []VerifyItem
 	for tier := range 3 {
 		key := newKeyPair(generateScalar(random))

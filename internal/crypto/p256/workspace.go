@@ -63,7 +63,8 @@ func (b *backend[E]) acquireWorkspace() *workspace[E] {
 	if w.backend != nil {
 		return w
 	}
-	w.backend, w.recodeInputs = b, make([]recodeInput, b.laneCount)
+	w.backend = b
+	w.recodeInputs = make([]recodeInput, b.laneCount)
 	w.stripReferences = make([]reference, b.stripLength*b.laneCount)
 	w.one = w.repeatValue(&b.field, &fieldPrime.r, 1)[0]
 	return w

@@ -9,7 +9,8 @@ import (
 )
 
 func generateMessages(count int, computeLength func(i int) int) [][]byte {
-	random, messages := rand.NewChaCha8([32]byte{}), make([][]byte, count)
+	random := rand.NewChaCha8([32]byte{})
+	messages := make([][]byte, count)
 	for i := range messages {
 		messages[i] = make([]byte, computeLength(i))
 		_, _ = random.Read(messages[i])
@@ -35,7 +36,8 @@ func TestSumMatchesStandardLibrary(t *testing.T) {
 }
 
 func TestSumDoesNotAllocate(t *testing.T) {
-	messages, digests := generateMessages(64, func(i int) int { return 9 * i }), make([][32]byte, 64)
+	messages := generateMessages(64, func(i int) int { return 9 * i })
+	digests := make([][32]byte, 64)
 	if allocations := testing.AllocsPerRun(10, func() { Sum(messages, digests) }); allocations != 0 {
 		t.Errorf("%v allocations, expected 0", allocations)
 	}
@@ -43,7 +45,8 @@ func TestSumDoesNotAllocate(t *testing.T) {
 
 func BenchmarkSum(b *testing.B) {
 	for _, count := range []int{11, 16, 64, 256} {
-		messages, digests := generateMessages(count, func(i int) int { return 18 + i%5*99 }), make([][32]byte, count)
+		messages := generateMessages(count, func(i int) int { return 18 + i%5*99 })
+		digests := make([][32]byte, count)
 		for i, sum := range []func([][]byte, [][32]byte){sumSerially, Sum} {
 			b.Run(fmt.Sprintf("batch=%d/vectorized=%t", count, i == 1), func(b *testing.B) {
 				for b.Loop() {

@@ -26,7 +26,8 @@ func sumMessages(messages [][]byte, digests [][32]byte) {
 	for hasAVX512 && len(messages) >= minLaneCount {
 		count := min(len(messages), chunkLength)
 		sumChunk(messages[:count], digests)
-		messages, digests = messages[count:], digests[count:]
+		messages = messages[count:]
+		digests = digests[count:]
 	}
 	sumSerially(messages, digests)
 }
@@ -70,7 +71,8 @@ func sumChunk(messages [][]byte, digests [][32]byte) {
 func sumGroup(messages [][]byte, digests [][32]byte, indexes []uint8, padded *[laneCount][maxBlockCount * sha256.BlockSize]byte) {
 	var blockCounts [laneCount]uint32
 	for lane, i := range indexes {
-		message, blockCount := messages[i], countBlocks(messages[i])
+		message := messages[i]
+		blockCount := countBlocks(messages[i])
 		buffer := padded[lane][:blockCount*sha256.BlockSize]
 		// The padding lies within the last block and the eight bytes before it.
 		*(*[sha256.BlockSize + 8]byte)(padded[lane][max(0, len(buffer)-sha256.BlockSize-8):]) = [sha256.BlockSize + 8]byte{}

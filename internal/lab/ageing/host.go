@@ -60,7 +60,8 @@ func (h *host) handleRequest(httpRequest *http.Request, r request) (_ struct{}, 
 	defer h.mutex.Unlock()
 	if h.plans == nil || h.seed != r.Seed {
 		h.seed = r.Seed
-		if h.plans, err = drawPlans(h.inventory, r.Seed); err != nil {
+		h.plans, err = drawPlans(h.inventory, r.Seed)
+		if err != nil {
 			return struct{}{}, err
 		}
 	}
@@ -86,7 +87,8 @@ func (h *host) changeOriginations(ctx context.Context, node *inventory.Node, act
 	}
 	client := httpapi.NewClient(credentials, identity.AcceptAny)
 	defer client.Close()
-	originations, batchLength := slices.Clone(h.plans[node.ASN].singleOrigins), 1
+	originations := slices.Clone(h.plans[node.ASN].singleOrigins)
+	batchLength := 1
 	if action == actionWithdraw {
 		batchLength = 4096
 		for index := range originations {

@@ -62,7 +62,8 @@ func drawPlan(random *rand.Rand, originations []api.Origination, changedShare fl
 		prependCount uint8
 		variant      int
 	}
-	plan, changeCounts := &networkPlan{}, map[changeClass]int{}
+	plan := &networkPlan{}
+	changeCounts := map[changeClass]int{}
 	for _, origination := range originations {
 		if random.Float64() < SingleOriginShare {
 			plan.singleOrigins = append(plan.singleOrigins, origination)

@@ -59,7 +59,8 @@ func installPolicies(m *inventory.Inventory, node *inventory.Node) error {
 	}
 	var tagRules, prependRules []table
 	for variant := range VariantCount {
-		listName, communities := fmt.Sprint("ageing-", variant), []string{fmt.Sprint("64496:", 1+variant)}
+		listName := fmt.Sprint("ageing-", variant)
+		communities := []string{fmt.Sprint("64496:", 1+variant)}
 		appendValue(settings, "prefix_list", table{"name": listName, "files": []string{getListFileName(variant)}})
 		tagRules = append(tagRules, table{"prefix_list": listName, "add_communities": communities})
 		// The providers of one network differ in their counts, so some prefixes move to another provider.
@@ -77,7 +78,8 @@ func installPolicies(m *inventory.Inventory, node *inventory.Node) error {
 			appendValue(peer, "export_policies", exportPolicyName)
 		}
 	}
-	if text, err = toml.Marshal(settings); err != nil {
+	text, err = toml.Marshal(settings)
+	if err != nil {
 		return err
 	}
 	return durable.WriteFile(path, text, 0o640)

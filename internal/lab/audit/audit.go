@@ -42,7 +42,8 @@ func Run(ctx context.Context, m *inventory.Inventory, options Options) (*Report,
 	step := options.Progress.Start("Auditing", 3)
 	defer step.Abort()
 	a := &auditor{local: newLocalHost(m, m.Nodes), options: options}
-	if a.hosts = listRemoteHosts(m); len(a.hosts) <= 1 {
+	a.hosts = listRemoteHosts(m)
+	if len(a.hosts) <= 1 {
 		a.hosts = []host{a.local}
 	}
 	trace, err := a.traceCauses(ctx)
@@ -91,7 +92,8 @@ func (a *auditor) traceCauses(ctx context.Context) (*causeTrace, error) {
 		return nil, err
 	}
 	trace := &causeTrace{checkRequest: checkRequest{Evidence: evidence, AllSignatures: a.options.AllSignatures}}
-	if trace.history, err = a.local.newHistory(&trace.checkRequest); err != nil {
+	trace.history, err = a.local.newHistory(&trace.checkRequest)
+	if err != nil {
 		return nil, err
 	}
 	if trace.history.IsLabDown(time.Now()) {
@@ -127,12 +129,14 @@ func (a *auditor) evaluateCurrentState(ctx context.Context, trace *causeTrace) (
 		if err != nil {
 			return nil, 0, err
 		}
-		if findings = state.evaluateAgainst(trace); isClean(findings) {
+		findings = state.evaluateAgainst(trace)
+		if isClean(findings) {
 			return findings, len(state.tables), nil
 		}
 		// Only a later history knows the churn and the keys that came during the reads.
 		previousKeyCount := trace.history.CountKeys()
-		if trace, err = a.traceCauses(ctx); err != nil {
+		trace, err = a.traceCauses(ctx)
+		if err != nil {
 			return nil, 0, err
 		}
 		findings = state.evaluateAgainst(trace)
@@ -151,7 +155,8 @@ func (a *auditor) evaluateCurrentState(ctx context.Context, trace *causeTrace) (
 }
 
 func (a *auditor) readState(ctx context.Context, trace *causeTrace) (*labState, error) {
-	state, request := &labState{period: checker.Interval{Start: trace.getCutoffTime()}}, trace.newRequest(nil)
+	state := &labState{period: checker.Interval{Start: trace.getCutoffTime()}}
+	request := trace.newRequest(nil)
 	results, err := mapConcurrently(ctx, a.hosts, len(a.hosts), func(ctx context.Context, h host) (*tableResult, error) {
 		return h.evaluateTables(ctx, request)
 	})
@@ -159,7 +164,8 @@ func (a *auditor) readState(ctx context.Context, trace *causeTrace) (*labState, 
 		return nil, err
 	}
 	for _, result := range results {
-		state.parts, state.tables = append(state.parts, result.Findings), append(state.tables, result.Tables...)
+		state.parts = append(state.parts, result.Findings)
+		state.tables = append(state.tables, result.Tables...)
 	}
 	state.period.End = time.Now()
 	state.replicas, err = readReplicas(ctx, a.local.inventory, trace.history)
@@ -195,7 +201,8 @@ func mapConcurrently[Input, Output any](ctx context.Context, inputs []Input, lim
 	group.SetLimit(max(limit, 1))
 	for index, input := range inputs {
 		group.Go(func() (err error) {
-			if err = groupContext.Err(); err == nil {
+			err = groupContext.Err()
+			if err == nil {
 				outputs[index], err = transform(groupContext, input)
 			}
 			return err

@@ -63,7 +63,8 @@ func TestAuditOfLabOnTwoHosts(t *testing.T) {
 	if err := supervisor.NewClient(m).KillNodes(t.Context(), m.FindNode("router:r24")); err != nil {
 		t.Fatal(err)
 	}
-	if report = runAudit(1); !slices.ContainsFunc(report.Violations, func(v checker.Violation) bool { return v.Router == "r24" }) {
+	report = runAudit(1)
+	if !slices.ContainsFunc(report.Violations, func(v checker.Violation) bool { return v.Router == "r24" }) {
 		t.Errorf("expected a violation for the stopped router r24: %+v", report)
 	}
 }
@@ -95,7 +96,9 @@ func TestAuditDetectsLostRevocationBesideRecordedFault(t *testing.T) {
 
 func TestWithdrawalKeepsItsCauseWhenTheOriginsLogIsErased(t *testing.T) {
 	m := labtest.Start(t, "--topology", "../../../scenarios/topology", "--cycle", "10s")
-	origin, client, prefix := m.FindNode("router:r5"), supervisor.NewClient(m), netip.MustParsePrefix("10.3.0.0/24")
+	origin := m.FindNode("router:r5")
+	client := supervisor.NewClient(m)
+	prefix := netip.MustParsePrefix("10.3.0.0/24")
 	labtest.RunJSON(t, nil, "route", "withdraw", origin.Name, prefix.String(), "--lab", m.Directory)
 	require.Eventually(t, func() bool {
 		detail, err := m.FetchRoutes(t.Context(), m.FindNode("router:r4"), prefix)

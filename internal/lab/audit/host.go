@@ -176,7 +176,8 @@ func (h *localHost) evaluateTables(ctx context.Context, request *checkRequest) (
 	if err != nil {
 		return nil, err
 	}
-	verifier, cutoff := h.getVerifier(request), request.getCutoffTime()
+	verifier := h.getVerifier(request)
+	cutoff := request.getCutoffTime()
 	expectation := checker.NewExpectation(history, request.Activities, cutoff)
 	routers := slices.DeleteFunc(slices.Clone(h.routers), func(router *inventory.Node) bool { return history.IsImpaired(router, cutoff) })
 	parts, err := mapConcurrently(ctx, routers, runtime.GOMAXPROCS(0), func(ctx context.Context, router *inventory.Node) (tableResult, error) {

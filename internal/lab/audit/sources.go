@@ -84,7 +84,8 @@ func readReplicas(ctx context.Context, m *inventory.Inventory, history *checker.
 		update, err := client.Sync(ctx)
 		content := &checker.ReplicaContent{NodeID: replica.ID, Period: checker.Interval{Start: start, End: time.Now()}, Err: err}
 		if err == nil {
-			content.Position, content.Objects = update.Attestation.Position, client.GetObjects()
+			content.Position = update.Attestation.Position
+			content.Objects = client.GetObjects()
 		}
 		return content, nil
 	})

@@ -55,7 +55,8 @@ func buildScenario(ctx context.Context, m *inventory.Inventory) (*scenario.Scena
 	prefixes := make([][]api.Origination, len(m.Networks))
 	for index, network := range m.Networks {
 		var err error
-		if prefixes[index], err = m.ReadPrefixes(network); err != nil {
+		prefixes[index], err = m.ReadPrefixes(network)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -92,7 +93,10 @@ func buildForgery(ctx context.Context, m *inventory.Inventory, prefixes [][]api.
 			}
 			for _, route := range detail.Routes {
 				if !link.Internal && route.Peer == link.RouterA && route.State == "valid" && len(route.Hops) > maxHopCount {
-					maxHopCount, event.Sender, event.Receiver, event.Prefix = len(route.Hops), link.RouterA, link.RouterB, detail.Prefix
+					maxHopCount = len(route.Hops)
+					event.Sender = link.RouterA
+					event.Receiver = link.RouterB
+					event.Prefix = detail.Prefix
 				}
 			}
 		}
@@ -111,7 +115,8 @@ func buildChurn(m *inventory.Inventory, prefixes [][]api.Origination) scenario.E
 	event := scenario.Event{ID: "churn", Type: scenario.TypeRouteChurn}
 	for len(event.Updates) < churnUpdateCount {
 		network := random.IntN(len(prefixes))
-		prefix, asn := prefixes[network][1+random.IntN(len(prefixes[network])-1)].Prefix, m.Networks[network].ASN
+		prefix := prefixes[network][1+random.IntN(len(prefixes[network])-1)].Prefix
+		asn := m.Networks[network].ASN
 		startTime := float64(len(event.Updates)) * interval
 		event.Updates = append(event.Updates,
 			scenario.RouteUpdate{Time: startTime, Prefix: prefix, OriginASN: asn, Withdraw: true},

@@ -87,7 +87,8 @@ func (a *Announcement) ApplyMutation(mutation string, parameters Parameters) err
 	case FlipLastSignatureBit:
 		a.Path.Signatures[0][lastByte] ^= 1
 	case RemoveOriginHop:
-		a.Path.Hops, a.Path.Signatures = a.Path.Hops[:origin], a.Path.Signatures[:origin]
+		a.Path.Hops = a.Path.Hops[:origin]
+		a.Path.Signatures = a.Path.Signatures[:origin]
 		if origin == 0 {
 			a.set = nil // A packed path without hops would end the session.
 		}

@@ -58,7 +58,8 @@ func describeHop(hop bgpsec.Hop, digest [sha256.Size]byte, signature *p256.Signa
 
 // generateNetworkKeys returns a key for each of AS1 to AS4.
 func generateNetworkKeys(t *testing.T) (map[uint32]*Key, map[model.SKI]*ecdsa.PublicKey) {
-	keys, publicKeys := map[uint32]*Key{}, map[model.SKI]*ecdsa.PublicKey{}
+	keys := map[uint32]*Key{}
+	publicKeys := map[model.SKI]*ecdsa.PublicKey{}
 	for asn := uint32(1); asn <= 4; asn++ {
 		generated, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 		require.NoError(t, err)

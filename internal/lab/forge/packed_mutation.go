@@ -154,7 +154,8 @@ func (f *packedForger) moveOriginAttestation(mutation string) {
 	other := f.cloneAnnouncement()
 	switch mutation {
 	case AttestationOfOtherHop:
-		f.Path.Signatures[f.origin], f.bitmaps[f.origin] = f.Path.Signatures[0], f.bitmaps[0]
+		f.Path.Signatures[f.origin] = f.Path.Signatures[0]
+		f.bitmaps[f.origin] = f.bitmaps[0]
 		return
 	case AttestationOfOtherSet:
 		other.set = f.buildOtherSet()

@@ -36,7 +36,8 @@ func (m *Inventory) FetchStatus(ctx context.Context, node *Node) (record StatusR
 	if node.Role == identity.RoleRouter {
 		var status api.RouterStatus
 		err = m.Get(ctx, node, api.PathRouterStatus, &status)
-		record.ViewState, record.ValidRouteCount = status.View.State, status.Routes.Best.Valid+status.Routes.Received.Valid
+		record.ViewState = status.View.State
+		record.ValidRouteCount = status.Routes.Best.Valid + status.Routes.Received.Valid
 	} else {
 		var keys []api.Key
 		err = m.Get(ctx, node, api.PathKeys+"?"+api.QueryUnconfirmed, &keys)

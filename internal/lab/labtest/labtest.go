@@ -45,7 +45,8 @@ func BuildBinary(path string, flags ...string) error {
 // Main runs a package's tests and removes the binary that they built. Call it from TestMain.
 func Main(m *testing.M) {
 	var err error
-	if binaryDirectory, err = os.MkdirTemp("", "pathseal-test-"); err != nil {
+	binaryDirectory, err = os.MkdirTemp("", "pathseal-test-")
+	if err != nil {
 		panic(err)
 	}
 	defer func() { _ = os.RemoveAll(binaryDirectory) }()

@@ -63,7 +63,8 @@ func StartShell(t testing.TB, binary string) *Shell {
 	s := &Shell{t: t, Directory: t.TempDir(), AddressPrefix: reserveAddressPrefix(t)}
 	ctx, cancel := context.WithTimeout(t.Context(), shellTimeout)
 	bash := exec.CommandContext(ctx, "bash", "-eux")
-	bash.Dir, bash.Env = s.Directory, []string{"PATH=" + filepath.Dir(binary) + ":" + os.Getenv("PATH")}
+	bash.Dir = s.Directory
+	bash.Env = []string{"PATH=" + filepath.Dir(binary) + ":" + os.Getenv("PATH")}
 	bash.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	bash.Cancel = func() error { return syscall.Kill(-bash.Process.Pid, syscall.SIGKILL) }
 	// The process group also ends if the test process is killed, which closes this pipe.

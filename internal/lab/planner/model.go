@@ -63,12 +63,15 @@ type change struct {
 func newFabricModel(shape *topology.Topology, isLengthFirst bool) *fabricModel {
 	m := &fabricModel{classes: classifyPrefixes(shape.Networks)}
 	newSet := func() classSet { return make(classSet, (len(m.classes)+63)/64) }
-	networkIndexes, routerIndexes := map[uint32]int{}, map[string]int{}
+	networkIndexes := map[uint32]int{}
+	routerIndexes := map[string]int{}
 	for index, n := range shape.Networks {
-		networkIndexes[n.ASN], m.networks = index, append(m.networks, network{signed: newSet()})
+		networkIndexes[n.ASN] = index
+		m.networks = append(m.networks, network{signed: newSet()})
 	}
 	for index, r := range shape.Routers {
-		routerIndexes[r.Name], m.routers = index, append(m.routers, router{network: networkIndexes[r.ASN]})
+		routerIndexes[r.Name] = index
+		m.routers = append(m.routers, router{network: networkIndexes[r.ASN]})
 		m.networks[networkIndexes[r.ASN]].routerCount++
 	}
 	preferences := map[[2]int]preference{}
@@ -108,7 +111,8 @@ func newFabricModel(shape *topology.Topology, isLengthFirst bool) *fabricModel {
 
 // setSigning updates the counts of signing routers and signed sessions.
 func (m *fabricModel) setSigning(index int, isSigning bool) {
-	r, increment := &m.routers[index], -1
+	r := &m.routers[index]
+	increment := -1
 	if isSigning {
 		increment = 1
 	}
@@ -174,7 +178,8 @@ func (m *fabricModel) evaluateUpgrade(indexes []int) (gain int) {
 		m.networks[c.network].signed[c.wordIndex] &^= c.word
 		m.networks[c.network].signedPrefixCount -= c.prefixCount
 	}
-	gain, m.signedRouteCount = m.signedRouteCount-previousCount, previousCount
+	gain = m.signedRouteCount - previousCount
+	m.signedRouteCount = previousCount
 	return gain
 }
 

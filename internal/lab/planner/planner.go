@@ -117,7 +117,8 @@ func (m *fabricModel) selectUpgrade(maxRouterCount int, gainsPerRouter map[strin
 		gain := m.evaluateUpgrade(indexes)
 		gainsPerRouter[key] = gain / len(indexes)
 		if gain*max(len(best), 1) > bestGain*len(indexes) {
-			best, bestGain = indexes, gain
+			best = indexes
+			bestGain = gain
 		}
 	}
 	return best, bestGain
@@ -154,7 +155,8 @@ func (m *fabricModel) visitProviderChains(networkIndex int, visit func(indexes [
 			for _, ends := range a.sessions {
 				chain := m.addLegacyRouters(chains[queue[0]], ends[:]...)
 				if previous, found := chains[a.receiver]; !found || len(chain) < len(previous) {
-					chains[a.receiver], queue = chain, append(queue, a.receiver)
+					chains[a.receiver] = chain
+					queue = append(queue, a.receiver)
 				}
 			}
 		}

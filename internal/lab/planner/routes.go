@@ -54,7 +54,8 @@ func classifyPrefixes(networks []topology.Network) (classes []prefixClass) {
 		}
 		index, found := classIndexes[string(key)]
 		if !found {
-			index, classes = len(classes), append(classes, prefixClass{origins: origins})
+			index = len(classes)
+			classes = append(classes, prefixClass{origins: origins})
 			classIndexes[string(key)] = index
 		}
 		classes[index].prefixCount++
@@ -75,13 +76,16 @@ func (m *fabricModel) computeRoutes(origins []origin) []bestRoute {
 	routes := slices.Repeat([]bestRoute{{preference: preferenceUnreachable}}, len(m.networks))
 	var queue []int
 	for _, o := range origins {
-		routes[o.network], queue = bestRoute{preferenceOwn, o.prependCount}, append(queue, o.network)
+		routes[o.network] = bestRoute{preferenceOwn, o.prependCount}
+		queue = append(queue, o.network)
 	}
 	for ; len(queue) > 0; queue = queue[1:] {
 		for _, a := range m.networks[queue[0]].adjacencies {
-			offered, current := a.extendRoute(routes[queue[0]]), routes[a.receiver]
+			offered := a.extendRoute(routes[queue[0]])
+			current := routes[a.receiver]
 			if cmp.Or(cmp.Compare(offered.preference, current.preference), cmp.Compare(offered.length, current.length)) < 0 {
-				routes[a.receiver], queue = offered, append(queue, a.receiver)
+				routes[a.receiver] = offered
+				queue = append(queue, a.receiver)
 			}
 		}
 	}
@@ -103,7 +107,8 @@ func (m *fabricModel) addRoutes(classIndex int, isLengthFirst bool) {
 			m.learnedRouteCount += class.prefixCount * network.routerCount
 		}
 		for _, a := range network.adjacencies {
-			offered, best := a.extendRoute(route), routes[a.receiver]
+			offered := a.extendRoute(route)
+			best := routes[a.receiver]
 			if offered.preference != preferenceUnreachable && offered.preference == best.preference && (!isLengthFirst || offered.length == best.length) {
 				a.eligible.add(classIndex)
 			}

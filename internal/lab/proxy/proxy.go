@@ -189,7 +189,8 @@ func (p *proxy) forwardStream(ctx context.Context, source, destination *net.TCPC
 		defer t.stream.CompareAndSwap(stream, nil)
 		write = stream.writeWholeMessages
 	}
-	buffer, filledCount := make([]byte, minBufferBytes), 0
+	buffer := make([]byte, minBufferBytes)
+	filledCount := 0
 	for {
 		readCount, err := source.Read(buffer[filledCount:])
 		if !p.waitUntilUnblocked(ctx, nil) {

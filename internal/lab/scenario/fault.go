@@ -60,6 +60,7 @@ func (r *runner) recordFault(record inventory.FaultRecord, run func() error) err
 	r.activeFaultCount.Add(1)
 	defer r.activeFaultCount.Add(-1)
 	err := run()
-	record.Phase, record.Time = inventory.FaultEnd, time.Now()
+	record.Phase = inventory.FaultEnd
+	record.Time = time.Now()
 	return errors.Join(err, r.lab.AppendFault(record))
 }

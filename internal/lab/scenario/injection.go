@@ -26,10 +26,12 @@ type injection struct {
 
 func (r *runner) planInjection(e *eventRun) (err error) {
 	in := &injection{runner: r, event: e}
-	if in.sender, err = r.getRouter(e.Sender); err != nil {
+	in.sender, err = r.getRouter(e.Sender)
+	if err != nil {
 		return err
 	}
-	if in.receiver, err = r.getRouter(e.Receiver); err != nil {
+	in.receiver, err = r.getRouter(e.Receiver)
+	if err != nil {
 		return err
 	}
 	e.Sender, e.Receiver = in.sender.Name, in.receiver.Name
@@ -122,7 +124,8 @@ func (in *injection) forgeMessage(ctx context.Context) error {
 	}
 	// An attacker with an unsigned route can invent signatures for it, or alter its plain AS_PATH.
 	staysUnsigned := !announcement.IsSigned && in.event.Expected == ExpectedUnsigned
-	if err = announcement.ApplyMutation(in.event.Mutation, parameters); err == nil {
+	err = announcement.ApplyMutation(in.event.Mutation, parameters)
+	if err == nil {
 		announcement.IsSigned = announcement.IsSigned && !staysUnsigned
 		in.message, err = announcement.EncodeMessage()
 	}

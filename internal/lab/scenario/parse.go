@@ -38,7 +38,8 @@ func parseScenario(path string, text []byte) (*Scenario, []string, error) {
 		return nil, nil, config.NewFileError(path, fmt.Errorf("%d events exceed the limit of %d", len(document.Events), MaxEventCount))
 	}
 	s := &document.Scenario
-	s.file, s.Events = path, make([]Event, len(document.Events))
+	s.file = path
+	s.Events = make([]Event, len(document.Events))
 	for index, encoded := range document.Events {
 		var preceding []byte
 		preceding, text, _ = bytes.Cut(text, encoded)

@@ -84,13 +84,15 @@ func (g *generator) drawRollovers(count int) []Event {
 		event.At = float64(index*randomStartCycles) / float64(count)
 		phase := PhaseFinished
 		if g.random.IntN(5) == 0 {
-			event.Type, event.AllKeys = TypeEmergencyRollover, g.random.IntN(3) == 0
+			event.Type = TypeEmergencyRollover
+			event.AllKeys = g.random.IntN(3) == 0
 			phase = drawElement(g, PhaseSigningSwitched, PhaseRevocationAcknowledged, PhaseFinished)
 		}
 		if previous := previousIDs[event.Router]; previous != "" {
 			event.After = &Dependency{Event: previous, Phase: phase, OrFinished: true}
 		}
-		previousIDs[event.Router], events[index] = event.ID, event
+		previousIDs[event.Router] = event.ID
+		events[index] = event
 	}
 	return events
 }
@@ -100,7 +102,8 @@ func (g *generator) drawChurn() Event {
 	for range churnPrefixCount {
 		announcement := drawElement(g, g.routes...)
 		withdrawal := announcement
-		withdrawal.Time, withdrawal.Withdraw = g.drawCycles(randomStartCycles), true
+		withdrawal.Time = g.drawCycles(randomStartCycles)
+		withdrawal.Withdraw = true
 		announcement.Time = withdrawal.Time + g.drawCycles(1)
 		event.Updates = append(event.Updates, withdrawal, announcement)
 	}
@@ -123,7 +126,8 @@ func (g *generator) drawFault(rollovers []Event) Event {
 	switch event.Type = drawElement(g, TypeCrash, TypeCrash, TypeCrash, TypePause, TypePartition, TypePartition, TypeCacheStaleness, TypeForgedUpdate); event.Type {
 	case TypeCrash:
 		event.Node = node.ID
-		if event.Disk = g.drawDisk(node); event.Disk == DiskRestored {
+		event.Disk = g.drawDisk(node)
+		if event.Disk == DiskRestored {
 			event.BackupAt = min(g.drawCycles(event.At), event.At)
 		}
 	case TypePause:
@@ -150,7 +154,8 @@ func (g *generator) drawFault(rollovers []Event) Event {
 func (g *generator) drawDisk(node *inventory.Node) string {
 	disk := drawElement(g, DiskIntact, DiskWiped, DiskRestored)
 	if node.Role == identity.RoleRepo && disk != DiskIntact {
-		if g.damagedReplicaCount++; g.damagedReplicaCount > maxDamagedReplicas {
+		g.damagedReplicaCount++
+		if g.damagedReplicaCount > maxDamagedReplicas {
 			return DiskIntact
 		}
 	}
@@ -165,7 +170,8 @@ func (g *generator) drawInjection(event *Event) {
 	}
 	event.Prefix = drawElement(g, g.routes...).Prefix
 	if g.random.IntN(4) == 0 {
-		event.Type, event.CapturedAt = TypeReplayedUpdate, min(g.drawCycles(event.At), event.At)
+		event.Type = TypeReplayedUpdate
+		event.CapturedAt = min(g.drawCycles(event.At), event.At)
 	} else if event.Mutation = drawElement(g, forge.Mutations...); event.Mutation == forge.StripSignatures {
 		// The receiver rejects the route if its own network is the origin.
 		event.Expected = ExpectedUnspecified

@@ -90,7 +90,8 @@ func (r *runner) recoverLongestLog(replicas []*inventory.Node) error {
 		}
 		if source == nil || cmp.Or(cmp.Compare(status.Epoch, longest.Epoch),
 			cmp.Compare(status.LastLogTerm, longest.LastLogTerm), cmp.Compare(status.LastLogIndex, longest.LastLogIndex)) > 0 {
-			source, longest = settings, status
+			source = settings
+			longest = status
 		}
 	}
 	return repo.Recover(source, nil)

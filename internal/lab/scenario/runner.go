@@ -110,7 +110,8 @@ func newRunner(ctx context.Context, lab *inventory.Inventory, s *Scenario, repor
 		for _, phase := range allPhases {
 			e.reached[phase] = make(chan struct{})
 		}
-		r.events, r.eventsByID[e.ID] = append(r.events, e), e
+		r.events = append(r.events, e)
+		r.eventsByID[e.ID] = e
 		if err := r.planEvent(e); err != nil {
 			return nil, s.newEventError(e.Event, err)
 		}
@@ -161,7 +162,8 @@ func (r *runner) runEvents(ctx context.Context) error {
 		if e.prepare != nil {
 			tasks.Go(func() {
 				defer close(e.prepared)
-				if e.prepareErr = sleepUntil(ctx, r.getTime(e.prepareAt)); e.prepareErr == nil {
+				e.prepareErr = sleepUntil(ctx, r.getTime(e.prepareAt))
+				if e.prepareErr == nil {
 					e.prepareErr = e.prepare(ctx)
 				}
 			})

@@ -86,7 +86,8 @@ func (e *Event) validateInjection() error {
 	var err error
 	switch {
 	case e.Type == TypeReplayedUpdate:
-		e.Expected, err = cmp.Or(e.Expected, ExpectedUnspecified), e.checkEarlierTime("captured_at", e.CapturedAt)
+		e.Expected = cmp.Or(e.Expected, ExpectedUnspecified)
+		err = e.checkEarlierTime("captured_at", e.CapturedAt)
 	case e.Mutation == forge.StripSignatures:
 		e.Expected = cmp.Or(e.Expected, ExpectedUnsigned)
 	case e.Mutation == forge.ResignAbsentRoute:
@@ -112,7 +113,8 @@ func (e *Event) validateDependency(eventsByID map[string]*Event) error {
 	if e.After == nil {
 		return nil
 	}
-	other, phases := eventsByID[e.After.Event], allPhases
+	other := eventsByID[e.After.Event]
+	phases := allPhases
 	if other == nil {
 		return fmt.Errorf("after.event %q is not the id of an event", e.After.Event)
 	}

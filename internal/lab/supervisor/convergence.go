@@ -41,7 +41,8 @@ func (c *Client) getRecentStatus(ctx context.Context, maxAge time.Duration) Stat
 	status := make(Status, len(c.inventory.Nodes))
 	for index, node := range c.inventory.Nodes {
 		if remaining := answers[node.SupervisorIndex]; len(remaining) > 0 {
-			status[index], answers[node.SupervisorIndex] = remaining[0], remaining[1:]
+			status[index] = remaining[0]
+			answers[node.SupervisorIndex] = remaining[1:]
 		} else {
 			status[index] = NodeStatus{ID: node.ID, State: StateUnknown, Error: fmt.Sprint(failures[node.SupervisorIndex])}
 		}
@@ -169,7 +170,8 @@ func (c *Client) WaitUntil(ctx context.Context, options WaitOptions) (Status, er
 	interval := max(minPollInterval, time.Duration(len(c.inventory.Nodes))*pollIntervalPerNode)
 	var conditions []string
 	var updateCount uint64
-	minConditionCount, progressTime := math.MaxInt, time.Now()
+	minConditionCount := math.MaxInt
+	progressTime := time.Now()
 	for maxAge := time.Duration(0); ; maxAge = interval / 2 {
 		status := c.getRecentStatus(ctx, maxAge)
 		if ctx.Err() != nil {
@@ -178,11 +180,14 @@ func (c *Client) WaitUntil(ctx context.Context, options WaitOptions) (Status, er
 		if err := status.CheckExits(); err != nil {
 			return status, err
 		}
-		if conditions = options.ListUnmetConditions(status); len(conditions) == 0 {
+		conditions = options.ListUnmetConditions(status)
+		if len(conditions) == 0 {
 			return status, nil
 		}
 		if count := status.SumCounters().UpdatesReceived; count != updateCount || len(conditions) < minConditionCount {
-			updateCount, minConditionCount, progressTime = count, len(conditions), time.Now()
+			updateCount = count
+			minConditionCount = len(conditions)
+			progressTime = time.Now()
 		} else if time.Since(progressTime) > timeout {
 			return status, fmt.Errorf("the lab made no progress for %s%s", timeout, FormatConditions(conditions))
 		}
@@ -198,7 +203,8 @@ func (c *Client) WaitUntil(ctx context.Context, options WaitOptions) (Status, er
 func NewConvergenceCheck() func(Status) []string {
 	var previous *api.RouterCounters
 	return func(status Status) []string {
-		conditions, counters := status.ListUnmetConditions(), status.SumCounters()
+		conditions := status.ListUnmetConditions()
+		counters := status.SumCounters()
 		if len(conditions) == 0 && (previous == nil || *previous != counters) {
 			conditions = []string{"routers are exchanging UPDATEs"}
 		}

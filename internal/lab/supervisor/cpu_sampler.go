@@ -57,7 +57,8 @@ func (s *supervisor) takeCPUSamples(*http.Request, operation) (CPUSamples, error
 	}
 	s.addCPUSamples()
 	result := CPUSamples{Routers: s.cpu.samples, CoreCount: runtime.GOMAXPROCS(0)}
-	s.cpu.samples, s.cpu.fetchTime = map[string][]CPUSample{}, time.Now()
+	s.cpu.samples = map[string][]CPUSample{}
+	s.cpu.fetchTime = time.Now()
 	return result, nil
 }
 

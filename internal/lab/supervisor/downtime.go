@@ -52,7 +52,9 @@ func openDowntimeLog(m *inventory.Inventory, index int, nodeIDs []string) (*down
 
 func (l *downtimeLog) appendRecord(faultType, phase string, instant time.Time) error {
 	record := l.template
-	record.Type, record.Phase, record.Time = faultType, phase, instant
+	record.Type = faultType
+	record.Phase = phase
+	record.Time = instant
 	return l.inventory.AppendFault(record)
 }
 

@@ -48,10 +48,13 @@ func Launch(ctx context.Context, executable string, m *inventory.Inventory, inde
 	}
 	defer func() { _ = logFile.Close() }()
 	child := exec.Command(executable, "lab", "supervise", m.Directory, "--index", strconv.Itoa(index))
-	child.Stdout, child.Stderr, child.Dir = logFile, logFile, m.Directory
+	child.Stdout = logFile
+	child.Stderr = logFile
+	child.Dir = m.Directory
 	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	handle := &Handle{exited: make(chan struct{})}
-	if handle.input, err = child.StdinPipe(); err != nil {
+	handle.input, err = child.StdinPipe()
+	if err != nil {
 		return nil, err
 	}
 	if err := child.Start(); err != nil {

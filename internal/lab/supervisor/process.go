@@ -157,7 +157,8 @@ func (t *processTable) reapChild() bool {
 		delete(t.byPID, pid)
 		child.pid, child.state = 0, StateStopped
 		if !child.isStopping {
-			child.state, child.exitReason = StateExited, fmt.Sprintf("exit code %d", status.ExitStatus())
+			child.state = StateExited
+			child.exitReason = fmt.Sprintf("exit code %d", status.ExitStatus())
 			if status.Signaled() {
 				child.exitReason = "signal: " + status.Signal().String()
 			}

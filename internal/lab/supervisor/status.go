@@ -60,7 +60,8 @@ func (s *supervisor) getStatuses(ctx context.Context, maxAge time.Duration) []No
 	if s.statuses.startTime.After(oldestStartTime) {
 		return s.statuses.nodes
 	}
-	startTime, statuses := time.Now(), make([]NodeStatus, len(s.nodes))
+	startTime := time.Now()
+	statuses := make([]NodeStatus, len(s.nodes))
 	var group errgroup.Group
 	group.SetLimit(requestConcurrency)
 	for index, node := range s.nodes {

@@ -89,7 +89,8 @@ func Run(ctx context.Context, directory string, index int, options Options) erro
 	ctx, s.shutDown = context.WithCancel(ctx)
 	defer s.shutDown()
 	go s.watchOwner()
-	if s.proxies, err = proxy.Listen(s.listConnections()); err != nil {
+	s.proxies, err = proxy.Listen(s.listConnections())
+	if err != nil {
 		return err
 	}
 	defer s.proxies.Close()
@@ -98,7 +99,8 @@ func Run(ctx context.Context, directory string, index int, options Options) erro
 		return err
 	}
 	ids := listNodeIDs(s.nodes)
-	if s.downtime, err = openDowntimeLog(m, index, ids); err != nil {
+	s.downtime, err = openDowntimeLog(m, index, ids)
+	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	go s.downtime.writeHeartbeats(ctx)

@@ -4,7 +4,8 @@ package topology
 // It assumes one copy of the island's prefixes from each signing provider, and one from each
 // iBGP peer that has such a provider.
 func (t *Topology) EstimateSignedRoutes() map[string]int {
-	signerASNs, isProviderOf := map[string]uint32{}, map[[2]uint32]bool{}
+	signerASNs := map[string]uint32{}
+	isProviderOf := map[[2]uint32]bool{}
 	for _, router := range t.Routers {
 		if router.Signing {
 			signerASNs[router.Name] = router.ASN
@@ -13,7 +14,8 @@ func (t *Topology) EstimateSignedRoutes() map[string]int {
 	for _, relationship := range t.Relationships {
 		isProviderOf[[2]uint32{relationship.A, relationship.B}] = !relationship.Peering
 	}
-	neighbours, providerCounts := map[uint32][]uint32{}, map[string]int{}
+	neighbours := map[uint32][]uint32{}
+	providerCounts := map[string]int{}
 	for _, link := range t.Links {
 		for _, ends := range [][2]string{{link.RouterA, link.RouterB}, {link.RouterB, link.RouterA}} {
 			if sender, receiver := signerASNs[ends[0]], signerASNs[ends[1]]; sender != 0 && receiver != 0 {
@@ -28,7 +30,8 @@ func (t *Topology) EstimateSignedRoutes() map[string]int {
 	for name := range providerCounts {
 		upstreamRouterCounts[signerASNs[name]]++
 	}
-	prefixCounts, routeCounts := t.countIslandPrefixes(neighbours), map[string]int{}
+	prefixCounts := t.countIslandPrefixes(neighbours)
+	routeCounts := map[string]int{}
 	for name, asn := range signerASNs {
 		copyCount := providerCounts[name] + upstreamRouterCounts[asn] - min(providerCounts[name], 1)
 		routeCounts[name] = max(copyCount, 1) * prefixCounts[asn]
@@ -43,7 +46,8 @@ func (t *Topology) countIslandPrefixes(neighbours map[uint32][]uint32) map[uint3
 	for _, network := range t.Networks {
 		for queue := []uint32{network.ASN}; len(queue) > 0; queue = queue[1:] {
 			if asn := queue[0]; islands[asn] == 0 {
-				islands[asn], queue = network.ASN, append(queue, neighbours[asn]...)
+				islands[asn] = network.ASN
+				queue = append(queue, neighbours[asn]...)
 			}
 		}
 		totals[islands[network.ASN]] += len(network.Prefixes)

@@ -24,7 +24,8 @@ func (g *graph) addRelationship(first, second int, isPeering bool) {
 	if isPeering {
 		g.peers[first], g.peers[second] = append(g.peers[first], second), append(g.peers[second], first)
 	} else {
-		g.customers[first], g.providers[second] = append(g.customers[first], second), append(g.providers[second], first)
+		g.customers[first] = append(g.customers[first], second)
+		g.providers[second] = append(g.providers[second], first)
 	}
 }
 

@@ -159,7 +159,8 @@ func (l *loader) addRelationship(lineNumber int, line string) error {
 	if err := cmp.Or(firstErr, secondErr); err != nil {
 		return err
 	}
-	pair, relationship := sortPair(first, second), inventory.Relationship{A: first, B: second}
+	pair := sortPair(first, second)
+	relationship := inventory.Relationship{A: first, B: second}
 	switch kind := strings.TrimSpace(fields[2]); {
 	case first == second:
 		return fmt.Errorf("AS%d has a relationship with itself", first)

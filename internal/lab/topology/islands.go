@@ -19,7 +19,9 @@ func (g *generator) drawIslands() bool {
 	}
 	g.signingCounts = make([]int, len(g.routerCounts))
 	islands := make([]int, len(g.routerCounts)) // the island number of each network, or 0
-	island, remainingCount, hasMixedNetwork := 1, g.signingRouterCount, false
+	island := 1
+	remainingCount := g.signingRouterCount
+	hasMixedNetwork := false
 
 	addNetwork := func(network int) {
 		count := g.routerCounts[network]
@@ -58,7 +60,8 @@ func (g *generator) drawIslands() bool {
 	for network := range g.tierSizes[0] {
 		addNetwork(network)
 	}
-	hasCoreCustomer, hasSecondIsland := growIsland(int((1-coreIslandShare)*float64(g.signingRouterCount))), false
+	hasCoreCustomer := growIsland(int((1 - coreIslandShare) * float64(g.signingRouterCount)))
+	hasSecondIsland := false
 	for island++; remainingCount > 0; island++ {
 		network := drawCandidate(func(int) bool { return true })
 		if network < 0 {

@@ -57,14 +57,16 @@ func assignPrefixes(random *rand.Rand, networks []Network, shares []float64, pre
 	ipv6 := &addressAllocator{blockBits: 44, next: 0x3fff << 48}
 	minCount := min(1, prefixCount/len(networks))
 	sharedCount := prefixCount - minCount*len(networks)
-	cumulativeShare, assignedCount := 0.0, 0
+	cumulativeShare := 0.0
+	assignedCount := 0
 	for index := range networks {
 		cumulativeShare += shares[index]
 		count := int(math.Round(cumulativeShare*float64(sharedCount))) - assignedCount
 		assignedCount += count
 		networks[index].Prefixes = make([]api.Origination, minCount+count)
 		for prefixIndex := range networks[index].Prefixes {
-			allocator, origination := ipv4, &networks[index].Prefixes[prefixIndex]
+			allocator := ipv4
+			origination := &networks[index].Prefixes[prefixIndex]
 			if random.Float64() < ipv6Share {
 				allocator = ipv6
 			}
@@ -78,9 +80,11 @@ func assignPrefixes(random *rand.Rand, networks []Network, shares []float64, pre
 
 // drawIndex returns an index with probability proportional to its weight, or -1 if all are zero.
 func drawIndex(random *rand.Rand, weights []float64) int {
-	chosen, total := -1, 0.0
+	chosen := -1
+	total := 0.0
 	for index, weight := range weights {
-		if total += weight; weight > 0 && random.Float64()*total < weight {
+		total += weight
+		if weight > 0 && random.Float64()*total < weight {
 			chosen = index
 		}
 	}

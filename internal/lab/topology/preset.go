@@ -172,7 +172,9 @@ func (g *generator) hasAlternativePaths() bool {
 // Remote networks tend to rank higher, because a small graph would otherwise have few long paths.
 func (g *generator) drawPrefixShares() []float64 {
 	count := len(g.topology.Networks)
-	scores, ranking, total := make([]float64, count), g.random.Perm(count), 0.0
+	scores := make([]float64, count)
+	ranking := g.random.Perm(count)
+	total := 0.0
 	for network := range count {
 		scores[network] = g.computeOriginPathShare(network) + g.random.Float64()/2
 		total += 1 / float64(network+1)

@@ -18,7 +18,8 @@ func generateTopology(t *testing.T, name string, seed uint64, prefixCount int) *
 
 // buildLinkedGraph returns the relationships of a preset that have a BGP session.
 func buildLinkedGraph(topology *Topology) *graph {
-	asns, isLinked := map[string]uint32{}, map[[2]uint32]bool{}
+	asns := map[string]uint32{}
+	isLinked := map[[2]uint32]bool{}
 	for _, router := range topology.Routers {
 		asns[router.Name] = router.ASN
 	}

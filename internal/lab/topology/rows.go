@@ -84,7 +84,8 @@ func parseHeader(line string, columns []string) *csvHeader {
 
 func splitCSVLine(line string, delimiter rune) ([]string, error) {
 	reader := csv.NewReader(strings.NewReader(strings.TrimRight(line, " ")))
-	reader.Comma, reader.TrimLeadingSpace = delimiter, delimiter != '\t'
+	reader.Comma = delimiter
+	reader.TrimLeadingSpace = delimiter != '\t'
 	fields, err := reader.Read()
 	if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
 		return nil, fmt.Errorf("column %d: %w", parseError.Column, parseError.Err)

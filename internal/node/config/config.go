@@ -52,7 +52,8 @@ func convertDecodeError(path string, err error) error {
 		line, _ := first.Position()
 		return &InputError{File: path, Line: line, Err: fmt.Errorf("unknown key %q", strings.Join(first.Key(), "."))}
 	}
-	line, cause := 0, strings.TrimPrefix(err.Error(), "toml: ")
+	line := 0
+	cause := strings.TrimPrefix(err.Error(), "toml: ")
 	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ = decodeError.Position()
 		if key := decodeError.Key(); len(key) > 0 {

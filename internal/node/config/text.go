@@ -79,7 +79,8 @@ func ScanLines(path string, visit func(lineNumber int, line string) error) error
 		return err
 	}
 	defer func() { _ = reader.Close() }()
-	scanner, lineNumber := bufio.NewScanner(reader), 1
+	scanner := bufio.NewScanner(reader)
+	lineNumber := 1
 	scanner.Buffer(nil, MaxLineBytes)
 	scanner.Split(splitLine)
 	for ; scanner.Scan(); lineNumber++ {

@@ -22,7 +22,8 @@ func checkValue(field reflect.StructField, value *unstable.Node) error {
 	if field.Type.Kind() == reflect.Interface {
 		return nil
 	}
-	option, text := field.Tag.Get("config"), string(value.Data)
+	option := field.Tag.Get("config")
+	text := string(value.Data)
 	isZero := false
 	switch value.Kind {
 	case unstable.Array:

@@ -42,7 +42,8 @@ func (d *Daemon) checkCredentialExpiry() {
 	if err := d.Credentials.RetainFileRevocations(); err != nil {
 		d.Logger.Warn("the revocations of ca_file are not stored", "error", err)
 	}
-	expiry, revocation := d.Credentials.Expiry(), d.Credentials.CheckOwnRevocation()
+	expiry := d.Credentials.Expiry()
+	revocation := d.Credentials.CheckOwnRevocation()
 	d.Alarms.Set(time.Until(expiry) < expiryWarningPeriod, "tls_certificate_expiring", SeverityWarning,
 		"TLS certificate expires at "+expiry.UTC().Format(time.RFC3339))
 	d.Alarms.Set(revocation != nil, "tls_credentials_revoked", SeverityCritical,

@@ -66,12 +66,14 @@ func New(role identity.Role, settings Common) (*Daemon, error) {
 	}
 	d := &Daemon{Name: cmp.Or(settings.Name, string(role)), role: role, settings: settings, startTime: time.Now()}
 	if !settings.TLS.IsZero() {
-		if d.Credentials, err = LoadCredentials(role, settings.TLS); err != nil {
+		d.Credentials, err = LoadCredentials(role, settings.TLS)
+		if err != nil {
 			return nil, err
 		}
 		d.Name = cmp.Or(settings.Name, d.Credentials.Identity().Name)
 	}
-	if d.lock, err = durable.LockDirectory(settings.DataDirectory.String()); err != nil {
+	d.lock, err = durable.LockDirectory(settings.DataDirectory.String())
+	if err != nil {
 		return nil, err
 	}
 	if err := d.loadTrustUpdates(); err != nil {

@@ -13,7 +13,8 @@ import (
 func TestBlockedLogOutputDropsAndCountsLinesWithoutBlocking(t *testing.T) {
 	const lineSize, lineCount = 1024, 3 * maxQueuedLogBytes / 1024
 	reader, writer := io.Pipe()
-	queue, reported := newLogQueue(writer), make(chan uint64, 1)
+	queue := newLogQueue(writer)
+	reported := make(chan uint64, 1)
 	go queue.run(func(count uint64) { reported <- count })
 	for number := range lineCount {
 		_, err := fmt.Fprintf(queue, "%0*d\n", lineSize-1, number)
@@ -22,7 +23,8 @@ func TestBlockedLogOutputDropsAndCountsLinesWithoutBlocking(t *testing.T) {
 	droppedCount := queue.droppedCount.Load()
 	require.GreaterOrEqual(t, droppedCount, uint64(lineCount/3))
 
-	lines, previous := bufio.NewScanner(reader), ""
+	lines := bufio.NewScanner(reader)
+	previous := ""
 	for range lineCount - droppedCount {
 		require.True(t, lines.Scan())
 		require.Len(t, lines.Text(), lineSize-1)

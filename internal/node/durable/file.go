@@ -45,7 +45,8 @@ func installFile(path string, source io.Reader, mode fs.FileMode, install func(t
 		return fmt.Errorf("write %s: %w", path, errors.Unwrap(err))
 	}
 	_, err = io.Copy(file, source)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
+	err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close())
+	if err == nil {
 		err = install(file.Name(), path)
 	}
 	if err != nil {

@@ -62,7 +62,8 @@ type progressReader struct {
 
 func (r *progressReader) Read(buffer []byte) (int, error) {
 	count, err := r.body.Read(buffer)
-	if r.byteCount += count; r.byteCount >= progressBytes {
+	r.byteCount += count
+	if r.byteCount >= progressBytes {
 		r.byteCount = 0
 		notify.Send(r.progress)
 	}
@@ -95,8 +96,10 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	outcomes, progress := make(chan outcome[Result], replicaCount), make(chan struct{}, 1)
-	firstIndex, startedCount := int(group.preferredIndex.Load()), 0
+	outcomes := make(chan outcome[Result], replicaCount)
+	progress := make(chan struct{}, 1)
+	firstIndex := int(group.preferredIndex.Load())
+	startedCount := 0
 	startAttempt := func() bool {
 		if startedCount == replicaCount {
 			return false

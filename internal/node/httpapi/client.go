@@ -60,7 +60,8 @@ func (t *renewingTransport) getCurrent() *http.Transport {
 	defer t.mutex.Unlock()
 	if certificate := t.credentials.GetCertificate(); !bytes.Equal(certificate, t.certificate) {
 		t.current.CloseIdleConnections()
-		t.certificate, t.current = certificate, t.current.Clone()
+		t.certificate = certificate
+		t.current = t.current.Clone()
 	}
 	return t.current
 }

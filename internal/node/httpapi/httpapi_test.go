@@ -20,7 +20,8 @@ func startServer(t *testing.T, credentials *identity.Credentials) (*Mux, string)
 	if err != nil {
 		t.Fatal(err)
 	}
-	mux, result := NewMux(credentials), make(chan error)
+	mux := NewMux(credentials)
+	result := make(chan error)
 	go func() {
 		result <- Serve(t.Context(), tls.NewListener(listener, credentials.NewServerConfig(false)), mux, slog.Default())
 	}()

@@ -123,7 +123,8 @@ func (c *Credentials) getMaterial() *keyMaterial {
 // setMaterial requires c.mutex.
 func (c *Credentials) setMaterial(material *keyMaterial) {
 	close(c.changed)
-	c.current, c.changed = material, make(chan struct{})
+	c.current = material
+	c.changed = make(chan struct{})
 }
 
 // WatchTrust returns a channel that closes when the credentials or the revocations next change.

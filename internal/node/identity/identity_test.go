@@ -104,7 +104,8 @@ func TestMemberCannotCertifyOtherNames(t *testing.T) {
 
 func TestSignatureBindsMessageAndSigner(t *testing.T) {
 	root, member := createAuthorities()
-	repo, router := testutil.Must(root.IssueCredentials(RoleRepo, "0")), testutil.Must(member.IssueCredentials(RoleRouter, "r1"))
+	repo := testutil.Must(root.IssueCredentials(RoleRepo, "0"))
+	router := testutil.Must(member.IssueCredentials(RoleRouter, "r1"))
 	signature, chain, err := repo.Sign([]byte("serial 7"))
 	if err != nil {
 		t.Fatal(err)

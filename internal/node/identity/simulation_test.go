@@ -62,7 +62,8 @@ func TestNoTakeoverOrRestoreBringsBackACredentialOrARoot(t *testing.T) {
 
 func (s *trustSimulation) runRandomStep() {
 	index := s.random.IntN(len(s.hosts))
-	host, name := s.hosts[index], fmt.Sprint("operator", s.random.IntN(2))
+	host := s.hosts[index]
+	name := fmt.Sprint("operator", s.random.IntN(2))
 	switch choice := s.random.IntN(14); {
 	case choice < 3:
 		s.issued = append(s.issued, testutil.Must(host.IssueCredentials(RoleOperator, name)))

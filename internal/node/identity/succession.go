@@ -140,7 +140,9 @@ func (a *Authority) ReplaceRoot() error {
 	if err != nil {
 		return err
 	}
-	a.key, a.certificate, a.previousSecrets = next.key, next.certificate, secrets
+	a.key = next.key
+	a.certificate = next.certificate
+	a.previousSecrets = secrets
 	a.rootPEM = slices.Concat(next.rootPEM, a.rootPEM, encodePEM(certificateBlock, succession))
 	return nil
 }

@@ -28,7 +28,8 @@ func issueRouter(authority *Authority) *Credentials {
 
 func TestRevokedMemberRefusesItsOwnCredentialsAcrossRestarts(t *testing.T) {
 	root, member := createAuthorities()
-	router, path := issueRouter(member), filepath.Join(t.TempDir(), "updates.pem")
+	router := issueRouter(member)
+	path := filepath.Join(t.TempDir(), "updates.pem")
 	require.NoError(t, router.PersistTrustUpdates(path))
 	changed := router.WatchTrust()
 	require.NoError(t, root.RevokeMember(64500), "the root has no record of the member's certificate")
@@ -74,7 +75,8 @@ func TestRootReplacementWorksInAnyOrderUntilRetirement(t *testing.T) {
 	root, member := createAuthorities()
 	for range 2 {
 		require.NoError(t, root.RecordCertificate(encodePEM(certificateBlock, member.certificate.Raw)))
-		oldNode, oldRoot := issueRouter(member), *root
+		oldNode := issueRouter(member)
+		oldRoot := *root
 		require.NoError(t, root.ReplaceRoot())
 		require.Error(t, root.ReplaceRoot())
 		require.Equal(t, []string{"as64500"}, root.ListPreviousRootHolders())
@@ -217,7 +219,8 @@ func exhaustIssuanceQuota(t *testing.T, member *Authority, namePrefix string) (c
 
 func TestEveryIdentityThatTwoHostsCanIssueCanBeRevoked(t *testing.T) {
 	root, member := createAuthorities()
-	node, standby := issueRouter(root), *member
+	node := issueRouter(root)
+	standby := *member
 	var update []byte
 	expectedCount := 0
 	for namePrefix, host := range map[string]*Authority{"first": member, "standby": &standby} {
@@ -253,7 +256,8 @@ func TestRevocationInCAFileOutlivesThatFile(t *testing.T) {
 	leaked := testutil.Must(member.IssueCredentials(RoleOperator, "anna"))
 	restarted := issueRouter(member)
 	require.NoError(t, member.RevokeLeaves(RoleOperator, "anna"))
-	node, path := issueRouter(member), filepath.Join(t.TempDir(), "updates.pem")
+	node := issueRouter(member)
+	path := filepath.Join(t.TempDir(), "updates.pem")
 	require.NoError(t, node.PersistTrustUpdates(path))
 	require.NoError(t, node.RetainFileRevocations())
 	replaceCAFile(node, root.RootPEM())
@@ -265,7 +269,8 @@ func TestRevocationInCAFileOutlivesThatFile(t *testing.T) {
 func TestSecondSuccessorOfALeakedRootIsNeverTrustedAgain(t *testing.T) {
 	for _, hasCopyRetired := range []bool{false, true} {
 		root, member := createAuthorities()
-		leaked, firstPEM := copyAuthority(t, root), root.RootPEM()
+		leaked := copyAuthority(t, root)
+		firstPEM := root.RootPEM()
 		unrenewed := issueRouter(member)
 		require.NoError(t, leaked.ReplaceRoot())
 		if hasCopyRetired {
@@ -275,7 +280,8 @@ func TestSecondSuccessorOfALeakedRootIsNeverTrustedAgain(t *testing.T) {
 		require.NoError(t, root.ReplaceRoot())
 		require.NoError(t,
 			member.InstallCertificate(testutil.Must(root.SignMember(testutil.Must(member.CreateRequest()), 64500)), root.RootPEM()))
-		node, transitionPEM := issueRouter(member), member.RootPEM()
+		node := issueRouter(member)
+		transitionPEM := member.RootPEM()
 		require.NoError(t, root.RetirePreviousRoot())
 		update := testutil.Must(node.MergeTrustUpdates(testutil.Must(node.MergeTrustUpdates(nil, leaked.RootPEM())), root.RootPEM()))
 		require.NoError(t, node.ApplyTrustUpdate(update))
@@ -308,7 +314,8 @@ func TestRestoredRootLearnsWhichRequestKeysAreRevoked(t *testing.T) {
 func TestMemberCRLWithoutSubjectEntriesIsDistributed(t *testing.T) {
 	root, member := createAuthorities()
 	leaf := testutil.Must(member.IssueLeaf(RoleOperator, "anna"))
-	leaked, node := testutil.Must(NewCredentials(leaf)), issueRouter(root)
+	leaked := testutil.Must(NewCredentials(leaf))
+	node := issueRouter(root)
 	require.NoError(t, member.RecordCertificate(leaf.CertificatePEM))
 	require.NoError(t, member.revokeHolder(leaked.Identity().String())) // This is the CRL of v0.2.0.
 	require.False(t, member.IsPublishedIn(nil))

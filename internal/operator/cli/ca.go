@@ -30,7 +30,8 @@ func newEnrolRouterCommand() *cobra.Command {
 	var router ca.RouterConfig
 	command := newCAFileCommand("enrol-router NAME (HOST:PORT | --external)", "Add a signing router, by TLS name and API address", 2,
 		func(configPath string, arguments []string) (string, error) {
-			router.Name, router.Address = arguments[0], strings.Join(arguments[1:], "")
+			router.Name = arguments[0]
+			router.Address = strings.Join(arguments[1:], "")
 			nextStep := "the CA delivers the router's first key"
 			if router.External {
 				nextStep = "certify the router's key with 'pathseal key enrol'"

@@ -92,7 +92,8 @@ func selectCANetwork(ctx context.Context, daemons *fleet.Fleet, name string) (ui
 
 // waitForCARollover follows a rollover across restarts of its CA and takeovers by a standby.
 func waitForCARollover(command *cobra.Command, daemons *fleet.Fleet, status api.CARollover) (api.CARollover, error) {
-	ctx, reporter := command.Context(), newProgress(command)
+	ctx := command.Context()
+	reporter := newProgress(command)
 	var err error
 	for shown := ""; status.IsInProgress() && status.Phase != api.CAPhaseDistribute; {
 		line := fmt.Sprintf("%s: waiting for %s", status.Phase, status.WaitingFor)

@@ -69,7 +69,8 @@ func newConfigCommand() *cobra.Command {
 }
 
 func checkConfig(command *cobra.Command, arguments []string) error {
-	path, values := arguments[0], map[string]any{}
+	path := arguments[0]
+	values := map[string]any{}
 	if err := config.Load(path, &values); err != nil {
 		return err
 	}

@@ -26,7 +26,8 @@ import (
 func TestFederationRunbookTakesOneKeyOutOfUseWhileItsCAsAreDown(t *testing.T) {
 	t.Parallel()
 	m := labtest.Start(t, "--topology", "../../../examples/topology", "--standby-cas")
-	signer, routers := m.FindNode("router:umea-1"), m.ListNodes(identity.RoleRouter)
+	signer := m.FindNode("router:umea-1")
+	routers := m.ListNodes(identity.RoleRouter)
 	getStatus := func(router *inventory.Node) (status api.RouterStatus) {
 		require.NoError(t, m.Get(t.Context(), router, api.PathRouterStatus, &status))
 		return status
@@ -38,7 +39,8 @@ func TestFederationRunbookTakesOneKeyOutOfUseWhileItsCAsAreDown(t *testing.T) {
 		}
 		return counts
 	}
-	ski, expectedCounts := getStatus(signer).SigningSKI, countLearnedRoutes()
+	ski := getStatus(signer).SigningSKI
+	expectedCounts := countLearnedRoutes()
 	showKey := func() (key fleet.KeyDetail) {
 		labtest.RunJSON(t, &key, "key", "show", ski.String(), "--lab", m.Directory)
 		return key
@@ -49,7 +51,8 @@ func TestFederationRunbookTakesOneKeyOutOfUseWhileItsCAsAreDown(t *testing.T) {
 	require.NoError(t, supervisor.NewClient(m).KillNodes(t.Context(), authorities...))
 
 	// The operator reaches only the trust anchor and one replica. A file keeps the shell from rewriting the addresses.
-	shell, suspectedAt := labtest.StartShell(t, labtest.GetBinary(t)), time.Now().Add(-20*time.Minute).UTC().Truncate(time.Second)
+	shell := labtest.StartShell(t, labtest.GetBinary(t))
+	suspectedAt := time.Now().Add(-20 * time.Minute).UTC().Truncate(time.Second)
 	servers := m.FindNode(inventory.TrustAnchorID).APIAddress + "," + m.ListNodes(identity.RoleRepo)[0].APIAddress
 	environment := fmt.Sprintf("export PATHSEAL_SERVER=%s PATHSEAL_CREDENTIALS=%q ski=%s suspected_at=%s\n",
 		servers, m.GetOperatorDirectory(identity.FederationASN), ski, suspectedAt.Format(time.RFC3339))

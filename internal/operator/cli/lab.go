@@ -124,7 +124,9 @@ func printCreatedLab(command *cobra.Command, m *inventory.Inventory) error {
 func newLabUpCommand() *cobra.Command {
 	var options lab.UpOptions
 	command := newManifestCommand("up DIR", "Start this host's nodes and return once the lab has converged", func(command *cobra.Command, m *inventory.Inventory) error {
-		ctx, reporter, startTime := command.Context(), newProgress(command), time.Now()
+		ctx := command.Context()
+		reporter := newProgress(command)
+		startTime := time.Now()
 		instance, err := lab.Up(ctx, m, options, reporter)
 		if err != nil {
 			return err

@@ -19,7 +19,9 @@ func newLabRecordFaultCommand() *cobra.Command {
 			"Record the start before the fault. Record the end after it, on the same host and with the same nodes.",
 		Args: cobra.MinimumNArgs(4),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			phase, faultType, selectors := arguments[1], arguments[2], arguments[3:]
+			phase := arguments[1]
+			faultType := arguments[2]
+			selectors := arguments[3:]
 			if phase != inventory.FaultStart && phase != inventory.FaultEnd {
 				return config.InputErrorf("phase %q is not start or end", phase)
 			}

@@ -53,7 +53,8 @@ func newLabRunCommand() *cobra.Command {
 	var eventsPath string
 	command := newManifestCommand("run DIR --events FILE", "Run a scenario on a started lab, then audit",
 		func(command *cobra.Command, m *inventory.Inventory) error {
-			ctx, reporter := command.Context(), newProgress(command)
+			ctx := command.Context()
+			reporter := newProgress(command)
 			s, warnings, err := scenario.Load(eventsPath)
 			for _, warning := range warnings {
 				reporter.Printf("warning: %s", warning)
@@ -180,7 +181,8 @@ func auditSoak(command *cobra.Command, labs []*inventory.Inventory, hasCompleted
 		for _, counts := range report.Promises {
 			result.ViolationCount += counts.Violations
 		}
-		report.Rollovers, result.Labs[m.Directory] = nil, report
+		report.Rollovers = nil
+		result.Labs[m.Directory] = report
 	}
 	result.Passed = hasCompleted && result.ViolationCount == 0
 	err := printResult(command, result, func(output *textOutput) {

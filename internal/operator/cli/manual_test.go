@@ -23,7 +23,8 @@ func TestManualLinksResolve(t *testing.T) {
 	relativeLink := regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`)
 	for _, page := range append(testutil.Must(filepath.Glob("../../../docs/*.md")), testutil.Must(filepath.Glob("../../../*.md"))...) {
 		for _, link := range relativeLink.FindAllStringSubmatch(string(testutil.Must(os.ReadFile(page))), -1) {
-			target, anchor := page, link[2]
+			target := page
+			anchor := link[2]
 			if link[1] != "" {
 				target = filepath.Join(filepath.Dir(page), link[1])
 			}

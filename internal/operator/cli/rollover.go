@@ -47,7 +47,9 @@ func showRolloverStatus(command *cobra.Command, daemons *fleet.Fleet, arguments 
 	return printRows(command, statuses, err, func(output *textOutput) {
 		output.addRow("ROUTER", "ASN", "ACTIVE KEY", "ACTIVATED", "DUE", "STANDBY", "PHASE")
 		for _, status := range statuses {
-			due, standby, phase := formatRelativeTime(status.DueAt), abbreviateSKI(status.StandbySKI), "idle"
+			due := formatRelativeTime(status.DueAt)
+			standby := abbreviateSKI(status.StandbySKI)
+			phase := "idle"
 			if status.Overdue {
 				due = "OVERDUE"
 			} else if status.DueAt.After(status.OverdueAt) {
@@ -114,7 +116,8 @@ func addStatusDetails(output *textOutput, status api.RolloverStatus) {
 }
 
 func listRollovers(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
-	ctx, path := command.Context(), api.PathKeyHistory+"?"+url.Values{"router": arguments}.Encode()
+	ctx := command.Context()
+	path := api.PathKeyHistory + "?" + url.Values{"router": arguments}.Encode()
 	rollovers, err := fleet.QueryActiveCAs(ctx, daemons, fleet.IsMemberCA, func(endpoint *fleet.Endpoint) ([]api.Rollover, error) {
 		var history api.KeyHistory
 		err := endpoint.Get(ctx, path, &history)
@@ -124,7 +127,8 @@ func listRollovers(command *cobra.Command, daemons *fleet.Fleet, arguments []str
 	return printRows(command, rollovers, err, func(output *textOutput) {
 		output.addRow("STARTED", "ROUTER", "KIND", "OLD KEY", "NEW KEY", "REVOKED", "ACTOR", "RESULT")
 		for _, rollover := range rollovers {
-			revoked, result := emptyCell, rollover.Phase
+			revoked := emptyCell
+			result := rollover.Phase
 			if !rollover.RevocationAcknowledgedAt.IsZero() && (len(rollover.RevokedSKIs) > 0 || !rollover.OldSKI.IsZero()) {
 				revoked = describeRevocationDelay(rollover)
 			}

@@ -209,7 +209,8 @@ func (f *rolloverFollower) reportProgress(rollover api.Rollover) {
 		f.phase, f.notice = rollover.Phase, ""
 		f.printLine(rollover, rollover.Phase)
 	}
-	notice, details := describeWait(rollover), describeDeadline(rollover.Deadline)
+	notice := describeWait(rollover)
+	details := describeDeadline(rollover.Deadline)
 	if rollover.Phase == api.PhasePurge {
 		notice = joinClauses("the old key is revoked", notice)
 	}

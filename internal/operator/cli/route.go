@@ -34,7 +34,8 @@ func newRouteCommand() *cobra.Command {
 }
 
 func sendOrigination(command *cobra.Command, router *fleet.Endpoint, prefixText string, origination api.Origination, verb string) (err error) {
-	if origination.Prefix, err = fleet.ParsePrefix(prefixText); err != nil {
+	origination.Prefix, err = fleet.ParsePrefix(prefixText)
+	if err != nil {
 		return err
 	}
 	if err := router.Post(command.Context(), api.PathOriginate, []api.Origination{origination}, nil); err != nil {
@@ -61,7 +62,8 @@ func showRoutes(command *cobra.Command, router *fleet.Endpoint, arguments []stri
 }
 
 func formatRouteDetail(output *textOutput, route api.Route) {
-	marker, source := " ", "originated here, origin "+route.OriginState
+	marker := " "
+	source := "originated here, origin " + route.OriginState
 	if route.Best {
 		marker = "*"
 	}
@@ -76,7 +78,8 @@ func formatRouteDetail(output *textOutput, route api.Route) {
 		output.addLine("  communities %s", strings.Join(route.Communities, " "))
 	}
 	for _, hop := range route.Hops {
-		network, key := fmt.Sprintf("    AS%d", hop.ASN), emptyCell
+		network := fmt.Sprintf("    AS%d", hop.ASN)
+		key := emptyCell
 		if hop.Count != 1 {
 			network += fmt.Sprintf(" x%d", hop.Count)
 		}

@@ -45,7 +45,9 @@ func newTLSRevokeCommand() *cobra.Command {
 		Use: "revoke DIR ROLE NAME", Short: "Revoke all credentials issued so far for one identity", Args: cobra.ExactArgs(3),
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		directory, role, name := arguments[0], identity.Role(arguments[1]), arguments[2]
+		directory := arguments[0]
+		role := identity.Role(arguments[1])
+		name := arguments[2]
 		isRecorded, err := enrolment.RevokeCredentials(directory, role, name)
 		if err != nil {
 			return err

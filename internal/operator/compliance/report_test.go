@@ -35,7 +35,8 @@ func newKey(index byte, publicationDay float64) ledger.Key {
 func newSummary() ledger.Summary {
 	old, active := newKey(1, 0), newKey(2, 0)
 	old.ActivatedAt, old.ReplacedAt = getDay(0), getDay(25)
-	old.Revocation, old.Cause = newDecision(25.01), ledger.CauseEmergency
+	old.Revocation = newDecision(25.01)
+	old.Cause = ledger.CauseEmergency
 	old.WithdrawnAt = getDay(25.01)
 	active.ActivatedAt = getDay(25)
 	return ledger.Summary{
@@ -49,7 +50,8 @@ func newSummary() ledger.Summary {
 
 // revokeActiveKey revokes the active key on day 39.
 func revokeActiveKey(s *ledger.Summary, cause ledger.Cause, suspicionDay float64) {
-	s.Keys[1].Revocation, s.Keys[1].Cause = newDecision(39), cause
+	s.Keys[1].Revocation = newDecision(39)
+	s.Keys[1].Cause = cause
 	s.Keys[1].Revocation.SuspectedAt = getDay(suspicionDay)
 }
 
@@ -118,7 +120,8 @@ func TestEachCompromiseHasOneEmergencyRow(t *testing.T) {
 	summary := newSummary()
 	revokeActiveKey(&summary, ledger.CauseEmergency, 38.99)
 	summary.Keys[1].WithdrawnAt = getDay(39)
-	summary.Keys[2].Revocation, summary.Keys[2].Cause = newDecision(39.5), ledger.CauseMember
+	summary.Keys[2].Revocation = newDecision(39.5)
+	summary.Keys[2].Cause = ledger.CauseMember
 	summary.Members[0].Revocations = []ledger.Decision{newDecision(39.5)}
 	var actual [][]any
 	for _, entry := range BuildReport(summary, time.Time{}, time.Time{}).Emergencies {

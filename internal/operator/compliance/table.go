@@ -45,7 +45,8 @@ func (r *Report) ListRows() [][]string {
 }
 
 func (e *Entry) formatRow(kind string) []string {
-	note, ski := e.Note, ""
+	note := e.Note
+	ski := ""
 	if e.Imported {
 		note = strings.TrimSuffix("imported from the member's log; "+note, "; ")
 	}

@@ -57,7 +57,8 @@ func (s *staticSource) FetchRoutes(_ context.Context, _, text string) (RouteRepo
 // rollovers in flight. Router r1 is stale and overdue, and one is unreachable.
 func generateFederation() []Node {
 	const networkCount, signingNetworkCount, firstASN, day = 420, 120, 64500, 24 * time.Hour
-	random, now := rand.New(rand.NewPCG(1, 2)), time.Now()
+	random := rand.New(rand.NewPCG(1, 2))
+	now := time.Now()
 	authority := Node{History: []api.Rollover{}, Report: health.Report{
 		Ready:    true,
 		Identity: identity.Identity{ASN: firstASN, Role: identity.RoleCA, Name: "ca"},
@@ -67,7 +68,8 @@ func generateFederation() []Node {
 		Identity: identity.Identity{ASN: firstASN, Role: identity.RoleRouter, Name: markupName}, Error: "connection refused",
 	}}}
 	for index := range 1699 {
-		network, name := index%networkCount, fmt.Sprintf("r%d", index)
+		network := index % networkCount
+		name := fmt.Sprintf("r%d", index)
 		status := &api.RouterStatus{BGPsec: network < signingNetworkCount,
 			View: api.ViewStatus{State: "fresh", AgeSeconds: 600 * random.Float64()}}
 		id := identity.Identity{ASN: uint32(firstASN + network), Role: identity.RoleRouter, Name: name}
@@ -86,7 +88,8 @@ func generateFederation() []Node {
 		key := api.RolloverStatus{ASN: node.ASN, Router: name, ActiveSKI: status.SigningSKI,
 			ActivatedAt: now.Add(-time.Duration(index%28) * day)}
 		if index == 1 {
-			key.Overdue, key.ActivatedAt = true, now.Add(-32*day)
+			key.Overdue = true
+			key.ActivatedAt = now.Add(-32 * day)
 		}
 		key.DueAt, key.OverdueAt = key.ActivatedAt.Add(25*day), key.ActivatedAt.Add(30*day)
 		if index < 50 {

@@ -106,7 +106,8 @@ func TestBrowserFollowsRolloversAndNoticesAStalledServer(t *testing.T) {
 
 func TestBrowserMarksTotalsAsIncompleteInServerMode(t *testing.T) {
 	m, page := startLabAndBrowser(t)
-	client, router := supervisor.NewClient(m), m.FindNode("router:umea-1")
+	client := supervisor.NewClient(m)
+	router := m.FindNode("router:umea-1")
 	arguments := []string{"--credentials", m.GetOperatorDirectory(router.ASN)}
 	for _, node := range m.FilterNodes(func(node *inventory.Node) bool { return node.ASN == router.ASN }) {
 		arguments = append(arguments, "--server", node.APIAddress)

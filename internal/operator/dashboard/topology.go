@@ -26,7 +26,8 @@ type link struct {
 func isEstablished(peer api.Peer) bool { return strings.EqualFold(peer.State, "established") }
 
 func buildTopology(nodes []Node) topology {
-	signingNetworks, signedPairs := map[uint32]bool{}, map[[2]uint32]bool{}
+	signingNetworks := map[uint32]bool{}
+	signedPairs := map[[2]uint32]bool{}
 	for _, node := range nodes {
 		if node.Router == nil {
 			continue
@@ -60,7 +61,8 @@ func findIslands(graph topology, signingNetworks map[uint32]bool) [][]uint32 {
 			neighbours[low], neighbours[high] = append(neighbours[low], high), append(neighbours[high], low)
 		}
 	}
-	islands, visited := [][]uint32{}, map[uint32]bool{}
+	islands := [][]uint32{}
+	visited := map[uint32]bool{}
 	for _, asn := range graph.Networks {
 		if visited[asn] || !signingNetworks[asn] {
 			continue

@@ -82,9 +82,11 @@ func writeArchive(path string, files map[string][]byte, recipients []age.Recipie
 	if err != nil {
 		return &config.InputError{Err: err}
 	}
-	archive, byteCount := zip.NewWriter(plaintext), 0
+	archive := zip.NewWriter(plaintext)
+	byteCount := 0
 	for _, name := range slices.Sorted(maps.Keys(files)) {
-		if byteCount += len(files[name]); byteCount > maxArchiveBytes {
+		byteCount += len(files[name])
+		if byteCount > maxArchiveBytes {
 			return errArchiveTooLarge
 		}
 		header := &zip.FileHeader{Name: name, Method: zip.Deflate, Modified: time.Now()}

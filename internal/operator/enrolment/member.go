@@ -53,7 +53,8 @@ func InstallResponse(directory, responsePath string) error {
 		if err := authority.InstallCertificate([]byte(response.TLS), []byte(response.TLSRoot)); err != nil {
 			return config.NewFileError(responsePath, err)
 		}
-		keyFile, certificateFile := filepath.Join(directory, ca.KeyFileName), filepath.Join(directory, ca.CertificateFileName)
+		keyFile := filepath.Join(directory, ca.KeyFileName)
+		certificateFile := filepath.Join(directory, ca.CertificateFileName)
 		if err := ca.InstallCertificate(keyFile, certificateFile, []byte(response.RPKI)); err != nil {
 			return err
 		}

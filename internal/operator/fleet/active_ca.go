@@ -88,7 +88,8 @@ func isConfirmedActive(status api.LeaseStatus) bool {
 func (g *caGroup) selectActive(ctx context.Context) (*Endpoint, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	statuses, failures := make([]api.LeaseStatus, len(g.endpoints)), make([]error, len(g.endpoints))
+	statuses := make([]api.LeaseStatus, len(g.endpoints))
+	failures := make([]error, len(g.endpoints))
 	visitConcurrently(g.endpoints, func(index int, endpoint *Endpoint) {
 		statuses[index], failures[index] = g.fetchLease(ctx, endpoint)
 		if isConfirmedActive(statuses[index]) {
@@ -150,7 +151,8 @@ func QueryActiveCAs[T any](
 	ctx context.Context, f *Fleet, include func(identity.Identity) bool, fetch func(*Endpoint) ([]T, error),
 ) ([]T, error) {
 	groups := f.groupCAs(include)
-	results, failures := make([][]T, len(groups)), make([]error, len(groups))
+	results := make([][]T, len(groups))
+	failures := make([]error, len(groups))
 	var activeASNs sync.Map
 	visitConcurrently(groups, func(index int, group *caGroup) {
 		active, err := group.selectActive(ctx)
@@ -177,7 +179,8 @@ func (f *Fleet) findActiveCA(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	groups := f.groupCAs(include)
-	matches, failures := make([]*Endpoint, len(groups)), make([]error, len(groups))
+	matches := make([]*Endpoint, len(groups))
+	failures := make([]error, len(groups))
 	visitConcurrently(groups, func(index int, group *caGroup) {
 		active, err := group.waitForActive(ctx)
 		isMatch := active != nil

@@ -23,7 +23,8 @@ func TestOnlyARolloverWithAnIDIsRepeatedAtTheSuccessorWithItsFirstPosition(t *te
 	federation := identitytest.NewFederation(t)
 	var hasLostLease atomic.Bool
 	startCA := func(name string, isSuccessor bool) string {
-		credentials, listener := federation.IssueCredentials(64500, identity.RoleCA, name), openListener(t)
+		credentials := federation.IssueCredentials(64500, identity.RoleCA, name)
+		listener := openListener(t)
 		mux := httpapi.NewMux(credentials)
 		httpapi.HandleQuery(mux, "GET "+daemon.HealthPath, httpapi.AllowPublic, func(*http.Request) (daemon.Health, error) {
 			return daemon.Health{Identity: credentials.Identity()}, nil

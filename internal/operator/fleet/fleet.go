@@ -86,7 +86,8 @@ func OpenServers(servers []string, credentials *identity.Credentials, timeout ti
 			client := httpapi.NewClient(credentials,
 				func(server identity.Identity) bool { return endpoint.acceptServer(server, credentials.Identity()) })
 			endpoint.getClient = func() (*httpapi.Client, error) { return client, nil }
-			fleet.Endpoints, clients = append(fleet.Endpoints, endpoint), append(clients, client)
+			fleet.Endpoints = append(fleet.Endpoints, endpoint)
+			clients = append(clients, client)
 		}
 	}
 	return fleet, nil
@@ -109,7 +110,8 @@ func IsMemberCA(node identity.Identity) bool {
 // concatenates the results in the order of Endpoints. The error joins those of
 // the daemons that failed; the other daemons' results are returned with it.
 func Query[T any](ctx context.Context, f *Fleet, include func(identity.Identity) bool, fetch func(*Endpoint) ([]T, error)) ([]T, error) {
-	results, failures := make([][]T, len(f.Endpoints)), make([]error, len(f.Endpoints))
+	results := make([][]T, len(f.Endpoints))
+	failures := make([]error, len(f.Endpoints))
 	f.VisitEndpoints(func(index int, endpoint *Endpoint) {
 		node, err := endpoint.resolveIdentity(ctx)
 		if err == nil && include(node) {

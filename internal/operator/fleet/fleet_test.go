@@ -30,7 +30,8 @@ func openListener(t *testing.T) net.Listener {
 
 // serveResponses starts a daemon that answers each path with a fixed value.
 func serveResponses(t *testing.T, credentials *identity.Credentials, responses map[string]any) net.Listener {
-	mux, listener := httpapi.NewMux(credentials), openListener(t)
+	mux := httpapi.NewMux(credentials)
+	listener := openListener(t)
 	for path, response := range responses {
 		httpapi.HandleQuery(mux, path, httpapi.AllowAnyNetwork(), func(*http.Request) (any, error) { return response, nil })
 	}
@@ -42,7 +43,8 @@ func serveResponses(t *testing.T, credentials *identity.Credentials, responses m
 
 func TestUnreachableDaemonDoesNotHideOthers(t *testing.T) {
 	credentials := identitytest.NewFederation(t).IssueCredentials(64500, identity.RoleCA, "ca")
-	unresponsive, responsive := openListener(t), serveResponses(t, credentials, map[string]any{
+	unresponsive := openListener(t)
+	responsive := serveResponses(t, credentials, map[string]any{
 		daemon.HealthPath: daemon.Health{Identity: credentials.Identity()},
 		api.PathLease:     api.LeaseStatus{State: api.LeaseAcquiring},
 		api.PathRollovers: []api.RolloverStatus{{Router: "r1"}},

@@ -68,7 +68,8 @@ func (f *Fleet) findRepository(ctx context.Context) (*publication.Client, error)
 	isReplicaKnown := slices.ContainsFunc(f.nodes, func(node Node) bool { return node.Role == identity.RoleRepo })
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	found, failures := make(chan *publication.Client, 1), make([]error, len(f.Endpoints))
+	found := make(chan *publication.Client, 1)
+	failures := make([]error, len(f.Endpoints))
 	f.VisitEndpoints(func(index int, endpoint *Endpoint) {
 		if isReplicaKnown && endpoint.GetIdentity().Role != identity.RoleRepo {
 			return

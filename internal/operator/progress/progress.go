@@ -75,10 +75,12 @@ func (r *Reporter) Start(name string, total int) *Step {
 		r.writeLine(name + " ...")
 		return step
 	}
-	if r.barCount++; r.container == nil {
+	r.barCount++
+	if r.container == nil {
 		r.container = mpb.New(mpb.WithOutput(r.output), mpb.WithWidth(40))
 	}
-	label, elapsed := mpb.PrependDecorators(decor.Name(name)), decor.Elapsed(decor.ET_STYLE_GO)
+	label := mpb.PrependDecorators(decor.Name(name))
+	elapsed := decor.Elapsed(decor.ET_STYLE_GO)
 	if total > 0 {
 		// A bar created with total 0 never completes by itself, so its count may fall again.
 		step.bar = r.container.AddBar(0, label, mpb.AppendDecorators(decor.CountersNoUnit("%d/%d "), elapsed))
@@ -133,7 +135,8 @@ func (s *Step) endStep(outcome string) {
 	s.ended = true
 	if s.bar != nil {
 		s.bar.Abort(true)
-		if r.barCount--; r.barCount == 0 {
+		r.barCount--
+		if r.barCount == 0 {
 			r.container.Wait()
 			r.container = nil
 		}

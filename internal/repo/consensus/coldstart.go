@@ -79,7 +79,8 @@ func planColdStart(selfID uint64, replies []pollReply) (plan coldStartPlan, bloc
 			return !isFirstStart && (reply.Lineage != plan.lineage || !reply.Intact)
 		}},
 	} {
-		blocker, count := Blocker{Reason: check.reason}, 0
+		blocker := Blocker{Reason: check.reason}
+		count := 0
 		for index := range replies {
 			if id := uint64(index) + 1; check.matches(id, &replies[index]) {
 				blocker.Replicas |= 1 << id

@@ -26,7 +26,8 @@ func (n *Node) RequestRead() uint64 {
 
 // issueRead keeps one batch in flight, and replaces it if it may have been lost.
 func (n *Node) issueRead() {
-	reads, leader := &n.reads, n.GetLeader()
+	reads := &n.reads
+	leader := n.GetLeader()
 	isInFlight := reads.issued > reads.confirmed && reads.issuedToLeader == leader &&
 		n.tickCount-reads.issuedAtTick <= n.options.ElectionTicks/4
 	if leader == raft.None || reads.confirmed >= reads.requested || isInFlight {
@@ -40,7 +41,8 @@ func (n *Node) issueRead() {
 
 // confirmReads reports whether the confirmed batch number has advanced.
 func (n *Node) confirmReads() bool {
-	reads, previous := &n.reads, n.reads.confirmed
+	reads := &n.reads
+	previous := n.reads.confirmed
 	reads.answers = slices.DeleteFunc(reads.answers, func(answer raft.ReadState) bool {
 		isApplied := answer.Index <= n.applied.Index
 		if isApplied && binary.BigEndian.Uint64(answer.RequestCtx) == n.incarnation {

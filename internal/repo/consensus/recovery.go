@@ -98,7 +98,9 @@ func (n *Node) acceptBarrier(leader Status, index uint64) {
 
 func (n *Node) finishRecovery() {
 	if index := n.recovery.barrierIndex; n.phase != PhaseServing && index != 0 && n.applied.Index >= index {
-		n.phase, n.intact, n.needsWrite = PhaseServing, true, true
+		n.phase = PhaseServing
+		n.intact = true
+		n.needsWrite = true
 	}
 }
 

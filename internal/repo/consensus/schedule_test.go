@@ -29,7 +29,9 @@ func runSchedule(seed uint64, sendsKeepalives bool, prepareTick func(*Node)) (co
 	}()
 	s := newSimulator(seed, []int{3, 5, 5, 5}[seed%4])
 	s.sendsKeepalives = sendsKeepalives
-	s.lossRate, s.longDelayRate, s.writeCrashRate = 0.1*s.random.Float64(), 0.15*s.random.Float64(), 0.004*s.random.Float64()
+	s.lossRate = 0.1 * s.random.Float64()
+	s.longDelayRate = 0.15 * s.random.Float64()
+	s.writeCrashRate = 0.004 * s.random.Float64()
 	faultRate := 0.03 + 0.2*s.random.Float64()
 	s.startReplicas(s.replicas...)
 	for range faultTickCount {
@@ -100,7 +102,8 @@ func (s *simulator) rollBackDisk(replica *simulatedReplica) {
 	}
 	if lostCount <= len(s.replicas)/2 {
 		s.crashReplicas(replica)
-		replica.disk, replica.hasLostData = replica.backups[s.random.IntN(len(replica.backups))], true
+		replica.disk = replica.backups[s.random.IntN(len(replica.backups))]
+		replica.hasLostData = true
 		s.counts.diskLosses++
 	}
 }

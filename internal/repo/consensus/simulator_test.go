@@ -64,7 +64,8 @@ func (s *simulator) startReplicas(replicas ...*simulatedReplica) {
 	for _, replica := range replicas {
 		if replica.node == nil {
 			replica.node = NewNode(Options{replica.id, len(s.replicas), simulatedElectionTicks, s.random}, replica.disk)
-			replica.state, replica.pendingReads = bytes.Clone(replica.disk.Snapshot.Data), map[uint64]int{}
+			replica.state = bytes.Clone(replica.disk.Snapshot.Data)
+			replica.pendingReads = map[uint64]int{}
 		}
 	}
 }

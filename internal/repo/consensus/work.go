@@ -45,7 +45,9 @@ func (n *Node) TakeWork() (Work, bool) {
 	}
 	work.Messages = n.setSender(n.outbox)
 	work.ConfirmedRead = n.reads.confirmed
-	n.outbox, n.needsWrite, n.clearLog = nil, false, false
+	n.outbox = nil
+	n.needsWrite = false
+	n.clearLog = false
 	return work, true
 }
 

@@ -57,7 +57,9 @@ func TestFailedWriteLeavesPreviousStateAndCanBeRepeated(t *testing.T) {
 	for step := uint64(0); ; step++ {
 		store, expected := createStore(t)
 		write := consensus.Write{DiskState: expected}
-		write.Snapshot.Metadata.Index, write.Snapshot.Data, write.Entries = 2, make([]byte, 10_000), newEntries(2, 4)
+		write.Snapshot.Metadata.Index = 2
+		write.Snapshot.Data = make([]byte, 10_000)
+		write.Entries = newEntries(2, 4)
 		require.NoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: step / 2 * 3000, Max: original.Max}))
 		err := store.SaveWrite(&write)
 		require.NoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &original))
@@ -66,7 +68,8 @@ func TestFailedWriteLeavesPreviousStateAndCanBeRepeated(t *testing.T) {
 			require.NoError(t, store.SaveWrite(&write))
 		}
 		if err == nil || isRepeated {
-			expected.Snapshot, expected.Entries = write.Snapshot, append(newEntries(1, 3), write.Entries...)
+			expected.Snapshot = write.Snapshot
+			expected.Entries = append(newEntries(1, 3), write.Entries...)
 		}
 		require.NoError(t, store.Close())
 		if !reflect.DeepEqual(readDirectory(t, store.directory), expected) || step == 0 && err == nil {

@@ -39,7 +39,8 @@ func Run(routeCount int, work func()) {
 	}
 	finished := make(chan struct{})
 	task := func() {
-		startTime, startCPUTime := time.Now(), getThreadCPUTime()
+		startTime := time.Now()
+		startCPUTime := getThreadCPUTime()
 		work()
 		slots.recordWork(time.Since(startTime), getThreadCPUTime()-startCPUTime)
 		close(finished)
@@ -85,7 +86,8 @@ func ShortenTimeSlices() {
 // setThreadScheduling ignores a refusal, which costs only latency. threadID 0 is the calling thread.
 func setThreadScheduling(threadID int, addedNiceness int32, timeSlice time.Duration) {
 	if attributes, err := unix.SchedGetAttr(threadID, 0); err == nil {
-		attributes.Nice, attributes.Runtime = min(attributes.Nice+addedNiceness, 19), uint64(timeSlice)
+		attributes.Nice = min(attributes.Nice+addedNiceness, 19)
+		attributes.Runtime = uint64(timeSlice)
 		_ = unix.SchedSetAttr(threadID, attributes, 0)
 	}
 }

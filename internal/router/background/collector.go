@@ -28,7 +28,8 @@ func adjustGCPercent(current int) {
 	metrics.Read(samples)
 	// Steps of minGCPercent make changes, each of which stops the world, rare.
 	percent := int(100*garbageAllowance/max(samples[0].Value.Uint64(), garbageAllowance)) / minGCPercent * minGCPercent
-	if percent = max(percent, minGCPercent); percent != current {
+	percent = max(percent, minGCPercent)
+	if percent != current {
 		debug.SetGCPercent(percent)
 	}
 	runtime.AddCleanup(new([64]byte), adjustGCPercent, percent)

@@ -93,7 +93,9 @@ func (p *slotPool) recordWork(elapsedTime, cpuTime time.Duration) {
 	} else if 100*p.elapsedTime < minStretchPercent*p.cpuTime {
 		p.count++
 	}
-	p.count, p.elapsedTime, p.cpuTime = min(p.count, p.maxCount), 0, 0
+	p.count = min(p.count, p.maxCount)
+	p.elapsedTime = 0
+	p.cpuTime = 0
 }
 
 func getThreadCPUTime() time.Duration {

@@ -37,7 +37,8 @@ type barriers struct {
 
 func (b *barriers) beginRound(sessions []Session) {
 	previous := b.sessions
-	b.round, b.sessions = b.round+1, make(map[Session]*sessionBarriers, len(sessions))
+	b.round++
+	b.sessions = make(map[Session]*sessionBarriers, len(sessions))
 	for _, session := range sessions {
 		state := previous[session]
 		if state == nil {

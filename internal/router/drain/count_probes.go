@@ -37,7 +37,8 @@ func (t *Tracker) AnswerCountProbes(ctx context.Context, probes []api.Probe, cou
 }
 
 func (t *Tracker) startOutputCheck(ctx context.Context, id model.KeyID) *outputCheck {
-	check, sessions := &outputCheck{}, t.router.ListSessions()
+	check := &outputCheck{}
+	sessions := t.router.ListSessions()
 	t.barriers.group.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, outputCheckTimeout)
 		defer cancel()

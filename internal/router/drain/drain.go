@@ -120,7 +120,9 @@ func (t *Tracker) answerProbe(ctx context.Context, probe api.Probe, usage Usage)
 		return answer, true
 	}
 	if state.zeroRound == 0 || state.storeCount != usage.StoreCount {
-		state.zeroRound, state.storeCount, state.isFlushed = t.barriers.round, usage.StoreCount, false
+		state.zeroRound = t.barriers.round
+		state.storeCount = usage.StoreCount
+		state.isFlushed = false
 	}
 	if usage.HasQueuedResigns && !state.isFlushed {
 		state.zeroRound = 0 // The barriers must start after the dequeue.

@@ -36,7 +36,8 @@ func TestRateIsThatOfTheFastestLargeDrain(t *testing.T) {
 		routeCount int
 		duration   time.Duration
 	}{{50_000, 2 * time.Second}, {100, time.Microsecond}, {50_000, time.Minute}} {
-		key, start := model.KeyID{ASN: uint32(index)}, time.Now()
+		key := model.KeyID{ASN: uint32(index)}
+		start := time.Now()
 		probes := []api.Probe{{Key: key}}
 		progress.SampleAnswers(probes, []api.ProbeAnswer{{Key: key, RouteCount: drain.routeCount}}, start)
 		progress.SampleAnswers(probes, []api.ProbeAnswer{{Key: key}}, start.Add(drain.duration))

@@ -121,17 +121,29 @@ var urgentPools, bulkPools batchPools
 
 func newBatch(s *Sender, pools *batchPools) *batch {
 	b := pools.batches.Get()
-	b.sender, b.export, b.key, b.signatureCache, b.write = s, s.GetExport(), s.pipeline.key, s.signatureCache, pools.writes.Get()
+	b.sender = s
+	b.export = s.GetExport()
+	b.key = s.pipeline.key
+	b.signatureCache = s.signatureCache
+	b.write = pools.writes.Get()
 	b.write.pools = pools
 	return b
 }
 
 func (b *batch) free() {
 	pools := b.write.pools
-	b.sender, b.export, b.key, b.signatureCache, b.write = nil, nil, nil, nil, nil
+	b.sender = nil
+	b.export = nil
+	b.key = nil
+	b.signatureCache = nil
+	b.write = nil
 	b.size, b.weight = 0, 0
-	b.routes, b.runs, b.withdrawn = b.routes[:0], b.runs[:0], b.withdrawn[:0]
-	b.groups, b.signedRoutes, b.signatures = b.groups[:0], b.signedRoutes[:0], b.signatures[:0]
+	b.routes = b.routes[:0]
+	b.runs = b.runs[:0]
+	b.withdrawn = b.withdrawn[:0]
+	b.groups = b.groups[:0]
+	b.signedRoutes = b.signedRoutes[:0]
+	b.signatures = b.signatures[:0]
 	b.hints = b.hints[:0]
 	b.resetPacked()
 	pools.batches.Put(b)
@@ -151,8 +163,10 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 	for mask := word.mask; mask != 0; mask &= mask - 1 {
 		index := rib.GetFirstIndex(word.index, mask)
 		source, path, state, member := tx.GetBestPath(index)
-		prefix, bit := tx.GetPrefix(index), uint64(1)<<(index%64)
-		key, isFromPeer := runKey{path, state, prefix.Family, formatBGPsec}, source == s.source
+		prefix := tx.GetPrefix(index)
+		bit := uint64(1) << (index % 64)
+		key := runKey{path, state, prefix.Family, formatBGPsec}
+		isFromPeer := source == s.source
 		if member.Group != 0 {
 			key.format = formatPacked
 		} else if s.originSets != nil && isFirstSigner(tx, path, state) {
@@ -160,7 +174,9 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 		}
 		if s.session.Encoding.Internal {
 			if external := s.findExternalRoute(tx, index, source, path, state); external != 0 {
-				key.path, key.state, isFromPeer = external, model.RouteUnsigned, false
+				key.path = external
+				key.state = model.RouteUnsigned
+				isFromPeer = false
 			}
 		}
 		canBeSigned := s.canBeSigned(key) && (key.format != formatPacked || s.sendsPacked)
@@ -173,8 +189,12 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 		}
 		b.extendRun(key)
 		route := pool.ExtendSlice(&b.routes)
-		route.prefix, route.index, route.Member = prefix, index, member
-		route.next, route.changedCount, route.needsDefinition = 0, 0, word.otherFormat&bit != 0
+		route.prefix = prefix
+		route.index = index
+		route.Member = member
+		route.next = 0
+		route.changedCount = 0
+		route.needsDefinition = word.otherFormat&bit != 0
 		switch {
 		case needsUpdate&bit != 0:
 			route.changedCount = changedAttributes
@@ -212,14 +232,16 @@ func (b *batch) weighRoute(route *selectedRoute, format routeFormat) {
 
 // extendRun adds the next element of routes to a run.
 func (b *batch) extendRun(key runKey) {
-	position, cached := uint16(len(b.routes)), &b.runCache[(uint32(key.path)*2+uint32(key.family))*0x9e3779b1>>21]
+	position := uint16(len(b.routes))
+	cached := &b.runCache[(uint32(key.path)*2+uint32(key.family))*0x9e3779b1>>21]
 	if int(*cached) < len(b.runs) {
 		if known := &b.runs[*cached]; known.runKey == key {
 			b.routes[known.last].next, known.last = position, position
 			return
 		}
 	}
-	*cached, b.runs = uint16(len(b.runs)), append(b.runs, run{key, routeList{position, position}})
+	*cached = uint16(len(b.runs))
+	b.runs = append(b.runs, run{key, routeList{position, position}})
 }
 
 func (b *batch) addWithdrawal(index rib.Index, prefix bgp.Prefix) {
@@ -239,19 +261,24 @@ func (b *batch) copyRoutes(tx *rib.ReadTx) {
 }
 
 func (b *batch) copyRun(tx *rib.ReadTx, routes *run) {
-	s, firstGroup := b.sender, len(b.groups)
+	s := b.sender
+	firstGroup := len(b.groups)
 	// The attributes are loaded into the element that addGroup adds first.
 	attributes := &pool.ExtendSlice(&b.groups).Attributes
 	b.groups = b.groups[:firstGroup]
 	tx.LoadAccepted(routes.path, attributes)
-	match, originASN := b.export.Match(attributes), uint32(0)
+	match := b.export.Match(attributes)
+	originASN := uint32(0)
 	usesOriginState := match.Reason == policy.ReasonAccepted && b.export.UsesOriginState()
 	if usesOriginState {
 		originASN = attributes.GetOriginASN(s.pipeline.options.ASN)
 	}
 	for next, hasNext := routes.first, true; hasNext; {
-		current, route, originState := next, &b.routes[next], roa.NotFound
-		next, hasNext = route.next, route.next != 0
+		current := next
+		route := &b.routes[next]
+		originState := roa.NotFound
+		next = route.next
+		hasNext = route.next != 0
 		if usesOriginState {
 			originState = s.pipeline.options.ValidateOrigin(route.prefix, originASN)
 		}
@@ -278,11 +305,14 @@ func (b *batch) copyRun(tx *rib.ReadTx, routes *run) {
 
 // addGroup decides whether the group is sent signed, and extends a signed path for eBGP.
 func (b *batch) addGroup(tx *rib.ReadTx, routes *run, decision policy.Decision, isLoaded bool) {
-	s, added := b.sender, pool.ExtendSlice(&b.groups)
+	s := b.sender
+	added := pool.ExtendSlice(&b.groups)
 	if !isLoaded {
 		tx.LoadAccepted(routes.path, &added.Attributes)
 	}
-	added.decision, added.format, added.routeCount = decision, routes.format, 0
+	added.decision = decision
+	added.format = routes.format
+	added.routeCount = 0
 	b.export.Apply(decision, &added.Attributes, routes.family, &added.outgoing)
 	added.canBeSigned = s.canBeSigned(routes.runKey)
 	added.isSigned = added.canBeSigned && b.hasSignedForm(added) && !s.isInFallback(tx, routes.path, b.key)
@@ -326,7 +356,9 @@ func (s *Sender) setSentForm(index rib.Index, isUnsigned, lacksFormat bool) {
 }
 
 func (b *batch) addAnnouncement(tx *rib.ReadTx, routePosition uint16, groupPosition int) {
-	s, route, target := b.sender, &b.routes[routePosition], &b.groups[groupPosition]
+	s := b.sender
+	route := &b.routes[routePosition]
+	target := &b.groups[groupPosition]
 	if route.changedCount == changedAttributes {
 		s.queue.advertised.Add(route.index)
 	}
@@ -350,9 +382,14 @@ func (b *batch) addAnnouncement(tx *rib.ReadTx, routePosition uint16, groupPosit
 }
 
 func (b *batch) addBGPsecRoute(tx *rib.ReadTx, route *selectedRoute, groupPosition int) {
-	s, target := b.sender, &b.groups[groupPosition]
-	added, changedCount := pool.ExtendSlice(&b.signedRoutes), int(route.changedCount)
-	added.prefix, added.group, added.signatureOffset, added.changedCount = route.prefix, uint16(groupPosition), int32(len(b.signatures)), 0
+	s := b.sender
+	target := &b.groups[groupPosition]
+	added := pool.ExtendSlice(&b.signedRoutes)
+	changedCount := int(route.changedCount)
+	added.prefix = route.prefix
+	added.group = uint16(groupPosition)
+	added.signatureOffset = int32(len(b.signatures))
+	added.changedCount = 0
 	if s.isSigning() {
 		pool.ExtendSlice(&b.signatures)
 		changedCount++

@@ -75,7 +75,8 @@ func (r *logReader) findUncopied(log *changeLog, wordIndex int, mask uint64) (ch
 
 // copyLoggedChanges fills laneBulk up to maxLength, visiting at most maxBlockCount changed blocks.
 func (s *Sender) copyLoggedChanges(maxLength, maxBlockCount int) {
-	log, reader := &s.pipeline.log, &s.logReader
+	log := &s.pipeline.log
+	reader := &s.logReader
 	for count := 0; reader.isBehind(log) && s.queue.countLane(laneBulk) < maxLength && count < maxBlockCount; {
 		number := reader.cursor
 		if number == 0 {

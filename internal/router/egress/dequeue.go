@@ -59,9 +59,11 @@ func (s *Sender) getRelevantWord(wordIndex int) uint64 {
 
 // queueChanges reports whether the writer has to be woken.
 func (s *Sender) queueChanges(changes []rib.BestChange, isBulk bool) bool {
-	export, queue := s.GetExport(), &s.queue
+	export := s.GetExport()
+	queue := &s.queue
 	selected := queue.selectChangeLane(isBulk)
-	urgentCount, bulkCount := queue.countLane(laneUrgent), queue.countLane(laneBulk)+queue.countLane(laneResigns)
+	urgentCount := queue.countLane(laneUrgent)
+	bulkCount := queue.countLane(laneBulk) + queue.countLane(laneResigns)
 	for position := range changes {
 		change := &changes[position]
 		word := setWord{change.WordIndex, change.Mask}
@@ -96,9 +98,11 @@ func (s *Sender) dequeue(tx *rib.ReadTx, selected lane) *batch {
 	if s.queue.countLane(selected) == 0 || s.isDefaultPending() {
 		return nil
 	}
-	pools, maxSize := &bulkPools, batchSize
+	pools := &bulkPools
+	maxSize := batchSize
 	if selected == laneUrgent {
-		pools, maxSize = &urgentPools, urgentBatchSize
+		pools = &urgentPools
+		maxSize = urgentBatchSize
 	}
 	b := newBatch(s, pools)
 	for b.size < maxSize && b.weight < maxBatchWeight && (selected != laneUrgent || len(b.routes) < maxSize) {

@@ -88,7 +88,8 @@ func (b *batch) encodeSigned(routes []signedRoute) {
 		if route.changedCount > 0 {
 			continue
 		}
-		group, prefixes := &b.groups[route.group], []bgp.Prefix{route.prefix}
+		group := &b.groups[route.group]
+		prefixes := []bgp.Prefix{route.prefix}
 		b.path = bgpsec.AppendPath(b.path[:0], b.getSignedPath(route))
 		if !b.appendUpdates(group, nil, b.path, prefixes) {
 			b.encodeUnsigned(group, prefixes)
@@ -98,7 +99,8 @@ func (b *batch) encodeSigned(routes []signedRoute) {
 
 func (b *batch) encodeResigns(routes []signedRoute) {
 	encoder := bgpsec.ResignEncoder{SendsHints: b.sender.sendsHints}
-	messages, previous := b.write.messages, &signedRoute{}
+	messages := b.write.messages
+	previous := &signedRoute{}
 	for index := range routes {
 		if route := &routes[index]; route.changedCount > 0 {
 			continuesGroup := route.group == previous.group && route.changedCount == previous.changedCount

@@ -88,7 +88,9 @@ func (c *exportComparison) compareRoute(tx *rib.ReadTx, path rib.PathID, prefix 
 		decisions[side] = export.Decide(c.matches[side], prefix, originState)
 	}
 	if !c.hasResult || decisions != c.decisions || prefix.Family != c.family {
-		c.decisions, c.family, c.hasResult = decisions, prefix.Family, true
+		c.decisions = decisions
+		c.family = prefix.Family
+		c.hasResult = true
 		c.isEqual = haveEqualResults(c.exports, decisions, &c.attributes, prefix.Family)
 	}
 	return c.isEqual

@@ -58,7 +58,8 @@ func (s *Sender) selectOriginSets(export *policy.Export) {
 	if p.maxSetSize > 0 && s.signsPacked() {
 		position := slices.IndexFunc(p.originSets, func(sets *originSets) bool { return sets.export.HasSameFilters(export) })
 		if position < 0 {
-			position, p.originSets = len(p.originSets), append(p.originSets, newOriginSets(export, p.maxSetSize))
+			position = len(p.originSets)
+			p.originSets = append(p.originSets, newOriginSets(export, p.maxSetSize))
 		}
 		s.originSets = p.originSets[position]
 	}

@@ -43,7 +43,8 @@ func (p *Pipeline) StoreHints(_ *rib.Tx, index rib.Index, hints []p256.Hint) {
 		return
 	}
 	store := p.hints
-	store.locations[index], store.isUsed = store.position<<hintCountBits|uint32(copy(store.ring[store.position:], hints)), true
+	store.locations[index] = store.position<<hintCountBits | uint32(copy(store.ring[store.position:], hints))
+	store.isUsed = true
 	store.position = (store.position + uint32(len(hints))) % hintRingLength
 }
 

@@ -88,7 +88,8 @@ func (o *originSets) findAll(class *originClass, members []originMember) (isComp
 		member := &members[number]
 		member.set, member.position = o.find(member.index)
 		if member.set == nil || member.set.class != sets {
-			member.set, isComplete = nil, false
+			member.set = nil
+			isComplete = false
 		}
 	}
 	return isComplete
@@ -118,7 +119,8 @@ func (o *originSets) formSets(class *originClass, members []originMember) {
 		set := o.addSet(class, chunk)
 		for position := range chunk {
 			member := &chunk[position]
-			member.set, member.position = set, uint8(position)
+			member.set = set
+			member.position = uint8(position)
 			o.setAssignment(member.index, set.slot*packed.MaxSetSize+uint32(position))
 		}
 	}
@@ -132,16 +134,20 @@ func (o *originSets) addSet(class *originClass, members []originMember) *originS
 	}
 	prefixes := make([]bgp.Prefix, 0, packed.MaxSetSize)
 	for position := range members {
-		prefixes, set.indexes[position] = append(prefixes, members[position].prefix), members[position].index
+		prefixes = append(prefixes, members[position].prefix)
+		set.indexes[position] = members[position].index
 	}
 	set.Encoding = slices.Clone(packed.AppendSet(make([]byte, 0, 2048), prefixes))
 	set.Hash = packed.HashSet(set.Encoding)
 	if last := len(o.freeSlots) - 1; last >= 0 {
-		set.slot, o.freeSlots = o.freeSlots[last], o.freeSlots[:last]
+		set.slot = o.freeSlots[last]
+		o.freeSlots = o.freeSlots[:last]
 	} else {
 		o.slots = append(o.slots, nil)
 	}
-	o.slots[set.slot], o.byHash[set.Hash], set.class.sets[set] = set, set, struct{}{}
+	o.slots[set.slot] = set
+	o.byHash[set.Hash] = set
+	set.class.sets[set] = struct{}{}
 	o.addMemberCount(set, len(members))
 	return set
 }
@@ -180,7 +186,8 @@ func (o *originSets) release(index rib.Index) {
 	if set.memberCount > 0 {
 		return
 	}
-	o.slots[set.slot], o.freeSlots = nil, append(o.freeSlots, set.slot)
+	o.slots[set.slot] = nil
+	o.freeSlots = append(o.freeSlots, set.slot)
 	if o.byHash[set.Hash] == set {
 		delete(o.byHash, set.Hash)
 	}

@@ -74,7 +74,8 @@ func (m *queueModel) changePolicy() {
 func (m *queueModel) compareRoutes() {
 	count := min(len(m.uncompared), 30)
 	for _, index := range m.uncompared[:count] {
-		word, differing := getIndexWord(index), uint64(0)
+		word := getIndexWord(index)
+		differing := uint64(0)
 		if m.isDiffering[index] {
 			differing = word.mask
 		}
@@ -119,14 +120,18 @@ func (m *queueModel) dequeueBatch(selected lane, postpones bool) {
 // sendRoute checks that word permits no shorter message than the difference between the table and the peer needs.
 func (m *queueModel) sendRoute(index rib.Index, word *dequeuedWord) {
 	require.False(m.t, m.isUnwritten[index], "prefix %d is in two batches", index)
-	current, sent, bit := m.table[index], &m.sent[index], getIndexWord(index).mask
+	current := m.table[index]
+	sent := &m.sent[index]
+	bit := getIndexWord(index).mask
 	if word.changed&bit == 0 {
 		require.Equal(m.t, current.attributes, sent.attributes, "a change is dequeued as a re-sign")
 		require.True(m.t, sent.isPresent, "a re-sign is dequeued for a route that the peer lacks")
 		require.Equal(m.t, current.signatures > sent.signatures, word.resigned&bit != 0)
 		require.Equal(m.t, current.signatures > sent.signatures+1, word.resignedRepeatedly&bit != 0)
 	}
-	*sent, m.isUnwritten[index], m.isFirstTable[index] = current, true, false
+	*sent = current
+	m.isUnwritten[index] = true
+	m.isFirstTable[index] = false
 	sent.key = m.key
 	m.queue.advertised.Remove(index)
 	if current.isPresent {

@@ -71,7 +71,9 @@ func (r *packedRoutes) resetPacked() {
 	for position := range r.sets {
 		r.sets[position].origin = nil
 	}
-	r.sets, r.items, r.attestations = r.sets[:0], r.items[:0], r.attestations[:0]
+	r.sets = r.sets[:0]
+	r.items = r.items[:0]
+	r.attestations = r.attestations[:0]
 	clear(r.storedSets)
 	clear(r.originSets)
 	clear(r.itemCache[:])
@@ -161,7 +163,8 @@ func (b *batch) addPackedRoute(tx *rib.ReadTx, route *selectedRoute, group uint1
 
 // addOriginRoutes assigns the routes of a group that the router signs first to sets, and adds them to items.
 func (b *batch) addOriginRoutes(tx *rib.ReadTx, groupPosition uint16) {
-	s, target := b.sender, &b.groups[groupPosition]
+	s := b.sender
+	target := &b.groups[groupPosition]
 	b.originMembers = b.originMembers[:0]
 	for position := target.routes.first; len(b.originMembers) < target.routeCount; position = b.routes[position].next {
 		b.originMembers = append(b.originMembers, originMember{prefix: b.routes[position].prefix, index: b.routes[position].index, route: position})
@@ -178,7 +181,9 @@ func (b *batch) addOriginRoutes(tx *rib.ReadTx, groupPosition uint16) {
 			route.changedCount = changedAttributes
 		}
 		if next := (itemKey{0, groupPosition, route.changedCount}); member.set != set || next != key {
-			set, key, setPosition = member.set, next, b.findOriginSet(member.set)
+			set = member.set
+			key = next
+			setPosition = b.findOriginSet(member.set)
 			item = b.findItem(tx, setPosition, key)
 		}
 		b.items[item].members.Add(member.position)
@@ -227,7 +232,9 @@ func (b *batch) addSet(tx *rib.ReadTx, set batchSet, encodingLength int) int32 {
 		b.storedSets, b.originSets = map[rib.SetID]int32{}, map[*originSet]int32{}
 	}
 	added := pool.ExtendSlice(&b.sets)
-	set.encoding, set.isSmall, set.lastItem = added.encoding[:0], encodingLength <= len(set.hash), noItem
+	set.encoding = added.encoding[:0]
+	set.isSmall = encodingLength <= len(set.hash)
+	set.lastItem = noItem
 	*added = set
 	if added.isSmall {
 		b.defineSet(tx, added)
@@ -249,7 +256,8 @@ func (b *batch) defineSet(tx *rib.ReadTx, set *batchSet) {
 // findItem returns an item of a set that sends the same attestations as key, which it adds if there is none.
 func (b *batch) findItem(tx *rib.ReadTx, setPosition int32, key itemKey) int32 {
 	const maxComparisonCount = 16
-	set, signerCount := &b.sets[setPosition], 0
+	set := &b.sets[setPosition]
+	signerCount := 0
 	if b.sender.isSigning() {
 		signerCount = 1
 	}
@@ -281,7 +289,8 @@ func (b *batch) findItem(tx *rib.ReadTx, setPosition int32, key itemKey) int32 {
 		b.attestations = tx.AppendAttestations(b.attestations, key.stored, sentCount)
 	}
 	added.attestationEnd = int32(len(b.attestations))
-	set.lastItem, b.items = int32(len(b.items)), append(b.items, added)
+	set.lastItem = int32(len(b.items))
+	b.items = append(b.items, added)
 	return set.lastItem
 }
 

@@ -219,7 +219,8 @@ func filterByPath(tx *rib.ReadTx, word setWord, matches func(rib.PathID) bool) (
 		_, path, _, _ := tx.GetBestPath(rib.GetFirstIndex(word.index, mask))
 		result := &results[uint32(path)*0x9e3779b1>>29]
 		if result.path != path {
-			result.path, result.isMatch = path, path != 0 && matches(path)
+			result.path = path
+			result.isMatch = path != 0 && matches(path)
 		}
 		if result.isMatch {
 			matched |= mask & -mask

@@ -22,7 +22,9 @@ type postponement struct {
 
 // SetRetiringKeys names the keys whose rollovers are draining.
 func (p *Pipeline) SetRetiringKeys(ids []model.KeyID) {
-	state, keys, isChanged := &p.postponement, rib.NewKeySet(ids), false
+	state := &p.postponement
+	keys := rib.NewKeySet(ids)
+	isChanged := false
 	p.options.Table.Read(func(*rib.ReadTx) { isChanged = !maps.Equal(keys, state.knownKeys) })
 	if !isChanged {
 		return
@@ -33,7 +35,8 @@ func (p *Pipeline) SetRetiringKeys(ids []model.KeyID) {
 				continue
 			}
 			if state.keys == nil {
-				state.keys, state.deadline = rib.KeySet{}, tx.Now().Add(p.options.MaxResignDelay)
+				state.keys = rib.KeySet{}
+				state.deadline = tx.Now().Add(p.options.MaxResignDelay)
 				time.AfterFunc(min(postponementTimeout, p.options.MaxResignDelay), p.reviewPostponement)
 			}
 			state.keys[id] = true

@@ -90,7 +90,8 @@ func (p *Pipeline) AddSender(tx *rib.Tx, session *bgp.Session, source *rib.Sourc
 // RemoveSender frees a sender whose Run has returned or was never called.
 func (p *Pipeline) RemoveSender(tx *rib.Tx, sender *Sender) {
 	isRemoved := func(other *Sender) bool { return other == sender }
-	p.senders, p.hintSenders = slices.DeleteFunc(p.senders, isRemoved), slices.DeleteFunc(p.hintSenders, isRemoved)
+	p.senders = slices.DeleteFunc(p.senders, isRemoved)
+	p.hintSenders = slices.DeleteFunc(p.hintSenders, isRemoved)
 	p.dropUnusedOriginSets()
 	tx.FreeSet(sender.queue.advertised)
 	tx.FreeSet(sender.queue.unwritten)

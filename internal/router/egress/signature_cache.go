@@ -67,7 +67,10 @@ func (c *signatureCache) sign(key *SigningKey, digests [][32]byte, signatures []
 	key.PrivateKey.SignBatchWithHints(digests[:len(missing)], c.computed[:len(missing)], c.computedHints[:len(missing)])
 	for position, index := range missing {
 		entry := &c.entries[getCacheSlot(&digests[position])]
-		entry.ski, entry.digest, entry.signature, entry.hint = key.SKI, digests[position], c.computed[position], c.computedHints[position]
+		entry.ski = key.SKI
+		entry.digest = digests[position]
+		entry.signature = c.computed[position]
+		entry.hint = c.computedHints[position]
 		signatures[index], hints[index] = entry.signature, entry.hint
 	}
 	return len(missing)

@@ -26,7 +26,8 @@ const (
 // waits for their signatures.
 func (s *Sender) Run() {
 	s.access(func(tx *rib.ReadTx) {
-		s.isStarted, s.logReader.sequence = true, s.pipeline.log.sequence
+		s.isStarted = true
+		s.logReader.sequence = s.pipeline.log.sequence
 		s.queue.addTable(tx.GetIndexLimit())
 	})
 	tableComplete := s.pipeline.options.TableComplete
@@ -52,7 +53,8 @@ func (s *Sender) Run() {
 			}
 			if isOpen {
 				work = s.planWork(tx, freeWindow)
-				work.requested, s.requested = s.requested, requests{}
+				work.requested = s.requested
+				s.requested = requests{}
 			}
 		})
 		for range work.workerCount {

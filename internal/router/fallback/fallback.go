@@ -194,7 +194,8 @@ func (p *Peer) updateDeclining(isNeeded bool, now time.Duration) {
 	if !isNeeded {
 		p.isDeclining = false
 	} else if !p.isDeclining && now >= p.nextDeclineAt {
-		p.isDeclining, p.nextDeclineAt = true, now+time.Duration(p.cycle)
+		p.isDeclining = true
+		p.nextDeclineAt = now + time.Duration(p.cycle)
 	}
 }
 
@@ -241,7 +242,9 @@ func (p *Peer) advanceRetiringKeys(observed Observation) {
 	hasProgressed := false
 	for id, key := range p.retiring {
 		if count := observed.Usages[id].UsableCount; count < key.lowestCount {
-			key.lowestCount, key.progressAt, hasProgressed = count, now, hasProgressed || !key.isRequested
+			key.lowestCount = count
+			key.progressAt = now
+			hasProgressed = hasProgressed || !key.isRequested
 		}
 	}
 	maps.DeleteFunc(p.retiring, func(id model.KeyID, key *retiringKey) bool {

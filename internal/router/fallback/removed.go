@@ -103,7 +103,8 @@ func (p *Peer) advanceRemovedKeys(observed Observation) {
 	keepsSigned := observed.AcceptsSignedKeys && !p.isDeclining && len(p.forbidden) < maxForbiddenKeyCount
 	mayRequest := keepsSigned || !p.hasForbiddenRoutes(observed)
 	for id, key := range p.removed {
-		usage, age := observed.Usages[id], observed.Now-key.since
+		usage := observed.Usages[id]
+		age := observed.Now - key.since
 		// A peer signs with one key, so a valid route shows that it has replaced its own.
 		isReplaced := id.ASN == observed.SignerASN && observed.ValidCount > 0 && usage.UsableCount == 0
 		switch {

@@ -21,7 +21,8 @@ var (
 
 func newRevokedPeerFixture(method Method) *fixture {
 	f := newFixture(method, map[model.KeyID]KeyUsage{peerKey: invalidRoute})
-	f.SignerASN, f.RevokedKeys = peerKey.ASN, []model.KeyID{peerKey}
+	f.SignerASN = peerKey.ASN
+	f.RevokedKeys = []model.KeyID{peerKey}
 	return f
 }
 
@@ -43,7 +44,8 @@ func TestScheduledRevocationEndsNoFallback(t *testing.T) {
 		f.advanceTime(0)
 		assert.Equal(t, []Request{{knownKey, api.FallbackDrainStalled}}, f.advanceTime(cycleTime).Requests)
 		f.receiveUnsigned()
-		f.View.Keys, f.View.RetiredKeys = nil, []rtr.RetiredKey{{KeyID: knownKey}}
+		f.View.Keys = nil
+		f.View.RetiredKeys = []rtr.RetiredKey{{KeyID: knownKey}}
 		decision := f.readView()
 		assert.Equal(t, []Request{{knownKey, api.FallbackKeyRetired}}, decision.Requests)
 		assert.Equal(t, method == MethodRestart, decision.DeclinesBGPsec)
@@ -77,7 +79,8 @@ func TestPeerThatSignsWithAValidKeyIsNotAsked(t *testing.T) {
 
 func TestRoutesWithARevokedEarlierHopStaySigned(t *testing.T) {
 	f := newRevokedPeerFixture(MethodMessage)
-	f.AcceptsSignedKeys, f.Usages[unknownKey] = true, invalidRoute
+	f.AcceptsSignedKeys = true
+	f.Usages[unknownKey] = invalidRoute
 	decision := f.advanceTime(0)
 	assert.Equal(t, peerKeyRequest, decision.Requests)
 	assert.Equal(t, []model.KeyID{unknownKey}, decision.SignedKeys)

@@ -123,9 +123,13 @@ func getAddressFamily(address netip.Addr) byte {
 }
 
 func (t *kernelTable) appendRequest(route *routeRequest, sequence uint32) {
-	order, gateway, destination := binary.NativeEndian, &route.gateway, route.prefix.Netip().Addr()
-	messageType, flags := uint16(unix.RTM_NEWROUTE), uint16(unix.NLM_F_REQUEST|unix.NLM_F_CREATE|unix.NLM_F_REPLACE)
-	routeType, routeFlags := byte(unix.RTN_UNICAST), uint32(0)
+	order := binary.NativeEndian
+	gateway := &route.gateway
+	destination := route.prefix.Netip().Addr()
+	messageType := uint16(unix.RTM_NEWROUTE)
+	flags := uint16(unix.NLM_F_REQUEST | unix.NLM_F_CREATE | unix.NLM_F_REPLACE)
+	routeType := byte(unix.RTN_UNICAST)
+	routeFlags := uint32(0)
 	switch {
 	case *gateway == Gateway{}:
 		messageType, flags, routeType = unix.RTM_DELROUTE, unix.NLM_F_REQUEST, unix.RTN_UNSPEC

@@ -85,7 +85,9 @@ func configureLink(t *testing.T, name string, addresses ...string) netlink.Link 
 
 func addVethPair(t *testing.T, name, peerName string, peerNamespace netns.NsHandle) {
 	veth := netlink.NewVeth(netlink.NewLinkAttrs())
-	veth.Name, veth.PeerName, veth.PeerNamespace = name, peerName, netlink.NsFd(peerNamespace)
+	veth.Name = name
+	veth.PeerName = peerName
+	veth.PeerNamespace = netlink.NsFd(peerNamespace)
 	require.NoError(t, netlink.LinkAdd(veth))
 }
 
@@ -122,14 +124,16 @@ func enableKernelTable(t *testing.T, path string, number int) {
 		peer := &settings.Peers[index]
 		peer.Multihop = true // The sessions run over the bridge.
 		addresses := formatLinkAddresses(number, int(peer.ASN-64500))
-		peer.NextHopIPv4, peer.NextHopIPv6 = netip.MustParsePrefix(addresses[0]).Addr(), netip.MustParsePrefix(addresses[1]).Addr()
+		peer.NextHopIPv4 = netip.MustParsePrefix(addresses[0]).Addr()
+		peer.NextHopIPv6 = netip.MustParsePrefix(addresses[1]).Addr()
 	}
 	require.NoError(t, config.Write(path, settings))
 }
 
 // startChain returns the bridge's namespace followed by those of the routers.
 func startChain(t *testing.T, lab *inventory.Inventory) []netns.NsHandle {
-	namespaces, bridge := []netns.NsHandle{createNamespace(t)}, &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: "bridge"}}
+	namespaces := []netns.NsHandle{createNamespace(t)}
+	bridge := &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: "bridge"}}
 	runInNamespace(t, namespaces[0], func() {
 		require.NoError(t, netlink.LinkAdd(bridge))
 		configureLink(t, "bridge", "198.19.0.254/24")
@@ -140,7 +144,8 @@ func startChain(t *testing.T, lab *inventory.Inventory) []netns.NsHandle {
 	var hosts sync.WaitGroup
 	defer hosts.Wait()
 	for number := 1; number <= routerCount; number++ {
-		node, namespace := lab.FindNode(fmt.Sprintf("router:r%d", number)), createNamespace(t)
+		node := lab.FindNode(fmt.Sprintf("router:r%d", number))
+		namespace := createNamespace(t)
 		namespaces = append(namespaces, namespace)
 		enableKernelTable(t, lab.ResolvePath(node.ConfigFile), number)
 		runInNamespace(t, namespace, func() {

@@ -111,7 +111,8 @@ func (m *Monitor) applyLinkEvent(message syscall.NetlinkMessage) {
 	if header.Family != unix.AF_UNSPEC { // A bridge reports its ports with the same message types.
 		return
 	}
-	index, current := uint32(header.Index), m.newLink(header.Flags)
+	index := uint32(header.Index)
+	current := m.newLink(header.Flags)
 	previous := m.network.links[index]
 	if previous.isUp && current.isUp {
 		return

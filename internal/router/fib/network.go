@@ -171,7 +171,8 @@ func (r *resolver) resolveNextHop(nextHop policy.NextHop) resolution {
 
 // lookUpKernelRoute also returns the shortest prefix length at which a BGP route takes precedence.
 func (n *network) lookUpKernelRoute(nextHop policy.NextHop) (result resolution, minLength int) {
-	address, isConfined := nextHop.GetAddress(), nextHop.Interface != 0
+	address := nextHop.GetAddress()
+	isConfined := nextHop.Interface != 0
 	if !nextHop.UsesDefaultRoute {
 		minLength = 1
 	}

@@ -47,7 +47,8 @@ func createGroupObjects(groupID uint32, pair gatewayPair) (err error) {
 	const flags = unix.NLM_F_CREATE | unix.NLM_F_EXCL
 	var members []byte
 	for position, gateway := range pair {
-		id, header := getMemberID(groupID, position), objectHeader{getAddressFamily(gateway.Address), 0, Protocol}
+		id := getMemberID(groupID, position)
+		header := objectHeader{getAddressFamily(gateway.Address), 0, Protocol}
 		if gateway.isOnLink {
 			binary.NativeEndian.PutUint32(header[objectFlagsOffset:], unix.RTNH_F_ONLINK)
 		}

@@ -54,7 +54,8 @@ func splitRecords(data []byte) iter.Seq[[]byte] {
 
 // parseRoute returns no paths for a route of another family, a cached route or a source-specific one.
 func parseRoute(body []byte) (prefix netip.Prefix, paths []path) {
-	header, destination := nl.DeserializeRtMsg(body), netip.IPv6Unspecified()
+	header := nl.DeserializeRtMsg(body)
+	destination := netip.IPv6Unspecified()
 	if header.Family != unix.AF_INET && header.Family != unix.AF_INET6 || header.Flags&unix.RTM_F_CLONED != 0 || header.Src_len > 0 {
 		return prefix, nil
 	}

@@ -91,7 +91,8 @@ func (t *tracker) resolveAll() (resolvability map[policy.NextHop]bool, moved []p
 	t.mutex.Lock()
 	nextHops := slices.Collect(maps.Keys(t.nextHops))
 	t.mutex.Unlock()
-	resolvability, indirect := map[policy.NextHop]bool{}, &bart.Lite{}
+	resolvability = map[policy.NextHop]bool{}
+	indirect := &bart.Lite{}
 	for chunk := range slices.Chunk(nextHops, nextHopsPerTransaction) {
 		t.table.Read(func(tx *rib.ReadTx) {
 			t.mutex.Lock()

@@ -13,9 +13,11 @@ func (w *Writer) dequeueRoutes(tx *rib.ReadTx) bool {
 		return false
 	}
 	dequeued := w.bulk.Take(w.changed.Take(w.indexes[:0], batchSize), batchSize)
-	w.indexes, w.routes = dequeued[:0], w.routes[:0]
+	w.indexes = dequeued[:0]
+	w.routes = w.routes[:0]
 	for _, index := range dequeued {
-		prefix, key := tx.GetPrefix(index), w.tracker.findGateways(tx, index)
+		prefix := tx.GetPrefix(index)
+		key := w.tracker.findGateways(tx, index)
 		w.tracker.signalIfCovering(prefix)
 		number := w.groups.selectGroup(index, &key)
 		if number == 0 || number != w.groups.getInstalled(index) {

@@ -132,15 +132,29 @@ func (r *Receiver) newBatch(cause transition.Cause, batches *pool.Pool[batch]) *
 
 func (r *Receiver) newSessionBatch(session *bgp.Session, cause transition.Cause, batches *pool.Pool[batch]) *batch {
 	b := batches.Get()
-	b.pool, b.receiver, b.session = batches, r, session
-	b.importPolicy, b.cause, b.startTime = r.importPolicy.Load(), cause, clock.Now()
+	b.pool = batches
+	b.receiver = r
+	b.session = session
+	b.importPolicy = r.importPolicy.Load()
+	b.cause = cause
+	b.startTime = clock.Now()
 	return b
 }
 
 func (b *batch) free() {
-	b.entries, b.paths, b.acceptedPaths, b.signatures = b.entries[:0], b.paths[:0], b.acceptedPaths[:0], b.signatures[:0]
-	b.receiver, b.session, b.importPolicy, b.messageCount, b.hasPending, b.isBulk = nil, nil, nil, 0, false, false
-	b.resigns, b.resignGroups, b.hints = b.resigns[:0], b.resignGroups[:0], b.hints[:0]
+	b.entries = b.entries[:0]
+	b.paths = b.paths[:0]
+	b.acceptedPaths = b.acceptedPaths[:0]
+	b.signatures = b.signatures[:0]
+	b.receiver = nil
+	b.session = nil
+	b.importPolicy = nil
+	b.messageCount = 0
+	b.hasPending = false
+	b.isBulk = false
+	b.resigns = b.resigns[:0]
+	b.resignGroups = b.resignGroups[:0]
+	b.hints = b.hints[:0]
 	b.hasDeferred, b.attributeByteCount = false, 0
 	b.resetPacked()
 	b.pool.Put(b)
@@ -158,7 +172,9 @@ func (b *batch) finishPath() int32 {
 			return int32(last - 1)
 		}
 	}
-	added.match, added.isResolved, added.lastAccepted = b.importPolicy.Match(&added.Attributes), false, noPosition
+	added.match = b.importPolicy.Match(&added.Attributes)
+	added.isResolved = false
+	added.lastAccepted = noPosition
 	b.attributeByteCount += len(added.ASPath) + len(added.Transitive) + len(added.ClusterList)
 	return int32(last)
 }
@@ -177,8 +193,11 @@ func (b *batch) addEntry(prefix bgp.Prefix, path int32, arrivalTime time.Duratio
 	// Field stores avoid a stack temporary, whose copy stalls store forwarding.
 	b.entries = append(b.entries, entry{})
 	added := &b.entries[len(b.entries)-1]
-	added.prefix, added.path, added.arrivalTime = prefix, path, arrivalTime
-	added.signatureOffset, added.item = int32(len(b.signatures)), noPosition
+	added.prefix = prefix
+	added.path = path
+	added.arrivalTime = arrivalTime
+	added.signatureOffset = int32(len(b.signatures))
+	added.item = noPosition
 	return added
 }
 
@@ -196,7 +215,8 @@ func (b *batch) addStoredMember(
 func (b *batch) addStoredRoutes(indexes []rib.Index) {
 	b.receiver.table.Read(func(tx *rib.ReadTx) {
 		for _, index := range indexes {
-			route, arrivalTime := tx.GetLatest(b.receiver.source, index), b.startTime
+			route := tx.GetLatest(b.receiver.source, index)
+			arrivalTime := b.startTime
 			switch route.State {
 			case model.RouteAbsent:
 				continue
@@ -304,8 +324,10 @@ func (b *batch) findIndexes(tx *rib.ReadTx) {
 		indexes := make([]rib.Index, 0, rib.PrefetchLength)
 		for position := start; position < min(start+rib.PrefetchLength, len(b.entries)); position++ {
 			entry := &b.entries[position]
-			if entry.index, entry.hasIndex = tx.FindPrefix(entry.prefix, lastIndex+1); entry.hasIndex {
-				lastIndex, indexes = entry.index, append(indexes, entry.index)
+			entry.index, entry.hasIndex = tx.FindPrefix(entry.prefix, lastIndex+1)
+			if entry.hasIndex {
+				lastIndex = entry.index
+				indexes = append(indexes, entry.index)
 			}
 		}
 		tx.PrefetchRoutes(b.receiver.source, indexes)
@@ -319,14 +341,16 @@ func (b *batch) compareWithTable() (deferredCount int) {
 	if len(b.signatures) == 0 && (len(b.items) == 0 || len(b.entries) < minTransferSize) {
 		return 0
 	}
-	r, changeCount := b.receiver, 0
+	r := b.receiver
+	changeCount := 0
 	r.table.Read(func(tx *rib.ReadTx) {
 		b.findIndexes(tx)
 		for position := range b.entries {
 			entry := &b.entries[position]
 			if entry.needsVerification && entry.hasIndex && entry.item == noPosition && !r.pipeline.isReplacingKey.Load() {
 				verifiedCount, isResign := tx.CompareWithValid(r.source, entry.index, &b.paths[entry.path].Attributes, b.getSignedPath(entry).Signatures)
-				entry.unverifiedCount, entry.isDeferred = entry.unverifiedCount-uint8(verifiedCount), isResign
+				entry.unverifiedCount -= uint8(verifiedCount)
+				entry.isDeferred = isResign
 			}
 			if entry.needsVerification && !entry.isDeferred {
 				changeCount++
@@ -336,7 +360,8 @@ func (b *batch) compareWithTable() (deferredCount int) {
 	canDefer := !b.hasPending && b.cause == transition.CauseUpdate && b.session != nil && len(b.entries) >= background.MinBatchSize
 	for position := range b.entries {
 		entry := &b.entries[position]
-		if entry.isDeferred = canDefer && entry.needsVerification && (entry.isDeferred || changeCount >= minTransferSize); entry.isDeferred {
+		entry.isDeferred = canDefer && entry.needsVerification && (entry.isDeferred || changeCount >= minTransferSize)
+		if entry.isDeferred {
 			deferredCount++
 		}
 	}

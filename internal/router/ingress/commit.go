@@ -60,7 +60,8 @@ func (c *committer) commitEntries(isDeferred bool) {
 		deferred.overtaken = nil
 	}
 	for position := range c.entries {
-		entry, sequence := &c.entries[position], c.firstSequence+uint64(position)
+		entry := &c.entries[position]
+		sequence := c.firstSequence + uint64(position)
 		if isDeferred && deferred.isOvertaken(entry.prefix, sequence) {
 			entry.isDeferred = false
 		}
@@ -173,7 +174,8 @@ func (c *committer) commitWithdrawal(entry *entry) {
 	}
 	index, found := c.tx.FindPrefix(entry.prefix, entry.index)
 	if found {
-		c.lastIndex, found = index, c.tx.Withdraw(c.receiver.source, index)
+		c.lastIndex = index
+		found = c.tx.Withdraw(c.receiver.source, index)
 	}
 	if entry.path == pathMalformed && !found {
 		c.receiver.pipeline.options.Recorder.RecordDiscard(c.tx, entry.prefix, c.receiver.source.Name())

@@ -51,7 +51,8 @@ func (d *deferredBatches) allocateSequences(count int) (first uint64) {
 func (d *deferredBatches) add(session *bgp.Session, prepare, commit func()) {
 	d.tokens <- struct{}{}
 	session.BeginDeferral()
-	previousFinished, finished := d.lastFinished, make(chan struct{})
+	previousFinished := d.lastFinished
+	finished := make(chan struct{})
 	d.lastFinished = finished
 	go func() {
 		prepare()

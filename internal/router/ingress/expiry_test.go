@@ -12,7 +12,8 @@ import (
 
 func TestPredecessorOutlastsItsTimeoutOnlyWhileKeysAreAdded(t *testing.T) {
 	const timeout = 10 * time.Millisecond
-	f, prefix := newFixture(t), makePrefix(0)
+	f := newFixture(t)
+	prefix := makePrefix(0)
 	f.pipeline.options.PredecessorTimeout = timeout
 	hasExpired := func() (hasExpired bool) {
 		f.table.Update(0, func(tx *rib.Tx) { hasExpired = tx.GetCounts(f.source).States[model.RouteValid] == 0 })

@@ -58,7 +58,10 @@ type packedData struct {
 }
 
 func (d *packedData) resetPacked() {
-	d.sets, d.items, d.attestations, d.setByteCount = d.sets[:0], d.items[:0], d.attestations[:0], 0
+	d.sets = d.sets[:0]
+	d.items = d.items[:0]
+	d.attestations = d.attestations[:0]
+	d.setByteCount = 0
 	clear(d.storedItems)
 }
 
@@ -69,7 +72,9 @@ func (d *packedData) addStoredSet(tx *rib.ReadTx, id rib.SetID) int32 {
 		return int32(last)
 	}
 	added := pool.ExtendSlice(&d.sets)
-	added.Hash, added.Encoding, added.id = hash, tx.AppendSetEncoding(added.Encoding[:0], id), 0
+	added.Hash = hash
+	added.Encoding = tx.AppendSetEncoding(added.Encoding[:0], id)
+	added.id = 0
 	added.size, _ = tx.GetSetSize(id)
 	d.setByteCount += len(added.Encoding)
 	return int32(len(d.sets) - 1)
@@ -106,7 +111,9 @@ func (b *batch) addStoredItem(tx *rib.ReadTx, route *rib.Route, hops []bgpsec.Ho
 		attributes := &pool.ExtendSlice(&b.paths).Attributes
 		tx.LoadReceived(route.Path, attributes)
 		copy(attributes.Hops, hops)
-		last, path, set = noPosition, b.finishPath(), b.addStoredSet(tx, key.set)
+		last = noPosition
+		path = b.finishPath()
+		set = b.addStoredSet(tx, key.set)
 	}
 	offset := len(b.attestations)
 	b.attestations = tx.AppendAttestations(b.attestations, route.Group, bgpsec.MaxHops)
@@ -128,7 +135,8 @@ func (c *committer) findGroup(entry *entry) rib.GroupID {
 			return c.itemGroups[position].id
 		}
 	}
-	set, accepted := &c.sets[item.set], &c.acceptedPaths[entry.accepted]
+	set := &c.sets[item.set]
+	accepted := &c.acceptedPaths[entry.accepted]
 	if set.id == 0 {
 		set.id = c.tx.InternSet(&set.Set, set.size)
 	}

@@ -55,7 +55,9 @@ func (r *Receiver) ProcessPacked(messages []bgp.Message, requestRoutes func([]pa
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	p := packedParsers.Get()
-	p.receiver, p.requestRoutes, p.isBulk = r, requestRoutes, false
+	p.receiver = r
+	p.requestRoutes = requestRoutes
+	p.isBulk = false
 	for index := 0; index < len(messages) && err == nil; index++ {
 		err = p.addMessage(messages[index].Body)
 	}
@@ -118,7 +120,8 @@ func (p *packedParser) addResign(item *packed.Item) {
 	}
 	path := &p.paths[item.Path]
 	if !path.isAdded {
-		path.isAdded, path.position = true, p.resigns.addPath(p.message.Paths[item.Path].Hops)
+		path.isAdded = true
+		path.position = p.resigns.addPath(p.message.Paths[item.Path].Hops)
 	}
 	p.resigns.addItem(path.position, &p.message.Sets[item.Set].Hash, &item.Members, p.message.GetAttestations(item))
 }
@@ -148,7 +151,8 @@ func (p *packedParser) addAnnouncement(item *packed.Item) error {
 		p.requestRoutes([]packed.Request{{Set: p.message.Sets[item.Set].Hash, Members: item.Members}})
 		return nil
 	}
-	b, path := p.announcements, &p.paths[item.Path]
+	b := p.announcements
+	path := &p.paths[item.Path]
 	if !path.isAdded {
 		if err := b.addPackedPath(&p.message.Paths[item.Path], path); err != nil {
 			return err
@@ -160,7 +164,8 @@ func (p *packedParser) addAnnouncement(item *packed.Item) error {
 	if malformed == nil {
 		offset := len(b.attestations)
 		b.attestations = append(b.attestations, p.message.GetAttestations(item)...)
-		pathPosition, itemPosition = path.position, b.addItem(path.position, p.batchSet, offset)
+		pathPosition = path.position
+		itemPosition = b.addItem(path.position, p.batchSet, offset)
 	} else {
 		b.logMalformed(malformed, item.Members.Count())
 	}
@@ -193,7 +198,8 @@ func (p *packedParser) selectSet(item *packed.Item) (isKnown bool, err error) {
 	if p.set == item.Set {
 		return true, nil
 	}
-	b, set := p.announcements, &p.message.Sets[item.Set]
+	b := p.announcements
+	set := &p.message.Sets[item.Set]
 	if set.Encoding == nil {
 		position := b.findSet(&set.Hash)
 		if position == noPosition {

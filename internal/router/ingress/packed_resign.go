@@ -65,7 +65,10 @@ var resignBatches pool.Pool[resignBatch]
 // newResignBatch is called with r.mutex held.
 func (r *Receiver) newResignBatch(requestRoutes func([]packed.Request)) *resignBatch {
 	b := resignBatches.Get()
-	b.receiver, b.session, b.requestRoutes, b.startTime = r, r.session, requestRoutes, clock.Now()
+	b.receiver = r
+	b.session = r.session
+	b.requestRoutes = requestRoutes
+	b.startTime = clock.Now()
 	return b
 }
 
@@ -148,7 +151,9 @@ func (b *resignBatch) commitChunk(tx *rib.Tx, items []resignItem) []resignItem {
 }
 
 func (b *resignBatch) commitItem(tx *rib.Tx, item *resignItem) {
-	r, set, path := b.receiver, tx.FindSet(&item.set), &b.paths[item.path]
+	r := b.receiver
+	set := tx.FindSet(&item.set)
+	path := &b.paths[item.path]
 	remaining := item.members
 	if set == 0 {
 		b.requests = append(b.requests, packed.Request{Set: item.set, Members: remaining})
@@ -170,7 +175,9 @@ func (b *resignBatch) commitItem(tx *rib.Tx, item *resignItem) {
 // handOver adds the routes that a re-sign names to the general batch, as the announcements that it stands for.
 // It requests those to which the re-sign does not apply.
 func (b *resignBatch) handOver(tx *rib.ReadTx, item *resignItem, set rib.SetID, remaining *packed.Bitmap) {
-	r, hops, changed := b.receiver, b.paths[item.path].Hops, b.getAttestations(item)
+	r := b.receiver
+	hops := b.paths[item.path].Hops
+	changed := b.getAttestations(item)
 	b.encoding = tx.AppendSetEncoding(b.encoding[:0], set)
 	b.members, _ = packed.AppendMembers(b.members[:0], b.encoding) // A stored set is valid.
 	request := packed.Request{Set: item.set}

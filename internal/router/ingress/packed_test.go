@@ -66,7 +66,8 @@ func (r *testRoute) encodeBody(members packed.Bitmap, isReference bool, changedC
 		record.Set = &packed.Set{Hash: r.set.Hash}
 	}
 	if changedCount > 0 {
-		record.IsResign, record.Attestations = true, r.attestations[:changedCount]
+		record.IsResign = true
+		record.Attestations = r.attestations[:changedCount]
 	} else {
 		nextHop := netip.MustParseAddr("192.0.2.9")
 		record.Path.Template, _ = packed.AppendTemplate(nil, bgp.Encoding{FourByteASN: true}, &bgp.Attributes{}, nextHop, bgp.IPv4)
@@ -89,7 +90,8 @@ func (o stateOracle) computeState(route *testRoute, prefix bgp.Prefix) model.Rou
 		return model.RoutePending
 	}
 	for hop := range route.hops {
-		digest, der := route.computeDigest(hop), route.attestations[hop].Signature.AppendDER(nil)
+		digest := route.computeDigest(hop)
+		der := route.attestations[hop].Signature.AppendDER(nil)
 		key := string(digest) + string(der)
 		if _, isKnown := o[key]; !isKnown {
 			o[key] = ecdsa.VerifyASN1(&privateKeys[route.hops[hop].SKI[0]].PublicKey, digest, der)
@@ -168,7 +170,8 @@ func (f *fixture) runScript(t *testing.T, script []byte, oracle stateOracle) {
 	latest := map[bgp.Prefix]*testRoute{}
 	for ; len(script) >= stepLength; script = script[stepLength:] {
 		route, members := decodeStep(script)
-		operation, changedCount := script[0]%8, 0
+		operation := script[0] % 8
+		changedCount := 0
 		if operation >= 4 {
 			changedCount = 1 + int(operation%2)
 		}
@@ -210,7 +213,8 @@ func (f *fixture) requireRoutes(t *testing.T, latest map[bgp.Prefix]*testRoute, 
 			if groups[stored.Group] == nil {
 				groups[stored.Group] = loadRoute(tx, stored)
 			}
-			actual, expectedState := groups[stored.Group], oracle.computeState(expected, prefix)
+			actual := groups[stored.Group]
+			expectedState := oracle.computeState(expected, prefix)
 			if stored.State != expectedState || actual.set.Hash != expected.set.Hash || !slices.Equal(actual.hops, expected.hops) ||
 				!slices.Equal(actual.attestations, expected.attestations) {
 				t.Fatalf("route to %v is %v with %v, expected %v with %v", prefix, stored.State, actual.hops, expectedState, expected.hops)
@@ -232,7 +236,8 @@ func FuzzProcessPacked(f *testing.F) {
 		f.Add(script, route.encodeBody(members, seed%2 == 0, int(seed%3)))
 	}
 	f.Fuzz(func(t *testing.T, script, body []byte) {
-		receiver, oracle := newFixture(t), stateOracle{}
+		receiver := newFixture(t)
+		oracle := stateOracle{}
 		receiver.runScript(t, script[:min(len(script), 100*stepLength)], oracle)
 		if err := receiver.applyPacked(body); err != nil {
 			require.ErrorAs(t, err, new(*bgp.Notification))

@@ -66,14 +66,17 @@ func (b *batch) copyAttributes(path *policy.Attributes, family bgp.Family) {
 		path.Flags |= policy.FlagPartialOnlyToCustomer
 	}
 	if attributes.HasLocalPref {
-		path.LocalPref, path.Flags = attributes.LocalPref, path.Flags|policy.FlagLocalPref
+		path.LocalPref = attributes.LocalPref
+		path.Flags |= policy.FlagLocalPref
 	}
 	if attributes.HasMED {
-		path.MED, path.Flags = attributes.MED, path.Flags|policy.FlagMED
+		path.MED = attributes.MED
+		path.Flags |= policy.FlagMED
 	}
 	path.Transitive = append(path.Transitive[:0], attributes.Transitive...)
 	path.ClusterList = append(path.ClusterList[:0], attributes.ClusterList...)
-	path.ASPath, path.Hops = append(path.ASPath[:0], attributes.ASPath...), path.Hops[:0]
+	path.ASPath = append(path.ASPath[:0], attributes.ASPath...)
+	path.Hops = path.Hops[:0]
 }
 
 // checkHops applies the checks of RFC 8205 section 5.2 that need neither a key nor the import policy.
@@ -98,7 +101,8 @@ func (b *batch) copySignedPath(path *policy.Attributes) error {
 	if err := bgpsec.ParsePath(b.update.Attributes.BGPsecPath, &b.parsedPath); err != nil {
 		return err
 	}
-	hops, pathLength := b.parsedPath.Hops, 0
+	hops := b.parsedPath.Hops
+	pathLength := 0
 	if err := checkHops(hops); err != nil {
 		return err
 	}

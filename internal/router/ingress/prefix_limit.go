@@ -7,7 +7,8 @@ import (
 
 // exceedsPrefixLimit does not count the routes that only graceful restart keeps.
 func (r *Receiver) exceedsPrefixLimit(tx *rib.ReadTx) bool {
-	counts, limit := tx.GetCounts(r.source), int(r.maxPrefixCount.Load())
+	counts := tx.GetCounts(r.source)
+	limit := int(r.maxPrefixCount.Load())
 	return limit > 0 && counts.PrefixCount-counts.RetainedCount > limit
 }
 

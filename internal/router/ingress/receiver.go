@@ -197,7 +197,8 @@ func (r *Receiver) scheduleExpiry(_ *rib.Tx, changeTime time.Duration) {
 	r.isExpiryScheduled, r.unscheduledChangeTime = true, rib.NoChangeTime
 	// The minimum delay limits how often the peer's routes are visited.
 	time.AfterFunc(max(changeTime+timeout-clock.Now(), timeout/8), func() {
-		deadline, oldestTime := clock.Now()-timeout-time.Duration(r.extraPredecessorTime.Load()), rib.NoChangeTime
+		deadline := clock.Now() - timeout - time.Duration(r.extraPredecessorTime.Load())
+		oldestTime := rib.NoChangeTime
 		r.table.SweepSource(transition.CausePendingTimeout, r.source, func(tx *rib.Tx, index rib.Index) {
 			if r.pipeline.isExpirySuspended.Load() {
 				oldestTime = min(oldestTime, changeTime)

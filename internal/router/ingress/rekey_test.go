@@ -11,7 +11,8 @@ import (
 
 func TestCompactResignThatChangesOnlyAnSKIIsInvalid(t *testing.T) {
 	for changedHop := range 2 {
-		f, prefix := newFixture(t), makePrefix(0)
+		f := newFixture(t)
+		prefix := makePrefix(0)
 		getStates := func() (states rib.StateCounts) {
 			f.table.Read(func(tx *rib.ReadTx) { states = tx.GetCounts(f.source).States })
 			return states

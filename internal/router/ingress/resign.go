@@ -78,9 +78,12 @@ func (r *Receiver) extendOpenBatch(body []byte) (opened *batch, complete chan st
 	defer d.openMutex.Unlock()
 	if d.open == nil || d.open.firstSequence+uint64(len(d.open.entries)) != d.nextSequence {
 		opened = r.newBatch(transition.CauseUpdate, &largeBatches)
-		d.open, d.openComplete, opened.firstSequence = opened, make(chan struct{}), d.nextSequence
+		d.open = opened
+		d.openComplete = make(chan struct{})
+		opened.firstSequence = d.nextSequence
 	}
-	b, previousCount := d.open, len(d.open.entries)
+	b := d.open
+	previousCount := len(d.open.entries)
 	err = bgpsec.ParseResigns(body, b.addResign)
 	r.countUpdates(len(b.entries) - previousCount)
 	d.allocateSequences(len(b.entries) - previousCount)
@@ -108,7 +111,8 @@ func (d *deferredBatches) closeBatch(b *batch, complete <-chan struct{}) {
 func (b *batch) addResign(route *bgpsec.Resign) {
 	if route.StartsGroup {
 		group := pool.ExtendSlice(&b.resignGroups)
-		group.hopCount, group.skis = route.HopCount, group.skis[:0]
+		group.hopCount = route.HopCount
+		group.skis = group.skis[:0]
 		for hop := range route.ChangedCount {
 			group.skis = append(group.skis, route.GetSKI(hop))
 		}
@@ -126,8 +130,13 @@ func (b *batch) addResign(route *bgpsec.Resign) {
 	b.resigns = append(b.resigns, resignEntry{int32(len(b.resignGroups) - 1), route.BaseTag})
 	b.entries = append(b.entries, entry{})
 	added := &b.entries[len(b.entries)-1]
-	added.prefix, added.arrivalTime, added.isDeferred, added.item = route.Prefix, b.startTime, true, noPosition
-	added.signatureOffset, added.hintOffset, added.hintCount = int32(offset), int32(hintOffset), uint8(route.ChangedCount)
+	added.prefix = route.Prefix
+	added.arrivalTime = b.startTime
+	added.isDeferred = true
+	added.item = noPosition
+	added.signatureOffset = int32(offset)
+	added.hintOffset = int32(hintOffset)
+	added.hintCount = uint8(route.ChangedCount)
 }
 
 // verifyResigns completes the uncommitted entries from the peer's stored routes, and decides their state.
@@ -135,8 +144,10 @@ func (b *batch) verifyResigns() {
 	background.AcquireSlot(background.PriorityInput)
 	defer background.ReleaseSlot()
 	r := b.receiver
-	validator, count := r.pipeline.options.GetValidator(), 0
-	b.paths, b.acceptedPaths = b.paths[:0], b.acceptedPaths[:0]
+	validator := r.pipeline.options.GetValidator()
+	count := 0
+	b.paths = b.paths[:0]
+	b.acceptedPaths = b.acceptedPaths[:0]
 	if b.resignPaths == nil {
 		b.resignPaths = map[resignBase]int32{}
 	}
@@ -154,7 +165,8 @@ func (b *batch) verifyResigns() {
 			entry.path, entry.needsVerification = pathWithdrawn, false
 			if base, isFound := b.copyUnchangedSignatures(tx, position); isFound && copiedSize < maxResignAttributeSize {
 				if base != previous {
-					previous, path = base, b.addResignPath(tx, base, validator)
+					previous = base
+					path = b.addResignPath(tx, base, validator)
 					copiedSize += len(b.paths[path].Transitive) + len(b.paths[path].acceptedTransitive) + len(b.paths[path].ClusterList)
 				}
 				entry.path, entry.accepted = path, path
@@ -168,11 +180,13 @@ func (b *batch) verifyResigns() {
 
 // copyUnchangedSignatures reports false if the peer's latest route is not the one that was re-signed.
 func (b *batch) copyUnchangedSignatures(tx *rib.ReadTx, position int) (base resignBase, isFound bool) {
-	entry, resign := &b.entries[position], b.resigns[position]
+	entry := &b.entries[position]
+	resign := b.resigns[position]
 	if !entry.hasIndex {
 		return base, false
 	}
-	route, group := tx.GetLatest(b.receiver.source, entry.index), &b.resignGroups[resign.group]
+	route := tx.GetLatest(b.receiver.source, entry.index)
+	group := &b.resignGroups[resign.group]
 	signatures := b.signatures[entry.signatureOffset:][:group.hopCount]
 	changedCount := tx.CompleteSignatures(signatures, len(group.skis), &route)
 	entry.unverifiedCount = uint8(changedCount)
@@ -193,7 +207,8 @@ func (b *batch) addResignPath(tx *rib.ReadTx, base resignBase, validator Validat
 	path.rekeyedCount = 0
 	for hop, ski := range b.resignGroups[base.group].skis {
 		if path.Hops[hop].SKI != ski {
-			path.Hops[hop].SKI, path.rekeyedCount = ski, uint8(hop+1)
+			path.Hops[hop].SKI = ski
+			path.rekeyedCount = uint8(hop + 1)
 		}
 	}
 	path.resolveKeys(validator)

@@ -42,7 +42,8 @@ var privateKeys, viewKeys = createKeys()
 func createKeys() (private []*ecdsa.PrivateKey, public []*Key) {
 	for number := range byte(unknownKeyNumber + 1) {
 		key := testutil.Must(ecdsa.ParseRawPrivateKey(elliptic.P256(), bytes.Repeat([]byte{number + 1}, 32)))
-		private, public = append(private, key), append(public, NewKey([][65]byte{[65]byte(testutil.Must(key.PublicKey.Bytes()))}))
+		private = append(private, key)
+		public = append(public, NewKey([][65]byte{[65]byte(testutil.Must(key.PublicKey.Bytes()))}))
 	}
 	return private, public
 }
@@ -66,7 +67,8 @@ func (*fixture) ProvesKeyMissing(model.KeyID, time.Duration) bool { return false
 func (*fixture) ValidateOrigin(bgp.Prefix, uint32) roa.State      { return roa.NotFound }
 
 func newFixture(t *testing.T) *fixture {
-	f, table := &fixture{}, rib.NewTable()
+	f := &fixture{}
+	table := rib.NewTable()
 	t.Cleanup(table.Close)
 	pipeline := NewPipeline(Options{
 		Table: table, ASN: localASN, GetValidator: func() Validator { return f }, OnPending: func(*Receiver) {},
@@ -138,7 +140,8 @@ func repeatGroup(group []byte) [][]byte {
 
 // A view, and with it a revocation, is applied only after the batches in progress.
 func TestRepeatedMismatchTakesBoundedTransactions(t *testing.T) {
-	f, prefix := newFixture(t), makePrefix(0)
+	f := newFixture(t)
+	prefix := makePrefix(0)
 	require.NoError(t, f.applyResigns(repeatGroup(encodeGroup(prefix, signPath(prefix, 0, 0), 1))...))
 	assert.LessOrEqual(t, f.commitCount, 64)
 	assert.Contains(t, f.requested, prefix)
@@ -146,7 +149,8 @@ func TestRepeatedMismatchTakesBoundedTransactions(t *testing.T) {
 
 func TestResignsOfLargeAttributesTakeBoundedMemory(t *testing.T) {
 	const attributeLength = 60_000
-	f, prefix := newFixture(t), makePrefix(0)
+	f := newFixture(t)
+	prefix := makePrefix(0)
 	attribute := append(binary.BigEndian.AppendUint16([]byte{0xf0, 200}, attributeLength), make([]byte, attributeLength)...)
 	f.announcePath(t, prefix, signPath(prefix, 0, 0), attribute)
 	bodies := repeatGroup(encodeGroup(prefix, signPath(prefix, 1, 0), 1))
@@ -192,7 +196,8 @@ func FuzzProcessResigns(f *testing.F) {
 			for route := range tx.Routes(index) {
 				var attributes policy.Attributes
 				tx.LoadReceived(route.Path, &attributes)
-				path, isValid := bgpsec.Path{Hops: attributes.Hops, Signatures: tx.AppendSignatures(nil, route)}, true
+				path := bgpsec.Path{Hops: attributes.Hops, Signatures: tx.AppendSignatures(nil, route)}
+				isValid := true
 				for hop := range path.Hops {
 					keyNumber := path.Hops[hop].SKI[0]
 					isValid = isValid && keyNumber < unknownKeyNumber &&

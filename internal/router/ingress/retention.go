@@ -63,7 +63,8 @@ func (r *Receiver) ExpectTable(session *bgp.Session) {
 // stay until its End-of-RIB, or until its table has made no progress for Options.RestartTime.
 func (r *Receiver) StartSession(session *bgp.Session) {
 	r.runPaused(func() {
-		r.session, r.sessionStartTime = session, clock.Now()
+		r.session = session
+		r.sessionStartTime = clock.Now()
 		var dropped familySet
 		for family := range dropped {
 			isPreserved := r.awaitsEndOfRIB[family].Load() && session.Remote.ForwardingPreserved[family]

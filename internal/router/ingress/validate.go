@@ -58,8 +58,11 @@ func (b *batch) applyDecision(path int32, decision policy.Decision) int32 {
 			return position
 		}
 	}
-	received, accepted := &b.paths[path].Attributes, pool.ExtendSlice(&b.acceptedPaths)
-	accepted.received, accepted.decision, accepted.previous = path, decision, *lastAccepted
+	received := &b.paths[path].Attributes
+	accepted := pool.ExtendSlice(&b.acceptedPaths)
+	accepted.received = path
+	accepted.decision = decision
+	accepted.previous = *lastAccepted
 	if decision.Reason == policy.ReasonAccepted {
 		b.importPolicy.Apply(decision, received, &accepted.Attributes)
 	}
@@ -74,11 +77,15 @@ func (b *batch) applyDecision(path int32, decision policy.Decision) int32 {
 func getKeyID(hop *bgpsec.Hop) model.KeyID { return model.KeyID{ASN: hop.ASN, SKI: hop.SKI} }
 
 func (p *receivedPath) resolveKeys(validator Validator) {
-	p.keys, p.hasUnknownKey, p.hasWithdrawnKey = p.keys[:0], false, false
+	p.keys = p.keys[:0]
+	p.hasUnknownKey = false
+	p.hasWithdrawnKey = false
 	p.isResolved = true
 	for index := range p.Hops {
 		key, isWithdrawn := validator.FindKey(getKeyID(&p.Hops[index]))
-		p.keys, p.hasUnknownKey, p.hasWithdrawnKey = append(p.keys, key), p.hasUnknownKey || key == nil, p.hasWithdrawnKey || isWithdrawn
+		p.keys = append(p.keys, key)
+		p.hasUnknownKey = p.hasUnknownKey || key == nil
+		p.hasWithdrawnKey = p.hasWithdrawnKey || isWithdrawn
 	}
 }
 
@@ -90,7 +97,8 @@ func (b *batch) classifySigned(entry *entry, validator Validator) {
 		return
 	}
 	if !path.hasUnknownKey {
-		entry.needsVerification, entry.unverifiedCount = true, uint8(len(path.Hops))
+		entry.needsVerification = true
+		entry.unverifiedCount = uint8(len(path.Hops))
 		return
 	}
 	for index, key := range path.keys {
@@ -98,5 +106,6 @@ func (b *batch) classifySigned(entry *entry, validator Validator) {
 			return
 		}
 	}
-	entry.state, b.hasPending = model.RoutePending, true
+	entry.state = model.RoutePending
+	b.hasPending = true
 }

@@ -60,13 +60,17 @@ var verifierPool pool.Pool[verifier]
 
 func newVerifier() *verifier {
 	v := verifierPool.Get()
-	v.entries, v.items, v.keys = v.entries[:0], v.items[:0], v.keys[:0]
+	v.entries = v.entries[:0]
+	v.items = v.items[:0]
+	v.keys = v.keys[:0]
 	return v
 }
 
 func (v *verifier) addCheck(key *Key, signature *p256.Signature) *p256.VerifyItem {
 	item := pool.ExtendSlice(&v.items)
-	item.Key, item.Signature, item.Hint = key.publicKeys[0], *signature, p256.Hint{}
+	item.Key = key.publicKeys[0]
+	item.Signature = *signature
+	item.Hint = p256.Hint{}
 	v.keys = append(v.keys, key)
 	return item
 }
@@ -155,7 +159,8 @@ func (v *verifier) addEntry(b *batch, entry *entry) {
 	path := b.getSignedPath(entry)
 	if entry.hintCount < entry.unverifiedCount {
 		entry.hintCount = entry.unverifiedCount
-		entry.hintOffset, b.hints = int32(len(b.hints)), append(b.hints, make([]p256.Hint, entry.unverifiedCount)...)
+		entry.hintOffset = int32(len(b.hints))
+		b.hints = append(b.hints, make([]p256.Hint, entry.unverifiedCount)...)
 	}
 	entry.firstCheck = int32(len(v.items))
 	v.AddInputs(path, int(entry.unverifiedCount), ownASN, entry.prefix)

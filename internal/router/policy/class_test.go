@@ -43,7 +43,8 @@ func TestExportClassCrossesIBGPWhateverTheLocalPreference(t *testing.T) {
 }
 
 func TestUnmarkedRoutesOfOtherRoutersGoOnlyToCustomers(t *testing.T) {
-	internal, upstream := newTestSession(RoleInternal), newTestRoute([]uint32{64510})
+	internal := newTestSession(RoleInternal)
+	upstream := newTestRoute([]uint32{64510})
 	upstream.LocalPref, upstream.Flags = 300, FlagLocalPref
 	assert.False(t, isSentToProviders(internal.acceptRoute(t, upstream)))
 	assert.NotNil(t, newTargetSession(RoleCustomer).exportRoute(internal.acceptRoute(t, upstream)))
@@ -66,7 +67,8 @@ func TestOnlyToCustomerProcedures(t *testing.T) {
 		{role: RoleProvider, expected: remoteASN},
 		{role: RoleProvider, received: 7, expected: 7},
 	} {
-		session, route := newTestSession(row.role), newTestRoute([]uint32{remoteASN})
+		session := newTestSession(row.role)
+		route := newTestRoute([]uint32{remoteASN})
 		session.IsRouteServer, route.OnlyToCustomer = row.isRouteServer, row.received
 		accepted, reason := session.importRoute(route)
 		assert.Equal(t, row.expectedReason, reason, "%+v", row)
@@ -78,7 +80,8 @@ func TestOnlyToCustomerProcedures(t *testing.T) {
 func TestReflectionRules(t *testing.T) {
 	for _, isFromClient := range []bool{false, true} {
 		for _, isToClient := range []bool{false, true} {
-			source, target := newTestSession(RoleInternal), newTargetSession(RoleInternal)
+			source := newTestSession(RoleInternal)
+			target := newTargetSession(RoleInternal)
 			source.IsReflectorClient, target.IsReflectorClient = isFromClient, isToClient
 			route := source.acceptRoute(t, newTestRoute([]uint32{64510}))
 			out := target.exportRoute(route)
@@ -97,7 +100,9 @@ func TestReflectionRules(t *testing.T) {
 }
 
 func TestRetainedRouteKeepsItsClassWhenItsSenderIsReplaced(t *testing.T) {
-	internal, retained, accepted := newTestSession(RoleInternal), newTestRoute([]uint32{64510}), &Attributes{}
+	internal := newTestSession(RoleInternal)
+	retained := newTestRoute([]uint32{64510})
+	accepted := &Attributes{}
 	internal.Implementation = ImplementationOther
 	require.False(t, isSentToProviders(internal.acceptRoute(t, retained)))
 	internal.Implementation = ImplementationPathseal
@@ -108,8 +113,12 @@ func TestRetainedRouteKeepsItsClassWhenItsSenderIsReplaced(t *testing.T) {
 
 func TestReflectedOwnPrefixIsSignedOnlyIfItsOriginatorSigns(t *testing.T) {
 	for _, flags := range []Flags{0, FlagSignedOrigin} {
-		source, target, originated := newTestSession(RoleInternal), newTargetSession(RoleInternal), newTestRoute(nil)
-		source.IsReflectorClient, target.Implementation, originated.Flags = true, ImplementationPathseal, flags
+		source := newTestSession(RoleInternal)
+		target := newTargetSession(RoleInternal)
+		originated := newTestRoute(nil)
+		source.IsReflectorClient = true
+		target.Implementation = ImplementationPathseal
+		originated.Flags = flags
 		route := source.acceptRoute(t, originated)
 		received := receiveOutgoing(route, target.exportRoute(route))
 		received.Flags |= FlagSignedOrigin

@@ -135,7 +135,8 @@ func (e *Export) Apply(decision Decision, route *Attributes, family bgp.Family, 
 
 // getUnchangedNextHop returns the router's own address where the route's next hop means nothing to the peer.
 func (e *Export) getUnchangedNextHop(route *Attributes, family bgp.Family) netip.Addr {
-	address, remote := route.NextHop.GetAddress(), e.session.RemoteAddress
+	address := route.NextHop.GetAddress()
+	remote := e.session.RemoteAddress
 	if (address.IsGlobalUnicast() || address.IsLoopback() && remote.IsLoopback()) && address.Unmap() != remote {
 		return address
 	}

@@ -107,7 +107,8 @@ func (i *Import) hasReflectionLoop(received *Attributes) bool {
 
 // checkNextHop applies the checks of RFC 4271 section 6.3 that need no routing table.
 func (i *Import) checkNextHop(nextHop NextHop) Reason {
-	address, session := netip.AddrFrom16(nextHop.Address).Unmap(), &i.session
+	address := netip.AddrFrom16(nextHop.Address).Unmap()
+	session := &i.session
 	switch {
 	case address == session.RemoteAddress:
 		return ReasonAccepted

@@ -66,7 +66,8 @@ func (m *pathMatcher) findExcludedRules(route *Attributes) uint64 {
 	set := &pathResults[hash%uint64(len(pathResults))]
 	replaced := &set[hash>>62]
 	for index := range set {
-		check, rules := set[index].check.Load(), set[index].rules.Load()
+		check := set[index].check.Load()
+		rules := set[index].rules.Load()
 		if check^rules == hash {
 			return rules
 		}

@@ -48,7 +48,8 @@ func compareWithRegexp(t *testing.T, expressions []string, seed uint64, pathCoun
 			random := rand.New(rand.NewPCG(seed, stream))
 			for range pathCount {
 				asns := drawPath(random)
-				text, matched := strings.Trim(fmt.Sprint(asns), "[]"), automaton.matchPath(asns)
+				text := strings.Trim(fmt.Sprint(asns), "[]")
+				matched := automaton.matchPath(asns)
 				for index, reference := range references {
 					if reference.MatchString(text) != (matched>>index&1 != 0) {
 						t.Errorf("%q on %q: the result is %d", expressions[index], text, matched>>index&1)
@@ -84,7 +85,8 @@ func TestPathIsEvaluatedOnceForAllPeersAndBothDirections(t *testing.T) {
 		{Name: "shared", Rules: []RuleConfig{{ASPath: "_64510$", Action: actionReject}}},
 	})
 	require.NoError(t, err)
-	source, target := newTestSession(RoleCustomer), newTargetSession(RoleCustomer)
+	source := newTestSession(RoleCustomer)
+	target := newTargetSession(RoleCustomer)
 	source.Import.Chain, err = library.NewChain([]string{"shared"})
 	require.NoError(t, err)
 	target.Export.Chain, err = library.NewChain([]string{"first", "shared"})

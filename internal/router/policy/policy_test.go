@@ -69,7 +69,8 @@ func (s *testSession) importRoute(received *Attributes) (*Attributes, Reason) {
 	importer, _ := s.Bind(s.Session)
 	received.DerivePathFields(localASN)
 	received.Flags |= importer.GetSenderFlags()
-	accepted, decision := &Attributes{}, importer.Decide(importer.Match(received), parseTestPrefix(s.prefix), s.originState)
+	accepted := &Attributes{}
+	decision := importer.Decide(importer.Match(received), parseTestPrefix(s.prefix), s.originState)
 	importer.Apply(decision, received, accepted)
 	return accepted, decision.Reason
 }
@@ -89,7 +90,8 @@ func (s *testSession) getReason(received *Attributes) Reason {
 // exportRoute returns nil for a suppressed route.
 func (s *testSession) exportRoute(route *Attributes) *Outgoing {
 	_, exporter := s.Bind(s.Session)
-	prefix, out := parseTestPrefix(s.prefix), &Outgoing{}
+	prefix := parseTestPrefix(s.prefix)
+	out := &Outgoing{}
 	decision := exporter.Decide(exporter.Match(route), prefix, s.originState)
 	if decision.Reason != ReasonAccepted {
 		return nil
@@ -207,7 +209,9 @@ func TestUnusableNextHopsAndPrefixesAreRejected(t *testing.T) {
 }
 
 func TestOnlyARouteServerMayOmitItsASN(t *testing.T) {
-	session, unsigned, signed := newTestSession(RolePeer), newTestRoute([]uint32{64510}), newTestRoute(nil)
+	session := newTestSession(RolePeer)
+	unsigned := newTestRoute([]uint32{64510})
+	signed := newTestRoute(nil)
 	signed.Hops = []bgpsec.Hop{{ASN: remoteASN}, {ASN: 64510, PCount: 1}}
 	assert.Equal(t, ReasonFirstASN, session.getReason(unsigned))
 	assert.Equal(t, ReasonZeroPCount, session.getReason(signed))
@@ -229,12 +233,15 @@ func TestGracefulShutdownLowersLocalPreference(t *testing.T) {
 }
 
 func TestBlackholeNeedsTheSettingAndAnAuthorisedPrefix(t *testing.T) {
-	session, route := newTestSession(RoleCustomer), newTestRoute([]uint32{remoteASN}, "blackhole")
+	session := newTestSession(RoleCustomer)
+	route := newTestRoute([]uint32{remoteASN}, "blackhole")
 	session.Import.Filter, _ = new(Library).NewFilter("import", "", []string{"203.0.113.0/24"}, nil)
 	ignored := session.acceptRoute(t, route)
 	assert.Zero(t, ignored.Flags&FlagBlackhole)
 	assert.Empty(t, ignored.Transitive)
-	session.Import.AcceptBlackhole, session.prefix, session.originState = true, "203.0.113.9/32", roa.Invalid
+	session.Import.AcceptBlackhole = true
+	session.prefix = "203.0.113.9/32"
+	session.originState = roa.Invalid
 	assert.Equal(t, FlagBlackhole|FlagNoExport, session.acceptRoute(t, route).Flags)
 	session.prefix = "198.51.100.9/32"
 	assert.Equal(t, ReasonPrefixFilter, session.getReason(route))

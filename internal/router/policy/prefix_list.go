@@ -31,7 +31,8 @@ type PrefixList struct {
 }
 
 func newPrefixList(entries []prefixEntry) *PrefixList {
-	list, hash := &PrefixList{}, sha256.New()
+	list := &PrefixList{}
+	hash := sha256.New()
 	slices.SortFunc(entries, func(left, right prefixEntry) int { return left.prefix.Bits() - right.prefix.Bits() })
 	var encoded []byte
 	for _, entry := range entries {

@@ -70,7 +70,8 @@ func (b *builder) addRoute(tx *rib.ReadTx, kind transition.Kind, route rib.Route
 	if hasSignatures && route.Group != 0 {
 		b.addAttestations(tx, route.Group, &body)
 	} else if hasSignatures {
-		b.storedSignatures, b.signatures = tx.AppendSignatures(b.storedSignatures[:0], route), b.signatures[:0]
+		b.storedSignatures = tx.AppendSignatures(b.storedSignatures[:0], route)
+		b.signatures = b.signatures[:0]
 		for _, signature := range b.storedSignatures {
 			b.signatures = append(b.signatures, signature)
 		}
@@ -83,7 +84,8 @@ func (b *builder) addRoute(tx *rib.ReadTx, kind transition.Kind, route rib.Route
 func (b *builder) addAttestations(tx *rib.ReadTx, group rib.GroupID, body *transition.Route) {
 	b.set = tx.AppendSetEncoding(b.set[:0], tx.GetGroupSet(group))
 	b.attestations = tx.AppendAttestations(b.attestations[:0], group, bgpsec.MaxHops)
-	b.signatures, b.members = b.signatures[:0], b.members[:0]
+	b.signatures = b.signatures[:0]
+	b.members = b.members[:0]
 	for index := range b.attestations {
 		b.signatures = append(b.signatures, b.attestations[index].Signature)
 		b.members = append(b.members, b.attestations[index].Members.Encode())

@@ -37,7 +37,9 @@ type Recorder struct {
 // Open starts recording the changes of tx's table at the end of a log file. A write error ends the
 // recording, but not the routing, and is passed to onFailure.
 func (r *Recorder) Open(tx *rib.Tx, file *os.File, sampleOneIn uint32, onFailure func(error)) {
-	r.builder, r.file, r.onFailure = builder{encoder: &transition.Encoder{}, sampleOneIn: sampleOneIn}, file, onFailure
+	r.builder = builder{encoder: &transition.Encoder{}, sampleOneIn: sampleOneIn}
+	r.file = file
+	r.onFailure = onFailure
 	tx.SetObserver(r)
 }
 
@@ -91,7 +93,8 @@ func (r *Recorder) OnRouteChange(tx *rib.Tx, change rib.Change) {
 	case isSampled:
 	case change.SignaturesOnly && change.Current.State == change.Previous.State && change.Current.State.IsUsable():
 		r.setTime(tx.Now())
-		r.resignCount, r.resignSource = r.resignCount+1, change.Source
+		r.resignCount++
+		r.resignSource = change.Source
 		return
 	case !r.recordsAll:
 		return
@@ -106,7 +109,8 @@ func (r *Recorder) OnRouteChange(tx *rib.Tx, change rib.Change) {
 // OnPackedResign implements rib.Observer. It records the sampled routes, and counts the others.
 func (r *Recorder) OnPackedResign(tx *rib.Tx, source *rib.Source, indexes []rib.Index) {
 	r.setTime(tx.Now())
-	r.resignCount, r.resignSource = r.resignCount+len(indexes), source
+	r.resignCount += len(indexes)
+	r.resignSource = source
 	for _, index := range indexes {
 		if r.isSampled(tx.GetPrefix(index)) {
 			route := tx.GetLatest(source, index)
@@ -156,7 +160,8 @@ func (r *Recorder) Flush() {
 	defer r.fileMutex.Unlock()
 	r.queueMutex.Lock()
 	chunks := r.queued
-	r.queued, r.spare = r.spare[:0], nil
+	r.queued = r.spare[:0]
+	r.spare = nil
 	if cap(chunks) <= maxSpareSize {
 		r.spare = chunks
 	}

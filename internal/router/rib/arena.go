@@ -75,12 +75,14 @@ func (a *arena) allocate(wordCount int) uint32 {
 func (a *arena) release(offset uint32) {
 	number := offset / pageWords
 	page := &a.pages[number]
-	a.items[offset], page.firstFree = uint64(page.firstFree), offset
+	a.items[offset] = uint64(page.firstFree)
+	page.firstFree = offset
 	page.liveWords -= page.blockWords
 	a.liveWords -= int(page.blockWords)
 	if page.liveWords == 0 {
 		a.removePartial(page)
-		page.blockWords, a.residentPages = 0, append(a.residentPages, number)
+		page.blockWords = 0
+		a.residentPages = append(a.residentPages, number)
 	} else if page.partialIndex < 0 && !page.isEvacuating {
 		a.addPartial(number)
 	}
@@ -91,9 +93,11 @@ func (a *arena) getBlockWords(offset uint32) int { return int(a.pages[offset/pag
 func (a *arena) addPage(blockWords int) {
 	var number uint32
 	if last := len(a.residentPages) - 1; last >= 0 {
-		number, a.residentPages = a.residentPages[last], a.residentPages[:last]
+		number = a.residentPages[last]
+		a.residentPages = a.residentPages[:last]
 	} else if last := len(a.releasedPages) - 1; last >= 0 {
-		number, a.releasedPages = a.releasedPages[last], a.releasedPages[:last]
+		number = a.releasedPages[last]
+		a.releasedPages = a.releasedPages[:last]
 	} else {
 		number = uint32(max(len(a.pages), 1))
 		a.pages = append(a.pages, make([]page, int(number)+1-len(a.pages))...)
@@ -120,8 +124,10 @@ func (a *arena) removePartial(page *page) {
 	}
 	partial := a.partialPages[page.blockWords]
 	moved := partial[len(partial)-1]
-	partial[page.partialIndex], a.pages[moved].partialIndex = moved, page.partialIndex
-	a.partialPages[page.blockWords], page.partialIndex = partial[:len(partial)-1], -1
+	partial[page.partialIndex] = moved
+	a.pages[moved].partialIndex = page.partialIndex
+	a.partialPages[page.blockWords] = partial[:len(partial)-1]
+	page.partialIndex = -1
 }
 
 // releasePages returns up to limit empty pages to the operating system.
@@ -135,14 +141,16 @@ func (a *arena) releasePages(limit int) {
 		// A refusal leaves the page resident and usable.
 		_ = unix.Madvise(a.mapping[int(number)*pageWords*wordSize:][:pageWords*wordSize], unix.MADV_DONTNEED)
 	}
-	a.releasedPages, a.residentPages = append(a.releasedPages, a.residentPages[start:]...), a.residentPages[:start]
+	a.releasedPages = append(a.releasedPages, a.residentPages[start:]...)
+	a.residentPages = a.residentPages[:start]
 }
 
 // countSurplusPages returns how many pages a perfect compaction would empty.
 func (a *arena) countSurplusPages() (count int) {
 	for blockWords, partial := range a.partialPages {
 		if len(partial) > 1 {
-			capacity, freeWords := pageWords/blockWords*blockWords, 0
+			capacity := pageWords / blockWords * blockWords
+			freeWords := 0
 			for _, number := range partial {
 				freeWords += capacity - int(a.pages[number].liveWords)
 			}

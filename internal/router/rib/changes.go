@@ -91,7 +91,8 @@ func (t *Tx) WatchBest(changed, bulkChanged *Set, signal chan<- struct{}) {
 }
 
 func (t *Tx) addBestChange(index Index, source *Source, flags policy.Flags, kind ChangeKind) {
-	wordIndex, bit := int(index/64), uint64(1)<<(index%64)
+	wordIndex := int(index / 64)
+	bit := uint64(1) << (index % 64)
 	if count := len(t.bestChanges); count > 0 {
 		last := &t.bestChanges[count-1]
 		if last.WordIndex == wordIndex && last.Mask&bit == 0 && last.Source == source && last.Flags == flags && last.Kind == kind {
@@ -104,10 +105,12 @@ func (t *Tx) addBestChange(index Index, source *Source, flags policy.Flags, kind
 
 func (t *Tx) publishChanges() (needsFlush bool) {
 	if t.hasChangedRoutes {
-		t.statistics.LastChangeAt, t.hasChangedRoutes = t.now, false
+		t.statistics.LastChangeAt = t.now
+		t.hasChangedRoutes = false
 	}
 	if t.hasResigned {
-		t.statistics.LastResignAt, t.hasResigned = t.now, false
+		t.statistics.LastResignAt = t.now
+		t.hasResigned = false
 	}
 	if len(t.bestChanges) > 0 {
 		for _, subscriber := range t.subscribers {

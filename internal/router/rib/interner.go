@@ -16,7 +16,8 @@ type offsetIndex struct {
 
 // find returns the offset with the given hash for which matches is true, or 0.
 func (x *offsetIndex) find(hash uint32, matches func(offset uint32) bool) uint32 {
-	slots, mask := x.slots.items, uint32(len(x.slots.items)-1)
+	slots := x.slots.items
+	mask := uint32(len(x.slots.items) - 1)
 	for position := hash & mask; x.count > 0 && slots[position] != 0; position = (position + 1) & mask {
 		if slot := slots[position]; uint32(slot>>32) == hash && matches(uint32(slot)) {
 			return uint32(slot)
@@ -73,7 +74,8 @@ func removeSlot[Slot uint32 | uint64](slots []Slot, removed Slot, getHash func(S
 	}
 	for position := (empty + 1) & mask; slots[position] != 0; position = (position + 1) & mask {
 		if probeDistance := (position - getHash(slots[position])) & mask; probeDistance >= (position-empty)&mask {
-			slots[empty], empty = slots[position], position
+			slots[empty] = slots[position]
+			empty = position
 		}
 	}
 	slots[empty] = 0
@@ -108,7 +110,8 @@ func (s *interner[ID, Value]) find(id *ID) (offset, hash uint32) {
 // acquire adds a reference. A new entry has the zero Value.
 func (s *interner[ID, Value]) acquire(id *ID) (offset uint32, isNew bool) {
 	offset, hash := s.find(id)
-	if isNew = offset == 0; isNew {
+	isNew = offset == 0
+	if isNew {
 		offset = s.words.allocate(int(unsafe.Sizeof(internedEntry[ID, Value]{})+wordSize-1) / wordSize)
 		*s.getEntry(offset) = internedEntry[ID, Value]{id: *id}
 		s.index.insert(hash, offset)

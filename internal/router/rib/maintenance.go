@@ -49,7 +49,8 @@ func (t *Table) releaseMemory() {
 				isFinished = false
 			case tx.words.countSurplusPages() >= tx.getCompactionThreshold():
 				tx.words.startEvacuation()
-				scope, isFinished = WholeTable(), false
+				scope = WholeTable()
+				isFinished = false
 			default:
 				t.maintenanceTimer = nil
 			}

@@ -48,7 +48,8 @@ func TestMemoryIsReusedAcrossAttributeSizes(t *testing.T) {
 func TestMemoryIsReleasedAfterGrowingPathsAreWithdrawn(t *testing.T) {
 	const routeCount = 10_000
 	table, tx, _ := newTestTable(t)
-	source, random := tx.AddSource("peer", false), rand.New(rand.NewPCG(1, 0))
+	source := tx.AddSource("peer", false)
+	random := rand.New(rand.NewPCG(1, 0))
 	for hopCount := 2; hopCount <= 30; hopCount += 4 {
 		route := makeSignedRoute(source, model.RouteInvalid, make([][3]byte, hopCount)...)
 		for number := range routeCount {

@@ -27,7 +27,8 @@ func drawRoute(random *rand.Rand, source *Source, usesMED bool) *modelRoute {
 	route.Header = policy.Header{LocalPref: uint32(draw(2)), PathLength: uint16(draw(2)), Origin: draw(2), NeighborASN: uint32(draw(2))}
 	route.NextHop.Address[0] = draw(4)
 	if usesMED {
-		route.MED, route.Flags = uint32(draw(3)), policy.FlagMED
+		route.MED = uint32(draw(3))
+		route.Flags = policy.FlagMED
 	}
 	return route
 }
@@ -82,7 +83,8 @@ func (m *modelRoute) hasModelKey() bool {
 func (p *modelPrefix) invalidateModelKey() {
 	for number, route := range p.usable {
 		if route.hasModelKey() {
-			route.state, p.usable[number] = model.RouteInvalid, nil
+			route.state = model.RouteInvalid
+			p.usable[number] = nil
 		}
 	}
 }
@@ -112,7 +114,8 @@ func checkAgainstModel(t *testing.T, random *rand.Rand, afterLength, usesMED boo
 		sources[number] = tx.AddSource(strconv.Itoa(number), number%3 == 0)
 		table.SetRouterID(sources[number], netip.AddrFrom4([4]byte{10, 0, 0, byte(number)}))
 	}
-	reference, unresolvable := make([]modelPrefix, 9000), map[policy.NextHop]bool{}
+	reference := make([]modelPrefix, 9000)
+	unresolvable := map[policy.NextHop]bool{}
 	checkPrefix := func(number int) {
 		expected := &reference[number]
 		index, found := tx.FindPrefix(makePrefix(number), Index(random.IntN(100)))
@@ -185,7 +188,8 @@ func TestSetAgreesWithMap(t *testing.T) {
 	var sets [3]Set
 	var expected [len(sets)][limit]bool
 	for range 3000 {
-		target, bound := random.IntN(len(sets)), Index(random.IntN(limit))
+		target := random.IntN(len(sets))
+		bound := Index(random.IntN(limit))
 		left, right := (target+1)%len(sets), (target+2)%len(sets)
 		isAdded := func(Index) bool { return false }
 		switch random.IntN(6) {
@@ -218,7 +222,8 @@ func TestSetAgreesWithMap(t *testing.T) {
 
 func TestSetReachesEveryMemberWhileItIsRefilled(t *testing.T) {
 	var set Set
-	random, waiting := rand.New(rand.NewPCG(1, 0)), map[Index]bool{}
+	random := rand.New(rand.NewPCG(1, 0))
+	waiting := map[Index]bool{}
 	for range 1000 {
 		index := Index(random.IntN(3 * setBlockSize))
 		set.Add(index)

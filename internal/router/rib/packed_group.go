@@ -55,7 +55,8 @@ func (t *Tx) allocateGroup(fixed packedGroup, attestations []uint32, extraWords 
 	id := GroupID(t.groups.allocate((packedGroupSize+len(attestations)*offsetSize+wordSize-1)/wordSize + extraWords))
 	group := t.getGroup(id)
 	*group = fixed
-	group.hopCount, group.resignSlot = uint8(len(attestations)), 0
+	group.hopCount = uint8(len(attestations))
+	group.resignSlot = 0
 	copy(group.getAttestations(), attestations)
 	t.attestations.addReferences(attestations)
 	t.getRecord(fixed.path).referenceCount++
@@ -100,7 +101,8 @@ func (t *Tx) acquireGroup(index Index, route *Announcement, isPending bool) Grou
 		group.referenceCount++
 		return route.Group
 	}
-	fixed, attestations := *group, append(make([]uint32, 0, bgpsec.MaxHops), group.getAttestations()...)
+	fixed := *group
+	attestations := append(make([]uint32, 0, bgpsec.MaxHops), group.getAttestations()...)
 	fixed.referenceCount = 1
 	return t.allocateGroup(fixed, attestations, pendingTimesWords)
 }
@@ -148,7 +150,8 @@ func (t *ReadTx) prefetchCandidates(indexes []Index) {
 
 // AppendSelectedOn appends the members of filter whose selected route is packed on a set, in the order of the set.
 func (t *ReadTx) AppendSelectedOn(dst []Index, set SetID, filter *Set) []Index {
-	start, indexes := len(dst), t.getSet(set).getIndexes()
+	start := len(dst)
+	indexes := t.getSet(set).getIndexes()
 	for _, index := range indexes {
 		if filter.Contains(index) {
 			dst = append(dst, index)
@@ -159,7 +162,8 @@ func (t *ReadTx) AppendSelectedOn(dst []Index, set SetID, filter *Set) []Index {
 	count := 0
 	for _, index := range dst[start:] {
 		if best := t.getSelected(index); best.isPacked() {
-			dst[start+count], groups[count] = index, GroupID(best.reference)
+			dst[start+count] = index
+			groups[count] = GroupID(best.reference)
 			count++
 		}
 	}

@@ -88,7 +88,10 @@ func (t *Tx) ResignPacked(source *Source, resign *PackedResign) (validCount int,
 	}
 	r := &t.resigner
 	r.PackedResign, r.source = resign, source
-	r.attestations, r.routes, r.moves, r.largest = r.attestations[:0], r.routes[:0], r.moves[:0], 0
+	r.attestations = r.attestations[:0]
+	r.routes = r.routes[:0]
+	r.moves = r.moves[:0]
+	r.largest = 0
 	for index := range resign.Attestations {
 		r.attestations = append(r.attestations, t.attestations.add(&resign.Attestations[index]))
 	}
@@ -133,7 +136,9 @@ func (t *Tx) FinishResigns() {
 		t.ReleasePath(move.from)
 	}
 	clear(r.pathMoves)
-	r.PackedResign, r.source, r.lastPaths = nil, nil, nil
+	r.PackedResign = nil
+	r.source = nil
+	r.lastPaths = nil
 }
 
 // collectRoutes sorts the named routes into moves, and returns the other members.
@@ -144,7 +149,8 @@ func (t *Tx) collectRoutes() (remaining packed.Bitmap) {
 	r.indexes = r.indexes[:0]
 	for position := range r.Members.Positions(len(indexes)) {
 		if index := indexes[position]; index < t.prefixes.limit && !r.Excluded.Contains(index) {
-			r.indexes, r.routes = append(r.indexes, index), append(r.routes, movedRoute{index: index, position: position})
+			r.indexes = append(r.indexes, index)
+			r.routes = append(r.routes, movedRoute{index: index, position: position})
 		} else {
 			remaining.Add(position)
 		}
@@ -165,7 +171,8 @@ func (t *Tx) collectRoutes() (remaining packed.Bitmap) {
 			remaining.Add(route.position)
 			continue
 		}
-		group, state := t.getGroup(GroupID(stored.reference)), stored.getState()
+		group := t.getGroup(GroupID(stored.reference))
+		state := stored.getState()
 		if group.reason == 0 && (state != model.RouteValid || !attested.Contains(route.position)) {
 			remaining.Add(route.position)
 			continue
@@ -191,7 +198,8 @@ func (t *ReadTx) findOnlyPackedRoute(source *Source, index Index, position uint8
 		if found.isPresent() {
 			return candidate{}, 0
 		}
-		found, foundNumber = stored, uint16(number)
+		found = stored
+		foundNumber = uint16(number)
 	}
 	if found.flags&(flagPacked|flagGeneration) != flagPacked|source.generation || found.getPosition() != position {
 		return candidate{}, 0
@@ -211,7 +219,8 @@ func (t *Tx) findPathMove(path PathID, state model.RouteState) *pathMove {
 	r.lastPaths = &pathMove{pathMoveKey: key}
 	t.getRecord(path).referenceCount++
 	if count := t.CountRekeyedHops(path, r.Hops); count >= 0 {
-		r.lastPaths.to, r.lastPaths.rekeyedCount = t.rekeyPath(r.source, path, r.Hops[:count]), uint8(count)
+		r.lastPaths.to = t.rekeyPath(r.source, path, r.Hops[:count])
+		r.lastPaths.rekeyedCount = uint8(count)
 	}
 	if r.pathMoves == nil {
 		r.pathMoves = map[pathMoveKey]*pathMove{}
@@ -223,22 +232,27 @@ func (t *Tx) findPathMove(path PathID, state model.RouteState) *pathMove {
 // moveGroup gives the routes of a move the new attestations: by merging them into an equal group, by changing their
 // group if they are all of its routes, or else in a new group.
 func (t *Tx) moveGroup(move *groupMove) {
-	r, group := &t.resigner, t.getGroup(move.from)
+	r := &t.resigner
+	group := t.getGroup(move.from)
 	if group.set != r.Set {
 		return
 	}
-	paths, changedCount := t.findPathMove(group.path, move.state), len(r.attestations)
+	paths := t.findPathMove(group.path, move.state)
+	changedCount := len(r.attestations)
 	if paths.to == 0 || int(paths.rekeyedCount) > changedCount {
 		return
 	}
 	paths.routeCount += int32(move.routeCount)
-	move.paths, move.hasNewKeys = paths, paths.rekeyedCount > 0
-	changedHopCount, unchanged := cmp.Or(paths.rekeyedCount, group.changedHopCount), group.getAttestations()[changedCount:]
+	move.paths = paths
+	move.hasNewKeys = paths.rekeyedCount > 0
+	changedHopCount := cmp.Or(paths.rekeyedCount, group.changedHopCount)
+	unchanged := group.getAttestations()[changedCount:]
 	if r.largest != 0 {
 		largest := t.getGroup(r.largest)
 		if largest.path == paths.to && largest.reason == group.reason && slices.Equal(largest.getAttestations()[changedCount:], unchanged) {
 			largest.referenceCount += move.routeCount
-			largest.changedHopCount, move.to = max(largest.changedHopCount, changedHopCount), r.largest
+			largest.changedHopCount = max(largest.changedHopCount, changedHopCount)
+			move.to = r.largest
 			t.releaseGroup(move.from, move.routeCount)
 			return
 		}
@@ -249,7 +263,9 @@ func (t *Tx) moveGroup(move *groupMove) {
 		copy(group.getAttestations(), r.attestations)
 		t.getRecord(paths.to).referenceCount++
 		t.ReleasePath(group.path)
-		group.path, group.changedHopCount, move.to = paths.to, changedHopCount, move.from
+		group.path = paths.to
+		group.changedHopCount = changedHopCount
+		move.to = move.from
 	} else {
 		group.referenceCount -= move.routeCount
 		fixed := packedGroup{path: paths.to, set: r.Set, referenceCount: move.routeCount, changedHopCount: changedHopCount, reason: group.reason}
@@ -284,7 +300,8 @@ func (t *Tx) moveRoutes(remaining *packed.Bitmap) {
 			continue
 		}
 		if selected.Mask != 0 && selected.WordIndex != int(route.index/64) {
-			t.bestChanges, selected.Mask = append(t.bestChanges, selected), 0
+			t.bestChanges = append(t.bestChanges, selected)
+			selected.Mask = 0
 		}
 		selected.WordIndex = int(route.index / 64)
 		selected.Mask |= 1 << (route.index % 64)
@@ -302,7 +319,8 @@ func (t *ReadTx) CountRekeyedHops(path PathID, hops []bgpsec.Hop) (count int) {
 		return -1
 	}
 	for number, stored := range storedHops {
-		hop, key := &hops[number], t.getHopKey(stored)
+		hop := &hops[number]
+		key := t.getHopKey(stored)
 		if key.ASN != hop.ASN || stored.pCount != hop.PCount || stored.flags != hop.Flags {
 			return -1
 		}

@@ -48,7 +48,8 @@ func makeModelSet(number int) *packed.Set {
 
 func (m *packedModel) drawRoute(set *packed.Set) (route packedModelRoute) {
 	states := []model.RouteState{model.RouteValid, model.RouteValid, model.RouteValid, model.RouteInvalid, model.RouteFiltered}
-	route.state, route.set = states[m.random.IntN(len(states))], set.Hash
+	route.state = states[m.random.IntN(len(states))]
+	route.set = set.Hash
 	for hop := range route.hops {
 		route.hops[hop] = bgpsec.Hop{ASN: uint32(hop + 1), PCount: 1, SKI: [20]byte{byte(m.random.IntN(2))}}
 		route.attestations[hop] = packed.Attestation{Members: packed.Bitmap{1<<modelSetSize - 1}, Signature: [64]byte{byte(m.random.IntN(3))}}
@@ -61,14 +62,20 @@ func (m *packedModel) drawMembers() packed.Bitmap {
 }
 
 func (m *packedModel) announce(sourceNumber, setNumber int) {
-	tx, source, set := m.tx, m.sources[sourceNumber], makeModelSet(setNumber)
-	route, members := m.drawRoute(set), m.drawMembers()
+	tx := m.tx
+	source := m.sources[sourceNumber]
+	set := makeModelSet(setNumber)
+	route := m.drawRoute(set)
+	members := m.drawMembers()
 	received := &policy.Attributes{Hops: route.hops[:]}
-	accepted, reason := received, policy.ReasonAccepted
+	accepted := received
+	reason := policy.ReasonAccepted
 	if route.state == model.RouteFiltered {
-		accepted, reason = nil, policy.ReasonPrefixFilter
+		accepted = nil
+		reason = policy.ReasonPrefixFilter
 	}
-	path, setID := tx.InternPath(source, received, accepted), tx.InternSet(set, modelSetSize)
+	path := tx.InternPath(source, received, accepted)
+	setID := tx.InternSet(set, modelSetSize)
 	group := tx.AddGroup(path, reason, setID, route.attestations[:])
 	for position := range members.Positions(modelSetSize) {
 		number := setNumber*modelSetSize/2 + int(position)
@@ -82,7 +89,9 @@ func (m *packedModel) announce(sourceNumber, setNumber int) {
 
 func (m *packedModel) resign(t *testing.T, sourceNumber, setNumber int) {
 	set := makeModelSet(setNumber)
-	next, members, changedCount := m.drawRoute(set), m.drawMembers(), 1+m.random.IntN(modelHopCount)
+	next := m.drawRoute(set)
+	members := m.drawMembers()
+	changedCount := 1 + m.random.IntN(modelHopCount)
 	next.attestations[0].Members[0] &^= 1 << m.random.IntN(modelSetSize)
 	setID := m.tx.FindSet(&set.Hash)
 	if setID == 0 {
@@ -126,7 +135,8 @@ func (m *packedModel) loadRoute(source *Source, number int) (loaded packedModelR
 	if route := m.tx.GetLatest(source, index); route.Group != 0 {
 		var attributes policy.Attributes
 		m.tx.LoadReceived(route.Path, &attributes)
-		loaded.state, loaded.set = route.State, m.tx.GetSetHash(m.tx.GetGroupSet(route.Group))
+		loaded.state = route.State
+		loaded.set = m.tx.GetSetHash(m.tx.GetGroupSet(route.Group))
 		copy(loaded.hops[:], attributes.Hops)
 		copy(loaded.attestations[:], m.tx.AppendAttestations(nil, route.Group, modelHopCount))
 	}
@@ -135,7 +145,9 @@ func (m *packedModel) loadRoute(source *Source, number int) (loaded packedModelR
 
 // checkTable compares every route, and the counts of keys, sets and attestations.
 func (m *packedModel) checkTable(t *testing.T) {
-	usable, sets, attestations := map[model.KeyID]int32{}, map[packed.SetHash]bool{}, map[uint32]bool{}
+	usable := map[model.KeyID]int32{}
+	sets := map[packed.SetHash]bool{}
+	attestations := map[uint32]bool{}
 	for sourceNumber, source := range m.sources {
 		for number, route := range m.routes[sourceNumber] {
 			if loaded := m.loadRoute(source, number); loaded != route {
@@ -143,7 +155,8 @@ func (m *packedModel) checkTable(t *testing.T) {
 			}
 			for hop := 0; hop < modelHopCount && route.state != model.RouteAbsent; hop++ {
 				index, _ := m.tx.FindPrefix(makePrefix(number), 0)
-				sets[route.set], attestations[m.tx.getGroup(m.tx.GetLatest(source, index).Group).getAttestations()[hop]] = true, true
+				sets[route.set] = true
+				attestations[m.tx.getGroup(m.tx.GetLatest(source, index).Group).getAttestations()[hop]] = true
 				if route.state == model.RouteValid {
 					usable[model.KeyID{ASN: route.hops[hop].ASN, SKI: route.hops[hop].SKI}]++
 				}

@@ -94,7 +94,8 @@ func (t *Tx) encodeRecord(source *Source, received, accepted *policy.Attributes)
 	if accepted == nil {
 		accepted = received
 	}
-	header.accepted, header.isEdited = accepted.Header, !bytes.Equal(accepted.Transitive, received.Transitive)
+	header.accepted = accepted.Header
+	header.isEdited = !bytes.Equal(accepted.Transitive, received.Transitive)
 	fixed := record{
 		referenceCount: 1, header: t.acquireHeader(&header), hopCount: uint16(len(received.Hops)),
 		asPathSize: uint16(len(received.ASPath)), transitiveSize: uint16(len(accepted.Transitive)),
@@ -205,7 +206,8 @@ func (t *Tx) acquireHeader(id *headerID) uint32 {
 
 func (t *Tx) releaseParts(stored *record) {
 	header := t.headers.getEntry(stored.header)
-	flags, nextHop := header.id.accepted.Flags, header.value.nextHop
+	flags := header.id.accepted.Flags
+	nextHop := header.value.nextHop
 	if t.headers.release(stored.header) {
 		t.paths.medCount -= int(flags & policy.FlagMED)
 		t.releaseNextHop(nextHop)

@@ -36,9 +36,12 @@ func (t *ReadTx) LoadReceived(id PathID, attributes *policy.Attributes) {
 
 func (t *ReadTx) loadPath(id PathID, attributes *policy.Attributes, isReceived bool) {
 	stored := t.getRecord(id)
-	header, tail := t.getHeaderID(stored), t.getTail(stored)
-	attributes.ASPath, tail = append(attributes.ASPath[:0], tail[:stored.asPathSize]...), tail[stored.asPathSize:]
-	attributes.ClusterList, tail = append(attributes.ClusterList[:0], tail[:header.clusterListSize]...), tail[header.clusterListSize:]
+	header := t.getHeaderID(stored)
+	tail := t.getTail(stored)
+	attributes.ASPath = append(attributes.ASPath[:0], tail[:stored.asPathSize]...)
+	tail = tail[stored.asPathSize:]
+	attributes.ClusterList = append(attributes.ClusterList[:0], tail[:header.clusterListSize]...)
+	tail = tail[header.clusterListSize:]
 	transitive := tail[:stored.transitiveSize]
 	attributes.Header = header.accepted
 	if isReceived {
@@ -47,7 +50,8 @@ func (t *ReadTx) loadPath(id PathID, attributes *policy.Attributes, isReceived b
 			transitive = tail[stored.transitiveSize:]
 		}
 	}
-	attributes.Transitive, attributes.Hops = append(attributes.Transitive[:0], transitive...), attributes.Hops[:0]
+	attributes.Transitive = append(attributes.Transitive[:0], transitive...)
+	attributes.Hops = attributes.Hops[:0]
 	for _, hop := range stored.getHops() {
 		key := t.getHopKey(hop)
 		attributes.Hops = append(attributes.Hops, bgpsec.Hop{ASN: key.ASN, PCount: hop.pCount, Flags: hop.flags, SKI: key.SKI})
@@ -107,10 +111,14 @@ func (t *ReadTx) CompareWithValid(source *Source, index Index, received *policy.
 	}
 	block := t.getBlock(usable.reference)
 	stored := t.getRecord(block.path)
-	hops, storedSignatures := stored.getHops(), block.getSignatures()
-	storedIndex, newIndex, isUnchanged := len(hops)-1, len(received.Hops)-1, true
+	hops := stored.getHops()
+	storedSignatures := block.getSignatures()
+	storedIndex := len(hops) - 1
+	newIndex := len(received.Hops) - 1
+	isUnchanged := true
 	for ; storedIndex >= 0 && newIndex >= 0; storedIndex, newIndex = storedIndex-1, newIndex-1 {
-		storedHop, hop := hops[storedIndex], &received.Hops[newIndex]
+		storedHop := hops[storedIndex]
+		hop := &received.Hops[newIndex]
 		key := t.getHopKey(storedHop)
 		if key.ASN != hop.ASN {
 			break

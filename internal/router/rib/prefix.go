@@ -62,7 +62,8 @@ func (p *prefixIndex) hashKey(key uint64) uint64 {
 
 // findSlot returns the slot that holds key, or else the empty one where it belongs, and its tag.
 func (p *prefixIndex) findSlot(key uint64) (slot *uint32, tag uint32) {
-	hash, mask := p.hashKey(key), uint64(len(p.slots.items)-1)
+	hash := p.hashKey(key)
+	mask := uint64(len(p.slots.items) - 1)
 	tag = uint32(hash>>32) &^ indexMask
 	for ; ; hash++ {
 		slot = &p.slots.items[hash&mask]
@@ -77,7 +78,8 @@ const PrefetchLength = 64
 
 // prefetchSlots loads the slots of keys. No branch depends on them, so their cache misses overlap.
 func (p *prefixIndex) prefetchSlots(keys []uint64) {
-	slots, sum := p.slots.items, uint32(0)
+	slots := p.slots.items
+	sum := uint32(0)
 	for _, key := range keys {
 		sum += slots[p.hashKey(key)&uint64(len(slots)-1)]
 	}
@@ -122,7 +124,9 @@ func (p *prefixIndex) insert(prefix bgp.Prefix) Index {
 		p.limit++
 	}
 	if prefix.Bits > maxPackedBits {
-		p.keys.items[index], p.longIndexes[prefix], p.longPrefixes[index] = longKey, index, prefix
+		p.keys.items[index] = longKey
+		p.longIndexes[prefix] = index
+		p.longPrefixes[index] = prefix
 	} else {
 		p.keys.items[index] = packPrefix(prefix)
 		p.fillSlot(index)
@@ -197,10 +201,12 @@ const reclaimLength = 512
 // reclaimIndexes frees vacant indexes that no Set pins.
 func (t *Tx) reclaimIndexes() {
 	t.insertsSinceReclaim = 0
-	wordIndex, pinned := -1, uint64(0)
+	wordIndex := -1
+	pinned := uint64(0)
 	for _, index := range t.vacant.Take(make([]Index, 0, reclaimLength), reclaimLength) {
 		if wordIndex != int(index/64) {
-			wordIndex, pinned = int(index/64), 0
+			wordIndex = int(index / 64)
+			pinned = 0
 			for _, set := range t.pinningSets {
 				pinned |= set.GetWord(wordIndex)
 			}

@@ -22,7 +22,8 @@ func (t *Tx) newCandidate(source *Source, index Index, route *Announcement, gene
 	isPending := route.State == model.RoutePending
 	switch {
 	case route.Group != 0:
-		added.reference, added.detail = uint32(t.acquireGroup(index, route, isPending)), route.Position
+		added.reference = uint32(t.acquireGroup(index, route, isPending))
+		added.detail = route.Position
 		added.flags |= flagPacked
 	case len(route.Signatures) > 0:
 		added.reference = t.allocateBlock(route, isPending)
@@ -90,10 +91,12 @@ func (t *Tx) replaceRoutes(source *Source, index Index, previous, next routePair
 	if len(source.changeTimes) > 0 && (next.latest != previous.latest || !next.usable.isPresent()) {
 		delete(source.changeTimes, index)
 	}
-	previousBest, isResign := t.getSelected(index), signaturesOnly && next.latest == next.usable
+	previousBest := t.getSelected(index)
+	isResign := signaturesOnly && next.latest == next.usable
 	if isResign {
 		next.usable.flags |= previous.usable.flags & flagSelected
-		next.latest, t.hasResigned = next.usable, true
+		next.latest = next.usable
+		t.hasResigned = true
 	}
 	t.storeCandidates(source, index, next.appendDistinct(make([]candidate, 0, 2)))
 	source.countPrefix(previous.latest, next.latest)
@@ -136,7 +139,8 @@ func (t *Tx) storeCandidates(source *Source, index Index, added []candidate) {
 		case candidates[position].source != source.number:
 			position++
 		case len(added) > 0:
-			candidates[position], added = added[0], added[1:]
+			candidates[position] = added[0]
+			added = added[1:]
 			position++
 		default:
 			length--

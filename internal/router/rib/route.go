@@ -97,9 +97,11 @@ func (b *signatureBlock) getSignatures() []p256.Signature {
 
 // getPendingTimes takes the block or the group of a pending route.
 func (t *ReadTx) getPendingTimes(block uint32, group GroupID) *pendingTimes {
-	words, offset := &t.words, block
+	words := &t.words
+	offset := block
 	if group != 0 {
-		words, offset = &t.groups, uint32(group)
+		words = &t.groups
+		offset = uint32(group)
 	}
 	return (*pendingTimes)(unsafe.Pointer(&words.items[int(offset)+words.getBlockWords(offset)-pendingTimesWords]))
 }
@@ -145,7 +147,8 @@ func (t *ReadTx) getCandidates(index Index) []candidate {
 // resizeCandidates changes the length of a prefix's list, whose added elements the caller must set.
 func (t *Tx) resizeCandidates(index Index, length int) []candidate {
 	entry := &t.entries.items[index]
-	previous, resized := *entry, candidate{}
+	previous := *entry
+	resized := candidate{}
 	switch {
 	case length > 1 && previous.flags&flagList != 0 && roundWordCount(length) == roundWordCount(int(previous.source)):
 		entry.source = uint16(length)
@@ -190,9 +193,13 @@ func (t *ReadTx) findCandidates(source *Source, index Index) (usable, latest can
 func (t *ReadTx) describeRoute(stored candidate) (route Route) {
 	if stored.isPresent() {
 		source := t.sources[stored.source]
-		route.Source, route.Path, route.Member = source, t.getPath(stored), stored.getMember()
-		route.State, route.Reason = stored.getState(), t.getReason(stored)
-		route.IsBest, route.IsRetained = stored.isSelected(), stored.flags&flagGeneration != source.generation
+		route.Source = source
+		route.Path = t.getPath(stored)
+		route.Member = stored.getMember()
+		route.State = stored.getState()
+		route.Reason = t.getReason(stored)
+		route.IsBest = stored.isSelected()
+		route.IsRetained = stored.flags&flagGeneration != source.generation
 		if stored.isBGPsec() {
 			route.block = stored.reference
 		}

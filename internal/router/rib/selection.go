@@ -21,7 +21,8 @@ type contender struct {
 func (t *Table) SetPreferSignedAfterLength(isEnabled bool) {
 	t.changeSelection(transition.CausePolicy, func(tx *Tx) (scope Scope) {
 		if tx.prefersSignedAfterLength != isEnabled {
-			tx.prefersSignedAfterLength, scope = isEnabled, WholeTable()
+			tx.prefersSignedAfterLength = isEnabled
+			scope = WholeTable()
 		}
 		return scope
 	})
@@ -67,7 +68,8 @@ func (t *Tx) setBest(index Index, best, previous candidate) {
 		if best.isPresent() {
 			candidates[slices.Index(candidates, best)] = candidates[0]
 			best.flags |= flagSelected
-			candidates[0], flags = best, t.getHeaderID(t.getRecord(t.getPath(best))).accepted.Flags
+			candidates[0] = best
+			flags = t.getHeaderID(t.getRecord(t.getPath(best))).accepted.Flags
 		}
 	}
 	t.statistics.BestCounts[previous.getState()]--
@@ -81,7 +83,8 @@ func (t *Tx) setBest(index Index, best, previous candidate) {
 
 // selectBest runs the decision process of RFC 4271 section 9.1.2.
 func (t *ReadTx) selectBest(candidates []candidate) candidate {
-	tied, bestRank := make([]contender, 0, 4), uint64(0)
+	tied := make([]contender, 0, 4)
+	bestRank := uint64(0)
 	for _, stored := range candidates {
 		if !stored.getState().IsUsable() || !t.IsResolvable(t.getPath(stored)) {
 			continue
@@ -91,7 +94,8 @@ func (t *ReadTx) selectBest(candidates []candidate) candidate {
 		}
 		route := contender{stored, t.getHeaderID(t.getRecord(t.getPath(stored)))}
 		if rank := t.computeRank(route); len(tied) == 0 || rank < bestRank {
-			tied, bestRank = append(tied[:0], route), rank
+			tied = append(tied[:0], route)
+			bestRank = rank
 		} else if rank == bestRank {
 			tied = append(tied, route)
 		}

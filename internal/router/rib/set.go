@@ -81,7 +81,8 @@ func (s *Set) removePresent(wordIndex int, mask uint64) uint64 {
 
 func (s *Set) growBlocks(blockCount int) {
 	if missingCount := blockCount - len(s.blocks); missingCount > 0 {
-		s.blocks, s.blockCounts = append(s.blocks, make([]*setBlock, missingCount)...), append(s.blockCounts, make([]uint16, missingCount)...)
+		s.blocks = append(s.blocks, make([]*setBlock, missingCount)...)
+		s.blockCounts = append(s.blockCounts, make([]uint16, missingCount)...)
 	}
 }
 
@@ -114,7 +115,8 @@ func (s *Set) toggleBits(wordIndex int, mask uint64, countDelta int) {
 func (s *Set) fillBlock(number int) {
 	s.growBlocks(number + 1)
 	s.count += setBlockSize - int(s.blockCounts[number])
-	s.blocks[number], s.blockCounts[number] = fullBlock, setBlockSize
+	s.blocks[number] = fullBlock
+	s.blockCounts[number] = setBlockSize
 }
 
 // Contains reports whether index is a member.
@@ -155,7 +157,8 @@ func (s *Set) mergeBlock(number int, added *setBlock) {
 	case nil:
 		s.blocks[number] = new(setBlock)
 	}
-	block, count := s.blocks[number], 0
+	block := s.blocks[number]
+	count := 0
 	for position := range block {
 		block[position] |= added[position]
 		count += bits.OnesCount64(block[position])

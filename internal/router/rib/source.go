@@ -56,7 +56,8 @@ func (s *Source) IsInternal() bool { return s.isInternal }
 func (t *Tx) AddSource(name string, isInternal bool) *Source {
 	number := slices.Index(t.sources[1:], nil) + 1
 	if number == 0 {
-		number, t.sources = len(t.sources), append(t.sources, nil)
+		number = len(t.sources)
+		t.sources = append(t.sources, nil)
 	}
 	t.sources[number] = &Source{name: name, isInternal: isInternal, number: uint16(number), rejectCounts: map[policy.Reason]int{}}
 	return t.sources[number]
@@ -79,7 +80,8 @@ func (t *Table) SweepSource(cause transition.Cause, source *Source, visit func(*
 func (t *Table) SetRouterID(source *Source, routerID netip.Addr) {
 	t.changeSelection(transition.CauseSession, func(*Tx) (scope Scope) {
 		if source.routerID != routerID {
-			source.routerID, scope = routerID, source.scope
+			source.routerID = routerID
+			scope = source.scope
 		}
 		return scope
 	})

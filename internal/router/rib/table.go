@@ -99,7 +99,8 @@ type Usage struct{ AttributesCount, KeyCount, SignatureCount, SetCount int }
 // NewTable returns an empty table. The caller must Close it.
 func NewTable() *Table {
 	table := &Table{}
-	table.tx.prefixes, table.tx.sources = newPrefixIndex(), []*Source{nil}
+	table.tx.prefixes = newPrefixIndex()
+	table.tx.sources = []*Source{nil}
 	table.tx.resize(initialCapacity)
 	return table
 }
@@ -159,14 +160,19 @@ func (t *Table) runUpdate(cause transition.Cause, isBulk bool, update func(*Tx))
 		t.bulkMutex.Lock()
 	}
 	t.mutex.Lock()
-	tx, isOpen, needsFlush := &t.tx, !t.tx.isClosed, false
+	tx := &t.tx
+	isOpen := !t.tx.isClosed
+	needsFlush := false
 	if isOpen {
-		tx.now, tx.cause, tx.isBulk = time.Now(), cause, isBulk
+		tx.now = time.Now()
+		tx.cause = cause
+		tx.isBulk = isBulk
 		update(tx)
 		needsFlush = tx.publishChanges()
 		t.scheduleMaintenance()
 	}
-	observer, signals := tx.observer, append(make([]chan<- struct{}, 0, 16), tx.signals...)
+	observer := tx.observer
+	signals := append(make([]chan<- struct{}, 0, 16), tx.signals...)
 	tx.signals = tx.signals[:0]
 	t.mutex.Unlock()
 	if isBulk {

@@ -34,7 +34,8 @@ func (o *countingObserver) OnKeyUsageChange(_ *Tx, id model.KeyID, inUse bool) {
 
 // newTestTable returns a table and, for a test that uses it from one goroutine, an open transaction.
 func newTestTable(t *testing.T) (*Table, *Tx, *countingObserver) {
-	observer, table := &countingObserver{keysInUse: map[model.KeyID]bool{}}, NewTable()
+	observer := &countingObserver{keysInUse: map[model.KeyID]bool{}}
+	table := NewTable()
 	table.maintenanceTimer = time.NewTimer(time.Hour) // No maintenance runs concurrently.
 	table.tx.SetObserver(observer)
 	table.tx.Subscribe(func(_ *Tx, changes []BestChange, _ bool) {
@@ -96,7 +97,8 @@ func TestFingerprintDiffersWhenKeyOffsetIsReused(t *testing.T) {
 
 func TestPendingResignKeepsPredecessorAndRunsNoSelection(t *testing.T) {
 	_, tx, observer := newTestTable(t)
-	source, prefix := tx.AddSource("peer", false), makePrefix(1)
+	source := tx.AddSource("peer", false)
+	prefix := makePrefix(1)
 	makeSignedRoute(source, model.RouteValid, [3]byte{1, 1, 1}).announce(tx, prefix, 0)
 	index, _ := makeSignedRoute(source, model.RoutePending, [3]byte{1, 2, 2}).announce(tx, prefix, 0)
 	require.Equal(t, NoChangeTime, tx.ExpirePredecessor(source, index, time.Hour))
@@ -110,7 +112,8 @@ func TestPendingResignKeepsPredecessorAndRunsNoSelection(t *testing.T) {
 
 func TestOutdatedPredecessorExpiresFromItsFirstSuccessor(t *testing.T) {
 	_, tx, _ := newTestTable(t)
-	source, prefix := tx.AddSource("peer", false), makePrefix(1)
+	source := tx.AddSource("peer", false)
+	prefix := makePrefix(1)
 	index, _ := makeSignedRoute(source, model.RouteValid, [3]byte{1, 1, 1}).announce(tx, prefix, 0)
 	for arrivalTime := range byte(3) {
 		_, outcome := makeSignedRoute(source, model.RoutePending, [3]byte{1, 2, arrivalTime}, [3]byte{2, 3, 3}).announce(tx, prefix, 10+time.Duration(arrivalTime))
@@ -125,7 +128,8 @@ func TestOutdatedPredecessorExpiresFromItsFirstSuccessor(t *testing.T) {
 
 func TestUnsignedPredecessorOfSamePathNeverExpires(t *testing.T) {
 	_, tx, observer := newTestTable(t)
-	source, prefix := tx.AddSource("peer", false), makePrefix(1)
+	source := tx.AddSource("peer", false)
+	prefix := makePrefix(1)
 	unsigned := &modelRoute{state: model.RouteUnsigned, source: source, Attributes: policy.Attributes{ASPath: bgp.AppendPrepended(nil, nil, 1, 1)}}
 	index, _ := unsigned.announce(tx, prefix, 0)
 	makeSignedRoute(source, model.RoutePending, [3]byte{1, 2, 2}).announce(tx, prefix, 0)
@@ -139,7 +143,8 @@ func TestPathKeepsAttributesBeforeAndAfterPolicy(t *testing.T) {
 	_, tx, _ := newTestTable(t)
 	received := policy.Attributes{Header: policy.Header{MED: 1}, ASPath: []byte{1}, Transitive: []byte{2, 3}, ClusterList: []byte{4, 5, 6, 7}}
 	accepted := received
-	accepted.LocalPref, accepted.Transitive = 200, []byte{8, 9, 10}
+	accepted.LocalPref = 200
+	accepted.Transitive = []byte{8, 9, 10}
 	id := tx.InternPath(tx.AddSource("peer", true), &received, &accepted)
 	var actual policy.Attributes
 	tx.LoadReceived(id, &actual)
@@ -188,7 +193,8 @@ func TestPrefixesOfEveryLengthHaveDistinctIndexes(t *testing.T) {
 
 func TestChurnReusesOnlyUnreferencedIndexes(t *testing.T) {
 	_, tx, _ := newTestTable(t)
-	source, queue := tx.AddSource("peer", false), tx.NewSet()
+	source := tx.AddSource("peer", false)
+	queue := tx.NewSet()
 	queue.Add(0)
 	for number := range 10 * initialCapacity {
 		index, _ := makeSignedRoute(source, model.RouteInvalid, [3]byte{1, 1, 1}).announce(tx, makePrefix(number), 0)

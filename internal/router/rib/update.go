@@ -148,7 +148,8 @@ func (t *Tx) announceNewPrefix(source *Source, route *Announcement) (Index, Outc
 		return 0, OutcomeTableFull
 	}
 	added := t.newCandidate(source, index, route, source.generation)
-	t.entries.items[index], t.hasChangedRoutes = added, true
+	t.entries.items[index] = added
+	t.hasChangedRoutes = true
 	source.counts.PrefixCount++
 	if t.observer != nil {
 		t.observer.OnRouteChange(t, Change{Source: source, Index: index, Current: t.describeRoute(added), Usable: route.State.IsUsable()})
@@ -195,14 +196,17 @@ func (t *ReadTx) getChangeTime(source *Source, index Index, latest candidate) ti
 // replaceSignatures stores a valid re-sign of a valid route in place, and runs no selection.
 func (t *Tx) replaceSignatures(source *Source, index Index, stored candidate, route *Announcement) {
 	block := t.getBlock(stored.reference)
-	previousPath, signatures := block.path, block.getSignatures()
-	previousHops, hops := t.getRecord(previousPath).getHops(), t.getRecord(route.Path).getHops()
+	previousPath := block.path
+	signatures := block.getSignatures()
+	previousHops := t.getRecord(previousPath).getHops()
+	hops := t.getRecord(route.Path).getHops()
 	count := len(signatures)
 	for count > 0 && previousHops[count-1] == hops[count-1] && signatures[count-1] == route.Signatures[count-1] {
 		count--
 	}
 	copy(signatures, route.Signatures[:count])
-	block.path, block.changedHopCount = route.Path, uint16(count)
+	block.path = route.Path
+	block.changedHopCount = uint16(count)
 	t.getRecord(route.Path).referenceCount++
 	t.countKeys(index, route.Path, model.RouteValid, 1)
 	t.countKeys(index, previousPath, model.RouteValid, -1)

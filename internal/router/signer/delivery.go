@@ -44,7 +44,9 @@ func (s *Signer) ActivateKey(lease api.Lease, key *Key, now time.Time) error {
 		return fmt.Errorf("key %s has been %w on this router", key.SKI, ErrSuperseded)
 	}
 	if !isRepeated {
-		next.keys, next.History, next.ActivatedAt = keys, appendBounded(next.History, key.SKI, maxKeyHistory), now
+		next.keys = keys
+		next.History = appendBounded(next.History, key.SKI, maxKeyHistory)
+		next.ActivatedAt = now
 	} else if !hasNewLease {
 		return nil
 	}
@@ -59,7 +61,8 @@ func (s *Signer) ActivateKey(lease api.Lease, key *Key, now time.Time) error {
 	if !isRepeated {
 		next.keys = s.prependToKeyInUse(key)
 	}
-	s.state, s.isUnsaved = next, !slices.Equal(writtenKeys, next.keys)
+	s.state = next
+	s.isUnsaved = !slices.Equal(writtenKeys, next.keys)
 	return nil
 }
 
@@ -77,7 +80,8 @@ func (s *Signer) StopKeys(lease api.Lease, skis []model.SKI) error {
 	s.isUnsaved = s.isUnsaved || hasNewLease
 	for _, ski := range skis {
 		if !slices.Contains(s.state.StoppedSKIs, ski) {
-			s.state.StoppedSKIs, s.isUnsaved = appendBounded(s.state.StoppedSKIs, ski, api.MaxStoppedKeyCount), true
+			s.state.StoppedSKIs = appendBounded(s.state.StoppedSKIs, ski, api.MaxStoppedKeyCount)
+			s.isUnsaved = true
 		}
 	}
 	s.state.keys = slices.DeleteFunc(slices.Clone(s.state.keys), func(key *Key) bool { return slices.Contains(skis, key.SKI) })

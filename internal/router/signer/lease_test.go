@@ -12,7 +12,8 @@ import (
 // A repository recovery starts a new epoch, whose counters can be lower.
 func TestLeasesAreOrderedByEpochBeforeCounter(t *testing.T) {
 	directory := t.TempDir()
-	signer, recovered := openSigner(t, directory), api.Lease{LeaseID: api.LeaseID{Epoch: 2, Counter: 1}}
+	signer := openSigner(t, directory)
+	recovered := api.Lease{LeaseID: api.LeaseID{Epoch: 2, Counter: 1}}
 	require.NoError(t, signer.ActivateKey(createLease(5), generateKey(t), testTime))
 	require.NoError(t, signer.ActivateKey(recovered, generateKey(t), testTime))
 	for _, signer := range []*Signer{signer, openSigner(t, directory)} {

@@ -10,7 +10,8 @@ import (
 )
 
 func TestKeyThatOnlyARunningCacheRetainsAfterARecoveryDoesNotSign(t *testing.T) {
-	signer, key := openSigner(t, t.TempDir()), generateKey(t)
+	signer := openSigner(t, t.TempDir())
+	key := generateKey(t)
 	require.NoError(t, signer.ActivateKey(createLease(1), key, testTime))
 	selectKey := func(epoch uint64, degradedASNs ...uint32) *Key {
 		return signer.SelectKey(&view.View{

@@ -62,7 +62,8 @@ func (s *Signer) truncateCandidates(count int) {
 	if s.configured != nil {
 		s.configured = s.configured[:count]
 	} else if count < len(s.state.keys) {
-		s.state.keys, s.isUnsaved = slices.Clone(s.state.keys[:count]), true
+		s.state.keys = slices.Clone(s.state.keys[:count])
+		s.isUnsaved = true
 	}
 }
 
@@ -84,7 +85,9 @@ func (s *Signer) SelectKey(current *view.View, now view.Instant) (selection Sele
 	defer s.mutex.Unlock()
 	candidates := s.getCandidates()
 	if len(candidates) > 0 && candidates[0].SKI != s.lastPreferredSKI {
-		s.awaitedSKI, s.lastPreferredSKI, s.awaitedSince = candidates[0].SKI, candidates[0].SKI, now.Boot
+		s.awaitedSKI = candidates[0].SKI
+		s.lastPreferredSKI = candidates[0].SKI
+		s.awaitedSince = now.Boot
 	}
 	deadline := s.awaitedSince + s.cycle.RefreshTimeout()
 	s.isRefreshOverdue = now.Boot >= deadline
@@ -159,7 +162,8 @@ func (s *Signer) GetStatus() api.SigningKeyStatus {
 		History: s.state.History, StoppedSKIs: s.state.StoppedSKIs, Lease: s.state.Lease,
 	}
 	if s.configured != nil {
-		status.DeliveredSKI, status.ActivatedAt = s.configured[0].SKI, time.Time{}
+		status.DeliveredSKI = s.configured[0].SKI
+		status.ActivatedAt = time.Time{}
 	}
 	if s.inUse != nil {
 		status.SigningSKI = s.inUse.SKI

@@ -57,8 +57,11 @@ func selectAfter(signer *Signer, elapsed time.Duration, keys ...*Key) Selection 
 }
 
 func TestRouterThatCannotGetItsNewKeyLeavesTheOldOne(t *testing.T) {
-	directory, oldKey, newKey := t.TempDir(), generateKey(t), generateKey(t)
-	signer, timeout := openSigner(t, directory), testCycle.RefreshTimeout()
+	directory := t.TempDir()
+	oldKey := generateKey(t)
+	newKey := generateKey(t)
+	signer := openSigner(t, directory)
+	timeout := testCycle.RefreshTimeout()
 	require.NoError(t, signer.ActivateKey(createLease(1), oldKey, testTime))
 	require.Same(t, oldKey, selectAfter(signer, 0, oldKey).Key)
 	require.NoError(t, signer.ActivateKey(createLease(1), newKey, testTime))
@@ -73,7 +76,10 @@ func TestRouterThatCannotGetItsNewKeyLeavesTheOldOne(t *testing.T) {
 }
 
 func TestOlderLeaseAndStoppedKeysAreRefusedAfterRestart(t *testing.T) {
-	directory, key, undelivered, later := t.TempDir(), generateKey(t), generateKey(t), generateKey(t)
+	directory := t.TempDir()
+	key := generateKey(t)
+	undelivered := generateKey(t)
+	later := generateKey(t)
 	signer := openSigner(t, directory)
 	require.NoError(t, signer.ActivateKey(api.Lease{}, key, testTime))
 	require.Same(t, key, selectAfter(signer, 0, key).Key)
@@ -91,7 +97,9 @@ func TestOlderLeaseAndStoppedKeysAreRefusedAfterRestart(t *testing.T) {
 }
 
 func TestFailedWriteBlocksActivationButNotStop(t *testing.T) {
-	directory, key, next := t.TempDir(), generateKey(t), generateKey(t)
+	directory := t.TempDir()
+	key := generateKey(t)
+	next := generateKey(t)
 	signer := openSigner(t, directory)
 	require.NoError(t, signer.ActivateKey(createLease(1), key, testTime))
 	path := signer.path
@@ -107,7 +115,9 @@ func TestFailedWriteBlocksActivationButNotStop(t *testing.T) {
 }
 
 func TestConfiguredKeyWaitsForTheViewWithoutDeadline(t *testing.T) {
-	signer, oldKey, newKey := openSigner(t, t.TempDir()), generateKey(t), generateKey(t)
+	signer := openSigner(t, t.TempDir())
+	oldKey := generateKey(t)
+	newKey := generateKey(t)
 	signer.SetConfiguredKey(oldKey)
 	selectAfter(signer, 0, oldKey)
 	signer.SetConfiguredKey(newKey)

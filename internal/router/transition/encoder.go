@@ -63,7 +63,8 @@ func (e *Encoder) Size() int { return len(e.buffer) }
 func (e *Encoder) TakeChunks(spare []byte) []byte {
 	e.finishChunk()
 	chunks := e.buffer
-	e.buffer, e.chunkStart = spare[:0], 0
+	e.buffer = spare[:0]
+	e.chunkStart = 0
 	return chunks
 }
 
@@ -160,7 +161,8 @@ func (e *Encoder) definePeer(name string) uint64 {
 			e.peers[name] = uint64(len(e.peers) + 1)
 			e.appendSized(kindPeer, []byte(name))
 		}
-		e.lastPeer, e.lastPeerID = name, e.peers[name]
+		e.lastPeer = name
+		e.lastPeerID = e.peers[name]
 	}
 	return e.lastPeerID
 }
@@ -209,7 +211,8 @@ func (e *Encoder) AppendRoute(kind Kind, route *Route, pathKey uint64) {
 }
 
 func (e *Encoder) appendPrefix(prefix netip.Prefix) {
-	address, offset := prefix.Addr().As16(), int(selectFlag(!prefix.Addr().Is6(), 12))
+	address := prefix.Addr().As16()
+	offset := int(selectFlag(!prefix.Addr().Is6(), 12))
 	e.buffer = append(append(e.buffer, byte(prefix.Bits())), address[offset:offset+(prefix.Bits()+7)/8]...)
 	e.lastPrefix = prefix
 }

@@ -18,7 +18,8 @@ func TestPackedRoutesKeepTheirSetsBeyondTheSlotCount(t *testing.T) {
 			Hops: []Hop{{ASN: 64500}, {ASN: 64501}}, Signatures: [][64]byte{{1}, {2}},
 		}
 		if number%3 != 0 { // Every third route is not packed, and the others share sets in pairs.
-			route.Set, route.Members = binary.BigEndian.AppendUint32(nil, uint32(number/3)), [][32]byte{{byte(number)}, {31: 7}}
+			route.Set = binary.BigEndian.AppendUint32(nil, uint32(number/3))
+			route.Members = [][32]byte{{byte(number)}, {31: 7}}
 		}
 		return route
 	}

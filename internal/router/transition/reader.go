@@ -135,7 +135,9 @@ func (r *Reader) decodeRecord(kind Kind) Kind {
 		r.paths[slot] = hops
 	case kind.hasEvent():
 		if kind == KindStart {
-			r.peers, r.lastRoute, r.lastBest = r.peers[:1], routeFields{}, routeFields{}
+			r.peers = r.peers[:1]
+			r.lastRoute = routeFields{}
+			r.lastBest = routeFields{}
 		}
 		r.record.Event = Event{}
 		if json.Unmarshal(r.readSized(), &r.record.Event) != nil {
@@ -162,7 +164,8 @@ func (r *Reader) decodeMembers() {
 	if r.failed {
 		return
 	}
-	r.nextSet, r.nextMembers = r.sets[slot], r.nextMembers[:0]
+	r.nextSet = r.sets[slot]
+	r.nextMembers = r.nextMembers[:0]
 	for range count {
 		r.nextMembers = append(r.nextMembers, [bitmapSize]byte(r.readBytes(bitmapSize)))
 	}
@@ -180,12 +183,17 @@ func (r *Reader) readPrefix(isIPv6 bool) netip.Prefix {
 
 // decodeRoute replaces fields, unless kind is one that repeats them.
 func (r *Reader) decodeRoute(kind Kind, fields *routeFields) {
-	route, isRepeated := &r.record.Route, kind > KindBest
+	route := &r.record.Route
+	isRepeated := kind > KindBest
 	if !isRepeated {
 		fixed := r.readBytes(2)
-		fields.states, fields.flags, fields.isSet = fixed[0], fixed[1], true
+		fields.states = fixed[0]
+		fields.flags = fixed[1]
+		fields.isSet = true
 	}
-	prefix, states, flags := route.Prefix, fields.states, fields.flags
+	prefix := route.Prefix
+	states := fields.states
+	flags := fields.flags
 	if kind != kindRepeatedBest {
 		prefix = r.readPrefix(states&flagIPv6 != 0)
 	}
@@ -199,7 +207,9 @@ func (r *Reader) decodeRoute(kind Kind, fields *routeFields) {
 		WasUsable: flags&flagWasUsable != 0, Usable: flags&flagUsable != 0,
 	}
 	if r.nextSet != nil {
-		route.Set, route.Members, r.nextSet = r.nextSet, r.nextMembers, nil
+		route.Set = r.nextSet
+		route.Members = r.nextMembers
+		r.nextSet = nil
 		r.failed = r.failed || len(route.Members) != len(route.Hops) || states&flagSignatures == 0
 	}
 	r.failed = r.failed || !fields.isSet || !prefix.IsValid()

@@ -56,7 +56,8 @@ func TestRecordsOfSuccessiveProcessesRoundTrip(t *testing.T) {
 }
 
 func TestOpenLogRemovesIncompleteChunk(t *testing.T) {
-	path, chunk := filepath.Join(t.TempDir(), "log"), encodeExample()
+	path := filepath.Join(t.TempDir(), "log")
+	chunk := encodeExample()
 	for length := range chunk {
 		if err := os.WriteFile(path, append(encodeExample(), chunk[:length]...), 0o600); err != nil {
 			t.Fatal(err)

@@ -179,7 +179,8 @@ func (c *Client) replaceSessions(caches []sessionConfig) (isOrphaned bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	removed := c.sessions
-	c.sessions, c.selector.sources = nil, nil
+	c.sessions = nil
+	c.selector.sources = nil
 	for _, cache := range caches {
 		var session *cacheSession
 		if index := slices.IndexFunc(removed, func(s *cacheSession) bool { return s.config == cache }); index >= 0 {
@@ -188,7 +189,8 @@ func (c *Client) replaceSessions(caches []sessionConfig) (isOrphaned bool) {
 		} else {
 			session = newCacheSession(c, cache)
 		}
-		c.sessions, c.selector.sources = append(c.sessions, session), append(c.selector.sources, &session.source)
+		c.sessions = append(c.sessions, session)
+		c.selector.sources = append(c.selector.sources, &session.source)
 	}
 	for _, session := range removed {
 		if session.cancel != nil {
@@ -225,7 +227,8 @@ func (c *Client) listStatuses(isROASource bool) (statuses []api.CacheStatus) {
 
 // updateView requires c.mutex.
 func (c *Client) updateView() {
-	now, previousOrigins := ReadClocks(), c.selector.origins
+	now := ReadClocks()
+	previousOrigins := c.selector.origins
 	c.selector.updateView(now)
 	c.timer.Reset(c.selector.computeTimerDelay(now))
 	previousView := c.current.Swap(c.selector.view)

@@ -45,7 +45,8 @@ func startClient(t *testing.T, credentials *identity.Credentials, caches ...*rtr
 		}
 		options.Caches = append(options.Caches, config)
 	}
-	client, done := NewClient(options), make(chan struct{})
+	client := NewClient(options)
+	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		client.Run(t.Context())

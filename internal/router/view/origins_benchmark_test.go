@@ -18,7 +18,8 @@ import (
 
 // generatePayloads returns payloads of which a fifth are IPv6 and most others are /24s.
 func generatePayloads(seed uint64, count int) []roa.Payload {
-	random, payloads := rand.New(rand.NewPCG(seed, 0)), make([]roa.Payload, count)
+	random := rand.New(rand.NewPCG(seed, 0))
+	payloads := make([]roa.Payload, count)
 	for index := range payloads {
 		value := random.Uint64()
 		prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte{byte(value), byte(value >> 8), byte(value >> 16)}), min(24, 18+random.IntN(18)))

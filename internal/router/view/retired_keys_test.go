@@ -21,7 +21,8 @@ func (f *selectorFixture) deliverRetired(index int, serial uint64, keys []Key, r
 }
 
 func TestChangeOfRetiredKeysAloneChangesTheView(t *testing.T) {
-	f, retired := newSelectorFixture(t), createKeys(1)[0].KeyID
+	f := newSelectorFixture(t)
+	retired := createKeys(1)[0].KeyID
 	f.deliverRetired(0, 5, createKeys(2), retired)
 	before := f.view
 	f.deliverRetired(0, 6, createKeys(2))
@@ -33,7 +34,8 @@ func TestChangeOfRetiredKeysAloneChangesTheView(t *testing.T) {
 }
 
 func TestCacheWithRetiredKeysWinsAtEqualPosition(t *testing.T) {
-	f, retired := newSelectorFixture(t), createKeys(1)[0].KeyID
+	f := newSelectorFixture(t)
+	retired := createKeys(1)[0].KeyID
 	f.deliverAttested(0, 5, time.Second, createKeys(2))
 	assert.False(t, f.view.IsRetired(retired))
 	f.deliverRetired(1, 5, createKeys(2), retired)

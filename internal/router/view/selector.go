@@ -183,7 +183,8 @@ func (s *selector) allowsStandard(candidate *source, now time.Duration) bool {
 }
 
 func (s *selector) adoptSource(candidate *source, now Instant) {
-	update, previous := candidate.update, s.view
+	update := candidate.update
+	previous := s.view
 	next := View{Position: update.Attestation.Position, Attested: update.Extended, ReadAt: update.ReadAt,
 		Keys: update.Keys, RetiredKeys: update.RetiredKeys, ROAs: update.ROAs, DegradedASNs: update.DegradedASNs}
 	if !next.Attested {

@@ -181,11 +181,13 @@ func TestStandardCacheReplacesOnlyStaleAttestedView(t *testing.T) {
 
 func TestViewIsOneRepositoryStateAndNeverMovesBack(t *testing.T) {
 	for seed := range uint64(200) {
-		random, f := rand.New(rand.NewPCG(seed, 0)), newSelectorFixture(t)
+		random := rand.New(rand.NewPCG(seed, 0))
+		f := newSelectorFixture(t)
 		// Serial N is current during minute N and holds only key N.
 		var highestSerial uint64
 		for minute := uint64(10); minute < 100; minute++ {
-			index, lag := random.IntN(3), random.Uint64N(10)
+			index := random.IntN(3)
+			lag := random.Uint64N(10)
 			f.deliverAttested(index, minute-lag, time.Duration(lag)*time.Minute, createKeys(byte(minute-lag)))
 			highestSerial = max(highestSerial, minute-lag)
 			if random.IntN(3) == 0 {

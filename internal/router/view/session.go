@@ -34,7 +34,8 @@ type sessionConfig struct {
 
 func newCacheSession(owner *Client, config sessionConfig) *cacheSession {
 	session := &cacheSession{owner: owner, config: config}
-	session.isROASource, session.isPlainTCP = config.isROASource, config.Transport == TransportTCP
+	session.isROASource = config.isROASource
+	session.isPlainTCP = config.Transport == TransportTCP
 	session.rtrClient = rtr.NewClient(rtr.ClientOptions{Address: config.Address, PlainTCP: session.isPlainTCP, ROAOnly: config.isROASource,
 		Credentials: owner.options.Credentials, Cycle: owner.options.Cycle, Handler: session})
 	session.rtrClient.SetReport(owner.report)
@@ -66,7 +67,10 @@ func (s *cacheSession) storeUpdate(update *rtr.Update) {
 	if s.update == nil {
 		s.owner.options.Logger.Info("cache synchronized", "cache", s.config.Address, "attested", update.Extended)
 	}
-	s.update, s.connected, s.lastError, s.hasFailed = update, true, "", false
+	s.update = update
+	s.connected = true
+	s.lastError = ""
+	s.hasFailed = false
 	s.owner.updateView()
 	if view := s.owner.selector.view; update.Extended && (view == nil || !view.Attested) {
 		s.rtrClient.RequestRefresh() // The cache's latest read is too early to become the view.
@@ -88,7 +92,10 @@ func (s *cacheSession) HandleError(err error, connected bool) {
 	if s.lastError == "" {
 		s.owner.options.Logger.Warn("cache unavailable", "cache", s.config.Address, "error", err)
 	}
-	s.update, s.connected, s.lastError, s.hasFailed = nil, connected, err.Error(), true
+	s.update = nil
+	s.connected = connected
+	s.lastError = err.Error()
+	s.hasFailed = true
 	if !connected {
 		s.probes = nil
 		s.owner.updateProbes()

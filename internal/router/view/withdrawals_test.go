@@ -8,7 +8,8 @@ import (
 )
 
 func TestWithdrawalIsRememberedUntilTheKeyReturnsOrItsCertificateExpires(t *testing.T) {
-	f, keys := newSelectorFixture(t), createKeys(1, 2)
+	f := newSelectorFixture(t)
+	keys := createKeys(1, 2)
 	f.deliverAttested(0, 1, 0, createKeys(1, 2, 3))
 	f.deliverAttested(0, 2, 0, createKeys(3))
 	f.advanceTime(withdrawalLifetime)

@@ -59,7 +59,8 @@ func SplitUpload(objects map[string][]byte) (batches []map[string][]byte) {
 	byteCount := UploadBatchBytes
 	for _, uri := range slices.Sorted(maps.Keys(objects)) {
 		if byteCount >= UploadBatchBytes {
-			batches, byteCount = append(batches, map[string][]byte{}), 0
+			batches = append(batches, map[string][]byte{})
+			byteCount = 0
 		}
 		batches[len(batches)-1][uri] = objects[uri]
 		byteCount += len(uri) + len(objects[uri])

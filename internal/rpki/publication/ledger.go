@@ -114,11 +114,13 @@ type LedgerCopy struct {
 func (c *Client) UpdateLedgerCopy(ctx context.Context, previous LedgerCopy, wait time.Duration) (LedgerCopy, error) {
 	next := previous
 	if next.State == nil {
-		next, wait = LedgerCopy{Query: previous.Query, State: &ledger.State{}}, 0
+		next = LedgerCopy{Query: previous.Query, State: &ledger.State{}}
+		wait = 0
 	}
 	for {
 		read := api.LedgerRead{Query: next.Query, Limit: api.MaxLedgerPageLength, WaitSeconds: wait.Seconds(), Epoch: next.Epoch}
-		read.After, wait = next.Position, 0
+		read.After = next.Position
+		wait = 0
 		page, err := c.ReadLedgerPage(ctx, read)
 		switch {
 		case err != nil:

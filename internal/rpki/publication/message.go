@@ -137,7 +137,8 @@ func EncodeQuery(query Query) ([]byte, error) {
 			element.Tag = fmt.Sprint(index)
 		}
 		if len(change.Content) > 0 {
-			element.XMLName.Local, element.Text = "publish", base64.StdEncoding.AppendEncode(nil, change.Content)
+			element.XMLName.Local = "publish"
+			element.Text = base64.StdEncoding.AppendEncode(nil, change.Content)
 		}
 		elements = append(elements, element)
 	}

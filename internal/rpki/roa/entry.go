@@ -138,7 +138,8 @@ func (f *family[A]) findPredecessor(route *entry[A]) int {
 	block, isTied := slices.BinarySearch(f.blockStarts, route.getLeadingBits())
 	endBlock := block
 	if isTied {
-		if endBlock++; endBlock < len(f.blockStarts) && f.blockStarts[endBlock] == f.blockStarts[block] {
+		endBlock++
+		if endBlock < len(f.blockStarts) && f.blockStarts[endBlock] == f.blockStarts[block] {
 			endBlock = len(f.blockStarts)
 		}
 	}
@@ -147,7 +148,9 @@ func (f *family[A]) findPredecessor(route *entry[A]) int {
 }
 
 func (f *family[A]) validateOrigin(route entry[A]) State {
-	state, entries, index := NotFound, f.entries, f.findPredecessor(&route)
+	state := NotFound
+	entries := f.entries
+	index := f.findPredecessor(&route)
 	for {
 		index = findCovering(entries, index, &route)
 		if index < 0 {
@@ -160,6 +163,7 @@ func (f *family[A]) validateOrigin(route entry[A]) State {
 		if covering.parentDistance == 0 {
 			return Invalid
 		}
-		state, index = Invalid, index-int(covering.parentDistance)
+		state = Invalid
+		index -= int(covering.parentDistance)
 	}
 }

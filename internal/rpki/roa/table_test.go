@@ -41,7 +41,9 @@ func validateByScan(payloads []Payload, prefix netip.Prefix, origin uint32) Stat
 }
 
 func TestValidateAgreesWithLinearScanAfterDeltas(t *testing.T) {
-	random, table, stateCounts := rand.New(rand.NewPCG(1, 2)), &Table{}, map[State]int{}
+	random := rand.New(rand.NewPCG(1, 2))
+	table := &Table{}
+	stateCounts := map[State]int{}
 	for range 300 {
 		payloads := generatePayloads(random)
 		expected := NewTable(slices.Values(payloads))
@@ -55,7 +57,8 @@ func TestValidateAgreesWithLinearScanAfterDeltas(t *testing.T) {
 			t.Fatalf("Apply returned %v, %v; expected %v", table, err, expected)
 		}
 		for range 300 {
-			prefix, origin := generateNestedPrefix(random), random.Uint32N(3)
+			prefix := generateNestedPrefix(random)
+			origin := random.Uint32N(3)
 			actual := table.Validate(prefix, origin)
 			if expected := validateByScan(payloads, prefix, origin); actual != expected {
 				t.Fatalf("Validate(%s, %d) is %s, expected %s", prefix, origin, actual, expected)

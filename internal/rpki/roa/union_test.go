@@ -19,13 +19,16 @@ func TestUnionAgreesWithMergedTable(t *testing.T) {
 		return Payload{Prefix: prefix.Masked(), MaxLength: uint8(prefix.Bits() + random.IntN(2)), ASN: random.Uint32N(3)}
 	}
 	var payloads [3][]Payload
-	tables, before, mergedBefore := Union{{}, {}, {}}, Union{}, &Table{}
+	tables := Union{{}, {}, {}}
+	before := Union{}
+	mergedBefore := &Table{}
 	for range 300 {
 		index := random.IntN(len(tables))
 		payloads[index] = append(payloads[index][random.IntN(len(payloads[index])/3+1):], createPayload(), createPayload())
 		tables[index] = NewTable(slices.Values(payloads[index]))
 		first := random.IntN(len(tables) + 1)
-		after, mergedAfter := slices.Clone(tables[first:]), NewTable(slices.Values(slices.Concat(payloads[first:]...)))
+		after := slices.Clone(tables[first:])
+		mergedAfter := NewTable(slices.Values(slices.Concat(payloads[first:]...)))
 		route := createPayload()
 		require.Equal(t, mergedAfter.Validate(route.Prefix, route.ASN), after.Validate(route.Prefix, route.ASN))
 		expected, actual := map[netip.Prefix]bool{}, map[netip.Prefix]bool{}
@@ -36,6 +39,7 @@ func TestUnionAgreesWithMergedTable(t *testing.T) {
 			actual[prefix] = true
 		}
 		require.Equal(t, expected, actual)
-		before, mergedBefore = after, mergedAfter
+		before = after
+		mergedBefore = mergedAfter
 	}
 }

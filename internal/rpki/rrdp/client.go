@@ -200,7 +200,8 @@ func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cu
 	}
 	update.ReplicaCount, _ = strconv.Atoi(response.Header.Get(HeaderReplicaCount))
 	update.SessionID, update.FromSnapshot = document.SessionID, document.IsSnapshot
-	update.historyHash, update.Changes = response.Header.Get(HeaderHistoryHash), document.Changes
+	update.historyHash = response.Header.Get(HeaderHistoryHash)
+	update.Changes = document.Changes
 	if !document.IsSnapshot {
 		return update, c.checkDelta(update)
 	}

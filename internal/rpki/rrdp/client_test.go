@@ -54,7 +54,8 @@ func startRepository(t *testing.T, replicaCount int) *scriptedRepository {
 
 // newResponse returns a delta that replaces oldCRL, or a snapshot if oldCRL is empty.
 func (r *scriptedRepository) newResponse(signer identity.Role, serial uint64, oldCRL, newCRL string) scriptedResponse {
-	position, change := model.Position{Epoch: 1, Serial: serial}, publication.Change{URI: crlURI, Content: []byte(newCRL)}
+	position := model.Position{Epoch: 1, Serial: serial}
+	change := publication.Change{URI: crlURI, Content: []byte(newCRL)}
 	if oldCRL != "" {
 		change.OldHash = publication.HashObject([]byte(oldCRL))
 	}

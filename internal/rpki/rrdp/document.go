@@ -141,7 +141,8 @@ func (d *Document) decodeChange(decoder *xml.Decoder, source *bufio.Reader, elem
 		return fmt.Errorf("document exceeds the limit of %d elements", MaxElementCount)
 	}
 	var text []byte
-	plainText, offset := readPlainText(source), decoder.InputOffset()
+	plainText := readPlainText(source)
+	offset := decoder.InputOffset()
 	if err := decoder.DecodeElement(&text, &element); err != nil {
 		return err
 	}

@@ -82,7 +82,8 @@ func (c *Client) setBase(update *Update) {
 	}
 	limit := update.ExpireInterval / 2
 	if !c.options.ROAOnly && (len(update.Keys) > 0 || c.hasServedKeys) {
-		limit, c.hasServedKeys = min(limit, c.options.Cycle/2), true
+		limit = min(limit, c.options.Cycle/2)
+		c.hasServedKeys = true
 	}
 	c.refreshDelay, c.retryDelay = min(update.refreshInterval, limit), min(update.retryInterval, limit)
 }
@@ -129,7 +130,8 @@ func (c *Client) Run(ctx context.Context) {
 }
 
 func (c *Client) runSession(ctx context.Context, version uint8) error {
-	credentials, timeout := c.options.Credentials, computeTimeout(c.options.Cycle)
+	credentials := c.options.Credentials
+	timeout := computeTimeout(c.options.Cycle)
 	if !c.options.PlainTCP && credentials == nil {
 		return errors.New(`transport "tls" requires a [tls] table`)
 	}

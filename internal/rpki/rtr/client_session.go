@@ -61,7 +61,9 @@ func (s *clientSession) queryCache() (*Update, error) {
 	} else {
 		output.addPDU(typeResetQuery, 0)
 	}
-	result.Attestation, result.ReadAt, s.notified = s.attestation, clock.Now(), false
+	result.Attestation = s.attestation
+	result.ReadAt = clock.Now()
+	s.notified = false
 	if err := s.flushOutput(&output); err != nil {
 		return nil, err
 	}
@@ -78,7 +80,8 @@ func (s *clientSession) queryCache() (*Update, error) {
 		return nil, newError(CodeCorruptData, "response has session ID %d and version %d, expected %d and %d",
 			response.getField(), s.version, base.sessionID, base.Version)
 	}
-	result.sessionID, result.Version = response.getField(), s.version
+	result.sessionID = response.getField()
+	result.Version = s.version
 	return s.receiveTransfer(&transfer{result: result})
 }
 
@@ -150,7 +153,8 @@ func (s *clientSession) dispatchPDU() (pdu, error) {
 		return nil, err
 	}
 	if !s.negotiated {
-		s.version, s.negotiated = min(s.version, message.getVersion()), true
+		s.version = min(s.version, message.getVersion())
+		s.negotiated = true
 	}
 	if message.getVersion() != s.version {
 		return nil, newError(CodeUnexpectedVersion, "PDU has version %d in a session of version %d", message.getVersion(), s.version)
@@ -165,7 +169,8 @@ func (s *clientSession) sendReports(ctx context.Context) error {
 	var sentAnswers []api.ProbeAnswer
 	for {
 		if latest := s.client.report.Load(); latest != sent {
-			report, output := *latest, encoder{version: latestVersion}
+			report := *latest
+			output := encoder{version: latestVersion}
 			report.Answers = sortedset.New(report.Answers[:min(len(report.Answers), MaxListLength)], compareAnswers)
 			if s.hasLatestExtensions() && (sent == nil || sent.Details != report.Details) {
 				if err := output.addReportDetails(report.Details); err != nil {
@@ -176,7 +181,8 @@ func (s *clientSession) sendReports(ctx context.Context) error {
 			if err := s.flushOutput(&output); err != nil {
 				return err
 			}
-			sent, sentAnswers = latest, report.Answers
+			sent = latest
+			sentAnswers = report.Answers
 			pause := min(time.Duration(len(sentAnswers))*time.Millisecond, s.client.options.Cycle/20, 500*time.Millisecond)
 			s.client.reportPacer.Pause(ctx, pause)
 		}

@@ -22,7 +22,8 @@ import (
 
 func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 	federation := identitytest.NewFederation(t)
-	reports, refreshRequests := make(chan api.RouterReport, 16), make(chan struct{}, 16)
+	reports := make(chan api.RouterReport, 16)
+	refreshRequests := make(chan struct{}, 16)
 	server, address := startServer(t, ServerOptions{
 		Credentials:      federation.IssueCredentials(0, identity.RoleCache, "backup"),
 		OnReport:         func(report api.RouterReport) { reports <- report },
@@ -30,7 +31,8 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 	})
 	data := createData(1, 2)
 	data.Attestation = model.Attestation{Position: model.Position{Epoch: 1, Serial: 2}, Signature: []byte{3}, Chain: [][]byte{{4}, {5, 6}}}
-	data.DegradedASNs, data.ReadAt = []uint32{7}, data.ReadAt-time.Hour
+	data.DegradedASNs = []uint32{7}
+	data.ReadAt -= time.Hour
 	data.RetiredKeys = []RetiredKey{createRetiredKey(3)}
 	server.Publish(data)
 	client, events := startClient(t, address, federation.IssueCredentials(64500, identity.RoleRouter, "r1"))
@@ -290,7 +292,8 @@ func BenchmarkKeyChange(b *testing.B) {
 // wave until every router's answer has arrived. The CPU time is that of the cache and all routers.
 func BenchmarkProbeWave(b *testing.B) {
 	const routerCount = 595
-	federation, reports := identitytest.NewFederation(b), make(chan api.RouterReport, routerCount)
+	federation := identitytest.NewFederation(b)
+	reports := make(chan api.RouterReport, routerCount)
 	server, address := startServer(b, ServerOptions{
 		Credentials: federation.IssueCredentials(0, identity.RoleCache, "backup"),
 		OnReport:    func(report api.RouterReport) { reports <- report },
@@ -299,7 +302,8 @@ func BenchmarkProbeWave(b *testing.B) {
 	clients := map[*Client]*recordingHandler{}
 	for number := range routerCount {
 		client, events := startClient(b, address, federation.IssueCredentials(1, identity.RoleRouter, fmt.Sprint("r", number)))
-		clients[client], probes = events, append(probes, api.Probe{Key: createKey(number).KeyID, Wave: 1})
+		clients[client] = events
+		probes = append(probes, api.Probe{Key: createKey(number).KeyID, Wave: 1})
 	}
 	runWave := func() {
 		probes[0].Wave++

@@ -38,7 +38,8 @@ func createData(numbers ...int) Data {
 	data := Data{ReadAt: clock.Now()}
 	var payloads []roa.Payload
 	for _, number := range numbers {
-		data.Keys, payloads = append(data.Keys, createKey(number)), append(payloads, createPayload(number))
+		data.Keys = append(data.Keys, createKey(number))
+		payloads = append(payloads, createPayload(number))
 	}
 	data.ROAs = roa.NewTable(slices.Values(payloads))
 	return data
@@ -63,7 +64,8 @@ func openListener(t testing.TB) net.Listener {
 // startServer defaults to a cycle so long that no periodic query occurs during a test.
 func startServer(t testing.TB, options ServerOptions) (*Server, string) {
 	options.Cycle = cmp.Or(options.Cycle, time.Hour)
-	server, listener := NewServer(options), openListener(t)
+	server := NewServer(options)
+	listener := openListener(t)
 	serve := server.ServeTCP
 	if options.Credentials != nil {
 		serve = server.ServeTLS

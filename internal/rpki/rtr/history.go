@@ -44,7 +44,8 @@ func (s *snapshot) createSuccessor(data Data) *snapshot {
 		return &snapshot{Data: data, serial: s.serial, history: s.history}
 	}
 	history := append(slices.Clip(s.history), latest)
-	start, changeCount := len(history), 0
+	start := len(history)
+	changeCount := 0
 	for ; start > 0 && len(history)-start < maxHistorySerialCount; start-- {
 		changeCount += history[start-1].countChanges()
 		if changeCount > maxHistoryChangeCount {

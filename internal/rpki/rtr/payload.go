@@ -100,9 +100,12 @@ func encodeFlag(value bool) byte {
 
 func (e *encoder) addPrefix(change roa.Change) {
 	prefix := change.Item.Prefix
-	kind, address, addressOffset := typeIPv6Prefix, prefix.Addr().As16(), 0
+	kind := typeIPv6Prefix
+	address := prefix.Addr().As16()
+	addressOffset := 0
 	if prefix.Addr().Is4() {
-		kind, addressOffset = typeIPv4Prefix, 12
+		kind = typeIPv4Prefix
+		addressOffset = 12
 	}
 	defer e.endPDU(e.beginPDU(kind, 0))
 	e.addBytes(encodeFlag(!change.Withdraw), byte(prefix.Bits()), change.Item.MaxLength, 0)

@@ -170,7 +170,9 @@ func (r *pduReader) readPDU() (pdu, error) {
 	if err != nil {
 		return nil, err
 	}
-	version, kind, length := r.lastPDU.getVersion(), r.lastPDU.getType(), r.lastPDU.getUint32(4)
+	version := r.lastPDU.getVersion()
+	kind := r.lastPDU.getType()
+	length := r.lastPDU.getUint32(4)
 	minimum, maximum := getLengthLimits(version, kind, r.extended)
 	switch {
 	case (version > latestVersion || r.extended && version == 0) && kind != typeErrorReport && kind != typeSerialNotify:

@@ -70,7 +70,8 @@ func (s *Server) Publish(data Data) {
 	data.RetiredKeys = sortedset.New(data.RetiredKeys, compareRetiredKeys)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	next, changed := &snapshot{Data: data, serial: s.options.FirstSerial}, true
+	next := &snapshot{Data: data, serial: s.options.FirstSerial}
+	changed := true
 	if previous := s.current.Load(); previous != nil {
 		next = previous.createSuccessor(data)
 		changed = !s.isEquivalent(previous, next, true)

@@ -127,7 +127,8 @@ func (s *serverSession) answerQuery(query pdu) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.negotiated {
-		s.version, s.negotiated = query.getVersion(), true
+		s.version = query.getVersion()
+		s.negotiated = true
 		notify.Send(s.wakeup) // for the initial probes
 	} else if query.getVersion() != s.version {
 		return newError(CodeUnexpectedVersion, "query has version %d in a session of version %d", query.getVersion(), s.version)

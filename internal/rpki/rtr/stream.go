@@ -44,7 +44,8 @@ func openStream(ctx context.Context, connection net.Conn, credentials *identity.
 		} else if err != nil {
 			return nil, err
 		}
-		result.credentials, result.tlsState = credentials, secured.ConnectionState()
+		result.credentials = credentials
+		result.tlsState = secured.ConnectionState()
 		result.extended = result.hasLatestExtensions() || result.tlsState.NegotiatedProtocol == previousProtocol
 	}
 	return result, nil

@@ -15,7 +15,8 @@ import (
 
 func TestBothEndsOfASessionWithTheFirstReleaseNameTheUpgrade(t *testing.T) {
 	credentials := identitytest.NewFederation(t).IssueCredentials(1, identity.RoleCache, "cache")
-	clientConfig, serverConfig := credentials.NewClientConfig(identity.AcceptAny), credentials.NewServerConfig(true)
+	clientConfig := credentials.NewClientConfig(identity.AcceptAny)
+	serverConfig := credentials.NewServerConfig(true)
 	clientConfig.NextProtos = []string{"pathseal-rtr/1"}
 	serverConfig.NextProtos = []string{ExtensionProtocol, previousProtocol}
 	client, server := net.Pipe()

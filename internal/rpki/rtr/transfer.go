@@ -65,7 +65,8 @@ func (t *transfer) addPDU(message pdu) (complete bool, err error) {
 	case typeViewStatus:
 		var age time.Duration
 		age, t.result.DegradedASNs, err = parseViewStatus(message)
-		t.result.ReadAt, t.hasStatus = t.result.ReadAt-age, !t.hasStatus
+		t.result.ReadAt -= age
+		t.hasStatus = !t.hasStatus
 		if !t.hasStatus {
 			return false, newError(CodeCorruptData, "response has two View Status PDUs")
 		}
@@ -87,8 +88,10 @@ func (t *transfer) applyChanges(endOfData pdu) (err error) {
 	if result.Extended && !t.hasStatus {
 		return newError(CodeCorruptData, "response has no View Status PDU")
 	}
-	result.serial, result.ExpireInterval = endOfData.getSerial(), 2*time.Hour
-	result.refreshInterval, result.retryInterval = time.Hour, 10*time.Minute
+	result.serial = endOfData.getSerial()
+	result.ExpireInterval = 2 * time.Hour
+	result.refreshInterval = time.Hour
+	result.retryInterval = 10 * time.Minute
 	if endOfData.getVersion() > 0 {
 		readInterval := func(offset int, minSeconds, maxSeconds uint32) time.Duration {
 			return time.Duration(min(max(endOfData.getUint32(offset), minSeconds), maxSeconds)) * time.Second
@@ -108,7 +111,9 @@ func (t *transfer) applyChanges(endOfData pdu) (err error) {
 	if err != nil {
 		return convertApplyError(err)
 	}
-	t.keys, t.roas, t.retiredKeys = nil, roa.Delta{}, nil
+	t.keys = nil
+	t.roas = roa.Delta{}
+	t.retiredKeys = nil
 	return checkCounts(max(len(result.Keys), len(result.RetiredKeys)), result.ROAs.Len())
 }
 

@@ -130,7 +130,8 @@ func multiplyWords(x, y operand.Mem, cancelLowWord func(t []reg.Register)) []reg
 
 // accumulateRow adds RDX*y to the six words of t on two carry chains.
 func accumulateRow(t []reg.Register, y operand.Mem) {
-	low, high := newZeroWord(), x86.GP64()
+	low := newZeroWord()
+	high := x86.GP64()
 	for j := range 4 {
 		x86.MULXQ(y.Offset(8*j), low, high)
 		x86.ADCXQ(low, t[j])

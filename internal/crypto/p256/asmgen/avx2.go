@@ -34,13 +34,17 @@ func (g *avx2Instructions) accumulateProduct(t vectors, x operand.Op, y reg.Regi
 
 // multiplyElements reduces after each row, so that nine limbs are live at a time.
 func (g *avx2Instructions) multiplyElements(factors [][2]operand.Mem, cancelLowLimb func(t vectors)) []vectors {
-	x, y, t := factors[0][0], factors[0][1], make(vectors, 2*g.limbCount)
+	x := factors[0][0]
+	y := factors[0][1]
+	t := make(vectors, 2*g.limbCount)
 	for i := range g.limbCount {
 		x86.Commentf("t += x*y[%d]", i)
-		factor, first := g.copyVector(g.locateVector(y, i)), 0
+		factor := g.copyVector(g.locateVector(y, i))
+		first := 0
 		if x == y { // A square has each cross product twice.
 			g.accumulateProduct(t[i:], factor, factor)
-			if first = i + 1; first < g.limbCount {
+			first = i + 1
+			if first < g.limbCount {
 				x86.VPADDQ(factor, factor, factor)
 			}
 		}

@@ -24,7 +24,10 @@ func generatePackedSteps() {
 	zeta, f, g := load("zeta"), load("packedF"), load("packedG")
 	for range stepsPerPack {
 		x86.Comment("g becomes g if even, g - f if odd with zeta < 0, and g + f otherwise")
-		isNegative, next, difference, swappedZeta := copyWord(zeta), x86.GP64(), copyWord(g), copyWord(zeta)
+		isNegative := copyWord(zeta)
+		next := x86.GP64()
+		difference := copyWord(g)
+		swappedZeta := copyWord(zeta)
 		x86.SHRQ(operand.U8(63), isNegative)
 		x86.NOTQ(swappedZeta)
 		x86.LEAQ(operand.Mem{Base: g}.Idx(f, 1), next)
@@ -50,9 +53,13 @@ func generateCombineLimbs() {
 	var terms []operand.Mem
 	var factors []reg.Register
 	for _, parameter := range []string{"x", "y", "m"} {
-		terms, factors = append(terms, loadPointer(parameter)), append(factors, x86.Load(x86.Param(parameter+"Factor"), x86.GP64()))
+		terms = append(terms, loadPointer(parameter))
+		factors = append(factors, x86.Load(x86.Param(parameter+"Factor"), x86.GP64()))
 	}
-	z, mask, low, high := loadPointer("z"), copyWord(operand.U64(1<<signedLimbBits-1)), newZeroWord(), newZeroWord()
+	z := loadPointer("z")
+	mask := copyWord(operand.U64(1<<signedLimbBits - 1))
+	low := newZeroWord()
+	high := newZeroWord()
 	for i := range 5 {
 		for j, term := range terms {
 			x86.MOVQ(term.Offset(8*i), reg.RAX)

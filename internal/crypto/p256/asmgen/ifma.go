@@ -93,7 +93,10 @@ func (g *ifmaInstructions) squareLimbs(x vectors) vectors {
 }
 
 func (g *ifmaInstructions) loadPrimeTerms() {
-	g.one, g.limb1, g.limb3, g.limb4 = g.broadcastConstant(1), g.broadcastConstant(1<<44), g.broadcastConstant(1<<36), g.broadcastConstant(1<<48-1<<16)
+	g.one = g.broadcastConstant(1)
+	g.limb1 = g.broadcastConstant(1 << 44)
+	g.limb3 = g.broadcastConstant(1 << 36)
+	g.limb4 = g.broadcastConstant(1<<48 - 1<<16)
 }
 
 // cancelLowLimb computes two of the high halves by shifts, which run on the ports that cannot multiply.
@@ -169,7 +172,8 @@ func (g *ifmaInstructions) storeWords(records operand.Mem, words vectors) {
 // newSelector looks up 32 values per permutation. A lane of the result holds its
 // index until the permutation of its group replaces it.
 func (g *ifmaInstructions) newSelector(indexes reg.Register) func(row operand.Mem) reg.Register {
-	groups, masks := g.compute(x86.VPSRLD, operand.U8(5), indexes), make(vectors, g.secretEntryCount/32)
+	groups := g.compute(x86.VPSRLD, operand.U8(5), indexes)
+	masks := make(vectors, g.secretEntryCount/32)
 	for group := range masks {
 		masks[group] = x86.K()
 		x86.VPCMPEQD(g.broadcastConstant(uint64(group<<32|group)), groups, masks[group])

@@ -87,7 +87,8 @@ func (g *vectorGenerator) formatElementType() string {
 
 // splitPrimeMultiple returns the limbs of factor*p. The last takes all remaining bits.
 func (g *vectorGenerator) splitPrimeMultiple(factor int64) (limbs []uint64) {
-	multiple, limb := new(big.Int).Mul(elliptic.P256().Params().P, big.NewInt(factor)), new(big.Int)
+	multiple := new(big.Int).Mul(elliptic.P256().Params().P, big.NewInt(factor))
+	limb := new(big.Int)
 	for range g.limbCount - 1 {
 		multiple.DivMod(multiple, big.NewInt(1<<g.limbBits), limb)
 		limbs = append(limbs, limb.Uint64())

@@ -52,11 +52,13 @@ func (g *vectorGenerator) generateLoad() {
 	constants := g.declareGeneric("load", "z []"+g.formatElementType()+", x [][4]uint64", "converts one value of x to each lane of z.")
 	z, x := loadBase("z"), loadBase("x")
 	emitLoop("element", loadLength("z"), 1, func() {
-		words, t := g.loadWords(x), make(vectors, g.limbCount)
+		words := g.loadWords(x)
+		t := make(vectors, g.limbCount)
 		for i := range t {
 			t[i] = g.extractLimb(words, i)
 		}
-		top, topBits := t[len(t)-1], g.limbBits-g.countSpareBits()
+		top := t[len(t)-1]
+		topBits := g.limbBits - g.countSpareBits()
 		q := g.shiftRight(top, topBits)
 		g.and(g.broadcastConstant(1<<topBits-1), top, top)
 		g.accumulateMultiple(t, q, constants, complementIndex)

@@ -74,7 +74,11 @@ func (g *vectorGenerator) generateGather() {
 func (g *vectorGenerator) generateSelect() {
 	declareFunction("select"+g.suffix, fmt.Sprintf("func(x, y []%s, window *[%d][2][4]uint64, digits []uintptr)", g.formatElementType(), g.secretEntryCount),
 		"looks up secret digits in a transposed window.")
-	x, y, window, digits, remaining := loadBase("x"), loadBase("y"), loadPointer("window"), loadBase("digits"), loadLength("x")
+	x := loadBase("x")
+	y := loadBase("y")
+	window := loadPointer("window")
+	digits := loadBase("digits")
+	remaining := loadLength("x")
 	for _, elementCount := range []int{2, 1} {
 		emitLoop(fmt.Sprintf("elements%d", elementCount), remaining, elementCount, func() {
 			x86.Comment("Each 128 bits hold two indexes of the first element and two of the last")
@@ -82,7 +86,8 @@ func (g *vectorGenerator) generateSelect() {
 			x86.VSHUFPS(operand.U8(0b10_00_10_00), g.locateVector(digits, elementCount-1), indexes, indexes)
 			x86.VPSRLD(operand.U8(6), indexes, indexes)
 			g.and(g.broadcastConstant(uint64(g.secretEntryCount-1)*(1<<32+1)), indexes, indexes)
-			selectValue, rowBytes := g.newSelector(indexes), 4*g.secretEntryCount
+			selectValue := g.newSelector(indexes)
+			rowBytes := 4 * g.secretEntryCount
 			for word := range 8 {
 				low, high := selectValue(window.Offset(2*word*rowBytes)), selectValue(window.Offset((2*word+1)*rowBytes))
 				for element, unpack := range []func(...operand.Op){x86.VPUNPCKLDQ, x86.VPUNPCKHDQ}[:elementCount] {
@@ -103,7 +108,9 @@ func (g *vectorGenerator) generateRecode() {
 	const inputType = "struct{oddScalar [4]uint64; base uintptr; windowBits int; _ [2]uint64}"
 	declareFunction("recode"+g.suffix, "func(output []uintptr, stride, rowCount int, inputs []"+inputType+")", "converts one scalar per lane to references.")
 	fields := g.loadRecords(g.locateRecords(loadBase("inputs"), 64))
-	m, base, windowBits := fields[:4], fields[4], fields[5]
+	m := fields[:4]
+	base := fields[4]
+	windowBits := fields[5]
 	one := g.broadcastConstant(1)
 	shiftScalar := func(right reg.Register) {
 		left := g.compute(x86.VPSUBQ, right, g.broadcastConstant(64))
@@ -117,9 +124,11 @@ func (g *vectorGenerator) generateRecode() {
 	shiftScalar(one)
 	indexBits := g.compute(x86.VPSUBQ, one, windowBits)
 	entryCount := g.compute(x86.VPSLLVQ, indexBits, one)
-	indexMask, windowBytes := g.compute(x86.VPSUBQ, one, entryCount), g.shiftLeft(entryCount, 6)
+	indexMask := g.compute(x86.VPSUBQ, one, entryCount)
+	windowBytes := g.shiftLeft(entryCount, 6)
 	remainingBits := g.broadcastConstant(255)
-	output, stride := loadBase("output"), x86.Load(x86.Param("stride"), x86.GP64())
+	output := loadBase("output")
+	stride := x86.Load(x86.Param("stride"), x86.GP64())
 	emitLoop("row", x86.Load(x86.Param("rowCount"), x86.GP64()), 1, func() {
 		x86.Comment("A digit is positive if it is the last or its top bit is set")
 		x86.VPSUBQ(windowBits, remainingBits, remainingBits)

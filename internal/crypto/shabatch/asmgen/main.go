@@ -56,7 +56,9 @@ func main() {
 		working = emitRound(working, schedule[round%16], roundConstants.Offset(4*round))
 	}
 	x86.Comment("Update the lanes that had a block left")
-	counts, minusOne, active := copyVector(remaining), copyVector(remaining), x86.K()
+	counts := copyVector(remaining)
+	minusOne := copyVector(remaining)
+	active := x86.K()
 	x86.VPTERNLOGD(operand.U8(0xff), minusOne, minusOne, minusOne)
 	x86.VPTESTMD(counts, counts, active)
 	for i, word := range loadVectors(state, 8, vectorBytes) {
@@ -89,7 +91,8 @@ func computeRootFraction(primeIndex int, degree int64) int {
 			found++
 		}
 	}
-	scaled, root := prime.Lsh(prime, uint(32*degree)), int64(0)
+	scaled := prime.Lsh(prime, uint(32*degree))
+	root := int64(0)
 	for bit := int64(1) << 40; bit > 0; bit >>= 1 {
 		if new(big.Int).Exp(big.NewInt(root|bit), big.NewInt(degree), nil).Cmp(scaled) <= 0 {
 			root |= bit
@@ -163,7 +166,14 @@ func extendSchedule(schedule vectors, round int) {
 
 // emitRound returns the working variables a to h after one round.
 func emitRound(working vectors, word reg.Register, constant operand.Mem) vectors {
-	a, b, c, d, e, f, g, h := working[0], working[1], working[2], working[3], working[4], working[5], working[6], working[7]
+	a := working[0]
+	b := working[1]
+	c := working[2]
+	d := working[3]
+	e := working[4]
+	f := working[5]
+	g := working[6]
+	h := working[7]
 	x86.VPADDD_BCST(constant, h, h)
 	x86.VPADDD(word, h, h)
 	x86.VPADDD(combineBits(choiceTable, copyVector(e), f, g), h, h)

@@ -146,7 +146,9 @@ func TestCutOffRouterExemptsOnlyADowngrade(t *testing.T) {
 	}
 	addPendingRoute := func(l *testLab, hasPredecessor bool) {
 		route := l.signRoute(l.newKey, l.originKey)
-		route.State, route.WasUsable, route.Usable = model.RoutePending, hasPredecessor, hasPredecessor
+		route.State = model.RoutePending
+		route.WasUsable = hasPredecessor
+		route.Usable = hasPredecessor
 		l.addRoute(300, route)
 	}
 	runLogCases(t, []logCase{

@@ -89,7 +89,8 @@ func (s *Bursts) UnmarshalText(text []byte) error {
 		var fields [6]int64
 		for index := range fields {
 			var size int
-			if fields[index], size = binary.Varint(data); size <= 0 {
+			fields[index], size = binary.Varint(data)
+			if size <= 0 {
 				return errors.New("the encoded bursts are truncated")
 			}
 			data = data[size:]

@@ -109,7 +109,8 @@ func (c *consistencyChecker) addDifference(promise Promise, router string, prefi
 	isInjected := func(start time.Time) bool {
 		return slices.ContainsFunc(c.forgeries[prefix], func(f *fault) bool { return f.overlapsPeriod(start, c.period.End) })
 	}
-	last, settleStart := c.lastChanges[c.getClass(prefix)], c.period.Start.Add(-c.settleTime)
+	last := c.lastChanges[c.getClass(prefix)]
+	settleStart := c.period.Start.Add(-c.settleTime)
 	switch {
 	case isInjected(c.period.Start):
 		c.findings.Exemptions[ReasonForgery].Count++
@@ -130,7 +131,8 @@ func (c *consistencyChecker) compareNeighbours(sender, receiver *Table, prefixes
 	}
 	c.findings.Counts[P5].Checked += len(prefixes)
 	for index, prefix := range prefixes {
-		expected, actual := binary.BigEndian.Uint16(exported[fingerprintSize*index:]), binary.BigEndian.Uint16(received[fingerprintSize*index:])
+		expected := binary.BigEndian.Uint16(exported[fingerprintSize*index:])
+		actual := binary.BigEndian.Uint16(received[fingerprintSize*index:])
 		if sender.PackedBest[index] != 0 && !receiver.HasPackedFormat {
 			expected &^= fingerprintSigned // A transit router cannot convert the route.
 		}

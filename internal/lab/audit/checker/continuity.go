@@ -96,7 +96,9 @@ func (c *logChecker) resetProcess() {
 	clear(c.keyAddedAt)
 	clear(c.sessions)
 	clear(c.retiredRoutes)
-	c.prefix, c.view, c.signingKey = netip.Prefix{}, transition.Event{}, model.KeyID{}
+	c.prefix = netip.Prefix{}
+	c.view = transition.Event{}
+	c.signingKey = model.KeyID{}
 }
 
 func (c *logChecker) applyView(view *transition.Event) {
@@ -106,7 +108,8 @@ func (c *logChecker) applyView(view *transition.Event) {
 		c.removedKeys = view.RemovedKeys
 	}
 	for _, added := range view.AddedKeys {
-		c.viewKeys[added.KeyID], c.keyAddedAt[added.KeyID] = added.PublicKey, c.now
+		c.viewKeys[added.KeyID] = added.PublicKey
+		c.keyAddedAt[added.KeyID] = c.now
 	}
 }
 

@@ -71,7 +71,9 @@ func NewFabric(m *inventory.Inventory) *Fabric {
 		}
 		switch node.Role {
 		case identity.RoleRouter:
-			f.routers[node.Name], f.routerIndexes[node], f.routerList = node, len(f.routerList), append(f.routerList, node)
+			f.routers[node.Name] = node
+			f.routerIndexes[node] = len(f.routerList)
+			f.routerList = append(f.routerList, node)
 		case identity.RoleCA:
 			f.cas[node.ASN] = append(f.cas[node.ASN], node)
 		}

@@ -141,7 +141,10 @@ func (l *testLab) addBest(second int, state model.RouteState) {
 // dropRoute records that r3's only route, signed by r2 with key, became unusable.
 func (l *testLab) dropRoute(second int, key *testKey, state model.RouteState, cause transition.Cause) {
 	route := l.signRoute(key, l.originKey)
-	route.State, route.Cause, route.Usable, route.SignaturesOnly = state, cause, false, false
+	route.State = state
+	route.Cause = cause
+	route.Usable = false
+	route.SignaturesOnly = false
 	l.addRoute(second, route)
 	l.addBest(second, model.RouteAbsent)
 }
@@ -181,7 +184,8 @@ func (l *testLab) signRoute(keys ...*testKey) transition.Route {
 	}
 	targets := []uint32{3}
 	for _, key := range keys {
-		route.Hops, targets = append(route.Hops, transition.Hop{ASN: key.ASN, PCount: 1, SKI: key.SKI}), append(targets, key.ASN)
+		route.Hops = append(route.Hops, transition.Hop{ASN: key.ASN, PCount: 1, SKI: key.SKI})
+		targets = append(targets, key.ASN)
 	}
 	for index, key := range slices.Backward(keys) {
 		digest := computeDigest(targets[index], route.Hops[index:], route.Signatures[index:], route.Prefix)
@@ -194,10 +198,12 @@ func (l *testLab) signRoute(keys ...*testKey) transition.Route {
 
 func (l *testLab) addFault(start, end int, record inventory.FaultRecord) {
 	record.ID = fmt.Sprint(len(l.evidence.Faults))
-	record.Time, record.Phase = makeTime(start), inventory.FaultStart
+	record.Time = makeTime(start)
+	record.Phase = inventory.FaultStart
 	l.evidence.Faults = append(l.evidence.Faults, record)
 	if end <= l.endAt {
-		record.Time, record.Phase = makeTime(end), inventory.FaultEnd
+		record.Time = makeTime(end)
+		record.Phase = inventory.FaultEnd
 		l.evidence.Faults = append(l.evidence.Faults, record)
 	}
 }
@@ -232,7 +238,8 @@ func (l *testLab) cutOffRouter(second int) {
 
 // buildHistory configures testPrefix at r1, and otherPrefix at the networks in otherOrigins.
 func (l *testLab) buildHistory() *History {
-	fabric, prefixes := NewFabric(l.inventory), map[uint32][]netip.Prefix{1: {testPrefix}}
+	fabric := NewFabric(l.inventory)
+	prefixes := map[uint32][]netip.Prefix{1: {testPrefix}}
 	for _, asn := range l.otherOrigins {
 		prefixes[asn] = append(prefixes[asn], otherPrefix)
 	}

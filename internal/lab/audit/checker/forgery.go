@@ -35,7 +35,8 @@ func (h *History) listInjections(receiver *inventory.Node) (injections []*inject
 			i := &injection{fault: f, delivery: Interval{f.Start.Add(-h.clockSkew), f.End.Add(h.settleTime)}}
 			for _, other := range h.faults {
 				if other.overlapsPeriod(f.Start.Add(-h.GetRecoveryTime()), i.delivery.End) && other.cutsConnection(sender.ID, receiver.ID, scopeAll) {
-					i.isInterrupted, i.delivery.End = true, clock.SelectLater(i.delivery.End, other.End.Add(h.settleTime))
+					i.isInterrupted = true
+					i.delivery.End = clock.SelectLater(i.delivery.End, other.End.Add(h.settleTime))
 				}
 			}
 			injections = append(injections, i)

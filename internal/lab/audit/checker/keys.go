@@ -103,7 +103,8 @@ func (h *History) applyKeyEvent(event *api.KeyEvent) {
 	k := h.keys[event.KeyID]
 	if k == nil {
 		k = &key{KeyID: event.KeyID, router: event.Router}
-		h.keys[event.KeyID], h.keysByASN[k.ASN] = k, append(h.keysByASN[k.ASN], k)
+		h.keys[event.KeyID] = k
+		h.keysByASN[k.ASN] = append(h.keysByASN[k.ASN], k)
 	}
 	if len(k.publicKey) == 0 {
 		k.publicKey = event.PublicKey

@@ -22,7 +22,8 @@ const (
 // findSetMember returns the position of prefix in the encoded set, and the set's size.
 // It fails if the set is not canonical or lacks prefix.
 func findSetMember(set []byte, prefix netip.Prefix) (position, size int, err error) {
-	afi, addressSize := byte(1), prefix.Addr().BitLen()/8
+	afi := byte(1)
+	addressSize := prefix.Addr().BitLen() / 8
 	if prefix.Addr().Is6() {
 		afi = 2
 	}

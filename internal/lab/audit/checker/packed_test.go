@@ -116,7 +116,8 @@ func TestPackedRouteIsUnsignedOnlyAtAPeerWithoutTheFormat(t *testing.T) {
 			routes := lab.newTables()
 			if c.isPacked {
 				packed := lab.signPackedRoute(testSet, 0b010, 0b010)
-				routes["r2"].Set, routes["r2"].Members = packed.Set, packed.Members[1:]
+				routes["r2"].Set = packed.Set
+				routes["r2"].Members = packed.Members[1:]
 			}
 			if c.lacksFormat {
 				lab.routerWithoutPacked = "r3"

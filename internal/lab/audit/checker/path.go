@@ -35,7 +35,8 @@ func newPathChecker(history *History, router *inventory.Node, verifier *Verifier
 }
 
 func (c *pathChecker) beginRecord(record *transition.Record) {
-	c.now, c.prefix = record.Time, netip.Prefix{}
+	c.now = record.Time
+	c.prefix = netip.Prefix{}
 	if record.Kind == transition.KindRoute || record.Kind == transition.KindBest {
 		c.prefix = record.Route.Prefix
 	}
@@ -104,7 +105,8 @@ func (c *pathChecker) checkAcceptedRoute(route *transition.Route, getPublicKey f
 // hasSigningOrigin reports whether a signing router of the route's origin network was configured
 // with its prefix, or had been sent a request that can announce it.
 func (c *logChecker) hasSigningOrigin(route *transition.Route) bool {
-	asn, index := c.router.ASN, c.prefixIndex
+	asn := c.router.ASN
+	index := c.prefixIndex
 	if len(route.Hops) > 0 {
 		asn = route.Hops[len(route.Hops)-1].ASN
 	}

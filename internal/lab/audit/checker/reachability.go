@@ -121,13 +121,15 @@ func (e *Expectation) hasInvalidOrigin(prefix netip.Prefix, origins []uint32) bo
 // findReachableASNs returns the networks to which asn has a valley-free path:
 // up through providers, across at most one peering, and down through customers.
 func (e *Expectation) findReachableASNs(asn uint32) map[uint32]bool {
-	reached, queue := map[uint32]bool{asn: true}, []uint32{asn}
+	reached := map[uint32]bool{asn: true}
+	queue := []uint32{asn}
 	for _, step := range []relation{relationProvider, relationPeer, relationCustomer} {
 		uphillCount := len(queue)
 		for index := 0; index < len(queue) && (step != relationPeer || index < uphillCount); index++ {
 			for _, neighbour := range e.neighbours[step][queue[index]] {
 				if !reached[neighbour] {
-					reached[neighbour], queue = true, append(queue, neighbour)
+					reached[neighbour] = true
+					queue = append(queue, neighbour)
 				}
 			}
 		}

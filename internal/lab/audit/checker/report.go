@@ -145,14 +145,16 @@ func selectEarliest(violations []Violation) []Violation {
 // addViolation counts violation and, if it is among the first, keeps it with the formatted cause.
 func (f *Findings) addViolation(violation Violation, format string, arguments ...any) {
 	counts := &f.Counts[violation.Promise]
-	if counts.Violations++; counts.Violations <= MaxExampleCount {
+	counts.Violations++
+	if counts.Violations <= MaxExampleCount {
 		violation.Cause = fmt.Sprintf(format, arguments...)
 		f.Violations = append(f.Violations, violation)
 	}
 }
 
 func (f *Findings) addWarning(warning Violation, format string, arguments ...any) {
-	if f.WarningCount++; f.WarningCount <= MaxExampleCount {
+	f.WarningCount++
+	if f.WarningCount <= MaxExampleCount {
 		warning.Cause = fmt.Sprintf(format, arguments...)
 		f.Warnings = append(f.Warnings, warning)
 	}

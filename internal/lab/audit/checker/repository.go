@@ -52,7 +52,8 @@ func EvaluateReplica(history *History, content *ReplicaContent) *Findings {
 	certified, revoked := indexObjects(content.Objects)
 	for _, k := range history.published {
 		if k.publication.acknowledgedAt.Before(start.Add(-history.clockSkew)) && !k.revocation.wasRequestedBy(end.Add(history.clockSkew)) {
-			if findings.Counts[P3].Checked++; !certified[publishedItem{k.ASN, string(k.SKI[:])}] {
+			findings.Counts[P3].Checked++
+			if !certified[publishedItem{k.ASN, string(k.SKI[:])}] {
 				findings.addViolation(violation, "the acknowledged certificate of key %s of AS%d is missing", k.SKI, k.ASN)
 			}
 		}
@@ -60,7 +61,8 @@ func EvaluateReplica(history *History, content *ReplicaContent) *Findings {
 	for _, k := range history.revoked {
 		if k.revocation.acknowledgedAt.Before(start.Add(-history.clockSkew)) {
 			serial, ok := new(big.Int).SetString(k.certificateSerial, 16)
-			if findings.Counts[P3].Checked++; !ok || !revoked[publishedItem{k.ASN, serial.String()}] {
+			findings.Counts[P3].Checked++
+			if !ok || !revoked[publishedItem{k.ASN, serial.String()}] {
 				findings.addViolation(violation, "the acknowledged revocation of key %s of AS%d (serial %s) is not on the CRL", k.SKI, k.ASN, k.certificateSerial)
 			}
 		}

@@ -12,7 +12,8 @@ import (
 )
 
 func TestP3InReplicas(t *testing.T) {
-	directory, errRefused := publication.FormatPointURI("host", 2), errors.New("connection refused")
+	directory := publication.FormatPointURI("host", 2)
+	errRefused := errors.New("connection refused")
 	for _, c := range []struct {
 		name, expected string
 		changeContent  func(*testLab, *ReplicaContent)
@@ -32,7 +33,8 @@ func TestP3InReplicas(t *testing.T) {
 			lab := newTestLab()
 			lab.revokeKey(110, lab.oldKey)
 			content := &ReplicaContent{NodeID: "replica:0", Period: Interval{makeTime(500), makeTime(500)}, Position: lab.position, Objects: map[string][]byte{}}
-			signer, issuer := lab.ownKey.privateKey, &x509.Certificate{KeyUsage: x509.KeyUsageCRLSign, SubjectKeyId: []byte{1}}
+			signer := lab.ownKey.privateKey
+			issuer := &x509.Certificate{KeyUsage: x509.KeyUsageCRLSign, SubjectKeyId: []byte{1}}
 			for _, key := range []*testKey{lab.originKey, lab.newKey, lab.ownKey} {
 				content.Objects[publication.FormatPointURI("host", key.ASN)+key.SKI.String()+".cer"] =
 					testutil.Must(x509.CreateCertificate(rand.Reader, &x509.Certificate{SubjectKeyId: key.SKI[:]}, issuer, key.privateKey.Public(), signer))

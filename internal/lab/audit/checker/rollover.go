@@ -31,11 +31,14 @@ func (h *History) addRolloverEvent(event *api.KeyEvent) {
 		return r.ID == event.Rollover.ID && (r.endedAt.Equal(endOfTime) || r.StartedAt.Equal(event.Rollover.StartedAt))
 	})
 	if index < 0 {
-		index, siblings = len(siblings), append(siblings, &rollover{asn: event.ASN, endedAt: endOfTime})
-		h.rollovers, h.rolloversByRouter[event.Rollover.Router] = append(h.rollovers, siblings[index]), siblings
+		index = len(siblings)
+		siblings = append(siblings, &rollover{asn: event.ASN, endedAt: endOfTime})
+		h.rollovers = append(h.rollovers, siblings[index])
+		h.rolloversByRouter[event.Rollover.Router] = siblings
 	}
 	if r := siblings[index]; r.endedAt.Equal(endOfTime) {
-		if r.Rollover = *event.Rollover; event.Type == api.EventRolloverFinished {
+		r.Rollover = *event.Rollover
+		if event.Type == api.EventRolloverFinished {
 			r.endedAt = event.Time
 		}
 	}
@@ -61,7 +64,8 @@ func EvaluateCAs(history *History, end time.Time) *Findings {
 		startedAt := r.StartedAt
 		for _, record := range history.rolloverRequests[r.Router] {
 			if record.Rollover.ID == r.ID {
-				request, startedAt = *record.Rollover, clock.SelectEarlier(startedAt, record.Time)
+				request = *record.Rollover
+				startedAt = clock.SelectEarlier(startedAt, record.Time)
 			}
 		}
 		if request.Emergency != r.Emergency {

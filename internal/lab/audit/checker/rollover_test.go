@@ -18,7 +18,8 @@ func (l *testLab) finishRollover(second int) *api.Rollover {
 func (l *testLab) finishEmergency(revokedAt, finishedAt int) {
 	l.revokeKey(revokedAt, l.oldKey)
 	rollover := l.finishRollover(finishedAt)
-	rollover.Emergency, rollover.RevocationAcknowledgedAt = true, makeTime(revokedAt)
+	rollover.Emergency = true
+	rollover.RevocationAcknowledgedAt = makeTime(revokedAt)
 }
 
 func (l *testLab) addStatus(second int, status inventory.StatusRecord) {

@@ -121,7 +121,9 @@ func (c *RouterChecker) evaluateRoute(route *transition.Route) {
 		}
 	}
 	last := &c.lastRoute
-	last.prefix, last.reason, last.overdue = route.Prefix, input.reason, nil
+	last.prefix = route.Prefix
+	last.reason = input.reason
+	last.overdue = nil
 	last.isResign = route.WasUsable && route.Usable && (route.SignaturesOnly || route.State == model.RoutePending) && !isRetirement(route)
 	last.isReported = c.findings.Counts[P2].Violations+c.findings.WarningCount > reportCount
 	if route.Cause == transition.CauseKeyRemoved && c.findOverdueHop(route, c.now) >= 0 {
@@ -131,7 +133,9 @@ func (c *RouterChecker) evaluateRoute(route *transition.Route) {
 
 // explainByPeer matches a received change with a change at the peer.
 func (c *RouterChecker) explainByPeer(input cause, route *transition.Route) Reason {
-	class, start, end := c.classes[c.prefixIndex], input.peer.earliestSendTime, c.now.UnixMilli()+c.clockSkew.Milliseconds()
+	class := c.classes[c.prefixIndex]
+	start := input.peer.earliestSendTime
+	end := c.now.UnixMilli() + c.clockSkew.Milliseconds()
 	peerReason := input.peer.getChanges(class).findReason(start, end)
 	if input.changesSigning {
 		input.reason = selectReason(input.peer.signingChanges.findReason(start, end), input.reason)
@@ -196,7 +200,10 @@ func (c *RouterChecker) endProcess() {
 		c.endKeyUsage(id)
 	}
 	c.checkStatuses(c.now)
-	c.view, c.staleDeadline, c.publishedCount, c.revokedCount = transition.Event{}, endOfTime, 0, 0
+	c.view = transition.Event{}
+	c.staleDeadline = endOfTime
+	c.publishedCount = 0
+	c.revokedCount = 0
 }
 
 // FinishLog returns the findings for a log that was read up to the time end.

@@ -101,12 +101,14 @@ func (s *Scanner) AddRecord(record *transition.Record) {
 		}
 	case transition.KindRoute:
 		s.scanRoute(&record.Route)
-		s.lastCause, s.lastPrefix = s.findCause(&record.Route), s.prefix
+		s.lastCause = s.findCause(&record.Route)
+		s.lastPrefix = s.prefix
 	case transition.KindBest:
 		if s.lastPrefix != s.prefix {
 			s.lastCause = cause{reason: s.explainCommand()}
 		}
-		if s.lastPrefix = (netip.Prefix{}); s.isAudited {
+		s.lastPrefix = (netip.Prefix{})
+		if s.isAudited {
 			s.addChange(s.lastCause)
 		}
 	}
@@ -147,7 +149,8 @@ func (s *Scanner) addChange(c cause) {
 		s.activity.Changes = append(s.activity.Changes, key)
 	}
 	burst := &s.activity.Changes[s.lastIndex]
-	burst.start, burst.end = min(burst.start, now), max(burst.end, now)
+	burst.start = min(burst.start, now)
+	burst.end = max(burst.end, now)
 	burst.count++
 }
 

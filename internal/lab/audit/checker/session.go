@@ -36,15 +36,18 @@ type peerState struct {
 // findPeer returns nil for a local route and for a peer that is not one of the lab's routers.
 func (c *logChecker) findPeer(name string) *peerState {
 	if name != c.lastPeerName {
-		c.lastPeerName, c.lastPeer = name, c.peerStates[name]
+		c.lastPeerName = name
+		c.lastPeer = c.peerStates[name]
 	}
 	peer := c.lastPeer
 	if peer != nil && !peer.receivedAt.Equal(c.now) {
 		earliest := peer.getEarliestSendTime(c.now)
-		peer.receivedAt, peer.earliestSendTime = c.now, earliest.UnixMilli()
+		peer.receivedAt = c.now
+		peer.earliestSendTime = earliest.UnixMilli()
 		peer.isLosingPower = peer.powerLosses.overlapsPeriod(c.now.Add(-c.processingTime), c.now)
 		commands := c.commands[peer.node]
-		peer.firstCommand, peer.commandEnd = commands.findIndex(c.clampToAuditedPeriod(earliest, c.now)), commands.findIndex(c.now.Add(c.clockSkew))
+		peer.firstCommand = commands.findIndex(c.clampToAuditedPeriod(earliest, c.now))
+		peer.commandEnd = commands.findIndex(c.now.Add(c.clockSkew))
 	}
 	return peer
 }

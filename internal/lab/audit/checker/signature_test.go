@@ -27,8 +27,10 @@ func TestDigestsMatchRFC8208(t *testing.T) {
 			"8a0cd3e98e551045821d804601d655fc521189df4db0287d84acfc77556d06c7", "4449ec708dec5c8500c2178c72fe4c79ffa93c953161012dee7eee0546af5fd0",
 		},
 	} {
-		prefix, signatures := netip.MustParsePrefix(vector.prefix), [][64]byte{{}, [64]byte(testutil.Must(hex.DecodeString(r + vector.originS)))}
-		origin, last := computeDigest(65536, hops[1:], signatures[1:], prefix), computeDigest(65537, hops, signatures, prefix)
+		prefix := netip.MustParsePrefix(vector.prefix)
+		signatures := [][64]byte{{}, [64]byte(testutil.Must(hex.DecodeString(r + vector.originS)))}
+		origin := computeDigest(65536, hops[1:], signatures[1:], prefix)
+		last := computeDigest(65537, hops, signatures, prefix)
 		if hex.EncodeToString(origin[:]) != vector.originDigest || hex.EncodeToString(last[:]) != vector.lastDigest {
 			t.Errorf("%s: digests are %x and %x; expected %s and %s", prefix, origin, last, vector.originDigest, vector.lastDigest)
 		}

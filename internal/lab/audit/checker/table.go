@@ -91,7 +91,9 @@ func (c *TableChecker) AddRecord(record *transition.Record) {
 			c.addViolation(P2, "the transition log is incomplete: %s", event.Reason)
 		}
 	case transition.KindView:
-		c.view, c.startedAt, c.table.Position = *event, record.Time, event.Position
+		c.view = *event
+		c.startedAt = record.Time
+		c.table.Position = event.Position
 		for _, added := range event.AddedKeys {
 			c.viewKeys[added.KeyID] = added.PublicKey
 		}
@@ -178,7 +180,8 @@ func (c *TableChecker) recordExports(best *transition.Route, offset int32) {
 		if !c.isExported(best, peer) {
 			continue
 		}
-		hops, session := externalHops, c.sessions[peer.Name]
+		hops := externalHops
+		session := c.sessions[peer.Name]
 		if peer.ASN == c.router.ASN {
 			hops = best.Hops
 		}

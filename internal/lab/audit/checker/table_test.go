@@ -28,7 +28,8 @@ func (l *testLab) announceAtOrigin(second int) {
 
 // evaluateTables evaluates dumps taken at second 500.
 func (l *testLab) evaluateTables(routes testTables) *Findings {
-	history, now := l.buildHistory(), makeTime(500)
+	history := l.buildHistory()
+	now := makeTime(500)
 	activities := l.traceCauses(history)
 	findings := &Findings{}
 	var tables []*Table

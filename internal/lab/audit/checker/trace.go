@@ -84,7 +84,8 @@ func (t *tracer) traceClass(class int32) {
 	t.propagateReasons(Reason.exemptsLoss)
 	t.propagateReasons(func(reason Reason) bool { return reason != ReasonNone })
 	for index, bursts := range t.traced {
-		t.result[index], t.traced[index] = append(t.result[index], bursts...), bursts[:0]
+		t.result[index] = append(t.result[index], bursts...)
+		t.traced[index] = bursts[:0]
 	}
 }
 
@@ -109,7 +110,8 @@ func (t *tracer) propagateReasons(isAccepted func(Reason) bool) {
 		t.untraced = slices.DeleteFunc(t.untraced, func(burst routerBurst) bool {
 			if burst.peerIndex != noPeer {
 				link := &t.links[burst.routerIndex][burst.peerIndex]
-				start, end := link.getEarliestSendTime(time.UnixMilli(burst.start)).UnixMilli(), burst.end+t.clockSkew.Milliseconds()
+				start := link.getEarliestSendTime(time.UnixMilli(burst.start)).UnixMilli()
+				end := burst.end + t.clockSkew.Milliseconds()
 				// A command to the peer is the cause only of changes that nothing else explains.
 				if upstream := t.traced[link.peerRouterIndex].findReason(start, end); burst.reason == ReasonPolicy {
 					burst.reason = selectReason(upstream, ReasonPolicy)

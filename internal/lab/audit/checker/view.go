@@ -63,7 +63,8 @@ func (c *RouterChecker) checkViewContent(view *transition.Event) {
 		isPresent := c.viewKeys[k.KeyID] != nil
 		switch {
 		case k.revocation.isInEffectAt(view.Position):
-			if c.findings.Counts[P4].Checked++; isPresent {
+			c.findings.Counts[P4].Checked++
+			if isPresent {
 				c.addViolation(P4, "the view at position %v holds key %s of AS%d, revoked at position %v", view.Position, k.SKI, k.ASN, k.revocation.position)
 			}
 		case k.publication.isInEffectAt(view.Position) && !k.revocation.wasRequestedBy(c.now.Add(c.clockSkew)):
@@ -85,7 +86,8 @@ func (c *RouterChecker) checkStaleFlag(now time.Time) {
 		c.findings.addViolation(Violation{Promise: P4, Router: c.router.Name, Time: now},
 			"the view is %s old and not flagged stale", now.Sub(c.view.ReadAt).Round(time.Millisecond))
 	}
-	c.view.Fresh, c.staleDeadline = false, endOfTime
+	c.view.Fresh = false
+	c.staleDeadline = endOfTime
 }
 
 // checkStatuses compares what the status API showed until the time end with the current view.

@@ -117,13 +117,17 @@ func Run(ctx context.Context, options Options, reporter *progress.Reporter) (Res
 func (p *pass) measureVerification(r *round) error {
 	count := len(r.messages)
 	batchLength := min(p.batchLength, count)
-	items, digests, results := make([]p256.VerifyItem, batchLength), make([][32]byte, batchLength), make([]bool, 0, count+sampleLength)
+	items := make([]p256.VerifyItem, batchLength)
+	digests := make([][32]byte, batchLength)
+	results := make([]bool, 0, count+sampleLength)
 	start := clock.ReadThreadCPUTime()
 	for first := 0; first < count; first += batchLength {
 		batch := items[:min(batchLength, count-first)]
 		shabatch.Sum(r.messages[first:][:len(batch)], digests)
 		for i := range batch {
-			batch[i].Key, batch[i].Digest, batch[i].Hint = r.keys[first+i].public, digests[i], p256.Hint{}
+			batch[i].Key = r.keys[first+i].public
+			batch[i].Digest = digests[i]
+			batch[i].Hint = p256.Hint{}
 			p256.ParseDER(r.signatures[first+i], &batch[i].Signature)
 		}
 		p256.VerifyBatch(batch)
@@ -153,13 +157,16 @@ func (p *pass) measureVerification(r *round) error {
 // measureHintedVerification restores the corrupted messages. The first batch runs once
 // more beforehand, untimed, to check that hints do not make them valid.
 func (p *pass) measureHintedVerification(r *round) error {
-	items, digests := make([]p256.VerifyItem, HintedBatchLength), make([][32]byte, HintedBatchLength)
+	items := make([]p256.VerifyItem, HintedBatchLength)
+	digests := make([][32]byte, HintedBatchLength)
 	verifyBatch := func(first int, isRestored bool) error {
 		batch := items[:min(len(items), len(r.messages)-first)]
 		shabatch.Sum(r.messages[first:][:len(batch)], digests)
 		for i := range batch {
-			batch[i].Key, batch[i].Digest = r.keys[first+i].public, digests[i]
-			batch[i].Signature, batch[i].Hint = r.rawSignatures[first+i], r.hints[first+i]
+			batch[i].Key = r.keys[first+i].public
+			batch[i].Digest = digests[i]
+			batch[i].Signature = r.rawSignatures[first+i]
+			batch[i].Hint = r.hints[first+i]
 		}
 		p256.VerifyBatch(batch)
 		for i := range batch {
@@ -180,8 +187,11 @@ func (p *pass) measureHintedVerification(r *round) error {
 }
 
 func (p *pass) measureSigning(digests [][32]byte) error {
-	key, count := p.keys[0], len(digests)
-	signatures, encoded, buffer := make([]p256.Signature, min(p.batchLength, count)), make([][]byte, count), p.signatureBuffer[:0]
+	key := p.keys[0]
+	count := len(digests)
+	signatures := make([]p256.Signature, min(p.batchLength, count))
+	encoded := make([][]byte, count)
+	buffer := p.signatureBuffer[:0]
 	start := clock.ReadThreadCPUTime()
 	for first := 0; first < count; first += len(signatures) {
 		batch := digests[first:min(first+len(signatures), count)]

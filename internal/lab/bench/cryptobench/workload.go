@@ -96,15 +96,20 @@ func (w *workload) generateRound(count int) *round {
 		make([]*keyPair, count), make([][]byte, count), make([][32]byte, count), make([][]byte, count),
 		make([]p256.Signature, count), make([]p256.Hint, count),
 	}
-	zipf, unused := rand.NewZipf(w.random, zipfExponent, 1, KeyCount-1), w.messageBuffer
+	zipf := rand.NewZipf(w.random, zipfExponent, 1, KeyCount-1)
+	unused := w.messageBuffer
 	indexesByKey := map[*keyPair][]int{}
 	for i := range count {
 		length := originMessageBytes + w.random.IntN(hopCount)*bytesPerHop
-		r.keys[i], r.messages[i], unused = w.keys[zipf.Uint64()], w.fillRandom(unused[:length]), unused[length:]
+		r.keys[i] = w.keys[zipf.Uint64()]
+		r.messages[i] = w.fillRandom(unused[:length])
+		unused = unused[length:]
 		indexesByKey[r.keys[i]] = append(indexesByKey[r.keys[i]], i)
 	}
 	shabatch.Sum(r.messages, r.digests)
-	digests, signatures, hints := make([][32]byte, count), make([]p256.Signature, count), make([]p256.Hint, count)
+	digests := make([][32]byte, count)
+	signatures := make([]p256.Signature, count)
+	hints := make([]p256.Hint, count)
 	for key, indexes := range indexesByKey {
 		for j, i := range indexes {
 			digests[j] = r.digests[i]
@@ -112,7 +117,8 @@ func (w *workload) generateRound(count int) *round {
 		key.private.SignBatchWithHints(digests[:len(indexes)], signatures, hints)
 		for j, i := range indexes {
 			r.signatures[i] = signatures[j].AppendDER(w.signatureBuffer[i*p256.MaxDERLength:][:0])
-			r.rawSignatures[i], r.hints[i] = signatures[j], hints[j]
+			r.rawSignatures[i] = signatures[j]
+			r.hints[i] = hints[j]
 		}
 	}
 	r.toggleCorruption()

@@ -38,7 +38,8 @@ type agedTable struct {
 // drawAgedTable gives each route its hops. Origins have Zipf-distributed shares of adjacent prefixes.
 func (w *workload) drawAgedTable(maxSetSize int) {
 	random := rand.New(rand.NewPCG(w.options.Seed, 0))
-	zipf, routeCounts := rand.NewZipf(random, 1.01, 1, keyCount-3), make([]int, keyCount-2)
+	zipf := rand.NewZipf(random, 1.01, 1, keyCount-3)
+	routeCounts := make([]int, keyCount-2)
 	for range w.routes {
 		routeCounts[zipf.Uint64()]++
 	}
@@ -94,7 +95,8 @@ func (w *workload) drawPathTo(random *rand.Rand, originASN uint32) []bgpsec.Hop 
 // encodePacked signs the aged table in the packed format.
 func (w *workload) encodePacked(ctx context.Context, maxSetSize int) error {
 	table := w.aged
-	table.setsByHash, table.attestations = map[packed.SetHash]*prefixSet{}, make([][]packed.Attestation, len(w.routes))
+	table.setsByHash = map[packed.SetHash]*prefixSet{}
+	table.attestations = make([][]packed.Attestation, len(w.routes))
 	for _, set := range table.sets {
 		var prefixes []bgp.Prefix
 		for _, index := range set.routeIndexes {
@@ -135,7 +137,8 @@ func (w *workload) generatePackedChunk(sets []*prefixSet) (chunk []byte) {
 		var origins [1 + ageing.VariantCount]packed.Attestation
 		for _, members := range groups {
 			last := set.routeIndexes[members.GetLimit()-1]
-			hops, origin := w.routes[last].Hops, &origins[w.aged.variants[last]]
+			hops := w.routes[last].Hops
+			origin := &origins[w.aged.variants[last]]
 			if origin.Members != all {
 				*origin = w.attestHop(set, all, hops, len(hops)-1)
 			}

@@ -58,7 +58,8 @@ func (c *outputChecker) checkMessage(message bgp.Message) (err error) {
 		return c.checkUpdate(message.Body)
 	}
 	// An extension message is a ROUTE-REFRESH with the subtype in its third octet.
-	subtype, body := bgp.ExtensionSubtype(message.Body[2]), message.Body[4:]
+	subtype := bgp.ExtensionSubtype(message.Body[2])
+	body := message.Body[4:]
 	if (subtype == packed.SubtypeRoutes) != (c.kind == kindAgedPacked) {
 		return fmt.Errorf("message subtype %#x is of the other signature format", subtype)
 	}
@@ -120,7 +121,8 @@ func (c *outputChecker) checkUpdate(body []byte) error {
 }
 
 func (c *outputChecker) checkResign(index int, resign *bgpsec.Resign) error {
-	sent, hops := c.routes[index], c.getExpectedHops(index)
+	sent := c.routes[index]
+	hops := c.getExpectedHops(index)
 	if resign.HopCount != len(hops) || resign.ChangedCount != 1 || resign.BaseTag != bgpsec.GetBaseTag(sent.Signatures) {
 		return errOtherPath
 	}

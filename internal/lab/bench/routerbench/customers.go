@@ -90,10 +90,13 @@ func (b *customersBenchmark) measureTransfers(result *CustomersResult) error {
 	for index := range result.CustomerCount {
 		customer := newSyntheticPeer(firstPeerASN+uint32(index), router.RoleCustomer)
 		b.sinks = append(b.sinks, newSink(len(w.routes), index == 0))
-		customer.capabilities, customer.handleMessage = w.getCapabilities(), b.sinks[index].receiveMessage
+		customer.capabilities = w.getCapabilities()
+		customer.handleMessage = b.sinks[index].receiveMessage
 		customer.capabilities.Features |= bgp.FeatureCompactResign
-		customer.capabilities.ExtendedMessage, customer.reportError = true, b.cancel
-		peers, settings = append(peers, customer), append(settings, customer.settings)
+		customer.capabilities.ExtendedMessage = true
+		customer.reportError = b.cancel
+		peers = append(peers, customer)
+		settings = append(settings, customer.settings)
 	}
 	data := w.buildCacheData(nil)
 	data.Keys = append(data.Keys, newKey.Key)

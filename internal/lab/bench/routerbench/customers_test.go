@@ -27,7 +27,8 @@ func TestCheckRejectsWrongPackedOutput(t *testing.T) {
 	w, err := generateWorkload(t.Context(), IngestOptions{Seed: 1, RouteCount: 1}, kindAgedPacked, (*progress.Reporter)(nil).Start("", 0))
 	require.NoError(t, err)
 	checkForwarded := func(change func(*packed.Record)) error {
-		set, hops := w.aged.sets[0], slices.Concat([]bgpsec.Hop{w.getHop(routerASN)}, w.routes[0].Hops)
+		set := w.aged.sets[0]
+		hops := slices.Concat([]bgpsec.Hop{w.getHop(routerASN)}, w.routes[0].Hops)
 		own := w.attestHop(set, packed.Bitmap{1}, slices.Concat([]bgpsec.Hop{{ASN: sinkASN}}, hops), 1)
 		record := packed.Record{
 			Path: packed.Path{Hops: hops, Template: []byte{0}}, Set: &set.Set, Members: own.Members,

@@ -116,8 +116,10 @@ func RunIngest(ctx context.Context, options IngestOptions, reporter *progress.Re
 		}
 		step.Done()
 	}
-	result.SignedRoutesPerCPUSecond, result.SignedRSSBytes = result.Signed.RoutesPerCPUSecond, result.Signed.RSSBytes
-	result.UnsignedRoutesPerCPUSecond, result.UnsignedRSSBytes = result.Unsigned.RoutesPerCPUSecond, result.Unsigned.RSSBytes
+	result.SignedRoutesPerCPUSecond = result.Signed.RoutesPerCPUSecond
+	result.SignedRSSBytes = result.Signed.RSSBytes
+	result.UnsignedRoutesPerCPUSecond = result.Unsigned.RoutesPerCPUSecond
+	result.UnsignedRSSBytes = result.Unsigned.RSSBytes
 	return result, nil
 }
 
@@ -163,7 +165,8 @@ func (t *testbed) measureTransfer(configure configureFunc) (Measurement, error) 
 		return Measurement{}, err
 	}
 	after, afterErr := usage.ReadProcess(pid)
-	cpuSeconds, routeCount := after.CPUSeconds-before.CPUSeconds, float64(len(t.workload.routes))
+	cpuSeconds := after.CPUSeconds - before.CPUSeconds
+	routeCount := float64(len(t.workload.routes))
 	return Measurement{
 		Seconds: time.Since(startTime).Seconds(), CPUSeconds: cpuSeconds, RoutesPerCPUSecond: routeCount / cpuSeconds,
 		RSSBytes: after.RSSBytes, IdleRSSBytes: before.RSSBytes, BytesPerRoute: float64(after.RSSBytes) / routeCount,

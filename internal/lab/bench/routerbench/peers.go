@@ -155,7 +155,8 @@ func (b *peersBenchmark) measureEvents(result *PeersResult, reporter *progress.R
 			return fmt.Errorf("%s: %w", e.name, err)
 		}
 		result.Events = append(result.Events, measured)
-		result.MaxPauseMS, result.RSSBytes = max(result.MaxPauseMS, measured.MaxPauseMS), max(result.RSSBytes, measured.RSSBytes)
+		result.MaxPauseMS = max(result.MaxPauseMS, measured.MaxPauseMS)
+		result.RSSBytes = max(result.RSSBytes, measured.RSSBytes)
 	}
 	return nil
 }
@@ -193,7 +194,9 @@ func (b *peersBenchmark) listEvents(payloads []roa.Payload) []event {
 	return []event{
 		{"idle", func(*routerCounts) error { clock.Sleep(b.ctx, idleDuration); return nil }},
 		{"sessions_start", func(expected *routerCounts) error {
-			expected.sessions, expected.unsigned, expected.valid = expected.sessions+2+len(b.peers), expected.unsigned+2*routeCount, signedCount
+			expected.sessions = expected.sessions + 2 + len(b.peers)
+			expected.unsigned += 2 * routeCount
+			expected.valid = signedCount
 			return b.connectPeers(append([]*syntheticPeer{b.provider, b.signedProvider}, b.peers...)...)
 		}},
 		{"provider_closes", func(expected *routerCounts) error {
@@ -216,7 +219,8 @@ func (b *peersBenchmark) listEvents(payloads []roa.Payload) []event {
 		}},
 		{"roa_changes", func(expected *routerCounts) error {
 			b.cache.Publish(*afterROA)
-			expected.unsigned, expected.valid = expected.unsigned-2*countInvalidated(routeCount), expected.valid-countInvalidated(signedCount)
+			expected.unsigned -= 2 * countInvalidated(routeCount)
+			expected.valid -= countInvalidated(signedCount)
 			return nil
 		}},
 		{"key_revoked", func(expected *routerCounts) error {
@@ -233,12 +237,15 @@ func (b *peersBenchmark) measureEvent(e event, expected *routerCounts) (result E
 	if err := cmp.Or(beforeErr, e.apply(expected)); err != nil {
 		return result, err
 	}
-	if result.RSSBytes, err = b.waitForCounts(*expected); err != nil {
+	result.RSSBytes, err = b.waitForCounts(*expected)
+	if err != nil {
 		return result, err
 	}
 	maxDelay, err := b.probe.takeMaxDelay(b.ctx)
 	after, afterErr := usage.ReadCPUTime(b.pid)
-	result.Name, result.Seconds, result.CPUSeconds = e.name, time.Since(startTime).Seconds(), (after - before).Seconds()
+	result.Name = e.name
+	result.Seconds = time.Since(startTime).Seconds()
+	result.CPUSeconds = (after - before).Seconds()
 	result.MaxPauseMS = maxDelay.Seconds() * 1000
 	return result, cmp.Or(err, afterErr)
 }

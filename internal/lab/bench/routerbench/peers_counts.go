@@ -26,7 +26,8 @@ func (b *peersBenchmark) waitForCounts(expected routerCounts) (maxRSSBytes int64
 			return 0, context.Cause(b.ctx)
 		}
 		var counts routerCounts
-		if counts, err = b.fetchCounts(); err != nil {
+		counts, err = b.fetchCounts()
+		if err != nil {
 			continue // The router may not be listening yet.
 		}
 		process, err := usage.ReadProcess(b.pid)
@@ -35,7 +36,8 @@ func (b *peersBenchmark) waitForCounts(expected routerCounts) (maxRSSBytes int64
 			return maxRSSBytes, err
 		}
 		if counts != previous {
-			previous, progressTime = counts, time.Now()
+			previous = counts
+			progressTime = time.Now()
 		}
 	}
 	return 0, errors.Join(fmt.Errorf("the router has had %+v for %s, expected %+v", previous, stallTimeout, expected), err)

@@ -33,7 +33,8 @@ type probe struct {
 }
 
 func (p *probe) createPeers() []*syntheticPeer {
-	sender, receiver := newSyntheticPeer(probeSenderASN, router.RoleCustomer), newSyntheticPeer(sinkASN, router.RoleProvider)
+	sender := newSyntheticPeer(probeSenderASN, router.RoleCustomer)
+	receiver := newSyntheticPeer(sinkASN, router.RoleProvider)
 	sender.sendUpdates, receiver.handleMessage = p.sendUpdates, p.recordArrival
 	sender.settings.ExportAllow = []string{probePrefix.String()}
 	receiver.settings.ExportAllow = sender.settings.ExportAllow
@@ -75,7 +76,8 @@ func (p *probe) recordArrival(message bgp.Message) error {
 func (p *probe) takeMaxDelay(ctx context.Context) (time.Duration, error) {
 	for callTime := time.Now(); time.Since(callTime) < stallTimeout; {
 		p.mutex.Lock()
-		maxDelay, hasArrived := p.maxDelay, p.nextNumber > 0 && p.getDueTime(p.nextNumber).After(callTime)
+		maxDelay := p.maxDelay
+		hasArrived := p.nextNumber > 0 && p.getDueTime(p.nextNumber).After(callTime)
 		if hasArrived {
 			p.maxDelay = 0
 		}

@@ -42,7 +42,10 @@ func (s *sink) takeOutput() (chunks [][]byte, byteCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	chunks, byteCount = s.chunks, s.byteCount
-	s.chunks, s.routeCount, s.byteCount, s.complete = nil, 0, 0, make(chan struct{})
+	s.chunks = nil
+	s.routeCount = 0
+	s.byteCount = 0
+	s.complete = make(chan struct{})
 	return chunks, byteCount
 }
 
@@ -110,7 +113,8 @@ func (s *sink) waitForRoutes(ctx context.Context, step *progress.Step) error {
 		count, complete := s.getProgress()
 		if count > reportedCount {
 			step.Add(count - reportedCount)
-			reportedCount, progressTime = count, time.Now()
+			reportedCount = count
+			progressTime = time.Now()
 		}
 		select {
 		case <-complete:

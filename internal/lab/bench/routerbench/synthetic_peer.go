@@ -49,7 +49,8 @@ func (p *syntheticPeer) Serve(session *bgp.Session) error {
 
 func (t *testbed) connectPeers(peers ...*syntheticPeer) (err error) {
 	for _, peer := range peers {
-		if peer.connector, err = t.startSpeaker(peer.host, peer.settings.ASN, peer); err != nil {
+		peer.connector, err = t.startSpeaker(peer.host, peer.settings.ASN, peer)
+		if err != nil {
 			return err
 		}
 	}

@@ -61,7 +61,8 @@ func (t *testbed) start(configure configureFunc) (pid int, feeder *bgp.Session, 
 	if err != nil {
 		return 0, nil, err
 	}
-	if pid, err = t.startProcess(arguments); err != nil {
+	pid, err = t.startProcess(arguments)
+	if err != nil {
 		return 0, nil, err
 	}
 	if _, err := t.connectPeer(t.sinkHost, sinkASN, t.sink.receiveMessage); err != nil {
@@ -74,7 +75,8 @@ func (t *testbed) start(configure configureFunc) (pid int, feeder *bgp.Session, 
 func (t *testbed) startProcess(arguments []string) (pid int, err error) {
 	var log bytes.Buffer
 	command := exec.CommandContext(t.ctx, arguments[0], arguments[1:]...)
-	command.Stderr, command.SysProcAttr = &log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.Stderr = &log
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {
 		return 0, err
 	}

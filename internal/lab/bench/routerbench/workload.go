@@ -113,7 +113,8 @@ func generateKey(asn uint32) (signingKey, error) {
 func generateWorkload(ctx context.Context, options IngestOptions, kind workloadKind, step *progress.Step) (w *workload, err error) {
 	w = &workload{options: options, kind: kind, step: step, routes: make([]bgpsec.Path, options.RouteCount)}
 	for index := range w.keys {
-		if w.keys[index], err = generateKey(uint32(routerASN + index)); err != nil {
+		w.keys[index], err = generateKey(uint32(routerASN + index))
+		if err != nil {
 			return nil, err
 		}
 	}

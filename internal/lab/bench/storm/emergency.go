@@ -151,7 +151,8 @@ func measureCPU(ctx context.Context, m *inventory.Inventory, result *Measurement
 func timeRollovers(
 	ctx context.Context, m *inventory.Inventory, ranks []lab.KeyRank, isEmergency bool, result *Measurement, runMeanwhile func() error,
 ) error {
-	rollovers, startTime := make([]*keyRollover, len(ranks)), time.Now()
+	rollovers := make([]*keyRollover, len(ranks))
+	startTime := time.Now()
 	err := runForEach(ranks, func(index int, rank lab.KeyRank) (err error) {
 		rollovers[index], err = startRollover(ctx, m, rank, isEmergency)
 		return err

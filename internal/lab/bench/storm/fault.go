@@ -70,7 +70,9 @@ func (b *benchmark) applyFault(ctx context.Context, fault *peakFault, meter *met
 	var start, end func(context.Context) error
 	if b.options.KillRouter {
 		b.result.KilledRouter = fault.router.Name
-		record.Type, record.Nodes, record.Disk = scenario.TypeCrash, []string{fault.router.ID}, "intact"
+		record.Type = scenario.TypeCrash
+		record.Nodes = []string{fault.router.ID}
+		record.Disk = "intact"
 		start = func(ctx context.Context) error { return b.client.KillNodes(ctx, fault.router) }
 		end = func(ctx context.Context) error {
 			meter.carryCounters(slices.Index(m.Nodes, fault.router), status.Counters)
@@ -81,7 +83,9 @@ func (b *benchmark) applyFault(ctx context.Context, fault *peakFault, meter *met
 		for _, node := range nodes {
 			record.Nodes = append(record.Nodes, node.ID)
 		}
-		record.Type, record.Scope, b.result.CutOffNodes = scenario.TypePartition, scenario.ScopeAll, record.Nodes
+		record.Type = scenario.TypePartition
+		record.Scope = scenario.ScopeAll
+		b.result.CutOffNodes = record.Nodes
 		connections := scenario.ListCutConnections(m, scenario.ScopeAll, nodes...)
 		start = func(ctx context.Context) error { return b.client.BlockConnections(ctx, record.ID, connections) }
 		end = func(ctx context.Context) error { return b.client.UnblockConnections(ctx, record.ID, connections) }

@@ -73,7 +73,8 @@ func (m *meter) addSamples(host string, samples supervisor.CPUSamples) {
 			if sample.PID != router.pid && len(router.samples) > 0 {
 				router.previousCPUTime = router.getCPUTime(sampleTime)
 			}
-			router.pid, router.samples = sample.PID, append(router.samples, cpuSample{sampleTime, router.previousCPUTime + sample.CPUTime})
+			router.pid = sample.PID
+			router.samples = append(router.samples, cpuSample{sampleTime, router.previousCPUTime + sample.CPUTime})
 		}
 	}
 }
@@ -139,7 +140,9 @@ func (m *meter) recordRouters(result *Result, record *stormRecord, period interv
 		if node.Router == nil || before.Router == nil {
 			continue
 		}
-		start, final, end := before.Router.Counters, m.finalCounters[index], node.Router.Counters
+		start := before.Router.Counters
+		final := m.finalCounters[index]
+		end := node.Router.Counters
 		router := RouterResult{
 			Name: node.Router.Name, CPUSeconds: m.routers[node.ID].getCPUSeconds(period), RSSBytes: node.RSSBytes,
 			UpdateCount: final.ResignsReceived + end.ResignsReceived - start.ResignsReceived,

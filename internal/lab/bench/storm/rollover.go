@@ -68,7 +68,8 @@ func (b *benchmark) runStorm(ctx context.Context, ranks []lab.KeyRank, fault *pe
 	group, groupContext := errgroup.WithContext(ctx)
 	for index, rank := range ranks {
 		group.Go(func() (err error) {
-			if rollovers[index], err = startRollover(groupContext, m, rank, false); err != nil {
+			rollovers[index], err = startRollover(groupContext, m, rank, false)
+			if err != nil {
 				return err
 			}
 			return rollovers[index].waitForPhase(groupContext, api.PhaseRevoke, api.PhasePurge)
@@ -81,7 +82,8 @@ func (b *benchmark) runStorm(ctx context.Context, ranks []lab.KeyRank, fault *pe
 		return nil, err
 	}
 	var err error
-	if record.after, err = b.client.WaitUntil(ctx, supervisor.WaitOptions{ListUnmetConditions: listUnavailableNodes}); err != nil {
+	record.after, err = b.client.WaitUntil(ctx, supervisor.WaitOptions{ListUnmetConditions: listUnavailableNodes})
+	if err != nil {
 		return nil, err
 	}
 	switchTimes := make([]time.Time, len(ranks))
@@ -121,7 +123,8 @@ func runMonitored(ctx context.Context, client *supervisor.Client, setProgress fu
 
 func monitorProgress(ctx context.Context, client *supervisor.Client, setProgress func(int)) error {
 	var totalCount uint64
-	lastCount, progressTime := client.GetStatus(ctx).SumCounters().ResignsReceived, time.Now()
+	lastCount := client.GetStatus(ctx).SumCounters().ResignsReceived
+	progressTime := time.Now()
 	for time.Since(progressTime) < stallTimeout {
 		if err := sleep(ctx, progressInterval); err != nil {
 			return err
@@ -132,7 +135,8 @@ func monitorProgress(ctx context.Context, client *supervisor.Client, setProgress
 		}
 		if count := status.SumCounters().ResignsReceived; count != lastCount && ctx.Err() == nil {
 			totalCount += count - min(count, lastCount) // A restart resets a router's counters.
-			lastCount, progressTime = count, time.Now()
+			lastCount = count
+			progressTime = time.Now()
 			setProgress(int(totalCount))
 		}
 	}

@@ -136,7 +136,8 @@ func Run(ctx context.Context, options Options, reporter *progress.Reporter) (res
 	}
 	err = lab.RunTemporary(ctx, initOptions, lab.UpOptions{Force: options.Force}, reporter, func(m *inventory.Inventory) (err error) {
 		setupSeconds := time.Since(startTime).Seconds()
-		if result, err = RunOnLab(ctx, m, "", options, reporter); err == nil {
+		result, err = RunOnLab(ctx, m, "", options, reporter)
+		if err == nil {
 			result.SetupSeconds = setupSeconds
 		}
 		return err
@@ -165,11 +166,13 @@ func RunOnLab(ctx context.Context, m *inventory.Inventory, host string, options 
 		Seed: options.Seed, PrefixCount: m.PrefixCount,
 		Backend: crypto.Backend, StdlibVerifyNS: crypto.StdlibVerifyNS, StdlibSignNS: crypto.StdlibSignNS,
 	}
-	if result.Tables, err = prepareTables(ctx, m, options.Fresh, options.Seed, reporter); err != nil {
+	result.Tables, err = prepareTables(ctx, m, options.Fresh, options.Seed, reporter)
+	if err != nil {
 		return nil, err
 	}
 	b := &benchmark{options: options, inventory: m, client: client, churn: newChurn(m, options), reporter: reporter, result: result}
-	if err = b.churn.attachObservers(ctx, localNodes[0].Host); err == nil {
+	err = b.churn.attachObservers(ctx, localNodes[0].Host)
+	if err == nil {
 		err = b.measureStorm(ctx)
 	}
 	if err == nil {
@@ -235,7 +238,8 @@ func (b *benchmark) measureStorm(ctx context.Context) error {
 func (b *benchmark) runStorms(ctx context.Context, ranks []lab.KeyRank, meter *meter) (err error) {
 	var fault *peakFault
 	if b.options.KillRouter || b.options.CutOff {
-		if fault, err = b.planFault(ctx, ranks[0].Router); err != nil {
+		fault, err = b.planFault(ctx, ranks[0].Router)
+		if err != nil {
 			return err
 		}
 	}
@@ -276,7 +280,8 @@ func (b *benchmark) summarizeStorms(meter *meter) error {
 	if err := errors.Join(idleErr, stormErr); err != nil {
 		return fmt.Errorf("route churn: %w", err)
 	}
-	result.IdleChurnP99MS, result.ChurnSampleCount = getPercentileMS(idleDelays, 99), len(delays)
+	result.IdleChurnP99MS = getPercentileMS(idleDelays, 99)
+	result.ChurnSampleCount = len(delays)
 	result.ChurnP50MS, result.ChurnP99MS = getPercentileMS(delays, 50), getPercentileMS(delays, 99)
 	return nil
 }
