@@ -33,9 +33,11 @@ func TestBFDAndGTSMProtectLinksWithTheSameLinkLocalAddresses(t *testing.T) {
 		subject.addLink(bird)
 		subject.runIP("address flush dev "+bird.name, "address add fe80::1/64 dev "+bird.name)
 		bird.runIP("address flush dev subject", "address add fe80::2/64 dev subject")
-		bird.startBIRDWith(fmt.Sprint("10.0.0.", index+2), fmt.Sprintf(birdBFDProtocol, 300)+formatBIRDPeer("pathseal", 64501, "fe80::1%subject", 64500,
-			fmt.Sprintf("passive %d; source address fe80::2; bfd on; ttl security on; ipv6 { import all; export none; };", index)))
-		settings += formatPeer(bird.name, "fe80::2%"+bird.name, 64501, "role = 'peer'\nbfd = true\ngtsm_hops = 1", fmt.Sprint("passive = ", index == 0))
+		bird.startBIRDWith(fmt.Sprint("10.0.0.", index+2),
+			fmt.Sprintf(birdBFDProtocol, 300)+formatBIRDPeer("pathseal", 64501, "fe80::1%subject", 64500,
+				fmt.Sprintf("passive %d; source address fe80::2; bfd on; ttl security on; ipv6 { import all; export none; };", index)))
+		settings += formatPeer(bird.name, "fe80::2%"+bird.name, 64501, "role = 'peer'\nbfd = true\ngtsm_hops = 1",
+			fmt.Sprint("passive = ", index == 0))
 	}
 	subject.startRouter("10.0.0.1", settings)
 	for _, bird := range neighbours {
@@ -54,10 +56,12 @@ func TestBFDLeavesGracefulRestartIntactWhenTheRouterIsKilled(t *testing.T) {
 	subject := newWorkspace(t).addHost("router")
 	bird := subject.connectHost(subject.addHost("bird"), 1)
 	// The detection time exceeds the test's timeout, so only AdminDown can end the BFD session.
-	bird.startBIRDWith("10.0.0.2", fmt.Sprintf(birdBFDProtocol, convergenceTimeout.Milliseconds())+formatBIRDPeer("pathseal", 64501, "198.19.1.1", 64500, birdBFDPeer))
+	bird.startBIRDWith("10.0.0.2", fmt.Sprintf(birdBFDProtocol, convergenceTimeout.Milliseconds())+
+		formatBIRDPeer("pathseal", 64501, "198.19.1.1", 64500, birdBFDPeer))
 	subject.issueCredentials(subject.binary)
 	process := subject.createCommand(context.Background(), subject.binary, "router", "run", "--config",
-		subject.writeRouterConfig("10.0.0.1", "originate = ['198.18.0.0/24']\n"+formatPeer("bird", "198.19.1.2", 64501, "role = 'peer'\nbfd = true")))
+		subject.writeRouterConfig("10.0.0.1",
+			"originate = ['198.18.0.0/24']\n"+formatPeer("bird", "198.19.1.2", 64501, "role = 'peer'\nbfd = true")))
 	leave := subject.enterNamespace()
 	require.NoError(t, process.Start())
 	leave()

@@ -86,7 +86,8 @@ func (w *workspace) checkCapture(t *testing.T) {
 	const isExtension = "(bgp.route_refresh.safi == 243 || (bgp.type == 5 && bgp.length > 4096))"
 	for _, filter := range []string{
 		"(_ws.malformed || _ws.expert.severity == error || _ws.expert.group == malformed) && !" + isExtension,
-		fmt.Sprintf("(%s || bgp.route_refresh.safi >= 241) && ip.addr in {%s, %s}", isExtension, birdNetwork.getAddress(), frrNetwork.getAddress()),
+		fmt.Sprintf("(%s || bgp.route_refresh.safi >= 241) && ip.addr in {%s, %s}",
+			isExtension, birdNetwork.getAddress(), frrNetwork.getAddress()),
 	} {
 		if packets, err := w.listPackets(filter); packets != "" || err != nil {
 			t.Errorf("expected no packet to match %q; error %v, packets:\n%s", filter, err, packets)

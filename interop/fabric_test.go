@@ -102,7 +102,9 @@ func newFabric(t *testing.T) *fabric {
 			links += fmt.Sprintf("%s,%s\n", provider.getRouterName(), n.getRouterName())
 		}
 	}
-	for name, content := range map[string]string{"as-rel.txt": relationships, "pfx2as.txt": origins, "routers.csv": routers, "links.csv": links} {
+	for name, content := range map[string]string{
+		"as-rel.txt": relationships, "pfx2as.txt": origins, "routers.csv": routers, "links.csv": links,
+	} {
 		f.writeFile("topology/"+name, content)
 	}
 	f.runProgram(t, programPathseal, "lab", "init", "lab", "--topology", "topology", "--cycle", "5s", "--hold-time", "30s", "--roas",
@@ -151,7 +153,9 @@ func (f *fabric) connectOtherImplementations() {
 			}
 		})
 	}
-	editConfig(f, fmt.Sprint("ca:", stayRTRNetwork.getASN()), ca.LoadConfig, func(settings *ca.Config) { settings.Routers[0].StandardRTR = true })
+	editConfig(f, fmt.Sprint("ca:", stayRTRNetwork.getASN()), ca.LoadConfig, func(settings *ca.Config) {
+		settings.Routers[0].StandardRTR = true
+	})
 	editConfig(f, referenceCacheID, cache.LoadConfig, func(settings *cache.Config) { settings.TCPListen = "127.0.0.1:" + cachePort })
 }
 

@@ -184,12 +184,14 @@ func (h *host) listBIRDPrefixes(protocol string) (prefixes []string) {
 }
 
 func formatBIRDPeer(name string, localASN int, address string, asn int, settings string) string {
-	return fmt.Sprintf("protocol bgp %s { local as %d; neighbor %s as %d; connect delay time 1; connect retry time 1; error wait time 1, 1;\n%s }\n",
+	return fmt.Sprintf(
+		"protocol bgp %s { local as %d; neighbor %s as %d; connect delay time 1; connect retry time 1; error wait time 1, 1;\n%s }\n",
 		name, localASN, address, asn, settings)
 }
 
 func formatPeer(name, address string, asn int, settings ...string) string {
-	return fmt.Sprintf("[[peer]]\nname = %q\naddress = %q\nasn = %d\n%s\n", name, netip.AddrPortFrom(netip.MustParseAddr(address), 179), asn, strings.Join(settings, "\n"))
+	return fmt.Sprintf("[[peer]]\nname = %q\naddress = %q\nasn = %d\n%s\n",
+		name, netip.AddrPortFrom(netip.MustParseAddr(address), 179), asn, strings.Join(settings, "\n"))
 }
 
 // issueCredentials writes those of a router and an operator of AS64500, which hosts share.
@@ -200,7 +202,8 @@ func (w *workspace) issueCredentials(binary string) {
 	for _, command := range []string{
 		"federation init federation --repository 127.0.0.1:1", "member request member --asn 64500 --output request.json",
 		"federation certify federation request.json --asn 64500 --prefix 198.18.0.0/24 --output response.json",
-		"member install member response.json", "tls issue member operator operator --output operator", "tls issue member router router --output tls",
+		"member install member response.json", "tls issue member operator operator --output operator",
+		"tls issue member router router --output tls",
 	} {
 		w.runProgram(w.t, binary, strings.Fields(command)...)
 	}

@@ -146,7 +146,8 @@ func (c *rpkiClient) checkCoverage(t *testing.T, rollovers []api.Rollover) {
 	last := c.confirmedSets[len(c.confirmedSets)-1]
 	for _, rollover := range rollovers {
 		hasBothKeys := func(set recordSet) bool { return set.hasKey(rollover.OldSKI) && set.hasKey(rollover.NewSKI) }
-		if !first.hasKey(rollover.OldSKI) || !slices.ContainsFunc(later, hasBothKeys) || last.hasKey(rollover.OldSKI) || !last.hasKey(rollover.NewSKI) {
+		if !first.hasKey(rollover.OldSKI) || !slices.ContainsFunc(later, hasBothKeys) || last.hasKey(rollover.OldSKI) ||
+			!last.hasKey(rollover.NewSKI) {
 			t.Errorf("the %d compared states do not cover the rollover %+v", len(c.confirmedSets), rollover)
 		}
 	}

@@ -23,15 +23,18 @@ func BenchmarkKernelTable(b *testing.B) {
 	groups := generateTable(rand.New(rand.NewPCG(seed, 0)), fullTableSize, drawUsualPrefix)
 	b.Run("pathseal", func(b *testing.B) {
 		measureKernelTable(b, groups, true, func(router *host) (isLoaded func() bool) {
-			router.startRouter("10.0.0.1", kernelSettings+formatPeer("primary", "198.19.1.2", 64501, `role = "provider"`)+formatPeer("backup", "198.19.2.2", 64502, `role = "provider"`))
+			router.startRouter("10.0.0.1", kernelSettings+formatPeer("primary", "198.19.1.2", 64501, `role = "provider"`)+
+				formatPeer("backup", "198.19.2.2", 64502, `role = "provider"`))
 			return func() bool { return router.fetchPeer("backup").Received.Unsigned == fullTableSize }
 		})
 	})
 	b.Run("bird", func(b *testing.B) {
 		measureKernelTable(b, groups, false, func(router *host) (isLoaded func() bool) {
 			channels := "passive;" + formatBIRDChannels("import all; export none;")
-			router.startBIRDWith("10.0.0.1", "protocol kernel { persist; scan time 3600; ipv4 { export all; }; }\nprotocol kernel { persist; scan time 3600; ipv6 { export all; }; }\n"+
-				formatBIRDPeer("as64501", 64500, "198.19.1.2", 64501, channels)+formatBIRDPeer("as64502", 64500, "198.19.2.2", 64502, channels))
+			router.startBIRDWith("10.0.0.1",
+				"protocol kernel { persist; scan time 3600; ipv4 { export all; }; }\n"+
+					"protocol kernel { persist; scan time 3600; ipv6 { export all; }; }\n"+
+					formatBIRDPeer("as64501", 64500, "198.19.1.2", 64501, channels)+formatBIRDPeer("as64502", 64500, "198.19.2.2", 64502, channels))
 			return func() bool {
 				return strings.Contains(router.queryBIRD("show route count"), fmt.Sprint("Total: ", 2*fullTableSize))
 			}

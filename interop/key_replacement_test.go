@@ -125,10 +125,13 @@ func TestValidatorsAcceptEveryStepOfKeyReplacement(t *testing.T) {
 			}
 		})
 	}
-	runStep("MemberPrepared", "signal_anchor STOP; pathseal ca rollover --staging 1h; wait_for_output 'Phase certify' pathseal ca rollover --status")
+	runStep("MemberPrepared",
+		"signal_anchor STOP; pathseal ca rollover --staging 1h; wait_for_output 'Phase certify' pathseal ca rollover --status")
 	runStep("MemberCertified", "signal_anchor CONT; wait_for_output 'Phase stage' pathseal ca rollover --status")
-	runStep("MemberSwitched", "signal_anchor STOP; pathseal ca rollover --staging 0s; wait_for_output 'Phase revoke' pathseal ca rollover --status")
-	runStep("MemberKeyRevoked", `kill -STOP "$(cat as64500/ca.pid)"; signal_anchor CONT; wait_for_output yes pathseal federation members federation`)
+	runStep("MemberSwitched",
+		"signal_anchor STOP; pathseal ca rollover --staging 0s; wait_for_output 'Phase revoke' pathseal ca rollover --status")
+	runStep("MemberKeyRevoked",
+		`kill -STOP "$(cat as64500/ca.pid)"; signal_anchor CONT; wait_for_output yes pathseal federation members federation`)
 	runStep("MemberDone", `kill -CONT "$(cat as64500/ca.pid)"; pathseal ca rollover --status --wait`)
 	runStep("AnchorEndorsed", endorseAnchorScript)
 	runStep("AnchorSwitched", "as_federation ca rollover trust-anchor --staging 0s --wait")

@@ -59,7 +59,9 @@ func newMixedNetwork(t *testing.T) *mixedNetwork {
 	n.addSwitch("management", 0, h["services"], h["edge"], h["inner"], h["transit"], h["origin"])
 	n.addSwitch("core", 1, h["edge"], h["inner"], h["bird"])
 	n.addSwitch("exchange", 2, h["inner"], h["server"], h["member"])
-	for index, pair := range [][2]string{{"edge", "transit"}, {"bird", "upstream"}, {"bird", "customer"}, {"transit", "origin"}, {"upstream", "origin"}} {
+	for index, pair := range [][2]string{
+		{"edge", "transit"}, {"bird", "upstream"}, {"bird", "customer"}, {"transit", "origin"}, {"upstream", "origin"},
+	} {
 		h[pair[0]].connectHost(h[pair[1]], 3+index)
 	}
 	h["edge"].runIP("route add default via " + servicesAddress)
@@ -83,7 +85,8 @@ func (n *mixedNetwork) initFederation() {
 		n.writeFile("topology/"+name, content)
 	}
 	services := n.hosts["services"]
-	n.runProgram(n.t, services.binary, "lab", "init", "lab", "--topology", "topology", "--cycle", "3s", "--hold-time", "90s", "--roas", "--hosts", servicesAddress)
+	n.runProgram(n.t, services.binary, "lab", "init", "lab", "--topology", "topology", "--cycle", "3s", "--hold-time", "90s", "--roas",
+		"--hosts", servicesAddress)
 	n.lab = testutil.Must(inventory.Load(n.resolvePath("lab")))
 	(&fabric{workspace: n.workspace, lab: n.lab}).removeProxies()
 	for index, name := range signingRouterNames {
@@ -93,13 +96,19 @@ func (n *mixedNetwork) initFederation() {
 			return strings.ReplaceAll(text, "127.0.0.1:"+port, fmt.Sprintf("198.19.0.%d:%s", index+2, port))
 		})
 		caAddress := n.lab.FindNode(fmt.Sprint("ca:", node.ASN)).APIAddress
-		n.hosts[name].clientArguments = []string{"--server", "127.0.0.1:" + port, "--server", caAddress, "--credentials", n.lab.GetOperatorDirectory(node.ASN)}
+		n.hosts[name].clientArguments = []string{
+			"--server", "127.0.0.1:" + port, "--server", caAddress, "--credentials", n.lab.GetOperatorDirectory(node.ASN),
+		}
 	}
 	for _, node := range n.lab.FilterNodes(func(node *inventory.Node) bool { return node.Role != identity.RoleRouter }) {
-		n.stopNode[node.ID] = services.startProcess(node.ID, services.binary, string(node.Role), "run", "--config", n.lab.ResolvePath(node.ConfigFile))
+		n.stopNode[node.ID] = services.startProcess(node.ID, services.binary, string(node.Role), "run", "--config",
+			n.lab.ResolvePath(node.ConfigFile))
 	}
-	roas := n.writeFile("roas.json", fmt.Sprintf(`{"roas": [{"prefix": %q, "maxLength": 24, "asn": 64511}, {"prefix": %q, "maxLength": 24, "asn": 64502}]}`, wrongOriginPrefix, upstreamPrefix))
-	n.stopNode["stayrtr"] = services.startProcess("stayrtr", programStayRTR, "-cache", roas, "-checktime=false", "-bind", servicesAddress+":1324", "-metrics.addr", "")
+	roas := n.writeFile("roas.json",
+		fmt.Sprintf(`{"roas": [{"prefix": %q, "maxLength": 24, "asn": 64511}, {"prefix": %q, "maxLength": 24, "asn": 64502}]}`,
+			wrongOriginPrefix, upstreamPrefix))
+	n.stopNode["stayrtr"] = services.startProcess("stayrtr", programStayRTR, "-cache", roas, "-checktime=false", "-bind",
+		servicesAddress+":1324", "-metrics.addr", "")
 }
 
 func (n *mixedNetwork) editNodeConfig(node *inventory.Node, edit func(string) string) string {
@@ -108,17 +117,20 @@ func (n *mixedNetwork) editNodeConfig(node *inventory.Node, edit func(string) st
 
 func (n *mixedNetwork) startPathsealRouters() {
 	for name, peers := range map[string]string{
-		"edge": formatPeer("transit", "198.19.3.2", 64501, `role = "provider"`) + formatPeer("inner", "198.19.1.2", 64500) + formatPeer("bird", "198.19.1.3", 64500),
+		"edge": formatPeer("transit", "198.19.3.2", 64501, `role = "provider"`) + formatPeer("inner", "198.19.1.2", 64500) +
+			formatPeer("bird", "198.19.1.3", 64500),
 		"inner": formatPeer("server", "198.19.2.2", 64505, `role = "peer"`, "route_server = true") +
 			formatPeer("edge", "198.19.1.1", 64500) + formatPeer("bird", "198.19.1.3", 64500),
 		"transit": formatPeer("edge", "198.19.3.1", 64500, `role = "customer"`) + formatPeer("origin", "198.19.6.2", 64509, `role = "customer"`),
-		"origin":  formatPeer("transit", "198.19.6.1", 64501, `role = "provider"`) + formatPeer("upstream", "198.19.7.1", 64502, `role = "provider"`),
+		"origin": formatPeer("transit", "198.19.6.1", 64501, `role = "provider"`) +
+			formatPeer("upstream", "198.19.7.1", 64502, `role = "provider"`),
 	} {
 		node := n.lab.FindNode("router:" + name)
 		path := n.editNodeConfig(node, func(text string) string {
 			text, _, _ = strings.Cut(regexp.MustCompile(`(?m)^listen = .*`).ReplaceAllString(text, `listen = "0.0.0.0:179"`), "[[peer]]")
 			text = strings.ReplaceAll(text, "127.0.0.1", servicesAddress)
-			return fmt.Sprintf("kernel_table = 254\ncustomer_community = '%d:1'\n%s[[roa_source]]\naddress = '%s:1324'\n%s", node.ASN, text, servicesAddress, peers)
+			return fmt.Sprintf("kernel_table = 254\ncustomer_community = '%d:1'\n%s[[roa_source]]\naddress = '%s:1324'\n%s",
+				node.ASN, text, servicesAddress, peers)
 		})
 		n.hosts[name].startProcess(name, n.hosts[name].binary, "router", "run", "--config", path)
 	}
@@ -129,7 +141,8 @@ func formatBIRDChannels(settings string) string {
 }
 
 func formatBIRDOrigin(prefixes ...string) string {
-	return "protocol direct { ipv4; ipv6; }\nprotocol kernel { ipv4 { export where source = RTS_BGP; }; }\nprotocol kernel { ipv6 { export where source = RTS_BGP; }; }\n" +
+	return "protocol direct { ipv4; ipv6; }\nprotocol kernel { ipv4 { export where source = RTS_BGP; }; }\n" +
+		"protocol kernel { ipv6 { export where source = RTS_BGP; }; }\n" +
 		"protocol static { ipv4; route " + strings.Join(prefixes, " blackhole; route ") + " blackhole; }\n"
 }
 
@@ -141,14 +154,17 @@ func (n *mixedNetwork) startBIRDRouters() {
 	n.hosts["bird"].startBIRDWith("10.9.0.1", formatBIRDOrigin(birdOwnPrefix)+
 		formatBIRDPeer("edge", 64500, "198.19.1.1", 64500, internal)+formatBIRDPeer("inner", 64500, "198.19.1.2", 64500, internal)+
 		formatBIRDPeer("upstream", 64500, "198.19.4.2", 64502, formatBIRDChannels(
-			"import filter { bgp_local_pref = 90; if bgp_path.len = 1 then bgp_local_pref = 300; accept; }; export where source = RTS_STATIC || (64500, 1) ~ bgp_community;"))+
-		formatBIRDPeer("downstream", 64500, "198.19.5.2", 64504, formatBIRDChannels("import filter { bgp_community.add((64500, 1)); accept; };"+exportAll)))
+			"import filter { bgp_local_pref = 90; if bgp_path.len = 1 then bgp_local_pref = 300; accept; }; "+
+				"export where source = RTS_STATIC || (64500, 1) ~ bgp_community;"))+
+		formatBIRDPeer("downstream", 64500, "198.19.5.2", 64504,
+			formatBIRDChannels("import filter { bgp_community.add((64500, 1)); accept; };"+exportAll)))
 	n.hosts["upstream"].startBIRDWith("10.9.0.2", formatBIRDOrigin(upstreamPrefix, wrongOriginPrefix)+
 		formatBIRDPeer("as64500", 64502, "198.19.4.1", 64500, open)+formatBIRDPeer("as64509", 64502, "198.19.7.2", 64509, open))
 	n.hosts["customer"].startBIRDWith("10.9.0.3", formatBIRDOrigin(customerPrefix)+formatBIRDPeer("as64500", 64504, "198.19.5.1", 64500, open))
 	n.hosts["member"].startBIRDWith("10.9.0.4", formatBIRDOrigin(memberPrefix)+formatBIRDPeer("as64505", 64506, "198.19.2.2", 64505, open))
-	n.hosts["server"].startBIRDWith("10.9.0.5", formatBIRDPeer("inner", 64505, "198.19.2.1", 64500, "rs client; local role rs_server; require roles;"+open)+
-		formatBIRDPeer("as64506", 64505, "198.19.2.3", 64506, "rs client;"+open))
+	n.hosts["server"].startBIRDWith("10.9.0.5",
+		formatBIRDPeer("inner", 64505, "198.19.2.1", 64500, "rs client; local role rs_server; require roles;"+open)+
+			formatBIRDPeer("as64506", 64505, "198.19.2.3", 64506, "rs client;"+open))
 }
 
 // fetchRouteStates returns the state of each route from a peer.
@@ -171,9 +187,13 @@ func (n *mixedNetwork) checkRoutes(signedState string) {
 		router, peer string
 		expected     map[string]string
 	}{
-		{"inner", "edge", map[string]string{ownPrefix: signedState, transitPrefix: signedState, remotePrefix: signedState, remotePrefixIPv6: signedState}},
+		{"inner", "edge", map[string]string{
+			ownPrefix: signedState, transitPrefix: signedState, remotePrefix: signedState, remotePrefixIPv6: signedState,
+		}},
 		{"inner", "server", map[string]string{memberPrefix: "unsigned"}},
-		{"edge", "bird", map[string]string{birdOwnPrefix: "unsigned", upstreamPrefix: "unsigned", customerPrefix: "unsigned", wrongOriginPrefix: "invalid"}},
+		{"edge", "bird", map[string]string{
+			birdOwnPrefix: "unsigned", upstreamPrefix: "unsigned", customerPrefix: "unsigned", wrongOriginPrefix: "invalid",
+		}},
 		{"transit", "edge", map[string]string{ownPrefix: signedState, birdOwnPrefix: "unsigned", customerPrefix: "unsigned"}},
 	} {
 		waitForValue(n.workspace, "the table of "+session.router+" from "+session.peer, session.expected,

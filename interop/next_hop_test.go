@@ -74,7 +74,9 @@ func TestRouteWithUnusableNextHopIsNotSelected(t *testing.T) {
 	r.customer.announceRoute(remotePrefixIPv6, "::ffff:198.19.3.2", bgp.Attributes{})
 	r.customer.announceRoute("224.0.0.0/4", "198.19.3.2", bgp.Attributes{})
 	r.internal.announceRoute(remotePrefix, internalLoopbackIP, bgp.Attributes{HasLocalPref: true, LocalPref: 250})
-	for index, nextHop := range []string{"0.0.0.0", "224.0.0.5", "255.255.255.255", "127.0.0.1", "198.19.3.1", "198.19.1.1", "198.19.3.255", "198.19.2.2", "198.19.77.1"} {
+	for index, nextHop := range []string{
+		"0.0.0.0", "224.0.0.5", "255.255.255.255", "127.0.0.1", "198.19.3.1", "198.19.1.1", "198.19.3.255", "198.19.2.2", "198.19.77.1",
+	} {
 		r.customer.announceRoute(remotePrefix, nextHop, bgp.Attributes{})
 		// A later route shows that the router has processed this one.
 		marker := fmt.Sprintf("198.18.%d.0", 100+index)
@@ -143,7 +145,8 @@ func TestKernelRoutesFollowTheRouteToTheirNextHop(t *testing.T) {
 	r.waitForGateway(remoteAddress, "198.19.4.2")
 	r.runIP("nexthop add id 1 via 198.19.4.4 dev internal", "route replace "+internalLoopbackIP+" nhid 1")
 	r.waitForGateway(remoteAddress, "198.19.4.4")
-	r.runIP("link add unrelated up type bridge", "address add 198.19.20.1/24 dev unrelated", "nexthop replace id 1 via 198.19.4.5 dev internal")
+	r.runIP("link add unrelated up type bridge", "address add 198.19.20.1/24 dev unrelated",
+		"nexthop replace id 1 via 198.19.4.5 dev internal")
 	r.waitForGateway(remoteAddress, "198.19.4.5")
 	r.runIP("nexthop delete id 1")
 	r.waitForGateway(remoteAddress, "198.19.2.2")
@@ -168,9 +171,11 @@ func TestLinkLocalSessionInstallsRoutesOnItsInterface(t *testing.T) {
 	}
 	router.runIP("address add 2001:db8:1::1/128 dev lo")
 	bird.runIP("address add " + remoteAddressIPv6 + "/128 dev lo")
-	bird.startBIRDWith("10.0.0.2", "protocol kernel { ipv6 { export where source = RTS_BGP; }; }\nprotocol static { ipv6; route "+remotePrefixIPv6+" blackhole; }\n"+
+	bird.startBIRDWith("10.0.0.2", "protocol kernel { ipv6 { export where source = RTS_BGP; }; }\nprotocol static { ipv6; route "+
+		remotePrefixIPv6+" blackhole; }\n"+
 		formatBIRDPeer("pathseal", 64501, "fe80::1", 64500, `interface "router"; ipv6 { import all; export all; };`))
-	router.startRouter("10.0.0.1", kernelSettings+"originate = ['2001:db8:1::/48']\n"+formatPeer("bird", "fe80::2%bird", 64501, `role = "provider"`))
+	router.startRouter("10.0.0.1", kernelSettings+"originate = ['2001:db8:1::/48']\n"+
+		formatPeer("bird", "fe80::2%bird", 64501, `role = "provider"`))
 	router.waitForGateway(remoteAddressIPv6, "fe80::2")
 	bird.waitForGateway("2001:db8:1::1", "fe80::1")
 	assert.Zero(t, startFlow(router, bird, "2001:db8:1::1", remoteAddressIPv6).stopFlow().lostCount)

@@ -46,7 +46,10 @@ func (g *routeGroup) varyAttributes(random *rand.Rand) {
 	for index := range random.Uint32N(6) {
 		g.addCommunity((2000+index)<<16 | random.Uint32N(1000))
 	}
-	for _, community := range [][]uint32{{64500<<16 | 80}, {64500<<16 | 7}, {0xffff0000}, {0xffff029a}, {0xffffff01}, {64500, 1, 1}, {64500, 0, 1501}, {64500, 102, 1501}, {2000, 1, 2}} {
+	for _, community := range [][]uint32{
+		{64500<<16 | 80}, {64500<<16 | 7}, {0xffff0000}, {0xffff029a}, {0xffffff01},
+		{64500, 1, 1}, {64500, 0, 1501}, {64500, 102, 1501}, {2000, 1, 2},
+	} {
 		if random.IntN(25) == 0 {
 			g.addCommunity(community...)
 		}
@@ -70,11 +73,14 @@ func compareTransitPolicy(t testing.TB, seed uint64, routeCount int) (pathsealSe
 		tables[sender] = append(tables[sender], group)
 	}
 	actual, pathsealSeconds := runTransitRouter(t, tables, func(router *host) {
-		settings := regexp.MustCompile(`(?m)^(asn = 64500\nrouter_id|listen|data_directory) .*`).ReplaceAllString(readFile(t, "../examples/transit/router.toml"), "")
+		settings := regexp.MustCompile(`(?m)^(asn = 64500\nrouter_id|listen|data_directory) .*`).
+			ReplaceAllString(readFile(t, "../examples/transit/router.toml"), "")
 		router.writeFile("customer.txt", "ip prefix-list NN permit 0.0.0.0/2 le 24\nipv6 prefix-list NN permit 2400::/9 le 48\n")
 		router.startRouter("192.0.2.1", strings.NewReplacer("64501", "1501", "64502", "1502", "64503", "1503").Replace(settings))
 	})
-	expected, birdSeconds := runTransitRouter(t, tables, func(router *host) { router.startBIRDWith("192.0.2.1", readFile(t, "testdata/transit.conf")) })
+	expected, birdSeconds := runTransitRouter(t, tables, func(router *host) {
+		router.startBIRDWith("192.0.2.1", readFile(t, "testdata/transit.conf"))
+	})
 	for index, asn := range transitASNs {
 		for prefix, attributes := range expected[index] {
 			require.Equal(t, attributes, actual[index][prefix], "%s at AS%d with seed %d", prefix, asn, seed)

@@ -71,10 +71,13 @@ func TestGTSMAdmitsOnlyAPeerThatSendsTheHighestTTL(t *testing.T) {
 	router, _ := connectBIRD(t, "", "ttl security on;"+birdOpenChannel)
 	other := router.connectHost(router.addHost("other"), 2)
 	other.startBIRDWith("10.0.0.3", formatBIRDPeer("pathseal", 64502, "198.19.2.1", 64500, birdOpenChannel))
-	router.startRouter("10.0.0.1", formatBIRDAsProvider("gtsm_hops = 1")+formatPeer("other", "198.19.2.2", 64502, `role = "peer"`, "gtsm_hops = 1", "passive = true"))
+	router.startRouter("10.0.0.1", formatBIRDAsProvider("gtsm_hops = 1")+
+		formatPeer("other", "198.19.2.2", 64502, `role = "peer"`, "gtsm_hops = 1", "passive = true"))
 	router.waitForBIRDRoute(100)
 	other.waitForBIRD("show protocols", "pathseal")
-	assert.Never(t, func() bool { return strings.Contains(other.queryBIRD("show protocols"), "Established") }, 2*time.Second, 100*time.Millisecond)
+	assert.Never(t, func() bool {
+		return strings.Contains(other.queryBIRD("show protocols"), "Established")
+	}, 2*time.Second, 100*time.Millisecond)
 	assert.Zero(t, router.fetchPeer("other").EstablishedCount)
 	router.reloadRouter("10.0.0.1", formatBIRDAsProvider("gtsm_hops = 1")+formatPeer("other", "198.19.2.2", 64502, `role = "peer"`))
 	other.waitForBIRD("show protocols", "Established")
@@ -86,7 +89,8 @@ func TestExtendedMessagesCarryLargeAttributesBothWays(t *testing.T) {
 		statements = append(statements, fmt.Sprintf("bgp_large_community.add((64501, 1, %d));", index))
 		communities = append(communities, fmt.Sprintf(`"64500:1:%d"`, index))
 	}
-	router, bird := connectBIRD(t, "", "enable extended messages; ipv4 { import all; export filter {"+strings.Join(statements, "\n")+" accept; }; };")
+	router, bird := connectBIRD(t, "",
+		"enable extended messages; ipv4 { import all; export filter {"+strings.Join(statements, "\n")+" accept; }; };")
 	router.startRouter("10.0.0.1", formatBIRDAsProvider(`export_policies = ["large"]`)+
 		"[[policy]]\nname = 'large'\nrule = [{ add_communities = ["+strings.Join(communities, ",")+"] }]")
 	router.waitForBIRDRoute(100)
@@ -113,7 +117,8 @@ func TestPeerCommandsLastAcrossARestart(t *testing.T) {
 	router.runCommand(&received, "peer received router bird 198.18.0.0/16")
 	require.Len(t, advertised, 1)
 	require.Len(t, received, 1)
-	assert.Equal(t, "[64500] [65535:0], [64501] []", fmt.Sprintf("%v %v, %v %v", advertised[0].ASPath, advertised[0].Communities, received[0].ASPath, received[0].Communities))
+	assert.Equal(t, "[64500] [65535:0], [64501] []",
+		fmt.Sprintf("%v %v, %v %v", advertised[0].ASPath, advertised[0].Communities, received[0].ASPath, received[0].Communities))
 
 	router.runCommand(nil, "peer shutdown router bird", "--message=ticket 42")
 	bird.waitForBIRD("show protocols all pathseal", "ticket 42")
@@ -183,7 +188,9 @@ func TestBlackholeRouteDiscardsTrafficAndStaysInTheNetwork(t *testing.T) {
 		formatPeer("customer", "198.19.1.2", 64501, `role = "customer"`, "accept_blackhole = true", "import_allow = ['"+remotePrefix+"']"))
 	customer := customerHost.dialRouter("198.19.1.1", 64501)
 	provider := providerHost.dialRouter("198.19.2.1", 64502)
-	customer.announceRoute(remoteAddress+"/32", "198.19.1.2", bgp.Attributes{Transitive: bgp.ReplaceCommunityValues(nil, 4, []byte{0xff, 0xff, 2, 0x9a})})
+	customer.announceRoute(remoteAddress+"/32", "198.19.1.2", bgp.Attributes{
+		Transitive: bgp.ReplaceCommunityValues(nil, 4, []byte{0xff, 0xff, 2, 0x9a}),
+	})
 	customer.announceRoute(remotePrefix, "198.19.1.2", bgp.Attributes{})
 	provider.waitForRoute(remotePrefix, "64501")
 	router.waitForGateway("198.18.9.2", "198.19.1.2")

@@ -57,14 +57,16 @@ func (g *routeGroup) addCommunity(fields ...uint32) {
 		value = binary.BigEndian.AppendUint32(value, field)
 	}
 	transitive := g.attributes.Transitive
-	g.attributes.Transitive = bgp.ReplaceCommunityValues(transitive, 4*len(fields), append(value, bgp.GetCommunityValues(transitive, len(value))...))
+	g.attributes.Transitive = bgp.ReplaceCommunityValues(transitive, 4*len(fields),
+		append(value, bgp.GetCommunityValues(transitive, len(value))...))
 }
 
 func encodeTable(groups []routeGroup, senderPath []uint32, nextHopIPv4, nextHopIPv6 string) (messages []byte) {
 	nextHops := [...]netip.Addr{netip.MustParseAddr(nextHopIPv4), netip.MustParseAddr(nextHopIPv6)}
 	for _, group := range groups {
 		group.attributes.ASPath = encodePath(append(senderPath[:len(senderPath):len(senderPath)], group.path...)...)
-		messages, _ = bgp.AppendAnnouncements(messages, bgp.Encoding{FourByteASN: true}, &group.attributes, nextHops[group.prefixes[0].Family], group.prefixes)
+		messages, _ = bgp.AppendAnnouncements(messages, bgp.Encoding{FourByteASN: true}, &group.attributes,
+			nextHops[group.prefixes[0].Family], group.prefixes)
 	}
 	return bgp.AppendEndOfRIB(bgp.AppendEndOfRIB(messages, bgp.IPv4), bgp.IPv6)
 }

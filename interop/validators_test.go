@@ -222,7 +222,8 @@ func (v *standardValidators) runFORT(t *testing.T, arguments ...string) recordSe
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	command := v.files.createCommand(ctx, programFORT, "--mode=standalone", "--tal="+v.joinPath(ca.TALFileName),
-		"--local-repository="+v.joinPath("fort-cache"), "--http.ca-path="+v.joinPath("roots"), "--rsync.enabled=false", "--output.roa="+v.joinPath("roas.csv"),
+		"--local-repository="+v.joinPath("fort-cache"), "--http.ca-path="+v.joinPath("roots"), "--rsync.enabled=false",
+		"--output.roa="+v.joinPath("roas.csv"),
 		"--log.output=console", "--validation-log.enabled=true", "--validation-log.output=console", "--validation-log.level=warning")
 	command.Args = append(command.Args, arguments...)
 	command.Env = append(command.Env, "https_proxy="+v.proxyURL)

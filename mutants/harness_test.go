@@ -68,7 +68,8 @@ func writeOverlay(t *testing.T, edits []edit) string {
 		}
 		text, err := os.ReadFile(source)
 		require.NoError(t, err)
-		require.Equal(t, 1, strings.Count(string(text), e.original), "occurrences of %q in %s; update mutants/mutants_test.go", e.original, e.file)
+		require.Equal(t, 1, strings.Count(string(text), e.original),
+			"occurrences of %q in %s; update mutants/mutants_test.go", e.original, e.file)
 		replacements[path] = filepath.Join(directory, fmt.Sprint(index, ".go"))
 		require.NoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(text), e.original, e.replacement, 1)), 0o600))
 	}

@@ -86,7 +86,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "replicas answer reads without confirmation",
-		edits: []edit{{"repo/serve_rrdp.go", "serveUpdate(writer http.ResponseWriter, request *http.Request) error {\n\tview, err := s.replica.readServable(request)",
+		edits: []edit{{"repo/serve_rrdp.go",
+			"serveUpdate(writer http.ResponseWriter, request *http.Request) error {\n\tview, err := s.replica.readServable(request)",
 			"serveUpdate(writer http.ResponseWriter, request *http.Request) error {\n\tview, err := s.replica.view.Load(), error(nil)"}},
 		scenario: "../scenarios/minority-replicas.json", promise: checker.P3, cause: "acknowledged before it was read",
 	},

@@ -57,12 +57,14 @@ func writeCAKeyScenario(t *testing.T, faults []string) string {
 	for index, fault := range faults {
 		at := 0.3 + faultInterval*float64(index)
 		events = append(events, fmt.Sprintf(`{"at": %g, "duration": 0.7, %s}`, at, fault))
-		updates = append(updates, fmt.Sprintf(`[%g, "withdraw", "10.0.0.0/24", 64500, 0], [%g, "announce", "10.0.0.0/24", 64500, %d]`, at, at+0.9, index%3))
+		updates = append(updates,
+			fmt.Sprintf(`[%g, "withdraw", "10.0.0.0/24", 64500, 0], [%g, "announce", "10.0.0.0/24", 64500, %d]`, at, at+0.9, index%3))
 	}
 	events = append(events, `{"type": "route_churn", "updates": [`+strings.Join(updates, ",")+`]}`,
 		`{"at": 0.1, "type": "scheduled_rollover", "router": "r1"}`, `{"at": 3.6, "type": "emergency_rollover", "router": "r2"}`)
 	path := filepath.Join(t.TempDir(), "events.json")
-	require.NoError(t, os.WriteFile(path, []byte(`{"cycle_count": 60, "stop_when_idle": true, "events": [`+strings.Join(events, ",")+`]}`), 0o600))
+	require.NoError(t, os.WriteFile(path,
+		[]byte(`{"cycle_count": 60, "stop_when_idle": true, "events": [`+strings.Join(events, ",")+`]}`), 0o600))
 	return path
 }
 
@@ -86,7 +88,8 @@ func TestCAKeysAreReplacedWhileEachRoleFails(t *testing.T) {
 				t.Parallel()
 				lab := startLab(t, kind == "crashes", "--roas")
 				finished := make(chan error, 1)
-				command := exec.CommandContext(t.Context(), labtest.GetBinary(t), "lab", "run", lab.Directory, "--events", writeCAKeyScenario(t, faults))
+				command := exec.CommandContext(t.Context(), labtest.GetBinary(t), "lab", "run", lab.Directory, "--events",
+					writeCAKeyScenario(t, faults))
 				var output []byte
 				go func() {
 					var err error
@@ -141,7 +144,8 @@ func TestOverlappingCAKeyRolloversResumeAfterDiskLossAndTouchNoRoute(t *testing.
 		require.NotContains(t, string(testutil.Must(os.ReadFile(lab.ResolvePath(cache.LogFile)))), "validation_problems", cache.ID)
 	}
 	for _, arguments := range [][]string{{}, {"64999"}, {"64500", "--finish"}, {"64500", "--staging", "-1s"}} {
-		require.Equal(t, 2, labtest.RunCommand(t, append([]string{"ca", "rollover", "--lab", lab.Directory}, arguments...)...).ExitCode, arguments)
+		require.Equal(t, 2, labtest.RunCommand(t, append([]string{"ca", "rollover", "--lab", lab.Directory}, arguments...)...).ExitCode,
+			arguments)
 	}
 }
 
@@ -167,6 +171,8 @@ func TestStandbyCAContinuesAKeyRollover(t *testing.T) {
 	readKey := func(directory string) string {
 		return string(testutil.Must(os.ReadFile(lab.ResolvePath(filepath.Join(directory, ca.KeyFileName)))))
 	}
-	testutil.WaitUntil(t, testTimeout, "both CAs have stored the last key", func() bool { return readKey(original) == readKey(original+"-standby") })
+	testutil.WaitUntil(t, testTimeout, "both CAs have stored the last key", func() bool {
+		return readKey(original) == readKey(original+"-standby")
+	})
 	labtest.RunJSON(t, nil, "lab", "audit", lab.Directory)
 }

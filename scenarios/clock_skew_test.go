@@ -90,13 +90,15 @@ func TestRolloversWithClocksTenMinutesApart(t *testing.T) {
 		}
 		expected := before.SumCounters()
 		actual := client.GetStatus(t.Context()).SumCounters()
-		if actual.BestChanges != expected.BestChanges || actual.ResignsReceived == expected.ResignsReceived || first.Overridden || second.Overridden {
+		if actual.BestChanges != expected.BestChanges || actual.ResignsReceived == expected.ResignsReceived ||
+			first.Overridden || second.Overridden {
 			t.Errorf("the rollovers %+v and %+v changed the counters from %+v to %+v", first, second, expected, actual)
 		}
 
 		rollKey("r2", "--emergency", "--all-keys")
 		for index, node := range testutil.Must(client.WaitForConvergence(t.Context())) {
-			if actual, expected := node.Router, before[index].Router; actual != nil && (actual.Routes != expected.Routes || actual.View.KeyCount != expected.View.KeyCount) {
+			actual, expected := node.Router, before[index].Router
+			if actual != nil && (actual.Routes != expected.Routes || actual.View.KeyCount != expected.View.KeyCount) {
 				t.Errorf("%s has status %+v, expected the routes and key count of %+v", node.ID, actual, expected)
 			}
 		}

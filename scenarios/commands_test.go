@@ -30,7 +30,8 @@ func getRouteSummary(t testing.TB, lab *inventory.Inventory, router string) (sum
 // pauseNode pauses a node through "lab fault" until resume sends interrupt to that command.
 func pauseNode(t *testing.T, lab *inventory.Inventory, id string, interrupt os.Signal) (resume func()) {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), labtest.GetBinary(t), "lab", "fault", lab.Directory, "pause", "--node", id, "--duration", "100")
+	command := exec.CommandContext(t.Context(), labtest.GetBinary(t), "lab", "fault", lab.Directory, "pause", "--node",
+		id, "--duration", "100")
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}

@@ -58,9 +58,11 @@ func startExternalRouter(t *testing.T) *externalRouter {
 	r := &externalRouter{memberLab: startMemberLab(t, 3*time.Second), directory: t.TempDir()}
 	r.settings = ca.RouterConfig{
 		Name: "r4", External: true,
-		RequestCommand: r.writeScript("request", "openssl req -new -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout next.pem -subj /CN=r4"),
-		SwitchCommand:  r.writeScript("switch", fmt.Sprintf(`cp next.pem key.pem; %q config reload router "$PATHSEAL_ROUTER" --lab %q`, labtest.GetBinary(t), r.Directory)),
-		StopCommand:    r.writeScript("stop", `touch "stopped-$PATHSEAL_SKI"`),
+		RequestCommand: r.writeScript("request",
+			"openssl req -new -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout next.pem -subj /CN=r4"),
+		SwitchCommand: r.writeScript("switch",
+			fmt.Sprintf(`cp next.pem key.pem; %q config reload router "$PATHSEAL_ROUTER" --lab %q`, labtest.GetBinary(t), r.Directory)),
+		StopCommand: r.writeScript("stop", `touch "stopped-$PATHSEAL_SKI"`),
 	}
 	expectedRoutes := getRouteSummary(t, r.Inventory, "r5")
 	requestPath := r.createRequest()
@@ -85,7 +87,9 @@ func startExternalRouter(t *testing.T) *externalRouter {
 	r.runJSON(&key, "rollover", "enrol", "r4", requestPath)
 	assert.Contains(t, r.waitForCause(api.WaitConfirmation).WaitReason, "pathseal rollover confirm r4 "+key.SKI.String())
 	r.runJSON(nil, "rollover", "confirm", "r4", key.SKI.String())
-	testutil.WaitUntil(t, labTimeout, "r5 has its signed routes again", func() bool { return getRouteSummary(t, r.Inventory, "r5") == expectedRoutes })
+	testutil.WaitUntil(t, labTimeout, "r5 has its signed routes again", func() bool {
+		return getRouteSummary(t, r.Inventory, "r5") == expectedRoutes
+	})
 	r.reloadCA(r.settings)
 	return r
 }

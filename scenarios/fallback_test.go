@@ -101,7 +101,9 @@ func checkChainOfCutOffRouters(t *testing.T, formatFlag string) {
 	star.waitForBest(starUnsigned, "b2", "c", "d", "e")
 	stopWatching()
 
-	for mutation, prefix := range map[string]string{"unpublished_key": "10.0.1.0/24", "flip_last_signature_bit": "10.0.2.0/24", "key_of_other_as": "10.0.3.0/24"} {
+	for mutation, prefix := range map[string]string{
+		"unpublished_key": "10.0.1.0/24", "flip_last_signature_bit": "10.0.2.0/24", "key_of_other_as": "10.0.3.0/24",
+	} {
 		labtest.RunJSON(t, nil, "lab", "fault", star.Directory, "forged_update", "--sender", "b", "--receiver", "c",
 			"--prefix", prefix, "--mutation", mutation, "--expected", "rejected", "--duration", "0.3")
 	}

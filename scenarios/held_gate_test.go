@@ -22,7 +22,9 @@ import (
 
 func TestInvalidRouteUnderTheOldKeyHoldsNoGate(t *testing.T) {
 	star := startStar(t, false)
-	announcement := forge.Announcement{Prefix: bgp.PrefixFrom(netip.MustParsePrefix("198.51.100.0/24")), IsSigned: true, NextHop: netip.MustParseAddr("192.0.2.1")}
+	announcement := forge.Announcement{
+		Prefix: bgp.PrefixFrom(netip.MustParsePrefix("198.51.100.0/24")), IsSigned: true, NextHop: netip.MustParseAddr("192.0.2.1"),
+	}
 	for _, name := range []string{"c", "a"} {
 		status := testutil.Must(star.fetchStatus(name))
 		announcement.Path.Hops = append(announcement.Path.Hops, bgpsec.Hop{ASN: status.ASN, PCount: 1, SKI: status.SigningSKI})
@@ -51,10 +53,14 @@ func (stalledPeer) Serve(session *bgp.Session) error {
 func TestStalledPeerHoldsNoGateOfAKeyThatItWasNeverSent(t *testing.T) {
 	star := initStar(t, false, "--hold-time", "90s", "--signature-format", "bgpsec")
 	star.editConfig("router:c", "[[peer]]", "[[peer]]\naddress = '127.0.0.1:1'\nasn = 64999\nrole = 'provider'\npassive = true\n\n[[peer]]")
-	speaker, err := bgp.NewSpeaker(bgp.SpeakerConfig{ASN: 64999, RouterID: netip.MustParseAddr("192.0.2.9"), Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler)})
+	speaker, err := bgp.NewSpeaker(bgp.SpeakerConfig{
+		ASN: 64999, RouterID: netip.MustParseAddr("192.0.2.9"), Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
+	})
 	require.NoError(t, err)
 	t.Cleanup(speaker.Close)
-	_, err = speaker.AddPeer(bgp.PeerConfig{Address: star.FindNode("router:c").ProtocolAddress, ASN: 64502, HoldTime: 90 * time.Second, ConnectRetry: time.Second}, stalledPeer{})
+	_, err = speaker.AddPeer(bgp.PeerConfig{
+		Address: star.FindNode("router:c").ProtocolAddress, ASN: 64502, HoldTime: 90 * time.Second, ConnectRetry: time.Second,
+	}, stalledPeer{})
 	require.NoError(t, err)
 	labtest.UpLab(t, star.Inventory)
 	assert.Equal(t, api.DrainComplete, star.rollKey("a").DrainResult)

@@ -32,7 +32,9 @@ func TestKeyReportCoversEveryMemberWithTheirCAsDownOrWiped(t *testing.T) {
 	var oldKey, newKey fleet.KeyDetail
 	labtest.RunJSON(t, &oldKey, "key", "show", rollover.OldSKI.String(), "--lab", m.Directory)
 	labtest.RunJSON(t, &newKey, "key", "show", rollover.NewSKI.String()[:12], "--lab", m.Directory)
-	require.Equal(t, []any{"umea-1", api.KeyRevoked, 0, 2}, []any{oldKey.Router, oldKey.State, oldKey.DependentRouteCount, len(oldKey.Rollovers)})
+	require.Equal(t, []any{"umea-1", api.KeyRevoked, 0, 2}, []any{
+		oldKey.Router, oldKey.State, oldKey.DependentRouteCount, len(oldKey.Rollovers),
+	})
 	require.Equal(t, api.KeyActive, newKey.State)
 	require.Positive(t, newKey.DependentRouteCount)
 

@@ -109,7 +109,8 @@ func TestTakeoverAtEachMilestoneOfARolloverKeepsThePromises(t *testing.T) {
 func holdNodeFault(t *testing.T, lab *inventory.Inventory, faultType string, nodes ...*inventory.Node) (undo func()) {
 	var commands []*exec.Cmd
 	for _, node := range nodes {
-		command := exec.CommandContext(t.Context(), labtest.GetBinary(t), "lab", "fault", lab.Directory, faultType, "--node", node.ID, "--duration", "100")
+		command := exec.CommandContext(t.Context(), labtest.GetBinary(t), "lab", "fault", lab.Directory, faultType, "--node",
+			node.ID, "--duration", "100")
 		require.NoError(t, command.Start())
 		commands = append(commands, command)
 		testutil.WaitUntil(t, labTimeout, node.ID+" has stopped", func() bool {
@@ -177,7 +178,8 @@ func (m publishingMember) checkActive() (err error) {
 
 func requireKeyIsRevoked(t *testing.T, keys []api.Key, ski model.SKI) {
 	t.Helper()
-	require.True(t, slices.ContainsFunc(keys, func(key api.Key) bool { return key.SKI == ski && key.State == api.KeyRevoked }), "%s in %+v", ski, keys)
+	require.True(t, slices.ContainsFunc(keys, func(key api.Key) bool { return key.SKI == ski && key.State == api.KeyRevoked }),
+		"%s in %+v", ski, keys)
 }
 
 func TestStandbyWithOutdatedROAsWarnsAndKeepsThePublishedOnes(t *testing.T) {

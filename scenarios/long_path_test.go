@@ -31,7 +31,8 @@ func TestPathAboveTheHopLimitIsCarriedUnsigned(t *testing.T) {
 		[]byte{0x40, 1, 1, 0}, // ORIGIN
 		[]byte{0x80, 14, 13, 0, 1, 1, 4, 192, 0, 2, 1, 0, 24, 198, 51, 100}, // MP_REACH_NLRI
 		[]byte{0x90, 33}, prependLength(bgpsec.AppendPath(nil, path), 0))
-	message := slices.Concat(bytes.Repeat([]byte{0xff}, 16), prependLength(slices.Concat([]byte{byte(bgp.TypeUpdate), 0, 0}, prependLength(attributes, 0)), 18))
+	message := slices.Concat(bytes.Repeat([]byte{0xff}, 16),
+		prependLength(slices.Concat([]byte{byte(bgp.TypeUpdate), 0, 0}, prependLength(attributes, 0)), 18))
 	require.Greater(t, len(message), bgp.MaxMessageLength)
 	require.NoError(t, star.supervisor.InjectMessage(t.Context(), "c", "b", message))
 	star.waitForBest(api.BestCounts{Valid: starPrefixCount, Unsigned: 1}, "b")

@@ -20,7 +20,8 @@ import (
 
 // runEmergencyUntilPurge returns the progress lines of an emergency up to its purge phase, and the rollover at that time.
 func (l *memberLab) runEmergencyUntilPurge(flags ...string) (progress string, rollover *api.Rollover) {
-	command := exec.Command(labtest.GetBinary(l.t), append([]string{"rollover", "start", "r4", "--emergency", "--wait", "--lab", l.Directory}, flags...)...)
+	command := exec.Command(labtest.GetBinary(l.t),
+		append([]string{"rollover", "start", "r4", "--emergency", "--wait", "--lab", l.Directory}, flags...)...)
 	lines := bufio.NewScanner(testutil.Must(command.StderrPipe()))
 	require.NoError(l.t, command.Start())
 	for !strings.Contains(progress, "r4: purge") && lines.Scan() {
@@ -101,8 +102,10 @@ func TestEmergencyOnAStoppedRouterStaysInTheHistory(t *testing.T) {
 	lab := startMemberLab(t, 3*time.Second)
 	oldSKI := lab.waitUntilIdle().ActiveSKI
 	lab.killNode(lab.router)
-	require.Regexp(t, "(?s)none delivered; the router was unreachable.*no re-sign", lab.runCommand("rollover", "start", "r4", "--emergency", "--wait").Stdout)
+	require.Regexp(t, "(?s)none delivered; the router was unreachable.*no re-sign",
+		lab.runCommand("rollover", "start", "r4", "--emergency", "--wait").Stdout)
 	lab.startNode(lab.router)
 	lab.waitUntilIdle()
-	assert.Regexp(t, "emergency +"+oldSKI.String()[:12]+" +- +after .*done; the router was unreachable; no re-sign", lab.runCommand("rollover", "list", "r4").Stdout)
+	assert.Regexp(t, "emergency +"+oldSKI.String()[:12]+" +- +after .*done; the router was unreachable; no re-sign",
+		lab.runCommand("rollover", "list", "r4").Stdout)
 }

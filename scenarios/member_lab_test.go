@@ -51,12 +51,16 @@ func waitForMember[T any](l *memberLab, path, description string, condition func
 
 func (l *memberLab) waitForStatus(description string, condition func(api.RolloverStatus) bool) api.RolloverStatus {
 	l.t.Helper()
-	return waitForMember(l, api.PathRollovers, description, func(statuses []api.RolloverStatus) bool { return len(statuses) == 1 && condition(statuses[0]) })[0]
+	return waitForMember(l, api.PathRollovers, description, func(statuses []api.RolloverStatus) bool {
+		return len(statuses) == 1 && condition(statuses[0])
+	})[0]
 }
 
 func (l *memberLab) waitUntilIdle() api.RolloverStatus {
 	l.t.Helper()
-	return l.waitForStatus("r4 has a key and no rollover", func(status api.RolloverStatus) bool { return status.Current == nil && !status.ActiveSKI.IsZero() })
+	return l.waitForStatus("r4 has a key and no rollover", func(status api.RolloverStatus) bool {
+		return status.Current == nil && !status.ActiveSKI.IsZero()
+	})
 }
 
 func (l *memberLab) waitForCause(cause string) *api.Rollover {

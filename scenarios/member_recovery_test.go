@@ -100,7 +100,9 @@ func TestSupersededCACannotUndoAQuarantine(t *testing.T) {
 	lab := startMemberLab(t, 3*time.Second)
 	require.NoError(t, lab.supervisor.PauseNodes(t.Context(), lab.ca))
 	quarantine := append([]string{"rollover", "start", "r4", "--emergency", "--quarantine", "--wait"}, lab.startSecondCA()...)
-	testutil.WaitUntil(t, labTimeout, "the second CA has quarantined r4", func() bool { return labtest.RunCommand(t, quarantine...).ExitCode == 0 })
+	testutil.WaitUntil(t, labTimeout, "the second CA has quarantined r4", func() bool {
+		return labtest.RunCommand(t, quarantine...).ExitCode == 0
+	})
 	deliveredSKI := lab.fetchSigningStatus().DeliveredSKI
 
 	require.NoError(t, lab.supervisor.ResumeNodes(t.Context(), lab.ca))
@@ -122,7 +124,7 @@ func (l *memberLab) startKeyLosingRouter() (deliveryCount *atomic.Int32) {
 	credentials := testutil.Must(identity.Load(identity.NewFiles(filepath.Join(filepath.Dir(l.ResolvePath(l.router.ConfigFile)), "tls"))))
 	mux := httpapi.NewMux(credentials)
 	deliveryCount = new(atomic.Int32)
-	httpapi.HandleJSON(mux, api.PathSigningKey, httpapi.AllowRead, func(_ *http.Request, activation api.KeyActivation) (status api.SigningKeyStatus, err error) {
+	activateKey := func(_ *http.Request, activation api.KeyActivation) (status api.SigningKeyStatus, err error) {
 		parsed, _ := x509.ParsePKCS8PrivateKey(activation.PrivateKey)
 		if key, isDelivery := parsed.(*ecdsa.PrivateKey); isDelivery {
 			deliveryCount.Add(1)
@@ -130,7 +132,8 @@ func (l *memberLab) startKeyLosingRouter() (deliveryCount *atomic.Int32) {
 			status.SigningSKI = status.DeliveredSKI
 		}
 		return status, err
-	})
+	}
+	httpapi.HandleJSON(mux, api.PathSigningKey, httpapi.AllowRead, activateKey)
 	listener := testutil.Must(tls.Listen("tcp", l.router.APIAddress, credentials.NewServerConfig(true)))
 	go func() { _ = httpapi.Serve(l.t.Context(), listener, mux, slog.New(slog.DiscardHandler)) }()
 	return deliveryCount

@@ -30,7 +30,8 @@ func checkPrefixRemoval(t *testing.T, client *publication.Client) bool {
 	point := testutil.Must(client.ReadPoint(t.Context(), nil))
 	resources := testutil.Must(rpki.ParseCertificate(point.Certificates[0])).Resources
 	for uri, content := range publication.SelectROAs(point.Objects) {
-		require.True(t, resources.Contains(testutil.Must(rpki.ParseROA(content)).Certificate.Resources), "%s is invalid at %v", uri, point.Position)
+		require.True(t, resources.Contains(testutil.Must(rpki.ParseROA(content)).Certificate.Resources),
+			"%s is invalid at %v", uri, point.Position)
 	}
 	return !resources.ContainsPrefix(netip.MustParsePrefix("2001:db8:3::/48"))
 }

@@ -51,7 +51,8 @@ func (m publishingMember) certifyPrefixes(prefixArguments ...string) string {
 
 // addPrefix has one more prefix certified, and installs the certificate.
 func (m publishingMember) addPrefix(prefix string) {
-	labtest.RunJSON(m.t, nil, "member", "install", m.getPath(""), m.certifyPrefixes("--prefix-file", m.getPath("prefixes.txt"), "--prefix", prefix))
+	labtest.RunJSON(m.t, nil, "member", "install", m.getPath(""),
+		m.certifyPrefixes("--prefix-file", m.getPath("prefixes.txt"), "--prefix", prefix))
 }
 
 // writeROAFile lists the member's own prefixes, and then lineCount results of formatLine.

@@ -21,10 +21,14 @@ const reflectedPrefixCount = 10_000
 // restart lasts, and one for longer.
 const reflectorScenario = `{"cycle_count": 100, "stop_when_idle": true, "events": [
 	{"id": "first", "at": 0.2, "type": "scheduled_rollover", "router": "origin"},
-	{"id": "short", "at": 0.2, "type": "crash", "node": "router:reflector1", "duration": 0.7, "disk": "intact", "after": {"event": "first", "phase": "signing_switched"}},
-	{"id": "second", "at": 0.2, "type": "scheduled_rollover", "router": "origin", "after": {"event": "first", "phase": "finished", "delay": 1}},
-	{"id": "downstream", "at": 0.2, "type": "scheduled_rollover", "router": "egress", "after": {"event": "first", "phase": "finished", "delay": 1}},
-	{"id": "long", "at": 0.2, "type": "crash", "node": "router:reflector2", "duration": 4, "disk": "intact", "after": {"event": "second", "phase": "signing_switched"}},
+	{"id": "short", "at": 0.2, "type": "crash", "node": "router:reflector1", "duration": 0.7, "disk": "intact",
+		"after": {"event": "first", "phase": "signing_switched"}},
+	{"id": "second", "at": 0.2, "type": "scheduled_rollover", "router": "origin",
+		"after": {"event": "first", "phase": "finished", "delay": 1}},
+	{"id": "downstream", "at": 0.2, "type": "scheduled_rollover", "router": "egress",
+		"after": {"event": "first", "phase": "finished", "delay": 1}},
+	{"id": "long", "at": 0.2, "type": "crash", "node": "router:reflector2", "duration": 4, "disk": "intact",
+		"after": {"event": "second", "phase": "signing_switched"}},
 	{"id": "churn", "at": 0, "type": "route_churn", "after": {"event": "second", "phase": "signing_switched"},
 	 "updates": [[0, "withdraw", "10.0.1.0/24", 64501, 0], [0.3, "announce", "10.0.1.0/24", 64501, 1]]}]}`
 
@@ -42,8 +46,9 @@ func checkReflectorsDuringRollovers(t *testing.T, formatFlag string) {
 	directory := t.TempDir()
 	for name, content := range map[string]string{
 		"as-rel.txt": "64500|64501|-1\n64502|64500|-1\n", "pfx2as.txt": origins.String(), "events.json": reflectorScenario,
-		"routers.csv": "name,asn,signing\nreflector1,64500,true\nreflector2,64500,true\ningress,64500,true\negress,64500,true\norigin,64501,true\nprovider,64502,true\n",
-		"links.csv":   "router_a,router_b\norigin,ingress\negress,provider\n",
+		"routers.csv": "name,asn,signing\nreflector1,64500,true\nreflector2,64500,true\ningress,64500,true\negress,64500,true\n" +
+			"origin,64501,true\nprovider,64502,true\n",
+		"links.csv": "router_a,router_b\norigin,ingress\negress,provider\n",
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}

@@ -34,7 +34,8 @@ func TestCommandsRefuseAnotherMembersServer(t *testing.T) {
 	})
 	listener := testutil.Must(tls.Listen("tcp", "127.0.0.1:0", credentials.NewServerConfig(true)))
 	go func() { _ = httpapi.Serve(t.Context(), listener, impostor, slog.New(slog.DiscardHandler)) }()
-	result := labtest.RunCommand(t, "schedule", "freeze", "--server", listener.Addr().String(), "--credentials", lab.GetOperatorDirectory(64502))
+	result := labtest.RunCommand(t, "schedule", "freeze", "--server", listener.Addr().String(), "--credentials",
+		lab.GetOperatorDirectory(64502))
 	require.Zero(t, requestCount.Load())
 	require.Equal(t, 1, result.ExitCode)
 	require.Contains(t, result.Stderr, "unexpected server identity pathseal://as64501/")

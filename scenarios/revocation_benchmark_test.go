@@ -29,7 +29,9 @@ func (m publishingMember) replaceROAsUntil(isDone *atomic.Bool, firstOctet, payl
 		assert.NoError(m.t, m.reloadConfig())
 		for isPublished := false; !isPublished && !isDone.Load(); time.Sleep(500 * time.Millisecond) {
 			hashes, _, _ := client.List(m.t.Context())
-			isPublished = slices.ContainsFunc(slices.Collect(maps.Keys(hashes)), func(uri string) bool { return strings.Contains(uri, "/as"+origin+"-") })
+			isPublished = slices.ContainsFunc(slices.Collect(maps.Keys(hashes)), func(uri string) bool {
+				return strings.Contains(uri, "/as"+origin+"-")
+			})
 		}
 	}
 	return setCount

@@ -73,7 +73,9 @@ func startStar(t *testing.T, isExtended bool, initArguments ...string) *starLab 
 
 // cutConnections cuts routers from their caches (inventory.KindRTR) or caches from the repository (inventory.KindRRDP).
 func (s *starLab) cutConnections(kind inventory.ConnectionKind, ids ...string) (heal func()) {
-	scope := map[inventory.ConnectionKind]string{inventory.KindRTR: scenario.ScopeCacheRouter, inventory.KindRRDP: scenario.ScopeRepository}[kind]
+	scope := map[inventory.ConnectionKind]string{
+		inventory.KindRTR: scenario.ScopeCacheRouter, inventory.KindRRDP: scenario.ScopeRepository,
+	}[kind]
 	endFault := s.recordFault(inventory.FaultRecord{Type: scenario.TypePartition, Scope: scope, Nodes: ids})
 	unblock := s.blockConnections(func(connection inventory.Connection) bool {
 		return connection.Kind == kind && slices.Contains(ids, connection.Source)
@@ -112,7 +114,9 @@ func (s *starLab) waitForRouter(name, description string, condition func(api.Rou
 func (s *starLab) waitForBest(expected api.BestCounts, names ...string) {
 	s.t.Helper()
 	for _, name := range names {
-		s.waitForRouter(name, fmt.Sprintf("best routes %+v", expected), func(status api.RouterStatus) bool { return status.Routes.Best == expected })
+		s.waitForRouter(name, fmt.Sprintf("best routes %+v", expected), func(status api.RouterStatus) bool {
+			return status.Routes.Best == expected
+		})
 	}
 }
 

@@ -43,7 +43,9 @@ func TestMemoryFollowsLiveRoutesWhileAttributeSizesVary(t *testing.T) {
 		ASN: peerASN, RouterID: netip.MustParseAddr("192.0.2.9"), Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
 	}))
 	t.Cleanup(speaker.Close)
-	testutil.Must(speaker.AddPeer(bgp.PeerConfig{Address: star.FindNode("router:c").ProtocolAddress, ASN: 64502, HoldTime: 90 * time.Second, ConnectRetry: time.Second}, sessions))
+	testutil.Must(speaker.AddPeer(bgp.PeerConfig{
+		Address: star.FindNode("router:c").ProtocolAddress, ASN: 64502, HoldTime: 90 * time.Second, ConnectRetry: time.Second,
+	}, sessions))
 	labtest.UpLab(t, star.Inventory)
 	readRSS := func() int64 {
 		var status struct {

@@ -29,7 +29,9 @@ func TestValidatorWithoutKeysRejectsWrongOriginsAndLeavesSignedRoutes(t *testing
 			star.watchRoutes("b", "c", "l")
 
 			heal := star.cutConnections(inventory.KindRTR, "router:b")
-			star.waitForRouter("b", "a view three cycles old", func(status api.RouterStatus) bool { return status.View.AgeSeconds > 3*starCycle.Seconds() })
+			star.waitForRouter("b", "a view three cycles old", func(status api.RouterStatus) bool {
+				return status.View.AgeSeconds > 3*starCycle.Seconds()
+			})
 			star.waitForBest(api.BestCounts{Stale: starPrefixCount}, "b")
 			heal()
 

@@ -129,7 +129,8 @@ func (u *Update) addTransitive(flags, code byte, value []byte) {
 // Malformed AS4 attributes are discarded (RFC 6793 sections 4.2.3 and 6).
 func (u *Update) mergeAS4Attributes(attributes []byte) {
 	aggregator := findAttribute(u.transitiveBuffer, attributeAggregator)
-	if as4Aggregator := findAttribute(attributes, attributeAS4Aggregator); aggregator != nil && len(as4Aggregator) == len(aggregator) && binary.BigEndian.Uint32(as4Aggregator) != 0 {
+	as4Aggregator := findAttribute(attributes, attributeAS4Aggregator)
+	if aggregator != nil && len(as4Aggregator) == len(aggregator) && binary.BigEndian.Uint32(as4Aggregator) != 0 {
 		if binary.BigEndian.Uint32(aggregator) != asTrans {
 			return
 		}

@@ -39,7 +39,8 @@ func TestMalformedInternalAttributeWithdrawsOnlyOnIBGP(t *testing.T) {
 }
 
 func TestOTCWithASZeroStillRestrictsTheRoute(t *testing.T) {
-	require.Equal(t, uint32(math.MaxUint32), parseHexUpdate(t, signedEncoding, hexMandatory+"c02304 00000000", hexNLRI).Attributes.OnlyToCustomer)
+	require.Equal(t, uint32(math.MaxUint32),
+		parseHexUpdate(t, signedEncoding, hexMandatory+"c02304 00000000", hexNLRI).Attributes.OnlyToCustomer)
 }
 
 func TestEveryFormOfLinkLocalNextHopIsForwarded(t *testing.T) {
@@ -71,7 +72,9 @@ func TestBGPsecPathAlwaysHasExtendedLength(t *testing.T) {
 }
 
 func TestLongAttributesNeedExtendedMessages(t *testing.T) {
-	attributes := Attributes{ASPath: buildASPath(64500), Transitive: appendAttribute(nil, flagsOptionalTransitive, attributeCommunities, make([]byte, 65000))}
+	attributes := Attributes{
+		ASPath: buildASPath(64500), Transitive: appendAttribute(nil, flagsOptionalTransitive, attributeCommunities, make([]byte, 65000)),
+	}
 	for family := range Family(FamilyCount) {
 		encoding := Encoding{FourByteASN: true}
 		expected := makePrefixes(family, 500)

@@ -81,7 +81,8 @@ func splitLimitedMessage(stream []byte, maxLength int) (Message, int, error) {
 		return Message{}, 0, newNotification(CodeHeader, subcodeBadType, "unknown message type %d", messageType).withData(byte(messageType))
 	}
 	if length < HeaderLength+minimum || length > HeaderLength+maximum {
-		return Message{}, 0, newNotification(CodeHeader, subcodeBadLength, "message of type %d has length %d", messageType, length).withData(byte(length>>8), byte(length))
+		return Message{}, 0, newNotification(CodeHeader, subcodeBadLength, "message of type %d has length %d", messageType, length).
+			withData(byte(length>>8), byte(length))
 	}
 	if len(stream) < length {
 		return Message{}, 0, nil

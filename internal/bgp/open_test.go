@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var fullOpen = openMessage{asn: 4200000000, holdTime: 90 * time.Second, routerID: makeRouterID(1), fourByteASN: true, capabilities: fullCapabilities}
+var fullOpen = openMessage{
+	asn: 4200000000, holdTime: 90 * time.Second, routerID: makeRouterID(1), fourByteASN: true, capabilities: fullCapabilities,
+}
 
 func TestOpenAgreesWithGoBGP(t *testing.T) {
 	reference, err := gobgp.ParseBGPMessage(fullOpen.appendMessage(nil))
@@ -27,7 +29,8 @@ func TestOpenAgreesWithGoBGP(t *testing.T) {
 			gobgp.NewOptionParameterCapability([]gobgp.ParameterCapabilityInterface{gobgp.NewCapMultiProtocol(gobgp.RF_IPv6_UC)}),
 			gobgp.NewOptionParameterCapability([]gobgp.ParameterCapabilityInterface{
 				gobgp.NewCapFourOctetASNumber(4200000000), gobgp.NewCapEnhancedRouteRefresh(),
-				gobgp.NewCapGracefulRestart(true, false, 300, []*gobgp.CapGracefulRestartTuple{gobgp.NewCapGracefulRestartTuple(gobgp.RF_IPv6_UC, true)}),
+				gobgp.NewCapGracefulRestart(true, false, 300,
+					[]*gobgp.CapGracefulRestartTuple{gobgp.NewCapGracefulRestartTuple(gobgp.RF_IPv6_UC, true)}),
 			}),
 		}),
 	} {
@@ -94,7 +97,8 @@ func FuzzSplitMessage(f *testing.F) {
 		if message.Type == TypeNotification {
 			// The encoder truncates the data of an extended message.
 			expected := AppendMessage(nil, TypeNotification, message.Body[:min(len(message.Body), maxBodyLength)])
-			if notification := parseNotification(message.Body); notification.Error() == "" || !bytes.Equal(notification.appendMessage(nil), expected) {
+			notification := parseNotification(message.Body)
+			if notification.Error() == "" || !bytes.Equal(notification.appendMessage(nil), expected) {
 				t.Fatalf("%v does not encode to its input", notification)
 			}
 		}

@@ -151,7 +151,8 @@ func makePrefixes(family Family, count int) []Prefix {
 func TestSessionDeliversLargeStreamInOrder(t *testing.T) {
 	t.Parallel()
 	sender, receiver := connectSessions(t, PeerConfig{HoldTime: 90 * time.Second})
-	if receiver.Remote != fullCapabilities || receiver.Encoding != (Encoding{FourByteASN: true, BGPsec: bothFamilies}) || receiver.RemoteID != makeRouterID(1) {
+	if receiver.Remote != fullCapabilities || receiver.Encoding != (Encoding{FourByteASN: true, BGPsec: bothFamilies}) ||
+		receiver.RemoteID != makeRouterID(1) {
 		t.Fatalf("negotiated %+v and %+v with %v", receiver.Remote, receiver.Encoding, receiver.RemoteID)
 	}
 	discardMessages(sender)
@@ -190,7 +191,9 @@ func TestConsumptionIsReportedOnlyAfterProcessing(t *testing.T) {
 
 	require.NoError(t, sender.Write(AppendEndOfRIB(nil, IPv4)))
 	requireBlocked(t, sender.WaitOutputConsumed)
-	testutil.WaitUntil(t, testTimeout, "the marker is sent", func() bool { return sender.UnacknowledgedMarkers() == 1 && receiver.getInputEnd() > 0 })
+	testutil.WaitUntil(t, testTimeout, "the marker is sent", func() bool {
+		return sender.UnacknowledgedMarkers() == 1 && receiver.getInputEnd() > 0
+	})
 	requireBlocked(t, receiver.WaitInputConsumed)
 	if messages, err := receiver.ReadMessages(); err != nil || len(messages) != 1 {
 		t.Fatalf("read %v, %v; expected one UPDATE", messages, err)

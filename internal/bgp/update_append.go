@@ -20,7 +20,8 @@ func AppendAnnouncements(dst []byte, encoding Encoding, attributes *Attributes, 
 	}
 	family := prefixes[0].Family
 	isSigned := attributes.BGPsecPath != nil
-	if isSigned && (len(prefixes) > 1 || len(attributes.BGPsecPath) > MaxMessageLength) || family == IPv4 && !nextHop.Is4() && !nextHop.Is4In6() {
+	if isSigned && (len(prefixes) > 1 || len(attributes.BGPsecPath) > MaxMessageLength) ||
+		family == IPv4 && !nextHop.Is4() && !nextHop.Is4In6() {
 		return dst, false
 	}
 	originalLength := len(dst)
@@ -61,7 +62,8 @@ func appendMultiprotocolUpdate(dst []byte, encoding Encoding, attributes *Attrib
 		limit -= len(dst) - start
 		dst = dst[:start]
 	}
-	dst = append(appendHeader(dst, TypeUpdate), 0, 0, 0, 0, flagOptional|flagExtendedLength, attributeMPReach, 0, 0, 0, family.AFI(), safiUnicast)
+	dst = append(appendHeader(dst, TypeUpdate), 0, 0, 0, 0, flagOptional|flagExtendedLength, attributeMPReach, 0, 0, 0,
+		family.AFI(), safiUnicast)
 	if address := nextHop.As16(); family == IPv4 {
 		dst = append(dst, 4, address[12], address[13], address[14], address[15], 0)
 	} else {

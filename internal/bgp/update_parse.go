@@ -151,12 +151,14 @@ func (p *updateParser) parseAttributes(update *Update, data []byte) error {
 				return newNotification(CodeUpdate, subcodeMalformedAttributeList, "multiprotocol attribute %d occurs twice", code)
 			}
 			if category != flagOptional || !update.parseMultiprotocol(code, value) {
-				return newNotification(CodeUpdate, subcodeOptionalAttribute, "multiprotocol attribute %d is malformed", code).withData(data[:len(data)-len(rest)]...)
+				return newNotification(CodeUpdate, subcodeOptionalAttribute, "multiprotocol attribute %d is malformed", code).
+					withData(data[:len(data)-len(rest)]...)
 			}
 		case isDuplicate:
 		case requiredFlags[code] == 0:
 			if flags&flagOptional == 0 {
-				return newNotification(CodeUpdate, subcodeUnrecognizedWellKnown, "unknown well-known attribute %d", code).withData(data[:len(data)-len(rest)]...)
+				return newNotification(CodeUpdate, subcodeUnrecognizedWellKnown, "unknown well-known attribute %d", code).
+					withData(data[:len(data)-len(rest)]...)
 			}
 			if flags&flagTransitive != 0 {
 				update.addTransitive(flags|flagPartial, code, value)

@@ -183,7 +183,10 @@ func TestAnnouncementsAndWithdrawalsAgreeWithGoBGP(t *testing.T) {
 		for index := range asns {
 			asns[index] = 1 + random.Uint32N(100_000)
 		}
-		expected := Attributes{Origin: uint8(random.IntN(3)), HasMED: true, MED: random.Uint32(), HasLocalPref: isInternal, ASPath: buildASPath(asns...), Transitive: transitive}
+		expected := Attributes{
+			Origin: uint8(random.IntN(3)), HasMED: true, MED: random.Uint32(),
+			HasLocalPref: isInternal, ASPath: buildASPath(asns...), Transitive: transitive,
+		}
 		prefixes := generatePrefixes(random, family)
 		stream, _ := AppendAnnouncements(nil, encoding, &expected, testNextHops[family], prefixes)
 		var actual []Prefix
@@ -235,7 +238,8 @@ func TestUnencodableAnnouncementLeavesBufferUnchanged(t *testing.T) {
 		"two signed prefixes": {Attributes{BGPsecPath: []byte{0}}, IPv4, makePrefixes(IPv4, 2)},
 		"IPv6 next hop":       {Attributes{}, IPv6, makePrefixes(IPv4, 1)},
 	} {
-		if actual, ok := AppendAnnouncements([]byte("x"), signedEncoding, &test.attributes, testNextHops[test.nextHop], test.prefixes); ok || string(actual) != "x" {
+		actual, ok := AppendAnnouncements([]byte("x"), signedEncoding, &test.attributes, testNextHops[test.nextHop], test.prefixes)
+		if ok || string(actual) != "x" {
 			t.Errorf("%s: returned %d bytes and %v", name, len(actual), ok)
 		}
 	}
@@ -267,7 +271,8 @@ func TestASPathHelpers(t *testing.T) {
 	path := AppendPrepended(nil, set, 64500, 300)
 	first, hasFirst := GetFirstASN(path)
 	_, hasOrigin := GetOriginASN(path)
-	if !isValidASPath(path) || ASPathLength(path) != 301 || !hasFirst || first != 64500 || hasOrigin || !ASPathContains(path, 8) || ASPathContains(path, 9) {
+	if !isValidASPath(path) || ASPathLength(path) != 301 || !hasFirst || first != 64500 || hasOrigin || !ASPathContains(path, 8) ||
+		ASPathContains(path, 9) {
 		t.Errorf("incorrect result for path %x", path)
 	}
 	if origin, ok := GetOriginASN(buildASPath(1, 2, 3)); !ok || origin != 3 {
@@ -282,7 +287,8 @@ func TestTransitiveAttributes(t *testing.T) {
 	forwarded, _ := AppendAnnouncements(nil, signedEncoding, &update.Attributes, testNextHops[IPv4], update.Announced[IPv4])
 	require.NoError(t, ParseUpdate(forwarded[HeaderLength:], signedEncoding, &update))
 	transitive := update.Attributes.Transitive
-	if actual, expected := GetCommunities(transitive), []string{"64500:1", "65535:65281", "0x0002fbf400000001"}; !slices.Equal(actual, expected) {
+	actual, expected := GetCommunities(transitive), []string{"64500:1", "65535:65281", "0x0002fbf400000001"}
+	if !slices.Equal(actual, expected) {
 		t.Errorf("communities are %v, expected %v", actual, expected)
 	}
 	if !bytes.HasSuffix(transitive, decodeHex(t, "e0c801 07")) {
@@ -320,7 +326,8 @@ func FuzzParseUpdate(f *testing.F) {
 		AppendAttributes(nil, Encoding{}, &expected.Attributes, netip.Addr{})
 		encoding.FourByteASN = true
 		for family, prefixes := range expected.Announced {
-			if stream, _ := AppendAnnouncements(nil, encoding, &expected.Attributes, expected.NextHop[family], prefixes[:min(1, len(prefixes))]); len(stream) > 0 {
+			stream, _ := AppendAnnouncements(nil, encoding, &expected.Attributes, expected.NextHop[family], prefixes[:min(1, len(prefixes))])
+			if len(stream) > 0 {
 				require.NoError(t, ParseUpdate(stream[HeaderLength:], encoding, &actual))
 				if len(expected.Attributes.ASPath)+len(actual.Attributes.ASPath) == 0 {
 					actual.Attributes.ASPath = expected.Attributes.ASPath

@@ -167,7 +167,8 @@ func (p *plan) writeNodes(authority *identity.Authority) error {
 	}
 	for _, node := range m.FilterNodes(func(node *inventory.Node) bool { return node.ASN == asn }) {
 		configPath := m.ResolvePath(node.ConfigFile)
-		if _, err := authority.IssueFiles(filepath.Join(filepath.Dir(configPath), tlsDirectoryName), node.Role, node.Name, node.Host); err != nil {
+		tlsDirectory := filepath.Join(filepath.Dir(configPath), tlsDirectoryName)
+		if _, err := authority.IssueFiles(tlsDirectory, node.Role, node.Name, node.Host); err != nil {
 			return err
 		}
 		settings := p.buildConfig(node)

@@ -63,7 +63,8 @@ func TestConsecutiveRolloversChangeNoRoute(t *testing.T) {
 			after := getStatus(t, directory)
 			countersBefore := before.Nodes.SumCounters()
 			countersAfter := after.Nodes.SumCounters()
-			if after.Best != before.Best || countersAfter.BestChanges != countersBefore.BestChanges || countersAfter.ResignsReceived == countersBefore.ResignsReceived {
+			if after.Best != before.Best || countersAfter.BestChanges != countersBefore.BestChanges ||
+				countersAfter.ResignsReceived == countersBefore.ResignsReceived {
 				t.Errorf("best routes and counters went from %+v %+v to %+v %+v", before.Best, countersBefore, after.Best, countersAfter)
 			}
 			if report := requireCleanAudit(t, 2, "lab", "audit", directory); len(report.Exemptions) > 0 {
@@ -154,7 +155,8 @@ func TestDemoPasses(t *testing.T) {
 	directory := t.TempDir()
 	t.Setenv("TMPDIR", directory)
 	report := requireCleanAudit(t, 2, "demo")
-	if report.Rollovers[0].Emergency == report.Rollovers[1].Emergency || len(report.Forgeries) != 1 || report.Forgeries[0].Outcome != "rejected" {
+	if report.Rollovers[0].Emergency == report.Rollovers[1].Emergency || len(report.Forgeries) != 1 ||
+		report.Forgeries[0].Outcome != "rejected" {
 		t.Errorf("the rollovers are %+v and the forgeries %+v", report.Rollovers, report.Forgeries)
 	}
 	expectEmptyDirectory(t, directory)

@@ -84,7 +84,9 @@ func TestUpRestartsKilledNodes(t *testing.T) {
 			require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
 		}
 	}
-	testutil.WaitUntil(t, testTimeout, "two nodes have exited", func() bool { return getStatus(t, m.Directory).ProcessCount == len(m.Nodes)-2 })
+	testutil.WaitUntil(t, testTimeout, "two nodes have exited", func() bool {
+		return getStatus(t, m.Directory).ProcessCount == len(m.Nodes)-2
+	})
 	var status lab.Status
 	labtest.RunJSON(t, &status, "lab", "up", m.Directory)
 	require.Equal(t, len(m.Nodes), status.ProcessCount)

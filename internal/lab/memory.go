@@ -62,7 +62,8 @@ func checkMemory(m *inventory.Inventory, nodes []*inventory.Node) error {
 	availableBytes, err := usage.ReadAvailableMemory()
 	if estimate := EstimateMemory(m, nodes); err == nil && estimate > availableBytes {
 		return fmt.Errorf("the %d processes of this host need an estimated %s of memory, but only %s is available: "+
-			"use fewer --prefixes or more --hosts, or override this check with --force", len(nodes), FormatBytes(estimate), FormatBytes(availableBytes))
+			"use fewer --prefixes or more --hosts, or override this check with --force", len(nodes), FormatBytes(estimate),
+			FormatBytes(availableBytes))
 	}
 	return err
 }

@@ -157,7 +157,8 @@ func (p *plan) addFederation() {
 			p.connectNodes(source, destination, inventory.KindRaft)
 		}
 	}
-	p.connectToRepository(p.addNode(0, &inventory.Node{ID: inventory.TrustAnchorID, Role: identity.RoleCA, Name: "ta"}), inventory.KindPublication)
+	p.connectToRepository(p.addNode(0, &inventory.Node{ID: inventory.TrustAnchorID, Role: identity.RoleCA, Name: "ta"}),
+		inventory.KindPublication)
 	for index := range backupCacheCount {
 		name := fmt.Sprintf("backup-%d", index)
 		node := p.addNode(index*(len(p.hosts)-1), &inventory.Node{ID: "cache:" + name, Role: identity.RoleCache, Name: name})
@@ -171,7 +172,9 @@ func (p *plan) addNetwork(hostIndex int, network topology.Network, routers []top
 	asn := network.ASN
 	asnText := strconv.FormatUint(uint64(network.ASN), 10)
 	backup := p.backups[len(m.Networks)%backupCacheCount]
-	m.Networks = append(m.Networks, inventory.Network{ASN: asn, PrefixFile: getNetworkFile(asn, "prefixes.txt"), PrefixCount: len(network.Prefixes)})
+	m.Networks = append(m.Networks, inventory.Network{
+		ASN: asn, PrefixFile: getNetworkFile(asn, "prefixes.txt"), PrefixCount: len(network.Prefixes),
+	})
 	var cache *inventory.Node
 	var authorities []*inventory.Node
 	addCA := func(name string, isStandby bool) {
@@ -187,7 +190,9 @@ func (p *plan) addNetwork(hostIndex int, network topology.Network, routers []top
 		p.connectToRepository(cache, inventory.KindRRDP)
 	}
 	for _, r := range routers {
-		node := p.addNode(hostIndex, &inventory.Node{ID: "router:" + r.Name, Role: identity.RoleRouter, Name: r.Name, ASN: asn, Signing: r.Signing})
+		node := p.addNode(hostIndex, &inventory.Node{
+			ID: "router:" + r.Name, Role: identity.RoleRouter, Name: r.Name, ASN: asn, Signing: r.Signing,
+		})
 		if r.Signing {
 			node.SignedRouteEstimate = p.signedRouteCounts[r.Name]
 			node.Caches = []string{cache.ID, backup.ID}

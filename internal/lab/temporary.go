@@ -12,7 +12,9 @@ import (
 
 // RunTemporary creates and starts a lab in a temporary directory, calls use, and stops the lab.
 // It keeps the directory, for its logs, only after a failure that is not an interruption.
-func RunTemporary(ctx context.Context, options InitOptions, upOptions UpOptions, reporter *progress.Reporter, use func(*inventory.Inventory) error) error {
+func RunTemporary(
+	ctx context.Context, options InitOptions, upOptions UpOptions, reporter *progress.Reporter, use func(*inventory.Inventory) error,
+) error {
 	directory, err := os.MkdirTemp("", "pathseal-lab-")
 	if err != nil {
 		return err

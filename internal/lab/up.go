@@ -139,7 +139,8 @@ func (i *Instance) startNodes(ctx context.Context) error {
 		return err
 	}
 	for _, group := range []startGroup{
-		{role: identity.RoleRepo}, {role: identity.RoleCA}, {role: identity.RoleCA, isStandby: true}, {role: identity.RoleCache}, {role: identity.RoleRouter},
+		{role: identity.RoleRepo}, {role: identity.RoleCA}, {role: identity.RoleCA, isStandby: true}, {role: identity.RoleCache},
+		{role: identity.RoleRouter},
 	} {
 		if err := i.startGroup(ctx, group); err != nil {
 			return err

@@ -24,7 +24,8 @@ func BenchmarkKeyReportCommand(b *testing.B) {
 		b.Run(format, func(b *testing.B) {
 			for b.Loop() {
 				// The exit code is 1 or 0 according to the verdict, so the output is checked instead.
-				output, _ := exec.CommandContext(b.Context(), binary, "key", "report", format, "--server", servers, "--credentials", credentials).Output()
+				command := exec.CommandContext(b.Context(), binary, "key", "report", format, "--server", servers, "--credentials", credentials)
+				output, _ := command.Output()
 				keyCount := bytes.Count(output, []byte("border-"))
 				require.Greater(b, keyCount, 85_000)
 				b.ReportMetric(float64(keyCount), "rows")

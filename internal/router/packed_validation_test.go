@@ -64,11 +64,13 @@ func TestForgedPackedRoutesAreNeverValid(t *testing.T) {
 		{"a hop lacks two bits", finishPath(origin.addHop(middleKey, makeBitmap(0, 6), upstreamASN)), api.ReceivedCounts{Valid: 6, Invalid: 2}},
 		{"bits added to a hop", widened, allInvalid},
 		{"a signed bit beyond the set", finishPath(origin.addHop(middleKey, makeBitmap(0, 9), upstreamASN)), allInvalid},
-		{"attestation of another set", genuine.replaceAttestation(1, attestSet(makeSet(8, 16), h.originKey, middleKey, h.upstreamKey), 1), allInvalid},
+		{"attestation of another set", genuine.replaceAttestation(1, attestSet(makeSet(8, 16), h.originKey, middleKey, h.upstreamKey), 1),
+			allInvalid},
 		{"attestation of another path", genuine.replaceAttestation(1, attestSet(set, otherKey, middleKey, h.upstreamKey), 1), allInvalid},
 		{"attestation of another hop", genuine.replaceAttestation(1, genuine, 2), allInvalid},
 		{"attestation for another target", finishPath(origin.addHop(middleKey, all, otherASN)), allInvalid},
-		{"attestation of another family", genuine.replaceAttestation(1, attestSet(ipv6Set, h.originKey, middleKey, h.upstreamKey), 1), allInvalid},
+		{"attestation of another family",
+			genuine.replaceAttestation(1, attestSet(ipv6Set, h.originKey, middleKey, h.upstreamKey), 1), allInvalid},
 		{"another pCount", prepended, allInvalid},
 		{"a BGPsec signature", bgpsecSigned, allInvalid},
 		{"collusion around an honest hop", finishPath(detour.replaceAttestation(0, genuine, 1)), allInvalid},
@@ -163,7 +165,8 @@ func TestRevocationHalfwayThroughPackedRolloverIsExact(t *testing.T) {
 	newKey := newTestKey(t, originASN)
 	upstream, downstream := h.startPackedFabric(newKey)
 	set := makeSet(0, 200)
-	upstream.sendAndWait(attestSet(set, h.originKey, h.upstreamKey).encode(true, 0), attestSet(makeSet(200, 230), h.upstreamKey).encode(true, 0),
+	upstream.sendAndWait(attestSet(set, h.originKey, h.upstreamKey).encode(true, 0),
+		attestSet(makeSet(200, 230), h.upstreamKey).encode(true, 0),
 		attestSet(set, newKey, h.upstreamKey).selectMembers(50, 120).encode(false, 2))
 	h.publish(newKey, h.upstreamKey, h.key)
 	require.Equal(t, api.ReceivedCounts{Valid: 70 + 30, Invalid: 130}, h.getReceived())
@@ -213,7 +216,9 @@ func TestUnknownSetCostsARequestAndNoRoute(t *testing.T) {
 	downstream.mutex.Lock()
 	clear(downstream.packedRoutes)
 	downstream.mutex.Unlock()
-	downstream.send(packed.AppendRequests(nil, []packed.Request{{Set: replacement.getHash(), Members: makeBitmap(5, 9)}, {Members: makeBitmap(0, 9)}}))
+	downstream.send(packed.AppendRequests(nil, []packed.Request{
+		{Set: replacement.getHash(), Members: makeBitmap(5, 9)}, {Members: makeBitmap(0, 9)},
+	}))
 	downstream.waitForPacked(4, h.upstreamKey, h.key)
 	route := h.getRoutes(5)[0]
 	require.Equal(t, model.FormatPacked, route.SignatureFormat)

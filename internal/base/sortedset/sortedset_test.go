@@ -17,7 +17,8 @@ func TestApplyInvertsDiff(t *testing.T) {
 		if err != nil || !slices.Equal(actual, after) {
 			t.Fatalf("Apply returned %v, %v; expected %v", actual, err, after)
 		}
-		if actual, expected := Union(before, after, cmp.Compare), New(slices.Concat(before, after), cmp.Compare); !slices.Equal(actual, expected) {
+		union := Union(before, after, cmp.Compare)
+		if actual, expected := union, New(slices.Concat(before, after), cmp.Compare); !slices.Equal(actual, expected) {
 			t.Fatalf("Union returned %v, expected %v", actual, expected)
 		}
 	})

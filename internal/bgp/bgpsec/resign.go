@@ -32,7 +32,9 @@ const (
 	flagContinued = 1 << 1
 )
 
-var errMalformedResign = &bgp.Notification{Code: bgp.CodeUpdate, Reason: "a compact re-sign message is truncated or has an invalid flag, family, prefix or hop count"}
+var errMalformedResign = &bgp.Notification{
+	Code: bgp.CodeUpdate, Reason: "a compact re-sign message is truncated or has an invalid flag, family, prefix or hop count",
+}
 
 // BaseTag identifies the unchanged hops of a re-signed route. It is the start of the most recent
 // unchanged signature, which covers all older hops, or zero if every hop changed.
@@ -58,7 +60,9 @@ type ResignEncoder struct {
 // AppendRoute appends a route whose changedCount most recent hops are new. continuesGroup means that
 // its family, hops and changedCount are those of the previous route. Until Finish, the caller
 // appends nothing else to dst. hints may have any length.
-func (e *ResignEncoder) AppendRoute(dst []byte, encoding bgp.Encoding, prefix bgp.Prefix, path Path, hints []p256.Hint, changedCount int, continuesGroup bool) []byte {
+func (e *ResignEncoder) AppendRoute(
+	dst []byte, encoding bgp.Encoding, prefix bgp.Prefix, path Path, hints []p256.Hint, changedCount int, continuesGroup bool,
+) []byte {
 	maxLength := resignHeaderLength + maxNLRILength + len(BaseTag{}) + changedCount*(skiLength+signatureLength)
 	var flags byte
 	if e.SendsHints {
@@ -156,7 +160,8 @@ func ParseResigns(body []byte, visit func(*Resign)) error {
 		route.ChangedCount = int(body[2])
 		route.StartsGroup = true
 		body = body[resignHeaderLength:]
-		if routeCount == 0 || route.ChangedCount == 0 || route.ChangedCount > route.HopCount || route.HopCount > MaxHops || len(body) < route.ChangedCount*skiLength {
+		if routeCount == 0 || route.ChangedCount == 0 || route.ChangedCount > route.HopCount || route.HopCount > MaxHops ||
+			len(body) < route.ChangedCount*skiLength {
 			return errMalformedResign
 		}
 		route.skis, body = body[:route.ChangedCount*skiLength], body[route.ChangedCount*skiLength:]

@@ -133,7 +133,8 @@ func TestMalformedResignsAreRefused(t *testing.T) {
 
 func FuzzParseResigns(f *testing.F) {
 	f.Add(buildResignBody([]byte{0, 2, 1, 0, 1}, 8, 10))
-	f.Add(slices.Concat([]byte{flagHints}, buildResignBody([]byte{1, 2, 2, 0, 1}, 72, 1, 2, 3, 4, 5, 6, 7, 8, 9)[1:], make([]byte, 2*hintLength)))
+	f.Add(slices.Concat([]byte{flagHints}, buildResignBody([]byte{1, 2, 2, 0, 1}, 72, 1, 2, 3, 4, 5, 6, 7, 8, 9)[1:],
+		make([]byte, 2*hintLength)))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if routes, err := collectResigns(body); err == nil {
 			checkResignRoundTrip(t, routes, bgp.Encoding{ExtendedMessages: true})

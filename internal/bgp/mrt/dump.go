@@ -90,7 +90,8 @@ func (e *entry) appendUpdate(dst []byte) ([]byte, error) {
 		attribute := attributes
 		var value cryptobyte.String
 		isExtended := attribute[0]&flagExtendedLength != 0
-		if !attributes.Skip(2) || isExtended && !attributes.ReadUint16LengthPrefixed(&value) || !isExtended && !attributes.ReadUint8LengthPrefixed(&value) {
+		if !attributes.Skip(2) || isExtended && !attributes.ReadUint16LengthPrefixed(&value) ||
+			!isExtended && !attributes.ReadUint8LengthPrefixed(&value) {
 			return dst, errAttributesSize
 		}
 		switch code := attribute[1]; code {

@@ -57,13 +57,16 @@ var formatCases = map[string]struct {
 		encodeRecord(12, 1, hexTableDumpRow, hexLongerPath+hexNextHop)), ipv4Route},
 	"TABLE_DUMP with a complete MP_REACH_NLRI": {encodeRecord(12, 2, "0000 0000"+hexIPv6Address+"20 01 00000000"+hexIPv6Address+"fbf4",
 		hexTwoBytePath+"800e1a 000201 10"+hexIPv6Address+"00 2020010db8"), ipv6Route},
-	"BGP4MP_ENTRY":                   {encodeRecord(16, 2, "fbf4 fbf5 0000 0001 c0000201 c0000202 0000 0001 00000000 000101 04c0000201 18c63364", hexTwoBytePath), ipv4Route},
+	"BGP4MP_ENTRY": {encodeRecord(16, 2,
+		"fbf4 fbf5 0000 0001 c0000201 c0000202 0000 0001 00000000 000101 04c0000201 18c63364", hexTwoBytePath), ipv4Route},
 	"IPv4 next hop in MP_REACH_NLRI": {encodeIPv4Record(2, hexPath+"800e05 04c0000201"), ipv4Route},
 	"RIB_IPV4_UNICAST_ADDPATH":       {encodeRecord(13, 8, "00000000 18c63364 0001"+hexPeerAndTime+"00000007", hexPath+hexNextHop), ipv4Route},
-	"RIB_IPV6_UNICAST_ADDPATH":       {encodeRecord(13, 10, "00000000 2020010db8 0001"+hexPeerAndTime+"00000007", hexPath+"800e11 10"+hexIPv6Address), ipv6Route},
-	"RIB_GENERIC":                    {encodeRecord(13, 6, "00000000 000101 18c63364 0001"+hexPeerAndTime, hexPath+hexNextHop), ipv4Route},
-	"RIB_GENERIC_ADDPATH":            {encodeRecord(13, 12, "00000000 000101 00000007 18c63364 0001"+hexPeerAndTime, hexPath+hexNextHop), ipv4Route},
-	"attributes above 4096 bytes":    {encodeIPv4Record(2, hexPath+hexNextHop+"d008"+addLength(4, strings.Repeat("fbf40001", 2000))), ipv4Route},
+	"RIB_IPV6_UNICAST_ADDPATH": {encodeRecord(13, 10, "00000000 2020010db8 0001"+hexPeerAndTime+"00000007",
+		hexPath+"800e11 10"+hexIPv6Address), ipv6Route},
+	"RIB_GENERIC": {encodeRecord(13, 6, "00000000 000101 18c63364 0001"+hexPeerAndTime, hexPath+hexNextHop), ipv4Route},
+	"RIB_GENERIC_ADDPATH": {encodeRecord(13, 12, "00000000 000101 00000007 18c63364 0001"+hexPeerAndTime, hexPath+hexNextHop),
+		ipv4Route},
+	"attributes above 4096 bytes": {encodeIPv4Record(2, hexPath+hexNextHop+"d008"+addLength(4, strings.Repeat("fbf40001", 2000))), ipv4Route},
 }
 
 func listRoutes(t *testing.T, dump *Dump) (routes []string) {
@@ -94,7 +97,8 @@ func TestUnusableEntriesAreCounted(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{ipv4Route}, listRoutes(t, dump))
 	require.Equal(t, map[string]int{
-		errNoAttributes.Error(): 2, errNoNextHop.Error(): 1, errOtherFamily.Error(): 1, "ORIGIN is missing": 1, "unknown well-known attribute 200": 1,
+		errNoAttributes.Error(): 2, errNoNextHop.Error(): 1, errOtherFamily.Error(): 1, "ORIGIN is missing": 1,
+		"unknown well-known attribute 200": 1,
 	}, dump.SkippedCounts)
 
 	_, err = ReadDump(bytes.NewReader(unusable))

@@ -88,7 +88,8 @@ func parseBGP4MPEntry(_ uint16, input cryptobyte.String) (route entry, ok bool) 
 	ok = input.Skip(asnsAndInterfaceSize) && input.ReadUint16(&peerAFI) && input.Skip(2*getAddressSize(peerAFI)+viewStatusAndTimeSize) &&
 		input.ReadUint16(&afi) && input.ReadUint8(&safi)
 	if ok && isSupportedFamily(afi, safi) {
-		ok = input.ReadUint8LengthPrefixed((*cryptobyte.String)(&route.nextHop)) && readPrefix(&input, afi, &route) && readAttributes(&input, &route)
+		ok = input.ReadUint8LengthPrefixed((*cryptobyte.String)(&route.nextHop)) && readPrefix(&input, afi, &route) &&
+			readAttributes(&input, &route)
 	}
 	return route, ok
 }

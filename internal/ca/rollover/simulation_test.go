@@ -64,7 +64,8 @@ func TestSimulation(t *testing.T) {
 	if err := group.Wait(); err != nil {
 		t.Fatal(err)
 	}
-	t.Logf("%d schedules, %d faults, %d takeovers; checked %d gated switches, %d gated revocations, %d acknowledged emergencies and %d quarantines",
+	t.Logf("%d schedules, %d faults, %d takeovers; checked %d gated switches, %d gated revocations, "+
+		"%d acknowledged emergencies and %d quarantines",
 		*scheduleCount, totals[countFaults].Load(), totals[countTakeovers].Load(), totals[countSwitches].Load(),
 		totals[countRevocations].Load(), totals[countEmergencies].Load(), totals[countQuarantines].Load())
 	t.Logf("checked %d switches with an unprotected router and %d complete drains",

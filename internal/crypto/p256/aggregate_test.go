@@ -46,7 +46,9 @@ func countValid(items []VerifyItem) int {
 
 func TestEquationHoldsForValidSignatures(t *testing.T) {
 	runOnEngines(t, func(t *testing.T, e engine) {
-		for _, counts := range [][2]int{{1, minAggregateLength + 1}, {3, minAggregateLength + 3}, {300, 600}, {9, 1001}, {2, maxAggregateLength}, {17, maxAggregateLength + 1}} {
+		for _, counts := range [][2]int{
+			{1, minAggregateLength + 1}, {3, minAggregateLength + 3}, {300, 600}, {9, 1001}, {2, maxAggregateLength}, {17, maxAggregateLength + 1},
+		} {
 			t.Run(fmt.Sprintf("%d keys, %d items", counts[0], counts[1]), func(t *testing.T) {
 				items := signWithKeys(newRandom(1), counts[0], counts[1])
 				require.False(t, requireSingleResults(t, e, items))
@@ -278,8 +280,10 @@ func TestConstructedSignaturesWithHints(t *testing.T) {
 			"u1*G = u2*Q":        {constructItem(ordinary, ordinary, big.NewInt(1)), true},
 			"digest = 0":         {recoverItem(ordinary, ordinary, new(big.Int), keepX), true},
 			"digest = 2^256 - 1": {recoverItem(ordinary, ordinary, new(big.Int).SetBytes(slices.Repeat([]byte{255}, 32)), keepX), true},
-			"x = r + n":          {recoverItem(bigOrder, ordinary, ordinary, func(x *big.Int) *big.Int { return new(big.Int).Sub(x, bigOrder) }), true},
-			"y = 1":              {smallY, true},
+			"x = r + n": {recoverItem(bigOrder, ordinary, ordinary, func(x *big.Int) *big.Int {
+				return new(big.Int).Sub(x, bigOrder)
+			}), true},
+			"y = 1": {smallY, true},
 		} {
 			require.Equal(t, c.isValid, verifyWithStandardLibrary(&c.item), name)
 			require.True(t, liftR(&c.item) || name == "x = r + n", name)

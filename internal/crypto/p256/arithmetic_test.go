@@ -82,7 +82,9 @@ func checkBackendArithmetic[E any](t *testing.T, b *backend[E]) {
 				a := convertToBig(inputs[2][lane])
 				c := convertToBig(inputs[3][lane])
 				sub := func(x, y *big.Int) *big.Int { return new(big.Int).Sub(x, y) }
-				expected := []*big.Int{mul(x, y), mul(y, y), new(big.Int).Add(x, x), sub(y, x), sub(mul(x, y), a), sub(sub(sub(mul(y, y), c), x), x)}[operation]
+				expected := []*big.Int{
+					mul(x, y), mul(y, y), new(big.Int).Add(x, x), sub(y, x), sub(mul(x, y), a), sub(sub(sub(mul(y, y), c), x), x),
+				}[operation]
 				if actual != convertToWords(expected.Mod(expected, bigPrime)) {
 					t.Fatalf("operation %d on %x, %x, %x, %x = %x, expected %x", operation, x, y, a, c, convertToBig(actual), expected)
 				}

@@ -90,7 +90,8 @@ func BenchmarkSign(b *testing.B) {
 func BenchmarkTiers(b *testing.B) {
 	for keyTier := range tiers {
 		for generatorTier := max(keyTier, 4); generatorTier < tierCount; generatorTier++ {
-			b.Run(fmt.Sprintf("key=%dKiB/generator=%dKiB", tiers[keyTier].countBytes()>>10, tiers[generatorTier].countBytes()>>10), func(b *testing.B) {
+			name := fmt.Sprintf("key=%dKiB/generator=%dKiB", tiers[keyTier].countBytes()>>10, tiers[generatorTier].countBytes()>>10)
+			b.Run(name, func(b *testing.B) {
 				benchmarkVerify(b, getEngines()[0], generatorTier, keyTier, 256)
 			})
 		}

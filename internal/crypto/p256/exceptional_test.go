@@ -31,7 +31,9 @@ func constructItem(u1, u2, d *big.Int) VerifyItem {
 	}
 	s := divideScalars(r, u2)
 	digest := new(big.Int)
-	return VerifyItem{Key: newKeyPair(d).public, Digest: convertToBytes(digest.Mul(u1, s).Mod(digest, bigOrder)), Signature: makeSignature(r, s)}
+	return VerifyItem{
+		Key: newKeyPair(d).public, Digest: convertToBytes(digest.Mul(u1, s).Mod(digest, bigOrder)), Signature: makeSignature(r, s),
+	}
 }
 
 // fixtureTier has 32 windows of 8 bits. A sum has 32 rows of G, then 32 of Q.
@@ -219,7 +221,9 @@ func recoverItem(minX, s, digest *big.Int, computeR func(x *big.Int) *big.Int) V
 		x1, y1 := curve.ScalarMult(x, y, divideScalars(s, r).Bytes())
 		x2, y2 := curve.ScalarBaseMult(divideScalars(new(big.Int).Neg(digest), r).Bytes())
 		x, y = curve.Add(x1, y1, x2, y2)
-		return VerifyItem{Key: requireValue(NewPublicKey(elliptic.Marshal(curve, x, y))), Digest: convertToBytes(digest), Signature: makeSignature(r, s)}
+		return VerifyItem{
+			Key: requireValue(NewPublicKey(elliptic.Marshal(curve, x, y))), Digest: convertToBytes(digest), Signature: makeSignature(r, s),
+		}
 	}
 }
 

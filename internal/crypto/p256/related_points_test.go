@@ -80,7 +80,9 @@ func TestExceptionalLaneDecidesNoOtherLaneOfASmallBatch(t *testing.T) {
 	scalar := generateScalar(random)
 	one := big.NewInt(1)
 	// In the first item u1*G equals u2*Q, and in the second their sum is the point at infinity.
-	for invalidCount, exceptional := range []VerifyItem{constructItem(scalar, scalar, one), constructItem(new(big.Int).Sub(bigOrder, scalar), scalar, one)} {
+	for invalidCount, exceptional := range []VerifyItem{
+		constructItem(scalar, scalar, one), constructItem(new(big.Int).Sub(bigOrder, scalar), scalar, one),
+	} {
 		for otherCount := 1; otherCount <= 8; otherCount++ {
 			others := signWithKeys(random, 1, otherCount)
 			shiftResult(&others[0], 1)

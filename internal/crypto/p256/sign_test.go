@@ -33,10 +33,12 @@ func newNonceSigner(e engine) nonceSigner {
 func TestSignMatchesRFC6979Vector(t *testing.T) {
 	d, _ := new(big.Int).SetString("C9AFA9D845BA75166B5C215767B1D6934E50C3DB36E89B127B8A622B120F6721", 16)
 	k, _ := new(big.Int).SetString("A6E3C57DD01ABE90086538398355DD4C3B17AA873382B0F24D6129493D8AAD60", 16)
-	const expected = "EFD48B2AACB6A8FD1140DD9CD45E81D69D2C877B56AAF991C34D0EA84EAF3716F7CB1C942D657C41D436C7A1B6E29F65F3E900DBB9AFF4064DC4AB2F843ACDA8"
+	const expected = "EFD48B2AACB6A8FD1140DD9CD45E81D69D2C877B56AAF991C34D0EA84EAF3716" +
+		"F7CB1C942D657C41D436C7A1B6E29F65F3E900DBB9AFF4064DC4AB2F843ACDA8"
 	runOnEngines(t, func(t *testing.T, e engine) {
 		signatures := make([]Signature, 1)
-		newNonceSigner(e)(newKeyPair(d).private, [][32]byte{sha256.Sum256([]byte("sample"))}, slices.Repeat([]words{convertToWords(k)}, 8), signatures)
+		newNonceSigner(e)(newKeyPair(d).private, [][32]byte{sha256.Sum256([]byte("sample"))},
+			slices.Repeat([]words{convertToWords(k)}, 8), signatures)
 		if actual := fmt.Sprintf("%X", signatures[0]); actual != expected {
 			t.Errorf("signature = %s, expected %s", actual, expected)
 		}
@@ -71,7 +73,8 @@ func TestSignWithBoundaryValues(t *testing.T) {
 		}
 		for _, nonce := range []words{{}, groupOrder.value, fieldPrime.value} {
 			signatures := make([]Signature, 8)
-			if sign(newKeyPair(big.NewInt(5)).private, make([][32]byte, 8), append(scalars[:7:7], nonce), signatures) || signatures[0] != (Signature{}) {
+			if sign(newKeyPair(big.NewInt(5)).private, make([][32]byte, 8), append(scalars[:7:7], nonce), signatures) ||
+				signatures[0] != (Signature{}) {
 				t.Errorf("signed with the out-of-range nonce %x", nonce)
 			}
 		}
@@ -82,7 +85,8 @@ func TestNoncesDependOnKeyDigestAndEntropy(t *testing.T) {
 	seen := map[words]bool{}
 	for inputs := range byte(16) {
 		nonces := make([]words, 8)
-		newKeyPair(big.NewInt(1+int64(inputs&1))).private.deriveNonces(nonces, &[32]byte{31: inputs & 2}, [][32]byte{{0: inputs & 4}, {31: inputs & 8}})
+		newKeyPair(big.NewInt(1+int64(inputs&1))).private.deriveNonces(nonces, &[32]byte{31: inputs & 2},
+			[][32]byte{{0: inputs & 4}, {31: inputs & 8}})
 		for _, nonce := range nonces {
 			seen[nonce] = true
 		}
@@ -223,7 +227,8 @@ func checkScratchIsErased[E comparable](t *testing.T, b *backend[E]) {
 	for _, count := range []int{2, 64, maxChunkLength + 1, 9} {
 		key.signItems(b, newRandom(2), count)
 		w := b.acquireWorkspace()
-		if hasNonZeroValue(w.elements.buffer) || hasNonZeroValue(w.values.buffer) || hasNonZeroValue(w.references.buffer) || hasNonZeroValue(w.recodeInputs) {
+		if hasNonZeroValue(w.elements.buffer) || hasNonZeroValue(w.values.buffer) || hasNonZeroValue(w.references.buffer) ||
+			hasNonZeroValue(w.recodeInputs) {
 			t.Errorf("scratch memory is not zero after a batch of %d", count)
 		}
 		w.release()

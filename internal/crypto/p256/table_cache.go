@@ -53,7 +53,8 @@ func computeUtility(tier int, useCount int64) float64 {
 		return 2 * (l.countDigits() + (l.passCount-1)*l.windowBits) // XYZZ costs twice as much.
 	}
 	current, previous := tiers[tier].tableLayout, tiers[tier-1].tableLayout
-	return float64(useCount) * float64(countOperations(previous)-countOperations(current)) / float64(current.countBytes()-previous.countBytes())
+	savedOperations := countOperations(previous) - countOperations(current)
+	return float64(useCount) * float64(savedOperations) / float64(current.countBytes()-previous.countBytes())
 }
 
 // A cachedPoint is a public key or the generator, with its current table.

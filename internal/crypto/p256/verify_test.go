@@ -90,7 +90,8 @@ func TestNewPublicKeyRejectsInvalidPoints(t *testing.T) {
 		"compressed": slices.Concat([]byte{2}, valid[1:33]),
 		"(0, 0)":     slices.Concat([]byte{4}, make([]byte, 64)),
 		"off curve":  slices.Concat(valid[:64], []byte{valid[64] ^ 1}),
-		"x = p":      slices.Concat([]byte{4}, bigPrime.Bytes(), requireValue(hex.DecodeString("66485c780e2f83d72433bd5d84a06bb6541c2af31dae871728bf856a174f93f4"))),
+		"x = p": slices.Concat([]byte{4}, bigPrime.Bytes(),
+			requireValue(hex.DecodeString("66485c780e2f83d72433bd5d84a06bb6541c2af31dae871728bf856a174f93f4"))),
 	} {
 		if _, err := NewPublicKey(encoded); err == nil {
 			t.Errorf("%s: no error", name)

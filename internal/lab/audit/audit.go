@@ -195,7 +195,9 @@ func mergeFindings(parts []*checker.Findings) *checker.Findings {
 }
 
 // mapConcurrently applies transform to each input, at most limit at a time, and stops at the first error.
-func mapConcurrently[Input, Output any](ctx context.Context, inputs []Input, limit int, transform func(context.Context, Input) (Output, error)) ([]Output, error) {
+func mapConcurrently[Input, Output any](
+	ctx context.Context, inputs []Input, limit int, transform func(context.Context, Input) (Output, error),
+) ([]Output, error) {
 	outputs := make([]Output, len(inputs))
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(max(limit, 1))

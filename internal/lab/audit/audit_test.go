@@ -43,7 +43,8 @@ func TestAuditOfLabOnTwoHosts(t *testing.T) {
 	runAudit := func(expectedExitCode int) (report audit.Report) {
 		t.Helper()
 		result := labtest.RunCommand(t, "lab", "audit", m.Directory, "--all-signatures", "--json")
-		if err := json.Unmarshal([]byte(result.Stdout), &report); err != nil || result.ExitCode != expectedExitCode || report.Passed != (expectedExitCode == 0) {
+		err := json.Unmarshal([]byte(result.Stdout), &report)
+		if err != nil || result.ExitCode != expectedExitCode || report.Passed != (expectedExitCode == 0) {
 			t.Fatalf("expected exit code %d and a report (%v): %+v", expectedExitCode, err, result)
 		}
 		return report
@@ -56,7 +57,8 @@ func TestAuditOfLabOnTwoHosts(t *testing.T) {
 			t.Errorf("%s was not checked", promise)
 		}
 	}
-	if signatures := report.Signatures; len(report.Rollovers) != 1 || signatures.VerifiedCount == 0 || signatures.VerifiedCount != signatures.RecordedCount {
+	signatures := report.Signatures
+	if len(report.Rollovers) != 1 || signatures.VerifiedCount == 0 || signatures.VerifiedCount != signatures.RecordedCount {
 		t.Errorf("expected one rollover and every signature verified: %+v", report)
 	}
 
@@ -81,7 +83,8 @@ func TestAuditDetectsLostRevocationBesideRecordedFault(t *testing.T) {
 	}
 	defer func() { _ = log.Close() }()
 	if err := json.NewEncoder(log).Encode(api.KeyEvent{
-		Version: api.KeyEventVersion, Time: time.Now(), Type: api.EventRevocationAcknowledged, KeyID: model.KeyID{ASN: 64500, SKI: model.SKI{1}}, CertificateSerial: "1",
+		Version: api.KeyEventVersion, Time: time.Now(), Type: api.EventRevocationAcknowledged, KeyID: model.KeyID{ASN: 64500, SKI: model.SKI{1}},
+		CertificateSerial: "1",
 	}); err != nil {
 		t.Fatal(err)
 	}

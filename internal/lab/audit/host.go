@@ -114,7 +114,9 @@ func (h *localHost) collectEvidence(ctx context.Context) (*checker.Evidence, err
 		if node.EventLog == "" {
 			continue
 		}
-		events, err := inventory.ReadLines(h.inventory.ResolvePath(node.EventLog), api.KeyEventVersion, func(event *api.KeyEvent) int { return event.Version })
+		events, err := inventory.ReadLines(h.inventory.ResolvePath(node.EventLog), api.KeyEventVersion, func(event *api.KeyEvent) int {
+			return event.Version
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -147,10 +149,11 @@ func (h *localHost) scanLogs(ctx context.Context, request *checkRequest) (*check
 		return nil, err
 	}
 	// With clock skew, a change at a peer can have a later time than its effect.
-	scanned, err := readLogs(ctx, h, request.getCutoffTime().Add(flushDelay), func(router *inventory.Node) (func(*transition.Record), func(time.Time) checker.Activity) {
-		scanner := checker.NewScanner(history, router)
-		return scanner.AddRecord, scanner.FinishScan
-	})
+	scanned, err := readLogs(ctx, h, request.getCutoffTime().Add(flushDelay),
+		func(router *inventory.Node) (func(*transition.Record), func(time.Time) checker.Activity) {
+			scanner := checker.NewScanner(history, router)
+			return scanner.AddRecord, scanner.FinishScan
+		})
 	activities := checker.Activities{}
 	for index, activity := range scanned {
 		activities[h.routers[index].Name] = activity
@@ -164,10 +167,11 @@ func (h *localHost) evaluateLogs(ctx context.Context, request *checkRequest) (*c
 		return nil, err
 	}
 	verifier := h.getVerifier(request)
-	parts, err := readLogs(ctx, h, request.getCutoffTime(), func(router *inventory.Node) (func(*transition.Record), func(time.Time) *checker.Findings) {
-		routerChecker := checker.NewRouterChecker(history, request.Activities, router, verifier)
-		return routerChecker.AddRecord, routerChecker.FinishLog
-	})
+	parts, err := readLogs(ctx, h, request.getCutoffTime(),
+		func(router *inventory.Node) (func(*transition.Record), func(time.Time) *checker.Findings) {
+			routerChecker := checker.NewRouterChecker(history, request.Activities, router, verifier)
+			return routerChecker.AddRecord, routerChecker.FinishLog
+		})
 	return mergeFindings(parts), err
 }
 

@@ -36,7 +36,9 @@ func RegisterRoutes(mux *httpapi.Mux, m *inventory.Inventory, localNodes []*inve
 	httpapi.HandleQuery(mux, "POST "+pathTables, rule, newCheckHandler(newHost, (*localHost).evaluateTables))
 }
 
-func newCheckHandler[Output any](newHost func() *localHost, method func(*localHost, context.Context, *checkRequest) (*Output, error)) func(*http.Request) (*Output, error) {
+func newCheckHandler[Output any](
+	newHost func() *localHost, method func(*localHost, context.Context, *checkRequest) (*Output, error),
+) func(*http.Request) (*Output, error) {
 	return func(request *http.Request) (*Output, error) {
 		var input checkRequest
 		if err := httpapi.ReadJSON(request, maxRequestBytes, &input); err != nil {

@@ -54,7 +54,7 @@ func readTransitionLog(path string, until time.Time, consume func(*transition.Re
 
 // fetchStatuses returns what those of nodes that answer in time show their operators.
 func fetchStatuses(ctx context.Context, m *inventory.Inventory, nodes []*inventory.Node) ([]inventory.StatusRecord, error) {
-	statuses, err := mapConcurrently(ctx, nodes, len(nodes), func(ctx context.Context, node *inventory.Node) ([]inventory.StatusRecord, error) {
+	fetchStatus := func(ctx context.Context, node *inventory.Node) ([]inventory.StatusRecord, error) {
 		if !node.HasAuditedStatus() {
 			return nil, nil
 		}
@@ -65,7 +65,8 @@ func fetchStatuses(ctx context.Context, m *inventory.Inventory, nodes []*invento
 			return nil, nil //nolint:nilerr // The table dump reports a router that should have answered.
 		}
 		return []inventory.StatusRecord{status}, nil
-	})
+	}
+	statuses, err := mapConcurrently(ctx, nodes, len(nodes), fetchStatus)
 	return slices.Concat(statuses...), err
 }
 
@@ -76,7 +77,9 @@ func readReplicas(ctx context.Context, m *inventory.Inventory, history *checker.
 		return nil, err
 	}
 	now := time.Now()
-	replicas := slices.DeleteFunc(m.ListNodes(identity.RoleRepo), func(replica *inventory.Node) bool { return !history.ReachedQuorum(replica.ID, now, now) })
+	replicas := slices.DeleteFunc(m.ListNodes(identity.RoleRepo), func(replica *inventory.Node) bool {
+		return !history.ReachedQuorum(replica.ID, now, now)
+	})
 	return mapConcurrently(ctx, replicas, len(replicas), func(ctx context.Context, replica *inventory.Node) (*checker.ReplicaContent, error) {
 		client := rrdp.NewClient(credentials, []string{replica.APIAddress}, replicaTimeout)
 		defer client.Close()

@@ -60,7 +60,9 @@ type Announcement struct {
 
 // NewAnnouncement converts a route that a router in AS targetASN holds.
 func NewAnnouncement(prefix netip.Prefix, route api.Route, targetASN uint32) *Announcement {
-	a := &Announcement{Prefix: bgp.PrefixFrom(prefix), IsSigned: true, TargetASN: targetASN, NextHop: route.NextHop, LocalPref: route.LocalPref}
+	a := &Announcement{
+		Prefix: bgp.PrefixFrom(prefix), IsSigned: true, TargetASN: targetASN, NextHop: route.NextHop, LocalPref: route.LocalPref,
+	}
 	a.Path.Signatures = make([]p256.Signature, len(route.Hops))
 	for index, hop := range route.Hops {
 		a.Path.Hops = append(a.Path.Hops, bgpsec.Hop{ASN: hop.ASN, PCount: uint8(hop.Count), SKI: hop.SKI})

@@ -109,7 +109,8 @@ func (m *fabricModel) addRoutes(classIndex int, isLengthFirst bool) {
 		for _, a := range network.adjacencies {
 			offered := a.extendRoute(route)
 			best := routes[a.receiver]
-			if offered.preference != preferenceUnreachable && offered.preference == best.preference && (!isLengthFirst || offered.length == best.length) {
+			if offered.preference != preferenceUnreachable && offered.preference == best.preference &&
+				(!isLengthFirst || offered.length == best.length) {
 				a.eligible.add(classIndex)
 			}
 		}

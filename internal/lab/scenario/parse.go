@@ -68,7 +68,8 @@ func (d *fileDecoder) decodeValue(text []byte, target any) error {
 		if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
 			line += countNewlines(text[:max(min(int(syntax.Offset), len(text))-1, 0)])
 		} else if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-			err = fmt.Errorf("field %q is a JSON %s: expected %s", strings.TrimPrefix(mismatch.Field, "Scenario."), mismatch.Value, mismatch.Type.Kind())
+			err = fmt.Errorf("field %q is a JSON %s: expected %s",
+				strings.TrimPrefix(mismatch.Field, "Scenario."), mismatch.Value, mismatch.Type.Kind())
 		}
 		return &config.InputError{File: d.path, Line: line, Err: err}
 	}

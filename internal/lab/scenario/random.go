@@ -123,7 +123,8 @@ func (g *generator) drawFault(rollovers []Event) Event {
 		router := g.lab.FindNode("router:" + rollover.Router)
 		node = drawElement(g, node, node, router, g.lab.FindNode(fmt.Sprintf("ca:%d", router.ASN)))
 	}
-	switch event.Type = drawElement(g, TypeCrash, TypeCrash, TypeCrash, TypePause, TypePartition, TypePartition, TypeCacheStaleness, TypeForgedUpdate); event.Type {
+	event.Type = drawElement(g, TypeCrash, TypeCrash, TypeCrash, TypePause, TypePartition, TypePartition, TypeCacheStaleness, TypeForgedUpdate)
+	switch event.Type {
 	case TypeCrash:
 		event.Node = node.ID
 		event.Disk = g.drawDisk(node)

@@ -20,7 +20,8 @@ const replicaPollInterval = 500 * time.Millisecond
 func (r *runner) mayLoseMajority(replicas []*inventory.Node) bool {
 	lostCount := 0
 	for _, replica := range replicas {
-		if slices.ContainsFunc(r.events, func(e *eventRun) bool { return e.Node == replica.ID && (e.Disk == DiskWiped || e.Disk == DiskRestored) }) {
+		losesDisk := func(e *eventRun) bool { return e.Node == replica.ID && (e.Disk == DiskWiped || e.Disk == DiskRestored) }
+		if slices.ContainsFunc(r.events, losesDisk) {
 			lostCount++
 		}
 	}

@@ -17,7 +17,9 @@ import (
 // lab. Every error is a config.InputError.
 func (s *Scenario) Validate() error {
 	if s.CycleCount == 0 || checkTime("cycle_count", s.CycleCount) != nil {
-		return &config.InputError{File: s.file, Err: fmt.Errorf("cycle_count is %v: expected above 0 and at most %d", s.CycleCount, MaxCycleCount)}
+		return &config.InputError{
+			File: s.file, Err: fmt.Errorf("cycle_count is %v: expected above 0 and at most %d", s.CycleCount, MaxCycleCount),
+		}
 	}
 	for _, prepending := range s.Prepending {
 		if err := checkPrependCount(prepending.PrependCount); err != nil {
@@ -64,7 +66,8 @@ func (e *Event) validateFields() error {
 		return checkPresent("router", e.Router != "")
 	case TypeRouteChurn:
 		for index, update := range e.Updates {
-			if err := cmp.Or(checkTime("time", update.Time), policy.ValidatePrefix(update.Prefix), checkPrependCount(update.PrependCount)); err != nil {
+			err := cmp.Or(checkTime("time", update.Time), policy.ValidatePrefix(update.Prefix), checkPrependCount(update.PrependCount))
+			if err != nil {
 				return fmt.Errorf("update %d: %w", index+1, err)
 			}
 		}

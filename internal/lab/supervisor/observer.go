@@ -30,7 +30,8 @@ type Observer struct {
 
 // SetObserver replaces the observer in the configuration of router and reloads it. A nil observer removes it.
 func (c *Client) SetObserver(ctx context.Context, router *inventory.Node, observer *Observer) error {
-	if err := c.sendRequest(ctx, router.SupervisorIndex, pathObserver, operation{Nodes: []string{router.ID}, Observer: observer}, nil); err != nil {
+	err := c.sendRequest(ctx, router.SupervisorIndex, pathObserver, operation{Nodes: []string{router.ID}, Observer: observer}, nil)
+	if err != nil {
 		return err
 	}
 	return c.inventory.Post(ctx, router, api.PathReload, nil, nil)

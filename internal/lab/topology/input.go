@@ -195,7 +195,8 @@ func (l *loader) addLink(_ int, names []string) error {
 	relationship, isRelated := l.relationships[sortPair(first.ASN, second.ASN)]
 	switch pair := sortPair(first.Name, second.Name); {
 	case first.ASN == second.ASN:
-		return fmt.Errorf("routers %q and %q are both in AS%d: list only eBGP sessions, because iBGP is a full mesh", first.Name, second.Name, first.ASN)
+		return fmt.Errorf("routers %q and %q are both in AS%d: list only eBGP sessions, because iBGP is a full mesh",
+			first.Name, second.Name, first.ASN)
 	case !isRelated:
 		return fmt.Errorf("AS%d (%s) and AS%d (%s) have no relationship in %s", first.ASN, first.Name, second.ASN, second.Name, relationshipsFile)
 	case !l.links[pair]:

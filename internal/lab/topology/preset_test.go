@@ -79,7 +79,8 @@ func TestShapeDependsOnlyOnTheSeed(t *testing.T) {
 	if !reflect.DeepEqual(first, generateTopology(t, "small", 7, 100)) {
 		t.Error("equal arguments gave different topologies")
 	}
-	if larger := generateTopology(t, "small", 7, 900); !slices.Equal(first.Links, larger.Links) || !slices.Equal(first.Routers, larger.Routers) {
+	larger := generateTopology(t, "small", 7, 900)
+	if !slices.Equal(first.Links, larger.Links) || !slices.Equal(first.Routers, larger.Routers) {
 		t.Error("the prefix count changed the routers or links")
 	}
 	if slices.Equal(first.Links, generateTopology(t, "small", 8, 100).Links) {

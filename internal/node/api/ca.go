@@ -10,7 +10,7 @@ import (
 const (
 	PathRollovers  = "/v1/rollovers"    // GET []RolloverStatus; POST RolloverRequest returns Rollover; GET /ID returns Rollover
 	PathKeys       = "/v1/keys"         // GET []Key
-	PathKeyRevoke  = "/v1/keys/revoke"  // POST KeyRevocation returns Key once the repository has acknowledged; the trust anchor revokes any member's key
+	PathKeyRevoke  = "/v1/keys/revoke"  // POST KeyRevocation returns Key after the repository's commit; the trust anchor revokes any key
 	PathHistory    = "/v1/history"      // GET []KeyEvent
 	PathFreeze     = "/v1/freeze"       // GET Freeze; POST Freeze returns Freeze
 	PathKeyHistory = "/v1/keys/history" // GET KeyHistory; ?router=NAME selects a router, ?limit=N the latest N keys and rollovers

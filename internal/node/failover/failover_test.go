@@ -47,7 +47,8 @@ func TestCallHedgesAndPrefersLastSuccessfulReplica(t *testing.T) {
 				startedAt := time.Now()
 				actual, err := Call(t.Context(), group, 0, simulateReplica)
 				if elapsed := time.Since(startedAt); actual != test.expected || (err != nil) != (actual == "") || elapsed != expectedDuration {
-					t.Errorf("%s: result is %q with error %v after %s, expected %q after %s", test.addresses, actual, err, elapsed, test.expected, expectedDuration)
+					t.Errorf("%s: result is %q with error %v after %s, expected %q after %s",
+						test.addresses, actual, err, elapsed, test.expected, expectedDuration)
 				}
 			}
 		})

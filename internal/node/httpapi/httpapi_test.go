@@ -57,7 +57,8 @@ func TestRulesAuthorizeCallers(t *testing.T) {
 		mux, address := startServer(t, federation.IssueCredentials(test.serverASN, identity.RoleCA, "server"))
 		HandleQuery(mux, "GET /caller", test.rule, func(request *http.Request) (identity.Identity, error) { return GetCaller(request), nil })
 		for index, client := range clients {
-			if err := client.Get(t.Context(), address+"/caller", nil); GetStatus(err) != test.expected[index] || test.expected[index] == 0 && err != nil {
+			err := client.Get(t.Context(), address+"/caller", nil)
+			if GetStatus(err) != test.expected[index] || test.expected[index] == 0 && err != nil {
 				t.Errorf("%s, client %d: error = %v, expected status %d", name, index, err, test.expected[index])
 			}
 			client.Close()
@@ -81,7 +82,8 @@ func TestJSONHandlerReportsBadInput(t *testing.T) {
 		t.Errorf("result = %d, %v; expected 42", actual, err)
 	}
 	for input, expected := range map[any]string{-1: "value -1 is negative", "text": "invalid request body"} {
-		if err := client.Post(t.Context(), address+"/double", input, nil); GetStatus(err) != http.StatusBadRequest || !strings.Contains(err.Error(), expected) {
+		err := client.Post(t.Context(), address+"/double", input, nil)
+		if GetStatus(err) != http.StatusBadRequest || !strings.Contains(err.Error(), expected) {
 			t.Errorf("input %v: error = %v, expected %q", input, err, expected)
 		}
 	}

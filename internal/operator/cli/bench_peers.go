@@ -36,7 +36,8 @@ func newBenchPeersCommand() *cobra.Command {
 }
 
 func formatPeersResult(output *textOutput, result *routerbench.PeersResult) {
-	output.addLine("Seed %d, %d prefixes, %d peers, of which %d are customers.", result.Seed, result.RouteCount, result.PeerCount, result.CustomerCount)
+	output.addLine("Seed %d, %d prefixes, %d peers, of which %d are customers.",
+		result.Seed, result.RouteCount, result.PeerCount, result.CustomerCount)
 	output.addRow("EVENT", "SECONDS", "CPU SECONDS", "LONGEST PAUSE MS", "RSS")
 	for _, event := range result.Events {
 		output.addRow(event.Name, fmt.Sprintf("%.2f", event.Seconds), fmt.Sprintf("%.2f", event.CPUSeconds),

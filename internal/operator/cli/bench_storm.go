@@ -107,7 +107,8 @@ func formatStormResult(output *textOutput, result *storm.Result) {
 	}
 	output.addLine("%d re-signed routes with %d signatures took %d verifications and %d new signatures.",
 		result.UpdateCount, result.SegmentCount, result.VerifyCount, result.SignCount)
-	output.addLine("crypto/ecdsa: verify %.0f ns, sign %.0f ns. Router RSS: %s.", result.StdlibVerifyNS, result.StdlibSignNS, lab.FormatBytes(result.RSSBytes))
+	output.addLine("crypto/ecdsa: verify %.0f ns, sign %.0f ns. Router RSS: %s.",
+		result.StdlibVerifyNS, result.StdlibSignNS, lab.FormatBytes(result.RSSBytes))
 	output.addLine("Re-sign time %.3f s, CPU time %.2f s. Ordinary updates: p99 %.1f ms during the storm, %.1f ms before it.",
 		result.ResignSeconds, result.CPUSeconds, result.ChurnP99MS, result.IdleChurnP99MS)
 	output.addLine("")

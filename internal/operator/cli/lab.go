@@ -86,7 +86,8 @@ func newLabInitCommand() *cobra.Command {
 	flags.BoolVar(&options.StandbyCAs, "standby-cas", false, "give each member a standby CA")
 	flags.DurationVar(&options.HoldTime, "hold-time", 0, "BGP hold time (default: from the cycle and the size of the lab)")
 	flags.DurationVar(&options.KeyLifetime, "key-lifetime", 0, "age at which a router key is overdue (default 720h)")
-	flags.Uint32Var(&options.SampleOneIn, "sample-one-in", 0, "record the signatures of one prefix in `N` for the audit (default: from the size of the lab)")
+	flags.Uint32Var(&options.SampleOneIn, "sample-one-in", 0,
+		"record the signatures of one prefix in `N` for the audit (default: from the size of the lab)")
 	return command
 }
 
@@ -96,7 +97,8 @@ func addTopologyFlags(command *cobra.Command, options *lab.TopologyOptions) {
 	flags.StringVar(&options.TopologyDirectory, "topology", "", "read as-rel.txt, pfx2as.txt, routers.csv and links.csv from `INPUT_DIR`")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the preset")
 	flags.IntVar(&options.PrefixCount, "prefixes", 0, "number of prefixes (default: that of the preset)")
-	flags.StringVar(&options.PreferSigned, "prefer-signed", "", "when selection prefers signed routes: before-path-length (default) or after-path-length")
+	flags.StringVar(&options.PreferSigned, "prefer-signed", "",
+		"when selection prefers signed routes: before-path-length (default) or after-path-length")
 }
 
 func addFormatFlags(command *cobra.Command, options *lab.FormatOptions, choices string) {
@@ -123,7 +125,8 @@ func printCreatedLab(command *cobra.Command, m *inventory.Inventory) error {
 
 func newLabUpCommand() *cobra.Command {
 	var options lab.UpOptions
-	command := newManifestCommand("up DIR", "Start this host's nodes and return once the lab has converged", func(command *cobra.Command, m *inventory.Inventory) error {
+	const summary = "Start this host's nodes and return once the lab has converged"
+	command := newManifestCommand("up DIR", summary, func(command *cobra.Command, m *inventory.Inventory) error {
 		ctx := command.Context()
 		reporter := newProgress(command)
 		startTime := time.Now()
@@ -157,7 +160,8 @@ func newLabAgeCommand() *cobra.Command {
 
 func newLabDownCommand() *cobra.Command {
 	var host string
-	command := newManifestCommand("down DIR", "Stop every process of the lab and keep its files", func(command *cobra.Command, m *inventory.Inventory) error {
+	const summary = "Stop every process of the lab and keep its files"
+	command := newManifestCommand("down DIR", summary, func(command *cobra.Command, m *inventory.Inventory) error {
 		if err := lab.Down(command.Context(), m, host); err != nil {
 			return err
 		}
@@ -170,9 +174,10 @@ func newLabDownCommand() *cobra.Command {
 // newLabSuperviseCommand returns the command that supervisor.Launch runs.
 func newLabSuperviseCommand() *cobra.Command {
 	var index int
-	command := &cobra.Command{Use: "supervise DIR", Hidden: true, Args: cobra.ExactArgs(1), RunE: func(command *cobra.Command, arguments []string) error {
-		return supervisor.Run(command.Context(), arguments[0], index, supervisor.Options{RegisterRoutes: registerSupervisorRoutes})
-	}}
+	command := &cobra.Command{Use: "supervise DIR", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return supervisor.Run(command.Context(), arguments[0], index, supervisor.Options{RegisterRoutes: registerSupervisorRoutes})
+		}}
 	command.Flags().IntVar(&index, "index", 0, "index of the supervisor in the inventory")
 	return command
 }

@@ -123,7 +123,8 @@ func newLabFaultCommand() *cobra.Command {
 	flags.StringVar(&event.Receiver, "receiver", "", "forged_update, replayed_update: the receiving `ROUTER`")
 	flags.TextVar(&event.Prefix, "prefix", netip.Prefix{}, "forged_update, replayed_update: the announced `PREFIX`")
 	flags.StringVar(&event.Expected, "expected", "", "forged_update, replayed_update: rejected, unsigned, no_effect or unspecified")
-	flags.StringVar(&event.Mutation, "mutation", "", "forged_update: "+strings.Join(slices.Concat(forge.Mutations, forge.PackedMutations), ", "))
+	flags.StringVar(&event.Mutation, "mutation", "",
+		"forged_update: "+strings.Join(slices.Concat(forge.Mutations, forge.PackedMutations), ", "))
 	flags.Float64Var(&event.CapturedAt, "captured-at", 0, "replayed_update: `CYCLES` from now until the capture")
 	flags.StringVar(&event.Router, "router", "", "scheduled_rollover, emergency_rollover: the `ROUTER`")
 	flags.BoolVar(&event.AllKeys, "all-keys", false, "emergency_rollover: also discard the standby key")

@@ -23,7 +23,8 @@ func newPeerCommand() *cobra.Command {
 
 func newPeerActionCommand(action, summary, verb string) *cobra.Command {
 	request := api.PeerCommand{Action: action}
-	command := newRouterQueryCommand(action+" ROUTER PEER", summary, 2, func(command *cobra.Command, router *fleet.Endpoint, arguments []string) error {
+	usage := action + " ROUTER PEER"
+	command := newRouterQueryCommand(usage, summary, 2, func(command *cobra.Command, router *fleet.Endpoint, arguments []string) error {
 		request.Peer = arguments[0]
 		if err := router.Post(command.Context(), api.PathPeerCommand, request, nil); err != nil {
 			return err

@@ -27,13 +27,16 @@ func newRouteCommand() *cobra.Command {
 			return sendOrigination(command, router, arguments[0], api.Origination{Withdraw: true}, "Withdrew")
 		})
 	return newGroupCommand("route", "Inspect, originate, export and import routes", announce, withdraw,
-		newRouterQueryCommand("import ROUTER FILE", "Replace the imported routes with those of an MRT dump, until the router restarts", 2, importRoutes),
+		newRouterQueryCommand("import ROUTER FILE",
+			"Replace the imported routes with those of an MRT dump, until the router restarts", 2, importRoutes),
 		newRouterQueryCommand("show ROUTER PREFIX|ADDRESS", "Explain each hop of every route to a prefix", 2, showRoutes),
 		newRouterQueryCommand("summary ROUTER", "Count routes by state", 1, showRouteSummary),
 		newRouterQueryCommand("export ROUTER FILE", "Save the routing table as MRT (TABLE_DUMP_V2)", 2, exportRoutes))
 }
 
-func sendOrigination(command *cobra.Command, router *fleet.Endpoint, prefixText string, origination api.Origination, verb string) (err error) {
+func sendOrigination(
+	command *cobra.Command, router *fleet.Endpoint, prefixText string, origination api.Origination, verb string,
+) (err error) {
 	origination.Prefix, err = fleet.ParsePrefix(prefixText)
 	if err != nil {
 		return err

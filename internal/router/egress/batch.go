@@ -318,7 +318,8 @@ func (b *batch) addGroup(tx *rib.ReadTx, routes *run, decision policy.Decision, 
 	added.isSigned = added.canBeSigned && b.hasSignedForm(added) && !s.isInFallback(tx, routes.path, b.key)
 	if added.isSigned && routes.format != formatBGPsec {
 		outgoing := &added.outgoing
-		added.template, added.isSigned = packed.AppendTemplate(added.template[:0], s.session.Encoding, &outgoing.Attributes, outgoing.NextHop, routes.family)
+		added.template, added.isSigned = packed.AppendTemplate(added.template[:0], s.session.Encoding, &outgoing.Attributes,
+			outgoing.NextHop, routes.family)
 	}
 	if added.isSigned && s.isSigning() {
 		added.Hops = slices.Insert(added.Hops, 0, bgpsec.Hop{ASN: s.pipeline.options.ASN, PCount: added.outgoing.PCount, SKI: b.key.SKI})

@@ -26,7 +26,9 @@ func (e *externalRoutes) getWord(wordIndex int) uint64 {
 }
 
 // findExternalRoute returns the unsigned path to advertise over iBGP in place of the selected route, or 0.
-func (s *Sender) findExternalRoute(tx *rib.ReadTx, index rib.Index, source *rib.Source, path rib.PathID, state model.RouteState) rib.PathID {
+func (s *Sender) findExternalRoute(
+	tx *rib.ReadTx, index rib.Index, source *rib.Source, path rib.PathID, state model.RouteState,
+) rib.PathID {
 	external := &s.external
 	isExpired := external.expired.Remove(index)
 	if !isExpired && state == model.RouteValid && source.IsInternal() && s.queue.advertised.Contains(index) &&

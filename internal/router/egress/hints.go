@@ -50,7 +50,8 @@ func (p *Pipeline) StoreHints(_ *rib.Tx, index rib.Index, hints []p256.Hint) {
 
 // mapHintStore uses an anonymous mapping, in which only the written pages take memory.
 func (p *Pipeline) mapHintStore() bool {
-	mapping, err := unix.Mmap(-1, 0, int(unsafe.Sizeof(hintStore{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	mapping, err := unix.Mmap(-1, 0, int(unsafe.Sizeof(hintStore{})), unix.PROT_READ|unix.PROT_WRITE,
+		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 	if err != nil {
 		return false
 	}

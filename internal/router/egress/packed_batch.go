@@ -167,7 +167,9 @@ func (b *batch) addOriginRoutes(tx *rib.ReadTx, groupPosition uint16) {
 	target := &b.groups[groupPosition]
 	b.originMembers = b.originMembers[:0]
 	for position := target.routes.first; len(b.originMembers) < target.routeCount; position = b.routes[position].next {
-		b.originMembers = append(b.originMembers, originMember{prefix: b.routes[position].prefix, index: b.routes[position].index, route: position})
+		b.originMembers = append(b.originMembers, originMember{
+			prefix: b.routes[position].prefix, index: b.routes[position].index, route: position,
+		})
 	}
 	class := originClass{target.Header, string(target.Transitive), target.decision, b.originMembers[0].prefix.Family}
 	assignedCount := s.assignOriginMembers(&class, b.originMembers)
@@ -266,7 +268,9 @@ func (b *batch) findItem(tx *rib.ReadTx, setPosition int32, key itemKey) int32 {
 		sentCount = min(sentCount, int(key.changedCount))
 		key.changedCount = int8(sentCount)
 	}
-	added := packedItem{group: key.group, changedCount: key.changedCount, stored: key.stored, previous: set.lastItem, signer: int32(len(b.items))}
+	added := packedItem{
+		group: key.group, changedCount: key.changedCount, stored: key.stored, previous: set.lastItem, signer: int32(len(b.items)),
+	}
 	for position, count := set.lastItem, 0; position != noItem && count < maxComparisonCount; count++ {
 		item := &b.items[position]
 		if item.group == key.group {
@@ -306,7 +310,8 @@ func (b *batch) isSetAtPeer(tx *rib.ReadTx, set *batchSet) bool {
 	}
 	for _, index := range b.indexes {
 		word := getIndexWord(index)
-		if s.queue.isUnchangedAtPeer(word) && !s.sentUnsigned.Contains(index) && s.logReader.findUncopied(&s.pipeline.log, word.index, word.mask) == 0 {
+		if s.queue.isUnchangedAtPeer(word) && !s.sentUnsigned.Contains(index) &&
+			s.logReader.findUncopied(&s.pipeline.log, word.index, word.mask) == 0 {
 			return true
 		}
 	}

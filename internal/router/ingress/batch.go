@@ -348,7 +348,8 @@ func (b *batch) compareWithTable() (deferredCount int) {
 		for position := range b.entries {
 			entry := &b.entries[position]
 			if entry.needsVerification && entry.hasIndex && entry.item == noPosition && !r.pipeline.isReplacingKey.Load() {
-				verifiedCount, isResign := tx.CompareWithValid(r.source, entry.index, &b.paths[entry.path].Attributes, b.getSignedPath(entry).Signatures)
+				verifiedCount, isResign := tx.CompareWithValid(r.source, entry.index, &b.paths[entry.path].Attributes,
+					b.getSignedPath(entry).Signatures)
 				entry.unverifiedCount -= uint8(verifiedCount)
 				entry.isDeferred = isResign
 			}

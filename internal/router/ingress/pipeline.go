@@ -80,7 +80,9 @@ type Counters struct{ UpdateCount, ResignCount, ResignSegmentCount, Verification
 
 // NewPipeline returns a pipeline without receivers.
 func NewPipeline(options Options) *Pipeline {
-	return &Pipeline{options: options, parserTokens: make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/2, 2), 8)), receivers: map[*rib.Source]*Receiver{}}
+	return &Pipeline{
+		options: options, parserTokens: make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/2, 2), 8)), receivers: map[*rib.Source]*Receiver{},
+	}
 }
 
 // SuspendPredecessorExpiry keeps outdated predecessors in use until resume is called. It covers the

@@ -18,7 +18,9 @@ import (
 )
 
 // ErrPrefixLimit is the reason with which a Receiver closes the session of a peer that sends too many routes.
-var ErrPrefixLimit = &bgp.Notification{Code: bgp.CodeCease, Subcode: bgp.CeaseMaximumPrefixes, Reason: "the peer exceeded max_prefixes or filled the table"}
+var ErrPrefixLimit = &bgp.Notification{
+	Code: bgp.CodeCease, Subcode: bgp.CeaseMaximumPrefixes, Reason: "the peer exceeded max_prefixes or filled the table",
+}
 
 // Receiver maintains the routes of one peer. It outlives the peer's sessions.
 type Receiver struct {

@@ -108,7 +108,8 @@ func signPath(prefix bgp.Prefix, peerKey, originKey byte) bgpsec.Path {
 }
 
 func signHop(path bgpsec.Path, hop int, prefix bgp.Prefix) {
-	p256.ParseDER(testutil.Must(privateKeys[path.Hops[hop].SKI[0]].Sign(nil, computeDigest(path, hop, prefix), crypto.SHA256)), &path.Signatures[hop])
+	p256.ParseDER(testutil.Must(privateKeys[path.Hops[hop].SKI[0]].Sign(nil, computeDigest(path, hop, prefix), crypto.SHA256)),
+		&path.Signatures[hop])
 }
 
 func (f *fixture) announcePath(t *testing.T, prefix bgp.Prefix, path bgpsec.Path, transitive []byte) {
@@ -201,7 +202,8 @@ func FuzzProcessResigns(f *testing.F) {
 				for hop := range path.Hops {
 					keyNumber := path.Hops[hop].SKI[0]
 					isValid = isValid && keyNumber < unknownKeyNumber &&
-						ecdsa.VerifyASN1(&privateKeys[keyNumber].PublicKey, computeDigest(path, hop, tx.GetPrefix(index)), path.Signatures[hop].AppendDER(nil))
+						ecdsa.VerifyASN1(&privateKeys[keyNumber].PublicKey, computeDigest(path, hop, tx.GetPrefix(index)),
+							path.Signatures[hop].AppendDER(nil))
 				}
 				assert.Equal(t, isValid, route.State == model.RouteValid, "route to %v is %v", tx.GetPrefix(index), route.State)
 			}

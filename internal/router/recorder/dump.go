@@ -37,7 +37,8 @@ func WriteDump(writer io.Writer, table *rib.Table, options DumpOptions) error {
 		}
 	})
 	includesAllRoutes := !options.IsSampledOnly && !options.IsBestOnly
-	if err := table.Scan(rib.WholeTable(), func(tx *rib.ReadTx, index rib.Index) { b.addPrefix(tx, index, includesAllRoutes) }, flush); err != nil {
+	addPrefix := func(tx *rib.ReadTx, index rib.Index) { b.addPrefix(tx, index, includesAllRoutes) }
+	if err := table.Scan(rib.WholeTable(), addPrefix, flush); err != nil {
 		return err
 	}
 	addEvent(transition.KindEnd, transition.Event{})

@@ -100,7 +100,8 @@ func (r *Recorder) OnRouteChange(tx *rib.Tx, change rib.Change) {
 		return
 	}
 	r.setTime(tx.Now())
-	r.addRoute(&tx.ReadTx, transition.KindRoute, cmp.Or(change.Current, change.Previous), isSampled && change.Current.State != model.RouteAbsent, transition.Route{
+	includesSignatures := isSampled && change.Current.State != model.RouteAbsent
+	r.addRoute(&tx.ReadTx, transition.KindRoute, cmp.Or(change.Current, change.Previous), includesSignatures, transition.Route{
 		Prefix: prefix.Netip(), Peer: change.Source.Name(), PreviousState: change.Previous.State, State: change.Current.State,
 		Cause: tx.Cause(), SignaturesOnly: change.SignaturesOnly, WasUsable: change.WasUsable, Usable: change.Usable,
 	})

@@ -23,7 +23,8 @@ func countResidentBytes(t *testing.T, table *Table) (count int) {
 			continue
 		}
 		states := make([]byte, len(arena.mapping)/os.Getpagesize())
-		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&arena.mapping[0])), uintptr(len(arena.mapping)), uintptr(unsafe.Pointer(&states[0])))
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&arena.mapping[0])), uintptr(len(arena.mapping)),
+			uintptr(unsafe.Pointer(&states[0])))
 		require.Zero(t, errno)
 		for _, state := range states {
 			count += int(state&1) * os.Getpagesize()

@@ -123,7 +123,8 @@ func checkAgainstModel(t *testing.T, random *rand.Rand, afterLength, usesMED boo
 			require.Zero(t, *expected)
 			return
 		}
-		require.True(t, tx.GetBest(index).Source == selectByElimination(expected.usable[:], afterLength, unresolvable), "selection of prefix %d", number)
+		require.True(t, tx.GetBest(index).Source == selectByElimination(expected.usable[:], afterLength, unresolvable),
+			"selection of prefix %d", number)
 		for sourceNumber, source := range sources {
 			require.Equal(t, expected.latest[sourceNumber], loadRoute(tx, tx.GetLatest(source, index)))
 		}

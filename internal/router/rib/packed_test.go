@@ -79,7 +79,9 @@ func (m *packedModel) announce(sourceNumber, setNumber int) {
 	group := tx.AddGroup(path, reason, setID, route.attestations[:])
 	for position := range members.Positions(modelSetSize) {
 		number := setNumber*modelSetSize/2 + int(position)
-		tx.Announce(source, &Announcement{Prefix: makePrefix(number), Path: path, State: route.state, Reason: reason, Member: Member{group, position}})
+		tx.Announce(source, &Announcement{
+			Prefix: makePrefix(number), Path: path, State: route.state, Reason: reason, Member: Member{group, position},
+		})
 		m.routes[sourceNumber][number] = route
 	}
 	tx.ReleaseGroup(group)

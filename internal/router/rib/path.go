@@ -90,7 +90,9 @@ func IsStorable(received, accepted *policy.Attributes) bool {
 
 // encodeRecord builds the stored form in scratch memory, holding a reference to its header and keys.
 func (t *Tx) encodeRecord(source *Source, received, accepted *policy.Attributes) *record {
-	header := headerID{received: received.Header, source: source.number, clusterListSize: uint16(len(received.ClusterList)), isRejected: accepted == nil}
+	header := headerID{
+		received: received.Header, source: source.number, clusterListSize: uint16(len(received.ClusterList)), isRejected: accepted == nil,
+	}
 	if accepted == nil {
 		accepted = received
 	}
@@ -103,7 +105,8 @@ func (t *Tx) encodeRecord(source *Source, received, accepted *policy.Attributes)
 	if header.isEdited {
 		fixed.receivedSize = uint16(len(received.Transitive))
 	}
-	size := recordSize + len(received.Hops)*storedHopSize + len(received.ASPath) + len(received.ClusterList) + len(accepted.Transitive) + int(fixed.receivedSize)
+	size := recordSize + len(received.Hops)*storedHopSize + len(received.ASPath) + len(received.ClusterList) + len(accepted.Transitive) +
+		int(fixed.receivedSize)
 	encoded := t.resizeScratch((size + wordSize - 1) / wordSize)
 	*encoded = fixed
 	hops := encoded.getHops()

@@ -104,7 +104,9 @@ func (t *ReadTx) isUnsignedFormOf(unsignedID, signedID PathID) bool {
 // CompareWithValid compares a received route with source's valid route to the same prefix.
 // verifiedHopCount of its oldest hops need no verification, because their keys, signatures and digest
 // inputs are unchanged. isResign means that it has the same header and networks.
-func (t *ReadTx) CompareWithValid(source *Source, index Index, received *policy.Attributes, signatures []p256.Signature) (verifiedHopCount int, isResign bool) {
+func (t *ReadTx) CompareWithValid(
+	source *Source, index Index, received *policy.Attributes, signatures []p256.Signature,
+) (verifiedHopCount int, isResign bool) {
 	usable, _ := t.findCandidates(source, index)
 	if !usable.isBGPsec() {
 		return 0, false

@@ -18,7 +18,9 @@ func (p routePair) appendDistinct(dst []candidate) []candidate {
 
 // newCandidate stores and counts a route, which the caller must pass to replaceRoutes.
 func (t *Tx) newCandidate(source *Source, index Index, route *Announcement, generation uint8) candidate {
-	added := candidate{reference: uint32(route.Path), source: source.number, detail: uint8(route.Reason), flags: uint8(route.State) | generation}
+	added := candidate{
+		reference: uint32(route.Path), source: source.number, detail: uint8(route.Reason), flags: uint8(route.State) | generation,
+	}
 	isPending := route.State == model.RoutePending
 	switch {
 	case route.Group != 0:

@@ -58,7 +58,8 @@ func (t *Tx) selectAfterChange(source *Source, index Index, previous, challenger
 // GetBestExternal returns the route to a prefix that would be selected without those of iBGP peers.
 func (t *ReadTx) GetBestExternal(index Index) Route {
 	external := append(make([]candidate, 0, 16), t.getCandidates(index)...)
-	return t.describeRoute(t.selectBest(slices.DeleteFunc(external, func(stored candidate) bool { return t.sources[stored.source].isInternal })))
+	external = slices.DeleteFunc(external, func(stored candidate) bool { return t.sources[stored.source].isInternal })
+	return t.describeRoute(t.selectBest(external))
 }
 
 func (t *Tx) setBest(index Index, best, previous candidate) {

@@ -118,7 +118,8 @@ func (t *Table) Close() {
 		arena.free()
 	}
 	for _, index := range []*offsetIndex{
-		&tx.paths.offsetIndex, &tx.headers.index, &tx.nextHops.index, &tx.keys.index, &tx.sourceKeys.index, &tx.sets.index, &tx.attestations.index,
+		&tx.paths.offsetIndex, &tx.headers.index, &tx.nextHops.index, &tx.keys.index, &tx.sourceKeys.index, &tx.sets.index,
+		&tx.attestations.index,
 	} {
 		index.slots.free()
 	}

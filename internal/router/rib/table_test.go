@@ -116,7 +116,8 @@ func TestOutdatedPredecessorExpiresFromItsFirstSuccessor(t *testing.T) {
 	prefix := makePrefix(1)
 	index, _ := makeSignedRoute(source, model.RouteValid, [3]byte{1, 1, 1}).announce(tx, prefix, 0)
 	for arrivalTime := range byte(3) {
-		_, outcome := makeSignedRoute(source, model.RoutePending, [3]byte{1, 2, arrivalTime}, [3]byte{2, 3, 3}).announce(tx, prefix, 10+time.Duration(arrivalTime))
+		_, outcome := makeSignedRoute(source, model.RoutePending, [3]byte{1, 2, arrivalTime}, [3]byte{2, 3, 3}).announce(tx, prefix,
+			10+time.Duration(arrivalTime))
 		require.Equal(t, OutcomePredecessorOutdated, outcome)
 	}
 	require.EqualValues(t, 10, tx.ExpirePredecessor(source, index, 9))
@@ -130,7 +131,9 @@ func TestUnsignedPredecessorOfSamePathNeverExpires(t *testing.T) {
 	_, tx, observer := newTestTable(t)
 	source := tx.AddSource("peer", false)
 	prefix := makePrefix(1)
-	unsigned := &modelRoute{state: model.RouteUnsigned, source: source, Attributes: policy.Attributes{ASPath: bgp.AppendPrepended(nil, nil, 1, 1)}}
+	unsigned := &modelRoute{
+		state: model.RouteUnsigned, source: source, Attributes: policy.Attributes{ASPath: bgp.AppendPrepended(nil, nil, 1, 1)},
+	}
 	index, _ := unsigned.announce(tx, prefix, 0)
 	makeSignedRoute(source, model.RoutePending, [3]byte{1, 2, 2}).announce(tx, prefix, 0)
 	tx.ExpirePredecessor(source, index, time.Hour)

@@ -25,7 +25,7 @@ type Kind uint8
 
 // The kinds of record.
 const (
-	KindStart      Kind = iota + 1 // Event.Router, ASN, BGPsec, Packed, SampleOneIn; resets all state. In a dump, Reason says why the log failed
+	KindStart      Kind = iota + 1 // Event.Router, ASN, BGPsec, Packed, SampleOneIn, Reason (in a dump: why the log failed); resets state
 	KindRecordAll                  // unsampled prefixes are recorded from here on
 	KindView                       // Event.Position, Attested, ReadAt, Fresh, AddedKeys, RemovedKeys
 	KindSession                    // Event.Peer, ASN, Established, BGPsec, Retained, Reason

@@ -191,7 +191,9 @@ func (g *vectorGenerator) emitKernelLoops(kernel fieldKernel, cancelLowLimb func
 }
 
 // emitStreams interleaves streamCount elements, so that their dependency chains overlap.
-func (g *vectorGenerator) emitStreams(kernel fieldKernel, cancelLowLimb func(t vectors), streamCount int, locate func(string, int) operand.Mem) {
+func (g *vectorGenerator) emitStreams(
+	kernel fieldKernel, cancelLowLimb func(t vectors), streamCount int, locate func(string, int) operand.Mem,
+) {
 	streams := make([]vectors, streamCount)
 	if kernel.factors == nil {
 		for s := range streams {

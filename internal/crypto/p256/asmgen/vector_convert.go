@@ -73,7 +73,8 @@ func (g *vectorGenerator) generateLoad() {
 // generateStore divides by S with one Montgomery step. The quotient v is below 2M,
 // and v + 2^256 - M reaches 2^256 exactly if v >= M. Otherwise M is added back.
 func (g *vectorGenerator) generateStore() {
-	constants := g.declareGeneric("store", "z [][4]uint64, x []"+g.formatElementType(), "converts each lane of x to a fully reduced value of z.")
+	constants := g.declareGeneric("store", "z [][4]uint64, x []"+g.formatElementType(),
+		"converts each lane of x to a fully reduced value of z.")
 	z, x := loadBase("z"), loadBase("x")
 	emitLoop("element", loadLength("x"), 1, func() {
 		t := g.loadVectors(x, g.limbCount)

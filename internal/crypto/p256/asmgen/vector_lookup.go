@@ -56,7 +56,8 @@ func (g *vectorGenerator) emitPointLoop(signs string, loadEntries func(x, y, sig
 }
 
 func (g *vectorGenerator) generateGather() {
-	declareFunction("gather"+g.suffix, "func(x, y []"+g.formatElementType()+", references []uintptr)", "loads one referenced point into each lane of x and y.")
+	declareFunction("gather"+g.suffix, "func(x, y []"+g.formatElementType()+", references []uintptr)",
+		"loads one referenced point into each lane of x and y.")
 	g.loadLimbMask()
 	g.emitPointLoop("references", func(_, _, references operand.Mem) vectors {
 		entries := make([]operand.Mem, g.laneCount)
@@ -72,7 +73,8 @@ func (g *vectorGenerator) generateGather() {
 // 4i + 3 of every entry. It first leaves the words of the selected entries in x and y,
 // for two elements at a time, and then converts them.
 func (g *vectorGenerator) generateSelect() {
-	declareFunction("select"+g.suffix, fmt.Sprintf("func(x, y []%s, window *[%d][2][4]uint64, digits []uintptr)", g.formatElementType(), g.secretEntryCount),
+	declareFunction("select"+g.suffix,
+		fmt.Sprintf("func(x, y []%s, window *[%d][2][4]uint64, digits []uintptr)", g.formatElementType(), g.secretEntryCount),
 		"looks up secret digits in a transposed window.")
 	x := loadBase("x")
 	y := loadBase("y")
@@ -106,7 +108,8 @@ func (g *vectorGenerator) generateSelect() {
 // generateRecode emits the vector form of p256's recodePortable.
 func (g *vectorGenerator) generateRecode() {
 	const inputType = "struct{oddScalar [4]uint64; base uintptr; windowBits int; _ [2]uint64}"
-	declareFunction("recode"+g.suffix, "func(output []uintptr, stride, rowCount int, inputs []"+inputType+")", "converts one scalar per lane to references.")
+	declareFunction("recode"+g.suffix, "func(output []uintptr, stride, rowCount int, inputs []"+inputType+")",
+		"converts one scalar per lane to references.")
 	fields := g.loadRecords(g.locateRecords(loadBase("inputs"), 64))
 	m := fields[:4]
 	base := fields[4]

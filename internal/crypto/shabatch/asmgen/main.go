@@ -43,7 +43,9 @@ func main() {
 	padded := loadPointer("padded")
 
 	x86.Label("block")
-	schedule := transposeWords(loadVectors(padded, 16, laneBytes), evenOddIndexes, func(i int) (int, int, int) { return i % 8 * 2, i%8*2 + 1, i / 8 })
+	schedule := transposeWords(loadVectors(padded, 16, laneBytes), evenOddIndexes, func(i int) (int, int, int) {
+		return i % 8 * 2, i%8*2 + 1, i / 8
+	})
 	for _, word := range schedule {
 		x86.VPSHUFB(byteSwap, word, word)
 	}
@@ -73,7 +75,10 @@ func main() {
 	x86.JNZ(operand.LabelRef("block"))
 
 	digests := loadPointer("digests")
-	for i, pair := range transposeWords(loadVectors(state, 8, vectorBytes), lowHighIndexes, func(i int) (int, int, int) { return i / 2, i/2 + 4, i % 2 }) {
+	pairs := transposeWords(loadVectors(state, 8, vectorBytes), lowHighIndexes, func(i int) (int, int, int) {
+		return i / 2, i/2 + 4, i % 2
+	})
+	for i, pair := range pairs {
 		x86.VPSHUFB(byteSwap, pair, pair)
 		x86.VMOVDQU32(pair, digests.Offset(i*vectorBytes))
 	}

@@ -77,8 +77,14 @@ func TestCauseExemptsOnlyWhatItChanged(t *testing.T) {
 			l.withdrawRoute(120)
 			l.addChange("r3", 121, newAnnouncement("r2", model.RouteAbsent, model.RouteUnsigned))
 		}},
-		{"reload of the receiver", unexplainedWithdrawal, func(l *testLab) { l.addRequest(119, "router:r3", api.PathReload); l.withdrawRoute(120) }},
-		{"reload of another router", unexplainedWithdrawal, func(l *testLab) { l.addRequest(119, "router:r1", api.PathReload); l.withdrawRoute(120) }},
+		{"reload of the receiver", unexplainedWithdrawal, func(l *testLab) {
+			l.addRequest(119, "router:r3", api.PathReload)
+			l.withdrawRoute(120)
+		}},
+		{"reload of another router", unexplainedWithdrawal, func(l *testLab) {
+			l.addRequest(119, "router:r1", api.PathReload)
+			l.withdrawRoute(120)
+		}},
 		{"reload for prepending", unexplainedWithdrawal, func(l *testLab) {
 			l.addFault(117, 119, inventory.FaultRecord{Type: inventory.FaultTypeSetup})
 			l.addRequest(118, "router:r2", api.PathReload)

@@ -73,7 +73,10 @@ func (s Bursts) MarshalText() ([]byte, error) {
 		if b.changesSigning {
 			flags |= 1
 		}
-		for _, field := range [...]int64{b.start - previous.start, b.end - b.start, int64(b.count), int64(b.class - previous.class), int64(b.peerIndex), flags} {
+		fields := [...]int64{
+			b.start - previous.start, b.end - b.start, int64(b.count), int64(b.class - previous.class), int64(b.peerIndex), flags,
+		}
+		for _, field := range fields {
 			data = binary.AppendVarint(data, field)
 		}
 		previous = b
@@ -96,7 +99,10 @@ func (s *Bursts) UnmarshalText(text []byte) error {
 			data = data[size:]
 		}
 		start := b.start + fields[0]
-		b = Burst{start, start + fields[1], int32(fields[2]), b.class + int32(fields[3]), int32(fields[4]), Reason(fields[5]>>1) % ReasonCount, fields[5]&1 != 0}
+		b = Burst{
+			start, start + fields[1], int32(fields[2]), b.class + int32(fields[3]),
+			int32(fields[4]), Reason(fields[5]>>1) % ReasonCount, fields[5]&1 != 0,
+		}
 	}
 	return err
 }

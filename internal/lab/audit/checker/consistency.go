@@ -126,7 +126,8 @@ func (c *consistencyChecker) addDifference(promise Promise, router string, prefi
 func (c *consistencyChecker) compareNeighbours(sender, receiver *Table, prefixes []netip.Prefix) {
 	exported, received := sender.Exported[receiver.Router], receiver.Received[sender.Router]
 	if size := fingerprintSize * len(prefixes); len(exported) != size || len(received) != size {
-		c.findings.addViolation(Violation{Promise: P5, Router: receiver.Router, Time: c.period.Start}, "the hosts' copies of the prefix files differ")
+		c.findings.addViolation(Violation{Promise: P5, Router: receiver.Router, Time: c.period.Start},
+			"the hosts' copies of the prefix files differ")
 		return
 	}
 	c.findings.Counts[P5].Checked += len(prefixes)
@@ -143,13 +144,15 @@ func (c *consistencyChecker) compareNeighbours(sender, receiver *Table, prefixes
 		case actual == 0:
 			c.addDifference(P5, receiver.Router, prefix, "no usable route from %s, which selects one that it must export", sender.Router)
 		case expected^actual != fingerprintSigned:
-			c.addDifference(P4, receiver.Router, prefix, "the route from %s is still usable, although that peer no longer selects or exports it", sender.Router)
+			c.addDifference(P4, receiver.Router, prefix,
+				"the route from %s is still usable, although that peer no longer selects or exports it", sender.Router)
 		case actual&fingerprintSigned != 0:
 			c.addDifference(P5, receiver.Router, prefix, "the route from %s is shown as valid, although that peer holds it unsigned", sender.Router)
 		case sender.IsSigning && (c.mayUseFallback(receiver.Router) || c.isRevoked(sender.SigningKey)):
 			c.findings.Exemptions[ReasonCutOff].Count++
 		case sender.IsSigning:
-			c.addDifference(P2, receiver.Router, prefix, "the route from %s is unsigned, although that peer signs and holds it signed", sender.Router)
+			c.addDifference(P2, receiver.Router, prefix,
+				"the route from %s is unsigned, although that peer signs and holds it signed", sender.Router)
 		}
 	}
 }

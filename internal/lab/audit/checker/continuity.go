@@ -59,7 +59,8 @@ func newLogChecker(history *History, router *inventory.Node, activities Activiti
 	}
 	for index, peer := range history.peers[router.Name] {
 		c.peerStates[peer.Name] = &peerState{
-			inboundLink: history.newInboundLink(router, peer, activities), node: peer, index: int32(index), powerLosses: history.listPowerLosses(peer),
+			inboundLink: history.newInboundLink(router, peer, activities), node: peer, index: int32(index),
+			powerLosses:  history.listPowerLosses(peer),
 			nextCommands: map[int32]int{},
 		}
 	}
@@ -194,7 +195,8 @@ func (c *logChecker) findUpdateCause(route *transition.Route, peer *peerState) c
 	if peer.isLosingPower {
 		input.reason = ReasonFault
 	}
-	if route.Usable && peer.resetReason != ReasonNone && peer.earliestSendTime+c.settleTime.Milliseconds() <= peer.transferDeadline.UnixMilli() {
+	if route.Usable && peer.resetReason != ReasonNone &&
+		peer.earliestSendTime+c.settleTime.Milliseconds() <= peer.transferDeadline.UnixMilli() {
 		input.reason = selectReason(input.reason, peer.resetReason)
 	}
 	input.changesSigning = route.WasUsable && route.Usable && route.State != route.PreviousState

@@ -16,7 +16,8 @@ func (h *History) findCAOutages() map[uint32]Intervals {
 	outages := map[uint32]Intervals{}
 	for period, segment := range h.iterateFaultSegments {
 		for asn, cas := range h.cas {
-			if periods := outages[asn]; !slices.ContainsFunc(cas, func(ca *inventory.Node) bool { return segment.ReachedQuorum(ca.ID, period.Start, period.End) }) {
+			periods := outages[asn]
+			if !slices.ContainsFunc(cas, func(ca *inventory.Node) bool { return segment.ReachedQuorum(ca.ID, period.Start, period.End) }) {
 				periods.addPeriod(period.Start, period.End)
 				outages[asn] = periods
 			}

@@ -153,7 +153,10 @@ func (h *History) iterateFaultSegments(yield func(Interval, *History) bool) {
 	bounds = slices.CompactFunc(bounds, time.Time.Equal)
 	for index := 1; index < len(bounds); index++ {
 		start, end := bounds[index-1], bounds[index]
-		segment := History{Fabric: h.Fabric, faults: slices.DeleteFunc(slices.Clone(h.faults), func(f *fault) bool { return f.Start.After(start) || f.End.Before(end) })}
+		segment := History{
+			Fabric: h.Fabric,
+			faults: slices.DeleteFunc(slices.Clone(h.faults), func(f *fault) bool { return f.Start.After(start) || f.End.Before(end) }),
+		}
 		if !yield(Interval{start, end}, &segment) {
 			return
 		}

@@ -31,11 +31,14 @@ func makeTime(second int) time.Time { return time.Date(2027, 1, 1, 0, 0, second,
 // newTestInventory returns the chain r1 - r2 - r3 - r4, in which router N is in AS N
 // and each network is a customer of the next. Only r4 is legacy. A cycle is 100 s.
 func newTestInventory() *inventory.Inventory {
-	m := &inventory.Inventory{Cycle: config.Duration(100 * time.Second), HoldTime: config.Duration(30 * time.Second), SampleOneIn: 1, PrefixCount: 1}
+	m := &inventory.Inventory{
+		Cycle: config.Duration(100 * time.Second), HoldTime: config.Duration(30 * time.Second), SampleOneIn: 1, PrefixCount: 1,
+	}
 	for asn := uint32(1); asn <= 4; asn++ {
 		name := fmt.Sprint("r", asn)
 		m.Nodes = append(m.Nodes, &inventory.Node{
-			ID: "router:" + name, Role: identity.RoleRouter, Name: name, ASN: asn, Signing: asn < 4, Caches: []string{fmt.Sprint("cache:", asn), "cache:backup-0"},
+			ID: "router:" + name, Role: identity.RoleRouter, Name: name, ASN: asn, Signing: asn < 4,
+			Caches: []string{fmt.Sprint("cache:", asn), "cache:backup-0"},
 		})
 		if asn > 1 {
 			m.Relationships = append(m.Relationships, inventory.Relationship{A: asn, B: asn - 1})
@@ -70,7 +73,10 @@ type testLab struct {
 
 // newTestLab returns a converged lab in which a scheduled rollover of r2 starts at second 100.
 func newTestLab() *testLab {
-	l := &testLab{inventory: newTestInventory(), logs: map[string][]transition.Record{}, position: model.Position{Epoch: 1}, cutOffAt: map[string]int{}, endAt: 1000}
+	l := &testLab{
+		inventory: newTestInventory(), logs: map[string][]transition.Record{},
+		position: model.Position{Epoch: 1}, cutOffAt: map[string]int{}, endAt: 1000,
+	}
 	l.originKey, l.oldKey, l.ownKey = l.publishKey(0, 1), l.publishKey(0, 2), l.publishKey(0, 3)
 	l.addEvent(0, transition.KindStart, transition.Event{})
 	l.addView(1, []*testKey{l.originKey, l.oldKey, l.ownKey})
@@ -82,7 +88,9 @@ func newTestLab() *testLab {
 	l.addEvent(1, transition.KindSession, transition.Event{Peer: "r4", Established: true})
 	l.addRoute(1, l.signRoute(l.oldKey, l.originKey))
 	l.addEvent(2, transition.KindRecordAll, transition.Event{})
-	l.addKeyEvent(100, api.EventRolloverStarted, l.oldKey).Rollover = &api.Rollover{ID: "a", Router: "r2", OldSKI: l.oldKey.SKI, StartedAt: makeTime(100)}
+	l.addKeyEvent(100, api.EventRolloverStarted, l.oldKey).Rollover = &api.Rollover{
+		ID: "a", Router: "r2", OldSKI: l.oldKey.SKI, StartedAt: makeTime(100),
+	}
 	l.newKey = l.publishKey(100, 2)
 	return l
 }
@@ -97,7 +105,10 @@ func (l *testLab) addKeyEvent(second int, eventType string, key *testKey) *api.K
 
 func newTestKey(asn uint32, number byte) *testKey {
 	privateKey := testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	return &testKey{transition.ViewKey{KeyID: model.KeyID{ASN: asn, SKI: model.SKI{number}}, PublicKey: testutil.Must(privateKey.PublicKey.Bytes())}, privateKey}
+	return &testKey{
+		transition.ViewKey{KeyID: model.KeyID{ASN: asn, SKI: model.SKI{number}}, PublicKey: testutil.Must(privateKey.PublicKey.Bytes())},
+		privateKey,
+	}
 }
 
 func (l *testLab) publishKey(second int, asn uint32) *testKey {
@@ -135,7 +146,9 @@ func (l *testLab) addRoute(second int, route transition.Route) {
 }
 
 func (l *testLab) addBest(second int, state model.RouteState) {
-	l.logs["r3"] = append(l.logs["r3"], transition.Record{Kind: transition.KindBest, Time: makeTime(second), Route: transition.Route{Prefix: testPrefix, State: state}})
+	l.logs["r3"] = append(l.logs["r3"], transition.Record{
+		Kind: transition.KindBest, Time: makeTime(second), Route: transition.Route{Prefix: testPrefix, State: state},
+	})
 }
 
 // dropRoute records that r3's only route, signed by r2 with key, became unusable.
@@ -216,7 +229,9 @@ func (l *testLab) addPartition(start, end int, scope string, nodes ...string) {
 func (l *testLab) renewViews(router string) []transition.Record {
 	records := slices.Clone(l.logs[router])
 	for second := 50; second < l.endAt && (l.cutOffAt[router] == 0 || second <= l.cutOffAt[router]); second += 50 {
-		records = append(records, transition.Record{Kind: transition.KindView, Time: makeTime(second), Event: transition.Event{Fresh: true, ReadAt: makeTime(second)}})
+		records = append(records, transition.Record{
+			Kind: transition.KindView, Time: makeTime(second), Event: transition.Event{Fresh: true, ReadAt: makeTime(second)},
+		})
 	}
 	slices.SortStableFunc(records, func(a, b transition.Record) int { return a.Time.Compare(b.Time) })
 	var position model.Position

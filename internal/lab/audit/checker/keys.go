@@ -78,7 +78,8 @@ func (h *History) indexKeyEvents(events []api.KeyEvent) {
 		for _, k := range h.keysByASN[r.asn] {
 			if k.SKI == r.NewSKI {
 				k.isEmergencyKey = k.isEmergencyKey || r.Emergency
-			} else if k.SKI == r.OldSKI || k.router == r.Router && k.revocation.requestedAt.After(r.StartedAt) && k.revocation.wasRequestedBy(r.endedAt) {
+			} else if k.SKI == r.OldSKI ||
+				k.router == r.Router && k.revocation.requestedAt.After(r.StartedAt) && k.revocation.wasRequestedBy(r.endedAt) {
 				k.retiringAt = cmp.Or(k.retiringAt, r.StartedAt)
 			}
 		}
@@ -126,7 +127,8 @@ func (h *History) applyKeyEvent(event *api.KeyEvent) {
 			k.revocationExemption = ReasonOverride
 		}
 	}
-	if count := len(h.acknowledgements); isAcknowledgement && (count == 0 || event.Position.Compare(h.acknowledgements[count-1].position) > 0) {
+	count := len(h.acknowledgements)
+	if isAcknowledgement && (count == 0 || event.Position.Compare(h.acknowledgements[count-1].position) > 0) {
 		h.acknowledgements = append(h.acknowledgements, acknowledgement{event.Time, event.Position})
 	}
 }

@@ -32,7 +32,8 @@ func (c *logChecker) evaluateRejection(route *transition.Route, peer *peerState)
 	case route.State == model.RoutePending && c.wasCut(c.router.ID, peer.node.ID, scopeAll, c.now.Add(-c.getPendingTimeout()), c.now):
 		return ReasonFault // The peer could not send the route unsigned.
 	default:
-		c.addViolation(P2, "route from %s is %s: key %s of AS%d %s", route.Peer, route.State, missing[0].SKI, missing[0].ASN, c.describeMissingKey(missing[0]))
+		c.addViolation(P2, "route from %s is %s: key %s of AS%d %s",
+			route.Peer, route.State, missing[0].SKI, missing[0].ASN, c.describeMissingKey(missing[0]))
 	}
 	return ReasonNone
 }
@@ -126,8 +127,9 @@ func (c *logChecker) explainUnknownKeys(asn uint32) Reason {
 			lackedUntil = c.now
 		}
 		switch {
-		case lackedUntil.Before(earliest) || !k.publication.wasRequestedBy(c.now) || k.revocation.isInEffectAt(c.view.Position) && k.revocation.wasAcknowledgedBy(earliest) &&
-			!c.cutOffPeriods[c.router].overlapsPeriod(earliest, c.now):
+		case lackedUntil.Before(earliest) || !k.publication.wasRequestedBy(c.now) ||
+			k.revocation.isInEffectAt(c.view.Position) && k.revocation.wasAcknowledgedBy(earliest) &&
+				!c.cutOffPeriods[c.router].overlapsPeriod(earliest, c.now):
 		case c.cutOffPeriods[c.router].overlapsPeriod(k.publication.requestedAt, lackedUntil):
 			reason = selectReason(reason, ReasonCutOff)
 		case k.isEmergencyKey && !lackedUntil.Before(k.activatedAt.Add(-c.processingTime)):

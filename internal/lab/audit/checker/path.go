@@ -116,7 +116,8 @@ func (c *logChecker) hasSigningOrigin(route *transition.Route) bool {
 	}
 	end := c.now.Add(c.clockSkew)
 	return slices.ContainsFunc(c.signers[asn], func(signer *inventory.Node) bool {
-		return c.originations[originationKey{signer, c.classes[index]}].overlapsPeriod(time.Time{}, end) || c.commands[signer].overlapsPeriod(time.Time{}, end)
+		return c.originations[originationKey{signer, c.classes[index]}].overlapsPeriod(time.Time{}, end) ||
+			c.commands[signer].overlapsPeriod(time.Time{}, end)
 	})
 }
 

@@ -74,7 +74,8 @@ func (c *RouterChecker) endPendingRoute(id pendingKey, pending pendingRoute) {
 func (h *History) findSiblingRevocation(k *key, start time.Time) time.Time {
 	first := endOfTime
 	for _, other := range h.keysByASN[k.ASN] {
-		if other.router == k.router && other.publication.requestedAt.Before(k.publication.requestedAt) && other.revocation.acknowledgedAt.After(start) {
+		if other.router == k.router && other.publication.requestedAt.Before(k.publication.requestedAt) &&
+			other.revocation.acknowledgedAt.After(start) {
 			first = clock.SelectEarlier(first, other.revocation.acknowledgedAt)
 		}
 	}

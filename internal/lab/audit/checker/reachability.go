@@ -70,7 +70,9 @@ type Expectation struct {
 
 // NewExpectation derives the valley-free expectation without the routers that are impaired at the given time.
 func NewExpectation(history *History, activities Activities, at time.Time) *Expectation {
-	e := &Expectation{Origins: history.origins, activities: activities, changed: map[netip.Prefix][]uint32{}, activeRouters: map[uint32][]*inventory.Node{}}
+	e := &Expectation{
+		Origins: history.origins, activities: activities, changed: map[netip.Prefix][]uint32{}, activeRouters: map[uint32][]*inventory.Node{},
+	}
 	for index := range e.neighbours {
 		e.neighbours[index] = map[uint32][]uint32{}
 	}

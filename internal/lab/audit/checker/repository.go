@@ -63,7 +63,8 @@ func EvaluateReplica(history *History, content *ReplicaContent) *Findings {
 			serial, ok := new(big.Int).SetString(k.certificateSerial, 16)
 			findings.Counts[P3].Checked++
 			if !ok || !revoked[publishedItem{k.ASN, serial.String()}] {
-				findings.addViolation(violation, "the acknowledged revocation of key %s of AS%d (serial %s) is not on the CRL", k.SKI, k.ASN, k.certificateSerial)
+				findings.addViolation(violation, "the acknowledged revocation of key %s of AS%d (serial %s) is not on the CRL",
+					k.SKI, k.ASN, k.certificateSerial)
 			}
 		}
 	}

@@ -32,16 +32,20 @@ func TestP3InReplicas(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			lab := newTestLab()
 			lab.revokeKey(110, lab.oldKey)
-			content := &ReplicaContent{NodeID: "replica:0", Period: Interval{makeTime(500), makeTime(500)}, Position: lab.position, Objects: map[string][]byte{}}
+			content := &ReplicaContent{
+				NodeID: "replica:0", Period: Interval{makeTime(500), makeTime(500)}, Position: lab.position, Objects: map[string][]byte{},
+			}
 			signer := lab.ownKey.privateKey
 			issuer := &x509.Certificate{KeyUsage: x509.KeyUsageCRLSign, SubjectKeyId: []byte{1}}
 			for _, key := range []*testKey{lab.originKey, lab.newKey, lab.ownKey} {
 				content.Objects[publication.FormatPointURI("host", key.ASN)+key.SKI.String()+".cer"] =
-					testutil.Must(x509.CreateCertificate(rand.Reader, &x509.Certificate{SubjectKeyId: key.SKI[:]}, issuer, key.privateKey.Public(), signer))
+					testutil.Must(x509.CreateCertificate(rand.Reader, &x509.Certificate{SubjectKeyId: key.SKI[:]}, issuer,
+						key.privateKey.Public(), signer))
 			}
 			entries := []x509.RevocationListEntry{{SerialNumber: big.NewInt(int64(lab.oldKey.SKI[0])), RevocationTime: makeTime(110)}}
 			content.Objects[directory+"a.crl"] =
-				testutil.Must(x509.CreateRevocationList(rand.Reader, &x509.RevocationList{Number: big.NewInt(1), RevokedCertificateEntries: entries}, issuer, signer))
+				testutil.Must(x509.CreateRevocationList(rand.Reader,
+					&x509.RevocationList{Number: big.NewInt(1), RevokedCertificateEntries: entries}, issuer, signer))
 			c.changeContent(lab, content)
 			expectVerdict(t, EvaluateReplica(lab.buildHistory(), content), c.expected)
 		})

@@ -97,7 +97,8 @@ func (h *History) checkRevokedKeys(findings *Findings, r *rollover, includesStan
 		}
 		findings.Counts[P4].Checked++
 		if !k.revocation.wasAcknowledgedBy(r.endedAt.Add(h.clockSkew)) {
-			findings.addViolation(Violation{Promise: P4, Router: r.Router, Time: r.endedAt}, "rollover %s is done, but key %s is not revoked", r.ID, k.SKI)
+			findings.addViolation(Violation{Promise: P4, Router: r.Router, Time: r.endedAt},
+				"rollover %s is done, but key %s is not revoked", r.ID, k.SKI)
 		}
 	}
 }
@@ -118,7 +119,8 @@ func (h *History) checkEmergencyDeadlines(findings *Findings, r *rollover, perio
 		allowed := limit + 2*h.processingTime
 		if elapsed := step.end.Sub(h.findCARecovery(r.asn, period.Start, step.end, allowed)); elapsed > allowed {
 			findings.addViolation(Violation{Promise: P4, Router: r.Router, Time: step.end},
-				"emergency %s had not %s after %s with a running CA and a repository quorum; the deadline is %s", r.ID, step.name, elapsed.Round(time.Millisecond), limit)
+				"emergency %s had not %s after %s with a running CA and a repository quorum; the deadline is %s",
+				r.ID, step.name, elapsed.Round(time.Millisecond), limit)
 		}
 	}
 }

@@ -11,7 +11,9 @@ import (
 
 func (l *testLab) finishRollover(second int) *api.Rollover {
 	event := l.addKeyEvent(second, api.EventRolloverFinished, l.newKey)
-	event.Rollover = &api.Rollover{ID: "a", Router: "r2", Phase: api.PhaseDone, OldSKI: l.oldKey.SKI, NewSKI: l.newKey.SKI, StartedAt: makeTime(100)}
+	event.Rollover = &api.Rollover{
+		ID: "a", Router: "r2", Phase: api.PhaseDone, OldSKI: l.oldKey.SKI, NewSKI: l.newKey.SKI, StartedAt: makeTime(100),
+	}
 	return event.Rollover
 }
 
@@ -59,7 +61,9 @@ func TestEmergencyMeetsItsDeadlines(t *testing.T) {
 		{"late revocation", "P4: had not revoked", func(l *testLab) { l.finishEmergency(163, 170) }},
 		{"late end", "P4: had not finished", func(l *testLab) { l.finishEmergency(110, 363) }},
 		{"never ends", "P4: had not revoked", func(l *testLab) {
-			l.addKeyEvent(100, api.EventRolloverStarted, l.ownKey).Rollover = &api.Rollover{ID: "b", Router: "r3", Emergency: true, StartedAt: makeTime(100)}
+			l.addKeyEvent(100, api.EventRolloverStarted, l.ownKey).Rollover = &api.Rollover{
+				ID: "b", Router: "r3", Emergency: true, StartedAt: makeTime(100),
+			}
 		}},
 		{"CA cut off", "", func(l *testLab) { l.addPartition(90, 400, scopeRepository, "ca:2"); l.finishEmergency(450, 460) }},
 		{"election after a replica stops", "", func(l *testLab) { stopReplicas(l, 1); l.finishEmergency(250, 260) }},

@@ -117,7 +117,8 @@ func (c *RouterChecker) evaluateRoute(route *transition.Route) {
 		if route.Peer == "" {
 			c.addUnexplained("local route changed (%s to %s) without a request in the lab's request log", route.PreviousState, route.State)
 		} else {
-			c.addUnexplained("route from %s changed (%s to %s), and no input of the lab changed this prefix there", route.Peer, route.PreviousState, route.State)
+			c.addUnexplained("route from %s changed (%s to %s), and no input of the lab changed this prefix there",
+				route.Peer, route.PreviousState, route.State)
 		}
 	}
 	last := &c.lastRoute

@@ -30,7 +30,8 @@ func TestP1(t *testing.T) {
 		{"last signature", "P1: does not verify", acceptAlteredRoute(func(r *transition.Route) { r.Signatures[0][40] ^= 1 })},
 		{"prefix", "P1: does not verify", acceptAlteredRoute(func(r *transition.Route) { r.Prefix = otherPrefix })},
 		{"prepend count", "P1: does not verify", acceptAlteredRoute(func(r *transition.Route) { r.Hops[1].PCount = 2 })},
-		{"origin removed", "P1: does not verify", acceptAlteredRoute(func(r *transition.Route) { r.Hops, r.Signatures = r.Hops[:1], r.Signatures[:1] })},
+		{"origin removed", "P1: does not verify",
+			acceptAlteredRoute(func(r *transition.Route) { r.Hops, r.Signatures = r.Hops[:1], r.Signatures[:1] })},
 		{"zero prepend count", "P1: prepend count of 0", acceptAlteredRoute(func(r *transition.Route) { r.Hops[0].PCount = 0 })},
 		{"peer's hop missing", "P1: no signature of the peer", acceptAlteredRoute(func(r *transition.Route) { r.Hops, r.Signatures = nil, nil })},
 		{"key of another AS", "P1: not in the router's view", func(l *testLab) {
@@ -82,7 +83,9 @@ func (l *testLab) resetSession(second int) {
 func TestFailedTransitionLogFailsTheAudit(t *testing.T) {
 	history := newTestLab().buildHistory()
 	tableChecker := NewTableChecker(history, NewExpectation(history, nil, makeTime(200)), history.routers["r3"], NewVerifier(1))
-	tableChecker.AddRecord(&transition.Record{Kind: transition.KindStart, Time: makeTime(200), Event: transition.Event{Reason: "no space left"}})
+	tableChecker.AddRecord(&transition.Record{
+		Kind: transition.KindStart, Time: makeTime(200), Event: transition.Event{Reason: "no space left"},
+	})
 	expectVerdict(t, tableChecker.findings, "P2: log is incomplete: no space left")
 }
 
@@ -139,10 +142,14 @@ func TestP2(t *testing.T) {
 			l.addPartition(100, 500, scopeAll, "router:r2")
 			l.revokeUsedKeyAndDropAfter(310, 150)
 		}},
-		{"correct route invalid", "P2: was not forged", func(l *testLab) { l.dropRoute(60, l.oldKey, model.RouteInvalid, transition.CauseUpdate) }},
+		{"correct route invalid", "P2: was not forged", func(l *testLab) {
+			l.dropRoute(60, l.oldKey, model.RouteInvalid, transition.CauseUpdate)
+		}},
 		{"malformed", "P2: malformed", func(l *testLab) { l.dropRoute(60, l.oldKey, model.RouteAbsent, transition.CauseMalformed) }},
 		{"downgrade", "P2: valid to unsigned", func(l *testLab) {
-			l.addRoute(102, transition.Route{Prefix: testPrefix, Peer: "r2", PreviousState: model.RouteValid, State: model.RouteUnsigned, WasUsable: true, Usable: true})
+			l.addRoute(102, transition.Route{
+				Prefix: testPrefix, Peer: "r2", PreviousState: model.RouteValid, State: model.RouteUnsigned, WasUsable: true, Usable: true,
+			})
 		}},
 		{"best path change", "P2: was re-signed", func(l *testLab) {
 			l.stageNewKey()
@@ -155,7 +162,10 @@ func TestP2(t *testing.T) {
 		{"churn of another prefix", "P2: valid to absent", func(l *testLab) { l.withdrawAtOrigin(119, otherPrefix); l.withdrawRoute(120) }},
 		{"earlier churn", "P2: valid to absent", func(l *testLab) { l.withdrawAtOrigin(105, testPrefix); l.withdrawRoute(120) }},
 		{"later churn", "P2: valid to absent", func(l *testLab) { l.withdrawAtOrigin(121, testPrefix); l.withdrawRoute(120) }},
-		{"churn does not exempt invalidity", "P2: while it was in use", func(l *testLab) { l.withdrawAtOrigin(109, testPrefix); l.revokeUsedKey(110) }},
+		{"churn does not exempt invalidity", "P2: while it was in use", func(l *testLab) {
+			l.withdrawAtOrigin(109, testPrefix)
+			l.revokeUsedKey(110)
+		}},
 		{"restart", "P2: restarted", func(l *testLab) { l.addEvent(120, transition.KindStart, transition.Event{}) }},
 		{"session reset", "P2: session with r2", func(l *testLab) { l.resetSession(120) }},
 		{"peer partitioned", "router_fault", func(l *testLab) { l.addPartition(110, 130, scopeAll, "router:r2"); l.resetSession(120) }},
@@ -226,7 +236,10 @@ func TestP4(t *testing.T) {
 			l.addFault(110, 600, inventory.FaultRecord{Type: faultPause, Nodes: []string{"router:r3"}})
 			l.addEvent(600, transition.KindView, transition.Event{ReadAt: makeTime(100)})
 		}},
-		{"view keeps revoked key", "P4: revoked at position", func(l *testLab) { l.revokeKey(110, l.oldKey); l.addView(111, []*testKey{l.newKey}) }},
+		{"view keeps revoked key", "P4: revoked at position", func(l *testLab) {
+			l.revokeKey(110, l.oldKey)
+			l.addView(111, []*testKey{l.newKey})
+		}},
 		{"revoked key returns", "P4: revoked at position", func(l *testLab) { l.revokeUsedKey(110); l.addView(120, []*testKey{l.oldKey}) }},
 		{"view moves back", "P4: moved back", func(l *testLab) { l.stageNewKey(); l.addView(102, nil).Position.Serial-- }},
 	})

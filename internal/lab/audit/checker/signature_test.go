@@ -16,7 +16,10 @@ import (
 // The values are those of RFC 8208 appendix A.
 func TestDigestsMatchRFC8208(t *testing.T) {
 	const r = "efd48b2aacb6a8fd1140dd9cd45e81d69d2c877b56aaf991c34d0ea84eaf3716"
-	hops := []transition.Hop{{ASN: 65536, PCount: 1}, {ASN: 64496, PCount: 1, SKI: model.SKI(testutil.Must(hex.DecodeString("ab4d910f55cae71a215ef3cafe3acc45b5eec154")))}}
+	hops := []transition.Hop{
+		{ASN: 65536, PCount: 1},
+		{ASN: 64496, PCount: 1, SKI: model.SKI(testutil.Must(hex.DecodeString("ab4d910f55cae71a215ef3cafe3acc45b5eec154")))},
+	}
 	for _, vector := range []struct{ prefix, originS, originDigest, lastDigest string }{
 		{
 			"192.0.2.0/24", "8e21f60e44c6066c8b8a95a3c09d3ad4379585a2d728eead07a17ed7aa055eca",

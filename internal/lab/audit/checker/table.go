@@ -165,7 +165,8 @@ func (c *TableChecker) checkRevocations(route *transition.Route, isBest bool) {
 	switch index := c.findOverdueHop(route, c.startedAt); {
 	case index < 0:
 	case c.view.Fresh:
-		c.addViolation(P4, "route from %s still uses key %s of AS%d, revoked more than two cycles ago", route.Peer, route.Hops[index].SKI, route.Hops[index].ASN)
+		c.addViolation(P4, "route from %s still uses key %s of AS%d, revoked more than two cycles ago",
+			route.Peer, route.Hops[index].SKI, route.Hops[index].ASN)
 	case isBest:
 		c.countCutOffRoute(route)
 	}

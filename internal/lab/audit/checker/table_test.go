@@ -46,10 +46,13 @@ func (l *testLab) evaluateTables(routes testTables) *Findings {
 			records[0].Event.Position.Serial--
 		}
 		for _, peer := range history.peers[name] {
-			records = append(records, transition.Record{Kind: transition.KindSession, Event: transition.Event{Peer: peer.Name, Established: true, BGPsec: peer.Signing && router.Signing}})
+			records = append(records, transition.Record{
+				Kind: transition.KindSession, Event: transition.Event{Peer: peer.Name, Established: true, BGPsec: peer.Signing && router.Signing},
+			})
 		}
 		if route := routes[name]; route != nil {
-			records = append(records, transition.Record{Kind: transition.KindRoute, Route: *route}, transition.Record{Kind: transition.KindBest, Route: *route})
+			records = append(records, transition.Record{Kind: transition.KindRoute, Route: *route},
+				transition.Record{Kind: transition.KindBest, Route: *route})
 		}
 		if route, isListed := routes[name]; route != nil || !isListed { // A nil entry stands for a truncated dump.
 			records = append(records, transition.Record{Kind: transition.KindEnd})
@@ -111,22 +114,35 @@ func TestTables(t *testing.T) {
 			delete(routes, "r4")
 		}},
 		{"withdrawn everywhere", "", func(l *testLab, routes testTables) { l.withdrawAtOrigin(200, testPrefix); clear(routes) }},
-		{"withdrawal during the dumps", "route_churn", func(l *testLab, routes testTables) { l.withdrawAtOrigin(500, testPrefix); delete(routes, "r1") }},
-		{"withdrawal in transit", "still_converging", func(l *testLab, routes testTables) { l.withdrawAtOrigin(499, testPrefix); delete(routes, "r1") }},
+		{"withdrawal during the dumps", "route_churn", func(l *testLab, routes testTables) {
+			l.withdrawAtOrigin(500, testPrefix)
+			delete(routes, "r1")
+		}},
+		{"withdrawal in transit", "still_converging", func(l *testLab, routes testTables) {
+			l.withdrawAtOrigin(499, testPrefix)
+			delete(routes, "r1")
+		}},
 		{"announced at run time against a ROA", "", func(l *testLab, routes testTables) {
 			l.announceAtOrigin(200)
 			l.dropRoute(200, l.oldKey, model.RouteOriginInvalid, transition.CauseUpdate)
 			clear(routes)
 		}},
-		{"neighbour holds the route as origin-invalid", "", func(_ *testLab, routes testTables) { routes["r4"].State = model.RouteOriginInvalid }},
+		{"neighbour holds the route as origin-invalid", "", func(_ *testLab, routes testTables) {
+			routes["r4"].State = model.RouteOriginInvalid
+		}},
 		{"configured origin is rejected", "P5: valley-free path", func(l *testLab, routes testTables) {
 			l.dropRoute(200, l.oldKey, model.RouteOriginInvalid, transition.CauseUpdate)
 			clear(routes)
 		}},
-		{"withdrawal lost", "P5: no router originates", func(l *testLab, routes testTables) { l.withdrawAtOrigin(200, testPrefix); delete(routes, "r1") }},
+		{"withdrawal lost", "P5: no router originates", func(l *testLab, routes testTables) {
+			l.withdrawAtOrigin(200, testPrefix)
+			delete(routes, "r1")
+		}},
 		{"legacy router keeps a dropped route", "P4: no longer selects", func(_ *testLab, routes testTables) { delete(routes, "r3") }},
 		{"revoked key in use", "P4: still uses key", func(l *testLab, _ testTables) { l.revokeKey(110, l.oldKey) }},
-		{"unsigned route signed onward", "P5: holds it unsigned", func(_ *testLab, routes testTables) { routes["r2"].State = model.RouteUnsigned }},
+		{"unsigned route signed onward", "P5: holds it unsigned", func(_ *testLab, routes testTables) {
+			routes["r2"].State = model.RouteUnsigned
+		}},
 		{"lasting downgrade", "P2: holds it signed", func(_ *testLab, routes testTables) { routes["r3"].State = model.RouteUnsigned }},
 		{"stored signature corrupted", "P1: does not verify", func(_ *testLab, routes testTables) { routes["r3"].Signatures[0][5] ^= 1 }},
 		{"truncated dump", "P5: incomplete", func(_ *testLab, routes testTables) { routes["r4"] = nil }},

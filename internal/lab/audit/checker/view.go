@@ -31,7 +31,8 @@ func (c *RouterChecker) evaluateView(previous, view *transition.Event) {
 	}
 	for _, added := range view.AddedKeys {
 		c.findings.Counts[P1].Checked++
-		if k := c.keys[added.KeyID]; k == nil || !bytes.Equal(k.publicKey, added.PublicKey) || !k.publication.wasRequestedBy(c.now.Add(c.clockSkew)) {
+		k := c.keys[added.KeyID]
+		if k == nil || !bytes.Equal(k.publicKey, added.PublicKey) || !k.publication.wasRequestedBy(c.now.Add(c.clockSkew)) {
 			c.addViolation(P1, "the view holds key %s of AS%d, which that network's CA had not published", added.SKI, added.ASN)
 		}
 	}
@@ -52,7 +53,10 @@ func (c *RouterChecker) checkViewContent(view *transition.Event) {
 	for _, added := range view.AddedKeys {
 		changed[c.keys[added.KeyID]] = true
 	}
-	for ; c.publishedCount < len(c.published) && c.published[c.publishedCount].publication.position.Compare(view.Position) <= 0; c.publishedCount++ {
+	for ; c.publishedCount < len(c.published); c.publishedCount++ {
+		if c.published[c.publishedCount].publication.position.Compare(view.Position) > 0 {
+			break
+		}
 		changed[c.published[c.publishedCount]] = true
 	}
 	for ; c.revokedCount < len(c.revoked) && c.revoked[c.revokedCount].revocation.position.Compare(view.Position) <= 0; c.revokedCount++ {
@@ -65,12 +69,14 @@ func (c *RouterChecker) checkViewContent(view *transition.Event) {
 		case k.revocation.isInEffectAt(view.Position):
 			c.findings.Counts[P4].Checked++
 			if isPresent {
-				c.addViolation(P4, "the view at position %v holds key %s of AS%d, revoked at position %v", view.Position, k.SKI, k.ASN, k.revocation.position)
+				c.addViolation(P4, "the view at position %v holds key %s of AS%d, revoked at position %v",
+					view.Position, k.SKI, k.ASN, k.revocation.position)
 			}
 		case k.publication.isInEffectAt(view.Position) && !k.revocation.wasRequestedBy(c.now.Add(c.clockSkew)):
 			c.findings.Counts[P3].Checked++
 			if !isPresent && !c.mayHaveExpired(k.ASN, c.now, 0) && (view.Fresh || !c.outlastsManifest(k.ASN, c.now.Sub(view.ReadAt))) {
-				c.addViolation(P3, "the view at position %v lacks key %s of AS%d, published at position %v", view.Position, k.SKI, k.ASN, k.publication.position)
+				c.addViolation(P3, "the view at position %v lacks key %s of AS%d, published at position %v",
+					view.Position, k.SKI, k.ASN, k.publication.position)
 			}
 		}
 	}
@@ -95,13 +101,15 @@ func (c *RouterChecker) checkStatuses(end time.Time) {
 	for ; len(c.uncheckedStatuses) > 0 && !c.uncheckedStatuses[0].End.After(end); c.uncheckedStatuses = c.uncheckedStatuses[1:] {
 		status := &c.uncheckedStatuses[0]
 		age := status.Start.Sub(c.view.ReadAt)
-		if c.view.ReadAt.IsZero() || age <= 2*c.cycle+c.processingTime || c.wasStopped(c.router.ID, status.Start.Add(-c.processingTime), status.End) {
+		if c.view.ReadAt.IsZero() || age <= 2*c.cycle+c.processingTime ||
+			c.wasStopped(c.router.ID, status.Start.Add(-c.processingTime), status.End) {
 			continue
 		}
 		c.findings.Counts[P4].Checked++
 		if status.ViewState == viewFresh || status.ValidRouteCount > 0 {
 			c.findings.addViolation(Violation{Promise: P4, Router: c.router.Name, Time: status.End},
-				"the status API shows a %s view and %d valid routes, although the view is %s old", status.ViewState, status.ValidRouteCount, age.Round(time.Millisecond))
+				"the status API shows a %s view and %d valid routes, although the view is %s old",
+				status.ViewState, status.ValidRouteCount, age.Round(time.Millisecond))
 		}
 	}
 }
@@ -124,7 +132,8 @@ func (c *RouterChecker) endKeyUsage(id model.KeyID) {
 	case c.view.Fresh && c.now.Sub(c.freshSince) > c.processingTime:
 		c.addViolation(P4, "key %s of AS%d was in use %s after its revocation, under a view flagged fresh", id.SKI, id.ASN, age)
 	case wasReachableUntil(deadline.Add(c.processingTime)) || wasReachableUntil(c.now):
-		c.addViolation(P4, "key %s of AS%d was in use %s after its revocation, although a cache could reach a repository quorum", id.SKI, id.ASN, age)
+		c.addViolation(P4, "key %s of AS%d was in use %s after its revocation, although a cache could reach a repository quorum",
+			id.SKI, id.ASN, age)
 	default:
 		c.findings.Exemptions[ReasonCutOff].Count++
 	}

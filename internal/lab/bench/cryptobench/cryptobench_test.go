@@ -8,7 +8,8 @@ import (
 
 func TestRunMeasuresEveryOperation(t *testing.T) {
 	result, err := Run(t.Context(), Options{WarmUpCount: 100, SignatureCount: 301, BatchLength: 64, Seed: 1}, nil)
-	if err != nil || result.Backend == "" || min(result.VerifyNS, result.ColdVerifyNS, result.SignNS, result.StdlibVerifyNS, result.StdlibSignNS) <= 0 {
+	if err != nil || result.Backend == "" ||
+		min(result.VerifyNS, result.ColdVerifyNS, result.SignNS, result.StdlibVerifyNS, result.StdlibSignNS) <= 0 {
 		t.Fatalf("Run = %+v, %v; expected positive durations", result, err)
 	}
 }

@@ -21,7 +21,8 @@ func TestBenchmarkMeasuresEveryWorkload(t *testing.T) {
 	labtest.RunJSON(t, &result, "bench", "ingest", "--prefixes", "1001", "--seed", "1", "--roas", "--signature-format", "packed")
 	require.Positive(t, result.AgedBGPsec.RoutesPerCPUSecond)
 	require.Positive(t, result.AgedPacked.RoutesPerCPUSecond)
-	if result.SignedRoutesPerCPUSecond <= 0 || result.UnsignedRoutesPerCPUSecond <= 0 || result.SignedRSSBytes <= 0 || result.UnsignedRSSBytes <= 0 {
+	if result.SignedRoutesPerCPUSecond <= 0 || result.UnsignedRoutesPerCPUSecond <= 0 || result.SignedRSSBytes <= 0 ||
+		result.UnsignedRSSBytes <= 0 {
 		t.Errorf("a measurement is missing in %+v", result)
 	}
 }

@@ -32,11 +32,14 @@ func configurePathseal(t *testbed) ([]string, error) {
 	} else if w.isSigned() {
 		data = w.buildCacheData(nil)
 	}
-	return t.writeRouterConfig(data, buildPeerConfig(t.feederHost, feederASN, router.RoleCustomer), buildPeerConfig(t.sinkHost, sinkASN, router.RoleCustomer))
+	return t.writeRouterConfig(data, buildPeerConfig(t.feederHost, feederASN, router.RoleCustomer),
+		buildPeerConfig(t.sinkHost, sinkASN, router.RoleCustomer))
 }
 
 func buildPeerConfig(host string, asn uint32, role string) router.PeerConfig {
-	return router.PeerConfig{SessionConfig: router.SessionConfig{Address: net.JoinHostPort(host, routerPort), ASN: asn, Role: role, Passive: true}}
+	return router.PeerConfig{
+		SessionConfig: router.SessionConfig{Address: net.JoinHostPort(host, routerPort), ASN: asn, Role: role, Passive: true},
+	}
 }
 
 // writeRouterConfig returns the command line of a Pathseal router. Unless cacheData is nil, it also starts its cache.
@@ -125,6 +128,8 @@ protocol bgp sink from neighbour { neighbor %s as %d; ipv4 { import none; export
 
 func configureBIRD(t *testbed) ([]string, error) {
 	configPath := filepath.Join(t.directory, "bird.conf")
-	text := fmt.Appendf(nil, birdTemplate, routerID, nextHop, t.routerHost, routerPort, routerASN, t.feederHost, feederASN, t.sinkHost, sinkASN)
-	return []string{t.workload.options.BIRDPath, "-f", "-c", configPath, "-s", filepath.Join(t.directory, "bird.ctl")}, os.WriteFile(configPath, text, 0o600)
+	text := fmt.Appendf(nil, birdTemplate, routerID, nextHop, t.routerHost, routerPort, routerASN, t.feederHost,
+		feederASN, t.sinkHost, sinkASN)
+	command := []string{t.workload.options.BIRDPath, "-f", "-c", configPath, "-s", filepath.Join(t.directory, "bird.ctl")}
+	return command, os.WriteFile(configPath, text, 0o600)
 }

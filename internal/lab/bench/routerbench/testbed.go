@@ -98,7 +98,9 @@ func (t *testbed) startSpeaker(host string, asn uint32, handler bgp.Handler) (*b
 		return nil, err
 	}
 	t.tasks.Go(func() { <-t.ctx.Done(); speaker.Close() })
-	settings := bgp.PeerConfig{Address: net.JoinHostPort(t.routerHost, routerPort), ASN: routerASN, HoldTime: holdTime, ConnectRetry: 50 * time.Millisecond}
+	settings := bgp.PeerConfig{
+		Address: net.JoinHostPort(t.routerHost, routerPort), ASN: routerASN, HoldTime: holdTime, ConnectRetry: 50 * time.Millisecond,
+	}
 	return speaker.AddPeer(settings, handler)
 }
 

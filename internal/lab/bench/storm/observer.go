@@ -79,7 +79,8 @@ func (o *observer) connectToEdge(ctx context.Context, host string) error {
 		return err
 	}
 	_, err := o.churn.speaker.AddPeer(bgp.PeerConfig{
-		Address: lab.GetDialAddress(host, o.edge.ProtocolAddress), ASN: o.edge.ASN, HoldTime: m.HoldTime.Duration(), ConnectRetry: 100 * time.Millisecond,
+		Address: lab.GetDialAddress(host, o.edge.ProtocolAddress), ASN: o.edge.ASN, HoldTime: m.HoldTime.Duration(),
+		ConnectRetry: 100 * time.Millisecond,
 	}, o)
 	return err
 }
