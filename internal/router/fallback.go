@@ -107,6 +107,7 @@ func (p *peer) advanceFallback(observed fallback.Observation, retained []model.K
 		state.hasGracefulRestart = current.session.Remote.GracefulRestart
 		state.acceptsSignedKeys = current.session.Features.Has(bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys)
 	}
+	observed.AwaitsEndOfRIB = p.receiver.AwaitsEndOfRIB() // It is read first, so that the usages cover a finished table.
 	r.table.Read(func(tx *rib.ReadTx) {
 		observed.Usages = p.readKeyUsages(tx, slices.Concat(state.machine.ListKeys(), observed.RetiringKeys, retained))
 		counts := tx.GetCounts(p.receiver.Source()).States

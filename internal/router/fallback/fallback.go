@@ -47,6 +47,8 @@ type Observation struct {
 	MayRejectUnsigned bool
 	// AcceptsSignedKeys means that the peer applies Decision.SignedKeys.
 	AcceptsSignedKeys bool
+	// AwaitsEndOfRIB means that the peer has not finished its table.
+	AwaitsEndOfRIB bool
 	// HasGracefulRestart means that MethodRestart is available if the peer ignores MethodMessage.
 	HasGracefulRestart bool
 	// Usages covers at least RetiringKeys, Peer.ListKeys, the keys of pending and invalid routes, and retired keys in use.
@@ -90,6 +92,9 @@ type missingKey struct {
 	phase phase
 	since time.Duration
 }
+
+// isUndecided reports whether a refresh can still bring the key. It is false for nil.
+func (k *missingKey) isUndecided() bool { return k != nil && k.phase == phaseWaiting }
 
 // retiringKey is a key that is being drained and under which the peer has supplied usable routes.
 type retiringKey struct {

@@ -2,6 +2,7 @@ package fallback
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/model"
@@ -102,8 +103,11 @@ func (p *Peer) advanceRemovedKeys(observed Observation) {
 	// Only the signed routes tell which ones a peer that cannot keep them signed would readmit.
 	keepsSigned := observed.AcceptsSignedKeys && !p.isDeclining && len(p.forbidden) < maxForbiddenKeyCount
 	mayRequest := keepsSigned || !p.hasForbiddenRoutes(observed)
+	// A router may not have seen a revocation, as after a restart. It learns of those from the peer's signed routes.
+	knowsEveryHop := !observed.AwaitsEndOfRIB && !slices.ContainsFunc(slices.Collect(maps.Values(p.missing)), (*missingKey).isUndecided)
 	for id, key := range p.removed {
 		usage := observed.Usages[id]
+		needsNoStall := keepsSigned && (knowsEveryHop || key.requestCount > 0)
 		age := observed.Now - key.since
 		// A peer signs with one key, so a valid route shows that it has replaced its own.
 		isReplaced := id.ASN == observed.SignerASN && observed.ValidCount > 0 && usage.UsableCount == 0
@@ -124,10 +128,10 @@ func (p *Peer) advanceRemovedKeys(observed Observation) {
 			}
 		case isReplaced || !mayRequest:
 		case usage.UsableCount > 0 && observed.MayRejectUnsigned: // The unsigned routes could displace those in use.
-		case !keepsSigned && usage.RouteCount != key.routeCount:
+		case !needsNoStall && usage.RouteCount != key.routeCount:
 			key.routeCount = usage.RouteCount
 			key.since = observed.Now
-		case keepsSigned || age >= p.cycle.RefreshTimeout() && key.isWorthRequest(id, usage, observed):
+		case needsNoStall || age >= p.cycle.RefreshTimeout() && key.isWorthRequest(id, usage, observed):
 			key.routeCount = 0
 			p.startRequest(key, observed)
 		}
@@ -155,6 +159,10 @@ func (p *Peer) updateForbiddenKeys(observed Observation) (hasNewRevocation bool)
 		revoked[id] = true
 	}
 	maps.DeleteFunc(p.forbidden, func(id model.KeyID, isRevoked bool) bool {
+		// The peer sends a route under a disproved key again, which is then pending until the next read.
+		if p.missing[id].isUndecided() {
+			return false
+		}
 		return !isForbidden(id, isRevoked) || isRevoked && !revoked[id] && observed.Usages[id].RouteCount == 0
 	})
 	for _, id := range observed.RevokedKeys {

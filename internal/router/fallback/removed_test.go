@@ -92,6 +92,35 @@ func TestRoutesWithARevokedEarlierHopStaySigned(t *testing.T) {
 	assert.Equal(t, []model.KeyID{unknownKey, stolenKey}, decision.SignedKeys)
 }
 
+func TestDisprovedKeyStaysSignedWhileItsRepeatedRouteIsPending(t *testing.T) {
+	f := newRevokedPeerFixture(MethodMessage)
+	f.AcceptsSignedKeys = true
+	f.Usages[unknownKey] = invalidRoute
+	f.advanceTime(0)
+	f.Usages[unknownKey] = pendingRoute
+	assert.Equal(t, []model.KeyID{unknownKey}, f.advanceTime(0).SignedKeys)
+	assert.Empty(t, f.advanceTime(testCycle.RefreshTimeout()).SignedKeys, "a router that is cut off may lack a new key")
+}
+
+func TestFirstRequestWaitsUntilEveryEarlierHopIsKnown(t *testing.T) {
+	f := newRevokedPeerFixture(MethodMessage)
+	f.AcceptsSignedKeys = true
+	f.AwaitsEndOfRIB = true
+	assert.Empty(t, f.advanceTime(0).Requests)
+	f.AwaitsEndOfRIB = false
+	f.Usages[unknownKey] = pendingRoute
+	assert.Empty(t, f.advanceTime(0).Requests)
+	f.Usages[unknownKey] = invalidRoute
+	decision := f.readView()
+	assert.Equal(t, peerKeyRequest, decision.Requests)
+	assert.Equal(t, []model.KeyID{unknownKey}, decision.SignedKeys)
+
+	f = newRevokedPeerFixture(MethodMessage)
+	f.AcceptsSignedKeys = true
+	f.AwaitsEndOfRIB = true
+	assert.Equal(t, peerKeyRequest, f.awaitStall().Requests, "a table that has stopped growing needs no End-of-RIB")
+}
+
 func TestPeerThatCannotKeepRoutesSignedIsNotAskedWhileItHasARevokedEarlierHop(t *testing.T) {
 	for _, method := range []Method{MethodRestart, MethodMessage} {
 		f := newRevokedPeerFixture(method)
