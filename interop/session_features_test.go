@@ -98,7 +98,7 @@ func TestExtendedMessagesCarryLargeAttributesBothWays(t *testing.T) {
 	bird.waitForBIRD("show route where bgp_large_community.len = 500", ownPrefix)
 }
 
-func TestGracefulShutdownFromAPeerIsObeyed(t *testing.T) {
+func TestGracefulShutdownFromAPeerIsApplied(t *testing.T) {
 	router, _ := connectBIRD(t, "", "ipv4 { import all; export filter { bgp_community.add((65535, 0)); accept; }; };")
 	router.startRouter("10.0.0.1", formatBIRDAsProvider())
 	router.waitForBIRDRoute(0)

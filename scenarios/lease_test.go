@@ -53,7 +53,7 @@ func TestRepositoryRefusesASupersededCA(t *testing.T) {
 	for _, lease := range []api.LeaseID{{}, {Epoch: 1, Counter: 1}} {
 		delayed.SetLease(lease)
 		_, publicationErr := delayed.Publish(t.Context(), nil)
-		for _, err := range []error{publicationErr, delayed.PutRoster(t.Context(), nil), delayed.WriteRecord(t.Context(), nil)} {
+		for _, err := range []error{publicationErr, delayed.PutRouterList(t.Context(), nil), delayed.WriteRecord(t.Context(), nil)} {
 			require.ErrorContains(t, err, replacement.node.APIAddress)
 		}
 	}

@@ -50,8 +50,8 @@ func TestOutdatedConfigurationKeepsARouterEnrolled(t *testing.T) {
 			testutil.WaitForSuccess(t, labTimeout, func() error { return first.Post(t.Context(), outdated.node, api.PathLease, nil, nil) })
 			testutil.WaitForSuccess(t, labTimeout, outdated.checkActive)
 			require.NoError(t, outdated.reloadConfig())
-			roster := testutil.Must(first.newPublicationClient().GetRoster(t.Context()))
-			require.Contains(t, roster.Routers, api.EnrolledRouter{ASN: 64502, Name: "r4", Reporting: true})
+			routerList := testutil.Must(first.newPublicationClient().GetRouterList(t.Context()))
+			require.Contains(t, routerList.Routers, api.EnrolledRouter{ASN: 64502, Name: "r4", Reporting: true})
 			require.Contains(t, outdated.waitForAlarm(outdated.node, "router_not_configured").Text, "r4")
 			outdated.waitForKeyState(ski, api.KeyActive)
 

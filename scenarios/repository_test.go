@@ -28,12 +28,12 @@ func TestCommandsRefuseAnotherMembersServer(t *testing.T) {
 	lab := initLab(t, true)
 	credentials := newPublishingMember(t, lab, 64501).loadCACredentials()
 	var requestCount atomic.Int32
-	impostor := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	unauthenticatedServer := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		requestCount.Add(1)
 		httpapi.WriteJSON(writer, http.StatusOK, daemon.Health{Identity: identity.Identity{ASN: 64502, Role: identity.RoleCA, Name: "ca"}})
 	})
 	listener := testutil.Must(tls.Listen("tcp", "127.0.0.1:0", credentials.NewServerConfig(true)))
-	go func() { _ = httpapi.Serve(t.Context(), listener, impostor, slog.New(slog.DiscardHandler)) }()
+	go func() { _ = httpapi.Serve(t.Context(), listener, unauthenticatedServer, slog.New(slog.DiscardHandler)) }()
 	result := labtest.RunCommand(t, "schedule", "freeze", "--server", listener.Addr().String(), "--credentials",
 		lab.GetOperatorDirectory(64502))
 	require.Zero(t, requestCount.Load())

@@ -67,7 +67,7 @@ func TestSupersededCARunsNoCommandAndListsNoKeys(t *testing.T) {
 func TestRevokedKeyIsNeverCertifiedAgainAfterATakeover(t *testing.T) {
 	p := startCAPair(t)
 	var routers []ca.RouterConfig
-	for index := range 64 { // With so many, the member record has room for one revoked key per router.
+	for index := range 64 { // With so many, the member record has capacity for one revoked key per router.
 		routers = append(routers, ca.RouterConfig{Name: fmt.Sprint("edge", index), External: true})
 	}
 	p.addRouters(routers...)

@@ -13,8 +13,8 @@ const BFDUnavailable = "unavailable"
 // bfdStartDelay is how long a peer may take to start BFD after the BGP session.
 const bfdStartDelay = 5 * time.Second
 
-// sharedFateWindow is how long a peer's BFD may outlast its BGP session when one restart ends both.
-const sharedFateWindow = 500 * time.Millisecond
+// maxBFDShutdownLag is how long a peer's BFD may outlast its BGP session when one restart ends both.
+const maxBFDShutdownLag = 500 * time.Millisecond
 
 // bfdMonitor reports a path failure when BFD fails after it was up, so a peer that does not run BFD
 // keeps its session. BFD outlives each BGP session: BIRD 2.0 takes AdminDown for a failure, which
@@ -100,5 +100,5 @@ func (m *bfdMonitor) isCausedByRestart(change bfd.Change) bool {
 	lastUpAt := time.Now().Add(-change.SinceLastUp)
 	startedAt, endedAt := m.peer.getSessionTimes()
 	wasUpInOpenSession := !startedAt.IsZero() && lastUpAt.After(startedAt)
-	return !change.IsControlPlaneIndependent && !wasUpInOpenSession && lastUpAt.Before(endedAt.Add(sharedFateWindow))
+	return !change.IsControlPlaneIndependent && !wasUpInOpenSession && lastUpAt.Before(endedAt.Add(maxBFDShutdownLag))
 }

@@ -11,7 +11,7 @@ import (
 // MP_REACH_NLRI without AS_PATH. LOCAL_PREF is sent only to internal peers. An
 // IPv4 nextHop for IPv6 prefixes is sent in IPv4-mapped form.
 //
-// It returns dst unchanged and false if the attributes leave no room for a
+// It returns dst unchanged and false if the attributes leave no space for a
 // prefix, if a signed route has several prefixes or a BGPsec_PATH longer than
 // MaxMessageLength (the parser's limit), or if IPv4 prefixes have no IPv4 nextHop.
 func AppendAnnouncements(dst []byte, encoding Encoding, attributes *Attributes, nextHop netip.Addr, prefixes []Prefix) ([]byte, bool) {

@@ -245,11 +245,11 @@ func (n *Node) SetRouterList(routers []RouterConfig) {
 	if n.Settings.TrustAnchor {
 		return
 	}
-	var roster []api.EnrolledRouter
+	var routerList []api.EnrolledRouter
 	for _, router := range routers {
-		roster = append(roster, api.EnrolledRouter{ASN: n.Settings.ASN, Name: router.Name, Reporting: router.IsReporting()})
+		routerList = append(routerList, api.EnrolledRouter{ASN: n.Settings.ASN, Name: router.Name, Reporting: router.IsReporting()})
 	}
-	n.Publisher.SetRouterList(roster)
+	n.Publisher.SetRouterList(routerList)
 }
 
 // GetEnrolmentSKI identifies the CA's enrolment. If it changes, the earlier certificates are void.

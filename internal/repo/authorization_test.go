@@ -65,20 +65,20 @@ func TestMemberCannotActForAnotherMember(t *testing.T) {
 	c.requireHTTPStatus(http.StatusOK, otherCache, http.MethodPost, report.Paths[0], newReportRequest(secondASN))
 	c.requireHTTPStatus(http.StatusForbidden, otherCache, http.MethodPost, report.Paths[0], newReportRequest(firstASN))
 	c.requireHTTPStatus(http.StatusForbidden, otherCache, http.MethodPost, api.PathPublication, nil)
-	c.requireHTTPStatus(http.StatusForbidden, otherCA, http.MethodPut, api.PathRoster,
-		api.Roster{Routers: []api.EnrolledRouter{{ASN: firstASN, Name: "r1"}}})
+	c.requireHTTPStatus(http.StatusForbidden, otherCA, http.MethodPut, api.PathRouterList,
+		api.RouterList{Routers: []api.EnrolledRouter{{ASN: firstASN, Name: "r1"}}})
 	c.requireHTTPStatus(http.StatusForbidden, otherCA, http.MethodPost, pathMessages, nil)
 	c.requireHTTPStatus(http.StatusForbidden, c.newHTTPClient(secondASN, identity.RoleOperator), http.MethodPost, api.PathRepoReplace, nil)
 }
 
-func TestRevokedMemberIsRefusedAndLeavesRoster(t *testing.T) {
+func TestRevokedMemberIsRefusedAndLeavesRouterList(t *testing.T) {
 	c, members := startCluster(t, firstASN, secondASN)
 	for index, member := range members {
-		roster := []api.EnrolledRouter{{ASN: firstASN + uint32(index), Name: "r1", Reporting: true}}
-		testutil.WaitForSuccess(t, testTimeout, func() error { return member.client.PutRoster(t.Context(), roster) })
+		routerList := []api.EnrolledRouter{{ASN: firstASN + uint32(index), Name: "r1", Reporting: true}}
+		testutil.WaitForSuccess(t, testTimeout, func() error { return member.client.PutRouterList(t.Context(), routerList) })
 	}
 	c.waitForStatus(0, func(status api.RepoStatus) bool { return status.RouterCount == 2 })
-	c.requireHTTPStatus(http.StatusConflict, c.newHTTPClient(firstASN, identity.RoleCA), http.MethodPut, api.PathRoster, api.Roster{
+	c.requireHTTPStatus(http.StatusConflict, c.newHTTPClient(firstASN, identity.RoleCA), http.MethodPut, api.PathRouterList, api.RouterList{
 		Version: 0,
 	})
 

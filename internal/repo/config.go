@@ -1,5 +1,5 @@
 // Package repo owns the repository daemon: the replicated publication server, its RRDP service,
-// the roster of signing routers, and the offline procedures that create and recover it.
+// the list of signing routers, and the offline procedures that create and recover it.
 package repo
 
 import (

@@ -29,7 +29,7 @@ func (o *observer) addEntry(entry ledger.Entry) {
 	o.entries = append(o.entries, entry)
 }
 
-// findRouterName returns the router of the member's roster whose tag is in serial, or "".
+// findRouterName returns the router of the member's router list whose tag is in serial, or "".
 func (o *observer) findRouterName(member uint32, serial *big.Int) string {
 	for _, router := range o.current.getPublisher(member).Roster.Routers {
 		if publication.HasSerialTag(serial, router.Name) {

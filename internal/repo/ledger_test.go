@@ -80,7 +80,7 @@ func TestRevokedRouterKeyIsNeverPublishedAgain(t *testing.T) {
 	c, members := startCluster(t, firstASN)
 	member := members[0]
 	testutil.WaitForSuccess(t, testTimeout, func() error {
-		return member.client.PutRoster(t.Context(), []api.EnrolledRouter{{ASN: firstASN, Name: "r1"}})
+		return member.client.PutRouterList(t.Context(), []api.EnrolledRouter{{ASN: firstASN, Name: "r1"}})
 	})
 	leaked, decided, other := member.certifyRouter("r1"), member.certifyRouter("r1"), member.certifyRouter("r1")
 	require.NoError(t, member.publishKeys(t, []routerKey{leaked, decided, other}))

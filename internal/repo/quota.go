@@ -13,7 +13,7 @@ import (
 )
 
 // federationQuota limits a sum over all members. The part above sharedLimit is reserved for members
-// that stay within reservedPerMember, so large members cannot take the room of small ones.
+// that stay within reservedPerMember, so large members cannot take the capacity of small ones.
 type federationQuota struct {
 	unit                                       string
 	sharedLimit, totalLimit, reservedPerMember int

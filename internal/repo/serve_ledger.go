@@ -75,7 +75,7 @@ func (s *state) checkMayAppend(asn uint32) error {
 	return s.checkNotRevoked(asn)
 }
 
-// admitSignedEntries is admitEntries, but refuses a revocation that other nodes would not obey.
+// admitSignedEntries is admitEntries, but refuses a revocation that other nodes would not apply.
 func (s *state) admitSignedEntries(writer ledger.Writer, entries []ledger.Entry) (*ledgerCommand, []*ledger.Refusal) {
 	refusals := make([]*ledger.Refusal, len(entries))
 	var verified []ledger.Entry

@@ -159,7 +159,7 @@ func (s *writeServer) listMemberRollovers(request *http.Request) ([]api.CARollov
 	return records, nil
 }
 
-// followTrust makes the replica's own TLS endpoints obey the stored TLS update, until ctx ends.
+// followTrust applies the stored TLS update to the replica's own TLS endpoints, until ctx ends.
 func (r *replica) followTrust(ctx context.Context) error {
 	for applied := (trustState{}); ; {
 		view, _ := r.waitForView(ctx, func(view *replicaView) bool { return view.state.Trust.Hash != applied.Hash })

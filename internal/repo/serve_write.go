@@ -63,8 +63,8 @@ func registerWriteRoutes(mux *httpapi.Mux, r *replica) {
 	httpapi.HandleJSON(mux, "POST "+api.PathUpload, anyCA, server.addUpload)
 	httpapi.HandleJSON(mux, "POST "+api.PathLease, anyCA, server.serveLease)
 	httpapi.HandleJSON(mux, "PUT "+api.PathRecord, anyCA, server.putRecord)
-	httpapi.HandleQuery(mux, "GET "+api.PathRoster, anyCA, server.readRoster)
-	httpapi.HandleJSON(mux, "PUT "+api.PathRoster, anyCA, server.putRoster)
+	httpapi.HandleQuery(mux, "GET "+api.PathRouterList, anyCA, server.readRouterList)
+	httpapi.HandleJSON(mux, "PUT "+api.PathRouterList, anyCA, server.putRouterList)
 	httpapi.HandleJSON(mux, "POST "+api.PathRepoReplace, httpapi.AllowFederation(identity.RoleOperator), server.replaceReplica)
 	server.registerTrustRoutes(mux)
 	r.reports.HoldsASN = server.holdsASN
@@ -74,10 +74,10 @@ func registerWriteRoutes(mux *httpapi.Mux, r *replica) {
 		func() float64 { return float64(server.refusedCount.Load()) })
 }
 
-func (s *writeServer) readRoster(request *http.Request) (api.Roster, error) {
+func (s *writeServer) readRouterList(request *http.Request) (api.RouterList, error) {
 	view, err := s.replica.readConfirmed(request.Context())
 	if err != nil {
-		return api.Roster{}, err
+		return api.RouterList{}, err
 	}
 	return view.state.getPublisher(httpapi.GetCaller(request).ASN).Roster, nil
 }
@@ -89,7 +89,7 @@ func (s *state) checkNotRevoked(asn uint32) error {
 	return nil
 }
 
-func validateRoster(asn uint32, routers []api.EnrolledRouter) error {
+func validateRouterList(asn uint32, routers []api.EnrolledRouter) error {
 	if len(routers) > report.MaxRoutersPerNetwork {
 		return httpapi.Errorf(http.StatusBadRequest, "%d routers exceed the limit of %d", len(routers), report.MaxRoutersPerNetwork)
 	}
@@ -106,18 +106,18 @@ func validateRoster(asn uint32, routers []api.EnrolledRouter) error {
 	return nil
 }
 
-func (s *writeServer) putRoster(request *http.Request, roster api.Roster) (api.Roster, error) {
+func (s *writeServer) putRouterList(request *http.Request, routerList api.RouterList) (api.RouterList, error) {
 	asn := httpapi.GetCaller(request).ASN
-	if err := validateRoster(asn, roster.Routers); err != nil {
-		return roster, err
+	if err := validateRouterList(asn, routerList.Routers); err != nil {
+		return routerList, err
 	}
-	next := api.Roster{Version: roster.Version + 1, Routers: roster.Routers}
+	next := api.RouterList{Version: routerList.Version + 1, Routers: routerList.Routers}
 	_, err := s.replica.commitLeased(request, func(current *state) (*command, error) {
 		switch stored := current.getPublisher(asn).Roster; {
 		case stored.Version == next.Version && slices.Equal(stored.Routers, next.Routers):
 			return nil, nil
-		case stored.Version != roster.Version:
-			return nil, httpapi.Errorf(http.StatusConflict, "roster has version %d, not %d", stored.Version, roster.Version)
+		case stored.Version != routerList.Version:
+			return nil, httpapi.Errorf(http.StatusConflict, "roster has version %d, not %d", stored.Version, routerList.Version)
 		}
 		return &command{Roster: &next}, current.checkNotRevoked(asn)
 	})

@@ -29,7 +29,7 @@ type state struct {
 
 	// Publishers is keyed by ASN; the trust anchor has ASN 0.
 	Publishers map[uint32]*publisher
-	// RosterVersion changes whenever the result of listRouters may have.
+	// RosterVersion changes whenever the result of listRouters may have. Gob stores this name, and Roster below.
 	RosterVersion uint64
 	History       history
 	Trust         trustState
@@ -43,7 +43,7 @@ type publisher struct {
 	// Objects is keyed by rsync URI. LastSerial is the serial of their last change.
 	Objects    map[string][]byte
 	LastSerial uint64
-	Roster     api.Roster
+	Roster     api.RouterList
 	Membership membership
 	Lease      leaseState
 	Record     api.MemberRecord
@@ -73,7 +73,7 @@ type command struct {
 	Ledger *ledgerCommand
 	// At most one of the following is set.
 	Publication *publicationCommand
-	Roster      *api.Roster
+	Roster      *api.RouterList
 	Replacement *api.ReplicaReplacement
 	LeaseChange *leaseCommand
 	Record      *api.MemberRecord
@@ -212,7 +212,7 @@ func (s *state) checkReplacement(replacement api.ReplicaReplacement) error {
 	return nil
 }
 
-// listRouters returns the rosters of all networks that the trust anchor has not revoked.
+// listRouters returns the router lists of all networks that the trust anchor has not revoked.
 func (s *state) listRouters() (routers []api.EnrolledRouter) {
 	for _, asn := range slices.Sorted(maps.Keys(s.Publishers)) {
 		if member := s.Publishers[asn]; member.Membership != membershipRevoked {

@@ -161,7 +161,7 @@ func (a *Aggregator) allAcceptUnsigned() bool {
 }
 
 // SetProbes replaces the probes of one network, in order of priority, until expiresAt.
-// Probes beyond the limits are left out, so their gates stay closed until a later call has room.
+// Probes beyond the limits are left out, so their gates stay closed until a later call finds capacity.
 func (a *Aggregator) SetProbes(asn uint32, probes []api.Probe, expiresAt time.Time) {
 	previous := a.probeSets[asn].probes
 	a.probeCount -= len(previous)

@@ -14,7 +14,7 @@ func TestOriginStateCommunityFromAnotherASDoesNotReachInternalPeers(t *testing.T
 	h := newHarness(t, time.Minute)
 	h.config.Peers = append(h.config.Peers, PeerConfig{SessionConfig: SessionConfig{Address: "127.0.0.1:1", ASN: routerASN, Passive: true}})
 	upstream, _, _ := h.startFabric()
-	internal := h.connect(routerASN, false)
+	internal := h.connectPeer(routerASN, false)
 	const routeTarget, originState = "\x00\x02\xfb\xf6\x00\x00\x00\x07", "\x43\x00\x00\x00\x00\x00\x00\x00"
 	for number, transitive := range []string{"\xc0\x10\x10" + routeTarget + originState, "\xc0\x10\x08" + originState} {
 		attributes := bgp.Attributes{ASPath: bgp.AppendPrepended(nil, nil, upstreamASN, 1), Transitive: []byte(transitive)}

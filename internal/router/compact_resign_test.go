@@ -38,9 +38,7 @@ func (h *harness) connectCompact(asn uint32) *compactPeer {
 }
 
 func (h *harness) startCompactFabric(keys ...*testKey) (upstream, downstream *compactPeer) {
-	h.startRouter()
-	h.publish(append(keys, h.originKey, h.upstreamKey, h.key)...)
-	h.deliver(h.key)
+	h.startSigningRouter(keys)
 	return h.connectCompact(upstreamASN), h.connectCompact(signedASN)
 }
 
@@ -139,7 +137,7 @@ func TestCompactResignsCarryAndVerifyOnlyChangedHops(t *testing.T) {
 	newKey := newTestKey(t, upstreamASN)
 	ownKey := newTestKey(t, routerASN)
 	upstream, downstream := h.startCompactFabric(newKey, ownKey)
-	standard := h.connect(legacyASN, true)
+	standard := h.connectPeer(legacyASN, true)
 	paths := signPaths(0, count, h.originKey, h.upstreamKey)
 	upstream.send(upstream.encodePaths(0, paths))
 	downstream.waitForPaths(paths, h.key)
@@ -147,7 +145,7 @@ func TestCompactResignsCarryAndVerifyOnlyChangedHops(t *testing.T) {
 
 	upstream.resignAll(paths, newKey)
 	downstream.waitForPaths(paths, h.key)
-	h.deliver(ownKey)
+	h.deliverKey(ownKey)
 	downstream.waitForPaths(paths, ownKey)
 	standard.waitForRoutes(count, ownKey)
 	assert.Equal(t, (2+1)*count, readField(&downstream.testPeer, &downstream.changedCount))
@@ -170,7 +168,7 @@ func TestCompactResignNeverMakesUnverifiedHopValid(t *testing.T) {
 	upstream.resignAll(paths, h.upstreamKey)
 	require.Equal(t, api.ReceivedCounts{Valid: 1, Invalid: 1, Filtered: 1, Pending: 1}, h.getStatus().Routes.Received)
 
-	h.publish(lateKey, h.upstreamKey, h.key)
+	h.publishKeys(lateKey, h.upstreamKey, h.key)
 	upstream.resignAll(paths, h.upstreamKey)
 	require.Equal(t, api.ReceivedCounts{Valid: 1, Invalid: 2, Filtered: 1}, h.getStatus().Routes.Received)
 
@@ -182,8 +180,8 @@ func TestCompactResignNeverMakesUnverifiedHopValid(t *testing.T) {
 func TestMismatchedCompactResignChangesNothingAndRequestsUpdate(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, _ := h.startCompactFabric()
-	upstream.announce(0, 1, h.originKey, h.upstreamKey)
-	upstream.announce(1, 2, h.upstreamKey)
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(1, 2, h.upstreamKey)
 	upstream.announceUnsigned(2, 3)
 	// The stored routes have another origin signature, fewer hops and no signatures; the fourth is absent.
 	upstream.resignAll(signPaths(0, 4, h.originKey, h.upstreamKey), h.upstreamKey)
@@ -233,7 +231,7 @@ func TestWrongHintsAndUnfinishedBatchChangeNoVerdict(t *testing.T) {
 	const count = 2000
 	h := newHarness(t, time.Minute)
 	upstream, _ := h.startCompactFabric()
-	upstream.announce(0, count, h.upstreamKey)
+	upstream.announceRoutes(0, count, h.upstreamKey)
 	prime := elliptic.P256().Params().P
 	for _, forgedCount := range []int{0, 1} {
 		var messages []byte

@@ -69,7 +69,7 @@ type PeerConfig struct {
 	// Families lists the address families to offer. The default is both.
 	Families             []string `toml:"families,omitempty"`
 	RouteReflectorClient bool     `toml:"route_reflector_client,omitempty"`
-	// AcceptBlackhole obeys the BLACKHOLE community (RFC 7999) within the import filter's address space.
+	// AcceptBlackhole applies the BLACKHOLE community (RFC 7999) within the import filter's address space.
 	AcceptBlackhole  bool `toml:"accept_blackhole,omitempty"`
 	DefaultOriginate bool `toml:"default_originate,omitempty"`
 	// An empty ImportAllow or ExportAllow permits nothing, and a nil one everything.

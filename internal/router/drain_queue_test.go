@@ -16,15 +16,15 @@ func TestScheduledDrainWaitsForQueuedResigns(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	newKey := newTestKey(t, upstreamASN)
 	upstream, signed, _ := h.startFabric()
-	h.publish(h.upstreamKey, h.key, newKey)
-	upstream.announce(0, routeCount, h.upstreamKey)
+	h.publishKeys(h.upstreamKey, h.key, newKey)
+	upstream.announceRoutes(0, routeCount, h.upstreamKey)
 	signed.waitForRoutes(routeCount, h.key)
 
 	// The emergency of an unrelated network keeps the re-signs in the queue.
 	id := h.upstreamKey.getID()
 	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1}, {Key: model.KeyID{ASN: legacyASN}, Wave: 2, Emergency: true}})
 	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1, RouteCount: routeCount}, h.getAnswer)
-	upstream.announce(0, routeCount, newKey)
+	upstream.announceRoutes(0, routeCount, newKey)
 	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1}, h.getAnswer)
 	assert.Equal(t, 2*routeCount, readField(signed, &signed.updateCount))
 }
@@ -34,8 +34,8 @@ func TestDrainOfOwnKeyCountsQueuedResigns(t *testing.T) {
 	h := newHarness(t, time.Hour)
 	newKey := newTestKey(t, routerASN)
 	upstream, signed, _ := h.startFabric()
-	h.publish(h.upstreamKey, h.key, newKey)
-	upstream.announce(0, routeCount, h.upstreamKey)
+	h.publishKeys(h.upstreamKey, h.key, newKey)
+	upstream.announceRoutes(0, routeCount, h.upstreamKey)
 	signed.waitForRoutes(routeCount, h.key)
 
 	// The emergency of an unrelated network keeps the re-signs in the queue.
@@ -43,7 +43,7 @@ func TestDrainOfOwnKeyCountsQueuedResigns(t *testing.T) {
 	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1}, {Key: model.KeyID{ASN: legacyASN}, Wave: 2, Emergency: true}})
 	signingAnswer := api.ProbeAnswer{Key: id, Wave: 1, RouteCount: 1}
 	waitForValue(t, "answer", signingAnswer, h.getAnswer)
-	h.deliver(newKey)
+	h.deliverKey(newKey)
 	waitForValue(t, "answer has changed", true, func() bool { return h.getAnswer() != signingAnswer })
 	assert.Equal(t, api.ProbeAnswer{Key: id, Wave: 1, RouteCount: routeCount}, h.getAnswer())
 

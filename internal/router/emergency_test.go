@@ -18,9 +18,9 @@ func TestEmergencyResignsOvertakeScheduledOnes(t *testing.T) {
 			h := newHarness(t, time.Minute)
 			upstream, signed, _ := h.startFabric()
 			announceTable := func() {
-				upstream.announce(0, emergencyNumber, h.upstreamKey)
-				upstream.announce(emergencyNumber, emergencyNumber+1, h.originKey, h.upstreamKey)
-				upstream.announce(emergencyNumber+1, routeCount, h.upstreamKey)
+				upstream.announceRoutes(0, emergencyNumber, h.upstreamKey)
+				upstream.announceRoutes(emergencyNumber, emergencyNumber+1, h.originKey, h.upstreamKey)
+				upstream.announceRoutes(emergencyNumber+1, routeCount, h.upstreamKey)
 			}
 			sendProbe := func() {
 				h.cache.SetProbes([]api.Probe{{Key: h.originKey.getID(), Wave: 1, Emergency: true}})
@@ -57,19 +57,19 @@ func TestHeldBackResignIsSentWithoutFurtherInput(t *testing.T) {
 			h := newHarness(t, time.Minute)
 			newKey := newTestKey(t, routerASN)
 			upstream, signed, _ := h.startFabric()
-			h.publish(h.originKey, h.upstreamKey, h.key, newKey)
+			h.publishKeys(h.originKey, h.upstreamKey, h.key, newKey)
 			probedNumber, heldNumber := 0, 0
 			if isEmergency {
 				probedNumber = 1
 			}
-			upstream.announce(0, 2, h.upstreamKey)
-			upstream.announce(probedNumber, probedNumber+1, h.originKey, h.upstreamKey)
+			upstream.announceRoutes(0, 2, h.upstreamKey)
+			upstream.announceRoutes(probedNumber, probedNumber+1, h.originKey, h.upstreamKey)
 			waitForValue(t, "path length", 3, func() int { return len(signed.getRoute(probedNumber).asPath) })
 			signed.waitForRoutes(2, h.key)
 
 			startTime := time.Now()
 			h.probeKey(h.originKey, isEmergency)
-			h.deliver(newKey)
+			h.deliverKey(newKey)
 			waitForValue(t, "key of the held route", newKey.ski, func() model.SKI { return signed.getRoute(heldNumber).ski })
 			assert.GreaterOrEqual(t, time.Since(startTime), time.Second)
 			signed.waitForRoutes(2, newKey)

@@ -14,7 +14,7 @@ func TestExportChangeSendsOnlyRoutesThatDiffer(t *testing.T) {
 	const routeCount = 300
 	h := newHarness(t, time.Minute)
 	upstream, signed, _ := h.startFabric()
-	upstream.announce(0, routeCount, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(0, routeCount, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(routeCount, h.key)
 	// countWork returns the UPDATEs that the peer has received, and the signatures made, once the queues are empty.
 	countWork := func() [2]int {
@@ -24,18 +24,18 @@ func TestExportChangeSendsOnlyRoutesThatDiffer(t *testing.T) {
 	before := countWork()
 
 	h.config.Peers[1].ExportDeny = []string{makePrefix(7).String()}
-	require.NoError(t, h.reload())
+	require.NoError(t, h.reloadConfig())
 	signed.waitForRoutes(routeCount-1, h.key)
 	require.Equal(t, [2]int{before[0] + 1, before[1]}, countWork())
 
 	h.config.Peers[1].ExportDeny = []string{makePrefix(8).String()}
-	require.NoError(t, h.reload())
+	require.NoError(t, h.reloadConfig())
 	waitForValue(t, "path length of the permitted route", 3, func() int { return len(signed.getRoute(7).asPath) })
 	require.Equal(t, [2]int{before[0] + 3, before[1] + 1}, countWork())
 
 	h.config.PrependCount = 1
-	require.NoError(t, h.reload())
-	require.NoError(t, h.post(h.operator, api.PathOriginate, []api.Origination{{Prefix: netip.MustParsePrefix("192.0.2.0/24")}}))
+	require.NoError(t, h.reloadConfig())
+	require.NoError(t, h.postRequest(h.operator, api.PathOriginate, []api.Origination{{Prefix: netip.MustParsePrefix("192.0.2.0/24")}}))
 	signed.waitForRoutes(routeCount, h.key)
 	countWork()
 	for number := range routeCount {

@@ -14,9 +14,9 @@ func TestDowngradeSendsBestExternalRouteInPlaceOfWithdrawal(t *testing.T) {
 	h.config.Peers[0].Role = RoleProvider
 	upstream, _, _ := h.startFabric()
 	border, third := h.connectTwoPeers(routerASN)
-	upstream.announce(0, 2, h.upstreamKey)
+	upstream.announceRoutes(0, 2, h.upstreamKey)
 	third.waitForRoutes(2, h.upstreamKey)
-	border.announce(0, 2, h.upstreamKey)
+	border.announceRoutes(0, 2, h.upstreamKey)
 	h.waitForReceived(api.ReceivedCounts{Valid: 4})
 
 	upstream.announceUnsigned(0, 2)

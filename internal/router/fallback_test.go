@@ -31,7 +31,7 @@ func TestFallbackForForgedKeyEndsWithInvalidRoutes(t *testing.T) {
 	h.peerFeatures = bgp.FeatureUnsignedFallback
 	upstream, signed, _ := h.startFabric()
 	forged := newTestKey(t, originASN)
-	upstream.announce(0, 5, forged, h.upstreamKey)
+	upstream.announceRoutes(0, 5, forged, h.upstreamKey)
 	upstream.waitForUnsignedKeys(forged.getID())
 	assert.Zero(t, h.getStatus().Routes.Best)
 	upstream.announceUnsigned(0, 5)
@@ -39,14 +39,14 @@ func TestFallbackForForgedKeyEndsWithInvalidRoutes(t *testing.T) {
 
 	// A new session starts without requests, so the router repeats them.
 	upstream.speaker.Close()
-	upstream = h.connect(upstreamASN, true)
+	upstream = h.connectPeer(upstreamASN, true)
 	upstream.waitForUnsignedKeys(forged.getID())
 
-	h.publish(h.originKey, h.upstreamKey, h.key)
+	h.publishKeys(h.originKey, h.upstreamKey, h.key)
 	upstream.waitForUnsignedKeys()
-	upstream.announce(0, 5, forged, h.upstreamKey)
+	upstream.announceRoutes(0, 5, forged, h.upstreamKey)
 	waitForValue(t, "received routes", api.ReceivedCounts{Invalid: 5}, func() api.ReceivedCounts {
-		h.publish(h.originKey, h.upstreamKey, h.key)
+		h.publishKeys(h.originKey, h.upstreamKey, h.key)
 		return h.getStatus().Routes.Received
 	})
 	signed.waitForRoutes(0, nil)
@@ -57,10 +57,10 @@ func TestOutdatedRouteOutlastsTheUnsignedTransferButNotAnIgnoredRequest(t *testi
 	h := newHarness(t, time.Duration(cycle))
 	h.peerFeatures = bgp.FeatureUnsignedFallback
 	upstream, signed, _ := h.startFabric()
-	upstream.announce(0, 1, h.upstreamKey)
+	upstream.announceRoutes(0, 1, h.upstreamKey)
 	signed.waitForRoutes(1, h.key)
 	changedAt := time.Now()
-	upstream.announce(0, 1, newTestKey(t, originASN), h.upstreamKey)
+	upstream.announceRoutes(0, 1, newTestKey(t, originASN), h.upstreamKey)
 	signed.waitForRoutes(0, nil)
 	assert.GreaterOrEqual(t, time.Since(changedAt), cycle.PredecessorTimeout()+cycle.FallbackTransferTimeout())
 }
@@ -69,8 +69,8 @@ func TestPeerGetsExactlyTheRequestedRoutesUnsignedUntilTheirRevocation(t *testin
 	h := newHarness(t, 10*time.Second)
 	h.peerFeatures = bgp.FeatureUnsignedFallback
 	upstream, signed, _ := h.startFabric()
-	upstream.announce(0, 1, h.originKey, h.upstreamKey)
-	upstream.announce(1, 2, h.upstreamKey)
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(1, 2, h.upstreamKey)
 	signed.waitForRoutes(2, h.key)
 	origin, own := []model.KeyID{h.originKey.getID()}, []model.KeyID{h.key.getID()}
 	signed.send(fallback.AppendRequests(nil, nil, own))
@@ -78,7 +78,7 @@ func TestPeerGetsExactlyTheRequestedRoutesUnsignedUntilTheirRevocation(t *testin
 	signed.send(fallback.AppendRequests(nil, own, origin))
 	waitForValue(t, "SKIs", [2]model.SKI{1: h.key.ski},
 		func() [2]model.SKI { return [2]model.SKI{signed.getRoute(0).ski, signed.getRoute(1).ski} })
-	h.publish(h.upstreamKey, h.key)
+	h.publishKeys(h.upstreamKey, h.key)
 	signed.waitForRoutes(1, h.key)
 
 	session := readField(signed, &signed.session)
@@ -92,7 +92,7 @@ func TestStalledDrainIsFreedByRestartingTheStandardPeer(t *testing.T) {
 	h.config.HoldTime = new(config.Duration(6 * time.Second))
 	h.config.RestartTime = config.Duration(5 * time.Second)
 	upstream, signed, _ := h.startFabric()
-	upstream.announce(0, 5, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(0, 5, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(5, h.key)
 	h.cache.SetProbes([]api.Probe{{Key: h.originKey.getID(), Wave: 1}})
 	upstream.waitForSession(2)
@@ -104,7 +104,7 @@ func TestStalledDrainIsFreedByRestartingTheStandardPeer(t *testing.T) {
 	waitForValue(t, "answer", api.ProbeAnswer{Key: h.originKey.getID(), Wave: 1}, h.getAnswer)
 	signed.waitForRoutes(5, nil)
 
-	h.publish(h.upstreamKey, h.key)
+	h.publishKeys(h.upstreamKey, h.key)
 	upstream.waitForSession(3)
 	assert.NotZero(t, readField(upstream, &upstream.session).Remote.BGPsecReceive)
 }
@@ -112,19 +112,19 @@ func TestStalledDrainIsFreedByRestartingTheStandardPeer(t *testing.T) {
 func TestStopRequestNeedsTheNewestSignedLease(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, signed, _ := h.startFabric()
-	upstream.announce(0, 5, h.upstreamKey)
+	upstream.announceRoutes(0, 5, h.upstreamKey)
 	signed.waitForRoutes(5, h.key)
 	assert.Equal(t, api.KeyUsage{SKI: h.upstreamKey.ski, ASNs: []uint32{upstreamASN}, DependentRouteCount: 5},
 		getJSON[api.KeyUsage](h, api.PathKeyUsage+"?ski="+h.upstreamKey.ski.String()))
 
 	stop := api.SigningKeyStop{Lease: api.Lease{ASN: routerASN, LeaseID: api.LeaseID{Epoch: 1, Counter: 2}}, SKIs: []model.SKI{h.key.ski}}
-	assert.Equal(t, http.StatusForbidden, httpapi.GetStatus(h.post(h.ca, api.PathSigningKeyStop, stop)))
+	assert.Equal(t, http.StatusForbidden, httpapi.GetStatus(h.postRequest(h.ca, api.PathSigningKeyStop, stop)))
 	require.NoError(t, stop.Lease.Sign(h.replica))
-	require.NoError(t, h.post(h.ca, api.PathSigningKeyStop, stop))
+	require.NoError(t, h.postRequest(h.ca, api.PathSigningKeyStop, stop))
 	signed.waitForRoutes(5, nil)
 
 	activation := api.KeyActivation{Lease: stop.Lease, PrivateKey: newTestKey(t, routerASN).der}
 	activation.Lease.Counter--
 	require.NoError(t, activation.Lease.Sign(h.replica))
-	assert.Equal(t, http.StatusConflict, httpapi.GetStatus(h.post(h.ca, api.PathSigningKey, activation)))
+	assert.Equal(t, http.StatusConflict, httpapi.GetStatus(h.postRequest(h.ca, api.PathSigningKey, activation)))
 }

@@ -35,7 +35,7 @@ func TestFloodOfExceptionalSignaturesBlocksNoOtherPeerOrKeepalive(t *testing.T) 
 	upstream, signed, legacy := h.startFabric()
 	signedKey := newTestKey(t, signedASN)
 	paths := signPaths(0, 1000, h.originKey, h.upstreamKey)
-	h.publish(h.originKey, h.upstreamKey, h.key, signedKey)
+	h.publishKeys(h.originKey, h.upstreamKey, h.key, signedKey)
 	for _, path := range paths {
 		for hop := range path.Signatures {
 			clear(path.Signatures[hop][:17]) // r < p - n is decided outside the batch, by crypto/ecdsa.
@@ -45,9 +45,9 @@ func TestFloodOfExceptionalSignaturesBlocksNoOtherPeerOrKeepalive(t *testing.T) 
 	h.waitForReceived(api.ReceivedCounts{Invalid: len(paths)})
 
 	for number, startTime := 0, time.Now(); number < 10 || time.Since(startTime) < holdTime*4/3; number++ {
-		signed.announce(number, number+1, signedKey)
+		signed.announceRoutes(number, number+1, signedKey)
 		legacy.waitForRoutes(number+1, nil)
-		h.publish(h.originKey, h.upstreamKey, h.key, signedKey)
+		h.publishKeys(h.originKey, h.upstreamKey, h.key, signedKey)
 		time.Sleep(100 * time.Millisecond)
 	}
 	for _, peer := range getJSON[[]api.Peer](h, api.PathPeers) {
@@ -60,7 +60,7 @@ func TestFloodOfExceptionalSignaturesBlocksNoOtherPeerOrKeepalive(t *testing.T) 
 func TestRouteRefreshRequestsCoalesce(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, signed, _ := h.startFabric()
-	upstream.announce(0, 1, h.upstreamKey)
+	upstream.announceRoutes(0, 1, h.upstreamKey)
 	signed.waitForRoutes(1, h.key)
 	request := bgp.AppendMessage(nil, bgp.TypeRouteRefresh, []byte{0, 1, 0, 1})
 	startTime := time.Now()

@@ -158,13 +158,13 @@ func (h *harness) startRouter() {
 // startFabric starts a signing router with the three usual keys in its view, and connects its peers.
 func (h *harness) startFabric() (upstream, signed, legacy *testPeer) {
 	h.startRouter()
-	h.publish(h.originKey, h.upstreamKey, h.key)
-	h.deliver(h.key)
-	return h.connect(upstreamASN, true), h.connect(signedASN, true), h.connect(legacyASN, false)
+	h.publishKeys(h.originKey, h.upstreamKey, h.key)
+	h.deliverKey(h.key)
+	return h.connectPeer(upstreamASN, true), h.connectPeer(signedASN, true), h.connectPeer(legacyASN, false)
 }
 
-// publish serves a view read just now, and waits until the router reports that it has applied it.
-func (h *harness) publish(keys ...*testKey) {
+// publishKeys serves a view read just now, and waits until the router reports that it has applied it.
+func (h *harness) publishKeys(keys ...*testKey) {
 	h.t.Helper()
 	h.serial++
 	attestation, err := rtrtest.SignPosition(h.replica, model.Position{Epoch: 1, Serial: h.serial})
@@ -193,7 +193,7 @@ func (h *harness) getReport() api.RouterReport {
 	return h.report
 }
 
-func (h *harness) post(client *httpapi.Client, path string, input any) error {
+func (h *harness) postRequest(client *httpapi.Client, path string, input any) error {
 	return client.Post(h.t.Context(), h.config.APIListen+path, input, nil)
 }
 
@@ -203,13 +203,13 @@ func (h *harness) createActivation(key *testKey) api.KeyActivation {
 	return activation
 }
 
-func (h *harness) deliver(key *testKey) {
-	require.NoError(h.t, h.post(h.ca, api.PathSigningKey, h.createActivation(key)))
+func (h *harness) deliverKey(key *testKey) {
+	require.NoError(h.t, h.postRequest(h.ca, api.PathSigningKey, h.createActivation(key)))
 }
 
-func (h *harness) reload() error {
+func (h *harness) reloadConfig() error {
 	require.NoError(h.t, config.Write(h.configPath, h.config))
-	return h.post(h.operator, api.PathReload, nil)
+	return h.postRequest(h.operator, api.PathReload, nil)
 }
 
 func getJSON[T any](h *harness, path string) (result T) {
@@ -225,4 +225,11 @@ func (h *harness) getStatus() api.RouterStatus {
 func (h *harness) waitForReceived(expected api.ReceivedCounts) {
 	h.t.Helper()
 	waitForValue(h.t, "received routes", expected, func() api.ReceivedCounts { return h.getStatus().Routes.Received })
+}
+
+// startSigningRouter starts the router, publishes keys together with those of the harness, and delivers h.key.
+func (h *harness) startSigningRouter(keys []*testKey) {
+	h.startRouter()
+	h.publishKeys(append(keys, h.originKey, h.upstreamKey, h.key)...)
+	h.deliverKey(h.key)
 }

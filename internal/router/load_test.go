@@ -22,13 +22,13 @@ func TestRevocationAppliesWhileResignIsQueued(t *testing.T) {
 	upstream, signed, legacy := h.startFabric()
 	count := *loadRouteCount
 	newKey := newTestKey(t, routerASN)
-	upstream.announce(0, count, h.upstreamKey)
-	upstream.announce(count, count+1, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(0, count, h.upstreamKey)
+	upstream.announceRoutes(count, count+1, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(count+1, h.key)
-	h.publish(h.originKey, h.upstreamKey, h.key, newKey)
+	h.publishKeys(h.originKey, h.upstreamKey, h.key, newKey)
 	resume := signed.pauseReading()
-	h.deliver(newKey)
-	h.publish(h.upstreamKey, h.key, newKey)
+	h.deliverKey(newKey)
+	h.publishKeys(h.upstreamKey, h.key, newKey)
 	legacy.waitForRoutes(count, nil)
 	if queued := getJSON[[]api.Peer](h, api.PathPeers)[1].QueuedCount; queued < count-1024 {
 		t.Errorf("%d prefixes are queued: the re-sign has run ahead of the peer", queued)
@@ -43,7 +43,7 @@ func TestLoadDropsNoSession(t *testing.T) {
 	upstream, signed, _ := h.startFabric()
 	startTime := time.Now()
 	key := h.key
-	upstream.announce(0, *loadRouteCount, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(0, *loadRouteCount, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(*loadRouteCount, key)
 	unreadDump, err := h.operator.Stream(t.Context(), http.MethodGet, h.config.APIListen+api.PathTable, nil)
 	require.NoError(t, err)
@@ -51,8 +51,8 @@ func TestLoadDropsNoSession(t *testing.T) {
 	for ; key == h.key || time.Since(startTime) < 12*time.Second; time.Sleep(time.Second) {
 		previous := key
 		key = newTestKey(t, routerASN)
-		h.publish(h.originKey, h.upstreamKey, previous, key)
-		h.deliver(key)
+		h.publishKeys(h.originKey, h.upstreamKey, previous, key)
+		h.deliverKey(key)
 		signed.waitForRoutes(*loadRouteCount, key)
 	}
 	for _, peer := range getJSON[[]api.Peer](h, api.PathPeers) {
@@ -70,7 +70,7 @@ func TestPeerThatNeverReadsIsClosed(t *testing.T) {
 			h.config.SendHoldTime = config.Duration(10 * time.Second)
 			upstream, signed, legacy := h.startFabric()
 			signed.pauseReading()
-			upstream.announce(0, 10000, h.upstreamKey)
+			upstream.announceRoutes(0, 10000, h.upstreamKey)
 			legacy.waitForRoutes(10000, nil)
 			upstream.send(bgp.AppendWithdrawals(nil, []bgp.Prefix{makePrefix(0)}))
 			legacy.waitForRoutes(9999, nil)
@@ -92,7 +92,7 @@ func TestFloodOfBadRoutesBlocksNoOtherPeer(t *testing.T) {
 	for number := range 50 {
 		signed.announceUnsigned(number, number+1)
 		legacy.waitForRoutes(number+1, nil)
-		h.publish(h.originKey, h.upstreamKey, h.key)
+		h.publishKeys(h.originKey, h.upstreamKey, h.key)
 	}
 	if status := h.getStatus(); status.Routes.Best.Sum() != 50 || status.Counters.Verifications == 0 {
 		t.Errorf("status = %+v", status)
@@ -103,12 +103,12 @@ func TestRetainedRoutesExpireAndLoseRevokedKeys(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	h.config.RestartTime = config.Duration(10 * time.Second)
 	upstream, _, legacy := h.startFabric()
-	upstream.announce(0, 2, h.upstreamKey)
-	upstream.announce(2, 3, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(0, 2, h.upstreamKey)
+	upstream.announceRoutes(2, 3, h.originKey, h.upstreamKey)
 	legacy.waitForRoutes(3, nil)
 	upstream.speaker.Close()
 	waitForValue(t, "route retained", true, func() bool { return h.getRoutes(0)[0].Retained })
-	h.publish(h.upstreamKey, h.key)
+	h.publishKeys(h.upstreamKey, h.key)
 	legacy.waitForRoutes(2, nil)
 	legacy.waitForRoutes(0, nil)
 	h.waitForReceived(api.ReceivedCounts{})

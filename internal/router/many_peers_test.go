@@ -25,7 +25,7 @@ func TestBulkChangesReachEachOfManyPeers(t *testing.T) {
 	customer, _, provider := h.startFabric()
 	var peers []*testPeer
 	for number := range uint32(peerCount) {
-		peers = append(peers, h.connect(firstASN+number, false))
+		peers = append(peers, h.connectPeer(firstASN+number, false))
 	}
 	waitForTables := func(fullCount, customerCount int) {
 		t.Helper()

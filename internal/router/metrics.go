@@ -9,7 +9,7 @@ import (
 // metricSink emits constant metrics whose labels are given as name, value pairs.
 type metricSink chan<- prometheus.Metric
 
-func (s metricSink) emit(valueType prometheus.ValueType, name, help string, value float64, labels ...string) {
+func (s metricSink) emitMetric(valueType prometheus.ValueType, name, help string, value float64, labels ...string) {
 	constantLabels := prometheus.Labels{}
 	for index := 0; index < len(labels); index += 2 {
 		constantLabels[labels[index]] = labels[index+1]
@@ -18,7 +18,7 @@ func (s metricSink) emit(valueType prometheus.ValueType, name, help string, valu
 }
 
 func (s metricSink) emitGauge(name, help string, value int, labels ...string) {
-	s.emit(prometheus.GaugeValue, name, help, float64(value), labels...)
+	s.emitMetric(prometheus.GaugeValue, name, help, float64(value), labels...)
 }
 
 func (s metricSink) emitFlag(name, help string, enabled bool, labels ...string) {
@@ -26,7 +26,7 @@ func (s metricSink) emitFlag(name, help string, enabled bool, labels ...string) 
 }
 
 func (s metricSink) emitCounter(name, help string, value uint64, labels ...string) {
-	s.emit(prometheus.CounterValue, name+"_total", help, float64(value), labels...)
+	s.emitMetric(prometheus.CounterValue, name+"_total", help, float64(value), labels...)
 }
 
 // collector describes no metrics in advance, because the set of peers can change.
@@ -51,7 +51,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	if len(c.config.Caches) > 0 {
 		sink.emitFlag("view_fresh", "1 while the view is younger than two cycles.", status.View.State == viewFresh)
-		sink.emit(prometheus.GaugeValue, "view_age_seconds", "Age of the view.", status.View.AgeSeconds)
+		sink.emitMetric(prometheus.GaugeValue, "view_age_seconds", "Age of the view.", status.View.AgeSeconds)
 		sink.emitGauge("view_keys", "Router keys in the view.", status.View.KeyCount)
 	}
 	if status.BGPsec {

@@ -54,10 +54,10 @@ func TestOwnPrefixThatAROAContradictsRaisesAnAlarm(t *testing.T) {
 	h.config.Originate = []netip.Prefix{makePrefix(0).Netip()}
 	_, _, legacy := h.startFabric()
 	h.roas = []roa.Payload{{Prefix: makePrefix(0).Netip(), MaxLength: 24, ASN: originASN}}
-	h.publish(h.key)
+	h.publishKeys(h.key)
 	h.waitForRoutingAlarm("own_origin_invalid", true)
 	legacy.waitForRoutes(1, nil)
-	require.NoError(t, h.post(h.operator, api.PathOriginate, []api.Origination{{Prefix: makePrefix(0).Netip(), Withdraw: true}}))
+	require.NoError(t, h.postRequest(h.operator, api.PathOriginate, []api.Origination{{Prefix: makePrefix(0).Netip(), Withdraw: true}}))
 	h.waitForRoutingAlarm("own_origin_invalid", false)
 }
 
@@ -73,19 +73,19 @@ func TestPoliciesKeepRoutesSignedAndFollowTheOriginState(t *testing.T) {
 	h.config.Peers[1].ExportPolicies = []string{"out"}
 	h.config.Peers[2].ExportPolicies = []string{"valid origins"}
 	upstream, signed, legacy := h.startFabric()
-	upstream.announce(0, 2, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(0, 2, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(2, h.key)
 	assert.Equal(t, []uint32{routerASN, routerASN, routerASN, upstreamASN, originASN}, signed.getRoute(0).asPath)
 	assert.Equal(t, []string{"1:1"}, signed.getRoute(0).communities)
 
 	nextKey := newTestKey(t, originASN)
 	h.roas = []roa.Payload{{Prefix: makePrefix(1).Netip(), MaxLength: 24, ASN: originASN}}
-	h.publish(h.originKey, nextKey, h.upstreamKey, h.key)
+	h.publishKeys(h.originKey, nextKey, h.upstreamKey, h.key)
 	waitForValue(t, "community count", 2, func() int { return len(legacy.getRoute(1).communities) })
 	legacy.waitForRoutes(1, nil)
 
 	changeCount := h.getStatus().Counters.BestChanges
-	upstream.announce(0, 2, nextKey, h.upstreamKey)
+	upstream.announceRoutes(0, 2, nextKey, h.upstreamKey)
 	waitForValue(t, "re-sign count", 2, func() uint64 { return h.getStatus().Counters.ResignsReceived })
 	assert.Equal(t, changeCount, h.getStatus().Counters.BestChanges)
 	assert.Equal(t, []string{"1:1", "1:2"}, h.getRoutes(1)[0].Communities)

@@ -91,13 +91,13 @@ func (r *router) handleOriginate(_ *http.Request, originations []api.Origination
 				"prepend_count %d exceeds %d", origination.PrependCount, MaxPrependCount)
 		}
 	}
-	return struct{}{}, r.originate(originations, transition.CauseLocal)
+	return struct{}{}, r.applyOriginations(originations, transition.CauseLocal)
 }
 
 // originationChunkSize is the number of originations in one transaction.
 const originationChunkSize = 2048
 
-func (r *router) originate(originations []api.Origination, cause transition.Cause) (err error) {
+func (r *router) applyOriginations(originations []api.Origination, cause transition.Cause) (err error) {
 	update := r.table.Update
 	if len(originations) > originationChunkSize {
 		update = r.table.UpdateBulk

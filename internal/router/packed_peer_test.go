@@ -116,9 +116,7 @@ func (h *harness) connectPacked(asn uint32) *packedPeer {
 }
 
 func (h *harness) startPackedFabric(keys ...*testKey) (upstream, downstream *packedPeer) {
-	h.startRouter()
-	h.publish(append(keys, h.originKey, h.upstreamKey, h.key)...)
-	h.deliver(h.key)
+	h.startSigningRouter(keys)
 	return h.connectPacked(upstreamASN), h.connectPacked(signedASN)
 }
 
@@ -240,7 +238,7 @@ func (p *packedPeer) waitForPacked(count int, keys ...*testKey) {
 	waitForValue(p.t, "[packed routes, matching routes] at the peer", [2]int{count, count}, func() (counts [2]int) {
 		for _, routes := range p.getPackedRoutes() {
 			counts[0]++
-			if slices.EqualFunc(reverse(routes.hops), keys, func(hop bgpsec.Hop, key *testKey) bool { return hop.SKI == key.ski }) {
+			if slices.EqualFunc(reverseSlice(routes.hops), keys, func(hop bgpsec.Hop, key *testKey) bool { return hop.SKI == key.ski }) {
 				counts[1]++
 			}
 		}
@@ -249,7 +247,7 @@ func (p *packedPeer) waitForPacked(count int, keys ...*testKey) {
 	p.verifyRoutes(keys)
 }
 
-func reverse[T any](values []T) []T {
+func reverseSlice[T any](values []T) []T {
 	values = slices.Clone(values)
 	slices.Reverse(values)
 	return values

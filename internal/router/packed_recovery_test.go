@@ -15,7 +15,7 @@ func TestFirstSignerAnswersARequestForASetOfItsPreviousFilters(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	h.config.SignatureFormat = model.FormatPacked
 	_, downstream := h.startPackedFabric()
-	h.originate(0, 20, api.Origination{})
+	h.originatePrefixes(0, 20, api.Origination{})
 	downstream.waitForPacked(20, h.key)
 	request := packed.Request{Set: downstream.getPackedRoutes()[makePrefix(0)].getHash(), Members: makeBitmap(0, 20)}
 	downstream.mutex.Lock()
@@ -24,7 +24,7 @@ func TestFirstSignerAnswersARequestForASetOfItsPreviousFilters(t *testing.T) {
 
 	// The new filter changes no route, but gives the session other sets while the request is in transit.
 	h.config.Peers[1].ExportDeny = []string{makePrefix(99).String()}
-	require.NoError(t, h.reload())
+	require.NoError(t, h.reloadConfig())
 	downstream.send(packed.AppendRequests(nil, []packed.Request{request}))
 	downstream.waitForPacked(20, h.key)
 }
@@ -47,7 +47,7 @@ func TestRetainedPackedRoutesNeedAnAnnouncementAndEndWithTheirKey(t *testing.T) 
 	require.Equal(t, api.ReceivedCounts{Valid: 30}, h.getReceived())
 	require.Zero(t, readField(&downstream.testPeer, &downstream.withdrawalCount))
 
-	h.publish(newKey, h.upstreamKey, h.key)
+	h.publishKeys(newKey, h.upstreamKey, h.key)
 	require.Equal(t, api.ReceivedCounts{Valid: 10, Invalid: 20}, h.getReceived())
 	downstream.waitForPacked(10, newKey, h.upstreamKey, h.key)
 	upstream.sendEndOfRIB()

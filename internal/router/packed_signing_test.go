@@ -15,14 +15,14 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-func (h *harness) originate(start, end int, change api.Origination) {
+func (h *harness) originatePrefixes(start, end int, change api.Origination) {
 	h.t.Helper()
 	var originations []api.Origination
 	for _, prefix := range makeSet(start, end) {
 		change.Prefix = prefix.Netip()
 		originations = append(originations, change)
 	}
-	require.NoError(h.t, h.post(h.operator, api.PathOriginate, originations))
+	require.NoError(h.t, h.postRequest(h.operator, api.PathOriginate, originations))
 }
 
 func (h *harness) waitForEmptyQueues() {
@@ -92,7 +92,7 @@ func TestPackedRolloverSignsOncePerSetAndMergesFragments(t *testing.T) {
 	h.requireMetrics(fmt.Sprint("stored_signatures ", 2*setCount), fmt.Sprint("prefix_sets ", setCount))
 
 	before = readField(&downstream.testPeer, &downstream.counts)
-	h.deliver(newOwnKey)
+	h.deliverKey(newOwnKey)
 	downstream.waitForPacked(routeCount, h.originKey, newKey, newOwnKey)
 	require.Equal(t, packedCounts{resigns: setCount, attestations: setCount}, downstream.countSince(before))
 }
@@ -105,7 +105,7 @@ func TestPackedResignOmitsWithdrawnAndFilteredPrefixes(t *testing.T) {
 	upstream.sendAndWait(attestSet(makeSet(0, 20), h.upstreamKey).encode(true, 0))
 	downstream.waitForPacked(19, h.upstreamKey, h.key)
 	upstream.sendAndWait(bgp.AppendWithdrawals(nil, makeSet(0, 4)))
-	h.deliver(newOwnKey)
+	h.deliverKey(newOwnKey)
 	downstream.waitForPacked(15, h.upstreamKey, newOwnKey)
 	for _, routes := range downstream.getPackedRoutes() {
 		require.Equal(t, makeBitmap(4, 19), routes.attestations[0].Members)
@@ -117,8 +117,8 @@ func TestFirstSignerSeparatesPrefixesThatItExportsDifferently(t *testing.T) {
 	h.config.SignatureFormat = model.FormatPacked
 	h.config.Peers[1].ExportDeny = []string{makePrefix(7).String()}
 	upstream, downstream := h.startPackedFabric()
-	h.originate(0, 100, api.Origination{})
-	h.originate(100, 120, api.Origination{PrependCount: 2})
+	h.originatePrefixes(0, 100, api.Origination{})
+	h.originatePrefixes(100, 120, api.Origination{PrependCount: 2})
 	upstream.waitForPacked(120, h.key)
 	downstream.waitForPacked(119, h.key)
 	require.Equal(t, [2]int{2, 2}, [2]int{upstream.countSets(), downstream.countSets()})
@@ -130,11 +130,11 @@ func TestFirstSignerSeparatesPrefixesThatItExportsDifferently(t *testing.T) {
 	before := readField(&downstream.testPeer, &downstream.counts)
 	newOwnKey := newTestKey(t, routerASN)
 	h.config.Peers[1].ExportDeny = []string{makePrefix(8).String(), makePrefix(9).String()}
-	require.NoError(t, h.reload())
+	require.NoError(t, h.reloadConfig())
 	downstream.waitForPacked(118, h.key)
 	require.Equal(t, packedCounts{definitions: 1, announcements: 1, attestations: 1}, downstream.countSince(before))
-	h.publish(h.key, newOwnKey)
-	h.deliver(newOwnKey)
+	h.publishKeys(h.key, newOwnKey)
+	h.deliverKey(newOwnKey)
 	downstream.waitForPacked(118, newOwnKey)
 }
 
@@ -143,13 +143,13 @@ func TestFirstSignerRegroupsAndChangesOnlySignatures(t *testing.T) {
 	h.config.SignatureFormat, h.config.MaxSetSize = model.FormatPacked, 16
 	_, downstream := h.startPackedFabric()
 	for number := range 64 {
-		h.originate(number, number+1, api.Origination{})
+		h.originatePrefixes(number, number+1, api.Origination{})
 		downstream.waitForRoutes(number+1, h.key)
 	}
 	waitForValue(t, "at most twice the sets needed", true, func() bool { return downstream.countSets() <= 8 })
 	downstream.waitForPacked(64, h.key)
 	for number := 0; number < 64; number += 16 {
-		h.originate(number, number+15, api.Origination{Withdraw: true})
+		h.originatePrefixes(number, number+15, api.Origination{Withdraw: true})
 	}
 	waitForValue(t, "at most twice the sets needed", true, func() bool { return downstream.countSets() <= 2 })
 	downstream.waitForPacked(4, h.key)
@@ -159,18 +159,18 @@ func TestFirstSignerRegroupsAndChangesOnlySignatures(t *testing.T) {
 func TestFormatChangeByReloadKeepsEveryRouteSigned(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, downstream := h.startPackedFabric()
-	standard := h.connect(legacyASN, true)
-	h.originate(0, 300, api.Origination{})
-	upstream.announce(300, 400, h.upstreamKey)
+	standard := h.connectPeer(legacyASN, true)
+	h.originatePrefixes(0, 300, api.Origination{})
+	upstream.announceRoutes(300, 400, h.upstreamKey)
 	downstream.waitForRoutes(400, h.key)
 	standard.waitForRoutes(400, h.key)
 	bestChangeCount := h.getStatus().Counters.BestChanges
 
 	h.config.SignatureFormat = model.FormatPacked
-	require.NoError(t, h.reload())
+	require.NoError(t, h.reloadConfig())
 	downstream.waitForPacked(300, h.key)
 	h.config.SignatureFormat = model.FormatBGPsec
-	require.NoError(t, h.reload())
+	require.NoError(t, h.reloadConfig())
 	downstream.waitForPacked(0)
 	require.Equal(t, 400, readField(standard, &standard.updateCount), "a peer without the format is sent nothing")
 
@@ -180,7 +180,7 @@ func TestFormatChangeByReloadKeepsEveryRouteSigned(t *testing.T) {
 	waitForValue(t, "unconvertible routes", 100, func() int { return getJSON[[]api.Peer](h, api.PathPeers)[2].UnconvertibleCount })
 	h.waitForRoutingAlarm("peer_lacks_packed_format", true)
 	waitForValue(t, "SKI at the standard peer", model.SKI{}, func() model.SKI { return standard.getRoute(399).ski })
-	upstream.announce(300, 400, h.upstreamKey)
+	upstream.announceRoutes(300, 400, h.upstreamKey)
 	downstream.waitForPacked(0)
 	standard.waitForRoutes(400, h.key)
 	h.waitForRoutingAlarm("peer_lacks_packed_format", false)
@@ -223,7 +223,7 @@ func TestRandomPackedUpdatesKeepOrderPerPrefix(t *testing.T) {
 		origin := packedRoutes{set: makeSet(start, start+size)}.addHop(keys[0], makeBitmap(0, size), upstreamASN)
 		switch choice := random.IntN(10); {
 		case step%500 == 499:
-			h.deliver(ownKeys[step/500])
+			h.deliverKey(ownKeys[step/500])
 		case choice < 4:
 			upstream.send(origin.addHop(keys[1], makeBitmap(first, first+count), routerASN).encode(true, 0))
 			copy(sent[start+first:], slices.Repeat([]sentRoute{{keys, &origin}}, count))
@@ -241,7 +241,7 @@ func TestRandomPackedUpdatesKeepOrderPerPrefix(t *testing.T) {
 			}
 			upstream.send(origin.addHop(keys[1], members, routerASN).encode(false, changedCount))
 		case choice < 9:
-			upstream.announce(start+first, start+first+1, keys...)
+			upstream.announceRoutes(start+first, start+first+1, keys...)
 			sent[start+first] = sentRoute{keys: keys}
 		default:
 			upstream.send(bgp.AppendWithdrawals(nil, makeSet(start+first, start+first+1)))

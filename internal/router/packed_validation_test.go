@@ -47,7 +47,8 @@ func TestForgedPackedRoutesAreNeverValid(t *testing.T) {
 	bgpsecSigned := finishPath(origin.addHop(middleKey, all, upstreamASN))
 	bgpsecSigned.attestations[2].Signature = signPaths(0, 1, h.originKey, middleKey, h.upstreamKey)[0].Signatures[2]
 	// The origin and the upstream collude to claim that the middle network got the route over another path.
-	detour := packedRoutes{set: set}.addHop(otherKey, all, originASN).addHop(h.originKey, all, middleASN).addHop(middleKey, all, upstreamASN)
+	colludingPath := packedRoutes{set: set}.addHop(otherKey, all, originASN).addHop(h.originKey, all, middleASN).
+		addHop(middleKey, all, upstreamASN)
 	prepended := genuine
 	prepended.hops = slices.Clone(genuine.hops)
 	prepended.hops[2].PCount = 2
@@ -73,9 +74,9 @@ func TestForgedPackedRoutesAreNeverValid(t *testing.T) {
 			genuine.replaceAttestation(1, attestSet(ipv6Set, h.originKey, middleKey, h.upstreamKey), 1), allInvalid},
 		{"another pCount", prepended, allInvalid},
 		{"a BGPsec signature", bgpsecSigned, allInvalid},
-		{"collusion around an honest hop", finishPath(detour.replaceAttestation(0, genuine, 1)), allInvalid},
+		{"collusion around an honest hop", finishPath(colludingPath.replaceAttestation(0, genuine, 1)), allInvalid},
 		{"a set with another hash", withSet(genuine, makeSet(0, 9)...), allInvalid},
-		{"a signed set in another order", attestSet(reverse(set), h.originKey, middleKey, h.upstreamKey), api.ReceivedCounts{}},
+		{"a signed set in another order", attestSet(reverseSlice(set), h.originKey, middleKey, h.upstreamKey), api.ReceivedCounts{}},
 		{"a signed set with a repetition", attestSet(append(makeSet(0, 8), set[7]), h.originKey, middleKey, h.upstreamKey), api.ReceivedCounts{}},
 	} {
 		upstream.sendAndWait(genuine.encode(true, 0))
@@ -113,7 +114,7 @@ func TestRolloverEndsTheReplayOfPackedRoutes(t *testing.T) {
 	upstream, _ := h.startPackedFabric(middleKey)
 	set := makeSet(0, 4)
 	old := attestSet(set, h.originKey, middleKey, h.upstreamKey)
-	h.publish(newKey, middleKey, h.upstreamKey, h.key)
+	h.publishKeys(newKey, middleKey, h.upstreamKey, h.key)
 	// The middle network no longer announces member 0. The origin's new attestation, which still has that bit,
 	// is spliced under the middle network's old one.
 	spliced := attestSet(set, newKey, middleKey, h.upstreamKey).replaceAttestation(1, old, 1)
@@ -150,13 +151,13 @@ func TestPackedResignHasTheEffectOfItsAnnouncement(t *testing.T) {
 	require.Equal(t, api.ReceivedCounts{Valid: 29, Pending: 20, Filtered: 1}, h.getReceived())
 	upstream.sendAndWait(attestSet(set, lateKey, h.upstreamKey).selectMembers(0, 10).encode(false, 2))
 	withdrawalCount := readField(&downstream.testPeer, &downstream.withdrawalCount)
-	h.publish(lateKey, h.upstreamKey, h.key)
+	h.publishKeys(lateKey, h.upstreamKey, h.key)
 	downstream.waitForPacked(29, lateKey, h.upstreamKey, h.key)
 	require.Equal(t, withdrawalCount, readField(&downstream.testPeer, &downstream.withdrawalCount))
 
 	// The filtered route has followed the re-signs too.
 	h.config.Peers[0].ImportDeny = nil
-	require.NoError(t, h.reload())
+	require.NoError(t, h.reloadConfig())
 	downstream.waitForPacked(30, lateKey, h.upstreamKey, h.key)
 }
 
@@ -168,7 +169,7 @@ func TestRevocationHalfwayThroughPackedRolloverIsExact(t *testing.T) {
 	upstream.sendAndWait(attestSet(set, h.originKey, h.upstreamKey).encode(true, 0),
 		attestSet(makeSet(200, 230), h.upstreamKey).encode(true, 0),
 		attestSet(set, newKey, h.upstreamKey).selectMembers(50, 120).encode(false, 2))
-	h.publish(newKey, h.upstreamKey, h.key)
+	h.publishKeys(newKey, h.upstreamKey, h.key)
 	require.Equal(t, api.ReceivedCounts{Valid: 70 + 30, Invalid: 130}, h.getReceived())
 	downstream.waitForRoutes(100, h.key)
 	h.waitForEmptyQueues() // The withdrawals can overtake the re-signs.

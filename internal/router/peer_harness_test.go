@@ -54,7 +54,7 @@ type testPeer struct {
 	unsignedKeys fallback.KeySet
 }
 
-func (h *harness) connect(asn uint32, bgpsec bool) *testPeer {
+func (h *harness) connectPeer(asn uint32, bgpsec bool) *testPeer {
 	return h.connectWithRouterID(asn, netip.AddrFrom4([4]byte{10, 0, byte(asn >> 8), byte(asn)}), bgpsec)
 }
 
@@ -101,7 +101,7 @@ func (p *testPeer) Serve(session *bgp.Session) error {
 	for {
 		messages, err := session.ReadMessages()
 		for index := 0; err == nil && index < len(messages); index++ {
-			err = p.receive(messages[index], session.Encoding)
+			err = p.receiveMessage(messages[index], session.Encoding)
 		}
 		if err != nil {
 			return err
@@ -109,7 +109,7 @@ func (p *testPeer) Serve(session *bgp.Session) error {
 	}
 }
 
-func (p *testPeer) receive(message bgp.Message, encoding bgp.Encoding) error {
+func (p *testPeer) receiveMessage(message bgp.Message, encoding bgp.Encoding) error {
 	p.readMutex.Lock()
 	defer p.readMutex.Unlock()
 	p.mutex.Lock()
@@ -199,7 +199,7 @@ func (p *testPeer) send(messages []byte) {
 	require.NoError(p.t, readField(p, &p.session).Write(messages))
 }
 
-func (p *testPeer) encode(dst []byte, attributes bgp.Attributes, prefixes ...bgp.Prefix) []byte {
+func (p *testPeer) encodeAnnouncements(dst []byte, attributes bgp.Attributes, prefixes ...bgp.Prefix) []byte {
 	dst, _ = bgp.AppendAnnouncements(dst, bgp.Encoding{FourByteASN: true}, &attributes, netip.MustParseAddr("192.0.2.9"), prefixes)
 	return dst
 }
@@ -209,7 +209,7 @@ func (p *testPeer) announceUnsigned(start, end int, transitive ...byte) {
 	for number := start; number < end; number++ {
 		prefixes = append(prefixes, makePrefix(number))
 	}
-	p.send(p.encode(nil, bgp.Attributes{ASPath: bgp.AppendPrepended(nil, nil, p.asn, 1), Transitive: transitive}, prefixes...))
+	p.send(p.encodeAnnouncements(nil, bgp.Attributes{ASPath: bgp.AppendPrepended(nil, nil, p.asn, 1), Transitive: transitive}, prefixes...))
 }
 
 // signPaths signs the prefixes numbered from start to end with keys, the origin's first, toward the router.
@@ -237,12 +237,12 @@ func signPaths(start, end int, keys ...*testKey) []bgpsec.Path {
 
 func (p *testPeer) encodePaths(start int, paths []bgpsec.Path) (messages []byte) {
 	for index, path := range paths {
-		messages = p.encode(messages, bgp.Attributes{BGPsecPath: bgpsec.AppendPath(nil, path)}, makePrefix(start+index))
+		messages = p.encodeAnnouncements(messages, bgp.Attributes{BGPsecPath: bgpsec.AppendPath(nil, path)}, makePrefix(start+index))
 	}
 	return messages
 }
 
-func (p *testPeer) announce(start, end int, keys ...*testKey) {
+func (p *testPeer) announceRoutes(start, end int, keys ...*testKey) {
 	p.t.Helper()
 	p.send(p.encodePaths(start, signPaths(start, end, keys...)))
 }

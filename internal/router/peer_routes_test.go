@@ -41,7 +41,9 @@ func TestRouterListsAPeersRoutesInPrefixOrder(t *testing.T) {
 	upstream, _, legacy := h.startFabric()
 	upstream.announceUnsigned(2, 3)
 	upstream.announceUnsigned(1, 2, 0xc0, 8, 8, 0, 1, 0, 2, 0, 3, 0, 4)
-	upstream.send(upstream.encode(nil, bgp.Attributes{ASPath: bgp.AppendPrepended(nil, nil, upstreamASN, 2), HasMED: true}, makePrefix(0)))
+	upstream.send(upstream.encodeAnnouncements(nil, bgp.Attributes{
+		ASPath: bgp.AppendPrepended(nil, nil, upstreamASN, 2), HasMED: true,
+	}, makePrefix(0)))
 	legacy.waitForRoutes(4, nil)
 
 	received, prefixes := h.listPeerRoutes(api.PeerRoutesReceived, h.config.Peers[0].Name)

@@ -29,7 +29,7 @@ func TestExportIsValleyFreeAndPassesCommunities(t *testing.T) {
 	if !slices.Equal(route.communities, []string{"1:2"}) || !slices.Equal(route.asPath, []uint32{routerASN, routerASN, upstreamASN}) {
 		t.Errorf("route at the customer = %+v", route)
 	}
-	require.NoError(t, h.post(h.operator, api.PathOriginate, []api.Origination{{Prefix: makePrefix(9).Netip(), PrependCount: 2}}))
+	require.NoError(t, h.postRequest(h.operator, api.PathOriginate, []api.Origination{{Prefix: makePrefix(9).Netip(), PrependCount: 2}}))
 	peer.waitForRoutes(1, h.key)
 	if route := peer.getRoute(9); len(route.asPath) != 4 {
 		t.Errorf("originated route at the peer = %+v", route)
@@ -39,7 +39,7 @@ func TestExportIsValleyFreeAndPassesCommunities(t *testing.T) {
 func TestReloadAppliesAllOrNothingAndKeepsSessions(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, signed, legacy := h.startFabric()
-	upstream.announce(0, 4, h.upstreamKey)
+	upstream.announceRoutes(0, 4, h.upstreamKey)
 	upstream.announceUnsigned(4, 6)
 	legacy.waitForRoutes(6, nil)
 
@@ -47,24 +47,24 @@ func TestReloadAppliesAllOrNothingAndKeepsSessions(t *testing.T) {
 	h.config.Peers[0].ImportDeny = []string{"10.0.0.0/24"}
 	h.config.Peers[2].ExportAllow = []string{"10.0.0.0/23 le 99"}
 	h.config.Originate = []netip.Prefix{makePrefix(9).Netip()}
-	if err := h.reload(); err == nil || !strings.Contains(err.Error(), "le 99") || h.getStatus().Routes.Best.Sum() != 6 {
+	if err := h.reloadConfig(); err == nil || !strings.Contains(err.Error(), "le 99") || h.getStatus().Routes.Best.Sum() != 6 {
 		t.Fatalf("reload of a bad filter: error %v, routes %+v", err, h.getStatus().Routes)
 	}
 	h.config.Peers[2].ExportAllow = []string{"10.0.0.0/23 le 24"}
-	require.NoError(t, h.reload())
+	require.NoError(t, h.reloadConfig())
 	h.waitForReceived(api.ReceivedCounts{Valid: 3, Filtered: 3})
 	signed.waitForRoutes(4, h.key)
 	legacy.waitForRoutes(1, nil)
 
 	h.config.Peers = []PeerConfig{{SessionConfig: h.config.Peers[0].SessionConfig}, {SessionConfig: h.config.Peers[2].SessionConfig}}
 	h.config.Originate = nil
-	require.NoError(t, h.reload())
+	require.NoError(t, h.reloadConfig())
 	legacy.waitForRoutes(6, nil)
 	if peers := getJSON[[]api.Peer](h, api.PathPeers); len(peers) != 2 || peers[0].EstablishedCount != 1 || peers[1].EstablishedCount != 1 {
 		t.Errorf("peers = %+v", peers)
 	}
 	h.config.ASN = 64999
-	if err := h.reload(); err == nil || !strings.Contains(err.Error(), "asn requires a restart") {
+	if err := h.reloadConfig(); err == nil || !strings.Contains(err.Error(), "asn requires a restart") {
 		t.Errorf("reload of another ASN: %v", err)
 	}
 }
@@ -82,7 +82,7 @@ func TestPrefixLimitClosesSessionUntilReload(t *testing.T) {
 	if count := getSessionCount(); count != 1 {
 		t.Fatalf("the router accepted %d sessions, expected 1", count)
 	}
-	require.NoError(t, h.reload())
+	require.NoError(t, h.reloadConfig())
 	waitForValue(t, "accepted sessions", 2, getSessionCount)
 }
 
@@ -99,21 +99,21 @@ func FuzzOrigination(f *testing.F) {
 func TestMRTImportReplacesEarlierImportAndRanksLast(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, signed, _ := h.startFabric()
-	upstream.announce(0, 5, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(0, 5, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(5, h.key)
 	body, err := h.operator.Stream(t.Context(), http.MethodGet, h.config.APIListen+api.PathTableMRT, nil)
 	require.NoError(t, err)
 	dump, err := io.ReadAll(body)
 	require.NoError(t, errors.Join(err, body.Close()))
 
-	require.NoError(t, h.post(h.operator, api.PathTableMRT, bytes.NewReader(dump)))
+	require.NoError(t, h.postRequest(h.operator, api.PathTableMRT, bytes.NewReader(dump)))
 	if routes := h.getRoutes(0); len(routes) != 2 || routes[1].Peer != importerName || !slices.Equal(routes[1].ASPath, routes[0].ASPath) {
 		t.Errorf("routes = %+v", routes)
 	}
-	if err := h.post(h.operator, api.PathTableMRT, bytes.NewReader(dump[:len(dump)-1])); err == nil {
+	if err := h.postRequest(h.operator, api.PathTableMRT, bytes.NewReader(dump[:len(dump)-1])); err == nil {
 		t.Error("a truncated dump was accepted")
 	}
 	h.waitForReceived(api.ReceivedCounts{Valid: 5, Unsigned: 5})
-	require.NoError(t, h.post(h.operator, api.PathTableMRT, nil))
+	require.NoError(t, h.postRequest(h.operator, api.PathTableMRT, nil))
 	h.waitForReceived(api.ReceivedCounts{Valid: 5})
 }

@@ -17,13 +17,13 @@ func TestReloadBelowTheReceivedCountClosesTheSession(t *testing.T) {
 	session := readField(upstream, &upstream.session)
 
 	h.config.Peers[0].MaxPrefixes = 5
-	require.NoError(t, h.reload())
+	require.NoError(t, h.reloadConfig())
 	upstream.announceUnsigned(0, 1, 0xc0, 8, 4, 0, 1, 0, 2)
 	waitForValue(t, "the communities of a changed route", 1, func() int { return len(legacy.getRoute(0).communities) })
 	require.Equal(t, 1, getJSON[[]api.Peer](h, api.PathPeers)[0].EstablishedCount)
 
 	h.config.Peers[0].MaxPrefixes = 4
-	require.NoError(t, h.reload())
+	require.NoError(t, h.reloadConfig())
 	legacy.waitForRoutes(0, nil)
 	<-session.Done()
 }

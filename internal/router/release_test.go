@@ -14,15 +14,15 @@ import (
 func TestPeerAndCAOfTheFirstReleaseAreToldToUpgrade(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	h.startRouter()
-	h.publish(h.upstreamKey, h.key)
-	require.ErrorContains(t, h.post(h.ca, api.PathSigningKey, api.KeyActivation{PrivateKey: h.key.der}), model.UpgradeAdvice)
+	h.publishKeys(h.upstreamKey, h.key)
+	require.ErrorContains(t, h.postRequest(h.ca, api.PathSigningKey, api.KeyActivation{PrivateKey: h.key.der}), model.UpgradeAdvice)
 
-	h.deliver(h.key)
-	outdated := h.connect(upstreamASN, true) // It offers markers, but no feature.
+	h.deliverKey(h.key)
+	outdated := h.connectPeer(upstreamASN, true) // It offers markers, but no feature.
 	h.peerFeatures = bgp.FeatureExportClass
-	h.connect(signedASN, true)
+	h.connectPeer(signedASN, true)
 	h.peerFeatures = 0
-	h.connect(legacyASN, false)
+	h.connectPeer(legacyASN, false)
 	h.waitForRoutingAlarm("peer_release_unsupported", true)
 	outdated.speaker.Close()
 	h.waitForRoutingAlarm("peer_release_unsupported", false)

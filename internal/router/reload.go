@@ -126,7 +126,7 @@ func (r *router) applyConfig(next *loadedConfig) error {
 	r.applyPeers(next.Peers)
 	importerPolicy, _ := next.GetImporterPolicy().Bind(policy.Session{})
 	r.importer.SetImport(importerPolicy, 0)
-	err := r.originate(diffOriginations(previous.originations, next.originations), transition.CausePolicy)
+	err := r.applyOriginations(diffOriginations(previous.originations, next.originations), transition.CausePolicy)
 	return errors.Join(err, r.peers.connectPeers())
 }
 

@@ -14,11 +14,11 @@ func TestSessionThatBothSidesOpenedWithoutAViewIsUpgraded(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	h.config.ViewWait = config.Duration(time.Millisecond)
 	h.startRouter()
-	legacy := h.connect(legacyASN, false)
+	legacy := h.connectPeer(legacyASN, false)
 	h.peerFeatures = bgp.FeatureBGPsecConfigured
-	upstream := h.connect(upstreamASN, false)
+	upstream := h.connectPeer(upstreamASN, false)
 
-	h.publish(h.upstreamKey)
+	h.publishKeys(h.upstreamKey)
 	upstream.waitForSession(2)
 	require.Equal(t, selectFamilies(true), readField(upstream, &upstream.session).Remote.BGPsecReceive)
 	require.Equal(t, 1, readField(legacy, &legacy.sessionCount))

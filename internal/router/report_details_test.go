@@ -39,11 +39,11 @@ func TestReportSaysAtOnceWhereTheFallbackCannotHelp(t *testing.T) {
 	h.waitForNoFallback("", "")
 
 	h.config.Peers[1].ImportPolicies = []string{"signed only"}
-	require.NoError(t, h.reload())
+	require.NoError(t, h.reloadConfig())
 	h.waitForNoFallback(api.CauseRejectsUnsigned, "signed")
 
 	h.config.Peers[1].ImportPolicies = nil
-	require.NoError(t, h.reload())
+	require.NoError(t, h.reloadConfig())
 	upstream.speaker.Close()
 	logger := slog.New(slog.DiscardHandler)
 	speaker := testutil.Must(bgp.NewSpeaker(bgp.SpeakerConfig{ASN: upstreamASN, RouterID: h.config.RouterID.Next(), Logger: logger}))

@@ -17,14 +17,14 @@ import (
 func restartWithoutLegacyPeer(h *harness, beforeStop func()) (signed *testPeer) {
 	h.config.RestartTime, h.config.ConnectRetry = config.Duration(time.Hour), config.Duration(200*time.Millisecond)
 	h.startRouter()
-	h.publish(h.upstreamKey, h.key)
-	h.deliver(h.key)
+	h.publishKeys(h.upstreamKey, h.key)
+	h.deliverKey(h.key)
 	beforeStop()
 	h.stop()
 	h.startRouter()
-	h.publish(h.upstreamKey, h.key)
-	upstream, signed := h.connect(upstreamASN, true), h.connect(signedASN, true)
-	upstream.announce(0, 5, h.upstreamKey)
+	h.publishKeys(h.upstreamKey, h.key)
+	upstream, signed := h.connectPeer(upstreamASN, true), h.connectPeer(signedASN, true)
+	upstream.announceRoutes(0, 5, h.upstreamKey)
 	upstream.sendEndOfRIB()
 	signed.sendEndOfRIB()
 	signed.waitForRoutes(5, h.key)
@@ -39,8 +39,8 @@ func (p *testPeer) waitForEndOfRIB() {
 func TestRestartedRouterDoesNotWaitForAShutDownPeer(t *testing.T) {
 	h := newHarness(t, time.Hour)
 	restartWithoutLegacyPeer(h, func() {
-		h.connect(legacyASN, false).speaker.Close()
-		require.NoError(t, h.post(h.operator, api.PathPeerCommand, api.PeerCommand{Peer: "legacy", Action: api.PeerActionShutdown}))
+		h.connectPeer(legacyASN, false).speaker.Close()
+		require.NoError(t, h.postRequest(h.operator, api.PathPeerCommand, api.PeerCommand{Peer: "legacy", Action: api.PeerActionShutdown}))
 	}).waitForEndOfRIB()
 }
 
@@ -48,7 +48,7 @@ func TestRestartedRouterAdvertisesWithoutAnAbsentPeerAndHoldsOnlyEndOfRIB(t *tes
 	h := newHarness(t, time.Hour)
 	signed := restartWithoutLegacyPeer(h, func() {})
 	assert.Empty(t, readField(signed, &signed.endOfRIBRouteCounts))
-	legacy := h.connect(legacyASN, false)
+	legacy := h.connectPeer(legacyASN, false)
 	legacy.announceUnsigned(5, 8)
 	legacy.sendEndOfRIB()
 	signed.waitForEndOfRIB()
@@ -108,16 +108,16 @@ func TestRestartedRouterHoldsEndOfRIBUntilARevokedSignerHasSentItsRoutesUnsigned
 	h.peerFeatures = bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys
 	h.config.RestartTime = config.Duration(time.Hour)
 	h.startRouter()
-	h.publish(h.key)
-	h.deliver(h.key)
+	h.publishKeys(h.key)
+	h.deliverKey(h.key)
 	h.stop()
 	h.startRouter()
-	h.publish(h.key)
-	upstream, signed, legacy := h.connect(upstreamASN, true), h.connect(signedASN, true), h.connect(legacyASN, false)
-	upstream.announce(0, 5, h.upstreamKey)
+	h.publishKeys(h.key)
+	upstream, signed, legacy := h.connectPeer(upstreamASN, true), h.connectPeer(signedASN, true), h.connectPeer(legacyASN, false)
+	upstream.announceRoutes(0, 5, h.upstreamKey)
 	legacy.announceUnsigned(5, 6)
 	waitForValue(t, "received routes", api.ReceivedCounts{Unsigned: 1, Invalid: 5}, func() api.ReceivedCounts {
-		h.publish(h.key)
+		h.publishKeys(h.key)
 		return h.getStatus().Routes.Received
 	})
 	for _, peer := range []*testPeer{upstream, signed, legacy} {

@@ -25,14 +25,14 @@ func TestRestartedRouterSendsWholeTableBeforeEndOfRIB(t *testing.T) {
 			}
 			h.startRouter()
 			if isViewBehind {
-				h.publish(h.upstreamKey, h.key)
+				h.publishKeys(h.upstreamKey, h.key)
 			} else {
-				h.publish(h.originKey, h.upstreamKey, h.key)
+				h.publishKeys(h.originKey, h.upstreamKey, h.key)
 			}
-			upstream = h.connect(upstreamASN, true)
-			signed = h.connect(signedASN, true)
-			legacy = h.connect(legacyASN, false)
-			upstream.announce(0, routeCount, h.originKey, h.upstreamKey)
+			upstream = h.connectPeer(upstreamASN, true)
+			signed = h.connectPeer(signedASN, true)
+			legacy = h.connectPeer(legacyASN, false)
+			upstream.announceRoutes(0, routeCount, h.originKey, h.upstreamKey)
 			for _, peer := range []*testPeer{upstream, signed, legacy} {
 				peer.send(bgp.AppendEndOfRIB(bgp.AppendEndOfRIB(nil, bgp.IPv4), bgp.IPv6))
 			}
@@ -41,7 +41,7 @@ func TestRestartedRouterSendsWholeTableBeforeEndOfRIB(t *testing.T) {
 				for _, peer := range []*testPeer{legacy, signed, upstream} {
 					require.NoError(t, readField(peer, &peer.session).WaitOutputConsumed(t.Context()))
 				}
-				h.publish(h.originKey, h.upstreamKey, h.key)
+				h.publishKeys(h.originKey, h.upstreamKey, h.key)
 			}
 			for _, peer := range []*testPeer{signed, legacy} {
 				waitForValue(t, "End-of-RIB count", 2, func() int { return len(readField(peer, &peer.endOfRIBRouteCounts)) })

@@ -21,7 +21,7 @@ func startSlowTransfer(h *harness) (announceNext func()) {
 	upstream.announceUnsigned(0, retainedRouteCount)
 	legacy.waitForRoutes(retainedRouteCount, nil)
 	upstream.speaker.Close()
-	upstream = h.connect(upstreamASN, true)
+	upstream = h.connectPeer(upstreamASN, true)
 	number := 0
 	return func() {
 		upstream.announceUnsigned(number, number+1)

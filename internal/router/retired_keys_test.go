@@ -15,7 +15,7 @@ import (
 // retireOriginKey publishes a view in which a scheduled rollover revoked originKey at revokedAt.
 func (h *harness) retireOriginKey(revokedAt time.Time, newKeys ...*testKey) {
 	h.retiredKeys = []rtr.RetiredKey{{KeyID: h.originKey.getID(), RevokedAt: revokedAt}}
-	h.publish(append(newKeys, h.upstreamKey, h.key)...)
+	h.publishKeys(append(newKeys, h.upstreamKey, h.key)...)
 }
 
 // announceStripped sends the unsigned form of the routes that announce signs with keys.
@@ -25,7 +25,7 @@ func (p *testPeer) announceStripped(start, end int, keys ...*testKey) {
 		asPath = bgp.AppendPrepended(nil, asPath, key.asn, 1)
 	}
 	for number := start; number < end; number++ {
-		p.send(p.encode(nil, bgp.Attributes{ASPath: asPath}, makePrefix(number)))
+		p.send(p.encodeAnnouncements(nil, bgp.Attributes{ASPath: asPath}, makePrefix(number)))
 	}
 }
 
@@ -34,7 +34,7 @@ func TestRoutesUnderRetiredKeyStayUnsignedUntilTheirReplacementsArrive(t *testin
 	newKey := newTestKey(t, originASN)
 	h.peerFeatures = bgp.FeatureUnsignedFallback
 	upstream, signed, legacy := h.startFabric()
-	upstream.announce(0, 6, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(0, 6, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(6, h.key)
 
 	h.retireOriginKey(time.Now(), newKey)
@@ -43,11 +43,11 @@ func TestRoutesUnderRetiredKeyStayUnsignedUntilTheirReplacementsArrive(t *testin
 	upstream.waitForUnsignedKeys(h.originKey.getID())
 
 	// A repeated or re-signed route keeps its predecessor, and a new one is not accepted.
-	upstream.announce(4, 7, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(4, 7, h.originKey, h.upstreamKey)
 	h.waitForReceived(api.ReceivedCounts{Unsigned: 6, Invalid: 3})
 	assert.Equal(t, api.BestCounts{Unsigned: 6}, h.getStatus().Routes.Best)
 
-	upstream.announce(0, 7, newKey, h.upstreamKey)
+	upstream.announceRoutes(0, 7, newKey, h.upstreamKey)
 	h.waitForReceived(api.ReceivedCounts{Valid: 7})
 	signed.waitForRoutes(7, h.key)
 	legacy.waitForRoutes(7, nil)
@@ -60,7 +60,7 @@ func TestRoutesUnderRetiredKeyGoWithinTwoCyclesOfTheRevocation(t *testing.T) {
 	h := newHarness(t, time.Duration(cycle))
 	h.peerFeatures = bgp.FeatureUnsignedFallback
 	upstream, signed, _ := h.startFabric()
-	upstream.announce(0, 5, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(0, 5, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(5, h.key)
 	revokedAt := time.Now()
 	h.retireOriginKey(revokedAt)
@@ -75,7 +75,7 @@ func TestRouterThatLearnsOfARetirementTooLateKeepsNoRoute(t *testing.T) {
 	const cycle = model.Cycle(time.Second)
 	h := newHarness(t, time.Duration(cycle))
 	upstream, signed, _ := h.startFabric()
-	upstream.announce(0, 5, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(0, 5, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(5, h.key)
 	revokedAt := time.Now()
 	time.Sleep(cycle.FreshnessLimit())
@@ -87,19 +87,19 @@ func TestEmergencyMakesARetiredKeyAStolenOne(t *testing.T) {
 	h := newHarness(t, time.Hour)
 	h.peerFeatures = bgp.FeatureUnsignedFallback
 	upstream, signed, _ := h.startFabric()
-	upstream.announce(0, 5, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(0, 5, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(5, h.key)
 	h.retireOriginKey(time.Now())
 	upstream.waitForUnsignedKeys(h.originKey.getID())
 	upstream.announceStripped(0, 2, h.originKey, h.upstreamKey)
-	upstream.announce(0, 1, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
 	h.waitForReceived(api.ReceivedCounts{Unsigned: 5, Invalid: 1})
 
 	h.retiredKeys = nil
-	h.publish(h.upstreamKey, h.key)
+	h.publishKeys(h.upstreamKey, h.key)
 	assert.Equal(t, api.BestCounts{Unsigned: 1}, h.getStatus().Routes.Best)
 	upstream.waitForUnsignedKeys()
-	upstream.announce(1, 2, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(1, 2, h.originKey, h.upstreamKey)
 	signed.waitForRoutes(0, nil)
 }
 
@@ -107,14 +107,14 @@ func TestRouteThatChangesDuringARecheckKeepsItsPredecessorForATimeout(t *testing
 	h := newHarness(t, 4*time.Second)
 	h.peerFeatures = bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys
 	upstream, _, legacy := h.startFabric()
-	h.publish(h.originKey, h.key) // An emergency revokes the peer's key.
-	upstream.announce(0, 2, h.upstreamKey)
+	h.publishKeys(h.originKey, h.key) // An emergency revokes the peer's key.
+	upstream.announceRoutes(0, 2, h.upstreamKey)
 	upstream.waitForUnsignedKeys(h.upstreamKey.getID())
 	upstream.announceStripped(0, 2, h.upstreamKey)
 	legacy.waitForRoutes(2, nil)
 
 	upstream.waitForUnsignedKeys()
-	upstream.announce(0, 2, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(0, 2, h.originKey, h.upstreamKey)
 	upstream.waitForUnsignedKeys(h.upstreamKey.getID())
 	assert.Equal(t, api.BestCounts{Unsigned: 2}, h.getStatus().Routes.Best)
 	upstream.announceStripped(0, 1, h.originKey, h.upstreamKey)

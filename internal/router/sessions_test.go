@@ -35,12 +35,12 @@ func TestIBGPForwardsSignaturesUnchangedAndReflectsNothing(t *testing.T) {
 	upstream, signed, _ := h.startFabric()
 	first, second := h.connectTwoPeers(routerASN)
 
-	first.announce(0, 1, h.originKey)
+	first.announceRoutes(0, 1, h.originKey)
 	signed.waitForRoutes(1, h.key)
 	if actual := signed.getRoute(0).asPath; !slices.Equal(actual, []uint32{routerASN, originASN}) {
 		t.Errorf("path of an iBGP route at an eBGP peer = %v", actual)
 	}
-	upstream.announce(1, 3, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(1, 3, h.originKey, h.upstreamKey)
 	first.waitForRoutes(2, h.upstreamKey)
 	second.waitForRoutes(2, h.upstreamKey)
 	if actual := second.getRoute(1).asPath; !slices.Equal(actual, []uint32{upstreamASN, originASN}) {
@@ -61,11 +61,11 @@ func TestIBGPOriginationIsSignedAfterItsROAIsCorrected(t *testing.T) {
 	h.roas = []roa.Payload{{Prefix: makePrefix(0).Netip(), MaxLength: 24, ASN: originASN}}
 	_, signed, _ := h.startFabric()
 	first, _ := h.connectTwoPeers(routerASN)
-	first.send(first.encode(nil, bgp.Attributes{HasLocalPref: true, LocalPref: 400}, makePrefix(0), makePrefix(1)))
+	first.send(first.encodeAnnouncements(nil, bgp.Attributes{HasLocalPref: true, LocalPref: 400}, makePrefix(0), makePrefix(1)))
 	h.waitForReceived(api.ReceivedCounts{Valid: 1, Invalid: 1})
 
 	h.roas[0].ASN = routerASN
-	h.publish(h.key)
+	h.publishKeys(h.key)
 	if actual := h.getStatus().Routes.Received; actual != (api.ReceivedCounts{Valid: 2}) {
 		t.Fatalf("received routes = %+v, expected 2 valid", actual)
 	}
@@ -79,8 +79,8 @@ func TestTwoSessionsToOneASShareSignatures(t *testing.T) {
 	h.configureTwoPeers(signedASN, RoleCustomer)
 	newKey := newTestKey(t, routerASN)
 	h.startRouter()
-	h.publish(h.key, newKey)
-	h.deliver(h.key)
+	h.publishKeys(h.key, newKey)
+	h.deliverKey(h.key)
 	first, second := h.connectTwoPeers(signedASN)
 	for _, p := range []*testPeer{first, second} {
 		waitForValue(t, "End-of-RIB count", 2, func() int { return len(readField(p, &p.endOfRIBRouteCounts)) })
@@ -88,10 +88,10 @@ func TestTwoSessionsToOneASShareSignatures(t *testing.T) {
 	for number := range routeCount {
 		h.config.Originate = append(h.config.Originate, makePrefix(number).Netip())
 	}
-	require.NoError(t, h.reload())
+	require.NoError(t, h.reloadConfig())
 	var previousCount uint64
 	for _, key := range []*testKey{h.key, newKey} {
-		h.deliver(key)
+		h.deliverKey(key)
 		first.waitForRoutes(routeCount, key)
 		second.waitForRoutes(routeCount, key)
 		// Digests that collide in the direct-mapped cache, about 1%, are signed twice.

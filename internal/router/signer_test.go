@@ -17,17 +17,17 @@ func TestRouterSignsOnlyWithKeyInItsView(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, signed, _ := h.startFabric()
 	newKey := newTestKey(t, routerASN)
-	h.deliver(newKey)
-	upstream.announce(0, 10, h.upstreamKey)
+	h.deliverKey(newKey)
+	upstream.announceRoutes(0, 10, h.upstreamKey)
 	signed.waitForRoutes(10, h.key)
-	h.publish(h.upstreamKey, h.key, newKey)
+	h.publishKeys(h.upstreamKey, h.key, newKey)
 	signed.waitForRoutes(10, newKey)
-	h.publish(h.upstreamKey, h.key)
+	h.publishKeys(h.upstreamKey, h.key)
 	signed.waitForRoutes(10, nil)
-	h.publish(h.upstreamKey, newKey)
+	h.publishKeys(h.upstreamKey, newKey)
 	signed.waitForRoutes(10, newKey)
 	newKey.expiresAt = time.Now().Add(170 * time.Second)
-	h.publish(h.upstreamKey, newKey)
+	h.publishKeys(h.upstreamKey, newKey)
 	signed.waitForRoutes(10, nil)
 }
 
@@ -35,7 +35,7 @@ func TestCutOffRouterLeavesBGPsecBeforeKeysExpire(t *testing.T) {
 	h := newHarness(t, 5*time.Second)
 	h.upstreamKey.expiresAt = time.Now().Add(25 * time.Second)
 	upstream, _, _ := h.startFabric()
-	upstream.announce(0, 10, h.upstreamKey)
+	upstream.announceRoutes(0, 10, h.upstreamKey)
 	upstream.waitForSession(2)
 	if readField(upstream, &upstream.session).Remote.BGPsecReceive != (familySet{}) {
 		t.Error("the new session offers BGPsec")
@@ -48,19 +48,19 @@ func TestDeliveredKeyIsPrivateDurableAndNeverRolledBack(t *testing.T) {
 	h.startFabric()
 	newKey := newTestKey(t, routerASN)
 	otherCA := httpapi.NewClient(h.federation.IssueCredentials(upstreamASN, identity.RoleCA, "ca"), identity.AcceptAny)
-	err := h.post(otherCA, api.PathSigningKey, h.createActivation(newKey))
+	err := h.postRequest(otherCA, api.PathSigningKey, h.createActivation(newKey))
 	if httpapi.GetStatus(err) != http.StatusForbidden {
 		t.Errorf("delivery by another network: %v", err)
 	}
-	h.deliver(newKey)
+	h.deliverKey(newKey)
 	h.stop()
 	h.startRouter()
-	h.publish(h.key)
+	h.publishKeys(h.key)
 	status := getJSON[api.SigningKeyStatus](h, api.PathSigningKey)
 	if status.DeliveredSKI != newKey.ski || status.SigningSKI != h.key.ski || len(status.History) != 2 {
 		t.Errorf("status after a restart = %+v", status)
 	}
-	if err := h.post(h.ca, api.PathSigningKey, h.createActivation(h.key)); httpapi.GetStatus(err) != http.StatusConflict {
+	if err := h.postRequest(h.ca, api.PathSigningKey, h.createActivation(h.key)); httpapi.GetStatus(err) != http.StatusConflict {
 		t.Errorf("delivery of a superseded key: %v", err)
 	}
 	info, err := os.Stat(filepath.Join(h.config.DataDirectory.String(), signer.StoreFileName))
@@ -81,24 +81,24 @@ func TestProbeAnswersCountRoutesAndNoticeLateArrivals(t *testing.T) {
 	upstream, signed, _ := h.startFabric()
 	id := h.upstreamKey.getID()
 	newKey := newTestKey(t, upstreamASN)
-	h.publish(h.upstreamKey, newKey, h.key)
+	h.publishKeys(h.upstreamKey, newKey, h.key)
 	resume := signed.pauseReading()
-	upstream.announce(0, 3, h.upstreamKey)
+	upstream.announceRoutes(0, 3, h.upstreamKey)
 	waitForValue(t, "routes sent to the paused peer", 3, func() int { return getJSON[[]api.Peer](h, api.PathPeers)[1].AdvertisedCount })
 	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1}})
 	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1, RouteCount: 3}, h.getAnswer)
 
-	upstream.announce(0, 3, newKey)
+	upstream.announceRoutes(0, 3, newKey)
 	waitForValue(t, "re-signs", 3, func() uint64 { return h.getStatus().Counters.ResignsReceived })
-	h.publish(h.upstreamKey, newKey, h.key)
+	h.publishKeys(h.upstreamKey, newKey, h.key)
 	if h.getAnswer() == (api.ProbeAnswer{Key: id, Wave: 1}) {
 		t.Fatal("the router answered zero while a peer had not consumed the old key")
 	}
 	resume()
 	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1}, h.getAnswer)
 
-	upstream.announce(0, 1, h.upstreamKey)
-	upstream.announce(0, 1, newKey)
+	upstream.announceRoutes(0, 1, h.upstreamKey)
+	upstream.announceRoutes(0, 1, newKey)
 	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 2, PreviousWave: 1}})
 	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 2}, h.getAnswer)
 	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 3, PreviousWave: 2}})

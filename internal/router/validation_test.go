@@ -26,13 +26,13 @@ func TestRevalidatesInBothDirections(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, signed, legacy := h.startFabric()
 	lateKey := newTestKey(t, originASN)
-	upstream.announce(0, 30, h.originKey, h.upstreamKey)
-	upstream.announce(30, 50, lateKey, h.upstreamKey)
+	upstream.announceRoutes(0, 30, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(30, 50, lateKey, h.upstreamKey)
 	h.waitForReceived(api.ReceivedCounts{Valid: 30, Pending: 20})
 	legacy.waitForRoutes(30, nil)
 
-	upstream.announce(50, 5000, h.originKey, h.upstreamKey) // Still being verified at the revocation.
-	h.publish(lateKey, h.upstreamKey, h.key)
+	upstream.announceRoutes(50, 5000, h.originKey, h.upstreamKey) // Still being verified at the revocation.
+	h.publishKeys(lateKey, h.upstreamKey, h.key)
 	if valid := h.getStatus().Routes.Received.Valid; valid != 20 {
 		t.Errorf("%d routes are valid once the view is reported, expected 20", valid)
 	}
@@ -56,7 +56,7 @@ func TestKeyChangesVerifyOnlyDependentHops(t *testing.T) {
 	before := h.getStatus().Counters
 	legacyUpdateCount := readField(legacy, &legacy.updateCount)
 
-	h.publish(h.originKey, h.upstreamKey, h.key, newTestKey(t, originASN))
+	h.publishKeys(h.originKey, h.upstreamKey, h.key, newTestKey(t, originASN))
 	resigned := signPaths(0, 99, h.originKey, newKey)
 	for index, path := range resigned {
 		var d bgpsec.Digester
@@ -66,7 +66,7 @@ func TestKeyChangesVerifyOnlyDependentHops(t *testing.T) {
 	}
 	upstream.send(upstream.encodePaths(0, resigned))
 	h.waitForReceived(api.ReceivedCounts{Valid: 99, Pending: 99, Invalid: 1})
-	h.publish(h.originKey, h.upstreamKey, h.key, newKey)
+	h.publishKeys(h.originKey, h.upstreamKey, h.key, newKey)
 	waitForValue(t, "UPDATEs at the signing peer", 198, func() int { return readField(signed, &signed.updateCount) })
 
 	after := h.getStatus().Counters
@@ -82,10 +82,10 @@ func TestViewThatReplacesKeyDropsNoResignedRoute(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, _, legacy := h.startFabric()
 	newKey := newTestKey(t, upstreamASN)
-	upstream.announce(0, 100, h.upstreamKey)
-	upstream.announce(0, 100, newKey)
+	upstream.announceRoutes(0, 100, h.upstreamKey)
+	upstream.announceRoutes(0, 100, newKey)
 	h.waitForReceived(api.ReceivedCounts{Valid: 100, Pending: 100})
-	h.publish(newKey, h.key)
+	h.publishKeys(newKey, h.key)
 	h.waitForReceived(api.ReceivedCounts{Valid: 100})
 	legacy.waitForRoutes(100, nil)
 	if count := h.getStatus().Counters.BestChanges; count != 100 {
@@ -97,17 +97,17 @@ func TestRouterWithoutViewRunsAsLegacyAndUpgrades(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	h.config.ViewWait = config.Duration(time.Millisecond)
 	h.startRouter()
-	upstream, legacy := h.connect(upstreamASN, true), h.connect(legacyASN, false)
+	upstream, legacy := h.connectPeer(upstreamASN, true), h.connectPeer(legacyASN, false)
 	if readField(upstream, &upstream.session).Remote.BGPsecReceive != (familySet{}) {
 		t.Fatal("the router offered BGPsec without a view")
 	}
 	upstream.announceUnsigned(0, 10)
 	legacy.waitForRoutes(10, nil)
 
-	h.publish(h.upstreamKey)
+	h.publishKeys(h.upstreamKey)
 	upstream.waitForSession(2)
 	h.waitForReceived(api.ReceivedCounts{Unsigned: 10})
-	upstream.announce(0, 9, h.upstreamKey)
+	upstream.announceRoutes(0, 9, h.upstreamKey)
 	upstream.send(bgp.AppendEndOfRIB(nil, bgp.IPv4))
 	h.waitForReceived(api.ReceivedCounts{Valid: 9})
 	legacy.waitForRoutes(9, nil)
@@ -116,13 +116,13 @@ func TestRouterWithoutViewRunsAsLegacyAndUpgrades(t *testing.T) {
 func TestMalformedPathWithdrawsAndKeepsSession(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, _, legacy := h.startFabric()
-	upstream.announce(0, 4, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(0, 4, h.originKey, h.upstreamKey)
 	legacy.waitForRoutes(4, nil)
 	zeroCount := signPaths(1, 2, h.upstreamKey)
 	zeroCount[0].Hops[0].PCount = 0
-	upstream.send(upstream.encode(nil, bgp.Attributes{BGPsecPath: []byte{0, 9, 1}}, makePrefix(0)))
+	upstream.send(upstream.encodeAnnouncements(nil, bgp.Attributes{BGPsecPath: []byte{0, 9, 1}}, makePrefix(0)))
 	upstream.send(upstream.encodePaths(1, zeroCount))
-	upstream.announce(2, 3, h.originKey)
+	upstream.announceRoutes(2, 3, h.originKey)
 	legacy.waitForRoutes(1, nil)
 	if count := readField(upstream, &upstream.sessionCount); count != 1 {
 		t.Fatalf("%d sessions, expected 1", count)
@@ -139,10 +139,10 @@ func TestRolloversLeaveNothingBehind(t *testing.T) {
 	for range 1000 {
 		previous := key
 		key = newTestKey(t, upstreamASN)
-		h.publish(previous, key, h.key)
-		upstream.announce(0, 3, key)
+		h.publishKeys(previous, key, h.key)
+		upstream.announceRoutes(0, 3, key)
 	}
-	h.publish(key, h.key)
+	h.publishKeys(key, h.key)
 	h.waitForReceived(api.ReceivedCounts{Valid: 3})
 	h.requireMetrics("view_keys 2", "indexed_keys 1", "attribute_sets 1", "stored_signatures 3")
 }
@@ -169,10 +169,10 @@ func (h *harness) requireMetrics(expected ...string) {
 func TestKeyOfAnotherASIsInvalid(t *testing.T) {
 	h := newHarness(t, time.Minute)
 	upstream, _, _ := h.startFabric()
-	upstream.announce(0, 1, &testKey{signingKey: h.upstreamKey.signingKey, asn: originASN}, h.upstreamKey)
+	upstream.announceRoutes(0, 1, &testKey{signingKey: h.upstreamKey.signingKey, asn: originASN}, h.upstreamKey)
 	h.waitForReceived(api.ReceivedCounts{Pending: 1})
 	waitForValue(t, "routes after later views", api.ReceivedCounts{Invalid: 1}, func() api.ReceivedCounts {
-		h.publish(h.originKey, h.upstreamKey, h.key)
+		h.publishKeys(h.originKey, h.upstreamKey, h.key)
 		return h.getStatus().Routes.Received
 	})
 }
@@ -187,7 +187,7 @@ func TestOriginValidationFollowsROAs(t *testing.T) {
 
 	h.roas = []roa.Payload{{Prefix: makePrefix(0).Netip(), MaxLength: 24, ASN: upstreamASN},
 		{Prefix: bgp.Prefix{High: 10 << 56, Bits: 8}.Netip(), MaxLength: 23, ASN: upstreamASN}}
-	h.publish(h.upstreamKey, h.key)
+	h.publishKeys(h.upstreamKey, h.key)
 	signed.waitForRoutes(1, h.key)
 	first, second := h.getRoutes(0)[0], h.getRoutes(1)[0]
 	if !first.Best || first.OriginState != "valid" || second.Best || second.OriginState != "invalid" {
@@ -205,7 +205,7 @@ func TestHopWithZeroPCountIsNotTheOrigin(t *testing.T) {
 	attribute := bgpsec.AppendPath(nil, path)
 	const suiteOffset = 2 + 2*6 + 2
 	attribute[suiteOffset] = 2
-	upstream.send(upstream.encode(nil, bgp.Attributes{BGPsecPath: attribute}, makePrefix(0)))
+	upstream.send(upstream.encodeAnnouncements(nil, bgp.Attributes{BGPsecPath: attribute}, makePrefix(0)))
 	waitForValue(t, "route count", 1, func() int { return len(h.getRoutes(0)) })
 	if route := h.getRoutes(0)[0]; route.Best || route.OriginState != "invalid" {
 		t.Errorf("route = %+v, expected an invalid origin", route)
@@ -215,7 +215,7 @@ func TestHopWithZeroPCountIsNotTheOrigin(t *testing.T) {
 func TestStaleViewIsFlaggedWithoutChurn(t *testing.T) {
 	h := newHarness(t, 5*time.Second)
 	upstream, signed, _ := h.startFabric()
-	upstream.announce(0, 5, h.upstreamKey)
+	upstream.announceRoutes(0, 5, h.upstreamKey)
 	signed.waitForRoutes(5, h.key)
 	h.waitForReceived(api.ReceivedCounts{Stale: 5})
 	if state, count := h.getRoutes(0)[0].State, readField(signed, &signed.updateCount); state != "stale" || count != 5 {
@@ -228,13 +228,13 @@ func TestEveryKeyThatSharesAnSKIVerifies(t *testing.T) {
 	upstream, _, legacy := h.startFabric()
 	second, unpublished := newTestKey(t, originASN), newTestKey(t, originASN)
 	second.ski, unpublished.ski = h.originKey.ski, h.originKey.ski
-	h.publish(h.originKey, second, h.upstreamKey, h.key)
-	upstream.announce(0, 1, h.originKey, h.upstreamKey)
-	upstream.announce(1, 3, second, h.upstreamKey)
-	upstream.announce(3, 7, unpublished, h.upstreamKey)
+	h.publishKeys(h.originKey, second, h.upstreamKey, h.key)
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(1, 3, second, h.upstreamKey)
+	upstream.announceRoutes(3, 7, unpublished, h.upstreamKey)
 	h.waitForReceived(api.ReceivedCounts{Valid: 3, Invalid: 4})
 
-	h.publish(second, h.upstreamKey, h.key)
+	h.publishKeys(second, h.upstreamKey, h.key)
 	h.waitForReceived(api.ReceivedCounts{Valid: 2, Invalid: 5})
 	legacy.waitForRoutes(2, nil)
 }
@@ -251,7 +251,7 @@ func TestSecurePathThatYieldsInvalidASPathIsWithdrawn(t *testing.T) {
 		for step, hops := range [][]bgpsec.Hop{{neighbor}, hops} {
 			attribute := bgpsec.AppendPath(nil, bgpsec.Path{Hops: hops, Signatures: make([]p256.Signature, len(hops))})
 			attribute[2+6*len(hops)+2] = 2 // The algorithm suite.
-			upstream.send(upstream.encode(nil, bgp.Attributes{BGPsecPath: attribute}, makePrefix(0)))
+			upstream.send(upstream.encodeAnnouncements(nil, bgp.Attributes{BGPsecPath: attribute}, makePrefix(0)))
 			require.NoError(t, readField(upstream, &upstream.session).WaitOutputConsumed(t.Context()))
 			if actual, expected := h.getStatus().Routes.Received, (api.ReceivedCounts{Unsigned: 1 - step}); actual != expected {
 				t.Errorf("%s, step %d: received routes = %+v, expected %+v", name, step, actual, expected)

@@ -85,9 +85,9 @@ func TestKilledWorkerIsReportedAndReplaced(t *testing.T) {
 func TestSessionThatCannotStartIsReported(t *testing.T) {
 	service := startService(t)
 	config := Config{pickLoopbackAddress(), pickLoopbackAddress(), testInterval, 3}
-	occupant, err := openSocket(netip.AddrPortFrom(config.Local, controlPort), netip.AddrPortFrom(config.Remote, 0))
+	conflictingSocket, err := openSocket(netip.AddrPortFrom(config.Local, controlPort), netip.AddrPortFrom(config.Remote, 0))
 	require.NoError(t, err)
-	defer occupant.close()
+	defer conflictingSocket.close()
 	require.ErrorContains(t, startTestSession(t, service, config).receiveChange(t).LocalError, "address already in use")
 	_, err = service.StartSession(config, nil)
 	require.ErrorContains(t, err, "another BFD session")

@@ -22,10 +22,10 @@ const (
 	// route takes about 100 bytes.
 	MaxDumpSize = 256 << 20
 
-	// A chunk is full once it lacks room for one more record, so that it never has to grow.
+	// A chunk is full once it lacks capacity for one more record, so that it never has to grow.
 	chunkSize             = 4 << 20
 	maxSelectedRecordSize = 256 << 10
-	// maxAttributesSize leaves room for widening 2-byte ASNs within a 16-bit length.
+	// maxAttributesSize leaves space for widening 2-byte ASNs within a 16-bit length.
 	maxAttributesSize = 32_000
 
 	attributeNextHop   = 3

@@ -27,7 +27,7 @@ const (
 )
 
 const (
-	// maxTemplateLength leaves room in a message for the largest set, path and announcement.
+	// maxTemplateLength leaves space in a message for the largest set, path and announcement.
 	maxTemplateLength = 48 << 10
 	// maxRecordOverhead is the length of one record of each kind, without its hops, template, set and attestations.
 	maxRecordOverhead = 4 + 3 + len(SetHash{}) + 5 + BitmapLength

@@ -43,8 +43,8 @@ type anchorDaemon struct {
 	directory membersDirectory
 	trust     trustWriter
 
-	// orderMutex serializes orderPublication, which calls the repository, and guards members and rollovers.
-	orderMutex sync.Mutex
+	// reconcileMutex serializes reconcilePublication, which calls the repository, and guards members and rollovers.
+	reconcileMutex sync.Mutex
 	// members is nil before the first read-back.
 	members   *memberSet
 	rollovers []api.CARolloverRecord
@@ -71,7 +71,7 @@ var Role = ca.Role{Run: runAnchor, IsCertificateSerial: func(string) bool { retu
 
 func runAnchor(ctx context.Context, n *ca.Node) error {
 	anchor := newAnchorDaemon(n)
-	n.SetReloadHook(func(*ca.LoadedConfig) error { return anchor.orderPublication(ctx) })
+	n.SetReloadHook(func(*ca.LoadedConfig) error { return anchor.reconcilePublication(ctx) })
 	return n.RunTasks(ctx, anchor.recoverMembers, anchor.watchDirectory, newOriginKeeper(n).mirrorRepository)
 }
 
@@ -100,16 +100,16 @@ func (a *anchorDaemon) getAuthorityDirectory() string {
 // recoverMembers is the trust anchor's publisher.RecoverFunc.
 func (a *anchorDaemon) recoverMembers(ctx context.Context, readBack publisher.ReadBack) error {
 	_ = a.synchronizeTrust(ctx, trustHeadStart) // watchDirectory repeats it.
-	a.orderMutex.Lock()
+	a.reconcileMutex.Lock()
 	a.members = newMemberSet(readBack, a.Settings.ManifestLifetime.Duration())
-	a.orderMutex.Unlock()
+	a.reconcileMutex.Unlock()
 	a.mutex.Lock()
 	if a.record == nil {
 		a.record = readBack.Record
 	}
 	a.mutex.Unlock()
 	// After any other error the valid files are published, and an alarm names the others.
-	if err := a.orderPublication(ctx); errors.Is(err, errNotRecorded) {
+	if err := a.reconcilePublication(ctx); errors.Is(err, errNotRecorded) {
 		return err
 	}
 	return nil
@@ -120,16 +120,16 @@ func (a *anchorDaemon) IsEndorsed(ski model.SKI) bool {
 	return acknowledged.endorsedSKI == ski
 }
 
-// orderPublication reconciles the members directory with the ledger, and passes the result to the publisher.
-func (a *anchorDaemon) orderPublication(ctx context.Context) error {
-	a.orderMutex.Lock()
-	defer a.orderMutex.Unlock()
+// reconcilePublication reconciles the members directory with the ledger, and passes the result to the publisher.
+func (a *anchorDaemon) reconcilePublication(ctx context.Context) error {
+	a.reconcileMutex.Lock()
+	defer a.reconcileMutex.Unlock()
 	in, inputErr := a.readInputs()
 	if a.members == nil { // The first read-back calls again.
 		ca.SetErrorAlarm(a.Daemon.Alarms, alarmMembersUnreadable, daemon.SeverityWarning, inputErr)
 		return inputErr
 	}
-	next, err := a.members.reconcile(in, func(entries []ledger.Entry) (follower.View, error) { return a.appendEntries(ctx, entries) })
+	next, err := a.members.reconcileLedger(in, func(entries []ledger.Entry) (follower.View, error) { return a.appendEntries(ctx, entries) })
 	if errors.Is(err, errNotRecorded) {
 		ca.SetErrorAlarm(a.Daemon.Alarms, ca.AlarmLedgerNotWritten, daemon.SeverityCritical, err)
 		a.mutex.Lock()
@@ -152,7 +152,7 @@ func (a *anchorDaemon) orderPublication(ctx context.Context) error {
 	return err
 }
 
-// readInputs returns every valid input even if others fail. It requires orderMutex.
+// readInputs returns every valid input even if others fail. It requires reconcileMutex.
 func (a *anchorDaemon) readInputs() (in memberInputs, err error) {
 	issuer := a.GetIssuer()
 	in = memberInputs{ledger: a.Ledger.GetView(), now: time.Now()}
@@ -182,7 +182,7 @@ func (a *anchorDaemon) appendEntries(ctx context.Context, entries []ledger.Entry
 	return a.Ledger.GetView(), err
 }
 
-// setDesired requires orderMutex.
+// setDesired requires reconcileMutex.
 func (a *anchorDaemon) setDesired(ordered anchorPublication, revoked []*rpki.Certificate) {
 	desired := &publisher.Desired{Certificates: a.members.listCertificates(), RevokedSerials: map[string]time.Time{}}
 	for _, certificate := range revoked {
@@ -271,7 +271,7 @@ func (a *anchorDaemon) watchDirectory(ctx context.Context) error {
 		}
 		// The publication wakes the caches, which then find the TLS revocation that belongs to it.
 		_ = a.synchronizeTrust(ctx, trustHeadStart)
-		_ = a.orderPublication(ctx) // Both raise an alarm.
+		_ = a.reconcilePublication(ctx) // Both raise an alarm.
 	}
 	return nil
 }
@@ -288,14 +288,14 @@ func (a *anchorDaemon) watchRollovers(ctx context.Context) {
 		if err == nil || time.Since(succeededAt) > a.Settings.Cycle.Duration() {
 			ca.SetErrorAlarm(a.Daemon.Alarms, ca.AlarmRepositoryUnreachable, daemon.SeverityWarning, err)
 		}
-		a.orderMutex.Lock()
+		a.reconcileMutex.Lock()
 		isChanged := err == nil && !slices.EqualFunc(rollovers, a.rollovers, isSame)
 		if isChanged {
 			a.rollovers = rollovers
 		}
-		a.orderMutex.Unlock()
+		a.reconcileMutex.Unlock()
 		if isChanged {
-			_ = a.orderPublication(ctx) // It raises an alarm.
+			_ = a.reconcilePublication(ctx) // It raises an alarm.
 		}
 	}
 }

@@ -18,9 +18,11 @@ import (
 // issueTimeResolution is that of the dates in a certificate.
 const issueTimeResolution = time.Second
 
-// reconcile appends to the ledger each decision that in holds and the ledger lacks, and makes the set obey the result.
+// reconcileLedger appends to the ledger each decision that in holds and the ledger lacks, and applies the result to the set.
 // It returns what the members directory should hold. appendEntries returns the ledger after its entries.
-func (s *memberSet) reconcile(in memberInputs, appendEntries func([]ledger.Entry) (follower.View, error)) (memberCertificates, error) {
+func (s *memberSet) reconcileLedger(
+	in memberInputs, appendEntries func([]ledger.Entry) (follower.View, error),
+) (memberCertificates, error) {
 	next, err := s.applyInputs(in)
 	// Each step reads the result of the previous one, so that a revocation precedes a new enrolment.
 	for _, listEntries := range []func(memberInputs) []ledger.Entry{s.listImports, s.listRevocations, s.listCertifications} {

@@ -30,7 +30,7 @@ func TestReleasedMembersDirectoryIsImportedWhole(t *testing.T) {
 	members := newMemberSet(publisher.ReadBack{Certificates: published, Revocations: publisher.RevocationSet{}}, time.Hour)
 	in := memberInputs{ledger: follower.View{State: &ledger.State{}}, stored: stored, now: anchor.NotBefore.Add(day)}
 	state := in.ledger.State
-	_, err := members.reconcile(in, func(entries []ledger.Entry) (follower.View, error) {
+	_, err := members.reconcileLedger(in, func(entries []ledger.Entry) (follower.View, error) {
 		state, _ = state.AppendEntries(ledger.Writer{Identity: "anchor", IsCA: true}, in.now, entries...)
 		return follower.View{State: state, Position: state.GetPosition()}, nil
 	})

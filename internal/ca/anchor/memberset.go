@@ -82,7 +82,7 @@ func newMemberSet(readBack publisher.ReadBack, removalTimeout time.Duration) *me
 	return s
 }
 
-// applyInputs makes the set obey the ledger, and returns what the members directory should hold.
+// applyInputs applies the ledger to the set, and returns what the members directory should hold.
 func (s *memberSet) applyInputs(in memberInputs) (next memberCertificates, err error) {
 	next = memberCertificates{revoked: slices.Clone(in.stored.revoked)}
 	// A recovery of the repository can lose a successor's certificate although the ledger has replaced the previous key.

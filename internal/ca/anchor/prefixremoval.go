@@ -68,19 +68,19 @@ func (a *anchorDaemon) updateRemovalAlarm(stored memberCertificates) {
 
 // watchRemovals republishes when a member has prepared for a prefix removal, or its deadline has passed.
 func (a *anchorDaemon) watchRemovals(ctx context.Context) {
-	for orderedAt := time.Now(); clock.Sleep(ctx, directoryPollInterval); {
+	for reconciledAt := time.Now(); clock.Sleep(ctx, directoryPollInterval); {
 		if ordered, _ := a.getPublications(); len(ordered.removals) == 0 {
 			continue
 		}
 		serials, err := a.Repository.ListPreparedRemovals(ctx)
 		// The lease loop reports an unreachable repository.
-		if err != nil || len(serials) == 0 && time.Since(orderedAt) < a.Settings.Cycle.Duration() {
+		if err != nil || len(serials) == 0 && time.Since(reconciledAt) < a.Settings.Cycle.Duration() {
 			continue
 		}
-		a.orderMutex.Lock()
+		a.reconcileMutex.Lock()
 		a.members.removals.preparedSerials = serials
-		a.orderMutex.Unlock()
-		orderedAt = time.Now()
-		_ = a.orderPublication(ctx) // It raises an alarm.
+		a.reconcileMutex.Unlock()
+		reconciledAt = time.Now()
+		_ = a.reconcilePublication(ctx) // It raises an alarm.
 	}
 }

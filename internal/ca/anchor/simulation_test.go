@@ -317,7 +317,7 @@ func (s *simulation) runDaemon(failureProbability float64) {
 	for _, asn := range slices.Sorted(maps.Keys(s.rollovers)) {
 		in.rollovers = append(in.rollovers, s.rollovers[asn])
 	}
-	next, err := s.members.reconcile(in, func(entries []ledger.Entry) (follower.View, error) {
+	next, err := s.members.reconcileLedger(in, func(entries []ledger.Entry) (follower.View, error) {
 		if !hasFailed() {
 			s.ledger, _ = s.ledger.AppendEntries(ledger.Writer{Identity: "anchor", IsCA: true}, s.now, entries...)
 			if !hasFailed() {

@@ -25,7 +25,7 @@ type Repository interface {
 	AppendEntries(context.Context, ...ledger.Entry) (api.LedgerResult, error)
 }
 
-// View is the ledger as a CA must obey it. It is immutable.
+// View is the ledger as a CA must apply it. It is immutable.
 type View struct {
 	// State is empty until IsRead.
 	*ledger.State

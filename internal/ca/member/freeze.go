@@ -23,7 +23,7 @@ func (m *member) getRecordedFreeze() ledger.Decision {
 
 func (m *member) isFrozen() bool { return m.freeze.Frozen || m.loaded.Freeze }
 
-// applyRecordedFreeze makes m.freeze obey the ledger. A freeze by the configuration file says nothing about it.
+// applyRecordedFreeze applies the ledger to m.freeze. A freeze by the configuration file says nothing about it.
 func (m *member) applyRecordedFreeze() {
 	recorded := m.getRecordedFreeze()
 	if m.isHistoryImported() && recorded.Actor != actorConfiguration && recorded.IsSet() != m.freeze.Frozen {

@@ -46,7 +46,7 @@ type gateWatcher struct {
 	cycle     time.Duration
 	alarms    *daemon.Alarms
 	publisher *publisher.Publisher
-	requests  *mailbox[gateRequest]
+	requests  *latestValue[gateRequest]
 	exchanges sync.WaitGroup
 	// connectedAt is when every external router was last reported to have an RTR session, or the time of the first report.
 	connectedAt time.Time
@@ -55,7 +55,7 @@ type gateWatcher struct {
 func newGateWatcher(n *ca.Node, client *report.Client) *gateWatcher {
 	return &gateWatcher{
 		client: client, cycle: n.Settings.Cycle.Duration(), alarms: n.Daemon.Alarms, publisher: n.Publisher,
-		requests: newMailbox[gateRequest](),
+		requests: newLatestValue[gateRequest](),
 	}
 }
 

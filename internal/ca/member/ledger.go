@@ -14,7 +14,7 @@ import (
 // actorConfiguration is the actor of a decision that the configuration file makes.
 const actorConfiguration = "configuration"
 
-// readLedger takes the view that the rest of a commit obeys. It requires the mutex.
+// readLedger takes the view that the rest of a commit uses. It requires the mutex.
 func (m *member) readLedger() {
 	view := m.Ledger.GetView()
 	if view.State != m.view.State {

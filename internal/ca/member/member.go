@@ -39,7 +39,7 @@ const removedRouterRetention = 30 * day
 // member drives the state machines of one network's routers. Its event loop applies a batch of
 // inputs, persists the result, and only then passes the machines' outputs to the goroutines
 // that do network I/O: the publisher, the gate watcher and one link per router. Ledger entries do not wait
-// for the disk, because every process obeys them.
+// for the disk, because every process applies them.
 type member struct {
 	*ca.Node
 	file         *ca.StateFile[memberState]

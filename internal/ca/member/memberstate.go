@@ -27,7 +27,7 @@ const (
 	// maxRecordJSONBytes bounds a record after decompression.
 	maxRecordJSONBytes = 64 << 20
 	// maxNetworkRolloverCount is the number of unfinished rollovers from which scheduled requests are refused.
-	// It reserves room in the record for an emergency of every router.
+	// It reserves capacity in the record for an emergency of every router.
 	maxNetworkRolloverCount = 2048
 	// historyBudget is how many finished rollovers, and revoked keys, all routers share in the state and
 	// in the record. Every step of a rollover rewrites both, so their size sets its latency.

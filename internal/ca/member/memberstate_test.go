@@ -104,7 +104,7 @@ func TestMalformedRecordIsRefused(t *testing.T) {
 	}
 }
 
-func TestRecordHasRoomForAnEmergencyOfEveryRouter(t *testing.T) {
+func TestRecordHasCapacityForAnEmergencyOfEveryRouter(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
 	drawBytes := func(count int) []byte {
 		content := make([]byte, count)

@@ -31,7 +31,7 @@ type routerRequest struct {
 // routerLink is the goroutine that carries out the requests for one router, one call at a time.
 type routerLink struct {
 	settings ca.RouterConfig
-	requests *mailbox[routerRequest]
+	requests *latestValue[routerRequest]
 	cancel   context.CancelFunc
 }
 

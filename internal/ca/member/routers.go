@@ -66,7 +66,7 @@ func (m *member) reconcileLinks(ctx context.Context) {
 }
 
 func (m *member) startLink(ctx context.Context, router *managedRouter) {
-	link := &routerLink{settings: router.settings, requests: newMailbox[routerRequest]()}
+	link := &routerLink{settings: router.settings, requests: newLatestValue[routerRequest]()}
 	ctx, link.cancel = context.WithCancel(ctx)
 	router.link = link
 	runLink := m.runRouterCalls

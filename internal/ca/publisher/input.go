@@ -77,5 +77,5 @@ func (p *Publisher) writeRecord(ctx context.Context, record *Record) error {
 }
 
 func (p *Publisher) writeRouterList(ctx context.Context, routers *[]api.EnrolledRouter) error {
-	return p.options.Client.PutRoster(ctx, *routers)
+	return p.options.Client.PutRouterList(ctx, *routers)
 }

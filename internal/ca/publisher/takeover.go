@@ -23,7 +23,7 @@ func (p *Publisher) CompareInputs(ctx context.Context) error {
 		return nil
 	}
 	hashes, _, listErr := p.options.Client.List(ctx)
-	roster, err := p.options.Client.GetRoster(ctx)
+	routerList, err := p.options.Client.GetRouterList(ctx)
 	if err := errors.Join(listErr, err); err != nil {
 		return err
 	}
@@ -36,7 +36,7 @@ func (p *Publisher) CompareInputs(ctx context.Context) error {
 	for _, content := range groupPayloads(*payloads) {
 		configured[content.name] = true
 	}
-	p.options.Alarms.Set(!maps.Equal(published, configured) || !slices.Equal(roster.Routers, *routers), alarmConfigDiffers,
+	p.options.Alarms.Set(!maps.Equal(published, configured) || !slices.Equal(routerList.Routers, *routers), alarmConfigDiffers,
 		daemon.SeverityWarning,
 		"the routers or ROAs of this standby differ from those that the active CA has published")
 	return nil

@@ -42,7 +42,7 @@ func (l *Ledger) HasRequest(kind ledger.Kind, id string) bool {
 	return l.FindRequest(l.Member, kind, id) != 0
 }
 
-// ApplyLedger makes the machine obey the decisions in l, whatever its own state says. The driver calls it before
+// ApplyLedger applies the decisions in l to the machine, whatever its own state says. The driver calls it before
 // each Advance. After Recover, l must be at least as recent as the grant of the driver's lease.
 func (m *Machine) ApplyLedger(l *Ledger, now time.Time) {
 	if !m.recovered {

@@ -9,7 +9,7 @@ import (
 )
 
 // These batches come from a peer that chooses its keys and nonces, so that their points are related.
-// They are signed with math/big and crypto/ecdh, and judged by crypto/ecdsa.
+// They are signed with math/big and crypto/ecdh, and verified by crypto/ecdsa.
 
 // signWithChosenNonce returns a valid item with its hint.
 func signWithChosenNonce(key *PublicKey, privateScalar, nonce, digest *big.Int) VerifyItem {

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// coresPerLab leaves room for a lab's bursts. With three-second cycles an idle one uses a third of a core and
+// coresPerLab leaves space for a lab's bursts. With three-second cycles an idle one uses a third of a core and
 // one under faults up to two, and its deadlines are shorter than the scheduling delays of a saturated machine.
 const coresPerLab = 2
 

@@ -173,7 +173,10 @@ func (g *generator) drawInjection(event *Event) {
 	if g.random.IntN(4) == 0 {
 		event.Type = TypeReplayedUpdate
 		event.CapturedAt = min(g.drawCycles(event.At), event.At)
-	} else if event.Mutation = drawElement(g, forge.Mutations...); event.Mutation == forge.StripSignatures {
+		return
+	}
+	event.Mutation = drawElement(g, forge.Mutations...)
+	if event.Mutation == forge.StripSignatures {
 		// The receiver rejects the route if its own network is the origin.
 		event.Expected = ExpectedUnspecified
 	}

@@ -10,7 +10,7 @@ const (
 	PathPaddedSLURM  = "/slurm-padded.json"     // the same with SKIs in padded standard Base64, which StayRTR 0.5 requires
 	PathPublication  = "/v1/publication"        // POST an RFC 8181 query; GET the caller's PublicationPoint
 	PathUpload       = "/v1/publication/upload" // POST one batch of an Upload
-	PathRoster       = "/v1/roster"             // GET or PUT the caller's Roster
+	PathRouterList   = "/v1/roster"             // GET or PUT the caller's RouterList
 	PathRepoStatus   = "/v1/status"             // GET RepoStatus
 	PathRepoReplace  = "/v1/replicas/replace"   // POST ReplicaReplacement
 )
@@ -44,8 +44,8 @@ type Upload struct {
 	Objects map[string][]byte `json:"objects"`
 }
 
-// Roster lists one member's signing routers. A PUT must state the Version that it replaces.
-type Roster struct {
+// RouterList lists one member's signing routers. A PUT must state the Version that it replaces.
+type RouterList struct {
 	Version uint64           `json:"version"`
 	Routers []EnrolledRouter `json:"routers"`
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
-// MaxFileBytes is the size limit of a configuration file. It leaves room for a
+// MaxFileBytes is the size limit of a configuration file. It leaves space for a
 // router that lists a full table in "originate".
 const MaxFileBytes = 64 << 20
 

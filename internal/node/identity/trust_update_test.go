@@ -276,7 +276,7 @@ func TestSecondSuccessorOfALeakedRootIsNeverTrustedAgain(t *testing.T) {
 		if hasCopyRetired {
 			require.NoError(t, leaked.RetirePreviousRoot())
 		}
-		intruder := issueRouter(testutil.Must(leaked.CreateMember(64500)))
+		unauthorizedRouter := issueRouter(testutil.Must(leaked.CreateMember(64500)))
 		require.NoError(t, root.ReplaceRoot())
 		require.NoError(t,
 			member.InstallCertificate(testutil.Must(root.SignMember(testutil.Must(member.CreateRequest()), 64500)), root.RootPEM()))
@@ -287,13 +287,13 @@ func TestSecondSuccessorOfALeakedRootIsNeverTrustedAgain(t *testing.T) {
 		require.NoError(t, node.ApplyTrustUpdate(update))
 		for _, rootPEM := range [][]byte{root.RootPEM(), transitionPEM, firstPEM} {
 			replaceCAFile(node, rootPEM)
-			require.Error(t, checkPeer(node, intruder))
-			require.Error(t, node.CheckRevocation(tls.ConnectionState{PeerCertificates: intruder.current.chain}), "an open connection")
+			require.Error(t, checkPeer(node, unauthorizedRouter))
+			require.Error(t, node.CheckRevocation(tls.ConnectionState{PeerCertificates: unauthorizedRouter.current.chain}), "an open connection")
 			require.Error(t, checkPeer(node, unrenewed))
 			require.NoError(t, checkPeer(node, issueRouter(member)))
 		}
 		require.NoError(t, unrenewed.ApplyTrustUpdate(update))
-		require.Equal(t, hasCopyRetired, checkPeer(unrenewed, intruder) == nil, "only a new ca_file tells two retirements apart")
+		require.Equal(t, hasCopyRetired, checkPeer(unrenewed, unauthorizedRouter) == nil, "only a new ca_file tells two retirements apart")
 
 		require.NoError(t, member.ImportRevocations(update))
 		require.NotContains(t, string(member.RootPEM()), string(firstPEM))

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// The slot count falls while work takes over maxStretchPercent of its CPU time, and rises below minStretchPercent.
+	// The slot count falls while work takes over maxWallTimePercent of its CPU time, and rises below minWallTimePercent.
 	// See journal/router-storm.md.
-	maxStretchPercent = 135
-	minStretchPercent = 115
+	maxWallTimePercent = 135
+	minWallTimePercent = 115
 	// The slot count is adjusted after each reviewInterval of CPU time in background work.
 	reviewInterval = 10 * time.Millisecond
 )
@@ -88,9 +88,9 @@ func (p *slotPool) recordWork(elapsedTime, cpuTime time.Duration) {
 	if p.cpuTime < reviewInterval {
 		return
 	}
-	if 100*p.elapsedTime > maxStretchPercent*p.cpuTime {
+	if 100*p.elapsedTime > maxWallTimePercent*p.cpuTime {
 		p.count = max(min(p.count, p.usedCount)*3/4, 1)
-	} else if 100*p.elapsedTime < minStretchPercent*p.cpuTime {
+	} else if 100*p.elapsedTime < minWallTimePercent*p.cpuTime {
 		p.count++
 	}
 	p.count = min(p.count, p.maxCount)

@@ -90,11 +90,11 @@ func (s *Sender) queueChanges(changes []rib.BestChange, isBulk bool) bool {
 func (s *Sender) dequeueBulk(tx *rib.ReadTx) *batch {
 	const maxCopiedBlockCount = 16
 	s.copyLoggedChanges(batchSize, maxCopiedBlockCount)
-	return s.dequeue(tx, s.queue.selectBulkLane(s.pipeline.getResignOrder()))
+	return s.dequeueBatch(tx, s.queue.selectBulkLane(s.pipeline.getResignOrder()))
 }
 
-// dequeue returns nil if the lane has no prefix that can be sent now.
-func (s *Sender) dequeue(tx *rib.ReadTx, selected lane) *batch {
+// dequeueBatch returns nil if the lane has no prefix that can be sent now.
+func (s *Sender) dequeueBatch(tx *rib.ReadTx, selected lane) *batch {
 	if s.queue.countLane(selected) == 0 || s.isDefaultPending() {
 		return nil
 	}

@@ -79,7 +79,7 @@ func (b *batch) getSignedPath(route *signedRoute) bgpsec.Path {
 func (b *batch) encodeSigned(routes []signedRoute) {
 	if b.sender.isSigning() {
 		for chunk := range slices.Chunk(routes, signedBatchSize) {
-			b.sign(chunk)
+			b.signRoutes(chunk)
 		}
 	}
 	b.encodeResigns(routes)
@@ -112,7 +112,7 @@ func (b *batch) encodeResigns(routes []signedRoute) {
 	b.write.messages = encoder.Finish(messages)
 }
 
-func (b *batch) sign(routes []signedRoute) {
+func (b *batch) signRoutes(routes []signedRoute) {
 	for index := range routes {
 		b.AddInputs(b.getSignedPath(&routes[index]), 1, b.sender.peerASN, routes[index].prefix)
 	}
@@ -130,5 +130,5 @@ func (b *batch) signDigests() {
 	digests := b.ComputeDigests()
 	b.ownSignatures = slices.Grow(b.ownSignatures[:0], len(digests))[:len(digests)]
 	b.ownHints = slices.Grow(b.ownHints[:0], len(digests))[:len(digests)]
-	b.sender.pipeline.signatureCount.Add(uint64(b.signatureCache.sign(b.key, digests, b.ownSignatures, b.ownHints)))
+	b.sender.pipeline.signatureCount.Add(uint64(b.signatureCache.signDigests(b.key, digests, b.ownSignatures, b.ownHints)))
 }

@@ -99,13 +99,13 @@ func (p *Pipeline) scheduleRegroup(sets *originSets) {
 	time.AfterFunc(regroupDelay, func() {
 		for hasMore := true; hasMore; {
 			hasMore = false
-			p.options.Table.UpdateBulk(transition.CauseLocal, func(tx *rib.Tx) { hasMore = p.regroup(tx, sets) })
+			p.options.Table.UpdateBulk(transition.CauseLocal, func(tx *rib.Tx) { hasMore = p.regroupOriginSets(tx, sets) })
 		}
 	})
 }
 
-// regroup reports whether it has merged any sets.
-func (p *Pipeline) regroup(tx *rib.Tx, sets *originSets) bool {
+// regroupOriginSets reports whether it has merged any sets.
+func (p *Pipeline) regroupOriginSets(tx *rib.Tx, sets *originSets) bool {
 	var moved rib.Set
 	if slices.Contains(p.originSets, sets) { // Otherwise its indexes are outdated.
 		for _, member := range sets.regroup(tx.GetPrefix, maxRegroupCount) {

@@ -105,8 +105,8 @@ func (s *Sender) SendsPacked() bool { return s.sendsPacked }
 
 func (s *Sender) isSigning() bool { return s.SendsBGPsec() && !s.session.Encoding.Internal }
 
-// access runs use with access to the table and to all fields of the sender.
-func (s *Sender) access(use func(*rib.ReadTx)) {
+// accessState runs use with access to the table and to all fields of the sender.
+func (s *Sender) accessState(use func(*rib.ReadTx)) {
 	s.table.Read(func(tx *rib.ReadTx) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -116,7 +116,7 @@ func (s *Sender) access(use func(*rib.ReadTx)) {
 
 // changeQueues is access that then wakes the writer.
 func (s *Sender) changeQueues(change func(*rib.ReadTx)) {
-	s.access(change)
+	s.accessState(change)
 	notify.Send(s.signal)
 }
 
@@ -130,7 +130,7 @@ func (s *Sender) QueueTable() {
 
 // HasSentKey reports whether the session has carried a route signed with a key that is still in the view.
 func (s *Sender) HasSentKey(id model.KeyID) (hasSent bool) {
-	s.access(func(*rib.ReadTx) { hasSent = s.sentKeys[id] })
+	s.accessState(func(*rib.ReadTx) { hasSent = s.sentKeys[id] })
 	return hasSent
 }
 
@@ -166,7 +166,7 @@ func (s *Sender) GetStatus(*rib.ReadTx) Status {
 // WaitOutputConsumed returns when the peer has consumed every route dequeued so far, or the session has ended.
 func (s *Sender) WaitOutputConsumed(ctx context.Context) error {
 	var written chan struct{}
-	s.access(func(*rib.ReadTx) {
+	s.accessState(func(*rib.ReadTx) {
 		written = make(chan struct{}, len(s.writes))
 		for _, write := range s.writes {
 			write.waiters = append(write.waiters, written)

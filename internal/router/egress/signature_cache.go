@@ -45,9 +45,9 @@ func getCacheSlot(digest *[32]byte) uint32 {
 	return binary.LittleEndian.Uint32(digest[:]) % signatureCacheSize
 }
 
-// sign fills signatures and hints, and returns how many it had to compute. It overwrites digests, of which
+// signDigests fills signatures and hints, and returns how many it had to compute. It overwrites digests, of which
 // there are at most signedBatchSize. A nil cache computes them all.
-func (c *signatureCache) sign(key *SigningKey, digests [][32]byte, signatures []p256.Signature, hints []p256.Hint) int {
+func (c *signatureCache) signDigests(key *SigningKey, digests [][32]byte, signatures []p256.Signature, hints []p256.Hint) int {
 	if c == nil {
 		key.PrivateKey.SignBatchWithHints(digests, signatures, hints)
 		return len(digests)

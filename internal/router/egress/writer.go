@@ -25,7 +25,7 @@ const (
 // encoded and written at once. Bulk batches get their own goroutines, so an urgent update never
 // waits for their signatures.
 func (s *Sender) Run() {
-	s.access(func(tx *rib.ReadTx) {
+	s.accessState(func(tx *rib.ReadTx) {
 		s.isStarted = true
 		s.logReader.sequence = s.pipeline.log.sequence
 		s.queue.addTable(tx.GetIndexLimit())
@@ -47,7 +47,7 @@ func (s *Sender) Run() {
 		var work writerWork
 		isOpen = s.session.Err() == nil
 		freeWindow := s.session.GetFreeWindow()
-		s.access(func(tx *rib.ReadTx) {
+		s.accessState(func(tx *rib.ReadTx) {
 			if written != nil {
 				s.finishWrite(written)
 			}
@@ -68,7 +68,7 @@ func (s *Sender) Run() {
 			s.writeMessages(written.messages, written.routeCount >= minMarkedBatchSize)
 		case work.defaultExport != nil:
 			s.sendDefaultRoutes(work.defaultExport)
-			s.access(func(*rib.ReadTx) { s.defaults.isSending = false })
+			s.accessState(func(*rib.ReadTx) { s.defaults.isSending = false })
 		case work.sendsEndOfRIB:
 			s.sendEndOfRIB()
 		default:
@@ -105,7 +105,7 @@ func (s *Sender) planWork(tx *rib.ReadTx, freeWindow int) (work writerWork) {
 		return writerWork{sendsEndOfRIB: true}
 	}
 	if freeWindow > -urgentAllowance || s.queue.countLane(laneUrgent) < minMarkedBatchSize {
-		work.urgent = s.dequeue(tx, laneUrgent)
+		work.urgent = s.dequeueBatch(tx, laneUrgent)
 	}
 	// Marked urgent batches can fill the window for good, so bulk then gets a fixed share.
 	if work.urgent != nil && work.urgent.write.routeCount >= minMarkedBatchSize {
@@ -135,7 +135,7 @@ func (s *Sender) sendBulkBatch() {
 	var write *pendingWrite
 	s.acquireEncoder()
 	s.bulkDequeueMutex.Lock()
-	s.access(func(tx *rib.ReadTx) {
+	s.accessState(func(tx *rib.ReadTx) {
 		s.waitingWorkerCount--
 		dequeued = s.dequeueBulk(tx)
 		s.isBulkBlocked = dequeued == nil && len(s.writes) > 0
@@ -185,7 +185,7 @@ func (s *Sender) writeMessages(messages []byte, isMarked bool) {
 
 // completeTable makes End-of-RIB follow the changes so far.
 func (s *Sender) completeTable() {
-	s.access(func(*rib.ReadTx) {
+	s.accessState(func(*rib.ReadTx) {
 		s.copyLoggedChanges(math.MaxInt, math.MaxInt)
 		s.queue.markFirstTable()
 		s.isTableComplete = true
@@ -204,6 +204,6 @@ func (s *Sender) sendEndOfRIB() {
 		}
 	}
 	s.writeMessages(messages, false)
-	s.access(func(*rib.ReadTx) { s.hasSentEndOfRIB = true })
+	s.accessState(func(*rib.ReadTx) { s.hasSentEndOfRIB = true })
 	notify.Send(s.pipeline.options.EndOfRIBSent)
 }

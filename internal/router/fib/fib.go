@@ -76,8 +76,8 @@ func openKernelTable(id uint32) (*kernelTable, error) {
 // close leaves the routes in the kernel, so that forwarding continues during a restart.
 func (t *kernelTable) close() { _ = unix.Close(t.descriptor) }
 
-// write replaces or removes each route atomically, and calls onRefused for those that the kernel refuses.
-func (t *kernelTable) write(routes []routeRequest, onRefused func(index int, err error)) {
+// writeRoutes replaces or removes each route atomically, and calls onRefused for those that the kernel refuses.
+func (t *kernelTable) writeRoutes(routes []routeRequest, onRefused func(index int, err error)) {
 	for start := 0; start < len(routes); start += requestsPerWrite {
 		end := min(start+requestsPerWrite, len(routes))
 		t.requests = t.requests[:0]

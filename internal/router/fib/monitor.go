@@ -259,10 +259,10 @@ func (m *Monitor) loadRoutes(target *network) (err error) {
 	return err
 }
 
-func (m *Monitor) resolve(nextHop policy.NextHop, listNextHops listNextHopsFunc) resolution {
+func (m *Monitor) resolveNextHop(nextHop policy.NextHop, listNextHops listNextHopsFunc) resolution {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return m.network.resolve(nextHop, listNextHops)
+	return m.network.resolveNextHop(nextHop, listNextHops)
 }
 
 // isCurrent reports whether the link of a gateway has stayed up since the gateway was resolved.

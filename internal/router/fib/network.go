@@ -126,9 +126,9 @@ type resolver struct {
 	visited      []policy.NextHop
 }
 
-// resolve applies RFC 4271 section 9.1.2.1: the longest match among the kernel's routes and the BGP
+// resolveNextHop applies RFC 4271 section 9.1.2.1: the longest match among the kernel's routes and the BGP
 // routes decides. With a nil listNextHops only the kernel's routes count.
-func (n *network) resolve(nextHop policy.NextHop, listNextHops listNextHopsFunc) resolution {
+func (n *network) resolveNextHop(nextHop policy.NextHop, listNextHops listNextHopsFunc) resolution {
 	return (&resolver{network: n, listNextHops: listNextHops}).resolveNextHop(nextHop)
 }
 

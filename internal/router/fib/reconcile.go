@@ -42,19 +42,19 @@ type dumpChunk struct {
 
 // comparison is the state of one pass over the kernel's table.
 type comparison struct {
-	// isSettled marks the prefixes that the dump has listed, or that were written after it started.
-	isSettled       []bool
+	// isHandled marks the prefixes that the dump has listed, or that were written after it started.
+	isHandled       []bool
 	differenceCount int
 	// removesUnselected is false while an earlier process's routes may still be needed.
 	removesUnselected bool
 	removalErr        error
 }
 
-func (c *comparison) settle(index rib.Index) (wasSettled bool) {
-	c.isSettled = append(c.isSettled, make([]bool, max(int(index)+1-len(c.isSettled), 0))...)
-	wasSettled = c.isSettled[index]
-	c.isSettled[index] = true
-	return wasSettled
+func (c *comparison) markHandled(index rib.Index) (wasHandled bool) {
+	c.isHandled = append(c.isHandled, make([]bool, max(int(index)+1-len(c.isHandled), 0))...)
+	wasHandled = c.isHandled[index]
+	c.isHandled[index] = true
+	return wasHandled
 }
 
 // dumpOnDemand sends the kernel's routes to chunks after each signal of a possible change. It has
@@ -153,19 +153,19 @@ func (w *Writer) compareRoutes(kernel *kernelTable, routes []kernelRoute) {
 				continue
 			}
 			// Of several routes to one prefix, the kernel lists and uses the same one first.
-			wasSettled := w.comparison.settle(index)
-			if !wasSettled {
+			wasHandled := w.comparison.markHandled(index)
+			if !wasHandled {
 				w.queueIfDifferent(tx, index, &route)
 			}
 		}
 	})
-	kernel.write(removals, func(_ int, err error) { w.comparison.removalErr = err })
+	kernel.writeRoutes(removals, func(_ int, err error) { w.comparison.removalErr = err })
 }
 
 func (w *Writer) queueMissingRoutes() {
 	w.scanIndexes(func(tx *rib.ReadTx, index rib.Index) {
-		wasSettled := w.comparison.settle(index)
-		if !wasSettled {
+		wasHandled := w.comparison.markHandled(index)
+		if !wasHandled {
 			w.queueIfDifferent(tx, index, nil)
 		}
 	})

@@ -5,16 +5,16 @@ import (
 	"time"
 )
 
-// A difference is lasting from the lastingRepairCount-th repair, until none is needed for repairQuietTime.
+// A difference is lasting from the lastingRepairCount-th repair, until none is needed for repairIdleTime.
 const (
 	lastingRepairCount = 3
-	repairQuietTime    = 10 * time.Second
+	repairIdleTime     = 10 * time.Second
 )
 
 // repairHistory tells a single change to the kernel's routes from a lasting difference.
 type repairHistory struct {
 	totalRouteCount uint64
-	// recentCount counts the repairs since the last pause of repairQuietTime.
+	// recentCount counts the repairs since the last pause of repairIdleTime.
 	recentCount    int
 	lastRouteCount int
 	lastRepairAt   time.Time
@@ -23,7 +23,7 @@ type repairHistory struct {
 }
 
 func (h *repairHistory) recordRepair(now time.Time, routeCount int) {
-	if now.Sub(h.lastRepairAt) >= repairQuietTime {
+	if now.Sub(h.lastRepairAt) >= repairIdleTime {
 		h.recentCount = 0
 	}
 	h.recentCount++
@@ -37,7 +37,7 @@ func (h *repairHistory) getLastingDifference(now time.Time) error {
 	if h.comparisonErr != nil {
 		return fmt.Errorf("the kernel's routes cannot be reconciled with the selected ones: %w", h.comparisonErr)
 	}
-	if h.recentCount < lastingRepairCount || now.Sub(h.lastRepairAt) >= repairQuietTime {
+	if h.recentCount < lastingRepairCount || now.Sub(h.lastRepairAt) >= repairIdleTime {
 		return nil
 	}
 	return fmt.Errorf("another program keeps changing the router's kernel routes (protocol %d): %d repairs, the last of %d routes",

@@ -26,7 +26,7 @@ const (
 // subscription is a netlink socket that receives the kernel's events.
 type subscription struct{ *os.File }
 
-func subscribe(groups uint32, filter []unix.SockFilter, bufferBytes int) (subscription, error) {
+func openSubscription(groups uint32, filter []unix.SockFilter, bufferBytes int) (subscription, error) {
 	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
 	if err != nil {
 		return subscription{}, fmt.Errorf("opening a netlink socket: %w", err)
@@ -63,7 +63,7 @@ func subscribeToNetwork(includesRoutes bool) (subscription, error) {
 	if includesRoutes {
 		groups |= routeEventGroups | 1<<(unix.RTNLGRP_NEXTHOP-1)
 	}
-	return subscribe(groups, []unix.SockFilter{
+	return openSubscription(groups, []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: messageTypeOffset},
 		{Code: unix.BPF_JMP | unix.BPF_JGE, K: unix.RTM_NEWROUTE, Jf: 3},
 		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: unix.NLMSG_HDRLEN + protocolOffset},
@@ -81,7 +81,7 @@ func subscribeToForeignWrites(kernel *kernelTable) (subscription, error) {
 		headerTable = unix.RT_TABLE_COMPAT
 	}
 	loadedPortID := binary.BigEndian.Uint32(binary.NativeEndian.AppendUint32(nil, kernel.portID)) // BPF loads in network byte order.
-	return subscribe(routeEventGroups, []unix.SockFilter{
+	return openSubscription(routeEventGroups, []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: portIDOffset},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: loadedPortID, Jt: 5},
 		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: unix.NLMSG_HDRLEN + protocolOffset},

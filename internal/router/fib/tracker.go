@@ -47,7 +47,7 @@ type trackedNextHop struct {
 func (t *tracker) OnNextHopAdded(nextHop policy.NextHop) (isResolvable bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	added := trackedNextHop{t.monitor.resolve(nextHop, nil), true}
+	added := trackedNextHop{t.monitor.resolveNextHop(nextHop, nil), true}
 	t.nextHops[nextHop] = added
 	notify.Send(t.signal)
 	return added.gateway != Gateway{}
@@ -102,7 +102,7 @@ func (t *tracker) resolveAll() (resolvability map[policy.NextHop]bool, moved []p
 				if !isTracked {
 					continue
 				}
-				current := t.monitor.resolve(nextHop, func(prefix bgp.Prefix) []policy.NextHop { return listUsableNextHops(tx, prefix) })
+				current := t.monitor.resolveNextHop(nextHop, func(prefix bgp.Prefix) []policy.NextHop { return listUsableNextHops(tx, prefix) })
 				t.nextHops[nextHop] = trackedNextHop{resolution: current}
 				needsPolling = needsPolling || current.usesAlternative
 				wasResolvable, isResolvable := previous.gateway != Gateway{}, current.gateway != Gateway{}

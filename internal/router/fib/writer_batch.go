@@ -42,20 +42,20 @@ func (w *Writer) writeBatch(kernel *kernelTable) {
 	var refused []rib.Index
 	var removals []routeRequest
 	var lastErr error
-	kernel.write(w.routes, func(position int, err error) {
+	kernel.writeRoutes(w.routes, func(position int, err error) {
 		refused = append(refused, w.indexes[position])
 		removals = append(removals, routeRequest{prefix: w.routes[position].prefix})
 		lastErr = err
 	})
 	// The route that a refused one should replace may depend on a revoked key.
-	kernel.write(removals, func(int, error) {})
+	kernel.writeRoutes(removals, func(int, error) {})
 	w.writeCount.Add(uint64(len(w.routes)))
 	w.accessQueues(func(*rib.ReadTx) {
 		for _, index := range w.indexes {
 			w.writing.Remove(index)
 			w.refused.Remove(index)
 			if w.comparison != nil {
-				w.comparison.settle(index)
+				w.comparison.markHandled(index)
 			}
 		}
 		for _, index := range refused {

@@ -168,13 +168,13 @@ func (b *resignBatch) commitItem(tx *rib.Tx, item *resignItem) {
 		r.pipeline.resignSegmentCount.Add(uint64(validCount * len(path.Hops)))
 	}
 	if remaining != (packed.Bitmap{}) {
-		b.handOver(&tx.ReadTx, item, set, &remaining)
+		b.convertToAnnouncements(&tx.ReadTx, item, set, &remaining)
 	}
 }
 
-// handOver adds the routes that a re-sign names to the general batch, as the announcements that it stands for.
+// convertToAnnouncements adds the routes that a re-sign names to the general batch, as the announcements that it stands for.
 // It requests those to which the re-sign does not apply.
-func (b *resignBatch) handOver(tx *rib.ReadTx, item *resignItem, set rib.SetID, remaining *packed.Bitmap) {
+func (b *resignBatch) convertToAnnouncements(tx *rib.ReadTx, item *resignItem, set rib.SetID, remaining *packed.Bitmap) {
 	r := b.receiver
 	hops := b.paths[item.path].Hops
 	changed := b.getAttestations(item)

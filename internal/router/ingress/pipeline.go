@@ -156,7 +156,7 @@ func (p *Pipeline) revalidateMatching(cause transition.Cause, getScope func(*rib
 	revalidateFound := func(minCount int) {
 		for receiver, indexes := range found {
 			if len(indexes) >= minCount {
-				receiver.revalidate(cause, indexes)
+				receiver.revalidateRoutes(cause, indexes)
 				delete(found, receiver)
 			}
 		}

@@ -154,7 +154,7 @@ func (r *Receiver) ReplaceRoutes(encoding bgp.Encoding, bodies iter.Seq[[]byte])
 	return err
 }
 
-func (r *Receiver) revalidate(cause transition.Cause, indexes []rib.Index) {
+func (r *Receiver) revalidateRoutes(cause transition.Cause, indexes []rib.Index) {
 	for chunk := range slices.Chunk(slices.Compact(indexes), maxBatchSize) {
 		r.runPaused(func() {
 			stored := r.newBatch(cause, &largeBatches)

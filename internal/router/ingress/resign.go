@@ -107,7 +107,7 @@ func (d *deferredBatches) closeBatch(b *batch, complete <-chan struct{}) {
 	}
 }
 
-// addResign leaves room for the unchanged signatures.
+// addResign leaves space for the unchanged signatures.
 func (b *batch) addResign(route *bgpsec.Resign) {
 	if route.StartsGroup {
 		group := pool.ExtendSlice(&b.resignGroups)

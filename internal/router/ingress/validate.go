@@ -32,7 +32,8 @@ func (b *batch) classifyEntries() {
 			originASN = path.GetOriginASN(b.receiver.pipeline.options.ASN)
 		}
 		decision := b.importPolicy.Decide(path.match, entry.prefix, validator.ValidateOrigin(entry.prefix, originASN))
-		switch entry.accepted = b.applyDecision(entry.path, decision); {
+		entry.accepted = b.applyDecision(entry.path, decision)
+		switch {
 		case entry.accepted < 0:
 			entry.path = pathMalformed
 			b.logMalformed(errAttributesTooLarge, 1)

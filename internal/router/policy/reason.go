@@ -41,9 +41,5 @@ var reasonTexts = [reasonFirstRule]string{
 	ReasonDefaultOriginated: "default_originate replaces the route",
 }
 
-// IsMalformed reports whether the path fails a check of RFC 4271 section 6.3 or RFC 8205 section 5.2
-// that only a route server may fail.
-func (r Reason) IsMalformed() bool { return r == ReasonFirstASN || r == ReasonZeroPCount }
-
 // IsLoop reports whether the route has passed through this router or its AS before.
 func (r Reason) IsLoop() bool { return r == ReasonASPathLoop || r == ReasonReflectionLoop }

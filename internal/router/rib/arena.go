@@ -10,7 +10,7 @@ const (
 	wordSize = 8
 	// pageWords is the size of a page, 128 KiB, and of the largest block.
 	pageWords = 1 << 14
-	// maxPageCount keeps offsets within 32 bits, with room for the allocations of one transaction.
+	// maxPageCount keeps offsets within 32 bits, with space for the allocations of one transaction.
 	maxPageCount = 1<<32/pageWords - 1<<13
 )
 
@@ -31,7 +31,7 @@ type page struct {
 type arena struct {
 	array[uint64]
 	pages []page
-	// partialPages lists, by block size, the pages that have room.
+	// partialPages lists, by block size, the pages that have a free block.
 	partialPages [][]uint32
 	// residentPages and releasedPages have no blocks. The former still take memory.
 	residentPages, releasedPages []uint32

@@ -65,7 +65,7 @@ const modelSourceCount = 6
 // modelPrefix holds the routes to one prefix, by source.
 type modelPrefix struct{ usable, latest [modelSourceCount]*modelRoute }
 
-func (p *modelPrefix) store(sourceNumber int, route *modelRoute) {
+func (p *modelPrefix) storeRoute(sourceNumber int, route *modelRoute) {
 	p.latest[sourceNumber] = route
 	if route != nil && route.state.IsUsable() {
 		p.usable[sourceNumber] = route
@@ -151,7 +151,7 @@ func checkAgainstModel(t *testing.T, random *rand.Rand, afterLength, usesMED boo
 			} else if index, found := tx.FindPrefix(makePrefix(prefixNumber), 0); found {
 				tx.Withdraw(sources[sourceNumber], index)
 			}
-			reference[prefixNumber].store(sourceNumber, route)
+			reference[prefixNumber].storeRoute(sourceNumber, route)
 			checkPrefix(prefixNumber)
 		}
 		nextHop := policy.NextHop{Address: [16]byte{1 + byte(random.IntN(3))}}

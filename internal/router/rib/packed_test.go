@@ -61,7 +61,7 @@ func (m *packedModel) drawMembers() packed.Bitmap {
 	return packed.Bitmap{(m.random.Uint64() | m.random.Uint64()) >> (64 - modelSetSize + m.random.IntN(modelSetSize))}
 }
 
-func (m *packedModel) announce(sourceNumber, setNumber int) {
+func (m *packedModel) announceSet(sourceNumber, setNumber int) {
 	tx := m.tx
 	source := m.sources[sourceNumber]
 	set := makeModelSet(setNumber)
@@ -89,7 +89,7 @@ func (m *packedModel) announce(sourceNumber, setNumber int) {
 	tx.ReleasePath(path)
 }
 
-func (m *packedModel) resign(t *testing.T, sourceNumber, setNumber int) {
+func (m *packedModel) resignSet(t *testing.T, sourceNumber, setNumber int) {
 	set := makeModelSet(setNumber)
 	next := m.drawRoute(set)
 	members := m.drawMembers()
@@ -122,7 +122,7 @@ func (m *packedModel) resign(t *testing.T, sourceNumber, setNumber int) {
 	require.Equal(t, expectedValidCount, validCount)
 }
 
-func (m *packedModel) withdraw(sourceNumber, number int) {
+func (m *packedModel) withdrawRoute(sourceNumber, number int) {
 	if index, found := m.tx.FindPrefix(makePrefix(number), 0); found {
 		m.tx.Withdraw(m.sources[sourceNumber], index)
 	}
@@ -182,17 +182,17 @@ func TestPackedRoutesAgreeWithModel(t *testing.T) {
 			tx.words.startEvacuation()
 			table.Sweep(transition.CauseLocal, WholeTable(), (*Tx).evacuateRoutes)
 		case choice < 3:
-			m.announce(sourceNumber, setNumber)
+			m.announceSet(sourceNumber, setNumber)
 		case choice < 8:
-			m.resign(t, sourceNumber, setNumber)
+			m.resignSet(t, sourceNumber, setNumber)
 		default:
-			m.withdraw(sourceNumber, m.random.IntN(len(m.routes[0])))
+			m.withdrawRoute(sourceNumber, m.random.IntN(len(m.routes[0])))
 		}
 		m.checkTable(t)
 	}
 	for number := range m.routes[0] {
-		m.withdraw(0, number)
-		m.withdraw(1, number)
+		m.withdrawRoute(0, number)
+		m.withdrawRoute(1, number)
 	}
 	require.Zero(t, tx.GetStatistics().Usage)
 	for _, arena := range tx.listArenas() {
@@ -203,7 +203,7 @@ func TestPackedRoutesAgreeWithModel(t *testing.T) {
 func TestMembersWithoutARouteGetNoIndex(t *testing.T) {
 	_, tx, _ := newTestTable(t)
 	m := &packedModel{random: rand.New(rand.NewPCG(1, 0)), tx: tx, sources: [2]*Source{tx.AddSource("a", false)}}
-	m.announce(0, 0)
+	m.announceSet(0, 0)
 	require.Less(t, tx.GetCounts(m.sources[0]).PrefixCount, modelSetSize)
 	require.EqualValues(t, tx.GetCounts(m.sources[0]).PrefixCount, tx.GetIndexLimit())
 }

@@ -183,7 +183,7 @@ func (t *ReadTx) FindPrefix(prefix bgp.Prefix, hint Index) (Index, bool) {
 // addPrefix adds an unknown prefix. It fails when the table holds MaxPrefixes.
 func (t *Tx) addPrefix(prefix bgp.Prefix) (Index, bool) {
 	t.insertsSinceReclaim++
-	if t.vacant.Len() >= reclaimLength && t.prefixes.freeIndexes.Len() == 0 && t.insertsSinceReclaim >= reclaimLength {
+	if t.emptyIndexes.Len() >= reclaimLength && t.prefixes.freeIndexes.Len() == 0 && t.insertsSinceReclaim >= reclaimLength {
 		t.reclaimIndexes()
 	}
 	if t.prefixes.isFull() {
@@ -195,15 +195,15 @@ func (t *Tx) addPrefix(prefix bgp.Prefix) (Index, bool) {
 	return t.prefixes.insert(prefix), true
 }
 
-// reclaimLength is the number of vacant indexes that one call of reclaimIndexes examines.
+// reclaimLength is the number of empty indexes that one call of reclaimIndexes examines.
 const reclaimLength = 512
 
-// reclaimIndexes frees vacant indexes that no Set pins.
+// reclaimIndexes frees empty indexes that no Set pins.
 func (t *Tx) reclaimIndexes() {
 	t.insertsSinceReclaim = 0
 	wordIndex := -1
 	pinned := uint64(0)
-	for _, index := range t.vacant.Take(make([]Index, 0, reclaimLength), reclaimLength) {
+	for _, index := range t.emptyIndexes.Take(make([]Index, 0, reclaimLength), reclaimLength) {
 		if wordIndex != int(index/64) {
 			wordIndex = int(index / 64)
 			pinned = 0
@@ -212,7 +212,7 @@ func (t *Tx) reclaimIndexes() {
 			}
 		}
 		if pinned>>(index%64)&1 != 0 {
-			t.vacant.Add(index)
+			t.emptyIndexes.Add(index)
 		} else {
 			t.prefixes.remove(index)
 		}

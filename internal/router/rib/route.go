@@ -159,12 +159,12 @@ func (t *Tx) resizeCandidates(index Index, length int) []candidate {
 	case length == 1 && previous.isPresent():
 		resized = t.getCandidates(index)[0]
 	case length == 0:
-		t.vacant.Add(index)
+		t.emptyIndexes.Add(index)
 	}
 	if previous.flags&flagList != 0 {
 		t.words.release(previous.reference)
 	} else if !previous.isPresent() {
-		t.vacant.Remove(index)
+		t.emptyIndexes.Remove(index)
 	}
 	*entry = resized
 	if length == 1 {

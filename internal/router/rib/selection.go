@@ -11,8 +11,8 @@ import (
 	"pathseal.example/pathseal/internal/router/transition"
 )
 
-// contender is a route that takes part in selection.
-type contender struct {
+// rankedRoute is a route that takes part in selection.
+type rankedRoute struct {
 	candidate
 	header *headerID
 }
@@ -39,13 +39,13 @@ func (t *Table) changeSelection(cause transition.Cause, change func(*Tx) Scope) 
 	})
 }
 
-// selectAfterChange updates the selected route after challenger has replaced the usable route of source.
-func (t *Tx) selectAfterChange(source *Source, index Index, previous, challenger candidate) {
+// selectAfterChange updates the selected route after replacement has replaced the usable route of source.
+func (t *Tx) selectAfterChange(source *Source, index Index, previous, replacement candidate) {
 	candidates := t.getCandidates(index)
 	// MED does not order all routes, so with it even a losing route can change the result.
 	if len(candidates) > 2 && previous.source != source.number && t.paths.medCount == 0 {
 		if !previous.isPresent() || t.IsResolvable(t.getPath(previous)) {
-			candidates = []candidate{previous, challenger}
+			candidates = []candidate{previous, replacement}
 		}
 	}
 	if best := t.selectBest(candidates); best != previous {
@@ -84,7 +84,7 @@ func (t *Tx) setBest(index Index, best, previous candidate) {
 
 // selectBest runs the decision process of RFC 4271 section 9.1.2.
 func (t *ReadTx) selectBest(candidates []candidate) candidate {
-	tied := make([]contender, 0, 4)
+	tied := make([]rankedRoute, 0, 4)
 	bestRank := uint64(0)
 	for _, stored := range candidates {
 		if !stored.getState().IsUsable() || !t.IsResolvable(t.getPath(stored)) {
@@ -93,7 +93,7 @@ func (t *ReadTx) selectBest(candidates []candidate) candidate {
 		if len(candidates) == 1 {
 			return stored
 		}
-		route := contender{stored, t.getHeaderID(t.getRecord(t.getPath(stored)))}
+		route := rankedRoute{stored, t.getHeaderID(t.getRecord(t.getPath(stored)))}
 		if rank := t.computeRank(route); len(tied) == 0 || rank < bestRank {
 			tied = append(tied[:0], route)
 			bestRank = rank
@@ -103,12 +103,12 @@ func (t *ReadTx) selectBest(candidates []candidate) candidate {
 	}
 	// Only the routes with the lowest MED of their neighbour AS remain.
 	if t.paths.medCount > 0 && len(tied) > 1 {
-		slices.SortFunc(tied, func(left, right contender) int {
+		slices.SortFunc(tied, func(left, right rankedRoute) int {
 			return cmp.Or(cmp.Compare(left.header.accepted.NeighborASN, right.header.accepted.NeighborASN),
 				cmp.Compare(left.header.accepted.MED, right.header.accepted.MED))
 		})
 	}
-	var best contender
+	var best rankedRoute
 	var lowest *policy.Header
 	for _, route := range tied {
 		header := &route.header.accepted
@@ -124,7 +124,7 @@ func (t *ReadTx) selectBest(candidates []candidate) candidate {
 
 // computeRank packs the steps before MED into one number, the lowest of which wins: local origin,
 // local preference, signedness and path length in the configured order, and ORIGIN.
-func (t *ReadTx) computeRank(route contender) uint64 {
+func (t *ReadTx) computeRank(route rankedRoute) uint64 {
 	if route.getState() == model.RouteLocal {
 		return 0
 	}
@@ -141,7 +141,7 @@ func (t *ReadTx) computeRank(route contender) uint64 {
 }
 
 // breakTie applies the steps after MED, with the changes of RFC 4456 section 9.
-func (t *ReadTx) breakTie(left, right contender) int {
+func (t *ReadTx) breakTie(left, right rankedRoute) int {
 	leftSource, rightSource := t.sources[left.source], t.sources[right.source]
 	switch {
 	case leftSource.isInternal && !rightSource.isInternal:
@@ -155,7 +155,7 @@ func (t *ReadTx) breakTie(left, right contender) int {
 	return cmp.Or(cmp.Compare(left.header.clusterListSize, right.header.clusterListSize), strings.Compare(leftSource.name, rightSource.name))
 }
 
-func (t *ReadTx) getOriginatorID(route contender) uint32 {
+func (t *ReadTx) getOriginatorID(route rankedRoute) uint32 {
 	routerID := t.sources[route.source].routerID.As16()
 	return cmp.Or(route.header.accepted.OriginatorID, binary.BigEndian.Uint32(routerID[12:]))
 }

@@ -175,7 +175,8 @@ func (s *Set) FindNextWord(limit int) (wordIndex int, mask uint64) {
 			s.cursor = -1
 		} else if s.blocks[number] == nil {
 			s.cursor |= setBlockWords - 1
-		} else if mask = s.blocks[number][s.cursor%setBlockWords]; mask != 0 {
+		} else if word := s.blocks[number][s.cursor%setBlockWords]; word != 0 {
+			mask = word
 			break
 		}
 	}

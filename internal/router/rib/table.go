@@ -66,8 +66,8 @@ type Tx struct {
 
 	hasChangedRoutes, hasResigned bool
 
-	// vacant holds the prefixes that have lost their last route.
-	vacant              Set
+	// emptyIndexes holds the prefixes that have lost their last route.
+	emptyIndexes        Set
 	pinningSets         []*Set
 	insertsSinceReclaim int
 
@@ -210,9 +210,6 @@ func (t *Tx) SetCause(cause transition.Cause) { t.cause = cause }
 
 // Notify signals a channel, without blocking, once the transaction has ended.
 func (t *Tx) Notify(signal chan<- struct{}) { t.signals = append(t.signals, signal) }
-
-// GetBestCounts counts the selected routes by state.
-func (t *ReadTx) GetBestCounts() StateCounts { return t.statistics.BestCounts }
 
 // GetStatistics describes the table's activity and size.
 func (t *ReadTx) GetStatistics() Statistics {

@@ -20,7 +20,7 @@ import (
 // uploadTimePerByte extends the hedge delay of a large query, as for a link of 1 MB/s.
 const uploadTimePerByte = time.Microsecond
 
-// Client writes the publication point and roster of the CA that holds its credentials.
+// Client writes the publication point and router list of the CA that holds its credentials.
 // Every call fails over across the replicas and has a timeout. It is safe for concurrent use.
 type Client struct {
 	credentials *identity.Credentials

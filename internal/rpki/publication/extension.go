@@ -113,21 +113,21 @@ func (c *Client) ReadPoint(ctx context.Context, knownObjects map[string][]byte) 
 	return point, err
 }
 
-// GetRoster returns the caller's enrolled routers.
-func (c *Client) GetRoster(ctx context.Context) (api.Roster, error) {
-	return callJSON[api.Roster](ctx, c, http.MethodGet, api.PathRoster, nil)
+// GetRouterList returns the caller's enrolled routers.
+func (c *Client) GetRouterList(ctx context.Context) (api.RouterList, error) {
+	return callJSON[api.RouterList](ctx, c, http.MethodGet, api.PathRouterList, nil)
 }
 
-// PutRoster replaces the caller's enrolled routers.
-func (c *Client) PutRoster(ctx context.Context, routers []api.EnrolledRouter) error {
-	_, err := failover.Call(ctx, c.replicas, 0, func(ctx context.Context, attempt failover.Attempt) (api.Roster, error) {
-		// The version keeps a delayed request from overwriting a later roster.
-		roster, err := exchangeJSON[api.Roster](ctx, c, attempt, http.MethodGet, api.PathRoster, nil)
-		if err != nil || roster.Version != 0 && slices.Equal(roster.Routers, routers) {
-			return roster, err
+// PutRouterList replaces the caller's enrolled routers.
+func (c *Client) PutRouterList(ctx context.Context, routers []api.EnrolledRouter) error {
+	_, err := failover.Call(ctx, c.replicas, 0, func(ctx context.Context, attempt failover.Attempt) (api.RouterList, error) {
+		// The version keeps a delayed request from overwriting a later router list.
+		routerList, err := exchangeJSON[api.RouterList](ctx, c, attempt, http.MethodGet, api.PathRouterList, nil)
+		if err != nil || routerList.Version != 0 && slices.Equal(routerList.Routers, routers) {
+			return routerList, err
 		}
-		roster.Routers = routers
-		return exchangeJSON[api.Roster](ctx, c, attempt, http.MethodPut, api.PathRoster, roster)
+		routerList.Routers = routers
+		return exchangeJSON[api.RouterList](ctx, c, attempt, http.MethodPut, api.PathRouterList, routerList)
 	})
 	return err
 }

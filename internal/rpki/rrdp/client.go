@@ -23,7 +23,7 @@ import (
 // maxTrailerBytes limits what the client reads of an error response or after a document.
 const maxTrailerBytes = 512
 
-// maxNoticesBytes leaves room for 30,000 revocations by the federation.
+// maxNoticesBytes leaves space for 30,000 revocations by the federation.
 const maxNoticesBytes = 16 << 20
 
 var errDeltaMismatch = errors.New("delta does not apply to the mirror")

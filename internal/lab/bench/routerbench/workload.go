@@ -125,16 +125,16 @@ func generateWorkload(ctx context.Context, options IngestOptions, kind workloadK
 			return w, w.encodePacked(ctx, maxSetSize)
 		}
 	}
-	orders := slices.Collect(slices.Chunk(rand.New(rand.NewPCG(options.Seed, 0)).Perm(options.RouteCount), routesPerChunk))
-	w.chunks = make([][]byte, len(orders))
-	return w, runParallel(ctx, len(orders), func(index int) error {
+	chunkNumbers := slices.Collect(slices.Chunk(rand.New(rand.NewPCG(options.Seed, 0)).Perm(options.RouteCount), routesPerChunk))
+	w.chunks = make([][]byte, len(chunkNumbers))
+	return w, runParallel(ctx, len(chunkNumbers), func(index int) error {
 		random := rand.New(rand.NewPCG(options.Seed, uint64(1+index)))
 		if w.isSigned() {
-			w.chunks[index] = w.generateSignedChunk(random, orders[index])
+			w.chunks[index] = w.generateSignedChunk(random, chunkNumbers[index])
 		} else {
-			w.chunks[index] = w.generateUnsignedChunk(random, orders[index])
+			w.chunks[index] = w.generateUnsignedChunk(random, chunkNumbers[index])
 		}
-		step.Add(len(orders[index]))
+		step.Add(len(chunkNumbers[index]))
 		return nil
 	})
 }

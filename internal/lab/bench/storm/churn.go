@@ -144,7 +144,7 @@ func (c *churn) deliverUpdates(ctx context.Context, origin *inventory.Node, queu
 			if err == nil {
 				break
 			}
-			if httpapi.GetStatus(err) != 0 || time.Now().After(deadline) || sleep(ctx, pollInterval) != nil {
+			if httpapi.GetStatus(err) != 0 || time.Now().After(deadline) || sleepFor(ctx, pollInterval) != nil {
 				return err
 			}
 		}

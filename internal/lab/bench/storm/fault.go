@@ -62,7 +62,7 @@ func (b *benchmark) applyFault(ctx context.Context, fault *peakFault, meter *met
 	m := b.inventory
 	var status api.RouterStatus
 	for status.Counters.ResignsReceived < fault.thresholdCount {
-		if err := errors.Join(sleep(ctx, peakPollInterval), m.Get(ctx, fault.router, api.PathRouterStatus, &status)); err != nil {
+		if err := errors.Join(sleepFor(ctx, peakPollInterval), m.Get(ctx, fault.router, api.PathRouterStatus, &status)); err != nil {
 			return err
 		}
 	}
@@ -96,7 +96,7 @@ func (b *benchmark) applyFault(ctx context.Context, fault *peakFault, meter *met
 	startErr := start(ctx)
 	fault.startTime = time.Now()
 	// An interrupted benchmark must not leave the fault in effect.
-	err := errors.Join(startErr, sleep(ctx, b.options.FaultDuration), end(context.WithoutCancel(ctx)))
+	err := errors.Join(startErr, sleepFor(ctx, b.options.FaultDuration), end(context.WithoutCancel(ctx)))
 	record.Phase = inventory.FaultEnd
 	return errors.Join(err, m.AppendFault(record))
 }

@@ -126,7 +126,7 @@ func monitorProgress(ctx context.Context, client *supervisor.Client, setProgress
 	lastCount := client.GetStatus(ctx).SumCounters().ResignsReceived
 	progressTime := time.Now()
 	for time.Since(progressTime) < stallTimeout {
-		if err := sleep(ctx, progressInterval); err != nil {
+		if err := sleepFor(ctx, progressInterval); err != nil {
 			return err
 		}
 		status := client.GetStatus(ctx)

@@ -212,7 +212,7 @@ func (b *benchmark) measureStorm(ctx context.Context) error {
 	group.Go(func() error {
 		defer close(finished)
 		b.reporter.Printf("Measuring %d updates a second on the idle fabric", b.options.ChurnRate)
-		if err := sleep(groupContext, idleDuration); err != nil {
+		if err := sleepFor(groupContext, idleDuration); err != nil {
 			return err
 		}
 		group.Go(func() error {
@@ -286,7 +286,7 @@ func (b *benchmark) summarizeStorms(meter *meter) error {
 	return nil
 }
 
-func sleep(ctx context.Context, duration time.Duration) error {
+func sleepFor(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-time.After(duration):
 		return nil

@@ -9,30 +9,30 @@ import (
 	"pathseal.example/pathseal/internal/model"
 )
 
-// mailbox passes the latest value to one consumer. Storing never blocks.
-type mailbox[T any] struct {
+// latestValue passes the latest value to one consumer. Storing never blocks.
+type latestValue[T any] struct {
 	mutex   sync.Mutex
 	value   T
 	changed chan struct{}
 }
 
-func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{changed: make(chan struct{}, 1)} }
+func newLatestValue[T any]() *latestValue[T] { return &latestValue[T]{changed: make(chan struct{}, 1)} }
 
-func (m *mailbox[T]) storeValue(value T) {
+func (m *latestValue[T]) storeValue(value T) {
 	m.mutex.Lock()
 	m.value = value
 	m.mutex.Unlock()
 	m.notifyConsumer()
 }
 
-func (m *mailbox[T]) loadValue() T {
+func (m *latestValue[T]) loadValue() T {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.value
 }
 
 // consumeValue is loadValue for the consumer: it also discards a pending notification.
-func (m *mailbox[T]) consumeValue() T {
+func (m *latestValue[T]) consumeValue() T {
 	select {
 	case <-m.changed:
 	default:
@@ -40,13 +40,13 @@ func (m *mailbox[T]) consumeValue() T {
 	return m.loadValue()
 }
 
-func (m *mailbox[T]) notifyConsumer() {
+func (m *latestValue[T]) notifyConsumer() {
 	notify.Send(m.changed)
 }
 
 // waitForChange returns after a notification, after timeout, or when ctx ends.
 // It reports whether it consumed a notification.
-func (m *mailbox[T]) waitForChange(ctx context.Context, timeout time.Duration) bool {
+func (m *latestValue[T]) waitForChange(ctx context.Context, timeout time.Duration) bool {
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
