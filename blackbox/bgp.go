@@ -45,7 +45,8 @@ func (c *cursor) readInteger(length int) (value int) {
 
 func (c *cursor) readPrefixes(afi int) (prefixes []netip.Prefix) {
 	for len(*c) > 0 {
-		bitCount, octets := c.readInteger(1), make([]byte, map[int]int{1: 4, 2: 16}[afi])
+		bitCount := c.readInteger(1)
+		octets := make([]byte, map[int]int{1: 4, 2: 16}[afi])
 		copy(octets, c.readBytes((bitCount+7)/8))
 		address, _ := netip.AddrFromSlice(octets)
 		prefixes = append(prefixes, netip.PrefixFrom(address, bitCount))
@@ -97,7 +98,8 @@ func computeDigest(targetASN uint32, hops []hop, prefix netip.Prefix) []byte {
 func encodeAnnouncement(prefix netip.Prefix, hops []hop) []byte {
 	var segments, signatures, asns []byte
 	for _, h := range hops {
-		segments, signatures = append(segments, h.encodePathSegment()...), append(signatures, h.encodeSignatureSegment()...)
+		segments = append(segments, h.encodePathSegment()...)
+		signatures = append(signatures, h.encodeSignatureSegment()...)
 		asns = append(asns, encodeUint32(h.ASN)...)
 	}
 	path := encodeAttribute(flagOptional, attributeBGPsecPath, encodeUint16(2+len(segments)), segments, encodeUint16(3+len(signatures)),
@@ -152,7 +154,9 @@ func hasBGPsecCapability(open cursor) bool {
 func decodeUpdate(body cursor, template update) (updates []update) {
 	withdrawnField := body.readBytes(body.readInteger(2))
 	attributes := body.readBytes(body.readInteger(2))
-	withdrawn, announced, announcement := withdrawnField.readPrefixes(1), body.readPrefixes(1), template
+	withdrawn := withdrawnField.readPrefixes(1)
+	announced := body.readPrefixes(1)
+	announcement := template
 	for len(attributes) > 0 {
 		flags, attributeType := attributes.readInteger(1), attributes.readInteger(1)
 		value := attributes.readBytes(attributes.readInteger(1 + flags&flagExtendedLength/flagExtendedLength))
@@ -192,7 +196,9 @@ func decodeUpdate(body cursor, template update) (updates []update) {
 // sends the injected routes instead.
 func (l *lab) runBGPSession(ctx context.Context, connection net.Conn, self observer) {
 	_, _ = connection.Write(encodeOpen(self.ASN)) // Here and below, a failed write also fails the next read.
-	reader, established, offersBGPsec := bufio.NewReader(connection), false, false
+	reader := bufio.NewReader(connection)
+	established := false
+	offersBGPsec := false
 	receiver := newPackedReceiver()
 	for {
 		header := make([]byte, 19)

@@ -75,7 +75,8 @@ func (l *caseLab) waitForResign(routerName, ski string) {
 
 // setOption replaces a top-level setting of a node, which takes effect at its next start or reload.
 func (l *caseLab) setOption(nodeID, setting string) {
-	file, name := getNodeDirectory(nodeID)+"/config.toml", strings.Fields(setting)[0]
+	file := getNodeDirectory(nodeID) + "/config.toml"
+	name := strings.Fields(setting)[0]
 	pattern := regexp.MustCompile(`(?m)^` + name + ` = .*\n`)
 	l.writeFile(file, setting+"\n"+pattern.ReplaceAllString(string(l.readFile(file)), ""))
 }

@@ -11,7 +11,8 @@ import (
 
 // isolateFromCAs points the CAs of a router at a closed port of the lab's host. BGP and RTR continue.
 func (l *caseLab) isolateFromCAs(routerName string) (heal func()) {
-	originals, header := map[node]string{}, "[[router]]\nname = '"+routerName+"'\n"
+	originals := map[node]string{}
+	header := "[[router]]\nname = '" + routerName + "'\n"
 	for _, n := range l.nodes {
 		if settings := string(l.readFile(n.ConfigFile)); strings.Contains(settings, header) {
 			originals[n] = settings
@@ -155,7 +156,8 @@ var authorityCases = []faultCase{
 		l.requireCommand("ca rollover ta --finish --wait")
 	}},
 	{name: "member_of_cut_off_router_is_revoked", run: func(l *caseLab) {
-		heal, endLoss := l.cutOffRouters("a"), l.startClaim(claimLossPermitted, "a")
+		heal := l.cutOffRouters("a")
+		endLoss := l.startClaim(claimLossPermitted, "a")
 		l.revokeMemberA()
 		l.crashNodes("router:a")() // It signs with the revoked key until it reconnects or restarts.
 		l.sleepCycles(2)
@@ -192,7 +194,8 @@ var authorityCases = []faultCase{
 		l.requireRollover("a", "")
 	}},
 	{name: "quarantine_outlives_decommission_and_second_enrolment", run: func(l *caseLab) {
-		release, original := l.quarantineRouter("a"), string(l.readFile("nodes/ca-64500/config.toml"))
+		release := l.quarantineRouter("a")
+		original := string(l.readFile("nodes/ca-64500/config.toml"))
 		l.requireCommand("ca decommission-router a --config lab/nodes/ca-64500/config.toml")
 		l.requireCommand("config reload ca ca-64500")
 		l.sleepCycles(1)
@@ -203,7 +206,8 @@ var authorityCases = []faultCase{
 		release()
 	}},
 	{name: "emergency_without_quorum_meets_takeover", initFlags: "--standby-cas", run: func(l *caseLab) {
-		skis, restart := l.listKeys("a", "active"), l.crashNodes("replica:0", "replica:1", "replica:2")
+		skis := l.listKeys("a", "active")
+		restart := l.crashNodes("replica:0", "replica:1", "replica:2")
 		l.expectNotDurable("rollover start a --emergency")
 		l.crashNodes("ca:64500")
 		restart()

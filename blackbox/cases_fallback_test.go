@@ -48,7 +48,8 @@ var fallbackCases = []faultCase{
 		l.probeReachability("d")
 	}},
 	{name: "standard_rtr_cache_is_cut_off", run: func(l *caseLab) {
-		index, original := l.findNodeIndex("cache:64501"), string(l.readFile("nodes/router-b/config.toml"))
+		index := l.findNodeIndex("cache:64501")
+		original := string(l.readFile("nodes/router-b/config.toml"))
 		l.writeFile("nodes/router-b/config.toml", cacheTablePattern.ReplaceAllString(original, "")+
 			"\n[[cache]]\ntransport = 'tcp'\naddress = '"+l.getStandardRTRAddress(index)+"'\n")
 		l.writeFile("nodes/ca-64501/config.toml", string(l.readFile("nodes/ca-64501/config.toml"))+"standard_rtr = true\n")

@@ -160,7 +160,8 @@ var ledgerCases = []faultCase{
 		l.requireRollover("a", "")
 	}},
 	{name: "backup_predates_decommission", run: func(l *caseLab) {
-		skis, original := l.listKeys("a", "active", "standby"), string(l.readFile("nodes/ca-64500/config.toml"))
+		skis := l.listKeys("a", "active", "standby")
+		original := string(l.readFile("nodes/ca-64500/config.toml"))
 		l.requireCommand("ca backup backup --config lab/nodes/ca-64500/config.toml")
 		l.requireCommand("ca decommission-router a --config lab/nodes/ca-64500/config.toml")
 		endLoss := l.startClaim(claimLossPermitted, "a") // The manual has the operator stop the router's signing first.
@@ -179,7 +180,8 @@ var ledgerCases = []faultCase{
 	}},
 	{name: "anchor_backup_predates_each_entry_of_the_federation", isCovered: true, run: func(l *caseLab) {
 		l.requireCommand("ca backup backup --config lab/nodes/ca-ta/config.toml")
-		expectRefusal, ski := l.revokeCredentials("federation"), l.listKeys("c", "active")[0]
+		expectRefusal := l.revokeCredentials("federation")
+		ski := l.listKeys("c", "active")[0]
 		l.crashNodes("ca:64502")
 		l.revokeActiveKey("c", ski, 0.5)
 		l.restoreBackup("ca:ta", authorityFilesOfAnchor)

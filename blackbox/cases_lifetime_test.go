@@ -33,7 +33,8 @@ func (l *caseLab) checkKeyReport(expectsCompliance bool) {
 		Keys      []reportRow
 		Missing   []any
 	}
-	r, now := l.copyRecord(), time.Now()
+	r := l.copyRecord()
+	now := time.Now()
 	err := l.runCommand(&report, "key report")
 	l.recordOutcome("the key report has the expected verdict and exit code",
 		report.Compliant == expectsCompliance && (err == nil) == expectsCompliance, "%+v, error %v", report, err)
@@ -142,7 +143,8 @@ func runExternalRouter(l *caseLab) {
 			vendor += " --server " + n.APIAddress
 		}
 	}
-	prefix, originKey := netip.MustParsePrefix("10.200.0.0/28"), l.readSigningKey(originRouter)
+	prefix := netip.MustParsePrefix("10.200.0.0/28")
+	originKey := l.readSigningKey(originRouter)
 	appendEntry(&l.recorder, &l.Injections, injection{Time: time.Now(), Prefix: prefix, OriginSKI: computeSKI(originKey)})
 	var skis []string
 	for index := range 2 {

@@ -27,12 +27,14 @@ func (c *checker) verifyPath(targetASN uint32, route update) bool {
 		if route.Set != nil && !route.Set.isAttested(route.Prefix, h.Members) {
 			return false
 		}
-		key, digest := c.keys[h.SKI], computeHopDigest(targetASN, route.Hops[index:], route.Prefix, route.Set)
+		key := c.keys[h.SKI]
+		digest := computeHopDigest(targetASN, route.Hops[index:], route.Prefix, route.Set)
 		cacheKey := h.SKI + string(digest) + string(h.Signature)
 		if key == nil || key.asn != h.ASN || h.Count == 0 || !verified[cacheKey] && !ecdsa.VerifyASN1(key.publicKey, digest, h.Signature) {
 			return false
 		}
-		verified[cacheKey], targetASN = true, h.ASN
+		verified[cacheKey] = true
+		targetASN = h.ASN
 	}
 	return true
 }
@@ -56,7 +58,8 @@ func (c *checker) verifyUpdates() {
 // checkSignedPath checks a path that router r has shown as valid, or sent, by route.Time.
 func (c *checker) checkSignedPath(source string, r *router, targetASN uint32, route update) {
 	prefix, hops, instant := route.Prefix, route.Hops, route.Time
-	isVerified, isContiguous := c.verifyPath(targetASN, route), r.Signing
+	isVerified := c.verifyPath(targetASN, route)
+	isContiguous := r.Signing
 	for _, h := range hops {
 		isContiguous = isContiguous && (targetASN >= signedObserverASN || h.ASN >= originASN || c.Topology.hasSignedLink(targetASN, h.ASN))
 		targetASN = h.ASN
@@ -83,7 +86,8 @@ func (m *tableModel) isExpected(u update, instant time.Time) bool {
 	if len(route.asPath) == 0 {
 		firstSigner = r.Name
 	}
-	isPacked, isChanging := m.isPacked(firstSigner, instant), m.isChangingFormat(firstSigner, instant)
+	isPacked := m.isPacked(firstSigner, instant)
+	isChanging := m.isChangingFormat(firstSigner, instant)
 	isSigned := len(u.Hops) > 0
 	switch {
 	case !slices.Equal(u.ASPath, append([]uint32{r.ASN}, route.asPath...)):

@@ -155,7 +155,8 @@ func (c *checker) measureLoss() (loss routeLoss) {
 		router string
 		prefix netip.Prefix
 	}
-	paths, withdrawnAt := map[routeID][]uint32{}, map[routeID]time.Time{}
+	paths := map[routeID][]uint32{}
+	withdrawnAt := map[routeID]time.Time{}
 	checkRoute := func(id routeID, end time.Time) {
 		start, isWithdrawn := withdrawnAt[id]
 		delete(withdrawnAt, id)

@@ -57,7 +57,9 @@ func (c *checker) checkRollovers() {
 func (c *checker) checkSamples() {
 	previousSamples := map[string]sample{}
 	for _, s := range c.Samples {
-		e, r, previous := c.findInterval(s.Start), c.Topology.findRouter(s.Router), previousSamples[s.Router]
+		e := c.findInterval(s.Start)
+		r := c.Topology.findRouter(s.Router)
+		previous := previousSamples[s.Router]
 		previousSamples[s.Router] = s
 		if r.Signing {
 			c.checkView(s, previous, e)
@@ -83,7 +85,8 @@ func (c *checker) checkSamples() {
 // countRevokedInjections returns how many injected routes the sampled router must mark invalid
 // while its peer, whose view was older, may not have withdrawn them.
 func (c *checker) countRevokedInjections(s sample, peerName string) (count int) {
-	peerSerial, sentAt := 0, s.Start
+	peerSerial := 0
+	sentAt := s.Start
 	if e := c.findInterval(s.Start); e.RestartedRouter == peerName {
 		// Graceful restart retains what the peer had sent when its sessions ended.
 		for _, u := range c.Updates {

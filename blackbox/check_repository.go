@@ -72,7 +72,9 @@ func (c *checker) checkDocuments() {
 			(d.Hash == "" || strings.EqualFold(computeHash(d.Body), d.Hash)) && bytes.Equal(bodies[d.Serial], d.Body),
 			c.firstReadAt[d.Serial], "%s differs at serial %d", d.Replica, d.Serial)
 	}
-	objects, points, authorities := map[string][]byte{}, map[string]publicationPoint{}, map[string]*x509.Certificate{}
+	objects := map[string][]byte{}
+	points := map[string]publicationPoint{}
+	authorities := map[string]*x509.Certificate{}
 	for serial := 1; serial <= len(c.firstReadAt); serial++ {
 		changedPoints, err := applyDocument(objects, deltas[serial])
 		for point := range changedPoints {
@@ -170,7 +172,9 @@ func (c *checker) validatePoint(objects map[string][]byte, point string, serial 
 	authorities map[string]*x509.Certificate) (err error) {
 	var listing manifest
 	var crl *x509.RevocationList
-	hashes, listedHashes, certificates := map[string]string{}, map[string]string{}, map[string]*x509.Certificate{}
+	hashes := map[string]string{}
+	listedHashes := map[string]string{}
+	certificates := map[string]*x509.Certificate{}
 	for uri, content := range objects {
 		if path.Dir(uri) != point {
 			continue
@@ -255,7 +259,9 @@ func (c *checker) trackKeys(point string, serial int, certificates map[string]*x
 
 // checkTransfers matches the keys that each RTR client holds with a repository serial.
 func (c *checker) checkTransfers() {
-	lastSerials, keysByCache, serialsByCache := map[string]int{}, map[string]map[string]bool{}, map[string]int{}
+	lastSerials := map[string]int{}
+	keysByCache := map[string]map[string]bool{}
+	serialsByCache := map[string]int{}
 	for serial, keySet := range c.keySets {
 		lastSerials[keySet] = max(lastSerials[keySet], serial)
 	}
@@ -263,7 +269,8 @@ func (c *checker) checkTransfers() {
 		if t.Reset {
 			keysByCache[t.Cache] = map[string]bool{}
 		}
-		keys, serial := keysByCache[t.Cache], serialsByCache[t.Cache]
+		keys := keysByCache[t.Cache]
+		serial := serialsByCache[t.Cache]
 		for _, change := range t.Changes {
 			c.checkThat("RTR has no duplicate or unknown record", keys[change.Key] != change.Announce, t.Start, "%s sent %+v", t.Cache,
 				change)

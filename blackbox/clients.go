@@ -48,7 +48,8 @@ func (l *lab) startDialer(ctx context.Context, address string, runSession func(c
 
 // runRTRSession polls a cache until it reports an error, asks for a reset or disconnects.
 func (l *lab) runRTRSession(connection net.Conn, cache string) {
-	reader, query := bufio.NewReader(connection), []byte{1, pduResetQuery, 0, 0, 0, 0, 0, 8}
+	reader := bufio.NewReader(connection)
+	query := []byte{1, pduResetQuery, 0, 0, 0, 0, 0, 8}
 	for ; ; time.Sleep(pollInterval) {
 		response := transfer{span: span{Start: time.Now()}, Cache: cache, Reset: query[1] == pduResetQuery}
 		_, _ = connection.Write(query) // A failed write also fails the next read.
@@ -57,7 +58,8 @@ func (l *lab) runRTRSession(connection net.Conn, cache string) {
 			if _, err := io.ReadFull(reader, header); err != nil {
 				return
 			}
-			pduType, field := header.readInteger(2)&0xff, header.readBytes(2)
+			pduType := header.readInteger(2) & 0xff
+			field := header.readBytes(2)
 			body := make(cursor, header.readInteger(4)-8)
 			if _, err := io.ReadFull(reader, body); err != nil || pduType == pduCacheReset || pduType == pduErrorReport {
 				return
@@ -66,7 +68,8 @@ func (l *lab) runRTRSession(connection net.Conn, cache string) {
 			case pduIPv4Prefix:
 				response.OriginChange += decodeOriginChange(body)
 			case pduRouterKey:
-				ski, asn := body.readBytes(20), body.readInteger(4)
+				ski := body.readBytes(20)
+				asn := body.readInteger(4)
 				response.Changes = append(response.Changes, keyChange{field[0] == 1, formatKey(ski, asn, body)})
 			case pduEndOfData:
 				response.End, query = time.Now(), slices.Concat([]byte{1, pduSerialQuery}, []byte(field), encodeUint32(12),
@@ -79,7 +82,9 @@ func (l *lab) runRTRSession(connection net.Conn, cache string) {
 
 // decodeOriginChange returns 1 or -1 if an IPv4 Prefix PDU announces or withdraws network a as the origin of coveredPrefix.
 func decodeOriginChange(body cursor) int {
-	flags, bitCount, maxLength := body[0], int(body[1]), int(body[2])
+	flags := body[0]
+	bitCount := int(body[1])
+	maxLength := int(body[2])
 	prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte(body[4:8])), bitCount)
 	if binary.BigEndian.Uint32(body[8:]) != asnA || !prefix.Contains(coveredPrefix.Addr()) ||
 		coveredPrefix.Bits() < bitCount || coveredPrefix.Bits() > maxLength {
@@ -119,7 +124,10 @@ type rrdpElement struct {
 
 // startRRDPClient polls one replica. It fetches every delta, and the snapshot after each failure and every 16 serials.
 func (l *lab) startRRDPClient(ctx context.Context, replica node) {
-	hasDelta, nextSnapshotSerial, session, firstDeltaSerial := map[int]bool{}, 0, "", 2
+	hasDelta := map[int]bool{}
+	nextSnapshotSerial := 0
+	session := ""
+	firstDeltaSerial := 2
 	l.startLoop(ctx, pollInterval, func() {
 		var notification rrdpElement
 		start := time.Now()
@@ -129,7 +137,9 @@ func (l *lab) startRRDPClient(ctx context.Context, replica node) {
 		}
 		appendEntry(&l.recorder, &l.Reads, repositoryRead{span{start, time.Now()}, replica.ID, notification.Session, notification.Serial})
 		if session != "" && session != notification.Session { // "repo recover" discards the deltas.
-			hasDelta, nextSnapshotSerial, firstDeltaSerial = map[int]bool{}, 0, notification.Serial+1
+			hasDelta = map[int]bool{}
+			nextSnapshotSerial = 0
+			firstDeltaSerial = notification.Serial + 1
 		}
 		session = notification.Session
 		// A notification file lists only as many deltas as fit in the size of the snapshot.
@@ -172,7 +182,8 @@ func (l *lab) startSampler(ctx context.Context, n node) {
 			l.fetchJSON(n, "/v1/peers", &s.Peers) {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
-			s.End, s.CrashCount = time.Now(), l.crashCounts[n.ID]
+			s.End = time.Now()
+			s.CrashCount = l.crashCounts[n.ID]
 			l.Samples = append(l.Samples, s)
 		}
 	})

@@ -106,7 +106,8 @@ func (l *caseLab) recordCase(c faultCase, binary, format string, seed uint64) {
 	}
 	l.requireCommand("lab up lab")
 	l.recordCheckpoint()
-	start, random := time.Now(), rand.New(rand.NewPCG(1, 0))
+	start := time.Now()
+	random := rand.New(rand.NewPCG(1, 0))
 	churnContext, stopChurn := context.WithCancel(l.ctx)
 	defer stopChurn()
 	var churn sync.WaitGroup

@@ -38,7 +38,8 @@ func (p *plan) addRandomFault(maxCycles float64, role string, name any) {
 }
 
 func (l *lab) planInterval(name string, random *rand.Rand) *plan {
-	signers, replicas := shuffleCopy(random, l.Topology.listSigners()), random.Perm(5)
+	signers := shuffleCopy(random, l.Topology.listSigners())
+	replicas := random.Perm(5)
 	p := &plan{faultInterval: faultInterval{Name: name}, random: random, signers: signers}
 	first, second := signers[0], signers[1]
 	addStaleness := func(asn uint32) {

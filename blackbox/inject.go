@@ -78,7 +78,8 @@ func buildSet(prefix netip.Prefix, mutation string) (*prefixSet, []byte) {
 // encodeInjection returns route with the path senderASN, originASN. After a mutation of the origin's hop,
 // the sender's signature is correct, so the receiver must verify both.
 func encodeInjection(route injection, targetASN uint32, originKey, senderKey *ecdsa.PrivateKey) []byte {
-	prefix, hops := route.Prefix, []hop{{ASN: senderASN, Count: 1}, {ASN: originASN, Count: 1}}
+	prefix := route.Prefix
+	hops := []hop{{ASN: senderASN, Count: 1}, {ASN: originASN, Count: 1}}
 	var set *prefixSet
 	if route.IsPacked {
 		set, hops[0].Members = buildSet(prefix, route.Mutation)
@@ -89,7 +90,8 @@ func encodeInjection(route injection, targetASN uint32, originKey, senderKey *ec
 		// Signatures are deterministic, so a forgery shares its unchanged hops with the route that it replaces.
 		hops[index].Signature, _ = key.Sign(nil, computeHopDigest(targetASN, hops[index:], prefix, set), crypto.SHA256)
 	}
-	signedPrefix, signedSet := prefix, set
+	signedPrefix := prefix
+	signedSet := set
 	switch route.Mutation {
 	case "change_prefix":
 		signedPrefix = netip.PrefixFrom(prefix.Addr(), prefix.Bits()+1)

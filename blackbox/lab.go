@@ -169,7 +169,8 @@ func (l *lab) removeLab() {
 
 // attachPeers starts the checker's sessions with a router, and returns their [[peer]] tables.
 func (l *lab) attachPeers(ctx context.Context, n node) (settings string) {
-	r, asns := l.Topology.findRouter(n.Name), []uint32{signedObserverASN}
+	r := l.Topology.findRouter(n.Name)
+	asns := []uint32{signedObserverASN}
 	r.ID = n.RouterID
 	if r.Signing {
 		asns = append(asns, legacyObserverASN, packedObserverASN, senderASN)

@@ -22,7 +22,8 @@ func formatLink(nameA, nameB string) string { return min(nameA, nameB) + "-" + m
 // delayLinks returns a router's settings with a delaying relay in front of each BGP peer.
 func (l *lab) delayLinks(ctx context.Context, routerName, settings string) string {
 	for _, match := range peerAddressPattern.FindAllStringSubmatch(settings, -1) {
-		link, address := formatLink(routerName, match[1]), match[2]
+		link := formatLink(routerName, match[1])
+		address := match[2]
 		listener, err := net.Listen("tcp", net.JoinHostPort(l.host, "0"))
 		l.requireSuccess(err)
 		context.AfterFunc(ctx, func() { _ = listener.Close() })

@@ -113,7 +113,8 @@ func convertToDER(raw []byte) []byte {
 
 // convertFromDER returns r and s, or zeros if der is nil.
 func convertFromDER(der []byte) []byte {
-	raw, integers := make([]byte, 64), signatureIntegers{}
+	raw := make([]byte, 64)
+	integers := signatureIntegers{}
 	if _, err := asn1.Unmarshal(der, &integers); err == nil {
 		integers.R.FillBytes(raw[:32])
 		integers.S.FillBytes(raw[32:])

@@ -90,7 +90,8 @@ func (r *packedReceiver) decodeRecord(body *cursor, isResign bool, paths []packe
 	}
 	var missingPositions []int
 	for position, prefix := range template.Set.members {
-		u, stored := template, r.routes[prefix]
+		u := template
+		stored := r.routes[prefix]
 		u.Prefix = prefix
 		switch {
 		case !hasBit(members, position):

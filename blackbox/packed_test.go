@@ -17,7 +17,8 @@ func TestPackedVectorsOfTheManual(t *testing.T) {
 	l := &lab{test: t}
 	manual, err := os.ReadFile("../docs/packed-format.md")
 	l.requireSuccess(err)
-	vectors, j := map[string]cursor{}, newChecker(record{})
+	vectors := map[string]cursor{}
+	j := newChecker(record{})
 	for _, match := range regexp.MustCompile(`(?m)^(\w+):\n((?:  [0-9a-f]+\n)+)`).FindAllStringSubmatch(string(manual), -1) {
 		vectors[match[1]], err = hex.DecodeString(strings.Join(strings.Fields(match[2]), ""))
 		l.requireSuccess(err)

@@ -116,7 +116,9 @@ func generateTopology(random *rand.Rand) *topology {
 	t := newTopology()
 	t.addCheckerNetworks()
 	order := random.Perm(networkCount - 1)
-	legacyIndex, mixedIndex, largestIndex := order[0]+1, order[1]+1, random.IntN(networkCount)
+	legacyIndex := order[0] + 1
+	mixedIndex := order[1] + 1
+	largestIndex := random.IntN(networkCount)
 	var networks [networkCount][]*router
 	for index := range networks {
 		asn := uint32(firstASN + index)
@@ -187,7 +189,8 @@ func (t *topology) computeBestRoutes(asn uint32) map[string]modelRoute {
 				candidates[0] = modelRoute{preference: fromOwnNetwork, signed: 1}
 			}
 			for _, sender := range t.Routers {
-				route, preference := best[sender.Name], receiver.Neighbours[sender.Name]
+				route := best[sender.Name]
+				preference := receiver.Neighbours[sender.Name]
 				route.senderID = sender.ID
 				if !sender.Signing || !receiver.Signing {
 					route.signed = 0

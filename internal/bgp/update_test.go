@@ -287,7 +287,8 @@ func TestTransitiveAttributes(t *testing.T) {
 	forwarded, _ := AppendAnnouncements(nil, signedEncoding, &update.Attributes, testNextHops[IPv4], update.Announced[IPv4])
 	require.NoError(t, ParseUpdate(forwarded[HeaderLength:], signedEncoding, &update))
 	transitive := update.Attributes.Transitive
-	actual, expected := GetCommunities(transitive), []string{"64500:1", "65535:65281", "0x0002fbf400000001"}
+	actual := GetCommunities(transitive)
+	expected := []string{"64500:1", "65535:65281", "0x0002fbf400000001"}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("communities are %v, expected %v", actual, expected)
 	}

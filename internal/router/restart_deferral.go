@@ -67,7 +67,8 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 	currentView := r.views.getAppliedSnapshot().view
 	r.table.Read(func(tx *rib.ReadTx) {
 		for _, p := range r.peers.listPeers() {
-			current, counts := p.getLink(), tx.GetCounts(p.receiver.Source())
+			current := p.getLink()
+			counts := tx.GetCounts(p.receiver.Source())
 			awaited.routeCount += counts.PrefixCount
 			awaited.unsignedCount += counts.States[model.RouteUnsigned]
 			if counts.States[model.RouteInvalid] > 0 && p.hasRequestableRoutes(tx, currentView) {
@@ -150,7 +151,8 @@ func (r *router) waitForKernelCleanup(ctx context.Context) bool {
 	}
 	deferral := restartDeferral{stallTimeout: r.config.RestartTime.Duration(), limit: time.Duration(r.cycle)}
 	for start := clock.Now(); clock.Sleep(ctx, deferralPollInterval); {
-		awaited, elapsed := r.readAwaitedTables(), clock.Now()-start
+		awaited := r.readAwaitedTables()
+		elapsed := clock.Now() - start
 		awaited.sendingCount += awaited.restartingCount
 		_, isComplete := deferral.advance(awaited, elapsed)
 		if isComplete && elapsed >= deferral.stallTimeout {

@@ -15,7 +15,8 @@ import (
 
 // restartWithoutLegacyPeer returns once signed has upstream's routes from a restarted router, which legacy does not connect to.
 func restartWithoutLegacyPeer(h *harness, beforeStop func()) (signed *testPeer) {
-	h.config.RestartTime, h.config.ConnectRetry = config.Duration(time.Hour), config.Duration(200*time.Millisecond)
+	h.config.RestartTime = config.Duration(time.Hour)
+	h.config.ConnectRetry = config.Duration(200 * time.Millisecond)
 	h.startRouter()
 	h.publishKeys(h.upstreamKey, h.key)
 	h.deliverKey(h.key)
@@ -113,7 +114,9 @@ func TestRestartedRouterHoldsEndOfRIBUntilARevokedSignerHasSentItsRoutesUnsigned
 	h.stop()
 	h.startRouter()
 	h.publishKeys(h.key)
-	upstream, signed, legacy := h.connectPeer(upstreamASN, true), h.connectPeer(signedASN, true), h.connectPeer(legacyASN, false)
+	upstream := h.connectPeer(upstreamASN, true)
+	signed := h.connectPeer(signedASN, true)
+	legacy := h.connectPeer(legacyASN, false)
 	upstream.announceRoutes(0, 5, h.upstreamKey)
 	legacy.announceUnsigned(5, 6)
 	waitForValue(t, "received routes", api.ReceivedCounts{Unsigned: 1, Invalid: 5}, func() api.ReceivedCounts {

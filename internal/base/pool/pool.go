@@ -47,7 +47,8 @@ func (p *Pool[T]) Put(object *T) {
 }
 
 func (p *Pool[T]) scheduleTrim() {
-	p.unusedCount, p.isTrimScheduled = len(p.idle), len(p.idle) > 0
+	p.unusedCount = len(p.idle)
+	p.isTrimScheduled = len(p.idle) > 0
 	if p.isTrimScheduled {
 		time.AfterFunc(trimInterval, func() {
 			p.mutex.Lock()

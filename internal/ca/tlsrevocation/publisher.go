@@ -60,7 +60,8 @@ func Run(ctx context.Context, process *daemon.Daemon, repository Repository, get
 		}
 		select {
 		case <-trustChanged:
-			synchronizedFile, trustChanged = nil, nil
+			synchronizedFile = nil
+			trustChanged = nil
 		case <-time.After(pollInterval):
 		case <-ctx.Done():
 		}

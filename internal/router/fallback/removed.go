@@ -14,7 +14,7 @@ import (
 // retired keys, and the peer's own, since it may be unable to learn of the revocation.
 
 const (
-	// maxForbiddenKeyCount leaves room for a peer to hold the old and the new set during a change.
+	// maxForbiddenKeyCount leaves space for a peer to hold the old and the new set during a change.
 	maxForbiddenKeyCount = MaxKeyCount / 2
 	// MaxRevokedKeyCount bounds Observation.RevokedKeys.
 	MaxRevokedKeyCount = maxForbiddenKeyCount / 2
