@@ -12,10 +12,15 @@ linters:
     - copyloopvar
     - durationcheck
     - gocheckcompilerdirectives
+    - lll
     - nolintlint
     - unconvert
     - usestdlibvars
     - wastedassign
+  settings:
+    lll:
+      line-length: 140
+      tab-width: 1
 
 formatters:
   enable:
