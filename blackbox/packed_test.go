@@ -18,12 +18,12 @@ func TestPackedVectorsOfTheManual(t *testing.T) {
 	manual, err := os.ReadFile("../docs/packed-format.md")
 	l.requireSuccess(err)
 	vectors := map[string]cursor{}
-	j := newChecker(record{})
+	c := newChecker(record{})
 	for _, match := range regexp.MustCompile(`(?m)^(\w+):\n((?:  [0-9a-f]+\n)+)`).FindAllStringSubmatch(string(manual), -1) {
 		vectors[match[1]], err = hex.DecodeString(strings.Join(strings.Fields(match[2]), ""))
 		l.requireSuccess(err)
 	}
-	j.verifyUpdates()
+	c.verifyUpdates()
 	receiver := newPackedReceiver()
 	if updates, requests := receiver.decodeRoutes(vectors["resign"][23:], update{}); updates != nil || len(requests) != 64 {
 		t.Errorf("a re-sign without a route gave %v and the request %x, expected only a request", updates, requests)
@@ -35,9 +35,9 @@ func TestPackedVectorsOfTheManual(t *testing.T) {
 			for index, name := range []string{step.key, "key_64500"} {
 				publicKey, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), vectors[name])
 				l.requireSuccess(err)
-				j.keys[u.Hops[index].SKI] = &routerKey{asn: uint32(64501 - index), publicKey: publicKey}
+				c.keys[u.Hops[index].SKI] = &routerKey{asn: uint32(64501 - index), publicKey: publicKey}
 			}
-			routes = append(routes, fmt.Sprint(u.Prefix, u.ASPath, j.verifyPath(64502, u), j.verifyPath(64503, u)))
+			routes = append(routes, fmt.Sprint(u.Prefix, u.ASPath, c.verifyPath(64502, u), c.verifyPath(64503, u)))
 		}
 		const expected = "192.0.2.0/24 [64501 64500] true false, 198.51.100.0/24 [64501 64500] true false"
 		if actual := strings.Join(routes, ", "); actual != expected || requests != nil {
