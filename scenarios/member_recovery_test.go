@@ -134,6 +134,8 @@ func (l *memberLab) startKeyLosingRouter() (deliveryCount *atomic.Int32) {
 		return status, err
 	}
 	httpapi.HandleJSON(mux, api.PathSigningKey, httpapi.AllowRead, activateKey)
+	stopKeys := func(*http.Request, api.SigningKeyStop) (status api.SigningKeyStatus, err error) { return status, nil }
+	httpapi.HandleJSON(mux, api.PathSigningKeyStop, httpapi.AllowRead, stopKeys)
 	listener := testutil.Must(tls.Listen("tcp", l.router.APIAddress, credentials.NewServerConfig(true)))
 	go func() { _ = httpapi.Serve(l.t.Context(), listener, mux, slog.New(slog.DiscardHandler)) }()
 	return deliveryCount
