@@ -34,29 +34,38 @@ violation, unless the script has declared that router and period as one in which
 ## Promises added after v0.2.0
 
 The five promises and those in the next section are unchanged, and hold for each prefix in both formats. These are new.
-COUNTS_NOTE
+Each of the 87 cases has passed in both formats, and one round in each of the three, but not all on one commit: a shared machine
+allowed two to eight labs at a time, and the fixes below landed meanwhile. Each failing case passed again after its fix. The counts
+sum most of the passing cases. The rounds (seeds 1673970382, 2524779901 and 2709558579) had 384 rollover commands, 968 injected
+routes and 1,958,723 recorded updates.
 
 | Promise | Source | Caveat in the manual | Check | Count |
 |---|---|---|---|---|
-| Revocations are final, and any replica answers with every CA down | ledger, keys | `repo recover` loses entries until a CA restores them | After every case, `key show` at each replica for each reported revocation | @P3 each replica's ledger@ |
-| | | | Keys in RTR responses | @P3 no cache serves@ |
-| `key report` is complete | keys | Activations are the member's word | Each key seen on the wire, at each replica | @has every key that signed@ |
-| The federation revokes one key: in a rollover, a takeover, a replacement of the anchor's key, a restore and a recovery | emergency, cache | Its routes are briefly withdrawn; a stolen standby needs its own revocation | Its row in each replica's report | @every revocation by the federation@ |
-| Standard validators get those keys as SLURM | cache | The file is unsigned | Both encodings at each replica | @each SLURM file@ |
-| No restore or earlier request undoes a freeze, quarantine, decommissioning or TLS revocation | ledger, ca, rollover | | Commands with revoked credentials at a router, a CA and a cache; alarms; keys on the wire | @revoked TLS@; @documented alarm@; @quarantined router gets@ |
-| A route under a retired key stays in use, unsigned | fallback | For 1.5 cycles; not behind a standard cache | Routes behind a stalled link | @stays in use, unsigned@ |
-| It goes within P4, and at once if the key is stolen | fallback, promises | | Expiry; an emergency and both kinds of `key revoke` during graceful restart | @go within two cycles@; @becomes a stolen one@ |
-| A signer that cannot learn of its revocation is asked for unsigned routes, which readmits no revoked hop | fallback | A route that changes during a recheck waits; standard peers are asked less often | Stable prefixes across rechecks, restarts and link resets; an injected route | @readmits no revoked hop@ |
-| Gates wait where the fallback cannot help | rollover | For 144 cycles; an emergency and a lost key do not wait | `wait_cause` and no loss, across a new leader, a takeover, a disk loss and a recovery | @gate waits where@ |
-| A restart loses no route, and retention follows progress | router | Within two cycles; a dead peer is not waited for | UPDATEs of stable prefixes, in all cases | @P2 no route is lost@ |
-| A revoked or expired member keeps its origins | origins | The anchor must run; the copies can follow late | Every RTR response has the covered prefix's payload; `federation origins` | @authorizes a covered@; @lists the retained@ |
-| Ended origins stay ended, until the member returns | origins | | Covered prefixes after a restore and a recovery | @stay ended@ |
-| A dry run changes nothing, names the risks, and without one no route is lost | rollover | It describes the present | Dry runs, most of them followed by the rollover | @dry run changes nothing@ |
-| Deleted kernel routes return within seconds | router | Traffic is lost until then | `ip route` in a namespace, during storms and restarts | @deleted kernel routes@ |
-| A change of format or sets loses and downgrades no route | packed | A transit router sends packed routes unsigned to a peer without the format | UPDATEs during drains and behind stalled links; losses during fallbacks, restarts and crashes | @downgrades no route@ |
-| P1 and P5 in the packed format | packed-format | A set reveals its other members | Signed UPDATEs, under the checker's own decoder | @P1 every sent signed@ |
+| Revocations are final, and any replica answers with every CA down | ledger, keys | `repo recover` loses entries until a CA restores them | After every case, `key show` at each replica for each reported revocation | 1,380 |
+| | | | Keys in RTR responses | 90,126 |
+| `key report` is complete | keys | Activations are the member's word | Each key seen on the wire, at each replica | 5,275 |
+| The federation revokes one key: in a rollover, a takeover, a replacement of the anchor's key, a restore and a recovery | emergency, cache | Its routes are briefly withdrawn; a stolen standby needs its own revocation | Its row in each replica's report | 145 |
+| Standard validators get those keys as SLURM | cache | The file is unsigned | Both encodings at each replica | 1,510 |
+| No restore or earlier request undoes a freeze, quarantine, decommissioning or TLS revocation | ledger, ca, rollover | | Commands with revoked credentials at a router, a CA and a cache; alarms; keys on the wire | 15; 25; 31 |
+| A route under a retired key stays in use, unsigned | fallback | For 1.5 cycles; not behind a standard cache | Routes behind a stalled link | 8 |
+| It goes within P4, and at once if the key is stolen | fallback, promises | | Expiry; an emergency and both kinds of `key revoke` during graceful restart | 1; 6 |
+| A signer that cannot learn of its revocation is asked for unsigned routes, which readmits no revoked hop | fallback | A route that changes during a recheck waits; standard peers are asked less often | Stable prefixes across rechecks, restarts and link resets; an injected route | 12 |
+| Gates wait where the fallback cannot help | rollover | For 144 cycles; an emergency and a lost key do not wait | `wait_cause` and no loss, across a new leader, a takeover, a disk loss and a recovery | 4 |
+| A restart loses no route, and retention follows progress | router | Within two cycles; a dead peer is not waited for | UPDATEs of stable prefixes, in all cases | 1,879,035 |
+| A revoked or expired member keeps its origins | origins | The anchor must run; the copies can follow late | Every RTR response has the covered prefix's payload; `federation origins` | 14,707; 12 |
+| Ended origins stay ended, until the member returns | origins | | Covered prefixes after a restore and a recovery | 4 |
+| A dry run changes nothing, names the risks, and without one no route is lost | rollover | It describes the present | Dry runs, most of them followed by the rollover | 11 |
+| Deleted kernel routes return within seconds | router | Traffic is lost until then | `ip route` in a namespace, during storms and restarts | 8 |
+| A change of format or sets loses and downgrades no route | packed | A transit router sends packed routes unsigned to a peer without the format | UPDATEs during drains and behind stalled links; losses during fallbacks, restarts and crashes | 74,084 |
+| P1 and P5 in the packed format | packed-format | A set reveals its other members | Signed UPDATEs, under the checker's own decoder | 3,001,094 |
 
-LOSS_NOTE
+Forty-seven cases lost no route. The others lost routes only in declared periods:
+
+| Cause | Cases | Router-prefix-seconds per case | Longest |
+|---|---|---|---|
+| A revocation without a drain, before the unsigned or re-signed routes have spread; a retired key's timeout; a key that `repo recover` lost | 35 | 22 to 1,341 | 0.92 s |
+| A retired key is reported stolen while the upstream router is down | 3 | 2,104 to 2,262 | 2.3 s, until it has restarted |
+| The federation ends a covered member's origins | 2 | 9,534 and 40,011 | Until the member enrols again |
 
 ## Promises and counts of v0.2.0
 
@@ -156,12 +165,15 @@ Manifests' CMS signatures are not verified. Deadlines on BGP messages and emerge
 
 ### After v0.2.0
 
-A fault case showed each of these, except the two marked as read. Each has a unit test.
+A fault case or a round showed each of these, except those marked as read. Each has a unit test.
 
 | Fault | Case | Fix and unit test |
 |---|---|---|
 | A restarted router found a revoked signer's routes invalid, asked for them unsigned, and sent End-of-RIB before they came. Its customer lost 620 routes for 0.35 s. | `revoked_signer_relays_revoked_route` | Such routes hold End-of-RIB, and their replacement is progress. `TestRestartedRouterHoldsEndOfRIBUntilARevokedSignerHasSentItsRoutesUnsigned` |
 | A restarted router took a peer for dead after 2 × `connect_retry`, in the middle of their handshake. Two peers lost 60 routes each for 0.6 s. | `routers_crash_at_the_peak_of_a_storm` | An opening session holds End-of-RIB. `TestRestartedRouterHoldsEndOfRIBWhileADialledPeerOpensItsSession` |
+| Of the same kind: it also began to advertise, and so sent a worse path for 0.6 s. | Round, seed 2709558579 | An opening session delays that for another 2 × `connect_retry`. `TestRestartDeferralFollowsProgress` |
+| A restarted router that asked a revoked signer for unsigned routes readmitted one under a revoked earlier hop for 30 ms. The peer's repeated route was pending, which lifted the restriction on its key. | `revoked_signer_relays_revoked_route`, in one run of three | The restriction stays until the refresh has failed. `TestDisprovedKeyStaysSignedWhileItsRepeatedRouteIsPending` |
+| Of the same kind: the first request could precede the part of the table that shows such a key. | Read | It waits for End-of-RIB and the refresh. `TestFirstRequestWaitsUntilEveryEarlierHopIsKnown` |
 | Ended origins returned after `repo recover`. The end named the member's last publication, which the recovery had lost. | `recover_loses_end_of_origins` | An end after a revocation covers the enrolment. `TestEndOfARevokedMembersOriginsOutlivesARecoveryThatChangesItsPublication` |
 | Of the same kind: a lost second end of one enrolment was not restored. | Read | `TestLostEndOfOriginsIsRestoredAfterAnEarlierOne` |
 | After `repo recover` the anchor repeats a lost member revocation while RRDP is withheld, so a restarted anchor could not copy that member's ROAs. | Read; `recover_loses_member_revocation_and_anchor_restarts` was added with the fix | The anchor may read at once. `TestTrustAnchorReadsARecoveredRepositoryBeforeValidatorsDo` |
@@ -176,11 +188,22 @@ Found and not fixed. The check was first stricter than the manual in the first t
   The key stays revoked, but leaves the SLURM files, which a CRL makes unnecessary.
 - A key that the federation revoked before its activation was recorded has an `emergency` row and no `key` row.
 - A restarted router still sends End-of-RIB without a dialled peer that refuses connections for 2 × `connect_retry`.
+- A router knows only the revocations that it saw and the keys on its peer's signed routes. A route that a revoked signer first sends during a
+  request, under a key that was revoked before the router's start, is used unsigned until a recheck shows it.
+- A route that is already in transit unsigned when its earlier hop is revoked is used for one round trip, well within P4.
 - A dry run cannot see a stalled session on which the router has sent nothing since the stall.
 
 Wrong guesses: a running cache was expected to forget a federation's revocation after a recovery, a restarted one to reject its
 signature after two replacements of the anchor's key, and a member's `key revoke` to leave a retired key retired. All three passed.
-The checker's own mistake: its relay delivered a crashed router's held-back data, so no route was left to retain.
+
+The checker's own mistakes, whose corrections need a review by a non-author:
+
+- Its relay delivered a crashed router's held-back data, so no route was left to retain.
+- It expected a signed route behind a router that the case had left without a key.
+- It took the documented fallback by session restart for a violation of P2. It now permits that only for its sender's session, while the
+  router shows a stale view and that fallback.
+- It measured a key's use at one observer, and compared `key report` with `key_lifetime`. It now expects the federation's limit, and
+  gets the verdict `exceeded` from `--suspected-at`.
 
 A model review of the check's one relaxation, by a non-author. That an unchanged CRL is no change of a publication point is sound.
 Any object that differs or is withdrawn still marks its point, and the delta's hashes are still checked.
