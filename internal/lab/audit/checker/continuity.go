@@ -45,6 +45,9 @@ type logChecker struct {
 	keyAddedAt  map[model.KeyID]time.Time
 	// retiredRoutes holds the routes that stay in use under a retired key, and that no UPDATE has replaced yet.
 	retiredRoutes map[pendingKey]bool
+	keyRemovedAt  map[model.KeyID]time.Time
+	// requestEndedAt holds the end of the router's latest request for unsigned routes, which is endOfTime while it lasts.
+	requestEndedAt map[fallbackRequest]time.Time
 	// unknownKeyReasons memoizes explainUnknownKeys for the current time and view.
 	unknownKeyReasons map[uint32]Reason
 	injections        []*injection
@@ -55,7 +58,7 @@ func newLogChecker(history *History, router *inventory.Node, activities Activiti
 		pathChecker: newPathChecker(history, router, verifier), peerStates: map[string]*peerState{},
 		requests:   history.newDelivery(func(f *fault) bool { return f.stopsNode(router.ID) }),
 		keyAddedAt: map[model.KeyID]time.Time{}, unknownKeyReasons: map[uint32]Reason{}, injections: history.listInjections(router),
-		retiredRoutes: map[pendingKey]bool{},
+		retiredRoutes: map[pendingKey]bool{}, keyRemovedAt: map[model.KeyID]time.Time{}, requestEndedAt: map[fallbackRequest]time.Time{},
 	}
 	for index, peer := range history.peers[router.Name] {
 		c.peerStates[peer.Name] = &peerState{
@@ -89,6 +92,8 @@ func (c *logChecker) applyRecord(record *transition.Record) {
 		c.evaluateSession(event)
 	case transition.KindSigningKey:
 		c.evaluateSigningKey(event.Key)
+	case transition.KindFallback:
+		c.applyFallback(event)
 	}
 }
 
@@ -97,6 +102,7 @@ func (c *logChecker) resetProcess() {
 	clear(c.keyAddedAt)
 	clear(c.sessions)
 	clear(c.retiredRoutes)
+	clear(c.requestEndedAt)
 	c.prefix = netip.Prefix{}
 	c.view = transition.Event{}
 	c.signingKey = model.KeyID{}
@@ -106,6 +112,7 @@ func (c *logChecker) applyView(view *transition.Event) {
 	c.view = *view
 	for _, id := range view.RemovedKeys {
 		delete(c.viewKeys, id)
+		c.keyRemovedAt[id] = c.now
 		c.removedKeys = view.RemovedKeys
 	}
 	for _, added := range view.AddedKeys {

@@ -19,10 +19,16 @@ func (c *logChecker) evaluateRejection(route *transition.Route, peer *peerState)
 		// The record shows the pending route, but the removed key was its predecessor's.
 		missing = slices.Concat(c.removedKeys, missing)
 	}
+	var omission string
 	for _, id := range missing {
-		reason := c.explainRevocation(c.keys[id], route.Hops)
-		isScheduled := reason == ReasonOverride || reason == ReasonFault
-		if reason != ReasonNone && (!isScheduled || !c.mustKeepRoute(route, c.keys[id])) {
+		switch reason := c.explainRevocation(c.keys[id], route.Hops); reason {
+		case ReasonNone:
+		case ReasonOverride, ReasonFault:
+			omission = c.describeAvoidableLoss(route, peer, c.keys[id])
+			if omission == "" {
+				return reason
+			}
+		default:
 			return reason
 		}
 	}
@@ -31,22 +37,14 @@ func (c *logChecker) evaluateRejection(route *transition.Route, peer *peerState)
 		c.addViolation(P2, "route from %s is %s although it was not forged and all its keys are in the view", route.Peer, route.State)
 	case route.State == model.RoutePending && c.wasCut(c.router.ID, peer.node.ID, scopeAll, c.now.Add(-c.getPendingTimeout()), c.now):
 		return ReasonFault // The peer could not send the route unsigned.
+	case omission != "":
+		c.addViolation(P2, "route from %s is %s: a scheduled rollover revoked a key while it was in use, and %s",
+			route.Peer, route.State, omission)
 	default:
 		c.addViolation(P2, "route from %s is %s: key %s of AS%d %s",
 			route.Peer, route.State, missing[0].SKI, missing[0].ASN, c.describeMissingKey(missing[0]))
 	}
 	return ReasonNone
-}
-
-// mustKeepRoute reports whether route had to stay in use after the scheduled revocation of k, however the drain
-// ended. That applies for a cycle, unless a standard cache hides the kind of revocation or an emergency has followed.
-func (c *logChecker) mustKeepRoute(route *transition.Route, k *key) bool {
-	isStolen := slices.ContainsFunc(c.keysByASN[k.ASN], func(other *key) bool {
-		return other.router == k.router && other.revocationExemption == ReasonEmergency &&
-			other.revocation.requestedAt.After(k.retiringAt) && other.revocation.wasRequestedBy(c.now.Add(c.clockSkew))
-	})
-	return route.Cause == transition.CauseKeyRemoved && c.now.Sub(k.revocation.requestedAt) < c.cycle-c.clockSkew &&
-		c.view.Position != model.Position{} && !isStolen
 }
 
 func (c *logChecker) listMissingKeys(hops []transition.Hop) (missing []model.KeyID) {

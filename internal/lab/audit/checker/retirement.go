@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"time"
 
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/model"
@@ -61,4 +62,55 @@ func (c *logChecker) evaluateRetirement(route *transition.Route, peer *peerState
 // wasSilentDuringDrain reports whether router was cut off long enough for the drain of k to skip it.
 func (c *logChecker) wasSilentDuringDrain(router *inventory.Node, k *key) bool {
 	return c.cutOffPeriods[router].hasLongPeriod(c.getSkipAge(), k.retiringAt, k.revocation.requestedAt.Add(c.clockSkew))
+}
+
+// fallbackRequest identifies a request to a peer for its routes under a key as unsigned ones.
+type fallbackRequest struct {
+	peer string
+	key  model.KeyID
+}
+
+func (c *logChecker) applyFallback(event *transition.Event) {
+	switch request := (fallbackRequest{event.Peer, event.Key}); {
+	case !event.Requested:
+	case event.InUse:
+		c.requestEndedAt[request] = endOfTime
+	default:
+		c.requestEndedAt[request] = c.now
+	}
+}
+
+// describeAvoidableLoss returns what the router omitted before it rejected route because of the scheduled revocation
+// of k, or "" if nothing. However the drain ended, a route stays in use for 1.5 cycles while the router asks its peer.
+func (c *logChecker) describeAvoidableLoss(route *transition.Route, peer *peerState, k *key) string {
+	deadline := k.revocation.requestedAt.Add(c.cycle*3/2 - c.clockSkew)
+	removedAt := c.keyRemovedAt[k.KeyID]
+	hasStandardCache := c.view.Position == model.Position{}
+	switch {
+	case route.Cause != transition.CauseKeyRemoved || hasStandardCache || c.isStolen(k):
+		return "" // No new route under the key is accepted, and a standard cache hides the kind of revocation.
+	case c.now.Before(deadline):
+		return "the router dropped the route before P4 required that"
+	case !route.WasUsable || !removedAt.Before(deadline.Add(-c.processingTime)):
+		return "" // A revocation that arrives this late leaves no time.
+	case route.PreviousState == model.RouteValid:
+		return "the router did not keep the route as an unsigned one"
+	case c.requestEndedAt[fallbackRequest{route.Peer, k.KeyID}].Before(removedAt) && c.couldAskPeer(peer, removedAt):
+		return "the router did not ask its peer for an unsigned route"
+	}
+	return ""
+}
+
+// isStolen reports whether an emergency on its router has followed the start of the rollover that retired k.
+func (c *logChecker) isStolen(k *key) bool {
+	return c.hadEmergency(k.router, k.retiringAt, c.now) || slices.ContainsFunc(c.keysByASN[k.ASN], func(other *key) bool {
+		return other.router == k.router && other.revocationExemption == ReasonEmergency &&
+			other.revocation.requestedAt.After(k.retiringAt) && other.revocation.wasRequestedBy(c.now.Add(c.clockSkew))
+	})
+}
+
+// couldAskPeer reports whether the router was running since start, and still has its session with peer.
+func (c *logChecker) couldAskPeer(peer *peerState, start time.Time) bool {
+	session := c.sessions[peer.node.Name]
+	return session != nil && session.Established && !c.wasStopped(c.router.ID, start, c.now)
 }

@@ -60,6 +60,66 @@ func TestRouteUnderRetiredKey(t *testing.T) {
 	})
 }
 
+// expireRetiredRoute records that r3 dropped the route of retireUsedKey.
+func (l *testLab) expireRetiredRoute(second int) {
+	l.dropRoute(second, l.oldKey, model.RouteInvalid, transition.CauseKeyRemoved)
+	l.logs["r3"][len(l.logs["r3"])-2].Route.PreviousState = model.RouteUnsigned
+}
+
+func TestLossUnderRetiredKeyIsExemptOnlyIfUnavoidable(t *testing.T) {
+	for reason, endDrain := range map[Reason]func(*testLab){
+		ReasonOverride: func(l *testLab) { l.addKeyEvent(309, api.EventGateOverridden, l.oldKey) },
+		ReasonFault:    func(l *testLab) { l.addPartition(100, 500, scopeAll, "router:r2") },
+	} {
+		// loseRouteAt keeps the route from second 311 until second, with the records of addRecords.
+		loseRouteAt := func(second int, addRecords func(*testLab)) func(*testLab) {
+			return func(l *testLab) {
+				endDrain(l)
+				l.retireUsedKey(model.RouteValid)
+				addRecords(l)
+				l.expireRetiredRoute(second)
+			}
+		}
+		addRequest := func(l *testLab, second int) *transition.Event {
+			return l.addEvent(second, transition.KindFallback, transition.Event{Peer: "r2", Key: l.oldKey.KeyID, InUse: true, Requested: true})
+		}
+		const notAsked = "P2: did not ask its peer"
+		runLogCases(t, []logCase{
+			{"asked", reason.String(), loseRouteAt(460, func(l *testLab) { addRequest(l, 312) })},
+			{"asked since the drain", reason.String(), loseRouteAt(460, func(l *testLab) { addRequest(l, 300) })},
+			{"session down", reason.String(), loseRouteAt(460, func(l *testLab) {
+				l.addPartition(300, 500, scopeAll, "router:r2")
+				l.resetSession(310)
+			})},
+			{"emergency followed", reason.String(), loseRouteAt(420, func(l *testLab) {
+				l.addRequest(419, "ca:2", api.PathRollovers).Rollover = &api.RolloverRequest{Router: "r2", Emergency: true}
+			})},
+			{"dropped early", "P2: before P4 required", loseRouteAt(420, func(l *testLab) { addRequest(l, 312) })},
+			{"not asked", notAsked, loseRouteAt(460, func(*testLab) {})},
+			{"asked another peer", notAsked, loseRouteAt(460, func(l *testLab) { addRequest(l, 312).Peer = "r4" })},
+			{"asked for another key", notAsked, loseRouteAt(460, func(l *testLab) { addRequest(l, 312).Key = l.newKey.KeyID })},
+			{"asked by the peer", notAsked, loseRouteAt(460, func(l *testLab) { addRequest(l, 312).Requested = false })},
+			{"request ended before the revocation", notAsked, loseRouteAt(460, func(l *testLab) {
+				addRequest(l, 250)
+				addRequest(l, 300).InUse = false
+			})},
+			{"not kept as unsigned", "P2: did not keep", func(l *testLab) {
+				endDrain(l)
+				l.stageNewKey()
+				l.revokeKey(310, l.oldKey)
+				l.addView(311, nil, l.oldKey)
+				addRequest(l, 312)
+				l.dropRoute(460, l.oldKey, model.RouteInvalid, transition.CauseKeyRemoved)
+			}},
+			{"revocation arrived at the limit", reason.String(), func(l *testLab) {
+				endDrain(l)
+				l.addPartition(300, 460, scopeCacheRouter, "router:r3")
+				l.revokeUsedKeyAndDropAfter(310, 150)
+			}},
+		})
+	}
+}
+
 func TestOnlyAStaleViewAsOldAsAManifestMayLackAKey(t *testing.T) {
 	removeKey := func(lifetime time.Duration) func(*testLab) {
 		return func(l *testLab) {

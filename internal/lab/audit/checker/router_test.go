@@ -64,10 +64,11 @@ func (l *testLab) revokeUsedKey(second int) *api.KeyEvent {
 	return l.revokeUsedKeyAndDropAfter(second, 1)
 }
 
+// revokeUsedKeyAndDropAfter lets r3 learn of the revocation after delay, and drop its route at once.
 func (l *testLab) revokeUsedKeyAndDropAfter(second, delay int) *api.KeyEvent {
 	l.stageNewKey()
 	event := l.revokeKey(second, l.oldKey)
-	l.addView(second+1, nil, l.oldKey)
+	l.addView(second+delay, nil, l.oldKey)
 	l.dropRoute(second+delay, l.oldKey, model.RouteInvalid, transition.CauseKeyRemoved)
 	return event
 }
@@ -117,10 +118,6 @@ func TestP2(t *testing.T) {
 			l.addKeyEvent(109, api.EventGateOverridden, l.oldKey)
 			l.revokeUsedKey(110)
 		}},
-		{"drain overridden, and the retired key has timed out", "gate_overridden", func(l *testLab) {
-			l.addKeyEvent(109, api.EventGateOverridden, l.oldKey)
-			l.revokeUsedKeyAndDropAfter(110, 150)
-		}},
 		{"drain skipped a router without caches", "P2: while it was in use", func(l *testLab) {
 			l.addPartition(100, 400, scopeCacheRouter, "router:r2")
 			l.revokeUsedKey(310)
@@ -128,10 +125,6 @@ func TestP2(t *testing.T) {
 		{"drain skipped an isolated router", "P2: while it was in use", func(l *testLab) {
 			l.addPartition(100, 400, scopeAll, "router:r2")
 			l.revokeUsedKey(310)
-		}},
-		{"drain skipped an isolated router, and the retired key has timed out", "router_fault", func(l *testLab) {
-			l.addPartition(100, 500, scopeAll, "router:r2")
-			l.revokeUsedKeyAndDropAfter(310, 150)
 		}},
 		{"drain skipped a router too early", "P2: while it was in use", func(l *testLab) {
 			l.addPartition(100, 500, scopeAll, "router:r2")
