@@ -116,9 +116,38 @@ func checkEmergencyAtACutOffCA(t *testing.T, reachesRouter bool) {
 	p.first.runJSON(&report, "key", "report")
 	require.Len(t, report.Emergencies, 1)
 	require.True(t, report.Emergencies[0].StartedAt.Before(requestedBy), "the hour starts at the first request")
-	revoked := report.Keys[slices.IndexFunc(report.Keys, func(key compliance.Entry) bool { return key.SKI == emergency.OldSKI })]
-	require.Equal(t, ledger.CauseEmergency, revoked.Cause)
-	require.Contains(t, revoked.Actor, "/operator/")
+	require.Equal(t, leakedSKI, report.Emergencies[0].SKI)
+	for _, ski := range []model.SKI{leakedSKI, emergency.OldSKI} {
+		revoked := findReportedKey(t, report, ski)
+		require.Equal(t, ledger.CauseEmergency, revoked.Cause)
+		require.Contains(t, revoked.Actor, "/operator/")
+	}
+}
+
+func findReportedKey(t *testing.T, report compliance.Report, ski model.SKI) compliance.Entry {
+	index := slices.IndexFunc(report.Keys, func(key compliance.Entry) bool { return key.SKI == ski })
+	require.GreaterOrEqual(t, index, 0, "the report lacks key %s", ski)
+	return report.Keys[index]
+}
+
+func TestKeyThatALostEmergencyReplacedIsNotRetired(t *testing.T) {
+	p := startCAPair(t)
+	leakedSKI := p.first.getRouterStatus("r4").ActiveSKI
+	p.first.cutFromRepository()
+	// The request goes to the first CA only, so it never moves.
+	request := api.RolloverRequest{Router: "r4", Emergency: true}
+	go func() { _ = p.first.Post(t.Context(), p.first.node, api.PathRollovers, request, nil) }()
+	testutil.WaitUntil(t, labTimeout, "the first CA has switched the router", func() bool {
+		current := p.first.getRouterStatus("r4").Current
+		return current != nil && !current.SigningSwitchedAt.IsZero()
+	})
+	p.first.killNode(p.first.node)
+	p.standby.takeOver()
+	p.standby.waitForKeyState(leakedSKI, api.KeyRevoked)
+
+	var report compliance.Report
+	p.first.runJSON(&report, "key", "report")
+	require.Equal(t, ledger.CauseUnknown, findReportedKey(t, report, leakedSKI).Cause)
 }
 
 func TestHourOfARequestIncludesItsWaitForTheStandby(t *testing.T) {

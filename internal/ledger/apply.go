@@ -136,7 +136,8 @@ func (e *editor) insertActivation(router *Router, key *Key) {
 	} else {
 		router.ActiveSKI = key.SKI
 	}
-	router.activations = slices.Concat(router.activations[:index], []activation{{key.SKI, key.ActivatedAt}}, router.activations[index:])
+	inserted := []activation{{key.SKI, key.ActivatedAt, e.position}}
+	router.activations = slices.Concat(router.activations[:index], inserted, router.activations[index:])
 }
 
 func (k *Key) applyRevocation(entry *Entry, cause Cause) {

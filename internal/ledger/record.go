@@ -94,8 +94,19 @@ type Router struct {
 }
 
 type activation struct {
-	ski model.SKI
-	at  time.Time
+	ski      model.SKI
+	at       time.Time
+	position uint64
+}
+
+// FindActiveSKI returns what ActiveSKI was at a position of the ledger.
+func (r Router) FindActiveSKI(position uint64) model.SKI {
+	for _, activation := range slices.Backward(r.activations) {
+		if activation.position <= position {
+			return activation.ski
+		}
+	}
+	return model.SKI{}
 }
 
 // ReasonSignerNotStopped is the Finish.Reason of an emergency whose router may still sign with the revoked key.

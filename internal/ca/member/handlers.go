@@ -147,7 +147,6 @@ func (m *member) handleRolloverRequest(request *http.Request, input api.Rollover
 	if !input.Emergency {
 		m.waitForRecovery(request.Context())
 	}
-	input.Justification = input.ResolveAge(time.Now())
 	input.Position = new(m.resolveBasis(input.Position))
 	if err := m.recommissionRouter(request, input); err != nil {
 		return nil, err

@@ -96,6 +96,9 @@ func (m *Machine) reconcileHistory(status api.SigningKeyStatus) {
 	// The router received this key from an earlier process, so it is the active one.
 	if active != nil && active.State == api.KeyActive {
 		active.markDraining()
+		active.HasUnknownCause = findFirst(m.Rollovers, func(r *Rollover) bool {
+			return r.loaded && r.isInPhase(api.PhaseQueued, api.PhasePublish, api.PhaseStage, api.PhaseSwitch)
+		}) == nil
 	}
 	if r := m.findRolloverInPhase(api.PhasePublish, api.PhaseStage); r != nil && r.NewSKI == delivered.SKI {
 		// That process had begun the switch of r, which therefore needs no second key.

@@ -44,6 +44,13 @@ func (s *State) listCompromisedKeys() (skis []model.SKI) {
 	return skis
 }
 
+// coversKey reports whether r is an unfinished emergency, and key was activated before it and valid at its first request.
+func (r *Rollover) coversKey(key *Key) bool {
+	wasActivated := !key.ActivatedAt.IsZero() && !key.ActivatedAt.After(r.RequestedAt) && key.SKI != r.NewSKI
+	wasValid := key.RevokedAt.IsZero() || key.RevokedAt.After(cmp.Or(r.FirstRequestedAt, r.RequestedAt))
+	return r.Emergency && !r.IsFinished() && wasActivated && wasValid
+}
+
 func (s *State) hasUnrevokedKey(skis []model.SKI) bool {
 	return findFirst(s.Keys, func(key *Key) bool { return key.isUnrevoked() && slices.Contains(skis, key.SKI) }) != nil
 }

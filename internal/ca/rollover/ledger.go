@@ -174,6 +174,11 @@ func (m *Machine) listEmergencyEntries(l *Ledger) (entries []ledger.Entry) {
 		if key := m.findSigningKey(); key != nil && r.Phase == api.PhaseQueued {
 			request.SKI = key.SKI
 		}
+		// The router may have switched while the request was at another CA.
+		firstKey := m.FindKey(l.GetRouter(l.Member, m.routerName).FindActiveSKI(r.Basis))
+		if firstKey != nil && !r.FirstRequestedAt.IsZero() && r.coversKey(firstKey) {
+			request.SKI = firstKey.SKI
+		}
 		if !l.HasRequest(request.Kind, r.ID) {
 			entries = append(entries, request)
 		}
@@ -211,27 +216,40 @@ func (m *Machine) listKeyEntries(l *Ledger) (entries []ledger.Entry) {
 		if !key.ActivatedAt.IsZero() && recorded.ActivatedAt.IsZero() {
 			addEntry(ledger.Entry{Kind: ledger.KindKeyActivated, OccurredAt: key.ActivatedAt, Estimated: key.ActivationEstimated})
 		}
-		if cause := key.selectUnrecordedCause(recorded.Cause); cause != "" {
+		revokedBy := m.findRevocationCause(key)
+		if cause := key.selectUnrecordedCause(revokedBy, recorded.Cause); cause != "" {
 			addEntry(ledger.Entry{
-				Kind: ledger.KindKeyRevoked, Cause: cause, Actor: key.RevokedBy.Actor,
+				Kind: ledger.KindKeyRevoked, Cause: cause, Actor: revokedBy.Actor,
 				OccurredAt: cmp.Or(key.RevocationRequestedAt, key.RevokedAt),
-				Reason:     key.RevokedBy.Reason, SuspectedAt: key.RevokedBy.SuspectedAt,
+				Reason:     revokedBy.Reason, SuspectedAt: revokedBy.SuspectedAt,
 			})
 		}
 	}
 	return entries
 }
 
-// selectUnrecordedCause returns the cause of the key's revocation if it says more than recorded, or else "".
-func (k *Key) selectUnrecordedCause(recorded ledger.Cause) ledger.Cause {
+// findRevocationCause returns key.RevokedBy, unless an emergency covers a key that another rollover has revoked.
+func (m *Machine) findRevocationCause(key *Key) Cause {
+	emergency := findFirst(m.Rollovers, func(r *Rollover) bool { return r.coversKey(key) })
+	if emergency == nil || key.RevokedBy.isKnownEmergency() {
+		return key.RevokedBy
+	}
+	return emergency.getCause()
+}
+
+// isKnownEmergency is false for a revocation whose cause the ledger has as unknown.
+func (c Cause) isKnownEmergency() bool { return c.Emergency && c.Actor != ledger.WriterRepository }
+
+// selectUnrecordedCause returns the cause of the key's revocation by revokedBy if it says more than recorded, or else "".
+func (k *Key) selectUnrecordedCause(revokedBy Cause, recorded ledger.Cause) ledger.Cause {
 	switch {
 	case k.isUnrevoked():
-	case k.RevokedBy.Emergency && k.RevokedBy.Actor != ledger.WriterRepository:
+	case revokedBy.isKnownEmergency():
 		if recorded == "" || recorded == ledger.CauseUnknown || recorded == ledger.CauseScheduled {
 			return ledger.CauseEmergency
 		}
-	case k.RevokedBy.Emergency:
-	case recorded == "" || recorded == ledger.CauseUnknown && k.RevokedBy.Actor != ActorRecovery: // A recovery does not know why.
+	case revokedBy.Emergency || k.HasUnknownCause:
+	case recorded == "" || recorded == ledger.CauseUnknown && revokedBy.Actor != ActorRecovery: // A recovery does not know why.
 		return ledger.CauseScheduled
 	}
 	return ""

@@ -146,6 +146,7 @@ func (m *Machine) requeueRequests(requests []*Rollover, now time.Time) {
 		r.ID, r.CompromisedSKIs = request.ID, request.CompromisedSKIs
 		r.Emergency, r.AllKeys, r.Quarantine = request.Emergency, request.AllKeys, request.Quarantine
 		r.Basis = request.Basis
+		r.FirstRequestedAt = request.FirstRequestedAt
 		r.Justification = request.Justification
 		if isQuarantined && !r.Quarantine {
 			// The request may be older than the quarantine, so it must not lift it.

@@ -72,6 +72,8 @@ type Key struct {
 	StagedAt              time.Time `json:"staged_at,omitzero"`
 	RevokedBy             Cause     `json:"revoked_by,omitzero"`
 	RevocationRequestedAt time.Time `json:"revocation_requested_at,omitzero"`
+	// HasUnknownCause means that an earlier process replaced the key without a record, as an emergency may.
+	HasUnknownCause bool `json:"has_unknown_cause,omitempty"`
 	api.KeyTimeline
 
 	// historyKnown means that this process created the key, or the router confirmed its history.
@@ -110,6 +112,8 @@ type Rollover struct {
 	// Basis is the ledger's position when the request was made. LiftsQuarantine means that a quarantine preceded that.
 	Basis           uint64 `json:"basis,omitempty"`
 	LiftsQuarantine bool   `json:"lifts_quarantine,omitempty"`
+	// FirstRequestedAt is set if the request has waited for this CA, or has moved from another one.
+	FirstRequestedAt time.Time `json:"first_requested_at,omitzero"`
 	// CompromisedSKIs lists the keys that an emergency was requested for. Once they are revoked,
 	// an outdated copy of the request has no effect.
 	CompromisedSKIs []model.SKI `json:"compromised_skis,omitempty"`
