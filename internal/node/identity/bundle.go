@@ -12,14 +12,15 @@ const (
 	// MaxTrustUpdateBytes is the size limit of a trust update: the PEM encoding of the succession certificates and
 	// of the CRLs of the root and the members. Each block is signed, so any node may relay an update.
 	// Updates only accumulate, so an old or incomplete one undoes nothing.
-	MaxTrustUpdateBytes = 8 << 20
-	// maxMemberSectionBytes limits the DER of all members' blocks, so that the root's always fit.
-	maxMemberSectionBytes = 5 << 20
-	// maxMemberListBytes limits the DER of one member's CRLs. CheckIssuanceQuota keeps those of two hosts below it.
+	MaxTrustUpdateBytes = 184 << 20
+	// maxMemberListBytes is each member's share for its CRLs. CheckIssuanceQuota keeps those of two hosts below it.
 	maxMemberListBytes = 256 << 10
-	// A member's CRLs of up to reservedMemberBytes may use the last reservedSectionBytes, so that others cannot crowd them out.
-	reservedMemberBytes  = 4 << 10
-	reservedSectionBytes = 2 << 20
+	// maxMemberSectionBytes holds the whole shares and the certificates of memberShareCount authorities, so that
+	// none can use up another's. Its PEM encoding leaves 9 MiB of MaxTrustUpdateBytes for the root's blocks.
+	maxMemberSectionBytes = memberShareCount * (maxMemberListBytes + 2<<10)
+	memberShareCount      = 512
+	// blockOverheadBytes is what a block counts beyond its DER, for its PEM header and footer.
+	blockOverheadBytes = 96
 )
 
 // bundle is the parsed content of a ca_file or a trust update.
@@ -156,20 +157,17 @@ func (b *bundle) findMemberAuthority(keyID []byte) *x509.Certificate {
 }
 
 func (b *bundle) fitsMemberLimits(member *x509.Certificate) bool {
-	var memberBytes, listBytes, authorityBytes int
+	var memberBytes, sectionBytes int
 	for _, authority := range b.memberAuthorities {
-		authorityBytes += len(authority.Raw)
+		sectionBytes += len(authority.Raw) + blockOverheadBytes
 	}
 	for _, list := range b.memberLists {
-		listBytes += len(list.Raw)
+		sectionBytes += len(list.Raw) + blockOverheadBytes
 		if bytes.Equal(list.AuthorityKeyId, member.SubjectKeyId) {
-			memberBytes += len(list.Raw)
+			memberBytes += len(list.Raw) + blockOverheadBytes
 		}
 	}
-	if memberBytes > reservedMemberBytes && listBytes > maxMemberSectionBytes-reservedSectionBytes {
-		return false
-	}
-	return memberBytes <= maxMemberListBytes && listBytes+authorityBytes <= maxMemberSectionBytes
+	return memberBytes <= maxMemberListBytes && sectionBytes <= maxMemberSectionBytes
 }
 
 // removeExpiredMembers drops the members' CRLs that list only expired certificates, and the authorities without a CRL.

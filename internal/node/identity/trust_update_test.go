@@ -235,20 +235,40 @@ func TestEveryIdentityThatTwoHostsCanIssueCanBeRevoked(t *testing.T) {
 
 func TestLargeCRLsOfOtherMembersDoNotBlockARevocation(t *testing.T) {
 	_, member := createAuthorities()
+	largestList := make([]byte, maxMemberListBytes-blockOverheadBytes)
 	var full bundle
-	for size := maxMemberListBytes; size > reservedMemberBytes; {
-		other := &x509.Certificate{SubjectKeyId: fmt.Append(nil, len(full.memberLists))}
-		extended := full
-		extended.memberLists = append(extended.memberLists, &x509.RevocationList{Raw: make([]byte, size), AuthorityKeyId: other.SubjectKeyId})
-		if extended.fitsMemberLimits(other) {
-			full = extended
-		} else {
-			size /= 2
+	for index := range memberShareCount {
+		authority := &x509.Certificate{Raw: member.certificate.Raw, SubjectKeyId: fmt.Append(nil, index)}
+		full.memberAuthorities = append(full.memberAuthorities, authority)
+		full.memberLists = append(full.memberLists, &x509.RevocationList{Raw: largestList, AuthorityKeyId: authority.SubjectKeyId})
+		require.True(t, full.fitsMemberLimits(authority), "member %d", index)
+	}
+	// Base64 with line breaks takes 65 bytes for 48.
+	for _, der := range [][]byte{{1}, largestList} {
+		for _, blockType := range []string{memberAuthorityBlock, memberRevocationBlock} {
+			require.LessOrEqual(t, len(encodePEM(blockType, der)), (len(der)+blockOverheadBytes)*65/48)
 		}
 	}
-	full.memberLists = append(full.memberLists,
-		&x509.RevocationList{Raw: make([]byte, reservedMemberBytes), AuthorityKeyId: member.certificate.SubjectKeyId})
-	require.True(t, full.fitsMemberLimits(member.certificate))
+	require.GreaterOrEqual(t, MaxTrustUpdateBytes-maxMemberSectionBytes*65/48, 9<<20)
+}
+
+func TestMemberUsesItsWholeShareAfterOthersHaveUsedTheirs(t *testing.T) {
+	const memberCount, entryCount = 26, 1150 // The update exceeds 8 MiB.
+	root, _ := createAuthorities()
+	var exports []byte
+	for asn := uint32(65000); asn < 65000+memberCount; asn++ {
+		member := testutil.Must(root.CreateMember(asn))
+		for index := range entryCount - 1 {
+			holder := Identity{ASN: asn, Role: RoleRouter, Name: fmt.Sprintf("%0128d", index)}.String()
+			member.issued = append(member.issued,
+				issuedCertificate{Holder: holder, Serial: computeSubjectSerial(holder).Bytes(), RevokedAt: time.Now()})
+		}
+		require.NoError(t, member.RevokeLeaves(RoleRouter, "r1"))
+		exports = append(exports, member.ExportTrustUpdate()...)
+	}
+	update := testutil.Must(issueRouter(root).MergeTrustUpdates(nil, exports))
+	require.Greater(t, len(update), 8<<20)
+	require.Equal(t, memberCount*entryCount, len(testutil.Must(ListRevocations(update))))
 }
 
 func TestRevocationInCAFileOutlivesThatFile(t *testing.T) {

@@ -65,7 +65,7 @@ func TestExtendedSessionCarriesEveryExtension(t *testing.T) {
 	server.Publish(data)
 	expectData()
 
-	data.TrustUpdate = make([]byte, identity.MaxTrustUpdateBytes)
+	data.TrustUpdate = make([]byte, 16<<20)
 	server.Publish(data)
 	expectData()
 

@@ -158,6 +158,7 @@ func getLengthLimits(version uint8, kind pduType, extended bool) (minimum, maxim
 type pduReader struct {
 	input    *bufio.Reader
 	extended bool
+	isServer bool
 	// lastPDU is the most recent PDU, or only its header if it was refused.
 	lastPDU pdu
 }
@@ -179,6 +180,8 @@ func (r *pduReader) readPDU() (pdu, error) {
 		return nil, newError(CodeUnsupportedVersion, "protocol version %d is not supported", version)
 	case maximum == 0:
 		return nil, newError(CodeUnsupportedPDUType, "PDU type %d is not supported", kind)
+	case r.isServer && kind == typeTrustUpdate: // A client must not make the server buffer one.
+		return nil, newError(CodeInvalidRequest, "PDU type %d is not a request", kind)
 	case length < minimum || length > maximum:
 		return nil, newError(CodeCorruptData, "PDU of type %d has length %d, expected %d to %d", kind, length, minimum, maximum)
 	case int(length) > r.input.Size():

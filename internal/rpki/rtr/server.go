@@ -175,6 +175,7 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, tlsConfig
 		s.options.Logger.Info("RTR handshake failed", "address", socket.RemoteAddr().String(), "error", err)
 		return
 	}
+	transport.isServer = true
 	session := &serverSession{server: s, stream: transport, version: latestVersion, wakeup: make(chan struct{}, 1)}
 	s.mutex.Lock()
 	s.sessions[session] = struct{}{}

@@ -1,11 +1,14 @@
 package rtr
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	cryptorand "crypto/rand"
 	"crypto/x509"
+	"encoding/binary"
+	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -216,6 +219,16 @@ func TestServerRefusesInvalidRequests(t *testing.T) {
 		router.addBytes([]byte(request)...)
 		router.expectError(expected)
 	}
+}
+
+func TestOnlyAClientReadsTheBodyOfATrustUpdate(t *testing.T) {
+	header := binary.BigEndian.AppendUint32([]byte{1, byte(typeTrustUpdate), 0, 0}, headerLength+identity.MaxTrustUpdateBytes)
+	server := pduReader{input: bufio.NewReader(bytes.NewReader(header)), extended: true, isServer: true}
+	_, err := server.readPDU()
+	require.True(t, hasCode(err, CodeInvalidRequest), err)
+	client := pduReader{input: bufio.NewReader(bytes.NewReader(header)), extended: true}
+	_, err = client.readPDU()
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }
 
 func TestHistoryIsBounded(t *testing.T) {
