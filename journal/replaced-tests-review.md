@@ -53,3 +53,24 @@ outage during an emergency that has ended before the final tables.
 |---|---|---|
 | The repository refused a member's 401st TLS revocation in a year | The quota applies at `tls issue`, the repository holds twice that, and small CRLs have a reserve. Twelve members at their limit can still confine the others to 4 KiB. | Folding old entries into one cutoff for the member never refuses, but revokes its running nodes. |
 | A member's revocation waited 10 to 20 s for the copies of its ROAs | One attempt of at most 2 s, from the last mirror if a read takes over 0.75 s. A new request cancels an attempt in progress. | No attempt: every revocation would drop the covered prefixes until the copies follow. |
+
+## A second review, and three fixes
+
+A model review, by a reviewer that wrote none of these five changes.
+
+| Change | Verdict |
+|---|---|
+| The router's test cache reads again until the router has its first view | Sound. A router refuses a first view that may precede its start, and a real cache then reads again. Later views get no second read, so the tests of ordering keep their inputs. `TestSecondRestartDropsRoutesRetainedSinceFirst` passed 40 runs. |
+| `TestFederationRevokesOneKeyWhileItsMembersCAIsDown` waits for another cache | Sound. Nothing orders two caches, the count is still exact, and one cycle is within P4's two. |
+| `TestRevocationHalfwayThroughPackedRolloverIsExact` waits for empty queues | Sound. The count of 100 routes is reached by the withdrawals alone, and no assertion changed. The wait ends at the router, so unread data could still fail the test, but not pass it. It passed 340 runs. |
+| The black-box check accepts an object that is published again with the same bytes | Forced by the ledger. The delta's hash is still checked, and any changed byte still needs higher manifest and CRL numbers. |
+| The BGPsec-only observer gets a packed transit route unsigned | Forced, and exact outside a change of format: the route must be unsigned if it is packed, and signed if not. A change allows one unsigned UPDATE for a route that was signed. The packed observer has the strict checks throughout. |
+
+The fixes replace what the sections above say about the audit's exemption, the moved emergency and the 4 KiB. Their author changed the tests
+named here, and nobody else has checked that.
+
+| Problem | Fix | Rejected |
+|---|---|---|
+| After a switch by a cut-off CA, the report named the next key, and the leaked one was `scheduled` | A key that was replaced without a record has no known cause, so it is never retired, even if the request is lost. An emergency records its cause for every key that was valid at its first request, and names the key that was active at that request's ledger position. A recorded scheduled rollover that the lost emergency pre-empted still retires the key until the request moves. | Naming the key by time: the switch follows the request by less than the error of the request's age. |
+| The audit excused any loss a cycle after an overridden gate or a skipped router | It requires that the route stayed unsigned for 1.5 cycles, and a logged request to that peer for that key, unless the session was down, the router stopped or the revocation late. An emergency counts from its request. Two cases that excused a loss without a request now expect a violation. The rejection of a new route under the key stays exempt. | |
+| Twelve members could confine the others' TLS revocations to 4 KiB | The trust update has room for 512 whole shares of 256 KiB, so its limit is 184 MiB instead of 8. Its size follows use. With five replicas in one process on a busy machine, one run, a revocation took 1.2 s beside 8 full shares, 3.2 s beside 32 and 7.1 s beside 64; more were not measured. The RTR test sends 16 MiB instead of the limit. | Equal shares of 5 MiB: 12 KiB for each of 420 members, or about 40 identities a year. |
