@@ -99,7 +99,7 @@ their figures are from that time. The [manual](../README.md#manual) describes th
 | [fault-scenarios](fault-scenarios.md) | Faults act from outside the daemons, at a rollover's phases | Soaks of over 10,000 rollovers and 1,000 faults without a violation |
 | [audit](audit.md) | Check root causes strictly, and consequences by time window | Caught five planted bugs; the windows were since replaced |
 | [audit-attribution](audit-attribution.md) | Trace each exemption to an input of the lab | Catches routes dropped for 0.5 s beside a fault |
-| [independent-check](independent-check.md) | A second check from the wire, with scripted worst orderings | Found faults in restarts and recoveries that the audit had not |
+| [independent-check](independent-check.md) | A second check from the wire, with scripted worst orderings | 87 constructed orderings; ten faults found and fixed after v0.2.0 |
 | [interoperability](interoperability.md) | One fabric for all third-party programs, in a network namespace | Found a next hop that BIRD discards |
 | [rolling-upgrade](rolling-upgrade.md) | Upgrade a whole lab in two orders, and read its logs for any loss | The upgrade guide is tested |
 | [benchmark-method](benchmark-method.md) | Time signed updates from outside, at a customer of each edge router | The system does not time itself |
