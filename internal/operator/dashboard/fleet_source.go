@@ -19,8 +19,11 @@ import (
 )
 
 const (
-	// A snapshot waits collectionTimeout for the daemons. A query continues until nodeTimeout.
+	// A snapshot waits collectionTimeout for the daemons, and up to maxCollectionTime while each progressInterval
+	// brings an answer. A query continues until nodeTimeout.
 	collectionTimeout    = time.Second
+	progressInterval     = 250 * time.Millisecond
+	maxCollectionTime    = 4 * time.Second
 	nodeTimeout          = 5 * time.Second
 	maxConcurrentQueries = 256
 	// A router's report is reused for this long per daemon, which bounds the load on a large fabric.
@@ -54,14 +57,7 @@ func NewFleetSource(daemons *fleet.Fleet) *FleetSource {
 // CollectNodes implements Source.
 func (s *FleetSource) CollectNodes(ctx context.Context) []Node {
 	routerReportLifetime := time.Duration(len(s.reports)) * routerReportLifetimePerNode
-	ctx, cancel := context.WithTimeout(ctx, collectionTimeout)
-	defer cancel()
-	for _, refreshed := range s.startQueries(context.WithoutCancel(ctx), routerReportLifetime) {
-		select {
-		case <-refreshed:
-		case <-ctx.Done():
-		}
-	}
+	waitForQueries(ctx, s.startQueries(context.WithoutCancel(ctx), routerReportLifetime))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	nodes := make([]Node, len(s.reports))
@@ -75,6 +71,33 @@ func (s *FleetSource) CollectNodes(ctx context.Context) []Node {
 		nodes[index] = node
 	}
 	return nodes
+}
+
+// waitForQueries gives a large fabric time for its first answers, which need a TLS handshake each.
+// Otherwise the daemons that are yet to be asked would be reported as unreachable.
+func waitForQueries(ctx context.Context, running []chan struct{}) {
+	startTime := time.Now()
+	for len(running) > 0 && ctx.Err() == nil {
+		previousCount := len(running)
+		interval, cancel := context.WithTimeout(ctx, progressInterval)
+		running = slices.DeleteFunc(running, func(refreshed chan struct{}) bool {
+			select {
+			case <-refreshed:
+				return true
+			case <-interval.Done():
+			}
+			select {
+			case <-refreshed:
+				return true
+			default:
+				return false
+			}
+		})
+		cancel()
+		if elapsed := time.Since(startTime); elapsed >= maxCollectionTime || elapsed >= collectionTimeout && len(running) == previousCount {
+			return
+		}
+	}
 }
 
 // CollectLedger implements Source.
