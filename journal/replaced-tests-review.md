@@ -56,13 +56,14 @@ outage during an emergency that has ended before the final tables.
 
 ## A second review, and three fixes
 
-A model review, by a reviewer that wrote none of these five changes.
+A model review, by a reviewer that wrote none of these six changes.
 
 | Change | Verdict |
 |---|---|
 | The router's test cache reads again until the router has its first view | Sound. A router refuses a first view that may precede its start, and a real cache then reads again. Later views get no second read, so the tests of ordering keep their inputs. `TestSecondRestartDropsRoutesRetainedSinceFirst` passed 40 runs. |
 | `TestFederationRevokesOneKeyWhileItsMembersCAIsDown` waits for another cache | Sound. Nothing orders two caches, the count is still exact, and one cycle is within P4's two. |
 | `TestRevocationHalfwayThroughPackedRolloverIsExact` waits for empty queues | Sound. The count of 100 routes is reached by the withdrawals alone, and no assertion changed. The wait ends at the router, so unread data could still fail the test, but not pass it. It passed 340 runs. |
+| The mock router that loses its keys serves the stop path | Forced: a CA now refuses a router without it. The mock still reports no key, and the limit on deliveries is unchanged. |
 | The black-box check accepts an object that is published again with the same bytes | Forced by the ledger. The delta's hash is still checked, and any changed byte still needs higher manifest and CRL numbers. |
 | The BGPsec-only observer gets a packed transit route unsigned | Forced, and exact outside a change of format: the route must be unsigned if it is packed, and signed if not. A change allows one unsigned UPDATE for a route that was signed. The packed observer has the strict checks throughout. |
 
@@ -74,3 +75,7 @@ named here, and nobody else has checked that.
 | After a switch by a cut-off CA, the report named the next key, and the leaked one was `scheduled` | A key that was replaced without a record has no known cause, so it is never retired, even if the request is lost. An emergency records its cause for every key that was valid at its first request, and names the key that was active at that request's ledger position. A recorded scheduled rollover that the lost emergency pre-empted still retires the key until the request moves. | Naming the key by time: the switch follows the request by less than the error of the request's age. |
 | The audit excused any loss a cycle after an overridden gate or a skipped router | It requires that the route stayed unsigned for 1.5 cycles, and a logged request to that peer for that key, unless the session was down, the router stopped or the revocation late. An emergency counts from its request. Two cases that excused a loss without a request now expect a violation. The rejection of a new route under the key stays exempt. | |
 | Twelve members could confine the others' TLS revocations to 4 KiB | The trust update has room for 512 whole shares of 256 KiB, so its limit is 184 MiB instead of 8. Its size follows use. With five replicas in one process on a busy machine, one run, a revocation took 1.2 s beside 8 full shares, 3.2 s beside 32 and 7.1 s beside 64; more were not measured. The RTR test sends 16 MiB instead of the limit. | Equal shares of 5 MiB: 12 KiB for each of 420 members, or about 40 identities a year. |
+
+No scenario file aims at a loss under a retired key, so the audit's rule was tried once in a lab with a hold time of five cycles: the drain skipped r4
+and r5, and r5 learned of the revocation while r4 was isolated. r5 kept its routes unsigned, asked r4, and dropped them 1.5 cycles after the
+revocation. The audit exempted that through the logged request.
