@@ -36,8 +36,9 @@ func (l *caseLab) checkLedger() {
 		err := l.runCommand(&report, "key report --server %s --credentials lab/federation/operator", replica.APIAddress)
 		// A key that the federation revoked before its activation was recorded has only the row of its emergency.
 		for ski := range recorded.findKeyUses() {
+			hasFederationRow := slices.Contains(l.federationSKIs, ski) && hasRow(report.Emergencies, ski)
 			l.recordOutcome("each replica's key report has every key that signed",
-				hasRow(slices.Concat(report.Keys, report.Emergencies), ski) || slices.Contains(l.unrecordedSKIs, ski),
+				hasRow(report.Keys, ski) || hasFederationRow || slices.Contains(l.unrecordedSKIs, ski),
 				"%s lacks key %s, error %v", replica.ID, ski, err)
 		}
 		for _, stated := range recorded.Claims {

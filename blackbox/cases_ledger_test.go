@@ -195,6 +195,7 @@ var ledgerCases = []faultCase{
 		l.expectLastingAbsence(checkOriginsStayEnded, "d", coveredPrefix, 2)
 		l.enrolMemberAAgain()
 		l.expectState(checkOriginsReturn, "b", coveredPrefix, stateSigned, 6*l.Cycle)
+		l.expectState(checkOriginsReturn, "d", coveredPrefix, stateUnsigned, 2*l.Cycle) // Router c has no key.
 		l.sleepCycles(0.5)
 		endLoss()
 	}},

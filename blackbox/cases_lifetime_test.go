@@ -29,15 +29,18 @@ var (
 // checkKeyReport compares "key report" with the time for which each key signed on the wire.
 func (l *caseLab) checkKeyReport(expectsCompliance bool) {
 	var report struct {
-		Compliant bool
-		Keys      []reportRow
-		Missing   []any
+		Compliant         bool
+		Keys, Emergencies []reportRow
+		Missing           []any
 	}
 	r := l.copyRecord()
 	now := time.Now()
 	err := l.runCommand(&report, "key report")
 	l.recordOutcome("the key report has the expected verdict and exit code",
 		report.Compliant == expectsCompliance && (err == nil) == expectsCompliance, "%+v, error %v", report, err)
+	isExceeded := func(row reportRow) bool { return row.Verdict == "exceeded" }
+	l.recordOutcome("only an emergency above an hour exceeds the key report's limits",
+		slices.ContainsFunc(report.Emergencies, isExceeded) != expectsCompliance && !slices.ContainsFunc(report.Keys, isExceeded), "%+v", report)
 	uses := r.findKeyUses()
 	for ski, use := range uses {
 		age := now.Sub(use.Time)

@@ -229,6 +229,11 @@ func TestOnlyAClientReadsTheBodyOfATrustUpdate(t *testing.T) {
 	client := pduReader{input: bufio.NewReader(bytes.NewReader(header)), extended: true}
 	_, err = client.readPDU()
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+
+	binary.BigEndian.PutUint32(header[4:], headerLength+identity.MaxTrustUpdateBytes+1)
+	client = pduReader{input: bufio.NewReader(bytes.NewReader(header)), extended: true}
+	_, err = client.readPDU()
+	require.True(t, hasCode(err, CodeCorruptData), err)
 }
 
 func TestHistoryIsBounded(t *testing.T) {
