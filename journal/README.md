@@ -117,4 +117,4 @@ their figures are from that time. The [manual](../README.md#manual) describes th
 | [packed-review](packed-review.md) | The packed format, implemented again from the manual | Three faults fixed, none with a wrong route state |
 | [p256-review](p256-review.md) | The P-256 arithmetic and its bounds | No wrong result; signing now zeroes its buffers |
 | [p256-hints-review](p256-hints-review.md) | Hinted verification and the vector backends | No defect |
-| [replaced-tests-review](replaced-tests-review.md) | Every test and audit allowance changed since v0.2.0 | Three tightened; stricter tests found four faults |
+| [replaced-tests-review](replaced-tests-review.md) | Every test and audit allowance changed since v0.2.0 | Seven tightened; stricter tests found four faults |

@@ -196,7 +196,7 @@ Found and not fixed. The check was first stricter than the manual in the first t
 Wrong guesses: a running cache was expected to forget a federation's revocation after a recovery, a restarted one to reject its
 signature after two replacements of the anchor's key, and a member's `key revoke` to leave a retired key retired. All three passed.
 
-The checker's own mistakes, whose corrections need a review by a non-author:
+The checker's own mistakes, whose last three corrections have a [model review by a non-author](replaced-tests-review.md#a-third-review):
 
 - Its relay delivered a crashed router's held-back data, so no route was left to retain.
 - It expected a signed route behind a router that the case had left without a key.

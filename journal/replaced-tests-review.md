@@ -68,7 +68,7 @@ A model review, by a reviewer that wrote none of these six changes.
 | The BGPsec-only observer gets a packed transit route unsigned | Forced, and exact outside a change of format: the route must be unsigned if it is packed, and signed if not. A change allows one unsigned UPDATE for a route that was signed. The packed observer has the strict checks throughout. |
 
 The fixes replace what the sections above say about the audit's exemption, the moved emergency and the 4 KiB. Their author changed the tests
-named here, and nobody else has checked that.
+named here; the third review checks that.
 
 | Problem | Fix | Rejected |
 |---|---|---|
@@ -79,3 +79,26 @@ named here, and nobody else has checked that.
 No scenario file aims at a loss under a retired key, so the audit's rule was tried once in a lab with a hold time of five cycles: the drain skipped r4
 and r5, and r5 learned of the revocation while r4 was isolated. r5 kept its routes unsigned, asked r4, and dropped them 1.5 cycles after the
 revocation. The audit exempted that through the logged request.
+
+## A third review
+
+A model review, by a reviewer that wrote none of these changes: the black-box check's relaxations, and the tests of the three fixes above.
+
+| Change | Verdict | Action |
+|---|---|---|
+| A lossless interval permits a fallback by session restart | Forced: P2 excepts a router that cannot get a key. It covers only the sender's session, within 1.5 s of a sample with that fallback and a view that is not fresh. The checks of routes are unchanged. The rate of restarts is not checked. | |
+| `key report` is compared with the federation's limit, and a key's use is measured at every observer | Forced, but weaker: no row's verdict was checked any more, so any cause of a failed report passed. | An emergency must be `exceeded` exactly when the case expects that, and no key may be. |
+| An `emergency` row counts as a key's row | Weaker: it excused every key with an emergency, and the manual only one that the federation revoked. | Limited to those keys |
+| The return of origins is checked at b, not d | The expectation was wrong, since c has no key. But only the final tables required the prefix at d. | d must have it unsigned. |
+| `unrecordedSKIs`: two keys in one case may be absent from the ledger | That `repo recover` loses entries is forced. That the report has no `missing` row for them is not: it is a product fault, which the manual states. The check of revoked keys in RTR responses still covers both. | Left open |
+| `federationSKIs = nil` in one case | Forced: the entry and the anchor's disk are lost, and a member cannot sign for the federation. The key must still be revoked at each replica, and the SLURM files must be empty. | |
+| `TestSurveySumsAnswersAndLeavesNoProbe` | Stricter: every assertion stays, and the stalled router is asserted. | |
+| Two cases of `TestP2` became `TestLossUnderRetiredKeyIsExemptOnlyIfUnavoidable` | Stricter: a cycle became 1.5, and seven violations are tested for each exemption. One allowance is wider: an emergency counts from its request, even a refused one, but not from a dry run. | |
+| `revokeUsedKeyAndDropAfter` delays the view too | Needed: otherwise the new rule would fail the two cases of an early skip, even if the audit accepted that skip. | |
+| `TestLargeCRLsOfOtherMembersDoNotBlockARevocation` | Stricter: a whole share instead of 4 KiB. It checks sizes only; 26 real shares are merged in a new test. | |
+| The RTR client test sends 16 MiB | Twice the earlier size, but no longer the limit. A header at the limit is tested; a whole update of 184 MiB is not. | A header one byte above the limit must be refused. |
+
+Of the black-box cases, only `anchor_backup_predates_each_entry_of_the_federation` was run after these changes, in the packed format.
+
+Found by reading, and not fixed: a cache sends the whole trust update to a v0.2.0 router, which refuses one above 1 MiB and so gets no new view.
+That was already so at the limit of 8 MiB. The upgrade guide now says it.
