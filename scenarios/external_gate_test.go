@@ -57,9 +57,11 @@ func TestSwitchWithoutReadvertisementIsNotReportedAsComplete(t *testing.T) {
 	r := startExternalRouter(t)
 	r.settings.SwitchCommand = r.writeScript("confirm-only", "true")
 	r.reloadCA(r.settings)
-	r.runJSON(nil, "rollover", "start", "r4")
+	// The rollover to the first external key may still be running.
+	var started api.Rollover
+	r.runJSON(&started, "rollover", "start", "r4")
 	result := r.waitForStatus("the drain has ended", func(status api.RolloverStatus) bool {
-		return status.Current != nil && status.Current.DrainResult != ""
+		return status.Current != nil && status.Current.ID == started.ID && status.Current.DrainResult != ""
 	}).Current
 	assert.Equal(t, api.DrainUnsigned, result.DrainResult)
 	assert.Equal(t, api.CauseStalledPeer, mapCauses(result.Skipped)["r5"])
@@ -73,12 +75,13 @@ func TestStalledDrainWaitsWhileARouterRejectsUnsignedRoutes(t *testing.T) {
 	expected := getRouteSummary(t, r.Inventory, "r1").Best.Valid
 	r.settings.SwitchCommand = r.writeScript("confirm-only", "true")
 	r.reloadCA(r.settings)
-	r.runJSON(nil, "rollover", "start", "r4")
+	var started api.Rollover
+	r.runJSON(&started, "rollover", "start", "r4")
 	stallTimeout := r.HoldTime.Duration() + r.RestartTime.Duration()
 	held := r.waitForStatus("the drain has outlasted the routers' stall timeout", func(status api.RolloverStatus) bool {
 		require.Equal(t, expected, getRouteSummary(t, r.Inventory, "r1").Best.Valid)
 		switchedAt := status.Current.SigningSwitchedAt
-		return !switchedAt.IsZero() && time.Since(switchedAt) > stallTimeout+r.Cycle.Duration()
+		return status.Current.ID == started.ID && !switchedAt.IsZero() && time.Since(switchedAt) > stallTimeout+r.Cycle.Duration()
 	}).Current
 	assert.Equal(t, api.PhaseDrain, held.Phase)
 	assert.Equal(t, api.CauseDependent, mapCauses(held.Holdouts)["r3"])
