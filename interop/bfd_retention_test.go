@@ -69,7 +69,7 @@ func startRestartablePeer(t *testing.T) (router *host, peer, observer *mockPeer)
 }
 
 func (p *mockPeer) requireRouteStays(prefix string) {
-	require.Never(p.t, func() bool { return p.getRoute(prefix) == "" }, 1500*time.Millisecond, 20*time.Millisecond)
+	testutil.RequireNever(p.t, 1500*time.Millisecond, 20*time.Millisecond, "a lost route", func() bool { return p.getRoute(prefix) == "" })
 }
 
 func TestPathFailureEndsGracefulRestart(t *testing.T) {

@@ -72,7 +72,7 @@ func TestBFDLeavesGracefulRestartIntactWhenTheRouterIsKilled(t *testing.T) {
 
 	require.NoError(t, process.Process.Kill())
 	bird.waitForBIRD("show bfd sessions", " Down ")
-	require.Never(t, hasNoRoute, 2*time.Second, 100*time.Millisecond)
+	testutil.RequireNever(t, 2*time.Second, 100*time.Millisecond, "a lost route", hasNoRoute)
 }
 
 // startResigningChain runs the signing routers r3, r1 and r4 of AS64503, AS64501 and AS64504, each

@@ -63,7 +63,7 @@ func TestLastingKernelDifferenceRaisesAnAlarm(t *testing.T) {
 		r.waitForGateway(remoteAddress, "198.19.1.2")
 	}
 	deleteRoute()
-	require.Never(t, func() bool { return r.fetchAlarm("kernel_routes_differ") != "" }, time.Second, 200*time.Millisecond)
+	testutil.RequireNever(t, time.Second, 200*time.Millisecond, "an alarm", func() bool { return r.fetchAlarm("kernel_routes_differ") != "" })
 	deleteRoute()
 	deleteRoute()
 	r.waitForAlarm("kernel_routes_differ", "another program keeps changing")
@@ -109,7 +109,9 @@ func TestKernelChangesAreFollowedAfterLostEvents(t *testing.T) {
 	require.NoError(t, r.process.Process.Signal(syscall.SIGCONT))
 	r.waitForGateway(remoteAddress, "198.19.1.2")
 	r.waitForGateway("198.18.10.1", "198.19.4.4")
-	require.Never(t, func() bool { return r.getGateway("198.18.10.1") != "198.19.4.4" }, time.Second, 50*time.Millisecond)
+	testutil.RequireNever(t, time.Second, 50*time.Millisecond, "a new gateway", func() bool {
+		return r.getGateway("198.18.10.1") != "198.19.4.4"
+	})
 }
 
 func TestNextHopsResolveThroughNexthopObjects(t *testing.T) {
@@ -167,7 +169,9 @@ func TestUnchangedKernelRoutesAreNotWrittenAgain(t *testing.T) {
 	r.runIP("route delete " + remotePrefix)
 	r.waitForGateway(remoteAddress, "198.19.3.2")
 	testutil.WaitUntil(t, convergenceTimeout, "the write is counted", func() bool { return r.fetchKernelWriteCount() > writeCount })
-	require.Never(t, func() bool { return r.fetchKernelWriteCount() > writeCount+1 }, time.Second, 100*time.Millisecond)
+	testutil.RequireNever(t, time.Second, 100*time.Millisecond, "a second write", func() bool {
+		return r.fetchKernelWriteCount() > writeCount+1
+	})
 }
 
 func TestKernelRoutesOfAnEarlierProcessStayWhileATableArrives(t *testing.T) {

@@ -56,3 +56,15 @@ func ReceiveValue[T any](t testing.TB, timeout time.Duration, channel <-chan T) 
 	}
 	return value
 }
+
+// RequireNever polls condition for duration and fails the test if it becomes true. Unlike testify's Never, it calls
+// condition on the test's goroutine, so no call runs after the test has stopped its processes.
+func RequireNever(t testing.TB, duration, interval time.Duration, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
+		time.Sleep(interval)
+		if condition() {
+			t.Fatalf("unexpected within %s: %s", duration, description)
+		}
+	}
+}
