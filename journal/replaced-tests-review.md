@@ -102,3 +102,12 @@ Of the black-box cases, only `anchor_backup_predates_each_entry_of_the_federatio
 
 Found by reading, and not fixed: a cache sends the whole trust update to a v0.2.0 router, which refuses one above 1 MiB and so gets no new view.
 That was already so at the limit of 8 MiB. The upgrade guide now says it.
+
+## Two races in tests
+
+A model review by a non-author, from the logs of the failed runs.
+
+| Change | Verdict |
+|---|---|
+| The external router's gate tests wait for the rollover that they started | Stricter. One had read the result of the rollover from its setup. |
+| Interoperability tests poll with `RequireNever` | Sound, once the first check was made immediate. Testify's `Never` polled a router that the test's cleanup was stopping. |

@@ -61,10 +61,10 @@ func ReceiveValue[T any](t testing.TB, timeout time.Duration, channel <-chan T) 
 // condition on the test's goroutine, so no call runs after the test has stopped its processes.
 func RequireNever(t testing.TB, duration, interval time.Duration, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
-		time.Sleep(interval)
-		if condition() {
-			t.Fatalf("unexpected within %s: %s", duration, description)
+	for deadline := time.Now().Add(duration); !condition(); time.Sleep(interval) {
+		if time.Now().After(deadline) {
+			return
 		}
 	}
+	t.Fatalf("unexpected within %s: %s", duration, description)
 }
