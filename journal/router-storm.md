@@ -127,3 +127,20 @@ the p99 target either. Seeds 8101 and 8103, with the batch size and the threshol
 
 The cause was not hints but too many runnable threads: 24 routers with at least three slots each, on 32 cores. The thresholds
 are now 1.35 and 1.15, and both mechanisms stay. Hints are still not sent between sites, and were not timed there.
+
+## The least slot count, without IFMA
+
+With a floor of one slot, a full-size BGPsec storm on 32 Zen 3 cores took 1.44 to 1.68 times as long as in v0.2.0, and used 18 to 20
+cores instead of 24. A sweep on that hardware, 300,000 prefixes, fresh table, seeds 810161 to 810163; every audit passed:
+
+| Least slots, fall %, rise % | Re-sign s | CPU s | p99 ms (idle: 5 to 6) |
+|---|---|---|---|
+| v0.2.0 | 4.05, 4.07, 3.44 | 89, 97, 83 | 67, 43, 30 |
+| 1, 135, 115 | 6.05, 6.35, 4.86 | 111, 121, 99 | 22, 15, 15 |
+| 2, 135, 115 (chosen) | 4.09, 4.44, 3.96 | 92, 102, 91 | 23, 25, 22 |
+| 2, 160, 130 | 4.28, 4.24, 3.84 | 95, 101, 91 | 29, 27, 27 |
+| 3, 150, 125 | 4.04, 4.04, 3.50 | 90, 98, 85 | 33, 30, 31 |
+| 3, 200, 150 | 4.22, 3.96, 3.49 | 93, 96, 85 | 38, 43, 33 |
+
+The chosen setting has the best median time of those whose p99 stays within 25 ms of idle. These runs selected it, so they are not
+an independent measurement, and it was not timed with IFMA.

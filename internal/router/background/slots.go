@@ -13,6 +13,8 @@ const (
 	// See journal/router-storm.md.
 	maxWallTimePercent = 135
 	minWallTimePercent = 115
+	// With a single slot, a saturated host leaves processors idle.
+	minSlotCount = 2
 	// The slot count is adjusted after each reviewInterval of CPU time in background work.
 	reviewInterval = 10 * time.Millisecond
 )
@@ -89,7 +91,7 @@ func (p *slotPool) recordWork(elapsedTime, cpuTime time.Duration) {
 		return
 	}
 	if 100*p.elapsedTime > maxWallTimePercent*p.cpuTime {
-		p.count = max(min(p.count, p.usedCount)*3/4, 1)
+		p.count = max(min(p.count, p.usedCount)*3/4, minSlotCount)
 	} else if 100*p.elapsedTime < minWallTimePercent*p.cpuTime {
 		p.count++
 	}
