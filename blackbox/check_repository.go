@@ -259,18 +259,18 @@ func (c *checker) trackKeys(point string, serial int, certificates map[string]*x
 
 // checkTransfers matches the keys that each RTR client holds with a repository serial.
 func (c *checker) checkTransfers() {
-	lastSerials := map[string]int{}
+	serialsByKeySet := map[string][]int{} // A set recurs if a key is published and revoked with no other change.
 	keysByCache := map[string]map[string]bool{}
-	serialsByCache := map[string]int{}
-	for serial, keySet := range c.keySets {
-		lastSerials[keySet] = max(lastSerials[keySet], serial)
+	serialsByCache := map[string][]int{} // The serials that the cache may be at, in ascending order.
+	for _, serial := range slices.Sorted(maps.Keys(c.keySets)) {
+		serialsByKeySet[c.keySets[serial]] = append(serialsByKeySet[c.keySets[serial]], serial)
 	}
 	for _, t := range c.Transfers {
 		if t.Reset {
 			keysByCache[t.Cache] = map[string]bool{}
 		}
 		keys := keysByCache[t.Cache]
-		serial := serialsByCache[t.Cache]
+		serials := serialsByCache[t.Cache]
 		for _, change := range t.Changes {
 			c.checkThat("RTR has no duplicate or unknown record", keys[change.Key] != change.Announce, t.Start, "%s sent %+v", t.Cache,
 				change)
@@ -280,12 +280,14 @@ func (c *checker) checkTransfers() {
 			}
 		}
 		if t.Reset || len(t.Changes) > 0 {
-			serial = lastSerials[joinKeys(keys)]
-			c.checkThat("RTR keys are those of one serial, in order", serial > 0 && serial >= serialsByCache[t.Cache],
-				t.Start, "%s matches serial %d after %d", t.Cache, serial, serialsByCache[t.Cache])
+			previous, matches := serials, serialsByKeySet[joinKeys(keys)]
+			serials = slices.DeleteFunc(slices.Clone(matches), func(serial int) bool { return len(previous) > 0 && serial < previous[0] })
+			c.checkThat("RTR keys are those of one serial, in order", len(serials) > 0,
+				t.Start, "%s matches serials %v after %v", t.Cache, matches, previous)
 		}
+		serial := slices.Max(append([]int{0}, serials...))
 		c.checkThat("P4 RTR data is under two cycles old", !c.isSuperseded(serial, t.Start.Add(-2*c.Cycle)), t.Start, "%s served serial %d",
 			t.Cache, serial)
-		serialsByCache[t.Cache] = serial
+		serialsByCache[t.Cache] = serials
 	}
 }
