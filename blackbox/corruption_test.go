@@ -59,6 +59,18 @@ var corruptions = map[string]func(*record){
 			}
 		})
 	},
+	"RTR keys are those of one serial, in order": func(r *record) {
+		for _, response := range slices.Backward(r.Transfers) {
+			if !response.Reset && len(response.Changes) > 0 {
+				response.Changes = slices.Clone(response.Changes)
+				for index := range response.Changes {
+					response.Changes[index].Announce = !response.Changes[index].Announce
+				}
+				r.Transfers = append(slices.Clip(r.Transfers), response)
+				return
+			}
+		}
+	},
 	"P5 every prefix has the modelled path and state": func(r *record) {
 		r.Updates = slices.DeleteFunc(slices.Clone(r.Updates),
 			func(u update) bool { return u.Observer.ASN == signedObserverASN && u.ASPath != nil && u.Hops == nil })
