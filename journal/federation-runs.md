@@ -109,3 +109,31 @@ no known reason. The minor key's 6.7 s during the 594 rollovers were only 2.5 s 
 larger part, not re-signing. Requesting the 594 took 6 s.
 
 Not repeated since v0.1.0: the emergency without push, stale caches, and the compressed schedule.
+
+## The published figures of v0.2.0
+
+Commit 774f31a, in turn with v0.1.0, on fresh tables.
+
+| Measure | Result | v0.1.0 | Target |
+|---|---|---|---|
+| `lab up`, until every router reaches every prefix, s | 81, 77, 75 | 68, 65, 86 | |
+| RSS of all processes, GB | 178, 179, 178 | 164, 164, 164 | At most 200 |
+| Mean RSS of a legacy router, of a signing router, MB | 60, 172 | | At most 100 for legacy |
+| Emergency on the worst key, s | 10.3, 9.6, 18.1 | 16.0, 15.6, 16.1 | 0.4 of v0.1.0: **missed** |
+| Emergency on a minor key alone, s | 1.4, 1.4, 1.6 | | |
+| The same right after starting the 594 other keys, s (one run) | 6.7 | | Twice the time alone: **missed** |
+| Those 594 rollovers, s | 30 | | |
+
+## With packed signatures
+
+The manual has the figures of commit cebf3c6. What they showed:
+
+- The routers are no longer the whole cost. The worst key's emergency took 105 CPU seconds in routers, against 576 under v0.2.0.
+- A minor key's emergency became slower, from about 1.1 s to 1.5 s. The CA's first publication took 0.46 s against 0.2 s. The cause was
+  not isolated; the packed lab had aged tables and the other did not.
+- In the `storm` preset, the phases after the drain take about 1.1 s against 0.75 s under v0.2.0.
+- With `--all-signing`, all keys took 156 s. That run was not profiled.
+- Once, `key report` was not compliant directly after an emergency and was 25 s later. The likely cause, which was not checked, is that the
+  ledger's entry follows the CA's answer.
+
+Not repeated since v0.2.0: the power loss with a partition.
