@@ -57,7 +57,11 @@ func (l *caseLab) enrolMemberAAgain() {
 }
 
 func (l *caseLab) expectNotDurable(arguments string) {
-	err := l.runCommand(nil, "%s", arguments)
+	var err error
+	waitUntil(commandTimeout, func() bool { // A restarted CA may not be listening yet.
+		err = l.runCommand(nil, "%s", arguments)
+		return err == nil || !strings.HasSuffix(strings.TrimSpace(err.Error()), "connection refused")
+	})
 	l.recordOutcome("a request that is not durable fails", err != nil && strings.Contains(err.Error(), "not durable yet"), "error %v", err)
 }
 
