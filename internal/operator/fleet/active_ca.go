@@ -26,6 +26,8 @@ const (
 	// takeoverTimeout outlasts the longest lease.
 	takeoverTimeout      = 2 * time.Minute
 	takeoverPollInterval = 100 * time.Millisecond
+	// promotionTimeout is how long a standby may refuse connections while it restarts as the active CA.
+	promotionTimeout = 5 * time.Second
 	// minRequestAge exceeds successorTimeout, so that a request which has met no fault has no age.
 	minRequestAge = time.Second
 )
@@ -127,10 +129,15 @@ func (g *caGroup) selectActive(ctx context.Context) (*Endpoint, error) {
 // waitForActive is selectActive, but waits for a pending takeover if the holder may be in the group.
 func (g *caGroup) waitForActive(ctx context.Context) (*Endpoint, error) {
 	notify := sync.OnceFunc(func() { g.notify("Waiting for the standby CA to take over; 'pathseal ca takeover' ends the wait.") })
+	var pendingAt time.Time
 	for deadline := time.Now().Add(takeoverTimeout); ; notify() {
 		active, err := g.selectActive(ctx)
-		if !errors.Is(err, errTakeoverPending) || g.countPossibleCAs() == 1 || time.Now().After(deadline) ||
-			!clock.Sleep(ctx, takeoverPollInterval) {
+		isPending := errors.Is(err, errTakeoverPending)
+		if isPending {
+			pendingAt = time.Now()
+		}
+		isPending = isPending || active == nil && time.Since(pendingAt) < promotionTimeout
+		if !isPending || g.countPossibleCAs() == 1 || time.Now().After(deadline) || !clock.Sleep(ctx, takeoverPollInterval) {
 			return active, err
 		}
 	}

@@ -19,38 +19,66 @@ import (
 	"pathseal.example/pathseal/internal/node/identity/identitytest"
 )
 
+// serveCA serves the health endpoint and the given handlers, and returns the address.
+func serveCA(t *testing.T, credentials *identity.Credentials, addHandlers func(*httpapi.Mux)) string {
+	listener := openListener(t)
+	mux := httpapi.NewMux(credentials)
+	httpapi.HandleQuery(mux, "GET "+daemon.HealthPath, httpapi.AllowPublic, func(*http.Request) (daemon.Health, error) {
+		return daemon.Health{Identity: credentials.Identity()}, nil
+	})
+	addHandlers(mux)
+	go func() {
+		_ = httpapi.Serve(t.Context(), tls.NewListener(listener, credentials.NewServerConfig(true)), mux, slog.New(slog.DiscardHandler))
+	}()
+	return listener.Addr().String()
+}
+
+func TestWaitForATakeoverOutlastsTheRestartOfTheStandby(t *testing.T) {
+	federation := identitytest.NewFederation(t)
+	// Each query takes the next state, and the last one repeats. An empty state is a failure.
+	startCA := func(name string, states ...string) string {
+		var queryCount atomic.Int64
+		return serveCA(t, federation.IssueCredentials(64500, identity.RoleCA, name), func(mux *httpapi.Mux) {
+			httpapi.HandleQuery(mux, "GET "+api.PathLease, httpapi.AllowPublic, func(*http.Request) (api.LeaseStatus, error) {
+				if state := states[min(int(queryCount.Add(1)), len(states))-1]; state != "" {
+					return api.LeaseStatus{State: state}, nil
+				}
+				return api.LeaseStatus{}, httpapi.Errorf(http.StatusServiceUnavailable, "the CA is stopping")
+			})
+		})
+	}
+	daemons := testutil.Must(OpenServers([]string{startCA("first", ""), startCA("second", api.LeaseStandby, "", "", api.LeaseActive)},
+		federation.IssueCredentials(64500, identity.RoleOperator, "anna"), time.Minute))
+	defer daemons.Close()
+	authority, err := daemons.FindActiveCA(t.Context(), 64500)
+	require.NoError(t, err)
+	require.Equal(t, "second", authority.GetIdentity().Name)
+}
+
 func TestOnlyARolloverWithAnIDIsRepeatedAtTheSuccessorWithItsFirstPosition(t *testing.T) {
 	federation := identitytest.NewFederation(t)
 	var hasLostLease atomic.Bool
 	startCA := func(name string, isSuccessor bool) string {
-		credentials := federation.IssueCredentials(64500, identity.RoleCA, name)
-		listener := openListener(t)
-		mux := httpapi.NewMux(credentials)
-		httpapi.HandleQuery(mux, "GET "+daemon.HealthPath, httpapi.AllowPublic, func(*http.Request) (daemon.Health, error) {
-			return daemon.Health{Identity: credentials.Identity()}, nil
-		})
-		httpapi.HandleQuery(mux, "GET "+api.PathLease, httpapi.AllowPublic, func(*http.Request) (api.LeaseStatus, error) {
-			status := api.LeaseStatus{State: api.LeaseStandby, LedgerPosition: 7}
-			if hasLostLease.Load() == isSuccessor {
-				status.State = api.LeaseActive
-			}
-			if hasLostLease.Load() {
-				status.LedgerPosition++
-			}
-			return status, nil
-		})
-		httpapi.HandleJSON(mux, "POST "+api.PathRollovers, httpapi.AllowPublic,
-			func(_ *http.Request, request api.RolloverRequest) (string, error) {
-				if isSuccessor {
-					return fmt.Sprintf("%s at %d", name, *request.Position), nil
+		return serveCA(t, federation.IssueCredentials(64500, identity.RoleCA, name), func(mux *httpapi.Mux) {
+			httpapi.HandleQuery(mux, "GET "+api.PathLease, httpapi.AllowPublic, func(*http.Request) (api.LeaseStatus, error) {
+				status := api.LeaseStatus{State: api.LeaseStandby, LedgerPosition: 7}
+				if hasLostLease.Load() == isSuccessor {
+					status.State = api.LeaseActive
 				}
-				hasLostLease.Store(true)
-				return "", httpapi.Errorf(http.StatusServiceUnavailable, "the CA has lost its lease")
+				if hasLostLease.Load() {
+					status.LedgerPosition++
+				}
+				return status, nil
 			})
-		go func() {
-			_ = httpapi.Serve(t.Context(), tls.NewListener(listener, credentials.NewServerConfig(true)), mux, slog.New(slog.DiscardHandler))
-		}()
-		return listener.Addr().String()
+			httpapi.HandleJSON(mux, "POST "+api.PathRollovers, httpapi.AllowPublic,
+				func(_ *http.Request, request api.RolloverRequest) (string, error) {
+					if isSuccessor {
+						return fmt.Sprintf("%s at %d", name, *request.Position), nil
+					}
+					hasLostLease.Store(true)
+					return "", httpapi.Errorf(http.StatusServiceUnavailable, "the CA has lost its lease")
+				})
+		})
 	}
 	daemons := testutil.Must(OpenServers([]string{startCA("first", false), startCA("second", true)},
 		federation.IssueCredentials(64500, identity.RoleOperator, "anna"), time.Minute))
