@@ -131,12 +131,19 @@ func (g *caGroup) waitForActive(ctx context.Context) (*Endpoint, error) {
 	notify := sync.OnceFunc(func() { g.notify("Waiting for the standby CA to take over; 'pathseal ca takeover' ends the wait.") })
 	var pendingAt time.Time
 	for deadline := time.Now().Add(takeoverTimeout); ; notify() {
-		active, err := g.selectActive(ctx)
+		// While the standby restarts, no answer ends the wait for a holder that hangs, so such a poll is bounded and repeated.
+		mayBePromoting := time.Since(pendingAt) < promotionTimeout
+		pollContext, cancel := context.WithCancel(ctx)
+		if mayBePromoting {
+			time.AfterFunc(promotionTimeout, cancel)
+		}
+		active, err := g.selectActive(pollContext)
+		cancel()
 		isPending := errors.Is(err, errTakeoverPending)
 		if isPending {
 			pendingAt = time.Now()
 		}
-		isPending = isPending || active == nil && time.Since(pendingAt) < promotionTimeout
+		isPending = isPending || active == nil && mayBePromoting
 		if !isPending || g.countPossibleCAs() == 1 || time.Now().After(deadline) || !clock.Sleep(ctx, takeoverPollInterval) {
 			return active, err
 		}

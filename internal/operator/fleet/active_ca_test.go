@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -34,25 +35,45 @@ func serveCA(t *testing.T, credentials *identity.Credentials, addHandlers func(*
 }
 
 func TestWaitForATakeoverOutlastsTheRestartOfTheStandby(t *testing.T) {
-	federation := identitytest.NewFederation(t)
-	// Each query takes the next state, and the last one repeats. An empty state is a failure.
-	startCA := func(name string, states ...string) string {
-		var queryCount atomic.Int64
-		return serveCA(t, federation.IssueCredentials(64500, identity.RoleCA, name), func(mux *httpapi.Mux) {
-			httpapi.HandleQuery(mux, "GET "+api.PathLease, httpapi.AllowPublic, func(*http.Request) (api.LeaseStatus, error) {
-				if state := states[min(int(queryCount.Add(1)), len(states))-1]; state != "" {
-					return api.LeaseStatus{State: state}, nil
-				}
-				return api.LeaseStatus{}, httpapi.Errorf(http.StatusServiceUnavailable, "the CA is stopping")
-			})
+	const stateFailing, stateHanging = "failing", "hanging"
+	for name, test := range map[string]struct{ holderState, finalState string }{
+		"the holder is down":     {stateFailing, api.LeaseActive},
+		"the holder hangs":       {stateHanging, api.LeaseActive},
+		"the standby stays down": {stateFailing, stateFailing},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			federation := identitytest.NewFederation(t)
+			// Each query takes the next state, and the last one repeats.
+			startCA := func(name string, states ...string) string {
+				var queryCount atomic.Int64
+				return serveCA(t, federation.IssueCredentials(64500, identity.RoleCA, name), func(mux *httpapi.Mux) {
+					httpapi.HandleQuery(mux, "GET "+api.PathLease, httpapi.AllowPublic, func(request *http.Request) (api.LeaseStatus, error) {
+						switch state := states[min(int(queryCount.Add(1)), len(states))-1]; state {
+						case stateHanging:
+							<-request.Context().Done()
+						case api.LeaseStandby, api.LeaseActive:
+							return api.LeaseStatus{State: state}, nil
+						}
+						return api.LeaseStatus{}, httpapi.Errorf(http.StatusServiceUnavailable, "the CA is stopping")
+					})
+				})
+			}
+			addresses := []string{startCA("first", test.holderState), startCA("second", api.LeaseStandby, stateFailing, test.finalState)}
+			daemons := testutil.Must(OpenServers(addresses, federation.IssueCredentials(64500, identity.RoleOperator, "anna"), time.Hour))
+			defer daemons.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), takeoverTimeout/2)
+			defer cancel()
+			authority, err := daemons.FindActiveCA(ctx, 64500)
+			require.NoError(t, ctx.Err())
+			if test.finalState == stateFailing {
+				require.ErrorContains(t, err, "the CA is stopping")
+				return
+			}
+			require.NoError(t, err)
+			require.Equal(t, "second", authority.GetIdentity().Name)
 		})
 	}
-	daemons := testutil.Must(OpenServers([]string{startCA("first", ""), startCA("second", api.LeaseStandby, "", "", api.LeaseActive)},
-		federation.IssueCredentials(64500, identity.RoleOperator, "anna"), time.Minute))
-	defer daemons.Close()
-	authority, err := daemons.FindActiveCA(t.Context(), 64500)
-	require.NoError(t, err)
-	require.Equal(t, "second", authority.GetIdentity().Name)
 }
 
 func TestOnlyARolloverWithAnIDIsRepeatedAtTheSuccessorWithItsFirstPosition(t *testing.T) {
