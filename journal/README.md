@@ -107,6 +107,7 @@ their figures are from that time. The [manual](../README.md#manual) describes th
 | [baseline](baseline.md) | The first complete version is the reference for tuning | Its storm took 148 s on 16 hosts, and v0.1.0's 11 s |
 | [federation-runs](federation-runs.md) | Run 1,700 routers at full size; balance hosts by signed routes | The worst key's emergency: 24.3 s to 13.5 s |
 | [figures-v0.1.0](figures-v0.1.0.md), with [its plot](scale-v0.1.0.svg) | Keep that release's published figures | The reference for v0.2.0's targets |
+| [figures-v0.2.0](figures-v0.2.0.md) | The same for v0.2.0, with a set of runs that its page omitted | The reference for the packed targets |
 
 ## Model reviews
 

@@ -129,11 +129,24 @@ Commit 774f31a, in turn with v0.1.0, on fresh tables.
 The manual has the figures of commit cebf3c6. What they showed:
 
 - The routers are no longer the whole cost. The worst key's emergency took 105 CPU seconds in routers, against 576 under v0.2.0.
-- A minor key's emergency became slower, from about 1.1 s to 1.5 s. The CA's first publication took 0.46 s against 0.2 s. The cause was
-  not isolated; the packed lab had aged tables and the other did not.
+- A minor key's emergency took 1.3 to 2.2 s on the aged lab and 1.1 to 1.3 s on the fresh one, against 1.0 to 1.2 s under v0.2.0. On the aged lab
+  the CA's first publication took 0.46 s against 0.2 s. The cause was not isolated.
 - In the `storm` preset, the phases after the drain take about 1.1 s against 0.75 s under v0.2.0.
 - With `--all-signing`, all keys took 156 s. That run was not profiled.
 - Once, `key report` was not compliant directly after an emergency and was 25 s later. The likely cause, which was not checked, is that the
   ledger's entry follows the CA's answer.
 
 Not repeated since v0.2.0: the power loss with a partition.
+
+## The storm on 16 hosts
+
+Seeds 9301 to 9303, aged tables. The manual has commit 306c91e and v0.2.0. These commits kept one slot for bulk cryptography
+instead of two. Every audit passed.
+
+| Commit and format | Re-sign s | CPU s | p99 above idle, ms | `lab up` s |
+|---|---|---|---|---|
+| Before f23fe39, packed, seed 9301 | 0.92 | 15.7 | 6 | 6.9 |
+| f23fe39, packed, in turn with v0.2.0 | 0.75, 1.15, 0.81 | 15.4, 16.1, 17.0 | 8, 3, 11 | 8.0, 7.9, 7.0 |
+| cebf3c6, BGPsec | 6.8, 6.3, 9.1 | 158, 143, 183 | 1, 11, 9 | 26, 25, 31 |
+
+Seed 9301's first packed rollover took 1.69 s at 306c91e. The four after it took 0.9 to 1.2 s, and the cause is unknown.
