@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -31,9 +32,16 @@ func (l *caseLab) checkLedger() {
 		if replica.Role != "repo" {
 			continue
 		}
-		var report struct{ Keys, Emergencies []reportRow }
+		var report struct {
+			Keys, Emergencies []reportRow
+			Missing           []struct{ Reason string }
+		}
 		// The command exits with 1 unless the report is compliant.
 		err := l.runCommand(&report, "key report --server %s --credentials lab/federation/operator", replica.APIAddress)
+		if len(l.unrecordedSKIs) > 0 {
+			l.recordOutcome("a key report that lacks keys says so", strings.Contains(fmt.Sprint(report.Missing), "repo recover"),
+				"%s reports the missing rows %v", replica.ID, report.Missing)
+		}
 		// A key that the federation revoked before its activation was recorded has only the row of its emergency.
 		for ski := range recorded.findKeyUses() {
 			hasFederationRow := slices.Contains(l.federationSKIs, ski) && hasRow(report.Emergencies, ski)

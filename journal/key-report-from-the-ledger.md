@@ -30,3 +30,9 @@ Ten years, 88,972 rows, the whole command, on a loaded machine (so differences b
 In the second row the read took 0.55-1.3 s, the evaluation 0.02-0.06 s, and the output 0.6-0.8 s (text), 0.2-0.3 s (CSV)
 and 0.8-1.4 s (JSON). The third row's gain for CSV is the parallel encoding alone; the rest of that for text is the alignment.
 A hand-written codec for keys was not tried: it would silently omit any field that is added later.
+
+## Recoveries
+
+A report after `repo recover` could lack keys and still be compliant: a revoked member's CA, one that is down and one that lost its disk
+restore nothing. Each jump of the ledger's position now gives a `missing` row, for good. A marker by which each CA confirms its
+restoration was rejected: a CA whose copy was behind would confirm what it never saw.

@@ -90,7 +90,7 @@ A model review, by a reviewer that wrote none of these changes: the black-box ch
 | `key report` is compared with the federation's limit, and a key's use is measured at every observer | Forced, but weaker: no row's verdict was checked any more, so any cause of a failed report passed. | An emergency must be `exceeded` exactly when the case expects that, and no key may be. |
 | An `emergency` row counts as a key's row | Weaker: it excused every key with an emergency, and the manual only one that the federation revoked. | Limited to those keys |
 | The return of origins is checked at b, not d | The expectation was wrong, since c has no key. But only the final tables required the prefix at d. | d must have it unsigned. |
-| `unrecordedSKIs`: two keys in one case may be absent from the ledger | That `repo recover` loses entries is forced. That the report has no `missing` row for them is not: it is a product fault, which the manual states. The check of revoked keys in RTR responses still covers both. | Left open |
+| `unrecordedSKIs`: two keys in one case may be absent from the ledger | That `repo recover` loses entries is forced. That the report has no `missing` row for them is not: it is a product fault, which the manual states. The check of revoked keys in RTR responses still covers both. | Fixed later: every recovery gives a `missing` row, which the case requires |
 | `federationSKIs = nil` in one case | Forced: the entry and the anchor's disk are lost, and a member cannot sign for the federation. The key must still be revoked at each replica, and the SLURM files must be empty. | |
 | `TestSurveySumsAnswersAndLeavesNoProbe` | Stricter: every assertion stays, and the stalled router is asserted. | |
 | Two cases of `TestP2` became `TestLossUnderRetiredKeyIsExemptOnlyIfUnavoidable` | Stricter: a cycle became 1.5, and seven violations are tested for each exemption. One allowance is wider: an emergency counts from its request, even a refused one, but not from a dry run. | |

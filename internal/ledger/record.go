@@ -159,7 +159,7 @@ type Member struct {
 	unfreezePosition uint64
 }
 
-// Gap is a period in which a member's imported history may lack keys or emergencies.
+// Gap is a period in which the ledger may lack keys or emergencies.
 type Gap struct {
 	// Router is empty if the gap concerns every router.
 	Router string `json:"router,omitempty"`

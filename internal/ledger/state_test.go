@@ -321,6 +321,30 @@ func TestLostEntriesRestoreTheDecisionsInEffect(t *testing.T) {
 	assert.Equal(t, revokedAt, l.getKey(model.SKI{1}).Revocation.At)
 }
 
+func TestSummaryListsThePeriodOfEachRecovery(t *testing.T) {
+	l := newTestLedger(t)
+	listPeriods := func() (periods [][2]time.Time) {
+		for _, gap := range l.BuildSummary(SummaryQuery{}, l.now).Recoveries {
+			periods = append(periods, [2]time.Time{gap.From, gap.To})
+		}
+		return periods
+	}
+	var expected [][2]time.Time
+	for index := range 3 {
+		l.requireCode("", memberCA, Entry{Kind: KindQuarantined, Router: fmt.Sprint("a", index)})
+		if index > 0 {
+			expected[index-1][1] = l.now // The first entry of the new epoch ends the period.
+		}
+		l.now = l.now.Add(time.Minute)
+		l.requireCode("", memberCA, Entry{Kind: KindQuarantined, Router: fmt.Sprint("b", index)})
+		require.Equal(t, expected, listPeriods())
+		l.State = l.BeginEpoch(1_800_000_000_000 + uint64(index))
+		expected = append(expected, [2]time.Time{l.now, l.now.Add(time.Hour)})
+		l.now = l.now.Add(time.Hour)
+		require.Equal(t, expected, listPeriods())
+	}
+}
+
 func TestLostRevocationOfALostEnrolmentIsRestored(t *testing.T) {
 	l := newTestLedger(t)
 	recovered := new(State).BeginEpoch(1_800_000_000_000)

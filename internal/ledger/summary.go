@@ -1,6 +1,9 @@
 package ledger
 
-import "time"
+import (
+	"sort"
+	"time"
+)
 
 // SummaryQuery selects the part of a State that a report or a dashboard needs.
 type SummaryQuery struct {
@@ -21,6 +24,8 @@ type Summary struct {
 	Routers     []Router    `json:"routers"`
 	Keys        KeyList     `json:"keys"`
 	Emergencies []Emergency `json:"emergencies"`
+	// Recoveries lists the periods whose entries a recovery of the repository may have lost.
+	Recoveries []Gap `json:"recoveries,omitempty"`
 }
 
 // BuildSummary answers query at the time now.
@@ -32,6 +37,7 @@ func (s *State) BuildSummary(query SummaryQuery, now time.Time) Summary {
 		Position: s.position, Time: now, StartedAt: s.GetStartTime(), Routers: s.ListRouters(query.Member),
 		Keys:        s.ListKeys(func(key *Key) bool { return isSelected(key.Member, key.GetEndOfValidity()) }),
 		Emergencies: s.ListEmergencies(func(emergency Emergency) bool { return isSelected(emergency.Member, emergency.Finish.At) }),
+		Recoveries:  s.listRecoveries(now),
 	}
 	for _, member := range s.ListMembers() {
 		if isSelected(member.ASN, time.Time{}) {
@@ -39,4 +45,25 @@ func (s *State) BuildSummary(query SummaryQuery, now time.Time) Summary {
 		}
 	}
 	return summary
+}
+
+// listRecoveries returns the period between the entries on either side of each jump of the position by BeginEpoch.
+// Nothing proves that the CAs have restored all entries of such a period.
+func (s *State) listRecoveries(now time.Time) (gaps []Gap) {
+	entryCount := s.log.countEntries()
+	for start := 0; start < entryCount; {
+		firstPosition := s.log.getEntry(start).Position
+		start += sort.Search(entryCount-start, func(offset int) bool {
+			return s.log.getEntry(start+offset).Position > firstPosition+uint64(offset)
+		})
+		last := s.log.getEntry(start - 1)
+		gap := Gap{From: last.Time, To: now, Reason: "'repo recover' may have lost entries that no CA has restored"}
+		if start < entryCount {
+			gap.To = s.log.getEntry(start).Time
+		}
+		if last.Position < s.position {
+			gaps = append(gaps, gap)
+		}
+	}
+	return gaps
 }

@@ -84,6 +84,11 @@ func BuildReport(summary ledger.Summary, from, to time.Time) *Report {
 			}
 		}
 	}
+	for _, gap := range summary.Recoveries {
+		if r.overlapsPeriod(gap.From, gap.To) {
+			r.Missing = append(r.Missing, Omission{Gap: gap})
+		}
+	}
 	if len(r.Keys) == 0 {
 		r.addOmission("the ledger has no key in use in this period")
 	}

@@ -71,6 +71,8 @@ func TestOnlyCompleteDataWithinTheLimitsIsCompliant(t *testing.T) {
 		"bound above limit":   {func(s *summary) { s.Keys[1].ActivatedAt, s.Keys[1].ActivationEstimated = getDay(0), true }, Unknown},
 		"gap":                 {func(s *summary) { s.Members[0].Gaps = []ledger.Gap{{To: getDay(11)}} }, Unknown},
 		"earlier gap":         {func(s *summary) { s.Members[0].Gaps = []ledger.Gap{{To: getDay(9)}} }, Compliant},
+		"recovery":            {func(s *summary) { s.Recoveries = []ledger.Gap{{From: getDay(9), To: getDay(11)}} }, Unknown},
+		"earlier recovery":    {func(s *summary) { s.Recoveries = []ledger.Gap{{From: getDay(8), To: getDay(9)}} }, Compliant},
 		"no keys":             {func(s *summary) { s.Keys = nil }, Unknown},
 		"no import":           {func(s *summary) { s.Members[0].HistoryImport = ledger.Decision{} }, Unknown},
 		"new member": {func(s *summary) { s.Members = append(s.Members, ledger.Member{ASN: 1, FirstEntryAt: getDay(20)}) },
