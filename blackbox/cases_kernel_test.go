@@ -34,7 +34,12 @@ func runInNamespace(t *testing.T, format string) {
 }
 
 func (l *caseLab) runIP(arguments string) string {
-	output, err := exec.Command("ip", strings.Fields(arguments)...).CombinedOutput()
+	var output []byte
+	var err error
+	waitUntil(repairTimeout, func() bool { // A flush fails if the churn withdraws a route that it has listed.
+		output, err = exec.Command("ip", strings.Fields(arguments)...).CombinedOutput()
+		return !strings.Contains(string(output), "Failed to send flush request: No such process")
+	})
 	if err != nil {
 		l.test.Fatalf("ip %s: %v: %s", arguments, err, output)
 	}

@@ -294,6 +294,11 @@ The checker's own mistakes:
 | 15, with standby CAs | 3142494642 | Two emergencies took 4.4 and 4.5 s against 3.9. In the one traced, the CA asked on time and the replicas stalled for 3 s on a shared, overloaded machine. No limit was changed. |
 | **16** | 2522411616 | No violation |
 
+Three whole runs of the rounds and all cases, in both formats, followed at commits 3c0f5ef, 306c91e and ed7694b. None passed whole.
+The first two had [four failures](replaced-tests-review.md#the-first-whole-runs-of-the-black-box-check), of which one was the product's.
+The third had no violation, but `ip route flush` ended one case: a route that it had listed was gone, most likely withdrawn by the churn.
+The case now repeats such a flush. Nobody but its author has checked that change.
+
 While the cases were written, one lost a session to its hold timer with 16 labs on 8 cores. Run one lab per core.
 
 ## Model review of `countRevokedInjections`, by a non-author
