@@ -70,13 +70,6 @@ var originCases = []faultCase{
 			l.removeFiles("nodes/ca-64500/data")
 			restart()
 			l.expectRetainedOrigins("[]")
-			// Five CAs that each reissue once a cycle may never let all polling caches hold the latest serial at once.
-			for _, n := range l.nodes {
-				if n.Role == "ca" {
-					l.setOption(n.ID, "manifest_lifetime = '168h'")
-					l.crashNodes(n.ID)()
-				}
-			}
 		}},
 	{name: "expired_member_is_revoked", isCovered: true, caSettings: manifestLifetimeSetting, run: func(l *caseLab) {
 		restart := l.crashNodes("ca:64500")
