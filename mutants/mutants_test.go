@@ -11,6 +11,7 @@ var (
 			continue
 		}
 		canBeSigned :=`},
+		{"router/egress/packed_batch.go", "b.dequeueResigns(tx, selected, set)", ""},
 	}
 	disableFallback = edit{"router/fallback/fallback.go", "if mayRequest {", "if false && mayRequest {"}
 )

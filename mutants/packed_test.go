@@ -39,11 +39,14 @@ var packedMutants = []mutant{
 	},
 	{
 		name: "the other members of a set are dequeued but not sent in an emergency",
-		edits: []edit{{"router/egress/packed_batch.go", "b.dequeueWord(tx, selected, word)", `if selected >= laneResigns {
+		edits: []edit{
+			{"router/egress/packed_batch.go", "b.dequeueWord(tx, selected, word)", `if selected >= laneResigns {
 				b.sender.queue.dequeue(setWord{word.index, word.mask & (word.mask - 1)}, 0)
 				word.mask &= -word.mask
 			}
-			b.dequeueWord(tx, selected, word)`}},
+			b.dequeueWord(tx, selected, word)`},
+			{"router/egress/resign_plan.go", "record.members.Add(member.Position)", "if planned.mask == 0 { record.members.Add(member.Position) }"},
+		},
 		format: formatPacked, scenario: "testdata/emergency.json", promise: checker.P5, cause: "no route, although a valley-free path",
 	},
 }

@@ -193,15 +193,10 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 		route.index = index
 		route.Member = member
 		route.next = 0
-		route.changedCount = 0
+		route.changedCount = changedAttributes
 		route.needsDefinition = word.otherFormat&bit != 0
-		switch {
-		case needsUpdate&bit != 0:
-			route.changedCount = changedAttributes
-		case word.resignedRepeatedly&bit != 0:
-			route.changedCount = changedAllHops
-		case word.resigned&bit != 0:
-			route.changedCount = int8(tx.GetChangedHopCount(index))
+		if needsUpdate&bit == 0 {
+			route.changedCount = int8(word.countChangedHops(tx, index))
 		}
 		if canBeSigned {
 			b.weighRoute(route, key.format)

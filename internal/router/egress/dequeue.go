@@ -145,15 +145,22 @@ func prefetchRoutes(tx *rib.ReadTx, word setWord) {
 // dequeueWord adds the prefixes of word to the batch, or postpones them.
 func (b *batch) dequeueWord(tx *rib.ReadTx, selected lane, word setWord) {
 	s := b.sender
-	if selected == laneResigns {
-		postponed := s.findPostponed(tx, word)
-		s.queue.postpone(setWord{word.index, postponed})
-		word.mask &^= postponed
-		b.size += bits.OnesCount64(postponed) / 4
-	}
+	word.mask &^= b.postponeWord(tx, selected, word)
 	dequeued := s.queue.dequeue(word, s.getRelevantWord(word.index))
 	dequeued.changed |= s.logReader.findUncopied(&s.pipeline.log, word.index, dequeued.mask&^dequeued.changed)
 	b.addPrefixes(tx, &dequeued)
+}
+
+// postponeWord returns the prefixes of word that it has postponed.
+func (b *batch) postponeWord(tx *rib.ReadTx, selected lane, word setWord) (postponed uint64) {
+	if selected == laneResigns {
+		postponed = b.sender.findPostponed(tx, word)
+	}
+	if postponed != 0 {
+		b.sender.queue.postpone(setWord{word.index, postponed})
+		b.size += bits.OnesCount64(postponed) / 4
+	}
+	return postponed
 }
 
 func (s *Sender) finishWrite(write *pendingWrite) {

@@ -33,14 +33,19 @@ type setWord struct {
 
 func getIndexWord(index rib.Index) setWord { return setWord{int(index / 64), 1 << (index % 64)} }
 
-// dequeuedWord is a setWord with the subsets that say how its routes changed since they were last dequeued.
-type dequeuedWord struct {
+// resignWord is a setWord with the subsets that say which signatures of its routes changed since they were last dequeued.
+type resignWord struct {
 	setWord
-	// changed holds the routes that may have changed in more than signatures.
-	changed uint64
 	// resigned holds those whose received route was re-signed, and resignedRepeatedly the subset for
 	// which that happened again, so that the number of changed hops is unknown.
 	resigned, resignedRepeatedly uint64
+}
+
+// dequeuedWord is a resignWord with the subsets that say what else changed.
+type dequeuedWord struct {
+	resignWord
+	// changed holds the routes that may have changed in more than signatures.
+	changed uint64
 	// otherFormat holds those that the peer does not have in today's signature format and prefix set.
 	otherFormat uint64
 }
@@ -139,13 +144,17 @@ func (q *outputQueue) addRequested(word setWord) {
 	q.otherFormat.AddWord(word.index, word.mask)
 }
 
-// isUnchangedAtPeer reports whether the peer has the selected route to one prefix, perhaps with older signatures.
-func (q *outputQueue) isUnchangedAtPeer(word setWord) bool {
+// findUnchangedAtPeer returns the prefixes of word whose selected route the peer has, perhaps with older signatures.
+func (q *outputQueue) findUnchangedAtPeer(word setWord) uint64 {
 	mask := word.mask & q.advertised.GetWord(word.index)
 	for _, set := range [...]*rib.Set{q.unwritten, &q.lanes[laneUrgent], &q.lanes[laneBulk], &q.uncompared, &q.otherFormat} {
 		mask &^= set.GetWord(word.index)
 	}
-	return mask != 0
+	return mask
+}
+
+func (q *outputQueue) getResignWord(word setWord) resignWord {
+	return resignWord{word, word.mask & q.resigned.GetWord(word.index), word.mask & q.resignedRepeatedly.GetWord(word.index)}
 }
 
 // resignAdvertised queues every advertised route in laneResigns and in selected, which is a lane of re-signs.
@@ -256,10 +265,10 @@ func (q *outputQueue) dequeue(word setWord, relevant uint64) dequeuedWord {
 	q.postponed.RemoveWord(index, mask)
 	q.firstTable.RemoveWord(index, mask)
 	q.unwritten.AddWord(index, mask&relevant)
+	changed := q.lanes[laneUrgent].RemoveWord(index, mask) | q.lanes[laneBulk].RemoveWord(index, mask)
 	return dequeuedWord{
-		setWord:  setWord{index, mask & relevant},
-		changed:  q.lanes[laneUrgent].RemoveWord(index, mask) | q.lanes[laneBulk].RemoveWord(index, mask) | q.uncompared.RemoveWord(index, mask),
-		resigned: q.resigned.RemoveWord(index, mask), resignedRepeatedly: q.resignedRepeatedly.RemoveWord(index, mask),
+		resignWord:  resignWord{setWord{index, mask & relevant}, q.resigned.RemoveWord(index, mask), q.resignedRepeatedly.RemoveWord(index, mask)},
+		changed:     changed | q.uncompared.RemoveWord(index, mask),
 		otherFormat: q.otherFormat.RemoveWord(index, mask),
 	}
 }

@@ -2,6 +2,7 @@ package egress
 
 import (
 	"pathseal.example/pathseal/internal/base/pool"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/router/rib"
 )
@@ -27,7 +28,7 @@ type packedItem struct {
 	group   uint16
 	// changedCount is that of a selectedRoute, but at most the number of received hops.
 	changedCount int8
-	// stored is the group of the first member, or 0 if the router is the first signer.
+	// stored is the group of the first member, or 0 if the router is the first signer or the item is from a resignPlan.
 	stored rib.GroupID
 	// The item's attestations are the router's, if it signs, and then the received ones that are sent.
 	attestationStart, attestationEnd int32
@@ -57,8 +58,14 @@ type packedRoutes struct {
 		item int32
 	}
 	weighedGroups [256]rib.GroupID
+	// resignGroups holds, by a hash of the path, a position in batch.groups. A collision only repeats a path.
+	resignGroups [512]uint16
+	// recordedHops are those of the last call of recordSentKeys.
+	recordedHops []bgpsec.Hop
 
+	planBuilder
 	indexes       []rib.Index
+	setWords      []setWord
 	originMembers []originMember
 }
 
@@ -74,6 +81,7 @@ func (r *packedRoutes) resetPacked() {
 	r.sets = r.sets[:0]
 	r.items = r.items[:0]
 	r.attestations = r.attestations[:0]
+	r.recordedHops = r.recordedHops[:0]
 	clear(r.storedSets)
 	clear(r.originSets)
 	clear(r.itemCache[:])
@@ -87,9 +95,7 @@ func (b *batch) dequeueSets(tx *rib.ReadTx, selected lane, word setWord) (others
 	s := b.sender
 	for remaining := word.mask; remaining != 0 && b.weight < maxBatchWeight; {
 		index := rib.GetFirstIndex(word.index, remaining)
-		if s.queue.countLane(selected) > 1 && b.findSetIndexes(tx, selected, index) {
-			b.dequeueIndexes(tx, selected)
-			b.weight += routeWeight
+		if s.queue.countLane(selected) > 1 && b.dequeueSet(tx, selected, index) {
 			remaining = s.queue.findSendable(selected, setWord{word.index, remaining})
 		} else {
 			others |= remaining & -remaining
@@ -99,37 +105,57 @@ func (b *batch) dequeueSets(tx *rib.ReadTx, selected lane, word setWord) (others
 	return others
 }
 
-// findSetIndexes sets b.indexes to the prefixes that are sent on the same set as index, if it is sent on one.
-// It may leave out those that are not in the lane.
-func (b *batch) findSetIndexes(tx *rib.ReadTx, selected lane, index rib.Index) (isFound bool) {
-	s := b.sender
+// dequeueSet dequeues the prefixes of a lane that are sent on the same set as index, if it is sent on one.
+func (b *batch) dequeueSet(tx *rib.ReadTx, selected lane, index rib.Index) (isFound bool) {
+	queue := &b.sender.queue
 	if _, _, _, member := tx.GetBestPath(index); member.Group != 0 {
-		b.indexes = tx.AppendSelectedOn(b.indexes[:0], tx.GetGroupSet(member.Group), &s.queue.lanes[selected])
-		return true
-	}
-	if s.originSets == nil {
+		set := tx.GetGroupSet(member.Group)
+		if selected >= laneResigns {
+			b.dequeueResigns(tx, selected, set)
+		}
+		if !queue.lanes[selected].Contains(index) {
+			return true
+		}
+		b.indexes = tx.AppendSelectedOn(b.indexes[:0], set, &queue.lanes[selected])
+	} else if !b.findOriginIndexes(index) {
 		return false
 	}
-	s.originSets.mutex.RLock()
-	defer s.originSets.mutex.RUnlock()
-	set, _ := s.originSets.find(index)
-	if set != nil {
-		b.indexes = s.originSets.appendIndexes(b.indexes[:0], set)
-	}
-	return set != nil
-}
-
-func (b *batch) dequeueIndexes(tx *rib.ReadTx, selected lane) {
-	for position := 0; position < len(b.indexes); {
-		word := getIndexWord(b.indexes[position])
-		for position++; position < len(b.indexes) && int(b.indexes[position]/64) == word.index; position++ {
-			word.mask |= 1 << (b.indexes[position] % 64)
-		}
-		word.mask = b.sender.queue.findSendable(selected, word)
+	b.setWords = appendIndexWords(b.setWords[:0], b.indexes)
+	for _, word := range b.setWords {
+		word.mask = queue.findSendable(selected, word)
 		if word.mask != 0 {
 			b.dequeueWord(tx, selected, word)
 		}
 	}
+	b.weight += routeWeight
+	return true
+}
+
+// findOriginIndexes sets b.indexes to the members of the router's own set that has index, if there is one.
+func (b *batch) findOriginIndexes(index rib.Index) (isFound bool) {
+	sets := b.sender.originSets
+	if sets == nil {
+		return false
+	}
+	sets.mutex.RLock()
+	defer sets.mutex.RUnlock()
+	set, _ := sets.find(index)
+	if set != nil {
+		b.indexes = sets.appendIndexes(b.indexes[:0], set)
+	}
+	return set != nil
+}
+
+// appendIndexWords appends one word for each run of indexes that are in the same word.
+func appendIndexWords(dst []setWord, indexes []rib.Index) []setWord {
+	for position := 0; position < len(indexes); {
+		word := getIndexWord(indexes[position])
+		for position++; position < len(indexes) && int(indexes[position]/64) == word.index; position++ {
+			word.mask |= 1 << (indexes[position] % 64)
+		}
+		dst = append(dst, word)
+	}
+	return dst
 }
 
 // weighPacked returns the weight of a route that is sent packed.
@@ -309,11 +335,16 @@ func (b *batch) isSetAtPeer(tx *rib.ReadTx, set *batchSet) bool {
 		s.originSets.mutex.RUnlock()
 	}
 	for _, index := range b.indexes {
-		word := getIndexWord(index)
-		if s.queue.isUnchangedAtPeer(word) && !s.sentUnsigned.Contains(index) &&
-			s.logReader.findUncopied(&s.pipeline.log, word.index, word.mask) == 0 {
+		if s.findSignedAtPeer(getIndexWord(index)) != 0 {
 			return true
 		}
 	}
 	return false
+}
+
+// findSignedAtPeer returns the prefixes of word whose selected route the peer has, in signed form if it can be signed, and
+// perhaps with older signatures.
+func (s *Sender) findSignedAtPeer(word setWord) uint64 {
+	mask := s.queue.findUnchangedAtPeer(word) &^ s.sentUnsigned.GetWord(word.index) &^ s.external.getWord(word.index)
+	return mask &^ s.logReader.findUncopied(&s.pipeline.log, word.index, mask)
 }

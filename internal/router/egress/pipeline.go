@@ -66,6 +66,7 @@ type Pipeline struct {
 	// unrestricted holds the prefixes whose selected route is not for customers only.
 	unrestricted rib.Set
 	log          changeLog
+	plans        planCache
 	// emergencyASNs lists the networks whose emergency rollover is draining.
 	emergencyASNs []uint32
 	// pauseTimer is set while only the re-signs of emergencies are sent.
@@ -90,6 +91,7 @@ func (p *Pipeline) listSenders() (senders []*Sender) {
 
 func (p *Pipeline) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk bool) {
 	p.releaseOriginMembers(changes)
+	p.plans.invalidatePlans(changes)
 	changeCount := 0
 	for _, change := range changes {
 		switch {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/netip"
 	"reflect"
+	"slices"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/rpki/roa"
@@ -43,6 +44,13 @@ func (e *Export) HasSameFilters(other *Export) bool {
 
 // UsesOriginState reports whether Decide reads its originState.
 func (e *Export) UsesOriginState() bool { return e.settings.Chain.usesOriginState }
+
+// GetFixedPCount returns the PCount that Apply gives over eBGP to every route of another router, if that depends on neither the
+// route nor its origin state.
+func (e *Export) GetFixedPCount() (pCount uint8, isFixed bool) {
+	prepends := slices.ContainsFunc(e.settings.Chain.rules, func(rule *rule) bool { return rule.prependCount > 0 })
+	return uint8(min(1+int(e.settings.PrependCount), math.MaxUint8)), !prepends && !e.UsesOriginState()
+}
 
 // OriginatesDefault reports whether the peer gets the router's own default routes in place of the table's.
 func (e *Export) OriginatesDefault() bool { return e.settings.OriginatesDefault }
