@@ -45,13 +45,18 @@ var packedMutants = []mutant{
 				word.mask &= -word.mask
 			}
 			b.dequeueWord(tx, selected, word)`},
-			{"router/egress/resign_plan.go", "record.members.Add(member.Position)", "if planned.mask == 0 { record.members.Add(member.Position) }"},
+			{"router/egress/resign_plan.go", "record.members.Add(route.Position)", "if planned.mask == 0 { record.members.Add(route.Position) }"},
 		},
 		format: formatPacked, scenario: "testdata/emergency.json", promise: checker.P5, cause: "no route, although a valley-free path",
 	},
 }
 
 var packedTestMutants = []testMutant{
+	{
+		name:      "a shared plan outlives a change to its routes",
+		edits:     []edit{{"router/egress/pipeline.go", "p.plans.invalidatePlans(changes)", ""}},
+		directory: "router", test: "TestPackedResignsReachPeersWithDifferentExports",
+	},
 	{
 		name:      "key counts are not moved with a group",
 		edits:     []edit{{"router/rib/packed_resign.go", "paths.routeCount += int32(move.routeCount)", ""}},

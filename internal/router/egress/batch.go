@@ -196,7 +196,7 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 		route.changedCount = changedAttributes
 		route.needsDefinition = word.otherFormat&bit != 0
 		if needsUpdate&bit == 0 {
-			route.changedCount = int8(word.countChangedHops(tx, index))
+			route.changedCount = int8(word.countChangedHops(index, tx.GetChangedHopCount(index)))
 		}
 		if canBeSigned {
 			b.weighRoute(route, key.format)

@@ -64,7 +64,6 @@ type packedRoutes struct {
 	recordedHops []bgpsec.Hop
 
 	planBuilder
-	indexes       []rib.Index
 	setWords      []setWord
 	originMembers []originMember
 }

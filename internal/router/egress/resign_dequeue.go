@@ -11,11 +11,10 @@ import (
 )
 
 // dequeueResigns dequeues the members of a stored set that need only a re-sign. The export policy has accepted their
-// routes, so it is not applied again. It leaves them queued if the router's hop or the fallback can differ by route.
+// routes, so it is not applied again. It leaves them queued if some may have to be sent unsigned.
 func (b *batch) dequeueResigns(tx *rib.ReadTx, selected lane, set rib.SetID) {
 	s := b.sender
-	pCount, isFixed := b.export.GetFixedPCount()
-	if !isFixed || len(s.unsignedKeys) > 0 || s.isSigning() && b.key == nil {
+	if len(s.unsignedKeys) > 0 || s.isSigning() && b.key == nil {
 		return
 	}
 	b.findCandidates(tx, selected, set)
@@ -31,7 +30,7 @@ func (b *batch) dequeueResigns(tx *rib.ReadTx, selected lane, set rib.SetID) {
 	b.weight += routeWeight + plan.routeCount*packedResignWeight
 	var ownHops []bgpsec.Hop
 	if s.isSigning() {
-		ownHops = []bgpsec.Hop{{ASN: s.pipeline.options.ASN, PCount: pCount, SKI: b.key.SKI}}
+		ownHops = []bgpsec.Hop{{ASN: s.pipeline.options.ASN, SKI: b.key.SKI}}
 	}
 	setPosition := b.findStoredSet(tx, set)
 	b.addPlannedItems(&b.sets[setPosition], plan, ownHops)
@@ -63,11 +62,12 @@ func (b *batch) findPlan(tx *rib.ReadTx, set rib.SetID) *resignPlan {
 	setSize, _ := tx.GetSetSize(set)
 	isShared := len(p.senders) >= minSharingSenderCount && setSize >= minSharedRouteCount
 	if isShared {
-		if plan := p.plans.findPlan(&hash, b.plan.candidates); plan != nil {
+		plan := p.plans.findPlan(&hash, b.plan.candidates)
+		if plan != nil && (!b.sender.isSigning() || b.export.HasSamePrependRules(plan.export)) {
 			return plan
 		}
 	}
-	b.buildPlan(tx, set)
+	b.buildPlan(tx, set, b.export)
 	if isShared && b.plan.routeCount >= minSharedRouteCount {
 		p.plans.storePlan(&hash, &b.plan)
 	}
@@ -79,6 +79,9 @@ func (b *batch) addPlannedItems(set *batchSet, plan *resignPlan, ownHops []bgpse
 	firstItem := int32(len(b.items))
 	for position := range plan.records {
 		record := &plan.records[position]
+		if len(ownHops) > 0 {
+			ownHops[0].PCount = b.export.GetPCount(int(record.prependCount))
+		}
 		item := packedItem{
 			members: record.members, changedCount: int8(record.changedCount), previous: set.lastItem, signer: firstItem + int32(record.signer),
 			group:            b.findResignGroup(ownHops, plan.hops[record.hopStart:][:record.hopCount], record.path),
@@ -100,11 +103,14 @@ func (b *batch) addPlannedItems(set *batchSet, plan *resignPlan, ownHops []bgpse
 // The batch has no other groups before copyRoutes.
 func (b *batch) findResignGroup(ownHops, receivedHops []bgpsec.Hop, path rib.PathID) uint16 {
 	cached := &b.resignGroups[uint32(path)*0x9e3779b1>>23]
-	if int(*cached) >= len(b.groups) || !slices.Equal(b.groups[*cached].Hops[len(ownHops):], receivedHops) {
-		*cached = uint16(len(b.groups))
-		added := pool.ExtendSlice(&b.groups)
-		added.isSigned = true
-		added.Hops = append(append(added.Hops[:0], ownHops...), receivedHops...)
+	position := uint16(len(b.groups))
+	added := pool.ExtendSlice(&b.groups)
+	added.isSigned = true
+	added.Hops = append(append(added.Hops[:0], ownHops...), receivedHops...)
+	if *cached < position && slices.Equal(b.groups[*cached].Hops, added.Hops) {
+		b.groups = b.groups[:position]
+	} else {
+		*cached = position
 	}
 	return *cached
 }

@@ -2,10 +2,8 @@ package policy
 
 import (
 	"encoding/binary"
-	"math"
 	"net/netip"
 	"reflect"
-	"slices"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/rpki/roa"
@@ -44,13 +42,6 @@ func (e *Export) HasSameFilters(other *Export) bool {
 
 // UsesOriginState reports whether Decide reads its originState.
 func (e *Export) UsesOriginState() bool { return e.settings.Chain.usesOriginState }
-
-// GetFixedPCount returns the PCount that Apply gives over eBGP to every route of another router, if that depends on neither the
-// route nor its origin state.
-func (e *Export) GetFixedPCount() (pCount uint8, isFixed bool) {
-	prepends := slices.ContainsFunc(e.settings.Chain.rules, func(rule *rule) bool { return rule.prependCount > 0 })
-	return uint8(min(1+int(e.settings.PrependCount), math.MaxUint8)), !prepends && !e.UsesOriginState()
-}
 
 // OriginatesDefault reports whether the peer gets the router's own default routes in place of the table's.
 func (e *Export) OriginatesDefault() bool { return e.settings.OriginatesDefault }
@@ -96,12 +87,12 @@ func (e *Export) Decide(match Match, prefix bgp.Prefix, originState roa.State) D
 // route unless communities are edited; the memory of out.ClusterList is reused.
 func (e *Export) Apply(decision Decision, route *Attributes, family bgp.Family, out *Outgoing) {
 	header, transitive := route.Header, route.Transitive
-	pCount := 1 + int(e.settings.PrependCount)
+	prependCount := 0
 	if e.Role != RoleInternal {
 		header.Flags &^= FlagMED
 	}
 	if route.Flags&FlagLocal != 0 {
-		pCount += int(route.PathLength)
+		prependCount = int(route.PathLength)
 	}
 	nextHop := e.nextHops[family]
 	if e.isReflected(route) {
@@ -109,7 +100,7 @@ func (e *Export) Apply(decision Decision, route *Attributes, family bgp.Family, 
 	}
 	for rule := range e.settings.Chain.selectRules(decision.rules) {
 		rule.apply(&header, &transitive)
-		pCount += int(rule.prependCount)
+		prependCount += int(rule.prependCount)
 		switch address := rule.nextHop.address; {
 		case rule.nextHop.keyword == nextHopSelf:
 			nextHop = e.nextHops[family]
@@ -135,7 +126,7 @@ func (e *Export) Apply(decision Decision, route *Attributes, family bgp.Family, 
 		e.addInternalAttributes(route, header.LocalPref, out)
 		return
 	}
-	out.PCount = uint8(min(pCount, math.MaxUint8))
+	out.PCount = e.GetPCount(prependCount)
 	if out.OnlyToCustomer == 0 && e.Role != RoleProvider && !e.IsRouteServer && !e.SkipsRoleCheck {
 		out.OnlyToCustomer = e.LocalASN
 	}

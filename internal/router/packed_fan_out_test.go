@@ -1,0 +1,96 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/router/policy"
+)
+
+// The senders share the plans of their re-signs, across rollovers that follow each other within the lifetime of a plan.
+func TestPackedResignsReachPeersWithDifferentExports(t *testing.T) {
+	const firstASN, setSize, routeCount, listedNumber = 65000, 100, 300, 150
+	h := newHarness(t, time.Minute)
+	listed := makePrefix(listedNumber)
+	h.config.PrefixLists = []policy.PrefixListConfig{{Name: "listed", Prefixes: []string{listed.String()}}}
+	h.config.Policies = []policy.Config{
+		{Name: "by path", Rules: []policy.RuleConfig{{ASPath: fmt.Sprintf("_%d$", originASN), PrependCount: 2}}},
+		{Name: "by prefix", Rules: []policy.RuleConfig{{PrefixList: "listed", PrependCount: 3}}},
+		{Name: "except prefix", Rules: []policy.RuleConfig{{PrefixList: "listed", Action: "accept"}, {PrependCount: 4}}},
+	}
+	// The pCounts are those of the first set, which the upstream originates, of the listed prefix, and of the others.
+	exports := slices.Repeat([]struct {
+		configure       func(*PeerConfig)
+		expectedPCounts [3]uint8
+	}{
+		{func(*PeerConfig) {}, [3]uint8{1, 1, 1}},
+		{func(peer *PeerConfig) { peer.ExportDeny = []string{listed.String()} }, [3]uint8{1, 0, 1}},
+		{func(peer *PeerConfig) { peer.ExportPolicies = []string{"by path"} }, [3]uint8{1, 3, 3}},
+		{func(peer *PeerConfig) { peer.ExportPolicies = []string{"by prefix"} }, [3]uint8{1, 4, 1}},
+		{func(peer *PeerConfig) { peer.ExportPolicies = []string{"except prefix"} }, [3]uint8{5, 1, 5}},
+	}, 2)
+	for number, export := range exports {
+		peer := PeerConfig{SessionConfig: SessionConfig{
+			Name: fmt.Sprint(number), Address: "127.0.0.1:1", ASN: firstASN + uint32(number), Role: RoleCustomer, Passive: true,
+		}}
+		export.configure(&peer)
+		h.config.Peers = append(h.config.Peers, peer)
+	}
+	newKeys := []*testKey{
+		newTestKey(t, routerASN), newTestKey(t, upstreamASN), newTestKey(t, upstreamASN), newTestKey(t, routerASN), newTestKey(t, originASN),
+	}
+	h.startSigningRouter(newKeys)
+	upstream := h.connectPacked(upstreamASN)
+	var peers []*packedPeer
+	for number := range exports {
+		peers = append(peers, h.connectPacked(firstASN+uint32(number)))
+	}
+	keys := map[uint32]*testKey{originASN: h.originKey, upstreamASN: h.upstreamKey, routerASN: h.key}
+	sendRoutes := func(changedCount int) {
+		upstream.sendAndWait(attestSet(makeSet(0, setSize), keys[upstreamASN]).encode(true, min(changedCount, 1)),
+			attestSet(makeSet(setSize, 2*setSize), keys[originASN], keys[upstreamASN]).encode(true, changedCount),
+			attestSet(makeSet(2*setSize, routeCount), keys[originASN], keys[upstreamASN]).encode(true, changedCount))
+	}
+	checkRoutes := func() {
+		for number, peer := range peers {
+			expectedPCounts := exports[number].expectedPCounts
+			expected := slices.Repeat(expectedPCounts[2:], routeCount)
+			copy(expected, slices.Repeat(expectedPCounts[:1], setSize))
+			expected[listedNumber] = expectedPCounts[1]
+			waitForValue(t, fmt.Sprint("pCounts of the routes with current keys at peer ", number), string(expected), func() string {
+				return string(peer.listCurrentPCounts(makeSet(0, routeCount), keys))
+			})
+			peer.verifyRoutes([]*testKey{keys[originASN], keys[upstreamASN], keys[routerASN]})
+		}
+	}
+	sendRoutes(0)
+	checkRoutes()
+	for _, key := range newKeys {
+		before := readField(&peers[0].testPeer, &peers[0].counts)
+		keys[key.asn] = key
+		if key.asn == routerASN {
+			h.deliverKey(key)
+		} else {
+			sendRoutes(map[uint32]int{upstreamASN: 1, originASN: 2}[key.asn])
+		}
+		checkRoutes()
+		require.Zero(t, peers[0].countSince(before).announcements)
+	}
+}
+
+// listCurrentPCounts returns the router's pCount for each prefix whose route has only keys, and 0 for the others.
+func (p *packedPeer) listCurrentPCounts(prefixes []bgp.Prefix, keys map[uint32]*testKey) []uint8 {
+	pCounts := make([]uint8, len(prefixes))
+	for prefix, routes := range p.getPackedRoutes() {
+		if !slices.ContainsFunc(routes.hops, func(hop bgpsec.Hop) bool { return hop.SKI != keys[hop.ASN].ski }) {
+			pCounts[slices.Index(prefixes, prefix)] = routes.hops[0].PCount
+		}
+	}
+	return pCounts
+}
