@@ -146,7 +146,7 @@ func (in *sessionInput) readOnce(descriptor uintptr) error {
 	in.socketMutex.Lock()
 	defer in.socketMutex.Unlock()
 	for {
-		count, err := syscall.Read(int(descriptor), in.buffer.data[in.end:])
+		count, err := transferBytes(syscall.SYS_READ, descriptor, in.buffer.data[in.end:])
 		switch {
 		case count > 0:
 			in.end += count

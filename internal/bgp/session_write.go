@@ -22,7 +22,7 @@ type sessionOutput struct {
 	// writeMutex serializes socket writes and guards the fields below it. It
 	// stays locked while the peer does not read.
 	writeMutex sync.Mutex
-	// control holds keepalives and acknowledgements that precede the next
+	// control holds keepalives, acknowledgements and the rest of a TryWrite, which precede the next
 	// write. It can start in the middle of a message.
 	control []byte
 	marker  []byte
@@ -128,16 +128,42 @@ func (s *Session) acknowledgeMarkers(markerCount int) {
 	defer out.writeMutex.Unlock()
 	if len(out.control) == 0 && !out.hasFailed {
 		out.collectAcknowledgements()
-		// The control writer retries after any error, and reports it.
-		_ = s.socket.Control(func(descriptor uintptr) {
-			count, _ := syscall.Write(int(descriptor), out.control)
-			if count > 0 {
-				out.control = out.control[:copy(out.control, out.control[count:])]
-				out.startedBytes += uint64(count)
-				out.writtenBytes += uint64(count)
-			}
-		})
+		s.writeWithoutBlocking(out.control)
+	} else {
+		notify.Send(out.controlRequested)
 	}
+}
+
+// TryWrite is Write that never blocks. It sends nothing and returns false while earlier output waits for the
+// kernel, or if the session is closed. Otherwise data precedes all later writes, and counts for WaitOutputConsumed.
+func (s *Session) TryWrite(data []byte) (isAccepted bool) {
+	out := &s.output
+	if !out.writeMutex.TryLock() {
+		return false
+	}
+	defer out.writeMutex.Unlock()
+	if len(out.control) > 0 || s.Err() != nil {
+		return false
+	}
+	out.stateMutex.Lock()
+	defer out.stateMutex.Unlock()
+	out.dataEnd = out.startedBytes + uint64(len(data))
+	out.hasUnmarkedData = true
+	s.startSendHoldTimer()
+	s.writeWithoutBlocking(data)
+	return true
+}
+
+// writeWithoutBlocking replaces control with the part of data that the kernel does not accept at once, and leaves that
+// to the control writer. The caller holds both mutexes.
+func (s *Session) writeWithoutBlocking(data []byte) {
+	out := &s.output
+	count := 0
+	// The control writer retries after any error, and reports it.
+	_ = s.socket.Control(func(descriptor uintptr) { count, _ = transferBytes(syscall.SYS_WRITE, descriptor, data) })
+	out.control = append(out.control[:0], data[count:]...)
+	out.startedBytes += uint64(count)
+	out.writtenBytes += uint64(count)
 	if len(out.control) > 0 {
 		notify.Send(out.controlRequested)
 	}

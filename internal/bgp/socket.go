@@ -8,6 +8,7 @@ import (
 	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,6 +22,22 @@ func controlSocket(socket syscall.RawConn, operation func(descriptor int) error)
 	var operationErr error
 	controlErr := socket.Control(func(descriptor uintptr) { operationErr = operation(int(descriptor)) })
 	return cmp.Or(controlErr, operationErr)
+}
+
+// transferBytes makes the system call SYS_READ or SYS_WRITE on a non-blocking socket. It does not tell the runtime of
+// a short transfer, because that wakes the runtime's monitor thread, which costs more than the transfer.
+func transferBytes(number, descriptor uintptr, buffer []byte) (int, error) {
+	var count uintptr
+	var errno syscall.Errno
+	if len(buffer) <= MaxMessageLength {
+		count, _, errno = syscall.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+	} else {
+		count, _, errno = syscall.Syscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+	}
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
 }
 
 // limitUnsentBytes only improves latency, so it ignores an error.

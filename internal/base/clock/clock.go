@@ -4,6 +4,7 @@ package clock
 import (
 	"context"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,8 +19,10 @@ func ReadThreadCPUTime() time.Duration { return readClock(unix.CLOCK_THREAD_CPUT
 
 func readClock(clockID int32) time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(clockID, &now); err != nil {
-		panic("clock_gettime: " + err.Error())
+	// unix.ClockGettime announces a blocking call, which wakes the runtime's monitor thread.
+	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(clockID), uintptr(unsafe.Pointer(&now)), 0)
+	if errno != 0 {
+		panic("clock_gettime: " + errno.Error())
 	}
 	return time.Duration(now.Nano())
 }

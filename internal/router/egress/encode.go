@@ -1,28 +1,30 @@
 package egress
 
 import (
-	"slices"
-
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/bgp/packed"
-	"pathseal.example/pathseal/internal/crypto/p256"
 )
 
 // encoder holds the buffers in which a batch builds its messages.
 type encoder struct {
-	bgpsec.Digester
+	signingQueue  signingQueue
 	prefixes      []bgp.Prefix
 	path          []byte
 	prependedPath []byte
-	ownSignatures []p256.Signature
-	ownHints      []p256.Hint
-	signers       []itemOnSet
 	packedEncoder packed.Encoder
 }
 
 // encode signs and encodes the batch, and frees it.
 func (b *batch) encode() *pendingWrite {
+	b.signingQueue.setSigner(b.sender.pipeline, b.key, b.signatureCache)
+	b.queueSignatures(&b.signingQueue)
+	b.signingQueue.finishSigning()
+	return b.encodeMessages()
+}
+
+// encodeMessages encodes a batch that has its signatures, and frees it.
+func (b *batch) encodeMessages() *pendingWrite {
 	defer b.free()
 	if len(b.withdrawn) > 0 {
 		b.write.messages = bgp.AppendWithdrawals(b.write.messages, b.withdrawn)
@@ -77,11 +79,6 @@ func (b *batch) getSignedPath(route *signedRoute) bgpsec.Path {
 
 // encodeSigned sends a route unsigned if its signatures do not fit in a message.
 func (b *batch) encodeSigned(routes []signedRoute) {
-	if b.sender.isSigning() {
-		for chunk := range slices.Chunk(routes, signedBatchSize) {
-			b.signRoutes(chunk)
-		}
-	}
 	b.encodeResigns(routes)
 	for index := range routes {
 		route := &routes[index]
@@ -110,25 +107,4 @@ func (b *batch) encodeResigns(routes []signedRoute) {
 		}
 	}
 	b.write.messages = encoder.Finish(messages)
-}
-
-func (b *batch) signRoutes(routes []signedRoute) {
-	for index := range routes {
-		b.AddInputs(b.getSignedPath(&routes[index]), 1, b.sender.peerASN, routes[index].prefix)
-	}
-	b.signDigests()
-	for index := range routes {
-		b.signatures[routes[index].signatureOffset] = b.ownSignatures[index]
-		if b.sender.sendsHints && routes[index].changedCount > 0 {
-			b.hints[routes[index].hintOffset] = b.ownHints[index]
-		}
-	}
-}
-
-// signDigests sets ownSignatures and ownHints from the inputs of the Digester.
-func (b *batch) signDigests() {
-	digests := b.ComputeDigests()
-	b.ownSignatures = slices.Grow(b.ownSignatures[:0], len(digests))[:len(digests)]
-	b.ownHints = slices.Grow(b.ownHints[:0], len(digests))[:len(digests)]
-	b.sender.pipeline.signatureCount.Add(uint64(b.signatureCache.signDigests(b.key, digests, b.ownSignatures, b.ownHints)))
 }

@@ -1,15 +1,15 @@
 package egress
 
 import (
-	"slices"
-
 	"pathseal.example/pathseal/internal/bgp/packed"
 )
 
 // encodePacked appends the batch's re-signs and then its announcements, each in the order of the sets.
 func (b *batch) encodePacked() {
 	if b.sender.isSigning() {
-		b.signItems()
+		for position := range b.items {
+			*b.getOwnAttestation(int32(position)) = *b.getOwnAttestation(b.items[position].signer)
+		}
 	}
 	messages := b.write.messages
 	for _, isResign := range [...]bool{true, false} {
@@ -45,34 +45,23 @@ func (b *batch) appendItems(messages []byte, source *batchSet, isResign bool) []
 	return messages
 }
 
-// signItems makes one attestation for each set and group, which selects the members of all their items.
-func (b *batch) signItems() {
-	getOwn := func(item int32) *packed.Attestation { return &b.attestations[b.items[item].attestationStart] }
+func (b *batch) getOwnAttestation(item int32) *packed.Attestation {
+	return &b.attestations[b.items[item].attestationStart]
+}
+
+// queueAttestations queues one attestation for each set and group, which selects the members of all their items.
+func (b *batch) queueAttestations(queue *signingQueue) {
 	for position := range b.items {
-		getOwn(b.items[position].signer).Members.Merge(&b.items[position].members)
+		b.getOwnAttestation(b.items[position].signer).Members.Merge(&b.items[position].members)
 	}
-	b.signers = b.signers[:0]
 	for position := range b.sets {
-		for item := b.sets[position].lastItem; item != noItem; item = b.items[item].previous {
+		set := &b.sets[position]
+		for item := set.lastItem; item != noItem; item = b.items[item].previous {
 			if b.items[item].signer == item {
-				b.signers = append(b.signers, itemOnSet{item, int32(position)})
+				own := b.getOwnAttestation(item)
+				packed.AddDigestInput(&queue.Digester, &set.hash, &own.Members, b.groups[b.items[item].group].Hops, 0, b.sender.peerASN)
+				queue.addTarget(signatureTarget{signature: &own.Signature})
 			}
 		}
 	}
-	for chunk := range slices.Chunk(b.signers, signedBatchSize) {
-		for _, signer := range chunk {
-			hops := b.groups[b.items[signer.item].group].Hops
-			packed.AddDigestInput(&b.Digester, &b.sets[signer.set].hash, &getOwn(signer.item).Members, hops, 0, b.sender.peerASN)
-		}
-		b.signDigests()
-		for number, signer := range chunk {
-			getOwn(signer.item).Signature = b.ownSignatures[number]
-		}
-	}
-	for position := range b.items {
-		*getOwn(int32(position)) = *getOwn(b.items[position].signer)
-	}
 }
-
-// itemOnSet holds positions in batch.items and batch.sets.
-type itemOnSet struct{ item, set int32 }

@@ -111,11 +111,17 @@ func (p *Pipeline) queueChanges(tx *rib.Tx, changes []rib.BestChange, isBulk boo
 	if isBulk && changeCount > 0 && len(p.senders) >= minLoggedSenderCount {
 		changes = p.logChanges(tx, changes)
 	}
+	direct := directSends.Get()
 	for _, sender := range p.senders {
-		if sender.isStarted && sender.queueChanges(changes, isBulk) {
+		needsWriter := sender.isStarted && sender.queueChanges(changes, isBulk)
+		if needsWriter && !isBulk {
+			needsWriter = !sender.dequeueDirect(tx, direct)
+		}
+		if needsWriter {
 			tx.Notify(sender.signal)
 		}
 	}
+	direct.scheduleSend(tx, p)
 	p.queueEmergencies(tx, changes)
 }
 

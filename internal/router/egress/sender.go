@@ -55,6 +55,7 @@ type Sender struct {
 	requested                          requests
 	// writes have been dequeued but not yet written.
 	writes []*pendingWrite
+	urgent urgentState
 	// workerCount counts the goroutines that each send one bulk batch; waitingWorkerCount of them have yet to dequeue.
 	workerCount, waitingWorkerCount int
 	// urgentRunLength counts the marked urgent batches since bulk had its turn.

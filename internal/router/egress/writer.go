@@ -21,9 +21,9 @@ const (
 	minMarkedBatchSize = 64
 )
 
-// Run sends the table, End-of-RIB and then all changes, until the session ends. Urgent batches are
-// encoded and written at once. Bulk batches get their own goroutines, so an urgent update never
-// waits for their signatures.
+// Run sends the table, End-of-RIB and then all changes, until the session ends. Urgent batches that
+// no directSend took are encoded and written at once. Bulk batches get their own goroutines, so an urgent
+// update never waits for their signatures.
 func (s *Sender) Run() {
 	s.accessState(func(tx *rib.ReadTx) {
 		s.isStarted = true
@@ -36,6 +36,7 @@ func (s *Sender) Run() {
 	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	defer s.waitForDirectSends()
 	var written *pendingWrite
 	for isOpen := true; isOpen; {
 		select {
@@ -49,7 +50,7 @@ func (s *Sender) Run() {
 		freeWindow := s.session.GetFreeWindow()
 		s.accessState(func(tx *rib.ReadTx) {
 			if written != nil {
-				s.finishWrite(written)
+				s.finishUrgent(written)
 			}
 			if isOpen {
 				work = s.planWork(tx, freeWindow)
@@ -63,6 +64,9 @@ func (s *Sender) Run() {
 		s.sendRequests(&work.requested)
 		written = nil
 		switch {
+		case work.blockedWrite != nil:
+			written = work.blockedWrite
+			s.writeMessages(written.messages, false)
 		case work.urgent != nil:
 			written = work.urgent.encode()
 			s.writeMessages(written.messages, written.routeCount >= minMarkedBatchSize)
@@ -86,6 +90,7 @@ func (s *Sender) Run() {
 type writerWork struct {
 	requested     requests
 	urgent        *batch
+	blockedWrite  *pendingWrite
 	workerCount   int
 	sendsEndOfRIB bool
 	// defaultExport is set if the router's own default routes are to be sent under it.
@@ -104,8 +109,10 @@ func (s *Sender) planWork(tx *rib.ReadTx, freeWindow int) (work writerWork) {
 	if len(s.writes) == 0 && s.isEndOfRIBPending() {
 		return writerWork{sendsEndOfRIB: true}
 	}
+	work.blockedWrite = s.urgent.blockedWrite
+	s.urgent.blockedWrite = nil
 	if freeWindow > -urgentAllowance || s.queue.countLane(laneUrgent) < minMarkedBatchSize {
-		work.urgent = s.dequeueBatch(tx, laneUrgent)
+		work.urgent = s.dequeueUrgent(tx)
 	}
 	// Marked urgent batches can fill the window for good, so bulk then gets a fixed share.
 	if work.urgent != nil && work.urgent.write.routeCount >= minMarkedBatchSize {

@@ -79,6 +79,7 @@ type Tx struct {
 	keyDrained     chan<- struct{}
 	bestChanges    []BestChange
 	signals        []chan<- struct{}
+	continuation   func()
 }
 
 // StateCounts counts routes by state. The count of model.RouteAbsent is meaningless.
@@ -175,6 +176,8 @@ func (t *Table) runUpdate(cause transition.Cause, isBulk bool, update func(*Tx))
 	observer := tx.observer
 	signals := append(make([]chan<- struct{}, 0, 16), tx.signals...)
 	tx.signals = tx.signals[:0]
+	continuation := tx.continuation
+	tx.continuation = nil
 	t.mutex.Unlock()
 	if isBulk {
 		t.bulkMutex.Unlock()
@@ -184,6 +187,9 @@ func (t *Table) runUpdate(cause transition.Cause, isBulk bool, update func(*Tx))
 	}
 	for _, signal := range signals {
 		notify.Send(signal)
+	}
+	if continuation != nil {
+		continuation()
 	}
 	return isOpen
 }
@@ -210,6 +216,10 @@ func (t *Tx) SetCause(cause transition.Cause) { t.cause = cause }
 
 // Notify signals a channel, without blocking, once the transaction has ended.
 func (t *Tx) Notify(signal chan<- struct{}) { t.signals = append(t.signals, signal) }
+
+// SetContinuation sets the transaction's only continuation. The goroutine that started the transaction calls it last, after
+// Observer.Flush and without the table's lock. It may start transactions, but must not wait for I/O.
+func (t *Tx) SetContinuation(continuation func()) { t.continuation = continuation }
 
 // GetStatistics describes the table's activity and size.
 func (t *ReadTx) GetStatistics() Statistics {
