@@ -294,7 +294,14 @@ func TestResignOfManyGroupsTakesBoundedVerifications(t *testing.T) {
 	f.WaitForBatches()
 	verifiedCount := int(f.pipeline.GetCounters().VerificationCount) - setCount
 	assert.LessOrEqual(t, verifiedCount, maxBatchSize*bgpsec.MaxHops, "verifications for %d re-signs", setCount)
-	assert.Equal(t, setCount*packed.MaxSetSize, verifiedCount/bgpsec.MaxHops+requestedCount, "routes that were verified or requested")
+	resignedCount := 0
+	require.NoError(t, f.table.Scan(rib.WholeTable(), func(tx *rib.ReadTx, index rib.Index) {
+		if tx.AppendAttestations(nil, tx.GetLatest(f.source, index).Group, 1)[0].Members == all {
+			resignedCount++
+		}
+	}, nil))
+	assert.Equal(t, setCount*packed.MaxSetSize, resignedCount+requestedCount, "routes that were re-signed or requested")
+	assert.GreaterOrEqual(t, verifiedCount, resignedCount*(bgpsec.MaxHops-1), "verifications of the hops that each route has by itself")
 }
 
 // signWholeSet returns a valid route on scriptSets[2] whose hops both have the key with keyNumber.
@@ -334,4 +341,26 @@ func TestResignDoesNotUndoAnAnnouncementThatOvertookIt(t *testing.T) {
 		assert.EqualValues(t, 1, tx.GetKeyUsage(getKeyID(&route.hops[1])).UsableCount)
 		assert.EqualValues(t, members.Count()-1, tx.GetKeyUsage(getKeyID(&rolled.hops[1])).UsableCount)
 	})
+}
+
+func TestRepeatedAttestationIsVerifiedOnce(t *testing.T) {
+	f := newFixture(t)
+	whole, _ := signWholeSet(0)
+	latest := map[bgp.Prefix]*testRoute{}
+	var bodies [][]byte
+	for position, prefix := range whole.set.members {
+		route := &testRoute{whole.set, whole.hops, slices.Clone(whole.attestations)}
+		switch position {
+		case 3, 4:
+			route.attestations[1].Signature[40] ^= 1 // The digest is that of the correct attestation.
+		case 9:
+			route.attestations[1].Members[0] &^= 1 // The signature is that of the correct attestation.
+		}
+		latest[prefix] = route
+		bodies = append(bodies, route.encodeBody(packed.Bitmap{1 << position}, false, 0))
+	}
+	require.NoError(t, f.applyPacked(bodies...))
+	f.requireRoutes(t, latest, stateOracle{})
+	assert.Equal(t, 3, f.getStateCounts()[model.RouteInvalid])
+	assert.LessOrEqual(t, f.pipeline.GetCounters().VerificationCount, uint64(5), "verifications for 32 attestations")
 }

@@ -52,8 +52,9 @@ type verifier struct {
 	bgpsec.Digester
 	entries []*entry
 	// items and keys have one element for each input of the Digester.
-	items []p256.VerifyItem
-	keys  []*Key
+	items    []p256.VerifyItem
+	keys     []*Key
+	distinct distinctChecks
 }
 
 var verifierPool pool.Pool[verifier]
@@ -91,13 +92,13 @@ func (v *verifier) runChecks(pipeline *Pipeline) (aggregateFailed bool) {
 	for index, digest := range v.ComputeDigests() {
 		v.items[index].Digest = digest
 	}
-	aggregateFailed = p256.VerifyBatch(v.items)
+	aggregateFailed = v.distinct.verifyBatch(v.items)
 	for index, key := range v.keys {
 		if item := &v.items[index]; !item.Valid && len(key.publicKeys) > 1 {
 			item.Valid = key.Verify(item.Digest, &item.Signature)
 		}
 	}
-	pipeline.verificationCount.Add(uint64(len(v.items)))
+	pipeline.verificationCount.Add(uint64(v.distinct.count))
 	return aggregateFailed
 }
 
