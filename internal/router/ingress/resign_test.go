@@ -66,7 +66,7 @@ func (*fixture) IsRetired(model.KeyID) bool                       { return false
 func (*fixture) ProvesKeyMissing(model.KeyID, time.Duration) bool { return false }
 func (*fixture) ValidateOrigin(bgp.Prefix, uint32) roa.State      { return roa.NotFound }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t testing.TB) *fixture {
 	f := &fixture{}
 	table := rib.NewTable()
 	t.Cleanup(table.Close)
