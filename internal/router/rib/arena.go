@@ -90,6 +90,17 @@ func (a *arena) release(offset uint32) {
 
 func (a *arena) getBlockWords(offset uint32) int { return int(a.pages[offset/pageWords].blockWords) }
 
+// isBlock reports whether a block of wordCount words, allocated or released, starts at an arbitrary offset.
+// The first word of a released block is below 1<<32.
+func (a *arena) isBlock(offset uint32, wordCount int) bool {
+	if int(offset/pageWords) >= len(a.pages) {
+		return false
+	}
+	page := &a.pages[offset/pageWords]
+	start := int(offset % pageWords)
+	return int(page.blockWords) == wordCount && start%wordCount == 0 && start < int(page.usedWords)
+}
+
 func (a *arena) addPage(blockWords int) {
 	var number uint32
 	if last := len(a.residentPages) - 1; last >= 0 {

@@ -120,10 +120,10 @@ func (t *Table) Close() {
 	}
 	for _, index := range []*offsetIndex{
 		&tx.paths.offsetIndex, &tx.headers.index, &tx.nextHops.index, &tx.keys.index, &tx.sourceKeys.index, &tx.sets.index,
-		&tx.attestations.index,
 	} {
 		index.slots.free()
 	}
+	tx.attestations.cache.free()
 	tx.prefixes.keys.free()
 	tx.prefixes.slots.free()
 	tx.entries.free()
