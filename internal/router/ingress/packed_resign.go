@@ -54,6 +54,7 @@ type resignBatch struct {
 	// The remaining fields are used during the commit.
 	// excluded holds the prefixes that a later update has overtaken, and those that are in general.
 	excluded rib.Set
+	chunk    []rib.PackedResign
 	general  *batch
 	requests []packed.Request
 	encoding []byte
@@ -73,7 +74,9 @@ func (r *Receiver) newResignBatch(requestRoutes func([]packed.Request)) *resignB
 }
 
 func (b *resignBatch) free() {
-	*b = resignBatch{paths: b.paths[:0], items: b.items[:0], attestations: b.attestations[:0], encoding: b.encoding, members: b.members}
+	*b = resignBatch{
+		paths: b.paths[:0], items: b.items[:0], attestations: b.attestations[:0], chunk: b.chunk, encoding: b.encoding, members: b.members,
+	}
 	resignBatches.Put(b)
 }
 
@@ -142,17 +145,33 @@ func (b *resignBatch) commitChunk(tx *rib.Tx, items []resignItem) []resignItem {
 			b.excluded.Add(index)
 		}
 	}
-	for routeCount := 0; len(items) > 0 && routeCount < maxChunkRouteCount; items = items[1:] {
-		b.commitItem(tx, &items[0])
-		routeCount += itemRouteCount + items[0].members.Count()
+	b.fillChunk(items)
+	tx.FindSets(b.chunk, func(position int) *packed.SetHash { return &items[position].set })
+	tx.PrefetchResigns(r.source, b.chunk)
+	for position := range b.chunk {
+		b.commitItem(tx, &items[position], &b.chunk[position])
 	}
 	tx.FinishResigns()
-	return items
+	return items[len(b.chunk):]
 }
 
-func (b *resignBatch) commitItem(tx *rib.Tx, item *resignItem) {
+// fillChunk sets b.chunk, except for the sets, to as many of the first items as one transaction commits.
+func (b *resignBatch) fillChunk(items []resignItem) {
+	b.chunk = b.chunk[:0]
+	for routeCount := 0; len(b.chunk) < len(items) && routeCount < maxChunkRouteCount; {
+		item := &items[len(b.chunk)]
+		resign := pool.ExtendSlice(&b.chunk)
+		resign.Members = item.members
+		resign.Hops = b.paths[item.path].Hops
+		resign.Attestations = b.getAttestations(item)
+		resign.Excluded = &b.excluded
+		routeCount += itemRouteCount + item.members.Count()
+	}
+}
+
+func (b *resignBatch) commitItem(tx *rib.Tx, item *resignItem, resign *rib.PackedResign) {
 	r := b.receiver
-	set := tx.FindSet(&item.set)
+	set := resign.Set
 	path := &b.paths[item.path]
 	remaining := item.members
 	if set == 0 {
@@ -161,9 +180,7 @@ func (b *resignBatch) commitItem(tx *rib.Tx, item *resignItem) {
 	}
 	if item.isVerified && !path.hasFlaggedKey() && !r.pipeline.isReplacingKey.Load() {
 		var validCount int
-		validCount, remaining = tx.ResignPacked(r.source, &rib.PackedResign{
-			Set: set, Members: item.members, Hops: path.Hops, Attestations: b.getAttestations(item), Excluded: &b.excluded,
-		})
+		validCount, remaining = tx.ResignPacked(r.source, resign)
 		r.pipeline.resignCount.Add(uint64(validCount))
 		r.pipeline.resignSegmentCount.Add(uint64(validCount * len(path.Hops)))
 	}

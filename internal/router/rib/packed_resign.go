@@ -3,7 +3,6 @@ package rib
 import (
 	"cmp"
 	"encoding/binary"
-	"runtime"
 	"slices"
 
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
@@ -54,23 +53,24 @@ type pathMove struct {
 
 // movedRoute is a route of a groupMove.
 type movedRoute struct {
-	index  Index
-	stored candidate
+	index Index
 	// slot is a position in resigner.moves, and number one among the prefix's candidates.
 	number         uint16
 	position, slot uint8
+	isSelected     bool
 }
 
 // resigner is the state of the calls of ResignPacked in one transaction.
 type resigner struct {
-	source    *Source
-	pathMoves map[pathMoveKey]*pathMove
-	lastPaths *pathMove
+	source     *Source
+	pathMoves  map[pathMoveKey]*pathMove
+	lastPaths  *pathMove
+	prefetcher resignPrefetcher
 
 	// The remaining fields belong to one call.
 	*PackedResign
 	attestations []uint32
-	routes       []movedRoute
+	routes       [packed.MaxSetSize]movedRoute
 	// moves is indexed by packedGroup.resignSlot.
 	moves []groupMove
 	// largest is the result with the most routes so far, which is the likeliest to equal later ones.
@@ -89,25 +89,16 @@ func (t *Tx) ResignPacked(source *Source, resign *PackedResign) (validCount int,
 	r := &t.resigner
 	r.PackedResign, r.source = resign, source
 	r.attestations = r.attestations[:0]
-	r.routes = r.routes[:0]
 	r.moves = r.moves[:0]
 	r.largest = 0
 	for index := range resign.Attestations {
 		r.attestations = append(r.attestations, t.attestations.add(&resign.Attestations[index]))
 	}
-	remaining = t.collectRoutes()
-	var sum uint64
-	for _, move := range r.moves { // This prefetches the attestations that are released.
-		offsets := t.getGroup(move.from).getAttestations()
-		for _, offset := range offsets[:min(len(offsets), len(r.attestations))] {
-			sum += t.attestations.words.items[offset]
-		}
-	}
-	runtime.KeepAlive(sum)
+	routes, remaining := t.collectRoutes()
 	for slot := range r.moves {
 		t.moveGroup(&r.moves[slot])
 	}
-	t.moveRoutes(&remaining)
+	t.moveRoutes(routes, &remaining)
 	t.attestations.releaseAll(r.attestations)
 	if t.observer != nil && len(r.indexes) > 0 {
 		t.observer.OnPackedResign(t, source, r.indexes)
@@ -141,51 +132,43 @@ func (t *Tx) FinishResigns() {
 	r.lastPaths = nil
 }
 
-// collectRoutes sorts the named routes into moves, and returns the other members.
-func (t *Tx) collectRoutes() (remaining packed.Bitmap) {
+// collectRoutes sorts the named routes into moves, and returns them and the other members.
+func (t *Tx) collectRoutes() (routes []movedRoute, remaining packed.Bitmap) {
 	r := &t.resigner
 	indexes := t.getSet(r.Set).getIndexes()
 	attested := packed.FindAttested(r.Attestations, len(indexes))
-	r.indexes = r.indexes[:0]
+	routes = r.routes[:0]
 	for position := range r.Members.Positions(len(indexes)) {
-		if index := indexes[position]; index < t.prefixes.limit && !r.Excluded.Contains(index) {
-			r.indexes = append(r.indexes, index)
-			r.routes = append(r.routes, movedRoute{index: index, position: position})
-		} else {
-			remaining.Add(position)
+		// Field stores avoid a stack temporary, whose copy stalls store forwarding.
+		route := &r.routes[len(routes)]
+		route.position = position
+		route.index = indexes[position]
+		var stored candidate
+		if index := route.index; index < t.prefixes.limit && !r.Excluded.Contains(index) {
+			stored, route.number = t.findOnlyPackedRoute(r.source, index, position)
 		}
-	}
-	t.prefetchCandidates(r.indexes)
-	var sum uint64
-	named := r.routes
-	for number := range named {
-		route := &named[number]
-		route.stored, route.number = t.findOnlyPackedRoute(r.source, route.index, route.position)
-		sum += t.groups.items[route.stored.reference]
-	}
-	runtime.KeepAlive(sum)
-	r.routes = r.routes[:0]
-	for _, route := range named {
-		stored := route.stored
 		if !stored.isPresent() {
-			remaining.Add(route.position)
+			remaining.Add(position)
 			continue
 		}
 		group := t.getGroup(GroupID(stored.reference))
 		state := stored.getState()
 		if group.reason == 0 && (state != model.RouteValid || !attested.Contains(route.position)) {
-			remaining.Add(route.position)
+			remaining.Add(position)
 			continue
 		}
 		if slot := int(group.resignSlot); slot >= len(r.moves) || r.moves[slot].from != GroupID(stored.reference) {
 			group.resignSlot = uint8(len(r.moves)) // There is at most one move for each member.
-			r.moves = append(r.moves, groupMove{from: GroupID(stored.reference), state: state})
+			r.moves = append(r.moves, groupMove{})
+			r.moves[group.resignSlot].from = GroupID(stored.reference)
+			r.moves[group.resignSlot].state = state
 		}
 		r.moves[group.resignSlot].routeCount++
 		route.slot = group.resignSlot
-		r.routes = append(r.routes, route)
+		route.isSelected = stored.isSelected()
+		routes = routes[:len(routes)+1]
 	}
-	return remaining
+	return routes, remaining
 }
 
 // findOnlyPackedRoute returns source's route to a prefix and its number among the candidates, if source has one
@@ -277,12 +260,12 @@ func (t *Tx) moveGroup(move *groupMove) {
 }
 
 // moveRoutes makes the routes refer to their new groups, tells the subscribers, and lists the valid ones in indexes.
-func (t *Tx) moveRoutes(remaining *packed.Bitmap) {
+func (t *Tx) moveRoutes(routes []movedRoute, remaining *packed.Bitmap) {
 	r := &t.resigner
 	r.indexes = r.indexes[:0]
 	selected := BestChange{Source: r.source, Kind: ChangeSignatures}
-	for number := range r.routes {
-		route := &r.routes[number]
+	for number := range routes {
+		route := &routes[number]
 		move := &r.moves[route.slot]
 		if move.to == 0 {
 			remaining.Add(route.position)
@@ -296,7 +279,7 @@ func (t *Tx) moveRoutes(remaining *packed.Bitmap) {
 		if move.state == model.RouteValid {
 			r.indexes = append(r.indexes, route.index)
 		}
-		if !route.stored.isSelected() || !move.hasNewKeys {
+		if !route.isSelected || !move.hasNewKeys {
 			continue
 		}
 		if selected.Mask != 0 && selected.WordIndex != int(route.index/64) {

@@ -1,0 +1,126 @@
+package rib
+
+import (
+	"runtime"
+
+	"pathseal.example/pathseal/internal/bgp/packed"
+)
+
+const cacheLineWords = 64 / wordSize
+
+// resignPrefetcher is scratch memory of FindSets and PrefetchResigns.
+type resignPrefetcher struct {
+	indexes []Index
+	// ends holds, for each re-sign, the end of its part of indexes or groups.
+	ends            []int
+	groups, offsets []uint32
+}
+
+// prefetchWords loads words of an arena. The loop is so short that many of its cache misses overlap.
+func (a *arena) prefetchWords(offsets []uint32) {
+	words := a.items
+	var sum uint64
+	for _, offset := range offsets {
+		sum += words[offset]
+	}
+	runtime.KeepAlive(sum)
+}
+
+// FindSets sets the Set of each re-sign to FindSet of the hash that getHash returns for its position.
+func (t *Tx) FindSets(resigns []PackedResign, getHash func(position int) *packed.SetHash) {
+	p := &t.resigner.prefetcher
+	p.offsets = p.offsets[:0]
+	for position := range resigns {
+		p.offsets = append(p.offsets, hashSetName(getHash(position)))
+	}
+	t.sets.index.guessOffsets(p.offsets)
+	if t.sets.index.count > 0 {
+		t.sets.words.prefetchWords(p.offsets)
+	}
+	for position := range resigns {
+		id := SetID(p.offsets[position])
+		if hash := getHash(position); id != 0 && t.getSet(id).hash != *hash {
+			id = t.FindSet(hash)
+		}
+		resigns[position].Set = id
+	}
+}
+
+// guessOffsets replaces each hash by the first offset that has it, or by 0.
+func (x *offsetIndex) guessOffsets(hashes []uint32) {
+	slots := x.slots.items
+	var sum uint64
+	for position := 0; position < len(hashes) && len(slots) > 0; position++ {
+		sum += slots[hashes[position]&uint32(len(slots)-1)]
+	}
+	runtime.KeepAlive(sum)
+	for position, hash := range hashes {
+		hashes[position] = x.find(hash, func(uint32) bool { return true })
+	}
+}
+
+// PrefetchResigns speeds up the calls of ResignPacked for resigns, in which Set may be 0. A route is six dependent
+// loads away from its re-sign. Each step is taken for all re-signs at once, because one has too few misses to overlap.
+func (t *Tx) PrefetchResigns(source *Source, resigns []PackedResign) {
+	p := &t.resigner.prefetcher
+	p.collectIndexes(&t.ReadTx, resigns)
+	t.prefetchCandidates(p.indexes)
+	p.collectGroups(&t.ReadTx, source)
+	t.groups.prefetchWords(p.groups)
+	p.offsets = p.offsets[:0]
+	start := 0
+	for number, end := range p.ends {
+		for _, group := range p.groups[start:end] {
+			offsets := t.getGroup(GroupID(group)).getAttestations()
+			for hop := range min(len(offsets), len(resigns[number].Attestations)) {
+				p.offsets = append(p.offsets, offsets[hop])
+			}
+		}
+		start = end
+	}
+	t.attestations.words.prefetchWords(p.offsets)
+}
+
+func (p *resignPrefetcher) collectIndexes(t *ReadTx, resigns []PackedResign) {
+	p.offsets = p.offsets[:0]
+	for number := range resigns {
+		if set := resigns[number].Set; set != 0 && (number == 0 || set != resigns[number-1].Set) {
+			for word := (storedSetSize + int(t.getSet(set).size)*offsetSize - 1) / wordSize; word > 0; word -= cacheLineWords {
+				p.offsets = append(p.offsets, uint32(set)+uint32(word))
+			}
+		}
+	}
+	t.sets.words.prefetchWords(p.offsets)
+	collected := p.indexes[:0]
+	p.ends = p.ends[:0]
+	for number := range resigns {
+		if resign := &resigns[number]; resign.Set != 0 {
+			indexes := t.getSet(resign.Set).getIndexes()
+			for position := range resign.Members.Positions(len(indexes)) {
+				if index := indexes[position]; index < t.prefixes.limit {
+					collected = append(collected, index)
+				}
+			}
+		}
+		p.ends = append(p.ends, len(collected))
+	}
+	p.indexes = collected
+}
+
+func (p *resignPrefetcher) collectGroups(t *ReadTx, source *Source) {
+	p.groups = p.groups[:0]
+	start := 0
+	var previous uint32
+	for number, end := range p.ends {
+		for _, index := range p.indexes[start:end] {
+			for _, stored := range t.getCandidates(index) {
+				if stored.reference != previous && stored.source == source.number && stored.isPacked() {
+					p.groups = append(p.groups, stored.reference)
+					previous = stored.reference
+				}
+			}
+		}
+		start = end
+		p.ends[number] = len(p.groups)
+	}
+}
