@@ -81,9 +81,9 @@ func RunEmergency(
 	result := &EmergencyResult{KeyCount: len(ranks), Tables: tables}
 	reporter.Printf("Emergency on the worst key, that of %s", ranks[0].Router)
 	err = measureCPU(ctx, m, &result.Worst, func(ctx context.Context) error {
-		var group errgroup.Group
-		group.Go(func() error { return options.Profile.writeProfiles(ctx, m, listProfiledNodes(m, ranks)) })
-		return errors.Join(timeRollovers(ctx, m, ranks[:1], true, &result.Worst, nil), group.Wait())
+		return options.Profile.profileCall(ctx, m, listProfiledNodes(m, ranks), "worst", func() error {
+			return timeRollovers(ctx, m, ranks[:1], true, &result.Worst, nil)
+		})
 	})
 	if err == nil && !options.WorstOnly {
 		err = measureAllKeys(ctx, m, options, ranks, result, reporter)
@@ -113,15 +113,17 @@ func measureAllKeys(
 	}
 	reporter.Printf("Rolling the %d other keys, with an emergency on %s meanwhile", len(others), minor[0].Router)
 	return measureCPU(ctx, m, &result.AllKeys, func(ctx context.Context) error {
-		return timeRollovers(ctx, m, others, false, &result.AllKeys, func() error {
-			return timeRollovers(ctx, m, minor, true, &result.Meanwhile, nil)
+		return options.Profile.profileCall(ctx, m, listProfiledNodes(m, ranks), "all_keys", func() error {
+			return timeRollovers(ctx, m, others, false, &result.AllKeys, func() error {
+				return timeRollovers(ctx, m, minor, true, &result.Meanwhile, nil)
+			})
 		})
 	})
 }
 
-// listProfiledNodes returns the replicas and the nodes of the top-ranked routers' networks.
+// listProfiledNodes returns the replicas and the nodes of the networks of the top-ranked, the median and the last router.
 func listProfiledNodes(m *inventory.Inventory, ranks []lab.KeyRank) []*inventory.Node {
-	ranks = ranks[:min(len(ranks), profiledKeyCount)]
+	ranks = append([]lab.KeyRank{ranks[len(ranks)/2], ranks[len(ranks)-1]}, ranks[:min(len(ranks), profiledKeyCount)]...)
 	return m.FilterNodes(func(node *inventory.Node) bool {
 		return node.Role == identity.RoleRepo || slices.ContainsFunc(ranks, func(rank lab.KeyRank) bool { return rank.ASN == node.ASN })
 	})

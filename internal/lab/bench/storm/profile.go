@@ -30,6 +30,18 @@ func runForEach[T any](items []T, run func(index int, item T) error) error {
 	return group.Wait()
 }
 
+// profileCall calls run, and meanwhile writes the profiles of nodes to a subdirectory of o.Directory.
+func (o ProfileOptions) profileCall(
+	ctx context.Context, m *inventory.Inventory, nodes []*inventory.Node, subdirectory string, run func() error,
+) error {
+	if o.Directory != "" {
+		o.Directory = filepath.Join(o.Directory, subdirectory)
+	}
+	var group errgroup.Group
+	group.Go(func() error { return o.writeProfiles(ctx, m, nodes) })
+	return errors.Join(run(), group.Wait())
+}
+
 // writeProfiles returns after o.Seconds.
 func (o ProfileOptions) writeProfiles(ctx context.Context, m *inventory.Inventory, nodes []*inventory.Node) error {
 	if o.Directory == "" {
