@@ -7,5 +7,8 @@ import (
 
 // Compare orders keys by ASN and then by SKI.
 func (id KeyID) Compare(other KeyID) int {
-	return cmp.Or(cmp.Compare(id.ASN, other.ASN), bytes.Compare(id.SKI[:], other.SKI[:]))
+	if id.ASN != other.ASN {
+		return cmp.Compare(id.ASN, other.ASN)
+	}
+	return bytes.Compare(id.SKI[:], other.SKI[:])
 }

@@ -32,14 +32,19 @@ func compareRouterIDs(x, y routerID) int {
 }
 
 func compareProbes(x, y api.Probe) int {
-	return cmp.Or(cmp.Compare(x.Wave, y.Wave), x.Key.Compare(y.Key))
+	if x.Wave != y.Wave {
+		return cmp.Compare(x.Wave, y.Wave)
+	}
+	return cmp.Or(x.Key.Compare(y.Key), cmp.Compare(x.PreviousWave, y.PreviousWave), cmp.Compare(encodeEmergency(x), encodeEmergency(y)))
 }
 
-// routerRecord is the latest report of one router. Its answers are sorted by wave.
+// routerRecord is the latest report of one router. Its answers are sorted by waveID.
 type routerRecord struct {
 	id       routerID
 	enrolled bool
 	reported bool
+	// requiredIndex is the index in Aggregator.required, if enrolled.
+	requiredIndex int
 	// lastReportAt is the time of the record's creation until the router has reported.
 	lastReportAt time.Time
 	report       api.RouterReport
@@ -66,6 +71,7 @@ type Aggregator struct {
 	routerCounts map[uint32]int
 	required     []*routerRecord
 	nonReporting []routerID
+	answers      answerIndex
 	// externalRouters has an entry for each network whose CA has listed them.
 	externalRouters map[uint32][]ExternalRouter
 	caches          map[uint32]map[string]*cacheRecord
@@ -81,6 +87,7 @@ func NewAggregator(cycle time.Duration) *Aggregator {
 	return &Aggregator{
 		cycle:           model.Cycle(cycle),
 		routers:         map[routerID]*routerRecord{},
+		answers:         answerIndex{},
 		routerCounts:    map[uint32]int{},
 		probeSets:       map[uint32]probeSet{},
 		purgePositions:  map[uint32]model.Position{},
@@ -107,11 +114,23 @@ func (a *Aggregator) SetRouterList(routerList []api.EnrolledRouter, now time.Tim
 	}
 	slices.SortFunc(a.required, func(x, y *routerRecord) int { return compareRouterIDs(x.id, y.id) })
 	slices.SortFunc(a.nonReporting, compareRouterIDs)
+	a.rebuildAnswerIndex()
 	for id, record := range a.routers {
 		if !record.enrolled && now.Sub(record.lastReportAt) > a.cycle.FreshnessLimit() {
 			delete(a.routers, id)
 			a.routerCounts[id.asn]--
 		}
+	}
+}
+
+func (a *Aggregator) rebuildAnswerIndex() {
+	clear(a.answers)
+	for _, set := range a.probeSets {
+		a.answers.replaceProbes(nil, set.probes, a.required)
+	}
+	for index, record := range a.required {
+		record.requiredIndex = index
+		a.answers.replaceAnswers(index, nil, record.report.Answers)
 	}
 }
 
@@ -144,7 +163,10 @@ func (a *Aggregator) AddReport(report api.RouterReport, receivedAt time.Time) {
 	if isSuperseded || !record.sequences.acceptMessage(report.Incarnation, report.Sequence) {
 		return
 	}
-	slices.SortFunc(report.Answers, func(x, y api.ProbeAnswer) int { return cmp.Compare(x.Wave, y.Wave) })
+	report.Answers = normalizeAnswers(report.Answers)
+	if record.enrolled {
+		a.answers.replaceAnswers(record.requiredIndex, record.report.Answers, report.Answers)
+	}
 	if record.reported {
 		receivedAt = clock.SelectLater(receivedAt, record.lastReportAt)
 	}
@@ -168,6 +190,7 @@ func (a *Aggregator) SetProbes(asn uint32, probes []api.Probe, expiresAt time.Ti
 	probes = probes[:min(len(probes), maxProbesPerNetwork, MaxProbeCount-a.probeCount)]
 	a.probeCount += len(probes)
 	if !slices.Equal(previous, probes) {
+		a.answers.replaceProbes(previous, probes, a.required)
 		a.probeVersion++
 	}
 	if len(probes) == 0 {

@@ -60,10 +60,12 @@ func TestProbesKeepSignaturesUnlessEveryRouterAcceptsUnsignedRoutes(t *testing.T
 	} {
 		report := packReport(api.RouterReport{ASN: 64501, Router: "r1", Sequence: uint64(sequence), Details: details})
 		require.NoError(t, server.addReports(identity.Identity{ASN: 64501}, &cacheRequest{Reports: []packedReport{report}}))
-		response, err := server.pollProbes(t.Context(), known, 0)
+		response, err := server.pollProbes(t.Context(), &cacheRequest{Known: known}, 0)
 		require.NoError(t, err)
 		known = response.Version
-		probes, err := response.unpackAllProbes()
+		probes, err := response.decodeProbes(nil)
+		require.NoError(t, err)
+		probes, err = response.listAllProbes(probes)
 		require.NoError(t, err)
 		require.Len(t, probes, 1)
 		assert.Equal(t, sequence%2 == 0, probes[0].KeepsSignatures, "details %+v", details)
@@ -112,7 +114,7 @@ func TestSurveySumsAnswersAndLeavesNoProbe(t *testing.T) {
 		submitReport("paused", &api.RouterDetails{})
 		submitReport("old", nil)
 		time.AfterFunc(time.Second, func() {
-			response, err := server.pollProbes(t.Context(), probeVersion{}, 0)
+			response, err := server.pollProbes(t.Context(), &cacheRequest{}, 0)
 			assert.NoError(t, err)
 			assert.Empty(t, response.PackedProbes, "a cache of release 0.2 reads only these")
 			assert.NotEmpty(t, response.PackedCountProbes)

@@ -45,8 +45,18 @@ type Forwarder struct {
 	emergencies  emergencyState
 
 	probesMutex sync.Mutex // held during OnProbes
-	version     probeVersion
+	known       knownProbes
 	probes      []api.Probe
+
+	// isIndexingRefused means that the leader could not decode the last batch. It belongs to sendReports.
+	isIndexingRefused bool
+}
+
+// knownProbes is one version of the leader's list. It is immutable.
+type knownProbes struct {
+	version               probeVersion
+	drainProbes           []api.Probe
+	acceptsIndexedReports bool
 }
 
 type forwardedReport struct {
@@ -129,7 +139,8 @@ func (f *Forwarder) computeDebounce() time.Duration {
 
 // pollProbes spends the debounce interval at the leader, which can end it for an emergency.
 func (f *Forwarder) pollProbes(ctx context.Context) error {
-	response, err := f.postRequest(ctx, pathProbes, cacheRequest{Wait: min(f.options.Cycle, maxWait), Pause: f.computeDebounce()})
+	request := cacheRequest{Wait: min(f.options.Cycle, maxWait), Pause: f.computeDebounce()}
+	response, err := f.postRequest(ctx, pathProbes, request, f.getKnownProbes())
 	if err == nil && !response.HasPaused {
 		clock.Sleep(ctx, f.computeDebounce())
 	}
@@ -138,12 +149,20 @@ func (f *Forwarder) pollProbes(ctx context.Context) error {
 
 // sendReports sends one batch, even an empty one, and then waits until the next is due.
 func (f *Forwarder) sendReports(ctx context.Context) error {
-	request := cacheRequest{Reports: f.collectBatch(), HasPush: f.options.Push}
+	request := cacheRequest{HasPush: f.options.Push}
+	known := f.getKnownProbes()
+	if known.acceptsIndexedReports && len(known.drainProbes) > 0 && !f.isIndexingRefused {
+		request.IndexedReports = f.collectBatch(newAnswerIndexer(known.drainProbes).packReport)
+	} else {
+		request.Reports = f.collectBatch(packReport)
+	}
 	if f.options.ListStandardClients != nil {
 		clients := f.options.ListStandardClients()
 		request.StandardClients = clients[:min(len(clients), maxStandardClientCount)]
 	}
-	if _, err := f.postRequest(ctx, pathSubmit, request); err != nil {
+	response, err := f.postRequest(ctx, pathSubmit, request, known)
+	f.isIndexingRefused = err == nil && len(request.IndexedReports) > 0 && !response.HasIndexedReports
+	if err != nil || f.isIndexingRefused {
 		f.markAllUnsent()
 		return err
 	}
@@ -153,7 +172,7 @@ func (f *Forwarder) sendReports(ctx context.Context) error {
 }
 
 // collectBatch marks unsent reports as sent and returns them. It removes routers that are silent.
-func (f *Forwarder) collectBatch() []packedReport {
+func (f *Forwarder) collectBatch(pack func(api.RouterReport) packedReport) []packedReport {
 	f.reportsMutex.Lock()
 	defer f.reportsMutex.Unlock()
 	select {
@@ -171,7 +190,7 @@ func (f *Forwarder) collectBatch() []packedReport {
 			notify.Send(f.changed)
 		default:
 			entry.sent = true
-			packed := packReport(entry.report)
+			packed := pack(entry.report)
 			packed.Age = time.Since(entry.receivedAt)
 			batch = append(batch, packed)
 			byteCount += packed.computeSizeBound()
@@ -189,31 +208,40 @@ func (f *Forwarder) markAllUnsent() {
 	notify.Send(f.changed)
 }
 
-// postRequest sends a request and applies the probes of its response.
-func (f *Forwarder) postRequest(ctx context.Context, path string, request cacheRequest) (probeResponse, error) {
+func (f *Forwarder) getKnownProbes() knownProbes {
 	f.probesMutex.Lock()
-	request.Known = f.version
-	f.probesMutex.Unlock()
+	defer f.probesMutex.Unlock()
+	return f.known
+}
+
+// postRequest sends a request and applies the probes of its response.
+func (f *Forwarder) postRequest(ctx context.Context, path string, request cacheRequest, known knownProbes) (probeResponse, error) {
+	request.Known = known.version
+	request.AcceptsDifference = true
 	response, err := postWithFailover[probeResponse](ctx, f.options.Client, path, request, request.Wait)
 	if err != nil || response.Version == request.Known {
 		return response, err
 	}
-	return response, f.applyProbes(response)
+	return response, f.applyProbes(response, known)
 }
 
-func (f *Forwarder) applyProbes(response probeResponse) error {
-	probes, err := response.unpackAllProbes()
+func (f *Forwarder) applyProbes(response probeResponse, base knownProbes) error {
+	drainProbes, err := response.decodeProbes(base.drainProbes)
+	if err != nil {
+		return err
+	}
+	probes, err := response.listAllProbes(drainProbes)
 	if err != nil {
 		return err
 	}
 	f.probesMutex.Lock()
 	defer f.probesMutex.Unlock()
-	if response.Version.Generation != f.version.Generation {
+	if response.Version.Generation != f.known.version.Generation {
 		f.markAllUnsent() // A new leader has no reports.
-	} else if response.Version.Number <= f.version.Number {
+	} else if response.Version.Number <= f.known.version.Number {
 		return nil // A concurrent exchange has delivered a later list.
 	}
-	f.version = response.Version
+	f.known = knownProbes{response.Version, drainProbes, response.AcceptsIndexedReports}
 	f.setEmergencies(emergencyState{api.NewEmergencyWaves(probes), response.PurgePositions})
 	if positions := response.PurgePositions; len(positions) > 0 && f.options.OnEmergencyPurge != nil {
 		f.options.OnEmergencyPurge(positions[len(positions)-1])

@@ -1,7 +1,6 @@
 package report
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -68,8 +67,10 @@ func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, now 
 		Quiescent: query.Probe.PreviousWave != 0, EnrolledCount: len(a.required), NonReportingCount: len(a.nonReporting),
 	}
 	silentBefore := now.Add(-caller.computeSkipDelay(query, a.cycle))
+	column := a.answers.getColumn(query.Probe)
 	for _, record := range a.required {
-		result := record.evaluateGate(caller, query, silentBefore)
+		answer := column.getAnswer(record, query.Probe)
+		result := record.evaluateGate(caller, query, answer, silentBefore)
 		describe := func() api.Holdout { return a.describeRouter(record, result, caller, query, now) }
 		switch result {
 		case verdictPassed:
@@ -89,7 +90,7 @@ func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, now 
 		case query.Probe.Wave == 0 && record.reported && record.evaluateView(caller, query.Position) == verdictPassed:
 			evidence.ConfirmedCount++
 		case query.Probe.Wave != 0 && result != verdictSkippedSilent:
-			record.addDrainState(&evidence, caller, query.Probe, result)
+			record.addDrainState(&evidence, caller, query.Probe, answer, result)
 		}
 	}
 	for _, router := range a.listAllDisconnected(now) {
@@ -111,11 +112,11 @@ func (r *routerRecord) addProtection(evidence *api.GateEvidence, query api.GateQ
 	}
 }
 
-func (r *routerRecord) addDrainState(evidence *api.GateEvidence, caller requester, probe api.Probe, result verdict) {
-	if answer := r.findAnswer(probe); answer != nil {
+func (r *routerRecord) addDrainState(evidence *api.GateEvidence, caller requester, probe api.Probe, answer answerValue, result verdict) {
+	if answer.isPresent {
 		evidence.AnsweredCount++
-		evidence.DependentCount += min(answer.RouteCount, 1)
-		evidence.RouteCount += answer.RouteCount
+		evidence.DependentCount += min(int(answer.routeCount), 1)
+		evidence.RouteCount += int(answer.routeCount)
 	}
 	if holdout, isStalled := r.describeStalledPeer(probe.Key); isStalled {
 		addNamed(&evidence.Stalled, &evidence.StalledCount, func() api.Holdout { return holdout })
@@ -134,9 +135,11 @@ func (r *routerRecord) addDrainState(evidence *api.GateEvidence, caller requeste
 // it at the holdout, so checking a gate after every report costs one pass over the routers in total.
 func (a *Aggregator) isGateOpen(caller requester, query api.GateQuery, now time.Time, cursor *int) bool {
 	silentBefore := now.Add(-caller.computeSkipDelay(query, a.cycle))
+	column := a.answers.getColumn(query.Probe)
 	for range a.required {
 		*cursor %= len(a.required)
-		if a.required[*cursor].evaluateGate(caller, query, silentBefore) >= verdictNoReport {
+		record := a.required[*cursor]
+		if record.evaluateGate(caller, query, column.getAnswer(record, query.Probe), silentBefore) >= verdictNoReport {
 			return false
 		}
 		*cursor++
@@ -144,14 +147,14 @@ func (a *Aggregator) isGateOpen(caller requester, query api.GateQuery, now time.
 	return query.Probe.Emergency || query.FreshOnly || !a.collectEvidence(caller, query, now).IsMajoritySilent()
 }
 
-func (r *routerRecord) evaluateGate(caller requester, query api.GateQuery, silentBefore time.Time) verdict {
+func (r *routerRecord) evaluateGate(caller requester, query api.GateQuery, answer answerValue, silentBefore time.Time) verdict {
 	switch {
 	case caller.getSilenceStart(r).Before(silentBefore):
 		return verdictSkippedSilent
 	case !r.reported:
 		return verdictNoReport
 	case query.Probe.Wave != 0:
-		return evaluateAnswer(r.findAnswer(query.Probe))
+		return evaluateAnswer(answer)
 	case query.FreshOnly && !r.report.Fresh:
 		return verdictSkippedStale
 	}
@@ -171,28 +174,14 @@ func (r *routerRecord) evaluateView(caller requester, position model.Position) v
 	return verdictPassed
 }
 
-func evaluateAnswer(answer *api.ProbeAnswer) verdict {
+func evaluateAnswer(answer answerValue) verdict {
 	switch {
-	case answer == nil:
+	case !answer.isPresent:
 		return verdictNoAnswer
-	case answer.RouteCount != 0:
+	case answer.routeCount != 0:
 		return verdictDependent
-	case !answer.Quiescent:
+	case !answer.isQuiescent:
 		return verdictNotQuiescent
 	}
 	return verdictPassed
-}
-
-func (r *routerRecord) findAnswer(probe api.Probe) *api.ProbeAnswer {
-	answers := r.report.Answers
-	index, _ := slices.BinarySearchFunc(answers, probe.Wave, func(answer api.ProbeAnswer, wave uint64) int {
-		return cmp.Compare(answer.Wave, wave)
-	})
-	for ; index < len(answers) && answers[index].Wave == probe.Wave; index++ {
-		// A network never reuses a wave, so the ASN completes the identity of the probe.
-		if answers[index].Key.ASN == probe.Key.ASN {
-			return &answers[index]
-		}
-	}
-	return nil
 }

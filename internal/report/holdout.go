@@ -61,7 +61,7 @@ func (a *Aggregator) describeRouter(record *routerRecord, result verdict, caller
 		holdout = newHoldout(record.id, cause, reason)
 	}
 	if result == verdictDependent {
-		holdout.RouteCount = record.findAnswer(query.Probe).RouteCount
+		holdout.RouteCount = int(record.findAnswer(query.Probe).routeCount)
 	}
 	return holdout
 }
@@ -84,9 +84,9 @@ func (r *routerRecord) describeReport(result verdict, query api.GateQuery) (caus
 	backlog := fmt.Sprintf("%d routes are queued for peer %s", details.QueuedCount, details.SlowestPeer)
 	switch {
 	case result == verdictDependent && details.QueuedCount > 0:
-		return api.CauseDependent, fmt.Sprintf("%d routes depend on the old key, and %s", r.findAnswer(query.Probe).RouteCount, backlog)
+		return api.CauseDependent, fmt.Sprintf("%d routes depend on the old key, and %s", r.findAnswer(query.Probe).routeCount, backlog)
 	case result == verdictDependent:
-		return api.CauseDependent, fmt.Sprintf("%d routes depend on the old key", r.findAnswer(query.Probe).RouteCount)
+		return api.CauseDependent, fmt.Sprintf("%d routes depend on the old key", r.findAnswer(query.Probe).routeCount)
 	case r.report.Position == model.Position{}:
 		return api.CauseNoView, "has no view"
 	case !r.report.Fresh:

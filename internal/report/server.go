@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 )
+
+// maxDecodedReportCount bounds the indexed reports that one request expands at a time, and stores under one lock.
+const maxDecodedReportCount = 64
 
 var errSuspended = httpapi.Errorf(http.StatusServiceUnavailable, "this replica is not the leader")
 
@@ -29,7 +33,8 @@ type Server struct {
 	routerList []api.EnrolledRouter
 	requests   map[uint32]*sequenceFilter
 	waiters    map[*gateWaiter]struct{}
-	// probes is the current list, encoded once for all caches. probesChanged closes when it is replaced.
+	// probes is the current response without the drain probes, which history has. probesChanged closes when it is replaced.
+	history       probeHistory
 	probes        probeResponse
 	probesChanged chan struct{}
 	emergencies   emergencySignal
@@ -79,7 +84,8 @@ func (s *Server) Reset(epoch uint64) {
 	s.aggregator = NewAggregator(s.cycle)
 	s.epoch = epoch
 	s.aggregator.SetRouterList(s.routerList, s.clock.advanceTime(s.cycle))
-	s.probes = probeResponse{Version: probeVersion{Generation: rand.Uint64()}}
+	s.probes = probeResponse{Version: probeVersion{Generation: rand.Uint64()}, AcceptsIndexedReports: true}
+	s.history = probeHistory{version: s.probes.Version}
 }
 
 // Suspend makes every request fail with status 503 until the next Reset.
@@ -146,29 +152,61 @@ func (s *Server) dispatchRequest(request *http.Request, caller identity.Identity
 		if err := httpapi.ReadJSON(request, maxMessageBytes, &input); err != nil {
 			return nil, err
 		}
+		hasIndexedReports := false
 		if path == pathSubmit {
-			if err := s.addReports(caller, &input); err != nil {
+			var err error
+			hasIndexedReports, err = s.addIndexedReports(caller, &input)
+			if err == nil {
+				err = s.addReports(caller, &input)
+			}
+			if err != nil {
 				return nil, err
 			}
 		}
-		return s.pollProbesAfterPause(request.Context(), &input)
+		response, err := s.pollProbesAfterPause(request.Context(), &input)
+		response.HasIndexedReports = hasIndexedReports
+		return response, err
 	default:
 		return nil, httpapi.Errorf(http.StatusForbidden, "role %q may not call %s", caller.Role, path)
 	}
 }
 
+// addReports stores request.Reports and the cache's heartbeat.
 func (s *Server) addReports(caller identity.Identity, request *cacheRequest) error {
+	return s.addBatch(caller, request, request.Reports, nil)
+}
+
+// addIndexedReports returns false if there are none, or if the list of probes to which they refer is not retained.
+func (s *Server) addIndexedReports(caller identity.Identity, request *cacheRequest) (isDecoded bool, err error) {
+	if len(request.IndexedReports) == 0 {
+		return false, nil
+	}
+	s.mutex.Lock()
+	history := s.history
+	s.mutex.Unlock()
+	probes, isRetained := history.listProbesAt(request.Known)
+	if !isRetained {
+		return false, nil
+	}
+	for batch := range slices.Chunk(request.IndexedReports, maxDecodedReportCount) {
+		if err := s.addBatch(caller, request, batch, probes); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (s *Server) addBatch(caller identity.Identity, request *cacheRequest, batch []packedReport, probes []api.Probe) error {
 	if count := len(request.StandardClients); count > maxStandardClientCount {
 		return httpapi.Errorf(http.StatusBadRequest, "request lists %d standard clients; the limit is %d", count, maxStandardClientCount)
 	}
-	batch := request.Reports
 	reports := make([]api.RouterReport, len(batch))
 	for index, packed := range batch {
 		if packed.ASN != caller.ASN && !caller.IsFederation() {
 			return httpapi.Errorf(http.StatusForbidden, "%s may not report for AS%d", caller, packed.ASN)
 		}
 		var err error
-		reports[index], err = unpackReport(packed)
+		reports[index], err = unpackIndexedReport(packed, probes)
 		if err != nil {
 			return httpapi.Errorf(http.StatusBadRequest, "%v", err)
 		}
@@ -224,8 +262,8 @@ func (s *Server) refreshProbes(now time.Time) {
 	}
 	if number := s.aggregator.probeVersion; number != s.probes.Version.Number {
 		s.probes.Version.Number = number
-		probes := s.aggregator.ListProbes()
-		s.probes.PackedProbes = packProbes(probes)
+		probes := slices.Compact(s.aggregator.ListProbes())
+		s.history.addVersion(number, probes)
 		s.probes.PurgePositions = s.aggregator.listPurgePositions()
 		s.emergencies.updateState(emergencyState{api.NewEmergencyWaves(probes), s.probes.PurgePositions}, s.probes.Version)
 		s.probes.PackedCountProbes = packProbes(s.aggregator.listCountProbes())
@@ -236,7 +274,7 @@ func (s *Server) refreshProbes(now time.Time) {
 // pollProbesAfterPause holds a request for its Pause, unless the cache has yet to learn of an emergency or of this leader.
 func (s *Server) pollProbesAfterPause(ctx context.Context, request *cacheRequest) (probeResponse, error) {
 	if request.Pause <= 0 {
-		return s.pollProbes(ctx, request.Known, request.Wait)
+		return s.pollProbes(ctx, request, request.Wait)
 	}
 	var pause time.Duration
 	var signalled chan struct{}
@@ -250,26 +288,32 @@ func (s *Server) pollProbesAfterPause(ctx context.Context, request *cacheRequest
 		return probeResponse{}, err
 	}
 	waitForSignal(ctx, signalled, pause)
-	response, err := s.pollProbes(ctx, request.Known, request.Wait-pause)
+	response, err := s.pollProbes(ctx, request, request.Wait-pause)
 	response.HasPaused = true
 	return response, err
 }
 
-func (s *Server) pollProbes(ctx context.Context, known probeVersion, wait time.Duration) (probeResponse, error) {
+func (s *Server) pollProbes(ctx context.Context, request *cacheRequest, wait time.Duration) (probeResponse, error) {
 	var response probeResponse
+	var history probeHistory
 	var changed chan struct{}
 	err := s.useAggregator(func(now time.Time) {
 		s.refreshProbes(now)
-		response, changed = s.probes, s.probesChanged
+		response = s.probes
+		history = s.history
+		changed = s.probesChanged
 	})
-	if err != nil || response.Version != known {
+	switch {
+	case err != nil:
 		return response, err
-	}
-	if wait <= 0 {
-		return probeResponse{Version: known}, nil
+	case response.Version != request.Known:
+		history.encodeProbes(request, &response)
+		return response, nil
+	case wait <= 0:
+		return probeResponse{Version: request.Known}, nil
 	}
 	waitForSignal(ctx, changed, min(wait, maxWait))
-	return s.pollProbes(ctx, known, 0)
+	return s.pollProbes(ctx, request, 0)
 }
 
 func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateRequest) (GateResponse, error) {
@@ -298,6 +342,7 @@ func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateReques
 	err = s.useAggregator(func(now time.Time) {
 		delete(s.waiters, waiter)
 		response.Epoch = s.epoch
+		response.ProbeCount = s.aggregator.probeCount
 		response.Disconnected = s.aggregator.listDisconnected(asn, now)
 		if len(request.Gates) == 0 || waiter.isSuperseded {
 			return

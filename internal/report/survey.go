@@ -150,7 +150,7 @@ func (a *Aggregator) collectSurvey(caller requester, probes []api.Probe, positio
 				return newHoldout(record.id, api.CauseSilent, "has not answered: it is down or paused, or it or its caches are cut off")
 			})
 		}
-		if hasAnswered && slices.ContainsFunc(probes, func(probe api.Probe) bool { return !record.findAnswer(probe).Quiescent }) {
+		if hasAnswered && slices.ContainsFunc(probes, func(probe api.Probe) bool { return !record.findAnswer(probe).isQuiescent }) {
 			addNamed(&survey.Stalled, &survey.StalledCount, func() api.Holdout {
 				return newHoldout(record.id, api.CauseSlowSession, "has a peer that does not consume its output")
 			})
@@ -168,10 +168,10 @@ func (a *Aggregator) collectSurvey(caller requester, probes []api.Probe, positio
 func (r *routerRecord) sumAnswers(probes []api.Probe) (routeCount int, hasAnswered bool) {
 	for _, probe := range probes {
 		answer := r.findAnswer(probe)
-		if answer == nil {
+		if !answer.isPresent {
 			return 0, false
 		}
-		routeCount += answer.RouteCount
+		routeCount += int(answer.routeCount)
 	}
 	return routeCount, true
 }

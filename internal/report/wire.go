@@ -2,7 +2,6 @@ package report
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 	"net/netip"
@@ -52,6 +51,9 @@ type cacheRequest struct {
 	Known   probeVersion   `json:"known"`
 	Reports []packedReport `json:"reports,omitempty"`
 	Wait    time.Duration  `json:"wait_ns,omitempty"`
+	// IndexedReports refer to the drain probes of Known. A leader of release 0.2 ignores them, as it does AcceptsDifference.
+	IndexedReports    []packedReport `json:"indexed_reports,omitempty"`
+	AcceptsDifference bool           `json:"accepts_difference,omitempty"`
 	// Pause is the first part of Wait, in which only an emergency ends the long-poll.
 	Pause time.Duration `json:"pause_ns,omitempty"`
 	// HasPush and StandardClients belong to pathSubmit, which is also the cache's heartbeat. See ForwarderOptions.
@@ -63,6 +65,12 @@ type cacheRequest struct {
 type probeResponse struct {
 	Version      probeVersion `json:"version"`
 	PackedProbes []byte       `json:"packed_probes,omitempty"`
+	// IsDifference means that PackedProbes are added to, and PackedRemovedProbes removed from, those of cacheRequest.Known.
+	IsDifference        bool   `json:"is_difference,omitempty"`
+	PackedRemovedProbes []byte `json:"packed_removed_probes,omitempty"`
+	// AcceptsIndexedReports applies to Version. HasIndexedReports confirms that the leader has decoded those of the request.
+	AcceptsIndexedReports bool `json:"accepts_indexed_reports,omitempty"`
+	HasIndexedReports     bool `json:"has_indexed_reports,omitempty"`
 	// PackedCountProbes is separate, because a cache of release 0.2 would take these for drain probes.
 	PackedCountProbes []byte `json:"packed_count_probes,omitempty"`
 	// AllAcceptUnsigned is the inverse of api.Probe.KeepsSignatures, so a leader of release 0.2 asserts nothing.
@@ -73,22 +81,25 @@ type probeResponse struct {
 	HasPaused bool `json:"has_paused,omitempty"`
 }
 
-func (r probeResponse) unpackAllProbes() ([]api.Probe, error) {
-	probes, err := unpackProbes(r.PackedProbes)
+// listAllProbes returns what routers receive. drainProbes is the result of decodeProbes.
+func (r probeResponse) listAllProbes(drainProbes []api.Probe) ([]api.Probe, error) {
+	probes := slices.Clone(drainProbes)
 	for index := range probes {
 		probes[index].KeepsSignatures = !r.AllAcceptUnsigned
 	}
-	countProbes, countErr := unpackProbes(r.PackedCountProbes)
+	countProbes, err := unpackProbes(r.PackedCountProbes)
 	for _, probe := range countProbes {
 		probe.CountOnly = true
 		probes = append(probes, probe)
 	}
-	return probes, errors.Join(err, countErr)
+	return probes, err
 }
 
 type packedReport struct {
 	api.RouterReport
 	PackedAnswers []byte `json:"packed_answers,omitempty"`
+	// IndexedAnswers is set only in cacheRequest.IndexedReports.
+	IndexedAnswers []byte `json:"indexed_answers,omitempty"`
 	// Age is the time since the cache received the report.
 	Age time.Duration `json:"age_ns,omitempty"`
 }
@@ -117,6 +128,8 @@ type GateResponse struct {
 	Silence  silenceSummary     `json:"silence,omitzero"`
 	// Disconnected names those of the request's ExternalRouters that have no RTR session.
 	Disconnected []api.Holdout `json:"disconnected,omitempty"`
+	// ProbeCount counts the drain probes of the federation. A leader of release 0.2 does not state it.
+	ProbeCount int `json:"probe_count,omitempty"`
 }
 
 func (r *GateRequest) validateGates(caller requester) error {
@@ -205,12 +218,16 @@ func packProbes(probes []api.Probe) []byte {
 		packed = binary.BigEndian.AppendUint64(packed, probe.Wave)
 		packed = binary.BigEndian.AppendUint64(packed, probe.PreviousWave)
 		packed = binary.BigEndian.AppendUint32(packed, probe.Key.ASN)
-		packed = append(append(packed, probe.Key.SKI[:]...), 0)
-		if probe.Emergency {
-			packed[len(packed)-1] = 1
-		}
+		packed = append(append(packed, probe.Key.SKI[:]...), encodeEmergency(probe))
 	}
 	return packed
+}
+
+func encodeEmergency(probe api.Probe) byte {
+	if probe.Emergency {
+		return 1
+	}
+	return 0
 }
 
 func unpackProbes(data []byte) ([]api.Probe, error) {
@@ -243,7 +260,7 @@ func countRecords(field string, data []byte, recordSize int) (int, error) {
 
 // computeSizeBound returns an upper bound of the report's size in JSON.
 func (r packedReport) computeSizeBound() int {
-	size := 320 + 6*len(r.Router) + 11*len(r.DegradedASNs) + 2*len(r.PackedAnswers)
+	size := 320 + 6*len(r.Router) + 11*len(r.DegradedASNs) + 2*len(r.PackedAnswers) + 2*len(r.IndexedAnswers)
 	if r.Details != nil {
 		size += (3 + len(r.Details.StalledPeers)) * (100 + 6*api.MaxReportedPeerNameLength)
 	}

@@ -28,15 +28,16 @@ type gateRequest struct {
 }
 
 // computeWait returns the duration of a long-poll, which also bounds the age of the evidence that
-// `rollover status` shows. An emergency samples its drain several times per stall timeout.
-func (r gateRequest) computeWait(cycle time.Duration) time.Duration {
+// `rollover status` shows. An emergency samples its drain several times per stall timeout. Other waits grow with
+// probeCount, that of the federation, which bounds the evidence that the leader collects per second.
+func (r gateRequest) computeWait(cycle time.Duration, probeCount int) time.Duration {
 	switch {
 	case len(r.gates) == 0:
 		return 0
 	case r.hasEmergency:
 		return min(model.Cycle(cycle).EmergencyStallTimeout()/4, 250*time.Millisecond)
 	}
-	return min(cycle/6, 500*time.Millisecond)
+	return min(cycle/6, max(500*time.Millisecond, time.Duration(probeCount)*2*time.Millisecond), 3*time.Second)
 }
 
 // gateWatcher keeps one long-poll open for all gates of a CA. Without gates it polls slowly,
@@ -68,12 +69,13 @@ func (w *gateWatcher) runQueries(ctx context.Context, apply evidenceFunc) error 
 	request := report.GateRequest{Incarnation: rand.Uint64()}
 	backOff := retry.NewBackOff(computeMaxRetryDelay(w.cycle))
 	succeededAt := time.Now()
+	probeCount := 0
 	for ctx.Err() == nil {
 		desired := w.requests.consumeValue()
 		request.Gates = desired.gates
 		request.ExternalRouters = desired.externalRouters
 		request.SilenceTimeout = desired.silenceTimeout
-		request.Wait = desired.computeWait(w.cycle)
+		request.Wait = desired.computeWait(w.cycle, probeCount)
 		request.Sequence++
 		response, superseded, err := w.queryGates(ctx, request)
 		switch {
@@ -81,6 +83,7 @@ func (w *gateWatcher) runQueries(ctx context.Context, apply evidenceFunc) error 
 			backOff.Reset()
 			succeededAt = time.Now()
 			request.Epoch = response.Epoch
+			probeCount = response.ProbeCount
 			w.alarms.Clear(ca.AlarmRepositoryUnreachable)
 			w.publisher.ObserveEpoch(response.Epoch)
 			w.updateSessionAlarm(response.Disconnected)
