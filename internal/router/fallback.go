@@ -23,6 +23,10 @@ import (
 // fallbackPassesPerTimeout bounds how often the fallback is evaluated within one refresh timeout.
 const fallbackPassesPerTimeout = 16
 
+// stallCheckDelayPerKey spaces the passes over a peer that can only stall a drain. Each visits every retiring key,
+// and a stall lasts at least a cycle.
+const stallCheckDelayPerKey = 20 * time.Millisecond
+
 // peerFallback is the unsigned fallback that the router needs from one peer.
 type peerFallback struct {
 	// requiresBGPsec mirrors the peer's require_bgpsec, under which an unsigned route would be rejected.
@@ -31,6 +35,7 @@ type peerFallback struct {
 	machine                               *fallback.Peer
 	method                                fallback.Method
 	hasGracefulRestart, acceptsSignedKeys bool
+	advancedAt                            time.Time
 	// decision is the immutable one in effect, or nil before the first.
 	decision atomic.Pointer[fallback.Decision]
 }
@@ -71,17 +76,23 @@ func (r *router) advanceFallbacks(observed fallback.Observation) time.Duration {
 			observed.RetiringKeys = append(observed.RetiringKeys, probe.Key)
 		}
 	}
+	delay := r.cycle.PollInterval()
 	var peers []*peer
 	r.table.Read(func(tx *rib.ReadTx) {
 		for _, p := range r.peers.listPeers() {
 			counts := tx.GetCounts(p.receiver.Source()).States
-			if p.fallback.machine != nil || counts[model.RoutePending]+counts[model.RouteInvalid] > 0 ||
-				counts[model.RouteValid] > 0 && len(observed.RetiringKeys) > 0 || counts[model.RouteUnsigned] > 0 && len(retained) > 0 {
+			checkDelay := p.computeStallCheckDelay(len(observed.RetiringKeys))
+			switch {
+			case counts[model.RoutePending]+counts[model.RouteInvalid] > 0, counts[model.RouteUnsigned] > 0 && len(retained) > 0:
+				peers = append(peers, p)
+			case p.fallback.machine == nil && (counts[model.RouteValid] == 0 || len(observed.RetiringKeys) == 0):
+			case checkDelay > 0:
+				delay = min(delay, checkDelay)
+			default:
 				peers = append(peers, p)
 			}
 		}
 	})
-	delay := r.cycle.PollInterval()
 	askedPeerCount := 0
 	for _, p := range peers {
 		decision := p.advanceFallback(observed, retained)
@@ -96,9 +107,19 @@ func (r *router) advanceFallbacks(observed fallback.Observation) time.Duration {
 	return delay
 }
 
+// computeStallCheckDelay returns how long the next pass may wait if the peer has no rejected or retained route.
+func (p *peer) computeStallCheckDelay(retiringKeyCount int) time.Duration {
+	if machine := p.fallback.machine; machine != nil && !machine.IsOnlyWatchingDrains() {
+		return 0
+	}
+	interval := min(time.Duration(retiringKeyCount)*stallCheckDelayPerKey, p.router.cycle.PollInterval()/4)
+	return time.Until(p.fallback.advancedAt.Add(interval))
+}
+
 func (p *peer) advanceFallback(observed fallback.Observation, retained []model.KeyID) fallback.Decision {
 	r := p.router
 	state := &p.fallback
+	state.advancedAt = time.Now()
 	if state.machine == nil {
 		state.machine = fallback.NewPeer(r.cycle, r.config.HoldTime.Duration()+r.config.RestartTime.Duration())
 	}

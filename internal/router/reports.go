@@ -62,59 +62,6 @@ func (r *router) sendReports(ctx context.Context) error {
 	}
 }
 
-// answerProbes reports a changed verdict at once, and changed counts at the progress interval.
-func (r *router) answerProbes(ctx context.Context) error {
-	tracker := drain.NewTracker(probedRouter{r}, r.cycle, r.signals.drain)
-	defer tracker.WaitForBarriers()
-	var progress drain.Progress
-	var reported []api.ProbeAnswer
-	var progressTimer, pauseTimer <-chan time.Time
-	for {
-		isProgressDue := false
-		drainSignal := r.signals.drain
-		if pauseTimer != nil {
-			drainSignal = nil
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-r.viewClient.ProbesChanged():
-			r.orderResigns(r.viewClient.Probes())
-		case <-drainSignal:
-		case <-pauseTimer:
-			pauseTimer = nil
-			continue
-		case <-progressTimer:
-			isProgressDue = true
-			progressTimer = nil
-		}
-		probes := r.viewClient.Probes()
-		countProbes := r.viewClient.ListCountProbes()
-		if len(probes)+len(countProbes)+len(reported) == 0 && tracker.IsIdle() {
-			continue
-		}
-		answers := tracker.AnswerProbes(ctx, probes, time.Now())
-		if pause := drain.ComputePause(probes, r.cycle); pause > 0 {
-			pauseTimer = time.After(pause)
-		}
-		progress.SampleAnswers(probes, answers, time.Now())
-		answers = append(answers, tracker.AnswerCountProbes(ctx, countProbes, r.countUsableRoutes)...)
-		previous := describeProgress(&progress)
-		if isProgressDue {
-			progress.SampleOutput(r.listOutputs(), probes)
-		}
-		details := describeProgress(&progress)
-		hasProgressed := !slices.Equal(answers, reported) || !reflect.DeepEqual(details, previous)
-		if !drain.HaveSameVerdicts(answers, reported) || isProgressDue && hasProgressed {
-			reported = answers
-			r.updateReport(func(report *api.RouterReport) { report.Answers, report.Details = answers, details })
-		}
-		if progressTimer == nil {
-			progressTimer = time.After(r.cycle.DrainProgressInterval())
-		}
-	}
-}
-
 func (r *router) countUsableRoutes(id model.KeyID) (routeCount int) {
 	r.table.Read(func(tx *rib.ReadTx) { routeCount = int(tx.GetKeyUsage(id).UsableCount) })
 	return routeCount

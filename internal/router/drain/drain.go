@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -20,10 +21,12 @@ const maxRememberedWaves = 8
 
 // Parameters of ComputePause.
 const (
-	pausePerProbe     = 200 * time.Microsecond
-	maxPause          = 100 * time.Millisecond
-	maxEmergencyPause = 20 * time.Millisecond
+	pausePerProbe = 200 * time.Microsecond
+	maxPause      = 500 * time.Millisecond
 )
+
+// maxEmergencyProbeCount bounds the probes that are answered without a pause, because any member can declare emergencies.
+const maxEmergencyProbeCount = 16
 
 // Usage is what depends on a key at one moment.
 type Usage struct {
@@ -76,6 +79,8 @@ type Tracker struct {
 	cycle    model.Cycle
 	keys     map[model.KeyID]*keyState
 	barriers barriers
+	// nextExpiryAt is no later than the time at which trackKeys forgets a key.
+	nextExpiryAt time.Time
 	// outputChecks has an element for each current probe with CountOnly.
 	outputChecks map[api.Probe]*outputCheck
 }
@@ -149,22 +154,37 @@ func (t *Tracker) trackKeys(probes []api.Probe, now time.Time) {
 		}
 		t.keys[probe.Key].lastProbedAt = now
 	}
+	if now.Before(t.nextExpiryAt) {
+		return
+	}
+	t.nextExpiryAt = now.Add(time.Duration(t.cycle))
 	for id, key := range t.keys {
-		if now.Sub(key.lastProbedAt) > time.Duration(t.cycle) {
+		if expiresAt := key.lastProbedAt.Add(time.Duration(t.cycle)); now.After(expiresAt) {
 			delete(t.keys, id)
 			t.router.UnpinKey(id)
+		} else {
+			t.nextExpiryAt = clock.SelectEarlier(t.nextExpiryAt, expiresAt)
 		}
 	}
 }
 
 // ComputePause returns how long a router lets signals of progress coalesce after AnswerProbes. Each call visits
 // every probe, and every probe causes signals, so without a pause the CPU time is quadratic in the probe count.
-func ComputePause(probes []api.Probe, cycle model.Cycle) time.Duration {
-	pause := min(time.Duration(len(probes))*pausePerProbe, maxPause, cycle.PollInterval()/10)
-	if slices.ContainsFunc(probes, func(probe api.Probe) bool { return probe.Emergency }) {
-		pause = min(pause, maxEmergencyPause)
+func ComputePause(probeCount int, cycle model.Cycle) time.Duration {
+	return min(time.Duration(probeCount)*pausePerProbe, maxPause, cycle.PollInterval()/10).Truncate(time.Millisecond)
+}
+
+// SplitProbes separates the probes that are answered during a pause too from the others.
+func SplitProbes(probes []api.Probe) (emergencies, others []api.Probe) {
+	for _, probe := range probes {
+		if probe.Emergency {
+			emergencies = append(emergencies, probe)
+		}
 	}
-	return pause.Truncate(time.Millisecond)
+	if len(emergencies) == 0 || len(emergencies) > maxEmergencyProbeCount {
+		return nil, probes
+	}
+	return emergencies, slices.DeleteFunc(slices.Clone(probes), func(probe api.Probe) bool { return probe.Emergency })
 }
 
 // HaveSameVerdicts reports whether two lists of answers differ at most in the size of non-zero counts.

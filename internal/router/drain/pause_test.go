@@ -10,12 +10,23 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-func TestPauseIsZeroForFewProbesAndShortInAnEmergency(t *testing.T) {
+func TestPauseIsZeroForFewProbesAndBounded(t *testing.T) {
 	const cycle = model.Cycle(10 * time.Minute)
+	assert.Zero(t, ComputePause(4, cycle))
+	assert.Equal(t, maxPause, ComputePause(4000, cycle))
+	assert.Equal(t, 30*time.Millisecond, ComputePause(1000, model.Cycle(3*time.Second)))
+}
+
+func TestBoundedNumberOfEmergenciesIsExemptFromThePause(t *testing.T) {
 	probes := make([]api.Probe, 1000)
-	assert.Zero(t, ComputePause(probes[:4], cycle))
-	assert.Equal(t, maxPause, ComputePause(probes, cycle))
-	assert.Equal(t, 30*time.Millisecond, ComputePause(probes, model.Cycle(3*time.Second)))
-	probes[500].Emergency = true
-	assert.Equal(t, maxEmergencyPause, ComputePause(probes, cycle))
+	for index := range maxEmergencyProbeCount {
+		probes[500+index].Emergency = true
+	}
+	emergencies, others := SplitProbes(probes)
+	assert.Equal(t, probes[500:500+maxEmergencyProbeCount], emergencies)
+	assert.Equal(t, make([]api.Probe, len(probes)-maxEmergencyProbeCount), others)
+	probes[0].Emergency = true
+	emergencies, others = SplitProbes(probes)
+	assert.Empty(t, emergencies)
+	assert.Equal(t, probes, others)
 }

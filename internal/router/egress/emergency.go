@@ -39,7 +39,9 @@ func (p *Pipeline) PrioritizeASNs(asns []uint32) {
 	if !needsScan {
 		return
 	}
-	affected := p.findPrefixes(rib.WholeTable(), func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
+	var scope rib.Scope
+	p.options.Table.Read(func(tx *rib.ReadTx) { scope = tx.GetSignerScope(asns) })
+	affected := p.findPrefixes(scope, func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
 		return route.State == model.RouteValid && tx.IsSignedByAny(route.Path, asns)
 	})
 	for _, sender := range p.listSenders() {

@@ -115,6 +115,8 @@ type Peer struct {
 	// forbidden holds the keys whose routes no request may readmit. The value is true if a revocation was seen.
 	forbidden   map[model.KeyID]bool
 	isDeclining bool
+	// hasRequests means that the last Advance needed a request, whether or not the peer can be asked.
+	hasRequests bool
 	// nextDeclineAt limits the rate of session restarts.
 	nextDeclineAt time.Duration
 }
@@ -132,6 +134,11 @@ func (p *Peer) ListKeys() []model.KeyID {
 	ids := slices.Collect(maps.Keys(p.missing))
 	ids = slices.AppendSeq(ids, maps.Keys(p.retiring))
 	return slices.AppendSeq(ids, maps.Keys(p.removed))
+}
+
+// IsOnlyWatchingDrains reports whether the machine requests nothing and tracks only retiring keys.
+func (p *Peer) IsOnlyWatchingDrains() bool {
+	return !p.hasRequests && len(p.missing)+len(p.removed) == 0
 }
 
 func (p *Peer) countKeys() int { return len(p.missing) + len(p.retiring) + len(p.removed) }
@@ -164,6 +171,7 @@ func (p *Peer) Advance(observed Observation) (decision Decision) {
 	}
 	slices.SortStableFunc(decision.Requests, func(x, y Request) int { return x.Key.Compare(y.Key) })
 	decision.Requests = slices.CompactFunc(decision.Requests, func(x, y Request) bool { return x.Key == y.Key })
+	p.hasRequests = len(decision.Requests) > 0
 	needsRestart := observed.Method == MethodRestart || isIgnored && observed.Method == MethodMessage && observed.HasGracefulRestart
 	p.updateDeclining(needsRestart && len(decision.Requests) > 0, observed.Now)
 	decision.DeclinesBGPsec = p.isDeclining

@@ -166,6 +166,16 @@ func (t *ReadTx) GetKeyScope(ids ...model.KeyID) (scope Scope) {
 	return scope
 }
 
+// GetSignerScope returns the scope of the routes that depend on a key of one of asns.
+func (t *ReadTx) GetSignerScope(asns []uint32) (scope Scope) {
+	for entry := range t.keys.all() {
+		if slices.Contains(asns, entry.id.ASN) {
+			scope.Merge(entry.value.scope)
+		}
+	}
+	return scope
+}
+
 // KeySet is a set of keys.
 type KeySet map[model.KeyID]bool
 

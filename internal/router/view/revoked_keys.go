@@ -12,10 +12,14 @@ func (v *View) ListRevokedKeys(limit int) (ids []model.KeyID) {
 	if v == nil {
 		return nil
 	}
-	for _, entry := range slices.Backward(v.withdrawals.listOldestFirst()) {
-		if len(ids) < limit && entry.Cause != Unavailable && !v.IsRetired(entry.KeyID) {
-			ids = append(ids, entry.KeyID)
+	revoked := withdrawalSet{}
+	for id, entry := range v.withdrawals {
+		if entry.Cause != Unavailable && !v.IsRetired(id) {
+			revoked[id] = entry
 		}
 	}
-	return ids
+	for _, entry := range slices.Backward(revoked.listOldestFirst()) {
+		ids = append(ids, entry.KeyID)
+	}
+	return ids[:min(len(ids), limit)]
 }
