@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/semaphore"
 
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -18,9 +20,14 @@ import (
 )
 
 const (
-	pathMessages       = "/v1/replicas/messages"
-	messageQueueLength = 1024
-	targetBatchBytes   = 1 << 20
+	pathMessages = "/v1/replicas/messages"
+	// parameterBatchNumber holds messageBatch.number. A replica of release 0.2 neither sends nor reads it.
+	parameterBatchNumber = "number"
+	maxInflightBatches   = 4
+	// A batch above maxConcurrentBatchBytes holds its successors back, because its timeout assumes the whole link.
+	maxConcurrentBatchBytes = 128 << 10
+	messageQueueLength      = 1024
+	targetBatchBytes        = 1 << 20
 	// transferTimePerByte extends the timeout of a large request, as for a link of 1 MB/s.
 	transferTimePerByte = time.Microsecond
 	// maxIdleConnectionCount lets every forwarded long-poll reuse its connection to the leader.
@@ -36,15 +43,23 @@ type transport struct {
 	peers map[uint64]*peer
 }
 
-// peer has two queues with a connection each, so that no heartbeat waits behind log data.
+// peer has two queues, whose requests never share a connection, so that no heartbeat waits behind log data.
 type peer struct {
 	controlQueue, dataQueue chan *consensus.Message
+	// idleClients has a client with one connection for each request that may start. Heartbeats rotate
+	// through them, which keeps all connections open.
+	idleClients chan *httpapi.Client
+	// received orders the peer's batches to this replica.
+	received batchOrder
 	// lastError is nil if the last request succeeded.
 	lastError atomic.Pointer[error]
 }
 
 func newTransport(owner *replica, replicas []ReplicaConfig) *transport {
-	client := httpapi.NewClient(owner.process.Credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo))
+	newClient := func() *httpapi.Client {
+		return httpapi.NewClient(owner.process.Credentials, identity.AcceptRole(identity.FederationASN, identity.RoleRepo))
+	}
+	client := newClient()
 	client.GetTransport().MaxIdleConnsPerHost = maxIdleConnectionCount
 	t := &transport{replica: owner, client: client, peers: map[uint64]*peer{}}
 	t.replicas.Store(&replicas)
@@ -53,6 +68,10 @@ func newTransport(owner *replica, replicas []ReplicaConfig) *transport {
 			t.peers[id] = &peer{
 				controlQueue: make(chan *consensus.Message, messageQueueLength),
 				dataQueue:    make(chan *consensus.Message, messageQueueLength),
+				idleClients:  make(chan *httpapi.Client, 2*maxInflightBatches),
+			}
+			for range 2 * maxInflightBatches {
+				t.peers[id].idleClients <- newClient()
 			}
 		}
 	}
@@ -105,27 +124,61 @@ func (t *transport) runSenders(ctx context.Context) error {
 		senders.Go(func() { t.sendBatches(ctx, id, peer.dataQueue) })
 	}
 	senders.Wait()
+	for _, peer := range t.peers {
+		for range cap(peer.idleClients) {
+			(<-peer.idleClients).Close()
+		}
+	}
 	return nil
 }
 
+// messageBatch is the body of one request.
+type messageBatch struct {
+	data        []byte
+	hasSnapshot bool
+	// number counts the batches of the data queue from 1, and is 0 for the control queue, whose order does not matter.
+	number uint64
+}
+
+// collectBatch encodes message and its queued successors.
+func collectBatch(message *consensus.Message, queue chan *consensus.Message) (batch messageBatch, err error) {
+	batch.data, err = consensus.AppendMessage(nil, message)
+	for err == nil && !isSnapshot(message) && len(batch.data) < targetBatchBytes && len(queue) > 0 {
+		message = <-queue
+		batch.data, err = consensus.AppendMessage(batch.data, message)
+	}
+	batch.hasSnapshot = isSnapshot(message)
+	return batch, err
+}
+
+// sendBatches keeps up to maxInflightBatches requests in flight, so that a message waits for no earlier round trip.
 func (t *transport) sendBatches(ctx context.Context, peerID uint64, queue chan *consensus.Message) {
-	for {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	window := semaphore.NewWeighted(maxInflightBatches)
+	for number := uint64(1); window.Acquire(ctx, 1) == nil; number++ {
+		var message *consensus.Message
 		select {
 		case <-ctx.Done():
 			return
-		case message := <-queue:
-			batch, err := consensus.AppendMessage(nil, message)
-			for err == nil && !isSnapshot(message) && len(batch) < targetBatchBytes && len(queue) > 0 {
-				message = <-queue
-				batch, err = consensus.AppendMessage(batch, message)
-			}
+		case message = <-queue:
+		}
+		batch, err := collectBatch(message, queue)
+		if queue == t.peers[peerID].dataQueue {
+			batch.number = number
+		}
+		requests.Go(func() {
+			defer window.Release(1)
 			if err == nil {
 				err = t.postBatch(ctx, peerID, batch)
 			}
 			t.recordResult(ctx, peerID, err)
-			if isSnapshot(message) {
+			if batch.hasSnapshot {
 				_ = t.replica.submitEvent(ctx, func() { t.replica.node.ReportSnapshotSent(peerID) }) // It fails only at shutdown.
 			}
+		})
+		if len(batch.data) > maxConcurrentBatchBytes {
+			requests.Wait()
 		}
 	}
 }
@@ -142,10 +195,14 @@ func (t *transport) computeTimeout(byteCount int) time.Duration {
 	return 2*t.replica.electionTimeout + time.Duration(byteCount)*transferTimePerByte
 }
 
-func (t *transport) postBatch(ctx context.Context, peerID uint64, batch []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, t.computeTimeout(len(batch)))
+func (t *transport) postBatch(ctx context.Context, peerID uint64, batch messageBatch) error {
+	idleClients := t.peers[peerID].idleClients
+	client := <-idleClients
+	defer func() { idleClients <- client }()
+	ctx, cancel := context.WithTimeout(ctx, t.computeTimeout(len(batch.data)))
 	defer cancel()
-	return t.client.Post(ctx, t.getReplica(peerID).Address+pathMessages, bytes.NewReader(batch), nil)
+	url := fmt.Sprintf("%s%s?%s=%d", t.getReplica(peerID).Address, pathMessages, parameterBatchNumber, batch.number)
+	return client.Post(ctx, url, bytes.NewReader(batch.data), nil)
 }
 
 // receiveBatch accepts the messages of a replica that the configuration lists under the same Raft ID.
@@ -170,6 +227,12 @@ func (t *transport) receiveBatch(writer http.ResponseWriter, request *http.Reque
 	}
 	if owner.isDiskFailing.Load() {
 		return owner.explainUnavailability()
+	}
+	number, _ := strconv.ParseUint(request.URL.Query().Get(parameterBatchNumber), 10, 64)
+	if number != 0 && len(messages) > 0 && t.peers[messages[0].From] != nil {
+		order := &t.peers[messages[0].From].received
+		order.waitForBatch(number - 1)
+		defer order.recordDelivery(number)
 	}
 	return owner.submitEvent(request.Context(), func() {
 		if owner.state.isRetired(sender) {

@@ -7,6 +7,9 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
+// maxInflightReads lets a read start without waiting for the round trips of an earlier one.
+const maxInflightReads = 8
+
 // readState batches linearizable reads. Each batch is one Raft ReadIndex request, which the
 // leader confirms with heartbeats that it sends after the request and that carry its unique context.
 type readState struct {
@@ -24,13 +27,14 @@ func (n *Node) RequestRead() uint64 {
 	return n.reads.requested
 }
 
-// issueRead keeps one batch in flight, and replaces it if it may have been lost.
+// issueRead starts a batch for new requests, and replaces the latest one if it may have been lost.
 func (n *Node) issueRead() {
 	reads := &n.reads
 	leader := n.GetLeader()
 	isInFlight := reads.issued > reads.confirmed && reads.issuedToLeader == leader &&
 		n.tickCount-reads.issuedAtTick <= n.options.ElectionTicks/4
-	if leader == raft.None || reads.confirmed >= reads.requested || isInFlight {
+	mayAddBatch := reads.requested > reads.issued && reads.issued-reads.confirmed < maxInflightReads
+	if leader == raft.None || reads.confirmed >= reads.requested || isInFlight && !mayAddBatch {
 		return
 	}
 	reads.issued++
