@@ -69,7 +69,7 @@ func TestEmergencyDoesNotWaitForThePausesOfScheduledRollovers(t *testing.T) {
 		} {
 			assert.Less(t, waitForOpenGate(t, server, gate), 50*time.Millisecond, name)
 		}
-		assert.Greater(t, waitForOpenGate(t, server, api.GateQuery{Probe: api.Probe{Key: testProbe.Key, Wave: 9}}), maxPause/2)
+		assert.Greater(t, waitForOpenGate(t, server, api.GateQuery{Probe: api.Probe{Key: testProbe.Key, Wave: 9}}), 100*time.Millisecond)
 	})
 }
 
@@ -85,6 +85,6 @@ func TestEndlessEmergenciesAddBoundedExchanges(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		// The long-poll and the reports can each deliver a list.
-		assert.LessOrEqual(t, cache.listCount.Load(), 2*int64(expeditedBurstCount+duration/expeditedInterval+duration/maxPause))
+		assert.LessOrEqual(t, cache.listCount.Load(), 2*int64(expeditedBurstCount+duration/expeditedInterval+duration/(200*time.Millisecond)))
 	})
 }

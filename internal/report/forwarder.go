@@ -134,7 +134,12 @@ func (f *Forwarder) repeatExchange(ctx context.Context, exchange func(context.Co
 func (f *Forwarder) computeDebounce() time.Duration {
 	f.probesMutex.Lock()
 	defer f.probesMutex.Unlock()
-	return min(time.Duration(1+len(f.probes))*4*time.Millisecond, f.cycle.PollInterval(), maxPause)
+	count := time.Duration(1 + len(f.probes))
+	debounce := min(count*4*time.Millisecond, f.cycle.PollInterval(), maxPause)
+	if f.known.acceptsIndexedReports { // A probe then adds about a byte to a report, and not 16.
+		debounce = min(debounce, 100*time.Millisecond+count*400*time.Microsecond)
+	}
+	return debounce
 }
 
 // pollProbes spends the debounce interval at the leader, which can end it for an emergency.

@@ -183,7 +183,7 @@ func (s *clientSession) sendReports(ctx context.Context) error {
 			}
 			sent = latest
 			sentAnswers = report.Answers
-			pause := min(time.Duration(len(sentAnswers))*time.Millisecond, s.client.options.Cycle/20, 500*time.Millisecond)
+			pause := min(time.Duration(len(sentAnswers))*300*time.Microsecond, s.client.options.Cycle/20, 500*time.Millisecond)
 			s.client.reportPacer.Pause(ctx, pause)
 		}
 		select {
