@@ -6,7 +6,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
@@ -126,17 +125,16 @@ func deleteFields(body io.Reader, names ...string) (io.ReadCloser, error) {
 }
 
 func (s releaseTransport) RoundTrip(request *http.Request) (_ *http.Response, err error) {
-	if !s.isOld() {
-		return s.serverTransport.RoundTrip(request)
+	if s.isOld() {
+		request.Body, err = deleteFields(request.Body, "indexed_reports", "accepts_difference")
 	}
-	request.Body, err = deleteFields(request.Body, "indexed_reports", "accepts_difference")
 	if err != nil {
 		return nil, err
 	}
-	recorder := httptest.NewRecorder()
-	s.server.Serve(recorder, request, s.caller)
-	response := recorder.Result()
-	response.Body, err = deleteFields(response.Body, "accepts_indexed_reports")
+	response, err := s.serverTransport.RoundTrip(request)
+	if err == nil && s.isOld() { // A long-poll can span the election.
+		response.Body, err = deleteFields(response.Body, "accepts_indexed_reports")
+	}
 	return response, err
 }
 
