@@ -10,6 +10,8 @@ import (
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/policy"
 )
 
@@ -93,4 +95,41 @@ func (p *packedPeer) listCurrentPCounts(prefixes []bgp.Prefix, keys map[uint32]*
 		}
 	}
 	return pCounts
+}
+
+func TestFirstSignerKeepsItsSetsUnlessRulesDependOnThePrefix(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.config.SignatureFormat = model.FormatPacked
+	h.config.PrefixLists = []policy.PrefixListConfig{{Name: "listed", Prefixes: []string{makePrefix(7).String()}}}
+	h.config.Policies = []policy.Config{
+		{Name: "all", Rules: []policy.RuleConfig{{PrependCount: 2}}},
+		{Name: "by prefix", Rules: []policy.RuleConfig{{PrefixList: "listed", PrependCount: 3}}},
+		{Name: "by community", Rules: []policy.RuleConfig{{Communities: []string{"1:1"}, PrependCount: 4}}},
+	}
+	h.config.Peers[0].ExportPolicies = []string{"all"}
+	h.config.Peers[2].ExportPolicies = []string{"by prefix"}
+	newKey := newTestKey(t, routerASN)
+	prepended, reloaded := h.startPackedFabric(newKey)
+	separated := h.connectPacked(legacyASN)
+	h.originatePrefixes(0, 100, api.Origination{})
+	before := map[*packedPeer]packedCounts{}
+	for _, peer := range []*packedPeer{prepended, reloaded, separated} {
+		peer.waitForPacked(100, h.key)
+		before[peer] = readField(&peer.testPeer, &peer.counts)
+	}
+	require.Equal(t, makeSet(7, 8), separated.getPackedRoutes()[makePrefix(7)].set)
+
+	h.config.Peers[1].ExportPolicies = []string{"by community"}
+	require.NoError(t, h.reloadConfig())
+	h.deliverKey(newKey)
+	for peer, expected := range map[*packedPeer]packedCounts{
+		prepended: {resigns: 1, attestations: 1},
+		reloaded:  {resigns: 1, attestations: 1},
+		separated: {definitions: 1, resigns: 2, attestations: 2}, // A set that is shorter than its hash is always defined.
+	} {
+		peer.waitForPacked(100, newKey)
+		require.Equal(t, expected, peer.countSince(before[peer]))
+	}
+	require.Len(t, prepended.getRoute(0).asPath, 3)
+	require.Len(t, reloaded.getRoute(0).asPath, 1)
 }

@@ -56,7 +56,7 @@ func (s *Sender) selectOriginSets(export *policy.Export) {
 	p, previous := s.pipeline, s.originSets
 	s.originSets = nil
 	if p.maxSetSize > 0 && s.signsPacked() {
-		position := slices.IndexFunc(p.originSets, func(sets *originSets) bool { return sets.export.HasSameFilters(export) })
+		position := slices.IndexFunc(p.originSets, func(sets *originSets) bool { return sets.export.HasSamePrefixFilters(export) })
 		if position < 0 {
 			position = len(p.originSets)
 			p.originSets = append(p.originSets, newOriginSets(export, p.maxSetSize))

@@ -14,8 +14,9 @@ import (
 type originClass struct {
 	header     policy.Header
 	transitive string
-	decision   policy.Decision
-	family     bgp.Family
+	// decision is zero if header and transitive determine it. A change to such rules then keeps the sets.
+	decision policy.Decision
+	family   bgp.Family
 }
 
 // classSets holds the sets of one originClass.
@@ -48,7 +49,7 @@ type originMember struct {
 const assignmentBlockSize = 1024
 
 // originSets assigns to sets the prefixes of which the router is the first signer. It serves all senders with the same
-// export filters. It does no I/O, and needs either a rib.Tx, or a rib.ReadTx and then mutex.
+// prefix filters. It does no I/O, and needs either a rib.Tx, or a rib.ReadTx and then mutex.
 type originSets struct {
 	// export is the policy of one of the senders.
 	export     *policy.Export

@@ -196,7 +196,10 @@ func (b *batch) addOriginRoutes(tx *rib.ReadTx, groupPosition uint16) {
 			prefix: b.routes[position].prefix, index: b.routes[position].index, route: position,
 		})
 	}
-	class := originClass{target.Header, string(target.Transitive), target.decision, b.originMembers[0].prefix.Family}
+	class := originClass{header: target.Header, transitive: string(target.Transitive), family: b.originMembers[0].prefix.Family}
+	if b.export.HasPrefixRules() {
+		class.decision = target.decision
+	}
 	assignedCount := s.assignOriginMembers(&class, b.originMembers)
 	var set *originSet
 	var key itemKey

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"reflect"
+	"slices"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/rpki/roa"
@@ -31,14 +32,21 @@ type Outgoing struct {
 func (e *Export) Equal(other *Export) bool {
 	left, right := *e, *other
 	left.settings.Filter, left.settings.Chain = right.settings.Filter, right.settings.Chain
-	return e.HasSameFilters(other) && reflect.DeepEqual(left, right)
+	return e.HasSamePrefixFilters(other) && e.settings.Chain.equal(other.settings.Chain) && reflect.DeepEqual(left, right)
 }
 
-// HasSameFilters reports whether other tells the prefixes of a route apart in the same way.
-func (e *Export) HasSameFilters(other *Export) bool {
-	return e.OriginatesDefault() == other.OriginatesDefault() &&
-		e.settings.Filter.equal(other.settings.Filter) && e.settings.Chain.equal(other.settings.Chain)
+// HasSamePrefixFilters reports whether other tells the prefixes of a route apart in the same way.
+func (e *Export) HasSamePrefixFilters(other *Export) bool {
+	return e.OriginatesDefault() == other.OriginatesDefault() && e.settings.Filter.equal(other.settings.Filter) &&
+		(!e.HasPrefixRules() && !other.HasPrefixRules() || e.settings.Chain.equal(other.settings.Chain))
 }
+
+// HasPrefixRules reports whether the accepted prefixes of one route can have different decisions.
+func (e *Export) HasPrefixRules() bool {
+	return slices.ContainsFunc(e.settings.Chain.rules, (*rule).dependsOnPrefix)
+}
+
+func (r *rule) dependsOnPrefix() bool { return r.hasOriginState || r.prefixList != nil }
 
 // UsesOriginState reports whether Decide reads its originState.
 func (e *Export) UsesOriginState() bool { return e.settings.Chain.usesOriginState }

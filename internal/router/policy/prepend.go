@@ -29,7 +29,7 @@ func (e *Export) CountPrepends(route *Attributes) (count int, isUniform bool) {
 	}
 	mayHaveEnded := false
 	for rule := range chain.selectRules(chain.match(route)) {
-		isConditional := rule.hasOriginState || rule.prefixList != nil
+		isConditional := rule.dependsOnPrefix()
 		if rule.prependCount > 0 && (isConditional || mayHaveEnded) {
 			return 0, false
 		}
