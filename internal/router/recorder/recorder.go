@@ -26,7 +26,7 @@ type Recorder struct {
 
 	// fileMutex is taken outside transactions, and before queueMutex.
 	fileMutex sync.Mutex
-	file      logFile
+	file      *os.File
 
 	// queueMutex is the last lock to be taken. queued holds the chunks that are yet to be written.
 	queueMutex    sync.Mutex
@@ -38,14 +38,14 @@ type Recorder struct {
 // recording, but not the routing, and is passed to onFailure.
 func (r *Recorder) Open(tx *rib.Tx, file *os.File, sampleOneIn uint32, onFailure func(error)) {
 	r.builder = builder{encoder: &transition.Encoder{}, sampleOneIn: sampleOneIn}
-	r.file.File = file
+	r.file = file
 	r.onFailure = onFailure
 	tx.SetObserver(r)
 }
 
 // Close closes the log, after the table.
 func (r *Recorder) Close() {
-	if r.file.File != nil {
+	if r.file != nil {
 		r.Flush()
 		_ = r.file.Close() // Each write has reported its own error.
 	}
@@ -170,7 +170,7 @@ func (r *Recorder) Flush() {
 	if len(chunks) == 0 {
 		return
 	}
-	if err := r.file.appendChunks(chunks); err != nil {
+	if _, err := r.file.Write(chunks); err != nil {
 		r.queueMutex.Lock()
 		r.queued, r.failure = nil, err
 		r.queueMutex.Unlock()
