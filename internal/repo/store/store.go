@@ -59,7 +59,9 @@ func Open(directory string) (*Store, consensus.DiskState, error) {
 	path := filepath.Join(directory, databaseName)
 	var database *bbolt.DB
 	err := recoverCorruption(func() (err error) {
-		database, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType})
+		// bbolt disables read-ahead. Without MAP_POPULATE, loading the log after a reboot takes one disk read per page.
+		options := &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType, MmapFlags: unix.MAP_POPULATE}
+		database, err = bbolt.Open(path, 0o600, options)
 		return err
 	})
 	if err != nil {
