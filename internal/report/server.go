@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -262,7 +263,7 @@ func (s *Server) refreshProbes(now time.Time) {
 	}
 	if number := s.aggregator.probeVersion; number != s.probes.Version.Number {
 		s.probes.Version.Number = number
-		probes := slices.Compact(s.aggregator.ListProbes())
+		probes := sortedset.New(s.aggregator.ListProbes(), compareProbes)
 		s.history.addVersion(number, probes)
 		s.probes.PurgePositions = s.aggregator.listPurgePositions()
 		s.emergencies.updateState(emergencyState{api.NewEmergencyWaves(probes), s.probes.PurgePositions}, s.probes.Version)
