@@ -145,14 +145,21 @@ func (b *batch) findOriginIndexes(index rib.Index) (isFound bool) {
 	return set != nil
 }
 
-// appendIndexWords appends one word for each run of indexes that are in the same word.
+// appendIndexWords appends words that hold indexes. The indexes of a set often alternate between a few words, so it merges
+// them through a direct-mapped table. A collision only splits a word.
 func appendIndexWords(dst []setWord, indexes []rib.Index) []setWord {
-	for position := 0; position < len(indexes); {
-		word := getIndexWord(indexes[position])
-		for position++; position < len(indexes) && int(indexes[position]/64) == word.index; position++ {
-			word.mask |= 1 << (indexes[position] % 64)
+	var positions [64]uint16
+	for number := 0; number < len(indexes); {
+		word := getIndexWord(indexes[number])
+		for number++; number < len(indexes) && int(indexes[number]/64) == word.index; number++ {
+			word.mask |= 1 << (indexes[number] % 64)
 		}
-		dst = append(dst, word)
+		if position := &positions[word.index%len(positions)]; *position > 0 && dst[*position-1].index == word.index {
+			dst[*position-1].mask |= word.mask
+		} else {
+			dst = append(dst, word)
+			*position = uint16(len(dst))
+		}
 	}
 	return dst
 }
