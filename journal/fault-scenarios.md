@@ -135,3 +135,16 @@ end-entity key. The process now generates one at its start and keeps it.
 `TestCAKeysAreReplacedWhileEachRoleFails` once reported under P3 that a healthy replica served nothing. The trust material had changed
 between the two requests of the audit's read, and the RRDP client took that for a failure of the replica. It now repeats the read.
 No test forces that ordering.
+
+## Soak with packed signatures and the ledger
+
+Commit e418af9, seeds 9117 to 9128, on 12 machines of 8 cores with the same three labs each, and 900 rollovers and 90 faults requested on each.
+A third of the 36 labs was packed, a third BGPsec and a third mixed; half of each had no push. It took 150 to 191 s, with steal time at 6 to 32% of the busy time.
+
+| | Count |
+|---|---|
+| Rollovers, and faults | 10,934; 1,080 |
+| Checks of P1 to P5 | 732,549; 1,050,775; 207,013; 581,472; 1,233,238 |
+| Violations and warnings | 0 |
+
+A rehearsal on one packed lab (seed 9000, 40 rollovers, 6 faults) passed too.

@@ -297,7 +297,7 @@ The checker's own mistakes:
 Three whole runs of the rounds and all cases, in both formats, followed at commits 3c0f5ef, 306c91e and ed7694b. None passed whole.
 The first two had [four failures](replaced-tests-review.md#the-first-whole-runs-of-the-black-box-check), of which one was the product's.
 The third had no violation, but `ip route flush` ended one case: a route that it had listed was gone, most likely withdrawn by the churn.
-The case now repeats such a flush. Nobody but its author has checked that change.
+The case now repeats such a flush. A non-author has [checked that change](replaced-tests-review.md#a-fourth-review).
 
 While the cases were written, one lost a session to its hold timer with 16 labs on 8 cores. Run one lab per core.
 

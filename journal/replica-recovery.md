@@ -75,6 +75,32 @@ Result: 24,951 acknowledged writes, 77,250 reads, 10,476 refusals of competing w
 writes of unknown outcome. **All ten histories were linearizable, so no acknowledged write was
 lost.** All replicas ended at serial 24,972. The longest gap between acknowledgements was 4.1 s.
 
+## P3 on five machines, with the ledger
+
+The first run's clients were not kept. These are, in `internal/repo/remote_cluster_test.go`:
+
+    go test -c -o repo.test ./internal/repo
+    ./repo.test -test.run WriteRemoteCluster -remote-directory DIR -remote-addresses A:7100,B:7100,C:7100,D:7100,E:7100
+    pathseal repo run --config DIR/replicaINDEX/repo.toml        # on each machine; then cut their power during:
+    ./repo.test -test.v -test.run RemoteClusterKeeps -remote-directory DIR -remote-addresses ... -remote-duration 190s
+
+Five members each publish a key, append its revocation to the ledger and revoke it, in a loop. Five more have two competing writers
+and two RRDP readers each. At the end every replica must serve the last acknowledged objects and the same ledger, with each acknowledged entry, in epoch 1.
+
+The one-core machines' disks were capped at 600 operations a second, so that a power loss meets writes in flight. Each run had three power
+losses on two machines, two of them including the leader, and six on all five. One disk was wiped after one of the former, and two after two of the latter.
+A file that was written without fsync at each start was gone after 31 of the 36 losses of a machine.
+
+| Commit | Acknowledged publications, ledger entries and revocations | Other acknowledged writes | Reads | Lost | Longest start of a replica |
+|---|---|---|---|---|---|
+| e418af9 | 1,582 each | 3,023 | 16,577 | 0 | 11.9 s |
+| 5f2d7c9 before a rebase, with pipelined Raft messages | 2,165 each | 4,297 | 26,658 | 0 | 0.4 s |
+
+All histories were linearizable. The first run showed a fault that no test on one machine can: the start took longer as the log grew, and
+as long on every machine. bbolt disables read-ahead, so with an empty page cache each 4 KiB of the log was one disk read. The database is
+now mapped with `MAP_POPULATE`. No test in `make test` covers that. Both runs raised `ledger_revocation_unpublished` after some outages, rightly: the outage fell
+between a revocation's entry and its publication.
+
 ## On one machine
 
 `TestClientHistoryIsLinearizableUnderFaults -faults 120 -fault-seed 7` (partitions, pauses, kills,
