@@ -95,13 +95,17 @@ func (r *Receiver) GetImport() *policy.Import { return r.importPolicy.Load() }
 // because rejected routes stay in the table. A maxPrefixCount of zero means no limit.
 func (r *Receiver) SetImport(importPolicy *policy.Import, maxPrefixCount uint32) {
 	r.maxPrefixCount.Store(maxPrefixCount)
-	if previous := r.importPolicy.Swap(importPolicy); previous == nil || previous.Equal(importPolicy) {
+	previous := r.importPolicy.Swap(importPolicy)
+	if previous == nil || previous.Equal(importPolicy) {
 		return
 	}
 	r.WaitForBatches()
+	isChanged := previous.NewChangeMatcher(importPolicy)
 	r.pipeline.revalidateMatching(transition.CausePolicy,
 		func(tx *rib.ReadTx) rib.Scope { return tx.GetSourceScope(r.source) },
-		func(_ *rib.ReadTx, _ rib.Index, route rib.Route) bool { return route.Source == r.source })
+		func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
+			return route.Source == r.source && isChanged(tx.GetPrefix(index))
+		})
 }
 
 // ProcessUpdates applies UPDATE messages from the last ReadMessages of the session. An error ends the session.

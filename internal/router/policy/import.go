@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"net/netip"
-	"reflect"
 	"slices"
 
 	"pathseal.example/pathseal/internal/bgp"
@@ -20,10 +19,7 @@ type Import struct {
 
 // Equal reports whether other gives the same result for every route.
 func (i *Import) Equal(other *Import) bool {
-	left, right := *i, *other
-	left.settings.Filter, left.settings.Chain = right.settings.Filter, right.settings.Chain
-	return i.settings.Filter.equal(other.settings.Filter) && i.settings.Chain.equal(other.settings.Chain) &&
-		reflect.DeepEqual(left, right)
+	return i.settings.Filter.equal(other.settings.Filter) && i.settings.Chain.equal(other.settings.Chain) && i.isEqualExceptFilters(other)
 }
 
 // UsesOriginState reports whether a rule has a condition on the origin state.
