@@ -9,8 +9,12 @@ import (
 	"pathseal.example/pathseal/internal/router/transition"
 )
 
-// postponementTimeout is how long re-signs stay postponed after the last re-sign was received.
-const postponementTimeout = time.Second
+// Re-signs stay postponed for postponementTimeout after the last re-sign was received, and for timeoutPerKey longer
+// for each retiring key: routers upstream then postpone too, so re-signs arrive with longer gaps.
+const (
+	postponementTimeout = time.Second
+	timeoutPerKey       = 10 * time.Millisecond
+)
 
 // postponement holds back the re-signs of routes that still depend on a retiring key of another
 // router. Each will arrive with new signatures, and is then signed once for all rollovers on its path.
@@ -36,6 +40,7 @@ func (p *Pipeline) SetRetiringKeys(ids []model.KeyID) {
 			}
 			if state.keys == nil {
 				state.keys = rib.KeySet{}
+				state.lastResignTime = tx.Now()
 				state.deadline = tx.Now().Add(p.options.MaxResignDelay)
 				time.AfterFunc(min(postponementTimeout, p.options.MaxResignDelay), p.reviewPostponement)
 			}
@@ -49,8 +54,12 @@ func (p *Pipeline) SetRetiringKeys(ids []model.KeyID) {
 func (p *Pipeline) reviewPostponement() {
 	p.options.Table.Update(transition.CausePolicy, func(tx *rib.Tx) {
 		state := &p.postponement
-		if delay := min(state.lastResignTime.Add(postponementTimeout).Sub(tx.Now()), state.deadline.Sub(tx.Now())); delay > 0 {
-			time.AfterFunc(delay, p.reviewPostponement)
+		if p.pauseTimer != nil {
+			state.lastResignTime = tx.Now() // The routers upstream have paused too.
+		}
+		timeout := postponementTimeout + time.Duration(len(state.knownKeys))*timeoutPerKey
+		if delay := min(state.lastResignTime.Add(timeout).Sub(tx.Now()), state.deadline.Sub(tx.Now())); delay > 0 {
+			time.AfterFunc(min(delay, postponementTimeout), p.reviewPostponement)
 			return
 		}
 		state.keys = nil
