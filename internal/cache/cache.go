@@ -45,7 +45,11 @@ func Run(ctx context.Context, configPath string) error {
 	var reader *fetcher
 	forwarder := report.NewForwarder(report.ForwarderOptions{
 		Client: report.NewClient(reportTransport.HTTP, settings.Repository, cycle), Cycle: cycle, Push: settings.Push,
-		OnProbes: func(probes []api.Probe) { server.SetProbes(probes) }, Logger: node.Logger,
+		OnProbes: func(probes []api.Probe) {
+			server.SetProbes(probes)
+			reader.setProbeCount(len(probes))
+		},
+		Logger:              node.Logger,
 		OnEmergencyPurge:    func(position model.Position) { reader.expediteRead(position) },
 		ListStandardClients: func() []netip.Addr { return server.ListStandardClients() },
 	})

@@ -21,6 +21,13 @@ const (
 	expeditedReadInterval = time.Second
 )
 
+// While keys drain, a change is read at most once per pushIntervalPerProbe for each of them. Every read costs the cache
+// and its routers work on all keys, and every rollover publishes twice. Emergencies and routers' requests are exempt.
+const (
+	pushIntervalPerProbe = 5 * time.Millisecond
+	maxPushInterval      = 8 * time.Second
+)
+
 // repository is the part of rrdp.Client that a cache uses.
 type repository interface {
 	Sync(context.Context) (*rrdp.Update, error)
@@ -40,12 +47,17 @@ type fetcher struct {
 
 	refetch refetchPolicy
 
+	probeCount atomic.Int64
+	// emergencyPosition is the latest argument of expediteRead, or nil. pushPolicyChanged follows a change of it or of probeCount.
+	emergencyPosition atomic.Pointer[model.Position]
+	pushPolicyChanged chan struct{}
+
 	readCount, failureCount atomic.Uint64
 }
 
 func newFetcher(source repository, output *publisher, cycle time.Duration) *fetcher {
 	return &fetcher{repository: source, publisher: output, cycle: cycle, readRequested: make(chan struct{}, 1),
-		pacer: pace.NewPacer(expeditedReadCount, expeditedReadInterval)}
+		pacer: pace.NewPacer(expeditedReadCount, expeditedReadInterval), pushPolicyChanged: make(chan struct{}, 1)}
 }
 
 // requestRead makes a read start after this call, subject to the rate limit. It does not block.
@@ -57,6 +69,29 @@ func (f *fetcher) requestRead() {
 func (f *fetcher) expediteRead(position model.Position) {
 	if data := f.publisher.server.GetData(); data != nil && data.Attestation.Position.Compare(position) < 0 {
 		f.pacer.Expedite()
+		f.emergencyPosition.Store(&position)
+		notify.Send(f.pushPolicyChanged)
+	}
+}
+
+func (f *fetcher) setProbeCount(count int) {
+	f.probeCount.Store(int64(count))
+	notify.Send(f.pushPolicyChanged)
+}
+
+// waitForPushInterval returns when a change after position, which has been served since servedAt, is due to be read.
+func (f *fetcher) waitForPushInterval(ctx context.Context, position model.Position, servedAt time.Time) {
+	for ctx.Err() == nil {
+		interval := min(time.Duration(f.probeCount.Load())*pushIntervalPerProbe, maxPushInterval, model.Cycle(f.cycle).PollInterval())
+		delay := time.Until(servedAt.Add(interval))
+		if awaited := f.emergencyPosition.Load(); delay <= 0 || awaited != nil && awaited.Compare(position) > 0 {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-f.pushPolicyChanged:
+		case <-time.After(delay):
+		}
 	}
 }
 
@@ -124,7 +159,9 @@ func (f *fetcher) runLongPoll(ctx context.Context) {
 	data := f.publisher.waitForData(ctx, func(*rtr.Data) bool { return true })
 	for data != nil {
 		position := data.Attestation.Position
+		servedAt := time.Now()
 		if f.retryUntilSuccess(ctx, func(ctx context.Context) error { return f.repository.WaitForChange(ctx, position) }) {
+			f.waitForPushInterval(ctx, position, servedAt)
 			f.requestRead()
 		}
 		data = f.publisher.waitForData(ctx, func(data *rtr.Data) bool { return data.Attestation.Position != position })

@@ -35,3 +35,24 @@ func TestEndlessEmergenciesAddBoundedReads(t *testing.T) {
 		assert.LessOrEqual(t, len(f.takeSyncTimes()), 16+expeditedReadCount+10)
 	})
 }
+
+func TestPushedReadsAreSpacedWhileManyKeysDrain(t *testing.T) {
+	for name, endDelay := range map[string]func(*cacheFixture){
+		"timeout":         func(*cacheFixture) { time.Sleep(maxPushInterval - 2*time.Second) },
+		"emergency":       func(f *cacheFixture) { f.expediteRead(f.position) },
+		"refresh request": func(f *cacheFixture) { f.requestRead() },
+		"end of drains":   func(f *cacheFixture) { f.setProbeCount(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(_ *testing.T, f *cacheFixture) {
+				f.startCache(true)
+				f.setProbeCount(4000)
+				f.members[0].removeRouterKey(f.keys[0])
+				f.publishPoint(f.members[0].reissueManifest(testLifetime))
+				f.expectKeysAfter(2*time.Second, f.keys[:]...)
+				endDelay(f)
+				f.expectKeysAfter(100*time.Millisecond, f.keys[1])
+			})
+		})
+	}
+}

@@ -19,7 +19,7 @@ func (m *Machine) ListGates(now time.Time) []api.GateQuery {
 	for _, key := range m.Keys {
 		switch probe := &key.drain.probe; {
 		case m.needsStageEvidence(key, now) && !now.Before(key.waitUntil):
-			gates = append(gates, api.GateQuery{Position: key.Position})
+			gates = append(gates, api.GateQuery{Position: key.Position, Emergency: m.isEmergencyStaging()})
 		case key.isRetired() && m.needsDrainEvidence(key, now):
 			if probe.Wave == 0 {
 				*probe = api.Probe{Key: model.KeyID{ASN: key.ASN, SKI: key.SKI}, Wave: m.generateID()}
@@ -34,6 +34,10 @@ func (m *Machine) ListGates(now time.Time) []api.GateQuery {
 		}
 	}
 	return gates
+}
+
+func (m *Machine) isEmergencyStaging() bool {
+	return slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool { return r.Emergency && r.Phase == api.PhaseStage })
 }
 
 // ApplyEvidence feeds in the answer to a query. It ignores a query that is no longer current.
