@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
@@ -50,6 +51,8 @@ type Forwarder struct {
 
 	// isIndexingRefused means that the leader could not decode the last batch. It belongs to sendReports.
 	isIndexingRefused bool
+	// hasDecodingFailed makes the next request ask for the whole list of probes.
+	hasDecodingFailed atomic.Bool
 }
 
 // knownProbes is one version of the leader's list. It is immutable.
@@ -222,12 +225,14 @@ func (f *Forwarder) getKnownProbes() knownProbes {
 // postRequest sends a request and applies the probes of its response.
 func (f *Forwarder) postRequest(ctx context.Context, path string, request cacheRequest, known knownProbes) (probeResponse, error) {
 	request.Known = known.version
-	request.AcceptsDifference = true
+	request.AcceptsDifference = !f.hasDecodingFailed.Load()
 	response, err := postWithFailover[probeResponse](ctx, f.options.Client, path, request, request.Wait)
 	if err != nil || response.Version == request.Known {
 		return response, err
 	}
-	return response, f.applyProbes(response, known)
+	err = f.applyProbes(response, known)
+	f.hasDecodingFailed.Store(err != nil)
+	return response, err
 }
 
 func (f *Forwarder) applyProbes(response probeResponse, base knownProbes) error {

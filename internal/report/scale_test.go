@@ -165,3 +165,24 @@ func TestIndexedReportsAreRepeatedInFullToALeaderThatIgnoresThem(t *testing.T) {
 		assert.False(t, forwarder.getKnownProbes().acceptsIndexedReports)
 	})
 }
+
+func TestOneReportEndsTheLongPollsOfManyNetworks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startServer(testRouterList)
+		startTime := time.Now()
+		var group sync.WaitGroup
+		for index := range uint32(2 * maxEagerWaiterCount) {
+			group.Go(func() {
+				gates := []api.GateQuery{{Position: testPosition, Emergency: index == 0}}
+				request := GateRequest{Epoch: testPosition.Epoch, Gates: gates, Wait: maxWait}
+				_, err := connectClient(server, testASN+index, identity.RoleCA).QueryGates(t.Context(), request)
+				assert.NoError(t, err)
+				assert.Equal(t, time.Duration(min(index, 1))*waiterCheckDelay, time.Since(startTime))
+			})
+		}
+		synctest.Wait()
+		report := packReport(api.RouterReport{ASN: 64501, Router: "r1", Position: testPosition})
+		assert.NoError(t, server.addReports(identity.Identity{ASN: 64501}, &cacheRequest{Reports: []packedReport{report}}))
+		group.Wait()
+	})
+}

@@ -18,6 +18,12 @@ import (
 // maxDecodedReportCount bounds the indexed reports that one request expands at a time, and stores under one lock.
 const maxDecodedReportCount = 64
 
+// Above maxEagerWaiterCount long-polls, the scheduled gates are checked once per waiterCheckDelay.
+const (
+	maxEagerWaiterCount = 16
+	waiterCheckDelay    = 20 * time.Millisecond
+)
+
 var errSuspended = httpapi.Errorf(http.StatusServiceUnavailable, "this replica is not the leader")
 
 // Server serves an Aggregator on the repository leader. It is safe for concurrent use.
@@ -34,6 +40,8 @@ type Server struct {
 	routerList []api.EnrolledRouter
 	requests   map[uint32]*sequenceFilter
 	waiters    map[*gateWaiter]struct{}
+	// isCheckScheduled means that the timer of notifyGateWaiters is running.
+	isCheckScheduled bool
 	// probes is the current response without the drain probes, which history has. probesChanged closes when it is replaced.
 	history       probeHistory
 	probes        probeResponse
@@ -48,6 +56,7 @@ type gateWaiter struct {
 	cursors      []int
 	done         chan struct{}
 	isSuperseded bool
+	hasEmergency bool
 }
 
 // serviceClock measures the time during which reports could reach the server. An interval without
@@ -236,9 +245,27 @@ func (s *Server) useAggregator(use func(now time.Time)) error {
 	return nil
 }
 
+// notifyGateWaiters follows each batch of reports. With many waiters, it leaves those without an emergency to a timer.
 func (s *Server) notifyGateWaiters(now time.Time) {
+	includesScheduled := len(s.waiters) <= maxEagerWaiterCount
+	s.releaseOpenWaiters(now, includesScheduled)
+	if includesScheduled || s.isCheckScheduled {
+		return
+	}
+	s.isCheckScheduled = true
+	time.AfterFunc(waiterCheckDelay, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.isCheckScheduled = false
+		s.releaseOpenWaiters(s.clock.now, true)
+	})
+}
+
+func isEmergencyGate(gate api.GateQuery) bool { return gate.Emergency || gate.Probe.Emergency }
+
+func (s *Server) releaseOpenWaiters(now time.Time, includesScheduled bool) {
 	for waiter := range s.waiters {
-		if s.hasOpenGate(waiter, now) {
+		if (includesScheduled || waiter.hasEmergency) && s.hasOpenGate(waiter, now) {
 			close(waiter.done)
 			delete(s.waiters, waiter)
 		}
@@ -324,6 +351,7 @@ func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateReques
 	}
 	wait := min(request.Wait, maxWait)
 	waiter := &gateWaiter{requester: caller, request: request, cursors: make([]int, len(request.Gates)), done: make(chan struct{})}
+	waiter.hasEmergency = slices.ContainsFunc(request.Gates, isEmergencyGate)
 	err := s.useAggregator(func(now time.Time) {
 		waiter.requester.silentSince = s.aggregator.resolveSilence(request.Silence, s.probes.Version.Generation)
 		s.registerRequest(asn, request, now.Add(wait+s.cycle))

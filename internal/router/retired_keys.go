@@ -17,6 +17,8 @@ type retainedKeys struct {
 	mutex sync.Mutex
 	// deadlines are values of clock.Now.
 	deadlines map[model.KeyID]time.Duration
+	// checkedVersion is the view.View.KeysVersion against which all of deadlines have been checked, or 0.
+	checkedVersion uint64
 }
 
 // addKeys returns those of removed, the keys of previous that next lacks, whose routes P4 allows to stay in use.
@@ -33,6 +35,7 @@ func (k *retainedKeys) addKeys(previous, next *view.View, removed []model.KeyID,
 		start := max(now.Boot-max(now.Wall.Sub(revokedAt), 0), previous.ReadAt)
 		if deadline := start + k.cycle.RetiredKeyTimeout(); deadline > now.Boot {
 			k.deadlines[id] = deadline
+			k.checkedVersion = 0
 			added[id] = true
 		}
 	}
@@ -43,8 +46,14 @@ func (k *retainedKeys) addKeys(previous, next *view.View, removed []model.KeyID,
 func (k *retainedKeys) takeExpiredKeys(current *view.View, now time.Duration) (expired []model.KeyID) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
+	if len(k.deadlines) == 0 {
+		return nil
+	}
+	isViewChecked := current.KeysVersion == k.checkedVersion
+	k.checkedVersion = current.KeysVersion
 	for id, deadline := range k.deadlines {
 		switch {
+		case isViewChecked && now < deadline:
 		case len(current.FindKeys(id)) > 0:
 			delete(k.deadlines, id) // A repository recovery has lost the revocation.
 		case now >= deadline || !current.IsRetired(id):

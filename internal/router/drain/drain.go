@@ -22,7 +22,9 @@ const maxRememberedWaves = 8
 // Parameters of ComputePause.
 const (
 	pausePerProbe = 200 * time.Microsecond
-	maxPause      = 500 * time.Millisecond
+	// A federation with more keys also has more routers, whose reports all reach one leader.
+	pausePerSquaredProbe = 500 * time.Nanosecond
+	maxPause             = 3 * time.Second
 )
 
 // maxEmergencyProbeCount bounds the probes that are answered without a pause, because any member can declare emergencies.
@@ -171,7 +173,8 @@ func (t *Tracker) trackKeys(probes []api.Probe, now time.Time) {
 // ComputePause returns how long a router lets signals of progress coalesce after AnswerProbes. Each call visits
 // every probe, and every probe causes signals, so without a pause the CPU time is quadratic in the probe count.
 func ComputePause(probeCount int, cycle model.Cycle) time.Duration {
-	return min(time.Duration(probeCount)*pausePerProbe, maxPause, cycle.PollInterval()/10).Truncate(time.Millisecond)
+	count := time.Duration(probeCount)
+	return min(count*pausePerProbe+count*count*pausePerSquaredProbe, maxPause, cycle.PollInterval()/10).Truncate(time.Millisecond)
 }
 
 // SplitProbes separates the probes that are answered during a pause too from the others.

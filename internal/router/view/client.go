@@ -244,7 +244,8 @@ func (c *Client) updateProbes() {
 	for _, session := range c.sessions {
 		union = sortedset.Union(union, session.probes, rtr.CompareProbes)
 	}
-	var probes, countProbes []api.Probe
+	var countProbes []api.Probe
+	probes := union[:0]
 	for _, probe := range union {
 		if probe.CountOnly {
 			countProbes = append(countProbes, probe)

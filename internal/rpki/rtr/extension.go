@@ -35,7 +35,10 @@ func encodeProbeKind(probe api.Probe) byte {
 }
 
 func compareAnswers(x, y api.ProbeAnswer) int {
-	return cmp.Or(x.Key.Compare(y.Key), cmp.Compare(x.Wave, y.Wave),
+	if order := x.Key.Compare(y.Key); order != 0 {
+		return order
+	}
+	return cmp.Or(cmp.Compare(x.Wave, y.Wave),
 		cmp.Compare(x.RouteCount, y.RouteCount), cmp.Compare(encodeFlag(x.Quiescent), encodeFlag(y.Quiescent)))
 }
 
