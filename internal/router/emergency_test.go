@@ -76,3 +76,23 @@ func TestHeldBackResignIsSentWithoutFurtherInput(t *testing.T) {
 		})
 	}
 }
+
+func TestResignStaysPostponedLongerWhileManyKeysRetire(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	newKey := newTestKey(t, routerASN)
+	upstream, signed, _ := h.startFabric()
+	h.publishKeys(h.originKey, h.upstreamKey, h.key, newKey)
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	signed.waitForRoutes(1, h.key)
+	probes := []api.Probe{{Key: h.originKey.getID(), Wave: 1}}
+	for index := range byte(100) {
+		probes = append(probes, api.Probe{Key: model.KeyID{ASN: 64496, SKI: model.SKI{index}}, Wave: 1})
+	}
+
+	startTime := time.Now()
+	h.cache.SetProbes(probes)
+	waitForValue(t, "answered wave", 1, func() uint64 { return h.getAnswer().Wave })
+	h.deliverKey(newKey)
+	signed.waitForRoutes(1, newKey)
+	assert.GreaterOrEqual(t, time.Since(startTime), 2*time.Second)
+}
