@@ -83,12 +83,20 @@ func (r *router) orderResigns(probes []api.Probe) {
 // probedRouter implements drain.Router.
 type probedRouter struct{ *router }
 
-func (r probedRouter) PinKey(id model.KeyID) {
-	r.table.Update(transition.CausePolicy, func(tx *rib.Tx) { tx.PinKey(id) })
-}
+func (r probedRouter) PinKeys(ids []model.KeyID) { r.updateKeys(ids, (*rib.Tx).PinKey) }
 
-func (r probedRouter) UnpinKey(id model.KeyID) {
-	r.table.Update(transition.CausePolicy, func(tx *rib.Tx) { tx.UnpinKey(id) })
+func (r probedRouter) UnpinKeys(ids []model.KeyID) { r.updateKeys(ids, (*rib.Tx).UnpinKey) }
+
+// updateKeys uses one transaction, because each waits for the others of a storm.
+func (r probedRouter) updateKeys(ids []model.KeyID, update func(*rib.Tx, model.KeyID)) {
+	if len(ids) == 0 {
+		return
+	}
+	r.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
+		for _, id := range ids {
+			update(tx, id)
+		}
+	})
 }
 
 // GetUsages counts a key that the router may still sign with, or any key of a closed table, as in use.

@@ -13,6 +13,7 @@ import (
 // revalidateForView re-evaluates the stored routes whose state the switch to current can change,
 // other than the usable ones that lost a key.
 func (a *viewApplier) revalidateForView(previous, current *validationSnapshot, added, removed []model.KeyID) {
+	a.ingress.WaitForBatches()
 	revoked := slices.Concat(removed, listNoLongerRetired(previous.view, current.view))
 	a.revalidateDependents(transition.CauseKeyRemoved, revoked, func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
 		return route.State == model.RoutePending || route.State == model.RouteInvalid && tx.HasPredecessor(route.Source, index)

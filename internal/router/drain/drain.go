@@ -42,9 +42,9 @@ type Usage struct {
 
 // Router is the part of a router that a Tracker observes.
 type Router interface {
-	// PinKey keeps a key's StoreCount monotonic until UnpinKey.
-	PinKey(model.KeyID)
-	UnpinKey(model.KeyID)
+	// PinKeys keeps the keys' StoreCount monotonic until UnpinKeys.
+	PinKeys([]model.KeyID)
+	UnpinKeys([]model.KeyID)
 	// GetUsages returns the usage of each probe's key.
 	GetUsages([]api.Probe) []Usage
 	// ListSessions returns the sessions that carry BGPsec in either direction.
@@ -149,13 +149,15 @@ func (t *Tracker) answerProbe(ctx context.Context, probe api.Probe, usage Usage)
 
 // trackKeys remembers a key for a cycle after its last probe, since the list is empty after a leader change.
 func (t *Tracker) trackKeys(probes []api.Probe, now time.Time) {
+	var added, expired []model.KeyID
 	for _, probe := range probes {
 		if t.keys[probe.Key] == nil {
 			t.keys[probe.Key] = &keyState{}
-			t.router.PinKey(probe.Key)
+			added = append(added, probe.Key)
 		}
 		t.keys[probe.Key].lastProbedAt = now
 	}
+	t.router.PinKeys(added)
 	if now.Before(t.nextExpiryAt) {
 		return
 	}
@@ -163,11 +165,12 @@ func (t *Tracker) trackKeys(probes []api.Probe, now time.Time) {
 	for id, key := range t.keys {
 		if expiresAt := key.lastProbedAt.Add(time.Duration(t.cycle)); now.After(expiresAt) {
 			delete(t.keys, id)
-			t.router.UnpinKey(id)
+			expired = append(expired, id)
 		} else {
 			t.nextExpiryAt = clock.SelectEarlier(t.nextExpiryAt, expiresAt)
 		}
 	}
+	t.router.UnpinKeys(expired)
 }
 
 // ComputePause returns how long a router lets signals of progress coalesce after AnswerProbes. Each call visits

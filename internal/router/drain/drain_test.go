@@ -21,8 +21,8 @@ type fakeRouter struct {
 	consumed chan struct{}
 }
 
-func (r *fakeRouter) PinKey(model.KeyID)                      { r.pinCount++ }
-func (r *fakeRouter) UnpinKey(model.KeyID)                    { r.pinCount-- }
+func (r *fakeRouter) PinKeys(ids []model.KeyID)               { r.pinCount += len(ids) }
+func (r *fakeRouter) UnpinKeys(ids []model.KeyID)             { r.pinCount -= len(ids) }
 func (r *fakeRouter) ListSessions() []Session                 { return []Session{r} }
 func (r *fakeRouter) HasSentKey(id model.KeyID) bool          { return id == sentKey }
 func (r *fakeRouter) WaitInputConsumed(context.Context) error { return nil }

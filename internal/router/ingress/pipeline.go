@@ -9,6 +9,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -138,18 +139,21 @@ func (p *Pipeline) WithdrawKeys(ids []model.KeyID, retained rib.KeySet, switchVa
 // RouteFilter selects stored routes.
 type RouteFilter func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool
 
-// Revalidate passes the stored routes that match through import policy and validation again. It
-// calls getScope after the batches in progress, which may have used an earlier Validator, are committed.
-func (p *Pipeline) Revalidate(cause transition.Cause, getScope func(*rib.ReadTx) rib.Scope, matches RouteFilter) {
+// WaitForBatches returns once every peer's batches in progress, which may have used an earlier Validator, are committed.
+// It waits for all peers at once, so batches that start meanwhile do not add to the wait.
+func (p *Pipeline) WaitForBatches() {
 	var receivers []*Receiver
 	p.options.Table.Read(func(*rib.ReadTx) { receivers = slices.Collect(maps.Values(p.receivers)) })
+	var group sync.WaitGroup
 	for _, receiver := range receivers {
-		receiver.WaitForBatches()
+		group.Go(receiver.WaitForBatches)
 	}
-	p.revalidateMatching(cause, getScope, matches)
+	group.Wait()
 }
 
-func (p *Pipeline) revalidateMatching(cause transition.Cause, getScope func(*rib.ReadTx) rib.Scope, matches RouteFilter) {
+// Revalidate passes the stored routes that match through import policy and validation again.
+// After a change of either, WaitForBatches must precede it.
+func (p *Pipeline) Revalidate(cause transition.Cause, getScope func(*rib.ReadTx) rib.Scope, matches RouteFilter) {
 	var scope rib.Scope
 	p.options.Table.Read(func(tx *rib.ReadTx) { scope = getScope(tx) })
 	found := map[*Receiver][]rib.Index{}

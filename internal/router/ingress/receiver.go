@@ -101,7 +101,7 @@ func (r *Receiver) SetImport(importPolicy *policy.Import, maxPrefixCount uint32)
 	}
 	r.WaitForBatches()
 	isChanged := previous.NewChangeMatcher(importPolicy)
-	r.pipeline.revalidateMatching(transition.CausePolicy,
+	r.pipeline.Revalidate(transition.CausePolicy,
 		func(tx *rib.ReadTx) rib.Scope { return tx.GetSourceScope(r.source) },
 		func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
 			return route.Source == r.source && isChanged(tx.GetPrefix(index))
