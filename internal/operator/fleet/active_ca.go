@@ -130,9 +130,9 @@ func (g *caGroup) selectActive(ctx context.Context) (*Endpoint, error) {
 func (g *caGroup) waitForActive(ctx context.Context) (*Endpoint, error) {
 	notify := sync.OnceFunc(func() { g.notify("Waiting for the standby CA to take over; 'pathseal ca takeover' ends the wait.") })
 	var pendingAt time.Time
-	for deadline := time.Now().Add(takeoverTimeout); ; notify() {
+	mayBePromoting := g.countPossibleCAs() > 1 // The first poll can meet the restart too.
+	for deadline := time.Now().Add(takeoverTimeout); ; mayBePromoting = time.Since(pendingAt) < promotionTimeout {
 		// While the standby restarts, no answer ends the wait for a holder that hangs, so such a poll is bounded and repeated.
-		mayBePromoting := time.Since(pendingAt) < promotionTimeout
 		pollContext, cancel := context.WithCancel(ctx)
 		if mayBePromoting {
 			time.AfterFunc(promotionTimeout, cancel)
@@ -140,12 +140,13 @@ func (g *caGroup) waitForActive(ctx context.Context) (*Endpoint, error) {
 		active, err := g.selectActive(pollContext)
 		cancel()
 		isPending := errors.Is(err, errTakeoverPending)
+		mustRepeat := isPending || active == nil && mayBePromoting
+		if !mustRepeat || g.countPossibleCAs() <= 1 || time.Now().After(deadline) || !clock.Sleep(ctx, takeoverPollInterval) {
+			return active, err
+		}
 		if isPending {
 			pendingAt = time.Now()
-		}
-		isPending = isPending || active == nil && mayBePromoting
-		if !isPending || g.countPossibleCAs() == 1 || time.Now().After(deadline) || !clock.Sleep(ctx, takeoverPollInterval) {
-			return active, err
+			notify()
 		}
 	}
 }

@@ -36,10 +36,12 @@ func serveCA(t *testing.T, credentials *identity.Credentials, addHandlers func(*
 
 func TestWaitForATakeoverOutlastsTheRestartOfTheStandby(t *testing.T) {
 	const stateFailing, stateHanging = "failing", "hanging"
-	for name, test := range map[string]struct{ holderState, finalState string }{
-		"the holder is down":     {stateFailing, api.LeaseActive},
-		"the holder hangs":       {stateHanging, api.LeaseActive},
-		"the standby stays down": {stateFailing, stateFailing},
+	for name, test := range map[string]struct{ holderState, firstState, secondState, finalState string }{
+		"the holder is down":                           {stateFailing, api.LeaseStandby, stateFailing, api.LeaseActive},
+		"the holder hangs":                             {stateHanging, api.LeaseStandby, stateFailing, api.LeaseActive},
+		"the standby stays down":                       {stateFailing, api.LeaseStandby, stateFailing, stateFailing},
+		"the first poll meets the restart":             {stateFailing, stateFailing, api.LeaseActive, api.LeaseActive},
+		"the first poll meets it and the holder hangs": {stateHanging, stateFailing, api.LeaseActive, api.LeaseActive},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -59,7 +61,7 @@ func TestWaitForATakeoverOutlastsTheRestartOfTheStandby(t *testing.T) {
 					})
 				})
 			}
-			addresses := []string{startCA("first", test.holderState), startCA("second", api.LeaseStandby, stateFailing, test.finalState)}
+			addresses := []string{startCA("first", test.holderState), startCA("second", test.firstState, test.secondState, test.finalState)}
 			daemons := testutil.Must(OpenServers(addresses, federation.IssueCredentials(64500, identity.RoleOperator, "anna"), time.Hour))
 			defer daemons.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), takeoverTimeout/2)
