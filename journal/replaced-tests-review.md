@@ -119,7 +119,7 @@ Two runs had two failures each. A model that wrote none of the changes reviewed 
 | Failure | Change | Verdict |
 |---|---|---|
 | Caches seemed to move from serial 169 to 167 | The check keeps every serial that a key set may be | The check's fault: 166 and 169 had the same keys. A move back to a set that recurs later would pass. |
-| A lab without push never converged | The case restarts its CAs with the default `manifest_lifetime` at its end | The check's fault: there was a new serial each second, and no view lagged by a cycle. The restart could hide bad state in a CA's memory, so it was removed again. The case can fail until `lab status` accepts a view that lags by less than a cycle. |
+| A lab without push never converged | The case restarts its CAs with the default `manifest_lifetime` at its end | The check's fault: there was a new serial each second, and no view lagged by a cycle. The restart could hide bad state in a CA's memory, so it was removed again. Without push, `lab status` now accepts an older serial whose keys and ROAs equal the latest view's. |
 | A request met a CA that was not listening yet | The request is repeated while the connection is refused | The check's fault; the assertion is unchanged. |
 | A command that waited for a takeover failed | The wait continues for 5 s without any answer | The product's fault: a standby closes its listener for 2 ms when it takes over. The review found that the fix missed a holder that hangs, which is now covered too. |
 

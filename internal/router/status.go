@@ -51,6 +51,7 @@ func summarizeReceived(counts rib.StateCounts, fresh bool) api.ReceivedCounts {
 
 func (r *router) describeView() api.ViewStatus {
 	status := r.getViewStatus()
+	status.Digest = r.views.getAppliedSnapshot().view.ComputeDigest()
 	status.Caches = r.viewClient.CacheStatuses()
 	status.ROASources = r.viewClient.ROASourceStatuses()
 	status.Fallbacks = r.listFallbacks()

@@ -52,10 +52,10 @@ func (c *Client) getRecentStatus(ctx context.Context, maxAge time.Duration) Stat
 
 // ListUnmetConditions returns one line for each node that keeps the lab from being converged.
 func (s Status) ListUnmetConditions() []string {
-	var latest model.Position
+	var latest api.ViewStatus
 	for _, node := range s {
-		if node.Router != nil && getViewPosition(node.Router).Compare(latest) > 0 {
-			latest = getViewPosition(node.Router)
+		if node.Router != nil && getViewPosition(node.Router.View).Compare(getViewPosition(latest)) > 0 {
+			latest = node.Router.View
 		}
 	}
 	return s.ListConditions(func(node NodeStatus) string {
@@ -81,8 +81,14 @@ func (s Status) ListConditions(describe func(NodeStatus) string) []string {
 	return conditions
 }
 
-func getViewPosition(router *api.RouterStatus) model.Position {
-	return model.Position{Epoch: router.View.Epoch, Serial: router.View.Serial}
+func getViewPosition(view api.ViewStatus) model.Position {
+	return model.Position{Epoch: view.Epoch, Serial: view.Serial}
+}
+
+// hasSameContent compares digests where the serials differ. Caches without push read at different times, so
+// their serials are never equal while manifests are reissued several times in a cycle.
+func hasSameContent(view, latest api.ViewStatus) bool {
+	return view.Epoch == latest.Epoch && (view.Serial == latest.Serial || view.Digest != "" && view.Digest == latest.Digest)
 }
 
 // DescribeUnavailability returns why the node is not running and ready, or an empty string.
@@ -107,7 +113,7 @@ func (n NodeStatus) describeRouting() string {
 	return ""
 }
 
-func (n NodeStatus) describeKeys(latest model.Position) string {
+func (n NodeStatus) describeKeys(latest api.ViewStatus) string {
 	for _, keys := range n.Rollovers {
 		if keys.Current != nil {
 			return fmt.Sprintf("the rollover of %s is in phase %s", keys.Router, keys.Current.Phase)
@@ -122,7 +128,7 @@ func (n NodeStatus) describeKeys(latest model.Position) string {
 		return "the view is " + router.View.State
 	case router.SigningSKI.IsZero():
 		return "no signing key"
-	case getViewPosition(router) != latest:
+	case !hasSameContent(router.View, latest):
 		return fmt.Sprintf("the view is at serial %d of %d", router.View.Serial, latest.Serial)
 	}
 	return ""

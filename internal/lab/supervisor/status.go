@@ -94,7 +94,11 @@ func (s *supervisor) queryNode(ctx context.Context, node *inventory.Node, status
 	ctx, cancel := context.WithTimeout(ctx, nodeRequestTimeout)
 	defer cancel()
 	if node.Role == identity.RoleRouter {
-		return s.inventory.Get(ctx, node, api.PathRouterStatus, &status.Router)
+		err := s.inventory.Get(ctx, node, api.PathRouterStatus, &status.Router)
+		if err != nil || s.inventory.Push || status.Router.View.Epoch == 0 {
+			return err
+		}
+		return s.inventory.Get(ctx, node, api.PathView, &status.Router.View) // It adds the digest for hasSameContent.
 	}
 	err := s.inventory.Get(ctx, node, daemon.ReadyPath, nil)
 	if err == nil && node.Role == identity.RoleCA && node.ID != inventory.TrustAnchorID {

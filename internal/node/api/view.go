@@ -12,6 +12,8 @@ type ViewStatus struct {
 	KeyCount   int           `json:"key_count"`
 	ROACount   int           `json:"roa_count"`
 	Caches     []CacheStatus `json:"caches,omitempty"`
+	// Digest is equal for views with the same keys, retired keys and ROAs. Only PathView returns it.
+	Digest string `json:"digest,omitempty"`
 	// ROASources describes the [[roa_source]] sessions. ROACount does not include their payloads.
 	ROASources []CacheStatus `json:"roa_sources,omitempty"`
 	// Fallbacks lists what the router has asked its peers to send unsigned.

@@ -2,9 +2,12 @@
 package roa
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"iter"
 	"net/netip"
 	"slices"
+	"sync"
 
 	"pathseal.example/pathseal/internal/base/sortedset"
 )
@@ -36,6 +39,9 @@ type Change = sortedset.Change[Payload]
 type Table struct {
 	ipv4 family[ipv4Words]
 	ipv6 family[ipv6Words]
+
+	digestOnce sync.Once
+	digest     [sha256.Size]byte
 }
 
 // NewTable returns the table of payloads, which may be unsorted and contain duplicates.
@@ -49,7 +55,7 @@ func NewTable(payloads iter.Seq[Payload]) *Table {
 			ipv6 = append(ipv6, newEntry[ipv6Words](payload))
 		}
 	}
-	return &Table{newFamily(sortedset.New(ipv4, compareEntries)), newFamily(sortedset.New(ipv6, compareEntries))}
+	return &Table{ipv4: newFamily(sortedset.New(ipv4, compareEntries)), ipv6: newFamily(sortedset.New(ipv6, compareEntries))}
 }
 
 // Len returns the number of payloads.
@@ -67,6 +73,24 @@ func (t *Table) Validate(prefix netip.Prefix, originASN uint32) State {
 	default:
 		return t.ipv6.validateOrigin(newEntry[ipv6Words](route))
 	}
+}
+
+// GetDigest returns a hash of the payloads. Only the first call reads them.
+func (t *Table) GetDigest() [sha256.Size]byte {
+	t.digestOnce.Do(func() {
+		hash := sha256.New()
+		var record []byte
+		for change := range IterateChanges(&Table{}, t) {
+			payload := change.Item
+			address := payload.Prefix.Addr().As16()
+			record = append(record[:0], address[:]...)
+			record = append(record, uint8(payload.Prefix.Bits()), payload.MaxLength)
+			record = binary.BigEndian.AppendUint32(record, payload.ASN)
+			hash.Write(record)
+		}
+		hash.Sum(t.digest[:0])
+	})
+	return t.digest
 }
 
 // Equal reports whether both tables hold the same payloads.
@@ -128,5 +152,5 @@ func (t *Table) Apply(delta Delta) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Table{ipv4, ipv6}, nil
+	return &Table{ipv4: ipv4, ipv6: ipv6}, nil
 }
