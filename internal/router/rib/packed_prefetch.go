@@ -26,6 +26,25 @@ func (a *arena) prefetchWords(offsets []uint32) {
 	runtime.KeepAlive(sum)
 }
 
+// prefetchGroups loads groups, their sets, and the attestations that their last re-sign changed.
+func (t *ReadTx) prefetchGroups(groups []uint32) {
+	t.groups.prefetchWords(groups)
+	offsets := make([]uint32, 0, 8*PrefetchLength)
+	for _, id := range groups {
+		set := uint32(t.getGroup(GroupID(id)).set)
+		offsets = append(offsets, set, set+uint32(storedSetSize/wordSize))
+	}
+	t.sets.words.prefetchWords(offsets)
+	offsets = offsets[:0]
+	for _, id := range groups {
+		group := t.getGroup(GroupID(id))
+		for _, offset := range group.getAttestations()[:group.changedHopCount] {
+			offsets = append(offsets, offset, offset+uint32(singleAttestationWords-1))
+		}
+	}
+	t.attestations.words.prefetchWords(offsets)
+}
+
 // FindSets sets the Set of each re-sign to FindSet of the hash that getHash returns for its position.
 func (t *Tx) FindSets(resigns []PackedResign, getHash func(position int) *packed.SetHash) {
 	p := &t.resigner.prefetcher

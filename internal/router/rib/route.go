@@ -277,15 +277,23 @@ func (t *ReadTx) PrefetchRoutes(source *Source, indexes []Index) {
 			sum += t.words.items[entry.reference]
 		}
 	}
+	groups := make([]uint32, 0, PrefetchLength)
 	for _, index := range indexes {
 		for _, stored := range t.getCandidates(index) {
-			if stored.isBGPsec() && (source == nil && stored.isSelected() || source != nil && stored.source == source.number) {
+			switch {
+			case source == nil && !stored.isSelected(), source != nil && stored.source != source.number:
+			case stored.isBGPsec():
 				block := t.words.items[stored.reference:][:t.words.getBlockWords(stored.reference)]
 				for offset := 0; offset < len(block); offset += signatureWords {
 					sum += block[offset]
 				}
+			case stored.isPacked() && (len(groups) == 0 || groups[len(groups)-1] != stored.reference):
+				groups = append(groups, stored.reference)
 			}
 		}
+	}
+	if len(groups) > 1 {
+		t.prefetchGroups(groups)
 	}
 	runtime.KeepAlive(sum)
 }
