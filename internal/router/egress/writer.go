@@ -142,7 +142,9 @@ func (s *Sender) sendBulkBatch() {
 	var write *pendingWrite
 	s.acquireEncoder()
 	s.bulkDequeueMutex.Lock()
-	s.accessState(func(tx *rib.ReadTx) {
+	s.table.ReadBulk(func(tx *rib.ReadTx) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
 		s.waitingWorkerCount--
 		dequeued = s.dequeueBulk(tx)
 		s.isBulkBlocked = dequeued == nil && len(s.writes) > 0

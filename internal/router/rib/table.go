@@ -25,8 +25,8 @@ const initialCapacity = 4096
 
 // Table holds the routes of all sources and selects the best to each prefix. It is safe for concurrent use.
 type Table struct {
-	// bulkMutex admits one long transaction at a time to mutex, so a short one waits for at most one.
-	bulkMutex sync.Mutex
+	// bulkMutex admits either one long update or the long reads to mutex, so a short transaction waits for at most one.
+	bulkMutex sync.RWMutex
 	mutex     sync.RWMutex
 	// maintenanceTimer is set from the scheduling of maintenance to its end.
 	maintenanceTimer *time.Timer
@@ -143,6 +143,13 @@ func (t *Table) Read(read func(*ReadTx)) bool {
 		read(&t.tx.ReadTx)
 	}
 	return !t.tx.isClosed
+}
+
+// ReadBulk is Read for one chunk of a large read. It yields to short transactions.
+func (t *Table) ReadBulk(read func(*ReadTx)) bool {
+	t.bulkMutex.RLock()
+	defer t.bulkMutex.RUnlock()
+	return t.Read(read)
 }
 
 // Update runs update in a transaction whose changes have the given cause. It returns false if the table is closed.
