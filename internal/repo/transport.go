@@ -49,6 +49,8 @@ type peer struct {
 	// idleClients has a client with one connection for each request that may start. Heartbeats rotate
 	// through them, which keeps all connections open.
 	idleClients chan *httpapi.Client
+	// pendingAppend is the latest append with entries, until its request has ended.
+	pendingAppend atomic.Pointer[consensus.Message]
 	// received orders the peer's batches to this replica.
 	received batchOrder
 	// lastError is nil if the last request succeeded.
@@ -98,6 +100,18 @@ func (t *transport) setReplicas(replicas []ReplicaConfig) error {
 
 func isSnapshot(message *consensus.Message) bool { return message.Raft.Type == raftpb.MsgSnap }
 
+func hasEntries(message *consensus.Message) bool {
+	return message.Raft.Type == raftpb.MsgApp && len(message.Raft.Entries) > 0
+}
+
+// repeatsPendingAppend reports whether message starts where pendingAppend does. Until a lagging peer has answered, Raft repeats
+// its append at every heartbeat response, and so at every confirmed read. The copies would delay the following entries.
+func (p *peer) repeatsPendingAppend(message *consensus.Message) bool {
+	pending := p.pendingAppend.Load()
+	return pending != nil && pending.ToIncarnation == message.ToIncarnation &&
+		pending.Raft.Term == message.Raft.Term && pending.Raft.Index == message.Raft.Index
+}
+
 // queueMessage never blocks. It returns false if it has dropped message.
 func (t *transport) queueMessage(message *consensus.Message) bool {
 	destination := t.peers[message.To]
@@ -108,10 +122,17 @@ func (t *transport) queueMessage(message *consensus.Message) bool {
 	if message.Raft.Type == raftpb.MsgApp || message.Raft.Type == raftpb.MsgProp || isSnapshot(message) {
 		queue = destination.dataQueue
 	}
+	if hasEntries(message) {
+		if destination.repeatsPendingAppend(message) {
+			return false
+		}
+		destination.pendingAppend.Store(message)
+	}
 	select {
 	case queue <- message:
 		return true
 	default:
+		destination.pendingAppend.CompareAndSwap(message, nil)
 		return false
 	}
 }
@@ -136,19 +157,25 @@ func (t *transport) runSenders(ctx context.Context) error {
 type messageBatch struct {
 	data        []byte
 	hasSnapshot bool
+	// lastAppend is the last append with entries, or nil.
+	lastAppend *consensus.Message
 	// number counts the batches of the data queue from 1, and is 0 for the control queue, whose order does not matter.
 	number uint64
 }
 
 // collectBatch encodes message and its queued successors.
 func collectBatch(message *consensus.Message, queue chan *consensus.Message) (batch messageBatch, err error) {
-	batch.data, err = consensus.AppendMessage(nil, message)
-	for err == nil && !isSnapshot(message) && len(batch.data) < targetBatchBytes && len(queue) > 0 {
-		message = <-queue
+	for {
 		batch.data, err = consensus.AppendMessage(batch.data, message)
+		batch.hasSnapshot = isSnapshot(message)
+		if hasEntries(message) {
+			batch.lastAppend = message
+		}
+		if err != nil || batch.hasSnapshot || len(batch.data) >= targetBatchBytes || len(queue) == 0 {
+			return batch, err
+		}
+		message = <-queue
 	}
-	batch.hasSnapshot = isSnapshot(message)
-	return batch, err
 }
 
 // sendBatches keeps up to maxInflightBatches requests in flight, so that a message waits for no earlier round trip.
@@ -172,6 +199,7 @@ func (t *transport) sendBatches(ctx context.Context, peerID uint64, queue chan *
 			if err == nil {
 				err = t.postBatch(ctx, peerID, batch)
 			}
+			t.peers[peerID].pendingAppend.CompareAndSwap(batch.lastAppend, nil)
 			t.recordResult(ctx, peerID, err)
 			if batch.hasSnapshot {
 				_ = t.replica.submitEvent(ctx, func() { t.replica.node.ReportSnapshotSent(peerID) }) // It fails only at shutdown.
