@@ -17,6 +17,8 @@ const (
 	FeaturePacked
 	// FeatureSignedKeys lets a router name the keys whose routes stay signed during an unsigned fallback.
 	FeatureSignedKeys
+	// FeatureAllowedKeys lets a router restrict an unsigned fallback to the routes whose keys are all in a list.
+	FeatureAllowedKeys
 )
 
 // Has reports whether f contains all of features.
@@ -29,6 +31,7 @@ type ExtensionSubtype uint8
 const (
 	SubtypeUnsignedFallback ExtensionSubtype = 0x10
 	SubtypeSignedKeys       ExtensionSubtype = 0x11
+	SubtypeAllowedKeys      ExtensionSubtype = 0x12
 	SubtypeCompactResign    ExtensionSubtype = 0x20
 	SubtypePacked           ExtensionSubtype = 0x30
 )

@@ -152,7 +152,7 @@ func (p *peer) advanceFallback(observed fallback.Observation, retained []model.K
 	p.receiver.SetExtraPredecessorTime(transferTime)
 	previous := state.getDecision()
 	if !slices.Equal(decision.Requests, previous.Requests) || !slices.Equal(decision.SignedKeys, previous.SignedKeys) ||
-		decision.DeclinesBGPsec != previous.DeclinesBGPsec {
+		!slices.Equal(decision.AllowedKeys, previous.AllowedKeys) || decision.DeclinesBGPsec != previous.DeclinesBGPsec {
 		p.applyFallback(previous, decision)
 	}
 	if decision.Delay == 0 {

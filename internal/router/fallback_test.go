@@ -76,8 +76,7 @@ func TestPeerGetsExactlyTheRequestedRoutesUnsignedUntilTheirRevocation(t *testin
 	signed.send(fallback.AppendRequests(nil, nil, own))
 	signed.waitForRoutes(2, nil)
 	signed.send(fallback.AppendRequests(nil, own, origin))
-	waitForValue(t, "SKIs", [2]model.SKI{1: h.key.ski},
-		func() [2]model.SKI { return [2]model.SKI{signed.getRoute(0).ski, signed.getRoute(1).ski} })
+	signed.waitForSKIs([2]model.SKI{1: h.key.ski})
 	h.publishKeys(h.upstreamKey, h.key)
 	signed.waitForRoutes(1, h.key)
 

@@ -103,6 +103,11 @@ type harness struct {
 
 func newHarness(t *testing.T, cycle time.Duration) *harness {
 	t.Parallel()
+	return newAdditionalHarness(t, cycle)
+}
+
+// newAdditionalHarness is newHarness for a test that has already called t.Parallel.
+func newAdditionalHarness(t *testing.T, cycle time.Duration) *harness {
 	federation := identitytest.NewFederation(t)
 	directory := t.TempDir()
 	h := &harness{

@@ -3,6 +3,7 @@ package router
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,7 +90,7 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 	capabilities := bgp.Capabilities{
 		Families: families, BGPsecSend: send, BGPsecReceive: receive,
 		Markers: true, ExtendedMessage: true,
-		Features:        bgp.FeatureExportClass | bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys | bgp.FeatureCompactResign,
+		Features:        bgp.FeatureExportClass | fallbackFeatures | bgp.FeatureCompactResign,
 		GracefulRestart: true, Restarting: r.restarted && !isClosed(r.tableComplete), RestartTime: r.config.RestartTime.Duration(),
 		RestartFamilies: families, ForwardingPreserved: selectFamilies(r.restarted || p.sessions.Load().establishedCount > 0),
 	}
@@ -136,7 +137,7 @@ func (p *peer) DropRetainedRoutes() { p.receiver.DropRetainedRoutes() }
 
 // handleMessage handles a message that carries no routes. An error ends the session.
 func (l *link) handleMessage(message bgp.Message) error {
-	if message.Type == bgp.TypeExtension && (message.Subtype == bgp.SubtypeUnsignedFallback || message.Subtype == bgp.SubtypeSignedKeys) {
+	if message.Type == bgp.TypeExtension && slices.Contains(fallbackSubtypes, message.Subtype) {
 		return l.receiveFallbackRequest(message)
 	}
 	if message.Type == bgp.TypeRouteRefresh {

@@ -2,6 +2,7 @@ package egress
 
 import (
 	"maps"
+	"slices"
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/rib"
@@ -15,14 +16,23 @@ func (s *Sender) SetUnsignedKeys(ids []model.KeyID) { s.replaceKeys(&s.unsignedK
 // the peer can reject them. It returns once the advertised routes that this changes are queued.
 func (s *Sender) SetSignedKeys(ids []model.KeyID) { s.replaceKeys(&s.signedKeys, ids) }
 
+// SetAllowedKeys restricts SetUnsignedKeys to the routes whose received hops are all under ids, unless ids is empty.
+// It returns once the advertised routes that this changes are queued.
+func (s *Sender) SetAllowedKeys(ids []model.KeyID) { s.replaceKeys(&s.allowedKeys, ids) }
+
 func (s *Sender) replaceKeys(keys *rib.KeySet, ids []model.KeyID) {
 	next, changed := rib.NewKeySet(ids), rib.NewKeySet(ids)
 	var scope rib.Scope
 	s.changeQueues(func(tx *rib.ReadTx) {
 		maps.Copy(changed, *keys)
 		maps.DeleteFunc(changed, func(id model.KeyID, _ bool) bool { return next[id] == (*keys)[id] })
+		if keys == &s.allowedKeys && (len(next) == 0) != (len(*keys) == 0) {
+			// The start or end of the restriction affects the keys outside the list.
+			listed := changed
+			changed = rib.NewKeySet(slices.DeleteFunc(tx.ListKeysInUse(), func(id model.KeyID) bool { return listed[id] }))
+		}
 		*keys = next
-		if keys == &s.signedKeys && len(s.unsignedKeys) == 0 {
+		if keys != &s.unsignedKeys && len(s.unsignedKeys) == 0 {
 			return
 		}
 		for id := range changed {
@@ -41,5 +51,5 @@ func (s *Sender) replaceKeys(keys *rib.KeySet, ids []model.KeyID) {
 // isInFallback reports whether the peer has asked for the routes with a path unsigned. key is the router's, or nil.
 func (s *Sender) isInFallback(tx *rib.ReadTx, path rib.PathID, key *SigningKey) bool {
 	isRequested := tx.DependsOn(path, s.unsignedKeys) || key != nil && s.isSigning() && s.unsignedKeys[s.pipeline.getKeyID(key)]
-	return isRequested && !tx.DependsOn(path, s.signedKeys)
+	return isRequested && !tx.DependsOn(path, s.signedKeys) && (len(s.allowedKeys) == 0 || tx.DependsOnlyOn(path, s.allowedKeys))
 }

@@ -49,10 +49,10 @@ type Sender struct {
 	isStarted, isTableComplete, hasSentEndOfRIB bool
 	// isBulkBlocked means that the last bulk dequeue found only unwritten prefixes.
 	isBulkBlocked bool
-	// unsignedKeys and signedKeys are those of SetUnsignedKeys and SetSignedKeys.
-	unsignedKeys, signedKeys, sentKeys rib.KeySet
-	retiredSKIs                        []model.SKI
-	requested                          requests
+	// unsignedKeys, signedKeys and allowedKeys are those of SetUnsignedKeys, SetSignedKeys and SetAllowedKeys.
+	unsignedKeys, signedKeys, allowedKeys, sentKeys rib.KeySet
+	retiredSKIs                                     []model.SKI
+	requested                                       requests
 	// writes have been dequeued but not yet written.
 	writes []*pendingWrite
 	urgent urgentState

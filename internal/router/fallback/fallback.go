@@ -67,6 +67,8 @@ type Decision struct {
 	Requests []Request
 	// SignedKeys, which is sorted, lists the keys whose routes must stay signed despite Requests, so that they are rejected.
 	SignedKeys []model.KeyID
+	// AllowedKeys, which is sorted, restricts Requests to the routes whose keys are all in it. If empty, it restricts nothing.
+	AllowedKeys []model.KeyID
 	// DeclinesBGPsec means that the session must run without the receive capability.
 	DeclinesBGPsec bool
 	// IsRechecking means that a request has been ended to see whether it is still needed.
@@ -180,6 +182,7 @@ func (p *Peer) Advance(observed Observation) (decision Decision) {
 	}
 	if len(decision.Requests) > 0 && observed.AcceptsSignedKeys {
 		decision.SignedKeys = slices.SortedFunc(maps.Keys(p.forbidden), model.KeyID.Compare)
+		decision.AllowedKeys = p.listAllowedKeys(observed, decision.Requests)
 	}
 	return decision
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// MaxKeyCount bounds the keys under which one session's routes are sent unsigned.
 	MaxKeyCount = 4096
+	// maxAllowedKeyCount bounds the set of allowed keys, including enforcementKey.
+	maxAllowedKeyCount = 1 << 16
 
 	// A message is a list of records: an action, the ASN and the SKI.
 	recordLength = 1 + 4 + len(model.SKI{})
@@ -22,6 +24,9 @@ const (
 	// maxRecordCount keeps a message within 4,096 bytes.
 	maxRecordCount = 160
 )
+
+// enforcementKey is in the set of allowed keys while that set applies. No valid hop has ASN 0.
+var enforcementKey model.KeyID
 
 // AppendRequests appends the BGP messages that change a peer's set of unsigned keys from before to
 // after. Both are sorted.
@@ -32,6 +37,18 @@ func AppendRequests(dst []byte, before, after []model.KeyID) []byte {
 // AppendSignedKeys is AppendRequests for the set of keys whose routes stay signed.
 func AppendSignedKeys(dst []byte, before, after []model.KeyID) []byte {
 	return appendChanges(dst, bgp.SubtypeSignedKeys, before, after)
+}
+
+// AppendAllowedKeys is AppendRequests for Decision.AllowedKeys. The peer enforces no partially added or removed list.
+func AppendAllowedKeys(dst []byte, before, after []model.KeyID) []byte {
+	if len(before) > 0 && len(after) == 0 {
+		dst = appendChanges(dst, bgp.SubtypeAllowedKeys, []model.KeyID{enforcementKey}, nil)
+	}
+	dst = appendChanges(dst, bgp.SubtypeAllowedKeys, before, after)
+	if len(before) == 0 && len(after) > 0 {
+		dst = appendChanges(dst, bgp.SubtypeAllowedKeys, nil, []model.KeyID{enforcementKey})
+	}
+	return dst
 }
 
 // MergeKeys returns the sorted union of two lists.
@@ -56,11 +73,24 @@ func appendChanges(dst []byte, subtype bgp.ExtensionSubtype, before, after []mod
 	return dst
 }
 
-// KeySet holds the keys under which a peer needs routes unsigned, or signed. It starts empty with each session.
+// KeySet holds the keys under which a peer needs routes unsigned, or signed, or its allowed keys. It starts empty with each session.
 type KeySet map[model.KeyID]struct{}
 
 // ApplyRequest applies the body of one message. An error must end the session.
-func (s KeySet) ApplyRequest(body []byte) error {
+func (s KeySet) ApplyRequest(body []byte) error { return s.applyChanges(body, MaxKeyCount) }
+
+// ApplyAllowedKeys is ApplyRequest for a message of AppendAllowedKeys.
+func (s KeySet) ApplyAllowedKeys(body []byte) error { return s.applyChanges(body, maxAllowedKeyCount) }
+
+// ListAllowedKeys returns, sorted, the set that ApplyAllowedKeys has built, or nil if it is not enforced.
+func (s KeySet) ListAllowedKeys() []model.KeyID {
+	if _, isEnforced := s[enforcementKey]; !isEnforced {
+		return nil
+	}
+	return s.ListKeys()
+}
+
+func (s KeySet) applyChanges(body []byte, maxKeyCount int) error {
 	if len(body)%recordLength != 0 || len(body) > maxRecordCount*recordLength {
 		return fmt.Errorf("fallback request has %d bytes, expected at most %d records of %d bytes", len(body), maxRecordCount, recordLength)
 	}
@@ -72,8 +102,8 @@ func (s KeySet) ApplyRequest(body []byte) error {
 			delete(s, id)
 		case record[0] != actionStart:
 			return fmt.Errorf("fallback request has action %d, expected %d or %d", record[0], actionEnd, actionStart)
-		case !isKnown && len(s) == MaxKeyCount:
-			return fmt.Errorf("fallback requests name more than %d keys", MaxKeyCount)
+		case !isKnown && len(s) == maxKeyCount:
+			return fmt.Errorf("fallback requests name more than %d keys", maxKeyCount)
 		default:
 			s[id] = struct{}{}
 		}

@@ -190,3 +190,27 @@ func (p *Peer) hasForbiddenRoutes(observed Observation) bool {
 	}
 	return len(p.forbidden) == maxForbiddenKeyCount
 }
+
+// listAllowedKeys returns Decision.AllowedKeys. The router cannot name a key whose revocation it has not seen, so it names all others.
+// A stale view can lack valid keys, and a request for an unavailable key ends at the next read, so neither gets a list.
+func (p *Peer) listAllowedKeys(observed Observation, requests []Request) []model.KeyID {
+	outlastsReads := slices.ContainsFunc(requests, func(request Request) bool { return request.Reason != api.FallbackKeyUnavailable })
+	if !outlastsReads || observed.View.ComputeFreshTime(p.cycle, observed.Now) <= 0 {
+		return nil
+	}
+	var ids []model.KeyID
+	for index := range observed.View.Keys {
+		ids = append(ids, observed.View.Keys[index].KeyID)
+	}
+	for _, key := range observed.View.RetiredKeys {
+		ids = append(ids, key.KeyID)
+	}
+	for _, request := range requests {
+		ids = append(ids, request.Key)
+	}
+	ids = MergeKeys(ids, slices.Collect(maps.Keys(p.removed)))
+	if len(ids) >= maxAllowedKeyCount {
+		return nil
+	}
+	return ids
+}

@@ -149,3 +149,13 @@ func TestRouterThatRejectsUnsignedRoutesKeepsRetainedOnesAndDoesNotFlap(t *testi
 		assert.Len(t, f.advanceTime(time.Second).Requests, expectedCount)
 	}
 }
+
+func TestRequestAllowsOnlyTheKeysOfAFreshView(t *testing.T) {
+	f := newRevokedPeerFixture(MethodMessage)
+	f.AcceptsSignedKeys = true
+	f.View.RetiredKeys = []rtr.RetiredKey{{KeyID: unknownKey}}
+	assert.Equal(t, []model.KeyID{knownKey, unknownKey, peerKey}, f.advanceTime(0).AllowedKeys)
+	decision := f.advanceTime(testCycle.FreshnessLimit())
+	assert.Equal(t, peerKeyRequest, decision.Requests)
+	assert.Empty(t, decision.AllowedKeys, "a stale view can lack valid keys")
+}

@@ -192,3 +192,8 @@ func NewKeySet(ids []model.KeyID) KeySet {
 func (t *ReadTx) DependsOn(path PathID, keys KeySet) bool {
 	return len(keys) > 0 && slices.ContainsFunc(t.getRecord(path).getHops(), func(hop storedHop) bool { return keys[*t.getHopKey(hop)] })
 }
+
+// DependsOnlyOn reports whether every hop of the path is signed with one of keys.
+func (t *ReadTx) DependsOnlyOn(path PathID, keys KeySet) bool {
+	return !slices.ContainsFunc(t.getRecord(path).getHops(), func(hop storedHop) bool { return !keys[*t.getHopKey(hop)] })
+}
