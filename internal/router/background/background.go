@@ -25,7 +25,7 @@ const (
 )
 
 var (
-	backgroundTasks = make(chan func(threadMeter))
+	backgroundTasks = make(chan func())
 	// backgroundTokens leaves one of the runtime's processors to the other goroutines.
 	backgroundTokens = make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1))
 )
@@ -38,8 +38,11 @@ func Run(routeCount int, work func()) {
 		return
 	}
 	finished := make(chan struct{})
-	task := func(meter threadMeter) {
-		slots.recordWork(meter.measureWork(work))
+	task := func() {
+		startTime := time.Now()
+		startCPUTime := getThreadCPUTime()
+		work()
+		slots.recordWork(time.Since(startTime), getThreadCPUTime()-startCPUTime)
 		close(finished)
 	}
 	select {
@@ -55,14 +58,12 @@ func Run(routeCount int, work func()) {
 }
 
 // runBackgroundThread never unlocks its thread, so the thread ends with it: only a privileged process could raise the priority again.
-func runBackgroundThread(task func(threadMeter)) {
+func runBackgroundThread(task func()) {
 	defer func() { <-backgroundTokens }()
 	runtime.LockOSThread()
 	setThreadScheduling(0, backgroundNiceness, backgroundTimeSlice)
-	meter := openThreadMeter()
-	defer meter.close()
 	for timeout := time.NewTimer(backgroundIdleTimeout); ; {
-		task(meter)
+		task()
 		timeout.Reset(backgroundIdleTimeout)
 		select {
 		case task = <-backgroundTasks:

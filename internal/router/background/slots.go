@@ -4,13 +4,15 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
-	// The slot count falls while work waits for a processor for over maxWaitPercent of its CPU time, and rises below minWaitPercent.
-	// See journal/router-storm.md and journal/packed-fan-out.md.
-	maxWaitPercent = 35
-	minWaitPercent = 15
+	// The slot count falls while work takes over maxWallTimePercent of its CPU time, and rises below minWallTimePercent.
+	// See journal/router-storm.md.
+	maxWallTimePercent = 135
+	minWallTimePercent = 115
 	// With a single slot, a saturated host leaves processors idle.
 	minSlotCount = 2
 	// The slot count is adjusted after each reviewInterval of CPU time in background work.
@@ -34,8 +36,7 @@ type slotPool struct {
 	count, maxCount, usedCount int
 	waiters                    [priorityCount][]chan struct{}
 	grantCount                 int
-	// threadTimes sums the work since the last review.
-	threadTimes
+	elapsedTime, cpuTime       time.Duration
 }
 
 var slots = slotPool{count: runtime.GOMAXPROCS(0), maxCount: runtime.GOMAXPROCS(0)}
@@ -81,20 +82,26 @@ func (p *slotPool) grantSlots() {
 	}
 }
 
-// recordWork adjusts the slot count by how long work waited for a processor.
-func (p *slotPool) recordWork(work threadTimes) {
+// recordWork adjusts the slot count by how much longer work took than its CPU time.
+func (p *slotPool) recordWork(elapsedTime, cpuTime time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.cpuTime += work.cpuTime
-	p.waitTime += work.waitTime
+	p.elapsedTime, p.cpuTime = p.elapsedTime+elapsedTime, p.cpuTime+cpuTime
 	if p.cpuTime < reviewInterval {
 		return
 	}
-	if 100*p.waitTime > maxWaitPercent*p.cpuTime {
+	if 100*p.elapsedTime > maxWallTimePercent*p.cpuTime {
 		p.count = max(min(p.count, p.usedCount)*3/4, minSlotCount)
-	} else if 100*p.waitTime < minWaitPercent*p.cpuTime {
+	} else if 100*p.elapsedTime < minWallTimePercent*p.cpuTime {
 		p.count++
 	}
 	p.count = min(p.count, p.maxCount)
-	p.threadTimes = threadTimes{}
+	p.elapsedTime = 0
+	p.cpuTime = 0
+}
+
+func getThreadCPUTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now) // Without the clock, the slot count stays as it is.
+	return time.Duration(now.Nano())
 }
