@@ -1,6 +1,8 @@
 package background
 
 import (
+	"fmt"
+	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -13,6 +15,9 @@ const (
 	// See journal/router-storm.md.
 	maxWallTimePercent = 135
 	minWallTimePercent = 115
+	// It rises regardless while the host has fewer runnable threads than this share of the processors. Work then waits because
+	// the kernel packs threads on few processors, or for a hypervisor. See journal/packed-fan-out.md.
+	maxIdleRunnablePercent = 66
 	// With a single slot, a saturated host leaves processors idle.
 	minSlotCount = 2
 	// The slot count is adjusted after each reviewInterval of CPU time in background work.
@@ -37,9 +42,10 @@ type slotPool struct {
 	waiters                    [priorityCount][]chan struct{}
 	grantCount                 int
 	elapsedTime, cpuTime       time.Duration
+	hasIdleProcessors          func() bool
 }
 
-var slots = slotPool{count: runtime.GOMAXPROCS(0), maxCount: runtime.GOMAXPROCS(0)}
+var slots = slotPool{count: runtime.GOMAXPROCS(0), maxCount: runtime.GOMAXPROCS(0), hasIdleProcessors: hasIdleProcessors}
 
 // AcquireSlot precedes the preparation of a batch for Run.
 func AcquireSlot(priority Priority) { slots.acquire(priority) }
@@ -90,14 +96,27 @@ func (p *slotPool) recordWork(elapsedTime, cpuTime time.Duration) {
 	if p.cpuTime < reviewInterval {
 		return
 	}
-	if 100*p.elapsedTime > maxWallTimePercent*p.cpuTime {
-		p.count = max(min(p.count, p.usedCount)*3/4, minSlotCount)
-	} else if 100*p.elapsedTime < minWallTimePercent*p.cpuTime {
+	if 100*p.elapsedTime < minWallTimePercent*p.cpuTime || p.hasIdleProcessors() {
 		p.count++
+	} else if 100*p.elapsedTime > maxWallTimePercent*p.cpuTime {
+		p.count = max(min(p.count, p.usedCount)*3/4, minSlotCount)
 	}
 	p.count = min(p.count, p.maxCount)
 	p.elapsedTime = 0
 	p.cpuTime = 0
+}
+
+func hasIdleProcessors() bool {
+	loadAverage, _ := os.ReadFile("/proc/loadavg") // Without the file, the host counts as busy.
+	return hasFewRunnableThreads(string(loadAverage), runtime.NumCPU())
+}
+
+// hasFewRunnableThreads reads the fourth field of /proc/loadavg. It includes the reader, so 0 means that the kernel does not count.
+func hasFewRunnableThreads(loadAverage string, processorCount int) bool {
+	var average string
+	var runnableCount int
+	_, err := fmt.Sscanf(loadAverage, "%s %s %s %d/", &average, &average, &average, &runnableCount)
+	return err == nil && runnableCount > 0 && 100*runnableCount < maxIdleRunnablePercent*processorCount
 }
 
 func getThreadCPUTime() time.Duration {
