@@ -148,3 +148,30 @@ A third of the 36 labs was packed, a third BGPsec and a third mixed; half of eac
 | Violations and warnings | 0 |
 
 A rehearsal on one packed lab (seed 9000, 40 rollovers, 6 faults) passed too.
+
+Smaller runs followed while the speed changes landed. An aged lab is `small` with 5,000 prefixes after `lab age`.
+
+| Commit | Seeds | Labs | Rollovers, faults | Result |
+|---|---|---|---|---|
+| 9e4d10c, b417f6f, 10dc29e | 9202 to 9205 | Two at a time on four cores | 1,609; 160 | No violation or warning |
+| 7a4d497 | 9206 and 9300 | The same, and an aged lab with 24 signers | 501; 50 | **Both failed**: six emergencies revoked after 4.0 to 6.4 s, against 1.8 s. |
+| 7a4d497 | 9472 to 9475 | Four machines of 8 cores: the usual three labs, and six aged ones, half with route reflectors | 2,745; 270 | No violation or warning |
+| fcd9d4b, with the race detector | 9310 | One | 100 requested; 10 | **Failed** under P3: a replica served nothing. No data race. |
+| 7e8fd0f, likewise | 9310 | One | The same | No violation, warning or data race |
+
+The late emergencies were the checker's doing: it had started a build, and then the aged lab, on the four cores of the running soak. In the three
+that were traced, publications took 1 to 4 s each, and in the aged lab followers lost their leader. The next row is the same commit with enough cores.
+
+## A resumed replica that did not catch up
+
+That replica had been paused for 5.4 s. Twenty seconds later its log had 1,121 of 1,576 entries, and no request to it was failing.
+Until a lagging follower answers, the Raft library repeats its append of up to 1 MB at every heartbeat response, and every confirmed read is a
+heartbeat. The copies fill the queue of 1,024 messages, and the next entries wait behind them. The lab's logs do not show that queue, so the cause was
+confirmed apart from it: a follower was paused for 3 to 4 s and 4 MB of writes, beside four readers. The transport now drops an append while one with the same start is pending.
+
+| 12 pauses each, without the race detector | Read by the follower | Time to catch up |
+|---|---|---|
+| Before | 5 to 638 MB; six above 290 | 0.06 to 3.7 s |
+| After | 5 to 10 MB | 0.09 to 0.25 s |
+
+A limit of one repetition per tick was rejected: on a slow link the copies would still outpace the transfer.

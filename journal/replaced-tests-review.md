@@ -124,3 +124,25 @@ Two runs had two failures each. A model that wrote none of the changes reviewed 
 | A command that waited for a takeover failed | The wait continues for 5 s without any answer | The product's fault: a standby closes its listener for 2 ms when it takes over. The review found that the fix missed a holder that hangs, which is now covered too. |
 
 A command whose very first query falls into those 2 ms still fails, with a clear error.
+
+## A fourth review
+
+A model review by a non-author, by reading unless a test is named.
+
+| Change | Verdict |
+|---|---|
+| e8b73ce: a route flush is repeated | Sound. Only that one error is repeated, a last failure still ends the case, and the repair's timeout starts after the flush as before. |
+| 2e3a626, ce114e0: polls during a takeover are bounded and repeated | Sound. A cancelled poll is followed by another, and the last one is not bounded, so a slow CA still answers. The test has one failed answer in a row instead of two, and four more cases. |
+| ed7694b: a `missing` row for each recovery | Sound, and the black-box check is stricter. A recovery from a disk whose ledger is empty gives no such row. |
+| 501bae7: a lab without push converges on equal digests | Forced. It needs the same epoch, keys, retired keys and ROAs, and a fresh view; labs with push still need equal serials. The audit is unchanged. |
+| `TestResignOfManyGroupsTakesBoundedVerifications` counts routes in the table | Forced, since equal checks now count once. The upper bound stays, and a lower one is added. |
+| `TestPauseIsZeroForFewProbesAndShortInAnEmergency`, split | Forced: up to 16 emergencies have no pause instead of 20 ms. More than 16 get the scheduled pause, which is weaker than before. |
+| Two report tests state 100 and 200 ms instead of using `maxPause` | Forced by the shorter pause. The emergency's limit of 50 ms is unchanged. |
+| Two mutants get a second edit | Needed: re-signs have a second code path. Each must still fail for the same promise. |
+
+| Speed change | Verdict |
+|---|---|
+| a5b871b: raw system calls for the transition log | **Fault**: a disk that blocks would stop the whole process, keepalives included. Reverted. |
+| 9b6c131: probes as differences | **Fault**: a CA that repeated a probe with other flags gave every cache a difference that it could not apply, which stops all drains. Fixed; `TestProbeThatACARepeatsWithOtherFlagsIsListedOnce` failed before. A cache now also asks for the whole list after such an error. |
+| d35de37: pipelined Raft messages and reads | Safe in any order of delivery. Reading missed the [repeated appends](fault-scenarios.md#a-resumed-replica-that-did-not-catch-up); whether they were as many before this commit was not measured. |
+| Direct sends, shared re-sign plans, the first signer's sets, prefetching, the attestation cache, single verification of repeated checks, paced probes, reads and postponement, partial revalidation, bulk reads | No fault found in the order per prefix, drain proofs, gates or locking |
