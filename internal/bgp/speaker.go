@@ -55,6 +55,7 @@ type source struct {
 // NewSpeaker starts listening. Connections from addresses without a peer are
 // closed at once.
 func NewSpeaker(config SpeakerConfig) (*Speaker, error) {
+	reserveDescriptors()
 	if config.ASN == 0 || !config.RouterID.Is4() || config.RouterID.IsUnspecified() {
 		return nil, fmt.Errorf("BGP speaker requires a non-zero ASN and IPv4 router ID, not %d and %v", config.ASN, config.RouterID)
 	}
