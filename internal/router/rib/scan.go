@@ -65,7 +65,7 @@ func (t *ReadTx) visitChunk(scope *Scope, cursor *Index, visit func(Index)) (has
 // After each it calls afterChunk, if that is not nil, and stops at its error.
 func (t *Table) Scan(scope Scope, visit func(*ReadTx, Index), afterChunk func() error) error {
 	for cursor, hasMore := Index(0), true; hasMore; {
-		if !t.Read(func(tx *ReadTx) { hasMore = tx.visitChunk(&scope, &cursor, func(index Index) { visit(tx, index) }) }) {
+		if !t.ReadBulk(func(tx *ReadTx) { hasMore = tx.visitChunk(&scope, &cursor, func(index Index) { visit(tx, index) }) }) {
 			return ErrClosed
 		}
 		if afterChunk != nil {
