@@ -266,8 +266,10 @@ func (q *outputQueue) dequeue(word setWord, relevant uint64) dequeuedWord {
 	q.firstTable.RemoveWord(index, mask)
 	q.unwritten.AddWord(index, mask&relevant)
 	changed := q.lanes[laneUrgent].RemoveWord(index, mask) | q.lanes[laneBulk].RemoveWord(index, mask)
+	resigned := q.resigned.RemoveWord(index, mask)
+	resignedRepeatedly := q.resignedRepeatedly.RemoveWord(index, mask)
 	return dequeuedWord{
-		resignWord:  resignWord{setWord{index, mask & relevant}, q.resigned.RemoveWord(index, mask), q.resignedRepeatedly.RemoveWord(index, mask)},
+		resignWord:  resignWord{setWord{index, mask & relevant}, resigned, resignedRepeatedly},
 		changed:     changed | q.uncompared.RemoveWord(index, mask),
 		otherFormat: q.otherFormat.RemoveWord(index, mask),
 	}
