@@ -19,8 +19,9 @@ const (
 	// of the latter is descheduled while it holds a lock of the runtime.
 	backgroundNiceness    = 3
 	backgroundIdleTimeout = 2 * time.Second
-	// From Linux 6.12, a thread that wakes preempts one with a longer time slice.
-	foregroundTimeSlice = 200 * time.Microsecond
+	// From Linux 6.12, a thread that wakes preempts one with a longer time slice. The foreground slice outlasts a
+	// transaction, so that a thread rarely loses its processor while it holds the table's lock. See journal/single-updates.md.
+	foregroundTimeSlice = 1500 * time.Microsecond
 	backgroundTimeSlice = 3 * time.Millisecond
 )
 
