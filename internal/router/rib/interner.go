@@ -54,7 +54,7 @@ func (x *offsetIndex) remove(hash, offset uint32) {
 func (x *offsetIndex) resize(slotCount int) {
 	previous := x.slots
 	x.slots = array[uint64]{}
-	x.slots.growDense(slotCount)
+	x.slots.grow(slotCount)
 	// Writing first maps each page once; a read would map the zero page and fault again.
 	clear(x.slots.items)
 	for _, slot := range previous.items {

@@ -38,6 +38,8 @@ func (a *array[T]) grow(length int) {
 const minHugePageMapping = 8 << 20
 
 // growDense is grow for an array that has no long unwritten ranges, so that huge pages waste little.
+// The first write to a huge page can take 30 ms in a virtual machine, so it does not suit arrays of which one
+// transaction writes several new pages. See journal/single-updates.md.
 func (a *array[T]) growDense(length int) {
 	a.grow(length)
 	if len(a.mapping) >= minHugePageMapping {

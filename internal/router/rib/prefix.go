@@ -154,9 +154,9 @@ func (p *prefixIndex) remove(index Index) {
 
 // rebuild sizes the index for capacity prefixes, a power of two.
 func (p *prefixIndex) rebuild(capacity int) {
-	p.keys.growDense(capacity)
+	p.keys.grow(capacity)
 	p.slots.free()
-	p.slots.growDense(2 * capacity)
+	p.slots.grow(2 * capacity)
 	// Writing first maps each page once; a read would map the zero page and fault again.
 	clear(p.slots.items)
 	for index := range p.limit {
@@ -221,5 +221,5 @@ func (t *Tx) reclaimIndexes() {
 
 func (t *Tx) resize(capacity int) {
 	t.prefixes.rebuild(capacity)
-	t.entries.growDense(capacity)
+	t.entries.grow(capacity)
 }
