@@ -17,8 +17,12 @@ import (
 	"pathseal.example/pathseal/internal/operator/progress"
 )
 
-// regroupWait exceeds the delay after which a first signer merges its sets.
-const regroupWait = 2500 * time.Millisecond
+const (
+	// regroupWait exceeds the delay after which a first signer merges its sets.
+	regroupWait = 2500 * time.Millisecond
+	// roundQuiescence is how long no router has signed when a round ends despite queued prefixes.
+	roundQuiescence = 500 * time.Millisecond
+)
 
 // Run ages the tables and returns once the lab has converged. It first undoes the path changes of an earlier run.
 // The audit does not evaluate P2 for this period.
@@ -59,13 +63,30 @@ func applyChanges(ctx context.Context, m *inventory.Inventory, seed uint64, step
 			return err
 		}
 		// Changes of two rounds that met in a queue would share an attestation.
-		if _, err := client.WaitUntil(ctx, supervisor.WaitOptions{ListUnmetConditions: listQueues}); err != nil {
+		options := supervisor.WaitOptions{ListUnmetConditions: newRoundCheck(), MaxPollInterval: roundQuiescence}
+		if _, err := client.WaitUntil(ctx, options); err != nil {
 			return err
 		}
 		step.Add(1)
 	}
 	_, err := client.WaitForConvergence(ctx)
 	return err
+}
+
+// newRoundCheck does not wait for best external routes, which are unsigned and count as queued for up to 6 s.
+func newRoundCheck() func(supervisor.Status) []string {
+	var signatureCount uint64
+	changeTime := time.Now()
+	return func(status supervisor.Status) []string {
+		if count := status.SumCounters().Signatures; count != signatureCount {
+			signatureCount = count
+			changeTime = time.Now()
+		}
+		if time.Since(changeTime) >= roundQuiescence {
+			return nil
+		}
+		return listQueues(status)
+	}
 }
 
 func listQueues(status supervisor.Status) []string {

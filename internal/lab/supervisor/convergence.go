@@ -167,6 +167,8 @@ type WaitOptions struct {
 	// StallTimeout ends a wait during which no UPDATE is received and the number of unmet conditions
 	// reaches no new minimum. The default is one minute plus four cycles.
 	StallTimeout time.Duration
+	// MaxPollInterval, unless it is 0, bounds the interval between polls, which grows with the lab.
+	MaxPollInterval time.Duration
 }
 
 // WaitUntil polls the lab until no condition is unmet, and returns the last status.
@@ -174,6 +176,7 @@ type WaitOptions struct {
 func (c *Client) WaitUntil(ctx context.Context, options WaitOptions) (Status, error) {
 	timeout := cmp.Or(options.StallTimeout, stallTimeout+stallCycleCount*c.inventory.Cycle.Duration())
 	interval := max(minPollInterval, time.Duration(len(c.inventory.Nodes))*pollIntervalPerNode)
+	interval = min(interval, cmp.Or(options.MaxPollInterval, interval))
 	var conditions []string
 	var updateCount uint64
 	minConditionCount := math.MaxInt
