@@ -99,6 +99,30 @@ func (m *member) getPublicationPrerequisite(routers []*managedRouter) (recorded 
 	return recorded
 }
 
+// withholdUnrecordedFinish returns r, which may be nil. An emergency stays in api.PhasePurge until the ledger has its
+// ledger.KindEmergencyFinished, so that a key report that follows api.PhaseDone includes that entry.
+func (m *member) withholdUnrecordedFinish(r *api.Rollover) *api.Rollover {
+	if r == nil || !r.Emergency || r.Phase != api.PhaseDone || !m.isFinishPending(r) {
+		return r
+	}
+	pending := *r
+	pending.Phase = api.PhasePurge
+	pending.FinishedAt = time.Time{}
+	pending.WaitCause = api.WaitRepository
+	pending.WaitReason = "the repository has not acknowledged the end of the emergency"
+	return &pending
+}
+
+// isFinishPending reports whether this process has yet to append the end of emergency, and the member's quota admits that entry.
+func (m *member) isFinishPending(emergency *api.Rollover) bool {
+	now := time.Now()
+	router := m.routers[emergency.Router]
+	if router == nil || router.isOrphan() || m.ledger.CheckQuota(m.ledger.Member, true, now) != nil {
+		return false
+	}
+	return router.machine.GetRollover(emergency.ID, now) != nil && !m.ledger.HasRequest(ledger.KindEmergencyFinished, emergency.ID)
+}
+
 // findRecordedEmergency returns what the ledger knows of an emergency that another process has carried out, or nil.
 func (m *member) findRecordedEmergency(id string) *api.Rollover {
 	emergency, found := m.ledger.GetEmergency(m.ledger.Member, id)

@@ -25,7 +25,7 @@ func (m *member) waitForRollover(
 	ctx context.Context, id, knownPhase string, knownHoldoutCount int, timeout time.Duration,
 ) (found *api.Rollover, err error) {
 	m.waitUntil(ctx, timeout, func() bool {
-		found = m.findRollover(id)
+		found = m.withholdUnrecordedFinish(m.findRollover(id))
 		return found == nil || found.Phase != knownPhase || found.HoldoutCount < knownHoldoutCount
 	})
 	if found == nil {
