@@ -24,7 +24,7 @@ func (m *member) reconcileOutputs(now time.Time) {
 	for _, router := range routers {
 		machine := router.machine
 		request := routerRequest{switchPending: machine.HasPendingSwitch(), stoppedSKIs: machine.ListStoppedKeys(),
-			needsRequest: machine.NeedsKey()}
+			suspectedSKIs: machine.ListSuspectedKeys(), needsRequest: machine.NeedsKey()}
 		if key := machine.GetDelivery(); key != nil {
 			request.delivery = key.Material
 		}

@@ -22,6 +22,8 @@ type routerRequest struct {
 	delivery rollover.Material
 	// stoppedSKIs lists revoked keys with which the router must stop signing.
 	stoppedSKIs []model.SKI
+	// suspectedSKIs is api.SigningKeyStop.SuspectedSKIs.
+	suspectedSKIs []model.SKI
 	// switchPending means that a rollover waits to switch, so it needs the router's current status.
 	switchPending bool
 	// needsRequest means that an external router must generate its next key.
@@ -103,12 +105,17 @@ func (m *member) submitLinkResult(ctx context.Context, router *managedRouter, li
 	})
 }
 
+func containsAllSKIs(set, subset []model.SKI) bool {
+	return !slices.ContainsFunc(subset, func(ski model.SKI) bool { return !slices.Contains(set, ski) })
+}
+
 // applyRequest returns the router's status after it has carried out request.
 func (c *routerClient) applyRequest(ctx context.Context, request routerRequest, lease api.Lease) (status api.SigningKeyStatus, err error) {
 	// The router learns the lease before it is asked for its keys, so no superseded CA can deliver one after the answer.
 	if c.status == nil || c.status.Lease != lease.LeaseID ||
-		slices.ContainsFunc(request.stoppedSKIs, func(ski model.SKI) bool { return !slices.Contains(c.status.StoppedSKIs, ski) }) {
-		err := c.Post(ctx, c.address+api.PathSigningKeyStop, api.SigningKeyStop{Lease: lease, SKIs: request.stoppedSKIs}, nil)
+		!containsAllSKIs(c.status.StoppedSKIs, request.stoppedSKIs) || !containsAllSKIs(c.status.SuspectedSKIs, request.suspectedSKIs) {
+		stop := api.SigningKeyStop{Lease: lease, SKIs: request.stoppedSKIs, SuspectedSKIs: request.suspectedSKIs}
+		err := c.Post(ctx, c.address+api.PathSigningKeyStop, stop, nil)
 		if err != nil {
 			return status, httpapi.ExplainMissingPath(err)
 		}

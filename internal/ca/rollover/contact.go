@@ -87,6 +87,9 @@ func (m *Machine) reconcileHistory(status api.SigningKeyStatus) {
 		if consistent && (key == delivered || !slices.Contains(status.History, key.SKI)) {
 			key.historyKnown = true
 		}
+		if !key.isRevocationAcknowledged() && slices.Contains(status.SuspectedSKIs, key.SKI) {
+			key.HasUnknownCause = true
+		}
 	}
 	m.IsNew = m.IsNew && (len(status.History) == 0 || len(status.History) == 1 && delivered != nil)
 	m.exposeUnknownKeys()
@@ -96,7 +99,7 @@ func (m *Machine) reconcileHistory(status api.SigningKeyStatus) {
 	// The router received this key from an earlier process, so it is the active one.
 	if active != nil && active.State == api.KeyActive {
 		active.markDraining()
-		active.HasUnknownCause = findFirst(m.Rollovers, func(r *Rollover) bool {
+		active.HasUnknownCause = active.HasUnknownCause || findFirst(m.Rollovers, func(r *Rollover) bool {
 			return r.loaded && r.isInPhase(api.PhaseQueued, api.PhasePublish, api.PhaseStage, api.PhaseSwitch)
 		}) == nil
 	}

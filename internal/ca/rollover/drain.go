@@ -47,7 +47,9 @@ func (s *State) listDrainingRollovers(key *Key) (rollovers []*Rollover) {
 
 func (m *Machine) needsDrainEvidence(key *Key, now time.Time) bool {
 	r := m.findDrainingRollover(key)
-	return r != nil && (r.Emergency || !now.Before(key.drain.waitUntil))
+	// The router's first answer can set key.HasUnknownCause, so it must precede a scheduled revocation.
+	awaitsRouter := !m.contact.attempted && m.mayHoldKey()
+	return r != nil && (r.Emergency || !awaitsRouter && !now.Before(key.drain.waitUntil))
 }
 
 func (m *Machine) applyDrainEvidence(key *Key, evidence api.GateEvidence, now time.Time) {

@@ -51,6 +51,19 @@ func (r *Rollover) coversKey(key *Key) bool {
 	return r.Emergency && !r.IsFinished() && wasActivated && wasValid
 }
 
+// ListSuspectedKeys returns the keys of the emergencies that the repository has not acknowledged. The driver has the
+// router persist them before any delivery, so that a successor without those requests does not revoke them as scheduled.
+func (m *Machine) ListSuspectedKeys() (skis []model.SKI) {
+	for _, key := range m.Keys {
+		if slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool {
+			return !r.Durable && (r.coversKey(key) || slices.Contains(r.CompromisedSKIs, key.SKI))
+		}) {
+			skis = append(skis, key.SKI)
+		}
+	}
+	return skis[max(0, len(skis)-api.MaxStoppedKeyCount):]
+}
+
 func (s *State) hasUnrevokedKey(skis []model.SKI) bool {
 	return findFirst(s.Keys, func(key *Key) bool { return key.isUnrevoked() && slices.Contains(skis, key.SKI) }) != nil
 }

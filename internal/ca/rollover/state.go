@@ -2,7 +2,7 @@
 //
 // A Machine does no I/O and reads no clock. Its driver feeds it inputs, calls Advance, persists
 // its State, and only then acts on its outputs: NeedsKey, State.Keys, GetDelivery, ListStoppedKeys,
-// ListGates and UpdateRecord. Outputs describe the desired state, so a lost or repeated action is harmless.
+// ListSuspectedKeys, ListGates and UpdateRecord. Outputs describe the desired state, so a lost or repeated action is harmless.
 package rollover
 
 import (
@@ -72,7 +72,7 @@ type Key struct {
 	StagedAt              time.Time `json:"staged_at,omitzero"`
 	RevokedBy             Cause     `json:"revoked_by,omitzero"`
 	RevocationRequestedAt time.Time `json:"revocation_requested_at,omitzero"`
-	// HasUnknownCause means that an earlier process replaced the key without a record, as an emergency may.
+	// HasUnknownCause means that an earlier process told the router of an emergency for the key, or replaced the key without a record.
 	HasUnknownCause bool `json:"has_unknown_cause,omitempty"`
 	api.KeyTimeline
 

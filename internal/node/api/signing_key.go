@@ -32,14 +32,17 @@ type KeyActivation struct {
 	PrivateKey []byte `json:"private_key"`
 }
 
-// MaxStoppedKeyCount bounds SigningKeyStop.SKIs and SigningKeyStatus.StoppedSKIs.
+// MaxStoppedKeyCount bounds each list of a SigningKeyStop, and SigningKeyStatus.StoppedSKIs and SuspectedSKIs.
 const MaxStoppedKeyCount = 256
 
-// SigningKeyStop makes a router erase keys and refuse their delivery, durably. Without SKIs it
-// only records Lease, which fences the CAs that hold an older one.
+// SigningKeyStop makes a router erase keys and refuse their delivery, durably. It also
+// records Lease, which fences the CAs that hold an older one.
 type SigningKeyStop struct {
 	Lease Lease       `json:"lease,omitzero"`
 	SKIs  []model.SKI `json:"skis,omitempty"`
+	// SuspectedSKIs lists the keys of an emergency that the repository has not acknowledged. The router
+	// persists the list for the sender's successor, and keeps signing.
+	SuspectedSKIs []model.SKI `json:"suspected_skis,omitempty"`
 }
 
 // SigningKeyStatus tells a CA which keys a router has held.
@@ -59,6 +62,8 @@ type SigningKeyStatus struct {
 	History []model.SKI `json:"history"`
 	// StoppedSKIs lists the keys most recently named by a SigningKeyStop, the oldest first.
 	StoppedSKIs []model.SKI `json:"stopped_skis,omitempty"`
+	// SuspectedSKIs lists the most recent elements of SigningKeyStop.SuspectedSKIs, the oldest first.
+	SuspectedSKIs []model.SKI `json:"suspected_skis,omitempty"`
 	// Lease is the newest lease that the router has persisted.
 	Lease LeaseID `json:"lease,omitzero"`
 }

@@ -88,7 +88,21 @@ func (s *Signer) StopKeys(lease api.Lease, skis []model.SKI) error {
 	return nil
 }
 
-// SaveChanges writes the store if SelectKey or StopKeys has changed it, which erases the keys that were left.
+// RecordSuspectedKeys adds skis to api.SigningKeyStatus.SuspectedSKIs. SaveChanges makes that durable.
+func (s *Signer) RecordSuspectedKeys(skis []model.SKI) {
+	s.storeMutex.Lock()
+	defer s.storeMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, ski := range skis {
+		if !slices.Contains(s.state.SuspectedSKIs, ski) {
+			s.state.SuspectedSKIs = appendBounded(s.state.SuspectedSKIs, ski, api.MaxStoppedKeyCount)
+			s.isUnsaved = true
+		}
+	}
+}
+
+// SaveChanges writes the store if SelectKey, StopKeys or RecordSuspectedKeys has changed it, which erases the keys that were left.
 func (s *Signer) SaveChanges() error {
 	s.storeMutex.Lock()
 	defer s.storeMutex.Unlock()

@@ -159,7 +159,7 @@ func (s *Signer) GetStatus() api.SigningKeyStatus {
 	defer s.mutex.Unlock()
 	status := api.SigningKeyStatus{
 		DeliveredSKI: s.state.getDeliveredSKI(), ActivatedAt: s.state.ActivatedAt, SwitchedAt: s.switchedAt,
-		History: s.state.History, StoppedSKIs: s.state.StoppedSKIs, Lease: s.state.Lease,
+		History: s.state.History, StoppedSKIs: s.state.StoppedSKIs, SuspectedSKIs: s.state.SuspectedSKIs, Lease: s.state.Lease,
 	}
 	if s.configured != nil {
 		status.DeliveredSKI = s.configured[0].SKI

@@ -25,12 +25,13 @@ const (
 // storedState is what survives a restart. Its slices are replaced, never modified.
 type storedState struct {
 	// keys holds the keys that the router may still use: the latest delivered, then the one in use at that delivery.
-	keys        []*Key
-	History     []model.SKI `json:"history"`
-	ActivatedAt time.Time   `json:"activated_at,omitzero"`
-	StoppedSKIs []model.SKI `json:"stopped_skis,omitempty"`
-	Lease       api.LeaseID `json:"lease,omitzero"`
-	LeaseHolder string      `json:"lease_holder,omitempty"`
+	keys          []*Key
+	History       []model.SKI `json:"history"`
+	ActivatedAt   time.Time   `json:"activated_at,omitzero"`
+	StoppedSKIs   []model.SKI `json:"stopped_skis,omitempty"`
+	SuspectedSKIs []model.SKI `json:"suspected_skis,omitempty"`
+	Lease         api.LeaseID `json:"lease,omitzero"`
+	LeaseHolder   string      `json:"lease_holder,omitempty"`
 }
 
 type storeFile struct {
