@@ -133,8 +133,9 @@ The manual has the figures of commit cebf3c6. What they showed:
   the CA's first publication took 0.46 s against 0.2 s. The cause was not isolated.
 - In the `storm` preset, the phases after the drain take about 1.1 s against 0.75 s under v0.2.0.
 - With `--all-signing`, all keys took 156 s. That run was not profiled.
-- Once, `key report` was not compliant directly after an emergency and was 25 s later. The likely cause, which was not checked, is that the
-  ledger's entry follows the CA's answer.
+- Once, `key report` was not compliant directly after an emergency and was 25 s later. The CA answered `done` before it had appended the
+  finish entry. A stopped repository reproduces that, and the answer now waits for the entry. Ten emergencies against one idle replica did not hit
+  the race, and the large lab was not run again, so another cause there is not excluded.
 
 Not repeated since v0.2.0: the power loss with a partition.
 

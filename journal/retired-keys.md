@@ -24,6 +24,7 @@ set the forwarding bit. BIRD and FRR list no family by default (read in their so
 | The same with a peer that lacks that feature | No request while it has such a route; a recheck at each emergency | Asking anyway breaks P4. So that peer's other routes stay unreachable in this double fault. |
 | A key revoked before the router started, on a route first sent during a request | The router also lists the keys that it allows, under a new feature bit: 25 bytes per key of the view at each request | All revoked keys from the cache: the list only grows, and standard RTR has none. Allowing only keys seen on the peer's routes: each new path would be invalid for a round trip. The list under a stale view: it would drop routes under new keys (P2). |
 | Filtering the unsigned routes of a peer that cannot keep any signed | No filter, so the peer is still not asked | By prefix: a new prefix under the stolen key passes (P4). By the key's ASN: a hop with pCount 0, or a private ASN that the peer removes, is not in the AS_PATH (P4). It also drops new legacy routes through that network, which are carried now (P5), and hides that network's re-signs until a recheck. |
+| A lost emergency that pre-empted a scheduled rollover | The router persists the emergency's keys before any delivery, and a successor gives them no cause. That costs each emergency one call and one write at the router. | No cause after any takeover: a plain takeover would lose the retirement. A flag on the delivery: a cut-off CA may have no key to deliver. Stopping the keys: the router would be unsigned before its switch, and a successor would quarantine it. |
 | A restart that we cause | All routes are retained, whatever the capability says | The capability describes the peer's own restart, which did not happen. |
 | The restart deferral | Two steps: advertise early, send End-of-RIB when the tables are in | One longer wait: peers see no progress meanwhile and end their retention. One shorter wait: End-of-RIB drops the routes of a slow peer. |
 
