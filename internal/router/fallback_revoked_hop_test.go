@@ -8,6 +8,7 @@ import (
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/fallback"
 )
 
@@ -69,4 +70,24 @@ func TestChangeOfAllowedKeysAdvertisesTheAffectedRoutesAgain(t *testing.T) {
 		signed.waitForRoutes(2, nil)
 		previous = next
 	}
+}
+
+func TestResignThatPrecedesTheChangeOfAllowedKeysKeepsItsUnsignedPredecessor(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.peerFeatures = bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys
+	upstream, _, legacy := h.startFabric()
+	h.publishKeys(h.originKey, h.key)
+	upstream.announceRoutes(0, 2, h.originKey, h.upstreamKey)
+	upstream.waitForUnsignedKeys(h.upstreamKey.getID())
+	upstream.announceStripped(0, 2, h.originKey, h.upstreamKey)
+	legacy.waitForRoutes(2, nil)
+
+	newKey := newTestKey(t, originASN)
+	h.publishKeys(h.originKey, newKey, h.key)
+	upstream.announceRoutes(0, 2, newKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Unsigned: 2, Invalid: 2})
+	assert.Equal(t, api.BestCounts{Unsigned: 2}, h.getStatus().Routes.Best)
+	upstream.announceStripped(0, 3, newKey, h.upstreamKey)
+	legacy.waitForRoutes(3, nil)
+	assert.Zero(t, readField(legacy, &legacy.withdrawalCount))
 }

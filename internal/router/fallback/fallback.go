@@ -147,6 +147,9 @@ func (p *Peer) countKeys() int { return len(p.missing) + len(p.retiring) + len(p
 
 func (p *Peer) hasCapacity() bool { return p.countKeys() < MaxKeyCount }
 
+// getMaxDelay returns the upper bound of Decision.Delay.
+func (p *Peer) getMaxDelay() time.Duration { return min(p.cycle.PollInterval(), time.Second) }
+
 // Advance returns what the router needs from the peer now.
 func (p *Peer) Advance(observed Observation) (decision Decision) {
 	p.adoptRequests(observed)
@@ -154,7 +157,7 @@ func (p *Peer) Advance(observed Observation) (decision Decision) {
 	p.advanceRetiringKeys(observed)
 	p.advanceRemovedKeys(observed)
 	if p.countKeys() > 0 || observed.Now < p.nextDeclineAt {
-		decision.Delay = min(p.cycle.PollInterval(), time.Second)
+		decision.Delay = p.getMaxDelay()
 	}
 	p.requestMissingKeys(observed, &decision)
 	isIgnored := false

@@ -192,10 +192,12 @@ func (p *Peer) hasForbiddenRoutes(observed Observation) bool {
 }
 
 // listAllowedKeys returns Decision.AllowedKeys. The router cannot name a key whose revocation it has not seen, so it names all others.
-// A stale view can lack valid keys, and a request for an unavailable key ends at the next read, so neither gets a list.
+// A stale or degraded view can lack valid keys, and a request for an unavailable key ends at the next read, so neither gets a list.
 func (p *Peer) listAllowedKeys(observed Observation, requests []Request) []model.KeyID {
 	outlastsReads := slices.ContainsFunc(requests, func(request Request) bool { return request.Reason != api.FallbackKeyUnavailable })
-	if !outlastsReads || observed.View.ComputeFreshTime(p.cycle, observed.Now) <= 0 {
+	// A stage gate can open as soon as the view is stale, so the peer must have removed the list by then.
+	removalTime := p.getMaxDelay() + p.cycle.RefreshTimeout()
+	if !outlastsReads || observed.View.ComputeFreshTime(p.cycle, observed.Now) <= removalTime || len(observed.View.DegradedASNs) > 0 {
 		return nil
 	}
 	var ids []model.KeyID

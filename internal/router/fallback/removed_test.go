@@ -155,7 +155,10 @@ func TestRequestAllowsOnlyTheKeysOfAFreshView(t *testing.T) {
 	f.AcceptsSignedKeys = true
 	f.View.RetiredKeys = []rtr.RetiredKey{{KeyID: unknownKey}}
 	assert.Equal(t, []model.KeyID{knownKey, unknownKey, peerKey}, f.advanceTime(0).AllowedKeys)
-	decision := f.advanceTime(testCycle.FreshnessLimit())
+	f.View.DegradedASNs = []uint32{knownKey.ASN}
+	assert.Empty(t, f.advanceTime(0).AllowedKeys, "a degraded view can lack valid keys")
+	f.View.DegradedASNs = nil
+	decision := f.advanceTime(f.View.ComputeFreshTime(testCycle, f.Now) - testCycle.RefreshTimeout())
 	assert.Equal(t, peerKeyRequest, decision.Requests)
-	assert.Empty(t, decision.AllowedKeys, "a stale view can lack valid keys")
+	assert.Empty(t, decision.AllowedKeys, "the list must be removed before the view is stale")
 }
