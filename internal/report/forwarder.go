@@ -137,10 +137,10 @@ func (f *Forwarder) repeatExchange(ctx context.Context, exchange func(context.Co
 func (f *Forwarder) computeDebounce() time.Duration {
 	f.probesMutex.Lock()
 	defer f.probesMutex.Unlock()
-	count := time.Duration(1 + len(f.probes))
-	debounce := min(count*4*time.Millisecond, f.cycle.PollInterval(), maxPause)
+	count := 1 + len(f.probes)
+	debounce := min(time.Duration(count)*4*time.Millisecond, f.cycle.PollInterval(), maxPause)
 	if f.known.acceptsIndexedReports { // A probe then adds about a byte to a report, and not 16.
-		debounce = min(debounce, 100*time.Millisecond+count*400*time.Microsecond)
+		debounce = min(debounce, 100*time.Millisecond+time.Duration(count)*400*time.Microsecond)
 	}
 	return debounce
 }

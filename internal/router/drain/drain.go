@@ -176,8 +176,8 @@ func (t *Tracker) trackKeys(probes []api.Probe, now time.Time) {
 // ComputePause returns how long a router lets signals of progress coalesce after AnswerProbes. Each call visits
 // every probe, and every probe causes signals, so without a pause the CPU time is quadratic in the probe count.
 func ComputePause(probeCount int, cycle model.Cycle) time.Duration {
-	count := time.Duration(probeCount)
-	return min(count*pausePerProbe+count*count*pausePerSquaredProbe, maxPause, cycle.PollInterval()/10).Truncate(time.Millisecond)
+	pause := time.Duration(probeCount)*pausePerProbe + time.Duration(probeCount*probeCount)*pausePerSquaredProbe
+	return min(pause, maxPause, cycle.PollInterval()/10).Truncate(time.Millisecond)
 }
 
 // SplitProbes separates the probes that are answered during a pause too from the others.
