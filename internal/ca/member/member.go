@@ -221,6 +221,7 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	defer m.mutex.Unlock()
 	now := time.Now()
 	m.readLedger()
+	m.reconcileMachines(now) // A request can share its batch with the ledger entry that recommissions its router.
 	for _, input := range batch {
 		input.apply(now)
 	}
