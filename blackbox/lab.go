@@ -107,7 +107,7 @@ func (l *lab) createLab(ctx context.Context, binary, initFlags string) {
 	for name, content := range l.Topology.files {
 		l.requireSuccess(os.WriteFile(filepath.Join(l.directory, name), []byte(content), 0o600))
 	}
-	l.requireSuccess(l.runCommand(nil, "lab init lab --topology . --cycle %s %s", l.Cycle, initFlags))
+	l.requireSuccess(l.runCommand(nil, "lab init lab --topology . --ports 2000-15999 --cycle %s %s", l.Cycle, initFlags))
 	l.requireSuccess(json.Unmarshal(l.readFile("lab.json"), &struct{ Nodes *[]node }{&l.nodes}))
 	l.host, _, _ = net.SplitHostPort(l.nodes[0].APIAddress)
 	credentials, err := tls.X509KeyPair(l.readFile("federation/operator/cert.pem"), l.readFile("federation/operator/key.pem"))
@@ -145,7 +145,7 @@ func (l *lab) findNodeIndex(nodeID string) int {
 }
 
 func (l *lab) getStandardRTRAddress(nodeIndex int) string {
-	return net.JoinHostPort(l.host, fmt.Sprint(17000+nodeIndex)) // Above the lab's port range.
+	return net.JoinHostPort(l.host, fmt.Sprint(16000+nodeIndex)) // Above the lab's ports, and below the ephemeral ones.
 }
 
 // stopLab ends the checker's clients with cancel, and the lab's processes.
