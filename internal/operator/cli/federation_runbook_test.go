@@ -67,11 +67,10 @@ func TestFederationRunbookTakesOneKeyOutOfUseWhileItsCAsAreDown(t *testing.T) {
 
 	testutil.WaitUntil(t, time.Minute, "no router uses the key, and each has all its routes", func() bool {
 		key := showKey()
-		return key.RouterCount == len(routers) && key.DependentRouteCount == 0 &&
+		return key.RouterCount == len(routers) && key.DependentRouteCount == 0 && getStatus(signer).SigningSKI.IsZero() &&
 			slices.Equal(countLearnedRoutes(), expectedCounts)
 	})
 	t.Logf("%d routers had replaced the key's routes after %s", len(routers), time.Since(startedAt))
-	require.Zero(t, getStatus(signer).SigningSKI)
 
 	var report compliance.Report
 	labtest.RunJSON(t, &report, "key", "report", "--lab", m.Directory)
