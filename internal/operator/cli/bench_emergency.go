@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -18,11 +17,7 @@ func newBenchEmergencyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		err = printResult(command, result, func(output *textOutput) { formatEmergencyResult(output, result) })
-		if err == nil && !result.Passed {
-			return errors.New("a promise was violated")
-		}
-		return err
+		return printAuditedResult(command, result, result.Passed, func(output *textOutput) { formatEmergencyResult(output, result) })
 	})
 	addTableFlags(command, &options.Fresh, &options.Profile)
 	command.Flags().BoolVar(&options.WorstOnly, "worst-only", false, "time only the emergency on the worst key")

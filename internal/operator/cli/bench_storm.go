@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"math/rand/v2"
 	"strings"
 	"time"
@@ -43,11 +42,7 @@ func newBenchStormCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			err = printResult(command, result, func(output *textOutput) { formatStormResult(output, result) })
-			if err == nil && !result.Passed {
-				return errors.New("a promise was violated")
-			}
-			return err
+			return printAuditedResult(command, result, result.Passed, func(output *textOutput) { formatStormResult(output, result) })
 		},
 	}
 	addSeedFlag(command, &options.Seed)

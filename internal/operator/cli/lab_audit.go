@@ -45,11 +45,7 @@ func newLabAuditCommand() *cobra.Command {
 
 // printAuditReport prints report and returns an error if a promise was violated.
 func printAuditReport(command *cobra.Command, report *audit.Report) error {
-	err := printResult(command, report, func(output *textOutput) { formatAuditReport(output, report) })
-	if err == nil && !report.Passed {
-		return errors.New("a promise was violated")
-	}
-	return err
+	return printAuditedResult(command, report, report.Passed, func(output *textOutput) { formatAuditReport(output, report) })
 }
 
 func formatAuditReport(output *textOutput, report *audit.Report) {
@@ -109,4 +105,13 @@ func formatViolations(output *textOutput, label string, violations []checker.Vio
 		output.addLine("%s %s at %s, %s: %s", label, violation.Promise, violation.Time.Local().Format("15:04:05.000"), location,
 			violation.Cause)
 	}
+}
+
+// printAuditedResult is printResult for an audited run, and returns an error unless hasPassed is true.
+func printAuditedResult(command *cobra.Command, result any, hasPassed bool, formatText func(*textOutput)) error {
+	err := printResult(command, result, formatText)
+	if err == nil && !hasPassed {
+		return errors.New("a promise was violated")
+	}
+	return err
 }

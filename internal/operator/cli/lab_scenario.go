@@ -186,14 +186,10 @@ func auditSoak(command *cobra.Command, labs []*inventory.Inventory, hasCompleted
 		result.Labs[m.Directory] = report
 	}
 	result.Passed = hasCompleted && result.ViolationCount == 0
-	err := printResult(command, result, func(output *textOutput) {
+	return printAuditedResult(command, result, result.ViolationCount == 0, func(output *textOutput) {
 		for _, m := range labs {
 			formatViolations(output, m.Directory+": violation", result.Labs[m.Directory].Violations)
 		}
 		output.addLine("Rollovers finished: %d. Violations: %d.", result.RolloverCount, result.ViolationCount)
 	})
-	if err == nil && result.ViolationCount > 0 {
-		return errors.New("a promise was violated")
-	}
-	return err
 }
