@@ -189,7 +189,8 @@ Found and not fixed. The check was first stricter than the manual in the first t
 - A key that the federation revoked before its activation was recorded has an `emergency` row and no `key` row.
 - A restarted router still sends End-of-RIB without a dialled peer that refuses connections for 2 × `connect_retry`.
 - A router knows only the revocations that it saw and the keys on its peer's signed routes. A route that a revoked signer first sends during a
-  request, under a key that was revoked before the router's start, is used unsigned until a recheck shows it.
+  request, under a key that was revoked before the router's start, is used unsigned until a recheck shows it. Since 278ae15 that holds
+  only for a standard or v0.2.0 peer, and for a view that is stale, degraded or above 65,535 keys.
 - A route that is already in transit unsigned when its earlier hop is revoked is used for one round trip, well within P4.
 - A dry run cannot see a stalled session on which the router has sent nothing since the stall.
 
@@ -298,6 +299,10 @@ Three whole runs of the rounds and all cases, in both formats, followed at commi
 The first two had [four failures](replaced-tests-review.md#the-first-whole-runs-of-the-black-box-check), of which one was the product's.
 The third had no violation, but `ip route flush` ended one case: a route that it had listed was gone, most likely withdrawn by the churn.
 The case now repeats such a flush. A non-author has [checked that change](replaced-tests-review.md#a-fourth-review).
+
+A fourth run, at 501bae7 on several machines, did not pass whole either. As reported by the model that ran it, no promise was violated, but 12 of the 174 cases
+could not start, because their RTR ports were in those machines' ephemeral range. `backup_predates_decommission` found a fault of the product in BGPsec:
+a rollover was refused when it reached the CA's event loop together with the entry that recommissions its router. Both are fixed.
 
 While the cases were written, one lost a session to its hold timer with 16 labs on 8 cores. Run one lab per core.
 

@@ -139,6 +139,12 @@ A model review by a non-author, by reading unless a test is named.
 | `TestPauseIsZeroForFewProbesAndShortInAnEmergency`, split | Forced: up to 16 emergencies have no pause instead of 20 ms. More than 16 get the scheduled pause, which is weaker than before. |
 | Two report tests state 100 and 200 ms instead of using `maxPause` | Forced by the shorter pause. The emergency's limit of 50 ms is unchanged. |
 | Two mutants get a second edit | Needed: re-signs have a second code path. Each must still fail for the same promise. |
+| 08af478: the federation's runbook test waits until the signer has stopped | Forced: nothing orders its view and its peers' fallback. It must still stop within the same minute. |
+| b6e6ffc: other ports in the black-box check | No check, limit or workload changes. |
+| 036fe58: the ledger applies before a batch's requests | Sound. `TestRolloverIsAcceptedInTheBatchThatEndsItsRoutersDecommissioning` fails without it. |
+| 278ae15: allowed keys in a fallback | **Fault** for P2: a stage gate bypasses a degraded view, and the list would have kept the new key's routes unusable. Fixed in 98780ae, whose test is stricter. |
+| cb1f18e, 287059a: an emergency's end, and the keys of a lost one | No fault found. |
+| cf99660: a round of ageing ends after 0.5 s without a signature | Weaker than empty queues: a router that stalls for that long could merge two rounds, which makes the table less aged. Not measured by the reviewer. |
 
 | Speed change | Verdict |
 |---|---|
@@ -146,3 +152,5 @@ A model review by a non-author, by reading unless a test is named.
 | 9b6c131: probes as differences | **Fault**: a CA that repeated a probe with other flags gave every cache a difference that it could not apply, which stops all drains. Fixed; `TestProbeThatACARepeatsWithOtherFlagsIsListedOnce` failed before. A cache now also asks for the whole list after such an error. |
 | d35de37: pipelined Raft messages and reads | Safe in any order of delivery. Reading missed the [repeated appends](fault-scenarios.md#a-resumed-replica-that-did-not-catch-up); whether they were as many before this commit was not measured. |
 | Direct sends, shared re-sign plans, the first signer's sets, prefetching, the attestation cache, single verification of repeated checks, paced probes, reads and postponement, partial revalidation, bulk reads | No fault found in the order per prefix, drain proofs, gates or locking |
+
+The reviewer's own fix of the repeated appends was read by the author of d35de37, who found no fault.
