@@ -22,6 +22,8 @@ const (
 	minSlotCount = 2
 	// The slot count is adjusted after each reviewInterval of CPU time in background work.
 	reviewInterval = 10 * time.Millisecond
+	// After restartDelay without work, the count starts again at minSlotCount, because the host's load is then unknown.
+	restartDelay = 100 * time.Millisecond
 )
 
 // Priority orders the callers that wait for a slot.
@@ -42,10 +44,11 @@ type slotPool struct {
 	waiters                    [priorityCount][]chan struct{}
 	grantCount                 int
 	elapsedTime, cpuTime       time.Duration
+	lastReleaseTime            time.Time
 	hasIdleProcessors          func() bool
 }
 
-var slots = slotPool{count: runtime.GOMAXPROCS(0), maxCount: runtime.GOMAXPROCS(0), hasIdleProcessors: hasIdleProcessors}
+var slots = slotPool{maxCount: runtime.GOMAXPROCS(0), hasIdleProcessors: hasIdleProcessors}
 
 // AcquireSlot precedes the preparation of a batch for Run.
 func AcquireSlot(priority Priority) { slots.acquire(priority) }
@@ -59,6 +62,9 @@ func ReleaseSlot() { slots.release() }
 func (p *slotPool) acquire(priority Priority) {
 	granted := make(chan struct{})
 	p.mutex.Lock()
+	if p.usedCount == 0 && time.Since(p.lastReleaseTime) > restartDelay {
+		p.count = min(minSlotCount, p.maxCount)
+	}
 	p.waiters[priority] = append(p.waiters[priority], granted)
 	p.grantSlots()
 	p.mutex.Unlock()
@@ -69,6 +75,7 @@ func (p *slotPool) release() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.usedCount--
+	p.lastReleaseTime = time.Now()
 	p.grantSlots()
 }
 

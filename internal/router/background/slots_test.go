@@ -39,3 +39,14 @@ func TestHostIsIdleOnlyWithFewRunnableThreads(t *testing.T) {
 		require.Equal(t, expected, hasFewRunnableThreads(loadAverage, 32), loadAverage)
 	}
 }
+
+func TestSlotCountRestartsAfterAPause(t *testing.T) {
+	pool := slotPool{count: 16, maxCount: 16, usedCount: 1}
+	pool.acquire(PriorityInput)
+	require.Equal(t, 16, pool.count)
+	pool.release()
+	pool.release()
+	pool.lastReleaseTime = pool.lastReleaseTime.Add(-2 * restartDelay)
+	pool.acquire(PriorityInput)
+	require.Equal(t, minSlotCount, pool.count)
+}
