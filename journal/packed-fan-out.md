@@ -81,6 +81,25 @@ runnable threads are fewer than two thirds of the processors.
 The hypervisor was busy during the first pair. The BGPsec p99 is worse in two pairs of three, which these runs cannot tell from noise.
 The short rollover still uses only 8 to 10 cores; the cause was not found.
 
+## Each burst starts with two slots
+
+The count started at the number of processors and kept its last value, so all routers of a host began a storm on many threads. It now
+returns to two after 100 ms without work. The same machine, seeds 9401 to 9403:
+
+| Workload | Measure | Before (d4b80a0) | After |
+|---|---|---|---|
+| All three | Wait for the hypervisor, s | 37, 8, 3 | 37, 135, 0 |
+| Packed storm | Update p99 above idle, ms | 32, 30, 23 | 15, 25, 17 |
+| | Re-sign, s | 0.41, 0.28, 0.23 | 0.34, 0.30, 0.24 |
+| BGPsec storm | Update p99 above idle, ms | 24, 28, 28 | 27, 44, 19 |
+| | Re-sign, s | 1.51, 1.52, 1.54 | 1.97, 2.39, 1.33 |
+| 300 customers, 100,000 prefixes | Load, s | 2.97, 2.94, 2.85 | 2.52, 4.52, 2.55 |
+| | Rollover, s | 1.59, 1.55, 1.35 | 1.55, 2.33, 1.56 |
+| | Rollover, CPU s | 13.5, 12.8, 13.4 | 13.7, 18.4, 13.7 |
+
+It was kept for the packed p99. BGPsec was slower in the two disturbed runs and faster in the quiet one, so a cost there is not excluded.
+Without IFMA and at this size, the rollover's CPU time is hardly below the 14 s from before the plans.
+
 ## Distance to the roofline
 
 The output is not excessive for the format: a record carries a path of about 150 bytes and a signature, and a small table has few routes in each.
