@@ -158,7 +158,7 @@ Smaller runs followed while the speed changes landed. An aged lab is `small` wit
 | 7a4d497 | 9472 to 9475 | Four machines of 8 cores: the usual three labs, and six aged ones, half with route reflectors | 2,745; 270 | No violation or warning |
 | fcd9d4b, with the race detector | 9310 | One | 100 requested; 10 | **Failed** under P3: a replica served nothing. No data race. |
 | 7e8fd0f, likewise | 9310 | One | The same | No violation, warning or data race |
-| d4b80a0, 8c65bd8 | 9207 and 9208 | Two at a time on four cores | 806; 80 | No violation or warning |
+| d4b80a0, 8c65bd8, 0800988 | 9207 to 9209 | Two at a time on four cores | 1,212; 120 | No violation or warning |
 
 The late emergencies were the checker's doing: it had started a build, and then the aged lab, on the four cores of the running soak. In the three
 that were traced, publications took 1 to 4 s each, and in the aged lab followers lost their leader. The next row is the same commit with enough cores.
