@@ -57,6 +57,7 @@ func newBenchStormCommand() *cobra.Command {
 	flags.IntVar(&options.RolloverCount, "rollovers", 1, "number of back-to-back rollovers")
 	addTableFlags(command, &options.Fresh, &options.Profile)
 	command.MarkFlagsMutuallyExclusive("kill-router", "cut-off")
+	command.MarkFlagsMutuallyExclusive("kill-router", "profile-directory")
 	flags.BoolVar(&options.Force, "force", false, "start even if the memory estimate exceeds the available memory")
 	flags.StringVar(&labDirectory, "lab", "", "use the started lab in `DIR`, which may span several hosts, instead of a temporary one")
 	flags.StringVar(&host, "host", "", "with --lab: this machine's `NAME` in the lab's --hosts")
