@@ -39,7 +39,7 @@ Direct sends bypass the signature cache of sessions to one AS, whose mutex a bul
 
 ### Distance to the roofline
 
-The aim was a third of the cost; the result is about 0.7. With raw appends, a received update took 230 µs of CPU time. Medians of its parts:
+The aim was a third of the cost; the result is 0.77. With raw appends, a received update took 230 µs of CPU time. Medians of its parts:
 
 | Part | µs |
 |---|---|
@@ -91,7 +91,23 @@ Timing every transaction showed two causes, neither of them a queue.
 | Before | 35, 79, 237, 255 | 108, 168, 58 |
 | No huge pages in the table | 34, 74 | 97, 65 |
 | The same, and the descriptor table grown in advance | 32, 26, 31 | |
-| Huge pages except for the indexes, and the descriptor table grown in advance (kept) | 31, 38, 41 | |
+| Huge pages except for the indexes, and the descriptor table grown in advance (kept) | 31, 38, 41, 24, 113 | 23 |
+
+The run with 113 ms also had 84 ms at `all_peers_return`; its cause was not examined. On 32 cores, two more runs (seeds 9501 and 9502)
+were ended by a 60-second limit on the command and gave no figures. Those seeds are the last two on 8 cores.
 
 Without any huge pages, unsigned ingest took 0.58, 0.61 and 0.56 CPU seconds against 0.56, 0.54 and 0.54, and a packed storm on 8 cores
 3.6, 3.5 and 3.3 against 2.7, 4.0 and 3.0. The arenas therefore keep them.
+
+## All changes together, on new seeds
+
+Fresh tables, seeds 9500 to 9502, the two builds in turn. Every audit passed. f144bf0 has other work on re-signs too, and
+precedes 428a7ca, which starts each burst with two slots.
+
+| Build and workload | Churn alone, cores | Idle p99, ms | Update p99, ms |
+|---|---|---|---|
+| a94e62d, BGPsec, 100,000 prefixes | 9.0, 10.5, 10.4 | 6.1, 5.9, 6.4 | 42, 37, 31 |
+| f144bf0, the same | 7.1, 8.1, 8.0 | 5.3, 5.8, 6.0 | 42, 34, 30 |
+| f144bf0, packed, 950,000 prefixes, five rollovers | 7.5, 8.9, 8.6 | 7.1, 7.1, 8.5 | 26, 36, 29 |
+
+The two formats were not compared at one table size.
