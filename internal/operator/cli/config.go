@@ -99,14 +99,8 @@ func checkConfig(command *cobra.Command, arguments []string) error {
 }
 
 func reloadConfigs(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
-	isSelected := func(node identity.Identity) bool {
+	nodes, err := daemons.ReloadConfigs(command.Context(), func(node identity.Identity) bool {
 		return string(node.Role) == arguments[0] && (len(arguments) == 1 || node.Name == arguments[1])
-	}
-	nodes, err := fleet.Query(command.Context(), daemons, isSelected, func(endpoint *fleet.Endpoint) ([]identity.Identity, error) {
-		if err := endpoint.Post(command.Context(), daemon.ReloadPath, nil, nil); err != nil {
-			return nil, err
-		}
-		return []identity.Identity{endpoint.GetIdentity()}, nil
 	})
 	if len(nodes) == 0 && err == nil {
 		return config.InputErrorf("no daemon matches %q; ROLE is router, cache, ca or repo", arguments)

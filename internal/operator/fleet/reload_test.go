@@ -1,0 +1,42 @@
+package fleet
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/identity/identitytest"
+)
+
+func TestReloadIsRepeatedOnceAfterAClosedConnection(t *testing.T) {
+	t.Parallel()
+	federation := identitytest.NewFederation(t)
+	var failureCount atomic.Int64
+	address := serveCA(t, federation.IssueCredentials(64500, identity.RoleCA, "first"), func(mux *httpapi.Mux) {
+		httpapi.HandleQuery(mux, "POST "+daemon.ReloadPath, httpapi.AllowPublic, func(*http.Request) (struct{}, error) {
+			if failureCount.Add(-1) >= 0 {
+				panic(http.ErrAbortHandler)
+			}
+			return struct{}{}, nil
+		})
+	})
+	daemons := testutil.Must(OpenServers([]string{address}, federation.IssueCredentials(64500, identity.RoleOperator, "anna"), time.Minute))
+	defer daemons.Close()
+
+	failureCount.Store(1)
+	nodes, err := daemons.ReloadConfigs(t.Context(), IsMemberCA)
+	require.NoError(t, err)
+	require.Len(t, nodes, 1)
+
+	failureCount.Store(2)
+	nodes, err = daemons.ReloadConfigs(t.Context(), IsMemberCA)
+	require.ErrorContains(t, err, "no answer from")
+	require.Empty(t, nodes)
+}
