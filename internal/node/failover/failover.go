@@ -18,6 +18,9 @@ import (
 // progressBytes is how much of a response must arrive within one hedge delay to count as progress.
 const progressBytes = 64 << 10
 
+// maxHedgeFactor limits how far slow answers lengthen the hedge delay.
+const maxHedgeFactor = 5
+
 // Group is a list of equivalent replicas. It prefers the one that answered last, and is safe
 // for concurrent use.
 type Group struct {
@@ -25,6 +28,8 @@ type Group struct {
 	hedgeDelay     time.Duration
 	timeout        time.Duration
 	preferredIndex atomic.Int64
+	// lastLatency and previousLatency are the durations of the last two successful attempts at short requests.
+	lastLatency, previousLatency atomic.Int64
 }
 
 // NewGroup returns a Group of addresses, each "host:port" or "https://host:port".
@@ -41,6 +46,17 @@ func NewGroup(addresses []string, cycle time.Duration) *Group {
 
 // PreferNextReplica makes the next Call begin with another replica.
 func (g *Group) PreferNextReplica() { g.preferredIndex.Add(1) }
+
+// computeHedgeDelay lengthens the delay after two slow answers in a row. The fastest replica was slow in both, so
+// the repository is overloaded, and each further attempt would add a request and a TLS handshake to its load.
+func (g *Group) computeHedgeDelay() time.Duration {
+	latency := time.Duration(min(g.lastLatency.Load(), g.previousLatency.Load()))
+	return min(max(3*latency, g.hedgeDelay), maxHedgeFactor*g.hedgeDelay)
+}
+
+func (g *Group) recordLatency(latency time.Duration) {
+	g.previousLatency.Store(g.lastLatency.Swap(int64(latency)))
+}
 
 // Attempt is one request to one replica.
 type Attempt struct {
@@ -76,9 +92,10 @@ type finalError struct{ error }
 func MarkFinal(err error) error { return finalError{err} }
 
 type outcome[Result any] struct {
-	index  int
-	result Result
-	err    error
+	index   int
+	result  Result
+	err     error
+	latency time.Duration
 }
 
 // Call returns the first successful result of send. It adds an attempt on the next replica
@@ -108,14 +125,16 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 		startedCount++
 		group.preferredIndex.Store(int64(index))
 		attempts.Go(func() {
+			startedAt := time.Now()
 			result, err := send(ctx, Attempt{group.baseURLs[index], progress})
-			outcomes <- outcome[Result]{index, result, err}
+			outcomes <- outcome[Result]{index, result, err, time.Since(startedAt)}
 		})
 		return true
 	}
 	var failures []error
+	isShortRequest := expectedDelay < group.hedgeDelay
 	for startAttempt(); len(failures) < replicaCount; {
-		delay := group.hedgeDelay
+		delay := group.computeHedgeDelay()
 		if startedCount == replicaCount {
 			delay = group.timeout
 		}
@@ -123,6 +142,9 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 		case finished := <-outcomes:
 			if finished.err == nil {
 				group.preferredIndex.Store(int64(finished.index))
+				if isShortRequest {
+					group.recordLatency(finished.latency)
+				}
 				return finished.result, nil
 			}
 			if ctx.Err() != nil {
@@ -134,6 +156,7 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 			failures = append(failures, fmt.Errorf("%s: %w", group.baseURLs[finished.index], finished.err))
 			startAttempt()
 		case <-progress:
+			isShortRequest = false
 		case <-time.After(expectedDelay + delay):
 			if !startAttempt() {
 				return result, errors.Join(append(failures, fmt.Errorf("no repository replica answered within %s", expectedDelay+delay))...)

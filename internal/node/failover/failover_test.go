@@ -6,9 +6,14 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/clock"
 )
 
 // simulateReplica behaves as the replica's address says.
@@ -53,4 +58,29 @@ func TestCallHedgesAndPrefersLastSuccessfulReplica(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSlowAnswersLengthenTheHedgeDelayUntilAFastOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := NewGroup(strings.Fields("a b c d e"), 3*time.Second)
+		for index, step := range []struct {
+			latency              time.Duration
+			expectedAttemptCount int64
+		}{
+			{900 * time.Millisecond, 5},
+			{900 * time.Millisecond, 5},
+			{900 * time.Millisecond, 1},
+			{1500 * time.Millisecond, 2},
+			{time.Millisecond, 1},
+			{900 * time.Millisecond, 5},
+		} {
+			var attemptCount atomic.Int64
+			_, err := Call(t.Context(), group, 0, func(ctx context.Context, _ Attempt) (bool, error) {
+				attemptCount.Add(1)
+				return clock.Sleep(ctx, step.latency), nil
+			})
+			require.NoError(t, err)
+			require.Equal(t, step.expectedAttemptCount, attemptCount.Load(), "step %d", index)
+		}
+	})
 }
