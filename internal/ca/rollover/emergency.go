@@ -106,7 +106,14 @@ func (m *Machine) computeEmergencyDrainDeadline(r *Rollover) (time.Time, string)
 	if m.Policy.External {
 		switchStartedAt = r.StartedAt.Add(cycle.EmergencyStageTimeout())
 	}
-	deadline := clock.SelectEarlier(switchStartedAt, r.PhaseStartedAt).Add(cycle.EmergencyDrainTimeout())
+	switchStartedAt = clock.SelectEarlier(switchStartedAt, r.PhaseStartedAt)
+	deadline := switchStartedAt.Add(cycle.EmergencyDrainTimeout())
+	// A slow publication of the new key shortens the drain, down to the stall timeout. After a cycle without
+	// a repository the total limit is out of reach, and the routers get the whole drain.
+	if switchStartedAt.Sub(r.StartedAt) < time.Duration(cycle) {
+		totalDeadline := r.StartedAt.Add(cycle.EmergencyStageTimeout() + cycle.EmergencyDrainTimeout())
+		deadline = clock.SelectEarlier(deadline, clock.SelectLater(totalDeadline, switchStartedAt.Add(cycle.EmergencyStallTimeout())))
+	}
 	// Until the hold time has passed, a partitioned session can still recover or end. SilenceTimeout bounds an unknown one.
 	stallTimeout := max(cycle.EmergencyStallTimeout(), cmp.Or(r.evidence.HoldTime, m.Policy.SilenceTimeout))
 	if stalledAt := r.progressAt.Add(stallTimeout); !r.progressAt.IsZero() && stalledAt.Before(deadline) {

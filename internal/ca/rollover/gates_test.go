@@ -85,6 +85,24 @@ func TestEmergencyDrainContinuesWithProgressForHalfACycle(t *testing.T) {
 	require.Equal(t, api.DrainTimeout, h.GetRollover(id, h.now).DrainResult)
 }
 
+func TestSlowPublicationOfTheNewKeyShortensAnEmergencyDrain(t *testing.T) {
+	for publicationTime, drainTime := range map[time.Duration]time.Duration{
+		testCycle / 20: testCycle / 2, testCycle * 4 / 10: testCycle / 5, testCycle * 8 / 10: testCycle / 10, testCycle: testCycle / 2,
+	} {
+		h := newHarness(t)
+		h.blockedPhase = api.PhaseDrain
+		h.blockedEvidence = createHoldoutEvidence()
+		h.blockedEvidence.HoldTime = testCycle
+		h.isCutOff = true
+		id := h.startRequest(api.RolloverRequest{Emergency: true, AllKeys: true})
+		h.runFor(publicationTime, time.Second)
+		h.checkPhase(id, api.PhasePublish)
+		h.isCutOff = false
+		h.runSteps()
+		h.checkPhaseDuration(id, api.PhaseDrain, drainTime)
+	}
+}
+
 func TestEmergencyDoesNotWaitForNonReportingRouters(t *testing.T) {
 	h := newHarness(t)
 	h.nonReportingCount = 1
