@@ -8,6 +8,9 @@ their figures are from that time. The [manual](../README.md#manual) describes th
 | Entry | Decision | Gain |
 |---|---|---|
 | [packed-signatures](packed-signatures.md) | One signature per hop for up to 256 prefixes | The worst key's storm: 5.2 s to about 1 s; the entry has each step |
+| [packed-fan-out](packed-fan-out.md) | Re-signs by set, from plans that sessions share | Dequeue: about 120 ns per route to 50 |
+| [packed-table](packed-table.md) | Prefetching per transaction, and a cache of attestations | Commit of a re-sign: 72 ns per route to 37 |
+| [single-updates](single-updates.md) | The committing goroutine signs and writes a small update | About a quarter less CPU time for each update |
 | [output-queue](output-queue.md) | An egress queue without I/O; an export change sends only what differs | Denying one of 300 routes: 300 UPDATEs to one withdrawal |
 | [router-core](router-core.md) | Arrays per peer under one lock, and markers for flow control | 4 bytes per unsigned route; tables and lock since replaced |
 | [router-table](router-table.md) | Candidates per prefix, chunked transactions and released pages | 500 peers: pauses of 24 s to under 0.1 s, and 1,068 MB to about 250 |
@@ -43,6 +46,7 @@ their figures are from that time. The [manual](../README.md#manual) describes th
 | [gate-evidence](gate-evidence.md) | Count only usable routes, with barriers per session | Four causes no longer hold a gate for nothing |
 | [bounded-gates](bounded-gates.md) | Deadlines for the stage gate, the purge and emergencies | Another member's stopped router cannot hold an emergency |
 | [gates-and-fallback](gates-and-fallback.md) | Gates wait where the fallback cannot help; count probes for the dry run | `complete` means that no route depends on the key |
+| [control-path-at-scale](control-path-at-scale.md) | Indexed answers, pipelined Raft, and fewer views while many keys roll | 1,700 keys at once on fresh tables: 156 s to 63 s |
 | [control-path-delays](control-path-delays.md) | Emergencies skip the batching pauses; less work per change | Emergencies in a row: 1.0 s to 0.2-0.4 s each |
 | [external-routers](external-routers.md) | The same state machine, with an explicit confirmation | Other vendors' routers roll without exporting a key |
 | [router-enrolment](router-enrolment.md) | An enrolment ends only on evidence of intent | An outdated configuration removes no router |
