@@ -123,7 +123,8 @@ Two runs had two failures each. A model that wrote none of the changes reviewed 
 | A request met a CA that was not listening yet | The request is repeated while the connection is refused | The check's fault; the assertion is unchanged. |
 | A command that waited for a takeover failed | The wait continues for 5 s without any answer | The product's fault: a standby closes its listener for 2 ms when it takes over. The review found that the fix missed a holder that hangs, which is now covered too. |
 
-A command whose very first query falls into those 2 ms still fails, with a clear error.
+A first query for the active CA that falls into those 2 ms is repeated since ce114e0, if the command lists more than one CA, and a reload since bed7525.
+A command that queries each daemon once can still fail then, with a clear error.
 
 ## A fourth review
 
@@ -154,3 +155,26 @@ A model review by a non-author, by reading unless a test is named.
 | Direct sends, shared re-sign plans, the first signer's sets, prefetching, the attestation cache, single verification of repeated checks, paced probes, reads and postponement, partial revalidation, bulk reads | No fault found in the order per prefix, drain proofs, gates or locking |
 
 The reviewer's own fix of the repeated appends was read by the author of d35de37, who found no fault.
+
+## A fifth review
+
+A model review by a non-author, by reading only. No existing test was changed by these commits.
+
+| Change | Verdict |
+|---|---|
+| bed7525: a reload is repeated | Sound. One daemon that is down makes all selected ones reload twice. The test covers a closed connection, but the observed failure was a refused one. |
+| b5d85d5: a longer hedge delay after slow answers | Safe, but failover is slower. Latencies do not expire, so after two answers of 5 s a silent replica costs 15 s instead of 3. That exceeds the CA's 10 s for recording a command in the ledger and 5 s for confirming its lease. With a cycle up to 45 s, two silent replicas can cost 0.67 cycle, more than an emergency's limit or the lease. No test combines slow answers with a silent replica. |
+| f1a33c1: a late switch shortens an emergency's drain | Right for a switch within 0.5 cycle, and no deadline is later than before. A later switch can still miss 0.6 cycle. Between 0.5 and 1 cycle the routers then also have only 0.1 cycle, the switch included, so more routes can be lost. External routers are unaffected. |
+| 428a7ca: a burst starts with two slots | Sound. The first acquisition replaces the initial count of 0, and the count is reset only while no slot is in use. |
+| fb2f89f: sessions share sets unless their prefix filters differ | Sound: a set's members have equal attributes, so rules without prefixes decide alike for all. A member whose attributes or origin state change later stays visible in its old set. |
+
+Three black-box cases failed P5 at their first checkpoint, while about 30 labs started (seed 3432957051). The diagnosis was that the checker's
+process had stalled for 2 to 3 s, and that the routers had written every route. **The records support a fault of the check, with two corrections.**
+
+- All 780, 800 and 40 violations are routes that the checker recorded 0.6 to 1.5 s after the checkpoint. No later checkpoint failed.
+- For 480 of them the checker is provably at fault: it read them 1.8 s before the checkpoint, and appended them to its record at least 2.8 s after reading them.
+- Single goroutines stalled, not the process. The three records together have no gap above 0.2 s, while status requests took up to 3.8 s.
+- That the routers had written the other 1,140 is an inference, since no log has the time of a write. `lab status` had shown no queued or unwritten
+  prefix on any session at least 1.5 s before each checkpoint.
+
+The check is unchanged: a checkpoint follows convergence by a fixed 1.5 s and does not wait for the observers, so the failure can recur.
