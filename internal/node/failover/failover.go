@@ -18,8 +18,12 @@ import (
 // progressBytes is how much of a response must arrive within one hedge delay to count as progress.
 const progressBytes = 64 << 10
 
-// maxHedgeFactor limits how far slow answers lengthen the hedge delay.
-const maxHedgeFactor = 5
+const (
+	// maxHedgeFactor limits how far slow answers lengthen the hedge delay.
+	maxHedgeFactor = 5
+	// maxHedgeDelay is below the timeouts of a CA's lease and ledger requests, so those outlast a silent replica.
+	maxHedgeDelay = 3 * time.Second
+)
 
 // Group is a list of equivalent replicas. It prefers the one that answered last, and is safe
 // for concurrent use.
@@ -35,7 +39,7 @@ type Group struct {
 // NewGroup returns a Group of addresses, each "host:port" or "https://host:port".
 func NewGroup(addresses []string, cycle time.Duration) *Group {
 	group := &Group{
-		hedgeDelay: min(max(cycle/15, 100*time.Millisecond), 3*time.Second),
+		hedgeDelay: min(max(cycle/15, 100*time.Millisecond), maxHedgeDelay),
 		timeout:    min(max(cycle/2, 3*time.Second), 30*time.Second),
 	}
 	for _, address := range addresses {
@@ -51,7 +55,7 @@ func (g *Group) PreferNextReplica() { g.preferredIndex.Add(1) }
 // the repository is overloaded, and each further attempt would add a request and a TLS handshake to its load.
 func (g *Group) computeHedgeDelay() time.Duration {
 	latency := time.Duration(min(g.lastLatency.Load(), g.previousLatency.Load()))
-	return min(max(3*latency, g.hedgeDelay), maxHedgeFactor*g.hedgeDelay)
+	return min(max(3*latency, g.hedgeDelay), maxHedgeFactor*g.hedgeDelay, maxHedgeDelay)
 }
 
 func (g *Group) recordLatency(latency time.Duration) {

@@ -60,6 +60,19 @@ func TestCallHedgesAndPrefersLastSuccessfulReplica(t *testing.T) {
 	}
 }
 
+func TestSilentReplicaCostsAtMostThreeSecondsAfterSlowAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := NewGroup([]string{"silent", "healthy"}, 10*time.Minute)
+		group.recordLatency(5 * time.Second)
+		group.recordLatency(5 * time.Second)
+		startedAt := time.Now()
+		name, err := Call(t.Context(), group, 0, simulateReplica)
+		require.NoError(t, err)
+		require.Equal(t, "healthy", name)
+		require.Equal(t, 3*time.Second, time.Since(startedAt))
+	})
+}
+
 func TestSlowAnswersLengthenTheHedgeDelayUntilAFastOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := NewGroup(strings.Fields("a b c d e"), 3*time.Second)
