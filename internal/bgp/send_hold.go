@@ -52,7 +52,7 @@ func (s *Session) checkSendHoldTimer() {
 func (s *Session) updateStallCount() int {
 	out := &s.output
 	state := &s.output.sendHold
-	isInputConsumed := s.input.consumedBytes.getValue() >= s.getInputEnd()
+	isInputConsumed := s.input.consumedBytes.GetValue() >= s.getInputEnd()
 	out.stateMutex.Lock()
 	defer out.stateMutex.Unlock()
 	queuedBytes, queuedErr := getUnacknowledgedByteCount(s.socket)
@@ -60,7 +60,7 @@ func (s *Session) updateStallCount() int {
 	if queuedErr != nil || deliveredErr != nil {
 		return 0
 	}
-	acknowledgedMarkers := out.acknowledgedMarkers.getValue()
+	acknowledgedMarkers := out.acknowledgedMarkers.GetValue()
 	hasPendingMarkers := acknowledgedMarkers < out.sentMarkers
 
 	state.transportStallCount++

@@ -39,7 +39,7 @@ func (s *Session) finishBatch() {
 
 func (s *Session) reportProgress(progress inputProgress) {
 	if progress.receivedBytes > 0 {
-		s.input.consumedBytes.setValue(progress.receivedBytes)
+		s.input.consumedBytes.SetValue(progress.receivedBytes)
 	}
 	if progress.markerCount > 0 {
 		s.acknowledgeMarkers(progress.markerCount)

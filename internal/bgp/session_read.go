@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/base/pool"
 )
 
@@ -57,7 +58,7 @@ type sessionInput struct {
 	// WaitInputConsumed.
 	socketMutex   sync.Mutex
 	receivedBytes uint64
-	consumedBytes waitableCounter
+	consumedBytes notify.Counter
 
 	// deferrals has the progress that each unfinished deferral holds back, the oldest first.
 	deferralMutex sync.Mutex
@@ -232,7 +233,7 @@ func (s *Session) splitBuffer() error {
 // received at the call has been returned by ReadMessages and processed. It
 // returns nil when the session closes; the only error is that of ctx.
 func (s *Session) WaitInputConsumed(ctx context.Context) error {
-	return s.input.consumedBytes.waitForValue(ctx, s.getInputEnd(), s.done)
+	return s.input.consumedBytes.WaitForValue(ctx, s.getInputEnd(), s.done)
 }
 
 // getInputEnd returns the number of bytes that the kernel has received.

@@ -40,7 +40,7 @@ type sessionOutput struct {
 	hasUnmarkedData bool
 	// A marker is due while sentMarkers is below requestedMarkers.
 	sentMarkers, requestedMarkers uint64
-	acknowledgedMarkers           waitableCounter
+	acknowledgedMarkers           notify.Counter
 	pendingAcknowledgements       int
 	window                        deliveryWindow
 	sendHold                      sendHoldState
@@ -174,7 +174,7 @@ func (out *sessionOutput) recordAcknowledgement(network roundTripTimes) {
 	out.stateMutex.Lock()
 	defer out.stateMutex.Unlock()
 	if out.window.recordAcknowledgement(time.Now(), network) {
-		out.acknowledgedMarkers.setValue(out.acknowledgedMarkers.getValue() + 1)
+		out.acknowledgedMarkers.SetValue(out.acknowledgedMarkers.GetValue() + 1)
 		notify.Send(out.acknowledged)
 	}
 }
@@ -219,7 +219,7 @@ func (s *Session) writeControl(message []byte) {
 func (s *Session) UnacknowledgedMarkers() int {
 	s.output.stateMutex.Lock()
 	defer s.output.stateMutex.Unlock()
-	return int(s.output.sentMarkers - s.output.acknowledgedMarkers.getValue())
+	return int(s.output.sentMarkers - s.output.acknowledgedMarkers.GetValue())
 }
 
 // GetFreeWindow returns how many more marked writes keep the peer busy without delaying later
@@ -262,7 +262,7 @@ func (s *Session) WaitOutputConsumed(ctx context.Context) error {
 	}
 	out.stateMutex.Unlock()
 	if s.hasMarkers {
-		return out.acknowledgedMarkers.waitForValue(ctx, targetMarker, s.done)
+		return out.acknowledgedMarkers.WaitForValue(ctx, targetMarker, s.done)
 	}
 	for backOff := retry.NewBackOff(maxOutputPollInterval); !s.isDelivered(targetOffset); {
 		select {

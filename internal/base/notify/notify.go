@@ -1,4 +1,4 @@
-// Package notify owns the coalescing notification by which one goroutine wakes another.
+// Package notify owns the coalescing notification and the counter by which one goroutine wakes another.
 package notify
 
 // Send signals channel without blocking. With a capacity of one, signals that the receiver has

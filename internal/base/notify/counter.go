@@ -1,25 +1,27 @@
-package bgp
+package notify
 
 import (
 	"context"
 	"sync"
 )
 
-// waitableCounter is a monotonic counter on which goroutines can wait.
-type waitableCounter struct {
+// Counter is a number on which goroutines can wait.
+type Counter struct {
 	mutex sync.Mutex
 	value uint64
-	// changed exists only while there are waiters, so setValue never allocates.
+	// changed exists only while there are waiters, so SetValue never allocates.
 	changed chan struct{}
 }
 
-func (c *waitableCounter) getValue() uint64 {
+// GetValue returns the last argument of SetValue, or 0.
+func (c *Counter) GetValue() uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.value
 }
 
-func (c *waitableCounter) setValue(value uint64) {
+// SetValue stores value and wakes the waiters.
+func (c *Counter) SetValue(value uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.value = value
@@ -29,8 +31,8 @@ func (c *waitableCounter) setValue(value uint64) {
 	}
 }
 
-// waitForValue returns nil once the counter reaches target or done is closed.
-func (c *waitableCounter) waitForValue(ctx context.Context, target uint64, done <-chan struct{}) error {
+// WaitForValue returns nil once the counter reaches target or done is closed.
+func (c *Counter) WaitForValue(ctx context.Context, target uint64, done <-chan struct{}) error {
 	for {
 		c.mutex.Lock()
 		if c.value >= target {
