@@ -45,7 +45,8 @@ var packedMutants = []mutant{
 				word.mask &= -word.mask
 			}
 			b.dequeueWord(tx, selected, word)`},
-			{"router/egress/resign_plan.go", "record.members.Add(route.Position)", "if planned.mask == 0 { record.members.Add(route.Position) }"},
+			{"router/egress/resign_plan.go", "record.members.Add(route.Position)",
+				"if planned.mask == 0 { record.members.Add(route.Position) }"},
 		},
 		format: formatPacked, scenario: "testdata/emergency.json", promise: checker.P5, cause: "no route, although a valley-free path",
 	},

@@ -50,7 +50,7 @@ func Run(ctx context.Context, configPath string) error {
 			reader.setProbeCount(len(probes))
 		},
 		Logger:              node.Logger,
-		OnEmergencyPurge:    func(position model.Position) { reader.expediteRead(position) },
+		OnAwaitedPosition:   func(position model.Position) { reader.expediteRead(position) },
 		ListStandardClients: func() []netip.Addr { return server.ListStandardClients() },
 	})
 	sessionID, err := allocateSessionID(settings.DataDirectory.String(), node.Logger)

@@ -71,7 +71,8 @@ func TestWriteRemoteCluster(t *testing.T) {
 		require.NoError(t, config.Write(getRemotePath(t, replica.Name, "repo.toml"), settings))
 		dataDirectories = append(dataDirectories, getRemotePath(t, replica.Name, "data"))
 	}
-	require.NoError(t, Init(InitOptions{ReplicaNames: settings.ListReplicaNames(), TrustAnchor: anchor.Certificate.Raw}, dataDirectories...))
+	options := InitOptions{ReplicaNames: settings.ListReplicaNames(), TrustAnchor: anchor.Certificate.Raw}
+	require.NoError(t, Init(options, dataDirectories...))
 	testutil.Must(federation.GetAuthority(0).IssueFiles(getRemotePath(t, "operator"), identity.RoleOperator, "ann"))
 	testutil.Must(federation.GetAuthority(0).IssueFiles(getRemotePath(t, "cache"), identity.RoleCache, "cache"))
 	testutil.Must(federation.GetAuthority(0).IssueFiles(getRemotePath(t, "anchor"), identity.RoleCA, "ca"))

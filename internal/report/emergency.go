@@ -96,6 +96,6 @@ func (a *Aggregator) setPurgePosition(asn uint32, gates []api.GateQuery) {
 	}
 }
 
-func (a *Aggregator) listPurgePositions() []model.Position {
+func (a *Aggregator) listAwaitedPositions() []model.Position {
 	return slices.SortedFunc(maps.Values(a.purgePositions), model.Position.Compare)
 }

@@ -47,7 +47,7 @@ func startBusyCache(t *testing.T) *busyCache {
 			}
 			submitLater()
 		},
-		OnEmergencyPurge: func(position model.Position) {
+		OnAwaitedPosition: func(position model.Position) {
 			report.Position = position
 			submitLater()
 		},
@@ -85,6 +85,7 @@ func TestEndlessEmergenciesAddBoundedExchanges(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		// The long-poll and the reports can each deliver a list.
-		assert.LessOrEqual(t, cache.listCount.Load(), 2*int64(expeditedBurstCount+duration/expeditedInterval+duration/(200*time.Millisecond)))
+		assert.LessOrEqual(t, cache.listCount.Load(),
+			2*int64(expeditedBurstCount+duration/expeditedInterval+duration/(200*time.Millisecond)))
 	})
 }

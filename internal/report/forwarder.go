@@ -26,8 +26,8 @@ type ForwarderOptions struct {
 	Push bool
 	// OnProbes receives the complete list after each change. Calls do not overlap.
 	OnProbes func([]api.Probe)
-	// OnEmergencyPurge, which may be nil, receives the latest position that an emergency waits for in every view.
-	OnEmergencyPurge func(model.Position)
+	// OnAwaitedPosition, which may be nil, receives the latest position that an emergency waits for in every view.
+	OnAwaitedPosition func(model.Position)
 	// ListStandardClients, which may be nil, returns the source addresses of the cache's standard RTR sessions.
 	ListStandardClients func() []netip.Addr
 	Logger              *slog.Logger
@@ -252,9 +252,9 @@ func (f *Forwarder) applyProbes(response probeResponse, base knownProbes) error 
 		return nil // A concurrent exchange has delivered a later list.
 	}
 	f.known = knownProbes{response.Version, drainProbes, response.AcceptsIndexedReports}
-	f.setEmergencies(emergencyState{api.NewEmergencyWaves(probes), response.PurgePositions})
-	if positions := response.PurgePositions; len(positions) > 0 && f.options.OnEmergencyPurge != nil {
-		f.options.OnEmergencyPurge(positions[len(positions)-1])
+	f.setEmergencies(emergencyState{api.NewEmergencyWaves(probes), response.AwaitedPositions})
+	if positions := response.AwaitedPositions; len(positions) > 0 && f.options.OnAwaitedPosition != nil {
+		f.options.OnAwaitedPosition(positions[len(positions)-1])
 	}
 	if !slices.Equal(probes, f.probes) {
 		f.probes = probes

@@ -154,7 +154,8 @@ func TestIndexedReportsAreRepeatedInFullToALeaderThatIgnoresThem(t *testing.T) {
 		group.Go(func() { forwarder.Run(t.Context()) })
 		t.Cleanup(group.Wait)
 		time.AfterFunc(time.Second, func() {
-			forwarder.Submit(api.RouterReport{ASN: 64501, Router: "r1", Answers: []api.ProbeAnswer{{Key: testProbe.Key, Wave: testProbe.Wave}}})
+			answers := []api.ProbeAnswer{{Key: testProbe.Key, Wave: testProbe.Wave}}
+			forwarder.Submit(api.RouterReport{ASN: 64501, Router: "r1", Answers: answers})
 		})
 		assert.Less(t, waitForOpenGate(t, server, api.GateQuery{Probe: testProbe}), 2*time.Second)
 		require.True(t, forwarder.getKnownProbes().acceptsIndexedReports)

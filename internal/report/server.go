@@ -292,8 +292,8 @@ func (s *Server) refreshProbes(now time.Time) {
 		s.probes.Version.Number = number
 		probes := sortedset.New(s.aggregator.ListProbes(), compareProbes)
 		s.history.addVersion(number, probes)
-		s.probes.PurgePositions = s.aggregator.listPurgePositions()
-		s.emergencies.updateState(emergencyState{api.NewEmergencyWaves(probes), s.probes.PurgePositions}, s.probes.Version)
+		s.probes.AwaitedPositions = s.aggregator.listAwaitedPositions()
+		s.emergencies.updateState(emergencyState{api.NewEmergencyWaves(probes), s.probes.AwaitedPositions}, s.probes.Version)
 		s.probes.PackedCountProbes = packProbes(s.aggregator.listCountProbes())
 		s.notifyProbeWaiters()
 	}

@@ -75,8 +75,8 @@ type probeResponse struct {
 	PackedCountProbes []byte `json:"packed_count_probes,omitempty"`
 	// AllAcceptUnsigned is the inverse of api.Probe.KeepsSignatures, so a leader of release 0.2 asserts nothing.
 	AllAcceptUnsigned bool `json:"all_accept_unsigned,omitempty"`
-	// PurgePositions lists, sorted, the positions that emergencies wait for in every view.
-	PurgePositions []model.Position `json:"purge_positions,omitempty"`
+	// AwaitedPositions lists, sorted, the positions that emergencies wait for in every view.
+	AwaitedPositions []model.Position `json:"purge_positions,omitempty"`
 	// HasPaused confirms cacheRequest.Pause, which a leader of release 0.2 ignores.
 	HasPaused bool `json:"has_paused,omitempty"`
 }

@@ -13,7 +13,11 @@ import (
 
 // announceOneByOne sends each prefix with a path of pathLength and a large attribute, once the router has processed the previous one.
 func (p *testPeer) announceOneByOne(prefixCount, pathLength int) {
-	const optionalTransitiveExtended, unassignedType, valueLength = 0xd0, 250, 3500
+	const (
+		optionalTransitiveExtended = 0xd0
+		unassignedType             = 250
+		valueLength                = 3500
+	)
 	attribute := binary.BigEndian.AppendUint16([]byte{optionalTransitiveExtended, unassignedType}, valueLength)
 	attributes := bgp.Attributes{
 		ASPath: bgp.AppendPrepended(nil, nil, p.asn, pathLength), Transitive: append(attribute, make([]byte, valueLength)...),
@@ -26,7 +30,10 @@ func (p *testPeer) announceOneByOne(prefixCount, pathLength int) {
 
 // The reader of one session writes single updates to the other sessions, whose sockets may be full.
 func TestSingleUpdatesPassPeerThatDoesNotRead(t *testing.T) {
-	const prefixCount, lastPathLength = 1000, 3
+	const (
+		prefixCount    = 1000
+		lastPathLength = 3
+	)
 	for name, closesSession := range map[string]bool{"the peer resumes": false, "the session restarts": true} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, time.Minute)

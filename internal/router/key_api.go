@@ -68,7 +68,8 @@ func (r *router) stopKeys(request *http.Request, stop api.SigningKeyStop) (statu
 		return status, httpapi.Errorf(http.StatusBadRequest, "skis has %d entries; the limit is %d", len(stop.SKIs), api.MaxStoppedKeyCount)
 	}
 	if count := len(stop.SuspectedSKIs); count > api.MaxStoppedKeyCount {
-		return status, httpapi.Errorf(http.StatusBadRequest, "suspected_skis has %d entries; the limit is %d", count, api.MaxStoppedKeyCount)
+		return status, httpapi.Errorf(http.StatusBadRequest, "suspected_skis has %d entries; the limit is %d",
+			count, api.MaxStoppedKeyCount)
 	}
 	if err := r.signing.signer.StopKeys(stop.Lease, stop.SKIs); err != nil {
 		return status, convertSignerError(err)

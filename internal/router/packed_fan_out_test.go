@@ -17,7 +17,12 @@ import (
 
 // The senders share the plans of their re-signs, across rollovers that follow each other within the lifetime of a plan.
 func TestPackedResignsReachPeersWithDifferentExports(t *testing.T) {
-	const firstASN, setSize, routeCount, listedNumber = 65000, 100, 300, 150
+	const (
+		firstASN     = 65000
+		setSize      = 100
+		routeCount   = 300
+		listedNumber = 150
+	)
 	h := newHarness(t, time.Minute)
 	listed := makePrefix(listedNumber)
 	h.config.PrefixLists = []policy.PrefixListConfig{{Name: "listed", Prefixes: []string{listed.String()}}}
@@ -45,7 +50,8 @@ func TestPackedResignsReachPeersWithDifferentExports(t *testing.T) {
 		h.config.Peers = append(h.config.Peers, peer)
 	}
 	newKeys := []*testKey{
-		newTestKey(t, routerASN), newTestKey(t, upstreamASN), newTestKey(t, upstreamASN), newTestKey(t, routerASN), newTestKey(t, originASN),
+		newTestKey(t, routerASN), newTestKey(t, upstreamASN), newTestKey(t, upstreamASN),
+		newTestKey(t, routerASN), newTestKey(t, originASN),
 	}
 	h.startSigningRouter(newKeys)
 	upstream := h.connectPacked(upstreamASN)

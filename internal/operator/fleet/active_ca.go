@@ -141,7 +141,11 @@ func (g *caGroup) waitForActive(ctx context.Context) (*Endpoint, error) {
 		cancel()
 		isPending := errors.Is(err, errTakeoverPending)
 		mustRepeat := isPending || active == nil && mayBePromoting
-		if !mustRepeat || g.countPossibleCAs() <= 1 || time.Now().After(deadline) || !clock.Sleep(ctx, takeoverPollInterval) {
+		if !mustRepeat || g.countPossibleCAs() <= 1 || time.Now().After(deadline) {
+			return active, err
+		}
+		hasWaited := clock.Sleep(ctx, takeoverPollInterval)
+		if !hasWaited {
 			return active, err
 		}
 		if isPending {

@@ -26,8 +26,12 @@ func (f *Fleet) ReloadConfigs(ctx context.Context, include func(identity.Identit
 	}
 	nodes, err := Query(ctx, f, include, reloadConfig)
 	isDisconnected := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
-	if isDisconnected && clock.Sleep(ctx, roleChangeDelay) {
-		return Query(ctx, f, include, reloadConfig)
+	if !isDisconnected {
+		return nodes, err
 	}
-	return nodes, err
+	hasWaited := clock.Sleep(ctx, roleChangeDelay)
+	if !hasWaited {
+		return nodes, err
+	}
+	return Query(ctx, f, include, reloadConfig)
 }

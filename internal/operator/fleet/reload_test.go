@@ -21,7 +21,8 @@ func TestReloadIsRepeatedOnceAfterAClosedConnection(t *testing.T) {
 	var failureCount atomic.Int64
 	address := serveCA(t, federation.IssueCredentials(64500, identity.RoleCA, "first"), func(mux *httpapi.Mux) {
 		httpapi.HandleQuery(mux, "POST "+daemon.ReloadPath, httpapi.AllowPublic, func(*http.Request) (struct{}, error) {
-			if failureCount.Add(-1) >= 0 {
+			remainingCount := failureCount.Add(-1)
+			if remainingCount >= 0 {
 				panic(http.ErrAbortHandler)
 			}
 			return struct{}{}, nil

@@ -94,7 +94,8 @@ func (b *batch) dequeueSets(tx *rib.ReadTx, selected lane, word setWord) (others
 	s := b.sender
 	for remaining := word.mask; remaining != 0 && b.weight < maxBatchWeight; {
 		index := rib.GetFirstIndex(word.index, remaining)
-		if s.queue.countLane(selected) > 1 && b.dequeueSet(tx, selected, index) {
+		isSetDequeued := s.queue.countLane(selected) > 1 && b.dequeueSet(tx, selected, index)
+		if isSetDequeued {
 			remaining = s.queue.findSendable(selected, setWord{word.index, remaining})
 		} else {
 			others |= remaining & -remaining
@@ -116,8 +117,11 @@ func (b *batch) dequeueSet(tx *rib.ReadTx, selected lane, index rib.Index) (isFo
 			return true
 		}
 		b.indexes = tx.AppendSelectedOn(b.indexes[:0], set, &queue.lanes[selected])
-	} else if !b.findOriginIndexes(index) {
-		return false
+	} else {
+		isFound := b.findOriginIndexes(index)
+		if !isFound {
+			return false
+		}
 	}
 	b.setWords = appendIndexWords(b.setWords[:0], b.indexes)
 	for _, word := range b.setWords {

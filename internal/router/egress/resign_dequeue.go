@@ -83,7 +83,8 @@ func (b *batch) addPlannedItems(set *batchSet, plan *resignPlan, ownHops []bgpse
 			ownHops[0].PCount = b.export.GetPCount(int(record.prependCount))
 		}
 		item := packedItem{
-			members: record.members, changedCount: int8(record.changedCount), previous: set.lastItem, signer: firstItem + int32(record.signer),
+			members: record.members, changedCount: int8(record.changedCount), previous: set.lastItem,
+			signer:           firstItem + int32(record.signer),
 			group:            b.findResignGroup(ownHops, plan.hops[record.hopStart:][:record.hopCount], record.path),
 			attestationStart: int32(len(b.attestations)),
 		}

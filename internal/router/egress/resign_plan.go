@@ -86,7 +86,8 @@ func (b *planBuilder) buildPlan(tx *rib.ReadTx, set rib.SetID, export *policy.Ex
 	plan := &b.plan
 	*plan = resignPlan{
 		export:     export,
-		candidates: plan.candidates, words: plan.words[:0], records: plan.records[:0], hops: plan.hops[:0], attestations: plan.attestations[:0],
+		candidates: plan.candidates, words: plan.words[:0], records: plan.records[:0],
+		hops: plan.hops[:0], attestations: plan.attestations[:0],
 	}
 	b.skippedPaths = b.skippedPaths[:0]
 	b.indexes = b.indexes[:0]
@@ -139,7 +140,8 @@ func (b *planBuilder) findRecord(tx *rib.ReadTx, route *rib.SelectedMember, chan
 			continue
 		}
 		if record.changedCount == min(changedCount, record.hopCount) &&
-			(changedCount == 0 || record.group == route.Group || tx.ShareAttestations(record.group, route.Group, int(record.changedCount))) {
+			(changedCount == 0 || record.group == route.Group ||
+				tx.ShareAttestations(record.group, route.Group, int(record.changedCount))) {
 			return record
 		}
 		samePath = record
@@ -147,8 +149,11 @@ func (b *planBuilder) findRecord(tx *rib.ReadTx, route *rib.SelectedMember, chan
 	var added plannedRecord
 	if samePath != nil {
 		added.plannedPath = samePath.plannedPath
-	} else if !b.loadPath(tx, route.Path, &added.plannedPath) {
-		return nil
+	} else {
+		isLoaded := b.loadPath(tx, route.Path, &added.plannedPath)
+		if !isLoaded {
+			return nil
+		}
 	}
 	added.group = route.Group
 	added.changedCount = min(changedCount, added.hopCount)
