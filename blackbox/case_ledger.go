@@ -42,11 +42,9 @@ func (l *caseLab) checkLedger() {
 			l.recordOutcome("a key report that lacks keys says so", strings.Contains(fmt.Sprint(report.Missing), "repo recover"),
 				"%s reports the missing rows %v", replica.ID, report.Missing)
 		}
-		// A key that the federation revoked before its activation was recorded has only the row of its emergency.
 		for ski := range recorded.findKeyUses() {
-			hasFederationRow := slices.Contains(l.federationSKIs, ski) && hasRow(report.Emergencies, ski)
 			l.recordOutcome("each replica's key report has every key that signed",
-				hasRow(report.Keys, ski) || hasFederationRow || slices.Contains(l.unrecordedSKIs, ski),
+				hasRow(report.Keys, ski) || slices.Contains(l.unrecordedSKIs, ski),
 				"%s lacks key %s, error %v", replica.ID, ski, err)
 		}
 		for _, stated := range recorded.Claims {

@@ -60,6 +60,10 @@ func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCer
 		if !isRetained && o.current.Ledger.IsKeyRevoked(member, certificate.SKI) {
 			return nil, newRefusal(publication.CodePermissionFailure, "the ledger has revoked router key %s", certificate.SKI)
 		}
+		// The member's CA certificate stays published until the trust anchor's next publication.
+		if !isRetained && o.current.Ledger.GetMember(member).IsRevoked() {
+			return nil, newRefusal(publication.CodePermissionFailure, "the ledger has revoked AS%d", member)
+		}
 		isRenewed := !isRetained && certificate.validity.NotAfter.After(key.ExpiresAt)
 		if !isListed[certificate.SKI] && (!key.IsPublished() || isRenewed) {
 			o.addPublishedKey(member, certificate)

@@ -62,6 +62,14 @@ func TestNoPublicationIsMissedWhileTheLedgerStarts(t *testing.T) {
 	require.Same(t, started, started.applyCommand(start))
 }
 
+func TestRevokedMemberPublishesNoKeyBeforeItsCertificateIsWithdrawn(t *testing.T) {
+	s, member := newCertifiedState(t, ledgerFormatVersion)
+	s.Ledger = *s.Ledger.ApplyEntries(ledger.Entry{Kind: ledger.KindMemberRevoked, Member: firstASN})
+	certificates := []*rpki.Certificate{member.certifyRouter("r1").Certificate}
+	err := s.publishObjects(firstASN, member.issueCertificates(s.getPublisher(firstASN).Objects, certificates), time.Now())
+	require.ErrorContains(t, err, "the ledger has revoked AS")
+}
+
 func TestMemberAboveItsQuotaCanOnlyRevoke(t *testing.T) {
 	s, member := newCertifiedState(t, ledgerFormatVersion)
 	useQuota := func() {

@@ -43,7 +43,9 @@ func boundUnrecordedUse(entry *Entry, key *ledger.Key, summary *ledger.Summary) 
 		return entry // The publication preceded the ledger, so the start is unknown too.
 	}
 	entry.StartedAt = selectEarliest(key.CertifiedAt, key.PublishedAt)
-	if cmp.Or(entry.EndedAt, summary.Time).Sub(entry.StartedAt) <= ledger.MaxKeyLifetime {
+	// The federation's revocation can overtake the entry of an activation, which the ledger then refuses.
+	mayLackActivation := key.Cause == ledger.CauseFederation || key.Cause == ledger.CauseMember
+	if !mayLackActivation && cmp.Or(entry.EndedAt, summary.Time).Sub(entry.StartedAt) <= ledger.MaxKeyLifetime {
 		return nil
 	}
 	return entry

@@ -136,6 +136,18 @@ func TestEachCompromiseHasOneEmergencyRow(t *testing.T) {
 	}, actual)
 }
 
+func TestKeyThatTheFederationRevokedBeforeARecordedActivationHasARow(t *testing.T) {
+	for cause, expectedCount := range map[ledger.Cause]int{ledger.CauseMember: 3, ledger.CauseFederation: 3, ledger.CauseEmergency: 2} {
+		summary := newSummary()
+		summary.Keys[2].Revocation = newDecision(39)
+		summary.Keys[2].WithdrawnAt = getDay(39)
+		summary.Keys[2].Cause = cause
+		report := BuildReport(summary, time.Time{}, time.Time{})
+		require.Len(t, report.Keys, expectedCount, cause)
+		require.True(t, report.Compliant, cause)
+	}
+}
+
 func TestCSVHoldsNoFormula(t *testing.T) {
 	for name, expected := range map[string]string{"=1+1": "'=1+1", " @x": "' @x", "a;-2": "a;'-2", "umeå-1": "umeå-1", "a\n+1": `a\n+1`} {
 		summary := newSummary()
