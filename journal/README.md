@@ -112,6 +112,7 @@ their figures are from that time. The [manual](../README.md#manual) describes th
 | [federation-runs](federation-runs.md) | Run 1,700 routers at full size; balance hosts by signed routes | The worst key's emergency: 24.3 s to 13.5 s |
 | [figures-v0.1.0](figures-v0.1.0.md), with [its plot](scale-v0.1.0.svg) | Keep that release's published figures | The reference for v0.2.0's targets |
 | [figures-v0.2.0](figures-v0.2.0.md) | The same for v0.2.0, with a set of runs that its page omitted | The reference for the packed targets |
+| [figures-first-packed](figures-first-packed.md) | The figures of packed signatures before their tuning | The reference for that tuning |
 
 ## Model reviews
 

@@ -176,3 +176,34 @@ confirmed apart from it: a follower was paused for 3 to 4 s and 4 MB of writes, 
 | After | 5 to 10 MB | 0.09 to 0.25 s |
 
 A limit of one repetition per tick was rejected: on a slow link the copies would still outpace the transfer.
+
+## Late emergencies on an overloaded machine
+
+Emergencies that missed their deadline had twice been put down to the machine. A third such failure had two causes in the product.
+The soaks below have 12 machines, 36 labs and 1,080 faults, as above.
+
+| Commit | Seeds | Rollovers | Result |
+|---|---|---|---|
+| ddb2da2 | 9583 to 9594 | 10,905 | **One machine failed** with eight violations. The six that were read are emergencies of 3.9 to 9.3 s, while half of its CPU time was stolen. |
+| b5d85d5 | The same | 10,905 | **One machine failed**: two emergencies took 4.4 and 5.3 s, under similar steal time. |
+| f1a33c1 | The same | 10,914 | No violation or warning, with steal time of up to 39% of the busy time |
+| **0c38544** | 9936 to 9947 | 10,900 | No violation or warning. Checks of P1 to P5: 730,031; 1,074,217; 206,727; 588,854; 1,217,959 |
+
+**Hedging multiplied the load.** Once answers take longer than the hedge delay, 0.2 s at this cycle, each request goes to up to five replicas, and
+each cancelled attempt costs a TLS handshake. After two slow answers in a row, the delay is now three times their latency, up to five times its base.
+One slow answer changes nothing, because an election causes that. The first version allowed 15 s at the default cycle; a review found that this
+exceeds the CA's timeouts, so the limit of 3 s is back and the change affects only cycles below 45 s.
+
+| `small` on one core, 100 rollovers, four seeds side by side | Time, s | Late emergencies |
+|---|---|---|
+| ddb2da2 | 100, 84, 79, 93 | 33, 28, 16, 28 |
+| b5d85d5 | 50, 60, 58, 50 | 9, 19, 7, 8 |
+
+**The deadline omitted a publication.** Both failures of the second soak were `--all-keys`, whose new key took 1.6 and 2.0 s to publish. The drain still got its
+half cycle after that. It now ends 0.6 cycle after the start, but lasts at least 0.1 cycle. After a whole cycle without the repository it is not
+shortened: the limit is lost anyway, and routes would be too. A machine that is slow enough can still fail this check.
+
+## The whole test suite on two cores
+
+At e418af9 it took 72 minutes on a two-core machine, and two tests failed: `key report` ran before the ledger had an emergency's end. That was the
+product's fault, and cb1f18e fixed it.

@@ -126,7 +126,7 @@ Commit 774f31a, in turn with v0.1.0, on fresh tables.
 
 ## With packed signatures
 
-The manual has the figures of commit cebf3c6. What they showed:
+What [the figures of commit cebf3c6](figures-first-packed.md) showed:
 
 - The routers are no longer the whole cost. The worst key's emergency took 105 CPU seconds in routers, against 576 under v0.2.0.
 - A minor key's emergency took 1.3 to 2.2 s on the aged lab and 1.1 to 1.3 s on the fresh one, against 1.0 to 1.2 s under v0.2.0. On the aged lab
@@ -141,7 +141,7 @@ Not repeated since v0.2.0: the power loss with a partition.
 
 ## The storm on 16 hosts
 
-Seeds 9301 to 9303, aged tables. The manual has commit 306c91e and v0.2.0. These commits kept one slot for bulk cryptography
+Seeds 9301 to 9303, aged tables. [Another entry](figures-first-packed.md) has commit 306c91e and v0.2.0. These commits kept one slot for bulk cryptography
 instead of two. Every audit passed.
 
 | Commit and format | Re-sign s | CPU s | p99 above idle, ms | `lab up` s |
@@ -151,3 +151,14 @@ instead of two. Every audit passed.
 | cebf3c6, BGPsec | 6.8, 6.3, 9.1 | 158, 143, 183 | 1, 11, 9 | 26, 25, 31 |
 
 Seed 9301's first packed rollover took 1.69 s at 306c91e. The four after it took 0.9 to 1.2 s, and the cause is unknown.
+
+## New seeds, and every router signing on aged tables
+
+The manual has these runs. Three expectations were wrong:
+
+- **Seed 1 is not typical.** All earlier runs used it. On two of three new seeds, v0.2.0's worst key takes 2.3 and 3.3 s instead of 10. The control
+  path alone takes 1.0 to 1.5 s, so a fifth of that is out of reach there.
+- **Ageing doubles the memory when every router signs**, from 239 to 475 GB: it leaves 1.9 billion stored signatures. Rolling all keys returns
+  140 GB of that. Merging single-prefix attestations in the background would bound it, at the price of a permanent small storm. It was not built.
+- **All keys cost twice the CPU time on aged tables**: 7,100 to 8,100 s in the routers, against 3,600 s on fresh ones. On 128 cores that alone is 55 to 64 s.
+  The aged labs were not profiled, and the fullest host had 2 GB of memory left.

@@ -186,7 +186,7 @@ Found and not fixed. The check was first stricter than the manual in the first t
   locked out, and rightly so. `key report` lacks them and does not say so.
 - If it loses a revocation by the federation and the anchor has lost its disk too, the member's CA restores the revocation as its own.
   The key stays revoked, but leaves the SLURM files, which a CRL makes unnecessary.
-- A key that the federation revoked before its activation was recorded has an `emergency` row and no `key` row.
+- A key that the federation revoked before its activation was recorded had an `emergency` row and no `key` row, until 0c38544.
 - A restarted router still sends End-of-RIB without a dialled peer that refuses connections for 2 × `connect_retry`.
 - A router knows only the revocations that it saw and the keys on its peer's signed routes. A route that a revoked signer first sends during a
   request, under a key that was revoked before the router's start, is used unsigned until a recheck shows it. Since 278ae15 that holds
@@ -303,6 +303,24 @@ The case now repeats such a flush. A non-author has [checked that change](replac
 A fourth run, at 501bae7 on several machines, did not pass whole either. As reported by the model that ran it, no promise was violated, but 12 of the 174 cases
 could not start, because their RTR ports were in those machines' ephemeral range. `backup_predates_decommission` found a fault of the product in BGPsec:
 a rollover was refused when it reached the CA's event loop together with the entry that recommissions its router. Both are fixed.
+
+Five more whole runs followed on one machine:
+
+| Commit | Result |
+|---|---|
+| ddb2da2 | `config reload` met a CA's change of role; it is now repeated. Three cases recorded routes after their first checkpoint, while another lab overloaded the machine; see the [review](replaced-tests-review.md#a-fifth-review). The check is unchanged, so that can recur. |
+| b5d85d5 | An emergency revoked after 4.0 s: [its deadline omitted a publication](fault-scenarios.md#late-emergencies-on-an-overloaded-machine). |
+| f1a33c1 | Passed |
+| 6d9d483 | `anchor_backup_predates_new_keys_and_revocation`: `key report` lacked a key that had signed. See below. |
+| **0c38544** | **Passed**: 174 cases, of which 94 lost no route, and three rounds (seeds 1277190887 and 1712613370) with 432 rollover commands, 750 injected routes and 1,851,069 recorded updates. |
+
+| Checks of the last run | P1 | P2 | P3 | P4 | P5 | Other promises |
+|---|---|---|---|---|---|---|
+| Count | 4,476,832 | 3,576,165 | 152,449 | 265,500 | 9,561,564 | 5,148,915 |
+
+The missing key was published between the ledger's `member_revoked` and the trust anchor's next publication: the member's CA saw its keys revoked and replaced
+them. The ledger never revoked that key, and refused its activation. The repository now refuses such a publication. Of the same kind, a revocation by the
+federation can overtake any activation, so the report now lists such keys from their publication, and the check lost its allowance for them.
 
 While the cases were written, one lost a session to its hold timer with 16 labs on 8 cores. Run one lab per core.
 

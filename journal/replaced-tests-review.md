@@ -178,3 +178,5 @@ process had stalled for 2 to 3 s, and that the routers had written every route. 
   prefix on any session at least 1.5 s before each checkpoint.
 
 The check is unchanged: a checkpoint follows convergence by a fixed 1.5 s and does not wait for the observers, so the failure can recur.
+
+After this review, the hedge delay was limited to 3 s again, with a test of slow answers before a silent replica.

@@ -95,10 +95,13 @@ A file that was written without fsync at each start was gone after 31 of the 36 
 |---|---|---|---|---|---|
 | e418af9 | 1,582 each | 3,023 | 16,577 | 0 | 11.9 s |
 | 5f2d7c9 before a rebase, with pipelined Raft messages | 2,165 each | 4,297 | 26,658 | 0 | 0.4 s |
+| b5d85d5 | 2,091 each | 4,401 | 28,249 | 0 | Not read |
+| **0c38544** | 2,085 each | 4,644 | 29,255 | 0 | Not read |
 
+A run at ddb2da2 passed too. In the last three, the faults were the same, but which of the smaller losses included the leader was not read.
 All histories were linearizable. The first run showed a fault that no test on one machine can: the start took longer as the log grew, and
 as long on every machine. bbolt disables read-ahead, so with an empty page cache each 4 KiB of the log was one disk read. The database is
-now mapped with `MAP_POPULATE`. No test in `make test` covers that. Both runs raised `ledger_revocation_unpublished` after some outages, rightly: the outage fell
+now mapped with `MAP_POPULATE`. No test in `make test` covers that. The first two runs raised `ledger_revocation_unpublished` after some outages, rightly: the outage fell
 between a revocation's entry and its publication.
 
 ## On one machine
