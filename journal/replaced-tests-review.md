@@ -180,3 +180,7 @@ process had stalled for 2 to 3 s, and that the routers had written every route. 
 The check is unchanged: a checkpoint follows convergence by a fixed 1.5 s and does not wait for the observers, so the failure can recur.
 
 After this review, the hedge delay was limited to 3 s again, with a test of slow answers before a silent replica.
+
+A sixth model review, by a non-author and by reading, covered the commits from there to 0c38544. It found the black-box check stricter, and one fault: a new enrolment ended
+the refusal of the old CA's keys before the trust anchor had published. A test reproduced that, and the refusal now follows the published enrolment.
+That last change has had no review.

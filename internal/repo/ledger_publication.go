@@ -18,6 +18,7 @@ import (
 // The ledger is therefore complete whatever a CA omits.
 type observer struct {
 	current *state
+	issuers issuerIndex
 	now     time.Time
 	entries []ledger.Entry
 }
@@ -46,6 +47,15 @@ func (o *observer) addPublishedKey(member uint32, certificate *routerCertificate
 	})
 }
 
+// hasPublishedEnrolment reports whether a published CA certificate of member belongs to an unrevoked enrolment.
+// That of a revoked or superseded one stays until the trust anchor's next publication.
+func (o *observer) hasPublishedEnrolment(member uint32) bool {
+	revoked := o.current.Ledger.GetMember(member).RevokedEnrolments
+	return slices.ContainsFunc(o.issuers[member], func(issuer *rpki.Certificate) bool {
+		return !slices.Contains(revoked, issuer.GetEnrolmentSKI())
+	})
+}
+
 // observeMemberPoint compares the router certificates of a member before and after it publishes nextPoint.
 // A revoked key's certificate may stay, so that no revocation depends on another, but it cannot return or be renewed.
 func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCertificate, nextPoint pointVersion) (*ledgerCommand, error) {
@@ -60,9 +70,8 @@ func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCer
 		if !isRetained && o.current.Ledger.IsKeyRevoked(member, certificate.SKI) {
 			return nil, newRefusal(publication.CodePermissionFailure, "the ledger has revoked router key %s", certificate.SKI)
 		}
-		// The member's CA certificate stays published until the trust anchor's next publication.
-		if !isRetained && o.current.Ledger.GetMember(member).IsRevoked() {
-			return nil, newRefusal(publication.CodePermissionFailure, "the ledger has revoked AS%d", member)
+		if !isRetained && !o.hasPublishedEnrolment(member) {
+			return nil, newRefusal(publication.CodePermissionFailure, "the ledger has revoked this enrolment of AS%d", member)
 		}
 		isRenewed := !isRetained && certificate.validity.NotAfter.After(key.ExpiresAt)
 		if !isListed[certificate.SKI] && (!key.IsPublished() || isRenewed) {

@@ -62,12 +62,17 @@ func TestNoPublicationIsMissedWhileTheLedgerStarts(t *testing.T) {
 	require.Same(t, started, started.applyCommand(start))
 }
 
-func TestRevokedMemberPublishesNoKeyBeforeItsCertificateIsWithdrawn(t *testing.T) {
-	s, member := newCertifiedState(t, ledgerFormatVersion)
-	s.Ledger = *s.Ledger.ApplyEntries(ledger.Entry{Kind: ledger.KindMemberRevoked, Member: firstASN})
-	certificates := []*rpki.Certificate{member.certifyRouter("r1").Certificate}
-	err := s.publishObjects(firstASN, member.issueCertificates(s.getPublisher(firstASN).Objects, certificates), time.Now())
-	require.ErrorContains(t, err, "the ledger has revoked AS")
+func TestEndedEnrolmentPublishesNoKeyBeforeItsCertificateIsWithdrawn(t *testing.T) {
+	for _, end := range []ledger.Entry{
+		{Kind: ledger.KindMemberRevoked, Member: firstASN},
+		{Kind: ledger.KindMemberCertified, Member: firstASN, SKI: [20]byte{1}, EnrolmentSKI: [20]byte{1}},
+	} {
+		s, member := newCertifiedState(t, ledgerFormatVersion)
+		s.Ledger = *s.Ledger.ApplyEntries(end)
+		certificates := []*rpki.Certificate{member.certifyRouter("r1").Certificate}
+		err := s.publishObjects(firstASN, member.issueCertificates(s.getPublisher(firstASN).Objects, certificates), time.Now())
+		require.ErrorContains(t, err, "the ledger has revoked", end.Kind)
+	}
 }
 
 func TestMemberAboveItsQuotaCanOnlyRevoke(t *testing.T) {

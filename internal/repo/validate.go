@@ -153,7 +153,7 @@ func (v *validator) buildCommand(current *state, asn uint32, changes []publicati
 		}
 		accepted.MemberASNs = slices.Sorted(maps.Keys(nextIssuers))[1:]
 	}
-	o := &observer{current: current, now: now}
+	o := &observer{current: current, issuers: issuers, now: now}
 	switch {
 	case !current.hasLedger():
 	case asn == 0:
