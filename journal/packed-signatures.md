@@ -80,3 +80,27 @@ Not tried:
 - A shared head for all groups of one (set, path), so that a re-sign changes one record and visits no route.
 - Merging single-prefix attestations in the background, which would also halve an aged table's memory.
 - Verifying an attestation once when several records of a message repeat it.
+
+## After the tuning
+
+[Fan-out](packed-fan-out.md), [the table](packed-table.md), [single updates](single-updates.md) and [the control path](control-path-at-scale.md)
+have the work on those ideas, with profiles and rooflines. Together, on three machines of 8 cores with IFMA, a full aged table and 10 updates a second:
+
+| Commit | Re-sign s | CPU s | Stored signatures before the storm, millions | Prefix sets, thousands |
+|---|---|---|---|---|
+| e418af9 | 1.95, 2.07, 1.71 | 13.1, 13.2, 11.2 | 15.6, 13.7, 14.5 | 125, 98, 109 |
+| 0c38544 | 1.30, 0.94, 1.26 | 8.6, 6.3, 7.5 | 15.2, 13.4, 14.0 | 104, 96, 94 |
+
+The later table has 3% fewer signatures. Sets that outlive a policy edit and the shorter rounds of ageing can both cause that; they were not separated.
+
+Series that the manual does not list:
+
+| Commit and machine | Result |
+|---|---|
+| b5d85d5, 32 cores without IFMA, the first run on a busy host | Re-sign 1.03, 0.71, 0.84 s; CPU 21, 16, 19 s; p99 above idle 34, 19, 16 ms |
+| f1a33c1, 32 cores without IFMA | Re-sign 0.90, 0.76, 0.95 s against v0.2.0's 11.2, 10.7, 11.2; CPU 20, 17, 21 s; p99 above idle 23, 17, 22 ms |
+| The same, without a run of v0.2.0 | `--kill-router` 3.4, 3.3, 4.6 s; 300 customers 3.5, 3.9, 4.1 s |
+| ddb2da2, 8 cores with IFMA: signed ingest | 57, 68, 61 thousand routes per CPU second, against v0.2.0's 62, 67, 74 |
+| The same: longest pause of `bench peers` | 40, 22, 22 ms, against 106, 47, 96 |
+
+Signed ingest was thus slower than v0.2.0's in five of six pairs, by 3 to 18%. The cause was not isolated; the table's indexes no longer use huge pages.
