@@ -304,7 +304,7 @@ A fourth run, at 501bae7 on several machines, did not pass whole either. As repo
 could not start, because their RTR ports were in those machines' ephemeral range. `backup_predates_decommission` found a fault of the product in BGPsec:
 a rollover was refused when it reached the CA's event loop together with the entry that recommissions its router. Both are fixed.
 
-Five more whole runs followed on one machine:
+Six more whole runs followed on one machine:
 
 | Commit | Result |
 |---|---|
@@ -313,8 +313,9 @@ Five more whole runs followed on one machine:
 | f1a33c1 | Passed |
 | 6d9d483 | `anchor_backup_predates_new_keys_and_revocation`: `key report` lacked a key that had signed. See below. |
 | **0c38544** | **Passed**: 174 cases, of which 94 lost no route, and three rounds (seeds 1277190887 and 1712613370) with 432 rollover commands, 750 injected routes and 1,851,069 recorded updates. |
+| 925953c | Passed |
 
-| Checks of the last run | P1 | P2 | P3 | P4 | P5 | Other promises |
+| Checks at 0c38544 | P1 | P2 | P3 | P4 | P5 | Other promises |
 |---|---|---|---|---|---|---|
 | Count | 4,476,832 | 3,576,165 | 152,449 | 265,500 | 9,561,564 | 5,148,915 |
 
