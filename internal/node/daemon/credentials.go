@@ -12,6 +12,7 @@ const (
 	expiryWarningPeriod = 30 * 24 * time.Hour
 	// trustUpdateFileName holds, in the data directory, the TLS revocations and roots that the node has received.
 	trustUpdateFileName = "tls-updates.pem"
+	trustFlushTimeout   = 2 * time.Second
 )
 
 func (d *Daemon) loadTrustUpdates() error {
@@ -19,6 +20,35 @@ func (d *Daemon) loadTrustUpdates() error {
 		return nil
 	}
 	return d.Credentials.PersistTrustUpdates(filepath.Join(d.settings.DataDirectory.String(), trustUpdateFileName))
+}
+
+// startTrustWriter stores the trust updates in a goroutine of its own, so that no revocation waits for the disk.
+// stopWriter waits for a last write, for at most trustFlushTimeout.
+func (d *Daemon) startTrustWriter() (stopWriter func()) {
+	stopping, stopped := make(chan struct{}), make(chan struct{})
+	changed := d.watchTrust()
+	go func() {
+		defer close(stopped)
+		for isLast := d.Credentials == nil; !isLast; {
+			select {
+			case <-changed:
+			case <-time.After(d.getCredentialCheckInterval()):
+			case <-stopping:
+				isLast = true
+			}
+			changed = d.watchTrust()
+			if err := d.Credentials.SaveTrustUpdates(); err != nil {
+				d.Logger.Warn("the TLS revocations are not stored", "error", err)
+			}
+		}
+	}()
+	return func() {
+		close(stopping)
+		select {
+		case <-stopped:
+		case <-time.After(trustFlushTimeout):
+		}
+	}
 }
 
 // watchTrust returns nil, which blocks for ever, if the daemon has no credentials.
@@ -34,13 +64,13 @@ func (d *Daemon) getCredentialCheckInterval() time.Duration {
 	return min(max(model.Cycle(d.settings.Cycle).PollInterval(), time.Second), time.Minute)
 }
 
-// checkCredentialExpiry stores new revocations, and sets the alarms for credentials that peers refuse or will soon refuse.
+// checkCredentialExpiry retains new revocations, and sets the alarms for credentials that peers refuse or will soon refuse.
 func (d *Daemon) checkCredentialExpiry() {
 	if d.Credentials == nil {
 		return
 	}
 	if err := d.Credentials.RetainFileRevocations(); err != nil {
-		d.Logger.Warn("the revocations of ca_file are not stored", "error", err)
+		d.Logger.Warn("the revocations of ca_file are not retained", "error", err)
 	}
 	expiry := d.Credentials.Expiry()
 	revocation := d.Credentials.CheckOwnRevocation()

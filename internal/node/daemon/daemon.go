@@ -81,6 +81,9 @@ func New(role identity.Role, settings Common) (*Daemon, error) {
 		return nil, err
 	}
 	d.startLogging(level)
+	if err := durable.RemoveTemporaryFiles(settings.DataDirectory.String(), "*"); err != nil {
+		d.Logger.Warn("the temporary files of an interrupted write are not removed", "error", err)
+	}
 	d.Alarms = NewAlarms(d.Logger)
 	d.Mux = httpapi.NewMux(d.Credentials)
 	d.SetReady(false)
@@ -168,6 +171,8 @@ func (d *Daemon) Run(ctx context.Context, tasks ...func(context.Context) error) 
 	signal.Notify(reloadSignals, syscall.SIGHUP)
 	defer signal.Stop(reloadSignals)
 
+	stopTrustWriter := d.startTrustWriter()
+	defer stopTrustWriter()
 	group, ctx := errgroup.WithContext(ctx)
 	if err := d.startServers(ctx, group); err != nil {
 		stop()

@@ -40,7 +40,7 @@ func CreateFile(path string, data []byte, mode fs.FileMode) error {
 
 func installFile(path string, source io.Reader, mode fs.FileMode, install func(temporaryPath, path string) error) error {
 	directory := filepath.Dir(path)
-	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+".tmp*")
+	file, err := os.CreateTemp(directory, formatTemporaryPattern(filepath.Base(path)))
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, errors.Unwrap(err))
 	}
@@ -54,6 +54,18 @@ func installFile(path string, source io.Reader, mode fs.FileMode, install func(t
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return SyncDirectory(directory)
+}
+
+func formatTemporaryPattern(name string) string { return "." + name + ".tmp*" }
+
+// RemoveTemporaryFiles removes what crashes have left of writes to the files in directory whose names
+// match namePattern (see filepath.Match). The caller must exclude concurrent writes to those files.
+func RemoveTemporaryFiles(directory, namePattern string) error {
+	names, err := fs.Glob(os.DirFS(directory), formatTemporaryPattern(namePattern))
+	for _, name := range names {
+		err = errors.Join(err, os.Remove(filepath.Join(directory, name)))
+	}
+	return err
 }
 
 // SyncDirectory flushes the entries of directory to stable storage.

@@ -3,11 +3,13 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"sync"
 	"time"
@@ -66,9 +68,43 @@ func (t *renewingTransport) getCurrent() *http.Transport {
 	return t.current
 }
 
-// RoundTrip implements http.RoundTripper.
+// RoundTrip implements http.RoundTripper. It exchanges nothing with a server
+// whose certificate has been revoked or has expired since the handshake.
 func (t *renewingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	return t.getCurrent().RoundTrip(request)
+	ctx := httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: t.closeIfRevoked})
+	response, err := t.getCurrent().RoundTrip(request.WithContext(ctx))
+	if err != nil || response.TLS == nil {
+		return response, err
+	}
+	checkServer := func() error { return t.credentials.CheckRevocation(*response.TLS) }
+	if err := checkServer(); err != nil {
+		_ = response.Body.Close()
+		return nil, err
+	}
+	response.Body = checkedBody{response.Body, checkServer}
+	return response, nil
+}
+
+// closeIfRevoked runs before a request is written. The request then fails, or moves to another connection.
+func (t *renewingTransport) closeIfRevoked(info httptrace.GotConnInfo) {
+	if connection, isTLS := info.Conn.(*tls.Conn); isTLS && t.credentials.CheckRevocation(connection.ConnectionState()) != nil {
+		_ = connection.NetConn().Close()
+	}
+}
+
+// checkedBody is a response body that fails once checkServer does.
+type checkedBody struct {
+	io.ReadCloser
+	checkServer func() error
+}
+
+// Read implements io.Reader.
+func (b checkedBody) Read(buffer []byte) (int, error) {
+	byteCount, err := b.ReadCloser.Read(buffer)
+	if refusal := b.checkServer(); refusal != nil {
+		return 0, refusal
+	}
+	return byteCount, err
 }
 
 // CloseIdleConnections is called by http.Client.CloseIdleConnections.

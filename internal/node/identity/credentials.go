@@ -2,6 +2,8 @@ package identity
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"crypto/ecdsa"
 	"crypto/rand"
 	"crypto/sha256"
@@ -21,6 +23,8 @@ const (
 	// reloadInterval is the minimum time between two reads of the files. They
 	// are read on use, so idle credentials cost nothing.
 	reloadInterval = time.Second
+	// reloadTimeout limits the wait for such a read, so that a hung disk leaves the previous files in use.
+	reloadTimeout = time.Second
 	// signatureDomain separates Sign from TLS handshake signatures by the same key.
 	signatureDomain = "pathseal message signature v1\x00"
 )
@@ -35,16 +39,23 @@ type Credentials struct {
 	mutex    sync.Mutex
 	current  *keyMaterial
 	loadedAt time.Time
+	// reloadDone is nil unless the files are being read. It closes when that ends, or after reloadTimeout.
+	reloadDone <-chan struct{}
 	// changed is closed and replaced when current changes.
 	changed chan struct{}
 
-	// updateMutex serializes ApplyTrustUpdate and guards the fields below. It is taken before mutex.
+	// updateMutex serializes ApplyTrustUpdate and guards the next two fields. It is taken before mutex.
 	updateMutex sync.Mutex
-	updatePath  string
-	// appliedUpdate is the last argument that ApplyTrustUpdate applied, and savedUpdate the content of updatePath.
-	appliedUpdate, savedUpdate []byte
-	// retainedRootPEM is the last ca_file whose revocations RetainFileRevocations has stored.
+	// appliedUpdate is the last argument that ApplyTrustUpdate applied.
+	appliedUpdate []byte
+	// retainedRootPEM is the last ca_file whose revocations RetainFileRevocations has applied.
 	retainedRootPEM []byte
+
+	// saveMutex is held during disk writes, and guards the fields below. It is taken before mutex.
+	saveMutex  sync.Mutex
+	updatePath string
+	// savedUpdate is the content of updatePath.
+	savedUpdate []byte
 }
 
 type keyMaterial struct {
@@ -107,17 +118,34 @@ func parseKeyMaterial(leaf Leaf, update []byte) (material *keyMaterial, err erro
 
 func (c *Credentials) getMaterial() *keyMaterial {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.files.IsZero() || time.Since(c.loadedAt) < reloadInterval {
-		return c.current
+	if !c.files.IsZero() && c.reloadDone == nil && time.Since(c.loadedAt) >= reloadInterval {
+		ctx, cancel := context.WithTimeout(context.Background(), reloadTimeout)
+		c.reloadDone = ctx.Done()
+		c.loadedAt = time.Now()
+		go func() {
+			defer cancel()
+			c.reloadFiles()
+		}()
 	}
-	c.loadedAt = time.Now()
-	if leaf, err := c.files.readLeaf(); err == nil && !reflect.DeepEqual(leaf, c.current.leaf) {
+	if done := c.reloadDone; done != nil {
+		c.mutex.Unlock()
+		<-done
+		c.mutex.Lock()
+	}
+	defer c.mutex.Unlock()
+	return c.current
+}
+
+func (c *Credentials) reloadFiles() {
+	leaf, err := c.files.readLeaf()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.reloadDone = nil
+	if err == nil && !reflect.DeepEqual(leaf, c.current.leaf) {
 		if material, err := parseKeyMaterial(leaf, c.current.update); err == nil && material.identity == c.identity {
 			c.setMaterial(material)
 		}
 	}
-	return c.current
 }
 
 // setMaterial requires c.mutex.
@@ -212,14 +240,21 @@ func (c *Credentials) NewClientConfig(accept func(Identity) bool) *tls.Config {
 }
 
 // CheckRevocation returns an error if the peer of an established connection
-// has been revoked since its handshake.
+// has been revoked, or its certificate has expired, since its handshake.
 func (c *Credentials) CheckRevocation(state tls.ConnectionState) error {
-	return c.getMaterial().checkRevocation(state.PeerCertificates)
+	return cmp.Or(c.getMaterial().checkRevocation(state.PeerCertificates), checkExpiry(state.PeerCertificates))
 }
 
 // CheckLeafRevocation is CheckRevocation for a server of public data: it accepts the nodes of a revoked member.
 func (c *Credentials) CheckLeafRevocation(state tls.ConnectionState) error {
-	return c.getMaterial().checkLeafRevocation(state.PeerCertificates)
+	return cmp.Or(c.getMaterial().checkLeafRevocation(state.PeerCertificates), checkExpiry(state.PeerCertificates))
+}
+
+func checkExpiry(chain []*x509.Certificate) error {
+	if len(chain) > 0 && time.Now().After(findExpiry(chain)) {
+		return fmt.Errorf("certificate %q expired at %s", chain[0].Subject.CommonName, findExpiry(chain).Format(time.RFC3339))
+	}
+	return nil
 }
 
 // Sign signs message and returns the DER certificate chain that Verify needs.

@@ -51,10 +51,10 @@ func (c *Credentials) MergeTrustUpdates(accepted, update []byte) ([]byte, error)
 	return text, err
 }
 
-// PersistTrustUpdates loads the updates that are stored at path, and stores later ones there.
+// PersistTrustUpdates loads the updates that are stored at path, and makes SaveTrustUpdates write there.
 func (c *Credentials) PersistTrustUpdates(path string) error {
-	c.updateMutex.Lock()
-	defer c.updateMutex.Unlock()
+	c.saveMutex.Lock()
+	defer c.saveMutex.Unlock()
 	c.updatePath = path
 	stored, err := config.ReadText(path, MaxTrustUpdateBytes)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -69,22 +69,36 @@ func (c *Credentials) PersistTrustUpdates(path string) error {
 	return nil
 }
 
-// ApplyTrustUpdate verifies update and adds it to what the node trusts. It takes effect even
-// if it cannot be stored, which is then the error.
+// SaveTrustUpdates stores the applied updates if they have changed. No other method waits for it.
+func (c *Credentials) SaveTrustUpdates() error {
+	c.saveMutex.Lock()
+	defer c.saveMutex.Unlock()
+	update := c.getMaterial().update
+	if c.updatePath == "" || bytes.Equal(update, c.savedUpdate) {
+		return nil
+	}
+	err := durable.WriteFile(c.updatePath, update, 0o644)
+	if err == nil {
+		c.savedUpdate = update
+	}
+	return err
+}
+
+// ApplyTrustUpdate verifies update and adds it to what the node trusts. SaveTrustUpdates makes that durable.
 func (c *Credentials) ApplyTrustUpdate(update []byte) error {
 	c.updateMutex.Lock()
 	defer c.updateMutex.Unlock()
 	if len(update) == 0 || bytes.Equal(update, c.appliedUpdate) {
 		return nil
 	}
-	err := c.mergeAndSave(update)
+	err := c.mergeUpdate(update)
 	if err == nil {
 		c.appliedUpdate = bytes.Clone(update)
 	}
 	return err
 }
 
-// RetainFileRevocations stores the revocations of the current ca_file like a trust update,
+// RetainFileRevocations applies the revocations of the current ca_file like a trust update,
 // so that no later content of that file undoes them.
 func (c *Credentials) RetainFileRevocations() error {
 	c.updateMutex.Lock()
@@ -94,26 +108,20 @@ func (c *Credentials) RetainFileRevocations() error {
 		return nil
 	}
 	issuer := material.chain[min(1, len(material.chain)-1)]
-	err := c.mergeAndSave(material.file.convertToUpdate(issuer).encodeBlocks())
+	err := c.mergeUpdate(material.file.convertToUpdate(issuer).encodeBlocks())
 	if err == nil {
 		c.retainedRootPEM = material.leaf.RootPEM
 	}
 	return err
 }
 
-// mergeAndSave requires c.updateMutex.
-func (c *Credentials) mergeAndSave(update []byte) error {
+// mergeUpdate requires c.updateMutex.
+func (c *Credentials) mergeUpdate(update []byte) error {
 	merged, err := c.MergeTrustUpdates(c.getMaterial().update, update)
-	if err == nil {
-		err = c.setUpdate(merged)
+	if err != nil {
+		return err
 	}
-	if err == nil && c.updatePath != "" && !bytes.Equal(merged, c.savedUpdate) {
-		err = durable.WriteFile(c.updatePath, merged, 0o644)
-	}
-	if err == nil {
-		c.savedUpdate = merged
-	}
-	return err
+	return c.setUpdate(merged)
 }
 
 func (c *Credentials) setUpdate(update []byte) error {

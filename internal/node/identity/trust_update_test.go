@@ -35,6 +35,7 @@ func TestRevokedMemberRefusesItsOwnCredentialsAcrossRestarts(t *testing.T) {
 	require.NoError(t, root.RevokeMember(64500), "the root has no record of the member's certificate")
 	require.NoError(t, router.ApplyTrustUpdate(root.RootPEM()))
 	<-changed
+	require.NoError(t, router.SaveTrustUpdates())
 	restarted := issueRouter(member)
 	require.NoError(t, restarted.PersistTrustUpdates(path))
 	enrolledAgain := testutil.Must(root.CreateMember(64500))
@@ -280,6 +281,7 @@ func TestRevocationInCAFileOutlivesThatFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "updates.pem")
 	require.NoError(t, node.PersistTrustUpdates(path))
 	require.NoError(t, node.RetainFileRevocations())
+	require.NoError(t, node.SaveTrustUpdates())
 	replaceCAFile(node, root.RootPEM())
 	require.ErrorContains(t, checkPeer(node, leaked), "revoked")
 	require.NoError(t, restarted.PersistTrustUpdates(path))
