@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -39,6 +40,11 @@ type Writer struct {
 	Member uint32
 	// IsCA is false for an operator, who is always the Actor and cannot state what a CA or a router has done.
 	IsCA bool
+}
+
+// isOtherMember reports whether the identity URI actor belongs to another member than the writer.
+func (w Writer) isOtherMember(actor string) bool {
+	return w.Member != 0 && strings.HasPrefix(actor, "pathseal://as") && !strings.HasPrefix(actor, fmt.Sprintf("pathseal://as%d/", w.Member))
 }
 
 // AppendEntries admits each of entries that the rules allow, at the time now. One entry's refusal does not affect the others.
@@ -83,7 +89,7 @@ func (s *State) completeEntry(writer Writer, now time.Time, entry *Entry) {
 	entry.Position = 0
 	entry.Time = now
 	entry.Writer = writer.Identity
-	if entry.Actor == "" || !writer.IsCA {
+	if entry.Actor == "" || !writer.IsCA || writer.isOtherMember(entry.Actor) {
 		entry.Actor = writer.Identity
 	}
 	if entry.Kind == KindTLSRevoked {

@@ -7,6 +7,7 @@ import (
 	"time"
 	"unique"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 )
 
@@ -46,6 +47,9 @@ func (e *editor) applyEntry(entry *Entry) {
 	// Most texts repeat in many entries.
 	for _, text := range []*string{(*string)(&entry.Kind), (*string)(&entry.Cause), &entry.Writer, &entry.Actor, &entry.Router} {
 		*text = unique.Make(*text).Value()
+	}
+	for _, instant := range []*time.Time{&entry.OccurredAt, &entry.ExpiresAt, &entry.SuspectedAt, &entry.IssuedUntil} {
+		*instant = clock.NormalizeTime(*instant)
 	}
 	e.log.appendEntry(e.token, entry)
 	if entry.ID != "" {
@@ -145,9 +149,16 @@ func (k *Key) applyRevocation(entry *Entry, cause Cause) {
 		return
 	}
 	revocation := newDecision(entry)
-	// The federation's revocation takes effect at once, so that of a published key has its own time.
-	if k.IsRevoked() && (cause != CauseFederation || !k.IsPublished()) {
-		revocation.At = k.Revocation.At
+	if k.IsRevoked() {
+		k.CauseChangedAt = revocation.At
+		revocation.SuspectedAt = clock.SelectEarliestSet(revocation.SuspectedAt, k.Revocation.SuspectedAt)
+		// The federation's revocation of a published key starts an emergency, unless one has started before.
+		if cause != CauseFederation || !k.IsPublished() || k.Cause == CauseEmergency {
+			revocation.At = k.Revocation.At
+		}
+	}
+	if k.Cause == CauseEmergency && !k.IsPublished() {
+		revocation.Actor, revocation.Reason = k.Revocation.Actor, cmp.Or(k.Revocation.Reason, revocation.Reason)
 	}
 	k.Revocation, k.Cause = revocation, cause
 }
@@ -155,7 +166,11 @@ func (k *Key) applyRevocation(entry *Entry, cause Cause) {
 func (e *editor) applyFederationRevocation(entry *Entry) {
 	e.storeKey(e.loadKey(entry))
 	for _, key := range e.keys.getValue(entry.SKI) {
-		key.applyRevocation(entry, CauseFederation)
+		if key.Member == entry.Member {
+			key.applyRevocation(entry, CauseFederation)
+		} else { // Any member can name the SKI, and reads its own record of the key.
+			key.applyRevocation(&Entry{Position: entry.Position, Time: entry.GetEventTime()}, CauseFederation)
+		}
 		e.storeKey(key)
 		e.markCompromised(key.Member, key.Router, entry)
 	}

@@ -85,7 +85,9 @@ func (e *editor) retireKey(key Key, entry *Entry) {
 	router := e.GetRouter(key.Member, key.Router)
 	// The entry that says that a revocation was scheduled can arrive after the revocation and after an emergency.
 	isExposed := router.compromise.Position > key.Revocation.Position || router.compromise.At.After(key.Revocation.At)
-	if key.Cause != CauseScheduled || key.WithdrawnAt.IsZero() || isExposed {
+	original, _ := e.FindKey(key.SKI)
+	isForeign := original.Member != key.Member && original.KeyID == key.KeyID
+	if key.Cause != CauseScheduled || key.WithdrawnAt.IsZero() || isExposed || isForeign {
 		return
 	}
 	oldest := entry.Time.Add(-RetiredKeyRetention)

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 )
 
@@ -51,9 +53,12 @@ type Key struct {
 	ActivationEstimated bool `json:"activation_estimated,omitempty"`
 	// ReplacedAt is the activation of the router's next key.
 	ReplacedAt time.Time `json:"replaced_at,omitzero"`
-	// Revocation has the time of the first revocation, and the other fields of the one that set Cause.
+	// Revocation has the time of the first revocation, the earliest suspicion, and the other fields of the revocation that
+	// set Cause. It keeps the actor and reason of an emergency that has withdrawn the key.
 	Revocation Decision `json:"revocation,omitzero"`
 	Cause      Cause    `json:"cause,omitempty"`
+	// CauseChangedAt is the time of the revocation that set Cause, unless that was the first.
+	CauseChangedAt time.Time `json:"cause_changed_at,omitzero"`
 	// Imported means that part of the history is only the member's word.
 	Imported bool `json:"imported,omitempty"`
 }
@@ -67,12 +72,17 @@ func (k *Key) IsPublished() bool { return !k.PublishedAt.IsZero() && k.Withdrawn
 // IsInViews reports whether Pathseal caches serve the key, unless its certificate has expired.
 func (k *Key) IsInViews() bool { return k.IsPublished() && k.Cause != CauseFederation }
 
+// GetCauseTime returns the time of the revocation that set Cause.
+func (k *Key) GetCauseTime() time.Time { return cmp.Or(k.CauseChangedAt, k.Revocation.At) }
+
 // GetEndOfValidity returns when the key left the views, or zero if it has not, or if the ledger does not say.
 // A revocation that its CA has decided but not published ends nothing.
 func (k *Key) GetEndOfValidity() time.Time {
 	switch {
-	case k.PublishedAt.IsZero(), k.Cause == CauseFederation && (k.WithdrawnAt.IsZero() || k.Revocation.At.Before(k.WithdrawnAt)):
+	case k.PublishedAt.IsZero():
 		return k.Revocation.At
+	case k.Cause == CauseFederation:
+		return clock.SelectEarliestSet(k.GetCauseTime(), k.WithdrawnAt)
 	default:
 		return k.WithdrawnAt
 	}

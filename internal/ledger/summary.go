@@ -1,15 +1,19 @@
 package ledger
 
 import (
+	"slices"
 	"sort"
 	"time"
 )
+
+const reasonRecovery = "'repo recover' may have lost entries that no CA has restored"
 
 // SummaryQuery selects the part of a State that a report or a dashboard needs.
 type SummaryQuery struct {
 	// Member, unless it is 0, selects one member.
 	Member uint32 `json:"member,omitempty"`
-	// From excludes the keys and emergencies that had ended before it. The present time selects the current ones.
+	// From excludes the keys and emergencies that had ended before it. An emergency and its key are selected together.
+	// The present time selects the current ones.
 	From time.Time `json:"from,omitzero"`
 }
 
@@ -33,10 +37,22 @@ func (s *State) BuildSummary(query SummaryQuery, now time.Time) Summary {
 	isSelected := func(member uint32, endedAt time.Time) bool {
 		return (query.Member == 0 || query.Member == member) && (endedAt.IsZero() || !endedAt.Before(query.From))
 	}
+	emergencyKeyPositions := map[uint64]bool{}
+	emergencies := s.ListEmergencies(func(emergency Emergency) bool {
+		key, _ := s.GetKey(emergency.Member, emergency.SKI)
+		isKeySelected := !key.PublishedAt.IsZero() && isSelected(key.Member, key.GetEndOfValidity())
+		if !isKeySelected && !isSelected(emergency.Member, emergency.Finish.At) {
+			return false
+		}
+		emergencyKeyPositions[key.Position] = true
+		return true
+	})
 	summary := Summary{
 		Position: s.position, Time: now, StartedAt: s.GetStartTime(), Routers: s.ListRouters(query.Member),
-		Keys:        s.ListKeys(func(key *Key) bool { return isSelected(key.Member, key.GetEndOfValidity()) }),
-		Emergencies: s.ListEmergencies(func(emergency Emergency) bool { return isSelected(emergency.Member, emergency.Finish.At) }),
+		Keys: s.ListKeys(func(key *Key) bool {
+			return isSelected(key.Member, key.GetEndOfValidity()) || emergencyKeyPositions[key.Position]
+		}),
+		Emergencies: emergencies,
 		Recoveries:  s.listRecoveries(now),
 	}
 	for _, member := range s.ListMembers() {
@@ -47,9 +63,19 @@ func (s *State) BuildSummary(query SummaryQuery, now time.Time) Summary {
 	return summary
 }
 
+// MarkRecovery follows the BeginEpoch of a recovery at the time now. It records a gap in an empty ledger,
+// whose positions do not distinguish a recovery from the founding of a repository.
+func (s *State) MarkRecovery(now time.Time) *State {
+	if s.CountEntries() > 0 {
+		return s
+	}
+	return s.ApplyEntries(Entry{Time: now, Writer: WriterRepository, Actor: WriterRepository, Kind: KindHistoryGap, Reason: reasonRecovery})
+}
+
 // listRecoveries returns the period between the entries on either side of each jump of the position by BeginEpoch.
 // Nothing proves that the CAs have restored all entries of such a period.
 func (s *State) listRecoveries(now time.Time) (gaps []Gap) {
+	gaps = slices.Clone(s.GetMember(0).Gaps)
 	entryCount := s.log.countEntries()
 	for start := 0; start < entryCount; {
 		firstPosition := s.log.getEntry(start).Position
@@ -57,7 +83,7 @@ func (s *State) listRecoveries(now time.Time) (gaps []Gap) {
 			return s.log.getEntry(start+offset).Position > firstPosition+uint64(offset)
 		})
 		last := s.log.getEntry(start - 1)
-		gap := Gap{From: last.Time, To: now, Reason: "'repo recover' may have lost entries that no CA has restored"}
+		gap := Gap{From: last.Time, To: now, Reason: reasonRecovery}
 		if start < entryCount {
 			gap.To = s.log.getEntry(start).Time
 		}

@@ -43,7 +43,7 @@ func (o *observer) findRouterName(member uint32, serial *big.Int) string {
 func (o *observer) addPublishedKey(member uint32, certificate *routerCertificate) {
 	o.addEntry(ledger.Entry{
 		Kind: ledger.KindKeyPublished, Member: member, Router: o.findRouterName(member, certificate.serial),
-		ASN: certificate.ASN, SKI: certificate.SKI, ExpiresAt: certificate.validity.NotAfter,
+		ASN: o.current.selectEntryASN(o.issuers, member, certificate.KeyID), SKI: certificate.SKI, ExpiresAt: certificate.validity.NotAfter,
 	})
 }
 
@@ -74,7 +74,8 @@ func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCer
 			return nil, newRefusal(publication.CodePermissionFailure, "the ledger has revoked this enrolment of AS%d", member)
 		}
 		isRenewed := !isRetained && certificate.validity.NotAfter.After(key.ExpiresAt)
-		if !isListed[certificate.SKI] && (!key.IsPublished() || isRenewed) {
+		hasGainedASN := key.ASN == 0 && o.current.selectEntryASN(o.issuers, member, certificate.KeyID) != 0
+		if !isListed[certificate.SKI] && (!key.IsPublished() || isRenewed || hasGainedASN) {
 			o.addPublishedKey(member, certificate)
 		}
 		isListed[certificate.SKI] = true

@@ -48,7 +48,7 @@ func (v *validator) buildLedgerStart(current *state, now time.Time) (*command, e
 	if err != nil || current.hasLedger() {
 		return nil, err
 	}
-	o := &observer{current: current, now: now}
+	o := &observer{current: current, issuers: issuers, now: now}
 	o.addEntry(ledger.Entry{Kind: ledger.KindStarted})
 	for _, asn := range slices.Sorted(maps.Keys(current.Publishers)) {
 		if current.Publishers[asn].Membership == membershipRevoked {

@@ -88,8 +88,11 @@ func beginEpoch(content *state, lineage consensus.Lineage) (consensus.DiskState,
 	id := generateUUID()
 	lineage.SessionID = id
 	content.SessionID = fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:])
-	content.Position = model.Position{Epoch: lineage.Epoch, Serial: 1}
 	content.Ledger = *content.Ledger.BeginEpoch(lineage.Epoch)
+	if isRecovery := content.Position.Epoch != 0; isRecovery && content.hasLedger() {
+		content.Ledger = *content.Ledger.MarkRecovery(time.Now().UTC())
+	}
+	content.Position = model.Position{Epoch: lineage.Epoch, Serial: 1}
 	content.History = history{Hash: publication.HashObject(id[:])}
 	for _, publisher := range content.Publishers {
 		publisher.LastSerial = 0

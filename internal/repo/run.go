@@ -52,7 +52,6 @@ func (r *replica) serveRequests(ctx context.Context, configPath string, settings
 func (r *replica) registerRoutes(mux *httpapi.Mux) {
 	registerRRDPRoutes(mux, r)
 	registerWriteRoutes(mux, r)
-	registerLedgerRoutes(mux, r)
 	httpapi.HandleQuery(mux, "GET "+api.PathRepoStatus, httpapi.AllowAnyNetwork(), r.serveStatus)
 	mux.Handle("POST "+pathMessages, httpapi.AllowFederation(identity.RoleRepo), errorHandler(r.transport.receiveBatch))
 	for _, path := range report.Paths {

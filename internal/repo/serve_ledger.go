@@ -22,9 +22,10 @@ import (
 // maxLedgerQueryBytes limits the JSON of a ledger.SummaryQuery.
 const maxLedgerQueryBytes = 4 << 10
 
-func registerLedgerRoutes(mux *httpapi.Mux, r *replica) {
+func (s *writeServer) registerLedgerRoutes(mux *httpapi.Mux) {
+	r := s.replica
 	rule := httpapi.AllowAnyNetwork(identity.RoleCA, identity.RoleOperator)
-	httpapi.HandleJSON(mux, "POST "+api.PathLedgerAppend, rule, r.appendEntries)
+	httpapi.HandleJSON(mux, "POST "+api.PathLedgerAppend, rule, s.appendEntries)
 	httpapi.HandleJSON(mux, "POST "+api.PathLedgerEntries, rule, r.readLedgerPage)
 	mux.Handle("POST "+api.PathLedgerSummary, rule, errorHandler(r.serveLedgerSummary))
 	httpapi.HandleQuery(mux, "GET "+api.PathLedgerKeys+"{prefix...}", rule, r.findLedgerKeys)
@@ -36,7 +37,7 @@ func getLedgerWriter(request *http.Request) ledger.Writer {
 }
 
 // appendEntries fences a CA by its lease. An operator needs none, so a request does not depend on a CA.
-func (r *replica) appendEntries(request *http.Request, input api.LedgerAppend) (result api.LedgerResult, err error) {
+func (s *writeServer) appendEntries(request *http.Request, input api.LedgerAppend) (result api.LedgerResult, err error) {
 	if len(input.Entries) > api.MaxLedgerAppendCount {
 		return result, httpapi.Errorf(http.StatusBadRequest, "%d entries exceed the limit of %d",
 			len(input.Entries), api.MaxLedgerAppendCount)
@@ -49,8 +50,12 @@ func (r *replica) appendEntries(request *http.Request, input api.LedgerAppend) (
 		if err := current.checkMayAppend(writer.Member); err != nil {
 			return nil, err
 		}
+		issuers, err := s.validator.getIssuers(current)
+		if err != nil {
+			return nil, err
+		}
 		var admitted *ledgerCommand
-		admitted, result.Refusals = current.admitSignedEntries(writer, input.Entries)
+		admitted, result.Refusals = current.admitSignedEntries(writer, issuers, input.Entries)
 		if admitted == nil {
 			return nil, nil
 		}
@@ -58,9 +63,9 @@ func (r *replica) appendEntries(request *http.Request, input api.LedgerAppend) (
 	}
 	var committed *state
 	if writer.IsCA {
-		committed, err = r.commitLeased(request, buildCommand)
+		committed, err = s.replica.commitLeased(request, buildCommand)
 	} else {
-		committed, err = r.commitCommand(request.Context(), buildCommand)
+		committed, err = s.replica.commitCommand(request.Context(), buildCommand)
 	}
 	if err == nil {
 		result.Position = committed.Ledger.GetPosition()
@@ -76,7 +81,7 @@ func (s *state) checkMayAppend(asn uint32) error {
 }
 
 // admitSignedEntries is admitEntries, but refuses a revocation that other nodes would not apply.
-func (s *state) admitSignedEntries(writer ledger.Writer, entries []ledger.Entry) (*ledgerCommand, []*ledger.Refusal) {
+func (s *state) admitSignedEntries(writer ledger.Writer, issuers issuerIndex, entries []ledger.Entry) (*ledgerCommand, []*ledger.Refusal) {
 	refusals := make([]*ledger.Refusal, len(entries))
 	var verified []ledger.Entry
 	for index, entry := range entries {
@@ -84,6 +89,7 @@ func (s *state) admitSignedEntries(writer ledger.Writer, entries []ledger.Entry)
 			refusals[index] = &ledger.Refusal{Code: ledger.CodeForbidden, Text: err.Error()}
 			continue
 		}
+		entry.ASN = s.selectEntryASN(issuers, entry.Member, model.KeyID{ASN: entry.ASN, SKI: entry.SKI})
 		verified = append(verified, entry)
 	}
 	admitted, verifiedRefusals := s.admitEntries(writer, time.Now(), verified...)

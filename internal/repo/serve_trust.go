@@ -96,7 +96,7 @@ func (s *writeServer) readCAKeys(request *http.Request) (api.CAKeys, error) {
 	asn := httpapi.GetCaller(request).ASN
 	issuers, err := s.validator.getIssuers(current)
 	keys := api.CAKeys{
-		Position: current.Position, Rollover: current.Trust.Rollovers[asn],
+		Position: current.Position, Rollover: normalizeRolloverTimes(current.Trust.Rollovers[asn]),
 		Certificates: listRawCertificates(issuers[asn]), TrustHash: current.Trust.formatHash(),
 	}
 	for uri := range current.getPublisher(asn).Objects {
@@ -116,6 +116,7 @@ func (s *writeServer) putRollover(request *http.Request) (struct{}, error) {
 	if err != nil {
 		return struct{}{}, httpapi.Errorf(http.StatusBadRequest, "%w", err)
 	}
+	record = normalizeRolloverTimes(record)
 	record.ASN = httpapi.GetCaller(request).ASN
 	record.OldSKI = succession.Previous.SKI
 	record.NewSKI = succession.Next.SKI
@@ -128,7 +129,7 @@ func (s *writeServer) putRollover(request *http.Request) (struct{}, error) {
 			return nil, httpapi.Errorf(http.StatusForbidden, "the trust anchor does not certify key %s for AS%d", record.OldSKI, record.ASN)
 		case record.Version > stored.Version:
 			return &command{Trust: &trustCommand{Rollover: &record}}, nil
-		case isSameRecord(record, stored):
+		case isSameRecord(record, normalizeRolloverTimes(stored)):
 			return nil, nil
 		default:
 			return nil, httpapi.Errorf(http.StatusPreconditionFailed, "the CA key rollover of AS%d is already at version %d",
@@ -153,7 +154,7 @@ func (s *writeServer) listMemberRollovers(request *http.Request) ([]api.CARollov
 	rollovers := view.state.Trust.Rollovers
 	for _, asn := range slices.Sorted(maps.Keys(rollovers)) {
 		if asn != 0 && rollovers[asn].IsInProgress() && view.state.checkNotRevoked(asn) == nil {
-			records = append(records, rollovers[asn])
+			records = append(records, normalizeRolloverTimes(rollovers[asn]))
 		}
 	}
 	return records, nil
@@ -176,7 +177,5 @@ func (r *replica) followTrust(ctx context.Context) error {
 // holdsASN reports whether the trust anchor certifies asn for the given member.
 func (s *writeServer) holdsASN(member, asn uint32) bool {
 	issuers, _ := s.validator.getIssuers(s.replica.view.Load().state) // After an error a member holds only its own ASN.
-	return member == asn || member != 0 && slices.ContainsFunc(issuers[member], func(certificate *rpki.Certificate) bool {
-		return certificate.Resources.ContainsASN(asn)
-	})
+	return issuers.holdsASN(member, asn)
 }

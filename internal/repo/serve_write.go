@@ -67,6 +67,7 @@ func registerWriteRoutes(mux *httpapi.Mux, r *replica) {
 	httpapi.HandleJSON(mux, "PUT "+api.PathRouterList, anyCA, server.putRouterList)
 	httpapi.HandleJSON(mux, "POST "+api.PathRepoReplace, httpapi.AllowFederation(identity.RoleOperator), server.replaceReplica)
 	server.registerTrustRoutes(mux)
+	server.registerLedgerRoutes(mux)
 	r.reports.HoldsASN = server.holdsASN
 	r.process.AddCounter("pathseal_repo_queries_accepted_total", "Publication queries that succeeded.",
 		func() float64 { return float64(server.acceptedCount.Load()) })

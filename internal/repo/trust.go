@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/rpki"
 )
@@ -55,6 +56,12 @@ func (t trustState) applyCommand(asn uint32, command *trustCommand) trustState {
 		t.Successions = command.Successions
 	}
 	return t
+}
+
+// normalizeRolloverTimes also applies to each read, because a stored record may have any time.
+func normalizeRolloverTimes(record api.CARolloverRecord) api.CARolloverRecord {
+	record.StartedAt, record.PhaseStartedAt = clock.NormalizeTime(record.StartedAt), clock.NormalizeTime(record.PhaseStartedAt)
+	return record
 }
 
 func (t trustState) formatHash() string { return hex.EncodeToString(t.Hash[:]) }

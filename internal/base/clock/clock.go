@@ -53,3 +53,20 @@ func SelectLater(a, b time.Time) time.Time {
 	}
 	return b
 }
+
+// SelectEarliestSet is SelectEarlier, but ignores a zero time.
+func SelectEarliestSet(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// NormalizeTime returns instant in UTC and, unless it is zero, within the years 1970 to 9999. JSON and ASN.1
+// decode zone offsets and years that JSON or gob cannot encode.
+func NormalizeTime(instant time.Time) time.Time {
+	if instant.IsZero() {
+		return time.Time{}
+	}
+	return SelectEarlier(SelectLater(instant, time.Unix(0, 0)), time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC)).UTC()
+}

@@ -1,6 +1,7 @@
 package compliance
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,27 +20,26 @@ type memberRouter struct {
 	name   string
 }
 
+// rollover is an emergency rollover with its row.
+type rollover struct {
+	*ledger.Emergency
+	entry *Entry
+}
+
 // listEmergencies returns the emergency rollovers, the revocations of single keys outside them,
-// and the revocations of members, in order of their start. summary covers the time since from.
-func listEmergencies(summary *ledger.Summary, from time.Time) []*Entry {
+// and the revocations of members, in order of their start.
+func listEmergencies(summary *ledger.Summary) []*Entry {
 	keys := map[memberKey]*ledger.Key{}
-	rollovers := map[memberRouter][]*ledger.Emergency{}
-	for index := range summary.Emergencies {
-		emergency := &summary.Emergencies[index]
-		router := memberRouter{emergency.Member, emergency.Router}
-		rollovers[router] = append(rollovers[router], emergency)
+	for _, emergency := range summary.Emergencies {
 		keys[memberKey{emergency.Member, emergency.SKI}] = nil
 	}
-	var entries []*Entry
 	for index := range summary.Keys {
 		key := &summary.Keys[index]
 		if _, isNamed := keys[memberKey{key.Member, key.SKI}]; isNamed {
 			keys[memberKey{key.Member, key.SKI}] = key
 		}
-		if isSeparateEmergency(key, rollovers[memberRouter{key.Member, key.Router}]) {
-			entries = append(entries, describeKeyRevocation(key, summary.Time))
-		}
 	}
+	var entries []*Entry
 	members := map[uint32]ledger.Member{}
 	for _, member := range summary.Members {
 		members[member.ASN] = member
@@ -51,31 +51,40 @@ func listEmergencies(summary *ledger.Summary, from time.Time) []*Entry {
 			entries = append(entries, entry)
 		}
 	}
+	rollovers := map[memberRouter][]rollover{}
 	for index := range summary.Emergencies {
 		emergency := &summary.Emergencies[index]
-		key := keys[memberKey{emergency.Member, emergency.SKI}]
-		hasKeyEndedEarlier := key == nil && !emergency.SKI.IsZero() && !from.IsZero()
-		if hasKeyEndedEarlier && !emergency.Finish.IsSet() {
+		entry := describeRollover(emergency, keys[memberKey{emergency.Member, emergency.SKI}], members[emergency.Member], summary.Time)
+		router := memberRouter{emergency.Member, emergency.Router}
+		rollovers[router] = append(rollovers[router], rollover{emergency, entry})
+		entries = append(entries, entry)
+	}
+	for index := range summary.Keys {
+		key := &summary.Keys[index]
+		if key.Cause != ledger.CauseEmergency && key.Cause != ledger.CauseFederation {
 			continue
 		}
-		entries = append(entries, describeRollover(emergency, key, members[emergency.Member], summary.Time))
+		entry := describeKeyRevocation(key, summary.Time)
+		if isSeparateEmergency(key, entry, rollovers[memberRouter{key.Member, key.Router}], summary.Time) {
+			entries = append(entries, entry)
+		}
 	}
 	slices.SortStableFunc(entries, func(left, right *Entry) int { return left.StartedAt.Compare(right.StartedAt) })
 	return entries
 }
 
 func newEmergencyEntry(member uint32, request ledger.Decision) *Entry {
-	return &Entry{Member: member, Actor: request.Actor, Reason: request.Reason, StartedAt: selectEarliest(request.SuspectedAt, request.At)}
+	startedAt := clock.SelectEarliestSet(request.SuspectedAt, request.At)
+	return &Entry{Member: member, Actor: request.Actor, Reason: request.Reason, StartedAt: startedAt}
 }
 
-// isSeparateEmergency reports whether key was revoked as compromised, other than by one of its router's rollovers.
-func isSeparateEmergency(key *ledger.Key, rollovers []*ledger.Emergency) bool {
-	if key.Cause != ledger.CauseEmergency {
-		return key.Cause == ledger.CauseFederation
-	}
-	start := selectEarliest(key.Revocation.SuspectedAt, key.Revocation.At)
-	return !slices.ContainsFunc(rollovers, func(rollover *ledger.Emergency) bool {
-		return !start.Before(rollover.GetStart()) && (!rollover.Finish.IsSet() || !rollover.Finish.At.Before(key.Revocation.At))
+// isSeparateEmergency reports whether entry, the revocation of the compromised key, needs a row beside those of its router's rollovers.
+func isSeparateEmergency(key *ledger.Key, entry *Entry, rollovers []rollover, now time.Time) bool {
+	isExceeded := entry.computeDuration(now) > ledger.MaxEmergencyDuration
+	return key.Cause == ledger.CauseFederation || !slices.ContainsFunc(rollovers, func(r rollover) bool {
+		isPart := !entry.StartedAt.Before(r.GetStart()) && (!r.Finish.IsSet() || !r.Finish.At.Before(key.Revocation.At))
+		endsLater := cmp.Or(entry.EndedAt, now).After(cmp.Or(r.entry.EndedAt, now))
+		return isPart && (!endsLater || !isExceeded)
 	})
 }
 
@@ -101,23 +110,25 @@ func describeRollover(emergency *ledger.Emergency, key *ledger.Key, member ledge
 		keyEndedAt = findEndOfValidity(key, now)
 	}
 	enrolmentEndedAt := findEndOfEnrolment(member, emergency.Request.Position)
+	closedAt := cmp.Or(emergency.Finish.At, enrolmentEndedAt)
 	switch {
 	case key != nil && key.IsPublished() && keyEndedAt.IsZero():
 		entry.Verdict, entry.Note = Unknown, "the key is still valid"
-	case key != nil && key.Cause == ledger.CauseFederation && (!emergency.Finish.IsSet() || keyEndedAt.Before(emergency.Finish.At)):
+	case key != nil && key.Cause == ledger.CauseFederation && (closedAt.IsZero() || key.GetCauseTime().Before(closedAt)):
 		entry.EndedAt = clock.SelectLater(keyEndedAt, emergency.Request.At)
 		entry.Note = "the federation revoked the key"
 	case emergency.Finish.IsSet():
 		entry.EndedAt = clock.SelectLater(keyEndedAt, emergency.Finish.At)
 		entry.Note = emergency.Finish.Reason
 	case !enrolmentEndedAt.IsZero():
-		entry.EndedAt = enrolmentEndedAt
+		entry.EndedAt = clock.SelectLater(keyEndedAt, enrolmentEndedAt)
 		entry.Note = "the federation ended the member's enrolment"
 	default:
 		if !keyEndedAt.IsZero() { // The routers may not have dropped the key then, so the duration is a lower bound.
 			entry.EndedAt = clock.SelectLater(keyEndedAt, emergency.Request.At)
 		}
 		entry.Verdict, entry.Note = Unknown, "the emergency has not finished"
+		entry.isInProgress = true
 	}
 	return entry
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ledger"
 )
 
@@ -11,7 +12,7 @@ import (
 func describeKey(key *ledger.Key, summary *ledger.Summary) *Entry {
 	entry := &Entry{
 		KeyID: key.KeyID, Member: key.Member, Router: key.Router, Cause: key.Cause, Imported: key.Imported,
-		StartedAt: key.ActivatedAt, EndedAt: selectEarliest(key.ReplacedAt, findEndOfValidity(key, summary.Time)),
+		StartedAt: key.ActivatedAt, EndedAt: clock.SelectEarliestSet(key.ReplacedAt, findEndOfValidity(key, summary.Time)),
 	}
 	if key.Cause != ledger.CauseScheduled {
 		entry.Actor, entry.Reason = key.Revocation.Actor, key.Revocation.Reason
@@ -42,7 +43,7 @@ func boundUnrecordedUse(entry *Entry, key *ledger.Key, summary *ledger.Summary) 
 	if key.Router == "" && !key.PublishedAt.After(summary.StartedAt) {
 		return entry // The publication preceded the ledger, so the start is unknown too.
 	}
-	entry.StartedAt = selectEarliest(key.CertifiedAt, key.PublishedAt)
+	entry.StartedAt = clock.SelectEarliestSet(key.CertifiedAt, key.PublishedAt)
 	// The federation's revocation can overtake the entry of an activation, which the ledger then refuses.
 	mayLackActivation := key.Cause == ledger.CauseFederation || key.Cause == ledger.CauseMember
 	if !mayLackActivation && cmp.Or(entry.EndedAt, summary.Time).Sub(entry.StartedAt) <= ledger.MaxKeyLifetime {
@@ -56,13 +57,5 @@ func findEndOfValidity(key *ledger.Key, now time.Time) time.Time {
 	if key.ExpiresAt.After(now) {
 		return key.GetEndOfValidity()
 	}
-	return selectEarliest(key.GetEndOfValidity(), key.ExpiresAt)
-}
-
-// selectEarliest ignores a zero time.
-func selectEarliest(first, second time.Time) time.Time {
-	if first.IsZero() || !second.IsZero() && second.Before(first) {
-		return second
-	}
-	return first
+	return clock.SelectEarliestSet(key.GetEndOfValidity(), key.ExpiresAt)
 }

@@ -39,7 +39,7 @@ type Entry struct {
 	Member    uint32    `json:"member"`
 	Router    string    `json:"router"`
 	StartedAt time.Time `json:"started_at,omitzero"`
-	// EndedAt is zero if no end is recorded. Seconds counts no further than the end of the report.
+	// EndedAt is zero if no end is recorded. Seconds then counts until the ledger was read. It does not depend on the period.
 	EndedAt      time.Time `json:"ended_at,omitzero"`
 	Seconds      float64   `json:"seconds"`
 	LimitSeconds float64   `json:"limit_seconds"`
@@ -53,6 +53,12 @@ type Entry struct {
 	Imported bool `json:"imported,omitempty"`
 	// isUpperBound means that the true duration may be shorter than Seconds.
 	isUpperBound bool
+	// isInProgress means that the entry continues after EndedAt.
+	isInProgress bool
+}
+
+func (e *Entry) computeDuration(now time.Time) time.Duration {
+	return cmp.Or(e.EndedAt, now).Sub(e.StartedAt)
 }
 
 // Omission is data that the report lacks. ASN is 0 if the network is not known.
@@ -70,11 +76,11 @@ func BuildReport(summary ledger.Summary, from, to time.Time) *Report {
 	validUntil := map[uint32]time.Time{}
 	for index := range summary.Keys {
 		key := &summary.Keys[index]
-		r.Keys = r.appendEntry(r.Keys, describeKey(key, &summary), ledger.MaxKeyLifetime)
+		r.Keys = r.appendEntry(r.Keys, describeKey(key, &summary), ledger.MaxKeyLifetime, summary.Time)
 		validUntil[key.Member] = clock.SelectLater(validUntil[key.Member], cmp.Or(findEndOfValidity(key, summary.Time), summary.Time))
 	}
-	for _, entry := range listEmergencies(&summary, from) {
-		r.Emergencies = r.appendEntry(r.Emergencies, entry, ledger.MaxEmergencyDuration)
+	for _, entry := range listEmergencies(&summary) {
+		r.Emergencies = r.appendEntry(r.Emergencies, entry, ledger.MaxEmergencyDuration, summary.Time)
 	}
 	for _, member := range summary.Members {
 		r.ASNs = append(r.ASNs, member.ASN)
@@ -146,8 +152,8 @@ func (r *Report) overlapsPeriod(start, end time.Time) bool {
 }
 
 // appendEntry completes entry, unless it is nil or outside the period.
-func (r *Report) appendEntry(entries []Entry, entry *Entry, limit time.Duration) []Entry {
-	if entry == nil || !r.overlapsPeriod(entry.StartedAt, entry.EndedAt) {
+func (r *Report) appendEntry(entries []Entry, entry *Entry, limit time.Duration, now time.Time) []Entry {
+	if entry == nil || entry.StartedAt.After(r.To) || !entry.isInProgress && !r.overlapsPeriod(entry.StartedAt, entry.EndedAt) {
 		return entries
 	}
 	entry.LimitSeconds = limit.Seconds()
@@ -155,7 +161,7 @@ func (r *Report) appendEntry(entries []Entry, entry *Entry, limit time.Duration)
 		entry.Verdict, entry.Note = Unknown, "the start is not recorded"
 		return append(entries, *entry)
 	}
-	entry.Seconds = clock.SelectEarlier(cmp.Or(entry.EndedAt, r.To), r.To).Sub(entry.StartedAt).Seconds()
+	entry.Seconds = entry.computeDuration(now).Seconds()
 	switch {
 	case entry.Seconds > entry.LimitSeconds && !entry.isUpperBound:
 		entry.Verdict = Exceeded

@@ -87,8 +87,11 @@ func TestOnlyCompleteDataWithinTheLimitsIsCompliant(t *testing.T) {
 		"finish without the publication": {func(s *summary) { s.Keys[0].WithdrawnAt = time.Time{} }, Exceeded},
 		"unconfirmed emergency":          {func(s *summary) { s.Emergencies[0].Finish = ledger.Decision{} }, Unknown},
 		"unconfirmed earlier emergency": {func(s *summary) {
-			s.Emergencies = append(s.Emergencies, ledger.Emergency{Member: memberASN, KeyID: newKey(9, 0).KeyID, Request: newDecision(5)})
-		}, Compliant},
+			key := newKey(9, 0)
+			key.WithdrawnAt = getDay(5.01)
+			s.Keys = append(s.Keys, key)
+			s.Emergencies = append(s.Emergencies, ledger.Emergency{Member: memberASN, KeyID: key.KeyID, Request: newDecision(5)})
+		}, Unknown},
 		"running emergency": {func(s *summary) {
 			s.Emergencies = append(s.Emergencies, ledger.Emergency{Member: memberASN, KeyID: s.Keys[1].KeyID, Request: newDecision(39.99)})
 		}, Unknown},

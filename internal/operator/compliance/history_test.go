@@ -1,0 +1,144 @@
+package compliance
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+)
+
+// history is a ledger with a clock.
+type history struct {
+	state *ledger.State
+	now   time.Time
+}
+
+// newHistory has routerCount routers. Router i has the active key i, from 1.
+func newHistory(routerCount byte) *history {
+	h := &history{&ledger.State{}, getDay(0)}
+	h.addEntry(0, 0, ledger.Entry{Kind: ledger.KindHistoryImported})
+	h.addEntry(0, 0xca, ledger.Entry{Kind: ledger.KindMemberCertified, EnrolmentSKI: model.SKI{0xca}})
+	for index := range routerCount {
+		h.addEntry(0, index+1, ledger.Entry{Kind: ledger.KindKeyPublished, ExpiresAt: getDay(90)})
+		h.addEntry(0, index+1, ledger.Entry{Kind: ledger.KindKeyActivated})
+	}
+	return h
+}
+
+// addEntry advances the clock by delay, and appends entry about the key and the router with the given index.
+func (h *history) addEntry(delay time.Duration, index byte, entry ledger.Entry) {
+	h.now = h.now.Add(delay)
+	entry.Time, entry.Member, entry.SKI, entry.Router = h.now, memberASN, model.SKI{index}, fmt.Sprint("r", index)
+	key, _ := h.state.GetKey(memberASN, entry.SKI)
+	if entry.Kind == ledger.KindKeyPublished || entry.Kind == ledger.KindKeyWithdrawn && key.IsPublished() {
+		h.state = h.state.ApplyEntries(entry)
+	} else {
+		h.state, _ = h.state.AppendEntries(ledger.Writer{Identity: "anchor", IsCA: true}, h.now, entry)
+	}
+}
+
+func (h *history) buildReport(from, to time.Time) *Report {
+	return BuildReport(h.state.BuildSummary(ledger.SummaryQuery{From: from}, h.now), from, to)
+}
+
+var (
+	emergencyRequest     = ledger.Entry{Kind: ledger.KindEmergencyRequested, ID: "a"}
+	emergencyRevocation  = ledger.Entry{Kind: ledger.KindKeyRevoked, Cause: ledger.CauseEmergency}
+	keyWithdrawal        = ledger.Entry{Kind: ledger.KindKeyWithdrawn}
+	emergencyFinish      = ledger.Entry{Kind: ledger.KindEmergencyFinished, ID: "a"}
+	federationRevocation = ledger.Entry{Kind: ledger.KindKeyRevokedByFederation, Proof: []byte{1}}
+)
+
+func TestFederationRevocationKeepsTheMembersJustification(t *testing.T) {
+	h := newHistory(1)
+	revocation := emergencyRevocation
+	revocation.SuspectedAt, revocation.Actor, revocation.Reason = h.now, "ann", "found in an archive"
+	h.addEntry(3*time.Hour, 1, revocation)
+	h.addEntry(time.Second, 1, keyWithdrawal)
+	expected := h.buildReport(time.Time{}, time.Time{}).Emergencies
+	require.Equal(t, Exceeded, expected[0].Verdict)
+	expected[0].Cause = ledger.CauseFederation
+	h.addEntry(time.Minute, 1, federationRevocation)
+	require.Equal(t, expected, h.buildReport(time.Time{}, time.Time{}).Emergencies)
+}
+
+func TestUnfinishedEmergencyIsInEveryLaterPeriod(t *testing.T) {
+	h := newHistory(2)
+	for _, entry := range []ledger.Entry{emergencyRequest, emergencyRevocation, keyWithdrawal} {
+		h.addEntry(time.Minute, 1, entry)
+	}
+	h.now = getDay(3)
+	report := h.buildReport(getDay(2), time.Time{})
+	require.Len(t, report.Emergencies, 1)
+	require.Equal(t, Unknown, report.Emergencies[0].Verdict)
+	h.addEntry(0, 1, federationRevocation)
+	h.now = getDay(5)
+	require.True(t, h.buildReport(getDay(4), time.Time{}).Compliant)
+}
+
+func TestEndOfPeriodShortensNoEmergency(t *testing.T) {
+	h := newHistory(1)
+	for _, entry := range []ledger.Entry{emergencyRequest, emergencyRevocation, keyWithdrawal, emergencyFinish} {
+		h.addEntry(30*time.Minute, 1, entry)
+	}
+	row := h.buildReport(time.Time{}, getDay(0).Add(time.Hour)).Emergencies[0]
+	require.Equal(t, Exceeded, row.Verdict)
+	require.InDelta(t, 5400, row.Seconds, 0)
+}
+
+// requireExceededRows checks that report has, as exceeded, each exceeded row of reference that overlaps its period.
+func requireExceededRows(t *testing.T, reference, report *Report, description string) {
+	t.Helper()
+	for _, rows := range [][2][]Entry{{reference.Keys, report.Keys}, {reference.Emergencies, report.Emergencies}} {
+		for _, expected := range rows[0] {
+			if expected.Verdict == Exceeded && report.overlapsPeriod(expected.StartedAt, expected.EndedAt) {
+				require.True(t, slices.ContainsFunc(rows[1], func(row Entry) bool {
+					return row.SKI == expected.SKI && row.Verdict == Exceeded
+				}),
+					"%s: %+v is not in %+v", description, expected, rows[1])
+			}
+		}
+	}
+}
+
+func TestNoLaterEntryOrPeriodHidesAnExceededRow(t *testing.T) {
+	entries := []ledger.Entry{
+		emergencyRequest, emergencyRevocation, keyWithdrawal, emergencyFinish, federationRevocation,
+		{Kind: ledger.KindKeyRevoked, Cause: ledger.CauseScheduled}, {Kind: ledger.KindMemberRevoked, EnrolmentSKI: model.SKI{0xca}},
+	}
+	delays := []time.Duration{time.Second, 10 * time.Minute, 40 * time.Minute, 3 * time.Hour, 11 * 24 * time.Hour}
+	exceededCount := 0
+	for seed := range uint64(1000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		h := newHistory(2)
+		drawTime := func() time.Time { return getDay(0).Add(time.Duration(random.Int64N(int64(h.now.Sub(getDay(0)))))) }
+		for step := range 10 {
+			description := fmt.Sprintf("seed %d, step %d", seed, step)
+			h.now = h.now.Add(delays[random.IntN(len(delays))])
+			previous := h.buildReport(time.Time{}, time.Time{})
+			entry := entries[random.IntN(len(entries))]
+			if entry.ID != "" {
+				entry.ID = fmt.Sprint(random.IntN(2))
+			}
+			if random.IntN(2) == 0 {
+				entry.SuspectedAt = h.now.Add(-delays[random.IntN(len(delays))])
+			}
+			if random.IntN(10) == 0 {
+				h.state = h.state.BeginEpoch(uint64(step) + 2)
+			}
+			h.addEntry(0, 1+byte(random.IntN(2)), entry)
+			complete := h.buildReport(time.Time{}, time.Time{})
+			requireExceededRows(t, previous, complete, description)
+			requireExceededRows(t, complete, h.buildReport(drawTime(), time.Time{}), description)
+			requireExceededRows(t, complete, h.buildReport(time.Time{}, drawTime()), description)
+			exceededCount += complete.CountEntries(Exceeded)
+		}
+	}
+	require.Positive(t, exceededCount)
+}
