@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -13,8 +14,12 @@ import (
 
 // listRemovals returns, by ASN, the prefix removals that the trust anchor has announced and not yet published.
 func (s *state) listRemovals(issuers issuerIndex) map[uint32]api.PrefixRemoval {
+	content := s.getPublisher(0).Record.Content
+	if !bytes.Contains(content, []byte(`"removals"`)) {
+		return nil // Each lease request would otherwise parse the record's entries for all members.
+	}
 	var record api.AnchorRecord
-	if json.Unmarshal(s.getPublisher(0).Record.Content, &record) != nil || record.Version != api.AnchorRecordVersion {
+	if json.Unmarshal(content, &record) != nil || record.Version != api.AnchorRecordVersion {
 		return nil
 	}
 	for asn, removal := range record.Removals {

@@ -50,8 +50,9 @@ type anchorDaemon struct {
 	rollovers []api.CARolloverRecord
 
 	mutex sync.Mutex
-	// record is the latest encoded api.AnchorRecord, or empty.
-	record []byte
+	// record is nil before the first read-back. encodedRecord is the publisher's latest record.
+	record        *anchorRecord
+	encodedRecord []byte
 	// ordered is the publisher's latest input, and acknowledged the latest that the repository has.
 	ordered, acknowledged anchorPublication
 }
@@ -59,7 +60,7 @@ type anchorDaemon struct {
 type anchorPublication struct {
 	members  []api.Member
 	requests map[uint32]revocationRequest
-	removals map[uint32]api.PrefixRemoval
+	removals map[uint32]pendingRemoval
 	// endorsedSKI is the trust anchor's next key, or zero.
 	endorsedSKI model.SKI
 	// isStored means that the members directory matches the publication.
@@ -72,7 +73,11 @@ var Role = ca.Role{Run: runAnchor, IsCertificateSerial: func(string) bool { retu
 func runAnchor(ctx context.Context, n *ca.Node) error {
 	anchor := newAnchorDaemon(n)
 	n.SetReloadHook(func(*ca.LoadedConfig) error { return anchor.reconcilePublication(ctx) })
-	return n.RunTasks(ctx, anchor.recoverMembers, anchor.watchDirectory, newOriginKeeper(n).mirrorRepository)
+	origins, err := newOriginKeeper(n)
+	if err != nil {
+		return err
+	}
+	return n.RunTasks(ctx, anchor.recoverMembers, anchor.watchDirectory, origins.mirrorRepository)
 }
 
 func newAnchorDaemon(shared *ca.Node) *anchorDaemon {
@@ -100,14 +105,11 @@ func (a *anchorDaemon) getAuthorityDirectory() string {
 // recoverMembers is the trust anchor's publisher.RecoverFunc.
 func (a *anchorDaemon) recoverMembers(ctx context.Context, readBack publisher.ReadBack) error {
 	_ = a.synchronizeTrust(ctx, trustHeadStart) // watchDirectory repeats it.
+	a.adoptRecord(readBack.Record)
 	a.reconcileMutex.Lock()
 	a.members = newMemberSet(readBack, a.Settings.ManifestLifetime.Duration())
+	a.members.removals.inherited = a.getRecord()
 	a.reconcileMutex.Unlock()
-	a.mutex.Lock()
-	if a.record == nil {
-		a.record = readBack.Record
-	}
-	a.mutex.Unlock()
 	// After any other error the valid files are published, and an alarm names the others.
 	if err := a.reconcilePublication(ctx); errors.Is(err, errNotRecorded) {
 		return err
@@ -142,11 +144,13 @@ func (a *anchorDaemon) reconcilePublication(ctx context.Context) error {
 	ca.SetErrorAlarm(a.Daemon.Alarms, alarmMembersUnreadable, daemon.SeverityWarning, err)
 
 	published := memberCertificates{current: a.members.current, revoked: next.revoked}
-	ordered := anchorPublication{members: published.describeMembers(), requests: in.stored.requests, removals: a.members.removals.pending}
+	ordered := anchorPublication{
+		members: published.describeMembers(listEndedCAKeys(in.ledger.State)), requests: in.stored.requests, removals: a.members.removals.pending,
+	}
 	isChanged := len(next.revoked) != len(in.stored.revoked) || !maps.EqualFunc(next.current, in.stored.current, isSameSerial)
 	ordered.isStored = !isChanged || a.changeDirectory(func() error { return a.directory.storeMembers(in.stored, next) })
 	a.updateExpiryAlarm(ordered.members)
-	a.updateRemovalAlarm(in.stored)
+	a.updateRemovalAlarm()
 	a.updateCertificateAlarms(next)
 	a.setDesired(ordered, next.revoked)
 	return err
@@ -249,6 +253,7 @@ func (a *anchorDaemon) watchDirectory(ctx context.Context) error {
 	group.Go(func() { a.watchRollovers(ctx) })
 	group.Go(func() { a.watchRemovals(ctx) })
 	group.Go(func() { a.confirmRevocations(ctx) })
+	group.Go(func() { a.watchKeyHistory(ctx) })
 	var modifiedAt, nextReadAt time.Time
 	var ledgerPosition uint64
 	for clock.Sleep(ctx, directoryPollInterval) {
@@ -305,8 +310,11 @@ func (a *anchorDaemon) watchRollovers(ctx context.Context) {
 func (a *anchorDaemon) confirmRevocations(ctx context.Context) {
 	for clock.Sleep(ctx, directoryPollInterval) {
 		_, acknowledged := a.getPublications()
-		if a.synchronizeTrust(ctx, ca.AcknowledgementTimeout) == nil && acknowledged.isStored && len(acknowledged.requests) > 0 {
-			a.changeDirectory(func() error { return a.directory.removeRequests(acknowledged.requests) })
+		if a.synchronizeTrust(ctx, ca.AcknowledgementTimeout) != nil || !acknowledged.isStored {
+			continue
+		}
+		if requests := a.trust.selectPublished(acknowledged.requests); len(requests) > 0 {
+			a.changeDirectory(func() error { return a.directory.removeRequests(requests) })
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/follower"
+	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki"
@@ -50,8 +51,13 @@ func (in memberInputs) convertTime(local time.Time) time.Time {
 // hasWrongDates reports whether certificate has expired, or a wrong clock has issued it. The repository
 // refuses a publication that adds such a certificate, with every revocation in it.
 func (in memberInputs) hasWrongDates(certificate *rpki.Certificate) bool {
-	now := in.convertTime(in.now)
-	return certificate.NotBefore.After(now) || !certificate.NotAfter.After(now)
+	return in.isPremature(certificate) || !certificate.NotAfter.After(in.convertTime(in.now))
+}
+
+// isPremature also checks notAfter, since a renewal keeps the notBefore of the previous certificate.
+func (in memberInputs) isPremature(certificate *rpki.Certificate) bool {
+	issued := publisher.ComputeValidity(certificate.NotAfter.Add(-memberLifetime), memberLifetime)
+	return clock.SelectLater(certificate.NotBefore, issued.NotBefore).After(in.convertTime(in.now))
 }
 
 // computeIssueTime returns the latest repository time at which a command on this host can have issued certificate.

@@ -41,6 +41,8 @@ type revocationRequest struct {
 	// Release 0.2 wrote neither.
 	RequestedAt  time.Time `json:"requested_at,omitzero"`
 	EnrolmentSKI model.SKI `json:"enrolment_ski,omitzero"`
+	// TLSIssuedUntil is IssuedUntil for the member's TLS authorities. If it is zero, no TLS revocation is awaited.
+	TLSIssuedUntil time.Time `json:"tls_issued_until,omitzero"`
 }
 
 // memberCertificates is the content of a members directory. The maps are keyed by ASN.
@@ -152,7 +154,8 @@ func (c *memberCertificates) isRevocationRequested(certificate *rpki.Certificate
 	return certificate.GetEnrolmentSKI() == request.EnrolmentSKI
 }
 
-func (c *memberCertificates) describeMembers() []api.Member {
+// describeMembers also lists those of endedKeys for which c has no certificate.
+func (c *memberCertificates) describeMembers(endedKeys []endedCAKey) []api.Member {
 	members := []api.Member{}
 	for index, certificate := range slices.AppendSeq(slices.Clone(c.revoked), maps.Values(c.current)) {
 		isPending := c.isRevocationRequested(certificate)
@@ -160,6 +163,11 @@ func (c *memberCertificates) describeMembers() []api.Member {
 			ASN: ca.GetMemberASN(certificate), ASNs: certificate.Resources.ListASNs(MaxMemberASNCount), SKI: certificate.SKI,
 			ExpiresAt: certificate.NotAfter, Revoked: index < len(c.revoked) && !isPending, RevocationPending: isPending,
 		})
+	}
+	for _, key := range endedKeys {
+		if !slices.ContainsFunc(members, func(member api.Member) bool { return member.SKI == key.SKI }) {
+			members = append(members, api.Member{ASN: key.ASN, ASNs: []uint32{key.ASN}, SKI: key.SKI, Revoked: true})
+		}
 	}
 	slices.SortStableFunc(members, func(x, y api.Member) int { return cmp.Compare(x.ASN, y.ASN) })
 	return members
@@ -198,7 +206,8 @@ func (d membersDirectory) storeMembers(stored, next memberCertificates) (err err
 // removeRequests removes the files of published requests, unless a command has replaced them since.
 func (d membersDirectory) removeRequests(published map[uint32]revocationRequest) (err error) {
 	for asn, request := range published {
-		if latest, loadErr := d.loadRequest(asn); loadErr == nil && latest.IssuedUntil.Equal(request.IssuedUntil) {
+		if latest, loadErr := d.loadRequest(asn); loadErr == nil && latest.IssuedUntil.Equal(request.IssuedUntil) &&
+			latest.TLSIssuedUntil.Equal(request.TLSIssuedUntil) {
 			err = errors.Join(err, os.Remove(d.formatMemberPath(asn, revokingExtension)))
 		}
 	}

@@ -1,6 +1,7 @@
 package anchor
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"maps"
@@ -12,7 +13,6 @@ import (
 	"pathseal.example/pathseal/internal/ca/follower"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/model"
-	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -92,13 +92,8 @@ func (s *memberSet) applyInputs(in memberInputs) (next memberCertificates, err e
 		}
 	}
 	s.removeEndedKeys(in, &next)
-	s.removals.pending = map[uint32]api.PrefixRemoval{}
-	unused := map[uint32]*rpki.Certificate{}
-	for asn, certificate := range in.stored.current {
-		if s.applyStored(in, &next, asn, certificate) {
-			unused[asn] = certificate
-		}
-	}
+	unused, storedErr := s.applyDirectory(in, &next)
+	err = errors.Join(err, storedErr)
 	for asn, successor := range s.successors {
 		err = errors.Join(err, s.issueSuccessor(in, asn, successor))
 	}
@@ -129,6 +124,55 @@ func (s *memberSet) removeEndedKeys(in memberInputs, next *memberCertificates) {
 	}
 }
 
+// applyDirectory applies the certificates of the members directory, and those that wait for a prefix removal.
+// It returns the files that must stay although they are not published.
+func (s *memberSet) applyDirectory(in memberInputs, next *memberCertificates) (unused map[uint32]*rpki.Certificate, err error) {
+	unused = map[uint32]*rpki.Certificate{}
+	err = s.removals.startPass(in, s.current)
+	for asn, stored := range in.stored.current {
+		certificate, issueErr := s.rebaseRenewal(in, asn, stored)
+		if issueErr != nil {
+			err = errors.Join(err, issueErr)
+			unused[asn] = stored
+		} else if s.applyStored(in, next, asn, certificate) {
+			unused[asn] = certificate
+		}
+	}
+	for asn, removal := range s.removals.announced {
+		_, isPending := s.removals.pending[asn]
+		if !isPending && removal.isBasedOn(s.current[asn]) && s.applyStored(in, next, asn, removal.next) && unused[asn] == nil {
+			unused[asn] = removal.next
+		}
+	}
+	return unused, err
+}
+
+// getLatest returns the certificate with a member's latest published or announced resources, or nil.
+func (s *memberSet) getLatest(asn uint32) *rpki.Certificate {
+	if removal := s.removals.announced[asn]; removal.isBasedOn(s.current[asn]) {
+		return removal.next
+	}
+	return s.current[asn]
+}
+
+// isOutdated reports whether certificate precedes the member's latest one.
+func (s *memberSet) isOutdated(in memberInputs, asn uint32, certificate *rpki.Certificate) bool {
+	latest := s.getLatest(asn)
+	return latest != nil && !in.isPremature(latest) &&
+		cmp.Or(certificate.NotBefore.Compare(latest.NotBefore), certificate.NotAfter.Compare(latest.NotAfter)) < 0
+}
+
+// rebaseRenewal returns stored, unless that renews an outdated certificate. Then it returns one with its expiry and the latest resources.
+func (s *memberSet) rebaseRenewal(in memberInputs, asn uint32, stored *rpki.Certificate) (*rpki.Certificate, error) {
+	latest := s.getLatest(asn)
+	if !s.isOutdated(in, asn, stored) || stored.SKI != latest.SKI || !stored.NotAfter.After(latest.NotAfter) || in.hasWrongDates(stored) {
+		return stored, nil
+	}
+	template := latest.GetCATemplate()
+	template.Validity.NotAfter = stored.NotAfter
+	return in.issueCertificate(latest, template)
+}
+
 // applyStored uses a certificate of the members directory if it is the latest for a certified key.
 // It reports whether the file must stay although the certificate is not published.
 func (s *memberSet) applyStored(in memberInputs, next *memberCertificates, asn uint32, certificate *rpki.Certificate) (isKept bool) {
@@ -141,8 +185,8 @@ func (s *memberSet) applyStored(in memberInputs, next *memberCertificates, asn u
 	case s.revokedSerials.HasCertificate(certificate):
 	case in.hasWrongDates(certificate), in.ledger.GetMember(asn).EnrolmentSKI != certificate.GetEnrolmentSKI():
 		return true
-	case current != nil && (!isCurrentKey || certificate.NotBefore.Before(current.NotBefore) && !in.hasWrongDates(current)):
-	case s.removals.delayReplacement(asn, current, certificate, in.now):
+	case current != nil && (!isCurrentKey || s.isOutdated(in, asn, certificate)):
+	case s.removals.delayReplacement(asn, current, certificate, in.convertTime(in.now)):
 		return true
 	default:
 		s.replaceCurrent(asn, certificate, in.now)

@@ -35,6 +35,9 @@ const (
 type originKeeper struct {
 	node          *ca.Node
 	readRequested chan struct{}
+	// file and its content, stored, belong to the publisher's goroutine.
+	file   *ca.StateFile[savedOrigins]
+	stored savedOrigins
 
 	mutex    sync.Mutex
 	selector *originSelector
@@ -45,15 +48,21 @@ type originKeeper struct {
 	published []api.RetainedOrigins
 }
 
-func newOriginKeeper(node *ca.Node) *originKeeper {
-	keeper := &originKeeper{node: node, readRequested: make(chan struct{}, 1),
+func newOriginKeeper(node *ca.Node) (*originKeeper, error) {
+	file := ca.NewStateFile[savedOrigins](node.Settings, originsFileName, node.Daemon.Alarms, alarmOriginsNotSaved)
+	stored, err := file.LoadState()
+	if err != nil {
+		return nil, err
+	}
+	keeper := &originKeeper{node: node, readRequested: make(chan struct{}, 1), file: file, stored: stored,
 		selector: newOriginSelector(model.Cycle(node.Settings.Cycle))}
+	keeper.selector.saved = stored
 	node.Publisher.SetRetentionSource(keeper)
 	httpapi.HandleQuery(node.Daemon.Mux, "GET "+api.PathOrigins, httpapi.AllowRead, func(*http.Request) ([]api.RetainedOrigins, error) {
 		return keeper.listPublished()
 	})
 	httpapi.HandleJSON(node.Daemon.Mux, "POST "+api.PathOriginsEnd, httpapi.AllowFederation(identity.RoleOperator), keeper.endOrigins)
-	return keeper
+	return keeper, nil
 }
 
 // mirrorRepository reads the members' objects until ctx ends.
@@ -117,6 +126,7 @@ func (k *originKeeper) refreshMirror(ctx context.Context) error {
 // SelectROAs implements publisher.RetentionSource.
 func (k *originKeeper) SelectROAs(ctx context.Context, input publisher.RetentionInput) (publisher.RetainedROAs, error) {
 	k.mutex.Lock()
+	k.selector.decisions = k.node.Ledger.GetView().State
 	hasDeparture := k.selector.recordDepartures(input)
 	k.mutex.Unlock()
 	var refreshErr error
@@ -128,7 +138,7 @@ func (k *originKeeper) SelectROAs(ctx context.Context, input publisher.Retention
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if k.readAt == 0 {
-		return input.Published, refreshErr
+		return k.selector.restoreROAs(input), refreshErr
 	}
 	if refreshErr != nil {
 		k.node.Daemon.Logger.Warn("the ROAs of a removed member are copied from an earlier read", "error", refreshErr)
@@ -139,6 +149,17 @@ func (k *originKeeper) SelectROAs(ctx context.Context, input publisher.Retention
 
 // ConfirmROAs implements publisher.RetentionSource.
 func (k *originKeeper) ConfirmROAs(retained publisher.RetainedROAs) {
+	k.mutex.Lock()
+	k.selector.confirmSelection(retained)
+	saved := k.selector.saved
+	k.mutex.Unlock()
+	if !saved.isEqual(k.stored) && k.file.SaveState(saved) == nil { // A failure raises an alarm.
+		k.stored = saved
+	}
+	k.setPublished(retained)
+}
+
+func (k *originKeeper) setPublished(retained publisher.RetainedROAs) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if k.selector.causes == nil {

@@ -28,6 +28,9 @@ type originSelector struct {
 	departed map[uint32][]*rpki.Certificate
 	// causes holds api.RetainedOrigins.Cause for the result of selectROAs.
 	causes map[uint32]string
+	// selected is the latest result of selectROAs, or nil, and saved the latest that the repository has acknowledged.
+	selected *savedOrigins
+	saved    savedOrigins
 }
 
 func newOriginSelector(cycle model.Cycle) *originSelector {
@@ -94,8 +97,11 @@ func groupByMember(certificates []*rpki.Certificate) map[uint32][]*rpki.Certific
 // recordDepartures reports whether input ends an enrolment.
 func (s *originSelector) recordDepartures(input publisher.RetentionInput) (hasDeparture bool) {
 	next := groupByMember(input.Next)
+	lost := s.listLostROAs(input)
 	for asn, current := range groupByMember(input.Current) {
-		if len(next[asn]) == 0 || next[asn][0].GetEnrolmentSKI() != current[0].GetEnrolmentSKI() {
+		if lost[asn] != nil {
+			delete(s.departed, asn) // The recovered repository may have older ROAs of the member.
+		} else if len(next[asn]) == 0 || next[asn][0].GetEnrolmentSKI() != current[0].GetEnrolmentSKI() {
 			s.departed[asn] = current
 			hasDeparture = true
 		}
@@ -106,8 +112,7 @@ func (s *originSelector) recordDepartures(input publisher.RetentionInput) (hasDe
 // selectROAs returns what the trust anchor should publish with input.Next.
 func (s *originSelector) selectROAs(input publisher.RetentionInput, now time.Time) publisher.RetainedROAs {
 	certified := groupByMember(input.Next)
-	retained := publisher.RetainedROAs{}
-	maps.Copy(retained, input.Published)
+	retained := s.restoreROAs(input)
 	for asn, certificates := range s.departed {
 		if s.isEndedAfterRevocation(asn, certificates[0].GetEnrolmentSKI()) {
 			delete(retained, asn)
@@ -136,6 +141,7 @@ func (s *originSelector) selectROAs(input publisher.RetentionInput, now time.Tim
 		return len(payloads) == 0 || s.decisions.FindRequest(asn, ledger.KindOriginsEnded, s.getPublicationID(asn)) != 0
 	})
 	maps.DeleteFunc(s.departed, func(asn uint32, _ []*rpki.Certificate) bool { return slices.Equal(retained[asn], input.Published[asn]) })
+	s.recordSelection(input.Epoch, retained)
 	return retained
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -31,6 +32,20 @@ type trustWriter struct {
 	// mutex also serializes the writes of SuccessionsFileName and the locator.
 	mutex        sync.Mutex
 	acknowledged trustVersion
+	// publishedUpdate is the TLS update that the repository had afterwards. It skips the CRL of a retired root.
+	publishedUpdate []byte
+}
+
+// selectPublished returns the requests whose TLS revocation the repository has.
+func (w *trustWriter) selectPublished(requests map[uint32]revocationRequest) map[uint32]revocationRequest {
+	w.mutex.Lock()
+	update := w.publishedUpdate
+	w.mutex.Unlock()
+	published := maps.Clone(requests)
+	maps.DeleteFunc(published, func(asn uint32, request revocationRequest) bool {
+		return !identity.HasMemberRevocation(update, asn, request.TLSIssuedUntil)
+	})
+	return published
 }
 
 type trustVersion struct {
@@ -105,6 +120,7 @@ func (a *anchorDaemon) exchangeTrust(ctx context.Context, local api.Trust, versi
 		}
 	}
 	a.trust.acknowledged = version
+	a.trust.publishedUpdate = merged.TLSUpdate
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
@@ -89,7 +90,7 @@ func (t *TrustAnchor) CertifyMember(requestPEM []byte, asn uint32, prefixes []ne
 	if len(additionalASNs) >= MaxMemberASNCount {
 		return nil, config.InputErrorf("%d ASNs exceed the limit of %d per member", 1+len(additionalASNs), MaxMemberASNCount)
 	}
-	return t.issueMember(request, asn, rpki.NewResources(append([]uint32{asn}, additionalASNs...), prefixes))
+	return t.issueMember(request, asn, rpki.NewResources(append([]uint32{asn}, additionalASNs...), prefixes), t.computeMemberValidity(asn))
 }
 
 // memberRequest is the content of a result of CreateMemberRequest.
@@ -138,17 +139,23 @@ func (t *TrustAnchor) RenewMember(requestPEM []byte, asn uint32) ([]byte, error)
 			"the member must create a new request, or a restored trust anchor must run first", certificate.SKI, asn, t.directory)
 	}
 	request.keyLabel = certificate.GetKeyLabel()
-	return t.issueMember(request, asn, certificate.Resources)
+	// notBefore orders the changes of a member's resources, and a renewal is none: this directory may lack the latest.
+	validity := t.computeMemberValidity(asn)
+	validity.NotBefore = clock.SelectEarlier(validity.NotBefore, certificate.NotBefore)
+	return t.issueMember(request, asn, certificate.Resources, validity)
 }
 
 // RevokeMember asks the daemon to revoke, for good, every CA key that has been certified for asn.
-// The member can enrol again with a new key.
-func (t *TrustAnchor) RevokeMember(asn uint32) error {
+// The member can enrol again with a new key. The request stays pending until the repository
+// also has a revocation of the member's TLS authorities up to tlsIssuedUntil.
+func (t *TrustAnchor) RevokeMember(asn uint32, tlsIssuedUntil time.Time) error {
 	certificate, loadErr := t.directory.loadMember(asn)
 	if errors.Is(loadErr, fs.ErrNotExist) {
 		loadErr = nil
 	}
-	request := revocationRequest{ASN: asn, IssuedUntil: t.computeMemberValidity(asn).NotBefore, RequestedAt: time.Now().UTC()}
+	request := revocationRequest{
+		ASN: asn, IssuedUntil: t.computeMemberValidity(asn).NotBefore, RequestedAt: time.Now().UTC(), TLSIssuedUntil: tlsIssuedUntil,
+	}
 	if certificate != nil {
 		request.EnrolmentSKI = certificate.GetEnrolmentSKI()
 	} else if pending, err := t.directory.loadRequest(asn); err == nil {
@@ -172,7 +179,8 @@ func (t *TrustAnchor) IsRevocationPending(asn uint32) bool {
 // ListMembers returns the current and the revoked certificates in the members directory.
 func (t *TrustAnchor) ListMembers() ([]api.Member, error) {
 	members, err := t.directory.readMembers(t.issuer.Certificate)
-	return members.describeMembers(), err
+	history, historyErr := t.directory.loadKeyHistory()
+	return members.describeMembers(history.EndedCAKeys), errors.Join(err, historyErr)
 }
 
 // ListResources returns the resources of each current member, by its ASN.
@@ -203,16 +211,21 @@ func (t *TrustAnchor) computeMemberValidity(asn uint32) rpki.Validity {
 	return validity
 }
 
-func (t *TrustAnchor) issueMember(request memberRequest, asn uint32, resources rpki.Resources) ([]byte, error) {
+func (t *TrustAnchor) issueMember(request memberRequest, asn uint32, resources rpki.Resources, validity rpki.Validity) ([]byte, error) {
 	certificate, err := t.issuer.IssueCACertificate(request.publicKey, rpki.CATemplate{
-		Validity: t.computeMemberValidity(asn), Resources: resources, KeyLabel: request.keyLabel,
+		Validity: validity, Resources: resources, KeyLabel: request.keyLabel,
 		RepositoryURI:   publication.FormatPointURI(ca.ExtractRepositoryHost(t.issuer.Certificate), asn),
 		NotificationURI: t.issuer.Certificate.NotificationURI,
 	})
 	if err != nil {
 		return nil, config.InputErrorf("certify AS%d: %w", asn, err)
 	}
-	if _, err := os.Stat(t.directory.formatRevokedPath(certificate.SKI)); err == nil {
+	history, err := t.directory.loadKeyHistory()
+	if err != nil {
+		return nil, err
+	}
+	isEnded := slices.Contains(history.EndedCAKeys, endedCAKey{asn, certificate.SKI})
+	if _, err := os.Stat(t.directory.formatRevokedPath(certificate.SKI)); err == nil || isEnded {
 		return nil, config.InputErrorf("key %x has been revoked; AS%d must create a new one", certificate.SKI, asn)
 	}
 	return ca.EncodePEM(ca.PEMCertificate, certificate.Raw), ca.WriteCertificate(t.directory.formatMemberPath(asn, ca.MemberExtension),

@@ -33,6 +33,8 @@ type RetentionInput struct {
 	// Current are the published certificates, and Next those that replace them.
 	Current, Next []*rpki.Certificate
 	Published     RetainedROAs
+	// Epoch is that of the repository.
+	Epoch uint64
 }
 
 // RetentionSource decides which ROAs a trust anchor publishes for its members. Calls do not overlap.
@@ -96,7 +98,7 @@ func (i RetentionInput) removesKey() bool {
 
 func (p *Publisher) describePublication(desired *Desired) (RetentionInput, error) {
 	point := p.point.Load()
-	input := RetentionInput{Published: p.retention.listPublished(point)}
+	input := RetentionInput{Published: p.retention.listPublished(point), Epoch: point.readEpoch}
 	for _, file := range point.objects {
 		if file.certificate != nil && file.certificate.IsCA {
 			input.Current = append(input.Current, file.certificate)

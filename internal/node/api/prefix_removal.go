@@ -17,7 +17,7 @@ type PrefixRemoval struct {
 // AnchorRecordVersion is the format version of an AnchorRecord.
 const AnchorRecordVersion = 1
 
-// AnchorRecord is the content of the trust anchor's MemberRecord.
+// AnchorRecord is the part of the trust anchor's MemberRecord that replicas read.
 type AnchorRecord struct {
 	Version int `json:"version"`
 	// Removals is keyed by the member's ASN.

@@ -98,6 +98,7 @@ func (a *Authority) SignMember(requestPEM []byte, asn uint32) ([]byte, error) {
 	}
 	template := newAuthorityTemplate(fmt.Sprintf("Pathseal AS%d TLS authority", asn), memberLifetime)
 	a.startAfterRevocation(template, host)
+	a.startAfterPreviousRoot(template, host)
 	template.MaxPathLenZero = true
 	template.PermittedDNSDomainsCritical = true
 	template.PermittedURIDomains = []string{host}

@@ -7,6 +7,8 @@ import (
 	"math/big"
 	"slices"
 	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
 )
 
 // PublishedFileName is the file in an authority directory in which the running CA
@@ -27,6 +29,15 @@ func (a *Authority) startAfterRevocation(template *x509.Certificate, holder stri
 	}
 }
 
+// startAfterPreviousRoot makes a member's new certificate supersede those of an earlier root in a trust update.
+func (a *Authority) startAfterPreviousRoot(template *x509.Certificate, holder string) {
+	for _, issued := range a.issued {
+		if issued.Holder == holder && !bytes.Equal(issued.IssuerKeyID, a.certificate.SubjectKeyId) {
+			template.NotBefore = clock.SelectLater(template.NotBefore, clock.SelectEarlier(issued.NotBefore, template.NotBefore).Add(time.Second))
+		}
+	}
+}
+
 // ExportTrustUpdate returns the authority's own successions and revocations, for Credentials.MergeTrustUpdates.
 func (a *Authority) ExportTrustUpdate() []byte {
 	if a.certificate == nil {
@@ -35,16 +46,22 @@ func (a *Authority) ExportTrustUpdate() []byte {
 	update := a.parseOwnBundle().convertToUpdate(a.certificate)
 	if a.asn != FederationASN {
 		update.certificates, update.lists = nil, nil
+		update.memberAuthorities = []*x509.Certificate{a.certificate} // The CRLs of other hosts need it too.
 	}
 	return update.encodeBlocks()
 }
 
 // IsPublishedIn reports whether update, a result of MergeTrustUpdates, has every revocation that this authority has signed.
+// A member's CRL does not count beside its certificate from an earlier root, which new nodes cannot verify.
 func (a *Authority) IsPublishedIn(update []byte) bool {
 	if a.certificate == nil {
 		return true
 	}
 	published, err := parseBundle(update)
+	if known := published.findMemberAuthority(a.certificate.SubjectKeyId); known != nil &&
+		!bytes.Equal(known.AuthorityKeyId, a.certificate.AuthorityKeyId) && known.NotBefore.Before(a.certificate.NotBefore) {
+		return false
+	}
 	isForeign := func(list *x509.RevocationList) bool { return !isListOf(list, a.certificate) }
 	publishedLists := slices.DeleteFunc(slices.Concat(published.lists, published.memberLists), isForeign)
 	return err == nil && !slices.ContainsFunc(a.parseOwnBundle().lists, func(list *x509.RevocationList) bool {

@@ -78,7 +78,7 @@ func (a *Authority) CheckIssuanceQuota(holder Identity) error {
 }
 
 // LookUpRequestKey reports whether a recorded certificate holds the key of a
-// certificate request, and whether one such certificate is revoked.
+// certificate request, and whether that key is revoked.
 func (a *Authority) LookUpRequestKey(requestPEM []byte) (recorded, revoked bool) {
 	request, err := parseFirstBlock(requestPEM, requestBlock, x509.ParseCertificateRequest)
 	if err != nil {
@@ -86,7 +86,8 @@ func (a *Authority) LookUpRequestKey(requestPEM []byte) (recorded, revoked bool)
 	}
 	keyDigest := sha256.Sum256(request.RawSubjectPublicKeyInfo)
 	index := slices.IndexFunc(a.issued, func(issued issuedCertificate) bool { return bytes.Equal(issued.KeyDigest, keyDigest[:]) })
-	return index >= 0, index >= 0 && !a.issued[index].RevokedAt.IsZero()
+	isListed := collectRevocationTimes(a.parseOwnBundle().lists...).hasKeyDigest(request.Subject.CommonName, keyDigest[:])
+	return index >= 0, isListed || index >= 0 && !a.issued[index].RevokedAt.IsZero()
 }
 
 // FindLeafRecord reports whether a certificate of holder has been recorded, and returns the hosts of the latest one.
@@ -147,6 +148,13 @@ func (a *Authority) signRevocationList() error {
 	list := &x509.RevocationList{
 		Number: big.NewInt(time.Now().UnixNano()), ThisUpdate: time.Now().Add(-clockSkewMargin), NextUpdate: a.certificate.NotAfter,
 	}
+	isListed := map[string]bool{}
+	addEntry := func(entry x509.RevocationListEntry) {
+		if serial := entry.SerialNumber.String(); !isListed[serial] {
+			isListed[serial] = true
+			list.RevokedCertificateEntries = append(list.RevokedCertificateEntries, entry)
+		}
+	}
 	for _, issued := range a.issued {
 		if issued.RevokedAt.IsZero() || a.asn != FederationASN && coversOnlyExpiredLeaves(issued.RevokedAt) {
 			continue
@@ -155,7 +163,10 @@ func (a *Authority) signRevocationList() error {
 		if err != nil {
 			return err
 		}
-		list.RevokedCertificateEntries = append(list.RevokedCertificateEntries, entry)
+		addEntry(entry)
+		if _, isMember := issued.getMemberKey(); isMember {
+			addEntry(x509.RevocationListEntry{SerialNumber: computeKeySerial(issued.Holder, issued.KeyDigest), RevocationTime: issued.RevokedAt})
+		}
 	}
 	der, err := x509.CreateRevocationList(rand.Reader, list, a.certificate, a.key)
 	if err == nil {

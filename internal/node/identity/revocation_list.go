@@ -120,13 +120,13 @@ func (r revocationTimes) getSubjectTime(holder string) time.Time {
 	return r[computeSubjectSerial(holder).String()]
 }
 
-// hasCertificate reports whether certificate is revoked, by its serial number or by a subject entry.
+// hasCertificate reports whether certificate is revoked, by its serial number, by its key or by a subject entry.
 func (r revocationTimes) hasCertificate(certificate *x509.Certificate) bool {
 	if len(r) == 0 {
 		return false
 	}
 	_, isListed := r[certificate.SerialNumber.String()]
-	return isListed || slices.ContainsFunc(listHolders(certificate), func(holder string) bool {
+	return isListed || r.hasMemberKey(certificate) || slices.ContainsFunc(listHolders(certificate), func(holder string) bool {
 		return !r.getSubjectTime(holder).Before(certificate.NotBefore)
 	})
 }

@@ -192,7 +192,9 @@ func newFederationRevokeCommand() *cobra.Command {
 			defer cancel()
 			if !federation.WaitForRevocation(ctx, asn) {
 				return fmt.Errorf("the revocation of AS%d is recorded but not confirmed after %s: "+
-					"it takes effect once the trust anchor runs on %s and reaches the repository", asn, timeout, arguments[0])
+					"it takes effect once the trust anchor runs on %s and reaches the repository; "+
+					"if the TLS root has been replaced, copy the current %s there and repeat the command",
+					asn, timeout, arguments[0], identity.AuthorityFileName)
 			}
 			return printMessage(command,
 				"Revoked AS%d. The repository has acknowledged the revocation of its certificates and TLS credentials.", asn)

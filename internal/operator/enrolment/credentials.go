@@ -44,6 +44,9 @@ func updateAuthority(directory string, update func(*identity.Authority) error) e
 		return err
 	}
 	defer func() { _ = lock.Close() }()
+	if err := durable.RemoveTemporaryFiles(directory, identity.AuthorityFileName); err != nil {
+		return err
+	}
 	authority, err := identity.LoadAuthority(directory)
 	if err != nil {
 		return err

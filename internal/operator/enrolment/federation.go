@@ -71,6 +71,15 @@ func OpenFederation(directory string) (*Federation, error) {
 	return &Federation{directory: directory, anchor: trustAnchor}, err
 }
 
+// updateRoot is updateAuthority for a root that also knows the members' keys that other hosts have certified.
+func (f *Federation) updateRoot(update func(*identity.Authority) error) error {
+	return updateAuthority(f.directory, func(root *identity.Authority) error {
+		keys, _ := f.anchor.ListMemberTLSKeys() // An unreadable file must not stop a revocation. The trust anchor replaces it.
+		root.ImportMemberKeys(keys)
+		return update(root)
+	})
+}
+
 // ListMembers returns the current and the revoked member certificates.
 func (f *Federation) ListMembers() ([]api.Member, error) { return f.anchor.ListMembers() }
 
@@ -95,7 +104,8 @@ func (f *Federation) CertifyMember(requestPath, responsePath string, asn uint32,
 func (f *Federation) RenewMember(requestPath, responsePath string, asn uint32) error {
 	return f.answerRequest(requestPath, responsePath, asn, func(requestPEM []byte, isKnownTLSKey bool) ([]byte, error) {
 		if !isKnownTLSKey {
-			return nil, config.InputErrorf("%s has other keys than AS%d enrolled with, so it is not a renewal", requestPath, asn)
+			return nil, config.InputErrorf("%s has other keys than AS%d enrolled with, so it is not a renewal; "+
+				"a restored or standby trust anchor learns of later enrolments once it is active", requestPath, asn)
 		}
 		return f.anchor.RenewMember(requestPEM, asn)
 	})
@@ -116,7 +126,7 @@ func (f *Federation) answerRequest(
 		return err
 	}
 	response := document{Type: responseType, ASN: asn, TAL: string(tal)}
-	err = updateAuthority(f.directory, func(root *identity.Authority) error {
+	err = f.updateRoot(func(root *identity.Authority) error {
 		tlsPEM, err := root.SignMember([]byte(request.TLS), asn)
 		if err != nil {
 			return config.NewFileError(requestPath, err)
@@ -141,7 +151,7 @@ func (f *Federation) answerRequest(
 // RevokeMember records the revocation of every RPKI certificate and TLS authority of network asn,
 // which the running trust anchor publishes. Repeating it completes an interrupted call.
 func (f *Federation) RevokeMember(asn uint32) error {
-	return updateAuthority(f.directory, func(root *identity.Authority) error {
+	return f.updateRoot(func(root *identity.Authority) error {
 		members, err := f.ListMembers()
 		if !root.HasMemberRecord(asn) && !slices.ContainsFunc(members, func(member api.Member) bool { return member.ASN == asn }) {
 			return errors.Join(config.InputErrorf("AS%d is not a member; a restored trust anchor learns of later members once it runs",
@@ -154,7 +164,7 @@ func (f *Federation) RevokeMember(asn uint32) error {
 		if err := saveAuthority(f.directory, root); err != nil {
 			return err
 		}
-		return f.anchor.RevokeMember(asn)
+		return f.anchor.RevokeMember(asn, root.GetMemberRevocationTime(asn))
 	})
 }
 
