@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
 )
 
 // Values of Refusal.Code.
@@ -113,13 +115,13 @@ func (s *State) checkEntry(entry *Entry) (hasEffect bool, refusal *Refusal) {
 		return s.checkActivation(entry, router)
 	case KindKeyRevoked:
 		key, _ := s.GetKey(entry.Member, entry.SKI)
-		return entry.Cause.canReplace(key.Cause), nil
+		return entry.Cause.canReplace(key.Cause) || entry.hasEarlierSuspicion(&key), nil
 	case KindKeyRevokedByFederation:
 		key, found := s.FindKey(entry.SKI)
 		if !found && !entry.Imported {
 			return false, newRefusal(CodeUnknown, "no member has certified key %s", entry.SKI)
 		}
-		return key.Cause != CauseFederation, nil
+		return key.Cause != CauseFederation || entry.hasEarlierSuspicion(&key), nil
 	case KindEmergencyFinished:
 		if _, found := s.GetEmergency(entry.Member, entry.ID); !found {
 			return false, newRefusal(CodeUnknown, "AS%d has not requested emergency %s", entry.Member, entry.ID)
@@ -174,6 +176,12 @@ func checkBasis(entry *Entry, position uint64, decision string) *Refusal {
 // precedesDecision reports whether entry is a late record of an event before decision, or whether there is no decision.
 func (e *Entry) precedesDecision(decision Decision) bool {
 	return !decision.IsSet() || e.Imported || !e.OccurredAt.IsZero() && e.OccurredAt.Before(decision.At)
+}
+
+// hasEarlierSuspicion reports whether entry moves the start of the emergency of key, which is revoked, to an earlier second.
+func (e *Entry) hasEarlierSuspicion(key *Key) bool {
+	start := clock.SelectEarliestSet(key.Revocation.SuspectedAt, key.Revocation.At)
+	return !e.SuspectedAt.IsZero() && clock.NormalizeTime(e.SuspectedAt).Unix() < start.Unix()
 }
 
 func (s *State) checkCertification(entry *Entry, router Router) (hasEffect bool, refusal *Refusal) {

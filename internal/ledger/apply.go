@@ -146,6 +146,9 @@ func (e *editor) insertActivation(router *Router, key *Key) {
 
 func (k *Key) applyRevocation(entry *Entry, cause Cause) {
 	if !cause.canReplace(k.Cause) {
+		if entry.hasEarlierSuspicion(k) {
+			k.Revocation.SuspectedAt, k.Revocation.Reason = entry.SuspectedAt, cmp.Or(k.Revocation.Reason, entry.Reason)
+		}
 		return
 	}
 	revocation := newDecision(entry)
@@ -164,7 +167,8 @@ func (k *Key) applyRevocation(entry *Entry, cause Cause) {
 }
 
 func (e *editor) applyFederationRevocation(entry *Entry) {
-	e.storeKey(e.loadKey(entry))
+	owned := e.loadKey(entry)
+	e.storeKey(owned)
 	for _, key := range e.keys.getValue(entry.SKI) {
 		if key.Member == entry.Member {
 			key.applyRevocation(entry, CauseFederation)
@@ -173,6 +177,9 @@ func (e *editor) applyFederationRevocation(entry *Entry) {
 		}
 		e.storeKey(key)
 		e.markCompromised(key.Member, key.Router, entry)
+	}
+	if owned.Cause == CauseFederation {
+		return
 	}
 	e.notices.Revoked = append(slices.Clip(e.notices.Revoked), KeyRevocation{model.KeyID{ASN: entry.ASN, SKI: entry.SKI}, entry.Proof})
 	e.notices.Version = entry.Position
@@ -264,6 +271,7 @@ func (e *editor) endEnrolment(member *Member, entry *Entry) {
 	member.CAKeys = nil
 	for _, key := range e.ListKeys(func(key *Key) bool { return key.Member == member.ASN && (!key.IsRevoked() || key.IsPublished()) }) {
 		key.applyRevocation(entry, CauseMember)
+		key.EnrolmentEndPosition = cmp.Or(key.EnrolmentEndPosition, entry.Position)
 		e.storeKey(key)
 	}
 	e.dropRetiredKeys(entry, func(retired retirement) bool { return retired.router.member == member.ASN })

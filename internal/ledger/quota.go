@@ -42,7 +42,7 @@ func (s *State) CheckQuota(member uint32, usesReserve bool, now time.Time) *Refu
 
 // checkEntryQuota never refuses the revocation of a known key: the quota has already bounded the number of keys.
 func (s *State) checkEntryQuota(entry *Entry) *Refusal {
-	if _, isKnown := s.GetKey(entry.Member, entry.SKI); isKnown && entry.Kind == KindKeyRevoked {
+	if key, isKnown := s.GetKey(entry.Member, entry.SKI); isKnown && entry.Kind == KindKeyRevoked && entry.Cause.canReplace(key.Cause) {
 		return nil
 	}
 	return s.CheckQuota(entry.Member, entry.Kind.IsRestricting(), entry.Time)

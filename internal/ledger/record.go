@@ -59,6 +59,8 @@ type Key struct {
 	Cause      Cause    `json:"cause,omitempty"`
 	// CauseChangedAt is the time of the revocation that set Cause, unless that was the first.
 	CauseChangedAt time.Time `json:"cause_changed_at,omitzero"`
+	// EnrolmentEndPosition is that of the entry that ended the member's enrolment while the key was published or unrevoked.
+	EnrolmentEndPosition uint64 `json:"-"`
 	// Imported means that part of the history is only the member's word.
 	Imported bool `json:"imported,omitempty"`
 }

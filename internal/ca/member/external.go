@@ -188,10 +188,7 @@ func (m *member) runCommand(ctx context.Context, routerName string, program conf
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, program.String())
-	var stdout, stderr truncatingBuffer
 	command.Stdin = bytes.NewReader(input)
-	command.Stdout = &stdout
-	command.Stderr = &stderr
 	command.Dir = filepath.Dir(m.ConfigPath)
 	command.Env = append(os.Environ(), "PATHSEAL_ROUTER="+routerName)
 	if !ski.IsZero() {
@@ -199,18 +196,10 @@ func (m *member) runCommand(ctx context.Context, routerName string, program conf
 	}
 	// A timeout also ends the processes that the command has started.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	command.WaitDelay = time.Second
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-	if err := command.Run(); err != nil {
+	stdout, stderr, err := collectCommandOutput(command)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w: %.256q", program, cmp.Or(context.Cause(ctx), err), bytes.TrimSpace(stderr))
 	}
 	return stdout, nil
-}
-
-// truncatingBuffer keeps one byte more than the largest valid request, and discards the rest.
-type truncatingBuffer []byte
-
-func (b *truncatingBuffer) Write(data []byte) (int, error) {
-	*b = append(*b, data[:min(len(data), api.MaxKeyRequestBytes+1-len(*b))]...)
-	return len(data), nil
 }

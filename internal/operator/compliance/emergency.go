@@ -33,8 +33,12 @@ func listEmergencies(summary *ledger.Summary) []*Entry {
 	for _, emergency := range summary.Emergencies {
 		keys[memberKey{emergency.Member, emergency.SKI}] = nil
 	}
+	keysByEnrolmentEnd := map[uint64][]*ledger.Key{}
 	for index := range summary.Keys {
 		key := &summary.Keys[index]
+		if position := key.EnrolmentEndPosition; position != 0 {
+			keysByEnrolmentEnd[position] = append(keysByEnrolmentEnd[position], key)
+		}
 		if _, isNamed := keys[memberKey{key.Member, key.SKI}]; isNamed {
 			keys[memberKey{key.Member, key.SKI}] = key
 		}
@@ -44,11 +48,7 @@ func listEmergencies(summary *ledger.Summary) []*Entry {
 	for _, member := range summary.Members {
 		members[member.ASN] = member
 		for _, revocation := range member.Revocations {
-			entry := newEmergencyEntry(member.ASN, revocation)
-			entry.ASN, entry.Cause = member.ASN, ledger.CauseMember
-			entry.EndedAt = revocation.At
-			entry.Note = "the federation revoked the member, with all its keys"
-			entries = append(entries, entry)
+			entries = append(entries, describeMemberRevocation(member.ASN, revocation, keysByEnrolmentEnd[revocation.Position], summary.Time))
 		}
 	}
 	rollovers := map[memberRouter][]rollover{}
@@ -100,6 +100,22 @@ func describeKeyRevocation(key *ledger.Key, now time.Time) *Entry {
 	return entry
 }
 
+func describeMemberRevocation(member uint32, revocation ledger.Decision, keys []*ledger.Key, now time.Time) *Entry {
+	entry := newEmergencyEntry(member, revocation)
+	entry.ASN, entry.Cause = member, ledger.CauseMember
+	entry.EndedAt = revocation.At
+	entry.Note = "the federation revoked the member, with all its keys"
+	for _, key := range keys {
+		endedAt := findEndOfValidity(key, now)
+		if endedAt.IsZero() {
+			entry.EndedAt, entry.Verdict, entry.Note = time.Time{}, Unknown, "the trust anchor has not published the member's revocation"
+			break
+		}
+		entry.EndedAt = clock.SelectLater(entry.EndedAt, endedAt)
+	}
+	return entry
+}
+
 // describeRollover checks the CA's word for the end of emergency against the repository's record of key, which may be nil.
 func describeRollover(emergency *ledger.Emergency, key *ledger.Key, member ledger.Member, now time.Time) *Entry {
 	entry := newEmergencyEntry(emergency.Member, emergency.Request)
@@ -109,20 +125,22 @@ func describeRollover(emergency *ledger.Emergency, key *ledger.Key, member ledge
 	if key != nil {
 		keyEndedAt = findEndOfValidity(key, now)
 	}
-	enrolmentEndedAt := findEndOfEnrolment(member, emergency.Request.Position)
-	closedAt := cmp.Or(emergency.Finish.At, enrolmentEndedAt)
+	finish := emergency.Finish
+	// The CA of the next enrolment records a finish at its own start.
+	if end := findEndOfEnrolment(member, emergency.Request.Position); end.IsSet() &&
+		(!finish.IsSet() || end.Position < finish.Position && end.At.After(emergency.Request.At) && end.At.Before(finish.At)) {
+		finish = end
+		finish.Reason = "the federation ended the member's enrolment"
+	}
 	switch {
 	case key != nil && key.IsPublished() && keyEndedAt.IsZero():
 		entry.Verdict, entry.Note = Unknown, "the key is still valid"
-	case key != nil && key.Cause == ledger.CauseFederation && (closedAt.IsZero() || key.GetCauseTime().Before(closedAt)):
+	case key != nil && key.Cause == ledger.CauseFederation && (!finish.IsSet() || key.GetCauseTime().Before(finish.At)):
 		entry.EndedAt = clock.SelectLater(keyEndedAt, emergency.Request.At)
 		entry.Note = "the federation revoked the key"
-	case emergency.Finish.IsSet():
-		entry.EndedAt = clock.SelectLater(keyEndedAt, emergency.Finish.At)
-		entry.Note = emergency.Finish.Reason
-	case !enrolmentEndedAt.IsZero():
-		entry.EndedAt = clock.SelectLater(keyEndedAt, enrolmentEndedAt)
-		entry.Note = "the federation ended the member's enrolment"
+	case finish.IsSet():
+		entry.EndedAt = clock.SelectLater(keyEndedAt, finish.At)
+		entry.Note = finish.Reason
 	default:
 		if !keyEndedAt.IsZero() { // The routers may not have dropped the key then, so the duration is a lower bound.
 			entry.EndedAt = clock.SelectLater(keyEndedAt, emergency.Request.At)
@@ -133,12 +151,12 @@ func describeRollover(emergency *ledger.Emergency, key *ledger.Key, member ledge
 	return entry
 }
 
-// findEndOfEnrolment returns the time of the first revocation or new enrolment of member after position, or zero.
-func findEndOfEnrolment(member ledger.Member, position uint64) time.Time {
+// findEndOfEnrolment returns the first revocation or new enrolment of member after position, if there is one.
+func findEndOfEnrolment(member ledger.Member, position uint64) ledger.Decision {
 	for _, decision := range append(slices.Clip(member.Revocations), member.Certification) {
 		if decision.Position > position {
-			return decision.At
+			return decision
 		}
 	}
-	return time.Time{}
+	return ledger.Decision{}
 }

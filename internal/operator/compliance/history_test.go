@@ -110,7 +110,7 @@ func requireExceededRows(t *testing.T, reference, report *Report, description st
 func TestNoLaterEntryOrPeriodHidesAnExceededRow(t *testing.T) {
 	entries := []ledger.Entry{
 		emergencyRequest, emergencyRevocation, keyWithdrawal, emergencyFinish, federationRevocation,
-		{Kind: ledger.KindKeyRevoked, Cause: ledger.CauseScheduled}, {Kind: ledger.KindMemberRevoked, EnrolmentSKI: model.SKI{0xca}},
+		{Kind: ledger.KindKeyRevoked, Cause: ledger.CauseScheduled}, memberRevocation,
 	}
 	delays := []time.Duration{time.Second, 10 * time.Minute, 40 * time.Minute, 3 * time.Hour, 11 * 24 * time.Hour}
 	exceededCount := 0
@@ -141,4 +141,43 @@ func TestNoLaterEntryOrPeriodHidesAnExceededRow(t *testing.T) {
 		}
 	}
 	require.Positive(t, exceededCount)
+}
+
+var memberRevocation = ledger.Entry{Kind: ledger.KindMemberRevoked, EnrolmentSKI: model.SKI{0xca}}
+
+func TestMemberRevocationLastsUntilItsKeysLeaveTheViews(t *testing.T) {
+	h := newHistory(1)
+	revocation := memberRevocation
+	revocation.OccurredAt = h.now.Add(time.Hour)
+	h.addEntry(90*time.Minute, 0, revocation)
+	require.Equal(t, Unknown, h.buildReport(time.Time{}, time.Time{}).Emergencies[0].Verdict)
+	h.addEntry(time.Hour, 1, keyWithdrawal)
+	row := h.buildReport(time.Time{}, time.Time{}).Emergencies[0]
+	require.Equal(t, []any{Exceeded, revocation.OccurredAt, h.now}, []any{row.Verdict, row.StartedAt, row.EndedAt})
+}
+
+func TestFinishAfterTheMembersRevocationExtendsNoEmergency(t *testing.T) {
+	h := newHistory(1)
+	for _, entry := range []ledger.Entry{emergencyRequest, emergencyRevocation, keyWithdrawal, memberRevocation} {
+		h.addEntry(time.Minute, 1, entry)
+	}
+	expected := h.buildReport(time.Time{}, time.Time{}).Emergencies
+	h.addEntry(3*time.Hour, 1, emergencyFinish)
+	require.Equal(t, expected, h.buildReport(time.Time{}, time.Time{}).Emergencies)
+}
+
+func TestRepeatedRevocationRecordsAnEarlierSuspicion(t *testing.T) {
+	for expectedNoticeCount, revocation := range []ledger.Entry{emergencyRevocation, federationRevocation} {
+		h := newHistory(1)
+		h.addEntry(3*time.Hour, 1, revocation)
+		h.addEntry(time.Second, 1, keyWithdrawal)
+		revocation.SuspectedAt, revocation.Reason = getDay(0), "found in an archive"
+		h.addEntry(time.Minute, 1, revocation)
+		position := h.state.GetPosition()
+		h.addEntry(time.Minute, 1, revocation)
+		require.Equal(t, position, h.state.GetPosition())
+		row := h.buildReport(time.Time{}, time.Time{}).Emergencies[0]
+		require.Equal(t, []any{Exceeded, getDay(0), revocation.Reason}, []any{row.Verdict, row.StartedAt, row.Reason})
+		require.Len(t, h.state.GetNotices().Revoked, expectedNoticeCount)
+	}
 }
