@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -50,4 +52,30 @@ func TestDrainOfOwnKeyCountsQueuedResigns(t *testing.T) {
 	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1}})
 	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1}, h.getAnswer)
 	assert.Equal(t, newKey.ski, signed.getRoute(routeCount-1).ski)
+}
+
+func TestScheduledDrainWaitsForQueuedReplacements(t *testing.T) {
+	const routeCount = 60_000
+	h := newHarness(t, time.Hour)
+	upstream, signed, _ := h.startFabric()
+	upstream.announceRoutes(0, routeCount, h.originKey, h.upstreamKey)
+	signed.waitForRoutes(routeCount, h.key)
+
+	resume := signed.pauseReading()
+	upstream.announceRoutes(0, routeCount, h.upstreamKey)
+	waitForValue(t, "best changes", 2*routeCount, func() uint64 { return h.getStatus().Counters.BestChanges })
+	require.Positive(t, h.getStatus().QueuedCount)
+	signed.mutex.Lock()
+	signed.handleMessage = func(message bgp.Message, encoding bgp.Encoding) error {
+		if signed.updateCount%100 == 0 {
+			time.Sleep(2 * time.Millisecond)
+		}
+		return signed.applyStandardMessage(message, encoding)
+	}
+	signed.mutex.Unlock()
+	id := h.originKey.getID()
+	h.cache.SetProbes([]api.Probe{{Key: id, Wave: 1}})
+	resume()
+	waitForValue(t, "answer", api.ProbeAnswer{Key: id, Wave: 1}, h.getAnswer)
+	assert.Equal(t, 2*routeCount, readField(signed, &signed.updateCount))
 }

@@ -1,13 +1,21 @@
 package router
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"net/netip"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
 func TestExportChangeSendsOnlyRoutesThatDiffer(t *testing.T) {
@@ -43,4 +51,81 @@ func TestExportChangeSendsOnlyRoutesThatDiffer(t *testing.T) {
 			require.Len(t, signed.getRoute(number).asPath, 4)
 		}
 	}
+}
+
+// coveringROAs make the routes of originASN valid.
+var coveringROAs = []roa.Payload{{Prefix: netip.MustParsePrefix("10.0.0.0/8"), MaxLength: 24, ASN: originASN}}
+
+// A compact re-sign carries no pCount, so the peer can verify it only if that is unchanged.
+func TestResignsVerifyWhileROAsChangeThePrependCount(t *testing.T) {
+	const routeCount = 30_000
+	h := newHarness(t, time.Hour)
+	h.config.Policies = []policy.Config{{Name: "out", Rules: []policy.RuleConfig{{OriginState: "valid", PrependCount: 2}}}}
+	h.config.Peers[1].ExportPolicies = []string{"out"}
+	newKey := newTestKey(t, routerASN)
+	publicKey, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), newKey.point[:])
+	require.NoError(t, err)
+	upstream, downstream := h.startCompactFabric(newKey)
+	upstream.announceRoutes(0, routeCount, h.originKey, h.upstreamKey)
+	waitForValue(t, "UPDATE count", routeCount, func() int { return readField(&downstream.testPeer, &downstream.updateCount) })
+
+	invalidCount := 0
+	downstream.mutex.Lock()
+	downstream.handleMessage = func(message bgp.Message, encoding bgp.Encoding) error {
+		if message.Subtype != bgpsec.SubtypeResign {
+			return downstream.applyMessage(message, encoding)
+		}
+		var prefix bgp.Prefix
+		err := bgpsec.ParseResigns(message.Body, func(route *bgpsec.Resign) {
+			downstream.applyResign(route)
+			prefix = route.Prefix
+		})
+		var digester bgpsec.Digester
+		digester.AddInputs(downstream.paths[prefix], 1, signedASN, prefix)
+		if !ecdsa.VerifyASN1(publicKey, digester.ComputeDigests()[0][:], downstream.paths[prefix].Signatures[0].AppendDER(nil)) {
+			invalidCount++
+		}
+		return err
+	}
+	downstream.mutex.Unlock()
+	h.deliverKey(newKey)
+	h.roas = coveringROAs
+	h.publishKeys(h.originKey, h.upstreamKey, h.key, newKey)
+	waitForValue(t, "all prepends sent", true, func() bool { return readField(&downstream.testPeer, &downstream.updateCount) >= 2*routeCount })
+	assert.Zero(t, readField(&downstream.testPeer, &invalidCount))
+}
+
+func TestExportChangeDuringROAChangeLeavesNoOutdatedRoute(t *testing.T) {
+	const routeCount = 60_000
+	h := newHarness(t, time.Hour)
+	h.config.Policies = []policy.Config{{Name: "out", Rules: []policy.RuleConfig{{OriginState: "not-found", Action: "reject"}}}}
+	h.config.Peers[2].ExportPolicies = []string{"out"}
+	upstream, _, legacy := h.startFabric()
+	upstream.announceStripped(0, routeCount, h.originKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Unsigned: routeCount})
+
+	serial := h.serial + 1
+	h.roas = coveringROAs
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { h.publishKeys(h.key) })
+	waitForValue(t, "serial", serial, func() uint64 { return h.getStatus().View.Serial })
+	h.config.Peers[2].ExportPolicies = nil
+	require.NoError(t, h.reloadConfig())
+	legacy.waitForRoutes(routeCount, nil)
+}
+
+func TestRouteUnderRetiredKeyIsUnsignedForExportRules(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.config.Policies = []policy.Config{{Name: "out", Rules: []policy.RuleConfig{{PathState: "valid", AddCommunities: []string{"1:1"}}}}}
+	h.config.Peers[1].ExportPolicies = []string{"out"}
+	h.peerFeatures = bgp.FeatureUnsignedFallback
+	upstream, signed, _ := h.startFabric()
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	signed.waitForRoutes(1, h.key)
+	assert.Equal(t, []string{"1:1"}, signed.getRoute(0).communities)
+
+	h.retireOriginKey(time.Now())
+	signed.waitForRoutes(1, nil)
+	assert.Empty(t, signed.getRoute(0).communities)
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -25,4 +26,40 @@ func TestDowngradeSendsBestExternalRouteInPlaceOfWithdrawal(t *testing.T) {
 	third.waitForRoutes(1, nil)
 	third.waitForRoutes(0, nil)
 	waitForValue(t, "queued output", 0, func() int { return h.getStatus().QueuedCount })
+}
+
+func TestBetterIBGPRouteDoesNotWithdrawASignedRouteAtOnce(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.configureTwoPeers(routerASN, RoleInternal)
+	h.config.Peers[0].Role = RoleProvider
+	upstream, _, _ := h.startFabric()
+	border, third := h.connectTwoPeers(routerASN)
+	upstream.announceRoutes(0, 2, h.originKey, h.upstreamKey)
+	third.waitForRoutes(2, h.upstreamKey)
+
+	border.announceRoutes(0, 2, h.originKey)
+	third.waitForRoutes(2, nil)
+	h.publishKeys(h.originKey, h.key)
+	third.waitForRoutes(0, nil)
+}
+
+func TestReflectorSendsItsClientsRouteInPlaceOfWithdrawal(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.configureTwoPeers(routerASN, RoleInternal)
+	clientID := netip.MustParseAddr("10.9.9.9")
+	h.config.Peers = append(h.config.Peers, PeerConfig{SessionConfig: SessionConfig{
+		Name: "client", Address: "127.0.0.1:1", ASN: routerASN, RouterID: clientID, Role: RoleInternal, Passive: true,
+	}})
+	h.config.Peers[len(h.config.Peers)-1].RouteReflectorClient = true
+	h.startFabric()
+	reflector, third := h.connectTwoPeers(routerASN)
+	client := h.connectWithRouterID(routerASN, clientID, true)
+	client.announceRoutes(0, 2, h.originKey)
+	third.waitForRoutes(2, h.originKey)
+	reflector.announceRoutes(0, 2, h.originKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Valid: 4})
+
+	client.announceStripped(0, 2, h.originKey)
+	third.waitForRoutes(2, nil)
+	third.waitForRoutes(0, nil)
 }

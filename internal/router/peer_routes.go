@@ -111,6 +111,7 @@ func (q *peerRouteQuery) addAdvertised(tx *rib.ReadTx, index rib.Index) {
 	route := tx.GetBest(index)
 	q.addDefaultRoutes(prefix.Family)
 	tx.LoadAccepted(route.Path, &q.attributes)
+	q.attributes.IsUnsigned = route.State == model.RouteUnsigned
 	originState := roa.NotFound
 	if export.UsesOriginState() {
 		originState = r.views.getSnapshot().ValidateOrigin(prefix, q.attributes.GetOriginASN(r.config.ASN))
@@ -143,7 +144,7 @@ func (q *peerRouteQuery) addDefaultRoutes(lastFamily bgp.Family) {
 	for len(q.defaultFamilies) > 0 && q.defaultFamilies[0] <= lastFamily {
 		family := q.defaultFamilies[0]
 		q.defaultFamilies = q.defaultFamilies[1:]
-		q.attributes = policy.NewLocalAttributes(0)
+		q.attributes = policy.NewDefaultAttributes()
 		q.sender.GetExport().Apply(policy.Decision{}, &q.attributes, family, &q.outgoing)
 		q.addOutgoing(bgp.Prefix{Family: family}, model.RouteLocal.String(), false)
 	}

@@ -113,7 +113,7 @@ func (r probedRouter) GetUsages(probes []api.Probe) []drain.Usage {
 			default:
 				usages[index].RouteCount += r.egress.CountQueuedUnder(tx, probe.Key.SKI)
 			}
-			usages[index].HasQueuedResigns = usages[index].RouteCount == 0 && r.egress.HasQueuedResigns(tx, probe.Key, probe.Emergency)
+			usages[index].HasQueuedResigns = usages[index].RouteCount == 0 && r.egress.HasQueuedResigns(tx, probe)
 		}
 	})
 	return usages

@@ -13,6 +13,7 @@ import (
 // revalidateForView re-evaluates the stored routes whose state the switch to current can change,
 // other than the usable ones that lost a key.
 func (a *viewApplier) revalidateForView(previous, current *validationSnapshot, added, removed []model.KeyID) {
+	a.egress.UpdateOrigins()
 	a.ingress.WaitForBatches()
 	revoked := slices.Concat(removed, listNoLongerRetired(previous.view, current.view))
 	a.revalidateDependents(transition.CauseKeyRemoved, revoked, func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
@@ -28,7 +29,6 @@ func (a *viewApplier) revalidateForView(previous, current *validationSnapshot, a
 		isAffected := func(prefix bgp.Prefix) bool { return matches(prefix.Netip()) }
 		a.ingress.Revalidate(transition.CauseOrigin, func(*rib.ReadTx) rib.Scope { return rib.WholeTable() },
 			func(tx *rib.ReadTx, index rib.Index, _ rib.Route) bool { return isAffected(tx.GetPrefix(index)) })
-		a.egress.QueueOriginChanges(isAffected)
 	}
 }
 

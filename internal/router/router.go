@@ -20,10 +20,10 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
-	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -36,7 +36,6 @@ import (
 	"pathseal.example/pathseal/internal/router/signer"
 	"pathseal.example/pathseal/internal/router/transition"
 	"pathseal.example/pathseal/internal/router/view"
-	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
 // signals wake the router's goroutines through notify.Send.
@@ -138,11 +137,10 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 	r.table.Update(transition.CauseLocal, func(tx *rib.Tx) {
 		r.egress = egress.NewPipeline(tx, egress.Options{
 			Table: r.table, ASN: config.ASN, MaxResignDelay: r.cycle.EmergencyStallTimeout() / 2,
-			ExternalRouteTime: r.cycle.RefreshTimeout(),
+			// A cut-off iBGP peer asks for the selected route unsigned after a refresh timeout, and then needs a round trip.
+			ExternalRouteTime: r.cycle.RefreshTimeout() + time.Second,
 			EndOfRIBSent:      r.signals.session, KeyDrained: r.signals.drain, TableComplete: r.tableComplete,
-			ValidateOrigin: func(prefix bgp.Prefix, originASN uint32) roa.State {
-				return r.views.getSnapshot().ValidateOrigin(prefix, originASN)
-			},
+			GetOrigins: func() *view.Origins { return r.views.getSnapshot().origins },
 		})
 		tx.WatchDrainedKeys(r.signals.drain)
 		r.local = tx.AddSource("", false)

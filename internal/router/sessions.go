@@ -13,6 +13,7 @@ import (
 // runSpeaker starts BGP once the router can sign or has waited long enough, and stops it when ctx ends.
 func (r *router) runSpeaker(ctx context.Context) error {
 	r.waitUntil(ctx, r.computeViewWait(), r.isReadyToValidate)
+	r.egress.UpdateOrigins()
 	notify.Send(r.signals.monitor)
 	defer r.stopSpeaker()
 	if err := r.startSpeaker(); err != nil {

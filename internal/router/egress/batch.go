@@ -262,6 +262,7 @@ func (b *batch) copyRun(tx *rib.ReadTx, routes *run) {
 	attributes := &pool.ExtendSlice(&b.groups).Attributes
 	b.groups = b.groups[:firstGroup]
 	tx.LoadAccepted(routes.path, attributes)
+	attributes.IsUnsigned = routes.state == model.RouteUnsigned
 	match := b.export.Match(attributes)
 	originASN := uint32(0)
 	usesOriginState := match.Reason == policy.ReasonAccepted && b.export.UsesOriginState()
@@ -275,7 +276,7 @@ func (b *batch) copyRun(tx *rib.ReadTx, routes *run) {
 		next = route.next
 		hasNext = route.next != 0
 		if usesOriginState {
-			originState = s.pipeline.options.ValidateOrigin(route.prefix, originASN)
+			originState = s.pipeline.origins.Validate(route.prefix.Netip(), originASN)
 		}
 		decision := b.export.Decide(match, route.prefix, originState)
 		if decision.Reason != policy.ReasonAccepted {

@@ -17,7 +17,7 @@ func (s *Sender) isDefaultPending() bool { return s.defaults.isPending || s.defa
 func (d *defaultRoutes) setExport(previous, current *policy.Export) {
 	d.isPending = d.isPending || previous.OriginatesDefault() != current.OriginatesDefault()
 	for family := bgp.Family(0); family < bgp.FamilyCount && current.OriginatesDefault() && !d.isPending; family++ {
-		d.isPending = !haveEqualResults([2]*policy.Export{previous, current}, [2]policy.Decision{}, new(policy.NewLocalAttributes(0)), family)
+		d.isPending = !haveEqualResults([2]*policy.Export{previous, current}, [2]policy.Decision{}, new(policy.NewDefaultAttributes()), family)
 	}
 }
 
@@ -27,7 +27,7 @@ func (s *Sender) sendDefaultRoutes(export *policy.Export) {
 	for family, isNegotiated := range s.families {
 		prefixes := []bgp.Prefix{{Family: bgp.Family(family)}}
 		if isNegotiated && export.OriginatesDefault() {
-			route := group{Attributes: policy.NewLocalAttributes(0)}
+			route := group{Attributes: policy.NewDefaultAttributes()}
 			export.Apply(policy.Decision{}, &route.Attributes, bgp.Family(family), &route.outgoing)
 			b.encodeUnsigned(&route, prefixes)
 		} else if isNegotiated {

@@ -1,30 +1,85 @@
 package egress
 
 import (
+	"math"
 	"slices"
 
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/rib"
 )
 
-// HasQueuedResigns reports whether received re-signs are still queued for a peer that was sent the
-// key. If so, Options.KeyDrained is signalled once that peer's are dequeued. With isEmergency, only
-// the re-signs that are sent first count.
-func (p *Pipeline) HasQueuedResigns(_ *rib.ReadTx, id model.KeyID, isEmergency bool) bool {
-	return slices.ContainsFunc(p.senders, func(s *Sender) bool {
+// changeBarrier tells when the changes that were queued at some moment have been dequeued. Later changes do not
+// delay it, so route churn cannot hold a drain. All keys share its passes, one at a time.
+type changeBarrier struct {
+	// finishedCount counts the passes that have ended, and requiredCount those that a key waits for.
+	finishedCount, requiredCount uint64
+	waits                        map[model.KeyID]barrierWait
+}
+
+// barrierWait ends with pass number passCount. It applies while the key has the same wave and rib.KeyUsage.StoreCount.
+type barrierWait struct{ wave, storeCount, passCount uint64 }
+
+// HasQueuedResigns reports whether a peer that was sent the probe's key may have routes under it whose re-signs, replacements
+// or withdrawals are still queued. No usable route may depend on the key. Options.KeyDrained is signalled once they are dequeued.
+// For an emergency, only the re-signs that are sent first count.
+func (p *Pipeline) HasQueuedResigns(tx *rib.ReadTx, probe api.Probe) (isQueued bool) {
+	storeCount := tx.GetKeyUsage(probe.Key).StoreCount
+	for _, s := range p.senders {
 		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		queue := &s.queue.resigned
-		if isEmergency {
-			queue = &s.queue.lanes[laneEmergency]
+		if s.sentKeys[probe.Key] {
+			isQueued = s.awaitChanges(probe, storeCount) || isQueued || s.awaitResigns(probe.Emergency)
 		}
-		isQueued := queue.Len() > 0 && s.sentKeys[id]
-		if isQueued && !slices.Contains(s.awaitedSets, queue) {
-			s.awaitedSets = append(s.awaitedSets, queue)
+		s.mutex.Unlock()
+	}
+	return isQueued
+}
+
+func (s *Sender) awaitResigns(isEmergency bool) (isQueued bool) {
+	queue := &s.queue.resigned
+	if isEmergency {
+		queue = &s.queue.lanes[laneEmergency]
+	}
+	if queue.Len() > 0 && !slices.Contains(s.awaitedSets, queue) {
+		s.awaitedSets = append(s.awaitedSets, queue)
+	}
+	return queue.Len() > 0
+}
+
+// awaitChanges reports whether a change to an advertised route has been queued since before the first call with these arguments.
+func (s *Sender) awaitChanges(probe api.Probe, storeCount uint64) (isQueued bool) {
+	barrier := &s.barrier
+	wait := barrier.waits[probe.Key]
+	if wait.wave != probe.Wave || wait.storeCount != storeCount {
+		// A pass that is in progress lacks the latest changes.
+		barrier.requiredCount = min(barrier.requiredCount+1, barrier.finishedCount+2)
+		wait = barrierWait{probe.Wave, storeCount, barrier.requiredCount}
+		barrier.waits[probe.Key] = wait
+		if barrier.requiredCount == barrier.finishedCount+1 {
+			s.startBarrierPass()
+			s.advanceBarrier()
 		}
-		return isQueued
-	})
+	}
+	return barrier.finishedCount < wait.passCount
+}
+
+func (s *Sender) startBarrierPass() {
+	s.copyLoggedChanges(math.MaxInt, math.MaxInt)
+	s.queue.markAwaitedChanges()
+}
+
+// advanceBarrier reports whether a pass has ended.
+func (s *Sender) advanceBarrier() (hasAdvanced bool) {
+	barrier := &s.barrier
+	for barrier.finishedCount < barrier.requiredCount && s.queue.awaitedChanges.Len() == 0 {
+		hasAdvanced = true
+		barrier.finishedCount++
+		if barrier.finishedCount < barrier.requiredCount {
+			s.startBarrierPass()
+		}
+	}
+	return hasAdvanced
 }
 
 // signalDrainedQueues follows each dequeue.
@@ -34,7 +89,7 @@ func (s *Sender) signalDrainedQueues() {
 	if s.queue.countLane(laneRetiredKey) == 0 {
 		s.retiredSKIs = nil
 	}
-	if len(s.awaitedSets)+len(s.retiredSKIs) < awaitedCount {
+	if s.advanceBarrier() || len(s.awaitedSets)+len(s.retiredSKIs) < awaitedCount {
 		notify.Send(s.pipeline.options.KeyDrained)
 	}
 }

@@ -22,6 +22,8 @@ func (s *Sender) SetExport(export *policy.Export) {
 	if comparison.exports[0].Equal(export) {
 		return
 	}
+	s.pipeline.comparisonMutex.RLock()
+	defer s.pipeline.comparisonMutex.RUnlock()
 	var limit rib.Index
 	s.table.Update(transition.CausePolicy, func(tx *rib.Tx) {
 		tx.Notify(s.signal)
@@ -33,12 +35,51 @@ func (s *Sender) SetExport(export *policy.Export) {
 		limit = tx.GetIndexLimit()
 		s.queue.beginComparison(limit)
 	})
+	s.queueDiffering(limit, comparison.findDiffering)
+}
+
+// UpdateOrigins applies Options.GetOrigins to export policies that use the origin state. It returns once the routes whose state may
+// differ are queued. Until then such a policy's routes are sent whole, because a re-sign cannot carry a changed result.
+func (p *Pipeline) UpdateOrigins() {
+	p.comparisonMutex.Lock()
+	defer p.comparisonMutex.Unlock()
+	previous, origins := p.origins, p.options.GetOrigins()
+	if origins == previous {
+		return
+	}
+	var limit rib.Index
+	var senders []*Sender
+	p.options.Table.Update(transition.CauseOrigin, func(tx *rib.Tx) {
+		p.origins = origins
+		limit = tx.GetIndexLimit()
+		for _, sender := range p.senders {
+			if sender.GetExport().UsesOriginState() {
+				sender.queue.beginComparison(limit)
+				senders = append(senders, sender)
+			}
+		}
+	})
+	if len(senders) == 0 {
+		return
+	}
+	changed := &rib.Set{}
+	if isChanged := previous.NewChangeMatcher(origins); isChanged != nil {
+		changed = p.findPrefixes(rib.WholeTable(), func(tx *rib.ReadTx, index rib.Index, _ rib.Route) bool {
+			return isChanged(tx.GetPrefix(index).Netip())
+		})
+	}
+	for _, sender := range senders {
+		sender.queueDiffering(limit, func(_ *rib.ReadTx, word setWord) uint64 { return changed.GetWord(word.index) })
+	}
+}
+
+// queueDiffering ends the comparison that outputQueue.beginComparison has started for the prefixes below limit.
+func (s *Sender) queueDiffering(limit rib.Index, findDiffering func(*rib.ReadTx, setWord) uint64) {
 	for start := rib.Index(0); start < limit; start += batchSize {
 		s.changeQueues(func(tx *rib.ReadTx) {
-			comparison.path = 0 // A PathID is valid for one transaction.
 			for first := start; first < min(start+batchSize, limit); first += 64 {
 				word := setWord{int(first / 64), math.MaxUint64 >> (64 - min(limit-first, 64))}
-				s.queue.finishComparison(word, comparison.findDiffering(tx, word)|s.external.getWord(word.index))
+				s.queue.finishComparison(word, findDiffering(tx, word)|s.external.getWord(word.index))
 			}
 		})
 	}
@@ -61,19 +102,21 @@ type exportComparison struct {
 
 // findDiffering returns the prefixes of word whose selected routes the two policies export differently.
 func (c *exportComparison) findDiffering(tx *rib.ReadTx, word setWord) (differing uint64) {
+	c.path = 0 // A PathID is valid for one transaction.
 	for mask := word.mask; mask != 0; mask &= mask - 1 {
 		index := rib.GetFirstIndex(word.index, mask)
 		_, path, state, _ := tx.GetBestPath(index)
-		if state != model.RouteAbsent && !c.compareRoute(tx, path, tx.GetPrefix(index)) {
+		if state != model.RouteAbsent && !c.compareRoute(tx, path, state, tx.GetPrefix(index)) {
 			differing |= mask & -mask
 		}
 	}
 	return differing
 }
 
-func (c *exportComparison) compareRoute(tx *rib.ReadTx, path rib.PathID, prefix bgp.Prefix) (isEqual bool) {
-	if path != c.path {
+func (c *exportComparison) compareRoute(tx *rib.ReadTx, path rib.PathID, state model.RouteState, prefix bgp.Prefix) (isEqual bool) {
+	if isUnsigned := state == model.RouteUnsigned; path != c.path || isUnsigned != c.attributes.IsUnsigned {
 		tx.LoadAccepted(path, &c.attributes)
+		c.attributes.IsUnsigned = isUnsigned
 		c.path, c.hasResult = path, false
 		for side, export := range c.exports {
 			c.matches[side] = export.Match(&c.attributes)
@@ -81,7 +124,7 @@ func (c *exportComparison) compareRoute(tx *rib.ReadTx, path rib.PathID, prefix 
 	}
 	originState := roa.NotFound
 	if c.exports[0].UsesOriginState() || c.exports[1].UsesOriginState() {
-		originState = c.pipeline.options.ValidateOrigin(prefix, c.attributes.GetOriginASN(c.pipeline.options.ASN))
+		originState = c.pipeline.origins.Validate(prefix.Netip(), c.attributes.GetOriginASN(c.pipeline.options.ASN))
 	}
 	var decisions [2]policy.Decision
 	for side, export := range c.exports {

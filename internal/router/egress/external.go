@@ -7,12 +7,12 @@ import (
 	"pathseal.example/pathseal/internal/router/rib"
 )
 
-// externalRoutes tracks the prefixes for which an iBGP peer has the router's best external route in
-// place of a withdrawal.
+// externalRoutes tracks the prefixes for which an iBGP peer has, unsigned, the best route that the router may send it
+// in place of a withdrawal.
 //
-// When two routers of one AS lose the signatures of their eBGP routes at the same time, each selects
-// the other's route, which is still signed. If both then withdrew, a third router would have no
-// route until they switch back.
+// A router that selects an iBGP peer's route withdraws its own from the others. That withdrawal can arrive before the
+// peer's route does, or before it is usable. And two routers whose routes lose their signatures at the same time
+// each select the other's, and both withdraw.
 type externalRoutes struct {
 	// After each Options.ExternalRouteTime, recent becomes old and old becomes expired.
 	recent, old, expired rib.Set
@@ -31,9 +31,12 @@ func (s *Sender) findExternalRoute(
 ) rib.PathID {
 	external := &s.external
 	isExpired := external.expired.Remove(index)
+	isSendable := func(source *rib.Source, path rib.PathID) bool {
+		return source != s.source && s.GetExport().PermitsHeader(new(tx.GetHeader(path)))
+	}
 	if !isExpired && state == model.RouteValid && source.IsInternal() && s.queue.advertised.Contains(index) &&
-		(source == s.source || !s.GetExport().PermitsHeader(new(tx.GetHeader(path)))) {
-		if route := tx.GetBestExternal(index); route.State == model.RouteUnsigned {
+		!isSendable(source, path) {
+		if route := tx.GetBestMatching(index, isSendable); route.State.IsUsable() {
 			if !external.old.Contains(index) {
 				external.recent.Add(index)
 			}

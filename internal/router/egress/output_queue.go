@@ -66,6 +66,8 @@ type outputQueue struct {
 	uncompared rib.Set
 	// firstTable holds the queued prefixes that End-of-RIB must follow.
 	firstTable rib.Set
+	// awaitedChanges holds the queued prefixes for which the current pass of a changeBarrier waits.
+	awaitedChanges rib.Set
 	// blocked holds the unwritten prefixes that findNext has taken out of a lane.
 	blocked        []setWord
 	bulkBatchCount int
@@ -106,6 +108,12 @@ func (q *outputQueue) addTable(limit rib.Index) { q.lanes[laneBulk].AddBelow(lim
 func (q *outputQueue) markFirstTable() {
 	q.firstTable.AddSet(&q.lanes[laneUrgent])
 	q.firstTable.AddSet(&q.lanes[laneBulk])
+}
+
+// markAwaitedChanges adds the queued changes to advertised routes to awaitedChanges.
+func (q *outputQueue) markAwaitedChanges() {
+	q.awaitedChanges.AddIntersection(&q.lanes[laneUrgent], q.advertised)
+	q.awaitedChanges.AddIntersection(&q.lanes[laneBulk], q.advertised)
 }
 
 // addReceivedResigns queues the advertised prefixes of word, whose selected routes have new signatures.
@@ -264,6 +272,7 @@ func (q *outputQueue) dequeue(word setWord, relevant uint64) dequeuedWord {
 	q.lanes[laneRetiredKey].RemoveWord(index, mask)
 	q.postponed.RemoveWord(index, mask)
 	q.firstTable.RemoveWord(index, mask)
+	q.awaitedChanges.RemoveWord(index, mask)
 	q.unwritten.AddWord(index, mask&relevant)
 	changed := q.lanes[laneUrgent].RemoveWord(index, mask) | q.lanes[laneBulk].RemoveWord(index, mask)
 	resigned := q.resigned.RemoveWord(index, mask)

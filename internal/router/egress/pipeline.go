@@ -8,15 +8,15 @@ import (
 	"math/bits"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
-	"pathseal.example/pathseal/internal/rpki/roa"
+	"pathseal.example/pathseal/internal/router/view"
 )
 
 // maxUrgentFanOut is the number of changes times senders above which a transaction's changes are not urgent.
@@ -39,8 +39,8 @@ type Options struct {
 	ExternalRouteTime time.Duration
 	// MaxResignDelay is the longest time for which re-signs yield to an emergency, or wait for other rollovers on their path.
 	MaxResignDelay time.Duration
-	// ValidateOrigin is called within transactions, for export policies that use the origin state.
-	ValidateOrigin func(prefix bgp.Prefix, originASN uint32) roa.State
+	// GetOrigins returns the current ROAs.
+	GetOrigins func() *view.Origins
 	// EndOfRIBSent is signalled when a sender has sent its first table, and KeyDrained when it has
 	// replaced its last advertisement under an earlier signing key.
 	EndOfRIBSent, KeyDrained chan<- struct{}
@@ -54,12 +54,16 @@ type Pipeline struct {
 	// encoderTokens bounds the unsigned bulk batches between dequeue and encoding, and with them memory and lock contention.
 	encoderTokens  chan struct{}
 	signatureCount atomic.Uint64
+	// comparisonMutex keeps UpdateOrigins from overlapping a Sender.SetExport: each assumes that the other's input is constant.
+	comparisonMutex sync.RWMutex
 
 	// The table's lock guards the remaining fields.
 	// hintSenders are the senders that add hints to their re-signs.
 	senders, hintSenders []*Sender
 	hints                *hintStore
 	key                  *SigningKey
+	// origins is what export policies read. It changes only in UpdateOrigins.
+	origins *view.Origins
 	// maxSetSize is that of SetMaxSetSize. originSets has one element for each export filter of a sender that uses it.
 	maxSetSize int
 	originSets []*originSets
@@ -77,6 +81,7 @@ type Pipeline struct {
 // NewPipeline returns a pipeline without senders.
 func NewPipeline(tx *rib.Tx, options Options) *Pipeline {
 	p := &Pipeline{options: options, encoderTokens: make(chan struct{}, min((runtime.GOMAXPROCS(0)+1)/2, maxEncoderCount))}
+	p.origins = &view.Origins{}
 	tx.Subscribe(p.queueChanges)
 	return p
 }
@@ -187,21 +192,8 @@ func (p *Pipeline) ForgetKeys(_ *rib.Tx, ids []model.KeyID) {
 	for _, sender := range p.senders {
 		for _, id := range ids {
 			delete(sender.sentKeys, id)
+			delete(sender.barrier.waits, id)
 		}
-	}
-}
-
-// QueueOriginChanges queues the prefixes whose ROAs have changed for the senders whose policy uses the origin state.
-func (p *Pipeline) QueueOriginChanges(isChanged func(bgp.Prefix) bool) {
-	senders := slices.DeleteFunc(p.listSenders(), func(sender *Sender) bool { return !sender.GetExport().UsesOriginState() })
-	if len(senders) == 0 {
-		return
-	}
-	changed := p.findPrefixes(rib.WholeTable(), func(tx *rib.ReadTx, index rib.Index, _ rib.Route) bool {
-		return isChanged(tx.GetPrefix(index))
-	})
-	for _, sender := range senders {
-		sender.changeQueues(func(*rib.ReadTx) { sender.queue.addBulkChanges(changed) })
 	}
 }
 

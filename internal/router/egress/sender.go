@@ -44,6 +44,7 @@ type Sender struct {
 	logReader  logReader
 	external   externalRoutes
 	defaults   defaultRoutes
+	barrier    changeBarrier
 	// awaitedSets are the sets of queue for which a drain gate waits.
 	awaitedSets                                 []*rib.Set
 	isStarted, isTableComplete, hasSentEndOfRIB bool
@@ -69,7 +70,7 @@ func (p *Pipeline) AddSender(tx *rib.Tx, session *bgp.Session, source *rib.Sourc
 	s := &Sender{
 		pipeline: p, table: p.options.Table, session: session, source: source, peerASN: export.ASN, signal: make(chan struct{}, 1),
 		queue: outputQueue{advertised: tx.NewSet(), unwritten: tx.NewSet()}, sentKeys: rib.KeySet{},
-		defaults: defaultRoutes{isPending: export.OriginatesDefault()},
+		defaults: defaultRoutes{isPending: export.OriginatesDefault()}, barrier: changeBarrier{waits: map[model.KeyID]barrierWait{}},
 	}
 	s.export.Store(export)
 	for family := range s.bgpsec {

@@ -93,11 +93,18 @@ type Attributes struct {
 	ASPath      []byte
 	Transitive  []byte
 	ClusterList []byte
+	// IsUnsigned is set for an export if the route's state is unsigned. A route under a retired key still has Hops.
+	IsUnsigned bool
 }
 
 // NewLocalAttributes returns the attributes of one of the router's own prefixes.
 func NewLocalAttributes(prependCount uint8) Attributes {
 	return Attributes{Header: Header{LocalPref: localPrefLocal, PathLength: uint16(prependCount), Flags: FlagLocal}}
+}
+
+// NewDefaultAttributes returns the attributes of a route of default_originate, which is not one of the network's own prefixes.
+func NewDefaultAttributes() Attributes {
+	return Attributes{Header: Header{LocalPref: localPrefLocal, Flags: FlagCustomersOnly}}
 }
 
 // IsSigned reports whether the route is path-valid whenever it is usable.

@@ -128,3 +128,22 @@ func TestReflectedOwnPrefixIsSignedOnlyIfItsOriginatorSigns(t *testing.T) {
 		assert.Empty(t, accepted.Transitive)
 	}
 }
+
+func TestEmptyPathOfAnotherOriginIsNoOwnPrefixOverIBGP(t *testing.T) {
+	for name, route := range map[string]*Attributes{
+		"imported": newTestSession(RoleImported).acceptRoute(t, newTestRoute(nil)), "default": new(NewDefaultAttributes()),
+	} {
+		for implementation := range ImplementationPathseal + 1 {
+			internal := newTestSession(RoleInternal)
+			internal.Implementation = implementation
+			received := receiveOutgoing(route, internal.exportRoute(route))
+			if implementation == ImplementationPathseal {
+				received.Flags |= FlagSignedOrigin
+			}
+			accepted := internal.acceptRoute(t, received)
+			assert.False(t, accepted.IsSigned(), name)
+			assert.False(t, isSentToProviders(accepted), name)
+			assert.NotNil(t, newTargetSession(RoleCustomer).exportRoute(accepted), name)
+		}
+	}
+}

@@ -156,11 +156,14 @@ func (e *Export) addInternalAttributes(route *Attributes, localPref uint32, out 
 	if e.isReflected(route) {
 		out.OriginatorID = route.OriginatorID
 		out.ClusterList = append(binary.BigEndian.AppendUint32(out.ClusterList, convertID(e.ClusterID)), route.ClusterList...)
-		if e.session.Implementation == ImplementationPathseal && len(route.ASPath) == 0 && !route.IsSigned() {
-			out.Transitive = communityUnsignedOrigin.addTo(out.Transitive)
-		}
 	}
-	if e.session.Implementation == ImplementationPathseal && route.Flags&FlagCustomersOnly != 0 && out.OnlyToCustomer == 0 {
+	// Without these marks, an iBGP peer takes a route with an empty path for one of the network's own prefixes.
+	isPathseal := e.session.Implementation == ImplementationPathseal
+	hasEmptyPath := len(route.ASPath)+len(route.Hops) == 0
+	if isPathseal && hasEmptyPath && getPathState(route) == pathStateUnsigned {
+		out.Transitive = communityUnsignedOrigin.addTo(out.Transitive)
+	}
+	if (isPathseal || hasEmptyPath) && route.Flags&FlagCustomersOnly != 0 && out.OnlyToCustomer == 0 {
 		out.OnlyToCustomer = e.LocalASN
 	}
 }

@@ -153,7 +153,7 @@ func getPathState(route *Attributes) string {
 	switch {
 	case route.Flags&FlagLocal != 0:
 		return pathStateLocal
-	case route.IsSigned():
+	case route.IsSigned() && !route.IsUnsigned:
 		return pathStateValid
 	}
 	return pathStateUnsigned

@@ -55,7 +55,7 @@ const (
 	ChangeSelection ChangeKind = iota
 	// ChangeSignatures means that the selected routes have new signatures and are otherwise the same.
 	ChangeSignatures
-	// ChangeAlternative means that a path-valid iBGP route stays selected, and that an eBGP route changed.
+	// ChangeAlternative means that a path-valid iBGP route stays selected, and that another route changed.
 	ChangeAlternative
 	// ChangeFormat is ChangeSignatures for routes that have another signature format or prefix set.
 	ChangeFormat

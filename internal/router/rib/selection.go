@@ -50,16 +50,16 @@ func (t *Tx) selectAfterChange(source *Source, index Index, previous, replacemen
 	}
 	if best := t.selectBest(candidates); best != previous {
 		t.setBest(index, best, previous)
-	} else if best.getState() == model.RouteValid && !source.isInternal && t.sources[best.source].isInternal {
+	} else if best.getState() == model.RouteValid && t.sources[best.source].isInternal {
 		t.addBestChange(index, nil, 0, ChangeAlternative)
 	}
 }
 
-// GetBestExternal returns the route to a prefix that would be selected without those of iBGP peers.
-func (t *ReadTx) GetBestExternal(index Index) Route {
-	external := append(make([]candidate, 0, 16), t.getCandidates(index)...)
-	external = slices.DeleteFunc(external, func(stored candidate) bool { return t.sources[stored.source].isInternal })
-	return t.describeRoute(t.selectBest(external))
+// GetBestMatching returns the route to a prefix that would be selected from those that match.
+func (t *ReadTx) GetBestMatching(index Index, matches func(*Source, PathID) bool) Route {
+	matching := append(make([]candidate, 0, 16), t.getCandidates(index)...)
+	matching = slices.DeleteFunc(matching, func(stored candidate) bool { return !matches(t.sources[stored.source], t.getPath(stored)) })
+	return t.describeRoute(t.selectBest(matching))
 }
 
 func (t *Tx) setBest(index Index, best, previous candidate) {
