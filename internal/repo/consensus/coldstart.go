@@ -29,6 +29,9 @@ type coldStartPlan struct {
 	longestLog LogPosition
 }
 
+// isFirstStart reports whether the epoch has acknowledged nothing, so that no disk can have lost any of its writes.
+func (p coldStartPlan) isFirstStart() bool { return p.longestLog.Index == genesisIndex }
+
 // GetLastWrite returns the latest entry, of any epoch, whose effect the replica holds.
 func (s Status) GetLastWrite() LogPosition {
 	switch s.LastLog.Index {
@@ -46,17 +49,14 @@ func (s Status) GetLastWrite() LogPosition {
 func planColdStart(selfID uint64, replies []pollReply) (plan coldStartPlan, blocker Blocker) {
 	for _, reply := range replies {
 		if reply.Lineage.compareEpoch(plan.lineage) > 0 {
-			plan = coldStartPlan{lineage: reply.Lineage}
+			plan.lineage, plan.longestLog = reply.Lineage, LogPosition{}
 		}
-		if reply.Lineage == plan.lineage {
-			plan.term = max(plan.term, reply.Term)
-			if reply.LastLog.Compare(plan.longestLog) > 0 {
-				plan.longestLog = reply.LastLog
-			}
+		if reply.Lineage == plan.lineage && reply.LastLog.Compare(plan.longestLog) > 0 {
+			plan.longestLog = reply.LastLog
 		}
+		plan.term = max(plan.term, reply.Term) // The disk of an earlier epoch may record a vote in this one.
 	}
-	// In the first start of an epoch nothing has been acknowledged, so blank disks are harmless.
-	isFirstStart := plan.longestLog.Index == genesisIndex
+	isFirstStart := plan.isFirstStart()
 	isAbsent := func(id uint64) bool { return isFirstStart && plan.lineage.Absent.Contains(id) }
 	majority := len(replies)/2 + 1
 	for _, check := range []struct {
@@ -76,7 +76,7 @@ func planColdStart(selfID uint64, replies []pollReply) (plan coldStartPlan, bloc
 			return isFirstStart && reply.GetLastWrite().Compare(plan.lineage.Origin) > 0
 		}},
 		{ReasonMajorityLost, majority, func(_ uint64, reply *pollReply) bool {
-			return !isFirstStart && (reply.Lineage != plan.lineage || !reply.Intact)
+			return !isFirstStart && (reply.Lineage != plan.lineage || !reply.Intact || plan.longestLog.Index == 0)
 		}},
 	} {
 		blocker := Blocker{Reason: check.reason}

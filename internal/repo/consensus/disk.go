@@ -51,12 +51,14 @@ func (d *DiskState) GetStatus() Status {
 // ListCommands returns every command after the snapshot, committed or not.
 func (d *DiskState) ListCommands() (commands [][]byte) {
 	for _, entry := range d.Entries {
-		if len(entry.Data) > 0 && entry.Data[0] == entryCommand {
+		if isCommand(entry) {
 			commands = append(commands, entry.Data[1:])
 		}
 	}
 	return commands
 }
+
+func isCommand(entry raftpb.Entry) bool { return len(entry.Data) > 0 && entry.Data[0] == entryCommand }
 
 func listVoters(replicaCount int) (state raftpb.ConfState) {
 	for index := range uint64(replicaCount) {

@@ -2,7 +2,10 @@ package consensus
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
+
+	"go.etcd.io/raft/v3"
 )
 
 const pollIntervalTicks = 2
@@ -104,12 +107,28 @@ func (n *Node) finishRecovery() {
 	}
 }
 
-// adoptLineage discards the log if lineage is that of a later epoch.
+// adoptLineage continues with an empty log if lineage is that of a later epoch. The disk keeps its log
+// until the snapshot has arrived, because the only other copy may be on one disk.
 func (n *Node) adoptLineage(lineage Lineage) {
-	if lineage.compareEpoch(n.lineage) > 0 {
-		n.loadDisk(DiskState{Lineage: lineage})
-		n.needsWrite, n.clearLog = true, true
+	if lineage.compareEpoch(n.lineage) <= 0 {
+		return
 	}
+	if disk := n.buildDiskState(nil); !raft.IsEmptySnap(disk.Snapshot) {
+		n.retainedDisk = &disk
+	}
+	n.loadDisk(DiskState{Lineage: lineage})
+	n.needsWrite = true
+}
+
+// getPollStatus is the status that other replicas see. It omits the entries of an epoch's first leaders until one
+// is known to be committed or is a command, so that the first start lasts until a majority has the snapshot.
+func (n *Node) getPollStatus() Status {
+	status := n.GetStatus()
+	if n.log.hardState.Commit == genesisIndex && status.LastLog.Index > genesisIndex &&
+		!slices.ContainsFunc(requireValue(n.log.Entries(genesisIndex+1, status.LastLog.Index+1, math.MaxUint64)), isCommand) {
+		status.LastLog.Term, status.LastLog.Index = genesisIndex, genesisIndex
+	}
+	return status
 }
 
 func (n *Node) recordPollReply(reply Header) {
@@ -123,7 +142,7 @@ func (n *Node) recordPollReply(reply Header) {
 // its disk, to one that has already answered.
 func (n *Node) evaluateRound() {
 	recovery := &n.recovery
-	recovery.replies[n.options.ID-1] = pollReply{n.GetStatus(), n.incarnation}
+	recovery.replies[n.options.ID-1] = pollReply{n.getPollStatus(), n.incarnation}
 	plan, blocker := planColdStart(n.options.ID, recovery.replies)
 	if blocker.Reason == ReasonNoReply {
 		if n.tickCount-recovery.roundStartTick > n.options.ElectionTicks {
@@ -145,6 +164,9 @@ func (n *Node) evaluateRound() {
 	n.adoptLineage(plan.lineage)
 	if n.isResized {
 		return
+	}
+	if plan.isFirstStart() && !n.intact {
+		n.intact, n.needsWrite = true, true
 	}
 	if n.phase == PhaseWaiting {
 		n.startRaft(plan.term)

@@ -180,8 +180,8 @@ func applyWrite(disk DiskState, write *Write) DiskState {
 
 func (s *simulator) checkInvariants(replica *simulatedReplica, confirmedRead uint64) {
 	node := replica.node
-	if committed := s.committed[node.lineage.Epoch]; bytes.HasPrefix(replica.state, committed) {
-		s.committed[node.lineage.Epoch] = append(committed, replica.state[len(committed):]...)
+	if committed := s.committed[replica.disk.Lineage.Epoch]; bytes.HasPrefix(replica.state, committed) {
+		s.committed[replica.disk.Lineage.Epoch] = append(committed, replica.state[len(committed):]...)
 	} else if !bytes.HasPrefix(committed, replica.state) {
 		panic(fmt.Sprintf("replica %d has lost or reordered a committed command", replica.id))
 	}

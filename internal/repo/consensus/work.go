@@ -10,7 +10,7 @@ type Work struct {
 	// Keepalives may be sent any number of times while Write is in progress, to prevent an election.
 	Keepalives []Message
 	// Write, if not nil, must be on stable storage before anything else happens. If its ClearLog
-	// is set, its snapshot, which may be empty, replaces the application's state.
+	// is set, its snapshot replaces the application's state.
 	Write *Write
 	// Commands have committed.
 	Commands [][]byte
@@ -40,7 +40,7 @@ func (n *Node) TakeWork() (Work, bool) {
 		return work, false
 	}
 	if n.needsWrite {
-		work.Write = &Write{DiskState{n.lineage, n.intact, n.log.hardState, requireValue(n.log.Snapshot()), entries}, n.clearLog}
+		work.Write = &Write{n.buildDiskState(entries), n.clearLog}
 		work.Keepalives = n.setSender(n.buildKeepalives())
 	}
 	work.Messages = n.setSender(n.outbox)
@@ -51,8 +51,19 @@ func (n *Node) TakeWork() (Work, bool) {
 	return work, true
 }
 
+// buildDiskState returns the content of a Write. A retained disk records only the term, which prevents a second vote in it.
+func (n *Node) buildDiskState(entries []raftpb.Entry) DiskState {
+	if n.retainedDisk == nil {
+		return DiskState{n.lineage, n.intact, n.log.hardState, requireValue(n.log.Snapshot()), entries}
+	}
+	if state := &n.retainedDisk.HardState; state.Term < n.log.hardState.Term {
+		state.Term, state.Vote = n.log.hardState.Term, n.options.ID
+	}
+	return *n.retainedDisk
+}
+
 func (n *Node) setSender(messages []Message) []Message {
-	status := n.GetStatus()
+	status := n.getPollStatus()
 	for index := range messages {
 		header := &messages[index].Header
 		header.From = n.options.ID
@@ -92,6 +103,7 @@ func (n *Node) storeReady(ready *raft.Ready) {
 		n.applied.Term = ready.Snapshot.Metadata.Term
 		n.applied.Index = ready.Snapshot.Metadata.Index
 		n.needsWrite, n.clearLog = true, true
+		n.retainedDisk = nil
 	}
 	if !raft.IsEmptyHardState(ready.HardState) {
 		n.log.hardState = ready.HardState
