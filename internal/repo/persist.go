@@ -2,6 +2,7 @@ package repo
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -18,6 +19,9 @@ const (
 type logStore interface {
 	SaveWrite(write *consensus.Write) error
 	WriteSnapshot(data []byte) (name string, err error)
+	SaveSuperseded(data []byte) error
+	ReadSuperseded() ([]byte, error)
+	RemoveSuperseded(data []byte) error
 	Close() error
 }
 
@@ -25,15 +29,12 @@ type logStore interface {
 func (r *replica) saveWrite(ctx context.Context, work *consensus.Work) error {
 	for {
 		err := r.attemptWrite(work)
-		r.isDiskFailing.Store(err != nil)
 		if err == nil {
+			r.isDiskFailing.Store(false)
 			r.process.Alarms.Clear(alarmWriteFailed)
 			return nil
 		}
-		r.process.Alarms.Raise(alarmWriteFailed, daemon.SeverityCritical, err.Error())
-		suspended := *r.view.Load()
-		suspended.leaderID = 0
-		r.replaceView(&suspended)
+		r.suspendService(err.Error())
 		select {
 		case <-time.After(writeRetryInterval):
 		case <-ctx.Done():
@@ -42,11 +43,33 @@ func (r *replica) saveWrite(ctx context.Context, work *consensus.Work) error {
 	}
 }
 
+// suspendService gives up the replica's role until the write in progress is durable.
+func (r *replica) suspendService(reason string) {
+	r.isDiskFailing.Store(true)
+	suspended := *r.view.Load()
+	suspended.leaderID = 0
+	r.replaceView(&suspended)
+	r.process.Alarms.Raise(alarmWriteFailed, daemon.SeverityCritical, reason)
+}
+
+func (r *replica) storeWork(work *consensus.Work) error {
+	if work.SupersededDisk != nil {
+		if err := r.saveSuperseded(work.SupersededDisk); err != nil {
+			return err
+		}
+		work.SupersededDisk = nil // A retry of the write needs no second copy.
+	}
+	return r.storage.SaveWrite(work.Write)
+}
+
 // attemptWrite saves work.Write once, and keeps a slow disk from starting or restarting an election.
+// It suspends the service once the other replicas may have continued without this one.
 func (r *replica) attemptWrite(work *consensus.Work) error {
 	startTime := time.Now()
 	result := make(chan error, 1)
-	go func() { result <- r.storage.SaveWrite(work.Write) }()
+	go func() { result <- r.storeWork(work) }()
+	stallTimeout := max(maxWriteDuration, r.electionTimeout)
+	stalled := time.After(stallTimeout)
 	ticker := time.NewTicker(r.electionTimeout / 4)
 	defer ticker.Stop()
 	for {
@@ -57,6 +80,8 @@ func (r *replica) attemptWrite(work *consensus.Work) error {
 				r.voteDeadline = time.Now().Add(min(2*time.Since(startTime), maxWriteDuration))
 			}
 			return err
+		case <-stalled:
+			r.suspendService(fmt.Sprintf("a write to the data directory has not completed within %s", stallTimeout))
 		case <-ticker.C:
 			if !r.isDiskFailing.Load() && time.Since(startTime)+r.electionTimeout < maxWriteDuration {
 				for index := range work.Keepalives {

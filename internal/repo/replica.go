@@ -35,8 +35,6 @@ type replicaView struct {
 	blocker consensus.Blocker
 	// leaderID is 0 unless the replica is serving and follows a leader.
 	leaderID uint64
-	// epochServedAt is when the replica first had a leader in the epoch of state.
-	epochServedAt time.Time
 	// replaced closes when a later view is published; leadership ends when the leader or term changes.
 	replaced   chan struct{}
 	leadership context.Context
@@ -55,6 +53,8 @@ type replica struct {
 	usages          usageCache
 	rates           writeRates
 	isDiskFailing   atomic.Bool
+	// servedNanoseconds is how long the replica has had a leader in the current epoch.
+	servedNanoseconds atomic.Int64
 	// proposals maps a command's RequestID to the chan bool that receives whether it was applied.
 	proposals sync.Map
 
@@ -64,6 +64,8 @@ type replica struct {
 	state         *state
 	endLeadership context.CancelFunc
 	readBatches   map[uint64]chan struct{}
+	// isReadOverdue holds from the timeout of a read until the next confirmation: see monitorQuorum.
+	isReadOverdue bool
 	// voteDeadline suspends the timers of a replica without a leader: see attemptWrite.
 	voteDeadline time.Time
 
@@ -129,9 +131,13 @@ func (r *replica) runLoop(ctx context.Context) error {
 	defer cancel()
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	for {
+	for lastTickAt := time.Now(); ; {
 		select {
 		case <-ticker.C:
+			if elapsed := time.Since(lastTickAt); hasLeader(r.view.Load()) {
+				r.servedNanoseconds.Add(int64(min(elapsed, minElectionTimeout))) // A longer interval is a pause of this replica.
+			}
+			lastTickAt = time.Now()
 			if r.node.GetLeader() != 0 || time.Now().After(r.voteDeadline) {
 				r.node.Tick()
 			}
@@ -180,6 +186,9 @@ func (r *replica) completeWork(ctx context.Context, work *consensus.Work) (err e
 		}
 		isAppliedByRequest[decoded.RequestID] = r.state != previous
 	}
+	for number := range r.readBatches {
+		r.isReadOverdue = r.isReadOverdue && number > work.ConfirmedRead
+	}
 	r.publishView()
 	for requestID, isApplied := range isAppliedByRequest {
 		if result, exists := r.proposals.LoadAndDelete(requestID); exists {
@@ -207,14 +216,11 @@ func (r *replica) publishView() {
 	next.status = r.node.GetStatus()
 	next.blocker = r.node.GetBlocker()
 	next.leaderID = r.node.GetLeader()
-	if r.state.isRetired(r.transport.getReplica(r.id).Name) {
-		next.leaderID = 0 // Heartbeats still arrive, but the leader refuses every request.
+	if r.state.isRetired(r.transport.getReplica(r.id).Name) || r.isReadOverdue && next.leaderID != r.id {
+		next.leaderID = 0 // Heartbeats still arrive, but the leader answers no request.
 	}
 	if next.state.Position.Epoch != previous.state.Position.Epoch {
-		next.epochServedAt = time.Time{}
-	}
-	if next.epochServedAt.IsZero() && hasLeader(&next) {
-		next.epochServedAt = time.Now()
+		r.servedNanoseconds.Store(0)
 	}
 	if next != *previous {
 		r.replaceView(&next)

@@ -20,7 +20,7 @@ func (r *replica) readServable(request *http.Request) (*replicaView, error) {
 	if caller := httpapi.GetCaller(request); caller.Role == identity.RoleCA && caller.IsFederation() {
 		return view, nil
 	}
-	if remaining := r.cycle.RepublicationPeriod() - time.Since(view.epochServedAt); remaining > 0 {
+	if remaining := r.cycle.RepublicationPeriod() - time.Duration(r.servedNanoseconds.Load()); remaining > 0 {
 		return nil, httpapi.Errorf(http.StatusServiceUnavailable,
 			"the CAs are publishing again after `repo recover`; RRDP resumes in %s", remaining.Round(time.Second))
 	}

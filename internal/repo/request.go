@@ -62,6 +62,27 @@ func (r *replica) readConfirmed(ctx context.Context) (*replicaView, error) {
 	return nil, err
 }
 
+// monitorQuorum detects that a follower receives heartbeats but cannot reach its leader or apply its entries.
+// The view then has no leader, which ends the long-polls and fails the readiness check.
+func (r *replica) monitorQuorum(ctx context.Context) error {
+	for {
+		select {
+		case <-time.After(2 * r.electionTimeout):
+		case <-ctx.Done():
+			return nil
+		}
+		if view := r.view.Load(); !hasLeader(view) || view.leaderID == r.id {
+			continue
+		}
+		if _, err := r.readConfirmed(ctx); err != nil {
+			_ = r.submitEvent(ctx, func() { // It fails only at shutdown.
+				r.isReadOverdue = len(r.readBatches) > 0
+				r.publishView()
+			})
+		}
+	}
+}
+
 // commitCommand commits the result of buildCommand, which sees a confirmed state and returns nil
 // if there is nothing to do. It starts again after a conflicting write or a lost proposal.
 // It returns a state in which the command is in effect.

@@ -197,14 +197,12 @@ func (s *rrdpServer) waitForChange(request *http.Request) (model.Position, error
 	ctx, cancel := context.WithTimeout(request.Context(), min(timeout, rrdp.MaxWait))
 	defer cancel()
 	after := rrdp.ParseCursor(query).Position
-	view, _ := s.replica.waitForView(ctx, func(view *replicaView) bool { // A timeout is a normal result.
+	_, _ = s.replica.waitForView(ctx, func(view *replicaView) bool { // A timeout is a normal result.
 		return !hasLeader(view) || view.state.Position.Compare(after) > 0
 	})
-	if !hasLeader(view) {
-		view, err = s.replica.readConfirmed(request.Context())
-		if err != nil {
-			return model.Position{}, err
-		}
+	view, err := s.replica.readConfirmed(request.Context())
+	if err != nil {
+		return model.Position{}, err
 	}
 	return view.state.Position, nil
 }

@@ -20,18 +20,24 @@ const (
 	slowWriteDelay = 2*minElectionTimeout + 2*tickInterval
 )
 
-// slowStore delays each write for longer than any election timer of testCycle.
-type slowStore struct{ logStore }
+// slowStore delays each write for longer than any election timer of testCycle, and blocks it while stallPath exists.
+type slowStore struct {
+	logStore
+	stallPath string
+}
 
 func (s slowStore) SaveWrite(write *consensus.Write) error {
 	time.Sleep(slowWriteDelay)
+	for _, err := os.Stat(s.stallPath); err == nil; _, err = os.Stat(s.stallPath) {
+		time.Sleep(tickInterval)
+	}
 	return s.logStore.SaveWrite(write)
 }
 
 func runReplicaOnSlowDisk(configPath string) {
 	settings := testutil.Must(LoadConfig(configPath))
 	r := testutil.Must(openReplica(testutil.Must(daemon.New(identity.RoleRepo, settings.Common)), settings))
-	r.storage = slowStore{r.storage}
+	r.storage = slowStore{r.storage, configPath + stalledDiskSuffix}
 	panic(r.serveRequests(context.Background(), configPath, settings))
 }
 

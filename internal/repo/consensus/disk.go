@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"math"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -77,6 +79,15 @@ type memoryLog struct {
 // InitialState implements raft.Storage.
 func (l *memoryLog) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
 	return l.hardState, listVoters(l.replicaCount), nil
+}
+
+// listEntriesAfter returns the entries that follow index, which must not be compacted.
+func (l *memoryLog) listEntriesAfter(index uint64) []raftpb.Entry {
+	lastIndex := requireValue(l.LastIndex())
+	if lastIndex == index {
+		return nil
+	}
+	return requireValue(l.Entries(index+1, lastIndex+1, math.MaxUint64))
 }
 
 func newMemoryLog(disk DiskState, replicaCount int) *memoryLog {

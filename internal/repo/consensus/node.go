@@ -47,7 +47,7 @@ type Node struct {
 	// isResized means that the disk's epoch has another number of replicas, and hence other quorums.
 	// The replica states its log position, but takes part only in a later epoch.
 	isResized bool
-	// retainedDisk, without its entries, is the earlier epoch that stays on disk until lineage's snapshot replaces it.
+	// retainedDisk is the earlier epoch that stays on disk until lineage's snapshot replaces it.
 	retainedDisk *DiskState
 
 	// peerIncarnations is indexed by replica ID. restartedPeers changed theirs since the last Work.

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -114,6 +113,7 @@ func (n *Node) adoptLineage(lineage Lineage) {
 		return
 	}
 	if disk := n.buildDiskState(nil); !raft.IsEmptySnap(disk.Snapshot) {
+		disk.Entries = n.log.listEntriesAfter(disk.Snapshot.Metadata.Index)
 		n.retainedDisk = &disk
 	}
 	n.loadDisk(DiskState{Lineage: lineage})
@@ -124,8 +124,7 @@ func (n *Node) adoptLineage(lineage Lineage) {
 // is known to be committed or is a command, so that the first start lasts until a majority has the snapshot.
 func (n *Node) getPollStatus() Status {
 	status := n.GetStatus()
-	if n.log.hardState.Commit == genesisIndex && status.LastLog.Index > genesisIndex &&
-		!slices.ContainsFunc(requireValue(n.log.Entries(genesisIndex+1, status.LastLog.Index+1, math.MaxUint64)), isCommand) {
+	if n.log.hardState.Commit == genesisIndex && !slices.ContainsFunc(n.log.listEntriesAfter(genesisIndex), isCommand) {
 		status.LastLog.Term, status.LastLog.Index = genesisIndex, genesisIndex
 	}
 	return status

@@ -9,6 +9,8 @@ import (
 type Work struct {
 	// Keepalives may be sent any number of times while Write is in progress, to prevent an election.
 	Keepalives []Message
+	// SupersededDisk, if not nil, is an earlier epoch that Write replaces, and may hold acknowledged writes that the new one lacks.
+	SupersededDisk *DiskState
 	// Write, if not nil, must be on stable storage before anything else happens. If its ClearLog
 	// is set, its snapshot replaces the application's state.
 	Write *Write
@@ -33,6 +35,9 @@ func (n *Node) TakeWork() (Work, bool) {
 		entries = ready.Entries
 		work.Commands = n.applyEntries(ready.CommittedEntries)
 		n.reads.answers = append(n.reads.answers, ready.ReadStates...)
+	}
+	if n.clearLog && n.retainedDisk != nil {
+		work.SupersededDisk = n.releaseRetainedDisk()
 	}
 	n.restartedPeers = 0
 	n.finishRecovery()
@@ -59,7 +64,19 @@ func (n *Node) buildDiskState(entries []raftpb.Entry) DiskState {
 	if state := &n.retainedDisk.HardState; state.Term < n.log.hardState.Term {
 		state.Term, state.Vote = n.log.hardState.Term, n.options.ID
 	}
-	return *n.retainedDisk
+	disk := *n.retainedDisk
+	disk.Entries = nil // The stored entries stay.
+	return disk
+}
+
+// releaseRetainedDisk lets the next Write replace the retained disk. It returns that disk unless the epoch has all its writes.
+func (n *Node) releaseRetainedDisk() *DiskState {
+	disk := n.retainedDisk
+	n.retainedDisk = nil
+	if last, origin := disk.GetStatus().GetLastWrite(), n.lineage.Origin; last.Epoch == origin.Epoch && last.Compare(origin) <= 0 {
+		return nil
+	}
+	return disk
 }
 
 func (n *Node) setSender(messages []Message) []Message {
@@ -103,7 +120,6 @@ func (n *Node) storeReady(ready *raft.Ready) {
 		n.applied.Term = ready.Snapshot.Metadata.Term
 		n.applied.Index = ready.Snapshot.Metadata.Index
 		n.needsWrite, n.clearLog = true, true
-		n.retainedDisk = nil
 	}
 	if !raft.IsEmptyHardState(ready.HardState) {
 		n.log.hardState = ready.HardState

@@ -42,9 +42,22 @@ type metadata struct {
 	// FileID identifies the database file that was written, so that a copy is recognized.
 	// It is empty until the first start of an epoch.
 	FileID string
+	// Checksum is the result of computeChecksum. Earlier releases neither write nor read it.
+	Checksum string `json:",omitempty"`
 }
 
-// Store is an open data directory. Only WriteSnapshot is safe for concurrent use.
+// computeChecksum returns the CRC-32 of the JSON of the other fields.
+func (m metadata) computeChecksum() string {
+	m.Checksum = ""
+	encoded, _ := json.Marshal(m) // No field can fail.
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(encoded))
+}
+
+func newCorruptionError(cause any) error {
+	return fmt.Errorf("%s is corrupt (%v); move the data directory aside, and the replica copies the others", databaseName, cause)
+}
+
+// Store is an open data directory. Only WriteSnapshot and the methods for superseded states are safe for concurrent use.
 type Store struct {
 	directory  string
 	database   *bbolt.DB
@@ -74,7 +87,7 @@ func Open(directory string) (*Store, consensus.DiskState, error) {
 			return database.View(func(transaction *bbolt.Tx) error { return store.readDisk(transaction, &disk) })
 		})
 	}
-	err = errors.Join(err, durable.SyncDirectory(directory))
+	err = errors.Join(err, durable.SyncDirectory(directory), durable.RemoveTemporaryFiles(directory, supersededPrefix+"*"))
 	if err != nil {
 		return nil, disk, errors.Join(fmt.Errorf("read %s: %w", path, err), database.Close())
 	}
@@ -87,7 +100,7 @@ func recoverCorruption(access func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%s is corrupt (%v); move the data directory aside, and the replica copies the others", databaseName, cause)
+			err = newCorruptionError(cause)
 		}
 	}()
 	return access()
@@ -105,14 +118,20 @@ func getFileID(path string) (string, error) {
 
 func (s *Store) readDisk(transaction *bbolt.Tx, disk *consensus.DiskState) (err error) {
 	bucket := transaction.Bucket([]byte(metadataBucket))
-	if bucket == nil {
+	if firstBucketName, _ := transaction.Cursor().First(); firstBucketName == nil {
 		return nil
+	} else if bucket == nil {
+		return newCorruptionError("the metadata is missing")
 	}
-	err = json.Unmarshal(bucket.Get([]byte(metadataBucket)), &s.saved)
-	if s.saved.Version != formatVersion {
+	decoder := json.NewDecoder(bytes.NewReader(bucket.Get([]byte(metadataBucket))))
+	decoder.DisallowUnknownFields()
+	switch err := decoder.Decode(&s.saved); {
+	case s.saved.Version != formatVersion:
 		return fmt.Errorf("format version is %d, expected %d", s.saved.Version, formatVersion)
-	} else if err != nil {
-		return err
+	case err != nil:
+		return newCorruptionError(err)
+	case s.saved.Checksum != "" && s.saved.Checksum != s.saved.computeChecksum():
+		return newCorruptionError("the metadata does not match its checksum")
 	}
 	disk.Lineage = s.saved.Lineage
 	disk.HardState = s.saved.HardState
@@ -144,13 +163,14 @@ func (s *Store) SaveGenesis(disk consensus.DiskState) error {
 }
 
 func (s *Store) commitWrite(write *consensus.Write, fileID string) (err error) {
-	next := metadata{formatVersion, write.Lineage, write.Intact, write.HardState, write.Snapshot.Metadata, s.saved.SnapshotName, fileID}
+	next := metadata{formatVersion, write.Lineage, write.Intact, write.HardState, write.Snapshot.Metadata, s.saved.SnapshotName, fileID, ""}
 	if next.Lineage != s.saved.Lineage || next.Snapshot.Index != s.saved.Snapshot.Index {
 		next.SnapshotName, err = s.WriteSnapshot(write.Snapshot.Data)
 		if err != nil {
 			return err
 		}
 	}
+	next.Checksum = next.computeChecksum()
 	encoded, err := json.Marshal(next)
 	if err != nil {
 		return err

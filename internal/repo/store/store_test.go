@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -108,6 +109,30 @@ func TestCorruptionAndUnknownVersionAreRefused(t *testing.T) {
 		}
 		if _, _, err := Open(store.directory); err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("error is %v, expected %q", err, test.expected)
+		}
+	}
+}
+
+func TestInvertedBitInMetadataIsRefusedOrHarmless(t *testing.T) {
+	store, expected := createStore(t)
+	require.NoError(t, store.Close())
+	path := filepath.Join(store.directory, databaseName)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	record, err := json.Marshal(store.saved)
+	require.NoError(t, err)
+	for _, original := range [][]byte{record, []byte(metadataBucket)} {
+		for index := range original {
+			damaged := bytes.Clone(original)
+			damaged[index] ^= 1
+			require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, original, damaged), 0o600))
+			reopened, actual, err := Open(store.directory)
+			if err != nil {
+				require.ErrorContains(t, err, databaseName)
+				continue
+			}
+			require.NoError(t, reopened.Close())
+			require.True(t, reflect.DeepEqual(expected, actual), "%s opens with other content", damaged)
 		}
 	}
 }

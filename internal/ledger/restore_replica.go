@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// opposedKinds lists the pairs of kinds that undo each other.
+var opposedKinds = [][]Kind{{KindQuarantined, KindQuarantineLifted}, {KindDecommissioned, KindRecommissioned}, {KindFrozen, KindUnfrozen}}
+
+// AdmitRestoredEntries returns those of lost, a replica's result of ListLostEntries, that still have an effect on s.
+// Each keeps its writer. The replica may return long after the recovery, so a decision that s has since replaced is omitted.
+func (s *State) AdmitRestoredEntries(now time.Time, lost []Entry) []Entry {
+	next := s
+	for _, entry := range lost {
+		if index := slices.IndexFunc(opposedKinds, func(kinds []Kind) bool { return slices.Contains(kinds, entry.Kind) }); index >= 0 {
+			if s.hasLaterDecision(&entry, opposedKinds[index]) {
+				continue
+			}
+			entry.Basis = next.GetPosition() // The decision that it undoes may have been restored at a later position.
+		}
+		next, _ = next.AppendEntries(Writer{Identity: entry.Writer, IsCA: true}, now, entry)
+	}
+	admitted, _ := next.ListEntries(Query{After: s.GetPosition()}, math.MaxInt)
+	return admitted
+}
+
+// hasLaterDecision reports whether s has an entry of one of kinds about the subject of entry that is not older.
+func (s *State) hasLaterDecision(entry *Entry, kinds []Kind) bool {
+	decisions, _ := s.ListEntries(Query{Member: entry.Member, Kinds: kinds}, math.MaxInt)
+	return slices.ContainsFunc(decisions, func(decision Entry) bool {
+		return decision.Router == entry.Router && !decision.GetEventTime().Before(entry.GetEventTime())
+	})
+}

@@ -1,0 +1,153 @@
+package repo
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/repo/consensus"
+	"pathseal.example/pathseal/internal/rpki/publication"
+)
+
+const alarmRestoreFailed = "repo_restore_failed"
+
+// saveSuperseded keeps the content of disk, which a later epoch is about to replace, for runRestoration.
+func (r *replica) saveSuperseded(disk *consensus.DiskState) error {
+	content, err := replayLog(*disk)
+	if err != nil {
+		return err
+	}
+	data, err := encodeRecord(content)
+	if err != nil {
+		return err
+	}
+	return r.storage.SaveSuperseded(data)
+}
+
+// runRestoration adds to each epoch the writes that it lacks because this replica was absent from its first start.
+func (r *replica) runRestoration(ctx context.Context) error {
+	for restoredEpoch := uint64(0); ; {
+		view, _ := r.waitForView(ctx, func(view *replicaView) bool { return hasLeader(view) && view.state.Position.Epoch != restoredEpoch })
+		if ctx.Err() != nil {
+			return nil
+		}
+		err := r.restoreSupersededStates(ctx)
+		if err == nil {
+			r.process.Alarms.Clear(alarmRestoreFailed)
+			restoredEpoch = view.state.Position.Epoch
+			continue
+		}
+		r.process.Alarms.Raise(alarmRestoreFailed, daemon.SeverityCritical,
+			"writes that `repo recover` left out are not restored yet: "+err.Error())
+		select {
+		case <-time.After(r.electionTimeout):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (r *replica) restoreSupersededStates(ctx context.Context) error {
+	for {
+		data, err := r.storage.ReadSuperseded()
+		if data == nil || err != nil {
+			return err
+		}
+		superseded, err := decodeRecord[state](data)
+		if err == nil {
+			err = r.restoreState(ctx, superseded)
+		}
+		if err == nil {
+			err = r.storage.RemoveSuperseded(data)
+		}
+		if err != nil {
+			return err
+		}
+		r.process.Logger.Info("writes of an earlier epoch restored", "epoch", superseded.Position.Epoch)
+	}
+}
+
+// restoreState repeats the writes of superseded under the rules for a CA's own requests, so it undoes no later write
+// and can itself be repeated.
+func (r *replica) restoreState(ctx context.Context, superseded *state) error {
+	builders := []func(*state) (*command, error){func(current *state) (*command, error) {
+		tlsUpdate, err := r.process.Credentials.MergeTrustUpdates(current.Trust.TLSUpdate, superseded.Trust.TLSUpdate)
+		if err != nil {
+			return nil, err
+		}
+		trust, err := current.buildTrustCommand(tlsUpdate, superseded.Trust.Successions)
+		if trust == nil {
+			return nil, err
+		}
+		return &command{Trust: trust}, nil
+	}}
+	var publications validator
+	for _, asn := range slices.Sorted(maps.Keys(superseded.Publishers)) {
+		builders = append(builders, func(current *state) (*command, error) {
+			if record := superseded.Trust.Rollovers[asn]; record.Version > current.Trust.Rollovers[asn].Version {
+				return &command{ASN: asn, Trust: &trustCommand{Rollover: &record}}, current.checkNotRevoked(asn)
+			}
+			return nil, nil
+		}, func(current *state) (*command, error) {
+			objects := superseded.Publishers[asn].Objects
+			changes := publication.DiffObjects(current.getPublisher(asn).Objects, objects)
+			if len(objects) == 0 || len(changes) == 0 {
+				return nil, nil
+			}
+			return publications.buildCommand(current, asn, changes, time.Now())
+		})
+	}
+	var failures error // One network's write rate delays no other's revocation.
+	for _, build := range builders {
+		err := r.commitRestored(ctx, build)
+		if err != nil && httpapi.GetStatus(err) != http.StatusTooManyRequests {
+			return err
+		}
+		failures = errors.Join(failures, err)
+	}
+	// The entries come last, because the certificate of a key that they revoke could not be published after them.
+	return errors.Join(failures, r.restoreEntries(ctx, &superseded.Ledger))
+}
+
+func (r *replica) restoreEntries(ctx context.Context, superseded *ledger.State) error {
+	current := r.view.Load().state
+	lost := superseded.ListLostEntries(&current.Ledger)
+	if len(lost) > 0 && !current.hasLedger() {
+		return errNoLedger
+	}
+	for entries := range slices.Chunk(lost, api.MaxLedgerAppendCount) {
+		err := r.commitRestored(ctx, func(current *state) (*command, error) {
+			admitted := current.Ledger.AdmitRestoredEntries(time.Now().Round(0).UTC(), entries)
+			if len(admitted) == 0 {
+				return nil, nil
+			}
+			return &command{Ledger: current.newLedgerCommand(admitted)}, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// commitRestored commits the result of build under its network's current lease. An error of build is a refusal, which is only logged.
+func (r *replica) commitRestored(ctx context.Context, build func(*state) (*command, error)) error {
+	_, err := r.commitCommand(ctx, func(current *state) (*command, error) {
+		proposal, err := build(current)
+		if err != nil {
+			r.process.Logger.Info("write of an earlier epoch not restored", "reason", err)
+			return nil, nil
+		}
+		if proposal != nil {
+			proposal.Lease = current.getPublisher(proposal.ASN).Lease.ID
+		}
+		return proposal, nil
+	})
+	return err
+}
