@@ -14,6 +14,9 @@ import (
 	"pathseal.example/pathseal/internal/rpki"
 )
 
+// maxListedASNCount exceeds the number of ASNs that the trust anchor certifies for one member.
+const maxListedASNCount = 4096
+
 // maxRolloverRecordBytes limits the JSON of an api.CARolloverRecord, which needs about 5 KiB.
 const maxRolloverRecordBytes = 16 << 10
 
@@ -174,8 +177,14 @@ func (r *replica) followTrust(ctx context.Context) error {
 	}
 }
 
-// holdsASN reports whether the trust anchor certifies asn for the given member.
-func (s *writeServer) holdsASN(member, asn uint32) bool {
+// listMemberASNs returns the ASNs that the trust anchor certifies for member.
+func (s *writeServer) listMemberASNs(member uint32) (asns []uint32) {
+	if member == 0 {
+		return nil
+	}
 	issuers, _ := s.validator.getIssuers(s.replica.view.Load().state) // After an error a member holds only its own ASN.
-	return issuers.holdsASN(member, asn)
+	for _, certificate := range issuers[member] {
+		asns = append(asns, certificate.Resources.ListASNs(maxListedASNCount)...)
+	}
+	return asns
 }

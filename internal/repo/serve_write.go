@@ -68,7 +68,7 @@ func registerWriteRoutes(mux *httpapi.Mux, r *replica) {
 	httpapi.HandleJSON(mux, "POST "+api.PathRepoReplace, httpapi.AllowFederation(identity.RoleOperator), server.replaceReplica)
 	server.registerTrustRoutes(mux)
 	server.registerLedgerRoutes(mux)
-	r.reports.HoldsASN = server.holdsASN
+	r.reports.ListASNs = server.listMemberASNs
 	r.process.AddCounter("pathseal_repo_queries_accepted_total", "Publication queries that succeeded.",
 		func() float64 { return float64(server.acceptedCount.Load()) })
 	r.process.AddCounter("pathseal_repo_queries_refused_total", "Publication queries that were refused.",

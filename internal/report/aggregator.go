@@ -38,7 +38,7 @@ func compareProbes(x, y api.Probe) int {
 	return cmp.Or(x.Key.Compare(y.Key), cmp.Compare(x.PreviousWave, y.PreviousWave), cmp.Compare(encodeEmergency(x), encodeEmergency(y)))
 }
 
-// routerRecord is the latest report of one router. Its answers are sorted by waveID.
+// routerRecord is the latest report of one router. Its degraded ASNs are sorted, and so are its answers, by waveID.
 type routerRecord struct {
 	id       routerID
 	enrolled bool
@@ -145,7 +145,7 @@ func (a *Aggregator) ensureRecord(id routerID, now time.Time) *routerRecord {
 }
 
 // AddReport stores a report unless it repeats or precedes a known one, and takes ownership of
-// its answers. It keeps reports of routers that are not enrolled yet, since a router list may follow.
+// its lists. It keeps reports of routers that are not enrolled yet, since a router list may follow.
 // receivedAt is when a cache received the report.
 func (a *Aggregator) AddReport(report api.RouterReport, receivedAt time.Time) {
 	id := routerID{report.ASN, report.Router}
@@ -164,6 +164,7 @@ func (a *Aggregator) AddReport(report api.RouterReport, receivedAt time.Time) {
 		return
 	}
 	report.Answers = normalizeAnswers(report.Answers)
+	slices.Sort(report.DegradedASNs)
 	if record.enrolled {
 		a.answers.replaceAnswers(record.requiredIndex, record.report.Answers, report.Answers)
 	}

@@ -21,8 +21,9 @@ const (
 type cacheRecord struct {
 	lastContactAt time.Time
 	// hasPush means that the cache receives probes at once.
-	hasPush         bool
-	standardClients []netip.Addr
+	hasPush bool
+	// sessionCounts holds the number of standard RTR sessions from each address.
+	sessionCounts map[netip.Addr]int
 }
 
 // ExternalRouter is a router that its CA expects to have a standard RTR session at a cache.
@@ -48,8 +49,20 @@ func (a *Aggregator) recordHeartbeat(cache identity.Identity, request *cacheRequ
 		caches[cache.Name] = &cacheRecord{}
 	}
 	record := caches[cache.Name]
-	*record = cacheRecord{now, request.HasPush, request.StandardClients}
+	*record = cacheRecord{now, request.HasPush, make(map[netip.Addr]int, len(request.StandardClients))}
+	for _, address := range request.StandardClients {
+		record.sessionCounts[address.WithZone("")]++
+	}
 	return record
+}
+
+// setExternalRouters drops the zones of the addresses. A zone is a text of any length, and other members store the addresses.
+func (a *Aggregator) setExternalRouters(asn uint32, routers []ExternalRouter) {
+	stored := make([]ExternalRouter, len(routers))
+	for index, router := range routers {
+		stored[index] = ExternalRouter{router.Name, router.Address.WithZone("")}
+	}
+	a.externalRouters[asn] = stored
 }
 
 func (r *routerRecord) addCache(cache *cacheRecord) {
@@ -76,23 +89,20 @@ func (a *Aggregator) listDisconnected(asn uint32, now time.Time) (disconnected [
 	if len(routers) == 0 {
 		return nil
 	}
-	ownSessions, backupSessions := a.countSessions(asn, now), a.countSessions(identity.FederationASN, now)
+	ownCaches, backupCaches := a.listLiveCaches(asn, now), a.listLiveCaches(identity.FederationASN, now)
 	var unaddressed []string
+	assignedCounts := map[netip.Addr]int{}
 	for _, router := range routers {
-		if !router.Address.IsValid() {
+		if address := router.Address; !address.IsValid() {
 			unaddressed = append(unaddressed, router.Name)
-		} else if ownSessions[router.Address]+backupSessions[router.Address] == 0 {
-			reason := "no cache reports an RTR session from " + router.Address.String()
+		} else if countSessions(ownCaches, address)+countSessions(backupCaches, address) == assignedCounts[address] {
+			reason := "no cache reports an RTR session from " + address.String()
 			disconnected = append(disconnected, newHoldout(routerID{asn, router.Name}, api.CauseNoRTRSession, reason))
 		} else {
-			ownSessions[router.Address]--
+			assignedCounts[address]++
 		}
 	}
-	spareCount := 0
-	for _, count := range ownSessions {
-		spareCount += max(count, 0)
-	}
-	if spareCount < len(unaddressed) {
+	if !hasSpareSessions(ownCaches, assignedCounts, len(unaddressed)) {
 		for _, name := range unaddressed {
 			reason := "the network's caches report fewer RTR sessions than it has external routers"
 			disconnected = append(disconnected, newHoldout(routerID{asn, name}, api.CauseNoRTRSession, reason))
@@ -101,20 +111,38 @@ func (a *Aggregator) listDisconnected(asn uint32, now time.Time) (disconnected [
 	return disconnected
 }
 
-// countSessions returns, for each source address, the most standard sessions at one live cache of network asn.
-func (a *Aggregator) countSessions(asn uint32, now time.Time) map[netip.Addr]int {
-	highest := map[netip.Addr]int{}
+func (a *Aggregator) listLiveCaches(asn uint32, now time.Time) (caches []*cacheRecord) {
 	for _, cache := range a.caches[asn] {
-		if a.isHeartbeatOverdue(now.Sub(cache.lastContactAt)) {
-			continue
-		}
-		counts := map[netip.Addr]int{}
-		for _, address := range cache.standardClients {
-			counts[address]++
-			highest[address] = max(highest[address], counts[address])
+		if !a.isHeartbeatOverdue(now.Sub(cache.lastContactAt)) {
+			caches = append(caches, cache)
 		}
 	}
-	return highest
+	return caches
+}
+
+// countSessions returns the most standard sessions from address at one of caches.
+func countSessions(caches []*cacheRecord, address netip.Addr) (count int) {
+	for _, cache := range caches {
+		count = max(count, cache.sessionCounts[address])
+	}
+	return count
+}
+
+// hasSpareSessions reports whether caches have requiredCount sessions beyond assignedCounts, and adds them to it.
+// It stops at that count, so its work depends on the number of routers and not on that of the sessions.
+func hasSpareSessions(caches []*cacheRecord, assignedCounts map[netip.Addr]int, requiredCount int) bool {
+	for _, cache := range caches {
+		for address, count := range cache.sessionCounts {
+			if requiredCount <= 0 {
+				return true
+			}
+			if spareCount := count - assignedCounts[address]; spareCount > 0 {
+				assignedCounts[address] = count
+				requiredCount -= spareCount
+			}
+		}
+	}
+	return requiredCount <= 0
 }
 
 // listAllDisconnected is listDisconnected for the federation. It includes the routers that cannot

@@ -28,14 +28,23 @@ const (
 type requester struct {
 	asn            uint32
 	silenceTimeout time.Duration
-	// holdsFurtherASN is Server.HoldsASN, which may be nil.
-	holdsFurtherASN func(member, asn uint32) bool
+	// furtherASNs is the result of Server.ListASNs.
+	furtherASNs []uint32
 	// silentSince is what the requester knows from earlier leaders of routers that have not reported to this one.
 	silentSince map[*routerRecord]time.Time
 }
 
 func (q requester) holdsASN(asn uint32) bool {
-	return asn == q.asn || q.holdsFurtherASN != nil && q.holdsFurtherASN(q.asn, asn)
+	return asn == q.asn || slices.Contains(q.furtherASNs, asn)
+}
+
+// holdsAnyASN does not scan sortedASNs, whose length another member chooses.
+func (q requester) holdsAnyASN(sortedASNs []uint32) bool {
+	isListed := func(asn uint32) bool {
+		_, found := slices.BinarySearch(sortedASNs, asn)
+		return found
+	}
+	return len(sortedASNs) > 0 && (isListed(q.asn) || slices.ContainsFunc(q.furtherASNs, isListed))
 }
 
 func (q requester) getSilenceStart(record *routerRecord) time.Time {
@@ -59,10 +68,11 @@ func (q requester) computeSkipDelay(query api.GateQuery, cycle model.Cycle) time
 // EvaluateGate returns the evidence for a gate of network asn. It skips a router that has been
 // silent for two cycles and for longer than silenceTimeout.
 func (a *Aggregator) EvaluateGate(asn uint32, query api.GateQuery, silenceTimeout time.Duration, now time.Time) api.GateEvidence {
-	return a.collectEvidence(requester{asn: asn, silenceTimeout: silenceTimeout}, query, now)
+	return a.collectEvidence(requester{asn: asn, silenceTimeout: silenceTimeout}, query, a.listAllDisconnected(now), now)
 }
 
-func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, now time.Time) api.GateEvidence {
+// collectEvidence takes the result of listAllDisconnected, which is the same for every gate.
+func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, disconnected []api.Holdout, now time.Time) api.GateEvidence {
 	evidence := api.GateEvidence{
 		Quiescent: query.Probe.PreviousWave != 0, EnrolledCount: len(a.required), NonReportingCount: len(a.nonReporting),
 	}
@@ -93,7 +103,7 @@ func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, now 
 			record.addDrainState(&evidence, caller, query.Probe, answer, result)
 		}
 	}
-	for _, router := range a.listAllDisconnected(now) {
+	for _, router := range disconnected {
 		addNamed(&evidence.Disconnected, &evidence.DisconnectedCount, func() api.Holdout { return router })
 	}
 	return evidence
@@ -144,7 +154,7 @@ func (a *Aggregator) isGateOpen(caller requester, query api.GateQuery, now time.
 		}
 		*cursor++
 	}
-	return query.Probe.Emergency || query.FreshOnly || !a.collectEvidence(caller, query, now).IsMajoritySilent()
+	return query.Probe.Emergency || query.FreshOnly || !a.collectEvidence(caller, query, nil, now).IsMajoritySilent()
 }
 
 func (r *routerRecord) evaluateGate(caller requester, query api.GateQuery, answer answerValue, silentBefore time.Time) verdict {
@@ -168,7 +178,7 @@ func (r *routerRecord) evaluateView(caller requester, position model.Position) v
 	case r.report.Position.Epoch != position.Epoch:
 		// A later epoch may have lost the publication.
 		return verdictNewerEpoch
-	case slices.ContainsFunc(r.report.DegradedASNs, caller.holdsASN):
+	case caller.holdsAnyASN(r.report.DegradedASNs):
 		return verdictDegraded
 	}
 	return verdictPassed

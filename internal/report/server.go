@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/http"
@@ -24,14 +25,23 @@ const (
 	waiterCheckDelay    = 20 * time.Millisecond
 )
 
+// Bounds on the work that one network causes under the mutex.
+const (
+	maxLockedGateCount   = 64
+	maxWaitersPerNetwork = 4
+)
+
 var errSuspended = httpapi.Errorf(http.StatusServiceUnavailable, "this replica is not the leader")
 
 // Server serves an Aggregator on the repository leader. It is safe for concurrent use.
 type Server struct {
-	// HoldsASN, if set before the first request, reports whether a member may probe keys of a further ASN.
-	HoldsASN func(member, asn uint32) bool
+	// ListASNs, if set before the first request, returns the ASNs whose keys a member may probe.
+	ListASNs func(member uint32) []uint32
 
-	cycle time.Duration
+	cycle   time.Duration
+	pending changeQueue
+	// networkMutexes maps an ASN to the *sync.Mutex of useAggregatorAs.
+	networkMutexes sync.Map
 
 	mutex      sync.Mutex
 	aggregator *Aggregator // nil while suspended
@@ -88,22 +98,22 @@ func NewServer(cycle time.Duration) *Server {
 
 // Reset discards all reports and probes, keeps the router list, and starts serving the given epoch.
 func (s *Server) Reset(epoch uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.releaseWaiters()
-	s.aggregator = NewAggregator(s.cycle)
-	s.epoch = epoch
-	s.aggregator.SetRouterList(s.routerList, s.clock.advanceTime(s.cycle))
-	s.probes = probeResponse{Version: probeVersion{Generation: rand.Uint64()}, AcceptsIndexedReports: true}
-	s.history = probeHistory{version: s.probes.Version}
+	s.submitChange(func() {
+		s.releaseWaiters()
+		s.aggregator = NewAggregator(s.cycle)
+		s.epoch = epoch
+		s.aggregator.SetRouterList(s.routerList, s.clock.advanceTime(s.cycle))
+		s.probes = probeResponse{Version: probeVersion{Generation: rand.Uint64()}, AcceptsIndexedReports: true}
+		s.history = probeHistory{version: s.probes.Version}
+	})
 }
 
 // Suspend makes every request fail with status 503 until the next Reset.
 func (s *Server) Suspend() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.releaseWaiters()
-	s.aggregator = nil
+	s.submitChange(func() {
+		s.releaseWaiters()
+		s.aggregator = nil
+	})
 }
 
 func (s *Server) releaseWaiters() {
@@ -123,14 +133,14 @@ func (s *Server) notifyProbeWaiters() {
 // SetRouterList replaces the enrolled routers of all members. Call it before Reset on a new leader:
 // a gate that is evaluated against an empty router list is open.
 func (s *Server) SetRouterList(routerList []api.EnrolledRouter) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.routerList = routerList
-	if s.aggregator != nil {
-		now := s.clock.advanceTime(s.cycle)
-		s.aggregator.SetRouterList(routerList, now)
-		s.notifyGateWaiters(now)
-	}
+	s.submitChange(func() {
+		s.routerList = routerList
+		if s.aggregator != nil {
+			now := s.clock.advanceTime(s.cycle)
+			s.aggregator.SetRouterList(routerList, now)
+			s.notifyGateWaiters(now)
+		}
+	})
 }
 
 // Serve answers a request for one of Paths from an authenticated caller.
@@ -191,9 +201,8 @@ func (s *Server) addIndexedReports(caller identity.Identity, request *cacheReque
 	if len(request.IndexedReports) == 0 {
 		return false, nil
 	}
-	s.mutex.Lock()
-	history := s.history
-	s.mutex.Unlock()
+	var history probeHistory
+	s.runLocked(func() { history = s.history })
 	probes, isRetained := history.listProbesAt(request.Known)
 	if !isRetained {
 		return false, nil
@@ -221,7 +230,7 @@ func (s *Server) addBatch(caller identity.Identity, request *cacheRequest, batch
 			return httpapi.Errorf(http.StatusBadRequest, "%v", err)
 		}
 	}
-	return s.useAggregator(func(now time.Time) {
+	return s.useAggregatorAs(caller.ASN, func(now time.Time) {
 		cache := s.aggregator.recordHeartbeat(caller, request, now)
 		for index, report := range reports {
 			age := min(max(batch[index].Age, 0), model.Cycle(s.cycle).FreshnessLimit())
@@ -234,17 +243,6 @@ func (s *Server) addBatch(caller identity.Identity, request *cacheRequest, batch
 	})
 }
 
-// useAggregator calls use under the mutex, unless the server is suspended.
-func (s *Server) useAggregator(use func(now time.Time)) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.aggregator == nil {
-		return errSuspended
-	}
-	use(s.clock.advanceTime(s.cycle))
-	return nil
-}
-
 // notifyGateWaiters follows each batch of reports. With many waiters, it leaves those without an emergency to a timer.
 func (s *Server) notifyGateWaiters(now time.Time) {
 	includesScheduled := len(s.waiters) <= maxEagerWaiterCount
@@ -254,10 +252,10 @@ func (s *Server) notifyGateWaiters(now time.Time) {
 	}
 	s.isCheckScheduled = true
 	time.AfterFunc(waiterCheckDelay, func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.isCheckScheduled = false
-		s.releaseOpenWaiters(s.clock.now, true)
+		s.runLocked(func() {
+			s.isCheckScheduled = false
+			s.releaseOpenWaiters(s.clock.now, true)
+		})
 	})
 }
 
@@ -345,14 +343,14 @@ func (s *Server) pollProbes(ctx context.Context, request *cacheRequest, wait tim
 }
 
 func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateRequest) (GateResponse, error) {
-	caller := requester{asn: asn, silenceTimeout: request.SilenceTimeout, holdsFurtherASN: s.HoldsASN}
+	caller := s.newRequester(asn, request.SilenceTimeout)
 	if err := request.validateGates(caller); err != nil {
 		return GateResponse{}, httpapi.Errorf(http.StatusForbidden, "%v", err)
 	}
 	wait := min(request.Wait, maxWait)
 	waiter := &gateWaiter{requester: caller, request: request, cursors: make([]int, len(request.Gates)), done: make(chan struct{})}
 	waiter.hasEmergency = slices.ContainsFunc(request.Gates, isEmergencyGate)
-	err := s.useAggregator(func(now time.Time) {
+	err := s.useAggregatorAs(asn, func(now time.Time) {
 		waiter.requester.silentSince = s.aggregator.resolveSilence(request.Silence, s.probes.Version.Generation)
 		s.registerRequest(asn, request, now.Add(wait+s.cycle))
 		s.releaseSupersededWaiters(asn, request)
@@ -360,31 +358,74 @@ func (s *Server) queryGates(ctx context.Context, asn uint32, request *GateReques
 		if request.Epoch != s.epoch || s.hasOpenGate(waiter, now) {
 			close(waiter.done)
 		} else {
-			s.waiters[waiter] = struct{}{}
+			s.addWaiter(waiter)
 		}
 	})
 	if err != nil {
 		return GateResponse{}, err
 	}
 	waitForSignal(ctx, waiter.done, wait)
-	var response GateResponse
-	err = s.useAggregator(func(now time.Time) {
+	return s.buildGateResponse(ctx, waiter)
+}
+
+// buildGateResponse removes waiter. It releases the mutex after every maxLockedGateCount gates.
+func (s *Server) buildGateResponse(ctx context.Context, waiter *gateWaiter) (response GateResponse, err error) {
+	caller, request := waiter.requester, waiter.request
+	var aggregator *Aggregator
+	var disconnected []api.Holdout
+	var remaining []api.GateQuery
+	addEvidence := func(now time.Time) {
+		count := min(len(remaining), maxLockedGateCount)
+		for _, gate := range remaining[:count] {
+			response.Evidence = append(response.Evidence, aggregator.collectEvidence(caller, gate, disconnected, now))
+		}
+		remaining = remaining[count:]
+	}
+	var evaluatedAt time.Time
+	err = s.useAggregatorAs(caller.asn, func(now time.Time) {
 		delete(s.waiters, waiter)
 		response.Epoch = s.epoch
 		response.ProbeCount = s.aggregator.probeCount
-		response.Disconnected = s.aggregator.listDisconnected(asn, now)
+		response.Disconnected = s.aggregator.listDisconnected(caller.asn, now)
 		if len(request.Gates) == 0 || waiter.isSuperseded {
 			return
 		}
 		// The aggregator may have been replaced during the wait.
 		generation := s.probes.Version.Generation
-		waiter.requester.silentSince = s.aggregator.resolveSilence(request.Silence, generation)
-		for _, gate := range request.Gates {
-			response.Evidence = append(response.Evidence, s.aggregator.collectEvidence(waiter.requester, gate, now))
-		}
-		response.Silence = s.aggregator.summarizeSilence(waiter.requester, generation, now)
+		aggregator, remaining, evaluatedAt = s.aggregator, request.Gates, now
+		caller.silentSince = aggregator.resolveSilence(request.Silence, generation)
+		disconnected = aggregator.listAllDisconnected(now)
+		addEvidence(now)
+		response.Silence = aggregator.summarizeSilence(caller, generation, now)
 	})
+	for err == nil && len(remaining) > 0 {
+		err = cmp.Or(ctx.Err(), s.useAggregatorAs(caller.asn, func(time.Time) { addEvidence(evaluatedAt) }))
+	}
 	return response, err
+}
+
+// addWaiter answers an earlier long-poll of the same network if that has too many.
+func (s *Server) addWaiter(added *gateWaiter) {
+	count := 1
+	for waiter := range s.waiters {
+		if waiter.requester.asn != added.requester.asn {
+			continue
+		}
+		count++
+		if count > maxWaitersPerNetwork {
+			close(waiter.done)
+			delete(s.waiters, waiter)
+		}
+	}
+	s.waiters[added] = struct{}{}
+}
+
+func (s *Server) newRequester(asn uint32, silenceTimeout time.Duration) requester {
+	caller := requester{asn: asn, silenceTimeout: silenceTimeout}
+	if s.ListASNs != nil {
+		caller.furtherASNs = s.ListASNs(asn)
+	}
+	return caller
 }
 
 // releaseSupersededWaiters answers, without evidence, the earlier long-polls of the process that has sent request.
@@ -406,7 +447,7 @@ func (s *Server) registerRequest(asn uint32, request *GateRequest, expiresAt tim
 		return // A cancelled request arrived after its successor.
 	}
 	if request.ExternalRouters != nil {
-		s.aggregator.externalRouters[asn] = request.ExternalRouters
+		s.aggregator.setExternalRouters(asn, request.ExternalRouters)
 	}
 	var probes []api.Probe
 	for _, gate := range request.Gates {

@@ -58,7 +58,7 @@ func (c *Client) SurveyRouters(ctx context.Context, request SurveyRequest) (api.
 }
 
 func (s *Server) surveyRouters(ctx context.Context, asn uint32, request *SurveyRequest) (survey api.Survey, err error) {
-	caller := requester{asn: asn, silenceTimeout: request.SilenceTimeout, holdsFurtherASN: s.HoldsASN}
+	caller := s.newRequester(asn, request.SilenceTimeout)
 	for _, key := range request.Keys {
 		if !caller.holdsASN(key.ASN) {
 			return survey, httpapi.Errorf(http.StatusForbidden, "AS%d may not probe a key of AS%d", asn, key.ASN)
@@ -68,7 +68,7 @@ func (s *Server) surveyRouters(ctx context.Context, asn uint32, request *SurveyR
 	deadline := time.Now().Add(surveyWait)
 	for {
 		hasCapacity := false
-		err = s.useAggregator(func(now time.Time) {
+		err = s.useAggregatorAs(asn, func(now time.Time) {
 			hasCapacity = s.aggregator.addCountProbes(asn, probes, now)
 			if !hasCapacity {
 				return
@@ -126,7 +126,7 @@ func (a *Aggregator) listCountProbes() []api.Probe {
 
 func (a *Aggregator) collectSurvey(caller requester, probes []api.Probe, position model.Position, now time.Time) api.Survey {
 	query := api.GateQuery{Position: position}
-	survey := api.Survey{Evidence: a.collectEvidence(caller, query, now)}
+	survey := api.Survey{Evidence: a.collectEvidence(caller, query, a.listAllDisconnected(now), now)}
 	meanRate := a.computeMeanRate()
 	survey.IsRateMeasured = meanRate > 0
 	for _, record := range a.required {

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"net/netip"
@@ -10,6 +11,7 @@ import (
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
 )
 
 const (
@@ -142,8 +144,8 @@ func (r *GateRequest) validateGates(caller requester) error {
 	if count := len(r.ExternalRouters); count > MaxRoutersPerNetwork {
 		return fmt.Errorf("request lists %d external routers; the limit is %d", count, MaxRoutersPerNetwork)
 	}
-	if slices.ContainsFunc(r.ExternalRouters, func(router ExternalRouter) bool { return len(router.Name) > maxRouterNameLength }) {
-		return fmt.Errorf("an external router's name exceeds the limit of %d bytes", maxRouterNameLength)
+	if slices.ContainsFunc(r.ExternalRouters, func(router ExternalRouter) bool { return identity.ValidateName(router.Name) != nil }) {
+		return errors.New("an external router's name is not a valid router name")
 	}
 	for _, gate := range r.Gates {
 		if gate.Probe.Wave != 0 && !caller.holdsASN(gate.Probe.Key.ASN) {
