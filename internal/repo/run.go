@@ -51,6 +51,7 @@ func (r *replica) serveRequests(ctx context.Context, configPath string, settings
 }
 
 func (r *replica) registerRoutes(mux *httpapi.Mux) {
+	mux.IsShared = true
 	registerRRDPRoutes(mux, r)
 	registerWriteRoutes(mux, r)
 	httpapi.HandleQuery(mux, "GET "+api.PathRepoStatus, httpapi.AllowAnyNetwork(), r.serveStatus)

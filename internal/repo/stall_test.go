@@ -50,7 +50,8 @@ func TestLeaderWithStalledDiskGivesUpItsRole(t *testing.T) {
 func TestFollowerThatCannotSendAnswersNoLongPoll(t *testing.T) {
 	c, _ := startCluster(t)
 	follower := listOtherReplicas(c.waitForLeader(allReplicas...))[0]
-	outgoing := mapIndexes(listOtherReplicas(follower), func(index int) string { return c.replicas[follower].settings.Replicas[index].Address })
+	peers := c.replicas[follower].settings.Replicas
+	outgoing := mapIndexes(listOtherReplicas(follower), func(index int) string { return peers[index].Address })
 	require.NoError(t, c.proxies.SetBlocked("partition", outgoing, true))
 	c.waitForStatus(follower, func(status api.RepoStatus) bool { return status.Leader == "" })
 	c.requireNoLongPoll(follower)

@@ -157,19 +157,19 @@ func (s *Server) dispatchRequest(request *http.Request, caller identity.Identity
 	switch path := request.URL.Path; {
 	case path == pathGates && caller.Role == identity.RoleCA:
 		var input GateRequest
-		if err := httpapi.ReadJSON(request, maxMessageBytes, &input); err != nil {
+		if err := httpapi.ReadBoundedJSON(request, caller.ASN, maxMessageBytes, &input); err != nil {
 			return nil, err
 		}
 		return s.queryGates(request.Context(), caller.ASN, &input)
 	case path == pathSurvey && caller.Role == identity.RoleCA:
 		var input SurveyRequest
-		if err := httpapi.ReadJSON(request, maxMessageBytes, &input); err != nil {
+		if err := httpapi.ReadBoundedJSON(request, caller.ASN, maxMessageBytes, &input); err != nil {
 			return nil, err
 		}
 		return s.surveyRouters(request.Context(), caller.ASN, &input)
 	case (path == pathSubmit || path == pathProbes) && caller.Role == identity.RoleCache:
 		var input cacheRequest
-		if err := httpapi.ReadJSON(request, maxMessageBytes, &input); err != nil {
+		if err := httpapi.ReadBoundedJSON(request, caller.ASN, maxMessageBytes, &input); err != nil {
 			return nil, err
 		}
 		hasIndexedReports := false

@@ -28,6 +28,9 @@ const (
 
 // Mux routes requests after checking each route's Rule.
 type Mux struct {
+	// IsShared makes HandleJSON use ReadBoundedJSON.
+	IsShared bool
+
 	credentials *identity.Credentials
 	server      identity.Identity
 	routes      http.ServeMux
@@ -100,7 +103,12 @@ func GetCaller(request *http.Request) identity.Identity {
 func HandleJSON[Input, Output any](mux *Mux, pattern string, rule Rule, handle func(*http.Request, Input) (Output, error)) {
 	HandleQuery(mux, pattern, rule, func(request *http.Request) (output Output, err error) {
 		var input Input
-		if err := ReadJSON(request, MaxRequestBytes, &input); err != nil {
+		if mux.IsShared {
+			err = ReadBoundedJSON(request, GetCaller(request).ASN, MaxRequestBytes, &input)
+		} else {
+			err = ReadJSON(request, MaxRequestBytes, &input)
+		}
+		if err != nil {
 			return output, err
 		}
 		return handle(request, input)
@@ -127,12 +135,16 @@ func HandleQuery[Output any](mux *Mux, pattern string, rule Rule, handle func(*h
 // ReadJSON decodes a request body of at most maxBytes into target. An empty
 // body leaves target unchanged.
 func ReadJSON(request *http.Request, maxBytes int64, target any) error {
+	return decodeBody(request, maxBytes, func(body []byte) error { return json.Unmarshal(body, target) })
+}
+
+func decodeBody(request *http.Request, maxBytes int64, decode func(body []byte) error) error {
 	body, err := io.ReadAll(io.LimitReader(request.Body, maxBytes+1))
 	if int64(len(body)) > maxBytes {
 		return Errorf(http.StatusRequestEntityTooLarge, "request body exceeds the limit of %d bytes", maxBytes)
 	}
 	if err == nil && len(body) > 0 {
-		err = json.Unmarshal(body, target)
+		err = decode(body)
 	}
 	if err != nil {
 		return Errorf(http.StatusBadRequest, "invalid request body: %w", err)
@@ -152,11 +164,22 @@ func WriteJSON(writer http.ResponseWriter, status int, value any) {
 	_, _ = writer.Write(append(body, '\n')) // A failure means that the client disconnected.
 }
 
+// limitBodyDuration gives every request body a deadline, which a handler that reads it may extend.
+// net/http also waits for a body that the handler has ignored, and clears the deadline at its end.
+func limitBodyDuration(handler http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if request.ContentLength != 0 {
+			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(readHeaderTimeout))
+		}
+		handler.ServeHTTP(writer, request)
+	}
+}
+
 // Serve serves handler on listener (wrap it with tls.NewListener for TLS) until
 // ctx ends, which also cancels the requests in progress. It closes listener.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
 	server := &http.Server{
-		Handler:           handler,
+		Handler:           limitBodyDuration(handler),
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       serverIdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
