@@ -1,0 +1,24 @@
+# A refused request of 4 MB allocated 1.9 GB
+
+Bug 23. A model tester found it with 1,390,000 empty ledger entries in one request.
+
+## Cause
+
+Counts were checked after the whole JSON was decoded.
+
+## Fix
+
+A replica refuses any array above 16,384 elements before it decodes a ledger, report, trust or router list request, and decodes one input
+with that many elements per network at a time. A limit in each type's own decoder would have missed the next new field.
+
+The number of a member's concurrent requests is still not limited, and each holds its body of up to 8 MiB. Nested arrays below the limit
+still decode to many times their size.
+
+## Tests
+
+`TestLongArrayIsRefusedBeforeItIsDecoded` covers the new function. In the script `member-request-allocates-gigabytes`, peak memory grows by
+19 MiB.
+
+## Cost
+
+An input with 16,384 commas or more is parsed twice more; not measured.
