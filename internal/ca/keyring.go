@@ -68,6 +68,8 @@ type keyRing struct {
 	stored *rpki.Issuer
 	keys   map[model.SKI]*rsa.PrivateKey
 	state  keyState
+	// writer replaces key_file and certificate_file.
+	writer durable.TimeoutWriter
 }
 
 // keyState is an immutable, parsed api.CAKeys.
@@ -126,6 +128,9 @@ func (r *keyRing) refreshIssuers(ctx context.Context) error {
 // setStored applies a reload of certificate_file.
 func (r *keyRing) setStored(issuer *rpki.Issuer) {
 	_ = r.updateState(func(*api.CAKeys) { r.stored = issuer }) // It raises an alarm.
+	if !issuer.Certificate.Equal(r.publisher.GetIssuer().Certificate.Certificate) {
+		r.publisher.RequestReadBack() // The trust anchor may have published it since the last one.
+	}
 }
 
 func (r *keyRing) updateState(update func(*api.CAKeys)) error {
@@ -171,7 +176,10 @@ func (r *keyRing) updateState(update func(*api.CAKeys)) error {
 func (r *keyRing) selectCertificates() []*rpki.Certificate {
 	state := r.state
 	if state.succession == nil {
-		if len(state.certified) == 0 || state.findCertified(r.stored.Certificate.SKI) != nil {
+		if published := state.findCertified(r.stored.Certificate.SKI); published != nil {
+			return []*rpki.Certificate{published}
+		}
+		if len(state.certified) == 0 {
 			return []*rpki.Certificate{r.stored.Certificate}
 		}
 		return state.certified[:1]
@@ -193,9 +201,14 @@ func (r *keyRing) selectCertificates() []*rpki.Certificate {
 	}
 }
 
+// getIssuer pairs certificate with its key. A member's certificate_file may be outdated or not yet published,
+// whereas the trust anchor's is the source of what it publishes.
 func (r *keyRing) getIssuer(certificate *rpki.Certificate) (*rpki.Issuer, error) {
 	if certificate.SKI == r.stored.Certificate.SKI {
-		return r.stored, nil
+		if r.settings.TrustAnchor {
+			return r.stored, nil
+		}
+		return NewIssuer(r.stored.Key, certificate), nil
 	}
 	if r.keys[certificate.SKI] == nil {
 		if certificate.GetKeyLabel() == "" {
@@ -241,8 +254,9 @@ func (r *keyRing) saveIssuer() (err error) {
 	if err != nil {
 		return err
 	}
-	if issuer != r.stored {
-		if err := WriteCertificate(r.settings.CertificateFile.String(), issuer.Certificate); err != nil {
+	if issuer.Certificate.SKI != r.stored.Certificate.SKI {
+		path := r.settings.CertificateFile.String()
+		if err := r.writer.RunWrite(path, func() error { return WriteCertificate(path, issuer.Certificate) }); err != nil {
 			return err
 		}
 		r.stored = issuer
@@ -259,5 +273,6 @@ func (r *keyRing) saveIssuer() (err error) {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(r.settings.KeyFile.String(), text, 0o600)
+	path := r.settings.KeyFile.String()
+	return r.writer.RunWrite(path, func() error { return durable.WriteFile(path, text, 0o600) })
 }

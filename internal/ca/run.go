@@ -38,6 +38,7 @@ type process struct {
 	keys   *keyRing
 	// objectKeys has a key ready before the standby takes over.
 	objectKeys *publisher.ObjectKeySource
+	roaChanges publisher.ROAChanges
 	// wasActive means that the process has held the lease.
 	wasActive atomic.Bool
 	// wasStandby means that it has waited for another process's lease.
@@ -139,6 +140,7 @@ func (n *Node) openPublisher() error {
 		Client: n.Repository, Issuer: files.issuer, Cycle: cycle, ManifestLifetime: n.Settings.ManifestLifetime.Duration(),
 		ReadBackInterval: max(rollover.ReadBackCycles*cycle, time.Minute), Alarms: n.Daemon.Alarms, State: state, SaveState: file.SaveState,
 		ObjectKeys:          n.objectKeys,
+		ROAChanges:          &n.roaChanges,
 		PrepareIssuers:      n.keys.refreshIssuers,
 		KeepsPublishedROAs:  n.wasStandby || files.blankROAFileError != nil,
 		IsCertificateSerial: n.role.IsCertificateSerial,
@@ -218,7 +220,10 @@ func (n *Node) SetReloadHook(apply func(*LoadedConfig) error) {
 			return config.InputErrorf("%s: a reload can change only [[router]], [[roa]], roa_file, certificate_file, "+
 				"key_lifetime, freeze and silence_timeout; other changes need a restart", n.ConfigPath)
 		}
-		if err := files.checkResources(); err != nil {
+		published := *files // certificate_file may be older than the published certificate.
+		published.issuer = n.GetIssuer()
+		isFileUnchanged := files.issuer.Certificate.Equal(n.files.Load().issuer.Certificate.Certificate)
+		if err := files.checkResources(); err != nil && (!isFileUnchanged || published.checkResources() != nil) {
 			return err
 		}
 		files.recordReload(n.files.Load().LoadedConfig, n.Ledger.GetView().Position, time.Now())

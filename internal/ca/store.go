@@ -24,6 +24,7 @@ type StateFile[T any] struct {
 	alarms    *daemon.Alarms
 	alarmCode string
 	saved     []byte
+	writer    durable.TimeoutWriter
 }
 
 type StateEnvelope[T any] struct {
@@ -54,11 +55,11 @@ func (f *StateFile[T]) LoadState() (T, error) {
 	return envelope.State, nil
 }
 
-// SaveState writes state if it differs from the file. A failure raises the file's alarm.
+// SaveState writes state if it differs from the file. A failure or a timeout raises the file's alarm.
 func (f *StateFile[T]) SaveState(state T) error {
 	data, err := json.Marshal(StateEnvelope[T]{stateVersion, state})
 	if err == nil && !bytes.Equal(data, f.saved) {
-		err = durable.WriteFile(f.Path, data, 0o600)
+		err = f.writer.RunWrite(f.Path, func() error { return durable.WriteFile(f.Path, data, 0o600) })
 	}
 	f.saved = data
 	if err != nil {

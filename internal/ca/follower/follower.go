@@ -14,6 +14,7 @@ import (
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
@@ -56,8 +57,9 @@ type Follower struct {
 	// changed closes when the view's state changes.
 	changed chan struct{}
 
-	// file belongs to Run.
-	file *cacheFile
+	// file belongs to the write that fileWriter runs.
+	file       *cacheFile
+	fileWriter durable.TimeoutWriter
 }
 
 // New returns the Follower of a CA of network asn, which is 0 for the trust anchor. It caches the entries at path.
@@ -234,7 +236,7 @@ func (f *Follower) Run(ctx context.Context, cycle model.Cycle, hasLease func() b
 		case latest.Epoch == 0:
 			clock.Sleep(ctx, min(cycle.PollInterval(), 5*time.Second))
 		case isRestored:
-			observeSave(f.file.saveCopy(latest))
+			observeSave(f.fileWriter.RunWrite(f.file.path, func() error { return f.file.saveCopy(latest) }))
 		}
 		backOff.Reset()
 		wait = min(time.Duration(cycle)/2, maxPollWait)

@@ -21,8 +21,11 @@ const maxHistoryBytes = 16 << 20
 
 // eventLog is the append-only history of api.KeyEvent lines.
 type eventLog struct {
-	file *os.File
-	// unwritten holds the lines of failed writes, at most maxHistoryBytes.
+	file   *os.File
+	writer durable.TimeoutWriter
+	// queued holds the lines that no write has taken, about maxHistoryBytes at most.
+	queued bytes.Buffer
+	// unwritten holds the lines of the current write, or of a failed one. It belongs to writer while that is busy.
 	unwritten bytes.Buffer
 }
 
@@ -64,16 +67,26 @@ func (l *eventLog) truncatePartialLine() error {
 // appendEvents writes events after those of failed calls, and flushes the file, so that they survive a power loss.
 func (l *eventLog) appendEvents(events []api.KeyEvent) error {
 	for _, event := range events {
-		if l.unwritten.Len() > maxHistoryBytes {
+		if l.queued.Len() > maxHistoryBytes {
 			break
 		}
-		if err := json.NewEncoder(&l.unwritten).Encode(event); err != nil {
+		if err := json.NewEncoder(&l.queued).Encode(event); err != nil {
 			return err
 		}
+	}
+	if l.writer.IsBusy() {
+		return fmt.Errorf("write %s: the disk has not completed an earlier write", l.file.Name())
+	}
+	if l.unwritten.Len() <= maxHistoryBytes {
+		l.unwritten.Write(l.queued.Next(l.queued.Len()))
 	}
 	if l.unwritten.Len() == 0 {
 		return nil
 	}
+	return l.writer.RunWrite(l.file.Name(), l.flushLines)
+}
+
+func (l *eventLog) flushLines() error {
 	writtenCount, err := l.file.Write(l.unwritten.Bytes())
 	l.unwritten.Next(bytes.LastIndexByte(l.unwritten.Bytes()[:writtenCount], '\n') + 1)
 	if err != nil {

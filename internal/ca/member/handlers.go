@@ -29,10 +29,10 @@ func (m *member) registerHandlers() {
 	httpapi.HandleJSON(mux, "POST "+api.PathKeyEnrol, allowWrite, m.handleKeyEnrolment)
 	httpapi.HandleJSON(mux, "POST "+api.PathKeyConfirm, allowWrite, m.handleSwitchConfirmation)
 	httpapi.HandleQuery(mux, "GET "+api.PathKeyHistory, httpapi.AllowRead, requireLease(m, m.handleHistoryQuery))
-	httpapi.HandleQuery(mux, "GET "+api.PathRollovers+"/{id}", httpapi.AllowRead, m.handleRolloverQuery)
-	httpapi.HandleQuery(mux, "GET "+api.PathRollovers, httpapi.AllowRead, func(*http.Request) ([]api.RolloverStatus, error) {
+	httpapi.HandleQuery(mux, "GET "+api.PathRollovers+"/{id}", httpapi.AllowRead, awaitTakeover(m, m.handleRolloverQuery))
+	httpapi.HandleQuery(mux, "GET "+api.PathRollovers, httpapi.AllowRead, awaitTakeover(m, func(*http.Request) ([]api.RolloverStatus, error) {
 		return readLocked(m, m.listStatuses), nil
-	})
+	}))
 	httpapi.HandleQuery(mux, "GET "+api.PathKeys, httpapi.AllowRead, requireLease(m, func(*http.Request) ([]api.Key, error) {
 		return readLocked(m, m.listKeys), nil
 	}))
@@ -44,15 +44,21 @@ func (m *member) registerHandlers() {
 	})
 }
 
+// awaitTakeover delays a query while a CA that has just gained the lease is about to learn its routers, keys and rollovers.
+func awaitTakeover[T any](m *member, handle func(*http.Request) (T, error)) func(*http.Request) (T, error) {
+	return func(request *http.Request) (T, error) {
+		if status := m.Lease.GetStatus(); status.State == api.LeaseActive && status.Error == "" {
+			m.waitForRecovery(request.Context())
+		}
+		return handle(request)
+	}
+}
+
 // requireLease refuses a query unless this process holds the lease, since a successor may have revoked any key.
 func requireLease[T any](m *member, handle func(*http.Request) (T, error)) func(*http.Request) (T, error) {
 	return func(request *http.Request) (result T, err error) {
 		if request.URL.Query().Has(api.QueryUnconfirmed) {
-			// A CA that has just taken over is about to learn its keys.
-			if status := m.Lease.GetStatus(); status.State == api.LeaseActive && status.Error == "" {
-				m.waitForRecovery(request.Context())
-			}
-			return handle(request)
+			return awaitTakeover(m, handle)(request)
 		}
 		if err := m.Lease.Confirm(request.Context()); err != nil {
 			return result, httpapi.Errorf(http.StatusServiceUnavailable, "%v", err)
@@ -202,7 +208,8 @@ func (m *member) handleKeyRevocation(request *http.Request, input api.KeyRevocat
 		return api.Key{}, err
 	}
 	input.Justification = input.ResolveAge(time.Now())
-	if input.ASN != 0 && !m.GetIssuer().Certificate.Resources.ContainsASN(input.ASN) {
+	certified, _ := m.Ledger.GetView().GetKey(m.Settings.ASN, input.SKI)
+	if input.ASN != 0 && input.ASN != certified.ASN && !m.GetIssuer().Certificate.Resources.ContainsASN(input.ASN) {
 		return api.Key{}, httpapi.Errorf(http.StatusForbidden, "the CA of AS%d cannot revoke a key of AS%d", m.Settings.ASN, input.ASN)
 	}
 	var router *managedRouter
@@ -229,7 +236,8 @@ func (m *member) handleKeyRevocation(request *http.Request, input api.KeyRevocat
 		Kind: ledger.KindKeyRevoked, Cause: ledger.CauseEmergency, Member: m.Settings.ASN, SKI: input.SKI,
 		Actor: httpapi.GetCaller(request).String(), Reason: input.Reason, SuspectedAt: input.SuspectedAt,
 	}
-	if recorded, _ := m.Ledger.GetView().GetKey(entry.Member, entry.SKI); recorded.Cause != ledger.CauseEmergency {
+	if recorded, _ := m.Ledger.GetView().GetKey(entry.Member, entry.SKI); recorded.Cause != ledger.CauseEmergency ||
+		!input.SuspectedAt.IsZero() {
 		err = m.CommitRequest(request.Context(), entry)
 	}
 	if err != nil || key == nil {

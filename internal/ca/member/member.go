@@ -106,8 +106,7 @@ func runMember(ctx context.Context, n *ca.Node) error {
 	n.SetReloadHook(func(reloaded *ca.LoadedConfig) error {
 		ctx, cancel := context.WithTimeout(ctx, ca.AcknowledgementTimeout)
 		defer cancel()
-		_ = m.submitInput(ctx, func(time.Time) { m.loaded = reloaded }) // The settings are not part of the saved state.
-		err := ctx.Err()
+		err := m.replaceConfig(ctx, reloaded)
 		// A reload also succeeds without the repository.
 		m.waitUntil(ctx, reloadRecordTimeout, func() bool { return len(m.listEnrolmentEntries()) == 0 })
 		return err
@@ -118,6 +117,15 @@ func runMember(ctx context.Context, n *ca.Node) error {
 	}
 	err = n.RunTasks(ctx, m.recoverRouters, m.runEventLoop, m.watchLedger, m.entries.runAppends, m.importHistory, watchGates)
 	return errors.Join(err, m.events.file.Close())
+}
+
+// replaceConfig returns an error only if reloaded never takes effect.
+func (m *member) replaceConfig(ctx context.Context, reloaded *ca.LoadedConfig) (err error) {
+	var outcome sync.Once
+	// The settings are not part of the saved state.
+	_ = m.submitInput(ctx, func(time.Time) { outcome.Do(func() { m.loaded = reloaded }) })
+	outcome.Do(func() { err = ctx.Err() })
+	return err
 }
 
 func newMember(shared *ca.Node, loaded *ca.LoadedConfig) (*member, error) {
@@ -214,7 +222,7 @@ func (m *member) runEventLoop(ctx context.Context) error {
 // commitBatch applies inputs, advances and persists every machine, and passes on their
 // outputs. It returns when the loop must run again without input.
 //
-// If the state cannot be saved, the outputs take effect regardless: a full disk must not delay an
+// If the state cannot be saved, the outputs take effect regardless: a full or hung disk must not delay an
 // emergency, and after a crash the outdated file is recovered like any restored disk.
 func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Time, error) {
 	m.mutex.Lock()
@@ -286,6 +294,9 @@ func (m *member) advanceRouter(router *managedRouter, now time.Time) error {
 		return nil // The schedule and the expiry of keys would act on the wrong time.
 	}
 	router.machine.Advance(now)
+	if m.revokeUndrainableKeys(router, now) {
+		router.machine.Advance(now)
+	}
 	if !router.machine.NeedsKey() || router.machine.Policy.External {
 		return nil
 	}
@@ -297,6 +308,18 @@ func (m *member) advanceRouter(router *managedRouter, now time.Time) error {
 	}
 	router.machine.AddStandby(material, now)
 	return nil
+}
+
+// revokeUndrainableKeys revokes the retired keys of ASNs that the member has lost, and reports whether there were any.
+// No validator accepts them, and the repository refuses every gate of a request that probes one.
+func (m *member) revokeUndrainableKeys(router *managedRouter, now time.Time) (isFound bool) {
+	for _, key := range router.machine.Keys {
+		if (key.State == api.KeyDraining || key.State == api.KeyExposed) && m.Publisher.LacksASN(key.ASN) {
+			router.machine.RevokeKey(key, rollover.Cause{Actor: rollover.ActorDecommission}, now)
+			isFound = true
+		}
+	}
+	return isFound
 }
 
 func (r *managedRouter) isRemoved() bool { return !r.isConfigured && r.machine.IsRemovable() }

@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"bytes"
+	"maps"
 	"path"
 	"time"
 
@@ -108,10 +109,12 @@ type publishedPoint struct {
 	// storePoint derives the remaining fields.
 	manifestExpiresAt time.Time
 	objectCounts      map[model.SKI]int
+	revocations       RevocationSet
 }
 
 func (p *Publisher) storePoint(point publishedPoint) {
 	point.manifestExpiresAt = time.Time{}
+	point.revocations = maps.Clone(p.state.Revocations)
 	point.objectCounts = map[model.SKI]int{}
 	for _, issuer := range point.issuers {
 		if manifest := point.objects[issuer.GetManifestName()].certificate; manifest != nil {

@@ -97,9 +97,11 @@ type Options struct {
 	// State is the last argument of SaveState, or zero.
 	State     State
 	SaveState func(State) error
-	// KeepsPublishedROAs makes the first SetROAs apply only to a point without ROAs, so that a standby
-	// with an outdated configuration makes no route invalid by taking over.
+	// KeepsPublishedROAs makes the first SetROAs apply only to an empty point, so that a standby
+	// with an outdated configuration makes no route invalid by taking over. A restored host does that without the option.
 	KeepsPublishedROAs bool
+	// ROAChanges is optional. It passes unpublished changes from one Publisher of a process to the next.
+	ROAChanges *ROAChanges
 	// PrepareIssuers, if set, runs before every read-back and may call SetIssuers.
 	PrepareIssuers func(context.Context) error
 	// IsCertificateSerial distinguishes the serials of Desired certificates from those of manifests and ROAs.
@@ -112,6 +114,7 @@ type Publisher struct {
 	options    Options
 	issuers    atomic.Pointer[[]*rpki.Issuer]
 	objectKeys *ObjectKeySource
+	roaChanges *ROAChanges
 
 	desired     *input[Desired]
 	record      *input[Record]
@@ -124,6 +127,8 @@ type Publisher struct {
 	point            atomic.Pointer[publishedPoint]
 	isReadBackNeeded atomic.Bool
 	publicationCount atomic.Uint64
+	// isROASignerWaiting makes the next read-back wake the roaSigner.
+	isROASignerWaiting atomic.Bool
 
 	// The remaining fields belong to the goroutine of synchronizePoint.
 	state     State
@@ -141,7 +146,7 @@ func New(options Options) *Publisher {
 	p := &Publisher{
 		options: options, state: options.State, objectKeys: cmp.Or(options.ObjectKeys, &ObjectKeySource{}),
 		desired: newInput[Desired](), record: newInput[Record](), routerList: newInput[[]api.EnrolledRouter](),
-		roaPayloads: newInput[[]Payload](),
+		roaPayloads: newInput[[]Payload](), roaChanges: cmp.Or(options.ROAChanges, &ROAChanges{}),
 	}
 	if p.state.Number == nil || p.state.Revocations == nil {
 		p.state = State{Number: new(big.Int), Revocations: RevocationSet{}}
@@ -168,25 +173,34 @@ func (p *Publisher) SetRouterList(routers []api.EnrolledRouter) {
 
 // SetROAs replaces the ROA payloads, which must be sorted by SortPayloads. Until the first call,
 // published ROAs stay as they are.
-func (p *Publisher) SetROAs(payloads []Payload) { p.roaPayloads.storeValue(&payloads) }
+func (p *Publisher) SetROAs(payloads []Payload) {
+	p.roaChanges.recordPayloads(payloads)
+	p.roaPayloads.storeValue(&payloads)
+}
 
 // SetIssuers replaces the CA's keys and certificates. Each gets a CRL and a manifest, which lists
 // the files that it signed (RFC 6489). ROAs move to current in the background.
 func (p *Publisher) SetIssuers(current *rpki.Issuer, others ...*rpki.Issuer) {
 	issuers := append([]*rpki.Issuer{current}, others...)
-	isSame := func(x, y *rpki.Issuer) bool { return x.Certificate.Equal(y.Certificate.Certificate) }
-	if previous := p.issuers.Swap(&issuers); previous == nil || !slices.EqualFunc(*previous, issuers, isSame) {
-		p.requestReadBack()
+	if previous := p.issuers.Swap(&issuers); previous == nil || !slices.EqualFunc(*previous, issuers, isSameIssuer) {
+		p.RequestReadBack()
 	}
 }
 
 // GetIssuer returns the current issuer.
 func (p *Publisher) GetIssuer() *rpki.Issuer { return (*p.issuers.Load())[0] }
 
+// LacksASN reports whether the trust anchor publishes certificates for this CA, and none of them holds asn.
+func (p *Publisher) LacksASN(asn uint32) bool {
+	point := p.point.Load()
+	return point != nil && len(point.certificates) > 0 &&
+		!slices.ContainsFunc(point.certificates, func(certificate *rpki.Certificate) bool { return certificate.Resources.ContainsASN(asn) })
+}
+
 // ObserveEpoch triggers a read-back when the repository has a new epoch, which may have lost writes.
 func (p *Publisher) ObserveEpoch(epoch uint64) {
 	if point := p.point.Load(); point != nil && epoch > point.readEpoch {
-		p.requestReadBack()
+		p.RequestReadBack()
 	}
 }
 
@@ -194,11 +208,12 @@ func (p *Publisher) ObserveEpoch(epoch uint64) {
 func (p *Publisher) ObserveLease(response api.LeaseResponse) {
 	p.ObserveEpoch(response.Lease.Epoch)
 	if point := p.point.Load(); point != nil && response.CertificatesHash != point.certificatesHash {
-		p.requestReadBack()
+		p.RequestReadBack()
 	}
 }
 
-func (p *Publisher) requestReadBack() {
+// RequestReadBack makes the next publication read the point and the CA's certificates first.
+func (p *Publisher) RequestReadBack() {
 	p.isReadBackNeeded.Store(true)
 	p.desired.notifyConsumer()
 }
@@ -219,14 +234,14 @@ func (p *Publisher) GetStatus() Status {
 // Run publishes from the moment that waitForLease returns until ctx ends.
 func (p *Publisher) Run(ctx context.Context, waitForLease func(context.Context) (isTakeover bool), recoverOwner RecoverFunc) error {
 	isTakeover := waitForLease(ctx)
+	signer := &roaSigner{Publisher: p, isTakeover: isTakeover}
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	startWriters := sync.OnceFunc(func() {
+		signer.hadManifest = !p.point.Load().manifestExpiresAt.IsZero()
 		writers.Go(func() { runWriter(ctx, p, p.record, alarmRecordNotWritten, p.writeRecord) })
 		writers.Go(func() { runWriter(ctx, p, p.routerList, alarmRouterListNotWritten, p.writeRouterList) })
-		writers.Go(func() {
-			runWriter(ctx, p, p.roaPayloads, alarmROAsNotPublished, (&roaSigner{Publisher: p}).synchronizeROAs)
-		})
+		writers.Go(func() { runWriter(ctx, p, p.roaPayloads, alarmROAsNotPublished, signer.synchronizeROAs) })
 	})
 	recoverInputs := func(ctx context.Context, readBack ReadBack) error {
 		readBack.IsTakeover = isTakeover

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -34,9 +35,16 @@ type roaUpdate struct {
 // roaSigner signs and uploads ROAs on a goroutine of its own.
 type roaSigner struct {
 	*Publisher
+	isTakeover bool
+	// hadManifest means that the CA had published before the first read-back, so a point without ROAs is deliberate.
+	hadManifest bool
+	// latestPayloads is the last input. changedAt is when it replaced another, and zero for the first.
+	latestPayloads *[]Payload
+	changedAt      time.Time
 	// signed holds the objects of the last attempt, so that a retry does not sign them again.
 	signed objectSet
-	// keptPayloads, unless it is nil, is published in place of firstPayloads.
+	// keptPayloads is published in place of firstPayloads while isKeeping.
+	isKeeping     bool
 	firstPayloads *[]Payload
 	keptPayloads  []Payload
 	// refusal names the quota that refusedPayloads exceed. They are not sent again before retryAt.
@@ -46,6 +54,10 @@ type roaSigner struct {
 }
 
 func (s *roaSigner) synchronizeROAs(ctx context.Context, payloads *[]Payload) error {
+	if s.latestPayloads != nil && payloads != s.latestPayloads {
+		s.changedAt = time.Now()
+	}
+	s.latestPayloads = payloads
 	if payloads == s.refusedPayloads && time.Now().Before(s.retryAt) {
 		return s.refusal
 	}
@@ -53,6 +65,9 @@ func (s *roaSigner) synchronizeROAs(ctx context.Context, payloads *[]Payload) er
 		return err
 	}
 	err := s.publishPayloads(ctx, s.selectPayloads(payloads))
+	if err == nil && !s.isKeeping {
+		s.roaChanges.confirmPublished(*payloads)
+	}
 	refusal, isRefusal := errors.AsType[*publication.RefusalError](err)
 	if errors.Is(err, errQuotaExceeded) || isRefusal && refusal.Code == publication.CodeOtherError {
 		s.refusal = err
@@ -71,8 +86,17 @@ func (s *roaSigner) publishPayloads(ctx context.Context, payloads []Payload) err
 	if index < 0 {
 		return errors.New("the trust anchor publishes no certificate for the key of this CA")
 	}
-	contents := groupPayloads(s.selectCovered(payloads, issuer.Certificate.Resources, point.certificates[index].Resources,
-		point.removedResources))
+	isUncovered := func(payload Payload) bool {
+		return !issuer.Certificate.Resources.ContainsPrefix(payload.Prefix) ||
+			!point.certificates[index].Resources.ContainsPrefix(payload.Prefix) || point.removedResources.OverlapsPrefix(payload.Prefix)
+	}
+	if point.readAt.Before(s.changedAt) && slices.ContainsFunc(payloads, isUncovered) {
+		// A certificate that covers the whole set may have been published since the last read-back.
+		s.isROASignerWaiting.Store(true)
+		s.RequestReadBack()
+		return nil
+	}
+	contents := groupPayloads(s.selectCovered(payloads, point.objects, isUncovered))
 	update, err := s.prepareUpdate(ctx, point, contents)
 	if err != nil || update == nil {
 		return err
@@ -93,6 +117,9 @@ func (s *roaSigner) prepareUpdate(ctx context.Context, point *publishedPoint, co
 	if err := estimateUsage(contents).CheckQuota(); err != nil {
 		return nil, fmt.Errorf("%w: %w", errQuotaExceeded, err)
 	}
+	// A publication whose response was lost may have revoked objects of the last attempt.
+	s.signed = maps.Clone(s.signed)
+	maps.DeleteFunc(s.signed, func(_ string, file object) bool { return point.revocations.HasCertificate(file.certificate) })
 	if err := s.signObjects(ctx, point.issuers[0], contents, published); err != nil {
 		return nil, err
 	}
@@ -112,24 +139,28 @@ func (s *roaSigner) prepareUpdate(ctx context.Context, point *publishedPoint, co
 	return update, nil
 }
 
-// selectCovered returns the payloads that both the installed and the published certificate cover
-// and that do not overlap removed. It raises an alarm for the others.
-func (s *roaSigner) selectCovered(payloads []Payload, installed, published, removed rpki.Resources) []Payload {
-	isUncovered := func(payload Payload) bool {
-		return !installed.ContainsPrefix(payload.Prefix) || !published.ContainsPrefix(payload.Prefix) ||
-			removed.OverlapsPrefix(payload.Prefix)
+// selectCovered returns payloads without the uncovered ones, and raises an alarm for those. The payloads of published
+// that overlap an uncovered one stay while they are covered, because it may be their replacement.
+func (s *roaSigner) selectCovered(payloads []Payload, published objectSet, isUncovered func(Payload) bool) []Payload {
+	var withheld []netip.Prefix
+	for _, payload := range payloads {
+		if isUncovered(payload) {
+			withheld = append(withheld, payload.Prefix)
+		}
 	}
-	index := slices.IndexFunc(payloads, isUncovered)
-	if index < 0 {
+	if len(withheld) == 0 {
 		s.options.Alarms.Clear(alarmROAsNotCovered)
 		return payloads
 	}
-	covered := slices.DeleteFunc(slices.Clone(payloads), isUncovered)
 	s.options.Alarms.Raise(alarmROAsNotCovered, daemon.SeverityWarning, fmt.Sprintf(
 		"%d of %d ROA payloads are not published, because the certificate that the trust anchor publishes or has announced does not "+
 			"cover them; the first is %s",
-		len(payloads)-len(covered), len(payloads), payloads[index].Prefix))
-	return covered
+		len(withheld), len(payloads), withheld[0]))
+	withheldResources := rpki.NewResources(nil, withheld)
+	kept := slices.DeleteFunc(listPayloads(published.selectROAs()), func(payload Payload) bool {
+		return !withheldResources.OverlapsPrefix(payload.Prefix)
+	})
+	return SortPayloads(slices.DeleteFunc(slices.Concat(payloads, kept), isUncovered))
 }
 
 // signObjects sets s.signed to the objects of contents. It reuses each published ROA that is still good.

@@ -53,17 +53,26 @@ func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFu
 	}
 	desired.Acknowledge(ctx, p.point.Load().position)
 	if update := p.roaUpdate.Swap(nil); update != nil {
-		p.waitForNextManifest(ctx)
-		err := p.publishObjects(ctx, desired, update.objects, update.uploadID)
+		err := p.publishROAUpdate(ctx, desired, update)
 		update.result <- err
 		if err != nil {
-			p.requestReadBack()
+			p.RequestReadBack()
 		}
 	}
 	if p.saveError != nil {
 		p.saveState()
 	}
 	return min(time.Until(p.computeReissueTime()), p.options.Cycle, time.Minute), nil
+}
+
+func (p *Publisher) publishROAUpdate(ctx context.Context, desired *Desired, update *roaUpdate) error {
+	for name, file := range update.objects {
+		if p.state.Revocations.HasCertificate(file.certificate) {
+			return fmt.Errorf("%s was revoked while the ROAs were being prepared", name)
+		}
+	}
+	p.waitForNextManifest(ctx)
+	return p.publishObjects(ctx, desired, update.objects, update.uploadID)
 }
 
 func (p *Publisher) saveState() { p.saveError = p.options.SaveState(p.state) }
@@ -187,10 +196,24 @@ func (p *Publisher) notifyWriters(previous, point *publishedPoint) {
 		p.record.notifyConsumer()
 		p.routerList.notifyConsumer()
 	}
-	if point.certificatesHash != previous.certificatesHash || len(previous.objects.selectROAs().subtractObjects(point.objects)) > 0 ||
-		point.readEpoch != previous.readEpoch || !slices.Equal(point.issuers, previous.issuers) {
+	if point.certificatesHash != previous.certificatesHash && point.hasOutdatedIssuer() {
+		p.RequestReadBack() // The certificate changed after Options.PrepareIssuers had read it.
+	}
+	if p.isROASignerWaiting.Swap(false) || point.certificatesHash != previous.certificatesHash ||
+		len(previous.objects.selectROAs().subtractObjects(point.objects)) > 0 ||
+		len(point.objects.selectROAs().subtractObjects(previous.objects)) > 0 ||
+		point.readEpoch != previous.readEpoch || !slices.EqualFunc(point.issuers, previous.issuers, isSameIssuer) {
 		p.roaPayloads.notifyConsumer()
 	}
+}
+
+func isSameIssuer(x, y *rpki.Issuer) bool { return x.Certificate.Equal(y.Certificate.Certificate) }
+
+func (p *publishedPoint) hasOutdatedIssuer() bool {
+	current := p.issuers[0].Certificate
+	return slices.ContainsFunc(p.certificates, func(published *rpki.Certificate) bool {
+		return published.SKI == current.SKI && !published.Equal(current.Certificate)
+	})
 }
 
 // mergeCRLs adds each issuer's numbers and revocations to the state, and returns publishedPoint.revocationCount.

@@ -36,6 +36,9 @@ func (p *Publisher) CompareInputs(ctx context.Context) error {
 	for _, content := range groupPayloads(*payloads) {
 		configured[content.name] = true
 	}
+	if maps.Equal(published, configured) {
+		p.roaChanges.confirmPublished(*payloads)
+	}
 	p.options.Alarms.Set(!maps.Equal(published, configured) || !slices.Equal(routerList.Routers, *routers), alarmConfigDiffers,
 		daemon.SeverityWarning,
 		"the routers or ROAs of this standby differ from those that the active CA has published")
@@ -43,20 +46,22 @@ func (p *Publisher) CompareInputs(ctx context.Context) error {
 }
 
 // selectPayloads returns the published payloads in place of the first configured ones if the option
-// KeepsPublishedROAs is set.
+// KeepsPublishedROAs is set, or the previous lease was held from another data directory.
 func (s *roaSigner) selectPayloads(configured *[]Payload) []Payload {
 	if s.firstPayloads == nil {
 		s.firstPayloads = configured
-		if s.options.KeepsPublishedROAs {
-			s.keptPayloads = listPayloads(s.point.Load().objects.selectROAs())
+		point := s.point.Load()
+		if (s.options.KeepsPublishedROAs || s.isTakeover) && s.hadManifest {
+			s.keptPayloads = listPayloads(point.objects.selectROAs())
+			s.isKeeping = !s.roaChanges.isReplaced(s.keptPayloads)
 		}
 	}
 	if configured != s.firstPayloads || slices.Equal(s.keptPayloads, *configured) {
-		s.keptPayloads = nil
+		s.keptPayloads, s.isKeeping = nil, false
 	}
-	s.options.Alarms.Set(s.keptPayloads != nil, alarmConfigDiffers, daemon.SeverityWarning,
+	s.options.Alarms.Set(s.isKeeping, alarmConfigDiffers, daemon.SeverityWarning,
 		"the configured ROAs differ from those of the previous CA, which stay published until a reload")
-	if s.keptPayloads != nil {
+	if s.isKeeping {
 		return s.keptPayloads
 	}
 	return *configured

@@ -1,6 +1,7 @@
 package rollover
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -55,10 +56,37 @@ func (m *Machine) ObserveRouter(status api.SigningKeyStatus, now time.Time) {
 		r := m.queueRollover(ActorRecovery, now)
 		r.Emergency, r.Quarantine = true, true
 	}
+	m.recoverInterruptedSwitches(status, now)
 	key := m.findKeyInState(api.KeyActive)
 	if key != nil && key.ActivatedAt.IsZero() && m.contact.hasSwitchedTo(key) && key != m.findSwitchingKey() {
 		m.recoverActivation(key, status, now)
 	}
+}
+
+// recoverInterruptedSwitches records the use of keys that were retired or revoked after their delivery, but before its confirmation.
+func (m *Machine) recoverInterruptedSwitches(status api.SigningKeyStatus, now time.Time) {
+	for _, ski := range status.History {
+		key := m.FindKey(ski)
+		switch isLatest := ski == status.DeliveredSKI; {
+		case key == nil || !key.hasInterruptedSwitch():
+		case isLatest && status.SigningSKI != ski && !status.SigningSKI.IsZero(): // The router still signs with the previous key.
+		case isLatest && isWithin(status.ActivatedAt, key.SwitchStartedAt, cmp.Or(key.RevokedAt, now)):
+			m.recordInterruptedSwitch(key, status.ActivatedAt, now)
+		default:
+			key.ActivationEstimated = true
+			m.recordInterruptedSwitch(key, key.SwitchStartedAt, now)
+		}
+	}
+}
+
+func (k *Key) hasInterruptedSwitch() bool {
+	return !k.SwitchStartedAt.IsZero() && k.State != api.KeyActive && k.State != api.KeyStandby
+}
+
+func (m *Machine) recordInterruptedSwitch(key *Key, activatedAt, now time.Time) {
+	m.recordActivation(key, activatedAt, activatedAt)
+	key.endUse(key.RevokedAt)
+	m.recordKeyEvent(api.EventKeyRecovered, key, now)
 }
 
 // recoverActivation records a switch for which no rollover was waiting. It uses the activation time

@@ -1,8 +1,10 @@
 package rollover
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/model"
@@ -46,6 +48,11 @@ func (m *Machine) ConfirmSwitch(ski model.SKI, now time.Time) error {
 		// Neither the disk nor the record says which of the published keys is in use.
 		key.State, key.External = api.KeyActive, true
 		m.recoverActivation(key, api.SigningKeyStatus{}, now)
+	case key.hasInterruptedSwitch() && !slices.ContainsFunc(m.Keys, func(other *Key) bool {
+		return other.ActivatedAt.After(key.SwitchStartedAt)
+	}):
+		// The key was retired or revoked while the router switched to it.
+		m.recordInterruptedSwitch(key, cmp.Or(key.RevokedAt, now), now)
 	case key.State != api.KeyActive:
 		return fmt.Errorf("key %s is %s, and no rollover has asked for a switch to it", ski, m.DescribeKey(key).State)
 	}

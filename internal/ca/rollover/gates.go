@@ -89,7 +89,7 @@ func (m *Machine) isStageGateOpen(r *Rollover, standby *Key, now time.Time) bool
 
 // computeStageGateDeadline returns when r's stage gate opens without evidence.
 func (m *Machine) computeStageGateDeadline(r *Rollover, standby *Key) time.Time {
-	if needsFallbackEvidence(r, standby) {
+	if m.needsFallbackEvidence(r, standby) {
 		return standby.AcknowledgedAt.Add(m.Policy.Cycle.GateOverrideDelay())
 	}
 	return cmp.Or(r.StageDeadline, m.computeStageDeadline(standby))
@@ -97,13 +97,19 @@ func (m *Machine) computeStageGateDeadline(r *Rollover, standby *Key) time.Time 
 
 // needsFallbackEvidence reports whether r may switch to standby only if the fallback protects every router.
 // A rollover that gives the router a usable key does not wait, because its routes are unsigned meanwhile.
-func needsFallbackEvidence(r *Rollover, standby *Key) bool {
-	return !standby.IsInAllViews && !r.OldSKI.IsZero() && r.Actor != ActorRecovery && r.StageDeadline.IsZero()
+func (m *Machine) needsFallbackEvidence(r *Rollover, standby *Key) bool {
+	return !standby.IsInAllViews && m.hasUsableKey() && r.Actor != ActorRecovery && r.StageDeadline.IsZero()
+}
+
+// hasUsableKey reports whether the key that the router last reported is unrevoked and certified for its ASN.
+func (m *Machine) hasUsableKey() bool {
+	key := m.FindKey(m.DeliveredSKI)
+	return key != nil && key.isUnrevoked() && key.ASN == m.Policy.ASN
 }
 
 // awaitsFallback reports whether r's latest evidence has routers that lack standby, and routers that the fallback does not protect.
-func awaitsFallback(r *Rollover, standby *Key) bool {
-	return needsFallbackEvidence(r, standby) && r.evidence.CountUnprotected() > 0
+func (m *Machine) awaitsFallback(r *Rollover, standby *Key) bool {
+	return m.needsFallbackEvidence(r, standby) && r.evidence.CountUnprotected() > 0
 }
 
 func (m *Machine) needsStageEvidence(key *Key, now time.Time) bool {
@@ -126,7 +132,7 @@ func (m *Machine) applyStageEvidence(key *Key, evidence api.GateEvidence, now ti
 	}
 	r.storeEvidence(evidence, now)
 	switch {
-	case awaitsFallback(r, key):
+	case m.awaitsFallback(r, key):
 		if evidence.HoldoutCount == 0 {
 			key.waitUntil = now.Add(m.Policy.Cycle.PollInterval()) // See evaluateViewGate.
 		}

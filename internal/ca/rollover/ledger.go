@@ -61,6 +61,10 @@ func (m *Machine) ApplyLedger(l *Ledger, now time.Time) {
 			key.ActivationEstimated = false
 		}
 	}
+	m.trimmedRevokedSKI = model.SKI{}
+	if m.FindKey(m.DeliveredSKI) == nil && l.IsKeyRevoked(l.Member, m.DeliveredSKI) {
+		m.trimmedRevokedSKI = m.DeliveredSKI
+	}
 	m.resumeEmergencies(l)
 	m.applyQuarantine(l, now)
 }

@@ -53,6 +53,8 @@ type Machine struct {
 	stopAttemptedSKI model.SKI
 	// isQuarantineBinding means that the ledger has not lifted the router's quarantine.
 	isQuarantineBinding bool
+	// trimmedRevokedSKI is DeliveredSKI if the state lacks that key and the ledger has its revocation.
+	trimmedRevokedSKI model.SKI
 	// record is the result of the last UpdateRecord.
 	record *State
 }

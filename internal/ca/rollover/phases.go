@@ -95,12 +95,13 @@ func (m *Machine) advanceStage(r *Rollover, now time.Time) {
 	if r.Phase == api.PhasePublish {
 		r.enterPhase(api.PhaseStage, now)
 	} else if (standby.historyKnown || standby.External) && m.contact.reachable && m.isStageGateOpen(r, standby, now) && r.maySwitch() {
-		if awaitsFallback(r, standby) {
+		if m.awaitsFallback(r, standby) {
 			r.Overridden = true
 			m.recordRolloverEvent(api.EventGateOverridden, r, standby.SKI, now)
 		}
 		m.retireKeys(r)
 		standby.State = api.KeyActive
+		standby.SwitchStartedAt = now
 		r.StageSeconds = now.Sub(r.StartedAt).Seconds()
 		r.enterPhase(api.PhaseSwitch, now)
 	}
@@ -221,6 +222,7 @@ func (m *Machine) recordActivation(key *Key, activatedAt, switchedAt time.Time) 
 		}
 	}
 	key.ActivatedAt = activatedAt
+	key.SwitchStartedAt = time.Time{}
 	key.PreviousSKI = m.LastActivatedSKI
 	key.First = m.IsNew
 	m.LastActivatedSKI, m.IsNew = key.SKI, false

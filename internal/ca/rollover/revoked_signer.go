@@ -16,6 +16,9 @@ func (m *Machine) ListStoppedKeys() (skis []model.SKI) {
 			skis = append(skis, key.SKI)
 		}
 	}
+	if !m.trimmedRevokedSKI.IsZero() {
+		skis = append(skis, m.trimmedRevokedSKI)
+	}
 	return skis
 }
 

@@ -81,14 +81,15 @@ func (s *simulation) checkPublication(key *Key) {
 
 // checkSwitch checks the stage gate: outside emergencies, every view holds a key before its delivery,
 // unless the key was published two cycles ago, so that any view without it is stale. With an unprotected
-// router, that exception does not apply to a scheduled rollover, whatever the faults.
+// router, that exception does not apply to a scheduled rollover while the owner holds a published key.
 func (s *simulation) checkSwitch(machine *Machine) {
 	r := machine.findRolloverInPhase(api.PhaseSwitch)
 	if r == nil || s.switchedSKIs[r.NewSKI] {
 		return
 	}
 	s.switchedSKIs[r.NewSKI] = true
-	if s.hasUnprotectedRouter && !r.Emergency && r.Actor != ActorRecovery && !r.OldSKI.IsZero() && s.repository.hasKey(r.NewSKI) {
+	holdsPublishedKey := s.repository.hasKey(s.ownerStatus.DeliveredSKI) || s.repository.hasKey(s.ownerStatus.SigningSKI)
+	if s.hasUnprotectedRouter && !r.Emergency && r.Actor != ActorRecovery && holdsPublishedKey && s.repository.hasKey(r.NewSKI) {
 		s.counts[countStrictSwitches]++
 		for _, router := range s.routers {
 			s.checkInvariant(router.view.hasKey(r.NewSKI), "switch to a key that a view lacks, although the fallback cannot help")

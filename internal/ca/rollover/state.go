@@ -72,6 +72,8 @@ type Key struct {
 	StagedAt              time.Time `json:"staged_at,omitzero"`
 	RevokedBy             Cause     `json:"revoked_by,omitzero"`
 	RevocationRequestedAt time.Time `json:"revocation_requested_at,omitzero"`
+	// SwitchStartedAt is when the key was offered to the router. Its activation clears it.
+	SwitchStartedAt time.Time `json:"switch_started_at,omitzero"`
 	// HasUnknownCause means that an earlier process told the router of an emergency for the key, or replaced the key without a record.
 	HasUnknownCause bool `json:"has_unknown_cause,omitempty"`
 	api.KeyTimeline
@@ -174,11 +176,12 @@ func (s *State) listRetiringKeys(r *Rollover) []*Key {
 	return slices.DeleteFunc(slices.Clone(s.Keys), func(key *Key) bool { return !slices.Contains(r.RetiringSKIs, key.SKI) })
 }
 
-// trimHistory keeps the latest limit finished rollovers, and as many revoked keys.
+// trimHistory keeps the latest limit finished rollovers, and as many revoked keys besides the one that the router holds.
 func (s *State) trimHistory(limit int) {
 	s.Rollovers = trimOldest(s.Rollovers, limit, (*Rollover).IsFinished)
 	s.Keys = trimOldest(s.Keys, limit, func(key *Key) bool {
-		return key.isRevocationAcknowledged() && s.findRetiringRollover(key, api.PhaseSwitch, api.PhaseDrain, api.PhaseRevoke) == nil
+		return key.isRevocationAcknowledged() && key.SKI != s.DeliveredSKI &&
+			s.findRetiringRollover(key, api.PhaseSwitch, api.PhaseDrain, api.PhaseRevoke) == nil
 	})
 }
 

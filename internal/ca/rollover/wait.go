@@ -93,7 +93,7 @@ func (m *Machine) describeStageGateWait(r *Rollover, standby *Key, now time.Time
 	result := m.describeGateWait(r, "confirmed the new key", m.computeStageGateDeadline(r, standby), now)
 	switch evidence := r.evidence; {
 	case result.cause == api.WaitRepository:
-	case awaitsFallback(r, standby):
+	case m.awaitsFallback(r, standby):
 		result.cause = api.WaitNoFallback
 		result.reason = fmt.Sprintf("%d of %d routers have not confirmed the new key, and %d may lose routes that become unsigned",
 			evidence.EnrolledCount-evidence.ConfirmedCount, evidence.EnrolledCount, evidence.CountUnprotected())

@@ -1,0 +1,87 @@
+package member
+
+import (
+	"context"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"encoding/json"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/lease"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+func TestBlockedEventLogFailsAndKeepsItsEvents(t *testing.T) {
+	t.Parallel()
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer func() { _, _ = reader.Close(), writer.Close() }()
+	watchdog := time.AfterFunc(time.Minute, func() { _ = reader.Close() })
+	defer watchdog.Stop()
+	log := &eventLog{file: writer}
+	actors := []string{strings.Repeat("a", 2<<20), "b"} // The first exceeds the capacity of the pipe.
+	require.ErrorIs(t, log.appendEvents([]api.KeyEvent{{Actor: actors[0]}}), os.ErrDeadlineExceeded)
+	require.Error(t, log.appendEvents([]api.KeyEvent{{Actor: actors[1]}}))
+	decoder := json.NewDecoder(reader)
+	for _, actor := range actors {
+		var event api.KeyEvent
+		require.NoError(t, decoder.Decode(&event))
+		require.Len(t, event.Actor, len(actor))
+		require.Eventually(t, func() bool { return !log.writer.IsBusy() }, time.Minute, time.Millisecond)
+		_ = log.appendEvents(nil) // A pipe cannot be flushed.
+	}
+}
+
+func TestReloadThatTimesOutIsNeverApplied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &member{inputs: make(chan memberInput, 1)}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, m.replaceConfig(ctx, &ca.LoadedConfig{}), context.DeadlineExceeded)
+		(<-m.inputs).apply(time.Now())
+		require.Nil(t, m.loaded)
+	})
+}
+
+// grantingRepository grants every request for the lease.
+type grantingRepository struct{}
+
+func (grantingRepository) RequestLease(context.Context, api.LeaseRequest) (api.LeaseResponse, error) {
+	return api.LeaseResponse{Granted: true, Version: 1}, nil
+}
+
+func (grantingRepository) SetLease(api.LeaseID) {}
+
+func (grantingRepository) WatchConflicts() <-chan struct{} { return nil }
+
+func TestQueryWaitsUntilANewHolderHasReadItsRouters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+		require.NoError(t, err)
+		m := &member{Node: newEmptyNode(), committed: make(chan struct{})}
+		m.Lease = lease.NewKeeper("standby", lease.State{IsStandby: true})
+		require.ErrorIs(t, m.Lease.Run(t.Context(), lease.Options{
+			Repository: grantingRepository{}, Duration: time.Minute, GetKey: func() crypto.Signer { return key },
+			ObserveResult: func(api.LeaseResponse, error) {},
+		}), lease.ErrRoleChanged)
+		time.AfterFunc(time.Second, func() {
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			m.recovered = true
+			close(m.committed)
+		})
+		isRecovered, err := awaitTakeover(m, func(*http.Request) (bool, error) { return m.recovered, nil })(&http.Request{})
+		require.NoError(t, err)
+		require.True(t, isRecovered)
+	})
+}

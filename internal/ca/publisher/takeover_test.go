@@ -1,0 +1,57 @@
+package publisher
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+)
+
+// publishTestROAs replaces the published ROAs with those of payloads.
+func (s *roaSigner) publishTestROAs(ctx context.Context, payloads []Payload) error {
+	update, err := s.prepareUpdate(ctx, s.point.Load(), groupPayloads(payloads))
+	if err != nil {
+		return err
+	}
+	return s.publishROAUpdate(ctx, &Desired{}, update)
+}
+
+func TestROAThatAnUnacknowledgedPublicationRevokedIsSignedAgain(t *testing.T) {
+	p := createConnected(t)
+	testutil.Must(p.readBack(t.Context()))
+	signer := &roaSigner{Publisher: p}
+	payloads := createPayloads(3)
+	require.NoError(t, signer.publishTestROAs(t.Context(), payloads[:1]))
+	stalePoint := p.point.Load()
+	require.NoError(t, signer.publishTestROAs(t.Context(), payloads[2:]))
+	staleUpdate := testutil.Must(signer.prepareUpdate(t.Context(), stalePoint, groupPayloads(payloads[:2])))
+	testutil.Must(p.readBack(t.Context()))
+	require.ErrorContains(t, p.publishROAUpdate(t.Context(), &Desired{}, staleUpdate), "revoked")
+	require.NoError(t, signer.publishTestROAs(t.Context(), payloads[:2]))
+	require.Len(t, p.validatePoint(t).ROAs, 2)
+}
+
+func TestTakeoverKeepsAnEmptyROASet(t *testing.T) {
+	p := createConnected(t)
+	testutil.Must(p.readBack(t.Context()))
+	configured := createPayloads(1)
+	require.Equal(t, configured, (&roaSigner{Publisher: p, isTakeover: true}).selectPayloads(&configured))
+	require.Empty(t, (&roaSigner{Publisher: p, isTakeover: true, hadManifest: true}).selectPayloads(&configured))
+}
+
+func TestTakeoverPublishesAReloadThatReplacedThePublishedROAs(t *testing.T) {
+	p := createConnected(t)
+	testutil.Must(p.readBack(t.Context()))
+	published, reloaded := createPayloads(1), createPayloads(2)
+	require.NoError(t, (&roaSigner{Publisher: p}).publishTestROAs(t.Context(), published))
+	selectAtTakeover := func() []Payload {
+		return (&roaSigner{Publisher: p, isTakeover: true, hadManifest: true}).selectPayloads(&reloaded)
+	}
+	p.SetROAs(published)
+	p.SetROAs(reloaded)
+	require.Equal(t, reloaded, selectAtTakeover())
+	p.roaChanges.confirmPublished(reloaded)
+	require.Equal(t, published, selectAtTakeover(), "the active CA has reverted the change")
+}
