@@ -82,6 +82,9 @@ func (k *testKey) getID() model.KeyID { return model.KeyID{ASN: k.asn, SKI: k.sk
 
 // harness runs one router on real sockets behind a cache that the test controls.
 type harness struct {
+	// editCapabilities, unless it is nil, changes the capabilities of the peers that connect next.
+	editCapabilities func(*bgp.Capabilities)
+
 	t                           *testing.T
 	config                      Config
 	configPath                  string

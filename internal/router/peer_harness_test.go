@@ -32,6 +32,8 @@ type receivedRoute struct {
 
 // testPeer is a scripted BGP speaker that keeps what the router sends it.
 type testPeer struct {
+	editCapabilities func(*bgp.Capabilities)
+
 	t        testing.TB
 	asn      uint32
 	bgpsec   bool
@@ -59,7 +61,8 @@ func (h *harness) connectPeer(asn uint32, bgpsec bool) *testPeer {
 }
 
 func (h *harness) connectWithRouterID(asn uint32, routerID netip.Addr, bgpsec bool) *testPeer {
-	p := &testPeer{bgpsec: bgpsec, features: h.peerFeatures}
+	p := &testPeer{
+		editCapabilities: h.editCapabilities, bgpsec: bgpsec, features: h.peerFeatures}
 	p.handleMessage = p.applyStandardMessage
 	h.startPeer(p, asn, routerID)
 	return p
@@ -86,11 +89,15 @@ func (h *harness) startPeer(p *testPeer, asn uint32, routerID netip.Addr) {
 
 func (p *testPeer) LocalCapabilities() bgp.Capabilities {
 	all, bgpsec := selectFamilies(true), selectFamilies(p.bgpsec)
-	return bgp.Capabilities{
+	capabilities := bgp.Capabilities{
 		Families: all, BGPsecSend: bgpsec, BGPsecReceive: bgpsec, Markers: p.bgpsec, Features: p.features,
 		GracefulRestart: true, RestartTime: time.Hour, RestartFamilies: all, ForwardingPreserved: all,
 		ExtendedMessage: p.features.Has(bgp.FeaturePacked),
 	}
+	if p.editCapabilities != nil {
+		p.editCapabilities(&capabilities)
+	}
+	return capabilities
 }
 
 func (p *testPeer) Serve(session *bgp.Session) error {

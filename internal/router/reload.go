@@ -113,7 +113,9 @@ func (r *router) applyConfig(next *loadedConfig) error {
 		r.logger.Warn("setting adjusted", "reason", warning)
 	}
 	if next.blankFileError != nil {
-		r.logger.Error("originate_file gives no prefix", "error", next.blankFileError)
+		r.restoreOriginateFile(next)
+	} else {
+		r.storeOriginateFile(next)
 	}
 	p256.SetTableBudget(cmp.Or(int(next.KeyTableMiB)<<20, p256.DefaultTableBudget))
 	r.viewClient.SetCaches(next.Caches, next.ROASources...)

@@ -19,14 +19,20 @@ import (
 // deferralPollInterval is how often the progress of the peers' tables is read.
 const deferralPollInterval = 100 * time.Millisecond
 
+// tableIdleTimeout is how long tables must not grow before those of peers without graceful restart count as complete.
+const tableIdleTimeout = 10 * time.Second
+
 // awaitedTables describes the peers whose routes a restarted router lacks.
 type awaitedTables struct {
 	// dialledCount and passiveCount count peers without a session, and sendingCount those that have not finished their table.
 	dialledCount, passiveCount, sendingCount int
 	// openingCount counts the peers that have a connection and no session yet.
 	openingCount int
-	// restartingCount counts the restarted peers, which send their tables only after this router's End-of-RIB.
-	restartingCount int
+	// deferringCount counts the peers that may be waiting for this router's table: restarted ones before their
+	// End-of-RIB, and those without graceful restart before their first route.
+	deferringCount int
+	// unterminatedCount counts the other peers without graceful restart, which need not send End-of-RIB.
+	unterminatedCount int
 	// replacingCount counts the peers with invalid routes that the fallback may replace by unsigned ones.
 	replacingCount int
 	// routeCount counts the prefixes received from all peers, and unsignedCount the unsigned routes among them.
@@ -51,11 +57,12 @@ func (d *restartDeferral) advance(awaited awaitedTables, elapsed time.Duration) 
 		d.unsignedCount = max(d.unsignedCount, awaited.unsignedCount)
 		d.progressAt = elapsed
 	}
-	mayConnect := elapsed < min(d.connectTimeout, d.stallTimeout)
-	// A passive peer retries at its own interval.
-	awaitsSession := mayConnect && awaited.dialledCount > 0 || elapsed < d.stallTimeout && awaited.passiveCount+awaited.openingCount > 0
+	// A passive peer retries at its own interval, and a dialled one may refuse connections during its idle hold time.
+	awaitsSession := elapsed < d.stallTimeout && awaited.dialledCount+awaited.passiveCount+awaited.openingCount > 0
+	mayConnect := (awaitsSession || awaited.replacingCount > 0) && elapsed < d.connectTimeout
 	mayProgress := elapsed-d.progressAt < d.stallTimeout && elapsed < max(d.limit, d.stallTimeout)
-	awaitsRoutes := awaited.sendingCount+awaited.replacingCount > 0 && mayProgress
+	mayGrow := awaited.unterminatedCount > 0 && elapsed-d.progressAt < tableIdleTimeout
+	awaitsRoutes := (awaited.sendingCount+awaited.replacingCount+awaited.deferringCount > 0 || mayGrow) && mayProgress
 	isComplete = !awaitsSession && !awaitsRoutes
 	// An attempt that has connected gets as long again. A hung peer completes connections too, so it gets no more.
 	mayOpen := awaited.openingCount > 0 && elapsed < 2*d.connectTimeout
@@ -84,8 +91,10 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 				awaited.dialledCount++
 			case p.receiver.AwaitsEndOfRIB() && !current.session.Remote.Restarting || counts.States[model.RoutePending] > 0:
 				awaited.sendingCount++
-			case p.receiver.AwaitsEndOfRIB():
-				awaited.restartingCount++
+			case p.receiver.AwaitsEndOfRIB(), !current.session.Remote.GracefulRestart && counts.PrefixCount == 0:
+				awaited.deferringCount++
+			case !current.session.Remote.GracefulRestart:
+				awaited.unterminatedCount++
 			}
 		}
 	})
@@ -122,10 +131,14 @@ func (r *router) deferAdvertising(ctx context.Context) {
 		if r.restarted {
 			mayAdvertise, isComplete = deferral.advance(r.readAwaitedTables(), clock.Now()-start)
 		}
+		startsAdvertising := mayAdvertise && !isClosed(r.advertising)
+		if writer := r.kernel.writer; writer != nil && (isComplete || startsAdvertising) && !writer.ResolveNextHops(ctx) {
+			return
+		}
 		if isComplete {
 			close(r.tableComplete)
 		}
-		if mayAdvertise && !isClosed(r.advertising) {
+		if startsAdvertising {
 			close(r.advertising)
 			r.daemon.SetReady(true)
 		}
@@ -153,7 +166,6 @@ func (r *router) waitForKernelCleanup(ctx context.Context) bool {
 	for start := clock.Now(); clock.Sleep(ctx, deferralPollInterval); {
 		awaited := r.readAwaitedTables()
 		elapsed := clock.Now() - start
-		awaited.sendingCount += awaited.restartingCount
 		_, isComplete := deferral.advance(awaited, elapsed)
 		if isComplete && elapsed >= deferral.stallTimeout {
 			return true

@@ -67,6 +67,8 @@ func TestRestartedRouterHoldsEndOfRIBWhileADialledPeerOpensItsSession(t *testing
 	hasEndOfRIB := func() bool { return len(readField(signed, &signed.endOfRIBRouteCounts)) > 0 }
 	assert.Never(t, hasEndOfRIB, 3*deferralPollInterval, time.Millisecond)
 	require.NoError(t, listener.Close())
+	assert.Never(t, hasEndOfRIB, 5*deferralPollInterval, time.Millisecond, "the peer refuses connections")
+	require.NoError(t, h.postRequest(h.operator, api.PathPeerCommand, api.PeerCommand{Peer: "legacy", Action: api.PeerActionShutdown}))
 	signed.waitForEndOfRIB()
 }
 
@@ -77,7 +79,23 @@ func TestRestartDeferralFollowsProgress(t *testing.T) {
 		mayAdvertise, isComplete bool
 	}
 	for name, steps := range map[string][]step{
-		"dialled peer is dead": {{9, awaitedTables{dialledCount: 1}, false, false}, {10, awaitedTables{dialledCount: 1}, true, true}},
+		"dialled peer is dead": {
+			{9, awaitedTables{dialledCount: 1}, false, false},
+			{10, awaitedTables{dialledCount: 1}, true, false},
+			{59, awaitedTables{dialledCount: 1}, true, false},
+			{60, awaitedTables{dialledCount: 1}, true, true},
+		},
+		"peer has no graceful restart": {
+			{20, awaitedTables{deferringCount: 1}, true, false},
+			{30, awaitedTables{unterminatedCount: 1, routeCount: 1}, true, false},
+			{39, awaitedTables{unterminatedCount: 1, routeCount: 1}, true, false},
+			{40, awaitedTables{unterminatedCount: 1, routeCount: 1}, true, true},
+		},
+		"two restarted routers wait for each other": {
+			{1, awaitedTables{deferringCount: 1, routeCount: 1}, true, false},
+			{60, awaitedTables{deferringCount: 1, routeCount: 1}, true, false},
+			{61, awaitedTables{deferringCount: 1, routeCount: 1}, true, true},
+		},
 		"passive peer is dead": {{10, awaitedTables{passiveCount: 1}, true, false}, {60, awaitedTables{passiveCount: 1}, true, true}},
 		"peer opens its session slowly": {
 			{19, awaitedTables{openingCount: 1}, false, false},
@@ -131,4 +149,26 @@ func TestRestartedRouterHoldsEndOfRIBUntilARevokedSignerHasSentItsRoutesUnsigned
 	upstream.announceUnsigned(0, 5)
 	signed.waitForEndOfRIB()
 	assert.Equal(t, 6, readField(signed, &signed.endOfRIBRouteCounts)[0])
+}
+
+func TestRestartedRouterHoldsEndOfRIBForPeersThatDoNotDelayItsAdvertising(t *testing.T) {
+	for name, editCapabilities := range map[string]func(*bgp.Capabilities){
+		"without graceful restart": func(c *bgp.Capabilities) { c.GracefulRestart = false },
+		"restarted":                func(c *bgp.Capabilities) { c.Restarting = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, time.Hour)
+			signed := restartWithoutLegacyPeer(h, func() {})
+			h.editCapabilities = editCapabilities
+			legacy := h.connectPeer(legacyASN, false)
+			hasEndOfRIB := func() bool { return len(readField(signed, &signed.endOfRIBRouteCounts)) > 0 }
+			require.Never(t, hasEndOfRIB, 3*deferralPollInterval, time.Millisecond)
+			legacy.announceUnsigned(5, 6)
+			require.Never(t, hasEndOfRIB, 3*deferralPollInterval, time.Millisecond)
+			legacy.announceUnsigned(6, 8)
+			legacy.sendEndOfRIB()
+			require.Eventually(t, hasEndOfRIB, tableIdleTimeout+time.Minute, deferralPollInterval)
+			assert.Equal(t, 8, readField(signed, &signed.endOfRIBRouteCounts)[0])
+		})
+	}
 }

@@ -167,9 +167,9 @@ func (d *Daemon) reloadConfig() error {
 func (d *Daemon) Run(ctx context.Context, tasks ...func(context.Context) error) error {
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGTERM, syscall.SIGINT)
 	defer stop()
-	reloadSignals := make(chan os.Signal, 1)
-	signal.Notify(reloadSignals, syscall.SIGHUP)
-	defer signal.Stop(reloadSignals)
+	ctx, stopReloads := QueueReloadSignals(ctx)
+	defer stopReloads()
+	reloadSignals := getReloadSignals(ctx)
 
 	stopTrustWriter := d.startTrustWriter()
 	defer stopTrustWriter()

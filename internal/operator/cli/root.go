@@ -107,7 +107,11 @@ func newRunCommand(run func(ctx context.Context, configPath string) error) *cobr
 		Use:   "run --config FILE",
 		Short: "Run the daemon in the foreground until SIGTERM or SIGINT",
 		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return run(command.Context(), configPath) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			ctx, stop := daemon.QueueReloadSignals(command.Context())
+			defer stop()
+			return run(ctx, configPath)
+		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", "configuration `FILE`")
 	requireFlags(command, "config")

@@ -29,6 +29,8 @@ type tracker struct {
 	table   *rib.Table
 	monitor *Monitor
 	signal  chan struct{}
+	// requests carries channels, each of which is closed after the next resolution.
+	requests chan chan struct{}
 
 	// mutex guards the remaining fields. It is taken within a transaction, and before that of monitor.
 	mutex    sync.Mutex
@@ -62,6 +64,7 @@ func (t *tracker) OnNextHopRemoved(nextHop policy.NextHop) {
 
 // run resolves all next hops again after each signal. onMoved gets those that stay resolvable through another gateway.
 func (t *tracker) run(ctx context.Context, isWriterStarted func() bool, onMoved func([]policy.NextHop)) {
+	var request chan struct{}
 	for {
 		startedAt := time.Now()
 		resolvability, moved, needsPolling := t.resolveAll()
@@ -73,6 +76,10 @@ func (t *tracker) run(ctx context.Context, isWriterStarted func() bool, onMoved 
 		if len(moved) > 0 {
 			onMoved(moved)
 		}
+		if request != nil {
+			close(request)
+			request = nil
+		}
 		var pollTimeout <-chan time.Time
 		if needsPolling || !isWriterStarted() {
 			pollTimeout = time.After(pollInterval)
@@ -82,8 +89,25 @@ func (t *tracker) run(ctx context.Context, isWriterStarted func() bool, onMoved 
 			return
 		case <-t.signal:
 			<-pause
+		case request = <-t.requests:
 		case <-pollTimeout:
 		}
+	}
+}
+
+// ResolveNextHops returns true once the table's selection reflects the recursive resolution of the
+// routes that it has now, or false if ctx ends first. It requires Run.
+func (w *Writer) ResolveNextHops(ctx context.Context) bool {
+	resolved := make(chan struct{})
+	select {
+	case w.tracker.requests <- resolved:
+	case <-ctx.Done():
+	}
+	select {
+	case <-resolved:
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }
 

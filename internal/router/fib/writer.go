@@ -78,7 +78,7 @@ type Status struct {
 func NewWriter(table *rib.Table, tx *rib.Tx, monitor *Monitor, logger *slog.Logger) *Writer {
 	w := &Writer{
 		tracker: tracker{
-			table: table, monitor: monitor, signal: make(chan struct{}, 1),
+			table: table, monitor: monitor, signal: make(chan struct{}, 1), requests: make(chan chan struct{}),
 			nextHops: map[policy.NextHop]trackedNextHop{}, indirect: &bart.Lite{},
 		},
 		table: table, logger: logger, signal: make(chan struct{}, 1), retrySignal: make(chan struct{}, 1),
