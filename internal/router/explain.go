@@ -74,7 +74,7 @@ func (r *router) copyRoutes(tx *rib.ReadTx, index rib.Index) (routes []storedRou
 	for route := range tx.Routes(index) {
 		stored := storedRoute{
 			state: route.State, signatures: tx.AppendSignatures(nil, route),
-			result: api.Route{Peer: route.Source.Name(), Best: route.IsBest, Retained: route.IsRetained},
+			result: api.Route{Peer: route.Source.Name(), Best: route.IsBest, Retained: route.IsRetained, State: r.formatRouteState(route.State)},
 		}
 		sender := r.peers.findPeer(func(p *peer) bool { return p.receiver.Source() == route.Source })
 		stored.result.Reason = describeRejection(tx, route, sender)
@@ -89,12 +89,12 @@ func (r *router) copyRoutes(tx *rib.ReadTx, index rib.Index) (routes []storedRou
 	return routes
 }
 
-// formatRouteState returns the name that the API gives to state.
+// formatRouteState returns the name that the API gives to state. It must run in the transaction that has read state.
 func (r *router) formatRouteState(state model.RouteState) string {
 	switch {
 	case state == model.RouteOriginInvalid:
 		return model.RouteInvalid.String()
-	case state == model.RouteValid && r.views.getSnapshot().getFreshTime() <= 0:
+	case state == model.RouteValid && r.views.getAppliedSnapshot().getFreshTime() <= 0:
 		return viewStale
 	}
 	return state.String()
@@ -102,7 +102,6 @@ func (r *router) formatRouteState(state model.RouteState) string {
 
 func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *validationSnapshot) api.Route {
 	result := stored.result
-	result.State = r.formatRouteState(stored.state)
 	result.OriginState = current.ValidateOrigin(prefix, stored.GetOriginASN(r.config.ASN)).String()
 	result.CustomersOnly = stored.Flags&policy.FlagCustomersOnly != 0
 	result.Blackhole = stored.Flags&policy.FlagBlackhole != 0

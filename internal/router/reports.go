@@ -50,7 +50,7 @@ func (r *router) sendReports(ctx context.Context) error {
 			details = current
 		}
 		report.Incarnation, report.Sequence = incarnation, sequence
-		report.Fresh = r.views.getSnapshot().getFreshTime() > 0
+		report.Fresh = r.views.getAppliedSnapshot().getFreshTime() > 0
 		report.Details = details
 		r.viewClient.Report(report)
 		select {

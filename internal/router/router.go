@@ -100,6 +100,7 @@ func Run(ctx context.Context, configPath string) error {
 	if err := r.applyConfig(loaded); err != nil {
 		return err
 	}
+	r.viewClient.SetViewWait(r.computeViewWait())
 	r.registerAPI()
 	r.registerMetrics()
 	process.SetReloadHook(r.reloadConfig)
@@ -117,7 +118,7 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 		advertising: make(chan struct{}), tableComplete: make(chan struct{}), signals: newSignals(),
 	}
 	r.viewClient = view.NewClient(view.Options{
-		Caches: config.Caches, ROASources: config.ROASources, NeedsKeys: config.BGPsec, StartedAt: clock.Now(),
+		Caches: config.Caches, ROASources: config.ROASources, StartedAt: clock.Now(),
 		Cycle: config.Cycle.Duration(), Credentials: process.Credentials, DataDirectory: config.DataDirectory.String(), Logger: r.logger,
 	})
 	r.ingress = ingress.NewPipeline(ingress.Options{

@@ -93,12 +93,12 @@ func newSigningKeyEvent(asn uint32, ski model.SKI) transition.Event {
 }
 
 // updateOffer offers BGPsec from the first fresh view. It stops when keys in use are about
-// to expire from a stale view, since the peers' signed routes would all become invalid.
+// to expire from a stale view or with the whole view, since the peers' signed routes would all become invalid.
 func (c *signingController) updateOffer(tx *rib.ReadTx, current *view.View) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := view.ReadClocks()
-	if current.ComputeFreshTime(c.cycle, now.Boot) > 0 {
+	if current.ComputeFreshTime(c.cycle, now.Boot) > 0 && !current.IsEnding(c.cycle, now.Boot) {
 		c.state.offersBGPsec = c.isEnabled
 	} else if c.state.offersBGPsec {
 		c.state.offersBGPsec = !current.Expired && !slices.ContainsFunc(current.Keys, func(key view.Key) bool {

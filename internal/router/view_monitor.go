@@ -42,7 +42,7 @@ func (r *router) monitorView(ctx context.Context) error {
 		err := r.signing.signer.SaveChanges()
 		r.daemon.Alarms.Set(err != nil, "key_store_failed", daemon.SeverityWarning,
 			fmt.Sprint("the previous signing key is still on disk: ", err))
-		freshTime := r.views.getSnapshot().getFreshTime()
+		freshTime := r.views.getAppliedSnapshot().getFreshTime()
 		r.updateViewAlarms(freshTime > 0, signing)
 		interval = r.cycle.PollInterval()
 		if freshTime > 0 {

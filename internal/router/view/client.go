@@ -22,8 +22,6 @@ import (
 type Options struct {
 	Caches     []CacheConfig
 	ROASources []ROASourceConfig
-	// NeedsKeys is true for a BGPsec router, which expects a view from a standard cache too.
-	NeedsKeys bool
 	// StartedAt, on clock.Now, is when the router started. The first view must have been read later.
 	StartedAt time.Duration
 	Cycle     time.Duration
@@ -64,11 +62,19 @@ func NewClient(options Options) *Client {
 		cachesChanged: make(chan struct{}, 1),
 		saveRequested: make(chan struct{}, 1),
 		timer:         time.NewTimer(options.Cycle),
-		selector:      selector{cycle: model.Cycle(options.Cycle), startedAt: options.StartedAt, needsKeys: options.NeedsKeys},
+		selector:      selector{cycle: model.Cycle(options.Cycle), startedAt: options.StartedAt},
 	}
 	client.loadWithdrawals()
 	client.SetCaches(options.Caches, options.ROASources...)
 	return client
+}
+
+// SetViewWait says how long after its start the router waits for the first view. A standard cache beside
+// a Pathseal cache provides that view only in the last tenth of viewWait. It must precede Run.
+func (c *Client) SetViewWait(viewWait time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.selector.attestedWait = viewWait - viewWait/10
 }
 
 // Run maintains the RTR sessions and the expiry timer until ctx ends.

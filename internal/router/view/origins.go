@@ -75,9 +75,7 @@ func (s *selector) isROAOnly(candidate *source) bool {
 
 // expectsView reports whether a configured cache may still provide a view.
 func (s *selector) expectsView() bool {
-	return slices.ContainsFunc(s.sources, func(candidate *source) bool {
-		return !s.isROAOnly(candidate) && (s.needsKeys || !candidate.isPlainTCP || candidate.retained != nil)
-	})
+	return slices.ContainsFunc(s.sources, func(candidate *source) bool { return !s.isROAOnly(candidate) })
 }
 
 // getOwnROAs returns the payloads that a ROA-only source contributes until its Expire Interval ends, or nil.

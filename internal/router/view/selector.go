@@ -2,6 +2,7 @@ package view
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 
 // source is what the selector knows about one configured cache.
 type source struct {
+	standardHistory
+	address string
 	// update is the cache's latest data, or nil since its latest failure.
 	update *rtr.Update
 	// retained is the cache's latest data, even after a failure.
@@ -28,10 +31,11 @@ type selector struct {
 	cycle model.Cycle
 	// startedAt is when the router started. An earlier process may have used any view read before then.
 	startedAt time.Duration
-	needsKeys bool
-	origins   *Origins
-	sources   []*source // in configured order
-	view      *View
+	// attestedWait is how long after startedAt only a Pathseal cache, if one is configured, may provide the first view.
+	attestedWait time.Duration
+	origins      *Origins
+	sources      []*source // in configured order
+	view         *View
 	// selected and adopted are the source and the update from which view derives.
 	selected *source
 	adopted  *rtr.Update
@@ -40,13 +44,17 @@ type selector struct {
 	// nextKeyExpiry is the earliest expiry in view.Keys, or zero if there is none.
 	nextKeyExpiry time.Time
 	withdrawals   withdrawalSet
-	// savedKeys identifies the keys of an earlier process's last view, until this one has a view.
-	savedKeys []Key
+	// savedView has the key IDs and the epoch of an earlier process's last view, and savedSource the address of its cache.
+	savedView   View
+	savedSource string
 }
+
+func (s *selector) getLastView() *View { return cmp.Or(s.view, &s.savedView) }
 
 // updateView reevaluates the view and the origins after a change of the sources or of the time.
 func (s *selector) updateView(now Instant) {
 	for _, candidate := range s.sources {
+		s.recordHistory(candidate, now.Boot)
 		candidate.retained = cmp.Or(candidate.update, candidate.retained)
 	}
 	if candidate := s.chooseSource(now.Boot); candidate != nil && candidate.update != s.adopted {
@@ -60,11 +68,18 @@ func (s *selector) applyExpiries(now Instant) {
 	if s.view == nil || s.view.Expired {
 		return
 	}
+	if s.isOrphaned() && !s.view.isOrphaned {
+		// The data of a removed cache bridges the time until another cache catches up, or BGPsec has been turned off.
+		next := *s.view
+		deadline := max(next.ReadAt+s.cycle.FreshnessLimit(), now.Boot+s.cycle.FreshnessLimit()/expiryNoticeDivisor)
+		next.ExpiresAt, next.isOrphaned = min(deadline, cmp.Or(next.ExpiresAt, deadline)), true
+		s.view = &next
+	}
 	if deadline, ok := s.getViewDeadline(); ok && now.Boot >= deadline {
 		s.setView(View{Position: s.view.Position, Attested: s.view.Attested, Expired: true,
-			ReadAt: min(s.view.ReadAt, now.Boot-s.cycle.FreshnessLimit()), ROAs: &roa.Table{}}, now)
+			ReadAt: min(s.view.ReadAt, now.Boot-s.cycle.FreshnessLimit()), ROAs: &roa.Table{}}, true, now)
 	} else if !s.nextKeyExpiry.IsZero() && !now.Wall.Before(s.nextKeyExpiry) {
-		s.setView(*s.view, now)
+		s.setView(*s.view, true, now)
 	}
 }
 
@@ -73,17 +88,12 @@ func (s *selector) isOrphaned() bool {
 	return s.view != nil && !slices.Contains(s.sources, s.selected)
 }
 
-// getViewDeadline returns when the whole view expires. The data of a removed cache bridges the time
-// until another cache catches up, but only while it is fresh.
+// getViewDeadline returns when the whole view expires.
 func (s *selector) getViewDeadline() (time.Duration, bool) {
-	switch {
-	case !slices.ContainsFunc(s.sources, func(candidate *source) bool { return !candidate.isROASource }):
+	if !slices.ContainsFunc(s.sources, func(candidate *source) bool { return !candidate.isROASource }) {
 		return s.view.ReadAt, true
-	case s.isOrphaned():
-		return s.view.ReadAt + s.cycle.FreshnessLimit(), true
-	default:
-		return s.view.ExpiresAt, !s.view.Attested
 	}
+	return s.view.ExpiresAt, s.view.ExpiresAt != 0
 }
 
 // computeTimerDelay returns the time until updateView is due. It is at most 0.1 cycle, because
@@ -94,6 +104,9 @@ func (s *selector) computeTimerDelay(now Instant) time.Duration {
 		if s.getOwnROAs(candidate, now.Boot) != nil {
 			delay = min(delay, candidate.retained.ReadAt+candidate.retained.ExpireInterval-now.Boot)
 		}
+	}
+	if s.awaitsAttestedView(now.Boot) {
+		delay = min(delay, s.startedAt+s.attestedWait-now.Boot)
 	}
 	if s.view == nil || s.view.Expired {
 		return delay
@@ -140,10 +153,10 @@ func (s *selector) allowsAttested(candidate *source, now time.Duration) bool {
 	switch {
 	case order < 0:
 		return false
-	case s.isOrphaned():
-		return s.view.Attested || candidate.update.ReadAt >= s.startedAt
 	case !s.view.Attested:
 		return candidate.update.ReadAt >= s.contentChangedAt
+	case s.isOrphaned():
+		return true
 	default:
 		return order > 0 || candidate == s.selected || candidate.update.ReadAt > s.view.ReadAt && s.allowsOtherCache(candidate.update, now)
 	}
@@ -173,8 +186,14 @@ func (s *selector) allowsOtherCache(update *rtr.Update, now time.Duration) bool 
 func (s *selector) allowsStandard(candidate *source, now time.Duration) bool {
 	update := candidate.update
 	switch {
-	case s.view == nil || s.isOrphaned():
+	case s.view == nil:
+		return !s.awaitsAttestedView(now)
+	case s.view.Expired || s.view.ExpiresAt != 0 && now >= s.view.ExpiresAt:
 		return true
+	case s.isBehindView(candidate):
+		return false
+	case s.isOrphaned():
+		return !s.view.Attested || !s.hasAttestedSource() || s.view.ComputeFreshTime(s.cycle, now) <= 0 || s.view.IsEnding(s.cycle, now)
 	case s.view.Attested:
 		return update.ReadAt >= s.view.ReadAt+s.cycle.FreshnessLimit()
 	default:
@@ -182,11 +201,19 @@ func (s *selector) allowsStandard(candidate *source, now time.Duration) bool {
 	}
 }
 
+func (s *selector) hasAttestedSource() bool {
+	return slices.ContainsFunc(s.sources, func(candidate *source) bool { return !candidate.isPlainTCP })
+}
+
+func (s *selector) awaitsAttestedView(now time.Duration) bool {
+	return s.view == nil && now < s.startedAt+s.attestedWait && s.hasAttestedSource()
+}
+
 func (s *selector) adoptSource(candidate *source, now Instant) {
 	update := candidate.update
 	previous := s.view
-	next := View{Position: update.Attestation.Position, Attested: update.Extended, ReadAt: update.ReadAt,
-		Keys: update.Keys, RetiredKeys: update.RetiredKeys, ROAs: update.ROAs, DegradedASNs: update.DegradedASNs}
+	next := View{Position: update.Attestation.Position, Attested: update.Extended, ReadAt: update.ReadAt, sourceAddress: candidate.address,
+		Keys: s.removeRevokedKeys(candidate), RetiredKeys: update.RetiredKeys, ROAs: update.ROAs, DegradedASNs: update.DegradedASNs}
 	if !next.Attested {
 		next.ExpiresAt = update.ReadAt + update.ExpireInterval
 	}
@@ -199,15 +226,16 @@ func (s *selector) adoptSource(candidate *source, now Instant) {
 	if previous != nil && !previous.Expired && sortedset.IsSame(update.Keys, s.adopted.Keys) && len(update.Keys) == len(previous.Keys) {
 		next.Keys = previous.Keys
 	}
+	isSameSource := s.selected == candidate
 	s.selected, s.adopted = candidate, update
-	s.setView(next, now)
+	s.setView(next, isSameSource, now)
 	if previous == nil || previous.KeysVersion != s.view.KeysVersion || previous.ROAs != s.view.ROAs {
 		s.contentChangedAt = now.Boot
 	}
 }
 
 // setView removes expired keys from next and installs it, unless it equals the current view.
-func (s *selector) setView(next View, now Instant) {
+func (s *selector) setView(next View, isSameSource bool, now Instant) {
 	previous := cmp.Or(s.view, &View{})
 	if !sortedset.IsSame(next.Keys, previous.Keys) || !s.nextKeyExpiry.IsZero() && !now.Wall.Before(s.nextKeyExpiry) {
 		next.Keys, s.nextKeyExpiry = removeExpiredKeys(next.Keys, now.Wall)
@@ -219,9 +247,10 @@ func (s *selector) setView(next View, now Instant) {
 			next.KeysVersion = previous.KeysVersion
 		}
 	}
-	if next.KeysVersion != previous.KeysVersion {
-		s.withdrawals = s.withdrawals.deriveNext(cmp.Or(s.view, &View{Keys: s.savedKeys}), &next, s.cycle, now)
-		s.savedKeys = nil
+	if next.KeysVersion != previous.KeysVersion || !isSameSource {
+		if derived := s.deriveWithdrawals(&next, isSameSource, now); !maps.Equal(derived, s.withdrawals) {
+			s.withdrawals, next.KeysVersion = derived, previous.KeysVersion+1
+		}
 	}
 	next.withdrawals = s.withdrawals
 	if s.view != nil && next.ROAs.Equal(previous.ROAs) {
@@ -229,7 +258,7 @@ func (s *selector) setView(next View, now Instant) {
 	}
 	if next.KeysVersion != previous.KeysVersion || next.ROAs != previous.ROAs || next.Position != previous.Position ||
 		next.ReadAt != previous.ReadAt || next.Attested != previous.Attested || next.Expired != previous.Expired ||
-		!slices.Equal(next.DegradedASNs, previous.DegradedASNs) {
+		next.isOrphaned != previous.isOrphaned || !slices.Equal(next.DegradedASNs, previous.DegradedASNs) {
 		s.view = &next
 	}
 }

@@ -34,6 +34,7 @@ type sessionConfig struct {
 
 func newCacheSession(owner *Client, config sessionConfig) *cacheSession {
 	session := &cacheSession{owner: owner, config: config}
+	session.address = config.Address
 	session.isROASource = config.isROASource
 	session.isPlainTCP = config.Transport == TransportTCP
 	session.rtrClient = rtr.NewClient(rtr.ClientOptions{Address: config.Address, PlainTCP: session.isPlainTCP, ROAOnly: config.isROASource,

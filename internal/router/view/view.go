@@ -49,7 +49,7 @@ type View struct {
 	// ReadAt, on clock.Now, is a lower bound of the start of the quorum-confirmed repository read,
 	// or of End of Data for a standard cache. It is negative for a read before the machine's boot.
 	ReadAt time.Duration
-	// ExpiresAt, on clock.Now, is the end of a standard cache's Expire Interval, or 0 if Attested.
+	// ExpiresAt, on clock.Now, is the end of a standard cache's Expire Interval or of the use of a removed cache's data. Otherwise it is 0.
 	ExpiresAt time.Duration
 	// Expired means that the view has been emptied, at ExpiresAt or after its cache was removed.
 	Expired bool
@@ -57,14 +57,17 @@ type View struct {
 	Keys []Key
 	// RetiredKeys lists, sorted, the keys whose revocation was scheduled. It is empty behind a cache that cannot tell.
 	RetiredKeys []rtr.RetiredKey
-	// KeysVersion changes when Keys or RetiredKeys does.
+	// KeysVersion changes when Keys, RetiredKeys or a withdrawal does.
 	KeysVersion uint64
 	// ROAs is never nil, and is the same pointer while its content is unchanged.
 	ROAs *roa.Table
 	// DegradedASNs lists networks whose keys are older than Position.
 	DegradedASNs []uint32
 
-	withdrawals withdrawalSet
+	withdrawals   withdrawalSet
+	sourceAddress string
+	// isOrphaned means that ExpiresAt reflects the removal of the view's cache.
+	isOrphaned bool
 }
 
 // ComputeFreshTime returns how long after now the view is still fresh. It is not positive for a stale or nil view.
@@ -128,6 +131,8 @@ func (v *View) IsRetired(id model.KeyID) bool {
 	return isRetired
 }
 
+func (v *View) hasKey(id model.KeyID) bool { return len(v.FindKeys(id)) > 0 }
+
 func (v *View) hasKeysOf(asn uint32) bool {
 	index := v.findKeyIndex(model.KeyID{ASN: asn})
 	return index < len(v.Keys) && v.Keys[index].ASN == asn
@@ -140,9 +145,23 @@ func (v *View) findKeyIndex(id model.KeyID) int {
 
 // IsExpiring reports whether key, one of Keys, foreseeably leaves the view within the expiry margin.
 func (v *View) IsExpiring(key *Key, cycle model.Cycle, now Instant) bool {
+	return isCertificateExpiring(key, cycle, now) || v.IsEnding(cycle, now.Boot)
+}
+
+func isCertificateExpiring(key *Key, cycle model.Cycle, now Instant) bool {
+	return !key.ExpiresAt.IsZero() && key.ExpiresAt.Sub(now.Wall) < cycle.ExpiryMargin()
+}
+
+// expiryNoticeDivisor gives the last part of its lifetime in which even a fresh view is ending. A refresh is due after half.
+const expiryNoticeDivisor = 4
+
+// IsEnding reports whether the whole view is about to expire. now is a value of clock.Now.
+func (v *View) IsEnding(cycle model.Cycle, now time.Duration) bool {
 	margin := cycle.ExpiryMargin()
-	return !key.ExpiresAt.IsZero() && key.ExpiresAt.Sub(now.Wall) < margin ||
-		v.ComputeFreshTime(cycle, now.Boot) <= 0 && v.ExpiresAt != 0 && v.ExpiresAt-now.Boot < margin
+	if v.ComputeFreshTime(cycle, now) > 0 {
+		margin = (v.ExpiresAt - v.ReadAt) / expiryNoticeDivisor
+	}
+	return v.ExpiresAt != 0 && v.ExpiresAt-now < margin
 }
 
 // Instant is one reading of both clocks. Ages use Boot, a value of clock.Now, and key expiries use Wall.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 
 	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
@@ -21,13 +20,15 @@ const (
 	maxWithdrawalFileBytes = 64 << 20
 )
 
-// withdrawalFile lets a router behind a standard cache recognize revoked keys after a restart. Such a cache needs
-// two cycles to show that an unknown key is not merely new, and meanwhile the router would accept its routes unsigned.
+// withdrawalFile keeps revoked keys out of the views after a restart, whatever a lagging cache lists.
 type withdrawalFile struct {
 	Version     int          `json:"version"`
 	Withdrawals []withdrawal `json:"withdrawals"`
 	// ViewKeys reveals which keys are withdrawn while the router is down. They verify nothing.
 	ViewKeys []model.KeyID `json:"view_keys"`
+	// ViewEpoch and ViewSource are the epoch of ViewKeys and the address of their cache. Earlier releases saved neither.
+	ViewEpoch  uint64 `json:"view_epoch,omitempty"`
+	ViewSource string `json:"view_source,omitempty"`
 }
 
 // loadWithdrawals restores what an earlier process has saved. Routing does not depend on the file.
@@ -43,12 +44,18 @@ func (c *Client) loadWithdrawals() {
 		}
 		return
 	}
-	c.selector.withdrawals = withdrawalSet{}
+	c.selector.restoreWithdrawals(file)
+}
+
+func (s *selector) restoreWithdrawals(file withdrawalFile) {
+	s.withdrawals = withdrawalSet{}
 	for _, entry := range file.Withdrawals {
-		c.selector.withdrawals[entry.KeyID] = entry
+		entry.observedAt = s.startedAt
+		s.withdrawals[entry.KeyID] = entry
 	}
+	s.savedView.Position.Epoch, s.savedSource = file.ViewEpoch, file.ViewSource
 	for _, id := range sortedset.New(file.ViewKeys, model.KeyID.Compare) {
-		c.selector.savedKeys = append(c.selector.savedKeys, Key{KeyID: id})
+		s.savedView.Keys = append(s.savedView.Keys, Key{KeyID: id})
 	}
 }
 
@@ -64,39 +71,39 @@ func readWithdrawalFile(path string) (file withdrawalFile, err error) {
 	return file, err
 }
 
-// saveWithdrawals writes the file after each change of the keys, until ctx ends. The next view repeats a failed write.
+// saveWithdrawals writes the file after each change of the keys or of their source, until ctx ends.
+// The next view repeats a failed write.
 func (c *Client) saveWithdrawals(ctx context.Context) {
-	var savedVersion uint64
-	for c.options.DataDirectory != "" {
+	saved := &View{}
+	for isRunning := c.options.DataDirectory != ""; isRunning; {
 		select {
 		case <-ctx.Done():
-			return
+			isRunning = false
 		case <-c.saveRequested:
 		}
 		current := c.Current()
-		if current == nil || current.KeysVersion == savedVersion || !c.hasStandardCache() {
+		if current == nil || current.KeysVersion == saved.KeysVersion && current.sourceAddress == saved.sourceAddress {
 			continue
 		}
 		if err := writeWithdrawalFile(filepath.Join(c.options.DataDirectory, withdrawalFileName), current); err != nil {
 			c.options.Logger.Warn("saving the withdrawn keys failed", "error", err)
 			continue
 		}
-		savedVersion = current.KeysVersion
+		saved = current
 	}
 }
 
-func (c *Client) hasStandardCache() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return slices.ContainsFunc(c.sessions, func(session *cacheSession) bool { return session.isPlainTCP && !session.isROASource })
-}
-
-func writeWithdrawalFile(path string, current *View) error {
-	file := withdrawalFile{Version: withdrawalFileVersion, Withdrawals: current.withdrawals.listOldestFirst()}
+func encodeWithdrawalFile(current *View) ([]byte, error) {
+	file := withdrawalFile{Version: withdrawalFileVersion, Withdrawals: current.withdrawals.listOldestFirst(),
+		ViewEpoch: current.Position.Epoch, ViewSource: current.sourceAddress}
 	for _, key := range current.Keys {
 		file.ViewKeys = append(file.ViewKeys, key.KeyID)
 	}
-	text, err := json.Marshal(file)
+	return json.Marshal(file)
+}
+
+func writeWithdrawalFile(path string, current *View) error {
+	text, err := encodeWithdrawalFile(current)
 	if err != nil {
 		return err
 	}

@@ -22,10 +22,10 @@ type WithdrawalCause string
 const (
 	// NotWithdrawn means that the key is in the view, or that the router has never held it.
 	NotWithdrawn WithdrawalCause = ""
-	// Revoked means that the key cannot return.
+	// Revoked means that the key stays out of later views, unless one disproves the revocation.
 	Revoked WithdrawalCause = "revoked"
-	// PossiblyRevoked means that a standard cache has withdrawn all keys of the network. That is how
-	// a quarantine looks, and also an expired manifest.
+	// PossiblyRevoked means that a standard cache has withdrawn all keys of the network, as after a quarantine
+	// or an expired manifest, or that it lacked the key when it became the view.
 	PossiblyRevoked WithdrawalCause = "possibly_revoked"
 	// Unavailable means that the key has expired, or was lost with its publication point, with the
 	// whole view or in a repository recovery. It can return.
@@ -36,6 +36,16 @@ type withdrawal struct {
 	model.KeyID
 	Cause       WithdrawalCause `json:"cause"`
 	WithdrawnAt time.Time       `json:"withdrawn_at"`
+	// Epoch is the repository's epoch at the withdrawal, or 0 if no cache had attested one.
+	Epoch uint64 `json:"epoch,omitempty"`
+	// IsInObjects means that an attested cache which does not read the ledger has withdrawn the key.
+	IsInObjects bool `json:"in_objects,omitempty"`
+	// Source is the address of the standard cache that has withdrawn the key, if one has.
+	Source string `json:"source,omitempty"`
+	// ResetSessionID is set if the key was missing at the start of that RTR session of Source, which may have loaded old data.
+	ResetSessionID *uint16 `json:"reset_session_id,omitempty"`
+	// observedAt is WithdrawnAt on clock.Now, or the router's start for a withdrawal that an earlier process saved.
+	observedAt time.Duration
 }
 
 // withdrawalSet holds the keys that have left the view. It is immutable.
@@ -49,34 +59,82 @@ func (v *View) GetWithdrawalCause(id model.KeyID) WithdrawalCause {
 	return v.withdrawals[id].Cause
 }
 
-// classifyWithdrawal returns why next lacks a key of v.
-func (v *View) classifyWithdrawal(next *View, id model.KeyID, cycle model.Cycle, now Instant) WithdrawalCause {
-	isExpiring := func(key Key) bool { return v.IsExpiring(&key, cycle, now) }
-	switch {
+// classifyWithdrawal returns why next, which derives from s.adopted, lacks a key of the last view.
+func (s *selector) classifyWithdrawal(next *View, id model.KeyID, isSameSource bool, now Instant) withdrawal {
+	previous := s.getLastView()
+	isExpiring := func(key Key) bool { return isCertificateExpiring(&key, s.cycle, now) }
+	isRecovered := previous.Position.Epoch != 0 && next.Position.Epoch != previous.Position.Epoch
+	// A cache's last complete set of a degraded network loses single keys only by an expiry or a revocation by the federation.
+	isPublicationLost := slices.Contains(next.DegradedASNs, id.ASN) && (!isSameSource || !next.hasKeysOf(id.ASN))
+	entry := withdrawal{KeyID: id, Cause: Revoked, IsInObjects: next.Attested && !s.adopted.HasRetiredKeys}
+	switch own, isOwn := s.selected.withdrawn[id]; {
 	case next.IsRetired(id):
-		return Revoked
-	case next.Expired || next.Position.Epoch != v.Position.Epoch || slices.Contains(next.DegradedASNs, id.ASN):
-		return Unavailable
-	case !v.Attested && !next.hasKeysOf(id.ASN):
-		return PossiblyRevoked
-	case v.Attested && (len(next.Keys) == 0 || slices.ContainsFunc(v.FindKeys(id), isExpiring)):
-		return Unavailable
+	case next.Expired || isRecovered || isPublicationLost:
+		entry.Cause = Unavailable
+	case isOwn:
+		entry = own
+	case next.Attested && len(next.Keys) == 0 || slices.ContainsFunc(previous.FindKeys(id), isExpiring):
+		entry.Cause = Unavailable
+	case !next.Attested:
+		entry.Cause = PossiblyRevoked
+	}
+	entry.WithdrawnAt, entry.observedAt, entry.Epoch = now.Wall, now.Boot, next.Position.Epoch
+	return entry
+}
+
+// mayRestore reports whether candidate, which lists a withdrawn key, shows that the key is not revoked.
+func (s *selector) mayRestore(candidate *source, entry withdrawal) bool {
+	update := candidate.update
+	switch {
+	case entry.Cause == Unavailable || entry.Cause == PossiblyRevoked && entry.Source == "":
+		return true
+	case update.Extended:
+		// A recovery can lose a revocation, and only the ledger has those by the federation.
+		isComplete := (entry.Epoch == 0 || entry.Epoch == update.Attestation.Position.Epoch) && (update.HasRetiredKeys || entry.IsInObjects)
+		return update.ReadAt >= entry.observedAt && !slices.Contains(update.DegradedASNs, entry.ASN) &&
+			(isComplete || entry.Cause == PossiblyRevoked)
+	case entry.Cause == Revoked:
+		return entry.Source == candidate.address && entry.ResetSessionID != nil && *entry.ResetSessionID == update.GetSessionID()
 	default:
-		return Revoked
+		// End of Data does not show that a validator still reads the repository, but a change of its keys does.
+		return entry.Source == candidate.address || candidate.restoredAt[entry.KeyID] > entry.observedAt ||
+			candidate.hasChanged && candidate.keysSince >= entry.observedAt+s.cycle.FreshnessLimit()
 	}
 }
 
-// deriveNext returns the withdrawals of the view next, which follows previous.
-func (s withdrawalSet) deriveNext(previous, next *View, cycle model.Cycle, now Instant) withdrawalSet {
-	derived := make(withdrawalSet, len(s))
-	maps.Copy(derived, s)
-	for change := range sortedset.Diff(previous.Keys, next.Keys, func(x, y Key) int { return x.Compare(y.KeyID) }) {
+// removeRevokedKeys returns the keys of candidate without those that must stay withdrawn.
+func (s *selector) removeRevokedKeys(candidate *source) []Key {
+	isRevoked := func(key Key) bool {
+		entry, isWithdrawn := s.withdrawals[key.KeyID]
+		return isWithdrawn && !s.mayRestore(candidate, entry)
+	}
+	keys := candidate.update.Keys
+	if slices.ContainsFunc(keys, isRevoked) {
+		return slices.DeleteFunc(slices.Clone(keys), isRevoked)
+	}
+	return keys
+}
+
+// deriveWithdrawals returns the withdrawals of the view next.
+func (s *selector) deriveWithdrawals(next *View, isSameSource bool, now Instant) withdrawalSet {
+	derived := make(withdrawalSet, len(s.withdrawals))
+	listed := &View{Keys: s.adopted.Keys}
+	for id, entry := range s.withdrawals {
+		if entry.Cause == PossiblyRevoked && !listed.hasKey(id) && s.adopted.ReadAt >= entry.observedAt {
+			current := s.classifyWithdrawal(next, id, isSameSource, now)
+			if current.Cause == Revoked || entry.Source == "" && current.Source != "" {
+				entry = current
+			}
+		}
+		derived[id] = entry
+	}
+	for change := range sortedset.Diff(s.getLastView().Keys, next.Keys, compareKeyIDs) {
 		if id := change.Item.KeyID; change.Withdraw {
-			derived[id] = withdrawal{id, previous.classifyWithdrawal(next, id, cycle, now), now.Wall}
+			derived[id] = s.classifyWithdrawal(next, id, isSameSource, now)
 		}
 	}
 	maps.DeleteFunc(derived, func(id model.KeyID, entry withdrawal) bool {
-		return len(next.FindKeys(id)) > 0 || now.Wall.Sub(entry.WithdrawnAt) > withdrawalLifetime
+		return next.hasKey(id) || now.Wall.Sub(entry.WithdrawnAt) > withdrawalLifetime
 	})
 	if excessCount := len(derived) - maxWithdrawalCount; excessCount > 0 {
 		for _, entry := range derived.listOldestFirst()[:excessCount] {

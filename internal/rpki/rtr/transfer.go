@@ -27,6 +27,9 @@ type Update struct {
 	serial    uint32
 }
 
+// GetSessionID returns the RTR session ID. A cache's serials, and so its data, are ordered only within one.
+func (u *Update) GetSessionID() uint16 { return u.sessionID }
+
 // transfer accumulates the PDUs between Cache Response and End of Data. It performs no I/O, and
 // the previous Update is unaffected by it.
 type transfer struct {
