@@ -72,7 +72,8 @@ func (s *selector) recordHistory(candidate *source, now time.Duration) {
 // isBehindView reports whether a standard candidate's keys are known to be older than those of the view.
 func (s *selector) isBehindView(candidate *source) bool {
 	update := candidate.update
-	if candidate == s.selected || hasSameKeyIDs(update.Keys, s.adopted.Keys) {
+	hasLaterChange := candidate.hasChanged && candidate.keysSince >= s.view.ReadAt+s.cycle.FreshnessLimit()
+	if candidate == s.selected || hasLaterChange || hasSameKeyIDs(update.Keys, s.adopted.Keys) {
 		return false
 	}
 	if s.view.Attested && candidate.keysSince < s.view.ReadAt {
