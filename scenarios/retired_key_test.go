@@ -15,15 +15,22 @@ func TestRoutesOfAPeerThatDoesNotResignStayUnsignedAfterTheRevocation(t *testing
 	l := startStandardPeerLab(t, birdGracefulRestart)
 	l.rollKey("a")
 	l.waitForSessionFallback(api.FallbackKeyRetired)
-
-	// b checks again after two cycles, gets routes under the retired key, and returns to the fallback.
-	testutil.WaitUntil(t, starTimeout, "the session is restarted twice more", func() bool { return l.transit.sessionCount.Load() >= 4 })
-	l.waitForRouter("b", "only unsigned routes", func(status api.RouterStatus) bool {
-		return status.Routes.Received == api.ReceivedCounts{Unsigned: starPrefixCount}
-	})
+	l.waitForBest(starUnsigned, "b")
 	l.signRoutes()
+
+	// The request ends 1.5 cycles after the revocation, and the routes that b then gets are under the new key.
 	l.waitForBest(starValid, "b")
+	assert.EqualValues(t, 3, l.transit.sessionCount.Load())
 	assert.Zero(t, l.observer.withdrawalCount.Load())
+}
+
+func TestRoutesOfAPeerThatNeverResignsGoWithTheRequest(t *testing.T) {
+	l := startStandardPeerLab(t, birdGracefulRestart)
+	l.rollKey("a")
+	testutil.WaitUntil(t, starTimeout, "the observer has no route", func() bool { return l.observer.countReceived() == 0 })
+	time.Sleep(starCycle)
+	assert.Zero(t, l.observer.countReceived())
+	assert.EqualValues(t, 3, l.transit.sessionCount.Load())
 }
 
 func TestRouterThatTheDrainSkippedKeepsItsRoutesWhenItHealsBeforeTheResignsArrive(t *testing.T) {

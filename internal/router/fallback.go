@@ -71,6 +71,7 @@ func (r *router) runFallback(ctx context.Context) error {
 // advanceFallbacks returns the delay until it is due again.
 func (r *router) advanceFallbacks(observed fallback.Observation) time.Duration {
 	retained := r.views.retainedKeys.listKeys()
+	observed.RetainedKeys = rib.NewKeySet(retained)
 	for _, probe := range r.viewClient.Probes() {
 		if !probe.Emergency && !probe.KeepsSignatures {
 			observed.RetiringKeys = append(observed.RetiringKeys, probe.Key)

@@ -39,6 +39,15 @@ func (k *retainedKeys) addKeys(previous, next *view.View, removed []model.KeyID,
 			added[id] = true
 		}
 	}
+	if next != nil && (previous == nil || previous.KeysVersion != next.KeysVersion) {
+		// A peer may also be asked for its routes under a retired key that the view never held.
+		for _, key := range next.RetiredKeys {
+			remaining := k.cycle.RetiredKeyTimeout() - max(now.Wall.Sub(key.RevokedAt), 0)
+			if remaining > 0 && k.deadlines[key.KeyID] == 0 && !previous.IsRetired(key.KeyID) {
+				k.deadlines[key.KeyID], k.checkedVersion = now.Boot+remaining, 0
+			}
+		}
+	}
 	return added
 }
 
@@ -81,6 +90,12 @@ func (k *retainedKeys) listKeys() []model.KeyID {
 	return slices.Collect(maps.Keys(k.deadlines))
 }
 
+func (k *retainedKeys) hasKey(id model.KeyID) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.deadlines[id] != 0
+}
+
 // listNoLongerRetired returns the retired keys of previous that are not retired in next.
 func listNoLongerRetired(previous, next *view.View) (ids []model.KeyID) {
 	if previous == nil || previous.KeysVersion == next.KeysVersion {
@@ -95,4 +110,4 @@ func listNoLongerRetired(previous, next *view.View) (ids []model.KeyID) {
 }
 
 // IsRetired implements ingress.Validator.
-func (s *validationSnapshot) IsRetired(id model.KeyID) bool { return s.view.IsRetired(id) }
+func (s *validationSnapshot) IsRetired(id model.KeyID) bool { return s.retainedKeys.hasKey(id) }

@@ -69,6 +69,12 @@ func TestRoutesUnderRetiredKeyGoWithinTwoCyclesOfTheRevocation(t *testing.T) {
 	assert.Greater(t, time.Since(revokedAt), time.Duration(cycle))
 	assert.Less(t, time.Since(revokedAt), cycle.FreshnessLimit())
 	h.waitForReceived(api.ReceivedCounts{Unsigned: 2, Invalid: 3})
+
+	// The request ends too, and the signed routes that return keep no unsigned predecessor.
+	upstream.waitForUnsignedKeys()
+	upstream.announceRoutes(0, 2, h.originKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Invalid: 5})
+	signed.waitForRoutes(0, nil)
 }
 
 func TestRouterThatLearnsOfARetirementTooLateKeepsNoRoute(t *testing.T) {

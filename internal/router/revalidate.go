@@ -1,8 +1,6 @@
 package router
 
 import (
-	"slices"
-
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/ingress"
@@ -10,22 +8,21 @@ import (
 	"pathseal.example/pathseal/internal/router/transition"
 )
 
-// revalidateForView re-evaluates the stored routes whose state the switch to current can change,
+// revalidateForView re-evaluates the stored routes whose state the switch to work.current can change,
 // other than the usable ones that lost a key.
-func (a *viewApplier) revalidateForView(previous, current *validationSnapshot, added, removed []model.KeyID) {
-	a.egress.UpdateOrigins()
+func (a *viewApplier) revalidateForView(work *revalidation) {
+	current := work.current
 	a.ingress.WaitForBatches()
-	revoked := slices.Concat(removed, listNoLongerRetired(previous.view, current.view))
-	a.revalidateDependents(transition.CauseKeyRemoved, revoked, func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
+	a.revalidateDependents(transition.CauseKeyRemoved, work.removed, func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
 		return route.State == model.RoutePending || route.State == model.RouteInvalid && tx.HasPredecessor(route.Source, index)
 	})
-	a.revalidateDependents(transition.CauseKeyAdded, added, func(_ *rib.ReadTx, _ rib.Index, route rib.Route) bool {
+	a.revalidateDependents(transition.CauseKeyAdded, work.added, func(_ *rib.ReadTx, _ rib.Index, route rib.Route) bool {
 		return route.State == model.RoutePending || route.State == model.RouteInvalid || route.State == model.RouteUnsigned
 	})
 	a.ingress.Revalidate(transition.CauseKeyMissing, a.getPendingScope, func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
 		return route.State == model.RoutePending && current.ProvesKeyMissing(model.KeyID{}, tx.GetArrivalTime(route))
 	})
-	if matches := previous.origins.NewChangeMatcher(current.origins); matches != nil {
+	if matches := work.hasOriginChanged; matches != nil {
 		isAffected := func(prefix bgp.Prefix) bool { return matches(prefix.Netip()) }
 		a.ingress.Revalidate(transition.CauseOrigin, func(*rib.ReadTx) rib.Scope { return rib.WholeTable() },
 			func(tx *rib.ReadTx, index rib.Index, _ rib.Route) bool { return isAffected(tx.GetPrefix(index)) })

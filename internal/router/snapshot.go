@@ -22,13 +22,15 @@ type validationSnapshot struct {
 	view    *view.View
 	origins *view.Origins
 	keys    map[model.KeyID]*ingress.Key
+	// retainedKeys is that of the viewApplier, and changes with time.
+	retainedKeys *retainedKeys
 }
 
 // deriveNext returns the snapshot of the next view, and the keys that differ. A key whose points changed is in both lists.
 func (s *validationSnapshot) deriveNext(next *view.View, origins *view.Origins, logger *slog.Logger) (
 	derived *validationSnapshot, added, removed []model.KeyID,
 ) {
-	derived = &validationSnapshot{s.cycle, next, origins, s.keys}
+	derived = &validationSnapshot{s.cycle, next, origins, s.keys, s.retainedKeys}
 	if next == nil || s.view != nil && s.view.KeysVersion == next.KeysVersion {
 		return derived, nil, nil
 	}

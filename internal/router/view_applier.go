@@ -36,13 +36,15 @@ type viewApplier struct {
 
 	snapshot, appliedSnapshot atomic.Pointer[validationSnapshot]
 	retainedKeys              retainedKeys
+	revalidations             revalidationQueue
 	// isRecordedFresh is what the transition log last said of the view.
 	isRecordedFresh atomic.Bool
 }
 
 func (a *viewApplier) initialize() {
 	a.retainedKeys = retainedKeys{cycle: a.cycle, deadlines: map[model.KeyID]time.Duration{}}
-	a.snapshot.Store(&validationSnapshot{cycle: a.cycle, origins: a.client.GetOrigins()})
+	a.revalidations.changed = make(chan struct{}, 1)
+	a.snapshot.Store(&validationSnapshot{cycle: a.cycle, origins: a.client.GetOrigins(), retainedKeys: &a.retainedKeys})
 	a.appliedSnapshot.Store(a.getSnapshot())
 }
 
@@ -56,6 +58,7 @@ func (a *viewApplier) followViews(ctx context.Context) error {
 	var client sync.WaitGroup
 	defer client.Wait()
 	client.Go(func() { a.client.Run(ctx) })
+	client.Go(func() { a.runRevalidations(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -71,7 +74,7 @@ func (a *viewApplier) followViews(ctx context.Context) error {
 	}
 }
 
-// applyView switches to the next view and reports it. A revocation must not overtake replacement
+// applyView switches to the next view. A revocation must not overtake replacement
 // routes that have already been received, so those are first processed, under the view's new keys.
 // The view's age is not renewed until the revocation has been applied.
 func (a *viewApplier) applyView(ctx context.Context, next *view.View, origins *view.Origins) {
@@ -85,20 +88,13 @@ func (a *viewApplier) applyView(ctx context.Context, next *view.View, origins *v
 		a.waitForReceivedInput(ctx)
 	}
 	a.switchSnapshot(current, added, removed)
-	if next == previous.view {
-		return
-	}
-	a.onApplied(next)
-	// Routes can stay pending through any number of degraded reads.
-	if len(next.DegradedASNs) == 0 && a.hasPendingRoutes() {
-		a.client.RequestRefresh()
-	}
 }
 
 // waitForReceivedInput returns when the signed routes received so far are in the table, or after a timeout.
 func (a *viewApplier) waitForReceivedInput(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, a.cycle.InputBarrierTimeout())
 	defer cancel()
+	a.revalidations.waitUntilFinished(ctx)
 	var group sync.WaitGroup
 	for _, current := range a.peers.listBGPsecLinks() {
 		group.Go(func() { _ = current.waitInputConsumed(ctx) })
@@ -106,12 +102,12 @@ func (a *viewApplier) waitForReceivedInput(ctx context.Context) {
 	group.Wait()
 }
 
-// switchSnapshot revalidates the routes that the switch affects. From the switch on no route is
+// switchSnapshot queues the revalidation of the routes that the switch affects. From the switch on no route is
 // accepted under a removed key; the stored ones are invalidated in the transactions that follow.
 func (a *viewApplier) switchSnapshot(current *validationSnapshot, added, removed []model.KeyID) {
+	work := &revalidation{current: current, added: added}
 	if len(added) > 0 {
-		resumeExpiry := a.ingress.SuspendPredecessorExpiry()
-		defer resumeExpiry()
+		work.resumeExpiry = a.ingress.SuspendPredecessorExpiry()
 	}
 	previous := a.getSnapshot()
 	expired := a.retainedKeys.takeExpiredKeys(current.view, clock.Now())
@@ -128,6 +124,11 @@ func (a *viewApplier) switchSnapshot(current *validationSnapshot, added, removed
 		logKeyChange = a.signing.selectKey(tx, current.view)
 	})
 	logKeyChange()
+	work.removed = slices.Concat(removed, expired, listNoLongerRetired(previous.view, current.view))
+	a.ingress.DropPredecessors(slices.DeleteFunc(slices.Clone(work.removed), func(id model.KeyID) bool {
+		_, isWithdrawn := current.FindKey(id)
+		return retained[id] || !isWithdrawn
+	}))
 	a.appliedSnapshot.Store(current)
 	notify.Send(a.signals.monitor)
 	notify.Send(a.signals.fallback)
@@ -135,7 +136,9 @@ func (a *viewApplier) switchSnapshot(current *validationSnapshot, added, removed
 	if len(removed) > 0 {
 		a.table.Update(transition.CauseKeyRemoved, func(tx *rib.Tx) { a.egress.ForgetKeys(tx, removed) })
 	}
-	a.revalidateForView(previous, current, added, removed)
+	a.egress.UpdateOrigins()
+	work.hasOriginChanged = previous.origins.NewChangeMatcher(current.origins)
+	a.revalidations.addRevalidation(work)
 	notify.Send(a.signals.session)
 }
 
@@ -143,6 +146,8 @@ func (a *viewApplier) switchSnapshot(current *validationSnapshot, added, removed
 func (a *viewApplier) expireRetainedKeys() {
 	if expired := a.retainedKeys.takeExpiredKeys(a.getSnapshot().view, clock.Now()); len(expired) > 0 {
 		a.ingress.WithdrawKeys(expired, nil, func(*rib.Tx) {})
+		a.ingress.DropPredecessors(expired)
+		notify.Send(a.signals.fallback)
 	}
 }
 

@@ -38,6 +38,8 @@ type Observation struct {
 	RetiringKeys []model.KeyID
 	// RevokedKeys holds up to MaxRevokedKeyCount keys that have left the view by a revocation that was not scheduled.
 	RevokedKeys []model.KeyID
+	// RetainedKeys holds the retired keys whose routes may still be used. A request for any other retired key ends for good.
+	RetainedKeys map[model.KeyID]bool
 	// SignerASN is the ASN of an eBGP peer, and 0 for an iBGP peer, which adds no signature.
 	SignerASN uint32
 	// ValidCount and UnsignedCount count the peer's routes in those states.

@@ -39,13 +39,13 @@ type removedKey struct {
 
 func (o *Observation) isInView(id model.KeyID) bool { return len(o.View.FindKeys(id)) > 0 }
 
-// IsRequestable reports whether a peer is asked for its routes under a key that current lacks. See Observation.SignerASN.
+// IsRequestable reports whether a peer can be asked for its routes under a key that current lacks. See Observation.SignerASN.
 func IsRequestable(current *view.View, signerASN uint32, id model.KeyID) bool {
 	return len(current.FindKeys(id)) == 0 && (id.ASN == signerASN || current.IsRetired(id))
 }
 
 func (o *Observation) isRequestable(id model.KeyID) bool {
-	return IsRequestable(o.View, o.SignerASN, id)
+	return IsRequestable(o.View, o.SignerASN, id) && (id.ASN == o.SignerASN || o.RetainedKeys[id])
 }
 
 // hasRoutesUnder leaves out the pending routes under a key that a refresh can still bring.
@@ -192,12 +192,13 @@ func (p *Peer) hasForbiddenRoutes(observed Observation) bool {
 }
 
 // listAllowedKeys returns Decision.AllowedKeys. The router cannot name a key whose revocation it has not seen, so it names all others.
-// A stale or degraded view can lack valid keys, and a request for an unavailable key ends at the next read, so neither gets a list.
+// A stale view can lack valid keys, and a request for an unavailable key ends at the next read, so neither gets a list.
+// A route under a key that a degraded view lacks arrives signed and pending, and the request for that key then allows it.
 func (p *Peer) listAllowedKeys(observed Observation, requests []Request) []model.KeyID {
 	outlastsReads := slices.ContainsFunc(requests, func(request Request) bool { return request.Reason != api.FallbackKeyUnavailable })
 	// A stage gate can open as soon as the view is stale, so the peer must have removed the list by then.
 	removalTime := p.getMaxDelay() + p.cycle.RefreshTimeout()
-	if !outlastsReads || observed.View.ComputeFreshTime(p.cycle, observed.Now) <= removalTime || len(observed.View.DegradedASNs) > 0 {
+	if !outlastsReads || observed.View.ComputeFreshTime(p.cycle, observed.Now) <= removalTime {
 		return nil
 	}
 	var ids []model.KeyID

@@ -46,6 +46,7 @@ func TestScheduledRevocationEndsNoFallback(t *testing.T) {
 		f.receiveUnsigned()
 		f.View.Keys = nil
 		f.View.RetiredKeys = []rtr.RetiredKey{{KeyID: knownKey}}
+		f.RetainedKeys = map[model.KeyID]bool{knownKey: true}
 		decision := f.readView()
 		assert.Equal(t, []Request{{knownKey, api.FallbackKeyRetired}}, decision.Requests)
 		assert.Equal(t, method == MethodRestart, decision.DeclinesBGPsec)
@@ -140,6 +141,7 @@ func TestPeerThatCannotKeepRoutesSignedIsNotAskedWhileItHasARevokedEarlierHop(t 
 func TestRouterThatRejectsUnsignedRoutesKeepsRetainedOnesAndDoesNotFlap(t *testing.T) {
 	f := newFixture(MethodMessage, map[model.KeyID]KeyUsage{unknownKey: {RouteCount: 1, UsableCount: 1}})
 	f.AcceptsSignedKeys, f.MayRejectUnsigned = true, true
+	f.RetainedKeys = map[model.KeyID]bool{unknownKey: true}
 	f.View.RetiredKeys = []rtr.RetiredKey{{KeyID: unknownKey}}
 	assert.Empty(t, f.awaitStall().Requests)
 	for _, expectedCount := range []int{0, 1} {
@@ -156,7 +158,7 @@ func TestRequestAllowsOnlyTheKeysOfAFreshView(t *testing.T) {
 	f.View.RetiredKeys = []rtr.RetiredKey{{KeyID: unknownKey}}
 	assert.Equal(t, []model.KeyID{knownKey, unknownKey, peerKey}, f.advanceTime(0).AllowedKeys)
 	f.View.DegradedASNs = []uint32{knownKey.ASN}
-	assert.Empty(t, f.advanceTime(0).AllowedKeys, "a degraded view can lack valid keys")
+	assert.Equal(t, []model.KeyID{knownKey, unknownKey, peerKey}, f.advanceTime(0).AllowedKeys, "a degraded network lifts no restriction")
 	f.View.DegradedASNs = nil
 	decision := f.advanceTime(f.View.ComputeFreshTime(testCycle, f.Now) - testCycle.RefreshTimeout())
 	assert.Equal(t, peerKeyRequest, decision.Requests)

@@ -26,7 +26,7 @@ import (
 type Validator interface {
 	// FindKey returns nil for a key that is not in the view. isWithdrawn means that it was recently.
 	FindKey(id model.KeyID) (key *Key, isWithdrawn bool)
-	// IsRetired reports whether the key's revocation was scheduled.
+	// IsRetired reports whether the key's revocation was scheduled, and its routes may still be used unsigned.
 	IsRetired(id model.KeyID) bool
 	// ProvesKeyMissing reports whether an unknown key makes a route that arrived at arrivalTime
 	// invalid, and not pending.
@@ -67,8 +67,8 @@ type Pipeline struct {
 	updateCount, resignCount, resignSegmentCount, verificationCount atomic.Uint64
 
 	// isReplacingKey means that valid routes may have been verified under another public key with the same SKI.
-	isReplacingKey    atomic.Bool
-	isExpirySuspended atomic.Bool
+	isReplacingKey        atomic.Bool
+	expirySuspensionCount atomic.Int32
 
 	// The table's lock guards the remaining fields.
 	receivers map[*rib.Source]*Receiver
@@ -89,8 +89,8 @@ func NewPipeline(options Options) *Pipeline {
 // SuspendPredecessorExpiry keeps outdated predecessors in use until resume is called. It covers the
 // time between the arrival of a key and the revalidation of the routes that were pending on it.
 func (p *Pipeline) SuspendPredecessorExpiry() (resume func()) {
-	p.isExpirySuspended.Store(true)
-	return func() { p.isExpirySuspended.Store(false) }
+	p.expirySuspensionCount.Add(1)
+	return func() { p.expirySuspensionCount.Add(-1) }
 }
 
 // GetCounters returns the totals since the start.
@@ -134,6 +134,14 @@ func (p *Pipeline) WithdrawKeys(ids []model.KeyID, retained rib.KeySet, switchVa
 			publicKey.Release()
 		}
 	}
+}
+
+// DropPredecessors ends the use of the routes that a peer has replaced by one under a key in ids, other than its own.
+func (p *Pipeline) DropPredecessors(ids []model.KeyID) {
+	var scope rib.Scope
+	p.options.Table.Read(func(tx *rib.ReadTx) { scope = tx.GetKeyScope(ids...) })
+	keys := rib.NewKeySet(ids)
+	p.options.Table.Sweep(transition.CauseKeyRemoved, scope, func(tx *rib.Tx, index rib.Index) { tx.DropPredecessors(index, keys) })
 }
 
 // RouteFilter selects stored routes.

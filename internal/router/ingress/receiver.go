@@ -206,7 +206,7 @@ func (r *Receiver) scheduleExpiry(_ *rib.Tx, changeTime time.Duration) {
 		deadline := clock.Now() - timeout - time.Duration(r.extraPredecessorTime.Load())
 		oldestTime := rib.NoChangeTime
 		r.table.SweepSource(transition.CausePendingTimeout, r.source, func(tx *rib.Tx, index rib.Index) {
-			if r.pipeline.isExpirySuspended.Load() {
+			if r.pipeline.expirySuspensionCount.Load() > 0 {
 				oldestTime = min(oldestTime, changeTime)
 			} else {
 				oldestTime = min(oldestTime, tx.ExpirePredecessor(r.source, index, deadline))

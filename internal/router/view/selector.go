@@ -26,6 +26,8 @@ type source struct {
 	hasFailed bool
 }
 
+func (s *source) isStandardCache() bool { return s.isPlainTCP && !s.isROASource }
+
 // selector is the state machine that chooses the view. It performs no I/O and reads no clock.
 type selector struct {
 	cycle model.Cycle

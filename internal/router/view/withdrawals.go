@@ -75,6 +75,8 @@ func (s *selector) classifyWithdrawal(next *View, id model.KeyID, isSameSource b
 		entry = own
 	case next.Attested && len(next.Keys) == 0 || slices.ContainsFunc(previous.FindKeys(id), isExpiring):
 		entry.Cause = Unavailable
+	case s.view == nil && !slices.ContainsFunc(s.sources, (*source).isStandardCache):
+		entry.Cause = Unavailable // The router has not seen the key leave, and a refresh decides on its routes at once.
 	case !next.Attested:
 		entry.Cause = PossiblyRevoked
 	}
