@@ -225,7 +225,9 @@ func checkRandomSelection(t *testing.T, seed uint64) int {
 			continue
 		}
 		for _, key := range previousKeys {
-			wasPublished := slices.ContainsFunc(history[:serials[selected]+1], func(s repositoryState) bool { return slices.Contains(s.objects, key) })
+			wasPublished := slices.ContainsFunc(history[:serials[selected]+1], func(s repositoryState) bool {
+				return slices.Contains(s.objects, key)
+			})
 			if wasPublished && !f.view.hasKey(key.KeyID) && key.ASN != history[serials[selected]].lostASN {
 				applied[key.KeyID] = true
 			}
