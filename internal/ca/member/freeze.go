@@ -21,11 +21,18 @@ func (m *member) getRecordedFreeze() ledger.Decision {
 	return m.ledger.GetMember(m.ledger.Member).Freeze
 }
 
-func (m *member) isFrozen() bool { return m.freeze.Frozen || m.loaded.Freeze }
+// isFrozen is also true for a freeze that another host's configuration has set: a file that never had it does not lift it.
+func (m *member) isFrozen() bool {
+	recorded := m.getRecordedFreeze()
+	return m.freeze.Frozen || m.loaded.Freeze || recorded.Actor == actorConfiguration && !recorded.At.Equal(m.configuredFreezeAt)
+}
 
 // applyRecordedFreeze applies the ledger to m.freeze. A freeze by the configuration file says nothing about it.
 func (m *member) applyRecordedFreeze() {
 	recorded := m.getRecordedFreeze()
+	if m.loaded.Freeze {
+		m.configuredFreezeAt = recorded.At
+	}
 	if m.isHistoryImported() && recorded.Actor != actorConfiguration && recorded.IsSet() != m.freeze.Frozen {
 		m.freeze = freezeState{recorded.IsSet(), time.Now()}
 	}

@@ -33,9 +33,7 @@ func (m *member) registerHandlers() {
 	httpapi.HandleQuery(mux, "GET "+api.PathRollovers, httpapi.AllowRead, awaitTakeover(m, func(*http.Request) ([]api.RolloverStatus, error) {
 		return readLocked(m, m.listStatuses), nil
 	}))
-	httpapi.HandleQuery(mux, "GET "+api.PathKeys, httpapi.AllowRead, requireLease(m, func(*http.Request) ([]api.Key, error) {
-		return readLocked(m, m.listKeys), nil
-	}))
+	httpapi.HandleQuery(mux, "GET "+api.PathKeys, httpapi.AllowRead, requireLease(m, m.handleKeyQuery))
 	httpapi.HandleQuery(mux, "GET "+api.PathFreeze, httpapi.AllowRead, func(*http.Request) (api.Freeze, error) {
 		return api.Freeze{Frozen: readLocked(m, m.isFrozen)}, nil
 	})

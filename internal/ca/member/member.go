@@ -60,6 +60,10 @@ type member struct {
 	freeze  freezeState
 	history *history.Index
 	routers map[string]*managedRouter
+	// configuredFreezeAt is memberState.ConfiguredFreezeAt.
+	configuredFreezeAt time.Time
+	// inheritedASNs holds the previous holder's ASN of each router, from a takeover until the next reload.
+	inheritedASNs map[string]uint32
 	// record is the latest member record. recordCount counts the records that this process has built,
 	// and acknowledgedRecordCount is its value for the latest one that the repository has stored.
 	record                               *memberState
@@ -123,7 +127,7 @@ func runMember(ctx context.Context, n *ca.Node) error {
 func (m *member) replaceConfig(ctx context.Context, reloaded *ca.LoadedConfig) (err error) {
 	var outcome sync.Once
 	// The settings are not part of the saved state.
-	_ = m.submitInput(ctx, func(time.Time) { outcome.Do(func() { m.loaded = reloaded }) })
+	_ = m.submitInput(ctx, func(time.Time) { outcome.Do(func() { m.loaded, m.inheritedASNs = reloaded, nil }) })
 	outcome.Do(func() { err = ctx.Err() })
 	return err
 }
@@ -143,6 +147,7 @@ func newMember(shared *ca.Node, loaded *ca.LoadedConfig) (*member, error) {
 		return nil, fmt.Errorf("%s %w", m.file.Path, err)
 	}
 	m.freeze = state.freezeState
+	m.configuredFreezeAt = state.ConfiguredFreezeAt
 	for name, routerState := range state.Routers {
 		m.addRouter(name, *routerState)
 	}
@@ -237,6 +242,7 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	m.reconcileLinks(ctx)
 	deadline := now.Add(min(m.loaded.Cycle.Duration(), time.Minute))
 	state := m.createEmptyState()
+	state.ConfiguredFreezeAt = m.configuredFreezeAt
 	var events []api.KeyEvent
 	var issueErr error
 	m.clockError = m.Publisher.CheckClock()

@@ -43,7 +43,9 @@ type memberState struct {
 	// IssuerSKI identifies the enrolment under which the routers' keys were certified.
 	IssuerSKI model.SKI `json:"issuer_ski"`
 	freezeState
-	Routers map[string]*rollover.State `json:"routers"`
+	// ConfiguredFreezeAt is the time of the last recorded freeze that this host's configuration has set. The record omits it.
+	ConfiguredFreezeAt time.Time                  `json:"configured_freeze_at,omitzero"`
+	Routers            map[string]*rollover.State `json:"routers"`
 }
 
 func (m *member) createEmptyState() memberState {

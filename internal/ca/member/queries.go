@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -85,6 +86,21 @@ func (m *member) listKeys() []api.Key {
 		}
 	}
 	return keys
+}
+
+func (m *member) handleKeyQuery(request *http.Request) ([]api.Key, error) {
+	keys := readLocked(m, m.listKeys)
+	if text := request.URL.Query().Get(api.QueryIncludeSKI); text != "" {
+		var ski model.SKI
+		if err := ski.UnmarshalText([]byte(text)); err != nil {
+			return nil, httpapi.Errorf(http.StatusBadRequest, "%s: %w", api.QueryIncludeSKI, err)
+		}
+		recorded, _ := m.Ledger.GetView().GetKey(m.Settings.ASN, ski)
+		if recorded.IsRevoked() && !slices.ContainsFunc(keys, func(key api.Key) bool { return key.SKI == ski }) {
+			keys = append(keys, ca.DescribeRevokedKey(recorded))
+		}
+	}
+	return keys, nil
 }
 
 func (m *member) findRouter(name string) (*managedRouter, error) {

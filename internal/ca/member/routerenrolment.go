@@ -16,13 +16,35 @@ import (
 )
 
 const (
+	alarmRouterASNDiffers     = "router_asn_differs"
 	alarmRouterNotConfigured  = "router_not_configured"
 	alarmRouterDecommissioned = "router_decommissioned"
 )
 
 // listEnrolledRouters returns the configured routers, and then the unlisted ones, unless the ledger has decommissioned them.
 func (m *member) listEnrolledRouters() []ca.RouterConfig {
-	return slices.DeleteFunc(slices.Concat(m.loaded.Routers, m.listUnlistedRouters()), m.isDecommissioned)
+	routers := slices.DeleteFunc(slices.Concat(m.loaded.Routers, m.listUnlistedRouters()), m.isDecommissioned)
+	for index, router := range routers {
+		if m.hasInheritedASN(router) {
+			routers[index].ASN = m.inheritedASNs[router.Name]
+		}
+	}
+	return routers
+}
+
+// inheritASNs keeps an outdated configuration from rolling a router to a key of its former ASN.
+func (m *member) inheritASNs(record memberState) {
+	m.inheritedASNs = map[string]uint32{}
+	for name, state := range record.Routers {
+		if !state.Enrolment.StartedAt.IsZero() {
+			m.inheritedASNs[name] = cmp.Or(state.Enrolment.ASN, m.loaded.ASN)
+		}
+	}
+}
+
+func (m *member) hasInheritedASN(router ca.RouterConfig) bool {
+	asn, isFound := m.inheritedASNs[router.Name]
+	return isFound && asn != cmp.Or(router.ASN, m.loaded.ASN)
 }
 
 func (m *member) isDecommissioned(router ca.RouterConfig) bool {
@@ -100,12 +122,15 @@ func (r *managedRouter) updateEnrolment(now time.Time) {
 // reconcileRouterList publishes the enrolled routers, and raises an alarm for each difference from the configuration.
 func (m *member) reconcileRouterList() {
 	m.SetRouterList(m.listEnrolledRouters())
-	var withheld, unlisted []string
+	var withheld, inherited, unlisted []string
 	for _, router := range m.loaded.Routers {
 		if m.isDecommissioned(router) {
 			withheld = append(withheld, router.Name)
+		} else if m.hasInheritedASN(router) {
+			inherited = append(inherited, router.Name)
 		}
 	}
+	m.SetListAlarm(alarmRouterASNDiffers, "the previous CA had another asn for routers, which they keep until a reload", inherited)
 	m.SetListAlarm(alarmRouterDecommissioned, "the configuration lists decommissioned routers, which get no key; "+
 		"remove each with 'pathseal ca decommission-router', or enrol it again with 'pathseal rollover start'", withheld)
 	for _, router := range m.listUnlistedRouters() {

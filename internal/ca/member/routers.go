@@ -126,6 +126,9 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 				m.addRouter(name, rollover.State{})
 			}
 		}
+		if readBack.IsTakeover {
+			m.inheritASNs(record)
+		}
 		m.readLedger()
 		if !m.recovered && record.IssuerSKI == m.GetEnrolmentSKI() &&
 			(record.ChangedAt.After(m.freeze.ChangedAt) || m.freeze.ChangedAt.IsZero()) {

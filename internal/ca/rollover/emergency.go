@@ -64,6 +64,16 @@ func (m *Machine) ListSuspectedKeys() (skis []model.SKI) {
 	return skis[max(0, len(skis)-api.MaxStoppedKeyCount):]
 }
 
+// repeatLostEmergency queues an emergency if an earlier process reported the active key to the router as suspected.
+func (m *Machine) repeatLostEmergency(now time.Time) {
+	active := m.findKeyInState(api.KeyActive)
+	if active != nil && m.mayHoldKey() && !m.HasEmergency() && slices.Contains(m.contact.status.SuspectedSKIs, active.SKI) {
+		r := m.queueRollover(ActorRecovery, now)
+		r.Emergency = true
+		r.AllKeys = true // The router does not say.
+	}
+}
+
 func (s *State) hasUnrevokedKey(skis []model.SKI) bool {
 	return findFirst(s.Keys, func(key *Key) bool { return key.isUnrevoked() && slices.Contains(skis, key.SKI) }) != nil
 }

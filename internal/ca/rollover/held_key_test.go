@@ -81,3 +81,16 @@ func TestExternalRouterIsStoppedAfterASwitchToARevokedKey(t *testing.T) {
 	require.Equal(t, ski, h.GetStatus(h.now).RevokedSigningSKI)
 	h.checkPublished(ski, false)
 }
+
+func TestSuccessorRepeatsAnEmergencyThatOnlyTheRouterKnows(t *testing.T) {
+	h := newHarness(t)
+	ski := h.router.SigningSKI
+	h.isCutOff = true
+	h.startRequest(api.RolloverRequest{Emergency: true, AllKeys: true})
+	h.router.SuspectedSKIs = h.ListSuspectedKeys()
+	h.isCutOff = false
+	h.restartFrom(emptyDisk)
+	h.checkPublished(ski, false)
+	require.True(t, h.FindKey(ski).RevokedBy.Emergency)
+	h.checkIdle()
+}

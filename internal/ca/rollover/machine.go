@@ -176,6 +176,7 @@ func (m *Machine) Advance(now time.Time) {
 		return
 	}
 	m.discardUnusableKeys(now)
+	m.repeatLostEmergency(now)
 	for changed := true; changed; {
 		changed = false
 		for _, r := range m.Rollovers {

@@ -22,6 +22,9 @@ const (
 // QueryUnconfirmed makes PathKeys and PathKeyHistory answer although the CA cannot confirm its lease, so the result may be outdated.
 const QueryUnconfirmed = "unconfirmed"
 
+// QueryIncludeSKI names a revoked key that PathKeys also lists if only the ledger still has it.
+const QueryIncludeSKI = "include_ski"
+
 // KeyRevocation revokes one router key at once. Its ASN may be 0.
 type KeyRevocation struct {
 	model.KeyID

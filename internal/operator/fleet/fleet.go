@@ -196,8 +196,9 @@ func (f *Fleet) FindRouterCA(ctx context.Context, name string) (*Endpoint, error
 
 // FindKeyCA returns the CA that certified the key ski.
 func (f *Fleet) FindKeyCA(ctx context.Context, ski model.SKI) (*Endpoint, error) {
+	path := api.PathKeys + "?" + api.QueryUnconfirmed + "&" + api.QueryIncludeSKI + "=" + ski.String()
 	return f.findActiveCA(ctx, config.InputErrorf("no CA in %s has a key with SKI %s", f.source, ski), IsMemberCA,
-		matchListItem(api.PathKeys+"?"+api.QueryUnconfirmed, func(key api.Key) bool { return key.SKI == ski }))
+		matchListItem(path, func(key api.Key) bool { return key.SKI == ski }))
 }
 
 func matchListItem[T any](path string, match func(T) bool) matchFunc {

@@ -14,13 +14,18 @@ import (
 var ErrSuperseded = errors.New("superseded")
 
 // acceptLease records lease, which the caller has verified, unless a newer one is known.
+// Leases of different members have no order. One that was stored without its ASN may be of any member.
 func (s *storedState) acceptLease(lease api.Lease) error {
-	if lease.Compare(s.Lease) < 0 {
+	if (s.LeaseASN == 0 || s.LeaseASN == lease.ASN) && lease.Compare(s.Lease) < 0 {
 		return fmt.Errorf("lease %d.%d is %w: this router has seen lease %d.%d of %q",
 			lease.Epoch, lease.Counter, ErrSuperseded, s.Lease.Epoch, s.Lease.Counter, s.LeaseHolder)
 	}
-	s.Lease, s.LeaseHolder = lease.LeaseID, lease.Holder
+	s.Lease, s.LeaseASN, s.LeaseHolder = lease.LeaseID, lease.ASN, lease.Holder
 	return nil
+}
+
+func (s *storedState) hasLease(lease api.Lease) bool {
+	return s.Lease == lease.LeaseID && s.LeaseASN == lease.ASN
 }
 
 // appendBounded returns a new slice with the last limit elements of list and added.
@@ -36,7 +41,7 @@ func (s *Signer) ActivateKey(lease api.Lease, key *Key, now time.Time) error {
 	s.mutex.Lock()
 	next, keys := s.state, s.prependToKeyInUse(key)
 	s.mutex.Unlock()
-	isRepeated, hasNewLease := next.getDeliveredSKI() == key.SKI, next.Lease != lease.LeaseID
+	isRepeated, hasNewLease := next.getDeliveredSKI() == key.SKI, !next.hasLease(lease)
 	if err := next.acceptLease(lease); err != nil {
 		return err
 	}
@@ -73,7 +78,7 @@ func (s *Signer) StopKeys(lease api.Lease, skis []model.SKI) error {
 	defer s.storeMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	hasNewLease := s.state.Lease != lease.LeaseID
+	hasNewLease := !s.state.hasLease(lease)
 	if err := s.state.acceptLease(lease); err != nil {
 		return err
 	}

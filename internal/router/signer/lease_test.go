@@ -21,3 +21,15 @@ func TestLeasesAreOrderedByEpochBeforeCounter(t *testing.T) {
 		assert.ErrorIs(t, signer.StopKeys(createLease(6), nil), ErrSuperseded)
 	}
 }
+
+func TestLeasesOfDifferentMembersHaveNoOrder(t *testing.T) {
+	directory := t.TempDir()
+	deliverKey := func(asn uint32, counter uint64) error {
+		lease := createLease(counter)
+		lease.ASN = asn
+		return openSigner(t, directory).ActivateKey(lease, generateKey(t), testTime)
+	}
+	require.NoError(t, deliverKey(64500, 5))
+	require.NoError(t, deliverKey(64501, 2))
+	require.ErrorIs(t, deliverKey(64501, 1), ErrSuperseded)
+}

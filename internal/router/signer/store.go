@@ -31,6 +31,7 @@ type storedState struct {
 	StoppedSKIs   []model.SKI `json:"stopped_skis,omitempty"`
 	SuspectedSKIs []model.SKI `json:"suspected_skis,omitempty"`
 	Lease         api.LeaseID `json:"lease,omitzero"`
+	LeaseASN      uint32      `json:"lease_asn,omitempty"`
 	LeaseHolder   string      `json:"lease_holder,omitempty"`
 }
 
