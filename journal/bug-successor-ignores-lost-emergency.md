@@ -18,3 +18,6 @@ also moved its request, and changed the documented cause `unknown`; three scenar
 
 **Cost.** A command that moves its request after the successor has started adds a second emergency. The report counts the
 successor's from its own start.
+
+**Also open.** A suspected key that a recorded scheduled rollover is about to replace waits for that rollover. Pre-empting it works,
+but gives the cause `emergency` where `TestScheduledRolloverDoesNotRetireTheKeyOfALostEmergency` expects `unknown`.

@@ -67,7 +67,8 @@ func (m *Machine) ListSuspectedKeys() (skis []model.SKI) {
 // repeatLostEmergency queues an emergency if an earlier process reported the active key to the router as suspected.
 func (m *Machine) repeatLostEmergency(now time.Time) {
 	active := m.findKeyInState(api.KeyActive)
-	if active != nil && m.mayHoldKey() && !m.HasEmergency() && slices.Contains(m.contact.status.SuspectedSKIs, active.SKI) {
+	isBeingReplaced := m.HasEmergency() || m.HasPendingSwitch() || m.findRolloverInPhase(api.PhaseQueued) != nil
+	if active != nil && m.mayHoldKey() && !isBeingReplaced && slices.Contains(m.contact.status.SuspectedSKIs, active.SKI) {
 		r := m.queueRollover(ActorRecovery, now)
 		r.Emergency = true
 		r.AllKeys = true // The router does not say.
