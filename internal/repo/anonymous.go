@@ -61,7 +61,8 @@ func (l *downloadLimiter) serveDocument(writer http.ResponseWriter, request *htt
 		}
 	}()
 	var document *rrdp.Document
-	if httpapi.GetCaller(request).Role != "" {
+	isAuthenticated := httpapi.GetCaller(request).Role != ""
+	if isAuthenticated {
 		document = build()
 	} else {
 		address, _, _ := net.SplitHostPort(request.RemoteAddr)
@@ -79,7 +80,7 @@ func (l *downloadLimiter) serveDocument(writer http.ResponseWriter, request *htt
 	if document == nil {
 		return httpapi.Errorf(http.StatusNotFound, "the history has no file %.200q", request.URL.Path)
 	}
-	writeDocument(writer, document)
+	writeDocument(writer, document, isAuthenticated)
 	return nil
 }
 

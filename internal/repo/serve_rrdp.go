@@ -85,11 +85,22 @@ func writeContent(writer http.ResponseWriter, contentType string, content []byte
 	_, _ = writer.Write(content) // A failure means that the client disconnected.
 }
 
-func writeDocument(writer http.ResponseWriter, document *rrdp.Document) {
+func writeDocument(writer http.ResponseWriter, document *rrdp.Document, isAuthenticated bool) {
 	writer.Header().Set("Content-Type", xmlContentType)
 	// The deadline keeps a client that does not read from retaining an old state.
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))
+	if isAuthenticated {
+		writer = deadlineRenewingWriter{writer}
+	}
 	_ = document.Encode(writer) // A failure means that the client disconnected.
+}
+
+// deadlineRenewingWriter applies transferTimeout to each write instead of the whole response.
+type deadlineRenewingWriter struct{ http.ResponseWriter }
+
+func (w deadlineRenewingWriter) Write(data []byte) (int, error) {
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(transferTimeout))
+	return w.ResponseWriter.Write(data)
 }
 
 func (s *rrdpServer) serveTrustAnchor(writer http.ResponseWriter, request *http.Request) error {

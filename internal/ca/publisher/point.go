@@ -103,7 +103,7 @@ type publishedPoint struct {
 	certificatesHash string
 	// removedResources are those that the trust anchor is about to remove from the certificates.
 	removedResources rpki.Resources
-	// revocationCount is the length of the shortest CRL, or -1 if one of the CA's keys has no valid one.
+	// revocationCount is the length of the shortest CRL, or -1 if one of the CA's keys needs a new manifest and CRL.
 	revocationCount int
 
 	// storePoint derives the remaining fields.

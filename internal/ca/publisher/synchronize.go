@@ -222,6 +222,7 @@ func (p *Publisher) mergeCRLs(objects objectSet, issuers []*rpki.Issuer) (int, e
 		p.state.ThisUpdate = time.Time{} // No validator has accepted that manifest.
 	}
 	counts := make([]int, len(issuers))
+	issuedNumber := p.state.Number
 	for index, issuer := range issuers {
 		if objects[issuer.GetManifestName()].certificate == nil {
 			counts[index] = -1
@@ -241,13 +242,19 @@ func (p *Publisher) mergeCRLs(objects objectSet, issuers []*rpki.Issuer) (int, e
 		counts[index] = -1
 		if thisUpdate := summary.Manifest.Validity.NotBefore; !p.isFuture(thisUpdate) {
 			p.state.ThisUpdate = clock.SelectLater(p.state.ThisUpdate, thisUpdate)
-			counts[index] = len(summary.CRL.Revocations)
+			// Otherwise a recovery may have lost a later manifest, and validators that have seen it refuse this one.
+			if summary.ManifestNumber.Cmp(issuedNumber) == 0 {
+				counts[index] = len(summary.CRL.Revocations)
+			}
 		}
 	}
 	for serial, entry := range p.state.Revocations {
 		if p.isFuture(entry.RevokedAt) {
 			p.state.Revocations[serial] = Revocation{time.Now().Add(-clockSkewAllowance).Truncate(time.Second), entry.ExpiresAt}
 		}
+	}
+	if slices.Min(counts) < 0 { // Further read-backs before the next publication must give the same result.
+		p.state.Number = new(big.Int).Add(p.state.Number, big.NewInt(1))
 	}
 	return slices.Min(counts), nil
 }
