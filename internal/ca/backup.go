@@ -1,10 +1,10 @@
 package ca
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,22 +53,45 @@ func EncodeBackup(settings *Config) ([]byte, error) {
 }
 
 // RestoreBackup creates the files of a backup that are missing at the paths that settings names.
-// It replaces no file, since an existing one is newer, and refuses a different existing key.
+// It replaces no file, since an existing one is newer, and refuses the key of another enrolment.
 // data is a result of EncodeBackup that was read from backupPath.
 func RestoreBackup(settings *Config, backupPath string, data []byte) error {
 	content, err := parseBackup(data, settings.ASN)
 	if err != nil {
 		return config.NewFileError(backupPath, err)
 	}
-	if existing, err := config.ReadText(settings.KeyFile.String(), MaxPEMBytes); err == nil && !bytes.Equal(existing, content.Key) {
-		return config.InputErrorf("%s holds a different key than %s", settings.KeyFile, backupPath)
+	if err := content.checkExistingKey(settings); err != nil {
+		return config.InputErrorf("%s holds a different key than %s: %w", settings.KeyFile, backupPath, err)
 	}
 	err = errors.Join(durable.CreateMissingFile(settings.KeyFile.String(), content.Key, 0o600),
 		durable.CreateMissingFile(settings.CertificateFile.String(), content.Certificate, 0o644))
+	if directory := settings.MembersDirectory.String(); directory != "" {
+		err = errors.Join(err, durable.CreateDirectory(directory, 0o755))
+	}
 	for name, member := range content.Members {
 		err = errors.Join(err, durable.CreateMissingFile(filepath.Join(settings.MembersDirectory.String(), name), member, 0o644))
 	}
 	return err
+}
+
+// checkExistingKey accepts a missing key_file, the backup's key, and another key of the same enrolment, which a key rollover leaves.
+func (b *backup) checkExistingKey(settings *Config) error {
+	certificate, err := ParseCertificatePEM(b.Certificate)
+	if err != nil {
+		return err
+	}
+	key, err := loadKey(settings.KeyFile.String())
+	if errors.Is(err, fs.ErrNotExist) || err == nil && key.PublicKey.Equal(certificate.PublicKey) {
+		return nil
+	}
+	existing, err := LoadIssuer(settings.KeyFile.String(), settings.CertificateFile.String(), settings.ASN)
+	if err != nil {
+		return fmt.Errorf("%w; if 'ca rollover' made the key, move the file aside, and the restored CA derives it again", err)
+	}
+	if existing.Certificate.GetEnrolmentSKI() != certificate.GetEnrolmentSKI() {
+		return errors.New("they belong to different enrolments")
+	}
+	return nil
 }
 
 func parseBackup(data []byte, asn uint32) (*backup, error) {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
@@ -19,7 +20,8 @@ import (
 // The rest of the file, comments included, is unchanged.
 func AppendTable(path, name string, value any) error {
 	return editFile(path, name, func(text []byte) ([]byte, error) {
-		table, err := toml.Marshal(map[string][]any{name: {value}})
+		_, spelling := findTableRanges(text, name)
+		table, err := toml.Marshal(map[string][]any{spelling: {value}})
 		return slices.Concat(bytes.TrimRight(text, "\r\n"), []byte("\n\n"), table), err
 	})
 }
@@ -28,7 +30,7 @@ func AppendTable(path, name string, value any) error {
 // header to its last key.
 func RemoveTable(path, name string, index int) error {
 	return editFile(path, name, func(text []byte) ([]byte, error) {
-		ranges := findTableRanges(text, name)
+		ranges, _ := findTableRanges(text, name)
 		if index >= len(ranges) {
 			return nil, fmt.Errorf("the file has %d such tables", len(ranges))
 		}
@@ -39,7 +41,9 @@ func RemoveTable(path, name string, index int) error {
 }
 
 // findTableRanges returns the offsets of each [[name]] table's name and of the end of its last value.
-func findTableRanges(text []byte, name string) (ranges [][2]uint32) {
+// The decoder ignores the case of name, but accepts only one spelling in a file, which is the second result.
+func findTableRanges(text []byte, name string) (ranges [][2]uint32, spelling string) {
+	spelling = name
 	var parser unstable.Parser
 	parser.Reset(text)
 	for inTable := false; parser.NextExpression(); {
@@ -52,12 +56,13 @@ func findTableRanges(text []byte, name string) (ranges [][2]uint32) {
 		}
 		keys := expression.Key()
 		keys.Next()
-		inTable = expression.Kind == unstable.ArrayTable && string(keys.Node().Data) == name
+		inTable = expression.Kind == unstable.ArrayTable && strings.EqualFold(string(keys.Node().Data), name)
 		if inTable {
+			spelling = string(keys.Node().Data)
 			ranges = append(ranges, [2]uint32{keys.Node().Raw.Offset, keys.Node().Raw.Offset})
 		}
 	}
-	return ranges
+	return ranges, spelling
 }
 
 // editFile atomically replaces a file if the edited text is valid TOML. It

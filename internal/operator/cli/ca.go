@@ -79,7 +79,11 @@ func newScheduleSubcommand(name, summary string, change *api.Freeze) *cobra.Comm
 	}
 	command := newFleetCommand(name, summary, cobra.NoArgs, func(command *cobra.Command, daemons *fleet.Fleet, _ []string) error {
 		ctx := command.Context()
-		rows, err := fleet.QueryActiveCAs(ctx, daemons, fleet.IsMemberCA, func(authority *fleet.Endpoint) (rows []scheduleRow, err error) {
+		visitCAs := fleet.UpdateActiveCAs[scheduleRow]
+		if change == nil {
+			visitCAs = fleet.QueryActiveCAs[scheduleRow]
+		}
+		rows, err := visitCAs(ctx, daemons, fleet.IsMemberCA, func(authority *fleet.Endpoint) (rows []scheduleRow, err error) {
 			row := scheduleRow{ASN: authority.GetIdentity().ASN}
 			if change == nil {
 				err = authority.Get(ctx, api.PathFreeze, &row.Freeze)

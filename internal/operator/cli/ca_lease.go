@@ -35,7 +35,7 @@ func newCAStatusCommand() *cobra.Command {
 	return newFleetCommand("status", "Show which CAs are active and which are standbys", cobra.NoArgs,
 		func(command *cobra.Command, daemons *fleet.Fleet, _ []string) error {
 			isCA := func(node identity.Identity) bool { return node.Role == identity.RoleCA }
-			rows, err := fleet.Query(command.Context(), daemons, isCA, func(authority *fleet.Endpoint) ([]leaseRow, error) {
+			rows, err := fleet.QueryWithRetry(command.Context(), daemons, isCA, func(authority *fleet.Endpoint) ([]leaseRow, error) {
 				row := newLeaseRow(authority)
 				if err := authority.Get(command.Context(), api.PathLease, &row.LeaseStatus); err != nil {
 					return nil, err

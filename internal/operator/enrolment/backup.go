@@ -51,6 +51,9 @@ func BackUpCA(configPath, backupDirectory string, recipients ...age.Recipient) e
 	if err != nil {
 		return err
 	}
+	if _, err := identity.LoadAuthority(filepath.Dir(settings.KeyFile.String())); err != nil {
+		return config.InputErrorf("a backup needs %s in the directory of key_file: %w", identity.AuthorityFileName, err)
+	}
 	files := map[string][]byte{}
 	for name, path := range listBackupFiles(configPath, settings) {
 		if content, err := os.ReadFile(path); err == nil {

@@ -33,13 +33,7 @@ func updateAuthority(directory string, update func(*identity.Authority) error) e
 	if _, err := os.Stat(directory); err != nil {
 		return config.NewFileError(directory, err)
 	}
-	lock, err := backoff.Retry(context.Background(), func() (*durable.Lock, error) {
-		lock, err := durable.LockDirectory(directory)
-		if !errors.Is(err, durable.ErrLocked) {
-			err = backoff.Permanent(err)
-		}
-		return lock, err
-	}, backoff.WithBackOff(retry.NewBackOff(lockTimeout/100)), backoff.WithMaxElapsedTime(lockTimeout))
+	lock, err := waitForLock(durable.LockDirectory, directory)
 	if err != nil {
 		return err
 	}
@@ -58,6 +52,17 @@ func updateAuthority(directory string, update func(*identity.Authority) error) e
 		return err
 	}
 	return saveAuthority(directory, authority)
+}
+
+// waitForLock repeats acquire for up to lockTimeout while another process holds the lock on path.
+func waitForLock(acquire func(string) (*durable.Lock, error), path string) (*durable.Lock, error) {
+	return backoff.Retry(context.Background(), func() (*durable.Lock, error) {
+		lock, err := acquire(path)
+		if !errors.Is(err, durable.ErrLocked) {
+			err = backoff.Permanent(err)
+		}
+		return lock, err
+	}, backoff.WithBackOff(retry.NewBackOff(lockTimeout/100)), backoff.WithMaxElapsedTime(lockTimeout))
 }
 
 func saveAuthority(directory string, authority *identity.Authority) error {

@@ -1,11 +1,13 @@
 package enrolment
 
 import (
+	"path/filepath"
 	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/durable"
 )
 
 const (
@@ -13,11 +15,33 @@ const (
 	removalTableName = "removed_router"
 )
 
+// editCAConfig loads configPath and calls edit under a lock, so that the settings describe the file that edit changes.
+// The lock is a separate file, because each edit replaces configPath, and a daemon may hold the lock of its directory.
+func editCAConfig(configPath string, edit func(*ca.Config) error) error {
+	resolvedPath, err := filepath.EvalSymlinks(configPath)
+	if err != nil {
+		return config.NewFileError(configPath, err)
+	}
+	lock, err := waitForLock(durable.CreateLockFile, resolvedPath+".edit-lock")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	settings, err := ca.LoadConfig(configPath)
+	if err != nil {
+		return err
+	}
+	return edit(settings)
+}
+
 // EnrolRouter adds a [[router]] table to a CA's configuration file.
 func EnrolRouter(configPath string, router ca.RouterConfig) error {
-	settings, err := ca.LoadConfig(configPath)
-	if err != nil || slices.Contains(settings.Routers, router) {
-		return err
+	return editCAConfig(configPath, func(settings *ca.Config) error { return addRouterTable(configPath, settings, router) })
+}
+
+func addRouterTable(configPath string, settings *ca.Config, router ca.RouterConfig) error {
+	if slices.Contains(settings.Routers, router) {
+		return nil
 	}
 	settings.Routers = append(settings.Routers, router)
 	if err := settings.Validate(); err != nil {
@@ -40,10 +64,10 @@ func EnrolRouter(configPath string, router ca.RouterConfig) error {
 
 // DecommissionRouter replaces a [[router]] table of a CA's configuration file with a [[removed_router]] table.
 func DecommissionRouter(configPath, name string) error {
-	settings, err := ca.LoadConfig(configPath)
-	if err != nil {
-		return err
-	}
+	return editCAConfig(configPath, func(settings *ca.Config) error { return removeRouterTable(configPath, settings, name) })
+}
+
+func removeRouterTable(configPath string, settings *ca.Config, name string) error {
 	index := slices.IndexFunc(settings.Routers, func(router ca.RouterConfig) bool { return router.Name == name })
 	if index < 0 {
 		return config.InputErrorf("%s has no router named %q", configPath, name)

@@ -28,6 +28,8 @@ const (
 	takeoverPollInterval = 100 * time.Millisecond
 	// promotionTimeout is how long a standby may refuse connections while it restarts as the active CA.
 	promotionTimeout = 5 * time.Second
+	// readRetryTimeout limits the repetition of a read while two CAs exchange their roles.
+	readRetryTimeout = 2 * time.Second
 	// minRequestAge exceeds successorTimeout, so that a request which has met no fault has no age.
 	minRequestAge = time.Second
 )
@@ -46,16 +48,18 @@ type caGroup struct {
 }
 
 // groupCAs groups the daemons that are, or may be, CAs which include selects.
-func (f *Fleet) groupCAs(include func(identity.Identity) bool) (groups []*caGroup) {
+// isOneNetwork means that include selects a single network, so that daemons of unknown identity can share its group.
+func (f *Fleet) groupCAs(include func(identity.Identity) bool, isOneNetwork bool) (groups []*caGroup) {
 	isSelected := func(node identity.Identity) bool { return node.Role == identity.RoleCA && include(node) }
 	groupsByASN := map[uint32]*caGroup{}
 	for _, endpoint := range f.Endpoints {
 		node := endpoint.GetIdentity()
-		hasNetwork := node.Role != "" || f.operatorASN != identity.FederationASN
-		if node.Role == "" {
-			node.ASN = f.operatorASN // A member's operator can read no other network's CA.
-		} else if !isSelected(node) {
+		if node.Role != "" && !isSelected(node) {
 			continue
+		}
+		hasNetwork := isOneNetwork || node.Role != "" || f.operatorASN != identity.FederationASN
+		if isOneNetwork || node.Role == "" {
+			node.ASN = f.operatorASN // A member's operator can read no other network's CA.
 		}
 		group := groupsByASN[node.ASN]
 		if group == nil || !hasNetwork {
@@ -169,17 +173,48 @@ func (g *caGroup) countPossibleCAs() (count int) {
 func QueryActiveCAs[T any](
 	ctx context.Context, f *Fleet, include func(identity.Identity) bool, fetch func(*Endpoint) ([]T, error),
 ) ([]T, error) {
-	groups := f.groupCAs(include)
+	return visitActiveCAs(f, include, func(group *caGroup) (*Endpoint, []T, error) {
+		for deadline := time.Now().Add(readRetryTimeout); ; {
+			active, err := group.selectActive(ctx)
+			var results []T
+			if active != nil {
+				var fetchErr error
+				results, fetchErr = fetch(active.copyForGroup(group))
+				err = errors.Join(fetchErr, err)
+			}
+			if !mayBeTakeover(err) || group.countPossibleCAs() <= 1 || time.Now().After(deadline) || !clock.Sleep(ctx, takeoverPollInterval) {
+				return active, results, err
+			}
+		}
+	})
+}
+
+// UpdateActiveCAs is QueryActiveCAs for a change. It waits for a pending takeover, and calls update once for each network.
+func UpdateActiveCAs[T any](
+	ctx context.Context, f *Fleet, include func(identity.Identity) bool, update func(*Endpoint) ([]T, error),
+) ([]T, error) {
+	return visitActiveCAs(f, include, func(group *caGroup) (*Endpoint, []T, error) {
+		active, err := group.waitForActive(ctx)
+		if active == nil {
+			return nil, nil, err
+		}
+		results, updateErr := update(active.followTakeovers(group))
+		return active, results, errors.Join(updateErr, err)
+	})
+}
+
+// visitActiveCAs joins the results of visit, which also returns the active CA of its group, or nil.
+func visitActiveCAs[T any](f *Fleet, include func(identity.Identity) bool, visit func(*caGroup) (*Endpoint, []T, error)) ([]T, error) {
+	groups := f.groupCAs(include, false)
 	results := make([][]T, len(groups))
 	failures := make([]error, len(groups))
 	var activeASNs sync.Map
 	visitConcurrently(groups, func(index int, group *caGroup) {
-		active, err := group.selectActive(ctx)
+		var active *Endpoint
+		active, results[index], failures[index] = visit(group)
 		if active != nil {
 			activeASNs.Store(active.GetIdentity().ASN, true)
-			results[index], failures[index] = fetch(active.copyForGroup(group))
 		}
-		failures[index] = errors.Join(failures[index], err)
 	})
 	for index, group := range groups { // A standby of an unknown network had a group of its own.
 		if _, hasActive := activeASNs.Load(group.endpoints[0].GetIdentity().ASN); hasActive && len(group.endpoints) == 1 &&
@@ -192,12 +227,13 @@ func QueryActiveCAs[T any](
 
 // findActiveCA returns an active CA that include and match select. It returns at the first match, so
 // that another network's CA cannot delay an emergency. The result follows later takeovers.
+// Without match, include must select a single network.
 func (f *Fleet) findActiveCA(
 	ctx context.Context, notFound error, include func(identity.Identity) bool, match matchFunc,
 ) (*Endpoint, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	groups := f.groupCAs(include)
+	groups := f.groupCAs(include, match == nil)
 	matches := make([]*Endpoint, len(groups))
 	failures := make([]error, len(groups))
 	visitConcurrently(groups, func(index int, group *caGroup) {
@@ -248,12 +284,18 @@ func (e *Endpoint) RefreshActive(ctx context.Context) {
 	}
 }
 
+// mayBeTakeover reports whether a change of the active CA can have caused err.
+func mayBeTakeover(err error) bool {
+	return err != nil &&
+		slices.Contains([]int{0, http.StatusConflict, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, httpapi.GetStatus(err))
+}
+
 // sendToActive repeats a request at the successor only if that cannot carry it out twice.
 func (e *Endpoint) sendToActive(ctx context.Context, method, path string, input, output any) error {
 	previous := e.active.Load()
 	err := previous.sendRequest(ctx, method, path, e.addAge(input), output)
 	status := httpapi.GetStatus(err)
-	if err == nil || !slices.Contains([]int{0, http.StatusConflict, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, status) {
+	if !mayBeTakeover(err) {
 		return err
 	}
 	if active, _ := e.group.waitForActive(ctx); active != nil && active != previous {

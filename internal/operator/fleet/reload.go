@@ -16,7 +16,6 @@ import (
 const roleChangeDelay = 500 * time.Millisecond
 
 // ReloadConfigs makes the daemons that include selects apply their configuration files, and returns those that did.
-// A reload is idempotent, so it is repeated once after a refused or closed connection.
 func (f *Fleet) ReloadConfigs(ctx context.Context, include func(identity.Identity) bool) ([]identity.Identity, error) {
 	reloadConfig := func(endpoint *Endpoint) ([]identity.Identity, error) {
 		if err := endpoint.Post(ctx, daemon.ReloadPath, nil, nil); err != nil {
@@ -24,14 +23,21 @@ func (f *Fleet) ReloadConfigs(ctx context.Context, include func(identity.Identit
 		}
 		return []identity.Identity{endpoint.GetIdentity()}, nil
 	}
-	nodes, err := Query(ctx, f, include, reloadConfig)
+	return QueryWithRetry(ctx, f, include, reloadConfig)
+}
+
+// QueryWithRetry is Query for an idempotent fetch. It is repeated once after a refused or closed connection.
+func QueryWithRetry[T any](
+	ctx context.Context, f *Fleet, include func(identity.Identity) bool, fetch func(*Endpoint) ([]T, error),
+) ([]T, error) {
+	results, err := Query(ctx, f, include, fetch)
 	isDisconnected := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
 	if !isDisconnected {
-		return nodes, err
+		return results, err
 	}
 	hasWaited := clock.Sleep(ctx, roleChangeDelay)
 	if !hasWaited {
-		return nodes, err
+		return results, err
 	}
-	return Query(ctx, f, include, reloadConfig)
+	return Query(ctx, f, include, fetch)
 }
