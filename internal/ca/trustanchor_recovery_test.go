@@ -14,6 +14,7 @@ import (
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/operator/enrolment"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -173,4 +174,15 @@ func TestRevocationWithReplacedTLSRootStaysPending(t *testing.T) {
 	require.True(t, f.anchor.IsRevocationPending(testASN))
 	revokeWith(root)
 	require.False(t, f.anchor.IsRevocationPending(testASN))
+}
+
+func TestTLSRootIsNotRetiredWhileUnrecordedNodeDependsOnIt(t *testing.T) {
+	f := startFixture(t, 1, nil) // The root has no record of the trust anchor's credentials.
+	f.saveTLSRoot(f.federation.GetAuthority(identity.FederationASN))
+	federation := testutil.Must(enrolment.OpenFederation(f.getAnchorDirectory()))
+	const holder = "pathseal://federation/ca/ca"
+	require.Contains(t, testutil.Must(federation.ReplaceTLSRoot()), holder)
+	require.ErrorContains(t, federation.RetireTLSRoot(), holder)
+	testutil.Must(enrolment.IssueCredentials(f.getAnchorDirectory(), t.TempDir(), identity.RoleCA, "ca", nil))
+	require.NotContains(t, testutil.Must(federation.ReplaceTLSRoot()), holder)
 }

@@ -19,6 +19,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki/publication"
 	"pathseal.example/pathseal/internal/rpki/rrdp"
 )
 
@@ -38,6 +39,8 @@ type originKeeper struct {
 	// file and its content, stored, belong to the publisher's goroutine.
 	file   *ca.StateFile[savedOrigins]
 	stored savedOrigins
+	// resumeOnce selects the call of SelectROAs that resumes the departures of an earlier process.
+	resumeOnce sync.Once
 
 	mutex    sync.Mutex
 	selector *originSelector
@@ -125,26 +128,52 @@ func (k *originKeeper) refreshMirror(ctx context.Context) error {
 
 // SelectROAs implements publisher.RetentionSource.
 func (k *originKeeper) SelectROAs(ctx context.Context, input publisher.RetentionInput) (publisher.RetainedROAs, error) {
+	var stored memberCertificates
+	k.resumeOnce.Do(func() { // The daemon raises an alarm for an unreadable file.
+		stored, _ = membersDirectory(k.node.Settings.MembersDirectory).readMembers(k.node.GetIssuer().Certificate)
+	})
 	k.mutex.Lock()
 	k.selector.decisions = k.node.Ledger.GetView().State
+	k.selector.resumeDepartures(input, stored.revoked)
 	hasDeparture := k.selector.recordDepartures(input)
+	hasMirror, departedASNs := k.readAt != 0, slices.Collect(maps.Keys(k.selector.departed))
 	k.mutex.Unlock()
-	var refreshErr error
-	if hasDeparture {
+	var readErr error
+	var changes []publication.Change
+	if !hasMirror {
+		changes, readErr = k.readMembers(ctx, departedASNs)
+	}
+	if hasDeparture && (hasMirror || readErr != nil) {
 		refresh, cancel := context.WithTimeout(ctx, departureRefreshTimeout)
 		defer cancel()
-		refreshErr = k.refreshMirror(refresh)
+		readErr = k.refreshMirror(refresh)
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.readAt == 0 {
-		return k.selector.restoreROAs(input), refreshErr
-	}
-	if refreshErr != nil {
-		k.node.Daemon.Logger.Warn("the ROAs of a removed member are copied from an earlier read", "error", refreshErr)
-	}
 	k.selector.decisions = k.node.Ledger.GetView().State
+	switch {
+	case k.readAt == 0 && readErr != nil:
+		return nil, readErr
+	case k.readAt == 0:
+		defer clear(k.selector.directories) // The first read starts from an empty mirror.
+		k.selector.applyChanges(changes)
+		return k.selector.selectDepartedROAs(input, time.Now()), nil
+	case readErr != nil:
+		k.node.Daemon.Logger.Warn("the ROAs of a removed member are copied from an earlier read", "error", readErr)
+	}
 	return k.selector.selectROAs(input, time.Now()), nil
+}
+
+// readMembers returns the objects of a few members, for a revocation that cannot wait for the first read of the whole repository.
+func (k *originKeeper) readMembers(ctx context.Context, asns []uint32) (changes []publication.Change, err error) {
+	for _, asn := range asns {
+		objects, err := k.node.Repository.ReadMemberObjects(ctx, asn)
+		if err != nil {
+			return nil, fmt.Errorf("read the ROAs of AS%d: %w", asn, err)
+		}
+		changes = append(changes, publication.DiffObjects(nil, objects)...)
+	}
+	return changes, nil
 }
 
 // ConfirmROAs implements publisher.RetentionSource.

@@ -9,6 +9,7 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/rpki"
 )
 
 const (
@@ -52,12 +53,24 @@ func (s *originSelector) listLostROAs(input publisher.RetentionInput) publisher.
 	return lost
 }
 
-// restoreROAs returns the published copies with the lost ones, in a new map.
-func (s *originSelector) restoreROAs(input publisher.RetentionInput) publisher.RetainedROAs {
-	retained := publisher.RetainedROAs{}
-	maps.Copy(retained, input.Published)
-	maps.Copy(retained, s.listLostROAs(input))
-	return retained
+// resumeDepartures adds the revoked members without copies, since a restart or a takeover may have come between a revocation
+// and its copies. revoked holds their certificates. A member that an earlier release revoked gets no copies.
+func (s *originSelector) resumeDepartures(input publisher.RetentionInput, revoked []*rpki.Certificate) {
+	lost := s.listLostROAs(input)
+	for asn, certificates := range groupByMember(revoked) {
+		member := s.decisions.GetMember(asn)
+		if !member.IsRevoked() || member.OriginsEnd.IsSet() || input.Published[asn] != nil || lost[asn] != nil {
+			continue
+		}
+		certificates = slices.DeleteFunc(certificates, func(certificate *rpki.Certificate) bool {
+			return certificate.GetEnrolmentSKI() != member.EnrolmentSKI
+		})
+		revocations, _ := s.decisions.ListEntries(ledger.Query{Member: asn, Kinds: []ledger.Kind{ledger.KindMemberRevoked}}, math.MaxInt)
+		isRecorded := func(entry ledger.Entry) bool { return entry.EnrolmentSKI == member.EnrolmentSKI && !entry.Estimated }
+		if len(certificates) > 0 && slices.ContainsFunc(revocations, isRecorded) {
+			s.departed[asn] = certificates
+		}
+	}
 }
 
 func (s *originSelector) recordSelection(epoch uint64, retained publisher.RetainedROAs) {

@@ -3,6 +3,9 @@ package anchor
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/rpki"
 )
@@ -38,4 +41,27 @@ func TestSavedOriginsDoNotUndoEndOnAnotherHost(t *testing.T) {
 	f.decisions = f.decisions.ApplyEntries(
 		ledger.Entry{Kind: ledger.KindOriginsEnded, Member: originsASN, EnrolmentSKI: enrolmentSKI, Time: f.now})
 	f.expectRetained()
+}
+
+func TestCopiesFollowRevocationThatEarlierProcessPublishedAlone(t *testing.T) {
+	for name, test := range map[string]struct {
+		isEstimated, isEnded bool
+		expectedCount        int
+	}{"revoked": {expectedCount: 2}, "revoked by an earlier release": {isEstimated: true}, "ended": {isEnded: true}} {
+		t.Run(name, func(t *testing.T) {
+			f := newOriginsFixture(t)
+			revoked := f.member.Certificate
+			kinds := []ledger.Kind{ledger.KindMemberCertified, ledger.KindMemberRevoked}
+			if test.isEnded {
+				kinds = append(kinds, ledger.KindOriginsEnded)
+			}
+			for _, kind := range kinds {
+				f.decisions = f.decisions.ApplyEntries(ledger.Entry{Position: f.decisions.GetPosition() + 1, Kind: kind, Member: originsASN,
+					SKI: revoked.SKI, EnrolmentSKI: revoked.GetEnrolmentSKI(), Estimated: test.isEstimated})
+			}
+			input := publisher.RetentionInput{}
+			f.resumeDepartures(input, []*rpki.Certificate{revoked})
+			require.Len(t, f.selectDepartedROAs(input, f.now)[originsASN], test.expectedCount)
+		})
+	}
 }

@@ -112,14 +112,7 @@ func (s *originSelector) recordDepartures(input publisher.RetentionInput) (hasDe
 // selectROAs returns what the trust anchor should publish with input.Next.
 func (s *originSelector) selectROAs(input publisher.RetentionInput, now time.Time) publisher.RetainedROAs {
 	certified := groupByMember(input.Next)
-	retained := s.restoreROAs(input)
-	for asn, certificates := range s.departed {
-		if s.isEndedAfterRevocation(asn, certificates[0].GetEnrolmentSKI()) {
-			delete(retained, asn)
-		} else if payloads := s.listPayloads(asn, certificates, now); len(payloads) > 0 {
-			retained[asn] = payloads
-		}
-	}
+	retained := s.copyDepartedROAs(input, now)
 	s.causes = map[uint32]string{}
 	for asn, certificates := range certified {
 		isExpiring := s.isExpiring(asn, certificates, now)
@@ -137,6 +130,37 @@ func (s *originSelector) selectROAs(input publisher.RetentionInput, now time.Tim
 			delete(retained, asn)
 		}
 	}
+	return s.finishSelection(input, retained)
+}
+
+// selectDepartedROAs is selectROAs for a mirror that has only the departed members' objects.
+func (s *originSelector) selectDepartedROAs(input publisher.RetentionInput, now time.Time) publisher.RetainedROAs {
+	retained := s.copyDepartedROAs(input, now)
+	for asn, certificates := range groupByMember(input.Next) {
+		if s.departed[asn] != nil {
+			retained[asn] = selectCovered(retained[asn], certificates[0].Resources)
+		}
+	}
+	return s.finishSelection(input, retained)
+}
+
+// copyDepartedROAs returns the existing copies with those of the departed members.
+func (s *originSelector) copyDepartedROAs(input publisher.RetentionInput, now time.Time) publisher.RetainedROAs {
+	retained := publisher.RetainedROAs{}
+	maps.Copy(retained, input.Published)
+	maps.Copy(retained, s.listLostROAs(input))
+	for asn, certificates := range s.departed {
+		if s.isEndedAfterRevocation(asn, certificates[0].GetEnrolmentSKI()) {
+			delete(retained, asn)
+		} else if payloads := s.listPayloads(asn, certificates, now); len(payloads) > 0 {
+			retained[asn] = payloads
+		}
+	}
+	return retained
+}
+
+// finishSelection removes the ended origins from retained, and records the result.
+func (s *originSelector) finishSelection(input publisher.RetentionInput, retained publisher.RetainedROAs) publisher.RetainedROAs {
 	maps.DeleteFunc(retained, func(asn uint32, payloads []publisher.Payload) bool {
 		return len(payloads) == 0 || s.decisions.FindRequest(asn, ledger.KindOriginsEnded, s.getPublicationID(asn)) != 0
 	})

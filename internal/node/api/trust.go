@@ -16,6 +16,10 @@ const (
 	PathCAKeys = "/v1/ca-keys"
 	// PathMemberRollovers is served by the repository: the trust anchor GETs the members' unfinished CARolloverRecords.
 	PathMemberRollovers = "/v1/member-rollovers"
+	// PathMemberObjects, followed by an ASN, is served by the repository: the trust anchor GETs that member's objects by URI.
+	PathMemberObjects = "/v1/member-objects/"
+	// PathFederationClients is served by each replica: a federation operator GETs its identity.FederationClients.
+	PathFederationClients = "/v1/federation-clients"
 	// PathCARollover is served by a CA: GET its latest CARollover, or POST a CARolloverRequest.
 	PathCARollover = "/v1/ca-rollover"
 )

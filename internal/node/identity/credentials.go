@@ -43,6 +43,8 @@ type Credentials struct {
 	reloadDone <-chan struct{}
 	// changed is closed and replaced when current changes.
 	changed chan struct{}
+	// clientChains holds the chains of recordClient.
+	clientChains map[string][]*x509.Certificate
 
 	// updateMutex serializes ApplyTrustUpdate and guards the next two fields. It is taken before mutex.
 	updateMutex sync.Mutex
@@ -93,7 +95,10 @@ func NewCredentials(leaf Leaf) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Credentials{identity: material.identity, current: material, loadedAt: time.Now(), changed: make(chan struct{})}, nil
+	return &Credentials{
+		identity: material.identity, current: material, loadedAt: time.Now(), changed: make(chan struct{}),
+		clientChains: map[string][]*x509.Certificate{},
+	}, nil
 }
 
 func parseKeyMaterial(leaf Leaf, update []byte) (material *keyMaterial, err error) {
@@ -213,7 +218,10 @@ func (c *Credentials) NewServerConfig(requireClient bool) *tls.Config {
 			if len(state.PeerCertificates) == 0 && !requireClient {
 				return nil
 			}
-			_, err := c.getMaterial().verifyLeaf(state.PeerCertificates)
+			client, err := c.getMaterial().verifyLeaf(state.PeerCertificates)
+			if err == nil {
+				c.recordClient(client, state.PeerCertificates)
+			}
 			return err
 		},
 	}

@@ -148,16 +148,22 @@ func (a *Authority) ReplaceRoot() error {
 }
 
 // ListPreviousRootHolders returns, sorted, the members and the federation's own identities that have a
-// valid recorded certificate from an earlier root and none from the current one. memberASNs count even
-// without a record, which a root that was restored from a backup may lack.
-func (a *Authority) ListPreviousRootHolders(memberASNs ...uint32) []string {
+// valid recorded certificate from an earlier root and none from the current one. clients and memberASNs
+// count even without a record, which is missing if another copy of the root has issued the certificate.
+func (a *Authority) ListPreviousRootHolders(clients []FederationClient, memberASNs ...uint32) []string {
 	isRenewed := map[string]bool{}
 	for _, asn := range memberASNs {
 		isRenewed[formatHost(asn)] = false
 	}
+	addCertificate := func(holder string, issuerKeyID []byte) {
+		isRenewed[holder] = isRenewed[holder] || bytes.Equal(issuerKeyID, a.certificate.SubjectKeyId)
+	}
+	for _, client := range clients {
+		addCertificate(client.Identity.String(), client.IssuerKeyID)
+	}
 	for _, issued := range a.issued {
 		if issued.RevokedAt.IsZero() && (issued.NotAfter.IsZero() || issued.NotAfter.After(time.Now())) {
-			isRenewed[issued.Holder] = isRenewed[issued.Holder] || bytes.Equal(issued.IssuerKeyID, a.certificate.SubjectKeyId)
+			addCertificate(issued.Holder, issued.IssuerKeyID)
 		}
 	}
 	maps.DeleteFunc(isRenewed, func(_ string, renewed bool) bool { return renewed })

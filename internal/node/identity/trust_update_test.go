@@ -80,11 +80,11 @@ func TestRootReplacementWorksInAnyOrderUntilRetirement(t *testing.T) {
 		oldRoot := *root
 		require.NoError(t, root.ReplaceRoot())
 		require.Error(t, root.ReplaceRoot())
-		require.Equal(t, []string{"as64500"}, root.ListPreviousRootHolders())
+		require.Equal(t, []string{"as64500"}, root.ListPreviousRootHolders(nil))
 		renewed := testutil.Must(root.SignMember(testutil.Must(member.CreateRequest()), 64500))
 		require.NoError(t, root.RecordCertificate(renewed))
 		require.NoError(t, member.InstallCertificate(renewed, root.RootPEM()))
-		require.Empty(t, root.ListPreviousRootHolders())
+		require.Empty(t, root.ListPreviousRootHolders(nil))
 		newNode := issueRouter(member)
 		for _, peer := range []*Credentials{newNode, issueRouter(root)} {
 			require.NoError(t, checkPeer(oldNode, peer))

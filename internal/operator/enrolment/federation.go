@@ -181,11 +181,12 @@ func (f *Federation) WaitForRevocation(ctx context.Context, asn uint32) bool {
 // ReplaceTLSRoot makes a new TLS root issue all later certificates, unless a replacement is in progress.
 // It returns the holders that have no certificate from the new root yet.
 func (f *Federation) ReplaceTLSRoot() (remaining []string, err error) {
+	clients, _ := f.listFederationClients() // Only RetireTLSRoot needs the repository.
 	err = updateAuthority(f.directory, func(root *identity.Authority) (err error) {
 		if !root.IsReplacingRoot() {
 			err = root.ReplaceRoot()
 		}
-		remaining = f.listPreviousRootHolders(root)
+		remaining = f.listPreviousRootHolders(root, clients)
 		return err
 	})
 	return remaining, err
@@ -193,19 +194,23 @@ func (f *Federation) ReplaceTLSRoot() (remaining []string, err error) {
 
 // RetireTLSRoot revokes the root that ReplaceTLSRoot has replaced, once no holder depends on it.
 func (f *Federation) RetireTLSRoot() error {
+	clients, listErr := f.listFederationClients()
 	return updateAuthority(f.directory, func(root *identity.Authority) error {
 		if !root.IsReplacingRoot() {
 			return config.InputErrorf("no replacement of the TLS root is in progress")
 		}
-		if remaining := f.listPreviousRootHolders(root); len(remaining) > 0 {
+		if remaining := f.listPreviousRootHolders(root, clients); len(remaining) > 0 {
 			return fmt.Errorf("these holders have certificates only from the old root; renew or revoke them first: %s",
 				strings.Join(remaining, ", "))
+		}
+		if listErr != nil {
+			return listErr
 		}
 		return root.RetirePreviousRoot()
 	})
 }
 
-func (f *Federation) listPreviousRootHolders(root *identity.Authority) []string {
+func (f *Federation) listPreviousRootHolders(root *identity.Authority, clients []identity.FederationClient) []string {
 	members, _ := f.anchor.ListResources() // The trust anchor raises an alarm for an unreadable file.
-	return root.ListPreviousRootHolders(slices.Collect(maps.Keys(members))...)
+	return root.ListPreviousRootHolders(clients, slices.Collect(maps.Keys(members))...)
 }

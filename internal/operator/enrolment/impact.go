@@ -54,17 +54,22 @@ func (f *Federation) DescribeRevocation(ctx context.Context, asn uint32) Revocat
 	return impact
 }
 
-// readLedgerSummary uses operator credentials that exist only in memory.
-func (f *Federation) readLedgerSummary(ctx context.Context, asn uint32) (ledger.Summary, error) {
-	replicas, err := f.anchor.ListReplicas()
+// prepareRepositoryAccess returns operator credentials that exist only in memory.
+func (f *Federation) prepareRepositoryAccess() (replicas []string, credentials *identity.Credentials, err error) {
+	replicas, err = f.anchor.ListReplicas()
 	if err != nil {
-		return ledger.Summary{}, fmt.Errorf("the trust anchor has not run on %s: %w", f.directory, err)
+		return nil, nil, fmt.Errorf("the trust anchor has not run on %s: %w", f.directory, err)
 	}
 	root, err := identity.LoadAuthority(f.directory)
 	if err != nil {
-		return ledger.Summary{}, err
+		return nil, nil, err
 	}
-	credentials, err := root.IssueCredentials(identity.RoleOperator, "federation-command")
+	credentials, err = root.IssueCredentials(identity.RoleOperator, "federation-command")
+	return replicas, credentials, err
+}
+
+func (f *Federation) readLedgerSummary(ctx context.Context, asn uint32) (ledger.Summary, error) {
+	replicas, credentials, err := f.prepareRepositoryAccess()
 	if err != nil {
 		return ledger.Summary{}, err
 	}

@@ -1,0 +1,38 @@
+package identity
+
+import (
+	"crypto/x509"
+)
+
+// FederationClient is a node of the federation that has connected with a certificate from one root.
+type FederationClient struct {
+	Identity    Identity `json:"identity"`
+	IssuerKeyID []byte   `json:"issuer_key_id"`
+}
+
+// recordClient retains the latest verified chain of each federation node under each root.
+func (c *Credentials) recordClient(client Identity, chain []*x509.Certificate) {
+	if !client.IsFederation() || client.Role == RoleOperator {
+		return
+	}
+	key := client.String() + string(chain[0].AuthorityKeyId)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if known := c.clientChains[key]; known == nil || chain[0].NotBefore.After(known[0].NotBefore) {
+		c.clientChains[key] = chain
+	}
+}
+
+// ListFederationClients returns the federation's nodes that have connected to this process with certificates that are still valid.
+func (c *Credentials) ListFederationClients() []FederationClient {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	clients := []FederationClient{}
+	for _, chain := range c.clientChains {
+		client, err := FromCertificate(chain[0])
+		if err == nil && c.current.checkRevocation(chain) == nil && checkExpiry(chain) == nil {
+			clients = append(clients, FederationClient{client, chain[0].AuthorityKeyId})
+		}
+	}
+	return clients
+}
