@@ -12,6 +12,10 @@ what the recovered disk has for that member, unless the ledger has a later revoc
 
 **Options.** Using the file within its own epoch too would let a former lease holder undo its successor's changes.
 
+A first version compared the decisions' times, and the daemon's test failed once on a busy machine. A request that is still pending
+can be recorded again with a slightly later time, which discards the saved copies. Decisions are now compared by enrolment and by ID
+(`TestSavedOriginsOutliveRepeatedRevocation`). Of six series of six runs, each failed before that change and none after it.
+
 **Test.** `TestRestartedAnchorRepublishesRetainedOriginsInNewEpoch`, `TestSavedOriginsReplaceOlderROAsOfRecoveredRepository` and
 `TestSavedOriginsDoNotUndoEndOnAnotherHost`. The second showed that a first version still preferred the older ROAs right after a
 revocation.

@@ -4,9 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
-	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/rpki"
@@ -23,30 +21,34 @@ const (
 type savedOrigins struct {
 	Epoch uint64                 `json:"epoch"`
 	ROAs  publisher.RetainedROAs `json:"roas"`
-	// DecidedAt holds, for each key of ROAs, the result of findLatestDecision.
-	DecidedAt map[uint32]time.Time `json:"decided_at"`
+	// Decisions holds, for each key of ROAs, the result of listDecisions.
+	Decisions map[uint32][]string `json:"decisions"`
 }
 
 func (o savedOrigins) isEqual(other savedOrigins) bool {
 	return (o.Epoch == other.Epoch || len(o.ROAs) == 0) && maps.EqualFunc(o.ROAs, other.ROAs, slices.Equal) &&
-		maps.EqualFunc(o.DecidedAt, other.DecidedAt, time.Time.Equal)
+		maps.EqualFunc(o.Decisions, other.Decisions, slices.Equal)
 }
 
-// findLatestDecision returns when the federation last revoked a member or ended its origins, or the zero time.
-func (s *originSelector) findLatestDecision(asn uint32) (decidedAt time.Time) {
-	query := ledger.Query{Member: asn, Kinds: []ledger.Kind{ledger.KindMemberRevoked, ledger.KindOriginsEnded}}
-	entries, _ := s.decisions.ListEntries(query, math.MaxInt)
-	for _, entry := range entries {
-		decidedAt = clock.SelectLater(decidedAt, entry.GetEventTime())
+// listDecisions names each revocation of a member's enrolment and each end of its origins. Unlike
+// positions and times, these names stay the same when a decision is repeated or restored.
+func (s *originSelector) listDecisions(asn uint32) (names []string) {
+	for _, ski := range s.decisions.GetMember(asn).RevokedEnrolments {
+		names = append(names, ski.String())
 	}
-	return decidedAt
+	ends, _ := s.decisions.ListEntries(ledger.Query{Member: asn, Kinds: []ledger.Kind{ledger.KindOriginsEnded}}, math.MaxInt)
+	for _, entry := range ends {
+		names = append(names, entry.ID)
+	}
+	return names
 }
 
 // listLostROAs returns the saved copies of an earlier epoch than that of input, except those that a later decision outdates.
 func (s *originSelector) listLostROAs(input publisher.RetentionInput) publisher.RetainedROAs {
 	lost := publisher.RetainedROAs{}
 	for asn, payloads := range s.saved.ROAs {
-		if s.saved.Epoch != input.Epoch && !s.findLatestDecision(asn).After(s.saved.DecidedAt[asn]) {
+		isLater := func(name string) bool { return !slices.Contains(s.saved.Decisions[asn], name) }
+		if s.saved.Epoch != input.Epoch && !slices.ContainsFunc(s.listDecisions(asn), isLater) {
 			lost[asn] = payloads
 		}
 	}
@@ -74,9 +76,9 @@ func (s *originSelector) resumeDepartures(input publisher.RetentionInput, revoke
 }
 
 func (s *originSelector) recordSelection(epoch uint64, retained publisher.RetainedROAs) {
-	s.selected = &savedOrigins{Epoch: epoch, ROAs: retained, DecidedAt: map[uint32]time.Time{}}
+	s.selected = &savedOrigins{Epoch: epoch, ROAs: retained, Decisions: map[uint32][]string{}}
 	for asn := range retained {
-		s.selected.DecidedAt[asn] = s.findLatestDecision(asn)
+		s.selected.Decisions[asn] = s.listDecisions(asn)
 	}
 }
 

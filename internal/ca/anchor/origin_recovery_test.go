@@ -65,3 +65,13 @@ func TestCopiesFollowRevocationThatEarlierProcessPublishedAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestSavedOriginsOutliveRepeatedRevocation(t *testing.T) {
+	f := newOriginsFixture(t)
+	revocation := ledger.Entry{Kind: ledger.KindMemberRevoked, Member: originsASN, EnrolmentSKI: f.member.Certificate.GetEnrolmentSKI()}
+	f.decisions = f.decisions.ApplyEntries(revocation)
+	f.recoverAfterRevocation()
+	revocation.Time = f.now
+	f.decisions = f.decisions.ApplyEntries(revocation)
+	f.expectRetained(firstPrefix, secondPrefix)
+}
