@@ -30,6 +30,7 @@ func (s *writeServer) registerTrustRoutes(mux *httpapi.Mux) {
 	httpapi.HandleQuery(mux, "PUT "+api.PathCAKeys, anyCA, s.putRollover)
 	httpapi.HandleQuery(mux, "GET "+api.PathPrefixRemovals, anchorOnly, s.listPreparedRemovals)
 	httpapi.HandleQuery(mux, "GET "+api.PathMemberRollovers, anchorOnly, s.listMemberRollovers)
+	s.registerAnchorRoutes(mux)
 }
 
 func (s *writeServer) readTrust(request *http.Request) (api.Trust, error) {
