@@ -1,0 +1,12 @@
+# Bug 40: an imported route with an empty path became valid
+
+A model tester found it. An iBGP peer of the importer showed the route as `valid`, and signed another network's prefix as its own.
+
+**Cause.** Over iBGP an empty path means an own prefix unless it has the unsigned-origin community, and only reflected routes got that.
+
+**Fix.** Every unsigned route with an empty path gets it. If the route is for customers only, it also gets OTC towards iBGP peers of any implementation.
+Dropping such entries from a dump would lose routes. Another vendor's BGPsec router does not know the community, and can still sign the route.
+
+**Test.** `TestEmptyPathOfAnotherOriginIsNoOwnPrefixOverIBGP`.
+
+**Cost.** One more attribute on those routes.
