@@ -16,20 +16,11 @@ func (l *caseLab) rollPastView(routerNames ...string) {
 	}
 }
 
-// forceFallback is rollPastView beside a cut-off router, for which only an emergency does not wait. It permits no loss.
-func (l *caseLab) forceFallback(routerNames ...string) {
-	for _, flags := range []string{"", "--emergency"} {
-		for _, name := range routerNames {
-			l.requireRollover(name, flags)
-		}
-	}
-}
-
 // fallbackCases check P2 at and behind routers that cannot get a key.
 var fallbackCases = []faultCase{
 	{name: "cut_off_chain_heals_from_the_far_end", initFlags: "--push=false", run: func(l *caseLab) {
 		healB, healC := l.cutOffRouters("b"), l.cutOffRouters("c")
-		l.forceFallback("a", "d")
+		l.rollPastView("a", "d")
 		l.expectAlarm("unsigned_fallback")
 		l.probeReachability("a")
 		healC()
@@ -41,7 +32,7 @@ var fallbackCases = []faultCase{
 	}},
 	{name: "both_ends_restart_during_fallback", run: func(l *caseLab) {
 		l.cutOffRouters("b")
-		l.forceFallback("a")
+		l.rollPastView("a")
 		for _, id := range []string{"router:a", "router:b", "router:c"} {
 			l.crashNodes(id)()
 			l.sleepCycles(2)
@@ -76,11 +67,11 @@ var fallbackCases = []faultCase{
 	{name: "cut_off_routers_roll_their_own_keys", initFlags: "--standby-cas", run: func(l *caseLab) {
 		healA := l.cutOffRouters("a")
 		l.cutOffRouters("b")
-		l.forceFallback("a", "b")
+		l.rollPastView("a", "b")
 		l.crashNodes("ca:64501")
 		l.probeReachability("a")
 		healA()
-		l.requireRollover("b", "--emergency")
+		l.requireRollover("b", "")
 		l.probeReachability("a")
 	}},
 	{name: "emergencies_around_cut_off_router", run: func(l *caseLab) {
@@ -94,7 +85,7 @@ var fallbackCases = []faultCase{
 	}},
 	{name: "cut_off_reflector_outlives_the_other", initFlags: "--route-reflectors", run: func(l *caseLab) {
 		l.cutOffRouters("b2")
-		l.forceFallback("a")
+		l.rollPastView("a")
 		l.requireCommand("rollover start a")
 		restart := l.crashNodes("router:b")
 		restart()
@@ -117,7 +108,7 @@ var fallbackCases = []faultCase{
 	{name: "forgeries_and_revoked_replay_meet_fallback", hasCheckerNetworks: true, run: func(l *caseLab) {
 		a, b := []*router{l.Topology.findRouter("a")}, []*router{l.Topology.findRouter("b")}
 		l.cutOffRouters("b")
-		l.forceFallback(originRouter)
+		l.rollPastView(originRouter)
 		l.injectValidRoutes(a, l.readSigningKey(originRouter))
 		prefix := l.copyRecord().Injections[0].Prefix
 		l.expectRouteEverywhere("P2 a route change reaches every router during a fault", prefix, true)

@@ -100,7 +100,7 @@ var retirementCases = []faultCase{
 			l.probeReachability("a")
 		}
 		heal := l.cutOffRouters("b")
-		l.forceFallback("a")
+		l.rollPastView("a")
 		resetLinkOfA()
 		heal()
 		l.expectSigningOfA()
@@ -128,7 +128,7 @@ var retirementCases = []faultCase{
 	}},
 	{name: "revoked_signer_relays_scheduled_rollovers", run: func(l *caseLab) {
 		l.revokeIsolatedSigner("b")
-		l.forceFallback("a", "d")
+		l.rollPastView("a", "d")
 		l.sleepCycles(4)
 		l.probeReachability("a")
 	}},

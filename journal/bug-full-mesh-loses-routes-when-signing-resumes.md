@@ -4,11 +4,11 @@ A model tester found it. When a cut-off router signed again, the third router of
 
 **Cause.** A border that selects another's route withdraws its own. Its external route stood in for that withdrawal only if it was unsigned.
 
-**Fix.** A scheduled switch [waits for the cut-off router](bug-tagged-unsigned-routes-lost-in-rollover.md). And whenever a valid iBGP route is selected, the best
+**Fix.** Whenever a valid iBGP route is selected, the best
 usable route that the peer may be sent stands in, for one to two periods of a refresh timeout plus 1 s. It is sent unsigned, so a cut-off receiver can use it.
 Only delaying the withdrawal would keep routes that have gone or are revoked meanwhile. A receiver with a longer backlog can still see a gap, as in plain BGP.
 
-**Test.** `TestBetterIBGPRouteDoesNotWithdrawASignedRouteAtOnce`. The scripts of bugs 63 to 65 passed unchanged with the stand-in alone. The gate
-prevents their set-up, so their replacements force the downgrade with an emergency, or let the scheduled rollover wait.
+**Test.** `TestBetterIBGPRouteDoesNotWithdrawASignedRouteAtOnce`. The scripts of bugs 63 to 65 pass unchanged.
+A scheduled switch still goes ahead beside a cut-off router; see [bug 66](bug-tagged-unsigned-routes-lost-in-rollover.md).
 
 **Cost.** One more iBGP UPDATE per such change.

@@ -4,6 +4,4 @@ A model tester found it. The scheduled rollover of a cut-off origin withdrew 100
 
 **Cause.** The origin got a key that its view lacked and went unsigned, and signed routes rank first.
 
-**Fix.** The switch waits for the signer's own view too. [Bug 66](bug-tagged-unsigned-routes-lost-in-rollover.md) has the options and the cost.
-
-**Test.** `TestScheduledSwitchWaitsForACutOffRouterUntilItHealsOrDies`.
+**The bug is open.** In the reverted attempt of [bug 66](bug-tagged-unsigned-routes-lost-in-rollover.md), the switch waited for the signer's own view too.

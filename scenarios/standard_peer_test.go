@@ -78,7 +78,7 @@ func (l *standardPeerLab) signRoutes() {
 }
 
 // rollOriginKey is rollKey for a, with a transit that re-signs.
-func (l *standardPeerLab) rollOriginKey(flags ...string) {
+func (l *standardPeerLab) rollOriginKey() {
 	previous := l.readKey("a").SKI
 	var resigner sync.WaitGroup
 	defer resigner.Wait()
@@ -88,7 +88,7 @@ func (l *standardPeerLab) rollOriginKey(flags ...string) {
 			l.signRoutes()
 		}
 	})
-	l.rollKey("a", flags...)
+	l.rollKey("a")
 }
 
 func (l *standardPeerLab) waitForSessionFallback(reason string) {
@@ -108,7 +108,7 @@ func TestFallbackKeepsTheRoutesOfAStandardPeerThatPreservesNoForwardingState(t *
 			l := startStandardPeerLab(t, capability)
 			heal := l.cutConnections(inventory.KindRTR, "router:b")
 			l.rollOriginKey()
-			l.rollOriginKey("--emergency")
+			l.rollOriginKey()
 			l.waitForSessionFallback(api.FallbackKeyUnavailable)
 			l.waitForBest(starUnsigned, "b")
 			l.addedPrefixCount++

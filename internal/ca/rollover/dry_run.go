@@ -96,7 +96,7 @@ func (p prediction) estimateStage(now time.Time) time.Duration {
 		return delay
 	case p.Request.Emergency:
 		return max(delay, p.cycle.EmergencyStageTimeout()-age)
-	case p.isKeyLacking && min(evidence.AwaitedCount, p.Survey.CutOffCount)+evidence.CountUnprotected() > 0 && !p.oldSKI.IsZero():
+	case p.isKeyLacking && evidence.CountUnprotected() > 0 && !p.oldSKI.IsZero():
 		return max(delay, p.cycle.GateOverrideDelay()-age)
 	}
 	return max(delay, p.cycle.FreshnessLimit()-age)
@@ -151,7 +151,7 @@ func (p prediction) listRisks(now time.Time) []api.Risk {
 		}
 	}
 	signerEffect := "the rollover would wait for it"
-	cutOffEffect := "they cannot confirm the drain, and the switch would wait for those that lack the new key and carry routes"
+	cutOffEffect := "they cannot confirm the drain, and carry routes unsigned if they lack the new key"
 	if isEmergency {
 		signerEffect = "it would get no new key and may keep signing with the revoked one"
 		cutOffEffect = "they would keep using the revoked key"

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -20,7 +19,7 @@ func (m *Machine) ListGates(now time.Time) []api.GateQuery {
 	for _, key := range m.Keys {
 		switch probe := &key.drain.probe; {
 		case m.needsStageEvidence(key, now) && !now.Before(key.waitUntil):
-			gates = append(gates, api.GateQuery{Position: key.Position, Emergency: m.isEmergencyStaging(), Signer: m.getQuerySigner(key)})
+			gates = append(gates, api.GateQuery{Position: key.Position, Emergency: m.isEmergencyStaging()})
 		case key.isRetired() && m.needsDrainEvidence(key, now):
 			if probe.Wave == 0 {
 				*probe = api.Probe{Key: model.KeyID{ASN: key.ASN, SKI: key.SKI}, Wave: m.generateID()}
@@ -41,14 +40,6 @@ func (m *Machine) isEmergencyStaging() bool {
 	return slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool { return r.Emergency && r.Phase == api.PhaseStage })
 }
 
-// getQuerySigner returns the api.GateQuery.Signer of the stage gate of standby.
-func (m *Machine) getQuerySigner(standby *Key) string {
-	if r := m.findRolloverInPhase(api.PhaseStage); r != nil && m.needsFallbackEvidence(r, standby) {
-		return m.routerName
-	}
-	return ""
-}
-
 // ApplyEvidence feeds in the answer to a query. It ignores a query that is no longer current.
 func (m *Machine) ApplyEvidence(query api.GateQuery, evidence api.GateEvidence, now time.Time) {
 	switch {
@@ -63,8 +54,7 @@ func (m *Machine) ApplyEvidence(query api.GateQuery, evidence api.GateEvidence, 
 			}
 		}
 	default:
-		key := m.findKeyInState(api.KeyStandby)
-		if key != nil && key.Position == query.Position && query.Signer == m.getQuerySigner(key) && m.needsStageEvidence(key, now) {
+		if key := m.findKeyInState(api.KeyStandby); key != nil && key.Position == query.Position && m.needsStageEvidence(key, now) {
 			m.applyStageEvidence(key, evidence, now)
 		}
 	}
@@ -99,19 +89,13 @@ func (m *Machine) isStageGateOpen(r *Rollover, standby *Key, now time.Time) bool
 
 // computeStageGateDeadline returns when r's stage gate opens without evidence.
 func (m *Machine) computeStageGateDeadline(r *Rollover, standby *Key) time.Time {
-	if !m.needsFallbackEvidence(r, standby) {
-		return cmp.Or(r.StageDeadline, m.computeStageDeadline(standby))
+	if m.needsFallbackEvidence(r, standby) {
+		return standby.AcknowledgedAt.Add(m.Policy.Cycle.GateOverrideDelay())
 	}
-	overrideDelay := m.Policy.Cycle.GateOverrideDelay()
-	deadline := standby.AcknowledgedAt.Add(overrideDelay)
-	if old := m.FindKey(r.OldSKI); old != nil && (r.evidenceAt.IsZero() || r.evidence.AwaitedCount > 0) {
-		// The expiry of the old key would make its routes unsigned at every router.
-		return clock.SelectLater(deadline, old.ExpiresAt.Add(-overrideDelay))
-	}
-	return deadline
+	return cmp.Or(r.StageDeadline, m.computeStageDeadline(standby))
 }
 
-// needsFallbackEvidence reports whether r may switch to standby only if that costs no router a route in the unsigned fallback.
+// needsFallbackEvidence reports whether r may switch to standby only if the fallback protects every router.
 // A rollover that gives the router a usable key does not wait, because its routes are unsigned meanwhile.
 func (m *Machine) needsFallbackEvidence(r *Rollover, standby *Key) bool {
 	return !standby.IsInAllViews && m.hasUsableKey() && r.Actor != ActorRecovery && r.StageDeadline.IsZero()
@@ -123,10 +107,9 @@ func (m *Machine) hasUsableKey() bool {
 	return key != nil && key.isUnrevoked() && key.ASN == m.Policy.ASN
 }
 
-// awaitsFallback reports whether r's latest evidence has a router that lacks standby and carries signed routes. A router that
-// seems dead counts too while the fallback does not protect every router.
+// awaitsFallback reports whether r's latest evidence has routers that lack standby, and routers that the fallback does not protect.
 func (m *Machine) awaitsFallback(r *Rollover, standby *Key) bool {
-	return m.needsFallbackEvidence(r, standby) && r.evidence.AwaitedCount+r.evidence.CountUnprotected() > 0
+	return m.needsFallbackEvidence(r, standby) && r.evidence.CountUnprotected() > 0
 }
 
 func (m *Machine) needsStageEvidence(key *Key, now time.Time) bool {

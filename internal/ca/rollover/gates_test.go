@@ -194,20 +194,3 @@ func TestEmergencyStallLastsTheHoldTimeFromTheLastSentOutput(t *testing.T) {
 		require.Equal(t, api.DrainStalled, h.GetRollover(id, h.now).DrainResult)
 	}
 }
-
-func TestStageGateWaitsBeyondTheOverrideForARouterThatCarriesRoutes(t *testing.T) {
-	h := newHarness(t)
-	h.blockedEvidence = createCutOffEvidence(9)
-	h.blockedEvidence.AwaitedCount, h.blockedEvidence.Awaited = 1, []api.Holdout{{ASN: 64501, Router: "border"}}
-	id := h.holdInPhase(api.PhaseStage)
-	h.runFor(200*testCycle, testCycle)
-	h.restartFrom(h.copyDisk())
-	h.runFor(testCycle, testCycle)
-	h.checkPhase(id, api.PhaseStage)
-	require.Contains(t, h.FindHeldRollover(h.now).WaitReason, "border of AS64501")
-
-	h.blockedEvidence = createCutOffEvidence(9)
-	h.runFor(testCycle, testCycle)
-	h.checkPhase(id, api.PhaseDone)
-	require.Zero(t, h.countEvents(api.EventGateOverridden))
-}
