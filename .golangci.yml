@@ -3,7 +3,7 @@ version: "2"
 run:
   timeout: 20m
   allow-parallel-runners: true
-  build-tags: [blackbox, interop]
+  build-tags: [blackbox, interop, knownissues]
 
 linters:
   default: standard

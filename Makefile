@@ -7,7 +7,7 @@ PREVIOUS_BINARY := .tools/$(PREVIOUS_RELEASE)/pathseal
 
 export CGO_ENABLED := 0
 
-.PHONY: build test blackbox mutants interop upgrade race lint check-generated cross fuzz dist clean
+.PHONY: build test blackbox mutants interop upgrade known-issues race lint lint-scripts check-generated cross fuzz dist clean
 
 build: ## Build bin/pathseal
 	go build -trimpath -o bin/pathseal ./cmd/pathseal
@@ -29,10 +29,14 @@ interop: build ## Test against BIRD, FRR, rpki-client and others (needs Debian 1
 	interop/unpack-tools.sh
 	go test -tags interop -count 1 -timeout 30m -v ./interop
 
-upgrade: export PATHSEAL_PREVIOUS_BINARY := $(CURDIR)/$(PREVIOUS_BINARY)
+upgrade known-issues: export PATHSEAL_PREVIOUS_BINARY := $(CURDIR)/$(PREVIOUS_BINARY)
 upgrade: build $(PREVIOUS_BINARY) ## Upgrade running nodes from the previous release (needs the git history and Debian 12)
 	interop/unpack-tools.sh
 	go test -tags interop -count 1 -timeout 30m -v -run 'RollingUpgrade|TwoReleases' ./scenarios/upgrade ./internal/repo ./interop
+
+known-issues: build $(PREVIOUS_BINARY) ## Check that each known issue still shows (needs root and the programs that .ci/run installs)
+	interop/unpack-tools.sh
+	go test -tags knownissues -count 1 -timeout 3h -parallel $$((($$(nproc) + 1) / 2)) -v ./knownissues
 
 $(PREVIOUS_BINARY):
 	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $(PREVIOUS_RELEASE) | tar -x -C "$$source" && \
@@ -44,6 +48,9 @@ race: ## Run the short tests under the race detector (needs a C compiler)
 lint: $(GOLANGCI_LINT) ## Run go vet and golangci-lint
 	go vet ./...
 	$(GOLANGCI_LINT) run ./...
+
+lint-scripts: ## Run ruff and shellcheck on the scripts of the known issues
+	scripts/lint-scripts.sh
 
 $(GOLANGCI_LINT):
 	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

@@ -3,6 +3,8 @@
 One entry per design decision: the problem, the options, the numbers and what failed. Entries describe the code as it was then, and
 their figures are from that time. The [manual](../README.md#manual) describes the present. Reviews were made by models.
 
+Each `bug-*.md` covers one bug: how it showed, its cause, its fix or the attempts, its test and the cost.
+
 ## Router
 
 | Entry | Decision | Gain |
