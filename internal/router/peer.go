@@ -196,7 +196,7 @@ func (p *peer) startSession(session *bgp.Session) (started *link, err error) {
 	if clock.Now() < time.Duration(p.refusedUntil.Load()) {
 		return nil, ingress.ErrPrefixLimit
 	}
-	p.description = describeSession(session, r.config.RouterID)
+	p.description = describeSession(session, r.config.RouterID, r.kernel.monitor)
 	importPolicy, exportPolicy := p.bindPolicy()
 	r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) {
 		sender := r.egress.AddSender(tx, session, p.receiver.Source(), exportPolicy)

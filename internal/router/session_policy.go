@@ -8,6 +8,7 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/router/fib"
 	"pathseal.example/pathseal/internal/router/policy"
 )
 
@@ -34,7 +35,7 @@ func (p *peer) CheckCapabilities(remote *bgp.Capabilities) error {
 
 // describeSession makes system calls, so it is called once per session and outside transactions.
 // If the kernel does not answer, the session counts as multihop and its local address is the next hop.
-func describeSession(session *bgp.Session, routerID netip.Addr) policy.Session {
+func describeSession(session *bgp.Session, routerID netip.Addr, monitor *fib.Monitor) policy.Session {
 	described := policy.Session{
 		RemoteID: session.RemoteID, LocalAddress: session.LocalAddress, RemoteAddress: session.RemoteAddress,
 	}
@@ -43,7 +44,7 @@ func describeSession(session *bgp.Session, routerID netip.Addr) policy.Session {
 	}
 	described.Interface = session.InterfaceIndex
 	if described.Interface == 0 {
-		described.Interface, described.UsesDefaultRoute = findPathToPeer(session.RemoteAddress)
+		described.Interface, described.UsesDefaultRoute = findPathToPeer(session.RemoteAddress, monitor)
 	}
 	addressesByInterface := listHostAddresses()
 	var localInterface uint32
@@ -88,12 +89,15 @@ func listHostAddresses() map[uint32][]netip.Addr {
 }
 
 // findPathToPeer returns the interface on whose link the peer is, or zero if a router is between.
-func findPathToPeer(address netip.Addr) (interfaceIndex uint32, usesDefaultRoute bool) {
+func findPathToPeer(address netip.Addr, monitor *fib.Monitor) (interfaceIndex uint32, usesDefaultRoute bool) {
 	routes, err := netlink.RouteGetWithOptions(address.AsSlice(), &netlink.RouteGetOptions{FIBMatch: true})
 	if err != nil || len(routes) == 0 {
 		return 0, false
 	}
 	route := &routes[0]
+	if route.Protocol == fib.Protocol && monitor != nil { // The route may be from the peer's previous session.
+		return monitor.FindPathToPeer(address)
+	}
 	if length, _ := route.Dst.Mask.Size(); length == 0 || route.Gw != nil || route.Via != nil {
 		return 0, length == 0
 	}

@@ -29,8 +29,6 @@ type Gateway struct {
 	Address     netip.Addr
 	Interface   uint32
 	IsBlackhole bool
-	// isOnLink is true if Address is in no subnet of Interface.
-	isOnLink bool
 	// generation changes whenever the kernel may have flushed the routes through Interface.
 	generation uint32
 }
@@ -135,7 +133,9 @@ func (t *kernelTable) appendRequest(route *routeRequest, sequence uint32) {
 		messageType, flags, routeType = unix.RTM_DELROUTE, unix.NLM_F_REQUEST, unix.RTN_UNSPEC
 	case gateway.IsBlackhole:
 		routeType = unix.RTN_BLACKHOLE
-	case gateway.isOnLink && route.objectID == 0:
+	case route.objectID == 0:
+		// The gateway is already resolved. The kernel's own lookup would refuse one whose longest match
+		// has global scope (IPv4) or a gateway (IPv6), as the router's own routes do.
 		routeFlags = unix.RTNH_F_ONLINK
 	}
 	start := len(t.requests)

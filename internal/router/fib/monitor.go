@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"net/netip"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pathseal.example/pathseal/internal/base/notify"
+	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/router/policy"
 )
 
@@ -89,7 +91,7 @@ func (m *Monitor) readEvent(buffer []byte) (downInterfaces []uint32, err error) 
 			}
 			needsReload = needsReload || !wasUp && m.network.links[index].isUp && m.network.hasSilentRoutes
 		case unix.RTM_NEWROUTE, unix.RTM_DELROUTE:
-			m.applyRouteEvent(message)
+			needsReload = m.applyRouteEvent(message) || needsReload
 		case unix.RTM_NEWNEXTHOP, unix.RTM_DELNEXTHOP:
 			m.applyObjectEvent(message)
 		}
@@ -122,14 +124,14 @@ func (m *Monitor) applyLinkEvent(message syscall.NetlinkMessage) {
 		delete(m.network.links, index)
 	}
 	if previous.isEnabled && !current.isEnabled {
-		m.flushIPv4Paths(index)
+		m.flushPaths(m.network.routes.All(), index)
 	}
 }
 
-// flushIPv4Paths repeats what the kernel does, without events, when a link is disabled or loses its last IPv4 address.
-func (m *Monitor) flushIPv4Paths(index uint32) {
+// flushPaths repeats what the kernel does, without events, when a link is disabled or loses its last IPv4 address.
+func (m *Monitor) flushPaths(routes iter.Seq2[netip.Prefix, []path], index uint32) {
 	isFlushed := func(via path) bool { return via.interfaceIndex == index && via.routeType != unix.RTN_LOCAL }
-	m.network.removePaths(m.network.routes.All4(), isFlushed)
+	m.network.removePaths(routes, isFlushed)
 }
 
 func (m *Monitor) applyObjectEvent(message syscall.NetlinkMessage) {
@@ -146,40 +148,59 @@ func (m *Monitor) applyObjectEvent(message syscall.NetlinkMessage) {
 	m.network.removePaths(m.network.routes.All(), func(via path) bool { return via.objectID == id })
 }
 
-func (m *Monitor) applyRouteEvent(message syscall.NetlinkMessage) {
+func (m *Monitor) applyRouteEvent(message syscall.NetlinkMessage) (needsReload bool) {
 	prefix, paths := m.network.parseRoute(message.Data)
 	switch {
 	case len(paths) == 0:
 	case m.hasOwnMetric(paths[0]):
 		notify.Send(m.ownRoutesChanged)
 	case message.Header.Type == unix.RTM_NEWROUTE:
+		// The first IPv4 address of a link revives its dead paths.
+		needsReload = m.network.hasSilentRoutes && m.isOnlyIPv4Address(prefix, paths[0])
 		m.addRoute(m.network, prefix, paths, message.Header.Flags&unix.NLM_F_REPLACE != 0)
 	default:
-		m.removeRoute(prefix, paths)
+		needsReload = m.removeRoute(prefix, paths)
 	}
+	return needsReload
 }
 
 func (m *Monitor) hasOwnMetric(via path) bool { return via.table == m.table && via.metric == Metric }
 
-func (m *Monitor) removeRoute(prefix netip.Prefix, paths []path) {
-	m.network.editPaths(prefix, func(via path) bool { return slices.Contains(paths, via) }, nil)
-	index := paths[0].interfaceIndex
-	isAddress := func(via path) bool { return via.interfaceIndex == index && via.routeType == unix.RTN_LOCAL }
-	link, found := m.network.links[index]
-	if found && prefix.Addr().Is4() && isAddress(paths[0]) && listPrefixes(m.network.routes.All4(), isAddress) == nil {
-		link.generation = m.newLink(0).generation
-		m.network.links[index] = link
-		m.flushIPv4Paths(index)
+// isOnlyIPv4Address reports whether changed, which is not in the copy, is the local route of an IPv4
+// address on a link that has no other.
+func (m *Monitor) isOnlyIPv4Address(prefix netip.Prefix, changed path) bool {
+	isAddress := func(via path) bool {
+		return via.interfaceIndex == changed.interfaceIndex && via.routeType == unix.RTN_LOCAL
 	}
+	return prefix.Addr().Is4() && isAddress(changed) && listPrefixes(m.network.routes.All4(), isAddress) == nil
+}
+
+func (m *Monitor) removeRoute(prefix netip.Prefix, paths []path) (needsReload bool) {
+	m.network.editPaths(prefix, func(via path) bool { return containsPath(paths, via) }, nil)
+	index := paths[0].interfaceIndex
+	link, found := m.network.links[index]
+	if !found || !m.isOnlyIPv4Address(prefix, paths[0]) {
+		return false
+	}
+	link.generation = m.newLink(0).generation
+	m.network.links[index] = link
+	// The promotion of a secondary address also removes all local routes, but flushes nothing. Only a
+	// dump distinguishes it from an address that was added after a flush.
+	addresses, err := netlink.AddrList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: int(index)}}, netlink.FAMILY_V4)
+	if err != nil || len(addresses) > 0 {
+		return true
+	}
+	m.flushPaths(m.network.routes.All4(), index)
+	return false
 }
 
 func (m *Monitor) addRoute(target *network, prefix netip.Prefix, paths []path, isReplacement bool) {
 	if !slices.Contains([]uint32{m.table, unix.RT_TABLE_MAIN, unix.RT_TABLE_LOCAL}, paths[0].table) {
 		return
 	}
-	target.hasSilentRoutes = target.hasSilentRoutes || prefix.Addr().Is4() && len(paths) > 1 || paths[0].objectID != 0
+	target.hasSilentRoutes = target.hasSilentRoutes || len(paths) > 1 || paths[0].objectID != 0
 	target.editPaths(prefix, func(via path) bool {
-		return slices.Contains(paths, via) || isReplacement && via.table == paths[0].table && via.metric == paths[0].metric
+		return containsPath(paths, via) || isReplacement && via.table == paths[0].table && via.metric == paths[0].metric
 	}, paths)
 }
 
@@ -263,6 +284,20 @@ func (m *Monitor) resolveNextHop(nextHop policy.NextHop, listNextHops listNextHo
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	return m.network.resolveNextHop(nextHop, listNextHops)
+}
+
+// FindPathToPeer ignores the router's own routes. interfaceIndex is that of the link on which address
+// is, or zero. usesDefaultRoute is true if no route longer than a default route leads to address.
+func (m *Monitor) FindPathToPeer(address netip.Addr) (interfaceIndex uint32, usesDefaultRoute bool) {
+	nextHop := policy.NextHop{Address: address.As16(), Family: bgp.IPv6}
+	if address.Is4() {
+		nextHop.Family = bgp.IPv4
+	}
+	result := m.resolveNextHop(nextHop, nil)
+	if result.isIndirect {
+		return 0, result.gateway == Gateway{}
+	}
+	return result.gateway.Interface, false
 }
 
 // isCurrent reports whether the link of a gateway has stayed up since the gateway was resolved.

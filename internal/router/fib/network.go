@@ -28,7 +28,7 @@ type network struct {
 	// Each value of routes is sorted by metric.
 	routes  bart.Table[[]path]
 	objects map[uint32]object
-	// hasSilentRoutes is true once there has been an IPv4 route with several paths, or any route
+	// hasSilentRoutes is true once there has been a route with several paths or
 	// with a nexthop object. A link's flap changes such a route without an event.
 	hasSilentRoutes bool
 }
@@ -133,10 +133,8 @@ func (n *network) resolveNextHop(nextHop policy.NextHop, listNextHops listNextHo
 }
 
 func (n *network) newGateway(address netip.Addr, via path) Gateway {
-	if link := n.links[via.interfaceIndex]; link.isUp {
-		return Gateway{
-			Address: cmp.Or(via.gateway, address), Interface: via.interfaceIndex, isOnLink: via.isOnLink, generation: link.generation,
-		}
+	if link := n.links[via.interfaceIndex]; link.isUp && !via.isDead {
+		return Gateway{Address: cmp.Or(via.gateway, address), Interface: via.interfaceIndex, generation: link.generation}
 	}
 	return Gateway{}
 }
@@ -158,6 +156,9 @@ func (r *resolver) resolveNextHop(nextHop policy.NextHop) resolution {
 		// A route that depends on the next hop itself is passed over for another to the same prefix.
 		// Otherwise selecting it would make it unresolvable, and selection would oscillate.
 		for rank, covering := range r.listNextHops(bgp.PrefixFrom(netip.PrefixFrom(address, length))) {
+			if covering == (policy.NextHop{}) && rank == 0 { // No shorter BGP route leads into an originated prefix.
+				return result
+			}
 			if covering == (policy.NextHop{}) || len(r.visited) > maxRecursionSteps || slices.Contains(r.visited, covering) {
 				continue
 			}

@@ -49,9 +49,7 @@ func createGroupObjects(groupID uint32, pair gatewayPair) (err error) {
 	for position, gateway := range pair {
 		id := getMemberID(groupID, position)
 		header := objectHeader{getAddressFamily(gateway.Address), 0, Protocol}
-		if gateway.isOnLink {
-			binary.NativeEndian.PutUint32(header[objectFlagsOffset:], unix.RTNH_F_ONLINK)
-		}
+		binary.NativeEndian.PutUint32(header[objectFlagsOffset:], unix.RTNH_F_ONLINK)
 		err = sendObjectRequest(unix.RTM_NEWNEXTHOP, flags, header, id,
 			nl.NewRtAttr(unix.NHA_OIF, nl.Uint32Attr(gateway.Interface)), nl.NewRtAttr(unix.NHA_GATEWAY, gateway.Address.AsSlice()))
 		if err != nil {
@@ -97,7 +95,6 @@ type member struct {
 func parseObject(body []byte) (id uint32, parsed object) {
 	order := binary.NativeEndian
 	parsed.protocol = body[objectProtocolOffset]
-	parsed.via.isOnLink = order.Uint32(body[objectFlagsOffset:])&unix.RTNH_F_ONLINK != 0
 	for record := range splitRecords(body[unix.SizeofNhmsg:]) {
 		switch value := record[unix.SizeofRtAttr:]; order.Uint16(record[2:]) {
 		case unix.NHA_ID:

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"net/netip"
+	"slices"
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -25,10 +26,19 @@ type path struct {
 	interfaceIndex uint32
 	table, metric  uint32
 	routeType      uint8
-	isOnLink       bool
+	// isDead is true for a hop of an IPv4 multipath route that the kernel does not use.
+	isDead bool
 	// objectID is that of the nexthop object to which the route refers, or zero. With an
 	// object, the fields that describe a gateway are zero.
 	objectID uint32
+}
+
+// containsPath ignores isDead, which changes without an event.
+func containsPath(paths []path, via path) bool {
+	return slices.ContainsFunc(paths, func(candidate path) bool {
+		candidate.isDead = via.isDead
+		return candidate == via
+	})
 }
 
 // dumpRoutes calls visit with the body of each route message, until it returns false. It leaves the
@@ -62,7 +72,7 @@ func parseRoute(body []byte) (prefix netip.Prefix, paths []path) {
 	if header.Family == unix.AF_INET {
 		destination = netip.IPv4Unspecified()
 	}
-	common := path{routeType: header.Type, isOnLink: header.Flags&unix.RTNH_F_ONLINK != 0}
+	common := path{routeType: header.Type}
 	multipath := common.parseAttributes(body[unix.SizeofRtMsg:], &destination)
 	if common.objectID != 0 {
 		// The kernel may add a copy of the object's gateways, but sends no event for most changes to them.
@@ -71,7 +81,7 @@ func parseRoute(body []byte) (prefix netip.Prefix, paths []path) {
 	}
 	for record := range splitRecords(multipath) {
 		hop := common
-		hop.isOnLink = record[2]&unix.RTNH_F_ONLINK != 0
+		hop.isDead = header.Family == unix.AF_INET && record[2]&unix.RTNH_F_DEAD != 0
 		hop.interfaceIndex = binary.NativeEndian.Uint32(record[4:])
 		hop.parseAttributes(record[unix.SizeofRtNexthop:], &destination)
 		paths = append(paths, hop)

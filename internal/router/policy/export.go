@@ -144,7 +144,8 @@ func (e *Export) Apply(decision Decision, route *Attributes, family bgp.Family, 
 func (e *Export) getUnchangedNextHop(route *Attributes, family bgp.Family) netip.Addr {
 	address := route.NextHop.GetAddress()
 	remote := e.session.RemoteAddress
-	if (address.IsGlobalUnicast() || address.IsLoopback() && remote.IsLoopback()) && address.Unmap() != remote {
+	isRouted := address.IsGlobalUnicast() || address.Is4() && address.IsLinkLocalUnicast() && route.NextHop.Interface == 0
+	if (isRouted || address.IsLoopback() && remote.IsLoopback()) && address.Unmap() != remote {
 		return address
 	}
 	return e.nextHops[family]

@@ -49,7 +49,8 @@ func (i *Import) SelectNextHop(family bgp.Family, address, linkLocal netip.Addr)
 	// RFC 4271 section 6.3 confines the next hops of a directly connected eBGP peer to the shared link.
 	// On an IPv6 session, that link may have no IPv4 subnet, so the peer may give its identifier.
 	isConfined := i.Role != RoleInternal && !i.settings.IsMultihop && (address != session.RemoteID || session.RemoteAddress.Is4())
-	if isConfined || address.IsLinkLocalUnicast() {
+	// An IGP may carry IPv4 link-local addresses of other links.
+	if isConfined || address.IsLinkLocalUnicast() && (address.Is6() || address == session.RemoteAddress) {
 		nextHop.Interface = session.Interface
 	}
 	return nextHop

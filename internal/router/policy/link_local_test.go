@@ -1,0 +1,23 @@
+package policy
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/bgp"
+)
+
+func TestIPv4LinkLocalNextHopOfAnotherLinkIsRoutedAndReflected(t *testing.T) {
+	importer := Import{session: Session{Interface: 7, RemoteAddress: netip.MustParseAddr("169.254.0.2")}}
+	importer.Role = RoleInternal
+	for text, expectedInterface := range map[string]uint32{"169.254.9.2": 0, "169.254.0.2": 7, "fe80::2": 7} {
+		address := netip.MustParseAddr(text)
+		family := bgp.PrefixFrom(netip.PrefixFrom(address, 0)).Family
+		var route Attributes
+		route.NextHop = importer.SelectNextHop(family, address, netip.Addr{})
+		require.Equal(t, expectedInterface, route.NextHop.Interface, text)
+		require.Equal(t, expectedInterface == 0, new(Export).getUnchangedNextHop(&route, family) == address, text)
+	}
+}
