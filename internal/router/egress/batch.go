@@ -305,6 +305,7 @@ func (b *batch) addGroup(tx *rib.ReadTx, routes *run, decision policy.Decision, 
 	added := pool.ExtendSlice(&b.groups)
 	if !isLoaded {
 		tx.LoadAccepted(routes.path, &added.Attributes)
+		added.IsUnsigned = routes.state == model.RouteUnsigned
 	}
 	added.decision = decision
 	added.format = routes.format

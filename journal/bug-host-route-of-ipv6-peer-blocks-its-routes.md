@@ -1,0 +1,20 @@
+# An IPv6 peer's own /128 blocked its later routes
+
+Bug 87. A model tester found it.
+
+## Cause
+
+The kernel's lookup of the gateway found that route.
+
+## Fix
+
+That of [bug 86](bug-next-hop-behind-interface-route-refused.md).
+
+## Tests
+
+The bug's script passes. `fib/monitor_test.go` and `policy/link_local_test.go` hold the tests of the kernel fixes; they were not run without
+the fix.
+
+## Cost
+
+That of bug 86.

@@ -1,0 +1,20 @@
+# An iBGP next hop in 169.254.0.0/16 never resolved
+
+Bug 94. A model tester found it.
+
+## Cause
+
+It was treated as an address on the session's link.
+
+## Fix
+
+Unless it is the peer's address, it is routed, and reflected unchanged.
+
+## Tests
+
+The bug's script passes. `fib/monitor_test.go` and `policy/link_local_test.go` hold the tests of the kernel fixes; they were not run without
+the fix.
+
+## Cost
+
+None.

@@ -1,0 +1,20 @@
+# After a restart, a link's loss did not end its session
+
+Bug 91. A model tester found it.
+
+## Cause
+
+As in [bug 84](bug-restart-loses-multihop-provider.md).
+
+## Fix
+
+That of bug 84.
+
+## Tests
+
+The bug's script passes. `fib/monitor_test.go` and `policy/link_local_test.go` hold the tests of the kernel fixes; they were not run without
+the fix.
+
+## Cost
+
+That of bug 84.
