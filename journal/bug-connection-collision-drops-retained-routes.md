@@ -1,9 +1,16 @@
-# Open bug: connection-collision-drops-retained-routes
+# A connection collision dropped retained routes
 
-Bug 175. A model tester found it. It is open, and no fix has been tried.
+Bug 175, found by a model tester.
 
-A connection collision during a peer's restart drops its retained routes.
+**Symptom.** A restarted peer closed, with Cease 6/7, a connection that the router had already established. All 100 retained routes
+were withdrawn.
 
-Cause, as the tester read the code: `EndSession` in router/ingress/retention.go.
+**Cause.** `EndSession` took every end of a session for a second restart, which drops what is still retained (RFC 4724 section 4.2).
 
-The expected-failure test is [its script](../knownissues/scripts/connection-collision-drops-retained-routes).
+**Fix.** A session that carried no UPDATE, and whose end allows graceful restart, leaves the retention as it was before the session.
+Testing for the subcode alone was rejected: a reset can overtake the NOTIFICATION. The original deadline applies, so such sessions
+extend nothing.
+
+**Test.** `TestConnectionCollisionKeepsRetainedRoutes` and `TestSessionsWithoutUpdatesDoNotExtendRetention`.
+
+**Cost.** A peer that really restarts again before its first UPDATE keeps its routes until the first deadline.

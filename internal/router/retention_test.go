@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
@@ -53,4 +54,40 @@ func TestProgressExtendsNoRetentionBeyondTwoCycles(t *testing.T) {
 
 func (p *testPeer) sendEndOfRIB() {
 	p.send(bgp.AppendEndOfRIB(bgp.AppendEndOfRIB(nil, bgp.IPv4), bgp.IPv6))
+}
+
+func TestConnectionCollisionKeepsRetainedRoutes(t *testing.T) {
+	for name, reason := range map[string]error{
+		"with NOTIFICATION": &bgp.Notification{Code: bgp.CodeCease, Subcode: bgp.CeaseConnectionCollision}, "without NOTIFICATION": nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, time.Hour)
+			h.config.RestartTime = config.Duration(30 * time.Minute)
+			upstream, _, legacy := h.startFabric()
+			upstream.announceUnsigned(0, retainedRouteCount)
+			legacy.waitForRoutes(retainedRouteCount, nil)
+			for step, closeReason := range []error{nil, reason} {
+				readField(upstream, &upstream.session).Close(closeReason)
+				upstream.waitForSession(step + 2)
+				require.NoError(t, readField(upstream, &upstream.session).WaitOutputConsumed(t.Context()))
+			}
+			assert.Equal(t, retainedRouteCount, h.getStatus().Routes.Best.Unsigned)
+			upstream.sendEndOfRIB()
+			legacy.waitForRoutes(0, nil)
+		})
+	}
+}
+
+func TestSessionsWithoutUpdatesDoNotExtendRetention(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.config.RestartTime = config.Duration(3 * time.Second)
+	upstream, _, legacy := h.startFabric()
+	upstream.announceUnsigned(0, retainedRouteCount)
+	legacy.waitForRoutes(retainedRouteCount, nil)
+	waitForValue(t, "retained routes", 0, func() int {
+		upstream.speaker.Close()
+		upstream = h.connectPeer(upstreamASN, true)
+		time.Sleep(200 * time.Millisecond)
+		return h.getStatus().Routes.Best.Unsigned
+	})
 }

@@ -25,8 +25,10 @@ type retention struct {
 	timer *time.Timer
 	// isRenegotiation means that the last session ended with ErrRenegotiation.
 	isRenegotiation bool
-	// deadline, on clock.Now, is the limit of extensions.
-	deadline time.Duration
+	// On clock.Now, reconnectDeadline is when the routes expire without a session, and deadline is the limit of extensions.
+	reconnectDeadline, deadline time.Duration
+	// initialUpdateCount is the receiver's updateCount at the start of the latest session.
+	initialUpdateCount uint64
 }
 
 // selectDroppedFamilies returns the families whose routes do not outlast a session that has ended.
@@ -65,6 +67,7 @@ func (r *Receiver) StartSession(session *bgp.Session) {
 	r.runPaused(func() {
 		r.session = session
 		r.sessionStartTime = clock.Now()
+		r.retention.initialUpdateCount = r.GetUpdateCount()
 		var dropped familySet
 		for family := range dropped {
 			isPreserved := r.awaitsEndOfRIB[family].Load() && session.Remote.ForwardingPreserved[family]
@@ -78,9 +81,19 @@ func (r *Receiver) StartSession(session *bgp.Session) {
 }
 
 // EndSession retains or withdraws the routes of the session, which has ended.
-// Routes that are still retained from an earlier session are withdrawn.
+// Routes that are still retained from an earlier session are withdrawn, unless this one carried no UPDATE.
 func (r *Receiver) EndSession() {
 	r.runPaused(func() {
+		defer func() { r.session = nil }()
+		// The peer may close a connection that is established here to resolve a collision. That is no second restart.
+		if r.IsRetaining() && r.GetUpdateCount() == r.retention.initialUpdateCount && bgp.AllowsGracefulRestart(r.session.Err()) {
+			if remaining := r.retention.reconnectDeadline - clock.Now(); remaining > 0 {
+				r.setRetentionTimer(remaining)
+			} else {
+				r.dropRetained(transition.CauseSession, allFamilies)
+			}
+			return
+		}
 		r.dropRetained(transition.CauseSession, allFamilies)
 		r.table.UpdateBulk(transition.CauseSession, func(tx *rib.Tx) { tx.RetainRoutes(r.source) })
 		r.retention.isRenegotiation = errors.Is(r.session.Err(), ErrRenegotiation)
@@ -90,10 +103,10 @@ func (r *Receiver) EndSession() {
 		if !r.retention.isRenegotiation {
 			timeout = min(timeout, r.session.Remote.RestartTime)
 		}
+		r.retention.reconnectDeadline = clock.Now() + timeout
 		if r.dropRetained(transition.CauseSession, selectDroppedFamilies(r.session)) {
 			r.setRetentionTimer(timeout)
 		}
-		r.session = nil
 	})
 }
 
