@@ -1,10 +1,14 @@
-# Open bug: additional-asn-command-removes-prefixes
+# The guide's command for an additional ASN removed every prefix
 
-Bug 122. A model tester found it. It is open, and no fix has been tried.
+Bug 122. A model tester found it. The command exited with 0 and all of the member's ROAs went. Conversely, a change of prefixes dropped the
+additional ASNs.
 
-The guide's command for an additional ASN removes every prefix, without a warning.
+**Cause.** `federation certify --replace` took an omitted list for an empty one.
 
-Cause, as the tester read the code: internal/operator/cli/federation.go:118 accepts an empty list, and `ReviewResources` says nothing about
-removals.
+**Fix.** An omitted list is kept, and `""` is an empty list. Refusing the omission was the other option; it would have made both commands of
+the guide fail as typed.
 
-The expected-failure test is [its script](../knownissues/scripts/additional-asn-command-removes-prefixes).
+**Test.** `TestCertifyReplacesOnlyTheListsThatItIsGiven` fails without the fix.
+
+**Cost.** A script that returned an ASN by omitting the flag must pass `--additional-asn ""`. The command says so on standard error, and the
+changelog has the step.

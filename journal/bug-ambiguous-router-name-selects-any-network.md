@@ -1,10 +1,13 @@
-# Open bug: ambiguous-router-name-selects-any-network
+# A router name in two networks selected either
 
-Bug 161. A model tester found it. It is open, and no fix has been tried.
+Bug 161. A model tester found it. A federation operator's commands and the looking glass answered for whichever replied first.
 
-If two members use one router name, a federation operator gets either network's answer.
+**Cause.** Searches ended at the first match, but names are unique only within a network.
 
-Cause, as the tester read the code: operator/fleet/fleet.go `FindRouter` and `FindRouterCA` stop at the first match;
-dashboard/static/routers.js `selectRouter(name)`.
+**Fix.** With the federation's credentials a search waits up to 2 s for the other daemons and refuses matches in several networks.
+`AS64500/NAME` selects a router, and the dashboard uses that form where needed. For a CA's answer, the operator lists one network's daemons.
 
-The expected-failure test is [its script](../knownissues/scripts/ambiguous-router-name-selects-any-network).
+**Test.** `TestRouterNameInTwoNetworksIsAmbiguousForTheFederation` fails without the fix.
+
+**Cost.** A federation operator's command takes 2 s longer beside a silent daemon. A second router of that name that stays silent for 2 s is
+not noticed. Members' commands are unchanged.

@@ -1,9 +1,12 @@
-# Open bug: config-check-accepts-files-that-do-not-start
+# `config check` accepted files that do not start
 
-Bug 124. A model tester found it. It is open, and no fix has been tried.
+Bug 124. A model tester found it. A CA with another network's TLS certificate and a replica whose name is in no `[[replica]]` were called
+valid.
 
-`config check` accepts CA and replica files that do not start.
+**Cause.** The command compared only the certificate's role; the daemons made the other comparisons at their start.
 
-Cause, as the tester read the code: internal/operator/cli/config.go:84 checks only the role.
+**Fix.** Each configuration has one `CheckIdentity`, which the daemon and the command both call.
 
-The expected-failure test is [its script](../knownissues/scripts/config-check-accepts-files-that-do-not-start).
+**Test.** `TestConfigCheckRefusesACertificateWithWhichTheDaemonDoesNotStart` fails without the fix.
+
+**Cost.** None.

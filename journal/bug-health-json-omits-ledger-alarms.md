@@ -1,9 +1,13 @@
-# Open bug: health-json-omits-ledger-alarms
+# `health --json` lacked the ledger's alarms
 
-Bug 172. A model tester found it. It is open, and no fix has been tried.
+Bug 172. A model tester found it. For a member's operator they decided the exit code but were only in the text.
 
-A member's `health --json` omits the ledger's alarms.
+**Cause.** The JSON held only the daemons' answers.
 
-Cause, as the tester read the code: operator/cli/health.go:60 prints `nodes`, not the verdict.
+**Fix.** Alarms of the federation that no daemon reports are in a last element named `federation`. An object in place of the array would
+have broken every reader.
 
-The expected-failure test is [its script](../knownissues/scripts/health-json-omits-ledger-alarms).
+**Test.** `TestLedgerAlarmsThatNoDaemonReportsGetAnElementOfTheirOwn` covers the new function, so it cannot run without the fix. The bug's
+script failed before and passes.
+
+**Cost.** The array can have one element that is no daemon.

@@ -1,9 +1,11 @@
-# Open bug: invalid-member-file-blocks-enrolment
+# One invalid member file blocked every enrolment
 
-Bug 123. A model tester found it. It is open, and no fix has been tried.
+Bug 123. A model tester found it. `federation certify` of another ASN exited with 2.
 
-One invalid member file blocks every new enrolment.
+**Cause.** `IsMember` returned the error of any file in the directory.
 
-Cause, as the tester read the code: internal/operator/cli/federation.go:123.
+**Fix.** It reports only the named member's own file. `federation revoke --dry-run` shares it.
 
-The expected-failure test is [its script](../knownissues/scripts/invalid-member-file-blocks-enrolment).
+**Test.** `TestInvalidMemberFileBlocksOnlyThatMembersEnrolment` fails without the fix.
+
+**Cost.** None.

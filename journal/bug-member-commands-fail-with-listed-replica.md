@@ -1,10 +1,11 @@
-# Open bug: member-commands-fail-with-listed-replica
+# A listed replica failed a member's commands
 
-Bug 165. A model tester found it. It is open, and no fix has been tried.
+Bug 165. A model tester found it. Six commands exited with 1 although they had taken effect.
 
-With a replica in a member's `--server`, six commands exit with 1 although nothing has failed.
+**Cause.** A replica refuses its health to a member's operator, and commands took that for a failure to identify it.
 
-Cause, as the tester read the code: operator/fleet/endpoint.go `resolveIdentity` returns the 403 although the handshake has identified the
-replica; cli/health.go `waitForReadiness` ignores `IsLedgerOnly`.
+**Fix.** The TLS handshake identifies the replica. `health --wait` ignores it unless no other daemon answered.
 
-The expected-failure test is [its script](../knownissues/scripts/member-commands-fail-with-listed-replica).
+**Test.** `TestMemberCanListAReplicaForEveryCommand` fails without the fix.
+
+**Cost.** None.

@@ -1,11 +1,12 @@
-# Open bug: slow-ca-cancels-command
+# A slow CA cancelled a command after 5 s
 
-Bug 185. A model tester found it. It is open, and no fix has been tried.
+Bug 185. A model tester found it. It was a regression from the fix of bug 158.
 
-`key revoke --as-federation` and `schedule freeze` fail if the only CA among several listed daemons answers after 5 s.
+**Cause.** The first poll of `waitForActive` is bounded while unidentified daemons may be standbys. Its cancelled result was returned once
+they had turned out to be no CAs.
 
-Cause, as the tester read the code: internal/operator/fleet/active_ca.go, waitForActive: unidentified addresses set mayBePromoting, so the
-first poll is cancelled after promotionTimeout. The other daemons are identified by then, so `countPossibleCAs() <= 1` returns the cancelled
-poll. Suggested fix: repeat such a poll without the bound.
+**Fix.** A poll that met its bound is repeated without one.
 
-The expected-failure test is [its script](../knownissues/scripts/slow-ca-cancels-command).
+**Test.** `TestOnlyCAAmongSeveralDaemonsMayAnswerAfterThePromotionTimeout` fails without the fix.
+
+**Cost.** None.

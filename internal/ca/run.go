@@ -3,6 +3,7 @@ package ca
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os/signal"
 	"path/filepath"
 	"reflect"
@@ -112,8 +113,8 @@ func (n *Node) runRole(ctx context.Context) (err error) {
 	defer n.Daemon.Close()
 	credentials := n.Daemon.Credentials
 	cycle := n.Settings.Cycle.Duration()
-	if holder := credentials.Identity(); holder.ASN != n.Settings.ASN {
-		return config.InputErrorf("%s: the TLS certificate is for %s, which is another network", n.ConfigPath, holder)
+	if err := n.Settings.CheckIdentity(credentials.Identity()); err != nil {
+		return config.NewFileError(n.ConfigPath, err)
 	}
 	n.Repository = publication.NewClient(credentials, n.Settings.Repository, cycle)
 	defer n.Repository.Close()
@@ -192,6 +193,14 @@ func CheckConfig(configPath string) error {
 		return err
 	}
 	return files.checkResources()
+}
+
+// CheckIdentity returns an error unless the holder of the TLS certificate can run this CA.
+func (c *Config) CheckIdentity(holder identity.Identity) error {
+	if holder.ASN != c.ASN {
+		return fmt.Errorf("the TLS certificate is for %s, which is another network", holder)
+	}
+	return nil
 }
 
 // loadFiles accepts ROAs that cannot be published: they must not keep a CA from starting and revoking.

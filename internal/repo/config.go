@@ -56,6 +56,14 @@ func (c *Config) Validate() error {
 	return validateReplicaNames(c.ListReplicaNames())
 }
 
+// CheckIdentity returns an error unless the holder of the TLS certificate is among Replicas.
+func (c *Config) CheckIdentity(holder identity.Identity) error {
+	if !slices.Contains(c.ListReplicaNames(), holder.Name) {
+		return fmt.Errorf("no [[replica]] has the name %q of the TLS certificate", holder.Name)
+	}
+	return nil
+}
+
 // ListReplicaNames returns the names of Replicas, in order.
 func (c *Config) ListReplicaNames() []string {
 	names := make([]string, len(c.Replicas))

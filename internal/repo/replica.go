@@ -88,8 +88,8 @@ func openReplica(process *daemon.Daemon, settings *Config) (*replica, error) {
 		events:          make(chan func(), eventQueueLength),
 		readBatches:     map[uint64]chan struct{}{},
 	}
-	if r.id == 0 {
-		return nil, fmt.Errorf("no [[replica]] has the name %q of the TLS certificate", name)
+	if err := settings.CheckIdentity(process.Credentials.Identity()); err != nil {
+		return nil, err
 	}
 	storage, disk, err := store.Open(settings.DataDirectory.String())
 	if err != nil {

@@ -183,6 +183,15 @@ func (t *TrustAnchor) ListMembers() ([]api.Member, error) {
 	return members.describeMembers(history.EndedCAKeys), errors.Join(err, historyErr)
 }
 
+// CheckMemberFile returns an error if the certificate file of member asn exists and is invalid.
+func (t *TrustAnchor) CheckMemberFile(asn uint32) error {
+	members := memberCertificates{current: map[uint32]*rpki.Certificate{}}
+	if err := members.addFile(t.directory.formatMemberPath(asn, ca.MemberExtension), t.issuer.Certificate); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // ListResources returns the resources of each current member, by its ASN.
 func (t *TrustAnchor) ListResources() (map[uint32]rpki.Resources, error) {
 	members, err := t.directory.readMembers(t.issuer.Certificate)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -22,42 +23,57 @@ type configFormat struct {
 	// keys are top-level keys that no other role has.
 	keys []string
 	// check loads a configuration and the files that it names.
-	check func(path string, warnings *[]string) (*daemon.Common, error)
+	check func(path string, warnings *[]string) error
 }
 
 var configFormats = []configFormat{
 	{identity.RoleRouter, []string{"router_id", "bgpsec", "peer", "originate"},
-		func(path string, warnings *[]string) (*daemon.Common, error) {
+		func(path string, warnings *[]string) error {
 			settings, err := router.LoadConfig(path)
 			if err != nil {
-				return nil, err
+				return err
 			}
 			*warnings = append(*warnings, settings.ListWarnings()...)
-			return &settings.Common, router.CheckConfig(path)
+			return cmp.Or(router.CheckConfig(path), checkCredentials(path, identity.RoleRouter, settings.TLS, nil))
 		}},
-	{identity.RoleCache, []string{"tal_file", "tcp_listen", "push"}, func(path string, _ *[]string) (*daemon.Common, error) {
+	{identity.RoleCache, []string{"tal_file", "tcp_listen", "push"}, func(path string, _ *[]string) error {
 		settings, err := cache.LoadConfig(path)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		_, err = cache.LoadTAL(settings.TALFile.String())
-		return &settings.Common, err
+		return cmp.Or(err, checkCredentials(path, identity.RoleCache, settings.TLS, nil))
 	}},
 	{identity.RoleCA, []string{"certificate_file", "trust_anchor", "router", "roa"},
-		func(path string, _ *[]string) (*daemon.Common, error) {
+		func(path string, _ *[]string) error {
 			settings, err := ca.LoadConfig(path)
 			if err != nil {
-				return nil, err
+				return err
 			}
-			return &settings.Common, ca.CheckConfig(path)
+			return cmp.Or(ca.CheckConfig(path), checkCredentials(path, identity.RoleCA, settings.TLS, settings.CheckIdentity))
 		}},
-	{identity.RoleRepo, []string{"replica"}, func(path string, _ *[]string) (*daemon.Common, error) {
+	{identity.RoleRepo, []string{"replica"}, func(path string, _ *[]string) error {
 		settings, err := repo.LoadConfig(path)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		return &settings.Common, nil
+		return checkCredentials(path, identity.RoleRepo, settings.TLS, settings.CheckIdentity)
 	}},
+}
+
+// checkCredentials checks the TLS files that the configuration at path names. checkIdentity may be nil.
+func checkCredentials(path string, role identity.Role, files identity.Files, checkIdentity func(identity.Identity) error) error {
+	if files.IsZero() {
+		return nil
+	}
+	credentials, err := daemon.LoadCredentials(role, files)
+	if err != nil || checkIdentity == nil {
+		return err
+	}
+	if err := checkIdentity(credentials.Identity()); err != nil {
+		return config.NewFileError(path, err)
+	}
+	return nil
 }
 
 func newConfigCommand() *cobra.Command {
@@ -79,11 +95,7 @@ func checkConfig(command *cobra.Command, arguments []string) error {
 			continue
 		}
 		warnings := []string{}
-		settings, err := format.check(path, &warnings)
-		if err == nil && !settings.TLS.IsZero() {
-			_, err = daemon.LoadCredentials(format.role, settings.TLS)
-		}
-		if err != nil {
+		if err := format.check(path, &warnings); err != nil {
 			return err
 		}
 		return printResult(command, map[string]any{"file": path, "role": format.role, "valid": true, "warnings": warnings},

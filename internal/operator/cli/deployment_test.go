@@ -197,3 +197,24 @@ pathseal health --wait 1m
 wait_until has_output '\* valid' pathseal route show kiruna 198.51.100.0/24 --server 127.0.3.1:8443 --credentials as64501/tls/operator
 `)
 }
+
+func TestConfigCheckRefusesACertificateWithWhichTheDaemonDoesNotStart(t *testing.T) {
+	startGuideFederation(t).Run(`
+sed 's#tls/ca/#../as64501/tls/ca/#g' as64500/ca.toml >as64500/other.toml
+has_output 'which is another network' pathseal config check as64500/other.toml
+pathseal tls issue federation repo unlisted --host rpki.example.net --output federation/tls/unlisted
+sed 's#tls/repo1/#tls/unlisted/#g' federation/repo1.toml >federation/other.toml
+has_output 'has the name "unlisted"' pathseal config check federation/other.toml
+`)
+}
+
+func TestMemberCanListAReplicaForEveryCommand(t *testing.T) {
+	startGuideFederation(t).Run(`
+export PATHSEAL_SERVER=$PATHSEAL_SERVER,127.0.1.1:8443
+pathseal health --wait 1m
+pathseal config reload router
+pathseal ca status
+pathseal cache refresh
+has_exit_code 1 pathseal health --wait 1ms --server 127.0.1.1:8443
+`)
+}

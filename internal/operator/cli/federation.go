@@ -125,6 +125,15 @@ func newFederationCertifyCommand() *cobra.Command {
 			} else if isMember && !replace {
 				return config.InputErrorf("AS%d is already a member: use 'federation renew', or --replace to change its key or prefixes",
 					asn)
+			} else if isMember {
+				heldPrefixes, heldASNs := federation.GetResources(asn)
+				if !command.Flags().Changed("prefix") && prefixPath == "" {
+					prefixes = heldPrefixes
+				}
+				if !command.Flags().Changed("additional-asn") && len(heldASNs) > 0 {
+					additionalASNs = heldASNs
+					command.PrintErrf("AS%d keeps its additional ASNs %v; --additional-asn \"\" removes them.\n", asn, heldASNs)
+				}
 			}
 			warnings := federation.ReviewResources(asn, prefixes, additionalASNs)
 			if err := federation.CertifyMember(requestPath, responsePath, asn, prefixes, additionalASNs...); err != nil {
@@ -138,7 +147,7 @@ func newFederationCertifyCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&prefixTexts, "prefix", nil, "a `PREFIX` that the member holds; repeat it or separate by commas")
 	command.Flags().StringVar(&prefixPath, "prefix-file", "", "`FILE` with one prefix per line")
 	command.Flags().BoolVar(&replace, "replace", false,
-		"replace an existing member's key and complete lists of prefixes and additional ASNs")
+		`replace an existing member's key, and each list of prefixes or additional ASNs that is given; "" is an empty list`)
 	return command
 }
 

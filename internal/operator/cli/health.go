@@ -57,7 +57,7 @@ func showVerdict(command *cobra.Command, daemons *fleet.Fleet) error {
 	if verdict.Level == health.LevelCritical {
 		err = errors.Join(queryErr, errors.New(verdict.Summary))
 	}
-	return printRows(command, nodes, err, func(output *textOutput) {
+	return printRows(command, verdict.AppendFederation(nodes), err, func(output *textOutput) {
 		addHealthTable(output, nodes)
 		for _, alarm := range verdict.Alarms {
 			addAlarmLine(output, alarm)
@@ -92,6 +92,11 @@ func queryHealth(ctx context.Context, daemons *fleet.Fleet) (nodes []daemon.Heal
 		nodes = append(nodes, answer)
 		if !answer.Ready {
 			failures[index] = fmt.Errorf("%s %s is not ready", answer.Identity.Role, answer.Identity.Name)
+		}
+	}
+	for index, report := range reports {
+		if report.IsLedgerOnly && len(nodes) > 0 {
+			failures[index] = nil
 		}
 	}
 	return nodes, reports, errors.Join(failures...)

@@ -19,6 +19,7 @@ import (
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/rpki"
 )
 
 // CreateFederation creates the trust anchor and the TLS root in directory.
@@ -83,14 +84,21 @@ func (f *Federation) updateRoot(update func(*identity.Authority) error) error {
 // ListMembers returns the current and the revoked member certificates.
 func (f *Federation) ListMembers() ([]api.Member, error) { return f.anchor.ListMembers() }
 
-// IsMember reports whether asn has an unrevoked certificate.
+// IsMember reports whether asn has an unrevoked certificate. Only that member's file can cause an error.
 func (f *Federation) IsMember(asn uint32) (bool, error) {
-	members, err := f.ListMembers()
+	members, _ := f.ListMembers() // The trust anchor raises an alarm for an unreadable file.
 	if slices.ContainsFunc(members,
 		func(member api.Member) bool { return member.ASN == asn && !member.Revoked && !member.RevocationPending }) {
 		return true, nil
 	}
-	return false, err
+	return false, f.anchor.CheckMemberFile(asn)
+}
+
+// GetResources returns the resources in the certificate of a current member.
+func (f *Federation) GetResources(asn uint32) (prefixes []netip.Prefix, additionalASNs []uint32) {
+	members, _ := f.anchor.ListResources() // IsMember reports an invalid file of asn.
+	return members[asn].SubtractAddresses(rpki.Resources{}),
+		slices.DeleteFunc(members[asn].ListASNs(anchor.MaxMemberASNCount), func(held uint32) bool { return held == asn })
 }
 
 // CertifyMember answers the request of network asn with certificates for asn, prefixes and additionalASNs.

@@ -142,10 +142,11 @@ func (g *caGroup) waitForActive(ctx context.Context) (*Endpoint, error) {
 			time.AfterFunc(promotionTimeout, cancel)
 		}
 		active, err := g.selectActive(pollContext)
+		hasTimedOut := active == nil && pollContext.Err() != nil
 		cancel()
 		isPending := errors.Is(err, errTakeoverPending)
-		mustRepeat := isPending || active == nil && mayBePromoting
-		if !mustRepeat || g.countPossibleCAs() <= 1 || time.Now().After(deadline) {
+		mustRepeat := hasTimedOut || (isPending || active == nil && mayBePromoting) && g.countPossibleCAs() > 1
+		if !mustRepeat || time.Now().After(deadline) {
 			return active, err
 		}
 		hasWaited := clock.Sleep(ctx, takeoverPollInterval)
@@ -225,13 +226,12 @@ func visitActiveCAs[T any](f *Fleet, include func(identity.Identity) bool, visit
 	return append([]T{}, slices.Concat(results...)...), errors.Join(failures...)
 }
 
-// findActiveCA returns an active CA that include and match select. It returns at the first match, so
-// that another network's CA cannot delay an emergency. The result follows later takeovers.
+// findActiveCA returns an active CA that include and match select. The result follows later takeovers.
 // Without match, include must select a single network.
 func (f *Fleet) findActiveCA(
 	ctx context.Context, notFound error, include func(identity.Identity) bool, match matchFunc,
 ) (*Endpoint, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, onMatch, cancel := f.createSearchContext(ctx)
 	defer cancel()
 	groups := f.groupCAs(include, match == nil)
 	matches := make([]*Endpoint, len(groups))
@@ -245,10 +245,10 @@ func (f *Fleet) findActiveCA(
 		failures[index] = err
 		if isMatch {
 			matches[index] = active.followTakeovers(group)
-			cancel()
+			onMatch()
 		}
 	})
-	return selectFirstMatch(matches, errors.Join(failures...), notFound)
+	return f.selectOnlyNetwork(matches, errors.Join(failures...), notFound)
 }
 
 // FindActiveCA returns the CA that holds the lease of network asn, which is 0 for the trust anchor.

@@ -114,3 +114,23 @@ func TestOnlyARolloverWithAnIDIsRepeatedAtTheSuccessorWithItsFirstPosition(t *te
 		require.Equal(t, expectedName, name, err)
 	}
 }
+
+func TestOnlyCAAmongSeveralDaemonsMayAnswerAfterThePromotionTimeout(t *testing.T) {
+	t.Parallel()
+	federation := identitytest.NewFederation(t)
+	var queryCount atomic.Int64
+	authority := serveCA(t, federation.IssueCredentials(64500, identity.RoleCA, "ca"), func(mux *httpapi.Mux) {
+		httpapi.HandleQuery(mux, "GET "+api.PathLease, httpapi.AllowPublic, func(request *http.Request) (api.LeaseStatus, error) {
+			if queryCount.Add(1) == 1 {
+				<-request.Context().Done()
+			}
+			return api.LeaseStatus{State: api.LeaseActive}, request.Context().Err()
+		})
+	})
+	router := serveCA(t, federation.IssueCredentials(64500, identity.RoleRouter, "r1"), func(*httpapi.Mux) {})
+	daemons := testutil.Must(OpenServers([]string{authority, router},
+		federation.IssueCredentials(64500, identity.RoleOperator, "anna"), time.Minute))
+	defer daemons.Close()
+	_, err := daemons.FindActiveCA(t.Context(), 64500)
+	require.NoError(t, err)
+}

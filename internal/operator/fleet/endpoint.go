@@ -76,6 +76,10 @@ func (e *Endpoint) resolveIdentity(ctx context.Context) (identity.Identity, erro
 		return *known, nil
 	}
 	health, err := e.FetchHealth(ctx)
+	// A replica refuses its health to a member's operator, but the handshake has then identified it.
+	if known := e.GetIdentity(); known.Role == identity.RoleRepo && httpapi.GetStatus(err) == http.StatusForbidden {
+		return known, nil
+	}
 	return health.Identity, err
 }
 

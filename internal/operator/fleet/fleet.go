@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -157,17 +158,45 @@ func selectFirstMatch(matches []*Endpoint, queryErr, notFound error) (*Endpoint,
 	return nil, cmp.Or(queryErr, notFound)
 }
 
-// FindRouter returns the router with the given name. It returns at the first match, so that an
-// unreachable daemon cannot delay it.
+// createSearchContext returns the context of a search by a router's name or a key, and the function to call at each match.
+// That ends the search, so that an unreachable daemon cannot delay it. Names are unique only within a network,
+// so the other daemons first get siblingTimeout if the credentials reach several networks.
+func (f *Fleet) createSearchContext(ctx context.Context) (_ context.Context, onMatch, cancel func()) {
+	ctx, cancel = context.WithCancel(ctx)
+	if f.nodes != nil || f.HasMemberCredentials() {
+		return ctx, cancel, cancel
+	}
+	return ctx, func() { time.AfterFunc(siblingTimeout, cancel) }, cancel
+}
+
+// selectOnlyNetwork is selectFirstMatch, but refuses matches in several networks.
+func (f *Fleet) selectOnlyNetwork(matches []*Endpoint, queryErr, notFound error) (*Endpoint, error) {
+	var networks []string
+	for _, match := range matches {
+		if match != nil {
+			networks = append(networks, fmt.Sprint("AS", match.GetIdentity().ASN))
+		}
+	}
+	slices.Sort(networks)
+	if networks = slices.Compact(networks); len(networks) > 1 {
+		return nil, config.InputErrorf("%s has a match in each of %s: list the daemons of only one of them", f.source,
+			strings.Join(networks, ", "))
+	}
+	return selectFirstMatch(matches, queryErr, notFound)
+}
+
+// FindRouter returns the router with the given name, which may start with its network, as in "AS64500/umea".
 func (f *Fleet) FindRouter(ctx context.Context, name string) (*Endpoint, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, onMatch, cancel := f.createSearchContext(ctx)
 	defer cancel()
-	include := func(node identity.Identity) bool { return node.Role == identity.RoleRouter && node.Name == name }
+	include := func(node identity.Identity) bool {
+		return node.Role == identity.RoleRouter && (name == node.Name || name == fmt.Sprintf("AS%d/%s", node.ASN, node.Name))
+	}
 	matches, err := Query(ctx, f, include, func(endpoint *Endpoint) ([]*Endpoint, error) {
-		cancel()
+		onMatch()
 		return []*Endpoint{endpoint}, nil
 	})
-	return selectFirstMatch(matches, err, f.newUnknownRouterError(name))
+	return f.selectOnlyNetwork(matches, err, f.newUnknownRouterError(name))
 }
 
 // FindTrustAnchor returns the federation's CA.

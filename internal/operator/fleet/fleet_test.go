@@ -98,3 +98,26 @@ func TestListsComeFromTheLatestHolderBesideADeadCAAndAStandby(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []api.RolloverStatus{{Router: "2"}}, rows)
 }
+
+func TestRouterNameInTwoNetworksIsAmbiguousForTheFederation(t *testing.T) {
+	federation := identitytest.NewFederation(t)
+	var servers []string
+	for _, asn := range []uint32{64500, 64501} {
+		for _, role := range []identity.Role{identity.RoleRouter, identity.RoleCA} {
+			servers = append(servers, serveResponses(t, federation.IssueCredentials(asn, role, "umea"), map[string]any{
+				daemon.HealthPath: daemon.Health{}, api.PathLease: api.LeaseStatus{State: api.LeaseActive},
+				api.PathRollovers: []api.RolloverStatus{{Router: "umea"}},
+			}).Addr().String())
+		}
+	}
+	daemons, err := OpenServers(servers, federation.IssueCredentials(0, identity.RoleOperator, "anna"), time.Minute)
+	require.NoError(t, err)
+	defer daemons.Close()
+	_, err = daemons.FindRouter(t.Context(), "umea")
+	require.ErrorContains(t, err, "AS64500, AS64501")
+	_, err = daemons.FindRouterCA(t.Context(), "umea")
+	require.ErrorContains(t, err, "AS64500, AS64501")
+	router, err := daemons.FindRouter(t.Context(), "AS64501/umea")
+	require.NoError(t, err)
+	require.EqualValues(t, 64501, router.GetIdentity().ASN)
+}

@@ -103,7 +103,6 @@ func (f *Fleet) findRepository(ctx context.Context) (*publication.Client, error)
 
 // listReplicas returns the daemon's own address if it is a replica, and its repository if it is a CA.
 func (e *Endpoint) listReplicas(ctx context.Context) ([]string, error) {
-	// A replica refuses its health to a member's operator, but the handshake has then identified it.
 	_, err := e.resolveIdentity(ctx)
 	switch e.GetIdentity().Role {
 	case identity.RoleRepo:

@@ -87,6 +87,21 @@ func ComputeVerdict(reports []Report, ledgerReport LedgerReport) Verdict {
 		"warning"), alarms}
 }
 
+// AppendFederation returns nodes and, if the federation has alarms that none of them reports, a further element with those.
+func (v Verdict) AppendFederation(nodes []daemon.Health) []daemon.Health {
+	federation := daemon.Health{Identity: identity.Identity{Name: federationSource}, Ready: true}
+	for _, alarm := range v.Alarms {
+		isReported := slices.ContainsFunc(nodes, func(node daemon.Health) bool { return slices.Contains(node.Alarms, alarm.Alarm) })
+		if alarm.Source == federationSource && !isReported {
+			federation.Alarms = append(federation.Alarms, alarm.Alarm)
+		}
+	}
+	if len(federation.Alarms) == 0 {
+		return nodes
+	}
+	return append(slices.Clip(nodes), federation)
+}
+
 func (r Report) listAlarms(ledgerReport LedgerReport) []daemon.Alarm {
 	switch {
 	case r.IsLedgerOnly && ledgerReport.Error == "":

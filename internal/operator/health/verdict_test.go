@@ -84,3 +84,13 @@ func TestVerdictFollowsTheMostSevereAlarmOfDaemonsAndLedger(t *testing.T) {
 		require.Equal(t, test.expected, fmt.Sprint(verdict.Level, " ", alarms), name)
 	}
 }
+
+func TestLedgerAlarmsThatNoDaemonReportsGetAnElementOfTheirOwn(t *testing.T) {
+	nodes := []daemon.Health{{Ready: true}}
+	require.Len(t, ComputeVerdict(nil, LedgerReport{}).AppendFederation(nodes), 1)
+	verdict := ComputeVerdict(nil, createLedgerReport(ledger.MaxKeyLifetime+time.Hour, func(*ledger.Summary) {}))
+	withFederation := verdict.AppendFederation(nodes)
+	require.Len(t, withFederation, 2)
+	require.Equal(t, "ledger_key_overdue", withFederation[1].Alarms[0].Code)
+	require.Len(t, verdict.AppendFederation(withFederation[1:]), 1)
+}
