@@ -1,9 +1,14 @@
-# Open bug: suspected-at-dropped-by-previous-ca
+# A v0.2.0 CA dropped `--suspected-at` silently
 
-Bug 133. A model tester found it. It is open, and no fix has been tried.
+Bug 133. A model tester found it. A later report called a three-hour emergency compliant.
 
-A v0.2.0 CA drops `--suspected-at` silently.
+**Cause.** That release ignores the field, and the command did not check.
 
-Cause, as the tester read the code: internal/operator/cli/rollover_start.go does not check that the result has the justification.
+**Fix.** The request still goes through, since no revocation may wait for an upgrade, and only a CA can write to the ledger. The command
+then exits with 1 and prints the `key revoke --suspected-at` that records the time after the upgrade. With that command, the script's report
+was `exceeded`.
 
-The expected-failure test is [its script](../knownissues/scripts/suspected-at-dropped-by-previous-ca).
+**Test.** `TestEmergencyFailsIfItsCADropsTheTimeOfSuspicion` covers the new check, so it cannot run without the fix. The bug's script failed
+before and passes.
+
+**Cost.** One further request to the CA when the flag is given.

@@ -1,13 +1,17 @@
 package cli
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/operator/fleet"
 )
 
 func addJustificationFlags(command *cobra.Command, justification *api.Justification) {
@@ -17,6 +21,16 @@ func addJustificationFlags(command *cobra.Command, justification *api.Justificat
 			justification.SuspectedAt, err = parsePastTime(text)
 			return err
 		})
+}
+
+// checkSuspicionRecorded fails if authority has revoked the key ski without recording suspectedAt, as a CA without a ledger does.
+func checkSuspicionRecorded(ctx context.Context, authority *fleet.Endpoint, ski model.SKI, suspectedAt time.Time) error {
+	var status api.LeaseStatus
+	if suspectedAt.IsZero() || authority.Get(ctx, api.PathLease, &status) != nil || len(status.Repository) > 0 {
+		return nil //nolint:nilerr // The request itself has succeeded.
+	}
+	return fmt.Errorf("%s has accepted the request, but its release does not record --suspected-at or --reason; "+
+		"after its upgrade, run 'pathseal key revoke %s --suspected-at %s'", authority, ski, suspectedAt.Format(time.RFC3339))
 }
 
 func addReasonFlag(command *cobra.Command, reason *string) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -27,13 +28,14 @@ func newKeyRevokeCommand() *cobra.Command {
 			if err := authority.Post(command.Context(), api.PathKeyRevoke, request, &key); err != nil {
 				return err
 			}
-			return printResult(command, key, func(output *textOutput) {
+			err = printResult(command, key, func(output *textOutput) {
 				output.addLine("Revoked key %s of AS%d.", key.SKI, key.ASN)
 				if isAsFederation {
 					output.addLine("A router that signed with it continues unsigned until its CA gives it a key. " +
 						"'pathseal key show' counts the routes that still depend on it.")
 				}
 			})
+			return cmp.Or(err, checkSuspicionRecorded(command.Context(), authority, key.SKI, request.SuspectedAt))
 		})
 	command.Flags().BoolVar(&isAsFederation, "as-federation", false,
 		"revoke any member's key at the trust anchor, without that member's CA")

@@ -61,7 +61,7 @@ func newRolloverStartCommand() *cobra.Command {
 				return err
 			}
 			err = printResult(command, rollover, func(output *textOutput) { addRolloverResult(output, rollover, wait) })
-			return cmp.Or(err, checkNotPreempted(rollover))
+			return cmp.Or(err, followers[0].checkResult(command.Context(), rollover))
 		})
 	flags := command.Flags()
 	flags.BoolVar(&request.Emergency, "emergency", false, "switch at once and revoke the earlier keys on a deadline")
@@ -117,7 +117,7 @@ func runRollovers(command *cobra.Command, followers []*rolloverFollower, wait bo
 	for index, err := range failures {
 		if err == nil {
 			rollovers = append(rollovers, results[index])
-			err = checkNotPreempted(results[index])
+			err = followers[index].checkResult(command.Context(), results[index])
 		}
 		if err != nil {
 			// The cause is not wrapped: after other rollovers have started, no failure counts as bad input.
@@ -159,6 +159,10 @@ func (f *rolloverFollower) runRollover(ctx context.Context, wait bool) (api.Roll
 		return rollover, err
 	}
 	return f.followRollover(ctx, rollover)
+}
+
+func (f *rolloverFollower) checkResult(ctx context.Context, rollover api.Rollover) error {
+	return cmp.Or(checkNotPreempted(rollover), checkSuspicionRecorded(ctx, f.authority, rollover.OldSKI, f.request.SuspectedAt))
 }
 
 // followRollover polls until rollover ends. It continues across a restart or takeover of the CA.

@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/identity/identitytest"
+	"pathseal.example/pathseal/internal/operator/fleet"
+)
+
+func TestEmergencyFailsIfItsCADropsTheTimeOfSuspicion(t *testing.T) {
+	credentials := identitytest.NewFederation(t).IssueCredentials(64500, identity.RoleCA, "ca")
+	mux := httpapi.NewMux(credentials)
+	httpapi.HandleQuery(mux, api.PathLease, httpapi.AllowPublic, func(*http.Request) (api.LeaseStatus, error) {
+		return api.LeaseStatus{State: api.LeaseActive}, nil
+	})
+	listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+	go func() {
+		_ = httpapi.Serve(t.Context(), tls.NewListener(listener, credentials.NewServerConfig(true)), mux, slog.New(slog.DiscardHandler))
+	}()
+	daemons := testutil.Must(fleet.OpenServers([]string{listener.Addr().String()}, credentials, time.Minute))
+	defer daemons.Close()
+	follower := rolloverFollower{authority: daemons.Endpoints[0]}
+	result := api.Rollover{OldSKI: model.SKI{1}, Phase: api.PhaseDone}
+	require.NoError(t, follower.checkResult(t.Context(), result))
+	follower.request.SuspectedAt = time.Now()
+	require.ErrorContains(t, follower.checkResult(t.Context(), result), "key revoke "+result.OldSKI.String()+" --suspected-at")
+}
