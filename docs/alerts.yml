@@ -26,13 +26,15 @@ groups:
         annotations:
           summary: "The key of {{ $labels.router }} is older than key_lifetime"
       - alert: PathsealGateHeld
-        expr: pathseal_ca_gate_holdouts > 0
+        expr: >-
+          pathseal_ca_gate_holdouts > 0
+          or on (job, instance) pathseal_alarm{code="gate_held"} == 1
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} routers hold the rollover of {{ $labels.router }}; 'pathseal rollover status' names them"
+          summary: "A rollover of {{ $labels.instance }} is held at a gate; 'pathseal rollover status' says why"
       - alert: PathsealManifestExpiring
-        expr: (pathseal_ca_manifest_expiry_timestamp_seconds > 0) - time() < 4 * 86400
+        expr: pathseal_ca_manifest_expiry_timestamp_seconds - time() and ignoring (code, severity) pathseal_alarm{code="manifest_expiring"} == 1
         labels: {severity: critical}
         annotations:
           summary: "The manifest of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}, and its keys with it"

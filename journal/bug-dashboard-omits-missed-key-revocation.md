@@ -1,10 +1,12 @@
-# Open bug: dashboard-omits-missed-key-revocation
+# The dashboard lacked `missed revocation`
 
-Bug 169. A model tester found it. It is open, and no fix has been tried.
+Bug 169. A model tester found it. It showed after `key revoke --as-federation` with the member's CA down.
 
-The dashboard lacks `missed revocation` after `key revoke --as-federation` with the member's CA down.
+**Cause.** The label came only from the holdouts of finished rollovers.
 
-Cause, as the tester read the code: dashboard/static/main.js:38 reads only the holdouts of CAs' finished rollovers, not the ledger's
-revocation times.
+**Fix.** A stale view that is older than the ledger's latest revocation of a compromised key or a member gets it too.
 
-The expected-failure test is [its script](../knownissues/scripts/dashboard-omits-missed-key-revocation).
+**Test.** `TestStaleViewOlderThanACompromiseHasMissedARevocation` uses a new field, so it cannot run without the fix. The bug's script
+failed before and passes.
+
+**Cost.** None. A member's dashboard knows only its own network's revocations.

@@ -1,10 +1,13 @@
-# Open bug: dashboard-prefers-superseded-ca
+# The dashboard showed a superseded CA's state
 
-Bug 168. A model tester found it. It is open, and no fix has been tried.
+Bug 168. A model tester found it. A quarantine and a freeze were missing.
 
-The dashboard can show a superseded CA's state, without quarantines and freezes.
+**Cause.** Every CA that answered contributed keys, and the last one won.
 
-Cause, as the tester read the code: operator/dashboard/fleet_source.go:176 keeps the keys of a CA that cannot confirm its lease, and
-static/main.js:17 (`joinKeys`) lets the last CA win.
+**Fix.** The snapshot drops the keys of a CA that cannot confirm its lease if a later lease is listed, and otherwise those on which the
+ledger disagrees.
 
-The expected-failure test is [its script](../knownissues/scripts/dashboard-prefers-superseded-ca).
+**Test.** `TestSnapshotOmitsTheOutdatedKeysOfACutOffCA` uses a new field, so it cannot run without the fix. The bug's script failed before
+and passes.
+
+**Cost.** One further request to each CA for each snapshot.

@@ -1,9 +1,12 @@
-# Open bug: emergency-alert-misses-revocations
+# The emergency alert missed `key revoke` and `federation revoke`
 
-Bug 136. A model tester found it. It is open, and no fix has been tried.
+Bug 136. A model tester found it. The report had two emergency rows while both counters were 0.
 
-The emergency alert misses `key revoke` and `federation revoke`.
+**Cause.** The counters covered only emergency rollovers and single keys that the federation revoked.
 
-Cause, as the tester read the code: internal/repo/ledger_monitor.go:129, :133.
+**Fix.** They also count keys revoked as compromised outside an emergency, and revoked members.
 
-The expected-failure test is [its script](../knownissues/scripts/emergency-alert-misses-revocations).
+**Test.** `TestEmergencyCounterIncludesRevocationsOutsideAnEmergency` fails without the fix. Only the bug's script covers the member's
+revocation.
+
+**Cost.** Both counters can rise once at the upgrade. A scrape reads the ledger's keys once more.

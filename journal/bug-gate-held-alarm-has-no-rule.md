@@ -1,9 +1,11 @@
-# Open bug: gate-held-alarm-has-no-rule
+# No alert rule covered `gate_held` without holdouts
 
-Bug 135. A model tester found it. It is open, and no fix has been tried.
+Bug 135. A model tester found it. A drain that waited for a silent majority raised no alert.
 
-No alert rule covers `gate_held` without holdouts.
+**Cause.** `PathsealAlarm` excludes the code, and `PathsealGateHeld` read only the number of holdouts.
 
-Cause, as the tester read the code: docs/alerts.yml:29 and :89.
+**Fix.** The rule also matches the alarm.
 
-The expected-failure test is [its script](../knownissues/scripts/gate-held-alarm-has-no-rule).
+**Test.** A case in `alerts-test.yml`, which `promtool` runs; the file fails with the earlier rules.
+
+**Cost.** None.

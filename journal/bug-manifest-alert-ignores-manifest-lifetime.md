@@ -1,9 +1,11 @@
-# Open bug: manifest-alert-ignores-manifest-lifetime
+# The manifest alert ignored `manifest_lifetime`
 
-Bug 171. A model tester found it. It is open, and no fix has been tried.
+Bug 171. A model tester found it. With 72 hours, a healthy CA had a permanent critical alert.
 
-`PathsealManifestExpiring` ignores `manifest_lifetime`.
+**Cause.** The rule repeated the default limit of four days.
 
-Cause, as the tester read the code: docs/alerts.yml:35 has four days; ca/monitoring.go uses 4/7 of the lifetime.
+**Fix.** It follows the CA's own alarm.
 
-The expected-failure test is [its script](../knownissues/scripts/manifest-alert-ignores-manifest-lifetime).
+**Test.** A case in `alerts-test.yml`, which `promtool` runs; the file fails with the earlier rules.
+
+**Cost.** None.

@@ -3,6 +3,7 @@ package repo
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -99,8 +100,8 @@ type ledgerCollector struct{ replica *replica }
 var (
 	positionMetric    = newLedgerMetric("position", "Position of the ledger.")
 	entriesMetric     = newLedgerMetric("entries", "Entries in the ledger.")
-	emergenciesMetric = newLedgerMetric("emergencies_total", "Emergencies that members have requested.")
-	revocationsMetric = newLedgerMetric("federation_revocations_total", "Router keys that the federation has revoked.")
+	emergenciesMetric = newLedgerMetric("emergencies_total", "Emergency rollovers and key revocations that members have requested.")
+	revocationsMetric = newLedgerMetric("federation_revocations_total", "Router keys and members that the federation has revoked.")
 
 	keyAgeMetric       = newLedgerMetric("key_age_seconds", "Time in use of the member's oldest key in use.", "member")
 	emergencyAgeMetric = newLedgerMetric("emergency_age_seconds", "Duration of the member's oldest emergency in progress.", "member")
@@ -122,15 +123,29 @@ func (c ledgerCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	}
 }
 
+// countEmergencies counts the emergency rollovers, and the keys that their members revoked as compromised outside one.
+func countEmergencies(state *ledger.State) int {
+	emergencies := state.ListEmergencies(func(emergency ledger.Emergency) bool { return !emergency.Imported })
+	return len(emergencies) + len(state.ListKeys(func(key *ledger.Key) bool {
+		return key.Cause == ledger.CauseEmergency && !key.Imported && !slices.ContainsFunc(emergencies, func(emergency ledger.Emergency) bool {
+			return emergency.Member == key.Member && emergency.Router == key.Router && emergency.Request.Position < key.Revocation.Position &&
+				(!emergency.Finish.IsSet() || key.Revocation.Position < emergency.Finish.Position)
+		})
+	}))
+}
+
 // Collect implements prometheus.Collector.
 func (c ledgerCollector) Collect(metrics chan<- prometheus.Metric) {
 	state := &c.replica.view.Load().state.Ledger
 	now := time.Now()
-	emergencyCount := len(state.ListEmergencies(func(emergency ledger.Emergency) bool { return !emergency.Imported }))
+	revocationCount := len(state.GetNotices().Revoked)
+	for _, member := range state.ListMembers() {
+		revocationCount += len(member.Revocations)
+	}
 	metrics <- prometheus.MustNewConstMetric(positionMetric, prometheus.GaugeValue, float64(state.GetPosition()))
 	metrics <- prometheus.MustNewConstMetric(entriesMetric, prometheus.GaugeValue, float64(state.CountEntries()))
-	metrics <- prometheus.MustNewConstMetric(emergenciesMetric, prometheus.CounterValue, float64(emergencyCount))
-	metrics <- prometheus.MustNewConstMetric(revocationsMetric, prometheus.CounterValue, float64(len(state.GetNotices().Revoked)))
+	metrics <- prometheus.MustNewConstMetric(emergenciesMetric, prometheus.CounterValue, float64(countEmergencies(state)))
+	metrics <- prometheus.MustNewConstMetric(revocationsMetric, prometheus.CounterValue, float64(revocationCount))
 
 	values := map[*prometheus.Desc]map[uint32]float64{keyAgeMetric: {}, emergencyAgeMetric: {}, frozenMetric: {}, quarantinedMetric: {}}
 	raiseAge := func(description *prometheus.Desc, member uint32, since time.Time) {

@@ -141,7 +141,7 @@ func (s *FleetSource) fetchNode(ctx context.Context, endpoint *fleet.Endpoint, p
 	answer, err := endpoint.FetchHealth(ctx)
 	node.Report = health.NewReport(s.Fleet, endpoint, answer, err)
 	node.CycleSeconds = answer.CycleSeconds
-	if fleet.IsMemberCA(answer.Identity) {
+	if fleet.IsMemberCA(answer.Identity) && endpoint.Get(ctx, api.PathLease, &node.Lease) == nil {
 		node.Keys, node.History = fetchKeys(ctx, endpoint, previous)
 	} else if answer.Identity.Role == identity.RoleRouter {
 		node.Router, node.Peers, _ = fetchRouter(ctx, endpoint)

@@ -26,6 +26,10 @@ type Node struct {
 	EstablishedCount int                  `json:"established_count,omitempty"`
 	Keys             []api.RolloverStatus `json:"keys,omitzero"`
 	History          []api.Rollover       `json:"-"`
+	// Lease comes from a member's CA.
+	Lease api.LeaseStatus `json:"-"`
+	// HasMissedRevocation means that the router's view is stale, and older than the revocation of a compromised key.
+	HasMissedRevocation bool `json:"missed_revocation,omitempty"`
 	// SignsWithRevokedKey means that the ledger had revoked the router's signing key before the report.
 	SignsWithRevokedKey bool `json:"signs_with_revoked_key,omitempty"`
 }
@@ -49,8 +53,9 @@ type unreportedMember struct {
 }
 
 func buildSnapshot(nodes []Node, ledgerReport health.LedgerReport) *snapshot {
+	nodes = removeOutdatedKeys(nodes, ledgerReport)
 	result := &snapshot{
-		Time: time.Now(), Topology: buildTopology(nodes), Ledger: ledgerReport, Nodes: slices.Clone(nodes),
+		Time: time.Now(), Topology: buildTopology(nodes), Ledger: ledgerReport, Nodes: nodes,
 		UnreportedMembers: listUnreportedMembers(nodes, ledgerReport),
 	}
 	var reports []health.Report
@@ -61,6 +66,9 @@ func buildSnapshot(nodes []Node, ledgerReport health.LedgerReport) *snapshot {
 		if node.Router != nil {
 			revokedAt, isRevoked := ledgerReport.RevocationTimes[node.Router.SigningSKI]
 			result.Nodes[index].SignsWithRevokedKey = isRevoked && revokedAt.Before(node.QueriedAt)
+			view := node.Router.View
+			result.Nodes[index].HasMissedRevocation = node.Router.BGPsec && view.State != "fresh" &&
+				view.AgeSeconds > max(0, node.QueriedAt.Sub(ledgerReport.LatestCompromiseAt).Seconds())
 		}
 	}
 	for _, member := range result.UnreportedMembers {
@@ -70,6 +78,33 @@ func buildSnapshot(nodes []Node, ledgerReport health.LedgerReport) *snapshot {
 	result.History = rollovers[:min(len(rollovers), maxHistoryCount)]
 	result.Verdict = health.ComputeVerdict(reports, ledgerReport)
 	return result
+}
+
+// removeOutdatedKeys returns a copy of nodes without the keys of a superseded CA, and without those on which a CA
+// that cannot confirm its lease contradicts the ledger.
+func removeOutdatedKeys(nodes []Node, ledgerReport health.LedgerReport) []Node {
+	latestLeases := map[uint32]api.LeaseID{}
+	for _, node := range nodes {
+		if node.Lease.Compare(latestLeases[node.ASN]) > 0 {
+			latestLeases[node.ASN] = node.Lease.LeaseID
+		}
+	}
+	nodes = slices.Clone(nodes)
+	for index, node := range nodes {
+		switch {
+		case node.Lease.Error == "":
+		case node.Lease.LeaseID != latestLeases[node.ASN]:
+			nodes[index].Keys, nodes[index].History = nil, nil
+		default:
+			nodes[index].Keys = slices.DeleteFunc(slices.Clone(node.Keys), func(key api.RolloverStatus) bool {
+				return slices.ContainsFunc(ledgerReport.Keys, func(recorded health.KeyStatus) bool {
+					return recorded.Member == node.ASN && recorded.Router == key.Router &&
+						(recorded.ActiveSKI != key.ActiveSKI || recorded.Frozen != key.Frozen || recorded.Quarantined != key.Quarantined)
+				})
+			})
+		}
+	}
+	return nodes
 }
 
 func listUnreportedMembers(nodes []Node, ledgerReport health.LedgerReport) (members []unreportedMember) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -37,6 +38,8 @@ type LedgerReport struct {
 	// RevocationTimes and FinishedEmergencies, which is by member, cover the last key lifetime.
 	RevocationTimes     map[model.SKI]time.Time   `json:"-"`
 	FinishedEmergencies map[uint32][]api.Rollover `json:"-"`
+	// LatestCompromiseAt is the time of the latest revocation of a compromised key or of a member.
+	LatestCompromiseAt time.Time `json:"-"`
 }
 
 // KeyStatus is the key state of one router.
@@ -65,6 +68,9 @@ func NewLedgerReport(summary ledger.Summary) LedgerReport {
 	members := map[uint32]ledger.Member{}
 	for _, member := range summary.Members {
 		members[member.ASN] = member
+		for _, revocation := range member.Revocations {
+			report.LatestCompromiseAt = clock.SelectLater(report.LatestCompromiseAt, revocation.At)
+		}
 	}
 	keys := map[model.KeyID]ledger.Key{}
 	for _, key := range summary.Keys {
@@ -88,6 +94,9 @@ func NewLedgerReport(summary ledger.Summary) LedgerReport {
 		// Anyone can certify and then revoke another member's public key, which does not affect its owner.
 		if key.IsRevoked() && !key.ActivatedAt.IsZero() {
 			report.RevocationTimes[key.SKI] = key.Revocation.At
+		}
+		if key.Cause == ledger.CauseEmergency || key.Cause == ledger.CauseFederation {
+			report.LatestCompromiseAt = clock.SelectLater(report.LatestCompromiseAt, key.Revocation.At)
 		}
 	}
 	for _, router := range summary.Routers {

@@ -69,3 +69,28 @@ tests:
       - expr: ALERTS
         eval_time: 6m
         exp_samples: [{labels: 'ALERTS{alertname="PathsealAlarm",alertstate="firing",code="peer_down",instance="r1",severity="warning"}', value: 1}]
+
+  - name: a gate that is held without holdouts
+    interval: 1m
+    input_series:
+      - series: pathseal_alarm{instance="ca",code="gate_held",severity="warning"}
+        values: 1x40
+      - series: pathseal_ca_gate_holdouts{instance="ca",router="r1"}
+        values: 0x40
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 31m
+        exp_samples: [{labels: 'ALERTS{alertname="PathsealGateHeld",alertstate="firing",code="gate_held",instance="ca",severity="warning"}', value: 1}]
+
+  - name: a manifest with a lifetime of three days alerts only with its CA's alarm
+    interval: 1m
+    input_series:
+      - series: pathseal_ca_manifest_expiry_timestamp_seconds{instance="ca"}
+        values: 259200x2
+      - series: pathseal_alarm{instance="ca",code="manifest_expiring",severity="critical"}
+        values: _ 1
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 0m, exp_samples: []}
+      - expr: ALERTS
+        eval_time: 1m
+        exp_samples: [{labels: 'ALERTS{alertname="PathsealManifestExpiring",alertstate="firing",instance="ca",severity="critical"}', value: 1}]

@@ -79,7 +79,7 @@ export function selectRouter(name) {
 }
 
 export function renderRouterNames({ routers }) {
-  setContent("router-names", routers.map((router) => createElement("option", { value: router.name })));
+  setContent("router-names", routers.map((router) => createElement("option", { value: router.uniqueName })));
 }
 
 bindQueryForm("route-form", "routes", "api/routes", createRoutes);

@@ -45,13 +45,15 @@ function buildModel({ time, verdict, nodes, topology, history, ledger, unreporte
   const keys = joinKeys(ledger, nodes, getAge);
   const revocationAges = findRevocationAges(history, getAge);
   const islandIndexes = new Map(topology.islands.flatMap((asns, index) => asns.map((asn) => [asn, index])));
+  const routersByName = Map.groupBy(nodes.filter((node) => node.role === "router"), (node) => node.name);
   const routers = nodes.filter((node) => node.role === "router").map((node) => {
     const key = keys.get(`${node.asn}/${node.name}`) ?? keys.get(`${node.router?.asn}/${node.name}`);
     return {
       ...node, key, status: node.router,
+      uniqueName: routersByName.get(node.name).length > 1 ? `AS${node.asn}/${node.name}` : node.name,
       islandIndex: node.router?.bgpsec ? islandIndexes.get(node.asn) : undefined,
       signsWithRevokedKey: node.signs_with_revoked_key || key?.revoked_signing_ski && key.revoked_signing_ski === node.router?.signing_ski,
-      hasMissedRevocation: node.router?.view.age_seconds > revocationAges.get(`${node.asn}/${node.name}`),
+      hasMissedRevocation: node.missed_revocation || node.router?.view.age_seconds > revocationAges.get(`${node.asn}/${node.name}`),
       isInFallback: node.alarms?.some((alarm) => alarm.code === "unsigned_fallback"),
     };
   });

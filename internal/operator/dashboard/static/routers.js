@@ -42,7 +42,7 @@ function listLabels(router) {
 
 // Each column is [title, getValue, createCell]. An undefined value is an empty cell.
 const columns = [
-  ["Router", (router) => router.name, (name) => createElement("button", { click: () => selectRouter(name) }, name)],
+  ["Router", (router) => router.name, (name, router) => createElement("button", { click: () => selectRouter(router.uniqueName) }, name)],
   ["Network", (router) => router.asn, (asn) => `AS${asn}`],
   ["State", getState, (state, router) => [state, ...listFlags(router)].map((label) => createBadge(label))],
   ["Island", getIslandNumber, formatNumber],
@@ -108,7 +108,7 @@ function updateTable(changes) {
 }
 
 export function renderRouters({ routers, unlistedRouters }) {
-  updateTable({ routers: [...routers, ...unlistedRouters].map((router) => ({ ...router, labels: listLabels(router) })) });
+  updateTable({ routers: [...routers, ...unlistedRouters].map((router) => ({ uniqueName: router.name, ...router, labels: listLabels(router) })) });
 }
 
 function applyFilter() {
