@@ -1,9 +1,16 @@
-# Open bug: emergency-activates-key-generated-before-it
+# An emergency activated a key that was on the external router before it
 
-Bug 147. A model tester found it. It is open, and no fix has been tried.
+Bug 147, found by a model tester.
 
-An emergency activates an external router's key whose `request_command` started before it.
+**How it showed.** `request_command` had generated the next key but not returned when an emergency started. The emergency switched to that key.
 
-Cause, as the tester read the code: ca/member/external.go:157 enrols the output without comparing the command's start with the emergency's.
+**Cause.** The CA enrolled the command's output without asking what had happened since its start.
 
-The expected-failure test is [its script](../knownissues/scripts/emergency-activates-key-generated-before-it).
+**Fix.** The output is discarded, and the command repeated at once, if an emergency was requested while it ran.
+
+**Options.** Comparing the times of the two would discard every key after an emergency that a wrong clock had dated ahead, so the CA
+compares the ID of the latest emergency.
+
+**Test.** `TestKeyOfARequestCommandThatPrecedesAnEmergencyIsNotCertified`.
+
+**Cost.** Such an emergency waits for a second run of the command.

@@ -15,9 +15,9 @@ import (
 // outputTimeout limits the wait for the end of a command's output after its exit.
 const outputTimeout = time.Second
 
-// collectCommandOutput runs command. A background process that inherits its output may continue to write,
-// which exec.Cmd.WaitDelay would end with SIGPIPE.
-func collectCommandOutput(command *exec.Cmd) (stdout, stderr []byte, err error) {
+// collectCommandOutput runs command with runWithWatchdog. A background process that inherits its output may
+// continue to write, which exec.Cmd.WaitDelay would end with SIGPIPE.
+func collectCommandOutput(command *exec.Cmd, watchdogTimeout time.Duration) (stdout, stderr []byte, err error) {
 	var buffers [2]truncatingBuffer
 	var readers sync.WaitGroup
 	runWithPipes := func() error {
@@ -33,7 +33,7 @@ func collectCommandOutput(command *exec.Cmd) (stdout, stderr []byte, err error) 
 				_ = reader.Close()
 			})
 		}
-		return command.Run()
+		return runWithWatchdog(command, watchdogTimeout)
 	}
 	err = runWithPipes()
 	ctx, cancel := context.WithTimeout(context.Background(), outputTimeout)

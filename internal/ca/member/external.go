@@ -13,9 +13,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca/lease"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
@@ -139,12 +139,20 @@ func (m *member) runRouterCommands(ctx context.Context, router *managedRouter, l
 		var err, stopErr error
 		apply := func(time.Time) error { return nil }
 		request := link.requests.consumeValue()
-		if len(request.stoppedSKIs) > 0 && settings.StopCommand != "" && !slices.Equal(request.stoppedSKIs, stoppedSKIs) {
-			_, stopErr = m.runCommand(ctx, router.name, settings.StopCommand, request.stoppedSKIs[0], nil)
-			hasStopped := stopErr == nil
-			_ = m.submitInput(ctx, func(time.Time) { router.machine.ObserveStopCommand(request.stoppedSKIs[0], hasStopped) })
-			if hasStopped {
-				stoppedSKIs = request.stoppedSKIs
+		stoppedSKIs = slices.DeleteFunc(stoppedSKIs, func(ski model.SKI) bool { return !slices.Contains(request.stoppedSKIs, ski) })
+		if settings.StopCommand != "" && !containsAllSKIs(stoppedSKIs, request.stoppedSKIs) {
+			for _, ski := range request.stoppedSKIs {
+				if slices.Contains(stoppedSKIs, ski) {
+					continue
+				}
+				_, err := m.runCommand(ctx, router.name, settings.StopCommand, ski, nil)
+				_ = m.submitInput(ctx, func(time.Time) { router.machine.ObserveStopCommand(ski, err == nil) })
+				if err == nil {
+					stoppedSKIs = append(stoppedSKIs, ski)
+				}
+				stopErr = errors.Join(stopErr, err)
+			}
+			if stopErr == nil {
 				continue
 			}
 		}
@@ -153,8 +161,15 @@ func (m *member) runRouterCommands(ctx context.Context, router *managedRouter, l
 			apply = func(now time.Time) error { return router.machine.ConfirmSwitch(ski, now) }
 		} else if ski.IsZero() && request.needsRequest && settings.RequestCommand != "" {
 			var output []byte
+			emergencyID := readLocked(m, router.machine.FindLatestEmergencyID)
 			output, err = m.runCommand(ctx, router.name, settings.RequestCommand, model.SKI{}, nil)
-			apply = func(now time.Time) error { return m.enrolCommandOutput(router, output, now) }
+			apply = func(now time.Time) error {
+				if router.machine.FindLatestEmergencyID() != emergencyID {
+					link.requests.notifyConsumer() // The key may have been on the router before that emergency.
+					return nil
+				}
+				return m.enrolCommandOutput(router, output, now)
+			}
 		}
 		m.submitLinkResult(ctx, router, link, func(now time.Time) error {
 			if err == nil {
@@ -194,10 +209,7 @@ func (m *member) runCommand(ctx context.Context, routerName string, program conf
 	if !ski.IsZero() {
 		command.Env = append(command.Env, "PATHSEAL_SKI="+ski.String())
 	}
-	// A timeout also ends the processes that the command has started.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-	stdout, stderr, err := collectCommandOutput(command)
+	stdout, stderr, err := collectCommandOutput(command, max(lease.ComputeDuration(m.Settings.Cycle.Duration())/2, time.Second))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w: %.256q", program, cmp.Or(context.Cause(ctx), err), bytes.TrimSpace(stderr))
 	}

@@ -48,9 +48,7 @@ func (m *Machine) ConfirmSwitch(ski model.SKI, now time.Time) error {
 		// Neither the disk nor the record says which of the published keys is in use.
 		key.State, key.External = api.KeyActive, true
 		m.recoverActivation(key, api.SigningKeyStatus{}, now)
-	case key.hasInterruptedSwitch() && !slices.ContainsFunc(m.Keys, func(other *Key) bool {
-		return other.ActivatedAt.After(key.SwitchStartedAt)
-	}):
+	case m.hasUnconfirmedSwitch(key):
 		// The key was retired or revoked while the router switched to it.
 		m.recordInterruptedSwitch(key, cmp.Or(key.RevokedAt, now), now)
 	case key.State != api.KeyActive:
@@ -58,4 +56,21 @@ func (m *Machine) ConfirmSwitch(ski model.SKI, now time.Time) error {
 	}
 	m.DeliveredSKI = ski
 	return nil
+}
+
+// hasUnconfirmedSwitch reports whether an external router may sign with key, which was retired or revoked during the switch to it.
+func (m *Machine) hasUnconfirmedSwitch(key *Key) bool {
+	return m.Policy.External && key.hasInterruptedSwitch() &&
+		!slices.ContainsFunc(m.Keys, func(other *Key) bool { return other.ActivatedAt.After(key.SwitchStartedAt) })
+}
+
+// FindLatestEmergencyID returns the ID of the emergency that was requested last, or "". The driver
+// must not enrol a key that the router may have generated before the result changed.
+func (m *Machine) FindLatestEmergencyID() string {
+	for _, r := range slices.Backward(m.Rollovers) {
+		if r.Emergency {
+			return r.ID
+		}
+	}
+	return ""
 }
