@@ -1,9 +1,15 @@
-# Open bug: dead-backup-validator-disables-origin-validation
+# A dead backup validator disabled origin validation
 
-Bug 184. A model tester found it. It is open, and no fix has been tried.
+Bug 184. A model tester found it. It was a regression from the fix of bug 96: a router without BGPsec that had two keyless validators as
+`[[cache]]` rejected no origin while one was down from the start.
 
-A router without BGPsec rejects no origin if one of its two keyless `[[cache]]` validators is down at its start.
+**Cause.** A standard cache that had never answered always counted as a future view.
 
-Cause, as the tester read the code: internal/router/view/origins.go:78.
+**Fix.** In a router without BGPsec it counts as a backup of a `[[cache]]` that has answered without keys, and raises `roa_source_failed`.
+Beside a `[[roa_source]]`, the case of bug 96, it is still a future view.
 
-The expected-failure test is [its script](../knownissues/scripts/dead-backup-validator-disables-origin-validation).
+**Test.** `TestROAOnlyCachesAloneRejectWrongOrigins` has its original assertions again, which fail without the fix.
+`TestUnansweredStandardCacheMayProvideAView` takes over those of bug 96.
+
+**Cost.** Such a router with a keyless validator and a federation's standard cache both as `[[cache]]` rejects by the validator alone until
+that cache first answers. Listing the validator as `[[roa_source]]` avoids that.

@@ -1,10 +1,12 @@
-# Open bug: inconsistent-transfer-accepted
+# A duplicate RTR announcement cancelled its withdrawal
 
-Bug 33. A model tester found it. It is open, and no fix has been tried.
+Bug 33. A model tester found it. The router kept the withdrawn payload and reported no error.
 
-A duplicate RTR announcement and its withdrawal keep the payload.
+**Cause.** `sortedset.Apply` removed each pair of an announcement and a withdrawal before it compared them with the set.
 
-Cause, as the tester read the code: internal/base/sortedset/sortedset.go:66 and rpki/roa/entry.go:128 cancel the pair before checking it
-against the set.
+**Fix.** Changes of one item are checked in their order first. This covers ROAs, router keys, retired keys and an unknown withdrawal
+followed by an announcement.
 
-The expected-failure test is [its script](../knownissues/scripts/inconsistent-transfer-accepted).
+**Test.** Three cases of `TestApplyRefusesInconsistentChanges` fail without the fix.
+
+**Cost.** A delta with withdrawals needs a stable sort. A full table has none and is unchanged. Not measured.

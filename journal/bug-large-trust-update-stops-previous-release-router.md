@@ -1,7 +1,11 @@
-# Open bug: large-trust-update-stops-previous-release-router
+# A large trust update stopped a v0.2.0 router's view
 
-Bug 34. A model tester found it. It is open, and no fix has been tried.
+Bug 34. A model tester found it. Above 1 MiB the router refused every response and kept a revoked route.
 
-A v0.2.0 router gets no new view once the trust update exceeds 1 MiB.
+**Cause.** The cache sent the update whatever the negotiated protocol allowed.
 
-The expected-failure test is [its script](../knownissues/scripts/large-trust-update-stops-previous-release-router).
+**Fix.** A session with `pathseal-rtr/2` gets no trust update above that size. Such a router could not have applied it.
+
+**Test.** `TestLargeTrustUpdateReachesOnlyClientsThatAcceptIt` fails without the fix.
+
+**Cost.** None. That router learns of no further TLS revocation until its upgrade, as before.

@@ -6,6 +6,6 @@ Found by a model tester. A router without BGPsec did so with no alarm.
 
 **Fix.** It expects one until the cache shows that it has no keys.
 
-**Test.** `TestROAOnlyCachesAloneRejectWrongOrigins`.
+**Test.** `TestUnansweredStandardCacheMayProvideAView`.
 
-**Cost and limits.** A keyless validator that is listed as `[[cache]]` and is down at the start suspends origin rejection, with `view_stale`.
+**Cost and limits.** A keyless validator that is listed as `[[cache]]` and is down at the start suspended origin rejection, which became [bug 184](bug-dead-backup-validator-disables-origin-validation.md).

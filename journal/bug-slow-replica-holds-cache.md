@@ -1,10 +1,12 @@
-# Open bug: slow-replica-holds-cache
+# One slow replica held a cache
 
-Bug 17. A model tester found it. It is open, and no fix has been tried.
+Bug 17. A model tester found it. At 1.2 Mbit/s to one replica, a revoked key stayed in use for five cycles of 10 s.
 
-One slow replica holds a cache: a revoked key stays in use for five 10 s cycles.
+**Cause.** Each 64 KiB of a response postponed the next attempt, without a limit on the whole read.
 
-Cause, as the tester read the code: internal/node/failover/failover.go:19, :162: each 64 KiB restarts the hedge timer, with no limit on the
-whole read.
+**Fix.** After each timeout, half a cycle and 3 to 30 s, a further replica competes with the running transfer, and the one that is behind is
+then cancelled. Plain hedging would have put five transfers on a link that is itself slow. Every client of the repository shares this code.
 
-The expected-failure test is [its script](../knownissues/scripts/slow-replica-holds-cache).
+**Test.** `TestSlowTransferCompetesWithOneFurtherReplicaAtATime` fails without the fix. The script now shows 0.5 cycle.
+
+**Cost.** A client whose own link is slow shares it with a second transfer for up to four timeouts.

@@ -118,7 +118,7 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 		advertising: make(chan struct{}), tableComplete: make(chan struct{}), signals: newSignals(),
 	}
 	r.viewClient = view.NewClient(view.Options{
-		Caches: config.Caches, ROASources: config.ROASources, StartedAt: clock.Now(),
+		Caches: config.Caches, ROASources: config.ROASources, NeedsKeys: config.BGPsec, StartedAt: clock.Now(),
 		Cycle: config.Cycle.Duration(), Credentials: process.Credentials, DataDirectory: config.DataDirectory.String(), Logger: r.logger,
 	})
 	r.ingress = ingress.NewPipeline(ingress.Options{

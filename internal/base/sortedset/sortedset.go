@@ -60,9 +60,37 @@ func Minimize[T any](changes []Change[T], compare func(T, T) int) []Change[T] {
 	return result
 }
 
-// Apply returns the set that results from the net effect of changes, which it overwrites.
+// checkRepeatedItems sorts changes, and checks in their original order those that Minimize would cancel against each other.
+func checkRepeatedItems[T any](set []T, changes []Change[T], compare func(T, T) int) error {
+	if !slices.ContainsFunc(changes, func(change Change[T]) bool { return change.Withdraw }) {
+		return nil
+	}
+	slices.SortStableFunc(changes, func(x, y Change[T]) int { return compare(x.Item, y.Item) })
+	for index, change := range changes {
+		var isPresent bool
+		switch {
+		case index > 0 && compare(changes[index-1].Item, change.Item) == 0:
+			isPresent = !changes[index-1].Withdraw
+		case index+1 < len(changes) && compare(changes[index+1].Item, change.Item) == 0:
+			_, isPresent = slices.BinarySearchFunc(set, change.Item, compare)
+		default:
+			continue
+		}
+		if change.Withdraw && !isPresent {
+			return ErrUnknownWithdrawal
+		} else if !change.Withdraw && isPresent {
+			return ErrDuplicateAnnouncement
+		}
+	}
+	return nil
+}
+
+// Apply returns the set that results from changes in their order, and overwrites changes.
 // It never modifies set, and returns set itself if there is no net effect.
 func Apply[T any](set []T, changes []Change[T], compare func(T, T) int) ([]T, error) {
+	if err := checkRepeatedItems(set, changes, compare); err != nil {
+		return nil, err
+	}
 	changes = Minimize(changes, compare)
 	if len(changes) == 0 {
 		return set, nil

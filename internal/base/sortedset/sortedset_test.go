@@ -33,6 +33,9 @@ func TestApplyRefusesInconsistentChanges(t *testing.T) {
 		{[]Change[int]{{2, false}, {2, false}}, ErrDuplicateAnnouncement},
 		{[]Change[int]{{2, true}}, ErrUnknownWithdrawal},
 		{[]Change[int]{{1, true}, {1, true}}, ErrUnknownWithdrawal},
+		{[]Change[int]{{1, false}, {3, false}, {1, true}}, ErrDuplicateAnnouncement},
+		{[]Change[int]{{2, true}, {2, false}}, ErrUnknownWithdrawal},
+		{[]Change[int]{{2, false}, {2, false}, {2, true}}, ErrDuplicateAnnouncement},
 		{[]Change[int]{{1, true}, {1, false}, {2, false}, {2, true}}, nil},
 	} {
 		if _, err := Apply([]int{1}, test.changes, cmp.Compare); !errors.Is(err, test.expected) {

@@ -67,16 +67,25 @@ type Attempt struct {
 	// BaseURL is "https://host:port".
 	BaseURL  string
 	progress chan struct{}
+	transfer *transfer
+}
+
+// transfer is the progress of an Attempt, in blocks of progressBytes.
+type transfer struct {
+	blockCount atomic.Int64
+	// comparedCount is blockCount at the last call of cancelSlowerTransfers.
+	comparedCount int64
+	cancel        context.CancelFunc
 }
 
 // TrackProgress returns a reader that postpones hedging and the timeout while body arrives quickly.
 func (a Attempt) TrackProgress(body io.Reader) io.Reader {
-	return &progressReader{body: body, progress: a.progress}
+	return &progressReader{body: body, attempt: a}
 }
 
 type progressReader struct {
 	body      io.Reader
-	progress  chan struct{}
+	attempt   Attempt
 	byteCount int
 }
 
@@ -84,10 +93,27 @@ func (r *progressReader) Read(buffer []byte) (int, error) {
 	count, err := r.body.Read(buffer)
 	r.byteCount += count
 	if r.byteCount >= progressBytes {
-		r.byteCount = 0
-		notify.Send(r.progress)
+		r.attempt.transfer.blockCount.Add(int64(r.byteCount / progressBytes))
+		r.byteCount %= progressBytes
+		notify.Send(r.attempt.progress)
 	}
 	return count, err
+}
+
+// cancelSlowerTransfers cancels those that are behind one that still progresses, so that a slow link carries at most two.
+func cancelSlowerTransfers(transfers []*transfer) {
+	var maxCount int64
+	for _, current := range transfers {
+		if count := current.blockCount.Load(); count > current.comparedCount {
+			current.comparedCount = count
+			maxCount = max(maxCount, count)
+		}
+	}
+	for _, current := range transfers {
+		if current.comparedCount < maxCount {
+			current.cancel()
+		}
+	}
 }
 
 type finalError struct{ error }
@@ -96,14 +122,16 @@ type finalError struct{ error }
 func MarkFinal(err error) error { return finalError{err} }
 
 type outcome[Result any] struct {
-	index   int
-	result  Result
-	err     error
-	latency time.Duration
+	index        int
+	result       Result
+	err          error
+	latency      time.Duration
+	wasCancelled bool
 }
 
 // Call returns the first successful result of send. It adds an attempt on the next replica
 // whenever one fails, or none has made progress for expectedDelay plus the hedge delay.
+// A response that keeps arriving competes with one further replica after each timeout.
 // Attempts run concurrently; all have returned when Call returns.
 func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Duration,
 	send func(context.Context, Attempt) (Result, error),
@@ -120,18 +148,23 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 	outcomes := make(chan outcome[Result], replicaCount)
 	progress := make(chan struct{}, 1)
 	firstIndex := int(group.preferredIndex.Load())
-	startedCount := 0
+	var started []*transfer
+	var slowTransferTimeout <-chan time.Time
 	startAttempt := func() bool {
-		if startedCount == replicaCount {
+		if len(started) == replicaCount {
 			return false
 		}
-		index := (firstIndex + startedCount) % replicaCount
-		startedCount++
+		index := (firstIndex + len(started)) % replicaCount
 		group.preferredIndex.Store(int64(index))
+		attemptContext, cancelAttempt := context.WithCancel(ctx)
+		attempt := Attempt{group.baseURLs[index], progress, &transfer{cancel: cancelAttempt}}
+		started = append(started, attempt.transfer)
 		attempts.Go(func() {
+			defer cancelAttempt()
 			startedAt := time.Now()
-			result, err := send(ctx, Attempt{group.baseURLs[index], progress})
-			outcomes <- outcome[Result]{index, result, err, time.Since(startedAt)}
+			result, err := send(attemptContext, attempt)
+			attempt.transfer.blockCount.Store(0)
+			outcomes <- outcome[Result]{index, result, err, time.Since(startedAt), attemptContext.Err() != nil}
 		})
 		return true
 	}
@@ -139,7 +172,7 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 	isShortRequest := expectedDelay < group.hedgeDelay
 	for startAttempt(); len(failures) < replicaCount; {
 		delay := group.computeHedgeDelay()
-		if startedCount == replicaCount {
+		if len(started) == replicaCount {
 			delay = group.timeout
 		}
 		select {
@@ -158,9 +191,18 @@ func Call[Result any](ctx context.Context, group *Group, expectedDelay time.Dura
 				return result, final.error
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", group.baseURLs[finished.index], finished.err))
-			startAttempt()
+			if !finished.wasCancelled {
+				startAttempt()
+			}
 		case <-progress:
 			isShortRequest = false
+			if slowTransferTimeout == nil {
+				slowTransferTimeout = time.After(group.timeout)
+			}
+		case <-slowTransferTimeout:
+			slowTransferTimeout = nil
+			cancelSlowerTransfers(started)
+			startAttempt()
 		case <-time.After(expectedDelay + delay):
 			if !startAttempt() {
 				return result, errors.Join(append(failures, fmt.Errorf("no repository replica answered within %s", expectedDelay+delay))...)

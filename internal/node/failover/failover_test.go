@@ -97,3 +97,34 @@ func TestSlowAnswersLengthenTheHedgeDelayUntilAFastOne(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowTransferCompetesWithOneFurtherReplicaAtATime(t *testing.T) {
+	const blockCount, slowInterval = 200, 100 * time.Millisecond
+	for addresses, expectedDuration := range map[string]time.Duration{
+		"slow slow fast slow":      6400 * time.Millisecond,
+		"slow slow slow slow slow": blockCount * slowInterval,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var runningCount atomic.Int64
+			startedAt := time.Now()
+			group := NewGroup(strings.Fields(addresses), 3*time.Second)
+			_, err := Call(t.Context(), group, 0, func(ctx context.Context, attempt Attempt) (bool, error) {
+				runningCount.Add(1)
+				defer runningCount.Add(-1)
+				interval := map[string]time.Duration{"https://slow": slowInterval, "https://fast": time.Millisecond}[attempt.BaseURL]
+				for index := range blockCount {
+					if !clock.Sleep(ctx, interval) {
+						return false, ctx.Err()
+					}
+					if index == 1 && runningCount.Load() > 2 {
+						t.Errorf("%d attempts are running, expected at most 2", runningCount.Load())
+					}
+					_, _ = io.Copy(io.Discard, attempt.TrackProgress(bytes.NewReader(make([]byte, progressBytes))))
+				}
+				return true, nil
+			})
+			require.NoError(t, err)
+			require.InDelta(t, expectedDuration, time.Since(startedAt), float64(2*slowInterval), addresses)
+		})
+	}
+}

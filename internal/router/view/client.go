@@ -22,6 +22,8 @@ import (
 type Options struct {
 	Caches     []CacheConfig
 	ROASources []ROASourceConfig
+	// NeedsKeys is true for a BGPsec router, which expects a view from a standard cache too.
+	NeedsKeys bool
 	// StartedAt, on clock.Now, is when the router started. The first view must have been read later.
 	StartedAt time.Duration
 	Cycle     time.Duration
@@ -62,7 +64,7 @@ func NewClient(options Options) *Client {
 		cachesChanged: make(chan struct{}, 1),
 		saveRequested: make(chan struct{}, 1),
 		timer:         time.NewTimer(options.Cycle),
-		selector:      selector{cycle: model.Cycle(options.Cycle), startedAt: options.StartedAt},
+		selector:      selector{cycle: model.Cycle(options.Cycle), startedAt: options.StartedAt, needsKeys: options.NeedsKeys},
 	}
 	client.loadWithdrawals()
 	client.SetCaches(options.Caches, options.ROASources...)

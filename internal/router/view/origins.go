@@ -66,9 +66,16 @@ func (o *Origins) NewChangeMatcher(next *Origins) func(netip.Prefix) bool {
 }
 
 // isROAOnly reports whether the source's data cannot become the view. The selected cache stays the
-// view without keys, because it has then withdrawn the last one.
+// view without keys, because it has then withdrawn the last one. Unless the router needs keys, a standard
+// cache that has never answered counts as a backup of one that has answered without keys.
 func (s *selector) isROAOnly(candidate *source) bool {
 	update := candidate.retained
+	if update == nil && candidate.isStandardCache() && !s.needsKeys {
+		return slices.ContainsFunc(s.sources,
+			func(other *source) bool {
+				return other.isStandardCache() && other.retained != nil && s.isROAOnly(other)
+			})
+	}
 	return candidate.isROASource || update != nil && !update.Extended && len(update.Keys) == 0 &&
 		(candidate != s.selected || update.Version == 0)
 }

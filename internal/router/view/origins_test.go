@@ -82,12 +82,22 @@ func TestROAOnlyCachesAloneRejectWrongOrigins(t *testing.T) {
 		candidate.isPlainTCP = true
 	}
 	f.deliverROAs(1, 1, createROAs(1), nil)
-	assert.True(t, f.origins.ExpectsView)
-	assert.Equal(t, roa.NotFound, f.origins.Validate(testPrefix, 2), "a cache that has not answered may provide a view that authorizes AS2")
-	f.deliverROAs(0, 1, createROAs(1), nil)
-	f.deliverROAs(2, 1, createROAs(1), nil)
 	assert.False(t, f.expectsView())
 	assert.Equal(t, roa.Invalid, f.origins.Validate(testPrefix, 2))
+}
+
+func TestUnansweredStandardCacheMayProvideAView(t *testing.T) {
+	for _, needsKeys := range []bool{false, true} {
+		f := newSelectorFixture(t)
+		f.needsKeys = needsKeys
+		for _, candidate := range f.sources {
+			candidate.isPlainTCP = true
+		}
+		f.sources[1].isROASource = !needsKeys
+		f.deliverROAs(1, 1, createROAs(1), nil)
+		assert.True(t, f.origins.ExpectsView)
+		assert.Equal(t, roa.NotFound, f.origins.Validate(testPrefix, 2), "the view may authorize AS2")
+	}
 }
 
 func TestStandardCacheCanWithdrawItsLastKey(t *testing.T) {

@@ -33,6 +33,7 @@ type selector struct {
 	cycle model.Cycle
 	// startedAt is when the router started. An earlier process may have used any view read before then.
 	startedAt time.Duration
+	needsKeys bool
 	// attestedWait is how long after startedAt only a Pathseal cache, if one is configured, may provide the first view.
 	attestedWait time.Duration
 	origins      *Origins

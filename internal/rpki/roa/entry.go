@@ -125,12 +125,11 @@ func newFamily[A addressWords](entries []entry[A]) family[A] {
 }
 
 func (f *family[A]) applyChanges(changes []sortedset.Change[entry[A]]) (family[A], error) {
-	changes = sortedset.Minimize(changes, compareEntries)
-	if len(changes) == 0 {
-		return *f, nil
-	}
 	entries, err := sortedset.Apply(f.entries, changes, compareEntries)
-	return newFamily(entries), err
+	if err != nil || sortedset.IsSame(entries, f.entries) {
+		return *f, err
+	}
+	return newFamily(entries), nil
 }
 
 // findPredecessor returns the last index whose prefix does not sort after that of route, or -1.

@@ -124,6 +124,19 @@ func TestRetiredKeysReachOnlyClientsThatNegotiateThem(t *testing.T) {
 	}
 }
 
+func TestLargeTrustUpdateReachesOnlyClientsThatAcceptIt(t *testing.T) {
+	federation := identitytest.NewFederation(t)
+	server, address := startServer(t, ServerOptions{Credentials: federation.IssueCredentials(0, identity.RoleCache, "backup")})
+	data := createData()
+	data.TrustUpdate = make([]byte, 1<<20+1)
+	server.Publish(data)
+	tlsConfig := federation.IssueCredentials(1, identity.RoleRouter, "r1").NewClientConfig(identity.AcceptAny)
+	tlsConfig.NextProtos = []string{previousProtocol}
+	router := dialServer(t, address, 1, tlsConfig)
+	router.addPDU(typeResetQuery, 0)
+	router.expectPDUs(typeCacheResponse, typeAttestation, typeViewStatus, typeEndOfData)
+}
+
 func TestCountProbesReachOnlyRoutersThatKnowThem(t *testing.T) {
 	federation := identitytest.NewFederation(t)
 	server, address := startServer(t, ServerOptions{Credentials: federation.IssueCredentials(1, identity.RoleCache, "cache")})

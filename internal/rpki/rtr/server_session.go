@@ -179,7 +179,8 @@ func (s *serverSession) sendResponse(current *snapshot, changes responseChanges)
 		output.addViewStatus(clock.Now()-current.ReadAt, current.DegradedASNs)
 	}
 	hasTrustUpdate := s.sentSnapshot != nil && bytes.Equal(s.sentSnapshot.TrustUpdate, current.TrustUpdate)
-	if s.extended && len(current.TrustUpdate) > 0 && !hasTrustUpdate {
+	isAccepted := s.hasLatestExtensions() || s.extended && len(current.TrustUpdate) <= maxPreviousTrustUpdateBytes
+	if isAccepted && len(current.TrustUpdate) > 0 && !hasTrustUpdate {
 		output.addTrustUpdate(current.TrustUpdate)
 	}
 	if err := s.sendRetiredKeys(output, changes.retiredKeys); err != nil {
