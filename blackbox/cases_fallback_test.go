@@ -6,13 +6,13 @@ import "regexp"
 
 var cacheTablePattern = regexp.MustCompile(`\[\[cache]]\naddress = '[^']+'\n`)
 
-// rollPastView gives each router a key that is in no view from before the call.
+// rollPastView gives each router a key that is in no view from before the call, without waiting for cut-off routers.
 func (l *caseLab) rollPastView(routerNames ...string) {
 	for _, name := range routerNames {
 		l.requireCommand("rollover start %s", name)
 	}
 	for _, name := range routerNames {
-		l.requireRollover(name, "")
+		l.requireRollover(name, "--allow-fallback")
 	}
 }
 
@@ -71,7 +71,7 @@ var fallbackCases = []faultCase{
 		l.crashNodes("ca:64501")
 		l.probeReachability("a")
 		healA()
-		l.requireRollover("b", "")
+		l.requireRollover("b", "--allow-fallback")
 		l.probeReachability("a")
 	}},
 	{name: "emergencies_around_cut_off_router", run: func(l *caseLab) {
@@ -86,7 +86,7 @@ var fallbackCases = []faultCase{
 	{name: "cut_off_reflector_outlives_the_other", initFlags: "--route-reflectors", run: func(l *caseLab) {
 		l.cutOffRouters("b2")
 		l.rollPastView("a")
-		l.requireCommand("rollover start a")
+		l.requireCommand("rollover start a --allow-fallback")
 		restart := l.crashNodes("router:b")
 		restart()
 		l.requireRollover("b3", "")

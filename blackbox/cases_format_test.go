@@ -35,7 +35,7 @@ var formatCases = []faultCase{
 		for _, setSize := range []int{7, 256} {
 			heal := l.cutOffRouters("b")
 			l.requireRollover("a", "")
-			l.requireCommand("rollover start a")
+			l.requireCommand("rollover start a --allow-fallback")
 			l.toggleFormat("a")
 			l.expectAlarm("unsigned_fallback")
 			l.regroupSets(setSize)

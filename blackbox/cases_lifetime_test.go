@@ -113,7 +113,7 @@ var lifetimeCases = []faultCase{
 	{name: "view_of_cut_off_router_expires", caSettings: manifestLifetimeSetting, run: func(l *caseLab) {
 		l.cutOffRouters("b")
 		l.requireCommand("rollover start a")
-		l.requireCommand("rollover start a")
+		l.requireCommand("rollover start a --allow-fallback")
 		time.Sleep(manifestLifetime + 2*l.Cycle)
 		l.expectAlarm("bgpsec_disabled")
 		l.probeReachability("a")

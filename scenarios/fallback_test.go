@@ -40,7 +40,7 @@ func checkCutOffTransitRouter(t *testing.T, formatFlag string) {
 	star.watchRoutes("b", "c", "l")
 	heal := star.cutConnections(inventory.KindRTR, "router:b")
 	star.rollKey("a")
-	labtest.RunJSON(t, nil, "rollover", "start", "a", "--lab", star.Directory)
+	labtest.RunJSON(t, nil, "rollover", "start", "a", "--allow-fallback", "--lab", star.Directory)
 	star.waitForRouter("b", "updates under the third key", func(status api.RouterStatus) bool {
 		return status.Routes.Received.Stale == 0 || status.Routes.Received.Pending > 0
 	})
@@ -69,7 +69,7 @@ func TestCutOffReflectorsKeepRoutesOfTheirClients(t *testing.T) {
 	assert.Equal(t, api.DrainComplete, star.rollKey("a").DrainResult)
 	heal := star.cutConnections(inventory.KindRTR, "router:0-reflector", "router:1-reflector")
 	star.rollKey("a")
-	star.rollKey("a")
+	star.rollKey("a", "--allow-fallback")
 	star.waitForBest(starUnsigned, "b2", "d")
 	star.waitForBest(api.BestCounts{Valid: starPrefixCount}, "b", "c")
 	heal()
@@ -152,7 +152,7 @@ func TestCutOffRouterRollsItsOwnKeyByGoingUnsigned(t *testing.T) {
 	star.watchRoutes("b", "c", "l")
 	heal := star.cutConnections(inventory.KindRTR, "router:b")
 	star.rollKey("b")
-	star.rollKey("b")
+	star.rollKey("b", "--allow-fallback")
 	star.waitForBest(starUnsigned, "c")
 	star.rollKey("b", "--emergency")
 	heal()

@@ -78,7 +78,7 @@ func (l *standardPeerLab) signRoutes() {
 }
 
 // rollOriginKey is rollKey for a, with a transit that re-signs.
-func (l *standardPeerLab) rollOriginKey() {
+func (l *standardPeerLab) rollOriginKey(flags ...string) {
 	previous := l.readKey("a").SKI
 	var resigner sync.WaitGroup
 	defer resigner.Wait()
@@ -88,7 +88,7 @@ func (l *standardPeerLab) rollOriginKey() {
 			l.signRoutes()
 		}
 	})
-	l.rollKey("a")
+	l.rollKey("a", flags...)
 }
 
 func (l *standardPeerLab) waitForSessionFallback(reason string) {
@@ -108,7 +108,7 @@ func TestFallbackKeepsTheRoutesOfAStandardPeerThatPreservesNoForwardingState(t *
 			l := startStandardPeerLab(t, capability)
 			heal := l.cutConnections(inventory.KindRTR, "router:b")
 			l.rollOriginKey()
-			l.rollOriginKey()
+			l.rollOriginKey("--allow-fallback")
 			l.waitForSessionFallback(api.FallbackKeyUnavailable)
 			l.waitForBest(starUnsigned, "b")
 			l.addedPrefixCount++

@@ -25,10 +25,12 @@ const (
 	capabilityGracefulRestart = 64
 	capabilityFourByteASN     = 65
 	// capabilityPathseal is in the experimental range of RFC 8810, so an identifier distinguishes
-	// it from other uses. One instance is markerIdentifier; another is featuresIdentifier and 32 bits.
+	// it from other uses. One instance is markerIdentifier; another is featuresIdentifier and 32 bits;
+	// a third is reporterIdentifier and 64 bits.
 	capabilityPathseal = 239
 	markerIdentifier   = "PSMK\x01"
 	featuresIdentifier = "PSFT"
+	reporterIdentifier = "PSID"
 
 	bgpsecSendBit          = 0x08
 	restartingBit          = 0x8000
@@ -50,6 +52,8 @@ type Capabilities struct {
 	Markers bool
 	// Features offers further extensions between Pathseal routers.
 	Features Features
+	// ReporterID identifies the sender in its peers' reports for the rollover gates, or is 0.
+	ReporterID uint64
 	// ExtendedMessage offers messages of up to MaxExtendedMessageLength (RFC 8654).
 	ExtendedMessage bool
 	// Role is the sender's role. The local value comes from PeerConfig, not from the Handler.
@@ -116,6 +120,10 @@ func (c *Capabilities) appendEncoding(dst []byte) []byte {
 	if c.Features != 0 {
 		dst = append(append(dst, capabilityPathseal, byte(len(featuresIdentifier)+4)), featuresIdentifier...)
 		dst = binary.BigEndian.AppendUint32(dst, uint32(c.Features))
+	}
+	if c.ReporterID != 0 {
+		dst = append(append(dst, capabilityPathseal, byte(len(reporterIdentifier)+8)), reporterIdentifier...)
+		dst = binary.BigEndian.AppendUint64(dst, c.ReporterID)
 	}
 	if c.ExtendedMessage {
 		dst = append(dst, capabilityExtendedMessage, 0)
@@ -259,6 +267,9 @@ func (o *openMessage) parseCapability(code byte, value []byte) bool {
 	case capabilityPathseal:
 		if bits, ok := bytes.CutPrefix(value, []byte(featuresIdentifier)); ok && len(bits) >= 4 {
 			capabilities.Features = Features(binary.BigEndian.Uint32(bits))
+		}
+		if id, ok := bytes.CutPrefix(value, []byte(reporterIdentifier)); ok && len(id) >= 8 {
+			capabilities.ReporterID = binary.BigEndian.Uint64(id)
 		}
 		capabilities.Markers = capabilities.Markers || string(value) == markerIdentifier
 	}

@@ -51,6 +51,8 @@ type routerRecord struct {
 	sequences    sequenceFilter
 	// caches are the last few that have forwarded its reports.
 	caches []*cacheRecord
+	// formerPeers holds the PeerIDs of its earlier reports, with the time until which each was listed.
+	formerPeers map[uint64]time.Time
 }
 
 // getDetails returns the zero value for unknown details.
@@ -70,6 +72,8 @@ type Aggregator struct {
 	routers      map[routerID]*routerRecord
 	routerCounts map[uint32]int
 	required     []*routerRecord
+	// requiredByID holds required by api.ComputeReporterID.
+	requiredByID map[uint64]*routerRecord
 	nonReporting []routerID
 	answers      answerIndex
 	// externalRouters has an entry for each network whose CA has listed them.
@@ -104,12 +108,14 @@ func (a *Aggregator) SetRouterList(routerList []api.EnrolledRouter, now time.Tim
 		record.enrolled = false
 	}
 	a.required, a.nonReporting = nil, nil
+	a.requiredByID = map[uint64]*routerRecord{}
 	for _, router := range routerList {
 		if !router.Reporting {
 			a.nonReporting = append(a.nonReporting, routerID{router.ASN, router.Name})
 		} else if record := a.ensureRecord(routerID{router.ASN, router.Name}, now); !record.enrolled {
 			record.enrolled = true
 			a.required = append(a.required, record)
+			a.requiredByID[api.ComputeReporterID(router.ASN, router.Name)] = record
 		}
 	}
 	slices.SortFunc(a.required, func(x, y *routerRecord) int { return compareRouterIDs(x.id, y.id) })
@@ -171,6 +177,7 @@ func (a *Aggregator) AddReport(report api.RouterReport, receivedAt time.Time) {
 	if record.reported {
 		receivedAt = clock.SelectLater(receivedAt, record.lastReportAt)
 	}
+	record.recordFormerPeers(report.Details, receivedAt, a.cycle.FreshnessLimit())
 	record.report = report
 	record.reported = true
 	record.lastReportAt = receivedAt

@@ -103,6 +103,9 @@ func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, disc
 			record.addDrainState(&evidence, caller, query.Probe, answer, result)
 		}
 	}
+	if query.Signer != "" {
+		a.addAwaitedRouters(&evidence, caller, query, now)
+	}
 	for _, router := range disconnected {
 		addNamed(&evidence.Disconnected, &evidence.DisconnectedCount, func() api.Holdout { return router })
 	}

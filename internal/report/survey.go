@@ -127,6 +127,7 @@ func (a *Aggregator) listCountProbes() []api.Probe {
 func (a *Aggregator) collectSurvey(caller requester, probes []api.Probe, position model.Position, now time.Time) api.Survey {
 	query := api.GateQuery{Position: position}
 	survey := api.Survey{Evidence: a.collectEvidence(caller, query, a.listAllDisconnected(now), now)}
+	a.addAwaitedRouters(&survey.Evidence, caller, query, now)
 	meanRate := a.computeMeanRate()
 	survey.IsRateMeasured = meanRate > 0
 	for _, record := range a.required {

@@ -199,8 +199,8 @@ func checkReportSize(report api.RouterReport) error {
 		return fmt.Errorf("report of router %q has a list of %d entries; the limit is %d", report.Router, count, MaxProbeCount)
 	}
 	if report.Details != nil && !areDetailsWithinLimits(report.Details) {
-		return fmt.Errorf("report of router %q has details with a negative value, more than %d stalled peers or a name above %d bytes",
-			report.Router, api.MaxStalledPeerCount, api.MaxReportedPeerNameLength)
+		return fmt.Errorf("report of router %q has details with a negative value, over %d peers, over %d stalled peers or a name above %d bytes",
+			report.Router, api.MaxReportedPeerCount, api.MaxStalledPeerCount, api.MaxReportedPeerNameLength)
 	}
 	return nil
 }
@@ -211,7 +211,7 @@ func areDetailsWithinLimits(details *api.RouterDetails) bool {
 		longestName = max(longestName, len(stalled.Peer))
 	}
 	return longestName <= api.MaxReportedPeerNameLength && len(details.StalledPeers) <= api.MaxStalledPeerCount &&
-		min(details.RoutesPerSecond, details.QueuedCount) >= 0 && details.HoldTime >= 0
+		min(details.RoutesPerSecond, details.QueuedCount) >= 0 && details.HoldTime >= 0 && len(details.PeerIDs) <= api.MaxReportedPeerCount
 }
 
 func packProbes(probes []api.Probe) []byte {

@@ -11,6 +11,7 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/egress"
 	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/policy"
@@ -96,6 +97,9 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 	}
 	if r.config.BGPsec {
 		capabilities.Features |= bgp.FeatureBGPsecConfigured | bgp.FeaturePacked
+	}
+	if credentials := r.signing.credentials; r.config.BGPsec && credentials != nil {
+		capabilities.ReporterID = api.ComputeReporterID(credentials.Identity().ASN, credentials.Identity().Name)
 	}
 	return capabilities
 }

@@ -42,7 +42,11 @@ func (r *router) completeDetails(progress *api.RouterDetails) *api.RouterDetails
 	}
 	for _, current := range r.peers.listBGPsecLinks() {
 		details.HoldTime = max(details.HoldTime, current.session.HoldTime)
+		details.PeerIDs = append(details.PeerIDs, current.session.Remote.ReporterID)
 	}
+	slices.Sort(details.PeerIDs)
+	details.PeerIDs = slices.Compact(details.PeerIDs)
+	details.PeerIDs = details.PeerIDs[:min(len(details.PeerIDs), api.MaxReportedPeerCount)]
 	for _, p := range r.peers.listPeers() {
 		cause := p.explainNoFallback()
 		if cause != "" && details.NoFallback != api.CauseRejectsUnsigned && cause != details.NoFallback {

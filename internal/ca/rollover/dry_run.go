@@ -96,6 +96,8 @@ func (p prediction) estimateStage(now time.Time) time.Duration {
 		return delay
 	case p.Request.Emergency:
 		return max(delay, p.cycle.EmergencyStageTimeout()-age)
+	case p.isKeyLacking && evidence.AwaitedCount > 0 && p.Survey.CutOffCount > 0 && !p.Request.AllowFallback && !p.oldSKI.IsZero():
+		return max(delay, p.cycle.GateOverrideDelay()-age, p.machine.computeExpiryOverride(p.machine.FindKey(p.oldSKI)).Sub(now))
 	case p.isKeyLacking && evidence.CountUnprotected() > 0 && !p.oldSKI.IsZero():
 		return max(delay, p.cycle.GateOverrideDelay()-age)
 	}
@@ -151,7 +153,10 @@ func (p prediction) listRisks(now time.Time) []api.Risk {
 		}
 	}
 	signerEffect := "the rollover would wait for it"
-	cutOffEffect := "they cannot confirm the drain, and carry routes unsigned if they lack the new key"
+	cutOffEffect := "they cannot confirm the drain, and the switch would wait for those that lack the new key and carry routes"
+	if p.Request.AllowFallback {
+		cutOffEffect = "they cannot confirm the drain, and carry routes unsigned if they lack the new key"
+	}
 	if isEmergency {
 		signerEffect = "it would get no new key and may keep signing with the revoked one"
 		cutOffEffect = "they would keep using the revoked key"

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -19,7 +20,7 @@ func (m *Machine) ListGates(now time.Time) []api.GateQuery {
 	for _, key := range m.Keys {
 		switch probe := &key.drain.probe; {
 		case m.needsStageEvidence(key, now) && !now.Before(key.waitUntil):
-			gates = append(gates, api.GateQuery{Position: key.Position, Emergency: m.isEmergencyStaging()})
+			gates = append(gates, api.GateQuery{Position: key.Position, Emergency: m.isEmergencyStaging(), Signer: m.getQuerySigner(key)})
 		case key.isRetired() && m.needsDrainEvidence(key, now):
 			if probe.Wave == 0 {
 				*probe = api.Probe{Key: model.KeyID{ASN: key.ASN, SKI: key.SKI}, Wave: m.generateID()}
@@ -40,6 +41,21 @@ func (m *Machine) isEmergencyStaging() bool {
 	return slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool { return r.Emergency && r.Phase == api.PhaseStage })
 }
 
+// getQuerySigner returns the api.GateQuery.Signer of the stage gate of standby.
+func (m *Machine) getQuerySigner(standby *Key) string {
+	if r := m.findRolloverInPhase(api.PhaseStage); r != nil && m.needsFallbackEvidence(r, standby) && !m.allowsFallback(r) {
+		return m.routerName
+	}
+	return ""
+}
+
+// allowsFallback reports whether r, or a request that is queued behind it, has AllowFallback.
+func (m *Machine) allowsFallback(r *Rollover) bool {
+	return r.AllowFallback || slices.ContainsFunc(m.Rollovers, func(later *Rollover) bool {
+		return later.AllowFallback && later.Phase == api.PhaseQueued
+	})
+}
+
 // ApplyEvidence feeds in the answer to a query. It ignores a query that is no longer current.
 func (m *Machine) ApplyEvidence(query api.GateQuery, evidence api.GateEvidence, now time.Time) {
 	switch {
@@ -54,7 +70,8 @@ func (m *Machine) ApplyEvidence(query api.GateQuery, evidence api.GateEvidence, 
 			}
 		}
 	default:
-		if key := m.findKeyInState(api.KeyStandby); key != nil && key.Position == query.Position && m.needsStageEvidence(key, now) {
+		key := m.findKeyInState(api.KeyStandby)
+		if key != nil && key.Position == query.Position && query.Signer == m.getQuerySigner(key) && m.needsStageEvidence(key, now) {
 			m.applyStageEvidence(key, evidence, now)
 		}
 	}
@@ -82,23 +99,32 @@ func (m *Machine) isStaged(key *Key, now time.Time) bool {
 
 func (m *Machine) isStageGateOpen(r *Rollover, standby *Key, now time.Time) bool {
 	// A scheduled rollover confirms recent evidence: a router that was skipped may be back.
-	isUrgent := r.Actor == ActorRecovery || !r.StageDeadline.IsZero()
+	isUrgent := r.Actor == ActorRecovery && !m.needsFallbackEvidence(r, standby) || !r.StageDeadline.IsZero()
 	return isUrgent && m.isStaged(standby, now) || r.stagedPosition == standby.Position ||
 		!now.Before(m.computeStageGateDeadline(r, standby))
 }
 
 // computeStageGateDeadline returns when r's stage gate opens without evidence.
 func (m *Machine) computeStageGateDeadline(r *Rollover, standby *Key) time.Time {
-	if m.needsFallbackEvidence(r, standby) {
-		return standby.AcknowledgedAt.Add(m.Policy.Cycle.GateOverrideDelay())
+	if !m.needsFallbackEvidence(r, standby) {
+		return cmp.Or(r.StageDeadline, m.computeStageDeadline(standby))
 	}
-	return cmp.Or(r.StageDeadline, m.computeStageDeadline(standby))
+	deadline := standby.AcknowledgedAt.Add(m.Policy.Cycle.GateOverrideDelay())
+	if r.evidence.AwaitedCount > 0 || r.evidenceAt.IsZero() && !m.allowsFallback(r) {
+		return clock.SelectLater(deadline, m.computeExpiryOverride(m.FindKey(m.DeliveredSKI)))
+	}
+	return deadline
 }
 
-// needsFallbackEvidence reports whether r may switch to standby only if the fallback protects every router.
+// computeExpiryOverride returns the latest switch from key. Its expiry would cost its routes at every router.
+func (m *Machine) computeExpiryOverride(key *Key) time.Time {
+	return key.ExpiresAt.Add(-m.Policy.Cycle.GateOverrideDelay())
+}
+
+// needsFallbackEvidence reports whether r may switch to standby only if that costs no router a route in the unsigned fallback.
 // A rollover that gives the router a usable key does not wait, because its routes are unsigned meanwhile.
 func (m *Machine) needsFallbackEvidence(r *Rollover, standby *Key) bool {
-	return !standby.IsInAllViews && m.hasUsableKey() && r.Actor != ActorRecovery && r.StageDeadline.IsZero()
+	return !standby.IsInAllViews && m.hasUsableKey() && r.StageDeadline.IsZero()
 }
 
 // hasUsableKey reports whether the key that the router last reported is unrevoked and certified for its ASN.
@@ -107,9 +133,10 @@ func (m *Machine) hasUsableKey() bool {
 	return key != nil && key.isUnrevoked() && key.ASN == m.Policy.ASN
 }
 
-// awaitsFallback reports whether r's latest evidence has routers that lack standby, and routers that the fallback does not protect.
+// awaitsFallback reports whether r's latest evidence has a router that lacks standby and carries signed routes. A router that
+// seems dead counts too while the fallback does not protect every router.
 func (m *Machine) awaitsFallback(r *Rollover, standby *Key) bool {
-	return m.needsFallbackEvidence(r, standby) && r.evidence.CountUnprotected() > 0
+	return m.needsFallbackEvidence(r, standby) && r.evidence.AwaitedCount+r.evidence.CountUnprotected() > 0
 }
 
 func (m *Machine) needsStageEvidence(key *Key, now time.Time) bool {

@@ -194,3 +194,73 @@ func TestEmergencyStallLastsTheHoldTimeFromTheLastSentOutput(t *testing.T) {
 		require.Equal(t, api.DrainStalled, h.GetRollover(id, h.now).DrainResult)
 	}
 }
+
+// createAwaitedEvidence is createCutOffEvidence for a router that carries routes.
+func createAwaitedEvidence() *api.GateEvidence {
+	evidence := createCutOffEvidence(9)
+	evidence.AwaitedCount, evidence.Awaited = 1, []api.Holdout{{ASN: 64501, Router: "border"}}
+	return evidence
+}
+
+func TestStageGateWaitsBeyondTheOverrideForARouterThatCarriesRoutes(t *testing.T) {
+	h := newHarness(t)
+	h.blockedEvidence = createAwaitedEvidence()
+	id := h.holdInPhase(api.PhaseStage)
+	h.runFor(200*testCycle, testCycle)
+	h.restartFrom(h.copyDisk())
+	h.runFor(testCycle, testCycle)
+	h.checkPhase(id, api.PhaseStage)
+	require.Contains(t, h.FindHeldRollover(h.now).WaitReason, "border of AS64501")
+
+	h.blockedEvidence = createCutOffEvidence(9)
+	h.runFor(testCycle, testCycle)
+	h.checkPhase(id, api.PhaseDone)
+	require.Zero(t, h.countEvents(api.EventGateOverridden))
+}
+
+func TestStageGateIsOverriddenBeforeTheOldCertificateExpires(t *testing.T) {
+	h := newHarness(t)
+	h.blockedEvidence = createAwaitedEvidence()
+	id := h.holdInPhase(api.PhaseStage)
+	h.runFor(CertificateLifetime-day-testCycle, day)
+	h.checkPhaseDuration(id, api.PhaseStage, testCycle)
+	require.True(t, h.GetRollover(id, h.now).Overridden)
+}
+
+func TestAllowFallbackReleasesAHeldRolloverAndNoLaterOne(t *testing.T) {
+	h := newHarness(t)
+	h.blockedEvidence = createAwaitedEvidence()
+	held := h.holdInPhase(api.PhaseStage)
+	requested := h.startRequest(api.RolloverRequest{AllowFallback: true})
+	h.runFor(testCycle, testCycle/10)
+	h.checkPhase(held, api.PhaseDone)
+	h.checkPhase(requested, api.PhaseDone)
+	later := h.startRequest(api.RolloverRequest{})
+	h.runFor(10*testCycle, testCycle)
+	h.checkPhase(later, api.PhaseStage)
+}
+
+func TestDeadRouterDoesNotOverrideTheGateOfAnOldStandby(t *testing.T) {
+	h := newHarness(t)
+	h.blockedPhase, h.blockedEvidence = api.PhaseStage, createCutOffEvidence(8)
+	h.startRequest(api.RolloverRequest{})
+	h.runFor(2*day, day)
+	h.checkPhase(h.startRequest(api.RolloverRequest{}), api.PhaseDone)
+	require.Zero(t, h.countEvents(api.EventGateOverridden))
+}
+
+func TestRouterThatIsEnrolledAgainWithItsKeyWaitsForACutOffRouter(t *testing.T) {
+	for _, evidence := range []*api.GateEvidence{createAwaitedEvidence(), createCutOffEvidence(8)} {
+		h := newHarness(t)
+		oldSKI := h.router.SigningSKI
+		h.Policy.Decommissioned = true
+		h.runSteps()
+		h.blockedPhase, h.blockedEvidence = api.PhaseStage, evidence
+		h.Policy.Decommissioned = false
+		h.runFor(10*testCycle, testCycle/2)
+		require.Equal(t, oldSKI, h.router.SigningSKI)
+		h.unblockAll()
+		h.runFor(testCycle, testCycle/10)
+		h.checkIdle()
+	}
+}

@@ -180,6 +180,9 @@ func (h *harness) answerGates() {
 			evidence.Holdouts = []api.Holdout{{Router: "r9"}}
 			evidence.DependentCount, evidence.RouteCount = 1, 7
 		}
+		if gate.Signer == "" {
+			evidence.AwaitedCount, evidence.Awaited = 0, nil
+		}
 		h.ApplyEvidence(gate, evidence, h.now)
 	}
 }

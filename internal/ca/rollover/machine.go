@@ -82,6 +82,7 @@ func (m *Machine) RequestRollover(request api.RolloverRequest, actor string, now
 	r := m.queueRollover(actor, now)
 	r.ID = cmp.Or(request.ID, r.ID)
 	r.Emergency, r.AllKeys, r.Quarantine = request.Emergency, request.AllKeys, request.Quarantine
+	r.AllowFallback = request.AllowFallback
 	r.Justification = request.ResolveAge(now)
 	if request.AgeSeconds > 0 {
 		r.FirstRequestedAt = now.Add(-convertSeconds(request.AgeSeconds))

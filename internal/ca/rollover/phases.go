@@ -95,7 +95,8 @@ func (m *Machine) advanceStage(r *Rollover, now time.Time) {
 	if r.Phase == api.PhasePublish {
 		r.enterPhase(api.PhaseStage, now)
 	} else if (standby.historyKnown || standby.External) && m.contact.reachable && m.isStageGateOpen(r, standby, now) && r.maySwitch() {
-		if m.awaitsFallback(r, standby) {
+		// Without an awaited router, a standby that was older than the override at the start was never held.
+		if m.awaitsFallback(r, standby) && (r.evidence.AwaitedCount > 0 || m.computeStageGateDeadline(r, standby).After(r.PhaseStartedAt)) {
 			r.Overridden = true
 			m.recordRolloverEvent(api.EventGateOverridden, r, standby.SKI, now)
 		}

@@ -145,6 +145,7 @@ func (m *Machine) requeueRequests(requests []*Rollover, now time.Time) {
 		r := m.queueRollover(request.Actor, request.RequestedAt)
 		r.ID, r.CompromisedSKIs = request.ID, request.CompromisedSKIs
 		r.Emergency, r.AllKeys, r.Quarantine = request.Emergency, request.AllKeys, request.Quarantine
+		r.AllowFallback = request.AllowFallback
 		r.Basis = request.Basis
 		r.FirstRequestedAt = request.FirstRequestedAt
 		r.Justification = request.Justification

@@ -55,6 +55,7 @@ func (m *Machine) describeRollover(r *Rollover, now time.Time) *api.Rollover {
 	status.HoldoutCount = r.evidence.HoldoutCount
 	status.SignerNotStopped = m.isSignerNotStopped(r)
 	if wait.cause == api.WaitNoFallback {
+		status.Awaited, status.AwaitedCount = r.evidence.Awaited, r.evidence.AwaitedCount
 		status.Unprotected = r.evidence.Unprotected
 		status.UnprotectedCount = r.evidence.CountUnprotected()
 	}

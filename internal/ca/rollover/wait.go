@@ -2,6 +2,7 @@ package rollover
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
@@ -93,6 +94,17 @@ func (m *Machine) describeStageGateWait(r *Rollover, standby *Key, now time.Time
 	result := m.describeGateWait(r, "confirmed the new key", m.computeStageGateDeadline(r, standby), now)
 	switch evidence := r.evidence; {
 	case result.cause == api.WaitRepository:
+	case m.awaitsFallback(r, standby) && len(evidence.Awaited) > 0:
+		if evidence.CountUnprotected() == 0 && evidence.HoldoutCount > 0 && now.Before(m.computeStageDeadline(standby)) {
+			break // The key may still be on its way to them.
+		}
+		var names []string
+		for _, router := range selectStoredRouters(evidence.Awaited) {
+			names = append(names, fmt.Sprintf("%s of AS%d", router.Router, router.ASN))
+		}
+		result.cause = api.WaitNoFallback
+		result.reason = fmt.Sprintf("%d of %d routers have not confirmed the new key and may still carry routes: %s",
+			evidence.AwaitedCount, evidence.EnrolledCount, strings.Join(names, ", "))
 	case m.awaitsFallback(r, standby):
 		result.cause = api.WaitNoFallback
 		result.reason = fmt.Sprintf("%d of %d routers have not confirmed the new key, and %d may lose routes that become unsigned",

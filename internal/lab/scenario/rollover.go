@@ -28,7 +28,7 @@ func (r *runner) planRollover(e *eventRun) error {
 	cas := r.lab.FilterNodes(func(node *inventory.Node) bool { return node.Role == identity.RoleCA && node.ASN == router.ASN })
 	request := api.RolloverRequest{
 		ID: fmt.Sprintf("%s-%d", r.id, len(r.events)), Router: router.Name,
-		Emergency: e.Type == TypeEmergencyRollover, AllKeys: e.AllKeys, Quarantine: e.Quarantine,
+		Emergency: e.Type == TypeEmergencyRollover, AllKeys: e.AllKeys, Quarantine: e.Quarantine, AllowFallback: e.AllowFallback,
 	}
 	e.execute = func(ctx context.Context) error { return r.runRollover(ctx, e, cas, request) }
 	return nil

@@ -100,9 +100,10 @@ type Event struct {
 	// Duration is nil for a fault that lasts until the end of the run.
 	Duration *float64 `json:"duration,omitempty"`
 
-	Router     string `json:"router,omitempty"`
-	AllKeys    bool   `json:"all_keys,omitempty"`
-	Quarantine bool   `json:"quarantine,omitempty"`
+	Router        string `json:"router,omitempty"`
+	AllKeys       bool   `json:"all_keys,omitempty"`
+	Quarantine    bool   `json:"quarantine,omitempty"`
+	AllowFallback bool   `json:"allow_fallback,omitempty"`
 
 	Updates []RouteUpdate `json:"updates,omitzero"`
 

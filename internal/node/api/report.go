@@ -68,6 +68,7 @@ const (
 	CauseStalledPeer         = "stalled_peer"          // a peer did not re-sign, so the router takes those routes unsigned
 	CauseRejectsUnsigned     = "rejects_unsigned"      // it has require_bgpsec, or a policy that rejects unsigned routes
 	CausePeerWithoutFallback = "peer_without_fallback" // it has a BGPsec peer that cannot be asked for unsigned routes
+	CauseNoReportingPeer     = "no_reporting_peer"     // it is silent, and none of its BGPsec peers can report whether it runs
 	CauseNoDetails           = "no_details"            // its RouterDetails are unknown
 	CauseNoRTRSession        = "no_rtr_session"        // it is an external router without a session at a cache
 )
@@ -103,6 +104,8 @@ type GateQuery struct {
 	FreshOnly bool `json:"fresh_only,omitempty"`
 	// Emergency makes the caches read Position, and forward their routers' reports of it, without their usual pauses.
 	Emergency bool `json:"emergency,omitempty"`
+	// Signer names the caller's router whose scheduled switch a Position query precedes. It asks for GateEvidence.AwaitedCount.
+	Signer string `json:"signer,omitempty"`
 	// Probe registers a wave and asks which routers have not answered it with zero.
 	Probe Probe `json:"probe,omitzero"`
 }
@@ -132,6 +135,9 @@ type GateEvidence struct {
 
 	// ConfirmedCount counts the routers, skipped or not, whose latest report satisfies a Position query.
 	ConfirmedCount int `json:"confirmed_count,omitempty"`
+	// AwaitedCount counts the other routers, skipped or not, that may carry signed routes; Awaited names the first few.
+	AwaitedCount int       `json:"awaited_count,omitempty"`
+	Awaited      []Holdout `json:"awaited,omitempty"`
 	// DetailedCount counts the routers whose RouterDetails are known, and ProtectedCount those of them
 	// whose routes the unsigned fallback keeps. Unprotected names the first few others.
 	DetailedCount  int       `json:"detailed_count,omitempty"`

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"time"
 
 	"pathseal.example/pathseal/internal/model"
@@ -10,6 +12,7 @@ import (
 const (
 	MaxStalledPeerCount       = 32
 	MaxReportedPeerNameLength = 64
+	MaxReportedPeerCount      = 2048
 )
 
 // RouterDetails is the part of a RouterReport that routers, caches and replicas of release 0.2 do not carry.
@@ -18,6 +21,8 @@ type RouterDetails struct {
 	// It is CauseRejectsUnsigned or CausePeerWithoutFallback, and NoFallbackPeer names the first such peer.
 	NoFallback     string `json:"no_fallback,omitempty"`
 	NoFallbackPeer string `json:"no_fallback_peer,omitempty"`
+	// PeerIDs lists the ComputeReporterID of the peers with which the router has a BGPsec session, and 0 for those without one.
+	PeerIDs []uint64 `json:"peer_ids,omitempty"`
 	// HoldTime is the longest hold time of the router's BGPsec sessions.
 	HoldTime time.Duration `json:"hold_time_ns,omitempty"`
 	// SentCount rises while the router sends a backlog to a peer that was sent a probed key.
@@ -35,4 +40,10 @@ type RouterDetails struct {
 type StalledPeer struct {
 	Key  model.KeyID `json:"key"`
 	Peer string      `json:"peer"`
+}
+
+// ComputeReporterID returns the number by which a router names itself to its BGP peers, from its TLS identity.
+func ComputeReporterID(asn uint32, name string) uint64 {
+	digest := sha256.Sum256(append(binary.BigEndian.AppendUint32(nil, asn), name...))
+	return binary.BigEndian.Uint64(digest[:])
 }

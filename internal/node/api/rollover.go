@@ -33,6 +33,8 @@ type RolloverRequest struct {
 	Emergency  bool   `json:"emergency,omitempty"`
 	AllKeys    bool   `json:"all_keys,omitempty"`
 	Quarantine bool   `json:"quarantine,omitempty"`
+	// AllowFallback lets a scheduled rollover, and those that it queues behind, switch in spite of GateEvidence.AwaitedCount.
+	AllowFallback bool `json:"allow_fallback,omitempty"`
 	// Position is LeaseStatus.LedgerPosition from before the request was first sent, and the same in each repetition.
 	// The request does not lift a later quarantine. Without it, the request counts as made on its arrival.
 	Position *uint64 `json:"position,omitempty"`
@@ -59,7 +61,7 @@ const (
 	WaitRouter          = "router"     // the router does not answer, or has not switched
 	WaitHoldouts        = "holdouts"
 	WaitNonReporting    = "non_reporting" // the fixed wait for routers that cannot report
-	WaitNoFallback      = "no_fallback"   // cut-off routers are awaited, because the fallback would not keep every route
+	WaitNoFallback      = "no_fallback"   // cut-off routers are awaited, because the fallback may not keep every route
 	WaitMajoritySilent  = "majority_silent"
 	WaitKeyRequest      = "key_request"  // an external router's next key must be enrolled
 	WaitConfirmation    = "confirmation" // an external router must be switched to NewSKI
@@ -100,6 +102,8 @@ type Rollover struct {
 	Emergency  bool   `json:"emergency"`
 	AllKeys    bool   `json:"all_keys,omitempty"`
 	Quarantine bool   `json:"quarantine,omitempty"`
+	// AllowFallback is that of the request.
+	AllowFallback bool `json:"allow_fallback,omitempty"`
 	// Actor is the requesting identity, or "schedule", "recovery" or "decommission".
 	Actor string `json:"actor"`
 	Justification
@@ -136,7 +140,9 @@ type Rollover struct {
 	HoldoutCount int       `json:"holdout_count,omitempty"`
 	Skipped      []Holdout `json:"skipped,omitempty"`
 	SkippedCount int       `json:"skipped_count,omitempty"`
-	// Unprotected names the first few routers that cause WaitNoFallback.
+	// Awaited and Unprotected name the first few routers that cause WaitNoFallback; see GateEvidence.
+	Awaited          []Holdout `json:"awaited,omitempty"`
+	AwaitedCount     int       `json:"awaited_count,omitempty"`
 	Unprotected      []Holdout `json:"unprotected,omitempty"`
 	UnprotectedCount int       `json:"unprotected_count,omitempty"`
 	// SignerNotStopped means that an emergency has revoked the router's key and could not tell the router, which may still sign with it.

@@ -107,6 +107,10 @@ func addStatusDetails(output *textOutput, status api.RolloverStatus) {
 	for _, skipped := range current.Skipped {
 		output.addLine("  skipped %s", joinClauses(describeRouter(skipped), skipped.NextStep))
 	}
+	if current.AwaitedCount > 0 {
+		output.addLine("  %s", describeRouters("the switch waits for", current.Awaited, current.AwaitedCount))
+		output.addLine("  reconnect or stop them, or risk their routes with 'rollover start %s --allow-fallback'", status.Router)
+	}
 	if current.UnprotectedCount > 0 {
 		output.addLine("  %s", describeRouters("routes are at risk at", current.Unprotected, current.UnprotectedCount))
 	}

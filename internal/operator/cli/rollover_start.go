@@ -41,6 +41,9 @@ func newRolloverStartCommand() *cobra.Command {
 			if (request.AllKeys || request.Quarantine) && !request.Emergency {
 				return config.InputErrorf("--all-keys and --quarantine require --emergency")
 			}
+			if request.AllowFallback && request.Emergency {
+				return config.InputErrorf("--allow-fallback applies only without --emergency, which waits for no cut-off router")
+			}
 			if !request.SuspectedAt.IsZero() && !request.Emergency {
 				return config.InputErrorf("--suspected-at requires --emergency")
 			}
@@ -67,6 +70,8 @@ func newRolloverStartCommand() *cobra.Command {
 	flags.BoolVar(&request.Emergency, "emergency", false, "switch at once and revoke the earlier keys on a deadline")
 	flags.BoolVar(&request.AllKeys, "all-keys", false, "also discard the standby key")
 	flags.BoolVar(&request.Quarantine, "quarantine", false, "revoke the router's keys and deliver no new one")
+	flags.BoolVar(&request.AllowFallback, "allow-fallback", false,
+		"do not wait for cut-off routers, in earlier rollovers either; their routes become unsigned and can be lost")
 	addJustificationFlags(command, &request.Justification)
 	flags.BoolVar(&wait, "wait", false, "show the progress, and return when the rollover has finished")
 	flags.BoolVar(&isDryRun, "dry-run", false,
