@@ -195,7 +195,7 @@ var authorityCases = []faultCase{
 		restart()
 		l.expectNotDurable("rollover start a")
 		heal()
-		l.requireRollover("a", "")
+		l.requireRollover("a", "--allow-fallback")
 	}},
 	{name: "quarantine_outlives_decommission_and_second_enrolment", run: func(l *caseLab) {
 		release := l.quarantineRouter("a")

@@ -99,7 +99,7 @@ var fallbackCases = []faultCase{
 		resume := l.startFaults("pause --node %s", "router:c")
 		l.requireCommand("rollover start a")
 		l.requireCommand("rollover start b")
-		l.requireCommand("rollover start a")
+		l.requireCommand("rollover start a --allow-fallback")
 		l.sleepCycles(4)
 		l.cutOffRouters("c")
 		resume()

@@ -4,4 +4,6 @@ A model tester found it. The scheduled rollover of a cut-off origin withdrew 100
 
 **Cause.** The origin got a key that its view lacked and went unsigned, and signed routes rank first.
 
-**The bug is open.** In the reverted attempt of [bug 66](bug-tagged-unsigned-routes-lost-in-rollover.md), the switch waited for the signer's own view too.
+**Fix.** The wait of [bug 66](bug-tagged-unsigned-routes-lost-in-rollover.md), which has the options and the cost, covers the signer's own view too.
+
+**Test.** The case "a is cut off" of `TestScheduledSwitchWaitsForACutOffRouterUntilItHealsOrDies`.

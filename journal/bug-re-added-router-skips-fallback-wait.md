@@ -1,9 +1,13 @@
-# Open bug: re-added-router-skips-fallback-wait
+# Bug 149: a router that was enrolled again did not wait for a cut-off router
 
-Bug 149. A model tester found it. It is open, and no fix has been tried.
+A model tester found it. Two reloads removed and restored a router, which kept signing with its valid key. It then switched beside a cut-off router
+with `require_bgpsec`, which lost its routes.
 
-A router that reloads remove and restore rolls its key without waiting for a cut-off router, which loses routes.
+**Cause.** The stage gate exempted every rollover of the actor `recovery`, on the assumption that its router has no usable key.
 
-Cause, as the tester read the code: ca/rollover/gates.go:101 exempts every ActorRecovery rollover.
+**Fix.** The key that the router reports decides, not the actor. That also covers a router that was restored with a key that still drains.
+Cancelling the decommissioning's drain was rejected: the standby may be revoked already, and other recoveries would keep the exemption.
 
-The expected-failure test is [its script](../knownissues/scripts/re-added-router-skips-fallback-wait).
+**Test.** `TestRouterThatIsEnrolledAgainWithItsKeyWaitsForACutOffRouter`.
+
+**Cost.** Such a router keeps its old key for as long as a scheduled rollover would wait.
