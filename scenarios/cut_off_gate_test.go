@@ -19,7 +19,7 @@ func TestScheduledSwitchWaitsForACutOffRouterUntilItHealsOrDies(t *testing.T) {
 			signingSKI := star.rollKey("a").NewSKI
 			id := star.startRollover()
 			assert.Contains(t, star.waitForAlarm(star.FindNode("ca:64500"), "gate_held").Text, ": "+name+" of AS")
-			assert.Contains(t, star.runCommand("rollover", "status", "a").Stdout, "has reported a session with it")
+			assert.Contains(t, star.runCommand("rollover", "status", "a").Stdout, "the switch waits for "+name+" of AS")
 			assert.Equal(t, signingSKI, getRolloverStatus(t, star.Inventory, "a").ActiveSKI)
 			for _, receiver := range []string{"b", "c"} {
 				expected := api.BestCounts{Valid: starPrefixCount}
