@@ -1,10 +1,8 @@
-# Open bug: ledger-quota-expires-manifest
+# The ledger quota let a manifest expire
 
-Bug 140. A model tester found it. It is open, and no fix has been tried.
+Bug 140. A model tester found it.
 
 Above the ledger quota, one pending key stops new manifests, and all keys of the member expire.
 
-Cause, as the tester read the code: The CA puts a pending key into every publication, and repo/ledger_publication.go refuses the whole
-publication.
-
-The expected-failure test is [its script](../knownissues/scripts/ledger-quota-expires-manifest).
+Cause, fix, test and cost are those of [bug 139](bug-exhausted-quota-blocks-revocation.md): the pending key was in every publication,
+also in those that only replaced the manifest or the ROAs.

@@ -1,10 +1,15 @@
-# Open bug: ledger-quota-holds-emergency
+# The ledger quota held an emergency
 
-Bug 138. A model tester found it. It is open, and no fix has been tried.
+Bug 138. A model tester found it.
 
 Just above the ledger quota, an emergency can stay in `publish` without a deadline.
 
-Cause, as the tester read the code: repo/ledger_publication.go:94 grants the reserve only if the same publication withdraws a key.
-ca/rollover/emergency.go:86 has no deadline for a standby whose publication is refused.
+Cause: the repository granted the reserve only to a publication that also withdrew a key, which an emergency does last. The
+emergency had no deadline for a standby whose publication was refused.
 
-The expected-failure test is [its script](../knownissues/scripts/ledger-quota-holds-emergency).
+Fix: a publication may use the reserve while the ledger has an open emergency of the member, and the router and activation of a published key
+are never refused. If the repository still refuses the key 0.1 cycle after the start, the emergency revokes without a switch. A deadline
+alone would have left the router unsigned although the reserve was free.
+
+Tests: `TestEmergencyCanPublishAndActivateAKeyFromTheReserve`, `TestEmergencyRevokesAlthoughTheRepositoryRefusesItsNewKey`.
+Cost: above the quota, each publication of a key scans the emergencies. No format changes.

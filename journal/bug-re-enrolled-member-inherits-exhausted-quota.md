@@ -1,9 +1,12 @@
-# Open bug: re-enrolled-member-inherits-exhausted-quota
+# A new enrolment inherited an exhausted quota
 
-Bug 141. A model tester found it. It is open, and no fix has been tried.
+Bug 141. A model tester found it.
 
 A member that enrols again inherits the ledger quota that its revoked credentials used.
 
-Cause, as the tester read the code: ledger/apply.go:56 counts across enrolments; ledger/quota.go.
+Cause: the ledger counted a member's entries across enrolments.
 
-The expected-failure test is [its script](../knownissues/scripts/re-enrolled-member-inherits-exhausted-quota).
+Fix: a new enrolment, which only the federation can record, starts the count again. A rollover of the CA key does not. The count is derived
+from the entries and only the proposing replica checks it, so replicas of different releases stay equal.
+
+Test: `TestNewEnrolmentHasAQuotaOfItsOwn`. Cost: each enrolment can add another quota to the ledger's size. No format changes.

@@ -247,6 +247,7 @@ func (e *editor) applyMemberEntry(member *Member, entry *Entry) {
 			member.EnrolmentSKI = entry.EnrolmentSKI
 			member.Certification = newDecision(entry)
 			member.OriginsEnd = Decision{}
+			member.EntryCount = 1
 		}
 		member.CAKeys = addSKIs(member.CAKeys, entry.SKI)
 	case KindCAKeyReplaced:

@@ -40,9 +40,21 @@ func (s *State) CheckQuota(member uint32, usesReserve bool, now time.Time) *Refu
 	return newRefusal(CodeQuota, "AS%d has reached its quota of %d ledger entries, which grows by %d a day", member, limit, DailyEntryQuota)
 }
 
-// checkEntryQuota never refuses the revocation of a known key: the quota has already bounded the number of keys.
+// CheckNewKeyQuota is CheckQuota for the publication of a key. It may use the reserve if withdrawsKey is set, or during an emergency.
+func (s *State) CheckNewKeyQuota(member uint32, withdrawsKey bool, now time.Time) *Refusal {
+	if s.CheckQuota(member, false, now) == nil {
+		return nil
+	}
+	openEmergencies := s.ListEmergencies(func(emergency Emergency) bool { return emergency.Member == member && !emergency.Finish.IsSet() })
+	return s.CheckQuota(member, withdrawsKey || len(openEmergencies) > 0, now)
+}
+
+// checkEntryQuota never refuses the revocation of a known key, or the router and the activation of a published one:
+// the quota has already bounded the number of keys.
 func (s *State) checkEntryQuota(entry *Entry) *Refusal {
-	if key, isKnown := s.GetKey(entry.Member, entry.SKI); isKnown && entry.Kind == KindKeyRevoked && entry.Cause.canReplace(key.Cause) {
+	key, isKnown := s.GetKey(entry.Member, entry.SKI)
+	if isKnown && entry.Kind == KindKeyRevoked && entry.Cause.canReplace(key.Cause) ||
+		!key.PublishedAt.IsZero() && (entry.Kind == KindKeyCertified || entry.Kind == KindKeyActivated) {
 		return nil
 	}
 	return s.CheckQuota(entry.Member, entry.Kind.IsRestricting(), entry.Time)

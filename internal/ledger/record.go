@@ -164,7 +164,8 @@ type Member struct {
 	HistoryImport Decision `json:"history_import,omitzero"`
 	Gaps          []Gap    `json:"gaps,omitempty"`
 	// LastPosition is that of the latest entry about the member.
-	LastPosition uint64    `json:"last_position"`
+	LastPosition uint64 `json:"last_position"`
+	// EntryCount, which the quota limits, starts again with each enrolment.
 	EntryCount   int       `json:"entry_count"`
 	FirstEntryAt time.Time `json:"first_entry_at,omitzero"`
 

@@ -64,6 +64,7 @@ func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCer
 	for _, certificate := range previous {
 		previousSerials[certificate.serial.String()] = certificate.SKI
 	}
+	hasNewKey := false
 	for _, certificate := range next {
 		key, _ := o.current.Ledger.GetKey(member, certificate.SKI)
 		isRetained := key.IsPublished() && previousSerials[certificate.serial.String()] == certificate.SKI
@@ -77,6 +78,7 @@ func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCer
 		hasGainedASN := key.ASN == 0 && o.current.selectEntryASN(o.issuers, member, certificate.KeyID) != 0
 		if !isListed[certificate.SKI] && (!key.IsPublished() || isRenewed || hasGainedASN) {
 			o.addPublishedKey(member, certificate)
+			hasNewKey = hasNewKey || !isRetained
 		}
 		isListed[certificate.SKI] = true
 	}
@@ -92,7 +94,7 @@ func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCer
 		}
 		o.addEntry(ledger.Entry{Kind: ledger.KindKeyWithdrawn, Member: member, SKI: key.SKI})
 	}
-	if refusal := o.current.Ledger.CheckQuota(member, len(o.entries) > publishedCount, o.now); refusal != nil && publishedCount > 0 {
+	if refusal := o.current.Ledger.CheckNewKeyQuota(member, len(o.entries) > publishedCount, o.now); refusal != nil && hasNewKey {
 		return nil, httpapi.Errorf(http.StatusTooManyRequests, "%w; it can still revoke keys", refusal)
 	}
 	return o.current.newLedgerCommand(o.entries, member), nil

@@ -92,19 +92,22 @@ func (m *member) reconcilePublication(routers []*managedRouter) {
 		return
 	}
 	desired.Prerequisite = m.getPublicationPrerequisite(routers)
-	desired.Acknowledge = func(ctx context.Context, position model.Position) {
+	desired.AcknowledgePartial = func(ctx context.Context, position model.Position, refusedNames []string) {
 		m.queueInput(ctx, func(now time.Time) {
-			m.acknowledgeKeys(revokedBySKI, position, now)
+			m.acknowledgeKeys(revokedBySKI, refusedNames, position, now)
 			m.Daemon.SetReady(true)
 		})
 	}
+	desired.Acknowledge = func(ctx context.Context, position model.Position) { desired.AcknowledgePartial(ctx, position, nil) }
 	m.Publisher.SetDesired(desired)
 }
 
-func (m *member) acknowledgeKeys(revokedBySKI map[model.SKI]bool, position model.Position, now time.Time) {
+func (m *member) acknowledgeKeys(revokedBySKI map[model.SKI]bool, refusedNames []string, position model.Position, now time.Time) {
 	for _, router := range m.routers {
 		for _, key := range router.machine.Keys {
-			if revoked, found := revokedBySKI[key.SKI]; found {
+			if len(refusedNames) > 0 && slices.Contains(refusedNames, rpki.FormatFileName(key.SKI, rpki.CertificateExtension)) {
+				router.machine.ObservePublicationRefusal(now)
+			} else if revoked, found := revokedBySKI[key.SKI]; found {
 				router.machine.AcknowledgeKey(key.SKI, revoked, position, now)
 			}
 		}

@@ -38,6 +38,9 @@ type Desired struct {
 	Prerequisite <-chan struct{}
 	// Acknowledge is called, possibly repeatedly, with a position at which all of this is in effect.
 	Acknowledge func(context.Context, model.Position)
+	// AcknowledgePartial, unless it is nil, lets the publisher omit the new Certificates while a quota refuses them.
+	// It is then called instead of Acknowledge, with their names.
+	AcknowledgePartial func(ctx context.Context, position model.Position, refusedNames []string)
 }
 
 // Record is the content of the member record, at most publication.MaxRecordBytes. It is immutable.

@@ -35,6 +35,11 @@ func startTask(t *testing.T, task func() error) {
 
 // createConnected returns a Publisher of the trust anchor's point in a running repository.
 func createConnected(t *testing.T) *Publisher {
+	return createWithProxy(t, func(replica *repo.Config, _ *identity.Credentials) string { return replica.APIListen })
+}
+
+// createWithProxy is createConnected for a client that connects to the address which startProxy returns.
+func createWithProxy(t *testing.T, startProxy func(replica *repo.Config, ca *identity.Credentials) string) *Publisher {
 	t.Parallel()
 	federation := identitytest.NewFederation(t)
 	issuer := createIssuer()
@@ -48,7 +53,8 @@ func createConnected(t *testing.T) *Publisher {
 	require.NoError(t,
 		repo.Init(repo.InitOptions{ReplicaNames: []string{"repo"}, TrustAnchor: issuer.Certificate.Raw}, settings.DataDirectory.String()))
 	startTask(t, func() error { return repo.Run(t.Context(), configPath) })
-	client := publication.NewClient(federation.IssueCredentials(0, identity.RoleCA, "ca"), []string{address}, testCycle)
+	credentials := federation.IssueCredentials(0, identity.RoleCA, "ca")
+	client := publication.NewClient(credentials, []string{startProxy(settings, credentials)}, testCycle)
 	t.Cleanup(client.Close)
 	testutil.WaitForSuccess(t, time.Minute, func() error { _, _, err := client.List(t.Context()); return err })
 	return New(Options{

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
@@ -48,7 +49,14 @@ func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFu
 	if err := p.publishWithRetainedROAs(ctx, desired); err != nil {
 		return 0, fmt.Errorf("prepare the members' certificates: %w", err)
 	}
-	if err := p.publishCertificates(ctx, desired); err != nil {
+	var quotaError error
+	err = p.publishCertificates(ctx, desired)
+	if partial := p.omitNewCertificates(desired); isQuotaError(err) && partial != nil {
+		quotaError = fmt.Errorf("publish new certificates: %w", err)
+		desired = partial
+		err = p.publishCertificates(ctx, desired)
+	}
+	if err != nil {
 		return 0, fmt.Errorf("publish: %w", err)
 	}
 	desired.Acknowledge(ctx, p.point.Load().position)
@@ -62,7 +70,31 @@ func (p *Publisher) synchronizePoint(ctx context.Context, recoverOwner RecoverFu
 	if p.saveError != nil {
 		p.saveState()
 	}
-	return min(time.Until(p.computeReissueTime()), p.options.Cycle, time.Minute), nil
+	return min(time.Until(p.computeReissueTime()), p.options.Cycle, time.Minute), quotaError
+}
+
+func isQuotaError(err error) bool { return httpapi.GetStatus(err) == http.StatusTooManyRequests }
+
+// omitNewCertificates returns desired without the certificates that the point lacks, so that their refusal delays no
+// revocation, manifest or ROA. It returns nil if there are none, or if desired has no AcknowledgePartial.
+func (p *Publisher) omitNewCertificates(desired *Desired) *Desired {
+	published := p.point.Load().objects
+	partial := &Desired{Certificates: map[string][]byte{}, RevokedSerials: desired.RevokedSerials}
+	var refusedNames []string
+	for name, content := range desired.Certificates {
+		if published[name].certificate == nil {
+			refusedNames = append(refusedNames, name)
+		} else {
+			partial.Certificates[name] = content
+		}
+	}
+	if len(refusedNames) == 0 || desired.AcknowledgePartial == nil {
+		return nil
+	}
+	partial.Acknowledge = func(ctx context.Context, position model.Position) {
+		desired.AcknowledgePartial(ctx, position, refusedNames)
+	}
+	return partial
 }
 
 func (p *Publisher) publishROAUpdate(ctx context.Context, desired *Desired, update *roaUpdate) error {
@@ -104,7 +136,7 @@ func (p *Publisher) publishCertificates(ctx context.Context, desired *Desired) e
 	}
 	err := p.publishObjects(ctx, desired, p.lostROAs, 0)
 	// Status 409 means that the lease has not yet been granted in the new epoch.
-	if httpapi.GetStatus(err) != http.StatusConflict {
+	if httpapi.GetStatus(err) != http.StatusConflict && !isQuotaError(err) {
 		p.lostROAs = nil
 		p.roaPayloads.notifyConsumer()
 	}
@@ -276,6 +308,7 @@ func selectLargest(numbers ...*big.Int) *big.Int { return slices.MaxFunc(numbers
 // publishObjects makes the point hold desired and roas, in one delta. Unless uploadID is 0, the
 // repository already has the new ROAs under it.
 func (p *Publisher) publishObjects(ctx context.Context, desired *Desired, roas objectSet, uploadID uint64) error {
+	previous := p.state
 	objects, revocations, err := p.buildObjects(desired, roas, time.Now())
 	if err != nil || objects == nil {
 		return err
@@ -287,6 +320,9 @@ func (p *Publisher) publishObjects(ctx context.Context, desired *Desired, roas o
 	changes := publication.DiffObjects(point.objects.listContents(p.getPointURI()), objects.listContents(p.getPointURI()))
 	point.position, err = p.options.Client.PublishUpload(ctx, changes, uploadID)
 	saving.Wait()
+	if isQuotaError(err) { // Otherwise each read-back would take the refused manifest for a lost one, and replace the published one.
+		p.state.Number, p.state.ThisUpdate = previous.Number, previous.ThisUpdate
+	}
 	if err != nil {
 		return err
 	}

@@ -93,9 +93,17 @@ func (m *Machine) computeContactDeadline(r *Rollover) time.Time {
 	return r.StartedAt.Add(min(m.Policy.Cycle.EmergencyStallTimeout(), maxContactTimeout))
 }
 
-// lacksEmergencyKey reports whether r depends on a key that may never be issued, enrolled or confirmed.
+// lacksEmergencyKey reports whether r depends on a key that may never be issued, published, enrolled or confirmed.
 func (m *Machine) lacksEmergencyKey(r *Rollover) bool {
-	return m.Policy.External || r.Phase == api.PhasePublish && m.findKeyInState(api.KeyStandby) == nil && m.hasIssueFailed
+	isUnissued := m.findKeyInState(api.KeyStandby) == nil && m.hasIssueFailed
+	return m.Policy.External || r.Phase == api.PhasePublish && (isUnissued || !r.refusedAt.Before(m.computeSwitchDeadline(r)))
+}
+
+// ObservePublicationRefusal records that the repository accepts revocations, but has refused the router's new key.
+func (m *Machine) ObservePublicationRefusal(now time.Time) {
+	if r := m.findRolloverInPhase(api.PhasePublish); r != nil {
+		r.refusedAt = now
+	}
 }
 
 // ObserveIssueFailure records that the driver could not create the key that NeedsKey asks for.

@@ -140,6 +140,8 @@ type observations struct {
 	stagedPosition model.Position
 	// progressAt is when the drain last made progress, and peakAt when it had the most routes left.
 	progressAt, peakAt time.Time
+	// refusedAt is when the repository last refused the new key.
+	refusedAt time.Time
 	// waitUntil suspends the queries for the purge gate.
 	waitUntil time.Time
 }
