@@ -68,6 +68,7 @@ func (e *editor) appendEntry(writer Writer, now time.Time, entry *Entry) *Refusa
 	if entry.ID != "" && e.FindRequest(entry.Member, entry.Kind, entry.ID) != 0 {
 		return nil
 	}
+	e.convertAmbiguousEntry(entry)
 	hasEffect, refusal := e.checkEntry(entry)
 	if refusal != nil || !hasEffect {
 		return refusal
@@ -104,6 +105,24 @@ func (s *State) completeEntry(writer Writer, now time.Time, entry *Entry) {
 	}
 }
 
+// convertAmbiguousEntry replaces the entries that change the notices in some releases and not in others. Such a change
+// advances the repository's serial, so replicas of different releases would diverge.
+func (s *State) convertAmbiguousEntry(entry *Entry) {
+	key, _ := s.GetKey(entry.Member, entry.SKI)
+	switch {
+	case entry.Kind == KindKeyRevokedByFederation && key.Cause == CauseFederation: // It can only add an earlier suspicion.
+		entry.Kind, entry.Cause, entry.Proof = KindKeyRevoked, CauseEmergency, nil
+	case entry.Kind == KindKeyRevoked && entry.Cause == CauseScheduled && s.mayBeForeign(&key):
+		entry.Cause, entry.SuspectedAt = CauseUnknown, time.Time{}
+	}
+}
+
+// mayBeForeign reports whether another member had key first, under an ASN that is or may become the same.
+func (s *State) mayBeForeign(key *Key) bool {
+	original, found := s.FindKey(key.SKI)
+	return found && key.Member != 0 && original.Member != key.Member && (original.ASN == key.ASN || original.ASN == 0 || key.ASN == 0)
+}
+
 // checkEntry applies the rules of the entry's kind. hasEffect is false for an entry that is already in effect.
 func (s *State) checkEntry(entry *Entry) (hasEffect bool, refusal *Refusal) {
 	router := s.GetRouter(entry.Member, entry.Router)
@@ -117,11 +136,9 @@ func (s *State) checkEntry(entry *Entry) (hasEffect bool, refusal *Refusal) {
 		key, _ := s.GetKey(entry.Member, entry.SKI)
 		return entry.Cause.canReplace(key.Cause) || entry.hasEarlierSuspicion(&key), nil
 	case KindKeyRevokedByFederation:
-		key, found := s.FindKey(entry.SKI)
-		if !found && !entry.Imported {
+		if _, found := s.FindKey(entry.SKI); !found && !entry.Imported {
 			return false, newRefusal(CodeUnknown, "no member has certified key %s", entry.SKI)
 		}
-		return key.Cause != CauseFederation || entry.hasEarlierSuspicion(&key), nil
 	case KindEmergencyFinished:
 		if _, found := s.GetEmergency(entry.Member, entry.ID); !found {
 			return false, newRefusal(CodeUnknown, "AS%d has not requested emergency %s", entry.Member, entry.ID)
