@@ -1,10 +1,15 @@
-# Open bug: descriptor-shortage-ends-router
+# A shortage of file descriptors ended the router
 
-Bug 83. A model tester found it. It is open, and no fix has been tried.
+Bug 83, found by a model tester.
 
-A brief shortage of file descriptors ends the router when a link comes up.
+**Symptom.** With an ECMP route of another protocol and no free descriptor, a link that came up made the router exit with 1.
 
-Cause, as the tester read the code: `reloadNetwork` opens new netlink sockets, and `Monitor.Run` returns any error
-(internal/router/fib/monitor.go:59-65, :99), which ends the router's task group (internal/router/kernel.go:67, router.go:107).
+**Cause.** A dump of the kernel's state opens netlink sockets, and `Monitor.Run` returned its error. The recovery from lost events did
+the same.
 
-The expected-failure test is [its script](../knownissues/scripts/descriptor-shortage-ends-router).
+**Fix.** A failed dump is logged and repeated every second as a recovery from lost events. Events still apply meanwhile, so a link
+failure still ends sessions. Sockets that stay open were rejected: they cover no other cause of a failed dump.
+
+**Test.** `TestMonitorOutlastsADescriptorShortage`.
+
+**Cost.** A path that the kernel revives during the shortage is used up to a second after its end.

@@ -64,7 +64,7 @@ func (r *router) followKernel(ctx context.Context) error {
 		}
 	}
 	if r.kernel.monitor != nil {
-		group.Go(func() error { return r.kernel.monitor.Run(ctx, onChange) })
+		group.Go(func() error { return r.kernel.monitor.Run(ctx, r.logger, onChange) })
 	}
 	<-ctx.Done()
 	return group.Wait()

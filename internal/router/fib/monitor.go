@@ -5,19 +5,28 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"log/slog"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/router/policy"
 )
+
+// reloadRetryDelay separates the attempts to read the kernel's state, each of which needs free descriptors.
+const reloadRetryDelay = time.Second
+
+var errReloadFailed = errors.New("reading the kernel's links and routes")
 
 // Monitor follows the kernel's links and, if it has a table, its nexthop objects and the routes of other protocols.
 type Monitor struct {
@@ -46,7 +55,7 @@ func OpenMonitor(table uint32) (*Monitor, error) {
 	err = m.reloadNetwork(nil)
 	if err != nil {
 		m.Close()
-		return nil, fmt.Errorf("reading the kernel's links and routes: %w", err)
+		return nil, err
 	}
 	return m, nil
 }
@@ -55,10 +64,16 @@ func OpenMonitor(table uint32) (*Monitor, error) {
 func (m *Monitor) Close() { _ = m.socket.Close() }
 
 // Run calls onChange after each change until ctx ends. downInterfaces lists the links that have gone down.
-func (m *Monitor) Run(ctx context.Context, onChange func(downInterfaces []uint32)) error {
+func (m *Monitor) Run(ctx context.Context, logger *slog.Logger, onChange func(downInterfaces []uint32)) error {
 	defer context.AfterFunc(ctx, m.Close)()
+	failureLog := rate.Sometimes{Interval: time.Minute}
 	for buffer := make([]byte, maxEventBytes); ; {
 		downInterfaces, err := m.readEvent(buffer)
+		if errors.Is(err, errReloadFailed) {
+			failureLog.Do(func() { logger.Warn("the copy of the kernel's state is outdated; retrying", "error", err) })
+			// Events still apply until the deadline, at which readEvent reads the whole state.
+			err = m.socket.SetReadDeadline(time.Now().Add(reloadRetryDelay))
+		}
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -71,7 +86,7 @@ func (m *Monitor) Run(ctx context.Context, onChange func(downInterfaces []uint32
 
 func (m *Monitor) readEvent(buffer []byte) (downInterfaces []uint32, err error) {
 	length, err := m.socket.Read(buffer)
-	if errors.Is(err, unix.ENOBUFS) || length == len(buffer) {
+	if errors.Is(err, unix.ENOBUFS) || errors.Is(err, os.ErrDeadlineExceeded) || length == len(buffer) {
 		return m.recoverLostEvents()
 	}
 	if err != nil {
@@ -208,7 +223,7 @@ func (m *Monitor) addRoute(target *network, prefix netip.Prefix, paths []path, i
 // change to the router's own routes and objects, so those are compared too.
 func (m *Monitor) recoverLostEvents() (downInterfaces []uint32, err error) {
 	// The queued events precede the lost ones, and would undo them.
-	err = m.socket.discardEvents()
+	err = errors.Join(m.socket.SetReadDeadline(time.Time{}), m.socket.discardEvents())
 	if err != nil {
 		return nil, err
 	}
@@ -252,7 +267,7 @@ func (m *Monitor) reloadNetwork(links map[uint32]link) (err error) {
 		err = m.loadRoutes(loaded)
 	}
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errReloadFailed, err)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

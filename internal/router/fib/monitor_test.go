@@ -1,12 +1,16 @@
 package fib
 
 import (
+	"context"
+	"log/slog"
 	"net"
 	"net/netip"
 	"os"
 	"runtime"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -162,4 +166,28 @@ func TestNextHopDoesNotResolvePastOriginatedPrefix(t *testing.T) {
 	require.NotZero(t, h.resolveNextHop(parseNextHop("198.51.100.2"), listNextHops).gateway)
 	routes["198.51.100.0/24"] = []policy.NextHop{{}}
 	require.Equal(t, resolution{isIndirect: true}, h.resolveNextHop(parseNextHop("198.51.100.2"), listNextHops))
+}
+
+func TestMonitorOutlastsADescriptorShortage(t *testing.T) {
+	h := createTestHost(t)
+	h.addKernelRoute("10.255.0.2/32", "10.0.1.2", "10.0.2.2")
+	require.NoError(t, netlink.LinkSetDown(h.east))
+	require.Equal(t, "10.0.2.2", h.findGateway("10.255.0.2").Address.String())
+	require.NoError(t, h.reloadNetwork(nil))
+	require.NoError(t, netlink.LinkSetUp(h.east)) // This revives a path without an event, so the monitor needs a dump.
+
+	var limit unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
+	restoreLimit := func() { assert.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &limit)) }
+	defer restoreLimit()
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Max: limit.Max}))
+	defer time.AfterFunc(200*time.Millisecond, restoreLimit).Stop()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, h.Run(ctx, slog.New(slog.DiscardHandler), func([]uint32) {
+		if h.resolveNextHop(parseNextHop("10.255.0.2"), nil).gateway.Address.String() == "10.0.1.2" {
+			cancel()
+		}
+	}))
+	require.ErrorIs(t, ctx.Err(), context.Canceled)
 }
