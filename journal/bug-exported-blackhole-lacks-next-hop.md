@@ -1,9 +1,13 @@
-# Open bug: exported-blackhole-lacks-next-hop
+# An exported blackhole route lacked NEXT_HOP
 
-Bug 180. A model tester found it. It is open, and no fix has been tried.
+Bug 180, found by a model tester.
 
-`route export` writes an IPv4 blackhole route without NEXT_HOP.
+**Symptom.** `route import` refused the router's own dump of an IPv4 blackhole route. An IPv6 one had the next hop `::`.
 
-Cause, as the tester read the code: `handleMRTExport` in router/mrt.go.
+**Cause.** The import policy clears the next hop of a blackhole route, and the export wrote the attributes after policy.
 
-The expected-failure test is [its script](../knownissues/scripts/exported-blackhole-lacks-next-hop).
+**Fix.** The export writes the received next hop of such a route.
+
+**Test.** `TestExportedBlackholeRouteCanBeImported`.
+
+**Cost.** None.

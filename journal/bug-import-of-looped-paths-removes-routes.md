@@ -1,9 +1,15 @@
-# Open bug: import-of-looped-paths-removes-routes
+# An import of looped paths removed the imported routes
 
-Bug 176. A model tester found it. It is open, and no fix has been tried.
+Bug 176, found by a model tester.
 
-An import of paths with the router's own ASN succeeds and removes all imported routes.
+**Symptom.** A dump whose paths all had the router's ASN was accepted and left no route. A looped path also displaced a longer usable
+one.
 
-Cause, as the tester read the code: Looped paths count as usable in bgp/mrt/dump.go `addEntry` and router/ingress/batch.go.
+**Cause.** The shortest path was selected without regard to loops, and ingress then treated it as a withdrawal.
 
-The expected-failure test is [its script](../knownissues/scripts/import-of-looped-paths-removes-routes).
+**Fix.** The selection skips and counts such entries. `route import`, which selects before it uploads, first reads the router's ASN
+from its status.
+
+**Test.** `TestDumpWithoutUsableRouteChangesNothing` and `TestImportPrefersALongerPathToALoopedOne`.
+
+**Cost.** One more request per import.

@@ -1,9 +1,13 @@
-# Open bug: mrt-dump-without-entries
+# A dump without entries removed the imported routes
 
-Bug 100. A model tester found it. It is open, and no fix has been tried.
+Bug 100, found by a model tester.
 
-Importing BIRD's dump of an empty table removes all imported routes.
+**Symptom.** The import of BIRD's dump of an empty table, which has only a peer index, succeeded and withdrew all imported routes.
 
-Cause, as the tester read the code: bgp/mrt/dump.go:203 refuses only if an entry was skipped.
+**Cause.** An empty result was refused only if an entry had been skipped.
 
-The expected-failure test is [its script](../knownissues/scripts/mrt-dump-without-entries).
+**Fix.** It is refused if the file has any record. The error says that an empty file removes the routes.
+
+**Test.** `TestDumpWithoutUsableRouteChangesNothing`.
+
+**Cost.** None.

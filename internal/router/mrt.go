@@ -26,7 +26,7 @@ const importTimeout = time.Hour
 func (r *router) handleMRTImport(writer http.ResponseWriter, request *http.Request) {
 	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(importTimeout))
 	var counts api.ReceivedCounts
-	dump, err := mrt.ReadDump(request.Body)
+	dump, err := mrt.ReadDump(request.Body, r.config.ASN)
 	if err == nil {
 		counts, err = r.replaceImportedRoutes(dump.Updates())
 	}
@@ -65,7 +65,7 @@ func (r *router) handleMRTExport(writer http.ResponseWriter, _ *http.Request) {
 	peers, peerIndexes := r.listMRTPeers()
 	encoder := mrt.Encoder{Time: time.Now()}
 	encoder.AppendPeerIndex(r.config.RouterID, peers)
-	var stored policy.Attributes
+	var stored, received policy.Attributes
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	err := r.table.Scan(rib.WholeTable(), func(tx *rib.ReadTx, index rib.Index) {
 		hasRecord := false
@@ -81,6 +81,9 @@ func (r *router) handleMRTExport(writer http.ResponseWriter, _ *http.Request) {
 			tx.LoadAccepted(route.Path, &stored)
 			if route.Source == r.local {
 				stored.NextHop.Address = r.config.RouterID.As16()
+			} else if stored.Flags&policy.FlagBlackhole != 0 { // The import policy has removed the next hop, which is mandatory.
+				tx.LoadReceived(route.Path, &received)
+				stored.NextHop = received.NextHop
 			}
 			encoder.AppendRoute(peerIndex, &bgp.Attributes{
 				Origin: stored.Origin, HasLocalPref: true, LocalPref: stored.LocalPref,

@@ -40,6 +40,7 @@ var (
 	errNoAttributes   = errors.New("no BGP attributes")
 	errAttributesSize = fmt.Errorf("the attributes are truncated or exceed %d bytes", maxAttributesSize)
 	errNoNextHop      = errors.New("no next hop of the prefix's address family")
+	errASPathLoop     = errors.New("the AS path contains the router's own ASN")
 )
 
 // Dump holds the usable route with the shortest AS path to each prefix of a table dump. In
@@ -135,7 +136,8 @@ func isNextHopOfFamily(nextHop []byte, family bgp.Family) bool {
 
 // routeSelector builds a Dump. In every format, the entries of one prefix are consecutive.
 type routeSelector struct {
-	dump Dump
+	dump     Dump
+	localASN uint32
 	// encoder holds the last chunk, and fullChunksSize is the size of the others.
 	encoder        Encoder
 	fullChunksSize int
@@ -195,13 +197,19 @@ func (s *routeSelector) parseEntry(route entry) (err error) {
 	if notification, ok := errors.AsType[*bgp.Notification](err); ok {
 		return errors.New(notification.Reason)
 	}
+	if s.update.Malformed == nil && bgp.ASPathContains(s.update.Attributes.ASPath, s.localASN) {
+		return errASPathLoop
+	}
 	return s.update.Malformed
 }
 
-func (s *routeSelector) finishDump() (*Dump, error) {
+func (s *routeSelector) finishDump(recordCount int) (*Dump, error) {
 	// An empty result would remove the routes of the previous import.
 	if s.getSize() == 0 && len(s.dump.SkippedCounts) > 0 {
 		return nil, fmt.Errorf("the MRT dump has no usable route; skipped entries: %s", s.dump.FormatSkippedCounts())
+	}
+	if s.getSize() == 0 && recordCount > 0 {
+		return nil, errors.New("the MRT dump has no route; to remove the imported routes, import an empty file")
 	}
 	return &Dump{SkippedCounts: s.dump.SkippedCounts, chunks: append(s.dump.chunks, s.encoder.Buffer)}, nil
 }

@@ -32,6 +32,9 @@ const (
 	ipv6Route = "2001:db8::/32 2001:db8::1 [4200000000]"
 )
 
+// unusedASN is in no path of the test dumps.
+const unusedASN = 65551
+
 func addLength(digitCount int, field string) string {
 	field = strings.ReplaceAll(field, " ", "")
 	return fmt.Sprintf("%0*x%s", digitCount, len(field)/2, field)
@@ -83,7 +86,7 @@ func listRoutes(t *testing.T, dump *Dump) (routes []string) {
 
 func TestEveryTableFormatIsRead(t *testing.T) {
 	for name, test := range formatCases {
-		dump, err := ReadDump(bytes.NewReader(test.dump))
+		dump, err := ReadDump(bytes.NewReader(test.dump), unusedASN)
 		require.NoError(t, err, name)
 		require.Equal(t, []string{test.expected}, listRoutes(t, dump), name)
 		require.Empty(t, dump.SkippedCounts, name)
@@ -93,7 +96,7 @@ func TestEveryTableFormatIsRead(t *testing.T) {
 func TestUnusableEntriesAreCounted(t *testing.T) {
 	unusable := slices.Concat(encodeIPv4Record(2, ""), encodeIPv4Record(2, ""), encodeIPv4Record(2, hexPath),
 		encodeIPv4Record(3, hexPath+hexNextHop), encodeIPv4Record(2, hexNextHop), encodeIPv4Record(2, hexPath+hexNextHop+"40c800"))
-	dump, err := ReadDump(bytes.NewReader(slices.Concat(unusable, encodeIPv4Record(2, hexPath+hexNextHop))))
+	dump, err := ReadDump(bytes.NewReader(slices.Concat(unusable, encodeIPv4Record(2, hexPath+hexNextHop))), unusedASN)
 	require.NoError(t, err)
 	require.Equal(t, []string{ipv4Route}, listRoutes(t, dump))
 	require.Equal(t, map[string]int{
@@ -101,7 +104,7 @@ func TestUnusableEntriesAreCounted(t *testing.T) {
 		"unknown well-known attribute 200": 1,
 	}, dump.SkippedCounts)
 
-	_, err = ReadDump(bytes.NewReader(unusable))
+	_, err = ReadDump(bytes.NewReader(unusable), unusedASN)
 	require.ErrorContains(t, err, "no usable route")
 	require.ErrorContains(t, err, "no BGP attributes (2)")
 }
@@ -115,7 +118,7 @@ func TestFaultyFileNamesTheCause(t *testing.T) {
 	directory := t.TempDir()
 	readFile := func(name string, content []byte) error {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
-		_, err := ReadFile(filepath.Join(directory, name))
+		_, err := ReadFile(filepath.Join(directory, name), unusedASN)
 		return err
 	}
 	require.NoError(t, readFile("table.GZ", archive.Bytes()))
@@ -145,7 +148,7 @@ func TestOversizeDumpAllocatesLittleMoreThanTheLimit(t *testing.T) {
 	table := encodeTable(limit / 50)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	_, err := readLimitedDump(bytes.NewReader(table), limit)
+	_, err := readLimitedDump(bytes.NewReader(table), unusedASN, limit)
 	runtime.ReadMemStats(&after)
 	require.ErrorContains(t, err, "exceed the limit")
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(limit*5/4))
@@ -153,9 +156,9 @@ func TestOversizeDumpAllocatesLittleMoreThanTheLimit(t *testing.T) {
 
 func TestDumpOfSeveralChunksKeepsEveryRoute(t *testing.T) {
 	const prefixCount = chunkSize / 40
-	dump, err := ReadDump(bytes.NewReader(encodeTable(prefixCount)))
+	dump, err := ReadDump(bytes.NewReader(encodeTable(prefixCount)), unusedASN)
 	require.NoError(t, err)
-	dump, err = ReadDump(dump.NewReader())
+	dump, err = ReadDump(dump.NewReader(), unusedASN)
 	require.NoError(t, err)
 	require.Len(t, dump.chunks, 2)
 	require.Len(t, slices.Compact(listRoutes(t, dump)), prefixCount)
@@ -168,8 +171,8 @@ func FuzzReadDump(f *testing.F) {
 		f.Add(test.dump)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if dump, err := ReadDump(bytes.NewReader(data)); err == nil {
-			uploaded, err := ReadDump(dump.NewReader())
+		if dump, err := ReadDump(bytes.NewReader(data), unusedASN); err == nil {
+			uploaded, err := ReadDump(dump.NewReader(), unusedASN)
 			require.NoError(t, err)
 			require.Equal(t, listRoutes(t, dump), listRoutes(t, uploaded))
 		}

@@ -48,7 +48,7 @@ func TestGoBGPReadsDump(t *testing.T) {
 }
 
 func TestShortestPathIsSelected(t *testing.T) {
-	dump, err := ReadDump(bytes.NewReader(encodeExample()))
+	dump, err := ReadDump(bytes.NewReader(encodeExample()), unusedASN)
 	require.NoError(t, err)
 	require.Equal(t, []string{"192.0.2.0/24 192.0.2.1 [70000]", "2001:db8::/32 2001:db8::1 [70000]"}, listRoutes(t, dump))
 }

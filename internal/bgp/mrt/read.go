@@ -19,8 +19,8 @@ const MaxRecordSize = 4 << 20
 
 var errTruncatedFile = errors.New("the file is truncated")
 
-// ReadFile reads the dump at path, and decompresses it if the name ends in .gz or .bz2.
-func ReadFile(path string) (*Dump, error) {
+// ReadFile is ReadDump for the file at path, which it decompresses if the name ends in .gz or .bz2.
+func ReadFile(path string, localASN uint32) (*Dump, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -36,7 +36,7 @@ func ReadFile(path string) (*Dump, error) {
 			return nil, convertReadError(err)
 		}
 	}
-	return ReadDump(source)
+	return ReadDump(source, localASN)
 }
 
 func convertReadError(err error) error {
@@ -47,17 +47,20 @@ func convertReadError(err error) error {
 }
 
 // ReadDump reads a whole table dump: TABLE_DUMP, TABLE_DUMP_V2 with or without ADD-PATH (RFC 8050),
-// or BGP4MP_ENTRY. It refuses broken framing, and a dump whose entries are all unusable.
-func ReadDump(source io.Reader) (*Dump, error) { return readLimitedDump(source, MaxDumpSize) }
+// or BGP4MP_ENTRY. It refuses broken framing, and a dump that has records but no usable entry.
+// An entry whose AS path contains localASN is unusable.
+func ReadDump(source io.Reader, localASN uint32) (*Dump, error) {
+	return readLimitedDump(source, localASN, MaxDumpSize)
+}
 
-func readLimitedDump(source io.Reader, maxSize int) (*Dump, error) {
-	reader := recordReader{source: bufio.NewReaderSize(source, 64<<10)}
+func readLimitedDump(source io.Reader, localASN uint32, maxSize int) (*Dump, error) {
+	reader := recordReader{source: bufio.NewReaderSize(source, 64<<10), selector: routeSelector{localASN: localASN}}
 	reader.selector.dump.SkippedCounts = map[string]int{}
 	var header [headerSize]byte
 	for recordNumber := 1; reader.selector.getSize() <= maxSize; recordNumber++ {
 		_, err := io.ReadFull(reader.source, header[:])
 		if errors.Is(err, io.EOF) {
-			return reader.selector.finishDump()
+			return reader.selector.finishDump(recordNumber - 1)
 		}
 		if err == nil {
 			err = reader.readRecord(header)

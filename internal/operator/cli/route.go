@@ -142,7 +142,11 @@ func exportRoutes(command *cobra.Command, router *fleet.Endpoint, arguments []st
 }
 
 func importRoutes(command *cobra.Command, router *fleet.Endpoint, arguments []string) error {
-	dump, err := mrt.ReadFile(arguments[0])
+	var status api.RouterStatus
+	if err := router.Get(command.Context(), api.PathRouterStatus, &status); err != nil {
+		return err
+	}
+	dump, err := mrt.ReadFile(arguments[0], status.ASN)
 	if err != nil {
 		return config.NewFileError(arguments[0], err)
 	}
