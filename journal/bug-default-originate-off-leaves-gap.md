@@ -1,9 +1,14 @@
-# Open bug: default-originate-off-leaves-gap
+# Turning default_originate off left a gap
 
-Bug 178. A model tester found it. It is open, and no fix has been tried.
+Bug 178, found by a model tester.
 
-Turning `default_originate` off withdraws a learned default route for a moment.
+**Symptom.** The peer got a withdrawal of 0.0.0.0/0, and only then the table's default route.
 
-Cause, as the tester read the code: `sendDefaultRoutes` in router/egress/defaults.go.
+**Cause.** `sendDefaultRoutes` withdrew the own default routes whatever the table had.
 
-The expected-failure test is [its script](../knownissues/scripts/default-originate-off-leaves-gap).
+**Fix.** A default route of the table is queued as if it had been advertised. Its batch replaces the own route, or withdraws it if the
+export policy rejects the learned one.
+
+**Test.** `TestLearnedDefaultRouteReplacesTheOriginatedOneWithoutAWithdrawal`.
+
+**Cost.** None.

@@ -1,10 +1,15 @@
-# Open bug: new-set-reveals-withheld-prefix
+# A regrouping named a withheld prefix
 
-Bug 104. A model tester found it. It is open, and no fix has been tried.
+Bug 104, found by a model tester.
 
-A regrouping names a withheld prefix in a new packed set.
+**Symptom.** After a ROA had made an export rule reject an own prefix, sets formed later still named that prefix.
 
-Cause, as the tester read the code: only a change of the selected route releases a member (internal/router/egress/first_signer.go:85), so
-`regroup` (origin_sets.go:214) still counts a prefix that the export policy now rejects.
+**Cause.** Only a change of the selected route took a prefix out of its set, and a regrouping merges all assigned prefixes.
 
-The expected-failure test is [its script](../knownissues/scripts/new-set-reveals-withheld-prefix).
+**Fix.** A sender whose rules use the origin state releases each own prefix that they reject. Other changes of the result need a
+reload, which already gives the sender new sets. Releasing every prefix that a ROA change covers was rejected: it would form and sign
+sets needlessly.
+
+**Test.** `TestRegroupingOmitsAPrefixThatAROAMadeWithheld`.
+
+**Cost.** One lock per rejected own prefix under such rules.

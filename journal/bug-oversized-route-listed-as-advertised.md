@@ -1,9 +1,14 @@
-# Open bug: oversized-route-listed-as-advertised
+# A route that was withdrawn as too large was listed as advertised
 
-Bug 103. A model tester found it. It is open, and no fix has been tried.
+Bug 103, found by a model tester.
 
-`peer advertised` lists a route that was withdrawn as too large.
+**Symptom.** `peer advertised` and `advertised_count` included a route that the peer did not have.
 
-Cause, as the tester read the code: router/egress/batch.go:359 marks it before encode.go:70 withdraws it.
+**Cause.** A batch updates the Adj-RIB-Out when it is dequeued, and finds that attributes do not fit only when it is encoded.
 
-The expected-failure test is [its script](../knownissues/scripts/oversized-route-listed-as-advertised).
+**Fix.** The batch records those prefixes, and the end of its write removes them from the Adj-RIB-Out. No prefix is dequeued again
+before that. Measuring every route at the dequeue was rejected: it would encode the attributes twice.
+
+**Test.** `TestRouteThatExceedsTheMessageSizeIsNotCountedAsAdvertised`.
+
+**Cost.** None for routes that fit.

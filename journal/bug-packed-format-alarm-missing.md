@@ -1,10 +1,13 @@
-# Open bug: packed-format-alarm-missing
+# peer_lacks_packed_format missed routes that became packed while unsigned
 
-Bug 105. A model tester found it. It is open, and no fix has been tried.
+Bug 105, found by a model tester.
 
-`peer_lacks_packed_format` is missing for routes that became packed while they were sent unsigned.
+**Symptom.** A standard BGPsec peer kept 100 routes unsigned without an alarm, if they became packed while the router had no key.
 
-Cause, as the tester read the code: `addPrefixes` (internal/router/egress/batch.go:161, :183) skips a route that is in `sentUnsigned`, so
-`setSentForm` never adds it to `unconvertible`.
+**Cause.** Such a route needs no new UPDATE, and only an announcement recorded the format as the cause.
 
-The expected-failure test is [its script](../knownissues/scripts/packed-format-alarm-missing).
+**Fix.** Skipping the route records it too, whatever made it unsigned before.
+
+**Test.** `TestRoutesThatBecomePackedWhileUnsignedCountAsUnconvertible`.
+
+**Cost.** None.

@@ -129,3 +129,46 @@ func TestRouteUnderRetiredKeyIsUnsignedForExportRules(t *testing.T) {
 	signed.waitForRoutes(1, nil)
 	assert.Empty(t, signed.getRoute(0).communities)
 }
+
+func TestLearnedDefaultRouteReplacesTheOriginatedOneWithoutAWithdrawal(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.config.Peers[2].DefaultOriginate = true
+	upstream, signed, legacy := h.startFabric()
+	getPathLength := func() int {
+		legacy.mutex.Lock()
+		defer legacy.mutex.Unlock()
+		return len(legacy.routes[bgp.Prefix{}].asPath)
+	}
+	upstream.send(upstream.encodeAnnouncements(nil, bgp.Attributes{ASPath: bgp.AppendPrepended(nil, nil, upstreamASN, 1)}, bgp.Prefix{}))
+	signed.waitForRoutes(1, nil)
+	legacy.waitForRoutes(2, nil)
+	h.config.Peers[2].DefaultOriginate = false
+	require.NoError(t, h.reloadConfig())
+	waitForValue(t, "path length of the default route", 2, getPathLength)
+	legacy.waitForRoutes(1, nil)
+	assert.Equal(t, 1, readField(legacy, &legacy.withdrawalCount), "only the IPv6 default route is withdrawn")
+
+	// A learned default route that the policy rejects replaces nothing.
+	h.config.Peers[2].DefaultOriginate = true
+	require.NoError(t, h.reloadConfig())
+	legacy.waitForRoutes(2, nil)
+	h.config.Peers[2].DefaultOriginate = false
+	h.config.Peers[2].ExportDeny = []string{"0.0.0.0/0"}
+	require.NoError(t, h.reloadConfig())
+	legacy.waitForRoutes(0, nil)
+}
+
+func TestRouteThatExceedsTheMessageSizeIsNotCountedAsAdvertised(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.config.PrependCount = MaxPrependCount
+	upstream, _, legacy := h.startFabric()
+	upstream.announceUnsigned(0, 2)
+	legacy.waitForRoutes(2, nil)
+	const valueSize = 15 << 8
+	upstream.announceUnsigned(0, 1, append([]byte{0xd0, 200, valueSize >> 8, 0}, make([]byte, valueSize)...)...)
+	legacy.waitForRoutes(1, nil)
+	h.waitForEmptyQueues()
+	assert.Equal(t, 1, getJSON[[]api.Peer](h, api.PathPeers)[2].AdvertisedCount)
+	upstream.announceUnsigned(0, 1)
+	legacy.waitForRoutes(2, nil)
+}

@@ -13,6 +13,8 @@ import (
 	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/rpki/roa"
 )
 
 func (h *harness) originatePrefixes(start, end int, change api.Origination) {
@@ -263,4 +265,41 @@ func TestRandomPackedUpdatesKeepOrderPerPrefix(t *testing.T) {
 		})
 	}
 	downstream.verifyRoutes(allKeys)
+}
+
+func TestRoutesThatBecomePackedWhileUnsignedCountAsUnconvertible(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, downstream := h.startPackedFabric()
+	standard := h.connectPeer(legacyASN, true)
+	upstream.announceRoutes(0, 10, h.upstreamKey)
+	standard.waitForRoutes(10, h.key)
+	h.publishKeys(h.upstreamKey)
+	standard.waitForRoutes(10, nil)
+	upstream.sendAndWait(attestSet(makeSet(0, 10), h.upstreamKey).encode(true, 0))
+	h.waitForEmptyQueues()
+	newOwnKey := newTestKey(t, routerASN)
+	h.publishKeys(h.upstreamKey, newOwnKey)
+	h.deliverKey(newOwnKey)
+	downstream.waitForPacked(10, h.upstreamKey, newOwnKey)
+	h.waitForEmptyQueues()
+	require.Equal(t, 10, getJSON[[]api.Peer](h, api.PathPeers)[2].UnconvertibleCount)
+}
+
+func TestRegroupingOmitsAPrefixThatAROAMadeWithheld(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.config.SignatureFormat, h.config.MaxSetSize = model.FormatPacked, 16
+	h.config.Policies = []policy.Config{{Name: "out", Rules: []policy.RuleConfig{{OriginState: "invalid", Action: "reject"}}}}
+	h.config.Peers[1].ExportPolicies = []string{"out"}
+	_, downstream := h.startPackedFabric()
+	h.originatePrefixes(0, 2, api.Origination{})
+	downstream.waitForPacked(2, h.key)
+	h.roas = []roa.Payload{{Prefix: makePrefix(0).Netip(), MaxLength: 24, ASN: originASN}}
+	h.publishKeys(h.key)
+	downstream.waitForPacked(1, h.key)
+	for number := 2; number < 5; number++ {
+		h.originatePrefixes(number, number+1, api.Origination{})
+		downstream.waitForRoutes(number, h.key)
+	}
+	waitForValue(t, "at most twice the sets needed", true, func() bool { return downstream.countSets() <= 2 })
+	require.NotContains(t, downstream.getPackedRoutes()[makePrefix(1)].set, makePrefix(0))
 }

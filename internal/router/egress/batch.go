@@ -181,6 +181,10 @@ func (b *batch) addPrefixes(tx *rib.ReadTx, word *dequeuedWord) {
 		}
 		canBeSigned := s.canBeSigned(key) && (key.format != formatPacked || s.sendsPacked)
 		if needsUnsigned&bit == 0 && !canBeSigned {
+			// The format may have become the cause since the route was sent unsigned.
+			if s.canBeSigned(key) && s.sentUnsigned.Contains(index) {
+				s.unconvertible.Add(index)
+			}
 			continue
 		}
 		if source == nil || isFromPeer || !s.families[prefix.Family] {
@@ -280,6 +284,9 @@ func (b *batch) copyRun(tx *rib.ReadTx, routes *run) {
 		}
 		decision := b.export.Decide(match, route.prefix, originState)
 		if decision.Reason != policy.ReasonAccepted {
+			if usesOriginState && routes.format == formatOrigin {
+				s.releaseOriginMember(route.index)
+			}
 			b.addWithdrawal(route.index, route.prefix)
 			continue
 		}

@@ -3,6 +3,7 @@ package egress
 import (
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/rib"
 )
 
 // defaultRoutes is the state of the router's own default routes on one session. They are unsigned.
@@ -21,8 +22,21 @@ func (d *defaultRoutes) setExport(previous, current *policy.Export) {
 	}
 }
 
-// sendDefaultRoutes announces or withdraws them, as export says.
-func (s *Sender) sendDefaultRoutes(export *policy.Export) {
+// queueLearnedDefaults lets the table's default routes replace the router's own, and returns the families that have one.
+// Each counts as advertised, so that its batch withdraws it if the peer may not have it.
+func (s *Sender) queueLearnedDefaults(tx *rib.ReadTx) (queued familySet) {
+	for family, isNegotiated := range s.families {
+		if index, isFound := tx.FindPrefix(bgp.Prefix{Family: bgp.Family(family)}, 0); isFound && isNegotiated && tx.GetBest(index).IsBest {
+			s.queue.advertised.Add(index)
+			s.queue.addChanges(laneUrgent, setWord{int(index / 64), 1 << (index % 64)})
+			queued[family] = true
+		}
+	}
+	return queued
+}
+
+// sendDefaultRoutes announces or withdraws them, as export says. It withdraws none in the families of replaced.
+func (s *Sender) sendDefaultRoutes(export *policy.Export, replaced familySet) {
 	b := &batch{sender: s, export: export, write: &pendingWrite{}}
 	for family, isNegotiated := range s.families {
 		prefixes := []bgp.Prefix{{Family: bgp.Family(family)}}
@@ -30,7 +44,7 @@ func (s *Sender) sendDefaultRoutes(export *policy.Export) {
 			route := group{Attributes: policy.NewDefaultAttributes()}
 			export.Apply(policy.Decision{}, &route.Attributes, bgp.Family(family), &route.outgoing)
 			b.encodeUnsigned(&route, prefixes)
-		} else if isNegotiated {
+		} else if isNegotiated && !replaced[family] {
 			b.write.messages = bgp.AppendWithdrawals(b.write.messages, prefixes)
 		}
 	}

@@ -8,8 +8,10 @@ import (
 
 // encoder holds the buffers in which a batch builds its messages.
 type encoder struct {
-	signingQueue  signingQueue
-	prefixes      []bgp.Prefix
+	signingQueue signingQueue
+	prefixes     []bgp.Prefix
+	// oversized holds the prefixes that encodeUnsigned has withdrawn. It is nil in most batches.
+	oversized     map[bgp.Prefix]bool
 	path          []byte
 	prependedPath []byte
 	packedEncoder packed.Encoder
@@ -44,6 +46,12 @@ func (b *batch) encodeMessages() *pendingWrite {
 	if len(b.items) > 0 {
 		b.encodePacked()
 	}
+	for position := 0; b.oversized != nil && position < len(b.routes); position++ {
+		if route := &b.routes[position]; b.oversized[route.prefix] {
+			b.write.oversized = append(b.write.oversized, route.index)
+		}
+	}
+	b.oversized = nil
 	return b.write
 }
 
@@ -69,6 +77,12 @@ func (b *batch) encodeUnsigned(group *group, prefixes []bgp.Prefix) {
 	}
 	if !b.appendUpdates(group, path, nil, prefixes) {
 		b.write.messages = bgp.AppendWithdrawals(b.write.messages, prefixes)
+		if b.oversized == nil {
+			b.oversized = map[bgp.Prefix]bool{}
+		}
+		for _, prefix := range prefixes {
+			b.oversized[prefix] = true
+		}
 	}
 }
 

@@ -90,6 +90,16 @@ func (p *Pipeline) releaseOriginMembers(changes []rib.BestChange) {
 	}
 }
 
+// releaseOriginMember takes a prefix that a rule rejects out of its set, so that no regrouping names it. A ROA can cause that
+// without a change of the selected route. Senders that share sets have the same rules if those use the origin state.
+func (s *Sender) releaseOriginMember(index rib.Index) {
+	sets := s.originSets
+	sets.mutex.Lock()
+	defer sets.mutex.Unlock()
+	sets.release(index)
+	s.pipeline.scheduleRegroup(sets)
+}
+
 // scheduleRegroup needs the access that changing sets does.
 func (p *Pipeline) scheduleRegroup(sets *originSets) {
 	if sets.isRegroupScheduled || !sets.isFragmented() {

@@ -71,7 +71,7 @@ func (s *Sender) Run() {
 			written = work.urgent.encode()
 			s.writeMessages(written.messages, written.routeCount >= minMarkedBatchSize)
 		case work.defaultExport != nil:
-			s.sendDefaultRoutes(work.defaultExport)
+			s.sendDefaultRoutes(work.defaultExport, work.replacedDefaults)
 			s.accessState(func(*rib.ReadTx) { s.defaults.isSending = false })
 		case work.sendsEndOfRIB:
 			s.sendEndOfRIB()
@@ -95,6 +95,8 @@ type writerWork struct {
 	sendsEndOfRIB bool
 	// defaultExport is set if the router's own default routes are to be sent under it.
 	defaultExport *policy.Export
+	// replacedDefaults are the families in which the table's default route follows.
+	replacedDefaults familySet
 }
 
 func (s *Sender) planWork(tx *rib.ReadTx, freeWindow int) (work writerWork) {
@@ -104,7 +106,11 @@ func (s *Sender) planWork(tx *rib.ReadTx, freeWindow int) (work writerWork) {
 	// Default routes and End-of-RIB must follow the earlier batches, so no more are started meanwhile.
 	if len(s.writes) == 0 && s.defaults.isPending {
 		s.defaults = defaultRoutes{isSending: true}
-		return writerWork{defaultExport: s.GetExport()}
+		work.defaultExport = s.GetExport()
+		if !work.defaultExport.OriginatesDefault() {
+			work.replacedDefaults = s.queueLearnedDefaults(tx)
+		}
+		return work
 	}
 	if len(s.writes) == 0 && s.isEndOfRIBPending() {
 		return writerWork{sendsEndOfRIB: true}
