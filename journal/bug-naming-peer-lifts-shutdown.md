@@ -1,9 +1,16 @@
-# Open bug: naming-peer-lifts-shutdown
+# Naming a peer lifted its shutdown
 
-Bug 102. A model tester found it. It is open, and no fix has been tried.
+Bug 102, found by a model tester.
 
-Naming a peer lifts its shutdown.
+**Symptom.** A reload that gave a name to a shut-down peer let its session come up. A drain ended in the same way.
 
-Cause, as the tester read the code: the state is stored by name (router/peer_control.go:85; peer.go:185 for a drain).
+**Cause.** `peer-states.json` identified a peer only by its name.
 
-The expected-failure test is [its script](../knownissues/scripts/naming-peer-lifts-shutdown).
+**Fix.** Each entry also has the address, ASN, `router_id` and `local_address`. A start or reload moves it to the peer that matches
+those, and otherwise leaves it with its name. Keying by address alone was rejected: a renumbered peer would lose its state, and earlier
+releases could not read the file.
+
+**Test.** `TestShutdownFollowsARenamedPeer` and `TestStateStoredWithoutAnAddressFollowsARenamedPeer`.
+
+**Cost.** The file keeps version 1 and gains optional fields, which earlier releases ignore. An entry of an earlier release gets them
+at the first start, so a change from one explicit name to another during that very restart is not followed.

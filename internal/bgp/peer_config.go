@@ -72,6 +72,23 @@ func (c *PeerConfig) Check() error {
 	return cmp.Or(c.checkLocalAddress(), bfd.CheckInterval(cmp.Or(c.BFDInterval, bfd.MinInterval)), CheckShutdownText(c.ShutdownText))
 }
 
+// GetLiteralAddress returns the address by which a listener knows the peer, or the zero Addr if Address has a host name.
+func (c *PeerConfig) GetLiteralAddress() netip.Addr {
+	endpoint, _ := netip.ParseAddrPort(c.Address)
+	return canonicalizeAddress(endpoint.Addr())
+}
+
+// CheckSharedAddress returns an error unless one listener can serve both c and other at address.
+func (c *PeerConfig) CheckSharedAddress(other *PeerConfig, address netip.Addr) error {
+	switch {
+	case c.MD5Password != other.MD5Password:
+		return fmt.Errorf("peers at %v have different TCP-MD5 passwords, but a listener has one per address", address)
+	case c.GTSMHops != other.GTSMHops:
+		return fmt.Errorf("peers at %v have different GTSM settings, but a listener has one per address", address)
+	}
+	return nil
+}
+
 func (c *PeerConfig) checkLocalAddress() error {
 	local := c.LocalAddress.Unmap()
 	endpoint, _ := netip.ParseAddrPort(c.Address) // It is zero for a host name.

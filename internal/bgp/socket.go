@@ -2,6 +2,8 @@ package bgp
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"math"
 	"net"
 	"net/netip"
@@ -109,6 +111,29 @@ func setMD5Password(socket syscall.RawConn, address netip.Addr, password string)
 		}
 		return os.NewSyscallError("setsockopt TCP_MD5SIG", unix.SetsockoptTCPMD5Sig(descriptor, unix.IPPROTO_TCP, unix.TCP_MD5SIG, &option))
 	})
+}
+
+// CheckMD5KeyCount returns an error unless this host lets one listener hold keyCount TCP-MD5 keys.
+func CheckMD5KeyCount(keyCount int) error {
+	if keyCount == 0 {
+		return nil
+	}
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, unix.IPPROTO_TCP)
+	if err != nil {
+		return os.NewSyscallError("socket", err)
+	}
+	file := os.NewFile(uintptr(descriptor), "TCP-MD5 check")
+	defer func() { _ = file.Close() }()
+	socket, err := file.SyscallConn()
+	address := netip.IPv4Unspecified()
+	for index := 0; err == nil && index < keyCount; index++ {
+		address = address.Next()
+		err = setMD5Password(socket, address, "password")
+		if errors.Is(err, unix.ENOMEM) {
+			return fmt.Errorf("%d peer addresses need a TCP-MD5 key, but the sysctl net.core.optmem_max allows only %d", keyCount, index)
+		}
+	}
+	return err
 }
 
 // getHostAddress returns the canonical IP address of a TCP endpoint.

@@ -196,20 +196,29 @@ func (s *Speaker) setPeerAddresses(peer *Peer, addresses []netip.Addr) error {
 }
 
 func (s *Speaker) addPeerAddress(peer *Peer, address netip.Addr) error {
-	password := peer.config.MD5Password
-	switch origin := s.sources[address]; {
-	case origin == nil:
+	origin := s.sources[address]
+	if origin == nil {
 		err := protectListener(s.listener, address, &peer.config)
 		if err != nil {
 			return err
 		}
 		s.sources[address] = &source{peers: []*Peer{peer}, gtsmHops: peer.config.GTSMHops}
-	case origin.peers[0].config.MD5Password != password:
-		return fmt.Errorf("peers at %v have different TCP-MD5 passwords, but a listener has one per address", address)
-	case origin.gtsmHops != peer.config.GTSMHops:
-		return fmt.Errorf("peers at %v have different GTSM settings, but a listener has one per address", address)
-	case !slices.Contains(origin.peers, peer):
+		return nil
+	}
+	err := peer.config.CheckSharedAddress(&origin.peers[0].config, address)
+	if err == nil && !slices.Contains(origin.peers, peer) {
 		origin.peers = append(origin.peers, peer)
+	}
+	return err
+}
+
+// CheckConflicts returns an error if AddPeer would refuse config because of the present addresses of a peer for which isKept is true.
+func (s *Speaker) CheckConflicts(config *PeerConfig, isKept func(*Peer) bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	address := config.GetLiteralAddress()
+	if origin := s.sources[address]; origin != nil && slices.ContainsFunc(origin.peers, isKept) {
+		return config.CheckSharedAddress(&origin.peers[0].config, address)
 	}
 	return nil
 }

@@ -125,7 +125,35 @@ func (c *Config) validatePeers() error {
 		}
 		earlierPeers[key] = append(earlierPeers[key], peer)
 	}
+	return c.validateListenerSettings()
+}
+
+// validateListenerSettings checks the settings of which the listener has one per address, whatever the port and zone.
+func (c *Config) validateListenerSettings() error {
+	earlierPeers := map[netip.Addr]*bgp.PeerConfig{}
+	for index := range c.Peers {
+		peer := c.Peers[index].getSpeakerConfig(c)
+		address := peer.GetLiteralAddress()
+		if other := earlierPeers[address]; other != nil && address.IsValid() {
+			if err := peer.CheckSharedAddress(other, address); err != nil {
+				return config.AtIndex(fmt.Errorf("%q and %q: %w", other.Name, peer.Name, err), "peer", index)
+			}
+		}
+		earlierPeers[address] = &peer
+	}
 	return nil
+}
+
+// countMD5Keys returns the least number of TCP-MD5 keys that the listener needs.
+func (c *Config) countMD5Keys() int {
+	addresses := map[netip.Addr]bool{}
+	for index := range c.Peers {
+		peer := c.Peers[index].getSpeakerConfig(c)
+		if address := peer.GetLiteralAddress(); address.IsValid() && peer.MD5Password != "" {
+			addresses[address] = true
+		}
+	}
+	return len(addresses)
 }
 
 // areDistinct reports whether both addresses are set, and differ.

@@ -2,8 +2,11 @@ package router
 
 import (
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -93,4 +96,46 @@ func TestPrefixWithTwoPrependCountsIsRefused(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("192.0.2.0/24 1\n192.0.2.0/24 1\n192.0.2.0/24\n"), 0o600))
 	_, err := loadOriginations(&Config{OriginateFile: config.Path(path)})
 	require.ErrorContains(t, err, "prefixes.txt:3: prefix 192.0.2.0/24 is already listed")
+}
+
+func TestPeersAtOneAddressNeedTheSameListenerSettings(t *testing.T) {
+	const peers = "[[peer]]\naddress = '[fe80::2%east]:179'\nasn = 64501\nrole = 'peer'\n" +
+		"[[peer]]\naddress = '[fe80::2%west]:179'\nasn = 64502\nrole = 'peer'\n"
+	_, err := loadTestConfig(t, peers)
+	require.NoError(t, err)
+	for setting, expected := range map[string]string{"md5_password = 'secret'": "TCP-MD5", "gtsm_hops = 1": "GTSM"} {
+		_, err = loadTestConfig(t, peers+setting)
+		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func TestReloadThatTheListenerCannotApplyKeepsEverySession(t *testing.T) {
+	content, err := os.ReadFile("/proc/sys/net/core/optmem_max")
+	require.NoError(t, err)
+	optionMemoryBytes, err := strconv.Atoi(strings.TrimSpace(string(content)))
+	require.NoError(t, err)
+	const minKeyBytes = 100
+	var numerousPeers []PeerConfig
+	for address := netip.MustParseAddr("127.1.0.1"); len(numerousPeers) <= optionMemoryBytes/minKeyBytes; address = address.Next() {
+		numerousPeers = append(numerousPeers, PeerConfig{SessionConfig: SessionConfig{
+			Address: address.String() + ":1", ASN: originASN, Role: RolePeer, Passive: true, MD5Password: "secret",
+		}})
+	}
+	conflictingPeer := numerousPeers[0]
+	conflictingPeer.Address = "127.0.0.1:1"
+
+	h := newHarness(t, time.Minute)
+	h.config.Peers = h.config.Peers[1:]
+	h.config.Peers[0].Address = "localhost:1"
+	h.startSigningRouter(nil)
+	h.connectPeer(signedASN, true)
+	legacy := h.connectPeer(legacyASN, false)
+	session := readField(legacy, &legacy.session)
+	keptPeers := h.config.Peers[:1]
+	for expected, added := range map[string][]PeerConfig{"optmem_max": numerousPeers, "different TCP-MD5 passwords": {conflictingPeer}} {
+		h.config.Peers = slices.Concat(keptPeers, added)
+		assert.ErrorContains(t, h.reloadConfig(), expected)
+		require.NoError(t, session.WaitOutputConsumed(t.Context()))
+		require.NoError(t, session.Err(), expected)
+	}
 }

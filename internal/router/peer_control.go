@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -29,9 +30,43 @@ type peerState struct {
 	Message    string `json:"message,omitempty"`
 }
 
+// peerRecord is a peerState with the settings that identify its peer under another name. Earlier releases stored none of them.
+type peerRecord struct {
+	peerState
+	Address      string     `json:"address,omitempty"`
+	ASN          uint32     `json:"asn,omitempty"`
+	RouterID     netip.Addr `json:"router_id,omitzero"`
+	LocalAddress netip.Addr `json:"local_address,omitzero"`
+}
+
+func newPeerRecord(session *SessionConfig, state peerState) peerRecord {
+	return peerRecord{state, session.Address, session.ASN, session.RouterID, session.LocalAddress}
+}
+
+// findPeer returns the peer of a record that is stored under name, or nil. The address and ASN take precedence over the name.
+func (r *peerRecord) findPeer(name string, peers []PeerConfig) (found *SessionConfig) {
+	bestRank := 0
+	for index := range peers {
+		session := &peers[index].SessionConfig
+		rank := 0
+		if session.Name == name {
+			rank++
+		}
+		isSameEndpoint := session.Address == r.Address && session.ASN == r.ASN &&
+			!areDistinct(session.RouterID, r.RouterID) && !areDistinct(session.LocalAddress, r.LocalAddress)
+		if isSameEndpoint {
+			rank += 2
+		}
+		if rank > bestRank || bestRank == 0 && r.Address == "" && session.Address == name { // The default name is the address.
+			found, bestRank = session, rank
+		}
+	}
+	return found
+}
+
 type peerStatesFile struct {
-	Version int                  `json:"version"`
-	Peers   map[string]peerState `json:"peers"`
+	Version int                   `json:"version"`
+	Peers   map[string]peerRecord `json:"peers"`
 }
 
 // peerStates stores the states by peer name. The router's configMutex serializes changes.
@@ -60,23 +95,50 @@ func (s *peerStates) loadFile(dataDirectory string) error {
 	return nil
 }
 
-func (s *peerStates) getState(name string) peerState { return s.current.Load().Peers[name] }
+func (s *peerStates) getState(name string) peerState { return s.current.Load().Peers[name].peerState }
 
-func (s *peerStates) storeState(name string, state peerState) error {
-	file := &peerStatesFile{peerStatesVersion, map[string]peerState{}}
+func (s *peerStates) storeState(session *SessionConfig, state peerState) error {
+	file := &peerStatesFile{peerStatesVersion, map[string]peerRecord{}}
 	maps.Copy(file.Peers, s.current.Load().Peers)
-	file.Peers[name] = state
+	file.Peers[session.Name] = newPeerRecord(session, state)
 	if state == (peerState{}) {
-		delete(file.Peers, name)
+		delete(file.Peers, session.Name)
 	}
-	data, err := json.Marshal(file)
-	if err == nil {
-		err = durable.WriteFile(s.path, data, 0o600)
-	}
+	err := s.writeFile(file)
 	if err == nil {
 		s.current.Store(file)
 	}
 	return err
+}
+
+// followRenames stores each state under the name that its peer has in peers. That applies in memory even after an error.
+func (s *peerStates) followRenames(peers []PeerConfig) error {
+	previous := s.current.Load().Peers
+	file := &peerStatesFile{peerStatesVersion, map[string]peerRecord{}}
+	for name, record := range previous {
+		if session := record.findPeer(name, peers); session != nil {
+			name, record = session.Name, newPeerRecord(session, record.peerState)
+		}
+		// Two records can lead to one peer, and neither may lift the other.
+		other := file.Peers[name]
+		record.peerState = peerState{
+			record.IsShutDown || other.IsShutDown, record.IsDraining || other.IsDraining, max(record.Message, other.Message),
+		}
+		file.Peers[name] = record
+	}
+	if maps.Equal(previous, file.Peers) {
+		return nil
+	}
+	s.current.Store(file)
+	return s.writeFile(file)
+}
+
+func (s *peerStates) writeFile(file *peerStatesFile) error {
+	data, err := json.Marshal(file)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(s.path, data, 0o600)
 }
 
 // getSpeakerConfig returns the peer's settings for the speaker, including a stored shutdown.
@@ -132,7 +194,7 @@ func (p *peer) applyCommand(command api.PeerCommand) error {
 	default:
 		return httpapi.Errorf(http.StatusBadRequest, "action %.80q is invalid: expected shutdown, drain, enable or reset", command.Action)
 	}
-	if err := r.peerStates.storeState(p.config.Name, state); err != nil {
+	if err := r.peerStates.storeState(&p.config, state); err != nil {
 		return err
 	}
 	if state.IsShutDown {

@@ -69,6 +69,21 @@ func (s *peerSet) startSpeaker(config bgp.SpeakerConfig) error {
 	return s.connectPeers()
 }
 
+// checkConflicts returns an error if the speaker would refuse a peer of next because a host name has resolved to its address.
+func (s *peerSet) checkConflicts(next *Config) error {
+	kept := map[*bgp.Peer]bool{}
+	for _, p := range s.listPeers() {
+		kept[p.connector.Load()] = slices.ContainsFunc(next.Peers, func(other PeerConfig) bool { return other.SessionConfig == p.config })
+	}
+	for index := 0; s.speaker != nil && index < len(next.Peers); index++ {
+		settings := next.Peers[index].getSpeakerConfig(next)
+		if err := s.speaker.CheckConflicts(&settings, func(connector *bgp.Peer) bool { return kept[connector] }); err != nil {
+			return fmt.Errorf("peer %q: %w", settings.Name, err)
+		}
+	}
+	return nil
+}
+
 // connectPeers hands new peers to the speaker, if that has started.
 func (s *peerSet) connectPeers() error {
 	for _, p := range s.listPeers() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -40,6 +41,9 @@ func loadConfigFiles(path string) (*loadedConfig, error) {
 	settings, err := LoadConfig(path)
 	if err != nil {
 		return nil, err
+	}
+	if err := bgp.CheckMD5KeyCount(settings.countMD5Keys()); err != nil {
+		return nil, config.InputErrorf("%s: md5_password: %v", path, err)
 	}
 	loaded := &loadedConfig{Config: settings}
 	loaded.originations, err = loadOriginations(settings)
@@ -97,6 +101,9 @@ func (r *router) reloadConfig() error {
 	if r.peers.isStopping() {
 		return errStopping
 	}
+	if err := r.peers.checkConflicts(next.Config); err != nil {
+		return config.InputErrorf("%s: %v", r.configPath, err)
+	}
 	r.table.Update(transition.CausePolicy, func(tx *rib.Tx) { r.recorder.RecordEvent(tx, transition.KindReload, transition.Event{}) })
 	previous := r.loaded
 	if err := r.applyConfig(next); err != nil {
@@ -125,6 +132,9 @@ func (r *router) applyConfig(next *loadedConfig) error {
 	}
 	r.table.SetPreferSignedAfterLength(next.PreferSigned == PreferSignedAfterPathLength)
 	r.egress.SetMaxSetSize(next.getMaxSetSize())
+	if err := r.peerStates.followRenames(next.Peers); err != nil {
+		r.logger.Warn("cannot store the names and addresses of drained and shut-down peers", "error", err)
+	}
 	r.applyPeers(next.Peers)
 	importerPolicy, _ := next.GetImporterPolicy().Bind(policy.Session{})
 	r.importer.SetImport(importerPolicy, 0)
