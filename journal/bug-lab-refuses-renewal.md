@@ -1,7 +1,11 @@
-# Open bug: lab-refuses-renewal
+# `federation renew` was refused in a lab
 
-Bug 128. A model tester found it. It is open, and no fix has been tried.
+Bug 128. A model tester found it. It exited with 2, because the request's TLS key was unknown.
 
-`federation renew` is refused in a lab.
+**Cause.** `lab init` created the members' TLS authorities without recording them at the root.
 
-The expected-failure test is [its script](../knownissues/scripts/lab-refuses-renewal).
+**Fix.** `CreateMember` records the certificate, and the lab creates every member before it saves the root.
+
+**Test.** `TestRootRecordsAMemberThatItCreatesSoThatItCanBeRenewed` fails without the fix.
+
+**Cost.** None. A lab that was created earlier needs `federation certify --replace` once.

@@ -82,6 +82,12 @@ func (p *plan) writeFiles(ctx context.Context, reporter *progress.Reporter) erro
 	if err != nil {
 		return err
 	}
+	members := map[uint32]*identity.Authority{}
+	for _, network := range p.topology.Networks { // The root records each member before it is saved.
+		if members[network.ASN], err = root.CreateMember(network.ASN); err != nil {
+			return err
+		}
+	}
 	roas := p.formatROAs()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(runtime.GOMAXPROCS(0), minWriterCount))
@@ -92,7 +98,7 @@ func (p *plan) writeFiles(ctx context.Context, reporter *progress.Reporter) erro
 				return context.Cause(ctx)
 			}
 			defer step.Add(1)
-			return p.writeNetwork(root, trustAnchor, network, roas[network.ASN])
+			return p.writeNetwork(members[network.ASN], trustAnchor, network, roas[network.ASN])
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -125,12 +131,8 @@ func (p *plan) resolveNetworkFile(asn uint32, name string) string {
 	return p.inventory.ResolvePath(getNetworkFile(asn, name))
 }
 
-func (p *plan) writeNetwork(root *identity.Authority, trustAnchor *anchor.TrustAnchor, network topology.Network, roas []byte) error {
+func (p *plan) writeNetwork(member *identity.Authority, trustAnchor *anchor.TrustAnchor, network topology.Network, roas []byte) error {
 	asn := network.ASN
-	member, err := root.CreateMember(asn)
-	if err != nil {
-		return err
-	}
 	if err := p.writeNodes(member); err != nil {
 		return err
 	}

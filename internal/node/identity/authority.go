@@ -154,7 +154,7 @@ func (a *Authority) CreateMember(asn uint32) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return member, member.InstallCertificate(certificate, a.RootPEM())
+	return member, errors.Join(a.RecordCertificate(certificate), member.InstallCertificate(certificate, a.RootPEM()))
 }
 
 // IssueLeaf creates a key and certificate for a node of the authority's network.

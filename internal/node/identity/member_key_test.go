@@ -66,3 +66,9 @@ func TestMemberRevocationReachesNewNodeAfterRootReplacement(t *testing.T) {
 	_, err := node.current.verifyChain([]*x509.Certificate{leaked.current.chain[0], member.certificate})
 	require.ErrorContains(t, err, "is revoked")
 }
+
+func TestRootRecordsAMemberThatItCreatesSoThatItCanBeRenewed(t *testing.T) {
+	root := testutil.Must(NewRoot())
+	isRecorded, _ := root.LookUpRequestKey(testutil.Must(testutil.Must(root.CreateMember(64500)).CreateRequest()))
+	require.True(t, isRecorded)
+}
