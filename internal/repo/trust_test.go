@@ -118,3 +118,29 @@ func TestRetirementOfATLSRootEntersTheLedger(t *testing.T) {
 	require.Len(t, admitted.Entries, 1)
 	require.Equal(t, []any{ledger.KindRootRetired, expected}, []any{admitted.Entries[0].Kind, admitted.Entries[0].SKI})
 }
+
+func TestLedgerSeesWhatLeavesAPointWhoseCAKeyWasReplaced(t *testing.T) {
+	for _, asn := range []uint32{0, firstASN} {
+		anchor := newTestAnchor()
+		member := anchor.certifyMember(firstASN, getTestKeys().member)
+		s := &validatedState{state: newEmptyState()}
+		s.FormatVersion = ledgerFormatVersion
+		require.NoError(t, s.setTrustAnchor(anchor.Certificate.Raw))
+		require.NoError(t, s.publishObjects(0, anchor.issuePoint(pointContent{1, 1, nil, listCertificates(member)}), time.Now()))
+		proposal, key := s.buildKeyPublication(member)
+		s.state = s.applyCommand(proposal)
+
+		next, record := map[uint32]testCA{0: anchor, firstASN: member}[asn].startKeyRollover()
+		if asn == 0 {
+			s.state = s.applyCommand(&command{Epoch: s.Position.Epoch,
+				Trust: testutil.Must(s.buildTrustCommand(nil, []api.Succession{record.Succession}))})
+		} else {
+			next.Certificate = testutil.Must(anchor.IssueCACertificate(&next.Key.PublicKey, next.Certificate.GetCATemplate()))
+			objects := anchor.issueCertificates(s.getPublisher(0).Objects, []*rpki.Certificate{next.Certificate}, member.Certificate)
+			require.NoError(t, s.publishObjects(0, objects, time.Now()))
+		}
+		require.NoError(t, s.publishObjects(asn, next.issuePoint(pointContent{9, 9, nil, nil}), time.Now()))
+		recorded, _ := s.Ledger.GetKey(firstASN, key.SKI)
+		require.False(t, recorded.WithdrawnAt.IsZero(), "the point of AS%d", asn)
+	}
+}

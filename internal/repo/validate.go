@@ -41,7 +41,7 @@ func (v *validator) getIssuers(current *state) (issuerIndex, error) {
 	anchor := current.getPublisher(0)
 	position := model.Position{Epoch: current.Position.Epoch, Serial: anchor.LastSerial}
 	if position != v.position || len(current.Trust.Successions) != v.successionCount {
-		issuers, err := indexIssuers(current, anchor.Objects)
+		issuers, err := indexIssuers(current, anchor.Objects, false)
 		if err != nil {
 			return nil, err
 		}
@@ -53,7 +53,8 @@ func (v *validator) getIssuers(current *state) (issuerIndex, error) {
 }
 
 // indexIssuers returns the current trust anchor and the unrevoked member certificates among anchorObjects.
-func indexIssuers(current *state, anchorObjects map[string][]byte) (issuerIndex, error) {
+// includesReplacedKeys adds those under an earlier key of the trust anchor, which a recovery can have left published.
+func indexIssuers(current *state, anchorObjects map[string][]byte, includesReplacedKeys bool) (issuerIndex, error) {
 	anchor, err := rpki.ParseCertificate(current.getCurrentAnchor())
 	if err != nil {
 		return nil, err
@@ -69,11 +70,11 @@ func indexIssuers(current *state, anchorObjects map[string][]byte) (issuerIndex,
 	for _, instance := range instances {
 		signer := findSigner(instance, current.addRolloverKeys(0, issuers[0]))
 		for name := range instance.Manifest.Hashes {
-			if signer == nil || !strings.HasSuffix(name, rpki.CertificateExtension) {
+			if signer == nil && !includesReplacedKeys || !strings.HasSuffix(name, rpki.CertificateExtension) {
 				continue
 			}
 			certificate, err := rpki.ParseCertificate(anchorObjects[anchor.RepositoryURI+name])
-			if err != nil || certificate.CheckIssuer(signer) != nil || instance.CRL.IsRevoked(certificate.SerialNumber) {
+			if err != nil || signer != nil && certificate.CheckIssuer(signer) != nil || instance.CRL.IsRevoked(certificate.SerialNumber) {
 				continue
 			}
 			if host, asn, _ := publication.ParsePointURI(certificate.RepositoryURI); host == current.RsyncHost && asn != 0 {
@@ -147,7 +148,7 @@ func (v *validator) buildCommand(current *state, asn uint32, changes []publicati
 	proposal := &command{ASN: asn, Publication: accepted}
 	nextIssuers := issuers
 	if asn == 0 {
-		nextIssuers, err = indexIssuers(current, objects)
+		nextIssuers, err = indexIssuers(current, objects, false)
 		if err != nil {
 			return nil, err
 		}
@@ -157,8 +158,14 @@ func (v *validator) buildCommand(current *state, asn uint32, changes []publicati
 	switch {
 	case !current.hasLedger():
 	case asn == 0:
+		if len(previous.uncertifiedInstances) > 0 {
+			if issuers, err = indexIssuers(current, owner.Objects, true); err != nil {
+				return nil, err
+			}
+		}
 		proposal.Ledger, err = o.observeAnchorPoint(issuers, nextIssuers, next)
 	default:
+		previous.instances = slices.Concat(previous.instances, previous.uncertifiedInstances) // The ledger may list their keys as published.
 		previousCertificates := v.certificates.listRouterCertificates(asn, previous)
 		proposal.Ledger, err = o.observeMemberPoint(asn, previousCertificates, v.certificates.listRouterCertificates(asn, next), next)
 	}
@@ -188,6 +195,8 @@ type pointVersion struct {
 	uri       string
 	objects   map[string][]byte
 	instances []*rpki.PublicationPoint
+	// uncertifiedInstances are those of CA keys that are no longer certified.
+	uncertifiedInstances []*rpki.PublicationPoint
 }
 
 func (p pointVersion) isRevoked(serial *big.Int) bool {
@@ -197,10 +206,16 @@ func (p pointVersion) isRevoked(serial *big.Int) bool {
 // loadPoint returns the point of network asn, with only the instances that one of issuers has signed.
 // Numbers and revocations therefore start afresh only once the previous CA key is no longer certified.
 func (s *state) loadPoint(asn uint32, issuers []*rpki.Certificate) pointVersion {
-	objects := s.getPublisher(asn).Objects
-	instances, _ := checkPoint(objects) // Only an empty point fails.
-	instances = slices.DeleteFunc(instances, func(instance *rpki.PublicationPoint) bool { return findSigner(instance, issuers) == nil })
-	return pointVersion{publication.FormatPointURI(s.RsyncHost, asn), objects, instances}
+	point := pointVersion{uri: publication.FormatPointURI(s.RsyncHost, asn), objects: s.getPublisher(asn).Objects}
+	instances, _ := checkPoint(point.objects) // Only an empty point fails.
+	for _, instance := range instances {
+		if findSigner(instance, issuers) != nil {
+			point.instances = append(point.instances, instance)
+		} else {
+			point.uncertifiedInstances = append(point.uncertifiedInstances, instance)
+		}
+	}
+	return point
 }
 
 // checkSignedPoint is checkPoint for a point that issuers must have signed.

@@ -112,7 +112,7 @@ func (n *Node) adoptLineage(lineage Lineage) {
 	if lineage.compareEpoch(n.lineage) <= 0 {
 		return
 	}
-	if disk := n.buildDiskState(nil); !raft.IsEmptySnap(disk.Snapshot) {
+	if disk := n.buildDiskState(nil); n.retainedDisk == nil && !raft.IsEmptySnap(disk.Snapshot) {
 		disk.Entries = n.log.listEntriesAfter(disk.Snapshot.Metadata.Index)
 		n.retainedDisk = &disk
 	}

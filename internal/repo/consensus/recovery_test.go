@@ -157,6 +157,19 @@ func TestAbsentReplicasJoinRecoveredEpoch(t *testing.T) {
 	requireService(t, s, s.replicas...)
 }
 
+func TestReplicaKeepsItsLogWhenItAdoptsASecondEpochBeforeTheFirstSnapshot(t *testing.T) {
+	node := startSimulator(t).replicas[0].node
+	lineage := node.lineage
+	lineage.Epoch++
+	node.adoptLineage(lineage)
+	entryCount := len(node.retainedDisk.Entries)
+	lineage.Epoch++
+	node.adoptLineage(lineage)
+	if actual := len(node.retainedDisk.Entries); actual != entryCount || actual == 0 {
+		t.Errorf("the retained disk has %d entries, expected %d and at least 1", actual, entryCount)
+	}
+}
+
 func TestInitOrRecoverOnOneReplicaLeavesRunningQuorumIntact(t *testing.T) {
 	for reason, repositoryID := range map[Reason][16]byte{ReasonEarlierEpochRuns: {}, ReasonForeignRepository: {1}} {
 		s := startSimulator(t)
