@@ -1,9 +1,15 @@
-# Open bug: reload-accepts-moved-key-file
+# A reload accepted another `key_file`
 
-Bug 167. A model tester found it. It is open, and no fix has been tried.
+Bug 167, found by a model tester.
 
-A reload accepts another `key_file`, and the CA then publishes no TLS revocation.
+**How it showed.** After the authority's files had moved and a reload had succeeded, `tls revoke` was never published.
 
-Cause, as the tester read the code: ca/run.go:236 omits `KeyFile`, and :180 keeps the directory of the start.
+**Cause.** `selectFixedSettings` omitted `KeyFile`, so the CA accepted the setting and kept using the former directory.
 
-The expected-failure test is [its script](../knownissues/scripts/reload-accepts-moved-key-file).
+**Fix.** The reload is refused, as the manual says.
+
+**Options.** Following the change would need the TLS revocation's publisher and the key ring to switch directories together.
+
+**Test.** `TestReloadRefusesAnotherKeyFile`.
+
+**Cost.** None.

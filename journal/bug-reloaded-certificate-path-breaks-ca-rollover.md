@@ -1,10 +1,15 @@
-# Open bug: reloaded-certificate-path-breaks-ca-rollover
+# `ca rollover` wrote the certificate to the path from before a reload
 
-Bug 160. A model tester found it. It is open, and no fix has been tried.
+Bug 160, found by a model tester.
 
-`ca rollover` after a reload of `certificate_file` leaves a CA that cannot start.
+**How it showed.** After a reload had named another `certificate_file`, `ca rollover` left a CA that could not start.
 
-Cause, as the tester read the code: ca/run.go:89 gives the key ring the settings of the start, and the reload updates only the issuer
-(`setStored`). `selectFixedSettings` also omits `KeyFile`, which the manual marks as not reloadable.
+**Cause.** The key ring kept the settings of the start. A reload passed it the certificate, but not its path.
 
-The expected-failure test is [its script](../knownissues/scripts/reloaded-certificate-path-breaks-ca-rollover).
+**Fix.** A reload passes both.
+
+**Options.** Refusing the change would contradict the manual.
+
+**Test.** `TestCARolloverWritesTheReloadedCertificateFile`.
+
+**Cost.** None.

@@ -64,10 +64,11 @@ type keyRing struct {
 
 	// mutex guards the fields below. It is never held during a request to the repository.
 	mutex sync.Mutex
-	// stored is the content of key_file and certificate_file.
-	stored *rpki.Issuer
-	keys   map[model.SKI]*rsa.PrivateKey
-	state  keyState
+	// stored is the content of key_file and of certificatePath, which is certificate_file as of the last reload.
+	stored          *rpki.Issuer
+	certificatePath string
+	keys            map[model.SKI]*rsa.PrivateKey
+	state           keyState
 	// writer replaces key_file and certificate_file.
 	writer durable.TimeoutWriter
 }
@@ -98,7 +99,9 @@ func (s keyState) newMachine(settings *Config) *succession.Machine {
 }
 
 func newKeyRing(settings *Config, stored *rpki.Issuer) *keyRing {
-	return &keyRing{settings: settings, stored: stored, keys: map[model.SKI]*rsa.PrivateKey{}}
+	return &keyRing{
+		settings: settings, stored: stored, certificatePath: settings.CertificateFile.String(), keys: map[model.SKI]*rsa.PrivateKey{},
+	}
 }
 
 func (r *keyRing) getState() keyState {
@@ -126,8 +129,8 @@ func (r *keyRing) refreshIssuers(ctx context.Context) error {
 }
 
 // setStored applies a reload of certificate_file.
-func (r *keyRing) setStored(issuer *rpki.Issuer) {
-	_ = r.updateState(func(*api.CAKeys) { r.stored = issuer }) // It raises an alarm.
+func (r *keyRing) setStored(issuer *rpki.Issuer, certificatePath string) {
+	_ = r.updateState(func(*api.CAKeys) { r.stored, r.certificatePath = issuer, certificatePath }) // It raises an alarm.
 	if !issuer.Certificate.Equal(r.publisher.GetIssuer().Certificate.Certificate) {
 		r.publisher.RequestReadBack() // The trust anchor may have published it since the last one.
 	}
@@ -255,7 +258,7 @@ func (r *keyRing) saveIssuer() (err error) {
 		return err
 	}
 	if issuer.Certificate.SKI != r.stored.Certificate.SKI {
-		path := r.settings.CertificateFile.String()
+		path := r.certificatePath
 		if err := r.writer.RunWrite(path, func() error { return WriteCertificate(path, issuer.Certificate) }); err != nil {
 			return err
 		}
@@ -265,7 +268,7 @@ func (r *keyRing) saveIssuer() (err error) {
 		return err
 	}
 	// The operator may have installed the files of a new enrolment for the next start.
-	certificate, err := LoadPEMFile(r.settings.CertificateFile.String(), ParseCertificatePEM)
+	certificate, err := LoadPEMFile(r.certificatePath, ParseCertificatePEM)
 	if err != nil || certificate.SKI != issuer.Certificate.SKI {
 		return err
 	}

@@ -240,7 +240,7 @@ func (n *Node) SetReloadHook(apply func(*LoadedConfig) error) {
 			return err
 		}
 		n.files.Store(files)
-		n.keys.setStored(files.issuer)
+		n.keys.setStored(files.issuer, files.CertificateFile.String())
 		n.setROAs(files)
 		return nil
 	})
@@ -249,7 +249,7 @@ func (n *Node) SetReloadHook(apply func(*LoadedConfig) error) {
 // selectFixedSettings returns the settings that a reload cannot change.
 func (c *Config) selectFixedSettings() Config {
 	return Config{
-		Common: c.Common, TrustAnchor: c.TrustAnchor, ASN: c.ASN, Repository: c.Repository,
+		Common: c.Common, TrustAnchor: c.TrustAnchor, ASN: c.ASN, Repository: c.Repository, KeyFile: c.KeyFile,
 		EventLogFile: c.EventLogFile, ManifestLifetime: c.ManifestLifetime, MembersDirectory: c.MembersDirectory,
 	}
 }

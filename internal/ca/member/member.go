@@ -62,6 +62,8 @@ type member struct {
 	routers map[string]*managedRouter
 	// configuredFreezeAt is memberState.ConfiguredFreezeAt.
 	configuredFreezeAt time.Time
+	// cancelledRemovalIDs is memberState.CancelledRemovalIDs. The slice is immutable.
+	cancelledRemovalIDs []string
 	// inheritedASNs holds the previous holder's ASN of each router, from a takeover until the next reload.
 	inheritedASNs map[string]uint32
 	// record is the latest member record. recordCount counts the records that this process has built,
@@ -86,6 +88,8 @@ type managedRouter struct {
 	lastError string
 	// isConfigured means that the configuration lists the router, which the ledger may have decommissioned.
 	isConfigured bool
+	// removalID is the ID of the last ledger.KindDecommissioned entry that this process has built, unless a reload has undone it.
+	removalID string
 }
 
 type memberInput struct {
@@ -127,7 +131,7 @@ func runMember(ctx context.Context, n *ca.Node) error {
 func (m *member) replaceConfig(ctx context.Context, reloaded *ca.LoadedConfig) (err error) {
 	var outcome sync.Once
 	// The settings are not part of the saved state.
-	_ = m.submitInput(ctx, func(time.Time) { outcome.Do(func() { m.loaded, m.inheritedASNs = reloaded, nil }) })
+	_ = m.submitInput(ctx, func(time.Time) { outcome.Do(func() { m.applyReload(reloaded) }) })
 	outcome.Do(func() { err = ctx.Err() })
 	return err
 }
@@ -148,6 +152,7 @@ func newMember(shared *ca.Node, loaded *ca.LoadedConfig) (*member, error) {
 	}
 	m.freeze = state.freezeState
 	m.configuredFreezeAt = state.ConfiguredFreezeAt
+	m.cancelledRemovalIDs = state.CancelledRemovalIDs
 	for name, routerState := range state.Routers {
 		m.addRouter(name, *routerState)
 	}
@@ -258,6 +263,7 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 		}
 	}
 	ca.SetErrorAlarm(m.Daemon.Alarms, alarmKeyNotIssued, daemon.SeverityCritical, issueErr)
+	m.assignRemovalIDs()
 	m.reconcileLedger()
 	record := m.updateRecord()
 	var logging sync.WaitGroup

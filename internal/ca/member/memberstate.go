@@ -44,12 +44,17 @@ type memberState struct {
 	IssuerSKI model.SKI `json:"issuer_ski"`
 	freezeState
 	// ConfiguredFreezeAt is the time of the last recorded freeze that this host's configuration has set. The record omits it.
-	ConfiguredFreezeAt time.Time                  `json:"configured_freeze_at,omitzero"`
-	Routers            map[string]*rollover.State `json:"routers"`
+	ConfiguredFreezeAt time.Time `json:"configured_freeze_at,omitzero"`
+	// CancelledRemovalIDs holds the IDs of the latest ledger.KindDecommissioned entries that a reload has undone.
+	CancelledRemovalIDs []string                   `json:"cancelled_removal_ids,omitempty"`
+	Routers             map[string]*rollover.State `json:"routers"`
 }
 
 func (m *member) createEmptyState() memberState {
-	return memberState{ASN: m.loaded.ASN, IssuerSKI: m.GetEnrolmentSKI(), freezeState: m.freeze, Routers: map[string]*rollover.State{}}
+	return memberState{
+		ASN: m.loaded.ASN, IssuerSKI: m.GetEnrolmentSKI(), freezeState: m.freeze, CancelledRemovalIDs: m.cancelledRemovalIDs,
+		Routers: map[string]*rollover.State{},
+	}
 }
 
 // normalizeState checks a decoded state, fills in defaults, and discards what an earlier enrolment certified.
@@ -132,7 +137,8 @@ func (m *member) updateRecord() *memberState {
 	for name, router := range m.routers {
 		record.Routers[name] = router.machine.UpdateRecord(lease, max(1, historyBudget/len(m.routers)))
 	}
-	if m.record != nil && m.record.freezeState == record.freezeState && maps.Equal(m.record.Routers, record.Routers) {
+	if m.record != nil && m.record.freezeState == record.freezeState && maps.Equal(m.record.Routers, record.Routers) &&
+		slices.Equal(m.record.CancelledRemovalIDs, record.CancelledRemovalIDs) {
 		return nil
 	}
 	m.record = &record

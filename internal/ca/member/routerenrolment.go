@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"crypto/rand"
 	"maps"
 	"net/http"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/report"
 )
 
 const (
@@ -67,21 +69,62 @@ func (m *member) listUnlistedRouters() (routers []ca.RouterConfig) {
 	return routers
 }
 
+func (m *member) isRemovalUnrecorded(router *managedRouter) bool {
+	return router.machine.Policy.Decommissioned && !router.isOrphan() && !m.isDecommissioned(ca.RouterConfig{Name: router.name})
+}
+
+// findRemoval returns the position of the ledger.KindDecommissioned entry with the given ID, or 0.
+func (m *member) findRemoval(id string) uint64 {
+	return m.ledger.FindRequest(m.ledger.Member, ledger.KindDecommissioned, id)
+}
+
+// assignRemovalIDs gives each unrecorded removal an ID, so that delayed copies of its entry take effect only once.
+func (m *member) assignRemovalIDs() {
+	for _, router := range m.routers {
+		if m.isRemovalUnrecorded(router) && (router.removalID == "" || m.findRemoval(router.removalID) != 0) {
+			router.removalID = rand.Text()
+		}
+	}
+}
+
+// applyReload replaces the configuration. The entry for the removal of a router that reloaded lists again
+// may still be in transit, and then gets a later position than the reload's basis.
+func (m *member) applyReload(reloaded *ca.LoadedConfig) {
+	m.loaded, m.inheritedASNs = reloaded, nil
+	for _, settings := range reloaded.Routers {
+		if router := m.routers[settings.Name]; router != nil && router.removalID != "" {
+			m.cancelRemovals(router.removalID)
+			router.removalID = ""
+		}
+	}
+}
+
+func (m *member) cancelRemovals(ids ...string) {
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return slices.Contains(m.cancelledRemovalIDs, id) })
+	ids = slices.Concat(m.cancelledRemovalIDs, ids)
+	m.cancelledRemovalIDs = ids[max(0, len(ids)-report.MaxRoutersPerNetwork):]
+}
+
 // listEnrolmentEntries returns the ledger entries for the routers that were removed, and for those that a reload has added again.
 func (m *member) listEnrolmentEntries() (entries []ledger.Entry) {
 	if !m.recovered {
 		return nil
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.routers)) {
-		router := m.routers[name]
-		if router.machine.Policy.Decommissioned && !router.isOrphan() && !m.isDecommissioned(ca.RouterConfig{Name: name}) {
-			entries = append(entries,
-				ledger.Entry{Kind: ledger.KindDecommissioned, Member: m.ledger.Member, Router: name, Actor: actorConfiguration})
+		if router := m.routers[name]; m.isRemovalUnrecorded(router) {
+			entries = append(entries, ledger.Entry{
+				Kind: ledger.KindDecommissioned, Member: m.ledger.Member, Router: name, ID: router.removalID, Actor: actorConfiguration,
+			})
 		}
 	}
 	for _, router := range m.loaded.Routers {
 		basis := m.loaded.ReloadAdditions[router.Name]
-		if decision := m.ledger.GetRouter(m.ledger.Member, router.Name).Decommission; decision.IsSet() && basis >= decision.Position {
+		decision := m.ledger.GetRouter(m.ledger.Member, router.Name).Decommission
+		isDecision := func(id string) bool { return m.findRemoval(id) == decision.Position }
+		if decision.IsSet() && slices.ContainsFunc(m.cancelledRemovalIDs, isDecision) {
+			basis = decision.Position
+		}
+		if decision.IsSet() && basis >= decision.Position {
 			entries = append(entries, ledger.Entry{
 				Kind: ledger.KindRecommissioned, Member: m.ledger.Member, Router: router.Name, Actor: actorConfiguration, Basis: basis,
 			})

@@ -126,6 +126,7 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 				m.addRouter(name, rollover.State{})
 			}
 		}
+		m.cancelRemovals(record.CancelledRemovalIDs...)
 		if readBack.IsTakeover {
 			m.inheritASNs(record)
 		}
