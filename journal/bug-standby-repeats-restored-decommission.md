@@ -1,10 +1,15 @@
-# Open bug: standby-repeats-restored-decommission
+# After a recovery, a takeover decommissioned a router that was enrolled again
 
-Bug 6. A model tester found it. It is open, and no fix has been tried.
+Bug 6, found by a model tester.
 
-After a recovery, a takeover decommissions a router that was enrolled again.
+**How it showed.** `repo recover` lost a router's decommissioning, and the active CA restored it. The router was enrolled again. At a
+later takeover the standby restored the same entry once more.
 
-Cause, as the tester read the code: ca/follower/follower.go:162 finds lost entries by position (ledger/restore.go hasEntry), so a restored
-entry counts as lost again. `decommissioned` has no ID (ca/member/routerenrolment.go:57) and no basis check (ledger/admit.go:125).
+**Cause.** A CA finds lost entries by position, so a restored entry counts as lost again, and this one had no ID.
 
-The expected-failure test is [its script](../knownissues/scripts/standby-repeats-restored-decommission).
+**Fix.** The entry has an ID since [bug 148](bug-late-decommission-overrides-reload.md), so the ledger ignores its repetition. That
+does not cover an entry that an earlier build wrote.
+
+**Test.** `TestDelayedRemovalDoesNotOverrideALaterReload` repeats an entry after the new enrolment.
+
+**Cost.** None.
