@@ -2,6 +2,7 @@ package bgp
 
 import (
 	"bytes"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -43,6 +44,31 @@ func TestEarlyAcknowledgementCountsForNoLaterMarker(t *testing.T) {
 	require.NoError(t, session.WriteMarked(AppendEndOfRIB(nil, IPv4)))
 	requireBlocked(t, session.WaitOutputConsumed)
 	require.Equal(t, freeWindow-1, session.GetFreeWindow())
+}
+
+func TestProbeOfAnIdleSessionWaitsForThePeer(t *testing.T) {
+	t.Parallel()
+	sender, receiver := connectSessions(t, PeerConfig{})
+	discardMessages(sender)
+	require.NoError(t, sender.WaitOutputConsumed(t.Context()))
+	requireBlocked(t, sender.ProbePeer)
+	discardMessages(receiver)
+	require.NoError(t, sender.ProbePeer(t.Context()))
+}
+
+func TestProbesOfAStandardPeerSendOneKeepaliveASecond(t *testing.T) {
+	t.Parallel()
+	connection, session := newRawPeer(t, PeerConfig{HoldTime: time.Minute}, Capabilities{}).establishSession(t)
+	time.Sleep(minKeepaliveInterval)
+	start := time.Now()
+	for range 3 {
+		require.NoError(t, session.ProbePeer(t.Context()))
+	}
+	maxCount := 1 + int(time.Since(start)/minKeepaliveInterval)
+	session.Close(nil)
+	received, _ := io.ReadAll(connection)
+	count := bytes.Count(received, AppendMessage(nil, TypeKeepalive, nil))
+	require.True(t, count >= 1 && count <= maxCount, "the peer received %d keepalives, expected 1 to %d", count, maxCount)
 }
 
 // FuzzDeliveryWindow checks that no timing of a peer's acknowledgements closes the window or lifts its limit.

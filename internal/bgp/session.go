@@ -87,6 +87,7 @@ func startSession(h *handshake, sendHoldTime time.Duration) (*Session, error) {
 	s.setHoldDeadline()
 	s.output.controlRequested = make(chan struct{}, 1)
 	s.output.acknowledged = make(chan struct{}, 1)
+	s.output.keepaliveRequests = make(chan chan struct{})
 	targetDelay := targetQueueDelay
 	if s.Features.Has(FeatureCompactResign) {
 		targetDelay = targetPeerDelay

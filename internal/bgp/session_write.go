@@ -15,6 +15,8 @@ const (
 	// maxAcknowledgementsPerWrite bounds the control buffer.
 	maxAcknowledgementsPerWrite = 64
 	maxOutputPollInterval       = 100 * time.Millisecond
+	// minKeepaliveInterval is the limit of RFC 4271, section 4.4.
+	minKeepaliveInterval = time.Second
 )
 
 // sessionOutput is the write side of a session.
@@ -46,6 +48,8 @@ type sessionOutput struct {
 	sendHold                      sendHoldState
 
 	controlRequested, acknowledged chan struct{}
+	// keepaliveRequests carries channels that the control writer closes once dataEnd includes a recent keepalive.
+	keepaliveRequests chan chan struct{}
 }
 
 // Write sends data, which consists of whole messages, and blocks until the
@@ -184,13 +188,27 @@ func (out *sessionOutput) recordAcknowledgement(network roundTripTimes) {
 func (s *Session) runControlWriter() {
 	defer close(s.controlStopped)
 	var keepalives <-chan time.Time
-	if s.HoldTime > 0 {
-		keepalives = time.Tick(s.HoldTime / 3)
+	var keepaliveAt time.Time
+	scheduleKeepalive := func() {
+		if keepaliveAt = time.Now(); s.HoldTime > 0 {
+			keepalives = time.After(s.HoldTime / 3)
+		}
 	}
+	scheduleKeepalive()
 	for {
 		select {
 		case <-keepalives:
+			scheduleKeepalive()
 			s.writeControl(AppendMessage(nil, TypeKeepalive, nil))
+		case done := <-s.output.keepaliveRequests:
+			if s.HoldTime > 0 && time.Since(keepaliveAt) >= minKeepaliveInterval {
+				scheduleKeepalive()
+				s.writeControl(AppendMessage(nil, TypeKeepalive, nil))
+			}
+			s.output.stateMutex.Lock()
+			s.output.dataEnd = max(s.output.dataEnd, s.output.startedBytes)
+			s.output.stateMutex.Unlock()
+			close(done)
 		case <-s.output.controlRequested:
 			s.writeControl(nil)
 		case <-s.done:
@@ -274,6 +292,28 @@ func (s *Session) WaitOutputConsumed(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// ProbePeer is WaitOutputConsumed after a new marker or, without that extension, a keepalive. It also blocks on an idle, stalled session.
+func (s *Session) ProbePeer(ctx context.Context) error {
+	if s.hasMarkers {
+		s.output.stateMutex.Lock()
+		s.output.hasUnmarkedData = true
+		s.output.stateMutex.Unlock()
+		return s.WaitOutputConsumed(ctx)
+	}
+	done := make(chan struct{})
+	for requests := s.output.keepaliveRequests; ; requests = nil {
+		select {
+		case requests <- done:
+		case <-done:
+			return s.WaitOutputConsumed(ctx)
+		case <-s.done:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // isDelivered reports whether TCP has acknowledged the stream up to offset. A

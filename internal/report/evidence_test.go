@@ -67,6 +67,7 @@ func TestEvidenceTotalsRoutesAndNamesSkippedRouters(t *testing.T) {
 	evidence.Holdouts, evidence.Skipped = nil, nil
 	assert.Equal(t, api.GateEvidence{
 		HoldoutCount: 2, DependentCount: 2, RouteCount: 12, AnsweredCount: 3, SkippedCount: 1, EnrolledCount: 4, ReportedCount: 3,
+		NetworkCount: 1, ReportedNetworkCount: 1, AnsweredNetworkCount: 1,
 	}, evidence)
 }
 
@@ -106,4 +107,28 @@ func TestSilenceAccumulatesAcrossElections(t *testing.T) {
 		require.Len(t, response.Evidence[0].Holdouts, 1)
 		assert.WithinDuration(t, time.Now().Add(testCycle), response.Evidence[0].Holdouts[0].WaitEndsAt, time.Second)
 	})
+}
+
+func TestRoutersOfOneNetworkAreNoMajority(t *testing.T) {
+	routerList := append(enrolRouters("p1", "p2", "p3", "p4"),
+		api.EnrolledRouter{ASN: 64502, Name: "a", Reporting: true}, api.EnrolledRouter{ASN: 64503, Name: "b", Reporting: true})
+	aggregator := NewAggregator(testCycle)
+	aggregator.SetRouterList(routerList, testStart)
+	now := testStart.Add(3 * testCycle)
+	query := api.GateQuery{Probe: testProbe}
+	answers := []api.ProbeAnswer{{Key: testProbe.Key, Wave: testProbe.Wave}}
+	aggregator.AddReport(api.RouterReport{ASN: 64502, Router: "a", Answers: answers}, now)
+	assert.True(t, aggregator.EvaluateGate(testASN, query, 0, now).IsMajoritySilent(), "two of three networks are silent")
+	aggregator.AddReport(api.RouterReport{ASN: 64503, Router: "b", Answers: answers}, now)
+	assert.False(t, aggregator.EvaluateGate(testASN, query, 0, now).IsMajoritySilent())
+
+	for _, router := range routerList[:4] {
+		aggregator.AddReport(api.RouterReport{ASN: router.ASN, Router: router.Name}, now)
+	}
+	assert.True(t, aggregator.EvaluateGate(testASN, query, 0, now).HasMajorityAnswered())
+	query.Probe.Wave++
+	aggregator.AddReport(api.RouterReport{
+		ASN: 64502, Router: "a", Sequence: 1, Answers: []api.ProbeAnswer{{Key: testProbe.Key, Wave: query.Probe.Wave}},
+	}, now)
+	assert.False(t, aggregator.EvaluateGate(testASN, query, 0, now).HasMajorityAnswered(), "one of three networks has answered")
 }

@@ -78,7 +78,8 @@ func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, disc
 	}
 	silentBefore := now.Add(-caller.computeSkipDelay(query, a.cycle))
 	column := a.answers.getColumn(query.Probe)
-	for _, record := range a.required {
+	var previous struct{ routerCount, reportedCount, answeredCount int } // The totals of the networks before record's.
+	for index, record := range a.required {
 		answer := column.getAnswer(record, query.Probe)
 		result := record.evaluateGate(caller, query, answer, silentBefore)
 		describe := func() api.Holdout { return a.describeRouter(record, result, caller, query, now) }
@@ -101,6 +102,11 @@ func (a *Aggregator) collectEvidence(caller requester, query api.GateQuery, disc
 			evidence.ConfirmedCount++
 		case query.Probe.Wave != 0 && result != verdictSkippedSilent:
 			record.addDrainState(&evidence, caller, query.Probe, answer, result)
+		}
+		if count := index + 1; count == len(a.required) || a.required[count].id.asn != record.id.asn {
+			evidence.AddNetwork(count-previous.routerCount, evidence.ReportedCount-previous.reportedCount,
+				evidence.AnsweredCount-previous.answeredCount)
+			previous.routerCount, previous.reportedCount, previous.answeredCount = count, evidence.ReportedCount, evidence.AnsweredCount
 		}
 	}
 	if query.Signer != "" {

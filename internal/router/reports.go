@@ -132,6 +132,8 @@ type probedSession struct {
 	link *link
 }
 
+func (s probedSession) ProbePeer(ctx context.Context) error { return s.link.session.ProbePeer(ctx) }
+
 func (s probedSession) WaitInputConsumed(ctx context.Context) error {
 	return s.link.waitInputConsumed(ctx)
 }

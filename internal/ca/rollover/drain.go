@@ -103,17 +103,13 @@ func (g *drainGate) storeEvidence(evidence api.GateEvidence, maxInterruption tim
 	if evidence.DependentCount > 0 {
 		g.dependentAt = now
 	}
-	if hasMajorityAnswered(evidence) {
+	if evidence.HasMajorityAnswered() {
 		if now.Sub(g.observedAt) > maxInterruption {
 			g.observedSince = now
 		}
 		g.observedAt = now
 	}
 	return hasProgressed
-}
-
-func hasMajorityAnswered(evidence api.GateEvidence) bool {
-	return evidence.AnsweredCount > 0 && 2*evidence.AnsweredCount >= evidence.ReportedCount && !evidence.IsMajoritySilent()
 }
 
 // evaluateDrainGate returns the api.Rollover.DrainResult if the latest evidence opens gate, and otherwise "".
@@ -135,7 +131,7 @@ func (m *Machine) evaluateDrainGate(r *Rollover, gate *drainGate, now time.Time)
 		}
 		return m.classifyDrain(r, evidence, now)
 	}
-	if deadline, result := m.computeDrainDeadline(r, gate); hasMajorityAnswered(evidence) && !now.Before(deadline) {
+	if deadline, result := m.computeDrainDeadline(r, gate); evidence.HasMajorityAnswered() && !now.Before(deadline) {
 		return result
 	}
 	if evidence.HoldoutCount == 0 {

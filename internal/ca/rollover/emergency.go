@@ -16,6 +16,7 @@ const maxContactTimeout = 5 * time.Second
 // startEmergency pre-empts the rollovers that have not switched. Those that have switched
 // continue, and finish when this one revokes their keys.
 func (m *Machine) startEmergency(emergency *Rollover, now time.Time) {
+	nextKey := m.findSwitchingKey()
 	isEarlier := true
 	for _, r := range m.Rollovers {
 		switch {
@@ -32,6 +33,9 @@ func (m *Machine) startEmergency(emergency *Rollover, now time.Time) {
 	m.exposeUnknownKeys()
 	emergency.CompromisedSKIs = m.listCompromisedKeys()
 	m.startRollover(emergency, now)
+	if nextKey != nil && nextKey.External && nextKey.SKI != m.DeliveredSKI {
+		m.RevokeKey(nextKey, emergency.getCause(), now) // See discardsStandby.
+	}
 }
 
 // listCompromisedKeys returns the unrevoked keys that the router may have held.
@@ -127,11 +131,9 @@ func (m *Machine) computeEmergencyDrainDeadline(r *Rollover) (time.Time, string)
 	}
 	switchStartedAt = clock.SelectEarlier(switchStartedAt, r.PhaseStartedAt)
 	deadline := switchStartedAt.Add(cycle.EmergencyDrainTimeout())
-	// A slow publication of the new key shortens the drain, down to the stall timeout. After a cycle without
-	// a repository the total limit is out of reach, and the routers get the whole drain.
-	if switchStartedAt.Sub(r.StartedAt) < time.Duration(cycle) {
-		totalDeadline := r.StartedAt.Add(cycle.EmergencyStageTimeout() + cycle.EmergencyDrainTimeout())
-		deadline = clock.SelectEarlier(deadline, clock.SelectLater(totalDeadline, switchStartedAt.Add(cycle.EmergencyStallTimeout())))
+	// The total limit holds if the publication took no longer than the staging may. A later switch gets the whole drain.
+	if switchStartedAt.Sub(r.StartedAt) <= 2*cycle.EmergencyStageTimeout() {
+		deadline = clock.SelectEarlier(deadline, r.StartedAt.Add(cycle.EmergencyStageTimeout()+cycle.EmergencyDrainTimeout()))
 	}
 	// Until the hold time has passed, a partitioned session can still recover or end. SilenceTimeout bounds an unknown one.
 	stallTimeout := max(cycle.EmergencyStallTimeout(), cmp.Or(r.evidence.HoldTime, m.Policy.SilenceTimeout))

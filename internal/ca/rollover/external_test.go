@@ -96,3 +96,19 @@ func TestQuarantineOfAnExternalRouterReportsTheResultOfItsStopCommand(t *testing
 		require.Equal(t, hasSucceeded, h.GetStatus(h.now).RevokedSigningSKI.IsZero())
 	}
 }
+
+func TestEmergencyRevokesTheNextKeyOfAnUnconfirmedSwitchAtOnce(t *testing.T) {
+	for _, isEmergency := range []bool{false, true} {
+		h := newExternalHarness(t)
+		first := h.startRequest(api.RolloverRequest{Emergency: isEmergency})
+		nextSKI := h.enrolKey()
+		h.checkPhase(first, api.PhaseSwitch)
+		h.startRequest(api.RolloverRequest{Emergency: true})
+		h.checkPublished(nextSKI, false)
+		h.checkPublished(h.router.SigningSKI, true)
+		newSKI := h.enrolKey()
+		h.confirmKey(newSKI)
+		require.Equal(t, newSKI, h.GetStatus(h.now).ActiveSKI)
+		require.Len(t, h.repository.Published, 1)
+	}
+}

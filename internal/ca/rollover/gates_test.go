@@ -85,9 +85,10 @@ func TestEmergencyDrainContinuesWithProgressForHalfACycle(t *testing.T) {
 	require.Equal(t, api.DrainTimeout, h.GetRollover(id, h.now).DrainResult)
 }
 
-func TestSlowPublicationOfTheNewKeyShortensAnEmergencyDrain(t *testing.T) {
+func TestEmergencyKeepsItsTotalLimitOnlyAfterATimelyPublication(t *testing.T) {
 	for publicationTime, drainTime := range map[time.Duration]time.Duration{
-		testCycle / 20: testCycle / 2, testCycle * 4 / 10: testCycle / 5, testCycle * 8 / 10: testCycle / 10, testCycle: testCycle / 2,
+		testCycle / 20: testCycle / 2, testCycle * 3 / 20: testCycle * 9 / 20,
+		testCycle * 4 / 10: testCycle / 2, testCycle * 8 / 10: testCycle / 2, testCycle: testCycle / 2,
 	} {
 		h := newHarness(t)
 		h.blockedPhase = api.PhaseDrain

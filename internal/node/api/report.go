@@ -133,6 +133,11 @@ type GateEvidence struct {
 
 	// A replica of release 0.2 sends none of the remaining fields, so their zero values assert nothing.
 
+	// NetworkCount counts the networks with an enrolled router that can report, ReportedNetworkCount those of them in which
+	// at least half of these routers report, and AnsweredNetworkCount those of the latter in which at least half have answered.
+	NetworkCount         int `json:"network_count,omitempty"`
+	ReportedNetworkCount int `json:"reported_network_count,omitempty"`
+	AnsweredNetworkCount int `json:"answered_network_count,omitempty"`
 	// ConfirmedCount counts the routers, skipped or not, whose latest report satisfies a Position query.
 	ConfirmedCount int `json:"confirmed_count,omitempty"`
 	// AwaitedCount counts the other routers, skipped or not, that may carry signed routes; Awaited names the first few.
@@ -162,5 +167,27 @@ func (e GateEvidence) IsConfirmedByAll() bool {
 	return e.HoldoutCount+e.SkippedCount == 0 || e.ConfirmedCount > 0 && e.ConfirmedCount == e.EnrolledCount
 }
 
-// IsMajoritySilent reports whether most routers are silent, which points to the reporting path.
-func (e GateEvidence) IsMajoritySilent() bool { return 2*e.ReportedCount < e.EnrolledCount }
+// IsMajoritySilent reports whether most routers and most networks are silent, which points to the reporting path.
+// Networks count too, because one member can enrol any number of routers.
+func (e GateEvidence) IsMajoritySilent() bool {
+	return 2*e.ReportedCount < e.EnrolledCount && !isAtLeastHalf(e.ReportedNetworkCount, e.NetworkCount)
+}
+
+// HasMajorityAnswered reports whether at least half of the reporting routers, or of their networks, have answered the probe.
+func (e GateEvidence) HasMajorityAnswered() bool {
+	return !e.IsMajoritySilent() &&
+		(isAtLeastHalf(e.AnsweredCount, e.ReportedCount) || isAtLeastHalf(e.AnsweredNetworkCount, e.ReportedNetworkCount))
+}
+
+// AddNetwork counts a network with enrolledCount routers, of which reportedCount report and answeredCount have answered.
+func (e *GateEvidence) AddNetwork(enrolledCount, reportedCount, answeredCount int) {
+	e.NetworkCount++
+	if isAtLeastHalf(reportedCount, enrolledCount) {
+		e.ReportedNetworkCount++
+		if isAtLeastHalf(answeredCount, reportedCount) {
+			e.AnsweredNetworkCount++
+		}
+	}
+}
+
+func isAtLeastHalf(count, total int) bool { return count > 0 && 2*count >= total }

@@ -17,6 +17,8 @@ type Session interface {
 	WaitInputConsumed(context.Context) error
 	// WaitOutputConsumed returns when the peer has consumed every route dequeued so far.
 	WaitOutputConsumed(context.Context) error
+	// ProbePeer returns when the peer has consumed a new message, which an idle session would not send otherwise.
+	ProbePeer(context.Context) error
 }
 
 // barrier runs one wait at a time, which serves every key that was drained before it started.

@@ -45,7 +45,7 @@ func (t *Tracker) startOutputCheck(ctx context.Context, id model.KeyID) *outputC
 		var group sync.WaitGroup
 		for _, session := range sessions {
 			group.Go(func() {
-				if session.HasSentKey(id) && session.WaitOutputConsumed(ctx) != nil {
+				if session.HasSentKey(id) && (session.WaitOutputConsumed(ctx) != nil || session.ProbePeer(ctx) != nil) {
 					check.isStalled.Store(true)
 				}
 			})

@@ -19,6 +19,8 @@ type fakeRouter struct {
 	usages   map[model.KeyID]Usage
 	pinCount int
 	consumed chan struct{}
+	// probeError is the result of ProbePeer.
+	probeError error
 }
 
 func (r *fakeRouter) PinKeys(ids []model.KeyID)               { r.pinCount += len(ids) }
@@ -26,6 +28,7 @@ func (r *fakeRouter) UnpinKeys(ids []model.KeyID)             { r.pinCount -= le
 func (r *fakeRouter) ListSessions() []Session                 { return []Session{r} }
 func (r *fakeRouter) HasSentKey(id model.KeyID) bool          { return id == sentKey }
 func (r *fakeRouter) WaitInputConsumed(context.Context) error { return nil }
+func (r *fakeRouter) ProbePeer(context.Context) error         { return r.probeError }
 
 func (r *fakeRouter) GetUsages(probes []api.Probe) (usages []Usage) {
 	for _, probe := range probes {
@@ -58,6 +61,9 @@ func TestCountProbeShowsAStalledPeerThatWasSentTheKey(t *testing.T) {
 		close(router.consumed)
 		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 3, RouteCount: 7, Quiescent: true}},
 			answerProbes(api.Probe{Key: sentKey, Wave: 3}))
+		router.probeError = context.DeadlineExceeded
+		assert.Equal(t, []api.ProbeAnswer{{Key: sentKey, Wave: 4, RouteCount: 7}}, answerProbes(api.Probe{Key: sentKey, Wave: 4}),
+			"the peer has stalled with no output outstanding")
 	})
 }
 

@@ -117,7 +117,11 @@ func (h *History) checkEmergencyDeadlines(findings *Findings, r *rollover, perio
 		findings.Counts[P4].Checked++
 		limit := time.Duration(step.cycleCount * float64(h.cycle))
 		allowed := limit + 2*h.processingTime
-		if elapsed := step.end.Sub(h.findCARecovery(r.asn, period.Start, step.end, allowed)); elapsed > allowed {
+		start := h.findCARecovery(r.asn, period.Start, step.end, allowed)
+		if delay := r.PublicationAcknowledgedAt.Sub(period.Start); delay > h.cycle/10 && r.PublicationAcknowledgedAt.Sub(start) <= allowed {
+			start = clock.SelectLater(start, r.PublicationAcknowledgedAt) // A slow publication does not shorten the drain.
+		}
+		if elapsed := step.end.Sub(start); elapsed > allowed {
 			findings.addViolation(Violation{Promise: P4, Router: r.Router, Time: step.end},
 				"emergency %s had not %s after %s with a running CA and a repository quorum; the deadline is %s",
 				r.ID, step.name, elapsed.Round(time.Millisecond), limit)

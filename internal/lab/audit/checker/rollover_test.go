@@ -17,11 +17,12 @@ func (l *testLab) finishRollover(second int) *api.Rollover {
 	return event.Rollover
 }
 
-func (l *testLab) finishEmergency(revokedAt, finishedAt int) {
+func (l *testLab) finishEmergency(revokedAt, finishedAt int) *api.Rollover {
 	l.revokeKey(revokedAt, l.oldKey)
 	rollover := l.finishRollover(finishedAt)
 	rollover.Emergency = true
 	rollover.RevocationAcknowledgedAt = makeTime(revokedAt)
+	return rollover
 }
 
 func (l *testLab) addStatus(second int, status inventory.StatusRecord) {
@@ -59,6 +60,10 @@ func TestEmergencyMeetsItsDeadlines(t *testing.T) {
 	runLogCases(t, []logCase{
 		{"on time", "", func(l *testLab) { l.finishEmergency(160, 360) }},
 		{"late revocation", "P4: had not revoked", func(l *testLab) { l.finishEmergency(163, 170) }},
+		{"timely publication", "P4: had not revoked", func(l *testLab) { l.finishEmergency(163, 170).PublicationAcknowledgedAt = makeTime(109) }},
+		{"slow publication", "", func(l *testLab) { l.finishEmergency(200, 400).PublicationAcknowledgedAt = makeTime(140) }},
+		{"late after it", "P4: had not revoked", func(l *testLab) { l.finishEmergency(203, 210).PublicationAcknowledgedAt = makeTime(140) }},
+		{"late publication", "P4: had not revoked", func(l *testLab) { l.finishEmergency(170, 180).PublicationAcknowledgedAt = makeTime(163) }},
 		{"late end", "P4: had not finished", func(l *testLab) { l.finishEmergency(110, 363) }},
 		{"never ends", "P4: had not revoked", func(l *testLab) {
 			l.addKeyEvent(100, api.EventRolloverStarted, l.ownKey).Rollover = &api.Rollover{
