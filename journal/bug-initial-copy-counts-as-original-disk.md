@@ -1,9 +1,11 @@
-# Open bug: initial-copy-counts-as-original-disk
+# A copy from before the first start counted as an original disk
 
-Bug 153. A model tester found it. It is open, and no fix has been tried.
+Bug 153. A model tester found it.
 
 A copy from before an epoch's first start counts as an original disk, and an acknowledged revocation can be lost.
 
-Cause, as the tester read the code: repo/store/store.go:120 accepts an empty FileID, also when peers have a longer log.
+Cause: `repo init` and `repo recover` store no file identity, so that their result can be moved. A disk without one counted as original at any later start.
 
-The expected-failure test is [its script](../knownissues/scripts/initial-copy-counts-as-original-disk).
+Fix: it never does. An epoch's first start needs no original disk, and marks each disk that takes part, as it already did for blank ones.
+
+Test: `TestCopyFromBeforeTheFirstStartIsNotIntact`. Cost: none measured, and no format changes.

@@ -1,10 +1,17 @@
-# Open bug: recovery-forgets-lifted-quarantine
+# A recovery forgot a lifted quarantine
 
-Bug 5. A model tester found it. It is open, and no fix has been tried.
+Bug 5. A model tester found it.
 
 After a recovery, a takeover brings back a lifted quarantine and revokes the router's keys.
 
-Cause, as the tester read the code: ledger/restore.go:21-24 omits an undone decision, so its ID is never recorded again, and its reversal
-has no effect. ca/follower/follower.go:119, :162 keeps the standby's old copy until it gets the lease.
+A replica that returned after `repo recover --without` with only the quarantine did the same, without a takeover (bug 189).
 
-The expected-failure test is [its script](../knownissues/scripts/recovery-forgets-lifted-quarantine).
+Cause: a CA restored neither a lost decision nor its lost reversal. Nothing then showed the holder of an older copy that the decision had ended.
+
+Fix: both are restored, in their first order. A reversal needs a basis from after its decision, so each takes another request. A copy restores
+nothing about a router or schedule up to the last decision that the new epoch has, and nothing at all if that decision is unknown to the copy.
+Ordering by time was rejected, because a quarantine has the CA's time and its lifting the repository's. A new field for the first position
+would have needed a new format.
+
+Tests: `TestCopiesOfAnyAgeRestoreEachDecisionOnceAndInOrder`, a seeded property test, and `TestOutdatedCopyRepeatsNoLiftedQuarantine`.
+Cost: one more append and read for each lost reversal. No format changes.

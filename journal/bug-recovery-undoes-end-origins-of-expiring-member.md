@@ -1,10 +1,13 @@
-# Open bug: recovery-undoes-end-origins-of-expiring-member
+# A recovery undid the end of an expiring member's origins
 
-Bug 155. A model tester found it. It is open, and no fix has been tried.
+Bug 155. A model tester found it.
 
 `repo recover` undoes `federation end-origins` of an expiring member.
 
-Cause, as the tester read the code: ca/anchor/origins.go:136 matches the manifest's hash; `isEndedAfterRevocation` covers only revoked
-members.
+Cause: the end named the member's last manifest by its hash. The recovered repository had an earlier manifest, which counted as a new publication.
 
-The expected-failure test is [its script](../knownissues/scripts/recovery-undoes-end-origins-of-expiring-member).
+Fix: the entry also has that manifest's number, and ends every lower number of the same enrolment. A CA's numbers follow its clock, so those of
+later publications are higher even if it has lost its disk. Comparing times would have depended on two clocks.
+
+Test: `TestEndOfOriginsAppliesToEarlierManifestsButNotToLaterOnes`. Cost: the entry uses its field `subject`, which earlier releases store and ignore.
+An end that an earlier release recorded has no number, and still applies to one manifest.

@@ -7,9 +7,10 @@ later takeover the standby restored the same entry once more.
 
 **Cause.** A CA finds lost entries by position, so a restored entry counts as lost again, and this one had no ID.
 
-**Fix.** The entry has an ID since [bug 148](bug-late-decommission-overrides-reload.md), so the ledger ignores its repetition. That
-does not cover an entry that an earlier build wrote.
+**Fix.** The entry has an ID since [bug 148](bug-late-decommission-overrides-reload.md), so the ledger ignores its repetition. An
+entry without one is recognized by its subject, kind and event time, as part of the fix of [bug 5](bug-recovery-forgets-lifted-quarantine.md).
 
 **Test.** `TestDelayedRemovalDoesNotOverrideALaterReload` repeats an entry after the new enrolment.
+`TestCopiesOfAnyAgeRestoreEachDecisionOnceAndInOrder` restores entries without an ID.
 
 **Cost.** None.

@@ -135,6 +135,9 @@ func (s *State) checkEntry(entry *Entry) (hasEffect bool, refusal *Refusal) {
 	case KindKeyRevoked:
 		key, _ := s.GetKey(entry.Member, entry.SKI)
 		return entry.Cause.canReplace(key.Cause) || entry.hasEarlierSuspicion(&key), nil
+	case KindKeyWithdrawn: // The repository records the withdrawal of each certificate that it has held.
+		key, _ := s.GetKey(entry.Member, entry.SKI)
+		return key.Cause == CauseScheduled && key.PublishedAt.IsZero() && key.WithdrawnAt.IsZero() && !s.mayBeForeign(&key), nil
 	case KindKeyRevokedByFederation:
 		if _, found := s.FindKey(entry.SKI); !found && !entry.Imported {
 			return false, newRefusal(CodeUnknown, "no member has certified key %s", entry.SKI)
@@ -151,8 +154,8 @@ func (s *State) checkEntry(entry *Entry) (hasEffect bool, refusal *Refusal) {
 		return entry.ID != "" || !router.Decommission.IsSet(), nil
 	case KindRecommissioned:
 		return router.Decommission.IsSet(), checkBasis(entry, router.Decommission.Position, "the decommissioning of router "+entry.Router)
-	case KindFrozen:
-		return !member.Freeze.IsSet(), checkBasis(entry, member.unfreezePosition, "the end of the freeze")
+	case KindFrozen: // A further request is recorded, so that no earlier one undoes it. A repeated request has an earlier Basis.
+		return entry.Basis >= member.Freeze.Position, checkBasis(entry, member.unfreezePosition, "the end of the freeze")
 	case KindUnfrozen:
 		return member.Freeze.IsSet(), checkBasis(entry, member.Freeze.Position, "the freeze")
 	case KindTLSRevoked:

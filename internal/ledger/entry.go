@@ -36,14 +36,14 @@ const (
 
 // Kinds that only the federation writes.
 const (
-	// KindKeyRevokedByFederation takes Member, ASN and Router from the key.
+	// KindKeyRevokedByFederation takes Member, ASN and Router from the key. That member's CA may restore it.
 	KindKeyRevokedByFederation Kind = "key_revoked_by_federation" // SKI, Proof from SignKeyRevocation, [SuspectedAt]
 	// KindMemberCertified adds a CA key. Another EnrolmentSKI than the current one revokes the current enrolment.
 	KindMemberCertified Kind = "member_certified" // SKI, EnrolmentSKI, Basis
 	// KindMemberRevoked revokes EnrolmentSKI or, without it, the enrolment that was current at Basis.
 	KindMemberRevoked Kind = "member_revoked"  // EnrolmentSKI or Basis, [SuspectedAt]
 	KindCAKeyReplaced Kind = "ca_key_replaced" // SKI of the old key; Member 0 is the trust anchor
-	KindOriginsEnded  Kind = "origins_ended"   // EnrolmentSKI or Basis, [ID of the publication whose payloads end]
+	KindOriginsEnded  Kind = "origins_ended"   // EnrolmentSKI or Basis, [ID and Subject: hash and number of the member's last manifest]
 	KindRootRetired   Kind = "root_retired"    // SKI, the subject key identifier of the TLS root
 )
 
@@ -52,7 +52,7 @@ const (
 const (
 	KindStarted      Kind = "started"       // the first entry of a repository that is older than its ledger
 	KindKeyPublished Kind = "key_published" // ASN, SKI, ExpiresAt, [Router]
-	KindKeyWithdrawn Kind = "key_withdrawn" // SKI: views from this one on lack the key
+	KindKeyWithdrawn Kind = "key_withdrawn" // SKI: views from this one on lack the key. A CA may restore it.
 )
 
 // FederationKinds are the kinds that a trust anchor has to follow.

@@ -53,7 +53,7 @@ func (s *State) CheckNewKeyQuota(member uint32, withdrawsKey bool, now time.Time
 // the quota has already bounded the number of keys.
 func (s *State) checkEntryQuota(entry *Entry) *Refusal {
 	key, isKnown := s.GetKey(entry.Member, entry.SKI)
-	if isKnown && entry.Kind == KindKeyRevoked && entry.Cause.canReplace(key.Cause) ||
+	if isKnown && (entry.Kind == KindKeyRevoked && entry.Cause.canReplace(key.Cause) || entry.Kind == KindKeyRevokedByFederation) ||
 		!key.PublishedAt.IsZero() && (entry.Kind == KindKeyCertified || entry.Kind == KindKeyActivated) {
 		return nil
 	}

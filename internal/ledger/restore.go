@@ -3,26 +3,51 @@ package ledger
 import (
 	"math"
 	"slices"
+	"time"
 )
 
-// reversals maps a kind to the kind that undoes it.
-var reversals = map[Kind]Kind{
-	KindQuarantined: KindQuarantineLifted, KindDecommissioned: KindRecommissioned, KindFrozen: KindUnfrozen, KindUnfrozen: KindFrozen,
+// opposedKinds lists the pairs of kinds that undo each other.
+var opposedKinds = [][]Kind{{KindQuarantined, KindQuarantineLifted}, {KindDecommissioned, KindRecommissioned}, {KindFrozen, KindUnfrozen}}
+
+// reversibleCondition is what one pair of opposedKinds decides for one router or member.
+type reversibleCondition struct {
+	memberName
+	pairIndex int
+}
+
+func (e *Entry) getCondition() (condition reversibleCondition, isReversible bool) {
+	index := slices.IndexFunc(opposedKinds, func(kinds []Kind) bool { return slices.Contains(kinds, e.Kind) })
+	return reversibleCondition{memberName{e.Member, e.Router}, index}, index >= 0
+}
+
+// decisionID identifies an entry of opposedKinds in every epoch, because a restored entry keeps its ID and the time of its event.
+type decisionID struct {
+	requestID
+	router    string
+	eventTime time.Time
+}
+
+func (e *Entry) getDecisionID() decisionID {
+	id := decisionID{requestID: requestID{memberName{e.Member, e.ID}, e.Kind}, router: e.Router}
+	if e.ID == "" {
+		id.eventTime = e.GetEventTime().Round(0).UTC()
+	}
+	return id
 }
 
 // ListLostEntries returns the entries of s, a copy from before a recovery of the repository, that recovered lacks,
-// in the form in which to append them again. It omits a decision that a later lost entry undid.
+// in the form in which to append them again. Each keeps its Position in s. See SelectRestorationBatch.
 func (s *State) ListLostEntries(recovered *State) []Entry {
 	entries, _ := s.ListEntries(Query{}, math.MaxInt)
-	entries = slices.DeleteFunc(entries, recovered.hasEntry)
+	decidedUntil := s.findDecidedPositions(recovered)
 	var lost []Entry
-	for index, entry := range entries {
-		reversal, isReversible := reversals[entry.Kind]
-		isUndone := isReversible && slices.ContainsFunc(entries[index+1:], func(later Entry) bool {
-			return later.Kind == reversal && later.Member == entry.Member && later.Router == entry.Router
-		})
-		if _, canAppend := rulesByKind[entry.Kind]; !canAppend || isUndone {
+	for _, entry := range slices.DeleteFunc(entries, recovered.hasEntry) {
+		condition, isReversible := entry.getCondition()
+		if _, canAppend := rulesByKind[entry.Kind]; !canAppend || isReversible && entry.Position <= decidedUntil[condition] {
 			continue
+		}
+		if isReversible {
+			entry.Basis = recovered.position
 		}
 		if key, _ := s.GetKey(entry.Member, entry.SKI); entry.Cause == CauseUnknown && key.Cause == CauseScheduled {
 			entry.Cause = CauseScheduled
@@ -34,6 +59,46 @@ func (s *State) ListLostEntries(recovered *State) []Entry {
 		lost = append(lost, entry)
 	}
 	return lost
+}
+
+// findDecidedPositions returns, for each condition, the position in s of the last decision that recovered has.
+// A decision that s lacks is later than all of s.
+func (s *State) findDecidedPositions(recovered *State) map[reversibleCondition]uint64 {
+	query := Query{Kinds: slices.Concat(opposedKinds...)}
+	known, _ := s.ListEntries(query, math.MaxInt)
+	positions := map[decisionID]uint64{}
+	for _, entry := range known {
+		positions[entry.getDecisionID()] = entry.Position
+	}
+	decisions, _ := recovered.ListEntries(query, math.MaxInt)
+	decidedUntil := map[reversibleCondition]uint64{}
+	for _, entry := range decisions {
+		condition, _ := entry.getCondition()
+		position, isKnown := positions[entry.getDecisionID()]
+		if !isKnown {
+			position = math.MaxUint64
+		}
+		decidedUntil[condition] = position
+	}
+	return decidedUntil
+}
+
+// SelectRestorationBatch returns the first elements of lost, a result of ListLostEntries, that follow the position after
+// and that one request can append. A reversal needs a Basis from after its decision, and so the next read of the ledger.
+func SelectRestorationBatch(lost []Entry, after uint64) (batch []Entry) {
+	isDecided := map[reversibleCondition]bool{}
+	for _, entry := range lost {
+		if entry.Position <= after {
+			continue
+		}
+		condition, isReversible := entry.getCondition()
+		if isReversible && isDecided[condition] {
+			break
+		}
+		isDecided[condition] = true
+		batch = append(batch, entry)
+	}
+	return batch
 }
 
 func (s *State) hasEntry(entry Entry) bool {

@@ -6,16 +6,13 @@ import (
 	"time"
 )
 
-// opposedKinds lists the pairs of kinds that undo each other.
-var opposedKinds = [][]Kind{{KindQuarantined, KindQuarantineLifted}, {KindDecommissioned, KindRecommissioned}, {KindFrozen, KindUnfrozen}}
-
 // AdmitRestoredEntries returns those of lost, a replica's result of ListLostEntries, that still have an effect on s.
 // Each keeps its writer. The replica may return long after the recovery, so a decision that s has since replaced is omitted.
 func (s *State) AdmitRestoredEntries(now time.Time, lost []Entry) []Entry {
 	next := s
 	for _, entry := range lost {
-		if index := slices.IndexFunc(opposedKinds, func(kinds []Kind) bool { return slices.Contains(kinds, entry.Kind) }); index >= 0 {
-			if s.hasLaterDecision(&entry, opposedKinds[index]) {
+		if condition, isReversible := entry.getCondition(); isReversible {
+			if s.hasLaterDecision(&entry, opposedKinds[condition.pairIndex]) {
 				continue
 			}
 			entry.Basis = next.GetPosition() // The decision that it undoes may have been restored at a later position.

@@ -309,11 +309,9 @@ func TestLostEntriesRestoreTheDecisionsInEffect(t *testing.T) {
 	l.retireKey("r1", model.SKI{1})
 	revokedAt := l.getKey(model.SKI{1}).Revocation.At
 
-	lost := l.ListLostEntries(recovered)
+	known := l.State
 	l.State = recovered
-	for _, entry := range lost {
-		l.requireCode("", memberCA, entry)
-	}
+	l.restoreEntries(known)
 	l.requireCode(CodeSuperseded, memberCA, earlierLift)
 	for name, expected := range map[string]bool{"lifted": false, "transient": false, "held": true} {
 		assert.Equal(t, expected, l.GetRouter(memberASN, name).Quarantine.IsSet(), name)

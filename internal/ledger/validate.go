@@ -46,6 +46,7 @@ var rulesByKind = map[Kind]struct {
 	KindKeyCertified:           {authorityCA, fieldMember | fieldRouter | fieldSKI},
 	KindKeyActivated:           {authorityCA, fieldMember | fieldRouter | fieldSKI},
 	KindKeyRevoked:             {authorityCA, fieldMember | fieldSKI},
+	KindKeyWithdrawn:           {authorityCA, fieldMember | fieldSKI},
 	KindEmergencyRequested:     {authorityOperator, fieldMember | fieldRouter | fieldID},
 	KindEmergencyFinished:      {authorityCA, fieldMember | fieldID},
 	KindQuarantined:            {authorityOperator, fieldMember | fieldRouter},
@@ -79,7 +80,7 @@ func isPrintable(text string, maxBytes int) bool {
 
 func validateEntry(entry *Entry) *Refusal {
 	rules, isKnown := rulesByKind[entry.Kind]
-	if !isKnown {
+	if !isKnown || entry.Kind == KindKeyWithdrawn && !entry.Imported {
 		return newRefusal(CodeInvalid, "an entry of kind %.64q cannot be appended", entry.Kind)
 	}
 	for _, candidate := range []struct {
@@ -122,6 +123,8 @@ func authorizeEntry(writer Writer, entry *Entry) *Refusal {
 		return newRefusal(CodeForbidden, "only a CA may write an entry of kind %s", entry.Kind)
 	case writer.Member == 0:
 		return nil
+	case entry.Kind == KindKeyRevokedByFederation && entry.Imported && writer.IsCA && entry.Member == writer.Member:
+		return nil // The repository checks Proof.
 	case required == authorityFederation:
 		return newRefusal(CodeForbidden, "only the federation may write an entry of kind %s", entry.Kind)
 	case entry.Member != writer.Member:

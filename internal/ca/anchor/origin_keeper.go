@@ -237,9 +237,9 @@ func (k *originKeeper) endOrigins(request *http.Request, input api.OriginsEnd) (
 		return ended, httpapi.Errorf(http.StatusNotFound, "the trust anchor publishes no ROA for AS%d", input.ASN)
 	}
 	k.mutex.Lock()
-	entry := ledger.Entry{Kind: ledger.KindOriginsEnded, Member: input.ASN, ID: k.selector.getPublicationID(input.ASN), Basis: basis,
-		Actor: httpapi.GetCaller(request).String(), Reason: input.Reason}
+	entry := k.selector.newOriginsEnd(input.ASN)
 	k.mutex.Unlock()
+	entry.Basis, entry.Actor, entry.Reason = basis, httpapi.GetCaller(request).String(), input.Reason
 	if err := k.node.CommitRequest(ctx, entry); err != nil {
 		return ended, err
 	}

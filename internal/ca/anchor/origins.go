@@ -3,6 +3,7 @@ package anchor
 import (
 	"maps"
 	"math"
+	"math/big"
 	"path"
 	"slices"
 	"time"
@@ -77,11 +78,37 @@ func (s *originSelector) getDirectory(asn uint32) *memberDirectory {
 	return s.directories[asn]
 }
 
-// getPublicationID identifies a member's latest publication. An end of its origins applies to that one alone.
-func (s *originSelector) getPublicationID(asn uint32) string {
+// identifyPublication returns the hash and the highest number of a member's manifests.
+func (s *originSelector) identifyPublication(asn uint32) (hash string, number *big.Int) {
 	manifests := maps.Clone(s.getDirectory(asn).files)
 	maps.DeleteFunc(manifests, func(name string, _ []byte) bool { return path.Ext(name) != rpki.ManifestExtension })
-	return publication.HashObjects(manifests)
+	number = new(big.Int)
+	for _, content := range manifests {
+		if manifest, err := rpki.ParseManifest(content); err == nil && manifest.Number.Cmp(number) > 0 {
+			number = manifest.Number
+		}
+	}
+	return publication.HashObjects(manifests), number
+}
+
+// newOriginsEnd returns the entry that ends the origins of a member's latest publication.
+func (s *originSelector) newOriginsEnd(asn uint32) ledger.Entry {
+	hash, number := s.identifyPublication(asn)
+	return ledger.Entry{Kind: ledger.KindOriginsEnded, Member: asn, ID: hash, Subject: number.String()}
+}
+
+// isPublicationEnded reports whether the federation has ended the origins of a member's publication, or of a later one
+// that `repo recover` has lost.
+func (s *originSelector) isPublicationEnded(asn uint32) bool {
+	ends, _ := s.decisions.ListEntries(ledger.Query{Member: asn, Kinds: []ledger.Kind{ledger.KindOriginsEnded}}, math.MaxInt)
+	if len(ends) == 0 {
+		return false
+	}
+	hash, number := s.identifyPublication(asn)
+	return slices.ContainsFunc(ends, func(end ledger.Entry) bool {
+		endedNumber, hasNumber := new(big.Int).SetString(end.Subject, 10)
+		return end.ID == hash || hasNumber && end.EnrolmentSKI == s.decisions.GetMember(asn).EnrolmentSKI && number.Cmp(endedNumber) < 0
+	})
 }
 
 func groupByMember(certificates []*rpki.Certificate) map[uint32][]*rpki.Certificate {
@@ -162,7 +189,7 @@ func (s *originSelector) copyDepartedROAs(input publisher.RetentionInput, now ti
 // finishSelection removes the ended origins from retained, and records the result.
 func (s *originSelector) finishSelection(input publisher.RetentionInput, retained publisher.RetainedROAs) publisher.RetainedROAs {
 	maps.DeleteFunc(retained, func(asn uint32, payloads []publisher.Payload) bool {
-		return len(payloads) == 0 || s.decisions.FindRequest(asn, ledger.KindOriginsEnded, s.getPublicationID(asn)) != 0
+		return len(payloads) == 0 || s.isPublicationEnded(asn)
 	})
 	maps.DeleteFunc(s.departed, func(asn uint32, _ []*rpki.Certificate) bool { return slices.Equal(retained[asn], input.Published[asn]) })
 	s.recordSelection(input.Epoch, retained)

@@ -104,8 +104,26 @@ func (f *originsFixture) expectRetained(expected ...string) {
 }
 
 func (f *originsFixture) endOrigins() {
-	f.decisions = f.decisions.ApplyEntries(ledger.Entry{Position: f.decisions.GetPosition() + 1, Kind: ledger.KindOriginsEnded,
-		Member: originsASN, ID: f.getPublicationID(originsASN), EnrolmentSKI: f.decisions.GetMember(originsASN).EnrolmentSKI})
+	entry := f.newOriginsEnd(originsASN)
+	entry.EnrolmentSKI = f.decisions.GetMember(originsASN).EnrolmentSKI
+	f.decisions = f.decisions.ApplyEntries(entry)
+}
+
+func TestEndOfOriginsAppliesToEarlierManifestsButNotToLaterOnes(t *testing.T) {
+	f := newOriginsFixture(t)
+	backup := f.objects
+	f.now = f.now.Add(time.Hour)
+	f.publishROA(firstPrefix, secondPrefix)
+	f.now = f.now.Add(7 * originsDay)
+	f.expectRetained(firstPrefix, secondPrefix)
+	f.endOrigins()
+	f.expectRetained()
+
+	f.applyChanges(publication.DiffObjects(f.objects, backup))
+	f.expectRetained()
+	f.publishROA(firstPrefix)
+	f.now = f.now.Add(7 * originsDay)
+	f.expectRetained(firstPrefix)
 }
 
 func TestOriginsStayUntilTheNextEnrolmentHasPublishedROAs(t *testing.T) {

@@ -151,7 +151,7 @@ func (f *Follower) updateView() {
 func (f *Follower) restoreEntries(ctx context.Context) error {
 	f.restoreMutex.Lock()
 	defer f.restoreMutex.Unlock()
-	for {
+	for appendedUntil := uint64(0); ; {
 		f.mutex.Lock()
 		repository := f.repository
 		latest := f.latest
@@ -161,14 +161,21 @@ func (f *Follower) restoreEntries(ctx context.Context) error {
 			return nil
 		}
 		// A refused entry is one that a later decision has overtaken.
-		if _, err := repository.AppendEntries(ctx, unrestored[0].ListLostEntries(latest.State)...); err != nil {
+		batch := ledger.SelectRestorationBatch(unrestored[0].ListLostEntries(latest.State), appendedUntil)
+		if _, err := repository.AppendEntries(ctx, batch...); err != nil {
 			return fmt.Errorf("append the ledger entries that the repository has lost: %w", err)
 		}
 		if err := f.updateCopy(ctx, 0); err != nil {
 			return err
 		}
 		f.mutex.Lock()
-		if f.latest.Epoch == latest.Epoch {
+		switch {
+		case f.latest.Epoch != latest.Epoch:
+			appendedUntil = 0
+		case len(batch) > 0:
+			appendedUntil = batch[len(batch)-1].Position
+		default:
+			appendedUntil = 0
 			f.unrestored = f.unrestored[1:]
 			f.updateView()
 		}

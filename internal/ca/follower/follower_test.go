@@ -106,3 +106,18 @@ func TestEntriesFromBeforeTheLedgerExistsAreAppendedLater(t *testing.T) {
 	repository.epoch = 0
 	require.ErrorIs(t, f.Synchronize(t.Context()), publication.ErrNoLedger, "a ledger that has existed cannot be replaced by a local one")
 }
+
+func TestOutdatedCopyRepeatsNoLiftedQuarantine(t *testing.T) {
+	repository := &mockRepository{epoch: 1, state: &ledger.State{}}
+	active := startFollower(t, repository, filepath.Join(t.TempDir(), "ledger"))
+	quarantineRouter(t, active, "r1")
+	standby := startFollower(t, repository, filepath.Join(t.TempDir(), "ledger"))
+	lift := ledger.Entry{Kind: ledger.KindQuarantineLifted, Member: testASN, Router: "r1", Basis: active.GetView().Position}
+	require.NoError(t, active.Commit(t.Context(), lift))
+	repository.loseEntries()
+	for _, f := range []*Follower{active, standby} {
+		require.NoError(t, f.Synchronize(t.Context()))
+		require.False(t, isQuarantined(repository.state, "r1"))
+		require.Equal(t, 2, repository.state.CountEntries())
+	}
+}

@@ -40,7 +40,7 @@ type metadata struct {
 	// SnapshotName is empty if there is no snapshot.
 	SnapshotName string
 	// FileID identifies the database file that was written, so that a copy is recognized.
-	// It is empty until the first start of an epoch.
+	// It is empty until the first start of an epoch, which needs no original disk.
 	FileID string
 	// Checksum is the result of computeChecksum. Earlier releases neither write nor read it.
 	Checksum string `json:",omitempty"`
@@ -136,7 +136,7 @@ func (s *Store) readDisk(transaction *bbolt.Tx, disk *consensus.DiskState) (err 
 	disk.Lineage = s.saved.Lineage
 	disk.HardState = s.saved.HardState
 	disk.Snapshot.Metadata = s.saved.Snapshot
-	disk.Intact = s.saved.Intact && (s.saved.FileID == "" || s.saved.FileID == s.fileID)
+	disk.Intact = s.saved.Intact && s.saved.FileID == s.fileID
 	disk.Snapshot.Data, err = s.readSnapshot(s.saved.SnapshotName)
 	if err != nil {
 		return err

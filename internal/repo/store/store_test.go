@@ -136,3 +136,13 @@ func TestInvertedBitInMetadataIsRefusedOrHarmless(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyFromBeforeTheFirstStartIsNotIntact(t *testing.T) {
+	store, _, err := Open(t.TempDir())
+	require.NoError(t, err)
+	require.NoError(t, store.SaveGenesis(consensus.NewGenesis(consensus.Lineage{Epoch: 1}, 5, []byte("snapshot-data"))))
+	require.NoError(t, store.Close())
+	copyDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(store.directory)))
+	require.False(t, readDirectory(t, copyDirectory).Intact)
+}

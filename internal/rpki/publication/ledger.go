@@ -110,7 +110,7 @@ type LedgerCopy struct {
 
 // UpdateLedgerCopy returns previous brought up to date. With wait above 0 it long-polls that long, at most
 // 20 seconds, for a new entry. If the result has another Epoch, the repository was recovered, and the caller
-// should append previous.State.ListLostEntries(result.State).
+// should append previous.State.ListLostEntries(result.State), as ledger.SelectRestorationBatch divides it.
 func (c *Client) UpdateLedgerCopy(ctx context.Context, previous LedgerCopy, wait time.Duration) (LedgerCopy, error) {
 	next := previous
 	if next.State == nil {
