@@ -92,7 +92,7 @@ func (p *peer) LocalCapabilities() bgp.Capabilities {
 		Families: families, BGPsecSend: send, BGPsecReceive: receive,
 		Markers: true, ExtendedMessage: true,
 		Features:        bgp.FeatureExportClass | fallbackFeatures | bgp.FeatureCompactResign,
-		GracefulRestart: true, Restarting: r.restarted && !isClosed(r.tableComplete), RestartTime: r.config.RestartTime.Duration(),
+		GracefulRestart: true, Restarting: r.restarted && !isClosed(r.advertising), RestartTime: r.config.RestartTime.Duration(),
 		RestartFamilies: families, ForwardingPreserved: selectFamilies(r.restarted || p.sessions.Load().establishedCount > 0),
 	}
 	if r.config.BGPsec {
@@ -124,7 +124,7 @@ func (p *peer) Serve(session *bgp.Session) error {
 	writer.Go(func() {
 		select {
 		case <-p.router.advertising:
-			current.sender.Run()
+			current.sender.Run(current.getEndOfRIBGate())
 		case <-session.Done():
 		}
 	})

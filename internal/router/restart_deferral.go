@@ -31,12 +31,16 @@ type awaitedTables struct {
 	// deferringCount counts the peers that may be waiting for this router's table: restarted ones before their
 	// End-of-RIB, and those without graceful restart before their first route.
 	deferringCount int
+	// blockedCount counts the restarted peers that defer their tables until this router's End-of-RIB.
+	blockedCount int
 	// unterminatedCount counts the other peers without graceful restart, which need not send End-of-RIB.
 	unterminatedCount int
 	// replacingCount counts the peers with invalid routes that the fallback may replace by unsigned ones.
 	replacingCount int
 	// routeCount counts the prefixes received from all peers, and unsignedCount the unsigned routes among them.
 	routeCount, unsignedCount int
+	// sessionCount counts the established sessions.
+	sessionCount int
 }
 
 // restartDeferral is the state of the wait. Its times are relative to the start of BGP.
@@ -45,24 +49,43 @@ type restartDeferral struct {
 	connectTimeout time.Duration
 	// stallTimeout is half of the time for which peers retain routes without progress.
 	stallTimeout time.Duration
-	limit        time.Duration
+	// sessionTimeout limits the wait for a peer without a session, and limit that for tables that keep growing.
+	sessionTimeout, limit time.Duration
 
-	routeCount, unsignedCount int
-	progressAt                time.Duration
+	routeCount, unsignedCount, sessionCount int
+	progressAt                              time.Duration
+	// isUnblocking means that blocked peers may get End-of-RIB.
+	isUnblocking bool
+}
+
+func newRestartDeferral(connectRetry, restartTime, cycle time.Duration) *restartDeferral {
+	limit := max(cycle, restartTime/2)
+	return &restartDeferral{
+		connectTimeout: 2 * connectRetry, stallTimeout: restartTime / 2, sessionTimeout: min(restartTime, limit), limit: limit,
+	}
 }
 
 func (d *restartDeferral) advance(awaited awaitedTables, elapsed time.Duration) (mayAdvertise, isComplete bool) {
-	if awaited.routeCount > d.routeCount || awaited.unsignedCount > d.unsignedCount {
+	if awaited.routeCount > d.routeCount || awaited.unsignedCount > d.unsignedCount || awaited.sessionCount > d.sessionCount {
 		d.routeCount = max(d.routeCount, awaited.routeCount)
 		d.unsignedCount = max(d.unsignedCount, awaited.unsignedCount)
+		d.sessionCount = max(d.sessionCount, awaited.sessionCount)
 		d.progressAt = elapsed
 	}
 	// A passive peer retries at its own interval, and a dialled one may refuse connections during its idle hold time.
-	awaitsSession := elapsed < d.stallTimeout && awaited.dialledCount+awaited.passiveCount+awaited.openingCount > 0
+	awaitsSession := elapsed < d.sessionTimeout && awaited.dialledCount+awaited.passiveCount+awaited.openingCount > 0
 	mayConnect := (awaitsSession || awaited.replacingCount > 0) && elapsed < d.connectTimeout
-	mayProgress := elapsed-d.progressAt < d.stallTimeout && elapsed < max(d.limit, d.stallTimeout)
 	mayGrow := awaited.unterminatedCount > 0 && elapsed-d.progressAt < tableIdleTimeout
-	awaitsRoutes := (awaited.sendingCount+awaited.replacingCount+awaited.deferringCount > 0 || mayGrow) && mayProgress
+	awaitsRoutes := awaited.sendingCount+awaited.replacingCount+awaited.deferringCount > 0 || mayGrow
+	// The retention of a blocked peer's routes at its own peers runs meanwhile, so it waits for at most stallTimeout.
+	if !d.isUnblocking && (!awaitsSession && !awaitsRoutes || elapsed >= d.stallTimeout) {
+		d.isUnblocking = true
+		if awaited.blockedCount > 0 {
+			d.progressAt = elapsed
+		}
+	}
+	mayProgress := elapsed-d.progressAt < d.stallTimeout && elapsed < max(d.limit, d.stallTimeout)
+	awaitsRoutes = (awaitsRoutes || awaited.blockedCount > 0) && mayProgress
 	isComplete = !awaitsSession && !awaitsRoutes
 	// An attempt that has connected gets as long again. A hung peer completes connections too, so it gets no more.
 	mayOpen := awaited.openingCount > 0 && elapsed < 2*d.connectTimeout
@@ -81,6 +104,9 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 			if counts.States[model.RouteInvalid] > 0 && p.hasRequestableRoutes(tx, currentView) {
 				awaited.replacingCount++
 			}
+			if current != nil {
+				awaited.sessionCount++
+			}
 			switch {
 			case r.peerStates.getState(p.config.Name).IsShutDown:
 			case current == nil && p.isOpeningSession():
@@ -91,6 +117,8 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 				awaited.dialledCount++
 			case p.receiver.AwaitsEndOfRIB() && !current.session.Remote.Restarting || counts.States[model.RoutePending] > 0:
 				awaited.sendingCount++
+			case p.receiver.AwaitsEndOfRIB() && current.isBlockedByEndOfRIB():
+				awaited.blockedCount++
 			case p.receiver.AwaitsEndOfRIB(), !current.session.Remote.GracefulRestart && counts.PrefixCount == 0:
 				awaited.deferringCount++
 			case !current.session.Remote.GracefulRestart:
@@ -99,6 +127,19 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 		}
 	})
 	return awaited
+}
+
+// isBlockedByEndOfRIB reports whether only the peer has set the Restart State bit, so that it waits for this router's End-of-RIB.
+func (l *link) isBlockedByEndOfRIB() bool {
+	return l.session.Remote.Restarting && !l.session.Local.Restarting
+}
+
+// getEndOfRIBGate returns the channel that is closed when the session may carry End-of-RIB.
+func (l *link) getEndOfRIBGate() <-chan struct{} {
+	if l.isBlockedByEndOfRIB() {
+		return l.peer.router.unblocking
+	}
+	return l.peer.router.tableComplete
 }
 
 // isOpeningSession reports whether a peer without a link has a connection.
@@ -120,20 +161,21 @@ func (p *peer) hasRequestableRoutes(tx *rib.ReadTx, currentView *view.View) bool
 	})
 }
 
-// deferAdvertising closes r.advertising and then r.tableComplete. At a first start it does so at once.
+// deferAdvertising closes r.advertising, r.unblocking and r.tableComplete. At a first start it does so at once.
 func (r *router) deferAdvertising(ctx context.Context) {
-	deferral := restartDeferral{
-		connectTimeout: 2 * r.config.ConnectRetry.Duration(), stallTimeout: r.config.RestartTime.Duration() / 2,
-		limit: time.Duration(r.cycle),
-	}
+	deferral := newRestartDeferral(r.config.ConnectRetry.Duration(), r.config.RestartTime.Duration(), time.Duration(r.cycle))
 	for start := clock.Now(); ; {
 		mayAdvertise, isComplete := true, true
 		if r.restarted {
 			mayAdvertise, isComplete = deferral.advance(r.readAwaitedTables(), clock.Now()-start)
 		}
 		startsAdvertising := mayAdvertise && !isClosed(r.advertising)
-		if writer := r.kernel.writer; writer != nil && (isComplete || startsAdvertising) && !writer.ResolveNextHops(ctx) {
+		startsUnblocking := (isComplete || deferral.isUnblocking) && !isClosed(r.unblocking)
+		if writer := r.kernel.writer; writer != nil && (isComplete || startsAdvertising || startsUnblocking) && !writer.ResolveNextHops(ctx) {
 			return
+		}
+		if startsUnblocking {
+			close(r.unblocking)
 		}
 		if isComplete {
 			close(r.tableComplete)
@@ -162,7 +204,8 @@ func (r *router) waitForKernelCleanup(ctx context.Context) bool {
 		return false
 	case <-r.advertising:
 	}
-	deferral := restartDeferral{stallTimeout: r.config.RestartTime.Duration(), limit: time.Duration(r.cycle)}
+	restartTime := r.config.RestartTime.Duration()
+	deferral := restartDeferral{stallTimeout: restartTime, sessionTimeout: restartTime, limit: time.Duration(r.cycle)}
 	for start := clock.Now(); clock.Sleep(ctx, deferralPollInterval); {
 		awaited := r.readAwaitedTables()
 		elapsed := clock.Now() - start

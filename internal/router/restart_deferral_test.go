@@ -82,8 +82,19 @@ func TestRestartDeferralFollowsProgress(t *testing.T) {
 		"dialled peer is dead": {
 			{9, awaitedTables{dialledCount: 1}, false, false},
 			{10, awaitedTables{dialledCount: 1}, true, false},
-			{59, awaitedTables{dialledCount: 1}, true, false},
-			{60, awaitedTables{dialledCount: 1}, true, true},
+			{119, awaitedTables{dialledCount: 1}, true, false},
+			{120, awaitedTables{dialledCount: 1}, true, true},
+		},
+		"peer returns after half of restart_time": {
+			{100, awaitedTables{dialledCount: 1}, true, false},
+			{101, awaitedTables{sendingCount: 1, sessionCount: 1}, true, false},
+			{102, awaitedTables{sessionCount: 1, routeCount: 1}, true, true},
+		},
+		"blocked peer has a full timeout after its End-of-RIB": {
+			{15, awaitedTables{dialledCount: 1, blockedCount: 1, sessionCount: 1}, true, false},
+			{60, awaitedTables{dialledCount: 1, blockedCount: 1, sessionCount: 1}, true, false},
+			{119, awaitedTables{blockedCount: 1, sessionCount: 1}, true, false},
+			{120, awaitedTables{blockedCount: 1, sessionCount: 1}, true, true},
 		},
 		"peer has no graceful restart": {
 			{20, awaitedTables{deferringCount: 1}, true, false},
@@ -96,11 +107,11 @@ func TestRestartDeferralFollowsProgress(t *testing.T) {
 			{60, awaitedTables{deferringCount: 1, routeCount: 1}, true, false},
 			{61, awaitedTables{deferringCount: 1, routeCount: 1}, true, true},
 		},
-		"passive peer is dead": {{10, awaitedTables{passiveCount: 1}, true, false}, {60, awaitedTables{passiveCount: 1}, true, true}},
+		"passive peer is dead": {{10, awaitedTables{passiveCount: 1}, true, false}, {120, awaitedTables{passiveCount: 1}, true, true}},
 		"peer opens its session slowly": {
 			{19, awaitedTables{openingCount: 1}, false, false},
 			{20, awaitedTables{openingCount: 1}, true, false},
-			{60, awaitedTables{openingCount: 1}, true, true},
+			{120, awaitedTables{openingCount: 1}, true, true},
 		},
 		"table stalls": {
 			{59, awaitedTables{sendingCount: 1, routeCount: 1}, false, false},
@@ -113,7 +124,7 @@ func TestRestartDeferralFollowsProgress(t *testing.T) {
 			{600, awaitedTables{sendingCount: 1, routeCount: 2}, true, true},
 		},
 	} {
-		deferral := restartDeferral{connectTimeout: 10 * time.Second, stallTimeout: time.Minute, limit: 10 * time.Minute}
+		deferral := newRestartDeferral(5*time.Second, 2*time.Minute, 10*time.Minute)
 		for _, expected := range steps {
 			actual := expected
 			actual.mayAdvertise, actual.isComplete = deferral.advance(expected.awaited, time.Duration(expected.second)*time.Second)
@@ -171,4 +182,20 @@ func TestRestartedRouterHoldsEndOfRIBForPeersThatDoNotDelayItsAdvertising(t *tes
 			assert.Equal(t, 8, readField(signed, &signed.endOfRIBRouteCounts)[0])
 		})
 	}
+}
+
+func TestNeighbourThatRestartsAfterTheRouterHasAdvertisedWaitsForItsTable(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	signed := restartWithoutLegacyPeer(h, func() {})
+	h.editCapabilities = func(c *bgp.Capabilities) { c.Restarting = true }
+	legacy := h.connectPeer(legacyASN, false)
+	require.False(t, readField(legacy, &legacy.session).Remote.Restarting)
+	// The neighbour defers its table until End-of-RIB, which the other peers must not get before that table.
+	legacy.waitForEndOfRIB()
+	assert.Equal(t, 5, readField(legacy, &legacy.endOfRIBRouteCounts)[0])
+	assert.Never(t, func() bool { return len(readField(signed, &signed.endOfRIBRouteCounts)) > 0 }, 3*deferralPollInterval, time.Millisecond)
+	legacy.announceUnsigned(5, 8)
+	legacy.sendEndOfRIB()
+	signed.waitForEndOfRIB()
+	assert.Equal(t, 8, readField(signed, &signed.endOfRIBRouteCounts)[0])
 }

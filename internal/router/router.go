@@ -71,8 +71,9 @@ type router struct {
 	originationCount atomic.Uint64
 	report           reportState
 	// advertising is closed when the router may send routes, and tableComplete when it may send End-of-RIB.
-	advertising, tableComplete chan struct{}
-	signals                    signals
+	// unblocking is closed when it may send End-of-RIB to the peers that defer their own tables until then.
+	advertising, unblocking, tableComplete chan struct{}
+	signals                                signals
 
 	// configMutex serializes reloads and peer commands, and guards loaded.
 	configMutex sync.Mutex
@@ -115,7 +116,7 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 	r := &router{
 		daemon: process, logger: process.Logger, config: config, configPath: configPath, cycle: model.Cycle(config.Cycle),
 		table: rib.NewTable(), loaded: &loadedConfig{Config: &Config{}},
-		advertising: make(chan struct{}), tableComplete: make(chan struct{}), signals: newSignals(),
+		advertising: make(chan struct{}), unblocking: make(chan struct{}), tableComplete: make(chan struct{}), signals: newSignals(),
 	}
 	r.viewClient = view.NewClient(view.Options{
 		Caches: config.Caches, ROASources: config.ROASources, NeedsKeys: config.BGPsec, StartedAt: clock.Now(),
@@ -140,7 +141,7 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 			Table: r.table, ASN: config.ASN, MaxResignDelay: r.cycle.EmergencyStallTimeout() / 2,
 			// A cut-off iBGP peer asks for the selected route unsigned after a refresh timeout, and then needs a round trip.
 			ExternalRouteTime: r.cycle.RefreshTimeout() + time.Second,
-			EndOfRIBSent:      r.signals.session, KeyDrained: r.signals.drain, TableComplete: r.tableComplete,
+			EndOfRIBSent:      r.signals.session, KeyDrained: r.signals.drain,
 			GetOrigins: func() *view.Origins { return r.views.getSnapshot().origins },
 		})
 		tx.WatchDrainedKeys(r.signals.drain)

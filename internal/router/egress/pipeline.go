@@ -44,8 +44,6 @@ type Options struct {
 	// EndOfRIBSent is signalled when a sender has sent its first table, and KeyDrained when it has
 	// replaced its last advertisement under an earlier signing key.
 	EndOfRIBSent, KeyDrained chan<- struct{}
-	// TableComplete, unless it is nil, holds End-of-RIB back until it is closed. Routes are advertised meanwhile.
-	TableComplete <-chan struct{}
 }
 
 // Pipeline holds the senders of a router.

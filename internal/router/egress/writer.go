@@ -23,17 +23,13 @@ const (
 
 // Run sends the table, End-of-RIB and then all changes, until the session ends. Urgent batches that
 // no directSend took are encoded and written at once. Bulk batches get their own goroutines, so an urgent
-// update never waits for their signatures.
-func (s *Sender) Run() {
+// update never waits for their signatures. End-of-RIB waits until tableComplete is closed.
+func (s *Sender) Run(tableComplete <-chan struct{}) {
 	s.accessState(func(tx *rib.ReadTx) {
 		s.isStarted = true
 		s.logReader.sequence = s.pipeline.log.sequence
 		s.queue.addTable(tx.GetIndexLimit())
 	})
-	tableComplete := s.pipeline.options.TableComplete
-	if tableComplete == nil {
-		s.completeTable()
-	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer s.waitForDirectSends()
