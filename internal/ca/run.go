@@ -141,6 +141,7 @@ func (n *Node) openPublisher() error {
 		Client: n.Repository, Issuer: files.issuer, Cycle: cycle, ManifestLifetime: n.Settings.ManifestLifetime.Duration(),
 		ReadBackInterval: max(rollover.ReadBackCycles*cycle, time.Minute), Alarms: n.Daemon.Alarms, State: state, SaveState: file.SaveState,
 		ObjectKeys:          n.objectKeys,
+		HasLostWrites:       func() bool { return n.Lease.HasLostWrites() },
 		ROAChanges:          &n.roaChanges,
 		PrepareIssuers:      n.keys.refreshIssuers,
 		KeepsPublishedROAs:  n.wasStandby || files.blankROAFileError != nil,
@@ -231,8 +232,9 @@ func (n *Node) SetReloadHook(apply func(*LoadedConfig) error) {
 		}
 		published := *files // certificate_file may be older than the published certificate.
 		published.issuer = n.GetIssuer()
-		isFileUnchanged := files.issuer.Certificate.Equal(n.files.Load().issuer.Certificate.Certificate)
-		if err := files.checkResources(); err != nil && (!isFileUnchanged || published.checkResources() != nil) {
+		isFileNewer := files.issuer.Certificate.NotBefore.After(published.issuer.Certificate.NotBefore) &&
+			!files.issuer.Certificate.Equal(n.files.Load().issuer.Certificate.Certificate)
+		if err := files.checkResources(); err != nil && (isFileNewer || published.checkResources() != nil) {
 			return err
 		}
 		files.recordReload(n.files.Load().LoadedConfig, n.Ledger.GetView().Position, time.Now())

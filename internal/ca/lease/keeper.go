@@ -81,6 +81,8 @@ type Keeper struct {
 	mutex   sync.Mutex
 	options Options
 	role    role
+	// hasLostWrites is the result of HasLostWrites.
+	hasLostWrites bool
 	// recovered is State.Lease.
 	recovered api.Lease
 	saveError error
@@ -167,6 +169,14 @@ func (k *Keeper) WaitForLease(ctx context.Context) (isTakeover bool) {
 		return k.role.isHolder()
 	})
 	return isTakeover
+}
+
+// HasLostWrites reports whether this process has regained the lease from a later epoch as the last holder of an earlier one.
+// Its files are then newer than what the repository has recovered.
+func (k *Keeper) HasLostWrites() bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.hasLostWrites
 }
 
 // Confirm returns nil if the repository grants the lease to a request that is sent after this call.
@@ -329,6 +339,10 @@ func (k *Keeper) applyResult(response api.LeaseResponse, err error, now time.Tim
 	// After a recovery of the repository, a holder can regain the lease before it learns that it had lost it.
 	wasInterrupted := k.role.isHolder() && response.Granted && response.Predecessor.Compare(k.response.Lease.LeaseID) > 0
 	wasStandby := k.role == roleStandby
+	if !k.role.isHolder() || wasInterrupted {
+		isGrantedAtOnce := response.Granted && !wasStandby && (k.response.Version == 0 || wasInterrupted)
+		k.hasLostWrites = isGrantedAtOnce && response.Predecessor.Epoch > k.request.Previous.Epoch
+	}
 	k.role = k.selectRole(response, wasInterrupted)
 	k.response = response
 	k.answeredAt = now

@@ -30,8 +30,10 @@ func (m *member) isFrozen() bool {
 // applyRecordedFreeze applies the ledger to m.freeze. A freeze by the configuration file says nothing about it.
 func (m *member) applyRecordedFreeze() {
 	recorded := m.getRecordedFreeze()
-	if m.loaded.Freeze {
+	// This host's entry can be committed after the setting has been removed again.
+	if m.loaded.Freeze || m.isFreezePending && m.recovered && recorded.Actor == actorConfiguration {
 		m.configuredFreezeAt = recorded.At
+		m.isFreezePending = m.isFreezePending && !recorded.IsSet()
 	}
 	if m.isHistoryImported() && recorded.Actor != actorConfiguration && recorded.IsSet() != m.freeze.Frozen {
 		m.freeze = freezeState{recorded.IsSet(), time.Now()}
@@ -44,6 +46,7 @@ func (m *member) listFreezeEntries() []ledger.Entry {
 	switch recorded := m.getRecordedFreeze(); {
 	case m.loaded.Freeze && !recorded.IsSet():
 		entry.Kind = ledger.KindFrozen
+		m.isFreezePending = true
 	case !m.isFrozen() && recorded.Actor == actorConfiguration:
 		entry.Kind = ledger.KindUnfrozen
 	default:

@@ -60,8 +60,9 @@ type member struct {
 	freeze  freezeState
 	history *history.Index
 	routers map[string]*managedRouter
-	// configuredFreezeAt is memberState.ConfiguredFreezeAt.
+	// configuredFreezeAt and isFreezePending are the fields of memberState.
 	configuredFreezeAt time.Time
+	isFreezePending    bool
 	// cancelledRemovalIDs is memberState.CancelledRemovalIDs. The slice is immutable.
 	cancelledRemovalIDs []string
 	// inheritedASNs holds the previous holder's ASN of each router, from a takeover until the next reload.
@@ -151,7 +152,7 @@ func newMember(shared *ca.Node, loaded *ca.LoadedConfig) (*member, error) {
 		return nil, fmt.Errorf("%s %w", m.file.Path, err)
 	}
 	m.freeze = state.freezeState
-	m.configuredFreezeAt = state.ConfiguredFreezeAt
+	m.configuredFreezeAt, m.isFreezePending = state.ConfiguredFreezeAt, state.IsFreezePending
 	m.cancelledRemovalIDs = state.CancelledRemovalIDs
 	for name, routerState := range state.Routers {
 		m.addRouter(name, *routerState)
@@ -247,7 +248,6 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	m.reconcileLinks(ctx)
 	deadline := now.Add(min(m.loaded.Cycle.Duration(), time.Minute))
 	state := m.createEmptyState()
-	state.ConfiguredFreezeAt = m.configuredFreezeAt
 	var events []api.KeyEvent
 	var issueErr error
 	m.clockError = m.Publisher.CheckClock()
@@ -265,6 +265,7 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	ca.SetErrorAlarm(m.Daemon.Alarms, alarmKeyNotIssued, daemon.SeverityCritical, issueErr)
 	m.assignRemovalIDs()
 	m.reconcileLedger()
+	state.ConfiguredFreezeAt, state.IsFreezePending = m.configuredFreezeAt, m.isFreezePending
 	record := m.updateRecord()
 	var logging sync.WaitGroup
 	logging.Go(func() { m.logEvents(events) })

@@ -45,6 +45,8 @@ type memberState struct {
 	freezeState
 	// ConfiguredFreezeAt is the time of the last recorded freeze that this host's configuration has set. The record omits it.
 	ConfiguredFreezeAt time.Time `json:"configured_freeze_at,omitzero"`
+	// IsFreezePending means that this host has sent a freeze for its configuration, and not yet read it back. The record omits it.
+	IsFreezePending bool `json:"freeze_pending,omitempty"`
 	// CancelledRemovalIDs holds the IDs of the latest ledger.KindDecommissioned entries that a reload has undone.
 	CancelledRemovalIDs []string                   `json:"cancelled_removal_ids,omitempty"`
 	Routers             map[string]*rollover.State `json:"routers"`

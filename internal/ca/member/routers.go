@@ -127,8 +127,9 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 			}
 		}
 		m.cancelRemovals(record.CancelledRemovalIDs...)
-		if readBack.IsTakeover {
+		if readBack.IsTakeover && !m.Lease.HasLostWrites() {
 			m.inheritASNs(record)
+			m.isFreezePending = false
 		}
 		m.readLedger()
 		if !m.recovered && record.IssuerSKI == m.GetEnrolmentSKI() &&

@@ -140,12 +140,14 @@ func (s *roaSigner) prepareUpdate(ctx context.Context, point *publishedPoint, co
 }
 
 // selectCovered returns payloads without the uncovered ones, and raises an alarm for those. The payloads of published
-// that overlap an uncovered one stay while they are covered, because it may be their replacement.
+// that overlap an uncovered one of the same origin stay while they are covered, because it may be their replacement.
 func (s *roaSigner) selectCovered(payloads []Payload, published objectSet, isUncovered func(Payload) bool) []Payload {
 	var withheld []netip.Prefix
+	withheldByOrigin := map[uint32][]netip.Prefix{}
 	for _, payload := range payloads {
 		if isUncovered(payload) {
 			withheld = append(withheld, payload.Prefix)
+			withheldByOrigin[payload.ASN] = append(withheldByOrigin[payload.ASN], payload.Prefix)
 		}
 	}
 	if len(withheld) == 0 {
@@ -156,9 +158,12 @@ func (s *roaSigner) selectCovered(payloads []Payload, published objectSet, isUnc
 		"%d of %d ROA payloads are not published, because the certificate that the trust anchor publishes or has announced does not "+
 			"cover them; the first is %s",
 		len(withheld), len(payloads), withheld[0]))
-	withheldResources := rpki.NewResources(nil, withheld)
+	withheldResources := map[uint32]rpki.Resources{}
+	for asn, prefixes := range withheldByOrigin {
+		withheldResources[asn] = rpki.NewResources(nil, prefixes)
+	}
 	kept := slices.DeleteFunc(listPayloads(published.selectROAs()), func(payload Payload) bool {
-		return !withheldResources.OverlapsPrefix(payload.Prefix)
+		return !withheldResources[payload.ASN].OverlapsPrefix(payload.Prefix)
 	})
 	return SortPayloads(slices.DeleteFunc(slices.Concat(payloads, kept), isUncovered))
 }

@@ -1,0 +1,86 @@
+package ca_test
+
+import (
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/repo"
+)
+
+var specificPrefix = netip.MustParsePrefix("198.51.100.0/24")
+
+// copyStoppedDisk stops the daemon and returns a copy of its data directory.
+func (p *testProcess) copyStoppedDisk() string {
+	p.stopDaemon()
+	directory := p.t.TempDir()
+	require.NoError(p.t, os.CopyFS(directory, os.DirFS(p.getDataDirectory())))
+	return directory
+}
+
+func TestCAThatTakesTheLeaseBackAfterARecoveryPublishesItsROAs(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	earlierReplica := f.replica.copyStoppedDisk()
+	f.replica.startDaemon()
+	f.memberSettings.ROAs = []ca.ROAConfig{{Prefix: testPrefix}}
+	require.NoError(t, f.reloadMember())
+	f.waitForROA(testPrefix)
+	lastHolder := f.member.copyStoppedDisk()
+	f.replica.replaceDisk(earlierReplica)
+	require.NoError(t, repo.Recover(testutil.Must(repo.LoadConfig(f.replica.configPath)), nil))
+	f.replica.startDaemon()
+	f.member.replaceDisk("")
+	f.member.startDaemon()
+	f.waitForAlarm("config_differs")
+	f.waitUntil("the recovered point has no ROA", func() bool { return !hasROAFor(f.fabric.validateMirror(), testPrefix) })
+	f.member.replaceDisk(lastHolder)
+	f.member.startDaemon()
+	f.waitForROA(testPrefix)
+}
+
+func TestWithheldROAKeepsNoDeletedROAOfAnotherOrigin(t *testing.T) {
+	f := startFixture(t, 1, func(settings *ca.Config) {
+		settings.ROAs = []ca.ROAConfig{{Prefix: testPrefix}, {Prefix: specificPrefix, ASN: new(uint32(additionalASN))}}
+	})
+	f.waitForROA(specificPrefix)
+	f.changeResources(netip.MustParsePrefix("198.51.100.0/23"))
+	f.waitForAlarm("roas_not_covered")
+	f.memberSettings.ROAs = f.memberSettings.ROAs[:1]
+	require.NoError(t, f.reloadMember())
+	f.waitUntil("the deleted ROA is withdrawn", func() bool { return len(f.fabric.validateMirror().ROAs) == 0 })
+}
+
+func TestReloadAcceptsACertificateFileThatIsOlderThanThePublishedOne(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	path := f.memberSettings.CertificateFile.String()
+	outdatedCertificate := testutil.Must(os.ReadFile(path))
+	f.memberSettings.ROAs = []ca.ROAConfig{{Prefix: widePrefix}}
+	f.installCertificate(f.changeResources(widePrefix))
+	require.NoError(t, f.reloadMember())
+	f.waitForROA(widePrefix)
+	require.NoError(t, os.WriteFile(path, outdatedCertificate, 0o600))
+	require.NoError(t, f.reloadMember())
+}
+
+func TestConfiguredFreezeThatIsCommittedAfterItsRemovalIsLifted(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	f.replica.stopDaemon()
+	f.memberSettings.Freeze = true
+	require.NoError(t, f.reloadMember())
+	statePath := filepath.Join(f.member.getDataDirectory(), "routers.json")
+	stateBeforeCommit := testutil.Must(os.ReadFile(statePath))
+	f.replica.startDaemon()
+	f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its ledger entries follow that of the freeze.
+	f.member.stopDaemon()
+	require.NoError(t, os.WriteFile(statePath, stateBeforeCommit, 0o600))
+	f.memberSettings.Freeze = false
+	f.member.startDaemon()
+	f.waitUntilIdle()
+	require.False(t, queryMember[api.Freeze](f, api.PathFreeze).Frozen)
+}
