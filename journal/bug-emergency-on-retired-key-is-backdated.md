@@ -1,9 +1,12 @@
-# Open bug: emergency-on-retired-key-is-backdated
+# An emergency on a retired key was backdated
 
-Bug 170. A model tester found it. It is open, and no fix has been tried.
+Bug 170. A model tester found it.
 
 The emergency row of a retired key is dated at its scheduled revocation.
 
-Cause, as the tester read the code: ledger/apply.go:150 keeps the first revocation's time, and ledger/summary.go drops the key.
+Cause: a key kept the time of its first revocation, and the summary of a period dropped every key that had left the views before it.
 
-The expected-failure test is [its script](../knownissues/scripts/emergency-on-retired-key-is-backdated).
+Fix: the key also keeps the time at which it was first reported as stolen after it had left the views. The row starts then, or at an earlier
+suspicion, and the summary selects the key by that time. The first time stays, because it ends the validity of an imported key.
+
+Test: `TestEmergencyOnARetiredKeyStartsAtItsOwnTime`. Cost: 24 bytes per key in memory. The field is derived, so no stored format changes.

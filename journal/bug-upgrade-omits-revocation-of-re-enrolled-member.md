@@ -1,11 +1,13 @@
-# Open bug: upgrade-omits-revocation-of-re-enrolled-member
+# A new enrolment under v0.2.0 hid the earlier one
 
-Bug 166. A model tester found it. It is open, and no fix has been tried.
+Bug 166. A model tester found it.
 
 The key report is compliant without the earlier history of a member that enrolled again under v0.2.0.
 
-Cause, as the tester read the code: ledger/apply.go (`applyMemberEntry`, KindMemberRevoked) adds to `Revocations` only for the current
-enrolment, so the trust anchor's import of the earlier one leaves no row; the new CA's import then counts as the member's whole history
-(compliance/report.go `listGaps`).
+Cause: the ledger listed only revocations of the enrolment that was current at the entry, and the import by the new enrolment's CA counted as
+the member's whole history.
 
-The expected-failure test is [its script](../knownissues/scripts/upgrade-omits-revocation-of-re-enrolled-member).
+Fix: each enrolment that was revoked before the ledger started has the row of [bug 134](bug-upgrade-reports-member-revocation-twice.md), and a
+`missing` row until the next enrolment or the ledger's start.
+
+Test: `TestNewEnrolmentHidesNoRevocationBeforeTheLedger`. Cost: that period is `missing` even if the new CA has kept the earlier event log.

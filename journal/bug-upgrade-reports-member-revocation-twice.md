@@ -1,9 +1,13 @@
-# Open bug: upgrade-reports-member-revocation-twice
+# A member's revocation under v0.2.0 became two rows
 
-Bug 134. A model tester found it. It is open, and no fix has been tried.
+Bug 134. A model tester found it.
 
 A member's revocation under v0.2.0 becomes two rows with wrong times.
 
-Cause, as the tester read the code: internal/repo/ledger_start.go:56, and internal/ca/anchor/decisions.go:74, :95.
+Cause: the ledger's start records that the member is revoked, and the trust anchor imports the enrolment with its certificate's `notBefore`.
+The report took each entry for a revocation at that time.
 
-The expected-failure test is [its script](../knownissues/scripts/upgrade-reports-member-revocation-twice).
+Fix: the report shows one imported row. It spans the time from the certificate's issue until the next enrolment or the ledger's start, and is
+`unknown` above an hour. Changing the entries would not have corrected a ledger that has already started.
+
+Test: `TestMemberRevocationBeforeTheLedgerHasOneEstimatedRow`. Cost: the summary has a further derived field, which earlier releases ignore.

@@ -154,6 +154,9 @@ func (k *Key) applyRevocation(entry *Entry, cause Cause) {
 	revocation := newDecision(entry)
 	if k.IsRevoked() {
 		k.CauseChangedAt = revocation.At
+		if (k.Cause == CauseScheduled || k.Cause == CauseMember) && cause.canReplace(CauseMember) && !k.IsPublished() {
+			k.ReportedStolenAt = revocation.At
+		}
 		revocation.SuspectedAt = clock.SelectEarliestSet(revocation.SuspectedAt, k.Revocation.SuspectedAt)
 		// The federation's revocation of a published key starts an emergency, unless one has started before.
 		if cause != CauseFederation || !k.IsPublished() || k.Cause == CauseEmergency {
@@ -254,6 +257,10 @@ func (e *editor) applyMemberEntry(member *Member, entry *Entry) {
 		member.CAKeys = removeSKI(member.CAKeys, entry.SKI)
 		member.EndedCAKeys = addSKIs(member.EndedCAKeys, entry.SKI)
 	case KindMemberRevoked:
+		if entry.Imported && !entry.EnrolmentSKI.IsZero() && !slices.Contains(member.RevokedEnrolments, entry.EnrolmentSKI) {
+			imported := ImportedRevocation{newDecision(entry), entry.Estimated}
+			member.ImportedRevocations = append(slices.Clip(member.ImportedRevocations), imported)
+		}
 		if entry.EnrolmentSKI.IsZero() || entry.EnrolmentSKI == member.EnrolmentSKI || !member.Certification.IsSet() {
 			e.endEnrolment(member, entry)
 			member.Revocations = append(slices.Clip(member.Revocations), newDecision(entry))

@@ -59,6 +59,8 @@ type Key struct {
 	Cause      Cause    `json:"cause,omitempty"`
 	// CauseChangedAt is the time of the revocation that set Cause, unless that was the first.
 	CauseChangedAt time.Time `json:"cause_changed_at,omitzero"`
+	// ReportedStolenAt is the first emergency or federation revocation of a key that had left the views for another cause.
+	ReportedStolenAt time.Time `json:"reported_stolen_at,omitzero"`
 	// EnrolmentEndPosition is that of the entry that ended the member's enrolment while the key was published or unrevoked.
 	EnrolmentEndPosition uint64 `json:"-"`
 	// Imported means that part of the history is only the member's word.
@@ -154,6 +156,8 @@ type Member struct {
 	CAKeys        []model.SKI `json:"ca_keys,omitempty"`
 	// Revocations lists the revocations of the member, the oldest first. It may have enrolled again since.
 	Revocations []Decision `json:"revocations,omitempty"`
+	// ImportedRevocations has the first revocation of each enrolment if it is imported, whether or not Revocations has it.
+	ImportedRevocations []ImportedRevocation `json:"-"`
 	// RevokedEnrolments and EndedCAKeys, the replaced and the revoked keys, can never be certified again.
 	RevokedEnrolments []model.SKI `json:"revoked_enrolments,omitempty"`
 	EndedCAKeys       []model.SKI `json:"ended_ca_keys,omitempty"`
@@ -170,6 +174,13 @@ type Member struct {
 	FirstEntryAt time.Time `json:"first_entry_at,omitzero"`
 
 	unfreezePosition uint64
+}
+
+// ImportedRevocation is a revocation of a member that the trust anchor recorded later.
+type ImportedRevocation struct {
+	Decision
+	// IsEstimated means that At is the notBefore of the member's certificate.
+	IsEstimated bool
 }
 
 // Gap is a period in which the ledger may lack keys or emergencies.

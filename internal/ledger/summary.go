@@ -50,7 +50,8 @@ func (s *State) BuildSummary(query SummaryQuery, now time.Time) Summary {
 	summary := Summary{
 		Position: s.position, Time: now, StartedAt: s.GetStartTime(), Routers: s.ListRouters(query.Member),
 		Keys: s.ListKeys(func(key *Key) bool {
-			return isSelected(key.Member, key.GetEndOfValidity()) || emergencyKeyPositions[key.Position]
+			isReported := !key.ReportedStolenAt.IsZero() && isSelected(key.Member, key.ReportedStolenAt)
+			return isSelected(key.Member, key.GetEndOfValidity()) || isReported || emergencyKeyPositions[key.Position]
 		}),
 		Emergencies: emergencies,
 		Recoveries:  s.listRecoveries(now),

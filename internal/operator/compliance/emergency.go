@@ -47,9 +47,7 @@ func listEmergencies(summary *ledger.Summary) []*Entry {
 	members := map[uint32]ledger.Member{}
 	for _, member := range summary.Members {
 		members[member.ASN] = member
-		for _, revocation := range member.Revocations {
-			entries = append(entries, describeMemberRevocation(member.ASN, revocation, keysByEnrolmentEnd[revocation.Position], summary.Time))
-		}
+		entries = append(entries, listMemberRevocations(member, keysByEnrolmentEnd, summary)...)
 	}
 	rollovers := map[memberRouter][]rollover{}
 	for index := range summary.Emergencies {
@@ -81,15 +79,18 @@ func newEmergencyEntry(member uint32, request ledger.Decision) *Entry {
 // isSeparateEmergency reports whether entry, the revocation of the compromised key, needs a row beside those of its router's rollovers.
 func isSeparateEmergency(key *ledger.Key, entry *Entry, rollovers []rollover, now time.Time) bool {
 	isExceeded := entry.computeDuration(now) > ledger.MaxEmergencyDuration
+	revokedAt := cmp.Or(key.ReportedStolenAt, key.Revocation.At)
 	return key.Cause == ledger.CauseFederation || !slices.ContainsFunc(rollovers, func(r rollover) bool {
-		isPart := !entry.StartedAt.Before(r.GetStart()) && (!r.Finish.IsSet() || !r.Finish.At.Before(key.Revocation.At))
+		isPart := !entry.StartedAt.Before(r.GetStart()) && (!r.Finish.IsSet() || !r.Finish.At.Before(revokedAt))
 		endsLater := cmp.Or(entry.EndedAt, now).After(cmp.Or(r.entry.EndedAt, now))
 		return isPart && (!endsLater || !isExceeded)
 	})
 }
 
 func describeKeyRevocation(key *ledger.Key, now time.Time) *Entry {
-	entry := newEmergencyEntry(key.Member, key.Revocation)
+	request := key.Revocation
+	request.At = cmp.Or(key.ReportedStolenAt, request.At)
+	entry := newEmergencyEntry(key.Member, request)
 	entry.KeyID, entry.Router = key.KeyID, key.Router
 	entry.Cause, entry.Imported = key.Cause, key.Imported
 	if endedAt := findEndOfValidity(key, now); endedAt.IsZero() {

@@ -181,3 +181,49 @@ func TestRepeatedRevocationRecordsAnEarlierSuspicion(t *testing.T) {
 		require.Len(t, h.state.GetNotices().Revoked, expectedNoticeCount)
 	}
 }
+
+func TestEmergencyOnARetiredKeyStartsAtItsOwnTime(t *testing.T) {
+	for _, revocations := range [][]ledger.Entry{{emergencyRevocation}, {federationRevocation}, {emergencyRevocation, federationRevocation}} {
+		h := newHistory(2)
+		h.addEntry(time.Hour, 1, ledger.Entry{Kind: ledger.KindKeyRevoked, Cause: ledger.CauseScheduled})
+		h.addEntry(time.Second, 1, keyWithdrawal)
+		h.now = getDay(2)
+		for _, revocation := range revocations {
+			h.addEntry(time.Hour, 1, revocation)
+		}
+		rows := h.buildReport(getDay(2), time.Time{}).Emergencies
+		require.Len(t, rows, 1)
+		require.Equal(t, getDay(2).Add(time.Hour), rows[0].StartedAt)
+		require.Equal(t, Compliant, rows[0].Verdict)
+	}
+}
+
+// newUpgradedHistory has a ledger that starts on day 10 with entry, and the import of a revoked enrolment from day 1.
+func newUpgradedHistory(entry ledger.Entry) *history {
+	h := &history{now: getDay(10)}
+	entry.Time, entry.Member = h.now, memberASN
+	h.state = new(ledger.State).ApplyEntries(ledger.Entry{Kind: ledger.KindStarted, Time: h.now}, entry)
+	revocation := memberRevocation
+	revocation.Imported, revocation.Estimated, revocation.OccurredAt = true, true, getDay(1).Add(-time.Hour)
+	h.addEntry(time.Minute, 0, revocation)
+	return h
+}
+
+func TestMemberRevocationBeforeTheLedgerHasOneEstimatedRow(t *testing.T) {
+	h := newUpgradedHistory(ledger.Entry{Kind: ledger.KindMemberRevoked, Imported: true})
+	rows := h.buildReport(time.Time{}, time.Time{}).Emergencies
+	require.Len(t, rows, 1)
+	require.Equal(t, []any{getDay(1), getDay(10), Unknown, true}, []any{rows[0].StartedAt, rows[0].EndedAt, rows[0].Verdict, rows[0].Imported})
+}
+
+func TestNewEnrolmentHidesNoRevocationBeforeTheLedger(t *testing.T) {
+	ski := model.SKI{0xcb}
+	h := newUpgradedHistory(ledger.Entry{Kind: ledger.KindMemberCertified, SKI: ski, EnrolmentSKI: ski, OccurredAt: getDay(5)})
+	h.addEntry(0, 0, ledger.Entry{Kind: ledger.KindHistoryImported})
+	h.addEntry(0, 1, ledger.Entry{Kind: ledger.KindKeyPublished, ExpiresAt: getDay(90)})
+	h.addEntry(0, 1, ledger.Entry{Kind: ledger.KindKeyActivated})
+	report := h.buildReport(time.Time{}, time.Time{})
+	require.Len(t, report.Emergencies, 1)
+	require.Len(t, report.Missing, 1)
+	require.True(t, h.buildReport(getDay(6), time.Time{}).Compliant)
+}

@@ -4,6 +4,7 @@ package compliance
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -84,7 +85,8 @@ func BuildReport(summary ledger.Summary, from, to time.Time) *Report {
 	}
 	for _, member := range summary.Members {
 		r.ASNs = append(r.ASNs, member.ASN)
-		for _, gap := range listGaps(member, summary.StartedAt, validUntil[member.ASN]) {
+		gaps := listGaps(member, summary.StartedAt, validUntil[member.ASN])
+		for _, gap := range slices.Concat(gaps, listEnrolmentGaps(member, &summary)) {
 			if r.overlapsPeriod(gap.From, gap.To) {
 				r.Missing = append(r.Missing, Omission{member.ASN, gap})
 			}

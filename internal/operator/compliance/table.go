@@ -47,7 +47,9 @@ func (r *Report) ListRows() [][]string {
 func (e *Entry) formatRow(kind string) []string {
 	note := e.Note
 	ski := ""
-	if e.Imported {
+	if e.Imported && e.Router == "" && e.SKI.IsZero() { // The revocation of a member.
+		note = "imported; " + note
+	} else if e.Imported {
 		note = strings.TrimSuffix("imported from the member's log; "+note, "; ")
 	}
 	if !e.SKI.IsZero() {

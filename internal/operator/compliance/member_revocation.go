@@ -1,0 +1,65 @@
+package compliance
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+// listMemberRevocations returns one row for each revocation of member. One that preceded the ledger has up to two entries:
+// the repository's at summary.StartedAt, and the trust anchor's import.
+func listMemberRevocations(member ledger.Member, keysByEnrolmentEnd map[uint64][]*ledger.Key, summary *ledger.Summary) (entries []*Entry) {
+	revocations := slices.Clone(member.Revocations)
+	estimatedPositions := map[uint64]bool{}
+	for _, imported := range member.ImportedRevocations {
+		estimatedPositions[imported.Position] = imported.IsEstimated
+		if !slices.Contains(revocations, imported.Decision) && (imported.IsEstimated || imported.At.Before(summary.StartedAt)) {
+			revocations = append(revocations, imported.Decision)
+		}
+	}
+	isImported := slices.ContainsFunc(revocations, func(revocation ledger.Decision) bool { return revocation.At.Before(summary.StartedAt) })
+	for _, revocation := range revocations {
+		keys := keysByEnrolmentEnd[revocation.Position]
+		entry := describeMemberRevocation(member.ASN, revocation, keys, summary.Time)
+		entry.Imported = estimatedPositions[revocation.Position] || !revocation.At.After(summary.StartedAt)
+		switch {
+		case revocation.At.Equal(summary.StartedAt) && isImported:
+			continue
+		case revocation.At.Equal(summary.StartedAt):
+			entry.Note = "the federation revoked the member at or before this time"
+		case estimatedPositions[revocation.Position]:
+			entry.StartedAt = rpki.EstimateIssueTime(revocation.At, summary.Time)
+			entry.isUpperBound = true
+			if len(keys) == 0 {
+				entry.EndedAt = clock.SelectLater(entry.StartedAt, findEndOfImportedEnrolments(member, summary))
+				entry.Note = "the federation revoked the member at an unrecorded time of this period"
+			}
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// findEndOfImportedEnrolments returns the time by which the enrolments of member that preceded its current one or the ledger had ended.
+func findEndOfImportedEnrolments(member ledger.Member, summary *ledger.Summary) time.Time {
+	return cmp.Or(clock.SelectEarliestSet(member.Certification.At, summary.StartedAt), summary.Time)
+}
+
+// listEnrolmentGaps returns the period of the enrolments of member that were revoked before the ledger started.
+// The import by the CA of a later enrolment does not show that it has their history.
+func listEnrolmentGaps(member ledger.Member, summary *ledger.Summary) []ledger.Gap {
+	isBeforeLedger := func(revocation ledger.Decision) bool { return !revocation.At.After(summary.StartedAt) }
+	isRevokedBeforeLedger := slices.ContainsFunc(member.Revocations, isBeforeLedger) ||
+		slices.ContainsFunc(member.ImportedRevocations, func(r ledger.ImportedRevocation) bool { return isBeforeLedger(r.Decision) })
+	if !isRevokedBeforeLedger || !member.HistoryImport.IsSet() {
+		return nil
+	}
+	return []ledger.Gap{{
+		To:     findEndOfImportedEnrolments(member, summary),
+		Reason: "the ledger may lack the history of an enrolment that was revoked before the ledger started",
+	}}
+}
