@@ -5,9 +5,22 @@ Found by a model tester. Such a route was in use for up to 22.5 cycles.
 **Cause.** An unsigned route hides its keys. One degraded network removed the list of allowed keys, and standard and v0.2.0 peers apply none.
 
 **Fix.** A degraded view keeps the list. A valid key that it lacks is requested, and so allowed, when a route needs it.
+A standard or v0.2.0 peer that signs with its own revoked key is no longer asked. The router ignores that one signature, verifies the others, and imports
+the route as unsigned (`policy.FlagDowngraded`). The stored hops let a later revocation find it. Nor is such a peer asked for a stalled drain while it
+relays a route under a revoked key.
 
-**Test.** `TestRequestAllowsOnlyTheKeysOfAFreshView`.
+| Option | Result |
+|---|---|
+| Store the route without its hops | Rejected: a later revocation of an earlier key would not find it. |
+| Ignore the signature under any key of the peer's ASN | Rejected: `TestFloodOfBadRoutesBlocksNoOtherPeer` showed that a made-up key then gives usable routes. For a key that the view never held, the peer must first comply with one request. |
+| Do the same for current peers | Rejected: their request already keeps revoked hops signed. |
+| Replace the requests for stalled drains and retired keys too | Not built: the drain's counts and the scheduled rollover's tests depend on them. |
 
-**Cost and limits.** Standard and v0.2.0 peers remain open. This design was not built, for lack of time: keep the session signed, verify the earlier hops, and
-store as unsigned a route whose only bad hop is under the peer's own withdrawn key. The import policy must then match it as unsigned, the key's usage must leave it out,
-and the audit must accept it. It would fix bug 44 too.
+**Tests.** `TestRequestAllowsOnlyTheKeysOfAFreshView`, `fallback_downgrade_test.go`, `TestStandardPeerIsAskedOnlyOnceForAKeyThatTheViewNeverHeld` and
+`TestStalledDrainIsNotFreedByARequestThatReadmitsARevokedRoute`.
+
+**Cost.** While a peer's key is ignored, its compact re-signs are requested again as full UPDATEs. The routes of a hung standard peer stay in use, unsigned, until its
+hold time ends. A standard peer that relays a revoked route and does not re-sign holds the drain until its override.
+
+**What remains.** A route that such a peer first sends during one of the remaining requests is used until that request ends: 1.5 cycles after a scheduled
+revocation, or two cycles for a key of the peer's own. See [the script](../knownissues/scripts/stalled-drain-admits-revoked-route).

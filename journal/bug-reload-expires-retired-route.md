@@ -1,10 +1,13 @@
-# Open bug: reload-expires-retired-route
+# Bug 68: a reload drops a route under a retired key
 
-Bug 68. A model tester found it. It is open, and no fix has been tried.
+A model tester found it. After an import policy reload or `peer drain`, the route went within a second and not 1.5 cycles after the revocation.
 
-An import policy reload or `peer drain` drops a route under a retired key at once.
+**Cause.** A revalidation found the key missing and stored the route as its own invalid successor. The table compared the two after the import policy, so it took the local
+change for a changed route and expired the usable one. The predecessor of a pending re-sign went the same way, also on a change of ROAs.
 
-Cause, as the tester read the code: router/rib/update.go:116 (storeInvalidSuccessor) takes the local change for a changed route;
-ingress/commit.go:131 schedules the expiry.
+**Fix.** A usable route that lacks only retired keys stays unsigned through a revalidation, with the new policy's result. A predecessor is outdated only if the
+received attributes differ. Skipping such routes in a reload was rejected: a new filter or a drain would not apply to them.
 
-The expected-failure test is [its script](../knownissues/scripts/reload-expires-retired-route).
+**Tests.** `TestImportReloadKeepsRoutesUnderARetiredKey` and `TestImportReloadKeepsThePredecessorOfAPendingResign`.
+
+**Cost.** A predecessor keeps the earlier policy's attributes until it is replaced, unless the new policy rejects its successor.

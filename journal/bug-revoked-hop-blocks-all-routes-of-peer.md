@@ -1,9 +1,10 @@
-# Open bug: revoked-hop-blocks-all-routes-of-peer
+# Bug 44: one revoked hop blocks all routes of a peer
 
-Bug 44. A model tester found it. It is open, and no fix has been tried.
+A model tester found it. A standard peer signed with its revoked key and relayed one route under another revoked key. Its 100 other routes were unusable, as were all
+those of a peer without graceful restart.
 
-One route with a revoked hop makes all routes of a revoked signer unusable.
+**Cause.** The only way to use them was to ask for the whole session unsigned, which would have readmitted that one route.
 
-Cause, as the tester read the code: internal/router/fallback/removed.go:105. Fix: the local downgrade of item 4.
+**Fix.** The router ignores the peer's own signature and judges each route by its earlier hops. [Bug 39](bug-fallback-admits-revoked-route.md) has the options and the cost.
 
-The expected-failure test is [its script](../knownissues/scripts/revoked-hop-blocks-all-routes-of-peer).
+**Test.** `TestStandardPeerWithARevokedKeyIsUnsignedOnlyInRoutesWithValidEarlierHops`.

@@ -144,8 +144,12 @@ func TestRolloverWaitsForACutOffRouterWhosePeerCannotBeAsked(t *testing.T) {
 func TestStandardPeerWithARevokedKeyIsReachableUnsigned(t *testing.T) {
 	l := startStandardPeerLab(t, frrGracefulRestart)
 	l.rollKey("c", "--emergency")
-	l.waitForSessionFallback(api.FallbackPeerKeyRevoked)
 	l.waitForBest(starUnsigned, "b")
+	var view api.ViewStatus
+	l.runJSON(&view, "view", "show", "b")
+	require.Len(t, view.Fallbacks, 1)
+	assert.Equal(t, api.FallbackPeerKeyRevoked, view.Fallbacks[0].Reason)
+	assert.EqualValues(t, 1, l.transit.sessionCount.Load())
 
 	// The peer learns of no revocation, so b must find the routes that have a revoked earlier hop.
 	l.rollKey("a", "--emergency")

@@ -98,13 +98,13 @@ func (r *router) advanceFallbacks(observed fallback.Observation) time.Duration {
 	for _, p := range peers {
 		decision := p.advanceFallback(observed, retained)
 		delay = min(delay, cmp.Or(decision.Delay, delay))
-		askedPeerCount = askedPeerCount + min(len(decision.Requests), 1)
+		askedPeerCount = askedPeerCount + min(len(decision.Requests)+len(decision.Downgrades), 1)
 		if decision.NeedsRefresh {
 			r.viewClient.RequestRefresh()
 		}
 	}
 	r.daemon.Alarms.Set(askedPeerCount > 0, "unsigned_fallback", daemon.SeverityWarning,
-		fmt.Sprintf(`%d peers are asked for routes without signatures; "view show" lists the keys and the reasons`, askedPeerCount))
+		fmt.Sprintf(`routes of %d peers are carried without signatures; "view show" lists the keys and the reasons`, askedPeerCount))
 	return delay
 }
 
@@ -125,6 +125,7 @@ func (p *peer) advanceFallback(observed fallback.Observation, retained []model.K
 		state.machine = fallback.NewPeer(r.cycle, r.config.HoldTime.Duration()+r.config.RestartTime.Duration())
 	}
 	if current := p.getLink(); current != nil {
+		observed.MayDowngrade = !state.requiresBGPsec.Load()
 		state.method = selectFallbackMethod(current.session)
 		state.hasGracefulRestart = current.session.Remote.GracefulRestart
 		state.acceptsSignedKeys = current.session.Features.Has(bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys)
@@ -153,6 +154,7 @@ func (p *peer) advanceFallback(observed fallback.Observation, retained []model.K
 	p.receiver.SetExtraPredecessorTime(transferTime)
 	previous := state.getDecision()
 	if !slices.Equal(decision.Requests, previous.Requests) || !slices.Equal(decision.SignedKeys, previous.SignedKeys) ||
+		!slices.Equal(decision.Downgrades, previous.Downgrades) ||
 		!slices.Equal(decision.AllowedKeys, previous.AllowedKeys) || decision.DeclinesBGPsec != previous.DeclinesBGPsec {
 		p.applyFallback(previous, decision)
 	}
@@ -198,13 +200,19 @@ func (p *peer) readKeyUsages(tx *rib.ReadTx, ids []model.KeyID) map[model.KeyID]
 }
 
 func (p *peer) applyFallback(previous, decision fallback.Decision) {
-	p.recordFallback(listRequestedKeys(previous.Requests), listRequestedKeys(decision.Requests), true)
+	before, after := listRequestedKeys(previous.Downgrades), listRequestedKeys(decision.Downgrades)
+	p.recordFallback(fallback.MergeKeys(before, listRequestedKeys(previous.Requests)),
+		fallback.MergeKeys(after, listRequestedKeys(decision.Requests)), true)
+	if !slices.Equal(before, after) {
+		p.receiver.SetDowngradedKeys(after)
+	}
 	p.fallback.decision.Store(&decision)
 	notify.Send(p.router.signals.session)
 	if current := p.getLink(); current != nil {
 		notify.Send(current.fallback.changed)
 	}
-	p.logger.Info("unsigned fallback changed", "key_count", len(decision.Requests), "whole_session", decision.DeclinesBGPsec)
+	p.logger.Info("unsigned fallback changed", "key_count", len(decision.Requests), "downgraded_key_count", len(after),
+		"whole_session", decision.DeclinesBGPsec)
 }
 
 func listRequestedKeys(requests []fallback.Request) (ids []model.KeyID) {
@@ -226,7 +234,7 @@ func (p *peer) recordFallback(before, after []model.KeyID, isRequester bool) {
 func (r *router) listFallbacks() (fallbacks []api.Fallback) {
 	for _, p := range r.peers.listPeers() {
 		decision := p.fallback.getDecision()
-		for _, request := range decision.Requests {
+		for _, request := range slices.Concat(decision.Requests, decision.Downgrades) {
 			fallbacks = append(fallbacks,
 				api.Fallback{Peer: p.config.Name, Key: request.Key, Reason: request.Reason, WholeSession: decision.DeclinesBGPsec})
 		}

@@ -49,6 +49,8 @@ type Observation struct {
 	MayRejectUnsigned bool
 	// AcceptsSignedKeys means that the peer applies Decision.SignedKeys.
 	AcceptsSignedKeys bool
+	// MayDowngrade means that the peer has a session, and that the router does not require BGPsec from it.
+	MayDowngrade bool
 	// AwaitsEndOfRIB means that the peer has not finished its table.
 	AwaitsEndOfRIB bool
 	// HasGracefulRestart means that MethodRestart is available if the peer ignores MethodMessage.
@@ -67,6 +69,8 @@ type Request struct {
 type Decision struct {
 	// Requests is sorted by key.
 	Requests []Request
+	// Downgrades, which is sorted by key, lists the peer's own keys whose signatures the router ignores in place of a request.
+	Downgrades []Request
 	// SignedKeys, which is sorted, lists the keys whose routes must stay signed despite Requests, so that they are rejected.
 	SignedKeys []model.KeyID
 	// AllowedKeys, which is sorted, restricts Requests to the routes whose keys are all in it. If empty, it restricts nothing.
@@ -170,13 +174,19 @@ func (p *Peer) Advance(observed Observation) (decision Decision) {
 		}
 	}
 	for id, key := range p.removed {
+		if key.isDowngraded {
+			decision.Downgrades = append(decision.Downgrades, Request{id, observed.getRemovalReason(id)})
+			continue
+		}
 		decision.IsRechecking = decision.IsRechecking || !key.isRequested && key.requestCount > 0
 		if key.isRequested {
 			isIgnored = isIgnored || key.isIgnored
 			decision.Requests = append(decision.Requests, Request{id, observed.getRemovalReason(id)})
 		}
 	}
-	slices.SortStableFunc(decision.Requests, func(x, y Request) int { return x.Key.Compare(y.Key) })
+	compareKeys := func(x, y Request) int { return x.Key.Compare(y.Key) }
+	slices.SortFunc(decision.Downgrades, compareKeys)
+	slices.SortStableFunc(decision.Requests, compareKeys)
 	decision.Requests = slices.CompactFunc(decision.Requests, func(x, y Request) bool { return x.Key == y.Key })
 	p.hasRequests = len(decision.Requests) > 0
 	needsRestart := observed.Method == MethodRestart || isIgnored && observed.Method == MethodMessage && observed.HasGracefulRestart
@@ -276,7 +286,8 @@ func (p *Peer) advanceRetiringKeys(observed Observation) {
 		if hasProgressed || key.isRequested && observed.Usages[id].UsableCount == 0 {
 			key.progressAt = now
 		}
-		if key.lastProbedAt == now && now-key.progressAt >= p.stallTimeout {
+		keepsSigned := observed.AcceptsSignedKeys && !key.isRequested // A second request restarts the session.
+		if key.lastProbedAt == now && now-key.progressAt >= p.stallTimeout && (keepsSigned || !p.hasForbiddenRoutes(observed)) {
 			key.isRequested, key.isIgnored, key.progressAt = true, key.isRequested, now
 		}
 	}

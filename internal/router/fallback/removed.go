@@ -28,6 +28,8 @@ const (
 // If signed routes under the key return, their unsigned predecessors stay in use and the request is repeated.
 type removedKey struct {
 	isRequested bool
+	// isDowngraded replaces the request for the peer's own key, if the peer would hide revoked earlier hops in unsigned routes.
+	isDowngraded bool
 	// isIgnored is inherited from a retiringKey.
 	isIgnored bool
 	// since is the start of the request, or without one the last change of routeCount.
@@ -112,8 +114,9 @@ func (p *Peer) advanceRemovedKeys(observed Observation) {
 		// A peer signs with one key, so a valid route shows that it has replaced its own.
 		isReplaced := id.ASN == observed.SignerASN && observed.ValidCount > 0 && usage.UsableCount == 0
 		switch {
-		case !observed.isRequestable(id):
+		case !observed.isRequestable(id), key.isDowngraded && usage.RouteCount == 0:
 			delete(p.removed, id)
+		case key.isDowngraded:
 		case key.isRequested:
 			// Without unsigned routes the request has no effect, unless the import policy has rejected them.
 			isUnused := observed.UnsignedCount == 0 && !p.isDeclining && key.requestCount == 1
@@ -126,8 +129,11 @@ func (p *Peer) advanceRemovedKeys(observed Observation) {
 			if age >= time.Duration(p.cycle) {
 				delete(p.removed, id)
 			}
-		case isReplaced || !mayRequest:
+		case isReplaced:
 		case usage.UsableCount > 0 && observed.MayRejectUnsigned: // The unsigned routes could displace those in use.
+		case key.needsDowngrade(id, observed):
+			key.isDowngraded = observed.MayDowngrade && (age >= p.cycle.RefreshTimeout() || observed.View.IsRetired(id))
+		case !mayRequest:
 		case !needsNoStall && usage.RouteCount != key.routeCount:
 			key.routeCount = usage.RouteCount
 			key.since = observed.Now
@@ -136,6 +142,14 @@ func (p *Peer) advanceRemovedKeys(observed Observation) {
 			p.startRequest(key, observed)
 		}
 	}
+}
+
+// needsDowngrade reports whether id is a key of a peer that cannot keep any routes signed during a request.
+// A key that the view never held may be forged, so the peer must first have complied with a request.
+func (k *removedKey) needsDowngrade(id model.KeyID, observed Observation) bool {
+	isGenuine := observed.View.GetWithdrawalCause(id) != view.NotWithdrawn || observed.View.IsRetired(id) ||
+		k.requestCount > 0 && observed.Method != MethodNone
+	return id.ASN == observed.SignerASN && (!observed.AcceptsSignedKeys || k.isIgnored) && isGenuine
 }
 
 // isWorthRequest is false if a restart of the session would only add routes that the peer is about to withdraw.

@@ -21,7 +21,7 @@ var (
 
 func newRevokedPeerFixture(method Method) *fixture {
 	f := newFixture(method, map[model.KeyID]KeyUsage{peerKey: invalidRoute})
-	f.SignerASN = peerKey.ASN
+	f.SignerASN, f.MayDowngrade = peerKey.ASN, true
 	f.RevokedKeys = []model.KeyID{peerKey}
 	return f
 }
@@ -56,18 +56,45 @@ func TestScheduledRevocationEndsNoFallback(t *testing.T) {
 	}
 }
 
+func TestStalledDrainIsNotFreedByARequestThatReadmitsARevokedRoute(t *testing.T) {
+	for _, method := range []Method{MethodRestart, MethodMessage} {
+		f := newFixture(method, map[model.KeyID]KeyUsage{knownKey: {RouteCount: 1, UsableCount: 1}, stolenKey: invalidRoute})
+		f.RetiringKeys, f.RevokedKeys = []model.KeyID{knownKey}, []model.KeyID{stolenKey}
+		f.advanceTime(0)
+		assert.Empty(t, f.advanceTime(cycleTime).Requests)
+		delete(f.Usages, stolenKey)
+		assert.Equal(t, []Request{{knownKey, api.FallbackDrainStalled}}, f.advanceTime(0).Requests)
+	}
+}
+
 func TestRequestForRevokedPeerKeyIsRecheckedAtDoublingIntervals(t *testing.T) {
-	f := newRevokedPeerFixture(MethodRestart)
-	for _, cycleCount := range []int{2, 4, 8, 16, 24, 24} {
+	f := newRevokedPeerFixture(MethodMessage)
+	f.AcceptsSignedKeys = true
+	for _, halfCycleCount := range []int{1, 2, 4, 8, 16, 32, 48, 48} {
 		f.Usages[peerKey] = invalidRoute
-		assert.Equal(t, peerKeyRequest, f.awaitStall().Requests)
+		assert.Equal(t, peerKeyRequest, f.advanceTime(0).Requests)
 		f.receiveUnsigned()
-		assert.True(t, f.advanceTime(time.Duration(cycleCount)*cycleTime-1).DeclinesBGPsec)
+		assert.Equal(t, peerKeyRequest, f.advanceTime(time.Duration(halfCycleCount)*cycleTime/2-1).Requests)
 		recheck := f.advanceTime(1)
-		assert.False(t, recheck.DeclinesBGPsec)
+		assert.Empty(t, recheck.Requests)
 		assert.True(t, recheck.IsRechecking)
 	}
 	assert.Zero(t, f.advanceTime(cycleTime))
+}
+
+func TestStandardPeerIsAskedOnlyOnceForAKeyThatTheViewNeverHeld(t *testing.T) {
+	f := newRevokedPeerFixture(MethodRestart)
+	assert.Equal(t, peerKeyRequest, f.awaitStall().Requests)
+	f.receiveUnsigned()
+	assert.True(t, f.advanceTime(2*cycleTime-1).DeclinesBGPsec)
+	assert.False(t, f.advanceTime(1).DeclinesBGPsec)
+
+	f.Usages[peerKey] = invalidRoute
+	assert.Equal(t, peerKeyRequest, f.awaitStall().Downgrades)
+	f.Usages[peerKey] = KeyUsage{RouteCount: 1}
+	assert.Equal(t, Decision{Downgrades: peerKeyRequest, Delay: time.Second}, f.advanceTime(24*cycleTime))
+	f.Usages = nil
+	assert.Zero(t, f.advanceTime(0))
 }
 
 func TestPeerThatSignsWithAValidKeyIsNotAsked(t *testing.T) {
@@ -131,7 +158,13 @@ func TestPeerThatCannotKeepRoutesSignedIsNotAskedWhileItHasARevokedEarlierHop(t 
 		assert.Empty(t, f.readView().Requests)
 
 		f.Usages = map[model.KeyID]KeyUsage{peerKey: invalidRoute, stolenKey: invalidRoute}
-		f.advanceTime(cycleTime)
+		decision := f.advanceTime(cycleTime)
+		assert.Empty(t, decision.Requests)
+		assert.Equal(t, peerKeyRequest, decision.Downgrades)
+
+		usages := f.Usages
+		f = newRevokedPeerFixture(method)
+		f.Usages = usages
 		assert.Empty(t, f.awaitStall().Requests)
 		delete(f.Usages, stolenKey)
 		assert.Equal(t, peerKeyRequest, f.awaitStall().Requests)

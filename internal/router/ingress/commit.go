@@ -115,8 +115,11 @@ func (c *committer) commitAnnouncement(entry *entry) bool {
 			return false
 		}
 	}
-	if c.paths[entry.path].hasWithdrawnKey && (route.State == model.RouteValid || route.State == model.RoutePending) {
+	if c.paths[entry.path].hasWithdrawnKey && (route.State.IsUsable() || route.State == model.RoutePending) {
 		route.State = model.RouteInvalid
+	}
+	if route.State == model.RouteInvalid && route.IsRevalidation && c.isInUseUnderRetiredKeys(entry) {
+		route.State = model.RouteUnsigned
 	}
 	if route.State == model.RouteInvalid && c.paths[entry.path].awaitsUnsigned {
 		route.AwaitsUnsigned = true
@@ -152,6 +155,25 @@ func (c *committer) mayRequestUnsigned(path *receivedPath) bool {
 		}
 	}
 	return true
+}
+
+// isInUseUnderRetiredKeys reports whether the stored route that entry revalidates is usable, and lacks only retired keys.
+func (c *committer) isInUseUnderRetiredKeys(entry *entry) (hasRetiredKey bool) {
+	index, found := c.tx.FindPrefix(entry.prefix, entry.index)
+	if !found || !c.tx.GetLatest(c.receiver.source, index).State.IsUsable() {
+		return false
+	}
+	path, validator := &c.paths[entry.path], c.receiver.pipeline.options.GetValidator()
+	for hop := path.CountIgnoredHops(); hop < len(path.Hops); hop++ {
+		id := getKeyID(&path.Hops[hop])
+		if key, _ := validator.FindKey(id); key == nil {
+			if !validator.IsRetired(id) {
+				return false
+			}
+			hasRetiredKey = true
+		}
+	}
+	return hasRetiredKey
 }
 
 // downgradePredecessor visits the entry's prefix ahead of WithdrawKeys, since only an unsigned predecessor stays in use.

@@ -178,7 +178,8 @@ func (b *batch) verifyResigns() {
 	background.Run(count, func() { b.verify(true) })
 }
 
-// copyUnchangedSignatures reports false if the peer's latest route is not the one that was re-signed.
+// copyUnchangedSignatures reports false if the peer's latest route is not the one that was re-signed,
+// or if the import policy must run again.
 func (b *batch) copyUnchangedSignatures(tx *rib.ReadTx, position int) (base resignBase, isFound bool) {
 	entry := &b.entries[position]
 	resign := b.resigns[position]
@@ -191,6 +192,7 @@ func (b *batch) copyUnchangedSignatures(tx *rib.ReadTx, position int) (base resi
 	changedCount := tx.CompleteSignatures(signatures, len(group.skis), &route)
 	entry.unverifiedCount = uint8(changedCount)
 	isFound = changedCount >= 0 && !route.IsRetained && bgpsec.GetBaseTag(signatures[len(group.skis):]) == resign.baseTag
+	isFound = isFound && !b.receiver.hasDowngradedKeys() && tx.GetHeader(route.Path).Flags&policy.FlagDowngraded == 0
 	return resignBase{route.Path, uint16(resign.group), route.Reason, route.State}, isFound
 }
 

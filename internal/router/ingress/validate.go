@@ -41,7 +41,7 @@ func (b *batch) classifyEntries() {
 			entry.state = model.RouteOriginInvalid
 		case decision.Reason != policy.ReasonAccepted:
 			entry.state = model.RouteFiltered
-		case !path.IsSigned():
+		case !path.IsSigned() && len(path.Hops) == path.CountIgnoredHops():
 			entry.state = model.RouteUnsigned
 		case len(path.Hops) == 0:
 			entry.state = model.RouteValid
@@ -83,6 +83,10 @@ func (p *receivedPath) resolveKeys(validator Validator) {
 	p.hasWithdrawnKey = false
 	p.isResolved = true
 	for index := range p.Hops {
+		if index < p.CountIgnoredHops() {
+			p.keys = append(p.keys, nil)
+			continue
+		}
 		key, isWithdrawn := validator.FindKey(getKeyID(&p.Hops[index]))
 		p.keys = append(p.keys, key)
 		p.hasUnknownKey = p.hasUnknownKey || key == nil
@@ -99,11 +103,11 @@ func (b *batch) classifySigned(entry *entry, validator Validator) {
 	}
 	if !path.hasUnknownKey {
 		entry.needsVerification = true
-		entry.unverifiedCount = uint8(len(path.Hops))
+		entry.unverifiedCount = uint8(len(path.Hops) - path.CountIgnoredHops())
 		return
 	}
-	for index, key := range path.keys {
-		if path.hasWithdrawnKey || key == nil && validator.ProvesKeyMissing(getKeyID(&path.Hops[index]), entry.arrivalTime) {
+	for index := path.CountIgnoredHops(); index < len(path.keys); index++ {
+		if path.hasWithdrawnKey || path.keys[index] == nil && validator.ProvesKeyMissing(getKeyID(&path.Hops[index]), entry.arrivalTime) {
 			return
 		}
 	}

@@ -80,7 +80,7 @@ func (v *verifier) addCheck(key *Key, signature *p256.Signature) *p256.VerifyIte
 // It returns the position of the first.
 func (v *verifier) addAttestations(path *receivedPath, set *packed.SetHash, attestations []packed.Attestation, ownASN uint32) int32 {
 	first := int32(len(v.items))
-	for hop := range attestations {
+	for hop := path.CountIgnoredHops(); hop < len(attestations); hop++ {
 		packed.AddDigestInput(&v.Digester, set, &attestations[hop].Members, path.Hops, hop, ownASN)
 		v.addCheck(path.keys[hop], &attestations[hop].Signature)
 	}
@@ -136,6 +136,9 @@ func (b *batch) verify(isDeferred bool) {
 		entry.state = model.RouteInvalid
 		if v.haveAllPassed(entry.firstCheck, int(entry.unverifiedCount)) {
 			entry.state = model.RouteValid
+			if b.paths[entry.path].CountIgnoredHops() > 0 {
+				entry.state = model.RouteUnsigned
+			}
 		}
 		for hop := 0; entry.item == noPosition && hop < int(entry.unverifiedCount); hop++ {
 			b.hints[int(entry.hintOffset)+hop] = v.items[int(entry.firstCheck)+hop].Hint
@@ -157,15 +160,19 @@ func (v *verifier) addEntry(b *batch, entry *entry) {
 		entry.firstCheck = item.firstCheck
 		return
 	}
-	path := b.getSignedPath(entry)
+	path, keys, targetASN := b.getSignedPath(entry), b.paths[entry.path].keys, ownASN
+	for range b.paths[entry.path].CountIgnoredHops() {
+		targetASN = path.Hops[0].ASN
+		path.Hops, path.Signatures, keys = path.Hops[1:], path.Signatures[1:], keys[1:]
+	}
 	if entry.hintCount < entry.unverifiedCount {
 		entry.hintCount = entry.unverifiedCount
 		entry.hintOffset = int32(len(b.hints))
 		b.hints = append(b.hints, make([]p256.Hint, entry.unverifiedCount)...)
 	}
 	entry.firstCheck = int32(len(v.items))
-	v.AddInputs(path, int(entry.unverifiedCount), ownASN, entry.prefix)
-	for hop, key := range b.paths[entry.path].keys[:entry.unverifiedCount] {
+	v.AddInputs(path, int(entry.unverifiedCount), targetASN, entry.prefix)
+	for hop, key := range keys[:entry.unverifiedCount] {
 		v.addCheck(key, &path.Signatures[hop]).Hint = b.hints[int(entry.hintOffset)+hop]
 	}
 }

@@ -61,8 +61,16 @@ func (t *Tx) releaseSourceKey(offset uint32) {
 }
 
 // countKeys adds delta routes to the usage of the keys of a path. Added ones extend the scope of those keys to index.
-func (t *Tx) countKeys(index Index, path PathID, state model.RouteState, delta int32) {
-	for _, hop := range t.getRecord(path).getHops() {
+func (t *Tx) countKeys(index Index, path PathID, routeState model.RouteState, delta int32) {
+	ignoredCount := 0
+	if routeState.IsUsable() && routeState != model.RouteValid {
+		ignoredCount = t.countIgnoredHops(path)
+	}
+	for position, hop := range t.getRecord(path).getHops() {
+		state := routeState
+		if position < ignoredCount {
+			state = model.RouteFiltered // The route does not rely on this key.
+		}
 		sourceKey := &t.sourceKeys.getEntry(hop.getSourceKey()).value
 		sourceKey.addRoute(state, delta)
 		if state == model.RoutePending || state == model.RouteInvalid {
@@ -191,6 +199,16 @@ func NewKeySet(ids []model.KeyID) KeySet {
 // DependsOn reports whether a hop of the path is signed with one of keys.
 func (t *ReadTx) DependsOn(path PathID, keys KeySet) bool {
 	return len(keys) > 0 && slices.ContainsFunc(t.getRecord(path).getHops(), func(hop storedHop) bool { return keys[*t.getHopKey(hop)] })
+}
+
+// reliesOn is DependsOn without the hop that policy.FlagDowngraded ignores.
+func (t *ReadTx) reliesOn(path PathID, keys KeySet) bool {
+	return t.DependsOn(path, keys) &&
+		slices.ContainsFunc(t.getRecord(path).getHops()[t.countIgnoredHops(path):], func(hop storedHop) bool { return keys[*t.getHopKey(hop)] })
+}
+
+func (t *ReadTx) countIgnoredHops(path PathID) int {
+	return t.getHeaderID(t.getRecord(path)).received.CountIgnoredHops()
 }
 
 // DependsOnlyOn reports whether every hop of the path is signed with one of keys.

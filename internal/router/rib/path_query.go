@@ -88,16 +88,19 @@ func (t *ReadTx) isEqualExceptKeys(leftID, rightID PathID) bool {
 		})
 }
 
-// isUnsignedFormOf reports whether a peer that strips the signatures from one path sends the other.
-func (t *ReadTx) isUnsignedFormOf(unsignedID, signedID PathID) bool {
-	unsigned, signed := t.getRecord(unsignedID), t.getRecord(signedID)
-	if unsigned.hopCount > 0 || t.getHeaderID(unsigned).received != t.getHeaderID(signed).received {
+// isSameExceptSignatures reports whether a peer has sent the same route in two paths, of which the second is signed.
+// The results of the import policy may differ.
+func (t *ReadTx) isSameExceptSignatures(previousID, signedID PathID) bool {
+	previous, signed := t.getHeaderID(t.getRecord(previousID)).received, t.getHeaderID(t.getRecord(signedID)).received
+	previous.Flags |= policy.FlagDowngraded
+	signed.Flags |= policy.FlagDowngraded
+	if previous != signed {
 		return false
 	}
 	var left, right policy.Attributes
-	t.LoadReceived(unsignedID, &left)
+	t.LoadReceived(previousID, &left)
 	t.LoadReceived(signedID, &right)
-	return bytes.Equal(left.ASPath, bgpsec.AppendASPath(nil, right.Hops)) &&
+	return bytes.Equal(bgpsec.AppendASPath(left.ASPath, left.Hops), bgpsec.AppendASPath(nil, right.Hops)) &&
 		bytes.Equal(left.Transitive, right.Transitive) && bytes.Equal(left.ClusterList, right.ClusterList)
 }
 
@@ -108,7 +111,7 @@ func (t *ReadTx) CompareWithValid(
 	source *Source, index Index, received *policy.Attributes, signatures []p256.Signature,
 ) (verifiedHopCount int, isResign bool) {
 	usable, _ := t.findCandidates(source, index)
-	if !usable.isBGPsec() {
+	if !usable.isBGPsec() || usable.getState() != model.RouteValid {
 		return 0, false
 	}
 	block := t.getBlock(usable.reference)

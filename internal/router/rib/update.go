@@ -103,7 +103,7 @@ func (t *Tx) Announce(source *Source, route *Announcement) (Index, Outcome) {
 		next.usable = added
 	} else if route.State == model.RoutePending && usable.isPresent() {
 		next.usable = usable
-		if outcome != OutcomeResigned && !t.isUnsignedFormOf(t.getPath(usable), route.Path) {
+		if outcome != OutcomeResigned && !t.isSameExceptSignatures(t.getPath(usable), route.Path) {
 			outcome = OutcomePredecessorOutdated
 			t.getCandidateTimes(added).changeTime = min(route.ArrivalTime, t.getChangeTime(source, index, latest))
 		}
@@ -123,7 +123,7 @@ func (t *Tx) storeInvalidSuccessor(source *Source, index Index, previous routePa
 			return OutcomeStored
 		}
 		next.usable = previous.usable
-		isOutdated = !differsInKeysOnly && !t.isUnsignedFormOf(usablePath, route.Path)
+		isOutdated = !differsInKeysOnly && !t.isSameExceptSignatures(usablePath, route.Path)
 	}
 	changeTime := min(route.ArrivalTime, t.getChangeTime(source, index, previous.latest))
 	signaturesOnly := differsInKeysOnly && !t.isSameRoute(previous.usable, route)
@@ -265,7 +265,7 @@ func (t *Tx) DowngradeDependents(index Index, keys KeySet) {
 // That of the selected route is last, so that no other dependent route replaces it.
 func (t *ReadTx) appendDependentSources(sources []*Source, index Index, keys KeySet) []*Source {
 	for _, stored := range slices.Backward(t.getCandidates(index)) {
-		if stored.isSigned() && stored.getState().IsUsable() && t.DependsOn(t.getPath(stored), keys) {
+		if stored.isSigned() && stored.getState().IsUsable() && t.reliesOn(t.getPath(stored), keys) {
 			sources = append(sources, t.sources[stored.source])
 		}
 	}

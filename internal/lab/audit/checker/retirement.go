@@ -15,6 +15,12 @@ func isUnderRetiredKey(route *transition.Route) bool {
 	return route.State == model.RouteUnsigned && len(route.Hops) > 0 && !route.Hops[0].SKI.IsZero()
 }
 
+// hasPeerHop reports whether the most recent hop of a route with hops was added by an eBGP peer.
+func (c *pathChecker) hasPeerHop(route *transition.Route) bool {
+	peer := c.routers[route.Peer]
+	return peer == nil || peer.ASN != c.router.ASN
+}
+
 // isRetirement reports whether a key's removal has made the peer's usable route such a route.
 // If that is the predecessor of a pending route, the record shows the pending one.
 func isRetirement(route *transition.Route) bool {
@@ -24,15 +30,20 @@ func isRetirement(route *transition.Route) bool {
 
 // checkRetiredRoute applies P1 and P4 to a KindRoute record: only a valid route can become one under a
 // retired key, and only by scheduled revocations. endKeyUsage limits how long it stays.
+// The peer's own hop does not count during a fallback for its key.
 func (c *RouterChecker) checkRetiredRoute(route *transition.Route) {
 	if !isUnderRetiredKey(route) {
 		return
 	}
 	c.findings.Counts[P4].Checked++
-	if route.Cause != transition.CauseKeyRemoved || route.PreviousState != model.RouteValid {
+	hops := route.Hops
+	isRevalidation := route.Cause != transition.CauseUpdate && route.PreviousState.IsUsable()
+	if c.hasPeerHop(route) && c.requestEndedAt[fallbackRequest{route.Peer, getKeyID(hops[0])}].After(c.now.Add(-c.processingTime)) {
+		hops = hops[1:]
+	} else if !isRevalidation {
 		c.addViolation(P1, "signed route from %s was accepted as unsigned, but it was not valid before", route.Peer)
 	}
-	for _, id := range c.listMissingKeys(route.Hops) {
+	for _, id := range c.listMissingKeys(hops) {
 		if k := c.keys[id]; k == nil || !k.revocation.wasRequestedBy(c.now.Add(c.clockSkew)) || k.revocationExemption == ReasonEmergency {
 			c.addViolation(P4, "route from %s stays in use, but no scheduled rollover revoked key %s of AS%d", route.Peer, id.SKI, id.ASN)
 		}

@@ -34,6 +34,10 @@ func TestRouteUnderRetiredKey(t *testing.T) {
 			skipRouter(l)
 			l.retireUsedKey(model.RouteAbsent)
 		}},
+		{"new route under the peer's key during its fallback", "emergency", func(l *testLab) {
+			l.addEvent(300, transition.KindFallback, transition.Event{Peer: "r2", Key: l.oldKey.KeyID, InUse: true, Requested: true})
+			l.retireUsedKey(model.RouteInvalid).Emergency = true
+		}},
 		{"used for more than two cycles", "P4: flagged fresh", func(l *testLab) {
 			skipRouter(l)
 			l.addEvent(1, transition.KindKeyUsage, transition.Event{Key: l.oldKey.KeyID, InUse: true})

@@ -160,15 +160,22 @@ func (c *TableChecker) wasSentSigned(route *transition.Route) bool {
 	return session != nil && session.BGPsec
 }
 
-func (c *TableChecker) checkRevocations(route *transition.Route, isBest bool) {
+func (c *TableChecker) checkRevocations(received *transition.Route, isBest bool) {
+	route := received
 	c.findings.Counts[P4].Checked++
+	if route.State == model.RouteUnsigned && c.hasPeerHop(route) {
+		// A fallback can ignore the peer's signature. The log's key usage shows whether the route relies on it.
+		earlier := *route
+		earlier.Hops = route.Hops[1:]
+		route = &earlier
+	}
 	switch index := c.findOverdueHop(route, c.startedAt); {
 	case index < 0:
 	case c.view.Fresh:
 		c.addViolation(P4, "route from %s still uses key %s of AS%d, revoked more than two cycles ago",
 			route.Peer, route.Hops[index].SKI, route.Hops[index].ASN)
 	case isBest:
-		c.countCutOffRoute(route)
+		c.countCutOffRoute(received)
 	}
 }
 
