@@ -1,10 +1,8 @@
-# Open bug: provisional-ledger-lifts-freeze
+# Before the ledger started, a takeover lifted a freeze
 
-Bug 163. A model tester found it. It is open, and no fix has been tried.
+Bug 163. A model tester found it.
 
 While a replica runs v0.2.0, a takeover lifts a freeze.
 
-Cause, as the tester read the code: Before the ledger starts, ca/follower/follower.go appends to a state in memory. That state outlives the
-lease, never sees the other CA's decisions, overrides the member record at a takeover and is not saved.
-
-The expected-failure test is [its script](../knownissues/scripts/provisional-ledger-lifts-freeze).
+Cause, fix, test and cost are those of [bug 162](bug-provisional-ledger-repeats-lifted-quarantine.md). The outdated state had the mark of
+the import and no freeze, so the CA took the schedule for running.

@@ -1,10 +1,13 @@
-# Open bug: provisional-ledger-loses-key-revocation
+# Before the ledger started, a restart lost a key revocation
 
-Bug 164. A model tester found it. It is open, and no fix has been tried.
+Bug 164. A model tester found it.
 
 While a replica runs v0.2.0, a CA's restart loses a `key revoke` of a retired key.
 
-Cause, as the tester read the code: Before the ledger starts, ca/follower/follower.go appends to a state in memory. That state outlives the
-lease, never sees the other CA's decisions, overrides the member record at a takeover and is not saved.
+Cause: for a key that is already revoked, `key revoke` only appends a ledger entry, and until the ledger starts that was in the CA's memory.
 
-The expected-failure test is [its script](../knownissues/scripts/provisional-ledger-loses-key-revocation).
+Fix: the member record carries those entries until the ledger has them, and the command waits for the record. The next process appends them again.
+A file on the CA's disk would not have survived a takeover.
+
+Test: `TestRollingUpgradeOfTheCAsBeforeTheReplicasLosesNoDecision`. Cost: the record has a new optional field with at most 512 entries. A v0.2.0 CA that
+takes over ignores it and writes the record without it.

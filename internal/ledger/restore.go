@@ -20,6 +20,12 @@ func (e *Entry) getCondition() (condition reversibleCondition, isReversible bool
 	return reversibleCondition{memberName{e.Member, e.Router}, index}, index >= 0
 }
 
+// IsReversible reports whether e is a decision that a later one can undo.
+func (e *Entry) IsReversible() bool {
+	_, isReversible := e.getCondition()
+	return isReversible
+}
+
 // decisionID identifies an entry of opposedKinds in every epoch, because a restored entry keeps its ID and the time of its event.
 type decisionID struct {
 	requestID

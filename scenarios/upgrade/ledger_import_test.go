@@ -3,6 +3,7 @@ package upgrade
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -24,6 +25,10 @@ func TestRollingUpgradeOfTheCAsBeforeTheReplicasLosesNoDecision(t *testing.T) {
 	}
 	leakedSKI := f.waitUntilIdle()["r4"].ActiveSKI
 	f.runStep(func() { f.startRollover(api.RolloverRequest{Router: "r4", Emergency: true}) })
+	revocation := api.KeyRevocation{}
+	revocation.SKI, revocation.SuspectedAt = leakedSKI, time.Now().Add(-3*time.Hour)
+	require.NoError(t, f.Post(t.Context(), f.getCA("r4"), api.PathKeyRevoke, revocation, &api.Key{}))
+	f.runStep(func() { f.stopNode(f.getCA("r4"))() })
 	for _, node := range f.ListNodes(identity.RoleRepo) {
 		f.runStep(func() { f.stopNode(node)() })
 	}
@@ -40,6 +45,7 @@ func TestRollingUpgradeOfTheCAsBeforeTheReplicasLosesNoDecision(t *testing.T) {
 		assert.NotZero(t, replaced.ReplacedAt)
 		leaked, _ := state.FindKey(leakedSKI)
 		assert.Equal(t, ledger.CauseEmergency, leaked.Cause)
+		assert.WithinDuration(t, revocation.SuspectedAt, leaked.Revocation.SuspectedAt, time.Second)
 		finished := state.ListEmergencies(func(emergency ledger.Emergency) bool { return emergency.Finish.IsSet() })
 		assert.Len(t, finished, 2)
 		assert.True(t, state.GetRouter(64500, quarantinedRouter).Quarantine.IsSet())

@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,8 +38,8 @@ type View struct {
 	ClockOffset time.Duration
 	// IsRead means that the repository has answered this process.
 	IsRead bool
-	// IsProvisional means that a replica runs a release without a ledger. State then holds only this
-	// process's entries, which are appended to the ledger once it exists.
+	// IsProvisional means that State holds only this process's entries, because a replica runs a release
+	// without a ledger. It ends when they have been appended to the ledger.
 	IsProvisional bool
 }
 
@@ -52,8 +54,8 @@ type Follower struct {
 	latest     publication.LedgerCopy
 	view       View
 	// unrestored holds the copies from earlier epochs whose lost entries have not been appended again.
-	// Until they are, the view stays at the first of them.
-	unrestored []*ledger.State
+	// Until they are, the view stays at the first of them, whose Epoch is 0 if it is provisional.
+	unrestored []publication.LedgerCopy
 	// changed closes when the view's state changes.
 	changed chan struct{}
 
@@ -76,11 +78,30 @@ func New(path string, asn uint32) *Follower {
 	return f
 }
 
-// SetRepository must precede every other call.
+// SetRepository must precede every other call, and follow each change of the lease's holder.
 func (f *Follower) SetRepository(repository Repository) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.repository = repository
+	if !f.view.IsProvisional {
+		return
+	}
+	provisional := &f.latest
+	if len(f.unrestored) > 0 {
+		provisional = &f.unrestored[0]
+	}
+	provisional.State = dropReversibleEntries(provisional.State)
+	provisional.Position = provisional.State.GetPosition()
+	f.updateView()
+}
+
+// dropReversibleEntries returns a provisional state without what another CA may have undone. The CA derives those decisions
+// from the member record again, a freeze as part of its import.
+func dropReversibleEntries(provisional *ledger.State) *ledger.State {
+	entries, _ := provisional.ListEntries(ledger.Query{}, math.MaxInt)
+	return new(ledger.State).ApplyEntries(slices.DeleteFunc(entries, func(entry ledger.Entry) bool {
+		return entry.IsReversible() || entry.Kind == ledger.KindHistoryImported
+	})...)
 }
 
 // GetView returns the current view.
@@ -118,7 +139,7 @@ func (f *Follower) updateCopy(ctx context.Context, wait time.Duration) error {
 		f.latest = read
 	case read.Epoch != f.latest.Epoch && base.Epoch == f.latest.Epoch:
 		if f.latest.State != nil {
-			f.unrestored = append(f.unrestored, f.latest.State)
+			f.unrestored = append(f.unrestored, f.latest)
 		}
 		f.latest = read
 	default:
@@ -134,13 +155,14 @@ func (f *Follower) updateCopy(ctx context.Context, wait time.Duration) error {
 // updateView requires the mutex.
 func (f *Follower) updateView() {
 	previous := f.view
-	f.view.State = f.latest.State
+	shown := f.latest
 	if len(f.unrestored) > 0 {
-		f.view.State = f.unrestored[0]
+		shown = f.unrestored[0]
 	}
+	f.view.State = shown.State
 	f.view.Position = f.latest.Position
 	f.view.IsRead = true
-	f.view.IsProvisional = f.latest.Epoch == 0
+	f.view.IsProvisional = shown.Epoch == 0
 	if !previous.IsRead || f.view.GetPosition() != previous.GetPosition() || f.view.CountEntries() != previous.CountEntries() {
 		close(f.changed)
 		f.changed = make(chan struct{})
@@ -161,7 +183,7 @@ func (f *Follower) restoreEntries(ctx context.Context) error {
 			return nil
 		}
 		// A refused entry is one that a later decision has overtaken.
-		batch := ledger.SelectRestorationBatch(unrestored[0].ListLostEntries(latest.State), appendedUntil)
+		batch := ledger.SelectRestorationBatch(unrestored[0].State.ListLostEntries(latest.State), appendedUntil)
 		if _, err := repository.AppendEntries(ctx, batch...); err != nil {
 			return fmt.Errorf("append the ledger entries that the repository has lost: %w", err)
 		}
@@ -195,7 +217,7 @@ func (f *Follower) Synchronize(ctx context.Context) error {
 func (f *Follower) Append(ctx context.Context, entries ...ledger.Entry) ([]*ledger.Refusal, error) {
 	f.mutex.Lock()
 	repository := f.repository
-	if f.view.IsProvisional {
+	if f.view.IsProvisional && f.latest.Epoch == 0 {
 		defer f.mutex.Unlock()
 		var refusals []*ledger.Refusal
 		f.latest.State, refusals = f.latest.State.AppendEntries(f.writer, time.Now(), entries...)

@@ -12,6 +12,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -119,5 +120,30 @@ func TestOutdatedCopyRepeatsNoLiftedQuarantine(t *testing.T) {
 		require.NoError(t, f.Synchronize(t.Context()))
 		require.False(t, isQuarantined(repository.state, "r1"))
 		require.Equal(t, 2, repository.state.CountEntries())
+	}
+}
+
+func TestProvisionalDecisionThatAnotherCACanUndoEndsWithTheLease(t *testing.T) {
+	for _, isLedgerStarted := range []bool{false, true} {
+		repository := &mockRepository{}
+		f := startFollower(t, repository, filepath.Join(t.TempDir(), "ledger"))
+		quarantineRouter(t, f, "r1")
+		for _, entry := range []ledger.Entry{
+			{Kind: ledger.KindKeyRevoked, SKI: model.SKI{1}, Cause: ledger.CauseEmergency}, {Kind: ledger.KindHistoryImported},
+		} {
+			entry.Member = testASN
+			require.NoError(t, f.Commit(t.Context(), entry))
+		}
+		if isLedgerStarted {
+			repository.loseEntries()
+			require.NoError(t, f.updateCopy(t.Context(), 0))
+		}
+		f.SetRepository(repository)
+		require.NoError(t, f.Synchronize(t.Context()))
+		view := f.GetView()
+		require.Equal(t, !isLedgerStarted, view.IsProvisional)
+		require.False(t, isQuarantined(view.State, "r1"))
+		require.False(t, view.GetMember(testASN).HistoryImport.IsSet(), "the CA would take its schedule's state from this view")
+		require.True(t, view.IsKeyRevoked(testASN, model.SKI{1}))
 	}
 }

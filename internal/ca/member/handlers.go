@@ -238,6 +238,9 @@ func (m *member) handleKeyRevocation(request *http.Request, input api.KeyRevocat
 		!input.SuspectedAt.IsZero() {
 		err = m.CommitRequest(request.Context(), entry)
 	}
+	if err == nil && m.Ledger.GetView().IsProvisional { // Only the member record makes the entry durable.
+		err = m.submitRequest(request, func(string, time.Time) error { return nil }, nil)
+	}
 	if err != nil || key == nil {
 		recorded, _ := m.Ledger.GetView().GetKey(entry.Member, entry.SKI)
 		return ca.DescribeRevokedKey(recorded), err

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ca/rollover"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -48,8 +50,10 @@ type memberState struct {
 	// IsFreezePending means that this host has sent a freeze for its configuration, and not yet read it back. The record omits it.
 	IsFreezePending bool `json:"freeze_pending,omitempty"`
 	// CancelledRemovalIDs holds the IDs of the latest ledger.KindDecommissioned entries that a reload has undone.
-	CancelledRemovalIDs []string                   `json:"cancelled_removal_ids,omitempty"`
-	Routers             map[string]*rollover.State `json:"routers"`
+	CancelledRemovalIDs []string `json:"cancelled_removal_ids,omitempty"`
+	// ProvisionalRevocations is the result of listProvisionalRevocations. Only the record has it.
+	ProvisionalRevocations []ledger.Entry             `json:"provisional_revocations,omitempty"`
+	Routers                map[string]*rollover.State `json:"routers"`
 }
 
 func (m *member) createEmptyState() memberState {
@@ -135,12 +139,14 @@ func (m *member) updateRecord() *memberState {
 		return nil
 	}
 	record := m.createEmptyState()
+	record.ProvisionalRevocations = listProvisionalRevocations(m.view)
 	lease := m.Lease.GetLease().LeaseID
 	for name, router := range m.routers {
 		record.Routers[name] = router.machine.UpdateRecord(lease, max(1, historyBudget/len(m.routers)))
 	}
 	if m.record != nil && m.record.freezeState == record.freezeState && maps.Equal(m.record.Routers, record.Routers) &&
-		slices.Equal(m.record.CancelledRemovalIDs, record.CancelledRemovalIDs) {
+		slices.Equal(m.record.CancelledRemovalIDs, record.CancelledRemovalIDs) &&
+		reflect.DeepEqual(m.record.ProvisionalRevocations, record.ProvisionalRevocations) {
 		return nil
 	}
 	m.record = &record

@@ -117,6 +117,9 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 		// The disk, the publication point and the routers still suffice to revoke keys.
 		m.Daemon.Logger.Error("the member record in the repository is unusable and will be replaced", "error", err)
 	}
+	if err := m.restoreProvisionalRevocations(ctx, record.ProvisionalRevocations); err != nil {
+		return err
+	}
 	foreignSKIs := m.listForeignRevokedKeys(ctx)
 	manifestExpiresAt := m.Publisher.GetStatus().ManifestExpiresAt
 	isExpired := !manifestExpiresAt.IsZero() && m.Repository.EstimateTime().After(manifestExpiresAt)
