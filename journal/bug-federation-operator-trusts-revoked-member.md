@@ -1,10 +1,13 @@
-# Open bug: federation-operator-trusts-revoked-member
+# A federation operator's commands accepted a revoked member's daemons
 
-Bug 154. A model tester found it. It is open, and no fix has been tried.
+Bug 154. A model tester found it. `rollover status` listed the revoked CA's rows.
 
-A federation operator's commands accept a revoked member's daemons.
+**Cause.** A command knew only the revocations in the `ca.pem` of its credentials.
 
-Cause, as the tester read the code: a command trusts only the ca.pem of its credentials, and does not read /v1/trust from a listed replica
-(not traced to a line). Bug 127 asks for the opposite for `health`.
+**Fix.** Before its first request to a member's daemon, and every 30 s in the dashboard, it applies the trust update of a listed replica.
+`health` still reads such a daemon, so that its alarms can be seen. Without a listed replica there is nothing to learn from.
 
-The expected-failure test is [its script](../knownissues/scripts/federation-operator-trusts-revoked-member).
+**Test.** `TestFederationOperatorRefusesAMemberThatAListedReplicaKnowsAsRevoked` fails without the fix.
+
+**Cost.** One download of the trust update, and up to 2 s if no replica answers while a listed daemon is silent. Requests to the trust
+anchor do not wait.

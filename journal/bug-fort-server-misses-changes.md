@@ -1,11 +1,14 @@
-# Open bug: fort-server-misses-changes
+# FORT 1.5.4 stopped following the repository
 
-Bug 37. A model tester found it. It is open, and no fix has been tried.
+Bug 37. A model tester found it. As a server it loaded neither deltas nor the snapshot once the notification no longer listed its next
+delta.
 
-FORT 1.5.4 as a server stops following the repository, through a defect of FORT.
+**Cause.** The defect is FORT's: it loads the snapshot only if the list is empty. RFC 8182 requires Pathseal to shorten the list.
 
-Cause, as the tester read the code: the defect is FORT's: stored copies of its `deltas_head_for_each` subtract without a check when the list
-is too short, and load the snapshot only for an empty list. Pathseal's notification (internal/repo/history.go, `buildNotification`) follows
-RFC 8182. The promise needs narrowing, or the manual a warning.
+**Fix.** A client whose User-Agent starts with `fort/1.5` gets a notification without deltas, which the RFC allows. Doing that for everyone,
+or changing the session, would cost every validator a snapshot. A FORT with another `--http.user-agent`, or another affected version, is not
+recognized.
 
-The expected-failure test is [its script](../knownissues/scripts/fort-server-misses-changes).
+**Test.** `TestNotificationForFORTListsNoDeltas` fails without the fix, and the script passes with FORT 1.5.4.
+
+**Cost.** That FORT loads the whole snapshot whenever the serial has changed.

@@ -1,7 +1,16 @@
-# Open bug: previous-release-cache-keeps-revoked-key
+# Given up: a v0.2.0 or standard cache keeps a key that the federation revoked
 
-Bug 36. A model tester found it. It is open, and no fix has been tried.
+Bug 36. A model tester found it. Behind such a cache the key stays `valid` until its member's CA revokes it.
 
-Behind a v0.2.0 or standard cache, a key that the federation revoked stays `valid` until its member acts.
+**Why no fix keeps the promises.** Those caches read only RPKI objects. There, a router certificate leaves with a CRL or manifest that the
+member's key has signed, and that CA is down or uncooperative in this case. The federation has two other means:
+
+- A replica can withhold the certificate. The manifest is then incomplete, and a validator keeps the last complete set (RFC 9286 section 6.6),
+  the key included.
+- The trust anchor can revoke or reissue the member's CA certificate. That removes the keys of all routers of the ASN, and is what
+  `federation revoke` does. Doing so for one key would make every other router of the member lose its signed routes.
+
+The revocation does reach a standard cache through the SLURM file, and a router that also has a current cache keeps it. A v0.2.0 cache needs
+the upgrade.
 
 The expected-failure test is [its script](../knownissues/scripts/previous-release-cache-keeps-revoked-key).

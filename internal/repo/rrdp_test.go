@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/xml"
 	"errors"
+	"net/http"
 	"reflect"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/repo/consensus"
 	"pathseal.example/pathseal/internal/rpki/publication"
 	"pathseal.example/pathseal/internal/rpki/rrdp"
@@ -173,4 +175,20 @@ func TestPositionAheadOfRepositoryRaisesAlarm(t *testing.T) {
 	cursor := rrdp.Cursor{Position: model.Position{Epoch: 1, Serial: 100}}
 	testutil.WaitForSuccess(t, testTimeout, func() error { _, err := c.fetchFile(0, rrdp.PathUpdate+"?"+cursor.EncodeQuery()); return err })
 	c.waitForAlarm(0, alarmRolledBack)
+}
+
+func TestNotificationForFORTListsNoDeltas(t *testing.T) {
+	c, members := startCluster(t, firstASN, secondASN)
+	members[0].publishSuccessor(t)
+	client := c.newHTTPClient(firstASN, identity.RoleCache)
+	for userAgent, hasDeltas := range map[string]bool{"rpki-client": true, "fort/1.5.4": false} {
+		request := testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodGet,
+			"https://"+c.getAddress(c.waitForLeader(allReplicas...))+api.PathNotification, nil))
+		request.Header.Set("User-Agent", userAgent)
+		response, err := client.HTTP.Do(request)
+		require.NoError(t, err)
+		var notification rrdp.Notification
+		require.NoError(t, errors.Join(xml.NewDecoder(response.Body).Decode(&notification), response.Body.Close()))
+		require.Equal(t, hasDeltas, len(notification.Deltas) > 0, userAgent)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -58,9 +59,9 @@ func (c *responseCache) getLatest(r *replica, epoch uint64, build func(*state) (
 
 // rrdpServer serves standard RRDP and its extension, all without a client certificate.
 type rrdpServer struct {
-	replica                   *replica
-	notification, attestation responseCache
-	downloads                 *downloadLimiter
+	replica                                         *replica
+	notification, snapshotNotification, attestation responseCache
+	downloads                                       *downloadLimiter
 }
 
 func registerRRDPRoutes(mux *httpapi.Mux, r *replica) {
@@ -116,8 +117,18 @@ func (s *rrdpServer) serveNotification(writer http.ResponseWriter, request *http
 	if err != nil {
 		return err
 	}
-	_, content, err := s.notification.getLatest(s.replica, view.state.Position.Epoch, func(current *state) ([]byte, error) {
-		return xml.Marshal(current.buildNotification())
+	// FORT 1.5 loads nothing from a list of deltas that starts after its own serial, but loads the snapshot if there is no list.
+	omitsDeltas := strings.HasPrefix(request.UserAgent(), "fort/1.5")
+	cache := &s.notification
+	if omitsDeltas {
+		cache = &s.snapshotNotification
+	}
+	_, content, err := cache.getLatest(s.replica, view.state.Position.Epoch, func(current *state) ([]byte, error) {
+		notification := current.buildNotification()
+		if omitsDeltas {
+			notification.Deltas = nil
+		}
+		return xml.Marshal(notification)
 	})
 	if err == nil {
 		writer.Header().Set("Cache-Control", "no-store")

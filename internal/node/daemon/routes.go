@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/pprof"
 
@@ -55,7 +56,19 @@ func (d *Daemon) registerMetrics() {
 	}
 }
 
+// listCriticalAlarmCodes is all that the operators of a revoked member learn from its daemons, which refuse their credentials.
+func (d *Daemon) listCriticalAlarmCodes() string {
+	var codes []string
+	for _, alarm := range d.Alarms.List() {
+		if alarm.Severity == SeverityCritical {
+			codes = append(codes, alarm.Code)
+		}
+	}
+	return fmt.Sprintf("critical alarms %v", codes)
+}
+
 func (d *Daemon) registerRoutes() {
+	d.Mux.DescribeOwnRevocation = d.listCriticalAlarmCodes
 	operatorOnly := httpapi.AllowSameNetwork(identity.RoleOperator)
 	httpapi.HandleQuery(d.Mux, "GET "+HealthPath, httpapi.AllowRead, func(*http.Request) (Health, error) {
 		return d.GetHealth(), nil

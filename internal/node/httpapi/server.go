@@ -30,6 +30,8 @@ const (
 type Mux struct {
 	// IsShared makes HandleJSON use ReadBoundedJSON.
 	IsShared bool
+	// DescribeOwnRevocation is optional. It extends the refusal of a caller of the server's network once that network is revoked.
+	DescribeOwnRevocation func() string
 
 	credentials *identity.Credentials
 	server      identity.Identity
@@ -80,6 +82,9 @@ func (m *Mux) authorizeRequest(request *http.Request, rule Rule) error {
 		return Errorf(http.StatusUnauthorized, "%s requires a client certificate", request.Pattern)
 	}
 	if err := m.credentials.CheckRevocation(*request.TLS); err != nil {
+		if m.DescribeOwnRevocation != nil && caller.ASN == m.server.ASN && m.credentials.IsAuthorityRevoked() {
+			return Errorf(http.StatusForbidden, "%s: %w", m.DescribeOwnRevocation(), err)
+		}
 		return Errorf(http.StatusForbidden, "%w", err)
 	}
 	if !rule(m.server, caller) {

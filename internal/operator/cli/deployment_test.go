@@ -129,6 +129,7 @@ wait $revoke_pid
 wait_until has_output '\* unsigned' pathseal route show umea 203.0.113.0/24
 wait_until has_output 'is revoked' announce_prefix
 wait_until has_output ca_not_certified pathseal health --server 127.0.3.10:8443 --credentials federation/tls/operator
+has_output ca_not_certified pathseal health --server 127.0.3.10:8443 --credentials as64501/tls/operator
 wait_until has_output 'is revoked' pathseal schedule freeze --server 127.0.3.10:8443 --credentials as64501/tls/operator
 
 stop_daemon as64501/cache1; stop_daemon as64501/kiruna; start_daemon router as64501/kiruna

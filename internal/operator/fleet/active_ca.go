@@ -258,7 +258,9 @@ func (f *Fleet) FindActiveCA(ctx context.Context, asn uint32) (*Endpoint, error)
 
 // copyForGroup returns a copy of e, the active CA of group, with the group's RequestPosition.
 func (e *Endpoint) copyForGroup(group *caGroup) *Endpoint {
-	selected := &Endpoint{Address: e.Address, RequestPosition: group.firstPosition.Load(), timeout: e.timeout, getClient: e.getClient}
+	selected := &Endpoint{
+		Address: e.Address, RequestPosition: group.firstPosition.Load(), timeout: e.timeout, getClient: e.getClient, trust: e.trust,
+	}
 	selected.identity.Store(e.identity.Load())
 	return selected
 }

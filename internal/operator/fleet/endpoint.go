@@ -29,6 +29,8 @@ type Endpoint struct {
 	identity  atomic.Pointer[identity.Identity] // nil until known
 	timeout   time.Duration
 	getClient func() (*httpapi.Client, error)
+	// trust is set for a federation operator's credentials.
+	trust *trustReader
 	// group is set if requests go to the active CA among several, which is then active.
 	group  *caGroup
 	active atomic.Pointer[Endpoint]
@@ -108,6 +110,10 @@ func (e *Endpoint) Upload(ctx context.Context, path string, body io.Reader, outp
 }
 
 func (e *Endpoint) sendWithoutTimeout(ctx context.Context, method, path string, input, output any) error {
+	// The health request identifies a daemon, so it cannot wait for the search for a replica.
+	if e.trust != nil && path != daemon.HealthPath && !e.GetIdentity().IsFederation() {
+		e.trust.refreshTrust(ctx)
+	}
 	client, err := e.getClient()
 	if err != nil {
 		return err

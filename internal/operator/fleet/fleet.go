@@ -75,6 +75,10 @@ func OpenServers(servers []string, credentials *identity.Credentials, timeout ti
 	}, timeout)
 	fleet.GetCredentials = func() (*identity.Credentials, error) { return credentials, nil }
 	fleet.operatorASN = credentials.Identity().ASN
+	var trust *trustReader
+	if !fleet.HasMemberCredentials() {
+		trust = &trustReader{fleet: fleet, credentials: credentials}
+	}
 	listed := map[string]bool{}
 	for _, server := range servers {
 		address := strings.TrimSuffix(strings.TrimPrefix(strings.TrimSpace(server), "https://"), "/")
@@ -83,7 +87,7 @@ func OpenServers(servers []string, credentials *identity.Credentials, timeout ti
 		}
 		if !listed[address] {
 			listed[address] = true
-			endpoint := &Endpoint{Address: address, timeout: timeout}
+			endpoint := &Endpoint{Address: address, timeout: timeout, trust: trust}
 			client := httpapi.NewClient(credentials,
 				func(server identity.Identity) bool { return endpoint.acceptServer(server, credentials.Identity()) })
 			endpoint.getClient = func() (*httpapi.Client, error) { return client, nil }

@@ -121,3 +121,23 @@ func TestRouterNameInTwoNetworksIsAmbiguousForTheFederation(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 64501, router.GetIdentity().ASN)
 }
+
+func TestFederationOperatorRefusesAMemberThatAListedReplicaKnowsAsRevoked(t *testing.T) {
+	federation := identitytest.NewFederation(t)
+	member := serveResponses(t, federation.IssueCredentials(64500, identity.RoleCA, "ca"), map[string]any{
+		daemon.HealthPath: daemon.Health{}, api.PathLease: api.LeaseStatus{State: api.LeaseActive},
+		api.PathRollovers: []api.RolloverStatus{{Router: "r1"}},
+	})
+	operator := federation.IssueCredentials(0, identity.RoleOperator, "anna")
+	root := federation.GetAuthority(0)
+	require.NoError(t, root.RevokeMember(64500))
+	replica := serveResponses(t, federation.IssueCredentials(0, identity.RoleRepo, "repo1"), map[string]any{
+		daemon.HealthPath: daemon.Health{}, api.PathTrust: api.Trust{TLSUpdate: root.ExportTrustUpdate()},
+	})
+	daemons, err := OpenServers([]string{member.Addr().String(), replica.Addr().String()}, operator, time.Minute)
+	require.NoError(t, err)
+	defer daemons.Close()
+	rows, err := QueryList[api.RolloverStatus](t.Context(), daemons, IsMemberCA, api.PathRollovers)
+	require.ErrorContains(t, err, "is revoked")
+	require.Empty(t, rows)
+}

@@ -254,3 +254,13 @@ func checkKeysReturn(f *selectorFixture, cache int, history []repositoryState, s
 		require.True(f.t, f.view.hasKey(key.KeyID), "seed %d: cache %d has not restored %+v", seed, cache, f.withdrawals[key.KeyID])
 	}
 }
+
+func TestRolledBackRepositoryRestoresNoKeyAfterARestart(t *testing.T) {
+	f := newMixedFixture(t)
+	f.deliverRetired(ledgerCache, 1, createKeys(1, 9))
+	f.deliverRetired(ledgerCache, 2, createKeys(9))
+	f.restartRouter()
+	f.advanceTime(time.Minute)
+	f.deliverRetired(ledgerCache, 1, createKeys(1, 9))
+	f.expectView(0, 9)
+}

@@ -38,6 +38,8 @@ type withdrawal struct {
 	WithdrawnAt time.Time       `json:"withdrawn_at"`
 	// Epoch is the repository's epoch at the withdrawal, or 0 if no cache had attested one.
 	Epoch uint64 `json:"epoch,omitempty"`
+	// Serial is that of the attested view that lacked the key. A lower one in that epoch comes from disks that were rolled back.
+	Serial uint64 `json:"serial,omitempty"`
 	// IsInObjects means that an attested cache which does not read the ledger has withdrawn the key.
 	IsInObjects bool `json:"in_objects,omitempty"`
 	// Source is the address of the standard cache that has withdrawn the key, if one has.
@@ -80,7 +82,8 @@ func (s *selector) classifyWithdrawal(next *View, id model.KeyID, isSameSource b
 	case !next.Attested:
 		entry.Cause = PossiblyRevoked
 	}
-	entry.WithdrawnAt, entry.observedAt, entry.Epoch = now.Wall, now.Boot, next.Position.Epoch
+	entry.WithdrawnAt, entry.observedAt = now.Wall, now.Boot
+	entry.Epoch, entry.Serial = next.Position.Epoch, next.Position.Serial
 	return entry
 }
 
@@ -92,7 +95,9 @@ func (s *selector) mayRestore(candidate *source, entry withdrawal) bool {
 		return true
 	case update.Extended:
 		// A recovery can lose a revocation, and only the ledger has those by the federation.
-		isComplete := (entry.Epoch == 0 || entry.Epoch == update.Attestation.Position.Epoch) && (update.HasRetiredKeys || entry.IsInObjects)
+		position := update.Attestation.Position
+		isComplete := (entry.Epoch == 0 || entry.Epoch == position.Epoch && entry.Serial <= position.Serial) &&
+			(update.HasRetiredKeys || entry.IsInObjects)
 		return update.ReadAt >= entry.observedAt && !slices.Contains(update.DegradedASNs, entry.ASN) &&
 			(isComplete || entry.Cause == PossiblyRevoked)
 	case entry.Cause == Revoked:
