@@ -6,13 +6,13 @@ Bug 56, found by a model tester.
 
 **Cause.** `ConfirmSwitch` refused the revoked key, so the CA did not learn that the router used it.
 
-**Fix.** A confirmation of an interrupted switch is recorded unless a later key has been activated. The key stays revoked, so
-`stop_command` runs for it, or `revoked_key_in_use` is raised.
+**Fix.** A confirmation of an interrupted switch is recorded unless a later key has been activated. A `switch_command` can also
+switch and then fail, so every revoked key whose switch has begun counts as in use until a later key is activated. `stop_command`
+runs for each, or `revoked_key_in_use` is raised.
 
-**Options.** Stopping every offered key would also cover a `switch_command` that switches and then fails. It was not done: a
-`stop_command` that ends all signing would then stop a router that still has a valid key. `rollover confirm` reports such a
-switch.
+**Options.** The first fix stopped only confirmed keys, to spare a router whose `stop_command` ends all signing. Unsigned routes
+stay reachable, though, and routes under a revoked key do not.
 
-**Test.** `TestExternalRouterIsStoppedAfterASwitchToARevokedKey`.
+**Tests.** `TestExternalRouterIsStoppedAfterASwitchToARevokedKey`, `TestExternalRouterIsStoppedAfterAnUnconfirmedSwitchToARevokedKey`.
 
-**Cost.** None.
+**Cost.** `stop_command` can run for a key that the router never used. The state has the optional field `earlier_stopped_skis`.

@@ -5,19 +5,24 @@ Bug 55, found by a model tester.
 **How it showed.** A CA without the repository took an emergency, told the router and was lost. The key was active seven cycles
 later.
 
-**Cause.** The router's list of suspected keys only changed the cause of a later revocation.
+**Cause.** The router's list of suspected keys only changed the cause of a later revocation. A CA that reached neither the
+repository nor the router was the only holder of the request.
 
-**Fix.** A CA whose active key is on that list starts an emergency for all keys, as the actor `recovery`. Two cases remain: a
-suspected key that is already draining waits for that drain, and a request that reached neither the repository nor the router
-leaves nothing for a successor to find. The command has reported no success in either.
+**Fix.** A CA whose active key is on that list starts an emergency for all keys, as the actor `recovery`. If a rollover is already
+replacing or draining the key, it does so after two cycles, where it used to wait up to 144. And a command whose emergency is not
+durable after a second appends it to the ledger itself, for the key that the ledger knows as active.
 
-**Options.** The first attempt covered draining keys too. It added a second emergency to the key report when the running command
-also moved its request, and changed the documented cause `unknown`; three scenarios failed.
+**Options.** An immediate emergency for a draining key added a second emergency to the key report when the running command also moved
+its request, and changed the documented cause `unknown`; three scenarios failed. Naming the cut-off CA's own active key in the
+ledger would let a successor that has replaced that key end the emergency without revoking anything.
 
-**Test.** `TestSuccessorRepeatsAnEmergencyThatOnlyTheRouterKnows`.
+**Tests.** `TestSuccessorRepeatsAnEmergencyThatOnlyTheRouterKnows`, `TestHeldRolloverDelaysALostEmergencyByAtMostTwoCycles`,
+`TestSuccessorCarriesOutAQuarantineThatOnlyAnIsolatedCAAccepted`.
 
 **Cost.** A command that moves its request after the successor has started adds a second emergency. The report counts the
 successor's from its own start.
 
-**Also open.** A suspected key that a recorded scheduled rollover is about to replace waits for that rollover. Pre-empting it works,
-but gives the cause `emergency` where `TestScheduledRolloverDoesNotRetireTheKeyOfALostEmergency` expects `unknown`.
+**Still open.** In [this script](../knownissues/scripts/lost-emergency-retires-stolen-key) the command cannot reach the repository
+either, and it ends with the CA. Every surviving process has then received the same messages as without the request, so it must act
+the same: either no key is ever retired after a takeover, which loses routes in a scheduled rollover, or this one is. The command
+has failed. With a reachable replica in its `--server`, the script passes.

@@ -8,6 +8,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab/inventory"
+	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -39,4 +40,23 @@ func TestScheduledRolloverDoesNotRetireTheKeyOfALostEmergency(t *testing.T) {
 	var report compliance.Report
 	p.first.runJSON(&report, "key", "report")
 	require.Equal(t, ledger.CauseUnknown, findReportedKey(t, report, leakedSKI).Cause)
+}
+
+func TestSuccessorCarriesOutAQuarantineThatOnlyAnIsolatedCAAccepted(t *testing.T) {
+	p := startCAPair(t)
+	leakedSKI := p.first.getRouterStatus("r4").ActiveSKI
+	p.first.blockConnections(func(connection inventory.Connection) bool { return connection.Source == p.first.node.ID })
+	// The command knows only the first CA, so its request cannot move. That CA names the blocked proxies as its repository.
+	servers := p.first.node.APIAddress + "," + p.first.FindNode("replica:0").APIAddress
+	result := labtest.RunCommand(t, "rollover", "start", "r4", "--emergency", "--quarantine",
+		"--server", servers, "--credentials", p.first.GetOperatorDirectory(64502))
+	require.Equal(t, 1, result.ExitCode, result.Stdout)
+	p.first.killNode(p.first.node)
+	p.standby.takeOver()
+	p.standby.waitForKeyState(leakedSKI, api.KeyRevoked)
+	require.True(t, p.standby.getRouterStatus("r4").Quarantined)
+
+	var report compliance.Report
+	p.first.runJSON(&report, "key", "report")
+	require.Equal(t, ledger.CauseEmergency, findReportedKey(t, report, leakedSKI).Cause)
 }

@@ -246,6 +246,7 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	}
 	m.reconcileMachines(now)
 	m.reconcileLinks(ctx)
+	m.reconcileFormerKeys(now)
 	deadline := now.Add(min(m.loaded.Cycle.Duration(), time.Minute))
 	state := m.createEmptyState()
 	var events []api.KeyEvent
@@ -299,6 +300,14 @@ func (m *member) hasDurableEmergencyRevocation(events []api.KeyEvent) (isFound b
 		isFound = m.recovered
 	}
 	return isFound
+}
+
+func (m *member) reconcileFormerKeys(now time.Time) {
+	machines := make([]*rollover.Machine, 0, len(m.routers))
+	for _, router := range m.routers {
+		machines = append(machines, router.machine)
+	}
+	rollover.ReconcileFormerKeys(machines, now)
 }
 
 func (m *member) advanceRouter(router *managedRouter, now time.Time) error {

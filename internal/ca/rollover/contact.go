@@ -50,6 +50,7 @@ func (m *Machine) ObserveRouter(status api.SigningKeyStatus, now time.Time) {
 	}
 	m.contact = routerContact{attempted: true, observed: true, reachable: true, observedAt: now, status: status}
 	m.DeliveredSKI = status.DeliveredSKI
+	m.RouterStartedAt = status.StartedAt
 	if slices.Contains(status.StoppedSKIs, status.DeliveredSKI) && m.hasUnrevokedKey([]model.SKI{status.DeliveredSKI}) &&
 		!m.hasQueuedQuarantine() {
 		// An earlier process stopped the key for a request that never reached the repository. It may have been a quarantine.
@@ -111,8 +112,10 @@ func (m *Machine) reconcileHistory(status api.SigningKeyStatus) {
 	active := m.findKeyInState(api.KeyActive)
 	// A router that still has the key that the state expects has received no later one.
 	consistent := !status.DeliveredSKI.IsZero() && status.DeliveredSKI == m.DeliveredSKI || delivered != nil && delivered == active
+	// If the router has restarted too, both disks may be restored copies from before a delivery.
+	isSameProcess := m.RouterStartedAt.IsZero() || m.RouterStartedAt.Equal(status.StartedAt)
 	for _, key := range m.Keys {
-		if consistent && (key == delivered || !slices.Contains(status.History, key.SKI)) {
+		if consistent && (key == delivered || isSameProcess && !slices.Contains(status.History, key.SKI)) {
 			key.historyKnown = true
 		}
 		if !key.isRevocationAcknowledged() && slices.Contains(status.SuspectedSKIs, key.SKI) {

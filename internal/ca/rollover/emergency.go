@@ -68,11 +68,18 @@ func (m *Machine) ListSuspectedKeys() (skis []model.SKI) {
 	return skis[max(0, len(skis)-api.MaxStoppedKeyCount):]
 }
 
-// repeatLostEmergency queues an emergency if an earlier process reported the active key to the router as suspected.
+// repeatLostEmergency queues an emergency if an earlier process reported an unrevoked key to the router as suspected.
+// A rollover that is already replacing or draining the key gets two cycles to revoke it.
 func (m *Machine) repeatLostEmergency(now time.Time) {
+	suspected := m.contact.status.SuspectedSKIs
+	if !m.hasUnrevokedKey(suspected) || !m.mayHoldKey() || m.HasEmergency() {
+		m.lostEmergencyDeadline = time.Time{}
+		return
+	}
+	m.lostEmergencyDeadline = cmp.Or(m.lostEmergencyDeadline, now.Add(m.Policy.Cycle.FreshnessLimit()))
 	active := m.findKeyInState(api.KeyActive)
-	isBeingReplaced := m.HasEmergency() || m.HasPendingSwitch() || m.findRolloverInPhase(api.PhaseQueued) != nil
-	if active != nil && m.mayHoldKey() && !isBeingReplaced && slices.Contains(m.contact.status.SuspectedSKIs, active.SKI) {
+	isBeingReplaced := m.HasPendingSwitch() || m.findRolloverInPhase(api.PhaseQueued) != nil
+	if active != nil && slices.Contains(suspected, active.SKI) && !isBeingReplaced || !now.Before(m.lostEmergencyDeadline) {
 		r := m.queueRollover(ActorRecovery, now)
 		r.Emergency = true
 		r.AllKeys = true // The router does not say.

@@ -259,10 +259,14 @@ func (k *Key) selectUnrecordedCause(revokedBy Cause, recorded ledger.Cause) ledg
 	return ""
 }
 
+// DescribeQuarantine returns the entry for the quarantine that r requests. Its Member is not set.
+func DescribeQuarantine(r api.Rollover) ledger.Entry {
+	return ledger.Entry{Kind: ledger.KindQuarantined, ID: r.ID, Router: r.Router, Actor: r.Actor, Reason: r.Reason, OccurredAt: r.RequestedAt}
+}
+
 func (m *Machine) listQuarantineEntries(l *Ledger) (entries []ledger.Entry) {
 	for _, r := range m.listUnrecordedQuarantines(l) {
-		entries = append(entries,
-			ledger.Entry{Kind: ledger.KindQuarantined, ID: r.ID, Actor: r.Actor, Reason: r.Reason, OccurredAt: r.RequestedAt})
+		entries = append(entries, DescribeQuarantine(r.Rollover))
 	}
 	switch r := m.findLiftingRequest(); {
 	case len(entries) > 0:

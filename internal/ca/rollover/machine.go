@@ -49,8 +49,12 @@ type Machine struct {
 	recovered  bool
 	contact    routerContact
 	// hasIssueFailed means that the last attempt to create a standby failed.
-	hasIssueFailed   bool
-	stopAttemptedSKI model.SKI
+	hasIssueFailed    bool
+	stopAttemptedSKIs []model.SKI
+	// formerKeys holds the keys of FormerSKIs, which belong to other machines.
+	formerKeys []*Key
+	// lostEmergencyDeadline is when repeatLostEmergency stops waiting for another rollover to revoke a suspected key, or zero.
+	lostEmergencyDeadline time.Time
 	// isQuarantineBinding means that the ledger has not lifted the router's quarantine.
 	isQuarantineBinding bool
 	// trimmedRevokedSKI is DeliveredSKI if the state lacks that key and the ledger has its revocation.

@@ -257,6 +257,9 @@ func (m *Machine) revokeRetiringKeys(r *Rollover, now time.Time) {
 
 func (m *Machine) advanceRevoke(r *Rollover, now time.Time) {
 	keys := m.listRetiringKeys(r)
+	if r.Emergency {
+		keys = append(keys, m.formerKeys...)
+	}
 	// Without an acknowledged request, this process may be superseded and know only some of the keys.
 	if r.Emergency && !r.Durable || findFirst(keys, func(key *Key) bool { return !key.IsAcknowledged() }) != nil {
 		return

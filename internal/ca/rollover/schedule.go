@@ -120,6 +120,7 @@ func (m *Machine) ComputeDeadline(now, limit time.Time) time.Time {
 		}
 	}
 	considerTime(m.computeReplacementTime())
+	considerTime(m.lostEmergencyDeadline)
 	for _, key := range m.Keys {
 		considerTime(key.waitUntil)
 		considerTime(key.drain.waitUntil)

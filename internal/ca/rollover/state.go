@@ -24,6 +24,12 @@ type State struct {
 	Quarantined  bool      `json:"quarantined,omitempty"`
 	// StoppedSKI is the last key for which an external router's stop command has succeeded.
 	StoppedSKI model.SKI `json:"stopped_ski,omitzero"`
+	// EarlierStoppedSKIs lists the other keys of ListStoppedKeys for which it has.
+	EarlierStoppedSKIs []model.SKI `json:"earlier_stopped_skis,omitempty"`
+	// RouterStartedAt is the last api.SigningKeyStatus.StartedAt.
+	RouterStartedAt time.Time `json:"router_started_at,omitzero"`
+	// FormerSKIs lists the keys that the router has held under another name.
+	FormerSKIs []model.SKI `json:"former_skis,omitempty"`
 	// LastActivatedSKI links each key to its predecessor. IsNew means that the router has never had a key.
 	LastActivatedSKI model.SKI    `json:"last_activated_ski,omitzero"`
 	IsNew            bool         `json:"is_new,omitempty"`

@@ -55,6 +55,8 @@ type SigningKeyStatus struct {
 	SigningSKI model.SKI `json:"signing_ski,omitzero"`
 	// SwitchedAt is when SigningSKI last changed in this process.
 	SwitchedAt time.Time `json:"switched_at,omitzero"`
+	// StartedAt identifies the router's process.
+	StartedAt time.Time `json:"started_at,omitzero"`
 	// AwaitingView means that the router has left every earlier key and advertises unsigned until
 	// its view holds DeliveredSKI. For a rollover, that completes the switch.
 	AwaitingView bool `json:"awaiting_view,omitempty"`

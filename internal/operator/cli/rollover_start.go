@@ -26,6 +26,8 @@ import (
 const (
 	maxConcurrentSearchCount = 128
 	rolloverRetryDelay       = 250 * time.Millisecond
+	// emergencyRecordDelay is how long a CA has to make an emergency durable before the command records it.
+	emergencyRecordDelay = time.Second
 	// A wait is first reported after minNoticeInterval, and again when its text changes or after maxNoticeInterval.
 	minNoticeInterval = 900 * time.Millisecond
 	maxNoticeInterval = 30 * time.Second
@@ -102,7 +104,7 @@ func createFollowers(
 			request.Router = router
 			request.ID = fmt.Sprintf("%016x", rand.Uint64())
 			request.Position = authority.RequestPosition
-			followers[index] = &rolloverFollower{request: request, authority: authority, reporter: reporter}
+			followers[index] = &rolloverFollower{request: request, daemons: daemons, authority: authority, reporter: reporter}
 			return nil
 		})
 	}
@@ -145,6 +147,7 @@ type rolloverFollower struct {
 
 	// request is repeated, unchanged, at a CA that has taken over without it.
 	request   api.RolloverRequest
+	daemons   *fleet.Fleet
 	authority *fleet.Endpoint
 	reporter  *progress.Reporter
 
@@ -156,6 +159,11 @@ type rolloverFollower struct {
 // runRollover starts the rollover and, if wait is set, follows it to its end.
 func (f *rolloverFollower) runRollover(ctx context.Context, wait bool) (api.Rollover, error) {
 	rollover := api.Rollover{ID: f.request.ID, Router: f.request.Router}
+	if f.request.Emergency {
+		recordContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go f.recordEmergency(recordContext)
+	}
 	err := f.authority.Post(ctx, api.PathRollovers, f.request, &rollover)
 	switch {
 	case wait && httpapi.GetStatus(err) == http.StatusGatewayTimeout:
@@ -164,6 +172,20 @@ func (f *rolloverFollower) runRollover(ctx context.Context, wait bool) (api.Roll
 		return rollover, err
 	}
 	return f.followRollover(ctx, rollover)
+}
+
+// recordEmergency appends the request to the ledger if the CA has accepted it but cannot make it durable. Otherwise it
+// would be lost with that CA. The result of the command still depends on the CA alone.
+func (f *rolloverFollower) recordEmergency(ctx context.Context) {
+	for clock.Sleep(ctx, emergencyRecordDelay) {
+		var accepted api.Rollover
+		if f.authority.Get(ctx, api.PathRollovers+"/"+url.PathEscape(f.request.ID), &accepted) != nil {
+			continue
+		}
+		if accepted.Durable || accepted.IsFinished() || f.daemons.RecordEmergency(ctx, f.authority.GetIdentity().ASN, accepted) == nil {
+			return
+		}
+	}
 }
 
 func (f *rolloverFollower) checkResult(ctx context.Context, rollover api.Rollover) error {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
@@ -113,4 +114,48 @@ func (e *Endpoint) listReplicas(ctx context.Context) ([]string, error) {
 		return status.Repository, err
 	}
 	return nil, err
+}
+
+// RecordEmergency appends emergency, which a CA of member has accepted, to the ledger, where any successor of that CA finds it.
+// It names the key that the ledger knows as active, because a cut-off CA may be outdated.
+func (f *Fleet) RecordEmergency(ctx context.Context, member uint32, emergency api.Rollover) error {
+	_, err := callRepository(ctx, f, func(client *publication.Client) (result api.LedgerResult, err error) {
+		summary, err := client.ReadLedgerSummary(ctx, ledger.SummaryQuery{Member: member, From: emergency.RequestedAt})
+		if err != nil {
+			return result, err
+		}
+		key, err := findUsableKey(summary, emergency.Router)
+		if err != nil {
+			return result, err
+		}
+		emergency.OldSKI = key.SKI
+		request, _ := rollover.DescribeEmergency(emergency, key.ASN)
+		request.Member = member
+		entries := []ledger.Entry{request}
+		if emergency.Quarantine {
+			quarantine := rollover.DescribeQuarantine(emergency)
+			quarantine.Member = member
+			entries = append(entries, quarantine)
+		}
+		result, err = client.AppendEntries(ctx, entries...)
+		if refusal := cmp.Or(result.Refusals...); refusal != nil {
+			err = refusal
+		}
+		return result, err
+	})
+	return err
+}
+
+func findUsableKey(summary ledger.Summary, routerName string) (ledger.Key, error) {
+	for _, router := range summary.Routers {
+		if router.Name != routerName || router.Quarantine.IsSet() {
+			continue
+		}
+		for _, key := range summary.Keys {
+			if key.SKI == router.ActiveSKI && !key.IsRevoked() {
+				return key, nil
+			}
+		}
+	}
+	return ledger.Key{}, fmt.Errorf("the ledger has no active key of router %q", routerName)
 }

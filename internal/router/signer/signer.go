@@ -22,6 +22,9 @@ type Signer struct {
 	// storeMutex is held during writes to the file. It is taken before mutex.
 	storeMutex sync.Mutex
 
+	// startedAt is api.SigningKeyStatus.StartedAt.
+	startedAt time.Time
+
 	// mutex is never held during I/O, so that a slow disk cannot delay a view.
 	mutex sync.Mutex
 	state storedState
@@ -46,7 +49,7 @@ func Open(dataDirectory string, asn uint32, cycle model.Cycle) (*Signer, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &Signer{path: path, asn: asn, cycle: cycle, state: state}, nil
+	return &Signer{path: path, asn: asn, cycle: cycle, state: state, startedAt: time.Now()}, nil
 }
 
 // getCandidates returns the keys that the router may use, the preferred first. It requires mutex.
@@ -158,7 +161,7 @@ func (s *Signer) GetStatus() api.SigningKeyStatus {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	status := api.SigningKeyStatus{
-		DeliveredSKI: s.state.getDeliveredSKI(), ActivatedAt: s.state.ActivatedAt, SwitchedAt: s.switchedAt,
+		DeliveredSKI: s.state.getDeliveredSKI(), ActivatedAt: s.state.ActivatedAt, SwitchedAt: s.switchedAt, StartedAt: s.startedAt,
 		History: s.state.History, StoppedSKIs: s.state.StoppedSKIs, SuspectedSKIs: s.state.SuspectedSKIs, Lease: s.state.Lease,
 	}
 	if s.configured != nil {

@@ -1,0 +1,31 @@
+package rollover
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+func TestExternalRouterIsStoppedAfterAnUnconfirmedSwitchToARevokedKey(t *testing.T) {
+	h := newExternalHarness(t)
+	h.Policy.HasStopCommand = true
+	oldSKI, newSKI := h.router.SigningSKI, h.enrolKey()
+	h.checkPhase(h.startRequest(api.RolloverRequest{}), api.PhaseSwitch)
+	id := h.startRequest(api.RolloverRequest{Emergency: true, Quarantine: true})
+	require.Equal(t, []model.SKI{oldSKI, newSKI}, h.ListStoppedKeys())
+	for _, ski := range h.ListStoppedKeys() {
+		h.checkPhase(id, api.PhasePurge)
+		require.Equal(t, ski, h.GetStatus(h.now).RevokedSigningSKI)
+		h.ObserveStopCommand(ski, true)
+		h.runSteps()
+	}
+	h.checkPhase(id, api.PhaseDone)
+	h.restartFrom(h.copyDisk())
+	require.Zero(t, h.GetStatus(h.now).RevokedSigningSKI)
+	h.startRequest(api.RolloverRequest{})
+	h.confirmKey(h.enrolKey())
+	require.Empty(t, h.ListStoppedKeys())
+}
