@@ -180,3 +180,51 @@ func TestLinkLocalSessionInstallsRoutesOnItsInterface(t *testing.T) {
 	bird.waitForGateway("2001:db8:1::1", "fe80::1")
 	assert.Zero(t, startFlow(router, bird, "2001:db8:1::1", remoteAddressIPv6).stopFlow().lostCount)
 }
+
+func TestDeadNextHopDoesNotResolvePastABlackholeRoute(t *testing.T) {
+	blackholeCommunity := []byte{0xc0, 8, 4, 0xff, 0xff, 0x02, 0x9a}
+	for name, addBlackhole := range map[string]func(*borderRouter){
+		"kernel": func(r *borderRouter) { r.runIP("route add blackhole 198.18.200.0/24") },
+		"BGP": func(r *borderRouter) {
+			r.reloadRouter("10.0.0.1", r.settings+"accept_blackhole = true\n")
+			r.internal.announceRoute("198.18.200.0/24", "198.19.4.2", bgp.Attributes{Transitive: blackholeCommunity})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startBorderRouter(t, kernelSettings)
+			r.primary.announceRoute("198.18.128.0/17", "198.19.1.2", bgp.Attributes{})
+			r.backup.announceRoute(remotePrefix, "198.19.2.2", bgp.Attributes{})
+			r.internal.announceRoute(remotePrefix, internalLoopbackIP, bgp.Attributes{HasLocalPref: true, LocalPref: 250})
+			r.waitForGateway(remoteAddress, "198.19.1.2")
+			addBlackhole(r)
+			r.waitForGateway(remoteAddress, "198.19.2.2")
+			r.runIP("route add " + internalLoopbackIP + " via 198.19.4.2")
+			r.waitForGateway(remoteAddress, "198.19.4.2")
+			r.runIP("route delete " + internalLoopbackIP)
+			r.waitForGateway(remoteAddress, "198.19.2.2")
+		})
+	}
+}
+
+func TestNextHopIsOwnOnlyWhileTheRouterHasTheAddress(t *testing.T) {
+	const sharedAddress = "198.19.4.100"
+	r := startBorderRouter(t, "")
+	r.internal.announceRoute(remotePrefix, sharedAddress, bgp.Attributes{})
+	r.customer.waitForRoute(remotePrefix, "[64500]")
+	r.runIP("address add " + sharedAddress + "/32 dev internal")
+	r.customer.waitForRoute(remotePrefix, "")
+	r.runIP("address delete " + sharedAddress + "/32 dev internal")
+	r.customer.waitForRoute(remotePrefix, "[64500]")
+}
+
+func TestRoutesFollowTheSessionAddressToABridge(t *testing.T) {
+	r := startBorderRouter(t, kernelSettings)
+	r.primary.announceRoute(remotePrefix, "198.19.1.2", bgp.Attributes{})
+	r.waitForGateway(remoteAddress, "198.19.1.2")
+	r.runIP("link add bridge0 up type bridge", "link set dev primary master bridge0",
+		"address add 198.19.1.1/24 dev bridge0", "address delete 198.19.1.1/24 dev primary")
+	r.waitForGateway(remoteAddress, "198.19.1.2")
+	r.customer.waitForRoute(remotePrefix, "[64500 64501]")
+	r.runIP("link set dev bridge0 down")
+	r.waitForAlarm("peer_down", "the link to the peer is down")
+}

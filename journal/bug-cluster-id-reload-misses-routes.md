@@ -1,10 +1,15 @@
-# Open bug: cluster-id-reload-misses-routes
+# A reload of cluster_id did not recover routes
 
-Bug 98. A model tester found it. It is open, and no fix has been tried.
+Bug 98, found by a model tester.
 
-A reload of `cluster_id` does not recover the routes that the old value rejected.
+**Symptom.** A reflector that got its own `cluster_id` by reload had none of the 100 routes that the shared value had rejected.
 
-Cause, as the tester read the code: internal/router/ingress/batch.go:190 treats a CLUSTER_LIST loop as a withdrawal, so the routes are not
-stored, and the reload sends no ROUTE-REFRESH.
+**Cause.** A CLUSTER_LIST loop counted as a withdrawal, so the route was not stored. A wrong value that was reverted deleted stored
+routes for good.
 
-The expected-failure test is [its script](../knownissues/scripts/cluster-id-reload-misses-routes).
+**Fix.** Such a route is stored as `filtered`. AS path and ORIGINATOR_ID loops still count as withdrawals, because `asn` and
+`router_id` need a restart. A ROUTE-REFRESH was rejected: reloads promise to need none.
+
+**Test.** `TestReloadOfClusterIDAppliesToStoredRoutes`.
+
+**Cost.** Reflectors that share a `cluster_id` store each other's reflected routes, which count towards `max_prefixes`.

@@ -1,9 +1,14 @@
-# Open bug: import-rule-removes-customer-community
+# An import rule could remove customer_community
 
-Bug 179. A model tester found it. It is open, and no fix has been tried.
+Bug 179, found by a model tester.
 
-An import rule can remove `customer_community`.
+**Symptom.** A rule that removes the local AS's communities from a customer's routes removed the mark too, so other routers withheld
+them from providers.
 
-Cause, as the tester read the code: `Apply` in router/policy/import.go.
+**Cause.** The community was added before the rules ran.
 
-The expected-failure test is [its script](../knownissues/scripts/import-rule-removes-customer-community).
+**Fix.** It is added after them.
+
+**Test.** `TestImportRuleDoesNotRemoveTheCustomerCommunity`.
+
+**Cost.** An import rule cannot take the mark off a customer's route.

@@ -1,9 +1,13 @@
-# Open bug: ipv4-link-local-prefix-accepted
+# IPv4 link-local prefixes were accepted
 
-Bug 101. A model tester found it. It is open, and no fix has been tried.
+Bug 101, found by a model tester.
 
-Prefixes in 169.254.0.0/16 are installed and exported.
+**Symptom.** A customer's 169.254.0.0/16 and 169.254.7.0/24 were installed and exported.
 
-Cause, as the tester read the code: router/policy/import.go:121 (`isUnicastPrefix`) tests link-local only for IPv6.
+**Cause.** `isUnicastPrefix` tested for link-local prefixes only in IPv6.
 
-The expected-failure test is [its script](../knownissues/scripts/ipv4-link-local-prefix-accepted).
+**Fix.** It rejects those within 169.254.0.0/16 too, and the lab's generator skips that block.
+
+**Test.** `TestUnusableNextHopsAndPrefixesAreRejected`.
+
+**Cost.** None.

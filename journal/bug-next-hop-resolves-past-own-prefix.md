@@ -8,12 +8,14 @@ Recursion skipped the router's own covering prefix.
 
 ## Fix
 
-It stops at an originated prefix. The variant with a blackhole route remains.
+It stops at an originated prefix. It also stops at a blackhole route, even an unselected one: a dead router's own route to
+the covering prefix had otherwise kept itself selected through the aggregate.
 
 ## Tests
 
 The bug's script passes. `fib/monitor_test.go` and `policy/link_local_test.go` hold the tests of the kernel fixes; they were not run without
-the fix.
+the fix. `TestNextHopDoesNotResolveItselfPastAnUnselectedBlackholeRoute` failed without the later change.
+`TestDeadNextHopDoesNotResolvePastABlackholeRoute` in `interop` covers selected and kernel blackhole routes, which already worked.
 
 ## Cost
 

@@ -1,9 +1,15 @@
-# Open bug: next-hop-stays-own-after-address-moves
+# An address that had moved away still counted as the router's own
 
-Bug 92. A model tester found it. It is open, and no fix has been tried.
+Bug 92, found by a model tester.
 
-An address that has moved away still counts as the router's own.
+**Symptom.** After a VRRP address had moved to the partner router, routes with that next hop stayed `filtered`, also after a reload.
 
-Cause, as the tester read the code: router/session_policy.go:56, router/policy/import.go:111.
+**Cause.** A session read the host's addresses once, at its start.
 
-The expected-failure test is [its script](../knownissues/scripts/next-hop-stays-own-after-address-moves).
+**Fix.** The kernel monitor also subscribes to address events, and 250 ms after an event each session gets the current addresses. Only
+the routes whose next hop has become or ceased to be the router's own are evaluated again, so that a failover does not revalidate whole
+tables.
+
+**Test.** `TestNextHopIsOwnOnlyWhileTheRouterHasTheAddress` in `interop`.
+
+**Cost.** One address dump per 250 ms while the kernel reports changes, and one scan of each peer's routes when an address changes.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/router/fib"
 	"pathseal.example/pathseal/internal/router/ingress"
@@ -53,7 +54,13 @@ func (r *router) followKernel(ctx context.Context) error {
 	}
 	var closing sync.WaitGroup
 	defer closing.Wait()
+	networkChanged := make(chan struct{}, 1)
+	group.Go(func() error {
+		r.followAddresses(ctx, networkChanged)
+		return nil
+	})
 	onChange := func(downInterfaces []uint32) {
+		notify.Send(networkChanged)
 		if r.kernel.writer != nil {
 			r.kernel.writer.OnNetworkChange()
 		}

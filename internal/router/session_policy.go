@@ -1,7 +1,6 @@
 package router
 
 import (
-	"errors"
 	"net/netip"
 	"slices"
 
@@ -46,46 +45,14 @@ func describeSession(session *bgp.Session, routerID netip.Addr, monitor *fib.Mon
 	if described.Interface == 0 {
 		described.Interface, described.UsesDefaultRoute = findPathToPeer(session.RemoteAddress, monitor)
 	}
-	addressesByInterface := listHostAddresses()
-	var localInterface uint32
-	for index, addresses := range addressesByInterface {
-		for _, address := range addresses {
-			// A link-local address is the router's own only on its link.
-			if address.IsLinkLocalUnicast() && described.Interface != 0 && index != described.Interface && address != session.LocalAddress {
-				continue
-			}
-			described.OwnAddresses = append(described.OwnAddresses, address)
-			if address == session.LocalAddress && (localInterface == 0 || index == described.Interface) {
-				localInterface = index
-			}
-		}
-	}
-	slices.SortFunc(described.OwnAddresses, netip.Addr.Compare)
-	if described.RemoteAddress.IsLoopback() || slices.Contains(described.OwnAddresses, described.RemoteAddress) {
-		described.OwnAddresses = nil
+	addresses, _ := listHostAddresses()
+	if addresses.isPeerLocal(&described) {
 		described.Interface = 0
 	}
-	for _, address := range addressesByInterface[described.Interface] {
-		if address.Is6() && address.IsLinkLocalUnicast() && described.LinkLocalAddress != described.LocalAddress {
-			described.LinkLocalAddress = address
-		}
-	}
-	described.DefaultNextHops = selectDefaultNextHops(described.LocalAddress, routerID, addressesByInterface[localInterface])
+	addresses.updateSession(&described)
+	localInterface := addresses.findLocalInterface(&described)
+	described.DefaultNextHops = selectDefaultNextHops(described.LocalAddress, routerID, addresses[localInterface])
 	return described
-}
-
-// listHostAddresses returns the host's addresses by interface index.
-func listHostAddresses() map[uint32][]netip.Addr {
-	assigned, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
-	if errors.Is(err, netlink.ErrDumpInterrupted) {
-		assigned, _ = netlink.AddrList(nil, netlink.FAMILY_ALL)
-	}
-	addresses := map[uint32][]netip.Addr{}
-	for _, entry := range assigned {
-		address, _ := netip.AddrFromSlice(entry.IP)
-		addresses[uint32(entry.LinkIndex)] = append(addresses[uint32(entry.LinkIndex)], address.Unmap())
-	}
-	return addresses
 }
 
 // findPathToPeer returns the interface on whose link the peer is, or zero if a router is between.

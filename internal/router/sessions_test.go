@@ -117,3 +117,25 @@ func TestInputBarrierOutlastsClosedSession(t *testing.T) {
 	close(o.ended)
 	require.NoError(t, o.waitInputConsumed(t.Context()))
 }
+
+func TestReloadOfClusterIDAppliesToStoredRoutes(t *testing.T) {
+	sharedID := netip.MustParseAddr("192.0.2.99")
+	h := newHarness(t, time.Minute)
+	h.config.ClusterID = sharedID
+	h.configureTwoPeers(routerASN, RoleInternal)
+	_, _, legacy := h.startFabric()
+	reflector, _ := h.connectTwoPeers(routerASN)
+	attributes := bgp.Attributes{ASPath: bgp.AppendPrepended(nil, nil, originASN, 1), OriginatorID: 1, ClusterList: sharedID.AsSlice()}
+	encoding := bgp.Encoding{FourByteASN: true, Internal: true}
+	update, _ := bgp.AppendAnnouncements(nil, encoding, &attributes, netip.MustParseAddr("192.0.2.9"), makeSet(0, 5))
+	reflector.sendAndWait(update)
+	for range 2 {
+		h.config.ClusterID = netip.Addr{}
+		require.NoError(t, h.reloadConfig())
+		require.Equal(t, api.ReceivedCounts{Unsigned: 5}, h.getReceived())
+		legacy.waitForRoutes(5, nil)
+		h.config.ClusterID = sharedID
+		require.NoError(t, h.reloadConfig())
+		legacy.waitForRoutes(0, nil)
+	}
+}

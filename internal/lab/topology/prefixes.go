@@ -38,6 +38,8 @@ func (a *addressAllocator) allocatePrefix(random *rand.Rand) netip.Prefix {
 		a.bits, a.remainingCount = a.blockBits+split, 1<<split
 		if firstOctet := a.next >> 56; a.isIPv4 && (firstOctet == 10 || firstOctet == 127) {
 			a.next += 1 << 56
+		} else if a.isIPv4 && a.next>>48 == 169<<8|254 {
+			a.next += 1 << 48
 		}
 	}
 	var octets [16]byte

@@ -63,7 +63,7 @@ func OpenMonitor(table uint32) (*Monitor, error) {
 // Close ends the subscription.
 func (m *Monitor) Close() { _ = m.socket.Close() }
 
-// Run calls onChange after each change until ctx ends. downInterfaces lists the links that have gone down.
+// Run calls onChange after each change, also of an address, until ctx ends. downInterfaces lists the links that have gone down.
 func (m *Monitor) Run(ctx context.Context, logger *slog.Logger, onChange func(downInterfaces []uint32)) error {
 	defer context.AfterFunc(ctx, m.Close)()
 	failureLog := rate.Sometimes{Interval: time.Minute}
@@ -104,7 +104,9 @@ func (m *Monitor) readEvent(buffer []byte) (downInterfaces []uint32, err error) 
 			if wasUp && !m.network.links[index].isUp {
 				downInterfaces = append(downInterfaces, index)
 			}
-			needsReload = needsReload || !wasUp && m.network.links[index].isUp && m.network.hasSilentRoutes
+			// A link that comes up revives paths. One that is removed takes whole IPv4 multipath routes with it.
+			changesPaths := !wasUp && m.network.links[index].isUp || message.Header.Type == unix.RTM_DELLINK
+			needsReload = needsReload || changesPaths && m.network.hasSilentRoutes
 		case unix.RTM_NEWROUTE, unix.RTM_DELROUTE:
 			needsReload = m.applyRouteEvent(message) || needsReload
 		case unix.RTM_NEWNEXTHOP, unix.RTM_DELNEXTHOP:

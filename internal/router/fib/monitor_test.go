@@ -191,3 +191,21 @@ func TestMonitorOutlastsADescriptorShortage(t *testing.T) {
 	}))
 	require.ErrorIs(t, ctx.Err(), context.Canceled)
 }
+
+func TestDeletedLinkRemovesTheWholeMultipathRoute(t *testing.T) {
+	h := createTestHost(t)
+	h.addKernelRoute("10.255.0.2/32", "10.0.1.2", "10.0.2.2")
+	require.NotZero(t, h.findGateway("10.255.0.2"))
+	require.NoError(t, netlink.LinkDel(h.east))
+	require.Zero(t, h.findGateway("10.255.0.2"))
+}
+
+func TestNextHopDoesNotResolveItselfPastAnUnselectedBlackholeRoute(t *testing.T) {
+	h := createTestHost(t)
+	nextHop := parseNextHop("198.51.100.2")
+	routes := map[string][]policy.NextHop{"198.51.0.0/16": {parseNextHop("10.0.2.2")}, "198.51.100.0/24": {nextHop, {}}}
+	listNextHops := func(prefix bgp.Prefix) []policy.NextHop { return routes[prefix.String()] }
+	require.Zero(t, h.resolveNextHop(nextHop, listNextHops).gateway)
+	routes["198.51.100.0/24"] = []policy.NextHop{nextHop, {}, parseNextHop("10.0.1.2")}
+	require.Equal(t, "10.0.1.2", h.resolveNextHop(nextHop, listNextHops).gateway.Address.String())
+}

@@ -155,9 +155,10 @@ func (r *resolver) resolveNextHop(nextHop policy.NextHop) resolution {
 	for length := address.BitLen(); length >= minLength; length-- {
 		// A route that depends on the next hop itself is passed over for another to the same prefix.
 		// Otherwise selecting it would make it unresolvable, and selection would oscillate.
-		for rank, covering := range r.listNextHops(bgp.PrefixFrom(netip.PrefixFrom(address, length))) {
-			if covering == (policy.NextHop{}) && rank == 0 { // No shorter BGP route leads into an originated prefix.
-				return result
+		candidates := r.listNextHops(bgp.PrefixFrom(netip.PrefixFrom(address, length)))
+		for rank, covering := range candidates {
+			if covering == (policy.NextHop{}) && rank == 0 {
+				break
 			}
 			if covering == (policy.NextHop{}) || len(r.visited) > maxRecursionSteps || slices.Contains(r.visited, covering) {
 				continue
@@ -165,6 +166,10 @@ func (r *resolver) resolveNextHop(nextHop policy.NextHop) resolution {
 			if through := r.resolveNextHop(covering); through.gateway != (Gateway{}) {
 				return resolution{through.gateway, true, through.usesAlternative || rank > 0}
 			}
+		}
+		// Originated and blackhole routes have no next hop. No shorter BGP route leads into their prefixes.
+		if slices.Contains(candidates, policy.NextHop{}) {
+			return result
 		}
 	}
 	return result

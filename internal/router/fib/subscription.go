@@ -59,7 +59,7 @@ func (s subscription) discardEvents() error {
 
 // subscribeToNetwork omits the events of routes with Pathseal's protocol, which would overflow the socket.
 func subscribeToNetwork(includesRoutes bool) (subscription, error) {
-	groups := uint32(unix.RTMGRP_LINK)
+	groups := uint32(unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV6_IFADDR)
 	if includesRoutes {
 		groups |= routeEventGroups | 1<<(unix.RTNLGRP_NEXTHOP-1)
 	}

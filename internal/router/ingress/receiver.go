@@ -102,10 +102,15 @@ func (r *Receiver) SetImport(importPolicy *policy.Import, maxPrefixCount uint32)
 		return
 	}
 	r.WaitForBatches()
-	isChanged := previous.NewChangeMatcher(importPolicy)
+	isChanged, isNextHopChanged := previous.NewChangeMatcher(importPolicy), previous.NewNextHopMatcher(importPolicy)
+	var received policy.Attributes
 	r.pipeline.Revalidate(transition.CausePolicy,
 		func(tx *rib.ReadTx) rib.Scope { return tx.GetSourceScope(r.source) },
 		func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
+			if route.Source == r.source && isNextHopChanged != nil {
+				tx.LoadReceived(route.Path, &received)
+				return isNextHopChanged(received.NextHop)
+			}
 			return route.Source == r.source && isChanged(tx.GetPrefix(index))
 		})
 }

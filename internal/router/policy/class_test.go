@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/bgp"
 )
 
 func isSentToProviders(route *Attributes) bool {
@@ -94,7 +96,7 @@ func TestReflectionRules(t *testing.T) {
 			assert.Equal(t, []byte{10, 0, 0, 1}, out.ClusterList)
 			assert.Zero(t, out.OnlyToCustomer, "other implementations keep their own export rules")
 			assert.Nil(t, source.exportRoute(route), "a route does not return to its originator")
-			assert.Equal(t, ReasonReflectionLoop, target.getReason(receiveOutgoing(route, out)))
+			assert.Equal(t, ReasonClusterLoop, target.getReason(receiveOutgoing(route, out)))
 		}
 	}
 }
@@ -146,4 +148,12 @@ func TestEmptyPathOfAnotherOriginIsNoOwnPrefixOverIBGP(t *testing.T) {
 			assert.NotNil(t, newTargetSession(RoleCustomer).exportRoute(accepted), name)
 		}
 	}
+}
+
+func TestImportRuleDoesNotRemoveTheCustomerCommunity(t *testing.T) {
+	session := newTestSession(RoleCustomer)
+	session.CustomerCommunity, _ = ParseCommunity("64500:1:1")
+	session.Import.Chain = newTestChain(t, `{ remove_communities = ["64500:*:*"] }`)
+	accepted := session.acceptRoute(t, newTestRoute([]uint32{remoteASN}, "64500:2:2"))
+	assert.Equal(t, []string{"64500:1:1"}, bgp.GetCommunities(accepted.Transitive))
 }

@@ -75,8 +75,10 @@ func (i *Import) checkPath(received *Attributes) Reason {
 		return ReasonASPathLoop
 	case i.settings.RequireBGPsec && !received.IsSigned():
 		return ReasonUnsigned
-	case i.Role == RoleInternal && i.hasReflectionLoop(received):
+	case i.Role == RoleInternal && received.OriginatorID == convertID(i.RouterID):
 		return ReasonReflectionLoop
+	case i.Role == RoleInternal && i.hasClusterLoop(received):
+		return ReasonClusterLoop
 	case i.Role == RoleInternal, i.Role == RoleImported:
 		return ReasonAccepted
 	case len(received.Hops) > 0 && received.Hops[0].ASN != i.ASN:
@@ -93,13 +95,13 @@ func (i *Import) checkPath(received *Attributes) Reason {
 	return ReasonAccepted
 }
 
-func (i *Import) hasReflectionLoop(received *Attributes) bool {
+func (i *Import) hasClusterLoop(received *Attributes) bool {
 	for list := received.ClusterList; len(list) >= 4; list = list[4:] {
 		if binary.BigEndian.Uint32(list) == convertID(i.ClusterID) {
 			return true
 		}
 	}
-	return received.OriginatorID == convertID(i.RouterID)
+	return false
 }
 
 // checkNextHop applies the checks of RFC 4271 section 6.3 that need no routing table.
@@ -121,7 +123,8 @@ func (i *Import) checkNextHop(nextHop NextHop) Reason {
 
 func isUnicastPrefix(prefix bgp.Prefix) bool {
 	if prefix.Family == bgp.IPv4 {
-		return (prefix.High>>60 != 0xe || prefix.Bits < 4) && prefix.High>>56 != 127 && prefix.High>>32 != 0xffffffff
+		return (prefix.High>>60 != 0xe || prefix.Bits < 4) && prefix.High>>56 != 127 && prefix.High>>32 != 0xffffffff &&
+			(prefix.High>>48 != 169<<8|254 || prefix.Bits < 16)
 	}
 	return prefix.High>>56 != 0xff && (prefix.High>>54 != 0xfe80>>6 || prefix.Bits < 10) && (prefix.High != 0 || prefix.Low != 1)
 }
@@ -151,6 +154,9 @@ func (i *Import) Decide(match Match, prefix bgp.Prefix, originState roa.State) D
 // that edited communities are in a new Transitive; it never writes to either's slices.
 func (i *Import) Apply(decision Decision, received, accepted *Attributes) {
 	*accepted = *received
+	if accepted.NextHop.Interface != 0 { // The session may have moved to another interface since the route arrived.
+		accepted.NextHop.Interface = cmp.Or(i.session.Interface, accepted.NextHop.Interface)
+	}
 	if communityUnsignedOrigin.isIn(accepted.Transitive) {
 		accepted.Flags &^= FlagSignedOrigin
 		accepted.Transitive = communityUnsignedOrigin.removeFrom(accepted.Transitive)
@@ -173,6 +179,9 @@ func (i *Import) Apply(decision Decision, received, accepted *Attributes) {
 			accepted.NextHop = NextHop{Address: address.As16(), Family: accepted.NextHop.Family}
 		}
 		decision.isBlackhole = decision.isBlackhole || rule.nextHop.keyword == nextHopDiscard
+	}
+	if i.Role == RoleCustomer { // It follows the rules, which may remove the communities of the local AS.
+		accepted.Transitive = i.CustomerCommunity.addTo(accepted.Transitive)
 	}
 	if decision.isBlackhole {
 		accepted.NextHop = NextHop{}
@@ -197,7 +206,6 @@ func (i *Import) classifyExternal(route *Attributes) {
 		route.OnlyToCustomer = 0
 	}
 	if i.Role == RoleCustomer {
-		route.Transitive = i.CustomerCommunity.addTo(route.Transitive)
 		return
 	}
 	route.Flags |= FlagCustomersOnly

@@ -104,6 +104,7 @@ type Session struct {
 // Bind returns the policy for the two directions of a session.
 func (p *Peer) Bind(session Session) (*Import, *Export) {
 	export := &Export{Neighbor: p.Neighbor, settings: p.Export, session: session, forbiddenFlags: FlagNoAdvertise}
+	export.session.OwnAddresses = nil // They affect no export, so a change needs no comparison of the table.
 	for family := range export.nextHops {
 		export.nextHops[family] = cmp.Or(p.Export.NextHops[family], session.DefaultNextHops[family])
 	}

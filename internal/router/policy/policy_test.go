@@ -202,6 +202,7 @@ func TestUnusableNextHopsAndPrefixesAreRejected(t *testing.T) {
 	for prefix, expected := range map[string]Reason{
 		"224.0.0.0/4": ReasonInvalidPrefix, "239.1.0.0/16": ReasonInvalidPrefix, "127.0.0.0/8": ReasonInvalidPrefix,
 		"ff00::/8": ReasonInvalidPrefix, "fe80::/64": ReasonInvalidPrefix, "0.0.0.0/0": ReasonAccepted, "::/0": ReasonAccepted,
+		"169.254.0.0/16": ReasonInvalidPrefix, "169.254.7.0/24": ReasonInvalidPrefix, "169.254.0.0/15": ReasonAccepted,
 	} {
 		session.prefix = prefix
 		assert.Equal(t, expected, session.getReason(newTestRoute([]uint32{remoteASN})), prefix)

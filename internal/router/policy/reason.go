@@ -19,6 +19,7 @@ const (
 	ReasonPrefixFilter
 	ReasonExportClass
 	ReasonDefaultOriginated
+	ReasonClusterLoop
 
 	reasonFirstRule Reason = 16
 	// ReasonCount is above every Reason.
@@ -28,7 +29,8 @@ const (
 var reasonTexts = [reasonFirstRule]string{
 	ReasonOriginInvalid:     "a ROA contradicts the origin AS or the prefix length",
 	ReasonASPathLoop:        "AS path loop",
-	ReasonReflectionLoop:    "ORIGINATOR_ID or CLUSTER_LIST loop",
+	ReasonReflectionLoop:    "ORIGINATOR_ID loop",
+	ReasonClusterLoop:       "CLUSTER_LIST loop",
 	ReasonFirstASN:          "the path does not start with the peer's ASN (a route server needs route_server = true)",
 	ReasonZeroPCount:        "the peer's Secure_Path segment has pCount 0 (a route server needs route_server = true)",
 	ReasonRouteLeak:         "route leak: the OTC attribute contradicts the peer's role",
@@ -41,5 +43,6 @@ var reasonTexts = [reasonFirstRule]string{
 	ReasonDefaultOriginated: "default_originate replaces the route",
 }
 
-// IsLoop reports whether the route has passed through this router or its AS before.
+// IsLoop reports whether the route has passed through this router or its AS before, whatever the settings
+// that a reload can change. Such a route is not stored.
 func (r Reason) IsLoop() bool { return r == ReasonASPathLoop || r == ReasonReflectionLoop }
