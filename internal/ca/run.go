@@ -20,6 +20,7 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
@@ -40,6 +41,7 @@ type process struct {
 	// objectKeys has a key ready before the standby takes over.
 	objectKeys *publisher.ObjectKeySource
 	roaChanges publisher.ROAChanges
+	tlsWriter  durable.TimeoutWriter
 	// wasActive means that the process has held the lease.
 	wasActive atomic.Bool
 	// wasStandby means that it has waited for another process's lease.
@@ -181,7 +183,7 @@ func (n *Node) RunTasks(ctx context.Context, recoverOwner publisher.RecoverFunc,
 
 func (n *Node) publishTLSRevocations(ctx context.Context) error {
 	getEpoch := func() uint64 { return n.Lease.GetStatus().Epoch }
-	return tlsrevocation.Run(ctx, n.Daemon, n.Repository, getEpoch, filepath.Dir(n.Settings.KeyFile.String()))
+	return tlsrevocation.Run(ctx, n.Daemon, n.Repository, getEpoch, filepath.Dir(n.Settings.KeyFile.String()), &n.tlsWriter)
 }
 
 // GetLoadedConfig returns the result of the last successful load.

@@ -38,7 +38,11 @@ type Repository interface {
 
 // Run keeps the authority in directory and repository in agreement until ctx ends.
 // getEpoch returns the repository's latest known epoch. A new one may have lost revocations.
-func Run(ctx context.Context, process *daemon.Daemon, repository Repository, getEpoch func() uint64, directory string) error {
+// writer must outlive the call, since a write to a hung disk can.
+func Run(
+	ctx context.Context, process *daemon.Daemon, repository Repository, getEpoch func() uint64, directory string,
+	writer *durable.TimeoutWriter,
+) error {
 	var synchronizedEpoch uint64
 	var synchronizedFile fs.FileInfo
 	var synchronizedAt time.Time
@@ -49,7 +53,7 @@ func Run(ctx context.Context, process *daemon.Daemon, repository Repository, get
 		isCheckDue := epoch != synchronizedEpoch || time.Since(synchronizedAt) > checkInterval
 		if err == nil && (isCheckDue || !isSameVersion(file, synchronizedFile)) {
 			trustChanged = process.Credentials.WatchTrust()
-			err = synchronizeDirectory(ctx, repository, directory)
+			err = synchronizeDirectory(ctx, repository, directory, writer)
 			isPending := err != nil && !errors.Is(err, errNotRead) && ctx.Err() == nil
 			process.Alarms.Set(isPending, alarmPending, daemon.SeverityWarning, fmt.Sprint(err))
 			if err == nil {
@@ -73,7 +77,7 @@ func isSameVersion(file, previous fs.FileInfo) bool {
 	return previous != nil && os.SameFile(file, previous) && file.ModTime().Equal(previous.ModTime())
 }
 
-func synchronizeDirectory(ctx context.Context, repository Repository, directory string) error {
+func synchronizeDirectory(ctx context.Context, repository Repository, directory string, writer *durable.TimeoutWriter) error {
 	authority, err := identity.LoadAuthority(directory)
 	if err != nil {
 		return err
@@ -93,7 +97,7 @@ func synchronizeDirectory(ctx context.Context, repository Repository, directory 
 	if bytes.Equal(stored, trust.TLSUpdate) {
 		return nil
 	}
-	return durable.WriteFile(path, trust.TLSUpdate, 0o644)
+	return writer.RunWrite(path, func() error { return durable.WriteFile(path, trust.TLSUpdate, 0o644) })
 }
 
 func publishRevocations(ctx context.Context, repository Repository, authority *identity.Authority) (api.Trust, error) {

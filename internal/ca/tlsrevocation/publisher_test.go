@@ -3,6 +3,7 @@ package tlsrevocation
 import (
 	"context"
 	"log/slog"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/node/identity/identitytest"
 )
@@ -69,8 +71,21 @@ func TestRevocationsAreSentAgainInEachNewEpoch(t *testing.T) {
 	repository := &fakeRepository{epoch: 1}
 	var group sync.WaitGroup
 	t.Cleanup(group.Wait)
-	group.Go(func() { assert.NoError(t, Run(t.Context(), process, repository, repository.getEpoch, directory)) })
+	group.Go(func() {
+		assert.NoError(t, Run(t.Context(), process, repository, repository.getEpoch, directory, &durable.TimeoutWriter{}))
+	})
 	for range 3 {
 		require.Eventually(t, repository.loseTrust, checkInterval/3, 10*time.Millisecond)
 	}
+}
+
+func TestHungDiskFailsTheSynchronizationInsteadOfBlockingIt(t *testing.T) {
+	directory := t.TempDir()
+	authority := identitytest.NewFederation(t).GetAuthority(64500)
+	require.NoError(t, authority.RevokeLeaves(identity.RoleOperator, "leaked"))
+	require.NoError(t, authority.Save(directory))
+	var writer durable.TimeoutWriter
+	go func() { _ = writer.RunWrite("", func() error { <-t.Context().Done(); return nil }) }()
+	require.Eventually(t, writer.IsBusy, time.Minute, time.Millisecond)
+	require.ErrorIs(t, synchronizeDirectory(t.Context(), &fakeRepository{}, directory, &writer), os.ErrDeadlineExceeded)
 }

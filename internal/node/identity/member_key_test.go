@@ -72,3 +72,12 @@ func TestRootRecordsAMemberThatItCreatesSoThatItCanBeRenewed(t *testing.T) {
 	isRecorded, _ := root.LookUpRequestKey(testutil.Must(testutil.Must(root.CreateMember(64500)).CreateRequest()))
 	require.True(t, isRecorded)
 }
+
+func TestNewRootRepeatsTheRevocationsOfThePreviousOne(t *testing.T) {
+	root := testutil.Must(NewRoot())
+	testutil.Must(root.CreateMember(64500))
+	require.NoError(t, root.RevokeMember(64500))
+	issuedUntil := root.GetMemberRevocationTime(64500)
+	require.NoError(t, root.ReplaceRoot())
+	require.True(t, HasMemberRevocation(root.ExportTrustUpdate(), 64500, issuedUntil))
+}

@@ -144,7 +144,10 @@ func (a *Authority) ReplaceRoot() error {
 	a.certificate = next.certificate
 	a.previousSecrets = secrets
 	a.rootPEM = slices.Concat(next.rootPEM, a.rootPEM, encodePEM(certificateBlock, succession))
-	return nil
+	if len(a.revocationPEM) == 0 {
+		return nil
+	}
+	return a.signRevocationList() // Nodes that have only the new root ignore the previous one's CRL.
 }
 
 // ListPreviousRootHolders returns, sorted, the members and the federation's own identities that have a

@@ -264,3 +264,24 @@ func TestRolledBackRepositoryRestoresNoKeyAfterARestart(t *testing.T) {
 	f.deliverRetired(ledgerCache, 1, createKeys(1, 9))
 	f.expectView(0, 9)
 }
+
+func TestKeyThatLeftDuringARestartBehindAStandardCacheCountsAsRevoked(t *testing.T) {
+	f := newMixedFixture(t)
+	f.deliverRetired(ledgerCache, 1, createKeys(1, 9))
+	f.restartRouter()
+	f.deliverLater(firstStandardCache, 9)
+	f.expectView(0, 9)
+	require.Equal(t, PossiblyRevoked, f.view.GetWithdrawalCause(createKeys(1)[0].KeyID))
+}
+
+func TestKeyThatWasMissingAtASessionsStartReturnsWithAnAnnouncementInALaterSession(t *testing.T) {
+	f := newMixedFixture(t)
+	f.deliverLater(firstStandardCache, 1, 9)
+	f.restartRouter()
+	f.deliverLater(firstStandardCache, 9)
+	entry := f.withdrawals[createKeys(1)[0].KeyID]
+	require.Equal(t, Revoked, entry.Cause)
+	*entry.ResetSessionID++ // The cache has restarted again.
+	f.deliverLater(firstStandardCache, 1, 9)
+	f.expectView(0, 1, 9)
+}

@@ -18,7 +18,7 @@ type standardHistory struct {
 	hasChanged bool
 	// withdrawn holds the keys that this cache has withdrawn, selected or not, until the view has them as Revoked.
 	withdrawn map[model.KeyID]withdrawal
-	// restoredAt holds when this cache announced a key of withdrawn again, while the view has that key as PossiblyRevoked.
+	// restoredAt holds when this cache announced a key again that the view has as PossiblyRevoked, or as missing at a session's start.
 	restoredAt map[model.KeyID]time.Duration
 }
 
@@ -62,7 +62,16 @@ func (s *selector) recordHistory(candidate *source, now time.Duration) {
 			candidate.restoredAt[id] = now
 		}
 	}
-	maps.DeleteFunc(candidate.restoredAt, func(id model.KeyID, _ time.Duration) bool { return s.withdrawals[id].Cause != PossiblyRevoked })
+	maps.DeleteFunc(candidate.restoredAt, func(id model.KeyID, _ time.Duration) bool {
+		return s.withdrawals[id].Cause != PossiblyRevoked && s.withdrawals[id].ResetSessionID == nil
+	})
+	if previous != nil && previous.GetSessionID() == update.GetSessionID() {
+		for change := range sortedset.Diff(previous.Keys, update.Keys, compareKeyIDs) {
+			if id := change.Item.KeyID; !change.Withdraw && s.withdrawals[id].ResetSessionID != nil {
+				candidate.restoredAt[id] = now
+			}
+		}
+	}
 	maps.DeleteFunc(candidate.withdrawn, func(id model.KeyID, _ withdrawal) bool {
 		cause := s.withdrawals[id].Cause
 		return listed.hasKey(id) || cause == Revoked || cause == NotWithdrawn && !s.getLastView().hasKey(id)

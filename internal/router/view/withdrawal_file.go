@@ -75,6 +75,8 @@ func readWithdrawalFile(path string) (file withdrawalFile, err error) {
 // The next view repeats a failed write.
 func (c *Client) saveWithdrawals(ctx context.Context) {
 	saved := &View{}
+	var writer durable.TimeoutWriter
+	path := filepath.Join(c.options.DataDirectory, withdrawalFileName)
 	for isRunning := c.options.DataDirectory != ""; isRunning; {
 		select {
 		case <-ctx.Done():
@@ -85,7 +87,7 @@ func (c *Client) saveWithdrawals(ctx context.Context) {
 		if current == nil || current.KeysVersion == saved.KeysVersion && current.sourceAddress == saved.sourceAddress {
 			continue
 		}
-		if err := writeWithdrawalFile(filepath.Join(c.options.DataDirectory, withdrawalFileName), current); err != nil {
+		if err := writer.RunWrite(path, func() error { return writeWithdrawalFile(path, current) }); err != nil {
 			c.options.Logger.Warn("saving the withdrawn keys failed", "error", err)
 			continue
 		}

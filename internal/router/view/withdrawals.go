@@ -65,7 +65,7 @@ func (v *View) GetWithdrawalCause(id model.KeyID) WithdrawalCause {
 func (s *selector) classifyWithdrawal(next *View, id model.KeyID, isSameSource bool, now Instant) withdrawal {
 	previous := s.getLastView()
 	isExpiring := func(key Key) bool { return isCertificateExpiring(&key, s.cycle, now) }
-	isRecovered := previous.Position.Epoch != 0 && next.Position.Epoch != previous.Position.Epoch
+	isRecovered := next.Attested && previous.Position.Epoch != 0 && next.Position.Epoch != previous.Position.Epoch
 	// A cache's last complete set of a degraded network loses single keys only by an expiry or a revocation by the federation.
 	isPublicationLost := slices.Contains(next.DegradedASNs, id.ASN) && (!isSameSource || !next.hasKeysOf(id.ASN))
 	entry := withdrawal{KeyID: id, Cause: Revoked, IsInObjects: next.Attested && !s.adopted.HasRetiredKeys}
@@ -101,7 +101,8 @@ func (s *selector) mayRestore(candidate *source, entry withdrawal) bool {
 		return update.ReadAt >= entry.observedAt && !slices.Contains(update.DegradedASNs, entry.ASN) &&
 			(isComplete || entry.Cause == PossiblyRevoked)
 	case entry.Cause == Revoked:
-		return entry.Source == candidate.address && entry.ResetSessionID != nil && *entry.ResetSessionID == update.GetSessionID()
+		return entry.Source == candidate.address && entry.ResetSessionID != nil &&
+			(*entry.ResetSessionID == update.GetSessionID() || candidate.restoredAt[entry.KeyID] > entry.observedAt)
 	default:
 		// End of Data does not show that a validator still reads the repository, but a change of its keys does.
 		return entry.Source == candidate.address || candidate.restoredAt[entry.KeyID] > entry.observedAt ||

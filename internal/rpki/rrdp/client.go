@@ -143,8 +143,16 @@ func (c *Client) fetchTrust(ctx context.Context, attempt failover.Attempt, hash 
 	if hash == c.trust.Hash {
 		return c.trust, nil
 	}
+	body, err := c.http.Stream(ctx, http.MethodGet, attempt.BaseURL+api.PathTrust, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = body.Close() }()
 	var trust api.Trust
-	err := c.http.Get(ctx, attempt.BaseURL+api.PathTrust, &trust)
+	content, err := io.ReadAll(attempt.TrackProgress(http.MaxBytesReader(nil, body, httpapi.MaxResponseBytes)))
+	if err == nil {
+		err = json.Unmarshal(content, &trust)
+	}
 	if err == nil && trust.Hash != hash {
 		err = errTrustChanged
 	}
@@ -182,7 +190,7 @@ func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cu
 	if err != nil {
 		return nil, err
 	}
-	update.Notices, err = c.readNotices(response)
+	update.Notices, err = c.readNotices(attempt, response)
 	if err != nil {
 		return nil, err
 	}
@@ -212,7 +220,7 @@ func (c *Client) requestUpdate(ctx context.Context, attempt failover.Attempt, cu
 }
 
 // readNotices returns the notices at the start of the response's body, or the client's if it has none.
-func (c *Client) readNotices(response *http.Response) (*ledger.Notices, error) {
+func (c *Client) readNotices(attempt failover.Attempt, response *http.Response) (*ledger.Notices, error) {
 	header := response.Header.Get(HeaderNoticesLength)
 	if header == "" {
 		return c.notices, nil
@@ -222,7 +230,7 @@ func (c *Client) readNotices(response *http.Response) (*ledger.Notices, error) {
 		return nil, fmt.Errorf("header %s is %.32q; expected at most %d", HeaderNoticesLength, header, maxNoticesBytes)
 	}
 	content := make([]byte, length)
-	if _, err := io.ReadFull(response.Body, content); err != nil {
+	if _, err := io.ReadFull(attempt.TrackProgress(response.Body), content); err != nil {
 		return nil, err
 	}
 	var notices ledger.Notices

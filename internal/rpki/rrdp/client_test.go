@@ -1,6 +1,8 @@
 package rrdp
 
 import (
+	"bytes"
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"net/http"
@@ -10,6 +12,8 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/failover"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/node/identity/identitytest"
 	"pathseal.example/pathseal/internal/rpki/publication"
@@ -158,5 +162,27 @@ func TestTricklingReplicaDoesNotDelayRevocation(t *testing.T) {
 	r.requireCRL("revocation")
 	if r.trickleFinished.Load() || len(r.responses) > 0 {
 		t.Error("the client has waited for the trickling replica")
+	}
+}
+
+func TestTrustUpdateThatKeepsArrivingOutlastsTheTimeout(t *testing.T) {
+	t.Parallel()
+	federation := identitytest.NewFederation(t)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		for range 35 {
+			_, _ = writer.Write(bytes.Repeat([]byte(" "), 128<<10))
+			time.Sleep(100 * time.Millisecond)
+		}
+		_ = json.NewEncoder(writer).Encode(api.Trust{Hash: "new"})
+	}))
+	server.Listener = tls.NewListener(server.Listener, federation.IssueCredentials(0, identity.RoleRepo, "replica").NewServerConfig(false))
+	server.Start()
+	defer server.Close()
+	client := NewClient(federation.IssueCredentials(1, identity.RoleCache, "cache"), []string{server.Listener.Addr().String()}, time.Second)
+	_, err := failover.Call(t.Context(), client.replicas, 0, func(ctx context.Context, attempt failover.Attempt) (*api.Trust, error) {
+		return client.fetchTrust(ctx, attempt, "new")
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }
