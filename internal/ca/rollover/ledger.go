@@ -65,6 +65,9 @@ func (m *Machine) ApplyLedger(l *Ledger, now time.Time) {
 	if m.FindKey(m.DeliveredSKI) == nil && l.IsKeyRevoked(l.Member, m.DeliveredSKI) {
 		m.trimmedRevokedSKI = m.DeliveredSKI
 	}
+	for _, r := range m.Rollovers {
+		r.isUnrecorded = r.Emergency && !l.HasRequest(ledger.KindEmergencyRequested, r.ID)
+	}
 	m.resumeEmergencies(l)
 	m.applyQuarantine(l, now)
 }

@@ -10,7 +10,11 @@ import (
 	"pathseal.example/pathseal/internal/node/api"
 )
 
-const maxUnfinishedRollovers = 64
+const (
+	maxUnfinishedRollovers = 64
+	// maxUnrecordedEmergencies bounds the finished emergencies that wait for the ledger, whose quota may refuse them for days.
+	maxUnrecordedEmergencies = 1024
+)
 
 // ErrQueueFull refuses a scheduled request. An emergency is never refused.
 var ErrQueueFull = fmt.Errorf("the router already has %d unfinished rollovers", maxUnfinishedRollovers)
@@ -191,7 +195,8 @@ func (m *Machine) Advance(now time.Time) {
 		}
 		changed = changed || m.startAutomaticRollover(now)
 	}
-	m.trimHistory(m.Policy.HistoryLimit)
+	m.Rollovers = trimOldest(m.Rollovers, maxUnrecordedEmergencies, func(r *Rollover) bool { return r.IsFinished() && r.isUnrecorded })
+	m.trimHistory(m.Policy.HistoryLimit, func(r *Rollover) bool { return r.IsFinished() && !r.isUnrecorded })
 }
 
 // IsRemovable reports whether a decommissioned router has no key or rollover left.

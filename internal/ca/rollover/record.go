@@ -43,7 +43,7 @@ func (m *Machine) UpdateRecord(lease api.LeaseID, historyLimit int) *State {
 	previous := cmp.Or(m.record, &State{})
 	record := new(m.State)
 	record.Keys, record.Rollovers = slices.Clone(m.Keys), slices.Clone(m.Rollovers)
-	record.trimHistory(historyLimit)
+	record.trimHistory(historyLimit, (*Rollover).IsFinished)
 	for index, key := range record.Keys {
 		record.Keys[index] = previous.copyKeyForRecord(key)
 	}

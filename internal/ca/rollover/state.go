@@ -146,6 +146,8 @@ type observations struct {
 	stagedPosition model.Position
 	// progressAt is when the drain last made progress, and peakAt when it had the most routes left.
 	progressAt, peakAt time.Time
+	// isUnrecorded means that the rollover is an emergency whose request the ledger lacks.
+	isUnrecorded bool
 	// refusedAt is when the repository last refused the new key.
 	refusedAt time.Time
 	// waitUntil suspends the queries for the purge gate.
@@ -184,9 +186,9 @@ func (s *State) listRetiringKeys(r *Rollover) []*Key {
 	return slices.DeleteFunc(slices.Clone(s.Keys), func(key *Key) bool { return !slices.Contains(r.RetiringSKIs, key.SKI) })
 }
 
-// trimHistory keeps the latest limit finished rollovers, and as many revoked keys besides the one that the router holds.
-func (s *State) trimHistory(limit int) {
-	s.Rollovers = trimOldest(s.Rollovers, limit, (*Rollover).IsFinished)
+// trimHistory keeps the latest limit rollovers that isObsolete accepts, and as many revoked keys besides the one that the router holds.
+func (s *State) trimHistory(limit int, isObsolete func(*Rollover) bool) {
+	s.Rollovers = trimOldest(s.Rollovers, limit, isObsolete)
 	s.Keys = trimOldest(s.Keys, limit, func(key *Key) bool {
 		return key.isRevocationAcknowledged() && key.SKI != s.DeliveredSKI &&
 			s.findRetiringRollover(key, api.PhaseSwitch, api.PhaseDrain, api.PhaseRevoke) == nil
