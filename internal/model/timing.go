@@ -26,7 +26,7 @@ func (c Cycle) DrainStallTimeout() time.Duration { return time.Duration(c) }
 // GateAlarmDelay is how long a gate may stay closed before the CA raises an alarm.
 func (c Cycle) GateAlarmDelay() time.Duration { return 3 * time.Duration(c) }
 
-// GateOverrideDelay is how long reporting routers can keep a scheduled drain gate closed.
+// GateOverrideDelay is the least time for which a scheduled gate waits while routes are at risk.
 func (c Cycle) GateOverrideDelay() time.Duration { return 144 * time.Duration(c) }
 
 // EmergencyStageTimeout is the longest time for which an emergency stages a new key.

@@ -62,7 +62,7 @@ func (m *Machine) applyDrainEvidence(key *Key, evidence api.GateEvidence, now ti
 	for _, draining := range m.listDrainingRollovers(key) {
 		m.updateDrainProgress(draining, hasProgressed, now)
 	}
-	result := m.evaluateDrainGate(r, gate, now)
+	result := m.evaluateDrainGate(r, key, now)
 	if result == "" {
 		return
 	}
@@ -112,8 +112,9 @@ func (g *drainGate) storeEvidence(evidence api.GateEvidence, maxInterruption tim
 	return hasProgressed
 }
 
-// evaluateDrainGate returns the api.Rollover.DrainResult if the latest evidence opens gate, and otherwise "".
-func (m *Machine) evaluateDrainGate(r *Rollover, gate *drainGate, now time.Time) string {
+// evaluateDrainGate returns the api.Rollover.DrainResult if the latest evidence opens the gate of key, and otherwise "".
+func (m *Machine) evaluateDrainGate(r *Rollover, key *Key, now time.Time) string {
+	gate := &key.drain
 	evidence := gate.evidence
 	if evidence.IsMajoritySilent() && !r.Emergency {
 		if evidence.HoldoutCount == 0 {
@@ -131,7 +132,7 @@ func (m *Machine) evaluateDrainGate(r *Rollover, gate *drainGate, now time.Time)
 		}
 		return m.classifyDrain(r, evidence, now)
 	}
-	if deadline, result := m.computeDrainDeadline(r, gate); evidence.HasMajorityAnswered() && !now.Before(deadline) {
+	if deadline, result := m.computeDrainDeadline(r, key); evidence.HasMajorityAnswered() && !now.Before(deadline) {
 		return result
 	}
 	if evidence.HoldoutCount == 0 {
@@ -170,11 +171,15 @@ func (m *Machine) computeFixedWaitEnd(r *Rollover) time.Time {
 // computeDrainDeadline returns when a scheduled drain gate opens if its evidence stays the same, and
 // the api.Rollover.DrainResult. Each router first gets a full silence timeout in which to report routes,
 // so a CA or repository that was down does not override routers that it has not asked yet.
-func (m *Machine) computeDrainDeadline(r *Rollover, gate *drainGate) (time.Time, string) {
-	cycle := m.Policy.Cycle
+func (m *Machine) computeDrainDeadline(r *Rollover, key *Key) (time.Time, string) {
+	cycle, gate := m.Policy.Cycle, &key.drain
 	silenceTimeout := max(cycle.FreshnessLimit(), m.Policy.SilenceTimeout)
 	if gate.evidence.DependentCount > 0 {
 		overrideAt := r.PhaseStartedAt.Add(cycle.GateOverrideDelay())
+		// The key of a removed or faulty router, or one that may be stolen, must not stay valid that long.
+		if r.Actor != ActorRecovery && !m.Policy.Decommissioned && !key.HasUnknownCause {
+			overrideAt = clock.SelectLater(overrideAt, m.computeExpiryOverride(key))
+		}
 		return clock.SelectLater(overrideAt, gate.observedSince.Add(silenceTimeout)), api.DrainOverridden
 	}
 	unusedSince := clock.SelectLater(gate.observedSince, gate.dependentAt)

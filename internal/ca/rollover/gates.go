@@ -116,7 +116,7 @@ func (m *Machine) computeStageGateDeadline(r *Rollover, standby *Key) time.Time 
 	return deadline
 }
 
-// computeExpiryOverride returns the latest switch from key. Its expiry would cost its routes at every router.
+// computeExpiryOverride returns until when a gate keeps key in use. Its expiry would cost its routes at every router.
 func (m *Machine) computeExpiryOverride(key *Key) time.Time {
 	return key.ExpiresAt.Add(-m.Policy.Cycle.GateOverrideDelay())
 }

@@ -53,10 +53,37 @@ func TestDrainNeedsAQuiescentWaveAfterAZeroWave(t *testing.T) {
 	h.checkPhase(id, api.PhaseRevoke)
 }
 
-func TestDependentHoldoutIsNamedAndOverriddenAfter144Cycles(t *testing.T) {
+func TestHeldDrainKeepsItsKeyPublishedAndDoesNotStopTheSchedule(t *testing.T) {
+	h := newHarness(t)
+	oldSKI := h.router.SigningSKI
+	h.holdInPhase(api.PhaseDrain)
+	for range 80 {
+		h.runFor(day, testCycle*6)
+		require.False(t, h.GetStatus(h.now).Overdue)
+	}
+	h.checkPublished(oldSKI, true)
+	require.NotNil(t, h.FindHeldRollover(h.now))
+	h.unblockAll()
+	h.checkIdle()
+	require.Zero(t, h.countEvents(api.EventGateOverridden))
+}
+
+func TestDrainOfADecommissionedRouterIsOverriddenAfter144Cycles(t *testing.T) {
 	h := newHarness(t)
 	id := h.holdInPhase(api.PhaseDrain)
-	h.runFor(144*testCycle-time.Second, testCycle/2)
+	h.Policy.Decommissioned = true
+	h.runFor(143*testCycle, testCycle/2)
+	h.checkPhaseDuration(id, api.PhaseDrain, testCycle)
+	require.True(t, h.GetRollover(id, h.now).Overridden)
+}
+
+func TestDependentHoldoutIsNamedAndOverridden144CyclesBeforeTheExpiry(t *testing.T) {
+	h := newHarness(t)
+	h.Policy.Frozen = true
+	h.runFor(80*day, day)
+	overrideAt := h.FindKey(h.router.SigningSKI).ExpiresAt.Add(-144 * testCycle)
+	id := h.holdInPhase(api.PhaseDrain)
+	h.runFor(overrideAt.Sub(h.now)-time.Second, testCycle/2)
 	held := h.FindHeldRollover(h.now)
 	require.Equal(t, "r9", held.Holdouts[0].Router)
 	require.WithinDuration(t, h.now.Add(time.Second), held.Holdouts[0].WaitEndsAt, time.Millisecond)

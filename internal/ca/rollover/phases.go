@@ -44,9 +44,16 @@ func (m *Machine) advanceQueued(r *Rollover, now time.Time) {
 		// A successor that found the quarantine in the record, but not this request, would revoke the new key.
 	case r.Emergency && m.contact.attempted:
 		m.startEmergency(r, now)
-	case m.contact.observed && !m.HasPendingSwitch() && m.findRolloverInPhase(api.PhaseDrain, api.PhaseRevoke) == nil:
+	case m.contact.observed && !m.HasPendingSwitch() && !m.awaitsEarlierRevocation(now):
 		m.startRollover(r, now)
 	}
+}
+
+// awaitsEarlierRevocation reports whether a queued rollover must wait. A drain that stays held does not stop the router's rotation.
+func (m *Machine) awaitsEarlierRevocation(now time.Time) bool {
+	return slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool {
+		return r.Phase == api.PhaseRevoke || r.Phase == api.PhaseDrain && now.Sub(r.PhaseStartedAt) < m.Policy.Cycle.GateOverrideDelay()
+	})
 }
 
 // HasPendingSwitch reports whether a rollover has started and not yet switched.

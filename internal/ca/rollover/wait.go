@@ -129,7 +129,7 @@ func (m *Machine) describeDrainWait(r *Rollover, now time.Time) wait {
 		result.deadline = m.computeFixedWaitEnd(r)
 	case result.cause == api.WaitHoldouts:
 		for _, key := range m.listRetiringKeys(r) {
-			if deadline, _ := m.computeDrainDeadline(r, &key.drain); key.isRetired() && key.drain.evidence.HasMajorityAnswered() {
+			if deadline, _ := m.computeDrainDeadline(r, key); key.isRetired() && key.drain.evidence.HasMajorityAnswered() {
 				result.deadline = clock.SelectLater(result.deadline, deadline)
 			}
 		}
