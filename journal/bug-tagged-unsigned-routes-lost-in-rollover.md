@@ -23,7 +23,7 @@ so the leader can tell a silent router that runs from a dead one.
 A first attempt without the last row was reverted: one member's false report could hold every rotation, and tests reached the fallback only by emergencies.
 
 **Limits.** The wait ends 144 cycles before the old certificate expires, which would make its routes unsigned everywhere. A silent router with no reporting
-BGPsec peer cannot be told from a dead one, and is awaited until 144 cycles after the key's publication. Both are overrides, as in
+BGPsec peer cannot be told from a dead one, and is awaited until 144 cycles after the key's publication. Both remain of
 [bug 76](bug-overridden-drain-drops-routes.md). A peer that does not re-sign still ends in the fallback of a stalled drain.
 
 **Tests.** `TestScheduledSwitchWaitsForACutOffRouterUntilItHealsOrDies`, `TestStageGateWaitsBeyondTheOverrideForARouterThatCarriesRoutes`,
