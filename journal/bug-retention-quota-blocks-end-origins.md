@@ -1,9 +1,15 @@
-# Open bug: retention-quota-blocks-end-origins
+# Above the quota of retained ROAs, `end-origins` withdrew nothing
 
-Bug 156. A model tester found it. It is open, and no fix has been tried.
+Bug 156, found by a model tester.
 
-While the retained ROAs exceed their quota, `federation end-origins` withdraws nothing unless the rest fits.
+**How it showed.** One revoked member's copies did not fit. Ending another member's origins then had no effect.
 
-Cause, as the tester read the code: ca/publisher/roa_signer.go:93 refuses the whole set, removals included.
+**Cause.** The trust anchor refused the whole set, with its removals and with the copies of other members that would fit.
 
-The expected-failure test is [its script](../knownissues/scripts/retention-quota-blocks-end-origins).
+**Fix.** Above the quota it publishes every removal, and each member's additions if they fit, in order of ASN. The alarm stays.
+
+**Options.** Publishing a part of one member's copies could make its other prefixes origin-invalid.
+
+**Test.** `TestCopiesAboveTheQuotaBlockNeitherRemovalsNorOtherMembers`.
+
+**Cost.** None.

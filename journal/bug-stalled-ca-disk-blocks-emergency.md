@@ -13,7 +13,7 @@ and raises the file's alarm. Later writes of that file fail at once until the hu
 
 **Options.** Giving up the lease helps only a member with a standby, and replaces every standby key. The CA already works without
 its disk, because it treats an outdated file as a restored one. A shorter timeout would report busy disks as failed. The trust
-anchor's writes to its members directory are not covered by this change.
+anchor's writes to its members directory are [bug 196](bug-stalled-anchor-disk-stops-publication.md).
 
 **Test.** `TestBlockedWriteTimesOutAndExcludesLaterWrites`, `TestBlockedEventLogFailsAndKeepsItsEvents`.
 

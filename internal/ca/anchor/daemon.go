@@ -42,6 +42,8 @@ type anchorDaemon struct {
 	*ca.Node
 	directory membersDirectory
 	trust     trustWriter
+	// historyWriter writes keyHistoryFileName.
+	historyWriter durable.TimeoutWriter
 
 	// reconcileMutex serializes reconcilePublication, which calls the repository, and guards members and rollovers.
 	reconcileMutex sync.Mutex
@@ -225,12 +227,13 @@ func (a *anchorDaemon) updateCertificateAlarms(next memberCertificates) {
 }
 
 // changeDirectory runs change under the lock that the federation's commands take, and reports whether it succeeded.
+// After durable.WriteTimeout it leaves change running, with the lock.
 func (a *anchorDaemon) changeDirectory(change func() error) bool {
 	lock, err := durable.LockDirectory(a.getAuthorityDirectory())
 	if errors.Is(err, durable.ErrLocked) {
 		return false
 	} else if err == nil {
-		err = errors.Join(change(), lock.Close())
+		err = new(durable.TimeoutWriter).RunWrite(string(a.directory), func() error { return errors.Join(change(), lock.Close()) })
 	}
 	ca.SetErrorAlarm(a.Daemon.Alarms, alarmMembersNotSaved, daemon.SeverityWarning, err)
 	return err == nil

@@ -106,5 +106,6 @@ func (a *anchorDaemon) synchronizeKeyHistory() error {
 	if loadErr == nil && reflect.DeepEqual(stored, next) {
 		return nil
 	}
-	return writeVersionedJSON(a.directory.joinPath(keyHistoryFileName), next)
+	path := a.directory.joinPath(keyHistoryFileName)
+	return a.historyWriter.RunWrite(path, func() error { return writeVersionedJSON(path, next) })
 }

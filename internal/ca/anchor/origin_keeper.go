@@ -17,6 +17,7 @@ import (
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/rpki/publication"
@@ -70,7 +71,9 @@ func newOriginKeeper(node *ca.Node) (*originKeeper, error) {
 
 // mirrorRepository reads the members' objects until ctx ends.
 func (k *originKeeper) mirrorRepository(ctx context.Context) error {
-	if err := membersDirectory(k.node.Settings.MembersDirectory).storeReplicas(k.node.Settings.Repository); err != nil {
+	directory := membersDirectory(k.node.Settings.MembersDirectory)
+	storeReplicas := func() error { return directory.storeReplicas(k.node.Settings.Repository) }
+	if err := new(durable.TimeoutWriter).RunWrite(string(directory), storeReplicas); err != nil {
 		k.node.Daemon.Logger.Warn("saving the replica addresses failed", "error", err)
 	}
 	mirror := rrdp.NewClient(k.node.Daemon.Credentials, k.node.Settings.Repository, k.node.Settings.Cycle.Duration())
@@ -137,11 +140,12 @@ func (k *originKeeper) SelectROAs(ctx context.Context, input publisher.Retention
 	k.selector.resumeDepartures(input, stored.revoked)
 	hasDeparture := k.selector.recordDepartures(input)
 	hasMirror, departedASNs := k.readAt != 0, slices.Collect(maps.Keys(k.selector.departed))
+	lostASNs := slices.Collect(maps.Keys(k.selector.listLostROAs(input)))
 	k.mutex.Unlock()
 	var readErr error
 	var changes []publication.Change
 	if !hasMirror {
-		changes, readErr = k.readMembers(ctx, departedASNs)
+		changes, readErr = k.readMembers(ctx, slices.Concat(departedASNs, lostASNs))
 	}
 	if hasDeparture && (hasMirror || readErr != nil) {
 		refresh, cancel := context.WithTimeout(ctx, departureRefreshTimeout)

@@ -3,10 +3,13 @@ package anchor
 import (
 	"maps"
 	"math"
+	"math/big"
 	"slices"
+	"strings"
 
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -14,6 +17,8 @@ const (
 	// originsFileName holds a savedOrigins in the data directory.
 	originsFileName      = "retained-origins.json"
 	alarmOriginsNotSaved = "origins_not_saved"
+	// enrolledPrefix distinguishes the name of an enrolment from that of its revocation.
+	enrolledPrefix = "enrolled "
 )
 
 // savedOrigins holds the copies that the repository acknowledged in Epoch. A recovery
@@ -23,18 +28,24 @@ type savedOrigins struct {
 	ROAs  publisher.RetainedROAs `json:"roas"`
 	// Decisions holds, for each key of ROAs, the result of listDecisions.
 	Decisions map[uint32][]string `json:"decisions"`
+	// ManifestNumbers holds, for each expiring member, the number of the manifest whose ROAs were copied.
+	ManifestNumbers map[uint32]string `json:"manifest_numbers,omitempty"`
 }
 
 func (o savedOrigins) isEqual(other savedOrigins) bool {
 	return (o.Epoch == other.Epoch || len(o.ROAs) == 0) && maps.EqualFunc(o.ROAs, other.ROAs, slices.Equal) &&
-		maps.EqualFunc(o.Decisions, other.Decisions, slices.Equal)
+		maps.EqualFunc(o.Decisions, other.Decisions, slices.Equal) && maps.Equal(o.ManifestNumbers, other.ManifestNumbers)
 }
 
-// listDecisions names each revocation of a member's enrolment and each end of its origins. Unlike
+// listDecisions names a member's latest enrolment, each revoked one, and each end of its origins. Unlike
 // positions and times, these names stay the same when a decision is repeated or restored.
 func (s *originSelector) listDecisions(asn uint32) (names []string) {
-	for _, ski := range s.decisions.GetMember(asn).RevokedEnrolments {
+	member := s.decisions.GetMember(asn)
+	for _, ski := range member.RevokedEnrolments {
 		names = append(names, ski.String())
+	}
+	if member.IsCertified() {
+		names = append(names, enrolledPrefix+member.EnrolmentSKI.String())
 	}
 	ends, _ := s.decisions.ListEntries(ledger.Query{Member: asn, Kinds: []ledger.Kind{ledger.KindOriginsEnded}}, math.MaxInt)
 	for _, entry := range ends {
@@ -43,16 +54,27 @@ func (s *originSelector) listDecisions(asn uint32) (names []string) {
 	return names
 }
 
-// listLostROAs returns the saved copies of an earlier epoch than that of input, except those that a later decision outdates.
+// listLostROAs returns the saved copies of an earlier epoch than that of input, except those that a later
+// decision or publication outdates. Another host may have held the lease since they were saved.
 func (s *originSelector) listLostROAs(input publisher.RetentionInput) publisher.RetainedROAs {
 	lost := publisher.RetainedROAs{}
 	for asn, payloads := range s.saved.ROAs {
-		isLater := func(name string) bool { return !slices.Contains(s.saved.Decisions[asn], name) }
-		if s.saved.Epoch != input.Epoch && !slices.ContainsFunc(s.listDecisions(asn), isLater) {
+		// A recovered ledger may lack the revocation of an enrolment.
+		known := s.saved.Decisions[asn]
+		isLater := func(name string) bool {
+			return !slices.Contains(known, name) && !slices.Contains(known, strings.TrimPrefix(name, enrolledPrefix))
+		}
+		if s.saved.Epoch != input.Epoch && !slices.ContainsFunc(s.listDecisions(asn), isLater) && !s.hasLaterManifest(asn) {
 			lost[asn] = payloads
 		}
 	}
 	return lost
+}
+
+func (s *originSelector) hasLaterManifest(asn uint32) bool {
+	savedNumber, isSaved := new(big.Int).SetString(s.saved.ManifestNumbers[asn], 10)
+	_, number := s.identifyPublication(asn)
+	return isSaved && number.Cmp(savedNumber) > 0
 }
 
 // resumeDepartures adds the revoked members without copies, since a restart or a takeover may have come between a revocation
@@ -68,17 +90,22 @@ func (s *originSelector) resumeDepartures(input publisher.RetentionInput, revoke
 			return certificate.GetEnrolmentSKI() != member.EnrolmentSKI
 		})
 		revocations, _ := s.decisions.ListEntries(ledger.Query{Member: asn, Kinds: []ledger.Kind{ledger.KindMemberRevoked}}, math.MaxInt)
-		isRecorded := func(entry ledger.Entry) bool { return entry.EnrolmentSKI == member.EnrolmentSKI && !entry.Estimated }
-		if len(certificates) > 0 && slices.ContainsFunc(revocations, isRecorded) {
+		// The repository derives the entry itself from the publication of a trust anchor that has no ledger.
+		index := slices.IndexFunc(revocations, func(entry ledger.Entry) bool { return entry.EnrolmentSKI == member.EnrolmentSKI })
+		if len(certificates) > 0 && index >= 0 && !revocations[index].Estimated && revocations[index].Actor != ledger.WriterRepository {
 			s.departed[asn] = certificates
 		}
 	}
 }
 
 func (s *originSelector) recordSelection(epoch uint64, retained publisher.RetainedROAs) {
-	s.selected = &savedOrigins{Epoch: epoch, ROAs: retained, Decisions: map[uint32][]string{}}
+	s.selected = &savedOrigins{Epoch: epoch, ROAs: retained, Decisions: map[uint32][]string{}, ManifestNumbers: map[uint32]string{}}
 	for asn := range retained {
 		s.selected.Decisions[asn] = s.listDecisions(asn)
+		if s.causes[asn] == api.OriginsExpiring {
+			_, number := s.identifyPublication(asn)
+			s.selected.ManifestNumbers[asn] = number.String()
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/rpki"
@@ -46,8 +47,12 @@ func TestSavedOriginsDoNotUndoEndOnAnotherHost(t *testing.T) {
 func TestCopiesFollowRevocationThatEarlierProcessPublishedAlone(t *testing.T) {
 	for name, test := range map[string]struct {
 		isEstimated, isEnded bool
+		actor                string
 		expectedCount        int
-	}{"revoked": {expectedCount: 2}, "revoked by an earlier release": {isEstimated: true}, "ended": {isEnded: true}} {
+	}{
+		"revoked": {expectedCount: 2}, "revoked by an earlier release": {isEstimated: true}, "ended": {isEnded: true},
+		"revoked by an earlier release after the replicas' upgrade": {actor: ledger.WriterRepository},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newOriginsFixture(t)
 			revoked := f.member.Certificate
@@ -57,7 +62,7 @@ func TestCopiesFollowRevocationThatEarlierProcessPublishedAlone(t *testing.T) {
 			}
 			for _, kind := range kinds {
 				f.decisions = f.decisions.ApplyEntries(ledger.Entry{Position: f.decisions.GetPosition() + 1, Kind: kind, Member: originsASN,
-					SKI: revoked.SKI, EnrolmentSKI: revoked.GetEnrolmentSKI(), Estimated: test.isEstimated})
+					SKI: revoked.SKI, EnrolmentSKI: revoked.GetEnrolmentSKI(), Estimated: test.isEstimated, Actor: test.actor})
 			}
 			input := publisher.RetentionInput{}
 			f.resumeDepartures(input, []*rpki.Certificate{revoked})
@@ -74,4 +79,30 @@ func TestSavedOriginsOutliveRepeatedRevocation(t *testing.T) {
 	revocation.Time = f.now
 	f.decisions = f.decisions.ApplyEntries(revocation)
 	f.expectRetained(firstPrefix, secondPrefix)
+}
+
+func TestSavedOriginsDoNotOutliveAReturnUnderAnotherHost(t *testing.T) {
+	for name, isRevoked := range map[string]bool{"revoked": true, "expiring": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newOriginsFixture(t)
+			f.now = f.now.Add(7 * originsDay)
+			if isRevoked {
+				f.member = nil
+			}
+			f.expectRetained(firstPrefix, secondPrefix)
+			f.confirmSelection(f.input.Published)
+
+			// Under another host, the member has published ROAs and withdrawn them.
+			if isRevoked {
+				f.certifyMember(testutil.Must(rpki.GenerateKey()), firstPrefix, secondPrefix)
+				f.decisions = f.decisions.ApplyEntries(ledger.Entry{Kind: ledger.KindMemberCertified, Member: originsASN, Time: f.now,
+					SKI: f.member.Certificate.SKI, EnrolmentSKI: f.member.Certificate.GetEnrolmentSKI()})
+				clear(f.departed)
+			}
+			f.publishROA()
+			f.input.Published = nil
+			f.input.Epoch++
+			f.expectRetained()
+		})
+	}
 }

@@ -31,6 +31,7 @@ const (
 type trustWriter struct {
 	// mutex also serializes the writes of SuccessionsFileName and the locator.
 	mutex        sync.Mutex
+	writer       durable.TimeoutWriter
 	acknowledged trustVersion
 	// publishedUpdate is the TLS update that the repository had afterwards. It skips the CRL of a retired root.
 	publishedUpdate []byte
@@ -111,17 +112,25 @@ func (a *anchorDaemon) exchangeTrust(ctx context.Context, local api.Trust, versi
 	defer a.trust.mutex.Unlock()
 	if stored, err := a.directory.loadSuccessions(); err != nil {
 		return err
-	} else if count := len(merged.Successions); count > len(stored) {
-		if err := a.writeLocator(merged.Successions[count-1]); err != nil {
-			return err
-		}
-		if err := writeVersionedJSON(a.directory.joinPath(ca.SuccessionsFileName), merged.Successions); err != nil {
+	} else if len(merged.Successions) > len(stored) {
+		if err := a.storeSuccessions(merged.Successions); err != nil {
 			return err
 		}
 	}
 	a.trust.acknowledged = version
 	a.trust.publishedUpdate = merged.TLSUpdate
 	return nil
+}
+
+// storeSuccessions requires trust.mutex.
+func (a *anchorDaemon) storeSuccessions(successions []api.Succession) error {
+	path := a.directory.joinPath(ca.SuccessionsFileName)
+	return a.trust.writer.RunWrite(path, func() error {
+		if err := a.writeLocator(successions[len(successions)-1]); err != nil {
+			return err
+		}
+		return writeVersionedJSON(path, successions)
+	})
 }
 
 // writeLocator makes TALFileName locate the next key of succession at the same hosts.

@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -128,19 +129,62 @@ func (p *Publisher) publishSelectedROAs(ctx context.Context, desired *Desired, i
 	if err != nil {
 		return err
 	}
-	var contents []roaContent
+	contents, quotaErr := selectWithinQuota(selected, input.Published)
+	update, err := p.retention.signer.prepareUpdate(preparation, p.point.Load(), contents)
+	if err == nil && update != nil {
+		err = p.publishObjects(ctx, desired, update.objects, update.uploadID)
+	}
+	return cmp.Or(err, quotaErr)
+}
+
+func groupRetainedPayloads(asn uint32, payloads []Payload) []roaContent {
+	// The trust anchor loses no prefix, so nothing is gained by small ROAs.
+	contents := groupPayloadsBySize(payloads, largestGroupSize)
+	for index := range contents {
+		contents[index].name = fmt.Sprintf(retainedPrefixFormat, asn) + contents[index].name
+	}
+	return contents
+}
+
+// selectWithinQuota returns the ROAs of selected. If they exceed the quota it also returns an error, and each
+// member whose additions do not fit keeps only those of its published payloads that selected has too.
+func selectWithinQuota(selected, published RetainedROAs) (contents []roaContent, quotaErr error) {
+	complete := map[uint32][]roaContent{}
 	for asn, payloads := range selected {
-		// The trust anchor loses no prefix, so nothing is gained by small ROAs.
-		for _, content := range groupPayloadsBySize(payloads, largestGroupSize) {
-			content.name = fmt.Sprintf(retainedPrefixFormat, asn) + content.name
-			contents = append(contents, content)
+		complete[asn] = groupRetainedPayloads(asn, payloads)
+	}
+	joinContents := func(byMember map[uint32][]roaContent) []roaContent {
+		return slices.Concat(slices.Collect(maps.Values(byMember))...)
+	}
+	contents = joinContents(complete)
+	err := estimateUsage(contents).CheckQuota()
+	if err == nil {
+		return contents, nil
+	}
+	admitted := map[uint32][]roaContent{}
+	var growingASNs []uint32
+	for asn, payloads := range selected {
+		admitted[asn] = complete[asn]
+		if slices.Equal(payloads, published[asn]) {
+			continue
+		}
+		isPublished := map[Payload]bool{}
+		for _, payload := range published[asn] {
+			isPublished[payload] = true
+		}
+		kept := slices.DeleteFunc(slices.Clone(payloads), func(payload Payload) bool { return !isPublished[payload] })
+		admitted[asn] = groupRetainedPayloads(asn, kept)
+		growingASNs = append(growingASNs, asn)
+	}
+	slices.Sort(growingASNs)
+	for _, asn := range growingASNs {
+		kept := admitted[asn]
+		admitted[asn] = complete[asn]
+		if estimateUsage(joinContents(admitted)).CheckQuota() != nil {
+			admitted[asn] = kept
 		}
 	}
-	update, err := p.retention.signer.prepareUpdate(preparation, p.point.Load(), contents)
-	if err != nil || update == nil {
-		return err
-	}
-	return p.publishObjects(ctx, desired, update.objects, update.uploadID)
+	return joinContents(admitted), fmt.Errorf("%w: %w", errQuotaExceeded, err)
 }
 
 // listPublished parses the ROAs of point only if they have changed.

@@ -79,3 +79,18 @@ func TestMemberRevocationDoesNotWaitForFailedROACopies(t *testing.T) {
 		})
 	}
 }
+
+func TestCopiesAboveTheQuotaBlockNeitherRemovalsNorOtherMembers(t *testing.T) {
+	oversized := createPayloads(publication.MaxROAObjectCount + 1)
+	for index := range oversized {
+		oversized[index].ASN = uint32(index + 1)
+	}
+	published := RetainedROAs{1: createPayloads(1), 2: createPayloads(2), 3: createPayloads(3)}
+	contents, err := selectWithinQuota(RetainedROAs{2: createPayloads(2), 3: createPayloads(1), 4: oversized, 5: createPayloads(5)}, published)
+	require.ErrorIs(t, err, errQuotaExceeded)
+	payloadCounts := map[string]int{}
+	for _, content := range contents {
+		payloadCounts[content.name[:len("memberN")]] += len(content.prefixes)
+	}
+	require.Equal(t, map[string]int{"member2": 2, "member3": 1, "member5": 5}, payloadCounts)
+}
