@@ -21,12 +21,17 @@ type observer struct {
 	issuers issuerIndex
 	now     time.Time
 	entries []ledger.Entry
+	// superseded is validator.superseded.
+	superseded *ledger.State
 }
 
 func (o *observer) addEntry(entry ledger.Entry) {
 	entry.Time = o.now.Round(0).UTC()
 	entry.Writer = ledger.WriterRepository
 	entry.Actor = ledger.WriterRepository
+	if o.superseded != nil {
+		copyOriginalRevocation(&entry, o.superseded)
+	}
 	o.entries = append(o.entries, entry)
 }
 
@@ -68,7 +73,9 @@ func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCer
 	for _, certificate := range next {
 		key, _ := o.current.Ledger.GetKey(member, certificate.SKI)
 		isRetained := key.IsPublished() && previousSerials[certificate.serial.String()] == certificate.SKI
-		if !isRetained && o.current.Ledger.IsKeyRevoked(member, certificate.SKI) {
+		// Caches drop a key that the federation has revoked, so its certificate must not keep the point's revocations from being restored.
+		isRestored := o.superseded != nil && key.Cause == ledger.CauseFederation
+		if !isRetained && !isRestored && o.current.Ledger.IsKeyRevoked(member, certificate.SKI) {
 			return nil, newRefusal(publication.CodePermissionFailure, "the ledger has revoked router key %s", certificate.SKI)
 		}
 		if !isRetained && !o.hasPublishedEnrolment(member) {
@@ -78,7 +85,7 @@ func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCer
 		hasGainedASN := key.ASN == 0 && o.current.selectEntryASN(o.issuers, member, certificate.KeyID) != 0
 		if !isListed[certificate.SKI] && (!key.IsPublished() || isRenewed || hasGainedASN) {
 			o.addPublishedKey(member, certificate)
-			hasNewKey = hasNewKey || !isRetained
+			hasNewKey = hasNewKey || !isRetained && o.superseded == nil
 		}
 		isListed[certificate.SKI] = true
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -17,6 +18,9 @@ import (
 )
 
 const alarmRestoreFailed = "repo_restore_failed"
+
+// errPointNotRestored reports a point that is later than the published one, so its revocations are missing until its CA publishes.
+var errPointNotRestored = errors.New("the ledger refuses the later publication point")
 
 // saveSuperseded keeps the content of disk, which a later epoch is about to replace, for runRestoration.
 func (r *replica) saveSuperseded(disk *consensus.DiskState) error {
@@ -87,7 +91,7 @@ func (r *replica) restoreState(ctx context.Context, superseded *state) error {
 		}
 		return &command{Trust: trust}, nil
 	}}
-	var publications validator
+	publications := validator{superseded: &superseded.Ledger}
 	for _, asn := range slices.Sorted(maps.Keys(superseded.Publishers)) {
 		builders = append(builders, func(current *state) (*command, error) {
 			if record := superseded.Trust.Rollovers[asn]; record.Version > current.Trust.Rollovers[asn].Version {
@@ -103,16 +107,33 @@ func (r *replica) restoreState(ctx context.Context, superseded *state) error {
 			return publications.buildCommand(current, asn, changes, time.Now())
 		})
 	}
-	var failures error // One network's write rate delays no other's revocation.
+	var failures error // One network's write rate or refused point delays no other's revocation.
 	for _, build := range builders {
 		err := r.commitRestored(ctx, build)
-		if err != nil && httpapi.GetStatus(err) != http.StatusTooManyRequests {
+		if err != nil && httpapi.GetStatus(err) != http.StatusTooManyRequests && !errors.Is(err, errPointNotRestored) {
 			return err
 		}
 		failures = errors.Join(failures, err)
 	}
 	// The entries come last, because the certificate of a key that they revoke could not be published after them.
 	return errors.Join(failures, r.restoreEntries(ctx, &superseded.Ledger))
+}
+
+// copyOriginalRevocation gives a revocation that is derived from a restored point the details that it had in superseded.
+// The restored entry of a key follows with the cause, but keeps the time of this one. That of a member has no effect.
+func copyOriginalRevocation(derived *ledger.Entry, superseded *ledger.State) {
+	switch derived.Kind {
+	case ledger.KindKeyRevoked:
+		key, _ := superseded.GetKey(derived.Member, derived.SKI)
+		derived.OccurredAt = key.Revocation.At
+	case ledger.KindMemberRevoked:
+		entries, _ := superseded.ListEntries(ledger.Query{Member: derived.Member, Kinds: []ledger.Kind{derived.Kind}}, math.MaxInt)
+		if index := slices.IndexFunc(entries, func(entry ledger.Entry) bool { return entry.EnrolmentSKI == derived.EnrolmentSKI }); index >= 0 {
+			original := entries[index]
+			derived.OccurredAt, derived.SuspectedAt = original.GetEventTime(), original.SuspectedAt
+			derived.Actor, derived.Reason = original.Actor, original.Reason
+		}
+	}
 }
 
 func (r *replica) restoreEntries(ctx context.Context, superseded *ledger.State) error {
@@ -136,11 +157,14 @@ func (r *replica) restoreEntries(ctx context.Context, superseded *ledger.State) 
 	return nil
 }
 
-// commitRestored commits the result of build under its network's current lease. An error of build is a refusal, which is only logged.
+// commitRestored commits the result of build under its network's current lease.
+// An error of build other than errPointNotRestored means that a later write has replaced this one, and is only logged.
 func (r *replica) commitRestored(ctx context.Context, build func(*state) (*command, error)) error {
 	_, err := r.commitCommand(ctx, func(current *state) (*command, error) {
 		proposal, err := build(current)
-		if err != nil {
+		if errors.Is(err, errPointNotRestored) {
+			return nil, err
+		} else if err != nil {
 			r.process.Logger.Info("write of an earlier epoch not restored", "reason", err)
 			return nil, nil
 		}

@@ -11,6 +11,8 @@ import (
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 func TestReturningReplicasRestoreWritesThatRecoveryLeftOut(t *testing.T) {
@@ -44,4 +46,54 @@ func TestReturningReplicasRestoreWritesThatRecoveryLeftOut(t *testing.T) {
 	require.True(t, slices.ContainsFunc(c.readSummary(0).Keys, func(key ledger.Key) bool {
 		return key.SKI == stolenKey.getSKI() && key.IsRevoked() && !key.IsPublished()
 	}))
+}
+
+func TestRestoredPointKeepsItsRevocations(t *testing.T) {
+	s, member := newCertifiedState(t, ledgerFormatVersion)
+	stolen, standby := member.certifyRouter("r1"), member.certifyRouter("r1")
+	first := member.issueCertificates(s.getPublisher(firstASN).Objects, []*rpki.Certificate{stolen.Certificate})
+	require.NoError(t, s.publishObjects(firstASN, first, time.Now()))
+	recovered := *s.state
+	second := member.issueCertificates(first, []*rpki.Certificate{standby.Certificate}, stolen.Certificate)
+	require.NoError(t, s.publishObjects(firstASN, second, time.Now()))
+	original, _ := s.Ledger.GetKey(firstASN, stolen.SKI)
+
+	restorePoint := func(delay time.Duration, entries ...ledger.Entry) (*state, error) {
+		current := recovered
+		current.Ledger = *current.Ledger.ApplyEntries(entries...)
+		publications := validator{superseded: &s.Ledger}
+		proposal, err := publications.buildCommand(&current, firstASN, publication.DiffObjects(first, second), time.Now().Add(delay))
+		if err != nil {
+			return nil, err
+		}
+		proposal.Epoch = current.Position.Epoch
+		return current.applyCommand(proposal), nil
+	}
+	fillers := slices.Repeat([]ledger.Entry{{Kind: ledger.KindUnfrozen, Member: firstASN}}, 2*ledger.InitialEntryQuota)
+	for name, test := range map[string]struct {
+		delay   time.Duration
+		entries []ledger.Entry
+	}{
+		"expired objects":       {delay: 1000 * 24 * time.Hour},
+		"federation revocation": {entries: []ledger.Entry{{Kind: ledger.KindKeyRevokedByFederation, Member: firstASN, SKI: standby.SKI}}},
+		"exhausted quota":       {entries: fillers},
+	} {
+		restored, err := restorePoint(test.delay, test.entries...)
+		require.NoError(t, err, name)
+		key, _ := restored.Ledger.GetKey(firstASN, stolen.SKI)
+		require.False(t, key.IsPublished(), name)
+		require.WithinDuration(t, original.Revocation.At, key.Revocation.At, 0, name)
+	}
+	_, err := restorePoint(0, ledger.Entry{Kind: ledger.KindKeyRevoked, Member: firstASN, SKI: standby.SKI, Cause: ledger.CauseEmergency})
+	require.ErrorIs(t, err, errPointNotRestored)
+}
+
+func TestRestoredMemberRevocationKeepsItsTimeAndActor(t *testing.T) {
+	original := ledger.Entry{
+		Kind: ledger.KindMemberRevoked, Member: firstASN, EnrolmentSKI: [20]byte{1}, Time: time.Now().Add(-time.Hour), Actor: "ann",
+	}
+	o := observer{now: time.Now(), superseded: new(ledger.State).ApplyEntries(original)}
+	o.addEntry(ledger.Entry{Kind: original.Kind, Member: original.Member, EnrolmentSKI: original.EnrolmentSKI})
+	require.Equal(t, original.Time, o.entries[0].GetEventTime())
+	require.Equal(t, original.Actor, o.entries[0].Actor)
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
@@ -33,6 +34,9 @@ type validator struct {
 	position        model.Position
 	issuers         issuerIndex
 	certificates    certificateCache
+	// superseded is set if the publications are those of an earlier epoch, and is the ledger of that epoch.
+	// They were acknowledged, so the checks of dates, removals and quotas do not apply again.
+	superseded *ledger.State
 }
 
 func (v *validator) getIssuers(current *state) (issuerIndex, error) {
@@ -136,13 +140,13 @@ func (v *validator) buildCommand(current *state, asn uint32, changes []publicati
 		return nil, newRefusal(publication.CodeConsistencyProblem, "%v", err)
 	}
 	accepted := &publicationCommand{LastSerial: owner.LastSerial, Changes: publication.DiffObjects(owner.Objects, objects)}
-	if err := checkDates(previous, next, accepted.Changes, now); err != nil {
+	if err := checkDates(previous, next, accepted.Changes, now); err != nil && v.superseded == nil {
 		return nil, err
 	}
 	if err := checkSuccessor(previous, next, now); err != nil {
 		return nil, newRefusal(publication.CodeConsistencyProblem, "%v", err)
 	}
-	if err := current.checkRemoval(asn, issuers, accepted.Changes); err != nil {
+	if err := current.checkRemoval(asn, issuers, accepted.Changes); err != nil && v.superseded == nil {
 		return nil, err
 	}
 	proposal := &command{ASN: asn, Publication: accepted}
@@ -154,7 +158,7 @@ func (v *validator) buildCommand(current *state, asn uint32, changes []publicati
 		}
 		accepted.MemberASNs = slices.Sorted(maps.Keys(nextIssuers))[1:]
 	}
-	o := &observer{current: current, issuers: issuers, now: now}
+	o := &observer{current: current, issuers: issuers, now: now, superseded: v.superseded}
 	switch {
 	case !current.hasLedger():
 	case asn == 0:
@@ -169,7 +173,9 @@ func (v *validator) buildCommand(current *state, asn uint32, changes []publicati
 		previousCertificates := v.certificates.listRouterCertificates(asn, previous)
 		proposal.Ledger, err = o.observeMemberPoint(asn, previousCertificates, v.certificates.listRouterCertificates(asn, next), next)
 	}
-	if err != nil {
+	if err != nil && v.superseded != nil {
+		return nil, fmt.Errorf("%w of AS%d: %w", errPointNotRestored, asn, err)
+	} else if err != nil {
 		return nil, err
 	}
 	return proposal, nil

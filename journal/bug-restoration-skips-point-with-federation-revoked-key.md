@@ -1,0 +1,15 @@
+# Returning replicas discarded a point with a revocation
+
+Bug 201, a variant of bug 3. A model tester found it.
+
+After `repo recover --without`, the trust anchor restored its revocation of a member's new standby key. The returning replicas then refused that member's
+whole point, logged it and deleted their copy. Another key, whose revocation the point held, stayed in the views.
+
+Cause: a point was restored under every rule for a new publication, and each refusal was final.
+
+Fix: a restored point may hold a key that the federation has revoked, which caches drop anyway. Its dates, the ledger quota and a pending prefix
+removal are not checked again. If the ledger still refuses a later point, because it would publish a key that its member has revoked since, the replica keeps
+its copy and raises `repo_restore_failed` until that CA publishes. Either choice would leave a revoked key valid there, and only the CA can sign a third.
+
+Test: `TestRestoredPointKeepsItsRevocations`. Cost: standard validators see the federation-revoked key again, as before the recovery. A ROA that a
+restored point shares with a prefix under removal can become invalid until its CA runs.
