@@ -11,9 +11,10 @@ had no row for that key.
 time if it is the latest key, and otherwise as an estimate at the start of the switch.
 
 **Options.** Recording an activation at the pre-emption would invent a row for a key that never arrived, and end the previous
-key's row early, which could hide an overdue key. So the row is still missing while the router has not answered again, or if it
-has lost its data directory.
+key's row early, which could hide an overdue key. For a router that has not answered again, or has lost its data directory, the key's revocation
+entry has `estimated` instead, and the report counts the key from its publication as an upper bound. Such a row for every revoked standby
+was rejected: most were never offered. Replicas of earlier releases store the flag, and omit the row.
 
-**Test.** `TestKeyOfAPreemptedSwitchGetsAnActivationEntry`.
+**Tests.** `TestKeyOfAPreemptedSwitchGetsAnActivationEntry` and `TestKeyOfAPreemptedSwitchIsReportedWhileItsRouterDoesNotAnswer`.
 
-**Cost.** The optional field `switch_started_at` in the state and the record.
+**Cost.** The optional field `switch_started_at` in the state and the record. An offered key that never arrived has a row too.

@@ -116,6 +116,7 @@ func (e *editor) applyKeyEntry(entry *Entry) {
 		e.updateRouter(key.Member, key.Router, func(router *Router) { e.insertActivation(router, &key) })
 	case KindKeyRevoked:
 		key.applyRevocation(entry, entry.Cause)
+		key.ActivationEstimated = key.ActivationEstimated || entry.Estimated && key.ActivatedAt.IsZero()
 		if entry.Cause == CauseEmergency {
 			e.markCompromised(key.Member, key.Router, entry)
 		}

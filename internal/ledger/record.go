@@ -49,7 +49,7 @@ type Key struct {
 	PublishedAt time.Time `json:"published_at,omitzero"`
 	WithdrawnAt time.Time `json:"withdrawn_at,omitzero"`
 	ActivatedAt time.Time `json:"activated_at,omitzero"`
-	// ActivationEstimated means that ActivatedAt is the earliest possible time.
+	// ActivationEstimated means that ActivatedAt is the earliest possible time or, if that is zero, that the key may have been activated.
 	ActivationEstimated bool `json:"activation_estimated,omitempty"`
 	// ReplacedAt is the activation of the router's next key.
 	ReplacedAt time.Time `json:"replaced_at,omitzero"`

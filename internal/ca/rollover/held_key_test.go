@@ -10,6 +10,7 @@ import (
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/operator/compliance"
 )
 
 func TestStageGateStopsWaitingForTheFallbackOnceTheRouterHasNoUsableKey(t *testing.T) {
@@ -93,4 +94,27 @@ func TestSuccessorRepeatsAnEmergencyThatOnlyTheRouterKnows(t *testing.T) {
 	h.checkPublished(ski, false)
 	require.True(t, h.FindKey(ski).RevokedBy.Emergency)
 	h.checkIdle()
+}
+
+func TestKeyOfAPreemptedSwitchIsReportedWhileItsRouterDoesNotAnswer(t *testing.T) {
+	h := newHarness(t)
+	h.holdInPhase(api.PhaseSwitch)
+	offered, standby := h.router.DeliveredSKI, h.GetStatus(h.now).StandbySKI
+	state := &ledger.State{}
+	for _, ski := range []model.SKI{offered, standby} {
+		state = state.ApplyEntries(ledger.Entry{Kind: ledger.KindKeyPublished, Time: h.now, Member: testASN, ASN: testASN, SKI: ski})
+	}
+	h.unreachable = true
+	h.startRequest(api.RolloverRequest{Emergency: true, AllKeys: true})
+	h.runFor(testCycle, time.Minute)
+	for _, entry := range h.ListEntries(NewLedger(state, testASN)) {
+		entry.Time = h.now
+		state = state.ApplyEntries(entry)
+	}
+	var reported []model.SKI
+	for _, row := range compliance.BuildReport(state.BuildSummary(ledger.SummaryQuery{}, h.now), time.Time{}, time.Time{}).Keys {
+		reported = append(reported, row.SKI)
+	}
+	require.Contains(t, reported, offered)
+	require.NotContains(t, reported, standby)
 }

@@ -228,7 +228,7 @@ func (m *Machine) listKeyEntries(l *Ledger) (entries []ledger.Entry) {
 			addEntry(ledger.Entry{
 				Kind: ledger.KindKeyRevoked, Cause: cause, Actor: revokedBy.Actor,
 				OccurredAt: cmp.Or(key.RevocationRequestedAt, key.RevokedAt),
-				Reason:     revokedBy.Reason, SuspectedAt: revokedBy.SuspectedAt,
+				Reason:     revokedBy.Reason, SuspectedAt: revokedBy.SuspectedAt, Estimated: key.hasInterruptedSwitch(),
 			})
 		}
 	}

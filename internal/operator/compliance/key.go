@@ -45,7 +45,7 @@ func boundUnrecordedUse(entry *Entry, key *ledger.Key, summary *ledger.Summary) 
 	}
 	entry.StartedAt = clock.SelectEarliestSet(key.CertifiedAt, key.PublishedAt)
 	// The federation's revocation can overtake the entry of an activation, which the ledger then refuses.
-	mayLackActivation := key.Cause == ledger.CauseFederation || key.Cause == ledger.CauseMember
+	mayLackActivation := key.ActivationEstimated || key.Cause == ledger.CauseFederation || key.Cause == ledger.CauseMember
 	if !mayLackActivation && cmp.Or(entry.EndedAt, summary.Time).Sub(entry.StartedAt) <= ledger.MaxKeyLifetime {
 		return nil
 	}

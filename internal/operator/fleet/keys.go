@@ -98,7 +98,8 @@ func (f *Fleet) FindKey(ctx context.Context, text string) (*KeyDetail, error) {
 
 func newKeyDetail(key ledger.Key) *KeyDetail {
 	timeline := api.KeyTimeline{
-		PublishedAt: key.PublishedAt, ActivatedAt: key.ActivatedAt, ActivationEstimated: key.ActivationEstimated, RetiredAt: key.ReplacedAt,
+		PublishedAt: key.PublishedAt, ActivatedAt: key.ActivatedAt, RetiredAt: key.ReplacedAt,
+		ActivationEstimated: key.ActivationEstimated && !key.ActivatedAt.IsZero(),
 	}
 	if key.IsRevoked() {
 		timeline.RevokedAt = key.GetEndOfValidity()
