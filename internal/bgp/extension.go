@@ -19,6 +19,8 @@ const (
 	FeatureSignedKeys
 	// FeatureAllowedKeys lets a router restrict an unsigned fallback to the routes whose keys are all in a list.
 	FeatureAllowedKeys
+	// FeatureMissingKeys lets a router name the keys whose routes a peer with a stale view must not send unsigned.
+	FeatureMissingKeys
 )
 
 // Has reports whether f contains all of features.
@@ -32,6 +34,7 @@ const (
 	SubtypeUnsignedFallback ExtensionSubtype = 0x10
 	SubtypeSignedKeys       ExtensionSubtype = 0x11
 	SubtypeAllowedKeys      ExtensionSubtype = 0x12
+	SubtypeMissingKeys      ExtensionSubtype = 0x13
 	SubtypeCompactResign    ExtensionSubtype = 0x20
 	SubtypePacked           ExtensionSubtype = 0x30
 )

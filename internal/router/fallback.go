@@ -54,6 +54,7 @@ func (r *router) runFallback(ctx context.Context) error {
 		current := r.views.getAppliedSnapshot().view
 		if current != nil && (observed.View == nil || observed.View.KeysVersion != current.KeysVersion) {
 			observed.RevokedKeys = current.ListRevokedKeys(fallback.MaxRevokedKeyCount)
+			r.announceRevokedKeys(observed.RevokedKeys)
 		}
 		observed.View = current
 		delay := r.advanceFallbacks(observed)
@@ -66,6 +67,23 @@ func (r *router) runFallback(ctx context.Context) error {
 		case <-time.After(delay):
 		}
 	}
+}
+
+// announceRevokedKeys makes every session name ids to its peer.
+func (r *router) announceRevokedKeys(ids []model.KeyID) {
+	if ids = fallback.MergeKeys(ids, nil); slices.Equal(ids, r.getRevokedKeys()) {
+		return
+	}
+	r.revokedKeys.Store(&ids)
+	for _, p := range r.peers.listPeers() {
+		if current := p.getLink(); current != nil {
+			notify.Send(current.fallback.changed)
+		}
+	}
+}
+
+func (r *router) getRevokedKeys() []model.KeyID {
+	return *cmp.Or(r.revokedKeys.Load(), new([]model.KeyID))
 }
 
 // advanceFallbacks returns the delay until it is due again.
@@ -154,7 +172,7 @@ func (p *peer) advanceFallback(observed fallback.Observation, retained []model.K
 	p.receiver.SetExtraPredecessorTime(transferTime)
 	previous := state.getDecision()
 	if !slices.Equal(decision.Requests, previous.Requests) || !slices.Equal(decision.SignedKeys, previous.SignedKeys) ||
-		!slices.Equal(decision.Downgrades, previous.Downgrades) ||
+		!slices.Equal(decision.Downgrades, previous.Downgrades) || !slices.Equal(decision.MissingKeys, previous.MissingKeys) ||
 		!slices.Equal(decision.AllowedKeys, previous.AllowedKeys) || decision.DeclinesBGPsec != previous.DeclinesBGPsec {
 		p.applyFallback(previous, decision)
 	}

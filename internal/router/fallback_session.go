@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -14,9 +15,11 @@ import (
 // fallbackChangesPerTimeout bounds how often a peer's requests cause a search of the table within one refresh timeout.
 const fallbackChangesPerTimeout = 8
 
-const fallbackFeatures = bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys | bgp.FeatureAllowedKeys
+const fallbackFeatures = bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys | bgp.FeatureAllowedKeys | bgp.FeatureMissingKeys
 
-var fallbackSubtypes = []bgp.ExtensionSubtype{bgp.SubtypeUnsignedFallback, bgp.SubtypeSignedKeys, bgp.SubtypeAllowedKeys}
+var fallbackSubtypes = []bgp.ExtensionSubtype{
+	bgp.SubtypeUnsignedFallback, bgp.SubtypeSignedKeys, bgp.SubtypeAllowedKeys, bgp.SubtypeMissingKeys,
+}
 
 // linkFallback is the exchange of fallback requests on one session.
 type linkFallback struct {
@@ -28,11 +31,12 @@ type linkFallback struct {
 }
 
 // fallbackKeys is the state of one direction's requests. A key in signed, or outside a non-empty allowed,
-// overrides those in unsigned. All are sorted.
-type fallbackKeys struct{ unsigned, signed, allowed []model.KeyID }
+// overrides those in unsigned. Routes under a key in missing are not sent unsigned under a stale view. All are sorted.
+type fallbackKeys struct{ unsigned, signed, allowed, missing []model.KeyID }
 
 func (k fallbackKeys) isEqual(other fallbackKeys) bool {
-	return slices.Equal(k.unsigned, other.unsigned) && slices.Equal(k.signed, other.signed) && slices.Equal(k.allowed, other.allowed)
+	return slices.Equal(k.unsigned, other.unsigned) && slices.Equal(k.signed, other.signed) && slices.Equal(k.allowed, other.allowed) &&
+		slices.Equal(k.missing, other.missing)
 }
 
 // getTransitionalAllowedKeys returns the allowed keys that apply while the unsigned keys change from k to next.
@@ -45,7 +49,7 @@ func (k fallbackKeys) getTransitionalAllowedKeys(next fallbackKeys) []model.KeyI
 
 func newLinkFallback() *linkFallback {
 	return &linkFallback{changed: make(chan struct{}, 1), received: map[bgp.ExtensionSubtype]fallback.KeySet{
-		bgp.SubtypeUnsignedFallback: {}, bgp.SubtypeSignedKeys: {}, bgp.SubtypeAllowedKeys: {},
+		bgp.SubtypeUnsignedFallback: {}, bgp.SubtypeSignedKeys: {}, bgp.SubtypeAllowedKeys: {}, bgp.SubtypeMissingKeys: {},
 	}}
 }
 
@@ -56,6 +60,7 @@ func (f *linkFallback) getReceivedKeys() fallbackKeys {
 		unsigned: f.received[bgp.SubtypeUnsignedFallback].ListKeys(),
 		signed:   f.received[bgp.SubtypeSignedKeys].ListKeys(),
 		allowed:  f.received[bgp.SubtypeAllowedKeys].ListAllowedKeys(),
+		missing:  f.received[bgp.SubtypeMissingKeys].ListKeys(),
 	}
 }
 
@@ -79,7 +84,10 @@ func (l *link) exchangeFallbackRequests() {
 	var sent, applied fallbackKeys
 	for l.session.Features.Has(bgp.FeatureUnsignedFallback) {
 		decision := l.peer.fallback.getDecision()
-		needed := fallbackKeys{listRequestedKeys(decision.Requests), decision.SignedKeys, decision.AllowedKeys}
+		needed := fallbackKeys{unsigned: listRequestedKeys(decision.Requests), signed: decision.SignedKeys, allowed: decision.AllowedKeys}
+		if l.session.Features.Has(bgp.FeatureMissingKeys) && l.receivesBGPsec() {
+			needed.missing = fallback.MergeKeys(r.getRevokedKeys(), decision.MissingKeys)
+		}
 		if !l.session.Features.Has(bgp.FeatureSignedKeys) {
 			needed.signed = nil
 		}
@@ -91,18 +99,26 @@ func (l *link) exchangeFallbackRequests() {
 			sent = needed
 		}
 		changed := l.fallback.changed
-		var rateLimit <-chan time.Time
-		if received := l.fallback.getReceivedKeys(); !received.isEqual(applied) {
+		var timeout <-chan time.Time
+		received := l.fallback.getReceivedKeys()
+		if len(received.missing) > 0 {
+			freshTime := r.views.getAppliedSnapshot().getFreshTime()
+			timeout = time.After(cmp.Or(max(freshTime, 0), r.cycle.RefreshTimeout()))
+			if freshTime > 0 {
+				received.missing = nil // The router learns of revocations itself.
+			}
+		}
+		if !received.isEqual(applied) {
 			l.applyFallbackRequests(applied, received)
 			applied = received
 			changed = nil
-			rateLimit = time.After(r.cycle.RefreshTimeout() / fallbackChangesPerTimeout)
+			timeout = time.After(r.cycle.RefreshTimeout() / fallbackChangesPerTimeout)
 		}
 		select {
 		case <-l.session.Done():
 			return
 		case <-changed:
-		case <-rateLimit:
+		case <-timeout:
 		}
 	}
 }
@@ -113,7 +129,10 @@ func (l *link) sendFallbackRequests(sent, needed fallbackKeys) {
 	messages := fallback.AppendSignedKeys(nil, sent.signed, merged)
 	allowed := sent.getTransitionalAllowedKeys(needed)
 	messages = fallback.AppendAllowedKeys(messages, sent.allowed, allowed)
+	missing := fallback.MergeKeys(sent.missing, needed.missing)
+	messages = fallback.AppendMissingKeys(messages, sent.missing, missing)
 	messages = fallback.AppendRequests(messages, sent.unsigned, needed.unsigned)
+	messages = fallback.AppendMissingKeys(messages, missing, needed.missing)
 	messages = fallback.AppendAllowedKeys(messages, allowed, needed.allowed)
 	messages = fallback.AppendSignedKeys(messages, merged, needed.signed)
 	if err := l.session.Write(messages); err != nil {
@@ -126,7 +145,14 @@ func (l *link) applyFallbackRequests(applied, received fallbackKeys) {
 	l.peer.recordFallback(applied.unsigned, received.unsigned, false)
 	l.sender.SetSignedKeys(fallback.MergeKeys(applied.signed, received.signed))
 	l.sender.SetAllowedKeys(applied.getTransitionalAllowedKeys(received))
+	missing := fallback.MergeKeys(applied.missing, received.missing)
+	if len(missing) > len(applied.missing) {
+		l.sender.SetWithheldKeys(missing)
+	}
 	l.sender.SetUnsignedKeys(received.unsigned)
+	if len(missing) > len(received.missing) {
+		l.sender.SetWithheldKeys(received.missing)
+	}
 	l.sender.SetAllowedKeys(received.allowed)
 	l.sender.SetSignedKeys(received.signed)
 }

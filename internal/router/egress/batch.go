@@ -297,6 +297,11 @@ func (b *batch) copyRun(tx *rib.ReadTx, routes *run) {
 		if position == len(b.groups) {
 			b.addGroup(tx, routes, decision, position == firstGroup)
 		}
+		if target := &b.groups[position]; target.canBeSigned && !target.isSigned && tx.DependsOn(routes.path, s.withheldKeys) {
+			s.queue.withheld.Add(route.index)
+			b.addWithdrawal(route.index, route.prefix)
+			continue
+		}
 		b.addAnnouncement(tx, current, position)
 	}
 	for position := firstGroup; position < len(b.groups); position++ {

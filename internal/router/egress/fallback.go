@@ -20,6 +20,27 @@ func (s *Sender) SetSignedKeys(ids []model.KeyID) { s.replaceKeys(&s.signedKeys,
 // It returns once the advertised routes that this changes are queued.
 func (s *Sender) SetAllowedKeys(ids []model.KeyID) { s.replaceKeys(&s.allowedKeys, ids) }
 
+// SetWithheldKeys names all keys whose valid routes are withdrawn where they would be sent without signatures.
+// It returns once the routes that this changes are queued.
+func (s *Sender) SetWithheldKeys(ids []model.KeyID) {
+	keys := rib.NewKeySet(ids)
+	var scope rib.Scope
+	s.changeQueues(func(tx *rib.ReadTx) {
+		s.withheldKeys = keys
+		s.queue.addBulkChanges(&s.queue.withheld)
+		s.queue.withheld = rib.Set{}
+		scope = tx.GetKeyScope(ids...)
+	})
+	affected := s.pipeline.findPrefixes(scope, func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
+		return tx.DependsOn(route.Path, keys)
+	})
+	s.changeQueues(func(*rib.ReadTx) {
+		var stripped rib.Set
+		stripped.AddIntersection(affected, &s.sentUnsigned)
+		s.queue.addBulkChanges(&stripped)
+	})
+}
+
 func (s *Sender) replaceKeys(keys *rib.KeySet, ids []model.KeyID) {
 	next, changed := rib.NewKeySet(ids), rib.NewKeySet(ids)
 	var scope rib.Scope

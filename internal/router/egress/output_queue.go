@@ -62,6 +62,8 @@ type outputQueue struct {
 	postponed rib.Set
 	// These qualify the next dequeue of a prefix; see dequeuedWord.
 	resigned, resignedRepeatedly, otherFormat rib.Set
+	// withheld holds at least the prefixes that are not advertised because of the keys of their routes.
+	withheld rib.Set
 	// uncompared holds the prefixes for which a new export policy may give another result.
 	uncompared rib.Set
 	// firstTable holds the queued prefixes that End-of-RIB must follow.
@@ -118,6 +120,9 @@ func (q *outputQueue) markAwaitedChanges() {
 
 // addReceivedResigns queues the advertised prefixes of word, whose selected routes have new signatures.
 func (q *outputQueue) addReceivedResigns(word setWord) {
+	if q.withheld.Len() > 0 {
+		q.addChanges(laneBulk, setWord{word.index, q.withheld.RemoveWord(word.index, word.mask)})
+	}
 	mask := word.mask & q.advertised.GetWord(word.index)
 	if mask == 0 {
 		return

@@ -52,8 +52,10 @@ type Sender struct {
 	isBulkBlocked bool
 	// unsignedKeys, signedKeys and allowedKeys are those of SetUnsignedKeys, SetSignedKeys and SetAllowedKeys.
 	unsignedKeys, signedKeys, allowedKeys, sentKeys rib.KeySet
-	retiredSKIs                                     []model.SKI
-	requested                                       requests
+	// withheldKeys are those of SetWithheldKeys.
+	withheldKeys rib.KeySet
+	retiredSKIs  []model.SKI
+	requested    requests
 	// writes have been dequeued but not yet written.
 	writes []*pendingWrite
 	urgent urgentState

@@ -75,6 +75,9 @@ type Decision struct {
 	SignedKeys []model.KeyID
 	// AllowedKeys, which is sorted, restricts Requests to the routes whose keys are all in it. If empty, it restricts nothing.
 	AllowedKeys []model.KeyID
+	// MissingKeys, which is sorted, lists the keys of Requests that a fresh view lacks. If a peer with a stale view
+	// has such a key, it has missed its revocation.
+	MissingKeys []model.KeyID
 	// DeclinesBGPsec means that the session must run without the receive capability.
 	DeclinesBGPsec bool
 	// IsRechecking means that a request has been ended to see whether it is still needed.
@@ -199,7 +202,20 @@ func (p *Peer) Advance(observed Observation) (decision Decision) {
 		decision.SignedKeys = slices.SortedFunc(maps.Keys(p.forbidden), model.KeyID.Compare)
 		decision.AllowedKeys = p.listAllowedKeys(observed, decision.Requests)
 	}
+	decision.MissingKeys = p.listMissingKeys(observed, decision.Requests)
 	return decision
+}
+
+func (p *Peer) listMissingKeys(observed Observation, requests []Request) (ids []model.KeyID) {
+	if observed.View.ComputeFreshTime(p.cycle, observed.Now) <= 0 {
+		return nil
+	}
+	for _, request := range requests {
+		if request.Reason == api.FallbackKeyUnavailable && !slices.Contains(observed.View.DegradedASNs, request.Key.ASN) {
+			ids = append(ids, request.Key)
+		}
+	}
+	return ids[:min(len(ids), MaxRevokedKeyCount)]
 }
 
 func (p *Peer) requestMissingKeys(observed Observation, decision *Decision) {

@@ -162,3 +162,15 @@ func FuzzRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyAFreshAndCompleteViewNamesAKeyAsMissing(t *testing.T) {
+	f := newPendingFixture(MethodMessage)
+	f.advanceTime(0)
+	assert.Equal(t, []model.KeyID{unknownKey}, f.advanceTime(testCycle.RefreshTimeout()).MissingKeys)
+	f.View.DegradedASNs = []uint32{unknownKey.ASN}
+	assert.Empty(t, f.advanceTime(0).MissingKeys)
+	f.View.DegradedASNs = nil
+	decision := f.advanceTime(testCycle.FreshnessLimit())
+	assert.Equal(t, keyRequest, decision.Requests)
+	assert.Empty(t, decision.MissingKeys)
+}

@@ -39,6 +39,11 @@ func AppendSignedKeys(dst []byte, before, after []model.KeyID) []byte {
 	return appendChanges(dst, bgp.SubtypeSignedKeys, before, after)
 }
 
+// AppendMissingKeys is AppendRequests for the set of keys whose routes a peer with a stale view must not send unsigned.
+func AppendMissingKeys(dst []byte, before, after []model.KeyID) []byte {
+	return appendChanges(dst, bgp.SubtypeMissingKeys, before, after)
+}
+
 // AppendAllowedKeys is AppendRequests for Decision.AllowedKeys. The peer enforces no partially added or removed list.
 func AppendAllowedKeys(dst []byte, before, after []model.KeyID) []byte {
 	if len(before) > 0 && len(after) == 0 {
