@@ -10,4 +10,4 @@ Fix: the entry also has that manifest's number, and ends every lower number of t
 later publications are higher even if it has lost its disk. Comparing times would have depended on two clocks.
 
 Test: `TestEndOfOriginsAppliesToEarlierManifestsButNotToLaterOnes`. Cost: the entry uses its field `subject`, which earlier releases store and ignore.
-An end that an earlier release recorded has no number, and still applies to one manifest.
+An end that an earlier release recorded has no number, so its time in milliseconds takes that place.

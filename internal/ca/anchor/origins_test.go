@@ -71,7 +71,7 @@ func (f *originsFixture) publishROA(prefixTexts ...string) {
 	for _, text := range prefixTexts {
 		prefixes = append(prefixes, rpki.ROAPrefix{Prefix: netip.MustParsePrefix(text)})
 	}
-	number := big.NewInt(f.now.Unix())
+	number := big.NewInt(f.now.UnixMilli())
 	template := rpki.ObjectTemplate{Key: f.anchor.Key, Validity: publisher.ComputeValidity(f.now, 7*originsDay)}
 	files := map[string][]byte{f.member.GetCRLName(): testutil.Must(f.member.IssueCRL(number, template.Validity, nil))}
 	if len(prefixes) > 0 {
@@ -110,13 +110,24 @@ func (f *originsFixture) endOrigins() {
 }
 
 func TestEndOfOriginsAppliesToEarlierManifestsButNotToLaterOnes(t *testing.T) {
-	f := newOriginsFixture(t)
+	checkEndAfterRecovery(newOriginsFixture(t), (*originsFixture).endOrigins)
+}
+
+func TestEndOfOriginsWithoutAManifestNumberAppliesToEarlierManifests(t *testing.T) {
+	checkEndAfterRecovery(newOriginsFixture(t), func(f *originsFixture) {
+		entry := f.newOriginsEnd(originsASN)
+		entry.Subject, entry.Time = "", f.now
+		f.decisions = f.decisions.ApplyEntries(entry)
+	})
+}
+
+func checkEndAfterRecovery(f *originsFixture, endOrigins func(*originsFixture)) {
 	backup := f.objects
 	f.now = f.now.Add(time.Hour)
 	f.publishROA(firstPrefix, secondPrefix)
 	f.now = f.now.Add(7 * originsDay)
 	f.expectRetained(firstPrefix, secondPrefix)
-	f.endOrigins()
+	endOrigins(f)
 	f.expectRetained()
 
 	f.applyChanges(publication.DiffObjects(f.objects, backup))
