@@ -11,13 +11,13 @@ Counts were checked after the whole JSON was decoded.
 A replica refuses any array above 16,384 elements before it decodes a ledger, report, trust or router list request, and decodes one input
 with that many elements per network at a time. A limit in each type's own decoder would have missed the next new field.
 
-The number of a member's concurrent requests is still not limited, and each holds its body of up to 8 MiB. Nested arrays below the limit
-still decode to many times their size.
+The bodies of the requests in progress of one role of a member are limited to 96 MiB per replica, so that its caches cannot keep its CA from revoking.
+Nested arrays below the limit still decode to many times their size, one input at a time.
 
 ## Tests
 
 `TestLongArrayIsRefusedBeforeItIsDecoded` covers the new function. In the script `member-request-allocates-gigabytes`, peak memory grows by
-19 MiB.
+19 MiB. `TestConcurrentRequestsOfOneRoleRefuseNoOtherCaller` covers the limit on bodies.
 
 ## Cost
 

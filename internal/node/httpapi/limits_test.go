@@ -2,17 +2,24 @@ package httpapi
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/identity/identitytest"
 )
 
 func TestLongArrayIsRefusedBeforeItIsDecoded(t *testing.T) {
@@ -60,4 +67,72 @@ func TestConnectionWithoutItsAnnouncedBodyIsClosed(t *testing.T) {
 		_, err = io.ReadAll(client)
 		require.NoError(t, err)
 	})
+}
+
+func TestConnectionsOfOneAddressDisplaceOnlyItsOwn(t *testing.T) {
+	const descriptorCount = 128
+	credentials := identitytest.NewFederation(t).IssueCredentials(0, identity.RoleRepo, "repo")
+	var original unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &original))
+	restoreLimit := func() { require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &original)) }
+	defer restoreLimit()
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorCount, Max: original.Max}))
+	_, address := startServer(t, credentials)
+	dialFrom := func(lastByte byte) net.Conn {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, lastByte)}}
+		connection := testutil.Must(dialer.DialContext(t.Context(), "tcp", address))
+		t.Cleanup(func() { _ = connection.Close() })
+		require.NoError(t, connection.SetDeadline(time.Now().Add(readHeaderTimeout/2)))
+		return connection
+	}
+	earlier := tls.Client(dialFrom(1), credentials.NewClientConfig(identity.AcceptAny))
+	require.NoError(t, earlier.HandshakeContext(t.Context()))
+	restoreLimit() // The server has read the limit, and the clients are in the same process.
+
+	oldest := dialFrom(2)
+	for range descriptorCount {
+		dialFrom(2)
+	}
+	_, err := oldest.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+	for _, connection := range []net.Conn{earlier, tls.Client(dialFrom(3), credentials.NewClientConfig(identity.AcceptAny))} {
+		testutil.Must(io.WriteString(connection, "GET /unknown HTTP/1.0\r\n\r\n"))
+		require.Contains(t, string(testutil.Must(io.ReadAll(connection))), "404")
+	}
+}
+
+func TestConcurrentRequestsOfOneRoleRefuseNoOtherCaller(t *testing.T) {
+	federation := identitytest.NewFederation(t)
+	mux, address := startServer(t, federation.IssueCredentials(0, identity.RoleRepo, "repo"))
+	mux.IsShared = true
+	started, released := make(chan struct{}), make(chan struct{})
+	mux.HandleFunc("POST /wait", AllowAnyNetwork(), func(http.ResponseWriter, *http.Request) { started <- struct{}{}; <-released })
+	HandleJSON(mux, "POST /echo", AllowAnyNetwork(), func(_ *http.Request, input int) (int, error) { return input, nil })
+	newClient := func(asn uint32, role identity.Role) *Client {
+		client := NewClient(federation.IssueCredentials(asn, role, "caller"), identity.AcceptAny)
+		t.Cleanup(client.Close)
+		return client
+	}
+	postEcho := func(asn uint32, role identity.Role) error {
+		return newClient(asn, role).Post(t.Context(), address+"/echo", 1, nil)
+	}
+	cache := newClient(64500, identity.RoleCache)
+	var requests sync.WaitGroup
+	releaseRequests := sync.OnceFunc(func() { close(released); requests.Wait() })
+	defer releaseRequests()
+	for range maxBodyBytesInProgress / maxCountedBodyBytes {
+		bodyOfUnknownLength := io.MultiReader(strings.NewReader("1"))
+		request := testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+address+"/wait", bodyOfUnknownLength))
+		requests.Go(func() {
+			if response, err := cache.HTTP.Do(request); err == nil {
+				_ = response.Body.Close()
+			}
+		})
+		<-started
+	}
+	require.Equal(t, http.StatusServiceUnavailable, GetStatus(postEcho(64500, identity.RoleCache)))
+	require.NoError(t, postEcho(64500, identity.RoleCA))
+	require.NoError(t, postEcho(64501, identity.RoleCache))
+	releaseRequests()
+	require.NoError(t, postEcho(64500, identity.RoleCache))
 }

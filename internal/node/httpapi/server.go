@@ -28,7 +28,7 @@ const (
 
 // Mux routes requests after checking each route's Rule.
 type Mux struct {
-	// IsShared makes HandleJSON use ReadBoundedJSON.
+	// IsShared makes HandleJSON use ReadBoundedJSON, and limits each member's concurrent requests.
 	IsShared bool
 	// DescribeOwnRevocation is optional. It extends the refusal of a caller of the server's network once that network is revoked.
 	DescribeOwnRevocation func() string
@@ -36,6 +36,7 @@ type Mux struct {
 	credentials *identity.Credentials
 	server      identity.Identity
 	routes      http.ServeMux
+	requests    requestLimiter
 }
 
 // NewMux returns an empty Mux for the holder of credentials. With nil
@@ -54,6 +55,14 @@ func (m *Mux) Handle(pattern string, rule Rule, handler http.Handler) {
 		if err := m.authorizeRequest(request, rule); err != nil {
 			WriteError(writer, err)
 			return
+		}
+		if m.IsShared && request.ContentLength != 0 {
+			release, err := m.requests.admitRequest(request, GetCaller(request))
+			if err != nil {
+				WriteError(writer, err)
+				return
+			}
+			defer release()
 		}
 		handler.ServeHTTP(writer, request)
 	})
@@ -188,6 +197,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       serverIdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
+		ConnState:         newConnectionLimiter(computeMaxConnectionCount()).observeState,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
