@@ -1,9 +1,18 @@
-# Open bug: re-enrolment-ends-key-suspension
+# A new enrolment ended a suspension, forgot a router or quarantined it
 
-Bug 115. A model tester found it. It is open, and no fix has been tried.
+Bug 115, found by a model tester.
 
-A new enrolment ends a suspension of key replacement, forgets an unlisted router, or quarantines it unasked.
+**How it showed.** After a member had enrolled again, a router whose key replacement was suspended got a key. A router that the file
+lacked was forgotten, and was quarantined without a request once the file listed it.
 
-Cause, as the tester read the code: ca/member/memberstate.go:63 keeps only the quarantine; the ledger has no entry for a suspension.
+**Cause.** The CA kept only the quarantine from the earlier enrolment's state. The forgotten router left the member record, and revoked
+serials without a record count as a quarantine.
 
-The expected-failure test is [its script](../knownissues/scripts/re-enrolment-ends-key-suspension).
+**Fix.** The suspension and the router's enrolment carry over too. A listed router does not inherit the earlier enrolment's `asn`.
+
+**Options.** A ledger entry for the suspension would need a new kind of entry, and so a change of the replicated format.
+
+**Test.** `TestNewEnrolmentKeepsARoutersSuspensionAndSettings`. The tester's three scripts pass.
+
+**Cost.** A router that an intruder added to the record stays enrolled and raises `router_not_configured` until it is
+decommissioned. It gets no key without credentials of the new TLS authority.

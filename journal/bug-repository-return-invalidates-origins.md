@@ -1,10 +1,18 @@
-# Open bug: repository-return-invalidates-origins
+# The repository's return after a long outage made a customer's prefixes origin-invalid
 
-Bug 117. A model tester found it. It is open, and no fix has been tried.
+Bug 117, found by a model tester.
 
-The repository's return after a long outage makes a customer's prefixes origin-invalid.
+**How it showed.** A customer's manifest expired while the repository was down, and its provider's did not. At the return, all 64
+prefixes were withdrawn for up to 0.3 s.
 
-Cause, as the tester read the code: internal/cache/publisher.go:70 applies all expiries at the first read, before the member or the anchor
-could publish. The repository holds back reads only after `repo recover` (repo/republication.go:16).
+**Cause.** Caches applied the expiry at their first read, before the member's CA or the trust anchor could publish.
 
-The expected-failure test is [its script](../knownissues/scripts/repository-return-invalidates-origins).
+**Fix.** For 30 s, or one cycle, after its start or after a cycle without a leader, a replica withholds RRDP while the trust anchor's
+manifest has expired, or that of a member whose ROAs are neither retained nor ended. Writes and the trust anchor's reads continue.
+
+**Options.** A cache could keep its stale ROAs for that time. That would miss a cache that restarted during the outage, and other validators.
+
+**Tests.** `TestManifestThatExpiredInAnOutageWithholdsRRDPUntilItsReissue`, `TestOnlyAnOutageOfACycleRestartsTheResumption`,
+`TestRetainedOriginsDoNotWithholdRRDP`.
+
+**Cost.** While such a member and the trust anchor both stay down, a restarted replica serves RRDP 30 s later.

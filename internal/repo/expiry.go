@@ -43,16 +43,20 @@ func readManifestExpiry(owner *publisher, now time.Time) manifestExpiry {
 	return expiry
 }
 
+func (m expiryMonitor) readExpiry(asn uint32, owner *publisher, now time.Time) manifestExpiry {
+	if expiry, isKnown := m[asn]; !isKnown || expiry.lastSerial != owner.LastSerial {
+		m[asn] = readManifestExpiry(owner, now)
+	}
+	return m[asn]
+}
+
 // updateAlarm warns once a CA has missed two reissues. The alarm is critical in the last interval.
 func (m expiryMonitor) updateAlarm(alarms *daemon.Alarms, current *state, now time.Time) {
 	var expiring []string
 	severity := daemon.SeverityWarning
 	for _, asn := range slices.Sorted(maps.Keys(current.Publishers)) {
 		owner := current.Publishers[asn]
-		if expiry, isKnown := m[asn]; !isKnown || expiry.lastSerial != owner.LastSerial {
-			m[asn] = readManifestExpiry(owner, now)
-		}
-		expiry := m[asn]
+		expiry := m.readExpiry(asn, owner, now)
 		remaining := expiry.expiresAt.Sub(now)
 		if owner.Membership == membershipRevoked || expiry.expiresAt.IsZero() || remaining > max(0, 4*expiry.reissueInterval) {
 			continue

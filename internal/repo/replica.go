@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/repo/consensus"
@@ -55,6 +56,7 @@ type replica struct {
 	isDiskFailing   atomic.Bool
 	// servedNanoseconds is how long the replica has had a leader in the current epoch.
 	servedNanoseconds atomic.Int64
+	resumption        resumption
 	// proposals maps a command's RequestID to the chan bool that receives whether it was applied.
 	proposals sync.Map
 
@@ -136,6 +138,7 @@ func (r *replica) runLoop(ctx context.Context) error {
 		case <-ticker.C:
 			if elapsed := time.Since(lastTickAt); hasLeader(r.view.Load()) {
 				r.servedNanoseconds.Add(int64(min(elapsed, minElectionTimeout))) // A longer interval is a pause of this replica.
+				r.resumption.observeAvailability(clock.Now(), r.cycle)
 			}
 			lastTickAt = time.Now()
 			if r.node.GetLeader() != 0 || time.Now().After(r.voteDeadline) {

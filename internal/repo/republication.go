@@ -4,20 +4,27 @@ import (
 	"net/http"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/node/httpapi"
 	"pathseal.example/pathseal/internal/node/identity"
 )
 
 // readServable is readConfirmed for validators. A recovered disk may lack keys that are in use and hold
-// revoked ones, so its content is withheld until the running CAs have had time to publish again.
+// revoked ones, so its content is withheld until the running CAs have had time to publish again. So is content whose
+// manifests expired during an outage; see resumption.
 // The trust anchor is exempt, because it needs a member's ROAs to publish that member's revocation.
 func (r *replica) readServable(request *http.Request) (*replicaView, error) {
 	ctx := request.Context()
 	view, err := r.readConfirmed(ctx)
-	if err != nil || !view.state.IsRepublishing {
+	if caller := httpapi.GetCaller(request); err != nil || caller.Role == identity.RoleCA && caller.IsFederation() {
 		return view, err
 	}
-	if caller := httpapi.GetCaller(request); caller.Role == identity.RoleCA && caller.IsFederation() {
+	remaining := r.cycle.RepublicationPeriod() - r.resumption.observeAvailability(clock.Now(), r.cycle)
+	if remaining > 0 && r.resumption.hasExpiredOrigins(view.state, time.Now()) {
+		return nil, httpapi.Errorf(http.StatusServiceUnavailable,
+			"manifests have expired during an outage; RRDP resumes once they are reissued, or in %s", remaining.Round(time.Second))
+	}
+	if !view.state.IsRepublishing {
 		return view, nil
 	}
 	if remaining := r.cycle.RepublicationPeriod() - time.Duration(r.servedNanoseconds.Load()); remaining > 0 {

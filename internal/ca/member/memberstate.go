@@ -73,7 +73,10 @@ func normalizeState(state *memberState, asn uint32, enrolmentSKI model.SKI) erro
 			return fmt.Errorf("has a null entry for router %.128q", name)
 		}
 		if state.IssuerSKI != enrolmentSKI {
-			*router = rollover.State{Quarantined: router.Quarantined, LastActivatedSKI: router.LastActivatedSKI, Revision: router.Revision}
+			*router = rollover.State{
+				Quarantined: router.Quarantined, LastActivatedSKI: router.LastActivatedSKI, Revision: router.Revision,
+				Replacements: router.Replacements, Enrolment: router.Enrolment,
+			}
 		}
 		for _, key := range router.Keys {
 			key.ASN = cmp.Or(key.ASN, state.ASN)

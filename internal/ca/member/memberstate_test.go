@@ -149,3 +149,15 @@ func TestEventLogDropsAPartialLine(t *testing.T) {
 	}
 	require.NoError(t, log.file.Close())
 }
+
+func TestNewEnrolmentKeepsARoutersSuspensionAndSettings(t *testing.T) {
+	expected := rollover.State{
+		Replacements: rollover.Replacements{Count: rollover.MaxReplacements, IsSuspended: true},
+		Enrolment:    rollover.Enrolment{StartedAt: time.Now(), Address: "192.0.2.1:8443"},
+	}
+	router := expected
+	router.Keys = []*rollover.Key{{State: api.KeyActive}}
+	state := memberState{IssuerSKI: model.SKI{1}, Routers: map[string]*rollover.State{"r1": &router}}
+	require.NoError(t, normalizeState(&state, 64500, model.SKI{2}))
+	require.Equal(t, expected, router)
+}

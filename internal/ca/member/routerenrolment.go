@@ -38,7 +38,8 @@ func (m *member) listEnrolledRouters() []ca.RouterConfig {
 func (m *member) inheritASNs(record memberState) {
 	m.inheritedASNs = map[string]uint32{}
 	for name, state := range record.Routers {
-		if !state.Enrolment.StartedAt.IsZero() {
+		// A new enrolment may have other ASNs.
+		if !state.Enrolment.StartedAt.IsZero() && record.IssuerSKI == m.GetEnrolmentSKI() {
 			m.inheritedASNs[name] = cmp.Or(state.Enrolment.ASN, m.loaded.ASN)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 const (
@@ -22,8 +23,6 @@ const (
 	removalTimeout = 2 * time.Second
 	// desiredPollInterval is how often a preparation checks for a new Desired.
 	desiredPollInterval = 20 * time.Millisecond
-	// retainedPrefixFormat starts the file name of a retained ROA, so the repository remembers whose it is.
-	retainedPrefixFormat = "member%d-"
 )
 
 // RetainedROAs holds, by a member's ASN, the sorted payloads that the trust anchor publishes for it. It is immutable.
@@ -141,7 +140,7 @@ func groupRetainedPayloads(asn uint32, payloads []Payload) []roaContent {
 	// The trust anchor loses no prefix, so nothing is gained by small ROAs.
 	contents := groupPayloadsBySize(payloads, largestGroupSize)
 	for index := range contents {
-		contents[index].name = fmt.Sprintf(retainedPrefixFormat, asn) + contents[index].name
+		contents[index].name = fmt.Sprintf(publication.RetainedPrefixFormat, asn) + contents[index].name
 	}
 	return contents
 }
@@ -196,7 +195,7 @@ func (r *retention) listPublished(point *publishedPoint) RetainedROAs {
 	objectsByMember := map[uint32]objectSet{}
 	for name, file := range objects {
 		var asn uint32
-		if _, err := fmt.Sscanf(name, retainedPrefixFormat, &asn); err != nil {
+		if _, err := fmt.Sscanf(name, publication.RetainedPrefixFormat, &asn); err != nil {
 			continue
 		}
 		if objectsByMember[asn] == nil {
