@@ -3,16 +3,20 @@ package ledger
 import (
 	"math"
 	"slices"
+	"sync"
 	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
 )
 
 // AdmitRestoredEntries returns those of lost, a replica's result of ListLostEntries, that still have an effect on s.
 // Each keeps its writer. The replica may return long after the recovery, so a decision that s has since replaced is omitted.
 func (s *State) AdmitRestoredEntries(now time.Time, lost []Entry) []Entry {
 	next := s
+	findDecisionTimes := sync.OnceValue(s.findLatestDecisionTimes)
 	for _, entry := range lost {
 		if condition, isReversible := entry.getCondition(); isReversible {
-			if s.hasLaterDecision(&entry, opposedKinds[condition.pairIndex]) {
+			if !findDecisionTimes()[condition].Before(entry.GetEventTime()) {
 				continue
 			}
 			entry.Basis = next.GetPosition() // The decision that it undoes may have been restored at a later position.
@@ -23,10 +27,13 @@ func (s *State) AdmitRestoredEntries(now time.Time, lost []Entry) []Entry {
 	return admitted
 }
 
-// hasLaterDecision reports whether s has an entry of one of kinds about the subject of entry that is not older.
-func (s *State) hasLaterDecision(entry *Entry, kinds []Kind) bool {
-	decisions, _ := s.ListEntries(Query{Member: entry.Member, Kinds: kinds}, math.MaxInt)
-	return slices.ContainsFunc(decisions, func(decision Entry) bool {
-		return decision.Router == entry.Router && !decision.GetEventTime().Before(entry.GetEventTime())
-	})
+// findLatestDecisionTimes returns the time of the latest decision about each condition.
+func (s *State) findLatestDecisionTimes() map[reversibleCondition]time.Time {
+	times := map[reversibleCondition]time.Time{}
+	decisions, _ := s.ListEntries(Query{Kinds: slices.Concat(opposedKinds...)}, math.MaxInt)
+	for _, decision := range decisions {
+		condition, _ := decision.getCondition()
+		times[condition] = clock.SelectLater(times[condition], decision.GetEventTime())
+	}
+	return times
 }

@@ -3,6 +3,7 @@ package repo
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"net/http"
@@ -21,6 +22,17 @@ const alarmRestoreFailed = "repo_restore_failed"
 
 // errPointNotRestored reports a point that is later than the published one, so its revocations are missing until its CA publishes.
 var errPointNotRestored = errors.New("the ledger refuses the later publication point")
+
+// maxRestorationAttempts limits how often a member's concurrent writes can make one command conflict, before the next member's turn.
+const maxRestorationAttempts = 16
+
+var errRestorationConflicts = errors.New("a member's concurrent writes keep conflicting with the restoration")
+
+// concernsOneNetwork reports whether err, a result of commitRestored, is nil or need not delay another network's writes.
+func concernsOneNetwork(err error) bool {
+	return err == nil || httpapi.GetStatus(err) == http.StatusTooManyRequests ||
+		errors.Is(err, errPointNotRestored) || errors.Is(err, errRestorationConflicts)
+}
 
 // saveSuperseded keeps the content of disk, which a later epoch is about to replace, for runRestoration.
 func (r *replica) saveSuperseded(disk *consensus.DiskState) error {
@@ -107,10 +119,10 @@ func (r *replica) restoreState(ctx context.Context, superseded *state) error {
 			return publications.buildCommand(current, asn, changes, time.Now())
 		})
 	}
-	var failures error // One network's write rate or refused point delays no other's revocation.
+	var failures error
 	for _, build := range builders {
 		err := r.commitRestored(ctx, build)
-		if err != nil && httpapi.GetStatus(err) != http.StatusTooManyRequests && !errors.Is(err, errPointNotRestored) {
+		if !concernsOneNetwork(err) {
 			return err
 		}
 		failures = errors.Join(failures, err)
@@ -142,6 +154,31 @@ func (r *replica) restoreEntries(ctx context.Context, superseded *ledger.State) 
 	if len(lost) > 0 && !current.hasLedger() {
 		return errNoLedger
 	}
+	return restoreEntriesByMember(lost, func(entries []ledger.Entry) error { return r.commitRestoredEntries(ctx, entries) })
+}
+
+// restoreEntriesByMember passes each member's entries to commit, since a write of any member that a command concerns makes it conflict.
+// If that fails, it passes the federation's decisions about that member alone, which conflict less.
+func restoreEntriesByMember(lost []ledger.Entry, commit func([]ledger.Entry) error) (failures error) {
+	entriesByMember := map[uint32][]ledger.Entry{}
+	for _, entry := range lost {
+		entriesByMember[entry.Member] = append(entriesByMember[entry.Member], entry)
+	}
+	for _, asn := range slices.Sorted(maps.Keys(entriesByMember)) {
+		err := commit(entriesByMember[asn])
+		if !concernsOneNetwork(err) {
+			return err
+		} else if err != nil {
+			decisions := slices.DeleteFunc(entriesByMember[asn], func(entry ledger.Entry) bool {
+				return !slices.Contains(ledger.FederationKinds, entry.Kind)
+			})
+			failures = errors.Join(failures, fmt.Errorf("AS%d: %w", asn, err), commit(decisions))
+		}
+	}
+	return failures
+}
+
+func (r *replica) commitRestoredEntries(ctx context.Context, lost []ledger.Entry) error {
 	for entries := range slices.Chunk(lost, api.MaxLedgerAppendCount) {
 		err := r.commitRestored(ctx, func(current *state) (*command, error) {
 			admitted := current.Ledger.AdmitRestoredEntries(time.Now().Round(0).UTC(), entries)
@@ -160,7 +197,11 @@ func (r *replica) restoreEntries(ctx context.Context, superseded *ledger.State) 
 // commitRestored commits the result of build under its network's current lease.
 // An error of build other than errPointNotRestored means that a later write has replaced this one, and is only logged.
 func (r *replica) commitRestored(ctx context.Context, build func(*state) (*command, error)) error {
+	attemptCount := 0
 	_, err := r.commitCommand(ctx, func(current *state) (*command, error) {
+		if attemptCount++; attemptCount > maxRestorationAttempts {
+			return nil, errRestorationConflicts
+		}
 		proposal, err := build(current)
 		if errors.Is(err, errPointNotRestored) {
 			return nil, err

@@ -97,3 +97,20 @@ func TestRestoredMemberRevocationKeepsItsTimeAndActor(t *testing.T) {
 	require.Equal(t, original.Time, o.entries[0].GetEventTime())
 	require.Equal(t, original.Actor, o.entries[0].Actor)
 }
+
+func TestConflictsOfOneMemberDelayNoRevocation(t *testing.T) {
+	conflicting := ledger.Entry{Kind: ledger.KindDecommissioned, Member: firstASN}
+	lost := []ledger.Entry{
+		conflicting, {Kind: ledger.KindKeyRevokedByFederation, Member: firstASN}, {Kind: ledger.KindKeyRevoked, Member: secondASN},
+	}
+	var committed []ledger.Entry
+	err := restoreEntriesByMember(lost, func(entries []ledger.Entry) error {
+		if entries[0].Kind == conflicting.Kind {
+			return errRestorationConflicts
+		}
+		committed = append(committed, entries...)
+		return nil
+	})
+	require.ErrorIs(t, err, errRestorationConflicts, "the replica must keep its copy and raise its alarm")
+	require.Equal(t, lost[1:], committed)
+}
