@@ -2,6 +2,8 @@ package router
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/notify"
@@ -21,7 +23,7 @@ func (r *router) runSpeaker(ctx context.Context) error {
 	}
 	r.deferAdvertising(ctx)
 	for ctx.Err() == nil {
-		r.renegotiateOneSession(ctx)
+		r.renegotiateSessions(ctx)
 	}
 	return nil
 }
@@ -78,38 +80,63 @@ func (p *peer) isSynchronized(tx *rib.ReadTx) bool {
 	return current != nil && current.sender.GetStatus(tx).HasSentEndOfRIB && !p.receiver.AwaitsEndOfRIB() && !current.needsRenegotiation()
 }
 
-// findLinkToRenegotiate returns nil if there is none.
-func (r *router) findLinkToRenegotiate() (selected *link) {
+// selectLinksToRenegotiate returns at most one link, unless isUrgent. That means that BGPsec must end before the view's keys do,
+// and that the peers of links retain the router's routes, so their sessions can restart together.
+func (r *router) selectLinksToRenegotiate() (links []*link, isUrgent bool) {
 	r.table.Read(func(tx *rib.ReadTx) {
-		for _, current := range r.peers.listLinks() {
+		links = slices.DeleteFunc(r.peers.listLinks(), func(current *link) bool {
 			// A second restart would drop the routes that either side still retains from the first.
-			if current.needsRenegotiation() && current.sender.GetStatus(tx).HasSentEndOfRIB && !current.peer.receiver.IsRetaining() {
-				selected = current
-				return
-			}
-		}
+			return current.session.Err() != nil || !current.needsRenegotiation() || !current.sender.GetStatus(tx).HasSentEndOfRIB ||
+				current.peer.receiver.IsRetaining()
+		})
 	})
-	return selected
+	graceful := slices.DeleteFunc(slices.Clone(links), func(current *link) bool { return !current.session.Remote.GracefulRestart })
+	if !r.signing.getState().offersBGPsec && len(graceful) > 0 {
+		return graceful, true
+	}
+	return links[:min(len(links), 1)], false
 }
 
-// renegotiateOneSession restarts one session under graceful restart, and waits for its tables to be exchanged.
-func (r *router) renegotiateOneSession(ctx context.Context) {
-	var selected *link
-	r.waitUntil(ctx, time.Hour, func() bool {
-		selected = r.findLinkToRenegotiate()
-		return selected != nil
-	})
-	if selected == nil {
+// renegotiateSessions restarts the next sessions under graceful restart. Unless they are urgent, it waits for their tables.
+func (r *router) renegotiateSessions(ctx context.Context) {
+	var links []*link
+	var isUrgent bool
+	if !r.waitUntil(ctx, time.Hour, func() bool {
+		links, isUrgent = r.selectLinksToRenegotiate()
+		return len(links) > 0
+	}) {
 		return
 	}
+	offeredBGPsec := r.signing.getState().offersBGPsec
+	timeout := r.config.RestartTime.Duration()
+	if !offeredBGPsec {
+		timeout = min(timeout, r.computeDowngradeTimeout())
+	}
 	barrierContext, cancel := context.WithTimeout(ctx, r.cycle.RefreshTimeout())
-	_ = selected.sender.WaitOutputConsumed(barrierContext) // The session is restarted after a timeout too.
-	cancel()
-	selected.session.Close(ingress.ErrRenegotiation)
-	r.waitUntil(ctx, r.config.RestartTime.Duration(), func() (isDone bool) {
+	defer cancel()
+	var restarts sync.WaitGroup
+	for _, selected := range links {
+		restarts.Go(func() {
+			_ = selected.sender.WaitOutputConsumed(barrierContext) // The session is restarted after a timeout too.
+			selected.session.Close(ingress.ErrRenegotiation)
+		})
+	}
+	restarts.Wait()
+	selected := links[0]
+	r.waitUntil(ctx, timeout, func() (isDone bool) {
 		r.table.Read(func(tx *rib.ReadTx) { isDone = selected.peer.getLink() != selected && selected.peer.isSynchronized(tx) })
-		return isDone
+		return isDone || isUrgent || offeredBGPsec && !r.signing.getState().offersBGPsec
 	})
+}
+
+// computeDowngradeTimeout divides a quarter of a cycle, half of a removed cache's notice, among the BGPsec peers
+// without graceful restart. They restart one at a time, because each drops the router's routes.
+func (r *router) computeDowngradeTimeout() time.Duration {
+	links := slices.DeleteFunc(r.peers.listLinks(), func(current *link) bool {
+		remote := &current.session.Remote
+		return remote.GracefulRestart || remote.BGPsecSend == familySet{} && remote.BGPsecReceive == familySet{}
+	})
+	return time.Duration(r.cycle) / time.Duration(4*max(len(links), 1))
 }
 
 // waitInputConsumed returns when the input received so far has been committed.
