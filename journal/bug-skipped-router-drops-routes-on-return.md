@@ -1,10 +1,17 @@
-# Open bug: skipped-router-drops-routes-on-return
+# Open bug 72: a skipped router drops routes on its return
 
-Bug 72. A model tester found it. It is open, and no fix has been tried.
+A model tester found it. A router that the drain skipped, and that returns over 1.5 cycles after the revocation, drops the routes that are not re-signed yet.
 
-A skipped router that returns after 1.5 cycles drops routes without asking for them.
+**Cause.** `retainedKeys.addKeys` counts the 1.5 cycles from the revocation.
 
-Cause, as the tester read the code: internal/router/retired_keys.go:36, fallback/removed.go:142. Fix: a router whose view was stale was not
-reachable, so the brief lets it count the 1.5 cycles from its return.
+**Attempt.** Counting them from the return of a router whose view was stale made the script pass. But the router then advertises those routes unsigned.
+With a second router behind it, whose view was fresh throughout and which had dropped them on time, all 100 routes were in use there again from 2.6 to 3.8
+cycles after the revocation. That breaks P4, which comes before P2, so the change was not kept.
+
+| Other option | Why not |
+|---|---|
+| Withhold the routes from peers that name the key | Once the router has asked its own peer for them unsigned, it no longer knows their keys. |
+| Withhold them from every BGPsec peer | Those peers still lose them, including one that was cut off too. |
+| Let the drain wait for every cut-off router | A key must also be withdrawn while caches are partitioned. |
 
 The expected-failure test is [its script](../knownissues/scripts/skipped-router-drops-routes-on-return).

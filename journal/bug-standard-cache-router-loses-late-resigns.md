@@ -1,10 +1,17 @@
-# Open bug: standard-cache-router-loses-late-resigns
+# Bug 73: a router behind a standard cache loses late re-signs (partly fixed)
 
-Bug 73. A model tester found it. It is open, and no fix has been tried.
+A model tester found it. Such a router lost 100 routes whose re-signs took three cycles, and the drain said `complete`.
 
-A router behind a standard cache loses routes whose re-signs take over two cycles, and the drain says `complete`.
+**Cause.** Probes and reports travel through Pathseal caches, so this router gives no evidence and gets a fixed two cycles.
 
-Cause, as the tester read the code: internal/ca/rollover/drain.go:152. Fix: let a Pathseal router report to its CA when it has no Pathseal
-cache; say `unconfirmed` otherwise.
+**Fix.** A scheduled drain is `unconfirmed` while any router cannot report. The test is `TestScheduledDrainIsUnconfirmedWhileARouterCannotReport`.
 
-The expected-failure test is [its script](../knownissues/scripts/standard-cache-router-loses-late-resigns).
+**Cost.** A federation with such a router, or an external one, sees `unconfirmed` and no re-sign time on every scheduled rollover's summary line.
+
+**What remains.** The loss: [the script](../knownissues/scripts/standard-cache-router-loses-late-resigns).
+
+| Option | Result |
+|---|---|
+| Keep the routes unsigned after the revocation | Rejected: standard RTR does not say that a revocation was scheduled, and the cache may already have used P4's two cycles. |
+| A longer fixed wait | Rejected: it only moves the limit. |
+| Relay probes and reports through the router's CA | It would fix this for Pathseal routers. Not built: it needs a new protocol between router, CA and repository. |

@@ -125,7 +125,8 @@ func TestExternalRouterRollsWithoutLossOrAlarm(t *testing.T) {
 	r.runJSON(nil, "rollover", "start", "r2")
 	r.runJSON(&own, "rollover", "start", "r4", "--wait")
 	assert.Equal(t, own.NewSKI, r.fetchSigningStatus().SigningSKI)
-	assert.Equal(t, api.DrainComplete, own.DrainResult)
+	assert.Equal(t, api.DrainUnconfirmed, own.DrainResult)
+	assert.Zero(t, own.SkippedCount)
 	assert.Contains(t, own.RevokedSKIs, own.OldSKI)
 
 	other := getRolloverStatus(t, r.Inventory, "r2").Last

@@ -16,6 +16,17 @@ func (c Cycle) PredecessorTimeout() time.Duration {
 // FallbackTransferTimeout extends PredecessorTimeout once the peer has been asked for unsigned routes.
 func (c Cycle) FallbackTransferTimeout() time.Duration { return time.Duration(c) / 12 }
 
+// DefaultHoldTime is the default hold time of a signing router. From a cycle of 3 s, it and
+// DefaultRestartTime meet the bound of MaxHoldTime.
+func (c Cycle) DefaultHoldTime() time.Duration {
+	return min(max(time.Duration(c), 3*time.Second), 90*time.Second).Truncate(time.Second)
+}
+
+// DefaultRestartTime is the default graceful restart time of a signing router. See DefaultHoldTime.
+func (c Cycle) DefaultRestartTime() time.Duration {
+	return min(max((c.FreshnessLimit()-c.DefaultHoldTime())*2/3, time.Second), 2*time.Minute).Truncate(time.Second)
+}
+
 // MaxHoldTime bounds the hold time of a signing router. Its legacy peers depend on it to withdraw
 // revoked routes, and keep its routes for the hold time plus 1.5 restart times after it fails.
 // From a cycle of 135 s, MaxHoldTime and MaxRestartTime keep that sum within FreshnessLimit.

@@ -48,7 +48,7 @@ type Config struct {
 	CustomerCommunity string `toml:"customer_community,omitempty"`
 	// ClusterID is the CLUSTER_ID of a route reflector (RFC 4456). It defaults to RouterID.
 	ClusterID netip.Addr `toml:"cluster_id,omitempty"`
-	// HoldTime defaults to 90 s; zero disables keepalives.
+	// HoldTime defaults to 90 s, or with BGPsec to a shorter cycle; zero disables keepalives.
 	HoldTime     *config.Duration `toml:"hold_time,omitempty"`
 	SendHoldTime config.Duration  `toml:"send_hold_time,omitempty"`
 	RestartTime  config.Duration  `toml:"restart_time,omitempty"`
@@ -128,6 +128,10 @@ func (c *Config) getMaxSetSize() int {
 }
 
 func (c *Config) validateTimers() error {
+	if cycle := model.Cycle(c.Cycle); c.BGPsec {
+		c.HoldTime = cmp.Or(c.HoldTime, new(config.Duration(cycle.DefaultHoldTime())))
+		c.RestartTime = cmp.Or(c.RestartTime, config.Duration(cycle.DefaultRestartTime()))
+	}
 	c.HoldTime = cmp.Or(c.HoldTime, new(config.Duration(90*time.Second)))
 	// RFC 9687 section 6 recommends the greater of 8 minutes and twice the hold time.
 	c.SendHoldTime = cmp.Or(c.SendHoldTime, max(config.Duration(8*time.Minute), 2**c.HoldTime))

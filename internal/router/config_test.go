@@ -55,6 +55,19 @@ func TestSigningRouterCapsTimersThatWouldDelayARevocation(t *testing.T) {
 	assert.Empty(t, legacy.ListWarnings())
 }
 
+func TestDefaultTimersOfASigningRouterEndARetentionWithinTwoCycles(t *testing.T) {
+	for _, cycle := range []time.Duration{3 * time.Second, 5 * time.Second, time.Minute, 134 * time.Second, 135 * time.Second, time.Hour} {
+		loaded, err := loadTestConfig(t, "cycle = '"+cycle.String()+"'\nbgpsec = true\ncache = [{ address = '127.0.0.1:1', transport = 'tcp' }]")
+		require.NoError(t, err)
+		timers := []time.Duration{loaded.HoldTime.Duration(), loaded.RestartTime.Duration()}
+		assert.LessOrEqual(t, timers[0]+timers[1]*3/2, 2*cycle)
+		assert.Empty(t, loaded.ListWarnings())
+		if cycle >= 135*time.Second {
+			assert.Equal(t, []time.Duration{90 * time.Second, 2 * time.Minute}, timers)
+		}
+	}
+}
+
 func TestTransitExampleIsValid(t *testing.T) {
 	require.NoError(t, CheckConfig("../../examples/transit/router.toml"))
 }

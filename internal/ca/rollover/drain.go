@@ -157,7 +157,7 @@ func (m *Machine) classifyDrain(r *Rollover, evidence api.GateEvidence, now time
 	switch {
 	case evidence.StalledCount > 0:
 		return api.DrainUnsigned
-	case evidence.SkippedCount+evidence.DisconnectedCount > 0 || mayHideStall:
+	case evidence.SkippedCount+evidence.DisconnectedCount > 0 || mayHideStall || evidence.NonReportingCount > 0 && !r.Emergency:
 		return api.DrainUnconfirmed
 	}
 	return api.DrainComplete

@@ -177,6 +177,14 @@ func TestSkippedRouterOfUnknownReleaseGetsTheFixedWait(t *testing.T) {
 	require.Equal(t, api.DrainUnconfirmed, h.GetRollover(id, h.now).DrainResult)
 }
 
+func TestScheduledDrainIsUnconfirmedWhileARouterCannotReport(t *testing.T) {
+	h := newHarness(t)
+	h.nonReportingCount = 1
+	id := h.startRequest(api.RolloverRequest{})
+	h.runFor(6*testCycle, testCycle)
+	require.Equal(t, api.DrainUnconfirmed, h.GetRollover(id, h.now).DrainResult)
+}
+
 func TestEmergencyStallLastsTheHoldTimeFromTheLastSentOutput(t *testing.T) {
 	for holdTime, expected := range map[time.Duration]time.Duration{
 		3 * time.Second: testCycle / 10, 90 * time.Second: 90 * time.Second, 0: 150 * time.Second,

@@ -79,7 +79,7 @@ const (
 // Values of Rollover.DrainResult.
 const (
 	DrainComplete    = "complete"    // every reporting router confirmed that no route depends on the old keys
-	DrainUnconfirmed = "unconfirmed" // the others confirmed that, but a router was skipped or its evidence is incomplete
+	DrainUnconfirmed = "unconfirmed" // the others confirmed that, but a router was skipped, cannot report or gave too little evidence
 	DrainUnsigned    = "unsigned"    // a peer did not re-sign, so its routes are carried unsigned
 	DrainStalled     = "stalled"     // an emergency's drain stopped making progress
 	DrainTimeout     = "timeout"     // the gate reached its deadline
