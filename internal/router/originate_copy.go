@@ -19,7 +19,7 @@ func (r *router) getOriginateCopyPath() string {
 	return filepath.Join(r.config.DataDirectory.String(), "originate-file.v1")
 }
 
-// storeOriginateFile only logs a failure, because a full disk must not keep the router from routing.
+// storeOriginateFile only logs a failure, because a full or hung disk must not keep the router from routing.
 func (r *router) storeOriginateFile(loaded *loadedConfig) {
 	r.daemon.Alarms.Clear(alarmOriginateFileBlank)
 	var data []byte
@@ -28,10 +28,13 @@ func (r *router) storeOriginateFile(loaded *loadedConfig) {
 		data = append(strconv.AppendUint(data, uint64(origination.PrependCount), 10), '\n')
 	}
 	path := r.getOriginateCopyPath()
-	if stored, _ := os.ReadFile(path); bytes.Equal(stored, data) { // A missing copy equals an empty one.
-		return
-	}
-	if err := durable.WriteFile(path, data, 0o600); err != nil {
+	err := r.originateWriter.RunWrite(path, func() error {
+		if stored, _ := os.ReadFile(path); bytes.Equal(stored, data) { // A missing copy equals an empty one.
+			return nil
+		}
+		return durable.WriteFile(path, data, 0o600)
+	})
+	if err != nil {
 		r.logger.Error("the copy of originate_file is not updated", "error", err)
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/router/background"
 	"pathseal.example/pathseal/internal/router/egress"
@@ -51,18 +52,19 @@ type router struct {
 	logger     *slog.Logger
 	configPath string
 	// config is the configuration at the start. Only settings that need a restart are read from it.
-	config     *Config
-	cycle      model.Cycle
-	restarted  bool
-	viewClient *view.Client
-	views      *viewApplier
-	signing    *signingController
-	peers      peerSet
-	table      *rib.Table
-	ingress    *ingress.Pipeline
-	egress     *egress.Pipeline
-	recorder   recorder.Recorder
-	local      *rib.Source
+	config          *Config
+	cycle           model.Cycle
+	restarted       bool
+	originateWriter durable.TimeoutWriter
+	viewClient      *view.Client
+	views           *viewApplier
+	signing         *signingController
+	peers           peerSet
+	table           *rib.Table
+	ingress         *ingress.Pipeline
+	egress          *egress.Pipeline
+	recorder        recorder.Recorder
+	local           *rib.Source
 	// importer holds the routes of an MRT import.
 	importer   *ingress.Receiver
 	kernel     kernel
