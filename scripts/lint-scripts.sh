@@ -6,4 +6,6 @@ cd "$(dirname "$0")/../knownissues"
 mapfile -t python_scripts < <(grep -rl '^#!.*python' scripts)
 mapfile -t shell_scripts < <(grep -rl '^#!.*bash' scripts)
 ruff check --no-cache "${python_scripts[@]}" scripts/lib
-shellcheck --severity warning --external-sources --check-sourced --source-path scripts:scripts/lib "${shell_scripts[@]}"
+if ((${#shell_scripts[@]} > 0)); then
+	shellcheck --severity warning --external-sources --check-sourced --source-path scripts:scripts/lib "${shell_scripts[@]}"
+fi
