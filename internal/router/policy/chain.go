@@ -33,14 +33,17 @@ type Match struct {
 	// Reason, unless it is ReasonAccepted, rejects every prefix of the route.
 	Reason      Reason
 	isBlackhole bool
+	// isMistakenForOwn means that the iBGP peer would take the route, which is another network's, for an own prefix.
+	isMistakenForOwn bool
 }
 
 // Decision is the result for one prefix. Equal decisions for the same attributes give equal attributes.
 type Decision struct {
 	// rules has one bit for each rule that changes the attributes.
-	rules       uint64
-	Reason      Reason
-	isBlackhole bool
+	rules        uint64
+	Reason       Reason
+	isBlackhole  bool
+	addsNoExport bool
 }
 
 func (c Chain) equal(other Chain) bool {
@@ -77,7 +80,7 @@ func (c *Chain) match(route *Attributes) (matched uint64) {
 }
 
 func (c *Chain) decide(match Match, prefix bgp.Prefix, originState roa.State) Decision {
-	decision := Decision{isBlackhole: match.isBlackhole}
+	decision := Decision{isBlackhole: match.isBlackhole, addsNoExport: match.isMistakenForOwn && prefix.Bits > 0}
 	for remaining := match.rules; remaining != 0; remaining &= remaining - 1 {
 		index := bits.TrailingZeros64(remaining)
 		rule := c.rules[index]

@@ -138,6 +138,9 @@ func TestEmptyPathOfAnotherOriginIsNoOwnPrefixOverIBGP(t *testing.T) {
 		for implementation := range ImplementationPathseal + 1 {
 			internal := newTestSession(RoleInternal)
 			internal.Implementation = implementation
+			if name == "default" {
+				internal.prefix = "0.0.0.0/0"
+			}
 			received := receiveOutgoing(route, internal.exportRoute(route))
 			if implementation == ImplementationPathseal {
 				received.Flags |= FlagSignedOrigin
@@ -145,9 +148,22 @@ func TestEmptyPathOfAnotherOriginIsNoOwnPrefixOverIBGP(t *testing.T) {
 			accepted := internal.acceptRoute(t, received)
 			assert.False(t, accepted.IsSigned(), name)
 			assert.False(t, isSentToProviders(accepted), name)
-			assert.NotNil(t, newTargetSession(RoleCustomer).exportRoute(accepted), name)
+			// Another implementation would sign the imported route as an own prefix.
+			isSentToCustomers := newTargetSession(RoleCustomer).exportRoute(accepted) != nil
+			assert.Equal(t, name == "default" || implementation == ImplementationPathseal, isSentToCustomers, name)
 		}
 	}
+}
+
+func TestOnlyAnImportedEmptyPathIsReflectedWithNoExport(t *testing.T) {
+	source := newTestSession(RoleInternal)
+	source.Implementation, source.IsReflectorClient = ImplementationPathseal, true
+	imported := newTestSession(RoleImported).acceptRoute(t, newTestRoute(nil))
+	reflectRoute := func(received *Attributes) []string {
+		return bgp.GetCommunities(newTargetSession(RoleInternal).exportRoute(source.acceptRoute(t, received)).Transitive)
+	}
+	assert.Len(t, reflectRoute(receiveOutgoing(imported, source.exportRoute(imported))), 1)
+	assert.Empty(t, reflectRoute(newTestRoute(nil)))
 }
 
 func TestImportRuleDoesNotRemoveTheCustomerCommunity(t *testing.T) {

@@ -71,7 +71,14 @@ func (e *Export) Match(route *Attributes) Match {
 	case e.isReflected(route) && route.OriginatorID == convertID(e.session.RemoteID):
 		return Match{Reason: ReasonReflectionLoop}
 	}
-	return Match{rules: e.settings.Chain.match(route)}
+	return Match{rules: e.settings.Chain.match(route), isMistakenForOwn: e.isMistakenForOwn(route)}
+}
+
+// isMistakenForOwn reports whether an imported route with an empty path goes to an iBGP peer that does not know
+// communityUnsignedOrigin. That peer could sign the route as its network's own. The routes of default_originate match too.
+func (e *Export) isMistakenForOwn(route *Attributes) bool {
+	return e.Role == RoleInternal && e.session.Implementation != ImplementationPathseal && len(route.ASPath)+len(route.Hops) == 0 &&
+		route.Flags&FlagCustomersOnly != 0 && (!e.isReflected(route) || route.Flags&flagFromPathseal != 0)
 }
 
 func (e *Export) isReflected(route *Attributes) bool {
@@ -117,6 +124,9 @@ func (e *Export) Apply(decision Decision, route *Attributes, family bgp.Family, 
 		case address.IsValid() && address.Is4() == (family == bgp.IPv4):
 			nextHop = address
 		}
+	}
+	if decision.addsNoExport {
+		transitive = communityNoExport.addTo(transitive)
 	}
 	if e.session.IsDraining {
 		transitive = communityGracefulShutdown.addTo(transitive)
