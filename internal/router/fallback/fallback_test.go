@@ -82,7 +82,11 @@ func TestDegradedOrStandardReadIsNotALaterRead(t *testing.T) {
 		f.advanceTime(0)
 		f.readView()
 		f.advanceTime(testCycle.RefreshTimeout())
-		assert.Equal(t, Decision{Requests: keyRequest, Delay: time.Second}, f.readView())
+		expected := Decision{Requests: keyRequest, Delay: time.Second}
+		if len(current.DegradedASNs) == 0 {
+			expected.MissingKeys = []model.KeyID{unknownKey}
+		}
+		assert.Equal(t, expected, f.readView())
 	}
 }
 
