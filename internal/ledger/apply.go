@@ -48,10 +48,12 @@ func (e *editor) applyEntry(entry *Entry) {
 	for _, text := range []*string{(*string)(&entry.Kind), (*string)(&entry.Cause), &entry.Writer, &entry.Actor, &entry.Router} {
 		*text = unique.Make(*text).Value()
 	}
-	for _, instant := range []*time.Time{&entry.OccurredAt, &entry.ExpiresAt, &entry.SuspectedAt, &entry.IssuedUntil} {
+	for _, instant := range []*time.Time{&entry.ExpiresAt, &entry.SuspectedAt, &entry.IssuedUntil} {
 		*instant = clock.NormalizeTime(*instant)
 	}
+	entry.OccurredAt = entry.OccurredAt.UTC() // The log keeps its year for findStatedTime.
 	e.log.appendEntry(e.token, entry)
+	entry.OccurredAt = clock.NormalizeTime(entry.OccurredAt)
 	if entry.ID != "" {
 		e.requests.setValue(e.token, requestID{memberName{entry.Member, entry.ID}, entry.Kind}, entry.Position)
 	}

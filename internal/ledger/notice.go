@@ -46,6 +46,8 @@ type RetiredKey struct {
 type retirement struct {
 	RetiredKey
 	router memberName
+	// isForeign hides a key that another member published first. Replicas of every release must still change Notices.Version for it.
+	isForeign bool
 }
 
 func encodeRevocationInput(ski model.SKI) []byte {
@@ -75,7 +77,9 @@ func (s *State) GetNoticesVersion() uint64 { return s.notices.Version }
 func (s *State) GetNotices() Notices {
 	notices := s.notices
 	for _, retired := range s.retired {
-		notices.Retired = append(notices.Retired, retired.RetiredKey)
+		if !retired.isForeign {
+			notices.Retired = append(notices.Retired, retired.RetiredKey)
+		}
 	}
 	return notices
 }
@@ -84,15 +88,16 @@ func (s *State) GetNotices() Notices {
 func (e *editor) retireKey(key Key, entry *Entry) {
 	router := e.GetRouter(key.Member, key.Router)
 	// The entry that says that a revocation was scheduled can arrive after the revocation and after an emergency.
-	isExposed := router.compromise.Position > key.Revocation.Position || router.compromise.At.After(key.Revocation.At)
-	original, _ := e.FindKey(key.SKI)
-	isForeign := original.Member != key.Member && original.KeyID == key.KeyID
-	if key.Cause != CauseScheduled || key.WithdrawnAt.IsZero() || isExposed || isForeign {
+	isExposed := router.compromise.Position > key.Revocation.Position ||
+		e.findStatedTime(router.compromise).After(e.findStatedTime(key.Revocation))
+	if key.Cause != CauseScheduled || key.WithdrawnAt.IsZero() || isExposed {
 		return
 	}
+	original, _ := e.FindKey(key.SKI)
+	isForeign := original.Member != key.Member && original.KeyID == key.KeyID
 	oldest := entry.Time.Add(-RetiredKeyRetention)
 	retained := make([]retirement, 0, len(e.retired)+1)
-	retained = append(retained, retirement{RetiredKey{key.KeyID, key.WithdrawnAt}, memberName{key.Member, key.Router}})
+	retained = append(retained, retirement{RetiredKey{key.KeyID, key.WithdrawnAt}, memberName{key.Member, key.Router}, isForeign})
 	memberCount := 1
 	for _, retired := range slices.Backward(e.retired) {
 		if retired.router.member == key.Member {
@@ -106,6 +111,14 @@ func (e *editor) retireKey(key Key, entry *Entry) {
 	slices.Reverse(retained)
 	e.retired = retained
 	e.notices.Version = entry.Position
+}
+
+// findStatedTime returns decision.At before its normalization, since replicas of every release must order two decisions alike.
+func (s *State) findStatedTime(decision Decision) time.Time {
+	if !decision.At.Equal(time.Unix(0, 0)) {
+		return decision.At
+	}
+	return s.log.getEntry(s.log.findIndexAfter(decision.Position - 1)).GetEventTime()
 }
 
 // dropRetiredKeys makes the keys that isStolen accepts stolen ones.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 )
 
@@ -64,7 +65,9 @@ func (s *State) ListEntries(query Query, limit int) (entries []Entry, next uint6
 		if len(entries) == limit {
 			return entries, entry.Position - 1
 		}
-		entries = append(entries, *entry)
+		listed := *entry
+		listed.OccurredAt = clock.NormalizeTime(listed.OccurredAt)
+		entries = append(entries, listed)
 	}
 	return entries, s.position
 }
