@@ -98,6 +98,10 @@ func (s *State) completeEntry(writer Writer, now time.Time, entry *Entry) {
 	if entry.Kind == KindTLSRevoked {
 		entry.IssuedUntil = cmp.Or(entry.IssuedUntil, now)
 	}
+	// The federation's revocation may have been restored first, and only a suspicion can then move the start of the emergency.
+	if key, _ := s.GetKey(entry.Member, entry.SKI); entry.Imported && entry.Cause == CauseEmergency && key.Cause == CauseFederation {
+		entry.SuspectedAt = clock.SelectEarliestSet(entry.SuspectedAt, entry.GetEventTime())
+	}
 	if key, found := s.FindKey(entry.SKI); found && entry.Kind == KindKeyRevokedByFederation {
 		entry.Member = key.Member
 		entry.ASN = key.ASN

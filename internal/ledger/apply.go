@@ -157,7 +157,8 @@ func (k *Key) applyRevocation(entry *Entry, cause Cause) {
 	revocation := newDecision(entry)
 	if k.IsRevoked() {
 		k.CauseChangedAt = revocation.At
-		if (k.Cause == CauseScheduled || k.Cause == CauseMember) && cause.canReplace(CauseMember) && !k.IsPublished() {
+		// A recovered repository publishes a retired key until its CA publishes again.
+		if (k.Cause == CauseScheduled || k.Cause == CauseMember) && cause.canReplace(CauseMember) && (!k.IsPublished() || entry.Imported) {
 			k.ReportedStolenAt = revocation.At
 		}
 		revocation.SuspectedAt = clock.SelectEarliestSet(revocation.SuspectedAt, k.Revocation.SuspectedAt)
@@ -265,6 +266,9 @@ func (e *editor) applyMemberEntry(member *Member, entry *Entry) {
 			member.ImportedRevocations = append(slices.Clip(member.ImportedRevocations), imported)
 		}
 		if entry.EnrolmentSKI.IsZero() || entry.EnrolmentSKI == member.EnrolmentSKI || !member.Certification.IsSet() {
+			if member.IsRevoked() && slices.Contains(member.RevokedEnrolments, entry.EnrolmentSKI) && entry.SuspectedAt.IsZero() {
+				member.RepeatedRevocationPositions = append(slices.Clip(member.RepeatedRevocationPositions), entry.Position)
+			}
 			e.endEnrolment(member, entry)
 			member.Revocations = append(slices.Clip(member.Revocations), newDecision(entry))
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 )
 
@@ -46,8 +47,8 @@ type RetiredKey struct {
 type retirement struct {
 	RetiredKey
 	router memberName
-	// isForeign hides a key that another member published first. Replicas of every release must still change Notices.Version for it.
-	isForeign bool
+	// isHidden omits the key from Notices.Retired. Replicas of every release must still change Notices.Version for it.
+	isHidden bool
 }
 
 func encodeRevocationInput(ski model.SKI) []byte {
@@ -77,7 +78,7 @@ func (s *State) GetNoticesVersion() uint64 { return s.notices.Version }
 func (s *State) GetNotices() Notices {
 	notices := s.notices
 	for _, retired := range s.retired {
-		if !retired.isForeign {
+		if !retired.isHidden {
 			notices.Retired = append(notices.Retired, retired.RetiredKey)
 		}
 	}
@@ -93,11 +94,10 @@ func (e *editor) retireKey(key Key, entry *Entry) {
 	if key.Cause != CauseScheduled || key.WithdrawnAt.IsZero() || isExposed {
 		return
 	}
-	original, _ := e.FindKey(key.SKI)
-	isForeign := original.Member != key.Member && original.KeyID == key.KeyID
+	isHidden := e.isRetirementInvalid(&key, entry)
 	oldest := entry.Time.Add(-RetiredKeyRetention)
 	retained := make([]retirement, 0, len(e.retired)+1)
-	retained = append(retained, retirement{RetiredKey{key.KeyID, key.WithdrawnAt}, memberName{key.Member, key.Router}, isForeign})
+	retained = append(retained, retirement{RetiredKey{key.KeyID, key.WithdrawnAt}, memberName{key.Member, key.Router}, isHidden})
 	memberCount := 1
 	for _, retired := range slices.Backward(e.retired) {
 		if retired.router.member == key.Member {
@@ -111,6 +111,14 @@ func (e *editor) retireKey(key Key, entry *Entry) {
 	slices.Reverse(retained)
 	e.retired = retained
 	e.notices.Version = entry.Position
+}
+
+// isRetirementInvalid reports whether another member published key first, or whether a recovery has put entry
+// after an emergency or an end of the enrolment that followed the key's revocation.
+func (s *State) isRetirementInvalid(key *Key, entry *Entry) bool {
+	original, _ := s.FindKey(key.SKI)
+	return original.Member != key.Member && original.KeyID == key.KeyID || s.isEnrolmentEnded(entry) ||
+		s.GetRouter(key.Member, key.Router).latestCompromiseAt.After(key.GetCauseTime())
 }
 
 // findStatedTime returns decision.At before its normalization, since replicas of every release must order two decisions alike.
@@ -132,7 +140,10 @@ func (e *editor) dropRetiredKeys(entry *Entry, isStolen func(retirement) bool) {
 // markCompromised records that a router's keys, the retired ones too, may be stolen. A key whose router has no name may be this router's.
 func (e *editor) markCompromised(member uint32, name string, entry *Entry) {
 	if name != "" {
-		e.updateRouter(member, name, func(router *Router) { router.compromise = newDecision(entry) })
+		e.updateRouter(member, name, func(router *Router) {
+			router.compromise = newDecision(entry)
+			router.latestCompromiseAt = clock.SelectLater(router.latestCompromiseAt, router.compromise.At)
+		})
 	}
 	e.dropRetiredKeys(entry, func(retired retirement) bool {
 		return retired.router.member == member && (name == "" || retired.router.name == "" || retired.router.name == name)

@@ -105,6 +105,8 @@ type Router struct {
 	activations []activation
 	// compromise is the latest entry which says that the router's keys may be stolen.
 	compromise Decision
+	// latestCompromiseAt is later than compromise.At if that entry was restored.
+	latestCompromiseAt time.Time
 }
 
 type activation struct {
@@ -156,6 +158,8 @@ type Member struct {
 	CAKeys        []model.SKI `json:"ca_keys,omitempty"`
 	// Revocations lists the revocations of the member, the oldest first. It may have enrolled again since.
 	Revocations []Decision `json:"revocations,omitempty"`
+	// RepeatedRevocationPositions identifies those of Revocations whose enrolment was revoked already.
+	RepeatedRevocationPositions []uint64 `json:"-"`
 	// ImportedRevocations has the first revocation of each enrolment if it is imported, whether or not Revocations has it.
 	ImportedRevocations []ImportedRevocation `json:"-"`
 	// RevokedEnrolments and EndedCAKeys, the replaced and the revoked keys, can never be certified again.

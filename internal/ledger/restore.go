@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
+
+	"pathseal.example/pathseal/internal/model"
 )
 
 // opposedKinds lists the pairs of kinds that undo each other.
@@ -46,6 +49,13 @@ func (e *Entry) getDecisionID() decisionID {
 func (s *State) ListLostEntries(recovered *State) []Entry {
 	entries, _ := s.ListEntries(Query{}, math.MaxInt)
 	decidedUntil := s.findDecidedPositions(recovered)
+	assignEnrolments(entries)
+	scheduledKeys := map[memberKey]bool{}
+	for _, entry := range entries {
+		if entry.Cause == CauseScheduled {
+			scheduledKeys[memberKey{entry.Member, entry.SKI}] = true
+		}
+	}
 	var lost []Entry
 	for _, entry := range slices.DeleteFunc(entries, recovered.hasEntry) {
 		condition, isReversible := entry.getCondition()
@@ -55,7 +65,7 @@ func (s *State) ListLostEntries(recovered *State) []Entry {
 		if isReversible {
 			entry.Basis = recovered.position
 		}
-		if key, _ := s.GetKey(entry.Member, entry.SKI); entry.Cause == CauseUnknown && key.Cause == CauseScheduled {
+		if entry.Cause == CauseUnknown && scheduledKeys[memberKey{entry.Member, entry.SKI}] {
 			entry.Cause = CauseScheduled
 		} else if entry.Cause == CauseUnknown {
 			entry.Cause = CauseEmergency
@@ -65,6 +75,29 @@ func (s *State) ListLostEntries(recovered *State) []Entry {
 		lost = append(lost, entry)
 	}
 	return lost
+}
+
+type memberKey struct {
+	member uint32
+	ski    model.SKI
+}
+
+// assignEnrolments names, in each of a CA's entries about a key, the enrolment under which it was first recorded.
+func assignEnrolments(entries []Entry) {
+	enrolments := map[uint32]model.SKI{}
+	for index := range entries {
+		switch entry := &entries[index]; entry.Kind {
+		case KindMemberCertified:
+			enrolments[entry.Member] = entry.EnrolmentSKI
+		case KindKeyCertified, KindKeyActivated, KindKeyRevoked, KindKeyWithdrawn:
+			entry.EnrolmentSKI = cmp.Or(entry.EnrolmentSKI, enrolments[entry.Member])
+		}
+	}
+}
+
+// isEnrolmentEnded reports whether entry names a revoked or replaced enrolment.
+func (s *State) isEnrolmentEnded(entry *Entry) bool {
+	return slices.Contains(s.GetMember(entry.Member).RevokedEnrolments, entry.EnrolmentSKI)
 }
 
 // findDecidedPositions returns, for each condition, the position in s of the last decision that recovered has.

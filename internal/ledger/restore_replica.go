@@ -23,8 +23,29 @@ func (s *State) AdmitRestoredEntries(now time.Time, lost []Entry) []Entry {
 		}
 		next, _ = next.AppendEntries(Writer{Identity: entry.Writer, IsCA: true}, now, entry)
 	}
+	for _, entry := range lost {
+		next = next.revokeKeyOfEndedEnrolment(now, &entry)
+	}
 	admitted, _ := next.ListEntries(Query{After: s.GetPosition()}, math.MaxInt)
 	return admitted
+}
+
+// revokeKeyOfEndedEnrolment revokes the key of the restored entry, if the end of its enrolment was recorded without knowledge of it.
+func (s *State) revokeKeyOfEndedEnrolment(now time.Time, restored *Entry) *State {
+	key, found := s.GetKey(restored.Member, restored.SKI)
+	if !found || key.IsRevoked() || key.IsPublished() || !s.isEnrolmentEnded(restored) {
+		return s
+	}
+	revocation := Entry{
+		Time: now, Writer: WriterRepository, Actor: WriterRepository, Kind: KindKeyRevoked, Member: key.Member, SKI: key.SKI, Cause: CauseMember,
+	}
+	member := s.GetMember(key.Member)
+	for _, decision := range append(slices.Clip(member.Revocations), member.Certification) {
+		if !decision.At.Before(restored.GetEventTime()) {
+			revocation.OccurredAt = clock.SelectEarliestSet(revocation.OccurredAt, decision.At)
+		}
+	}
+	return s.ApplyEntries(revocation)
 }
 
 // findLatestDecisionTimes returns the time of the latest decision about each condition.

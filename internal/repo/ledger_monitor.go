@@ -140,7 +140,7 @@ func (c ledgerCollector) Collect(metrics chan<- prometheus.Metric) {
 	now := time.Now()
 	revocationCount := len(state.GetNotices().Revoked)
 	for _, member := range state.ListMembers() {
-		revocationCount += len(member.Revocations)
+		revocationCount += len(member.Revocations) - len(member.RepeatedRevocationPositions)
 	}
 	metrics <- prometheus.MustNewConstMetric(positionMetric, prometheus.GaugeValue, float64(state.GetPosition()))
 	metrics <- prometheus.MustNewConstMetric(entriesMetric, prometheus.GaugeValue, float64(state.CountEntries()))

@@ -73,8 +73,9 @@ func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCer
 	for _, certificate := range next {
 		key, _ := o.current.Ledger.GetKey(member, certificate.SKI)
 		isRetained := key.IsPublished() && previousSerials[certificate.serial.String()] == certificate.SKI
-		// Caches drop a key that the federation has revoked, so its certificate must not keep the point's revocations from being restored.
-		isRestored := o.superseded != nil && key.Cause == ledger.CauseFederation
+		// A certificate must not keep the point's revocations from being restored if caches drop it, as they do after the
+		// federation's revocation, or if no later point is known to have withdrawn it.
+		isRestored := o.superseded != nil && (key.Cause == ledger.CauseFederation || key.WithdrawnAt.IsZero())
 		if !isRetained && !isRestored && o.current.Ledger.IsKeyRevoked(member, certificate.SKI) {
 			return nil, newRefusal(publication.CodePermissionFailure, "the ledger has revoked router key %s", certificate.SKI)
 		}

@@ -69,6 +69,7 @@ func TestRestoredPointKeepsItsRevocations(t *testing.T) {
 		proposal.Epoch = current.Position.Epoch
 		return current.applyCommand(proposal), nil
 	}
+	revocation := ledger.Entry{Kind: ledger.KindKeyRevoked, Member: firstASN, SKI: standby.SKI, Cause: ledger.CauseEmergency}
 	fillers := slices.Repeat([]ledger.Entry{{Kind: ledger.KindUnfrozen, Member: firstASN}}, 2*ledger.InitialEntryQuota)
 	for name, test := range map[string]struct {
 		delay   time.Duration
@@ -76,6 +77,7 @@ func TestRestoredPointKeepsItsRevocations(t *testing.T) {
 	}{
 		"expired objects":       {delay: 1000 * 24 * time.Hour},
 		"federation revocation": {entries: []ledger.Entry{{Kind: ledger.KindKeyRevokedByFederation, Member: firstASN, SKI: standby.SKI}}},
+		"member revocation":     {entries: []ledger.Entry{revocation}},
 		"exhausted quota":       {entries: fillers},
 	} {
 		restored, err := restorePoint(test.delay, test.entries...)
@@ -84,7 +86,7 @@ func TestRestoredPointKeepsItsRevocations(t *testing.T) {
 		require.False(t, key.IsPublished(), name)
 		require.WithinDuration(t, original.Revocation.At, key.Revocation.At, 0, name)
 	}
-	_, err := restorePoint(0, ledger.Entry{Kind: ledger.KindKeyRevoked, Member: firstASN, SKI: standby.SKI, Cause: ledger.CauseEmergency})
+	_, err := restorePoint(0, revocation, ledger.Entry{Kind: ledger.KindKeyWithdrawn, Member: firstASN, SKI: standby.SKI, Time: time.Now()})
 	require.ErrorIs(t, err, errPointNotRestored)
 }
 

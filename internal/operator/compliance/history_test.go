@@ -227,3 +227,12 @@ func TestNewEnrolmentHidesNoRevocationBeforeTheLedger(t *testing.T) {
 	require.Len(t, report.Missing, 1)
 	require.True(t, h.buildReport(getDay(6), time.Time{}).Compliant)
 }
+
+func TestRepeatedMemberRevocationHasNoRow(t *testing.T) {
+	h := newHistory(1)
+	h.addEntry(time.Minute, 0, memberRevocation)
+	expected := h.buildReport(time.Time{}, time.Time{}).Emergencies
+	h.addEntry(0, 0, ledger.Entry{Kind: ledger.KindMemberRevoked, ID: "a", Basis: h.state.GetPosition()})
+	require.Len(t, h.state.GetMember(memberASN).Revocations, 2)
+	require.Equal(t, expected, h.buildReport(time.Time{}, time.Time{}).Emergencies)
+}

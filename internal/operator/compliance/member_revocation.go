@@ -13,7 +13,9 @@ import (
 // listMemberRevocations returns one row for each revocation of member. One that preceded the ledger has up to two entries:
 // the repository's at summary.StartedAt, and the trust anchor's import.
 func listMemberRevocations(member ledger.Member, keysByEnrolmentEnd map[uint64][]*ledger.Key, summary *ledger.Summary) (entries []*Entry) {
-	revocations := slices.Clone(member.Revocations)
+	revocations := slices.DeleteFunc(slices.Clone(member.Revocations), func(revocation ledger.Decision) bool {
+		return slices.Contains(member.RepeatedRevocationPositions, revocation.Position)
+	})
 	estimatedPositions := map[uint64]bool{}
 	for _, imported := range member.ImportedRevocations {
 		estimatedPositions[imported.Position] = imported.IsEstimated
