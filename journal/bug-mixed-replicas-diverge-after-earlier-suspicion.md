@@ -13,7 +13,12 @@ Fix: both ways of applying these entries are released, so neither entry is admit
 with the cause `emergency`, and the scheduled revocation of another member's key gets the cause `unknown`. Every release applies those alike.
 A new format version would have refused the command until the last replica is upgraded.
 
-Not repaired: such entries that an earlier build has already admitted. The log does not say which build applied them.
+Entries that 8d20c4c has already admitted now advance the serial exactly as they did there. Another member's key stays in the internal list
+of retired keys and is only omitted from the served one. The clamping of times to 1970 was a third difference: it could change whether an
+emergency follows a revocation. The log therefore keeps the stated `occurred_at` for that comparison. The two tests of stored entries also pass on 8d20c4c.
+
+The log does not say which build applied an entry, so one had to be chosen. Builds from 9dabd40 until this fix differ on those two kinds
+of stored entry, which need a hand-written request or two members that certify one key under one ASN.
 
 Tests: `internal/ledger/compatibility_test.go`. Cost: a replica on 8d20c4c shows the earlier suspicion only after its upgrade. A recovery that
 loses the suspicion gets it back from the member's CA or a replica, and no longer from the trust anchor.

@@ -8,8 +8,10 @@ whole point, logged it and deleted their copy. Another key, whose revocation the
 Cause: a point was restored under every rule for a new publication, and each refusal was final.
 
 Fix: a restored point may hold a key that the federation has revoked, which caches drop anyway. Its dates, the ledger quota and a pending prefix
-removal are not checked again. If the ledger still refuses a later point, because it would publish a key that its member has revoked since, the replica keeps
-its copy and raises `repo_restore_failed` until that CA publishes. Either choice would leave a revoked key valid there, and only the CA can sign a third.
+removal are not checked again. It may also hold a key that its member has revoked since, unless the ledger has that key's withdrawal. Without a
+later point, that is the state from before the recovery, and a replica that has a later one restores it too. If the ledger has the withdrawal, a later
+point existed: the replica keeps its copy and raises `repo_restore_failed` until that point is restored or the CA publishes. If every copy of the later
+point is lost, either choice leaves a revoked key valid, and only the CA can sign a third.
 
 Test: `TestRestoredPointKeepsItsRevocations`. Cost: standard validators see the federation-revoked key again, as before the recovery. A ROA that a
 restored point shares with a prefix under removal can become invalid until its CA runs.
