@@ -12,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/repo/consensus"
 )
 
 // A format version is the first byte of an encoded state or command. gob ignores unknown fields, so
@@ -57,7 +58,8 @@ func decodeRecord[Record any](data []byte) (*Record, error) {
 
 // checkPeerFormats returns an error unless every other replica answers and reads version. One that is only down
 // or cut off would otherwise return with an earlier release, and stop at the first record that it cannot read.
-func (r *replica) checkPeerFormats(ctx context.Context, version byte) error {
+// The replicas in optional need not answer.
+func (r *replica) checkPeerFormats(ctx context.Context, version byte, optional consensus.ReplicaSet) error {
 	ctx, cancel := context.WithTimeout(ctx, r.electionTimeout)
 	defer cancel()
 	var requests errgroup.Group
@@ -66,6 +68,9 @@ func (r *replica) checkPeerFormats(ctx context.Context, version byte) error {
 			var status api.RepoStatus
 			peer := r.transport.getReplica(id)
 			if err := r.transport.client.Get(ctx, peer.Address+api.PathRepoStatus, &status); err != nil {
+				if optional.Contains(id) {
+					return nil
+				}
 				return httpapi.Errorf(http.StatusServiceUnavailable,
 					"replica %s does not answer; start it with this release, or replace it", peer.Name)
 			}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -105,6 +106,22 @@ func TestLedgerWaitsForEveryReplica(t *testing.T) {
 	c.startReplicas(4)
 	c.waitForStatus(4, hasStartedLedger)
 	c.waitForNoAlarm(0, alarmLedgerNotStarted)
+}
+
+func TestLedgerThatARecoveryLostStartsWithoutAbsentReplicas(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, testCycle)
+	stored := c.loadRelease("v0.2.0", "replica4")
+	c.startReplicas(0, 1, 2, 3)
+	c.waitForAlarm(0, alarmLedgerNotStarted, "replica replica4 does not answer")
+	operator := c.newOperatorClient(0, 0, 1, 2, 3)
+	earlierCopy := publication.LedgerCopy{Epoch: stored.Epoch, Position: 1, State: &ledger.State{}}
+	require.Eventually(t, func() bool {
+		_, err := operator.UpdateLedgerCopy(t.Context(), earlierCopy, 0)
+		return err == nil
+	}, testTimeout, 50*time.Millisecond)
+	c.startReplicas(4)
+	c.waitForStatus(4, hasStartedLedger)
 }
 
 func TestReplicasOfTwoReleasesServeTheSameBytes(t *testing.T) {

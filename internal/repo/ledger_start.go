@@ -10,6 +10,7 @@ import (
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/repo/consensus"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -25,7 +26,11 @@ func (r *replica) startLedger(ctx context.Context) error {
 		if ctx.Err() != nil || view.state.hasLedger() {
 			return nil
 		}
-		err := r.checkPeerFormats(ctx, ledgerFormatVersion)
+		var optional consensus.ReplicaSet
+		if r.isLedgerLost.Load() { // Every replica has been upgraded, and no CA that has read a ledger publishes without one.
+			optional = view.status.Lineage.Absent
+		}
+		err := r.checkPeerFormats(ctx, ledgerFormatVersion, optional)
 		if err == nil {
 			_, err = r.commitCommand(ctx, func(current *state) (*command, error) {
 				return new(validator).buildLedgerStart(current, time.Now())

@@ -54,6 +54,8 @@ type replica struct {
 	usages          usageCache
 	rates           writeRates
 	isDiskFailing   atomic.Bool
+	// isLedgerLost means that a client has a copy of a ledger, although the repository has none.
+	isLedgerLost atomic.Bool
 	// servedNanoseconds is how long the replica has had a leader in the current epoch.
 	servedNanoseconds atomic.Int64
 	resumption        resumption

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/gob"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -159,6 +160,9 @@ func (r *replica) readLedgerPage(request *http.Request, read api.LedgerRead) (pa
 		r.waitForEntry(request.Context(), read)
 	}
 	current, err := r.readLedger(request.Context())
+	if errors.Is(err, errNoLedger) && read.Epoch != 0 {
+		r.isLedgerLost.Store(true)
+	}
 	if err != nil {
 		return page, err
 	}
