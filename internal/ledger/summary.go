@@ -6,7 +6,8 @@ import (
 	"time"
 )
 
-const reasonRecovery = "'repo recover' may have lost entries that no CA has restored"
+// ReasonRecovery is the Gap.Reason of a period whose entries a recovery may have lost.
+const ReasonRecovery = "'repo recover' may have lost entries that no CA has restored"
 
 // SummaryQuery selects the part of a State that a report or a dashboard needs.
 type SummaryQuery struct {
@@ -70,7 +71,7 @@ func (s *State) MarkRecovery(now time.Time) *State {
 	if s.CountEntries() > 0 {
 		return s
 	}
-	return s.ApplyEntries(Entry{Time: now, Writer: WriterRepository, Actor: WriterRepository, Kind: KindHistoryGap, Reason: reasonRecovery})
+	return s.ApplyEntries(Entry{Time: now, Writer: WriterRepository, Actor: WriterRepository, Kind: KindHistoryGap, Reason: ReasonRecovery})
 }
 
 // listRecoveries returns the period between the entries on either side of each jump of the position by BeginEpoch.
@@ -84,7 +85,7 @@ func (s *State) listRecoveries(now time.Time) (gaps []Gap) {
 			return s.log.getEntry(start+offset).Position > firstPosition+uint64(offset)
 		})
 		last := s.log.getEntry(start - 1)
-		gap := Gap{From: last.Time, To: now, Reason: reasonRecovery}
+		gap := Gap{From: last.Time, To: now, Reason: ReasonRecovery}
 		if start < entryCount {
 			gap.To = s.log.getEntry(start).Time
 		}

@@ -62,6 +62,7 @@ func TestDataOfEachReleaseOpensWholeAndStartsTheLedger(t *testing.T) {
 
 			summary := c.readSummary(4)
 			require.False(t, summary.StartedAt.IsZero())
+			require.Len(t, summary.Recoveries, 1, "the recovery may have lost a ledger")
 			require.Len(t, summary.Members, expected.memberCount+expected.revokedMemberCount)
 			revokedCount := 0
 			for _, member := range summary.Members {

@@ -55,6 +55,9 @@ func (v *validator) buildLedgerStart(current *state, now time.Time) (*command, e
 	}
 	o := &observer{current: current, issuers: issuers, now: now}
 	o.addEntry(ledger.Entry{Kind: ledger.KindStarted})
+	if !current.RecoveredAt.IsZero() {
+		o.addEntry(ledger.Entry{Kind: ledger.KindHistoryGap, ExpiresAt: current.RecoveredAt, Reason: ledger.ReasonRecovery})
+	}
 	for _, asn := range slices.Sorted(maps.Keys(current.Publishers)) {
 		if current.Publishers[asn].Membership == membershipRevoked {
 			o.addEntry(ledger.Entry{

@@ -91,6 +91,8 @@ func beginEpoch(content *state, lineage consensus.Lineage) (consensus.DiskState,
 	content.Ledger = *content.Ledger.BeginEpoch(lineage.Epoch)
 	if isRecovery := content.Position.Epoch != 0; isRecovery && content.hasLedger() {
 		content.Ledger = *content.Ledger.MarkRecovery(time.Now().UTC())
+	} else if isRecovery {
+		content.RecoveredAt = time.Now().UTC()
 	}
 	content.Position = model.Position{Epoch: lineage.Epoch, Serial: 1}
 	content.History = history{Hash: publication.HashObject(id[:])}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
@@ -36,6 +37,8 @@ type state struct {
 	Ledger        ledger.State
 	// IsRepublishing withholds RRDP after `repo recover`; see readServable.
 	IsRepublishing bool
+	// RecoveredAt is the last recovery of a state without a ledger, which may have lost one. No command depends on it.
+	RecoveredAt time.Time
 }
 
 // publisher is what the repository holds for one CA.
