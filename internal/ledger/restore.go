@@ -68,6 +68,9 @@ func (s *State) ListLostEntries(recovered *State) []Entry {
 		if entry.Cause == CauseUnknown && scheduledKeys[memberKey{entry.Member, entry.SKI}] {
 			entry.Cause = CauseScheduled
 		} else if entry.Cause == CauseUnknown {
+			if recovered.IsKeyRevoked(entry.Member, entry.SKI) {
+				continue
+			}
 			entry.Cause = CauseEmergency
 		}
 		entry.OccurredAt = entry.GetEventTime()

@@ -21,6 +21,13 @@ func (s *State) AdmitRestoredEntries(now time.Time, lost []Entry) []Entry {
 			}
 			entry.Basis = next.GetPosition() // The decision that it undoes may have been restored at a later position.
 		}
+		if entry.Writer == WriterRepository && entry.Cause == CauseEmergency { // It was CauseUnknown, which only a CA cannot write.
+			if !next.IsKeyRevoked(entry.Member, entry.SKI) {
+				entry.Position, entry.Time, entry.Cause = 0, now, CauseUnknown
+				next = next.ApplyEntries(entry)
+			}
+			continue
+		}
 		next, _ = next.AppendEntries(Writer{Identity: entry.Writer, IsCA: true}, now, entry)
 	}
 	for _, entry := range lost {

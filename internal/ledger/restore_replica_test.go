@@ -128,3 +128,20 @@ func TestEmergencyThatIsRestoredAfterTheFederationsRevocationKeepsItsStart(t *te
 	require.Equal(t, expected, l.getKey(ski).Revocation.SuspectedAt)
 	require.Empty(t, l.AdmitRestoredEntries(l.now, superseded.ListLostEntries(l.State)))
 }
+
+func TestReplicaRestoresAnUnknownCauseAsUnknown(t *testing.T) {
+	ski := model.SKI{1}
+	for _, isRepublishedFirst := range []bool{false, true} {
+		l := newTestLedger(t)
+		recovered := l.BeginEpoch(recoveryEpoch)
+		revocation := Entry{Time: l.now, Writer: WriterRepository, Kind: KindKeyRevoked, Member: memberASN, SKI: ski, Cause: CauseUnknown}
+		superseded := l.ApplyEntries(revocation)
+		l.State = recovered
+		if isRepublishedFirst {
+			l.State = l.ApplyEntries(revocation)
+			require.Empty(t, superseded.ListLostEntries(l.State))
+		}
+		l.restoreFromReplica(superseded)
+		require.Equal(t, CauseUnknown, l.getKey(ski).Cause)
+	}
+}

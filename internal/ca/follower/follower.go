@@ -56,6 +56,9 @@ type Follower struct {
 	// unrestored holds the copies from earlier epochs whose lost entries have not been appended again.
 	// Until they are, the view stays at the first of them, whose Epoch is 0 if it is provisional.
 	unrestored []publication.LedgerCopy
+	// unverified holds the federation's lost key revocations that the repository has refused. It accepts one that a later key of the
+	// trust anchor has signed only after that key's succession. Until then the cache file keeps the earlier epoch.
+	unverified []ledger.Entry
 	// changed closes when the view's state changes.
 	changed chan struct{}
 
@@ -184,9 +187,13 @@ func (f *Follower) restoreEntries(ctx context.Context) error {
 		}
 		// A refused entry is one that a later decision has overtaken.
 		batch := ledger.SelectRestorationBatch(unrestored[0].State.ListLostEntries(latest.State), appendedUntil)
-		if _, err := repository.AppendEntries(ctx, batch...); err != nil {
+		result, err := repository.AppendEntries(ctx, batch...)
+		if err != nil {
 			return fmt.Errorf("append the ledger entries that the repository has lost: %w", err)
 		}
+		f.mutex.Lock()
+		f.unverified = append(f.unverified, selectUnverifiedEntries(batch, result.Refusals)...)
+		f.mutex.Unlock()
 		if err := f.updateCopy(ctx, 0); err != nil {
 			return err
 		}
@@ -203,6 +210,42 @@ func (f *Follower) restoreEntries(ctx context.Context) error {
 		}
 		f.mutex.Unlock()
 	}
+}
+
+func selectUnverifiedEntries(entries []ledger.Entry, refusals []*ledger.Refusal) (unverified []ledger.Entry) {
+	for index, refusal := range refusals {
+		if refusal != nil && refusal.Code == ledger.CodeForbidden && entries[index].Kind == ledger.KindKeyRevokedByFederation {
+			unverified = append(unverified, entries[index])
+		}
+	}
+	return unverified
+}
+
+// retryUnverifiedEntries appends those of f.unverified whose key the federation has not revoked again. It requires the lease.
+func (f *Follower) retryUnverifiedEntries(ctx context.Context) error {
+	f.restoreMutex.Lock()
+	defer f.restoreMutex.Unlock()
+	f.mutex.Lock()
+	repository := f.repository
+	f.unverified = slices.DeleteFunc(f.unverified, func(entry ledger.Entry) bool {
+		key, _ := f.latest.State.GetKey(entry.Member, entry.SKI)
+		return key.Cause == ledger.CauseFederation
+	})
+	entries := f.unverified
+	f.mutex.Unlock()
+	if len(entries) == 0 {
+		return nil
+	}
+	result, err := repository.AppendEntries(ctx, entries...)
+	if err == nil {
+		err = f.updateCopy(ctx, 0) // The cache file must get the accepted entries.
+	}
+	if err == nil {
+		f.mutex.Lock()
+		f.unverified = selectUnverifiedEntries(entries, result.Refusals)
+		f.mutex.Unlock()
+	}
+	return err
 }
 
 // Synchronize returns once the view has every entry that precedes the call. It requires the lease.
@@ -251,11 +294,14 @@ func (f *Follower) Run(ctx context.Context, cycle model.Cycle, hasLease func() b
 	for wait := time.Duration(0); ctx.Err() == nil; {
 		err := f.updateCopy(ctx, wait)
 		if err == nil && hasLease() {
-			err = f.restoreEntries(ctx)
+			if err = f.restoreEntries(ctx); err == nil {
+				err = f.retryUnverifiedEntries(ctx)
+			}
 		}
 		f.mutex.Lock()
 		latest := f.latest
 		isRestored := len(f.unrestored) == 0
+		unverified := slices.Clone(f.unverified)
 		f.mutex.Unlock()
 		switch {
 		case err != nil: // The lease loop reports an unreachable repository.
@@ -264,10 +310,16 @@ func (f *Follower) Run(ctx context.Context, cycle model.Cycle, hasLease func() b
 			continue
 		case latest.Epoch == 0:
 			clock.Sleep(ctx, min(cycle.PollInterval(), 5*time.Second))
+		case len(unverified) > 0:
+			observeSave(fmt.Errorf("the repository has lost the federation's revocation of key %s and does not accept its signature yet; "+
+				"start the trust anchor, or revoke the key again", unverified[0].SKI))
 		case isRestored:
 			observeSave(f.fileWriter.RunWrite(f.file.path, func() error { return f.file.saveCopy(latest) }))
 		}
 		backOff.Reset()
 		wait = min(time.Duration(cycle)/2, maxPollWait)
+		if len(unverified) > 0 {
+			wait = min(cycle.PollInterval(), 5*time.Second)
+		}
 	}
 }

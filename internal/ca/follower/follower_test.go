@@ -147,3 +147,38 @@ func TestProvisionalDecisionThatAnotherCACanUndoEndsWithTheLease(t *testing.T) {
 		require.True(t, view.IsKeyRevoked(testASN, model.SKI{1}))
 	}
 }
+
+// unverifyingRepository refuses every entry until hasSuccession, like a repository that lacks the key of their signatures.
+type unverifyingRepository struct {
+	mockRepository
+	hasSuccession bool
+}
+
+func (r *unverifyingRepository) AppendEntries(ctx context.Context, entries ...ledger.Entry) (result api.LedgerResult, err error) {
+	if r.hasSuccession {
+		return r.mockRepository.AppendEntries(ctx, entries...)
+	}
+	for range entries {
+		result.Refusals = append(result.Refusals, &ledger.Refusal{Code: ledger.CodeForbidden})
+	}
+	return result, nil
+}
+
+func TestRevocationUnderALostAnchorKeyIsRestoredAfterItsSuccession(t *testing.T) {
+	ski := model.SKI{1}
+	revocation := ledger.Entry{Time: time.Now(), Kind: ledger.KindKeyRevokedByFederation, Member: testASN, SKI: ski, Proof: []byte{1}}
+	repository := &unverifyingRepository{mockRepository: mockRepository{epoch: 1, state: new(ledger.State).ApplyEntries(revocation)}}
+	f := startFollower(t, repository, filepath.Join(t.TempDir(), "ledger"))
+	repository.loseEntries()
+	require.NoError(t, f.Synchronize(t.Context()), "the refusal must not block the CA")
+	runOnce := func() (saveErr error) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		f.Run(ctx, model.Cycle(time.Second), func() bool { return true }, func(err error) { saveErr = err; cancel() })
+		return saveErr
+	}
+	require.ErrorContains(t, runOnce(), ski.String())
+	repository.hasSuccession = true
+	require.NoError(t, runOnce())
+	require.True(t, repository.state.IsKeyRevoked(testASN, ski))
+}
