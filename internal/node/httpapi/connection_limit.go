@@ -17,9 +17,20 @@ type connectionLimiter struct {
 	maxCount int
 
 	mutex sync.Mutex
+	// A connection is anonymous until it sends a request under a client certificate, which the handshake has verified.
+	anonymous, authenticated connectionSet
+}
+
+type connectionSet struct {
 	// connectionsByHost lists the oldest connection first.
-	connectionsByHost map[string][]net.Conn
+	connectionsByHost map[string][]trackedConnection
 	count             int
+	lastSequence      uint64
+}
+
+type trackedConnection struct {
+	net.Conn
+	sequence uint64
 }
 
 // computeMaxConnectionCount leaves a quarter of the file descriptors for files and other connections.
@@ -32,48 +43,75 @@ func computeMaxConnectionCount() int {
 }
 
 func newConnectionLimiter(maxCount int) *connectionLimiter {
-	return &connectionLimiter{maxCount: maxCount, connectionsByHost: map[string][]net.Conn{}}
+	return &connectionLimiter{
+		maxCount:      maxCount,
+		anonymous:     connectionSet{connectionsByHost: map[string][]trackedConnection{}},
+		authenticated: connectionSet{connectionsByHost: map[string][]trackedConnection{}},
+	}
 }
 
 // observeState is an http.Server.ConnState.
 func (l *connectionLimiter) observeState(connection net.Conn, state http.ConnState) {
-	if state == http.StateActive || state == http.StateIdle {
+	secured, isTLS := connection.(*tls.Conn)
+	if state == http.StateIdle || state == http.StateActive && (!isTLS || len(secured.ConnectionState().PeerCertificates) == 0) {
 		return
 	}
-	if secured, isTLS := connection.(*tls.Conn); isTLS {
+	if isTLS {
 		connection = secured.NetConn() // Closing it does not wait to send an alert.
 	}
 	host, _, _ := net.SplitHostPort(connection.RemoteAddr().String())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if state != http.StateNew {
-		l.removeConnection(host, connection)
-		return
+	switch state {
+	case http.StateNew:
+		l.anonymous.addConnection(host, connection)
+		switch {
+		case l.anonymous.count+l.authenticated.count <= l.maxCount:
+		case l.anonymous.count > l.maxCount/4: // That quarter lets new clients complete their handshakes.
+			l.anonymous.evictConnection()
+		default:
+			l.authenticated.evictConnection()
+		}
+	case http.StateActive:
+		if l.anonymous.removeConnection(host, connection) {
+			l.authenticated.addConnection(host, connection)
+		}
+	default:
+		l.anonymous.removeConnection(host, connection)
+		l.authenticated.removeConnection(host, connection)
 	}
-	l.connectionsByHost[host] = append(l.connectionsByHost[host], connection)
-	l.count++
-	if l.count <= l.maxCount {
-		return
-	}
-	for other, connections := range l.connectionsByHost {
-		if len(connections) > len(l.connectionsByHost[host]) {
-			host = other
+}
+
+func (s *connectionSet) addConnection(host string, connection net.Conn) {
+	s.lastSequence++
+	s.connectionsByHost[host] = append(s.connectionsByHost[host], trackedConnection{connection, s.lastSequence})
+	s.count++
+}
+
+// evictConnection closes the oldest connection among the addresses that have the most. s must not be empty.
+func (s *connectionSet) evictConnection() {
+	var host string
+	var longest []trackedConnection
+	for other, connections := range s.connectionsByHost {
+		if len(connections) > len(longest) || len(connections) == len(longest) && connections[0].sequence < longest[0].sequence {
+			host, longest = other, connections
 		}
 	}
-	oldest := l.connectionsByHost[host][0]
-	l.removeConnection(host, oldest)
+	oldest := longest[0].Conn
+	s.removeConnection(host, oldest)
 	_ = oldest.Close()
 }
 
-func (l *connectionLimiter) removeConnection(host string, connection net.Conn) {
-	connections := l.connectionsByHost[host]
-	index := slices.Index(connections, connection)
+func (s *connectionSet) removeConnection(host string, connection net.Conn) (found bool) {
+	connections := s.connectionsByHost[host]
+	index := slices.IndexFunc(connections, func(tracked trackedConnection) bool { return tracked.Conn == connection })
 	if index < 0 {
-		return
+		return false
 	}
-	l.count--
-	l.connectionsByHost[host] = slices.Delete(connections, index, index+1)
+	s.count--
+	s.connectionsByHost[host] = slices.Delete(connections, index, index+1)
 	if len(connections) == 1 {
-		delete(l.connectionsByHost, host)
+		delete(s.connectionsByHost, host)
 	}
+	return true
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"io"
@@ -69,25 +70,57 @@ func TestConnectionWithoutItsAnnouncedBodyIsClosed(t *testing.T) {
 	})
 }
 
-func TestConnectionsOfOneAddressDisplaceOnlyItsOwn(t *testing.T) {
-	const descriptorCount = 128
-	credentials := identitytest.NewFederation(t).IssueCredentials(0, identity.RoleRepo, "repo")
+const descriptorCount = 128
+
+// startLimitedServer starts a server that has descriptorCount file descriptors. dialFrom connects to it from 127.0.0.lastByte.
+func startLimitedServer(t *testing.T, credentials *identity.Credentials) (dialFrom func(lastByte byte) net.Conn) {
 	var original unix.Rlimit
 	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &original))
-	restoreLimit := func() { require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &original)) }
-	defer restoreLimit()
+	// After one handshake the server has read the limit, and the clients are in the same process.
+	defer func() { require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &original)) }()
 	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorCount, Max: original.Max}))
 	_, address := startServer(t, credentials)
-	dialFrom := func(lastByte byte) net.Conn {
+	dialFrom = func(lastByte byte) net.Conn {
 		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, lastByte)}}
 		connection := testutil.Must(dialer.DialContext(t.Context(), "tcp", address))
 		t.Cleanup(func() { _ = connection.Close() })
 		require.NoError(t, connection.SetDeadline(time.Now().Add(readHeaderTimeout/2)))
 		return connection
 	}
+	first := tls.Client(dialFrom(255), credentials.NewClientConfig(identity.AcceptAny))
+	require.NoError(t, first.HandshakeContext(t.Context()))
+	require.NoError(t, first.Close())
+	return dialFrom
+}
+
+func TestAnonymousConnectionsOfManyAddressesDisplaceNoAuthenticatedOne(t *testing.T) {
+	credentials := identitytest.NewFederation(t).IssueCredentials(0, identity.RoleRepo, "repo")
+	dialFrom := startLimitedServer(t, credentials)
+	requireResponse := func(connection net.Conn) {
+		testutil.Must(io.WriteString(connection, "HEAD /unknown HTTP/1.1\r\nHost: replica\r\n\r\n"))
+		response, err := http.ReadResponse(bufio.NewReader(connection), &http.Request{Method: http.MethodHead})
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+	}
+	var authenticated []net.Conn
+	for index := range 2 {
+		authenticated = append(authenticated, tls.Client(dialFrom(1), credentials.NewClientConfig(identity.AcceptAny)))
+		requireResponse(authenticated[index])
+	}
+	for index := range byte(descriptorCount) {
+		dialFrom(index + 3)
+	}
+	requireResponse(tls.Client(dialFrom(2), credentials.NewClientConfig(identity.AcceptAny)))
+	for _, connection := range authenticated {
+		requireResponse(connection)
+	}
+}
+
+func TestConnectionsOfOneAddressDisplaceOnlyItsOwn(t *testing.T) {
+	credentials := identitytest.NewFederation(t).IssueCredentials(0, identity.RoleRepo, "repo")
+	dialFrom := startLimitedServer(t, credentials)
 	earlier := tls.Client(dialFrom(1), credentials.NewClientConfig(identity.AcceptAny))
 	require.NoError(t, earlier.HandshakeContext(t.Context()))
-	restoreLimit() // The server has read the limit, and the clients are in the same process.
 
 	oldest := dialFrom(2)
 	for range descriptorCount {
