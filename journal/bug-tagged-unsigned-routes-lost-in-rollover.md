@@ -24,7 +24,7 @@ A first attempt without the last row was reverted: one member's false report cou
 
 **Limits.** The wait ends 144 cycles before the old certificate expires, which would make its routes unsigned everywhere. A silent router with no reporting
 BGPsec peer cannot be told from a dead one, and is awaited until 144 cycles after the key's publication. Both remain of
-[bug 76](bug-overridden-drain-drops-routes.md). A peer that does not re-sign still ends in the fallback of a stalled drain.
+[bug 76](bug-overridden-drain-drops-routes.md). A peer that does not re-sign is [bug 226](bug-stalled-drain-drops-tagged-routes.md).
 
 **Tests.** `TestScheduledSwitchWaitsForACutOffRouterUntilItHealsOrDies`, `TestStageGateWaitsBeyondTheOverrideForARouterThatCarriesRoutes`,
 `TestAllowFallbackReleasesAHeldRolloverAndNoLaterOne` and `internal/report/liveness_test.go`. Tests of the fallback now pass `--allow-fallback` to the

@@ -183,10 +183,11 @@ func (a *Aggregator) AddReport(report api.RouterReport, receivedAt time.Time) {
 	record.lastReportAt = receivedAt
 }
 
-// allAcceptUnsigned reports whether every enrolled router has said that it accepts unsigned routes.
+// allAcceptUnsigned reports whether every enrolled router has said that it accepts unsigned routes, and has no rule on the path state.
 func (a *Aggregator) allAcceptUnsigned() bool {
 	return !slices.ContainsFunc(a.required, func(record *routerRecord) bool {
-		return record.report.Details == nil || record.report.Details.NoFallback == api.CauseRejectsUnsigned
+		details := record.report.Details
+		return details == nil || details.NoFallback == api.CauseRejectsUnsigned || details.MatchesPathState
 	})
 }
 

@@ -56,7 +56,7 @@ func TestProbesKeepSignaturesUnlessEveryRouterAcceptsUnsignedRoutes(t *testing.T
 	require.NoError(t, err)
 	var known probeVersion
 	for sequence, details := range []*api.RouterDetails{
-		nil, {}, {NoFallback: api.CauseRejectsUnsigned}, {NoFallback: api.CausePeerWithoutFallback},
+		nil, {}, {NoFallback: api.CauseRejectsUnsigned}, {NoFallback: api.CausePeerWithoutFallback}, {MatchesPathState: true},
 	} {
 		report := packReport(api.RouterReport{ASN: 64501, Router: "r1", Sequence: uint64(sequence), Details: details})
 		require.NoError(t, server.addReports(identity.Identity{ASN: 64501}, &cacheRequest{Reports: []packedReport{report}}))

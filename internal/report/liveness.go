@@ -28,9 +28,10 @@ func (r *routerRecord) recordFormerPeers(next *api.RouterDetails, now time.Time,
 
 // findSessionSources returns, by requiredIndex, whose report shows that a router runs and has a BGPsec session, or nil. A router runs
 // if it reports, is query.Signer, or has a session with one that runs. The last report of a cut-off router stands for its sessions.
-func (a *Aggregator) findSessionSources(caller requester, query api.GateQuery, silentBefore, now time.Time) []*routerRecord {
-	sources := make([]*routerRecord, len(a.required))
-	isRunning := make([]bool, len(a.required))
+func (a *Aggregator) findSessionSources(caller requester, query api.GateQuery, silentBefore, now time.Time,
+) (sources []*routerRecord, isRunning []bool) {
+	sources = make([]*routerRecord, len(a.required))
+	isRunning = make([]bool, len(a.required))
 	var running []*routerRecord
 	addRunning := func(record *routerRecord) {
 		if !isRunning[record.requiredIndex] {
@@ -64,7 +65,33 @@ func (a *Aggregator) findSessionSources(caller requester, query api.GateQuery, s
 			}
 		}
 	}
-	return sources
+	return sources, isRunning
+}
+
+// findUnobservedRouters returns, by requiredIndex, the silent routers that may run and carry signed routes: no running router
+// has seen a session with them end, and they have one with a peer that cannot report, directly or through other such routers.
+func (a *Aggregator) findUnobservedRouters(isRunning []bool) []bool {
+	isUnobserved := make([]bool, len(a.required))
+	var unobserved []*routerRecord
+	isPeerRunning := func(id uint64) bool { return a.requiredByID[id] != nil && isRunning[a.requiredByID[id].requiredIndex] }
+	addRouter := func(record *routerRecord) {
+		if record != nil && !isRunning[record.requiredIndex] && !isUnobserved[record.requiredIndex] &&
+			!slices.ContainsFunc(record.getDetails().PeerIDs, isPeerRunning) {
+			isUnobserved[record.requiredIndex] = true
+			unobserved = append(unobserved, record)
+		}
+	}
+	for _, record := range a.required {
+		if slices.ContainsFunc(record.getDetails().PeerIDs, func(id uint64) bool { return a.requiredByID[id] == nil }) {
+			addRouter(record)
+		}
+	}
+	for index := 0; index < len(unobserved); index++ {
+		for _, id := range unobserved[index].getDetails().PeerIDs {
+			addRouter(a.requiredByID[id])
+		}
+	}
+	return isUnobserved
 }
 
 // addAwaitedRouters completes the evidence of a stage gate with the routers that a switch would force into the unsigned fallback.
@@ -73,10 +100,11 @@ func (a *Aggregator) addAwaitedRouters(evidence *api.GateEvidence, caller reques
 		return
 	}
 	silentBefore := now.Add(-caller.computeSkipDelay(query, a.cycle))
-	sources := a.findSessionSources(caller, query, silentBefore, now)
+	sources, isRunning := a.findSessionSources(caller, query, silentBefore, now)
+	isUnobserved := a.findUnobservedRouters(isRunning)
 	for index, record := range a.required {
 		result := record.evaluateView(caller, query.Position)
-		switch details := record.getDetails(); {
+		switch details := record.report.Details; {
 		case result == verdictPassed:
 		case sources[index] != nil:
 			addNamed(&evidence.Awaited, &evidence.AwaitedCount, func() api.Holdout {
@@ -86,8 +114,7 @@ func (a *Aggregator) addAwaitedRouters(evidence *api.GateEvidence, caller reques
 				}
 				return holdout
 			})
-		case details.NoFallback == "" && len(details.PeerIDs) > 0 &&
-			!slices.ContainsFunc(details.PeerIDs, func(id uint64) bool { return a.requiredByID[id] != nil }):
+		case details != nil && details.NoFallback == "" && isUnobserved[index]:
 			evidence.ProtectedCount--
 			if len(evidence.Unprotected) < maxNamedHoldouts {
 				holdout := newHoldout(record.id, api.CauseNoReportingPeer, "is silent, and none of its BGPsec peers can report whether it runs")

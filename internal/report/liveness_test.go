@@ -73,3 +73,26 @@ func TestSilentRouterWithoutReportingPeerIsUnprotected(t *testing.T) {
 	assert.Equal(t, []string{"b"}, listNames(evidence.Unprotected))
 	assert.Equal(t, 1, evidence.CountUnprotected())
 }
+
+func TestSilentRouterIsUnprotectedIfItsEnrolledPeersAreSilentToo(t *testing.T) {
+	for name, test := range map[string]struct {
+		peersOfB, peersOfC []string
+		positionOfB        model.Position
+		expected           []string
+	}{
+		"silent pair":                   {[]string{"c", "external"}, []string{"b"}, model.Position{}, []string{"b", "c"}},
+		"behind a router with the key":  {[]string{"c", "external"}, []string{"b"}, testPosition, []string{"c"}},
+		"session with a has ended":      {[]string{"a", "external"}, nil, model.Position{}, nil},
+		"behind a dead router":          {[]string{"a", "c"}, []string{"b", "external"}, model.Position{}, []string{"c"}},
+		"pair with reporting peer only": {[]string{"a", "c"}, []string{"b"}, model.Position{}, nil},
+	} {
+		f := newLivenessFixture()
+		f.sendReport("b", test.positionOfB, test.peersOfB...)
+		f.sendReport("c", model.Position{}, test.peersOfC...)
+		f.now = f.now.Add(3 * testCycle)
+		f.sendReport("a", testPosition, "external")
+		evidence := f.getEvidence("a")
+		assert.ElementsMatch(t, test.expected, listNames(evidence.Unprotected), name)
+		assert.Equal(t, len(test.expected), evidence.CountUnprotected(), name)
+	}
+}

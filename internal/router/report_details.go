@@ -48,6 +48,7 @@ func (r *router) completeDetails(progress *api.RouterDetails) *api.RouterDetails
 	details.PeerIDs = slices.Compact(details.PeerIDs)
 	details.PeerIDs = details.PeerIDs[:min(len(details.PeerIDs), api.MaxReportedPeerCount)]
 	for _, p := range r.peers.listPeers() {
+		details.MatchesPathState = details.MatchesPathState || p.matchesPathState()
 		cause := p.explainNoFallback()
 		if cause != "" && details.NoFallback != api.CauseRejectsUnsigned && cause != details.NoFallback {
 			details.NoFallback = cause
@@ -70,6 +71,11 @@ func (p *peer) explainNoFallback() string {
 		return api.CausePeerWithoutFallback
 	}
 	return ""
+}
+
+func (p *peer) matchesPathState() bool {
+	current, importPolicy := p.getLink(), p.receiver.GetImport()
+	return importPolicy != nil && importPolicy.MatchesPathState() || current != nil && current.sender.GetExport().MatchesPathState()
 }
 
 func (r *router) listStalledPeers() (stalled []api.StalledPeer) {

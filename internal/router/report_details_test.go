@@ -53,3 +53,16 @@ func TestReportSaysAtOnceWhereTheFallbackCannotHelp(t *testing.T) {
 	h.waitForNoFallback(api.CausePeerWithoutFallback, "upstream")
 	assert.Equal(t, 90*time.Second, h.getReport().Details.HoldTime)
 }
+
+func TestReportSaysThatAPolicyMatchesOnThePathState(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.config.Policies = []policy.Config{{Name: "tag", Rules: []policy.RuleConfig{{PathState: "unsigned", AddCommunities: []string{"1:1"}}}}}
+	h.startFabric()
+	h.waitForNoFallback("", "")
+	for _, test := range []struct{ imports, exports []string }{{imports: []string{"tag"}}, {}, {exports: []string{"tag"}}} {
+		h.config.Peers[1].ImportPolicies, h.config.Peers[1].ExportPolicies = test.imports, test.exports
+		require.NoError(t, h.reloadConfig())
+		expected := len(test.imports)+len(test.exports) > 0
+		waitForValue(t, "MatchesPathState", expected, func() bool { return h.getReport().Details.MatchesPathState })
+	}
+}

@@ -72,10 +72,10 @@ func (m *Machine) recoverInterruptedSwitches(status api.SigningKeyStatus, now ti
 		case key == nil || !key.hasInterruptedSwitch():
 		case isLatest && status.SigningSKI != ski && !status.SigningSKI.IsZero(): // The router still signs with the previous key.
 		case isLatest && isWithin(status.ActivatedAt, key.SwitchStartedAt, cmp.Or(key.RevokedAt, now)):
-			m.recordInterruptedSwitch(key, status.ActivatedAt, now)
+			m.recordInterruptedSwitch(key, status.ActivatedAt, status.ActivatedAt, now)
 		default:
 			key.ActivationEstimated = true
-			m.recordInterruptedSwitch(key, key.SwitchStartedAt, now)
+			m.recordInterruptedSwitch(key, key.SwitchStartedAt, key.SwitchStartedAt, now)
 		}
 	}
 }
@@ -84,8 +84,8 @@ func (k *Key) hasInterruptedSwitch() bool {
 	return !k.SwitchStartedAt.IsZero() && k.State != api.KeyActive && k.State != api.KeyStandby
 }
 
-func (m *Machine) recordInterruptedSwitch(key *Key, activatedAt, now time.Time) {
-	m.recordActivation(key, activatedAt, activatedAt)
+func (m *Machine) recordInterruptedSwitch(key *Key, activatedAt, switchedAt, now time.Time) {
+	m.recordActivation(key, activatedAt, switchedAt)
 	key.endUse(key.RevokedAt)
 	m.recordKeyEvent(api.EventKeyRecovered, key, now)
 }

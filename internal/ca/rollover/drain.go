@@ -21,6 +21,8 @@ type drainGate struct {
 	drainedAt time.Time
 	// waitUntil suspends the queries of a scheduled gate.
 	waitUntil time.Time
+	// isPaused means that a router signs with the key until its pending switch, so no re-sign can drain it.
+	isPaused bool
 
 	evidence         api.GateEvidence
 	maxAnsweredCount int
@@ -45,11 +47,33 @@ func (s *State) listDrainingRollovers(key *Key) (rollovers []*Rollover) {
 	return rollovers
 }
 
+// signsUntilSwitch reports whether the router signs with key, and has a pending switch to the next one.
+func (m *Machine) signsUntilSwitch(key *Key) bool {
+	return key.SKI == m.DeliveredSKI && m.mayHoldKey() && m.HasPendingSwitch() && m.hasUsableKey()
+}
+
+// pauseDrains pauses the scheduled drain of each key that a router still signs with, since its peers would take the probes for
+// a stalled drain and ask for unsigned routes. The drain's timeouts count from its resumption. A key that may be stolen is excepted.
+func (m *Machine) pauseDrains(now time.Time) {
+	for _, key := range m.Keys {
+		r := m.findDrainingRollover(key)
+		isScheduled := key.isRetired() && r != nil && !r.Emergency
+		isPaused := isScheduled && !key.HasUnknownCause && (key.isUsedUnderNewName || m.signsUntilSwitch(key))
+		if isPaused == key.drain.isPaused {
+			continue
+		}
+		key.drain = drainGate{isPaused: isPaused}
+		if isScheduled && !isPaused {
+			r.enterPhase(api.PhaseDrain, now)
+		}
+	}
+}
+
 func (m *Machine) needsDrainEvidence(key *Key, now time.Time) bool {
 	r := m.findDrainingRollover(key)
 	// The router's first answer can set key.HasUnknownCause, so it must precede a scheduled revocation.
 	awaitsRouter := !m.contact.attempted && m.mayHoldKey()
-	return r != nil && (r.Emergency || !awaitsRouter && !now.Before(key.drain.waitUntil))
+	return r != nil && (r.Emergency || !awaitsRouter && !key.drain.isPaused && !now.Before(key.drain.waitUntil))
 }
 
 func (m *Machine) applyDrainEvidence(key *Key, evidence api.GateEvidence, now time.Time) {

@@ -26,6 +26,11 @@ func (m *Machine) ListSurveyedKeys() (keys []model.KeyID, position model.Positio
 	for _, ski := range m.listCompromisedKeys() {
 		keys = append(keys, model.KeyID{ASN: m.FindKey(ski).ASN, SKI: ski})
 	}
+	for _, key := range m.formerKeys {
+		if key.isUnrevoked() {
+			keys = append(keys, model.KeyID{ASN: key.ASN, SKI: key.SKI})
+		}
+	}
 	if standby := m.findKeyInState(api.KeyStandby); standby != nil {
 		position = standby.Position
 	}
@@ -40,6 +45,7 @@ type prediction struct {
 	// standby is nil if the rollover needs a new key.
 	standby *Key
 	oldSKI  model.SKI
+	oldKey  *Key
 	// isKeyLacking means that some router lacks the new key and may not get it.
 	isKeyLacking bool
 }
@@ -53,8 +59,8 @@ func (m *Machine) PredictRollover(input DryRunInput, now time.Time) api.DryRun {
 		p.standby = standby
 		p.isKeyLacking = !standby.IsInAllViews && !survey.Evidence.IsConfirmedByAll()
 	}
-	if key := m.findSigningKey(); key != nil {
-		p.oldSKI = key.SKI
+	if key := cmp.Or(m.findSigningKey(), m.findFormerSigningKey()); key != nil {
+		p.oldSKI, p.oldKey = key.SKI, key
 	}
 	stage := p.estimateStage(now)
 	drain := p.estimateDrain()
@@ -97,7 +103,7 @@ func (p prediction) estimateStage(now time.Time) time.Duration {
 	case p.Request.Emergency:
 		return max(delay, p.cycle.EmergencyStageTimeout()-age)
 	case p.isKeyLacking && evidence.AwaitedCount > 0 && p.Survey.CutOffCount > 0 && !p.Request.AllowFallback && !p.oldSKI.IsZero():
-		return max(delay, p.cycle.GateOverrideDelay()-age, p.machine.computeExpiryOverride(p.machine.FindKey(p.oldSKI)).Sub(now))
+		return max(delay, p.cycle.GateOverrideDelay()-age, p.machine.computeExpiryOverride(p.oldKey).Sub(now))
 	case p.isKeyLacking && evidence.CountUnprotected() > 0 && !p.oldSKI.IsZero():
 		return max(delay, p.cycle.GateOverrideDelay()-age)
 	}
@@ -109,7 +115,8 @@ func (p prediction) isStaged(now time.Time) bool {
 }
 
 func (p prediction) skipsDrain() bool {
-	return p.Request.Quarantine || p.Request.Emergency && p.SignerError != nil
+	isFormerKey := p.oldKey != nil && p.oldKey == p.machine.findFormerSigningKey()
+	return p.Request.Quarantine || p.Request.Emergency && (p.SignerError != nil || isFormerKey)
 }
 
 // hasSilentHoldout reports whether a router is cut off, but has not been so for long enough to be skipped.

@@ -49,8 +49,9 @@ func (m *Machine) ConfirmSwitch(ski model.SKI, now time.Time) error {
 		key.State, key.External = api.KeyActive, true
 		m.recoverActivation(key, api.SigningKeyStatus{}, now)
 	case m.hasUnconfirmedSwitch(key):
-		// The key was retired or revoked while the router switched to it.
-		m.recordInterruptedSwitch(key, cmp.Or(key.RevokedAt, now), now)
+		// The key was retired or revoked while the router switched to it. The ledger takes no activation after a revocation.
+		key.ActivationEstimated = true
+		m.recordInterruptedSwitch(key, key.SwitchStartedAt, cmp.Or(key.RevokedAt, now), now)
 	case key.State != api.KeyActive:
 		return fmt.Errorf("key %s is %s, and no rollover has asked for a switch to it", ski, m.DescribeKey(key).State)
 	}

@@ -1,18 +1,24 @@
 package rollover
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 )
 
-// ReconcileFormerKeys makes the emergency of a renamed router revoke the keys that it held under its former name.
+// ReconcileFormerKeys makes the emergency of a renamed router revoke the keys that it held under its former name,
+// and pauses the scheduled drain of the one with which it still signs.
 // The driver calls it with all of its machines before each Advance.
 func ReconcileFormerKeys(machines []*Machine, now time.Time) {
 	// A router that answers under its own name keeps its keys, whatever another one reports.
 	owners := map[model.SKI]*Machine{}
 	for _, m := range machines {
+		for _, key := range m.Keys {
+			key.isUsedUnderNewName = false
+		}
 		if m.Policy.Decommissioned || !m.contact.reachable {
 			for _, key := range m.Keys {
 				owners[key.SKI] = m
@@ -24,6 +30,16 @@ func ReconcileFormerKeys(machines []*Machine, now time.Time) {
 			m.reconcileFormerKeys(owners, now)
 		}
 	}
+}
+
+// findDeliveredKey returns the key that the router last reported, which may be one of its former name, or nil.
+func (m *Machine) findDeliveredKey() *Key {
+	return cmp.Or(m.FindKey(m.DeliveredSKI), m.findFormerSigningKey())
+}
+
+// findFormerSigningKey returns the key that the router last reported if that is one of its former name, or nil.
+func (m *Machine) findFormerSigningKey() *Key {
+	return findFirst(m.formerKeys, func(key *Key) bool { return key.SKI == m.DeliveredSKI })
 }
 
 func (m *Machine) reconcileFormerKeys(owners map[model.SKI]*Machine, now time.Time) {
@@ -45,8 +61,45 @@ func (m *Machine) reconcileFormerKeys(owners map[model.SKI]*Machine, now time.Ti
 		if emergency != nil {
 			owners[ski].RevokeKey(key, emergency.getCause(), now)
 		} else if key.isRevocationAcknowledged() {
+			m.RevokedFormerSKI = ski
 			continue
 		}
 		m.FormerSKIs, m.formerKeys = append(m.FormerSKIs, ski), append(m.formerKeys, key)
 	}
+	if key := m.findFormerSigningKey(); key != nil && m.signsUntilSwitch(key) {
+		key.isUsedUnderNewName = true
+	}
+}
+
+// findReplacedKey returns the key that a rollover would replace and revoke, or nil. Only an emergency revokes one of a former name.
+func (m *Machine) findReplacedKey(isEmergency bool) *Key {
+	if isEmergency {
+		return cmp.Or(m.findSigningKey(), m.findFormerSigningKey())
+	}
+	return m.findSigningKey()
+}
+
+// listFormerKeyEntries reports as stolen the keys of a former name that were retired in the two cycles before an emergency, so that
+// routers stop using their routes. The emergency's own entry has that effect only on the keys of the present name.
+func (m *Machine) listFormerKeyEntries(l *Ledger) (entries []ledger.Entry) {
+	r := findFirst(m.Rollovers, func(r *Rollover) bool { return r.Emergency && !l.HasRequest(ledger.KindEmergencyFinished, r.ID) })
+	if r == nil {
+		return nil
+	}
+	skis := m.contact.status.History
+	if !slices.Contains(skis, m.RevokedFormerSKI) {
+		skis = append(slices.Clip(skis), m.RevokedFormerSKI)
+	}
+	for _, ski := range skis {
+		key, _ := l.GetKey(l.Member, ski)
+		isRetired := key.Cause == ledger.CauseScheduled &&
+			(key.WithdrawnAt.IsZero() || r.RequestedAt.Sub(key.WithdrawnAt) < m.Policy.Cycle.FreshnessLimit())
+		if isRetired && key.Router != m.routerName && l.GetRouter(l.Member, key.Router).Decommission.IsSet() {
+			entries = append(entries, ledger.Entry{
+				Kind: ledger.KindKeyRevoked, Cause: ledger.CauseEmergency, Router: key.Router, ASN: key.ASN, SKI: ski,
+				Actor: r.Actor, Reason: r.Reason, OccurredAt: r.RequestedAt,
+			})
+		}
+	}
+	return entries
 }

@@ -111,7 +111,7 @@ func (m *Machine) computeStageGateDeadline(r *Rollover, standby *Key) time.Time 
 	}
 	deadline := standby.AcknowledgedAt.Add(m.Policy.Cycle.GateOverrideDelay())
 	if r.evidence.AwaitedCount > 0 || r.evidenceAt.IsZero() && !m.allowsFallback(r) {
-		return clock.SelectLater(deadline, m.computeExpiryOverride(m.FindKey(m.DeliveredSKI)))
+		return clock.SelectLater(deadline, m.computeExpiryOverride(m.findDeliveredKey()))
 	}
 	return deadline
 }
@@ -129,7 +129,7 @@ func (m *Machine) needsFallbackEvidence(r *Rollover, standby *Key) bool {
 
 // hasUsableKey reports whether the key that the router last reported is unrevoked and certified for its ASN.
 func (m *Machine) hasUsableKey() bool {
-	key := m.FindKey(m.DeliveredSKI)
+	key := m.findDeliveredKey()
 	return key != nil && key.isUnrevoked() && key.ASN == m.Policy.ASN
 }
 

@@ -151,10 +151,10 @@ func (m *Machine) ListEntries(l *Ledger) []ledger.Entry {
 		return nil
 	}
 	// An emergency goes first, so that no key of its router passes as retired.
-	entries := slices.Concat(m.listEmergencyEntries(l), m.listKeyEntries(l), m.listQuarantineEntries(l))
+	entries := slices.Concat(m.listEmergencyEntries(l), m.listFormerKeyEntries(l), m.listKeyEntries(l), m.listQuarantineEntries(l))
 	for index := range entries {
 		entries[index].Member = l.Member
-		entries[index].Router = m.routerName
+		entries[index].Router = cmp.Or(entries[index].Router, m.routerName)
 	}
 	return entries
 }
@@ -178,7 +178,7 @@ func (m *Machine) listEmergencyEntries(l *Ledger) (entries []ledger.Entry) {
 			continue
 		}
 		request, finish := DescribeEmergency(r.Rollover, m.Policy.ASN)
-		if key := m.findSigningKey(); key != nil && r.Phase == api.PhaseQueued {
+		if key := m.findReplacedKey(true); key != nil && r.Phase == api.PhaseQueued {
 			request.SKI = key.SKI
 		}
 		// The router may have switched while the request was at another CA.

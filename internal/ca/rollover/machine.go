@@ -195,6 +195,7 @@ func (m *Machine) Advance(now time.Time) {
 		}
 		changed = changed || m.startAutomaticRollover(now)
 	}
+	m.pauseDrains(now)
 	m.Rollovers = trimOldest(m.Rollovers, maxUnrecordedEmergencies, func(r *Rollover) bool { return r.IsFinished() && r.isUnrecorded })
 	m.trimHistory(m.Policy.HistoryLimit, func(r *Rollover) bool { return r.IsFinished() && !r.isUnrecorded })
 }

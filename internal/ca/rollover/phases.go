@@ -62,7 +62,7 @@ func (m *Machine) HasPendingSwitch() bool {
 }
 
 func (m *Machine) startRollover(r *Rollover, now time.Time) {
-	if key := m.findSigningKey(); key != nil {
+	if key := m.findReplacedKey(r.Emergency); key != nil {
 		r.OldSKI = key.SKI
 	}
 	if r.Actor != ActorRecovery {

@@ -30,6 +30,8 @@ type State struct {
 	RouterStartedAt time.Time `json:"router_started_at,omitzero"`
 	// FormerSKIs lists the keys that the router has held under another name.
 	FormerSKIs []model.SKI `json:"former_skis,omitempty"`
+	// RevokedFormerSKI is the last of them that was revoked outside an emergency.
+	RevokedFormerSKI model.SKI `json:"revoked_former_ski,omitzero"`
 	// LastActivatedSKI links each key to its predecessor. IsNew means that the router has never had a key.
 	LastActivatedSKI model.SKI    `json:"last_activated_ski,omitzero"`
 	IsNew            bool         `json:"is_new,omitempty"`
@@ -87,6 +89,8 @@ type Key struct {
 	// historyKnown means that this process created the key, or the router confirmed its history.
 	historyKnown bool
 	drain        drainGate
+	// isUsedUnderNewName means that the router of another machine signs with the key until its pending switch.
+	isUsedUnderNewName bool
 	// waitUntil suspends the queries for the key's stage gate.
 	waitUntil time.Time
 }

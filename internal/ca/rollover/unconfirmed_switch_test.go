@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -28,4 +29,17 @@ func TestExternalRouterIsStoppedAfterAnUnconfirmedSwitchToARevokedKey(t *testing
 	h.startRequest(api.RolloverRequest{})
 	h.confirmKey(h.enrolKey())
 	require.Empty(t, h.ListStoppedKeys())
+}
+
+func TestLedgerAdmitsTheSwitchThatAnExternalRouterConfirmsAfterTheRevocation(t *testing.T) {
+	h := newExternalHarness(t)
+	ski := h.enrolKey()
+	h.checkPhase(h.startRequest(api.RolloverRequest{}), api.PhaseSwitch)
+	h.now = h.now.Add(testCycle)
+	h.startRequest(api.RolloverRequest{Emergency: true})
+	state := h.appendEntries(&ledger.State{})
+	h.confirmKey(ski)
+	key, _ := h.appendEntries(state).GetKey(testASN, ski)
+	require.NotZero(t, key.ActivatedAt)
+	require.True(t, key.ActivationEstimated)
 }

@@ -116,6 +116,9 @@ func (m *Machine) describeStageGateWait(r *Rollover, standby *Key, now time.Time
 }
 
 func (m *Machine) describeDrainWait(r *Rollover, now time.Time) wait {
+	if findFirst(m.listRetiringKeys(r), func(key *Key) bool { return key.drain.isPaused }) != nil {
+		return wait{cause: api.WaitRouter, reason: "a router still signs with the old key, and its switch to a new one is pending"}
+	}
 	// The gate is not queried during its fixed wait, so the age of the evidence means nothing.
 	isSuspended := func(key *Key) bool { return !key.drain.drainedAt.IsZero() && key.drain.probe.Wave == 0 }
 	if !r.Emergency && findFirst(m.listRetiringKeys(r), func(key *Key) bool { return key.isRetired() && !isSuspended(key) }) == nil {

@@ -21,6 +21,8 @@ type RouterDetails struct {
 	// It is CauseRejectsUnsigned or CausePeerWithoutFallback, and NoFallbackPeer names the first such peer.
 	NoFallback     string `json:"no_fallback,omitempty"`
 	NoFallbackPeer string `json:"no_fallback_peer,omitempty"`
+	// MatchesPathState means that a policy rule tells signed from unsigned routes, so that any later rule, on any router, may too.
+	MatchesPathState bool `json:"matches_path_state,omitempty"`
 	// PeerIDs lists the ComputeReporterID of the peers with which the router has a BGPsec session, and 0 for those without one.
 	PeerIDs []uint64 `json:"peer_ids,omitempty"`
 	// HoldTime is the longest hold time of the router's BGPsec sessions.

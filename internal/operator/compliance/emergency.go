@@ -55,11 +55,22 @@ func listEmergencies(summary *ledger.Summary) []*Entry {
 		entry := describeRollover(emergency, keys[memberKey{emergency.Member, emergency.SKI}], members[emergency.Member], summary.Time)
 		router := memberRouter{emergency.Member, emergency.Router}
 		rollovers[router] = append(rollovers[router], rollover{emergency, entry})
+		// The emergency of a renamed router names the key of its former name.
+		if key := keys[memberKey{emergency.Member, emergency.SKI}]; key != nil && key.Router != "" && key.Router != emergency.Router {
+			formerName := memberRouter{key.Member, key.Router}
+			rollovers[formerName] = append(rollovers[formerName], rollover{emergency, entry})
+		}
 		entries = append(entries, entry)
 	}
 	for index := range summary.Keys {
 		key := &summary.Keys[index]
 		if key.Cause != ledger.CauseEmergency && key.Cause != ledger.CauseFederation {
+			continue
+		}
+		// The emergency of a renamed router reports the retired key of its former name at the time of its request.
+		if key.Cause == ledger.CauseEmergency && slices.ContainsFunc(summary.Emergencies, func(emergency ledger.Emergency) bool {
+			return emergency.Member == key.Member && emergency.Router != key.Router && emergency.Request.At.Equal(key.ReportedStolenAt)
+		}) {
 			continue
 		}
 		entry := describeKeyRevocation(key, summary.Time)

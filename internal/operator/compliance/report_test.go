@@ -167,3 +167,14 @@ func TestEmergencyRowShowsTheNoteOfItsFinish(t *testing.T) {
 	rows := BuildReport(summary, time.Time{}, time.Time{}).ListRows()
 	require.Contains(t, rows[len(rows)-1], summary.Emergencies[0].Finish.Reason)
 }
+
+func TestEmergencyOfARenamedRouterHasOneRow(t *testing.T) {
+	summary := newSummary()
+	summary.Emergencies[0].Router = "renamed"
+	require.Len(t, listEmergencies(&summary), 1, "the emergency revoked the key of the former name")
+
+	summary.Emergencies[0].KeyID, summary.Keys[1].Router = summary.Keys[1].KeyID, "renamed"
+	require.Len(t, listEmergencies(&summary), 2, "the emergency concerns another router")
+	summary.Keys[0].ReportedStolenAt = summary.Emergencies[0].Request.At
+	require.Len(t, listEmergencies(&summary), 1, "the emergency reported the retired key of the former name")
+}

@@ -10,6 +10,7 @@ import (
 
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -117,14 +118,14 @@ func (e *Endpoint) listReplicas(ctx context.Context) ([]string, error) {
 }
 
 // RecordEmergency appends emergency, which a CA of member has accepted, to the ledger, where any successor of that CA finds it.
-// It names the key that the ledger knows as active, because a cut-off CA may be outdated.
+// It names the key that the ledger knows as active, because a cut-off CA may be outdated, unless that CA has switched to a later one.
 func (f *Fleet) RecordEmergency(ctx context.Context, member uint32, emergency api.Rollover) error {
 	_, err := callRepository(ctx, f, func(client *publication.Client) (result api.LedgerResult, err error) {
 		summary, err := client.ReadLedgerSummary(ctx, ledger.SummaryQuery{Member: member, From: emergency.RequestedAt})
 		if err != nil {
 			return result, err
 		}
-		key, err := findUsableKey(summary, emergency.Router)
+		key, err := findUsableKey(summary, emergency.Router, emergency.OldSKI)
 		if err != nil {
 			return result, err
 		}
@@ -146,15 +147,22 @@ func (f *Fleet) RecordEmergency(ctx context.Context, member uint32, emergency ap
 	return err
 }
 
-func findUsableKey(summary ledger.Summary, routerName string) (ledger.Key, error) {
+// findUsableKey returns the key acceptedSKI if the ledger has it as an unrevoked successor of the router's active key, or else the latter.
+func findUsableKey(summary ledger.Summary, routerName string, acceptedSKI model.SKI) (ledger.Key, error) {
 	for _, router := range summary.Routers {
 		if router.Name != routerName || router.Quarantine.IsSet() {
 			continue
 		}
-		for _, key := range summary.Keys {
-			if key.SKI == router.ActiveSKI && !key.IsRevoked() {
-				return key, nil
-			}
+		findKey := func(ski model.SKI) int {
+			return slices.IndexFunc(summary.Keys, func(key ledger.Key) bool { return key.SKI == ski })
+		}
+		active, accepted := findKey(router.ActiveSKI), findKey(acceptedSKI)
+		switch {
+		case active < 0:
+		case accepted >= 0 && summary.Keys[accepted].Position > summary.Keys[active].Position && !summary.Keys[accepted].IsRevoked():
+			return summary.Keys[accepted], nil
+		case !summary.Keys[active].IsRevoked():
+			return summary.Keys[active], nil
 		}
 	}
 	return ledger.Key{}, fmt.Errorf("the ledger has no active key of router %q", routerName)

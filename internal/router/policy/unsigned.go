@@ -19,3 +19,18 @@ func (c *Chain) mayRejectUnsigned() bool {
 	}
 	return false
 }
+
+// MatchesPathState reports whether a rule applies to only signed or only unsigned routes.
+func (i *Import) MatchesPathState() bool { return i.settings.Chain.matchesPathState() }
+
+// MatchesPathState reports whether a rule applies to only signed or only unsigned routes.
+func (e *Export) MatchesPathState() bool { return e.settings.Chain.matchesPathState() }
+
+func (c *Chain) matchesPathState() bool {
+	for _, rule := range c.rules {
+		if rule.pathState == pathStateValid || rule.pathState == pathStateUnsigned {
+			return true
+		}
+	}
+	return false
+}

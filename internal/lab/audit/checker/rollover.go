@@ -118,8 +118,10 @@ func (h *History) checkEmergencyDeadlines(findings *Findings, r *rollover, perio
 		limit := time.Duration(step.cycleCount * float64(h.cycle))
 		allowed := limit + 2*h.processingTime
 		start := h.findCARecovery(r.asn, period.Start, step.end, allowed)
-		if delay := r.PublicationAcknowledgedAt.Sub(period.Start); delay > h.cycle/10 && r.PublicationAcknowledgedAt.Sub(start) <= allowed {
-			start = clock.SelectLater(start, r.PublicationAcknowledgedAt) // A slow publication does not shorten the drain.
+		// If a slow publication delays the switch by more than 0.2 cycle, the drain keeps its 0.5 cycle from the switch.
+		stage := time.Duration(r.StageSeconds * float64(time.Second))
+		if stage > h.cycle/5 && r.PublicationAcknowledgedAt.Sub(period.Start) > h.cycle/10 && r.PublicationAcknowledgedAt.Sub(start) <= allowed {
+			start = clock.SelectLater(start, clock.SelectEarlier(r.PublicationAcknowledgedAt, r.StartedAt.Add(stage-h.cycle/10)))
 		}
 		if elapsed := step.end.Sub(start); elapsed > allowed {
 			findings.addViolation(Violation{Promise: P4, Router: r.Router, Time: step.end},

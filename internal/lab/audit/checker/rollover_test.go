@@ -57,13 +57,27 @@ func TestEmergencyMeetsItsDeadlines(t *testing.T) {
 			l.addFault(105, 400, inventory.FaultRecord{ID: replica.ID, Type: faultCrash, Nodes: []string{replica.ID}})
 		}
 	}
+	delayPublication := func(publishedAt, switchedAt, revokedAt int) func(*testLab) {
+		return func(l *testLab) {
+			r := l.finishEmergency(revokedAt, revokedAt+7)
+			r.PublicationAcknowledgedAt = makeTime(publishedAt)
+			r.StageSeconds = makeTime(switchedAt).Sub(r.StartedAt).Seconds()
+		}
+	}
 	runLogCases(t, []logCase{
 		{"on time", "", func(l *testLab) { l.finishEmergency(160, 360) }},
 		{"late revocation", "P4: had not revoked", func(l *testLab) { l.finishEmergency(163, 170) }},
-		{"timely publication", "P4: had not revoked", func(l *testLab) { l.finishEmergency(163, 170).PublicationAcknowledgedAt = makeTime(109) }},
-		{"slow publication", "", func(l *testLab) { l.finishEmergency(200, 400).PublicationAcknowledgedAt = makeTime(140) }},
-		{"late after it", "P4: had not revoked", func(l *testLab) { l.finishEmergency(203, 210).PublicationAcknowledgedAt = makeTime(140) }},
-		{"late publication", "P4: had not revoked", func(l *testLab) { l.finishEmergency(170, 180).PublicationAcknowledgedAt = makeTime(163) }},
+		{"timely publication", "P4: had not revoked", delayPublication(109, 119, 163)},
+		{"timely switch", "P4: had not revoked", delayPublication(119, 119, 163)},
+		{"slow publication", "", delayPublication(140, 150, 200)},
+		{"late after it", "P4: had not revoked", delayPublication(140, 150, 203)},
+		{"late after an early switch", "P4: had not revoked", delayPublication(140, 141, 194)},
+		{"late after a late switch", "P4: had not revoked", delayPublication(140, 160, 203)},
+		{"late publication", "P4: had not revoked", delayPublication(163, 164, 170)},
+		{"end after a slow publication", "", func(l *testLab) {
+			r := l.finishEmergency(200, 400)
+			r.PublicationAcknowledgedAt, r.StageSeconds = makeTime(140), 50
+		}},
 		{"late end", "P4: had not finished", func(l *testLab) { l.finishEmergency(110, 363) }},
 		{"never ends", "P4: had not revoked", func(l *testLab) {
 			l.addKeyEvent(100, api.EventRolloverStarted, l.ownKey).Rollover = &api.Rollover{
