@@ -24,14 +24,15 @@ func (p *testProcess) copyStoppedDisk() string {
 	return directory
 }
 
-func TestCAThatTakesTheLeaseBackAfterARecoveryPublishesItsROAs(t *testing.T) {
-	f := startFixture(t, 1, nil)
+// recoverWithoutLastHolder loses a published ROA of testPrefix, and starts the CA without its disk, which it returns.
+func (f *fixture) recoverWithoutLastHolder() (lastHolder string) {
+	t := f.t
 	earlierReplica := f.replica.copyStoppedDisk()
 	f.replica.startDaemon()
 	f.memberSettings.ROAs = []ca.ROAConfig{{Prefix: testPrefix}}
 	require.NoError(t, f.reloadMember())
 	f.waitForROA(testPrefix)
-	lastHolder := f.member.copyStoppedDisk()
+	lastHolder = f.member.copyStoppedDisk()
 	f.replica.replaceDisk(earlierReplica)
 	require.NoError(t, repo.Recover(testutil.Must(repo.LoadConfig(f.replica.configPath)), nil))
 	f.replica.startDaemon()
@@ -39,9 +40,28 @@ func TestCAThatTakesTheLeaseBackAfterARecoveryPublishesItsROAs(t *testing.T) {
 	f.member.startDaemon()
 	f.waitForAlarm("config_differs")
 	f.waitUntil("the recovered point has no ROA", func() bool { return !hasROAFor(f.fabric.validateMirror(), testPrefix) })
-	f.member.replaceDisk(lastHolder)
+	return lastHolder
+}
+
+func TestCAThatTakesTheLeaseBackAfterARecoveryPublishesItsROAs(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	f.member.replaceDisk(f.recoverWithoutLastHolder())
 	f.member.startDaemon()
 	f.waitForROA(testPrefix)
+}
+
+func TestCAThatTakesTheLeaseBackKeepsTheROAsOfALaterReload(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	lastHolder := f.recoverWithoutLastHolder()
+	f.memberSettings.ROAs = []ca.ROAConfig{{Prefix: specificPrefix}}
+	require.NoError(t, f.reloadMember())
+	f.waitForROA(specificPrefix)
+	f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its record follows that of the reload.
+	f.member.replaceDisk(lastHolder)
+	f.memberSettings.ROAs = []ca.ROAConfig{{Prefix: testPrefix}}
+	f.member.startDaemon()
+	f.waitForAlarm("config_differs")
+	require.True(t, hasROAFor(f.fabric.validateMirror(), specificPrefix))
 }
 
 func TestWithheldROAKeepsNoDeletedROAOfAnotherOrigin(t *testing.T) {

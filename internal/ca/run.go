@@ -50,6 +50,8 @@ type process struct {
 
 // Node is what the trust anchor and a member share, for one period as active or as standby CA.
 type Node struct {
+	// HasLostWrites means that this host's files are newer than what a recovery has left in the repository.
+	HasLostWrites atomic.Bool
 	*process
 	Daemon        *daemon.Daemon
 	Repository    *publication.Client
@@ -143,7 +145,7 @@ func (n *Node) openPublisher() error {
 		Client: n.Repository, Issuer: files.issuer, Cycle: cycle, ManifestLifetime: n.Settings.ManifestLifetime.Duration(),
 		ReadBackInterval: max(rollover.ReadBackCycles*cycle, time.Minute), Alarms: n.Daemon.Alarms, State: state, SaveState: file.SaveState,
 		ObjectKeys:          n.objectKeys,
-		HasLostWrites:       func() bool { return n.Lease.HasLostWrites() },
+		HasLostWrites:       &n.HasLostWrites,
 		ROAChanges:          &n.roaChanges,
 		PrepareIssuers:      n.keys.refreshIssuers,
 		KeepsPublishedROAs:  n.wasStandby || files.blankROAFileError != nil,

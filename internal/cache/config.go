@@ -61,5 +61,5 @@ func (c *Config) Validate() error {
 			return err
 		}
 	}
-	return nil
+	return c.CheckDistinctListeners(c.Listen, c.TCPListen)
 }

@@ -34,6 +34,25 @@ func getStatus(t *testing.T, directory string) (status lab.Status) {
 func requireCleanAudit(t *testing.T, expectedRolloverCount int, arguments ...string) (report audit.Report) {
 	t.Helper()
 	labtest.RunJSON(t, &report, arguments...)
+	return requireCleanReport(t, expectedRolloverCount, report)
+}
+
+// requireCleanAuditAfterRestart does not count the one replacement of its standby key that a router gets if it restarts with its CA.
+func requireCleanAuditAfterRestart(t *testing.T, expectedRolloverCount int, directory string) {
+	t.Helper()
+	var report audit.Report
+	labtest.RunJSON(t, &report, "lab", "audit", directory)
+	isReplaced := map[string]bool{}
+	for _, rollover := range report.Rollovers {
+		if rollover.Actor == "recovery" && !rollover.Emergency && rollover.NewSKI.IsZero() {
+			isReplaced[rollover.Router] = true
+		}
+	}
+	requireCleanReport(t, expectedRolloverCount+len(isReplaced), report)
+}
+
+func requireCleanReport(t *testing.T, expectedRolloverCount int, report audit.Report) audit.Report {
+	t.Helper()
 	if !report.Passed || len(report.Rollovers) != expectedRolloverCount || len(report.Promises) != 5 {
 		t.Fatalf("the audit is %+v, expected a clean one with %d rollovers", report, expectedRolloverCount)
 	}
@@ -146,7 +165,7 @@ func TestLabSpansHostsAndSurvivesTheLossOfOne(t *testing.T) {
 	time.Sleep(2 * time.Second) // The outage must exceed the audit's tolerance for clock skew.
 	labtest.RunJSON(t, nil, "lab", "up", lostDirectory, "--host", hosts[1])
 	labtest.RunJSON(t, nil, "rollover", "start", "kiruna-1", "--wait", "--lab", original)
-	requireCleanAudit(t, 1, "lab", "audit", original)
+	requireCleanAuditAfterRestart(t, 1, original)
 	labtest.RunJSON(t, nil, "lab", "down", original)
 	testutil.WaitUntil(t, testTimeout, "every process has exited", func() bool { return countProcesses(parent) == 0 })
 }

@@ -66,7 +66,11 @@ func TestDownLeavesNoProcessAndTheLabStartsAgain(t *testing.T) {
 			}
 		}
 		labtest.RunJSON(t, nil, "rollover", "start", "umea-1", "--wait", "--lab", directory)
-		requireCleanAudit(t, round+1, "lab", "audit", directory)
+		if round == 0 {
+			requireCleanAudit(t, 1, "lab", "audit", directory)
+		} else {
+			requireCleanAuditAfterRestart(t, 2, directory)
+		}
 		for range 2 {
 			labtest.RunJSON(t, nil, "lab", "down", directory)
 			expectNoProcess(t, directory)

@@ -115,7 +115,7 @@ func (c *Config) Validate() error {
 			return fmt.Errorf("originate: %w", config.AtIndex(err, "originate", index))
 		}
 	}
-	return cmp.Or(c.Common.Validate(), daemon.ValidateAddress("listen", c.Listen),
+	return cmp.Or(c.Common.Validate(), daemon.ValidateAddress("listen", c.Listen), c.CheckDistinctListeners(c.Listen),
 		c.validateTimers(), c.validateCaches(), c.validatePeers())
 }
 

@@ -81,8 +81,8 @@ type Keeper struct {
 	mutex   sync.Mutex
 	options Options
 	role    role
-	// hasLostWrites is the result of HasLostWrites.
-	hasLostWrites bool
+	// lostEpoch is the result of GetLostEpoch.
+	lostEpoch uint64
 	// recovered is State.Lease.
 	recovered api.Lease
 	saveError error
@@ -171,12 +171,12 @@ func (k *Keeper) WaitForLease(ctx context.Context) (isTakeover bool) {
 	return isTakeover
 }
 
-// HasLostWrites reports whether this process has regained the lease from a later epoch as the last holder of an earlier one.
-// Its files are then newer than what the repository has recovered.
-func (k *Keeper) HasLostWrites() bool {
+// GetLostEpoch returns the earlier epoch as whose last holder this process has regained the lease from a later one, or 0.
+// The repository may have lost that epoch's last writes.
+func (k *Keeper) GetLostEpoch() uint64 {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return k.hasLostWrites
+	return k.lostEpoch
 }
 
 // Confirm returns nil if the repository grants the lease to a request that is sent after this call.
@@ -341,7 +341,10 @@ func (k *Keeper) applyResult(response api.LeaseResponse, err error, now time.Tim
 	wasStandby := k.role == roleStandby
 	if !k.role.isHolder() || wasInterrupted {
 		isGrantedAtOnce := response.Granted && !wasStandby && (k.response.Version == 0 || wasInterrupted)
-		k.hasLostWrites = isGrantedAtOnce && response.Predecessor.Epoch > k.request.Previous.Epoch
+		k.lostEpoch = 0
+		if isGrantedAtOnce && response.Predecessor.Epoch > k.request.Previous.Epoch {
+			k.lostEpoch = k.request.Previous.Epoch
+		}
 	}
 	k.role = k.selectRole(response, wasInterrupted)
 	k.response = response

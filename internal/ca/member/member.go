@@ -60,7 +60,8 @@ type member struct {
 	freeze  freezeState
 	history *history.Index
 	routers map[string]*managedRouter
-	// configuredFreezeAt and isFreezePending are the fields of memberState.
+	// configEpoch, configuredFreezeAt and isFreezePending are the fields of memberState.
+	configEpoch        uint64
 	configuredFreezeAt time.Time
 	isFreezePending    bool
 	// cancelledRemovalIDs is memberState.CancelledRemovalIDs. The slice is immutable.
@@ -132,7 +133,12 @@ func runMember(ctx context.Context, n *ca.Node) error {
 func (m *member) replaceConfig(ctx context.Context, reloaded *ca.LoadedConfig) (err error) {
 	var outcome sync.Once
 	// The settings are not part of the saved state.
-	_ = m.submitInput(ctx, func(time.Time) { outcome.Do(func() { m.applyReload(reloaded) }) })
+	_ = m.submitInput(ctx, func(time.Time) {
+		outcome.Do(func() {
+			m.applyReload(reloaded)
+			m.configEpoch = m.Lease.GetStatus().Epoch
+		})
+	})
 	outcome.Do(func() { err = ctx.Err() })
 	return err
 }

@@ -49,6 +49,8 @@ type memberState struct {
 	ConfiguredFreezeAt time.Time `json:"configured_freeze_at,omitzero"`
 	// IsFreezePending means that this host has sent a freeze for its configuration, and not yet read it back. The record omits it.
 	IsFreezePending bool `json:"freeze_pending,omitempty"`
+	// ConfigEpoch is the latest epoch in which an active CA has applied its own files, by a reload or a restart. Only the record has it.
+	ConfigEpoch uint64 `json:"config_epoch,omitempty"`
 	// CancelledRemovalIDs holds the IDs of the latest ledger.KindDecommissioned entries that a reload has undone.
 	CancelledRemovalIDs []string `json:"cancelled_removal_ids,omitempty"`
 	// ProvisionalRevocations is the result of listProvisionalRevocations. Only the record has it.
@@ -142,13 +144,14 @@ func (m *member) updateRecord() *memberState {
 		return nil
 	}
 	record := m.createEmptyState()
+	record.ConfigEpoch = m.configEpoch
 	record.ProvisionalRevocations = listProvisionalRevocations(m.view)
 	lease := m.Lease.GetLease().LeaseID
 	for name, router := range m.routers {
 		record.Routers[name] = router.machine.UpdateRecord(lease, max(1, historyBudget/len(m.routers)))
 	}
 	if m.record != nil && m.record.freezeState == record.freezeState && maps.Equal(m.record.Routers, record.Routers) &&
-		slices.Equal(m.record.CancelledRemovalIDs, record.CancelledRemovalIDs) &&
+		m.record.ConfigEpoch == record.ConfigEpoch && slices.Equal(m.record.CancelledRemovalIDs, record.CancelledRemovalIDs) &&
 		reflect.DeepEqual(m.record.ProvisionalRevocations, record.ProvisionalRevocations) {
 		return nil
 	}

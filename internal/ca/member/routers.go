@@ -130,9 +130,14 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 			}
 		}
 		m.cancelRemovals(record.CancelledRemovalIDs...)
-		if readBack.IsTakeover && !m.Lease.HasLostWrites() {
+		lostEpoch := m.Lease.GetLostEpoch()
+		m.HasLostWrites.Store(lostEpoch != 0 && record.ConfigEpoch <= lostEpoch)
+		m.configEpoch = max(m.configEpoch, record.ConfigEpoch)
+		if readBack.IsTakeover && !m.HasLostWrites.Load() {
 			m.inheritASNs(record)
 			m.isFreezePending = false
+		} else if !m.recovered {
+			m.configEpoch = m.Lease.GetStatus().Epoch
 		}
 		m.readLedger()
 		if !m.recovered && record.IssuerSKI == m.GetEnrolmentSKI() &&

@@ -103,8 +103,9 @@ type Options struct {
 	// KeepsPublishedROAs makes the first SetROAs apply only to an empty point, so that a standby
 	// with an outdated configuration makes no route invalid by taking over. A restored host does that without the option.
 	KeepsPublishedROAs bool
-	// HasLostWrites is optional. If it returns true, a takeover replaces the published ROAs, which a recovery has rolled back.
-	HasLostWrites func() bool
+	// HasLostWrites is optional, and read after the first RecoverFunc. It makes a takeover replace the published ROAs,
+	// which a recovery has rolled back.
+	HasLostWrites *atomic.Bool
 	// ROAChanges is optional. It passes unpublished changes from one Publisher of a process to the next.
 	ROAChanges *ROAChanges
 	// PrepareIssuers, if set, runs before every read-back and may call SetIssuers.
@@ -239,10 +240,11 @@ func (p *Publisher) GetStatus() Status {
 // Run publishes from the moment that waitForLease returns until ctx ends.
 func (p *Publisher) Run(ctx context.Context, waitForLease func(context.Context) (isTakeover bool), recoverOwner RecoverFunc) error {
 	isTakeover := waitForLease(ctx)
-	signer := &roaSigner{Publisher: p, isTakeover: isTakeover && (p.options.HasLostWrites == nil || !p.options.HasLostWrites())}
+	signer := &roaSigner{Publisher: p, isTakeover: isTakeover}
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	startWriters := sync.OnceFunc(func() {
+		signer.isTakeover = signer.isTakeover && (p.options.HasLostWrites == nil || !p.options.HasLostWrites.Load())
 		signer.hadManifest = !p.point.Load().manifestExpiresAt.IsZero()
 		writers.Go(func() { runWriter(ctx, p, p.record, alarmRecordNotWritten, p.writeRecord) })
 		writers.Go(func() { runWriter(ctx, p, p.routerList, alarmRouterListNotWritten, p.writeRouterList) })

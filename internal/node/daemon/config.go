@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"pathseal.example/pathseal/internal/node/config"
@@ -43,7 +46,13 @@ func (c *Common) Validate() error {
 	if c.DataDirectory == "" {
 		return errors.New("data_directory is required")
 	}
+	if info, err := os.Stat(c.DataDirectory.String()); err == nil && !info.IsDir() {
+		return fmt.Errorf("data_directory %s is not a directory", c.DataDirectory)
+	}
 	if _, err := c.parseLogLevel(); err != nil {
+		return err
+	}
+	if err := c.CheckDistinctListeners(); err != nil {
 		return err
 	}
 	if c.MetricsListen != "" {
@@ -58,6 +67,17 @@ func (c *Common) Validate() error {
 	}
 	if c.APIListen != "" || !c.TLS.IsZero() {
 		return c.TLS.Validate()
+	}
+	return nil
+}
+
+// CheckDistinctListeners refuses an address that occurs twice among api_listen, metrics_listen and the role's own addresses.
+func (c *Common) CheckDistinctListeners(addresses ...string) error {
+	addresses = append(addresses, c.APIListen, c.MetricsListen)
+	for index, address := range addresses {
+		if address != "" && !strings.HasSuffix(address, ":0") && slices.Contains(addresses[:index], address) {
+			return fmt.Errorf("two settings listen on %s", address)
+		}
 	}
 	return nil
 }

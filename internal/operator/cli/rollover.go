@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -122,11 +123,21 @@ func addStatusDetails(output *textOutput, status api.RolloverStatus) {
 func listRollovers(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
 	ctx := command.Context()
 	path := api.PathKeyHistory + "?" + url.Values{"router": arguments}.Encode()
+	var mutex sync.Mutex
+	var matches []*fleet.Endpoint
 	rollovers, err := fleet.QueryActiveCAs(ctx, daemons, fleet.IsMemberCA, func(endpoint *fleet.Endpoint) ([]api.Rollover, error) {
 		var history api.KeyHistory
 		err := endpoint.Get(ctx, path, &history)
+		if len(arguments) > 0 && len(history.Rollovers) > 0 {
+			mutex.Lock()
+			defer mutex.Unlock()
+			matches = append(matches, endpoint)
+		}
 		return history.Rollovers, err
 	})
+	if err := daemons.CheckOneNetwork(matches); err != nil {
+		return err
+	}
 	slices.SortStableFunc(rollovers, func(left, right api.Rollover) int { return left.StartedAt.Compare(right.StartedAt) })
 	return printRows(command, rollovers, err, func(output *textOutput) {
 		output.addRow("STARTED", "ROUTER", "KIND", "OLD KEY", "NEW KEY", "REVOKED", "ACTOR", "RESULT")

@@ -56,6 +56,7 @@ func NewFleetSource(daemons *fleet.Fleet) *FleetSource {
 
 // CollectNodes implements Source.
 func (s *FleetSource) CollectNodes(ctx context.Context) []Node {
+	s.RefreshTrust(ctx)
 	routerReportLifetime := time.Duration(len(s.reports)) * routerReportLifetimePerNode
 	waitForQueries(ctx, s.startQueries(context.WithoutCancel(ctx), routerReportLifetime))
 	s.mutex.Lock()

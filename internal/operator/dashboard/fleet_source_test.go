@@ -1,11 +1,22 @@
 package dashboard
 
 import (
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/identity/identitytest"
+	"pathseal.example/pathseal/internal/operator/fleet"
 )
 
 func TestSnapshotWaitsWhileDaemonsKeepAnswering(t *testing.T) {
@@ -34,4 +45,23 @@ func TestSnapshotWaitsWhileDaemonsKeepAnswering(t *testing.T) {
 			require.Equal(t, test.expected, time.Since(startTime), "%+v", test)
 		})
 	}
+}
+
+func TestSilentDaemonHidesNoOtherFromTheFederation(t *testing.T) {
+	t.Parallel()
+	federation := identitytest.NewFederation(t)
+	credentials := federation.IssueCredentials(64500, identity.RoleRouter, "r1")
+	silent, listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0")), testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer func() { _ = silent.Close() }()
+	mux := httpapi.NewMux(credentials)
+	httpapi.HandleQuery(mux, daemon.HealthPath, httpapi.AllowPublic, func(*http.Request) (daemon.Health, error) {
+		return daemon.Health{Ready: true}, nil
+	})
+	go func() {
+		_ = httpapi.Serve(t.Context(), tls.NewListener(listener, credentials.NewServerConfig(true)), mux, slog.New(slog.DiscardHandler))
+	}()
+	daemons := testutil.Must(fleet.OpenServers([]string{listener.Addr().String(), silent.Addr().String()},
+		federation.IssueCredentials(0, identity.RoleOperator, "anna"), time.Minute))
+	defer daemons.Close()
+	require.Empty(t, NewFleetSource(daemons).CollectNodes(t.Context())[0].Error)
 }

@@ -109,12 +109,17 @@ func (e *Endpoint) Upload(ctx context.Context, path string, body io.Reader, outp
 	return e.sendWithoutTimeout(ctx, http.MethodPost, path, body, output)
 }
 
-func (e *Endpoint) sendWithoutTimeout(ctx context.Context, method, path string, input, output any) error {
+// prepareClient returns the client for a request to path.
+func (e *Endpoint) prepareClient(ctx context.Context, path string) (*httpapi.Client, error) {
 	// The health request identifies a daemon, so it cannot wait for the search for a replica.
 	if e.trust != nil && path != daemon.HealthPath && !e.GetIdentity().IsFederation() {
 		e.trust.refreshTrust(ctx)
 	}
-	client, err := e.getClient()
+	return e.getClient()
+}
+
+func (e *Endpoint) sendWithoutTimeout(ctx context.Context, method, path string, input, output any) error {
+	client, err := e.prepareClient(ctx, path)
 	if err != nil {
 		return err
 	}
@@ -131,7 +136,7 @@ func (e *Endpoint) sendWithoutTimeout(ctx context.Context, method, path string, 
 
 // OpenStream returns the body at path, without a timeout. The caller closes it.
 func (e *Endpoint) OpenStream(ctx context.Context, path string) (io.ReadCloser, error) {
-	client, err := e.getClient()
+	client, err := e.prepareClient(ctx, path)
 	if err != nil {
 		return nil, err
 	}

@@ -41,6 +41,8 @@ type Fleet struct {
 	closeClient func()
 	// operatorASN is the network of the credentials, if one set of them reaches every daemon.
 	operatorASN uint32
+	// trust is set for a federation operator's credentials.
+	trust *trustReader
 	// repository reaches the replicas that answered last. It is nil before the first read of the ledger.
 	repository atomic.Pointer[publication.Client]
 }
@@ -75,9 +77,8 @@ func OpenServers(servers []string, credentials *identity.Credentials, timeout ti
 	}, timeout)
 	fleet.GetCredentials = func() (*identity.Credentials, error) { return credentials, nil }
 	fleet.operatorASN = credentials.Identity().ASN
-	var trust *trustReader
 	if !fleet.HasMemberCredentials() {
-		trust = &trustReader{fleet: fleet, credentials: credentials}
+		fleet.trust = &trustReader{fleet: fleet, credentials: credentials}
 	}
 	listed := map[string]bool{}
 	for _, server := range servers {
@@ -87,7 +88,7 @@ func OpenServers(servers []string, credentials *identity.Credentials, timeout ti
 		}
 		if !listed[address] {
 			listed[address] = true
-			endpoint := &Endpoint{Address: address, timeout: timeout, trust: trust}
+			endpoint := &Endpoint{Address: address, timeout: timeout, trust: fleet.trust}
 			client := httpapi.NewClient(credentials,
 				func(server identity.Identity) bool { return endpoint.acceptServer(server, credentials.Identity()) })
 			endpoint.getClient = func() (*httpapi.Client, error) { return client, nil }
@@ -175,6 +176,14 @@ func (f *Fleet) createSearchContext(ctx context.Context) (_ context.Context, onM
 
 // selectOnlyNetwork is selectFirstMatch, but refuses matches in several networks.
 func (f *Fleet) selectOnlyNetwork(matches []*Endpoint, queryErr, notFound error) (*Endpoint, error) {
+	if err := f.CheckOneNetwork(matches); err != nil {
+		return nil, err
+	}
+	return selectFirstMatch(matches, queryErr, notFound)
+}
+
+// CheckOneNetwork returns an error if the daemons in matches, which may be nil, belong to several networks.
+func (f *Fleet) CheckOneNetwork(matches []*Endpoint) error {
 	var networks []string
 	for _, match := range matches {
 		if match != nil {
@@ -183,10 +192,9 @@ func (f *Fleet) selectOnlyNetwork(matches []*Endpoint, queryErr, notFound error)
 	}
 	slices.Sort(networks)
 	if networks = slices.Compact(networks); len(networks) > 1 {
-		return nil, config.InputErrorf("%s has a match in each of %s: list the daemons of only one of them", f.source,
-			strings.Join(networks, ", "))
+		return config.InputErrorf("%s has a match in each of %s: list the daemons of only one of them", f.source, strings.Join(networks, ", "))
 	}
-	return selectFirstMatch(matches, queryErr, notFound)
+	return nil
 }
 
 // FindRouter returns the router with the given name, which may start with its network, as in "AS64500/umea".
@@ -197,6 +205,9 @@ func (f *Fleet) FindRouter(ctx context.Context, name string) (*Endpoint, error) 
 		return node.Role == identity.RoleRouter && (name == node.Name || name == fmt.Sprintf("AS%d/%s", node.ASN, node.Name))
 	}
 	matches, err := Query(ctx, f, include, func(endpoint *Endpoint) ([]*Endpoint, error) {
+		if name != endpoint.GetIdentity().Name { // A name with its network is unique.
+			cancel()
+		}
 		onMatch()
 		return []*Endpoint{endpoint}, nil
 	})

@@ -23,6 +23,13 @@ type trustReader struct {
 	readAt      time.Time
 }
 
+// RefreshTrust does now what the first request to a member's daemon would otherwise wait for.
+func (f *Fleet) RefreshTrust(ctx context.Context) {
+	if f.trust != nil {
+		f.trust.refreshTrust(ctx)
+	}
+}
+
 // refreshTrust reads the revocations from the first listed replica that answers, unless it has tried within trustLifetime.
 func (r *trustReader) refreshTrust(ctx context.Context) {
 	r.mutex.Lock()
