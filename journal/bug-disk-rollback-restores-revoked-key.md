@@ -15,5 +15,6 @@ valid keys from a router for 90 days, so it was not built.
 
 **Test.** `TestRolledBackRepositoryRestoresNoKeyAfterARestart` fails without the fix.
 [The script](../knownissues/scripts/disk-rollback-restores-revoked-key) now removes the router's record, and is the expected failure.
+[A second one](../knownissues/scripts/disk-rollback-serial-catches-up) lets the serial catch up.
 
 **Cost.** The optional field `serial` in `withdrawn-keys.json`.

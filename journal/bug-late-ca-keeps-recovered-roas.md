@@ -9,4 +9,4 @@ Bug 186. A model tester found it. Routes stayed origin-invalid until a reload. I
 
 **Test.** `TestCAThatTakesTheLeaseBackAfterARecoveryPublishesItsROAs` fails without the fix.
 
-**Cost.** A ROA change that was made only at the standby in the new epoch is replaced when that holder returns.
+**Cost.** It replaced a change that was made only at the standby, which became [bug 232](bug-returning-ca-withdraws-later-roas.md).

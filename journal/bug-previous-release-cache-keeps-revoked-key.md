@@ -2,13 +2,17 @@
 
 Bug 36. A model tester found it. Behind such a cache the key stays `valid` until its member's CA revokes it.
 
-**Why no fix keeps the promises.** Those caches read only RPKI objects. There, a router certificate leaves with a CRL or manifest that the
+**Why it stays.** Those caches take keys only from RPKI objects. There, a router certificate leaves with a CRL or manifest that the
 member's key has signed, and that CA is down or uncooperative in this case. The federation has two other means:
 
 - A replica can withhold the certificate. The manifest is then incomplete, and a validator keeps the last complete set (RFC 9286 section 6.6),
   the key included.
 - The trust anchor can revoke or reissue the member's CA certificate. That removes the keys of all routers of the ASN, and is what
   `federation revoke` does. Doing so for one key would make every other router of the member lose its signed routes.
+
+A model reviewer named two more, and neither has been built. A v0.2.0 cache relays the TLS trust update, which could carry a signed revocation
+to a current router; that helps only during an upgrade in an order that the manual does not use. The trust anchor could revoke the member and
+certify its other keys itself, but the member would then have to enrol again for one key.
 
 The revocation does reach a standard cache through the SLURM file, and a router that also has a current cache keeps it. A v0.2.0 cache needs
 the upgrade.
