@@ -6,7 +6,7 @@ Bug 228. A model tester found it. It was a remaining variant of bug 154.
 
 **Fix.** Both kinds of request share that step.
 
-**Test.** `TestFederationOperatorRefusesAMemberThatAListedReplicaKnowsAsRevoked` opens a stream first. The tester's script failed before and
-passes.
+**Test.** `TestFederationOperatorRefusesAMemberThatAListedReplicaKnowsAsRevoked` opens a stream first. It fails
+without the fix, and so does the tester's script.
 
 **Cost.** None.

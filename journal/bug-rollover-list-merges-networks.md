@@ -6,6 +6,7 @@ Bug 229. A model tester found it. It was a remaining variant of bug 161.
 
 **Fix.** It refuses a name for which several networks have rows.
 
-**Test.** `TestRolloverListRefusesARouterNameOfTwoNetworks`. The tester's script failed before and passes.
+**Test.** `TestRolloverListRefusesARouterNameOfTwoNetworks`. It fails
+without the fix, and so does the tester's script.
 
 **Cost.** None.

@@ -6,6 +6,7 @@ Bug 230. A model tester found it. A snapshot showed every member's daemon as unr
 
 **Fix.** The snapshot reads the trust update before it starts its queries.
 
-**Test.** `TestSilentDaemonHidesNoOtherFromTheFederation`. The tester's script failed before and passes.
+**Test.** `TestSilentDaemonHidesNoOtherFromTheFederation`. It fails
+without the fix, and so does the tester's script.
 
 **Cost.** Without a replica that answers, and beside a daemon that never has, one snapshot in 30 s takes 2 s longer.

@@ -17,6 +17,7 @@ import (
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab"
 	"pathseal.example/pathseal/internal/lab/audit"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -38,17 +39,21 @@ func requireCleanAudit(t *testing.T, expectedRolloverCount int, arguments ...str
 }
 
 // requireCleanAuditAfterRestart does not count the one replacement of its standby key that a router gets if it restarts with its CA.
-func requireCleanAuditAfterRestart(t *testing.T, expectedRolloverCount int, directory string) {
+func requireCleanAuditAfterRestart(t *testing.T, expectedCount int, m *inventory.Inventory, wasRestarted func(*inventory.Node) bool) {
 	t.Helper()
 	var report audit.Report
-	labtest.RunJSON(t, &report, "lab", "audit", directory)
+	labtest.RunJSON(t, &report, "lab", "audit", m.Directory)
+	wasPairRestarted := func(name string) bool {
+		router := m.FindNode("router:" + name)
+		return wasRestarted(router) && wasRestarted(m.FindNode(fmt.Sprint("ca:", router.ASN)))
+	}
 	isReplaced := map[string]bool{}
 	for _, rollover := range report.Rollovers {
-		if rollover.Actor == "recovery" && !rollover.Emergency && rollover.NewSKI.IsZero() {
+		if rollover.Actor == "recovery" && !rollover.Emergency && rollover.NewSKI.IsZero() && wasPairRestarted(rollover.Router) {
 			isReplaced[rollover.Router] = true
 		}
 	}
-	requireCleanReport(t, expectedRolloverCount+len(isReplaced), report)
+	requireCleanReport(t, expectedCount+len(isReplaced), report)
 }
 
 func requireCleanReport(t *testing.T, expectedRolloverCount int, report audit.Report) audit.Report {
@@ -140,7 +145,8 @@ func TestRouterNamesAreOnlyText(t *testing.T) {
 
 func TestLabSpansHostsAndSurvivesTheLossOfOne(t *testing.T) {
 	hosts := []string{lab.DrawLoopbackHost(), lab.DrawLoopbackHost(), lab.DrawLoopbackHost()}
-	original := labtest.InitLab(t, "--topology", exampleTopology, "--hosts", strings.Join(hosts, ",")).Directory
+	m := labtest.InitLab(t, "--topology", exampleTopology, "--hosts", strings.Join(hosts, ","))
+	original := m.Directory
 	parent := t.TempDir()
 	var commands []*exec.Cmd
 	for index, host := range hosts {
@@ -165,7 +171,7 @@ func TestLabSpansHostsAndSurvivesTheLossOfOne(t *testing.T) {
 	time.Sleep(2 * time.Second) // The outage must exceed the audit's tolerance for clock skew.
 	labtest.RunJSON(t, nil, "lab", "up", lostDirectory, "--host", hosts[1])
 	labtest.RunJSON(t, nil, "rollover", "start", "kiruna-1", "--wait", "--lab", original)
-	requireCleanAuditAfterRestart(t, 1, original)
+	requireCleanAuditAfterRestart(t, 1, m, func(node *inventory.Node) bool { return node.Host == hosts[1] })
 	labtest.RunJSON(t, nil, "lab", "down", original)
 	testutil.WaitUntil(t, testTimeout, "every process has exited", func() bool { return countProcesses(parent) == 0 })
 }

@@ -14,6 +14,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/lab"
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/lab/supervisor"
 )
@@ -56,7 +57,8 @@ func startCommand(t *testing.T, temporaryDirectory string, arguments ...string) 
 }
 
 func TestDownLeavesNoProcessAndTheLabStartsAgain(t *testing.T) {
-	directory := labtest.InitLab(t, "--topology", exampleTopology).Directory
+	m := labtest.InitLab(t, "--topology", exampleTopology)
+	directory := m.Directory
 	for round := range 2 {
 		for range 2 {
 			var status lab.Status
@@ -69,7 +71,7 @@ func TestDownLeavesNoProcessAndTheLabStartsAgain(t *testing.T) {
 		if round == 0 {
 			requireCleanAudit(t, 1, "lab", "audit", directory)
 		} else {
-			requireCleanAuditAfterRestart(t, 2, directory)
+			requireCleanAuditAfterRestart(t, 2, m, func(*inventory.Node) bool { return true })
 		}
 		for range 2 {
 			labtest.RunJSON(t, nil, "lab", "down", directory)

@@ -97,6 +97,10 @@ func TestUnansweredStandardCacheMayProvideAView(t *testing.T) {
 		f.deliverROAs(1, 1, createROAs(1), nil)
 		assert.True(t, f.origins.ExpectsView)
 		assert.Equal(t, roa.NotFound, f.origins.Validate(testPrefix, 2), "the view may authorize AS2")
+		f.deliverROAs(0, 1, createROAs(1), nil)
+		f.deliverROAs(2, 1, createROAs(1), nil)
+		assert.False(t, f.expectsView())
+		assert.Equal(t, roa.Invalid, f.origins.Validate(testPrefix, 2))
 	}
 }
 

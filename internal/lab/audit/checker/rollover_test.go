@@ -68,6 +68,7 @@ func TestEmergencyMeetsItsDeadlines(t *testing.T) {
 		{"on time", "", func(l *testLab) { l.finishEmergency(160, 360) }},
 		{"late revocation", "P4: had not revoked", func(l *testLab) { l.finishEmergency(163, 170) }},
 		{"timely publication", "P4: had not revoked", delayPublication(109, 119, 163)},
+		{"late switch after a timely publication", "P4: had not revoked", delayPublication(109, 125, 163)},
 		{"timely switch", "P4: had not revoked", delayPublication(119, 119, 163)},
 		{"slow publication", "", delayPublication(140, 150, 200)},
 		{"late after it", "P4: had not revoked", delayPublication(140, 150, 203)},
