@@ -16,4 +16,5 @@ once all other tables are complete or after half of `restart_time`. The others g
 lost no route with BIRD, with a dead peer and with v0.2.0, with its wait raised to 60 s to include End-of-RIB.
 
 **Cost.** While the router waits for a dead peer, a neighbour that restarts defers its advertising for up to half of `restart_time`.
-Its routes are retained meanwhile.
+Its routes are retained meanwhile. The fix caused bugs [240](bug-rolling-restart-empties-table-of-third-router.md) and
+[241](bug-restarted-neighbours-end-tables-early.md).

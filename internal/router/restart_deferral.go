@@ -22,10 +22,16 @@ const deferralPollInterval = 100 * time.Millisecond
 // tableIdleTimeout is how long tables must not grow before those of peers without graceful restart count as complete.
 const tableIdleTimeout = 10 * time.Second
 
+// advertisingIdleTimeout is how long tables must not grow before a Pathseal peer's End-of-RIB no longer delays advertising.
+const advertisingIdleTimeout = time.Second
+
 // awaitedTables describes the peers whose routes a restarted router lacks.
 type awaitedTables struct {
 	// dialledCount and passiveCount count peers without a session, and sendingCount those that have not finished their table.
 	dialledCount, passiveCount, sendingCount int
+	// withholdingCount counts, instead of sendingCount, the Pathseal peers before their End-of-RIB. After a restart of
+	// their own they may withhold it long after their last route, without the Restart State bit.
+	withholdingCount int
 	// openingCount counts the peers that have a connection and no session yet.
 	openingCount int
 	// deferringCount counts the peers that may be waiting for this router's table: restarted ones before their
@@ -75,10 +81,17 @@ func (d *restartDeferral) advance(awaited awaitedTables, elapsed time.Duration) 
 	// A passive peer retries at its own interval, and a dialled one may refuse connections during its idle hold time.
 	awaitsSession := elapsed < d.sessionTimeout && awaited.dialledCount+awaited.passiveCount+awaited.openingCount > 0
 	mayConnect := (awaitsSession || awaited.replacingCount > 0) && elapsed < d.connectTimeout
-	mayGrow := awaited.unterminatedCount > 0 && elapsed-d.progressAt < tableIdleTimeout
-	awaitsRoutes := awaited.sendingCount+awaited.replacingCount+awaited.deferringCount > 0 || mayGrow
-	// The retention of a blocked peer's routes at its own peers runs meanwhile, so it waits for at most stallTimeout.
-	if !d.isUnblocking && (!awaitsSession && !awaitsRoutes || elapsed >= d.stallTimeout) {
+	idleTime := elapsed - d.progressAt
+	mayGrow := awaited.unterminatedCount > 0 && idleTime < tableIdleTimeout
+	isReceiving := awaited.sendingCount > 0 || awaited.withholdingCount > 0 && idleTime < advertisingIdleTimeout
+	awaitsRoutes := awaited.sendingCount+awaited.withholdingCount+awaited.replacingCount+awaited.deferringCount > 0 || mayGrow
+	// The retention of a blocked peer's routes at its own peers runs meanwhile, so it waits only until stallTimeout.
+	mayUnblock := !awaitsSession && !awaitsRoutes || elapsed >= d.stallTimeout
+	if awaited.blockedCount > 1 {
+		// Each lacks the others' tables. Pathseal peers send theirs without End-of-RIB, after their own wait for sessions.
+		mayUnblock = elapsed >= d.stallTimeout && idleTime > 2*d.connectTimeout || elapsed >= d.sessionTimeout
+	}
+	if !d.isUnblocking && mayUnblock {
 		d.isUnblocking = true
 		if awaited.blockedCount > 0 {
 			d.progressAt = elapsed
@@ -89,7 +102,7 @@ func (d *restartDeferral) advance(awaited awaitedTables, elapsed time.Duration) 
 	isComplete = !awaitsSession && !awaitsRoutes
 	// An attempt that has connected gets as long again. A hung peer completes connections too, so it gets no more.
 	mayOpen := awaited.openingCount > 0 && elapsed < 2*d.connectTimeout
-	return isComplete || !mayConnect && !mayOpen && awaited.sendingCount == 0 || elapsed >= d.stallTimeout, isComplete
+	return isComplete || !mayConnect && !mayOpen && !isReceiving || elapsed >= d.stallTimeout, isComplete
 }
 
 // readAwaitedTables counts pending routes too, because a standard cache can serve an older view than the one that the router had.
@@ -115,8 +128,14 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 				awaited.passiveCount++
 			case current == nil:
 				awaited.dialledCount++
-			case p.receiver.AwaitsEndOfRIB() && !current.session.Remote.Restarting || counts.States[model.RoutePending] > 0:
+			case counts.States[model.RoutePending] > 0:
 				awaited.sendingCount++
+			case p.receiver.AwaitsEndOfRIB() && !current.session.Remote.Restarting:
+				if current.session.Remote.Features.Has(bgp.FeatureExportClass) {
+					awaited.withholdingCount++
+				} else {
+					awaited.sendingCount++
+				}
 			case p.receiver.AwaitsEndOfRIB() && current.isBlockedByEndOfRIB():
 				awaited.blockedCount++
 			case p.receiver.AwaitsEndOfRIB(), !current.session.Remote.GracefulRestart && counts.PrefixCount == 0:

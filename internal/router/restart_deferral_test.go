@@ -107,10 +107,22 @@ func TestRestartDeferralFollowsProgress(t *testing.T) {
 			{60, awaitedTables{deferringCount: 1, routeCount: 1}, true, false},
 			{61, awaitedTables{deferringCount: 1, routeCount: 1}, true, true},
 		},
-		"passive peer is dead": {{10, awaitedTables{passiveCount: 1}, true, false}, {120, awaitedTables{passiveCount: 1}, true, true}},
+		"Pathseal peer withholds End-of-RIB": {
+			{1, awaitedTables{withholdingCount: 1, routeCount: 1}, false, false},
+			{2, awaitedTables{withholdingCount: 1, routeCount: 2}, false, false},
+			{3, awaitedTables{withholdingCount: 1, routeCount: 2}, true, false},
+			{61, awaitedTables{withholdingCount: 1, routeCount: 2}, true, false},
+			{62, awaitedTables{withholdingCount: 1, routeCount: 2}, true, true},
+		},
+		"passive peer is dead": {
+			{10, awaitedTables{passiveCount: 1}, true, false},
+			{119, awaitedTables{passiveCount: 1}, true, false},
+			{120, awaitedTables{passiveCount: 1}, true, true},
+		},
 		"peer opens its session slowly": {
 			{19, awaitedTables{openingCount: 1}, false, false},
 			{20, awaitedTables{openingCount: 1}, true, false},
+			{119, awaitedTables{openingCount: 1}, true, false},
 			{120, awaitedTables{openingCount: 1}, true, true},
 		},
 		"table stalls": {
@@ -219,4 +231,42 @@ func TestNeighbourThatRestartsAfterTheRouterHasAdvertisedWaitsForItsTable(t *tes
 	legacy.sendEndOfRIB()
 	signed.waitForEndOfRIB()
 	assert.Equal(t, 8, readField(signed, &signed.endOfRIBRouteCounts)[0])
+}
+
+func TestRestartedRouterAdvertisesWhileAPathsealPeerWithholdsEndOfRIB(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.peerFeatures = bgp.FeatureExportClass
+	h.config.RestartTime = config.Duration(time.Hour)
+	h.config.ConnectRetry = config.Duration(200 * time.Millisecond)
+	h.startRouter()
+	h.publishKeys(h.upstreamKey, h.key)
+	h.deliverKey(h.key)
+	h.stop()
+	h.startRouter()
+	h.publishKeys(h.upstreamKey, h.key)
+	upstream, signed, legacy := h.connectPeer(upstreamASN, true), h.connectPeer(signedASN, true), h.connectPeer(legacyASN, false)
+	upstream.announceRoutes(0, 5, h.upstreamKey)
+	signed.sendEndOfRIB()
+	legacy.sendEndOfRIB()
+	signed.waitForRoutes(5, h.key)
+	assert.Empty(t, readField(signed, &signed.endOfRIBRouteCounts))
+	upstream.sendEndOfRIB()
+	signed.waitForEndOfRIB()
+}
+
+func TestSeveralBlockedPeersGetEndOfRIBOnlyAfterTimeToSendTheirTables(t *testing.T) {
+	for name, test := range map[string]struct {
+		sessionSecond, lastRouteSecond, expectedSecond int
+	}{
+		"early sessions":   {13, 23, 60},
+		"late sessions":    {55, 65, 86},
+		"table never ends": {13, 600, 120},
+	} {
+		deferral := newRestartDeferral(5*time.Second, 2*time.Minute, 10*time.Minute)
+		for second := test.sessionSecond; second <= test.expectedSecond; second++ {
+			awaited := awaitedTables{blockedCount: 2, sessionCount: 2, routeCount: min(second, test.lastRouteSecond)}
+			deferral.advance(awaited, time.Duration(second)*time.Second)
+			require.Equal(t, second == test.expectedSecond, deferral.isUnblocking, "%s, second %d", name, second)
+		}
+	}
 }
