@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"pathseal.example/pathseal/internal/bgp"
@@ -57,7 +58,7 @@ func (r *peerRecord) findPeer(name string, peers []PeerConfig) (found *SessionCo
 		if isSameEndpoint {
 			rank += 2
 		}
-		if rank > bestRank || bestRank == 0 && r.Address == "" && session.Address == name { // The default name is the address.
+		if rank > bestRank {
 			found, bestRank = session, rank
 		}
 	}
@@ -73,6 +74,7 @@ type peerStatesFile struct {
 type peerStates struct {
 	path    string
 	current atomic.Pointer[peerStatesFile]
+	writer  durable.TimeoutWriter
 }
 
 func (s *peerStates) loadFile(dataDirectory string) error {
@@ -81,6 +83,7 @@ func (s *peerStates) loadFile(dataDirectory string) error {
 	s.current.Store(file)
 	data, err := os.ReadFile(s.path)
 	if errors.Is(err, fs.ErrNotExist) {
+		file.Version = peerStatesVersion
 		return nil
 	}
 	if err == nil {
@@ -118,6 +121,8 @@ func (s *peerStates) followRenames(peers []PeerConfig) error {
 	for name, record := range previous {
 		if session := record.findPeer(name, peers); session != nil {
 			name, record = session.Name, newPeerRecord(session, record.peerState)
+		} else if record.Address == "" && slices.ContainsFunc(peers, func(peer PeerConfig) bool { return peer.Address == name }) {
+			continue // An earlier release left this record under the default name, and did not apply it to the renamed peer.
 		}
 		// Two records can lead to one peer, and neither may lift the other.
 		other := file.Peers[name]
@@ -133,7 +138,21 @@ func (s *peerStates) followRenames(peers []PeerConfig) error {
 	return s.writeFile(file)
 }
 
+// writeFile fails after durable.WriteTimeout. A write that completes later is followed by one of the states in effect.
 func (s *peerStates) writeFile(file *peerStatesFile) error {
+	var hasTimedOut atomic.Bool
+	defer hasTimedOut.Store(true)
+	return s.writer.RunWrite(s.path, func() error {
+		err := s.replaceFile(file)
+		for hasTimedOut.Load() && file != s.current.Load() {
+			file = s.current.Load()
+			err = s.replaceFile(file)
+		}
+		return err
+	})
+}
+
+func (s *peerStates) replaceFile(file *peerStatesFile) error {
 	data, err := json.Marshal(file)
 	if err != nil {
 		return err
