@@ -12,4 +12,5 @@ routes for good.
 
 **Test.** `TestReloadOfClusterIDAppliesToStoredRoutes`.
 
-**Cost.** Reflectors that share a `cluster_id` store each other's reflected routes, which count towards `max_prefixes`.
+**Cost.** Reflectors that share a `cluster_id` store each other's reflected routes. They counted towards `max_prefixes` until
+[bug 249](bug-cluster-loop-routes-exceed-prefix-limit.md) was fixed.

@@ -139,3 +139,26 @@ func TestReloadOfClusterIDAppliesToStoredRoutes(t *testing.T) {
 		legacy.waitForRoutes(0, nil)
 	}
 }
+
+func TestPrefixLimitDoesNotCountClusterLoops(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	h.config.ClusterID = netip.MustParseAddr("192.0.2.99")
+	h.configureTwoPeers(routerASN, RoleInternal)
+	for index := range h.config.Peers {
+		h.config.Peers[index].MaxPrefixes = 2
+	}
+	_, _, legacy := h.startFabric()
+	reflector, _ := h.connectTwoPeers(routerASN)
+	encodeUpdate := func(clusterList []byte, start, end int) []byte {
+		attributes := bgp.Attributes{ASPath: bgp.AppendPrepended(nil, nil, originASN, 1), OriginatorID: 1, ClusterList: clusterList}
+		encoding := bgp.Encoding{FourByteASN: true, Internal: true}
+		update, _ := bgp.AppendAnnouncements(nil, encoding, &attributes, netip.MustParseAddr("192.0.2.9"), makeSet(start, end))
+		return update
+	}
+	reflector.sendAndWait(encodeUpdate(h.config.ClusterID.AsSlice(), 0, 5))
+	reflector.sendAndWait(encodeUpdate(nil, 5, 7))
+	legacy.waitForRoutes(2, nil)
+	h.config.ClusterID = netip.Addr{}
+	require.NoError(t, h.reloadConfig())
+	legacy.waitForRoutes(0, nil) // The five routes now count.
+}

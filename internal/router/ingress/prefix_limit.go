@@ -5,11 +5,11 @@ import (
 	"pathseal.example/pathseal/internal/router/rib"
 )
 
-// exceedsPrefixLimit does not count the routes that only graceful restart keeps.
+// exceedsPrefixLimit does not count the routes that only graceful restart keeps, or those with a CLUSTER_LIST loop.
 func (r *Receiver) exceedsPrefixLimit(tx *rib.ReadTx) bool {
 	counts := tx.GetCounts(r.source)
 	limit := int(r.maxPrefixCount.Load())
-	return limit > 0 && counts.PrefixCount-counts.RetainedCount > limit
+	return limit > 0 && counts.PrefixCount-counts.RetainedCount-counts.ClusterLoopCount > limit
 }
 
 // EnforcePrefixLimit closes session if the peer has already sent more prefixes than the last SetImport permits.

@@ -1,6 +1,9 @@
 package rib
 
-import "pathseal.example/pathseal/internal/model"
+import (
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/policy"
+)
 
 // routePair holds a source's routes to one prefix. The two are equal if the latest is usable.
 type routePair struct{ usable, latest candidate }
@@ -74,6 +77,9 @@ func (t *Tx) countRoute(source *Source, index Index, stored candidate, delta int
 	source.counts.States[stored.getState()] += delta
 	if reason := t.getReason(stored); reason != 0 {
 		source.rejectCounts[reason] += delta
+		if reason == policy.ReasonClusterLoop && stored.flags&flagGeneration == source.generation {
+			source.counts.ClusterLoopCount += delta
+		}
 	}
 	if stored.isSigned() {
 		t.countKeys(index, t.getPath(stored), stored.getState(), int32(delta))

@@ -43,6 +43,8 @@ type SourceCounts struct {
 	// PrefixCount is the number of prefixes to which the source has a route, and RetainedCount that
 	// of those which it has not announced since RetainRoutes.
 	PrefixCount, RetainedCount int
+	// ClusterLoopCount is the number of routes with policy.ReasonClusterLoop that are not retained.
+	ClusterLoopCount int
 }
 
 // Name returns the name given to AddSource.
@@ -92,6 +94,7 @@ func (t *Table) SetRouterID(source *Source, routerID netip.Addr) {
 func (t *Tx) RetainRoutes(source *Source) {
 	source.generation ^= flagGeneration
 	source.counts.RetainedCount = source.counts.PrefixCount
+	source.counts.ClusterLoopCount = 0
 }
 
 // GetRouterID returns the value given to SetRouterID.

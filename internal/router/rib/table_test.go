@@ -231,3 +231,22 @@ func TestPanicWhileChangingEndsProcess(t *testing.T) {
 	require.Equal(t, 1, child.ProcessState.ExitCode())
 	require.Regexp(t, "^panic: change failed", string(output))
 }
+
+func TestClusterLoopCountOmitsRetainedRoutes(t *testing.T) {
+	_, tx, _ := newTestTable(t)
+	source := tx.AddSource("peer", true)
+	path := tx.InternPath(source, &policy.Attributes{}, nil)
+	loop := Announcement{Prefix: makePrefix(1), Path: path, State: model.RouteFiltered, Reason: policy.ReasonClusterLoop}
+	tx.Announce(source, &loop)
+	loop.Prefix = makePrefix(2)
+	index, _ := tx.Announce(source, &loop)
+	require.Equal(t, 2, tx.GetCounts(source).ClusterLoopCount)
+	tx.RetainRoutes(source)
+	tx.Withdraw(source, index)
+	require.Zero(t, tx.GetCounts(source).ClusterLoopCount)
+	loop.Prefix = makePrefix(1)
+	index, _ = tx.Announce(source, &loop)
+	require.Equal(t, 1, tx.GetCounts(source).ClusterLoopCount)
+	tx.Withdraw(source, index)
+	require.Zero(t, tx.GetCounts(source))
+}

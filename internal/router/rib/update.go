@@ -165,6 +165,9 @@ func (t *Tx) clearRetention(source *Source, index Index) {
 	for position := range candidates {
 		if candidates[position].source == source.number {
 			candidates[position].flags ^= flagGeneration
+			if t.getReason(candidates[position]) == policy.ReasonClusterLoop {
+				source.counts.ClusterLoopCount++
+			}
 		}
 	}
 	source.counts.RetainedCount--
