@@ -14,5 +14,5 @@ serials without a record count as a quarantine.
 
 **Test.** `TestNewEnrolmentKeepsARoutersSuspensionAndSettings`. The tester's three scripts pass.
 
-**Cost.** A router that an intruder added to the record stays enrolled and raises `router_not_configured` until it is
-decommissioned. It gets no key without credentials of the new TLS authority.
+**Cost.** A router that an intruder added to the record raises `router_not_configured` until it is decommissioned.
+At first it also stayed enrolled, which was [bug 251](bug-re-enrolment-restores-intruders-routers.md).

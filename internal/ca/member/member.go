@@ -90,6 +90,8 @@ type managedRouter struct {
 	lastError string
 	// isConfigured means that the configuration lists the router, which the ledger may have decommissioned.
 	isConfigured bool
+	// awaitsConfiguration means that only an earlier enrolment of the member lists the router. It gets no key, but keeps its state.
+	awaitsConfiguration bool
 	// removalID is the ID of the last ledger.KindDecommissioned entry that this process has built, unless a reload has undone it.
 	removalID string
 }
@@ -354,7 +356,7 @@ func (r *managedRouter) isRemoved() bool { return !r.isConfigured && r.machine.I
 
 // isObsolete reports whether a removed router's state has been kept for removedRouterRetention.
 func (r *managedRouter) isObsolete(now time.Time) bool {
-	return r.isRemoved() &&
+	return r.isRemoved() && !r.awaitsConfiguration &&
 		!slices.ContainsFunc(r.machine.Keys, func(key *rollover.Key) bool { return now.Sub(key.AcknowledgedAt) < removedRouterRetention })
 }
 

@@ -79,6 +79,7 @@ func normalizeState(state *memberState, asn uint32, enrolmentSKI model.SKI) erro
 				Quarantined: router.Quarantined, LastActivatedSKI: router.LastActivatedSKI, Revision: router.Revision,
 				Replacements: router.Replacements, Enrolment: router.Enrolment,
 			}
+			router.Enrolment.IsUnconfirmed = !router.Enrolment.StartedAt.IsZero()
 		}
 		for _, key := range router.Keys {
 			key.ASN = cmp.Or(key.ASN, state.ASN)

@@ -159,5 +159,6 @@ func TestNewEnrolmentKeepsARoutersSuspensionAndSettings(t *testing.T) {
 	router.Keys = []*rollover.Key{{State: api.KeyActive}}
 	state := memberState{IssuerSKI: model.SKI{1}, Routers: map[string]*rollover.State{"r1": &router}}
 	require.NoError(t, normalizeState(&state, 64500, model.SKI{2}))
+	expected.Enrolment.IsUnconfirmed = true
 	require.Equal(t, expected, router)
 }

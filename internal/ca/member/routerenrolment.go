@@ -24,8 +24,10 @@ const (
 )
 
 // listEnrolledRouters returns the configured routers, and then the unlisted ones, unless the ledger has decommissioned them.
+// It omits the unlisted routers of an earlier enrolment, which an intruder may have added.
 func (m *member) listEnrolledRouters() []ca.RouterConfig {
-	routers := slices.DeleteFunc(slices.Concat(m.loaded.Routers, m.listUnlistedRouters()), m.isDecommissioned)
+	unlisted := slices.DeleteFunc(m.listUnlistedRouters(), m.isUnconfirmed)
+	routers := slices.DeleteFunc(slices.Concat(m.loaded.Routers, unlisted), m.isDecommissioned)
 	for index, router := range routers {
 		if m.hasInheritedASN(router) {
 			routers[index].ASN = m.inheritedASNs[router.Name]
@@ -54,6 +56,11 @@ func (m *member) isDecommissioned(router ca.RouterConfig) bool {
 	return m.ledger.GetRouter(m.ledger.Member, router.Name).Decommission.IsSet()
 }
 
+// isUnconfirmed takes a result of listUnlistedRouters.
+func (m *member) isUnconfirmed(router ca.RouterConfig) bool {
+	return m.routers[router.Name].machine.Enrolment.IsUnconfirmed
+}
+
 // listUnlistedRouters returns the enrolled routers that the configuration neither lists nor has removed.
 func (m *member) listUnlistedRouters() (routers []ca.RouterConfig) {
 	unlisted := maps.Clone(m.routers)
@@ -71,7 +78,8 @@ func (m *member) listUnlistedRouters() (routers []ca.RouterConfig) {
 }
 
 func (m *member) isRemovalUnrecorded(router *managedRouter) bool {
-	return router.machine.Policy.Decommissioned && !router.isOrphan() && !m.isDecommissioned(ca.RouterConfig{Name: router.name})
+	return router.machine.Policy.Decommissioned && !router.isOrphan() && !router.awaitsConfiguration &&
+		!m.isDecommissioned(ca.RouterConfig{Name: router.name})
 }
 
 // findRemoval returns the position of the ledger.KindDecommissioned entry with the given ID, or 0.
@@ -153,6 +161,9 @@ func (m *member) recommissionRouter(request *http.Request, input api.RolloverReq
 // updateEnrolment stores the router's settings in its state. It omits the commands of an external
 // router: the member record must not let a replica choose what the CA executes.
 func (r *managedRouter) updateEnrolment(now time.Time) {
+	if r.awaitsConfiguration {
+		return
+	}
 	if r.machine.Policy.Decommissioned {
 		r.machine.Enrolment = rollover.Enrolment{}
 		return
@@ -178,7 +189,11 @@ func (m *member) reconcileRouterList() {
 	m.SetListAlarm(alarmRouterDecommissioned, "the configuration lists decommissioned routers, which get no key; "+
 		"remove each with 'pathseal ca decommission-router', or enrol it again with 'pathseal rollover start'", withheld)
 	for _, router := range m.listUnlistedRouters() {
-		unlisted = append(unlisted, router.Name+" ("+cmp.Or(router.Address, "external")+")")
+		details := cmp.Or(router.Address, "external")
+		if m.isUnconfirmed(router) {
+			details += "; no key since the member's new enrolment"
+		}
+		unlisted = append(unlisted, router.Name+" ("+details+")")
 	}
 	m.SetListAlarm(alarmRouterNotConfigured, "the configuration lacks enrolled routers, which keep their keys; "+
 		"add each with 'pathseal ca enrol-router', followed by 'pathseal ca decommission-router' to remove it", unlisted)

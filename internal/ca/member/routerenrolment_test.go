@@ -9,6 +9,7 @@ import (
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/rollover"
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 )
 
 func TestDelayedRemovalDoesNotOverrideALaterReload(t *testing.T) {
@@ -49,4 +50,32 @@ func TestDelayedRemovalDoesNotOverrideALaterReload(t *testing.T) {
 	}
 	require.True(t, appendEntries([]ledger.Entry{{Kind: ledger.KindDecommissioned, Member: asn, Router: "r1", ID: "of another process"}}))
 	require.True(t, appendEntries(reload(true)), "a reload whose basis precedes another process's removal")
+}
+
+func TestUnlistedRouterOfAnEarlierEnrolmentIsNotEnrolledUntilItIsConfigured(t *testing.T) {
+	const asn = 64500
+	now := time.Now()
+	stored := &rollover.State{Enrolment: rollover.Enrolment{StartedAt: now, Address: "192.0.2.1:8443"}}
+	require.NoError(t, normalizeState(&memberState{Routers: map[string]*rollover.State{"r1": stored}}, asn, model.SKI{2}))
+	m := &member{routers: map[string]*managedRouter{}, recovered: true, ledger: rollover.NewLedger(new(ledger.State), asn)}
+	reload := func(settings ca.Config) {
+		settings.ASN = asn
+		m.applyReload(&ca.LoadedConfig{Config: &settings})
+		m.reconcileMachines(now)
+	}
+	reload(ca.Config{})
+	router := m.addRouter("r1", *stored)
+	router.machine.Recover(rollover.ReadBack{Record: stored}, now)
+	for range 2 {
+		reload(ca.Config{})
+		require.Empty(t, m.listEnrolledRouters())
+		require.Len(t, m.listUnlistedRouters(), 1)
+		require.Empty(t, m.listEnrolmentEntries())
+		require.True(t, router.machine.Policy.Decommissioned)
+		require.False(t, router.isObsolete(now))
+	}
+	reload(ca.Config{Routers: []ca.RouterConfig{{Name: "r1"}}})
+	require.False(t, router.machine.Policy.Decommissioned)
+	reload(ca.Config{})
+	require.Len(t, m.listEnrolledRouters(), 1)
 }

@@ -25,7 +25,7 @@ func (m *member) reconcileMachines(now time.Time) {
 	for _, router := range m.routers {
 		router.machine.Policy = common
 		router.settings = ca.RouterConfig{}
-		router.isConfigured = false
+		router.isConfigured, router.awaitsConfiguration = false, false
 	}
 	for _, settings := range m.loaded.Routers {
 		if m.routers[settings.Name] == nil {
@@ -36,6 +36,9 @@ func (m *member) reconcileMachines(now time.Time) {
 			}
 		}
 		m.routers[settings.Name].isConfigured = true
+	}
+	for _, settings := range m.listUnlistedRouters() {
+		m.routers[settings.Name].awaitsConfiguration = m.isUnconfirmed(settings) && !m.isDecommissioned(settings)
 	}
 	for _, settings := range m.listEnrolledRouters() {
 		router := m.routers[settings.Name]

@@ -36,7 +36,7 @@ type State struct {
 	LastActivatedSKI model.SKI    `json:"last_activated_ski,omitzero"`
 	IsNew            bool         `json:"is_new,omitempty"`
 	Replacements     Replacements `json:"replacements,omitzero"`
-	// Enrolment belongs to the driver. It is zero for a decommissioned router.
+	// Enrolment belongs to the driver. It is zero for a removed router.
 	Enrolment Enrolment `json:"enrolment,omitzero"`
 	// Revision is that of the latest record of this state.
 	Revision Revision `json:"revision,omitzero"`
@@ -49,6 +49,8 @@ type Enrolment struct {
 	ASN         uint32    `json:"asn,omitempty"`
 	StandardRTR bool      `json:"standard_rtr,omitempty"`
 	External    bool      `json:"external,omitempty"`
+	// IsUnconfirmed means that no configuration has listed the router since the member enrolled again.
+	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // Material is a certified key. The machine erases PrivateKey once the key can no longer be delivered.
