@@ -102,6 +102,8 @@ const (
 type missingKey struct {
 	phase phase
 	since time.Duration
+	// firstSeenAt is when a pending route under the key was first observed.
+	firstSeenAt time.Duration
 }
 
 // isUndecided reports whether a refresh can still bring the key. It is false for nil.
@@ -211,7 +213,12 @@ func (p *Peer) listMissingKeys(observed Observation, requests []Request) (ids []
 		return nil
 	}
 	for _, request := range requests {
-		if request.Reason == api.FallbackKeyUnavailable && !slices.Contains(observed.View.DegradedASNs, request.Key.ASN) {
+		if request.Reason != api.FallbackKeyUnavailable || slices.Contains(observed.View.DegradedASNs, request.Key.ASN) {
+			continue
+		}
+		// A standard cache may be two cycles behind its End of Data, so it can lack a key that a stale peer has. A scheduled
+		// rollover publishes a key that long before its use, so an End of Data after the first route includes the key.
+		if observed.View.Attested || observed.View.ReadAt > p.missing[request.Key].firstSeenAt {
 			ids = append(ids, request.Key)
 		}
 	}
@@ -251,7 +258,7 @@ func (p *Peer) advanceMissingKeys(observed Observation) {
 	for id, usage := range observed.Usages {
 		mayArrive := !observed.isInView(id) && !current.IsRetired(id) && current.GetWithdrawalCause(id) != view.PossiblyRevoked
 		if usage.PendingCount > 0 && p.missing[id] == nil && mayArrive && p.hasCapacity() {
-			p.missing[id] = &missingKey{phaseWaiting, now}
+			p.missing[id] = &missingKey{phase: phaseWaiting, since: now, firstSeenAt: now}
 		}
 	}
 	isStale := current.ComputeFreshTime(p.cycle, now) <= 0
@@ -265,12 +272,12 @@ func (p *Peer) advanceMissingKeys(observed Observation) {
 				delete(p.missing, id)
 			}
 		case current.IsReadAfter(key.since, id.ASN, p.cycle):
-			*key = missingKey{phaseDisproved, now}
+			key.phase, key.since = phaseDisproved, now
 		case key.phase == phaseRequested:
 		case usage.PendingCount == 0:
 			delete(p.missing, id)
 		case isStale || now-key.since >= p.cycle.RefreshTimeout():
-			*key = missingKey{phaseRequested, now}
+			key.phase, key.since = phaseRequested, now
 		}
 	}
 }

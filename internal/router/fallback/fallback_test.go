@@ -178,3 +178,16 @@ func TestOnlyAFreshAndCompleteViewNamesAKeyAsMissing(t *testing.T) {
 	assert.Equal(t, keyRequest, decision.Requests)
 	assert.Empty(t, decision.MissingKeys)
 }
+
+func TestStandardViewNamesAKeyAsMissingOnlyAfterAnEndOfDataThatFollowsItsRoutes(t *testing.T) {
+	f := newPendingFixture(MethodMessage)
+	f.View.Attested = false
+	f.advanceTime(0)
+	firstSeenAt := f.Now
+	decision := f.advanceTime(testCycle.RefreshTimeout())
+	assert.Equal(t, keyRequest, decision.Requests)
+	assert.Empty(t, decision.MissingKeys)
+
+	f.View.ReadAt = firstSeenAt + time.Millisecond
+	assert.Equal(t, []model.KeyID{unknownKey}, f.advanceTime(0).MissingKeys)
+}
