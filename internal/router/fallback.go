@@ -50,12 +50,14 @@ func (f *peerFallback) getDecision() fallback.Decision {
 // runFallback feeds each peer's state machine and carries out its decisions.
 func (r *router) runFallback(ctx context.Context) error {
 	var observed fallback.Observation
+	var retired []model.KeyID
 	for {
 		current := r.views.getAppliedSnapshot().view
 		if current != nil && (observed.View == nil || observed.View.KeysVersion != current.KeysVersion) {
 			observed.RevokedKeys = current.ListRevokedKeys(fallback.MaxRevokedKeyCount)
-			r.announceRevokedKeys(observed.RevokedKeys)
+			retired = current.ListRetiredKeys()
 		}
+		r.announceRemovedKeys(removedKeys{observed.RevokedKeys, slices.DeleteFunc(slices.Clone(retired), r.views.retainedKeys.hasKey)})
 		observed.View = current
 		delay := r.advanceFallbacks(observed)
 		nextPassAt := time.Now().Add(r.cycle.RefreshTimeout() / fallbackPassesPerTimeout)
@@ -69,12 +71,15 @@ func (r *router) runFallback(ctx context.Context) error {
 	}
 }
 
-// announceRevokedKeys makes every session name ids to its peer.
-func (r *router) announceRevokedKeys(ids []model.KeyID) {
-	if ids = fallback.MergeKeys(ids, nil); slices.Equal(ids, r.getRevokedKeys()) {
+// removedKeys lists, the latest first, the keys under which the router uses no route. retired omits the retained keys.
+type removedKeys struct{ revoked, retired []model.KeyID }
+
+// announceRemovedKeys makes every session name keys to its peer.
+func (r *router) announceRemovedKeys(keys removedKeys) {
+	if previous := r.getRemovedKeys(); slices.Equal(keys.revoked, previous.revoked) && slices.Equal(keys.retired, previous.retired) {
 		return
 	}
-	r.revokedKeys.Store(&ids)
+	r.removedKeys.Store(&keys)
 	for _, p := range r.peers.listPeers() {
 		if current := p.getLink(); current != nil {
 			notify.Send(current.fallback.changed)
@@ -82,8 +87,8 @@ func (r *router) announceRevokedKeys(ids []model.KeyID) {
 	}
 }
 
-func (r *router) getRevokedKeys() []model.KeyID {
-	return *cmp.Or(r.revokedKeys.Load(), new([]model.KeyID))
+func (r *router) getRemovedKeys() removedKeys {
+	return *cmp.Or(r.removedKeys.Load(), new(removedKeys))
 }
 
 // advanceFallbacks returns the delay until it is due again.

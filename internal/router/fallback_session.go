@@ -86,7 +86,8 @@ func (l *link) exchangeFallbackRequests() {
 		decision := l.peer.fallback.getDecision()
 		needed := fallbackKeys{unsigned: listRequestedKeys(decision.Requests), signed: decision.SignedKeys, allowed: decision.AllowedKeys}
 		if l.session.Features.Has(bgp.FeatureMissingKeys) && l.receivesBGPsec() {
-			needed.missing = fallback.MergeKeys(r.getRevokedKeys(), decision.MissingKeys)
+			removed := r.getRemovedKeys()
+			needed.missing = fallback.MergeMissingKeys(removed.revoked, decision.MissingKeys, removed.retired)
 		}
 		if !l.session.Features.Has(bgp.FeatureSignedKeys) {
 			needed.signed = nil

@@ -10,6 +10,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/fallback"
+	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 // startStaleSigner returns a router with routes 0 and 1, of which only the first is under originKey. Its view is stale
@@ -71,4 +72,14 @@ func TestStaleRouterKeepsSigningTheRoutesUnderAMissingKey(t *testing.T) {
 	upstream.announceRoutes(2, 3, signer.originKey, signer.upstreamKey)
 	downstream.waitForRoutes(3, signer.key)
 	assert.Equal(t, api.BestCounts{Stale: 3}, signer.getStatus().Routes.Best)
+}
+
+func TestStaleRouterThatStopsSigningWithdrawsTheRoutesUnderARetiredKeyAfterItsTimeout(t *testing.T) {
+	signer, requester, _, downstream, _ := startStaleSigner(t)
+	signer.publishKeys(signer.originKey, signer.upstreamKey)
+	revokedAt := time.Now().Add(-model.Cycle(30 * time.Second).RetiredKeyTimeout())
+	requester.retiredKeys = []rtr.RetiredKey{{KeyID: signer.originKey.getID(), RevokedAt: revokedAt}}
+	requester.publishKeys(requester.upstreamKey, requester.key)
+	downstream.waitForRoutes(1, nil)
+	assert.Empty(t, downstream.getRoute(0).message)
 }

@@ -72,8 +72,8 @@ type router struct {
 	// originationCount rises with each change to the routes of local.
 	originationCount atomic.Uint64
 	report           reportState
-	// revokedKeys is a sorted copy of the latest fallback.Observation.RevokedKeys, or nil.
-	revokedKeys atomic.Pointer[[]model.KeyID]
+	// removedKeys holds the immutable lists of announceRemovedKeys, or nil.
+	removedKeys atomic.Pointer[removedKeys]
 	// advertising is closed when the router may send routes, and tableComplete when it may send End-of-RIB.
 	// unblocking is closed when it may send End-of-RIB to the peers that defer their own tables until then.
 	advertising, unblocking, tableComplete chan struct{}

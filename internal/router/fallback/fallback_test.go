@@ -191,3 +191,11 @@ func TestStandardViewNamesAKeyAsMissingOnlyAfterAnEndOfDataThatFollowsItsRoutes(
 	f.View.ReadAt = firstSeenAt + time.Millisecond
 	assert.Equal(t, []model.KeyID{unknownKey}, f.advanceTime(0).MissingKeys)
 }
+
+func TestRetiredKeysDisplaceNoOtherMissingKey(t *testing.T) {
+	ids := make([]model.KeyID, MaxKeyCount)
+	for index := range ids {
+		ids[index].ASN = uint32(index + 1)
+	}
+	assert.Equal(t, ids[:MaxKeyCount/2], MergeMissingKeys(ids[:MaxRevokedKeyCount], ids[MaxRevokedKeyCount:][:1], ids[MaxRevokedKeyCount+1:]))
+}

@@ -44,6 +44,13 @@ func AppendMissingKeys(dst []byte, before, after []model.KeyID) []byte {
 	return appendChanges(dst, bgp.SubtypeMissingKeys, before, after)
 }
 
+// MergeMissingKeys returns the sorted set for AppendMissingKeys. It holds revoked, requested, and as many of the first
+// keys of retired as leave space for a peer to hold the old and the new set during a change.
+func MergeMissingKeys(revoked, requested, retired []model.KeyID) []model.KeyID {
+	ids := MergeKeys(revoked, requested)
+	return MergeKeys(ids, retired[:min(len(retired), max(MaxKeyCount/2-len(ids), 0))])
+}
+
 // AppendAllowedKeys is AppendRequests for Decision.AllowedKeys. The peer enforces no partially added or removed list.
 func AppendAllowedKeys(dst []byte, before, after []model.KeyID) []byte {
 	if len(before) > 0 && len(after) == 0 {

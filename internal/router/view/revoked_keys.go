@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 // ListRevokedKeys returns up to limit of the keys that have left the view by a revocation that was not
@@ -22,4 +23,18 @@ func (v *View) ListRevokedKeys(limit int) (ids []model.KeyID) {
 		ids = append(ids, entry.KeyID)
 	}
 	return ids[:min(len(ids), limit)]
+}
+
+// ListRetiredKeys returns the retired keys that the view lacks, the latest first. A nil view has none.
+func (v *View) ListRetiredKeys() (ids []model.KeyID) {
+	if v == nil {
+		return nil
+	}
+	compareLatestFirst := func(x, y rtr.RetiredKey) int { return y.RevokedAt.Compare(x.RevokedAt) }
+	for _, key := range slices.SortedStableFunc(slices.Values(v.RetiredKeys), compareLatestFirst) {
+		if !v.hasKey(key.KeyID) {
+			ids = append(ids, key.KeyID)
+		}
+	}
+	return ids
 }
