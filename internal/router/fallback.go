@@ -125,6 +125,9 @@ func (r *router) advanceFallbacks(observed fallback.Observation) time.Duration {
 		if decision.NeedsRefresh {
 			r.viewClient.RequestRefresh()
 		}
+		if decision.NeedsQuery {
+			r.viewClient.RequestQuery()
+		}
 	}
 	r.daemon.Alarms.Set(askedPeerCount > 0, "unsigned_fallback", daemon.SeverityWarning,
 		fmt.Sprintf(`routes of %d peers are carried without signatures; "view show" lists the keys and the reasons`, askedPeerCount))

@@ -84,6 +84,8 @@ type Decision struct {
 	IsRechecking bool
 	// NeedsRefresh means that a later view would decide on a key.
 	NeedsRefresh bool
+	// NeedsQuery means that a standard cache's next End of Data would add a key to MissingKeys, or bring it.
+	NeedsQuery bool
 	// Delay is the time after which Advance is due even without a new event, or 0 if the machine has no state left.
 	Delay time.Duration
 }
@@ -108,6 +110,13 @@ type missingKey struct {
 
 // isUndecided reports whether a refresh can still bring the key. It is false for nil.
 func (k *missingKey) isUndecided() bool { return k != nil && k.phase == phaseWaiting }
+
+// awaitsEndOfData reports whether current is a standard cache's view from before the key's first route. Such a cache may be
+// two cycles behind, so it can lack a valid key that a stale peer has. A scheduled rollover publishes a key that long before
+// its use, so a later End of Data includes the key.
+func (k *missingKey) awaitsEndOfData(current *view.View) bool {
+	return !current.Attested && current.ReadAt <= k.firstSeenAt
+}
 
 // retiringKey is a key that is being drained and under which the peer has supplied usable routes.
 type retiringKey struct {
@@ -213,12 +222,8 @@ func (p *Peer) listMissingKeys(observed Observation, requests []Request) (ids []
 		return nil
 	}
 	for _, request := range requests {
-		if request.Reason != api.FallbackKeyUnavailable || slices.Contains(observed.View.DegradedASNs, request.Key.ASN) {
-			continue
-		}
-		// A standard cache may be two cycles behind its End of Data, so it can lack a key that a stale peer has. A scheduled
-		// rollover publishes a key that long before its use, so an End of Data after the first route includes the key.
-		if observed.View.Attested || observed.View.ReadAt > p.missing[request.Key].firstSeenAt {
+		if request.Reason == api.FallbackKeyUnavailable && !slices.Contains(observed.View.DegradedASNs, request.Key.ASN) &&
+			!p.missing[request.Key].awaitsEndOfData(observed.View) {
 			ids = append(ids, request.Key)
 		}
 	}
@@ -229,6 +234,7 @@ func (p *Peer) requestMissingKeys(observed Observation, decision *Decision) {
 	// A restart affects every route of the session, so it waits until no gate protects this router any more.
 	mayRequest := observed.Method == MethodMessage || p.isDeclining || observed.View.ComputeFreshTime(p.cycle, observed.Now) <= 0
 	for id, key := range p.missing {
+		decision.NeedsQuery = decision.NeedsQuery || observed.View != nil && key.awaitsEndOfData(observed.View)
 		switch key.phase {
 		case phaseDisproved:
 		case phaseWaiting:

@@ -182,14 +182,16 @@ func TestOnlyAFreshAndCompleteViewNamesAKeyAsMissing(t *testing.T) {
 func TestStandardViewNamesAKeyAsMissingOnlyAfterAnEndOfDataThatFollowsItsRoutes(t *testing.T) {
 	f := newPendingFixture(MethodMessage)
 	f.View.Attested = false
-	f.advanceTime(0)
+	assert.True(t, f.advanceTime(0).NeedsQuery)
 	firstSeenAt := f.Now
 	decision := f.advanceTime(testCycle.RefreshTimeout())
 	assert.Equal(t, keyRequest, decision.Requests)
 	assert.Empty(t, decision.MissingKeys)
 
 	f.View.ReadAt = firstSeenAt + time.Millisecond
-	assert.Equal(t, []model.KeyID{unknownKey}, f.advanceTime(0).MissingKeys)
+	decision = f.advanceTime(0)
+	assert.Equal(t, []model.KeyID{unknownKey}, decision.MissingKeys)
+	assert.False(t, decision.NeedsQuery)
 }
 
 func TestRetiredKeysDisplaceNoOtherMissingKey(t *testing.T) {

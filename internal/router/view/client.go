@@ -168,6 +168,15 @@ func (c *Client) RequestRefresh() {
 	}
 }
 
+// RequestQuery asks every standard cache for a new End of Data, without blocking.
+func (c *Client) RequestQuery() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, session := range c.sessions {
+		session.rtrClient.RequestQuery()
+	}
+}
+
 // SetCaches replaces the list of caches and ROA sources. Sessions to caches that remain listed stay open.
 func (c *Client) SetCaches(caches []CacheConfig, roaSources ...ROASourceConfig) {
 	var configs []sessionConfig

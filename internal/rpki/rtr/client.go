@@ -56,6 +56,7 @@ type Client struct {
 	report         atomic.Pointer[api.RouterReport]
 	reportChanged  chan struct{}
 	refreshPending chan struct{}
+	isQueryPending atomic.Bool
 	reportPacer    *pace.Pacer
 	// base is the Update from which the next Serial Query starts, or nil.
 	base *Update
@@ -101,6 +102,10 @@ func (c *Client) ExpediteReport() { c.reportPacer.Expedite() }
 // RequestRefresh asks the cache to read the repository. It does not block: a request that is
 // rate-limited, or made while there is no extended session, is deferred.
 func (c *Client) RequestRefresh() { notify.Send(c.refreshPending) }
+
+// RequestQuery makes the client query a standard cache with router keys before its Refresh Interval ends, unless
+// the last query failed. It does not block.
+func (c *Client) RequestQuery() { c.isQueryPending.Store(true) }
 
 // Run keeps a session open until ctx ends.
 func (c *Client) Run(ctx context.Context) {

@@ -44,10 +44,27 @@ func (s *clientSession) pollCache() error {
 			s.client.setBase(update)
 			delay = s.client.refreshDelay
 		}
-		if err := s.waitForNotify(time.Now().Add(delay)); err != nil {
+		checkInterval := delay
+		if err == nil && !s.extended && s.client.hasServedKeys {
+			checkInterval = model.Cycle(s.client.options.Cycle).RefreshTimeout() / queryChecksPerTimeout
+		}
+		if err := s.waitForNextQuery(time.Now().Add(delay), checkInterval); err != nil {
 			return err
 		}
 	}
+}
+
+// queryChecksPerTimeout bounds how often Client.RequestQuery causes a query within one refresh timeout.
+const queryChecksPerTimeout = 3
+
+// waitForNextQuery is waitForNotify, but also returns if Client.RequestQuery has been called, which it checks once per checkInterval.
+func (s *clientSession) waitForNextQuery(deadline time.Time, checkInterval time.Duration) error {
+	for time.Until(deadline) > checkInterval {
+		if err := s.waitForNotify(time.Now().Add(checkInterval)); err != nil || s.notified || s.client.isQueryPending.Load() {
+			return err
+		}
+	}
+	return s.waitForNotify(deadline)
 }
 
 func (s *clientSession) queryCache() (*Update, error) {
@@ -62,6 +79,7 @@ func (s *clientSession) queryCache() (*Update, error) {
 		output.addPDU(typeResetQuery, 0)
 	}
 	result.Attestation = s.attestation
+	s.client.isQueryPending.Store(false)
 	result.ReadAt = clock.Now()
 	s.notified = false
 	if err := s.flushOutput(&output); err != nil {

@@ -40,3 +40,16 @@ func TestRefreshIntervalIsShortenedOnlyForKeysInUse(t *testing.T) {
 		assert.Equal(t, test.expected, client.refreshDelay)
 	}
 }
+
+func TestRequestedQueryPrecedesTheRefreshInterval(t *testing.T) {
+	t.Parallel()
+	listener := openListener(t)
+	client, events := startClient(t, listener.Addr().String(), nil)
+	cache := acceptClient(t, listener, 1)
+	cache.expectPDUs(typeResetQuery)
+	cache.addResponse(1, keyChange{Item: createKey(1)})
+	cache.expectPDUs()
+	testutil.ReceiveValue(t, testTimeout, events.updates)
+	client.RequestQuery()
+	cache.expectPDUs(typeSerialQuery)
+}
