@@ -181,6 +181,7 @@ func (p *peer) advanceFallback(observed fallback.Observation, retained []model.K
 	previous := state.getDecision()
 	if !slices.Equal(decision.Requests, previous.Requests) || !slices.Equal(decision.SignedKeys, previous.SignedKeys) ||
 		!slices.Equal(decision.Downgrades, previous.Downgrades) || !slices.Equal(decision.MissingKeys, previous.MissingKeys) ||
+		!slices.Equal(decision.ExpiredKeys, previous.ExpiredKeys) ||
 		!slices.Equal(decision.AllowedKeys, previous.AllowedKeys) || decision.DeclinesBGPsec != previous.DeclinesBGPsec {
 		p.applyFallback(previous, decision)
 	}
@@ -229,6 +230,9 @@ func (p *peer) applyFallback(previous, decision fallback.Decision) {
 	before, after := listRequestedKeys(previous.Downgrades), listRequestedKeys(decision.Downgrades)
 	p.recordFallback(fallback.MergeKeys(before, listRequestedKeys(previous.Requests)),
 		fallback.MergeKeys(after, listRequestedKeys(decision.Requests)), true)
+	if !slices.Equal(previous.ExpiredKeys, decision.ExpiredKeys) {
+		p.receiver.SetExpiredKeys(decision.ExpiredKeys)
+	}
 	if !slices.Equal(before, after) {
 		p.receiver.SetDowngradedKeys(after)
 	}

@@ -97,3 +97,20 @@ func TestImportReloadKeepsThePredecessorOfAPendingResign(t *testing.T) {
 	time.Sleep(3 * time.Second) // The predecessor timeout of this cycle is 2 s.
 	assert.Zero(t, readField(legacy, &legacy.withdrawalCount))
 }
+
+func TestRoutesUnderTheRevokedKeyOfAPeerExpireAfterItsFirstValidRoute(t *testing.T) {
+	h := newHarness(t, 3*time.Second)
+	newKey := newTestKey(t, upstreamASN)
+	upstream, _, _ := h.startFabric()
+	h.publishKeys(h.originKey, newKey, h.key)
+	upstream.announceRoutes(0, 3, h.originKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Unsigned: 3})
+	upstream.announceRoutes(0, 1, h.originKey, newKey)
+	h.waitForReceived(api.ReceivedCounts{Valid: 1, Unsigned: 2})
+	waitForValue(t, "unsigned best route count", 0, func() int {
+		h.publishKeys(h.originKey, newKey, h.key) // It keeps the view fresh.
+		return h.getStatus().Routes.Best.Unsigned
+	})
+	upstream.announceRoutes(3, 4, h.originKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Valid: 1, Invalid: 3})
+}

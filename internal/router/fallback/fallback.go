@@ -71,6 +71,8 @@ type Decision struct {
 	Requests []Request
 	// Downgrades, which is sorted by key, lists the peer's own keys whose signatures the router ignores in place of a request.
 	Downgrades []Request
+	// ExpiredKeys, which is sorted, lists the keys that the peer has replaced. Its routes under them and their predecessors are unusable.
+	ExpiredKeys []model.KeyID
 	// SignedKeys, which is sorted, lists the keys whose routes must stay signed despite Requests, so that they are rejected.
 	SignedKeys []model.KeyID
 	// AllowedKeys, which is sorted, restricts Requests to the routes whose keys are all in it. If empty, it restricts nothing.
@@ -188,6 +190,10 @@ func (p *Peer) Advance(observed Observation) (decision Decision) {
 		}
 	}
 	for id, key := range p.removed {
+		if key.isExpired {
+			decision.ExpiredKeys = append(decision.ExpiredKeys, id)
+			continue
+		}
 		if key.isDowngraded {
 			decision.Downgrades = append(decision.Downgrades, Request{id, observed.getRemovalReason(id)})
 			continue
@@ -199,6 +205,7 @@ func (p *Peer) Advance(observed Observation) (decision Decision) {
 		}
 	}
 	compareKeys := func(x, y Request) int { return x.Key.Compare(y.Key) }
+	slices.SortFunc(decision.ExpiredKeys, model.KeyID.Compare)
 	slices.SortFunc(decision.Downgrades, compareKeys)
 	slices.SortStableFunc(decision.Requests, compareKeys)
 	decision.Requests = slices.CompactFunc(decision.Requests, func(x, y Request) bool { return x.Key == y.Key })

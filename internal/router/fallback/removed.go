@@ -30,6 +30,10 @@ type removedKey struct {
 	isRequested bool
 	// isDowngraded replaces the request for the peer's own key, if the peer would hide revoked earlier hops in unsigned routes.
 	isDowngraded bool
+	// isExpired means that the peer has replaced its own key and has had time to re-sign. See Decision.ExpiredKeys.
+	isExpired bool
+	// expiresAt is a cycle after the peer's first valid route, or 0 if it has none.
+	expiresAt time.Duration
 	// isIgnored is inherited from a retiringKey.
 	isIgnored bool
 	// since is the start of the request, or without one the last change of routeCount.
@@ -113,9 +117,12 @@ func (p *Peer) advanceRemovedKeys(observed Observation) {
 		age := observed.Now - key.since
 		// A peer signs with one key, so a valid route shows that it has replaced its own.
 		isReplaced := id.ASN == observed.SignerASN && observed.ValidCount > 0 && usage.UsableCount == 0
+		key.updateExpiry(id, observed, p.cycle)
 		switch {
 		case !observed.isRequestable(id), key.isDowngraded && usage.RouteCount == 0:
 			delete(p.removed, id)
+		case key.isExpired:
+			key.isDowngraded = false
 		case key.isDowngraded:
 		case key.isRequested:
 			// Without unsigned routes the request has no effect, unless the import policy has rejected them.
@@ -142,6 +149,16 @@ func (p *Peer) advanceRemovedKeys(observed Observation) {
 			p.startRequest(key, observed)
 		}
 	}
+}
+
+func (k *removedKey) updateExpiry(id model.KeyID, observed Observation, cycle model.Cycle) {
+	if id.ASN != observed.SignerASN || observed.ValidCount == 0 {
+		k.expiresAt = 0
+	} else if k.expiresAt == 0 {
+		k.expiresAt = observed.Now + time.Duration(cycle)
+	}
+	isDue := k.expiresAt != 0 && observed.Now >= k.expiresAt && !observed.RetainedKeys[id]
+	k.isExpired = isDue && !k.isRequested && observed.Usages[id].RouteCount > 0
 }
 
 // needsDowngrade reports whether id is a key of a peer that cannot keep any routes signed during a request.

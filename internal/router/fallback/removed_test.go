@@ -8,6 +8,7 @@ import (
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/router/view"
 	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
@@ -196,4 +197,19 @@ func TestRequestAllowsOnlyTheKeysOfAFreshView(t *testing.T) {
 	decision := f.advanceTime(f.View.ComputeFreshTime(testCycle, f.Now) - testCycle.RefreshTimeout())
 	assert.Equal(t, peerKeyRequest, decision.Requests)
 	assert.Empty(t, decision.AllowedKeys, "the list must be removed before the view is stale")
+}
+
+func TestReplacedPeerKeyExpiresAfterACycleAndItsRetainedTime(t *testing.T) {
+	for _, isRetained := range []bool{false, true} {
+		f := newRevokedPeerFixture(MethodRestart)
+		f.ValidCount = 1
+		f.RetainedKeys = map[model.KeyID]bool{peerKey: isRetained}
+		f.advanceTime(0)
+		assert.Empty(t, f.advanceTime(cycleTime-1).ExpiredKeys)
+		assert.Equal(t, isRetained, len(f.advanceTime(1).ExpiredKeys) == 0)
+		f.RetainedKeys = nil
+		assert.Equal(t, []model.KeyID{peerKey}, f.advanceTime(0).ExpiredKeys)
+		f.View.Keys = append(f.View.Keys, view.Key{KeyID: peerKey})
+		assert.Empty(t, f.advanceTime(0).ExpiredKeys)
+	}
 }

@@ -93,8 +93,9 @@ func (c *committer) internPaths() {
 		accepted := &c.acceptedPaths[position]
 		received := &c.paths[accepted.received]
 		accepted.id = c.tx.InternPath(c.receiver.source, &received.Attributes, accepted.getAttributes())
-		received.hasWithdrawnKey = received.hasFlaggedKey()
-		received.awaitsUnsigned = (received.hasUnknownKey || received.hasWithdrawnKey) && c.mayRequestUnsigned(received)
+		hasExpiredKey := c.receiver.hasExpiredKey(received)
+		received.hasWithdrawnKey = hasExpiredKey || received.hasFlaggedKey()
+		received.awaitsUnsigned = (received.hasUnknownKey || received.hasWithdrawnKey) && !hasExpiredKey && c.mayRequestUnsigned(received)
 	}
 }
 
@@ -160,7 +161,7 @@ func (c *committer) mayRequestUnsigned(path *receivedPath) bool {
 // isInUseUnderRetiredKeys reports whether the stored route that entry revalidates is usable, and lacks only retired keys.
 func (c *committer) isInUseUnderRetiredKeys(entry *entry) (hasRetiredKey bool) {
 	index, found := c.tx.FindPrefix(entry.prefix, entry.index)
-	if !found || !c.tx.GetLatest(c.receiver.source, index).State.IsUsable() {
+	if !found || !c.tx.GetLatest(c.receiver.source, index).State.IsUsable() || c.receiver.hasExpiredKey(&c.paths[entry.path]) {
 		return false
 	}
 	path, validator := &c.paths[entry.path], c.receiver.pipeline.options.GetValidator()

@@ -14,6 +14,30 @@ func (r *Receiver) SetDowngradedKeys(ids []model.KeyID) {
 	for id := range *r.downgradedKeys.Swap(&next) {
 		changed[id] = !next[id]
 	}
+	r.startRevalidation(changed)
+}
+
+// SetExpiredKeys names all keys that an eBGP peer has replaced. While the view lacks such a key, a route whose most recent hop
+// is under it is invalid and keeps no predecessor. The stored routes change in the background.
+func (r *Receiver) SetExpiredKeys(ids []model.KeyID) {
+	next := rib.NewKeySet(ids)
+	r.expiredKeys.Store(&next)
+	if len(next) > 0 {
+		r.startRevalidation(next)
+	}
+}
+
+func (r *Receiver) hasExpiredKey(path *receivedPath) bool {
+	keys := *r.expiredKeys.Load()
+	if len(keys) == 0 || len(path.Hops) == 0 {
+		return false
+	}
+	id := getKeyID(&path.Hops[0])
+	key, _ := r.pipeline.options.GetValidator().FindKey(id)
+	return keys[id] && key == nil
+}
+
+func (r *Receiver) startRevalidation(changed rib.KeySet) {
 	go func() {
 		r.WaitForBatches()
 		r.pipeline.Revalidate(transition.CauseKeyRemoved, func(tx *rib.ReadTx) rib.Scope { return tx.GetSourceScope(r.source) },

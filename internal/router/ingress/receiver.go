@@ -39,6 +39,7 @@ type Receiver struct {
 	awaitsEndOfRIB [bgp.FamilyCount]atomic.Bool
 	importPolicy   atomic.Pointer[policy.Import]
 	downgradedKeys atomic.Pointer[rib.KeySet]
+	expiredKeys    atomic.Pointer[rib.KeySet]
 	// lastIndex is the index of the last batch's last prefix. Routers tend to number prefixes in the same order.
 	lastIndex atomic.Uint32
 
@@ -64,6 +65,7 @@ func (p *Pipeline) AddReceiver(tx *rib.Tx, name string, isInternal bool, logger 
 		malformedLog: rate.Sometimes{First: 3, Interval: time.Minute},
 		deferred:     deferredBatches{tokens: make(chan struct{}, bgp.MaxWindow), updateTokens: make(chan struct{}, maxDeferredBatchCount)},
 	}
+	receiver.expiredKeys.Store(new(rib.KeySet))
 	receiver.downgradedKeys.Store(new(rib.KeySet))
 	p.receivers[receiver.source] = receiver
 	return receiver
