@@ -234,7 +234,7 @@ func (p *peer) applyFallback(previous, decision fallback.Decision) {
 		p.receiver.SetExpiredKeys(decision.ExpiredKeys)
 	}
 	if !slices.Equal(before, after) {
-		p.receiver.SetDowngradedKeys(after)
+		p.receiver.SetDowngradedKeys(after, p.router.views.getAppliedSnapshot().view.ListWithdrawnPoints)
 	}
 	p.fallback.decision.Store(&decision)
 	notify.Send(p.router.signals.session)

@@ -43,14 +43,14 @@ func TestStandardPeerWithARevokedKeyIsUnsignedOnlyInRoutesWithValidEarlierHops(t
 	assert.Equal(t, 1, getJSON[[]api.Peer](h, api.PathPeers)[0].EstablishedCount)
 }
 
-func TestIgnoredSignatureIsVerifiedWhenItsKeyReturns(t *testing.T) {
+func TestForgedRouteStaysInvalidWhileItsKeyIsRevokedAndWhenItReturns(t *testing.T) {
 	h := newHarness(t, 20*time.Second)
 	upstream, _, _ := h.startFabric()
 	h.publishKeys(h.originKey, h.key)
 	paths := signPaths(0, 2, h.originKey, h.upstreamKey)
 	paths[1].Signatures[0] = paths[0].Signatures[0]
 	upstream.send(upstream.encodePaths(0, paths))
-	h.waitForReceived(api.ReceivedCounts{Unsigned: 2})
+	h.waitForReceived(api.ReceivedCounts{Unsigned: 1, Invalid: 1})
 	h.publishKeys(h.originKey, h.upstreamKey, h.key)
 	h.waitForReceived(api.ReceivedCounts{Valid: 1, Invalid: 1})
 }
@@ -65,6 +65,9 @@ func TestPackedRoutesUnderTheRevokedKeyOfThePeerNeedValidEarlierHops(t *testing.
 	forged := attestSet(makeSet(4, 8), h.originKey, h.upstreamKey).replaceAttestation(1, genuine, 1)
 	upstream.send(forged.encode(true, 0))
 	h.waitForReceived(api.ReceivedCounts{Unsigned: 4, Invalid: 4})
+	forged = attestSet(makeSet(8, 12), h.originKey, h.upstreamKey).replaceAttestation(0, genuine, 0)
+	upstream.send(forged.encode(true, 0))
+	h.waitForReceived(api.ReceivedCounts{Unsigned: 4, Invalid: 8})
 }
 
 func TestImportReloadKeepsRoutesUnderARetiredKey(t *testing.T) {

@@ -46,7 +46,9 @@ type receivedPath struct {
 	acceptedTransitive []byte
 	// rekeyedCount is the number of most recent hops that include all whose SKI a compact re-sign changed.
 	rekeyedCount uint8
-	// keys has one element per hop, nil where the key is not in the view or the hop is ignored.
+	// downgradedKey is the withdrawn key of an ignored hop, or nil if its public key is unknown.
+	downgradedKey *Key
+	// keys has one element per hop: downgradedKey for an ignored one, and otherwise nil where the key is not in the view.
 	keys                           []*Key
 	hasUnknownKey, hasWithdrawnKey bool
 	// isResolved means that keys is set. lastAccepted starts the list of the path's elements of batch.acceptedPaths.
@@ -81,7 +83,7 @@ type entry struct {
 	position   uint8
 	hasIndex   bool
 	isDeferred bool
-	// If needsVerification is set, the signatures of the unverifiedCount most recent hops that are not ignored decide the state.
+	// If needsVerification is set, the signatures of the unverifiedCount most recent hops that are verifiable decide the state.
 	needsVerification          bool
 	unverifiedCount, hintCount uint8
 	state                      model.RouteState

@@ -7,12 +7,17 @@ import (
 	"pathseal.example/pathseal/internal/router/transition"
 )
 
-// SetDowngradedKeys names all keys of an eBGP peer whose signatures the router ignores. A route whose most recent hop is under
-// one of them is imported as an unsigned route, if its other hops are valid. The stored routes change in the background.
-func (r *Receiver) SetDowngradedKeys(ids []model.KeyID) {
-	next, changed := rib.NewKeySet(ids), rib.NewKeySet(ids)
+// SetDowngradedKeys names all keys of an eBGP peer whose revocation the router ignores. A route whose most recent hop is under
+// one of them is imported as an unsigned route, if its other hops are valid and that hop verifies under listPoints of the key.
+// Without points its signature is not checked. The stored routes change in the background.
+func (r *Receiver) SetDowngradedKeys(ids []model.KeyID, listPoints func(model.KeyID) [][65]byte) {
+	next, changed := map[model.KeyID]*Key{}, rib.NewKeySet(ids)
+	for _, id := range ids {
+		next[id] = NewKey(listPoints(id))
+	}
 	for id := range *r.downgradedKeys.Swap(&next) {
-		changed[id] = !next[id]
+		_, isKept := next[id]
+		changed[id] = !isKept
 	}
 	r.startRevalidation(changed)
 }
@@ -52,7 +57,19 @@ func (r *Receiver) hasDowngradedKeys() bool { return len(*r.downgradedKeys.Load(
 
 func (r *Receiver) updateDowngradedFlag(path *receivedPath) {
 	path.Flags &^= policy.FlagDowngraded
-	if keys := *r.downgradedKeys.Load(); len(keys) > 0 && len(path.Hops) > 0 && keys[getKeyID(&path.Hops[0])] {
-		path.Flags |= policy.FlagDowngraded
+	path.downgradedKey = nil
+	if keys := *r.downgradedKeys.Load(); len(keys) > 0 && len(path.Hops) > 0 {
+		if key, isDowngraded := keys[getKeyID(&path.Hops[0])]; isDowngraded {
+			path.Flags |= policy.FlagDowngraded
+			path.downgradedKey = key
+		}
 	}
+}
+
+// countUnverifiableHops returns the number of most recent hops that are ignored and have no public key.
+func (p *receivedPath) countUnverifiableHops() int {
+	if p.downgradedKey != nil {
+		return 0
+	}
+	return p.CountIgnoredHops()
 }

@@ -12,6 +12,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -38,7 +39,7 @@ type Receiver struct {
 	isRetaining    atomic.Bool
 	awaitsEndOfRIB [bgp.FamilyCount]atomic.Bool
 	importPolicy   atomic.Pointer[policy.Import]
-	downgradedKeys atomic.Pointer[rib.KeySet]
+	downgradedKeys atomic.Pointer[map[model.KeyID]*Key]
 	expiredKeys    atomic.Pointer[rib.KeySet]
 	// lastIndex is the index of the last batch's last prefix. Routers tend to number prefixes in the same order.
 	lastIndex atomic.Uint32
@@ -66,7 +67,7 @@ func (p *Pipeline) AddReceiver(tx *rib.Tx, name string, isInternal bool, logger 
 		deferred:     deferredBatches{tokens: make(chan struct{}, bgp.MaxWindow), updateTokens: make(chan struct{}, maxDeferredBatchCount)},
 	}
 	receiver.expiredKeys.Store(new(rib.KeySet))
-	receiver.downgradedKeys.Store(new(rib.KeySet))
+	receiver.downgradedKeys.Store(new(map[model.KeyID]*Key))
 	p.receivers[receiver.source] = receiver
 	return receiver
 }

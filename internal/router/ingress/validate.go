@@ -41,7 +41,7 @@ func (b *batch) classifyEntries() {
 			entry.state = model.RouteOriginInvalid
 		case decision.Reason != policy.ReasonAccepted:
 			entry.state = model.RouteFiltered
-		case !path.IsSigned() && len(path.Hops) == path.CountIgnoredHops():
+		case !path.IsSigned() && len(path.Hops) == path.countUnverifiableHops():
 			entry.state = model.RouteUnsigned
 		case len(path.Hops) == 0:
 			entry.state = model.RouteValid
@@ -84,7 +84,7 @@ func (p *receivedPath) resolveKeys(validator Validator) {
 	p.isResolved = true
 	for index := range p.Hops {
 		if index < p.CountIgnoredHops() {
-			p.keys = append(p.keys, nil)
+			p.keys = append(p.keys, p.downgradedKey)
 			continue
 		}
 		key, isWithdrawn := validator.FindKey(getKeyID(&p.Hops[index]))
@@ -103,7 +103,7 @@ func (b *batch) classifySigned(entry *entry, validator Validator) {
 	}
 	if !path.hasUnknownKey {
 		entry.needsVerification = true
-		entry.unverifiedCount = uint8(len(path.Hops) - path.CountIgnoredHops())
+		entry.unverifiedCount = uint8(len(path.Hops) - path.countUnverifiableHops())
 		return
 	}
 	for index := path.CountIgnoredHops(); index < len(path.keys); index++ {

@@ -80,7 +80,7 @@ func (v *verifier) addCheck(key *Key, signature *p256.Signature) *p256.VerifyIte
 // It returns the position of the first.
 func (v *verifier) addAttestations(path *receivedPath, set *packed.SetHash, attestations []packed.Attestation, ownASN uint32) int32 {
 	first := int32(len(v.items))
-	for hop := path.CountIgnoredHops(); hop < len(attestations); hop++ {
+	for hop := path.countUnverifiableHops(); hop < len(attestations); hop++ {
 		packed.AddDigestInput(&v.Digester, set, &attestations[hop].Members, path.Hops, hop, ownASN)
 		v.addCheck(path.keys[hop], &attestations[hop].Signature)
 	}
@@ -161,7 +161,7 @@ func (v *verifier) addEntry(b *batch, entry *entry) {
 		return
 	}
 	path, keys, targetASN := b.getSignedPath(entry), b.paths[entry.path].keys, ownASN
-	for range b.paths[entry.path].CountIgnoredHops() {
+	for range b.paths[entry.path].countUnverifiableHops() {
 		targetASN = path.Hops[0].ASN
 		path.Hops, path.Signatures, keys = path.Hops[1:], path.Signatures[1:], keys[1:]
 	}

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"encoding/hex"
 	"maps"
 	"slices"
 	"time"
@@ -46,6 +47,8 @@ type withdrawal struct {
 	Source string `json:"source,omitempty"`
 	// ResetSessionID is set if the key was missing at the start of that RTR session of Source, which may have loaded old data.
 	ResetSessionID *uint16 `json:"reset_session_id,omitempty"`
+	// PublicKeys holds the key's concatenated uncompressed points in hexadecimal. It is empty if the key left the view while the router was down.
+	PublicKeys string `json:"public_keys,omitempty"`
 	// observedAt is WithdrawnAt on clock.Now, or the router's start for a withdrawal that an earlier process saved.
 	observedAt time.Duration
 }
@@ -59,6 +62,19 @@ func (v *View) GetWithdrawalCause(id model.KeyID) WithdrawalCause {
 		return NotWithdrawn
 	}
 	return v.withdrawals[id].Cause
+}
+
+// ListWithdrawnPoints returns the public keys that id had when it left the view, if they are recorded.
+func (v *View) ListWithdrawnPoints(id model.KeyID) (points [][65]byte) {
+	if v == nil {
+		return nil
+	}
+	const pointSize = len(Key{}.PublicKey)
+	decoded, _ := hex.DecodeString(v.withdrawals[id].PublicKeys) // A damaged value yields only the points before the damage.
+	for ; len(decoded) >= pointSize; decoded = decoded[pointSize:] {
+		points = append(points, [pointSize]byte(decoded))
+	}
+	return points
 }
 
 // classifyWithdrawal returns why next, which derives from s.adopted, lacks a key of the last view.
@@ -131,6 +147,7 @@ func (s *selector) deriveWithdrawals(next *View, isSameSource bool, now Instant)
 		if entry.Cause == PossiblyRevoked && !listed.hasKey(id) && s.adopted.ReadAt >= entry.observedAt {
 			current := s.classifyWithdrawal(next, id, isSameSource, now)
 			if current.Cause == Revoked || entry.Source == "" && current.Source != "" {
+				current.PublicKeys = entry.PublicKeys
 				entry = current
 			}
 		}
@@ -138,7 +155,13 @@ func (s *selector) deriveWithdrawals(next *View, isSameSource bool, now Instant)
 	}
 	for change := range sortedset.Diff(s.getLastView().Keys, next.Keys, compareKeyIDs) {
 		if id := change.Item.KeyID; change.Withdraw {
-			derived[id] = s.classifyWithdrawal(next, id, isSameSource, now)
+			entry := s.classifyWithdrawal(next, id, isSameSource, now)
+			for _, key := range s.getLastView().FindKeys(id) {
+				if key.PublicKey != [65]byte{} {
+					entry.PublicKeys += hex.EncodeToString(key.PublicKey[:])
+				}
+			}
+			derived[id] = entry
 		}
 	}
 	maps.DeleteFunc(derived, func(id model.KeyID, entry withdrawal) bool {
