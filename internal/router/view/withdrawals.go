@@ -47,7 +47,7 @@ type withdrawal struct {
 	Source string `json:"source,omitempty"`
 	// ResetSessionID is set if the key was missing at the start of that RTR session of Source, which may have loaded old data.
 	ResetSessionID *uint16 `json:"reset_session_id,omitempty"`
-	// PublicKeys holds the key's concatenated uncompressed points in hexadecimal. It is empty if the key left the view while the router was down.
+	// PublicKeys holds the key's concatenated uncompressed points in hexadecimal, or nothing if they are unknown.
 	PublicKeys string `json:"public_keys,omitempty"`
 	// observedAt is WithdrawnAt on clock.Now, or the router's start for a withdrawal that an earlier process saved.
 	observedAt time.Duration

@@ -63,6 +63,8 @@ type TableChecker struct {
 	isComplete    bool
 	// lastPacked holds, by peer name, the prefix of its latest row with a packed route.
 	lastPacked map[string]netip.Prefix
+	// fallbacks holds the peers' keys whose revocation the router ignored at the start of the dump.
+	fallbacks map[fallbackRequest]bool
 }
 
 // NewTableChecker returns a checker for a dump of router.
@@ -71,7 +73,7 @@ func NewTableChecker(history *History, expectation *Expectation, router *invento
 		pathChecker: newPathChecker(history, router, verifier), expectation: expectation,
 		table:       Table{Router: router.Name, Exported: map[string][]byte{}, Received: map[string][]byte{}},
 		reachedBits: make([]uint64, len(expectation.entries)/64+1), reachedOthers: map[netip.Prefix]bool{},
-		lastPacked: map[string]netip.Prefix{},
+		lastPacked: map[string]netip.Prefix{}, fallbacks: map[fallbackRequest]bool{},
 	}
 	c.table.PackedBest = make([]byte, len(expectation.compared))
 	for _, peer := range history.peers[router.Name] {
@@ -99,6 +101,8 @@ func (c *TableChecker) AddRecord(record *transition.Record) {
 		}
 	case transition.KindSession:
 		c.sessions[event.Peer] = new(*event)
+	case transition.KindFallback:
+		c.fallbacks[fallbackRequest{event.Peer, event.Key}] = true
 	case transition.KindSigningKey:
 		c.table.IsSigning = !event.Key.SKI.IsZero()
 		c.table.SigningKey = event.Key
@@ -163,8 +167,7 @@ func (c *TableChecker) wasSentSigned(route *transition.Route) bool {
 func (c *TableChecker) checkRevocations(received *transition.Route, isBest bool) {
 	route := received
 	c.findings.Counts[P4].Checked++
-	if route.State == model.RouteUnsigned && c.hasPeerHop(route) {
-		// A fallback can ignore the peer's signature. The log's key usage shows whether the route relies on it.
+	if route.State == model.RouteUnsigned && c.hasPeerHop(route) && c.fallbacks[fallbackRequest{route.Peer, getKeyID(route.Hops[0])}] {
 		earlier := *route
 		earlier.Hops = route.Hops[1:]
 		route = &earlier

@@ -3,6 +3,8 @@ package checker
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
 	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -153,5 +155,25 @@ func TestTables(t *testing.T) {
 			c.changeTables(lab, routes)
 			expectVerdict(t, lab.evaluateTables(routes), c.expected)
 		})
+	}
+}
+
+func TestDumpExemptsThePeerHopOnlyDuringItsFallback(t *testing.T) {
+	for _, hasFallback := range []bool{false, true} {
+		l := newTestLab()
+		l.revokeKey(110, l.oldKey)
+		history, now := l.buildHistory(), makeTime(500)
+		route := l.signRoute(l.oldKey, l.originKey)
+		route.State = model.RouteUnsigned
+		records := []transition.Record{{Kind: transition.KindView, Event: *l.addView(500, []*testKey{l.originKey})}}
+		if hasFallback {
+			records = append(records, transition.Record{Kind: transition.KindFallback, Event: transition.Event{Peer: "r2", Key: l.oldKey.KeyID}})
+		}
+		c := NewTableChecker(history, NewExpectation(history, l.traceCauses(history), now), history.routers["r3"], NewVerifier(1))
+		for _, record := range append(records, transition.Record{Kind: transition.KindRoute, Route: route}) {
+			record.Time = now
+			c.AddRecord(&record)
+		}
+		assert.Equal(t, hasFallback, len(c.findings.Violations) == 0, "violations: %v", c.findings.Violations)
 	}
 }
