@@ -21,6 +21,8 @@ const (
 	FeatureAllowedKeys
 	// FeatureMissingKeys lets a router name the keys whose routes a peer with a stale view must not send unsigned.
 	FeatureMissingKeys
+	// FeatureStaleKeys lets a router that does not sign list the keys of its stale view, so that the peer can name the missing ones.
+	FeatureStaleKeys
 )
 
 // Has reports whether f contains all of features.
@@ -35,6 +37,7 @@ const (
 	SubtypeSignedKeys       ExtensionSubtype = 0x11
 	SubtypeAllowedKeys      ExtensionSubtype = 0x12
 	SubtypeMissingKeys      ExtensionSubtype = 0x13
+	SubtypeStaleKeys        ExtensionSubtype = 0x14
 	SubtypeCompactResign    ExtensionSubtype = 0x20
 	SubtypePacked           ExtensionSubtype = 0x30
 )

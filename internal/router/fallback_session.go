@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
@@ -15,10 +16,11 @@ import (
 // fallbackChangesPerTimeout bounds how often a peer's requests cause a search of the table within one refresh timeout.
 const fallbackChangesPerTimeout = 8
 
-const fallbackFeatures = bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys | bgp.FeatureAllowedKeys | bgp.FeatureMissingKeys
+const fallbackFeatures = bgp.FeatureUnsignedFallback | bgp.FeatureSignedKeys | bgp.FeatureAllowedKeys | bgp.FeatureMissingKeys |
+	bgp.FeatureStaleKeys
 
 var fallbackSubtypes = []bgp.ExtensionSubtype{
-	bgp.SubtypeUnsignedFallback, bgp.SubtypeSignedKeys, bgp.SubtypeAllowedKeys, bgp.SubtypeMissingKeys,
+	bgp.SubtypeUnsignedFallback, bgp.SubtypeSignedKeys, bgp.SubtypeAllowedKeys, bgp.SubtypeMissingKeys, bgp.SubtypeStaleKeys,
 }
 
 // linkFallback is the exchange of fallback requests on one session.
@@ -28,6 +30,8 @@ type linkFallback struct {
 	mutex   sync.Mutex
 	// received holds, by message subtype, the sets of the peer's fallbackKeys.
 	received map[bgp.ExtensionSubtype]fallback.KeySet
+	// staleKeysReceivedAt, on clock.Now, is the arrival of the last message with bgp.SubtypeStaleKeys.
+	staleKeysReceivedAt time.Duration
 }
 
 // fallbackKeys is the state of one direction's requests. A key in signed, or outside a non-empty allowed,
@@ -50,6 +54,7 @@ func (k fallbackKeys) getTransitionalAllowedKeys(next fallbackKeys) []model.KeyI
 func newLinkFallback() *linkFallback {
 	return &linkFallback{changed: make(chan struct{}, 1), received: map[bgp.ExtensionSubtype]fallback.KeySet{
 		bgp.SubtypeUnsignedFallback: {}, bgp.SubtypeSignedKeys: {}, bgp.SubtypeAllowedKeys: {}, bgp.SubtypeMissingKeys: {},
+		bgp.SubtypeStaleKeys: {},
 	}}
 }
 
@@ -68,8 +73,12 @@ func (l *link) receiveFallbackRequest(message bgp.Message) error {
 	l.fallback.mutex.Lock()
 	defer l.fallback.mutex.Unlock()
 	applyMessage := fallback.KeySet.ApplyRequest
-	if message.Subtype == bgp.SubtypeAllowedKeys {
+	switch message.Subtype {
+	case bgp.SubtypeAllowedKeys:
 		applyMessage = fallback.KeySet.ApplyAllowedKeys
+	case bgp.SubtypeStaleKeys:
+		applyMessage = fallback.KeySet.ApplyAllowedKeys
+		l.fallback.staleKeysReceivedAt = clock.Now()
 	}
 	if err := applyMessage(l.fallback.received[message.Subtype], message.Body); err != nil {
 		return &bgp.Notification{Code: bgp.CodeCease, Reason: err.Error()}
@@ -82,12 +91,14 @@ func (l *link) receiveFallbackRequest(message bgp.Message) error {
 func (l *link) exchangeFallbackRequests() {
 	r := l.peer.router
 	var sent, applied fallbackKeys
+	var stale staleKeyExchange
 	for l.session.Features.Has(bgp.FeatureUnsignedFallback) {
 		decision := l.peer.fallback.getDecision()
 		needed := fallbackKeys{unsigned: listRequestedKeys(decision.Requests), signed: decision.SignedKeys, allowed: decision.AllowedKeys}
+		recheck := stale.advance(l)
 		if l.session.Features.Has(bgp.FeatureMissingKeys) && l.receivesBGPsec() {
 			removed := r.getRemovedKeys()
-			needed.missing = fallback.MergeMissingKeys(removed.revoked, decision.MissingKeys, removed.retired)
+			needed.missing = fallback.MergeMissingKeys(removed.revoked, decision.MissingKeys, slices.Concat(stale.disproved, removed.retired))
 		}
 		if !l.session.Features.Has(bgp.FeatureSignedKeys) {
 			needed.signed = nil
@@ -120,6 +131,7 @@ func (l *link) exchangeFallbackRequests() {
 			return
 		case <-changed:
 		case <-timeout:
+		case <-recheck:
 		}
 	}
 }

@@ -83,3 +83,22 @@ func TestStaleRouterThatStopsSigningWithdrawsTheRoutesUnderARetiredKeyAfterItsTi
 	downstream.waitForRoutes(1, nil)
 	assert.Empty(t, downstream.getRoute(0).message)
 }
+
+func TestStaleRouterThatStopsSigningWithdrawsTheRoutesUnderAKeyThatItsPeerNeverHeld(t *testing.T) {
+	signer, requester, _, downstream, relay := startStaleSigner(t)
+	relaySession := readField(relay, &relay.session)
+	downstream.mutex.Lock()
+	downstream.handleMessage = func(message bgp.Message, encoding bgp.Encoding) error {
+		if message.Type != bgp.TypeExtension {
+			return downstream.applyStandardMessage(message, encoding)
+		}
+		return relaySession.Write(bgp.AppendExtension(nil, message.Subtype, message.Body))
+	}
+	downstream.mutex.Unlock()
+	signer.publishKeys(signer.originKey, signer.upstreamKey)
+	waitForValue(t, "route 0 withdrawn", true, func() bool {
+		requester.publishKeys(signer.upstreamKey, requester.upstreamKey, requester.key)
+		return downstream.getRoute(0).message == ""
+	})
+	downstream.waitForRoutes(1, nil)
+}

@@ -44,11 +44,16 @@ func AppendMissingKeys(dst []byte, before, after []model.KeyID) []byte {
 	return appendChanges(dst, bgp.SubtypeMissingKeys, before, after)
 }
 
+// AppendStaleKeys is AppendRequests for the result of ListStaleKeys.
+func AppendStaleKeys(dst []byte, before, after []model.KeyID) []byte {
+	return appendChanges(dst, bgp.SubtypeStaleKeys, before, after)
+}
+
 // MergeMissingKeys returns the sorted set for AppendMissingKeys. It holds revoked, requested, and as many of the first
-// keys of retired as leave space for a peer to hold the old and the new set during a change.
-func MergeMissingKeys(revoked, requested, retired []model.KeyID) []model.KeyID {
+// keys of optional as leave space for a peer to hold the old and the new set during a change.
+func MergeMissingKeys(revoked, requested, optional []model.KeyID) []model.KeyID {
 	ids := MergeKeys(revoked, requested)
-	return MergeKeys(ids, retired[:min(len(retired), max(MaxKeyCount/2-len(ids), 0))])
+	return MergeKeys(ids, optional[:min(len(optional), max(MaxKeyCount/2-len(ids), 0))])
 }
 
 // AppendAllowedKeys is AppendRequests for Decision.AllowedKeys. The peer enforces no partially added or removed list.
@@ -91,7 +96,7 @@ type KeySet map[model.KeyID]struct{}
 // ApplyRequest applies the body of one message. An error must end the session.
 func (s KeySet) ApplyRequest(body []byte) error { return s.applyChanges(body, MaxKeyCount) }
 
-// ApplyAllowedKeys is ApplyRequest for a message of AppendAllowedKeys.
+// ApplyAllowedKeys is ApplyRequest for a message of AppendAllowedKeys or AppendStaleKeys.
 func (s KeySet) ApplyAllowedKeys(body []byte) error { return s.applyChanges(body, maxAllowedKeyCount) }
 
 // ListAllowedKeys returns, sorted, the set that ApplyAllowedKeys has built, or nil if it is not enforced.
