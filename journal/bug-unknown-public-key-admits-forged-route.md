@@ -10,7 +10,7 @@ A model tester found it. Three routes with a bad signature under a standard peer
 
 **Cost.** One verification per such route, and about 150 bytes per withdrawn key in the optional field `public_keys` of `withdrawn-keys.json`.
 
-**Open.** The router has no public key if it never held the key, if the key left the view while it was down,
+**Open** ([script](../knownissues/scripts/unknown-public-key-admits-forged-route)). The router has no public key if it never held the key, if the key left the view while it was down,
 or if an earlier release recorded the withdrawal. That hop is then not verified. Such a route is never `valid`, and the peer could have sent it unsigned.
 Two options were weighed and not tried. Asking the peer instead admits the same route unsigned and hides revoked earlier hops again (bugs 39 and 44). Saving the public key
 of every key in the view would cover only the second case.
