@@ -5,11 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/repo"
 )
@@ -33,6 +35,11 @@ func (f *fixture) recoverWithoutLastHolder() (lastHolder string) {
 	require.NoError(t, f.reloadMember())
 	f.waitForROA(testPrefix)
 	lastHolder = f.member.copyStoppedDisk()
+	// A burst of publications dates the manifest a few seconds ahead, and a validator refuses an earlier one from a CA without that state.
+	lostThisUpdate := f.readMemberPoint().Manifest.Validity.NotBefore
+	f.waitUntil("the clock has passed the lost manifest", func() bool {
+		return publisher.ComputeValidity(time.Now(), 0).NotBefore.After(lostThisUpdate)
+	})
 	f.replica.replaceDisk(earlierReplica)
 	require.NoError(t, repo.Recover(testutil.Must(repo.LoadConfig(f.replica.configPath)), nil))
 	f.replica.startDaemon()
