@@ -101,6 +101,9 @@ func TestTAL(t *testing.T) {
 	if _, err := tal.ParseTrustAnchor(anchor.Certificate.Raw); err != nil || len(tal.URIs) != 2 {
 		t.Errorf("URIs %v, error %v", tal.URIs, err)
 	}
+	if padded, err := ParseTAL([]byte(strings.ReplaceAll(text, "\n", " \t\n"))); err != nil || string(padded.Marshal()) != text {
+		t.Errorf("TAL with trailing white space: %v, error %v", padded, err)
+	}
 	_, err := tal.ParseTrustAnchor(anchor.addMember(0, day).Certificate.Raw)
 	expectError(t, err, "differs from the TAL")
 	for expected, malformed := range map[string]string{"line 1": "ftp://a\n" + text, "empty line": "https://a",

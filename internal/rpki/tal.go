@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -32,16 +33,18 @@ func (t *TAL) Marshal() []byte {
 	return text
 }
 
+var trailingSpacePattern = regexp.MustCompile(`(?m)[ \t\r]+$`)
+
 // ParseTAL parses the contents of a .tal file.
 func ParseTAL(text []byte) (*TAL, error) {
 	if err := checkSize("TAL", text, MaxTALSize); err != nil {
 		return nil, err
 	}
-	header, key, hasKey := strings.Cut(strings.ReplaceAll(string(text), "\r\n", "\n"), "\n\n")
+	header, key, hasKey := strings.Cut(trailingSpacePattern.ReplaceAllString(string(text), ""), "\n\n")
 	var tal TAL
 	for index, line := range strings.Split(header, "\n") {
 		if strings.HasPrefix(line, httpsScheme) || strings.HasPrefix(line, rsyncScheme) {
-			tal.URIs = append(tal.URIs, strings.TrimSpace(line))
+			tal.URIs = append(tal.URIs, line)
 		} else if len(tal.URIs) > 0 || !strings.HasPrefix(line, "#") {
 			return nil, fmt.Errorf("TAL line %d: %.100q is not an https or rsync URI", index+1, line)
 		}

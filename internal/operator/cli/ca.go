@@ -34,7 +34,7 @@ func newEnrolRouterCommand() *cobra.Command {
 			router.Address = strings.Join(arguments[1:], "")
 			nextStep := "the CA delivers the router's first key"
 			if router.External {
-				nextStep = "certify the router's key with 'pathseal key enrol'"
+				nextStep = "certify the router's key with 'pathseal rollover enrol'"
 			}
 			return "Enrolled. After 'pathseal config reload ca', " + nextStep + ".", enrolment.EnrolRouter(configPath, router)
 		})

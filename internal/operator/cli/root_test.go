@@ -81,6 +81,19 @@ func TestManualListsEveryCommand(t *testing.T) {
 	}
 }
 
+func TestExternalEnrolmentNamesAnExistingCommand(t *testing.T) {
+	source, err := os.ReadFile("ca.go")
+	matches := regexp.MustCompile(`'pathseal ([a-z-]+) ([a-z-]+)`).FindAllStringSubmatch(string(source), -1)
+	if err != nil || len(matches) == 0 {
+		t.Fatalf("ca.go names %d commands, error %v", len(matches), err)
+	}
+	for _, match := range matches {
+		if command, _, err := newRootCommand().Find(match[1:]); err != nil || command.Name() != match[2] {
+			t.Errorf("ca.go names the unknown command %q", match[1:])
+		}
+	}
+}
+
 func TestControlCharactersAreEscaped(t *testing.T) {
 	if actual, expected := escapeControls("umeå\x1b[2J\t\n", "\n"), `umeå\x1b[2J\t`+"\n"; actual != expected {
 		t.Errorf("escaped text = %q, expected %q", actual, expected)
