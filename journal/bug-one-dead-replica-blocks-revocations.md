@@ -2,12 +2,22 @@
 
 Bug 12. A model tester found it. With one replica dead, two that restart together stop all revocations although four run.
 
-**Why it stays.** Call the dead replica D and the restarted ones A and B. In one history, nothing was written after the
-other two last heard from them. In another, A, B and D were cut off together, elected a leader and acknowledged a revocation; then D died,
-and A and B restarted from disk images of the time before. The four running replicas have the same memory and disks in both, so any rule that
-resumes service in the first serves without the revocation in the second. The second history has three failed replicas, one more than
-[P3](../docs/promises.md) covers, so waiting is a choice: an acknowledged revocation outranks waiting time. An
-[earlier attempt](replica-recovery.md) with a majority lost writes in about 25 of 1,000 simulated schedules.
+**Cause.** A restarted replica does not trust its disk. It needs a barrier from a quorum, or an answer from every replica.
+
+**Attempt.** `planColdStart` was changed to go without one of five answers if two replicas are still serving and the four that answer have
+their original disks. The bug's script then passed. But 2 of the first 2,000 simulated schedules confirmed a read without an acknowledged
+write, and so did `TestTwoRestoredReplicasWaitForTheUnreachableHolderOfAWrite`. The change was undone, and that test stays. An
+[earlier attempt](replica-recovery.md) with any majority lost writes in about 25 of 1,000 schedules.
+
+**Proof that no rule can work.** Call the silent replica D, the restarted ones A and B, and the others C and E.
+
+1. A, B and D are cut off from C and E, and nothing is written. D dies. A and B restart, and reach C and E.
+2. A, B and D are cut off from C and E, and acknowledge a revocation. D is cut off alone, with its disk intact. A and B restart from
+   images of their machines from before the revocation, and reach C and E.
+
+The four replicas that reach each other have the same memory, disks and messages in both histories, so a rule that serves in the first serves
+without the revocation in the second. In the second only two replicas have failed, which [P3](../docs/promises.md) covers. A counter outside
+the data directory does not help, because the image restores it too.
 
 Only an operator knows which history it is, and says so with `repo recover --without` or by starting D with an empty directory.
 Restarting replicas one at a time avoids the wait.

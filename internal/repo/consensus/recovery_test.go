@@ -56,6 +56,24 @@ func TestRestoredReplicaDoesNotOutvoteAcknowledgedWrite(t *testing.T) {
 	requireService(t, s, s.replicas...)
 }
 
+// The four that reach each other cannot tell this history from a plain restart of two replicas beside a dead one.
+func TestTwoRestoredReplicasWaitForTheUnreachableHolderOfAWrite(t *testing.T) {
+	s := startSimulator(t)
+	first, second := s.replicas[0], s.replicas[1]
+	firstBackup, secondBackup := first.disk, second.disk
+	s.partitionNetwork(1<<4 | 1<<5)
+	requireService(t, s, s.replicas[:3]...)
+	s.crashReplicas(first, second)
+	first.disk, second.disk = firstBackup, secondBackup
+	s.partitionNetwork(1 << 3)
+	s.startReplicas(first, second)
+	if s.waitForService(first, second) {
+		t.Fatal("the restored replicas serve without replica 3")
+	}
+	s.partitionNetwork(0)
+	requireService(t, s, s.replicas...)
+}
+
 func TestCatchingUpReplicaNeitherVotesNorCampaigns(t *testing.T) {
 	s := newSimulator(1, 5)
 	s.startReplicas(s.replicas[0])
