@@ -39,9 +39,8 @@ func (s *writeServer) readTrust(request *http.Request) (api.Trust, error) {
 		return api.Trust{}, err
 	}
 	trust := view.state.Trust
-	return api.Trust{
-		Hash: trust.formatHash(), TrustAnchor: view.state.TrustAnchor, Successions: trust.Successions, TLSUpdate: trust.TLSUpdate,
-	}, nil
+	hash, tlsUpdate := s.replica.previousCaches.selectTLSUpdate(httpapi.GetCaller(request), trust)
+	return api.Trust{Hash: hash, TrustAnchor: view.state.TrustAnchor, Successions: trust.Successions, TLSUpdate: tlsUpdate}, nil
 }
 
 // addTrust needs no lease: the input carries its own signatures and only accumulates. A trust

@@ -20,9 +20,6 @@ const ExtensionProtocol = "pathseal-rtr/3"
 // previousProtocol is the version of the extensions that release 0.2.0 implements.
 const previousProtocol = "pathseal-rtr/2"
 
-// maxPreviousTrustUpdateBytes is the size of a trust update above which a client of previousProtocol refuses the whole response.
-const maxPreviousTrustUpdateBytes = 1 << 20
-
 // Size limits of the decoders.
 const (
 	MaxKeyCount   = 1 << 19 // router keys, or retired keys, in a data set

@@ -179,9 +179,12 @@ func (s *serverSession) sendResponse(current *snapshot, changes responseChanges)
 		output.addViewStatus(clock.Now()-current.ReadAt, current.DegradedASNs)
 	}
 	hasTrustUpdate := s.sentSnapshot != nil && bytes.Equal(s.sentSnapshot.TrustUpdate, current.TrustUpdate)
-	isAccepted := s.hasLatestExtensions() || s.extended && len(current.TrustUpdate) <= maxPreviousTrustUpdateBytes
-	if isAccepted && len(current.TrustUpdate) > 0 && !hasTrustUpdate {
-		output.addTrustUpdate(current.TrustUpdate)
+	trustUpdate := current.TrustUpdate
+	if !s.hasLatestExtensions() {
+		trustUpdate = identity.FitUpdateToPreviousRelease(trustUpdate)
+	}
+	if s.extended && len(trustUpdate) > 0 && !hasTrustUpdate {
+		output.addTrustUpdate(trustUpdate)
 	}
 	if err := s.sendRetiredKeys(output, changes.retiredKeys); err != nil {
 		return err
