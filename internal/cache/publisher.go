@@ -12,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rrdp"
 	"pathseal.example/pathseal/internal/rpki/rtr"
@@ -51,8 +52,15 @@ type publisher struct {
 }
 
 func newPublisher(tal *rpki.TAL, server *rtr.Server, alarms *daemon.Alarms, cycle time.Duration) *publisher {
-	return &publisher{validator: rpki.NewPendingValidator(tal), server: server, alarms: alarms, cycle: cycle, maxROACount: rtr.MaxROACount,
+	validator := rpki.NewPendingValidator(tal)
+	validator.SetOriginRetention(rpki.OriginRetention{Margin: model.Cycle(cycle).ExpiryMargin(), FormatCopyPrefix: formatCopyPrefix})
+	return &publisher{validator: validator, server: server, alarms: alarms, cycle: cycle, maxROACount: rtr.MaxROACount,
 		result: &rpki.Result{}, published: make(chan struct{})}
+}
+
+func formatCopyPrefix(member *rpki.Certificate) string {
+	_, asn, _ := publication.ParsePointURI(member.RepositoryURI) // A CA with another URI has no copies.
+	return fmt.Sprintf(publication.RetainedPrefixFormat, asn)
 }
 
 // applyUpdate validates and publishes one quorum-confirmed read.

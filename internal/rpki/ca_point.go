@@ -59,5 +59,18 @@ func EstimateIssueTime(notBefore, now time.Time) time.Time {
 
 // EstimateReissueInterval returns how often a Pathseal CA replaces the manifest: after a seventh of its lifetime.
 func (m *Manifest) EstimateReissueInterval(now time.Time) time.Duration {
-	return m.Validity.NotAfter.Sub(EstimateIssueTime(m.Validity.NotBefore, now)) / 7
+	return estimateReissueInterval(m.Validity, now)
+}
+
+func estimateReissueInterval(manifest Validity, now time.Time) time.Duration {
+	return manifest.NotAfter.Sub(EstimateIssueTime(manifest.NotBefore, now)) / 7
+}
+
+// ComputeRetentionStart returns when the trust anchor begins to copy the point's ROAs: at least minMargin before its expiry.
+func (p *CAPoint) ComputeRetentionStart(minMargin time.Duration, now time.Time) time.Time {
+	return computeRetentionStart(p.Manifest.Validity, p.ExpiresAt, minMargin, now)
+}
+
+func computeRetentionStart(manifest Validity, expiresAt time.Time, minMargin time.Duration, now time.Time) time.Time {
+	return expiresAt.Add(-max(estimateReissueInterval(manifest, now), minMargin))
 }

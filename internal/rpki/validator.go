@@ -101,6 +101,9 @@ type Validator struct {
 	version uint64
 	roas    roaSet
 
+	retention *OriginRetention
+	expired   map[authorityID]expiredMember
+
 	previous        Result
 	previousVersion uint64
 	previousTime    time.Time
@@ -203,7 +206,9 @@ func (v *Validator) Validate(now time.Time) *Result {
 	result := &Result{RouterKeys: make([]RouterKey, 0, len(v.previous.RouterKeys)+1)}
 	walk := treeWalk{now: now, root: v.root, directories: v.directories, result: result, roas: map[[sha256.Size]byte][]byte{}}
 	v.root.setCertificate(v.trustAnchor, v.trustAnchor.Resources)
+	walk.retention, walk.previousExpired, walk.expired = v.retention, v.expired, map[authorityID]expiredMember{}
 	walk.visitTrustAnchor()
+	v.expired = walk.expired
 
 	slices.SortFunc(result.RouterKeys, func(a, b RouterKey) int {
 		return cmp.Or(a.compareIdentity(b), b.ExpiresAt.Compare(a.ExpiresAt))

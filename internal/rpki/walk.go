@@ -26,6 +26,9 @@ type treeWalk struct {
 	roas map[[sha256.Size]byte][]byte
 	// visited holds the keys of the CAs seen under the current child of the trust anchor.
 	visited map[[20]byte]bool
+	// retention is nil for standard validation. previousExpired is the previous walk's expired.
+	retention                *OriginRetention
+	expired, previousExpired map[authorityID]expiredMember
 }
 
 // checkValidity checks that validity includes now, and lowers *changesAt to the time at which that verdict changes.
@@ -111,6 +114,9 @@ func (w *treeWalk) visitAuthority(ca *authority, chain Validity, depth int) {
 	}
 	w.visitChildren(ca, products.children, chain, depth+1)
 	w.reportRejections(ca, products.rejections)
+	if depth == 0 && w.retention != nil {
+		w.retainExpiredOrigins(ca, set)
+	}
 }
 
 func (w *treeWalk) visitChildren(parent *authority, certificates []*Certificate, chain Validity, depth int) {

@@ -231,8 +231,7 @@ func (s *originSelector) listPoints(asn uint32, certificates []*rpki.Certificate
 			point = &memberPoint{}
 			if loaded, err := rpki.LoadCAPoint(certificate, directory.files); err == nil {
 				// Every fresh view has the copies before the originals expire, even if the trust anchor is down for a while.
-				margin := max(loaded.Manifest.EstimateReissueInterval(now), s.cycle.ExpiryMargin())
-				point = &memberPoint{CAPoint: loaded, retainFrom: loaded.ExpiresAt.Add(-margin)}
+				point = &memberPoint{CAPoint: loaded, retainFrom: loaded.ComputeRetentionStart(s.cycle.ExpiryMargin(), now)}
 			}
 			directory.points[string(certificate.Signature)] = point
 		}

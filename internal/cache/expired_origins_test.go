@@ -1,0 +1,61 @@
+package cache
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+const shortLifetime = 7 * time.Hour
+
+// runWithExpiringMember runs test for each way in which the first member can expire after shortLifetime.
+func runWithExpiringMember(t *testing.T, test func(*testing.T, *cacheFixture)) {
+	runWithFixture(t, func(t *testing.T, f *cacheFixture) {
+		f.publishPoint(f.members[0].reissueManifest(shortLifetime))
+		test(t, f)
+	})
+	runWithFixture(t, func(t *testing.T, f *cacheFixture) {
+		certificate := f.members[0].Certificate
+		template := certificate.GetCATemplate()
+		template.Validity = createValidity(shortLifetime)
+		f.anchor.files[rpki.FormatFileName(certificate.SKI, rpki.CertificateExtension)] =
+			testutil.Must(f.anchor.IssueCACertificate(certificate.GetCAKey(), template)).Raw
+		f.publishPoint(f.anchor.reissueManifest(testLifetime))
+		f.publishPoint(f.members[0].reissueManifest(2 * shortLifetime))
+		test(t, f)
+	})
+}
+
+func TestMemberThatExpiresWithoutTrustAnchorKeepsROAsUntilItsReturn(t *testing.T) {
+	runWithExpiringMember(t, func(t *testing.T, f *cacheFixture) {
+		f.startCache(true)
+		require.Equal(t, 2, f.expectKeysAfter(shortLifetime+time.Hour, f.keys[1]).ROAs.Len())
+		f.publishPoint(f.anchor.reissueManifest(testLifetime))
+		require.Equal(t, 2, f.expectKeysAfter(testCycle, f.keys[1]).ROAs.Len(), "the trust anchor's first manifest has no copies")
+		require.Equal(t, 1, f.expectKeysAfter(3*testCycle, f.keys[1]).ROAs.Len())
+	})
+}
+
+func TestRestartedCacheKeepsExpiredROAsUntilCopiesReplaceThem(t *testing.T) {
+	runWithExpiringMember(t, func(t *testing.T, f *cacheFixture) {
+		time.Sleep(shortLifetime + time.Hour)
+		f.startCache(true)
+		require.Equal(t, 2, f.expectKeysAfter(time.Minute, f.keys[1]).ROAs.Len())
+		f.anchor.files["member1-a.roa"] = []byte("a copy without valid payloads")
+		f.publishPoint(f.anchor.reissueManifest(testLifetime))
+		require.Equal(t, 1, f.expectKeysAfter(time.Minute, f.keys[1]).ROAs.Len())
+	})
+}
+
+func TestEndedOriginsExpireWithTheirMember(t *testing.T) {
+	runWithExpiringMember(t, func(t *testing.T, f *cacheFixture) {
+		f.startCache(true)
+		time.Sleep(shortLifetime - testCycle)
+		f.publishPoint(f.anchor.reissueManifest(testLifetime))
+		require.Equal(t, 1, f.expectKeysAfter(testCycle+time.Second, f.keys[1]).ROAs.Len())
+	})
+}
