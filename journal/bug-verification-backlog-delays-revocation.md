@@ -8,9 +8,21 @@ Found by a model tester. Cheap re-signs of invalid routes delayed a revocation b
 
 **Test.** The script `verification-backlog-delays-revocation`. `TestRevalidationsThatWaitForAPeerAreMerged` covers only the queue.
 
-**Cost and limits.** One more sweep over a revoked key's routes. Such a peer can still delay the revalidation for new keys and ROAs, and the reported position.
+**Cost and limits.** One more sweep over a revoked key's routes.
 
-**What remains.** [A script](../knownissues/scripts/flooding-peer-delays-new-roa) shows it: with one processor, a ROA took 52 s instead of 0.03 s to
-reach another peer's route. One goroutine revalidates all peers' routes, and waits for a peer's whole queue before each 1,024 of them. A bound on
-the queue would only shorten each wait. The fix, which has not been tried, is a revalidation queue per peer, with a reported position that waits
-for no peer beyond a timeout.
+## New keys, ROAs and the stop
+
+With one processor, a ROA still took 52 s instead of 0.03 s to reach another peer's route, and SIGTERM took 10 s.
+
+**Cause.** One goroutine revalidated all peers' routes, and waited for a peer's whole queue before each 1,024 of them. A stop verified that queue too.
+
+**Fix.** The common revalidation waits at most 0.1 cycle in total for one peer. That peer then gets a queue of its own, and the position is reported.
+Its input pauses while its routes are revalidated, so its backlog is awaited once and not per 1,024 routes. A reload and the fallback's changes of keys
+switch to that pause after the same time. A stopping router discards the queued batches of closed sessions: SIGTERM took 0.09 s.
+
+A queue for every peer from the start was rejected: each would scan the table.
+
+**Tests.** `TestBusyPeerDelaysOnlyTheRevalidationOfItsOwnRoutes` and `TestStoppingRouterDiscardsOnlyTheBatchesOfClosedSessions`.
+
+**Cost and limits.** One more scan per delayed peer, whose later updates wait for it. Each flooding peer can cost the others 0.1 cycle per view,
+and a reload that changes its policy waits for its backlog.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"log/slog"
 	"sync"
 	"testing"
 	"time"
@@ -9,8 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/router/ingress"
+	"pathseal.example/pathseal/internal/router/rib"
 )
 
 // startFlood sends messages repeatedly until the test ends.
@@ -74,4 +78,29 @@ func TestRouteRefreshRequestsCoalesce(t *testing.T) {
 	}
 	signed.send(request)
 	waitForValue(t, "last request answered", true, func() bool { return readField(signed, &signed.updateCount) > updateCount })
+}
+
+func TestStoppingRouterDiscardsOnlyTheBatchesOfClosedSessions(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, _ := h.startPackedFabric()
+	session := readField(&upstream.testPeer, &upstream.session)
+	table := rib.NewTable()
+	t.Cleanup(table.Close)
+	pipeline := ingress.NewPipeline(ingress.Options{
+		Table: table, GetValidator: func() ingress.Validator { return &validationSnapshot{} }, BeforeCommit: func(*rib.Tx) {},
+	})
+	var receiver *ingress.Receiver
+	table.Update(0, func(tx *rib.Tx) { receiver = pipeline.AddReceiver(tx, "peer", false, slog.New(slog.DiscardHandler)) })
+	receiver.StartSession(session)
+	resign := attestSet(makeSet(0, 8), h.upstreamKey).encode(false, 1)[len(bgp.BeginExtension(nil, 0)):]
+	// The commit of a re-sign of an unknown set requests its routes.
+	commitsResign := func() (isCommitted bool) {
+		require.NoError(t, receiver.ProcessPacked([]bgp.Message{{Body: resign}}, func([]packed.Request) { isCommitted = true }))
+		receiver.WaitForBatches()
+		return isCommitted
+	}
+	pipeline.BeginStop()
+	require.True(t, commitsResign())
+	session.Close(nil)
+	require.False(t, commitsResign())
 }

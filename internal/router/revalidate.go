@@ -1,51 +1,88 @@
 package router
 
 import (
-	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
+	"pathseal.example/pathseal/internal/router/view"
 )
 
 // revalidateForView re-evaluates the stored routes whose state the switch to work.current can change,
 // other than the usable ones that lost a key.
 func (a *viewApplier) revalidateForView(work *revalidation) {
-	current := work.current
-	a.ingress.WaitForBatches()
-	a.revalidateDependents(transition.CauseKeyRemoved, work.removed, func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
+	current, delayed := a.delayed.splitReceivers(a.ingress.ListReceivers())
+	a.delayRevalidation(delayed, work)
+	a.delayRevalidation(a.ingress.Revalidate(current, work.listSteps(current)), work)
+}
+
+func (a *viewApplier) delayRevalidation(receivers []*ingress.Receiver, work *revalidation) {
+	for _, receiver := range receivers {
+		if a.delayed.addRevalidation(receiver, *work) {
+			go a.runDelayedRevalidations(receiver)
+		}
+	}
+}
+
+func (w *revalidation) listSteps(receivers []*ingress.Receiver) (steps []ingress.RevalidationStep) {
+	steps = appendKeyStep(steps, transition.CauseKeyRemoved, w.removed, func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
 		return route.State == model.RoutePending || route.State == model.RouteInvalid && tx.HasPredecessor(route.Source, index)
 	})
-	a.revalidateDependents(transition.CauseKeyAdded, work.added, func(_ *rib.ReadTx, _ rib.Index, route rib.Route) bool {
+	steps = appendKeyStep(steps, transition.CauseKeyAdded, w.added, func(_ *rib.ReadTx, _ rib.Index, route rib.Route) bool {
 		return route.State == model.RoutePending || route.State == model.RouteInvalid || route.State == model.RouteUnsigned
 	})
-	a.ingress.Revalidate(transition.CauseKeyMissing, a.getPendingScope, func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
-		return route.State == model.RoutePending && current.ProvesKeyMissing(model.KeyID{}, tx.GetArrivalTime(route))
+	steps = append(steps, ingress.RevalidationStep{
+		Cause: transition.CauseKeyMissing, GetScope: func(tx *rib.ReadTx) rib.Scope { return getPendingScope(tx, receivers) },
+		Matches: func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
+			return route.State == model.RoutePending && w.current.ProvesKeyMissing(model.KeyID{}, tx.GetArrivalTime(route))
+		},
 	})
-	if matches := work.hasOriginChanged; matches != nil {
-		isAffected := func(prefix bgp.Prefix) bool { return matches(prefix.Netip()) }
-		a.ingress.Revalidate(transition.CauseOrigin, func(*rib.ReadTx) rib.Scope { return rib.WholeTable() },
-			func(tx *rib.ReadTx, index rib.Index, _ rib.Route) bool { return isAffected(tx.GetPrefix(index)) })
+	if w.hasOriginChanged != nil {
+		steps = append(steps, ingress.RevalidationStep{
+			Cause: transition.CauseOrigin, GetScope: func(*rib.ReadTx) rib.Scope { return rib.WholeTable() },
+			Matches: func(tx *rib.ReadTx, index rib.Index, _ rib.Route) bool {
+				return w.hasOriginChanged(tx.GetPrefix(index).Netip())
+			},
+		})
 	}
+	return steps
 }
 
-// revalidateDependents re-evaluates the routes that match and depend on one of ids.
-func (a *viewApplier) revalidateDependents(cause transition.Cause, ids []model.KeyID, matches ingress.RouteFilter) {
+// appendKeyStep appends a step for the routes that match and depend on one of ids.
+func appendKeyStep(
+	steps []ingress.RevalidationStep, cause transition.Cause, ids []model.KeyID, matches ingress.RouteFilter,
+) []ingress.RevalidationStep {
 	if len(ids) == 0 {
-		return
+		return steps
 	}
 	keys := rib.NewKeySet(ids)
-	getScope := func(tx *rib.ReadTx) rib.Scope { return tx.GetKeyScope(ids...) }
-	a.ingress.Revalidate(cause, getScope, func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
-		return matches(tx, index, route) && tx.DependsOn(route.Path, keys)
+	return append(steps, ingress.RevalidationStep{
+		Cause: cause, GetScope: func(tx *rib.ReadTx) rib.Scope { return tx.GetKeyScope(ids...) },
+		Matches: func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
+			return matches(tx, index, route) && tx.DependsOn(route.Path, keys)
+		},
 	})
 }
 
-func (a *viewApplier) getPendingScope(tx *rib.ReadTx) (scope rib.Scope) {
-	for _, p := range a.peers.listPeers() {
-		if source := p.receiver.Source(); tx.GetCounts(source).States[model.RoutePending] > 0 {
+func getPendingScope(tx *rib.ReadTx, receivers []*ingress.Receiver) (scope rib.Scope) {
+	for _, receiver := range receivers {
+		if source := receiver.Source(); tx.GetCounts(source).States[model.RoutePending] > 0 {
 			scope.Merge(tx.GetSourceScope(source))
 		}
 	}
 	return scope
+}
+
+// refreshForPendingRoutes requests a view after applied if routes are still pending, other than those of delayed receivers.
+func (a *viewApplier) refreshForPendingRoutes(applied *view.View) {
+	// Routes can stay pending through any number of degraded reads.
+	if applied == nil || len(applied.DegradedASNs) > 0 {
+		return
+	}
+	current, _ := a.delayed.splitReceivers(a.ingress.ListReceivers())
+	var scope rib.Scope
+	a.table.Read(func(tx *rib.ReadTx) { scope = getPendingScope(tx, current) })
+	if scope != (rib.Scope{}) {
+		a.client.RequestRefresh()
+	}
 }

@@ -22,6 +22,13 @@ type revalidation struct {
 	finished     chan struct{}
 }
 
+func (w *revalidation) markFinished() {
+	if w.resumeExpiry != nil {
+		w.resumeExpiry()
+	}
+	close(w.finished)
+}
+
 // revalidationQueue merges the revalidations that have not started.
 type revalidationQueue struct {
 	changed chan struct{}
@@ -68,7 +75,7 @@ func (q *revalidationQueue) waitUntilFinished(ctx context.Context) {
 	}
 }
 
-// runRevalidations reports each view once the table reflects it.
+// runRevalidations reports each view once the table reflects it, apart from the routes of delayed receivers.
 func (a *viewApplier) runRevalidations(ctx context.Context) {
 	reported := &validationSnapshot{}
 	for {
@@ -82,16 +89,10 @@ func (a *viewApplier) runRevalidations(ctx context.Context) {
 			continue
 		}
 		a.revalidateForView(work)
-		if work.resumeExpiry != nil {
-			work.resumeExpiry()
-		}
-		close(work.finished)
+		work.markFinished()
 		if next := work.current.view; next != reported.view {
 			a.onApplied(next)
-			// Routes can stay pending through any number of degraded reads.
-			if len(next.DegradedASNs) == 0 && a.hasPendingRoutes() {
-				a.client.RequestRefresh()
-			}
+			a.refreshForPendingRoutes(next)
 		}
 		reported = work.current
 	}

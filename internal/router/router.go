@@ -130,8 +130,8 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 		StoreHints: func(tx *rib.Tx, index rib.Index, hints []p256.Hint) { r.egress.StoreHints(tx, index, hints) },
 		Table:      r.table, Recorder: &r.recorder, ASN: config.ASN,
 		RestartTime: config.RestartTime.Duration(), PredecessorTimeout: r.cycle.PredecessorTimeout(),
-		RetentionLimit: r.cycle.FreshnessLimit(),
-		GetValidator:   func() ingress.Validator { return r.views.getSnapshot() },
+		RetentionLimit: r.cycle.FreshnessLimit(), RevalidationTimeout: r.cycle.InputBarrierTimeout(),
+		GetValidator: func() ingress.Validator { return r.views.getSnapshot() },
 		OnPending: func(*ingress.Receiver) {
 			r.viewClient.RequestRefresh()
 			notify.Send(r.signals.fallback)

@@ -46,6 +46,7 @@ func (r *router) startSpeaker() error {
 func (r *router) stopSpeaker() {
 	r.configMutex.Lock()
 	defer r.configMutex.Unlock()
+	r.ingress.BeginStop()
 	r.peers.stopSpeaker()
 }
 

@@ -37,6 +37,7 @@ type viewApplier struct {
 	snapshot, appliedSnapshot atomic.Pointer[validationSnapshot]
 	retainedKeys              retainedKeys
 	revalidations             revalidationQueue
+	delayed                   delayedRevalidations
 	// isRecordedFresh is what the transition log last said of the view.
 	isRecordedFresh atomic.Bool
 }
@@ -44,6 +45,7 @@ type viewApplier struct {
 func (a *viewApplier) initialize() {
 	a.retainedKeys = retainedKeys{cycle: a.cycle, deadlines: map[model.KeyID]time.Duration{}}
 	a.revalidations.changed = make(chan struct{}, 1)
+	a.delayed.queues = map[*ingress.Receiver]*revalidationQueue{}
 	a.snapshot.Store(&validationSnapshot{cycle: a.cycle, origins: a.client.GetOrigins(), retainedKeys: &a.retainedKeys})
 	a.appliedSnapshot.Store(a.getSnapshot())
 }
@@ -95,6 +97,7 @@ func (a *viewApplier) waitForReceivedInput(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, a.cycle.InputBarrierTimeout())
 	defer cancel()
 	a.revalidations.waitUntilFinished(ctx)
+	a.delayed.waitUntilFinished(ctx)
 	var group sync.WaitGroup
 	for _, current := range a.peers.listBGPsecLinks() {
 		group.Go(func() { _ = current.waitInputConsumed(ctx) })
@@ -165,9 +168,4 @@ func (a *viewApplier) recordStaleness(tx *rib.Tx) {
 		a.recorder.RecordEvent(tx, transition.KindView, current.getViewEvent(false, nil, nil))
 		notify.Send(a.signals.report)
 	}
-}
-
-func (a *viewApplier) hasPendingRoutes() (hasRoutes bool) {
-	a.table.Read(func(tx *rib.ReadTx) { hasRoutes = a.getPendingScope(tx) != rib.Scope{} })
-	return hasRoutes
 }

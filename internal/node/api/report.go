@@ -42,7 +42,7 @@ type RouterReport struct {
 	// Incarnation is random per process start. Sequence orders the reports of one incarnation.
 	Incarnation uint64 `json:"incarnation"`
 	Sequence    uint64 `json:"sequence"`
-	// Position is that of the view that the router has completely applied to its tables.
+	// Position is that of the view that the router has applied to its tables. Only the revalidation of a busy peer's routes may lag.
 	Position model.Position `json:"position"`
 	Fresh    bool           `json:"fresh"`
 	// DegradedASNs lists networks whose keys in that view are older than Position.

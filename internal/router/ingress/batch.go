@@ -275,12 +275,13 @@ func (b *batch) process() {
 	if isLimited {
 		r.deferred.updateTokens <- struct{}{}
 	}
-	r.deferred.add(b.session, func() {
+	r.deferBatch(b.session, func() {
 		background.AcquireSlot(background.PriorityInput)
 		defer background.ReleaseSlot()
 		background.Run(b.countSigned(deferredCount), func() { b.verify(true) })
 	}, func() {
 		b.commit(true, true)
+	}, func() {
 		b.free()
 		if isLimited {
 			<-r.deferred.updateTokens

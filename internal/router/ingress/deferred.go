@@ -66,6 +66,25 @@ func (d *deferredBatches) add(session *bgp.Session, prepare, commit func()) {
 	}()
 }
 
+// deferBatch is deferredBatches.add, except that only free runs once the session's input is discarded.
+func (r *Receiver) deferBatch(session *bgp.Session, prepare, commit, free func()) {
+	r.deferred.add(session, func() {
+		if !r.discardsInput(session) {
+			prepare()
+		}
+	}, func() {
+		if !r.discardsInput(session) {
+			commit()
+		}
+		free()
+	})
+}
+
+// discardsInput never returns to false. It is false for an open session, which would acknowledge the input as processed.
+func (r *Receiver) discardsInput(session *bgp.Session) bool {
+	return r.pipeline.isStopping.Load() && session.Err() != nil
+}
+
 func (d *deferredBatches) wait() {
 	if d.lastFinished != nil {
 		<-d.lastFinished

@@ -43,13 +43,9 @@ func (r *Receiver) hasExpiredKey(path *receivedPath) bool {
 }
 
 func (r *Receiver) startRevalidation(changed rib.KeySet) {
-	go func() {
-		r.WaitForBatches()
-		r.pipeline.Revalidate(transition.CauseKeyRemoved, func(tx *rib.ReadTx) rib.Scope { return tx.GetSourceScope(r.source) },
-			func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
-				return route.Source == r.source && tx.DependsOn(route.Path, changed)
-			})
-	}()
+	go r.revalidateMatching(transition.CauseKeyRemoved, func(tx *rib.ReadTx, _ rib.Index, route rib.Route) bool {
+		return route.Source == r.source && tx.DependsOn(route.Path, changed)
+	})
 }
 
 // hasDowngradedKeys means that a change of keys can change the result of the import policy.

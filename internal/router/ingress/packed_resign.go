@@ -108,14 +108,11 @@ func (b *resignBatch) process() {
 	r := b.receiver
 	r.countUpdates(len(b.items))
 	b.firstSequence = r.deferred.allocateSequences(b.routeCount)
-	r.deferred.add(b.session, func() {
+	r.deferBatch(b.session, func() {
 		background.AcquireSlot(background.PriorityInput)
 		defer background.ReleaseSlot()
 		background.Run(len(b.attestations), b.verify)
-	}, func() {
-		b.commit()
-		b.free()
-	})
+	}, b.commit, b.free)
 }
 
 func (b *resignBatch) commit() {

@@ -8,8 +8,6 @@ package ingress
 import (
 	"maps"
 	"runtime"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,7 +43,9 @@ type Options struct {
 	RetentionLimit time.Duration
 	// PredecessorTimeout is how long a route stays in use after a pending successor has changed more than its signatures.
 	PredecessorTimeout time.Duration
-	GetValidator       func() Validator
+	// RevalidationTimeout is how long Revalidate waits for one peer.
+	RevalidationTimeout time.Duration
+	GetValidator        func() Validator
 	// OnPending follows each batch that stored pending routes.
 	OnPending func(*Receiver)
 	// OnAwaitingUnsigned follows each batch that stored invalid routes which the peer may be asked to send unsigned.
@@ -69,6 +69,7 @@ type Pipeline struct {
 	// isReplacingKey means that valid routes may have been verified under another public key with the same SKI.
 	isReplacingKey        atomic.Bool
 	expirySuspensionCount atomic.Int32
+	isStopping            atomic.Bool
 
 	// The table's lock guards the remaining fields.
 	receivers map[*rib.Source]*Receiver
@@ -92,6 +93,9 @@ func (p *Pipeline) SuspendPredecessorExpiry() (resume func()) {
 	p.expirySuspensionCount.Add(1)
 	return func() { p.expirySuspensionCount.Add(-1) }
 }
+
+// BeginStop makes the receivers discard the queued batches of closed sessions, which a stopping router does not need.
+func (p *Pipeline) BeginStop() { p.isStopping.Store(true) }
 
 // GetCounters returns the totals since the start.
 func (p *Pipeline) GetCounters() Counters {
@@ -142,48 +146,4 @@ func (p *Pipeline) DropPredecessors(ids []model.KeyID) {
 	p.options.Table.Read(func(tx *rib.ReadTx) { scope = tx.GetKeyScope(ids...) })
 	keys := rib.NewKeySet(ids)
 	p.options.Table.Sweep(transition.CauseKeyRemoved, scope, func(tx *rib.Tx, index rib.Index) { tx.DropPredecessors(index, keys) })
-}
-
-// RouteFilter selects stored routes.
-type RouteFilter func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool
-
-// WaitForBatches returns once every peer's batches in progress, which may have used an earlier Validator, are committed.
-// It waits for all peers at once, so batches that start meanwhile do not add to the wait.
-func (p *Pipeline) WaitForBatches() {
-	var receivers []*Receiver
-	p.options.Table.Read(func(*rib.ReadTx) { receivers = slices.Collect(maps.Values(p.receivers)) })
-	var group sync.WaitGroup
-	for _, receiver := range receivers {
-		group.Go(receiver.WaitForBatches)
-	}
-	group.Wait()
-}
-
-// Revalidate passes the stored routes that match through import policy and validation again.
-// After a change of either, WaitForBatches must precede it.
-func (p *Pipeline) Revalidate(cause transition.Cause, getScope func(*rib.ReadTx) rib.Scope, matches RouteFilter) {
-	var scope rib.Scope
-	p.options.Table.Read(func(tx *rib.ReadTx) { scope = getScope(tx) })
-	found := map[*Receiver][]rib.Index{}
-	revalidateFound := func(minCount int) {
-		for receiver, indexes := range found {
-			if len(indexes) >= minCount {
-				receiver.revalidateRoutes(cause, indexes)
-				delete(found, receiver)
-			}
-		}
-	}
-	_ = p.options.Table.Scan(scope, func(tx *rib.ReadTx, index rib.Index) { // A closed table has no routes to revalidate.
-		for route := range tx.Routes(index) {
-			if route.State != model.RouteLocal && matches(tx, index, route) {
-				if receiver := p.receivers[route.Source]; receiver != nil {
-					found[receiver] = append(found[receiver], index)
-				}
-			}
-		}
-	}, func() error {
-		revalidateFound(maxBatchSize)
-		return nil
-	})
-	revalidateFound(1)
 }

@@ -3,7 +3,6 @@ package ingress
 import (
 	"iter"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,7 +25,8 @@ var ErrPrefixLimit = &bgp.Notification{
 // Receiver maintains the routes of one peer. It outlives the peer's sessions.
 type Receiver struct {
 	// extraPredecessorTime is a time.Duration.
-	extraPredecessorTime atomic.Int64
+	extraPredecessorTime  atomic.Int64
+	expirySuspensionCount atomic.Int32
 
 	pipeline     *Pipeline
 	table        *rib.Table
@@ -104,18 +104,15 @@ func (r *Receiver) SetImport(importPolicy *policy.Import, maxPrefixCount uint32)
 	if previous == nil || previous.Equal(importPolicy) {
 		return
 	}
-	r.WaitForBatches()
 	isChanged, isNextHopChanged := previous.NewChangeMatcher(importPolicy), previous.NewNextHopMatcher(importPolicy)
 	var received policy.Attributes
-	r.pipeline.Revalidate(transition.CausePolicy,
-		func(tx *rib.ReadTx) rib.Scope { return tx.GetSourceScope(r.source) },
-		func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
-			if route.Source == r.source && isNextHopChanged != nil {
-				tx.LoadReceived(route.Path, &received)
-				return isNextHopChanged(received.NextHop)
-			}
-			return route.Source == r.source && isChanged(tx.GetPrefix(index))
-		})
+	r.revalidateMatching(transition.CausePolicy, func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
+		if route.Source == r.source && isNextHopChanged != nil {
+			tx.LoadReceived(route.Path, &received)
+			return isNextHopChanged(received.NextHop)
+		}
+		return route.Source == r.source && isChanged(tx.GetPrefix(index))
+	})
 }
 
 // ProcessUpdates applies UPDATE messages from the last ReadMessages of the session. An error ends the session.
@@ -168,16 +165,6 @@ func (r *Receiver) ReplaceRoutes(encoding bgp.Encoding, bodies iter.Seq[[]byte])
 	return err
 }
 
-func (r *Receiver) revalidateRoutes(cause transition.Cause, indexes []rib.Index) {
-	for chunk := range slices.Chunk(slices.Compact(indexes), maxBatchSize) {
-		r.runPaused(func() {
-			stored := r.newBatch(cause, &largeBatches)
-			stored.addStoredRoutes(chunk)
-			stored.process()
-		})
-	}
-}
-
 // runPaused calls work while none of the peer's batches is in progress, unless the receiver has stopped.
 func (r *Receiver) runPaused(work func()) {
 	r.mutex.Lock()
@@ -198,6 +185,12 @@ func (r *Receiver) WaitForBatches() {
 	}
 }
 
+// SuspendPredecessorExpiry is Pipeline.SuspendPredecessorExpiry for this peer.
+func (r *Receiver) SuspendPredecessorExpiry() (resume func()) {
+	r.expirySuspensionCount.Add(1)
+	return func() { r.expirySuspensionCount.Add(-1) }
+}
+
 // SetExtraPredecessorTime adds to Options.PredecessorTimeout for this peer.
 func (r *Receiver) SetExtraPredecessorTime(extra time.Duration) {
 	r.extraPredecessorTime.Store(int64(extra))
@@ -216,7 +209,7 @@ func (r *Receiver) scheduleExpiry(_ *rib.Tx, changeTime time.Duration) {
 		deadline := clock.Now() - timeout - time.Duration(r.extraPredecessorTime.Load())
 		oldestTime := rib.NoChangeTime
 		r.table.SweepSource(transition.CausePendingTimeout, r.source, func(tx *rib.Tx, index rib.Index) {
-			if r.pipeline.expirySuspensionCount.Load() > 0 {
+			if r.pipeline.expirySuspensionCount.Load() > 0 || r.expirySuspensionCount.Load() > 0 {
 				oldestTime = min(oldestTime, changeTime)
 			} else {
 				oldestTime = min(oldestTime, tx.ExpirePredecessor(r.source, index, deadline))

@@ -46,11 +46,13 @@ func (r *Receiver) ProcessResigns(messages []bgp.Message, requestUpdates func([]
 	for _, message := range messages {
 		opened, complete, err := r.extendOpenBatch(message.Body)
 		if opened != nil {
-			r.deferred.add(r.session, func() {
+			r.deferBatch(r.session, func() {
 				r.deferred.closeBatch(opened, complete)
 				opened.verifyResigns()
 			}, func() {
 				opened.commitResigns(requestUpdates)
+			}, func() {
+				r.deferred.detachBatch(opened)
 				opened.free()
 			})
 		}
@@ -99,11 +101,16 @@ func (d *deferredBatches) closeBatch(b *batch, complete <-chan struct{}) {
 	select {
 	case <-complete:
 	case <-time.After(continuationTimeout):
-		d.openMutex.Lock()
-		defer d.openMutex.Unlock()
-		if d.open == b {
-			d.open = nil
-		}
+		d.detachBatch(b)
+	}
+}
+
+// detachBatch makes the next message start a new batch, if b is the open one.
+func (d *deferredBatches) detachBatch(b *batch) {
+	d.openMutex.Lock()
+	defer d.openMutex.Unlock()
+	if d.open == b {
+		d.open = nil
 	}
 }
 

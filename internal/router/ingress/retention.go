@@ -119,6 +119,9 @@ func (r *Receiver) receiveEndOfRIB(family bgp.Family) {
 	var dropped familySet
 	dropped[family] = true
 	r.deferred.wait()
+	if r.discardsInput(r.session) {
+		return // The discarded batches may have replaced retained routes.
+	}
 	r.dropRetained(transition.CauseSession, dropped)
 	r.awaitsEndOfRIB[family].Store(false)
 	r.pipeline.options.OnEndOfRIB()

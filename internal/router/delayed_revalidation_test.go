@@ -1,0 +1,87 @@
+package router
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/ingress"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/rpki/roa"
+)
+
+// originValidator finds the prefixes numbered below invalidCount origin-invalid.
+type originValidator struct {
+	ingress.Validator
+	invalidCount atomic.Int32
+}
+
+func (v *originValidator) ValidateOrigin(prefix bgp.Prefix, _ uint32) roa.State {
+	if prefix.High < makePrefix(int(v.invalidCount.Load())).High {
+		return roa.Invalid
+	}
+	return roa.NotFound
+}
+
+func addReceiverWithRoutes(t *testing.T, a *viewApplier, name string, prefixes ...bgp.Prefix) (receiver *ingress.Receiver) {
+	a.table.Update(0, func(tx *rib.Tx) { receiver = a.ingress.AddReceiver(tx, name, false, slog.New(slog.DiscardHandler)) })
+	settings := policy.Peer{Neighbor: policy.Neighbor{LocalASN: routerASN, ASN: upstreamASN, Role: policy.RoleCustomer}}
+	importPolicy, _ := settings.Bind(policy.Session{})
+	receiver.SetImport(importPolicy, 0)
+	message := (&testPeer{}).encodeAnnouncements(nil, bgp.Attributes{ASPath: bgp.AppendPrepended(nil, nil, upstreamASN, 1)}, prefixes...)
+	require.NoError(t, receiver.ReplaceRoutes(bgp.Encoding{FourByteASN: true}, slices.Values([][]byte{message[bgp.HeaderLength:]})))
+	return receiver
+}
+
+func TestBusyPeerDelaysOnlyTheRevalidationOfItsOwnRoutes(t *testing.T) {
+	t.Parallel()
+	validator := &originValidator{}
+	a := &viewApplier{table: rib.NewTable()}
+	t.Cleanup(a.table.Close)
+	a.delayed.queues = map[*ingress.Receiver]*revalidationQueue{}
+	a.ingress = ingress.NewPipeline(ingress.Options{
+		Table: a.table, ASN: routerASN, RevalidationTimeout: 20 * time.Millisecond,
+		GetValidator: func() ingress.Validator { return validator }, BeforeCommit: func(*rib.Tx) {},
+	})
+	prefixes := []bgp.Prefix{makePrefix(0), makePrefix(1), makePrefix(2)}
+	busy, idle := addReceiverWithRoutes(t, a, "busy", prefixes...), addReceiverWithRoutes(t, a, "idle", prefixes...)
+	countInvalid := func(receiver *ingress.Receiver) (count int) {
+		a.table.Read(func(tx *rib.ReadTx) { count = tx.GetCounts(receiver.Source()).States[model.RouteOriginInvalid] })
+		return count
+	}
+	blocking, unblock := context.WithTimeout(t.Context(), 20*time.Second)
+	defer unblock()
+	blocked := make(chan struct{})
+	go busy.RevalidatePaused(func() []ingress.RevalidationStep {
+		close(blocked)
+		<-blocking.Done()
+		return nil
+	})
+	<-blocked
+
+	for index, prefix := range prefixes[:2] {
+		validator.invalidCount.Add(1)
+		a.revalidateForView(&revalidation{
+			current: &validationSnapshot{}, hasOriginChanged: func(changed netip.Prefix) bool { return changed == prefix.Netip() },
+		})
+		waitForValue(t, "origin-invalid routes of the idle peer", index+1, func() int { return countInvalid(idle) })
+	}
+	require.NoError(t, blocking.Err(), "the revalidation waited for the busy peer")
+	unblock()
+	a.delayed.waitUntilFinished(t.Context())
+	assert.Equal(t, 2, countInvalid(busy))
+	waitForValue(t, "delayed receivers", 0, func() int {
+		_, delayed := a.delayed.splitReceivers(a.ingress.ListReceivers())
+		return len(delayed)
+	})
+}
