@@ -3,9 +3,11 @@ package router
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
@@ -13,6 +15,10 @@ import (
 
 // monitorView acts on the passing of time: staleness and the approaching expiry of keys.
 func (r *router) monitorView(ctx context.Context) error {
+	saveRequests := make(chan struct{}, 1)
+	var saver sync.WaitGroup
+	defer saver.Wait()
+	saver.Go(func() { r.saveKeyStore(ctx, saveRequests) })
 	interval := r.cycle.PollInterval()
 	for {
 		var trustChanged <-chan struct{}
@@ -39,9 +45,7 @@ func (r *router) monitorView(ctx context.Context) error {
 		if signing.NeedsRefresh && r.config.BGPsec && !signing.isMemberRevoked {
 			r.viewClient.RequestRefresh()
 		}
-		err := r.signing.signer.SaveChanges()
-		r.daemon.Alarms.Set(err != nil, "key_store_failed", daemon.SeverityWarning,
-			fmt.Sprint("the previous signing key is still on disk: ", err))
+		notify.Send(saveRequests)
 		freshTime := r.views.getAppliedSnapshot().getFreshTime()
 		r.updateViewAlarms(freshTime > 0, signing)
 		interval = r.cycle.PollInterval()

@@ -3,6 +3,7 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -33,49 +34,53 @@ func appendBounded(list []model.SKI, added model.SKI, limit int) []model.SKI {
 	return append(slices.Clone(list[max(len(list)+1-limit, 0):]), added)
 }
 
+// deriveActivation returns the state after the delivery of key, and whether that differs. It requires mutex.
+func (s *Signer) deriveActivation(lease api.Lease, key *Key, now time.Time) (next storedState, isChanged bool, err error) {
+	next = s.state
+	isRepeated, hasNewLease := next.getDeliveredSKI() == key.SKI, !next.hasLease(lease)
+	if err := next.acceptLease(lease); err != nil {
+		return next, false, err
+	}
+	if slices.Contains(next.StoppedSKIs, key.SKI) || !isRepeated && slices.Contains(next.History, key.SKI) {
+		return next, false, fmt.Errorf("key %s has been %w on this router", key.SKI, ErrSuperseded)
+	}
+	if !isRepeated {
+		next.keys = s.prependToKeyInUse(key)
+		next.History = appendBounded(next.History, key.SKI, maxKeyHistory)
+		next.ActivatedAt = now
+	}
+	return next, !isRepeated || hasNewLease, nil
+}
+
 // ActivateKey persists a delivered key and then prefers it. It refuses a key that was replaced or
 // stopped, which a delayed request or a CA restored from a backup could deliver again.
 func (s *Signer) ActivateKey(lease api.Lease, key *Key, now time.Time) error {
 	s.storeMutex.Lock()
 	defer s.storeMutex.Unlock()
 	s.mutex.Lock()
-	next, keys := s.state, s.prependToKeyInUse(key)
+	written, isChanged, err := s.deriveActivation(lease, key, now)
 	s.mutex.Unlock()
-	isRepeated, hasNewLease := next.getDeliveredSKI() == key.SKI, !next.hasLease(lease)
-	if err := next.acceptLease(lease); err != nil {
+	if !isChanged {
 		return err
 	}
-	if slices.Contains(next.StoppedSKIs, key.SKI) || !isRepeated && slices.Contains(next.History, key.SKI) {
-		return fmt.Errorf("key %s has been %w on this router", key.SKI, ErrSuperseded)
-	}
-	if !isRepeated {
-		next.keys = keys
-		next.History = appendBounded(next.History, key.SKI, maxKeyHistory)
-		next.ActivatedAt = now
-	} else if !hasNewLease {
-		return nil
-	}
-	if err := writeStore(s.path, next); err != nil {
+	if err := s.writeStore(s.path, written); err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// A view may have changed the keys during the write.
-	writtenKeys := next.keys
-	next.keys = s.state.keys
-	if !isRepeated {
-		next.keys = s.prependToKeyInUse(key)
+	// A view, a stop or a newer lease may have changed the state during the write.
+	next, _, err := s.deriveActivation(lease, key, now)
+	if err == nil {
+		s.isDeliveryUnselected = s.isDeliveryUnselected || s.state.getDeliveredSKI() != key.SKI
+		s.state = next
 	}
-	s.state = next
-	s.isUnsaved = !slices.Equal(writtenKeys, next.keys)
-	return nil
+	s.isUnsaved = !reflect.DeepEqual(written, s.state)
+	return err
 }
 
 // StopKeys discards keys and refuses their later delivery. It changes only memory, so that a full
-// disk cannot keep a router signing; SaveChanges makes it durable.
+// or hung disk cannot keep a router signing; SaveChanges makes it durable.
 func (s *Signer) StopKeys(lease api.Lease, skis []model.SKI) error {
-	s.storeMutex.Lock()
-	defer s.storeMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	hasNewLease := !s.state.hasLease(lease)
@@ -95,8 +100,6 @@ func (s *Signer) StopKeys(lease api.Lease, skis []model.SKI) error {
 
 // RecordSuspectedKeys adds skis to api.SigningKeyStatus.SuspectedSKIs. SaveChanges makes that durable.
 func (s *Signer) RecordSuspectedKeys(skis []model.SKI) {
-	s.storeMutex.Lock()
-	defer s.storeMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, ski := range skis {
@@ -118,7 +121,7 @@ func (s *Signer) SaveChanges() error {
 	if !isUnsaved {
 		return nil
 	}
-	err := writeStore(s.path, state)
+	err := s.writeStore(s.path, state)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isUnsaved = s.isUnsaved || err != nil

@@ -13,11 +13,16 @@ import (
 	"pathseal.example/pathseal/internal/router/view"
 )
 
+// activationTimeTolerance is the error of storedState.ActivatedAt that is not worth another write.
+const activationTimeTolerance = time.Second
+
 // Signer holds the keys of one router. It is safe for concurrent use.
 type Signer struct {
 	path  string
 	asn   uint32
 	cycle model.Cycle
+	// writeStore is replaced in tests.
+	writeStore func(path string, state storedState) error
 
 	// storeMutex is held during writes to the file. It is taken before mutex.
 	storeMutex sync.Mutex
@@ -30,6 +35,8 @@ type Signer struct {
 	state storedState
 	// isUnsaved means that the file still holds a key that state has lost.
 	isUnsaved bool
+	// isDeliveryUnselected means that SelectKey has not run since a new key was delivered.
+	isDeliveryUnselected bool
 	// configured replaces state.keys on a router with a signing_key_file.
 	configured []*Key
 	inUse      *Key
@@ -49,7 +56,7 @@ func Open(dataDirectory string, asn uint32, cycle model.Cycle) (*Signer, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &Signer{path: path, asn: asn, cycle: cycle, state: state, startedAt: time.Now()}, nil
+	return &Signer{path: path, asn: asn, cycle: cycle, writeStore: writeStore, state: state, startedAt: time.Now()}, nil
 }
 
 // getCandidates returns the keys that the router may use, the preferred first. It requires mutex.
@@ -86,6 +93,7 @@ type Selection struct {
 func (s *Signer) SelectKey(current *view.View, now view.Instant) (selection Selection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.correctActivationTime(now.Wall)
 	candidates := s.getCandidates()
 	if len(candidates) > 0 && candidates[0].SKI != s.lastPreferredSKI {
 		s.awaitedSKI = candidates[0].SKI
@@ -118,6 +126,14 @@ func (s *Signer) SelectKey(current *view.View, now view.Instant) (selection Sele
 	}
 	selection.NeedsRefresh = len(candidates) > 0 && candidates[0].SKI == s.awaitedSKI
 	return selection
+}
+
+// correctActivationTime accounts for the write of a delivered key, during which the previous key still signed. It requires mutex.
+func (s *Signer) correctActivationTime(now time.Time) {
+	if s.isDeliveryUnselected && now.Sub(s.state.ActivatedAt) > activationTimeTolerance {
+		s.state.ActivatedAt, s.isUnsaved = now, true
+	}
+	s.isDeliveryUnselected = false
 }
 
 // detectLostPublication reports whether current may have the network's keys only from before `repo recover`.

@@ -197,7 +197,7 @@ func (c *Client) replaceSessions(caches []sessionConfig) (isOrphaned bool) {
 	defer c.mutex.Unlock()
 	removed := c.sessions
 	c.sessions = nil
-	c.selector.sources = nil
+	var sources []*source
 	for _, cache := range caches {
 		var session *cacheSession
 		if index := slices.IndexFunc(removed, func(s *cacheSession) bool { return s.config == cache }); index >= 0 {
@@ -207,8 +207,9 @@ func (c *Client) replaceSessions(caches []sessionConfig) (isOrphaned bool) {
 			session = newCacheSession(c, cache)
 		}
 		c.sessions = append(c.sessions, session)
-		c.selector.sources = append(c.selector.sources, &session.source)
+		sources = append(sources, &session.source)
 	}
+	c.selector.replaceSources(sources, clock.Now())
 	for _, session := range removed {
 		if session.cancel != nil {
 			session.cancel()

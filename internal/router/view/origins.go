@@ -25,7 +25,7 @@ type Origins struct {
 type SourceSummary struct {
 	// ExpectsView means that a configured cache provides a view or may do so, which a ROA-only one does not.
 	ExpectsView bool
-	// IsSynchronized means that every standard session has delivered its data or failed.
+	// IsSynchronized means that every [[roa_source]] has delivered its data, and every standard cache has done so or failed.
 	IsSynchronized bool
 	// FailedSourceCount counts the ROA-only sources whose latest query failed.
 	FailedSourceCount int
@@ -93,6 +93,21 @@ func (s *selector) getOwnROAs(candidate *source, now time.Duration) *roa.Table {
 	return nil
 }
 
+// replaceSources keeps the payloads of removed ROA-only sources until the added sources, which may replace them, have answered.
+func (s *selector) replaceSources(next []*source, now time.Duration) {
+	for _, candidate := range next {
+		if len(s.sources) > 0 && !slices.Contains(s.sources, candidate) {
+			candidate.awaitedUntil = now + s.cycle.FreshnessLimit()
+		}
+	}
+	for _, candidate := range s.sources {
+		if !slices.Contains(next, candidate) && s.getOwnROAs(candidate, now) != nil {
+			s.removedSources = append(s.removedSources, candidate)
+		}
+	}
+	s.sources = next
+}
+
 func (s *selector) updateOrigins(now time.Duration) {
 	next := &Origins{SourceSummary: SourceSummary{ExpectsView: s.expectsView(), IsSynchronized: true}}
 	next.isPartial = next.ExpectsView && (s.view == nil || s.view.Expired)
@@ -108,9 +123,16 @@ func (s *selector) updateOrigins(now time.Duration) {
 		addTable(s.getOwnROAs(candidate, now))
 		if candidate.hasFailed && s.isROAOnly(candidate) {
 			next.FailedSourceCount++
-		} else if !candidate.hasFailed && candidate.isPlainTCP && candidate.retained == nil {
+		}
+		if candidate.retained == nil && (candidate.isROASource || candidate.isPlainTCP && !candidate.hasFailed) {
 			next.IsSynchronized = false
 		}
+	}
+	if !slices.ContainsFunc(s.sources, func(candidate *source) bool { return candidate.retained == nil && now < candidate.awaitedUntil }) {
+		s.removedSources = nil
+	}
+	for _, removed := range s.removedSources {
+		addTable(s.getOwnROAs(removed, now))
 	}
 	if s.origins == nil || next.SourceSummary != s.origins.SourceSummary || !slices.Equal(next.tables, s.origins.tables) {
 		s.origins = next

@@ -110,3 +110,33 @@ func TestStandardCacheCanWithdrawItsLastKey(t *testing.T) {
 	f.deliverStandard(0, 1, nil)
 	f.expectView(0)
 }
+
+func TestStartWaitsForAROASourceThatHasOnlyFailed(t *testing.T) {
+	f := newSelectorFixture(t)
+	f.sources[0].isROASource, f.sources[0].isPlainTCP, f.sources[0].hasFailed = true, true, true
+	f.deliverAttested(1, 5, 0, createKeys(1))
+	assert.False(t, f.origins.IsSynchronized)
+	assert.Equal(t, 1, f.origins.FailedSourceCount)
+	f.deliverROAs(0, 1, createROAs(1), nil)
+	assert.True(t, f.origins.IsSynchronized)
+}
+
+func TestRemovedROASourceStaysOnlyUntilItsReplacementAnswers(t *testing.T) {
+	for name, endWait := range map[string]func(*selectorFixture){
+		"answer":  func(f *selectorFixture) { f.deliverROAs(0, 1, &roa.Table{}, nil) },
+		"timeout": func(f *selectorFixture) { f.advanceTime(time.Second) },
+		"removal": func(f *selectorFixture) {
+			f.replaceSources(nil, f.now.Boot)
+			f.advanceTime(0)
+		},
+	} {
+		f := newSelectorFixture(t)
+		f.sources[0].isROASource = true
+		f.deliverROAs(0, 1, createROAs(1), nil)
+		f.replaceSources([]*source{{isROASource: true, hasFailed: true}}, f.now.Boot)
+		f.advanceTime(2*testCycle - time.Second)
+		assert.Equal(t, roa.Valid, f.origins.Validate(testPrefix, 1), name)
+		endWait(f)
+		assert.Equal(t, roa.NotFound, f.origins.Validate(testPrefix, 1), name)
+	}
+}

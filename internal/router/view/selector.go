@@ -24,6 +24,8 @@ type source struct {
 	isROASource, isPlainTCP bool
 	// hasFailed means that the latest query or connection failed.
 	hasFailed bool
+	// awaitedUntil is when a source that a reload has added stops keeping selector.removedSources in use, or 0.
+	awaitedUntil time.Duration
 }
 
 func (s *source) isStandardCache() bool { return s.isPlainTCP && !s.isROASource }
@@ -38,7 +40,9 @@ type selector struct {
 	attestedWait time.Duration
 	origins      *Origins
 	sources      []*source // in configured order
-	view         *View
+	// removedSources holds the ROA-only sources that a reload has removed, while an added one has yet to answer.
+	removedSources []*source
+	view           *View
 	// selected and adopted are the source and the update from which view derives.
 	selected *source
 	adopted  *rtr.Update
@@ -103,7 +107,7 @@ func (s *selector) getViewDeadline() (time.Duration, bool) {
 // timers neither follow steps of the wall clock nor count suspension.
 func (s *selector) computeTimerDelay(now Instant) time.Duration {
 	delay := s.cycle.PollInterval()
-	for _, candidate := range s.sources {
+	for _, candidate := range slices.Concat(s.sources, s.removedSources) {
 		if s.getOwnROAs(candidate, now.Boot) != nil {
 			delay = min(delay, candidate.retained.ReadAt+candidate.retained.ExpireInterval-now.Boot)
 		}
