@@ -10,7 +10,8 @@ The leader limited the name of an external router, but not its address.
 ## Fix
 
 The leader drops the zone of routers' and sessions' addresses, and checks the name as it does in a router list. Refusing a zone was the
-other option; dropping it is what a CA does before it sends an address. A CA that has already stored such a text is not repaired.
+other option; dropping it is what a CA does before it sends an address. For a CA that has already stored such a text, see
+[bug 274](bug-stored-oversized-holdout-blocks-emergency.md).
 
 ## Tests
 
