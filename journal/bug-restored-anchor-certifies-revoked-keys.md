@@ -19,5 +19,5 @@ the replicas. A field in the ledger's entry would not cover existing members.
 
 **Cost and limits.** One more CRL entry for each revoked key, which earlier releases ignore, and about 110 bytes of record for
 each member key. Earlier revocations get the entry with the root's next CRL. In a restored directory on which no daemon has run
-yet, `certify` still exits with 0, but nodes refuse its result. A host that has never been active since a member's enrolment
-revokes that member without a key entry; the commands of an active host refuse the key all the same.
+yet, `certify` still exits with 0, but nodes refuse its result. For a revocation on a host that has not been active since
+the member's enrolment, see [bug 276](bug-standby-revocation-omits-member-key.md).

@@ -15,5 +15,5 @@ ones.
 
 **Test.** `TestMemberRevocationReachesNewNodeAfterRootReplacement`.
 
-**Cost and limits.** One more trust update for each member with revocations in a replacement. The member's CA must run on the
-renewed directory.
+**Cost and limits.** One more trust update for each member with revocations in a replacement. For a member whose CA is down, see
+[bug 275](bug-root-replacement-without-member-ca-drops-revocations.md).

@@ -52,6 +52,7 @@ func (w *trustWriter) selectPublished(requests map[uint32]revocationRequest) map
 type trustVersion struct {
 	tlsUpdate       string
 	successionCount int
+	memberKeyCount  int
 	epoch           uint64
 }
 
@@ -84,15 +85,33 @@ func (a *anchorDaemon) synchronizeTrust(ctx context.Context, timeout time.Durati
 	}
 	version.tlsUpdate = string(local.TLSUpdate)
 	version.successionCount = len(local.Successions)
+	var memberKeys []identity.MemberKey
+	if record := a.getRecord(); record != nil {
+		memberKeys = record.TLSKeys
+	}
+	version.memberKeyCount = len(memberKeys)
 	a.trust.mutex.Lock()
 	isAcknowledged := version == a.trust.acknowledged
 	a.trust.mutex.Unlock()
 	if isAcknowledged {
 		return nil
 	}
+	local.TLSUpdate = slices.Concat(a.exportSupplement(memberKeys), local.TLSUpdate)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return a.exchangeTrust(ctx, local, version)
+}
+
+// exportSupplement only logs an error, which must not hold back the revocations of the ca_file.
+func (a *anchorDaemon) exportSupplement(memberKeys []identity.MemberKey) (supplement []byte) {
+	root, err := identity.LoadAuthority(a.getAuthorityDirectory())
+	if err == nil {
+		supplement, err = root.ExportSupplement(memberKeys)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		a.Daemon.Logger.Warn("reading the members' TLS authorities failed", "error", err)
+	}
+	return supplement
 }
 
 func (a *anchorDaemon) AnnounceSuccessor(ctx context.Context, succession api.Succession) error {

@@ -30,6 +30,8 @@ type issuedCertificate struct {
 	IssuerKeyID []byte    `json:"issuer_key_id,omitempty"`
 	// Hosts holds a leaf's DNS names and IP addresses.
 	Hosts []string `json:"hosts,omitempty"`
+	// Certificate is the DER of a member's authority that a successor of the first root has issued.
+	Certificate []byte `json:"certificate,omitempty"`
 }
 
 // RecordCertificate retains a result of IssueLeaf or SignMember, so that it can be revoked.
@@ -39,11 +41,15 @@ func (a *Authority) RecordCertificate(certificatePEM []byte) error {
 		return err
 	}
 	keyDigest := sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
+	var memberCertificate []byte
+	if isMemberAuthority(certificate) && len(a.previousSecrets) > 0 {
+		memberCertificate = certificate.Raw
+	}
 	for _, holder := range listHolders(certificate) {
 		a.issued = append(a.issued, issuedCertificate{
 			Holder: holder, Serial: certificate.SerialNumber.Bytes(), KeyDigest: keyDigest[:],
 			NotBefore: certificate.NotBefore, NotAfter: certificate.NotAfter, IssuerKeyID: certificate.AuthorityKeyId,
-			Hosts: listHosts(certificate),
+			Hosts: listHosts(certificate), Certificate: memberCertificate,
 		})
 	}
 	return nil
@@ -141,18 +147,28 @@ func (a *Authority) revokeHolder(holder string) error {
 	return a.signRevocationList()
 }
 
-func (a *Authority) signRevocationList() error {
+// signEntries returns a PEM CRL with entries.
+func (a *Authority) signEntries(entries []x509.RevocationListEntry) ([]byte, error) {
 	if a.certificate == nil {
-		return a.newUncertifiedError()
+		return nil, a.newUncertifiedError()
 	}
-	list := &x509.RevocationList{
+	der, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
 		Number: big.NewInt(time.Now().UnixNano()), ThisUpdate: time.Now().Add(-clockSkewMargin), NextUpdate: a.certificate.NotAfter,
+		RevokedCertificateEntries: entries,
+	}, a.certificate, a.key)
+	if err != nil {
+		return nil, err
 	}
+	return encodePEM(revocationBlock, der), nil
+}
+
+func (a *Authority) signRevocationList() error {
+	var entries []x509.RevocationListEntry
 	isListed := map[string]bool{}
 	addEntry := func(entry x509.RevocationListEntry) {
 		if serial := entry.SerialNumber.String(); !isListed[serial] {
 			isListed[serial] = true
-			list.RevokedCertificateEntries = append(list.RevokedCertificateEntries, entry)
+			entries = append(entries, entry)
 		}
 	}
 	for _, issued := range a.issued {
@@ -168,9 +184,9 @@ func (a *Authority) signRevocationList() error {
 			addEntry(x509.RevocationListEntry{SerialNumber: computeKeySerial(issued.Holder, issued.KeyDigest), RevocationTime: issued.RevokedAt})
 		}
 	}
-	der, err := x509.CreateRevocationList(rand.Reader, list, a.certificate, a.key)
+	listPEM, err := a.signEntries(entries)
 	if err == nil {
-		a.revocationPEM = encodePEM(revocationBlock, der)
+		a.revocationPEM = listPEM
 	}
 	return err
 }
