@@ -14,4 +14,4 @@ host published its copies again.
 **Test.** `TestSavedOriginsDoNotOutliveAReturnUnderAnotherHost`.
 
 **Cost and limits.** The file has the optional field `manifest_numbers`. Copies that were saved as `member_without_roas` have no such
-marker, because that member's manifests continue; `federation end-origins` removes them.
+marker, because that member's manifests continue; see [bug 278](bug-former-anchor-republishes-origins-without-roas.md).

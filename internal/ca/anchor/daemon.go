@@ -75,7 +75,7 @@ var Role = ca.Role{Run: runAnchor, IsCertificateSerial: func(string) bool { retu
 func runAnchor(ctx context.Context, n *ca.Node) error {
 	anchor := newAnchorDaemon(n)
 	n.SetReloadHook(func(*ca.LoadedConfig) error { return anchor.reconcilePublication(ctx) })
-	origins, err := newOriginKeeper(n)
+	origins, err := newOriginKeeper(n, anchor.exchangeReturns)
 	if err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ const (
 type originKeeper struct {
 	node          *ca.Node
 	readRequested chan struct{}
+	// exchangeReturns is anchorDaemon.exchangeReturns.
+	exchangeReturns func(returnNumbers) returnNumbers
 	// file and its content, stored, belong to the publisher's goroutine.
 	file   *ca.StateFile[savedOrigins]
 	stored savedOrigins
@@ -52,14 +54,14 @@ type originKeeper struct {
 	published []api.RetainedOrigins
 }
 
-func newOriginKeeper(node *ca.Node) (*originKeeper, error) {
+func newOriginKeeper(node *ca.Node, exchangeReturns func(returnNumbers) returnNumbers) (*originKeeper, error) {
 	file := ca.NewStateFile[savedOrigins](node.Settings, originsFileName, node.Daemon.Alarms, alarmOriginsNotSaved)
 	stored, err := file.LoadState()
 	if err != nil {
 		return nil, err
 	}
 	keeper := &originKeeper{node: node, readRequested: make(chan struct{}, 1), file: file, stored: stored,
-		selector: newOriginSelector(model.Cycle(node.Settings.Cycle))}
+		exchangeReturns: exchangeReturns, selector: newOriginSelector(model.Cycle(node.Settings.Cycle))}
 	keeper.selector.saved = stored
 	node.Publisher.SetRetentionSource(keeper)
 	httpapi.HandleQuery(node.Daemon.Mux, "GET "+api.PathOrigins, httpapi.AllowRead, func(*http.Request) ([]api.RetainedOrigins, error) {
@@ -131,6 +133,8 @@ func (k *originKeeper) refreshMirror(ctx context.Context) error {
 
 // SelectROAs implements publisher.RetentionSource.
 func (k *originKeeper) SelectROAs(ctx context.Context, input publisher.RetentionInput) (publisher.RetainedROAs, error) {
+	k.synchronizeReturns()
+	defer k.synchronizeReturns()
 	var stored memberCertificates
 	k.resumeOnce.Do(func() { // The daemon raises an alarm for an unreadable file.
 		stored, _ = membersDirectory(k.node.Settings.MembersDirectory).readMembers(k.node.GetIssuer().Certificate)
@@ -166,6 +170,16 @@ func (k *originKeeper) SelectROAs(ctx context.Context, input publisher.Retention
 		k.node.Daemon.Logger.Warn("the ROAs of a removed member are copied from an earlier read", "error", readErr)
 	}
 	return k.selector.selectROAs(input, time.Now()), nil
+}
+
+func (k *originKeeper) synchronizeReturns() {
+	k.mutex.Lock()
+	returns := k.selector.returns
+	k.mutex.Unlock()
+	returns = k.exchangeReturns(returns)
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.selector.returns = returns
 }
 
 // readMembers returns the objects of a few members, for a revocation that cannot wait for the first read of the whole repository.

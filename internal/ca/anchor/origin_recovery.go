@@ -1,6 +1,7 @@
 package anchor
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"math/big"
@@ -30,11 +31,34 @@ type savedOrigins struct {
 	Decisions map[uint32][]string `json:"decisions"`
 	// ManifestNumbers holds, for each expiring member, the number of the manifest whose ROAs were copied.
 	ManifestNumbers map[uint32]string `json:"manifest_numbers,omitempty"`
+	// Returns holds the returns that preceded the copies.
+	Returns returnNumbers `json:"returns,omitempty"`
+}
+
+// returnNumbers holds, by ASN, the number of the latest manifest whose ROAs replaced a member's copies. It is immutable.
+type returnNumbers map[uint32]string
+
+// isLaterThan compares the decimal numbers of asn. A missing one is the earliest.
+func (r returnNumbers) isLaterThan(other returnNumbers, asn uint32) bool {
+	return cmp.Or(cmp.Compare(len(r[asn]), len(other[asn])), cmp.Compare(r[asn], other[asn])) > 0
+}
+
+func mergeReturns(sources ...returnNumbers) returnNumbers {
+	merged := returnNumbers{}
+	for _, source := range sources {
+		for asn, number := range source {
+			if source.isLaterThan(merged, asn) {
+				merged[asn] = number
+			}
+		}
+	}
+	return merged
 }
 
 func (o savedOrigins) isEqual(other savedOrigins) bool {
 	return (o.Epoch == other.Epoch || len(o.ROAs) == 0) && maps.EqualFunc(o.ROAs, other.ROAs, slices.Equal) &&
-		maps.EqualFunc(o.Decisions, other.Decisions, slices.Equal) && maps.Equal(o.ManifestNumbers, other.ManifestNumbers)
+		maps.EqualFunc(o.Decisions, other.Decisions, slices.Equal) && maps.Equal(o.ManifestNumbers, other.ManifestNumbers) &&
+		maps.Equal(o.Returns, other.Returns)
 }
 
 // listDecisions names a member's latest enrolment, each revoked one, and each end of its origins. Unlike
@@ -64,7 +88,8 @@ func (s *originSelector) listLostROAs(input publisher.RetentionInput) publisher.
 		isLater := func(name string) bool {
 			return !slices.Contains(known, name) && !slices.Contains(known, strings.TrimPrefix(name, enrolledPrefix))
 		}
-		if s.saved.Epoch != input.Epoch && !slices.ContainsFunc(s.listDecisions(asn), isLater) && !s.hasLaterManifest(asn) {
+		if s.saved.Epoch != input.Epoch && !slices.ContainsFunc(s.listDecisions(asn), isLater) && !s.hasLaterManifest(asn) &&
+			!s.returns.isLaterThan(s.saved.Returns, asn) {
 			lost[asn] = payloads
 		}
 	}
@@ -100,6 +125,7 @@ func (s *originSelector) resumeDepartures(input publisher.RetentionInput, revoke
 
 func (s *originSelector) recordSelection(epoch uint64, retained publisher.RetainedROAs) {
 	s.selected = &savedOrigins{Epoch: epoch, ROAs: retained, Decisions: map[uint32][]string{}, ManifestNumbers: map[uint32]string{}}
+	s.selected.Returns = s.returns
 	for asn := range retained {
 		s.selected.Decisions[asn] = s.listDecisions(asn)
 		if s.causes[asn] == api.OriginsExpiring {

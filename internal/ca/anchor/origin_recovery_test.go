@@ -106,3 +106,25 @@ func TestSavedOriginsDoNotOutliveAReturnUnderAnotherHost(t *testing.T) {
 		})
 	}
 }
+
+func TestSavedOriginsOfMemberWithoutROAsEndAtItsReturnUnderAnotherHost(t *testing.T) {
+	f := newOriginsFixture(t)
+	f.certifyMember(testutil.Must(rpki.GenerateKey()), firstPrefix, secondPrefix)
+	f.expectRetained(firstPrefix, secondPrefix)
+	f.publishROA()
+	f.expectRetained(firstPrefix, secondPrefix)
+	f.confirmSelection(f.input.Published)
+
+	f.now = f.now.Add(originsDay)
+	f.publishROA()
+	f.input.Published = nil
+	f.input.Epoch++
+	f.expectRetained(firstPrefix, secondPrefix) // A later manifest alone is no return.
+	f.confirmSelection(f.input.Published)
+
+	f.publishROA(firstPrefix)
+	f.expectRetained() // Another host makes this selection, so f.saved stays.
+	f.publishROA()
+	f.input.Epoch++
+	f.expectRetained()
+}

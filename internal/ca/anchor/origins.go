@@ -32,6 +32,8 @@ type originSelector struct {
 	// selected is the latest result of selectROAs, or nil, and saved the latest that the repository has acknowledged.
 	selected *savedOrigins
 	saved    savedOrigins
+	// returns tells a former holder of the lease that its saved copies are outdated, although the member has no ROA any more.
+	returns returnNumbers
 }
 
 func newOriginSelector(cycle model.Cycle) *originSelector {
@@ -158,6 +160,8 @@ func (s *originSelector) selectROAs(input publisher.RetentionInput, now time.Tim
 			s.causes[asn] = api.OriginsExpiring
 		default:
 			delete(retained, asn)
+			_, number := s.identifyPublication(asn)
+			s.returns = mergeReturns(s.returns, returnNumbers{asn: number.String()})
 		}
 	}
 	return s.finishSelection(input, retained)

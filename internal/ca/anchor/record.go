@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"maps"
 
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/node/api"
@@ -17,6 +18,7 @@ type anchorRecord struct {
 	// Replacements has the keys of Removals, unless an earlier release wrote the record.
 	Replacements map[uint32]replacementRecord `json:"replacements,omitempty"`
 	TLSKeys      []identity.MemberKey         `json:"tls_keys,omitempty"`
+	Returns      returnNumbers                `json:"returns,omitempty"`
 }
 
 // getRecord returns nil before the first read-back.
@@ -40,6 +42,21 @@ func (a *anchorDaemon) adoptRecord(content []byte) {
 		a.Daemon.Logger.Warn("the trust anchor's record is unreadable and will be replaced", "error", err)
 		a.record = &anchorRecord{}
 	}
+}
+
+// exchangeReturns adds returns to the record, and returns their union with those of earlier holders of the lease.
+func (a *anchorDaemon) exchangeReturns(returns returnNumbers) returnNumbers {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.record == nil {
+		return returns
+	}
+	record := *a.record
+	record.Returns = mergeReturns(record.Returns, returns)
+	if !maps.Equal(record.Returns, a.record.Returns) {
+		a.setRecord(record)
+	}
+	return record.Returns
 }
 
 // setRecord requires the mutex.
