@@ -14,5 +14,4 @@ under the authority directory's lock.
 
 **Test.** `TestStartRemovesTemporaryFilesOfInterruptedWrites`.
 
-**Cost and limits.** A crash while a CA replaces `key_file` can still leave a temporary copy beside it. That directory holds the
-secret from which the key derives anyway.
+**Cost and limits.** None. For a copy beside `key_file`, see [bug 277](bug-crash-leaves-copy-of-ca-key.md).

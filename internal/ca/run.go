@@ -87,6 +87,8 @@ func (r Roles) Run(ctx context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
+	// A crash in saveIssuer leaves a copy of the key. A directory that has become read-only must not prevent the start.
+	_ = durable.RemoveTemporaryFiles(filepath.Dir(files.KeyFile.String()), filepath.Base(files.KeyFile.String()))
 	// Signals keep their meaning between two nodes.
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGTERM, syscall.SIGINT)
 	defer stop()
