@@ -57,5 +57,24 @@ func (s *State) checkEntryQuota(entry *Entry) *Refusal {
 		!key.PublishedAt.IsZero() && (entry.Kind == KindKeyCertified || entry.Kind == KindKeyActivated) {
 		return nil
 	}
+	if s.isBoundedRestriction(entry) {
+		return nil
+	}
 	return s.CheckQuota(entry.Member, entry.Kind.IsRestricting(), entry.Time)
+}
+
+// isBoundedRestriction reports whether entry restricts a router, and can be repeated only after an entry that the quota bounds.
+func (s *State) isBoundedRestriction(entry *Entry) bool {
+	router := s.GetRouter(entry.Member, entry.Router)
+	activationCount := len(router.activations)
+	switch entry.Kind {
+	case KindEmergencyRequested:
+		return activationCount > 0 && (router.activations[activationCount-1].position > router.compromise.Position ||
+			s.log.getEntry(s.log.findIndexAfter(router.compromise.Position-1)).Kind != KindEmergencyRequested)
+	case KindQuarantined:
+		return activationCount > 0 && !router.Quarantine.IsSet()
+	case KindDecommissioned:
+		return activationCount > 0 && !router.Decommission.IsSet()
+	}
+	return entry.Kind == KindEmergencyFinished
 }

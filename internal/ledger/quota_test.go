@@ -36,3 +36,18 @@ func TestNewEnrolmentHasAQuotaOfItsOwn(t *testing.T) {
 	l.requireCode("", anchorCA, certification)
 	require.Nil(t, l.CheckQuota(memberASN, false, l.now))
 }
+
+func TestExhaustedReserveAdmitsOneEmergencyAndWithholdingOfAnActiveRouter(t *testing.T) {
+	l := newTestLedger(t)
+	l.observeKey(KindKeyPublished, "r1", model.SKI{1})
+	l.requireCode("", memberCA, Entry{Kind: KindKeyActivated, Router: "r1", SKI: model.SKI{1}})
+	l.fillQuota()
+	l.fillQuota()
+	for _, kind := range []Kind{KindEmergencyRequested, KindQuarantined, KindDecommissioned} {
+		l.requireCode("", memberOperator, Entry{Kind: kind, ID: "first", Router: "r1"})
+		l.requireCode(CodeQuota, memberOperator, Entry{Kind: kind, ID: "second", Router: "r1"})
+		l.requireCode(CodeQuota, memberOperator, Entry{Kind: kind, ID: "third", Router: "unknown"})
+	}
+	l.requireCode("", memberCA, Entry{Kind: KindEmergencyFinished, ID: "first"})
+	l.requireCode(CodeQuota, memberOperator, Entry{Kind: KindQuarantineLifted, Router: "r1", Basis: l.GetPosition()})
+}

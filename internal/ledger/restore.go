@@ -73,6 +73,9 @@ func (s *State) ListLostEntries(recovered *State) []Entry {
 			}
 			entry.Cause = CauseEmergency
 		}
+		if key, found := s.GetKey(entry.Member, entry.SKI); found { // The ASN may come from a KindKeyPublished, which is not restored.
+			entry.ASN = cmp.Or(entry.ASN, key.ASN)
+		}
 		entry.OccurredAt = entry.GetEventTime()
 		entry.Imported = true
 		lost = append(lost, entry)

@@ -145,3 +145,15 @@ func TestReplicaRestoresAnUnknownCauseAsUnknown(t *testing.T) {
 		require.Equal(t, CauseUnknown, l.getKey(ski).Cause)
 	}
 }
+
+func TestRestoredRevocationKeepsTheASNOfItsLostPublication(t *testing.T) {
+	l := newTestLedger(t)
+	recovered := l.BeginEpoch(recoveryEpoch)
+	l.observeKey(KindKeyPublished, "r1", model.SKI{1})
+	superseded := l.ApplyEntries(Entry{
+		Time: l.now, Writer: WriterRepository, Kind: KindKeyRevoked, Member: memberASN, SKI: model.SKI{1}, Cause: CauseUnknown,
+	})
+	l.State = recovered
+	l.restoreFromReplica(superseded)
+	require.EqualValues(t, memberASN, l.getKey(model.SKI{1}).ASN)
+}
