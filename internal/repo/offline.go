@@ -174,6 +174,10 @@ func Recover(settings *Config, absentNames []string) error {
 		if slices.ContainsFunc(names, func(name string) bool { return content.isRetired(name) }) {
 			return config.InputErrorf("the configuration lists one of the retired replicas %q", content.RetiredNames)
 		}
+		if previousCount := len(content.ReplicaNames); len(names) <= previousCount/2 {
+			return config.InputErrorf("the configuration removes %d of %d replicas, which may hold the only copies of acknowledged writes; "+
+				"list more than half, and let them serve before removing others", previousCount-len(names), previousCount)
+		}
 		content.ReplicaNames = names
 		content.IsRepublishing = content.getFormatVersion() > initialFormatVersion // The initial format lacks the field.
 		genesis, err := beginEpoch(content, consensus.Lineage{

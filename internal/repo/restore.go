@@ -103,6 +103,9 @@ func (r *replica) restoreState(ctx context.Context, superseded *state) error {
 		}
 		return &command{Trust: trust}, nil
 	}}
+	for _, name := range superseded.RetiredNames {
+		builders = append(builders, func(current *state) (*command, error) { return current.buildLostReplacement(superseded, name) })
+	}
 	publications := validator{superseded: &superseded.Ledger}
 	for _, asn := range slices.Sorted(maps.Keys(superseded.Publishers)) {
 		builders = append(builders, func(current *state) (*command, error) {
@@ -129,6 +132,16 @@ func (r *replica) restoreState(ctx context.Context, superseded *state) error {
 	}
 	// The entries come last, because the certificate of a key that they revoke could not be published after them.
 	return errors.Join(failures, r.restoreEntries(ctx, &superseded.Ledger))
+}
+
+// buildLostReplacement returns the command that retires name as superseded has, or nil if name is no replica of s.
+func (s *state) buildLostReplacement(superseded *state, name string) (*command, error) {
+	index := slices.Index(s.ReplicaNames, name)
+	if index < 0 || index >= len(superseded.ReplicaNames) {
+		return nil, nil
+	}
+	replacement := api.ReplicaReplacement{OldName: name, NewName: superseded.ReplicaNames[index]}
+	return &command{Replacement: &replacement}, s.checkReplacement(replacement)
 }
 
 // copyOriginalRevocation gives a revocation that is derived from a restored point the details that it had in superseded.

@@ -1,6 +1,10 @@
 package repo
 
 import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -11,6 +15,8 @@ import (
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/report"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -36,16 +42,77 @@ func TestReturningReplicasRestoreWritesThatRecoveryLeftOut(t *testing.T) {
 
 	c.startReplicas(1, 2)
 	for _, index := range []int{1, 2} {
-		c.waitForStatus(index, func(status api.RepoStatus) bool { return status.Epoch > previous.Epoch })
-		require.Eventually(t, func() bool {
-			return len(testutil.Must(filepath.Glob(filepath.Join(c.getDirectory(index), "superseded-*")))) == 0
-		}, testTimeout, 50*time.Millisecond)
+		c.waitForRestoration(index, previous.Epoch)
 	}
 	c.requireMirrored(c.newMirror(0), stopped)
 	c.requireMirrored(c.newMirror(0), running)
 	require.True(t, slices.ContainsFunc(c.readSummary(0).Keys, func(key ledger.Key) bool {
 		return key.SKI == stolenKey.getSKI() && key.IsRevoked() && !key.IsPublished()
 	}))
+}
+
+func TestReturningReplicaRestoresReplacementTLSRevocationAndRollover(t *testing.T) {
+	c, members := startCluster(t, firstASN)
+	c.waitForStatus(3, func(status api.RepoStatus) bool { return status.MemberCount == 1 })
+	c.killReplicas(3, 4)
+	_, rollover := members[0].startKeyRollover()
+	root := c.federation.GetAuthority(0)
+	require.NoError(t, root.RevokeLeaves(identity.RoleOperator, "leaked"))
+	anchor, member := c.newHTTPClient(0, identity.RoleCA), c.newHTTPClient(firstASN, identity.RoleCA)
+	testutil.WaitForSuccess(t, testTimeout, func() error {
+		ctx, address := t.Context(), c.getAddress(1)
+		return errors.Join(c.operator.Post(ctx, address+api.PathRepoReplace, api.ReplicaReplacement{OldName: "replica4", NewName: "next"}, nil),
+			anchor.Do(ctx, http.MethodPut, address+api.PathTrust, api.Trust{TLSUpdate: root.ExportTrustUpdate()}, nil),
+			member.Do(ctx, http.MethodPut, address+api.PathCAKeys, rollover, nil))
+	})
+
+	c.killReplicas(allReplicas...)
+	c.wipeDisks(0)
+	require.NoError(t, Recover(&c.replicas[3].settings, []string{"replica1", "replica2"}))
+	c.wipeDisks(4)
+	c.startReplicas(0, 3, 4)
+	c.waitForLeader(0, 3, 4)
+	c.startReplicas(1)
+	c.waitForRestoration(1, 1)
+	var trust api.Trust
+	var keys api.CAKeys
+	testutil.WaitForSuccess(t, testTimeout, func() error {
+		return errors.Join(member.Get(t.Context(), c.getAddress(0)+api.PathTrust, &trust),
+			member.Get(t.Context(), c.getAddress(0)+api.PathCAKeys, &keys))
+	})
+	require.True(t, root.IsPublishedIn(trust.TLSUpdate))
+	require.Equal(t, rollover.Version, keys.Rollover.Version)
+	require.Equal(t, "next", c.waitForStatus(0, func(api.RepoStatus) bool { return true }).Replicas[4])
+}
+
+// waitForRestoration waits until a replica has joined an epoch after previousEpoch and has restored its writes.
+func (c *cluster) waitForRestoration(index int, previousEpoch uint64) {
+	c.waitForStatus(index, func(status api.RepoStatus) bool { return status.Epoch > previousEpoch })
+	require.Eventually(c.t, func() bool {
+		return len(testutil.Must(filepath.Glob(filepath.Join(c.getDirectory(index), "superseded-*")))) == 0
+	}, testTimeout, 50*time.Millisecond)
+}
+
+// A recovery or a resize removes a replica's name without retiring it.
+func TestFormerReplicaCannotForwardReports(t *testing.T) {
+	c, _ := startCluster(t, firstASN)
+	former := c.newHTTPClient(0, identity.RoleRepo)
+	body := testutil.Must(json.Marshal(newReportRequest(firstASN)))
+	var status int
+	testutil.WaitForSuccess(t, testTimeout, func() error {
+		url := "https://" + c.getAddress(c.waitForLeader(allReplicas...)) + report.Paths[0]
+		request := testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, url, bytes.NewReader(body)))
+		request.Header.Set(headerCaller, identity.Identity{ASN: firstASN, Role: identity.RoleCache, Name: "cache"}.String())
+		response, err := former.HTTP.Do(request)
+		if err != nil {
+			return err
+		}
+		if status = response.StatusCode; status >= http.StatusBadGateway {
+			err = errors.New(response.Status)
+		}
+		return errors.Join(err, response.Body.Close())
+	})
+	require.Equal(t, http.StatusForbidden, status)
 }
 
 func TestRestoredPointKeepsItsRevocations(t *testing.T) {

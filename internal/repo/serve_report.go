@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -20,7 +21,7 @@ const (
 // serveReport answers a report request on the leader, and forwards it from any other replica.
 func (r *replica) serveReport(writer http.ResponseWriter, request *http.Request) (err error) {
 	caller := httpapi.GetCaller(request)
-	isForwarded := caller.Role == identity.RoleRepo && !r.view.Load().state.isRetired(caller.Name)
+	isForwarded := caller.Role == identity.RoleRepo && slices.Contains(r.view.Load().state.ReplicaNames, caller.Name)
 	if isForwarded {
 		caller, err = identity.Parse(request.Header.Get(headerCaller))
 		if err != nil {
