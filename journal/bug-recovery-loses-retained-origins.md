@@ -21,4 +21,4 @@ can be recorded again with a slightly later time, which discards the saved copie
 revocation.
 
 **Cost and limits.** One new file, written when the copies change. They are still lost if the recovery and the loss of the active
-trust anchor's data directory coincide.
+trust anchor's data directory coincide: [bug 284](bug-recovery-without-anchor-data-loses-origins.md).

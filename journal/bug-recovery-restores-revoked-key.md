@@ -19,12 +19,13 @@ key valid on the other three replicas.
 
 The key is still valid while every disk with the revocation and its CA are down: no running node has the write. Leases, router lists and
 records are not restored; their CA writes them again. If a standby CA without the revocation has published meanwhile, only the ledger entry
-is restored, and that CA has to act on it.
+is restored, and that CA has to act on it. Both cases are open as [bug 283](bug-recovery-without-holders-restores-revoked-key.md).
 
 ## Tests
 
 `TestReturningReplicasRestoreWritesThatRecoveryLeftOut` failed before the fix. `TestReturningReplicaRestoresNoReplacedDecision` covers the
-order of decisions. No test covers the restoration of TLS revocations and CA keys. The script `recovery-restores-revoked-key` passes.
+order of decisions. `TestReturningReplicaRestoresReplacementTLSRevocationAndRollover` covers TLS revocations and CA key rollovers.
+The script `recovery-restores-revoked-key` passes.
 
 ## Cost
 
