@@ -204,7 +204,7 @@ func (e *Entry) precedesDecision(decision Decision) bool {
 
 // hasEarlierSuspicion reports whether entry moves the start of the emergency of key, which is revoked, to an earlier second.
 func (e *Entry) hasEarlierSuspicion(key *Key) bool {
-	start := clock.SelectEarliestSet(key.Revocation.SuspectedAt, key.Revocation.At)
+	start := clock.SelectEarliestSet(key.Revocation.SuspectedAt, cmp.Or(key.ReportedStolenAt, key.Revocation.At))
 	return !e.SuspectedAt.IsZero() && clock.NormalizeTime(e.SuspectedAt).Unix() < start.Unix()
 }
 

@@ -157,8 +157,7 @@ func (k *Key) applyRevocation(entry *Entry, cause Cause) {
 	revocation := newDecision(entry)
 	if k.IsRevoked() {
 		k.CauseChangedAt = revocation.At
-		// A recovered repository publishes a retired key until its CA publishes again.
-		if (k.Cause == CauseScheduled || k.Cause == CauseMember) && cause.canReplace(CauseMember) && (!k.IsPublished() || entry.Imported) {
+		if (k.Cause == CauseScheduled || k.Cause == CauseMember) && cause.canReplace(CauseMember) {
 			k.ReportedStolenAt = revocation.At
 		}
 		revocation.SuspectedAt = clock.SelectEarliestSet(revocation.SuspectedAt, k.Revocation.SuspectedAt)

@@ -59,7 +59,7 @@ type Key struct {
 	Cause      Cause    `json:"cause,omitempty"`
 	// CauseChangedAt is the time of the revocation that set Cause, unless that was the first.
 	CauseChangedAt time.Time `json:"cause_changed_at,omitzero"`
-	// ReportedStolenAt is the first emergency or federation revocation of a key that had left the views for another cause.
+	// ReportedStolenAt is the first emergency or federation revocation of a key that was already revoked for another cause.
 	ReportedStolenAt time.Time `json:"reported_stolen_at,omitzero"`
 	// EnrolmentEndPosition is that of the entry that ended the member's enrolment while the key was published or unrevoked.
 	EnrolmentEndPosition uint64 `json:"-"`

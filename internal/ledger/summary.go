@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -51,7 +52,8 @@ func (s *State) BuildSummary(query SummaryQuery, now time.Time) Summary {
 	summary := Summary{
 		Position: s.position, Time: now, StartedAt: s.GetStartTime(), Routers: s.ListRouters(query.Member),
 		Keys: s.ListKeys(func(key *Key) bool {
-			isReported := !key.ReportedStolenAt.IsZero() && isSelected(key.Member, key.ReportedStolenAt)
+			isCompromised := key.Cause == CauseEmergency || key.Cause == CauseFederation
+			isReported := isCompromised && isSelected(key.Member, cmp.Or(key.ReportedStolenAt, key.Revocation.At))
 			return isSelected(key.Member, key.GetEndOfValidity()) || isReported || emergencyKeyPositions[key.Position]
 		}),
 		Emergencies: emergencies,
