@@ -6,7 +6,7 @@ Bug 169. A model tester found it. It showed after `key revoke --as-federation` w
 
 **Fix.** A stale view that is older than the ledger's latest revocation of a compromised key or a member gets it too.
 
-**Test.** `TestStaleViewOlderThanACompromiseHasMissedARevocation` uses a new field, so it cannot run without the fix. The bug's script
+**Test.** `TestStaleViewOlderThanACompromiseHasMissedARevocation` fails without the fix. The bug's script
 failed before and passes.
 
 **Cost.** None. A member's dashboard knows only its own network's revocations.

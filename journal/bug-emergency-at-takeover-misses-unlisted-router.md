@@ -12,6 +12,6 @@ standby's file lacked.
 **Options.** Refusing every query before the read-back would stop `rollover status` and emergencies at a CA that starts without
 the repository.
 
-**Test.** `TestQueryWaitsUntilANewHolderHasReadItsRouters`.
+**Test.** `TestQueryWaitsUntilANewHolderHasReadItsRouters` and `TestRolloverListOfANewHolderWaitsForItsRouters` fail without the fix.
 
 **Cost.** Those queries wait up to 5 s after a takeover.

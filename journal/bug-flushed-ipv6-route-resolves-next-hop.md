@@ -12,8 +12,7 @@ Disabling a link flushes them too.
 
 ## Tests
 
-The bug's script passes. `fib/monitor_test.go` and `policy/link_local_test.go` hold the tests of the kernel fixes; they were not run without
-the fix.
+The bug's script passes. `TestSilentlyFlushedIPv6RouteResolvesNothing` fails without the fix.
 
 ## Cost
 

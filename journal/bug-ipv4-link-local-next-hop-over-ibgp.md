@@ -12,8 +12,7 @@ Unless it is the peer's address, it is routed, and reflected unchanged.
 
 ## Tests
 
-The bug's script passes. `fib/monitor_test.go` and `policy/link_local_test.go` hold the tests of the kernel fixes; they were not run without
-the fix.
+The bug's script passes. `TestIPv4LinkLocalNextHopOfAnotherLinkIsRoutedAndReflected` fails without the fix.
 
 ## Cost
 

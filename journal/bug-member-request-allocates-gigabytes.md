@@ -17,7 +17,8 @@ Nested arrays below the limit still decode to many times their size, one input a
 ## Tests
 
 `TestLongArrayIsRefusedBeforeItIsDecoded` covers the new function. In the script `member-request-allocates-gigabytes`, peak memory grows by
-19 MiB. `TestConcurrentRequestsOfOneRoleRefuseNoOtherCaller` covers the limit on bodies.
+19 MiB. `TestConcurrentRequestsOfOneRoleRefuseNoOtherCaller` covers the limit on bodies, and `TestSharedMuxRefusesALongArray` the server's
+use of the function. The last two fail without their part of the fix.
 
 ## Cost
 

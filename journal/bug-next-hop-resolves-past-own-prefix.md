@@ -13,8 +13,7 @@ the covering prefix had otherwise kept itself selected through the aggregate.
 
 ## Tests
 
-The bug's script passes. `fib/monitor_test.go` and `policy/link_local_test.go` hold the tests of the kernel fixes; they were not run without
-the fix. `TestNextHopDoesNotResolveItselfPastAnUnselectedBlackholeRoute` failed without the later change.
+The bug's script passes. `TestNextHopDoesNotResolvePastOriginatedPrefix` fails without the fix. `TestNextHopDoesNotResolveItselfPastAnUnselectedBlackholeRoute` failed without the later change.
 `TestDeadNextHopDoesNotResolvePastABlackholeRoute` in `interop` covers selected and kernel blackhole routes, which already worked.
 
 ## Cost

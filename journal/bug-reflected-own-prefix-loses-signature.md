@@ -12,7 +12,7 @@ A pooled group kept an earlier batch's `IsUnsigned`.
 
 ## Tests
 
-Only the tester's script shows it; there is no Go test yet.
+`TestReflectedOwnPrefixIsNotMarkedAfterUnsignedRoutes` fails without the fix.
 
 ## Cost
 

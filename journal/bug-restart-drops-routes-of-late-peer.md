@@ -11,7 +11,7 @@ counts as progress. A first fix waited for half of that, and still lost the rout
 same limit as that for growing tables, so a revoked route is retained no longer than before.
 
 **Test.** `TestRestartDeferralFollowsProgress` and `TestRestartedRouterHoldsEndOfRIBWhileADialledPeerOpensItsSession`. Both
-asserted the early End-of-RIB, and now assert its absence.
+asserted the early End-of-RIB, and now assert its absence. The first also fails with the wait for half of `restart_time`.
 
 **Cost.** With a dead peer, obsolete retained routes stay for 120 s instead of 10 s by default, and sessions wait as long to
 renegotiate BGPsec.

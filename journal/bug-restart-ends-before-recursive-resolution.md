@@ -9,7 +9,7 @@ Bug 80, found by a model tester.
 **Fix.** The router requests a resolution and waits for its selection before it advertises, and before End-of-RIB. A shorter
 interval would only narrow the race.
 
-**Test.** `TestResolveNextHopsWaitsForANewResolution` covers the barrier, and the script
-`restart-ends-before-recursive-resolution` its use.
+**Test.** `TestResolveNextHopsWaitsForANewResolution` covers the barrier, and
+`TestAdvertisingAndEndOfRIBWaitForNextHopResolution` its use. Both fail without the fix.
 
 **Cost.** Up to two more resolutions at each start.

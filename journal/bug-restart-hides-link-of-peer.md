@@ -12,8 +12,7 @@ That of bug 84.
 
 ## Tests
 
-The bug's script passes. `fib/monitor_test.go` and `policy/link_local_test.go` hold the tests of the kernel fixes; they were not run without
-the fix.
+The bug's script passes. `TestSessionIgnoresKernelRoutesOfAnEarlierProcess` fails without the fix.
 
 ## Cost
 

@@ -12,6 +12,6 @@ refused and prepared again. A read-back that shows added ROAs wakes the signer t
 
 **Options.** Never reusing the last attempt's objects would restart the signing of a large set at every failure.
 
-**Test.** `TestROAThatAnUnacknowledgedPublicationRevokedIsSignedAgain`.
+**Test.** `TestROAThatAnUnacknowledgedPublicationRevokedIsSignedAgain` fails without either check for revoked objects.
 
 **Cost.** One copy of the CRL's entries per publication; not measured.

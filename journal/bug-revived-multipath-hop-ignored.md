@@ -12,8 +12,7 @@ Dead IPv4 hops are skipped, and a link's first address makes the router read the
 
 ## Tests
 
-The bug's script passes. `fib/monitor_test.go` and `policy/link_local_test.go` hold the tests of the kernel fixes; they were not run without
-the fix.
+The bug's script passes. `TestDeadMultipathHopIsUnusedUntilRevived` fails without the fix.
 
 ## Cost
 

@@ -19,7 +19,8 @@ does so until the copies appear, for at most three more cycles. Router keys expi
 **Options.** A copy that is always published doubles the repository, and keeps a withdrawn ROA valid while the trust anchor is down.
 Keeping expired ROAs without a condition would undo `federation end-origins`.
 
-**Tests.** `TestCopiesFollowRevocationThatEarlierProcessPublishedAlone`; only the tester's script covers the slow first read.
+**Tests.** `TestCopiesFollowRevocationThatEarlierProcessPublishedAlone`, and for the slow first read
+`TestRevocationBeforeTheFirstReadOfTheMirrorKeepsTheMembersROAs`.
 `TestMemberThatExpiresWithoutTrustAnchorKeepsROAsUntilItsReturn` and `TestRestartedCacheKeepsExpiredROAsUntilCopiesReplaceThem` fail without
 the fix of (b), and `TestEndedOriginsExpireWithTheirMember` bounds it. The script `expired-member-loses-covered-prefixes` passes.
 

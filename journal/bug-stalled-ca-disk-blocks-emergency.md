@@ -15,7 +15,8 @@ and raises the file's alarm. Later writes of that file fail at once until the hu
 its disk, because it treats an outdated file as a restored one. A shorter timeout would report busy disks as failed. The trust
 anchor's writes to its members directory are [bug 196](bug-stalled-anchor-disk-stops-publication.md).
 
-**Test.** `TestBlockedWriteTimesOutAndExcludesLaterWrites`, `TestBlockedEventLogFailsAndKeepsItsEvents`.
+**Test.** `TestBlockedWriteTimesOutAndExcludesLaterWrites`, `TestBlockedEventLogFailsAndKeepsItsEvents` and
+`TestStateFileWithABlockedWriteFailsAndRaisesItsAlarm` fail without the fix. No test blocks the writes of the ledger follower or the key ring.
 
 **Cost.** The first hung write of each file delays its task by 5 s. A request is carried out but answers 507, now also on a disk
 that needs over 5 s for one write.

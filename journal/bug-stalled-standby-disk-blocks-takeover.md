@@ -7,7 +7,7 @@ Bug 204. A model tester found it. After any TLS revocation, a healthy-looking st
 **Fix.** It times out after 5 s and raises `tls_revocation_pending`. The router's write of `withdrawn-keys.json`, which a shutdown waits
 for, has the same timeout.
 
-**Test.** `TestHungDiskFailsTheSynchronizationInsteadOfBlockingIt` uses the new parameter, so it cannot run without the fix. The tester's
+**Test.** `TestHungDiskFailsTheSynchronizationInsteadOfBlockingIt` fails without the fix. The tester's
 script failed before and passes.
 
 **Cost.** None.

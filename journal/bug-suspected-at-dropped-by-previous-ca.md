@@ -8,7 +8,7 @@ Bug 133. A model tester found it. A later report called a three-hour emergency c
 then exits with 1 and prints the `key revoke --suspected-at` that records the time after the upgrade. With that command, the script's report
 was `exceeded`.
 
-**Test.** `TestEmergencyFailsIfItsCADropsTheTimeOfSuspicion` covers the new check, so it cannot run without the fix. The bug's script failed
+**Test.** `TestEmergencyFailsIfItsCADropsTheTimeOfSuspicion` fails without the fix. The bug's script failed
 before and passes.
 
 **Cost.** One further request to the CA when the flag is given.

@@ -13,7 +13,7 @@ of them, it publishes its configuration.
 **Options.** Trusting any reload of the standby would let one for another setting undo a later change at the active CA. A removal
 leaves no object whose time could be compared.
 
-**Test.** `TestTakeoverPublishesAReloadThatReplacedThePublishedROAs`.
+**Test.** `TestTakeoverPublishesAReloadThatReplacedThePublishedROAs` fails without the fix.
 
 **Cost.** Up to eight sets in memory. A change that is reverted at the active CA only, within the cycle before the standby's next
 comparison, returns at a takeover.

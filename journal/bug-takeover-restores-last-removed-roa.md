@@ -8,7 +8,7 @@ Bug 150, found by a model tester.
 
 **Fix.** The published set is kept whenever the point had a manifest at the first read-back.
 
-**Test.** `TestTakeoverKeepsAnEmptyROASet`.
+**Test.** `TestTakeoverKeepsAnEmptyROASet` and `TestRunningSuccessorPublishesNoROAOnAPointWithOnlyAManifest` fail without the fix.
 
 **Cost.** If a new member's CA is lost between its first manifest and its first ROAs, the successor needs a reload, and raises
 `config_differs`.

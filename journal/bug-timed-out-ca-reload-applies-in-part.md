@@ -9,6 +9,6 @@ Bug 152, found by a model tester.
 **Fix.** Either the event loop or the timeout decides the outcome, whichever comes first. A hung disk also no longer holds the
 loop that long.
 
-**Test.** `TestReloadThatTimesOutIsNeverApplied`.
+**Test.** `TestReloadThatTimesOutIsNeverApplied` fails without the fix.
 
 **Cost.** None.

@@ -172,3 +172,37 @@ func TestRouteThatExceedsTheMessageSizeIsNotCountedAsAdvertised(t *testing.T) {
 	upstream.announceUnsigned(0, 1)
 	legacy.waitForRoutes(2, nil)
 }
+
+// The import policy gives two unsigned routes a path each, and so two groups in one batch. The export policy splits the
+// single path of two own prefixes into two groups, which reuse those.
+func TestReflectedOwnPrefixIsNotMarkedAfterUnsignedRoutes(t *testing.T) {
+	const routeCount = 40
+	h := newHarness(t, time.Hour)
+	h.configureTwoPeers(routerASN, RoleInternal)
+	h.config.Policies = []policy.Config{
+		{Name: "in", Rules: []policy.RuleConfig{{PrefixList: "even", MinASPathLength: 1, AddCommunities: []string{"1:2"}}}},
+		{Name: "out", Rules: []policy.RuleConfig{{PrefixList: "even", AddCommunities: []string{"1:1"}}}},
+	}
+	h.config.PrefixLists = []policy.PrefixListConfig{{Name: "even"}}
+	for number := 0; number < routeCount; number += 2 {
+		h.config.PrefixLists[0].Prefixes = append(h.config.PrefixLists[0].Prefixes, makePrefix(number).String())
+	}
+	for index := range h.config.Peers {
+		if peer := &h.config.Peers[index]; peer.Role == RoleInternal {
+			peer.RouteReflectorClient, peer.ImportPolicies, peer.ExportPolicies = true, []string{"in"}, []string{"out"}
+		}
+	}
+	h.roas = []roa.Payload{{Prefix: netip.MustParsePrefix("10.0.0.0/8"), MaxLength: 24, ASN: routerASN}, coveringROAs[0]}
+	h.startFabric()
+	h.peerFeatures = bgp.FeatureExportClass
+	origin, receiver := h.connectTwoPeers(routerASN)
+	unsigned := bgp.Attributes{ASPath: bgp.AppendPrepended(nil, nil, originASN, 1)}
+	for start := 0; start < routeCount; start += 4 {
+		origin.send(origin.encodeAnnouncements(nil, unsigned, makePrefix(start), makePrefix(start+1)))
+		receiver.waitForRoutes(start+2, nil)
+		origin.send(origin.encodeAnnouncements(nil, bgp.Attributes{}, makePrefix(start+2), makePrefix(start+3)))
+		receiver.waitForRoutes(start+4, nil)
+		require.Equal(t, []string{"1:1"}, receiver.getRoute(start+2).communities)
+		require.Empty(t, receiver.getRoute(start+3).communities)
+	}
+}

@@ -6,7 +6,10 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/tls"
 	"encoding/json"
+	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -16,9 +19,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/lease"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/node/identity/identitytest"
 )
 
 func TestBlockedEventLogFailsAndKeepsItsEvents(t *testing.T) {
@@ -64,24 +72,44 @@ func (grantingRepository) SetLease(api.LeaseID) {}
 
 func (grantingRepository) WatchConflicts() <-chan struct{} { return nil }
 
+// createRecoveringHolder returns a member that has just gained the lease, and has read its routers after delay.
+func createRecoveringHolder(t *testing.T, delay time.Duration) *member {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	require.NoError(t, err)
+	m := &member{Node: newEmptyNode(), committed: make(chan struct{})}
+	m.Lease = lease.NewKeeper("standby", lease.State{IsStandby: true})
+	require.ErrorIs(t, m.Lease.Run(t.Context(), lease.Options{
+		Repository: grantingRepository{}, Duration: time.Minute, GetKey: func() crypto.Signer { return key },
+		ObserveResult: func(api.LeaseResponse, error) {},
+	}), lease.ErrRoleChanged)
+	time.AfterFunc(delay, func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.recovered = true
+		close(m.committed)
+	})
+	return m
+}
+
 func TestQueryWaitsUntilANewHolderHasReadItsRouters(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-		require.NoError(t, err)
-		m := &member{Node: newEmptyNode(), committed: make(chan struct{})}
-		m.Lease = lease.NewKeeper("standby", lease.State{IsStandby: true})
-		require.ErrorIs(t, m.Lease.Run(t.Context(), lease.Options{
-			Repository: grantingRepository{}, Duration: time.Minute, GetKey: func() crypto.Signer { return key },
-			ObserveResult: func(api.LeaseResponse, error) {},
-		}), lease.ErrRoleChanged)
-		time.AfterFunc(time.Second, func() {
-			m.mutex.Lock()
-			defer m.mutex.Unlock()
-			m.recovered = true
-			close(m.committed)
-		})
+		m := createRecoveringHolder(t, time.Second)
 		isRecovered, err := awaitTakeover(m, func(*http.Request) (bool, error) { return m.recovered, nil })(&http.Request{})
 		require.NoError(t, err)
 		require.True(t, isRecovered)
 	})
+}
+
+func TestRolloverListOfANewHolderWaitsForItsRouters(t *testing.T) {
+	t.Parallel()
+	credentials := identitytest.NewFederation(t).IssueCredentials(64500, identity.RoleCA, "ca")
+	client := httpapi.NewClient(credentials, identity.AcceptAny)
+	defer client.Close()
+	m := createRecoveringHolder(t, 300*time.Millisecond)
+	m.Daemon = &daemon.Daemon{Mux: httpapi.NewMux(credentials)}
+	m.registerHandlers()
+	listener := tls.NewListener(testutil.Must(net.Listen("tcp", "127.0.0.1:0")), credentials.NewServerConfig(true))
+	go func() { _ = httpapi.Serve(t.Context(), listener, m.Daemon.Mux, slog.New(slog.DiscardHandler)) }()
+	require.NoError(t, client.Get(t.Context(), listener.Addr().String()+api.PathRollovers, nil))
+	require.True(t, readLocked(m, func() bool { return m.recovered }), "the response preceded the read-back")
 }

@@ -2,11 +2,15 @@ package publisher
 
 import (
 	"context"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/daemon"
 )
 
 // publishTestROAs replaces the published ROAs with those of payloads.
@@ -54,4 +58,22 @@ func TestTakeoverPublishesAReloadThatReplacedThePublishedROAs(t *testing.T) {
 	require.Equal(t, reloaded, selectAtTakeover())
 	p.roaChanges.confirmPublished(reloaded)
 	require.Equal(t, published, selectAtTakeover(), "the active CA has reverted the change")
+}
+
+func TestRunningSuccessorPublishesNoROAOnAPointWithOnlyAManifest(t *testing.T) {
+	p := createConnected(t)
+	testutil.Must(p.readBack(t.Context()))
+	for _, payloads := range [][]Payload{createPayloads(1), nil} {
+		require.NoError(t, (&roaSigner{Publisher: p}).publishTestROAs(t.Context(), payloads))
+	}
+	p.SetROAs(createPayloads(1))
+	p.SetDesired(&Desired{Acknowledge: func(context.Context, model.Position) {}})
+	p.RequestReadBack()
+	startTask(t, func() error {
+		return p.Run(t.Context(), func(context.Context) bool { return true }, func(context.Context, ReadBack) error { return nil })
+	})
+	testutil.WaitUntil(t, time.Minute, "the configuration differs", func() bool {
+		require.Empty(t, p.validatePoint(t).ROAs)
+		return slices.ContainsFunc(p.options.Alarms.List(), func(alarm daemon.Alarm) bool { return alarm.Code == alarmConfigDiffers })
+	})
 }

@@ -169,3 +169,13 @@ func TestConcurrentRequestsOfOneRoleRefuseNoOtherCaller(t *testing.T) {
 	releaseRequests()
 	require.NoError(t, postEcho(64500, identity.RoleCache))
 }
+
+func TestSharedMuxRefusesALongArray(t *testing.T) {
+	mux := NewMux(nil)
+	mux.IsShared = true
+	HandleJSON(mux, "POST /count", AllowPublic, func(_ *http.Request, input []int) (int, error) { return len(input), nil })
+	body := strings.NewReader("[" + strings.Repeat("0,", MaxArrayLength) + "0]")
+	response := httptest.NewRecorder()
+	mux.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/count", body))
+	require.Contains(t, response.Body.String(), "an array exceeds the limit")
+}
