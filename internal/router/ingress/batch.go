@@ -46,7 +46,7 @@ type receivedPath struct {
 	acceptedTransitive []byte
 	// rekeyedCount is the number of most recent hops that include all whose SKI a compact re-sign changed.
 	rekeyedCount uint8
-	// downgradedKey is the withdrawn key of an ignored hop, or nil if its public key is unknown.
+	// downgradedKey is the withdrawn key of an ignored hop.
 	downgradedKey *Key
 	// keys has one element per hop: downgradedKey for an ignored one, and otherwise nil where the key is not in the view.
 	keys                           []*Key

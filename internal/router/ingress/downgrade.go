@@ -1,6 +1,8 @@
 package ingress
 
 import (
+	"cmp"
+
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/rib"
@@ -9,11 +11,11 @@ import (
 
 // SetDowngradedKeys names all keys of an eBGP peer whose revocation the router ignores. A route whose most recent hop is under
 // one of them is imported as an unsigned route, if its other hops are valid and that hop verifies under listPoints of the key.
-// Without points its signature is not checked. The stored routes change in the background.
+// Without points the public key is recovered from a signature. The stored routes change in the background.
 func (r *Receiver) SetDowngradedKeys(ids []model.KeyID, listPoints func(model.KeyID) [][65]byte) {
 	next, changed := map[model.KeyID]*Key{}, rib.NewKeySet(ids)
 	for _, id := range ids {
-		next[id] = NewKey(listPoints(id))
+		next[id] = cmp.Or(NewKey(listPoints(id)), &Key{ski: id.SKI})
 	}
 	for id := range *r.downgradedKeys.Swap(&next) {
 		_, isKept := next[id]
@@ -60,12 +62,4 @@ func (r *Receiver) updateDowngradedFlag(path *receivedPath) {
 			path.downgradedKey = key
 		}
 	}
-}
-
-// countUnverifiableHops returns the number of most recent hops that are ignored and have no public key.
-func (p *receivedPath) countUnverifiableHops() int {
-	if p.downgradedKey != nil {
-		return 0
-	}
-	return p.CountIgnoredHops()
 }

@@ -41,7 +41,7 @@ func (b *batch) classifyEntries() {
 			entry.state = model.RouteOriginInvalid
 		case decision.Reason != policy.ReasonAccepted:
 			entry.state = model.RouteFiltered
-		case !path.IsSigned() && len(path.Hops) == path.countUnverifiableHops():
+		case !path.IsSigned() && len(path.Hops) == 0:
 			entry.state = model.RouteUnsigned
 		case len(path.Hops) == 0:
 			entry.state = model.RouteValid
@@ -103,7 +103,7 @@ func (b *batch) classifySigned(entry *entry, validator Validator) {
 	}
 	if !path.hasUnknownKey {
 		entry.needsVerification = true
-		entry.unverifiedCount = uint8(len(path.Hops) - path.countUnverifiableHops())
+		entry.unverifiedCount = uint8(len(path.Hops))
 		return
 	}
 	for index := path.CountIgnoredHops(); index < len(path.keys); index++ {

@@ -2,18 +2,23 @@ package ingress
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"pathseal.example/pathseal/internal/base/pool"
 	"pathseal.example/pathseal/internal/bgp/bgpsec"
 	"pathseal.example/pathseal/internal/bgp/packed"
 	"pathseal.example/pathseal/internal/crypto/p256"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki"
 )
 
 // Key holds the public keys that share one (ASN, SKI). There is normally one.
 type Key struct {
 	points     [][65]byte
 	publicKeys []*p256.PublicKey
+	// A withdrawn key whose points are unknown has only ski. recovered is set by the first correct signature.
+	ski       model.SKI
+	recovered atomic.Pointer[p256.PublicKey]
 	// The table's lock guards isWithdrawn. A batch that was verified before the key left the view finds it set when it commits.
 	isWithdrawn bool
 }
@@ -44,6 +49,28 @@ func (k *Key) Verify(digest [32]byte, signature *p256.Signature) bool {
 	})
 }
 
+// findPublicKey returns nil if the public key is unknown, and item was signed by no key with the SKI.
+func (k *Key) findPublicKey(item *p256.VerifyItem) *p256.PublicKey {
+	if len(k.publicKeys) > 0 {
+		return k.publicKeys[0]
+	}
+	if k.recovered.Load() == nil {
+		k.recovered.CompareAndSwap(nil, recoverPublicKey(k.ski, item))
+	}
+	return k.recovered.Load()
+}
+
+func recoverPublicKey(ski model.SKI, item *p256.VerifyItem) *p256.PublicKey {
+	for _, candidate := range p256.RecoverPublicKeys(item.Digest, &item.Signature) {
+		if candidateSKI, err := rpki.ComputeSKI(candidate); err == nil && candidateSKI == ski {
+			point, _ := candidate.Bytes() // Both calls fail only for a point that is not on the curve.
+			publicKey, _ := p256.NewPublicKey(point)
+			return publicKey
+		}
+	}
+	return nil
+}
+
 // unhintedBatchesAfterFailure bounds the time that a peer can waste with hints that fail.
 const unhintedBatchesAfterFailure = 64
 
@@ -69,7 +96,6 @@ func newVerifier() *verifier {
 
 func (v *verifier) addCheck(key *Key, signature *p256.Signature) *p256.VerifyItem {
 	item := pool.ExtendSlice(&v.items)
-	item.Key = key.publicKeys[0]
 	item.Signature = *signature
 	item.Hint = p256.Hint{}
 	v.keys = append(v.keys, key)
@@ -80,7 +106,7 @@ func (v *verifier) addCheck(key *Key, signature *p256.Signature) *p256.VerifyIte
 // It returns the position of the first.
 func (v *verifier) addAttestations(path *receivedPath, set *packed.SetHash, attestations []packed.Attestation, ownASN uint32) int32 {
 	first := int32(len(v.items))
-	for hop := path.countUnverifiableHops(); hop < len(attestations); hop++ {
+	for hop := range attestations {
 		packed.AddDigestInput(&v.Digester, set, &attestations[hop].Members, path.Hops, hop, ownASN)
 		v.addCheck(path.keys[hop], &attestations[hop].Signature)
 	}
@@ -90,7 +116,9 @@ func (v *verifier) addAttestations(path *receivedPath, set *packed.SetHash, atte
 // runChecks sets Valid in each item. aggregateFailed is as for p256.VerifyBatch.
 func (v *verifier) runChecks(pipeline *Pipeline) (aggregateFailed bool) {
 	for index, digest := range v.ComputeDigests() {
-		v.items[index].Digest = digest
+		item := &v.items[index]
+		item.Digest = digest
+		item.Key = v.keys[index].findPublicKey(item)
 	}
 	aggregateFailed = v.distinct.verifyBatch(v.items)
 	for index, key := range v.keys {
@@ -160,18 +188,14 @@ func (v *verifier) addEntry(b *batch, entry *entry) {
 		entry.firstCheck = item.firstCheck
 		return
 	}
-	path, keys, targetASN := b.getSignedPath(entry), b.paths[entry.path].keys, ownASN
-	for range b.paths[entry.path].countUnverifiableHops() {
-		targetASN = path.Hops[0].ASN
-		path.Hops, path.Signatures, keys = path.Hops[1:], path.Signatures[1:], keys[1:]
-	}
+	path, keys := b.getSignedPath(entry), b.paths[entry.path].keys
 	if entry.hintCount < entry.unverifiedCount {
 		entry.hintCount = entry.unverifiedCount
 		entry.hintOffset = int32(len(b.hints))
 		b.hints = append(b.hints, make([]p256.Hint, entry.unverifiedCount)...)
 	}
 	entry.firstCheck = int32(len(v.items))
-	v.AddInputs(path, int(entry.unverifiedCount), targetASN, entry.prefix)
+	v.AddInputs(path, int(entry.unverifiedCount), ownASN, entry.prefix)
 	for hop, key := range keys[:entry.unverifiedCount] {
 		v.addCheck(key, &path.Signatures[hop]).Hint = b.hints[int(entry.hintOffset)+hop]
 	}
