@@ -17,6 +17,7 @@ import (
 	"pathseal.example/pathseal/internal/lab/labtest"
 	"pathseal.example/pathseal/internal/lab/scenario"
 	"pathseal.example/pathseal/internal/lab/supervisor"
+	"pathseal.example/pathseal/internal/lab/usage"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
@@ -108,11 +109,17 @@ func TestTakeoverAtEachMilestoneOfARolloverKeepsThePromises(t *testing.T) {
 // holdNodeFault pauses or crashes nodes through "lab fault", so that the audit knows, until undo is called.
 func holdNodeFault(t *testing.T, lab *inventory.Inventory, faultType string, nodes ...*inventory.Node) (undo func()) {
 	var commands []*exec.Cmd
+	pids := map[string]int{}
+	for _, status := range supervisor.NewClient(lab).GetStatus(t.Context()) {
+		pids[status.ID] = status.PID
+	}
 	for _, node := range nodes {
 		command := exec.CommandContext(t.Context(), labtest.GetBinary(t), "lab", "fault", lab.Directory, faultType, "--node",
 			node.ID, "--duration", "100")
 		require.NoError(t, command.Start())
 		commands = append(commands, command)
+		// A status query that reaches the node as it is paused would block for the supervisor's request timeout.
+		testutil.WaitUntil(t, labTimeout, node.ID+" has no active thread", func() bool { return !usage.HasActiveThread(pids[node.ID]) })
 		testutil.WaitUntil(t, labTimeout, node.ID+" has stopped", func() bool {
 			return slices.ContainsFunc(supervisor.NewClient(lab).GetStatus(t.Context()), func(status supervisor.NodeStatus) bool {
 				return status.ID == node.ID && status.State != supervisor.StateRunning
