@@ -15,3 +15,9 @@ A model tester found it. Such a router lost 100 routes whose re-signs took three
 | Keep the routes unsigned after the revocation | Rejected: standard RTR does not say that a revocation was scheduled, and the cache may already have used P4's two cycles. |
 | A longer fixed wait | Rejected: it only moves the limit. |
 | Relay probes and reports through the router's CA | It would fix this for Pathseal routers. Not built: it needs a new protocol between router, CA and repository. |
+
+**Attempt.** A build treated every key that a standard cache withdraws as retired. The script then passed, but with re-signs after five cycles instead of three
+it lost all 100 routes again. It would also keep routes under a stolen key for 1.5 cycles more, so it was discarded.
+
+**Why no fix exists without reports.** The CA receives the same messages whether the re-signs have reached this router or not. If it ever revokes, a longer
+delay leaves routes under the key, and if it never does, no key rotates. The router receives the same withdrawal for a retired and for a stolen key, so P4 makes it drop them.
