@@ -59,7 +59,7 @@ func TestSwitchWithoutReadvertisementIsNotReportedAsComplete(t *testing.T) {
 	r.reloadCA(r.settings)
 	// The rollover to the first external key may still be running.
 	var started api.Rollover
-	r.runJSON(&started, "rollover", "start", "r4")
+	r.runJSON(&started, "rollover", "start", "r4", "--allow-fallback")
 	result := r.waitForStatus("the drain has ended", func(status api.RolloverStatus) bool {
 		return status.Current != nil && status.Current.ID == started.ID && status.Current.DrainResult != ""
 	}).Current
@@ -72,11 +72,19 @@ func TestStalledDrainWaitsWhileARouterRejectsUnsignedRoutes(t *testing.T) {
 	r := startExternalRouter(t)
 	r.editConfig("router:r1", "[[peer]]", "[[peer]]\nrequire_bgpsec = true")
 	r.runJSON(nil, "config", "reload", "router", "r1")
+	checkStalledDrainIsHeld(t, r, "--allow-fallback")
+}
+
+func TestStalledDrainWaitsWithoutAllowFallback(t *testing.T) {
+	checkStalledDrainIsHeld(t, startExternalRouter(t))
+}
+
+func checkStalledDrainIsHeld(t *testing.T, r *externalRouter, flags ...string) {
 	expected := getRouteSummary(t, r.Inventory, "r1").Best.Valid
 	r.settings.SwitchCommand = r.writeScript("confirm-only", "true")
 	r.reloadCA(r.settings)
 	var started api.Rollover
-	r.runJSON(&started, "rollover", "start", "r4")
+	r.runJSON(&started, append([]string{"rollover", "start", "r4"}, flags...)...)
 	stallTimeout := r.HoldTime.Duration() + r.RestartTime.Duration()
 	held := r.waitForStatus("the drain has outlasted the routers' stall timeout", func(status api.RolloverStatus) bool {
 		require.Equal(t, expected, getRouteSummary(t, r.Inventory, "r1").Best.Valid)

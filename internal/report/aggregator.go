@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
+	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -63,6 +64,8 @@ func (r *routerRecord) getDetails() *api.RouterDetails {
 type probeSet struct {
 	probes    []api.Probe
 	expiresAt time.Time
+	// fallbackKeys holds the keys of the probes with api.GateQuery.AllowsFallback.
+	fallbackKeys []model.KeyID
 }
 
 // Aggregator holds the latest report of every router and the active probes, and evaluates gates.
@@ -205,8 +208,30 @@ func (a *Aggregator) SetProbes(asn uint32, probes []api.Probe, expiresAt time.Ti
 	if len(probes) == 0 {
 		delete(a.probeSets, asn)
 	} else {
-		a.probeSets[asn] = probeSet{probes, expiresAt}
+		a.probeSets[asn] = probeSet{probes: probes, expiresAt: expiresAt}
 	}
+}
+
+// setFallbackKeys follows SetProbes with the probes of gates.
+func (a *Aggregator) setFallbackKeys(asn uint32, gates []api.GateQuery) {
+	set := a.probeSets[asn]
+	for _, gate := range gates {
+		if gate.AllowsFallback && slices.Contains(set.probes, gate.Probe) {
+			set.fallbackKeys = append(set.fallbackKeys, gate.Probe.Key)
+			a.probeSets[asn] = set
+		}
+	}
+}
+
+// listFallbackKeys returns, sorted, the keys under which routers may ask a stalled peer for unsigned routes.
+func (a *Aggregator) listFallbackKeys() (keys []model.KeyID) {
+	for _, set := range a.probeSets {
+		keys = append(keys, set.fallbackKeys...)
+	}
+	if len(keys) == 0 || !a.allAcceptUnsigned() {
+		return nil
+	}
+	return sortedset.New(keys, model.KeyID.Compare)
 }
 
 // ExpireProbes removes the probes of CAs that stopped renewing them.

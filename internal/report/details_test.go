@@ -52,7 +52,7 @@ func TestOnlyRoutersThatSaySoCountAsProtected(t *testing.T) {
 func TestProbesKeepSignaturesUnlessEveryRouterAcceptsUnsignedRoutes(t *testing.T) {
 	server := startServer(enrolRouters("r1"))
 	_, err := connectClient(server, testASN, identity.RoleCA).QueryGates(t.Context(),
-		GateRequest{Gates: []api.GateQuery{{Probe: testProbe}}})
+		GateRequest{Gates: []api.GateQuery{{Probe: testProbe, AllowsFallback: true}}})
 	require.NoError(t, err)
 	var known probeVersion
 	for sequence, details := range []*api.RouterDetails{
@@ -69,6 +69,30 @@ func TestProbesKeepSignaturesUnlessEveryRouterAcceptsUnsignedRoutes(t *testing.T
 		require.NoError(t, err)
 		require.Len(t, probes, 1)
 		assert.Equal(t, sequence%2 == 0, probes[0].KeepsSignatures, "details %+v", details)
+	}
+}
+
+func TestOnlyAProbeWhoseGateAllowsTheFallbackLacksKeepsSignatures(t *testing.T) {
+	server := startServer(enrolRouters("r1"))
+	report := packReport(api.RouterReport{ASN: 64501, Router: "r1", Details: &api.RouterDetails{}})
+	require.NoError(t, server.addReports(identity.Identity{ASN: 64501}, &cacheRequest{Reports: []packedReport{report}}))
+	otherProbe := testProbe
+	otherProbe.Key.SKI[0]++
+	otherProbe.Wave++
+	var known probeVersion
+	for sequence, allowsFallback := range []bool{false, true, false} {
+		_, err := connectClient(server, testASN, identity.RoleCA).QueryGates(t.Context(), GateRequest{
+			Sequence: uint64(sequence), Gates: []api.GateQuery{{Probe: testProbe, AllowsFallback: allowsFallback}, {Probe: otherProbe}},
+		})
+		require.NoError(t, err)
+		response, err := server.pollProbes(t.Context(), &cacheRequest{Known: known}, 0)
+		require.NoError(t, err)
+		require.NotEqual(t, known, response.Version)
+		known = response.Version
+		probes, err := response.listAllProbes([]api.Probe{testProbe, otherProbe})
+		require.NoError(t, err)
+		assert.Equal(t, !allowsFallback, probes[0].KeepsSignatures)
+		assert.True(t, probes[1].KeepsSignatures)
 	}
 }
 

@@ -282,8 +282,8 @@ func (s *Server) hasOpenGate(waiter *gateWaiter, now time.Time) bool {
 // refreshProbes expires probes and encodes the list if it has changed.
 func (s *Server) refreshProbes(now time.Time) {
 	s.aggregator.ExpireProbes(now)
-	if allAccept := s.aggregator.probeCount > 0 && s.aggregator.allAcceptUnsigned(); allAccept != s.probes.AllAcceptUnsigned {
-		s.probes.AllAcceptUnsigned = allAccept
+	if keys := s.aggregator.listFallbackKeys(); !slices.Equal(keys, s.probes.FallbackKeys) {
+		s.probes.FallbackKeys = keys
 		s.aggregator.probeVersion++
 	}
 	if number := s.aggregator.probeVersion; number != s.probes.Version.Number {
@@ -456,6 +456,7 @@ func (s *Server) registerRequest(asn uint32, request *GateRequest, expiresAt tim
 		}
 	}
 	s.aggregator.SetProbes(asn, probes, expiresAt)
+	s.aggregator.setFallbackKeys(asn, request.Gates)
 	s.aggregator.setPurgePosition(asn, request.Gates)
 }
 

@@ -75,8 +75,9 @@ type probeResponse struct {
 	HasIndexedReports     bool `json:"has_indexed_reports,omitempty"`
 	// PackedCountProbes is separate, because a cache of release 0.2 would take these for drain probes.
 	PackedCountProbes []byte `json:"packed_count_probes,omitempty"`
-	// AllAcceptUnsigned is the inverse of api.Probe.KeepsSignatures, so a leader of release 0.2 asserts nothing.
-	AllAcceptUnsigned bool `json:"all_accept_unsigned,omitempty"`
+	// FallbackKeys lists, sorted, the keys of the probes without api.Probe.KeepsSignatures. With a leader or cache of an earlier
+	// release, every probe has that flag.
+	FallbackKeys []model.KeyID `json:"fallback_keys,omitempty"`
 	// AwaitedPositions lists, sorted, the positions that emergencies wait for in every view.
 	AwaitedPositions []model.Position `json:"purge_positions,omitempty"`
 	// HasPaused confirms cacheRequest.Pause, which a leader of release 0.2 ignores.
@@ -87,7 +88,8 @@ type probeResponse struct {
 func (r probeResponse) listAllProbes(drainProbes []api.Probe) ([]api.Probe, error) {
 	probes := slices.Clone(drainProbes)
 	for index := range probes {
-		probes[index].KeepsSignatures = !r.AllAcceptUnsigned
+		_, allowsFallback := slices.BinarySearchFunc(r.FallbackKeys, probes[index].Key, model.KeyID.Compare)
+		probes[index].KeepsSignatures = !allowsFallback
 	}
 	countProbes, err := unpackProbes(r.PackedCountProbes)
 	for _, probe := range countProbes {

@@ -9,6 +9,7 @@ import (
 
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 func TestStandardPeerWithARevokedKeyIsUnsignedOnlyInRoutesWithValidEarlierHops(t *testing.T) {
@@ -52,6 +53,20 @@ func TestForgedRouteStaysInvalidWhileItsKeyIsRevokedAndWhenItReturns(t *testing.
 	upstream.send(upstream.encodePaths(0, paths))
 	h.waitForReceived(api.ReceivedCounts{Unsigned: 1, Invalid: 1})
 	h.publishKeys(h.originKey, h.upstreamKey, h.key)
+	h.waitForReceived(api.ReceivedCounts{Valid: 1, Invalid: 1})
+}
+
+func TestSignatureWithoutARecordedPublicKeyIsVerifiedWhenItsKeyReturns(t *testing.T) {
+	h := newHarness(t, 20*time.Second)
+	unrecordedKey := newTestKey(t, upstreamASN)
+	h.retiredKeys = []rtr.RetiredKey{{KeyID: unrecordedKey.getID()}}
+	upstream, _, _ := h.startFabric()
+	paths := signPaths(0, 2, h.originKey, unrecordedKey)
+	paths[1].Signatures[0] = paths[0].Signatures[0]
+	upstream.send(upstream.encodePaths(0, paths))
+	h.waitForReceived(api.ReceivedCounts{Unsigned: 2})
+	h.retiredKeys = nil
+	h.publishKeys(h.originKey, unrecordedKey, h.key)
 	h.waitForReceived(api.ReceivedCounts{Valid: 1, Invalid: 1})
 }
 

@@ -37,6 +37,8 @@ type peer struct {
 	receiver  *ingress.Receiver
 	connector atomic.Pointer[bgp.Peer]
 	fallback  peerFallback
+	// configuredPolicy is that of settings, for readers without policyMutex.
+	configuredPolicy atomic.Pointer[policy.Peer]
 	// refreshAt, which belongs to the session's reader, is when the latest answer to a ROUTE-REFRESH starts.
 	refreshAt time.Time
 
@@ -75,6 +77,7 @@ type link struct {
 func (r *router) newPeer(tx *rib.Tx, settings *PeerConfig) *peer {
 	p := &peer{router: r, logger: r.logger.With("peer", settings.Name), config: settings.SessionConfig, settings: settings}
 	p.fallback.requiresBGPsec.Store(settings.RequireBGPsec)
+	p.configuredPolicy.Store(settings.compiledPolicy)
 	p.sessions.Store(&sessionHistory{})
 	p.receiver = r.ingress.AddReceiver(tx, settings.Name, settings.Role == RoleInternal, p.logger)
 	return p
@@ -171,6 +174,7 @@ func (p *peer) setSettings(settings *PeerConfig) {
 	defer p.policyMutex.Unlock()
 	p.settings = settings
 	p.fallback.requiresBGPsec.Store(settings.RequireBGPsec)
+	p.configuredPolicy.Store(settings.compiledPolicy)
 	p.refusedUntil.Store(0)
 	importPolicy, exportPolicy := p.bindPolicy()
 	p.receiver.SetImport(importPolicy, settings.MaxPrefixes)

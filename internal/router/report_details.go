@@ -48,7 +48,7 @@ func (r *router) completeDetails(progress *api.RouterDetails) *api.RouterDetails
 	details.PeerIDs = slices.Compact(details.PeerIDs)
 	details.PeerIDs = details.PeerIDs[:min(len(details.PeerIDs), api.MaxReportedPeerCount)]
 	for _, p := range r.peers.listPeers() {
-		details.MatchesPathState = details.MatchesPathState || p.matchesPathState()
+		details.MatchesPathState = details.MatchesPathState || p.configuredPolicy.Load().MatchesPathState()
 		cause := p.explainNoFallback()
 		if cause != "" && details.NoFallback != api.CauseRejectsUnsigned && cause != details.NoFallback {
 			details.NoFallback = cause
@@ -62,20 +62,13 @@ func (r *router) completeDetails(progress *api.RouterDetails) *api.RouterDetails
 // explainNoFallback returns the api.RouterDetails.NoFallback that is due to the peer.
 func (p *peer) explainNoFallback() string {
 	current := p.getLink()
-	switch importPolicy := p.receiver.GetImport(); {
-	case p.fallback.requiresBGPsec.Load(),
-		importPolicy != nil && importPolicy.MayRejectUnsigned(),
-		current != nil && current.sender.GetExport().MayRejectUnsigned():
+	switch {
+	case p.fallback.requiresBGPsec.Load(), p.configuredPolicy.Load().MayRejectUnsigned():
 		return api.CauseRejectsUnsigned
 	case current.receivesBGPsec() && selectFallbackMethod(current.session) == fallback.MethodNone:
 		return api.CausePeerWithoutFallback
 	}
 	return ""
-}
-
-func (p *peer) matchesPathState() bool {
-	current, importPolicy := p.getLink(), p.receiver.GetImport()
-	return importPolicy != nil && importPolicy.MatchesPathState() || current != nil && current.sender.GetExport().MatchesPathState()
 }
 
 func (r *router) listStalledPeers() (stalled []api.StalledPeer) {

@@ -66,3 +66,14 @@ func TestReportSaysThatAPolicyMatchesOnThePathState(t *testing.T) {
 		waitForValue(t, "MatchesPathState", expected, func() bool { return h.getReport().Details.MatchesPathState })
 	}
 }
+
+func TestReportCoversThePoliciesOfAPeerWithoutASession(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.config.Policies = []policy.Config{{Name: "strict", Rules: []policy.RuleConfig{{PathState: "unsigned", Action: "reject"}}}}
+	h.config.Peers[1].ExportPolicies = []string{"strict"}
+	h.startRouter()
+	h.publishKeys(h.key)
+	details := h.getReport().Details
+	assert.Equal(t, api.CauseRejectsUnsigned, details.NoFallback)
+	assert.True(t, details.MatchesPathState)
+}

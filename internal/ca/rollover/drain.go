@@ -52,8 +52,8 @@ func (m *Machine) signsUntilSwitch(key *Key) bool {
 	return key.SKI == m.DeliveredSKI && m.mayHoldKey() && m.HasPendingSwitch() && m.hasUsableKey()
 }
 
-// pauseDrains pauses the scheduled drain of each key that a router still signs with, since its peers would take the probes for
-// a stalled drain and ask for unsigned routes. The drain's timeouts count from its resumption. A key that may be stolen is excepted.
+// pauseDrains pauses the scheduled drain of each key that a router still signs with, since no re-sign can end it.
+// The drain's timeouts count from its resumption. A key that may be stolen is excepted.
 func (m *Machine) pauseDrains(now time.Time) {
 	for _, key := range m.Keys {
 		r := m.findDrainingRollover(key)
@@ -67,6 +67,13 @@ func (m *Machine) pauseDrains(now time.Time) {
 			r.enterPhase(api.PhaseDrain, now)
 		}
 	}
+}
+
+// allowsDrainFallback reports whether routers may end a stalled drain of key by asking for unsigned routes, which they lose
+// 1.5 cycles after its revocation. Without an operator's request, only a key that may be stolen or a removed router's justifies that.
+func (m *Machine) allowsDrainFallback(key *Key) bool {
+	return key.HasUnknownCause || m.Policy.Decommissioned && !key.isOfRenamedRouter ||
+		slices.ContainsFunc(m.listDrainingRollovers(key), m.allowsFallback)
 }
 
 func (m *Machine) needsDrainEvidence(key *Key, now time.Time) bool {

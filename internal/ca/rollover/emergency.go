@@ -94,6 +94,10 @@ func (s *State) hasQueuedQuarantine() bool {
 	return findFirst(s.Rollovers, func(r *Rollover) bool { return r.Quarantine && r.Phase == api.PhaseQueued }) != nil
 }
 
+func (s *State) hasQueuedEmergency() bool {
+	return findFirst(s.Rollovers, func(r *Rollover) bool { return r.Emergency && r.Phase == api.PhaseQueued }) != nil
+}
+
 // HasEmergency reports whether an emergency rollover is unfinished.
 func (m *Machine) HasEmergency() bool {
 	return findFirst(m.Rollovers, func(r *Rollover) bool { return r.Emergency && !r.IsFinished() }) != nil

@@ -17,7 +17,7 @@ func ReconcileFormerKeys(machines []*Machine, now time.Time) {
 	owners := map[model.SKI]*Machine{}
 	for _, m := range machines {
 		for _, key := range m.Keys {
-			key.isUsedUnderNewName = false
+			key.isUsedUnderNewName, key.isOfRenamedRouter = false, false
 		}
 		if m.Policy.Decommissioned || !m.contact.reachable {
 			for _, key := range m.Keys {
@@ -64,6 +64,7 @@ func (m *Machine) reconcileFormerKeys(owners map[model.SKI]*Machine, now time.Ti
 			m.RevokedFormerSKI = ski
 			continue
 		}
+		key.isOfRenamedRouter = true
 		m.FormerSKIs, m.formerKeys = append(m.FormerSKIs, ski), append(m.formerKeys, key)
 	}
 	if key := m.findFormerSigningKey(); key != nil && m.signsUntilSwitch(key) {

@@ -141,6 +141,19 @@ func TestEmergencyAndItsDryRunNameTheFormerKeyThatTheRouterSignsWith(t *testing.
 	require.Equal(t, ski, h.GetRollover(h.startRequest(api.RolloverRequest{Emergency: true}), h.now).OldSKI)
 }
 
+func TestEmergencyDuringTheStageWaitOfARenamedRouterSwitchesToItsStandby(t *testing.T) {
+	former := newHarness(t)
+	ski := former.router.SigningSKI
+	h := startHeldRenaming(t, former)
+	standby := h.GetStatus(h.now).StandbySKI
+	_, err := h.RequestRollover(api.RolloverRequest{Emergency: true}, "operator", h.now)
+	require.NoError(t, err)
+	runRenamedFor(h, former, testCycle)
+	former.checkPublished(ski, false)
+	h.checkPublished(standby, true)
+	require.Equal(t, standby, h.router.SigningSKI)
+}
+
 func TestEmergencyEndsTheRetirementOfAFormerKey(t *testing.T) {
 	for _, isUnreachable := range []bool{false, true} {
 		former := newHarness(t)

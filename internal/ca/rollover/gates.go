@@ -26,7 +26,7 @@ func (m *Machine) ListGates(now time.Time) []api.GateQuery {
 				*probe = api.Probe{Key: model.KeyID{ASN: key.ASN, SKI: key.SKI}, Wave: m.generateID()}
 			}
 			probe.Emergency = slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool { return r.Emergency && r.Phase == api.PhaseDrain })
-			gates = append(gates, api.GateQuery{Probe: *probe})
+			gates = append(gates, api.GateQuery{Probe: *probe, AllowsFallback: m.allowsDrainFallback(key)})
 		}
 	}
 	for _, r := range m.Rollovers {

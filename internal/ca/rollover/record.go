@@ -65,7 +65,7 @@ func (s *State) copyKeyForRecord(key *Key) *Key {
 	}
 	key = new(*key)
 	key.PrivateKey, key.PublicKey, key.Certificate = nil, nil, nil
-	key.historyKnown, key.isUsedUnderNewName = false, false
+	key.historyKnown, key.isUsedUnderNewName, key.isOfRenamedRouter = false, false, false
 	key.drain = drainGate{}
 	key.waitUntil = time.Time{}
 	return key

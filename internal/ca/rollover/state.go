@@ -93,6 +93,8 @@ type Key struct {
 	drain        drainGate
 	// isUsedUnderNewName means that the router of another machine signs with the key until its pending switch.
 	isUsedUnderNewName bool
+	// isOfRenamedRouter means that the router of another machine has held the key.
+	isOfRenamedRouter bool
 	// waitUntil suspends the queries for the key's stage gate.
 	waitUntil time.Time
 }

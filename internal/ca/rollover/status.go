@@ -123,6 +123,7 @@ func (m *Machine) findSigningKey() *Key {
 
 // FindHeldRollover returns a rollover that has been in its phase for three cycles and is not about
 // to leave it, or nil. It ignores waits for an earlier rollover and for the operator of an external router.
+// Its WaitReason names the first holdouts.
 func (m *Machine) FindHeldRollover(now time.Time) *api.Rollover {
 	for _, r := range m.Rollovers {
 		if r.IsFinished() || r.Phase == api.PhaseQueued || now.Sub(r.PhaseStartedAt) < m.Policy.Cycle.GateAlarmDelay() {
@@ -131,6 +132,9 @@ func (m *Machine) FindHeldRollover(now time.Time) *api.Rollover {
 		status := m.describeRollover(r, now)
 		if !status.NeedsOperator() && (status.Deadline.IsZero() || status.Deadline.Sub(now) > m.Policy.Cycle.PollInterval() ||
 			r.evidence.DependentCount > 0) {
+			if status.WaitCause == api.WaitHoldouts && len(status.Holdouts) > 0 {
+				status.WaitReason += ": " + joinRouterNames(status.Holdouts)
+			}
 			return status
 		}
 	}

@@ -98,13 +98,9 @@ func (m *Machine) describeStageGateWait(r *Rollover, standby *Key, now time.Time
 		if evidence.CountUnprotected() == 0 && evidence.HoldoutCount > 0 && now.Before(m.computeStageDeadline(standby)) {
 			break // The key may still be on its way to them.
 		}
-		var names []string
-		for _, router := range selectStoredRouters(evidence.Awaited) {
-			names = append(names, fmt.Sprintf("%s of AS%d", router.Router, router.ASN))
-		}
 		result.cause = api.WaitNoFallback
 		result.reason = fmt.Sprintf("%d of %d routers have not confirmed the new key and may still carry routes: %s",
-			evidence.AwaitedCount, evidence.EnrolledCount, strings.Join(names, ", "))
+			evidence.AwaitedCount, evidence.EnrolledCount, joinRouterNames(evidence.Awaited))
 	case m.awaitsFallback(r, standby):
 		result.cause = api.WaitNoFallback
 		result.reason = fmt.Sprintf("%d of %d routers have not confirmed the new key, and %d may lose routes that become unsigned",
@@ -113,6 +109,15 @@ func (m *Machine) describeStageGateWait(r *Rollover, standby *Key, now time.Time
 		result.deadline = m.computeStageDeadline(standby)
 	}
 	return result
+}
+
+// joinRouterNames names the first few routers.
+func joinRouterNames(routers []api.Holdout) string {
+	var names []string
+	for _, router := range selectStoredRouters(routers) {
+		names = append(names, fmt.Sprintf("%s of AS%d", router.Router, router.ASN))
+	}
+	return strings.Join(names, ", ")
 }
 
 func (m *Machine) describeDrainWait(r *Rollover, now time.Time) wait {

@@ -16,7 +16,7 @@ type Probe struct {
 	// Emergency asks routers to send the re-signs that replace Key before other re-signs.
 	Emergency bool `json:"emergency,omitempty"`
 	// KeepsSignatures forbids routers to end a stalled drain with the unsigned fallback, because
-	// some router may reject unsigned routes. Caches set it as the repository says.
+	// the gate lacks GateQuery.AllowsFallback or some router may reject unsigned routes. Caches set it as the repository says.
 	KeepsSignatures bool `json:"keeps_signatures,omitempty"`
 	// CountOnly asks only for the number of usable received routes under Key. It starts no drain.
 	CountOnly bool `json:"count_only,omitempty"`
@@ -108,6 +108,8 @@ type GateQuery struct {
 	Signer string `json:"signer,omitempty"`
 	// Probe registers a wave and asks which routers have not answered it with zero.
 	Probe Probe `json:"probe,omitzero"`
+	// AllowsFallback lets routers end a stalled drain of Probe's key with the unsigned fallback.
+	AllowsFallback bool `json:"allows_fallback,omitempty"`
 }
 
 // GateEvidence answers a GateQuery.

@@ -213,7 +213,13 @@ func (p *Peer) updateForbiddenKeys(observed Observation) (hasNewRevocation bool)
 	return hasNewRevocation
 }
 
+// hasForbiddenRoutes reports whether the peer has routes under a forbidden key, or under a key of its own that it has replaced.
 func (p *Peer) hasForbiddenRoutes(observed Observation) bool {
+	for id, key := range p.removed {
+		if key.expiresAt != 0 && observed.Usages[id].RouteCount > 0 {
+			return true
+		}
+	}
 	for id := range p.forbidden {
 		if observed.Usages[id].RouteCount > 0 {
 			return true

@@ -68,6 +68,23 @@ func TestStalledDrainIsNotFreedByARequestThatReadmitsARevokedRoute(t *testing.T)
 	}
 }
 
+func TestNoSessionRestartReadmitsRoutesUnderAReplacedPeerKey(t *testing.T) {
+	for key, reason := range map[model.KeyID]string{knownKey: api.FallbackDrainStalled, unknownKey: api.FallbackKeyRetired} {
+		f := newRevokedPeerFixture(MethodRestart)
+		f.ValidCount = 1
+		f.RetiringKeys = []model.KeyID{knownKey}
+		f.View.RetiredKeys = []rtr.RetiredKey{{KeyID: unknownKey}}
+		f.RetainedKeys = map[model.KeyID]bool{unknownKey: true}
+		f.Usages[key] = KeyUsage{RouteCount: 1, UsableCount: 1}
+		assert.Empty(t, f.awaitStall().Requests)
+		decision := f.advanceTime(cycleTime)
+		assert.Equal(t, []model.KeyID{peerKey}, decision.ExpiredKeys)
+		assert.Empty(t, decision.Requests)
+		delete(f.Usages, peerKey)
+		assert.Equal(t, []Request{{key, reason}}, f.awaitStall().Requests)
+	}
+}
+
 func TestRequestForRevokedPeerKeyIsRecheckedAtDoublingIntervals(t *testing.T) {
 	f := newRevokedPeerFixture(MethodMessage)
 	f.AcceptsSignedKeys = true

@@ -3,8 +3,10 @@ package policy
 // MayRejectUnsigned reports whether a rule may reject a route because it has no signatures.
 func (i *Import) MayRejectUnsigned() bool { return i.settings.Chain.mayRejectUnsigned() }
 
-// MayRejectUnsigned reports whether a rule may withhold a route because it has no signatures.
-func (e *Export) MayRejectUnsigned() bool { return e.settings.Chain.mayRejectUnsigned() }
+// MayRejectUnsigned reports whether a rule may reject or withhold a route because it has no signatures.
+func (p *Peer) MayRejectUnsigned() bool {
+	return p.Import.Chain.mayRejectUnsigned() || p.Export.Chain.mayRejectUnsigned()
+}
 
 // mayRejectUnsigned ignores all conditions but path_state, so it errs towards true.
 func (c *Chain) mayRejectUnsigned() bool {
@@ -21,10 +23,9 @@ func (c *Chain) mayRejectUnsigned() bool {
 }
 
 // MatchesPathState reports whether a rule applies to only signed or only unsigned routes.
-func (i *Import) MatchesPathState() bool { return i.settings.Chain.matchesPathState() }
-
-// MatchesPathState reports whether a rule applies to only signed or only unsigned routes.
-func (e *Export) MatchesPathState() bool { return e.settings.Chain.matchesPathState() }
+func (p *Peer) MatchesPathState() bool {
+	return p.Import.Chain.matchesPathState() || p.Export.Chain.matchesPathState()
+}
 
 func (c *Chain) matchesPathState() bool {
 	for _, rule := range c.rules {
