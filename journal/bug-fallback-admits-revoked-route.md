@@ -22,5 +22,7 @@ relays a route under a revoked key.
 **Cost.** While a peer's key is ignored, its compact re-signs are requested again as full UPDATEs. The routes of a hung standard peer stay in use, unsigned, until its
 hold time ends. A standard peer that relays a revoked route and does not re-sign holds the drain until its override.
 
-**What remains.** A route that such a peer first sends during one of the remaining requests is used until that request ends: 1.5 cycles after a scheduled
+**A plain scheduled rollover** [no longer asks a stalled peer](bug-stalled-drain-revokes-key-in-use.md), which ends the reported case.
+
+**What remains.** `--allow-fallback`, an override and a skipped router's return still lead to a request. A route that such a peer first sends during one of the remaining requests is used until that request ends: 1.5 cycles after a scheduled
 revocation, or two cycles for a key of the peer's own. See [the script](../knownissues/scripts/stalled-drain-admits-revoked-route).

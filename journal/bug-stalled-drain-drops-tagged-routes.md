@@ -12,7 +12,5 @@ It withdrew 20 of 20 prefixes.
 **Cost.** In such a federation a peer that does not re-sign keeps the old key valid until the drain's override, with `gate_held`. Reports have one more optional
 field, which earlier routers, caches and replicas omit.
 
-**Open.** Selection prefers signed routes without any rule, so a signed backup with `NO_EXPORT` still displaces the downgraded route
-([script](../knownissues/scripts/stalled-drain-selects-no-export-backup)). No report of policies can cover that. The fix left to try is to hold every scheduled
-drain, and to use this fallback only with `--allow-fallback`. It was not attempted: every standard peer that does not re-sign would then keep old keys valid until
-a day before they expire.
+**Variant.** Selection prefers signed routes without any rule, so a signed backup with `NO_EXPORT` still displaced the downgraded route. No report of
+policies can cover that. [Holding the drain](bug-stalled-drain-revokes-key-in-use.md) fixed it.

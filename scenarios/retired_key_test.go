@@ -13,7 +13,7 @@ import (
 
 func TestRoutesOfAPeerThatDoesNotResignStayUnsignedAfterTheRevocation(t *testing.T) {
 	l := startStandardPeerLab(t, birdGracefulRestart)
-	l.rollKey("a")
+	l.rollKey("a", "--allow-fallback")
 	l.waitForSessionFallback(api.FallbackKeyRetired)
 	l.waitForBest(starUnsigned, "b")
 	l.signRoutes()
@@ -26,7 +26,7 @@ func TestRoutesOfAPeerThatDoesNotResignStayUnsignedAfterTheRevocation(t *testing
 
 func TestRoutesOfAPeerThatNeverResignsGoWithTheRequest(t *testing.T) {
 	l := startStandardPeerLab(t, birdGracefulRestart)
-	l.rollKey("a")
+	l.rollKey("a", "--allow-fallback")
 	testutil.WaitUntil(t, starTimeout, "the observer has no route", func() bool { return l.observer.countReceived() == 0 })
 	time.Sleep(starCycle)
 	assert.Zero(t, l.observer.countReceived())

@@ -34,6 +34,7 @@ type RolloverRequest struct {
 	AllKeys    bool   `json:"all_keys,omitempty"`
 	Quarantine bool   `json:"quarantine,omitempty"`
 	// AllowFallback lets a scheduled rollover, and those that it queues behind, switch in spite of GateEvidence.AwaitedCount.
+	// It also sets GateQuery.AllowsFallback in their drains.
 	AllowFallback bool `json:"allow_fallback,omitempty"`
 	// Position is LeaseStatus.LedgerPosition from before the request was first sent, and the same in each repetition.
 	// The request does not lift a later quarantine. Without it, the request counts as made on its arrival.
