@@ -1,4 +1,4 @@
-# Bug N2: an emergency revoked the standby of a renamed router
+# Bug 294: an emergency revoked the standby of a renamed router
 
 A model tester suspected it, and a test of the state machine confirmed it. The emergency had to publish a new key, which no view held yet.
 

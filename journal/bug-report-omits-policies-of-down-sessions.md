@@ -1,4 +1,4 @@
-# Bug N1: a router's report omitted the policies of sessions that were down
+# Bug 293: a router's report omitted the policies of sessions that were down
 
 A model tester suspected it, and a test of one router confirmed it. The router counted as accepting unsigned routes, although an export policy would reject
 them once its session returned.
