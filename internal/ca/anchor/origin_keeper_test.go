@@ -45,6 +45,7 @@ func TestRevocationBeforeTheFirstReadOfTheMirrorKeepsTheMembersROAs(t *testing.T
 	defer node.Repository.Close()
 	keeper := &originKeeper{node: node, selector: newOriginSelector(f.cycle)}
 	keeper.resumeOnce.Do(func() {})
+	keeper.exchangeReturns = func(returns returnNumbers) returnNumbers { return returns }
 
 	retained, err := keeper.SelectROAs(t.Context(), publisher.RetentionInput{Current: []*rpki.Certificate{f.member.Certificate}})
 	require.NoError(t, err)
