@@ -13,6 +13,10 @@ Sending every fresh view's keys on every session was rejected: it costs up to 1.
 
 **Cost.** A new feature bit and message, 25 bytes per key and session, and a pass over those keys per refresh timeout at both ends, all only while a stale router does not sign.
 
-**What remains.** Each session's first table precedes the answer, so its revoked routes are used until the next read, which takes two cycles behind a standard cache. A router with
-a record of the revocation has a shorter window: the tester saw 6 to 8 ms. See [the script](../knownissues/scripts/first-table-of-stale-peer-holds-revoked-route).
-Holding the first table until the answer was not tried: a peer that is cut off too never answers, and a timeout would have to fit within its graceful restart.
+**The first table** of each session still preceded the answer. Such a router now delays it by 7 s at the default cycle, and by at most a quarter of the
+peer's restart time. Over six session starts, no revoked route was announced. The test is `TestFirstTableOfAStaleRouterThatDoesNotSignWaitsForMissingKeys`.
+The cost is that delay, for routes that the peer does not retain.
+
+**What remains.** A peer without a record of the revocation answers only after its next read, which takes two cycles behind a standard cache:
+[the script](../knownissues/scripts/first-table-of-stale-peer-holds-revoked-route). Until then it cannot tell a revoked key from one that its cache has yet to get.
+Holding the table that long would outlast every retention, and drop the valid routes too.

@@ -26,10 +26,7 @@ func (e *staleKeyExchange) advance(l *link) <-chan time.Time {
 	r := l.peer.router
 	snapshot := r.views.getAppliedSnapshot()
 	freshTime := snapshot.getFreshTime()
-	var needed []model.KeyID
-	if freshTime <= 0 && r.signing.getState().Key == nil {
-		needed = fallback.ListStaleKeys(snapshot.view)
-	}
+	needed := r.listStaleKeys(snapshot)
 	if !slices.Equal(e.sent, needed) {
 		if err := l.session.Write(fallback.AppendStaleKeys(nil, e.sent, needed)); err != nil {
 			l.session.Close(err)
@@ -57,4 +54,26 @@ func (e *staleKeyExchange) advance(l *link) <-chan time.Time {
 		return time.After(freshTime)
 	}
 	return time.After(r.cycle.RefreshTimeout())
+}
+
+// listStaleKeys returns nothing while the router signs or snapshot is fresh.
+func (r *router) listStaleKeys(snapshot *validationSnapshot) []model.KeyID {
+	if snapshot.getFreshTime() > 0 || r.signing.getState().Key != nil {
+		return nil
+	}
+	return fallback.ListStaleKeys(snapshot.view)
+}
+
+// waitForMissingKeys precedes a session's first table. It gives the peer time to name the revoked ones of the router's stale keys:
+// for a refresh, its next staleKeyExchange.advance and a round trip. Most of the peer's retention remains for the table.
+func (l *link) waitForMissingKeys() {
+	r := l.peer.router
+	if !l.session.Features.Has(bgp.FeatureStaleKeys|bgp.FeatureMissingKeys) || !l.sender.SendsBGPsec() ||
+		len(r.listStaleKeys(r.views.getAppliedSnapshot())) == 0 {
+		return
+	}
+	select {
+	case <-time.After(min(2*r.cycle.RefreshTimeout()+time.Second, l.session.Remote.RestartTime/4)):
+	case <-l.session.Done():
+	}
 }

@@ -102,3 +102,16 @@ func TestStaleRouterThatStopsSigningWithdrawsTheRoutesUnderAKeyThatItsPeerNeverH
 	})
 	downstream.waitForRoutes(1, nil)
 }
+
+func TestFirstTableOfAStaleRouterThatDoesNotSignWaitsForMissingKeys(t *testing.T) {
+	h := newHarness(t, 2*time.Second)
+	h.peerFeatures = fallbackFeatures
+	h.startSigningRouter(nil)
+	upstream := h.connectPeer(upstreamASN, true)
+	upstream.announceRoutes(0, 1, h.originKey, h.upstreamKey)
+	h.publishKeys(h.originKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Stale: 1})
+	startTime := time.Now()
+	h.connectPeer(signedASN, true).waitForRoutes(1, nil)
+	assert.Greater(t, time.Since(startTime), time.Second)
+}

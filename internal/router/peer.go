@@ -125,6 +125,7 @@ func (p *peer) Serve(session *bgp.Session) error {
 	}
 	var writer sync.WaitGroup
 	writer.Go(func() {
+		current.waitForMissingKeys()
 		select {
 		case <-p.router.advertising:
 			current.sender.Run(current.getEndOfRIBGate())
