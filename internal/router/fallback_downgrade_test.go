@@ -64,7 +64,7 @@ func TestSignatureWithoutARecordedPublicKeyIsVerifiedWhenItsKeyReturns(t *testin
 	paths := signPaths(0, 2, h.originKey, unrecordedKey)
 	paths[1].Signatures[0] = paths[0].Signatures[0]
 	upstream.send(upstream.encodePaths(0, paths))
-	h.waitForReceived(api.ReceivedCounts{Unsigned: 2})
+	h.waitForReceived(api.ReceivedCounts{Unsigned: 1, Invalid: 1})
 	h.retiredKeys = nil
 	h.publishKeys(h.originKey, unrecordedKey, h.key)
 	h.waitForReceived(api.ReceivedCounts{Valid: 1, Invalid: 1})
