@@ -119,6 +119,10 @@ func (l *caseLab) listKeys(routerName string, states ...string) (skis []string) 
 
 // probeReachability announces a new prefix at a router and withdraws it. Every router must pass on both changes.
 func (l *caseLab) probeReachability(routerName string) {
+	// A crash ends when the new process starts, which is before it listens.
+	if !waitUntil(commandTimeout, func() bool { return l.runCommand(nil, "peer list %s", routerName) == nil }) {
+		l.test.Fatalf("the API of router %s does not answer", routerName)
+	}
 	l.probeCount++
 	prefix := netip.MustParsePrefix(fmt.Sprintf("10.%d.1.%d/28", (l.Topology.findRouter(routerName).ASN-firstASN)<<4, l.probeCount<<4))
 	for _, action := range []string{"announce", "withdraw"} {

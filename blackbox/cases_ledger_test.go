@@ -121,7 +121,6 @@ var ledgerCases = []faultCase{
 			l.clients.Go(restart)
 		})
 		l.waitForRepublication()
-		l.federationSKIs = nil // Only the member's CA has the entry, and it restores the revocation as its own.
 	}},
 	{name: "recover_loses_freeze_and_tls_revocation", run: func(l *caseLab) {
 		var expectRefusal func()

@@ -77,13 +77,13 @@ type labVariant struct {
 
 var signatureFormats = []string{"packed", "bgpsec", "mixed"}
 
-// listVariants runs each scenario with push in the packed format, and without push in a format that its name selects.
-// The main ones run in every format.
+// listVariants runs each scenario with push in both formats, and without push in a format that its name selects.
+// The main ones also run with mixed formats.
 func listVariants(path string) []labVariant {
-	variants := []labVariant{{"packed", true}}
+	variants := []labVariant{{"packed", true}, {"bgpsec", true}}
 	isMain := slices.Contains([]string{"path-rollovers.json", "forgeries.json", "replay.json"}, path)
 	for index, format := range signatureFormats {
-		if isMain && index > 0 {
+		if isMain && format == "mixed" {
 			variants = append(variants, labVariant{format, true})
 		}
 		if index == int(crc32.ChecksumIEEE([]byte(path))%3) {

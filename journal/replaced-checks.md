@@ -1,0 +1,10 @@
+# Checks that were replaced or tightened
+
+| Check | Change | Reason |
+|---|---|---|
+| Black-box `recover_loses_federation_revocation_and_anchor_disk` | It expects the federation's revocation in every SLURM file. | It expected the loss of that entry, which the member's CA now restores. |
+| Black-box `probeReachability` | It waits for the router's API first. | Once in 175 labs it sent its request before the restarted router listened. |
+| Scenario files | Each also runs in standard BGPsec with push. | That is the routers' default. |
+
+The first whole black-box run on the fixed code shared a machine with a load average above 170. Two emergencies exceeded 0.6 cycle after
+publications of 1.5 and 2.2 s. Two labs each lost about 750 routes for at most 0.35 s, both from the same millisecond, which suggests a stall of the machine.
