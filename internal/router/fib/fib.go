@@ -19,6 +19,8 @@ const (
 	// Metric is above those of connected and default static routes, which therefore win. In the
 	// router's table, a route with this metric is replaced whatever its protocol, and resolves no next hop.
 	Metric = 2010
+	// probeMetric is an arbitrary metric that no route is expected to have.
+	probeMetric = 1<<32 - Metric
 
 	// requestsPerWrite is small enough for the errors of all requests to fit in a default socket buffer.
 	requestsPerWrite = 128
@@ -43,6 +45,8 @@ type routeRequest struct {
 	gateway Gateway
 	// objectID, unless zero, names a nexthop group that stands for gateway.
 	objectID uint32
+	// isProbe requests the replacement of a route that does not exist, which changes nothing.
+	isProbe bool
 }
 
 // kernelTable is a kernel routing table. It is not safe for concurrent use.
@@ -138,6 +142,10 @@ func (t *kernelTable) appendRequest(route *routeRequest, sequence uint32) {
 		// has global scope (IPv4) or a gateway (IPv6), as the router's own routes do.
 		routeFlags = unix.RTNH_F_ONLINK
 	}
+	metric := uint32(Metric)
+	if route.isProbe {
+		flags, metric = flags&^unix.NLM_F_CREATE, probeMetric
+	}
 	start := len(t.requests)
 	dst := order.AppendUint16(order.AppendUint16(order.AppendUint32(t.requests, 0), messageType), flags) // struct nlmsghdr
 	dst = order.AppendUint32(order.AppendUint32(dst, sequence), 0)
@@ -145,7 +153,7 @@ func (t *kernelTable) appendRequest(route *routeRequest, sequence uint32) {
 	dst = append(dst, unix.RT_TABLE_UNSPEC, Protocol, unix.RT_SCOPE_UNIVERSE, routeType)
 	dst = appendAddress(appendAttributeHeader(order.AppendUint32(dst, routeFlags), unix.RTA_DST, destination.BitLen()/8), destination)
 	dst = order.AppendUint32(appendAttributeHeader(dst, unix.RTA_TABLE, 4), t.id)
-	dst = order.AppendUint32(appendAttributeHeader(dst, unix.RTA_PRIORITY, 4), Metric)
+	dst = order.AppendUint32(appendAttributeHeader(dst, unix.RTA_PRIORITY, 4), metric)
 	if route.objectID != 0 {
 		dst = order.AppendUint32(appendAttributeHeader(dst, attributeNexthopID, 4), route.objectID)
 	} else if size := gateway.Address.BitLen() / 8; size > 0 {

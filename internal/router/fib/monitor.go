@@ -34,6 +34,9 @@ type Monitor struct {
 	// table is that of Pathseal's routes. Next hops resolve through it and the main and local tables.
 	table          uint32
 	lastGeneration uint32
+	// tiedPrefixes holds the prefixes that have had several routes with one table and metric. It outlasts a
+	// reload, because the queued events are older than that.
+	tiedPrefixes map[netip.Prefix]bool
 	// These signal that the router's own routes or nexthop objects may differ from what it wrote.
 	ownRoutesChanged, ownObjectsChanged chan struct{}
 
@@ -49,7 +52,7 @@ func OpenMonitor(table uint32) (*Monitor, error) {
 		return nil, err
 	}
 	m := &Monitor{
-		socket: socket, table: table, network: &network{},
+		socket: socket, table: table, network: &network{}, tiedPrefixes: map[netip.Prefix]bool{},
 		ownRoutesChanged: make(chan struct{}, 1), ownObjectsChanged: make(chan struct{}, 1),
 	}
 	err = m.reloadNetwork(nil)
@@ -174,7 +177,11 @@ func (m *Monitor) applyRouteEvent(message syscall.NetlinkMessage) (needsReload b
 	case message.Header.Type == unix.RTM_NEWROUTE:
 		// The first IPv4 address of a link revives its dead paths.
 		needsReload = m.network.hasSilentRoutes && m.isOnlyIPv4Address(prefix, paths[0])
-		m.addRoute(m.network, prefix, paths, message.Header.Flags&unix.NLM_F_REPLACE != 0)
+		isReplacement := message.Header.Flags&unix.NLM_F_REPLACE != 0
+		m.addRoute(m.network, prefix, paths, isReplacement)
+		// Only a dump shows the order of tied routes, unless the new one is the last.
+		isLast := !isReplacement && len(paths) == 1 && (prefix.Addr().Is6() || message.Header.Flags&unix.NLM_F_APPEND != 0)
+		needsReload = needsReload || m.tiedPrefixes[prefix] && !isLast
 	default:
 		needsReload = m.removeRoute(prefix, paths)
 	}
@@ -217,7 +224,12 @@ func (m *Monitor) addRoute(target *network, prefix netip.Prefix, paths []path, i
 	}
 	target.hasSilentRoutes = target.hasSilentRoutes || len(paths) > 1 || paths[0].objectID != 0
 	target.editPaths(prefix, func(via path) bool {
-		return containsPath(paths, via) || isReplacement && via.table == paths[0].table && via.metric == paths[0].metric
+		isTied := via.table == paths[0].table && via.metric == paths[0].metric
+		isRemoved := containsPath(paths, via) || isReplacement && isTied
+		if isTied && !isRemoved {
+			m.tiedPrefixes[prefix] = true
+		}
+		return isRemoved
 	}, paths)
 }
 

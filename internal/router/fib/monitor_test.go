@@ -17,6 +17,8 @@ import (
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
 )
 
 // testHost is a network namespace with two links and a monitor.
@@ -208,4 +210,51 @@ func TestNextHopDoesNotResolveItselfPastAnUnselectedBlackholeRoute(t *testing.T)
 	require.Zero(t, h.resolveNextHop(nextHop, listNextHops).gateway)
 	routes["198.51.100.0/24"] = []policy.NextHop{nextHop, {}, parseNextHop("10.0.1.2")}
 	require.Equal(t, "10.0.1.2", h.resolveNextHop(nextHop, listNextHops).gateway.Address.String())
+}
+
+func TestTiedRoutesResolveInTheKernelsOrder(t *testing.T) {
+	h := createTestHost(t)
+	// RouteAddEcmp sets NLM_F_CREATE alone, which prepends an IPv4 route.
+	for index, step := range []struct {
+		change  func(*netlink.Route) error
+		gateway string
+	}{
+		{netlink.RouteAdd, "10.0.1.2"}, {netlink.RouteAddEcmp, "10.0.1.3"}, {netlink.RouteAppend, "10.0.1.4"},
+		{netlink.RouteReplace, "10.0.1.5"}, {netlink.RouteDel, "10.0.1.5"}, {netlink.RouteDel, "10.0.1.2"},
+	} {
+		require.NoError(t, step.change(&netlink.Route{Dst: h.parseAddress("10.255.0.2/32").IPNet, Gw: net.ParseIP(step.gateway)}))
+		expected, err := netlink.RouteGet(net.ParseIP("10.255.0.2"))
+		require.NoError(t, err)
+		require.Equal(t, expected[0].Gw.String(), h.findGateway("10.255.0.2").Address.String(), "step %d", index)
+	}
+}
+
+func TestNextHopIsUnresolvableWhileTheKernelRefusesItsGateway(t *testing.T) {
+	h := createTestHost(t)
+	kernel, err := openKernelTable(unix.RT_TABLE_MAIN)
+	require.NoError(t, err)
+	defer kernel.close()
+	require.NoError(t, kernel.probeGateway(h.findGateway("10.0.1.2")))
+	table := rib.NewTable()
+	var writer *Writer
+	table.Update(transition.CauseLocal, func(tx *rib.Tx) { writer = NewWriter(table, tx, h.Monitor, slog.New(slog.DiscardHandler)) })
+	nextHop := parseNextHop("fe80::2")
+	nextHop.Interface = uint32(h.east.Attrs().Index)
+	require.True(t, writer.tracker.OnNextHopAdded(nextHop))
+	requireChanges := func(expected map[policy.NextHop]bool) {
+		t.Helper()
+		writer.queueRefused(kernel)
+		actual, _, _ := writer.tracker.resolveAll()
+		require.Equal(t, expected, actual)
+	}
+
+	require.NoError(t, netlink.LinkSetMTU(h.east, 1200)) // IPv6 requires 1280.
+	writer.probeGateways(kernel, map[Gateway]bool{writer.tracker.nextHops[nextHop].gateway: true})
+	requireChanges(map[policy.NextHop]bool{nextHop: false})
+	requireChanges(map[policy.NextHop]bool{})
+	require.NoError(t, netlink.LinkSetMTU(h.east, 1500))
+	requireChanges(map[policy.NextHop]bool{nextHop: true})
+	probeRoutes, err := netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{Protocol: Protocol}, netlink.RT_FILTER_PROTOCOL)
+	require.NoError(t, err)
+	require.Empty(t, probeRoutes)
 }

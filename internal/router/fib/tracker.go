@@ -37,19 +37,24 @@ type tracker struct {
 	nextHops map[policy.NextHop]trackedNextHop
 	// indirect holds the addresses of the next hops whose resolution depends on BGP routes.
 	indirect *bart.Lite
+	// refusedGateways is true for the gateways through which the kernel accepts no route.
+	refusedGateways map[Gateway]bool
 }
 
 type trackedNextHop struct {
 	resolution
 	// isNew is true until the table has been told the result of a recursive resolution.
 	isNew bool
+	// refusedGateway is set instead of gateway while the kernel refuses it.
+	refusedGateway Gateway
 }
 
 // OnNextHopAdded answers from the kernel's routes alone, because the table cannot be read here.
 func (t *tracker) OnNextHopAdded(nextHop policy.NextHop) (isResolvable bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	added := trackedNextHop{t.monitor.resolveNextHop(nextHop, nil), true}
+	added := t.resolveNextHop(nextHop, nil)
+	added.isNew = true
 	t.nextHops[nextHop] = added
 	notify.Send(t.signal)
 	return added.gateway != Gateway{}
@@ -126,8 +131,8 @@ func (t *tracker) resolveAll() (resolvability map[policy.NextHop]bool, moved []p
 				if !isTracked {
 					continue
 				}
-				current := t.monitor.resolveNextHop(nextHop, func(prefix bgp.Prefix) []policy.NextHop { return listUsableNextHops(tx, prefix) })
-				t.nextHops[nextHop] = trackedNextHop{resolution: current}
+				current := t.resolveNextHop(nextHop, func(prefix bgp.Prefix) []policy.NextHop { return listUsableNextHops(tx, prefix) })
+				t.nextHops[nextHop] = current
 				needsPolling = needsPolling || current.usesAlternative
 				wasResolvable, isResolvable := previous.gateway != Gateway{}, current.gateway != Gateway{}
 				if previous.isNew || wasResolvable != isResolvable {

@@ -40,9 +40,9 @@ type Writer struct {
 	needsBackupScan atomic.Bool
 
 	// These fields belong to the goroutine of Run. scannedChangeAt is the table's last change before the last scan.
-	groups              groups
-	scannedChangeAt     time.Time
-	groupLog, repairLog rate.Sometimes
+	groups                          groups
+	scannedChangeAt                 time.Time
+	groupLog, repairLog, gatewayLog rate.Sometimes
 	// comparison is nil unless a dump is in progress.
 	comparison *comparison
 	// isCleanupDue is true once the routes of an earlier process are no longer needed.
@@ -79,12 +79,13 @@ func NewWriter(table *rib.Table, tx *rib.Tx, monitor *Monitor, logger *slog.Logg
 	w := &Writer{
 		tracker: tracker{
 			table: table, monitor: monitor, signal: make(chan struct{}, 1), requests: make(chan chan struct{}),
-			nextHops: map[policy.NextHop]trackedNextHop{}, indirect: &bart.Lite{},
+			nextHops: map[policy.NextHop]trackedNextHop{}, indirect: &bart.Lite{}, refusedGateways: map[Gateway]bool{},
 		},
 		table: table, logger: logger, signal: make(chan struct{}, 1), retrySignal: make(chan struct{}, 1),
 		groupLog: rate.Sometimes{Interval: time.Hour}, repairLog: rate.Sometimes{Interval: time.Minute},
-		groups:  groups{monitor: monitor, numberByKey: map[groupKey]uint8{}, demand: map[groupKey]int{}},
-		changed: tx.NewSet(), bulk: tx.NewSet(), writing: tx.NewSet(), refused: tx.NewSet(),
+		gatewayLog: rate.Sometimes{Interval: time.Minute},
+		groups:     groups{monitor: monitor, numberByKey: map[groupKey]uint8{}, demand: map[groupKey]int{}},
+		changed:    tx.NewSet(), bulk: tx.NewSet(), writing: tx.NewSet(), refused: tx.NewSet(),
 	}
 	tx.SetNextHopTracker(&w.tracker)
 	tx.WatchBest(w.changed, w.bulk, w.signal)
@@ -212,9 +213,9 @@ func (w *Writer) processEvents(ctx context.Context, kernel *kernelTable, chunks 
 			}
 		case <-retryTimeout:
 			retryTimeout = nil
-			w.queueRefused()
+			w.queueRefused(kernel)
 		case <-retryTicks:
-			w.queueRefused()
+			w.queueRefused(kernel)
 		case <-backupTicks:
 			w.refreshBackups()
 		case <-cleanup:
@@ -231,7 +232,8 @@ func (w *Writer) processEvents(ctx context.Context, kernel *kernelTable, chunks 
 	}
 }
 
-func (w *Writer) queueRefused() {
+func (w *Writer) queueRefused(kernel *kernelTable) {
+	w.retryRefusedGateways(kernel)
 	w.accessQueues(func(*rib.ReadTx) { w.bulk.AddSet(w.refused) })
 	notify.Send(w.signal)
 }

@@ -24,7 +24,7 @@ func (w *Writer) dequeueRoutes(tx *rib.ReadTx) bool {
 			w.groups.setInstalled(index, number)
 			w.writing.Add(index)
 			w.indexes = append(w.indexes, index)
-			w.routes = append(w.routes, routeRequest{prefix, key.pair[0], w.groups.byNumber[number].id})
+			w.routes = append(w.routes, routeRequest{prefix: prefix, gateway: key.pair[0], objectID: w.groups.byNumber[number].id})
 		}
 	}
 	return len(dequeued) > 0
@@ -42,13 +42,18 @@ func (w *Writer) writeBatch(kernel *kernelTable) {
 	var refused []rib.Index
 	var removals []routeRequest
 	var lastErr error
+	suspectGateways := map[Gateway]bool{}
 	kernel.writeRoutes(w.routes, func(position int, err error) {
 		refused = append(refused, w.indexes[position])
 		removals = append(removals, routeRequest{prefix: w.routes[position].prefix})
 		lastErr = err
+		if gateway := w.routes[position].gateway; gateway.Address.IsValid() && !gateway.IsBlackhole {
+			suspectGateways[gateway] = true
+		}
 	})
 	// The route that a refused one should replace may depend on a revoked key.
 	kernel.writeRoutes(removals, func(int, error) {})
+	w.probeGateways(kernel, suspectGateways)
 	w.writeCount.Add(uint64(len(w.routes)))
 	w.accessQueues(func(*rib.ReadTx) {
 		for _, index := range w.indexes {
