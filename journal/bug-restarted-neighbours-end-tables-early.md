@@ -11,11 +11,13 @@ A model tester found it. The fix of [bug 183](bug-restart-bit-makes-neighbour-en
 So several waiting neighbours get it only after half of `restart_time`, once no table has grown for 4 × `connect_retry`, which covers
 their own wait for sessions. The wait for peers without a session is the upper limit.
 
-**Test.** `TestSeveralBlockedPeersGetEndOfRIBOnlyAfterTimeToSendTheirTables`. The tester's script lost no route, also with a gap of 55 s.
+**Test.** `TestEarlyEndOfRIBGoesOnlyToPeersThatCannotWait`. The tester's script lost no route, also with a gap of 55 s.
 
 **Cost.** In this case End-of-RIB comes 60 to 120 s after the router's start by default, and standard neighbours advertise only then.
 
-**What remains.** Standard neighbours send nothing before End-of-RIB, so the longer wait does not help them:
-[the script](../knownissues/scripts/restarted-standard-neighbours-end-tables-early). The tester saw this before the fix of bug 183 too. One of
-them must get End-of-RIB first; an order by role would save the routes of one direction, and was not tried. By the code, Pathseal neighbours
-that return after half of `restart_time` also get End-of-RIB at once.
+**Second fix.** [Bug 262](bug-late-pathseal-neighbours-end-tables-early.md) replaced that wait by a gate for each session. Standard
+neighbours now get End-of-RIB one at a time, providers and lateral peers first. The customer then lost 0 of the provider's 100 routes instead of all.
+
+**What remains.** The provider still gets End-of-RIB before the customer's routes:
+[the script](../knownissues/scripts/restarted-standard-neighbours-end-tables-early), which now checks both directions. No order avoids it.
+Neither neighbour sends a route before its End-of-RIB, and the restarted router has none of theirs, so the first End-of-RIB lacks the other's routes.

@@ -31,6 +31,9 @@ type PeerConfig struct {
 	RouterID netip.Addr
 	// Passive disables outbound connections.
 	Passive bool
+	// RestartDeadline is until when a Passive peer is dialled all the same, unless it has had a session or its port is 0.
+	// A peer that retains the routes of a restarted speaker may wait for that speaker to connect.
+	RestartDeadline time.Time
 	// HoldTime is at least 3 s, or zero to disable keepalives.
 	HoldTime time.Duration
 	// RequiresKeepalives refuses a peer that offers a hold time of zero (RFC 4271 section 4.2).

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // getZone returns the zone of the peer's address or, if that has none, of the listening address.
@@ -43,10 +44,15 @@ func (p *Peer) resolveHost() error {
 	return p.speaker.setPeerAddresses(p, addresses)
 }
 
+func (p *Peer) isPassive() bool {
+	_, endedAt := p.getSessionTimes()
+	return p.config.Passive && (!endedAt.IsZero() || time.Now().After(p.config.RestartDeadline) || strings.HasSuffix(p.config.Address, ":0"))
+}
+
 // openConnection resolves the host and, unless the peer is passive, dials it.
 func (p *Peer) openConnection() (*handshake, error) {
 	err := p.resolveHost()
-	if err != nil || p.config.Passive {
+	if err != nil || p.isPassive() {
 		return nil, err
 	}
 	interfaceIndex, err := resolveZone(p.getZone())

@@ -93,7 +93,9 @@ func (m *peerMachine) processEvents() {
 		case <-m.peer.ctx.Done():
 			m.closeConnections(context.Cause(m.peer.ctx))
 			m.workers.Wait()
-			m.bfd.stopBFD()
+			if !errors.Is(context.Cause(m.peer.ctx), ErrSpeakerClosed) { // Speaker.Close stops BFD after bfd.ShutdownDelay.
+				m.bfd.stopBFD()
+			}
 			m.peer.setState(StateIdle, false)
 			return
 		}

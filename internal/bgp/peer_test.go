@@ -2,13 +2,17 @@ package bgp
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/bgp/bfd"
 )
 
 func TestSimultaneousConnectionsConvergeOnOneSession(t *testing.T) {
@@ -152,4 +156,37 @@ func TestLocalAddressIsTheSourceAndTheRequiredDestination(t *testing.T) {
 	raw := newRawPeer(t, PeerConfig{LocalAddress: source}, Capabilities{})
 	require.Error(t, raw.dialSpeaker(t).exchangeOpens())
 	waitForLastError(t, raw.peer, "connected to 127.0.0.1, expected the local address 127.0.0.9")
+}
+
+func TestPassivePeerIsDialledAfterARestartUntilItsFirstSession(t *testing.T) {
+	t.Parallel()
+	restarted, expired, remote := startSpeaker(t, 64500, 1), startSpeaker(t, 64501, 2), startSpeaker(t, 64502, 3)
+	addTestPeer(t, remote, restarted, PeerConfig{Passive: true})
+	addTestPeer(t, remote, expired, PeerConfig{Passive: true})
+	_, sessions := addTestPeer(t, restarted, remote, PeerConfig{Passive: true, RestartDeadline: time.Now().Add(time.Hour)})
+	_, expiredSessions := addTestPeer(t, expired, remote, PeerConfig{Passive: true, RestartDeadline: time.Now().Add(-time.Second)})
+	testutil.ReceiveValue(t, testTimeout, sessions).Close(nil)
+	require.Never(t, func() bool { return len(sessions)+len(expiredSessions) > 0 }, 600*time.Millisecond, 10*time.Millisecond)
+}
+
+func TestBFDOutlastsTheSessionsOfAClosedSpeaker(t *testing.T) {
+	t.Parallel()
+	var speakers [2]*Speaker
+	for index := range byte(len(speakers)) {
+		// BFD has a fixed port, so concurrent tests need different addresses.
+		address := fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(254), rand.IntN(256), 1+index)
+		speaker, err := NewSpeaker(SpeakerConfig{ASN: 64500 + uint32(index), RouterID: makeRouterID(1 + index), Listen: address})
+		require.NoError(t, err)
+		t.Cleanup(speaker.Close)
+		speakers[index] = speaker
+	}
+	config := PeerConfig{BFDInterval: 100 * time.Millisecond, BFDMultiplier: 255}
+	addTestPeer(t, speakers[0], speakers[1], config)
+	observer, _ := addTestPeer(t, speakers[1], speakers[0], config)
+	isUp := func() bool { return observer.Status().BFDState == bfd.StateUp.String() }
+	require.Eventually(t, isUp, testTimeout, time.Millisecond)
+	closedAt := time.Now()
+	go speakers[0].Close()
+	require.Eventually(t, func() bool { return !isUp() }, testTimeout, time.Millisecond)
+	require.GreaterOrEqual(t, time.Since(closedAt), bfd.ShutdownDelay)
 }

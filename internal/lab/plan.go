@@ -252,7 +252,12 @@ func (p *plan) addSessions() {
 	for _, link := range m.Links {
 		dialer, listener := m.FindNode("router:"+link.RouterA), m.FindNode("router:"+link.RouterB)
 		addPeer(dialer, listener, p.connectNodes(dialer, listener, inventory.KindBGP), false, false)
-		addPeer(listener, dialer, GetDialAddress(listener.Host, dialer.ProtocolAddress), true, link.ReflectorClient)
+		dialerAddress := GetDialAddress(listener.Host, dialer.ProtocolAddress)
+		if !p.options.Direct { // With the real port, a restarted listener would dial past the link's proxy.
+			host, _, _ := net.SplitHostPort(dialerAddress)
+			dialerAddress = net.JoinHostPort(host, "0")
+		}
+		addPeer(listener, dialer, dialerAddress, true, link.ReflectorClient)
 	}
 }
 

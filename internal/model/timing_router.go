@@ -39,6 +39,16 @@ func (c Cycle) MaxRestartTime() time.Duration {
 	return max(time.Duration(c)/2, min(c.FreshnessLimit(), 2*time.Minute), time.Second).Truncate(time.Second)
 }
 
+// ComputeDeferralLimit returns how long a restarted router's new session may last without End-of-RIB, so that its routes
+// are retained for at most retentionLimit after its failure. It returns zero, for no limit, if the timers leave
+// less than the half of restartTime that the router may need before it advertises. See MaxHoldTime.
+func ComputeDeferralLimit(retentionLimit, holdTime, restartTime time.Duration) time.Duration {
+	if limit := retentionLimit - holdTime - restartTime; limit >= restartTime/2 {
+		return limit
+	}
+	return 0
+}
+
 // DrainProgressInterval is how often a router reports changed counts of a drain: several times per
 // EmergencyStallTimeout, and often enough for an operator who watches.
 func (c Cycle) DrainProgressInterval() time.Duration {

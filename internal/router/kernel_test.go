@@ -51,12 +51,12 @@ func TestSessionIgnoresKernelRoutesOfAnEarlierProcess(t *testing.T) {
 func TestAdvertisingAndEndOfRIBWaitForNextHopResolution(t *testing.T) {
 	r := &router{
 		daemon: &daemon.Daemon{}, config: &Config{}, table: rib.NewTable(),
-		advertising: make(chan struct{}), unblocking: make(chan struct{}), tableComplete: make(chan struct{}),
+		advertising: make(chan struct{}), endOfRIBGates: endOfRIBGates{byLink: map[*link]chan struct{}{}},
 	}
 	// The writer does not run, so no resolution ends.
 	r.table.Update(transition.CauseLocal, func(tx *rib.Tx) { r.kernel.writer = fib.NewWriter(r.table, tx, &fib.Monitor{}, slog.Default()) })
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
 	r.deferAdvertising(ctx)
-	assert.Equal(t, [3]bool{}, [3]bool{isClosed(r.advertising), isClosed(r.unblocking), isClosed(r.tableComplete)})
+	assert.Equal(t, [2]bool{}, [2]bool{isClosed(r.advertising), isClosed(r.endOfRIBGates.getGate(&link{}))})
 }

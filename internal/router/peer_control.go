@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/node/api"
@@ -165,6 +166,9 @@ func (p *peer) getSpeakerConfig() bgp.PeerConfig {
 	settings := p.config.getSpeakerConfig(p.router.config)
 	state := p.router.peerStates.getState(p.config.Name)
 	settings.IsShutDown, settings.ShutdownText = state.IsShutDown, state.Message
+	if r := p.router; r.restarted && !isClosed(r.advertising) {
+		settings.RestartDeadline = time.Now().Add(r.config.RestartTime.Duration())
+	}
 	return settings
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 )
 
@@ -29,4 +30,38 @@ func (r *router) computeViewWait() time.Duration {
 		return min(r.config.ViewWait, r.config.RestartTime/3).Duration()
 	}
 	return r.config.ViewWait.Duration()
+}
+
+// endOfRIBGates has a channel for each session, which is closed when the session may carry End-of-RIB.
+type endOfRIBGates struct {
+	mutex      sync.Mutex
+	byLink     map[*link]chan struct{}
+	areAllOpen bool
+}
+
+func (g *endOfRIBGates) getGate(current *link) chan struct{} {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if gate := g.byLink[current]; gate != nil {
+		return gate
+	}
+	gate := make(chan struct{})
+	if g.areAllOpen {
+		close(gate)
+	} else {
+		g.byLink[current] = gate
+	}
+	return gate
+}
+
+// openAllGates also applies to later sessions.
+func (g *endOfRIBGates) openAllGates() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, gate := range g.byLink {
+		if !isClosed(gate) {
+			close(gate)
+		}
+	}
+	g.byLink, g.areAllOpen = nil, true
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -15,6 +16,9 @@ import (
 
 // This file decides when a restarted router advertises, and when it sends End-of-RIB (RFC 4724 section 4.1).
 // End-of-RIB makes its peers drop what it has not advertised again, so only that needs all tables.
+//
+// The rule: each peer gets the routes before its retention ends, and End-of-RIB only after every table that can
+// arrive within that retention. selectEarlyEndOfRIB names the peers that cannot wait so long.
 
 // deferralPollInterval is how often the progress of the peers' tables is read.
 const deferralPollInterval = 100 * time.Millisecond
@@ -37,16 +41,30 @@ type awaitedTables struct {
 	// deferringCount counts the peers that may be waiting for this router's table: restarted ones before their
 	// End-of-RIB, and those without graceful restart before their first route.
 	deferringCount int
-	// blockedCount counts the restarted peers that defer their tables until this router's End-of-RIB.
+	// blockedCount counts the restarted peers that wait for this router's End-of-RIB before they send theirs.
 	blockedCount int
+	// pathsealCount counts the Pathseal peers before their End-of-RIB, each of which may be waiting for a session of its own.
+	pathsealCount int
 	// unterminatedCount counts the other peers without graceful restart, which need not send End-of-RIB.
 	unterminatedCount int
 	// replacingCount counts the peers with invalid routes that the fallback may replace by unsigned ones.
 	replacingCount int
-	// routeCount counts the prefixes received from all peers, and unsignedCount the unsigned routes among them.
+	// routeCount counts the prefixes received in the established sessions, and unsignedCount the unsigned routes among them.
 	routeCount, unsignedCount int
-	// sessionCount counts the established sessions.
-	sessionCount int
+	// sessionCount counts the established sessions, and establishedCount also those that have ended.
+	sessionCount, establishedCount int
+	// minRetentionTime is the lowest restart_time of a connected Pathseal peer, which retains routes for that long, or zero.
+	minRetentionTime time.Duration
+	// sessions has providers and lateral peers first.
+	sessions []deferredSession
+}
+
+// deferredSession describes an established session during the deferral.
+type deferredSession struct {
+	link *link
+	age  time.Duration
+	// isBlocked is true for a peer of blockedCount, and isLegacy for one that does not accept BGPsec.
+	isBlocked, isPathseal, isLegacy bool
 }
 
 // restartDeferral is the state of the wait. Its times are relative to the start of BGP.
@@ -57,11 +75,15 @@ type restartDeferral struct {
 	stallTimeout time.Duration
 	// sessionTimeout limits the wait for a peer without a session, and limit that for tables that keep growing.
 	sessionTimeout, limit time.Duration
+	// legacyLimit, unless zero, is what the hold time and restart_time leave of the two cycles of a revocation.
+	legacyLimit time.Duration
 
+	// routeCount and unsignedCount are maxima since the last change of sessions, and sessionCount since the start.
 	routeCount, unsignedCount, sessionCount int
+	previous                                awaitedTables
 	progressAt                              time.Duration
-	// isUnblocking means that blocked peers may get End-of-RIB.
-	isUnblocking bool
+	// earlyLinks holds the sessions that get End-of-RIB before the table is complete.
+	earlyLinks []*link
 }
 
 func newRestartDeferral(connectRetry, restartTime, cycle time.Duration) *restartDeferral {
@@ -71,38 +93,93 @@ func newRestartDeferral(connectRetry, restartTime, cycle time.Duration) *restart
 	}
 }
 
-func (d *restartDeferral) advance(awaited awaitedTables, elapsed time.Duration) (mayAdvertise, isComplete bool) {
+// recordProgress counts a peer's repeated session and table only until sessionTimeout, so that flapping does not prolong the wait.
+func (d *restartDeferral) recordProgress(awaited awaitedTables, elapsed time.Duration) {
 	if awaited.routeCount > d.routeCount || awaited.unsignedCount > d.unsignedCount || awaited.sessionCount > d.sessionCount {
 		d.routeCount = max(d.routeCount, awaited.routeCount)
 		d.unsignedCount = max(d.unsignedCount, awaited.unsignedCount)
 		d.sessionCount = max(d.sessionCount, awaited.sessionCount)
 		d.progressAt = elapsed
 	}
-	// A passive peer retries at its own interval, and a dialled one may refuse connections during its idle hold time.
+	hasNewSession := awaited.establishedCount > d.previous.establishedCount
+	if elapsed < d.sessionTimeout && (hasNewSession || awaited.sessionCount < d.previous.sessionCount) {
+		d.routeCount, d.unsignedCount = awaited.routeCount, awaited.unsignedCount
+		if hasNewSession {
+			d.progressAt = elapsed
+		}
+	}
+	d.previous = awaited
+}
+
+func (d *restartDeferral) advance(awaited awaitedTables, elapsed time.Duration) (mayAdvertise, isComplete bool) {
+	d.recordProgress(awaited, elapsed)
+	// A peer may be restarting too, or refuse connections during its idle hold time.
 	awaitsSession := elapsed < d.sessionTimeout && awaited.dialledCount+awaited.passiveCount+awaited.openingCount > 0
 	mayConnect := (awaitsSession || awaited.replacingCount > 0) && elapsed < d.connectTimeout
 	idleTime := elapsed - d.progressAt
 	mayGrow := awaited.unterminatedCount > 0 && idleTime < tableIdleTimeout
 	isReceiving := awaited.sendingCount > 0 || awaited.withholdingCount > 0 && idleTime < advertisingIdleTimeout
 	awaitsRoutes := awaited.sendingCount+awaited.withholdingCount+awaited.replacingCount+awaited.deferringCount > 0 || mayGrow
-	// The retention of a blocked peer's routes at its own peers runs meanwhile, so it waits only until stallTimeout.
-	mayUnblock := !awaitsSession && !awaitsRoutes || elapsed >= d.stallTimeout
-	if awaited.blockedCount > 1 {
-		// Each lacks the others' tables. Pathseal peers send theirs without End-of-RIB, after their own wait for sessions.
-		mayUnblock = elapsed >= d.stallTimeout && idleTime > 2*d.connectTimeout || elapsed >= d.sessionTimeout
-	}
-	if !d.isUnblocking && mayUnblock {
-		d.isUnblocking = true
-		if awaited.blockedCount > 0 {
-			d.progressAt = elapsed
-		}
-	}
-	mayProgress := elapsed-d.progressAt < d.stallTimeout && elapsed < max(d.limit, d.stallTimeout)
+	d.selectEarlyEndOfRIB(awaited.sessions, !awaitsSession && !awaitsRoutes, elapsed)
+	mayProgress := elapsed-d.progressAt < d.stallTimeout && elapsed < max(d.limit, d.stallTimeout) ||
+		awaited.pathsealCount > 0 && elapsed < d.sessionTimeout
 	awaitsRoutes = (awaitsRoutes || awaited.blockedCount > 0) && mayProgress
 	isComplete = !awaitsSession && !awaitsRoutes
 	// An attempt that has connected gets as long again. A hung peer completes connections too, so it gets no more.
 	mayOpen := awaited.openingCount > 0 && elapsed < 2*d.connectTimeout
-	return isComplete || !mayConnect && !mayOpen && !isReceiving || elapsed >= d.stallTimeout, isComplete
+	isRetentionEnding := elapsed >= d.stallTimeout || awaited.minRetentionTime > 0 && elapsed >= awaited.minRetentionTime/2
+	return isComplete || !mayConnect && !mayOpen && !isReceiving || isRetentionEnding, isComplete
+}
+
+// selectEarlyEndOfRIB extends d.earlyLinks. hasOtherTables is true if only the tables of blocked peers are missing.
+func (d *restartDeferral) selectEarlyEndOfRIB(sessions []deferredSession, hasOtherTables bool, elapsed time.Duration) {
+	blocked := slices.DeleteFunc(slices.Clone(sessions), func(session deferredSession) bool { return !session.isBlocked })
+	hasBlockedPathseal := slices.ContainsFunc(blocked, func(session deferredSession) bool { return session.isPathseal })
+	isFirst := true
+	for _, session := range sessions {
+		// A Pathseal peer ends its retention in time by itself, and a BGPsec peer applies the revocation.
+		isDue := session.isLegacy && !session.isPathseal && d.legacyLimit > 0 && elapsed >= d.legacyLimit
+		switch {
+		case !session.isBlocked:
+		case session.isPathseal: // It sends its table without End-of-RIB.
+			isDue = hasOtherTables && len(blocked) == 1
+		case isFirst:
+			// A standard peer sends nothing before End-of-RIB, while its own peers' retention runs. Such peers get it
+			// one at a time, so that each has the tables of those before it.
+			isDue = isDue || hasOtherTables && !hasBlockedPathseal || session.age >= d.stallTimeout
+			isFirst = false
+		default:
+			isDue = isDue || session.age >= d.stallTimeout*3/2
+		}
+		if isDue && !slices.Contains(d.earlyLinks, session.link) {
+			d.earlyLinks = append(d.earlyLinks, session.link)
+			if session.isBlocked {
+				d.progressAt = elapsed
+			}
+		}
+	}
+}
+
+// addSession records the established session of a peer.
+func (a *awaitedTables) addSession(history *sessionHistory) {
+	current := history.link
+	remote, awaitsEndOfRIB := &current.session.Remote, current.peer.receiver.AwaitsEndOfRIB()
+	session := deferredSession{
+		link: current, age: time.Since(history.establishedAt), isBlocked: awaitsEndOfRIB && current.isBlockedByEndOfRIB(),
+		isPathseal: remote.Features.Has(bgp.FeatureExportClass), isLegacy: remote.BGPsecReceive == familySet{},
+	}
+	index := len(a.sessions)
+	if role := current.peer.config.Role; role == RoleProvider || role == RolePeer {
+		index = 0
+	}
+	a.sessions = slices.Insert(a.sessions, index, session)
+	a.sessionCount++
+	if session.isPathseal && remote.RestartTime > 0 {
+		a.minRetentionTime = min(cmp.Or(a.minRetentionTime, remote.RestartTime), remote.RestartTime)
+	}
+	if session.isPathseal && awaitsEndOfRIB {
+		a.pathsealCount++
+	}
 }
 
 // readAwaitedTables counts pending routes too, because a standard cache can serve an older view than the one that the router had.
@@ -110,15 +187,17 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 	currentView := r.views.getAppliedSnapshot().view
 	r.table.Read(func(tx *rib.ReadTx) {
 		for _, p := range r.peers.listPeers() {
-			current := p.getLink()
+			history := p.sessions.Load()
+			current := history.link
 			counts := tx.GetCounts(p.receiver.Source())
-			awaited.routeCount += counts.PrefixCount
-			awaited.unsignedCount += counts.States[model.RouteUnsigned]
+			awaited.establishedCount += history.establishedCount
 			if counts.States[model.RouteInvalid] > 0 && p.hasRequestableRoutes(tx, currentView) {
 				awaited.replacingCount++
 			}
 			if current != nil {
-				awaited.sessionCount++
+				awaited.addSession(history)
+				awaited.routeCount += counts.PrefixCount - counts.RetainedCount
+				awaited.unsignedCount += counts.States[model.RouteUnsigned]
 			}
 			switch {
 			case r.peerStates.getState(p.config.Name).IsShutDown:
@@ -155,10 +234,7 @@ func (l *link) isBlockedByEndOfRIB() bool {
 
 // getEndOfRIBGate returns the channel that is closed when the session may carry End-of-RIB.
 func (l *link) getEndOfRIBGate() <-chan struct{} {
-	if l.isBlockedByEndOfRIB() {
-		return l.peer.router.unblocking
-	}
-	return l.peer.router.tableComplete
+	return l.peer.router.endOfRIBGates.getGate(l)
 }
 
 // isOpeningSession reports whether a peer without a link has a connection.
@@ -180,24 +256,28 @@ func (p *peer) hasRequestableRoutes(tx *rib.ReadTx, currentView *view.View) bool
 	})
 }
 
-// deferAdvertising closes r.advertising, r.unblocking and r.tableComplete. At a first start it does so at once.
+// deferAdvertising closes r.advertising and opens r.endOfRIBGates. At a first start it does so at once.
 func (r *router) deferAdvertising(ctx context.Context) {
 	deferral := newRestartDeferral(r.config.ConnectRetry.Duration(), r.config.RestartTime.Duration(), time.Duration(r.cycle))
+	if r.config.BGPsec {
+		deferral.legacyLimit = model.ComputeDeferralLimit(r.cycle.FreshnessLimit(), r.config.HoldTime.Duration(), r.config.RestartTime.Duration())
+	}
 	for start := clock.Now(); ; {
+		openedCount := len(deferral.earlyLinks)
 		mayAdvertise, isComplete := true, true
 		if r.restarted {
 			mayAdvertise, isComplete = deferral.advance(r.readAwaitedTables(), clock.Now()-start)
 		}
 		startsAdvertising := mayAdvertise && !isClosed(r.advertising)
-		startsUnblocking := (isComplete || deferral.isUnblocking) && !isClosed(r.unblocking)
+		startsUnblocking := len(deferral.earlyLinks) > openedCount
 		if writer := r.kernel.writer; writer != nil && (isComplete || startsAdvertising || startsUnblocking) && !writer.ResolveNextHops(ctx) {
 			return
 		}
-		if startsUnblocking {
-			close(r.unblocking)
+		for _, early := range deferral.earlyLinks[openedCount:] {
+			close(r.endOfRIBGates.getGate(early))
 		}
 		if isComplete {
-			close(r.tableComplete)
+			r.endOfRIBGates.openAllGates()
 		}
 		if startsAdvertising {
 			close(r.advertising)

@@ -1,7 +1,9 @@
 package router
 
 import (
+	"math/rand/v2"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,6 +80,7 @@ func TestRestartDeferralFollowsProgress(t *testing.T) {
 		awaited                  awaitedTables
 		mayAdvertise, isComplete bool
 	}
+	blockedForAMinute := []deferredSession{{age: time.Minute, isBlocked: true}}
 	for name, steps := range map[string][]step{
 		"dialled peer is dead": {
 			{9, awaitedTables{dialledCount: 1}, false, false},
@@ -92,7 +95,7 @@ func TestRestartDeferralFollowsProgress(t *testing.T) {
 		},
 		"blocked peer has a full timeout after its End-of-RIB": {
 			{15, awaitedTables{dialledCount: 1, blockedCount: 1, sessionCount: 1}, true, false},
-			{60, awaitedTables{dialledCount: 1, blockedCount: 1, sessionCount: 1}, true, false},
+			{60, awaitedTables{dialledCount: 1, blockedCount: 1, sessionCount: 1, sessions: blockedForAMinute}, true, false},
 			{119, awaitedTables{blockedCount: 1, sessionCount: 1}, true, false},
 			{120, awaitedTables{blockedCount: 1, sessionCount: 1}, true, true},
 		},
@@ -108,11 +111,15 @@ func TestRestartDeferralFollowsProgress(t *testing.T) {
 			{61, awaitedTables{deferringCount: 1, routeCount: 1}, true, true},
 		},
 		"Pathseal peer withholds End-of-RIB": {
-			{1, awaitedTables{withholdingCount: 1, routeCount: 1}, false, false},
-			{2, awaitedTables{withholdingCount: 1, routeCount: 2}, false, false},
-			{3, awaitedTables{withholdingCount: 1, routeCount: 2}, true, false},
-			{61, awaitedTables{withholdingCount: 1, routeCount: 2}, true, false},
-			{62, awaitedTables{withholdingCount: 1, routeCount: 2}, true, true},
+			{1, awaitedTables{withholdingCount: 1, pathsealCount: 1, routeCount: 1}, false, false},
+			{2, awaitedTables{withholdingCount: 1, pathsealCount: 1, routeCount: 2}, false, false},
+			{3, awaitedTables{withholdingCount: 1, pathsealCount: 1, routeCount: 2}, true, false},
+			{119, awaitedTables{withholdingCount: 1, pathsealCount: 1, routeCount: 2}, true, false},
+			{120, awaitedTables{withholdingCount: 1, pathsealCount: 1, routeCount: 2}, true, true},
+		},
+		"peer flaps": {
+			{119, awaitedTables{sendingCount: 1, sessionCount: 1, establishedCount: 1}, true, false},
+			{179, awaitedTables{sendingCount: 1, sessionCount: 1, establishedCount: 2}, true, true},
 		},
 		"passive peer is dead": {
 			{10, awaitedTables{passiveCount: 1}, true, false},
@@ -254,19 +261,73 @@ func TestRestartedRouterAdvertisesWhileAPathsealPeerWithholdsEndOfRIB(t *testing
 	signed.waitForEndOfRIB()
 }
 
-func TestSeveralBlockedPeersGetEndOfRIBOnlyAfterTimeToSendTheirTables(t *testing.T) {
+func TestEarlyEndOfRIBGoesOnlyToPeersThatCannotWait(t *testing.T) {
+	standard, pathseal := deferredSession{isBlocked: true}, deferredSession{isBlocked: true, isPathseal: true}
+	const never = -1
+	// The sessions start at 20 s. A blocked peer finishes its table 5 s after the router's End-of-RIB.
 	for name, test := range map[string]struct {
-		sessionSecond, lastRouteSecond, expectedSecond int
+		sessions        []deferredSession
+		dialledCount    int
+		expectedSeconds []int
 	}{
-		"early sessions":   {13, 23, 60},
-		"late sessions":    {55, 65, 86},
-		"table never ends": {13, 600, 120},
+		"one Pathseal peer":           {[]deferredSession{pathseal}, 0, []int{20}},
+		"Pathseal and dead peer":      {[]deferredSession{pathseal}, 1, []int{never}},
+		"two Pathseal peers":          {[]deferredSession{pathseal, pathseal}, 0, []int{never, never}},
+		"standard and Pathseal peer":  {[]deferredSession{pathseal, standard}, 0, []int{85, 80}},
+		"three standard peers":        {[]deferredSession{standard, standard, standard}, 0, []int{20, 25, 30}},
+		"two standard and dead peers": {[]deferredSession{standard, standard}, 1, []int{80, 85}},
+		"revocation":                  {[]deferredSession{{isLegacy: true}, {isLegacy: true, isPathseal: true}, {}}, 1, []int{100, never, never}},
 	} {
 		deferral := newRestartDeferral(5*time.Second, 2*time.Minute, 10*time.Minute)
-		for second := test.sessionSecond; second <= test.expectedSecond; second++ {
-			awaited := awaitedTables{blockedCount: 2, sessionCount: 2, routeCount: min(second, test.lastRouteSecond)}
+		deferral.legacyLimit = 100 * time.Second
+		links := make([]link, len(test.sessions))
+		actualSeconds := slices.Repeat([]int{never}, len(links))
+		for second := 20; second < 120; second++ {
+			awaited := awaitedTables{dialledCount: test.dialledCount, sessionCount: len(links)}
+			for index, session := range test.sessions {
+				session.link, session.age = &links[index], time.Duration(second-20)*time.Second
+				session.isBlocked = session.isBlocked && (actualSeconds[index] == never || second < actualSeconds[index]+5)
+				awaited.sessions = append(awaited.sessions, session)
+			}
 			deferral.advance(awaited, time.Duration(second)*time.Second)
-			require.Equal(t, second == test.expectedSecond, deferral.isUnblocking, "%s, second %d", name, second)
+			for index := range links {
+				if actualSeconds[index] == never && slices.Contains(deferral.earlyLinks, &links[index]) {
+					actualSeconds[index] = second
+				}
+			}
 		}
+		assert.Equal(t, test.expectedSeconds, actualSeconds, name)
+	}
+}
+
+// A provider returns within restart_time, possibly after a session that ended during its table. It is either
+// the router's own peer, or that of a Pathseal peer which withholds End-of-RIB meanwhile.
+func TestEndOfRIBFollowsEveryTableThatStartsWithinTheRetention(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		returnSecond, tableSize := 2+random.IntN(117), 1+random.IntN(200)
+		firstSessionSeconds, isIndirect := random.IntN(returnSecond), random.IntN(2) == 0
+		retentionTime := time.Duration(4+random.IntN(117)) * time.Second
+		deferral := newRestartDeferral(5*time.Second, 2*time.Minute, 10*time.Minute)
+		for second := range returnSecond + tableSize {
+			awaited := awaitedTables{minRetentionTime: retentionTime, sessionCount: 1, establishedCount: 1}
+			switch {
+			case isIndirect:
+				awaited.withholdingCount, awaited.pathsealCount, awaited.routeCount = 1, 1, max(second-returnSecond, 0)
+			case second < firstSessionSeconds:
+				awaited.sendingCount, awaited.routeCount = 1, second
+			case second < returnSecond:
+				awaited.dialledCount, awaited.sessionCount = 1, 0
+			default:
+				awaited.sendingCount, awaited.establishedCount, awaited.routeCount = 1, 2, second-returnSecond
+			}
+			elapsed := time.Duration(second) * time.Second
+			mayAdvertise, isComplete := deferral.advance(awaited, elapsed)
+			require.False(t, isComplete, "seed %d, second %d", seed, second)
+			require.True(t, mayAdvertise || elapsed < retentionTime/2, "seed %d, second %d", seed, second)
+		}
+		finished := awaitedTables{sessionCount: 1, routeCount: tableSize}
+		_, isComplete := deferral.advance(finished, time.Duration(returnSecond+tableSize)*time.Second)
+		require.True(t, isComplete, "seed %d", seed)
 	}
 }

@@ -91,3 +91,19 @@ func TestSessionsWithoutUpdatesDoNotExtendRetention(t *testing.T) {
 		return h.getStatus().Routes.Best.Unsigned
 	})
 }
+
+func TestNewSessionExtendsNoRetentionBeyondTwoCycles(t *testing.T) {
+	// Two cycles less the hold time end 6 s after the session, and restart_time at least 7.2 s after it.
+	h := newHarness(t, 4500*time.Millisecond)
+	h.config.RestartTime = config.Duration(4 * time.Second)
+	h.config.HoldTime = new(config.Duration(3 * time.Second))
+	upstream, _, legacy := h.startFabric()
+	upstream.announceUnsigned(0, retainedRouteCount)
+	legacy.waitForRoutes(retainedRouteCount, nil)
+	upstream.speaker.Close()
+	time.Sleep(3200 * time.Millisecond)
+	reconnectedAt := time.Now()
+	h.connectPeer(upstreamASN, true)
+	waitForValue(t, "retained routes", 0, func() int { return h.getStatus().Routes.Best.Unsigned })
+	assert.Less(t, time.Since(reconnectedAt), h.config.RestartTime.Duration())
+}

@@ -74,10 +74,10 @@ type router struct {
 	report           reportState
 	// removedKeys holds the immutable lists of announceRemovedKeys, or nil.
 	removedKeys atomic.Pointer[removedKeys]
-	// advertising is closed when the router may send routes, and tableComplete when it may send End-of-RIB.
-	// unblocking is closed when it may send End-of-RIB to the peers that defer their own tables until then.
-	advertising, unblocking, tableComplete chan struct{}
-	signals                                signals
+	// advertising is closed when the router may send routes.
+	advertising   chan struct{}
+	endOfRIBGates endOfRIBGates
+	signals       signals
 
 	// configMutex serializes reloads and peer commands, and guards loaded.
 	configMutex sync.Mutex
@@ -120,7 +120,7 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 	r := &router{
 		daemon: process, logger: process.Logger, config: config, configPath: configPath, cycle: model.Cycle(config.Cycle),
 		table: rib.NewTable(), loaded: &loadedConfig{Config: &Config{}},
-		advertising: make(chan struct{}), unblocking: make(chan struct{}), tableComplete: make(chan struct{}), signals: newSignals(),
+		advertising: make(chan struct{}), endOfRIBGates: endOfRIBGates{byLink: map[*link]chan struct{}{}}, signals: newSignals(),
 	}
 	r.viewClient = view.NewClient(view.Options{
 		Caches: config.Caches, ROASources: config.ROASources, NeedsKeys: config.BGPsec, StartedAt: clock.Now(),

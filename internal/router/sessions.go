@@ -6,15 +6,22 @@ import (
 	"sync"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/bgp/bfd"
 	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/rib"
 )
 
 // runSpeaker starts BGP once the router can sign or has waited long enough, and stops it when ctx ends.
 func (r *router) runSpeaker(ctx context.Context) error {
+	startedAt := time.Now()
 	r.waitUntil(ctx, r.computeViewWait(), r.isReadyToValidate)
+	if r.restarted && r.peers.findPeer(func(p *peer) bool { return p.config.BFD }) != nil {
+		// The BFD worker of a killed process may still run, and its AdminDown would end a new session.
+		clock.Sleep(ctx, bfd.ShutdownDelay*3/2-time.Since(startedAt))
+	}
 	r.egress.UpdateOrigins()
 	notify.Send(r.signals.monitor)
 	defer r.stopSpeaker()

@@ -109,7 +109,7 @@ func (s *Service) StartSession(config Config, handleChange func(Change)) (stop f
 	}, nil
 }
 
-// Close stops every session and waits for the worker to exit.
+// Close stops every session after ShutdownDelay and waits for the worker to exit.
 func (s *Service) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -13,6 +13,11 @@ import (
 // workerName is the argument 0 that makes this executable run as the worker process.
 const workerName = "pathseal-bfd"
 
+// ShutdownDelay is how long sessions outlast their Service or its process, so that a peer sees its BGP connection close
+// before AdminDown. In the other order FRR 8.4 retains no route. It is below the 0.5 s within which a
+// Pathseal peer attributes the end of BFD to a restart.
+const ShutdownDelay = 400 * time.Millisecond
+
 // request starts the session ID or, without Config, stops it.
 type request struct {
 	ID     uint64
@@ -39,7 +44,7 @@ func init() {
 	}
 }
 
-// serveRequests runs the requested sessions until input ends.
+// serveRequests runs the requested sessions until ShutdownDelay after input ends.
 func serveRequests(input io.Reader, output io.Writer) {
 	sendEvent := func(change event) {
 		// An event is one atomic write to a pipe, which fails only when the parent has exited.
@@ -69,6 +74,9 @@ func serveRequests(input io.Reader, output io.Writer) {
 				sendEvent(change)
 			})
 		})
+	}
+	if len(endpoints) > 0 {
+		time.Sleep(ShutdownDelay)
 	}
 	for _, running := range endpoints {
 		running.receiver.close()

@@ -6,6 +6,7 @@ import (
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/router/rib"
 	"pathseal.example/pathseal/internal/router/transition"
 )
@@ -27,6 +28,8 @@ type retention struct {
 	isRenegotiation bool
 	// On clock.Now, reconnectDeadline is when the routes expire without a session, and deadline is the limit of extensions.
 	reconnectDeadline, deadline time.Duration
+	// isDeadlineStrict means that deadline also limits the first period of a new session, because it leaves the peer time to advertise.
+	isDeadlineStrict bool
 	// initialUpdateCount is the receiver's updateCount at the start of the latest session.
 	initialUpdateCount uint64
 }
@@ -74,7 +77,11 @@ func (r *Receiver) StartSession(session *bgp.Session) {
 			dropped[family] = !isPreserved && (!r.retention.isRenegotiation || !session.Remote.Families[family])
 		}
 		if r.dropRetained(transition.CauseSession, dropped) {
-			r.setRetentionTimer(r.pipeline.options.RestartTime)
+			timeout := r.pipeline.options.RestartTime
+			if r.retention.isDeadlineStrict {
+				timeout = min(timeout, r.retention.deadline-clock.Now())
+			}
+			r.setRetentionTimer(timeout)
 		}
 		r.table.SetRouterID(r.source, session.RemoteID)
 	})
@@ -104,6 +111,7 @@ func (r *Receiver) EndSession() {
 			timeout = min(timeout, r.session.Remote.RestartTime)
 		}
 		r.retention.reconnectDeadline = clock.Now() + timeout
+		r.retention.isDeadlineStrict = model.ComputeDeferralLimit(r.pipeline.options.RetentionLimit, r.session.HoldTime, timeout) > 0
 		if r.dropRetained(transition.CauseSession, selectDroppedFamilies(r.session)) {
 			r.setRetentionTimer(timeout)
 		}
