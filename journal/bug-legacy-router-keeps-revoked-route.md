@@ -13,3 +13,7 @@ BGP has no hold time below 3 s.
 
 **What remains.** A configured timer is still capped as before: [the script](../knownissues/scripts/configured-timers-keep-revoked-route). Capping it at the cycle
 was rejected. Labs run cycles of seconds with hold times of up to 90 s, because many routers share a machine, and would lose their sessions.
+
+**A trial of the cap.** With `hold_time` capped at the cycle and `restart_time` at its default, the scenarios `router-killed` and
+`router-paused` passed once. The cap was not adopted: it overrides the 6 s and 30 s minimum hold times of every lab with a short cycle, and
+neither the other scenarios nor a large lab ran with it. It remains the fix to try.
