@@ -131,6 +131,9 @@ func (s *memberSet) applyDirectory(in memberInputs, next *memberCertificates) (u
 	err = s.removals.startPass(in, s.current)
 	for asn, stored := range in.stored.current {
 		certificate, issueErr := s.rebaseRenewal(in, asn, stored)
+		if issueErr == nil {
+			certificate, issueErr = s.rebaseKeptLists(in, certificate, next.revoked)
+		}
 		if issueErr != nil {
 			err = errors.Join(err, issueErr)
 			unused[asn] = stored

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/big"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -83,6 +84,13 @@ func (t *TrustAnchor) GetCertificate() *rpki.Certificate { return t.issuer.Certi
 // CertifyMember certifies the key in a result of CreateMemberRequest for asn, additionalASNs and
 // prefixes, replacing that member's previous certificate. It returns the PEM for InstallCertificate.
 func (t *TrustAnchor) CertifyMember(requestPEM []byte, asn uint32, prefixes []netip.Prefix, additionalASNs ...uint32) ([]byte, error) {
+	return t.ReplaceMember(requestPEM, asn, prefixes, additionalASNs, KeptLists{})
+}
+
+// ReplaceMember is CertifyMember for a caller that has copied the lists in kept from ListResources.
+func (t *TrustAnchor) ReplaceMember(
+	requestPEM []byte, asn uint32, prefixes []netip.Prefix, additionalASNs []uint32, kept KeptLists,
+) ([]byte, error) {
 	request, err := parseMemberRequest(requestPEM, asn)
 	if err != nil {
 		return nil, config.InputErrorf("certificate request: %w", err)
@@ -90,7 +98,10 @@ func (t *TrustAnchor) CertifyMember(requestPEM []byte, asn uint32, prefixes []ne
 	if len(additionalASNs) >= MaxMemberASNCount {
 		return nil, config.InputErrorf("%d ASNs exceed the limit of %d per member", 1+len(additionalASNs), MaxMemberASNCount)
 	}
-	return t.issueMember(request, asn, rpki.NewResources(append([]uint32{asn}, additionalASNs...), prefixes), t.computeMemberValidity(asn))
+	previous, _ := t.directory.loadMember(asn) // Without one, every published list is later.
+	validity := t.computeMemberValidity(asn)
+	resources := rpki.NewResources(append([]uint32{asn}, additionalASNs...), prefixes)
+	return t.issueMember(request, asn, resources, validity, kept.generateSerial(previous, validity.NotBefore))
 }
 
 // memberRequest is the content of a result of CreateMemberRequest.
@@ -142,7 +153,9 @@ func (t *TrustAnchor) RenewMember(requestPEM []byte, asn uint32) ([]byte, error)
 	// notBefore orders the changes of a member's resources, and a renewal is none: this directory may lack the latest.
 	validity := t.computeMemberValidity(asn)
 	validity.NotBefore = clock.SelectEarlier(validity.NotBefore, certificate.NotBefore)
-	return t.issueMember(request, asn, certificate.Resources, validity)
+	times, issuedAt := getListTimes(certificate), certificate.NotBefore.Unix()
+	kept := KeptLists{Prefixes: times.prefixes < issuedAt, ASNs: times.asns < issuedAt}
+	return t.issueMember(request, asn, certificate.Resources, validity, kept.generateSerial(certificate, validity.NotBefore))
 }
 
 // RevokeMember asks the daemon to revoke, for good, every CA key that has been certified for asn.
@@ -220,9 +233,11 @@ func (t *TrustAnchor) computeMemberValidity(asn uint32) rpki.Validity {
 	return validity
 }
 
-func (t *TrustAnchor) issueMember(request memberRequest, asn uint32, resources rpki.Resources, validity rpki.Validity) ([]byte, error) {
+func (t *TrustAnchor) issueMember(
+	request memberRequest, asn uint32, resources rpki.Resources, validity rpki.Validity, serial *big.Int,
+) ([]byte, error) {
 	certificate, err := t.issuer.IssueCACertificate(request.publicKey, rpki.CATemplate{
-		Validity: validity, Resources: resources, KeyLabel: request.keyLabel,
+		SerialNumber: serial, Validity: validity, Resources: resources, KeyLabel: request.keyLabel,
 		RepositoryURI:   publication.FormatPointURI(ca.ExtractRepositoryHost(t.issuer.Certificate), asn),
 		NotificationURI: t.issuer.Certificate.NotificationURI,
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/anchor"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/enrolment"
@@ -120,6 +121,10 @@ func newFederationCertifyCommand() *cobra.Command {
 			if err := errors.Join(prefixErr, asnErr); err != nil {
 				return err
 			}
+			kept := anchor.KeptLists{
+				Prefixes: replace && !command.Flags().Changed("prefix") && prefixPath == "",
+				ASNs:     replace && !command.Flags().Changed("additional-asn"),
+			}
 			if isMember, err := federation.IsMember(asn); err != nil {
 				return err
 			} else if isMember && !replace {
@@ -127,16 +132,16 @@ func newFederationCertifyCommand() *cobra.Command {
 					asn)
 			} else if isMember {
 				heldPrefixes, heldASNs := federation.GetResources(asn)
-				if !command.Flags().Changed("prefix") && prefixPath == "" {
+				if kept.Prefixes {
 					prefixes = heldPrefixes
 				}
-				if !command.Flags().Changed("additional-asn") && len(heldASNs) > 0 {
+				if kept.ASNs && len(heldASNs) > 0 {
 					additionalASNs = heldASNs
 					command.PrintErrf("AS%d keeps its additional ASNs %v; --additional-asn \"\" removes them.\n", asn, heldASNs)
 				}
 			}
 			warnings := federation.ReviewResources(asn, prefixes, additionalASNs)
-			if err := federation.CertifyMember(requestPath, responsePath, asn, prefixes, additionalASNs...); err != nil {
+			if err := federation.ReplaceMember(requestPath, responsePath, asn, prefixes, additionalASNs, kept); err != nil {
 				return err
 			}
 			printWarnings(command, warnings...)

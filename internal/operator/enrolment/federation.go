@@ -87,12 +87,13 @@ func (f *Federation) ListMembers() ([]api.Member, error) { return f.anchor.ListM
 // IsMember reports whether asn has an unrevoked certificate. Only that member's file can cause an error.
 func (f *Federation) IsMember(asn uint32) (bool, error) {
 	members, _ := f.ListMembers() // The trust anchor raises an alarm for an unreadable file.
-	if slices.ContainsFunc(members,
-		func(member api.Member) bool { return member.ASN == asn && !member.Revoked && !member.RevocationPending }) {
+	if slices.ContainsFunc(members, func(member api.Member) bool { return member.ASN == asn && isUnrevoked(member) }) {
 		return true, nil
 	}
 	return false, f.anchor.CheckMemberFile(asn)
 }
+
+func isUnrevoked(member api.Member) bool { return !member.Revoked && !member.RevocationPending }
 
 // GetResources returns the resources in the certificate of a current member.
 func (f *Federation) GetResources(asn uint32) (prefixes []netip.Prefix, additionalASNs []uint32) {
@@ -103,8 +104,20 @@ func (f *Federation) GetResources(asn uint32) (prefixes []netip.Prefix, addition
 
 // CertifyMember answers the request of network asn with certificates for asn, prefixes and additionalASNs.
 func (f *Federation) CertifyMember(requestPath, responsePath string, asn uint32, prefixes []netip.Prefix, additionalASNs ...uint32) error {
+	return f.ReplaceMember(requestPath, responsePath, asn, prefixes, additionalASNs, anchor.KeptLists{})
+}
+
+// ReplaceMember is CertifyMember for a caller that has copied the lists in kept from GetResources. A revoked member keeps none.
+func (f *Federation) ReplaceMember(
+	requestPath, responsePath string, asn uint32, prefixes []netip.Prefix, additionalASNs []uint32, kept anchor.KeptLists,
+) error {
+	members, _ := f.ListMembers() // The trust anchor raises an alarm for an unreadable file.
+	members = slices.DeleteFunc(members, func(member api.Member) bool { return member.ASN != asn })
+	if (len(members) > 0 || f.anchor.IsRevocationPending(asn)) && !slices.ContainsFunc(members, isUnrevoked) {
+		kept = anchor.KeptLists{}
+	}
 	return f.answerRequest(requestPath, responsePath, asn, func(requestPEM []byte, _ bool) ([]byte, error) {
-		return f.anchor.CertifyMember(requestPEM, asn, prefixes, additionalASNs...)
+		return f.anchor.ReplaceMember(requestPEM, asn, prefixes, additionalASNs, kept)
 	})
 }
 
