@@ -11,6 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxParallelHandshakes is how many anonymous connections an address may have without losing one before an older one of another address.
+const maxParallelHandshakes = 16
+
 // connectionLimiter keeps a server's connections from using all file descriptors. At its limit, a new connection replaces
 // the oldest one of the address that has the most. A fixed limit per address would refuse the clients behind a TCP balancer.
 type connectionLimiter struct {
@@ -68,9 +71,9 @@ func (l *connectionLimiter) observeState(connection net.Conn, state http.ConnSta
 		switch {
 		case l.anonymous.count+l.authenticated.count <= l.maxCount:
 		case l.anonymous.count > l.maxCount/4: // That quarter lets new clients complete their handshakes.
-			l.anonymous.evictConnection()
+			l.anonymous.evictConnection(maxParallelHandshakes)
 		default:
-			l.authenticated.evictConnection()
+			l.authenticated.evictConnection(1)
 		}
 	case http.StateActive:
 		if l.anonymous.removeConnection(host, connection) {
@@ -88,12 +91,14 @@ func (s *connectionSet) addConnection(host string, connection net.Conn) {
 	s.count++
 }
 
-// evictConnection closes the oldest connection among the addresses that have the most. s must not be empty.
-func (s *connectionSet) evictConnection() {
+// evictConnection closes the oldest connection among the addresses that have the most.
+// An address with fewer than minCount counts as having that many. s must not be empty.
+func (s *connectionSet) evictConnection(minCount int) {
 	var host string
 	var longest []trackedConnection
 	for other, connections := range s.connectionsByHost {
-		if len(connections) > len(longest) || len(connections) == len(longest) && connections[0].sequence < longest[0].sequence {
+		excess := max(len(connections), minCount) - max(len(longest), minCount)
+		if longest == nil || excess > 0 || excess == 0 && connections[0].sequence < longest[0].sequence {
 			host, longest = other, connections
 		}
 	}
