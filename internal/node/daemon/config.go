@@ -7,9 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"pathseal.example/pathseal/internal/node/config"
@@ -46,9 +44,6 @@ func (c *Common) Validate() error {
 	if c.DataDirectory == "" {
 		return errors.New("data_directory is required")
 	}
-	if info, err := os.Stat(c.DataDirectory.String()); err == nil && !info.IsDir() {
-		return fmt.Errorf("data_directory %s is not a directory", c.DataDirectory)
-	}
 	if _, err := c.parseLogLevel(); err != nil {
 		return err
 	}
@@ -71,16 +66,34 @@ func (c *Common) Validate() error {
 	return nil
 }
 
-// CheckDistinctListeners refuses an address that occurs twice among api_listen, metrics_listen and the role's own addresses.
+// CheckDataDirectory is not part of Validate, because a reload must not wait for that directory's disk.
+func (c *Common) CheckDataDirectory() error {
+	if info, err := os.Stat(c.DataDirectory.String()); err == nil && !info.IsDir() {
+		return config.InputErrorf("data_directory %s is not a directory", c.DataDirectory)
+	}
+	return nil
+}
+
+// CheckDistinctListeners refuses two overlapping addresses among api_listen, metrics_listen and the role's own addresses.
 func (c *Common) CheckDistinctListeners(addresses ...string) error {
 	addresses = append(addresses, c.APIListen, c.MetricsListen)
 	for index, address := range addresses {
-		if address != "" && !strings.HasSuffix(address, ":0") && slices.Contains(addresses[:index], address) {
-			return fmt.Errorf("two settings listen on %s", address)
+		host, port, _ := net.SplitHostPort(address)
+		for _, other := range addresses[:index] {
+			switch otherHost, otherPort, _ := net.SplitHostPort(other); {
+			case port == "" || port == "0" || port != otherPort:
+			case host == otherHost:
+				return fmt.Errorf("two settings listen on %s", address)
+			case isWildcardHost(host) || isWildcardHost(otherHost):
+				return fmt.Errorf("two settings listen on overlapping addresses: %s and %s", other, address)
+			}
 		}
 	}
 	return nil
 }
+
+// isWildcardHost reports whether net.Listen binds every address of both families for host.
+func isWildcardHost(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
 
 func (c *Common) parseLogLevel() (level slog.Level, err error) {
 	if level.UnmarshalText([]byte(cmp.Or(c.LogLevel, "info"))) != nil {

@@ -57,7 +57,7 @@ type Daemon struct {
 // New loads the credentials, and creates and locks the data directory. Logs go
 // to standard error as JSON lines, through a queue that never blocks.
 func New(role identity.Role, settings Common) (*Daemon, error) {
-	if err := settings.Validate(); err != nil {
+	if err := cmp.Or(settings.Validate(), settings.CheckDataDirectory()); err != nil {
 		return nil, &config.InputError{Err: err}
 	}
 	level, err := settings.parseLogLevel()

@@ -34,7 +34,8 @@ var configFormats = []configFormat{
 				return err
 			}
 			*warnings = append(*warnings, settings.ListWarnings()...)
-			return cmp.Or(router.CheckConfig(path), checkCredentials(path, identity.RoleRouter, settings.TLS, nil))
+			return cmp.Or(router.CheckConfig(path), settings.CheckDataDirectory(),
+				checkCredentials(path, identity.RoleRouter, settings.TLS, nil))
 		}},
 	{identity.RoleCache, []string{"tal_file", "tcp_listen", "push"}, func(path string, _ *[]string) error {
 		settings, err := cache.LoadConfig(path)
@@ -42,7 +43,8 @@ var configFormats = []configFormat{
 			return err
 		}
 		_, err = cache.LoadTAL(settings.TALFile.String())
-		return cmp.Or(err, checkCredentials(path, identity.RoleCache, settings.TLS, nil))
+		return cmp.Or(err, settings.CheckDataDirectory(),
+			checkCredentials(path, identity.RoleCache, settings.TLS, nil))
 	}},
 	{identity.RoleCA, []string{"certificate_file", "trust_anchor", "router", "roa"},
 		func(path string, _ *[]string) error {
@@ -50,14 +52,15 @@ var configFormats = []configFormat{
 			if err != nil {
 				return err
 			}
-			return cmp.Or(ca.CheckConfig(path), checkCredentials(path, identity.RoleCA, settings.TLS, settings.CheckIdentity))
+			return cmp.Or(ca.CheckConfig(path), settings.CheckDataDirectory(),
+				checkCredentials(path, identity.RoleCA, settings.TLS, settings.CheckIdentity))
 		}},
 	{identity.RoleRepo, []string{"replica"}, func(path string, _ *[]string) error {
 		settings, err := repo.LoadConfig(path)
 		if err != nil {
 			return err
 		}
-		return checkCredentials(path, identity.RoleRepo, settings.TLS, settings.CheckIdentity)
+		return cmp.Or(settings.CheckDataDirectory(), checkCredentials(path, identity.RoleRepo, settings.TLS, settings.CheckIdentity))
 	}},
 }
 

@@ -208,6 +208,8 @@ sed 's#tls/repo1/#tls/unlisted/#g' federation/repo1.toml >federation/other.toml
 has_output 'has the name "unlisted"' pathseal config check federation/other.toml
 sed 's/:3324/:8443/' as64500/cache1.toml >as64500/other.toml
 has_output 'two settings listen on' pathseal config check as64500/other.toml
+sed 's/"[0-9.]*:3324/"0.0.0.0:8443/' as64500/cache1.toml >as64500/other.toml
+has_output 'two settings listen on' pathseal config check as64500/other.toml
 sed 's/^data_directory.*/data_directory = "umea.toml"/' as64500/umea.toml >as64500/other.toml
 has_output 'is not a directory' pathseal config check as64500/other.toml
 `)
@@ -231,5 +233,8 @@ pathseal ca enrol-router umea 127.0.3.2:8443 --config as64501/ca.toml
 pathseal config reload ca --server 127.0.3.10:8443 --credentials as64501/tls/operator
 pathseal rollover start umea --emergency --quarantine --server 127.0.3.10:8443 --credentials as64501/tls/operator
 has_output 'AS64500, AS64501' pathseal rollover list umea --server 127.0.2.10:8443,127.0.3.10:8443 --credentials federation/tls/operator
+for query in list history; do
+  has_output ' umea ' pathseal rollover $query AS64500/umea --server 127.0.2.10:8443,127.0.3.10:8443 --credentials federation/tls/operator
+done
 `)
 }

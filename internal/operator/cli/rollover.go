@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/spf13/cobra"
 
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/fleet"
 )
 
@@ -120,12 +122,24 @@ func addStatusDetails(output *textOutput, status api.RolloverStatus) {
 	}
 }
 
+// splitRouterNetwork removes the network from a router name such as "AS64500/umea" in arguments, and selects the CAs to query.
+func splitRouterNetwork(arguments []string) (names []string, include func(identity.Identity) bool) {
+	if len(arguments) > 0 {
+		var asn asnFlag
+		if network, name, isFound := strings.Cut(arguments[0], "/"); isFound && asn.Set(network) == nil {
+			return []string{name}, identity.AcceptRole(uint32(asn), identity.RoleCA)
+		}
+	}
+	return arguments, fleet.IsMemberCA
+}
+
 func listRollovers(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
 	ctx := command.Context()
+	arguments, include := splitRouterNetwork(arguments)
 	path := api.PathKeyHistory + "?" + url.Values{"router": arguments}.Encode()
 	var mutex sync.Mutex
 	var matches []*fleet.Endpoint
-	rollovers, err := fleet.QueryActiveCAs(ctx, daemons, fleet.IsMemberCA, func(endpoint *fleet.Endpoint) ([]api.Rollover, error) {
+	rollovers, err := fleet.QueryActiveCAs(ctx, daemons, include, func(endpoint *fleet.Endpoint) ([]api.Rollover, error) {
 		var history api.KeyHistory
 		err := endpoint.Get(ctx, path, &history)
 		if len(arguments) > 0 && len(history.Rollovers) > 0 {
@@ -158,8 +172,9 @@ func listRollovers(command *cobra.Command, daemons *fleet.Fleet, arguments []str
 }
 
 func showRolloverHistory(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
+	arguments, include := splitRouterNetwork(arguments)
 	// Every CA is asked, because a decommissioned router has a history but no CA lists it.
-	events, err := fleet.QueryList[api.KeyEvent](command.Context(), daemons, fleet.IsMemberCA, api.PathHistory)
+	events, err := fleet.QueryList[api.KeyEvent](command.Context(), daemons, include, api.PathHistory)
 	events = slices.DeleteFunc(events, func(event api.KeyEvent) bool { return len(arguments) > 0 && event.Router != arguments[0] })
 	slices.SortStableFunc(events, func(left, right api.KeyEvent) int { return left.Time.Compare(right.Time) })
 	return printRows(command, events, err, func(output *textOutput) {
