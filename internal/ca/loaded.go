@@ -13,6 +13,8 @@ type LoadedConfig struct {
 	reloadRemovals map[string]time.Time
 	// ReloadAdditions holds, by router name, the ledger's position when a reload of this process added its table.
 	ReloadAdditions map[string]uint64
+	// ReloadFreezePosition is the ledger's position when a reload of this process last changed Freeze.
+	ReloadFreezePosition uint64
 }
 
 // RouterRemoval ends an enrolment that began before Time. The absence of a [[router]] table does not,
@@ -28,6 +30,10 @@ func (s *LoadedConfig) recordReload(previous *LoadedConfig, ledgerPosition uint6
 	s.ReloadAdditions = map[string]uint64{}
 	maps.Copy(s.reloadRemovals, previous.reloadRemovals)
 	maps.Copy(s.ReloadAdditions, previous.ReloadAdditions)
+	s.ReloadFreezePosition = previous.ReloadFreezePosition
+	if s.Freeze != previous.Freeze {
+		s.ReloadFreezePosition = ledgerPosition
+	}
 	wasListed := map[string]bool{}
 	for _, router := range previous.Routers {
 		s.reloadRemovals[router.Name] = now

@@ -1,12 +1,19 @@
 package ca_test
 
 import (
+	"net/netip"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/anchor"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/rpki"
+	"pathseal.example/pathseal/internal/rpki/publication"
 )
 
 func TestOnlyTheHostThatConfiguredAFreezeLiftsIt(t *testing.T) {
@@ -55,4 +62,64 @@ func TestKeyQueryIncludesTheNamedKeyOfARemovedRouter(t *testing.T) {
 		keys := queryMember[[]api.Key](f, api.PathKeys+"?include_ski="+ski.String())
 		return slices.ContainsFunc(keys, func(key api.Key) bool { return key.SKI == ski })
 	})
+}
+
+func TestRestoredCARepeatsNoLiftedFreezeUntilAReload(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	for _, isFrozen := range []bool{true, false} {
+		require.NoError(t, f.postRequest(api.PathFreeze, api.Freeze{Frozen: isFrozen}, nil))
+	}
+	f.member.replaceDisk("")
+	f.memberSettings.Freeze = true
+	f.member.startDaemon()
+	f.waitUntilIdle()
+	require.False(t, queryMember[api.Freeze](f, api.PathFreeze).Frozen)
+	f.waitForAlarm("freeze_differs")
+	require.NoError(t, f.reloadMember())
+	require.True(t, queryMember[api.Freeze](f, api.PathFreeze).Frozen)
+}
+
+func TestRestoredCAReachesARouterAtItsRecordedAddress(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	f.memberSettings.Routers[0].Address = f.anchorSettings.APIListen
+	for range 2 { // The first successor must not record the outdated address.
+		f.member.replaceDisk("")
+		f.member.startDaemon()
+		f.waitForAlarm("router_address_differs")
+		rollover := f.runRollover(api.RolloverRequest{}, api.PhaseDone)
+		require.Equal(t, rollover.NewSKI, f.fabric.getStatus("r1").SigningSKI)
+	}
+}
+
+func TestReplacementInOutdatedDirectoryKeepsThePublishedList(t *testing.T) {
+	t.Parallel()
+	for name, kept := range map[string]anchor.KeptLists{"prefixes": {Prefixes: true}, "ASNs": {ASNs: true}, "new key": {Prefixes: true}} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, 1, nil)
+			restoreAnchor := f.backUpAnchor()
+			added, request := netip.MustParsePrefix("192.0.2.0/24"), f.createMemberRequest()
+			// addResource adds a prefix or an ASN, whichever list is not kept.
+			addResource := func(kept anchor.KeptLists) []byte {
+				if kept.Prefixes {
+					return testutil.Must(f.anchor.ReplaceMember(request, testASN, []netip.Prefix{testPrefix}, []uint32{additionalASN}, kept))
+				}
+				return testutil.Must(f.anchor.ReplaceMember(request, testASN, []netip.Prefix{testPrefix, added}, nil, kept))
+			}
+			f.waitForMemberCertificate(addResource(anchor.KeptLists{Prefixes: kept.ASNs, ASNs: kept.Prefixes}))
+			restoreAnchor()
+			if name == "new key" {
+				request = testutil.Must(ca.CreateMemberRequest(filepath.Join(t.TempDir(), ca.KeyFileName), testASN))
+			}
+			addResource(kept)
+			renewed := testutil.Must(ca.ParseCertificatePEM(testutil.Must(f.anchor.RenewMember(request, testASN))))
+			f.anchorProcess.startDaemon()
+			f.waitUntil("both changes are published", func() (isPublished bool) {
+				f.fabric.runLocked(func() {
+					published, err := rpki.ParseCertificate(f.fabric.objects[publication.FormatPointURI(f.host, 0)+ca.FormatCertificateName(renewed)])
+					isPublished = err == nil && published.Resources.ContainsPrefix(added) && published.Resources.ContainsASN(additionalASN)
+				})
+				return isPublished
+			})
+		})
+	}
 }

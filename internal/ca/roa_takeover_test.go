@@ -111,3 +111,18 @@ func TestConfiguredFreezeThatIsCommittedAfterItsRemovalIsLifted(t *testing.T) {
 	f.waitUntilIdle()
 	require.False(t, queryMember[api.Freeze](f, api.PathFreeze).Frozen)
 }
+
+func TestCAThatTakesTheLeaseBackIgnoresAnUnchangedReloadAndRestart(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	lastHolder := f.recoverWithoutLastHolder()
+	f.memberSettings.ROAs = nil
+	require.NoError(t, f.reloadMember())
+	f.member.stopDaemon()
+	f.member.startDaemon()
+	f.waitUntilIdle()
+	f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its record follows that of the restart.
+	f.member.replaceDisk(lastHolder)
+	f.memberSettings.ROAs = []ca.ROAConfig{{Prefix: testPrefix}}
+	f.member.startDaemon()
+	f.waitForROA(testPrefix)
+}

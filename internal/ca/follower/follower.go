@@ -107,6 +107,21 @@ func dropReversibleEntries(provisional *ledger.State) *ledger.State {
 	})...)
 }
 
+// ExtendProvisionalEmergencies applies ledger.Entry.ExtendEmergency to the provisional revocation of each key in acknowledgements.
+func (f *Follower) ExtendProvisionalEmergencies(acknowledgements map[model.SKI]time.Time) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !f.view.IsProvisional || f.latest.Epoch != 0 {
+		return
+	}
+	entries, _ := f.latest.State.ListEntries(ledger.Query{}, math.MaxInt)
+	for index := range entries {
+		entries[index].ExtendEmergency(acknowledgements[entries[index].SKI])
+	}
+	f.latest.State = new(ledger.State).ApplyEntries(entries...)
+	f.updateView()
+}
+
 // GetView returns the current view.
 func (f *Follower) GetView() View {
 	view, _ := f.WatchView()
@@ -221,17 +236,22 @@ func selectUnverifiedEntries(entries []ledger.Entry, refusals []*ledger.Refusal)
 	return unverified
 }
 
-// retryUnverifiedEntries appends those of f.unverified whose key the federation has not revoked again. It requires the lease.
+// pruneUnverifiedEntries keeps and returns those of f.unverified whose key the federation has not revoked again. It requires the mutex.
+func (f *Follower) pruneUnverifiedEntries() []ledger.Entry {
+	f.unverified = slices.DeleteFunc(f.unverified, func(entry ledger.Entry) bool {
+		key, _ := f.latest.State.GetKey(entry.Member, entry.SKI)
+		return key.Cause == ledger.CauseFederation
+	})
+	return slices.Clone(f.unverified)
+}
+
+// retryUnverifiedEntries appends the result of pruneUnverifiedEntries. It requires the lease.
 func (f *Follower) retryUnverifiedEntries(ctx context.Context) error {
 	f.restoreMutex.Lock()
 	defer f.restoreMutex.Unlock()
 	f.mutex.Lock()
 	repository := f.repository
-	f.unverified = slices.DeleteFunc(f.unverified, func(entry ledger.Entry) bool {
-		key, _ := f.latest.State.GetKey(entry.Member, entry.SKI)
-		return key.Cause == ledger.CauseFederation
-	})
-	entries := f.unverified
+	entries := f.pruneUnverifiedEntries()
 	f.mutex.Unlock()
 	if len(entries) == 0 {
 		return nil
@@ -301,7 +321,7 @@ func (f *Follower) Run(ctx context.Context, cycle model.Cycle, hasLease func() b
 		f.mutex.Lock()
 		latest := f.latest
 		isRestored := len(f.unrestored) == 0
-		unverified := slices.Clone(f.unverified)
+		unverified := f.pruneUnverifiedEntries()
 		f.mutex.Unlock()
 		switch {
 		case err != nil: // The lease loop reports an unreachable repository.

@@ -182,3 +182,15 @@ func TestRevocationUnderALostAnchorKeyIsRestoredAfterItsSuccession(t *testing.T)
 	require.NoError(t, runOnce())
 	require.True(t, repository.state.IsKeyRevoked(testASN, ski))
 }
+
+func TestStandbySavesTheLedgerOnceAnotherCAHasRestoredARefusedRevocation(t *testing.T) {
+	revocation := ledger.Entry{Time: time.Now(), Kind: ledger.KindKeyRevokedByFederation, Member: testASN, SKI: model.SKI{1}, Proof: []byte{1}}
+	repository := &unverifyingRepository{mockRepository: mockRepository{epoch: 1, state: new(ledger.State).ApplyEntries(revocation)}}
+	f := startFollower(t, repository, filepath.Join(t.TempDir(), "ledger"))
+	repository.loseEntries()
+	require.NoError(t, f.Synchronize(t.Context()))
+	repository.state = repository.state.ApplyEntries(revocation)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	f.Run(ctx, model.Cycle(time.Second), func() bool { return false }, func(err error) { require.NoError(t, err); cancel() })
+}

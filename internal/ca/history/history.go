@@ -19,8 +19,8 @@ type Index struct {
 	rollovers map[string]api.Rollover
 	// lastActivatedSKIs has the key of each router's latest switch event.
 	lastActivatedSKIs map[string]model.SKI
-	// emergencySKIs holds the keys that an emergency or an operator has revoked.
-	emergencySKIs map[model.SKI]bool
+	// emergencySKIs is the result of ListEmergencyKeys.
+	emergencySKIs map[model.SKI]time.Time
 	lastEventAt   time.Time
 	// unreadable has one entry per series of unreadable events. To is zero until an event follows.
 	unreadable []api.HistoryGap
@@ -30,7 +30,7 @@ type Index struct {
 func NewIndex() *Index {
 	return &Index{
 		keys: map[model.SKI]api.Key{}, rollovers: map[string]api.Rollover{},
-		lastActivatedSKIs: map[string]model.SKI{}, emergencySKIs: map[model.SKI]bool{},
+		lastActivatedSKIs: map[string]model.SKI{}, emergencySKIs: map[model.SKI]time.Time{},
 	}
 }
 
@@ -42,8 +42,8 @@ func (x *Index) Clone() *Index {
 	}
 }
 
-// ListEmergencyKeys returns the keys that an emergency or an operator has revoked.
-func (x *Index) ListEmergencyKeys() map[model.SKI]bool { return maps.Clone(x.emergencySKIs) }
+// ListEmergencyKeys returns the keys that an emergency or an operator has revoked, with the time of the first such event.
+func (x *Index) ListEmergencyKeys() map[model.SKI]time.Time { return maps.Clone(x.emergencySKIs) }
 
 // HasKey reports whether an event has named the key ski.
 func (x *Index) HasKey(ski model.SKI) bool {
@@ -74,7 +74,7 @@ func (x *Index) AddEvent(event api.KeyEvent) {
 	}
 	// Only the event of a key has the cause of its revocation.
 	if event.Emergency && event.Rollover == nil {
-		x.emergencySKIs[event.SKI] = true
+		x.emergencySKIs[event.SKI] = cmp.Or(x.emergencySKIs[event.SKI], event.Time)
 	}
 	if event.Rollover != nil {
 		x.mergeRollover(*event.Rollover, event.Actor)

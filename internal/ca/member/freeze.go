@@ -7,8 +7,11 @@ import (
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
 )
+
+const alarmFreezeDiffers = "freeze_differs"
 
 // freezeState is the result of the latest `schedule freeze` or its reversal. Once the CA has imported its history,
 // it only caches the ledger.
@@ -21,17 +24,31 @@ func (m *member) getRecordedFreeze() ledger.Decision {
 	return m.ledger.GetMember(m.ledger.Member).Freeze
 }
 
+func (m *member) hasConfiguredFreeze() bool { return m.loaded.Freeze && !m.isFreezeIgnored }
+
+// isConfiguredFreezeOutdated reports whether the ledger has ended a freeze, and no reload of this process has set one since.
+func (m *member) isConfiguredFreezeOutdated() bool {
+	ends, _ := m.ledger.ListEntries(
+		ledger.Query{Member: m.ledger.Member, Kinds: []ledger.Kind{ledger.KindUnfrozen}, After: m.loaded.ReloadFreezePosition}, 1)
+	return m.loaded.Freeze && !m.getRecordedFreeze().IsSet() && len(ends) > 0
+}
+
+func (m *member) updateFreezeAlarm() {
+	m.Daemon.Alarms.Set(m.isFreezeIgnored, alarmFreezeDiffers, daemon.SeverityWarning,
+		"the configuration sets freeze = true, but the previous CA's schedule was running, which it does until a reload")
+}
+
 // isFrozen is also true for a freeze that another host's configuration has set: a file that never had it does not lift it.
 func (m *member) isFrozen() bool {
 	recorded := m.getRecordedFreeze()
-	return m.freeze.Frozen || m.loaded.Freeze || recorded.Actor == actorConfiguration && !recorded.At.Equal(m.configuredFreezeAt)
+	return m.freeze.Frozen || m.hasConfiguredFreeze() || recorded.Actor == actorConfiguration && !recorded.At.Equal(m.configuredFreezeAt)
 }
 
 // applyRecordedFreeze applies the ledger to m.freeze. A freeze by the configuration file says nothing about it.
 func (m *member) applyRecordedFreeze() {
 	recorded := m.getRecordedFreeze()
 	// This host's entry can be committed after the setting has been removed again.
-	if m.loaded.Freeze || m.isFreezePending && m.recovered && recorded.Actor == actorConfiguration {
+	if m.hasConfiguredFreeze() || m.isFreezePending && m.recovered && recorded.Actor == actorConfiguration {
 		m.configuredFreezeAt = recorded.At
 		m.isFreezePending = m.isFreezePending && !recorded.IsSet()
 	}
@@ -44,7 +61,7 @@ func (m *member) applyRecordedFreeze() {
 func (m *member) listFreezeEntries() []ledger.Entry {
 	entry := ledger.Entry{Member: m.ledger.Member, Actor: actorConfiguration, Basis: m.ledger.GetPosition()}
 	switch recorded := m.getRecordedFreeze(); {
-	case m.loaded.Freeze && !recorded.IsSet():
+	case m.hasConfiguredFreeze() && !recorded.IsSet():
 		entry.Kind = ledger.KindFrozen
 		m.isFreezePending = true
 	case !m.isFrozen() && recorded.Actor == actorConfiguration:
@@ -59,7 +76,7 @@ func (m *member) handleFreeze(request *http.Request, input api.Freeze) (api.Free
 	if err := ca.CheckJustification(api.Justification{Reason: input.Reason}); err != nil {
 		return api.Freeze{}, err
 	}
-	if !input.Frozen && m.GetLoadedConfig().Freeze {
+	if !input.Frozen && readLocked(m, m.hasConfiguredFreeze) {
 		return api.Freeze{}, httpapi.Errorf(http.StatusConflict, "the configuration file sets freeze = true; change it and reload")
 	}
 	// The import would otherwise repeat a freeze of an earlier release after its end.

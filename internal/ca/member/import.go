@@ -60,7 +60,7 @@ func (m *member) appendHistory(ctx context.Context) error {
 }
 
 // convertHistory returns the ledger entries for history, marked as the member's word.
-func convertHistory(history api.KeyHistory, emergencySKIs map[model.SKI]bool) (entries []ledger.Entry) {
+func convertHistory(history api.KeyHistory, emergencySKIs map[model.SKI]time.Time) (entries []ledger.Entry) {
 	keys := map[model.SKI]api.Key{}
 	for _, key := range history.Keys {
 		keys[key.SKI] = key
@@ -99,7 +99,8 @@ func convertHistory(history api.KeyHistory, emergencySKIs map[model.SKI]bool) (e
 	return entries
 }
 
-func convertKey(key api.Key, isEmergency bool) (entries []ledger.Entry) {
+// convertKey takes a zero emergencyAt for a key that no emergency has revoked.
+func convertKey(key api.Key, emergencyAt time.Time) (entries []ledger.Entry) {
 	addEntry := func(entry ledger.Entry) {
 		entry.Router = key.Router
 		entry.ASN = key.ASN
@@ -116,11 +117,12 @@ func convertKey(key api.Key, isEmergency bool) (entries []ledger.Entry) {
 		addEntry(ledger.Entry{Kind: ledger.KindKeyActivated, OccurredAt: key.ActivatedAt, Estimated: key.ActivationEstimated})
 	}
 	if !key.RevokedAt.IsZero() {
-		cause := ledger.CauseScheduled
-		if isEmergency {
-			cause = ledger.CauseEmergency
+		entry := ledger.Entry{Kind: ledger.KindKeyRevoked, Cause: ledger.CauseScheduled, Actor: key.RevokedBy, OccurredAt: key.RevokedAt}
+		if !emergencyAt.IsZero() {
+			entry.Cause, entry.OccurredAt = ledger.CauseEmergency, clock.SelectEarlier(emergencyAt, key.RevokedAt)
+			entry.ExtendEmergency(key.RevokedAt)
 		}
-		addEntry(ledger.Entry{Kind: ledger.KindKeyRevoked, Cause: cause, Actor: key.RevokedBy, OccurredAt: key.RevokedAt})
+		addEntry(entry)
 	}
 	return entries
 }

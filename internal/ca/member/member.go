@@ -68,6 +68,10 @@ type member struct {
 	cancelledRemovalIDs []string
 	// inheritedASNs holds the previous holder's ASN of each router, from a takeover until the next reload.
 	inheritedASNs map[string]uint32
+	// inheritedAddresses holds, for the same period, the address at which the previous holder has called each router.
+	inheritedAddresses map[string]string
+	// isFreezeIgnored means, for the same period, that the ledger has ended a freeze that the configuration still sets.
+	isFreezeIgnored bool
 	// record is the latest member record. recordCount counts the records that this process has built,
 	// and acknowledgedRecordCount is its value for the latest one that the repository has stored.
 	record                               *memberState
@@ -115,6 +119,7 @@ func runMember(ctx context.Context, n *ca.Node) error {
 	m.gates = newGateWatcher(n, report.NewClient(client.HTTP, n.Settings.Repository, n.Settings.Cycle.Duration()))
 	m.registerHandlers()
 	m.registerRouterMetrics()
+	n.Publisher.SetROAChangeObserver(func(ctx context.Context) { m.queueInput(ctx, func(time.Time) { m.updateConfigEpoch() }) })
 	n.SetReloadHook(func(reloaded *ca.LoadedConfig) error {
 		ctx, cancel := context.WithTimeout(ctx, ca.AcknowledgementTimeout)
 		defer cancel()
@@ -137,13 +142,18 @@ func (m *member) replaceConfig(ctx context.Context, reloaded *ca.LoadedConfig) (
 	// The settings are not part of the saved state.
 	_ = m.submitInput(ctx, func(time.Time) {
 		outcome.Do(func() {
+			previousRouters := m.listEnrolledRouters()
 			m.applyReload(reloaded)
-			m.configEpoch = m.Lease.GetStatus().Epoch
+			if !slices.Equal(previousRouters, m.listEnrolledRouters()) {
+				m.updateConfigEpoch()
+			}
 		})
 	})
 	outcome.Do(func() { err = ctx.Err() })
 	return err
 }
+
+func (m *member) updateConfigEpoch() { m.configEpoch = max(m.configEpoch, m.Lease.GetStatus().Epoch) }
 
 func newMember(shared *ca.Node, loaded *ca.LoadedConfig) (*member, error) {
 	m := &member{
@@ -252,6 +262,7 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	for _, input := range batch {
 		input.apply(now)
 	}
+	m.completeProvisionalRevocations()
 	m.reconcileMachines(now)
 	m.reconcileLinks(ctx)
 	m.reconcileFormerKeys(now)
@@ -287,6 +298,7 @@ func (m *member) commitBatch(ctx context.Context, batch []memberInput) (time.Tim
 	if record != nil {
 		err = errors.Join(err, m.writeRecord(record))
 	}
+	m.updateFreezeAlarm()
 	deadline = m.updateRouterAlarms(now, deadline)
 	close(m.committed)
 	m.committed = make(chan struct{})

@@ -49,7 +49,7 @@ type memberState struct {
 	ConfiguredFreezeAt time.Time `json:"configured_freeze_at,omitzero"`
 	// IsFreezePending means that this host has sent a freeze for its configuration, and not yet read it back. The record omits it.
 	IsFreezePending bool `json:"freeze_pending,omitempty"`
-	// ConfigEpoch is the latest epoch in which an active CA has applied its own files, by a reload or a restart. Only the record has it.
+	// ConfigEpoch is the latest epoch in which an active CA's files have changed the published ROAs or routers. Only the record has it.
 	ConfigEpoch uint64 `json:"config_epoch,omitempty"`
 	// CancelledRemovalIDs holds the IDs of the latest ledger.KindDecommissioned entries that a reload has undone.
 	CancelledRemovalIDs []string `json:"cancelled_removal_ids,omitempty"`

@@ -4,7 +4,9 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
+	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/follower"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
@@ -27,6 +29,32 @@ func listProvisionalRevocations(view follower.View) []ledger.Entry {
 	}
 	entries = slices.DeleteFunc(entries, func(entry ledger.Entry) bool { return !isRequested[entry.SKI] })
 	return entries[max(0, len(entries)-maxProvisionalRevocationCount):]
+}
+
+// completeProvisionalRevocations records, until the ledger starts, when the repository has acknowledged each emergency revocation.
+func (m *member) completeProvisionalRevocations() {
+	if !m.view.IsProvisional {
+		return
+	}
+	if acknowledgements := m.listUnrecordedAcknowledgements(); len(acknowledgements) > 0 {
+		m.Ledger.ExtendProvisionalEmergencies(acknowledgements)
+		m.readLedger()
+	}
+}
+
+func (m *member) listUnrecordedAcknowledgements() map[model.SKI]time.Time {
+	acknowledgements := map[model.SKI]time.Time{}
+	for _, router := range m.routers {
+		for _, key := range router.machine.Keys {
+			recorded, _ := m.ledger.GetKey(m.ledger.Member, key.SKI)
+			// A CA with a restored disk repeats a revocation that was acknowledged long ago.
+			isRepeated := key.RevocationRequestedAt.Sub(recorded.Revocation.At) > ca.AcknowledgementTimeout
+			if recorded.Cause == ledger.CauseEmergency && key.RevokedAt.After(recorded.Revocation.At) && !isRepeated {
+				acknowledgements[key.SKI] = key.RevokedAt
+			}
+		}
+	}
+	return acknowledgements
 }
 
 // restoreProvisionalRevocations appends another process's result of listProvisionalRevocations.

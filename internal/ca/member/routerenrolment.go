@@ -19,6 +19,7 @@ import (
 
 const (
 	alarmRouterASNDiffers     = "router_asn_differs"
+	alarmRouterAddressDiffers = "router_address_differs"
 	alarmRouterNotConfigured  = "router_not_configured"
 	alarmRouterDecommissioned = "router_decommissioned"
 )
@@ -29,26 +30,37 @@ func (m *member) listEnrolledRouters() []ca.RouterConfig {
 	unlisted := slices.DeleteFunc(m.listUnlistedRouters(), m.isUnconfirmed)
 	routers := slices.DeleteFunc(slices.Concat(m.loaded.Routers, unlisted), m.isDecommissioned)
 	for index, router := range routers {
-		if m.hasInheritedASN(router) {
+		if m.hasOtherASN(m.inheritedASNs, router) {
 			routers[index].ASN = m.inheritedASNs[router.Name]
 		}
 	}
 	return routers
 }
 
-// inheritASNs keeps an outdated configuration from rolling a router to a key of its former ASN.
-func (m *member) inheritASNs(record memberState) {
-	m.inheritedASNs = map[string]uint32{}
+// listRecordedASNs returns the ASN of each router. After a takeover, an outdated configuration must not roll it to its former one.
+func (m *member) listRecordedASNs(record memberState) map[string]uint32 {
+	asns := map[string]uint32{}
 	for name, state := range record.Routers {
 		// A new enrolment may have other ASNs.
 		if !state.Enrolment.StartedAt.IsZero() && record.IssuerSKI == m.GetEnrolmentSKI() {
-			m.inheritedASNs[name] = cmp.Or(state.Enrolment.ASN, m.loaded.ASN)
+			asns[name] = cmp.Or(state.Enrolment.ASN, m.loaded.ASN)
+		}
+	}
+	return asns
+}
+
+// inheritAddresses lets a CA with an outdated configuration reach a router that has moved.
+func (m *member) inheritAddresses(record memberState) {
+	m.inheritedAddresses = map[string]string{}
+	for _, router := range m.loaded.Routers {
+		if state := record.Routers[router.Name]; state != nil && !state.Enrolment.IsUnconfirmed && state.Enrolment.Address != router.Address {
+			m.inheritedAddresses[router.Name] = state.Enrolment.Address
 		}
 	}
 }
 
-func (m *member) hasInheritedASN(router ca.RouterConfig) bool {
-	asn, isFound := m.inheritedASNs[router.Name]
+func (m *member) hasOtherASN(asns map[string]uint32, router ca.RouterConfig) bool {
+	asn, isFound := asns[router.Name]
 	return isFound && asn != cmp.Or(router.ASN, m.loaded.ASN)
 }
 
@@ -99,7 +111,8 @@ func (m *member) assignRemovalIDs() {
 // applyReload replaces the configuration. The entry for the removal of a router that reloaded lists again
 // may still be in transit, and then gets a later position than the reload's basis.
 func (m *member) applyReload(reloaded *ca.LoadedConfig) {
-	m.loaded, m.inheritedASNs = reloaded, nil
+	m.loaded = reloaded
+	m.inheritedASNs, m.inheritedAddresses, m.isFreezeIgnored = nil, nil, false
 	for _, settings := range reloaded.Routers {
 		if router := m.routers[settings.Name]; router != nil && router.removalID != "" {
 			m.cancelRemovals(router.removalID)
@@ -172,19 +185,31 @@ func (r *managedRouter) updateEnrolment(now time.Time) {
 		StartedAt: clock.SelectEarlier(cmp.Or(r.machine.Enrolment.StartedAt, now), now),
 		Address:   r.settings.Address, ASN: r.settings.ASN, StandardRTR: r.settings.StandardRTR, External: r.settings.External,
 	}
+	if r.isAtInheritedAddress() {
+		r.machine.Enrolment.Address = r.link.inheritedAddress
+	}
+}
+
+func (r *managedRouter) isAtInheritedAddress() bool {
+	return r.link != nil && r.link.settings == r.settings && r.link.usesInheritedAddress
 }
 
 // reconcileRouterList publishes the enrolled routers, and raises an alarm for each difference from the configuration.
 func (m *member) reconcileRouterList() {
 	m.SetRouterList(m.listEnrolledRouters())
-	var withheld, inherited, unlisted []string
+	var withheld, inherited, moved, unlisted []string
 	for _, router := range m.loaded.Routers {
 		if m.isDecommissioned(router) {
 			withheld = append(withheld, router.Name)
-		} else if m.hasInheritedASN(router) {
+		} else if m.hasOtherASN(m.inheritedASNs, router) {
 			inherited = append(inherited, router.Name)
 		}
+		if managed := m.routers[router.Name]; managed.isAtInheritedAddress() {
+			moved = append(moved, router.Name+" ("+managed.link.inheritedAddress+")")
+		}
 	}
+	m.SetListAlarm(alarmRouterAddressDiffers,
+		"routers have answered only at the previous CA's address for them, which is used until a reload", moved)
 	m.SetListAlarm(alarmRouterASNDiffers, "the previous CA had another asn for routers, which they keep until a reload", inherited)
 	m.SetListAlarm(alarmRouterDecommissioned, "the configuration lists decommissioned routers, which get no key; "+
 		"remove each with 'pathseal ca decommission-router', or enrol it again with 'pathseal rollover start'", withheld)

@@ -35,6 +35,10 @@ type routerLink struct {
 	settings ca.RouterConfig
 	requests *latestValue[routerRequest]
 	cancel   context.CancelFunc
+	// inheritedAddress, unless empty, alternates with settings.Address after each failed call, until the router answers at the latter.
+	inheritedAddress string
+	// usesInheritedAddress describes the last successful call. It requires member.mutex.
+	usesInheritedAddress bool
 }
 
 // routerClient uses the key API of a Pathseal router.
@@ -59,12 +63,21 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 	defer client.Close()
 	cycle := m.Settings.Cycle.Duration()
 	backOff := retry.NewBackOff(computeMaxRetryDelay(cycle))
+	callRouter := func(request routerRequest) (api.SigningKeyStatus, error) {
+		ctx, cancel := context.WithTimeout(ctx, min(max(cycle/2, 2*time.Second), 10*time.Second))
+		defer cancel()
+		return client.applyRequest(ctx, request, m.Lease.GetLease())
+	}
+	otherAddress := link.inheritedAddress
 	for {
 		request := link.requests.loadValue()
 		previous := client.status
-		callContext, cancel := context.WithTimeout(ctx, min(max(cycle/2, 2*time.Second), 10*time.Second))
-		status, err := client.applyRequest(callContext, request, m.Lease.GetLease())
-		cancel()
+		status, err := callRouter(request)
+		if err != nil && otherAddress != "" {
+			client.address, otherAddress, client.status = otherAddress, client.address, nil
+			request = link.requests.loadValue()
+			status, err = callRouter(request)
+		}
 		if ctx.Err() != nil {
 			return
 		}
@@ -72,11 +85,16 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 		if err == nil {
 			client.status = &status
 		}
+		isInherited := client.address != link.settings.Address
+		if err == nil && !isInherited {
+			otherAddress = ""
+		}
 		if err != nil || request.switchPending || !reflect.DeepEqual(previous, client.status) {
 			m.submitLinkResult(ctx, router, link, func(now time.Time) error {
 				if err != nil {
 					router.machine.ObserveFailure(now)
 				} else {
+					link.usesInheritedAddress = isInherited
 					router.machine.ObserveRouter(status, now)
 				}
 				return err

@@ -57,7 +57,7 @@ func (m *member) reconcileMachines(now time.Time) {
 // reconcileLinks gives each enrolled router a link with its current settings.
 func (m *member) reconcileLinks(ctx context.Context) {
 	for _, router := range m.routers {
-		if router.link != nil && router.link.settings != router.settings {
+		if link := router.link; link != nil && (link.settings != router.settings || link.inheritedAddress != m.inheritedAddresses[router.name]) {
 			router.link.cancel()
 			router.link = nil
 			router.lastError = ""
@@ -69,7 +69,9 @@ func (m *member) reconcileLinks(ctx context.Context) {
 }
 
 func (m *member) startLink(ctx context.Context, router *managedRouter) {
-	link := &routerLink{settings: router.settings, requests: newLatestValue[routerRequest]()}
+	link := &routerLink{
+		settings: router.settings, inheritedAddress: m.inheritedAddresses[router.name], requests: newLatestValue[routerRequest](),
+	}
 	ctx, link.cancel = context.WithCancel(ctx)
 	router.link = link
 	runLink := m.runRouterCalls
@@ -137,12 +139,17 @@ func (m *member) recoverRouters(ctx context.Context, readBack publisher.ReadBack
 		m.HasLostWrites.Store(lostEpoch != 0 && record.ConfigEpoch <= lostEpoch)
 		m.configEpoch = max(m.configEpoch, record.ConfigEpoch)
 		if readBack.IsTakeover && !m.HasLostWrites.Load() {
-			m.inheritASNs(record)
+			m.inheritedASNs = m.listRecordedASNs(record)
 			m.isFreezePending = false
-		} else if !m.recovered {
-			m.configEpoch = m.Lease.GetStatus().Epoch
+		} else if recordedASNs := m.listRecordedASNs(record); !m.recovered &&
+			slices.ContainsFunc(m.loaded.Routers, func(router ca.RouterConfig) bool { return m.hasOtherASN(recordedASNs, router) }) {
+			m.updateConfigEpoch()
 		}
 		m.readLedger()
+		if readBack.IsTakeover {
+			m.inheritAddresses(record)
+			m.isFreezeIgnored = m.isConfiguredFreezeOutdated()
+		}
 		if !m.recovered && record.IssuerSKI == m.GetEnrolmentSKI() &&
 			(record.ChangedAt.After(m.freeze.ChangedAt) || m.freeze.ChangedAt.IsZero()) {
 			m.freeze = record.freezeState

@@ -121,6 +121,8 @@ type Publisher struct {
 	issuers    atomic.Pointer[[]*rpki.Issuer]
 	objectKeys *ObjectKeySource
 	roaChanges *ROAChanges
+	// observeROAChange may be nil.
+	observeROAChange func(context.Context)
 
 	desired     *input[Desired]
 	record      *input[Record]
@@ -183,6 +185,9 @@ func (p *Publisher) SetROAs(payloads []Payload) {
 	p.roaChanges.recordPayloads(payloads)
 	p.roaPayloads.storeValue(&payloads)
 }
+
+// SetROAChangeObserver must precede Run. observe is called before the configured ROAs replace different published ones.
+func (p *Publisher) SetROAChangeObserver(observe func(context.Context)) { p.observeROAChange = observe }
 
 // SetIssuers replaces the CA's keys and certificates. Each gets a CRL and a manifest, which lists
 // the files that it signed (RFC 6489). ROAs move to current in the background.

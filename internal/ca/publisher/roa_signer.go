@@ -43,10 +43,10 @@ type roaSigner struct {
 	changedAt      time.Time
 	// signed holds the objects of the last attempt, so that a retry does not sign them again.
 	signed objectSet
-	// keptPayloads is published in place of firstPayloads while isKeeping.
-	isKeeping     bool
-	firstPayloads *[]Payload
-	keptPayloads  []Payload
+	// selectedPayloads is the set of the last attempt, and at first the published one. It replaces firstPayloads while isKeeping.
+	isKeeping        bool
+	firstPayloads    *[]Payload
+	selectedPayloads []Payload
 	// refusal names the quota that refusedPayloads exceed. They are not sent again before retryAt.
 	refusal         error
 	refusedPayloads *[]Payload
@@ -64,7 +64,12 @@ func (s *roaSigner) synchronizeROAs(ctx context.Context, payloads *[]Payload) er
 	if err := s.CheckClock(); err != nil {
 		return err
 	}
-	err := s.publishPayloads(ctx, s.selectPayloads(payloads))
+	selected := s.selectPayloads(payloads)
+	if !slices.Equal(selected, s.selectedPayloads) && s.observeROAChange != nil {
+		s.observeROAChange(ctx)
+	}
+	s.selectedPayloads = selected
+	err := s.publishPayloads(ctx, selected)
 	if err == nil && !s.isKeeping {
 		s.roaChanges.confirmPublished(*payloads)
 	}

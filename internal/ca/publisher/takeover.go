@@ -50,19 +50,21 @@ func (p *Publisher) CompareInputs(ctx context.Context) error {
 func (s *roaSigner) selectPayloads(configured *[]Payload) []Payload {
 	if s.firstPayloads == nil {
 		s.firstPayloads = configured
-		point := s.point.Load()
-		if (s.options.KeepsPublishedROAs || s.isTakeover) && s.hadManifest {
-			s.keptPayloads = listPayloads(point.objects.selectROAs())
-			s.isKeeping = !s.roaChanges.isReplaced(s.keptPayloads)
+		s.selectedPayloads = listPayloads(s.point.Load().objects.selectROAs())
+		if (s.options.KeepsPublishedROAs || s.isTakeover) && !s.roaChanges.isReplaced(s.selectedPayloads) {
+			s.isKeeping = s.hadManifest
+			if !s.hadManifest { // The first publication replaces no decision.
+				s.selectedPayloads = *configured
+			}
 		}
 	}
-	if configured != s.firstPayloads || slices.Equal(s.keptPayloads, *configured) {
-		s.keptPayloads, s.isKeeping = nil, false
+	if configured != s.firstPayloads || slices.Equal(s.selectedPayloads, *configured) {
+		s.isKeeping = false
 	}
 	s.options.Alarms.Set(s.isKeeping, alarmConfigDiffers, daemon.SeverityWarning,
 		"the configured ROAs differ from those of the previous CA, which stay published until a reload")
 	if s.isKeeping {
-		return s.keptPayloads
+		return s.selectedPayloads
 	}
 	return *configured
 }

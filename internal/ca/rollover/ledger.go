@@ -225,11 +225,15 @@ func (m *Machine) listKeyEntries(l *Ledger) (entries []ledger.Entry) {
 		}
 		revokedBy := m.findRevocationCause(key)
 		if cause := key.selectUnrecordedCause(revokedBy, recorded.Cause); cause != "" {
-			addEntry(ledger.Entry{
+			entry := ledger.Entry{
 				Kind: ledger.KindKeyRevoked, Cause: cause, Actor: revokedBy.Actor,
 				OccurredAt: cmp.Or(key.RevocationRequestedAt, key.RevokedAt),
 				Reason:     revokedBy.Reason, SuspectedAt: revokedBy.SuspectedAt, Estimated: key.hasInterruptedSwitch(),
-			})
+			}
+			if recorded.PublishedAt.IsZero() {
+				entry.ExtendEmergency(key.RevokedAt)
+			}
+			addEntry(entry)
 		}
 	}
 	return entries
