@@ -11,7 +11,7 @@ Fix: a restored point may hold a key that the federation has revoked, which cach
 removal are not checked again. It may also hold a key that its member has revoked since, unless the ledger has that key's withdrawal. Without a
 later point, that is the state from before the recovery, and a replica that has a later one restores it too. If the ledger has the withdrawal, a later
 point existed: the replica keeps its copy and raises `repo_restore_failed` until that point is restored or the CA publishes. If every copy of the later
-point is lost, either choice leaves a revoked key valid, and only the CA can sign a third.
+point is lost, either choice leaves a revoked key valid, and only the CA can sign a third. Bug 297 narrows this rule.
 
 Test: `TestRestoredPointKeepsItsRevocations`. Cost: standard validators see the federation-revoked key again, as before the recovery. A ROA that a
 restored point shares with a prefix under removal can become invalid until its CA runs.

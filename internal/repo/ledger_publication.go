@@ -61,6 +61,18 @@ func (o *observer) hasPublishedEnrolment(member uint32) bool {
 	})
 }
 
+// mayRestoreKey reports whether a restored point may have a certificate for key even if that is revoked, so that the point's own
+// revocations take effect. Caches drop a key that the federation has revoked.
+func (o *observer) mayRestoreKey(key *ledger.Key) bool {
+	if o.superseded == nil {
+		return false
+	}
+	// A recovered ledger has no withdrawal of an emergency's key that it has not seen published. A replica that lacks
+	// the revocation may therefore lack the point that has acknowledged it.
+	isLaterEmergency := key.Cause != ledger.CauseScheduled && !key.IsPublished() && !o.superseded.IsKeyRevoked(key.Member, key.SKI)
+	return key.Cause == ledger.CauseFederation || key.WithdrawnAt.IsZero() && !isLaterEmergency
+}
+
 // observeMemberPoint compares the router certificates of a member before and after it publishes nextPoint.
 // A revoked key's certificate may stay, so that no revocation depends on another, but it cannot return or be renewed.
 func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCertificate, nextPoint pointVersion) (*ledgerCommand, error) {
@@ -73,10 +85,7 @@ func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCer
 	for _, certificate := range next {
 		key, _ := o.current.Ledger.GetKey(member, certificate.SKI)
 		isRetained := key.IsPublished() && previousSerials[certificate.serial.String()] == certificate.SKI
-		// A certificate must not keep the point's revocations from being restored if caches drop it, as they do after the
-		// federation's revocation, or if no later point is known to have withdrawn it.
-		isRestored := o.superseded != nil && (key.Cause == ledger.CauseFederation || key.WithdrawnAt.IsZero())
-		if !isRetained && !isRestored && o.current.Ledger.IsKeyRevoked(member, certificate.SKI) {
+		if !isRetained && !o.mayRestoreKey(&key) && o.current.Ledger.IsKeyRevoked(member, certificate.SKI) {
 			return nil, newRefusal(publication.CodePermissionFailure, "the ledger has revoked router key %s", certificate.SKI)
 		}
 		if !isRetained && !o.hasPublishedEnrolment(member) {
@@ -166,7 +175,8 @@ func (o *observer) observeEndedCAKeys(asn uint32, previous, next []*rpki.Certifi
 			}
 		default:
 			endedEnrolments[enrolmentSKI] = true
-			if isNewlyRevoked && len(next) == 0 { // Otherwise the new enrolment's entry ends this one.
+			// A new enrolment's entry ends this one, after which a restored revocation would have no effect.
+			if isNewlyRevoked && (len(next) == 0 || o.superseded != nil && findMemberRevocation(o.superseded, asn, enrolmentSKI) != nil) {
 				o.addEntry(ledger.Entry{Kind: ledger.KindMemberRevoked, Member: asn, EnrolmentSKI: enrolmentSKI})
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/httpapi"
@@ -152,13 +153,20 @@ func copyOriginalRevocation(derived *ledger.Entry, superseded *ledger.State) {
 		key, _ := superseded.GetKey(derived.Member, derived.SKI)
 		derived.OccurredAt = key.Revocation.At
 	case ledger.KindMemberRevoked:
-		entries, _ := superseded.ListEntries(ledger.Query{Member: derived.Member, Kinds: []ledger.Kind{derived.Kind}}, math.MaxInt)
-		if index := slices.IndexFunc(entries, func(entry ledger.Entry) bool { return entry.EnrolmentSKI == derived.EnrolmentSKI }); index >= 0 {
-			original := entries[index]
+		if original := findMemberRevocation(superseded, derived.Member, derived.EnrolmentSKI); original != nil {
 			derived.OccurredAt, derived.SuspectedAt = original.GetEventTime(), original.SuspectedAt
 			derived.Actor, derived.Reason = original.Actor, original.Reason
 		}
 	}
+}
+
+// findMemberRevocation returns the first revocation of an enrolment, or nil.
+func findMemberRevocation(recorded *ledger.State, asn uint32, enrolmentSKI model.SKI) *ledger.Entry {
+	entries, _ := recorded.ListEntries(ledger.Query{Member: asn, Kinds: []ledger.Kind{ledger.KindMemberRevoked}}, math.MaxInt)
+	if index := slices.IndexFunc(entries, func(entry ledger.Entry) bool { return entry.EnrolmentSKI == enrolmentSKI }); index >= 0 {
+		return &entries[index]
+	}
+	return nil
 }
 
 func (r *replica) restoreEntries(ctx context.Context, superseded *ledger.State) error {

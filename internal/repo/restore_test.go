@@ -144,7 +144,6 @@ func TestRestoredPointKeepsItsRevocations(t *testing.T) {
 	}{
 		"expired objects":       {delay: 1000 * 24 * time.Hour},
 		"federation revocation": {entries: []ledger.Entry{{Kind: ledger.KindKeyRevokedByFederation, Member: firstASN, SKI: standby.SKI}}},
-		"member revocation":     {entries: []ledger.Entry{revocation}},
 		"exhausted quota":       {entries: fillers},
 	} {
 		restored, err := restorePoint(test.delay, test.entries...)
@@ -153,7 +152,14 @@ func TestRestoredPointKeepsItsRevocations(t *testing.T) {
 		require.False(t, key.IsPublished(), name)
 		require.WithinDuration(t, original.Revocation.At, key.Revocation.At, 0, name)
 	}
-	_, err := restorePoint(0, revocation, ledger.Entry{Kind: ledger.KindKeyWithdrawn, Member: firstASN, SKI: standby.SKI, Time: time.Now()})
+	_, err := restorePoint(0, revocation)
+	require.ErrorIs(t, err, errPointNotRestored, "the replica lags behind the emergency")
+
+	s.Ledger = *s.Ledger.ApplyEntries(revocation)
+	key, _ := testutil.Must(restorePoint(0, revocation)).Ledger.GetKey(firstASN, stolen.SKI)
+	require.False(t, key.IsPublished())
+	require.WithinDuration(t, original.Revocation.At, key.Revocation.At, 0)
+	_, err = restorePoint(0, revocation, ledger.Entry{Kind: ledger.KindKeyWithdrawn, Member: firstASN, SKI: standby.SKI, Time: time.Now()})
 	require.ErrorIs(t, err, errPointNotRestored)
 }
 
@@ -182,4 +188,22 @@ func TestConflictsOfOneMemberDelayNoRevocation(t *testing.T) {
 	})
 	require.ErrorIs(t, err, errRestorationConflicts, "the replica must keep its copy and raise its alarm")
 	require.Equal(t, lost[1:], committed)
+}
+
+func TestRestoredEnrolmentFollowsTheRevocationOfThePreviousOne(t *testing.T) {
+	s, member := newCertifiedState(t, ledgerFormatVersion)
+	next := newTestAnchor().certifyMember(firstASN, newTestAnchor().Key)
+	crl := &rpki.CRL{Revocations: []rpki.Revocation{{SerialNumber: member.Certificate.SerialNumber}}}
+	listKinds := func(lost ...ledger.Entry) (kinds []ledger.Kind) {
+		o := observer{current: s.state, now: time.Now(), superseded: s.Ledger.ApplyEntries(lost...)}
+		testutil.Must(o.observeAnchorPoint(issuerIndex{0: nil, firstASN: {member.Certificate}}, issuerIndex{firstASN: {next.Certificate}},
+			pointVersion{instances: []*rpki.PublicationPoint{{CRL: crl}}}))
+		for _, entry := range o.entries {
+			kinds = append(kinds, entry.Kind)
+		}
+		return kinds
+	}
+	require.Equal(t, []ledger.Kind{ledger.KindMemberCertified}, listKinds())
+	require.Equal(t, []ledger.Kind{ledger.KindMemberRevoked, ledger.KindMemberCertified},
+		listKinds(ledger.Entry{Kind: ledger.KindMemberRevoked, Member: firstASN, EnrolmentSKI: member.Certificate.GetEnrolmentSKI()}))
 }
