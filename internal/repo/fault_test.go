@@ -115,6 +115,7 @@ func TestReplaceRetiresLeaderAndAdmitsSuccessor(t *testing.T) {
 func TestRetiredFollowerIsNotReady(t *testing.T) {
 	c, _ := startCluster(t)
 	followers := listOtherReplicas(c.waitForLeader(allReplicas...))
+	c.waitForNoAlarm(followers[0], alarmNoQuorum) // That of a slow start lasts until the next check.
 	replacement := api.ReplicaReplacement{OldName: c.replicas[followers[0]].settings.Name, NewName: "successor"}
 	testutil.WaitForSuccess(t, testTimeout, func() error {
 		return c.operator.Post(t.Context(), c.getAddress(followers[1])+api.PathRepoReplace, replacement, nil)
