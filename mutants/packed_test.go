@@ -56,7 +56,7 @@ var packedTestMutants = []testMutant{
 	{
 		name:      "a shared plan outlives a change to its routes",
 		edits:     []edit{{"router/egress/pipeline.go", "p.plans.invalidatePlans(changes)", ""}},
-		directory: "router", test: "TestPackedResignsReachPeersWithDifferentExports",
+		directory: "router", test: "TestPackedResignsUseNoOutdatedPlan",
 	},
 	{
 		name:      "key counts are not moved with a group",

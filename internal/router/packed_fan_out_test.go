@@ -16,12 +16,18 @@ import (
 )
 
 // The senders share the plans of their re-signs, across rollovers that follow each other within the lifetime of a plan.
-func TestPackedResignsReachPeersWithDifferentExports(t *testing.T) {
+func TestPackedResignsReachPeersWithDifferentExports(t *testing.T) { checkPackedResigns(t, 5) }
+
+// With one export for all peers, each re-sign finds the stored plan of the previous one, whichever sender is first.
+func TestPackedResignsUseNoOutdatedPlan(t *testing.T) { checkPackedResigns(t, 1) }
+
+func checkPackedResigns(t *testing.T, exportCount int) {
 	const (
 		firstASN     = 65000
 		setSize      = 100
 		routeCount   = 300
 		listedNumber = 150
+		peerCount    = 10
 	)
 	h := newHarness(t, time.Minute)
 	listed := makePrefix(listedNumber)
@@ -41,7 +47,7 @@ func TestPackedResignsReachPeersWithDifferentExports(t *testing.T) {
 		{func(peer *PeerConfig) { peer.ExportPolicies = []string{"by path"} }, [3]uint8{1, 3, 3}},
 		{func(peer *PeerConfig) { peer.ExportPolicies = []string{"by prefix"} }, [3]uint8{1, 4, 1}},
 		{func(peer *PeerConfig) { peer.ExportPolicies = []string{"except prefix"} }, [3]uint8{5, 1, 5}},
-	}, 2)
+	}[:exportCount], peerCount/exportCount)
 	for number, export := range exports {
 		peer := PeerConfig{SessionConfig: SessionConfig{
 			Name: fmt.Sprint(number), Address: "127.0.0.1:1", ASN: firstASN + uint32(number), Role: RoleCustomer, Passive: true,
