@@ -161,6 +161,10 @@ func (k *Key) applyRevocation(entry *Entry, cause Cause) {
 			k.ReportedStolenAt = revocation.At
 		}
 		revocation.SuspectedAt = clock.SelectEarliestSet(revocation.SuspectedAt, k.Revocation.SuspectedAt)
+		// The publication has overtaken the entry of its request. At must not move, since it can be the end of the key's validity.
+		if k.Cause == CauseUnknown && cause == CauseEmergency && revocation.At.Before(k.Revocation.At) {
+			revocation.SuspectedAt = clock.SelectEarliestSet(revocation.SuspectedAt, revocation.At)
+		}
 		// The federation's revocation of a published key starts an emergency, unless one has started before.
 		if cause != CauseFederation || !k.IsPublished() || k.Cause == CauseEmergency {
 			revocation.At = k.Revocation.At
@@ -242,8 +246,11 @@ func (e *editor) applyMemberEntry(member *Member, entry *Entry) {
 	case KindHistoryImported:
 		member.HistoryImport = newDecision(entry)
 	case KindHistoryGap:
-		member.Gaps = append(slices.Clip(member.Gaps),
-			Gap{entry.Router, entry.OccurredAt, cmp.Or(entry.ExpiresAt, entry.Time), entry.Reason})
+		gap := Gap{entry.Router, entry.OccurredAt, cmp.Or(entry.ExpiresAt, entry.Time), entry.Reason}
+		if !entry.ExpiresAt.IsZero() && gap.From.After(gap.To) { // Earlier releases restored an unknown start as the entry's time.
+			gap.From = time.Time{}
+		}
+		member.Gaps = append(slices.Clip(member.Gaps), gap)
 	case KindOriginsEnded:
 		member.OriginsEnd = newDecision(entry)
 	case KindMemberCertified:

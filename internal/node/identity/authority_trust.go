@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"math/big"
 	"slices"
 	"time"
@@ -95,6 +96,23 @@ func (a *Authority) ImportRevocations(text []byte) error {
 	a.rootPEM = own.encodeBlocks()
 	a.markRevokedRecords(collectRevocationTimes(own.lists...))
 	return nil
+}
+
+// CheckRootNotRetired returns an error if text, a ca_file or a trust update, shows that a successor has retired the authority's root.
+func (a *Authority) CheckRootNotRetired(text []byte) error {
+	received, err := parseBundle(text)
+	if err != nil || a.certificate == nil {
+		return err
+	}
+	root := findSigner(a.certificate, a.parseOwnBundle().certificates)
+	if root == nil || !hasRetired(appendSuccessors([]*x509.Certificate{root}, received.certificates)[1:], root, received.lists) {
+		return nil
+	}
+	remedy := "copy the current " + AuthorityFileName + " from another host or a later backup"
+	if a.asn != FederationASN {
+		remedy += ", or renew the membership"
+	}
+	return fmt.Errorf("the TLS root %q is retired, so nodes refuse this authority's certificates: %s", root.Subject.CommonName, remedy)
 }
 
 func (a *Authority) markRevokedRecords(times revocationTimes) {

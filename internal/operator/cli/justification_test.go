@@ -19,19 +19,25 @@ import (
 	"pathseal.example/pathseal/internal/operator/fleet"
 )
 
-func TestEmergencyFailsIfItsCADropsTheTimeOfSuspicion(t *testing.T) {
+// startMockCA serves an active lease, and the handlers that addHandlers registers.
+func startMockCA(t *testing.T, addHandlers func(*httpapi.Mux)) *fleet.Endpoint {
 	credentials := identitytest.NewFederation(t).IssueCredentials(64500, identity.RoleCA, "ca")
 	mux := httpapi.NewMux(credentials)
 	httpapi.HandleQuery(mux, api.PathLease, httpapi.AllowPublic, func(*http.Request) (api.LeaseStatus, error) {
 		return api.LeaseStatus{State: api.LeaseActive}, nil
 	})
+	addHandlers(mux)
 	listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
 	go func() {
 		_ = httpapi.Serve(t.Context(), tls.NewListener(listener, credentials.NewServerConfig(true)), mux, slog.New(slog.DiscardHandler))
 	}()
 	daemons := testutil.Must(fleet.OpenServers([]string{listener.Addr().String()}, credentials, time.Minute))
-	defer daemons.Close()
-	follower := rolloverFollower{authority: daemons.Endpoints[0]}
+	t.Cleanup(daemons.Close)
+	return daemons.Endpoints[0]
+}
+
+func TestEmergencyFailsIfItsCADropsTheTimeOfSuspicion(t *testing.T) {
+	follower := rolloverFollower{authority: startMockCA(t, func(*httpapi.Mux) {})}
 	result := api.Rollover{OldSKI: model.SKI{1}, Phase: api.PhaseDone}
 	require.NoError(t, follower.checkResult(t.Context(), result))
 	follower.request.SuspectedAt = time.Now()

@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -34,6 +36,8 @@ const (
 	// rolloverPollTimeout is how long a CA may take to answer a long-poll before another process of it is tried.
 	rolloverPollTimeout = 10 * time.Second
 )
+
+var errRepetitionRefused = errors.New("the CA refused the repeated request")
 
 func newRolloverStartCommand() *cobra.Command {
 	var request api.RolloverRequest
@@ -145,11 +149,13 @@ type rolloverFollower struct {
 	namedPhase string
 	namedCount int
 
-	// request is repeated, unchanged, at a CA that has taken over without it.
+	// request is repeated, with its age, at a CA that has restarted or taken over without it.
 	request   api.RolloverRequest
 	daemons   *fleet.Fleet
 	authority *fleet.Endpoint
 	reporter  *progress.Reporter
+	// requestedAt is when request was first sent.
+	requestedAt time.Time
 
 	phase, notice         string
 	printedAt             time.Time
@@ -164,14 +170,22 @@ func (f *rolloverFollower) runRollover(ctx context.Context, wait bool) (api.Roll
 		defer cancel()
 		go f.recordEmergency(recordContext)
 	}
+	f.requestedAt = time.Now()
 	err := f.authority.Post(ctx, api.PathRollovers, f.request, &rollover)
 	switch {
-	case wait && httpapi.GetStatus(err) == http.StatusGatewayTimeout:
+	case wait && isRequestUndecided(err):
 		f.printLine(rollover, err.Error())
 	case err != nil, !wait && rollover.Phase != api.PhasePreempted:
 		return rollover, err
 	}
 	return f.followRollover(ctx, rollover)
+}
+
+// isRequestUndecided reports whether err means that the request is not durable yet, or that its CA has stopped.
+func isRequestUndecided(err error) bool {
+	disconnections := []error{io.EOF, io.ErrUnexpectedEOF, syscall.ECONNRESET, syscall.ECONNREFUSED, syscall.EPIPE}
+	return slices.Contains([]int{http.StatusServiceUnavailable, http.StatusGatewayTimeout}, httpapi.GetStatus(err)) ||
+		slices.ContainsFunc(disconnections, func(target error) bool { return errors.Is(err, target) })
 }
 
 // recordEmergency appends the request to the ledger if the CA has accepted it but cannot make it durable. Otherwise it
@@ -200,11 +214,13 @@ func (f *rolloverFollower) followRollover(ctx context.Context, rollover api.Roll
 		case err == nil:
 			rollover = latest
 			f.reportProgress(rollover)
-		case status != 0 && status < http.StatusInternalServerError && status != http.StatusConflict:
+		case errors.Is(err, errRepetitionRefused), status != 0 && status < http.StatusInternalServerError && status != http.StatusConflict:
 			// The cause is not wrapped: a 404 here is a failure, not bad input.
 			return rollover, fmt.Errorf("rollover %s (see 'rollover list'): %s", rollover.ID, err.Error())
 		case clock.Sleep(ctx, rolloverRetryDelay):
 			f.reportNotice(rollover, fmt.Sprintf("retrying: %v", err), "")
+		case rollover.Phase == "":
+			return rollover, fmt.Errorf("interrupted: no CA has confirmed rollover %s, so the request may have no effect", rollover.ID)
 		case rollover.Durable:
 			return rollover, fmt.Errorf("interrupted: rollover %s continues at the CA", rollover.ID)
 		default:
@@ -220,7 +236,14 @@ func (f *rolloverFollower) pollRollover(ctx context.Context, known api.Rollover)
 	path := fmt.Sprintf("%s/%s?phase=%s&holdout_count=%d", api.PathRollovers, url.PathEscape(known.ID), known.Phase, known.HoldoutCount)
 	err = f.authority.Get(pollContext, path, &latest)
 	if httpapi.GetStatus(err) == http.StatusNotFound {
-		err = f.authority.Post(ctx, api.PathRollovers, f.request, &latest)
+		request := f.request
+		if request.Emergency {
+			request.AgeSeconds = time.Since(f.requestedAt).Seconds()
+		}
+		err = f.authority.Post(ctx, api.PathRollovers, request, &latest)
+		if known.Phase == "" && httpapi.GetStatus(err) == http.StatusConflict { // A standby would have refused the poll too.
+			return latest, fmt.Errorf("%w: %w", errRepetitionRefused, err)
+		}
 	}
 	if err != nil || latest.Phase == known.Phase {
 		f.authority.RefreshActive(ctx)

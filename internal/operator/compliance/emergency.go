@@ -92,7 +92,10 @@ func isSeparateEmergency(key *ledger.Key, entry *Entry, rollovers []rollover, no
 	isExceeded := entry.computeDuration(now) > ledger.MaxEmergencyDuration
 	revokedAt := cmp.Or(key.ReportedStolenAt, key.Revocation.At)
 	return key.Cause == ledger.CauseFederation || !slices.ContainsFunc(rollovers, func(r rollover) bool {
-		isPart := !entry.StartedAt.Before(r.GetStart()) && (!r.Finish.IsSet() || !r.Finish.At.Before(revokedAt))
+		// A revocation that the rollover has recorded with its own suspicion can have an earlier time, or one from another clock.
+		followsRequest := !revokedAt.Before(r.Request.At) ||
+			key.Revocation.Position > r.Request.Position && key.Revocation.SuspectedAt.Equal(r.Request.SuspectedAt)
+		isPart := followsRequest && !entry.StartedAt.Before(r.GetStart()) && (!r.Finish.IsSet() || !r.Finish.At.Before(revokedAt))
 		endsLater := cmp.Or(entry.EndedAt, now).After(cmp.Or(r.entry.EndedAt, now))
 		return isPart && (!endsLater || !isExceeded)
 	})

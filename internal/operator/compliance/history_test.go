@@ -236,3 +236,48 @@ func TestRepeatedMemberRevocationHasNoRow(t *testing.T) {
 	require.Len(t, h.state.GetMember(memberASN).Revocations, 2)
 	require.Equal(t, expected, h.buildReport(time.Time{}, time.Time{}).Emergencies)
 }
+
+func TestRevocationThatWasPublishedBeforeItsEntryStartsAtItsRequest(t *testing.T) {
+	h := newHistory(1)
+	revocation := emergencyRevocation
+	revocation.OccurredAt = h.now.Add(time.Hour)
+	h.addEntry(3*time.Hour, 1, keyWithdrawal)
+	h.state = h.state.ApplyEntries(
+		ledger.Entry{Time: h.now, Kind: ledger.KindKeyRevoked, Cause: ledger.CauseUnknown, Member: memberASN, SKI: model.SKI{1}})
+	h.addEntry(time.Second, 1, revocation)
+	row := h.buildReport(time.Time{}, time.Time{}).Emergencies[0]
+	require.Equal(t, []any{Exceeded, revocation.OccurredAt, 7200.0}, []any{row.Verdict, row.StartedAt, row.Seconds})
+}
+
+func TestEarlierSuspicionOfARolloverHidesOnlyItsOwnRevocations(t *testing.T) {
+	h := newHistory(1)
+	standbyRevocation := emergencyRevocation
+	standbyRevocation.Time, standbyRevocation.Member = h.now.Add(time.Minute), memberASN
+	standbyRevocation.Router, standbyRevocation.SKI = "r1", model.SKI{9}
+	h.state = h.state.ApplyEntries(standbyRevocation)
+	request, revocation := emergencyRequest, emergencyRevocation
+	request.SuspectedAt, revocation.SuspectedAt = h.now, h.now
+	h.addEntry(2*time.Minute, 1, request)
+	revocation.OccurredAt = h.now.Add(-time.Second)
+	for _, entry := range []ledger.Entry{revocation, keyWithdrawal, emergencyFinish} {
+		h.addEntry(time.Second, 1, entry)
+	}
+	rows := h.buildReport(time.Time{}, time.Time{}).Emergencies
+	require.Len(t, rows, 2)
+	require.Equal(t, standbyRevocation.SKI, rows[1].SKI)
+}
+
+func TestRestoredGapKeepsItsUnknownStartAndItsEnd(t *testing.T) {
+	for name, gap := range map[string]ledger.Entry{
+		"with an end":                    {ExpiresAt: getDay(2)},
+		"without an end":                 {},
+		"restored by an earlier release": {OccurredAt: getDay(3), ExpiresAt: getDay(2)},
+	} {
+		original, recovered := newHistory(1), newHistory(1)
+		gap.Kind, gap.ID = ledger.KindHistoryGap, "a"
+		original.addEntry(48*time.Hour, 1, gap)
+		recovered.addEntry(96*time.Hour, 1, original.state.ListLostEntries(recovered.state)[0])
+		missing := recovered.buildReport(time.Time{}, getDay(1)).Missing
+		require.Equal(t, []Omission{{memberASN, ledger.Gap{Router: "r1", To: getDay(2)}}}, missing, name)
+	}
+}

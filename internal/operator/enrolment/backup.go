@@ -87,6 +87,8 @@ func RestoreCA(configPath, backupDirectory string, identities ...age.Identity) e
 	if err != nil {
 		return config.InputErrorf("%s is not a complete CA backup: %w", backupDirectory, err)
 	}
+	_, err = os.Lstat(configPath)
+	isConfigMissing := errors.Is(err, fs.ErrNotExist)
 	if err := restoreMissingFile(backup, configBackupName, configPath); err != nil {
 		return err
 	}
@@ -95,6 +97,9 @@ func RestoreCA(configPath, backupDirectory string, identities ...age.Identity) e
 		return err
 	}
 	if err := ca.RestoreBackup(settings, backupDirectory, rpkiBackup); err != nil {
+		if isConfigMissing { // The configuration of another CA would make the correct backup fail too.
+			err = errors.Join(err, os.Remove(configPath))
+		}
 		return err
 	}
 	for name, path := range listBackupFiles(configPath, settings) {

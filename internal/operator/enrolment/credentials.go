@@ -45,7 +45,7 @@ func updateAuthority(directory string, update func(*identity.Authority) error) e
 	if err != nil {
 		return err
 	}
-	if err := importRevocations(directory, authority); err != nil {
+	if err := visitTrustFiles(directory, authority.ImportRevocations); err != nil {
 		return err
 	}
 	if err := update(authority); err != nil {
@@ -72,8 +72,8 @@ func saveAuthority(directory string, authority *identity.Authority) error {
 	return durable.WriteFile(GetTrustFile(directory), authority.RootPEM(), 0o644)
 }
 
-// importRevocations gives authority the revocations that the running CA or an operator has put into directory.
-func importRevocations(directory string, authority *identity.Authority) error {
+// visitTrustFiles calls visit with each file of roots and revocations that the running CA or an operator has put into directory.
+func visitTrustFiles(directory string, visit func(text []byte) error) error {
 	for _, path := range []string{GetTrustFile(directory), filepath.Join(directory, identity.PublishedFileName)} {
 		text, err := config.ReadText(path, identity.MaxTrustUpdateBytes)
 		if errors.Is(err, fs.ErrNotExist) {
@@ -81,7 +81,7 @@ func importRevocations(directory string, authority *identity.Authority) error {
 		} else if err != nil {
 			return err
 		}
-		if err := authority.ImportRevocations(text); err != nil {
+		if err := visit(text); err != nil {
 			return config.NewFileError(path, err)
 		}
 	}
@@ -97,6 +97,9 @@ func IssueCredentials(directory, outputDirectory string, role identity.Role, nam
 		holder := identity.Identity{ASN: authority.ASN(), Role: role, Name: name}
 		if len(hosts) > 0 && !holder.IsFederation() {
 			return config.InputErrorf("only the federation can certify host names and addresses")
+		}
+		if err := visitTrustFiles(directory, authority.CheckRootNotRetired); err != nil {
+			return err
 		}
 		existing, replacedHosts, _ := files.ReadHolder()
 		if _, err := os.Stat(files.KeyFile.String()); err == nil && existing != holder {

@@ -18,6 +18,11 @@ func WriteRequest(directory, requestPath string, asn uint32) error {
 	if err := checkOutputPath(requestPath, requestType, asn); err != nil {
 		return err
 	}
+	lock, err := waitForLock(durable.LockDirectory, directory)
+	if err != nil {
+		return config.NewFileError(directory, err)
+	}
+	defer func() { _ = lock.Close() }()
 	authority, err := identity.LoadAuthority(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		authority, err = identity.NewMember(asn)
@@ -52,6 +57,9 @@ func InstallResponse(directory, responsePath string) error {
 		}
 		if err := authority.InstallCertificate([]byte(response.TLS), []byte(response.TLSRoot)); err != nil {
 			return config.NewFileError(responsePath, err)
+		}
+		if err := visitTrustFiles(directory, authority.CheckRootNotRetired); err != nil {
+			return err
 		}
 		keyFile := filepath.Join(directory, ca.KeyFileName)
 		certificateFile := filepath.Join(directory, ca.CertificateFileName)

@@ -2,6 +2,7 @@ package enrolment
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -26,4 +27,14 @@ func TestBackupWithoutMembersRestoresTheMembersDirectory(t *testing.T) {
 	require.NoError(t, BackUpCA("federation/ca.toml", "backup"))
 	require.NoError(t, RestoreCA("restored/ca.toml", "backup"))
 	require.NoError(t, getError(testutil.Must(OpenFederation("restored")).ListMembers()))
+}
+
+func TestRefusedRestoreChangesNoFile(t *testing.T) {
+	foreignBackup := testutil.Must(filepath.Abs("testdata/v0.1.0/anchor"))
+	enrolMember(t)
+	expected := readTree(t, "member")
+	for _, configPath := range []string{"member/ca.toml", "member/missing.toml"} {
+		require.Error(t, RestoreCA(configPath, foreignBackup))
+		require.Equal(t, expected, readTree(t, "member"), configPath)
+	}
 }

@@ -1,0 +1,38 @@
+package enrolment
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+func TestOutdatedAuthorityIssuesNothingUnderARetiredRoot(t *testing.T) {
+	federation := enrolMember(t)
+	require.NoError(t, WriteRequest("later", "later.json", 64501))
+	current := testutil.Must(identity.LoadAuthority("federation"))
+	require.NoError(t, current.ReplaceRoot())
+	require.NoError(t, current.RetirePreviousRoot())
+	for _, directory := range []string{"federation/", "member/"} {
+		require.NoError(t, os.WriteFile(directory+identity.PublishedFileName, current.ExportTrustUpdate(), 0o600))
+	}
+	expected := readTree(t, ".")
+	for name, err := range map[string]error{
+		"federation's leaf": getError(IssueCredentials("federation", "repo1", identity.RoleRepo, "repo1", nil)),
+		"member's leaf":     getError(IssueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)),
+		"certification":     federation.CertifyMember("later.json", "new.json", 64501, nil),
+		"renewal":           federation.RenewMember("request.json", "new.json", 64500),
+		"installation":      InstallResponse("member", "response.json"),
+	} {
+		require.ErrorContains(t, err, "is retired", name)
+	}
+	require.Equal(t, expected, readTree(t, "."))
+
+	require.NoError(t, current.Save("federation"))
+	require.NoError(t, federation.RenewMember("request.json", "response.json", 64500))
+	require.NoError(t, InstallResponse("member", "response.json"))
+	require.NoError(t, getError(IssueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)))
+}
