@@ -1,0 +1,10 @@
+# The upgrade extended an emergency of release 0.1
+
+Bug 296. A model tester found it: an emergency that had finished under release 0.1 lasted until the CA's upgrade in `key report`.
+
+Cause: that release stored only the duration. The import derived the end from it, but the router's machine sent its own entry first, without
+a time.
+
+Fix: both use one derivation, in `DescribeEmergency`.
+
+Test: `TestEmergencyWithOnlyADurationEndsAfterIt`. Cost: none. An entry that is already in a ledger stays wrong.
