@@ -138,7 +138,7 @@ func (s *State) checkEntry(entry *Entry) (hasEffect bool, refusal *Refusal) {
 		return s.checkActivation(entry, router)
 	case KindKeyRevoked:
 		key, _ := s.GetKey(entry.Member, entry.SKI)
-		return entry.Cause.canReplace(key.Cause) || entry.hasEarlierSuspicion(&key), nil
+		return entry.Cause.canReplace(key.Cause) || entry.HasEarlierSuspicion(&key), nil
 	case KindKeyWithdrawn: // The repository records the withdrawal of each certificate that it has held.
 		key, _ := s.GetKey(entry.Member, entry.SKI)
 		return key.Cause == CauseScheduled && key.PublishedAt.IsZero() && key.WithdrawnAt.IsZero() && !s.mayBeForeign(&key), nil
@@ -202,8 +202,8 @@ func (e *Entry) precedesDecision(decision Decision) bool {
 	return !decision.IsSet() || e.Imported || !e.OccurredAt.IsZero() && e.OccurredAt.Before(decision.At)
 }
 
-// hasEarlierSuspicion reports whether entry moves the start of the emergency of key, which is revoked, to an earlier second.
-func (e *Entry) hasEarlierSuspicion(key *Key) bool {
+// HasEarlierSuspicion reports whether entry moves the start of the emergency of key, which is revoked, to an earlier second.
+func (e *Entry) HasEarlierSuspicion(key *Key) bool {
 	start := clock.SelectEarliestSet(key.Revocation.SuspectedAt, cmp.Or(key.ReportedStolenAt, key.Revocation.At))
 	return !e.SuspectedAt.IsZero() && clock.NormalizeTime(e.SuspectedAt).Unix() < start.Unix()
 }

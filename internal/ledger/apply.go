@@ -149,7 +149,7 @@ func (e *editor) insertActivation(router *Router, key *Key) {
 
 func (k *Key) applyRevocation(entry *Entry, cause Cause) {
 	if !cause.canReplace(k.Cause) {
-		if entry.hasEarlierSuspicion(k) {
+		if entry.HasEarlierSuspicion(k) {
 			k.Revocation.SuspectedAt, k.Revocation.Reason = entry.SuspectedAt, cmp.Or(k.Revocation.Reason, entry.Reason)
 		}
 		return

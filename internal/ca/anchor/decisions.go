@@ -127,8 +127,9 @@ func (s *memberSet) convertRequest(in memberInputs, request revocationRequest) (
 	if !request.RequestedAt.IsZero() {
 		entry.OccurredAt = in.convertTime(request.RequestedAt)
 	}
+	member := in.ledger.GetMember(request.ASN)
 	// Without a current enrolment the entry still orders the request after one that only another host has.
-	if member := in.ledger.GetMember(request.ASN); !member.IsCertified() && entry.OccurredAt.After(computeDecisionTime(member)) {
+	if !member.IsCertified() && entry.OccurredAt.After(computeDecisionTime(member)) {
 		ordering := entry
 		ordering.ID = request.RequestedAt.UTC().Format(time.RFC3339Nano)
 		ordering.Basis = in.ledger.Position
@@ -137,7 +138,12 @@ func (s *memberSet) convertRequest(in memberInputs, request revocationRequest) (
 		}
 	}
 	for _, enrolmentSKI := range s.listRequestedEnrolments(in, request) {
-		entry.EnrolmentSKI = enrolmentSKI
+		entry.EnrolmentSKI, entry.SuspectedAt = enrolmentSKI, time.Time{}
+		// The emergency starts at the first command, unless the enrolment followed that.
+		firstRequestedAt := in.convertTime(request.FirstRequestedAt)
+		if enrolmentSKI == member.EnrolmentSKI && member.Certification.At.Before(firstRequestedAt.Add(issueTimeResolution)) {
+			entry.SuspectedAt = firstRequestedAt
+		}
 		entries = append(entries, entry)
 	}
 	return entries

@@ -41,6 +41,8 @@ type revocationRequest struct {
 	// Release 0.2 wrote neither.
 	RequestedAt  time.Time `json:"requested_at,omitzero"`
 	EnrolmentSKI model.SKI `json:"enrolment_ski,omitzero"`
+	// FirstRequestedAt is the time of the earliest pending command that this one has replaced, if any.
+	FirstRequestedAt time.Time `json:"first_requested_at,omitzero"`
 	// TLSIssuedUntil is IssuedUntil for the member's TLS authorities. If it is zero, no TLS revocation is awaited.
 	TLSIssuedUntil time.Time `json:"tls_issued_until,omitzero"`
 }

@@ -169,10 +169,12 @@ func (t *TrustAnchor) RevokeMember(asn uint32, tlsIssuedUntil time.Time) error {
 	request := revocationRequest{
 		ASN: asn, IssuedUntil: t.computeMemberValidity(asn).NotBefore, RequestedAt: time.Now().UTC(), TLSIssuedUntil: tlsIssuedUntil,
 	}
+	if pending, err := t.directory.loadRequest(asn); err == nil {
+		request.EnrolmentSKI = pending.EnrolmentSKI
+		request.FirstRequestedAt = clock.SelectEarliestSet(pending.FirstRequestedAt, pending.RequestedAt)
+	}
 	if certificate != nil {
 		request.EnrolmentSKI = certificate.GetEnrolmentSKI()
-	} else if pending, err := t.directory.loadRequest(asn); err == nil {
-		request.EnrolmentSKI = pending.EnrolmentSKI
 	}
 	if err := writeVersionedJSON(t.directory.formatMemberPath(asn, revokingExtension), request); err != nil || certificate == nil {
 		return errors.Join(err, loadErr)

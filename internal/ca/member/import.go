@@ -74,9 +74,6 @@ func convertHistory(history api.KeyHistory, emergencySKIs map[model.SKI]time.Tim
 			r.ID = hex.EncodeToString([]byte(r.ID))
 		}
 		request, finish := rollover.DescribeEmergency(r, keys[r.OldSKI].ASN)
-		if finish.OccurredAt.IsZero() { // Release 0.1 logged only the duration.
-			finish.OccurredAt = r.StartedAt.Add(time.Duration(r.TotalSeconds * float64(time.Second)))
-		}
 		if r.Phase == api.PhasePreempted {
 			finish.OccurredAt = clock.SelectLater(finish.OccurredAt, keys[r.OldSKI].RevokedAt)
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -166,6 +167,9 @@ func DescribeEmergency(r api.Rollover, asn uint32) (request, finish ledger.Entry
 		Actor: r.Actor, Reason: r.Reason, SuspectedAt: r.SuspectedAt, OccurredAt: cmp.Or(r.RequestedAt, r.StartedAt),
 	}
 	finish = ledger.Entry{Kind: ledger.KindEmergencyFinished, ID: r.ID, Router: r.Router, Actor: r.Actor, OccurredAt: r.FinishedAt}
+	if r.FinishedAt.IsZero() && r.IsFinished() { // Release 0.1 stored only the duration.
+		finish.OccurredAt = r.StartedAt.Add(convertSeconds(r.TotalSeconds))
+	}
 	if r.SignerNotStopped {
 		finish.Reason = ledger.ReasonSignerNotStopped
 	}
@@ -235,8 +239,27 @@ func (m *Machine) listKeyEntries(l *Ledger) (entries []ledger.Entry) {
 			}
 			addEntry(entry)
 		}
+		if entry, isOvertaken := key.describeOvertakenRevocation(&recorded); isOvertaken {
+			addEntry(entry)
+		}
 	}
 	return entries
+}
+
+// describeOvertakenRevocation returns the key's emergency revocation if the ledger has only a later one by the federation.
+func (k *Key) describeOvertakenRevocation(recorded *ledger.Key) (entry ledger.Entry, isOvertaken bool) {
+	// With the recorded actor, RevokedBy is a copy of the ledger's decision, or its source.
+	if recorded.Cause != ledger.CauseFederation || !k.RevokedBy.isKnownEmergency() || k.RevokedBy.Actor == recorded.Revocation.Actor {
+		return entry, false
+	}
+	entry = ledger.Entry{
+		Kind: ledger.KindKeyRevoked, Cause: ledger.CauseEmergency, Actor: k.RevokedBy.Actor, Reason: k.RevokedBy.Reason,
+		OccurredAt: k.RevocationRequestedAt, SuspectedAt: k.RevokedBy.SuspectedAt,
+	}
+	if recorded.ReportedStolenAt.IsZero() { // Otherwise the time may be that of the revocation for another cause.
+		entry.SuspectedAt = clock.SelectEarliestSet(entry.SuspectedAt, entry.OccurredAt)
+	}
+	return entry, entry.HasEarlierSuspicion(recorded)
 }
 
 // findRevocationCause returns key.RevokedBy, unless an emergency covers a key that another rollover has revoked.

@@ -3,7 +3,6 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/operator/enrolment"
 )
 
@@ -51,7 +50,7 @@ func newRestoreCommand() *cobra.Command {
 				return "", err
 			}
 			message := "Restored. The CA learns of later revocations from the ledger; repeat any later change of the configuration."
-			if err := ca.CheckConfig(configPath); err != nil {
+			if err := checkCAConfig(configPath); err != nil {
 				message += "\nCorrect this before starting it: " + err.Error()
 			}
 			return message, nil

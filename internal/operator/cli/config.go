@@ -47,14 +47,7 @@ var configFormats = []configFormat{
 			checkCredentials(path, identity.RoleCache, settings.TLS, nil))
 	}},
 	{identity.RoleCA, []string{"certificate_file", "trust_anchor", "router", "roa"},
-		func(path string, _ *[]string) error {
-			settings, err := ca.LoadConfig(path)
-			if err != nil {
-				return err
-			}
-			return cmp.Or(ca.CheckConfig(path), settings.CheckDataDirectory(),
-				checkCredentials(path, identity.RoleCA, settings.TLS, settings.CheckIdentity))
-		}},
+		func(path string, _ *[]string) error { return checkCAConfig(path) }},
 	{identity.RoleRepo, []string{"replica"}, func(path string, _ *[]string) error {
 		settings, err := repo.LoadConfig(path)
 		if err != nil {
@@ -77,6 +70,15 @@ func checkCredentials(path string, role identity.Role, files identity.Files, che
 		return config.NewFileError(path, err)
 	}
 	return nil
+}
+
+func checkCAConfig(path string) error {
+	settings, err := ca.LoadConfig(path)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(ca.CheckConfig(path), settings.CheckDataDirectory(),
+		checkCredentials(path, identity.RoleCA, settings.TLS, settings.CheckIdentity))
 }
 
 func newConfigCommand() *cobra.Command {

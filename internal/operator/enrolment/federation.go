@@ -148,6 +148,9 @@ func (f *Federation) answerRequest(
 	}
 	response := document{Type: responseType, ASN: asn, TAL: string(tal)}
 	err = f.updateRoot(func(root *identity.Authority) error {
+		if err := visitTrustFiles(f.directory, root.CheckRootNotRetired); err != nil {
+			return err
+		}
 		tlsPEM, err := root.SignMember([]byte(request.TLS), asn)
 		if err != nil {
 			return config.NewFileError(requestPath, err)

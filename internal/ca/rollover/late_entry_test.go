@@ -1,0 +1,43 @@
+package rollover
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/ledger"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/node/api"
+)
+
+func TestEmergencyWithOnlyADurationEndsAfterIt(t *testing.T) {
+	r := api.Rollover{Emergency: true, Phase: api.PhaseDone, StartedAt: time.Now(), TotalSeconds: 2}
+	_, finish := DescribeEmergency(r, testASN)
+	require.Equal(t, r.StartedAt.Add(2*time.Second), finish.OccurredAt)
+}
+
+func TestPendingRevocationIsRecordedAfterTheFederations(t *testing.T) {
+	now := time.Now().UTC()
+	requestedAt, suspectedAt := now.Add(-time.Hour), now.Add(-3*time.Hour)
+	for expected, cause := range map[time.Time]Cause{
+		requestedAt: {Actor: "ann", Emergency: true},
+		suspectedAt: {Actor: "ann", Emergency: true, Justification: api.Justification{SuspectedAt: suspectedAt}},
+		{}:          {Actor: "federation", Emergency: true}, // The CA's clock is behind.
+	} {
+		var machine Machine
+		key := &Key{}
+		key.SKI = model.SKI{1}
+		key.markRevoked(cause, requestedAt)
+		machine.Keys = []*Key{key}
+		state := new(ledger.State).ApplyEntries(
+			ledger.Entry{Kind: ledger.KindKeyRevokedByFederation, Time: now, Member: testASN, SKI: key.SKI, Actor: "federation"})
+		for _, entry := range machine.listKeyEntries(NewLedger(state, testASN)) {
+			entry.Member = testASN
+			state, _ = state.AppendEntries(ledger.Writer{Member: testASN, IsCA: true}, now, entry)
+		}
+		recorded, _ := state.GetKey(testASN, key.SKI)
+		require.Equal(t, expected, recorded.Revocation.SuspectedAt)
+		require.Empty(t, machine.listKeyEntries(NewLedger(state, testASN)))
+	}
+}
