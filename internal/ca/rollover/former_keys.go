@@ -62,6 +62,9 @@ func (m *Machine) reconcileFormerKeys(owners map[model.SKI]*Machine, now time.Ti
 			owners[ski].RevokeKey(key, emergency.getCause(), now)
 		} else if key.isRevocationAcknowledged() {
 			m.RevokedFormerSKI = ski
+			if m.revokedFormerKey == nil || key.Position.Compare(m.revokedFormerKey.Position) > 0 {
+				m.revokedFormerKey = key
+			}
 			continue
 		}
 		key.isOfRenamedRouter = true

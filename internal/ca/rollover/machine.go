@@ -57,6 +57,8 @@ type Machine struct {
 	stopAttemptedSKIs []model.SKI
 	// formerKeys holds the keys of FormerSKIs, which belong to other machines.
 	formerKeys []*Key
+	// revokedFormerKey is the key with the latest revocation that has left formerKeys, or nil.
+	revokedFormerKey *Key
 	// lostEmergencyDeadline is when repeatLostEmergency stops waiting for another rollover to revoke a suspected key, or zero.
 	lostEmergencyDeadline time.Time
 	// isQuarantineBinding means that the ledger has not lifted the router's quarantine.

@@ -274,6 +274,11 @@ func (m *Machine) advanceRevoke(r *Rollover, now time.Time) {
 	}
 	for _, key := range keys {
 		r.RevokedSKIs = append(r.RevokedSKIs, key.SKI)
+	}
+	if r.Emergency {
+		keys = append(keys, m.listRecentlyRevokedKeys(now)...)
+	}
+	for _, key := range keys {
 		if key.Position.Compare(r.RevocationPosition) > 0 {
 			r.RevocationPosition = key.Position
 		}
@@ -283,6 +288,13 @@ func (m *Machine) advanceRevoke(r *Rollover, now time.Time) {
 	if len(keys) == 0 {
 		m.finishRollover(r, api.PhaseDone, now)
 	}
+}
+
+// listRecentlyRevokedKeys returns the keys whose revocation is acknowledged, and may still be missing from a fresh view.
+func (m *Machine) listRecentlyRevokedKeys(now time.Time) []*Key {
+	return slices.DeleteFunc(append(slices.Clone(m.Keys), m.revokedFormerKey), func(key *Key) bool {
+		return key == nil || !key.isRevocationAcknowledged() || now.Sub(key.AcknowledgedAt) >= m.Policy.Cycle.FreshnessLimit()
+	})
 }
 
 // advancePurge ends the purge once every view is either current or stale. Evidence can end it earlier.
