@@ -53,6 +53,7 @@ func (r *router) recordAllPrefixes() error {
 // handleTableDump streams the table as transition records. With sampled=true it omits unsampled
 // prefixes, and with best=true all but their selected routes.
 func (r *router) handleTableDump(writer http.ResponseWriter, request *http.Request) {
+	r.recorder.WaitForWrites() // The audit compares the dump with the log.
 	query := request.URL.Query()
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	_ = recorder.WriteDump(writer, r.table, recorder.DumpOptions{ // The client detects the missing end.

@@ -4,7 +4,6 @@ package recorder
 import (
 	"cmp"
 	"os"
-	"sync"
 
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/model"
@@ -22,43 +21,37 @@ type Recorder struct {
 	// resignCount counts the re-signs of unsampled prefixes by resignSource since the last KindResigns record.
 	resignCount  int
 	resignSource *rib.Source
-	onFailure    func(error)
-
-	// fileMutex is taken outside transactions, and before queueMutex.
-	fileMutex sync.Mutex
-	file      *os.File
-
-	// queueMutex is the last lock to be taken. queued holds the chunks that are yet to be written.
-	queueMutex    sync.Mutex
-	queued, spare []byte
-	failure       error
+	writer       *logWriter
 }
 
 // Open starts recording the changes of tx's table at the end of a log file. A write error ends the
 // recording, but not the routing, and is passed to onFailure.
 func (r *Recorder) Open(tx *rib.Tx, file *os.File, sampleOneIn uint32, onFailure func(error)) {
 	r.builder = builder{encoder: &transition.Encoder{}, sampleOneIn: sampleOneIn}
-	r.file = file
-	r.onFailure = onFailure
+	r.writer = startLogWriter(file, onFailure)
 	tx.SetObserver(r)
 }
 
 // Close closes the log, after the table.
 func (r *Recorder) Close() {
-	if r.file != nil {
-		r.Flush()
-		_ = r.file.Close() // Each write has reported its own error.
+	if r.writer != nil {
+		r.writer.closeFile()
+	}
+}
+
+// WaitForWrites returns once the records of all ended transactions are written, or after backlogTimeout.
+func (r *Recorder) WaitForWrites() {
+	if r.writer != nil {
+		r.writer.waitForWrites(backlogTimeout)
 	}
 }
 
 // GetFailure returns the text of the write error that ended the recording, or "".
 func (r *Recorder) GetFailure() string {
-	r.queueMutex.Lock()
-	defer r.queueMutex.Unlock()
-	if r.failure == nil {
+	if r.writer == nil || r.writer.getFailure() == nil {
 		return ""
 	}
-	return r.failure.Error()
+	return r.writer.getFailure().Error()
 }
 
 // RecordAllPrefixes records unsampled prefixes from now on.
@@ -144,36 +137,12 @@ func (r *Recorder) OnCommit() (needsFlush bool) {
 		return false
 	}
 	r.chunks = r.encoder.TakeChunks(r.chunks)
-	r.queueMutex.Lock()
-	defer r.queueMutex.Unlock()
-	if r.failure == nil {
-		r.queued = append(r.queued, r.chunks...)
-	}
+	needsFlush = r.writer.queueChunks(r.chunks)
 	if cap(r.chunks) > maxSpareSize {
 		r.chunks = nil
 	}
-	return r.failure == nil
+	return needsFlush
 }
 
-// Flush implements rib.Observer. It returns once the records of all ended transactions are written.
-func (r *Recorder) Flush() {
-	r.fileMutex.Lock()
-	defer r.fileMutex.Unlock()
-	r.queueMutex.Lock()
-	chunks := r.queued
-	r.queued = r.spare[:0]
-	r.spare = nil
-	if cap(chunks) <= maxSpareSize {
-		r.spare = chunks
-	}
-	r.queueMutex.Unlock()
-	if len(chunks) == 0 {
-		return
-	}
-	if _, err := r.file.Write(chunks); err != nil {
-		r.queueMutex.Lock()
-		r.queued, r.failure = nil, err
-		r.queueMutex.Unlock()
-		r.onFailure(err)
-	}
-}
+// Flush implements rib.Observer. Unless the disk lags, it returns once the records of all ended transactions are written.
+func (r *Recorder) Flush() { r.writer.flushChunks() }

@@ -1,0 +1,50 @@
+package recorder
+
+import (
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+)
+
+func TestBlockedWriteDelaysOneFlushAndLosesNoRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, file := io.Pipe()
+		w := startLogWriter(file, func(err error) { t.Error(err) })
+		defer w.closeFile()
+		for range 2 { // A writer that has caught up is awaited again.
+			startedAt := time.Now()
+			for _, chunk := range []string{"a", "b", "c"} {
+				require.True(t, w.queueChunks([]byte(chunk)))
+				w.flushChunks()
+			}
+			require.Equal(t, flushTimeout, time.Since(startedAt))
+			require.Equal(t, "abc", string(testutil.Must(io.ReadAll(io.LimitReader(reader, 3)))))
+			synctest.Wait()
+		}
+	})
+}
+
+func TestWriteErrorOrFullQueueEndsTheRecording(t *testing.T) {
+	for expected, causeFailure := range map[string]func(*logWriter){
+		"closed pipe":        func(w *logWriter) { _ = w.file.Close() },
+		"a write is blocked": func(w *logWriter) { w.queued = make([]byte, maxQueuedSize) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			_, file := io.Pipe()
+			failures := make(chan error, 2)
+			w := startLogWriter(file, func(err error) { failures <- err })
+			defer w.closeFile()
+			causeFailure(w)
+			require.True(t, w.queueChunks([]byte("a")))
+			w.flushChunks()
+			require.Len(t, failures, 1)
+			require.ErrorContains(t, <-failures, expected)
+			require.False(t, w.queueChunks([]byte("b")))
+		})
+	}
+}
