@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/rpki/roa"
 	"pathseal.example/pathseal/internal/rpki/rtr"
@@ -43,4 +44,19 @@ func TestCacheWithRetiredKeysWinsAtEqualPosition(t *testing.T) {
 	f.advanceTime(time.Second)
 	f.deliverAttested(0, 5, 0, createKeys(2))
 	assert.True(t, f.view.IsRetired(retired))
+}
+
+func TestKeyThatOutlastsItsRetirementDoesNotDisplaceAStolenKey(t *testing.T) {
+	f := newSelectorFixture(t)
+	keys := createKeys(1, 2, 3, 4)
+	stolen, scheduled, exposed := keys[0].KeyID, keys[1].KeyID, keys[2].KeyID
+	f.deliverRetired(0, 5, keys)
+	f.deliverRetired(0, 6, keys[1:])
+	f.advanceTime(time.Second)
+	f.deliverRetired(0, 7, keys[2:], scheduled)
+	f.now.Wall, f.now.Boot = f.now.Wall.Add(ledger.RetiredKeyRetention), f.now.Boot+ledger.RetiredKeyRetention
+	f.deliverRetired(0, 8, keys[3:], exposed)
+	assert.Equal(t, []model.KeyID{stolen}, f.view.ListRevokedKeys(1))
+	f.deliverRetired(0, 9, keys[3:]) // An emergency ends the retirement early.
+	assert.Equal(t, []model.KeyID{exposed, stolen, scheduled}, f.view.ListRevokedKeys(3))
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pathseal.example/pathseal/internal/base/sortedset"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
 )
 
@@ -47,6 +48,8 @@ type withdrawal struct {
 	Source string `json:"source,omitempty"`
 	// ResetSessionID is set if the key was missing at the start of that RTR session of Source, which may have loaded old data.
 	ResetSessionID *uint16 `json:"reset_session_id,omitempty"`
+	// IsScheduled means that the key stayed retired for as long as views list retired keys, so no emergency concerned it.
+	IsScheduled bool `json:"scheduled,omitempty"`
 	// PublicKeys holds the key's concatenated uncompressed points in hexadecimal, or nothing if they are unknown.
 	PublicKeys string `json:"public_keys,omitempty"`
 	// observedAt is WithdrawnAt on clock.Now, or the router's start for a withdrawal that an earlier process saved.
@@ -150,6 +153,10 @@ func (s *selector) deriveWithdrawals(next *View, isSameSource bool, now Instant)
 				current.PublicKeys = entry.PublicKeys
 				entry = current
 			}
+		}
+		if revokedAt, wasRetired := s.getLastView().FindRetiredKey(id); wasRetired && !next.IsRetired(id) {
+			// One cycle allows for the skew between the clocks of the router and the repository.
+			entry.IsScheduled = now.Wall.Sub(revokedAt) >= ledger.RetiredKeyRetention-time.Duration(s.cycle)
 		}
 		derived[id] = entry
 	}
