@@ -52,6 +52,8 @@ type key struct {
 	isEmergencyKey bool
 	// revocationExemption says why the revocation did not wait for the drain gate.
 	revocationExemption Reason
+	// wasDrained means that every router confirmed, before an emergency revoked the key, that no route depended on it.
+	wasDrained bool
 }
 
 // acknowledgement is the highest position that any CA had been given by a time.
@@ -75,7 +77,9 @@ func (h *History) indexKeyEvents(events []api.KeyEvent) {
 		if !r.Emergency {
 			h.scheduledRollovers.addPeriod(r.StartedAt.Add(-h.clockSkew), r.endedAt.Add(h.settleTime))
 		}
+		isDrainComplete := r.Emergency && r.DrainResult == api.DrainComplete && r.NonReportingCount == 0
 		for _, k := range h.keysByASN[r.asn] {
+			k.wasDrained = k.wasDrained || isDrainComplete && k.SKI == r.OldSKI && k.revocation.requestedAt.After(r.SigningSwitchedAt)
 			if k.SKI == r.NewSKI {
 				k.isEmergencyKey = k.isEmergencyKey || r.Emergency
 			} else if k.SKI == r.OldSKI ||

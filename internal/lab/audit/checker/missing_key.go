@@ -60,6 +60,8 @@ func (c *logChecker) describeMissingKey(id model.KeyID) string {
 	switch k := c.keys[id]; {
 	case k == nil:
 		return "was never certified"
+	case k.wasDrained && k.revocation.wasRequestedBy(c.now.Add(c.clockSkew)):
+		return "was in use at its revocation by an emergency, although its drain was complete"
 	case k.revocation.wasRequestedBy(c.now.Add(c.clockSkew)):
 		return "was revoked by a scheduled rollover while it was in use"
 	}
@@ -76,8 +78,10 @@ func (c *logChecker) explainRevocation(k *key, hops []transition.Hop) Reason {
 	wasSkipped := func(router *inventory.Node) bool {
 		return c.wasSilentDuringDrain(router, k) && c.hadBGPFault(router, k.retiringAt, c.now)
 	}
+	// After a complete drain, only a fault can bring back a route under the key.
+	isUnused := k.wasDrained && !c.hasFault(k.retiringAt.Add(-c.settleTime), c.now, func(*fault) bool { return true })
 	switch {
-	case k.revocationExemption != ReasonNone:
+	case k.revocationExemption != ReasonNone && !isUnused:
 		return k.revocationExemption
 	case c.wasInjectedSince(revokedAt):
 		return ReasonForgery // A replayed or restored UPDATE brought back the drained key.
