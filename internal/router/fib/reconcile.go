@@ -2,6 +2,7 @@ package fib
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -30,6 +31,18 @@ type kernelRoute struct {
 	protocol       uint8
 	via            path
 	hasSeveralHops bool
+	// hasOptions means that the route has metrics, such as an MTU, or a preferred source. The router writes neither.
+	hasOptions bool
+}
+
+func hasRouteOptions(body []byte) bool {
+	for record := range splitRecords(body[unix.SizeofRtMsg:]) {
+		attributeType := binary.NativeEndian.Uint16(record[2:]) &^ unix.NLA_F_NESTED
+		if (attributeType == unix.RTA_METRICS || attributeType == unix.RTA_PREFSRC) && len(record) > unix.SizeofRtAttr {
+			return true
+		}
+	}
+	return false
 }
 
 // dumpChunk is a part of a dump. The first and the last have no routes.
@@ -99,7 +112,7 @@ func dumpOwnRoutes(table uint32, visit func([]kernelRoute) bool) error {
 	err := dumpRoutes(func(body []byte) bool {
 		prefix, paths := parseRoute(body)
 		if len(paths) > 0 && paths[0].table == table && paths[0].metric == Metric {
-			routes = append(routes, kernelRoute{prefix, body[protocolOffset], paths[0], len(paths) > 1})
+			routes = append(routes, kernelRoute{prefix, body[protocolOffset], paths[0], len(paths) > 1, hasRouteOptions(body)})
 		}
 		if len(routes) < batchSize {
 			return true
@@ -194,7 +207,7 @@ func (r *routeRequest) matches(actual *kernelRoute) bool {
 	switch {
 	case actual == nil || r.gateway == Gateway{}:
 		return actual == nil && r.gateway == Gateway{}
-	case actual.protocol != Protocol || actual.via.objectID != r.objectID:
+	case actual.protocol != Protocol || actual.hasOptions || actual.via.objectID != r.objectID:
 		return false
 	case r.objectID != 0:
 		return true
