@@ -26,7 +26,7 @@ type validationSnapshot struct {
 	retainedKeys *retainedKeys
 }
 
-// deriveNext returns the snapshot of the next view, and the keys that differ. A key whose points changed is in both lists.
+// deriveNext returns the snapshot of the next view, and the keys that differ. A key that has lost one of its points is in both lists.
 func (s *validationSnapshot) deriveNext(next *view.View, origins *view.Origins, logger *slog.Logger) (
 	derived *validationSnapshot, added, removed []model.KeyID,
 ) {
@@ -39,15 +39,16 @@ func (s *validationSnapshot) deriveNext(next *view.View, origins *view.Origins, 
 		derived.keys = make(map[model.KeyID]*ingress.Key, len(next.Keys))
 	}
 	for _, id := range next.ListChangedKeys(s.view) {
-		if derived.keys[id] != nil {
-			delete(derived.keys, id)
-			removed = append(removed, id)
-		}
 		var points [][65]byte
 		for _, key := range next.FindKeys(id) {
 			points = append(points, key.PublicKey)
 		}
-		if key := ingress.NewKey(points); key != nil {
+		key := ingress.NewKey(points)
+		if previous := s.keys[id]; previous != nil && (key == nil || !key.ExtendKey(previous)) {
+			delete(derived.keys, id)
+			removed = append(removed, id)
+		}
+		if key != nil {
 			derived.keys[id] = key
 			added = append(added, id)
 		} else if len(points) > 0 {

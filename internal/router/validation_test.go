@@ -239,6 +239,23 @@ func TestEveryKeyThatSharesAnSKIVerifies(t *testing.T) {
 	legacy.waitForRoutes(2, nil)
 }
 
+func TestAdditionalKeyWithTheSameSKIWithdrawsNoRoute(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, _, legacy := h.startFabric()
+	second := newTestKey(t, originASN)
+	second.ski = h.originKey.ski
+	upstream.announceRoutes(0, 500, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(500, 501, second, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Valid: 500, Invalid: 1})
+	legacy.waitForRoutes(500, nil)
+
+	h.publishKeys(h.originKey, second, h.upstreamKey, h.key)
+	legacy.waitForRoutes(501, nil)
+	require.Zero(t, readField(legacy, &legacy.withdrawalCount))
+	h.publishKeys(h.upstreamKey, h.key)
+	h.waitForReceived(api.ReceivedCounts{Invalid: 501})
+}
+
 // A path without a supported algorithm suite needs no key, and is sent on as an AS_PATH.
 func TestSecurePathThatYieldsInvalidASPathIsWithdrawn(t *testing.T) {
 	h := newHarness(t, time.Minute)

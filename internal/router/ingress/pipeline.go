@@ -112,7 +112,7 @@ func (p *Pipeline) WithdrawKeys(ids []model.KeyID, retained rib.KeySet, switchVa
 		previous := p.options.GetValidator()
 		switchValidator(tx)
 		for _, id := range ids {
-			if key, _ := previous.FindKey(id); key != nil {
+			for key, _ := previous.FindKey(id); key != nil; key = key.extendedKey {
 				key.isWithdrawn = true
 				withdrawn = append(withdrawn, key)
 			}

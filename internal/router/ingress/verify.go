@@ -21,6 +21,8 @@ type Key struct {
 	recovered atomic.Pointer[p256.PublicKey]
 	// The table's lock guards isWithdrawn. A batch that was verified before the key left the view finds it set when it commits.
 	isWithdrawn bool
+	// extendedKey is the Key with fewer points that this one has replaced, or nil. It is withdrawn with this one.
+	extendedKey *Key
 }
 
 // NewKey returns nil if none of the uncompressed points is on P-256.
@@ -35,6 +37,16 @@ func NewKey(points [][65]byte) *Key {
 		return nil
 	}
 	return key
+}
+
+// ExtendKey reports whether the new key k has every point of previous. If so, routes that previous has verified stay valid
+// until k is withdrawn.
+func (k *Key) ExtendKey(previous *Key) bool {
+	if slices.ContainsFunc(previous.points, func(point [65]byte) bool { return !slices.Contains(k.points, point) }) {
+		return false
+	}
+	k.extendedKey = previous
+	return true
 }
 
 // Points returns the points given to NewKey.
