@@ -36,6 +36,9 @@ type group struct {
 	// key loses each gateway that the group has lost.
 	key        groupKey
 	routeCount int
+	// hasRouteOptions means that one of its routes had kernelRoute.hasOptions. The kernel gives that route's
+	// metrics to each route that is written with the same group, so only another group removes them.
+	hasRouteOptions bool
 }
 
 // groups holds the writer's nexthop groups. Only the writer's goroutine uses it.
@@ -166,12 +169,21 @@ func (g *groups) abandonChangedGroups(objects map[uint32]object) (routeCount int
 	return routeCount
 }
 
+// markRouteOptions sets hasRouteOptions in the group with id, if there is one.
+func (g *groups) markRouteOptions(id uint32) {
+	for number := range g.byNumber {
+		if id != 0 && g.byNumber[number].id == id {
+			g.byNumber[number].hasRouteOptions = true
+		}
+	}
+}
+
 func (g *group) matches(objects map[uint32]object) bool {
 	gateways := g.key.pair[:]
 	if gateways[1].Interface == 0 {
 		gateways = gateways[:1]
 	}
-	return slices.EqualFunc(objects[g.id].members, gateways, func(actual member, expected Gateway) bool {
+	return !g.hasRouteOptions && slices.EqualFunc(objects[g.id].members, gateways, func(actual member, expected Gateway) bool {
 		position := actual.id - getMemberID(g.id, 0)
 		return position < uint32(len(memberWeights)) && actual.weight == memberWeights[position] && expected.matches(objects[actual.id].via)
 	})

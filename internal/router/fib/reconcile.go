@@ -157,6 +157,9 @@ func (w *Writer) compareRoutes(kernel *kernelTable, routes []kernelRoute) {
 	var removals []routeRequest
 	w.accessGateways(func(tx *rib.ReadTx) {
 		for _, route := range routes {
+			if route.hasOptions {
+				w.groups.markRouteOptions(route.via.objectID)
+			}
 			prefix := bgp.PrefixFrom(route.prefix)
 			index, found := tx.FindPrefix(prefix, 0)
 			if !found || !tx.GetBest(index).IsBest {
