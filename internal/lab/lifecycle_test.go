@@ -62,7 +62,8 @@ func TestDownLeavesNoProcessAndTheLabStartsAgain(t *testing.T) {
 	for round := range 2 {
 		for range 2 {
 			var status lab.Status
-			labtest.RunJSON(t, &status, "lab", "up", directory)
+			// Routers that took this for a restart would make no progress for at least 60 s.
+			labtest.RunJSON(t, &status, "lab", "up", directory, "--timeout", "55s")
 			if count := countProcesses(directory); !status.Converged || status.ProcessCount != 26 || count != 27 {
 				t.Fatalf("the status is %+v with %d processes, expected 26 nodes and one supervisor", status, count)
 			}

@@ -18,6 +18,7 @@ import (
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/operator/progress"
+	"pathseal.example/pathseal/internal/router"
 )
 
 // DefaultStallTimeout is how long Up waits without any progress.
@@ -239,7 +240,7 @@ func (i *Instance) waitUntil(ctx context.Context, step *progress.Step, listCondi
 	return err
 }
 
-// Down stops the nodes of host or, if host is empty, of every host. It keeps all files.
+// Down stops the nodes of host or, if host is empty, of every host. It keeps their data.
 func Down(ctx context.Context, m *inventory.Inventory, host string) (err error) {
 	nodes := m.Nodes
 	if host != "" {
@@ -252,5 +253,12 @@ func Down(ctx context.Context, m *inventory.Inventory, host string) (err error) 
 	for _, index := range listSupervisorIndexes(nodes) {
 		group.Go(func() error { return supervisor.NewClient(m).StopSupervisor(ctx, index) })
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil || len(nodes) < len(m.Nodes) {
+		return err
+	}
+	// No peer retains routes now, and restarted routers would wait for each other's End-of-RIB until restart_time.
+	for _, node := range m.ListNodes(identity.RoleRouter) {
+		err = errors.Join(err, router.ForgetPreviousStart(m.ResolvePath(node.DataDirectory)))
+	}
+	return err
 }

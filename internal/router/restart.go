@@ -8,6 +8,13 @@ import (
 	"time"
 )
 
+const bootIDFileName = "boot-id.v1"
+
+// ForgetPreviousStart makes the next start of the stopped router with dataDirectory a first one, as after a reboot.
+func ForgetPreviousStart(dataDirectory string) error {
+	return os.RemoveAll(filepath.Join(dataDirectory, bootIDFileName))
+}
+
 // detectRestart reports whether a router has used dataDirectory since the machine booted, in which
 // case its forwarding state has survived. Without that knowledge the start counts as a first one.
 func detectRestart(dataDirectory string) bool {
@@ -15,7 +22,7 @@ func detectRestart(dataDirectory string) bool {
 	if err != nil {
 		return false
 	}
-	path := filepath.Join(dataDirectory, "boot-id.v1")
+	path := filepath.Join(dataDirectory, bootIDFileName)
 	if previous, err := os.ReadFile(path); err == nil && bytes.Equal(previous, bootID) {
 		return true
 	}
