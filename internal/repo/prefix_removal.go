@@ -2,8 +2,10 @@ package repo
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"net/http"
+	"path"
 	"slices"
 
 	"pathseal.example/pathseal/internal/model"
@@ -80,12 +82,50 @@ func (s *writeServer) listPreparedRemovals(request *http.Request) ([]string, err
 	issuers, err := s.validator.getIssuers(view.state)
 	serials := []string{}
 	for asn, removal := range view.state.listRemovals(issuers) {
-		if !s.hasSharedROA(view.state, asn, removal) {
+		if !s.hasSharedROA(view.state, asn, removal) && s.confirmRemoval(request.Context(), asn, removal) {
 			serials = append(serials, removal.NextSerial)
 		}
 	}
 	slices.Sort(serials)
 	return serials, err
+}
+
+// confirmRemoval reports whether the member has no shared ROA after a barrier. The next query repeats a failed commit.
+func (s *writeServer) confirmRemoval(ctx context.Context, asn uint32, removal api.PrefixRemoval) bool {
+	var check removalCheck
+	result, err := s.replica.commitCommand(ctx, func(current *state) (*command, error) {
+		check = removalCheck{removal.NextSerial, model.Position{Epoch: current.Position.Epoch}}
+		if previous, _ := s.removalBarriers.Load(asn); previous == check {
+			return nil, nil
+		}
+		return current.buildRemovalBarrier(asn), nil
+	})
+	if err != nil {
+		return false
+	}
+	s.removalBarriers.Store(asn, check)
+	return !s.hasSharedROA(result, asn, removal)
+}
+
+// buildRemovalBarrier returns a command that publishes the CRL of network asn again, unchanged, so that a publication
+// that any replica has validated before the announcement must be validated again. It is nil if checkRemoval would not apply.
+func (s *state) buildRemovalBarrier(asn uint32) *command {
+	owner := s.getPublisher(asn)
+	if owner.Lease.Token == 0 || owner.Membership == membershipRevoked {
+		return nil
+	}
+	for uri, content := range owner.Objects {
+		if path.Ext(uri) != rpki.CRLExtension {
+			continue
+		}
+		repetition := &publicationCommand{LastSerial: owner.LastSerial, Changes: []publication.Change{{URI: uri, Content: content}}}
+		barrier := &command{ASN: asn, Lease: owner.Lease.ID, Publication: repetition}
+		if s.hasLedger() {
+			barrier.Ledger = s.newLedgerCommand(nil, asn)
+		}
+		return barrier
+	}
+	return nil
 }
 
 func (s *writeServer) hasSharedROA(current *state, asn uint32, removal api.PrefixRemoval) bool {

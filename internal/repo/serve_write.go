@@ -49,6 +49,8 @@ type writeServer struct {
 	validator validator
 	// activeQueryCounts maps a queryKind to an *atomic.Int32.
 	activeQueryCounts sync.Map
+	// removalBarriers maps an ASN to the removalCheck, without a serial, of the last barrier that this replica has committed.
+	removalBarriers sync.Map
 	// unpreparedRemovals maps an ASN to the last removalCheck that found a shared ROA.
 	unpreparedRemovals          sync.Map
 	largeQueryMutex             sync.Mutex
