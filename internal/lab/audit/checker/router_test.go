@@ -120,7 +120,7 @@ func TestP2(t *testing.T) {
 		{"emergency", "emergency", func(l *testLab) { l.revokeUsedKey(110).Emergency = true }},
 		{"emergency with a complete drain", "P2: although its drain was complete", func(l *testLab) { l.revokeAfterDrain(api.DrainComplete) }},
 		{"emergency with a stalled drain", "emergency", func(l *testLab) { l.revokeAfterDrain(api.DrainStalled) }},
-		{"emergency beside a router that cannot report", "emergency", func(l *testLab) { l.revokeAfterDrain(api.DrainComplete).NonReportingCount = 1 }},
+		{"emergency without all reports", "emergency", func(l *testLab) { l.revokeAfterDrain(api.DrainComplete).NonReportingCount = 1 }},
 		{"emergency with a complete drain and a fault", "emergency", func(l *testLab) {
 			l.addPartition(105, 115, scopeCacheRouter, "router:r2")
 			l.revokeAfterDrain(api.DrainComplete)
