@@ -126,3 +126,4 @@ Each `bug-*.md` covers one bug: how it showed, its cause, its fix or the attempt
 | [p256-review](p256-review.md) | The P-256 arithmetic and its bounds | No wrong result; signing now zeroes its buffers |
 | [p256-hints-review](p256-hints-review.md) | Hinted verification and the vector backends | No defect |
 | [replaced-tests-review](replaced-tests-review.md) | Every test and audit allowance changed since v0.2.0 | Seven tightened; stricter tests found four faults |
+| [suspicions](suspicions.md) | Suspected bugs, and what was tried for each | Four more fixed; several not tried |

@@ -1,0 +1,39 @@
+# Suspected bugs
+
+What model testers and reviewers suspected, and what was tried. "Router test" means a router in a test process with mock peers and a mock cache.
+
+| Suspicion | Tried | Result |
+|---|---|---|
+| A blocked transition log stalls routing | `strace` delays in a lab | [Bug 309](bug-hung-transition-log-stops-views.md), fixed |
+| Scheduled keys count as stolen after eight days | Unit test with a simulated clock | [Bug 310](bug-aged-scheduled-keys-displace-stolen-key.md), fixed |
+| K43: a change to the public keys of one SKI withdraws routes | Router test | [Bug 312](bug-second-public-key-withdraws-routes.md), fixed for an added key only |
+| K27: a shared ROA passes a prefix removal | Unit test of the replicated state | [Bug 314](bug-delayed-publication-keeps-shared-roa.md), fixed |
+| A retired key that returns with another public key is not verified | Router test | Not shown: its routes became invalid, also when sent again |
+| `require_bgpsec` keeps a retired route | Router test | It does, as `unsigned`, for 1.5 cycles, and rejects new and unsigned routes. Kept: the route arrived signed, and P2 forbids dropping it. |
+| `route import` and `route export` drop large attributes silently | Router test, 3 to 65 kB | Not shown: 31.9 kB passed both, and the import counts larger entries with their cause. The export omits attributes above MRT's 65,535 bytes; that was not tried. |
+| K46: `key report` is not compliant right after an emergency | 40 emergencies with `--wait`, three routers | Not shown for the finished one. Not tried at scale. `rollover status` still shows `done` before the ledger has it, as the manual says. |
+| K36: one member's emergencies slow the others' | Continuous emergencies on one of three routers, 10-minute cycle | Another member's took up to 1.2 s instead of 0.7 s. Not changed. More than 16 at once were not tried. |
+| K38: hedging multiplies slow requests | Unit test at the default cycle | It does: 2 attempts at 5 s and 5 at 14 s, without a failed call. Not changed, since [a longer delay](replaced-tests-review.md) exceeded the CA's timeouts. |
+| K55: a forged UPDATE leaves no record | Soaks 7016 to 7018: 715 rollovers, 5 forgeries | No violation. Only the two forgeries of 7016 were inspected, and both were rejected. The cause is unknown. |
+| K14: a revoked member's key is never revoked | Only `TestEndedEnrolmentPublishesNoKeyBeforeItsCertificateIsWithdrawn` | It passes. No soak or power loss was tried. |
+| A CA reload that timed out applies in part | Earlier | [Bug 152](bug-timed-out-ca-reload-applies-in-part.md) |
+| A ROA removal stays unpublished after a takeover | Earlier | [Bug 151](bug-takeover-ignores-reloaded-roa-removal.md) |
+| A collision drops retained routes | Earlier | [Bug 175](bug-connection-collision-drops-retained-routes.md) |
+| Turning `default_originate` off leaves a gap | Earlier | [Bug 178](bug-default-originate-off-leaves-gap.md) |
+| A cache on a slow link gets no snapshot | Earlier | [Bug 177](bug-slow-link-starves-new-cache.md) |
+| Early copies count as original disks | Earlier | [Bug 153](bug-initial-copy-counts-as-original-disk.md) |
+| A federation operator trusts a revoked member | Earlier | [Bug 154](bug-federation-operator-trusts-revoked-member.md) |
+| K28: an unsigned route in transit outlasts a revocation by a round trip | **Not tried** | |
+| A restored router signs after its key's end in `key report` | **Not tried** | [Bug 59](bug-restored-pair-delivers-key-again.md) is related. |
+| Replicas validate differently during the trust anchor's key replacement | **Not tried** | `getIssuers` still caches without the rollover record. |
+| K16, K22, K39, K41: size, memory and delay at full scale; K19: another vendor's router | **Not tried** | |
+| Documented limits: K9, K32 to K35, K40, K48 | **Not tried** | |
+
+## Outages in an emergency (K58)
+
+The audit exempted every route under a key that an emergency had revoked. Such a route is now a violation if every router confirmed the drain and no
+fault acted from the settle time before the emergency. That is the evidence on which a scheduled rollover is audited, so a slow machine only
+turns `complete` into `stalled` or `timeout`.
+
+The other allowances stay. Requiring a complete drain, or limiting an outage's length, would depend on the machine's speed. An emergency still
+counts from its request, because the request log has no outcomes and a lost request can have had an effect.
