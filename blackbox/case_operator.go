@@ -4,7 +4,9 @@ package blackbox
 
 import (
 	"fmt"
+	"net"
 	"net/netip"
+	"regexp"
 	"slices"
 	"time"
 )
@@ -119,15 +121,27 @@ func (l *caseLab) listKeys(routerName string, states ...string) (skis []string) 
 
 // probeReachability announces a new prefix at a router and withdraws it. Every router must pass on both changes.
 func (l *caseLab) probeReachability(routerName string) {
-	// A crash ends when the new process starts, which is before it listens.
-	if !waitUntil(commandTimeout, func() bool { return l.runCommand(nil, "peer list %s", routerName) == nil }) {
-		l.test.Fatalf("the API of router %s does not answer", routerName)
-	}
+	l.waitForListeners("router:" + routerName)
 	l.probeCount++
 	prefix := netip.MustParsePrefix(fmt.Sprintf("10.%d.1.%d/28", (l.Topology.findRouter(routerName).ASN-firstASN)<<4, l.probeCount<<4))
 	for _, action := range []string{"announce", "withdraw"} {
 		l.requireCommand("route %s %s %s", action, routerName, prefix)
 		l.expectRouteEverywhere("P2 a route change reaches every router during a fault", prefix, action == "announce")
+	}
+}
+
+var apiListenPattern = regexp.MustCompile(`(?m)^api_listen = '(.*)'$`)
+
+// waitForListeners waits for the nodes' APIs. A crash ends when the new process starts, which is before it listens.
+func (l *caseLab) waitForListeners(nodeIDs ...string) {
+	for _, id := range nodeIDs {
+		address := string(apiListenPattern.FindSubmatch(l.readFile(getNodeDirectory(id) + "/config.toml"))[1])
+		if !waitUntil(commandTimeout, func() bool {
+			connection, err := (&net.Dialer{}).DialContext(l.ctx, "tcp", address)
+			return err == nil && connection.Close() == nil
+		}) {
+			l.test.Fatalf("%s does not listen at %s", id, address)
+		}
 	}
 }
 

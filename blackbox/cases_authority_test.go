@@ -179,6 +179,7 @@ var authorityCases = []faultCase{
 		l.removeFiles("nodes/ca-ta/data", "nodes/ca-64500/data", "nodes/cache-64500/data")
 		restart()
 		heal()
+		l.waitForListeners("ca:ta", "ca:64500")
 		l.requireCommand("ca rollover ta --finish --wait")
 		l.requireCommand("ca rollover 64500 --staging 1s --wait")
 		l.rollPastView("a", "b")

@@ -3,7 +3,7 @@
 | Check | Change | Reason |
 |---|---|---|
 | Black-box `recover_loses_federation_revocation_and_anchor_disk` | It expects the federation's revocation in every SLURM file. | It expected the loss of that entry, which the member's CA now restores. |
-| Black-box `probeReachability` | It waits for the router's API first. | Once in 175 labs it sent its request before the restarted router listened. |
+| Black-box `probeReachability` and `tls_root_is_replaced_during_anchor_key_rollover` | They wait for the node's listener first. | Under load they sent a request before the restarted node listened. |
 | Mutant `a shared plan outlives a change to its routes` | `TestPackedResignsUseNoOutdatedPlan` must fail on it. | The earlier test needed one order of senders, and failed in 4 of 40 runs under load. |
 | Scenario files | Each also runs in standard BGPsec with push. | That is the routers' default. |
 
