@@ -3,6 +3,7 @@ package rollover
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"pathseal.example/pathseal/internal/model"
@@ -180,7 +181,7 @@ func (p prediction) listRisks(now time.Time) []api.Risk {
 	isUnstaged := isEmergency && !p.Request.Quarantine && !p.isStaged(now) && (p.isKeyLacking || evidence.NonReportingCount > 0)
 	addRisk(isUnstaged, api.RiskUnstagedKey,
 		fmt.Sprintf("the new key would be used after at most %s, when some routers may lack it", p.cycle.EmergencyStageTimeout()), nil, 0)
-	earlyRevocation := p.describeEarlyRevocation()
+	earlyRevocation := cmp.Or(p.describeEarlyRevocation(), p.describeUnfinishedDrain())
 	addRisk(earlyRevocation != "", api.RiskNoDrain, earlyRevocation, nil, 0)
 	addRisk(isEmergency && !p.skipsDrain() && survey.StalledCount > 0, api.RiskStalledSession,
 		"BGP sessions are stalled, so the key may be revoked before the re-signs have passed them", survey.Stalled, survey.StalledCount)
@@ -204,6 +205,27 @@ func (p prediction) describeEarlyRevocation() string {
 		return fmt.Sprintf("the re-sign needs about %.0f s, but the key would be revoked after %s", p.Survey.ResignSeconds, limit)
 	}
 	return ""
+}
+
+// describeUnfinishedDrain describes the routes that hold an earlier drain which the request can end without a re-sign, or returns "".
+func (p prediction) describeUnfinishedDrain() string {
+	var keys []*Key
+	switch {
+	case p.Request.Emergency:
+		keys = slices.Concat(p.machine.Keys, p.machine.formerKeys)
+	case p.Request.AllowFallback:
+		keys = p.machine.Keys
+	}
+	routeCount := 0
+	for _, key := range keys {
+		if key.isRetired() {
+			routeCount += key.drain.evidence.RouteCount
+		}
+	}
+	if routeCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d routes still depend on the old key of an earlier rollover, and may be lost unless they are re-signed", routeCount)
 }
 
 func convertSeconds(seconds float64) time.Duration {

@@ -52,3 +52,23 @@ func TestPredictionGivesTheWaitsAndRisksOfEachCase(t *testing.T) {
 		assert.Equal(t, before, h.copyDisk(), name)
 	}
 }
+
+func TestPredictionListsAHeldDrainThatTheRequestWouldEnd(t *testing.T) {
+	h := newHarness(t)
+	listRisks := func(request api.RolloverRequest) []api.Risk {
+		return h.PredictRollover(DryRunInput{Request: request, Survey: api.Survey{Evidence: createOpenEvidence()}}, h.now).Risks
+	}
+	requests := []api.RolloverRequest{{AllowFallback: true}, {Emergency: true}}
+	h.holdInPhase(api.PhaseDrain)
+	assert.Empty(t, listRisks(api.RolloverRequest{}))
+	for _, request := range requests {
+		if risks := listRisks(request); assert.Len(t, risks, 1, "request %+v", request) {
+			assert.Equal(t, api.RiskNoDrain, risks[0].Code)
+			assert.Contains(t, risks[0].Reason, "7 routes")
+		}
+	}
+	h.unblockAll()
+	for _, request := range requests {
+		assert.Empty(t, listRisks(request), "request %+v", request)
+	}
+}
