@@ -76,7 +76,7 @@ type probeResponse struct {
 	// PackedCountProbes is separate, because a cache of release 0.2 would take these for drain probes.
 	PackedCountProbes []byte `json:"packed_count_probes,omitempty"`
 	// FallbackKeys lists, sorted, the keys of the probes without api.Probe.KeepsSignatures. With a leader or cache of an earlier
-	// release, every probe has that flag.
+	// release, every probe has that flag: the router's RTR client sets it for a cache of release 0.2.
 	FallbackKeys []model.KeyID `json:"fallback_keys,omitempty"`
 	// AwaitedPositions lists, sorted, the positions that emergencies wait for in every view.
 	AwaitedPositions []model.Position `json:"purge_positions,omitempty"`

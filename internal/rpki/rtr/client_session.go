@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -166,7 +167,7 @@ func (s *clientSession) dispatchPDU() (pdu, error) {
 	case typeProbes:
 		s.probes, err = parseProbes(message, s.probes)
 		if err == nil {
-			s.client.options.Handler.HandleProbes(s.probes)
+			s.client.options.Handler.HandleProbes(s.listProbes())
 		}
 		return nil, err
 	}
@@ -178,6 +179,18 @@ func (s *clientSession) dispatchPDU() (pdu, error) {
 		return nil, newError(CodeUnexpectedVersion, "PDU has version %d in a session of version %d", message.getVersion(), s.version)
 	}
 	return message, nil
+}
+
+// listProbes returns s.probes, with KeepsSignatures set if the cache's protocol cannot say whether a gate allows the fallback.
+func (s *clientSession) listProbes() []api.Probe {
+	if s.hasLatestExtensions() {
+		return s.probes
+	}
+	probes := slices.Clone(s.probes)
+	for index := range probes {
+		probes[index].KeepsSignatures = true
+	}
+	return sortedset.New(probes, CompareProbes)
 }
 
 // sendReports sends the latest report at the start of the session and after each change. The

@@ -1,6 +1,7 @@
 package rtr
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net/netip"
 	"reflect"
@@ -343,4 +344,24 @@ func BenchmarkProbeWave(b *testing.B) {
 		runWave()
 	}
 	b.ReportMetric((getCPUMilliseconds()-initialMilliseconds)/float64(b.N), "cpu-ms/op")
+}
+
+func TestProbesOfAPreviousReleaseCacheKeepSignatures(t *testing.T) {
+	federation := identitytest.NewFederation(t)
+	for _, protocol := range []string{ExtensionProtocol, previousProtocol} {
+		tlsConfig := federation.IssueCredentials(1, identity.RoleCache, "cache").NewServerConfig(true)
+		tlsConfig.NextProtos = []string{protocol}
+		listener := tls.NewListener(openListener(t), tlsConfig)
+		_, events := startClient(t, listener.Addr().String(), federation.IssueCredentials(1, identity.RoleRouter, "r1"))
+		cache := acceptClient(t, listener, 1)
+		cache.expectPDUs(typeResetQuery)
+		var previous []api.Probe
+		for _, probe := range []api.Probe{{Wave: 1}, {Wave: 2, PreviousWave: 1}} {
+			cache.addProbes(previous, []api.Probe{probe})
+			cache.expectPDUs()
+			previous = []api.Probe{probe}
+			probe.KeepsSignatures = protocol == previousProtocol
+			require.Equal(t, []api.Probe{probe}, testutil.ReceiveValue(t, testTimeout, events.probes), protocol)
+		}
+	}
 }
