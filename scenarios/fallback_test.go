@@ -67,6 +67,7 @@ func TestCutOffReflectorsKeepRoutesOfTheirClients(t *testing.T) {
 	star := startStar(t, true, "--route-reflectors")
 	star.watchRoutes("b2", "d")
 	assert.Equal(t, api.DrainComplete, star.rollKey("a").DrainResult)
+	star.waitForSignedRoutes() // The reflectors must have the new standby before they are cut off.
 	heal := star.cutConnections(inventory.KindRTR, "router:0-reflector", "router:1-reflector")
 	star.rollKey("a")
 	star.rollKey("a", "--allow-fallback")

@@ -86,6 +86,6 @@ func TestPeerThatIgnoresTheFallbackHoldsNoDrain(t *testing.T) {
 	labtest.UpLab(t, star.Inventory)
 	star.watchRoutes("b", "c", "l")
 	isFaulty.Store(true)
-	assert.False(t, star.rollKey("a").Overridden)
+	assert.False(t, star.rollKey("a", "--allow-fallback").Overridden)
 	star.waitForSignedRoutes()
 }
