@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -212,12 +213,14 @@ func (m *member) handleKeyRevocation(request *http.Request, input api.KeyRevocat
 	}
 	var router *managedRouter
 	var key *rollover.Key
+	var wasRevoked bool
 	err := m.submitRequest(request, func(actor string, now time.Time) error {
 		router, key = m.findKey(input.SKI)
 		_, isRecorded := m.ledger.GetKey(m.ledger.Member, input.SKI)
 		switch {
 		case key != nil:
-			router.machine.RevokeKey(key, rollover.Cause{Actor: actor, Emergency: true, Justification: input.Justification}, now)
+			wasRevoked = key.State == api.KeyRevoked
+			router.machine.RequestRevocation(key, rollover.Cause{Actor: actor, Emergency: true, Justification: input.Justification}, now)
 		case !m.recovered:
 			return httpapi.Errorf(http.StatusServiceUnavailable,
 				"key %s is unknown and the repository is unreachable; nothing was revoked", input.SKI)
@@ -226,7 +229,9 @@ func (m *member) handleKeyRevocation(request *http.Request, input api.KeyRevocat
 		}
 		return nil
 	}, nil)
-	if err != nil {
+	if err != nil && wasRevoked { // The CA retries only the entry of a revocation that the ledger lacks.
+		return api.Key{}, fmt.Errorf("%w; key %s has an earlier revocation, so repeat the request to record its cause", err, input.SKI)
+	} else if err != nil {
 		return api.Key{}, err
 	}
 	// This also makes a key that a scheduled rollover has revoked a stolen one.

@@ -41,3 +41,23 @@ func TestPendingRevocationIsRecordedAfterTheFederations(t *testing.T) {
 		require.Empty(t, machine.listKeyEntries(NewLedger(state, testASN)))
 	}
 }
+
+func TestRepeatedRequestAddsItsSuspicionToAPendingRevocation(t *testing.T) {
+	now := time.Now().UTC()
+	suspectedAt := now.Add(-3 * time.Hour)
+	for _, firstCause := range []Cause{{Actor: "ann", Emergency: true}, {Actor: ActorSchedule}} {
+		var machine Machine
+		key := &Key{}
+		key.SKI = model.SKI{1}
+		key.markRevoked(firstCause, now.Add(-time.Minute))
+		machine.Keys = []*Key{key}
+		for _, justification := range []api.Justification{{Reason: "leaked", SuspectedAt: suspectedAt}, {SuspectedAt: now.Add(-time.Hour)}, {}} {
+			machine.RequestRevocation(key, Cause{Actor: "bob", Emergency: true, Justification: justification}, now)
+		}
+		entries := machine.listKeyEntries(NewLedger(new(ledger.State), testASN))
+		require.Len(t, entries, 1)
+		require.Equal(t, ledger.CauseEmergency, entries[0].Cause)
+		require.Equal(t, suspectedAt, entries[0].SuspectedAt)
+		require.Equal(t, "leaked", entries[0].Reason)
+	}
+}

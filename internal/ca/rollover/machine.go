@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 )
@@ -140,6 +141,22 @@ func (m *Machine) RevokeKey(key *Key, cause Cause, now time.Time) {
 	if key.State != api.KeyRevoked {
 		key.markRevoked(cause, now)
 		m.recordKeyEvent(api.EventRevocationRequested, key, now)
+	}
+}
+
+// RequestRevocation is RevokeKey for an operator's emergency cause. It also adds cause to a revocation that is not yet published.
+func (m *Machine) RequestRevocation(key *Key, cause Cause, now time.Time) {
+	switch pending := &key.RevokedBy; {
+	case key.State != api.KeyRevoked:
+		m.RevokeKey(key, cause, now)
+	case key.IsAcknowledged() || !key.RevokedAt.IsZero():
+	case !pending.isKnownEmergency():
+		key.markRevoked(cause, now)
+	default:
+		pending.Reason = cmp.Or(pending.Reason, cause.Reason)
+		if cause.SuspectedAt.Before(key.RevocationRequestedAt) {
+			pending.SuspectedAt = clock.SelectEarliestSet(pending.SuspectedAt, cause.SuspectedAt)
+		}
 	}
 }
 
