@@ -13,4 +13,8 @@ reports, which also excludes those that a resize has removed.
 **Test.** `TestReturningReplicaRestoresReplacementTLSRevocationAndRollover` and `TestFormerReplicaCannotForwardReports` run replica
 processes, and fail without the fix.
 
-**Cost.** A recovery that relies on a retired replica loses it when the replacement is restored.
+The first fix took the new name from the retired one's index in the new epoch's list, so after a resize it chose a wrong name or none.
+The state now records each replacement; the index serves only for a state that an earlier release stored.
+`TestLostReplacementsKeepTheirNamesAfterAResize` fails without that.
+
+**Cost.** An optional field in the stored state. A recovery that relies on a retired replica loses it when the replacement is restored.

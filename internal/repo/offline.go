@@ -174,9 +174,9 @@ func Recover(settings *Config, absentNames []string) error {
 		if slices.ContainsFunc(names, func(name string) bool { return content.isRetired(name) }) {
 			return config.InputErrorf("the configuration lists one of the retired replicas %q", content.RetiredNames)
 		}
-		if previousCount := len(content.ReplicaNames); len(names) <= previousCount/2 {
-			return config.InputErrorf("the configuration removes %d of %d replicas, which may hold the only copies of acknowledged writes; "+
-				"list more than half, and let them serve before removing others", previousCount-len(names), previousCount)
+		content.PreviousReplicaNames = content.listLastServingReplicas(disk)
+		if err := checkResize(content.PreviousReplicaNames, names); err != nil {
+			return err
 		}
 		content.ReplicaNames = names
 		content.IsRepublishing = content.getFormatVersion() > initialFormatVersion // The initial format lacks the field.
@@ -191,4 +191,22 @@ func Recover(settings *Config, absentNames []string) error {
 		}
 		return storage.SaveGenesis(genesis)
 	})
+}
+
+// listLastServingReplicas returns the replicas of the last epoch in which disk, whose content is s, has a log entry.
+func (s *state) listLastServingReplicas(disk consensus.DiskState) []string {
+	if disk.GetStatus().GetLastWrite().Epoch != disk.Lineage.Epoch && len(s.PreviousReplicaNames) > 0 {
+		return s.PreviousReplicaNames
+	}
+	return s.ReplicaNames
+}
+
+// checkResize requires names to keep a majority of previousNames. An equal count is exempt, for a recovery under new names.
+func checkResize(previousNames, names []string) error {
+	removed := slices.DeleteFunc(slices.Clone(previousNames), func(name string) bool { return slices.Contains(names, name) })
+	if len(names) != len(previousNames) && 2*len(removed) >= len(previousNames) {
+		return config.InputErrorf("the configuration removes %d of %d replicas, which may hold the only copies of acknowledged writes; "+
+			"list more than half of %q, and let them serve before removing others", len(removed), len(previousNames), previousNames)
+	}
+	return nil
 }

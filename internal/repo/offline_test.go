@@ -1,27 +1,59 @@
 package repo
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/repo/consensus"
+	"pathseal.example/pathseal/internal/repo/store"
 )
 
-func TestRecoverRefusesToRemoveAMajorityOfTheReplicas(t *testing.T) {
-	t.Parallel()
-	directory, names := t.TempDir(), []string{"a", "b", "c", "d", "e", "f", "g"}
-	require.NoError(t, Init(InitOptions{ReplicaNames: names, TrustAnchor: newTestAnchor().Certificate.Raw}, directory))
-	resizeRepository := func(replicaCount int) error {
+// createStoppedReplica returns a function that runs Recover on a new data directory. Each letter of names is one replica.
+func createStoppedReplica(t *testing.T, names string) (recoverWith func(names string) error) {
+	directory := t.TempDir()
+	require.NoError(t, Init(InitOptions{ReplicaNames: strings.Split(names, ""), TrustAnchor: newTestAnchor().Certificate.Raw}, directory))
+	return func(names string) error {
 		var settings Config
 		settings.DataDirectory = config.Path(directory)
-		for _, name := range names[:replicaCount] {
-			settings.Replicas = append(settings.Replicas, ReplicaConfig{Name: name})
+		for _, name := range names {
+			settings.Replicas = append(settings.Replicas, ReplicaConfig{Name: string(name)})
 		}
 		return Recover(&settings, nil)
 	}
-	require.ErrorContains(t, resizeRepository(3), "removes 4 of 7 replicas")
-	require.NoError(t, resizeRepository(5))
-	require.ErrorContains(t, resizeRepository(1), "removes 4 of 5 replicas")
-	require.NoError(t, resizeRepository(3))
+}
+
+func TestRecoverRefusesToRemoveAMajorityOfTheReplicas(t *testing.T) {
+	t.Parallel()
+	recoverWith := createStoppedReplica(t, "abcdefg")
+	require.ErrorContains(t, recoverWith("abc"), "removes 4 of 7 replicas")
+	require.ErrorContains(t, recoverWith("abcxy"), "removes 4 of 7 replicas")
+	require.NoError(t, recoverWith("abcde"))
+	require.ErrorContains(t, recoverWith("a"), "removes 6 of 7 replicas")
+	require.ErrorContains(t, recoverWith("abc"), "removes 4 of 7 replicas", "the five replicas have not served")
+	require.NoError(t, recoverWith("tuvwxyz"), "a backup can be recovered under new names")
+}
+
+func TestRecoverRevertsAnEnlargementThatHasNotServed(t *testing.T) {
+	t.Parallel()
+	recoverWith := createStoppedReplica(t, "abc")
+	require.NoError(t, recoverWith("abcdefg"))
+	require.NoError(t, recoverWith("abcdefg"))
+	require.NoError(t, recoverWith("abc"))
+}
+
+func TestRecoverCountsTheReplicasOfAnEpochThatHasServed(t *testing.T) {
+	c, _ := startCluster(t, firstASN)
+	c.waitForStatus(0, func(status api.RepoStatus) bool { return status.MemberCount == 1 })
+	c.killReplicas(allReplicas...)
+	require.NoError(t, useDirectory(c.getDirectory(0), func(_ *store.Store, disk consensus.DiskState) error {
+		content := testutil.Must(replayLog(disk))
+		content.PreviousReplicaNames = []string{"a", "b", "c"}
+		require.Equal(t, content.ReplicaNames, content.listLastServingReplicas(disk))
+		return nil
+	}))
 }

@@ -138,10 +138,17 @@ func (r *replica) restoreState(ctx context.Context, superseded *state) error {
 // buildLostReplacement returns the command that retires name as superseded has, or nil if name is no replica of s.
 func (s *state) buildLostReplacement(superseded *state, name string) (*command, error) {
 	index := slices.Index(s.ReplicaNames, name)
-	if index < 0 || index >= len(superseded.ReplicaNames) {
+	if index < 0 {
 		return nil, nil
 	}
-	replacement := api.ReplicaReplacement{OldName: name, NewName: superseded.ReplicaNames[index]}
+	newName, isRecorded := superseded.ReplacementNames[name]
+	if !isRecorded { // An earlier release has stored superseded.
+		if index >= len(superseded.ReplicaNames) {
+			return nil, fmt.Errorf("the replacement of replica %q is unknown", name)
+		}
+		newName = superseded.ReplicaNames[index]
+	}
+	replacement := api.ReplicaReplacement{OldName: name, NewName: newName}
 	return &command{Replacement: &replacement}, s.checkReplacement(replacement)
 }
 

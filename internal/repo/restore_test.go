@@ -85,6 +85,21 @@ func TestReturningReplicaRestoresReplacementTLSRevocationAndRollover(t *testing.
 	require.Equal(t, "next", c.waitForStatus(0, func(api.RepoStatus) bool { return true }).Replicas[4])
 }
 
+func TestLostReplacementsKeepTheirNamesAfterAResize(t *testing.T) {
+	t.Parallel()
+	superseded := &state{ReplicaNames: []string{"a", "b", "c", "d", "e"}}
+	for _, replacement := range []api.ReplicaReplacement{{OldName: "d", NewName: "x"}, {OldName: "x", NewName: "y"}} {
+		superseded = superseded.applyCommand(&command{Replacement: &replacement})
+	}
+	current := &state{ReplicaNames: []string{"c", "d", "e"}}
+	for _, name := range superseded.RetiredNames {
+		if proposal := testutil.Must(current.buildLostReplacement(superseded, name)); proposal != nil {
+			current = current.applyCommand(proposal)
+		}
+	}
+	require.Equal(t, []string{"c", "y", "e"}, current.ReplicaNames)
+}
+
 // waitForRestoration waits until a replica has joined an epoch after previousEpoch and has restored its writes.
 func (c *cluster) waitForRestoration(index int, previousEpoch uint64) {
 	c.waitForStatus(index, func(status api.RepoStatus) bool { return status.Epoch > previousEpoch })

@@ -27,6 +27,10 @@ type state struct {
 	// ReplicaNames is indexed by Raft ID minus 1. RetiredNames may never take part again.
 	ReplicaNames []string
 	RetiredNames []string
+	// ReplacementNames maps each retired name to the one that replaced it, and PreviousReplicaNames lists the replicas that served
+	// before the last recovery. Earlier releases store neither, so applying a command must not depend on them.
+	ReplacementNames     map[string]string
+	PreviousReplicaNames []string
 
 	// Publishers is keyed by ASN; the trust anchor has ASN 0.
 	Publishers map[uint32]*publisher
@@ -134,6 +138,8 @@ func (s *state) applyChange(command *command) *state {
 		next.ReplicaNames = slices.Clone(s.ReplicaNames)
 		next.ReplicaNames[slices.Index(s.ReplicaNames, command.Replacement.OldName)] = command.Replacement.NewName
 		next.RetiredNames = append(slices.Clip(s.RetiredNames), command.Replacement.OldName)
+		next.ReplacementNames = map[string]string{command.Replacement.OldName: command.Replacement.NewName}
+		maps.Copy(next.ReplacementNames, s.ReplacementNames)
 		return &next
 	case owner.Membership == membershipRevoked || command.Lease != owner.Lease.ID:
 		return s
