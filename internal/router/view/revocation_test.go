@@ -285,3 +285,12 @@ func TestKeyThatWasMissingAtASessionsStartReturnsWithAnAnnouncementInALaterSessi
 	f.deliverLater(firstStandardCache, 1, 9)
 	f.expectView(0, 1, 9)
 }
+
+// StayRTR keeps its session and increments its serial when it loads an older file.
+func TestRolledBackStandardCacheRestoresNoKeyInTheSameSession(t *testing.T) {
+	f := newMixedFixture(t)
+	f.deliverLater(firstStandardCache, 1, 9)
+	f.deliverLater(firstStandardCache, 9)
+	f.deliverLater(firstStandardCache, 1, 9)
+	f.expectView(0, 9)
+}
