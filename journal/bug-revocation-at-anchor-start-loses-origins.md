@@ -28,3 +28,4 @@ the fix of (b), and `TestEndedOriginsExpireWithTheirMember` bounds it. The scrip
 `.revoked` file. In case (b) Pathseal's caches serve ROAs that a standard validator has dropped. That has no fix for standard validators: no
 running process has a key that can sign a current manifest. A compromised replica can show a restarted cache a member's former ROAs for
 up to six days beyond their manifest's expiry, but only together with an equally old manifest of the trust anchor.
+A cache can also [miss an end of the origins](bug-cache-serves-ended-origins.md).

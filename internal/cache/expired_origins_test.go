@@ -40,6 +40,18 @@ func TestMemberThatExpiresWithoutTrustAnchorKeepsROAsUntilItsReturn(t *testing.T
 	})
 }
 
+func TestRetentionEndsThreeCyclesAfterTheIssueOfTheTrustAnchorsManifest(t *testing.T) {
+	runWithExpiringMember(t, func(t *testing.T, f *cacheFixture) {
+		f.startCache(true)
+		require.Equal(t, 2, f.expectKeysAfter(shortLifetime+time.Hour, f.keys[1]).ROAs.Len())
+		point := f.anchor.reissueManifest(testLifetime)
+		// rpki.EstimateIssueTime is one hour after thisUpdate, because a real CA backdates it.
+		require.Equal(t, 2, f.expectKeysAfter(time.Hour+3*testCycle, f.keys[1]).ROAs.Len())
+		f.publishPoint(point)
+		require.Equal(t, 1, f.expectKeysAfter(testCycle, f.keys[1]).ROAs.Len())
+	})
+}
+
 func TestRestartedCacheKeepsExpiredROAsUntilCopiesReplaceThem(t *testing.T) {
 	runWithExpiringMember(t, func(t *testing.T, f *cacheFixture) {
 		time.Sleep(shortLifetime + time.Hour)

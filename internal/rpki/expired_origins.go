@@ -62,13 +62,14 @@ func (w *treeWalk) retainExpiredOrigins(anchor *authority, anchorSet *objectSet)
 // updateRetention leaves the decision to a trust anchor that has published since retainFrom: it has made the copies or ended them.
 func (w *treeWalk) updateRetention(member *expiredMember, anchorSet *objectSet, retainFrom time.Time) {
 	copyPrefix := w.retention.FormatCopyPrefix(member.certificate)
+	issuedAt := EstimateIssueTime(anchorSet.thisUpdate, w.now)
 	switch {
 	case slices.ContainsFunc(anchorSet.objects, func(object *checkedObject) bool { return strings.HasPrefix(object.name, copyPrefix) }):
 		member.isRetained = false
-	case EstimateIssueTime(anchorSet.thisUpdate, w.now).Before(retainFrom):
+	case issuedAt.Before(retainFrom):
 		member.isRetained = true
 	case member.isRetained: // The trust anchor's first manifest after a start can precede its copies.
-		member.releaseAt = cmp.Or(member.releaseAt, w.now.Add(w.retention.Margin))
+		member.releaseAt = cmp.Or(member.releaseAt, issuedAt.Add(w.retention.Margin))
 		member.isRetained = w.checkValidity(Validity{NotAfter: member.releaseAt}) == nil
 	}
 }
