@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pathseal.example/pathseal/internal/base/notify"
@@ -72,6 +73,8 @@ type Peer struct {
 	stopped chan struct{}
 	// pathFailures signals ReportPathFailure to the state machine.
 	pathFailures chan struct{}
+	// hasDialledOtherSpeaker is true once an outbound connection has received an OPEN with another ASN or router ID.
+	hasDialledOtherSpeaker atomic.Bool
 
 	mutex           sync.Mutex
 	status          PeerStatus

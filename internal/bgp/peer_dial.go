@@ -46,7 +46,8 @@ func (p *Peer) resolveHost() error {
 
 func (p *Peer) isPassive() bool {
 	_, endedAt := p.getSessionTimes()
-	return p.config.Passive && (!endedAt.IsZero() || time.Now().After(p.config.RestartDeadline) || strings.HasSuffix(p.config.Address, ":0"))
+	hasNoListener := strings.HasSuffix(p.config.Address, ":0") || p.hasDialledOtherSpeaker.Load()
+	return p.config.Passive && (!endedAt.IsZero() || time.Now().After(p.config.RestartDeadline) || hasNoListener)
 }
 
 // openConnection resolves the host and, unless the peer is passive, dials it.

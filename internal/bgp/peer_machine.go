@@ -225,6 +225,9 @@ func (m *peerMachine) sendOpen(h *handshake) error {
 
 // acceptOpen resolves collisions and moves h to OpenConfirm.
 func (m *peerMachine) acceptOpen(h *handshake) error {
+	if config := &m.peer.config; !h.isInbound && (h.remote.asn != config.ASN || h.remote.routerID != cmp.Or(config.RouterID, h.remote.routerID)) {
+		m.peer.hasDialledOtherSpeaker.Store(true)
+	}
 	if err := cmp.Or(m.peer.checkOpen(&h.remote), m.shutdownReason); err != nil {
 		return err
 	}

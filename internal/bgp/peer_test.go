@@ -169,6 +169,16 @@ func TestPassivePeerIsDialledAfterARestartUntilItsFirstSession(t *testing.T) {
 	require.Never(t, func() bool { return len(sessions)+len(expiredSessions) > 0 }, 600*time.Millisecond, 10*time.Millisecond)
 }
 
+func TestPassivePeerIsNotDialledAgainAfterAnotherSpeakersOpen(t *testing.T) {
+	t.Parallel()
+	restarted, remote := startSpeaker(t, 64500, 1), startSpeaker(t, 64502, 3)
+	addTestPeer(t, remote, restarted, PeerConfig{Passive: true})
+	config := PeerConfig{Passive: true, RouterID: makeRouterID(4), RestartDeadline: time.Now().Add(time.Hour)}
+	peer, _ := addTestPeer(t, restarted, remote, config)
+	waitForLastError(t, peer, "peer router ID is")
+	require.True(t, peer.isPassive())
+}
+
 func TestBFDOutlastsTheSessionsOfAClosedSpeaker(t *testing.T) {
 	t.Parallel()
 	var speakers [2]*Speaker

@@ -17,17 +17,19 @@ func ForgetPreviousStart(dataDirectory string) error {
 
 // detectRestart reports whether a router has used dataDirectory since the machine booted, in which
 // case its forwarding state has survived. Without that knowledge the start counts as a first one.
-func detectRestart(dataDirectory string) bool {
+// hasRunBefore also covers a use before the boot.
+func detectRestart(dataDirectory string) (isRestart, hasRunBefore bool) {
 	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
-		return false
+		return false, false
 	}
 	path := filepath.Join(dataDirectory, bootIDFileName)
-	if previous, err := os.ReadFile(path); err == nil && bytes.Equal(previous, bootID) {
-		return true
+	previous, err := os.ReadFile(path)
+	if err == nil && bytes.Equal(previous, bootID) {
+		return true, true
 	}
 	_ = os.WriteFile(path, bootID, 0o600) // A full disk must not keep the router from routing.
-	return false
+	return false, err == nil
 }
 
 // computeViewWait returns how long the router waits for a view before it starts BGP. After a restart

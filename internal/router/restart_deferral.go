@@ -139,6 +139,11 @@ func (d *restartDeferral) selectEarlyEndOfRIB(sessions []deferredSession, hasOth
 	for _, session := range sessions {
 		// A Pathseal peer ends its retention in time by itself, and a BGPsec peer applies the revocation.
 		isDue := session.isLegacy && !session.isPathseal && d.legacyLimit > 0 && elapsed >= d.legacyLimit
+		firstTimeout, laterTimeout := d.stallTimeout, d.stallTimeout*3/2
+		// The other peers' retention counts from the router's start, and a late peer's table must arrive within it too.
+		if remaining := d.sessionTimeout - (elapsed - session.age); remaining > 0 {
+			firstTimeout, laterTimeout = min(firstTimeout, remaining*2/3), min(laterTimeout, remaining*5/6)
+		}
 		switch {
 		case !session.isBlocked:
 		case session.isPathseal: // It sends its table without End-of-RIB.
@@ -146,10 +151,10 @@ func (d *restartDeferral) selectEarlyEndOfRIB(sessions []deferredSession, hasOth
 		case isFirst:
 			// A standard peer sends nothing before End-of-RIB, while its own peers' retention runs. Such peers get it
 			// one at a time, so that each has the tables of those before it.
-			isDue = isDue || hasOtherTables && !hasBlockedPathseal || session.age >= d.stallTimeout
+			isDue = isDue || hasOtherTables && !hasBlockedPathseal || session.age >= firstTimeout
 			isFirst = false
 		default:
-			isDue = isDue || session.age >= d.stallTimeout*3/2
+			isDue = isDue || session.age >= laterTimeout
 		}
 		if isDue && !slices.Contains(d.earlyLinks, session.link) {
 			d.earlyLinks = append(d.earlyLinks, session.link)

@@ -3,6 +3,8 @@ package router
 import (
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -298,6 +300,72 @@ func TestEarlyEndOfRIBGoesOnlyToPeersThatCannotWait(t *testing.T) {
 		}
 		assert.Equal(t, test.expectedSeconds, actualSeconds, name)
 	}
+}
+
+func TestBlockedPeersGetEndOfRIBAfterTimeToSendTheirTablesAndWithinTheRetention(t *testing.T) {
+	// Neither of two blocked peers sends End-of-RIB. expectedSeconds is when each gets that of the router.
+	for name, test := range map[string]struct {
+		isPathseal                                   bool
+		dialledCount, sessionSecond, lastRouteSecond int
+		expectedSeconds                              [2]int
+	}{
+		"early sessions":                        {true, 0, 13, 23, [2]int{120, 120}},
+		"late sessions":                         {true, 0, 55, 65, [2]int{125, 125}},
+		"table never ends":                      {true, 0, 13, 600, [2]int{600, 600}},
+		"standard, late sessions":               {false, 0, 55, 65, [2]int{55, 110}},
+		"standard, table never ends":            {false, 0, 13, 600, [2]int{13, 103}},
+		"standard, late sessions and dead peer": {false, 1, 68, 0, [2]int{103, 112}},
+		"standard, sessions after retention":    {false, 0, 130, 600, [2]int{130, 220}},
+	} {
+		deferral := newRestartDeferral(5*time.Second, 2*time.Minute, 10*time.Minute)
+		var links [2]link
+		var actualSeconds [2]int
+		for second := test.sessionSecond; second <= 600; second++ {
+			awaited := awaitedTables{dialledCount: test.dialledCount, blockedCount: 2, sessionCount: 2, routeCount: min(second, test.lastRouteSecond)}
+			if test.isPathseal {
+				awaited.pathsealCount = 2
+			}
+			age := time.Duration(second-test.sessionSecond) * time.Second
+			for index := range links {
+				awaited.sessions = append(awaited.sessions, deferredSession{link: &links[index], age: age, isBlocked: true, isPathseal: test.isPathseal})
+			}
+			_, isComplete := deferral.advance(awaited, time.Duration(second)*time.Second)
+			for index := range links {
+				if actualSeconds[index] == 0 && (isComplete || slices.Contains(deferral.earlyLinks, &links[index])) {
+					actualSeconds[index] = second
+				}
+			}
+		}
+		assert.Equal(t, test.expectedSeconds, actualSeconds, name)
+	}
+}
+
+func TestRebootedRouterDialsOnlyPassivePeersWithTheirOwnEndpoint(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	var listeners [2]*net.TCPListener
+	for index := range listeners {
+		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = listener.Close() })
+		listeners[index] = listener
+	}
+	shared, exclusive := listeners[0], listeners[1]
+	for index, listener := range []net.Listener{shared, shared, exclusive} {
+		h.config.Peers[index].Address = listener.Addr().String()
+	}
+	h.startRouter()
+	h.stop()
+	require.NoError(t, os.WriteFile(filepath.Join(h.config.DataDirectory.String(), bootIDFileName), []byte("earlier boot"), 0o600))
+	h.startRouter()
+	h.publishKeys(h.upstreamKey, h.key)
+	h.deliverKey(h.key)
+	require.NoError(t, exclusive.SetDeadline(time.Now().Add(20*time.Second)))
+	connection, err := exclusive.Accept()
+	require.NoError(t, err)
+	require.NoError(t, connection.Close())
+	require.NoError(t, shared.SetDeadline(time.Now().Add(200*time.Millisecond)))
+	_, err = shared.Accept()
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }
 
 // A provider returns within restart_time, possibly after a session that ended during its table. It is either

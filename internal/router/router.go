@@ -55,6 +55,7 @@ type router struct {
 	config          *Config
 	cycle           model.Cycle
 	restarted       bool
+	hasRunBefore    bool
 	originateWriter durable.TimeoutWriter
 	viewClient      *view.Client
 	views           *viewApplier
@@ -170,7 +171,7 @@ func (r *router) openFiles() (err error) {
 		return err
 	}
 	r.signing.updateMembership()
-	r.restarted = detectRestart(r.config.DataDirectory.String())
+	r.restarted, r.hasRunBefore = detectRestart(r.config.DataDirectory.String())
 	if err := r.peerStates.loadFile(r.config.DataDirectory.String()); err != nil {
 		return err
 	}
