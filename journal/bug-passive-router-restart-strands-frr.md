@@ -9,4 +9,5 @@ A model tester found it. After 5 s of downtime there was no session until FRR's 
 **Test.** `TestPassivePeerIsDialledAfterARestartUntilItsFirstSession`, and the tester's script with FRR.
 
 **Cost.** `passive` alone no longer means "never dial". A lab gives the listener of a proxied link port 0, so that it cannot dial past the
-proxy. In a lab directory that an earlier release created it can.
+proxy. `lab up` sets that port in a lab directory of an earlier release too
+(`TestEarlierReleasesConfigurationLosesOnlyThePortsOfProxiedPeers`). A lab that the earlier release's `lab up` started keeps its ports until then.

@@ -76,6 +76,12 @@ func GetDialAddress(sourceHost, address string) string {
 	return net.JoinHostPort(host, port)
 }
 
+// clearPort returns address with port 0, at which a router never dials a passive peer.
+func clearPort(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return net.JoinHostPort(host, "0")
+}
+
 // portAllocator returns the ports of a range in rotation, from a random start. Two hosts get
 // the same port only after the whole range has been used.
 type portAllocator struct {

@@ -1,12 +1,14 @@
 package lab
 
 import (
+	"os"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/lab/inventory"
 	"pathseal.example/pathseal/internal/lab/topology"
 )
 
@@ -41,4 +43,28 @@ func TestProxiedSessionsBetweenHostsHaveGlobalNextHops(t *testing.T) {
 		}
 	}
 	require.Positive(t, checkedCount)
+}
+
+func TestEarlierReleasesConfigurationLosesOnlyThePortsOfProxiedPeers(t *testing.T) {
+	shape, err := topology.Generate("small", 1, 100)
+	require.NoError(t, err)
+	for _, isDirect := range []bool{false, true} {
+		p, err := newPlan(t.TempDir(), shape, InitOptions{Cycle: time.Minute, Direct: isDirect})
+		require.NoError(t, err)
+		m := p.inventory
+		dialer, listener := m.FindNode("router:"+m.Links[0].RouterA), m.FindNode("router:"+m.Links[0].RouterB)
+		node := &inventory.Node{ID: listener.ID, Host: listener.Host, ConfigFile: "router.toml"}
+		formatPeers := func(address string) string {
+			return "[[peer]]\naddress = '" + address + "'\n[[peer]]\naddress = '192.0.2.1:179' # external\n"
+		}
+		address := GetDialAddress(listener.Host, dialer.ProtocolAddress)
+		require.NoError(t, os.WriteFile(m.ResolvePath(node.ConfigFile), []byte(formatPeers(address)), 0o600))
+		require.NoError(t, clearProxiedPeerPorts(m, node))
+		if !isDirect {
+			address = clearPort(address)
+		}
+		text, err := os.ReadFile(m.ResolvePath(node.ConfigFile))
+		require.NoError(t, err)
+		require.Equal(t, formatPeers(address), string(text))
+	}
 }

@@ -2,7 +2,9 @@ package lab
 
 import (
 	"net/netip"
+	"os"
 	"path"
+	"strings"
 
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/cache"
@@ -10,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
+	"pathseal.example/pathseal/internal/node/durable"
 	"pathseal.example/pathseal/internal/node/identity"
 	"pathseal.example/pathseal/internal/repo"
 	"pathseal.example/pathseal/internal/router"
@@ -105,4 +108,25 @@ func (p *plan) buildRouterConfig(node *inventory.Node, common daemon.Common) *ro
 		settings.Caches = append(settings.Caches, view.CacheConfig{Address: address})
 	}
 	return settings
+}
+
+// clearProxiedPeerPorts updates a configuration of an earlier release, with which a restarted node would dial past the proxies.
+func clearProxiedPeerPorts(m *inventory.Inventory, node *inventory.Node) error {
+	var replacements []string
+	for _, connection := range m.Connections {
+		if connection.Kind == inventory.KindBGP && connection.Destination == node.ID {
+			address := GetDialAddress(node.Host, m.FindNode(connection.Source).ProtocolAddress)
+			replacements = append(replacements, "address = '"+address+"'", "address = '"+clearPort(address)+"'")
+		}
+	}
+	if len(replacements) == 0 {
+		return nil
+	}
+	configPath := m.ResolvePath(node.ConfigFile)
+	text, err := os.ReadFile(configPath)
+	updated := strings.NewReplacer(replacements...).Replace(string(text))
+	if err != nil || updated == string(text) {
+		return err
+	}
+	return durable.WriteFile(configPath, []byte(updated), 0o640)
 }

@@ -254,8 +254,7 @@ func (p *plan) addSessions() {
 		addPeer(dialer, listener, p.connectNodes(dialer, listener, inventory.KindBGP), false, false)
 		dialerAddress := GetDialAddress(listener.Host, dialer.ProtocolAddress)
 		if !p.options.Direct { // With the real port, a restarted listener would dial past the link's proxy.
-			host, _, _ := net.SplitHostPort(dialerAddress)
-			dialerAddress = net.JoinHostPort(host, "0")
+			dialerAddress = clearPort(dialerAddress)
 		}
 		addPeer(listener, dialer, dialerAddress, true, link.ReflectorClient)
 	}

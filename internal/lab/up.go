@@ -119,6 +119,11 @@ func (i *Instance) launchSupervisors(ctx context.Context) error {
 	if err := checkMemory(m, newNodes); err != nil && !i.options.Force {
 		return err
 	}
+	for _, node := range newNodes {
+		if err := clearProxiedPeerPorts(m, node); err != nil {
+			return err
+		}
+	}
 	for _, index := range indexes {
 		handle, err := supervisor.Launch(ctx, supervisor.FindExecutable(), m, index)
 		if err != nil {

@@ -1,0 +1,13 @@
+# Bug 316: the dial of a passive peer reset another peer at the same address
+
+A model tester found it. The fix of bug 285 caused it. A restarted router dialled a collector and reached BIRD, which dropped its retained routes.
+
+**Cause.** The port of a passive peer had been unused, so two peers could have one host and port.
+
+**Fix.** The router does not dial a passive peer whose address another peer has too, unless their local addresses differ.
+It also stops dialling one after an OPEN with another ASN or router ID.
+
+**Test.** `TestRebootedRouterDialsOnlyPassivePeersWithTheirOwnEndpoint` and `TestPassivePeerIsNotDialledAgainAfterAnotherSpeakersOpen`.
+
+**Cost.** A passive FRR that shares its address has bug 285 until the other peer gets port 0. Addresses are compared as text,
+so two spellings of one host still cause one wrong dial.

@@ -1,0 +1,11 @@
+# Bug 318: after a reboot, a passive FRR peer had no session for `restart_time`
+
+A model tester found it. The session returned after 117 s.
+
+**Cause.** The fix of bug 285 dialled passive peers only if the boot ID was unchanged. FRR waits whether or not forwarding state survived.
+
+**Fix.** The router dials them whenever its data directory holds any boot ID.
+
+**Test.** `TestRebootedRouterDialsOnlyPassivePeersWithTheirOwnEndpoint`.
+
+**Cost.** None. A router with a new data directory still does not dial, so FRR then returns after its restart timer.
