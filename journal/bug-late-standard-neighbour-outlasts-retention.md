@@ -5,7 +5,8 @@ of a `restart_time` of 30 s, and the customer withdrew the provider's route at 3
 
 **Cause.** The limit for a waiting standard peer counted only from the start of its session. The other peers' retention counts from the router's start.
 
-**Fix.** The first such peer waits at most 2/3 of what remained of the wait for sessions when its session started, and the others 5/6.
+**Fix.** The first such peer is due at 2/3 of the wait for sessions, and the others at 3/4. A later session gets 1/6 or 1/3 of what remains.
+A first attempt left BIRD only 4 s, and the script still failed: an idle BIRD 2.0 was seen to take 6 s to send its table.
 A limit from the router's start alone would give late peers End-of-RIB together and at once, which was bug 262.
 
 **Test.** `TestBlockedPeersGetEndOfRIBAfterTimeToSendTheirTablesAndWithinTheRetention`, which also restores the cases "late sessions" and "table never ends".

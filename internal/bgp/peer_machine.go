@@ -225,7 +225,8 @@ func (m *peerMachine) sendOpen(h *handshake) error {
 
 // acceptOpen resolves collisions and moves h to OpenConfirm.
 func (m *peerMachine) acceptOpen(h *handshake) error {
-	if config := &m.peer.config; !h.isInbound && (h.remote.asn != config.ASN || h.remote.routerID != cmp.Or(config.RouterID, h.remote.routerID)) {
+	expectedID := cmp.Or(m.peer.config.RouterID, h.remote.routerID)
+	if !h.isInbound && (h.remote.asn != m.peer.config.ASN || h.remote.routerID != expectedID) {
 		m.peer.hasDialledOtherSpeaker.Store(true)
 	}
 	if err := cmp.Or(m.peer.checkOpen(&h.remote), m.shutdownReason); err != nil {

@@ -45,7 +45,8 @@ type awaitedTables struct {
 	blockedCount int
 	// pathsealCount counts the Pathseal peers before their End-of-RIB, each of which may be waiting for a session of its own.
 	pathsealCount int
-	// unterminatedCount counts the other peers without graceful restart, which need not send End-of-RIB.
+	// unterminatedCount counts the other peers without graceful restart, which need not send End-of-RIB, and those
+	// that may have sent it early.
 	unterminatedCount int
 	// replacingCount counts the peers with invalid routes that the fallback may replace by unsigned ones.
 	replacingCount int
@@ -142,7 +143,8 @@ func (d *restartDeferral) selectEarlyEndOfRIB(sessions []deferredSession, hasOth
 		firstTimeout, laterTimeout := d.stallTimeout, d.stallTimeout*3/2
 		// The other peers' retention counts from the router's start, and a late peer's table must arrive within it too.
 		if remaining := d.sessionTimeout - (elapsed - session.age); remaining > 0 {
-			firstTimeout, laterTimeout = min(firstTimeout, remaining*2/3), min(laterTimeout, remaining*5/6)
+			firstTimeout = min(firstTimeout, max(remaining-d.sessionTimeout/3, remaining/6))
+			laterTimeout = min(laterTimeout, max(remaining-d.sessionTimeout/4, remaining/3))
 		}
 		switch {
 		case !session.isBlocked:
@@ -224,7 +226,7 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 				awaited.blockedCount++
 			case p.receiver.AwaitsEndOfRIB(), !current.session.Remote.GracefulRestart && counts.PrefixCount == 0:
 				awaited.deferringCount++
-			case !current.session.Remote.GracefulRestart:
+			case !current.session.Remote.GracefulRestart, current.maySendEndOfRIBEarly():
 				awaited.unterminatedCount++
 			}
 		}
@@ -235,6 +237,12 @@ func (r *router) readAwaitedTables() (awaited awaitedTables) {
 // isBlockedByEndOfRIB reports whether only the peer has set the Restart State bit, so that it waits for this router's End-of-RIB.
 func (l *link) isBlockedByEndOfRIB() bool {
 	return l.session.Remote.Restarting && !l.session.Local.Restarting
+}
+
+// maySendEndOfRIBEarly reports whether a standard peer has restarted together with this router. BIRD 2.0 then sends
+// End-of-RIB without waiting for its other sessions.
+func (l *link) maySendEndOfRIBEarly() bool {
+	return l.session.Remote.Restarting && l.session.Local.Restarting && !l.session.Remote.Features.Has(bgp.FeatureExportClass)
 }
 
 // getEndOfRIBGate returns the channel that is closed when the session may carry End-of-RIB.

@@ -263,6 +263,25 @@ func TestRestartedRouterAdvertisesWhileAPathsealPeerWithholdsEndOfRIB(t *testing
 	signed.waitForEndOfRIB()
 }
 
+func TestRestartedRouterWaitsForRoutesAfterTheEndOfRIBOfARestartedStandardPeer(t *testing.T) {
+	h := newHarness(t, time.Hour)
+	h.config.RestartTime, h.config.ConnectRetry = config.Duration(time.Hour), config.Duration(time.Minute)
+	h.startRouter()
+	h.publishKeys(h.upstreamKey, h.key)
+	h.deliverKey(h.key)
+	h.stop()
+	h.startRouter()
+	h.publishKeys(h.upstreamKey, h.key)
+	upstream, signed := h.connectPeer(upstreamASN, true), h.connectPeer(signedASN, true)
+	h.editCapabilities = func(c *bgp.Capabilities) { c.Restarting = true }
+	h.connectPeer(legacyASN, false).sendEndOfRIB()
+	upstream.announceRoutes(0, 5, h.upstreamKey)
+	upstream.sendEndOfRIB()
+	signed.sendEndOfRIB()
+	signed.waitForRoutes(5, h.key)
+	assert.Never(t, func() bool { return len(readField(signed, &signed.endOfRIBRouteCounts)) > 0 }, 3*deferralPollInterval, time.Millisecond)
+}
+
 func TestEarlyEndOfRIBGoesOnlyToPeersThatCannotWait(t *testing.T) {
 	standard, pathseal := deferredSession{isBlocked: true}, deferredSession{isBlocked: true, isPathseal: true}
 	const never = -1
@@ -312,22 +331,25 @@ func TestBlockedPeersGetEndOfRIBAfterTimeToSendTheirTablesAndWithinTheRetention(
 		"early sessions":                        {true, 0, 13, 23, [2]int{120, 120}},
 		"late sessions":                         {true, 0, 55, 65, [2]int{125, 125}},
 		"table never ends":                      {true, 0, 13, 600, [2]int{600, 600}},
-		"standard, late sessions":               {false, 0, 55, 65, [2]int{55, 110}},
-		"standard, table never ends":            {false, 0, 13, 600, [2]int{13, 103}},
-		"standard, late sessions and dead peer": {false, 1, 68, 0, [2]int{103, 112}},
+		"standard, late sessions":               {false, 0, 55, 65, [2]int{55, 90}},
+		"standard, table never ends":            {false, 0, 13, 600, [2]int{13, 90}},
+		"standard, late sessions and dead peer": {false, 1, 68, 0, [2]int{80, 90}},
+		"standard, last sessions and dead peer": {false, 1, 108, 0, [2]int{110, 112}},
 		"standard, sessions after retention":    {false, 0, 130, 600, [2]int{130, 220}},
 	} {
 		deferral := newRestartDeferral(5*time.Second, 2*time.Minute, 10*time.Minute)
 		var links [2]link
 		var actualSeconds [2]int
 		for second := test.sessionSecond; second <= 600; second++ {
-			awaited := awaitedTables{dialledCount: test.dialledCount, blockedCount: 2, sessionCount: 2, routeCount: min(second, test.lastRouteSecond)}
+			awaited := awaitedTables{dialledCount: test.dialledCount, blockedCount: 2, sessionCount: 2}
+			awaited.routeCount = min(second, test.lastRouteSecond)
 			if test.isPathseal {
 				awaited.pathsealCount = 2
 			}
 			age := time.Duration(second-test.sessionSecond) * time.Second
 			for index := range links {
-				awaited.sessions = append(awaited.sessions, deferredSession{link: &links[index], age: age, isBlocked: true, isPathseal: test.isPathseal})
+				session := deferredSession{link: &links[index], age: age, isBlocked: true, isPathseal: test.isPathseal}
+				awaited.sessions = append(awaited.sessions, session)
 			}
 			_, isComplete := deferral.advance(awaited, time.Duration(second)*time.Second)
 			for index := range links {

@@ -72,8 +72,8 @@ func (c *churn) detachObservers(ctx context.Context) (err error) {
 
 func (o *observer) connectToEdge(ctx context.Context, host string) error {
 	m := o.churn.inventory
-	// The edge router never dials the observer, so the port has no effect.
-	address := lab.GetDialAddress(o.edge.Host, net.JoinHostPort(host, "1"))
+	// The edge router never dials port 0.
+	address := lab.GetDialAddress(o.edge.Host, net.JoinHostPort(host, "0"))
 	settings := &supervisor.Observer{Address: address, ASN: observerASN, Block: netip.MustParsePrefix(churnBlock)}
 	if err := supervisor.NewClient(m).SetObserver(ctx, o.edge, settings); err != nil {
 		return err
