@@ -24,5 +24,5 @@ A queue for every peer from the start was rejected: each would scan the table.
 
 **Tests.** `TestBusyPeerDelaysOnlyTheRevalidationOfItsOwnRoutes` and `TestStoppingRouterDiscardsOnlyTheBatchesOfClosedSessions`.
 
-**Cost and limits.** One more scan per delayed peer, whose later updates wait for it. Each flooding peer can cost the others 0.1 cycle per view,
+**Cost and limits.** One more scan per delayed peer, whose later updates waited for it until [bug 315](bug-long-revalidation-delays-withdrawals.md) was fixed. Each flooding peer can cost the others 0.1 cycle per view,
 and a reload that changes its policy waits for its backlog.

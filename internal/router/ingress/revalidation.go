@@ -55,23 +55,59 @@ func (p *Pipeline) Revalidate(receivers []*Receiver, steps []RevalidationStep) (
 	return delayed
 }
 
-// RevalidatePaused applies the result of listSteps to the peer's routes. It reads no input meanwhile, so it waits for
-// the peer's queued batches only once, and calls listSteps after that wait.
+// RevalidatePaused applies the result of listSteps to the peer's routes. It calls listSteps after a wait for the peer's
+// queued batches. The peer's input proceeds between chunks of routes as far as inputThrottle allows.
 func (r *Receiver) RevalidatePaused(listSteps func() []RevalidationStep) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.deferred.wait()
+	throttle := inputThrottle{receiver: r, waitBudget: r.pipeline.options.RevalidationTimeout}
+	defer throttle.resumeInput()
+	var steps []RevalidationStep
+	throttle.runPaused(func() { steps = listSteps() })
 	active := map[*rib.Source]*Receiver{r.source: r}
-	for _, step := range listSteps() {
+	for _, step := range steps {
 		matches := step.Matches
 		step.Matches = func(tx *rib.ReadTx, index rib.Index, route rib.Route) bool {
 			return route.Source == r.source && matches(tx, index, route)
 		}
 		r.pipeline.scanRoutes(step, active, func(_ *Receiver, indexes []rib.Index) {
-			if !r.isClosed && !r.pipeline.isStopping.Load() {
-				r.revalidateRoutes(step.Cause, indexes)
-			}
+			throttle.runPaused(func() {
+				if !r.isClosed && !r.pipeline.isStopping.Load() {
+					r.revalidateRoutes(step.Cause, indexes)
+				}
+			})
 		})
+	}
+}
+
+// inputThrottle shares a receiver between a revalidation and the peer's input, so that neither starves the other.
+type inputThrottle struct {
+	receiver *Receiver
+	// waitBudget grows by the duration of the revalidation's work, and shrinks by its waits for the peer's batches.
+	waitBudget time.Duration
+	// isPaused is true while the throttle holds receiver.mutex.
+	isPaused bool
+}
+
+// runPaused calls work while none of the peer's batches is in progress. The input stays paused unless waitBudget is positive.
+func (t *inputThrottle) runPaused(work func()) {
+	if !t.isPaused {
+		waitStartTime := time.Now()
+		t.receiver.mutex.Lock()
+		t.isPaused = true
+		t.receiver.deferred.wait()
+		t.waitBudget -= time.Since(waitStartTime)
+	}
+	workStartTime := time.Now()
+	work()
+	t.waitBudget += time.Since(workStartTime)
+	if t.waitBudget > 0 {
+		t.resumeInput()
+	}
+}
+
+func (t *inputThrottle) resumeInput() {
+	if t.isPaused {
+		t.isPaused = false
+		t.receiver.mutex.Unlock()
 	}
 }
 
