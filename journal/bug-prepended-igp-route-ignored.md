@@ -8,4 +8,4 @@ A model tester found it with `ip route prepend`. BGP routes kept the old gateway
 
 **Test.** `TestTiedRoutesResolveInTheKernelsOrder`.
 
-**Cost.** One dump of the kernel's routes for each such change.
+**Cost.** One dump of the kernel's routes for each [burst](bug-tied-routes-delay-failover.md) of such changes.

@@ -26,6 +26,9 @@ import (
 // reloadRetryDelay separates the attempts to read the kernel's state, each of which needs free descriptors.
 const reloadRetryDelay = time.Second
 
+// maxReloadDelay limits how long a stream of events that never empties the socket postpones a reload.
+const maxReloadDelay = time.Second
+
 var errReloadFailed = errors.New("reading the kernel's links and routes")
 
 // Monitor follows the kernel's links and, if it has a table, its nexthop objects and the routes of other protocols.
@@ -37,6 +40,8 @@ type Monitor struct {
 	// tiedPrefixes holds the prefixes that have had several routes with one table and metric. It outlasts a
 	// reload, because the queued events are older than that.
 	tiedPrefixes map[netip.Prefix]bool
+	// reloadDeadline is zero unless an event requires a reload. Until then, queued events precede that reload.
+	reloadDeadline time.Time
 	// These signal that the router's own routes or nexthop objects may differ from what it wrote.
 	ownRoutesChanged, ownObjectsChanged chan struct{}
 
@@ -87,7 +92,19 @@ func (m *Monitor) Run(ctx context.Context, logger *slog.Logger, onChange func(do
 	}
 }
 
+// readEvent applies one event. If that requires a reload, which takes time in proportion to all of the kernel's
+// routes, the queued events share it. A link that has gone down is returned first, and the next call reloads.
 func (m *Monitor) readEvent(buffer []byte) (downInterfaces []uint32, err error) {
+	for m.reloadDeadline.IsZero() || time.Now().Before(m.reloadDeadline) && m.socket.hasEvents() {
+		downInterfaces, err = m.applyNextEvent(buffer)
+		if err != nil || len(downInterfaces) > 0 || m.reloadDeadline.IsZero() {
+			return downInterfaces, err
+		}
+	}
+	return nil, m.reloadNetwork(m.network.links)
+}
+
+func (m *Monitor) applyNextEvent(buffer []byte) (downInterfaces []uint32, err error) {
 	length, err := m.socket.Read(buffer)
 	if errors.Is(err, unix.ENOBUFS) || errors.Is(err, os.ErrDeadlineExceeded) || length == len(buffer) {
 		return m.recoverLostEvents()
@@ -117,8 +134,8 @@ func (m *Monitor) readEvent(buffer []byte) (downInterfaces []uint32, err error) 
 		}
 	}
 	m.mutex.Unlock()
-	if needsReload {
-		err = m.reloadNetwork(m.network.links)
+	if needsReload && m.reloadDeadline.IsZero() {
+		m.reloadDeadline = time.Now().Add(maxReloadDelay)
 	}
 	return downInterfaces, err
 }
@@ -273,6 +290,7 @@ func (m *Monitor) listLinks() (map[uint32]link, error) {
 // reloadNetwork reads the objects and routes again, and the links too if links is nil. Events that
 // arrive meanwhile stay queued and correct the result, so an interrupted dump is not an error.
 func (m *Monitor) reloadNetwork(links map[uint32]link) (err error) {
+	m.reloadDeadline = time.Time{}
 	loaded := &network{links: links}
 	if links == nil {
 		loaded.links, err = m.listLinks()

@@ -258,3 +258,52 @@ func TestNextHopIsUnresolvableWhileTheKernelRefusesItsGateway(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, probeRoutes)
 }
+
+func TestRefusedGatewayOfANexthopGroupIsDetectedWithoutAWrite(t *testing.T) {
+	h := createTestHost(t)
+	kernel, err := openKernelTable(unix.RT_TABLE_MAIN)
+	require.NoError(t, err)
+	defer kernel.close()
+	backup := h.findGateway("10.0.2.2")
+	table := rib.NewTable()
+	var writer *Writer
+	table.Update(transition.CauseLocal, func(tx *rib.Tx) { writer = NewWriter(table, tx, h.Monitor, slog.New(slog.DiscardHandler)) })
+	nextHop := parseNextHop("fe80::2")
+	nextHop.Interface = uint32(h.east.Attrs().Index)
+	require.True(t, writer.tracker.OnNextHopAdded(nextHop))
+	writer.groups.demand[groupKey{pair: gatewayPair{writer.tracker.nextHops[nextHop].gateway, backup}}] = minGroupRouteCount
+	_, err = writer.groups.createGroups()
+	require.NoError(t, err)
+
+	for _, mtu := range []int{1500, 1200} {
+		require.NoError(t, netlink.LinkSetMTU(h.east, mtu))
+		writer.queueRefused(kernel)
+		actual, _, _ := writer.tracker.resolveAll()
+		require.Equal(t, map[policy.NextHop]bool{nextHop: mtu >= 1280}, actual, "MTU %d", mtu)
+	}
+}
+
+func TestQueuedChangesOfTiedRoutesDoNotDelayALinkFailure(t *testing.T) {
+	h := createTestHost(t)
+	destination := h.parseAddress("10.255.0.2/32").IPNet
+	h.addKernelRoute("10.255.0.2/32", "10.0.1.2")
+	require.NotZero(t, h.findGateway("10.255.0.2"))
+	for host := byte(3); host <= 20; host++ {
+		require.NoError(t, netlink.RouteAddEcmp(&netlink.Route{Dst: destination, Gw: net.IPv4(10, 0, 1, host)}))
+	}
+	require.NoError(t, netlink.LinkSetDown(h.west))
+
+	initialNetwork := h.network
+	var failedInterfaces []uint32
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, h.Run(ctx, slog.New(slog.DiscardHandler), func(downInterfaces []uint32) {
+		if h.network == initialNetwork {
+			failedInterfaces = append(failedInterfaces, downInterfaces...)
+		} else {
+			cancel()
+		}
+	}))
+	require.Contains(t, failedInterfaces, uint32(h.west.Attrs().Index), "link failures reported before the first reload")
+	require.Equal(t, "10.0.1.20", h.resolveNextHop(parseNextHop("10.255.0.2"), nil).gateway.Address.String())
+}

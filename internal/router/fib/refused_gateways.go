@@ -44,6 +44,7 @@ func (w *Writer) probeGateways(kernel *kernelTable, gateways map[Gateway]bool) {
 		w.tracker.refusedGateways[gateway] = err != nil
 		w.tracker.mutex.Unlock()
 		if isChanged {
+			w.needsBackupScan.Store(true)
 			notify.Send(w.tracker.signal)
 		}
 		if isChanged && err != nil {
@@ -68,4 +69,18 @@ func (w *Writer) retryRefusedGateways(kernel *kernelTable) {
 	w.tracker.refusedGateways = maps.Clone(used)
 	w.tracker.mutex.Unlock()
 	w.probeGateways(kernel, used)
+}
+
+// probeGroupGateways finds the refusals that no write shows: the kernel keeps a nexthop group and its routes
+// when a member's link loses IPv6.
+func (w *Writer) probeGroupGateways(kernel *kernelTable) {
+	gateways := map[Gateway]bool{}
+	for number := range w.groups.byNumber {
+		for _, gateway := range w.groups.byNumber[number].key.pair {
+			if w.tracker.monitor.isCurrent(gateway) {
+				gateways[gateway] = true
+			}
+		}
+	}
+	w.probeGateways(kernel, gateways)
 }

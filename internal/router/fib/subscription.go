@@ -57,6 +57,19 @@ func (s subscription) discardEvents() error {
 	})
 }
 
+// hasEvents reports whether Read would return at once. Unlike MSG_PEEK, poll leaves the error of an overflow pending.
+func (s subscription) hasEvents() bool {
+	socket, err := s.SyscallConn()
+	if err != nil {
+		return false
+	}
+	readyCount := 0
+	err = socket.Control(func(descriptor uintptr) {
+		readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
+	})
+	return err == nil && readyCount > 0
+}
+
 // subscribeToNetwork omits the events of routes with Pathseal's protocol, which would overflow the socket.
 func subscribeToNetwork(includesRoutes bool) (subscription, error) {
 	groups := uint32(unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV6_IFADDR)

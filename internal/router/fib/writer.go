@@ -234,6 +234,7 @@ func (w *Writer) processEvents(ctx context.Context, kernel *kernelTable, chunks 
 
 func (w *Writer) queueRefused(kernel *kernelTable) {
 	w.retryRefusedGateways(kernel)
+	w.probeGroupGateways(kernel)
 	w.accessQueues(func(*rib.ReadTx) { w.bulk.AddSet(w.refused) })
 	notify.Send(w.signal)
 }
