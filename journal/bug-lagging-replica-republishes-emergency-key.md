@@ -13,3 +13,6 @@ Otherwise the replica keeps its copy and raises `repo_restore_failed`.
 
 **Cost.** The other revocations of a refused point wait for a later point or for the CA: only the CA can sign a point without both keys. A
 replica that stopped between the ledger entry and its publication still restores the key.
+
+**Open.** `lagging-replica-restores-revoked-key` shows that in a lab: a route under the key is `valid` although the ledger has its revocation.
+A CA sends the entry and the publication together, so the script appends the entry in the stopped CA's name to fix their order.

@@ -12,3 +12,6 @@ so no route flaps. A refusal of one prefix, or a lack of memory, still only rais
 
 **Cost.** One request for each refused gateway of a batch. By the code, a router with `kernel_table` and without `CAP_NET_ADMIN` now
 advertises no learned route.
+
+**Remainder, not shown.** No trigger was found for the refusal of one prefix. A provider announced 20 special or local prefixes, and 20 that had
+a foreign route with the router's metric, of ten kinds in both families. The kernel had all 32 that the router advertised. A lack of memory was not tried.

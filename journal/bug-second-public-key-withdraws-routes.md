@@ -10,3 +10,5 @@ A model reviewer suspected it (K43). In a router test, a cache that added one ma
 
 **Cost and limits.** None. Removing one of two public keys still withdraws the other's routes until they are verified again: the table does not say which
 one verified a route, and P1 forbids keeping them all valid. Both cases need a SHA-1 collision or a faulty cache.
+
+**Open.** In `removed-second-public-key-withdraws-routes`, that removal withdraws all 5,000 routes from a customer, which then gets them again.

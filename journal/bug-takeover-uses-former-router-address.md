@@ -13,3 +13,7 @@ hosts may rightly use different addresses.
 
 **Cost.** The alarm `router_address_differs`. While both addresses are tried, a silent router takes two timeouts to count as unreachable.
 `standard_rtr` and `external` still follow the file.
+
+**Open.** In `takeover-treats-router-as-external`, an outdated `external = true` makes an emergency revoke the key and deliver no other.
+The route stays unsigned, with the alarm `operator_action_needed`. A missing `standard_rtr` has no script: the standby raised `config_differs`,
+and after the takeover another member's gates skipped the router as silent, but five rollovers with its cache paused for 0.8 cycle lost no route.
