@@ -136,7 +136,7 @@ var apiListenPattern = regexp.MustCompile(`(?m)^api_listen = '(.*)'$`)
 func (l *caseLab) waitForListeners(nodeIDs ...string) {
 	for _, id := range nodeIDs {
 		address := string(apiListenPattern.FindSubmatch(l.readFile(getNodeDirectory(id) + "/config.toml"))[1])
-		if !waitUntil(commandTimeout, func() bool {
+		if !waitUntil(l.Cycle+deliveryAllowance, func() bool {
 			connection, err := (&net.Dialer{}).DialContext(l.ctx, "tcp", address)
 			return err == nil && connection.Close() == nil
 		}) {

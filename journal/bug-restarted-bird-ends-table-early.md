@@ -1,6 +1,6 @@
 # A BIRD that restarted together with the router ended its table early
 
-A model tester's seeded restart chain showed it on every build. The router passed on BIRD's empty table, and routes were withdrawn downstream.
+Bug 327. A model tester's seeded restart chain showed it on every build. The router passed on BIRD's empty table, and routes were withdrawn downstream.
 
 **Cause.** If both sides set the Restart State bit, BIRD 2.0 sends End-of-RIB at once. Its trace shows that before its other session was established.
 
