@@ -26,3 +26,6 @@ successor's from its own start.
 either, and it ends with the CA. Every surviving process has then received the same messages as without the request, so it must act
 the same: either no key is ever retired after a takeover, which loses routes in a scheduled rollover, or this one is. The command
 has failed. With a reachable replica in its `--server`, the script passes.
+
+Since the fix of bug 254, the script's stalled drain is held. So the key of the lost emergency is no longer retired, but stays valid, with
+`gate_held` raised, until the operator repeats the failed command. The script now counts that as the bug too.
