@@ -206,7 +206,9 @@ func checkResize(previousNames, names []string) error {
 	removed := slices.DeleteFunc(slices.Clone(previousNames), func(name string) bool { return slices.Contains(names, name) })
 	if len(names) != len(previousNames) && 2*len(removed) >= len(previousNames) {
 		return config.InputErrorf("the configuration removes %d of %d replicas, which may hold the only copies of acknowledged writes; "+
-			"list more than half of %q, and let them serve before removing others", len(removed), len(previousNames), previousNames)
+			"list more than half of %q, and let them serve before removing others; "+
+			"if this disk is a backup from before a resize, list %[2]d replicas under any names and resize again",
+			len(removed), len(previousNames), previousNames)
 	}
 	return nil
 }

@@ -32,6 +32,7 @@ func TestRecoverRefusesToRemoveAMajorityOfTheReplicas(t *testing.T) {
 	recoverWith := createStoppedReplica(t, "abcdefg")
 	require.ErrorContains(t, recoverWith("abc"), "removes 4 of 7 replicas")
 	require.ErrorContains(t, recoverWith("abcxy"), "removes 4 of 7 replicas")
+	require.ErrorContains(t, recoverWith("abc"), "list 7 replicas under any names")
 	require.NoError(t, recoverWith("abcde"))
 	require.ErrorContains(t, recoverWith("a"), "removes 6 of 7 replicas")
 	require.ErrorContains(t, recoverWith("abc"), "removes 4 of 7 replicas", "the five replicas have not served")
