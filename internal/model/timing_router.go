@@ -13,6 +13,10 @@ func (c Cycle) PredecessorTimeout() time.Duration {
 	return c.RefreshTimeout() + max(c.RefreshTimeout(), 750*time.Millisecond)
 }
 
+// ExternalRouteTime is the minimum time for which a best external route replaces a withdrawal over iBGP, and half of
+// the maximum. A cut-off iBGP peer asks for the selected route unsigned after RefreshTimeout, and then needs a round trip.
+func (c Cycle) ExternalRouteTime() time.Duration { return c.RefreshTimeout() + time.Second }
+
 // FallbackTransferTimeout extends PredecessorTimeout once the peer has been asked for unsigned routes.
 func (c Cycle) FallbackTransferTimeout() time.Duration { return time.Duration(c) / 12 }
 

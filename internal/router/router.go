@@ -20,7 +20,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
@@ -144,8 +143,7 @@ func newRouter(process *daemon.Daemon, config *Config, configPath string) *route
 	r.table.Update(transition.CauseLocal, func(tx *rib.Tx) {
 		r.egress = egress.NewPipeline(tx, egress.Options{
 			Table: r.table, ASN: config.ASN, MaxResignDelay: r.cycle.EmergencyStallTimeout() / 2,
-			// A cut-off iBGP peer asks for the selected route unsigned after a refresh timeout, and then needs a round trip.
-			ExternalRouteTime: r.cycle.RefreshTimeout() + time.Second,
+			ExternalRouteTime: r.cycle.ExternalRouteTime(),
 			EndOfRIBSent:      r.signals.session, KeyDrained: r.signals.drain,
 			GetOrigins: func() *view.Origins { return r.views.getSnapshot().origins },
 		})

@@ -112,6 +112,31 @@ func TestBestExternalRouteFollowsAChangeAtTheInternalPeer(t *testing.T) {
 	})
 }
 
+func TestSettleTimeOfBestExternalRouteStartsAtItsExpiry(t *testing.T) {
+	// r2's best route changes at second 119. Its external route expires by 127, and the settle time is 10 s.
+	withdrawAt := func(second int, peerASN uint32, previous model.RouteState, bestStates ...model.RouteState) func(*testLab) {
+		return func(l *testLab) {
+			l.inventory.FindNode("router:r2").ASN = peerASN
+			l.withdrawAtOrigin(119, testPrefix)
+			withdrawal := newWithdrawal(testPrefix, "r2", transition.CauseUpdate)
+			withdrawal.PreviousState = previous
+			l.logs["r3"] = slices.DeleteFunc(l.logs["r3"], func(r transition.Record) bool { return r.Route.State == model.RouteValid })
+			l.addRoute(second, withdrawal)
+			for _, state := range bestStates {
+				l.addBest(second, state)
+			}
+		}
+	}
+	runLogCases(t, []logCase{
+		{"within the settle time", "route_churn", withdrawAt(136, 3, model.RouteUnsigned)},
+		{"after the settle time", "P2: unsigned to absent", withdrawAt(138, 3, model.RouteUnsigned)},
+		{"eBGP peer", "P2: unsigned to absent", withdrawAt(130, 2, model.RouteUnsigned)},
+		{"signed route", unexplainedWithdrawal, withdrawAt(130, 3, model.RouteValid)},
+		{"best-route change", "P2: best route changed", withdrawAt(130, 3, model.RouteUnsigned, model.RouteUnsigned)},
+		{"loss of the last route", "P2: best route changed", withdrawAt(130, 3, model.RouteUnsigned, model.RouteAbsent)},
+	})
+}
+
 func TestPowerLossCannotEraseACause(t *testing.T) {
 	// r1's record of the withdrawal is missing.
 	withdrawThenCrash := func(isExternal, isRequested bool) func(*testLab) {

@@ -113,7 +113,8 @@ func (c *RouterChecker) evaluateRoute(route *transition.Route) {
 	if input.peer != nil && !input.reason.exemptsLoss() {
 		input.reason = c.explainByPeer(input, route)
 	}
-	if !c.countExemption(input.reason) && input.needsReason {
+	// The reason of explainExternalRoute stays out of lastRoute, so it exempts no best-route change and no loss.
+	if !c.countExemption(input.reason) && input.needsReason && !c.countExemption(c.explainExternalRoute(input.peer, route)) {
 		if route.Peer == "" {
 			c.addUnexplained("local route changed (%s to %s) without a request in the lab's request log", route.PreviousState, route.State)
 		} else {
@@ -141,9 +142,7 @@ func (c *RouterChecker) explainByPeer(input cause, route *transition.Route) Reas
 	if input.changesSigning {
 		input.reason = selectReason(input.peer.signingChanges.findReason(start, end), input.reason)
 	}
-	// After a change, a signing router briefly advertises its unsigned best external route over iBGP.
-	// That route's later UPDATEs have no best-route change of their own.
-	if route.PreviousState == model.RouteUnsigned && input.peer.node.Signing && input.peer.node.ASN == c.router.ASN {
+	if c.mayBeExternalRoute(input.peer, route) {
 		input.reason = selectReason(input.reason, peerReason)
 	}
 	if input.reason == ReasonNone && !input.peer.consumeChange(class, start, end) {
@@ -153,6 +152,22 @@ func (c *RouterChecker) explainByPeer(input cause, route *transition.Route) Reas
 		return ReasonNone
 	}
 	return selectReason(input.reason, peerReason)
+}
+
+// mayBeExternalRoute reports whether route can replace the unsigned best external route that a signing router briefly
+// advertises over iBGP after a change. That route's later UPDATEs have no best-route change of their own.
+func (c *RouterChecker) mayBeExternalRoute(peer *peerState, route *transition.Route) bool {
+	return route.PreviousState == model.RouteUnsigned && peer.node.Signing && peer.node.ASN == c.router.ASN
+}
+
+// explainExternalRoute matches an UPDATE of a best external route with the change at peer that started the route's timer.
+// The peer can queue that UPDATE until the timer expires, and the settle time counts from then.
+func (c *RouterChecker) explainExternalRoute(peer *peerState, route *transition.Route) Reason {
+	if peer == nil || route.Cause != transition.CauseUpdate || !c.mayBeExternalRoute(peer, route) {
+		return ReasonNone
+	}
+	maxLifetime := 2 * model.Cycle(c.cycle).ExternalRouteTime()
+	return peer.getChanges(c.classes[c.prefixIndex]).findReason(peer.earliestSendTime-maxLifetime.Milliseconds(), peer.earliestSendTime)
 }
 
 func (c *RouterChecker) evaluateBest(best *transition.Route) {
