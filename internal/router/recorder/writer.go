@@ -12,6 +12,11 @@ import (
 const (
 	// flushTimeout bounds how long the effects of a transaction wait for its records to be written.
 	flushTimeout = 250 * time.Millisecond
+	// writeCostFactor is the ratio of a write's cost to its duration. Cost drains in real time,
+	// so it accumulates only while writes take more than 1/writeCostFactor of the time.
+	writeCostFactor = 4
+	// writeCostLimit is the accumulated cost above which no flush waits.
+	writeCostLimit = writeCostFactor * flushTimeout
 	// backlogTimeout bounds how long a table dump and the router's stop wait for all records.
 	backlogTimeout = 5 * time.Second
 	// maxQueuedSize bounds the records that wait for a blocked write.
@@ -32,7 +37,9 @@ type logWriter struct {
 	written chan struct{}
 	// isLagging means that a flush has timed out, and that written has not been nil since.
 	isLagging bool
-	failure   error
+	// costDrainedAt is the time at which the accumulated cost of writes reaches zero.
+	costDrainedAt time.Time
+	failure       error
 	// reportOnce guards onFailure, which is called outside transactions.
 	reportOnce sync.Once
 }
@@ -61,11 +68,11 @@ func (w *logWriter) queueChunks(chunks []byte) bool {
 	return true
 }
 
-// flushChunks waits up to flushTimeout for the queued chunks, unless the writer lags.
+// flushChunks waits up to flushTimeout for the queued chunks, unless the writer lags or has exceeded writeCostLimit.
 func (w *logWriter) flushChunks() {
 	notify.Send(w.requested)
 	w.mutex.Lock()
-	isLagging := w.isLagging
+	isLagging := w.isLagging || time.Until(w.costDrainedAt) > writeCostLimit
 	w.mutex.Unlock()
 	if !isLagging {
 		w.waitForWrites(flushTimeout)
@@ -112,9 +119,13 @@ func (w *logWriter) writeQueued(spare []byte) []byte {
 	if len(chunks) == 0 {
 		return chunks
 	}
+	startedAt := time.Now()
 	_, err := w.file.Write(chunks)
+	cost := writeCostFactor * min(time.Since(startedAt), flushTimeout)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	cost += max(w.costDrainedAt.Sub(startedAt), 0)
+	w.costDrainedAt = startedAt.Add(min(cost, 2*writeCostLimit))
 	if err != nil {
 		w.queued, w.failure = nil, err
 	}

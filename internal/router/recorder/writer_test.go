@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"bytes"
 	"io"
 	"testing"
 	"testing/synctest"
@@ -45,6 +46,41 @@ func TestWriteErrorOrFullQueueEndsTheRecording(t *testing.T) {
 			require.Len(t, failures, 1)
 			require.ErrorContains(t, <-failures, expected)
 			require.False(t, w.queueChunks([]byte("b")))
+		})
+	}
+}
+
+// slowFile takes delay for each write.
+type slowFile struct {
+	bytes.Buffer
+	delay time.Duration
+}
+
+func (f *slowFile) Write(data []byte) (int, error) {
+	time.Sleep(f.delay)
+	return f.Buffer.Write(data)
+}
+
+func (*slowFile) Close() error { return nil }
+
+func TestFlushesDoNotWaitForEachWriteOfASlowDisk(t *testing.T) {
+	for _, delay := range []time.Duration{5 * time.Millisecond, 100 * time.Millisecond, 240 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			file := &slowFile{delay: delay}
+			w := startLogWriter(file, func(err error) { t.Error(err) })
+			defer w.closeFile()
+			startedAt := time.Now()
+			for range 500 {
+				require.True(t, w.queueChunks([]byte("a")))
+				w.flushChunks()
+				time.Sleep(2 * time.Millisecond)
+			}
+			require.Less(t, time.Since(startedAt), 2*time.Second)
+
+			time.Sleep(2 * time.Second)
+			require.True(t, w.queueChunks([]byte("a")))
+			w.flushChunks()
+			require.Equal(t, 501, file.Len(), "a flush waits again after an idle period")
 		})
 	}
 }
