@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// reloadInterval is the minimum time between two reads of the files. They
+	// ReloadInterval is the minimum time between two reads of the files. They
 	// are read on use, so idle credentials cost nothing.
-	reloadInterval = time.Second
+	ReloadInterval = time.Second
 	// reloadTimeout limits the wait for such a read, so that a hung disk leaves the previous files in use.
 	reloadTimeout = time.Second
 	// signatureDomain separates Sign from TLS handshake signatures by the same key.
@@ -123,7 +123,7 @@ func parseKeyMaterial(leaf Leaf, update []byte) (material *keyMaterial, err erro
 
 func (c *Credentials) getMaterial() *keyMaterial {
 	c.mutex.Lock()
-	if !c.files.IsZero() && c.reloadDone == nil && time.Since(c.loadedAt) >= reloadInterval {
+	if !c.files.IsZero() && c.reloadDone == nil && time.Since(c.loadedAt) >= ReloadInterval {
 		ctx, cancel := context.WithTimeout(context.Background(), reloadTimeout)
 		c.reloadDone = ctx.Done()
 		c.loadedAt = time.Now()

@@ -161,7 +161,7 @@ func TestRevocationSurvivesSaveAndReachesRunningNode(t *testing.T) {
 			testutil.Must(0, issuer.RevokeLeaves(RoleCA, "other"))
 			testutil.Must(0, issuer.Save(directory))
 			testutil.Must(0, os.WriteFile(files.CAFile.String(), testutil.Must(LoadAuthority(directory)).RootPEM(), 0o600))
-			time.Sleep(reloadInterval)
+			time.Sleep(ReloadInterval)
 			if _, err := node.Verify(nil, signature, chain); err == nil || !strings.Contains(err.Error(), "revoked") {
 				t.Errorf("issuer AS%d: error = %v, expected a revocation", issuer.asn, err)
 			}

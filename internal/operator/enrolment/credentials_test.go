@@ -3,6 +3,7 @@ package enrolment
 import (
 	"os"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,4 +36,18 @@ func TestOutdatedAuthorityIssuesNothingUnderARetiredRoot(t *testing.T) {
 	require.NoError(t, federation.RenewMember("request.json", "response.json", 64500))
 	require.NoError(t, InstallResponse("member", "response.json"))
 	require.NoError(t, getError(IssueCredentials("member", "member/tls", identity.RoleCA, "ca", nil)))
+}
+
+func TestRenewedCredentialsAreInUseWhenTheTLSRootIsRetired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		federation := enrolMember(t)
+		testutil.Must(IssueCredentials("federation", "node", identity.RoleCA, "ca", nil))
+		node := testutil.Must(identity.Load(identity.NewFiles("node")))
+		testutil.Must(federation.ReplaceTLSRoot())
+		require.NoError(t, federation.RenewMember("request.json", "response.json", 64500))
+		previousCertificate := node.GetCertificate()
+		testutil.Must(IssueCredentials("federation", "node", identity.RoleCA, "ca", nil))
+		require.NoError(t, federation.RetireTLSRoot())
+		require.NotEqual(t, previousCertificate, node.GetCertificate())
+	})
 }

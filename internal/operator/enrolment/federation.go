@@ -218,6 +218,8 @@ func (f *Federation) ReplaceTLSRoot() (remaining []string, err error) {
 
 // RetireTLSRoot revokes the root that ReplaceTLSRoot has replaced, once no holder depends on it.
 func (f *Federation) RetireTLSRoot() error {
+	// Until ReloadInterval after its renewal, a node may still present its certificate from the old root.
+	time.Sleep(identity.ReloadInterval)
 	clients, listErr := f.listFederationClients()
 	return updateAuthority(f.directory, func(root *identity.Authority) error {
 		if !root.IsReplacingRoot() {
