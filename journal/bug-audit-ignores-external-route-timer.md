@@ -1,6 +1,6 @@
 # The audit counted the timer of a best external route as delivery time
 
-`TestBenchmarkMeasuresAStormWithAKilledRouter` found it on overloaded cores, with P2 violations "route from r15 changed (unsigned to absent)".
+Bug 334. `TestBenchmarkMeasuresAStormWithAKilledRouter` found it on overloaded cores, with P2 violations "route from r15 changed (unsigned to absent)".
 It repeated in three of three runs of that benchmark: two on a single core, and one with r16 paused three times for 4 s.
 
 **Cause.** A border advertises its best external route over iBGP for 4 to 8 s after a best-route change, and then withdraws it. The audit required
