@@ -11,3 +11,7 @@
 
 The first whole black-box run on the fixed code shared a machine with a load average above 170. Two emergencies exceeded 0.6 cycle after
 publications of 1.5 and 2.2 s. Two labs each lost about 750 routes for at most 0.35 s, both from the same millisecond, which suggests a stall of the machine.
+In a second run on a shared machine, with the seed 2264897830, two emergencies of the random rounds exceeded 0.6 cycle again.
+
+Four reproduction scripts, those of bugs 38 and 63 to 65, expect a scheduled rollover to finish beside a cut-off router or a peer that does not re-sign.
+It now waits. They pass with `allow_fallback` in that request and no other change.
