@@ -1,10 +1,15 @@
-# Open bug 340: an emergency with the same suspicion hides a revocation's row
+# An emergency with the same suspicion removed the row of a key revocation
 
-A model tester found it as a remainder of bug 286.
-Without a quorum, an emergency with the same `--suspected-at` removes an earlier `key revoke` from `key report`.
+Bug 340. A model tester found it: without a quorum, `key revoke` of a standby and then an emergency had the same `--suspected-at`. The
+standby was nowhere in `key report`.
 
-**Cause.** The CA sends the emergency first, and `isSeparateEmergency` takes equal suspicions for the rollover's own revocation.
+Cause: the report takes a revocation that follows the emergency, by position or by time, for a part of it. The CA appended the emergency
+first, and a publication that overtook both entries gave the revocation a later time.
 
-**Not tried yet.** Comparing the actor and the reason too, which would leave identical commands.
+Fix: the CA appends the entries of a key with an earlier emergency revocation first. The script still failed with that alone, so the
+report also compares the time of the CA's entry.
 
-The expected-failure test is [its script](../knownissues/scripts/same-suspicion-removes-key-revocation-row).
+Tests: `TestKeyRevocationIsRecordedBeforeALaterEmergency`, `TestKeyRevocationThatWasPublishedDuringALaterEmergencyKeepsItsRow`.
+
+Cost: none. Entries that are stored in the old order equal those of a rollover's own revocation under two clocks, so no report can
+separate them.

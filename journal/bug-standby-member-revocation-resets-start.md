@@ -1,10 +1,12 @@
-# Open bug 338: a revocation that is repeated at the standby loses its start
+# A member's revocation counted from its repetition at the standby
 
-A model tester found it as a remainder of bug 302.
-`key report` counts a pending `federation revoke` from its repetition at the standby trust anchor.
+Bug 338. A model tester found it: a `federation revoke` was pending at a stopped trust anchor and repeated at the standby. Its row had
+0.2 s, also after the first host had taken over again.
 
-**Cause.** `convertRequest` yields no entry for an earlier request on an enrolment that is already revoked.
+Cause: a request for an enrolment that was already revoked gave no entry.
 
-**Not tried yet.** Recording that request as the suspicion.
+Fix: a request that starts over a second before the recorded revocation is appended as a repetition. The ledger derives the first
+revocation's suspicion from it, also after a new enrolment. No notice changes, so replicas of earlier releases keep the same serial.
 
-The expected-failure test is [its script](../knownissues/scripts/standby-member-revocation-resets-start).
+Test: `TestRevocationStartsAtTheFirstCommandOfAnyHost`. Cost: one entry. Until that host holds the lease, see
+[bug 345](bug-standby-anchor-keeps-earlier-revocation.md).

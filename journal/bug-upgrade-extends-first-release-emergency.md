@@ -7,4 +7,8 @@ a time.
 
 Fix: both use one derivation, in `DescribeEmergency`.
 
-Test: `TestEmergencyWithOnlyADurationEndsAfterIt`. Cost: none. An entry that is already in a ledger stays wrong.
+Test: `TestEmergencyWithOnlyADurationEndsAfterIt`. Cost: none.
+
+A stored finish without a time, of an emergency from before the ledger, is read as an upper bound: `unknown` above an hour, and `exceeded`
+only if the key was valid that long. Test: `TestImportedEmergencyWithoutAFinishTimeIsExceededOnlyByItsKey`. The ledger lacks the exact end,
+and a correction by the CA would let a member shorten a recorded emergency, which the ledger promises to prevent.

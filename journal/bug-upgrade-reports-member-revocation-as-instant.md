@@ -1,10 +1,16 @@
-# Open bug 339: a delayed revocation by a v0.2.0 trust anchor counts as instant
+# A delayed revocation of a member was reported as instant during the upgrade
 
-A model tester found it beside bugs 271 and 295.
-`key report` gives 0 s for a delayed `federation revoke` while only the trust anchor runs v0.2.0.
+Bug 339. A model tester found it: with the trust anchor on v0.2.0 and down for 15 s, the row of a `federation revoke` had 0 s.
 
-**Cause.** The replicas add the entry at the publication, and the report takes its time as the start.
+Cause: the report took the only recorded time for both the command and the publication. That happened in three ways.
 
-**Not tried yet.** Treating the start of such an entry as an estimate.
+| Release v0.2.0 runs | Missing time | Fix |
+|---|---|---|
+| the trust anchor | the command | The row starts at the enrolment, as an upper bound. |
+| one replica | the publication | The row ends at the ledger's start or the next enrolment, as an upper bound. |
+| the command | the command | The trust anchor derives it from the request's `issued_until`. |
 
-The expected-failure test is [its script](../knownissues/scripts/upgrade-reports-member-revocation-as-instant).
+Tests: `TestMemberRevocationWithoutARequestCountsFromTheEnrolment`, `TestMemberRevocationWithoutAPublicationLastsUntilTheLedgerStarts` and
+`TestRevocationStartsAtTheFirstCommandOfAnyHost`.
+
+Cost: in the first two cases a prompt revocation is also `unknown` if its bound exceeds an hour, in every period that the row overlaps.

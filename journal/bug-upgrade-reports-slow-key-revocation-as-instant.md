@@ -10,4 +10,7 @@ and the provisional ledger.
 
 **Test.** `TestKeyRevocationFromBeforeTheLedgerKeepsItsDuration`.
 
-**Cost.** `key show` gives the request of such a key as its suspicion. Entries that were imported earlier stay as they are.
+**Cost.** `key show` gives the request of such a key as its suspicion.
+
+**Earlier imports.** A CA that gains the lease compares its event log with the ledger, and appends the acknowledgement as the key's
+withdrawal. That can only lengthen a row, and only until the ledger's start. Test: `TestEventLogCompletesAnEarlierImport`.

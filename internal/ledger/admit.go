@@ -141,7 +141,8 @@ func (s *State) checkEntry(entry *Entry) (hasEffect bool, refusal *Refusal) {
 		return entry.Cause.canReplace(key.Cause) || entry.HasEarlierSuspicion(&key), nil
 	case KindKeyWithdrawn: // The repository records the withdrawal of each certificate that it has held.
 		key, _ := s.GetKey(entry.Member, entry.SKI)
-		return key.Cause == CauseScheduled && key.PublishedAt.IsZero() && key.WithdrawnAt.IsZero() && !s.mayBeForeign(&key), nil
+		isRestorable := key.Cause == CauseScheduled || key.IsRevoked() && entry.GetEventTime().Before(s.GetStartTime())
+		return isRestorable && key.PublishedAt.IsZero() && key.WithdrawnAt.IsZero() && !s.mayBeForeign(&key), nil
 	case KindKeyRevokedByFederation:
 		if _, found := s.FindKey(entry.SKI); !found && !entry.Imported {
 			return false, newRefusal(CodeUnknown, "no member has certified key %s", entry.SKI)

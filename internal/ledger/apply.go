@@ -206,6 +206,7 @@ func (e *editor) applyEmergencyEntry(entry *Entry) {
 		e.markCompromised(entry.Member, entry.Router, entry)
 	case isRequested:
 		emergency.Finish = newDecision(entry)
+		emergency.FinishEstimated = emergency.Request.At.Before(e.GetStartTime()) && (entry.OccurredAt.IsZero() || entry.Estimated)
 	default:
 		return
 	}
@@ -267,6 +268,10 @@ func (e *editor) applyMemberEntry(member *Member, entry *Entry) {
 		member.CAKeys = removeSKI(member.CAKeys, entry.SKI)
 		member.EndedCAKeys = addSKIs(member.EndedCAKeys, entry.SKI)
 	case KindMemberRevoked:
+		e.backdateMemberRevocation(member, entry)
+		if entry.Actor == WriterRepository && entry.EnrolmentSKI == member.EnrolmentSKI {
+			entry.SuspectedAt = member.Certification.At // A publication does not say when the revocation was requested.
+		}
 		if entry.Imported && !entry.EnrolmentSKI.IsZero() && !slices.Contains(member.RevokedEnrolments, entry.EnrolmentSKI) {
 			imported := ImportedRevocation{newDecision(entry), entry.Estimated}
 			member.ImportedRevocations = append(slices.Clip(member.ImportedRevocations), imported)

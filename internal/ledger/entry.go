@@ -105,8 +105,8 @@ type Entry struct {
 	OccurredAt time.Time `json:"occurred_at,omitzero"`
 	// Imported marks history that the repository has not witnessed: it is only the writer's word.
 	Imported bool `json:"imported,omitempty"`
-	// Estimated means that OccurredAt is only the earliest possible time or, for KindKeyRevoked, that the key
-	// was offered to its router, which has not confirmed a switch.
+	// Estimated means that OccurredAt is only the earliest possible time, or the latest for KindEmergencyFinished.
+	// For KindKeyRevoked it means that the key was offered to its router, which has not confirmed a switch.
 	Estimated bool `json:"estimated,omitempty"`
 
 	Router       string    `json:"router,omitempty"`

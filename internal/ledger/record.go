@@ -84,7 +84,7 @@ func (k *Key) GetCauseTime() time.Time { return cmp.Or(k.CauseChangedAt, k.Revoc
 func (k *Key) GetEndOfValidity() time.Time {
 	switch {
 	case k.PublishedAt.IsZero():
-		return k.Revocation.At
+		return clock.SelectLater(k.Revocation.At, k.WithdrawnAt)
 	case k.Cause == CauseFederation:
 		return clock.SelectEarliestSet(k.GetCauseTime(), k.WithdrawnAt)
 	default:
@@ -139,6 +139,8 @@ type Emergency struct {
 	// Finish is not set while the emergency is in progress. Its Reason is a note about the result.
 	Finish   Decision `json:"finish,omitzero"`
 	Imported bool     `json:"imported,omitempty"`
+	// FinishEstimated means that the emergency preceded the ledger, and that Finish.At is only the latest possible time.
+	FinishEstimated bool `json:"finish_estimated,omitempty"`
 }
 
 // GetStart returns when the emergency's hour began.

@@ -76,6 +76,7 @@ func (s *State) ListLostEntries(recovered *State) []Entry {
 		if key, found := s.GetKey(entry.Member, entry.SKI); found { // The ASN may come from a KindKeyPublished, which is not restored.
 			entry.ASN = cmp.Or(entry.ASN, key.ASN)
 		}
+		entry.Estimated = entry.Estimated || entry.Kind == KindEmergencyFinished && entry.OccurredAt.IsZero()
 		if entry.Kind == KindHistoryGap { // Its zero OccurredAt is an unknown start.
 			entry.ExpiresAt = cmp.Or(entry.ExpiresAt, entry.Time)
 		} else {

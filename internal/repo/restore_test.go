@@ -152,6 +152,8 @@ func TestRestoredPointKeepsItsRevocations(t *testing.T) {
 		return current.applyCommand(proposal), nil
 	}
 	revocation := ledger.Entry{Kind: ledger.KindKeyRevoked, Member: firstASN, SKI: standby.SKI, Cause: ledger.CauseEmergency}
+	scheduled := ledger.Entry{Kind: ledger.KindKeyRevoked, Member: firstASN, SKI: standby.SKI, Cause: ledger.CauseScheduled}
+	published := ledger.Entry{Kind: ledger.KindKeyPublished, Member: firstASN, ASN: firstASN, SKI: standby.SKI, Time: time.Now()}
 	fillers := slices.Repeat([]ledger.Entry{{Kind: ledger.KindUnfrozen, Member: firstASN}}, 2*ledger.InitialEntryQuota)
 	for name, test := range map[string]struct {
 		delay   time.Duration
@@ -160,6 +162,8 @@ func TestRestoredPointKeepsItsRevocations(t *testing.T) {
 		"expired objects":       {delay: 1000 * 24 * time.Hour},
 		"federation revocation": {entries: []ledger.Entry{{Kind: ledger.KindKeyRevokedByFederation, Member: firstASN, SKI: standby.SKI}}},
 		"exhausted quota":       {entries: fillers},
+		"scheduled revocation":  {entries: []ledger.Entry{scheduled}},
+		"published stolen key":  {entries: []ledger.Entry{published, revocation}},
 	} {
 		restored, err := restorePoint(test.delay, test.entries...)
 		require.NoError(t, err, name)
@@ -169,6 +173,10 @@ func TestRestoredPointKeepsItsRevocations(t *testing.T) {
 	}
 	_, err := restorePoint(0, revocation)
 	require.ErrorIs(t, err, errPointNotRestored, "the replica lags behind the emergency")
+	ordinary := recovered
+	ordinary.Ledger = *ordinary.Ledger.ApplyEntries(scheduled)
+	_, err = new(validator).buildCommand(&ordinary, firstASN, publication.DiffObjects(first, second), time.Now())
+	require.ErrorContains(t, err, "the ledger has revoked router key", "only a restored point may add a revoked key")
 
 	s.Ledger = *s.Ledger.ApplyEntries(revocation)
 	key, _ := testutil.Must(restorePoint(0, revocation)).Ledger.GetKey(firstASN, stolen.SKI)

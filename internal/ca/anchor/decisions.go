@@ -141,10 +141,23 @@ func (s *memberSet) convertRequest(in memberInputs, request revocationRequest) (
 		entry.EnrolmentSKI, entry.SuspectedAt = enrolmentSKI, time.Time{}
 		// The emergency starts at the first command, unless the enrolment followed that.
 		firstRequestedAt := in.convertTime(request.FirstRequestedAt)
+		if request.RequestedAt.IsZero() {
+			firstRequestedAt = in.convertTime(rpki.EstimateIssueTime(request.IssuedUntil, in.now))
+		}
 		if enrolmentSKI == member.EnrolmentSKI && member.Certification.At.Before(firstRequestedAt.Add(issueTimeResolution)) {
 			entry.SuspectedAt = firstRequestedAt
 		}
-		entries = append(entries, entry)
+		if !slices.Contains(member.RevokedEnrolments, enrolmentSKI) {
+			entries = append(entries, entry)
+		} else if in.ledger.PrecedesMemberRevocation(&entry) {
+			// Another host has recorded a later command. Without SuspectedAt, this one is a repetition that only moves the start.
+			earlier := entry
+			earlier.ID = enrolmentSKI.String() + "-" + request.IssuedUntil.UTC().Format(time.RFC3339Nano)
+			earlier.OccurredAt, earlier.SuspectedAt = clock.SelectEarliestSet(entry.SuspectedAt, entry.OccurredAt), time.Time{}
+			if in.ledger.FindRequest(earlier.Member, earlier.Kind, earlier.ID) == 0 {
+				entries = append(entries, earlier)
+			}
+		}
 	}
 	return entries
 }
@@ -158,12 +171,12 @@ func computeDecisionTime(member ledger.Member) time.Time {
 	return latest
 }
 
-// listRequestedEnrolments returns the unrevoked enrolments that preceded request. The directory may lack the
+// listRequestedEnrolments returns the enrolments that preceded request. The directory may lack the
 // current one, which another host may also have issued after the request.
 func (s *memberSet) listRequestedEnrolments(in memberInputs, request revocationRequest) (skis []model.SKI) {
 	member := in.ledger.GetMember(request.ASN)
 	addEnrolment := func(ski model.SKI) {
-		if !ski.IsZero() && !slices.Contains(skis, ski) && !slices.Contains(member.RevokedEnrolments, ski) {
+		if !ski.IsZero() && !slices.Contains(skis, ski) {
 			skis = append(skis, ski)
 		}
 	}

@@ -31,3 +31,33 @@ func TestRepeatedRevocationStartsAtTheFirstCommandAfterTheEnrolment(t *testing.T
 		require.Equal(t, expected, entries[0].SuspectedAt)
 	}
 }
+
+func TestRevocationStartsAtTheFirstCommandOfAnyHost(t *testing.T) {
+	const asn = 64500
+	now := time.Now().UTC()
+	requestedAt, enrolmentSKI := now.Add(-3*time.Hour), model.SKI{1}
+	certification := ledger.Entry{
+		Kind: ledger.KindMemberCertified, Time: now.Add(-24 * time.Hour), Member: asn, SKI: enrolmentSKI, EnrolmentSKI: enrolmentSKI,
+	}
+	repetition := ledger.Entry{Kind: ledger.KindMemberRevoked, Time: now.Add(-time.Hour), Member: asn, EnrolmentSKI: enrolmentSKI}
+	nextEnrolment := ledger.Entry{Kind: ledger.KindMemberCertified, Time: now, Member: asn, SKI: model.SKI{2}, EnrolmentSKI: model.SKI{2}}
+	request := revocationRequest{ASN: asn, RequestedAt: requestedAt, EnrolmentSKI: enrolmentSKI}
+	for name, test := range map[string]struct {
+		request revocationRequest
+		entries []ledger.Entry
+	}{
+		"repeated at the standby":    {request, []ledger.Entry{repetition}},
+		"repeated and enrolled":      {request, []ledger.Entry{repetition, nextEnrolment}},
+		"directory lacks the member": {revocationRequest{ASN: asn, RequestedAt: requestedAt}, []ledger.Entry{repetition}},
+		"request without a time":     {revocationRequest{ASN: asn, IssuedUntil: requestedAt.Add(-time.Hour), EnrolmentSKI: enrolmentSKI}, nil},
+	} {
+		in := memberInputs{now: now, ledger: follower.View{State: new(ledger.State).ApplyEntries(certification).ApplyEntries(test.entries...)}}
+		in.ledger.State, _ = in.ledger.AppendEntries(ledger.Writer{IsCA: true}, now, new(memberSet).convertRequest(in, test.request)...)
+		member := in.ledger.GetMember(asn)
+		require.Equal(t, requestedAt, member.Revocations[0].SuspectedAt, name)
+		require.Len(t, member.Revocations, 1+len(member.RepeatedRevocationPositions), name)
+		require.Equal(t, []model.SKI{enrolmentSKI}, member.RevokedEnrolments, name)
+		in.ledger.ClockOffset = -500 * time.Millisecond
+		require.Empty(t, new(memberSet).convertRequest(in, test.request), name)
+	}
+}

@@ -22,14 +22,22 @@ import (
 
 const alarmHistoryNotImported = "history_not_imported"
 
-// importHistory appends the event log of an earlier release to the ledger, unless a CA of the member has done so.
+// importHistory appends the event log of an earlier release to the ledger.
+// If a CA of the member has done so, it appends what that import lacks.
 func (m *member) importHistory(ctx context.Context) error {
 	cycle := m.Settings.Cycle.Duration()
+	isComplete := false
+	isPending := func() bool { return m.recovered && (!m.isHistoryImported() || !isComplete && !m.view.IsProvisional) }
 	for ctx.Err() == nil {
-		if !m.waitUntil(ctx, time.Hour, func() bool { return m.recovered && !m.isHistoryImported() }) {
+		if !m.waitUntil(ctx, time.Hour, isPending) {
 			continue
 		}
-		err := m.appendHistory(ctx)
+		var err error
+		if readLocked(m, m.isHistoryImported) {
+			isComplete, err = m.completeImport(ctx)
+		} else {
+			err = m.appendHistory(ctx)
+		}
 		ca.SetErrorAlarm(m.Daemon.Alarms, alarmHistoryNotImported, daemon.SeverityWarning, err)
 		delay := computeMaxRetryDelay(cycle)
 		if _, isRefusal := errors.AsType[*ledger.Refusal](err); isRefusal {

@@ -61,3 +61,16 @@ func TestRepeatedRequestAddsItsSuspicionToAPendingRevocation(t *testing.T) {
 		require.Equal(t, "leaked", entries[0].Reason)
 	}
 }
+
+func TestKeyRevocationIsRecordedBeforeALaterEmergency(t *testing.T) {
+	h := newHarness(t)
+	status := h.GetStatus(h.now)
+	h.RequestRevocation(h.FindKey(status.StandbySKI), Cause{Actor: "operator", Emergency: true}, h.now)
+	h.runSteps()
+	id := h.startRequest(api.RolloverRequest{Emergency: true})
+	state := h.appendEntries(new(ledger.State))
+	standby, _ := state.GetKey(testASN, status.StandbySKI)
+	active, _ := state.GetKey(testASN, status.ActiveSKI)
+	require.IsIncreasing(t,
+		[]uint64{0, standby.Revocation.Position, state.FindRequest(testASN, ledger.KindEmergencyRequested, id), active.Revocation.Position})
+}

@@ -151,8 +151,20 @@ func (m *Machine) ListEntries(l *Ledger) []ledger.Entry {
 	if !m.recovered {
 		return nil
 	}
-	// An emergency goes first, so that no key of its router passes as retired.
-	entries := slices.Concat(m.listEmergencyEntries(l), m.listFormerKeyEntries(l), m.listKeyEntries(l), m.listQuarantineEntries(l))
+	// An emergency goes first, so that no key of its router passes as retired. An earlier emergency revocation has the same
+	// effect, and precedes it, so that the key report does not take it for a part of the rollover.
+	emergencies := m.listEmergencyEntries(l)
+	requestIndex := slices.IndexFunc(emergencies, func(entry ledger.Entry) bool { return entry.Kind == ledger.KindEmergencyRequested })
+	var earlier, later []ledger.Entry
+	for _, entry := range m.listKeyEntries(l) {
+		key := m.FindKey(entry.SKI)
+		if requestIndex >= 0 && key.RevokedBy.isKnownEmergency() && key.RevocationRequestedAt.Before(emergencies[requestIndex].OccurredAt) {
+			earlier = append(earlier, entry)
+		} else {
+			later = append(later, entry)
+		}
+	}
+	entries := slices.Concat(earlier, emergencies, m.listFormerKeyEntries(l), later, m.listQuarantineEntries(l))
 	for index := range entries {
 		entries[index].Member = l.Member
 		entries[index].Router = cmp.Or(entries[index].Router, m.routerName)

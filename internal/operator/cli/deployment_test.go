@@ -228,11 +228,12 @@ has_exit_code 1 pathseal health --wait 1ms --server 127.0.1.1:8443
 
 func TestRolloverListRefusesARouterNameOfTwoNetworks(t *testing.T) {
 	startGuideFederation(t).Run(`
-pathseal rollover start umea --emergency --wait
+pathseal rollover start AS64500/umea --emergency --wait
 pathseal ca enrol-router umea 127.0.3.2:8443 --config as64501/ca.toml
 pathseal config reload ca --server 127.0.3.10:8443 --credentials as64501/tls/operator
 pathseal rollover start umea --emergency --quarantine --server 127.0.3.10:8443 --credentials as64501/tls/operator
 has_output 'AS64500, AS64501' pathseal rollover list umea --server 127.0.2.10:8443,127.0.3.10:8443 --credentials federation/tls/operator
+has_output ' 64501 ' pathseal rollover status AS64501/umea --server 127.0.2.10:8443,127.0.3.10:8443 --credentials federation/tls/operator
 for query in list history; do
   has_output ' umea ' pathseal rollover $query AS64500/umea --server 127.0.2.10:8443,127.0.3.10:8443 --credentials federation/tls/operator
 done

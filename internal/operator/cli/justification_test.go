@@ -43,3 +43,17 @@ func TestEmergencyFailsIfItsCADropsTheTimeOfSuspicion(t *testing.T) {
 	follower.request.SuspectedAt = time.Now()
 	require.ErrorContains(t, follower.checkResult(t.Context(), result), "key revoke "+result.OldSKI.String()+" --suspected-at")
 }
+
+func TestKeyRevocationFailsIfItsCAIgnoresARetiredKey(t *testing.T) {
+	retired, stolen := model.KeyID{SKI: model.SKI{1}}, model.KeyID{SKI: model.SKI{2}}
+	authority := startMockCA(t, func(mux *httpapi.Mux) {
+		httpapi.HandleQuery(mux, api.PathHistory, httpapi.AllowPublic, func(*http.Request) ([]api.KeyEvent, error) {
+			return []api.KeyEvent{
+				{Type: api.EventRevocationAcknowledged, KeyID: retired},
+				{Type: api.EventRevocationAcknowledged, KeyID: stolen, Emergency: true},
+			}, nil
+		})
+	})
+	require.NoError(t, checkRevocationRecorded(t.Context(), authority, stolen.SKI))
+	require.ErrorContains(t, checkRevocationRecorded(t.Context(), authority, retired.SKI), "key revoke "+retired.SKI.String())
+}

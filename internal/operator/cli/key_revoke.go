@@ -35,7 +35,8 @@ func newKeyRevokeCommand() *cobra.Command {
 						"'pathseal key show' counts the routes that still depend on it.")
 				}
 			})
-			return cmp.Or(err, checkSuspicionRecorded(command.Context(), authority, key.SKI, request.SuspectedAt))
+			return cmp.Or(err, checkSuspicionRecorded(command.Context(), authority, key.SKI, request.SuspectedAt),
+				checkRevocationRecorded(command.Context(), authority, key.SKI))
 		})
 	command.Flags().BoolVar(&isAsFederation, "as-federation", false,
 		"revoke any member's key at the trust anchor, without that member's CA")

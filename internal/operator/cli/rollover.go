@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -41,7 +40,8 @@ func queryRouterRows[T any](
 	}
 	rows := []T{}
 	err = authority.Get(ctx, path, &rows)
-	return slices.DeleteFunc(rows, func(row T) bool { return getRouter(row) != arguments[0] }), err
+	name, _ := fleet.SplitRouterName(arguments[0])
+	return slices.DeleteFunc(rows, func(row T) bool { return getRouter(row) != name }), err
 }
 
 func showRolloverStatus(command *cobra.Command, daemons *fleet.Fleet, arguments []string) error {
@@ -125,10 +125,8 @@ func addStatusDetails(output *textOutput, status api.RolloverStatus) {
 // splitRouterNetwork removes the network from a router name such as "AS64500/umea" in arguments, and selects the CAs to query.
 func splitRouterNetwork(arguments []string) (names []string, include func(identity.Identity) bool) {
 	if len(arguments) > 0 {
-		var asn asnFlag
-		if network, name, isFound := strings.Cut(arguments[0], "/"); isFound && asn.Set(network) == nil {
-			return []string{name}, identity.AcceptRole(uint32(asn), identity.RoleCA)
-		}
+		name, include := fleet.SplitRouterName(arguments[0])
+		return []string{name}, include
 	}
 	return arguments, fleet.IsMemberCA
 }

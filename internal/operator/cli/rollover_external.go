@@ -31,7 +31,8 @@ func newRolloverEnrolCommand() *cobra.Command {
 				return err
 			}
 			var key api.EnrolledKey
-			enrolment := api.KeyEnrolment{Router: arguments[0], Request: string(request)}
+			name, _ := fleet.SplitRouterName(arguments[0])
+			enrolment := api.KeyEnrolment{Router: name, Request: string(request)}
 			err = authority.Post(command.Context(), api.PathKeyEnrol, enrolment, &key)
 			if err == nil && certificatePath != "" {
 				err = durable.WriteFile(certificatePath, []byte(key.Certificate), 0o644)
@@ -57,7 +58,8 @@ func confirmSwitch(command *cobra.Command, daemons *fleet.Fleet, arguments []str
 		return err
 	}
 	var key api.Key
-	confirmation := api.SwitchConfirmation{Router: arguments[0], SKI: ski}
+	name, _ := fleet.SplitRouterName(arguments[0])
+	confirmation := api.SwitchConfirmation{Router: name, SKI: ski}
 	if err := authority.Post(command.Context(), api.PathKeyConfirm, confirmation, &key); err != nil {
 		return err
 	}

@@ -89,10 +89,13 @@ func newRolloverStartCommand() *cobra.Command {
 func createFollowers(
 	command *cobra.Command, daemons *fleet.Fleet, template api.RolloverRequest, routers []string,
 ) ([]*rolloverFollower, error) {
-	for index, router := range routers {
-		if slices.Contains(routers[:index], router) {
-			return nil, config.InputErrorf("router %q is listed twice", router)
+	var names []string
+	for _, router := range routers {
+		name, _ := fleet.SplitRouterName(router)
+		if slices.Contains(names, name) {
+			return nil, config.InputErrorf("router %q is listed twice", name)
 		}
+		names = append(names, name)
 	}
 	followers := make([]*rolloverFollower, len(routers))
 	reporter := newProgress(command)
@@ -105,7 +108,7 @@ func createFollowers(
 				return err
 			}
 			request := template
-			request.Router = router
+			request.Router, _ = fleet.SplitRouterName(router)
 			request.ID = fmt.Sprintf("%016x", rand.Uint64())
 			request.Position = authority.RequestPosition
 			followers[index] = &rolloverFollower{request: request, daemons: daemons, authority: authority, reporter: reporter}

@@ -90,7 +90,8 @@ func newEmergencyEntry(member uint32, request ledger.Decision) *Entry {
 // isSeparateEmergency reports whether entry, the revocation of the compromised key, needs a row beside those of its router's rollovers.
 func isSeparateEmergency(key *ledger.Key, entry *Entry, rollovers []rollover, now time.Time) bool {
 	isExceeded := entry.computeDuration(now) > ledger.MaxEmergencyDuration
-	revokedAt := cmp.Or(key.ReportedStolenAt, key.Revocation.At)
+	// If the publication has overtaken the CA's entry, CauseChangedAt is the time of the request.
+	revokedAt := cmp.Or(key.ReportedStolenAt, clock.SelectEarliestSet(key.Revocation.At, key.CauseChangedAt))
 	return key.Cause == ledger.CauseFederation || !slices.ContainsFunc(rollovers, func(r rollover) bool {
 		// A revocation that the rollover has recorded with its own suspicion can have an earlier time, or one from another clock.
 		followsRequest := !revokedAt.Before(r.Request.At) ||
@@ -156,6 +157,10 @@ func describeRollover(emergency *ledger.Emergency, key *ledger.Key, member ledge
 	case finish.IsSet():
 		entry.EndedAt = clock.SelectLater(keyEndedAt, finish.At)
 		entry.Note = finish.Reason
+		if emergency.FinishEstimated && !keyEndedAt.After(entry.StartedAt.Add(ledger.MaxEmergencyDuration)) {
+			entry.isUpperBound = true
+			entry.Note = cmp.Or(finish.Reason, "the emergency finished at an unrecorded time of this period")
+		}
 	default:
 		if !keyEndedAt.IsZero() { // The routers may not have dropped the key then, so the duration is a lower bound.
 			entry.EndedAt = clock.SelectLater(keyEndedAt, emergency.Request.At)

@@ -10,6 +10,11 @@ import (
 	"pathseal.example/pathseal/internal/rpki"
 )
 
+const (
+	noteUnrecordedRequest     = "the federation revoked the member at an unrecorded time of this period"
+	noteUnrecordedPublication = "the trust anchor published the member's revocation at an unrecorded time of this period"
+)
+
 // listMemberRevocations returns one row for each revocation of member. One that preceded the ledger has up to two entries:
 // the repository's at summary.StartedAt, and the trust anchor's import.
 func listMemberRevocations(member ledger.Member, keysByEnrolmentEnd map[uint64][]*ledger.Key, summary *ledger.Summary) (entries []*Entry) {
@@ -19,7 +24,8 @@ func listMemberRevocations(member ledger.Member, keysByEnrolmentEnd map[uint64][
 	estimatedPositions := map[uint64]bool{}
 	for _, imported := range member.ImportedRevocations {
 		estimatedPositions[imported.Position] = imported.IsEstimated
-		if !slices.Contains(revocations, imported.Decision) && (imported.IsEstimated || imported.At.Before(summary.StartedAt)) {
+		isListed := slices.ContainsFunc(revocations, func(revocation ledger.Decision) bool { return revocation.Position == imported.Position })
+		if !isListed && (imported.IsEstimated || imported.At.Before(summary.StartedAt)) {
 			revocations = append(revocations, imported.Decision)
 		}
 	}
@@ -38,8 +44,16 @@ func listMemberRevocations(member ledger.Member, keysByEnrolmentEnd map[uint64][
 			entry.isUpperBound = true
 			if len(keys) == 0 {
 				entry.EndedAt = clock.SelectLater(entry.StartedAt, findEndOfImportedEnrolments(member, summary))
-				entry.Note = "the federation revoked the member at an unrecorded time of this period"
+				entry.Note = noteUnrecordedRequest
 			}
+		case revocation.Actor == ledger.WriterRepository:
+			entry.isUpperBound, entry.Note = true, noteUnrecordedRequest
+		case revocation.At.Before(summary.StartedAt) && len(keys) == 0:
+			entry.EndedAt = summary.StartedAt
+			if member.Certification.At.After(revocation.At) {
+				entry.EndedAt = findEndOfImportedEnrolments(member, summary)
+			}
+			entry.isUpperBound, entry.Note = true, noteUnrecordedPublication
 		}
 		entries = append(entries, entry)
 	}

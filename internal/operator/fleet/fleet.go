@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -220,16 +221,29 @@ func (f *Fleet) FindTrustAnchor(ctx context.Context) (*Endpoint, error) {
 		identity.AcceptRole(identity.FederationASN, identity.RoleCA), nil)
 }
 
-// FindRouterCA returns the CA that manages the router with the given name.
-func (f *Fleet) FindRouterCA(ctx context.Context, name string) (*Endpoint, error) {
-	notFound := config.InputErrorf("no CA in %s manages a router named %q", f.source, name)
+// SplitRouterName splits a name such as "AS64500/umea". include accepts the CAs of that network, or of every member if it names none.
+func SplitRouterName(qualifiedName string) (name string, include func(identity.Identity) bool) {
+	network, name, isQualified := strings.Cut(qualifiedName, "/")
+	asn, err := strconv.ParseUint(strings.TrimPrefix(strings.ToUpper(network), "AS"), 10, 32)
+	if !isQualified || err != nil || asn == 0 {
+		return qualifiedName, IsMemberCA
+	}
+	return name, identity.AcceptRole(uint32(asn), identity.RoleCA)
+}
+
+// FindRouterCA returns the CA that manages a router. See SplitRouterName for qualifiedName.
+func (f *Fleet) FindRouterCA(ctx context.Context, qualifiedName string) (*Endpoint, error) {
+	name, include := SplitRouterName(qualifiedName)
+	notFound := config.InputErrorf("no CA in %s manages a router named %q", f.source, qualifiedName)
 	if f.nodes == nil {
-		return f.findActiveCA(ctx, notFound, IsMemberCA,
+		return f.findActiveCA(ctx, notFound, include,
 			matchListItem(api.PathRollovers, func(status api.RolloverStatus) bool { return status.Router == name }))
 	}
-	index := slices.IndexFunc(f.nodes, func(node Node) bool { return node.Role == identity.RoleRouter && node.Name == name })
+	index := slices.IndexFunc(f.nodes, func(node Node) bool {
+		return node.Role == identity.RoleRouter && node.Name == name && include(identity.Identity{ASN: node.ASN, Role: identity.RoleCA})
+	})
 	if index < 0 {
-		return nil, f.newUnknownRouterError(name)
+		return nil, f.newUnknownRouterError(qualifiedName)
 	}
 	router := f.nodes[index]
 	if !router.Signing {

@@ -1,0 +1,36 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"pathseal.example/pathseal/internal/base/clock"
+)
+
+// PrecedesMemberRevocation reports whether entry, a KindMemberRevoked, starts before the recorded revocation of its enrolment.
+func (s *State) PrecedesMemberRevocation(entry *Entry) bool {
+	_, isLater := s.findLaterMemberRevocation(entry)
+	return isLater
+}
+
+// findLaterMemberRevocation returns the index in Member.Revocations of the first revocation of entry's enrolment, and whether that
+// starts more than a second after entry. A smaller difference can come from two conversions of one request to the repository's clock.
+func (s *State) findLaterMemberRevocation(entry *Entry) (index int, isLater bool) {
+	revocations := s.GetMember(entry.Member).Revocations
+	index = slices.IndexFunc(revocations, func(revocation Decision) bool {
+		return s.log.getEntry(s.log.findIndexAfter(revocation.Position-1)).EnrolmentSKI == entry.EnrolmentSKI
+	})
+	startedAt := clock.SelectEarliestSet(entry.SuspectedAt, entry.OccurredAt)
+	if index < 0 || startedAt.IsZero() || entry.Estimated {
+		return index, false
+	}
+	return index, clock.SelectEarliestSet(revocations[index].SuspectedAt, revocations[index].At).Sub(startedAt) > time.Second
+}
+
+// backdateMemberRevocation makes the recorded revocation of entry's enrolment start no later than entry.
+func (e *editor) backdateMemberRevocation(member *Member, entry *Entry) {
+	if index, isLater := e.findLaterMemberRevocation(entry); isLater {
+		member.Revocations = slices.Clone(member.Revocations)
+		member.Revocations[index].SuspectedAt = clock.SelectEarliestSet(entry.SuspectedAt, entry.OccurredAt)
+	}
+}
