@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"path/filepath"
 
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
@@ -63,12 +64,17 @@ func Run(ctx context.Context, configPath string) error {
 	})
 	output := newPublisher(tal, server, node.Alarms, cycle)
 	output.trust = trustFollower{talPath: settings.TALFile.String(), node: node}
+	endedOriginsPath := filepath.Join(settings.DataDirectory.String(), endedOriginsFileName)
+	if err := output.loadEndedOrigins(endedOriginsPath); err != nil {
+		node.Logger.Warn("reading the ended origins failed", "path", endedOriginsPath, "error", err)
+	}
 	reader = newFetcher(mirror, output, cycle)
 	reader.replicaCount = len(settings.Repository)
 	registerAPI(node, reader)
 	registerMetrics(node, reader)
 
 	tasks := []func(context.Context) error{newTask(reader.runReads), newTask(output.runTimer), newTask(forwarder.Run),
+		newTask(func(ctx context.Context) { output.saveEndedOrigins(ctx, endedOriginsPath, node.Logger) }),
 		newListenerTask(settings.Listen, server.ServeTLS), newListenerTask(settings.TCPListen, server.ServeTCP)}
 	if settings.Push {
 		tasks = append(tasks, newTask(reader.runLongPoll))

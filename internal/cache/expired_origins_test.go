@@ -1,12 +1,18 @@
 package cache
 
 import (
+	"context"
+	"log/slog"
+	"math/big"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -69,5 +75,41 @@ func TestEndedOriginsExpireWithTheirMember(t *testing.T) {
 		time.Sleep(shortLifetime - testCycle)
 		f.publishPoint(f.anchor.reissueManifest(testLifetime))
 		require.Equal(t, 1, f.expectKeysAfter(testCycle+time.Second, f.keys[1]).ROAs.Len())
+	})
+}
+
+func TestEndOfOriginsEndsTheRetentionOfThatManifestAndEarlierOnes(t *testing.T) {
+	runWithExpiringMember(t, func(t *testing.T, f *cacheFixture) {
+		f.startCache(true)
+		time.Sleep(shortLifetime + time.Hour)
+		asn, number := getMemberASN(f.members[0].Certificate), f.members[0].manifestNumber
+		f.setNotices(ledger.Notices{EndedManifests: map[uint32]*big.Int{asn: big.NewInt(number - 1), asn + 1: nil}})
+		require.Equal(t, 2, f.expectKeysAfter(time.Minute, f.keys[1]).ROAs.Len(), "the member has published since the end")
+		f.setNotices(ledger.Notices{EndedManifests: map[uint32]*big.Int{asn: big.NewInt(number)}})
+		require.Equal(t, 1, f.expectKeysAfter(time.Minute, f.keys[1]).ROAs.Len())
+		f.setNotices(ledger.Notices{})
+		f.publishPoint(f.members[1].reissueManifest(testLifetime))
+		require.Equal(t, 1, f.expectKeysAfter(time.Minute, f.keys[1]).ROAs.Len(), "a recovery has lost the end")
+	})
+}
+
+func TestRestartedCacheKeepsAnEndOfOriginsThatTheRepositoryHasLost(t *testing.T) {
+	runWithExpiringMember(t, func(t *testing.T, f *cacheFixture) {
+		path := filepath.Join(t.TempDir(), endedOriginsFileName)
+		require.NoError(t, f.publisher.loadEndedOrigins(path))
+		for _, text := range []string{"{", `{"version":2}`} {
+			require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+			require.Error(t, f.publisher.loadEndedOrigins(path))
+		}
+		previous := newPublisher(nil, nil, nil, testCycle)
+		previous.addEndedManifests(map[uint32]*big.Int{getMemberASN(f.members[0].Certificate): big.NewInt(f.members[0].manifestNumber + 1)})
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		previous.saveEndedOrigins(ctx, path, slog.Default())
+
+		time.Sleep(shortLifetime + time.Hour)
+		require.NoError(t, f.publisher.loadEndedOrigins(path))
+		f.startCache(true)
+		require.Equal(t, 1, f.expectKeysAfter(time.Minute, f.keys[1]).ROAs.Len())
 	})
 }

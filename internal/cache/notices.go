@@ -17,6 +17,8 @@ const alarmRevocationUnverified = "revocation_unverified"
 // noticeFilter applies the ledger's notices to the validated keys. The zero value has none.
 type noticeFilter struct {
 	retired []ledger.RetiredKey
+	// withheld has no signature, so a later read replaces it.
+	withheld map[model.KeyID]bool
 	// revokedSKIs only grows, so a repository that loses an entry brings no key back.
 	revokedSKIs map[model.SKI]bool
 	// verified is the latest notices whose signatures were all valid.
@@ -32,6 +34,10 @@ func (f *noticeFilter) addNotices(notices *ledger.Notices, anchors []*x509.Certi
 		f.revokedSKIs = map[model.SKI]bool{}
 	}
 	f.retired = notices.Retired
+	f.withheld = map[model.KeyID]bool{}
+	for _, id := range notices.Withheld {
+		f.withheld[id] = true
+	}
 	var failures []error
 	for _, revocation := range notices.Revoked {
 		if f.revokedSKIs[revocation.SKI] {
@@ -51,9 +57,9 @@ func (f *noticeFilter) addNotices(notices *ledger.Notices, anchors []*x509.Certi
 	return true
 }
 
-// filterKeys removes, in place, the keys that the federation has revoked. A key that remains is not retired.
+// filterKeys removes, in place, the keys that are revoked only in the ledger. A key that remains is not retired.
 func (f *noticeFilter) filterKeys(validated []rtr.Key) (keys []rtr.Key, retiredKeys []rtr.RetiredKey) {
-	keys = slices.DeleteFunc(validated, func(key rtr.Key) bool { return f.revokedSKIs[key.SKI] })
+	keys = slices.DeleteFunc(validated, func(key rtr.Key) bool { return f.revokedSKIs[key.SKI] || f.withheld[key.KeyID] })
 	for _, retired := range f.retired {
 		_, isServed := slices.BinarySearchFunc(keys, retired.KeyID, rtr.Key.Compare)
 		if !isServed && !f.revokedSKIs[retired.SKI] {

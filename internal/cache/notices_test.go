@@ -54,3 +54,13 @@ func TestKeyIsRetiredFromTheViewThatLacksItUntilAnEmergency(t *testing.T) {
 		assert.Empty(t, f.expectKeysAfter(time.Second, f.keys[1]).RetiredKeys)
 	})
 }
+
+func TestWithheldKeyIsOmittedUnderItsASNWhileItIsListed(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *cacheFixture) {
+		f.setNotices(ledger.Notices{Withheld: []model.KeyID{{ASN: 1, SKI: f.keys[0]}, {ASN: 1, SKI: f.keys[1]}}})
+		f.startCache(true)
+		f.expectKeysAfter(time.Second, f.keys[1])
+		f.setNotices(ledger.Notices{})
+		f.expectKeysAfter(time.Second, f.keys[:]...)
+	})
+}

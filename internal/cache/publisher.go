@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"sync"
 	"time"
 
@@ -47,20 +48,34 @@ type publisher struct {
 	trust     trustFollower
 	notices   noticeFilter
 	result    *rpki.Result
+	// endedManifests holds the highest values of any ledger.Notices.EndedManifests.
+	endedManifests map[uint32]*big.Int
 	// published is closed and replaced after each publication.
 	published chan struct{}
 }
 
 func newPublisher(tal *rpki.TAL, server *rtr.Server, alarms *daemon.Alarms, cycle time.Duration) *publisher {
-	validator := rpki.NewPendingValidator(tal)
-	validator.SetOriginRetention(rpki.OriginRetention{Margin: model.Cycle(cycle).ExpiryMargin(), FormatCopyPrefix: formatCopyPrefix})
-	return &publisher{validator: validator, server: server, alarms: alarms, cycle: cycle, maxROACount: rtr.MaxROACount,
-		result: &rpki.Result{}, published: make(chan struct{})}
+	p := &publisher{validator: rpki.NewPendingValidator(tal), server: server, alarms: alarms, cycle: cycle, maxROACount: rtr.MaxROACount,
+		result: &rpki.Result{}, published: make(chan struct{}), endedManifests: map[uint32]*big.Int{}}
+	p.updateOriginRetention()
+	return p
 }
 
-func formatCopyPrefix(member *rpki.Certificate) string {
-	_, asn, _ := publication.ParsePointURI(member.RepositoryURI) // A CA with another URI has no copies.
-	return fmt.Sprintf(publication.RetainedPrefixFormat, asn)
+// updateOriginRetention must follow each change of p.endedManifests.
+func (p *publisher) updateOriginRetention() {
+	p.validator.SetOriginRetention(rpki.OriginRetention{
+		Margin: model.Cycle(p.cycle).ExpiryMargin(),
+		FormatCopyPrefix: func(member *rpki.Certificate) string {
+			return fmt.Sprintf(publication.RetainedPrefixFormat, getMemberASN(member))
+		},
+		GetEndedNumber: func(member *rpki.Certificate) *big.Int { return p.endedManifests[getMemberASN(member)] },
+	})
+}
+
+// getMemberASN returns 0 for a CA outside the members' publication points.
+func getMemberASN(member *rpki.Certificate) uint32 {
+	_, asn, _ := publication.ParsePointURI(member.RepositoryURI)
+	return asn
 }
 
 // applyUpdate validates and publishes one quorum-confirmed read.
@@ -74,6 +89,7 @@ func (p *publisher) applyUpdate(update *rrdp.Update) error {
 			p.validator.PutObject(change.URI, change.Content)
 		}
 	}
+	p.addEndedManifests(update.Notices.EndedManifests)
 	anchorErr := p.applyTrust(update.Trust)
 	p.validateAndPublish(update, time.Now())
 	if !p.result.TrustAnchorValid {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"fmt"
+	"math/big"
 	"slices"
 	"time"
 
@@ -23,13 +24,17 @@ const (
 
 // Notices is what a view says about revocations beyond the RPKI's objects.
 type Notices struct {
-	// Version is the position of the last change.
+	// Version is the position of the last change, plus a hash of what DeriveNotices adds.
 	Version uint64 `json:"version"`
 	// Revoked lists the keys that the federation has revoked. A cache drops them, under any ASN.
 	Revoked []KeyRevocation `json:"revoked,omitempty"`
 	// Retired lists, the oldest first, the recently withdrawn keys whose revocation was scheduled and whose
 	// router has had no emergency since.
 	Retired []RetiredKey `json:"retired,omitempty"`
+	// Withheld lists the revoked keys whose withdrawal a recovery has lost. A cache drops them while they are listed.
+	Withheld []model.KeyID `json:"withheld,omitempty"`
+	// EndedManifests holds, by member, the number of the last manifest whose origins the federation has ended.
+	EndedManifests map[uint32]*big.Int `json:"ended_manifests,omitempty"`
 }
 
 // KeyRevocation is the trust anchor's statement that a router key is revoked. Signature covers only the SKI.
@@ -74,7 +79,7 @@ func (r KeyRevocation) Verify(anchors ...*x509.Certificate) error {
 // GetNoticesVersion returns Notices.Version.
 func (s *State) GetNoticesVersion() uint64 { return s.notices.Version }
 
-// GetNotices returns the notices for the current view.
+// GetNotices returns the notices whose changes advance the serial.
 func (s *State) GetNotices() Notices {
 	notices := s.notices
 	for _, retired := range s.retired {

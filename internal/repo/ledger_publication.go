@@ -73,6 +73,17 @@ func (o *observer) mayRestoreKey(key *ledger.Key) bool {
 	return key.Cause == ledger.CauseFederation || key.WithdrawnAt.IsZero() && !isLaterEmergency
 }
 
+// addUnpublishedRevocation revokes a key together with its restored certificate if the superseded ledger has revoked it,
+// so that no view has the key before the restoration of that entry.
+func (o *observer) addUnpublishedRevocation(member uint32, ski model.SKI) {
+	if o.superseded == nil || o.current.Ledger.IsKeyRevoked(member, ski) {
+		return
+	}
+	if key, _ := o.superseded.GetKey(member, ski); key.Cause == ledger.CauseEmergency {
+		o.addEntry(ledger.Entry{Kind: ledger.KindKeyRevoked, Member: member, SKI: ski, Cause: ledger.CauseUnknown})
+	}
+}
+
 // observeMemberPoint compares the router certificates of a member before and after it publishes nextPoint.
 // A revoked key's certificate may stay, so that no revocation depends on another, but it cannot return or be renewed.
 func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCertificate, nextPoint pointVersion) (*ledgerCommand, error) {
@@ -95,6 +106,7 @@ func (o *observer) observeMemberPoint(member uint32, previous, next []*routerCer
 		hasGainedASN := key.ASN == 0 && o.current.selectEntryASN(o.issuers, member, certificate.KeyID) != 0
 		if !isListed[certificate.SKI] && (!key.IsPublished() || isRenewed || hasGainedASN) {
 			o.addPublishedKey(member, certificate)
+			o.addUnpublishedRevocation(member, certificate.SKI)
 			hasNewKey = hasNewKey || !isRetained && o.superseded == nil
 		}
 		isListed[certificate.SKI] = true

@@ -57,11 +57,29 @@ func (c *responseCache) getLatest(r *replica, epoch uint64, build func(*state) (
 	return current, c.content, nil
 }
 
+// noticeCache holds the notices of the last state that was asked for, since their derivation visits every key of the ledger.
+type noticeCache struct {
+	mutex                 sync.Mutex
+	epoch, ledgerPosition uint64
+	notices               ledger.Notices
+}
+
+func (c *noticeCache) getNotices(current *state) ledger.Notices {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.epoch != current.Position.Epoch || c.ledgerPosition != current.Ledger.GetPosition() {
+		c.epoch, c.ledgerPosition = current.Position.Epoch, current.Ledger.GetPosition()
+		c.notices = current.Ledger.DeriveNotices(time.UnixMilli(int64(c.epoch)))
+	}
+	return c.notices
+}
+
 // rrdpServer serves standard RRDP and its extension, all without a client certificate.
 type rrdpServer struct {
 	replica                                         *replica
 	notification, snapshotNotification, attestation responseCache
 	downloads                                       *downloadLimiter
+	notices                                         noticeCache
 }
 
 func registerRRDPRoutes(mux *httpapi.Mux, r *replica) {
@@ -173,9 +191,9 @@ func (s *rrdpServer) serveUpdate(writer http.ResponseWriter, request *http.Reque
 	s.detectRollback(request, cursor.Position, current.Position)
 	return s.downloads.serveDocument(writer, request, func() *rrdp.Document {
 		document := current.buildUpdate(cursor)
-		known := request.URL.Query().Get(rrdp.ParameterNotices)
-		if known != "" && (document.IsSnapshot || known != strconv.FormatUint(current.Ledger.GetNoticesVersion(), 10)) {
-			writeNotices(writer, current.Ledger.GetNotices())
+		known, notices := request.URL.Query().Get(rrdp.ParameterNotices), s.notices.getNotices(current)
+		if known != "" && (document.IsSnapshot || known != strconv.FormatUint(notices.Version, 10)) {
+			writeNotices(writer, notices)
 		}
 		return document
 	})

@@ -144,3 +144,22 @@ func TestLedgerSeesWhatLeavesAPointWhoseCAKeyWasReplaced(t *testing.T) {
 		require.False(t, recorded.WithdrawnAt.IsZero(), "the point of AS%d", asn)
 	}
 }
+
+func TestIssuersDoNotDependOnEarlierReadsOfAReplica(t *testing.T) {
+	anchor := newTestAnchor()
+	member := anchor.certifyMember(firstASN, getTestKeys().member)
+	s := &validatedState{state: newEmptyState()}
+	require.NoError(t, s.setTrustAnchor(anchor.Certificate.Raw))
+	require.NoError(t, s.publishObjects(0, anchor.issuePoint(pointContent{1, 1, nil, listCertificates(member)}), time.Now()))
+	_, record := anchor.startKeyRollover()
+	finished := record
+	finished.Version, finished.Phase = record.Version+1, api.CAPhaseDone
+	var running validator
+	// A returning replica restores the succession before the record.
+	succession := testutil.Must(s.buildTrustCommand(nil, []api.Succession{record.Succession}))
+	for index, change := range []*trustCommand{succession, {Rollover: &record}, {Rollover: &finished}} {
+		s.state = s.applyCommand(&command{Epoch: s.Position.Epoch, Trust: change})
+		expected := testutil.Must(new(validator).getIssuers(s.state))
+		require.Len(t, testutil.Must(running.getIssuers(s.state))[firstASN], len(expected[firstASN]), "change %d", index)
+	}
+}

@@ -26,14 +26,20 @@ func newRefusal(code, format string, arguments ...any) error {
 // issuerIndex lists, by ASN, the certificates that may sign a publication point.
 type issuerIndex map[uint32][]*rpki.Certificate
 
+// issuerInputs identifies all that indexIssuers reads: the trust anchor's publication point, its key and its rollover record.
+type issuerInputs struct {
+	position        model.Position
+	successionCount int
+	rolloverVersion uint64
+}
+
 // validator decides whether a publication is acceptable. It is safe for concurrent use.
 type validator struct {
 	mutex sync.Mutex
-	// issuers was derived from the trust anchor's publication point as of position, and from its successionCount-th key.
-	successionCount int
-	position        model.Position
-	issuers         issuerIndex
-	certificates    certificateCache
+	// issuerInputs identifies the state from which issuers was derived.
+	issuerInputs issuerInputs
+	issuers      issuerIndex
+	certificates certificateCache
 	// superseded is set if the publications are those of an earlier epoch, and is the ledger of that epoch.
 	// They were acknowledged, so the checks of dates, removals and quotas do not apply again.
 	superseded *ledger.State
@@ -44,13 +50,12 @@ func (v *validator) getIssuers(current *state) (issuerIndex, error) {
 	defer v.mutex.Unlock()
 	anchor := current.getPublisher(0)
 	position := model.Position{Epoch: current.Position.Epoch, Serial: anchor.LastSerial}
-	if position != v.position || len(current.Trust.Successions) != v.successionCount {
+	if inputs := (issuerInputs{position, len(current.Trust.Successions), current.Trust.Rollovers[0].Version}); inputs != v.issuerInputs {
 		issuers, err := indexIssuers(current, anchor.Objects, false)
 		if err != nil {
 			return nil, err
 		}
-		v.position = position
-		v.successionCount = len(current.Trust.Successions)
+		v.issuerInputs = inputs
 		v.issuers = issuers
 	}
 	return v.issuers, nil

@@ -2,6 +2,7 @@ package rpki
 
 import (
 	"cmp"
+	"math/big"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +15,8 @@ type OriginRetention struct {
 	Margin time.Duration
 	// FormatCopyPrefix returns how the file names of the trust anchor's copies of member's ROAs start.
 	FormatCopyPrefix func(member *Certificate) string
+	// GetEndedNumber returns the highest number of a manifest of member whose origins the federation has ended, or nil.
+	GetEndedNumber func(member *Certificate) *big.Int
 }
 
 // expiredMember is a member whose certificate, manifest or CRL has expired.
@@ -24,8 +27,11 @@ type expiredMember struct {
 	releaseAt time.Time
 }
 
-// SetOriginRetention must be called before Validate.
-func (v *Validator) SetOriginRetention(retention OriginRetention) { v.retention = &retention }
+// SetOriginRetention must be called before Validate, and again when a result of retention's functions changes.
+func (v *Validator) SetOriginRetention(retention OriginRetention) {
+	v.retention = &retention
+	v.version++
+}
 
 // retainExpiredOrigins adds the ROAs of the expired members in anchorSet, the set of anchor that the walk has visited.
 func (w *treeWalk) retainExpiredOrigins(anchor *authority, anchorSet *objectSet) {
@@ -50,6 +56,9 @@ func (w *treeWalk) retainExpiredOrigins(anchor *authority, anchorSet *objectSet)
 		}
 		retainFrom := computeRetentionStart(Validity{set.thisUpdate, set.validity.NotAfter}, expiresAt, w.retention.Margin, w.now)
 		w.updateRetention(&member, anchorSet, retainFrom)
+		if ended := w.retention.GetEndedNumber(member.certificate); ended != nil && set.manifestNumber.Cmp(ended) <= 0 {
+			member.isRetained = false
+		}
 		w.expired[id] = member
 		if member.isRetained {
 			for _, roa := range set.getProducts(expiresAt.Add(-time.Nanosecond)).roas {

@@ -108,11 +108,7 @@ func (s *originSelector) isPublicationEnded(asn uint32) bool {
 	}
 	hash, number := s.identifyPublication(asn)
 	return slices.ContainsFunc(ends, func(end ledger.Entry) bool {
-		endedNumber, hasNumber := new(big.Int).SetString(end.Subject, 10)
-		if !hasNumber { // An earlier release recorded the end. A manifest's number is at least its time of issue in milliseconds.
-			endedNumber = big.NewInt(end.GetEventTime().UnixMilli())
-		}
-		return end.ID == hash || end.EnrolmentSKI == s.decisions.GetMember(asn).EnrolmentSKI && number.Cmp(endedNumber) < 0
+		return end.ID == hash || end.EnrolmentSKI == s.decisions.GetMember(asn).EnrolmentSKI && number.Cmp(end.GetEndedManifestNumber()) < 0
 	})
 }
 
