@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/node/api"
@@ -17,6 +18,10 @@ import (
 func createStoppedReplica(t *testing.T, names string) (recoverWith func(names string) error) {
 	directory := t.TempDir()
 	require.NoError(t, Init(InitOptions{ReplicaNames: strings.Split(names, ""), TrustAnchor: newTestAnchor().Certificate.Raw}, directory))
+	return newRecoveryFunction(directory)
+}
+
+func newRecoveryFunction(directory string) func(names string) error {
 	return func(names string) error {
 		var settings Config
 		settings.DataDirectory = config.Path(directory)
@@ -37,6 +42,20 @@ func TestRecoverRefusesToRemoveAMajorityOfTheReplicas(t *testing.T) {
 	require.ErrorContains(t, recoverWith("a"), "removes 6 of 7 replicas")
 	require.ErrorContains(t, recoverWith("abc"), "removes 4 of 7 replicas", "the five replicas have not served")
 	require.NoError(t, recoverWith("tuvwxyz"), "a backup can be recovered under new names")
+}
+
+func TestRecoverAcceptsASecondShrinkAfterTheFirstHasServed(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.NoError(t, Init(InitOptions{ReplicaNames: strings.Split("abcdefg", ""), TrustAnchor: newTestAnchor().Certificate.Raw}, directory))
+	recoverWith := newRecoveryFunction(directory)
+	require.NoError(t, recoverWith("abcde"))
+	require.NoError(t, useDirectory(directory, func(storage *store.Store, disk consensus.DiskState) error {
+		disk.Entries = []raftpb.Entry{{Term: 2, Index: 2}} // The empty entry of the epoch's first leader.
+		return storage.SaveWrite(&consensus.Write{DiskState: disk})
+	}))
+	require.ErrorContains(t, recoverWith("a"), "removes 4 of 5 replicas")
+	require.NoError(t, recoverWith("abc"))
 }
 
 func TestRecoverRevertsAnEnlargementThatHasNotServed(t *testing.T) {

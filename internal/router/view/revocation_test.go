@@ -265,6 +265,34 @@ func TestRolledBackRepositoryRestoresNoKeyAfterARestart(t *testing.T) {
 	f.expectView(0, 9)
 }
 
+func TestRolledBackRepositoryRestoresNoKeyWhenItsSerialCatchesUp(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		f := newMixedFixture(t)
+		f.deliverRetired(ledgerCache, 1, createKeys(1, 9))
+		f.deliverRetired(ledgerCache, 2, createKeys(9))
+		if isRestarted {
+			f.restartRouter()
+		}
+		f.advanceTime(time.Minute)
+		f.deliverRetired(ledgerCache, 1, createKeys(1, 9))
+		f.restartRouter()
+		f.advanceTime(time.Minute)
+		f.deliverRetired(ledgerCache, 3, createKeys(1, 8, 9))
+		f.expectView(0, 8, 9)
+	}
+}
+
+func TestLaggingCacheIsNoEvidenceOfARollback(t *testing.T) {
+	f := newSelectorFixture(t)
+	f.deliverAttested(0, 1, 0, createKeys(1, 9))
+	f.advanceTime(time.Minute)
+	f.deliverAttested(0, 2, 0, createKeys(9))
+	f.advanceTime(time.Minute)
+	f.deliverAttested(1, 1, 2*time.Minute, createKeys(1, 9))
+	f.deliverAttested(1, 3, 0, createKeys(1, 9))
+	f.expectView(0, 1, 9)
+}
+
 func TestKeyThatLeftDuringARestartBehindAStandardCacheCountsAsRevoked(t *testing.T) {
 	f := newMixedFixture(t)
 	f.deliverRetired(ledgerCache, 1, createKeys(1, 9))

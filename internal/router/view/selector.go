@@ -62,6 +62,7 @@ func (s *selector) getLastView() *View { return cmp.Or(s.view, &s.savedView) }
 func (s *selector) updateView(now Instant) {
 	for _, candidate := range s.sources {
 		s.recordHistory(candidate, now.Boot)
+		s.recordRollback(candidate.update)
 		candidate.retained = cmp.Or(candidate.update, candidate.retained)
 	}
 	if candidate := s.chooseSource(now.Boot); candidate != nil && candidate.update != s.adopted {

@@ -9,6 +9,7 @@ import (
 	"pathseal.example/pathseal/internal/base/sortedset"
 	"pathseal.example/pathseal/internal/ledger"
 	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki/rtr"
 )
 
 const (
@@ -42,6 +43,8 @@ type withdrawal struct {
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Serial is that of the attested view that lacked the key. A lower one in that epoch comes from disks that were rolled back.
 	Serial uint64 `json:"serial,omitempty"`
+	// IsRolledBack means that a later read had such a lower serial, so a higher one need not include the revocation.
+	IsRolledBack bool `json:"rolled_back,omitempty"`
 	// IsInObjects means that an attested cache which does not read the ledger has withdrawn the key.
 	IsInObjects bool `json:"in_objects,omitempty"`
 	// Source is the address of the standard cache that has withdrawn the key, if one has.
@@ -115,7 +118,7 @@ func (s *selector) mayRestore(candidate *source, entry withdrawal) bool {
 	case update.Extended:
 		// A recovery can lose a revocation, and only the ledger has those by the federation.
 		position := update.Attestation.Position
-		isComplete := (entry.Epoch == 0 || entry.Epoch == position.Epoch && entry.Serial <= position.Serial) &&
+		isComplete := (entry.Epoch == 0 || entry.Epoch == position.Epoch && entry.Serial <= position.Serial && !entry.IsRolledBack) &&
 			(update.HasRetiredKeys || entry.IsInObjects)
 		return update.ReadAt >= entry.observedAt && !slices.Contains(update.DegradedASNs, entry.ASN) &&
 			(isComplete || entry.Cause == PossiblyRevoked)
@@ -126,6 +129,36 @@ func (s *selector) mayRestore(candidate *source, entry withdrawal) bool {
 		// End of Data does not show that a validator still reads the repository, but a change of its keys does.
 		return entry.Source == candidate.address || candidate.restoredAt[entry.KeyID] > entry.observedAt ||
 			candidate.hasChanged && candidate.keysSince >= entry.observedAt+s.cycle.FreshnessLimit()
+	}
+}
+
+// recordRollback marks the revoked keys that update, which may be nil, lists in a later read at a lower serial.
+func (s *selector) recordRollback(update *rtr.Update) {
+	if update == nil || !update.Extended {
+		return
+	}
+	var marked withdrawalSet
+	position := update.Attestation.Position
+	for _, key := range update.Keys {
+		entry := s.withdrawals[key.KeyID]
+		if entry.Cause != Revoked || entry.IsRolledBack || entry.Epoch != position.Epoch || entry.Serial <= position.Serial ||
+			update.ReadAt <= entry.observedAt {
+			continue
+		}
+		if marked == nil {
+			marked = maps.Clone(s.withdrawals)
+		}
+		entry.IsRolledBack = true
+		marked[key.KeyID] = entry
+	}
+	if marked == nil {
+		return
+	}
+	s.withdrawals = marked
+	if s.view != nil {
+		next := *s.view
+		next.withdrawals, next.KeysVersion = marked, next.KeysVersion+1
+		s.view = &next
 	}
 }
 
