@@ -112,6 +112,22 @@ func TestReplaceRetiresLeaderAndAdmitsSuccessor(t *testing.T) {
 	c.requireMirrored(c.newMirror(index), members[0])
 }
 
+func TestReplacementThatLeavesNoQuorumIsRefused(t *testing.T) {
+	c, members := startCluster(t, firstASN)
+	leader := c.waitForLeader(allReplicas...)
+	followers := listOtherReplicas(leader)
+	replaceReplica := func(index int) error {
+		name := c.replicas[index].settings.Name
+		replacement := api.ReplicaReplacement{OldName: name, NewName: "next-" + name}
+		return c.operator.Post(t.Context(), c.getAddress(leader)+api.PathRepoReplace, replacement, nil)
+	}
+	for _, index := range followers[:2] {
+		testutil.WaitForSuccess(t, testTimeout, func() error { return replaceReplica(index) })
+	}
+	require.Error(t, replaceReplica(followers[2]))
+	members[0].publishSuccessor(t)
+}
+
 func TestRetiredFollowerIsNotReady(t *testing.T) {
 	c, _ := startCluster(t)
 	followers := listOtherReplicas(c.waitForLeader(allReplicas...))

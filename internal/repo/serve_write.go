@@ -47,6 +47,8 @@ func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int64)
 type writeServer struct {
 	replica   *replica
 	validator validator
+	// replacementMutex makes each replacement's checkRemainingQuorum follow the previous replacement.
+	replacementMutex sync.Mutex
 	// activeQueryCounts maps a queryKind to an *atomic.Int32.
 	activeQueryCounts sync.Map
 	// removalBarriers maps an ASN to the removalCheck, without a serial, of the last barrier that this replica has committed.
@@ -128,6 +130,8 @@ func (s *writeServer) putRouterList(request *http.Request, routerList api.Router
 }
 
 func (s *writeServer) replaceReplica(request *http.Request, replacement api.ReplicaReplacement) (api.RepoStatus, error) {
+	s.replacementMutex.Lock()
+	defer s.replacementMutex.Unlock()
 	_, err := s.replica.commitCommand(request.Context(), func(current *state) (*command, error) {
 		if current.isRetired(replacement.OldName) && slices.Contains(current.ReplicaNames, replacement.NewName) {
 			return nil, nil
@@ -135,7 +139,8 @@ func (s *writeServer) replaceReplica(request *http.Request, replacement api.Repl
 		if err := errors.Join(identity.ValidateName(replacement.NewName), current.checkReplacement(replacement)); err != nil {
 			return nil, httpapi.Errorf(http.StatusBadRequest, "%w", err)
 		}
-		return &command{Replacement: &replacement}, nil
+		err := s.replica.checkRemainingQuorum(request.Context(), current.ReplicaNames, replacement.OldName)
+		return &command{Replacement: &replacement}, err
 	})
 	return s.replica.getStatus(), err
 }
