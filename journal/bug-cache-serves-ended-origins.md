@@ -8,14 +8,18 @@ It never saw the copies, and kept the ROAs for three cycles after it resumed.
 
 **Cause.** A cache infers the end from the time of the trust anchor's manifest and from having seen the copies.
 
-**Fix.** The three cycles start when that manifest was issued, so a cache that returns later drops the ROAs at once.
+**Fix.** A first fix started the three cycles at that manifest's issue, which left (b) for a shorter pause. Now each read gives a cache the
+number of each member's last ended manifest, and the cache retains nothing up to that number. It keeps the numbers in `ended-origins.json`,
+so that no recovery takes them back.
 
-**What remains.** In (b) the ROAs stay for up to three cycles after the command. The objects are the same as when the trust anchor has
-started and not yet made the copies; telling them apart needs the cache to read `origins_ended` from the ledger, which was not built.
-Case (a) has no fix that keeps bug 116 fixed: the recovered ledger lacks the entry too, so every input of the cache is the same as in a
-history without the command.
+**What remains.** Case (a) at a cache that never read the end, or has lost its data directory. No fix keeps bug 116 fixed: the recovered
+ledger lacks the entry and the trust anchor is down, so every input of that cache is the same as in a history without the command, in which
+it must serve the ROAs. Undoing the fix of bug 116 would be worse: that bug makes prefixes unreachable after two outages, whereas this
+one keeps a former member's prefixes reachable, and needs a lost repository and a lost file besides.
 
-**Tests.** `TestRetentionEndsThreeCyclesAfterTheIssueOfTheTrustAnchorsManifest` fails without the fix.
-[The script](../knownissues/scripts/cache-serves-ended-origins) is the expected failure.
+**Tests.** `TestRetentionEndsThreeCyclesAfterTheIssueOfTheTrustAnchorsManifest`, `TestEndOfOriginsEndsTheRetentionOfThatManifestAndEarlierOnes`
+and `TestRestartedCacheKeepsAnEndOfOriginsThatTheRepositoryHasLost` fail without their fixes. Both original cases pass.
+[The script](../knownissues/scripts/cache-serves-ended-origins) now empties the cache's data directory, and is the expected failure.
 
-**Cost.** A trust anchor whose clock is behind has that much less time for its copies.
+**Cost.** A file in the cache's data directory. A trust anchor whose clock is behind has that much less time for its copies. A compromised
+replica can make a cache drop expired ROAs, as a standard validator does, until that file is deleted.

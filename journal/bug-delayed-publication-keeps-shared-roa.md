@@ -11,5 +11,6 @@ precondition, is validated again and is refused if it has a shared ROA.
 **Options.** A new precondition would make replicas of different releases diverge. Waiting for requests in progress misses those at other replicas.
 
 **Test.** `TestSharedROAValidatedBeforeARemovalCannotFollowItsBarrier` applies the publication with and without the barrier.
+It still passed when the replica never committed the barrier; `TestRemovalIsPreparedOnlyAfterItsBarrier` fails then.
 
 **Cost and limits.** One more RRDP delta for each removal. A member's very first publication has no CRL before it, and so no barrier.

@@ -8,13 +8,19 @@ with its caches. The key was `valid` again. It is fixed in part.
 **Fix.** A withdrawal stores the serial, and a lower one restores nothing. The key also stays out after the `repo recover` that the alarm
 `repo_rolled_back` asks for.
 
-**What remains.** A router that has no record of the revocation accepts the key. No fix is possible there: with the CA down, every input
-that it gets is the same as in a history without the revocation. A router with the record accepts the key once the serial has passed the
-stored one, unless the CA has returned first. Making every withdrawal final would end that, but one faulty cache could then remove
-valid keys from a router for 90 days, so it was not built.
+**Second fix.** The key still returned once the serial had passed the stored one. Now a read that began after the withdrawal, has a lower serial
+and lists the key makes the withdrawal final. It need not become the view.
 
-**Test.** `TestRolledBackRepositoryRestoresNoKeyAfterARestart` fails without the fix.
-[The script](../knownissues/scripts/disk-rollback-restores-revoked-key) now removes the router's record, and is the expected failure.
-[A second one](../knownissues/scripts/disk-rollback-serial-catches-up) lets the serial catch up.
+**What remains, given up.** A router that has no record of the revocation accepts the key. No fix is possible there: with the CA down, every
+input that it gets is the same as in a history without the revocation.
 
-**Cost.** The optional field `serial` in `withdrawn-keys.json`.
+A router with the record accepts the key if it gets no read until the serial has caught up. Its inputs are then those of a key that a faulty
+cache or replica has omitted for a while. An attempt made every attested withdrawal final. `TestDisagreeingCachesDoNotAlternate` and
+`TestWithdrawalIsRememberedUntilTheKeyReturnsOrItsCertificateExpires` failed with it: one faulty cache removes valid keys from a router for
+90 days, which is worse than a bug that needs five disks. RTR would have to say which withdrawals come from a CRL; that was not tried.
+
+**Tests.** `TestRolledBackRepositoryRestoresNoKeyAfterARestart` and `TestRolledBackRepositoryRestoresNoKeyWhenItsSerialCatchesUp` fail without
+their fixes. In the expected failures the router [lacks its record](../knownissues/scripts/disk-rollback-restores-revoked-key), or
+[is down while the serial catches up](../knownissues/scripts/disk-rollback-serial-catches-up).
+
+**Cost.** The optional fields `serial` and `rolled_back` in `withdrawn-keys.json`.

@@ -11,8 +11,10 @@ Otherwise the replica keeps its copy and raises `repo_restore_failed`.
 
 **Test.** `TestRestoredPointKeepsItsRevocations` has its earlier refusal again.
 
-**Cost.** The other revocations of a refused point wait for a later point or for the CA: only the CA can sign a point without both keys. A
-replica that stopped between the ledger entry and its publication still restores the key.
+**Second fix.** A replica that stopped between the ledger entry and its publication still restored the key, and in a lab a route under it
+was `valid`. Refusing that point too would lose its other revocations, and only the CA can sign a point without both keys. So caches now
+drop [every published key that was revoked before the recovery](bug-recovery-without-holders-restores-revoked-key.md), whichever point is
+restored. A restored point and the revocation of such a key are one command, so no view lies between them.
+`TestRestoredPointWithholdsAKeyThatItsReplicaHasRevoked` fails without that, and the lab's script passes.
 
-**Open.** `lagging-replica-restores-revoked-key` shows that in a lab: a route under the key is `valid` although the ledger has its revocation.
-A CA sends the entry and the publication together, so the script appends the entry in the stopped CA's name to fix their order.
+**Cost.** Standard validators need the SLURM file for these keys.

@@ -10,6 +10,13 @@ member's key has signed, and that CA is down or uncooperative in this case. The 
 - The trust anchor can revoke or reissue the member's CA certificate. That removes the keys of all routers of the ASN, and is what
   `federation revoke` does. Doing so for one key would make every other router of the member lose its signed routes.
 
+**Failed attempt.** A build whose replicas omit the revoked certificate from RRDP ran the script against v0.2.0 caches. The running caches kept all
+six keys, and the route was still `valid` after four cycles. Restarted, they served four keys and no ROA: the member had lost its other key
+and its origins too. The change was discarded.
+
+**Why no edit of the trust anchor's objects works.** A router certificate depends on them only through the member's CA certificate: its key,
+validity and resources. Two router certificates of one CA and ASN agree in all of those, so such an edit invalidates both or neither.
+
 A model reviewer named two more, and neither has been built. A v0.2.0 cache relays the TLS trust update, which could carry a signed revocation
 to a current router; that helps only during an upgrade in an order that the manual does not use. The trust anchor could revoke the member and
 certify its other keys itself, but the member would then have to enrol again for one key.

@@ -11,6 +11,7 @@ them while the disk has no log entry of the new epoch.
 
 **Tests.** `TestRecoverRefusesToRemoveAMajorityOfTheReplicas` and `TestRecoverRevertsAnEnlargementThatHasNotServed` fail without the fix.
 The first had required seven to five to three to succeed, and now requires its refusal.
+`TestRecoverAcceptsASecondShrinkAfterTheFirstHasServed` has the accepted case.
 
 **Cost and limits.** An optional field in the stored state. A list of the same length may still have any names, so that a backup can be
 recovered onto new machines. The command sees one disk: if that lacks every entry of an epoch that did serve, only the comparison of logs

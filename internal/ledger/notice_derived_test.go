@@ -27,7 +27,9 @@ func TestKeyIsWithheldOnlyIfARecoveryHasLostItsWithdrawal(t *testing.T) {
 		"later quarantine":   {[]Entry{scheduled, newEntry(KindQuarantined, "", 1, time.Second)}, 1, 0},
 		"withdrawn":          {entries: []Entry{emergency, newEntry(KindKeyWithdrawn, "", 1, -time.Minute)}},
 		"after the recovery": {entries: []Entry{newEntry(KindKeyRevoked, CauseEmergency, 1, -time.Minute)}},
-		"other member":       {entries: []Entry{newEntry(KindKeyPublished, "", 2, time.Hour), newEntry(KindKeyRevoked, CauseEmergency, 2, time.Minute)}},
+		"other member": {entries: []Entry{
+			newEntry(KindKeyPublished, "", 2, time.Hour), newEntry(KindKeyRevoked, CauseEmergency, 2, time.Minute),
+		}},
 	} {
 		state := new(State).ApplyEntries(newEntry(KindKeyPublished, "", 1, time.Hour)).ApplyEntries(test.entries...)
 		notices := state.DeriveNotices(recoveredAt)

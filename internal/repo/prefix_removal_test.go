@@ -2,6 +2,7 @@ package repo
 
 import (
 	"encoding/json"
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
@@ -42,4 +43,25 @@ func TestSharedROAValidatedBeforeARemovalCannotFollowItsBarrier(t *testing.T) {
 	require.Equal(t, owner.Objects, s.getPublisher(firstASN).Objects)
 	_, err := s.validator.buildCommand(s.state, firstASN, changes, now)
 	require.ErrorContains(t, err, "that the trust anchor is removing")
+}
+
+func TestRemovalIsPreparedOnlyAfterItsBarrier(t *testing.T) {
+	c, members := startCluster(t, firstASN)
+	member, anchor := members[0], &testPublisher{testCA: c.anchor, client: c.newPublicationClient(0, allReplicas...)}
+	for _, publisher := range []*testPublisher{anchor, member} {
+		publisher.requestLease(t, createLeaseRequest(publisher.Key, 1))
+	}
+	published := member.publishSuccessor(t)
+	removal := api.PrefixRemoval{CurrentSerial: member.Certificate.SerialNumber.String(), NextSerial: "9"}
+	record := api.AnchorRecord{Version: api.AnchorRecordVersion, Removals: map[uint32]api.PrefixRemoval{firstASN: removal}}
+	content := testutil.Must(json.Marshal(record))
+	testutil.WaitForSuccess(t, testTimeout, func() error { return anchor.client.WriteRecord(t.Context(), content) })
+	testutil.WaitForSuccess(t, testTimeout, func() error {
+		serials, err := anchor.client.ListPreparedRemovals(t.Context())
+		if err == nil && len(serials) == 0 {
+			return errors.New("the removal is not prepared")
+		}
+		return err
+	})
+	require.Greater(t, c.requireMirrored(c.newMirror(allReplicas...), member).Attestation.Position.Serial, published.Serial)
 }
