@@ -5,6 +5,11 @@ A model tester found this remainder of bug 316. After a restart, the dial reache
 
 **Cause.** `hasSharedEndpoint` compares addresses, and cannot know that two belong to one speaker. Port 0 for the other peer avoids the dial.
 
-**Not tried yet.** Storing which peers' last sessions had graceful restart, and dialling only those.
+**Partial fix.** The router closes such a connection without a NOTIFICATION (`TestDialOfAPassivePeerSendsAnotherSpeakerNoNotification`), at no cost.
+BIRD then lost nothing in one of two runs. In the other it lacked the route for 10 s, until the router advertised, instead of all 40 s observed.
+The script now forces that order: the dial arrives after BIRD's new session, and BIRD takes the connection itself for a second restart.
+
+**Given up.** The harm is done before any message identifies the speaker. A peer that does not listen and a waiting FRR look alike until they
+are dialled. Storing which peers had graceful restart would exclude only some of the former, and none at the upgrade; that was not built.
 
 The expected-failure test is [its script](../knownissues/scripts/passive-dial-resets-peer-at-second-address).

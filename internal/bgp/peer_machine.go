@@ -226,10 +226,13 @@ func (m *peerMachine) sendOpen(h *handshake) error {
 // acceptOpen resolves collisions and moves h to OpenConfirm.
 func (m *peerMachine) acceptOpen(h *handshake) error {
 	expectedID := cmp.Or(m.peer.config.RouterID, h.remote.routerID)
-	if !h.isInbound && (h.remote.asn != m.peer.config.ASN || h.remote.routerID != expectedID) {
+	err := cmp.Or(m.peer.checkOpen(&h.remote), m.shutdownReason)
+	if m.peer.config.Passive && !h.isInbound && (h.remote.asn != m.peer.config.ASN || h.remote.routerID != expectedID) {
 		m.peer.hasDialledOtherSpeaker.Store(true)
+		// That speaker may be another peer, which would drop its retained routes after a NOTIFICATION.
+		h.closeConnection(nil)
 	}
-	if err := cmp.Or(m.peer.checkOpen(&h.remote), m.shutdownReason); err != nil {
+	if err != nil {
 		return err
 	}
 	// RFC 4724 section 5: only a peer that can restart replaces an open session.

@@ -3,7 +3,9 @@ package bgp
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"syscall"
 	"testing"
@@ -199,4 +201,59 @@ func TestBFDOutlastsTheSessionsOfAClosedSpeaker(t *testing.T) {
 	go speakers[0].Close()
 	require.Eventually(t, func() bool { return !isUp() }, testTimeout, time.Millisecond)
 	require.GreaterOrEqual(t, time.Since(closedAt), bfd.ShutdownDelay)
+}
+
+// acceptDial adds a peer of AS 64501 with config, and returns a function that answers the speaker's next connection with open.
+func acceptDial(t *testing.T, config PeerConfig, handler Handler) func(open openMessage) *handshake {
+	listener := testutil.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	t.Cleanup(func() { _ = listener.Close() })
+	require.NoError(t, listener.SetDeadline(time.Now().Add(testTimeout)))
+	config.Address, config.ASN, config.ConnectRetry = listener.Addr().String(), 64501, 10*time.Millisecond
+	testutil.Must(startSpeaker(t, 64500, 1).AddPeer(config, handler))
+	return func(open openMessage) *handshake {
+		h := newHandshake(testutil.Must(listener.AcceptTCP()), false)
+		h.local = open
+		t.Cleanup(func() { h.closeConnection(nil) })
+		require.NoError(t, h.exchangeOpens())
+		return h
+	}
+}
+
+func TestDialOfAPassivePeerSendsAnotherSpeakerNoNotification(t *testing.T) {
+	t.Parallel()
+	for _, isPassive := range []bool{false, true} {
+		answerDial := acceptDial(t, PeerConfig{Passive: isPassive, RestartDeadline: time.Now().Add(time.Hour)}, testHandler(nil))
+		err := answerDial(openMessage{asn: 64502, routerID: makeRouterID(2), fourByteASN: true}).readOpen()
+		require.Error(t, err)
+		require.Equal(t, isPassive, AllowsGracefulRestart(err), "the handshake ended with %v", err)
+	}
+}
+
+// restartingHandler offers the Restart State bit.
+type restartingHandler struct{ testHandler }
+
+func (restartingHandler) LocalCapabilities() Capabilities {
+	return Capabilities{Families: bothFamilies, GracefulRestart: true, Restarting: true, RestartFamilies: bothFamilies, ForwardingPreserved: bothFamilies}
+}
+
+func TestOnlyAGracefullyRestartedStandardPeerGetsNoRestartStateBit(t *testing.T) {
+	t.Parallel()
+	for name, editCapabilities := range map[string]func(*Capabilities){
+		"restarted":                func(*Capabilities) {},
+		"not restarted":            func(c *Capabilities) { c.Restarting = false },
+		"without forwarding state": func(c *Capabilities) { c.ForwardingPreserved = [FamilyCount]bool{} },
+		"Pathseal":                 func(c *Capabilities) { c.Features = FeatureExportClass },
+	} {
+		open := openMessage{asn: 64501, routerID: makeRouterID(2), fourByteASN: true, capabilities: restartingHandler{}.LocalCapabilities()}
+		editCapabilities(&open.capabilities)
+		answerDial := acceptDial(t, PeerConfig{}, restartingHandler{make(testHandler, 1)})
+		h := answerDial(open)
+		if name == "restarted" {
+			require.ErrorIs(t, h.readOpen(), io.EOF, "expected no NOTIFICATION after the first OPEN")
+			h = answerDial(open)
+		}
+		require.Equal(t, name != "restarted", h.remote.capabilities.Restarting, name)
+		_, err := h.readBody(TypeKeepalive, 0)
+		require.NoError(t, err, name)
+	}
 }
