@@ -104,6 +104,21 @@ as long on every machine. bbolt disables read-ahead, so with an empty page cache
 now mapped with `MAP_POPULATE`. No test in `make test` covers that. The first two runs raised `ledger_revocation_unpublished` after some outages, rightly: the outage fell
 between a revocation's entry and its publication.
 
+## Power loss on one machine
+
+`scripts/power-loss.sh` runs the same clients against five replicas, each on its own loop device. A power loss shuts the file system
+down without a flush, kills the process and mounts the disk again. Two thirds of the losses hit all five, and a third wipe two disks.
+
+At e364a0d on XFS, 190 s had 39 losses. All 150 losses of a disk discarded a write without fsync. None of 3,102 acknowledged publications,
+ledger entries and revocations each was lost, nor any of 6,515 other writes, and all histories were linearizable.
+
+With bbolt's `NoSync`, the check failed at the first loss of all five, after which three replicas reported their data as lost.
+A first version of the script ran `repo init`, whose epoch is the time, and so failed the test's check for epoch 1.
+
+It cannot show a drive that loses, reorders or tears writes in its own cache, because a write that reached the loop device survives
+even without a flush. An fsync also commits other files' earlier metadata in these file systems, so a missing fsync of a directory can pass.
+The five disks stop some milliseconds apart, their processes see I/O errors before they die, and peers see connections close at once.
+
 ## On one machine
 
 `TestClientHistoryIsLinearizableUnderFaults -faults 120 -fault-seed 7` (partitions, pauses, kills,

@@ -49,7 +49,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	} {
 		sink.emitGauge("received_routes", "Routes in Adj-RIB-In by state.", count, "state", state)
 	}
-	if len(c.config.Caches) > 0 {
+	if c.expectsView() {
 		sink.emitFlag("view_fresh", "1 while the view is younger than two cycles.", status.View.State == viewFresh)
 		sink.emitMetric(prometheus.GaugeValue, "view_age_seconds", "Age of the view.", status.View.AgeSeconds)
 		sink.emitGauge("view_keys", "Router keys in the view.", status.View.KeyCount)

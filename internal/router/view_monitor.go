@@ -58,10 +58,15 @@ func (r *router) monitorView(ctx context.Context) error {
 	}
 }
 
+// expectsView is false for a legacy router that has only ROA-only sources, or none.
+func (r *router) expectsView() bool {
+	return r.config.BGPsec || r.views.getSnapshot().origins.ExpectsView
+}
+
 func (r *router) updateViewAlarms(isFresh bool, signing signingState) {
 	alarms := r.daemon.Alarms
 	origins := r.views.getSnapshot().origins
-	alarms.Set(!isFresh && (origins.ExpectsView || r.config.BGPsec), "view_stale", daemon.SeverityCritical,
+	alarms.Set(!isFresh && r.expectsView(), "view_stale", daemon.SeverityCritical,
 		"no cache has provided a view younger than two cycles and than the router's start")
 	alarms.Set(origins.FailedSourceCount > 0, "roa_source_failed", daemon.SeverityWarning,
 		fmt.Sprintf(`%d ROA-only sources do not answer; their payloads are used until they expire; "view show" gives the errors`,

@@ -40,15 +40,17 @@ func (i *Import) GetSenderFlags() Flags {
 // IPv6 next hop (RFC 2545), if there is one.
 func (i *Import) SelectNextHop(family bgp.Family, address, linkLocal netip.Addr) NextHop {
 	session := &i.session
-	if linkLocal.IsValid() && linkLocal.IsLinkLocalUnicast() && session.Interface != 0 &&
-		(address.IsUnspecified() || address.Is4In6() || session.RemoteAddress.IsLinkLocalUnicast()) {
+	isDirect := i.Role != RoleInternal && !i.settings.IsMultihop
+	// Any other peer may pass on a link-local address of another link.
+	prefersLinkLocal := session.RemoteAddress.IsLinkLocalUnicast() && (isDirect || linkLocal == session.RemoteAddress)
+	if linkLocal.IsLinkLocalUnicast() && session.Interface != 0 && (address.IsUnspecified() || address.Is4In6() || prefersLinkLocal) {
 		address = linkLocal
 	}
 	nextHop := NextHop{Address: address.As16(), Family: family}
 	nextHop.UsesDefaultRoute = session.UsesDefaultRoute && address == session.RemoteAddress
 	// RFC 4271 section 6.3 confines the next hops of a directly connected eBGP peer to the shared link.
 	// On an IPv6 session, that link may have no IPv4 subnet, so the peer may give its identifier.
-	isConfined := i.Role != RoleInternal && !i.settings.IsMultihop && (address != session.RemoteID || session.RemoteAddress.Is4())
+	isConfined := isDirect && (address != session.RemoteID || session.RemoteAddress.Is4())
 	// An IGP may carry IPv4 link-local addresses of other links.
 	if isConfined || address.IsLinkLocalUnicast() && (address.Is6() || address == session.RemoteAddress) {
 		nextHop.Interface = session.Interface

@@ -21,3 +21,20 @@ func TestIPv4LinkLocalNextHopOfAnotherLinkIsRoutedAndReflected(t *testing.T) {
 		require.Equal(t, expectedInterface == 0, new(Export).getUnchangedNextHop(&route, family) == address, text)
 	}
 }
+
+func TestLinkLocalNextHopOfAnotherLinkDoesNotReplaceTheGlobalOne(t *testing.T) {
+	for _, test := range []struct {
+		role                         Role
+		address, linkLocal, expected string
+	}{
+		{RoleInternal, "2001:db8::3", "fe80::3", "2001:db8::3"},
+		{RoleInternal, "2001:db8::2", "fe80::2", "fe80::2"},
+		{RoleInternal, "::", "fe80::3", "fe80::3"},
+		{RoleProvider, "2001:db8::3", "fe80::3", "fe80::3"},
+	} {
+		importer := Import{session: Session{Interface: 7, RemoteAddress: netip.MustParseAddr("fe80::2")}}
+		importer.Role = test.role
+		nextHop := importer.SelectNextHop(bgp.IPv6, netip.MustParseAddr(test.address), netip.MustParseAddr(test.linkLocal))
+		require.Equal(t, test.expected, netip.AddrFrom16(nextHop.Address).String(), "%+v", test)
+	}
+}
