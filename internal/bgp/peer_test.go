@@ -233,7 +233,9 @@ func TestDialOfAPassivePeerSendsAnotherSpeakerNoNotification(t *testing.T) {
 type restartingHandler struct{ testHandler }
 
 func (restartingHandler) LocalCapabilities() Capabilities {
-	return Capabilities{Families: bothFamilies, GracefulRestart: true, Restarting: true, RestartFamilies: bothFamilies, ForwardingPreserved: bothFamilies}
+	return Capabilities{
+		Families: bothFamilies, GracefulRestart: true, Restarting: true, RestartFamilies: bothFamilies, ForwardingPreserved: bothFamilies,
+	}
 }
 
 func TestOnlyAGracefullyRestartedStandardPeerGetsNoRestartStateBit(t *testing.T) {
