@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"pathseal.example/pathseal/internal/ca/publisher"
 	"pathseal.example/pathseal/internal/ca/succession"
@@ -155,6 +156,12 @@ func (r *keyRing) updateState(update func(*api.CAKeys)) error {
 		if err != nil {
 			return err
 		}
+	}
+	if state.succession != nil && record.Phase != api.CAPhaseRevoke &&
+		record.NewSKI == r.stored.Certificate.SKI && state.findCertified(record.OldSKI) == nil {
+		// `repo recover` has lost the end of the rollover, and the earlier phases need the destroyed key.
+		state.Rollover.Phase, state.Rollover.PhaseStartedAt = api.CAPhaseRevoke, time.Now().UTC()
+		state.Rollover.Version++
 	}
 	r.state = state
 	var issuers []*rpki.Issuer

@@ -26,6 +26,8 @@ type InitOptions struct {
 	ReplicaNames []string
 	// TrustAnchor is the DER certificate. It fixes the rsync host and the base of RRDP URLs.
 	TrustAnchor []byte
+	// Successions must lead from the trust anchor's first key to TrustAnchor, if that has a later key.
+	Successions []api.Succession
 	// Epoch defaults to 1. It must exceed any epoch that running caches and routers have seen.
 	Epoch uint64
 }
@@ -37,7 +39,7 @@ func NewEpoch() uint64 { return uint64(time.Now().UnixMilli()) }
 // repository. One directory is enough: blank replicas copy it at the first start.
 func Init(options InitOptions, dataDirectories ...string) error {
 	initial := &state{FormatVersion: maxFormatVersion, ReplicaNames: options.ReplicaNames}
-	if err := cmp.Or(validateReplicaNames(options.ReplicaNames), initial.setTrustAnchor(options.TrustAnchor)); err != nil {
+	if err := cmp.Or(validateReplicaNames(options.ReplicaNames), initial.setInitialTrust(options)); err != nil {
 		return &config.InputError{Err: err}
 	}
 	return createRepository(initial, cmp.Or(options.Epoch, 1), dataDirectories...)
@@ -57,6 +59,31 @@ func createRepository(initial *state, epoch uint64, dataDirectories ...string) e
 		})
 	}
 	return err
+}
+
+// setInitialTrust stores the trust anchor's first certificate and its successions, so that every locator works.
+func (s *state) setInitialTrust(options InitOptions) error {
+	anchor, err := rpki.ParseCertificate(options.TrustAnchor)
+	if err != nil || anchor.GetKeyLabel() == "" {
+		return s.setTrustAnchor(options.TrustAnchor)
+	}
+	if len(options.Successions) > 0 {
+		if err := s.setTrustAnchor(options.Successions[0].Previous); err != nil {
+			return err
+		}
+		trust, err := s.buildTrustCommand(nil, options.Successions)
+		if err != nil {
+			return err
+		}
+		s.Trust = s.Trust.applyCommand(0, trust)
+		for _, certificate := range s.listAnchorCertificates() {
+			if slices.Equal(anchor.RawSubjectPublicKeyInfo, certificate.RawSubjectPublicKeyInfo) {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("key %X has replaced an earlier key of the trust anchor; "+
+		"copy the trust anchor's current members/anchor-successions.json to that path beside the certificate", anchor.SKI)
 }
 
 func (s *state) setTrustAnchor(der []byte) error {

@@ -18,6 +18,8 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/repo/consensus"
+	"pathseal.example/pathseal/internal/repo/store"
 	"pathseal.example/pathseal/internal/rpki"
 )
 
@@ -162,4 +164,23 @@ func TestIssuersDoNotDependOnEarlierReadsOfAReplica(t *testing.T) {
 		expected := testutil.Must(new(validator).getIssuers(s.state))
 		require.Len(t, testutil.Must(running.getIssuers(s.state))[firstASN], len(expected[firstASN]), "change %d", index)
 	}
+}
+
+func TestInitWithALaterAnchorKeyStoresItsSuccessions(t *testing.T) {
+	t.Parallel()
+	first, directory := newTestAnchor(), t.TempDir()
+	second, firstRecord := first.startKeyRollover()
+	third, secondRecord := second.startKeyRollover()
+	options := InitOptions{ReplicaNames: []string{"a", "b", "c"}, TrustAnchor: third.Certificate.Raw}
+	for _, record := range []api.CARolloverRecord{firstRecord, secondRecord} {
+		require.ErrorContains(t, Init(options, directory), "anchor-successions.json")
+		options.Successions = append(options.Successions, record.Succession)
+	}
+	require.NoError(t, Init(options, directory))
+	require.NoError(t, useDirectory(directory, func(_ *store.Store, disk consensus.DiskState) error {
+		content := testutil.Must(replayLog(disk))
+		require.Equal(t, first.Certificate.Raw, content.TrustAnchor)
+		require.Equal(t, options.Successions, content.Trust.Successions)
+		return nil
+	}))
 }

@@ -5,9 +5,12 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"pathseal.example/pathseal/internal/ca"
+	"pathseal.example/pathseal/internal/ca/anchor"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/durable"
@@ -58,7 +61,11 @@ func newRepoInitCommand() *cobra.Command {
 				return config.NewFileError(trustAnchorPath, errors.New("expected a certificate in PEM"))
 			}
 			options := repo.InitOptions{ReplicaNames: settings.ListReplicaNames(), TrustAnchor: block.Bytes, Epoch: repo.NewEpoch()}
-			return repo.Init(options, settings.DataDirectory.String())
+			options.Successions, err = anchor.LoadSuccessions(filepath.Join(filepath.Dir(trustAnchorPath), ca.MembersDirectoryName))
+			if initErr := repo.Init(options, settings.DataDirectory.String()); initErr != nil {
+				return errors.Join(initErr, err) // The trust anchor's first key needs no successions.
+			}
+			return nil
 		})
 	command.Flags().StringVar(&trustAnchorPath, "trust-anchor", "", "`FILE` with the trust anchor certificate in PEM")
 	requireFlags(command, "trust-anchor")
