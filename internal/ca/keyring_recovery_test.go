@@ -27,7 +27,7 @@ func TestRolloverWhoseOldKeyIsDestroyedContinuesInPhaseRevoke(t *testing.T) {
 	next := NewIssuer(newKey, testutil.Must(succession.Verify()).Next)
 	for _, phase := range []string{api.CAPhaseStage, api.CAPhaseDistribute} {
 		ring := newKeyRing(&Config{TrustAnchor: true}, next)
-		ring.alarms, ring.publisher = daemon.NewAlarms(slog.New(slog.DiscardHandler)), new(publisher.Publisher)
+		ring.alarms, ring.publisher = daemon.NewAlarms(slog.New(slog.DiscardHandler)), publisher.New(publisher.Options{Issuer: next})
 		rollover := api.CARollover{Phase: phase, OldSKI: previous.Certificate.SKI, NewSKI: next.Certificate.SKI}
 		require.NoError(t, ring.updateState(func(known *api.CAKeys) {
 			known.Certificates = [][]byte{succession.Next}

@@ -129,27 +129,32 @@ func (a *anchorDaemon) exchangeTrust(ctx context.Context, local api.Trust, versi
 	}
 	a.trust.mutex.Lock()
 	defer a.trust.mutex.Unlock()
-	if stored, err := a.directory.loadSuccessions(); err != nil {
+	if err := a.storeSuccessions(merged.Successions); err != nil {
 		return err
-	} else if len(merged.Successions) > len(stored) {
-		if err := a.storeSuccessions(merged.Successions); err != nil {
-			return err
-		}
 	}
 	a.trust.acknowledged = version
 	a.trust.publishedUpdate = merged.TLSUpdate
 	return nil
 }
 
-// storeSuccessions requires trust.mutex.
+// storeSuccessions requires trust.mutex. It checks the locator even if the successions are stored, since a restore can have replaced it.
 func (a *anchorDaemon) storeSuccessions(successions []api.Succession) error {
-	path := a.directory.joinPath(ca.SuccessionsFileName)
-	return a.trust.writer.RunWrite(path, func() error {
-		if err := a.writeLocator(successions[len(successions)-1]); err != nil {
+	stored, err := a.directory.loadSuccessions()
+	if err != nil || len(successions) < max(len(stored), 1) {
+		return err
+	}
+	path, isStored := a.directory.joinPath(ca.SuccessionsFileName), len(successions) == len(stored)
+	err = a.trust.writer.RunWrite(path, func() error {
+		if err := a.writeLocator(successions[len(successions)-1]); err != nil || isStored {
 			return err
 		}
 		return writeVersionedJSON(path, successions)
 	})
+	if err != nil && isStored { // The confirmation of a revocation does not depend on the locator.
+		a.Daemon.Logger.Warn("updating the trust anchor locator failed", "error", err)
+		return nil
+	}
+	return err
 }
 
 // writeLocator makes TALFileName locate the next key of succession at the same hosts.
