@@ -24,7 +24,7 @@ What model testers and reviewers suspected, and what was tried. "Router test" me
 | Early copies count as original disks | Earlier | [Bug 153](bug-initial-copy-counts-as-original-disk.md) |
 | A federation operator trusts a revoked member | Earlier | [Bug 154](bug-federation-operator-trusts-revoked-member.md) |
 | K28: an unsigned route in transit outlasts a revocation by a round trip | **Not tried** | |
-| A restored router signs after its key's end in `key report` | **Not tried** | [Bug 59](bug-restored-pair-delivers-key-again.md) is related. |
+| A restored router signs after its key's end in `key report` | A restore during a drain, with the CA down | [Bug 357](bug-restored-router-signs-after-reported-end.md), fixed |
 | Replicas validate differently during the trust anchor's key replacement | **Not tried** | `getIssuers` still caches without the rollover record. |
 | K16, K22, K39, K41: size, memory and delay at full scale; K19: another vendor's router | **Not tried** | |
 | Documented limits: K9, K32 to K35, K40, K48 | **Not tried** | |

@@ -136,6 +136,9 @@ func (s *State) checkEntry(entry *Entry) (hasEffect bool, refusal *Refusal) {
 		return s.checkCertification(entry, router)
 	case KindKeyActivated:
 		return s.checkActivation(entry, router)
+	case KindKeyResumed:
+		key, _ := s.GetKey(entry.Member, entry.SKI)
+		return !key.ActivatedAt.IsZero() && key.ResumedAt.IsZero(), nil
 	case KindKeyRevoked:
 		key, _ := s.GetKey(entry.Member, entry.SKI)
 		return entry.Cause.canReplace(key.Cause) || entry.HasEarlierSuspicion(&key), nil

@@ -62,7 +62,7 @@ func (e *editor) applyEntry(entry *Entry) {
 	member.EntryCount++
 	member.FirstEntryAt = cmp.Or(member.FirstEntryAt, entry.Time)
 	switch entry.Kind {
-	case KindKeyCertified, KindKeyPublished, KindKeyActivated, KindKeyRevoked, KindKeyWithdrawn:
+	case KindKeyCertified, KindKeyPublished, KindKeyActivated, KindKeyResumed, KindKeyRevoked, KindKeyWithdrawn:
 		e.applyKeyEntry(entry)
 	case KindKeyRevokedByFederation:
 		e.applyFederationRevocation(entry)
@@ -116,6 +116,8 @@ func (e *editor) applyKeyEntry(entry *Entry) {
 		key.ActivatedAt = entry.GetEventTime()
 		key.ActivationEstimated = entry.Estimated
 		e.updateRouter(key.Member, key.Router, func(router *Router) { e.insertActivation(router, &key) })
+	case KindKeyResumed:
+		key.ResumedAt = entry.GetEventTime()
 	case KindKeyRevoked:
 		key.applyRevocation(entry, entry.Cause)
 		key.ActivationEstimated = key.ActivationEstimated || entry.Estimated && key.ActivatedAt.IsZero()

@@ -17,6 +17,8 @@ type Kind string
 const (
 	KindKeyCertified Kind = "key_certified" // Router, ASN, SKI, [ExpiresAt]
 	KindKeyActivated Kind = "key_activated" // Router, ASN, SKI, [Estimated]
+	// KindKeyResumed says that a router with a restored disk held the key again after its successor's activation.
+	KindKeyResumed Kind = "key_resumed" // Router, ASN, SKI
 	// KindKeyRevoked is the decision. It should precede the publication, so that one view has the revocation and its cause.
 	KindKeyRevoked         Kind = "key_revoked"         // SKI, Cause, [Router, ASN, SuspectedAt]
 	KindEmergencyRequested Kind = "emergency_requested" // ID, Router, [ASN, SKI, SuspectedAt]

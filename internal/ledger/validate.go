@@ -45,6 +45,7 @@ var rulesByKind = map[Kind]struct {
 }{
 	KindKeyCertified:           {authorityCA, fieldMember | fieldRouter | fieldSKI},
 	KindKeyActivated:           {authorityCA, fieldMember | fieldRouter | fieldSKI},
+	KindKeyResumed:             {authorityCA, fieldMember | fieldRouter | fieldSKI},
 	KindKeyRevoked:             {authorityCA, fieldMember | fieldSKI},
 	KindKeyWithdrawn:           {authorityCA, fieldMember | fieldSKI},
 	KindEmergencyRequested:     {authorityOperator, fieldMember | fieldRouter | fieldID},

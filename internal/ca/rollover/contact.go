@@ -57,6 +57,9 @@ func (m *Machine) ObserveRouter(status api.SigningKeyStatus, now time.Time) {
 		r := m.queueRollover(ActorRecovery, now)
 		r.Emergency, r.Quarantine = true, true
 	}
+	if key := m.FindKey(status.DeliveredSKI); key != nil && key.State != api.KeyActive && !key.RetiredAt.IsZero() && key.RevokedAt.IsZero() {
+		key.ResumedAt = cmp.Or(key.ResumedAt, now)
+	}
 	m.recoverInterruptedSwitches(status, now)
 	key := m.findKeyInState(api.KeyActive)
 	if key != nil && key.ActivatedAt.IsZero() && m.contact.hasSwitchedTo(key) && key != m.findSwitchingKey() {

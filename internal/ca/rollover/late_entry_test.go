@@ -74,3 +74,38 @@ func TestKeyRevocationIsRecordedBeforeALaterEmergency(t *testing.T) {
 	require.IsIncreasing(t,
 		[]uint64{0, standby.Revocation.Position, state.FindRequest(testASN, ledger.KindEmergencyRequested, id), active.Revocation.Position})
 }
+
+func TestReturnOfARestoredRouterToItsPreviousKeyIsRecorded(t *testing.T) {
+	h := newHarness(t)
+	backup := h.router
+	h.holdInPhase(api.PhaseDrain)
+	state := h.appendEntries(new(ledger.State))
+	isResumed := func(key *ledger.Key) bool { return !key.ResumedAt.IsZero() }
+	require.Empty(t, state.ListKeys(isResumed))
+	h.router = backup
+	h.unblockAll()
+	h.restartFrom(h.copyDisk())
+	state = h.appendEntries(state)
+	resumed := state.ListKeys(isResumed)
+	require.Len(t, resumed, 1)
+	require.Equal(t, backup.SigningSKI, resumed[0].SKI)
+	require.Empty(t, h.ListEntries(NewLedger(state, testASN)))
+}
+
+func TestOnlyADrainedKeyOfARecoveryGetsTheScheduledCauseAfterItsPublication(t *testing.T) {
+	for _, expected := range []ledger.Cause{ledger.CauseScheduled, ledger.CauseUnknown} {
+		h := newHarness(t)
+		key := h.FindKey(h.router.SigningSKI)
+		if expected == ledger.CauseScheduled {
+			h.router = api.SigningKeyStatus{}
+		} else {
+			h.repository.RevokedSerials[key.Serial] = true
+		}
+		h.restartFrom(h.copyDisk())
+		h.checkPublished(key.SKI, false)
+		recorded, _ := h.appendEntries(new(ledger.State).ApplyEntries(
+			ledger.Entry{Kind: ledger.KindKeyRevoked, Time: h.now, Member: testASN, SKI: key.SKI, Cause: ledger.CauseUnknown},
+		)).GetKey(testASN, key.SKI)
+		require.Equal(t, expected, recorded.Cause)
+	}
+}

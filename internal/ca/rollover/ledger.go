@@ -239,6 +239,9 @@ func (m *Machine) listKeyEntries(l *Ledger) (entries []ledger.Entry) {
 		if !key.ActivatedAt.IsZero() && recorded.ActivatedAt.IsZero() {
 			addEntry(ledger.Entry{Kind: ledger.KindKeyActivated, OccurredAt: key.ActivatedAt, Estimated: key.ActivationEstimated})
 		}
+		if !key.ResumedAt.IsZero() && recorded.ResumedAt.IsZero() {
+			addEntry(ledger.Entry{Kind: ledger.KindKeyResumed, OccurredAt: key.ResumedAt})
+		}
 		revokedBy := m.findRevocationCause(key)
 		if cause := key.selectUnrecordedCause(revokedBy, recorded.Cause); cause != "" {
 			entry := ledger.Entry{
@@ -288,6 +291,7 @@ func (c Cause) isKnownEmergency() bool { return c.Emergency && c.Actor != ledger
 
 // selectUnrecordedCause returns the cause of the key's revocation by revokedBy if it says more than recorded, or else "".
 func (k *Key) selectUnrecordedCause(revokedBy Cause, recorded ledger.Cause) ledger.Cause {
+	mayBeReadBack := revokedBy.Actor == ActorRecovery && k.drain.drainedAt.IsZero() // The CRL has no cause.
 	switch {
 	case k.isUnrevoked():
 	case revokedBy.isKnownEmergency():
@@ -295,7 +299,7 @@ func (k *Key) selectUnrecordedCause(revokedBy Cause, recorded ledger.Cause) ledg
 			return ledger.CauseEmergency
 		}
 	case revokedBy.Emergency || k.HasUnknownCause:
-	case recorded == "" || recorded == ledger.CauseUnknown && revokedBy.Actor != ActorRecovery: // A recovery does not know why.
+	case recorded == "" || recorded == ledger.CauseUnknown && !mayBeReadBack:
 		return ledger.CauseScheduled
 	}
 	return ""

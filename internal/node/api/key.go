@@ -38,6 +38,8 @@ type KeyTimeline struct {
 	ActivationEstimated bool `json:"activation_estimated,omitempty"`
 	// RetiredAt ends the key's time in use: the switch to its successor or its revocation, whichever was first.
 	RetiredAt time.Time `json:"retired_at,omitzero"`
+	// ResumedAt is when the router first reported the key again after RetiredAt, because its disk was restored.
+	ResumedAt time.Time `json:"resumed_at,omitzero"`
 	// RevokedAt is when the repository acknowledged the revocation.
 	RevokedAt time.Time `json:"revoked_at,omitzero"`
 	// PreviousSKI is the key that was activated before this one. First means that there was none.

@@ -24,6 +24,11 @@ func describeKey(key *ledger.Key, summary *ledger.Summary) *Entry {
 		entry.isUpperBound = true
 		entry.Note = "the activation time was lost: the start is the earliest possible one"
 	}
+	if !key.ResumedAt.IsZero() {
+		entry.EndedAt = findEndOfValidity(key, summary.Time)
+		entry.isUpperBound = entry.isUpperBound || key.ResumedAt.Sub(key.ActivatedAt) <= ledger.MaxKeyLifetime
+		entry.Note = cmp.Or(entry.Note, "the router returned to this key: the end is the latest possible one")
+	}
 	if key.PublishedAt.IsZero() && key.ReplacedAt.IsZero() && !key.IsRevoked() {
 		entry.isUpperBound = true
 		entry.Verdict = Unknown

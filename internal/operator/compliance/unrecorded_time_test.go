@@ -73,3 +73,16 @@ func TestKeyRevocationThatWasPublishedDuringALaterEmergencyKeepsItsRow(t *testin
 	require.Len(t, rows, 2)
 	require.Equal(t, revocation.SKI, rows[1].SKI)
 }
+
+func TestResumedKeyCountsUntilItLeavesTheViews(t *testing.T) {
+	for resumptionDay, verdict := range map[float64]string{29: Unknown, 31: Exceeded} {
+		h := newHistory(1)
+		h.state = h.state.ApplyEntries(
+			ledger.Entry{Kind: ledger.KindKeyActivated, Time: getDay(28), Member: memberASN, Router: "r1", SKI: model.SKI{2}})
+		h.now = getDay(32)
+		h.addEntry(0, 1, ledger.Entry{Kind: ledger.KindKeyResumed, OccurredAt: getDay(resumptionDay)})
+		h.addEntry(0, 1, keyWithdrawal)
+		row := h.buildReport(time.Time{}, time.Time{}).Keys[0]
+		require.Equal(t, []any{getDay(0), getDay(32), verdict}, []any{row.StartedAt, row.EndedAt, row.Verdict})
+	}
+}
