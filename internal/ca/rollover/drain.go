@@ -72,8 +72,20 @@ func (m *Machine) pauseDrains(now time.Time) {
 // allowsDrainFallback reports whether routers may end a stalled drain of key by asking for unsigned routes, which they lose
 // 1.5 cycles after its revocation. Without an operator's request, only a key that may be stolen or a removed router's justifies that.
 func (m *Machine) allowsDrainFallback(key *Key) bool {
-	return key.HasUnknownCause || m.Policy.Decommissioned && !key.isOfRenamedRouter ||
-		slices.ContainsFunc(m.listDrainingRollovers(key), m.allowsFallback)
+	return m.needsEarlyRevocation(key) || slices.ContainsFunc(m.listDrainingRollovers(key), m.allowsFallback)
+}
+
+// needsEarlyRevocation reports whether key may be stolen, or is that of a removed router.
+func (m *Machine) needsEarlyRevocation(key *Key) bool {
+	return key.HasUnknownCause || m.Policy.Decommissioned && !key.isOfRenamedRouter
+}
+
+// generateWave returns the next api.Probe.Wave of key.
+func (m *Machine) generateWave(key *Key) uint64 {
+	if m.needsEarlyRevocation(key) {
+		return api.MarkFallbackWave(m.generateID())
+	}
+	return m.generateID()
 }
 
 func (m *Machine) needsDrainEvidence(key *Key, now time.Time) bool {
@@ -169,7 +181,7 @@ func (m *Machine) evaluateDrainGate(r *Rollover, key *Key, now time.Time) string
 	if evidence.HoldoutCount == 0 {
 		// Zero counts alone are no proof, because an update may have been in transit between them.
 		gate.probe.PreviousWave = gate.probe.Wave
-		gate.probe.Wave = m.generateID()
+		gate.probe.Wave = m.generateWave(key)
 		gate.previousWaveAt = now
 	}
 	return ""

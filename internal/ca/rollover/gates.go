@@ -22,8 +22,8 @@ func (m *Machine) ListGates(now time.Time) []api.GateQuery {
 		case m.needsStageEvidence(key, now) && !now.Before(key.waitUntil):
 			gates = append(gates, api.GateQuery{Position: key.Position, Emergency: m.isEmergencyStaging(), Signer: m.getQuerySigner(key)})
 		case key.isRetired() && m.needsDrainEvidence(key, now):
-			if probe.Wave == 0 {
-				*probe = api.Probe{Key: model.KeyID{ASN: key.ASN, SKI: key.SKI}, Wave: m.generateID()}
+			if probe.Wave == 0 || probe.HasFallbackWave() != m.needsEarlyRevocation(key) {
+				*probe = api.Probe{Key: model.KeyID{ASN: key.ASN, SKI: key.SKI}, Wave: m.generateWave(key)}
 			}
 			probe.Emergency = slices.ContainsFunc(m.Rollovers, func(r *Rollover) bool { return r.Emergency && r.Phase == api.PhaseDrain })
 			gates = append(gates, api.GateQuery{Probe: *probe, AllowsFallback: m.allowsDrainFallback(key)})

@@ -50,3 +50,16 @@ func TestDrainOfADecommissionedRouterAllowsTheFallbackUnlessItWasRenamed(t *test
 	ReconcileFormerKeys([]*Machine{h.Machine, former.Machine}, h.now)
 	former.checkDrainAllowsFallback(former.router.SigningSKI, false)
 }
+
+func TestWaveAllowsTheFallbackOnlyWhileTheKeyNeedsAnEarlyRevocation(t *testing.T) {
+	h := newHarness(t)
+	key := h.FindKey(h.router.SigningSKI)
+	h.holdInPhase(api.PhaseDrain)
+	for _, condition := range []*bool{&key.HasUnknownCause, &h.Policy.Decommissioned} {
+		for _, expected := range []bool{false, true, false} {
+			*condition = expected
+			h.ListGates(h.now)
+			require.Equal(t, expected, key.drain.probe.HasFallbackWave())
+		}
+	}
+}

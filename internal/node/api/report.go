@@ -22,6 +22,20 @@ type Probe struct {
 	CountOnly bool `json:"count_only,omitempty"`
 }
 
+// The 24 high bits of a wave from MarkFallbackWave are fallbackWavePrefix. One bit would match half of an earlier CA's random waves.
+const (
+	fallbackWavePrefix = 0x554e53
+	fallbackWaveShift  = 40
+)
+
+// MarkFallbackWave returns a Probe.Wave that allows the unsigned fallback through a cache of release 0.2, which relays no other new value.
+func MarkFallbackWave(wave uint64) uint64 {
+	return fallbackWavePrefix<<fallbackWaveShift | wave&(1<<fallbackWaveShift-1)
+}
+
+// HasFallbackWave reports whether p.Wave is a result of MarkFallbackWave.
+func (p Probe) HasFallbackWave() bool { return p.Wave>>fallbackWaveShift == fallbackWavePrefix }
+
 // ProbeAnswer is a router's latest answer to a Probe. Before each zero answer the router processes
 // the BGP input that it has received and waits until its peers have consumed its output.
 // It answers the same wave again when RouteCount changes.

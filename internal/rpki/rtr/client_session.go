@@ -181,14 +181,14 @@ func (s *clientSession) dispatchPDU() (pdu, error) {
 	return message, nil
 }
 
-// listProbes returns s.probes, with KeepsSignatures set if the cache's protocol cannot say whether a gate allows the fallback.
+// listProbes returns s.probes, with KeepsSignatures derived from the wave if the cache's protocol lacks that flag.
 func (s *clientSession) listProbes() []api.Probe {
 	if s.hasLatestExtensions() {
 		return s.probes
 	}
 	probes := slices.Clone(s.probes)
 	for index := range probes {
-		probes[index].KeepsSignatures = true
+		probes[index].KeepsSignatures = !probes[index].HasFallbackWave()
 	}
 	return sortedset.New(probes, CompareProbes)
 }

@@ -356,11 +356,11 @@ func TestProbesOfAPreviousReleaseCacheKeepSignatures(t *testing.T) {
 		cache := acceptClient(t, listener, 1)
 		cache.expectPDUs(typeResetQuery)
 		var previous []api.Probe
-		for _, probe := range []api.Probe{{Wave: 1}, {Wave: 2, PreviousWave: 1}} {
+		for _, probe := range []api.Probe{{Wave: 1}, {Wave: 2, PreviousWave: 1}, {Wave: api.MarkFallbackWave(3)}} {
 			cache.addProbes(previous, []api.Probe{probe})
 			cache.expectPDUs()
 			previous = []api.Probe{probe}
-			probe.KeepsSignatures = protocol == previousProtocol
+			probe.KeepsSignatures = protocol == previousProtocol && probe.Wave <= 2
 			require.Equal(t, []api.Probe{probe}, testutil.ReceiveValue(t, testTimeout, events.probes), protocol)
 		}
 	}
