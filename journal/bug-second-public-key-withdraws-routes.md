@@ -6,9 +6,10 @@ A model reviewer suspected it (K43). In a router test, a cache that added one ma
 
 **Fix.** A set that keeps all earlier public keys is only an addition. The earlier set is withdrawn with it, so a batch that it verified cannot commit after a revocation.
 
-**Test.** `TestAdditionalKeyWithTheSameSKIWithdrawsNoRoute`.
+After a removal, the table does not say which public key verified a route. So the router verifies that hop again under the remaining ones, in the
+transaction that would invalidate the route. Before, a customer lost all 5,000 routes and then got them again.
 
-**Cost and limits.** None. Removing one of two public keys still withdraws the other's routes until they are verified again: the table does not say which
-one verified a route, and P1 forbids keeping them all valid. Both cases need a SHA-1 collision or a faulty cache.
+**Tests.** `TestAdditionalKeyWithTheSameSKIWithdrawsNoRoute` and `TestRemovalOfAKeyWithTheSameSKIWithdrawsOnlyItsRoutes`.
 
-**Open.** In `removed-second-public-key-withdraws-routes`, that removal withdraws all 5,000 routes from a customer, which then gets them again.
+**Cost.** A removal verifies on one core, up to about 2,000 routes per transaction, after the view's other revocations and before the next view.
+Both cases need a SHA-1 collision or a faulty cache.

@@ -12,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/httpapi"
+	"pathseal.example/pathseal/internal/router/ingress"
 	"pathseal.example/pathseal/internal/router/policy"
 	"pathseal.example/pathseal/internal/router/recorder"
 	"pathseal.example/pathseal/internal/router/rib"
@@ -22,8 +23,8 @@ import (
 type storedRoute struct {
 	policy.Attributes
 	state      model.RouteState
-	signatures []p256.Signature
-	// A packed route has an encoded set, its position in it, and attestations in place of signatures.
+	signedHops []ingress.SignedHop
+	// A packed route has an encoded set, its position in it, and attestations.
 	set          []byte
 	position     uint8
 	attestations []packed.Attestation
@@ -73,7 +74,7 @@ func (r *router) handleRouteQuery(request *http.Request) (api.RouteDetail, error
 func (r *router) copyRoutes(tx *rib.ReadTx, index rib.Index) (routes []storedRoute) {
 	for route := range tx.Routes(index) {
 		stored := storedRoute{
-			state: route.State, signatures: tx.AppendSignatures(nil, route),
+			state: route.State, signedHops: ingress.LoadSignedHops(tx, index, route, r.config.ASN),
 			result: api.Route{Peer: route.Source.Name(), Best: route.IsBest, Retained: route.IsRetained, State: r.formatRouteState(route.State)},
 		}
 		sender := r.peers.findPeer(func(p *peer) bool { return p.receiver.Source() == route.Source })
@@ -120,30 +121,24 @@ func (r *router) explainRoute(stored *storedRoute, prefix bgp.Prefix, current *v
 			result.Hops = append(result.Hops, api.RouteHop{ASN: hop.ASN, Count: int(hop.PCount), SKI: hop.SKI, Result: "unsigned"})
 		}
 	}
+	for index, hop := range stored.signedHops {
+		result.Hops[index].Signature = hop.Signature.AppendDER(nil)
+		result.Hops[index].Result = current.explainSignature(hop.Key, hop.Digest, &hop.Signature)
+	}
 	if stored.set != nil {
-		r.explainPacked(stored, &result, current)
+		explainPacked(stored, &result)
 	} else if len(stored.Hops) > 0 {
-		var digester bgpsec.Digester
-		digester.AddInputs(bgpsec.Path{Hops: stored.Hops, Signatures: stored.signatures}, len(stored.Hops), r.config.ASN, prefix)
 		result.SignatureFormat = model.FormatBGPsec
-		current.explainSignatures(result.Hops, digester.ComputeDigests(), stored.signatures)
 	}
 	return result
 }
 
-func (r *router) explainPacked(stored *storedRoute, result *api.Route, current *validationSnapshot) {
+func explainPacked(stored *storedRoute, result *api.Route) {
 	members, _ := packed.AppendMembers(nil, stored.set) // A stored set is valid.
 	for _, member := range members {
 		result.PrefixSet = append(result.PrefixSet, member.Netip())
 	}
-	var digester bgpsec.Digester
-	var signatures []p256.Signature
-	for index, attestation := range stored.attestations {
-		packed.AddDigestInput(&digester, new(packed.HashSet(stored.set)), &attestation.Members, stored.Hops, index, r.config.ASN)
-		signatures = append(signatures, attestation.Signature)
-	}
 	result.SignatureFormat = model.FormatPacked
-	current.explainSignatures(result.Hops, digester.ComputeDigests(), signatures)
 	for index, attestation := range stored.attestations {
 		hop := &result.Hops[index]
 		octets := attestation.Members.Encode()
@@ -151,14 +146,6 @@ func (r *router) explainPacked(stored *storedRoute, result *api.Route, current *
 		if attested := packed.FindAttested(stored.attestations[index:index+1], len(members)); !attested.Contains(stored.position) {
 			hop.Result = "not-attested"
 		}
-	}
-}
-
-func (s *validationSnapshot) explainSignatures(hops []api.RouteHop, digests [][32]byte, signatures []p256.Signature) {
-	for index := range hops {
-		hop := &hops[index]
-		hop.Signature = signatures[index].AppendDER(nil)
-		hop.Result = s.explainSignature(model.KeyID{ASN: hop.ASN, SKI: hop.SKI}, digests[index], &signatures[index])
 	}
 }
 

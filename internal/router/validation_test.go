@@ -256,6 +256,22 @@ func TestAdditionalKeyWithTheSameSKIWithdrawsNoRoute(t *testing.T) {
 	h.waitForReceived(api.ReceivedCounts{Invalid: 501})
 }
 
+func TestRemovalOfAKeyWithTheSameSKIWithdrawsOnlyItsRoutes(t *testing.T) {
+	h := newHarness(t, time.Minute)
+	upstream, _, legacy := h.startFabric()
+	second := newTestKey(t, originASN)
+	second.ski = h.originKey.ski
+	h.publishKeys(h.originKey, second, h.upstreamKey, h.key)
+	upstream.announceRoutes(0, 2000, h.originKey, h.upstreamKey)
+	upstream.announceRoutes(2000, 2001, second, h.upstreamKey)
+	legacy.waitForRoutes(2001, nil)
+
+	h.publishKeys(h.originKey, h.upstreamKey, h.key)
+	h.waitForReceived(api.ReceivedCounts{Valid: 2000, Invalid: 1})
+	legacy.waitForRoutes(2000, nil)
+	require.Equal(t, 1, readField(legacy, &legacy.withdrawalCount))
+}
+
 // A path without a supported algorithm suite needs no key, and is sent on as an AS_PATH.
 func TestSecurePathThatYieldsInvalidASPathIsWithdrawn(t *testing.T) {
 	h := newHarness(t, time.Minute)

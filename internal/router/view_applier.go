@@ -136,8 +136,8 @@ func (a *viewApplier) switchSnapshot(current *validationSnapshot, added, removed
 	notify.Send(a.signals.monitor)
 	notify.Send(a.signals.fallback)
 
-	if len(removed) > 0 {
-		a.table.Update(transition.CauseKeyRemoved, func(tx *rib.Tx) { a.egress.ForgetKeys(tx, removed) })
+	if absent := slices.DeleteFunc(slices.Clone(removed), func(id model.KeyID) bool { return current.keys[id] != nil }); len(absent) > 0 {
+		a.table.Update(transition.CauseKeyRemoved, func(tx *rib.Tx) { a.egress.ForgetKeys(tx, absent) })
 	}
 	a.egress.UpdateOrigins()
 	work.hasOriginChanged = previous.origins.NewChangeMatcher(current.origins)

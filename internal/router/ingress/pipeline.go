@@ -103,11 +103,12 @@ func (p *Pipeline) GetCounters() Counters {
 }
 
 // WithdrawKeys calls switchValidator, which must make GetValidator return a Validator in which ids
-// are absent or replaced. It returns once no route that was verified under those keys is valid.
+// are absent or replaced. It returns once no route that was verified under those keys is valid, unless the replacement verifies it too.
 // Routes stay in use as unsigned ones if all of their withdrawn keys are in retained, until a later call lists one only in ids.
 func (p *Pipeline) WithdrawKeys(ids []model.KeyID, retained rib.KeySet, switchValidator func(*rib.Tx)) {
 	var scope rib.Scope
 	var withdrawn []*Key
+	replaced := rib.KeySet{}
 	p.options.Table.Update(transition.CauseKeyRemoved, func(tx *rib.Tx) {
 		previous := p.options.GetValidator()
 		switchValidator(tx)
@@ -118,19 +119,27 @@ func (p *Pipeline) WithdrawKeys(ids []model.KeyID, retained rib.KeySet, switchVa
 			}
 			if replacement, _ := p.options.GetValidator().FindKey(id); replacement != nil {
 				p.isReplacingKey.Store(true)
+				replaced[id] = true
 			}
 		}
 		scope = tx.GetKeyScope(ids...)
 		p.downgradingKeys = retained
 	})
 	invalidated := rib.NewKeySet(ids)
-	maps.DeleteFunc(invalidated, func(id model.KeyID, _ bool) bool { return retained[id] })
+	maps.DeleteFunc(invalidated, func(id model.KeyID, _ bool) bool { return retained[id] || replaced[id] })
 	p.options.Table.Sweep(transition.CauseKeyRemoved, scope, func(tx *rib.Tx, index rib.Index) {
 		tx.InvalidateDependents(index, invalidated)
 		tx.DowngradeDependents(index, retained)
 	})
 	if len(retained) > 0 {
 		p.options.Table.Update(transition.CauseKeyRemoved, func(*rib.Tx) { p.downgradingKeys = nil })
+	}
+	if len(replaced) > 0 {
+		p.options.Table.Sweep(transition.CauseKeyRemoved, scope, func(tx *rib.Tx, index rib.Index) {
+			tx.InvalidateMatchingDependents(index, replaced, func(route rib.Route) bool {
+				return !p.verifyStoredHops(&tx.ReadTx, index, route, replaced)
+			})
+		})
 	}
 	p.isReplacingKey.Store(false)
 	for _, key := range withdrawn {

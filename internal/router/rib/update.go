@@ -238,8 +238,16 @@ func (t *Tx) Withdraw(source *Source, index Index) bool {
 // InvalidateDependents stops the use of the routes to a prefix that depend on one of keys. Each is
 // kept as invalid, unless a pending successor has superseded it.
 func (t *Tx) InvalidateDependents(index Index, keys KeySet) {
+	t.InvalidateMatchingDependents(index, keys, nil)
+}
+
+// InvalidateMatchingDependents is InvalidateDependents for the routes for which matches is true. A nil matches selects all.
+func (t *Tx) InvalidateMatchingDependents(index Index, keys KeySet, matches func(Route) bool) {
 	for _, source := range t.appendDependentSources(make([]*Source, 0, 8), index, keys) {
 		usable, latest := t.findCandidates(source, index)
+		if matches != nil && !matches(t.describeRoute(usable)) {
+			continue
+		}
 		next := routePair{latest: latest}
 		if latest == usable {
 			next.latest = t.copyCandidate(source, index, usable, model.RouteInvalid)
