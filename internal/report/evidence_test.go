@@ -67,7 +67,7 @@ func TestEvidenceTotalsRoutesAndNamesSkippedRouters(t *testing.T) {
 	evidence.Holdouts, evidence.Skipped = nil, nil
 	assert.Equal(t, api.GateEvidence{
 		HoldoutCount: 2, DependentCount: 2, RouteCount: 12, AnsweredCount: 3, SkippedCount: 1, EnrolledCount: 4, ReportedCount: 3,
-		NetworkCount: 1, ReportedNetworkCount: 1, AnsweredNetworkCount: 1,
+		NetworkCount: 1, ReportedNetworkCount: 1, AnsweredNetworkCount: 1, UndetailedCount: 3, UndetailedDependentCount: 2,
 	}, evidence)
 }
 

@@ -137,6 +137,10 @@ func (r *routerRecord) addDrainState(evidence *api.GateEvidence, caller requeste
 		evidence.DependentCount += min(int(answer.routeCount), 1)
 		evidence.RouteCount += int(answer.routeCount)
 	}
+	if r.reported && r.report.Details == nil {
+		evidence.UndetailedCount++
+		evidence.UndetailedDependentCount += min(int(answer.routeCount), 1)
+	}
 	if holdout, isStalled := r.describeStalledPeer(probe.Key); isStalled {
 		addNamed(&evidence.Stalled, &evidence.StalledCount, func() api.Holdout { return holdout })
 	}

@@ -21,6 +21,8 @@ type drainGate struct {
 	drainedAt time.Time
 	// waitUntil suspends the queries of a scheduled gate.
 	waitUntil time.Time
+	// resumedAt is the end of the latest suspendProbes, which may be in the future.
+	resumedAt time.Time
 	// isPaused means that a router signs with the key until its pending switch, so no re-sign can drain it.
 	isPaused bool
 
@@ -30,6 +32,8 @@ type drainGate struct {
 	observedSince, observedAt time.Time
 	// dependentAt is when a router last reported routes under the key.
 	dependentAt time.Time
+	// hasUndetailedDependent means that a router without details reported such routes at observedAt.
+	hasUndetailedDependent bool
 }
 
 // findDrainingRollover returns the rollover whose rules apply to the drain of key, or nil. An emergency has precedence.
@@ -101,11 +105,16 @@ func (m *Machine) applyDrainEvidence(key *Key, evidence api.GateEvidence, now ti
 	if r == nil {
 		return
 	}
+	mayHideStall := !r.Emergency && m.mayHideStall(r, key, evidence, now)
 	hasProgressed := gate.storeEvidence(evidence, time.Duration(m.Policy.Cycle), now)
 	for _, draining := range m.listDrainingRollovers(key) {
 		m.updateDrainProgress(draining, hasProgressed, now)
 	}
-	result := m.evaluateDrainGate(r, key, now)
+	evaluateGate := m.evaluateDrainGate
+	if mayHideStall {
+		evaluateGate = m.resetStallTimers
+	}
+	result := evaluateGate(r, key, now)
 	if result == "" {
 		return
 	}
@@ -151,6 +160,7 @@ func (g *drainGate) storeEvidence(evidence api.GateEvidence, maxInterruption tim
 			g.observedSince = now
 		}
 		g.observedAt = now
+		g.hasUndetailedDependent = evidence.UndetailedDependentCount > 0
 	}
 	return hasProgressed
 }
@@ -168,9 +178,7 @@ func (m *Machine) evaluateDrainGate(r *Rollover, key *Key, now time.Time) string
 	if evidence.HoldoutCount == 0 && gate.probe.PreviousWave != 0 && evidence.Quiescent {
 		gate.drainedAt = cmp.Or(gate.drainedAt, gate.previousWaveAt)
 		if end := m.computeFixedWaitEnd(r); needsFixedWait(evidence) && !r.Emergency && now.Before(end) {
-			// Routers discard a wave that is no longer queried, so the gate resumes with a new pair.
-			gate.waitUntil = end
-			gate.probe = api.Probe{}
+			gate.suspendProbes(end)
 			return ""
 		}
 		return m.classifyDrain(r, evidence, now)
@@ -184,6 +192,39 @@ func (m *Machine) evaluateDrainGate(r *Rollover, key *Key, now time.Time) string
 		gate.probe.Wave = m.generateWave(key)
 		gate.previousWaveAt = now
 	}
+	return ""
+}
+
+// suspendProbes stops the queries until end. Routers discard a wave that is no longer queried, so the gate resumes with a new pair.
+func (g *drainGate) suspendProbes(end time.Time) {
+	g.waitUntil, g.resumedAt = end, end
+	g.probe = api.Probe{}
+}
+
+// mayHideStall reports whether a router of release 0.2 may be about to ask a stalled peer for unsigned routes against the gate's
+// rules, or may have asked while no evidence arrived. It asks after DrainStallTimeout of probes, and then answers zero as after a re-sign.
+func (m *Machine) mayHideStall(r *Rollover, key *Key, evidence api.GateEvidence, now time.Time) bool {
+	gate, stallTimeout := &key.drain, m.Policy.Cycle.DrainStallTimeout()
+	switch probeDuration := now.Sub(clock.SelectLater(r.PhaseStartedAt, gate.resumedAt)); {
+	case m.allowsDrainFallback(key):
+		return false
+	case evidence.UndetailedDependentCount > 0:
+		return probeDuration >= 2*stallTimeout/3
+	default:
+		return probeDuration >= stallTimeout &&
+			(gate.hasUndetailedDependent || evidence.UndetailedCount > 0 && now.Sub(gate.observedAt) >= stallTimeout)
+	}
+}
+
+// resetStallTimers replaces evaluateDrainGate if mayHideStall is true. A router of release 0.2 ends its timer and its request
+// two cycles after the last probe, and the signed routes get half a cycle to return.
+func (m *Machine) resetStallTimers(r *Rollover, key *Key, now time.Time) string {
+	gate := &key.drain
+	if gate.evidence.DependentCount > 0 && !gate.resumedAt.IsZero() && !now.Before(m.computeDrainOverride(r, key)) {
+		return api.DrainOverridden
+	}
+	gate.drainedAt = time.Time{}
+	gate.suspendProbes(now.Add(m.Policy.Cycle.FreshnessLimit() + time.Duration(m.Policy.Cycle)/2))
 	return ""
 }
 
@@ -218,15 +259,20 @@ func (m *Machine) computeDrainDeadline(r *Rollover, key *Key) (time.Time, string
 	cycle, gate := m.Policy.Cycle, &key.drain
 	silenceTimeout := max(cycle.FreshnessLimit(), m.Policy.SilenceTimeout)
 	if gate.evidence.DependentCount > 0 {
-		overrideAt := r.PhaseStartedAt.Add(cycle.GateOverrideDelay())
-		// The key of a removed or faulty router, or one that may be stolen, must not stay valid that long.
-		if r.Actor != ActorRecovery && !m.Policy.Decommissioned && !key.HasUnknownCause {
-			overrideAt = clock.SelectLater(overrideAt, m.computeExpiryOverride(key))
-		}
-		return clock.SelectLater(overrideAt, gate.observedSince.Add(silenceTimeout)), api.DrainOverridden
+		return clock.SelectLater(m.computeDrainOverride(r, key), gate.observedSince.Add(silenceTimeout)), api.DrainOverridden
 	}
 	unusedSince := clock.SelectLater(gate.observedSince, gate.dependentAt)
 	return clock.SelectLater(r.PhaseStartedAt.Add(cycle.GateAlarmDelay()), unusedSince.Add(silenceTimeout)), api.DrainTimeout
+}
+
+// computeDrainOverride returns until when routes under key hold its drain.
+func (m *Machine) computeDrainOverride(r *Rollover, key *Key) time.Time {
+	overrideAt := r.PhaseStartedAt.Add(m.Policy.Cycle.GateOverrideDelay())
+	// The key of a removed or faulty router, or one that may be stolen, must not stay valid until its expiry.
+	if r.Actor != ActorRecovery && !m.Policy.Decommissioned && !key.HasUnknownCause {
+		overrideAt = clock.SelectLater(overrideAt, m.computeExpiryOverride(key))
+	}
+	return overrideAt
 }
 
 // updateDrainProgress sums the evidence of r's keys, and keeps that of the key with the most routes or holdouts.

@@ -130,6 +130,12 @@ func (m *Machine) describeDrainWait(r *Rollover, now time.Time) wait {
 		return describeFixedWait(r.evidence, m.computeFixedWaitEnd(r))
 	}
 	result := m.describeGateWait(r, "confirmed that no route depends on the old key", time.Time{}, now)
+	awaitsProbes := func(key *Key) bool {
+		return key.isRetired() && key.drain.drainedAt.IsZero() && now.Before(key.drain.resumedAt.Add(time.Duration(m.Policy.Cycle)/2))
+	}
+	if !r.Emergency && result.cause == api.WaitRepository && findFirst(m.listRetiringKeys(r), awaitsProbes) != nil {
+		result = wait{cause: api.WaitHoldouts, reason: "routers are probed only every three cycles while one of v0.2.0 may depend on the old key"}
+	}
 	switch {
 	case r.Emergency:
 		result.deadline, _ = m.computeEmergencyDrainDeadline(r)

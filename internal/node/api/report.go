@@ -164,6 +164,10 @@ type GateEvidence struct {
 	DetailedCount  int       `json:"detailed_count,omitempty"`
 	ProtectedCount int       `json:"protected_count,omitempty"`
 	Unprotected    []Holdout `json:"unprotected,omitempty"`
+	// UndetailedCount counts the routers that report without RouterDetails and that a probe's gate has not skipped.
+	// UndetailedDependentCount counts those of them with CauseDependent.
+	UndetailedCount          int `json:"undetailed_count,omitempty"`
+	UndetailedDependentCount int `json:"undetailed_dependent_count,omitempty"`
 	// SentCount sums, and HoldTime is the longest of, those fields of the holdouts of a probe.
 	SentCount uint64        `json:"sent_count,omitempty"`
 	HoldTime  time.Duration `json:"hold_time_ns,omitempty"`
