@@ -54,8 +54,10 @@ type Sender struct {
 	unsignedKeys, signedKeys, allowedKeys, sentKeys rib.KeySet
 	// withheldKeys are those of SetWithheldKeys.
 	withheldKeys rib.KeySet
-	retiredSKIs  []model.SKI
-	requested    requests
+	// addsPathKeys is set by SetViewStale, and hasForwardedPathKeys by setPathKeys.
+	addsPathKeys, hasForwardedPathKeys bool
+	retiredSKIs                        []model.SKI
+	requested                          requests
 	// writes have been dequeued but not yet written.
 	writes []*pendingWrite
 	urgent urgentState
