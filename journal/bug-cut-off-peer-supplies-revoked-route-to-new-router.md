@@ -19,4 +19,6 @@ The cost is that delay, for routes that the peer does not retain.
 
 **What remains.** A peer without a record of the revocation answers only after its next read, which takes two cycles behind a standard cache:
 [the script](../knownissues/scripts/first-table-of-stale-peer-holds-revoked-route). Until then it cannot tell a revoked key from one that its cache has yet to get.
-Holding the table that long would outlast every retention, and drop the valid routes too.
+
+**Attempt.** A build held the first table for 2.5 cycles, and the script passed. But without any revocation, the peer's restart then cost all 50 valid routes
+for 2.5 cycles (12.7 s instead of 1.5 s), which is 25 minutes by default. That breaks P5 for a whole table at each session start, so it was dropped.

@@ -18,5 +18,9 @@ missed, it withdraws a route under such a key where it would send it unsigned. A
 **Cost.** A new feature bit and message: up to 25 KiB at the start of a session, and one record per revocation. A new session's first routes can precede the list.
 
 **What remains.** Across a legacy hop, no message reaches the cut-off router, and the UPDATEs at the reachable one are the same whether or not the key was on
-the path. So only the last option could help. See [the script](../knownissues/scripts/legacy-hop-hides-revoked-route). The same holds for a neighbour of an
-earlier release, and for a route that the neighbour itself received unsigned.
+the path. See [the script](../knownissues/scripts/legacy-hop-hides-revoked-route). The same holds for a neighbour of an earlier release.
+
+**Attempt.** A prototype sent the attribute of [bug 259](bug-second-stale-router-hides-revoked-route.md) to legacy peers too, and rejected an arriving route that listed a revoked key.
+The script passed. It was not kept: a cache outage without any revocation made the legacy router announce all 50 routes again. In production, every cut-off router would
+flood its signed table through other vendors' routers and out of the federation, with a type code that is reserved for development. That is not tested against those routers,
+and any of them may remove the attribute. A usable fix needs an assigned type code first.

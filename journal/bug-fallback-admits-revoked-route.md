@@ -26,3 +26,9 @@ hold time ends. A standard peer that relays a revoked route and does not re-sign
 
 **What remains.** `--allow-fallback`, an override and a skipped router's return still lead to a request. A route that such a peer first sends during one of the remaining requests is used until that request ends: 1.5 cycles after a scheduled
 revocation, or two cycles for a key of the peer's own. See [the script](../knownissues/scripts/stalled-drain-admits-revoked-route).
+
+**Attempt.** A build asked no peer that cannot keep routes signed, for a stalled drain or a removed key. The key of a decommissioned router then stayed valid
+behind a standard peer, with a deadline of 144 cycles instead of 3. That is bug 330 again, and it also applies to a key that may be stolen, so the change was dropped.
+
+**Why a request cannot be made safe.** Without BGPsec, that peer sends the same UPDATE for a route under a revoked key as for one from a legacy hop.
+P4 forbids the first and P5 requires the second.

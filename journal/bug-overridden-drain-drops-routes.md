@@ -24,3 +24,7 @@ until 144 cycles before its certificate expires, which would cost its routes in 
 a dead router stop the federation's rotation, so its stage gate still opens 144 cycles after the key's publication. Its own CA could tell only
 where the partition spares that CA's paths to the router and the repository; that was not built.
 The expected-failure test is [its script](../knownissues/scripts/stage-gate-overridden-without-reporting-peer).
+
+**Attempt.** A build awaited such a router like one that is known to run. With that router killed, another member's rollover stayed in `stage` with a
+deadline 90 days away, against the 30-day rotation. It was dropped. No rule can do better: if a partition leaves the router only its standard peers,
+every node receives the same messages as after its crash, so the switch happens in both cases or in neither.

@@ -22,3 +22,13 @@ router has never seen.
 
 **Cost.** Behind standard caches alone, such a key's routes are invalid until its next rollover, or until the router is started without
 `withdrawn-keys.json`.
+
+**Why its cause was not undone.** The attempt above is the smallest undo, and the old bug is worse.
+
+| | With the rule | Without it |
+|---|---|---|
+| Trigger | A validator drops only some of a network's keys and lists them again, as after a mistaken SLURM filter | A validator loads older data, or reads a recovered repository |
+| Effect | Routes are rejected, and `route show` gives the reason | Routes under a stolen key are `valid`, and nothing shows it |
+| Promise | None of the five: no rollover withdraws a key that returns | P1 and P4 |
+
+So `random-paths` still fails, because its model expects such a key to return. It passes without the line that returns one.
