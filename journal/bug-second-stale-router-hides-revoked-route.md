@@ -5,7 +5,7 @@ A model tester found it. Two adjacent routers lost their caches, and the first s
 **Cause.** The [list of missing keys](bug-cut-off-peer-supplies-revoked-route-unsigned.md) crosses one session. The second router receives the routes unsigned,
 so only the first knows their keys.
 
-**Attempt.** A stale router added its peers' lists to the one that it sends. [The script](../knownissues/scripts/second-stale-router-hides-revoked-route) then passed.
+**Attempt.** A stale router added its peers' lists to the one that it sends. The script then passed.
 But a peer that named a valid key had it forwarded too, so any peer could remove routes from the second router and from all of its other peers.
 A stale router cannot check a revocation. The change was dropped.
 
