@@ -2,9 +2,12 @@ package fib
 
 import (
 	"errors"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/vishvananda/netlink/nl"
 
 	"pathseal.example/pathseal/internal/router/rib"
 )
@@ -195,8 +198,25 @@ func isInTableRange(id, table uint32) bool { return uint8(id>>tableIDShift) == u
 // removeEarlierObjects must wait until no selected route uses the objects of an earlier process.
 func (g *groups) removeEarlierObjects() error {
 	objects, err := listObjects()
-	for id, listed := range objects {
-		if listed.protocol == Protocol && isInTableRange(id, g.monitor.table) && !g.ownsObject(id) {
+	maps.DeleteFunc(objects, func(id uint32, listed object) bool {
+		return listed.protocol != Protocol || !isInTableRange(id, g.monitor.table) || g.ownsObject(id)
+	})
+	if len(objects) == 0 {
+		return err
+	}
+	// A router whose table has the same low octet uses the same range.
+	isForeignGroup := map[uint32]bool{}
+	dumpErr := dumpRoutes(func(body []byte) bool {
+		if _, paths := parseRoute(body); len(paths) > 0 && paths[0].table != g.monitor.table {
+			isForeignGroup[paths[0].objectID] = true
+		}
+		return true
+	})
+	if dumpErr != nil && !errors.Is(dumpErr, nl.ErrDumpInterrupted) {
+		return dumpErr
+	}
+	for id := range objects {
+		if !isForeignGroup[id&^(idsPerGroup-1)] {
 			err = errors.Join(err, removeObject(id))
 		}
 	}

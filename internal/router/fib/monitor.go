@@ -45,6 +45,8 @@ type Monitor struct {
 	// These signal that the router's own routes or nexthop objects may differ from what it wrote.
 	ownRoutesChanged, ownObjectsChanged chan struct{}
 
+	// writeMutex excludes the router's own writes from a dump.
+	writeMutex sync.Mutex
 	// mutex guards network, which only Run's goroutine changes. No other lock is taken under it.
 	mutex   sync.RWMutex
 	network *network
@@ -296,7 +298,12 @@ func (m *Monitor) reloadNetwork(links map[uint32]link) (err error) {
 		loaded.links, err = m.listLinks()
 	}
 	if err == nil && m.table != 0 {
-		err = m.loadRoutes(loaded)
+		// Linux resumes an IPv6 dump by counting routes, so concurrent changes make it skip unchanged ones.
+		// Writes continue during a first dump if the copy, having lost no event, can show that.
+		err = m.loadRoutes(loaded, links == nil)
+		if err == nil && loaded.lacksIPv6PathOf(m.network) {
+			err = m.loadRoutes(loaded, true)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", errReloadFailed, err)
@@ -307,7 +314,19 @@ func (m *Monitor) reloadNetwork(links map[uint32]link) (err error) {
 	return nil
 }
 
-func (m *Monitor) loadRoutes(target *network) (err error) {
+// writeRoutes calls kernel.writeRoutes once no dump blocks writes.
+func (m *Monitor) writeRoutes(kernel *kernelTable, requests []routeRequest, onError func(position int, err error)) {
+	m.writeMutex.Lock()
+	defer m.writeMutex.Unlock()
+	kernel.writeRoutes(requests, onError)
+}
+
+// loadRoutes adds to the routes that target has.
+func (m *Monitor) loadRoutes(target *network, blocksWrites bool) (err error) {
+	if blocksWrites {
+		m.writeMutex.Lock()
+		defer m.writeMutex.Unlock()
+	}
 	target.objects, err = listObjects()
 	if err != nil {
 		return err

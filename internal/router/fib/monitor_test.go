@@ -240,7 +240,7 @@ func TestNextHopIsUnresolvableWhileTheKernelRefusesItsGateway(t *testing.T) {
 	table.Update(transition.CauseLocal, func(tx *rib.Tx) { writer = NewWriter(table, tx, h.Monitor, slog.New(slog.DiscardHandler)) })
 	nextHop := parseNextHop("fe80::2")
 	nextHop.Interface = uint32(h.east.Attrs().Index)
-	require.True(t, writer.tracker.OnNextHopAdded(nextHop))
+	require.True(t, writer.tracker.OnNextHopAdded(nil, nextHop))
 	requireChanges := func(expected map[policy.NextHop]bool) {
 		t.Helper()
 		writer.queueRefused(kernel)
@@ -270,7 +270,7 @@ func TestRefusedGatewayOfANexthopGroupIsDetectedWithoutAWrite(t *testing.T) {
 	table.Update(transition.CauseLocal, func(tx *rib.Tx) { writer = NewWriter(table, tx, h.Monitor, slog.New(slog.DiscardHandler)) })
 	nextHop := parseNextHop("fe80::2")
 	nextHop.Interface = uint32(h.east.Attrs().Index)
-	require.True(t, writer.tracker.OnNextHopAdded(nextHop))
+	require.True(t, writer.tracker.OnNextHopAdded(nil, nextHop))
 	writer.groups.demand[groupKey{pair: gatewayPair{writer.tracker.nextHops[nextHop].gateway, backup}}] = minGroupRouteCount
 	_, err = writer.groups.createGroups()
 	require.NoError(t, err)

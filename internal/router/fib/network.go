@@ -54,6 +54,16 @@ func listPrefixes(routes iter.Seq2[netip.Prefix, []path], matches func(path) boo
 	return prefixes
 }
 
+func (n *network) lacksIPv6PathOf(other *network) bool {
+	for prefix, expected := range other.routes.All6() {
+		actual, _ := n.routes.Get(prefix)
+		if slices.ContainsFunc(expected, func(via path) bool { return !containsPath(actual, via) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // removePaths edits the prefixes among routes, which is a part of n.routes.
 func (n *network) removePaths(routes iter.Seq2[netip.Prefix, []path], isRemoved func(path) bool) {
 	for _, prefix := range listPrefixes(routes, isRemoved) {
@@ -115,8 +125,8 @@ type resolution struct {
 	gateway Gateway
 	// isIndirect is true if a change to a BGP route that covers the next hop can change gateway.
 	isIndirect bool
-	// usesAlternative is true if gateway depends on a BGP route that is not selected.
-	usesAlternative bool
+	// usesBGPRoute is true if gateway depends on a BGP route, and usesAlternative if on one that is not selected.
+	usesBGPRoute, usesAlternative bool
 }
 
 // resolver holds the state of one call to resolve.
@@ -164,7 +174,7 @@ func (r *resolver) resolveNextHop(nextHop policy.NextHop) resolution {
 				continue
 			}
 			if through := r.resolveNextHop(covering); through.gateway != (Gateway{}) {
-				return resolution{through.gateway, true, through.usesAlternative || rank > 0}
+				return resolution{through.gateway, true, true, through.usesAlternative || rank > 0}
 			}
 		}
 		// Originated and blackhole routes have no next hop. No shorter BGP route leads into their prefixes.

@@ -175,7 +175,7 @@ func (w *Writer) compareRoutes(kernel *kernelTable, routes []kernelRoute) {
 			}
 		}
 	})
-	kernel.writeRoutes(removals, func(_ int, err error) { w.comparison.removalErr = err })
+	w.tracker.monitor.writeRoutes(kernel, removals, func(_ int, err error) { w.comparison.removalErr = err })
 }
 
 func (w *Writer) queueMissingRoutes() {

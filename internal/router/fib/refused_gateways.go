@@ -10,6 +10,7 @@ import (
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/rib"
 )
 
 // This file makes a next hop unresolvable while the kernel refuses every route through its gateway.
@@ -27,7 +28,8 @@ func (t *kernelTable) probeGateway(gateway Gateway) (refusal error) {
 }
 
 // resolveNextHop requires mutex.
-func (t *tracker) resolveNextHop(nextHop policy.NextHop, listNextHops listNextHopsFunc) trackedNextHop {
+func (t *tracker) resolveNextHop(tx *rib.ReadTx, nextHop policy.NextHop) trackedNextHop {
+	listNextHops := func(prefix bgp.Prefix) []policy.NextHop { return listUsableNextHops(tx, prefix) }
 	tracked := trackedNextHop{resolution: t.monitor.resolveNextHop(nextHop, listNextHops)}
 	if t.refusedGateways[tracked.gateway] {
 		tracked.refusedGateway, tracked.gateway = tracked.gateway, Gateway{}

@@ -43,7 +43,7 @@ func (w *Writer) writeBatch(kernel *kernelTable) {
 	var removals []routeRequest
 	var lastErr error
 	suspectGateways := map[Gateway]bool{}
-	kernel.writeRoutes(w.routes, func(position int, err error) {
+	w.tracker.monitor.writeRoutes(kernel, w.routes, func(position int, err error) {
 		refused = append(refused, w.indexes[position])
 		removals = append(removals, routeRequest{prefix: w.routes[position].prefix})
 		lastErr = err
@@ -52,7 +52,7 @@ func (w *Writer) writeBatch(kernel *kernelTable) {
 		}
 	})
 	// The route that a refused one should replace may depend on a revoked key.
-	kernel.writeRoutes(removals, func(int, error) {})
+	w.tracker.monitor.writeRoutes(kernel, removals, func(int, error) {})
 	w.probeGateways(kernel, suspectGateways)
 	w.writeCount.Add(uint64(len(w.routes)))
 	w.accessQueues(func(*rib.ReadTx) {

@@ -8,7 +8,7 @@ import (
 // NextHopTracker is told, within a transaction, when the first accepted route with a next hop comes
 // and when the last goes. Without a tracker, every next hop is resolvable.
 type NextHopTracker interface {
-	OnNextHopAdded(nextHop policy.NextHop) (isResolvable bool)
+	OnNextHopAdded(tx *ReadTx, nextHop policy.NextHop) (isResolvable bool)
 	OnNextHopRemoved(nextHop policy.NextHop)
 }
 
@@ -26,7 +26,7 @@ func (t *Tx) acquireNextHop(nextHop policy.NextHop) uint32 {
 	}
 	offset, isNew := t.nextHops.acquire(&nextHop)
 	if isNew {
-		t.nextHops.getEntry(offset).value.isResolvable = t.nextHopTracker == nil || t.nextHopTracker.OnNextHopAdded(nextHop)
+		t.nextHops.getEntry(offset).value.isResolvable = t.nextHopTracker == nil || t.nextHopTracker.OnNextHopAdded(&t.ReadTx, nextHop)
 	}
 	return offset
 }

@@ -1,0 +1,121 @@
+package fib
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/bgp"
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/router/policy"
+	"pathseal.example/pathseal/internal/router/rib"
+	"pathseal.example/pathseal/internal/router/transition"
+)
+
+func (h *testHost) createWriter() (writer *Writer) {
+	table := rib.NewTable()
+	table.Update(transition.CauseLocal, func(tx *rib.Tx) { writer = NewWriter(table, tx, h.Monitor, slog.New(slog.DiscardHandler)) })
+	return writer
+}
+
+func TestNextHopStaysResolvableWhileItsKernelRouteIsReplaced(t *testing.T) {
+	h := createTestHost(t)
+	tracker := &h.createWriter().tracker
+	const address, prefix = "2001:db8:ff::1", "2001:db8:ff::/48"
+	isResolvable := func() bool {
+		h.findGateway(address)
+		tracker.resolveAll()
+		return tracker.nextHops[parseNextHop(address)].gateway != Gateway{}
+	}
+	tracker.nextHops[parseNextHop(address)] = trackedNextHop{}
+	for range 2 {
+		h.addKernelRoute(prefix, "2001:db8:1::2")
+		require.True(t, isResolvable())
+		require.NoError(t, netlink.RouteDel(&netlink.Route{Dst: h.parseAddress(prefix).IPNet}))
+		require.True(t, isResolvable(), "directly after the deletion")
+	}
+	time.Sleep(replacementTimeout)
+	require.False(t, isResolvable(), "after replacementTimeout")
+
+	h.addKernelRoute(prefix, "2001:db8:1::2")
+	require.True(t, isResolvable())
+	require.NoError(t, netlink.LinkSetDown(h.east))
+	require.False(t, isResolvable(), "directly after a link failure")
+}
+
+func TestNewNextHopIsResolvedRecursivelyWithinItsTransaction(t *testing.T) {
+	h := createTestHost(t)
+	require.NotZero(t, h.findGateway("10.0.1.2"))
+	h.createWriter().table.Update(transition.CauseLocal, func(tx *rib.Tx) {
+		source := tx.AddSource("border", true)
+		internPath := func(nextHop string) rib.PathID {
+			var attributes policy.Attributes
+			attributes.NextHop = parseNextHop(nextHop)
+			return tx.InternPath(source, &attributes, &attributes)
+		}
+		subnet := bgp.PrefixFrom(netip.MustParsePrefix("198.51.100.0/24"))
+		tx.Announce(source, &rib.Announcement{Prefix: subnet, Path: internPath("10.0.1.2"), State: model.RouteUnsigned})
+		require.True(t, tx.IsResolvable(internPath("198.51.100.7")))
+		require.False(t, tx.IsResolvable(internPath("203.0.113.7")))
+	})
+}
+
+func TestReloadKeepsIPv6RoutesWhileTheRouterWrites(t *testing.T) {
+	h := createTestHost(t)
+	kernel := testutil.Must(openKernelTable(unix.RT_TABLE_MAIN))
+	t.Cleanup(kernel.close)
+	gateway := h.findGateway("2001:db8:1::2")
+	requests := make([]routeRequest, 4000)
+	var addresses []string
+	for index := range requests {
+		requests[index].prefix = bgp.PrefixFrom(netip.MustParsePrefix(fmt.Sprintf("2a00:%x::/48", index)))
+		if index%10 == 0 {
+			addresses = append(addresses, fmt.Sprintf("2a00:%x:1::1", index))
+			h.addKernelRoute(addresses[index/10]+"/128", "2001:db8:1::2")
+		}
+	}
+	require.NotZero(t, h.findGateway(addresses[0]))
+	var writer sync.WaitGroup
+	t.Cleanup(writer.Wait)
+	writer.Go(func() {
+		for random := rand.New(rand.NewPCG(1, 0)); t.Context().Err() == nil; {
+			for index := range requests {
+				requests[index].gateway = [2]Gateway{gateway}[random.IntN(2)]
+			}
+			for batch := range slices.Chunk(requests, 200) {
+				h.writeRoutes(kernel, batch, func(int, error) {})
+			}
+		}
+	})
+	for index := range 60 {
+		require.NoError(t, h.reloadNetwork([2]map[uint32]link{h.network.links}[index%2]))
+		for _, address := range addresses {
+			require.NotZero(t, h.resolveNextHop(parseNextHop(address), nil).gateway, "%s after reload %d", address, index)
+		}
+	}
+}
+
+func TestCleanupKeepsTheGroupsOfATableWithTheSameLowOctet(t *testing.T) {
+	h := createTestHost(t)
+	kernel := testutil.Must(openKernelTable(h.table + 256))
+	defer kernel.close()
+	pair := gatewayPair{h.findGateway("10.0.1.2"), h.findGateway("10.0.2.2")}
+	foreignID := h.table<<tableIDShift | idsPerGroup
+	require.NoError(t, createGroupObjects(foreignID, pair))
+	request := routeRequest{prefix: bgp.PrefixFrom(netip.MustParsePrefix("203.0.113.0/24")), gateway: pair[0], objectID: foreignID}
+	kernel.writeRoutes([]routeRequest{request}, func(_ int, err error) { require.NoError(t, err) })
+	expected := testutil.Must(listObjects())
+	require.NoError(t, createGroupObjects(foreignID+idsPerGroup, pair))
+	require.NoError(t, h.createWriter().groups.removeEarlierObjects())
+	require.Equal(t, expected, testutil.Must(listObjects()))
+}
