@@ -25,7 +25,7 @@ What model testers and reviewers suspected, and what was tried. "Router test" me
 | A federation operator trusts a revoked member | Earlier | [Bug 154](bug-federation-operator-trusts-revoked-member.md) |
 | K28: an unsigned route in transit outlasts a revocation by a round trip | A router process, and a mock peer that sent such a route after the revocation and answered 0.5 s late | No bug. The router named the key 0.15 s after its cache withdrew it, and the route went 0.03 s after the answer, well within P4. |
 | A restored router signs after its key's end in `key report` | A restore during a drain, with the CA down | [Bug 357](bug-restored-router-signs-after-reported-end.md), fixed |
-| Replicas validate differently during the trust anchor's key replacement | **Not tried** | `getIssuers` still caches without the rollover record. |
+| Replicas validate differently during the trust anchor's key replacement | Unit test | Fixed as [bug 346](bug-issuer-cache-ignores-rollover-record.md). |
 | K16, K22, K39, K41: size, memory and delay at full scale; K19: another vendor's router | **Not tried** | |
 | Documented limits: K9, K32 to K35, K40, K48 | **Not tried** | |
 
