@@ -127,6 +127,13 @@ func (m *mockFabric) startRouter() (settings ca.RouterConfig) {
 		settings = ca.RouterConfig{Name: fmt.Sprint("r", len(m.routers)+1), Address: f.allocateAddress()}
 		m.routers[settings.Name] = &api.SigningKeyStatus{}
 	})
+	m.serveRouter(settings)
+	return settings
+}
+
+// serveRouter serves the key API of a started router at settings.Address.
+func (m *mockFabric) serveRouter(settings ca.RouterConfig) (stopServer func()) {
+	f := m.fixture
 	credentials := f.federation.IssueCredentials(testASN, identity.RoleRouter, settings.Name)
 	mux := httpapi.NewMux(credentials)
 	httpapi.HandleJSON(mux, api.PathSigningKey, httpapi.AllowSameNetwork(identity.RoleCA),
@@ -136,10 +143,9 @@ func (m *mockFabric) startRouter() (settings ca.RouterConfig) {
 	httpapi.HandleJSON(mux, api.PathSigningKeyStop, httpapi.AllowSameNetwork(identity.RoleCA),
 		func(*http.Request, api.SigningKeyStop) (struct{}, error) { return struct{}{}, nil })
 	listener := testutil.Must(tls.Listen("tcp", settings.Address, credentials.NewServerConfig(true)))
-	startTask(f.t, func(ctx context.Context) error {
+	return startTask(f.t, func(ctx context.Context) error {
 		return httpapi.Serve(ctx, listener, mux, slog.New(slog.DiscardHandler))
 	})
-	return settings
 }
 
 func (m *mockFabric) answerCall(routerName string, activation api.KeyActivation) api.SigningKeyStatus {

@@ -71,6 +71,7 @@ func (n *Node) observeLease(response api.LeaseResponse, err error) {
 	n.keyRollover.observeLease(response, err)
 	if err == nil {
 		n.Daemon.Alarms.CheckReplicaList(len(n.Settings.Repository), response.ReplicaCount)
+		n.roaChanges.ObserveEpoch(response.Lease.Epoch)
 	}
 	if isForbidden := httpapi.GetStatus(err) == http.StatusForbidden; isForbidden || err == nil {
 		n.isUncertified.Store(isForbidden)
@@ -107,7 +108,8 @@ func (n *Node) runStandby(ctx context.Context) error {
 		return nil
 	})
 	n.wasStandby = true
-	return n.Daemon.Run(ctx, n.compareWithActive, n.followLedger, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations)
+	return n.Daemon.Run(ctx, n.compareWithActive, n.followLedger, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations,
+		n.saveConfigChanges)
 }
 
 // compareWithActive checks once per cycle that the standby has the configuration of the active CA.

@@ -1,10 +1,14 @@
 package ca_test
 
 import (
+	"bytes"
+	"net"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +16,8 @@ import (
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/anchor"
 	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/node/config"
+	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/rpki"
 	"pathseal.example/pathseal/internal/rpki/publication"
 )
@@ -113,13 +119,150 @@ func TestReplacementInOutdatedDirectoryKeepsThePublishedList(t *testing.T) {
 			addResource(kept)
 			renewed := testutil.Must(ca.ParseCertificatePEM(testutil.Must(f.anchor.RenewMember(request, testASN))))
 			f.anchorProcess.startDaemon()
-			f.waitUntil("both changes are published", func() (isPublished bool) {
-				f.fabric.runLocked(func() {
-					published, err := rpki.ParseCertificate(f.fabric.objects[publication.FormatPointURI(f.host, 0)+ca.FormatCertificateName(renewed)])
-					isPublished = err == nil && published.Resources.ContainsPrefix(added) && published.Resources.ContainsASN(additionalASN)
-				})
-				return isPublished
-			})
+			f.waitForAdditions(renewed, added)
 		})
 	}
+}
+
+// runOnOtherHost calls decide while a CA with an empty data directory is active, and then restores the stopped member's directory.
+func (f *fixture) runOnOtherHost(decide func()) {
+	firstHost := f.member.copyStoppedDisk()
+	f.member.replaceDisk("")
+	f.member.startDaemon()
+	f.waitUntilIdle()
+	decide()
+	f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its record and ledger entries follow those of decide.
+	f.member.replaceDisk(firstHost)
+}
+
+func TestSuccessorAppliesAFreezeSettingThatChangedAtItsStart(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ before, other, after, expected bool }{
+		"added": {after: true, expected: true}, "removed": {before: true, other: true}, "outdated": {before: true, after: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, 1, nil)
+			for _, isFrozen := range []bool{true, false} {
+				require.NoError(t, f.postRequest(api.PathFreeze, api.Freeze{Frozen: isFrozen}, nil))
+			}
+			f.memberSettings.Freeze = test.before
+			require.NoError(t, f.reloadMember())
+			f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its ledger entries follow that of the freeze.
+			f.runOnOtherHost(func() {
+				f.memberSettings.Freeze = test.other
+				require.NoError(t, f.reloadMember())
+			})
+			f.memberSettings.Freeze = test.after
+			f.member.startDaemon()
+			f.waitUntilIdle()
+			require.Equal(t, test.expected, queryMember[api.Freeze](f, api.PathFreeze).Frozen)
+		})
+	}
+}
+
+func TestSuccessorUsesTheLaterKindOfARouter(t *testing.T) {
+	t.Parallel()
+	for name, isOutdated := range map[string]bool{"outdated": true, "changed at the start": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, 1, nil)
+			native, external := f.memberSettings.Routers[0], ca.RouterConfig{Name: "r1", External: true}
+			reloadRouter := func(settings ca.RouterConfig) {
+				f.memberSettings.Routers[0] = settings
+				f.waitUntil("the reload succeeds", func() bool { return f.reloadMember() == nil })
+			}
+			if !isOutdated {
+				f.runOnOtherHost(func() {})
+				f.memberSettings.Routers[0] = external
+				f.member.startDaemon()
+				f.waitUntil("the CA has recovered", func() bool { return len(queryMember[[]api.Key](f, api.PathKeys)) > 0 })
+				require.True(t, queryMember[[]api.RolloverStatus](f, api.PathRollovers)[0].External)
+				return
+			}
+			reloadRouter(external)
+			changesPath := filepath.Join(f.member.getDataDirectory(), "config-changes.json")
+			f.waitUntil("the change is saved", func() bool { return bytes.Contains(testutil.Must(os.ReadFile(changesPath)), []byte("external")) })
+			outdatedHost := f.member.copyStoppedDisk()
+			f.member.replaceDisk("")
+			f.member.startDaemon()
+			f.waitUntil("the CA has recovered", func() bool { return len(queryMember[[]api.Key](f, api.PathKeys)) > 0 })
+			reloadRouter(native)
+			f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its record follows that of the reload.
+			f.memberSettings.Routers[0] = external
+			for _, disk := range []string{outdatedHost, ""} {
+				f.member.replaceDisk(disk)
+				f.member.startDaemon()
+				f.waitForAlarm("router_kind_differs")
+				rollover := f.runRollover(api.RolloverRequest{}, api.PhaseDone)
+				require.Equal(t, rollover.NewSKI, f.fabric.getStatus("r1").SigningSKI)
+			}
+		})
+	}
+}
+
+func TestSuccessorReturnsToTheConfiguredAddressOnceItAnswers(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	f.memberSettings.Routers[0].Address = f.allocateAddress()
+	f.member.replaceDisk("")
+	f.member.startDaemon()
+	alarm := f.waitForAlarm("router_address_differs")
+	f.fabric.serveRouter(f.memberSettings.Routers[0])
+	f.waitUntil("the alarm has cleared", func() bool {
+		return !slices.ContainsFunc(queryMember[daemon.Health](f, daemon.HealthPath).Alarms,
+			func(raised daemon.Alarm) bool { return raised.Code == alarm.Code })
+	})
+}
+
+func TestSilentRecordedAddressDelaysNoCallToTheConfiguredOne(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	router := &f.memberSettings.Routers[0]
+	router.Address = f.allocateAddress()
+	stopServer := f.fabric.serveRouter(*router)
+	require.NoError(t, f.reloadMember())
+	f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its record has the address.
+	f.member.replaceDisk("")
+	stopServer()
+	listener := testutil.Must(net.Listen("tcp", router.Address))
+	defer listener.Close()
+	router.Address = f.allocateAddress()
+	f.memberSettings.Cycle = config.Duration(20 * time.Second) // A call then has a timeout of 10 s.
+	f.member.startDaemon()
+	connection := testutil.Must(listener.Accept())
+	defer connection.Close()
+	acceptedAt := time.Now()
+	f.fabric.wipeRouter("r1")
+	f.fabric.serveRouter(*router)
+	f.waitUntil("the router has a key", func() bool { return !f.fabric.getStatus("r1").DeliveredSKI.IsZero() })
+	require.Less(t, time.Since(acceptedAt), 9*time.Second)
+}
+
+func TestUnpublishedASNChangeSurvivesALaterPrefixChange(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	added, request := netip.MustParsePrefix("192.0.2.0/24"), f.createMemberRequest()
+	standbyDirectory := t.TempDir()
+	f.anchorProcess.stopDaemon()
+	require.NoError(t, os.CopyFS(standbyDirectory, os.DirFS(f.anchorSettings.MembersDirectory.String())))
+	f.anchorProcess.startDaemon()
+	standby := testutil.Must(anchor.LoadTrustAnchor(f.anchorSettings.KeyFile.String(), f.anchorSettings.CertificateFile.String(),
+		standbyDirectory))
+	unpublished := testutil.Must(ca.ParseCertificatePEM(testutil.Must(
+		standby.ReplaceMember(request, testASN, []netip.Prefix{testPrefix}, []uint32{additionalASN}, anchor.KeptLists{Prefixes: true}))))
+	for range 2 { // The second has a later notBefore than unpublished, even within one second.
+		f.waitForMemberCertificate(testutil.Must(
+			f.anchor.ReplaceMember(request, testASN, []netip.Prefix{testPrefix, added}, nil, anchor.KeptLists{ASNs: true})))
+	}
+	f.anchorProcess.replaceDisk("")
+	f.anchorSettings.MembersDirectory = config.Path(standbyDirectory)
+	f.anchorProcess.startDaemon()
+	f.waitForAdditions(unpublished, added)
+}
+
+// waitForAdditions waits until the published certificate for the key of subject has prefix and additionalASN.
+func (f *fixture) waitForAdditions(subject *rpki.Certificate, prefix netip.Prefix) {
+	f.waitUntil("both changes are published", func() (isPublished bool) {
+		f.fabric.runLocked(func() {
+			published, err := rpki.ParseCertificate(f.fabric.objects[publication.FormatPointURI(f.host, 0)+ca.FormatCertificateName(subject)])
+			isPublished = err == nil && published.Resources.ContainsPrefix(prefix) && published.Resources.ContainsASN(additionalASN)
+		})
+		return isPublished
+	})
 }

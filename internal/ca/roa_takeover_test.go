@@ -26,8 +26,9 @@ func (p *testProcess) copyStoppedDisk() string {
 	return directory
 }
 
-// recoverWithoutLastHolder loses a published ROA of testPrefix, and starts the CA without its disk, which it returns.
-func (f *fixture) recoverWithoutLastHolder() (lastHolder string) {
+// recoverWithoutLastHolder loses a published ROA of testPrefix, and starts the CA with successorROAs and without its disk,
+// which it returns.
+func (f *fixture) recoverWithoutLastHolder(successorROAs ...ca.ROAConfig) (lastHolder string) {
 	t := f.t
 	earlierReplica := f.replica.copyStoppedDisk()
 	f.replica.startDaemon()
@@ -44,22 +45,27 @@ func (f *fixture) recoverWithoutLastHolder() (lastHolder string) {
 	require.NoError(t, repo.Recover(testutil.Must(repo.LoadConfig(f.replica.configPath)), nil))
 	f.replica.startDaemon()
 	f.member.replaceDisk("")
+	f.memberSettings.ROAs = successorROAs
 	f.member.startDaemon()
-	f.waitForAlarm("config_differs")
+	if len(successorROAs) > 0 {
+		f.waitForAlarm("config_differs")
+	} else {
+		f.waitUntilIdle()
+	}
 	f.waitUntil("the recovered point has no ROA", func() bool { return !hasROAFor(f.fabric.validateMirror(), testPrefix) })
 	return lastHolder
 }
 
 func TestCAThatTakesTheLeaseBackAfterARecoveryPublishesItsROAs(t *testing.T) {
 	f := startFixture(t, 1, nil)
-	f.member.replaceDisk(f.recoverWithoutLastHolder())
+	f.member.replaceDisk(f.recoverWithoutLastHolder(ca.ROAConfig{Prefix: testPrefix}))
 	f.member.startDaemon()
 	f.waitForROA(testPrefix)
 }
 
 func TestCAThatTakesTheLeaseBackKeepsTheROAsOfALaterReload(t *testing.T) {
 	f := startFixture(t, 1, nil)
-	lastHolder := f.recoverWithoutLastHolder()
+	lastHolder := f.recoverWithoutLastHolder(ca.ROAConfig{Prefix: testPrefix})
 	f.memberSettings.ROAs = []ca.ROAConfig{{Prefix: specificPrefix}}
 	require.NoError(t, f.reloadMember())
 	f.waitForROA(specificPrefix)
@@ -115,7 +121,6 @@ func TestConfiguredFreezeThatIsCommittedAfterItsRemovalIsLifted(t *testing.T) {
 func TestCAThatTakesTheLeaseBackIgnoresAnUnchangedReloadAndRestart(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	lastHolder := f.recoverWithoutLastHolder()
-	f.memberSettings.ROAs = nil
 	require.NoError(t, f.reloadMember())
 	f.member.stopDaemon()
 	f.member.startDaemon()
@@ -125,4 +130,28 @@ func TestCAThatTakesTheLeaseBackIgnoresAnUnchangedReloadAndRestart(t *testing.T)
 	f.memberSettings.ROAs = []ca.ROAConfig{{Prefix: testPrefix}}
 	f.member.startDaemon()
 	f.waitForROA(testPrefix)
+}
+
+func TestCAThatTakesTheLeaseBackKeepsALaterChangeToTheRecoveredROAs(t *testing.T) {
+	t.Parallel()
+	for name, isRestarted := range map[string]bool{"reload": false, "restart": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, 1, nil)
+			lastHolder := f.recoverWithoutLastHolder(ca.ROAConfig{Prefix: testPrefix})
+			f.memberSettings.ROAs = nil
+			if isRestarted {
+				f.member.stopDaemon()
+				f.member.startDaemon()
+			} else {
+				require.NoError(t, f.reloadMember())
+			}
+			f.waitUntilIdle()
+			f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its record follows that of the change.
+			f.member.replaceDisk(lastHolder)
+			f.memberSettings.ROAs = []ca.ROAConfig{{Prefix: testPrefix}}
+			f.member.startDaemon()
+			f.waitForAlarm("config_differs")
+			require.False(t, hasROAFor(f.fabric.validateMirror(), testPrefix))
+		})
+	}
 }

@@ -2,11 +2,14 @@ package anchor
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"math"
 	"math/big"
+	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/rpki"
 )
@@ -74,12 +77,39 @@ func (s *memberSet) rebaseKeptLists(in memberInputs, stored *rpki.Certificate, r
 		s.revokedSerials.HasCertificate(stored) {
 		return stored, nil
 	}
-	prefixSource, asnSource, times := stored, stored, getListTimes(stored)
 	// The certificate of the member's previous key is revoked before that of a new key is published.
-	for _, other := range append([]*rpki.Certificate{s.current[asn], s.removals.announced[asn].next}, revoked...) {
-		if other == nil || ca.GetMemberASN(other) != asn || other.NotBefore.After(stored.NotBefore) {
-			continue
-		}
+	others := append([]*rpki.Certificate{s.current[asn], s.removals.announced[asn].next}, revoked...)
+	others = slices.DeleteFunc(others, func(other *rpki.Certificate) bool {
+		return other == nil || ca.GetMemberASN(other) != asn || other.NotBefore.After(stored.NotBefore)
+	})
+	if template, hasChanged := mergeLists(stored, others, stored.SerialNumber.Bytes()); hasChanged {
+		return in.issueCertificate(stored, template)
+	}
+	return stored, nil
+}
+
+// rebaseChangedList returns stored, unless that is outdated and has set a list that the member's latest certificate keeps from
+// an earlier one. Then it returns the next certificate, with that list. Its serial number is a function of the inputs.
+func (s *memberSet) rebaseChangedList(in memberInputs, asn uint32, stored *rpki.Certificate) (*rpki.Certificate, error) {
+	latest := s.getLatest(asn)
+	if !s.isOutdated(in, asn, stored) || stored.SKI != latest.SKI || in.hasWrongDates(stored) || s.revokedSerials.HasCertificate(stored) ||
+		isSameSerial(stored, s.current[asn]) {
+		return stored, nil
+	}
+	digest := sha256.Sum256(append(latest.SerialNumber.Bytes(), stored.SerialNumber.Bytes()...))
+	template, hasChanged := mergeLists(latest, []*rpki.Certificate{stored}, digest[:keptListsSerialBytes])
+	if !hasChanged {
+		return stored, nil
+	}
+	template.Validity.NotAfter = clock.SelectLater(latest.NotAfter, stored.NotAfter)
+	return in.issueCertificate(latest, template)
+}
+
+// mergeLists reports whether one of others has set a list later than base. If so, it returns the template of the certificate
+// that follows base, with the latest of each list. serial is passed to encodeSerial.
+func mergeLists(base *rpki.Certificate, others []*rpki.Certificate, serial []byte) (template rpki.CATemplate, hasChanged bool) {
+	prefixSource, asnSource, times := base, base, getListTimes(base)
+	for _, other := range others {
 		otherTimes := getListTimes(other)
 		if otherTimes.prefixes > times.prefixes {
 			prefixSource, times.prefixes = other, otherTimes.prefixes
@@ -88,13 +118,13 @@ func (s *memberSet) rebaseKeptLists(in memberInputs, stored *rpki.Certificate, r
 			asnSource, times.asns = other, otherTimes.asns
 		}
 	}
-	if times == getListTimes(stored) {
-		return stored, nil
+	if times == getListTimes(base) {
+		return template, false
 	}
-	template := stored.GetCATemplate()
-	template.Validity.NotBefore = stored.NotBefore.Add(issueTimeResolution)
-	template.SerialNumber = times.encodeSerial(stored.SerialNumber.Bytes(), template.Validity.NotBefore)
+	template = base.GetCATemplate()
+	template.Validity.NotBefore = base.NotBefore.Add(issueTimeResolution)
+	template.SerialNumber = times.encodeSerial(serial, template.Validity.NotBefore)
 	template.Resources = rpki.NewResources(asnSource.Resources.ListASNs(MaxMemberASNCount),
 		prefixSource.Resources.SubtractAddresses(rpki.Resources{}))
-	return in.issueCertificate(stored, template)
+	return template, true
 }

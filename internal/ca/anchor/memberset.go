@@ -130,7 +130,10 @@ func (s *memberSet) applyDirectory(in memberInputs, next *memberCertificates) (u
 	unused = map[uint32]*rpki.Certificate{}
 	err = s.removals.startPass(in, s.current)
 	for asn, stored := range in.stored.current {
-		certificate, issueErr := s.rebaseRenewal(in, asn, stored)
+		certificate, issueErr := s.rebaseChangedList(in, asn, stored)
+		if issueErr == nil {
+			certificate, issueErr = s.rebaseRenewal(in, asn, certificate)
+		}
 		if issueErr == nil {
 			certificate, issueErr = s.rebaseKeptLists(in, certificate, next.revoked)
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/retry"
 	"pathseal.example/pathseal/internal/ca"
 	"pathseal.example/pathseal/internal/ca/rollover"
@@ -35,7 +36,7 @@ type routerLink struct {
 	settings ca.RouterConfig
 	requests *latestValue[routerRequest]
 	cancel   context.CancelFunc
-	// inheritedAddress, unless empty, alternates with settings.Address after each failed call, until the router answers at the latter.
+	// inheritedAddress, unless empty, replaces settings.Address if the first call fails, until the router answers at the latter.
 	inheritedAddress string
 	// usesInheritedAddress describes the last successful call. It requires member.mutex.
 	usesInheritedAddress bool
@@ -63,20 +64,39 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 	defer client.Close()
 	cycle := m.Settings.Cycle.Duration()
 	backOff := retry.NewBackOff(computeMaxRetryDelay(cycle))
-	callRouter := func(request routerRequest) (api.SigningKeyStatus, error) {
-		ctx, cancel := context.WithTimeout(ctx, min(max(cycle/2, 2*time.Second), 10*time.Second))
+	callRouter := func(ctx context.Context) (routerRequest, api.SigningKeyStatus, error) {
+		ctx, cancel := context.WithTimeout(ctx, computeCallTimeout(cycle))
 		defer cancel()
-		return client.applyRequest(ctx, request, m.Lease.GetLease())
-	}
-	otherAddress := link.inheritedAddress
-	for {
 		request := link.requests.loadValue()
+		status, err := client.applyRequest(ctx, request, m.Lease.GetLease())
+		return request, status, err
+	}
+	// fallbackContext ends, and with it any call to the inherited address, once the router answers at the configured one.
+	fallbackContext, endFallback := context.WithCancel(ctx)
+	defer endFallback()
+	for isFirstCall := true; ; isFirstCall = false {
 		previous := client.status
-		status, err := callRouter(request)
-		if err != nil && otherAddress != "" {
-			client.address, otherAddress, client.status = otherAddress, client.address, nil
-			request = link.requests.loadValue()
-			status, err = callRouter(request)
+		var request routerRequest
+		var status api.SigningKeyStatus
+		var err error
+		if client.address == link.settings.Address {
+			request, status, err = callRouter(ctx)
+		}
+		if err != nil && isFirstCall && link.inheritedAddress != "" {
+			client.address = link.inheritedAddress
+			m.links.Go(func() {
+				m.waitForRouter(fallbackContext, link.settings)
+				endFallback()
+			})
+		}
+		isInherited, addressContext := client.address != link.settings.Address, ctx
+		if isInherited {
+			addressContext = fallbackContext
+			request, status, err = callRouter(fallbackContext)
+			if fallbackContext.Err() != nil {
+				client.address, client.status = link.settings.Address, nil
+				continue
+			}
 		}
 		if ctx.Err() != nil {
 			return
@@ -84,10 +104,6 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 		client.status = nil
 		if err == nil {
 			client.status = &status
-		}
-		isInherited := client.address != link.settings.Address
-		if err == nil && !isInherited {
-			otherAddress = ""
 		}
 		if err != nil || request.switchPending || !reflect.DeepEqual(previous, client.status) {
 			m.submitLinkResult(ctx, router, link, func(now time.Time) error {
@@ -104,8 +120,27 @@ func (m *member) runRouterCalls(ctx context.Context, router *managedRouter, link
 		if err != nil || !request.delivery.SKI.IsZero() {
 			delay = backOff.NextBackOff()
 		}
-		if link.requests.waitForChange(ctx, delay) {
+		if link.requests.waitForChange(addressContext, delay) {
 			backOff.Reset()
+		}
+	}
+}
+
+func computeCallTimeout(cycle time.Duration) time.Duration {
+	return min(max(cycle/2, 2*time.Second), 10*time.Second)
+}
+
+// waitForRouter returns once the router answers at settings.Address, or ctx ends.
+func (m *member) waitForRouter(ctx context.Context, settings ca.RouterConfig) {
+	client := m.newRouterClient(settings)
+	defer client.Close()
+	cycle := m.Settings.Cycle.Duration()
+	for clock.Sleep(ctx, computeMaxRetryDelay(cycle)) {
+		callContext, cancel := context.WithTimeout(ctx, computeCallTimeout(cycle))
+		err := client.Get(callContext, client.address+api.PathSigningKey, &api.SigningKeyStatus{})
+		cancel()
+		if err == nil {
+			return
 		}
 	}
 }

@@ -186,7 +186,8 @@ func (p *Publisher) SetROAs(payloads []Payload) {
 	p.roaPayloads.storeValue(&payloads)
 }
 
-// SetROAChangeObserver must precede Run. observe is called before the configured ROAs replace different published ones.
+// SetROAChangeObserver must precede Run. observe is called before the configured ROAs replace different published ones,
+// and when a change of them that belongs to the current epoch takes effect.
 func (p *Publisher) SetROAChangeObserver(observe func(context.Context)) { p.observeROAChange = observe }
 
 // SetIssuers replaces the CA's keys and certificates. Each gets a CRL and a manifest, which lists

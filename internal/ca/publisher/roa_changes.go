@@ -13,6 +13,27 @@ type ROAChanges struct {
 	mutex    sync.Mutex
 	latest   *[]Payload
 	replaced [][]Payload
+	// changeEpoch is the first repository epoch that the process has seen after the last change of its payloads.
+	// isEpochPending means that it has seen none yet.
+	changeEpoch    uint64
+	isEpochPending bool
+}
+
+// RecordChangeAtStart records that the first payloads differ from the last ones of the previous process.
+func (c *ROAChanges) RecordChangeAtStart() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isEpochPending = true
+}
+
+// ObserveEpoch records the repository's epoch, and reports whether the last change of the payloads belongs to it.
+func (c *ROAChanges) ObserveEpoch(epoch uint64) (hasChanged bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isEpochPending {
+		c.changeEpoch, c.isEpochPending = epoch, epoch == 0
+	}
+	return epoch != 0 && c.changeEpoch == epoch
 }
 
 func (c *ROAChanges) recordPayloads(payloads []Payload) {
@@ -20,6 +41,7 @@ func (c *ROAChanges) recordPayloads(payloads []Payload) {
 	defer c.mutex.Unlock()
 	if c.latest != nil && !slices.Equal(*c.latest, payloads) {
 		c.replaced = append(slices.Delete(c.replaced, 0, max(0, len(c.replaced)+1-maxReplacedSetCount)), *c.latest)
+		c.isEpochPending = true
 	}
 	c.latest = &payloads
 }

@@ -26,3 +26,14 @@ func TestTakeoverReportsAROAChangeOnlyForAStandbysReload(t *testing.T) {
 	p.SetROAs(configured)
 	require.True(t, isChangeReported())
 }
+
+func TestStandbysChangeBelongsToTheFirstEpochThatFollowsIt(t *testing.T) {
+	var changes ROAChanges
+	changes.recordPayloads(createPayloads(1))
+	require.False(t, changes.ObserveEpoch(1))
+	changes.recordPayloads(createPayloads(2))
+	require.False(t, changes.ObserveEpoch(0))
+	require.True(t, changes.ObserveEpoch(2))
+	changes.recordPayloads(createPayloads(2))
+	require.False(t, changes.ObserveEpoch(3))
+}

@@ -65,7 +65,9 @@ func (s *roaSigner) synchronizeROAs(ctx context.Context, payloads *[]Payload) er
 		return err
 	}
 	selected := s.selectPayloads(payloads)
-	if !slices.Equal(selected, s.selectedPayloads) && s.observeROAChange != nil {
+	// A change of the files is a decision even if a recovery has already brought back the same ROAs.
+	hasChangedFiles := s.roaChanges.ObserveEpoch(s.point.Load().readEpoch) && !s.isKeeping
+	if (hasChangedFiles || !slices.Equal(selected, s.selectedPayloads)) && s.observeROAChange != nil {
 		s.observeROAChange(ctx)
 	}
 	s.selectedPayloads = selected
