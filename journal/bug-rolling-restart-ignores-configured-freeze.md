@@ -1,10 +1,12 @@
-# Open bug 336: a rolling restart ignores a configured freeze
+# Bug 336: a rolling restart ignored a configured freeze
 
-A model tester found it in the fix of bug 269.
-After any earlier `schedule resume`, a new `freeze = true` needs a reload if a standby takes over; `freeze_differs` says so.
+A model tester found it in the fix of bug 269. After any earlier `schedule resume`, a new `freeze = true` needed a reload if a standby took over.
 
-**Cause.** `isConfiguredFreezeOutdated` accepts only a reload as a new decision.
+**Cause.** Only a reload counted as a new decision. For the same reason, a rolling restart without the setting lifted no freeze.
 
-**Not tried yet.** Saving the last loaded `freeze`, and treating a change at a start like a reload.
+**Fix.** A setting dates from the start or reload that first loaded its value on that host, and a takeover applies it if that follows
+the ledger's decision. The first load in a data directory dates nothing, so a restored file still undoes nothing.
 
-The expected-failure test is [its script](../knownissues/scripts/rolling-restart-ignores-configured-freeze).
+**Test.** `TestSuccessorAppliesAFreezeSettingThatChangedAtItsStart`.
+
+**Cost.** The file `config-changes.json`, with an alarm. An edit counts from its load, however long before that it was made.

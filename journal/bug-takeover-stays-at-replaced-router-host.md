@@ -1,10 +1,14 @@
-# Open bug 341: a successor stays at a router's former host
+# Bug 341: a successor stayed at a router's former host
 
-A model tester found it in the fix of bug 270.
-If a moved router is down at a takeover while its former host answers, the CA delivers keys there until a reload; `router_address_differs` says so.
+A model tester found it in the fix of bug 270. If a moved router was down at a takeover while its former host answered, the CA delivered keys
+there until a reload. If the former host was silent, each call to it delayed a delivery to the new one by up to 10 s.
 
-**Cause.** `runRouterCalls` changes the address only after a failure.
+**Cause.** One goroutine tried both addresses, and changed between them only after a failure.
 
-**Not tried yet.** Probing the configured address once per cycle.
+**Fix.** While the recorded address is in use, another goroutine probes the configured one. Its first answer cancels any call to the
+recorded address, and ends the fallback.
 
-The expected-failure test is [its script](../knownissues/scripts/takeover-stays-at-replaced-router-host).
+**Tests.** `TestSuccessorReturnsToTheConfiguredAddressOnceItAnswers`, `TestSilentRecordedAddressDelaysNoCallToTheConfiguredOne`.
+
+**Cost.** One probe per second and moved router. Of two running hosts with the router's credentials, the CA uses the configured one, even if
+its file is outdated. A silent configured address delays the first call after a takeover by one timeout.

@@ -11,9 +11,9 @@ hosts may rightly use different addresses.
 
 **Test.** `TestRestoredCAReachesARouterAtItsRecordedAddress`.
 
-**Cost.** The alarm `router_address_differs`. While both addresses are tried, a silent router takes two timeouts to count as unreachable.
-`standard_rtr` and `external` still follow the file.
+**Cost.** The alarm `router_address_differs`. [Bug 341](bug-takeover-stays-at-replaced-router-host.md) replaced the alternation with a probe.
 
-**Open.** In `takeover-treats-router-as-external`, an outdated `external = true` makes an emergency revoke the key and deliver no other.
-The route stays unsigned, with the alarm `operator_action_needed`. A missing `standard_rtr` has no script: the standby raised `config_differs`,
-and after the takeover another member's gates skipped the router as silent, but five rollovers with its cache paused for 0.8 cycle lost no route.
+**The router's kind.** An outdated `external = true` had the same effect. A successor now keeps the recorded `external` and `standard_rtr`
+until a reload or restart, with the alarm `router_kind_differs`, unless its host has [loaded a later change](bug-rolling-restart-ignores-configured-freeze.md).
+Always keeping them would ignore a rolling restart. The record has the time of their last change. A router that stays external this way has
+no commands, because the record must not choose what a CA executes. The test is `TestSuccessorUsesTheLaterKindOfARouter`.

@@ -71,7 +71,7 @@ func (n *Node) observeLease(response api.LeaseResponse, err error) {
 	n.keyRollover.observeLease(response, err)
 	if err == nil {
 		n.Daemon.Alarms.CheckReplicaList(len(n.Settings.Repository), response.ReplicaCount)
-		n.roaChanges.ObserveEpoch(response.Lease.Epoch)
+		n.roaChanges.ObserveEpoch(max(response.Epoch, response.Lease.Epoch))
 	}
 	if isForbidden := httpapi.GetStatus(err) == http.StatusForbidden; isForbidden || err == nil {
 		n.isUncertified.Store(isForbidden)

@@ -112,6 +112,7 @@ func (s *writeServer) serveLease(request *http.Request, input api.LeaseRequest) 
 	response.Granted = stored.Token == input.Token
 	response.Predecessor = stored.Predecessor
 	response.Version = stored.Version
+	response.Epoch = result.Position.Epoch
 	response.ReplicaCount = len(result.ReplicaNames)
 	response.Lease = api.Lease{ASN: asn, LeaseID: stored.ID, Holder: stored.Holder}
 	if response.Granted {

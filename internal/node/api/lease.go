@@ -103,6 +103,8 @@ type LeaseResponse struct {
 	TrustHash string `json:"trust_hash,omitempty"`
 	// ReplicaCount is the number of the repository's replicas.
 	ReplicaCount int `json:"replica_count,omitempty"`
+	// Epoch is the repository's. After a recovery it exceeds that of Lease until the next grant.
+	Epoch uint64 `json:"epoch,omitempty"`
 }
 
 // Values of LeaseStatus.State.
