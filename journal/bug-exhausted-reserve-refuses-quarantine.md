@@ -7,7 +7,8 @@ quarantine and decommissioning, and the end of an emergency that it had recorded
 
 **Fix.** The ledger also admits the end of a recorded emergency and, for a router that has activated a key, one emergency per activation or
 other sign of compromise, and a quarantine or decommissioning that is not in effect. Repeating one takes an entry that the quota bounds. A
-TLS revocation's entry has no such bound and is still refused; nodes enforce its CRL regardless.
+TLS revocation's entry has no such bound and is still refused; nodes enforce its CRL regardless. A member issues its own TLS
+identities without any entry, so exempting their revocations would let it grow every replica's ledger without limit.
 
 **Test.** `TestExhaustedReserveAdmitsOneEmergencyAndWithholdingOfAnActiveRouter` fails without the fix.
 

@@ -8,4 +8,6 @@ A model tester found it. After `fsync` hung for 15 s during a delivery, `key rep
 
 **Test.** `TestActivationTimeFollowsASlowWrite`. The tester's script now shows 0.0 s.
 
-**Cost and limits.** One more write after a slow one. A router that crashes between the two reports the earlier time, unless its CA has seen the switch.
+**Cost and limits.** One more write after a slow one. A router that crashes between the two finds both keys in its store, and then
+takes the time of its restart (`TestActivationTimeFollowsACrashBeforeTheSwitchIsSaved`). Unless its CA has seen the switch, the downtime counts
+as use of the previous key.

@@ -149,6 +149,9 @@ func TestSuccessorAppliesAFreezeSettingThatChangedAtItsStart(t *testing.T) {
 			require.NoError(t, f.reloadMember())
 			f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its ledger entries follow that of the freeze.
 			f.runOnOtherHost(func() {
+				f.memberSettings.Freeze = false
+				require.NoError(t, f.reloadMember())
+				f.runRollover(api.RolloverRequest{Emergency: true}, api.PhaseDone) // Its ledger entries follow the end of the freeze.
 				f.memberSettings.Freeze = test.other
 				require.NoError(t, f.reloadMember())
 			})
@@ -180,7 +183,10 @@ func TestSuccessorUsesTheLaterKindOfARouter(t *testing.T) {
 			}
 			reloadRouter(external)
 			changesPath := filepath.Join(f.member.getDataDirectory(), "config-changes.json")
-			f.waitUntil("the change is saved", func() bool { return bytes.Contains(testutil.Must(os.ReadFile(changesPath)), []byte("external")) })
+			f.waitUntil("the change is saved", func() bool {
+				content, _ := os.ReadFile(changesPath)
+				return bytes.Contains(content, []byte("external"))
+			})
 			outdatedHost := f.member.copyStoppedDisk()
 			f.member.replaceDisk("")
 			f.member.startDaemon()
@@ -222,12 +228,12 @@ func TestSilentRecordedAddressDelaysNoCallToTheConfiguredOne(t *testing.T) {
 	f.member.replaceDisk("")
 	stopServer()
 	listener := testutil.Must(net.Listen("tcp", router.Address))
-	defer listener.Close()
+	defer func() { _ = listener.Close() }()
 	router.Address = f.allocateAddress()
 	f.memberSettings.Cycle = config.Duration(20 * time.Second) // A call then has a timeout of 10 s.
 	f.member.startDaemon()
 	connection := testutil.Must(listener.Accept())
-	defer connection.Close()
+	defer func() { _ = connection.Close() }()
 	acceptedAt := time.Now()
 	f.fabric.wipeRouter("r1")
 	f.fabric.serveRouter(*router)

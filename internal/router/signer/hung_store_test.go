@@ -79,3 +79,14 @@ func TestActivationTimeFollowsASlowWrite(t *testing.T) {
 		assert.Equal(t, testTime.Add(time.Minute), signer.GetStatus().ActivatedAt)
 	}
 }
+
+func TestActivationTimeFollowsACrashBeforeTheSwitchIsSaved(t *testing.T) {
+	directory, previousKey, key := t.TempDir(), generateKey(t), generateKey(t)
+	signer := openSigner(t, directory)
+	require.NoError(t, signer.ActivateKey(createLease(1), previousKey, testTime))
+	selectAfter(signer, 0, previousKey)
+	require.NoError(t, signer.ActivateKey(createLease(1), key, testTime))
+	restarted := openSigner(t, directory)
+	selectAfter(restarted, time.Minute, key)
+	assert.Equal(t, testTime.Add(time.Minute), restarted.GetStatus().ActivatedAt)
+}

@@ -56,7 +56,11 @@ func Open(dataDirectory string, asn uint32, cycle model.Cycle) (*Signer, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &Signer{path: path, asn: asn, cycle: cycle, writeStore: writeStore, state: state, startedAt: time.Now()}, nil
+	return &Signer{
+		path: path, asn: asn, cycle: cycle, writeStore: writeStore, state: state, startedAt: time.Now(),
+		// The store keeps the previous key until the switch is saved, so that key may have signed until the crash.
+		isDeliveryUnselected: len(state.keys) > 1,
+	}, nil
 }
 
 // getCandidates returns the keys that the router may use, the preferred first. It requires mutex.
