@@ -21,3 +21,7 @@ the replicas. A field in the ledger's entry would not cover existing members.
 each member key. Earlier revocations get the entry with the root's next CRL. In a restored directory on which no daemon has run
 yet, `certify` still exits with 0, but nodes refuse its result. For a revocation on a host that has not been active since
 the member's enrolment, see [bug 276](bug-standby-revocation-omits-member-key.md).
+
+**Still open.** [A script](../knownissues/scripts/outdated-directory-certifies-revoked-key) shows that exit code. `certify` reads only its
+directory and the request, and both have the same bytes as for a first enrolment, which must succeed without the repository. So no
+offline command can refuse the one and accept the other.

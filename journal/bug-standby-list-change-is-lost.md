@@ -1,4 +1,4 @@
-# A standby's change of a member's ASNs was lost
+# Bug 371: a standby's change of a member's ASNs was lost
 
 A model tester suspected it in the fix of bug 268, and a test showed it. `federation certify --replace --additional-asn` ran in a standby's
 directory. The active trust anchor then changed only the prefixes, and the takeover discarded the ASN.

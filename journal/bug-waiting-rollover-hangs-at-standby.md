@@ -1,10 +1,13 @@
-# Open bug 337: a waiting command retries at a standby without end
+# Bug 337: a waiting command retried at a standby without end
 
-A model tester found it in the fix of bug 304.
-If its only listed CA is lost during the request and returns as a standby, `rollover start --wait` retries without end and nothing starts, not even an emergency.
+A model tester found it in the fix of bug 304. If its only listed CA was lost during the request and returned as a standby,
+`rollover start --wait` retried without end and nothing started, not even an emergency.
 
-**Cause.** `followRollover` retries status 409 without a limit, also for a request that no CA has confirmed.
+**Cause.** `followRollover` retried status 409 without a limit, also for a request that no CA had confirmed.
 
-**Not tried yet.** Failing in that case.
+**Fix.** The command fails at once if the request is not durable and no other CA is listed. Otherwise it fails after two minutes of such
+refusals, which outlast a lease.
 
-The expected-failure test is [its script](../knownissues/scripts/waiting-rollover-hangs-at-standby).
+**Test.** `TestWaitingCommandFailsIfItsOnlyCAReturnsAsAStandby`.
+
+**Cost.** It also fails at a restored CA that would have got the lease a minute later, as 8d20c4c did for a lost first request.

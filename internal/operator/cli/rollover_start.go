@@ -35,6 +35,8 @@ const (
 	maxNoticeInterval = 30 * time.Second
 	// rolloverPollTimeout is how long a CA may take to answer a long-poll before another process of it is tried.
 	rolloverPollTimeout = 10 * time.Second
+	// standbyTimeout is how long only standbys may answer. It outlasts the longest lease, so the holder is then an unlisted CA.
+	standbyTimeout = 2 * time.Minute
 )
 
 var errRepetitionRefused = errors.New("the CA refused the repeated request")
@@ -211,13 +213,22 @@ func (f *rolloverFollower) checkResult(ctx context.Context, rollover api.Rollove
 
 // followRollover polls until rollover ends. It continues across a restart or takeover of the CA.
 func (f *rolloverFollower) followRollover(ctx context.Context, rollover api.Rollover) (api.Rollover, error) {
+	refusedSince := time.Now()
 	for f.reportProgress(rollover); !rollover.IsFinished(); {
 		latest, err := f.pollRollover(ctx, rollover)
-		switch status := httpapi.GetStatus(err); {
+		status := httpapi.GetStatus(err)
+		if status != http.StatusConflict {
+			refusedSince = time.Now()
+		}
+		switch hasTimedOut := time.Since(refusedSince) > standbyTimeout; {
 		case err == nil:
 			rollover = latest
 			f.reportProgress(rollover)
-		case errors.Is(err, errRepetitionRefused), status != 0 && status < http.StatusInternalServerError && status != http.StatusConflict:
+		case status == http.StatusConflict && !rollover.Durable && !errors.Is(err, errRepetitionRefused) &&
+			(hasTimedOut || !f.authority.CanFollowTakeover()):
+			return rollover, fmt.Errorf("rollover %s may be lost, so repeat the command at the active CA: %s", rollover.ID, err.Error())
+		case hasTimedOut, errors.Is(err, errRepetitionRefused),
+			status != 0 && status < http.StatusInternalServerError && status != http.StatusConflict:
 			// The cause is not wrapped: a 404 here is a failure, not bad input.
 			return rollover, fmt.Errorf("rollover %s (see 'rollover list'): %s", rollover.ID, err.Error())
 		case clock.Sleep(ctx, rolloverRetryDelay):

@@ -44,3 +44,20 @@ func TestWaitingCommandRepeatsTheRequestThatAStoppingCAHasLost(t *testing.T) {
 	_, err = runLostEmergency(t, httpapi.Errorf(http.StatusConflict, "the queue is full"))
 	require.ErrorContains(t, err, "the queue is full")
 }
+
+func TestWaitingCommandFailsIfItsOnlyCAReturnsAsAStandby(t *testing.T) {
+	authority := startMockCA(t, func(mux *httpapi.Mux) {
+		for path, status := range map[string]int{api.PathRollovers: http.StatusServiceUnavailable, api.PathRollovers + "/": http.StatusConflict} {
+			httpapi.HandleQuery(mux, path, httpapi.AllowPublic, func(*http.Request) (api.Rollover, error) {
+				return api.Rollover{}, httpapi.Errorf(status, "refused")
+			})
+		}
+	})
+	command := &cobra.Command{}
+	command.SetErr(io.Discard)
+	follower := rolloverFollower{authority: authority, request: api.RolloverRequest{ID: "a"}, reporter: newProgress(command)}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, err := follower.runRollover(ctx, true)
+	require.ErrorContains(t, err, "repeat the command at the active CA")
+}

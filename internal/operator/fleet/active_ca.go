@@ -275,6 +275,9 @@ func (e *Endpoint) followTakeovers(group *caGroup) *Endpoint {
 	return follower
 }
 
+// CanFollowTakeover reports whether e knows another daemon that may be a CA of its network.
+func (e *Endpoint) CanFollowTakeover() bool { return e.group != nil }
+
 // RefreshActive moves later requests to another CA of the network if that has taken over. A CA that is
 // cut off from the repository keeps answering, so no failed request would show that it has been superseded.
 func (e *Endpoint) RefreshActive(ctx context.Context) {
