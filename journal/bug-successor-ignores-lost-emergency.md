@@ -29,3 +29,7 @@ has failed. With a reachable replica in its `--server`, the script passes.
 
 Since the fix of bug 254, the script's stalled drain is held. So the key of the lost emergency is no longer retired, but stays valid, with
 `gate_held` raised, until the operator repeats the failed command. The script now counts that as the bug too.
+
+**A failed attempt.** A successor treated every draining key as possibly stolen. The script then passed, with a revocation after 18 s.
+But the same run without the emergency request lost 20 of 20 routes in a scheduled rollover. That needs only a takeover, while this bug needs
+an isolated and lost CA, and its command reports the failure. So the drain stays held.
