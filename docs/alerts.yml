@@ -73,9 +73,14 @@ groups:
           summary: "AS{{ $labels.member }} has frozen its rollover schedule"
       - alert: PathsealEmergency
         # Most emergencies end between two scrapes. The offset counts them across restarts of a replica.
+        # Without samples that old, the baseline is the highest of the replicas' minima.
         expr: >-
-          max(pathseal_ledger_emergencies_total) > max(max_over_time(pathseal_ledger_emergencies_total[1h] offset 30m))
-          or max(pathseal_ledger_federation_revocations_total) > max(max_over_time(pathseal_ledger_federation_revocations_total[1h] offset 30m))
+          max(pathseal_ledger_emergencies_total) > (
+            max(max_over_time(pathseal_ledger_emergencies_total[1h] offset 30m))
+            or max(min_over_time(pathseal_ledger_emergencies_total[30m])))
+          or max(pathseal_ledger_federation_revocations_total) > (
+            max(max_over_time(pathseal_ledger_federation_revocations_total[1h] offset 30m))
+            or max(min_over_time(pathseal_ledger_federation_revocations_total[30m])))
         labels: {severity: warning}
         annotations:
           summary: "A key was reported as compromised in the last 30 minutes; 'pathseal key report' names it"

@@ -62,8 +62,15 @@ func (h hostAddresses) findLocalInterface(session *policy.Session) (localInterfa
 	return localInterface
 }
 
-// updateSession sets OwnAddresses, and LinkLocalAddress unless the session's interface still has it.
-func (h hostAddresses) updateSession(session *policy.Session) {
+// updateSession sets OwnAddresses, and each of DefaultNextHops and LinkLocalAddress unless its interface still has it.
+func (h hostAddresses) updateSession(session *policy.Session, routerID netip.Addr) {
+	assigned := h[h.findLocalInterface(session)]
+	for family, selected := range selectDefaultNextHops(session.LocalAddress, routerID, assigned) {
+		// No interface has the local address while it is being moved.
+		if current := &session.DefaultNextHops[family]; !current.IsValid() || len(assigned) > 0 && !slices.Contains(assigned, *current) {
+			*current = selected
+		}
+	}
 	session.OwnAddresses = nil
 	if !h.isPeerLocal(session) {
 		session.OwnAddresses = h.listOwnAddresses(session)
@@ -118,7 +125,7 @@ func (p *peer) applyAddresses(addresses hostAddresses) {
 			described.Interface = index
 		}
 	}
-	addresses.updateSession(described)
+	addresses.updateSession(described, p.router.config.RouterID)
 	importPolicy, exportPolicy := p.bindPolicy()
 	p.receiver.SetImport(importPolicy, p.settings.MaxPrefixes)
 	current.sender.SetExport(exportPolicy)

@@ -49,9 +49,7 @@ func describeSession(session *bgp.Session, routerID netip.Addr, monitor *fib.Mon
 	if addresses.isPeerLocal(&described) {
 		described.Interface = 0
 	}
-	addresses.updateSession(&described)
-	localInterface := addresses.findLocalInterface(&described)
-	described.DefaultNextHops = selectDefaultNextHops(described.LocalAddress, routerID, addresses[localInterface])
+	addresses.updateSession(&described, routerID)
 	return described
 }
 

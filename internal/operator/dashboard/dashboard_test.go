@@ -70,7 +70,7 @@ func generateFederation() []Node {
 	for index := range 1699 {
 		network := index % networkCount
 		name := fmt.Sprintf("r%d", index)
-		status := &api.RouterStatus{BGPsec: network < signingNetworkCount,
+		status := &api.RouterStatus{ASN: uint32(firstASN + network), BGPsec: network < signingNetworkCount,
 			View: api.ViewStatus{State: "fresh", AgeSeconds: 600 * random.Float64()}}
 		id := identity.Identity{ASN: uint32(firstASN + network), Role: identity.RoleRouter, Name: name}
 		node := Node{Report: health.Report{Identity: id, Ready: true}, CycleSeconds: 600, Router: status}
@@ -104,7 +104,8 @@ func generateFederation() []Node {
 
 func TestIslandsEndAtLegacyAndFailedSessions(t *testing.T) {
 	newRouter := func(asn uint32, signing bool, peers ...api.Peer) Node {
-		return Node{Report: health.Report{Identity: identity.Identity{ASN: asn}}, Router: &api.RouterStatus{BGPsec: signing}, Peers: peers}
+		member := identity.Identity{ASN: min(asn, 3)} // AS3 also holds AS5.
+		return Node{Report: health.Report{Identity: member}, Router: &api.RouterStatus{ASN: asn, BGPsec: signing}, Peers: peers}
 	}
 	actual := buildTopology([]Node{
 		newRouter(1, true, api.Peer{ASN: 2, State: "established"}),

@@ -32,13 +32,14 @@ func buildTopology(nodes []Node) topology {
 		if node.Router == nil {
 			continue
 		}
-		signingNetworks[node.ASN] = signingNetworks[node.ASN] || node.Router.BGPsec
+		asn := node.Router.ASN // node.ASN is that of the member, which may hold several.
+		signingNetworks[asn] = signingNetworks[asn] || node.Router.BGPsec
 		for _, peer := range node.Peers {
-			if peer.ASN == node.ASN {
+			if peer.ASN == asn {
 				continue
 			}
 			signed := peer.BGPsec && isEstablished(peer)
-			pair := [2]uint32{min(node.ASN, peer.ASN), max(node.ASN, peer.ASN)}
+			pair := [2]uint32{min(asn, peer.ASN), max(asn, peer.ASN)}
 			signedPairs[pair] = signedPairs[pair] || signed
 			signingNetworks[peer.ASN] = signingNetworks[peer.ASN] || signed
 		}

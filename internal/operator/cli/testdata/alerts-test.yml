@@ -49,6 +49,17 @@ tests:
       - {expr: ALERTS, eval_time: 71m, exp_samples: []}
       - {expr: ALERTS, eval_time: 80m, exp_samples: *emergency}
 
+  - name: an emergency soon after the first scrape, but no restart of a replica
+    interval: 1m
+    input_series:
+      - series: pathseal_ledger_emergencies_total{instance="repo1"}
+        values: 3x4 4
+      - series: pathseal_ledger_emergencies_total{instance="repo2"}
+        values: 3 0 3x2 4
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+      - {expr: ALERTS, eval_time: 5m, exp_samples: *emergency}
+
   - name: an emergency that is unfinished after half of its hour
     interval: 1m
     input_series:

@@ -51,7 +51,7 @@ function buildModel({ time, verdict, nodes, topology, history, ledger, unreporte
     return {
       ...node, key, status: node.router,
       uniqueName: routersByName.get(node.name).length > 1 ? `AS${node.asn}/${node.name}` : node.name,
-      islandIndex: node.router?.bgpsec ? islandIndexes.get(node.asn) : undefined,
+      islandIndex: node.router?.bgpsec ? islandIndexes.get(node.router.asn) : undefined,
       signsWithRevokedKey: node.signs_with_revoked_key || key?.revoked_signing_ski && key.revoked_signing_ski === node.router?.signing_ski,
       hasMissedRevocation: node.missed_revocation || node.router?.view.age_seconds > revocationAges.get(`${node.asn}/${node.name}`),
       isInFallback: node.alarms?.some((alarm) => alarm.code === "unsigned_fallback"),
