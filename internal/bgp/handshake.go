@@ -20,6 +20,8 @@ type handshake struct {
 	offer offer
 	// interfaceIndex is 0 unless the peer's address is IPv6 link-local.
 	interfaceIndex uint32
+	// isDeferred is true once peerMachine.deferOpen has delayed the answer to remote.
+	isDeferred bool
 }
 
 func newHandshake(connection *net.TCPConn, isInbound bool) *handshake {

@@ -12,6 +12,9 @@ import (
 	"pathseal.example/pathseal/internal/base/retry"
 )
 
+// collisionTimeout limits how long an inbound OPEN waits for the result of an outbound connection in OpenConfirm.
+const collisionTimeout = time.Second
+
 var errSessionReplaced = errors.New("the peer opened a new connection")
 
 type peerEventKind uint8
@@ -48,6 +51,8 @@ type peerMachine struct {
 	// connection that waits for the handler of the previous session to return.
 	openSent, openConfirm, successor *handshake
 	session                          *Session
+	// openConfirmEnded is closed after the eventKeepaliveReceived of openConfirm.
+	openConfirmEnded chan struct{}
 	// isDropPending is true if retained routes are to be dropped when the handler of session returns.
 	isDropPending bool
 
@@ -236,7 +241,7 @@ func (m *peerMachine) acceptOpen(h *handshake) error {
 		return err
 	}
 	// RFC 4724 section 5: only a peer that can restart replaces an open session.
-	if m.session != nil && m.session.Err() == nil && (!h.isInbound || !m.session.Remote.GracefulRestart) {
+	if m.session != nil && m.session.Err() == nil && (!h.isInbound || h.isDeferred || !m.session.Remote.GracefulRestart) {
 		return newCollisionError()
 	}
 	m.remoteOpen = h.remote
@@ -247,14 +252,36 @@ func (m *peerMachine) acceptOpen(h *handshake) error {
 		if other.isInbound != h.isInbound && !h.winsCollision(m.peer.speaker.config) {
 			return newCollisionError()
 		}
+		if !other.isInbound && h.isInbound && !h.isDeferred {
+			m.deferOpen(h)
+			return nil
+		}
 		other.closeConnection(newCollisionError())
 	}
 	if h.isInbound {
 		m.prepareOpen(h)
 	}
-	m.openConfirm = h
-	m.workers.Go(func() { m.peer.sendEvent(peerEvent{eventKeepaliveReceived, h, h.exchangeKeepalives()}) })
+	ended := make(chan struct{})
+	m.openConfirm, m.openConfirmEnded = h, ended
+	m.workers.Go(func() {
+		defer close(ended)
+		m.peer.sendEvent(peerEvent{eventKeepaliveReceived, h, h.exchangeKeepalives()})
+	})
 	return nil
+}
+
+// deferOpen repeats the eventOpenReceived of h after the result of openConfirm, or after collisionTimeout. The peer has
+// no OPEN on h, so it may have seen no collision and established openConfirm. A Cease there would drop the routes that it retains.
+func (m *peerMachine) deferOpen(h *handshake) {
+	h.isDeferred = true
+	ended := m.openConfirmEnded
+	m.workers.Go(func() {
+		select {
+		case <-ended:
+		case <-time.After(collisionTimeout):
+		}
+		m.peer.sendEvent(peerEvent{eventOpenReceived, h, nil})
+	})
 }
 
 // establishSession starts a session on h. An existing session is replaced only
