@@ -133,6 +133,11 @@ func (m *Monitor) applyNextEvent(buffer []byte) (downInterfaces []uint32, err er
 			needsReload = m.applyRouteEvent(message) || needsReload
 		case unix.RTM_NEWNEXTHOP, unix.RTM_DELNEXTHOP:
 			m.applyObjectEvent(message)
+		case unix.RTM_DELADDR:
+			if m.mayFollowSilentIPv6Flush(message) {
+				needsReload = true
+				notify.Send(m.ownRoutesChanged)
+			}
 		}
 	}
 	m.mutex.Unlock()
@@ -171,6 +176,17 @@ func (m *Monitor) applyLinkEvent(message syscall.NetlinkMessage) {
 func (m *Monitor) flushPaths(routes iter.Seq2[netip.Prefix, []path], index uint32) {
 	isFlushed := func(via path) bool { return via.interfaceIndex == index && via.routeType != unix.RTN_LOCAL }
 	m.network.removePaths(routes, isFlushed)
+}
+
+// mayFollowSilentIPv6Flush reports whether the removal of an address may be the only event of an enabled link's loss
+// of IPv6. With skip_notify_on_dev_down, the kernel does not report the routes that it has flushed before.
+func (m *Monitor) mayFollowSilentIPv6Flush(removal syscall.NetlinkMessage) bool {
+	header := nl.DeserializeIfAddrmsg(removal.Data)
+	if header.Family != unix.AF_INET6 || !m.network.links[header.Index].isEnabled {
+		return false
+	}
+	setting, err := os.ReadFile("/proc/sys/net/ipv6/route/skip_notify_on_dev_down")
+	return err != nil || string(setting) != "0\n"
 }
 
 func (m *Monitor) applyObjectEvent(message syscall.NetlinkMessage) {
