@@ -135,6 +135,7 @@ func (r *router) applyConfig(next *loadedConfig) error {
 	if err := r.peerStates.followRenames(next.Peers); err != nil {
 		r.logger.Warn("cannot store the names and addresses of drained and shut-down peers", "error", err)
 	}
+	defer r.pauseChangedExports(previous, next)()
 	r.applyPeers(next.Peers)
 	importerPolicy, _ := next.GetImporterPolicy().Bind(policy.Session{})
 	r.importer.SetImport(importerPolicy, 0)

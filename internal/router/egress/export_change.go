@@ -38,6 +38,19 @@ func (s *Sender) SetExport(export *policy.Export) {
 	s.queueDiffering(limit, comparison.findDiffering)
 }
 
+// SetPausedSources makes the current and future senders of the peers with sources queue their routes
+// without sending them, and resumes all others.
+func (p *Pipeline) SetPausedSources(sources map[*rib.Source]bool) {
+	p.options.Table.Update(transition.CausePolicy, func(tx *rib.Tx) {
+		p.pausedSources = sources
+		for _, sender := range p.senders {
+			tx.Notify(sender.signal)
+		}
+	})
+}
+
+func (s *Sender) isPaused() bool { return s.pipeline.pausedSources[s.source] }
+
 // UpdateOrigins applies Options.GetOrigins to export policies that use the origin state. It returns once the routes whose state may
 // differ are queued. Until then such a policy's routes are sent whole, because a re-sign cannot carry a changed result.
 func (p *Pipeline) UpdateOrigins() {

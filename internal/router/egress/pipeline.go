@@ -52,6 +52,8 @@ type Pipeline struct {
 	// encoderTokens bounds the unsigned bulk batches between dequeue and encoding, and with them memory and lock contention.
 	encoderTokens  chan struct{}
 	signatureCount atomic.Uint64
+	// pausedSources is the argument of SetPausedSources. It is written in a rib.Tx.
+	pausedSources map[*rib.Source]bool
 	// comparisonMutex keeps UpdateOrigins from overlapping a Sender.SetExport: each assumes that the other's input is constant.
 	comparisonMutex sync.RWMutex
 

@@ -136,7 +136,7 @@ func (s *Sender) needsWorker() bool {
 		maxWorkerCount = background.GetMaxSlotCount()
 	}
 	return s.workerCount < maxWorkerCount && s.countSendable() > s.waitingWorkerCount*signedBatchSize &&
-		!s.isBulkBlocked && !s.isDefaultPending() && !s.isEndOfRIBPending()
+		!s.isBulkBlocked && !s.isDefaultPending() && !s.isEndOfRIBPending() && !s.isPaused()
 }
 
 func (s *Sender) sendBulkBatch() {

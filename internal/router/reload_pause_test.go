@@ -1,0 +1,35 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/node/api"
+	"pathseal.example/pathseal/internal/router/policy"
+)
+
+func TestReloadThatRenamesACommunityInImportAndExportPoliciesLeaksNoRoute(t *testing.T) {
+	const routeCount = 10_000
+	h := newHarness(t, time.Hour)
+	communities := []string{"1:1"}
+	h.config.Policies = []policy.Config{
+		{Name: "in", Rules: []policy.RuleConfig{{AddCommunities: communities}}},
+		{Name: "out", Rules: []policy.RuleConfig{{Communities: communities, Action: "reject"}}},
+	}
+	h.config.Peers[0].ImportPolicies, h.config.Peers[2].ExportPolicies = []string{"in"}, []string{"out"}
+	upstream, _, legacy := h.startFabric()
+	upstream.announceStripped(0, routeCount, h.originKey, h.upstreamKey)
+	h.waitForReceived(api.ReceivedCounts{Unsigned: routeCount})
+	for _, community := range []string{"1:2", "1:3", "1:4"} {
+		communities[0] = community
+		require.NoError(t, h.reloadConfig())
+		h.waitForEmptyQueues()
+	}
+
+	h.config.Peers[0].ImportPolicies, h.config.Peers[2].ExportPolicies = nil, nil
+	require.NoError(t, h.reloadConfig())
+	legacy.waitForRoutes(routeCount, nil)
+	require.Zero(t, readField(legacy, &legacy.withdrawalCount))
+}
