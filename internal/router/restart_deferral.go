@@ -66,6 +66,8 @@ type deferredSession struct {
 	age  time.Duration
 	// isBlocked is true for a peer of blockedCount, and isLegacy for one that does not accept BGPsec.
 	isBlocked, isPathseal, isLegacy bool
+	// needsRestart is true for a peer that sends its routes unsigned only in a new session.
+	needsRestart bool
 }
 
 // restartDeferral is the state of the wait. Its times are relative to the start of BGP.
@@ -120,7 +122,11 @@ func (d *restartDeferral) advance(awaited awaitedTables, elapsed time.Duration) 
 	idleTime := elapsed - d.progressAt
 	mayGrow := awaited.unterminatedCount > 0 && idleTime < tableIdleTimeout
 	isReceiving := awaited.sendingCount > 0 || awaited.withholdingCount > 0 && idleTime < advertisingIdleTimeout
-	awaitsRoutes := awaited.sendingCount+awaited.withholdingCount+awaited.replacingCount+awaited.deferringCount > 0 || mayGrow
+	awaitsTables := awaited.sendingCount+awaited.withholdingCount+awaited.deferringCount > 0 || mayGrow
+	awaitsRoutes := awaitsTables || awaited.replacingCount > 0
+	if !awaitsSession && !awaitsTables && awaited.blockedCount == 0 {
+		d.selectSessionToRestart(awaited, elapsed)
+	}
 	d.selectEarlyEndOfRIB(awaited.sessions, !awaitsSession && !awaitsRoutes, elapsed)
 	mayProgress := elapsed-d.progressAt < d.stallTimeout && elapsed < max(d.limit, d.stallTimeout) ||
 		awaited.pathsealCount > 0 && elapsed < d.sessionTimeout
@@ -167,6 +173,16 @@ func (d *restartDeferral) selectEarlyEndOfRIB(sessions []deferredSession, hasOth
 	}
 }
 
+// selectSessionToRestart extends d.earlyLinks once only routes that need a session restart are missing. A restart before
+// End-of-RIB would drop what the peer retains. Such peers get it one at a time, so that each has the routes of those before it.
+func (d *restartDeferral) selectSessionToRestart(awaited awaitedTables, elapsed time.Duration) {
+	sessions := slices.DeleteFunc(slices.Clone(awaited.sessions), func(session deferredSession) bool { return !session.needsRestart })
+	if len(sessions) > 0 && len(sessions) >= awaited.replacingCount && !slices.Contains(d.earlyLinks, sessions[0].link) {
+		d.earlyLinks = append(d.earlyLinks, sessions[0].link)
+		d.progressAt = elapsed
+	}
+}
+
 // addSession records the established session of a peer.
 func (a *awaitedTables) addSession(history *sessionHistory) {
 	current := history.link
@@ -174,6 +190,7 @@ func (a *awaitedTables) addSession(history *sessionHistory) {
 	session := deferredSession{
 		link: current, age: time.Since(history.establishedAt), isBlocked: awaitsEndOfRIB && current.isBlockedByEndOfRIB(),
 		isPathseal: remote.Features.Has(bgp.FeatureExportClass), isLegacy: remote.BGPsecReceive == familySet{},
+		needsRestart: current.needsFallbackRestart(),
 	}
 	index := len(a.sessions)
 	if role := current.peer.config.Role; role == RoleProvider || role == RolePeer {
@@ -245,6 +262,11 @@ func (l *link) maySendEndOfRIBEarly() bool {
 	return l.session.Remote.Restarting && !isClosed(l.getEndOfRIBGate()) && !l.session.Remote.Features.Has(bgp.FeatureExportClass)
 }
 
+// needsFallbackRestart reports whether the fallback needs a new session without BGPsec.
+func (l *link) needsFallbackRestart() bool {
+	return l.peer.fallback.getDecision().DeclinesBGPsec && l.needsRenegotiation()
+}
+
 // getEndOfRIBGate returns the channel that is closed when the session may carry End-of-RIB.
 func (l *link) getEndOfRIBGate() <-chan struct{} {
 	return l.peer.router.endOfRIBGates.getGate(l)
@@ -299,6 +321,8 @@ func (r *router) deferAdvertising(ctx context.Context) {
 		if isComplete {
 			return
 		}
+		links, _ := r.selectLinksToRenegotiate()
+		r.restartSessions(ctx, slices.DeleteFunc(links, func(current *link) bool { return !current.needsFallbackRestart() }))
 		select {
 		case <-ctx.Done():
 			return

@@ -120,6 +120,15 @@ func (r *router) renegotiateSessions(ctx context.Context) {
 	if !offeredBGPsec {
 		timeout = min(timeout, r.computeDowngradeTimeout())
 	}
+	r.restartSessions(ctx, links)
+	selected := links[0]
+	r.waitUntil(ctx, timeout, func() (isDone bool) {
+		r.table.Read(func(tx *rib.ReadTx) { isDone = selected.peer.getLink() != selected && selected.peer.isSynchronized(tx) })
+		return isDone || isUrgent || offeredBGPsec && !r.signing.getState().offersBGPsec
+	})
+}
+
+func (r *router) restartSessions(ctx context.Context, links []*link) {
 	barrierContext, cancel := context.WithTimeout(ctx, r.cycle.RefreshTimeout())
 	defer cancel()
 	var restarts sync.WaitGroup
@@ -130,11 +139,6 @@ func (r *router) renegotiateSessions(ctx context.Context) {
 		})
 	}
 	restarts.Wait()
-	selected := links[0]
-	r.waitUntil(ctx, timeout, func() (isDone bool) {
-		r.table.Read(func(tx *rib.ReadTx) { isDone = selected.peer.getLink() != selected && selected.peer.isSynchronized(tx) })
-		return isDone || isUrgent || offeredBGPsec && !r.signing.getState().offersBGPsec
-	})
 }
 
 // computeDowngradeTimeout divides a quarter of a cycle, half of a removed cache's notice, among the BGPsec peers
