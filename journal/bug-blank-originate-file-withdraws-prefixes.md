@@ -13,3 +13,6 @@ file is still only logged.
 **Test.** `TestStartWithABlankOriginateFileKeepsTheLastPrefixes`.
 
 **Cost.** The new file `originate-file.v1`, written when the list changes.
+
+**What remains.** Without a copy the prefixes are withdrawn: [the script](../knownissues/scripts/blank-originate-file-without-copy). The router then has
+no list of them, and peers do not send a router its own routes. Withholding End-of-RIB would only postpone the withdrawal until their retention ends.

@@ -7,6 +7,6 @@ that wait: see [bug 262](bug-late-pathseal-neighbours-end-tables-early.md).
 
 **Fix.** After the whole lab has stopped, no peer retains a route. So `lab down` removes the routers' record of the boot, and they start as after a reboot.
 
-**Test.** `TestDownLeavesNoProcessAndTheLabStartsAgain` now allows 55 s without progress instead of three minutes.
+**Test.** `TestDownLeavesNoProcessAndTheLabStartsAgain` now allows 55 s without progress instead of three minutes. It fails without the fix.
 
 **Cost and limits.** The wait remains after `lab down --host`, after a supervisor's crash, and for routers whose files are in another host's copy of the directory.

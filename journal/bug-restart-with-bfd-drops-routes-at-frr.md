@@ -13,5 +13,6 @@ FRR sent 7 Ceases in 12 restarts before the fix and none after it.
 
 **Cost.** With BFD a stop takes 0.4 s longer, and a restart up to 1 s. No delay covers every stall of bgpd, so the manual names FRR's setting.
 
-**Remainder, a race.** With bgpd paused until 1 s after the router's exit, FRR sent the Cease in 11 of 15 stops and dropped the route in 2.
-Without the pause it did neither in 3. The pause does not fix the order in which bgpd handles the two events, so there is no expected-failure script.
+**What remains.** If bgpd's I/O thread is stalled until 1 s after the router's exit, FRR drops the route:
+[the script](../knownissues/scripts/stalled-frr-drops-routes-after-bfd-stop), 3 of 3 runs, and not without BFD. A longer delay only needs a longer stall,
+and without AdminDown BFD times out. Keeping BFD up for the whole retention would need a handover of its sessions to the next process, which was not tried.
