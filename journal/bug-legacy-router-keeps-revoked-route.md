@@ -14,6 +14,9 @@ BGP has no hold time below 3 s.
 **What remains.** A configured timer is still capped as before: [the script](../knownissues/scripts/configured-timers-keep-revoked-route). Capping it at the cycle
 was rejected. Labs run cycles of seconds with hold times of up to 90 s, because many routers share a machine, and would lose their sessions.
 
-**A trial of the cap.** With `hold_time` capped at the cycle and `restart_time` at its default, the scenarios `router-killed` and
-`router-paused` passed once. The cap was not adopted: it overrides the 6 s and 30 s minimum hold times of every lab with a short cycle, and
-neither the other scenarios nor a large lab ran with it. It remains the fix to try.
+**A failed attempt.** With `hold_time` capped at the cycle and `restart_time` at its default, the script's route went after 1.0 cycles. The router's tests
+passed, as did five scenario tests and, earlier, `router-killed` and `router-paused`. But the cap loses routes without any revocation: with a cycle of 5 s
+and both timers at 10 s, a router that was down for 5 s lost its route for 2.1 s, and none without the cap (one run each). So it was not adopted.
+
+The two requirements exclude each other. A legacy router cannot tell whether its silent neighbour would have withdrawn a route, so it either
+keeps all routes for the configured time, or drops all within two cycles.
