@@ -83,7 +83,10 @@ func (k *keyRollover) createRecord(actor identity.Identity) (record api.CARollov
 	template := issuer.Certificate.GetCATemplate()
 	if k.anchor != nil {
 		template.Validity = publisher.ComputeValidity(now, TrustAnchorLifetime)
+		// If a restore has lost this rollover, its repetition returns to the key that the validators' locator names.
+		template.KeyLabel = rpki.DeriveKeyLabel(issuer.Certificate)
 	} else {
+		template.KeyLabel = rpki.NewKeyLabel(issuer.Certificate)
 		// The trust anchor copies the resources, which can be megabytes, from its own certificate.
 		template.Resources = rpki.NewResources([]uint32{k.Settings.ASN}, nil)
 		issuer.Certificate, err = rpki.IssueTrustAnchor(issuer.Key, template)
@@ -91,7 +94,6 @@ func (k *keyRollover) createRecord(actor identity.Identity) (record api.CARollov
 			return record, err
 		}
 	}
-	template.KeyLabel = rpki.NewKeyLabel(issuer.Certificate)
 	key, err := DeriveKey(k.Settings.KeyFile.String(), template.KeyLabel, nil)
 	if err != nil {
 		return record, err

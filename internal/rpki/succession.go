@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/rsa"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -11,16 +12,26 @@ import (
 )
 
 // A CA key that replaces another (RFC 6489) has a key label in the serialNumber attribute of its
-// subject: the SKI of the key with which the CA first enrolled, then a random salt, in hexadecimal.
+// subject: the SKI of the key with which the CA first enrolled, then a salt, in hexadecimal.
 const (
 	skiLength          = 20
 	keyLabelSaltLength = 12
 )
 
-// NewKeyLabel returns the label for a key that replaces the key of current.
+// NewKeyLabel returns a random label for a key that replaces the key of current.
 func NewKeyLabel(current *Certificate) string {
 	salt := make([]byte, keyLabelSaltLength)
 	_, _ = rand.Read(salt) // It never fails.
+	return formatKeyLabel(current, salt)
+}
+
+// DeriveKeyLabel is NewKeyLabel with a result that depends only on the key of current.
+func DeriveKeyLabel(current *Certificate) string {
+	digest := sha256.Sum256(current.RawSubjectPublicKeyInfo)
+	return formatKeyLabel(current, digest[:keyLabelSaltLength])
+}
+
+func formatKeyLabel(current *Certificate, salt []byte) string {
 	return fmt.Sprintf("%X%X", current.GetEnrolmentSKI(), salt)
 }
 

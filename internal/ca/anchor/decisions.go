@@ -26,7 +26,8 @@ func (s *memberSet) reconcileLedger(
 ) (memberCertificates, error) {
 	next, err := s.applyInputs(in)
 	// Each step reads the result of the previous one, so that a revocation precedes a new enrolment.
-	for _, listEntries := range []func(memberInputs) []ledger.Entry{s.listImports, s.listRevocations, s.listCertifications} {
+	steps := []func(memberInputs) []ledger.Entry{s.listImports, s.listRevocations, s.listLostRollovers, s.listCertifications}
+	for _, listEntries := range steps {
 		in.stored.revoked = next.revoked
 		entries := listEntries(in)
 		if len(entries) == 0 {
@@ -116,6 +117,26 @@ func (s *memberSet) listRevocations(in memberInputs) (entries []ledger.Entry) {
 		if successor != nil && rollover.isSwitched && s.isRolloverCurrent(rollover) && !isRemovalPending {
 			replacement := ledger.Entry{Kind: ledger.KindCAKeyReplaced, Member: rollover.asn, SKI: rollover.previousSKI}
 			entries = append(entries, newCertification(successor), replacement)
+		}
+	}
+	return entries
+}
+
+// listLostRollovers returns the entries for each `federation certify --replace` of a key from a rollover that the repository has lost.
+// A rollover keeps the notBefore, so a certificate from an outdated directory is not later than the published one.
+func (s *memberSet) listLostRollovers(in memberInputs) (entries []ledger.Entry) {
+	for _, asn := range slices.Sorted(maps.Keys(in.stored.current)) {
+		stored, latest := in.stored.current[asn], s.getLatest(asn)
+		if latest == nil || stored.SKI == latest.SKI || stored.GetKeyLabel() == "" || stored.GetEnrolmentSKI() != latest.GetEnrolmentSKI() ||
+			!stored.NotBefore.After(latest.NotBefore) || in.isKeyEnded(stored) || in.hasWrongDates(stored) ||
+			s.revokedSerials.HasCertificate(stored) {
+			continue
+		}
+		entries = append(entries, newCertification(stored))
+		for _, replaced := range []*rpki.Certificate{s.successors[asn], s.current[asn]} {
+			if replaced != nil && replaced.SKI != stored.SKI {
+				entries = append(entries, ledger.Entry{Kind: ledger.KindCAKeyReplaced, Member: asn, SKI: replaced.SKI})
+			}
 		}
 	}
 	return entries

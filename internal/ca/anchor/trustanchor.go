@@ -147,7 +147,8 @@ func (t *TrustAnchor) RenewMember(requestPEM []byte, asn uint32) ([]byte, error)
 		return nil, err
 	case !request.publicKey.Equal(certificate.PublicKey):
 		return nil, config.InputErrorf("the request is not for key %x, the current CA key of AS%d in %s: "+
-			"the member must create a new request, or a restored trust anchor must run first", certificate.SKI, asn, t.directory)
+			"the member must create a new request, or a restored trust anchor must run first; "+
+			"if the repository has lost the member's key rollover, use 'federation certify --replace'", certificate.SKI, asn, t.directory)
 	}
 	request.keyLabel = certificate.GetKeyLabel()
 	// notBefore orders the changes of a member's resources, and a renewal is none: this directory may lack the latest.

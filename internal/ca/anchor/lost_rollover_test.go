@@ -1,0 +1,41 @@
+package anchor
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/model"
+	"pathseal.example/pathseal/internal/rpki"
+)
+
+func TestLaterCertificateRepairsLostRollover(t *testing.T) {
+	const asn = 64500
+	for _, recovered := range []string{"no rollover", "rollover to the same key", "rollover to an earlier key"} {
+		s := newSimulation(t, 0, map[string]int{})
+		first := s.enrolMember(asn, s.active)
+		s.runDaemon(0)
+		label, ski := fmt.Sprintf("%X%024X", first.SKI, 0), s.generateSKI()
+		if recovered != "no rollover" {
+			s.advanceRollover(asn)
+			s.runDaemon(0)
+		}
+		if recovered == "rollover to the same key" {
+			ski = s.rollovers[asn].next.SKI
+		}
+		s.advanceTime()
+		outdated := s.certifyKey(asn, s.generateSKI(), label, s.active)
+		s.advanceTime()
+		expected := s.certifyKey(asn, ski, label, s.active)
+		s.commandedAt[asn] = s.now
+		// Neither the certificate of another lost key nor that of the first key undoes the repair.
+		for _, stored := range []*rpki.Certificate{expected, outdated, first} {
+			s.active.directory.current[asn], s.members = stored, nil
+			s.runDaemon(0)
+			require.Len(t, s.published, 1, recovered)
+			require.Same(t, expected, s.findPublished(ski), recovered)
+			require.Equal(t, []model.SKI{ski}, s.ledger.GetMember(asn).CAKeys, recovered)
+		}
+	}
+}
