@@ -257,6 +257,11 @@ func (r *keyRing) saveIssuer() (err error) {
 	defer r.mutex.Unlock()
 	defer func() { SetErrorAlarm(r.alarms, alarmCAKeyNotSaved, daemon.SeverityWarning, err) }()
 	certificates := r.selectCertificates()
+	if record := r.state.Rollover; len(certificates) > 1 && r.stored.Certificate.SKI != record.NewSKI {
+		if previous := r.state.findCertified(record.OldSKI); previous != nil { // The files may precede an earlier rollover.
+			certificates = []*rpki.Certificate{previous}
+		}
+	}
 	if len(certificates) > 1 || certificates[0].GetKeyLabel() == "" {
 		return nil
 	}

@@ -1,10 +1,13 @@
 package ca_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"pathseal.example/pathseal/internal/base/testutil"
 	"pathseal.example/pathseal/internal/model"
 	"pathseal.example/pathseal/internal/node/api"
 	"pathseal.example/pathseal/internal/node/identity"
@@ -29,4 +32,22 @@ func TestRepeatedAnchorRolloverReturnsToTheLostKey(t *testing.T) {
 	f.startEpoch(2)
 	f.anchorProcess.startDaemon()
 	require.Equal(t, expected, f.startCARollover(0, f.anchorProcess))
+}
+
+func TestRestoredCARenewsDuringItsNextRollover(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	keyPath, certificatePath := f.memberSettings.KeyFile.String(), f.memberSettings.CertificateFile.String()
+	require.NoError(t, f.federation.GetAuthority(testASN).Save(filepath.Dir(keyPath)))
+	key, certificate := testutil.Must(os.ReadFile(keyPath)), testutil.Must(os.ReadFile(certificatePath))
+	f.startCARollover(testASN, f.member)
+	f.waitUntil("the rollover is done", func() bool { return queryMember[api.CARollover](f, api.PathCARollover).Phase == api.CAPhaseDone })
+	require.NoError(t, f.postRequest(api.PathCARollover, api.CARolloverRequest{StagingSeconds: new(3600.0)}, nil))
+	f.member.stopDaemon()
+	require.NoError(t, os.WriteFile(keyPath, key, 0o600))
+	require.NoError(t, os.WriteFile(certificatePath, certificate, 0o600))
+	f.member.startDaemon()
+	f.waitUntil("the renewal is accepted", func() bool {
+		_, err := f.anchor.RenewMember(f.createMemberRequest(), testASN)
+		return err == nil
+	})
 }
