@@ -108,8 +108,13 @@ func (n *Node) runStandby(ctx context.Context) error {
 		return nil
 	})
 	n.wasStandby = true
-	return n.Daemon.Run(ctx, n.compareWithActive, n.followLedger, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations,
-		n.saveConfigChanges)
+	tasks := []func(context.Context) error{
+		n.compareWithActive, n.followLedger, n.runLease, n.keyRollover.runSteps, n.publishTLSRevocations, n.saveConfigChanges,
+	}
+	if n.role.RunStandby != nil {
+		tasks = append(tasks, func(ctx context.Context) error { return n.role.RunStandby(ctx, n) })
+	}
+	return n.Daemon.Run(ctx, tasks...)
 }
 
 // compareWithActive checks once per cycle that the standby has the configuration of the active CA.

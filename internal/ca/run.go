@@ -78,6 +78,8 @@ type loadedFiles struct {
 type Role struct {
 	// Run calls Node.RunTasks, and returns its result.
 	Run func(context.Context, *Node) error
+	// RunStandby, if set, is a further task of a process without the lease.
+	RunStandby func(context.Context, *Node) error
 	// IsCertificateSerial is publisher.Options.IsCertificateSerial.
 	IsCertificateSerial func(serial string) bool
 }

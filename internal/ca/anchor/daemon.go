@@ -70,7 +70,7 @@ type anchorPublication struct {
 }
 
 // Role runs the trust anchor.
-var Role = ca.Role{Run: runAnchor, IsCertificateSerial: func(string) bool { return true }}
+var Role = ca.Role{Run: runAnchor, RunStandby: runStandby, IsCertificateSerial: func(string) bool { return true }}
 
 func runAnchor(ctx context.Context, n *ca.Node) error {
 	anchor := newAnchorDaemon(n)
