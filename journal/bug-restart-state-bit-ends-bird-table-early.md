@@ -1,14 +1,12 @@
-# Bug 333: a BIRD that restarted with the router did not wait for its table
+# Open bug 333: a BIRD that restarts with the router does not wait for its table
 
-A model tester found this remainder of bugs 183 and 327; 8d20c4c shows it too. The routes of a peer that returned late were withdrawn beyond BIRD.
+A model tester found this remainder of bugs 183 and 327; 8d20c4c shows it too. The routes of a peer that returns late are withdrawn beyond BIRD.
 
-**Cause.** The router set the Restart State bit, so BIRD did not wait for its End-of-RIB (RFC 4724 section 4.1).
+**Cause.** The router sets the Restart State bit, as RFC 4724 section 4.1 requires, so BIRD does not wait for its End-of-RIB.
 
-**Fix.** The speaker clears the bit towards a standard peer whose OPEN has that bit and a Forwarding State bit. If it has sent its OPEN
-first, it closes that connection and dials again. It sends no NOTIFICATION for that, nor for other changes of its offer.
-The bit exists against a deadlock, which the early End-of-RIB of bug 183 already prevents.
+**Attempt.** Commit 5131759 cleared the bit towards a standard peer that had restarted with its forwarding state. The script passed, but the
+neighbour was then silent until the router's End-of-RIB. That caused [bugs 378 and 379](bug-cleared-restart-bit-blocks-bird.md), which need no late peer, so it was undone.
 
-**Test.** `TestOnlyAGracefullyRestartedStandardPeerGetsNoRestartStateBit`. The tester's script lost no route in two runs.
+**Given up.** A neighbour either waits or does not, and the router cannot know how much of its other peers' retention is left.
 
-**Cost.** RFC 4724 requires the bit on that session. The session can start one `connect_retry` later. The neighbour advertises only after
-the router's End-of-RIB, so several such neighbours have [bug 241](bug-restarted-neighbours-end-tables-early.md) instead of this one.
+The expected-failure test is [its script](../knownissues/scripts/restart-state-bit-ends-bird-table-early).

@@ -14,8 +14,7 @@ const (
 	offerCommon
 )
 
-// errOfferChanged is no NOTIFICATION, which would make the peer drop the routes that it retains.
-var errOfferChanged = errors.New("the peer's OPEN calls for other capabilities")
+var errOfferChanged = newNotification(CodeCease, CeaseConfigurationChange, "the peer's OPEN calls for other capabilities")
 
 // offer is an OPEN with all capabilities, and the level at which it is sent.
 type offer struct {
@@ -26,19 +25,11 @@ type offer struct {
 // createOpen returns the OPEN for a peer whose latest one is remote, which is zero if there is none.
 func (o *offer) createOpen(remote *openMessage) openMessage {
 	open := o.complete
+	all := &o.complete.capabilities
 	supported := &remote.capabilities
-	if supported.Markers || supported.Features != 0 {
+	if o.level == offerAll || supported.Markers || supported.Features != 0 {
 		return open
 	}
-	// A standard peer that has restarted too does not wait for a speaker with the Restart State bit (RFC 4724 section 4.1),
-	// so its End-of-RIB would make its other peers drop the routes that they retain.
-	if supported.Restarting && supported.ForwardingPreserved != [FamilyCount]bool{} {
-		open.capabilities.Restarting = false
-	}
-	if o.level == offerAll {
-		return open
-	}
-	all := open.capabilities
 	isStandard := o.level == offerStandard
 	open.capabilities = Capabilities{Families: all.Families}
 	kept := &open.capabilities

@@ -3,7 +3,6 @@ package bgp
 import (
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -226,36 +225,5 @@ func TestDialOfAPassivePeerSendsAnotherSpeakerNoNotification(t *testing.T) {
 		err := answerDial(openMessage{asn: 64502, routerID: makeRouterID(2), fourByteASN: true}).readOpen()
 		require.Error(t, err)
 		require.Equal(t, isPassive, AllowsGracefulRestart(err), "the handshake ended with %v", err)
-	}
-}
-
-// restartingHandler offers the Restart State bit.
-type restartingHandler struct{ testHandler }
-
-func (restartingHandler) LocalCapabilities() Capabilities {
-	return Capabilities{
-		Families: bothFamilies, GracefulRestart: true, Restarting: true, RestartFamilies: bothFamilies, ForwardingPreserved: bothFamilies,
-	}
-}
-
-func TestOnlyAGracefullyRestartedStandardPeerGetsNoRestartStateBit(t *testing.T) {
-	t.Parallel()
-	for name, editCapabilities := range map[string]func(*Capabilities){
-		"restarted":                func(*Capabilities) {},
-		"not restarted":            func(c *Capabilities) { c.Restarting = false },
-		"without forwarding state": func(c *Capabilities) { c.ForwardingPreserved = [FamilyCount]bool{} },
-		"Pathseal":                 func(c *Capabilities) { c.Features = FeatureExportClass },
-	} {
-		open := openMessage{asn: 64501, routerID: makeRouterID(2), fourByteASN: true, capabilities: restartingHandler{}.LocalCapabilities()}
-		editCapabilities(&open.capabilities)
-		answerDial := acceptDial(t, PeerConfig{}, restartingHandler{make(testHandler, 1)})
-		h := answerDial(open)
-		if name == "restarted" {
-			require.ErrorIs(t, h.readOpen(), io.EOF, "expected no NOTIFICATION after the first OPEN")
-			h = answerDial(open)
-		}
-		require.Equal(t, name != "restarted", h.remote.capabilities.Restarting, name)
-		_, err := h.readBody(TypeKeepalive, 0)
-		require.NoError(t, err, name)
 	}
 }

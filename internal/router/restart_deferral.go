@@ -256,10 +256,10 @@ func (l *link) isBlockedByEndOfRIB() bool {
 	return l.session.Remote.Restarting && !l.session.Local.Restarting
 }
 
-// maySendEndOfRIBEarly reports whether a restarted standard peer has yet to get this router's End-of-RIB. If BIRD 2.0
-// does not wait for that, it does not wait for its other sessions either.
+// maySendEndOfRIBEarly reports whether a standard peer has restarted together with this router. BIRD 2.0 then sends
+// End-of-RIB without waiting for its other sessions.
 func (l *link) maySendEndOfRIBEarly() bool {
-	return l.session.Remote.Restarting && !isClosed(l.getEndOfRIBGate()) && !l.session.Remote.Features.Has(bgp.FeatureExportClass)
+	return l.session.Remote.Restarting && l.session.Local.Restarting && !l.session.Remote.Features.Has(bgp.FeatureExportClass)
 }
 
 // needsFallbackRestart reports whether the fallback needs a new session without BGPsec.

@@ -274,7 +274,9 @@ func TestRestartedRouterWaitsForRoutesAfterTheEndOfRIBOfARestartedStandardPeer(t
 	h.publishKeys(h.upstreamKey, h.key)
 	upstream, signed := h.connectPeer(upstreamASN, true), h.connectPeer(signedASN, true)
 	h.editCapabilities = func(c *bgp.Capabilities) { c.Restarting = true }
-	h.connectPeer(legacyASN, false).sendEndOfRIB()
+	legacy := h.connectPeer(legacyASN, false)
+	require.True(t, readField(legacy, &legacy.session).Remote.Restarting)
+	legacy.sendEndOfRIB()
 	upstream.announceRoutes(0, 5, h.upstreamKey)
 	upstream.sendEndOfRIB()
 	signed.sendEndOfRIB()
