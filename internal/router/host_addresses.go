@@ -66,8 +66,9 @@ func (h hostAddresses) findLocalInterface(session *policy.Session) (localInterfa
 func (h hostAddresses) updateSession(session *policy.Session, routerID netip.Addr) {
 	assigned := h[h.findLocalInterface(session)]
 	for family, selected := range selectDefaultNextHops(session.LocalAddress, routerID, assigned) {
-		// No interface has the local address while it is being moved.
-		if current := &session.DefaultNextHops[family]; !current.IsValid() || len(assigned) > 0 && !slices.Contains(assigned, *current) {
+		// A last resort does not replace a removed address, beside which peers can still use the link-local one.
+		current := &session.DefaultNextHops[family]
+		if !current.IsValid() || slices.Contains(assigned, selected) && !slices.Contains(assigned, *current) {
 			*current = selected
 		}
 	}

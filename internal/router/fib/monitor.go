@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"pathseal.example/pathseal/internal/base/clock"
 	"pathseal.example/pathseal/internal/base/notify"
 	"pathseal.example/pathseal/internal/bgp"
 	"pathseal.example/pathseal/internal/router/policy"
@@ -40,6 +41,10 @@ type Monitor struct {
 	// tiedPrefixes holds the prefixes that have had several routes with one table and metric. It outlasts a
 	// reload, because the queued events are older than that.
 	tiedPrefixes map[netip.Prefix]bool
+	// replacementTimeout is how long another program may take between deleting an IPv6 route and adding its replacement.
+	replacementTimeout time.Duration
+	// expiringPrefixes holds the prefixes of the deleted routes that the copy still has, the oldest first.
+	expiringPrefixes []netip.Prefix
 	// reloadDeadline is zero unless an event requires a reload. Until then, queued events precede that reload.
 	reloadDeadline time.Time
 	// These signal that the router's own routes or nexthop objects may differ from what it wrote.
@@ -59,7 +64,7 @@ func OpenMonitor(table uint32) (*Monitor, error) {
 		return nil, err
 	}
 	m := &Monitor{
-		socket: socket, table: table, network: &network{}, tiedPrefixes: map[netip.Prefix]bool{},
+		socket: socket, table: table, network: &network{}, tiedPrefixes: map[netip.Prefix]bool{}, replacementTimeout: 200 * time.Millisecond,
 		ownRoutesChanged: make(chan struct{}, 1), ownObjectsChanged: make(chan struct{}, 1),
 	}
 	err = m.reloadNetwork(nil)
@@ -234,8 +239,32 @@ func (m *Monitor) isOnlyIPv4Address(prefix netip.Prefix, changed path) bool {
 	return prefix.Addr().Is4() && isAddress(changed) && listPrefixes(m.network.routes.All4(), isAddress) == nil
 }
 
+// retainDeletedPaths returns the paths that stand in for a prefix's last IPv6 route until replacementTimeout,
+// because FRR changes such a route by deleting and adding it. It also removes the expired ones.
+func (m *Monitor) retainDeletedPaths(prefix netip.Prefix, deleted []path) (retained []path) {
+	for ; len(m.expiringPrefixes) > 0; m.expiringPrefixes = m.expiringPrefixes[1:] {
+		m.network.editPaths(m.expiringPrefixes[0], path.isExpired, nil)
+		if remaining, _ := m.network.routes.Get(m.expiringPrefixes[0]); slices.ContainsFunc(remaining, path.isDeleted) {
+			break
+		}
+	}
+	known, _ := m.network.routes.Get(prefix)
+	for _, via := range known {
+		switch {
+		case via.routeType != unix.RTN_UNICAST:
+		case prefix.Addr().Is4() || !containsPath(deleted, via) || !via.gateway.IsValid() && via.objectID == 0:
+			return nil
+		default:
+			via.expiresAt = clock.Now() + m.replacementTimeout
+			retained = append(retained, via)
+		}
+	}
+	m.expiringPrefixes = append(m.expiringPrefixes, prefix)
+	return retained
+}
+
 func (m *Monitor) removeRoute(prefix netip.Prefix, paths []path) (needsReload bool) {
-	m.network.editPaths(prefix, func(via path) bool { return containsPath(paths, via) }, nil)
+	m.network.editPaths(prefix, func(via path) bool { return containsPath(paths, via) }, m.retainDeletedPaths(prefix, paths))
 	index := paths[0].interfaceIndex
 	link, found := m.network.links[index]
 	if !found || !m.isOnlyIPv4Address(prefix, paths[0]) {
@@ -260,7 +289,7 @@ func (m *Monitor) addRoute(target *network, prefix netip.Prefix, paths []path, i
 	target.hasSilentRoutes = target.hasSilentRoutes || len(paths) > 1 || paths[0].objectID != 0
 	target.editPaths(prefix, func(via path) bool {
 		isTied := via.table == paths[0].table && via.metric == paths[0].metric
-		isRemoved := containsPath(paths, via) || isReplacement && isTied
+		isRemoved := via.isDeleted() || containsPath(paths, via) || isReplacement && isTied
 		if isTied && !isRemoved {
 			m.tiedPrefixes[prefix] = true
 		}

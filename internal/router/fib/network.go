@@ -57,7 +57,7 @@ func listPrefixes(routes iter.Seq2[netip.Prefix, []path], matches func(path) boo
 func (n *network) lacksIPv6PathOf(other *network) bool {
 	for prefix, expected := range other.routes.All6() {
 		actual, _ := n.routes.Get(prefix)
-		if slices.ContainsFunc(expected, func(via path) bool { return !containsPath(actual, via) }) {
+		if slices.ContainsFunc(expected, func(via path) bool { return !via.isDeleted() && !containsPath(actual, via) }) {
 			return true
 		}
 	}
@@ -82,7 +82,7 @@ func (n *network) expandObjects(paths []path) (expanded []path) {
 		}
 		for _, single := range n.listSingleObjects(route.objectID) {
 			via := single.via
-			via.metric = route.metric
+			via.metric, via.expiresAt = route.metric, route.expiresAt
 			via.routeType = route.routeType
 			if single.isBlackhole {
 				via.routeType = unix.RTN_BLACKHOLE
@@ -125,8 +125,8 @@ type resolution struct {
 	gateway Gateway
 	// isIndirect is true if a change to a BGP route that covers the next hop can change gateway.
 	isIndirect bool
-	// usesBGPRoute is true if gateway depends on a BGP route, and usesAlternative if on one that is not selected.
-	usesBGPRoute, usesAlternative bool
+	// usesAlternative is true if gateway depends on a BGP route that is not selected, and usesDeletedRoute if on a path that expires.
+	usesAlternative, usesDeletedRoute bool
 }
 
 // resolver holds the state of one call to resolve.
@@ -174,7 +174,7 @@ func (r *resolver) resolveNextHop(nextHop policy.NextHop) resolution {
 				continue
 			}
 			if through := r.resolveNextHop(covering); through.gateway != (Gateway{}) {
-				return resolution{through.gateway, true, true, through.usesAlternative || rank > 0}
+				return resolution{through.gateway, true, through.usesAlternative || rank > 0, through.usesDeletedRoute}
 			}
 		}
 		// Originated and blackhole routes have no next hop. No shorter BGP route leads into their prefixes.
@@ -198,12 +198,13 @@ func (n *network) lookUpKernelRoute(nextHop policy.NextHop) (result resolution, 
 			switch {
 			case via.routeType == unix.RTN_LOCAL, via.routeType == unix.RTN_BROADCAST, via.routeType == unix.RTN_ANYCAST:
 				return resolution{}, 0
-			case prefix.Bits() < minLength:
+			case prefix.Bits() < minLength, via.isExpired():
 			case isConfined && (via.interfaceIndex != nextHop.Interface || via.gateway.IsValid()):
 			case via.routeType != unix.RTN_UNICAST:
 				return resolution{isIndirect: true}, getPrecedingLength(prefix, via)
 			case gateway != Gateway{}:
-				return resolution{gateway: gateway, isIndirect: via.gateway.IsValid()}, getPrecedingLength(prefix, via)
+				result = resolution{gateway: gateway, isIndirect: via.gateway.IsValid(), usesDeletedRoute: via.isDeleted()}
+				return result, getPrecedingLength(prefix, via)
 			}
 		}
 	}

@@ -30,21 +30,30 @@ func (h *testHost) createWriter() (writer *Writer) {
 
 func TestNextHopStaysResolvableWhileItsKernelRouteIsReplaced(t *testing.T) {
 	h := createTestHost(t)
-	tracker := &h.createWriter().tracker
 	const address, prefix = "2001:db8:ff::1", "2001:db8:ff::/48"
+	listNextHops := func(covering bgp.Prefix) []policy.NextHop {
+		return map[string][]policy.NextHop{
+			"2001:db9::/48": {parseNextHop(address)}, "2001:db8::/32": {parseNextHop("2001:db8:1::9")},
+		}[covering.Netip().String()]
+	}
+	// isResolvable reports whether address, and a next hop that depends on it, have the gateway of the kernel route.
 	isResolvable := func() bool {
 		h.findGateway(address)
-		tracker.resolveAll()
-		return tracker.nextHops[parseNextHop(address)].gateway != Gateway{}
+		direct := h.resolveNextHop(parseNextHop(address), listNextHops)
+		require.Equal(t, direct, h.resolveNextHop(parseNextHop("2001:db9::1"), listNextHops))
+		return direct.gateway.Address.String() == "2001:db8:1::2"
 	}
-	tracker.nextHops[parseNextHop(address)] = trackedNextHop{}
+	h.replacementTimeout = time.Hour
 	for range 2 {
 		h.addKernelRoute(prefix, "2001:db8:1::2")
 		require.True(t, isResolvable())
 		require.NoError(t, netlink.RouteDel(&netlink.Route{Dst: h.parseAddress(prefix).IPNet}))
 		require.True(t, isResolvable(), "directly after the deletion")
+		require.True(t, h.resolveNextHop(parseNextHop(address), nil).usesDeletedRoute)
 	}
-	time.Sleep(replacementTimeout)
+	h.replacementTimeout = 0
+	h.addKernelRoute(prefix, "2001:db8:1::2")
+	require.NoError(t, netlink.RouteDel(&netlink.Route{Dst: h.parseAddress(prefix).IPNet}))
 	require.False(t, isResolvable(), "after replacementTimeout")
 
 	h.addKernelRoute(prefix, "2001:db8:1::2")

@@ -5,9 +5,12 @@ import (
 	"iter"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
+
+	"pathseal.example/pathseal/internal/base/clock"
 )
 
 // Offsets of rtm_table and rtm_protocol in the body of a route message.
@@ -31,7 +34,13 @@ type path struct {
 	// objectID is that of the nexthop object to which the route refers, or zero. With an
 	// object, the fields that describe a gateway are zero.
 	objectID uint32
+	// expiresAt, a value of clock.Now, is zero unless the kernel has deleted the route.
+	expiresAt time.Duration
 }
+
+func (p path) isDeleted() bool { return p.expiresAt != 0 }
+
+func (p path) isExpired() bool { return p.isDeleted() && clock.Now() >= p.expiresAt }
 
 // containsPath ignores isDead, which changes without an event.
 func containsPath(paths []path, via path) bool {

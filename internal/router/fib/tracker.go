@@ -22,8 +22,6 @@ const (
 	nextHopsPerTransaction = 64
 	// pollInterval separates resolutions while a change to a BGP route would give no signal.
 	pollInterval = 250 * time.Millisecond
-	// replacementTimeout is how long another program may take between deleting a route and adding its replacement.
-	replacementTimeout = 200 * time.Millisecond
 )
 
 // tracker keeps the gateway of every next hop in the table. It implements rib.NextHopTracker.
@@ -49,8 +47,6 @@ type trackedNextHop struct {
 	isNew bool
 	// refusedGateway is set instead of gateway while the kernel refuses it.
 	refusedGateway Gateway
-	// routeLostAt is set while gateway is that of a kernel route which has been deleted.
-	routeLostAt time.Time
 }
 
 // OnNextHopAdded resolves a next hop at once, so that its route can replace a selected one without a withdrawal.
@@ -135,9 +131,9 @@ func (t *tracker) resolveAll() (resolvability map[policy.NextHop]bool, moved []p
 				if !isTracked {
 					continue
 				}
-				current := t.delayRouteLoss(previous, t.resolveNextHop(tx, nextHop))
+				current := t.resolveNextHop(tx, nextHop)
 				t.nextHops[nextHop] = current
-				needsPolling = needsPolling || current.usesAlternative || !current.routeLostAt.IsZero()
+				needsPolling = needsPolling || current.usesAlternative || current.usesDeletedRoute
 				wasResolvable, isResolvable := previous.gateway != Gateway{}, current.gateway != Gateway{}
 				if previous.isNew || wasResolvable != isResolvable {
 					resolvability[nextHop] = isResolvable
@@ -157,21 +153,6 @@ func (t *tracker) resolveAll() (resolvability map[policy.NextHop]bool, moved []p
 	defer t.mutex.Unlock()
 	t.indirect = indirect
 	return resolvability, moved, needsPolling
-}
-
-// delayRouteLoss returns previous for replacementTimeout if a next hop has lost its kernel route, but not that route's link.
-// FRR changes an IPv6 route by deleting and adding it.
-func (t *tracker) delayRouteLoss(previous, current trackedNextHop) trackedNextHop {
-	hasRoute := current.gateway != Gateway{} || current.refusedGateway != Gateway{}
-	if hasRoute || !previous.isIndirect || previous.usesBGPRoute || !t.monitor.isCurrent(previous.gateway) {
-		return current
-	}
-	if previous.routeLostAt.IsZero() {
-		previous.routeLostAt = time.Now()
-	} else if time.Since(previous.routeLostAt) >= replacementTimeout {
-		return current
-	}
-	return previous
 }
 
 func listUsableNextHops(tx *rib.ReadTx, prefix bgp.Prefix) (nextHops []policy.NextHop) {
