@@ -137,11 +137,12 @@ func (e *editor) insertActivation(router *Router, key *Key) {
 	index := sort.Search(len(router.activations), func(index int) bool { return router.activations[index].at.After(key.ActivatedAt) })
 	if index > 0 {
 		previous, _ := e.GetKey(key.Member, router.activations[index-1].ski)
-		previous.ReplacedAt = key.ActivatedAt
+		previous.ReplacedAt, previous.ReplacementEstimated = key.ActivatedAt, key.ActivationEstimated
 		e.storeKey(previous)
 	}
 	if index < len(router.activations) {
-		key.ReplacedAt = router.activations[index].at
+		next, _ := e.GetKey(key.Member, router.activations[index].ski)
+		key.ReplacedAt, key.ReplacementEstimated = router.activations[index].at, next.ActivationEstimated
 	} else {
 		router.ActiveSKI = key.SKI
 	}

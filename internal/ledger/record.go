@@ -53,6 +53,8 @@ type Key struct {
 	ActivationEstimated bool `json:"activation_estimated,omitempty"`
 	// ReplacedAt is the activation of the router's next key.
 	ReplacedAt time.Time `json:"replaced_at,omitzero"`
+	// ReplacementEstimated means that ReplacedAt is only the earliest possible time.
+	ReplacementEstimated bool `json:"replacement_estimated,omitempty"`
 	// ResumedAt is when the CA found that the router had returned to the key.
 	ResumedAt time.Time `json:"resumed_at,omitzero"`
 	// Revocation has the time of the first revocation, the earliest suspicion, and the other fields of the revocation that

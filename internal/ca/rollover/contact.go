@@ -78,7 +78,7 @@ func (m *Machine) recoverInterruptedSwitches(status api.SigningKeyStatus, now ti
 			m.recordInterruptedSwitch(key, status.ActivatedAt, status.ActivatedAt, now)
 		default:
 			key.ActivationEstimated = true
-			m.recordInterruptedSwitch(key, key.SwitchStartedAt, key.SwitchStartedAt, now)
+			m.recordInterruptedSwitch(key, key.SwitchStartedAt, now, now)
 		}
 	}
 }

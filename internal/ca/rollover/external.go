@@ -59,9 +59,9 @@ func (m *Machine) ConfirmSwitch(ski model.SKI, now time.Time) error {
 	return nil
 }
 
-// hasUnconfirmedSwitch reports whether an external router may sign with key, which was retired or revoked during the switch to it.
+// hasUnconfirmedSwitch reports whether the router may sign with key, which was retired or revoked during the switch to it.
 func (m *Machine) hasUnconfirmedSwitch(key *Key) bool {
-	return m.Policy.External && key.hasInterruptedSwitch() &&
+	return key.hasInterruptedSwitch() &&
 		!slices.ContainsFunc(m.Keys, func(other *Key) bool { return other.ActivatedAt.After(key.SwitchStartedAt) })
 }
 

@@ -43,3 +43,18 @@ func TestLedgerAdmitsTheSwitchThatAnExternalRouterConfirmsAfterTheRevocation(t *
 	require.NotZero(t, key.ActivatedAt)
 	require.True(t, key.ActivationEstimated)
 }
+
+func TestRouterIsToldToStopAKeyThatWasRevokedDuringItsDelivery(t *testing.T) {
+	h := newHarness(t)
+	status := h.router
+	h.holdInPhase(api.PhaseSwitch)
+	h.router = status // The router's write of the key hangs.
+	h.ObserveRouter(status, h.now)
+	key := h.findSwitchingKey()
+	h.RequestRevocation(key, Cause{Actor: "anna", Emergency: true}, h.now)
+	require.Equal(t, []model.SKI{key.SKI}, h.ListStoppedKeys())
+	h.now = h.now.Add(testCycle)
+	h.unblockAll()
+	h.runSteps()
+	require.Empty(t, h.ListStoppedKeys())
+}

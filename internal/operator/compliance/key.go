@@ -24,10 +24,16 @@ func describeKey(key *ledger.Key, summary *ledger.Summary) *Entry {
 		entry.isUpperBound = true
 		entry.Note = "the activation time was lost: the start is the earliest possible one"
 	}
-	if !key.ResumedAt.IsZero() {
+	extendUse := func(earliestEnd time.Time, reason string) {
 		entry.EndedAt = findEndOfValidity(key, summary.Time)
-		entry.isUpperBound = entry.isUpperBound || key.ResumedAt.Sub(key.ActivatedAt) <= ledger.MaxKeyLifetime
-		entry.Note = cmp.Or(entry.Note, "the router returned to this key: the end is the latest possible one")
+		entry.isUpperBound = entry.isUpperBound || earliestEnd.Sub(key.ActivatedAt) <= ledger.MaxKeyLifetime
+		entry.Note = cmp.Or(entry.Note, reason+": the end is the latest possible one")
+	}
+	switch {
+	case !key.ResumedAt.IsZero():
+		extendUse(key.ResumedAt, "the router returned to this key")
+	case key.ReplacementEstimated && (!key.PublishedAt.IsZero() || key.IsRevoked()): // An imported key may have no other end.
+		extendUse(key.ReplacedAt, "its successor's activation time was lost")
 	}
 	if key.PublishedAt.IsZero() && key.ReplacedAt.IsZero() && !key.IsRevoked() {
 		entry.isUpperBound = true

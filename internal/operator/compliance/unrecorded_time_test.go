@@ -86,3 +86,16 @@ func TestResumedKeyCountsUntilItLeavesTheViews(t *testing.T) {
 		require.Equal(t, []any{getDay(0), getDay(32), verdict}, []any{row.StartedAt, row.EndedAt, row.Verdict})
 	}
 }
+
+func TestKeyWithAnEstimatedReplacementCountsUntilItLeavesTheViews(t *testing.T) {
+	for switchDay, verdict := range map[float64]string{25: Unknown, 31: Exceeded} {
+		h := newHistory(1)
+		h.state = h.state.ApplyEntries(ledger.Entry{
+			Kind: ledger.KindKeyActivated, Time: getDay(switchDay), Member: memberASN, Router: "r1", SKI: model.SKI{2}, Estimated: true,
+		})
+		h.now = getDay(35)
+		h.addEntry(0, 1, keyWithdrawal)
+		row := h.buildReport(time.Time{}, time.Time{}).Keys[0]
+		require.Equal(t, []any{getDay(0), getDay(35), verdict}, []any{row.StartedAt, row.EndedAt, row.Verdict})
+	}
+}
