@@ -109,3 +109,18 @@ func TestOnlyADrainedKeyOfARecoveryGetsTheScheduledCauseAfterItsPublication(t *t
 		require.Equal(t, expected, recorded.Cause)
 	}
 }
+
+func TestScheduledCauseOfARecoverySurvivesARestart(t *testing.T) {
+	h := newHarness(t)
+	ski := h.router.SigningSKI
+	h.router = api.SigningKeyStatus{}
+	h.restartFrom(h.copyDisk())
+	h.checkPublished(ski, false)
+	for _, disk := range [][]byte{h.copyDisk(), emptyDisk} {
+		h.restartFrom(disk)
+		recorded, _ := h.appendEntries(new(ledger.State).ApplyEntries(
+			ledger.Entry{Kind: ledger.KindKeyRevoked, Time: h.now, Member: testASN, SKI: ski, Cause: ledger.CauseUnknown},
+		)).GetKey(testASN, ski)
+		require.Equal(t, ledger.CauseScheduled, recorded.Cause)
+	}
+}

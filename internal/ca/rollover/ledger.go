@@ -291,7 +291,7 @@ func (c Cause) isKnownEmergency() bool { return c.Emergency && c.Actor != ledger
 
 // selectUnrecordedCause returns the cause of the key's revocation by revokedBy if it says more than recorded, or else "".
 func (k *Key) selectUnrecordedCause(revokedBy Cause, recorded ledger.Cause) ledger.Cause {
-	mayBeReadBack := revokedBy.Actor == ActorRecovery && k.drain.drainedAt.IsZero() // The CRL has no cause.
+	mayBeReadBack := revokedBy.Actor == ActorRecovery && !k.HasRevocationDecision // The CRL has no cause.
 	switch {
 	case k.isUnrevoked():
 	case revokedBy.isKnownEmergency():

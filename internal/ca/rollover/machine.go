@@ -139,6 +139,7 @@ func (m *Machine) AddStandby(material Material, now time.Time) {
 // RevokeKey revokes one of the machine's keys without draining it.
 func (m *Machine) RevokeKey(key *Key, cause Cause, now time.Time) {
 	if key.State != api.KeyRevoked {
+		key.HasRevocationDecision = key.Certificate != nil
 		key.markRevoked(cause, now)
 		m.recordKeyEvent(api.EventRevocationRequested, key, now)
 	}

@@ -84,6 +84,8 @@ type Key struct {
 	StagedAt              time.Time `json:"staged_at,omitzero"`
 	RevokedBy             Cause     `json:"revoked_by,omitzero"`
 	RevocationRequestedAt time.Time `json:"revocation_requested_at,omitzero"`
+	// HasRevocationDecision means that the CA revoked the key while it had its certificate, so RevokedBy is not inferred from a read-back.
+	HasRevocationDecision bool `json:"has_revocation_decision,omitempty"`
 	// SwitchStartedAt is when the key was offered to the router. Its activation clears it.
 	SwitchStartedAt time.Time `json:"switch_started_at,omitzero"`
 	// HasUnknownCause means that an earlier process told the router of an emergency for the key, or replaced the key without a record.
