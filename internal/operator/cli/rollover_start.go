@@ -159,8 +159,6 @@ type rolloverFollower struct {
 	daemons   *fleet.Fleet
 	authority *fleet.Endpoint
 	reporter  *progress.Reporter
-	// requestedAt is when request was first sent.
-	requestedAt time.Time
 
 	phase, notice         string
 	printedAt             time.Time
@@ -175,7 +173,6 @@ func (f *rolloverFollower) runRollover(ctx context.Context, wait bool) (api.Roll
 		defer cancel()
 		go f.recordEmergency(recordContext)
 	}
-	f.requestedAt = time.Now()
 	err := f.authority.Post(ctx, api.PathRollovers, f.request, &rollover)
 	switch {
 	case wait && isRequestUndecided(err):
@@ -252,7 +249,7 @@ func (f *rolloverFollower) pollRollover(ctx context.Context, known api.Rollover)
 	if httpapi.GetStatus(err) == http.StatusNotFound {
 		request := f.request
 		if request.Emergency {
-			request.AgeSeconds = time.Since(f.requestedAt).Seconds()
+			request.AgeSeconds = time.Since(f.authority.SearchStartedAt).Seconds()
 		}
 		err = f.authority.Post(ctx, api.PathRollovers, request, &latest)
 		if known.Phase == "" && httpapi.GetStatus(err) == http.StatusConflict { // A standby would have refused the poll too.

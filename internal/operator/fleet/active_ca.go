@@ -260,6 +260,7 @@ func (f *Fleet) FindActiveCA(ctx context.Context, asn uint32) (*Endpoint, error)
 func (e *Endpoint) copyForGroup(group *caGroup) *Endpoint {
 	selected := &Endpoint{
 		Address: e.Address, RequestPosition: group.firstPosition.Load(), timeout: e.timeout, getClient: e.getClient, trust: e.trust,
+		SearchStartedAt: group.createdAt,
 	}
 	selected.identity.Store(e.identity.Load())
 	return selected
@@ -314,8 +315,8 @@ func (e *Endpoint) sendToActive(ctx context.Context, method, path string, input,
 
 // addAge returns an emergency or a revocation with the time that it has waited for an active CA, and any other request unchanged.
 func (e *Endpoint) addAge(request any) any {
-	age := time.Since(e.group.createdAt)
-	if age < minRequestAge {
+	age := time.Since(e.SearchStartedAt)
+	if e.SearchStartedAt.IsZero() || age < minRequestAge {
 		return request
 	}
 	switch request := request.(type) {

@@ -134,3 +134,22 @@ func TestOnlyCAAmongSeveralDaemonsMayAnswerAfterThePromotionTimeout(t *testing.T
 	_, err := daemons.FindActiveCA(t.Context(), 64500)
 	require.NoError(t, err)
 }
+
+func TestEmergencyHasTheAgeOfTheSearchForTheOnlyCA(t *testing.T) {
+	t.Parallel()
+	federation := identitytest.NewFederation(t)
+	address := serveCA(t, federation.IssueCredentials(64500, identity.RoleCA, "ca"), func(mux *httpapi.Mux) {
+		httpapi.HandleQuery(mux, "GET "+api.PathLease, httpapi.AllowPublic, func(*http.Request) (api.LeaseStatus, error) {
+			time.Sleep(minRequestAge)
+			return api.LeaseStatus{State: api.LeaseActive}, nil
+		})
+		httpapi.HandleJSON(mux, "POST "+api.PathRollovers, httpapi.AllowPublic,
+			func(_ *http.Request, request api.RolloverRequest) (float64, error) { return request.AgeSeconds, nil })
+	})
+	daemons := testutil.Must(OpenServers([]string{address}, federation.IssueCredentials(64500, identity.RoleOperator, "anna"), time.Minute))
+	defer daemons.Close()
+	var ageSeconds float64
+	authority := testutil.Must(daemons.FindActiveCA(t.Context(), 64500))
+	require.NoError(t, authority.Post(t.Context(), api.PathRollovers, api.RolloverRequest{Emergency: true}, &ageSeconds))
+	require.GreaterOrEqual(t, ageSeconds, minRequestAge.Seconds())
+}

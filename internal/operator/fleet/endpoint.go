@@ -25,6 +25,8 @@ type Endpoint struct {
 	// RequestPosition is set for an active CA. It is the ledger's position when the search for that CA began,
 	// so a request that carries it undoes no decision that was made while the search waited.
 	RequestPosition *uint64
+	// SearchStartedAt is when the search that selected this CA began, or zero. The age of a request counts from it.
+	SearchStartedAt time.Time
 
 	identity  atomic.Pointer[identity.Identity] // nil until known
 	timeout   time.Duration
@@ -101,7 +103,7 @@ func (e *Endpoint) sendRequest(ctx context.Context, method, path string, input, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
 	defer cancel()
-	return e.sendWithoutTimeout(ctx, method, path, input, output)
+	return e.sendWithoutTimeout(ctx, method, path, e.addAge(input), output)
 }
 
 // Upload is Post for a body of any size, without a timeout.
