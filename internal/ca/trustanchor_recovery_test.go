@@ -181,8 +181,8 @@ func TestTLSRootIsNotRetiredWhileUnrecordedNodeDependsOnIt(t *testing.T) {
 	f.saveTLSRoot(f.federation.GetAuthority(identity.FederationASN))
 	federation := testutil.Must(enrolment.OpenFederation(f.getAnchorDirectory()))
 	const holder = "pathseal://federation/ca/ca"
-	require.Contains(t, testutil.Must(federation.ReplaceTLSRoot()), holder)
-	require.ErrorContains(t, federation.RetireTLSRoot(), holder)
+	require.Contains(t, testutil.Must(federation.ReplaceTLSRoot(t.Context())), holder)
+	require.ErrorContains(t, federation.RetireTLSRoot(t.Context()), holder)
 	testutil.Must(enrolment.IssueCredentials(f.getAnchorDirectory(), t.TempDir(), identity.RoleCA, "ca", nil))
-	require.NotContains(t, testutil.Must(federation.ReplaceTLSRoot()), holder)
+	require.NotContains(t, testutil.Must(federation.ReplaceTLSRoot(t.Context())), holder)
 }

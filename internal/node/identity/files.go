@@ -3,6 +3,7 @@ package identity
 import (
 	"crypto/x509"
 	"errors"
+	"os"
 	"path/filepath"
 
 	"pathseal.example/pathseal/internal/node/config"
@@ -68,10 +69,16 @@ func (l Leaf) Save(directory string) (Files, error) {
 	if err := durable.WriteFile(files.CAFile.String(), l.RootPEM, 0o644); err != nil {
 		return files, err
 	}
-	if err := durable.WriteFile(files.KeyFile.String(), l.KeyPEM, 0o600); err != nil {
+	writeFirst := func() error { return durable.WriteFile(files.KeyFile.String(), l.KeyPEM, 0o600) }
+	writeSecond := func() error { return durable.WriteFile(files.CertFile.String(), l.CertificatePEM, 0o644) }
+	// Only the certificate names the holder of a key, so a failure must not leave a first key without one.
+	if _, err := os.Stat(files.KeyFile.String()); err != nil {
+		writeFirst, writeSecond = writeSecond, writeFirst
+	}
+	if err := writeFirst(); err != nil {
 		return files, err
 	}
-	return files, durable.WriteFile(files.CertFile.String(), l.CertificatePEM, 0o644)
+	return files, writeSecond()
 }
 
 // ReadHolder returns the identity and the hosts that CertFile claims, even if it has expired.

@@ -17,13 +17,17 @@ import (
 func newCACommand() *cobra.Command {
 	roles := ca.Roles{TrustAnchor: anchor.Role, Member: member.Role}
 	return newGroupCommand("ca", "Run and maintain a certificate authority", newRunCommand(roles.Run), newEnrolRouterCommand(),
-		newCAFileCommand("decommission-router NAME", "Remove a signing router", 1,
-			func(configPath string, arguments []string) (string, error) {
-				return "Removed. After 'pathseal config reload ca', the CA drains and revokes the router's keys.",
-					enrolment.DecommissionRouter(configPath, arguments[0])
-			}),
-		newBackupKeyCommand(), newBackupCommand(), newRestoreCommand(), newCARolloverCommand(),
+		newDecommissionRouterCommand(), newBackupKeyCommand(), newBackupCommand(), newRestoreCommand(), newCARolloverCommand(),
 		newCAStatusCommand(), newCATakeoverCommand())
+}
+
+func newDecommissionRouterCommand() (command *cobra.Command) {
+	command = newCAFileCommand("decommission-router NAME", "Remove a signing router", 1,
+		func(configPath string, arguments []string) (string, error) {
+			return "Removed. After 'pathseal config reload ca', the CA drains and revokes the router's keys.",
+				enrolment.DecommissionRouter(command.Context(), configPath, arguments[0])
+		})
+	return command
 }
 
 func newEnrolRouterCommand() *cobra.Command {

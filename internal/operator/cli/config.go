@@ -12,6 +12,7 @@ import (
 	"pathseal.example/pathseal/internal/node/config"
 	"pathseal.example/pathseal/internal/node/daemon"
 	"pathseal.example/pathseal/internal/node/identity"
+	"pathseal.example/pathseal/internal/operator/enrolment"
 	"pathseal.example/pathseal/internal/operator/fleet"
 	"pathseal.example/pathseal/internal/repo"
 	"pathseal.example/pathseal/internal/router"
@@ -77,7 +78,7 @@ func checkCAConfig(path string) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(ca.CheckConfig(path), settings.CheckDataDirectory(),
+	return cmp.Or(ca.CheckConfig(path), settings.CheckDataDirectory(), enrolment.CheckMembersDirectory(settings),
 		checkCredentials(path, identity.RoleCA, settings.TLS, settings.CheckIdentity))
 }
 

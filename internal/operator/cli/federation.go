@@ -128,8 +128,7 @@ func newFederationCertifyCommand() *cobra.Command {
 			if isMember, err := federation.IsMember(asn); err != nil {
 				return err
 			} else if isMember && !replace {
-				return config.InputErrorf("AS%d is already a member: use 'federation renew', or --replace to change its key or prefixes",
-					asn)
+				return federation.RepeatCertification(requestPath, responsePath, asn, prefixes, additionalASNs)
 			} else if isMember {
 				heldPrefixes, heldASNs := federation.GetResources(asn)
 				if kept.Prefixes {
@@ -199,16 +198,17 @@ func newFederationRevokeCommand() *cobra.Command {
 			if err := printRevocationImpact(command, federation, asn, isDryRun); err != nil || isDryRun {
 				return err
 			}
-			if err := federation.RevokeMember(asn); err != nil {
+			if err := federation.RevokeMember(command.Context(), asn); err != nil {
 				return err
 			}
+			startedAt := time.Now()
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
 			if !federation.WaitForRevocation(ctx, asn) {
 				return fmt.Errorf("the revocation of AS%d is recorded but not confirmed after %s: "+
 					"it takes effect once the trust anchor runs on %s and reaches the repository; "+
 					"if the TLS root has been replaced, copy the current %s there and repeat the command",
-					asn, timeout, arguments[0], identity.AuthorityFileName)
+					asn, min(timeout, time.Since(startedAt).Round(time.Millisecond)), arguments[0], identity.AuthorityFileName)
 			}
 			return printMessage(command,
 				"Revoked AS%d. The repository has acknowledged the revocation of its certificates and TLS credentials.", asn)
@@ -224,13 +224,13 @@ func newReplaceTLSRootCommand() *cobra.Command {
 	command := newFederationSubcommand("replace-tls-root DIR [--finish]", "Start, follow or finish the replacement of the TLS root", 1,
 		func(command *cobra.Command, federation *enrolment.Federation, _ []string) error {
 			if isFinish {
-				if err := federation.RetireTLSRoot(); err != nil {
+				if err := federation.RetireTLSRoot(command.Context()); err != nil {
 					return err
 				}
 				return printMessage(command,
 					"Recorded the retirement of the old TLS root. The running trust anchor distributes it. Take a new backup.")
 			}
-			remaining, err := federation.ReplaceTLSRoot()
+			remaining, err := federation.ReplaceTLSRoot(command.Context())
 			if err != nil {
 				return err
 			}

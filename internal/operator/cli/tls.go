@@ -48,7 +48,7 @@ func newTLSRevokeCommand() *cobra.Command {
 		directory := arguments[0]
 		role := identity.Role(arguments[1])
 		name := arguments[2]
-		isRecorded, err := enrolment.RevokeCredentials(directory, role, name)
+		isRecorded, err := enrolment.RevokeCredentials(command.Context(), directory, role, name)
 		if err != nil {
 			return err
 		}

@@ -60,9 +60,9 @@ func TestRestoredFederationKeepsTheOldTLSRootForAMemberThatItsBackupLacks(t *tes
 	require.NoError(t, federation.CertifyMember("later.json", "later-response.json", 64501, nil))
 	require.NoError(t, os.WriteFile(authorityPath, backup, 0o600))
 
-	require.Equal(t, []string{"as64500", "as64501"}, testutil.Must(federation.ReplaceTLSRoot()))
+	require.Equal(t, []string{"as64500", "as64501"}, testutil.Must(federation.ReplaceTLSRoot(t.Context())))
 	require.NoError(t, federation.RenewMember("request.json", "response.json", 64500))
-	require.ErrorContains(t, federation.RetireTLSRoot(), "first: as64501")
-	require.NoError(t, federation.RevokeMember(64501))
-	require.NoError(t, federation.RetireTLSRoot())
+	require.ErrorContains(t, federation.RetireTLSRoot(t.Context()), "first: as64501")
+	require.NoError(t, federation.RevokeMember(t.Context(), 64501))
+	require.NoError(t, federation.RetireTLSRoot(t.Context()))
 }

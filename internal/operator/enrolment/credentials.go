@@ -23,17 +23,19 @@ const (
 	confirmationPollInterval = 50 * time.Millisecond
 )
 
+var errInterrupted = errors.New("interrupted: nothing was changed")
+
 // GetTrustFile returns the file in an authority directory that holds the
 // current content of its nodes' ca_file.
 func GetTrustFile(directory string) string { return identity.NewFiles(directory).CAFile.String() }
 
 // updateAuthority applies update to the TLS authority in directory under a lock,
 // so that concurrent commands lose no record, and saves it if update succeeds.
-func updateAuthority(directory string, update func(*identity.Authority) error) error {
+func updateAuthority(ctx context.Context, directory string, update func(*identity.Authority) error) error {
 	if _, err := os.Stat(directory); err != nil {
 		return config.NewFileError(directory, err)
 	}
-	lock, err := waitForLock(durable.LockDirectory, directory)
+	lock, err := waitForLock(ctx, durable.LockDirectory, directory)
 	if err != nil {
 		return err
 	}
@@ -55,8 +57,12 @@ func updateAuthority(directory string, update func(*identity.Authority) error) e
 }
 
 // waitForLock repeats acquire for up to lockTimeout while another process holds the lock on path.
-func waitForLock(acquire func(string) (*durable.Lock, error), path string) (*durable.Lock, error) {
-	return backoff.Retry(context.Background(), func() (*durable.Lock, error) {
+// It fails with errInterrupted once ctx has ended, so that an interrupted command does not start to write.
+func waitForLock(ctx context.Context, acquire func(string) (*durable.Lock, error), path string) (*durable.Lock, error) {
+	return backoff.Retry(context.WithoutCancel(ctx), func() (*durable.Lock, error) {
+		if ctx.Err() != nil {
+			return nil, backoff.Permanent(errInterrupted)
+		}
 		lock, err := acquire(path)
 		if !errors.Is(err, durable.ErrLocked) {
 			err = backoff.Permanent(err)
@@ -93,7 +99,7 @@ func visitTrustFiles(directory string, visit func(text []byte) error) error {
 func IssueCredentials(directory, outputDirectory string, role identity.Role, name string, hosts []string) (identity.Files, error) {
 	var leaf identity.Leaf
 	files := identity.NewFiles(outputDirectory)
-	err := updateAuthority(directory, func(authority *identity.Authority) error {
+	err := updateAuthority(context.Background(), directory, func(authority *identity.Authority) error {
 		holder := identity.Identity{ASN: authority.ASN(), Role: role, Name: name}
 		if len(hosts) > 0 && !holder.IsFederation() {
 			return config.InputErrorf("only the federation can certify host names and addresses")
@@ -129,8 +135,8 @@ func IssueCredentials(directory, outputDirectory string, role identity.Role, nam
 
 // RevokeCredentials revokes every TLS certificate that any host has issued so far for one identity.
 // It reports whether directory has a record of one.
-func RevokeCredentials(directory string, role identity.Role, name string) (isRecorded bool, err error) {
-	err = updateAuthority(directory, func(authority *identity.Authority) error {
+func RevokeCredentials(ctx context.Context, directory string, role identity.Role, name string) (isRecorded bool, err error) {
+	err = updateAuthority(ctx, directory, func(authority *identity.Authority) error {
 		_, isRecorded = authority.FindLeafRecord(identity.Identity{ASN: authority.ASN(), Role: role, Name: name})
 		if err := authority.RevokeLeaves(role, name); err != nil {
 			return config.NewFileError(directory, err)

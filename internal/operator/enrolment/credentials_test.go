@@ -43,11 +43,11 @@ func TestRenewedCredentialsAreInUseWhenTheTLSRootIsRetired(t *testing.T) {
 		federation := enrolMember(t)
 		testutil.Must(IssueCredentials("federation", "node", identity.RoleCA, "ca", nil))
 		node := testutil.Must(identity.Load(identity.NewFiles("node")))
-		testutil.Must(federation.ReplaceTLSRoot())
+		testutil.Must(federation.ReplaceTLSRoot(t.Context()))
 		require.NoError(t, federation.RenewMember("request.json", "response.json", 64500))
 		previousCertificate := node.GetCertificate()
 		testutil.Must(IssueCredentials("federation", "node", identity.RoleCA, "ca", nil))
-		require.NoError(t, federation.RetireTLSRoot())
+		require.NoError(t, federation.RetireTLSRoot(t.Context()))
 		require.NotEqual(t, previousCertificate, node.GetCertificate())
 	})
 }

@@ -65,14 +65,14 @@ func TestBadInputChangesNoFile(t *testing.T) {
 		"response as request":    federation.CertifyMember("response.json", "new.json", 64500, nil),
 		"missing directory":      federation.CertifyMember("request.json", "none/new.json", 64500, nil),
 		"renewal of another key": federation.RenewMember("other.json", "new.json", 64500),
-		"unknown member":         federation.RevokeMember(64501),
+		"unknown member":         federation.RevokeMember(t.Context(), 64501),
 		"response of other keys": InstallResponse("other", "response.json"),
-		"unknown role":           getError(RevokeCredentials("member", "ruoter", "r1")),
+		"unknown role":           getError(RevokeCredentials(t.Context(), "member", "ruoter", "r1")),
 		"replaces other holder":  getError(IssueCredentials("member", "member/tls", identity.RoleRouter, "r1", nil)),
 		"member issues replica":  getError(IssueCredentials("member", "new", identity.RoleRepo, "r1", nil)),
 		"issue before install":   getError(IssueCredentials("other", "new", identity.RoleRouter, "r1", nil)),
 		"router without port":    EnrolRouter("member/ca.toml", ca.RouterConfig{Name: "r1", Address: "r1"}),
-		"unknown router":         DecommissionRouter("member/ca.toml", "r1"),
+		"unknown router":         DecommissionRouter(t.Context(), "member/ca.toml", "r1"),
 		"backup into used path":  BackUpCA("member/ca.toml", "federation"),
 		"restore without backup": RestoreCA("new/ca.toml", "member"),
 	} {
@@ -100,7 +100,7 @@ func TestRouterEditsKeepOtherText(t *testing.T) {
 	const roaText = "# Our prefix.\n[[roa]]\nprefix = '192.0.2.0/24'\n"
 	added := ca.RouterConfig{Name: `r"2`, Address: "127.0.0.1:2"}
 	require.NoError(t, errors.Join(os.WriteFile(path, []byte(caConfigText+routerText+roaText), 0o600),
-		EnrolRouter(path, added), EnrolRouter(path, added), DecommissionRouter(path, "r1")))
+		EnrolRouter(path, added), EnrolRouter(path, added), DecommissionRouter(t.Context(), path, "r1")))
 	expected := caConfigText + roaText + "\n[[router]]\nname = 'r\"2'\naddress = '127.0.0.1:2'\n"
 	settings, err := ca.LoadConfig(path)
 	require.NoError(t, err)

@@ -40,10 +40,15 @@ func CreateFederation(directory string, repositoryAddresses []string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := anchor.CreateTrustAnchor(directory, urls); err != nil {
-		return err
+	trustAnchor, err := anchor.CreateTrustAnchor(directory, urls)
+	if err == nil {
+		err = saveAuthority(directory, root)
 	}
-	return saveAuthority(directory, root)
+	if err != nil && trustAnchor != nil { // This call has created the keys, which would make its repetition fail.
+		_ = os.Remove(filepath.Join(directory, identity.AuthorityFileName))
+		err = errors.Join(err, os.Remove(filepath.Join(directory, ca.KeyFileName)))
+	}
+	return err
 }
 
 // normalizeRepositoryAddress omits the default port, which some validators refuse like any other.
@@ -68,13 +73,13 @@ type Federation struct {
 // OpenFederation opens a directory that CreateFederation made.
 func OpenFederation(directory string) (*Federation, error) {
 	trustAnchor, err := anchor.LoadTrustAnchor(filepath.Join(directory, ca.KeyFileName),
-		filepath.Join(directory, ca.CertificateFileName), filepath.Join(directory, ca.MembersDirectoryName))
+		filepath.Join(directory, ca.CertificateFileName), findMembersDirectory(directory))
 	return &Federation{directory: directory, anchor: trustAnchor}, err
 }
 
 // updateRoot is updateAuthority for a root that also knows the members' keys that other hosts have certified.
-func (f *Federation) updateRoot(update func(*identity.Authority) error) error {
-	return updateAuthority(f.directory, func(root *identity.Authority) error {
+func (f *Federation) updateRoot(ctx context.Context, update func(*identity.Authority) error) error {
+	return updateAuthority(ctx, f.directory, func(root *identity.Authority) error {
 		keys, _ := f.anchor.ListMemberTLSKeys() // An unreadable file must not stop a revocation. The trust anchor replaces it.
 		root.ImportMemberKeys(keys)
 		return update(root)
@@ -116,14 +121,14 @@ func (f *Federation) ReplaceMember(
 	if (len(members) > 0 || f.anchor.IsRevocationPending(asn)) && !slices.ContainsFunc(members, isUnrevoked) {
 		kept = anchor.KeptLists{}
 	}
-	return f.answerRequest(requestPath, responsePath, asn, func(requestPEM []byte, _ bool) ([]byte, error) {
+	return f.answerRequest(requestPath, responsePath, asn, func(requestPEM []byte, _, _ bool) ([]byte, error) {
 		return f.anchor.ReplaceMember(requestPEM, asn, prefixes, additionalASNs, kept)
 	})
 }
 
 // RenewMember is CertifyMember for the RPKI key and the prefixes that asn already has.
 func (f *Federation) RenewMember(requestPath, responsePath string, asn uint32) error {
-	return f.answerRequest(requestPath, responsePath, asn, func(requestPEM []byte, isKnownTLSKey bool) ([]byte, error) {
+	return f.answerRequest(requestPath, responsePath, asn, func(requestPEM []byte, isKnownTLSKey, _ bool) ([]byte, error) {
 		if !isKnownTLSKey {
 			return nil, config.InputErrorf("%s has other keys than AS%d enrolled with, so it is not a renewal; "+
 				"a restored or standby trust anchor learns of later enrolments once it is active", requestPath, asn)
@@ -132,8 +137,28 @@ func (f *Federation) RenewMember(requestPath, responsePath string, asn uint32) e
 	})
 }
 
+// RepeatCertification is CertifyMember for a current member, whose response a failed call may not have written.
+// It refuses other keys and resources than those that asn has.
+func (f *Federation) RepeatCertification(
+	requestPath, responsePath string, asn uint32, prefixes []netip.Prefix, additionalASNs []uint32,
+) error {
+	refusal := config.InputErrorf("AS%d is already a member: use 'federation renew', or --replace to change its key or prefixes", asn)
+	requested := rpki.NewResources(append([]uint32{asn}, additionalASNs...), prefixes)
+	return f.answerRequest(requestPath, responsePath, asn, func(requestPEM []byte, isKnownTLSKey, hasTLSRecord bool) ([]byte, error) {
+		members, _ := f.anchor.ListResources() // IsMember reports an invalid file of asn.
+		if hasTLSRecord && !isKnownTLSKey || !requested.Equal(members[asn]) {
+			return nil, refusal
+		}
+		certificatePEM, err := f.anchor.RenewMember(requestPEM, asn)
+		if _, isInputError := errors.AsType[*config.InputError](err); isInputError {
+			return nil, refusal
+		}
+		return certificatePEM, err
+	})
+}
+
 func (f *Federation) answerRequest(
-	requestPath, responsePath string, asn uint32, issueRPKI func(requestPEM []byte, isKnownTLSKey bool) ([]byte, error),
+	requestPath, responsePath string, asn uint32, issueRPKI func(requestPEM []byte, isKnownTLSKey, hasTLSRecord bool) ([]byte, error),
 ) error {
 	request, err := readDocument(requestPath, requestType, asn)
 	if err != nil {
@@ -147,7 +172,7 @@ func (f *Federation) answerRequest(
 		return err
 	}
 	response := document{Type: responseType, ASN: asn, TAL: string(tal)}
-	err = f.updateRoot(func(root *identity.Authority) error {
+	err = f.updateRoot(context.Background(), func(root *identity.Authority) error {
 		if err := visitTrustFiles(f.directory, root.CheckRootNotRetired); err != nil {
 			return err
 		}
@@ -159,7 +184,7 @@ func (f *Federation) answerRequest(
 		if isRevoked {
 			return config.InputErrorf("%s has revoked keys: AS%d must enrol from a new directory", requestPath, asn)
 		}
-		rpkiPEM, err := issueRPKI([]byte(request.RPKI), isKnown)
+		rpkiPEM, err := issueRPKI([]byte(request.RPKI), isKnown, root.HasMemberRecord(asn))
 		if err != nil {
 			return err
 		}
@@ -174,8 +199,8 @@ func (f *Federation) answerRequest(
 
 // RevokeMember records the revocation of every RPKI certificate and TLS authority of network asn,
 // which the running trust anchor publishes. Repeating it completes an interrupted call.
-func (f *Federation) RevokeMember(asn uint32) error {
-	return f.updateRoot(func(root *identity.Authority) error {
+func (f *Federation) RevokeMember(ctx context.Context, asn uint32) error {
+	return f.updateRoot(ctx, func(root *identity.Authority) error {
 		members, err := f.ListMembers()
 		if !root.HasMemberRecord(asn) && !slices.ContainsFunc(members, func(member api.Member) bool { return member.ASN == asn }) {
 			return errors.Join(config.InputErrorf("AS%d is not a member; a restored trust anchor learns of later members once it runs",
@@ -204,9 +229,9 @@ func (f *Federation) WaitForRevocation(ctx context.Context, asn uint32) bool {
 
 // ReplaceTLSRoot makes a new TLS root issue all later certificates, unless a replacement is in progress.
 // It returns the holders that have no certificate from the new root yet.
-func (f *Federation) ReplaceTLSRoot() (remaining []string, err error) {
-	clients, _ := f.listFederationClients() // Only RetireTLSRoot needs the repository.
-	err = updateAuthority(f.directory, func(root *identity.Authority) (err error) {
+func (f *Federation) ReplaceTLSRoot(ctx context.Context) (remaining []string, err error) {
+	clients, _ := f.listFederationClients(ctx) // Only RetireTLSRoot needs the repository.
+	err = updateAuthority(ctx, f.directory, func(root *identity.Authority) (err error) {
 		if !root.IsReplacingRoot() {
 			err = root.ReplaceRoot()
 		}
@@ -217,11 +242,11 @@ func (f *Federation) ReplaceTLSRoot() (remaining []string, err error) {
 }
 
 // RetireTLSRoot revokes the root that ReplaceTLSRoot has replaced, once no holder depends on it.
-func (f *Federation) RetireTLSRoot() error {
+func (f *Federation) RetireTLSRoot(ctx context.Context) error {
 	// Until ReloadInterval after its renewal, a node may still present its certificate from the old root.
-	time.Sleep(identity.ReloadInterval)
-	clients, listErr := f.listFederationClients()
-	return updateAuthority(f.directory, func(root *identity.Authority) error {
+	clock.Sleep(ctx, identity.ReloadInterval)
+	clients, listErr := f.listFederationClients(ctx)
+	return updateAuthority(ctx, f.directory, func(root *identity.Authority) error {
 		if !root.IsReplacingRoot() {
 			return config.InputErrorf("no replacement of the TLS root is in progress")
 		}

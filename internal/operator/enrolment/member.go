@@ -1,6 +1,7 @@
 package enrolment
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -18,7 +19,7 @@ func WriteRequest(directory, requestPath string, asn uint32) error {
 	if err := checkOutputPath(requestPath, requestType, asn); err != nil {
 		return err
 	}
-	lock, err := waitForLock(durable.LockDirectory, directory)
+	lock, err := waitForLock(context.Background(), durable.LockDirectory, directory)
 	if err != nil {
 		return config.NewFileError(directory, err)
 	}
@@ -47,7 +48,7 @@ func WriteRequest(directory, requestPath string, asn uint32) error {
 // InstallResponse checks the federation's response against the keys in
 // directory, and installs its certificates and trust anchor locator.
 func InstallResponse(directory, responsePath string) error {
-	return updateAuthority(directory, func(authority *identity.Authority) error {
+	return updateAuthority(context.Background(), directory, func(authority *identity.Authority) error {
 		response, err := readDocument(responsePath, responseType, authority.ASN())
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package enrolment
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 	"time"
@@ -17,12 +18,12 @@ const (
 
 // editCAConfig loads configPath and calls edit under a lock, so that the settings describe the file that edit changes.
 // The lock is a separate file, because each edit replaces configPath, and a daemon may hold the lock of its directory.
-func editCAConfig(configPath string, edit func(*ca.Config) error) error {
+func editCAConfig(ctx context.Context, configPath string, edit func(*ca.Config) error) error {
 	resolvedPath, err := filepath.EvalSymlinks(configPath)
 	if err != nil {
 		return config.NewFileError(configPath, err)
 	}
-	lock, err := waitForLock(durable.CreateLockFile, resolvedPath+".edit-lock")
+	lock, err := waitForLock(ctx, durable.CreateLockFile, resolvedPath+".edit-lock")
 	if err != nil {
 		return err
 	}
@@ -36,7 +37,8 @@ func editCAConfig(configPath string, edit func(*ca.Config) error) error {
 
 // EnrolRouter adds a [[router]] table to a CA's configuration file.
 func EnrolRouter(configPath string, router ca.RouterConfig) error {
-	return editCAConfig(configPath, func(settings *ca.Config) error { return addRouterTable(configPath, settings, router) })
+	return editCAConfig(context.Background(), configPath,
+		func(settings *ca.Config) error { return addRouterTable(configPath, settings, router) })
 }
 
 func addRouterTable(configPath string, settings *ca.Config, router ca.RouterConfig) error {
@@ -63,8 +65,8 @@ func addRouterTable(configPath string, settings *ca.Config, router ca.RouterConf
 }
 
 // DecommissionRouter replaces a [[router]] table of a CA's configuration file with a [[removed_router]] table.
-func DecommissionRouter(configPath, name string) error {
-	return editCAConfig(configPath, func(settings *ca.Config) error { return removeRouterTable(configPath, settings, name) })
+func DecommissionRouter(ctx context.Context, configPath, name string) error {
+	return editCAConfig(ctx, configPath, func(settings *ca.Config) error { return removeRouterTable(configPath, settings, name) })
 }
 
 func removeRouterTable(configPath string, settings *ca.Config, name string) error {

@@ -23,7 +23,7 @@ func TestConcurrentRouterEditsAllTakeEffect(t *testing.T) {
 	}
 	var group errgroup.Group
 	for index, router := range expected {
-		group.Go(func() error { return DecommissionRouter(path, fmt.Sprint("old", index)) })
+		group.Go(func() error { return DecommissionRouter(t.Context(), path, fmt.Sprint("old", index)) })
 		group.Go(func() error { return EnrolRouter(path, router) })
 	}
 	require.NoError(t, group.Wait())
@@ -36,6 +36,6 @@ func TestRouterEditsKeepTheSpellingOfTheTableName(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte(caConfigText+"[[Router]]\nname = 'r1'\nexternal = true\n"), 0o600))
 	added := ca.RouterConfig{Name: "r2", External: true}
 	require.NoError(t, EnrolRouter(path, added))
-	require.NoError(t, DecommissionRouter(path, "r1"))
+	require.NoError(t, DecommissionRouter(t.Context(), path, "r1"))
 	require.Equal(t, []ca.RouterConfig{added}, testutil.Must(ca.LoadConfig(path)).Routers)
 }

@@ -1,0 +1,62 @@
+package enrolment
+
+import (
+	"context"
+	"net/netip"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/node/durable"
+	"pathseal.example/pathseal/internal/node/identity"
+)
+
+func TestInterruptedCommandChangesNoFile(t *testing.T) {
+	federation := enrolMember(t)
+	expected := readTree(t, ".")
+	lock, err := durable.LockDirectory("federation")
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = lock.Close() })
+	for index, err := range []error{
+		federation.RevokeMember(ctx, 64500), getError(federation.ReplaceTLSRoot(ctx)), federation.RetireTLSRoot(ctx),
+		getError(RevokeCredentials(ctx, "member", identity.RoleCA, "ca")), DecommissionRouter(ctx, "member/ca.toml", "r1"),
+	} {
+		assert.Equal(t, errInterrupted, err, index)
+	}
+	require.Equal(t, expected, readTree(t, "."))
+}
+
+func TestFailedInitCanBeRepeated(t *testing.T) {
+	directory, addresses := t.TempDir(), []string{"rpki.example.net"}
+	require.NoError(t, os.Mkdir(GetTrustFile(directory), 0o700)) // It fails the last write.
+	require.Error(t, CreateFederation(directory, addresses))
+	require.NoError(t, os.Remove(GetTrustFile(directory)))
+	require.NoError(t, CreateFederation(directory, addresses))
+}
+
+func TestFailedIssueCanBeRepeated(t *testing.T) {
+	enrolMember(t)
+	require.NoError(t, os.MkdirAll("r1/cert.pem", 0o700))
+	require.Error(t, getError(IssueCredentials("member", "r1", identity.RoleRouter, "r1", nil)))
+	require.NoError(t, os.Remove("r1/cert.pem"))
+	require.NoError(t, getError(IssueCredentials("member", "r1", identity.RoleRouter, "r1", nil)))
+}
+
+func TestCertificationIsRepeatedOnlyForTheSameKeysAndResources(t *testing.T) {
+	federation := enrolMember(t)
+	require.NoError(t, WriteRequest("other", "other.json", 64500))
+	for index, err := range []error{
+		federation.RepeatCertification("other.json", "new.json", 64500, nil, nil),
+		federation.RepeatCertification("request.json", "new.json", 64500, nil, []uint32{64501}),
+		federation.RepeatCertification("request.json", "new.json", 64500, []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}, nil),
+	} {
+		require.ErrorContains(t, err, "already a member", index)
+	}
+	require.NoError(t, federation.RepeatCertification("request.json", "new.json", 64500, nil, nil))
+	require.NoError(t, InstallResponse("member", "new.json"))
+}

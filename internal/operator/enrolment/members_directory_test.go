@@ -1,0 +1,25 @@
+package enrolment
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pathseal.example/pathseal/internal/base/testutil"
+	"pathseal.example/pathseal/internal/ca"
+)
+
+func TestFederationWritesToTheConfiguredMembersDirectory(t *testing.T) {
+	enrolMember(t)
+	text := strings.Replace(caConfigText, "asn = 64500", "trust_anchor = true\nmembers_directory = 'certified'", 1)
+	require.NoError(t, os.Mkdir("federation/certified", 0o700))
+	require.NoError(t, os.WriteFile("federation/other.toml", []byte(text), 0o600))
+	settings := testutil.Must(ca.LoadConfig("federation/other.toml"))
+	require.ErrorContains(t, CheckMembersDirectory(settings), "commands write to")
+	require.NoError(t, os.Rename("federation/other.toml", "federation/ca.toml"))
+	require.NoError(t, CheckMembersDirectory(settings))
+	require.NoError(t, testutil.Must(OpenFederation("federation")).CertifyMember("request.json", "response.json", 64500, nil))
+	require.FileExists(t, "federation/certified/as64500.pem")
+}
